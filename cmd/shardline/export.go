@@ -26,7 +26,7 @@ type exportCommand struct {
 }
 
 func (*exportCommand) Help() string {
-	return `Writes raw points, all at one snapshot. import restores any form exactly. Only arrow-zstd has a checksum of the whole file.
+	return `Writes raw points, all at one snapshot. import restores any form exactly. Only arrow-zstd and parquet have checksums.
 
 Examples:
 

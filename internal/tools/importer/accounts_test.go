@@ -7,6 +7,8 @@ import (
 	"strings"
 	"testing"
 	"time"
+
+	"github.com/shardline/shardline/internal/base/knownbug"
 )
 
 // at writes a time, some minutes into a day in May.
@@ -122,6 +124,8 @@ func TestRowsHaveOneShape(t *testing.T) {
 		{name: "numeric setting", content: "Serial,17\ntime,v\n" + first + "Serial,18\ntime,v\n" + second, message: "several devices"},
 		{"comment", "# North\ntime,v\n" + first + "# South\ntime,v\n" + second, "several devices", Options{}, one, twoDays},
 		{"logger", "TOA5,a\ntime,v\n" + first + "TOA5,b\ntime,v\n" + second, "several devices", Options{}, one, twoDays},
+		{name: "setting that only the second part has", content: "time,v\n" + first + "WTG 02,80\n" + second, message: "several devices"},
+		{name: "numbers as headings", content: ",10,20\n2024-01-01,1,2\n,20,10\n2024-01-02,2,1\n", message: "another table"},
 		{name: "numbered caption", content: "time,v\n" + first + "102,\n" + second, message: "several devices"},
 		{"settings alone", "Site,North\nLogger,A\n" + first + second, "--no-headings", Options{}, Options{NoHeadings: true}, "column_2" + twoDays[1:]},
 		{"format over the time", "Horodatage,v\nyyyy-mm-dd,kW\n" + first + second, "--heading-line", Options{}, Options{HeadingLine: 1}, twoDays},
@@ -131,7 +135,9 @@ func TestRowsHaveOneShape(t *testing.T) {
 		"time,v\r2024-01-01,1\r2024-01-02,2\r\n", "time,v\r2024-01-01,1\r2024-01-02,2\n", "time\r,v\r\n2024-01-01\r,1\r\n2024-01-02\r,2\r\n",
 		"time,v,comment\n" + first + "2024-01-02,2,ok\n", "time,v\n" + first + "2024-01-02,2,\n", "time,v,\n" + first + second,
 		"Height:,80\nSaved:,2024-02-01 10:00\ntime,v\n" + first + "Height:,80\nSaved:,2024-03-01 11:30\ntime,v\n" + second,
-		"# licence: free\ntime,v\n" + first + "# restarted at 10:00\n" + second + "Made on 2024-02-01 10:00 by Logger 3\n",
+		"# licence: free\ntime,v\n" + first + "# restarted at 10:00\n" + second + "Made on 2024-02-01 10:00 by Logger 3\nPage 1 of 1\n",
+		"lat,utc_offset_seconds,timezone,timezone_abbreviation\n52.5,0,GMT,GMT\n\ntime,v\n" + first + second,
+		"time,v,status\n2024-01-01,1,0 - OK\n2024-01-02,2,1 - iced\n",
 	} {
 		expect(t, content, Options{}, twoDays)
 	}
@@ -149,6 +155,7 @@ func TestAllThatIsSaidOfTheZoneAgrees(t *testing.T) {
 		"Time (UTC/GMT +2),v\n", "time,v\nMSK,kW\n", "Offset from UTC: +02:00\ntime,v\n", "Hours from GMT,2\ntime,v\n", "GMT,2\ntime,v\n",
 		"Time zone: GMT+01:00 with daylight saving time\ntime,v\n", "Time zone: UTC+1 Amsterdam\ntime,v\n", "Mast 4 (UTC+1 and DST)\ntime,v\n",
 		"Period: 2024-03-20 10:00 to 2024-03-20 11:00 (UTC+02:00)\ntime,v\n", "Start:,2024-03-20T10:00:00+02:00\ntime,v\n", "All times are Helsinki\ntime,v\n",
+		"Time UTC plus 2,v\n", "Offset: +02:00\ntime,v\n", "Data 2 hours ahead of UTC\ntime,v\n", "Report (Athens time)\ntime,v\n",
 	} {
 		expect(t, above+data, Options{}, "!--timezone")
 		expect(t, above+data, zone("+02:00"), right)
@@ -199,6 +206,8 @@ func TestAllThatIsSaidOfTheTimeAgrees(t *testing.T) {
 		{name: "late start", content: "time,flow,at,level\n" + rowsOf(600, func(i int) string { return when(i) + ",1,," }) + when(600) + ",1," + when(0) + ",2\n", message: "different times"},
 		{name: "no year", content: "time,v\nMay 14 13:00:00,1\n", message: "--time-format"},
 		{name: "no year, in numbers", content: "time,v\n 01/01  01:00:00,1\n", message: "--time-format", before: Options{DateOrder: MonthFirst}},
+		{name: "hours for years", content: "time,v\nMay 14 00,1\nMay 14 01,2\n", message: "may not be the year"},
+		{name: "times of day for years", content: "time,v\nMay 14 1600,1\nMay 14 2000,2\n", message: "give each date its year"},
 		{"year first", "time,v\n24-Jan-01,1\n24-Jan-02,2\n", "--time-format", Options{}, Options{TimeLayout: "06-Jan-02"}, twoDays},
 		{"decimal hours", halves, "--decimal-hours", Options{}, Options{DecimalHours: true}, every("v", 3, 30)},
 		{"decimal hours in one cell", strings.NewReplacer("Date,", "", "14,", "14 ").Replace(halves), "--decimal-hours", Options{}, Options{DecimalHours: true}, every("v", 3, 30)},
@@ -255,9 +264,10 @@ func TestNamesAreToldByWhatTheyHold(t *testing.T) {
 	}
 	expect(t, "#group,false,false,true,false\n,table,_time,wea,v\n,0,2024-01-01T00:00:00Z,7,1\n,1,2024-01-02T00:00:00Z,8,2\n", Options{}, `!--tag-column "wea"`)
 	expect(t, "time,height,v\n"+rowsOf(60, func(i int) string { return fmt.Sprintf("%s,%d.5,%d.25", when(i/3), i%3, i) }), Options{}, `!--tag-column "height"`)
-	// Readings that recur: a counter, a switch that is logged when it moves, and a state.
+	// Readings that recur: a counter, the hours of daylight, a switch that is logged when it moves, and a state.
 	for _, line := range []func(i int) string{
 		func(i int) string { return fmt.Sprintf("%s,%d,%d.5", when(i), i%4, i) },
+		func(i int) string { return fmt.Sprintf("%s,%d,%d.5", when(60*(i/12*24+i%12)), i%12, i) },
 		func(i int) string { return fmt.Sprintf("%s,%d,%d.5", when(50*i+i*i*i%47), i%2, 60*(i%2)+i%3) },
 		func(i int) string { return fmt.Sprintf("%s,%d,%d.5", when(i), i/15%3, 1000*(i/15%3)+i) },
 	} {
@@ -265,6 +275,26 @@ func TestNamesAreToldByWhatTheyHold(t *testing.T) {
 			t.Errorf("%q: error %v", line(1), err)
 		}
 	}
+}
+
+// Numbers that hand over on one unbroken clock look just like a setting that was changed.
+func TestNumberedDevicesThatHandOver(t *testing.T) {
+	content := "time,wea,v\n" + rowsOf(60, func(i int) string { return fmt.Sprintf("%s,%d,%d.5", when(i), 100+i/20, i) })
+	var broken error
+	if report, err := newFakeCluster(t).load(t, content, Options{}); err == nil {
+		broken = fmt.Errorf("three turbines gave %d series", report.Series)
+	}
+	knownbug.Expect(t, "k8b_numbered_devices_merged", broken)
+}
+
+// Without a line break at its end, a whole file looks just like one that was cut there.
+func TestLastNumberCutAmongUnevenDecimals(t *testing.T) {
+	f := newFakeCluster(t)
+	var broken error
+	if _, err := f.load(t, strings.TrimSuffix("time,v\n2024-01-01,1\n2024-01-02,25\n", "5\n"), Options{}); err == nil && f.String() == twoDays {
+		broken = fmt.Errorf("stored %s", f)
+	}
+	knownbug.Expect(t, "last_number_cut", broken)
 }
 
 func TestOnlyTextProvesADecimalMark(t *testing.T) {

@@ -13,7 +13,11 @@ var (
 	dateOrClock = regexp.MustCompile(`(\d{4}[-/.]\d\d?[-/.]\d\d?|\d\d?[-/.]\d\d?[-/.]\d{4}|\d\d?/\d\d?/\d\d)([T ]+` + clockText + `)?|(^|[^-+\d:])` + clockText)
 	// sumWord matches what heads a row that sums up others.
 	sumWord = regexp.MustCompile(`(?i)total|^(sum|summe|somme|suma|gesamt|mean|average|avg|mittel(wert)?|min(imum)?|max(imum)?|count|nat)\b`)
-	digits  = regexp.MustCompile(`\d+`)
+	// longNumber matches a count that may be a time, and thingFirst a remark that starts by naming a device.
+	longNumber = regexp.MustCompile(`\d{8}`)
+	thingFirst = regexp.MustCompile(`(?i)^\W*(turbine|wtg|station|logger|unit|device|asset|machine|sensor|site|meter)\W+\pL*\d`)
+	anyYear    = regexp.MustCompile(`\b(19|20)\d\d\b`)
+	digits     = regexp.MustCompile(`\d+`)
 )
 
 const clockText = `\d\d?:\d\d(:\d\d([.,]\d+)?)?`
@@ -80,7 +84,7 @@ func (t *table) isUnsplit(r *row) bool {
 	pieces := splitAnyhow(line)
 	if len(pieces) < 2 {
 		pieces = strings.Fields(line)
-		if len(pieces) > len(t.headings)+2 {
+		if len(pieces) > len(t.headings)+2 || !dateOrClock.MatchString(line) && !longNumber.MatchString(line) {
 			return false
 		}
 	}
@@ -133,7 +137,7 @@ func (w *breakWatch) observeUntimed(r *row) error {
 		return nil
 	}
 	about, text := subject(r), strings.Join(filled, ", ")
-	if !w.subjects[about] && w.isBadData(r, filled) {
+	if !w.subjects[about] && !w.reordersHeadings(filled) && w.isBadData(r, filled) {
 		return nil
 	}
 	if heading := t.headings[t.time[0].column]; heading != "" && slices.Contains(r.cells, heading) {
@@ -152,7 +156,7 @@ func (w *breakWatch) observeUntimed(r *row) error {
 	}
 	switch {
 	case len(stated) > 0 && zoneSetting.MatchString(about):
-	case !isComment(r), w.captioned, w.subjects[about], thingHeading.MatchString(about), idHeading.MatchString(about):
+	case !isComment(r), w.captioned, w.subjects[about], thingFirst.MatchString(text), thingHeading.MatchString(about), idHeading.MatchString(about):
 		w.run.unknown.keepFirst(r.line, text)
 	case w.commented:
 		w.run.comment.keepFirst(r.line, text)
@@ -175,7 +179,7 @@ func (w *breakWatch) isBadData(r *row, filled []string) bool {
 	case r.numbersBeside(-1) == 0:
 		return t.isUnsplit(r)
 	}
-	return hasDigit(when) || isBlank(when) && len(r.cells) >= len(t.headings) || t.isUnsplit(r)
+	return dateOrClock.MatchString(when) || longNumber.MatchString(when) || anyYear.MatchString(when) || isBlank(when) && len(r.cells) >= len(t.headings) || t.isUnsplit(r)
 }
 
 // reordersHeadings reports whether a row has two of the headings of values, which no setting does.

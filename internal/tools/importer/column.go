@@ -19,6 +19,7 @@ type column struct {
 	name     string
 	counts   [formCount]int
 	examples [formCount]example
+	remarks  bool // its heading says so
 	last     form // of the latest cell
 	decimal  byte
 
@@ -80,6 +81,9 @@ func (c *column) hashIn(r *row) uint64 {
 // numberLike matches text that starts as a number does, or that is one after a currency's letters.
 var numberLike = regexp.MustCompile(`^\PL{0,3}\pN|^\pL{1,3}\PL?[-+]?[\d ]+[.,]\d+$`)
 
+// startsWithFraction tells those from a code with its meaning, such as "2 - stopped".
+var startsWithFraction = regexp.MustCompile(`^\PL*\d[.,]\d`)
+
 func (c *column) observe(r *row, times *timeline) {
 	cell := r.cell(c.index)
 	f, _ := classify(cell)
@@ -112,7 +116,7 @@ func (c *column) observe(r *row, times *timeline) {
 func (c *column) observeText(cell string, line int, times *timeline) {
 	if _, dated := parseStamp(cell); dated || isClock(cell) || times.isDate(cell) {
 		c.times++
-	} else if numberLike.MatchString(cell) {
+	} else if numberLike.MatchString(cell) && (!c.remarks || startsWithFraction.MatchString(cell)) {
 		c.garbled++
 		c.garbledExample.keepFirst(line, cell)
 		if checkText(cell) != nil {

@@ -245,9 +245,15 @@ func FuzzImport(f *testing.F) {
 	f.Add("time,a\n2024-01-01 10:00:00.5+01:00,1.5\n")
 	f.Add("title\nt;a;b\ns;kW;m\n1700000000,5;1.234,5;(2)\n")
 	f.Add("Date\tTime\tx\n1 Feb 24\t1:02 pm\t1e3\n")
+	f.Add("# Time zone: UTC+1 (no DST)\nid,Time (ship),tz,a\nA,May 14 25 13.50,+02:00,1\nSite:,B\n,14-May-25,,\"2\n")
+	f.Add("id,date,hour,min,msec,t (s since 2000)\nA,2024-01-01,1,2,3,757382400\n")
 	f.Add("m,t=a f=1 1700000000\n")
 	f.Fuzz(func(t *testing.T, content string) {
-		for _, opts := range []Options{{}, {Zone: berlin(), RepeatedHour: InOrder, DateOrder: DayFirst, HeadingLine: 1, Epoch: "s"}} {
+		for _, opts := range []Options{
+			{}, {Zone: berlin(), RepeatedHour: InOrder, DateOrder: DayFirst, HeadingLine: 1, Epoch: "s"},
+			{TagColumns: []string{"column_1"}, EmptyTag: TagAbove, DecimalHours: true, RaggedRows: true},
+			{NoHeadings: true, Delimiter: ' ', TimeLayout: "2006-01-02 MST", Zone: berlin()},
+		} {
 			if !linePoint.MatchString(content) {
 				opts.Labels = map[string]string{"_measurement": "m"}
 			}

@@ -71,7 +71,8 @@ func (p *top) mayBeUnits(r *row, numeric []int) bool {
 	if when := r.cell(p.key); formatOfTime.MatchString(when) || unitOfTime.MatchString(when) {
 		return true
 	}
-	return !rowTimeHeading.MatchString(r.cell(p.key)) && !slices.ContainsFunc(numeric, func(c int) bool { return !unitOfValue.MatchString(r.cell(c)) })
+	return (len(numeric) > 1 || !rowTimeHeading.MatchString(r.cell(p.key))) &&
+		!slices.ContainsFunc(numeric, func(c int) bool { return !unitOfValue.MatchString(r.cell(c)) })
 }
 
 // valueColumns returns the columns beside the key that hold numbers, or all if none does yet.

@@ -11,6 +11,8 @@ import (
 
 var (
 	anyClock = regexp.MustCompile(`(^|[^-+\d])\d\d?:\d\d`)
+	// restOfName matches what is left of a setting's name, as in utc_offset_seconds or "UTC offset (min)".
+	restOfName = regexp.MustCompile(`^(_\w+|\p{Ll}+)?( ?[(\[][\pL ]{1,12}[)\]] ?(:|=|$))?`)
 	// savedAt matches a title whose time is that at which the file was made.
 	savedAt = regexp.MustCompile(`(?i)saved|export(ed|iert)|export (date|time)|created|generated|printed|downloaded|retrieved|modified|updated|erstellt|gespeichert`)
 )
@@ -77,7 +79,10 @@ func titleZones(rows sample) (all []zoneStatement) {
 				continue
 			}
 			// Its value is in it, beside it or under it.
-			value := strings.Trim(cell[name[1]:], "#:= ")
+			value := strings.Trim(restOfName.ReplaceAllString(cell[name[1]:], ""), "#:= ")
+			if value == "" && isZoneValue(cell[name[1]:]) { // as in "Time zone (UTC)", unless its value follows
+				value = strings.Repeat(cell[name[1]:], oneIf(r.cell(c+1) == ""))
+			}
 			if !isZoneValue(value) {
 				beside := r.cell(c + 1)
 				if i+1 < len(rows) && len(filledCells(&r)) > 2 && !isZoneValue(beside) && !strings.HasSuffix(cell, ":") {
@@ -90,6 +95,9 @@ func titleZones(rows sample) (all []zoneStatement) {
 			s, says := readZone(value, inSetting)
 			if value == "" || !isZoneValue(value) && utcText.MatchString(cell[:name[0]]) { // as in "UTC+1 time zone"
 				s, says = readZone(cell, inTitle)
+			}
+			if value == "" && zoneDistance.MatchString(cell) && hasDigit(cell) { // as in "5 hours behind UTC"
+				s.zone = nil
 			}
 			if s.text, s.weak = cell, zoneDistance.MatchString(cell) && !zoneHeading.MatchString(cell); says {
 				all = append(all, s)

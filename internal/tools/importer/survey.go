@@ -29,7 +29,7 @@ type surveyor struct {
 func (j *job) survey(t *table, times *timeline) ([]*column, error) {
 	columns := make([]*column, len(t.values))
 	for i, c := range t.values {
-		columns[i] = &column{index: c, name: t.name(c), decimal: '.'}
+		columns[i] = &column{index: c, name: t.name(c), decimal: '.', remarks: remarkHeading.MatchString(t.name(c))}
 	}
 	s := &surveyor{
 		job: j, table: t, times: times, columns: columns, dated: len(t.sample) > 0 && times.isDate(t.time.text(&t.sample[0])),

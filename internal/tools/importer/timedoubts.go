@@ -7,6 +7,7 @@ import (
 	"regexp"
 	"strings"
 	"time"
+	"unicode"
 )
 
 // spellings gathers the evidence on dates and times of day that can be read in two ways, although each parses in one.
@@ -14,6 +15,8 @@ type spellings struct {
 	named       example // has a month's name and a year of two digits
 	days, years uint32  // the numbers in those, as bits
 	yearIsLast  bool    // some year is no day
+
+	noYear example // such as May 14 0930
 
 	halfHour example // such as 13.50
 	minutes  bool    // some time like that is no quarter of an hour
@@ -25,7 +28,10 @@ func (e *spellings) observe(st *stamp, s string, line int) {
 	if st.shortYear && !st.swappable {
 		e.named.keepFirst(line, s)
 		year := st.year % 100
-		e.days, e.years, e.yearIsLast = e.days|1<<st.day, e.years|1<<(year%32), e.yearIsLast || year == 0 || year > 31
+		e.days, e.years, e.yearIsLast = e.days|1<<st.day, e.years|1<<(year%32), e.yearIsLast || year > 31
+	}
+	if !st.hasClock && (st.year < firstInstant.Year() || st.year > lastInstant.Year()) && strings.ContainsFunc(s, unicode.IsLetter) {
+		e.noYear.keepFirst(line, s)
 	}
 	switch minute := st.clock / time.Minute % 60; {
 	case st.bareDigits == len("0930"):
@@ -45,6 +51,8 @@ func (e *spellings) check(place string, order DateOrder) error {
 	case e.named.line > 0 && order == 0 && !e.yearIsLast && bits.OnesCount32(e.days) <= bits.OnesCount32(e.years):
 		return fmt.Errorf("%s %d: the date in %q is ambiguous, because its last number may not be the year: pass --day-first or "+
 			"--month-first if it is, or else --time-format", place, e.named.line, e.named.text)
+	case e.noYear.line > 0:
+		return fmt.Errorf("%s %d: %q seems to end in a time of day and not in a year: give each date its year", place, e.noYear.line, e.noYear.text)
 	case e.halfHour.line > 0 && !e.minutes:
 		return fmt.Errorf("%s %d: %q may have minutes or a fraction of an hour: pass --decimal-hours if 13.50 is half past one, or else "+
 			"a --time-format such as '2006-01-02 15.04', with a --time-column for each column", place, e.halfHour.line, e.halfHour.text)
@@ -119,6 +127,7 @@ var (
 	unixOrigin = regexp.MustCompile(`(?i)^(the )?(unix )?(epoch|1970|(0?1[./ ]+(0?1|jan\w*)|jan\w* 1)[./, ]+1970)( utc)?$`)
 	// otherCount matches what says that numbers count something else than Unix time.
 	otherCount = regexp.MustCompile(`^(gps|ntp|tai|j|mjd|jd|julian|labview|mac|cocoa|ticks?|elapsed|uptime|runtime|relative|local|(yy|dd|jj|tt)[ymdhsjt]*)$`)
+	saysUnix   = regexp.MustCompile(`(?i)unix|epoch|posix|1970`)
 	unitWords  = map[string]string{
 		"s": "s", "sec": "s", "secs": "s", "seconds": "s", "ms": "ms", "millis": "ms", "milliseconds": "ms", "us": "us", "µs": "us", "microseconds": "us",
 		"ns": "ns", "nanoseconds": "ns", "minutes": "minutes", "hours": "hours", "days": "days",

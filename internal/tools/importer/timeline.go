@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"math"
+	"slices"
 	"strings"
 	"time"
 )
@@ -165,7 +166,7 @@ func (tl *timeline) settle(columns []string, report *Report) error {
 		switch layout := tl.packed.layout(); {
 		case tl.numbers.count == tl.numbersAreDates:
 			tl.local = true
-		case layout != "":
+		case layout != "" && !slices.ContainsFunc(columns, saysUnix.MatchString):
 			return fmt.Errorf("%s %d: %.0f can be a count since 1970 or a date without separators: pass --epoch with its unit, such as --epoch s, "+
 				"or a layout such as --time-format %s", tl.place, tl.numbers.lowLine, tl.numbers.low, layout)
 		default:

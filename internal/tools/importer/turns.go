@@ -5,6 +5,7 @@ import (
 	"math"
 	"regexp"
 	"slices"
+	"time"
 
 	"github.com/cespare/xxhash/v2"
 )
@@ -43,12 +44,13 @@ type latestRow struct {
 // turning is the evidence on one column.
 type turning struct {
 	*column
-	names    map[uint64]*lastTurn // nil once there are too many
-	changes  [2]int               // with a step forward and back
-	switches int                  // in the rows that are followed
-	gaps     int                  // between two turns of a name that has had two before
-	even     int                  // those that are as long as the one before
-	notState bool                 // it holds more than on and off
+	names      map[uint64]*lastTurn // nil once there are too many
+	changes    [2]int               // with a step forward and back
+	switches   int                  // in the rows that are followed
+	gaps       int                  // between two turns of a name that has had two before
+	even       int                  // those that are as long as the one before
+	hoursAhead float64              // of UTC, if it holds the hour of the day, or else NaN
+	notState   bool                 // it holds more than on and off
 
 	// How far each witness moves from the row before, and from the last row with the same name.
 	across, within [witnesses]float64
@@ -122,6 +124,11 @@ func (w *turnWatch) follow(c *turning, r *row, name uint64, at int64, before *la
 	if turn == nil {
 		v := c.valueIn(r)
 		c.notState = c.notState || v != 0 && v != 1 && !stateWord.MatchString(r.cell(c.index))
+		if ahead := math.Mod(v+48-float64(at/int64(time.Hour)%24), 24); len(c.names) == 0 {
+			c.hoursAhead = ahead
+		} else if ahead != c.hoursAhead {
+			c.hoursAhead = math.NaN()
+		}
 		c.names[name] = &lastTurn{at: at, values: w.now}
 		if len(c.names) > w.most {
 			c.names = nil
@@ -130,7 +137,9 @@ func (w *turnWatch) follow(c *turning, r *row, name uint64, at int64, before *la
 	}
 	if turn.gap != 0 {
 		c.gaps++
-		c.even += oneIf(at-turn.at == turn.gap || c.couldBeName() && isAlike(at-turn.at, turn.gap))
+		// A name keeps its clock if it comes within half a turn of when it is due.
+		late, turns := math.Abs(float64(at-turn.at-turn.gap)), max(len(c.names)/len(w.devices), 2)
+		c.even += oneIf(late == 0 || c.couldBeName() && late*float64(2*turns) <= math.Abs(float64(turn.gap)))
 	}
 	for i := range w.values {
 		if across, within := math.Abs(w.now[i]-before.values[i]), math.Abs(w.now[i]-turn.values[i]); !math.IsNaN(across + within) {
@@ -152,6 +161,9 @@ func (w *turnWatch) separates(c *turning, times float64) bool {
 
 func (w *turnWatch) comesInTurn(c *turning) bool {
 	if c.names == nil || c.gaps < 2 || 2*len(c.names) > w.rows || 10*c.switches < 3*w.steps {
+		return false
+	}
+	if !math.IsNaN(c.hoursAhead) && len(c.names) >= 8*len(w.devices) {
 		return false
 	}
 	if 10*c.even < 7*c.gaps { // no name keeps a clock

@@ -14,7 +14,8 @@ const zoneWords = `[ACEMPN][SD]T|[CEWM]ES?T|MES?Z|OES?Z|[BIJKHLGS]ST|HDT|IDT|A[C
 
 // placeWords are the places that lend a zone their name, besides the cities of the zone database.
 const placeWords = `eastern|central|mountain|pacific|atlantic|western|alaska|hawaii|european|europe|british|uk|irish|german|germany|french|france|` +
-	`india|indian|china|beijing|japan|korea|australian|brasilia|delhi`
+	`india|indian|china|beijing|japan|korea|australian|brasilia|delhi|brazil|brasil|chile|mexico|canada|spain|españa|italy|netherlands|sweden|` +
+	`norway|denmark|finland|poland|deutschland|deutsche|austria|swiss|turkey|russia|argentina|australia|zealand|africa`
 
 var (
 	zoneName = regexp.MustCompile(`(?:^|[^A-Za-z])((?:Africa|America|Antarctica|Arctic|Asia|Atlantic|Australia|Brazil|Canada|Chile|Europe|Indian|Mexico|` +
@@ -23,7 +24,8 @@ var (
 	utcText    = regexp.MustCompile(`(?:^|[^A-Za-z])((?i:UTC|GMT)(?: ?[+-] ?\d[\d:.]*|\b))`)
 	bareOffset = regexp.MustCompile(`(?:^|[ (\[])([+-]\d\d?:\d\d|[+-]\d{4})\b`)
 	// timeWithOffset matches the offset that ends a time of day.
-	timeWithOffset = regexp.MustCompile(`(?:T\d\d:\d\d|\d:\d\d:\d\d)(?:\.\d+)? ?([+-]\d\d:?\d\d)(?:$|[^:\d])|\d:\d\d ?(\+\d\d:?\d\d)|\(([+-]\d\d:\d\d)\)`)
+	timeWithOffset = regexp.MustCompile(`(?:T\d\d:\d\d|\d:\d\d:\d\d)(?:\.\d+)? ?([+-]\d\d:?\d\d)(?:$|[^:\d])|\d:\d\d ?(\+\d\d:?\d\d)|` +
+		`(?:\(|(?i:offset)\W*?)([+-]\d\d:\d\d)(?:\)|$)`)
 
 	// zoneSetting matches the name of a setting for the zone, and zoneDistance one whose sign may point either way.
 	zoneSetting  = regexp.MustCompile(zoneHeading.String() + `|fuseau|zona horaria|tijdzone|fuso|^\W*zone\W*$|` + zoneDistance.String())
@@ -33,7 +35,10 @@ var (
 
 	// vagueZone matches what names a zone without settling it, or says that an offset holds for only a part of the year.
 	vagueZone = regexp.MustCompile(`(?:^|[^A-Za-z])(` + zoneWords + `|DST)(?:[^A-Za-z]|$)|^\((UTC|GMT)[+-][\d:]+\) \pL|` +
-		`(?i:(standard|daylight|summer|winter|` + placeWords + `) ?time|daylight.sav|(sommer|winter|normal)zeit|heure d.(été|hiver)|horario de verano)`)
+		`(?i:(standard|daylight|summer|winter|` + placeWords + `) ?time|daylight.sav|(sommer|winter|normal)zeit|heure d.(été|hiver)|horario de verano|` +
+		`(utc|gmt)\W*(plus|minus)|\btime ?[+-] ?\d\d?\b)`)
+	// someTime matches the words before "time", which may name a place.
+	someTime      = regexp.MustCompile(`(?i)\b(\pL+ )?\pL+ time\b`)
 	zoneInHeading = regexp.MustCompile(`^(?i:` + zoneWords + `|` + placeWords + `|dst|cat|eat|art)$`)
 	capitalZone   = regexp.MustCompile(`\p{Ll}.*[ (\[]([A-Z]{1,4}T)\b|\p{Lu} ([ECMP]T)$`)
 	noSummerTime  = regexp.MustCompile(`(?i)(no|not|without|ohne|keine) (dst|daylight.savings?( time)?|summer time|sommerzeit)|dst\W+(off|no|false|0)\b`)
@@ -101,7 +106,7 @@ func readZone(text string, where wording) (s zoneStatement, says bool) {
 		unclear = unclear || hasUnknownWord(rest) || offsets == nil && !s.local || hasDigit(rest)
 	case inTitle:
 		s.local = localTime.MatchString(rest)
-		unclear = unclear || aboutTimes.MatchString(rest) && namesZone(rest)
+		unclear = unclear || aboutTimes.MatchString(rest) && namesZone(rest) || isPlace(strings.Fields(strings.ToLower(someTime.FindString(rest))))
 	}
 	if unclear || offsets == nil {
 		s.local = s.local && !unclear
@@ -151,6 +156,11 @@ func namesZone(text string) bool {
 		}
 	}
 	return false
+}
+
+// isPlace reports whether the words before the last one end in a city that has a zone.
+func isPlace(words []string) bool {
+	return len(words) > 1 && (isCity(words[len(words)-2]) || isCity(words[:len(words)-1]...))
 }
 
 func isCity(words ...string) bool {
