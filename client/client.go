@@ -56,15 +56,16 @@ type Config struct {
 
 // Client is a connection pool to one cluster. It is safe for concurrent use.
 type Client struct {
-	http     *http.Client
-	token    string
-	silence  silence
-	retryFor time.Duration
-	budget   *retryBudget // nil if RetryFor was given
-	nodes    []*node
-	turn     atomic.Uint64
-	flights  atomic.Int64  // calls in progress
-	retrying chan struct{} // has a token for each read whose turn it is to try an overloaded cluster again
+	http       *http.Client
+	token      string
+	silence    silence
+	retryFor   time.Duration
+	renewEvery time.Duration // of an export's snapshot
+	budget     *retryBudget  // nil if RetryFor was given
+	nodes      []*node
+	turn       atomic.Uint64
+	flights    atomic.Int64  // calls in progress
+	retrying   chan struct{} // has a token for each read whose turn it is to try an overloaded cluster again
 }
 
 // New returns a Client. It does not connect.
@@ -86,10 +87,11 @@ func New(cfg Config) (*Client, error) {
 			// Following a redirect would turn a write into a GET, whose success means nothing.
 			CheckRedirect: func(*http.Request, []*http.Request) error { return http.ErrUseLastResponse },
 		},
-		token:    cfg.Token,
-		silence:  silence{most: cmp.Or(max(cfg.Silence, 0), DefaultSilence), fixed: cfg.Silence > 0},
-		retryFor: cmp.Or(cfg.RetryFor, DefaultRetryFor),
-		retrying: make(chan struct{}, mostRetrying),
+		token:      cfg.Token,
+		silence:    silence{most: cmp.Or(max(cfg.Silence, 0), DefaultSilence), fixed: cfg.Silence > 0},
+		retryFor:   cmp.Or(cfg.RetryFor, DefaultRetryFor),
+		renewEvery: defaultRenewEvery,
+		retrying:   make(chan struct{}, mostRetrying),
 	}
 	if cfg.RetryFor == 0 {
 		c.budget = new(retryBudget)

@@ -3,17 +3,28 @@ package client
 import (
 	"bufio"
 	"context"
+	"encoding/json"
 	"errors"
 	"fmt"
 	"io"
+	"net/url"
+	"sort"
+	"sync/atomic"
+	"time"
 
 	"github.com/shardline/shardline/internal/api/arrowio"
 	"github.com/shardline/shardline/internal/model/chart"
 	"github.com/shardline/shardline/internal/model/series"
 )
 
-// maxFruitlessResumes is how often in a row an export may break without having got any further.
-const maxFruitlessResumes = 3
+const (
+	exportPath = "/api/v1/export"
+	// maxFruitlessResumes is how often in a row an export may break without having got any further.
+	maxFruitlessResumes = 3
+	defaultRenewEvery   = chart.SnapshotLife / 3
+	// forgottenAfter keeps an export that nobody reads or closes from holding old files for good.
+	forgottenAfter = 10 * time.Minute
+)
 
 // Export reads all the raw points of a Scope at one snapshot, series by series and in time order.
 // If its node fails, it goes on through another at the same snapshot. It is for one goroutine.
@@ -28,10 +39,13 @@ type Export struct {
 	stop   func()
 
 	delivered int64 // points returned by Next
-	skip      int64 // points that the current stream has yet to repeat
 	breaks    int
-	current   series.Series
+	current   series.Series // of the last of those
 	public    Series
+	lastTime  int64
+
+	usedAt  atomic.Int64       // the last call of Next, in Unix nanoseconds
+	release context.CancelFunc // ends the renewals
 }
 
 // Export starts an export. An empty Start or End leaves the range open on that side. Close it when done.
@@ -42,11 +56,51 @@ func (c *Client) Export(ctx context.Context, scope Scope) (*Export, error) {
 	}
 	e.Snapshot, e.Start, e.End = e.in.Header.Snapshot, e.in.Header.Start, e.in.Header.End
 	e.scope.Snapshot, e.scope.Start, e.scope.End = e.Snapshot, Nanos(e.Start), Nanos(e.End)
+	e.usedAt.Store(time.Now().UnixNano())
+	ctx, e.release = context.WithCancel(ctx)
+	go e.renew(ctx, c.renewEvery)
 	return e, nil
 }
 
+// renew keeps the snapshot for a resume. The node does so only until its last byte is in a socket, which a slow
+// consumer reaches minutes later.
+func (e *Export) renew(ctx context.Context, every time.Duration) {
+	// An older node takes this for an export of nothing.
+	nothing := Scope{Series: []Series{{Name: "_"}}, Start: Nanos(0), End: Nanos(1), Snapshot: e.Snapshot}
+	call, err := (&ChartRequest{Scope: nothing}).body().call(exportPath+"?renew=true", "")
+	if err != nil {
+		return
+	}
+	call.awaited, call.discards = false, true
+	tick := time.NewTicker(every)
+	defer tick.Stop()
+	for {
+		select {
+		case <-ctx.Done():
+			return
+		case <-tick.C:
+		}
+		if time.Since(time.Unix(0, e.usedAt.Load())) < forgottenAfter {
+			limited, cancel := context.WithTimeout(ctx, defaultRenewEvery)
+			_, _ = e.client.do(limited, call) // a loss shows if the export must resume
+			cancel()
+		}
+	}
+}
+
 func (e *Export) open() error {
-	call, err := (&ChartRequest{Scope: e.scope}).body().call("/api/v1/export", arrowio.ContentType)
+	path := exportPath
+	if e.delivered > 0 {
+		last, err := json.Marshal(struct {
+			Series
+			T int64 `json:"t"`
+		}{e.public, e.lastTime})
+		if err != nil {
+			return err
+		}
+		path += "?after=" + url.QueryEscape(string(last))
+	}
+	call, err := (&ChartRequest{Scope: e.scope}).body().call(path, arrowio.ContentType)
 	if err != nil {
 		return err
 	}
@@ -59,7 +113,7 @@ func (e *Export) open() error {
 		if r.stream == nil {
 			return fmt.Errorf("%s answered an export with status %d", r.node.url, r.status)
 		}
-		e.stop, e.skip = e.client.watch(r), e.delivered
+		e.stop = e.client.watch(r)
 		e.in, err = arrowio.NewReader(bufio.NewReader(r.stream))
 		if err == nil || !e.mayResume() {
 			return err
@@ -68,7 +122,7 @@ func (e *Export) open() error {
 }
 
 func (e *Export) mayResume() bool {
-	e.Close()
+	e.hangUp()
 	e.breaks++
 	return e.breaks <= maxFruitlessResumes && e.ctx.Err() == nil
 }
@@ -76,28 +130,40 @@ func (e *Export) mayResume() bool {
 // Next returns the next piece of a series, which is valid until the next call.
 // It returns io.EOF only after the last point of a whole export.
 func (e *Export) Next() (Points, error) {
+	e.usedAt.Store(time.Now().UnixNano())
 	for {
 		row, err := e.nextRow()
 		if err != nil {
+			e.release()
 			return Points{}, err
 		}
-		repeated := min(e.skip, int64(len(row.T)))
-		e.skip -= repeated
-		if repeated == int64(len(row.T)) {
+		repeated := e.repeated(row)
+		if repeated == len(row.T) {
 			continue
 		}
 		if row.Series != e.current {
 			e.current, e.public = row.Series, publicSeries(row.Series)
 		}
-		e.delivered, e.breaks = e.delivered+int64(len(row.T))-repeated, 0
+		e.delivered, e.lastTime, e.breaks = e.delivered+int64(len(row.T)-repeated), row.T[len(row.T)-1], 0
 		return Points{Series: e.public, T: row.T[repeated:], V: row.V[repeated:]}, nil
 	}
+}
+
+// repeated returns how many of a row's points have been delivered. An older node resumes from the export's first point.
+func (e *Export) repeated(row *chart.Line) int {
+	switch order := series.Compare(row.Series, e.current); {
+	case e.delivered == 0 || order > 0:
+		return 0
+	case order < 0:
+		return len(row.T)
+	}
+	return sort.Search(len(row.T), func(i int) bool { return row.T[i] > e.lastTime })
 }
 
 func (e *Export) nextRow() (*chart.Line, error) {
 	for e.stop != nil {
 		row, err := e.in.Next()
-		if err == nil || errors.Is(err, io.EOF) && e.skip == 0 {
+		if err == nil || errors.Is(err, io.EOF) {
 			return row, err
 		}
 		// The causes are quoted, not wrapped: one of them may be an io.EOF.
@@ -113,6 +179,11 @@ func (e *Export) nextRow() (*chart.Line, error) {
 
 // Close ends the export.
 func (e *Export) Close() {
+	e.release()
+	e.hangUp()
+}
+
+func (e *Export) hangUp() {
 	if e.stop != nil {
 		e.stop()
 		e.stop = nil

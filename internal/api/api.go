@@ -32,6 +32,7 @@ type Querier interface {
 	Aggregate(ctx context.Context, req *chart.AggregateRequest) (*chart.Aggregates, error)
 	Fold(ctx context.Context, req *fold.Request) (*fold.Answer, error)
 	List(ctx context.Context, scope *chart.Scope, limit int) (*chart.Listing, error)
+	Renew(ctx context.Context, scope *chart.Scope) error
 	Export(ctx context.Context, scope *chart.Scope, begin func(snapshot string) error,
 		emit func(s series.Series, t []int64, v []float64) error) error
 }

@@ -65,6 +65,25 @@ func (e *exports) count() int64 {
 	return int64(e.total)
 }
 
+// placeOf reads the last point of an export that broke off. It is in the URL because older nodes refuse unknown fields.
+func placeOf(text string, scope *chart.Scope) (*chart.Place, error) {
+	if text == "" {
+		return nil, nil
+	}
+	var last struct {
+		Name   string            `json:"name"`
+		Labels map[string]string `json:"labels"`
+		T      int64             `json:"t"`
+	}
+	if err := decodeStrictly([]byte(text), &last, "after"); err != nil {
+		return nil, err
+	}
+	if last.Name == "" || scope.Snapshot == "" || last.T < scope.Start || last.T >= scope.End {
+		return nil, badField("after", "it needs a name, a time within the range, and the export's snapshot")
+	}
+	return &chart.Place{Series: series.Series{Name: last.Name, Device: series.NewDevice(last.Labels)}, T: last.T}, nil
+}
+
 // export streams raw points. Unlike a chart it cannot be complete before its status is sent, so a later failure
 // breaks the connection, and leaves the Arrow stream without its end marker.
 func (s *server) export(w *response, r *http.Request) error {
@@ -81,6 +100,16 @@ func (s *server) export(w *response, r *http.Request) error {
 		return err
 	}
 	scope.Client = w.client
+	if scope.After, err = placeOf(r.URL.Query().Get("after"), scope); err != nil {
+		return err
+	}
+	if r.URL.Query().Get("renew") == "true" {
+		if err := querier.Renew(r.Context(), scope); err != nil {
+			return withUnreachable(err, scope)
+		}
+		w.WriteHeader(http.StatusNoContent)
+		return nil
+	}
 	s.showQuery(w, describe(scope))
 	if err := s.exports.enter(r.Context(), s.Runtime, scope.Client); err != nil {
 		return err

@@ -112,6 +112,8 @@ func (s *store) List(_ context.Context, scope *chart.Scope, limit int) (*chart.L
 	return &chart.Listing{Snapshot: "snap", Series: found[:min(len(found), limit)], Release: func() { s.answers.Add(-1) }}, nil
 }
 
+func (s *store) Renew(context.Context, *chart.Scope) error { return s.err }
+
 func (s *store) Export(_ context.Context, scope *chart.Scope, begin func(string) error,
 	emit func(series.Series, []int64, []float64) error,
 ) error {

@@ -65,8 +65,18 @@ func (gw *Gateway) Export(ctx context.Context, scope *chart.Scope, begin func(sn
 }
 
 func (x *exporter) run(ctx context.Context, begin func(snapshot string) error) error {
-	q := x.q
-	for after := (series.Series{}); ; {
+	q, after := x.q, series.Series{}
+	begin = beginOnce(begin)
+	if from := q.scope.After; from != nil {
+		x.lastSeries, x.lastTime, after = from.Series, from.T, from.Series
+		if err := begin(q.token()); err != nil {
+			return err
+		}
+		if err := x.exportSeries(ctx, []series.Series{after}); err != nil {
+			return x.withUnplanned(err, true)
+		}
+	}
+	for {
 		l := q.newLister(after, x.batchNames)
 		err := x.inTurn(ctx, listCost(l.firstRound()), func(ctx context.Context) (err error) {
 			for err == nil && l.lacksNames() && l.kept < int64(x.batchNames)*wire.UsualNameBytes/2 {
@@ -77,7 +87,7 @@ func (x *exporter) run(ctx context.Context, begin func(snapshot string) error) e
 		names := slices.Clone(l.names()) // without the room that the rounds left
 		last := l.ended && len(l.found) <= x.batchNames
 		q.permit.Release()
-		if err == nil && after == (series.Series{}) {
+		if err == nil {
 			err = begin(q.token())
 		}
 		if err != nil {
@@ -94,6 +104,32 @@ func (x *exporter) run(ctx context.Context, begin func(snapshot string) error) e
 		}
 		after = names[len(names)-1]
 	}
+}
+
+func beginOnce(begin func(snapshot string) error) func(string) error {
+	begun := false
+	return func(snapshot string) error {
+		if begun {
+			return nil
+		}
+		begun = true
+		return begin(snapshot)
+	}
+}
+
+// Renew keeps the snapshot of an export for another chart.SnapshotLife.
+func (gw *Gateway) Renew(ctx context.Context, scope *chart.Scope) error {
+	q, err := gw.begin(scope)
+	if err != nil {
+		return err
+	}
+	defer q.end()
+	ctx, cancel := gw.rt.WithTimeout(ctx, q.timeout())
+	defer cancel()
+	if err := q.openSnapshot(ctx); err != nil {
+		return err
+	}
+	return gw.cfg.Home.Hold(ctx, q.cut)
 }
 
 type exporter struct {

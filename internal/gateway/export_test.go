@@ -77,3 +77,28 @@ func TestAnExportOfFilesThatAreLostMeanwhileFails(t *testing.T) {
 		}
 	})
 }
+
+func TestAnExportGoesOnAfterAPoint(t *testing.T) {
+	const count, points = 4, 30
+	w := newWorld(1, 4, 2)
+	w.addWalks("a", count, 2, 10, 10)
+	w.run(t, func() {
+		for done := 1; done <= count*points; done++ {
+			after := &chart.Place{Series: w.stored[(done-1)/points].view.Series, T: int64((done - 1) % points)}
+			next := done
+			w.nodes[0].do(func() {
+				scope := &chart.Scope{End: math.MaxInt64, After: after}
+				err := w.nodes[0].gateway.Export(context.Background(), scope, func(string) error { return nil }, func(s series.Series, t []int64, _ []float64) error {
+					if next >= count*points || s != w.stored[next/points].view.Series || t[0] != int64(next%points) {
+						w.Failf("after %d points, %v came from %d on in place of point %d", done, s, t[0], next)
+					}
+					next += len(t)
+					return nil
+				})
+				if err != nil || next != count*points {
+					w.Failf("after %d points it ended at %d, with %v", done, next, err)
+				}
+			})
+		}
+	})
+}

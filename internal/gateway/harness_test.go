@@ -176,6 +176,8 @@ func (w *world) addWalks(name string, count, slices, perSlice, head int) {
 func (n *testNode) Topology() *cluster.Topology { return n.w.topo }
 func (n *testNode) KnownCut() cluster.Cut       { return nil }
 
+func (n *testNode) Hold(context.Context, cluster.Cut) error { return nil }
+
 func (n *testNode) KeepHolding(ctx context.Context, _ cluster.Cut, _ bool) error {
 	n.w.holds++
 	defer func() { n.w.holds-- }()

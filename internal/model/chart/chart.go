@@ -51,6 +51,13 @@ type Scope struct {
 	Timeout    time.Duration
 	Reduce     Reduction // of the selectors' matches, in a listing only
 	Client     string    // groups requests for fair queueing
+	After      *Place    // of an export: the last point of one that broke off
+}
+
+// Place is one point's in an export.
+type Place struct {
+	Series series.Series
+	T      int64
 }
 
 // EverySeries is the selector of a scope that names no series.

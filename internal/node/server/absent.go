@@ -33,6 +33,10 @@ func (a absent) List(_ context.Context, scope *chart.Scope, _ int) (*chart.Listi
 	return nil, a.failure(scope)
 }
 
+func (a absent) Renew(ctx context.Context, scope *chart.Scope) error {
+	return a.Export(ctx, scope, nil, nil)
+}
+
 func (a absent) Export(_ context.Context, scope *chart.Scope, _ func(string) error, _ func(series.Series, []int64, []float64) error) error {
 	return a.failure(scope)
 }

@@ -1,0 +1,55 @@
+package client
+
+import (
+	"errors"
+	"io"
+	"net/http"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/shardline/shardline/internal/api/arrowio"
+)
+
+func TestAResumeNamesItsLastPoint(t *testing.T) {
+	next := map[string]int64{"": 0, `{"name":"power","labels":{"turbine":"T7"},"t":0}`: 1}
+	times, err := drain(t, newFakeNode(t, func(w http.ResponseWriter, r *http.Request) {
+		from, known := next[r.URL.Query().Get("after")]
+		if !known {
+			t.Errorf("resumed with %s", r.URL)
+		}
+		out := arrowio.NewWriter(w, arrowio.Header{Snapshot: "s", End: 50})
+		_ = out.WritePoints(power.canonical(), []int64{from}, []float64{0})
+		if _ = out.Flush(); from == 1 {
+			_ = out.Close()
+		}
+	}))
+	if !errors.Is(err, io.EOF) || !slices.Equal(times, []int64{0, 1}) {
+		t.Errorf("got %v, %v", times, err)
+	}
+}
+
+func TestAnOpenExportRenewsItsSnapshot(t *testing.T) {
+	renewed := make(chan struct{}, 1)
+	c := connect(t, Config{}, newFakeNode(t, func(w http.ResponseWriter, r *http.Request) {
+		if r.URL.Query().Get("renew") != "true" {
+			_ = arrowio.NewWriter(w, arrowio.Header{Snapshot: "s"}).Close()
+			return
+		}
+		select {
+		case renewed <- struct{}{}:
+		default:
+		}
+	}))
+	c.renewEvery = time.Millisecond
+	e, err := c.Export(t.Context(), Scope{})
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer e.Close()
+	select {
+	case <-renewed:
+	case <-time.After(30 * time.Second):
+		t.Error("the snapshot was not renewed")
+	}
+}
