@@ -129,6 +129,9 @@ paths:
     post:
       operationId: export
       summary: Stream raw points at one snapshot
+      parameters:
+        - {name: after, in: query, description: "The last point of an export that broke off, as JSON with name, labels and t.", schema: {type: string}}
+        - {name: renew, in: query, description: Only keep the snapshot for another 30 s., schema: {type: boolean}}
       requestBody:
         required: true
         content: {application/json: {schema: {$ref: "#/components/schemas/ExportRequest"}}}
@@ -137,6 +140,7 @@ paths:
           description: The points. A failure breaks the connection before the end-of-stream marker.
           headers: {X-Shardline-Snapshot: {schema: {type: string}}}
           content: {application/vnd.apache.arrow.stream: *binary}
+        "204": {description: The snapshot is renewed.}
         default: {$ref: "#/components/responses/Error"}
 
   /api/v1/series:
