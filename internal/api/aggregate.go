@@ -74,27 +74,30 @@ func (in *aggregateJSON) calendar() (c chart.Calendar, err error) {
 }
 
 // divide gives a request its windows. A calendar's must be listed, so where the range is open it first finds the points' ends,
-// and pins the request to that snapshot.
-func divide(ctx context.Context, querier Querier, req *chart.AggregateRequest, c chart.Calendar) (err error) {
+// and pins the request to that snapshot. release gives back the list's memory.
+func (s *server) divide(ctx context.Context, querier Querier, req *chart.AggregateRequest, c chart.Calendar) (release func(), err error) {
 	start, end := req.Start, req.End
 	if !c.Even() && (start == math.MinInt64 || end == math.MaxInt64) {
 		ends, err := querier.Fold(ctx, &fold.Request{Scope: req.Scope, Spec: fold.Spec{Reducers: fold.ReducersOf(chart.SetOf(chart.First, chart.Last))}})
 		if err != nil {
-			return err
+			return nil, err
 		}
 		ends.Release()
 		if req.Snapshot = ends.Snapshot; len(ends.Rows) == 0 {
-			return nil
+			return func() {}, nil
 		}
 		start, end = end, start
 		for _, row := range ends.Rows {
 			start, end = min(start, row.Columns[0][0].T), max(end, min(row.Columns[1][0].T, math.MaxInt64-1)+1)
 		}
 	}
-	if req.Windows, err = c.Windows(start, end); err != nil {
-		return badField("every", "%v", err)
+	var wrong error
+	release, err = s.prepare(ctx, req.Client, c.Bytes(start, end), func() { req.Windows, wrong = c.Windows(start, end) })
+	if wrong != nil {
+		release()
+		return nil, badField("every", "%v", wrong)
 	}
-	return nil
+	return release, err
 }
 
 // parseNanos reads a positive duration, or a positive integer of nanoseconds.
@@ -131,10 +134,12 @@ func (s *server) aggregate(w *response, r *http.Request) error {
 	}
 	req.Client = w.client
 	s.showQuery(w, describe(&req.Scope))
-	if err := divide(r.Context(), querier, req, calendar); err != nil {
+	release, err := s.divide(r.Context(), querier, req, calendar)
+	if err != nil {
 		return withUnreachable(err, &req.Scope)
 	}
 	answer, err := querier.Aggregate(r.Context(), req)
+	release()
 	if err != nil {
 		return withUnreachable(err, &req.Scope)
 	}

@@ -4,6 +4,7 @@ import (
 	"encoding/json"
 	"fmt"
 	"reflect"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -67,6 +68,15 @@ func TestInfluxQLClipsTheGridToWhere(t *testing.T) {
 		grid, _ := chart.GridOf(method, start*second, end*second, 1500)
 		picksT, picksV := reference.OnGrid(method, times, values, grid, 1500)
 		picksT, picksV = reference.Clip(picksT, picksV, start*second, end*second)
+		inT, inV := reference.Clip(times, values, start*second, end*second)
+		if method == chart.M4 {
+			picksT, picksV = reference.OnGrid(method, inT, inV, grid, 1500)
+		}
+		for _, i := range []int{0, len(inT) - 1} {
+			if at, picked := slices.BinarySearch(picksT, inT[i]); !picked {
+				picksT, picksV = slices.Insert(picksT, at, inT[i]), slices.Insert(picksV, at, inV[i])
+			}
+		}
 		var want [][]any
 		row := func(at int64, v any) { want = append(want, []any{time.Unix(0, at).UTC().Format(time.RFC3339Nano), v}) }
 		for i, at := range picksT {

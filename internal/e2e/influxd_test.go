@@ -107,6 +107,9 @@ func (s *site) askByGroup(server, statement string) ([]influxTable, string) {
 
 var groupLimit = regexp.MustCompile(` S(LIMIT|OFFSET) \d+`)
 
+// rowKey orders the rows of one time. InfluxDB gives "" for a tag that a subquery's group lacks, and null elsewhere.
+func rowKey(row []any) string { return strings.ReplaceAll(fmt.Sprint(row), "<nil>", "") }
+
 // differs returns the first difference beyond rounding, or "".
 func differs(got, want []influxTable) string {
 	if len(got) != len(want) {
@@ -122,14 +125,14 @@ func differs(got, want []influxTable) string {
 				for to < len(rows) && rows[to][0] == rows[from][0] {
 					to++
 				}
-				slices.SortFunc(rows[from:to], func(x, y []any) int { return cmp.Compare(fmt.Sprint(x), fmt.Sprint(y)) })
+				slices.SortFunc(rows[from:to], func(x, y []any) int { return cmp.Compare(rowKey(x), rowKey(y)) })
 			}
 		}
 		for k, row := range a.Values {
 			if !slices.EqualFunc(row, b.Values[k], func(x, y any) bool {
 				u, isNumber := x.(float64)
 				v, alsoNumber := y.(float64)
-				return x == y || isNumber && alsoNumber && math.Abs(u-v) <= 1e-11*max(math.Abs(v), 100)
+				return x == y || x == nil && y == "" || isNumber && alsoNumber && math.Abs(u-v) <= 1e-11*max(math.Abs(v), 100)
 			}) {
 				return fmt.Sprintf("the row %v in %v, want %v", row, a.Tags, b.Values[k])
 			}
@@ -144,6 +147,11 @@ var (
 )
 
 func TestStatementsAgreeWithInfluxd(t *testing.T) {
+	compareWithInfluxd(t, *statementCount, slices.Concat(oddStatements, oddFunctions), anyStatement)
+}
+
+// compareWithInfluxd asks both for so many statements: the odd ones, and then random ones.
+func compareWithInfluxd(t *testing.T, statements int, odd []string, random func(*rand.Rand) string) {
 	if _, err := exec.LookPath("influxd"); err != nil {
 		t.Skip("influxd is not installed")
 	}
@@ -151,17 +159,16 @@ func TestStatementsAgreeWithInfluxd(t *testing.T) {
 	ours, theirs := s.URLs()[0], s.startInfluxd()
 	s.askInflux(theirs, "CREATE DATABASE farm")
 	for i, season := range seasons {
-		lines := farmLines(rng, season) + oddLines
+		lines := farmLines(rng, season) + oddLines + fmt.Sprintf("scada,turbine=T2 diesel=200 %d\n", seasons[0].UnixNano())
 		s.postInflux(ours+"/write?db=farm", lines)
 		s.postInflux(theirs+"/write?db=farm", lines)
 		if i == 0 {
 			s.check(s.client.Seal(t.Context()))
 		}
 	}
-	statements, wrong, answered := *statementCount, 0, 0
-	odd := slices.Concat(oddStatements, oddFunctions)
+	wrong, answered := 0, 0
 	for i := range statements {
-		statement := anyStatement(rng)
+		statement := random(rng)
 		if i < len(odd) {
 			statement = odd[i]
 		}

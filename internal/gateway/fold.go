@@ -104,7 +104,11 @@ func (all *quotes) add(quote *wire.Quote) error {
 func (f *folding) price(all *quotes) (cost admission.Cost, values int, err error) {
 	price := fold.Price{Bytes: all.bytes}
 	for _, g := range all.groups {
+		if f.plan.Bridges() && g.series > 1 && !f.q.topo.Has(cluster.Release5) { // an older node would leave out lines
+			return cost, 0, cluster.Errorf(cluster.BadRequest, "time_weighted_mean of several series with by and every works once every node has been upgraded")
+		}
 		price.Add(f.plan, g.size, g.series == 1)
+		all.work += f.plan.BridgeWork(g.size, g.series)
 	}
 	for _, h := range f.homes {
 		for _, part := range h.quote.Groups {

@@ -21,7 +21,7 @@ type folding struct {
 	homes     []*foldHome
 	collector *fold.Collector
 	allowance int64
-	received  int64 // bytes of sheets
+	received  int64 // bytes of sheets and ends
 }
 
 // foldHome is a home group's part.
@@ -170,6 +170,7 @@ func (f *folding) collect(h *foldHome, folded *wire.Folded) error {
 		f.collector.Add(h.groups[sheet.Group], sheet.Data)
 		f.received += int64(len(sheet.Data))
 	}
+	f.received += int64(len(folded.Ends)) * fold.EndsBytes
 	for _, e := range folded.Ends {
 		ends := fold.Ends{First: chart.Point{T: e.FirstT, V: e.FirstV}, Last: chart.Point{T: e.LastT, V: e.LastV}}
 		f.collector.AddEnds(h.groups[e.Group], uint64(h.ask.Group)<<32|uint64(e.ID), ends)

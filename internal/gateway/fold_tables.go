@@ -29,9 +29,11 @@ func (gw *Gateway) aggregateByFold(ctx context.Context, req *chart.AggregateRequ
 		}
 		out.Rows, answer.Rows[k] = append(out.Rows, chart.Row{Series: row.Series, From: from, To: int32(len(out.T))}), fold.Row{}
 	}
-	if !req.Grouped {
-		out.Rows = withExactRows(out.Rows, req.Exact)
+	named := req.Exact
+	if req.Grouped {
+		named = chart.Reduction{Keep: req.By, Others: chart.DropOthers}.Apply(nil, named)
 	}
+	out.Rows = withExactRows(out.Rows, named)
 	return out, nil
 }
 

@@ -44,18 +44,23 @@ func (s *session) selectAggregates(ctx context.Context, q *tableSelect) ([]table
 	var names []string
 	widest := q.sel
 	for _, in := range q.list.inputs {
-		if start, end := a.rangeOf(&in); !in.tag {
+		if start, end := a.rangeOf(&in, len(in.stages)); !in.tag {
 			names, widest.start, widest.end = append(names, in.name), min(widest.start, start), max(widest.end, end)
 		}
+	}
+	if err := a.refuseTopByField(ctx); err != nil {
+		return nil, err
 	}
 	start, err := a.zonedStart(ctx, widest, names)
 	if err != nil || start >= widest.end {
 		return nil, err
 	}
-	a.windows, err = q.interval.windows(start, widest.end, q.st.Location)
+	var release func()
+	a.windows, release, err = s.windows(ctx, q.interval, start, widest.end, q.st.Location)
 	if err != nil {
 		return nil, err
 	}
+	defer release()
 	for _, question := range a.questions() {
 		if err := a.ask(ctx, question); err != nil {
 			return nil, err
@@ -67,16 +72,40 @@ func (s *session) selectAggregates(ctx context.Context, q *tableSelect) ([]table
 	return a.groups.tables(q, a.columns)
 }
 
-// rangeOf returns the statement's range, with a window more for each stage that looks back. A subquery stays within the outer range.
-func (a *aggregation) rangeOf(in *input) (start, end int64) {
+// refuseTopByField fails for top(a, b, 3) if b is a field, which would be taken for a tag that no series has.
+func (a *aggregation) refuseTopByField(ctx context.Context) error {
+	in := &a.list.inputs[0]
+	fields, err := a.session.fieldsAmong(ctx, a.sel.wholeWeeks(), in.untyped)
+	if len(fields) > 0 {
+		return refuse("%s() takes tags after its field, and %q is a field; for a tag of that name write %[2]q::tag", in.reducer.Op, fields[0])
+	}
+	return err
+}
+
+// reach returns the most windows before its range whose points InfluxDB reads for a statement: one, or as many as a moving average has.
+func (a *aggregation) reach() int {
+	most := int64(1)
+	for _, in := range a.list.inputs {
+		for _, s := range in.stages {
+			if s.takes == someValues {
+				most = max(most, min(s.argument, maxTerms))
+			}
+		}
+	}
+	return int(most)
+}
+
+// rangeOf returns the statement's range, with a window more for each stage that looks back, up to so many. A subquery stays within
+// the outer range.
+func (a *aggregation) rangeOf(in *input, most int) (start, end int64) {
 	start, end = a.sel.start, a.sel.end
 	for _, s := range in.stages {
 		switch every := int64(a.interval.every); {
-		case !s.looksBack || in.reducer == allPoints:
+		case !s.looksBack || in.reducer == allPoints || most == 0:
 		case a.descending:
-			end = min(end, math.MaxInt64-every) + every
+			end, most = min(end, math.MaxInt64-every)+every, most-1
 		default:
-			start = max(start, math.MinInt64+every) - every
+			start, most = max(start, math.MinInt64+every)-every, most-1
 		}
 	}
 	if a.outer != nil {
@@ -85,7 +114,7 @@ func (a *aggregation) rangeOf(in *input) (start, end int64) {
 	return start, end
 }
 
-// findFields completes a.fields. A field that the sources lack stays null under fill(number), so a wrong name does not read as 0.
+// findFields completes a.fields. Under fill(number), a function whose type is its field's stays null if the sources lack that field.
 func (a *aggregation) findFields(ctx context.Context, names []string) error {
 	if a.fill.option != ql.NumberFill || len(a.groups) == 0 {
 		return nil
@@ -98,14 +127,18 @@ func (a *aggregation) findFields(ctx context.Context, names []string) error {
 	return err
 }
 
-// zonedStart returns where windows must be worked out from. A zone's cannot reach back to the start of time.
+// zonedStart returns where windows must be worked out from. A zone's cannot reach back to the start of time, and a subquery's
+// first row may lie before the range.
 func (a *aggregation) zonedStart(ctx context.Context, sel selection, names []string) (int64, error) {
-	if sel.start > math.MinInt64 || a.interval.every == 0 || a.st.Location == nil {
+	if sel.start > math.MinInt64 && sel.from == nil || a.interval.every == 0 || a.st.Location == nil {
 		return sel.start, nil
 	}
 	sel.where = condition{}
 	rows, err := a.session.fold(ctx, sel, names, fold.Spec{Reducers: fold.ReducersOf(chart.SetOf(chart.First))})
-	start := sel.end
+	start := sel.start
+	if start == math.MinInt64 {
+		start = sel.end
+	}
 	for _, row := range rows {
 		start = min(start, row.Columns[0][0].T)
 	}
@@ -126,11 +159,11 @@ func (a *aggregation) questions() []*question {
 		raw        bool
 	}
 	var passes []pass
-	inputs := map[pass][]int{}
+	inputs, reach := map[pass][]int{}, a.reach()
 	for i := range a.list.inputs {
 		if in := &a.list.inputs[i]; !in.tag {
 			p := pass{name: in.name, raw: in.reducer == allPoints}
-			if p.start, p.end = a.rangeOf(in); inputs[p] == nil {
+			if p.start, p.end = a.rangeOf(in, reach); inputs[p] == nil {
 				passes = append(passes, p)
 			}
 			inputs[p] = append(inputs[p], i)
@@ -139,7 +172,7 @@ func (a *aggregation) questions() []*question {
 	var all []*question
 	known := map[string]*question{}
 	for _, p := range passes {
-		spec := fold.Spec{By: append([]string{measurementLabel}, a.keys...)}
+		spec := fold.Spec{By: a.sel.groupLabels(a.keys)}
 		var columns [][]int
 		for _, i := range inputs[p] {
 			in := &a.list.inputs[i]
@@ -173,6 +206,9 @@ func (a *aggregation) ask(ctx context.Context, q *question) error {
 	if err != nil {
 		return err
 	}
+	if err := refuseTwoUnnamed(rows); err != nil {
+		return err
+	}
 	for _, row := range rows {
 		a.fields[row.Series.Name] = true
 		g, err := a.groups.of(a.tableSelect, row.Series)
@@ -192,7 +228,7 @@ func (a *aggregation) ask(ctx context.Context, q *question) error {
 }
 
 // columns returns the times and the inputs of one group.
-func (a *aggregation) columns(members []reduced) (t []int64, inputs []cells, err error) {
+func (a *aggregation) columns(members []reduced) (f frame, err error) {
 	all := make([]points, len(a.list.inputs))
 	if op := a.list.inputs[0].reducer.Op; op == fold.Top || op == fold.Bottom {
 		a.best(all, members)
@@ -203,21 +239,21 @@ func (a *aggregation) columns(members []reduced) (t []int64, inputs []cells, err
 	}
 	for i := range all {
 		if all[i], err = a.rows(all[i], &a.list.inputs[i]); err != nil {
-			return nil, nil, err
+			return f, err
 		}
 	}
-	t = unite(all, a.descending)
+	t := unite(all, a.descending)
 	if err := a.session.spend(len(t), len(all)); err != nil {
-		return nil, nil, err
+		return f, err
 	}
 	for i, p := range all {
 		in, absent := &a.list.inputs[i], math.NaN()
-		if in.whole || a.fields[in.name] {
+		if in.hasOwnType() || a.fields[in.name] {
 			absent = whole(a.fill.number, in.whole)
 		}
 		c := cells{v: p.at(t, a.descending, absent)}
 		if a.fill.option == ql.PreviousFill && len(p.t) < len(t) { // the rows that only other inputs have
-			a.fill.apply(c.v, false)
+			a.fill.apply(c.v, false, false)
 		}
 		if in.tag {
 			for _, place := range c.v {
@@ -225,9 +261,10 @@ func (a *aggregation) columns(members []reduced) (t []int64, inputs []cells, err
 			}
 			c.v = nil
 		}
-		inputs = append(inputs, c)
+		f.inputs = append(f.inputs, c)
 	}
-	return t, inputs, nil
+	f.t = t
+	return f, nil
 }
 
 // points gives an input's values the times that InfluxDB shows for them.
@@ -235,9 +272,15 @@ func (a *aggregation) points(in *input, values []fold.Value) (p points) {
 	op, single := in.reducer.Op, a.windows.Single()
 	if op == fold.Distinct {
 		values = slices.Clone(values)
-		slices.SortStableFunc(values, func(a, b fold.Value) int { return cmp.Compare(a.T, b.T) })
+		within := 1
+		if a.descending { // the windows will be reversed, and their values are to stay in order
+			within = -1
+		}
+		slices.SortStableFunc(values, func(a, b fold.Value) int {
+			return cmp.Or(cmp.Compare(a.Window, b.Window), within*cmp.Compare(a.T, b.T))
+		})
 	}
-	for i, v := range values {
+	for _, v := range values {
 		t := v.Window
 		switch {
 		case in.reducer == allPoints, single && reducers[op].selects && a.list.functions == 1:
@@ -246,10 +289,8 @@ func (a *aggregation) points(in *input, values []fold.Value) (p points) {
 			t = 0
 		case single:
 			t = a.sel.start
-		case t == math.MinInt64 && len(a.windows.Edges) > 0: // a subquery's row from before all windows
-			continue
 		}
-		if op != fold.Integral || i+1 < len(values) || v.T != t { // no line reaches into a window that ends the points at its start
+		if op != fold.Integral || !single || v.T != t { // InfluxDB drops a window that ends the points at its start
 			p.t, p.v = append(p.t, t), append(p.v, v.V)
 		}
 	}
@@ -297,7 +338,11 @@ func (a *aggregation) rows(p points, in *input) (points, error) {
 	if len(p.t) == 0 {
 		return p, nil
 	}
-	first, end := a.rangeOf(in)
+	if err := in.refuseSharedTimes(p); err != nil {
+		return p, err
+	}
+	start, end := a.rangeOf(in, len(in.stages))
+	first := start
 	if first == math.MinInt64 || p.t[0] < first {
 		first = p.t[0]
 	}
@@ -313,8 +358,10 @@ func (a *aggregation) rows(p points, in *input) (points, error) {
 		if a.descending {
 			slices.Reverse(t)
 		}
-		p = points{t, p.at(t, a.descending, math.NaN())}
-		a.fill.apply(p.v, in.counts())
+		filled := points{t, p.at(t, a.descending, math.NaN())}
+		a.fill.apply(filled.v, in.counts(), in.wholeWindows)
+		start, _ = a.windows.Of(start)
+		p = filled.from(start, p, a.descending)
 	}
 	made := len(p.t)
 	if err := a.session.spendWork(made, stageNanos*int64(len(in.stages))); err != nil {

@@ -26,6 +26,8 @@ type table struct {
 	t     []int64
 	cells []cells // of the other columns
 	zone  *time.Location
+	// devices is as in frame, for a subquery.
+	devices []int
 }
 
 // cells is a column of numbers or of tags. NaN and "" stand for null.
@@ -35,9 +37,13 @@ type cells struct {
 }
 
 func writeError(w http.ResponseWriter, status int, message string) {
+	writeJSON(w, status, map[string]string{"error": message})
+}
+
+func writeJSON(w http.ResponseWriter, status int, body any) {
 	w.Header().Set("Content-Type", "application/json")
 	w.WriteHeader(status)
-	_, _ = w.Write(append(marshal(map[string]string{"error": message}), '\n'))
+	_, _ = w.Write(append(marshal(body), '\n'))
 }
 
 // marshal encodes strings, numbers and collections of them, which cannot fail.

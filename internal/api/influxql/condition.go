@@ -13,6 +13,7 @@ import (
 type condition struct {
 	formula  formula.Formula
 	operands []fold.Operand
+	integers map[string]bool // among a subquery's columns
 }
 
 // comparesValues reports whether an expression compares numbers, and not a tag with text.
@@ -65,7 +66,7 @@ func (c *condition) test(e ql.Expr) (term, error) {
 	case *ql.BinaryExpr:
 		side := c.test
 		if comparesValues(e) {
-			side = func(e ql.Expr) (term, error) { return compile(e, c.value) }
+			side = func(e ql.Expr) (term, error) { return compileBy(applyInWhere, e, c.value) }
 		} else if e.Op != ql.AND && e.Op != ql.OR {
 			tag, err := comparison(e)
 			if err != nil {
@@ -91,11 +92,31 @@ func (c *condition) value(e ql.Expr) (term, error) {
 		}
 		return numberTerm(0, true), nil
 	case *ql.VarRef:
-		if e.Type != ql.Tag && e.Val != "" {
-			return c.operand(fold.Operand{Field: e.Val}), nil
+		if e.Val == "" || !slices.Contains([]ql.DataType{ql.Unknown, ql.AnyField, ql.Float, ql.Boolean, ql.Integer}, e.Type) {
+			break
 		}
+		t := c.operand(fold.Operand{Field: e.Val})
+		if e.Type == ql.Integer {
+			return truncated(t), nil
+		}
+		t.whole = c.integers[e.Val] && e.Type != ql.Float
+		return t, nil
 	}
 	return term{}, unsupportedCondition(e)
+}
+
+// truncated cuts off a term's fraction.
+func truncated(t term) term {
+	t.whole = false
+	return term{apply("-", t, apply("%", t, numberTerm(1, false))).Formula, true}
+}
+
+// applyInWhere is apply, except that integers divide to an integer, as they do in InfluxDB's conditions.
+func applyInWhere(op string, args ...term) term {
+	if op != "/" || !args[0].whole || !args[1].whole || len(args[0].Formula)+len(args[1].Formula) > maxTerms { // which is refused
+		return apply(op, args...)
+	}
+	return truncated(apply(op, args...))
 }
 
 func (c *condition) operand(o fold.Operand) term {

@@ -34,7 +34,7 @@ func (s schema) MapType(_ *ql.Measurement, name string) ql.DataType {
 }
 
 // expand returns the statement with its wildcards and patterns spelt out, and each name typed as a field or a tag.
-// As in InfluxDB, neither depends on WHERE, so a panel's columns stay the same.
+// As in InfluxDB, the tags do not depend on WHERE, and the fields are those of the weeks that the range touches.
 func (s *session) expand(ctx context.Context, st *ql.SelectStatement, sel selection) (*ql.SelectStatement, error) {
 	known := schema{fields: map[string]ql.DataType{}, tags: map[string]struct{}{}}
 	st.RewriteTimeFields()
@@ -47,10 +47,18 @@ func (s *session) expand(ctx context.Context, st *ql.SelectStatement, sel select
 			return nil, err
 		}
 		for _, one := range found {
-			known.fields[one.Name] = ql.Float
 			for key := range tags(one.Device) {
 				known.tags[key] = struct{}{}
 			}
+		}
+		if weeks := sel.wholeWeeks(); weeks.start > math.MinInt64 || weeks.end < math.MaxInt64 {
+			weeks.labels = sel.sources
+			if found, err = s.list(ctx, weeks, chart.Reduction{Others: chart.DropOthers}); err != nil {
+				return nil, err
+			}
+		}
+		for _, one := range found {
+			known.fields[one.Name] = ql.Float
 		}
 	}
 	if err := checkExpansion(st, known); err != nil {

@@ -59,6 +59,20 @@ func (p points) at(times []int64, descending bool, absent float64) []float64 {
 	return values
 }
 
+// from drops the filled windows before a start, where a subquery's early row has brought them. It keeps those that were found.
+func (p points) from(start int64, found points, descending bool) points {
+	if min(p.t[0], p.t[len(p.t)-1]) >= start {
+		return p
+	}
+	kept, values := points{}, found.at(p.t, descending, math.NaN())
+	for i, t := range p.t {
+		if t >= start || !math.IsNaN(values[i]) {
+			kept.t, kept.v = append(kept.t, t), append(kept.v, p.v[i])
+		}
+	}
+	return kept
+}
+
 // unite returns the times of all inputs in their direction, each as often as any one input has it.
 func unite(all []points, descending bool) (times []int64) {
 	for _, p := range all {
@@ -81,15 +95,15 @@ func unite(all []points, descending bool) (times []int64) {
 	return times
 }
 
-// apply fills the nulls of an input, which has a value for each window. Counts stay whole numbers.
-func (f filling) apply(v []float64, counts bool) {
+// apply fills the nulls of an input, which has a value for each window. A count is 0 there, and integers stay whole numbers.
+func (f filling) apply(v []float64, counts, integers bool) {
 	before := -1
 	for i := range v {
 		switch {
 		case !math.IsNaN(v[i]):
 			for k := before + 1; k < i && before >= 0 && f.option == ql.LinearFill; k++ {
 				slope := (v[i] - v[before]) / float64(i-before)
-				v[k] = whole(float64(slope*float64(k-before))+v[before], counts) // the conversion forbids a fused multiply-add
+				v[k] = whole(float64(slope*float64(k-before))+v[before], integers) // the conversion forbids a fused multiply-add
 			}
 			before = i
 		case f.option == ql.PreviousFill && before >= 0:
@@ -97,13 +111,13 @@ func (f filling) apply(v []float64, counts bool) {
 		case f.option == ql.NullFill && counts:
 			v[i] = 0
 		default:
-			v[i] = whole(f.number, counts)
+			v[i] = whole(f.number, integers)
 		}
 	}
 }
 
-func whole(v float64, counts bool) float64 {
-	if counts {
+func whole(v float64, integer bool) float64 {
+	if integer {
 		return math.Trunc(v) + 0 // not -0
 	}
 	return v

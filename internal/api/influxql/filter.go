@@ -7,7 +7,6 @@ import (
 	"regexp"
 	"regexp/syntax"
 	"slices"
-	"strconv"
 	"strings"
 	"time"
 
@@ -37,9 +36,9 @@ var everything = filter{nil}
 
 func matcher(label, op, value string) filter {
 	if label != series.NameLabel {
-		label = strconv.Quote(label)
+		label = series.Quote(label)
 	}
-	return filter{{label + op + strconv.Quote(value)}}
+	return filter{{label + op + series.Quote(value)}}
 }
 
 // unanchored rewrites an InfluxQL pattern, which may match anywhere, as a selector's, which must match all.
@@ -86,8 +85,8 @@ func (f filter) and(g filter) filter {
 
 // named matches a database or a measurement by the name that InfluxQL knows it by.
 func named(label, name string) filter {
-	if name == unnamed {
-		name = ""
+	if name == unnamed { // which a client that reads it may also write to
+		return matcher(label, "=~", "|"+unnamed)
 	}
 	return matcher(label, "=", name)
 }
@@ -124,6 +123,7 @@ type selection struct {
 	sources    filter // labels, without WHERE
 	where      condition
 	from       *subquery // nil for the store
+	unnamed    bool      // FROM names only that measurement
 }
 
 func (s *session) choose(ctx context.Context, c clauses) (selection, error) {
@@ -131,25 +131,17 @@ func (s *session) choose(ctx context.Context, c clauses) (selection, error) {
 	if err != nil {
 		return selection{}, err
 	}
-	if _, err := timeIn(c.where); err != nil {
-		return selection{}, err
-	}
-	rest, span, err := ql.ConditionExpr(c.where, &ql.NowValuer{Now: s.now, Location: c.zone})
+	rest, start, end, err := s.takeTime(ctx, c.where, c.zone)
 	if err != nil {
-		return selection{}, refuse("WHERE: %v", err)
+		return selection{}, err
 	}
 	ql.WalkFunc(rest, putTagFirst)
 	conditions, err := tagFilter(rest)
 	if err != nil {
 		return selection{}, err
 	}
-	sel := selection{labels: sources.and(conditions), sources: sources, from: c.subquery, start: math.MinInt64, end: math.MaxInt64}
-	if !span.Min.IsZero() {
-		sel.start = nanos(span.Min)
-	}
-	if !span.Max.IsZero() {
-		sel.end = nanos(span.Max.Add(time.Nanosecond)) // InfluxQL's ranges include their end
-	}
+	sel := selection{labels: sources.and(conditions), sources: sources, from: c.subquery, start: start, end: end, unnamed: onlyUnnamed(c.from)}
+	sel.where.integers = c.subquery.integers()
 	if err := sel.where.require(rest); err != nil {
 		return selection{}, err
 	}
@@ -244,7 +236,7 @@ func (s *session) scope(sel selection) (*chart.Scope, error) {
 	if len(sel.labels) == 0 || sel.start >= sel.end {
 		return nil, nil
 	}
-	scope := &chart.Scope{Start: sel.start, End: sel.end, Timeout: chart.DefaultTimeout, Client: s.client}
+	scope := &chart.Scope{Start: sel.start, End: sel.end, Timeout: chart.DefaultTimeout, Client: s.front.Client()}
 	var budget selector.Budget
 	for _, matchers := range sel.labels {
 		text := "{" + strings.Join(matchers, ",") + "}"

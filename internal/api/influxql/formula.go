@@ -41,6 +41,10 @@ func apply(op string, args ...term) term {
 
 // compile translates numbers, arithmetic and mathematical functions, and leaves all else to leaf.
 func compile(e ql.Expr, leaf func(ql.Expr) (term, error)) (term, error) {
+	return compileBy(apply, e, leaf)
+}
+
+func compileBy(apply func(string, ...term) term, e ql.Expr, leaf func(ql.Expr) (term, error)) (term, error) {
 	var op string
 	var args []ql.Expr
 	switch e := e.(type) {
@@ -51,7 +55,7 @@ func compile(e ql.Expr, leaf func(ql.Expr) (term, error)) (term, error) {
 	case *ql.UnsignedLiteral:
 		return numberTerm(float64(e.Val), true), nil
 	case *ql.ParenExpr:
-		return compile(e.Expr, leaf)
+		return compileBy(apply, e.Expr, leaf)
 	case *ql.BinaryExpr:
 		if !slices.Contains([]ql.Token{ql.ADD, ql.SUB, ql.MUL, ql.DIV, ql.MOD}, e.Op) {
 			return term{}, refuse("the operator %s is not supported in %.200s: use +, -, *, / or %%", e.Op, e.String())
@@ -70,7 +74,7 @@ func compile(e ql.Expr, leaf func(ql.Expr) (term, error)) (term, error) {
 	terms := make([]term, len(args))
 	for i, arg := range args {
 		var err error
-		if terms[i], err = compile(arg, leaf); err != nil {
+		if terms[i], err = compileBy(apply, arg, leaf); err != nil {
 			return term{}, err
 		}
 	}

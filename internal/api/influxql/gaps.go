@@ -19,16 +19,6 @@ func visibleGap(req chart.Request, now time.Time) int64 {
 	return req.VisibleGap()
 }
 
-// clip keeps a line's picks in [start, end), and the gaps between those.
-func clip(line *chart.Line, start, end int64) {
-	from, _ := slices.BinarySearch(line.T, start)
-	to, _ := slices.BinarySearch(line.T, end)
-	line.T, line.V = line.T[from:to], line.V[from:to]
-	line.Gaps = slices.DeleteFunc(line.Gaps, func(g chart.Gap) bool {
-		return from == to || g.BeforeT < line.T[0] || g.AfterT > line.T[len(line.T)-1]
-	})
-}
-
 // withNulls returns a line's picks with a NaN in the middle of each gap.
 func withNulls(line chart.Line) ([]int64, []float64) {
 	if len(line.Gaps) == 0 {

@@ -4,12 +4,10 @@ package influxql
 
 import (
 	"context"
-	"encoding/json"
-	"fmt"
 	"io"
 	"net/http"
 	"regexp"
-	"strings"
+	"sync"
 	"time"
 
 	ql "github.com/influxdata/influxql"
@@ -32,6 +30,9 @@ type Front interface {
 	Client() string
 	// Show tells operators what the request asks for.
 	Show(asks string)
+	// Prepare runs a step that comes before any question to the store, and takes about so much memory until release.
+	// It fails if the node is overloaded.
+	Prepare(ctx context.Context, bytes int64, step func()) (release func(), err error)
 	// Stream sends what encode writes, and calls release as soon as that is done, however slow the reader is.
 	Stream(encode func(io.Writer), release func())
 }
@@ -41,6 +42,11 @@ type plainFront struct{ w io.Writer }
 
 func (plainFront) Client() string { return "" }
 func (plainFront) Show(string)    {}
+
+func (plainFront) Prepare(_ context.Context, _ int64, step func()) (func(), error) {
+	step()
+	return func() {}, nil
+}
 
 func (p plainFront) Stream(encode func(io.Writer), release func()) {
 	encode(p.w)
@@ -55,7 +61,7 @@ type handler struct{ store Store }
 // session runs the statements of one request, all at one snapshot and one value of now().
 type session struct {
 	store    reader
-	client   string
+	front    Front
 	database string
 	policy   string
 	now      time.Time
@@ -68,25 +74,39 @@ type session struct {
 
 func (h handler) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	r.Body = http.MaxBytesReader(w, r.Body, 4*maxQueryBytes) // room for URL escapes
-	query, unit, err := parseRequest(r)
-	if err != nil {
-		writeError(w, http.StatusBadRequest, err.Error())
-		return
-	}
 	front, ok := w.(Front)
 	if !ok {
 		front = plainFront{w}
 	}
+	req, err := readRequest(r)
+	if err != nil {
+		writeError(w, http.StatusBadRequest, err.Error())
+		return
+	}
+	var query *ql.Query
+	release, busy := front.Prepare(r.Context(), req.bytes, func() { query, err = req.parse() })
+	if busy != nil {
+		writeRetry(w, cluster.AsError(busy))
+		return
+	}
+	release = sync.OnceFunc(release)
+	defer release()
+	if err != nil {
+		writeError(w, http.StatusBadRequest, err.Error())
+		return
+	}
 	front.Show(password.ReplaceAllString(r.FormValue("q"), "$1"))
-	s := &session{store: reader{store: h.store}, client: front.Client(), database: r.FormValue("db"), policy: r.FormValue("rp"), now: time.Now()}
+	s := &session{store: reader{store: h.store}, front: front, database: r.FormValue("db"), policy: r.FormValue("rp"), now: time.Now()}
 	defer s.store.giveBack()
 
 	var results []result
 	for _, statement := range query.Statements {
 		tables, err := s.run(r.Context(), statement)
-		if cluster.Is(err, cluster.Unavailable) || cluster.Is(err, cluster.Overloaded) {
-			w.Header().Set("Retry-After", "1")
-			writeError(w, http.StatusServiceUnavailable, describe(cluster.AsError(err)))
+		if s.store.outage.err != nil {
+			continue
+		}
+		if cluster.Is(err, cluster.Overloaded) {
+			writeRetry(w, cluster.AsError(err))
 			return
 		}
 		if err == nil {
@@ -101,55 +121,16 @@ func (h handler) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 		}
 		results = append(results, result{tables: tables, err: err})
 	}
+	if s.store.outage.err != nil {
+		writeRetry(w, s.store.outage.err)
+		return
+	}
+	release()
 	w.Header().Set("Content-Type", "application/json")
-	front.Stream(func(out io.Writer) { writeResults(out, results, unit) }, func() {
+	front.Stream(func(out io.Writer) { writeResults(out, results, req.unit) }, func() {
 		results = nil
 		s.store.giveBack()
 	})
-}
-
-// epochUnits maps the epoch parameter to the unit of times in the answer. Zero means RFC 3339.
-var epochUnits = map[string]time.Duration{
-	"": 0, "rfc3339": 0, "n": time.Nanosecond, "ns": time.Nanosecond,
-	"u": time.Microsecond, "µ": time.Microsecond, "us": time.Microsecond,
-	"ms": time.Millisecond, "s": time.Second, "m": time.Minute, "h": time.Hour,
-}
-
-func parseRequest(r *http.Request) (*ql.Query, time.Duration, error) {
-	if err := r.ParseForm(); err != nil {
-		return nil, 0, fmt.Errorf("read the request: %w", err)
-	}
-	text := r.FormValue("q")
-	if len(text) > maxQueryBytes {
-		return nil, 0, fmt.Errorf("the query is %d bytes long, and the limit is %d", len(text), maxQueryBytes)
-	}
-	unit, ok := epochUnits[r.FormValue("epoch")]
-	if !ok {
-		return nil, 0, fmt.Errorf("epoch %q is not one of ns, u, ms, s, m and h", r.FormValue("epoch"))
-	}
-	var values map[string]any
-	if params := r.FormValue("params"); params != "" {
-		decoder := json.NewDecoder(strings.NewReader(params))
-		decoder.UseNumber()
-		if err := decoder.Decode(&values); err != nil {
-			return nil, 0, fmt.Errorf("params is not a JSON object: %w", err)
-		}
-	}
-	if err := price(text, values); err != nil {
-		return nil, 0, err
-	}
-	parser := ql.NewParser(strings.NewReader(text))
-	parser.SetParams(values)
-	query, err := parser.ParseQuery()
-	switch {
-	case err != nil:
-		return nil, 0, fmt.Errorf("error parsing query: %w", err)
-	case len(query.Statements) == 0:
-		return nil, 0, fmt.Errorf("missing required parameter %q", "q")
-	case len(query.Statements) > maxStatements:
-		return nil, 0, fmt.Errorf("the query has %d statements, and the limit is %d", len(query.Statements), maxStatements)
-	}
-	return query, unit, nil
 }
 
 func (s *session) run(ctx context.Context, statement ql.Statement) ([]table, error) {
@@ -182,18 +163,4 @@ func (s *session) run(ctx context.Context, statement ql.Statement) ([]table, err
 
 func refuse(format string, args ...any) error {
 	return cluster.Errorf(cluster.BadRequest, format, args...)
-}
-
-// describe puts the unreachable ranges into the message, since InfluxDB's clients show nothing else.
-func describe(e *cluster.Error) string {
-	const shown = 5
-	text := string(e.Code) + ": " + e.Message
-	for _, gap := range e.Unreachable[:min(len(e.Unreachable), shown)] {
-		text += fmt.Sprintf("; %s from %s to %s", gap.Series,
-			time.Unix(0, gap.Start).UTC().Format(time.RFC3339), time.Unix(0, gap.End).UTC().Format(time.RFC3339))
-	}
-	if len(e.Unreachable) > shown {
-		text += fmt.Sprintf("; and %d more ranges", len(e.Unreachable)-shown)
-	}
-	return text
 }

@@ -19,8 +19,10 @@ type input struct {
 	tag     bool
 	reducer fold.Reducer
 	per     []string // tags of top and bottom: each of their combinations gives one point at most
+	untyped []string // those that are not written as tags
 	stages  []stage
-	whole   bool
+	// InfluxDB would have integers: from the reducer, and in the end.
+	wholeWindows, whole bool
 }
 
 // allPoints is the reducer of stages that are applied to a raw field.
@@ -30,15 +32,17 @@ var allPoints = fold.Reducer{Op: fold.Earliest, Arg: math.MaxInt32}
 type trait struct {
 	selects  bool // its value is a point, whose time it shows if it stands alone with no windows
 	unfilled bool
+	floats   bool // whatever its field's type
 	alone    bool // it has several rows for a window, so no other function may stand beside it
 	argument string
 }
 
 var reducers = map[fold.Op]trait{
-	"count": {}, "sum": {}, "mean": {}, fold.Spread: {}, fold.Stddev: {}, fold.Median: {}, fold.Mode: {}, fold.CountDistinct: {},
+	"count": {}, "sum": {}, fold.Spread: {}, fold.Mode: {}, fold.CountDistinct: {},
+	"mean": {floats: true}, fold.Stddev: {floats: true}, fold.Median: {floats: true},
 	"min": {selects: true}, "max": {selects: true}, "first": {selects: true}, "last": {selects: true},
 	fold.Percentile: {selects: true, argument: ", and a percentage"},
-	fold.Integral:   {unfilled: true, argument: ", and optionally a unit such as 1h"},
+	fold.Integral:   {unfilled: true, floats: true, argument: ", and optionally a unit such as 1h"},
 	fold.Distinct:   {unfilled: true, alone: true},
 	fold.Top:        {unfilled: true, alone: true, argument: ", any tags, and a number of points"},
 	fold.Bottom:     {unfilled: true, alone: true, argument: ", any tags, and a number of points"},
@@ -48,12 +52,19 @@ func (in *input) counts() bool {
 	return in.reducer.Op == "count" || in.reducer.Op == fold.CountDistinct
 }
 
+// hasOwnType reports whether InfluxDB knows the input's type even if it knows no such field.
+func (in *input) hasOwnType() bool {
+	return in.counts() || reducers[in.reducer.Op].floats || slices.ContainsFunc(in.stages, func(s stage) bool { return !s.keepsWhole })
+}
+
 // selectList is a SELECT list as formulas of its inputs.
 type selectList struct {
 	inputs    []input
 	formulas  []formula.Formula
 	functions int // how many inputs have one
 	interval  interval
+	integers  map[string]bool // among a subquery's columns
+	whole     []bool          // of each formula
 }
 
 // isRaw reports whether a statement has no functions but mathematical ones.
@@ -67,8 +78,8 @@ func isRaw(st *ql.SelectStatement) bool {
 	return raw
 }
 
-func parseSelectList(st *ql.SelectStatement, windows interval) (*selectList, error) {
-	l, raw := &selectList{interval: windows}, isRaw(st)
+func parseSelectList(st *ql.SelectStatement, windows interval, integers map[string]bool) (*selectList, error) {
+	l, raw := &selectList{interval: windows, integers: integers}, isRaw(st)
 	for _, f := range st.Fields {
 		t, err := compile(f.Expr, func(e ql.Expr) (term, error) { return l.leaf(e, raw) })
 		if err != nil {
@@ -77,10 +88,11 @@ func parseSelectList(st *ql.SelectStatement, windows interval) (*selectList, err
 		if !slices.ContainsFunc(t.Formula, func(s formula.Step) bool { return s.Op == formula.Input }) {
 			return nil, refuse("SELECT %.200s names no field", f.Expr.String())
 		}
-		l.formulas = append(l.formulas, t.Formula)
+		l.formulas, l.whole = append(l.formulas, t.Formula), append(l.whole, t.whole)
 		if _, bare := f.Expr.(*ql.Call); bare && len(t.Formula) == 1 {
 			for _, tag := range l.inputs[int(t.Formula[0].Number)].per {
 				l.formulas = append(l.formulas, l.add(input{text: tag + "::tag", name: tag, tag: true}).Formula)
+				l.whole = append(l.whole, false)
 			}
 		}
 	}
@@ -102,7 +114,7 @@ func (l *selectList) leaf(e ql.Expr, raw bool) (term, error) {
 			return term{}, refuse("%s has no function, so it cannot stand beside one that has; a tag belongs in GROUP BY", e)
 		}
 		if e.Type == ql.Float || e.Type == ql.Tag {
-			return l.add(input{text: e.String(), name: e.Val, tag: e.Type == ql.Tag}), nil
+			return l.add(input{text: e.String(), name: e.Val, tag: e.Type == ql.Tag, whole: l.integers[e.Val]}), nil
 		}
 	case *ql.Call:
 		in, err := l.parseCall(e)
@@ -137,7 +149,7 @@ func fieldOf(args []ql.Expr) (name string, ok bool) {
 
 func (l *selectList) parseCall(c *ql.Call) (in input, err error) {
 	if _, isStage := transforms[c.Name]; !isStage {
-		return parseReducer(c)
+		return l.parseReducer(c)
 	}
 	name, ofField := fieldOf(c.Args)
 	var inner *ql.Call
@@ -146,7 +158,7 @@ func (l *selectList) parseCall(c *ql.Call) (in input, err error) {
 	}
 	switch {
 	case ofField && (l.interval.every == 0 || l.interval.inherited):
-		in = input{name: name, reducer: allPoints}
+		in = input{name: name, reducer: allPoints, whole: l.integers[name]}
 	case inner != nil && !isMath(inner) && l.interval.every > 0:
 		if in, err = l.parseCall(inner); err != nil {
 			return in, err
@@ -159,7 +171,7 @@ func (l *selectList) parseCall(c *ql.Call) (in input, err error) {
 	return in, err
 }
 
-func parseReducer(c *ql.Call) (input, error) {
+func (l *selectList) parseReducer(c *ql.Call) (input, error) {
 	op, args := fold.Op(c.Name), c.Args
 	how, known := reducers[op]
 	if !known || op == fold.CountDistinct {
@@ -171,7 +183,6 @@ func parseReducer(c *ql.Call) (input, error) {
 		}
 	}
 	in := input{reducer: fold.Reducer{Op: op}}
-	in.whole = in.counts()
 	var ok bool
 	if in.name, ok = fieldOf(args); ok {
 		ok = in.takeArguments(args[1:])
@@ -179,6 +190,8 @@ func parseReducer(c *ql.Call) (input, error) {
 	if !ok {
 		return in, refuse("%.200s is not supported: %s takes the name of one field%s", c.String(), c.Name, how.argument)
 	}
+	in.whole = in.counts() || l.integers[in.name] && !how.floats
+	in.wholeWindows = in.whole
 	return in, nil
 }
 
@@ -209,6 +222,9 @@ func (in *input) takeArguments(args []ql.Expr) bool {
 			var tag *ql.VarRef
 			if tag, ok = args[i].(*ql.VarRef); ok {
 				in.per = append(in.per, tag.Val)
+			}
+			if ok && tag.Type != ql.Tag {
+				in.untyped = append(in.untyped, tag.Val)
 			}
 		}
 		if ok {

@@ -32,6 +32,9 @@ func (s *session) selectRaw(ctx context.Context, q *tableSelect) ([]table, error
 			names = append(names, in.name)
 		}
 	}
+	if sub := q.sel.from; sub != nil && sub.mark != "" { // its rows exist whichever columns are chosen
+		names = append(names, sub.mark)
+	}
 	if len(names) == 0 {
 		return nil, nil
 	}
@@ -116,6 +119,9 @@ func (s *session) rawLines(ctx context.Context, q *tableSelect, names []string) 
 			if err != nil {
 				return nil, err
 			}
+			if len(closer) == 0 { // it was unavailable, which the reader has noted
+				return nil, nil
+			}
 			*line = closer[0]
 		}
 	}
@@ -123,7 +129,7 @@ func (s *session) rawLines(ctx context.Context, q *tableSelect, names []string) 
 }
 
 // join returns a row for each time at which a device of the group has a point.
-func (q *tableSelect) join(group []chart.Line) (t []int64, inputs []cells, err error) {
+func (q *tableSelect) join(group []chart.Line) (f frame, err error) {
 	type row struct {
 		t      int64
 		device int // the first of its lines
@@ -151,7 +157,7 @@ func (q *tableSelect) join(group []chart.Line) (t []int64, inputs []cells, err e
 	slices.SortFunc(rows, order)
 	rows = page(slices.Compact(rows), q.st.Offset, q.st.Limit)
 	if err := q.session.spend(len(rows), len(q.list.inputs)); err != nil {
-		return nil, nil, err
+		return f, err
 	}
 	inputs, places := make([]cells, len(q.list.inputs)), map[string]int{}
 	for i, in := range q.list.inputs {
@@ -164,14 +170,16 @@ func (q *tableSelect) join(group []chart.Line) (t []int64, inputs []cells, err e
 		}
 	}
 	for i, line := range group {
-		for k, at := range line.T {
-			if r, ok := slices.BinarySearchFunc(rows, row{at, devices[i]}, order); ok {
-				inputs[places[line.Series.Name]].v[r] = line.V[k]
+		place, selected := places[line.Series.Name]
+		for k := 0; selected && k < len(line.T); k++ {
+			if r, ok := slices.BinarySearchFunc(rows, row{line.T[k], devices[i]}, order); ok {
+				inputs[place].v[r] = line.V[k]
 			}
 		}
 	}
 	for _, r := range rows {
-		t = append(t, r.t)
+		f.t, f.devices = append(f.t, r.t), append(f.devices, r.device)
 	}
-	return t, inputs, nil
+	f.inputs = inputs
+	return f, nil
 }

@@ -132,12 +132,18 @@ func (s *session) selectPoints(ctx context.Context, st *ql.SelectStatement) ([]t
 	if err != nil {
 		return nil, err
 	}
+	if from != nil {
+		from.markRowsFor(q.list)
+	}
 	return q.run(ctx)
 }
 
 func (s *session) chooseFor(ctx context.Context, st *ql.SelectStatement, from *subquery) (selection, error) {
 	if st.Target != nil {
 		return selection{}, refuse("SELECT INTO is not supported")
+	}
+	if st.Location == time.Local {
+		return selection{}, refuse("tz('Local') differs from node to node: name a zone such as Europe/Vienna")
 	}
 	if err := checkShape(st); err != nil {
 		return selection{}, err
@@ -234,11 +240,11 @@ func (s *session) chart(ctx context.Context, sel selection, f field, nulls bool)
 	if err != nil {
 		return nil, err
 	}
-	for i := range lines {
-		if f.longGap == 0 {
-			lines[i].KeepOutages()
-		}
-		clip(&lines[i], scope.Start, scope.End) // the grid widens the range
+	for i := 0; i < len(lines) && f.longGap == 0; i++ {
+		lines[i].KeepOutages()
+	}
+	if err := s.fitToRange(ctx, req, lines); err != nil {
+		return nil, err
 	}
 	lines = slices.DeleteFunc(lines, func(l chart.Line) bool { return len(l.T) == 0 })
 	return lines, s.spendPicks(lines)

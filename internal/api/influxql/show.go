@@ -1,6 +1,7 @@
 package influxql
 
 import (
+	"cmp"
 	"context"
 	"maps"
 	"math"
@@ -104,9 +105,10 @@ func (s *session) showDatabases(ctx context.Context) ([]table, error) {
 
 func (s *session) showRetentionPolicies(ctx context.Context, st *ql.ShowRetentionPoliciesStatement) ([]table, error) {
 	found, err := s.show(ctx, clauses{database: st.Database}, nil, onlyLabels(series.PolicyLabel))
-	t := table{Columns: []string{"name", "default"}, Rows: [][]any{{series.DefaultPolicy, true}}}
+	database, _ := series.ParseDatabase(cmp.Or(st.Database, s.database), "") // show has checked it
+	t := table{Columns: []string{"name", "default"}, Rows: [][]any{{cmp.Or(database.Policy, series.DefaultPolicy), true}}}
 	for _, one := range found {
-		if name := series.Value(one.Device, series.PolicyLabel); name != "" {
+		if name := series.Value(one.Device, series.PolicyLabel); name != "" && database.Policy == "" {
 			t.Rows = append(t.Rows, []any{name, false})
 		}
 	}

@@ -17,6 +17,7 @@ type transform struct {
 	start      func(argument int64) func(chart.Point) (v float64, ok bool)
 	takes      argumentKind
 	keepsWhole bool
+	anyOrder   bool // the last row of each time does not depend on the order of its points
 	looksBack  bool // it reads one window before the range, as in InfluxDB
 }
 
@@ -34,9 +35,9 @@ var transforms = map[string]transform{
 	"non_negative_difference": {start: changes(true), keepsWhole: true, looksBack: true},
 	"derivative":              {start: changes(false), takes: perWindow, looksBack: true},
 	"non_negative_derivative": {start: changes(true), takes: perWindow, looksBack: true},
-	"elapsed":                 {start: elapsed, takes: perNano, looksBack: true},
+	"elapsed":                 {start: elapsed, takes: perNano, looksBack: true, anyOrder: true},
 	"moving_average":          {start: running, takes: someValues, looksBack: true},
-	"cumulative_sum":          {start: running, keepsWhole: true},
+	"cumulative_sum":          {start: running, keepsWhole: true, anyOrder: true},
 }
 
 // stageNanos is about the most that a stage takes for a value.
@@ -71,6 +72,21 @@ func parseStage(c *ql.Call, every time.Duration) (stage, error) {
 		return s, refuse("%.200s is not supported: %s takes %s", c.String(), c.Name, want)
 	}
 	return s, nil
+}
+
+// refuseSharedTimes fails if a raw field's first stage would depend on which of two series comes first at some time.
+// InfluxDB takes any, and so gives the changes of no series.
+func (in *input) refuseSharedTimes(p points) error {
+	if in.reducer != allPoints || in.stages[0].anyOrder {
+		return nil
+	}
+	for i := 1; i < len(p.t); i++ {
+		if p.t[i] == p.t[i-1] && p.v[i] != p.v[i-1] {
+			return refuse("%.200s goes along one line, and its group has several values at %s: add GROUP BY *, or take an aggregate with GROUP BY time()",
+				in.text, time.Unix(0, p.t[i]).UTC().Format(time.RFC3339Nano))
+		}
+	}
+	return nil
 }
 
 // apply passes over nulls, and works in place.

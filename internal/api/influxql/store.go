@@ -25,6 +25,7 @@ type reader struct {
 	store    Store
 	snapshot string
 	release  func() // of the latest answer
+	outage   outage
 }
 
 func (r *reader) giveBack() {
@@ -34,17 +35,21 @@ func (r *reader) giveBack() {
 	}
 }
 
-func (r *reader) prepare(scope *chart.Scope) {
+// prepare reports whether the store is to be asked.
+func (r *reader) prepare(scope *chart.Scope) bool {
 	r.giveBack()
 	scope.Snapshot = r.snapshot
+	return r.outage.allows(scope)
 }
 
 // lines returns copies, since the store uses an answer's buffers again.
 func (r *reader) lines(ctx context.Context, req *chart.Request) ([]chart.Line, error) {
-	r.prepare(&req.Scope)
+	if !r.prepare(&req.Scope) {
+		return nil, nil
+	}
 	answer, err := r.store.Chart(ctx, req)
 	if err != nil {
-		return nil, err
+		return nil, r.outage.absorb(err, req.Reach())
 	}
 	r.snapshot, r.release = answer.Snapshot, answer.Release
 	lines := slices.Clone(answer.Lines)
@@ -56,20 +61,24 @@ func (r *reader) lines(ctx context.Context, req *chart.Request) ([]chart.Line, e
 }
 
 func (r *reader) fold(ctx context.Context, req *fold.Request) ([]fold.Row, error) {
-	r.prepare(&req.Scope)
+	if !r.prepare(&req.Scope) {
+		return nil, nil
+	}
 	answer, err := r.store.Fold(ctx, req)
 	if err != nil {
-		return nil, err
+		return nil, r.outage.absorb(err, &req.Scope)
 	}
 	r.snapshot, r.release = answer.Snapshot, answer.Release
 	return answer.Rows, nil
 }
 
 func (r *reader) names(ctx context.Context, scope *chart.Scope, limit int) ([]series.Series, error) {
-	r.prepare(scope)
+	if !r.prepare(scope) {
+		return nil, nil
+	}
 	listing, err := r.store.List(ctx, scope, limit)
 	if err != nil {
-		return nil, err
+		return nil, r.outage.absorb(err, scope)
 	}
 	r.snapshot, r.release = listing.Snapshot, listing.Release
 	return listing.Series, nil
@@ -92,6 +101,9 @@ func (s *session) fold(ctx context.Context, sel selection, names []string, spec 
 	found, err := sel.from.choose(ctx, scope.Selectors, sel.start, sel.end)
 	if err != nil {
 		return nil, err
+	}
+	if sel.from.tangled && slices.ContainsFunc(spec.Reducers, func(r fold.Reducer) bool { return r.Op == fold.Integral }) {
+		return nil, refuse("integral() goes along one line, and the subquery has several rows at one time: add GROUP BY * to the subquery")
 	}
 	plan, err := fold.NewPlan(&spec)
 	if err != nil {

@@ -2,11 +2,7 @@ package influxql
 
 import (
 	"context"
-	"maps"
-	"math"
 	"slices"
-	"strconv"
-	"strings"
 
 	ql "github.com/influxdata/influxql"
 
@@ -16,13 +12,14 @@ import (
 	"github.com/shardline/shardline/internal/sampling/fold"
 )
 
-// laneLabel tells apart the rows of a subquery's table that share a time.
-const laneLabel = "__lane__"
-
 // subquery is a statement whose tables are another's series. Each column is a field, and their tags and columns of text are labels.
 type subquery struct {
 	inner *tableSelect
+	keys  []string                   // of its GROUP BY, without those that top and bottom hand down
+	mark  string                     // if not empty, a field that every row has
 	found map[[2]int64][]fold.Series // by the outer range
+	// tangled says that some rows share a time, and are of no one device.
+	tangled bool
 }
 
 // takeSubquery replaces a statement's subquery, if it has one, with a measurement that stands for it.
@@ -39,13 +36,16 @@ func takeSubquery(st *ql.SelectStatement) (*ql.SelectStatement, error) {
 	return nil, nil
 }
 
-// planSubquery gives the inner statement what it inherits: the outer one's tags, order, zone and, if it has none, windows.
+// planSubquery gives the inner statement what it inherits: the outer one's tags, those of its top or bottom, its order, zone and, if it has none, windows.
 func (s *session) planSubquery(ctx context.Context, inner, outer *ql.SelectStatement) (*subquery, error) {
 	switch {
 	case slices.ContainsFunc(inner.Fields, isSample) || slices.ContainsFunc(outer.Fields, isSample):
 		return nil, refuse("a sample cannot be in a subquery, nor of one")
 	case len(inner.SortFields) > 0 && inner.TimeAscending() != outer.TimeAscending():
 		return nil, refuse("a subquery must be ordered in the same direction as its statement")
+	}
+	if err := checkShape(outer); err != nil {
+		return nil, err
 	}
 	outer = outer.Clone()
 	windows, err := takeInterval(outer, s.now)
@@ -67,12 +67,59 @@ func (s *session) planSubquery(ctx context.Context, inner, outer *ql.SelectState
 	if err != nil {
 		return nil, err
 	}
+	read := sel // the outer range decides which fields a wildcard means
+	if _, read.start, read.end, err = s.takeTime(ctx, outer.Condition, outer.Location); err != nil {
+		return nil, err
+	}
 	windows.inherited = true
-	q, err := s.planTables(ctx, inner, sel, windows)
+	q, err := s.planTables(ctx, inner, read, windows)
 	if err != nil {
 		return nil, err
 	}
-	return &subquery{q, map[[2]int64][]fold.Series{}}, nil
+	sub := &subquery{inner: q, keys: q.keys, found: map[[2]int64][]fold.Series{}}
+	q.sel, q.keys = sel, slices.Compact(slices.Sorted(slices.Values(slices.Concat(q.keys, tagsOfTop(outer)))))
+	return sub, nil
+}
+
+// tagsOfTop returns the names between the field and the number in a statement's top or bottom.
+func tagsOfTop(st *ql.SelectStatement) (names []string) {
+	ql.WalkFunc(st.Fields, func(n ql.Node) {
+		if c, ok := n.(*ql.Call); ok && (c.Name == string(fold.Top) || c.Name == string(fold.Bottom)) && len(c.Args) > 2 {
+			for _, arg := range c.Args[1:] {
+				if ref, ok := arg.(*ql.VarRef); ok {
+					names = append(names, ref.Val)
+				}
+			}
+		}
+	})
+	return names
+}
+
+// integers returns the columns that InfluxDB would have as such. sub may be nil.
+func (sub *subquery) integers() map[string]bool {
+	if sub == nil {
+		return nil
+	}
+	whole := map[string]bool{}
+	for i, name := range sub.inner.st.ColumnNames()[1:] {
+		whole[name] = sub.inner.list.whole[i]
+	}
+	return whole
+}
+
+// markRowsFor gives every row a mark, if a list has no function and names some column or tag of the subquery.
+func (sub *subquery) markRowsFor(list *selectList) {
+	known := sub.schema()
+	if list.functions > 0 || !slices.ContainsFunc(list.inputs, func(in input) bool {
+		_, isTag := known.tags[in.name]
+		return isTag || known.fields[in.name] != ql.Unknown
+	}) {
+		return
+	}
+	sub.mark = "__row__"
+	for known.fields[sub.mark] != ql.Unknown {
+		sub.mark += "_"
+	}
 }
 
 func (sub *subquery) schema() schema {
@@ -83,7 +130,7 @@ func (sub *subquery) schema() schema {
 			known.fields[name] = ql.Tag
 		}
 	}
-	for _, key := range sub.inner.keys {
+	for _, key := range sub.keys {
 		known.tags[key] = struct{}{}
 	}
 	return known
@@ -101,7 +148,8 @@ func (sub *subquery) choose(ctx context.Context, texts []string, start, end int6
 			return nil, err
 		}
 		for i := range tables {
-			all = append(all, tables[i].series(q.descending)...)
+			found, tangled := tables[i].series(q.descending, sub.mark)
+			all, sub.tangled = append(all, found...), sub.tangled || tangled
 		}
 		sub.found[[2]int64{start, end}] = all
 	}
@@ -123,60 +171,4 @@ func (sub *subquery) list(ctx context.Context, scope *chart.Scope, reduce chart.
 		names = append(names, s.Series)
 	}
 	return reduce.Apply(nil, names), err
-}
-
-// series returns a table's values that are not null.
-func (tb *table) series(descending bool) (all []fold.Series) {
-	type lanes struct {
-		t     int64
-		used  int   // at that time
-		first []int // in all, of each
-	}
-	byText := map[string]*lanes{}
-	for k := range tb.t {
-		row := k
-		if descending {
-			row = len(tb.t) - 1 - k
-		}
-		var text strings.Builder
-		for _, c := range tb.cells {
-			if c.text != nil {
-				text.WriteString(c.text[row] + "\xff")
-			}
-		}
-		l := byText[text.String()]
-		if l == nil {
-			l = new(lanes)
-			byText[text.String()] = l
-		}
-		if l.t != tb.t[row] {
-			l.t, l.used = tb.t[row], 0
-		}
-		if l.used == len(l.first) {
-			l.first = append(l.first, len(all))
-			device := tb.device(row, l.used)
-			for _, name := range tb.Columns[1:] {
-				all = append(all, fold.Series{Series: series.Series{Name: name, Device: device}})
-			}
-		}
-		for i, c := range tb.cells {
-			if s := &all[l.first[l.used]+i]; c.text == nil && !math.IsNaN(c.v[row]-c.v[row]) {
-				s.T, s.V = append(s.T, l.t), append(s.V, c.v[row])
-			}
-		}
-		l.used++
-	}
-	return slices.DeleteFunc(all, func(s fold.Series) bool { return len(s.T) == 0 })
-}
-
-func (tb *table) device(row, lane int) series.Device {
-	labels := maps.Clone(tb.Tags)
-	labels[measurementLabel], labels[laneLabel] = tb.Name, strconv.Itoa(lane)
-	for i, c := range tb.cells {
-		if c.text != nil {
-			labels[tb.Columns[1+i]] = c.text[row]
-		}
-	}
-	maps.DeleteFunc(labels, func(_, value string) bool { return value == "" })
-	return series.NewDevice(labels)
 }

@@ -91,7 +91,7 @@ func (s *session) planTables(ctx context.Context, st *ql.SelectStatement, sel se
 	if err != nil {
 		return nil, err
 	}
-	q.list, err = parseSelectList(q.st, q.interval)
+	q.list, err = parseSelectList(q.st, q.interval, sel.from.integers())
 	if err != nil {
 		return nil, err
 	}
@@ -103,7 +103,7 @@ func (s *session) planTables(ctx context.Context, st *ql.SelectStatement, sel se
 func (q *tableSelect) run(ctx context.Context) (_ []table, err error) {
 	q.leftOut, err = q.session.limitGroups(ctx, q.st, q.sel, q.keys)
 	switch {
-	case err != nil:
+	case err != nil || len(q.st.Fields) == 0: // a wildcard may match nothing
 		return nil, err
 	case q.list.functions == 0:
 		return q.session.selectRaw(ctx, q)
@@ -139,12 +139,20 @@ func (all groups[M]) of(q *tableSelect, s series.Series) (*group[M], error) {
 	return all[id], nil
 }
 
+// frame is the rows of one group, as a column for each input.
+type frame struct {
+	t       []int64
+	inputs  []cells
+	devices []int // of raw rows: a number for each one's device
+}
+
 // tables makes a table from the inputs of each group.
-func (all groups[M]) tables(q *tableSelect, inputsOf func([]M) ([]int64, []cells, error)) ([]table, error) {
+func (all groups[M]) tables(q *tableSelect, frameOf func([]M) (frame, error)) ([]table, error) {
 	var tables []table
 	columns := q.st.ColumnNames()
 	for _, g := range slices.SortedFunc(maps.Values(all), func(a, b *group[M]) int { return slices.Compare(a.key, b.key) }) {
-		t, inputs, err := inputsOf(g.members)
+		rows, err := frameOf(g.members)
+		t, inputs := rows.t, rows.inputs
 		if err == nil {
 			err = q.session.spend(len(t), max(0, len(columns)-1-len(inputs)))
 		}
@@ -163,6 +171,9 @@ func (all groups[M]) tables(q *tableSelect, inputsOf func([]M) ([]int64, []cells
 			tb.Tags[tag] = g.key[1+i]
 		}
 		tb.t, tb.cells = t, q.list.evaluate(inputs, len(t))
+		if q.outer != nil {
+			tb.devices = rows.devices
+		}
 		tables = append(tables, tb)
 	}
 	if q.descending {

@@ -1,13 +1,50 @@
 package influxql
 
 import (
+	"context"
+	"math"
 	"slices"
 	"strings"
+	"time"
 
 	ql "github.com/influxdata/influxql"
 )
 
 var errTimeUnderOr = refuse("a condition on time holds for the whole statement, so it must be joined by AND, not OR: put the tag conditions in parentheses")
+
+// takeTime returns a condition's half-open range, and the rest of it.
+func (s *session) takeTime(ctx context.Context, where ql.Expr, zone *time.Location) (rest ql.Expr, start, end int64, err error) {
+	depth := depthOf(where)
+	if depth > maxDepth {
+		return nil, 0, 0, refuse("WHERE joins over %d conditions by AND or OR, or nests as deeply: use a regular expression", maxDepth)
+	}
+	var wrong error
+	release, err := s.front.Prepare(ctx, int64(depth*depth*termBytes/2), func() { rest, start, end, wrong = splitTime(where, s.now, zone) })
+	if err != nil {
+		return nil, 0, 0, err
+	}
+	release()
+	return rest, start, end, wrong
+}
+
+// splitTime copies the tree below each level of a condition, so its work is the square of the depth.
+func splitTime(where ql.Expr, now time.Time, zone *time.Location) (rest ql.Expr, start, end int64, err error) {
+	if _, err := timeIn(where); err != nil {
+		return nil, 0, 0, err
+	}
+	rest, span, err := ql.ConditionExpr(where, &ql.NowValuer{Now: now, Location: zone})
+	if err != nil {
+		return nil, 0, 0, refuse("WHERE: %v", err)
+	}
+	start, end = math.MinInt64, math.MaxInt64
+	if !span.Min.IsZero() {
+		start = nanos(span.Min)
+	}
+	if !span.Max.IsZero() {
+		end = nanos(span.Max.Add(time.Nanosecond)) // InfluxQL's ranges include their end
+	}
+	return rest, start, end, nil
+}
 
 // timeUse is what a part of WHERE says about time.
 type timeUse struct {

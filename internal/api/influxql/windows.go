@@ -1,6 +1,7 @@
 package influxql
 
 import (
+	"context"
 	"time"
 
 	ql "github.com/influxdata/influxql"
@@ -47,11 +48,14 @@ func takeInterval(st *ql.SelectStatement, now time.Time) (in interval, err error
 	return in, nil
 }
 
-// windows returns the division of [start, end). With a zone, the windows go by its clocks.
-func (in interval) windows(start, end int64, zone *time.Location) (chart.Windows, error) {
-	w, err := chart.Calendar{Every: in.every, Offset: in.offset, Zone: zone}.Windows(start, end)
-	if err != nil {
-		return w, refuse("GROUP BY time() with tz(): %v", err)
+// windows returns the division of [start, end). With a zone, the windows go by its clocks. release gives back their memory.
+func (s *session) windows(ctx context.Context, in interval, start, end int64, zone *time.Location) (w chart.Windows, release func(), err error) {
+	var wrong error
+	c := chart.Calendar{Every: in.every, Offset: in.offset, Zone: zone}
+	release, err = s.front.Prepare(ctx, c.Bytes(start, end), func() { w, wrong = c.Windows(start, end) })
+	if wrong != nil {
+		release()
+		return w, nil, refuse("GROUP BY time() with tz(): %v", wrong)
 	}
-	return w, nil
+	return w, release, err
 }

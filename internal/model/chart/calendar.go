@@ -63,6 +63,25 @@ func (c Calendar) Even() bool {
 	return c.Months == 0 && (c.Every == 0 || c.Zone == nil || c.Zone == time.UTC)
 }
 
+// length returns about that of each window.
+func (c Calendar) length() time.Duration {
+	const month = 31 * day
+	return max(c.Every, time.Duration(min(c.Months, 1000))*month)
+}
+
+// Bytes returns about how much memory a request needs to list the windows of [start, end) and to send them.
+func (c Calendar) Bytes(start, end int64) int64 {
+	const edgeBytes, monthBytes = 32, 512 // a month is found day by day, so it is priced as the time that it takes
+	if c.Even() {
+		return 0
+	}
+	windows := int64(min(uint64(end-start)/uint64(c.length()), MaxZonedWindows))
+	if c.Months > 0 {
+		return windows * int64(c.Months) * monthBytes
+	}
+	return windows * edgeBytes
+}
+
 // Windows returns the division of [start, end).
 func (c Calendar) Windows(start, end int64) (Windows, error) {
 	if c.Offset < 0 {
@@ -71,8 +90,8 @@ func (c Calendar) Windows(start, end int64) (Windows, error) {
 	if c.Even() {
 		return Windows{Every: int64(c.Every), Offset: int64(c.Offset)}, nil
 	}
-	const longest, month = 3720 * day, 31 * day
-	length := max(c.Every, time.Duration(min(c.Months, 1000))*month)
+	const longest = 3720 * day
+	length := c.length()
 	if length > longest || start < math.MinInt64+5*int64(longest) || end > math.MaxInt64-5*int64(longest) {
 		return Windows{}, fmt.Errorf("windows by a calendar may last up to 10 years, and lie between 1730 and 2210")
 	}

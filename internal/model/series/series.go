@@ -87,13 +87,13 @@ func (s Series) String() string {
 	var terms []string
 	name := s.Name
 	if !isBareName(name) {
-		terms, name = append(terms, quote(name)), ""
+		terms, name = append(terms, Quote(name)), ""
 	}
 	for label, value := range Labels(s.Device) {
 		if !isWord(label, "_") {
-			label = quote(label)
+			label = Quote(label)
 		}
-		terms = append(terms, label+"="+quote(value))
+		terms = append(terms, label+"="+Quote(value))
 	}
 	if len(terms) == 0 {
 		return name
@@ -101,8 +101,8 @@ func (s Series) String() string {
 	return name + "{" + strings.Join(terms, ",") + "}"
 }
 
-// quote is strconv.Quote, except that it escapes U+FFFD, which the selector parser takes for bad UTF-8.
-func quote(text string) string {
+// Quote is strconv.Quote, except that it escapes U+FFFD, which the selector parser takes for bad UTF-8.
+func Quote(text string) string {
 	return strings.ReplaceAll(strconv.Quote(text), "\ufffd", `\ufffd`)
 }
 

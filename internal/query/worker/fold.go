@@ -179,7 +179,8 @@ func (t *foldTask) foldPatch(b *wire.Batch, files []*slice.File, p *wire.Patch) 
 	if err = errors.Join(err, t.Part.Err()); err != nil {
 		return err
 	}
-	if ends, needed := t.folder.End(); needed {
+	for _, ends := range t.folder.End() {
+		t.bytes.Add(fold.EndsBytes)
 		t.out.Ends = append(t.out.Ends, wire.StretchEnds{
 			Group: p.Group, ID: p.ID, FirstT: ends.First.T, LastT: ends.Last.T, FirstV: ends.First.V, LastV: ends.Last.V,
 		})

@@ -164,18 +164,21 @@ func (c *cell) addLines(t []int64, v []float64, scratch *exact.Total) {
 // cut returns where the line from a to b leaves a's window, and from where on it counts for b's, which is a later one.
 // An Integral loses nothing, so it gives b's window the empty ones before it too, as InfluxDB does.
 func (p *Plan) cut(a, b chart.Point) (leaves, enters chart.Point) {
-	at := func(t int64) chart.Point {
-		share := float64(uint64(t-a.T)) / float64(uint64(b.T-a.T))
-		v := a.V + float64((b.V-a.V)*share)
-		if math.IsNaN(v - v) { // the difference overflowed
-			v = float64(a.V*(1-share)) + float64(b.V*share)
-		}
-		return chart.Point{T: t, V: v}
-	}
 	_, last := p.Of(a.T)
+	leaves = between(a, b, last+1)
 	if p.area == Integral {
-		return at(last + 1), at(last + 1)
+		return leaves, leaves
 	}
 	first, _ := p.Of(b.T)
-	return at(last + 1), at(first)
+	return leaves, between(a, b, first)
+}
+
+// between returns the point of the line from a to b at a time.
+func between(a, b chart.Point, t int64) chart.Point {
+	share := float64(uint64(t-a.T)) / float64(uint64(b.T-a.T))
+	v := a.V + float64((b.V-a.V)*share)
+	if math.IsNaN(v - v) { // the difference overflowed
+		v = float64(a.V*(1-share)) + float64(b.V*share)
+	}
+	return chart.Point{T: t, V: v}
 }

@@ -53,10 +53,17 @@ func (c *Collector) Rows() ([]Row, error) {
 	p, rows, m := c.plan, make([]Row, 0, len(c.groups)), new(merger)
 	for _, name := range slices.SortedFunc(maps.Keys(c.groups), series.Compare) {
 		g, columns, points := c.groups[name], make([][]Value, len(p.Reducers)), false
-		g.drawLines(p, &m.cell)
+		lines := g.drawLines(p, &m.cell)
 		err := m.each(p, g.sheets, func(whole *cell) {
-			for i := 0; i < len(columns) && whole.Count > 0; i++ {
-				columns[i], points = whole.appendResults(columns[i], p, i), true
+			if whole.Count == 0 {
+				return
+			}
+			points = true
+			lines.bridge(p, whole)
+			for i, r := range p.Reducers {
+				if r.Op != Integral || whole.Count > lines.ended[whole.T] {
+					columns[i] = whole.appendResults(columns[i], p, i)
+				}
 			}
 		})
 		if err != nil {
@@ -67,34 +74,6 @@ func (c *Collector) Rows() ([]Row, error) {
 		}
 	}
 	return rows, nil
-}
-
-// drawLines adds a sheet for each series, with the lines between its stretches.
-func (g *collected) drawLines(p *Plan, c *cell) {
-	slices.SortFunc(g.ends, func(a, b seriesEnds) int {
-		return cmp.Or(cmp.Compare(a.series, b.series), cmp.Compare(a.First.T, b.First.T))
-	})
-	var out sheetWriter
-	for i := 1; i < len(g.ends); i++ {
-		if g.ends[i-1].series != g.ends[i].series {
-			g.sheets, out = append(g.sheets, out.data), sheetWriter{}
-			continue
-		}
-		from, to := g.ends[i-1].Last, g.ends[i].First
-		start, last := p.Of(from.T)
-		c.reset(start)
-		if to.T > last {
-			leaves, enters := p.cut(from, to)
-			c.addLine(from, leaves)
-			out.cell(p, c)
-			start, _ = p.Of(to.T)
-			c.reset(start)
-			from = enters
-		}
-		c.addLine(from, to)
-		out.cell(p, c)
-	}
-	g.sheets = append(g.sheets, out.data)
 }
 
 // Series is points that are at hand, in time order.
@@ -121,7 +100,7 @@ func Local(p *Plan, all []Series) ([]Row, error) {
 			other := cmp.Or(byName[series.Series{Name: p.Operands[operand].Field, Device: s.Device}], &Series{})
 			return Align(nil, at, other.T, other.V)
 		})
-		if ends, needed := f.End(); needed {
+		for _, ends := range f.End() {
 			c.AddEnds(groupOf(s.Series), uint64(i), ends)
 		}
 		c.Add(groupOf(s.Series), f.Sheet())

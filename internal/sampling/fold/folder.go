@@ -23,7 +23,8 @@ type Folder struct {
 	last  int64 // the last time of the cell's window
 	cells int   // that it has begun
 	lone  bool
-	ends  Ends
+	ends  Ends   // of its latest part
+	parts []Ends // the earlier ones
 
 	// The group's earlier stretches: one sheet of those that have been merged, and then the others' sheets.
 	sheets []byte
@@ -38,7 +39,7 @@ type Folder struct {
 	sum       exact.Total
 }
 
-// Ends is the first and last point of a stretch. The lines between stretches are drawn by the Collector.
+// Ends is the first and last point of a stretch, or of a part of it. The lines between them are drawn by the Collector.
 type Ends struct{ First, Last chart.Point }
 
 // Reset forgets any group, and takes a plan.
@@ -47,7 +48,7 @@ func (f *Folder) Reset(p *Plan) { f.plan, f.sheets, f.bounds = p, f.sheets[:0], 
 // Begin starts a stretch of a series, and drops one that was not ended. lone says that the group has no other points from its
 // first to its last.
 func (f *Folder) Begin(lone bool) {
-	f.out, f.cells, f.lone = sheetWriter{data: f.out.data[:0]}, 0, lone
+	f.out, f.cells, f.lone, f.parts = sheetWriter{data: f.out.data[:0]}, 0, lone, f.parts[:0]
 	f.cell.reset(0)
 }
 
@@ -81,7 +82,7 @@ func (f *Folder) Points(t []int64, v []float64, tests uint32, column Column) {
 		t, v = f.t, f.v
 	}
 	for len(t) > 0 {
-		f.reach(chart.Point{T: t[0], V: v[0]})
+		f.reach(chart.Point{T: t[0], V: v[0]}, len(t) == 1)
 		n, found := slices.BinarySearch(t, f.last)
 		if found {
 			n++
@@ -91,13 +92,27 @@ func (f *Folder) Points(t []int64, v []float64, tests uint32, column Column) {
 	}
 }
 
+// leavesLine reports whether only the Collector can draw the line to a point of a later window. That is so for one that passes
+// through windows where other series may have points, and for one whose area is dropped if it ends the series.
+func (f *Folder) leavesLine(next chart.Point, mayBeLast bool) bool {
+	p := f.plan
+	if !p.Bridges() && (p.area != Integral || !mayBeLast) {
+		return false
+	}
+	start, _ := p.Of(next.T)
+	return start > f.last+1 && (p.Bridges() || start == next.T)
+}
+
 // reach makes the cell that of the next point, and draws the line to it.
-func (f *Folder) reach(next chart.Point) {
+func (f *Folder) reach(next chart.Point, mayBeLast bool) {
 	p, c, from := f.plan, &f.cell, f.ends.Last
 	if f.cells == 0 {
 		f.ends.First, from = next, next
 	} else if next.T > f.last {
-		if p.area != "" {
+		if f.leavesLine(next, mayBeLast) {
+			f.parts = append(f.parts, f.ends)
+			f.ends.First, from = next, next
+		} else if p.area != "" {
 			leaves, enters := p.cut(from, next)
 			c.addLine(from, leaves)
 			from = enters
@@ -143,8 +158,8 @@ func (f *Folder) add(t []int64, v []float64) {
 	}
 }
 
-// End adds the stretch to its group. It returns the stretch's ends, if the Collector needs them.
-func (f *Folder) End() (ends Ends, needed bool) {
+// End adds the stretch to its group. It returns the ends that the Collector needs, which last until Begin.
+func (f *Folder) End() []Ends {
 	if f.cells > 0 {
 		f.out.cell(f.plan, &f.cell)
 	}
@@ -155,7 +170,10 @@ func (f *Folder) End() (ends Ends, needed bool) {
 		f.merge()
 	}
 	f.out.data = f.out.data[:0]
-	return f.ends, f.cells > 0 && f.plan.area != ""
+	if f.cells > 0 && f.plan.area != "" {
+		f.parts = append(f.parts, f.ends)
+	}
+	return f.parts
 }
 
 func (f *Folder) merge() {
@@ -185,12 +203,12 @@ func (f *Folder) Bytes() int64 {
 	if len(f.bounds) > 0 {
 		size = max(size, f.bounds[0])
 	}
-	return int64(size)
+	return int64(size + len(f.parts)*EndsBytes)
 }
 
 // ScratchBytes returns about how much memory the Folder keeps.
 func (f *Folder) ScratchBytes() int {
-	return cap(f.sheets) + cap(f.out.data) + valueBytes*(cap(f.cell.items)+cap(f.merger.cell.items))
+	return cap(f.sheets) + cap(f.out.data) + EndsBytes*cap(f.parts) + valueBytes*(cap(f.cell.items)+cap(f.merger.cell.items))
 }
 
 // Align appends to dst the values that a series has at some times, or NaN.

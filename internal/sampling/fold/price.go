@@ -9,7 +9,9 @@ const (
 	valueBytes = 24  // a result or an item, in memory
 	sheetBytes = 48  // beyond its cells
 	groupBytes = 160 // beyond its name, in plans and in the answer
-	endsBytes  = 48
+
+	// EndsBytes is what one Ends takes.
+	EndsBytes = 48
 
 	// OpenBytes is the most that sheets may take where no useful bound is known beforehand, as with distinct values.
 	OpenBytes = 16 << 20
@@ -47,6 +49,9 @@ func (p *Plan) Stretch(first, last, points int64) (_ Size, work int64) {
 	windows := max(1, p.Touched(first, last, points))
 	size := Size{First: first, Last: last, Points: points, Stretches: 1, Inner: points / windows * max(0, windows-2)}
 	work = 40 + 6*windows
+	if p.Bridges() { // a series with fewer points than windows comes in parts
+		size.Stretches += max(0, p.Touched(first, last, 2*points)-points)
+	}
 	if p.Stored() {
 		return size, work + min(points/16, 40*windows)
 	}
@@ -106,7 +111,7 @@ func (b *Price) Add(p *Plan, s Size, lone bool) {
 	b.Groups, b.Windows, b.Points = b.Groups+1, b.Windows+windows, b.Points+s.Points
 	b.Bytes += LeastBytes(1, s.Sheets) + s.Cells*p.CellBytes() + windows*valueBytes*int64(len(p.Reducers))
 	if p.area != "" {
-		b.Bytes += s.Stretches * endsBytes
+		b.Bytes += s.Stretches * EndsBytes
 	}
 	switch {
 	case !p.histogram:
@@ -118,6 +123,14 @@ func (b *Price) Add(p *Plan, s Size, lone bool) {
 	default:
 		b.ItemBytes += s.Points*itemBytes + s.Points/max(1, windows)*valueBytes
 	}
+}
+
+// BridgeWork returns the most work that a Collector has with the lines of so many series of a group.
+func (p *Plan) BridgeWork(s Size, series int64) int64 {
+	if !p.Bridges() || series < 2 {
+		return 0
+	}
+	return series * p.Touched(s.First, s.Last, s.Cells)
 }
 
 // Total returns the bytes to reserve, and the most that the sheets may then turn out to take.

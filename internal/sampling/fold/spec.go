@@ -178,6 +178,9 @@ func (p *Plan) Stored() bool {
 // Ordered reports whether the parts of a series must not interleave in time.
 func (p *Plan) Ordered() bool { return p.area != "" || p.settles }
 
+// Bridges reports whether a series' line counts in the windows that it only passes through, if others of its group have points there.
+func (p *Plan) Bridges() bool { return p.area == weightedMean && !p.Apart && !p.Single() }
+
 // Settles reports whether it pays to know which groups have one series.
 func (p *Plan) Settles() bool { return p.settles }
 

@@ -250,8 +250,12 @@ func (p *Part) AppendRanks(dst []int, times []int64) (all []int) {
 	}
 	defer p.catch()
 	ranks := all[len(dst):]
-	for k := range p.groups {
-		g := &p.groups[k]
+	for rest := p.groups; len(times) > 0; rest = rest[1:] {
+		rest = rest[sort.Search(len(rest), func(k int) bool { return rest[k].last >= times[0] }):]
+		if len(rest) == 0 {
+			break
+		}
+		g := &rest[0]
 		n := sort.Search(len(times), func(i int) bool { return times[i] > g.last })
 		for i := range n {
 			ranks[i] = g.start

@@ -1,0 +1,85 @@
+package influxql
+
+import (
+	"fmt"
+	"maps"
+	"math"
+	"slices"
+	"strings"
+
+	"github.com/shardline/shardline/internal/model/series"
+	"github.com/shardline/shardline/internal/sampling/fold"
+)
+
+// laneLabel tells apart the devices of a subquery's raw table, and otherwise the rows that share a time.
+const laneLabel = "__lane__"
+
+// series returns a table's values that are not null, and a series named mark, unless that is empty, which has every row.
+// It reports whether rows had to be parted that are of no one device.
+func (tb *table) series(descending bool, mark string) (all []fold.Series, tangled bool) {
+	type lane struct {
+		text   string
+		number int
+	}
+	names := tb.Columns[1:]
+	if mark != "" {
+		names = append(slices.Clone(names), mark)
+	}
+	first, used := map[lane]int{}, map[string]int{} // the place of each lane in all, and how many rows a text has had at this time
+	for k, before := 0, int64(0); k < len(tb.t); k++ {
+		row := k
+		if descending {
+			row = len(tb.t) - 1 - k
+		}
+		t, l := tb.t[row], lane{text: tb.text(row)}
+		if tb.devices != nil {
+			l.number = tb.devices[row]
+		} else {
+			if t != before {
+				used = map[string]int{}
+			}
+			l.number, before = used[l.text], t
+			used[l.text], tangled = l.number+1, tangled || l.number > 0
+		}
+		at, known := first[l]
+		if !known {
+			at, first[l] = len(all), len(all)
+			device := tb.device(row, l.number)
+			for _, name := range names {
+				all = append(all, fold.Series{Series: series.Series{Name: name, Device: device}})
+			}
+		}
+		for i, c := range tb.cells {
+			if s := &all[at+i]; c.text == nil && !math.IsNaN(c.v[row]-c.v[row]) {
+				s.T, s.V = append(s.T, t), append(s.V, c.v[row])
+			}
+		}
+		if s := &all[at+len(names)-1]; mark != "" {
+			s.T, s.V = append(s.T, t), append(s.V, 1)
+		}
+	}
+	return slices.DeleteFunc(all, func(s fold.Series) bool { return len(s.T) == 0 }), tangled
+}
+
+// text joins a row's columns of text.
+func (tb *table) text(row int) string {
+	var text strings.Builder
+	for _, c := range tb.cells {
+		if c.text != nil {
+			text.WriteString(c.text[row] + "\xff")
+		}
+	}
+	return text.String()
+}
+
+func (tb *table) device(row, lane int) series.Device {
+	labels := maps.Clone(tb.Tags)
+	labels[measurementLabel], labels[laneLabel] = tb.Name, fmt.Sprintf("%08d", lane) // so that lanes sort in order
+	for i, c := range tb.cells {
+		if c.text != nil {
+			labels[tb.Columns[1+i]] = c.text[row]
+		}
+	}
+	maps.DeleteFunc(labels, func(_, value string) bool { return value == "" })
+	return series.NewDevice(labels)
+}

@@ -1,0 +1,87 @@
+package fold
+
+import (
+	"cmp"
+	"slices"
+
+	"github.com/shardline/shardline/internal/model/chart"
+)
+
+// groupLines is what a group's lines mean for windows that are known only once its sheets are merged.
+type groupLines struct {
+	ahead, open []bridge // those ahead are in the order of their starts
+	// ended counts the series whose last point lies on a window's start. As in InfluxDB, they have no Integral there.
+	ended map[int64]int64
+}
+
+// bridge is a line that passes through whole windows.
+type bridge struct{ from, to chart.Point }
+
+// drawLines adds a sheet for each series, with the lines between its stretches.
+func (g *collected) drawLines(p *Plan, c *cell) (lines groupLines) {
+	slices.SortFunc(g.ends, func(a, b seriesEnds) int {
+		return cmp.Or(cmp.Compare(a.series, b.series), cmp.Compare(a.First.T, b.First.T))
+	})
+	var out sheetWriter
+	for i, e := range g.ends {
+		final := i+1 == len(g.ends) || g.ends[i+1].series != e.series
+		ended := final && lines.noteEnd(p, e.Last.T)
+		if i > 0 && g.ends[i-1].series == e.series {
+			lines.draw(p, c, &out, bridge{g.ends[i-1].Last, e.First}, ended && e.First.T == e.Last.T)
+		}
+		if final {
+			g.sheets, out = append(g.sheets, out.data), sheetWriter{}
+		}
+	}
+	slices.SortFunc(lines.ahead, func(a, b bridge) int { return cmp.Compare(a.from.T, b.from.T) })
+	return lines
+}
+
+// noteEnd reports whether the window of a series' last point has no Integral of it.
+func (l *groupLines) noteEnd(p *Plan, last int64) bool {
+	if start, _ := p.Of(last); p.area != Integral || p.Single() || start != last {
+		return false
+	}
+	if l.ended == nil {
+		l.ended = map[int64]int64{}
+	}
+	l.ended[last]++
+	return true
+}
+
+// draw writes a line's parts in the windows of its two points, or only in that of the first.
+func (l *groupLines) draw(p *Plan, c *cell, out *sheetWriter, line bridge, onlyFirst bool) {
+	from := line.from
+	start, last := p.Of(from.T)
+	c.reset(start)
+	if line.to.T > last {
+		leaves, enters := p.cut(from, line.to)
+		c.addLine(from, leaves)
+		out.cell(p, c)
+		if p.Bridges() && leaves.T < enters.T {
+			l.ahead = append(l.ahead, line)
+		}
+		start, _ = p.Of(line.to.T)
+		c.reset(start)
+		from = enters
+	}
+	if !onlyFirst {
+		c.addLine(from, line.to)
+		out.cell(p, c)
+	}
+}
+
+// bridge adds the lines that pass through a window. Windows must come in order.
+func (l *groupLines) bridge(p *Plan, c *cell) {
+	for len(l.ahead) > 0 && l.ahead[0].from.T < c.T {
+		l.open, l.ahead = append(l.open, l.ahead[0]), l.ahead[1:]
+	}
+	if len(l.open) == 0 {
+		return
+	}
+	_, last := p.Of(c.T)
+	l.open = slices.DeleteFunc(l.open, func(b bridge) bool { return b.to.T <= last })
+	for _, b := range l.open {
+		c.addLine(between(b.from, b.to, c.T), between(b.from, b.to, last+1))
+	}
+}

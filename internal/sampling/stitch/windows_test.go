@@ -1,0 +1,50 @@
+package stitch
+
+import (
+	"math"
+	"testing"
+	"time"
+
+	"github.com/shardline/shardline/internal/format/slice"
+	"github.com/shardline/shardline/internal/model/chart"
+)
+
+// Windows of the sensor's own interval are found point by point, and slightly longer ones all at once.
+func TestWindowsAtTheSensorsRateTakeLinearTime(t *testing.T) {
+	const files, points, interval = 4000, 20, 300
+	var b slice.Builder
+	for id := range uint32(files) {
+		times := make([]int64, points)
+		for i := range times {
+			times[i] = (int64(id)*points + int64(i)) * interval
+		}
+		b.Add(id+1, times, make([]float64, points))
+	}
+	file, err := slice.Open(b.Finish())
+	runs := make([]slice.Run, files)
+	for i := 0; i < files && err == nil; i++ {
+		runs[i], err = file.Run(uint32(i + 1))
+	}
+	if err != nil {
+		t.Fatal(err)
+	}
+	quickest := func(every int64) time.Duration {
+		least := time.Duration(math.MaxInt64)
+		for range 5 {
+			w := Worker{spec: &Spec{Aggregation: &chart.Aggregation{Windows: chart.Windows{Every: every}}}}
+			w.Part.Reset(runs, nil, nil, 0, math.MaxInt64)
+			began := time.Now()
+			w.findWindows()
+			least = min(least, time.Since(began))
+			if len(w.times) < files*points*99/100 {
+				t.Fatalf("found %d windows", len(w.times))
+			}
+		}
+		return least
+	}
+	if each, together := quickest(interval), quickest(interval+1); each > 100*together {
+		t.Errorf("point by point took %v, and all at once %v", each, together)
+	} else {
+		t.Log(each, together)
+	}
+}
