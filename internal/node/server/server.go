@@ -187,6 +187,9 @@ func (s *server) diskWorks() bool {
 
 func (s *server) runNode(ctx context.Context, m membership) (opened bool, err error) {
 	s.transport.Require(m.topology.InUse())
+	if err := s.lobby.awaitSeed(ctx, m); err != nil {
+		return false, err
+	}
 	outranked, err := s.lobby.takePlace(ctx, m)
 	if err != nil {
 		return false, err

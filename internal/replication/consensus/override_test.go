@@ -70,6 +70,18 @@ func TestOldMembershipCommitsNothingAfterAnOverride(t *testing.T) {
 	}
 }
 
+func TestOldMembershipOfOneVoterCommitsNothing(t *testing.T) {
+	scenario(t, 1, three[:1], func(r *rig, g *group) {
+		term := r.supersede(g, 1)
+		r.Sleep(time.Second)
+		if r.propose(1, g, 10, time.Second) == nil {
+			r.World.Failf("the old membership has committed an entry")
+		}
+		r.Must(r.crown(1, g, term, 0))
+		r.commit(g)
+	})
+}
+
 func TestOnlyTheLatestOverrideFindsAnHeir(t *testing.T) {
 	scenario(t, 3, three, func(r *rig, g *group) {
 		r.commit(g)
@@ -97,8 +109,8 @@ func TestHeirGivesALostNodeNoPlace(t *testing.T) {
 		succession := consensus.Succession{Term: r.supersede(g, 3), Lost: []cluster.NodeID{1, 2}}
 		r.Must(r.on(3, time.Second, func(ctx context.Context, n *node) error { return n.Override(ctx, g.id, succession) }))
 		r.Sleep(10 * time.Second)
-		r.isolate(3)
-		r.commit(g)
+		r.isolate(1, 2)
+		r.Must(r.propose(3, g, 10, time.Second))
 	})
 }
 

@@ -62,6 +62,9 @@ func TestFirstNodeGetsBackItsDiskFromWhenItWasAlone(t *testing.T) {
 			r.Sleep(r.World.Between(0, 3*time.Second))
 			putBack(r.Machines[0], old)
 			r.useOnly(r.Machines[:1+seed%3]...)
+			r.Machines[0].Isolate() // its peers take a moment to connect
+			r.Sleep(r.World.Between(0, 700*time.Millisecond))
+			r.Network.Heal()
 			r.requireRecovery()
 		})
 	})

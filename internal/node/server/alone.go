@@ -1,0 +1,43 @@
+package server
+
+import (
+	"context"
+	"fmt"
+	"strings"
+	"time"
+
+	"github.com/shardline/shardline/internal/base/sched"
+)
+
+// awaitSeed holds back a node whose disk says that it is the whole cluster, while its seeds name others and none of those
+// answers. A cluster is created only if all its seeds answer, so such seeds mean that it has grown, and the disk may be old.
+func (l *lobby) awaitSeed(ctx context.Context, m membership) error {
+	if m.create || len(m.topology.Nodes) > 1 {
+		return nil
+	}
+	var logged time.Time
+	for pause := 100 * time.Millisecond; ; pause = min(pause*2, maxHelloPause) {
+		var silent []string
+		for g := range l.greetAll(ctx, false) {
+			switch {
+			case g.err != nil:
+				silent = append(silent, g.addr)
+			case g.Process != l.process && (g.ClusterID == 0 || g.ClusterID == m.topology.ClusterID):
+				return nil // the node asks it again once it is open, and listens before it leads
+			}
+		}
+		if len(silent) == 0 {
+			return nil
+		}
+		reason := fmt.Sprintf("this node's disk says that it is alone, but may be old, so it waits for a seed to answer: %s; "+
+			"if the cluster has only this node, take those out of --seed", strings.Join(silent, ", "))
+		l.refuse(reason)
+		if time.Since(logged) > waitLogPause {
+			logged = time.Now()
+			l.cfg.Log.Warn(reason)
+		}
+		if err := sched.Sleep(ctx, sched.Real, pause); err != nil {
+			return err
+		}
+	}
+}
