@@ -145,6 +145,15 @@ func TestGroupBehindTheCutServesNothing(t *testing.T) {
 			if problems := r.problems(control[0]); !slices.ContainsFunc(problems, func(p string) bool { return strings.Contains(p, "contradicts the cut") }) {
 				r.World.Failf("the status has %q", problems)
 			}
+
+			home[0].Retire() // the operator accepts the loss
+			_, err := r.override(control[0], home[0])
+			r.Must(err)
+			for _, m := range home[1:] {
+				putBack(m, m.Disk)
+				r.Sleep(5 * time.Second)
+			}
+			r.Await(recoveryLimit, r.settled)
 		})
 	})
 }

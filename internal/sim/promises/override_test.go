@@ -255,6 +255,7 @@ func TestOverrideNeverKeepsAnOldCut(t *testing.T) {
 			for range 5 {
 				r.Must(r.write(control[0], r.newPoints()))
 			}
+			acknowledged := r.nodes[control[0].Process].Control.KnownCut()[0]
 			control[0].Retire()
 			control[1].Retire()
 			survivor.Start()
@@ -266,6 +267,9 @@ func TestOverrideNeverKeepsAnOldCut(t *testing.T) {
 				m.Process.Pause()
 			}
 			wait()
+			if err == nil && r.nodes[survivor.Process].Control.KnownCut()[0] < acknowledged {
+				r.World.Failf("the cut has gone back from entry %d", acknowledged)
+			}
 			read := r.aside(func() { _ = r.read(survivor, survivor, 0) })
 			r.Sleep(100 * time.Millisecond)
 			for _, m := range home {
