@@ -249,19 +249,19 @@ func TestOverrideNeverKeepsAnOldCut(t *testing.T) {
 	sim.Seeds(t, 8, func(seed uint64) sim.Result {
 		return apart(seed, func(r *rig, control, home []*sim.Machine) {
 			r.writeFor(time.Second)
-			survivor := control[2]
+			survivor, lost := control[0], control[1:] // the first node runs the override
 			survivor.Kill()
 			r.Sleep(time.Second)
 			for range 5 {
-				r.Must(r.write(control[0], r.newPoints()))
+				r.Must(r.write(lost[0], r.newPoints()))
 			}
-			acknowledged := r.nodes[control[0].Process].Control.KnownCut()[0]
-			control[0].Retire()
-			control[1].Retire()
+			acknowledged := r.nodes[lost[0].Process].Control.KnownCut()[0]
+			lost[0].Retire()
+			lost[1].Retire()
 			survivor.Start()
 			r.Sleep(100 * time.Millisecond)
 			var err error
-			wait := r.aside(func() { _, err = r.override(survivor, control[:2]...) })
+			wait := r.aside(func() { _, err = r.override(survivor, lost...) })
 			r.Sleep(2160 * time.Millisecond)
 			for _, m := range home {
 				m.Process.Pause()
@@ -277,7 +277,7 @@ func TestOverrideNeverKeepsAnOldCut(t *testing.T) {
 			}
 			read()
 			if err != nil {
-				_, err = r.override(survivor, control[:2]...)
+				_, err = r.override(survivor, lost...)
 			}
 			r.Must(err)
 			r.requireService()
