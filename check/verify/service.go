@@ -1,7 +1,6 @@
 package verify
 
 import (
-	"math"
 	"slices"
 	"time"
 
@@ -83,11 +82,7 @@ func checkUnreachable(r *Report, ops []*history.Op, faults []*history.Fault) {
 		byID[op.ID] = op
 		if op.Code == "unavailable" && (op.Kind == history.Chart || op.Kind == history.Export || op.Kind == history.Aggregate) {
 			r.Checked["lists of unreachable ranges"]++
-			named := listsWithin(op, op.Start, op.End)
-			if op.Neighbours { // the search on one side may be what failed
-				named = named || listsWithin(op, math.MinInt64, op.Start) || listsWithin(op, op.End, math.MaxInt64)
-			}
-			if !named {
+			if !listsWhatItNeeds(op) {
 				r.fail(Unreachable, "%s, %+v, lists %+v", describe(op), op.Question, op.Unreachable)
 			}
 		}
@@ -104,9 +99,11 @@ func checkUnreachable(r *Report, ops []*history.Op, faults []*history.Fault) {
 	}
 }
 
-// listsWithin reports whether an error lists some ranges, all of series that it was asked for and in [start, end).
-func listsWithin(op *history.Op, start, end int64) bool {
+// listsWhatItNeeds reports whether an error lists some ranges, all of series that it was asked for. Each lies in the
+// request's range or, if that asked for neighbours, wholly on one side of it.
+func listsWhatItNeeds(op *history.Op) bool {
 	return len(op.Unreachable) > 0 && !slices.ContainsFunc(op.Unreachable, func(u history.Range) bool {
-		return u.Start >= u.End || u.Start < start || u.End > end || u.S >= 0 && !op.Asks(u.S)
+		inside, beside := u.Start >= op.Start && u.End <= op.End, u.End <= op.Start || u.Start >= op.End
+		return u.Start >= u.End || !inside && (!op.Neighbours || !beside) || u.S >= 0 && !op.Asks(u.S)
 	})
 }

@@ -24,7 +24,11 @@ func (gw *Gateway) Chart(ctx context.Context, req *chart.Request) (*chart.Answer
 		}
 		q.packed, q.neighbours = req.Packed, req.Neighbours
 		q.follow(req.Held)
-		return q.chart(ctx)
+		answer, err := q.chart(ctx)
+		if q.neighbours {
+			err = splitAt(err, q.spec.Start, q.spec.End)
+		}
+		return answer, err
 	})
 }
 

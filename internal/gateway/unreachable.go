@@ -35,6 +35,26 @@ func alsoNaming(err error, more func() []cluster.Gap) error {
 	return unavailable(e.Message, append(e.Unreachable, more()...))
 }
 
+// splitAt cuts an error's ranges at some ascending times, so that a chart's own are told from its neighbours'.
+func splitAt(err error, edges ...int64) error {
+	e, ok := errors.AsType[*cluster.Error](err)
+	if !ok || len(e.Unreachable) == 0 {
+		return err
+	}
+	split := *e
+	split.Unreachable = nil
+	for _, gap := range e.Unreachable {
+		for _, edge := range edges {
+			if gap.Start < edge && edge < gap.End {
+				split.Unreachable = append(split.Unreachable, cluster.Gap{Series: gap.Series, Start: gap.Start, End: edge})
+				gap.Start = edge
+			}
+		}
+		split.Unreachable = append(split.Unreachable, gap)
+	}
+	return &split
+}
+
 func (q *query) wholeScope() []cluster.Gap { return q.scope.Whole() }
 
 // unanswered names the pieces whose steps did not come back.

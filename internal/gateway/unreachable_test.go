@@ -43,6 +43,9 @@ func TestAChartNamesItsLostNeighboursWhicheverPartFailsFirst(t *testing.T) {
 		w.run(t, func() {
 			_, _, err := w.nodes[0].chart(req)
 			w.wantNamed(err, s, 99, 200)
+			if got := cluster.AsError(err).Unreachable; len(got) != len(lost) {
+				w.Failf("got %v, want the chart's range apart from each side", got)
+			}
 		})
 	}
 }

@@ -16,3 +16,5 @@ Covers: unavailable_omits_ranges
 **Cost.** None.
 
 **What went wrong.** The first try took the export's own signal that data has moved for an outage, and missed that a side's plans are packed. The tests showed both.
+
+The history check then failed: it wanted a whole list to lie in the chart's range or on one side of it, which is this bug as a rule. It now holds each range to that, and the gateway splits ranges at the chart's edges.
