@@ -2,9 +2,11 @@ package machine
 
 import (
 	"context"
+	"errors"
 	"testing"
 	"time"
 
+	"github.com/shardline/shardline/internal/base/knownbug"
 	"github.com/shardline/shardline/internal/sim"
 )
 
@@ -49,4 +51,19 @@ func TestBusyLoopsOfAStarvedNodeHideNoDeadlock(t *testing.T) {
 	if err != nil {
 		t.Error(err)
 	}
+}
+
+func TestANodeInAnEndlessLoopExits(t *testing.T) {
+	const dump = "goroutine 1 [running]:\n\ngoroutine 7 [sync.RWMutex.Lock]:\n\ngoroutine 8 [runnable]:\n"
+	var broken error
+	w := sim.NewWorld(1)
+	err := w.Run(func() {
+		if !AwaitDeadlock(context.Background(), w.Main(), func() bool { return w.Now() < time.Hour }, func() string { return dump }) {
+			broken = errors.New("it has stood still for an hour, and goes on")
+		}
+	})
+	if err != nil {
+		t.Fatal(err)
+	}
+	knownbug.Expect(t, "k19_endless_loop_never_exits", broken)
 }
