@@ -9,10 +9,10 @@ The project's records listed this as untried, and the page's fixer (a model) tri
 
 **Cause.** The promise of 400 slices is for a chart without gaps, and the page always asks for them.
 
-**Fix.** A panel that is refused up front asks again with 750 points, and then 375, and says that its steps are wider. M4 still keeps each series' extremes.
+**Fix.** `parts.ts` lists a refused panel's series at one snapshot, and asks for halves of them until each part fits. The legend's figures, "All" and the look around a range do the same.
 
-**Test.** `budget.test.ts`, whose three cases failed before.
+The first fix asked again with 750 and then 375 points. That made charts coarser, and still failed short of 2,160 slices, as each slice has a price that fewer points do not lower.
 
-**Cost.** Such a panel is coarser, and makes one or two refused requests first.
+**Test.** `budget.test.ts`: 200 series over 90 days of hourly slices. All its cases failed with the first fix.
 
-**What is left.** Each slice has a price of its own, which fewer points do not lower. Well past 400 slices a series, the page refuses 200 series by name, as the API does.
+**Cost.** Such a panel takes several requests, one after another, some of them refused up front. Its live refreshes bring whole lines.

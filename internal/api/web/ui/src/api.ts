@@ -25,8 +25,6 @@ export interface Question {
 export interface Answer extends Chart {
   /** The range that was asked for. On the grid, the chart's own is wider. */
   asked: Range;
-  /** The points, or columns, that were asked for. */
-  points: number;
   /** From the request to the last byte. */
   millis: number;
   headers: Headers;
@@ -60,27 +58,34 @@ export const mayPass = (error: unknown) => error instanceof Refusal && error.pas
 /** With a chart that it held before, the node may send only the difference. */
 export async function fetchChart(question: Question, signal: AbortSignal, held?: Chart): Promise<Answer> {
   const { body, headers, millis } = await send("chart", signal, encode({ ...question, held: held && describe(held) }));
+  return { ...readChart(new Uint8Array(body), held), asked: rangeAsked(question, headers), millis, headers };
+}
+
+/** A question's range, at the time of an answer. */
+export function rangeAsked({ start, end }: Question, headers: Headers): Range {
   const fixed = (t: bigint | string) => (typeof t === "bigint" ? t : parseTime(t, "UTC", dateOf(headers) ?? now()));
-  const asked = { start: fixed(question.start), end: fixed(question.end) };
-  return { ...readChart(new Uint8Array(body), held), asked, points: question.points, millis, headers };
+  return { start: fixed(start), end: fixed(end) };
 }
 
 export const FIGURES = ["last", "min", "max", "mean"] as const;
 export type Figures = Record<(typeof FIGURES)[number] | "count", number>;
 
 /** The figures of all raw points in the range that was asked for, by selector. */
-export async function fetchFigures(series: string[], { asked, snapshot }: Answer, signal: AbortSignal) {
+export async function fetchFigures(series: Question["series"], { asked, snapshot }: Answer, signal: AbortSignal) {
   type Row = { name: string; labels: Record<string, string> } & Record<keyof Figures, [number]>;
   const functions = [...FIGURES, "count"];
   const { body } = await send("aggregate", signal, encode({ series, ...asked, snapshot, functions }));
   const rows: Row[] = JSON.parse(new TextDecoder().decode(body)).series;
+  // An exact series comes even if it has no points.
   return new Map(
-    rows.map(
-      ({ name, labels, last: [last], min: [min], max: [max], mean: [mean], count: [count] }): [string, Figures] => [
-        selectorOf({ name, labels: new Map(Object.entries(labels)) }),
-        { last, min, max, mean, count },
-      ],
-    ),
+    rows
+      .filter(({ count }) => count[0] > 0)
+      .map(
+        ({ name, labels, last: [last], min: [min], max: [max], mean: [mean], count: [count] }): [string, Figures] => [
+          selectorOf({ name, labels: new Map(Object.entries(labels)) }),
+          { last, min, max, mean, count },
+        ],
+      ),
   );
 }
 

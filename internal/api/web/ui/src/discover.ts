@@ -1,5 +1,6 @@
 // Finds something to show when the user has not said what, or when.
-import { fetchChart, fetchLabels, fetchSeries } from "./api";
+import { fetchLabels, fetchSeries } from "./api";
+import { fetchWholeChart } from "./parts";
 import { labelMatchers, matcher, type Series, selector, selectorOf, splitSelectors } from "./series";
 import { ALL_TIME, type Range } from "./time";
 
@@ -30,7 +31,9 @@ export async function exactSelector(series: Series, signal: AbortSignal): Promis
 export async function extentOf(panels: string[], signal: AbortSignal): Promise<Range | undefined> {
   // One M4 column keeps each series' first and last point.
   const answers = await Promise.all(
-    panels.map((panel) => fetchChart({ series: splitSelectors(panel), ...ALL_TIME, method: "m4", points: 1 }, signal)),
+    panels.map((panel) =>
+      fetchWholeChart({ series: splitSelectors(panel), ...ALL_TIME, method: "m4", points: 1 }, signal),
+    ),
   );
   const times = BigInt64Array.from(answers.flatMap((answer) => answer.lines.flatMap((line) => [...line.t]))).sort();
   return times.length > 0 ? { start: times[0]!, end: times.at(-1)! + 1n } : undefined;

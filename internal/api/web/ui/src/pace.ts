@@ -1,10 +1,11 @@
 // Judges gaps, and looks around a range whose own points do not show a sensor's pace.
 // The result depends only on the range and on that sensor's points at the snapshot: not on other lines, nor on earlier answers.
-import { type Answer, fetchChart } from "./api";
+import type { Answer } from "./api";
 import { withNeighbours } from "./gaps";
 import { FEWEST_FOR_PACE, findOutages, gapLengths, longestUsual, OUTAGE_INTERVALS, stepsOf } from "./outages";
+import { fetchWholeChart } from "./parts";
 import { type Rhythm, rhythmOf, steady } from "./rhythm";
-import { type Line, selectorOf } from "./series";
+import { exactly, type Line, selectorOf } from "./series";
 import { clamp, type Range } from "./time";
 
 const ENOUGH_POINTS = 40;
@@ -64,10 +65,10 @@ export async function learnPaces(answer: Answer, signal: AbortSignal): Promise<P
   const paces: Paces = new Map();
   const look = async (lines: Line[], reach: bigint, looks: number): Promise<void> => {
     const range = { start: clamp(answer.start - reach), end: clamp(answer.end + reach) };
-    const series = lines.map(({ name, labels }) => ({ name, labels: Object.fromEntries(labels) }));
+    const series = lines.map(exactly);
     const gaps = (range.end - range.start) / GAP_SHARE + 1n;
     const question = { series, ...range, method: "lttb", points: PICKS, gaps, snapshot: answer.snapshot };
-    const wider = (await fetchChart(question, signal)).lines;
+    const wider = (await fetchWholeChart(question, signal)).lines;
     for (const line of wider) {
       // A wider look may list fewer of the gaps.
       const [key, { slow, silent }] = [selectorOf(line), rhythmOf(line)];

@@ -1,5 +1,5 @@
 // A panel: its selectors, its chart or the reason that it has none, its legend and its cost.
-import { type Answer, type Figures, fetchFigures, fetchSeries } from "./api";
+import { type Answer, type Figures, fetchSeries } from "./api";
 import { Colors } from "./colors";
 import { csvFile, formatValue } from "./csv";
 import { button, download, element, wrappable } from "./dom";
@@ -9,8 +9,8 @@ import { bands, missingParts, report } from "./failure";
 import { clipped, isBlank, type Trace, traceOf, within, withNeighbours, withPoints } from "./gaps";
 import { Legend } from "./legend";
 import { outagesOf, type Paces } from "./pace";
+import { fetchAllFigures } from "./parts";
 import { Plot, type Pointing } from "./plot";
-import { POINTS } from "./questions";
 import { assignScales } from "./scales";
 import { type Line, type Series, selectorOf, splitSelectors } from "./series";
 import { formatTime, type Range } from "./time";
@@ -150,7 +150,7 @@ export class Panel {
     if (selectors.length === 1 && answer.lines.length > 0) this.doubted = [];
     try {
       const [figures, ...listings] = await Promise.all([
-        this.lines.length > 0 ? fetchFigures(selectors, answer, signal) : new Map(),
+        this.lines.length > 0 ? fetchAllFigures(selectors, answer, signal) : new Map(),
         ...this.doubted.map((text) => fetchSeries([text], 1, signal)),
       ]);
       if (signal.aborted) return;
@@ -197,7 +197,6 @@ export class Panel {
       `${this.lines.length.toLocaleString("en")} series`,
       `${raw.toLocaleString("en")} raw points`,
       raw === shown ? "all shown" : `${shown.toLocaleString("en")} shown by ${METHODS.get(view.method)}`,
-      ...(answer.points < POINTS ? ["in wider steps, to fit the budget"] : []),
       `${Math.ceil(answer.millis).toLocaleString("en")} ms`,
     ].join(" · ");
     this.cost.title = [...answer.headers]

@@ -62,6 +62,9 @@ export function selectorOf(series: Series): string {
   return selector(series.name, labelMatchers(series));
 }
 
+/** A series as a question names it alone. */
+export const exactly = ({ name, labels }: Series) => ({ name, labels: Object.fromEntries(labels) });
+
 /** Splits a panel's text at the semicolons outside quotes, and quotes the names that need it. */
 export function splitSelectors(text: string): string[] {
   const parts = text.match(/(?:"(?:\\.|[^"\\])*"|'(?:\\.|[^'\\])*'|`[^`]*`|[^;])+/gs) ?? [];

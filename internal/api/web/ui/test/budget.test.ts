@@ -1,13 +1,15 @@
 // A full panel over a long history.
 import assert from "node:assert/strict";
 import { after, before } from "node:test";
-import type { Browser } from "playwright-core";
-import { formatUTC } from "../src/time";
-import { cost, downloadCSV, pageTests, repeat, second } from "./driver";
+import type { Browser, Page } from "playwright-core";
+import { cost, downloadCSV, pageTests, repeat, settled } from "./driver";
 import { type Cluster, startBrowser, startCluster, write } from "./rig";
 
-/** As many slices as seven years have by default, and enough points to fill every column. */
-const [SERIES, SLICES, PER_SLICE] = [200, 400, 15];
+/** The slices of 90 days, and enough points to fill every column. */
+const [SERIES, SLICES, PER_SLICE] = [200, 2160, 3];
+const HOUR = 3_600_000;
+/** In milliseconds. The history ends a day ago, so it reaches back beyond the last 90 days. */
+const began = (Math.floor(Date.now() / HOUR) - SLICES - 24) * HOUR;
 
 let browser: Browser;
 let cluster: Cluster;
@@ -16,10 +18,10 @@ const pageTest = pageTests(() => ({ browser, cluster }));
 before(async () => {
   [browser, cluster] = await Promise.all([startBrowser(), startCluster(1, {}, ["--slice", "1h"])]);
   const row = (i: number) => repeat(SERIES, (id) => `s${id}=${i === 3001 ? 1000 + id : (i * i) % 7}`).join(",");
-  for (let first = 0; first < SLICES * PER_SLICE; first += 500) {
+  for (let first = 0; first < SLICES * PER_SLICE; first += 540) {
     await write(
       cluster,
-      repeat(500, (i) => `plant ${row(first + i)} ${second(((first + i) * 3600) / PER_SLICE)}`),
+      repeat(540, (i) => `plant ${row(first + i)} ${began + ((first + i) * HOUR) / PER_SLICE}000000`),
     );
   }
   assert.equal((await fetch(`${cluster.url}/api/v1/admin/seal`, { method: "POST" })).status, 204);
@@ -27,14 +29,30 @@ before(async () => {
 
 after(() => Promise.all([browser?.close(), cluster?.stop()]));
 
-for (const settings of ["method=m4", "method=m4&gaps=10m", "method=lttb-time"]) {
-  pageTest(`200 series fit over 400 slices, with ${settings}`, async (page) => {
+async function assertWhole(page: Page, rawPoints: RegExp): Promise<void> {
+  const refusal = page.getByText("more than one panel can hold");
+  await page.locator("[data-state=ready] .cost:not(:empty)").or(refusal).first().waitFor();
+  assert.equal(await refusal.count(), 0);
+  assert.match(await cost(page), rawPoints);
+  assert.equal((await downloadCSV(page)).filter((row) => /,1\d\d\d$/.test(row)).length, SERIES);
+}
+
+for (const settings of ["method=m4", "method=m4&gaps=1h", "method=lttb-time"]) {
+  pageTest(`200 series fit over 2,000 slices, on one snapshot, with ${settings}`, async (page, charts) => {
     page.setDefaultTimeout(100_000);
-    const range = `from=${formatUTC(second(1))}&to=${formatUTC(second(3600 * SLICES))}`;
-    await page.goto(`/#panel={_measurement="plant"}&${range}&${settings}`);
-    await page.locator(".cost:not(:empty), .message p, .warning:not(:empty)").first().waitFor();
-    assert.equal(await page.locator(".message").textContent(), "");
-    assert.match(await cost(page), /^200 series · 1,199,800 raw points · .* in wider steps/);
-    assert.equal((await downloadCSV(page)).filter((row) => /,1\d\d\d$/.test(row)).length, SERIES);
+    await page.goto(`/#panel={_measurement="plant"}&from=now-90d&${settings}`);
+    await assertWhole(page, /^200 series · 1,2[78]\d,\d00 raw points/);
+    const asked = charts.map((chart) => chart.postDataJSON());
+    const parts = asked.slice(asked.findLastIndex(({ snapshot }) => !snapshot) + 1);
+    assert.equal(new Set(parts.map(({ snapshot, start, end }) => `${snapshot} ${start} ${end}`)).size, 1);
   });
 }
+
+pageTest("200 series fit over all their history", async (page) => {
+  page.setDefaultTimeout(100_000);
+  await page.goto(`/#panel={_measurement="plant"}&from=2010-01-01&to=2010-01-02&method=m4`);
+  await settled(page);
+  await page.getByRole("button", { name: "All", exact: true }).click();
+  await page.waitForURL((url) => !url.hash.includes("2010-01-01"));
+  await assertWhole(page, /^200 series · 1,296,000 raw points/);
+});

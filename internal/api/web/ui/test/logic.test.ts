@@ -6,6 +6,7 @@ import { toCSV } from "../src/csv";
 import { traceOf } from "../src/gaps";
 import { findOutages, longestUsual } from "../src/outages";
 import { askTogether } from "../src/refresh";
+import { rhythmOf } from "../src/rhythm";
 import { type Line, selector, shortNames, splitSelectors } from "../src/series";
 import { timeTicks, ValueScale } from "../src/ticks";
 import { ALL_TIME, formatTime, formatUTC, HOUR, parseTime, SECOND } from "../src/time";
@@ -98,6 +99,25 @@ test("a sensor that reports at random times breaks only at its outage", () => {
       [699],
       `gaps over ${gapsOver}`,
     );
+  }
+});
+
+test("a sensor's clock finds its outage among dropouts, and none where it has no clock", () => {
+  const silences = (intervals: number[]) => {
+    const raw = [0];
+    for (const length of intervals) raw.push(raw.at(-1)! + length);
+    return [...rhythmOf(line(raw, raw, 1)).silent].map((start) => intervals[raw.indexOf(Number(start))]);
+  };
+  const times = (count: number, ...intervals: number[]) => Array.from({ length: count }, () => intervals).flat();
+  const random = Array.from({ length: 1000 }, (_, i) => -Math.log(1 - (((i + 1) * 0.618034) % 1)));
+  assert.deepEqual(silences([...times(8, 60), 300, ...times(5, 60), 720, ...times(5, 60), 1800]), [720, 1800]);
+  for (const [name, intervals] of Object.entries({
+    "at random": random.map((length) => Math.ceil(1000 * length)),
+    "on change": random.map((length) => 10 * Math.ceil(length)),
+    "in threes": times(50, 10, 10, 6000),
+    "slowed down": [...times(500, 10), ...random.slice(0, 20).map((length) => Math.ceil(600 + 600 * length))],
+  })) {
+    assert.deepEqual(silences(intervals), [], name);
   }
 });
 

@@ -1,0 +1,59 @@
+// A panel's series over a long history may be more than one request can hold. They are then read in parts, on one snapshot.
+import { type Answer, fetchChart, fetchFigures, type Question, Refusal, rangeAsked } from "./api";
+import type { Chart } from "./compact";
+import { exactly } from "./series";
+import { ALL_TIME } from "./time";
+
+/** More series than this are too many to draw, so the cluster's refusal stands. */
+const MOST_SERIES = 256;
+
+type Ask<T> = (series: Question["series"], listing?: Answer) => Promise<T>;
+type Scope = Pick<Question, "series" | "snapshot" | "end">;
+
+/** Too many gaps in a series are no matter of how many series are asked for at once. */
+const isTooMuch = (error: unknown) =>
+  error instanceof Refusal && error.code === "over_budget" && !error.message.startsWith("gaps:");
+
+/** Asks for all series at once, or else for halves of them, and halves of those. */
+async function inParts<T>({ series, snapshot, end }: Scope, signal: AbortSignal, ask: Ask<T>): Promise<T[]> {
+  let listing: Answer | undefined;
+  const askFor = async (some: Question["series"]): Promise<T[]> => {
+    try {
+      return [await ask(some, listing)];
+    } catch (error) {
+      if (!isTooMuch(error)) throw error;
+      let all = some;
+      if (!listing) {
+        // With neighbours, a chart of an instant has every series that began by then. A look-up would not be of the snapshot.
+        const until = typeof end === "bigint" ? end : ALL_TIME.end;
+        const instant = { series, snapshot, start: until - 1n, end: until, method: "m4", points: 1, neighbours: true };
+        listing = await fetchChart(instant, signal);
+        all = listing.lines.map(exactly);
+      }
+      if (all.length < 2 || all.length > MOST_SERIES) throw error;
+      const half = all.length >> 1;
+      return [...(await askFor(all.slice(0, half))), ...(await askFor(all.slice(half)))];
+    }
+  };
+  return askFor(series);
+}
+
+export async function fetchWholeChart(question: Question, signal: AbortSignal, held?: Chart): Promise<Answer> {
+  const parts = await inParts(question, signal, (series, listing) => {
+    if (!listing) return fetchChart(question, signal, held);
+    const { snapshot, headers } = listing;
+    return fetchChart({ ...question, series, snapshot, ...rangeAsked(question, headers) }, signal);
+  });
+  return {
+    ...parts[0]!,
+    lines: parts.flatMap((part) => part.lines),
+    keys: parts.flatMap((part) => part.keys),
+    millis: parts.reduce((sum, part) => sum + part.millis, 0),
+  };
+}
+
+export async function fetchAllFigures(series: string[], answer: Answer, signal: AbortSignal) {
+  const scope = { series, snapshot: answer.snapshot, end: answer.asked.end };
+  const parts = await inParts(scope, signal, (some) => fetchFigures(some, answer, signal));
+  return new Map(parts.flatMap((part) => [...part]));
+}
