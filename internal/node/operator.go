@@ -74,9 +74,12 @@ func (n *Node) checkDrained(ctx context.Context, t *cluster.Topology, member clu
 		return fmt.Errorf("%s %w: it is active", member.Name, ErrNotDrained)
 	}
 	if count := control.ReplicasOn(t, member.ID); count > 0 {
-		return fmt.Errorf("%s %w: it has %d replicas", member.Name, ErrNotDrained, count)
+		return fmt.Errorf("%s %w: it has %d replicas%s", member.Name, ErrNotDrained, count, holdUp(t, n.survey(ctx, t, false), member.ID))
 	}
-	var size int64
+	var (
+		size int64
+		full string
+	)
 	groups := n.survey(ctx, t, true)[1:]
 	for _, g := range groups {
 		// A leader with an older topology could still give the node a file.
@@ -86,9 +89,12 @@ func (n *Node) checkDrained(ctx context.Context, t *cluster.Topology, member clu
 		if int(member.ID) < len(g.summary.BytesByNode) {
 			size += g.summary.BytesByNode[member.ID]
 		}
+		if disks := names(t, g.summary.ShortDisks); len(disks) > 0 {
+			full = ", and the disk of " + disks[0] + " is nearly full"
+		}
 	}
 	if size > 0 {
-		return fmt.Errorf("%s %w: it has %d bytes of slices", member.Name, ErrNotDrained, size)
+		return fmt.Errorf("%s %w: it has %d bytes of slices%s", member.Name, ErrNotDrained, size, full)
 	}
 	for _, g := range groups {
 		if leader := t.Node(g.members[g.leader]); leader.Newest < cluster.Release5 {
@@ -96,6 +102,24 @@ func (n *Node) checkDrained(ctx context.Context, t *cluster.Topology, member clu
 		}
 	}
 	return n.checkCopies(ctx, t, member)
+}
+
+// holdUp says what keeps one of a leaver's groups from moving, if anything does.
+func holdUp(t *cluster.Topology, groups []groupSurvey, leaver cluster.NodeID) string {
+	for _, g := range groups {
+		if !slices.Contains(g.members, leaver) {
+			continue
+		}
+		if g.leader < 0 {
+			return ", and " + consensus.GroupName(g.id) + " has no leader"
+		}
+		for i, id := range t.Group(g.id).Replicas {
+			if !g.views[i].CaughtUp {
+				return ", and " + consensus.GroupName(g.id) + " waits for " + t.Node(id).Name + " to catch up or be given up"
+			}
+		}
+	}
+	return ""
 }
 
 // checkCopies has every group make sure that its files are really on other disks.

@@ -54,6 +54,8 @@ func (n *Network) Heal() { clear(n.cuts) }
 type Endpoint struct {
 	// OnCall, if set, sees each call that reaches this endpoint.
 	OnCall func(method string)
+	// Walled makes it refuse others' calls and messages, while its own go out.
+	Walled bool
 
 	net      *Network
 	process  *Process
@@ -110,7 +112,7 @@ func (e *Endpoint) Send(to cluster.NodeID, name string, message []byte) {
 			n.last[key] = w.now + delay
 		}
 		w.after(delay, func() {
-			if peer := n.ends[to]; peer != nil && peer.lanes[name] != nil {
+			if peer := n.ends[to]; peer != nil && peer.lanes[name] != nil && (!peer.Walled || peer == e) {
 				peer.process.call(func() { peer.lanes[name](e.self, bytes.Clone(message)) })
 			}
 		})
@@ -165,7 +167,7 @@ func (c *call) hangUp() {
 
 func (c *call) serve(method string, request []byte) {
 	peer := c.from.net.ends[c.to]
-	if peer == nil || peer.process.dead || peer.handlers[method] == nil {
+	if peer == nil || peer.process.dead || peer.handlers[method] == nil || peer.Walled && peer != c.from {
 		c.answer(nil, cluster.Errorf(cluster.Unavailable, "node %d refused the connection", c.to))
 		return
 	}

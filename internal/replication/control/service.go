@@ -27,11 +27,12 @@ type Service struct {
 	covers batcher[[]cluster.Position, struct{}]
 	wake   sched.Signal // the warden has work
 
-	mu     locks.Mutex[Service]
-	heard  map[cluster.NodeID]sighting
-	met    []time.Duration  // when each node was first seen in the topology
-	absent []cluster.NodeID // as the warden last found them; replaced, never changed
-	since  time.Duration    // silence before this moment does not count, as this node was not listening
+	mu      locks.Mutex[Service]
+	heard   map[cluster.NodeID]sighting
+	reaches map[cluster.NodeID]*reach
+	met     []time.Duration  // when each node was first seen in the topology
+	absent  []cluster.NodeID // as the warden last found them; replaced, never changed
+	since   time.Duration    // silence before this moment does not count, as this node was not listening
 }
 
 // sighting is a node's last heartbeat.
@@ -43,7 +44,7 @@ type sighting struct {
 
 // NewService returns a Service that answers other nodes.
 func NewService(c *Client) *Service {
-	s := &Service{cfg: c.cfg, client: c, state: newState(), wake: sched.NewSignal(), heard: map[cluster.NodeID]sighting{}}
+	s := &Service{cfg: c.cfg, client: c, state: newState(), wake: sched.NewSignal(), heard: map[cluster.NodeID]sighting{}, reaches: map[cluster.NodeID]*reach{}}
 	s.reads.rt, s.reads.run = s.cfg.Runtime, s.barrier
 	s.covers.rt, s.covers.run = s.cfg.Runtime, s.cover
 	methodRead.Handle(s.cfg.Net, s.read)

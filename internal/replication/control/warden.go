@@ -43,6 +43,7 @@ func (s *Service) Run(ctx context.Context) {
 		}
 		s.client.Learn(t)
 		s.remindOne(ctx, t, s.noteAbsent(t))
+		s.callBack(ctx, t)
 		if now-audited >= auditEvery { // older releases take it for an empty command
 			audited = now
 			_ = s.commit(ctx, s.state.nextAudit()) // the next one does as well
@@ -140,8 +141,12 @@ func (s *Service) review(t *cluster.Topology, term uint64) (changed bool) {
 			if seen.term != term { // it may have told another leader of an older release since
 				t.Nodes[i].Newest = n.Newest
 			}
-		} else if n.State == cluster.Active && s.silence(n.ID, now) > limit {
-			t.Nodes[i].State = cluster.Dead
+		}
+		if m := &t.Nodes[i]; m.State == cluster.Active && (s.lost(t, *m) || n.State == cluster.Dead && !s.answers(*m)) {
+			m.State = cluster.Dead
+			if n.State == cluster.Active && s.silence(n.ID, now) < limit/2 {
+				s.cfg.Log.Warn("a node sends heartbeats, but cannot be called; check its --advertise and firewall", "name", n.Name, "addr", n.Addr)
+			}
 		}
 		changed = changed || t.Nodes[i] != n
 	}
@@ -153,6 +158,8 @@ func (s *Service) moveReplicas(ctx context.Context, t *cluster.Topology) (change
 	if s.awaitsNewcomer(t) {
 		return false, false
 	}
+	defer func(wanted []cluster.Node) { t.Nodes = wanted }(t.Nodes)
+	t.Nodes = s.asAlive(t)
 	wish := t.Next()
 	placement.Rebalance(wish, len(t.Groups)+1, func(cluster.GroupID) bool { return true })
 	ids := slices.DeleteFunc(t.GroupIDs(), func(id cluster.GroupID) bool {

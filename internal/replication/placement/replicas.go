@@ -16,6 +16,8 @@ const (
 	leastGroups  = 16
 )
 
+const leastRebuilds = 2
+
 // DefaultGroups is the number of home groups for a new cluster of so many nodes.
 func DefaultGroups(nodes int) int { return max(leastGroups, groupsFor(nodes)) }
 
@@ -54,17 +56,22 @@ func NewTopology(clusterID uint64, nodes []cluster.Node, groups int, slice time.
 
 // Rebalance changes an unpublished topology by one step towards copies on active nodes, in different
 // domains, evenly spread. It moves one replica of a group at a time, and only if movable allows.
-// Urgent moves come first. It starts at most limit, and reports whether it changed anything.
+// Urgent moves come first. It starts at most limit, and reports whether it changed anything. The replicas of dead nodes
+// wait for no other moves, which may never end, so a few of them are replaced whatever the limit.
 func Rebalance(t *cluster.Topology, limit int, movable func(cluster.GroupID) bool) bool {
 	p := newPlanner(t)
 	moved := map[cluster.GroupID]bool{}
 	parent, child, splitting := t.Newborn()
-	steps := []func(cluster.GroupID) bool{p.repair, p.separate}
+	steps := []func(cluster.GroupID) bool{p.rebuild, p.repair, p.separate}
 	// The heaviest nodes give first, or a node that gave would have to be filled again.
 	for level := slices.Max(p.load); level >= p.lightest()+2; level-- {
 		steps = append(steps, func(g cluster.GroupID) bool { return p.even(g, level) })
 	}
-	for _, step := range steps {
+	for i, step := range steps {
+		limit := limit
+		if i == 0 {
+			limit = max(limit, leastRebuilds)
+		}
 		for _, g := range t.GroupIDs() {
 			tied := splitting && (g == parent || g == child) // each replica of the child starts from one of the parent
 			if len(moved) < limit && !moved[g] && !tied && movable(g) && step(g) {
@@ -105,13 +112,13 @@ func (p *planner) count(n cluster.NodeID, change int) {
 
 func (p *planner) isActive(n cluster.NodeID) bool { return p.t.Node(n).State == cluster.Active }
 
-// best returns the node to put beside keep, or zero: in a new domain, then lightly loaded, then sharing
+// best returns the node to put beside keep, or zero: in a new domain, then still leaving the group, then lightly loaded, then sharing
 // the most groups with keep already, then in a lightly loaded domain. Nodes that share a group exchange pulses,
 // so few partners make an idle node cheap. They also make it unlikely that two failures hit one group.
 func (p *planner) best(g cluster.GroupID, keep []cluster.NodeID) cluster.NodeID {
 	var best cluster.NodeID
 	var bestCost [5]int
-	members, shared := p.t.Group(g).Members(), make([]int, len(p.load))
+	group, shared := p.t.Group(g), make([]int, len(p.load))
 	for _, other := range p.t.Groups {
 		for _, k := range keep {
 			if slices.Contains(other.Replicas, k) {
@@ -122,13 +129,16 @@ func (p *planner) best(g cluster.GroupID, keep []cluster.NodeID) cluster.NodeID 
 		}
 	}
 	for _, n := range p.active {
-		if slices.Contains(members, n) {
+		if slices.Contains(group.Replicas, n) {
 			continue
 		}
 		d := p.domain[n]
 		cost := [5]int{0, p.load[n], -shared[n], p.inDomain[d] * 16 / p.size[d], int(hash(uint64(g), uint64(n)) >> 33)}
 		if p.domain.has(keep, n) {
 			cost[0] = 1
+		}
+		if slices.Contains(group.Leaving, n) {
+			cost[1] = -1
 		}
 		if best == 0 || slices.Compare(cost[:], bestCost[:]) < 0 {
 			best, bestCost = n, cost
@@ -146,6 +156,9 @@ func (p *planner) replace(id cluster.GroupID, old, n cluster.NodeID) bool {
 	g := p.t.Group(id)
 	g.Replicas = append(without(g.Replicas, old), n)
 	p.count(n, 1)
+	if slices.Contains(g.Leaving, n) { // its move is taken back
+		g.Leaving = without(g.Leaving, n)
+	}
 	if old != 0 {
 		g.Leaving = append(slices.Clone(g.Leaving), old)
 		p.count(old, -1)
@@ -158,22 +171,27 @@ func without(nodes []cluster.NodeID, n cluster.NodeID) []cluster.NodeID {
 	return slices.DeleteFunc(slices.Clone(nodes), func(m cluster.NodeID) bool { return m == n })
 }
 
-// repair adds a missing replica, or replaces one on a node that is not active.
+// rebuild replaces a replica on a node that is gone. The last move may never end, so it does not wait for that.
+func (p *planner) rebuild(id cluster.GroupID) bool {
+	g := p.t.Group(id)
+	return slices.ContainsFunc(g.Replicas, func(old cluster.NodeID) bool {
+		return !p.isActive(old) && p.t.Node(old).State != cluster.Draining && p.replace(id, old, p.best(id, without(g.Replicas, old)))
+	})
+}
+
+// repair adds a missing replica, or replaces one on a draining node. During another move it only takes that one back.
 func (p *planner) repair(id cluster.GroupID) bool {
 	g := p.t.Group(id)
 	if len(g.Replicas) < cluster.Copies && len(g.Leaving) == 0 && p.replace(id, 0, p.best(id, g.Replicas)) {
 		return true
 	}
-	for _, old := range g.Replicas {
-		// The last move may never end if its newcomer has died, so a dead node does not wait for it.
-		if state := p.t.Node(old).State; state == cluster.Active || state == cluster.Draining && len(g.Leaving) > 0 {
-			continue
+	return slices.ContainsFunc(g.Replicas, func(old cluster.NodeID) bool {
+		if p.t.Node(old).State != cluster.Draining {
+			return false
 		}
-		if p.replace(id, old, p.best(id, without(g.Replicas, old))) {
-			return true
-		}
-	}
-	return false
+		n := p.best(id, without(g.Replicas, old))
+		return (len(g.Leaving) == 0 || slices.Contains(g.Leaving, n)) && p.replace(id, old, n)
+	})
 }
 
 // separate moves a replica out of a domain that has two.

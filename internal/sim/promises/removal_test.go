@@ -28,6 +28,9 @@ func (r *rig) oneSlice() (path string, holders []*sim.Machine, other *sim.Machin
 
 func (r *rig) changeNode(m *sim.Machine, action admin.NodeAction) error {
 	through := r.Machines[int(m.ID)%len(r.Machines)]
+	if !slices.Contains(r.InService(), through) {
+		through = r.Any()
+	}
 	return r.on(through, time.Minute, func(ctx context.Context, n *node.Node) error {
 		return n.ChangeNode(ctx, admin.NodeChange{Name: member(m.ID).Name, Action: action})
 	})

@@ -1,0 +1,98 @@
+package control
+
+import (
+	"cmp"
+	"context"
+	"math"
+	"slices"
+	"time"
+
+	"github.com/shardline/shardline/internal/model/cluster"
+)
+
+// Heartbeats show only that a node can call. One that cannot be called, as with a wrong address, can take no copy.
+// So the leader calls each node back until that has once worked at its present address.
+const (
+	callBackWidth   = 32
+	callBackTimeout = 5 * time.Second
+)
+
+// reach is how the calls to a node have gone.
+type reach struct {
+	addr           string
+	since, triedAt time.Duration // of the first try and the latest
+	calling, works bool
+}
+
+// callBack starts calls to some of the nodes that send heartbeats.
+func (s *Service) callBack(ctx context.Context, t *cluster.Topology) {
+	rt := s.cfg.Runtime
+	var due []cluster.NodeID
+	s.mu.Lock()
+	for _, n := range t.Nodes {
+		seen, heard := s.heard[n.ID]
+		r := s.reaches[n.ID]
+		if n.State == cluster.Removed || !heard || rt.Now()-seen.at > s.deadAfter(t)/2 {
+			if r != nil && !r.works {
+				delete(s.reaches, n.ID) // its next heartbeat begins a new try
+			}
+			continue
+		}
+		if r == nil || r.addr != n.Addr {
+			r = &reach{addr: n.Addr, since: rt.Now()}
+			s.reaches[n.ID] = r
+		}
+		if !r.works && !r.calling && (r.triedAt == 0 || rt.Now()-r.triedAt >= wardenPeriod) {
+			due = append(due, n.ID)
+		}
+	}
+	slices.SortStableFunc(due, func(a, b cluster.NodeID) int { return cmp.Compare(s.reaches[a].triedAt, s.reaches[b].triedAt) })
+	calls := make([]*reach, min(len(due), callBackWidth))
+	for i := range calls {
+		calls[i] = s.reaches[due[i]]
+		if calls[i].triedAt == 0 {
+			calls[i].since = rt.Now()
+		}
+		calls[i].calling, calls[i].triedAt = true, rt.Now()
+	}
+	s.mu.Unlock()
+	for i, r := range calls {
+		rt.Go(func() {
+			ctx, cancel := rt.WithTimeout(ctx, callBackTimeout)
+			defer cancel()
+			_, err := methodGossip.Call(ctx, s.cfg.Net, due[i], &request{Version: math.MaxUint64})
+			s.mu.Lock()
+			defer s.mu.Unlock()
+			r.calling, r.works = false, err == nil
+			if r.works && t.Node(due[i]).State == cluster.Dead {
+				s.wake.Notify()
+			}
+		})
+	}
+}
+
+// answers reports whether a node has been called at its present address. It needs s.mu.
+func (s *Service) answers(n cluster.Node) bool {
+	r := s.reaches[n.ID]
+	return r != nil && r.addr == n.Addr && r.works
+}
+
+// lost reports whether a node has for too long been silent, or could not be called. It needs s.mu.
+func (s *Service) lost(t *cluster.Topology, n cluster.Node) bool {
+	now, limit, r := s.cfg.Runtime.Now(), s.deadAfter(t), s.reaches[n.ID]
+	return s.silence(n.ID, now) > limit || r != nil && r.addr == n.Addr && r.triedAt != 0 && !r.works && now-max(r.since, s.since) > limit
+}
+
+// asAlive returns the nodes with each draining one that is lost marked as dead. That is for planning only: the topology
+// keeps what the operator wants, or the node would take copies again when it came back.
+func (s *Service) asAlive(t *cluster.Topology) []cluster.Node {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	nodes := slices.Clone(t.Nodes)
+	for i, n := range nodes {
+		if n.State == cluster.Draining && s.lost(t, n) {
+			nodes[i].State = cluster.Dead
+		}
+	}
+	return nodes
+}
