@@ -75,6 +75,9 @@ type Stall struct {
 // Stall returns nil unless some part of this node makes no progress. It never waits.
 func (h *Host) Stall() *Stall { return h.stall.Load() }
 
+// DiskStuck reports whether this node's disk does not finish a write. It never waits.
+func (h *Host) DiskStuck() bool { return h.writer.writing.stuck.Load() }
+
 // Woken reports whether the whole process has just stood still, for longer than a lack of cores explains.
 func (h *Host) Woken() bool { return h.overslept() || int64(h.rt.Now()) < h.drowsyTill.Load() }
 

@@ -62,7 +62,7 @@ func (c *Client) beat(ctx context.Context, period time.Duration, hold bool) erro
 	ctx, cancel := c.cfg.Runtime.WithTimeout(ctx, period+time.Second)
 	defer cancel()
 	leader := c.router.Leader(cluster.ControlGroup)
-	reply, err := methodHeartbeat.Call(ctx, c.cfg.Net, leader, &heartbeat{c.Topology().Version, c.cfg.Self, hold})
+	reply, err := methodHeartbeat.Call(ctx, c.cfg.Net, leader, &heartbeat{c.Topology().Version, c.cfg.Self, hold, c.cfg.Host.DiskStuck()})
 	if err != nil {
 		c.absent.Store(nil)
 		c.router.Failed(cluster.ControlGroup, leader, err)

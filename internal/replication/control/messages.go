@@ -43,9 +43,10 @@ type testimony struct {
 }
 
 type heartbeat struct {
-	Version uint64
-	Node    cluster.Node
-	Hold    bool // answer when the topology changes, or after a while
+	Version   uint64
+	Node      cluster.Node
+	Hold      bool // answer when the topology changes, or after a while
+	DiskStuck bool
 }
 
 // echo answers a heartbeat.

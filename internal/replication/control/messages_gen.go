@@ -191,8 +191,8 @@ func (z *echo) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *heartbeat) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 3
-	o = append(o, 0x93)
+	// array header, size 4
+	o = append(o, 0x94)
 	o = msgp.AppendUint64(o, z.Version)
 	o, err = z.Node.MarshalMsg(o)
 	if err != nil {
@@ -200,6 +200,7 @@ func (z *heartbeat) MarshalMsg(b []byte) (o []byte, err error) {
 		return
 	}
 	o = msgp.AppendBool(o, z.Hold)
+	o = msgp.AppendBool(o, z.DiskStuck)
 	return
 }
 
@@ -236,6 +237,14 @@ func (z *heartbeat) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.DiskStuck, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "DiskStuck")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -250,7 +259,7 @@ func (z *heartbeat) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *heartbeat) Msgsize() (s int) {
-	s = 1 + msgp.Uint64Size + z.Node.Msgsize() + msgp.BoolSize
+	s = 1 + msgp.Uint64Size + z.Node.Msgsize() + msgp.BoolSize + msgp.BoolSize
 	return
 }
 

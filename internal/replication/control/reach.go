@@ -71,15 +71,18 @@ func (s *Service) callBack(ctx context.Context, t *cluster.Topology) {
 	}
 }
 
-// answers reports whether a node has been called at its present address. It needs s.mu.
+// answers reports whether a node has been called at its present address, and its disk works. It needs s.mu.
 func (s *Service) answers(n cluster.Node) bool {
 	r := s.reaches[n.ID]
-	return r != nil && r.addr == n.Addr && r.works
+	return r != nil && r.addr == n.Addr && r.works && !s.heard[n.ID].diskStuck
 }
 
-// lost reports whether a node has for too long been silent, or could not be called. It needs s.mu.
+// lost reports whether a node has for too long been silent, had a stuck disk, or could not be called. It needs s.mu.
 func (s *Service) lost(t *cluster.Topology, n cluster.Node) bool {
 	now, limit, r := s.cfg.Runtime.Now(), s.deadAfter(t), s.reaches[n.ID]
+	if seen := s.heard[n.ID]; seen.diskStuck && now-max(seen.diskWorked, s.since) > limit {
+		return true
+	}
 	return s.silence(n.ID, now) > limit || r != nil && r.addr == n.Addr && r.triedAt != 0 && !r.works && now-max(r.since, s.since) > limit
 }
 

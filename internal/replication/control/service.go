@@ -40,6 +40,9 @@ type sighting struct {
 	node cluster.Node
 	at   time.Duration
 	term uint64 // of the control group
+	// diskWorked is when it last said that its disk was not stuck, or else first said that it was.
+	diskWorked time.Duration
+	diskStuck  bool
 }
 
 // NewService returns a Service that answers other nodes.
@@ -128,8 +131,12 @@ func (s *Service) heartbeat(ctx context.Context, h *heartbeat) (*echo, error) {
 	if err != nil {
 		return nil, err
 	}
-	seen := sighting{h.Node, s.cfg.Runtime.Now(), s.cfg.Host.Status(cluster.ControlGroup).Term}
+	now := s.cfg.Runtime.Now()
+	seen := sighting{h.Node, now, s.cfg.Host.Status(cluster.ControlGroup).Term, now, h.DiskStuck}
 	s.mu.Lock()
+	if before, ok := s.heard[h.Node.ID]; ok && h.DiskStuck {
+		seen.diskWorked = before.diskWorked
+	}
 	s.heard[h.Node.ID] = seen
 	s.mu.Unlock()
 	if known := t.Node(h.Node.ID); revised(known, h.Node) != known {

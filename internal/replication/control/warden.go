@@ -68,14 +68,14 @@ func (s *Service) Run(ctx context.Context) {
 	}
 }
 
-// noteAbsent finds the members that have missed a heartbeat.
+// noteAbsent finds the members that have missed a heartbeat, or are lost.
 func (s *Service) noteAbsent(t *cluster.Topology) []cluster.NodeID {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	s.absent = nil
 	now := s.cfg.Runtime.Now()
 	for _, n := range t.Nodes {
-		if n.State != cluster.Removed && s.silence(n.ID, now) > 2*heartbeatPeriod(t) {
+		if n.State != cluster.Removed && (s.silence(n.ID, now) > 2*heartbeatPeriod(t) || s.lost(t, n)) {
 			s.absent = append(s.absent, n.ID)
 		}
 	}
@@ -144,7 +144,7 @@ func (s *Service) review(t *cluster.Topology, term uint64) (changed bool) {
 		}
 		if m := &t.Nodes[i]; m.State == cluster.Active && (s.lost(t, *m) || n.State == cluster.Dead && !s.answers(*m)) {
 			m.State = cluster.Dead
-			if n.State == cluster.Active && s.silence(n.ID, now) < limit/2 {
+			if n.State == cluster.Active && s.silence(n.ID, now) < limit/2 && !seen.diskStuck {
 				s.cfg.Log.Warn("a node sends heartbeats, but cannot be called; check its --advertise and firewall", "name", n.Name, "addr", n.Addr)
 			}
 		}

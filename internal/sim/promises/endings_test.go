@@ -107,3 +107,22 @@ func TestAWalledJoinerHoldsUpNoRepair(t *testing.T) {
 		})
 	})
 }
+
+// A node's disk stalls for good, while it goes on sending heartbeats. First another node is removed, and then that one.
+func TestAStalledDiskHoldsUpNoRemoval(t *testing.T) {
+	sim.Seeds(t, 4, func(seed uint64) sim.Result {
+		return simulateShape(seed, func(*sim.World) shape { return shape{nodes: 5, groups: 8, windows: 3} }, func(r *rig) {
+			r.every(time.Second, r.writeSome)
+			r.Sleep(10 * time.Second)
+			healthy, stalled := r.Machines[2], r.Machines[4]
+			stalled.Disk.StallUntil = r.World.Now() + time.Hour
+			for _, m := range []*sim.Machine{healthy, stalled} {
+				r.Await(recoveryLimit, func() error { return errors.Join(r.changeNode(m, admin.Drain), r.changeNode(m, admin.Remove)) })
+				m.Retire()
+			}
+			r.stopClients()
+			r.Await(recoveryLimit, r.settled)
+			r.requireService()
+		})
+	})
+}
