@@ -5,3 +5,4 @@ mutant no-call-back replication/control/reach.go '!r.works && now-max' 'false &&
 mutant no-taking-back replication/placement/replicas.go 'slices.Contains(group.Replicas, n)' 'slices.Contains(group.Members(), n)' ./internal/replication/placement -run TakenBack
 mutant rebuild-waits replication/placement/replicas.go 'max(limit, leastRebuilds)' 'max(limit, 0)' ./internal/replication/placement -run WhateverTheLimit
 mutant stalled-never-lost replication/control/heartbeat.go 'c.cfg.Host.DiskStuck()' 'false' ./internal/sim/promises -run StalledDiskHoldsUp
+mutant copy-awaits-dead storage/repair/move.go 'm.Layout().Node(node).State == cluster.Active && ' '' ./internal/sim/promises -run StalledDiskHoldsUp

@@ -113,11 +113,11 @@ func TestAStalledDiskHoldsUpNoRemoval(t *testing.T) {
 	sim.Seeds(t, 4, func(seed uint64) sim.Result {
 		return simulateShape(seed, func(*sim.World) shape { return shape{nodes: 5, groups: 8, windows: 3} }, func(r *rig) {
 			r.every(time.Second, r.writeSome)
-			r.Sleep(10 * time.Second)
+			r.Sleep(time.Minute)
 			healthy, stalled := r.Machines[2], r.Machines[4]
 			stalled.Disk.StallUntil = r.World.Now() + time.Hour
 			for _, m := range []*sim.Machine{healthy, stalled} {
-				r.Await(recoveryLimit, func() error { return errors.Join(r.changeNode(m, admin.Drain), r.changeNode(m, admin.Remove)) })
+				r.Await(r.deadAfter+time.Minute, func() error { return errors.Join(r.changeNode(m, admin.Drain), r.changeNode(m, admin.Remove)) })
 				m.Retire()
 			}
 			r.stopClients()

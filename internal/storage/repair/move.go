@@ -6,6 +6,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/shardline/shardline/internal/base/sched"
 	"github.com/shardline/shardline/internal/model/cluster"
 	"github.com/shardline/shardline/internal/storage/state"
 )
@@ -86,13 +87,22 @@ func (m *Mover) copyFile(ctx context.Context, ref *cluster.FileRef, nodes []clus
 	}
 	var failure error
 	for _, node := range nodes { // a full one must not keep the others from their copies
-		ctx, cancel := m.Runtime.WithTimeout(ctx, copyTimeout)
-		err := m.Store.CopyTo(ctx, node, ref)
-		cancel()
-		if err != nil {
+		if err := m.copyTo(ctx, node, ref); err != nil {
 			delete(answers, node)
 			failure = err
 		}
 	}
 	return failure
+}
+
+// copyTo gives up as soon as the node is no longer to take copies, as when its disk has stalled.
+func (m *Mover) copyTo(ctx context.Context, node cluster.NodeID, ref *cluster.FileRef) error {
+	ctx, cancel := m.Runtime.WithTimeout(ctx, copyTimeout)
+	defer cancel()
+	m.Runtime.Go(func() {
+		defer cancel()
+		for m.Layout().Node(node).State == cluster.Active && sched.Sleep(ctx, m.Runtime, time.Second) == nil {
+		}
+	})
+	return m.Store.CopyTo(ctx, node, ref)
 }

@@ -1,0 +1,21 @@
+# A lone node lost the end of its log unnoticed
+
+State: partly fixed
+Covers: lone_node_split_salt, K7 (the disk)
+
+**Found by** a model that tested damage to the log, and for K7 by reading.
+
+**How it showed.** A lone node took a zeroed sector for a torn write, and answered without an acknowledged write. So it did if its last segment was cut short or deleted.
+
+**Cause.** The mark that says "synced" was sought in raw bytes, where a block's header may part it. And damage that takes the last mark leaves a segment that looks whole.
+
+**Fix.** The search skips the headers. A log with a sole voter also notes, in `log/synced`, how far it has been synced. A start that finds less refuses, and names both files. Deleting `synced` accepts the loss.
+
+**Tests.** `TestAMarkAcrossTwoBlocksIsFound`, `TestASoleVoterNoticesALostEnd`, `TestASoleVoterStartsAfterATornWriteWhateverItsWitnessSays`.
+
+**Cost.** One write of 24 bytes for each batch, with no sync, and only on a sole voter.
+
+**What is left.** An older copy of the whole disk has the very bytes that the node would find had it been stopped when the copy was made. It must start in that case, and has no other input but a clock, which says only that it was away.
+So no program can tell the two apart without a second machine. `TestALoneNodeNoticesAnOldDisk` is expected to fail. An older copy of `log/` alone goes unnoticed too, though `slices/` could sometimes betray it.
+
+`synced` is itself not synced, which would double each write's wait. If the power fails and the log's very end is damaged too, the batches since the system last wrote that file back still look torn.
