@@ -15,6 +15,7 @@ import (
 	"github.com/shardline/shardline/internal/api/chartjson"
 	"github.com/shardline/shardline/internal/model/chart"
 	"github.com/shardline/shardline/internal/model/series"
+	"github.com/shardline/shardline/internal/model/zones"
 	"github.com/shardline/shardline/internal/sampling/fold"
 )
 
@@ -55,7 +56,7 @@ func (in *aggregateJSON) parse(now time.Time) (*chart.AggregateRequest, error) {
 func (in *aggregateJSON) calendar() (c chart.Calendar, err error) {
 	zone := time.UTC
 	if in.Timezone != "" {
-		if zone, err = chart.ParseZone(in.Timezone); err != nil {
+		if zone, err = zones.Parse(in.Timezone); err != nil {
 			return c, badField("timezone", "%v", err)
 		}
 	}

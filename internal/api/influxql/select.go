@@ -113,6 +113,9 @@ func parseSelect(st *ql.SelectStatement) ([]field, grouping, error) {
 }
 
 func (s *session) selectPoints(ctx context.Context, st *ql.SelectStatement) ([]table, error) {
+	if err := useOwnZones(st); err != nil {
+		return nil, err
+	}
 	var from *subquery
 	inner, err := takeSubquery(st)
 	if inner != nil {
@@ -141,9 +144,6 @@ func (s *session) selectPoints(ctx context.Context, st *ql.SelectStatement) ([]t
 func (s *session) chooseFor(ctx context.Context, st *ql.SelectStatement, from *subquery) (selection, error) {
 	if st.Target != nil {
 		return selection{}, refuse("SELECT INTO is not supported")
-	}
-	if st.Location == time.Local {
-		return selection{}, refuse("tz('Local') differs from node to node: name a zone such as Europe/Vienna")
 	}
 	if err := checkShape(st); err != nil {
 		return selection{}, err

@@ -3,10 +3,12 @@ package influxql
 import (
 	"context"
 	"time"
+	_ "time/tzdata" // the parser must know every zone, whatever its machine has
 
 	ql "github.com/influxdata/influxql"
 
 	"github.com/shardline/shardline/internal/model/chart"
+	"github.com/shardline/shardline/internal/model/zones"
 )
 
 // interval is GROUP BY time(every, offset). Its zero value is no such clause.
@@ -46,6 +48,22 @@ func takeInterval(st *ql.SelectStatement, now time.Time) (in interval, err error
 	}
 	st.Dimensions = rest
 	return in, nil
+}
+
+// useOwnZones replaces the zones of a statement and its subqueries, which the parser has taken from this node's machine.
+func useOwnZones(st *ql.SelectStatement) (err error) {
+	if st.Location != nil {
+		name := st.Location.String()
+		if st.Location, err = zones.Parse(name); err != nil {
+			return refuse("tz(%.64q) differs from node to node: name a zone such as Europe/Vienna", name)
+		}
+	}
+	for _, source := range st.Sources {
+		if sub, ok := source.(*ql.SubQuery); ok && err == nil {
+			err = useOwnZones(sub.Statement)
+		}
+	}
+	return err
 }
 
 // windows returns the division of [start, end). With a zone, the windows go by its clocks. release gives back their memory.

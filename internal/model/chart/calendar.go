@@ -6,7 +6,6 @@ import (
 	"regexp"
 	"strconv"
 	"time"
-	_ "time/tzdata" // a node must know every zone, whatever its machine has
 )
 
 // MaxZonedWindows bounds the windows of a Calendar, since each one's start is sent to the nodes.
@@ -21,10 +20,7 @@ type Calendar struct {
 	Zone          *time.Location
 }
 
-var (
-	calendarTerm = regexp.MustCompile(`^([1-9]\d{0,3})(w|mo|y)$`)
-	zoneByOffset = regexp.MustCompile(`^[+-]\d\d:\d\d$`)
-)
+var calendarTerm = regexp.MustCompile(`^([1-9]\d{0,3})(w|mo|y)$`)
 
 // ParseCalendar reads whole weeks, which begin on Monday, whole months or years, or any other positive duration.
 func ParseCalendar(every string, zone *time.Location) (Calendar, error) {
@@ -44,18 +40,6 @@ func ParseCalendar(every string, zone *time.Location) (Calendar, error) {
 		return c, fmt.Errorf("%.32q is not a positive duration such as 10m or 1d, or whole months or years such as 1mo", every)
 	}
 	return c, nil
-}
-
-// ParseZone reads a name such as Europe/Vienna, or an offset such as +01:00.
-func ParseZone(name string) (*time.Location, error) {
-	if t, err := time.Parse("-07:00", name); err == nil && zoneByOffset.MatchString(name) {
-		return time.FixedZone(name, int(zoneOffset(t)/time.Second)), nil
-	}
-	zone, err := time.LoadLocation(name)
-	if err != nil || name == "" || name == "Local" { // which differs from node to node
-		return nil, fmt.Errorf("%.64q is neither a zone such as Europe/Vienna nor an offset such as +01:00", name)
-	}
-	return zone, nil
 }
 
 // Even reports whether all windows have one length, so that they do not depend on a range.

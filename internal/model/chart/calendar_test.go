@@ -7,6 +7,8 @@ import (
 	"strings"
 	"testing"
 	"time"
+
+	"github.com/shardline/shardline/internal/model/zones"
 )
 
 // edgesByWatching looks at a zone's clocks every five minutes, and returns the times in (from, to) at which they first reach a new window.
@@ -56,7 +58,7 @@ func TestWeeksMonthsAndYears(t *testing.T) {
 		"1mo America/Havana 2020-11-15":   "2020-11-01T00:00:00-04:00 2020-12-01T00:00:00-05:00", // and that one had two
 	} {
 		words := strings.Fields(ask)
-		zone, err := ParseZone(words[1])
+		zone, err := zones.Parse(words[1])
 		if err != nil {
 			t.Fatal(err)
 		}
@@ -66,6 +68,28 @@ func TestWeeksMonthsAndYears(t *testing.T) {
 		first, last := w.Of(at)
 		if got := time.Unix(0, first).In(zone).Format(time.RFC3339) + " " + time.Unix(0, last+1).In(zone).Format(time.RFC3339); err != nil || got != want {
 			t.Errorf("%s gave %s, %v", ask, got, err)
+		}
+	}
+}
+
+// Where the clocks change by a whole window or more, waiting for a later time than they have shown would make one long window.
+func TestShortWindowsBeginWheneverTheClocksShowAMultiple(t *testing.T) {
+	zone, err := zones.Parse("Europe/Vienna")
+	if err != nil {
+		t.Fatal(err)
+	}
+	for _, change := range []time.Time{time.Date(2025, 3, 30, 1, 0, 0, 0, time.UTC), time.Date(2025, 10, 26, 1, 0, 0, 0, time.UTC)} {
+		for _, minutes := range []int{10, 15, 25, 30, 40, 45, 60} {
+			every, from, to := time.Duration(minutes)*time.Minute, change.Add(-12*time.Hour).In(zone), change.Add(12*time.Hour)
+			var want []int64
+			for at := from.Add(time.Minute); at.Before(to); at = at.Add(time.Minute) {
+				if (time.Duration(at.UnixNano())+zoneOffset(at))%every == 0 {
+					want = append(want, at.UnixNano())
+				}
+			}
+			if got, err := (Calendar{Every: every, Zone: zone}).Windows(from.UnixNano(), to.UnixNano()); err != nil || !slices.Equal(got.Edges[1:], want) {
+				t.Errorf("%v around %v has wrong edges: %v", every, change, err)
+			}
 		}
 	}
 }
