@@ -18,7 +18,8 @@ func (s *server) prepare(ctx context.Context, client string, bytes int64, step f
 		return func() {}, nil
 	}
 	l := &lease{server: s, req: limiter.Request{Client: client, Cost: admission.Cost{Cores: 2 * admission.Smallest}}}
-	if err := l.grow(ctx, min(bytes, l.largest())); err != nil {
+	// A request may hold three: for its statements, their windows and a subquery's. They must fit in the half that one client may have.
+	if err := l.grow(ctx, min(bytes, s.MemoryBytes/8)); err != nil {
 		return nil, err
 	}
 	s.Turns.Parse(client, true, step)

@@ -1,6 +1,7 @@
 package api
 
 import (
+	"net/http"
 	"strings"
 	"testing"
 
@@ -8,6 +9,20 @@ import (
 	"github.com/shardline/shardline/internal/admission/gate"
 	"github.com/shardline/shardline/internal/base/sched"
 )
+
+func TestNestedPreparationsDoNotWaitForEachOther(t *testing.T) {
+	h := start(t, Config{MemoryBytes: 16 << 20, InfluxQL: http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		for range 3 {
+			release, err := w.(mounted).Prepare(r.Context(), 1<<30, func() {})
+			if err != nil {
+				t.Error(err)
+				return
+			}
+			defer release()
+		}
+	})})
+	h.do("GET /query", "")
+}
 
 func TestALongCalendarIsListedOnATurn(t *testing.T) {
 	cores := gate.NewCores(sched.Real, 2)
