@@ -24,6 +24,7 @@ type limited struct {
 	net.Listener
 
 	places  *Places
+	kept    int
 	headers headers
 	closed  chan struct{}
 	close   sync.Once
@@ -34,7 +35,7 @@ type connKey struct{}
 // Limit returns the listener on which web must serve, and sets its hooks. It leaves web only HTTP/1, since the
 // headers and bodies that one connection of HTTP/2 holds can be neither seen nor counted.
 func Limit(web *http.Server, l net.Listener, limits Limits) net.Listener {
-	limit := &limited{Listener: l, places: NewPlaces(limits.Open, limits.Grace), closed: make(chan struct{})}
+	limit := &limited{Listener: l, places: NewPlaces(limits.Open, limits.Grace), kept: limits.Kept, closed: make(chan struct{})}
 	limit.headers = headers{most: limits.HeaderBytes, held: map[*counted]int64{}}
 	web.Protocols = new(http.Protocols)
 	web.Protocols.SetHTTP1(true)
@@ -89,6 +90,8 @@ type counted struct {
 	serving  atomic.Bool  // a request's header is complete, and its answer is not
 	header   atomic.Int64 // bytes read since the last answer, until then
 	charged  atomic.Bool  // the listener's headers may have some of them
+	pace     atomic.Pointer[Pace]
+	progress progress
 }
 
 func countedOf(c net.Conn) *counted {
@@ -108,6 +111,7 @@ func (c *counted) serve(r *http.Request) {
 
 func (c *counted) awaitRequest() {
 	c.releaseHeader()
+	c.pace.Store(nil)
 	c.serving.Store(false)
 	c.place.Wait()
 }

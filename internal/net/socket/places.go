@@ -52,6 +52,19 @@ func (p *Places) Take(conn io.Closer, stop <-chan struct{}) *Place {
 	}
 }
 
+// borrow returns a place that is at work, or nil if so many are taken.
+func (p *Places) borrow(most int) *Place {
+	if p.Taken() >= most {
+		return nil
+	}
+	select {
+	case p.taken <- struct{}{}:
+		return &Place{places: p}
+	default:
+		return nil
+	}
+}
+
 // closeOldest returns how long to wait for a place before calling it again.
 func (p *Places) closeOldest() time.Duration {
 	p.mu.Lock()
