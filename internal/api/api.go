@@ -50,6 +50,8 @@ type Backend struct {
 	Writer  Writer
 	// Seal returns once every point acknowledged before the call is in slice files.
 	Seal func(ctx context.Context) error
+	// Leaderless, if set, returns an error that names a group which has no leader, or nil.
+	Leaderless func(ctx context.Context) error
 	// Delete deletes or counts points. It calls progress, if that is not nil.
 	Delete func(ctx context.Context, d *chart.Deletion, progress func(chart.Deleted)) (chart.Deleted, error)
 	// Groups returns the number of home groups, or zero while the node does not know its cluster.
@@ -84,8 +86,10 @@ type Config struct {
 	Strings string
 	// SpoolDir takes the answers of slow readers, in files that have no name. The default is os.TempDir.
 	SpoolDir string
-	Version  string
-	Log      *slog.Logger
+	// SpoolRoom, if set, returns how many more bytes that disk can take before anything else must wait for room.
+	SpoolRoom func() int64
+	Version   string
+	Log       *slog.Logger
 	// Metrics gains the API's own metrics, and is served at /metrics.
 	Metrics *prometheus.Registry
 
@@ -151,7 +155,10 @@ type server struct {
 	refusals   refusalLog
 
 	charts, compressing atomic.Int64 // in progress
-	spooledBytes        atomic.Int64
+
+	streams                streams
+	spoolDisk, spoolMemory allowance
+	spoolWarnings          atomic.Int64 // when the next may be logged
 }
 
 // handler answers a request, or returns the error to answer with.
@@ -235,17 +242,6 @@ func (s *server) status(check func(context.Context) error, word string) handler 
 func (s *server) ping(w *response, _ *http.Request) error {
 	w.Header().Set("X-Influxdb-Build", "Shardline")
 	w.Header().Set("X-Influxdb-Version", s.Version)
-	w.WriteHeader(http.StatusNoContent)
-	return nil
-}
-
-func (s *server) seal(w *response, r *http.Request) error {
-	ctx, cancel := context.WithTimeout(r.Context(), sealTimeout)
-	defer cancel()
-	if err := s.Seal(ctx); err != nil {
-		return err
-	}
-	s.Log.Info("administrative change", "what", "seal", "from", r.RemoteAddr)
 	w.WriteHeader(http.StatusNoContent)
 	return nil
 }

@@ -26,6 +26,7 @@ type body struct {
 	err error
 
 	mu           sync.Mutex
+	patient      bool          // it is a bulk write
 	waitingSince time.Time     // zero unless a Read is in progress
 	lag          time.Duration // behind lowestBytesPerSec
 	hurriedLag   time.Duration // behind hurriedBytesPerSec
@@ -71,11 +72,11 @@ func (b *body) Read(p []byte) (int, error) {
 	return n, b.err
 }
 
-// evictIfSlow fails the Read in progress if the sender is far behind. Any goroutine may call it.
-func (b *body) evictIfSlow() {
+// evictIfSlow fails the Read in progress if the sender is far behind, and inTheWay. Any goroutine may call it.
+func (b *body) evictIfSlow(inTheWay func() bool) {
 	b.mu.Lock()
 	defer b.mu.Unlock()
-	if !b.waitingSince.IsZero() && b.hurriedLag+time.Since(b.waitingSince) > hurriedPatience {
+	if !b.waitingSince.IsZero() && b.hurriedLag+time.Since(b.waitingSince) > hurriedPatience && inTheWay() {
 		b.w.readWithin(-time.Second)
 	}
 }
@@ -142,6 +143,14 @@ func (s *server) open(w *response, r *http.Request, limit int64) (*input, error)
 	default:
 		return nil, failf(http.StatusUnsupportedMediaType, "Content-Encoding: %.32q is not supported: use gzip or none", encoding)
 	}
+}
+
+// bePatient marks the body as a stream, which waits for its turns.
+func (in *input) bePatient() {
+	in.req.Cost.Stream, in.req.Patient = true, true
+	in.body.mu.Lock()
+	defer in.body.mu.Unlock()
+	in.body.patient = true
 }
 
 func (in *input) close() {

@@ -24,8 +24,8 @@ const (
 	bulkInFlight   = 4
 	// bulkAtomicPoints is the length of stream up to which each device's points still go in one part.
 	bulkAtomicPoints = 100_000
-	// bulkMemoryWait is how long a stream that can free nothing waits for memory.
-	bulkMemoryWait = 10 * time.Second
+	// bulkStint is how long a stream is read before it lets those go first that wait for the cores.
+	bulkStint = 10 * time.Millisecond
 )
 
 // loader stores an Arrow stream of any length in bounded memory.
@@ -36,6 +36,7 @@ type loader struct {
 	server   *server
 	ctx      context.Context
 	sender   write.Sender
+	in       *input
 	lease    *lease
 	database series.Database
 
@@ -46,6 +47,7 @@ type loader struct {
 
 	readerBytes, waitingBytes, flyingBytes int64
 
+	turnAt time.Time
 	points int // read so far; a point's line is its number
 	report batch.Report
 	err    error // of the first part that failed
@@ -71,13 +73,16 @@ func (s *server) writeBulk(w *response, r *http.Request) error {
 		return err
 	}
 	defer in.close()
-	in.req.Cost.Stream, in.req.Patient = true, true
+	in.bePatient()
+	defer s.streams.enter(&in.lease)()
+	ctx, cancel := whileAwaited(r)
+	defer cancel()
 	groups := s.Groups()
 	l := &loader{
-		server: s, ctx: r.Context(), sender: write.Sender{Client: clientOf(r), Patient: true, Withdrawn: senderOf(r).Withdrawn}, lease: &in.lease, database: database,
+		server: s, ctx: ctx, in: in, sender: write.Sender{Client: clientOf(r), Patient: true, Withdrawn: senderOf(r).Withdrawn}, lease: &in.lease, database: database,
 		waiting: make([]*load, groups), flying: make([]bool, groups), landed: make(chan *load),
 	}
-	err = l.read(in)
+	err = l.read()
 	if err == nil {
 		l.sendAll()
 	}
@@ -91,8 +96,30 @@ func (s *server) writeBulk(w *response, r *http.Request) error {
 	return s.answerWrite(w, &l.report)
 }
 
-func (l *loader) read(in *input) error {
-	rows, err := arrowio.NewBoundedReader(in, func(bytes int64) error {
+// attend ends the work for a sender that has left, and now and then waits for a turn. A few bytes of a stream can
+// be much work, and points that are refused wait for nothing else.
+func (l *loader) attend() error {
+	if time.Since(l.turnAt) < bulkStint {
+		return nil
+	}
+	l.server.Turns.Parse(l.sender.Client, !l.turnAt.IsZero(), func() {})
+	l.turnAt = time.Now()
+	if l.ctx.Err() != nil {
+		return errSenderLeft
+	}
+	return nil
+}
+
+// Read serves the Arrow reader, which may go through many batches for one row.
+func (l *loader) Read(p []byte) (int, error) {
+	if err := l.attend(); err != nil {
+		return 0, err
+	}
+	return l.in.Read(p)
+}
+
+func (l *loader) read() error {
+	rows, err := arrowio.NewBoundedReader(l, func(bytes int64) error {
 		l.readerBytes += bytes
 		return l.makeRoom(0)
 	})
@@ -101,11 +128,14 @@ func (l *loader) read(in *input) error {
 		row, err = rows.Next()
 		switch {
 		case errors.Is(err, io.EOF):
-			return in.finish()
+			return l.in.finish()
 		case errors.Is(err, arrowio.ErrBadSeries):
 			err = l.refuseRow(row, err)
 		case err == nil:
 			err = l.addRow(row)
+		}
+		if err == nil {
+			err = l.attend()
 		}
 	}
 	return err
@@ -198,16 +228,10 @@ func (l *loader) makeRoom(more int64) error {
 		case maySend && l.waitingBytes > 0:
 			l.send(l.largest())
 		default:
-			return l.awaitMemory(need)
+			return l.server.streams.await(l.ctx, l.lease, need)
 		}
 	}
 	return l.err
-}
-
-func (l *loader) awaitMemory(bytes int64) error {
-	ctx, cancel := l.server.Runtime.WithTimeout(l.ctx, bulkMemoryWait)
-	defer cancel()
-	return l.lease.grow(ctx, bytes)
 }
 
 func (l *loader) largest() *load {
@@ -240,8 +264,9 @@ func (l *loader) send(next *load) {
 	l.waiting[next.group], l.flying[next.group] = nil, true
 	l.waitingBytes, l.flyingBytes, l.inFlight = l.waitingBytes-bytes, l.flyingBytes+bytes, l.inFlight+1
 	go func() {
+		defer func() { l.landed <- next }()
+		defer l.server.contain(&next.err)
 		_, next.err = l.server.store(l.ctx, l.sender, &next.builder, &next.report)
-		l.landed <- next
 	}()
 }
 
@@ -250,6 +275,7 @@ func (l *loader) land() {
 	done := <-l.landed
 	l.flying[done.group], l.flyingBytes, l.inFlight = false, l.flyingBytes-done.builder.Bytes(), l.inFlight-1
 	l.lease.keep(l.readerBytes + l.waitingBytes + l.flyingBytes)
+	l.server.streams.settle(l.lease)
 	l.err = cmp.Or(l.err, done.err)
 	l.report.Merge(&done.report)
 	done.builder.Reset()

@@ -21,11 +21,7 @@ var chartFormats = []string{"application/json", arrowio.ContentType, compact.Con
 
 func (s *server) chart(w *response, r *http.Request) error {
 	var body chartJSON
-	if err := s.readJSON(w, r, &body); err != nil {
-		return err
-	}
-	start := time.Now()
-	req, err := body.parse(start)
+	req, start, err := readQuery(s, w, r, &body, body.parse)
 	if err != nil {
 		return err
 	}

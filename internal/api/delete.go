@@ -78,10 +78,7 @@ func asAsked(text string, t int64) string {
 
 func (s *server) delete(w *response, r *http.Request) error {
 	var body deleteJSON
-	if err := s.readJSON(w, r, &body); err != nil {
-		return err
-	}
-	d, err := body.parse(time.Now())
+	d, _, err := readQuery(s, w, r, &body, body.parse)
 	if err != nil {
 		return err
 	}
@@ -101,7 +98,7 @@ func (s *server) delete(w *response, r *http.Request) error {
 		return done, err
 	}
 	if strings.Contains(r.Header.Get("Accept"), progressType) {
-		return reportProgress(w, chart.Range{Start: d.Start, End: d.End}, run)
+		return s.reportProgress(w, chart.Range{Start: d.Start, End: d.End}, run)
 	}
 	done, err := run(nil)
 	if err == nil {
@@ -111,7 +108,7 @@ func (s *server) delete(w *response, r *http.Request) error {
 }
 
 // reportProgress writes a line now and then while run works. The last line is the result, or an error.
-func reportProgress(w *response, asked chart.Range, run func(progress func(chart.Deleted)) (chart.Deleted, error)) error {
+func (s *server) reportProgress(w *response, asked chart.Range, run func(progress func(chart.Deleted)) (chart.Deleted, error)) error {
 	var (
 		latest   atomic.Pointer[chart.Deleted]
 		done     chart.Deleted
@@ -120,8 +117,9 @@ func reportProgress(w *response, asked chart.Range, run func(progress func(chart
 	latest.Store(&chart.Deleted{Range: asked})
 	go func() {
 		var err error
+		defer func() { finished <- err }()
+		defer s.contain(&err)
 		done, err = run(func(so chart.Deleted) { latest.Store(&so) })
-		finished <- err
 	}()
 	line := func(body any) {
 		w.Header().Set("Content-Type", progressType)

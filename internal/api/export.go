@@ -7,7 +7,6 @@ import (
 	"io"
 	"net/http"
 	"sync"
-	"time"
 
 	"github.com/shardline/shardline/internal/api/arrowio"
 	"github.com/shardline/shardline/internal/base/sched"
@@ -88,10 +87,7 @@ func placeOf(text string, scope *chart.Scope) (*chart.Place, error) {
 // breaks the connection, and leaves the Arrow stream without its end marker.
 func (s *server) export(w *response, r *http.Request) error {
 	var body scopeJSON
-	if err := s.readJSON(w, r, &body); err != nil {
-		return err
-	}
-	scope, err := body.parse(time.Now())
+	scope, _, err := readQuery(s, w, r, &body, body.parse)
 	if err != nil {
 		return err
 	}

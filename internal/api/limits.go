@@ -1,6 +1,10 @@
 package api
 
-import "time"
+import (
+	"time"
+
+	"github.com/shardline/shardline/internal/net/socket"
+)
 
 // The limits that docs/http-api.md states. Those of a series, a selector, a line and a record batch are in
 // their own packages.
@@ -18,8 +22,6 @@ const (
 )
 
 const (
-	sealTimeout = 10 * time.Minute
-
 	// A sender may fall this far behind the lowest rate.
 	sendPatience      = 30 * time.Second
 	lowestBytesPerSec = 4 << 10
@@ -27,11 +29,15 @@ const (
 	hurriedPatience    = time.Second
 	hurriedBytesPerSec = 1 << 20
 
-	// readPatience is how long a client may take none of its answer before it counts as gone.
-	readPatience = 60 * time.Second
 	// An answer that has waited spoolAfter for its reader moves to disk, to free its budget.
-	spoolAfter    = 250 * time.Millisecond
-	maxSpoolBytes = 2 << 30
-	// unspooledPatience replaces readPatience for an answer that the disk has no room for.
-	unspooledPatience = 5 * time.Second
+	spoolAfter        = 250 * time.Millisecond
+	maxSpoolBytes     = 2 << 30
+	spooledChunkBytes = 32 << 10
+)
+
+var (
+	// A client that takes none of its answer for so long counts as gone.
+	readPace = &socket.Pace{Bytes: 1, Within: 60 * time.Second}
+	// unspooledPace replaces readPace for an answer that cannot move to disk, and so keeps its budget.
+	unspooledPace = &socket.Pace{Bytes: 32 << 10, Within: 5 * time.Second}
 )

@@ -19,6 +19,15 @@ import (
 	"github.com/shardline/shardline/internal/model/series"
 )
 
+func (s *server) readLookup(w *response, r *http.Request) (scope *chart.Scope, limit int, err error) {
+	text := strings.ReplaceAll(r.URL.RawQuery, "%7e", "~")
+	err = s.parseQuery(w, isWeighty([]byte(text), "%7E"), func() (err error) {
+		scope, limit, err = parseLookup(r)
+		return err
+	})
+	return scope, limit, err
+}
+
 func parseLookup(r *http.Request) (scope *chart.Scope, limit int, err error) {
 	params, err := url.ParseQuery(r.URL.RawQuery)
 	if err != nil {
@@ -68,7 +77,7 @@ func (s *server) find(w *response, r *http.Request, scope *chart.Scope, limit in
 }
 
 func (s *server) listSeries(w *response, r *http.Request) error {
-	scope, limit, err := parseLookup(r)
+	scope, limit, err := s.readLookup(w, r)
 	if err != nil {
 		return err
 	}
@@ -135,7 +144,7 @@ func (s *server) listValues(w *response, r *http.Request) error {
 func (s *server) listDistinct(w *response, r *http.Request, key string, reduce chart.Reduction,
 	collect func(series.Series, map[string]bool),
 ) error {
-	scope, limit, err := parseLookup(r)
+	scope, limit, err := s.readLookup(w, r)
 	if err != nil {
 		return err
 	}

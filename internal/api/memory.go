@@ -39,6 +39,7 @@ type lease struct {
 	req    limiter.Request
 	permit *limiter.Permit
 	held   int64
+	wanted int64         // by the latest call of grow
 	waited time.Duration // in all, since a request has one deadline however often it queues
 }
 
@@ -53,21 +54,33 @@ func (l *lease) atLeast(ctx context.Context, bytes int64) error {
 // largest leaves room for small requests.
 func (l *lease) largest() int64 { return l.server.MemoryBytes / 4 * 3 }
 
-func (l *lease) grow(ctx context.Context, bytes int64) (err error) {
+func (l *lease) tooLarge() error {
+	return failf(http.StatusRequestEntityTooLarge,
+		"the request needs more than the %d bytes of memory that this node allows one: send it in smaller pieces", l.largest())
+}
+
+var errNoMemory = cluster.Errorf(cluster.Overloaded, "requests are coming faster than this node can take them in: try again")
+
+func (l *lease) grow(ctx context.Context, bytes int64) error {
 	if bytes > l.largest() {
-		return failf(http.StatusRequestEntityTooLarge,
-			"the request needs more than the %d bytes of memory that this node allows one: send it in smaller pieces", l.largest())
+		return l.tooLarge()
 	}
+	l.wanted = bytes
+	return l.queue(ctx, bytes, func() { l.evictFor(l.wanted) })
+}
+
+// queue waits for memory. The first call's meanwhile serves all later ones.
+func (l *lease) queue(ctx context.Context, bytes int64, meanwhile func()) (err error) {
 	rt := l.server.Runtime
 	began := rt.Now() - l.waited
 	if l.permit == nil {
-		l.req.Cost.Bytes, l.req.Began, l.req.Timeout, l.req.Meanwhile = bytes, began, chart.DefaultTimeout, l.server.evictSlowSenders
+		l.req.Cost.Bytes, l.req.Began, l.req.Timeout, l.req.Meanwhile = bytes, began, chart.DefaultTimeout, meanwhile
 		l.permit, err = l.server.intake.Enter(ctx, l.req)
 	} else {
 		err = l.permit.Grow(ctx, bytes, began)
 	}
 	if err != nil {
-		return cluster.Errorf(cluster.Overloaded, "requests are coming faster than this node can take them in: try again")
+		return errNoMemory
 	}
 	l.held, l.waited = bytes, rt.Now()-began
 	return nil
@@ -87,9 +100,16 @@ func (l *lease) keep(bytes int64) {
 	l.permit.Keep(bytes)
 }
 
-func (s *server) evictSlowSenders() {
-	for b := range s.bodies.Range {
-		b.(*body).evictIfSlow()
+// evictFor cuts off the slow senders whose memory keeps the lease from growing to so many bytes. A client's bulk
+// writes take turns with its other requests, so neither cuts off the other.
+func (l *lease) evictFor(bytes int64) {
+	want := limiter.Want{Client: l.req.Client, Held: l.held, Bytes: bytes}
+	for key := range l.server.bodies.Range {
+		b := key.(*body)
+		b.evictIfSlow(func() bool {
+			holder := b.w.client
+			return (holder != want.Client || !l.req.Patient && !b.patient) && l.server.intake.Obstructs(holder, want)
+		})
 	}
 }
 

@@ -27,7 +27,7 @@ func newMetrics(s *server) *metrics {
 		with.NewGaugeFunc(prometheus.GaugeOpts{Name: name, Help: help}, func() float64 { return float64(read()) })
 	}
 	gauge("shardline_http_request_memory_bytes", "Memory held by request bodies in progress.", func() int64 { return s.intake.State().Bytes })
-	gauge("shardline_http_spooled_bytes", "Answers on disk, waiting for slow readers.", s.spooledBytes.Load)
+	gauge("shardline_http_spooled_bytes", "Answers on disk, waiting for slow readers.", s.spoolDisk.held)
 	gauge("shardline_http_exports", "Exports in progress.", s.exports.count)
 	points := with.NewCounterVec(prometheus.CounterOpts{
 		Name: "shardline_http_points_total", Help: "Points sent to this node, by what became of them.",

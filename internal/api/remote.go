@@ -55,6 +55,11 @@ func (s *server) writeRemote(w *response, r *http.Request) error {
 	if err := in.atLeast(ctx, held); err != nil {
 		return err
 	}
+	turns := stint{server: s, client: w.client}
+	if size >= largeText {
+		turns.begin()
+	}
+	defer turns.end()
 	ws.buffer = recycled.Grow(ws.buffer, size)
 	message, err := snappy.Decode(ws.buffer[sent:sent+size], ws.buffer[:sent])
 	if err != nil {
@@ -64,11 +69,18 @@ func (s *server) writeRemote(w *response, r *http.Request) error {
 	var report batch.Report
 	decoder := remotewrite.Decoder{
 		Version: version, Database: database, Builder: &ws.builder, Report: &report,
-		Grown: func() error { return in.atLeast(ctx, held+ws.builder.Bytes()) },
+		Grown: func() error {
+			need := held + ws.builder.Bytes()
+			if need <= in.held && !turns.isLong() {
+				return nil
+			}
+			return turns.without(func() error { return in.atLeast(ctx, need) })
+		},
 	}
 	if err := decoder.Decode(message); err != nil {
 		return orBadRequest(err, "body")
 	}
+	turns.end()
 	from := senderOf(r)
 	from.Waited = in.waited
 	stored, err := s.store(ctx, from, &ws.builder, &report)

@@ -56,16 +56,29 @@ func (s *scalar) UnmarshalJSON(text []byte) error {
 
 // readJSON decodes a query's body into dst.
 func (s *server) readJSON(w *response, r *http.Request, dst any) error {
+	_, _, err := readQuery(s, w, r, dst, func(time.Time) (any, error) { return dst, nil })
+	return err
+}
+
+// readQuery decodes a query's body into dst, and parses that as of now. Both have the body's memory and its turn.
+func readQuery[Q any](s *server, w *response, r *http.Request, dst any, parse func(now time.Time) (Q, error)) (query Q, now time.Time, err error) {
 	in, err := s.open(w, r, maxQueryBytes)
 	if err != nil {
-		return err
+		return query, now, err
 	}
 	defer in.close()
 	text, err := in.readAll(r.Context(), nil, 8)
 	if err != nil {
-		return err
+		return query, now, err
 	}
-	return decodeStrictly(text, dst, "body")
+	err = s.parseQuery(w, isWeighty(text, `\u007`), func() (err error) {
+		if err = decodeStrictly(text, dst, "body"); err == nil {
+			now = time.Now()
+			query, err = parse(now)
+		}
+		return err
+	})
+	return query, now, err
 }
 
 // decodeStrictly refuses unknown fields: a misspelt "snapshot" would silently read another one.

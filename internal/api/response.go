@@ -12,6 +12,7 @@ import (
 
 	"github.com/shardline/shardline/internal/format/batch"
 	"github.com/shardline/shardline/internal/model/cluster"
+	"github.com/shardline/shardline/internal/net/socket"
 )
 
 // statusAbandoned is counted for a request that failed after its client had left, as one that asks a second node does.
@@ -45,27 +46,34 @@ func newResponse(out http.ResponseWriter, r *http.Request) *response {
 func (w *response) Unwrap() http.ResponseWriter { return w.ResponseWriter }
 
 // Setting a deadline fails only on a closed connection, which the next read or write reports.
-func (w *response) readWithin(d time.Duration)  { _ = w.control.SetReadDeadline(time.Now().Add(d)) }
-func (w *response) writeWithin(d time.Duration) { _ = w.control.SetWriteDeadline(time.Now().Add(d)) }
+func (w *response) readWithin(d time.Duration) { _ = w.control.SetReadDeadline(time.Now().Add(d)) }
+
+// requirePace has only a deadline for a connection that cannot tell its reader's progress.
+func (w *response) requirePace(pace *socket.Pace) {
+	if !socket.RequirePace(w.request.Context(), pace) {
+		_ = w.control.SetWriteDeadline(time.Now().Add(pace.Within))
+	}
+}
 
 func (w *response) WriteHeader(status int) {
 	w.status = status
 	if status == http.StatusServiceUnavailable && errors.Is(w.request.Context().Err(), context.Canceled) {
 		w.status = statusAbandoned
 	}
+	w.requirePace(readPace) // the answer may have no body
 	w.ResponseWriter.WriteHeader(status)
 }
 
-func (w *response) Write(p []byte) (int, error) { return w.write(p, readPatience) }
+func (w *response) Write(p []byte) (int, error) { return w.write(p, readPace) }
 
-// write sends p in steps, so that patience bounds a stall and not the whole transfer.
-func (w *response) write(p []byte, patience time.Duration) (n int, err error) {
+// write sends p in steps, so that a deadline bounds a stall and not the whole transfer.
+func (w *response) write(p []byte, pace *socket.Pace) (n int, err error) {
 	if w.status == 0 {
 		w.status = http.StatusOK
 	}
 	for n < len(p) && err == nil {
 		var step int
-		w.writeWithin(patience)
+		w.requirePace(pace)
 		step, err = w.ResponseWriter.Write(p[n:min(len(p), n+512<<10)])
 		n += step
 	}

@@ -2,12 +2,11 @@ package api
 
 import (
 	"bytes"
-	"errors"
-	"io"
 	"net/http"
-	"os"
 	"sync"
 	"time"
+
+	"github.com/shardline/shardline/internal/net/socket"
 )
 
 // outbox sends an answer to a reader of any speed.
@@ -23,10 +22,13 @@ type outbox struct {
 	mu        sync.Mutex
 	source    source // nil once the answer is released
 	release   func()
-	file      *os.File
-	sent, end int64         // offsets in file
+	writing   int64 // the memory of the latest chunk
+	file      *spoolFile
+	sent      int64         // of file
+	piece     *bytes.Buffer // what is read from file
 	unspooled *bytes.Buffer // a chunk that the file had no room for; it follows the file's bytes
 	hurry     bool          // the answer is stuck in memory
+	broken    error         // a bug has stopped the spooling
 }
 
 // send writes the chunks as the body of a 200, and calls release, if not nil, as soon as it can.
@@ -38,7 +40,7 @@ func (s *server) send(w *response, chunks source, release func()) {
 	left := spoolAfter
 	for {
 		timer.Stop()
-		chunk, patience := o.next()
+		chunk, pace := o.next()
 		if chunk == nil {
 			return
 		}
@@ -46,8 +48,10 @@ func (s *server) send(w *response, chunks source, release func()) {
 		if left > 0 {
 			timer.Reset(left)
 		}
-		_, err := w.write(chunk.Bytes(), patience)
-		recycle(chunk)
+		_, err := w.write(chunk.Bytes(), pace)
+		if chunk != o.piece {
+			recycle(chunk)
+		}
 		if err != nil {
 			return
 		}
@@ -59,28 +63,43 @@ func (s *server) send(w *response, chunks source, release func()) {
 	}
 }
 
-// next returns the next chunk, and how long the reader may take over it.
-func (o *outbox) next() (chunk *bytes.Buffer, patience time.Duration) {
+// next returns the next chunk, and how fast the reader must take it.
+func (o *outbox) next() (chunk *bytes.Buffer, pace *socket.Pace) {
 	o.mu.Lock()
 	defer o.mu.Unlock()
 	switch {
-	case o.sent < o.end:
-		chunk = buffers.get()
-		n, err := chunk.ReadFrom(io.NewSectionReader(o.file, o.sent, min(o.end-o.sent, 128<<10)))
-		o.sent += n
-		if err != nil || n == 0 {
-			o.server.Log.Error("cannot read a spooled answer", "error", err)
-			panic(http.ErrAbortHandler)
-		}
+	case o.broken != nil:
+		panic(http.ErrAbortHandler)
+	case o.file != nil && o.sent < o.file.size:
+		chunk = o.readPiece()
 	case o.unspooled != nil:
 		chunk, o.unspooled = o.unspooled, nil
 	default:
-		chunk = o.encode()
+		if chunk = o.encode(); chunk != nil {
+			o.writing = int64(chunk.Cap())
+		}
 	}
 	if o.hurry && o.source != nil {
-		return chunk, unspooledPatience
+		return chunk, unspooledPace
 	}
-	return chunk, readPatience
+	return chunk, readPace
+}
+
+// readPiece has a buffer of its own, as those in the pool are large.
+func (o *outbox) readPiece() *bytes.Buffer {
+	if o.piece == nil {
+		o.file.chunkSent()
+		o.piece = bytes.NewBuffer(make([]byte, 0, spooledChunkBytes))
+	}
+	o.piece.Reset()
+	data := o.piece.AvailableBuffer()[:min(o.file.size-o.sent, spooledChunkBytes)]
+	if _, err := o.file.ReadAt(data, o.sent); err != nil {
+		o.server.Log.Error("cannot read a spooled answer", "error", err)
+		panic(http.ErrAbortHandler)
+	}
+	o.sent += int64(len(data))
+	o.piece.Write(data)
+	return o.piece
 }
 
 // encode returns the source's next chunk. After the last it releases the answer.
@@ -96,61 +115,52 @@ func (o *outbox) encode() *bytes.Buffer {
 }
 
 func (o *outbox) releaseAnswer() {
-	if o.source == nil {
+	from := o.source
+	if from == nil {
 		return
 	}
-	o.source.close()
 	o.source = nil
 	if o.release != nil {
-		o.release()
+		defer o.release()
 	}
+	from.close()
 }
 
 // spool moves the rest of the answer to a file. It runs at most once.
 func (o *outbox) spool() {
 	o.mu.Lock()
 	defer o.mu.Unlock()
-	for chunk := o.encode(); chunk != nil; chunk = o.encode() {
-		if err := o.append(chunk.Bytes()); err != nil {
-			o.server.Log.Warn("a slowly read answer stays in memory", "error", err)
-			o.unspooled, o.hurry = chunk, true
-			o.w.writeWithin(unspooledPatience)
-			return
-		}
-		recycle(chunk)
+	defer o.server.contain(&o.broken)
+	if o.source == nil {
+		return
+	}
+	if err := o.fillFile(); err != nil {
+		o.server.warnOfUnspooled(err)
+		o.hurry = true
+		o.w.requirePace(unspooledPace)
 	}
 }
 
-var errSpoolFull = errors.New("the spool is full")
-
-func (o *outbox) append(chunk []byte) (err error) {
-	size := int64(len(chunk))
-	if o.server.spooledBytes.Load()+size > maxSpoolBytes {
-		return errSpoolFull
-	}
-	if o.file == nil {
-		o.file, err = os.CreateTemp(o.server.SpoolDir, "shardline-answer-")
-		if err != nil {
-			return err
-		}
-		if err := os.Remove(o.file.Name()); err != nil {
-			return err
-		}
-	}
-	if _, err := o.file.Write(chunk); err != nil {
+func (o *outbox) fillFile() (err error) {
+	o.file, err = o.server.newSpoolFile(o.w.request.Context(), o.w.client, o.writing)
+	if err != nil {
 		return err
 	}
-	o.end += size
-	o.server.spooledBytes.Add(size)
+	for chunk := o.encode(); chunk != nil; chunk = o.encode() {
+		if err := o.file.append(chunk.Bytes()); err != nil {
+			o.unspooled = chunk
+			return err
+		}
+		recycle(chunk)
+	}
 	return nil
 }
 
 func (o *outbox) close() {
 	o.mu.Lock()
 	defer o.mu.Unlock()
-	o.releaseAnswer()
 	if o.file != nil {
-		_ = o.file.Close() // it has no name, so nothing is lost
-		o.server.spooledBytes.Add(-o.end)
+		o.file.close()
 	}
+	o.releaseAnswer()
 }

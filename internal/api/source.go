@@ -30,7 +30,13 @@ type jsonSource struct {
 	chunks  []chartjson.Chunk
 	width   int
 	onCore  func(func()) // see chart.Answer
-	started []chan *bytes.Buffer
+	started []chan encoded
+}
+
+// encoded is what a goroutine has made of a chunk.
+type encoded struct {
+	text *bytes.Buffer
+	bug  error
 }
 
 func (s *jsonSource) encode(chunk chartjson.Chunk) *bytes.Buffer {
@@ -51,21 +57,28 @@ func (s *jsonSource) next() *bytes.Buffer {
 		return s.encode(chunk)
 	}
 	for ; len(s.chunks) > 0 && len(s.started) < s.width; s.chunks = s.chunks[1:] {
-		chunk, done := s.chunks[0], make(chan *bytes.Buffer, 1)
+		chunk, done := s.chunks[0], make(chan encoded, 1)
 		s.started = append(s.started, done)
-		go func() { done <- s.encode(chunk) }()
+		go func() {
+			var e encoded
+			e.bug = catch(func() { e.text = s.encode(chunk) })
+			done <- e
+		}()
 	}
 	if len(s.started) == 0 {
 		return nil
 	}
-	done := s.started[0]
+	e := <-s.started[0]
 	s.started = s.started[1:]
-	return <-done
+	must(e.bug)
+	return e.text
 }
 
 func (s *jsonSource) close() {
 	for _, done := range s.started {
-		recycle(<-done)
+		if e := <-done; e.bug == nil {
+			recycle(e.text)
+		}
 	}
 }
 

@@ -9,8 +9,10 @@ import (
 	"net/http"
 	"slices"
 	"strconv"
+	"time"
 
 	recycled "github.com/shardline/shardline/internal/base/buffers"
+	"github.com/shardline/shardline/internal/base/sched"
 	"github.com/shardline/shardline/internal/format/batch"
 	"github.com/shardline/shardline/internal/gateway/write"
 	"github.com/shardline/shardline/internal/model/cluster"
@@ -116,6 +118,9 @@ func senderOf(r *http.Request) write.Sender {
 	return from
 }
 
+// sealLook is how long a part of a stream waits before it asks a full head again.
+const sealLook = 500 * time.Millisecond
+
 // store writes the builder's points, adds what became of them to report, and returns how many are now stored.
 func (s *server) store(ctx context.Context, from write.Sender, b *batch.Builder, report *batch.Report) (int, error) {
 	if b.Points() == 0 {
@@ -124,6 +129,9 @@ func (s *server) store(ctx context.Context, from write.Sender, b *batch.Builder,
 	var parts []batch.Part
 	s.Turns.Parse(from.Client, b.Points() >= manyPoints, func() { parts = b.Split(s.Groups()) })
 	outcomes, err := s.Writer.Write(ctx, from, parts)
+	for from.Patient && write.AwaitsSeal(err) && sched.Sleep(ctx, s.Runtime, sealLook) == nil {
+		outcomes, err = s.Writer.Write(ctx, from, parts)
+	}
 	if errors.Is(err, write.ErrOverloaded) {
 		return 0, err
 	}

@@ -13,14 +13,17 @@ import (
 
 // Limits of a stream that is read.
 const (
-	// MaxBatchBytes bounds one record batch, as sent and decompressed together.
+	// MaxBatchBytes bounds one record batch, as sent and decompressed together. It also bounds its rows, spelt out.
 	MaxBatchBytes = 256 << 20
 
 	maxMetadataBytes = 256 << 10
 	maxSchemaEntries = 256 // fields at any depth, and metadata pairs
 )
 
-var errCutShort = errors.New("the Arrow stream ends before its end-of-stream marker")
+var (
+	errCutShort   = errors.New("the Arrow stream ends before its end-of-stream marker")
+	errLargeBatch = fmt.Errorf("a record batch is over the limit of %d bytes: send smaller batches", MaxBatchBytes)
+)
 
 // messages cuts a stream into messages, in place of the library's framing. That one takes a stream cut
 // between two batches for a whole one, and trusts the lengths in a schema, so that a damaged byte can make it
@@ -87,7 +90,7 @@ func (m *messages) read(dst []byte) bool {
 // use accounts for more memory for the message at hand.
 func (m *messages) use(bytes int64) bool {
 	if bytes < 0 || bytes > MaxBatchBytes-m.used {
-		m.err = fmt.Errorf("a record batch is over the limit of %d bytes: send smaller batches", MaxBatchBytes)
+		m.err = errLargeBatch
 		return false
 	}
 	m.used += bytes

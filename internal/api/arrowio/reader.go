@@ -34,6 +34,7 @@ type Reader struct {
 	times    [columnCount][]int64 // all the batch's items, by column
 	values   [columnCount][]float64
 	row      int
+	spelt    int64 // the least bytes that the batch's rows so far would take if they shared none
 	line     chart.Line
 	labels   []series.RawLabel
 	device   []byte
@@ -138,7 +139,12 @@ func (r *Reader) Next() (line *chart.Line, err error) {
 		columns := r.batch.Columns()[int(r.batch.NumCols())-len(neighbourFields):]
 		line.Before, line.After = pointAt(columns, r.row), pointAt(columns[2:], r.row)
 	}
-	if err := r.readSeries(); err != nil {
+	r.spelt += 8 * int64(len(line.T))
+	err = r.readSeries()
+	if r.spelt > MaxBatchBytes { // views may all show the same bytes
+		return nil, errLargeBatch
+	}
+	if err != nil {
 		line.Series = series.Series{}
 		return line, fmt.Errorf("%w: %w", ErrBadSeries, err)
 	}
@@ -166,7 +172,7 @@ func (r *Reader) setBatch(batch arrow.RecordBatch) (err error) {
 			return err
 		}
 	}
-	r.batch, r.row = batch, 0
+	r.batch, r.row, r.spelt = batch, 0, 0
 	return nil
 }
 
@@ -181,12 +187,16 @@ func items[T int64 | float64](r *Reader, all *[columnCount][]T, c int) []T {
 
 func (r *Reader) readSeries() (err error) {
 	name := textAt(r.column(colName), r.row)
+	r.spelt += int64(len(name))
 	if err := series.CheckName([]byte(name)); err != nil {
 		return err
 	}
 	r.labels = r.labels[:0]
 	if r.index[colLabels] >= 0 {
 		r.labels = appendLabels(r.labels, r.column(colLabels), r.row)
+	}
+	for _, label := range r.labels {
+		r.spelt += int64(len(label.Value))
 	}
 	r.device, err = series.AppendDevice(r.device[:0], r.labels)
 	if err != nil {

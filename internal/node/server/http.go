@@ -77,9 +77,17 @@ func (s *server) serve(n *node.Node, metrics *prometheus.Registry) {
 	s.install(api.Config{
 		Backend: api.Backend{
 			Querier: n.Query, Writer: n.Door, Seal: n.Leaders.Seal, Delete: n.Leaders.Delete, Groups: func() int { return n.Control.Homes().Modulus() },
+			Leaderless: func(ctx context.Context) error {
+				_, err := n.Writable(ctx)
+				return err
+			},
 			Health: func(context.Context) error { return n.Health() },
 			Ready:  func(context.Context) error { return n.Ready() },
 			Silent: func() []string { return n.Control.Router().Peers().SilentMembers(n.Control.Topology()) },
+		},
+		SpoolRoom: func() int64 {
+			usage := n.Space.Disk().Usage()
+			return usage.Spare() - usage.Reserve
 		},
 		Turns: n.Turns, Activity: n.Activity, Metrics: metrics, Admin: mux, InfluxQL: influxql.NewHandler(n.Query),
 	})
