@@ -77,13 +77,18 @@ func (x *exporter) run(ctx context.Context, begin func(snapshot string) error) e
 		}
 	}
 	for {
-		l := q.newLister(after, x.batchNames)
+		l, outwaited := q.newLister(after, x.batchNames), false
 		err := x.inTurn(ctx, listCost(l.firstRound()), func(ctx context.Context) (err error) {
 			for err == nil && l.lacksNames() && l.kept < int64(x.batchNames)*wire.UsualNameBytes/2 {
 				err = l.round(ctx)
 			}
+			outwaited = ctx.Err() != nil && x.groupsAnswer()
 			return err
 		})
+		if err != nil && after != (series.Series{}) && (outwaited || cluster.Is(err, cluster.Overloaded)) && x.allowLonger(ctx) {
+			continue
+		}
+		x.longer = 0
 		names := slices.Clone(l.names()) // without the room that the rounds left
 		last := l.ended && len(l.found) <= x.batchNames
 		q.permit.Release()
@@ -138,7 +143,8 @@ type exporter struct {
 	pages  []*stitch.Page // of the next round
 	owners []*plan        // of each page
 	points int64
-	steps  int // that it has asked a turn for
+	steps  int           // that it has asked a turn for
+	longer time.Duration // see allowLonger
 
 	planned    time.Duration // when the pages' plans were made
 	lastSeries series.Series // of the last point emitted
@@ -150,13 +156,31 @@ type exporter struct {
 
 // step runs f under the timeout, as if the query had just begun.
 func (x *exporter) step(ctx context.Context, f func(context.Context) error) error {
-	limited, cancel := x.q.gw.rt.WithTimeout(ctx, x.q.timeout())
+	limited, cancel := x.q.gw.rt.WithTimeout(ctx, max(x.q.timeout(), x.longer))
 	defer cancel()
 	x.q.began, x.q.topo, x.q.nodes = x.q.gw.rt.Now(), x.q.gw.cfg.Control.Topology(), x.q.gw.cfg.Scatter.NewSession(observer{x.q})
 	if err := f(limited); err != nil {
 		return x.q.gw.metrics.failed(ctx, err)
 	}
 	return nil
+}
+
+// allowLonger reports whether to repeat a listing of a begun export that has timed out behind others. Each try gets
+// twice the time, as it starts at the back of the nodes' queues, up to the longest timeout.
+func (x *exporter) allowLonger(ctx context.Context) bool {
+	x.q.permit.Release()
+	had := max(x.q.timeout(), x.longer)
+	x.longer = min(2*had, chart.MaxTimeout)
+	return ctx.Err() == nil && had < chart.MaxTimeout
+}
+
+// groupsAnswer reports whether every group has a replica that is not silent. The nodes do not report their queues of
+// listings, so that is all that tells those from an outage.
+func (x *exporter) groupsAnswer() bool {
+	return !slices.ContainsFunc(x.q.topo.Groups, func(g cluster.Group) bool {
+		members := g.Members()
+		return len(x.q.gw.peers.Silent(members)) == len(members)
+	})
 }
 
 // inTurn is step for work that needs a permit, which the caller must release. An export that has begun cannot be

@@ -8,6 +8,9 @@ import (
 // freeHeaderBytes of each request count as part of its connection.
 const freeHeaderBytes = 2 << 10
 
+// longestHeader has room for a look-up's MiB of selectors with every byte escaped.
+const longestHeader = 3<<20 + 64<<10
+
 // headers bounds the bytes of all requests' headers together. net/http parses them before any handler can refuse
 // them, into several times their size.
 type headers struct {

@@ -37,6 +37,7 @@ type connKey struct{}
 func Limit(web *http.Server, l net.Listener, limits Limits) net.Listener {
 	limit := &limited{Listener: l, places: NewPlaces(limits.Open, limits.Grace), kept: limits.Kept, closed: make(chan struct{})}
 	limit.headers = headers{most: limits.HeaderBytes, held: map[*counted]int64{}}
+	web.MaxHeaderBytes = int(min(max(limits.HeaderBytes/4*3, http.DefaultMaxHeaderBytes), longestHeader))
 	web.Protocols = new(http.Protocols)
 	web.Protocols.SetHTTP1(true)
 	web.ConnContext = func(ctx context.Context, c net.Conn) context.Context {
