@@ -2,6 +2,7 @@
 
 Each file records one design decision: the problem, the options with their numbers, the choice, and what we got wrong. The line under its title says whether the decision still stands.
 Its figures are from the day of the decision, often on a busy machine. Today's figures are in [performance.md](../docs/performance.md), and [runs/](#runs) has the logs of earlier measurements.
+[bugs/](bugs/README.md) has a file for each bug, with its state.
 
 ## The ten that matter most
 
