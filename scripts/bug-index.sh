@@ -9,7 +9,7 @@ section() {
   for file in *.md; do
     state=$(sed -n 's/^State: //p' "$file")
     [[ $state =~ ^($2)$ ]] || continue
-    others=$(sed -n 's/^Covers: //p' "$file" | tr -d ' ' | tr , '\n' | grep -vx "${file%.md}" | paste -sd , - | sed 's/,/, /g') || true
+    others=$(sed -n 's/^Covers: //p' "$file" | sed 's/, */\n/g' | grep -vx "${file%.md}" | paste -sd , - | sed 's/,/, /g') || true
     printf '| [%s](%s): %s | %s | %s |\n' "${file%.md}" "$file" "$(sed -n '1s/^# //p' "$file")" "$state" "$others"
   done
 }

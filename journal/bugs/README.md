@@ -10,8 +10,10 @@ K1 to K39 number the faults that the project's own records showed in release 0.4
 | [k19_endless_loop_never_exits](k19_endless_loop_never_exits.md): A node in an endless loop never exits | open | K19 |
 | [k33_store_hides_a_backup](k33_store_hides_a_backup.md): A prune trusts a store that keeps hiding one key | open | K33 |
 | [k36_expired_time_written_again](k36_expired_time_written_again.md): An expired time could be written again when clocks went back | partly fixed | K36 |
+| [k38_unread_damage_not_named](k38_unread_damage_not_named.md): An `unavailable` error leaves out damage that nothing has read | partly fixed | K38 |
 | [k39_late_points_get_no_room](k39_late_points_get_no_room.md): Late points can be refused for good when the index is full | open | K39 |
-| [k7_lone_clock_jumps](k7_lone_clock_jumps.md): A lone node's clock that jumped ahead expired live points | partly fixed | K7(theclock) |
+| [k7_lone_clock_jumps](k7_lone_clock_jumps.md): A lone node's clock that jumped ahead expired live points | partly fixed | K7 (the clock) |
+| [k7_lone_old_disk](k7_lone_old_disk.md): A lone node lost the end of its log unnoticed | partly fixed | lone_node_split_salt, K7 (the disk) |
 | [k8b_numbered_devices_merged](k8b_numbered_devices_merged.md): Import merged devices whose column had an unknown heading | partly fixed | decimal_ids_merged, names_under_remark_heading |
 | [k8c_stale_formula](k8c_stale_formula.md): Import stores a formula's stale result | partly fixed | K8c |
 | [k8d_parquet_without_checksums](k8d_parquet_without_checksums.md): A changed value in a Parquet file without checksums goes unseen | open | K8d |
@@ -28,6 +30,7 @@ K1 to K39 number the faults that the project's own records showed in release 0.4
 | Bug | State | Also covers |
 |---|---|---|
 | [backup_hangs_on_stalled_disk](backup_hangs_on_stalled_disk.md): One stalled disk held up every backup and restore | fixed | restore_hangs_on_stalled_disk |
+| [bad_sector_in_log](bad_sector_in_log.md): A bad sector in the log kept a node down | fixed |  |
 | [bucket_label_misleads_rules](bucket_label_misleads_rules.md): A label named `__bucket__` was not the user's own | fixed |  |
 | [bucket_rule_unprotects_others](bucket_rule_unprotects_others.md): Retention read its rules in three ways | fixed | bucket_rule_no_yes, bucket_rule_stops_expiry, bucket_rule_shadows_silently, held_bucket_rule_no_yes, resume_shadows_exemption, retention_preview_slow_clock |
 | [deadlock_unseen_on_busy_host](deadlock_unseen_on_busy_host.md): A deadlocked node on a busy host took over a minute to exit | fixed |  |
@@ -35,18 +38,23 @@ K1 to K39 number the faults that the project's own records showed in release 0.4
 | [export_cut_looks_whole](export_cut_looks_whole.md): A cut Arrow stream read as a whole one | fixed |  |
 | [export_restarts_from_zero](export_restarts_from_zero.md): The Go client could not always resume an export | fixed | export_slow_consumer |
 | [false_deadlock](false_deadlock.md): A node that made progress exited as deadlocked | fixed |  |
+| [full_node_never_freed](full_node_never_freed.md): Adding nodes never freed a full one | fixed |  |
 | [go_abandoned_attempt_undoes_delete](go_abandoned_attempt_undoes_delete.md): A write that had failed over undid a later delete | fixed |  |
 | [go_label_splits](go_label_splits.md): A name that was not UTF-8 named another series | fixed |  |
 | [go_stamps_whole_seconds](go_stamps_whole_seconds.md): The Go client stamped lines in whole seconds | fixed |  |
+| [green_with_one_replica](green_with_one_replica.md): `status` was green over groups of one replica | fixed |  |
 | [header_stall_gets_400](header_stall_gets_400.md): A stalled header got 400, and Prometheus dropped the batch | fixed |  |
 | [headers_memory](headers_memory.md): Headers and connections were in no share of the memory | fixed | idle_connections |
 | [http2](http2.md): HTTP/2 tied requests to each other | fixed | h2_bulk_starves_connection, h2_export_cancels_itself, h2_client_keeps_dead_connections |
 | [k22_parquet_memory](k22_parquet_memory.md): A damaged Parquet file could exhaust import's memory | fixed | K22 |
 | [k29c_page_over_budget](k29c_page_over_budget.md): The page refused 200 series over a long range | fixed | K29c |
 | [k8a_cut_csv_export](k8a_cut_csv_export.md): Exports that were cut or damaged imported, and sound ones did not | fixed | parquet_export_many_labels |
+| [known_k1_remove_takes_last_copy](known_k1_remove_takes_last_copy.md): A removal or a move gave up the last sound copy | fixed | known_k5_remove_in_upgrade_loses_slices, K1, K5 |
+| [known_k2_ready_over_damage](known_k2_ready_over_damage.md): A node was ready over damaged, unsynced or missing data | fixed | K2, K3 |
 | [known_k34_write_token_signs_for_any_endpoint](known_k34_write_token_signs_for_any_endpoint.md): A request could send a node's S3 credentials anywhere | fixed |  |
 | [known_k35_partial_during_restore](known_k35_partial_during_restore.md): Queries were silently partial during a restore | fixed |  |
 | [known_k4_upgrade_expires](known_k4_upgrade_expires.md): An upgrade expired stored points | fixed |  |
+| [leftover_slices_count_as_copies](leftover_slices_count_as_copies.md): A file of another cluster was confirmed in place of a new slice | fixed |  |
 | [numbers_dropped_as_text](numbers_dropped_as_text.md): Import left out cells with digits, and exited with 0 | fixed | unsplit_rows_dropped, open_quote_hides_rows, quoted_word_swallows_cells |
 | [old_disk_of_first_node](old_disk_of_first_node.md): A disk from when the cluster had one node overruled the other two | fixed |  |
 | [override_keeps_old_cut](override_keeps_old_cut.md): An override kept the old cut of a group that missed its last survey | fixed |  |
@@ -61,15 +69,18 @@ K1 to K39 number the faults that the project's own records showed in release 0.4
 | [prune_within_fast_clock](prune_within_fast_clock.md): One fast clock made a prune drop all earlier backups | fixed |  |
 | [recheck_after_overlap](recheck_after_overlap.md): `--recheck` missed the files of a backup that overlapped another | fixed |  |
 | [regex_group_matches_other_series](regex_group_matches_other_series.md): Patterns picked other series than RE2 does | fixed | regex_any_case_list_drops_umlauts, regex_group_retention_skips_preview |
+| [remove_dead_node_hangs](remove_dead_node_hangs.md): Removals and repairs waited for moves that could not end | fixed | remove_dead_node_never_ends, remove_dead_node_stops_splits, dead_joiner_cannot_be_removed, unreachable_joiner_blocks_repair, stalled_disk_blocks_removals |
 | [replaced_node_returns](replaced_node_returns.md): Two processes ran as one member | fixed | replaced_node_wakes, cloned_node_runs_twice, replacement_of_hung_node |
 | [rerun_restore_skips_deleted](rerun_restore_skips_deleted.md): A restore that was run again skipped what had been deleted since | fixed |  |
 | [retention_changes_race](retention_changes_race.md): A change of retention was not the one that had been counted | fixed | rule_during_restore |
 | [retention_preview_hangs](retention_preview_hangs.md): A preview of retention hung without the control group | fixed |  |
 | [reused_address_twin](reused_address_twin.md): A default name was taken for a claim to a member | fixed | new_node_takes_live_identity, swapped_addresses, damaged_topology_after_move |
+| [rule_with_bad_byte_crashes](rule_with_bad_byte_crashes.md): A retention rule with a byte that is not UTF-8 ended the node | fixed |  |
 | [s3_rot_blocks_restore](s3_rot_blocks_restore.md): One unreadable object stopped a restore, and could not be mended | fixed |  |
 | [second_table_merged](second_table_merged.md): Import stored rows of another shape under the first headings | fixed | extra_cell_shifts_values, blank_cell_shifts_spaced_columns, blank_tag_merges_devices, device_blocks_merged, unit_row_taken_for_headings, cr_file_with_one_lf_refused |
 | [slow_rule_stops_writes](slow_rule_stops_writes.md): A retention rule with a slow pattern stopped writes | fixed |  |
 | [stalled_answer_hangs_prune](stalled_answer_hangs_prune.md): One stalled S3 answer hung a prune, and every later backup | fixed |  |
+| [stalled_disk_fills_memory](stalled_disk_fills_memory.md): A node with a stalled disk grew without bound | fixed |  |
 | [store_unmounted_midway](store_unmounted_midway.md): A backup was listed as whole though the store lacked files | fixed |  |
 | [stray_quote_swallows_lines](stray_quote_swallows_lines.md): A stray quote swallowed sound lines | fixed | escaped_line_break_makes_series |
 | [typed_numbers_settle_text_commas](typed_numbers_settle_text_commas.md): Import took a decimal mark from numbers that have none | fixed | decimal_comma_refuses_true_numbers, thousands_dot_in_comma_csv |

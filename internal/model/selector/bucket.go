@@ -4,6 +4,7 @@ import (
 	"regexp"
 	"slices"
 	"strings"
+	"unicode/utf8"
 
 	"github.com/prometheus/prometheus/model/labels"
 
@@ -99,6 +100,9 @@ func onBucket(m *labels.Matcher, bucket string) *labels.Matcher {
 			value = database
 		}
 		values[i] = regexp.QuoteMeta(value)
+		if !utf8.ValidString(value) { // no series has it, and no pattern may
+			values[i] = `[^\s\S]`
+		}
 	}
 	return labels.MustNewMatcher(kind, bucket, strings.Join(values, "|"))
 }
