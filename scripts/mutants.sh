@@ -352,7 +352,7 @@ choose() {
     paged-short) set -- storage/paged/disk.go 'if n >= size {' 'if n > 0 || size == 0 {' ;;
     paged-error) set -- storage/paged/view.go 'return nil, r.err' 'return nil, ErrStalled' ;;
     paged-failed) set -- $reads 'f.forget(s)' '' ;;
-    paged-stall) set -- $reads 's.pager.stalled() ||' '' ;;
+    paged-stall) set -- $reads 's.pager.Stalled() ||' '' ;;
     paged-pin) set -- storage/paged/cache.go 'return !e.used.Swap(false) && c.evict(e)' 'e.pins.Store(0); return !e.used.Swap(false) && c.evict(e)' ;;
     paged-summary) set -- storage/paged/cache.go 'c.laps%summaryLaps != 0' 'false' ;;
     paged-turns) set -- $reads 'flow, born := s.task.Place()' 'flow, born := Chore{Born: p.rt.Now()}.Place()' ;;

@@ -19,3 +19,6 @@ mutant `former-rules`. The script passes. We also rolled three real nodes from 0
 
 **Cost.** Until `--resume`, a disk holds more than the rules say. Coming from 0.3.0 with a rule for a bucket, that is every series with an `_rp`. The test for "may have meant something else" looks only at
 the rules, so it also marks lists that keep the same points either way. `--resume` then counts none, and needs no `--yes`.
+
+The tester of this fix saw a way round it in the code: from 0.3.0, with one node on 0.4.0 and the others on this release, the version rose to 0.4.0's and the rules got their new meaning unconfirmed.
+A cluster with rules now rises only to the newest version. `TestAnUpgradeByWayOfTheLastReleaseExpiresNothing` fails under the mutant `rise-by-steps`. If the control leader itself runs 0.4.0, it still raises the version as that release does.

@@ -7,6 +7,8 @@ import (
 	"testing"
 
 	"github.com/shardline/shardline/internal/model/cluster"
+	"github.com/shardline/shardline/internal/model/selector"
+	"github.com/shardline/shardline/internal/model/series"
 )
 
 // rulesOf reads selectors that spaces divide. Each keeps its series for its place plus one.
@@ -153,5 +155,43 @@ func TestRulesWaitForTheEndOfARestore(t *testing.T) {
 	}
 	if errs := []error{drop("").Apply(topology), drop("a").Apply(topology)}; !slices.Equal(errs, []error{nil, nil}) {
 		t.Errorf("rules that an older node let in cannot be taken out: %v", errs)
+	}
+}
+
+// Under a hold every node runs this release, and any may yet go back to one that cannot match a bucket.
+func TestAChangeUnderAHoldCountsWhatGoingBackWouldDelete(t *testing.T) {
+	before := &cluster.Topology{
+		ClusterVersion: cluster.FirstVersion, Nodes: []cluster.Node{{Newest: cluster.NewestVersion}},
+		Retention: []cluster.RetentionRule{{Selector: `{_db="plant/long"}`}},
+	}
+	after := before.Next()
+	if err := (Change{Rule: cluster.RetentionRule{KeepNanos: 30}}).Apply(after); err != nil {
+		t.Fatal(err)
+	}
+	long := series.Series{Name: "power", Device: series.NewDevice(map[string]string{"_db": "plant", "_rp": "long"})}
+	if !slices.ContainsFunc(Narrowings(before, after), func(n Narrowing) bool { return n.Picker().Matches(long) }) {
+		t.Error("the bucket's series is not counted")
+	}
+}
+
+func TestAChangeLeavesTheRulesBeforeItMatched(t *testing.T) {
+	policyOf := func(rules []cluster.RetentionRule) Policy {
+		return NewPolicy(Spell(&cluster.Topology{ClusterVersion: cluster.Release5, Retention: rules}), nil)
+	}
+	rules := rulesOf(`{a=~"x.*"} {_db="plant"} {_db="plant/long"} {b="c"}`)
+	before, longer := policyOf(rules), slices.Clone(rules)
+	longer[1].KeepNanos = 99
+	if got := policyOf(longer).Common(before); got != len(before) {
+		t.Errorf("after a change of one time, %d of %d rules stay matched", got, len(before))
+	}
+	if got := policyOf(rules[:3]).Common(before); got != 1 {
+		t.Errorf("after a rule has gone, %d stay matched, want the one before the database's", got)
+	}
+}
+
+func TestRulesThatNameNoBucketAreSpeltAsTheyAre(t *testing.T) {
+	rules := []string{`{_db="plant"}`, `{_db=~"a/b|a",_rp="b"}`, `power{path="a/b"}`, `{malformed`, ""}
+	if got := slices.Concat(selector.Release4Selectors(rules)...); !slices.Equal(got, rules) {
+		t.Errorf("got %q", got)
 	}
 }

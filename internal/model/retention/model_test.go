@@ -184,8 +184,15 @@ func (m model) check(t *testing.T, before, after *cluster.Topology, counted bool
 				counts = append(counts, narrowings[i].KeepNanos)
 			}
 		}
-		if shorter(is, was) {
-			want = []int64{is}
+		least := is
+		if !after.Has(cluster.Release4) { // a node may go back to 0.3.0
+			least = NewPolicy(asText(after.Retention), nil).Keep(s)
+		}
+		if shorter(is, least) {
+			fail("the keep, which is under the one that is counted,", is, least)
+		}
+		if shorter(least, was) {
+			want = []int64{least}
 		}
 		if !slices.Equal(counts, want) {
 			fail("the counts", counts, want)

@@ -106,23 +106,17 @@ func shorter(a, b int64) bool { return a != 0 && (b == 0 || a < b) }
 
 // Common returns how many rules at the start get the same series in both policies.
 func (p Policy) Common(other Policy) (n int) {
-	if p.isPlain() && other.isPlain() {
-		for n < min(len(p), len(other)) && p[n].matchesAs(other[n].Rule) {
-			n++
-		}
-		return n
-	}
+	twoLists := p.hasTwoLists() || other.hasTwoLists() // the times then decide between the lists
 	if slices.EqualFunc(p, other, func(a, b compiled) bool {
-		return a.matchesAs(b.Rule) && a.Yields == b.Yields && a.KeepNanos == b.KeepNanos
+		return a.matchesAs(b.Rule) && a.Yields == b.Yields && (!twoLists || a.KeepNanos == b.KeepNanos)
 	}) {
 		return len(p)
 	}
-	return 0
+	// From the first rule that yields on, a rule's series depend on later ones.
+	for !twoLists && n < min(len(p), len(other)) && p[n].matchesAs(other[n].Rule) && !p[n].Yields && !other[n].Yields {
+		n++
+	}
+	return n
 }
 
 func (p Policy) hasTwoLists() bool { return len(p) > 0 && p[0].Current != p[len(p)-1].Current }
-
-// isPlain reports whether no rule's series depend on a later rule.
-func (p Policy) isPlain() bool {
-	return !p.hasTwoLists() && !slices.ContainsFunc(p, func(c compiled) bool { return c.Yields })
-}

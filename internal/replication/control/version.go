@@ -9,6 +9,9 @@ func (s *Service) raiseVersion(t *cluster.Topology) bool {
 	if t.HoldVersion || common == t.InUse() {
 		return false
 	}
+	if common < cluster.Release5 && len(t.Retention) > 0 { // 0.4.0 would give the rules their new meaning, unconfirmed
+		return false
+	}
 	fresh := max(s.since, s.cfg.Runtime.Now()-2*heartbeatPeriod(t))
 	for _, n := range t.Nodes {
 		if n.State != cluster.Removed && s.heard[n.ID].at < fresh {

@@ -4,6 +4,8 @@ import (
 	"context"
 	"errors"
 	"maps"
+	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -66,6 +68,10 @@ func (r *rig) requirePoints(want int64, when string) {
 	}
 }
 
+func namesABucket(rule cluster.RetentionRule) bool {
+	return strings.Contains(rule.Selector, "/") || strings.Contains(rule.Selector, "__bucket__")
+}
+
 // The node that is asked has a clock that is days behind.
 func TestAPreviewCountsWhatAChangeDeletes(t *testing.T) {
 	selectors := []string{
@@ -104,7 +110,11 @@ func TestAPreviewCountsWhatAChangeDeletes(t *testing.T) {
 					r.Must(errors.Join(err, r.changeRules(r.Any(), change)))
 					r.Counts["points counted"] += int(loss.Points)
 				}
-				r.requirePoints(before-loss.Points, "after a change of "+change.Selector)
+				if r.topology().Has(cluster.Release4) || !slices.ContainsFunc(r.topology().Retention, namesABucket) {
+					r.requirePoints(before-loss.Points, "after a change of "+change.Selector)
+				} else if left := r.countVia(r.Any()); left < before-loss.Points { // the count includes what going back would delete
+					r.World.Failf("%d of %d points are left, though %d were counted", left, before, loss.Points)
+				}
 			}
 		})
 	})
@@ -193,6 +203,44 @@ func TestAPreviewFailsSoonWithoutTheControlGroup(t *testing.T) {
 			if _, err := r.preview(r.Machines[0], keepFor(1, "")); !cluster.Is(err, cluster.Unavailable) || r.World.Now()-began > 30*time.Second {
 				r.World.Failf("after %v it got %v", r.World.Now()-began, err)
 			}
+		})
+	})
+}
+
+// The silent node's clock may yet decide, and so may be the latest.
+func TestAPreviewBesideASlowClockAndASilentNodeCountsAll(t *testing.T) {
+	onThreeNodes(t, func(r *rig) {
+		r.writeAged()
+		change := keepFor(1, "")
+		all, err := r.preview(r.Machines[0], change)
+		r.Must(err)
+		r.Machines[1].Process.Skew = -365 * 24 * time.Hour
+		r.Machines[2].Kill()
+		var loss admin.Loss
+		r.Await(recoveryLimit, func() (err error) {
+			loss, err = r.preview(r.Machines[0], change)
+			return err
+		})
+		if all.Points == 0 || loss.Points != all.Points {
+			r.World.Failf("it counts %d points of %d", loss.Points, all.Points)
+		}
+	})
+}
+
+// One node has got only as far as 0.4.0, which would not keep the rules' former meaning.
+func TestAnUpgradeByWayOfTheLastReleaseExpiresNothing(t *testing.T) {
+	sim.Seeds(t, 2, func(seed uint64) sim.Result {
+		return simulateShape(seed, func(*sim.World) shape { return shape{nodes: 3, groups: 2, windows: 1, release: cluster.FirstVersion} }, func(r *rig) {
+			r.Must(r.changeRules(r.Any(), keepFor(1, `{_db="plant/long"}`)))
+			r.writeAged()
+			before := r.countVia(r.Any())
+			r.roll(r.Machines[:1], cluster.Release4)
+			r.roll(r.Machines[1:], cluster.NewestVersion)
+			r.Sleep(2 * time.Minute)
+			r.requirePoints(before, "among two releases")
+			r.roll(r.Machines[:1], cluster.NewestVersion)
+			r.requireVersion(cluster.NewestVersion)
+			r.requirePoints(before, "after the upgrade")
 		})
 	})
 }

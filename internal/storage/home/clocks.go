@@ -102,6 +102,9 @@ func (c *steadyClock) limit(wall int64, rt sched.Runtime, logged []state.Rule) i
 	now := rt.Now()
 	if passed := int64(now - c.at); c.running && reached != math.MinInt64 {
 		c.time = max(c.time+passed, min(wall, c.time+passed+passed/steadyGain))
+		if wall < c.time && wall > unsetClock && reached <= wall { // the cut-offs have come back, as the clock was wrong before
+			c.time = wall
+		}
 	} else {
 		c.time = max(wall, reached) // a machine may start before its clock is set
 	}

@@ -32,16 +32,32 @@ func TestALoneClockThatJumpsAheadExpiresNothing(t *testing.T) {
 	})
 }
 
-func TestALoneClockThatWasFarBehindIsFollowedAgain(t *testing.T) {
+// Nothing tells this from a clock that was right, far behind, and right again, so that one is not followed either.
+func TestALoneClockThatWasAheadBeforeIsNotFollowedAgain(t *testing.T) {
 	onOneNode(t, func(r *rig) {
+		r.process.Skew = year
 		r.keepOnly(time.Hour)
-		r.store(line{"a", 1, r.now()})
-		r.process.Sleep(time.Second)
-		r.process.Skew = -year
-		r.process.Sleep(10 * time.Minute)
+		r.process.Sleep(2 * time.Minute)
 		r.process.Skew = 0
+		r.process.Sleep(3 * time.Minute)
+		r.store(line{"a", 1, r.now()})
+		r.process.Skew = year
+		r.process.Sleep(10 * time.Minute)
+		r.require(r.pointsLeft() == 1, "the point has gone before its hour")
 		r.process.Sleep(52 * time.Minute)
 		r.require(r.pointsLeft() == 0, "the point has outlived its hour")
+	})
+}
+
+// The node follows the jump once it restarts.
+func TestAPreviewCountsByALoneClockThatHasJumped(t *testing.T) {
+	onOneNode(t, func(r *rig) {
+		r.keepOnly(10 * year)
+		r.store(line{"a", 1, r.now()})
+		r.process.Sleep(2 * time.Minute)
+		r.process.Skew = year
+		loss, err := r.PreviewRetention(context.Background(), admin.RetentionChange{RetentionRule: admin.RetentionRule{Keep: time.Hour}})
+		r.require(err == nil && loss.Points == 1, "the preview counts %d points: %v", loss.Points, err)
 	})
 }
 
