@@ -21,7 +21,7 @@ every group from the healthy nodes. `status` stayed green.
 **Tests.** `TestFirstNodeGetsBackItsDiskFromWhenItWasAlone`, `TestFirstNodeGivesUpTheHistoryThatItMadeAlone` and `TestGroupBehindTheCutServesNothing` fail on 0.4.0.
 `TestDiskFromWhenTheNodeWasAloneWaitsForASeed`, `TestReplicaWithAnotherHistoryStandsAside` and `TestTopologyThatALoneNodeMadeIsNotLearned` fail without their safeguards.
 
-**Cost.** A cluster of one node takes about 1.7 s longer to restart, and waits if its seeds name absent nodes. Each write looks once more at the known cut, on its leader and on its gateway.
+**Cost.** A cluster of one node takes about 2 s to be ready after a restart, and waits if its seeds name absent nodes. Each write looks once more at the known cut, on its leader and on its gateway.
 
 **Wrong guesses.** Greeting the seeds is not enough, as a first node's seeds may be only itself. Comparing terms is not enough either: both histories go on from one disk, and so use the same terms for different entries.
 That is why an outgrown replica drops its data rather than let Raft mend its log. And a check of leaders once a second let writes carry a false log past the cut before it looked.
