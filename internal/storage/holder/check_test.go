@@ -66,6 +66,11 @@ func TestAFileWithTheSameIDIsNoCopy(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			c := newTestCluster(t)
 			ref, s := c.mustBuild(t, 1, 0, 1), c.stores[3]
+			await(t, "the first offer to end", func() bool { // or its end would take the second with it
+				c.stores[4].mu.Lock()
+				defer c.stores[4].mu.Unlock()
+				return len(c.stores[4].offers) == 0
+			})
 			if _, err := c.build(1, 5, 3, 3, 4); err != nil {
 				t.Fatal(err)
 			}
