@@ -117,11 +117,7 @@ func parseNanos(text scalar) (int64, error) {
 
 func (s *server) aggregate(w *response, r *http.Request) error {
 	var body aggregateJSON
-	if err := s.readJSON(w, r, &body); err != nil {
-		return err
-	}
-	start := time.Now()
-	req, err := body.parse(start)
+	req, start, err := readQuery(s, w, r, &body, body.parse)
 	if err != nil {
 		return err
 	}

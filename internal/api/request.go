@@ -54,12 +54,6 @@ func (s *scalar) UnmarshalJSON(text []byte) error {
 	return nil
 }
 
-// readJSON decodes a query's body into dst.
-func (s *server) readJSON(w *response, r *http.Request, dst any) error {
-	_, _, err := readQuery(s, w, r, dst, func(time.Time) (any, error) { return dst, nil })
-	return err
-}
-
 // readQuery decodes a query's body into dst, and parses that as of now. Both have the body's memory and its turn.
 func readQuery[Q any](s *server, w *response, r *http.Request, dst any, parse func(now time.Time) (Q, error)) (query Q, now time.Time, err error) {
 	in, err := s.open(w, r, maxQueryBytes)

@@ -18,3 +18,4 @@ mutant remote-turn api/remote.go 'turns.begin()' '' ./internal/api -run LargePar
 mutant seal-leaderless api/seal.go 'if s.Leaderless != nil {' 'if false {' ./internal/api -run HasNoMajority
 mutant export-outwaits gateway/export.go 'return ctx.Err() == nil && had < chart.MaxTimeout' 'return false' ./internal/gateway -run Outwaits
 mutant long-lookup net/socket/headers.go '3<<20 + 64<<10' '1 << 20' ./internal/net/socket -run EscapedSelectors
+mutant segment-descriptor replication/raftlog/log.go ' && !errors.Is(err, errNoDescriptor)' ' && !errors.Is(err, nil)' ./internal/replication/raftlog -run NoDescriptor

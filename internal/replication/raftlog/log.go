@@ -90,7 +90,7 @@ type Log struct {
 // After an error the log must be closed.
 func (l *Log) Write(updates []Update) error {
 	if l.valid >= l.cfg.SegmentBytes {
-		if err := l.startSegment(); err != nil {
+		if err := l.startSegment(); err != nil && !errors.Is(err, errNoDescriptor) { // the old segment then grows
 			return err
 		}
 	}
@@ -161,10 +161,11 @@ func (l *Log) commit() error {
 // entries. It gets its name once that much is durable.
 func (l *Log) startSegment() error {
 	path := l.segmentPath(l.last + 1)
-	file, err := l.cfg.FS.Create(path+tempSuffix, vfs.WriteCategoryUnspecified)
+	dir, file, err := l.openSegmentFiles(path + tempSuffix)
 	if err != nil {
 		return fmt.Errorf("start a log segment: %w", err)
 	}
+	defer func() { _ = dir.Close() }()
 	_ = l.Close() // all that counts in it is durable
 	l.buffer.Reset(file)
 	l.file, l.records, l.salt = file, record.NewWriter(l.buffer), l.cfg.Rand()|1<<63|1
@@ -176,7 +177,10 @@ func (l *Log) startSegment() error {
 	}
 	err = l.commit()
 	if err == nil {
-		err = l.publish(path+tempSuffix, path)
+		err = l.cfg.FS.Rename(path+tempSuffix, path)
+	}
+	if err == nil {
+		err = dir.Sync()
 	}
 	if err != nil {
 		return fmt.Errorf("start %s: %w", path, err)
