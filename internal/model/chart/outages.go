@@ -30,12 +30,13 @@ func (r *Request) VisibleGap() int64 {
 // KeepOutages drops the gaps that the series' own pace explains.
 //
 // The longest of n random intervals grows as ln n, so no fixed multiple of the usual interval will do. A gap is
-// an outage if it is far out in the tail of the shorter intervals, by their mean and their spread.
+// an outage if it is far out in the tail of the shorter intervals, by their mean and their spread. Dropouts inflate both,
+// so a sensor that keeps a period is also judged by that.
 func (l *Line) KeepOutages() {
 	if len(l.Gaps) == 0 {
 		return
 	}
-	longest := l.longestUsual()
+	longest, silent := l.longestUsual(), l.silences()
 	outages := l.Gaps[:0]
 	for rest := l.Gaps; len(rest) > 0; {
 		n := 1
@@ -46,22 +47,19 @@ func (l *Line) KeepOutages() {
 		if n >= fewestForPace { // nothing but gaps: the sensor has slowed down
 			limit = max(limit, pace{}.longest(lengths(rest[:n])))
 		}
-		for _, g := range rest[:n] {
-			if distance(g.BeforeT, g.AfterT) > limit {
+		for i, g := range rest[:n] {
+			if silent[i] || distance(g.BeforeT, g.AfterT) > limit {
 				outages = append(outages, g)
 			}
 		}
-		rest = rest[n:]
+		rest, silent = rest[n:], silent[n:]
 	}
 	l.Gaps = outages
 }
 
 // longestUsual returns the longest interval that fits the whole line's pace.
 func (l *Line) longestUsual() float64 {
-	steps := make([]float64, len(l.T)-1)
-	for i := range steps {
-		steps[i] = distance(l.T[i], l.T[i+1])
-	}
+	steps := l.steps()
 	if l.RawPoints == int64(len(l.T)) {
 		return pace{}.longest(steps)
 	}
@@ -110,17 +108,18 @@ type pace struct{ count, sum, squares float64 }
 func (p pace) longest(intervals []float64) float64 {
 	slices.Sort(intervals)
 	total := p.count + float64(len(intervals))
-	// What happens more often than this is no exception, however long it is.
-	mostOutages := int(max(total/5, min(total/2, fewestForPace)))
 	spreads := logarithm(total) + surprise
 	for i, length := range intervals {
-		if len(intervals)-i <= mostOutages && length > p.limit(spreads) {
+		if len(intervals)-i <= mostOutages(total) && length > p.limit(spreads) {
 			break
 		}
 		p = pace{p.count + 1, p.sum + length, p.squares + float64(length*length)}
 	}
 	return p.limit(spreads)
 }
+
+// mostOutages returns how many of so many intervals can be exceptions. What happens more often is none, however long it is.
+func mostOutages(total float64) int { return int(max(total/5, min(total/2, fewestForPace))) }
 
 func (p pace) limit(spreads float64) float64 {
 	mean := p.sum / p.count
@@ -143,4 +142,13 @@ func lengths(gaps []Gap) []float64 {
 		all[i] = distance(g.BeforeT, g.AfterT)
 	}
 	return all
+}
+
+// steps returns the intervals between the line's points.
+func (l *Line) steps() []float64 {
+	steps := make([]float64, len(l.T)-1)
+	for i := range steps {
+		steps[i] = distance(l.T[i], l.T[i+1])
+	}
+	return steps
 }

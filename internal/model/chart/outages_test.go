@@ -75,3 +75,15 @@ func TestOutagesOfShortAndChangingSeries(t *testing.T) {
 		}
 	}
 }
+
+func TestDropoutsDoNotHideAnOutage(t *testing.T) {
+	onTime := func(n int) []float64 { return slices.Repeat([]float64{60}, n) }
+	for _, method := range []chart.Method{chart.LTTB, chart.LTTBTime, chart.M4} {
+		for _, n := range []int{4, 5, 8, 20, 60} {
+			intervals := slices.Concat(onTime(n), []float64{290}, onTime(n), []float64{720}, onTime(n), []float64{1800}, onTime(n))
+			if got := outagesOf(method, intervals); !slices.Equal(got, []float64{720, 1800}) {
+				t.Errorf("%s, %d readings between the silences: found %v", method, n, got)
+			}
+		}
+	}
+}

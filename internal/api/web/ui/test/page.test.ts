@@ -4,6 +4,7 @@ import { after, before, test } from "node:test";
 import type { Browser, Page } from "playwright-core";
 import { type Chart, COMPACT_TYPE, describe, readChart } from "../src/compact";
 import { findOutages, longestUsual } from "../src/outages";
+import { rhythmOf } from "../src/rhythm";
 import type { Line } from "../src/series";
 import { ALL_TIME, formatTime, HOUR, parseTime, SECOND } from "../src/time";
 import {
@@ -404,7 +405,8 @@ test("the page finds the outages that the API's auto does", async () => {
   };
   const found = (await ask(3e9 + 1)).map((line) => {
     const outages = findOutages(line, longestUsual(line));
-    return line.gaps.t.filter((_, i) => outages[i >> 1]);
+    const { silent } = rhythmOf(line);
+    return line.gaps.t.filter((_, i) => outages[i >> 1]! || silent.has(line.gaps.t[i & ~1]!));
   });
   assert.ok(found.filter((edges) => edges.length > 0).length > 20);
   assert.deepEqual(
