@@ -30,9 +30,9 @@ const (
 	hurriedBytesPerSec = 1 << 20
 
 	// An answer that has waited spoolAfter for its reader moves to disk, to free its budget.
-	spoolAfter        = 250 * time.Millisecond
-	maxSpoolBytes     = 2 << 30
-	spooledChunkBytes = 32 << 10
+	spoolAfter    = 250 * time.Millisecond
+	maxSpoolBytes = 4 << 30
+	pieceBytes    = 64 << 10
 )
 
 var (

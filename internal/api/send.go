@@ -15,44 +15,44 @@ import (
 // slow readers would starve other users, yet a 200 must not be cut short. When a reader keeps its answer waiting,
 // a timer encodes the rest into a file and frees the budget, while the request's goroutine stays blocked in
 // its write. Quick readers, the usual case, never touch the disk.
+//
+// The answer is copied out a small piece at a time, since a blocked write keeps all of the buffer that it was given.
 type outbox struct {
 	server *server
 	w      *response
 
-	mu        sync.Mutex
-	source    source // nil once the answer is released
-	release   func()
-	writing   int64 // the memory of the latest chunk
-	file      *spoolFile
-	sent      int64         // of file
-	piece     *bytes.Buffer // what is read from file
-	unspooled *bytes.Buffer // a chunk that the file had no room for; it follows the file's bytes
-	hurry     bool          // the answer is stuck in memory
-	broken    error         // a bug has stopped the spooling
+	mu      sync.Mutex
+	source  source // nil once the answer is released
+	release func()
+	file    *spoolFile
+	sent    int64         // of file
+	chunk   *bytes.Buffer // what is left of the latest; it follows the file's bytes
+	hurry   bool          // the answer is stuck in memory
+	broken  error         // a bug has stopped the spooling
 }
+
+var pieces pool[[pieceBytes]byte]
 
 // send writes the chunks as the body of a 200, and calls release, if not nil, as soon as it can.
 func (s *server) send(w *response, chunks source, release func()) {
 	o := &outbox{server: s, w: w, source: chunks, release: release}
 	defer o.close()
+	piece := pieces.get()
+	defer pieces.Put(piece)
 	timer := time.AfterFunc(time.Hour, o.spool)
 	defer timer.Stop()
 	left := spoolAfter
 	for {
 		timer.Stop()
-		chunk, pace := o.next()
-		if chunk == nil {
+		n, pace := o.next(piece[:])
+		if n == 0 {
 			return
 		}
 		start := time.Now()
 		if left > 0 {
 			timer.Reset(left)
 		}
-		_, err := w.write(chunk.Bytes(), pace)
-		if chunk != o.piece {
-			recycle(chunk)
-		}
-		if err != nil {
+		if _, err := w.write(piece[:n], pace); err != nil {
 			return
 		}
 		if timer.Stop() {
@@ -63,43 +63,41 @@ func (s *server) send(w *response, chunks source, release func()) {
 	}
 }
 
-// next returns the next chunk, and how fast the reader must take it.
-func (o *outbox) next() (chunk *bytes.Buffer, pace *socket.Pace) {
+// next copies some bytes to piece, or none after the last, and says how fast the reader must take them.
+func (o *outbox) next(piece []byte) (n int, pace *socket.Pace) {
 	o.mu.Lock()
 	defer o.mu.Unlock()
 	switch {
 	case o.broken != nil:
 		panic(http.ErrAbortHandler)
 	case o.file != nil && o.sent < o.file.size:
-		chunk = o.readPiece()
-	case o.unspooled != nil:
-		chunk, o.unspooled = o.unspooled, nil
-	default:
-		if chunk = o.encode(); chunk != nil {
-			o.writing = int64(chunk.Cap())
+		n = int(min(o.file.size-o.sent, int64(len(piece))))
+		if _, err := o.file.ReadAt(piece[:n], o.sent); err != nil {
+			o.server.Log.Error("cannot read a spooled answer", "error", err)
+			panic(http.ErrAbortHandler)
 		}
+		o.sent += int64(n)
+	case o.refill():
+		n = copy(piece, o.chunk.Next(len(piece)))
 	}
 	if o.hurry && o.source != nil {
-		return chunk, unspooledPace
+		return n, unspooledPace
 	}
-	return chunk, readPace
+	return n, readPace
 }
 
-// readPiece has a buffer of its own, as those in the pool are large.
-func (o *outbox) readPiece() *bytes.Buffer {
-	if o.piece == nil {
-		o.file.chunkSent()
-		o.piece = bytes.NewBuffer(make([]byte, 0, spooledChunkBytes))
+// refill reports whether the source has more bytes, which are then in chunk.
+func (o *outbox) refill() bool {
+	for o.chunk == nil || o.chunk.Len() == 0 {
+		if o.chunk != nil {
+			recycle(o.chunk)
+			o.chunk = nil // in case encode panics
+		}
+		if o.chunk = o.encode(); o.chunk == nil {
+			return false
+		}
 	}
-	o.piece.Reset()
-	data := o.piece.AvailableBuffer()[:min(o.file.size-o.sent, spooledChunkBytes)]
-	if _, err := o.file.ReadAt(data, o.sent); err != nil {
-		o.server.Log.Error("cannot read a spooled answer", "error", err)
-		panic(http.ErrAbortHandler)
-	}
-	o.sent += int64(len(data))
-	o.piece.Write(data)
-	return o.piece
+	return true
 }
 
 // encode returns the source's next chunk. After the last it releases the answer.
@@ -142,16 +140,15 @@ func (o *outbox) spool() {
 }
 
 func (o *outbox) fillFile() (err error) {
-	o.file, err = o.server.newSpoolFile(o.w.request.Context(), o.w.client, o.writing)
+	o.file, err = o.server.newSpoolFile(o.w.request.Context(), o.w.client)
 	if err != nil {
 		return err
 	}
-	for chunk := o.encode(); chunk != nil; chunk = o.encode() {
-		if err := o.file.append(chunk.Bytes()); err != nil {
-			o.unspooled = chunk
+	for o.refill() {
+		if err := o.file.append(o.chunk.Bytes()); err != nil {
 			return err
 		}
-		recycle(chunk)
+		o.chunk.Reset()
 	}
 	return nil
 }

@@ -60,14 +60,13 @@ type spoolFile struct {
 
 	server         *server
 	client         string
-	size, memory   int64
+	size           int64
 	freeDescriptor func()
 }
 
-// newSpoolFile is for a request that is blocked in writing a chunk of so many bytes.
-func (s *server) newSpoolFile(ctx context.Context, client string, chunkBytes int64) (_ *spoolFile, err error) {
-	f := &spoolFile{server: s, client: client, memory: max(chunkBytes, spooledChunkBytes)}
-	if !s.spoolMemory.take(client, f.memory, s.MemoryBytes/2) {
+func (s *server) newSpoolFile(ctx context.Context, client string) (_ *spoolFile, err error) {
+	f := &spoolFile{server: s, client: client}
+	if !s.spoolMemory.take(client, pieceBytes, s.MemoryBytes/2) {
 		return nil, errManyReaders
 	}
 	defer func() {
@@ -100,12 +99,6 @@ func (f *spoolFile) append(chunk []byte) error {
 	return nil
 }
 
-// chunkSent gives back the memory of the chunk that the request was blocked in.
-func (f *spoolFile) chunkSent() {
-	f.server.spoolMemory.give(f.client, f.memory-spooledChunkBytes)
-	f.memory = spooledChunkBytes
-}
-
 func (f *spoolFile) close() {
 	if f.File != nil {
 		_ = f.Close() // it has no name, so nothing is lost
@@ -114,7 +107,7 @@ func (f *spoolFile) close() {
 		f.freeDescriptor()
 	}
 	f.server.spoolDisk.give(f.client, f.size)
-	f.server.spoolMemory.give(f.client, f.memory)
+	f.server.spoolMemory.give(f.client, pieceBytes)
 }
 
 // warnOfUnspooled logs no more often than refusals are.

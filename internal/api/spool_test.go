@@ -52,15 +52,15 @@ func TestTheSpoolLeavesTheDiskItsRoom(t *testing.T) {
 	}
 }
 
-func TestTheChunksOfSlowReadersHaveAShareOfMemory(t *testing.T) {
-	h, stuck := startSpooling(t, Config{MemoryBytes: 8 << 20})
-	const most = 2 << 20 / (128 << 10) // a client's share, in chunks of the least size
+func TestSlowReadersHaveAShareOfMemory(t *testing.T) {
+	const most = 4 // of one client
+	h, stuck := startSpooling(t, Config{MemoryBytes: 4 * most * pieceBytes})
 	spooled := 0
 	for spooled <= most && askAndWait(h, stuck, "a") {
 		spooled++
 	}
-	if spooled == 0 || spooled > most {
-		t.Errorf("%d of one client's answers went to disk", spooled)
+	if spooled != most || !askAndWait(h, stuck, "b") {
+		t.Errorf("%d of one client's answers went to disk, want %d and then another client's", spooled, most)
 	}
 }
 
