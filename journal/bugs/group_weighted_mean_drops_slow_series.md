@@ -15,6 +15,6 @@ With `by`, a series that is named as an object and has no points also comes, emp
 **Tests.** `TestAGroupsWeightedMeanHasEveryLineThatCrossesTheWindow`, `TestAGroupsIntegralIsTheSumOfItsSeries`, `TestAGroupsWeightedMeanWaitsForTheUpgrade`, `TestGroupsOfTheAPI`.
 
 **Cost.** A series that is slower than the windows sends 48 more bytes for each point, which count in the budget. The gateway's work grows with series times windows, and is priced.
-An older node would still leave lines out, so such a mean of several series is refused until the cluster has version 5. Until then, an older node may still give the integral's extra area.
+An older node would still leave lines out, so such a mean of several series is refused until the cluster has version 4. Until then, an older node may still give the integral's extra area.
 
 **Not taken.** Workers could write a cell for each window that a line crosses. A year's outage by `1s` would then cost 31 million cells, though none of them comes.
