@@ -26,9 +26,9 @@ func LineLength(data []byte) (n int, whole bool) {
 			if closed+1 < len(data) && bytes.IndexByte([]byte(", \r\n"), data[closed+1]) < 0 {
 				return n, whole
 			}
-			// So it is if what ends a later line is no timestamp.
+			// So it is if it could open a later line's string, and no timestamp follows it.
 			end, ended := afterBreak(data, closed)
-			if rest := data[closed+1 : end]; end > n && ended && rest[0] == ' ' && len(bytes.Trim(rest, " \t\r\n-0123456789")) > 0 {
+			if rest := data[closed+1 : end]; end > n && data[closed-1] == '=' && ended && rest[0] == ' ' && len(bytes.Trim(rest, " \t\r\n-0123456789")) > 0 {
 				return afterBreak(data, 0)
 			}
 			i, n, whole = closed, end, ended

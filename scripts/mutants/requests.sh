@@ -12,7 +12,7 @@ mutant header-stall net/socket/limit.go 'os.ErrDeadlineExceeded) &&' 'os.ErrDead
 mutant header-bytes net/socket/headers.go 'for h.total > h.most {' 'for false {' ./internal/net/socket -run UnfinishedHeader
 mutant silent-places net/socket/places.go '&& p.grace > 0' '&& false' ./internal/net/socket -run SilentConnections
 mutant ungreeted net/transport/transport.go 'NewPlaces(ungreetedPlaces(),' 'NewPlaces(1<<20,' ./internal/net/transport -run SilentConnections
-mutant stray-quote api/lineproto/parser.go 'return second, 1, err' 'return next, breaks, err' ./internal/api/lineproto -run TestCases
+mutant stray-quote api/lineproto/parser.go 'return second, 1, errOpenString' '_ = second' ./internal/api/lineproto -run TestCases
 mutant label-separator model/series/series.go 'separator, "\xfe")' 'separator, separator)' ./client -run NotUTF8
 mutant body-utf8 api/request.go 'if !utf8.Valid(text)' 'if !utf8.Valid(nil)' ./internal/api -run NotUTF8
 mutant own-endpoint model/backups/location.go 'if l.KeyID != "" ||' 'if true ||' ./internal/model/backups

@@ -187,14 +187,17 @@ func (p *Parser) parseLine(data []byte) (next, breaks int, err error) {
 		}
 	}
 	p.ids, p.values, p.bad = p.ids[:0], p.values[:0], p.bad[:0]
-	// What follows a string of several lines must be the rest of a line. Otherwise its first quote was a stray one,
-	// and the lines after that are read as their own.
-	second := next
+	// A string of several lines began at a stray quote if its close could open a later line's string, and what follows
+	// is not the rest of a line. The lines after the first are then read as their own.
+	second, mayBeStray := next, false
 	malformed := func(err error) (int, int, error) {
-		if next > second {
-			err = errOpenString
+		switch {
+		case mayBeStray:
+			return second, 1, errOpenString
+		case breaks > 1:
+			err = fmt.Errorf("%w; a string makes the next %d lines part of this one", err, breaks-1)
 		}
-		return second, 1, err
+		return next, breaks, err
 	}
 	for breaks = 1; ; at++ {
 		name, n, err := p.scanner.names.read(p.builder, p.request, data[at:end])
@@ -212,6 +215,7 @@ func (p *Parser) parseLine(data []byte) (next, breaks int, err error) {
 			}
 			if closed > end {
 				breaks += bytes.Count(data[at:closed], newline)
+				mayBeStray = mayBeStray || data[closed-2] == '='
 				end, next, ok = p.lineEnd(data, closed)
 				if !ok {
 					return 0, 0, errNeedMore
@@ -221,7 +225,7 @@ func (p *Parser) parseLine(data []byte) (next, breaks int, err error) {
 		} else {
 			var v float64
 			v, at, reason = readValue(data[:end], at)
-			if reason == batch.Syntax && next > second {
+			if reason == batch.Syntax && mayBeStray {
 				return malformed(nil)
 			}
 			if reason == "" && err == nil {

@@ -62,6 +62,8 @@ var cases = []struct{ name, body, want string }{
 	{"stray quote before a string with a comma", "m z=1,a=\"x 1\nm b=2 2\nm c=\",e=1\" 3\nm f=\"x\nm g=5 5\nm h=\",\" 6", `2 b{@} 2 2|5 g{@} 5 5|1 syntax|3 string|4 syntax|6 string`},
 	{"line break in a string of a line that is too late", "m a=\"x\nm c=3 3\n\" 9223372036854775808", `1 syntax`},
 	{"escaped line break in a tag", "m,k=a\\\nb\\\nc,d=1 v=1 1\nm v=2 2", `4 v{@} 2 2|1 syntax|2 syntax|3 syntax`},
+	{"bad value after a string of several lines", "m a=\"x\nm c=3\ny\",b=None,d=4 1", `1 d{@} 1 4|1 string|1 syntax`},
+	{"bad time after a string of several lines", "m a=\"x\nm c=3\ny\" 1.5\nm d=4 4", `4 d{@} 4 4|1 syntax`},
 	{"bad lines", "m\nm 1\n,k=v v=1\nm,k= v=1\nm,k=a=b v=1\nm v=1,\nm v=1,w 1\nm v=1 1.5\nm v=1 1 2\nm =1",
 		`1 syntax|2 syntax|3 syntax|4 syntax|5 syntax|6 syntax|7 syntax|8 syntax|9 syntax|10 syntax`},
 	{"bad series", "m,k=1,k=2 v=1\nm,_measurement=x v=1\nm,__name__=x v=1\nm,k=\xff v=1\nm \xfe=1,v=1 1",
