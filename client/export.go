@@ -21,7 +21,9 @@ const (
 	exportPath = "/api/v1/export"
 	// maxFruitlessResumes is how often in a row an export may break without having got any further.
 	maxFruitlessResumes = 3
-	defaultRenewEvery   = chart.SnapshotLife / 3
+	// longestAfter fits the URL that a stock proxy allows. A series with longer labels resumes from the export's first point.
+	longestAfter      = 6 << 10
+	defaultRenewEvery = chart.SnapshotLife / 3
 	// forgottenAfter keeps an export that nobody reads or closes from holding old files for good.
 	forgottenAfter = 10 * time.Minute
 )
@@ -98,7 +100,9 @@ func (e *Export) open() error {
 		if err != nil {
 			return err
 		}
-		path += "?after=" + url.QueryEscape(string(last))
+		if after := url.QueryEscape(string(last)); len(after) <= longestAfter {
+			path += "?after=" + after
+		}
 	}
 	call, err := (&ChartRequest{Scope: e.scope}).body().call(path, arrowio.ContentType)
 	if err != nil {

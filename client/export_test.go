@@ -5,6 +5,8 @@ import (
 	"io"
 	"net/http"
 	"slices"
+	"strings"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -51,5 +53,24 @@ func TestAnOpenExportRenewsItsSnapshot(t *testing.T) {
 	case <-renewed:
 	case <-time.After(30 * time.Second):
 		t.Error("the snapshot was not renewed")
+	}
+}
+
+func TestAResumeKeepsItsURLShortEnoughForAProxy(t *testing.T) {
+	long := Series{Name: "power", Labels: map[string]string{"a": strings.Repeat("я", 2000)}}
+	var answers atomic.Int64
+	times, err := drain(t, newFakeNode(t, func(w http.ResponseWriter, r *http.Request) {
+		if len(r.RequestURI) > 8<<10 {
+			w.WriteHeader(http.StatusRequestURITooLong)
+			return
+		}
+		out, k := arrowio.NewWriter(w, arrowio.Header{Snapshot: "s", End: 50}), answers.Add(1)
+		_ = out.WritePoints(long.canonical(), []int64{0, 1}[:k], make([]float64, k))
+		if _ = out.Flush(); k == 2 {
+			_ = out.Close()
+		}
+	}))
+	if !errors.Is(err, io.EOF) || !slices.Equal(times, []int64{0, 1}) {
+		t.Errorf("got %v, %v", times, err)
 	}
 }

@@ -156,3 +156,24 @@ func TestGroupsOfTheAPI(t *testing.T) {
 		s.check(s.client.Seal(t.Context()))
 	}
 }
+
+func TestWhatATransformationLooksBackTo(t *testing.T) {
+	t.Parallel()
+	const monday = 4 * 86400
+	s := newSite(t, 1)
+	var lines []string
+	for i := -18; i < 18; i++ {
+		lines = append(lines, fmt.Sprintf("m e=%d %d", 1000+i, monday+600*i))
+		if i < 0 {
+			lines = append(lines, fmt.Sprintf("m diesel=5 %d", monday+600*i))
+		}
+	}
+	s.writeSeconds("farm", lines...)
+	const hours = " FROM m WHERE time >= 4d AND time < 99h GROUP BY time(1h)"
+	s.wantRows("farm", map[string]string{
+		"SELECT difference(difference(last(e)))" + hours:              "[[349200 0] [352800 0]]",
+		"SELECT difference(difference(last(e)))" + hours + " fill(0)": "[[349200 0] [352800 0]]",
+		"SELECT difference(difference(count(e)))" + hours:             "[[349200 0] [352800 0]]",
+		"SELECT difference(count(/diesel/))" + hours:                  "[[345600 -6] [349200 0] [352800 0]]",
+	})
+}

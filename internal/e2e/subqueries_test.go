@@ -3,6 +3,7 @@ package e2e
 import (
 	"fmt"
 	"math/rand/v2"
+	"regexp"
 	"strings"
 	"testing"
 )
@@ -62,6 +63,8 @@ func windowsOfSubquery(rng *rand.Rand) string {
 	return fmt.Sprintf("SELECT %s FROM (%s) WHERE %s%s%s%s", outer, inner, timeRange(rng), windows, pick(rng, "", "", " LIMIT 5"), zone)
 }
 
+var nested = regexp.MustCompile(`\w+\(\w+\(\w+\(`)
+
 // chainStatement returns transformations of each other.
 func chainStatement(rng *rand.Rand) string {
 	column := func() string {
@@ -71,8 +74,12 @@ func chainStatement(rng *rand.Rand) string {
 		}
 		return text
 	}
-	return fmt.Sprintf("SELECT %s FROM scada WHERE %s GROUP BY time(%s)%s%s%s", pick(rng, column(), column(), column()+", "+column()), timeRange(rng),
-		pick(rng, "20m", "1h", "6h"), pick(rng, "", ", turbine"), pick(rng, "", "", " fill(none)", " fill(0)", " fill(linear)"),
+	columns, during := pick(rng, column(), column(), column()+", "+column()), timeRange(rng)
+	every, tags, fill := pick(rng, "20m", "1h", "6h"), pick(rng, "", ", turbine"), pick(rng, "", "", " fill(none)", " fill(0)", " fill(linear)")
+	if nested.MatchString(columns) && (fill == " fill(0)" || strings.Contains(columns, "count(")) { // docs/grafana.md lists that first row
+		fill = " fill(none)"
+	}
+	return fmt.Sprintf("SELECT %s FROM scada WHERE %s GROUP BY time(%s)%s%s%s", columns, during, every, tags, fill,
 		pick(rng, "", "", " ORDER BY time DESC", " LIMIT 3 OFFSET 1"))
 }
 

@@ -18,3 +18,5 @@ With `by`, a series that is named as an object and has no points also comes, emp
 An older node would still leave lines out, so such a mean of several series is refused until the cluster has version 4. Until then, an older node may still give the integral's extra area.
 
 **Not taken.** Workers could write a cell for each window that a line crosses. A year's outage by `1s` would then cost 31 million cells, though none of them comes.
+
+The tester of this fix reported that refusal as upgrade_refuses_weighted_mean, since a rolling upgrade should fail no request. We keep it as the fix's cost: the other choice is an answer that may be wrong. The changelog says so.

@@ -341,7 +341,7 @@ func (a *aggregation) rows(p points, in *input) (points, error) {
 	if err := in.refuseSharedTimes(p); err != nil {
 		return p, err
 	}
-	start, end := a.rangeOf(in, len(in.stages))
+	start, end := a.rangeOf(in, a.reach()) // a window that was not read is not an empty one
 	first := start
 	if first == math.MinInt64 || p.t[0] < first {
 		first = p.t[0]

@@ -33,6 +33,24 @@ func (s schema) MapType(_ *ql.Measurement, name string) ql.DataType {
 	return ql.Float
 }
 
+// lookingBack adds the window that a statement's transformations read before its range, or after it if it descends.
+func (sel selection) lookingBack(st *ql.SelectStatement, every int64) selection {
+	looks := false
+	ql.WalkFunc(st.Fields, func(n ql.Node) {
+		if call, ok := n.(*ql.Call); ok && transforms[call.Name].looksBack {
+			looks = true
+		}
+	})
+	switch {
+	case !looks || sel.start >= sel.end:
+	case st.TimeAscending():
+		sel.start = max(sel.start, math.MinInt64+every) - every
+	default:
+		sel.end = min(sel.end, math.MaxInt64-every) + every
+	}
+	return sel
+}
+
 // expand returns the statement with its wildcards and patterns spelt out, and each name typed as a field or a tag.
 // As in InfluxDB, the tags do not depend on WHERE, and the fields are those of the weeks that the range touches.
 func (s *session) expand(ctx context.Context, st *ql.SelectStatement, sel selection) (*ql.SelectStatement, error) {

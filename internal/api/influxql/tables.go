@@ -87,7 +87,7 @@ func (s *session) planTables(ctx context.Context, st *ql.SelectStatement, sel se
 	if _, err := parseGrouping(st.Dimensions); err != nil {
 		return nil, err
 	}
-	q.st, err = s.expand(ctx, st, sel)
+	q.st, err = s.expand(ctx, st, sel.lookingBack(st, int64(q.interval.every)))
 	if err != nil {
 		return nil, err
 	}

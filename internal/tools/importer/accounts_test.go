@@ -308,3 +308,15 @@ func TestOnlyTextProvesADecimalMark(t *testing.T) {
 		},
 	})
 }
+
+func TestASensorsNameDoesNotMakeItsTimesAnEvent(t *testing.T) {
+	for _, name := range []string{"Mine shaft", "Speaker", "Gust", "Power max"} {
+		rows := rowsOf(20, func(i int) string { return fmt.Sprintf("%s,%d.5,%s,%d.7", when(i), i, when(999+2*i), i) })
+		expect(t, "Time,Pump 1,Time "+name+","+name+"\n"+rows, Options{}, "!--time-column")
+	}
+}
+
+func TestModulesInSlotsAreDevices(t *testing.T) {
+	rows := rowsOf(60, func(i int) string { return fmt.Sprintf("%s,%d,%d.%d", when(i), 1+i%3, 20+20*(i%3), i%7) })
+	expect(t, "time,Slot,temp\n"+rows, Options{}, `!--tag-column "Slot"`)
+}

@@ -19,6 +19,10 @@ func (f timeFinder) isEvent(column, best int) bool {
 	if best != 0 || !rowTimeHeading.MatchString(f.headings[best]) || rowTimeHeading.MatchString(strings.TrimRight(heading, "0123456789._ ")) {
 		return false
 	}
+	words := wordsOf(f.headings[column])
+	if next := column + 1; next < len(f.headings) && namesAll(words, wordsOf(f.headings[next])) {
+		return false // it stands before the column that it is named for, whatever that one's name is
+	}
 	if extremeHeading.MatchString(heading) {
 		return true
 	}
@@ -28,11 +32,14 @@ func (f timeFinder) isEvent(column, best int) bool {
 			values = append(values, c)
 		}
 	}
-	words := wordsOf(f.headings[column])
 	return len(values) == 0 || (column < values[0] || column > values[len(values)-1]) && !slices.ContainsFunc(values, func(c int) bool {
 		name := wordsOf(f.headings[c])
 		return len(name) > 0 && slices.Contains(words, name[0])
 	})
+}
+
+func namesAll(words, name []string) bool {
+	return len(name) > 0 && !slices.ContainsFunc(name, func(word string) bool { return !slices.Contains(words, word) })
 }
 
 // rivalWatch holds every other column of times against the row's own, in every row.

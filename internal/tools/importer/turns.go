@@ -18,7 +18,7 @@ const (
 )
 
 // calendarHeading matches the headings of columns that recur with the clock.
-var calendarHeading = regexp.MustCompile(`(?i)(^|[^a-z])(hour|hr|hh|minute|second|month|quarter|dow|doy|period|slot|shift)s?($|[^a-z])|day$|stunde|wochentag`)
+var calendarHeading = regexp.MustCompile(`(?i)(^|[^a-z])(hour|hr|hh|minute|second|month|quarter|dow|doy|period|shift)s?($|[^a-z])|day$|stunde|wochentag`)
 
 // turnWatch tells by what a column holds whether it may name devices, whatever its heading. Devices come in turn, each on a clock or at
 // a level of its own, or in blocks between which the time starts again. A reading does neither, unless by chance.
