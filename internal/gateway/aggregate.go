@@ -88,10 +88,7 @@ func aggregateCost(b wire.Bill, of *chart.Aggregation) admission.Cost {
 // planAggregate returns packed plans, or refuses an aggregate that is over budget.
 func (q *query) planAggregate(ctx context.Context) ([]*groupPlan, wire.Bill, error) {
 	groups, err := q.resolve(ctx, wire.ResolveRequest{Selectors: q.scope.Selectors}, q.scope.Exact)
-	total := wire.Bill{Bytes: int64(len(q.scope.Exact)) * wire.RowBytes}
-	for _, g := range groups {
-		total.Add(g.Bill)
-	}
+	total := q.aggregateBill(groups)
 	if err != nil || total.Bytes <= chart.BudgetBytes {
 		return groups, total, err
 	}
@@ -101,6 +98,14 @@ func (q *query) planAggregate(ctx context.Context) ([]*groupPlan, wire.Bill, err
 	}
 	return nil, total, wire.OverBudget(total.Bytes, "%d series with up to %d windows in all need %.1f MiB, and a request may use %d MiB; %s would fit",
 		total.Series, total.Windows, float64(total.Bytes)/(1<<20), chart.BudgetBytes>>20, advice)
+}
+
+func (q *query) aggregateBill(groups []*groupPlan) wire.Bill {
+	total := wire.Bill{Bytes: int64(len(q.scope.Exact)) * wire.RowBytes}
+	for _, g := range groups {
+		total.Add(g.Bill)
+	}
+	return total
 }
 
 // withExactRows sorts rows, and adds an empty one for each exact series that has none.

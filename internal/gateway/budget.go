@@ -1,7 +1,6 @@
 package gateway
 
 import (
-	"fmt"
 	"math"
 
 	"github.com/shardline/shardline/internal/model/chart"
@@ -45,7 +44,7 @@ func (q *query) price(groups []*groupPlan) (wire.Bill, error) {
 		total.Add(g.Bill)
 	}
 	if q.spec.GapNanos > 0 {
-		q.spec.MaxGaps = max(min(q.spec.Points, math.MaxInt32), gapAllowance/int(max(1, total.Series)))
+		q.spec.MaxGaps = mostGaps(total.Series, q.spec.Points)
 	}
 	var gaps, longest int64
 	for _, g := range groups {
@@ -53,22 +52,40 @@ func (q *query) price(groups []*groupPlan) (wire.Bill, error) {
 			raw, slices := g.Series[i].Size()
 			gaps, longest = gaps+q.spec.GapBytes(raw, slices), max(longest, raw)
 		}
+		if b := g.Bill; len(g.Series) == 0 && b.Series > 0 { // its replica saw that the chart is over budget
+			gaps, longest = gaps+b.Series*q.spec.GapBytes(b.RawPoints/b.Series, int(mostSlices(b)/b.Series)), max(longest, b.RawPoints/b.Series)
+		}
 	}
 	absent := wire.SeriesBytes * max(0, int64(len(q.scope.Exact))-total.Series)
-	total.Add(wire.Bill{Bytes: gaps + absent + scratchBytes*min(longest, int64(q.spec.Points)), FixedBytes: gaps + absent})
+	lines, scratch := total, scratchBytes*min(longest, int64(q.spec.Points))
+	total.Add(wire.Bill{Bytes: gaps + absent + scratch, FixedBytes: gaps + absent})
 	if total.Bytes <= chart.BudgetBytes {
 		return total, nil
 	}
-	advice := "a shorter range"
-	if fit := total.Series * chart.BudgetBytes / total.Bytes; fit > 0 {
-		advice = fmt.Sprintf("about %d of the series at a time", fit)
-	}
-	perPoint := total.Series*q.spec.BytesPerPoint() + scratchBytes
-	if fit := (chart.BudgetBytes - total.FixedBytes) / perPoint; fit >= int64(q.spec.Method.MinPoints()) {
-		advice += fmt.Sprintf(", or points=%d,", fit)
-	}
 	return total, wire.OverBudget(total.Bytes, "%d series with points=%d need %.1f MiB, and a request may use %d MiB; %s would fit",
-		total.Series, q.spec.Points, float64(total.Bytes)/(1<<20), chart.BudgetBytes>>20, advice)
+		total.Series, q.spec.Points, float64(total.Bytes)/(1<<20), chart.BudgetBytes>>20, q.advice(lines, absent, scratch))
+}
+
+// mostGaps returns how many gaps each series of a chart may have.
+func mostGaps(series int64, points int) int {
+	return max(min(points, math.MaxInt32), gapAllowance/int(max(1, series)))
+}
+
+// unspent returns how much of the budget the plans leave.
+func (q *query) unspent(groups []*groupPlan) int64 {
+	total := q.aggregateBill(groups)
+	if q.spec.Method != "" {
+		total, _ = q.price(groups)
+	}
+	return chart.BudgetBytes - total.Bytes - q.neighbourBytes(total.Series)
+}
+
+// neighbourBytes is about the most that a chart's neighbours add to its bill.
+func (q *query) neighbourBytes(series int64) int64 {
+	if !q.neighbours {
+		return 0
+	}
+	return wire.SeriesBytes * series
 }
 
 // spareBytes returns what a chart of many slices may reserve beyond its bill, to save rounds by guessing longer.

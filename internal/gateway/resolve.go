@@ -31,17 +31,23 @@ type resolution struct {
 	choices []labels.Choice     // by group
 }
 
+// asking says which unsealed points a resolution wants beyond the usual ones.
+type asking struct {
+	heads bool              // those that this gateway keeps
+	late  []cluster.GroupID // of these groups, those of GroupPlan.Late
+}
+
 // resolve asks the groups that may have the selected series, and returns the plans of those that have some.
 func (q *query) resolve(ctx context.Context, req wire.ResolveRequest, exact []series.Series) ([]*groupPlan, error) {
-	groups, err := q.askGroups(ctx, req, exact, q.spec.Method != "")
-	if err != nil || !slices.ContainsFunc(groups, func(g *groupPlan) bool { return g.headsWanted }) {
+	groups, err := q.askGroups(ctx, req, exact, asking{heads: q.spec.Method != ""})
+	// Points that travel are billed, and what a gateway happens to have must not get a query refused.
+	if err == nil && slices.ContainsFunc(groups, func(g *groupPlan) bool { return g.headsWanted }) && q.unspent(groups) < 0 {
+		groups, err = q.askGroups(ctx, req, exact, asking{})
+	}
+	if err != nil {
 		return groups, err
 	}
-	// Points that travel are billed, and what a gateway happens to have must not get a query refused.
-	if _, err := q.price(groups); err != nil {
-		return q.askGroups(ctx, req, exact, false)
-	}
-	return groups, nil
+	return q.carryLate(ctx, req, exact, groups)
 }
 
 // byHome returns, for each group of the query's cut, those of the series that are at home in it.
@@ -54,7 +60,7 @@ func (q *query) byHome(names []series.Series) [][]series.Series {
 	return lists
 }
 
-func (q *query) askGroups(ctx context.Context, req wire.ResolveRequest, exact []series.Series, wantHeads bool) ([]*groupPlan, error) {
+func (q *query) askGroups(ctx context.Context, req wire.ResolveRequest, exact []series.Series, want asking) ([]*groupPlan, error) {
 	var tasks []scatter.Task
 	work := resolveWork
 	if req.Names > 0 {
@@ -64,9 +70,9 @@ func (q *query) askGroups(ctx context.Context, req wire.ResolveRequest, exact []
 	for g, names := range q.byHome(exact) {
 		if req.All || choices[g] != nil || len(names) > 0 {
 			ask := wire.GroupAsk{Group: cluster.GroupID(g), Index: q.cut[g], Exact: names}
-			ask.Since = q.since(ask.Group)
+			ask.Since, ask.CarryLate = q.since(ask.Group), slices.Contains(want.late, ask.Group)
 			members := q.topo.Groups[g].Members()
-			if wantHeads && ask.Since == 0 && !slices.Contains(members, q.gw.cfg.Net.Self()) {
+			if want.heads && ask.Since == 0 && !slices.Contains(members, q.gw.cfg.Net.Self()) {
 				ask.Heads = q.gw.cfg.Caches.Heads.Spans(ask.Group)
 			}
 			req.Groups = append(req.Groups, ask)

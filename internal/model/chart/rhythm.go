@@ -17,14 +17,16 @@ const (
 func (l *Line) silences() []bool {
 	limit, silent, count := l.longestOnClock(), make([]bool, len(l.Gaps)), 0
 	tooLong := func(i int) bool { return distance(l.Gaps[i].BeforeT, l.Gaps[i].AfterT) > limit }
-	for from, to := 0, 0; from < len(silent); from = max(to, from+1) {
-		for to = from; to < len(silent) && tooLong(to) && (to == from || l.Gaps[to].BeforeT == l.Gaps[to-1].AfterT); {
+	for from := 0; from < len(silent); {
+		to := from
+		for to < len(silent) && tooLong(to) && (to == from || l.Gaps[to].BeforeT == l.Gaps[to-1].AfterT) {
 			to++
 		}
 		count += to - from
 		for i := from; i < to; i++ {
 			silent[i] = to-from < fewestForPace
 		}
+		from = max(to, from+1)
 	}
 	if count > mostOutages(float64(l.RawPoints-1)) {
 		clear(silent)

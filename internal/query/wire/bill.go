@@ -12,6 +12,8 @@ const (
 	SeriesBytes = 1 << 10 // what a series costs with no points, beyond its name
 	holeBytes   = 256     // in a plan and in each round
 	MaxSeries   = chart.BudgetBytes / SeriesBytes
+	// StrayPoints unsealed points before a run always travel. They then join its piece, and cost less than one of their own.
+	StrayPoints = 16
 )
 
 // Add adds another bill.
@@ -19,11 +21,14 @@ func (b *Bill) Add(o Bill) {
 	*b = Bill{b.Series + o.Series, b.RawPoints + o.RawPoints, b.Bytes + o.Bytes, b.FixedBytes + o.FixedBytes, b.Windows + o.Windows}
 }
 
-// Size counts the series' points and slices.
+// Size counts the series' points and slices. A stretch of unsealed points counts as a slice, unless it is a few strays.
 func (p *SeriesPlan) Size() (rawPoints int64, slices int) {
 	rawPoints, slices = p.Drawn.RawPoints, p.Drawn.Slices
-	for _, s := range p.Segments {
-		rawPoints, slices = rawPoints+s.Count, slices+max(1, int(s.Runs))
+	for i, s := range p.Segments {
+		rawPoints += s.Count
+		if s.Runs > 0 || s.AtHome || s.Count > StrayPoints || i == len(p.Segments)-1 {
+			slices += max(1, int(s.Runs))
+		}
 	}
 	return rawPoints, slices
 }

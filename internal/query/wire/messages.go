@@ -86,6 +86,10 @@ type ResolveRequest struct {
 	After  series.Series
 	Reduce Reduction // applied first
 	Draw   int       // how many bytes of finished lines each group may send in place of plans
+	// KeepSealed is that of a home.Selection. It needs cluster.Release5, as every replica must then obey GroupAt.KeepSealed.
+	KeepSealed bool
+	// Timeout, if not zero, is the query's. Selectors that cannot be matched within it are refused.
+	Timeout time.Duration
 }
 
 type Reduction struct {
@@ -100,6 +104,8 @@ type GroupAsk struct {
 	Exact []series.Series
 	Heads []HeadSpan // by ID
 	Since uint64     // if not zero, the index that a refresh is from
+	// CarryLate has the points of GroupPlan.Late travel.
+	CarryLate bool
 }
 
 // HeadSpan asks for a series' unsealed points, and says which of them the gateway has.
@@ -116,6 +122,9 @@ type GroupPlan struct {
 	Series []SeriesPlan    // left out when the bill alone is over budget
 	Names  []series.Series // of a listing, in place of Series
 	Packed []byte          `msg:",zerocopy"` // of an aggregate, in place of Series: see PlanPacker
+	// Late counts the unsealed points that do not travel, and lie in runs that some replica would have to fetch.
+	Late       int64
+	KeptSealed bool // that of the home.Reading
 }
 
 // Bill is what some series are charged.
@@ -177,6 +186,7 @@ type WorkRequest struct {
 type GroupAt struct {
 	Group         cluster.GroupID
 	Index, Layout uint64
+	KeepSealed    bool // GroupPlan.KeptSealed
 }
 
 // WorkTask is a stitch.Step and its piece.

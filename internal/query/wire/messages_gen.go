@@ -394,8 +394,8 @@ func (z *Drawn) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *GroupAsk) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 5
-	o = append(o, 0x95)
+	// array header, size 6
+	o = append(o, 0x96)
 	o = msgp.AppendUint32(o, uint32(z.Group))
 	o = msgp.AppendUint64(o, z.Index)
 	o = msgp.AppendArrayHeader(o, uint32(len(z.Exact)))
@@ -415,6 +415,7 @@ func (z *GroupAsk) MarshalMsg(b []byte) (o []byte, err error) {
 		o = msgp.AppendInt64(o, z.Heads[za0002].Last)
 	}
 	o = msgp.AppendUint64(o, z.Since)
+	o = msgp.AppendBool(o, z.CarryLate)
 	return
 }
 
@@ -531,6 +532,14 @@ func (z *GroupAsk) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.CarryLate, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "CarryLate")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -549,18 +558,19 @@ func (z *GroupAsk) Msgsize() (s int) {
 	for za0001 := range z.Exact {
 		s += z.Exact[za0001].Msgsize()
 	}
-	s += msgp.ArrayHeaderSize + (len(z.Heads) * (15 + msgp.Uint32Size + msgp.Int64Size + msgp.Int64Size)) + msgp.Uint64Size
+	s += msgp.ArrayHeaderSize + (len(z.Heads) * (15 + msgp.Uint32Size + msgp.Int64Size + msgp.Int64Size)) + msgp.Uint64Size + msgp.BoolSize
 	return
 }
 
 // MarshalMsg implements msgp.Marshaler
-func (z GroupAt) MarshalMsg(b []byte) (o []byte, err error) {
+func (z *GroupAt) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 3
-	o = append(o, 0x93)
+	// array header, size 4
+	o = append(o, 0x94)
 	o = msgp.AppendUint32(o, uint32(z.Group))
 	o = msgp.AppendUint64(o, z.Index)
 	o = msgp.AppendUint64(o, z.Layout)
+	o = msgp.AppendBool(o, z.KeepSealed)
 	return
 }
 
@@ -601,6 +611,14 @@ func (z *GroupAt) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.KeepSealed, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "KeepSealed")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -614,16 +632,16 @@ func (z *GroupAt) UnmarshalMsg(bts []byte) (o []byte, err error) {
 }
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
-func (z GroupAt) Msgsize() (s int) {
-	s = 1 + msgp.Uint32Size + msgp.Uint64Size + msgp.Uint64Size
+func (z *GroupAt) Msgsize() (s int) {
+	s = 1 + msgp.Uint32Size + msgp.Uint64Size + msgp.Uint64Size + msgp.BoolSize
 	return
 }
 
 // MarshalMsg implements msgp.Marshaler
 func (z *GroupPlan) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 6
-	o = append(o, 0x96)
+	// array header, size 8
+	o = append(o, 0x98)
 	o = msgp.AppendUint64(o, z.Layout)
 	o, err = z.Bill.MarshalMsg(o)
 	if err != nil {
@@ -655,6 +673,8 @@ func (z *GroupPlan) MarshalMsg(b []byte) (o []byte, err error) {
 		}
 	}
 	o = msgp.AppendBytes(o, z.Packed)
+	o = msgp.AppendInt64(o, z.Late)
+	o = msgp.AppendBool(o, z.KeptSealed)
 	return
 }
 
@@ -754,6 +774,22 @@ func (z *GroupPlan) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.Late, bts, err = msgp.ReadInt64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Late")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.KeptSealed, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "KeptSealed")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -780,7 +816,7 @@ func (z *GroupPlan) Msgsize() (s int) {
 	for za0003 := range z.Names {
 		s += z.Names[za0003].Msgsize()
 	}
-	s += msgp.BytesPrefixSize + len(z.Packed)
+	s += msgp.BytesPrefixSize + len(z.Packed) + msgp.Int64Size + msgp.BoolSize
 	return
 }
 
@@ -1200,8 +1236,8 @@ func (z *Reduction) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *ResolveRequest) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 10
-	o = append(o, 0x9a)
+	// array header, size 12
+	o = append(o, 0x9c)
 	// array header, size 3
 	o = append(o, 0x93)
 	o = msgp.AppendString(o, z.Ticket.Client)
@@ -1238,6 +1274,8 @@ func (z *ResolveRequest) MarshalMsg(b []byte) (o []byte, err error) {
 		return
 	}
 	o = msgp.AppendInt(o, z.Draw)
+	o = msgp.AppendBool(o, z.KeepSealed)
+	o = msgp.AppendDuration(o, z.Timeout)
 	return
 }
 
@@ -1390,6 +1428,22 @@ func (z *ResolveRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.KeepSealed, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "KeepSealed")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.Timeout, bts, err = msgp.ReadDurationBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Timeout")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -1412,7 +1466,7 @@ func (z *ResolveRequest) Msgsize() (s int) {
 	for za0002 := range z.Groups {
 		s += z.Groups[za0002].Msgsize()
 	}
-	s += msgp.IntSize + msgp.IntSize + z.After.Msgsize() + z.Reduce.Msgsize() + msgp.IntSize
+	s += msgp.IntSize + msgp.IntSize + z.After.Msgsize() + z.Reduce.Msgsize() + msgp.IntSize + msgp.BoolSize + msgp.DurationSize
 	return
 }
 
@@ -2062,11 +2116,11 @@ func (z *WorkRequest) MarshalMsg(b []byte) (o []byte, err error) {
 	}
 	o = msgp.AppendArrayHeader(o, uint32(len(z.Groups)))
 	for za0001 := range z.Groups {
-		// array header, size 3
-		o = append(o, 0x93)
-		o = msgp.AppendUint32(o, uint32(z.Groups[za0001].Group))
-		o = msgp.AppendUint64(o, z.Groups[za0001].Index)
-		o = msgp.AppendUint64(o, z.Groups[za0001].Layout)
+		o, err = z.Groups[za0001].MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Groups", za0001)
+			return
+		}
 	}
 	o = msgp.AppendArrayHeader(o, uint32(len(z.Files)))
 	for za0002 := range z.Files {
@@ -2162,63 +2216,25 @@ func (z *WorkRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 			z.Groups = make([]GroupAt, zb0003)
 		}
 		for za0001 := range z.Groups {
-			var zb0004 uint32
-			zb0004, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			bts, err = z.Groups[za0001].UnmarshalMsg(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "Groups", za0001)
 				return
-			}
-			for zb0004 > 0 {
-				{
-					var zb0005 uint32
-					zb0005, bts, err = msgp.ReadUint32Bytes(bts)
-					if err != nil {
-						err = msgp.WrapError(err, "Groups", za0001, "Group")
-						return
-					}
-					z.Groups[za0001].Group = cluster.GroupID(zb0005)
-				}
-				if zb0004--; zb0004 == 0 {
-					break
-				}
-				z.Groups[za0001].Index, bts, err = msgp.ReadUint64Bytes(bts)
-				if err != nil {
-					err = msgp.WrapError(err, "Groups", za0001, "Index")
-					return
-				}
-				if zb0004--; zb0004 == 0 {
-					break
-				}
-				z.Groups[za0001].Layout, bts, err = msgp.ReadUint64Bytes(bts)
-				if err != nil {
-					err = msgp.WrapError(err, "Groups", za0001, "Layout")
-					return
-				}
-				if zb0004--; zb0004 == 0 {
-					break
-				}
-				for ; zb0004 > 0; zb0004-- {
-					bts, err = msgp.Skip(bts)
-					if err != nil {
-						err = msgp.WrapError(err)
-						return
-					}
-				}
 			}
 		}
 		if zb0001--; zb0001 == 0 {
 			break
 		}
-		var zb0006 uint32
-		zb0006, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		var zb0004 uint32
+		zb0004, bts, err = msgp.ReadArrayHeaderBytes(bts)
 		if err != nil {
 			err = msgp.WrapError(err, "Files")
 			return
 		}
-		if cap(z.Files) >= int(zb0006) {
-			z.Files = (z.Files)[:zb0006]
+		if cap(z.Files) >= int(zb0004) {
+			z.Files = (z.Files)[:zb0004]
 		} else {
-			z.Files = make([]cluster.FileRef, zb0006)
+			z.Files = make([]cluster.FileRef, zb0004)
 		}
 		for za0002 := range z.Files {
 			bts, err = z.Files[za0002].UnmarshalMsg(bts)
@@ -2230,16 +2246,16 @@ func (z *WorkRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
-		var zb0007 uint32
-		zb0007, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		var zb0005 uint32
+		zb0005, bts, err = msgp.ReadArrayHeaderBytes(bts)
 		if err != nil {
 			err = msgp.WrapError(err, "Runs")
 			return
 		}
-		if cap(z.Runs) >= int(zb0007) {
-			z.Runs = (z.Runs)[:zb0007]
+		if cap(z.Runs) >= int(zb0005) {
+			z.Runs = (z.Runs)[:zb0005]
 		} else {
-			z.Runs = make([]uint32, zb0007)
+			z.Runs = make([]uint32, zb0005)
 		}
 		for za0003 := range z.Runs {
 			z.Runs[za0003], bts, err = msgp.ReadUint32Bytes(bts)
@@ -2251,16 +2267,16 @@ func (z *WorkRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
-		var zb0008 uint32
-		zb0008, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		var zb0006 uint32
+		zb0006, bts, err = msgp.ReadArrayHeaderBytes(bts)
 		if err != nil {
 			err = msgp.WrapError(err, "Tasks")
 			return
 		}
-		if cap(z.Tasks) >= int(zb0008) {
-			z.Tasks = (z.Tasks)[:zb0008]
+		if cap(z.Tasks) >= int(zb0006) {
+			z.Tasks = (z.Tasks)[:zb0006]
 		} else {
-			z.Tasks = make([]WorkTask, zb0008)
+			z.Tasks = make([]WorkTask, zb0006)
 		}
 		for za0004 := range z.Tasks {
 			bts, err = z.Tasks[za0004].UnmarshalMsg(bts)
@@ -2286,7 +2302,11 @@ func (z *WorkRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *WorkRequest) Msgsize() (s int) {
-	s = 1 + 1 + msgp.StringPrefixSize + len(z.Ticket.Client) + msgp.Uint8Size + msgp.DurationSize + z.Spec.Msgsize() + msgp.ArrayHeaderSize + (len(z.Groups) * (20 + msgp.Uint32Size + msgp.Uint64Size + msgp.Uint64Size)) + msgp.ArrayHeaderSize
+	s = 1 + 1 + msgp.StringPrefixSize + len(z.Ticket.Client) + msgp.Uint8Size + msgp.DurationSize + z.Spec.Msgsize() + msgp.ArrayHeaderSize
+	for za0001 := range z.Groups {
+		s += z.Groups[za0001].Msgsize()
+	}
+	s += msgp.ArrayHeaderSize
 	for za0002 := range z.Files {
 		s += z.Files[za0002].Msgsize()
 	}

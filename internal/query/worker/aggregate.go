@@ -12,7 +12,7 @@ import (
 func (d *describer) describePacked(reading *home.Reading) []byte {
 	of, plan := d.spec.Aggregation, wire.GroupPlan{Layout: reading.Layout}
 	clear(d.files)
-	d.plan.Files, d.travel = d.plan.Files[:0], d.req.Travel
+	d.plan.Files, d.plan.Late, d.travel = d.plan.Files[:0], 0, d.req.Travel
 	var packer wire.PlanPacker
 	var ends endPicker
 	for i := range reading.Views {
@@ -35,7 +35,7 @@ func (d *describer) describePacked(reading *home.Reading) []byte {
 		}
 	}
 	if d.bytes <= chart.BudgetBytes {
-		plan.Files = d.plan.Files
+		plan.Files, plan.Late = d.plan.Files, d.plan.Late
 	}
 	data, _ := plan.MarshalMsg(nil) // cannot fail
 	return data

@@ -78,6 +78,7 @@ func (w *Worker) serveResolve(ctx context.Context, data []byte) (*wire.Reply, er
 			return err
 		}
 		core := core{turn: turn}
+		d.replicas, d.carryLate = w.cfg.Topology().Group(ask.Group).Replicas, ask.CarryLate
 		return core.run(ctx, func() error {
 			reading, err := w.cfg.Home.ReadOnCore(ctx, ask.Group, ask.Index, &sel, core.without)
 			switch {
@@ -88,7 +89,7 @@ func (w *Worker) serveResolve(ctx context.Context, data []byte) (*wire.Reply, er
 			case d.spec.Aggregation != nil:
 				results[i].Data = d.describePacked(reading)
 			default:
-				d.describe(reading, ask.Heads, w.cfg.Topology().Group(ask.Group).Replicas)
+				d.describe(reading, ask.Heads)
 				var lines [][]byte
 				if req.Draw > 0 && ask.Since == 0 && d.spec.MayDraw() {
 					drawing := w.newDrawing(turn, d.spec, &d.plan, reading.Views, req.Draw)
@@ -126,15 +127,16 @@ type describer struct {
 	encoded [][]byte // their plans, from package buffers
 
 	// These are reused from group to group.
-	replicas []cluster.NodeID
-	plan     wire.GroupPlan
-	files    map[cluster.FileID]uint32
-	segments []wire.Segment
-	runs     []uint32
-	travel   int
-	wanted   wantedHeads
-	room     home.Room
-	stored   storedRuns
+	replicas  []cluster.NodeID
+	plan      wire.GroupPlan
+	files     map[cluster.FileID]uint32
+	segments  []wire.Segment
+	runs      []uint32
+	travel    int
+	carryLate bool
+	wanted    wantedHeads
+	room      home.Room
+	stored    storedRuns
 }
 
 var describers = sync.Pool{New: func() any { return &describer{files: map[cluster.FileID]uint32{}} }}
@@ -149,10 +151,10 @@ func (d *describer) release() {
 }
 
 // describe fills in d.plan.
-func (d *describer) describe(reading *home.Reading, heads []wire.HeadSpan, replicas []cluster.NodeID) {
+func (d *describer) describe(reading *home.Reading, heads []wire.HeadSpan) {
 	d.plan = wire.GroupPlan{Layout: reading.Layout, Files: d.plan.Files[:0], Series: d.plan.Series[:0]}
 	clear(d.files)
-	d.replicas, d.segments, d.runs, d.travel = replicas, d.segments[:0], d.runs[:0], d.req.Travel
+	d.segments, d.runs, d.travel = d.segments[:0], d.runs[:0], d.req.Travel
 	d.wanted = wantedHeads{heads, wantedTravel * d.req.Travel}
 	for i := range reading.Views {
 		d.add(&reading.Views[i])
@@ -187,7 +189,7 @@ func (d *describer) add(view *home.View) {
 		t, v = t[n:], v[n:]
 		return times, values
 	}
-	finish := func(s wire.Segment, times []int64, values []float64) {
+	finish := func(s wire.Segment, times []int64, values []float64, beforeRun bool) {
 		if s.Runs == 0 {
 			if len(times) == 0 {
 				return
@@ -198,9 +200,13 @@ func (d *describer) add(view *home.View) {
 		switch n := len(times); {
 		case n <= d.travel && (s.Runs > 0 || n <= shortHead):
 			d.travel -= n
+		case beforeRun && n <= wire.StrayPoints:
 		case d.wanted.take(view.ID, n, d.spec.Points):
-		case len(view.T) > loneHead || !d.sealedApart(view):
+		case len(view.T) <= loneHead && d.sealedApart(view):
+		case !d.someReplicaLacks(d.runs[len(d.runs)-int(s.Runs):]):
 			s.AtHome = true
+		case !d.carryLate:
+			s.AtHome, d.plan.Late = true, d.plan.Late+int64(n)
 		}
 		if !s.AtHome {
 			s.Loose, loose = int32(len(times)), stitch.AppendColumns(loose, times, values)
@@ -228,16 +234,16 @@ func (d *describer) add(view *home.View) {
 		}
 		if s.Runs > 0 {
 			times, values := take(s.First, false)
-			finish(wire.Segment{}, times, values)
+			finish(wire.Segment{}, times, values, true)
 			times, values = take(s.Last, true)
 			if s.Runs == 1 && len(times) == 0 && view.Hidden.In(only.File.ID) == nil && d.stored.has(only) {
 				s.Stored, s.Expired = true, only.First < first && first > d.spec.Start
 			}
-			finish(s, times, values)
+			finish(s, times, values, false)
 		}
 	}
 	times, values := take(last, true)
-	finish(wire.Segment{}, times, values)
+	finish(wire.Segment{}, times, values, false)
 	if o := view.Outline; o.Count > 0 {
 		d.segments = append(d.segments, wire.Segment{First: o.First, Last: o.Last, Count: o.Count, Exact: true, AtHome: true})
 	}
@@ -252,6 +258,14 @@ func (d *describer) add(view *home.View) {
 	d.plan.Series = append(d.plan.Series, p)
 	d.plan.Bill.Add(b)
 	d.bytes += b.Bytes
+}
+
+// someReplicaLacks reports whether a replica would have to fetch a whole file to read these runs.
+func (d *describer) someReplicaLacks(runs []uint32) bool {
+	return slices.ContainsFunc(runs, func(run uint32) bool {
+		holders := d.plan.Files[run].Holders
+		return slices.ContainsFunc(d.replicas, func(id cluster.NodeID) bool { return !slices.Contains(holders, id) })
+	})
 }
 
 // sealedApart reports whether a series' few runs are all on the same nodes, none of which has its head.

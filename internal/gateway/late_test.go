@@ -1,0 +1,132 @@
+package gateway
+
+import (
+	"context"
+	"fmt"
+	"math"
+	"regexp"
+	"strconv"
+	"testing"
+
+	"github.com/shardline/shardline/internal/base/knownbug"
+	"github.com/shardline/shardline/internal/model/chart"
+	"github.com/shardline/shardline/internal/model/cluster"
+)
+
+// addLate stores series in equal slices on random holders. The points that isLate picks are unsealed.
+func (w *world) addLate(count, slices, perSlice int, isLate func(i int) bool) {
+	for range count {
+		t, v := make([]int64, slices*perSlice), make([]float64, slices*perSlice)
+		for i := range t {
+			t[i], v[i] = int64(i+1), float64(w.rng.IntN(100))
+		}
+		w.add("a", t, v, func(i int) int {
+			if isLate(i) {
+				return -1
+			}
+			return i / perSlice
+		}, func(int) []cluster.NodeID { return w.someNodes() })
+	}
+}
+
+func TestLatePointsGoToTheSlices(t *testing.T) {
+	w := newWorld(1, 16, 1)
+	w.addLate(200, 4, 500, func(i int) bool { return i%5 == 1 || i%5 == 2 })
+	w.run(t, func() {
+		cost, _ := w.nodes[0].mustChart(request("a", 300))
+		if w.fetches > 0 || cost.MovedBytes > chart.BudgetBytes {
+			w.Failf("a chart fetched %d files and moved %d bytes", w.fetches, cost.MovedBytes)
+		}
+		w.nodes[1].do(func() {
+			req := &chart.AggregateRequest{Scope: request("a", 0).Scope, Aggregation: chart.Aggregation{Functions: chart.SetOf(chart.Sum)}}
+			if _, err := w.nodes[1].gateway.Aggregate(context.Background(), req); err != nil || w.fetches > 0 {
+				w.Failf("an aggregate fetched %d files and got %v", w.fetches, err)
+			}
+		})
+	})
+}
+
+func TestTooManyLatePointsToCarry(t *testing.T) {
+	w := newWorld(1, 16, 1)
+	w.addLate(20, 2, 30_000, func(i int) bool { return i%10 != 0 })
+	w.run(t, func() { w.nodes[0].mustChart(request("a", 300)) })
+	var broken error
+	if w.fetches > 0 {
+		broken = fmt.Errorf("%d whole files were fetched on no bill", w.fetches)
+	}
+	knownbug.Expect(t, "late_points_pull_whole_slices", broken)
+}
+
+func TestRowsBetweenSlicesDoNotGetADashboardRefused(t *testing.T) {
+	w := newWorld(1, 3, 40)
+	w.addLate(200, 400, 5, func(i int) bool { return i%50 == 4 })
+	w.run(t, func() {
+		req := request("a", 1500)
+		req.Timeout = chart.MaxTimeout
+		if cost, _ := w.nodes[0].mustChart(req); cost.MovedBytes > chart.BudgetBytes {
+			w.Failf("it moved %d bytes", cost.MovedBytes)
+		}
+	})
+}
+
+func TestWhatARefusalProposesFits(t *testing.T) {
+	const count = 200
+	w := newWorld(5, 3, 1)
+	w.addWalks("a", count, 1, 10, 0)
+	for _, s := range w.stored { // only the manifest is read
+		run := &s.view.Runs[0]
+		run.Last, run.Count = 1<<40-1, 20_000
+	}
+	priced := func(method chart.Method, series, points int, gap int64) (err error) {
+		req := request("a", points)
+		req.Selectors = nil
+		for _, s := range w.stored[:series] {
+			req.Exact = append(req.Exact, s.view.Series)
+		}
+		w.nodes[0].do(func() {
+			q, _ := w.nodes[0].gateway.begin(&req.Scope)
+			defer q.end()
+			q.cut, q.spec.Method, q.spec.Points, q.spec.GapNanos = w.cut, method, points, gap
+			_, _, err = q.plan(context.Background())
+		})
+		return err
+	}
+	proposal := regexp.MustCompile(`about (\d+) of the series at a time, or points=(\d+),`)
+	w.run(t, func() {
+		for _, method := range []chart.Method{chart.LTTB, chart.M4} {
+			for _, gap := range []int64{0, 1, 1 << 27, 1 << 32} {
+				for _, points := range []int{15_000, math.MaxInt} {
+					err := priced(method, count, points, gap)
+					found := proposal.FindStringSubmatch(fmt.Sprint(err))
+					if found == nil {
+						w.Failf("%s, gaps of %d: got %v", method, gap, err)
+						return
+					}
+					fewerSeries, _ := strconv.Atoi(found[1])
+					fewerPoints, _ := strconv.Atoi(found[2])
+					a, b := priced(method, fewerSeries, points, gap), priced(method, count, fewerPoints, gap)
+					if a != nil || b != nil || fewerPoints < 1000 || fewerSeries < 20 {
+						w.Failf("%s, gaps of %d: after %v, got %v and %v", method, gap, err, a, b)
+					}
+				}
+			}
+		}
+	})
+}
+
+func TestGapsAreRefusedBeforeReading(t *testing.T) {
+	w := newWorld(1, 3, 1)
+	times := make([]int64, gapAllowance+10)
+	for i := range times {
+		times[i] = int64(2*i + 1)
+	}
+	w.add("a", times, make([]float64, len(times)), func(int) int { return 0 }, func(int) []cluster.NodeID { return w.someNodes() })
+	req, refusal := request("a", 100), error(nil)
+	req.GapNanos = 1
+	w.run(t, func() { _, _, refusal = w.nodes[0].chart(req) })
+	var broken error
+	if refusal != nil && w.sliceReads > 0 {
+		broken = fmt.Errorf("after %d reads: %w", w.sliceReads, refusal)
+	}
+	knownbug.Expect(t, "known_k29_budget_not_kept", broken)
+}
