@@ -48,6 +48,7 @@ type world struct {
 	byName              map[series.Series]*stored // if set, speeds up reads of exact series
 	leaderlessTil       time.Duration             // no cut can be read before this
 	sliceReads, fetches int
+	scanTime            time.Duration // of each group
 	labelReads          int
 	claimsLevels        bool // see lostSides
 }
@@ -207,8 +208,11 @@ func (n *testNode) Labels(group cluster.GroupID, _ uint64, _ int) (hashes []uint
 }
 
 func (n *testNode) ReadOnCore(ctx context.Context, group cluster.GroupID, index uint64, sel *home.Selection,
-	_ func(context.Context, func() error) error,
+	offCore func(context.Context, func() error) error,
 ) (*home.Reading, error) {
+	if err := n.scan(ctx, offCore); err != nil {
+		return nil, err
+	}
 	return n.Read(ctx, group, index, sel)
 }
 

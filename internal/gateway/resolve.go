@@ -80,6 +80,9 @@ func (q *query) askGroups(ctx context.Context, req wire.ResolveRequest, exact []
 		}
 	}
 	req.Spec, req.Travel = wire.SpecOf(&q.spec), max(leastTravelPoints, travelPoints/max(1, len(tasks)))
+	if q.class != exportClass { // one that has begun is never refused
+		req.Timeout = q.timeout()
+	}
 	if q.draws() && len(tasks) > 0 {
 		req.Draw = int(q.cost.Bytes) / len(tasks)
 		for i := range tasks {

@@ -4,3 +4,6 @@ mutant outage-dropouts model/chart/outages.go 'silent[i] ||' '' ./internal/model
 mutant late-carried gateway/late.go 'len(want.late) == 0' 'true' ./internal/gateway -run LatePointsGo
 mutant late-strays query/wire/bill.go 's.Count > StrayPoints' 'true' ./internal/gateway -run RowsBetweenSlices
 mutant advice-gaps gateway/advice.go 'GapNanos: q.spec.GapNanos,' '' ./internal/gateway -run RefusalProposes
+mutant selector-families model/selector/family.go 'if !known {' 'if !known || true {' ./internal/storage/state -run ShareOneScan
+mutant selector-clues storage/state/patterns.go 'len(selectors) < fewestForClues' 'true' ./internal/storage/state -run ShareOneScan
+mutant slow-patterns query/worker/matching.go 'm.timeout = req.Timeout' '_ = req' ./internal/gateway -run SlowPatterns

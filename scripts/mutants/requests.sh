@@ -1,6 +1,6 @@
 # shellcheck shell=bash
 # What a request may hold, and what its answer must show.
-mutant pattern-unlocked storage/state/choose.go 'if patterns == nil {' 'if lists = sel; true {' ./internal/storage/state -run BeforeEachPattern
+mutant pattern-unlocked storage/state/choose.go 'return c.unlocked(func() (err error) {' 'return func(f func() error) bool { return f() == nil }(func() (err error) {' ./internal/storage/state -run BeforeEachPattern
 mutant scan-ends storage/state/patterns.go 'return p()' '_ = p(); return nil' ./internal/storage/state -run EndsWithItsRequest
 mutant scan-repeats storage/state/choose.go 'len(c.sel.Selectors) <= 1 ||' 'true ||' ./internal/storage/state -run OverlappingSelectors
 mutant delete-unborn storage/state/deleteplan.go 'min(r.id, unborn-1)' 'min(r.id, unborn+99)' ./internal/storage/state -run WhileItIsPlanned

@@ -8,9 +8,10 @@ import (
 
 // expression is a regular expression that whole values must match, or must not.
 type expression struct {
-	text    string
-	negated bool
-	re      *regexp.Regexp
+	text     string
+	negated  bool
+	re       *regexp.Regexp
+	required string // in every value that re matches
 }
 
 func compileExpression(m *labels.Matcher) (*expression, error) {
@@ -22,6 +23,9 @@ func compileExpression(m *labels.Matcher) (*expression, error) {
 	e.re, err = regexp.Compile(anchored(e.text))
 	if err != nil { // a \Q that is still open has quoted the anchor
 		e.re, err = regexp.Compile(anchored(e.text + `\E`))
+	}
+	if err == nil {
+		e.required = requiredText(e.re.String())
 	}
 	return e, err
 }

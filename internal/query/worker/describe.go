@@ -2,6 +2,7 @@ package worker
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"slices"
 	"sync"
@@ -66,7 +67,7 @@ func (w *Worker) serveResolve(ctx context.Context, data []byte) (*wire.Reply, er
 	} else {
 		sel.Room = &d.room
 	}
-	widest := min(width, len(results))
+	widest, matching := min(width, len(results)), newMatching(turn, &req, sel.Selectors, width*max(1, len(w.cfg.Topology().Nodes)))
 	err := sched.Each(w.rt, len(req.Groups), width, func(i int) (err error) {
 		if results[i].Err != nil {
 			return nil
@@ -74,15 +75,16 @@ func (w *Worker) serveResolve(ctx context.Context, data []byte) (*wire.Reply, er
 		ask, sel := &req.Groups[i], sel
 		sel.Exact, sel.Since = ask.Exact, ask.Since
 		if req.Names > 0 {
-			results[i], err = w.list(ctx, turn, &req, ask, &sel)
+			results[i], err = w.list(ctx, matching, &req, ask, &sel)
 			return err
 		}
 		core := core{turn: turn}
 		d.replicas, d.carryLate = w.cfg.Topology().Group(ask.Group).Replicas, ask.CarryLate
 		return core.run(ctx, func() error {
-			reading, err := w.cfg.Home.ReadOnCore(ctx, ask.Group, ask.Index, &sel, core.without)
+			reading, err := matching.read(ctx, w.cfg.Home, ask, &sel, &core)
+			_, slow := errors.AsType[*slowSelectors](err)
 			switch {
-			case cluster.Is(err, cluster.OverBudget):
+			case !slow && cluster.Is(err, cluster.OverBudget):
 				results[i].Err = cluster.AsError(wire.TooManySeries(sel.MaxSeries))
 			case err != nil:
 				results[i].Err = cluster.AsError(err)

@@ -36,7 +36,8 @@ type doubt struct {
 }
 
 // list answers for one group. It fails only when ctx ends.
-func (w *Worker) list(ctx context.Context, turn *turn, req *wire.ResolveRequest, ask *wire.GroupAsk, sel *home.Selection) (wire.Result, error) {
+func (w *Worker) list(ctx context.Context, matching *matching, req *wire.ResolveRequest, ask *wire.GroupAsk, sel *home.Selection) (wire.Result, error) {
+	turn := matching.turn
 	if err := w.scans.Acquire(ctx, turn.flow, turn.born, 1); err != nil {
 		return wire.Result{}, err
 	}
@@ -47,7 +48,7 @@ func (w *Worker) list(ctx context.Context, turn *turn, req *wire.ResolveRequest,
 	var failure error
 	core := core{turn: turn}
 	err := core.run(ctx, func() error {
-		_, failure = w.cfg.Home.ReadOnCore(ctx, ask.Group, ask.Index, sel, core.without)
+		_, failure = matching.read(ctx, w.cfg.Home, ask, sel, &core)
 		l.sort()
 		return nil
 	})

@@ -57,8 +57,8 @@ type choice struct {
 // choose returns the selected series, sorted by ID.
 func (rd *reading) choose() ([]*record, error) {
 	x, c := &rd.s.index, choice{reading: rd}
-	for _, sel := range rd.sel.Selectors {
-		if c.addMatches(sel); rd.err != nil {
+	for _, family := range selector.Families(rd.sel.Selectors) {
+		if c.addMatches(family); rd.err != nil {
 			return nil, rd.err
 		}
 	}
@@ -80,14 +80,13 @@ func (rd *reading) choose() ([]*record, error) {
 	return c.records, nil
 }
 
-func (c *choice) addMatches(sel selector.Selector) {
-	lists, patterns := sel.Split()
-	if patterns == nil {
-		c.s.index.match(lists, c.pause, c.add)
+func (c *choice) addMatches(family selector.Family) {
+	if family.Rests == nil {
+		c.s.index.match(family.Lists, c.pause, c.add)
 		return
 	}
 	var candidates []*record
-	sieve := patternSieve{patterns: patterns, pause: c.sel.Pause}
+	sieve := newFamilySieve(family.Rests, c.sel.Pause)
 	settle := func() bool {
 		matches := candidates
 		candidates = candidates[:0]
@@ -96,7 +95,7 @@ func (c *choice) addMatches(sel selector.Selector) {
 			return err
 		}) && !slices.ContainsFunc(matches, func(r *record) bool { return !c.add(r) })
 	}
-	c.s.index.match(lists, c.pause, func(r *record) bool {
+	c.s.index.match(family.Lists, c.pause, func(r *record) bool {
 		candidates = append(candidates, r)
 		return len(candidates) < seriesPerPause || settle()
 	})

@@ -1,0 +1,46 @@
+package gateway
+
+import (
+	"context"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/shardline/shardline/internal/model/chart"
+	"github.com/shardline/shardline/internal/model/cluster"
+)
+
+// scan spends the time that the world's selectors take in a group, with a pause now and then.
+func (n *testNode) scan(ctx context.Context, offCore func(context.Context, func() error) error) error {
+	const stretch = 10 * time.Millisecond
+	for range n.w.scanTime / stretch {
+		n.process.Sleep(stretch)
+		if err := offCore(ctx, ctx.Err); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func TestSlowPatternsAreAnsweredOrRefused(t *testing.T) {
+	for _, c := range []struct {
+		groups        int
+		scan, refusal time.Duration // the latter is zero if there is to be none
+	}{
+		{groups: 1, scan: 4 * time.Second},
+		{groups: 48, scan: 100 * time.Millisecond},
+		{groups: 1, scan: time.Minute, refusal: chart.DefaultTimeout},
+		{groups: 48, scan: 500 * time.Millisecond, refusal: chart.DefaultTimeout},
+		{groups: 192, scan: 400 * time.Millisecond, refusal: chart.DefaultTimeout / 2},
+	} {
+		w := newWorld(1, 3, c.groups)
+		w.scanTime = c.scan
+		w.run(t, func() {
+			_, took, err := w.nodes[0].chart(request(`{__name__=~"(.?){9}x"}`, 100))
+			refused := cluster.Is(err, cluster.OverBudget) && strings.Contains(err.Error(), "regular expressions") && took <= c.refusal
+			if c.refusal == 0 && err != nil || c.refusal != 0 && !refused {
+				w.Failf("%+v: got %v after %v", c, err, took)
+			}
+		})
+	}
+}

@@ -1,0 +1,72 @@
+package state
+
+import (
+	"fmt"
+	"math"
+	"math/rand/v2"
+	"slices"
+	"testing"
+
+	"github.com/shardline/shardline/internal/model/selector"
+	"github.com/shardline/shardline/internal/model/series"
+)
+
+func picked(t *testing.T, s *State, sels []selector.Selector, pause Pause) (names []series.Series) {
+	t.Helper()
+	reading, _, err := s.Read(1, &Selection{Selectors: sels, Last: math.MaxInt64, NamesOnly: true, Pause: pause})
+	if err != nil {
+		t.Fatal(err)
+	}
+	for _, view := range reading.Views {
+		names = append(names, view.Series)
+	}
+	return names
+}
+
+func TestManySelectorsShareOneScan(t *testing.T) {
+	const devices, count = 5000, 1000
+	s := New(0)
+	s.Apply(1, 1, Encode(&Write{}, fleetPart(devices, 1, 5).Data))
+	for format, most := range map[string]int{`{turbine=~"T%d.*"}`: 5 * devices, `{turbine=~".*T%d"}`: 5 * devices, `{turbine!="T%d"}`: devices / 10} {
+		pauses := 0
+		names := picked(t, s, selectors(t, format, count), func() error { pauses++; return nil })
+		if len(names) < count || pauses > most {
+			t.Errorf("%s: found %d series with %d pauses", format, len(names), pauses)
+		}
+	}
+}
+
+func TestSelectorsTogetherPickWhatEachDoes(t *testing.T) {
+	s := New(0)
+	s.Apply(1, 1, Encode(&Write{}, fleetPart(150, 4, 5).Data))
+	all := picked(t, s, []selector.Selector{{}}, nil)
+	matchers := []string{
+		`turbine=~"T%d.*"`, `turbine=~".*%d"`, `turbine=~"(?i)t%d.?"`, `turbine=~"T(%d)+.*"`, `turbine=~"T(%d)*7"`, `turbine=~"T%d.*|T9.+"`,
+		`turbine!~"T%d.*"`, `turbine!="T%d"`, `turbine="T%d"`, `__name__=~".*%d"`, `absent=~"(x%d.*)?"`, `absent=~"x%d.*"`,
+	}
+	rng := rand.New(rand.NewPCG(1, 2))
+	for range 300 {
+		var sels []selector.Selector
+		kinds := []string{matchers[rng.IntN(len(matchers))], matchers[rng.IntN(len(matchers))]}
+		for range 1 + rng.IntN(40) {
+			text := fmt.Sprintf(kinds[rng.IntN(2)], rng.IntN(150))
+			switch rng.IntN(4) {
+			case 0:
+				text += fmt.Sprintf(","+kinds[rng.IntN(2)], rng.IntN(10))
+			case 1:
+				text += fmt.Sprintf(",__name__=%q", all[rng.IntN(len(all))].Name)
+			}
+			sel, err := selector.Parse("{" + text + "}")
+			if err != nil {
+				t.Fatal(err)
+			}
+			sels = append(sels, sel)
+		}
+		want := slices.DeleteFunc(slices.Clone(all), func(name series.Series) bool {
+			return !slices.ContainsFunc(sels, func(sel selector.Selector) bool { return sel.Matches(name) })
+		})
+		if got := picked(t, s, sels, nil); !slices.Equal(got, want) {
+			t.Fatalf("%v: got %d series, want %d", kinds, len(got), len(want))
+		}
+	}
+}
