@@ -57,6 +57,7 @@ type stored struct {
 	t    []int64
 	v    []float64
 	view home.View
+	kept *home.View // if set, what a read with KeepSealed gives
 }
 
 // testNode is a node's Control, Home and Store.
@@ -252,6 +253,9 @@ func (n *testNode) read(ctx context.Context, group cluster.GroupID, index uint64
 	}
 	for _, s := range candidates {
 		view := s.view
+		if sel.KeepSealed && s.kept != nil {
+			view, reading.KeptSealed = *s.kept, true
+		}
 		if slices.Contains(sel.IDs, view.ID) || cluster.HomeOf(view.Series.Device, len(n.w.cut)) == group &&
 			(slices.Contains(sel.Exact, view.Series) || slices.ContainsFunc(sel.Selectors, func(s selector.Selector) bool { return s.Matches(view.Series) })) {
 			view.First = sel.First

@@ -11,6 +11,7 @@ import (
 	"github.com/shardline/shardline/internal/base/knownbug"
 	"github.com/shardline/shardline/internal/model/chart"
 	"github.com/shardline/shardline/internal/model/cluster"
+	"github.com/shardline/shardline/internal/storage/home"
 )
 
 // addLate stores series in equal slices on random holders. The points that isLate picks are unsealed.
@@ -129,4 +130,13 @@ func TestGapsAreRefusedBeforeReading(t *testing.T) {
 		broken = fmt.Errorf("after %d reads: %w", w.sliceReads, refusal)
 	}
 	knownbug.Expect(t, "known_k29_budget_not_kept", broken)
+}
+
+func TestASealDoesNotGetATokenRefused(t *testing.T) {
+	w := newWorld(1, 3, 2)
+	w.addLate(200, 600, 1, func(int) bool { return false })
+	for _, s := range w.stored {
+		s.kept, s.view = new(s.view), home.View{ID: s.view.ID, Series: s.view.Series, T: s.t, V: s.v}
+	}
+	w.run(t, func() { w.nodes[0].mustChart(request("a", 500)) })
 }

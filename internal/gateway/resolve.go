@@ -39,9 +39,15 @@ type asking struct {
 
 // resolve asks the groups that may have the selected series, and returns the plans of those that have some.
 func (q *query) resolve(ctx context.Context, req wire.ResolveRequest, exact []series.Series) ([]*groupPlan, error) {
+	req.KeepSealed = q.topo.Has(cluster.Release5)
 	groups, err := q.askGroups(ctx, req, exact, asking{heads: q.spec.Method != ""})
 	// Points that travel are billed, and what a gateway happens to have must not get a query refused.
 	if err == nil && slices.ContainsFunc(groups, func(g *groupPlan) bool { return g.headsWanted }) && q.unspent(groups) < 0 {
+		groups, err = q.askGroups(ctx, req, exact, asking{})
+	}
+	// Nor must a seal after the snapshot, whose runs are billed as slices.
+	if err == nil && slices.ContainsFunc(groups, func(g *groupPlan) bool { return g.KeptSealed }) && q.unspent(groups) < 0 {
+		req.KeepSealed = false
 		groups, err = q.askGroups(ctx, req, exact, asking{})
 	}
 	if err != nil {
@@ -140,7 +146,7 @@ func (r *resolution) accept(task int32, data []byte) error {
 			g.drawn = append(g.drawn, drawn)
 		}
 	}
-	g.at.Layout, g.sent = g.Layout, make([]mention, len(g.Files))
+	g.at.Layout, g.at.KeepSealed, g.sent = g.Layout, g.KeptSealed, make([]mention, len(g.Files))
 	r.groups[task] = g
 	if g.Bill.Series > 0 {
 		r.q.resolved = append(r.q.resolved, g)

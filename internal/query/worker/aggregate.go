@@ -10,7 +10,7 @@ import (
 
 // describePacked returns the encoded GroupPlan of an aggregate.
 func (d *describer) describePacked(reading *home.Reading) []byte {
-	of, plan := d.spec.Aggregation, wire.GroupPlan{Layout: reading.Layout}
+	of, plan := d.spec.Aggregation, wire.GroupPlan{Layout: reading.Layout, KeptSealed: reading.KeptSealed}
 	clear(d.files)
 	d.plan.Files, d.plan.Late, d.travel = d.plan.Files[:0], 0, d.req.Travel
 	var packer wire.PlanPacker

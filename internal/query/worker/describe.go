@@ -73,7 +73,7 @@ func (w *Worker) serveResolve(ctx context.Context, data []byte) (*wire.Reply, er
 			return nil
 		}
 		ask, sel := &req.Groups[i], sel
-		sel.Exact, sel.Since = ask.Exact, ask.Since
+		sel.Exact, sel.Since, sel.KeepSealed = ask.Exact, ask.Since, req.KeepSealed && ask.Since == 0
 		if req.Names > 0 {
 			results[i], err = w.list(ctx, matching, &req, ask, &sel)
 			return err
@@ -154,7 +154,7 @@ func (d *describer) release() {
 
 // describe fills in d.plan.
 func (d *describer) describe(reading *home.Reading, heads []wire.HeadSpan) {
-	d.plan = wire.GroupPlan{Layout: reading.Layout, Files: d.plan.Files[:0], Series: d.plan.Series[:0]}
+	d.plan = wire.GroupPlan{Layout: reading.Layout, KeptSealed: reading.KeptSealed, Files: d.plan.Files[:0], Series: d.plan.Series[:0]}
 	clear(d.files)
 	d.segments, d.runs, d.travel = d.segments[:0], d.runs[:0], d.req.Travel
 	d.wanted = wantedHeads{heads, wantedTravel * d.req.Travel}

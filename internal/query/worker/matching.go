@@ -26,6 +26,7 @@ type matching struct {
 	mu       sync.Mutex
 	spent    time.Duration // on a core
 	quickest time.Duration // of the groups that are done
+	refused  bool
 	done     int
 	left     int // groups that have not begun
 }
@@ -78,7 +79,7 @@ func (m *matching) note(change func()) error {
 	change()
 	hopeless := m.done >= 2 && m.spent > m.timeout/8 && m.quickest*time.Duration(m.left)/time.Duration(m.width) > m.timeout
 	outOfTime := m.spent > m.timeout/2 && m.turn.rt.Now()-m.turn.born > m.timeout-m.timeout/50
-	if !hopeless && !outOfTime {
+	if m.refused = m.refused || hopeless || outOfTime; !m.refused {
 		return nil
 	}
 	return &slowSelectors{m.timeout}

@@ -263,7 +263,7 @@ func (call *workCall) readHeads(ctx context.Context, sh *shift, s *scratch) ([]h
 	}
 	c := sh.chunk
 	at := call.Groups[call.Tasks[c.from].Group]
-	sel := home.Selection{IDs: s.ids[:0], First: call.spec.Last(), Last: call.spec.Start, Layout: at.Layout, Room: &s.room}
+	sel := home.Selection{IDs: s.ids[:0], First: call.spec.Last(), Last: call.spec.Start, Layout: at.Layout, KeepSealed: at.KeepSealed, Room: &s.room}
 	for i := c.from; i < c.to; i++ {
 		if t := &call.Tasks[i]; t.AtHome {
 			sel.IDs, sel.First, sel.Last = append(sel.IDs, t.ID), min(sel.First, t.First), max(sel.Last, t.Last)

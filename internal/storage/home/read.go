@@ -42,6 +42,15 @@ func (s *Service) ReadOnCore(ctx context.Context, group cluster.GroupID, index u
 	paced := *sel
 	paced.Pause = s.pauses(ctx, offCore)
 	reading, unsealing, err := r.state.Read(index, &paced)
+	if err == nil && reading.KeptSealed {
+		err = unsealing.Hide(reading, probesPerCall, func(files []cluster.FileRef, probes []manifest.Probe) (ranks [][]int, err error) {
+			err = offCore(ctx, func() (err error) {
+				ranks, err = s.Store.Ranks(ctx, files, probes)
+				return err
+			})
+			return ranks, err
+		})
+	}
 	if err != nil || len(unsealing.Probes) == 0 {
 		return reading, err
 	}

@@ -360,6 +360,7 @@ func (w *world) read() {
 		}
 		part.Finish(reading, runs, sel.Last)
 	}
+	w.checkKept(index, *sel)
 	sealed := w.count(reading.Views, sel.Last)
 	names, _, err := w.s.Read(index, &Selection{Exact: testSeries, First: first, Last: sel.Last, NamesOnly: true})
 	if err != nil {

@@ -24,6 +24,9 @@ type Selection struct {
 	OnlyLast    bool                // lets each View begin as late as still includes its last point
 	Room        *Room               // if not nil, the views lie in it, and last only until the next Read that is given it
 	Pause       Pause
+	// KeepSealed lets points that were sealed after the index come as Runs. A later Read must be given Reading.KeptSealed
+	// along with Layout.
+	KeepSealed bool
 	// Visit, with NamesOnly, is given the views a few at a time, and the Reading has none. They last until it returns.
 	Visit func([]View)
 }
@@ -62,10 +65,12 @@ type Reading struct {
 	// Layout says how the points were divided between Runs and T. It is one more than the index of the
 	// last seal whose files may be in Runs.
 	Layout uint64
+	// KeptSealed says that Selection.KeepSealed had an effect.
+	KeptSealed bool
 }
 
 // Read returns series as of an index. It fails unless the replica has applied that index, and sel.Layout-1.
-// The Reading is whole once the Unsealing's runs have been given to Finish.
+// The Reading is whole once the Unsealing's runs have been given to Finish, and Hide has been called.
 func (s *State) Read(index uint64, sel *Selection) (*Reading, *Unsealing, error) {
 	s.mu.RLock()
 	defer s.mu.RUnlock()
@@ -91,7 +96,7 @@ func (s *State) Read(index uint64, sel *Selection) (*Reading, *Unsealing, error)
 		views = &sel.Room.views
 	}
 	*views = rd.views(*views, records)
-	return &Reading{Views: *views, Layout: rd.lastSeal + 1}, &rd.unsealing, nil
+	return &Reading{Views: *views, Layout: rd.lastSeal + 1, KeptSealed: rd.keptSealed}, &rd.unsealing, nil
 }
 
 func (s *State) newReading(index uint64, sel *Selection) *reading {
@@ -124,15 +129,16 @@ func (rd *reading) views(old []View, records []*record) []View {
 
 // reading is one Read in progress.
 type reading struct {
-	s         *State
-	index     uint64
-	lastSeal  uint64
-	sel       *Selection
-	unsealing Unsealing
-	cutoffs   cutoffs
-	outlined  outlined
-	masked    *record          // the series that masks are about
-	masks     map[*file][]bool // see visible
+	s          *State
+	index      uint64
+	lastSeal   uint64
+	sel        *Selection
+	unsealing  Unsealing
+	keptSealed bool
+	cutoffs    cutoffs
+	outlined   outlined
+	masked     *record          // the series that masks are about
+	masks      map[*file][]bool // see visible
 
 	tried int   // series and devices, by selectors
 	err   error // why a pause ended the read
@@ -227,11 +233,15 @@ func (rd *reading) fill(views []View, records []*record) {
 		own := room.own
 		runs := spare(&room.runs, len(own))
 		for _, run := range own {
+			whole := Run{run.file.ref, run.First, run.Last, int64(run.Count)}
 			switch {
 			case len(r.tombstones) > 0 && !r.shows(run, view.First, last, rd.index):
 			case rd.inManifest(run.file):
-				runs = append(runs, Run{run.file.ref, run.First, run.Last, int64(run.Count)})
-			case rd.inHead(run.file):
+				runs = append(runs, whole)
+			case !rd.inHead(run.file):
+			case rd.sel.KeepSealed && run.file.Sealed <= rd.lastSeal && rd.unsealing.keep(i, r.id, whole, rd.visible(r, run)):
+				runs, rd.keptSealed = append(runs, whole), true
+			default:
 				rd.unsealing.add(i, r.id, run.file, rd.visible(r, run))
 			}
 		}

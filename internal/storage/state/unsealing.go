@@ -15,6 +15,7 @@ type Unsealing struct {
 	Probes []manifest.Probe
 	masks  []mask                 // for each probe
 	places map[cluster.FileID]int // in Files
+	kept   []keptRun
 }
 
 type mask struct {

@@ -1,0 +1,20 @@
+# A healthy cluster called many patterns unavailable
+
+State: partly fixed
+Covers: many_patterns_get_unavailable
+
+**Found by** the model that tested crashes and limits.
+
+**How it showed.** 1,000 selectors with a pattern each, over 150,000 devices, got `unavailable` after 5 s. So did 2,000 overlapping selectors, and eight very slow patterns.
+
+**Cause.** Each selector tried every device, and a scan that ran out of time looked like a node that did not answer.
+
+**Fix.** Selectors that list the same values share one scan, which stops at a series' first match and finds the patterns to try by their literals. The first two requests take 0.2 s. A replica times its patterns, and refuses with `over_budget` and advice once the whole cluster could not finish, or just before the timeout. A fixed price would have refused requests that earlier releases answer.
+
+**Tests.** `TestManySelectorsShareOneScan`, `TestSelectorsTogetherPickWhatEachDoes` and `TestSlowPatternsAreAnsweredOrRefused`. All three scripts pass.
+
+**Cost.** A look at the clock every 2 ms for a request with patterns. One that would have ended in the last 2% of its timeout is refused.
+
+**Still open.** The refusal often comes only just before the timeout, not up front: `TestSlowPatternsAreRefusedUpFront`. Folds, and thousands of `!=` selectors that match nothing, are not timed and still end as `unavailable`.
+
+**What went wrong.** The first refusal did not last: it went by the groups that were left, so the call's last groups were scanned after all.
