@@ -7,6 +7,7 @@ package admission
 
 import (
 	"cmp"
+	"strings"
 	"time"
 
 	"github.com/shardline/shardline/internal/base/tuning"
@@ -62,4 +63,44 @@ func (c Cost) Class() (class Class) {
 type Flow struct {
 	Client string
 	Class  Class
+}
+
+// Address returns where a client's requests come from: its name up to a slash or a space. The client chooses the rest,
+// so addresses get equal shares first, and the names at an address divide its share.
+func Address(client string) string {
+	if i := strings.IndexAny(client, "/ "); i >= 0 {
+		return client[:i]
+	}
+	return client
+}
+
+// Addresses holds an amount for each address and class that has flows.
+type Addresses[T any] map[Flow]*Shared[T]
+
+// Shared is an amount that the flows of one address and class have together.
+type Shared[T any] struct {
+	Amount T
+
+	key   Flow
+	flows int
+}
+
+// Join returns what a new flow shares. It must Leave.
+func (a Addresses[T]) Join(f Flow) *Shared[T] {
+	f.Client = Address(f.Client)
+	s := a[f]
+	if s == nil {
+		s = &Shared[T]{key: f}
+		a[f] = s
+	}
+	s.flows++
+	return s
+}
+
+// Leave is for a flow that has ended.
+func (a Addresses[T]) Leave(s *Shared[T]) {
+	s.flows--
+	if s.flows == 0 {
+		delete(a, s.key)
+	}
 }

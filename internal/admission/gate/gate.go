@@ -16,8 +16,8 @@ import (
 )
 
 // Gate shares out a resource in short turns. Of the classes that wait, the one that holds least goes next, and equals
-// take turns. Within a class it is the flow that holds least, and then the oldest query. So a flood delays only its own
-// kind, and a query that has begun is finished before newer ones are started.
+// take turns. Within a class it is the address and then the flow that holds least, and then the oldest query. So a flood
+// delays only its own kind, and a query that has begun is finished before newer ones are started.
 //
 // A turn cannot be interrupted. So while all turns are long ones, a class that has none may take one beyond the capacity.
 type Gate struct {
@@ -25,15 +25,16 @@ type Gate struct {
 	wait   atomic.Int64  // see Wait
 	common atomic.Uint32 // see Common
 
-	mu       locks.Mutex[Gate]
-	capacity int64
-	free     int64
-	flows    map[admission.Flow]*flow
-	waiting  []*flow // those with waiters
-	waiters  int
-	classes  [admission.Classes]share
-	turns    int           // ever
-	filledAt time.Duration // when the latest turn within the capacity began
+	mu        locks.Mutex[Gate]
+	capacity  int64
+	free      int64
+	flows     map[admission.Flow]*flow
+	addresses admission.Addresses[int64] // what each holds
+	waiting   []*flow                    // those with waiters
+	waiters   int
+	classes   [admission.Classes]share
+	turns     int           // ever
+	filledAt  time.Duration // when the latest turn within the capacity began
 }
 
 type share struct {
@@ -45,6 +46,7 @@ type share struct {
 type flow struct {
 	key     admission.Flow
 	held    int64
+	address *admission.Shared[int64]
 	waiters []*waiter // oldest first
 }
 
@@ -56,7 +58,7 @@ type waiter struct {
 
 // New returns a Gate with all of its capacity free.
 func New(rt sched.Runtime, capacity int64) *Gate {
-	return &Gate{rt: rt, capacity: capacity, free: capacity, flows: map[admission.Flow]*flow{}}
+	return &Gate{rt: rt, capacity: capacity, free: capacity, flows: map[admission.Flow]*flow{}, addresses: admission.Addresses[int64]{}}
 }
 
 // Acquire waits for size, for a query that began at born. It fails only when ctx ends. A query that
@@ -98,7 +100,7 @@ func (g *Gate) join(key admission.Flow, born time.Duration, size int64) (*flow, 
 	defer g.mu.Unlock()
 	f, now := g.flows[key], g.rt.Now()
 	if f == nil {
-		f = &flow{key: key}
+		f = &flow{key: key, address: g.addresses.Join(key)}
 		g.flows[key] = f
 	}
 	g.shareOf(f).askers++
@@ -147,6 +149,7 @@ func (g *Gate) take(f *flow, size int64, now time.Duration) {
 	s := g.shareOf(f)
 	g.turns++
 	f.held, s.held, s.lastTurn, g.free = f.held+size, s.held+size, g.turns, g.free-size
+	f.address.Amount += size
 	if g.free >= 0 {
 		g.filledAt = now
 	}
@@ -156,8 +159,10 @@ func (g *Gate) giveBack(f *flow, size int64) {
 	s := g.shareOf(f)
 	s.held, s.askers = s.held-size, s.askers-1
 	f.held, g.free = f.held-size, g.free+size
+	f.address.Amount -= size
 	if f.held == 0 && len(f.waiters) == 0 {
 		delete(g.flows, f.key)
+		g.addresses.Leave(f.address)
 	}
 	g.grant()
 }
@@ -193,7 +198,7 @@ func (g *Gate) grant() {
 
 func (g *Gate) compare(a, b *flow) int {
 	x, y := g.shareOf(a), g.shareOf(b)
-	return cmp.Or(cmp.Compare(x.held, y.held), cmp.Compare(x.lastTurn, y.lastTurn),
+	return cmp.Or(cmp.Compare(x.held, y.held), cmp.Compare(x.lastTurn, y.lastTurn), cmp.Compare(a.address.Amount, b.address.Amount),
 		cmp.Compare(a.held, b.held), cmp.Compare(a.waiters[0].born, b.waiters[0].born))
 }
 
@@ -231,5 +236,5 @@ func (g *Gate) State() (held int64, waiters int) {
 func (g *Gate) Idle() bool {
 	g.mu.Lock()
 	defer g.mu.Unlock()
-	return len(g.flows) == 0 && g.free == g.capacity
+	return len(g.flows)+len(g.addresses) == 0 && g.free == g.capacity
 }

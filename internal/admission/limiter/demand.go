@@ -4,8 +4,40 @@ import (
 	"math"
 	"time"
 
+	"github.com/shardline/shardline/internal/admission"
 	"github.com/shardline/shardline/internal/base/tuning"
 )
+
+// modesty says in which ways a client has lately asked for far less than another. The greater goes first, so no choice
+// of names gets a flood ahead of a modest address.
+type modesty uint8
+
+const (
+	byName modesty = 1 << iota
+	byAddress
+)
+
+// demands is the demand of each address, and of each name at one.
+type demands struct{ addresses, names demand }
+
+func (d *demands) add(client string, work, now time.Duration) {
+	d.addresses.add(admission.Address(client), work, now)
+	d.names.add(client, work, now)
+}
+
+func (d *demands) modesty(client string, work, now time.Duration) (m modesty) {
+	if d.addresses.modest(admission.Address(client), work, now) {
+		m |= byAddress
+	}
+	if d.names.modest(client, work, now) {
+		m |= byName
+	}
+	return m
+}
+
+func (d *demands) modest(client string, work, now time.Duration) bool {
+	return d.modesty(client, work, now) != 0
+}
 
 // demand is the work that clients have asked for in this period and the one before, whether they got it or not.
 type demand struct {

@@ -44,8 +44,8 @@ type Request struct {
 // would join are short. It waits for that a sixth of its timeout, and is then refused, unless the queue has shrunk since
 // it came, or an outage or a collection explains it.
 // A refusal makes the class overloaded: until refusals become rare, its queue is kept short, and the rest are refused
-// as they come. Modest clients, who have lately asked for far less than another, go first, may pass the limit,
-// and always get the whole wait.
+// as they come. Modest clients, whose address or name has lately asked for far less than another, go first, may pass
+// the limit, and always get the whole wait.
 //
 // The limits follow the queues that running requests meet: see class.adapt.
 type Limiter struct {
@@ -58,17 +58,18 @@ type Limiter struct {
 
 	rt sched.Runtime
 
-	mu       sync.Mutex
-	memory   memory.Share
-	demand   demand
-	classes  [admission.Sizes + 1]class
-	flows    map[admission.Flow]*line
-	bytes    int64
-	holders  map[string]int64 // of those bytes
-	top      string           // a client that holds most, or did
-	running  int
-	stalls   int           // requests that wait for a lost node or file
-	outageAt time.Duration // see HeldUp
+	mu        sync.Mutex
+	memory    memory.Share
+	demand    demands
+	classes   [admission.Sizes + 1]class
+	flows     map[admission.Flow]*line
+	addresses admission.Addresses[time.Duration] // the work that each has in flight
+	bytes     int64
+	holders   map[string]int64 // of those bytes
+	top       string           // a client that holds most, or did
+	running   int
+	stalls    int           // requests that wait for a lost node or file
+	outageAt  time.Duration // see HeldUp
 
 	refusedAt time.Duration
 }
@@ -76,6 +77,7 @@ type Limiter struct {
 // New returns a Limiter that lets in so much work while it is calm, and whose requests may hold so much memory.
 func New(rt sched.Runtime, opening time.Duration, share memory.Share) *Limiter {
 	l := &Limiter{rt: rt, memory: share, flows: map[admission.Flow]*line{}, holders: map[string]int64{}, outageAt: longAgo, refusedAt: longAgo}
+	l.addresses = admission.Addresses[time.Duration]{}
 	for c := range l.classes {
 		l.classes[c] = class{limit: opening, opening: opening, lateAt: longAgo}
 	}
@@ -146,7 +148,7 @@ func (l *Limiter) outage(now time.Duration) bool {
 func (p *Permit) deadline(now time.Duration) time.Duration {
 	c, longest := p.class(), p.req.Timeout/tuning.WaitShare
 	switch {
-	case p.modest || !c.overloaded(now):
+	case p.modesty != 0 || !c.overloaded(now):
 		return p.req.Began + longest
 	case c.full(now):
 		return now
@@ -162,7 +164,7 @@ func (p *Permit) wait(ctx context.Context, beforeLongWait func()) error {
 	defer l.mu.Unlock()
 	now := l.rt.Now()
 	l.demand.add(p.req.Client, p.req.Cost.Work(), now)
-	p.modest = l.demand.modest(p.req.Client, p.req.Cost.Work(), now)
+	p.modesty = l.demand.modesty(p.req.Client, p.req.Cost.Work(), now)
 	deadline, before, spared := p.deadline(now), c.waiters, false
 	l.join(p)
 	for l.grant(); !p.running; l.grant() {
@@ -213,7 +215,7 @@ func (l *Limiter) join(p *Permit) {
 	if p.line == nil {
 		key := admission.Flow{Client: p.req.Client, Class: p.Class()}
 		if l.flows[key] == nil {
-			l.flows[key] = &line{key: key}
+			l.flows[key] = &line{key: key, address: l.addresses.Join(key)}
 		}
 		p.line = l.flows[key]
 		p.line.permits++
@@ -228,6 +230,7 @@ func (l *Limiter) tidy(p *Permit) {
 		p.line.permits--
 		if p.line.permits == 0 {
 			delete(l.flows, p.line.key)
+			l.addresses.Leave(p.line.address)
 		}
 		p.line = nil
 	}

@@ -15,7 +15,7 @@ type Permit struct {
 
 	line    *line // nil once it holds nothing
 	granted chan struct{}
-	modest  bool // its client was when it came
+	modesty modesty // of its client, when it came
 
 	running bool // it has a place
 	stalled bool
@@ -51,8 +51,9 @@ func (p *Permit) setRunning(running bool) {
 	}
 	work := time.Duration(n) * p.req.Cost.Work()
 	p.running, p.l.running, p.line.work = running, p.l.running+n, p.line.work+work
-	if p.modest {
-		c.modest += n
+	p.line.address.Amount += work
+	if p.modesty != 0 {
+		*c.asModest(p) += n
 	}
 	c.running, c.work, c.starts = c.running+n, c.work+work, c.starts+time.Duration(n)*p.since
 }

@@ -17,11 +17,11 @@ type class struct {
 	lines   []*line // those with waiters
 	waiters int
 
-	running int
-	modest  int           // of those
-	work    time.Duration // in flight
-	bytes   int64
-	starts  time.Duration // the sum of when the running requests started; only differences matter, so it may wrap
+	running                      int
+	modestNames, modestAddresses int           // of those
+	work                         time.Duration // in flight
+	bytes                        int64
+	starts                       time.Duration // the sum of when the running requests started; only differences matter, so it may wrap
 
 	limit, opening time.Duration // of work
 	met            time.Duration // the queue that a request has last met
@@ -38,7 +38,8 @@ type line struct {
 	key     admission.Flow
 	permits int
 	work    time.Duration // in flight
-	waiters []*Permit     // oldest first
+	address *admission.Shared[time.Duration]
+	waiters []*Permit // oldest first
 }
 
 func (f *line) waits() bool { return f != nil && len(f.waiters) > 0 }
@@ -74,8 +75,8 @@ func (c *class) hasRoom(p *Permit, now time.Duration) bool {
 		return c.work < c.limit && now-p.req.Began >= tuning.RestFactor*min(c.met-tuning.StreamTarget, tuning.Jam)
 	case c.work >= c.limit && c.habit.allows(c.work, now):
 		return true
-	case p.modest:
-		return c.work < 2*c.limit || c.modest <= few
+	case p.modesty != 0:
+		return c.work < 2*c.limit || *c.asModest(p) <= few
 	}
 	if c.queue > c.bearable(now-p.req.Began) {
 		return false
@@ -83,6 +84,15 @@ func (c *class) hasRoom(p *Permit, now time.Duration) bool {
 	// A few large requests may meet by chance. By the time that one has waited a little, a flood has shown itself.
 	byChance := !c.overloaded(now) && c.running+c.waiters <= few && now-p.req.Began >= tuning.Jam/2 && c.met < 2*tuning.Jam
 	return c.work < c.limit || byChance
+}
+
+// asModest returns the count of running requests that are modest as this one is. A flood can make names look modest,
+// and those must not use up what is kept for addresses.
+func (c *class) asModest(p *Permit) *int {
+	if p.modesty&byAddress != 0 {
+		return &c.modestAddresses
+	}
+	return &c.modestNames
 }
 
 // bearable returns the longest queue that a request of some age may join. It grows with age, so gateways do not all start
@@ -120,8 +130,8 @@ func (c *class) dequeue(p *Permit) {
 	c.waiters--
 }
 
-// next returns the waiter that may start first, if any: a modest client's, then that of the flow with least in flight,
-// then the oldest.
+// next returns the waiter that may start first, if any: a modest client's, then that of the address and the flow with
+// least in flight, then the oldest.
 func (c *class) next(now time.Duration) (next *Permit) {
 	for _, f := range c.lines {
 		if p := f.waiters[0]; (next == nil || p.precedes(next)) && c.hasRoom(p, now) && p.fitsClient(p.req.Cost.Bytes) {
@@ -133,8 +143,10 @@ func (c *class) next(now time.Duration) (next *Permit) {
 
 func (p *Permit) precedes(other *Permit) bool {
 	switch {
-	case p.modest != other.modest:
-		return p.modest
+	case p.modesty != other.modesty:
+		return p.modesty > other.modesty
+	case p.line.address.Amount != other.line.address.Amount:
+		return p.line.address.Amount < other.line.address.Amount
 	case p.line.work != other.line.work:
 		return p.line.work < other.line.work
 	}
