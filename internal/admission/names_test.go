@@ -78,3 +78,21 @@ func TestGateServesTheAddressThatHoldsLeast(t *testing.T) {
 		}
 	})
 }
+
+func TestManyNamesLeaveMemoryForOtherAddresses(t *testing.T) {
+	simulate(t, func(p *sim.Process) {
+		l, cost := limiter.New(p, opening, memory.Share{Most: 128 << 20}), admission.Cost{Bytes: 16 << 20}
+		earlier, _ := enter(p, l, "b", cost)
+		earlier.Release()
+		for i, err := 0, error(nil); err == nil; i++ {
+			_, err = enter(p, l, fmt.Sprint("a/", i), cost)
+		}
+		want := limiter.Want{Client: "a/new", Bytes: cost.Bytes}
+		if _, err := enter(p, l, "b", cost); err != nil {
+			t.Errorf("another address got %v", err)
+		}
+		if own, other := l.Obstructs("a/1", want), l.Obstructs("b", want); !own || other {
+			t.Errorf("in the way of one more name are its own address: %v, and the other: %v", own, other)
+		}
+	})
+}

@@ -120,10 +120,10 @@ func New(cfg Config) http.Handler {
 	s.route("/ping", "GET", probe, s.ping)
 	s.route("/metrics", "GET", reader, s.mount(promhttp.HandlerFor(cfg.Metrics, promhttp.HandlerOpts{})))
 
-	s.route("/write", "POST", writer, s.joined(forInflux(s.writeLines)))
-	s.route("/api/v2/write", "POST", writer, s.joined(forInflux(s.writeLines)))
-	s.route(writePathV3, "POST", writer, s.joined(forInflux(s.writeLines)))
-	s.route("/api/v1/write", "POST", writer, s.joined(s.writeRemote))
+	s.route("/write", "POST", writer, s.joined(forInflux(s.scattering(s.writeLines))))
+	s.route("/api/v2/write", "POST", writer, s.joined(forInflux(s.scattering(s.writeLines))))
+	s.route(writePathV3, "POST", writer, s.joined(forInflux(s.scattering(s.writeLines))))
+	s.route("/api/v1/write", "POST", writer, s.joined(s.scattering(s.writeRemote)))
 	s.route("/api/v1/bulk", "POST", writer, s.joined(s.writeBulk))
 
 	s.route("/api/v1/chart", "POST", reader, s.chart)
@@ -153,6 +153,7 @@ type server struct {
 	workspaces workspaces
 	exports    exports
 	refusals   refusalLog
+	waves      waves
 
 	charts, compressing atomic.Int64 // in progress
 

@@ -65,6 +65,13 @@ func (d *demand) add(client string, work, now time.Duration) {
 	d.periods[0].most = max(d.periods[0].most, d.periods[0].asked[client])
 }
 
+// alone reports whether no other client has asked for anything.
+func (d *demand) alone(client string, now time.Duration) bool {
+	d.roll(now)
+	a, b := &d.periods[0], &d.periods[1]
+	return a.asked[client]+b.asked[client] == a.total+b.total
+}
+
 // modest reports whether a client has asked for far less than the most demanding one: under half as much if that one
 // makes up all demand, and less the more it is one among many, where such differences arise by chance. Each of many
 // gateways sees only a few requests of a flood, so the most counts less its standard deviation, in requests of some work.

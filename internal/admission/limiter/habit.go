@@ -22,15 +22,15 @@ func (h *habit) rate(now time.Duration) float64 {
 	return float64(h.work) * math.Exp(float64(h.at-now)/float64(tuning.HabitLife)) / float64(tuning.HabitLife)
 }
 
-// allows reports whether a request may pass the limit, with so much work in flight.
-func (h *habit) allows(inFlight, now time.Duration) bool {
-	return now >= h.due && float64(inFlight) < h.rate(now)*float64(tuning.HabitDelay)
+// allows reports whether a request may pass the limit, with so much work in flight. See Limiter.Travel.
+func (h *habit) allows(inFlight, travel, now time.Duration) bool {
+	return now >= h.due && float64(inFlight) < h.rate(now)*float64(tuning.HabitDelay+travel)
 }
 
 // note is for a request that starts. One that passes the limit puts off the next.
 func (h *habit) note(p *Permit, now time.Duration) {
 	c, work, rate := p.class(), p.req.Cost.Work(), h.rate(now)
-	if c.work >= c.limit && h.allows(c.work, now) {
+	if c.work >= c.limit && h.allows(c.work, p.l.travel(), now) {
 		gap := time.Duration(min(float64(work)/(tuning.HabitPace*rate), float64(tuning.HabitDelay)))
 		h.due = max(h.due, now-look-few*gap) + gap // a few may come together by chance
 	}

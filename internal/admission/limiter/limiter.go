@@ -52,6 +52,9 @@ type Limiter struct {
 	// RunTime is for requests that get no report of the queues that they meet. Whatever they take beyond it and their
 	// cost counts as queueing. Set it before the first request.
 	RunTime time.Duration
+	// Travel, if set, returns how much longer than RunTime a request takes because nodes are far apart. It must not wait.
+	// Set it before the first request.
+	Travel func() time.Duration
 	// Queue, if set, returns how long a request of some class would wait behind others of its size if it started now. The
 	// smallest class is never held back by it. Set it before the first request.
 	Queue func(admission.Class) time.Duration
@@ -66,6 +69,7 @@ type Limiter struct {
 	addresses admission.Addresses[time.Duration] // the work that each has in flight
 	bytes     int64
 	holders   map[string]int64 // of those bytes
+	heldAt    map[string]int64 // the same by address
 	top       string           // a client that holds most, or did
 	running   int
 	stalls    int           // requests that wait for a lost node or file
@@ -77,11 +81,18 @@ type Limiter struct {
 // New returns a Limiter that lets in so much work while it is calm, and whose requests may hold so much memory.
 func New(rt sched.Runtime, opening time.Duration, share memory.Share) *Limiter {
 	l := &Limiter{rt: rt, memory: share, flows: map[admission.Flow]*line{}, holders: map[string]int64{}, outageAt: longAgo, refusedAt: longAgo}
-	l.addresses = admission.Addresses[time.Duration]{}
+	l.addresses, l.heldAt = admission.Addresses[time.Duration]{}, map[string]int64{}
 	for c := range l.classes {
 		l.classes[c] = class{limit: opening, opening: opening, lateAt: longAgo}
 	}
 	return l
+}
+
+func (l *Limiter) travel() time.Duration {
+	if l.Travel == nil {
+		return 0
+	}
+	return l.Travel()
 }
 
 // Check returns ErrOverloaded if Enter would at once, so that a request can be refused before anything is spent on it.

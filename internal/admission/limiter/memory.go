@@ -3,6 +3,8 @@ package limiter
 import (
 	"context"
 	"time"
+
+	"github.com/shardline/shardline/internal/admission"
 )
 
 // Keep gives back all memory but so many bytes.
@@ -44,6 +46,11 @@ func (p *Permit) setBytes(bytes int64) {
 	if l.holders[client] == 0 {
 		delete(l.holders, client)
 	}
+	address := admission.Address(client)
+	l.heldAt[address] += more
+	if l.heldAt[address] == 0 {
+		delete(l.heldAt, address)
+	}
 }
 
 // fits reports whether the Permit may hold so many bytes. What one client holds beyond its half, as it may after the
@@ -59,9 +66,29 @@ func (p *Permit) fits(bytes int64) bool {
 	return fitsIn(capacity, others-max(0, p.othersOf(l.top)-capacity/2), bytes) && fitsIn(most, others, bytes)
 }
 
-// fitsClient keeps half of the memory from any one client.
-func (p *Permit) fitsClient(bytes int64) bool {
+func (p *Permit) fitsClient(bytes int64) bool { return p.fitsName(bytes) && p.fitsAddress(bytes) }
+
+// fitsName keeps half of the memory from any one name.
+func (p *Permit) fitsName(bytes int64) bool {
 	return p.l.slight(bytes) || fitsIn(p.l.memory.Capacity(p.l.bytes)/2, p.othersOf(p.req.Client), bytes)
+}
+
+// fitsAddress keeps a quarter of the memory from all the names at one address, while another has lately asked.
+func (p *Permit) fitsAddress(bytes int64) bool {
+	l, address := p.l, admission.Address(p.req.Client)
+	if l.slight(bytes) || l.demand.addresses.alone(address, l.rt.Now()) {
+		return true
+	}
+	capacity := l.memory.Capacity(l.bytes)
+	return fitsIn(capacity-capacity/4, l.heldAt[address]-p.bytes-p.excess(capacity), bytes)
+}
+
+// excess returns what a name at the Permit's address holds beyond its half.
+func (p *Permit) excess(capacity int64) int64 {
+	if admission.Address(p.l.top) != admission.Address(p.req.Client) {
+		return 0
+	}
+	return max(0, p.othersOf(p.l.top)-capacity/2)
 }
 
 // othersOf returns what a client holds beside this Permit.

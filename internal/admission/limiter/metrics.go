@@ -28,7 +28,7 @@ func (l *Limiter) State() State {
 		}
 		s.Waiting, s.Overloaded = s.Waiting+c.waiters, s.Overloaded || c.overloaded(l.rt.Now())
 	}
-	s.Idle = len(l.flows)+len(l.addresses)+len(l.holders)+l.stalls+l.running == 0 && s.InFlight == 0 && s.Bytes == 0
+	s.Idle = len(l.flows)+len(l.addresses)+len(l.holders)+len(l.heldAt)+l.stalls+l.running == 0 && s.InFlight == 0 && s.Bytes == 0
 	return s
 }
 

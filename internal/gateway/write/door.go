@@ -30,6 +30,9 @@ const (
 	requestTime = 100 * time.Microsecond
 	// hubsTime is what a write by way of hubs takes beyond others, with no queue: their ticks, and its slowest leader.
 	hubsTime = 3 * hubTick
+	// roundTrips is the most that a write takes: to its leader, the followers, the control group and its followers. It may
+	// have to wait for one that is under way at each.
+	roundTrips = 8
 )
 
 // ErrOverloaded refuses a write of which nothing is stored.
@@ -72,6 +75,8 @@ type Door struct {
 	sizes   *lru.Cache[string, size] // by client, of its latest write that was large or had to wait
 	write   func(context.Context, []batch.Part) ([]batch.Outcome, error)
 
+	distance Distance // or nil
+
 	mu     locks.Mutex[Door]
 	inside list.List // of entry, oldest first
 }
@@ -96,6 +101,18 @@ func NewDoor(rt sched.Runtime, cores int, metrics prometheus.Registerer,
 	limiter.Register(metrics, "writes")
 	sizes, _ := lru.New[string, size](4096) // fails only for a size of zero
 	return &Door{rt: rt, limiter: limiter, sizes: sizes, write: write}
+}
+
+// Distance tells how far away the other nodes are.
+type Distance interface {
+	RoundTrip() time.Duration
+	Measure()
+}
+
+// AllowFor has the door take no time that writes spend on slow links for a queue. Call it before the first write.
+func (d *Door) AllowFor(distance Distance) {
+	d.distance = distance
+	d.limiter.Travel = func() time.Duration { return min(roundTrips*distance.RoundTrip(), timeout) }
 }
 
 func (d *Door) request(from Sender, points int) limiter.Request {
@@ -189,10 +206,19 @@ func (d *Door) track(e entry) (leave func()) {
 	d.mu.Lock()
 	defer d.mu.Unlock()
 	place := d.inside.PushBack(e)
+	d.doubtLinks(e.began)
 	return func() {
 		d.mu.Lock()
 		defer d.mu.Unlock()
+		d.doubtLinks(d.rt.Now())
 		d.inside.Remove(place)
+	}
+}
+
+// doubtLinks has the distance measured while a write is late. It needs d.mu.
+func (d *Door) doubtLinks(now time.Duration) {
+	if oldest := d.inside.Front(); d.distance != nil && oldest != nil && now-oldest.Value.(entry).began > tuning.WriteTime {
+		d.distance.Measure()
 	}
 }
 

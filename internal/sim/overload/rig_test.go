@@ -31,6 +31,8 @@ type rig struct {
 	cores    []*sim.Cores // of each machine
 	running  map[*sim.Process]*server
 	gateways []*sim.Machine // those that clients use
+	narrowed cluster.NodeID // see narrow
+	serving  time.Duration  // what HTTP takes of a core for each request
 }
 
 type server struct {
@@ -64,7 +66,7 @@ func (r *rig) Run(ctx context.Context, m *sim.Machine) error {
 	shares := tuning.Split(1 << 30)
 	shares.Copies = 0
 	n, err := node.Open(node.Config{
-		Runtime: p, Net: m.Net, FS: m.FS, Dir: "/data", Log: m.Log, Metrics: prometheus.NewRegistry(),
+		Runtime: p, Net: narrow{m.Net, p, r}, FS: m.FS, Dir: "/data", Log: m.Log, Metrics: prometheus.NewRegistry(),
 		Topology: r.topology, Create: m.Starts == 1, Memory: shares, Cores: 2, LogTuning: consensus.Tuning{Hinder: m.Hinder},
 	})
 	if err != nil {
@@ -109,6 +111,7 @@ func (r *rig) start(req request, done func(outcome)) {
 		in, out, began := httptest.NewRequest(http.MethodPost, "http://localhost"+req.path, strings.NewReader(req.body)), httptest.NewRecorder(), w.Now()
 		in.Header.Set("X-Shardline-Client", req.client)
 		in.Header.Set("Accept", arrowio.ContentType)
+		p.Spend(r.serving)
 		r.running[p].ServeHTTP(out, in)
 		o := outcome{status: out.Code, took: w.Now() - began, over: w.Now()}
 		if o.status >= 300 {

@@ -1,0 +1,48 @@
+package overload
+
+import (
+	"testing"
+	"time"
+
+	"github.com/shardline/shardline/internal/sim"
+)
+
+// The cores are idle, and each write takes over two seconds, however few there are.
+func TestSlowLinksAreNoOverload(t *testing.T) {
+	t.Parallel()
+	sim.Seeds(t, 2, func(seed uint64) sim.Result {
+		return simulateOn(seed, 3, 16, func(r *rig) {
+			next := agentWrites(1000)
+			r.gateways = r.gateways[:1]
+			r.offer(10*time.Second, &stream{rate: 8, next: next})
+			r.World.Main().Go(func() {
+				for delay := time.Duration(0); delay <= 250*time.Millisecond; delay += 5 * time.Millisecond {
+					r.Network.MinDelay, r.Network.MaxDelay = delay, delay+time.Millisecond
+					r.Sleep(200 * time.Millisecond)
+				}
+			})
+			during := &stream{rate: 8, next: next}
+			r.offer(35*time.Second, during)
+			if len(during.refused) > 0 || slowest(during.answered) < 2*time.Second {
+				r.World.Failf("%d were refused, and the slowest of %d took %v", len(during.refused), len(during.answered), slowest(during.answered))
+			}
+		})
+	})
+}
+
+// No usual rate helps here, as the gateway has seen no write before.
+func TestWritesBeginOverSlowLinks(t *testing.T) {
+	t.Parallel()
+	sim.Seeds(t, 2, func(seed uint64) sim.Result {
+		return simulateOn(seed, 3, 16, func(r *rig) {
+			r.gateways = r.gateways[:1]
+			for delay := time.Duration(0); delay <= 150*time.Millisecond; delay += 5 * time.Millisecond {
+				r.Network.MinDelay, r.Network.MaxDelay = delay, delay+5*time.Millisecond
+				r.Sleep(200 * time.Millisecond)
+			}
+			next := agentWrites(1000)
+			r.send(10*time.Second, 8, next)
+			r.Must(r.send(10*time.Second, 8, next).failures())
+		})
+	})
+}

@@ -1,0 +1,90 @@
+package overload
+
+import (
+	"fmt"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/shardline/shardline/internal/base/knownbug"
+)
+
+// expect runs a case that shows an open bug, which it returns.
+func expect(t *testing.T, bug string, machines, groups int, show func(*rig) error) {
+	t.Parallel()
+	var broken error
+	if err := simulateOn(1, machines, groups, func(r *rig) { broken = show(r) }).Err; err != nil {
+		t.Fatal(err)
+	}
+	knownbug.Expect(t, bug, broken)
+}
+
+type outcomes []outcome
+
+// send is offer for requests that may end in any way.
+func (r *rig) send(lasting time.Duration, rate float64, next func() request) (got outcomes) {
+	w, open := r.World, 0
+	for end := w.Now() + lasting; w.Now() < end; r.Sleep(time.Duration(w.Rand.ExpFloat64() / rate * float64(time.Second))) {
+		open++
+		r.start(next(), func(o outcome) { open, got = open-1, append(got, o) })
+	}
+	r.Await(2*time.Minute, func() error { return stillOpen(open) })
+	return got
+}
+
+// wantNone returns an error that counts the outcomes of some kind, if there are any.
+func (all outcomes) wantNone(kind string, is func(outcome) bool) error {
+	some := slices.DeleteFunc(slices.Clone(all), func(o outcome) bool { return !is(o) })
+	if len(some) == 0 {
+		return nil
+	}
+	return fmt.Errorf("%d of %d %s, the slowest in %v; the first: %d %.150s", len(some), len(all), kind, slowest(some), some[0].status, some[0].text)
+}
+
+func (all outcomes) failures() error { return all.wantNone("failed", outcome.failed) }
+
+func (o outcome) failed() bool     { return o.status >= 300 }
+func (o outcome) late() bool       { return o.took > time.Second }
+func (o outcome) overloaded() bool { return strings.Contains(o.text, `"code":"overloaded"`) }
+
+// Messages are most of the work, and each gateway sees little of the flood.
+func TestAFloodThroughManyGatewaysIsRefusedEarly(t *testing.T) {
+	expect(t, "k16_k37_flood_ends_in_timeouts", 12, 12, func(r *rig) error {
+		r.loadHistory()
+		for _, c := range r.cores {
+			c.Message = 20 * time.Millisecond
+		}
+		r.Must(r.send(3*time.Second, 5, r.dashboard).failures())
+		return r.send(8*time.Second, 300, r.dashboard).wantNone("failed, and not by an early refusal", func(o outcome) bool {
+			return o.failed() && (o.late() || !o.overloaded())
+		})
+	})
+}
+
+// Each write of the flood has few points, but goes to every group. Messages are most of the work.
+func TestAFloodsFirstWaveHoldsUpNoBystander(t *testing.T) {
+	expect(t, "k24_k26_first_wave", 12, 24, func(r *rig) error {
+		for _, c := range r.cores {
+			c.Message = 8 * time.Millisecond
+		}
+		r.Must(r.send(time.Second, 10, smallWrite).failures())
+		r.World.Main().Go(func() { r.send(3*time.Second, 180, agentWrites(40)) })
+		return r.send(3*time.Second, 10, smallWrite).wantNone("writes of another client failed or took over 1 s", func(o outcome) bool {
+			return o.failed() || o.late()
+		})
+	})
+}
+
+// All nodes share a disk that has become slow. Each sync takes as long, however few writes there are.
+func TestSlowSyncsAreNoOverload(t *testing.T) {
+	expect(t, "known_k25_slow_links_get_overloaded", 3, 3, func(r *rig) error {
+		next := agentWrites(1000)
+		r.gateways = r.gateways[:1]
+		r.Must(r.send(10*time.Second, 8, next).failures())
+		for _, m := range r.Machines {
+			m.Disk.MinSync, m.Disk.MaxSync = 600*time.Millisecond, 610*time.Millisecond
+		}
+		return r.send(20*time.Second, 8, next).wantNone("were refused as overloaded", outcome.overloaded)
+	})
+}

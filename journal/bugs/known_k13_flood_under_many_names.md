@@ -1,0 +1,18 @@
+# One flooder under many names counted as a crowd
+
+State: fixed
+Covers: known_k13_flood_under_many_names, K13
+
+**Found by** the project's records (K13), and shown on real nodes by a tester, a model, whose part was limits.
+
+**How it showed.** A flood sent a new `X-Shardline-Client` with each request. 14 of 19 dashboards from another address were refused.
+
+**Cause.** Demand, places in line, turns on the cores and memory were all shared by a name that the client picks.
+
+**Fix.** Addresses share first, and the names at an address second. A client is modest by its address or by its name, and the first outranks the second, as a flood can make most of its own names look modest. Lines at the gateway, and turns on cores and disks, go to the address that holds least. While another address has asked in the last 2 to 4 s, all names at one address may hold three quarters of the memory for queries, and of that for bodies.
+
+**Tests.** `TestNoChoiceOfNamesHoldsUpABystander`, which also has two users behind one proxy, `TestGateServesTheAddressThatHoldsLeast` and `TestManyNamesLeaveMemoryForOtherAddresses`.
+
+**Cost.** Users behind one proxy then have only that much. A bystander's first request may have to wait until some of a flood's have ended. Each request looks up its address in a few more maps.
+
+**Limits.** A flooder with many names behind the same proxy as its victims is still a crowd among them, as nothing tells them apart. The allowances for slow readers were not changed.

@@ -1,0 +1,23 @@
+# `overloaded` where there is no overload
+
+State: partly fixed
+Covers: known_k25_slow_links_get_overloaded, K25
+
+**Found by** the project's records (K25), and shown on real nodes by a tester, a model, whose part was limits.
+
+**How it showed.** With links of 250 ms each way, an idle cluster refused 158 of 200 small writes.
+
+**Cause.** The door took all of a write's time beyond 150 ms for a queue. The usual rate passes the limit only until 2 s of it are in flight, and such a write takes 1.5 to 3.5 s.
+
+**Fix, for slow links.** While writes are late, a gateway pings three neighbours in turn (`liveness.Distance`). The steady part of a round trip is the quickest of three, less twice their spread. The door excuses eight such trips. The tester's script then stored 200 of 200.
+A first try excused five, and pinged only when a write began. Writes take up to seven, and a door that has narrowed begins too few to keep the figure fresh.
+
+**Still open.**
+
+- Slow syncs on all nodes, as on one shared disk, still count as a queue. With syncs of 600 ms, four writes of five are refused at 8 a second. No fix was tried. Nodes could report their sync time with a ping's reply, but a disk that writes have saturated looks the same unless the bytes are counted too.
+- Links whose delay varies as much as it lasts get no excuse, and only three neighbours are measured.
+- Charts get `overloaded`, with no ranges, on a starved host. `TestPromisesHoldUnderFaults` failed so once, in `deadlock-and-stop`, beside the whole suite on six cores. That was not traced or reproduced in this round.
+
+**Tests.** `TestSlowLinksAreNoOverload` and `TestWritesBeginOverSlowLinks`. `TestSlowSyncsAreNoOverload` is expected to fail, and was seen to.
+
+**Cost.** Seven pings a second from a gateway whose writes are late. Over slow links, a real flood may queue for up to five round trips more before it is refused.
