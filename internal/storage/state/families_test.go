@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"math"
 	"math/rand/v2"
+	"runtime"
 	"slices"
 	"testing"
 
@@ -68,5 +69,19 @@ func TestSelectorsTogetherPickWhatEachDoes(t *testing.T) {
 		if got := picked(t, s, sels, nil); !slices.Equal(got, want) {
 			t.Fatalf("%v: got %d series, want %d", kinds, len(got), len(want))
 		}
+	}
+}
+
+func TestOverlappingSelectorsOfManyFamiliesDoNotMultiplyAListing(t *testing.T) {
+	const devices, overlaps = 4000, 500
+	s := New(0)
+	s.Apply(1, 1, Encode(&Write{}, fleetPart(devices, 1, 5).Data))
+	sels := selectors(t, `{__name__=~"`+picked(t, s, []selector.Selector{{}}, nil)[0].Name+`|x%d"}`, overlaps)
+	var before, after runtime.MemStats
+	runtime.ReadMemStats(&before)
+	names := picked(t, s, sels, nil)
+	runtime.ReadMemStats(&after)
+	if took, repeats := after.TotalAlloc-before.TotalAlloc, uint64(8*devices*overlaps); len(names) != devices || took > repeats/4 {
+		t.Errorf("%d names took %d bytes; a pointer for each match would take %d", len(names), took, repeats)
 	}
 }
