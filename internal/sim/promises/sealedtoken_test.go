@@ -85,6 +85,17 @@ func tokenAcrossASeal(t *testing.T, nodes int, mingled int64) error {
 			if moved := r.Network.Replied - before; moved > 4*count {
 				excess.Store(int64(moved))
 			}
+			r.Must(r.on(m, time.Minute, func(ctx context.Context, n *node.Node) error {
+				answer, err := n.Query.Chart(ctx, &req)
+				if err != nil {
+					return err
+				}
+				defer answer.Release()
+				if answer.Cost.Hedges > 0 { // as when a worker meets a point twice, and takes its slice for damaged
+					return fmt.Errorf("a healthy cluster had to repeat work: %+v", answer.Cost)
+				}
+				return nil
+			}))
 		})
 	})
 	if moved := excess.Load(); moved > 0 {
