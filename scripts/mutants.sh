@@ -491,7 +491,7 @@ choose() {
     ;;
   no-habit)
     tests=(./internal/gateway/write -run 'Slowdown')
-    set -- admission/limiter/queue.go 'c.work >= c.limit && c.habit.allows(c.work, now)' 'false'
+    set -- admission/limiter/queue.go 'c.work >= c.limit && c.habit.allows(c.work, p.l.travel(), now)' 'false'
     ;;
   newcomer-silence)
     tests=(./internal/replication/control -run 'Newcomer')
