@@ -175,6 +175,9 @@ func Open(cfg Config) (*Node, error) {
 	n.Host, err = consensus.Open(consensus.Config{
 		Runtime: cfg.Runtime, Net: cfg.Net, FS: cfg.FS, Dir: cfg.path(LogDir), Log: cfg.Log, Metrics: cfg.Metrics, Tuning: cfg.LogTuning,
 		DiskShort: func() bool { return n.Space.Level() > space.Plenty }, Turns: n.Turns, Unsure: n.unsure,
+		OnlyCopy: slices.ContainsFunc(cfg.Topology.GroupIDs(), func(g cluster.GroupID) bool {
+			return slices.Equal(cfg.Topology.Group(g).Replicas, []cluster.NodeID{cfg.Net.Self()})
+		}),
 	})
 	if err != nil {
 		return nil, fmt.Errorf("open the log: %w", err)

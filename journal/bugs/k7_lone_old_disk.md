@@ -9,7 +9,7 @@ Covers: lone_node_split_salt, K7 (the disk)
 
 **Cause.** The mark that says "synced" was sought in raw bytes, where a block's header may part it. And damage that takes the last mark leaves a segment that looks whole.
 
-**Fix.** The search skips the headers. A log with a sole voter also notes, in `log/synced`, how far it has been synced. A start that finds less refuses, and names both files. Deleting `synced` accepts the loss.
+**Fix.** The search skips the headers. A log with a sole voter also notes, in `log/0-synced`, how far it has been synced. A start that finds less refuses, and names both files. Deleting `0-synced` accepts the loss.
 
 **Tests.** `TestAMarkAcrossTwoBlocksIsFound`, `TestASoleVoterNoticesALostEnd`, `TestASoleVoterStartsAfterATornWriteWhateverItsWitnessSays`.
 
@@ -18,4 +18,4 @@ Covers: lone_node_split_salt, K7 (the disk)
 **What is left.** An older copy of the whole disk has the very bytes that the node would find had it been stopped when the copy was made. It must start in that case, and has no other input but a clock, which says only that it was away.
 So no program can tell the two apart without a second machine. `TestALoneNodeNoticesAnOldDisk` is expected to fail. An older copy of `log/` alone goes unnoticed too, though `slices/` could sometimes betray it.
 
-`synced` is itself not synced, which would double each write's wait. If the power fails and the log's very end is damaged too, the batches since the system last wrote that file back still look torn.
+`0-synced` is itself not synced, which would double each write's wait. If the power fails and the log's very end is damaged too, the batches since the system last wrote that file back still look torn.

@@ -56,6 +56,9 @@ type Config struct {
 	// Unsure, if set, says that the node may yet learn of members which a group's layout lacks. A replica that is its
 	// group's only voter stays under the restart rule meanwhile. It must not wait.
 	Unsure func(cluster.GroupID) bool
+	// OnlyCopy says that some group's layout has no replica but this node. A damaged log cannot tell: what is left of it
+	// may date from before the members changed.
+	OnlyCopy bool
 }
 
 // Tuning holds the sizes that a simulation makes small. Zero is the default.
@@ -118,7 +121,7 @@ type Host struct {
 type hostJobs struct{}
 
 // Open reads the node's log; Run must follow, to close it. A damaged log is set aside, so that the replicas
-// are rebuilt from their peers, but Open fails with raftlog.ErrDamaged if a group has no other voter.
+// are rebuilt from their peers, but with OnlyCopy Open fails with raftlog.ErrDamaged.
 func Open(cfg Config) (*Host, error) {
 	h := &Host{
 		rt: cfg.Runtime, net: cfg.Net, self: cfg.Net.Self(), log: cmp.Or(cfg.Log, slog.New(slog.DiscardHandler)),
@@ -140,7 +143,9 @@ func Open(cfg Config) (*Host, error) {
 	var err error
 	h.disk, h.stored, err = raftlog.Open(diskCfg)
 	damaged := errors.Is(err, raftlog.ErrDamaged)
-	if damaged {
+	if damaged && cfg.OnlyCopy {
+		err = errOnlyCopy(err)
+	} else if damaged {
 		err = h.replaceLog(diskCfg, err)
 	}
 	if err != nil {
@@ -164,11 +169,6 @@ func Open(cfg Config) (*Host, error) {
 }
 
 func (h *Host) replaceLog(cfg raftlog.Config, damage error) error {
-	for _, g := range h.stored {
-		if h.onlyCopy(g) {
-			return errOnlyCopy(damage)
-		}
-	}
 	aside, err := raftlog.SetAside(cfg)
 	if err != nil {
 		return fmt.Errorf("set a damaged log aside: %w", err)

@@ -212,6 +212,16 @@ func TestDamage(t *testing.T) {
 				}
 			})
 		})
+		t.Run("is repaired on a founder that was alone "+suffix, func(t *testing.T) {
+			scenario(t, 3, []cluster.NodeID{1}, func(r *rig, g *group) {
+				r.commit(g)
+				r.moveAndRelease(g, three...)
+				r.recover(g)
+				damageOne(r.machine(1), suffix)
+				r.restart(1, r.machine(1).Disk)
+				r.recover(g)
+			})
+		})
 		t.Run("stops the only voter "+suffix, func(t *testing.T) {
 			scenario(t, 1, []cluster.NodeID{1}, func(r *rig, g *group) {
 				r.commit(g)

@@ -65,7 +65,8 @@ func (r *rig) Run(ctx context.Context, m *sim.Machine) (err error) {
 	p := m.Process
 	tuning := r.tuning
 	tuning.Hinder = m.Hinder
-	host, err := consensus.Open(consensus.Config{Runtime: p, Net: m.Net, FS: m.FS, Dir: "/data/log", Log: m.Log, Tuning: tuning})
+	alone := slices.ContainsFunc(r.groups, func(g *group) bool { return slices.Equal(g.layout.Replicas, []cluster.NodeID{m.ID}) })
+	host, err := consensus.Open(consensus.Config{Runtime: p, Net: m.Net, FS: m.FS, Dir: "/data/log", Log: m.Log, Tuning: tuning, OnlyCopy: alone})
 	if err != nil {
 		return err
 	}

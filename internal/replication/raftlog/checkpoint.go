@@ -120,26 +120,22 @@ func (l *Log) removeLeftovers(names []string) {
 	}
 }
 
-// addCheckpointMembers completes what a damaged log says about membership. It fails, and not with ErrDamaged, if a
-// checkpoint may yet be read, or if none can. The second is a disk that fails as a whole, which may pass; and the node
-// could not tell whether it has the only copy.
-func (l *Log) addCheckpointMembers(names []string, groups Groups) error {
+// probeDisk fails, and not with ErrDamaged, if a checkpoint may yet be read, or if none can. The second is a disk that
+// fails as a whole, which may pass.
+func (l *Log) probeDisk(names []string) error {
 	readable, failure := false, error(nil)
 	for _, name := range names {
 		group, index, ok := parseCheckpointName(name)
 		if !ok {
 			continue
 		}
-		header, _, err := l.readCheckpoint(l.checkpointPath(group, index))
-		if durable.Scarce(err) {
+		switch _, _, err := l.readCheckpoint(l.checkpointPath(group, index)); {
+		case durable.Scarce(err):
 			return err
-		} else if durable.Unreadable(err) {
+		case durable.Unreadable(err):
 			failure = fmt.Errorf("the log in %s cannot be read, nor can any checkpoint, such as %s", l.cfg.Dir, name)
-			continue
-		}
-		readable = true
-		if members := header.Checkpoint.Members; err == nil && (groups[group] == nil || groups[group].State.Members.Index < members.Index) {
-			groups[group] = &Group{State: State{Members: members}}
+		default:
+			readable = true
 		}
 	}
 	if readable {

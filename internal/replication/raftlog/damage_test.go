@@ -69,6 +69,21 @@ func TestASoleVoterNoticesALostEnd(t *testing.T) {
 	}
 }
 
+func TestACopyInNameOrderOfARunningLogOpens(t *testing.T) {
+	closed, _, _ := soleVoter(t, 1)
+	l, _ := open(t, closed.cfg)
+	names, copied := must(l.cfg.FS.List(l.cfg.Dir)), testConfig()
+	check(t, copied.FS.MkdirAll(copied.Dir, 0o755))
+	for i, name := range slices.Sorted(slices.Values(names)) {
+		path := l.cfg.FS.PathJoin(l.cfg.Dir, name)
+		check(t, durable.WriteFile(copied.FS, path, must(readFile(l.cfg.FS, path))))
+		check(t, l.Write([]Update{{Entries: []Entry{entry(1, uint64(4+i), 30)}}}))
+	}
+	if _, groups := open(t, copied); len(groups[0].Entries) < 3 {
+		t.Errorf("got %+v", groups[0])
+	}
+}
+
 func TestASoleVoterStartsAfterATornWriteWhateverItsWitnessSays(t *testing.T) {
 	for at := range witnessBytes + 1 {
 		l, _, end := soleVoter(t, 1)
@@ -113,14 +128,11 @@ func TestABadSectorIsDamageAndAShortageIsNot(t *testing.T) {
 		l.cfg.FS = refusingFS{cfg.FS, errno, []string{".log", ".checkpoint"}}
 		_, checkpointErr := l.ReadCheckpoint(5, 9)
 		cfg.FS = refusingFS{cfg.FS, errno, []string{".log"}}
-		_, groups, openErr := Open(cfg)
+		_, _, openErr := Open(cfg)
 		for what, err := range map[string]error{"Open": openErr, "Load": l.Load(5, entries), "ReadCheckpoint": checkpointErr} {
 			if err == nil || errors.Is(err, ErrDamaged) != want {
 				t.Errorf("%v: %s gave %v", errno, what, err)
 			}
-		}
-		if want && (groups[5] == nil || len(groups[5].State.Members.Voters) != 2) {
-			t.Errorf("%v: the members are not known: %+v", errno, groups)
 		}
 		if _, _, err := Open(l.cfg); err == nil || errors.Is(err, ErrDamaged) {
 			t.Errorf("%v: with no file readable, Open gave %v", errno, err)

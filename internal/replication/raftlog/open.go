@@ -31,8 +31,7 @@ type Group struct {
 // Groups is what a log holds.
 type Groups map[cluster.GroupID]*Group
 
-// Open reads a log, or creates one. It drops a torn last batch. With ErrDamaged it still returns the
-// groups as far as they can be known, for their Members alone.
+// Open reads a log, or creates one. It drops a torn last batch.
 func Open(cfg Config) (*Log, Groups, error) {
 	if err := durable.MkdirAll(cfg.FS, cfg.Dir); err != nil {
 		return nil, nil, fmt.Errorf("create %s: %w", cfg.Dir, err)
@@ -45,10 +44,10 @@ func Open(cfg Config) (*Log, Groups, error) {
 	slices.Sort(names)
 	groups := Groups{}
 	if err := l.replay(names, groups); err != nil {
-		if unreadable := l.addCheckpointMembers(names, groups); unreadable != nil && errors.Is(err, ErrDamaged) {
+		if unreadable := l.probeDisk(names); unreadable != nil && errors.Is(err, ErrDamaged) {
 			return nil, nil, unreadable
 		}
-		return nil, groups, err
+		return nil, nil, err
 	}
 	for id, g := range groups {
 		l.states[id] = new(g.State)

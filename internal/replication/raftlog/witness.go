@@ -15,9 +15,10 @@ import (
 
 // A segment that has lost its end looks like one that was never longer. A replica with peers learns from them what it
 // lacks. For one without, the witness file says how far the log was synced. It is written after each such sync, and is
-// not synced itself, so it may be behind or missing, but is never ahead.
+// not synced itself, so it may be behind or missing, but is never ahead. Its name sorts before the segments', so that
+// the same holds for a copy that tar or rsync makes of a running node.
 const (
-	witnessName  = "synced"
+	witnessName  = "0-synced"
 	witnessBytes = 3 * 8 // segment, valid bytes, checksum
 )
 
@@ -52,9 +53,9 @@ func (l *Log) hearWitness() error {
 	}
 	switch segment, valid := le.Uint64(data), int64(le.Uint64(data[8:])); {
 	case segment > l.last:
-		return damaged(l.segmentPath(segment), "the file is missing, though %s says that it was synced", l.witnessPath())
+		return damaged(l.segmentPath(segment), "the file is missing, though %s says that it was synced (deleting that accepts the loss)", l.witnessPath())
 	case segment == l.last && valid > l.valid:
-		return damaged(l.segmentPath(segment), "it has %d good bytes, though %s says that %d were synced", l.valid, l.witnessPath(), valid)
+		return damaged(l.segmentPath(segment), "it has %d good bytes, though %s says that %d were synced (deleting that accepts the loss)", l.valid, l.witnessPath(), valid)
 	}
 	return nil
 }

@@ -62,7 +62,7 @@ export async function fetchChart(question: Question, signal: AbortSignal, held?:
 }
 
 /** A question's range, at the time of an answer. */
-export function rangeAsked({ start, end }: Question, headers: Headers): Range {
+export function rangeAsked({ start, end }: Pick<Question, "start" | "end">, headers: Headers): Range {
   const fixed = (t: bigint | string) => (typeof t === "bigint" ? t : parseTime(t, "UTC", dateOf(headers) ?? now()));
   return { start: fixed(start), end: fixed(end) };
 }

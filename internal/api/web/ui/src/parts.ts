@@ -1,21 +1,22 @@
 // A panel's series over a long history may be more than one request can hold. They are then read in parts, on one snapshot.
 import { type Answer, fetchChart, fetchFigures, type Question, Refusal, rangeAsked } from "./api";
 import type { Chart } from "./compact";
-import { exactly } from "./series";
+import { exactly, type Line } from "./series";
 import { ALL_TIME } from "./time";
 
 /** More series than this are too many to draw, so the cluster's refusal stands. */
 const MOST_SERIES = 256;
 
 type Ask<T> = (series: Question["series"], listing?: Answer) => Promise<T>;
-type Scope = Pick<Question, "series" | "snapshot" | "end">;
+type Scope = Pick<Question, "series" | "snapshot" | "start" | "end">;
 
 /** Too many gaps in a series are no matter of how many series are asked for at once. */
 const isTooMuch = (error: unknown) =>
   error instanceof Refusal && error.code === "over_budget" && !error.message.startsWith("gaps:");
 
 /** Asks for all series at once, or else for halves of them, and halves of those. */
-async function inParts<T>({ series, snapshot, end }: Scope, signal: AbortSignal, ask: Ask<T>): Promise<T[]> {
+async function inParts<T>(scope: Scope, signal: AbortSignal, ask: Ask<T>): Promise<T[]> {
+  const { series, snapshot, end } = scope;
   let listing: Answer | undefined;
   const askFor = async (some: Question["series"]): Promise<T[]> => {
     try {
@@ -28,7 +29,9 @@ async function inParts<T>({ series, snapshot, end }: Scope, signal: AbortSignal,
         const until = typeof end === "bigint" ? end : ALL_TIME.end;
         const instant = { series, snapshot, start: until - 1n, end: until, method: "m4", points: 1, neighbours: true };
         listing = await fetchChart(instant, signal);
-        all = listing.lines.map(exactly);
+        const { start } = rangeAsked(scope, listing.headers);
+        const ended = (line: Line) => line.t.length === 0 && !line.after && (!line.before || line.before.t < start);
+        all = listing.lines.filter((line) => !ended(line)).map(exactly);
       }
       if (all.length < 2 || all.length > MOST_SERIES) throw error;
       const half = all.length >> 1;
@@ -53,7 +56,7 @@ export async function fetchWholeChart(question: Question, signal: AbortSignal, h
 }
 
 export async function fetchAllFigures(series: string[], answer: Answer, signal: AbortSignal) {
-  const scope = { series, snapshot: answer.snapshot, end: answer.asked.end };
+  const scope = { series, snapshot: answer.snapshot, ...answer.asked };
   const parts = await inParts(scope, signal, (some) => fetchFigures(some, answer, signal));
   return new Map(parts.flatMap((part) => [...part]));
 }

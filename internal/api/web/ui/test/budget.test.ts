@@ -24,6 +24,7 @@ before(async () => {
       repeat(540, (i) => `plant ${row(first + i)} ${began + ((first + i) * HOUR) / PER_SLICE}000000`),
     );
   }
+  await write(cluster, [`retired ${repeat(60, (id) => `s${id}=1`).join(",")} ${began - HOUR}000000`]);
   assert.equal((await fetch(`${cluster.url}/api/v1/admin/seal`, { method: "POST" })).status, 204);
 });
 
@@ -47,6 +48,12 @@ for (const settings of ["method=m4", "method=m4&gaps=1h", "method=lttb-time"]) {
     assert.equal(new Set(parts.map(({ snapshot, start, end }) => `${snapshot} ${start} ${end}`)).size, 1);
   });
 }
+
+pageTest("series that ended before the range do not count", async (page) => {
+  page.setDefaultTimeout(100_000);
+  await page.goto(`/#panel={_measurement=~"plant|retired"}&from=now-90d&method=m4`);
+  await assertWhole(page, /^200 series · 1,2[78]\d,\d00 raw points/);
+});
 
 pageTest("200 series fit over all their history", async (page) => {
   page.setDefaultTimeout(100_000);
