@@ -7,9 +7,15 @@ K1 to K39 number the faults that the project's own records showed in release 0.4
 
 | Bug | State | Also covers |
 |---|---|---|
+| [k14_removed_node_not_revoked](k14_removed_node_not_revoked.md): A removed or stolen node's secret cannot be revoked | open | K14 |
+| [k15_restarted_node_ends](k15_restarted_node_ends.md): A killed node once ended by itself when it was started again | open | K15 |
+| [k16_k37_flood_ends_in_timeouts](k16_k37_flood_ends_in_timeouts.md): Through many gateways, a flood ends in timeouts and not in early refusals | open | K16, K37 |
 | [k19_endless_loop_never_exits](k19_endless_loop_never_exits.md): A node in an endless loop never exits | open | K19 |
+| [k20_k23_k27_shared_cores](k20_k23_k27_shared_cores.md): On shared cores, growth and the soak fail requests, and load causes elections | open | K20, K23, K27 |
 | [k21_past_memory](k21_past_memory.md): A node can pass `--memory` | open | K21 |
+| [k24_k26_first_wave](k24_k26_first_wave.md): A flood can hold up a bystander, above all as it begins | open | K24, K26 |
 | [k28_export_beside_lookups](k28_export_beside_lookups.md): Large exports were broken off beside a flood of look-ups | partly fixed | K28 |
+| [k31_k32_full_size](k31_k32_full_size.md): At full size, long dashboards and steady ingest can be refused | open | K31, K32 |
 | [k33_store_hides_a_backup](k33_store_hides_a_backup.md): A prune trusts a store that keeps hiding one key | open | K33 |
 | [k36_expired_time_written_again](k36_expired_time_written_again.md): An expired time could be written again when clocks went back | partly fixed | K36 |
 | [k38_unread_damage_not_named](k38_unread_damage_not_named.md): An `unavailable` error leaves out damage that nothing has read | partly fixed | K38 |
@@ -20,12 +26,19 @@ K1 to K39 number the faults that the project's own records showed in release 0.4
 | [k8c_stale_formula](k8c_stale_formula.md): Import stores a formula's stale result | partly fixed | K8c |
 | [k8d_parquet_without_checksums](k8d_parquet_without_checksums.md): A changed value in a Parquet file without checksums goes unseen | open | K8d |
 | [k9_write_lands_after_delete](k9_write_lands_after_delete.md): A write that timed out can be stored after a later delete | open | K9 |
+| [known_k17_posts_never_catch_up](known_k17_posts_never_catch_up.md): After a pause, a crowd of posting devices may never catch up | partly fixed | K17 |
 | [known_k18_restart_beside_dead_node](known_k18_restart_beside_dead_node.md): With one node down, the restart of another stops their groups | partly fixed |  |
+| [known_k25_slow_links_get_overloaded](known_k25_slow_links_get_overloaded.md): `overloaded` where there is no overload | partly fixed | K25 |
+| [known_k29_budget_not_kept](known_k29_budget_not_kept.md): Long sums are not counted, and some refusals come after reading | open |  |
 | [known_k6_delete_id_from_old_release](known_k6_delete_id_from_old_release.md): A repeated delete erased corrections | partly fixed |  |
+| [large_packets_lost](large_packets_lost.md): A leader whose link loses large packets keeps its leads | open |  |
 | [last_number_cut](last_number_cut.md): A file that is cut inside its last number can import | partly fixed |  |
+| [late_points_pull_whole_slices](late_points_pull_whole_slices.md): Late rows made a dashboard copy whole slices, or got it refused | partly fixed | dashboard_of_400_slices_refused |
+| [many_patterns_get_unavailable](many_patterns_get_unavailable.md): A healthy cluster called many patterns unavailable | partly fixed |  |
 | [old_lone_disk_cut_off](old_lone_disk_cut_off.md): An old disk that is a whole cluster by itself is believed while no other node reaches it | open |  |
 | [prune_takes_backup_of_readonly_restore](prune_takes_backup_of_readonly_restore.md): A prune does not spare the backup of a restore that cannot write | open |  |
 | [tls_cut_answer_ends_cleanly](tls_cut_answer_ends_cleanly.md): Behind a proxy that speaks HTTP/1.0 over TLS, a cut answer ends as a clean 200 | open |  |
+| [token_after_seal_moves_raw_points](token_after_seal_moves_raw_points.md): A token from before a seal moved all the sealed points | partly fixed |  |
 | [where_integer_division](where_integer_division.md): In WHERE, / does not truncate a field that was written as an integer | open |  |
 | [whole_series_uneven_domains](whole_series_uneven_domains.md): One node can store a whole series | open | K30 |
 
@@ -47,6 +60,7 @@ K1 to K39 number the faults that the project's own records showed in release 0.4
 | [export_restarts_from_zero](export_restarts_from_zero.md): The Go client could not always resume an export | fixed | export_slow_consumer |
 | [false_deadlock](false_deadlock.md): A node that made progress exited as deadlocked | fixed |  |
 | [fill_zero_silent_field](fill_zero_silent_field.md): Statements that differed from InfluxDB's without a word | fixed | where_cast_ignored, nested_transformations_look_back, top_by_field_shows_null, distinct_desc_other_values, difference_of_lowest_values |
+| [first_node_damage_refused](first_node_damage_refused.md): The first node of a cluster that grew refused to start over a damaged log | fixed | new (also in 0.4.0) |
 | [full_node_never_freed](full_node_never_freed.md): Adding nodes never freed a full one | fixed |  |
 | [go_abandoned_attempt_undoes_delete](go_abandoned_attempt_undoes_delete.md): A write that had failed over undid a later delete | fixed |  |
 | [go_label_splits](go_label_splits.md): A name that was not UTF-8 named another series | fixed |  |
@@ -65,6 +79,7 @@ K1 to K39 number the faults that the project's own records showed in release 0.4
 | [k29c_page_over_budget](k29c_page_over_budget.md): The page refused 200 series over a long range | fixed | K29c |
 | [k8a_cut_csv_export](k8a_cut_csv_export.md): Exports that were cut or damaged imported, and sound ones did not | fixed | parquet_export_many_labels |
 | [known_k11_influxql_grid_drops_ends](known_k11_influxql_grid_drops_ends.md): InfluxQL's grid samples left out the first and last points | fixed |  |
+| [known_k13_flood_under_many_names](known_k13_flood_under_many_names.md): One flooder under many names counted as a crowd | fixed | K13 |
 | [known_k1_remove_takes_last_copy](known_k1_remove_takes_last_copy.md): A removal or a move gave up the last sound copy | fixed | known_k5_remove_in_upgrade_loses_slices, K1, K5 |
 | [known_k2_ready_over_damage](known_k2_ready_over_damage.md): A node was ready over damaged, unsynced or missing data | fixed | K2, K3 |
 | [known_k34_write_token_signs_for_any_endpoint](known_k34_write_token_signs_for_any_endpoint.md): A request could send a node's S3 credentials anywhere | fixed |  |
@@ -72,9 +87,11 @@ K1 to K39 number the faults that the project's own records showed in release 0.4
 | [known_k4_upgrade_expires](known_k4_upgrade_expires.md): An upgrade expired stored points | fixed |  |
 | [leftover_slices_count_as_copies](leftover_slices_count_as_copies.md): A file of another cluster was confirmed in place of a new slice | fixed |  |
 | [lone_clock_second_jump](lone_clock_second_jump.md): A lone clock that had been ahead was followed on its next jump | fixed |  |
+| [lone_live_copy_refused](lone_live_copy_refused.md): A lone node refused a copy that was made while it took writes | fixed | new (caused by the fix of K7) |
 | [nested_difference_invents_zero](nested_difference_invents_zero.md): Two of this round's InfluxQL fixes gave wrong first rows | fixed | wildcard_misses_look_back |
 | [numbers_dropped_as_text](numbers_dropped_as_text.md): Import left out cells with digits, and exited with 0 | fixed | unsplit_rows_dropped, open_quote_hides_rows, quoted_word_swallows_cells |
 | [old_disk_of_first_node](old_disk_of_first_node.md): A disk from when the cluster had one node overruled the other two | fixed |  |
+| [over_budget_advice_does_not_fit](over_budget_advice_does_not_fit.md): What a 422 said would fit did not | fixed |  |
 | [override_keeps_old_cut](override_keeps_old_cut.md): An override kept the old cut of a group that missed its last survey | fixed |  |
 | [override_lost_node_wakes](override_lost_node_wakes.md): An override left the old membership able to commit beside its heir | fixed | two_overrides, override_restarts_healthy_group, override_restarts_sound_group |
 | [page_1_edges](page_1_edges.md): The page hid a spike at the edge of its range, and drew one from outside it | fixed | page_1, page_2 |
@@ -82,11 +99,13 @@ K1 to K39 number the faults that the project's own records showed in release 0.4
 | [page_4_singling_out](page_4_singling_out.md): The page lost track of the series that was singled out | fixed | page_4, page_5, page_6 |
 | [page_8_small_faults](page_8_small_faults.md): Old figures, the wrong selector, and other small faults of the page | fixed | page_8, page_10, page_11 |
 | [page_cache_test_flake](page_cache_test_flake.md): A test of the page cache failed now and then | fixed |  |
+| [page_parts_count_retired_series](page_parts_count_retired_series.md): A panel counted series that ended before its range against its limit | fixed | new (a gap in the fix of K29c) |
 | [paired_times_drift](paired_times_drift.md): Import settled the time from the first rows and from headings alone | fixed | paired_times_first_wins, hour_read_as_year, decimal_hours_read_as_minutes, number_read_as_unix_time, value_taken_for_time_part |
 | [paired_times_under_extreme_word](paired_times_under_extreme_word.md): Two words in headings still let a doubtful file in | fixed | slot_devices_merged |
 | [pattern_stops_writes](pattern_stops_writes.md): One chart request stopped all writes | fixed | lookup_overlap |
 | [preview_slow_clock_node_down](preview_slow_clock_node_down.md): The new count of a retention change could be too low | fixed | lone_clock_preview_counts_nothing |
 | [prune_within_fast_clock](prune_within_fast_clock.md): One fast clock made a prune drop all earlier backups | fixed |  |
+| [read_blip_condemns_all_slices](read_blip_condemns_all_slices.md): A second of read errors made a node condemn half of its sound slices | fixed | new (caused by the fix that checks all copies after one is found damaged) |
 | [recheck_after_overlap](recheck_after_overlap.md): `--recheck` missed the files of a backup that overlapped another | fixed |  |
 | [regex_group_matches_other_series](regex_group_matches_other_series.md): Patterns picked other series than RE2 does | fixed | regex_any_case_list_drops_umlauts, regex_group_retention_skips_preview |
 | [remove_dead_node_hangs](remove_dead_node_hangs.md): Removals and repairs waited for moves that could not end | fixed | remove_dead_node_never_ends, remove_dead_node_stops_splits, dead_joiner_cannot_be_removed, unreachable_joiner_blocks_repair, stalled_disk_blocks_removals |

@@ -12,7 +12,7 @@ A tester (a model) whose part was the page found these, the first in a real file
 | With the look around refused, an outage was joined and nothing was said | The error only set off a retry, and the line's two points were taken for its pace | The panel says so, and a line with no pace is broken at every gap |
 
 Giving the new limit the old rule's chance of a false outage, e^-10, would still have joined the lidar over 6 hours. It has e^-4, since a false break misleads less than a false line.
-The API's `"gaps": "auto"` keeps its rule, which is about one answer's points, and which a test holds `outages.ts` to.
+The API's `"gaps": "auto"` had the same fault, and got the same rule later. A test holds the page's copy to it.
 
 **Test.** The first three tests of `misleading.test.ts`, which failed before.
 

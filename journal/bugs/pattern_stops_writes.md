@@ -15,4 +15,4 @@ Covers: pattern_stops_writes, lookup_overlap
 
 **Cost.** A closure for each read, and a look at the clock before each pattern.
 
-**What went wrong.** Such requests now harm nobody else, but still end as `unavailable` when their time is up: see many_patterns_get_unavailable.
+**What went wrong.** After this fix such requests harmed nobody else, but ended as `unavailable`. many_patterns_get_unavailable has what followed.

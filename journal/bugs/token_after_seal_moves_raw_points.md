@@ -9,7 +9,7 @@ Covers: token_after_seal_moves_raw_points
 
 **Cause.** The replica rebuilt the snapshot's head by fetching each of the seal's runs, in every round.
 
-**Fix.** The plan names the run itself, with holes over the points that came after the snapshot. The replica knows their ranks, and finds times for them by asking a holder for ranks (`state/keptruns.go`). If the runs' price would get the query refused, it is planned the old way. An older replica would meet the points twice and take the slice for damaged, so this waits for cluster version 5.
+**Fix.** The plan names the run itself, with holes over the points that came after the snapshot. The replica knows their ranks, and finds times for them by asking a holder for ranks (`state/keptruns.go`). If the runs' price would get the query refused, it is planned the old way. An older replica would meet the points twice and take the slice for damaged, so this waits for cluster version 4.
 
 **Tests.** `TestATokenFromBeforeASealMovesNoRawPoints`, `TestATokenFromBeforeASealSeesKeptAndFetchedRunsOnce`, `TestASealDoesNotGetATokenRefused`, `TestAKeptRunShowsExactlyItsVisiblePoints`, and the state's model test. The script passes.
 

@@ -21,6 +21,8 @@ import (
 const (
 	checkWidth = 4
 	checkRetry = time.Second
+	// longestOutage is how long after one copy's read error the whole disk may be failing, and yet come back.
+	longestOutage = 30 * time.Second
 	// checkBytesPerSecond is above the budget's own rate, since a check uses no link.
 	checkBytesPerSecond = 1 << 30
 	leastCheckRead      = 4 << 10
@@ -149,6 +151,9 @@ func (s *Store) verify(ctx context.Context, c *localCopy, why occasion) error {
 	if moot() {
 		return nil
 	}
+	if why == inQueue && durable.Unreadable(err) && began < s.outageTil {
+		return err
+	}
 	switch {
 	case damaged && !c.damaged:
 		c.uncache()
@@ -167,6 +172,9 @@ func (s *Store) verify(ctx context.Context, c *localCopy, why occasion) error {
 	}
 	c.damaged, c.checked, c.checkedAt = damaged, true, began
 	if damaged && wasTrusted {
+		if err != nil {
+			s.outageTil = s.cfg.Runtime.Now() + longestOutage
+		}
 		s.doubtAll()
 	}
 	return nil

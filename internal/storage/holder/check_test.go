@@ -190,3 +190,34 @@ func TestOneDamagedCopyHasAllChecked(t *testing.T) {
 		t.Errorf("the other rotten copy counts as sound: %v; the sound one: %v", s.Has(other.ID), s.Has(sound.ID))
 	}
 }
+
+// outageFS opens nothing while it is out.
+type outageFS struct {
+	vfs.FS
+	out     atomic.Bool
+	refused atomic.Int32
+}
+
+func (f *outageFS) Open(name string, opts ...vfs.OpenOption) (vfs.File, error) {
+	if f.out.Load() {
+		f.refused.Add(1)
+		return nil, syscall.EIO
+	}
+	return f.FS.Open(name, opts...)
+}
+
+func TestAShortOutageCondemnsOnlyTheCopyThatWasRead(t *testing.T) {
+	c := newTestCluster(t)
+	met, other, fs := c.mustBuild(t, 1, 0, 1), c.mustBuild(t, 2, 0, 2), &outageFS{FS: vfs.Default}
+	s := c.reopen(t, 1, fs)
+	s.cfg.Runtime.Go(func() { s.runChecks(t.Context()) })
+	await(t, "the first checks", func() bool { return s.Unchecked() == 0 })
+	fs.out.Store(true)
+	s.Doubt(&met)
+	await(t, "a try of the other copy", func() bool { return fs.refused.Load() > 1 })
+	fs.out.Store(false)
+	await(t, "the checks", func() bool { return s.Unchecked() == 0 })
+	if !s.Has(other.ID) || s.Findings() != 1 {
+		t.Errorf("%d copies were found damaged", s.Findings())
+	}
+}

@@ -70,6 +70,7 @@ type Store struct {
 
 	queue     []*localCopy // to be checked
 	unchecked int
+	outageTil time.Duration // until then, a read error in the queue proves nothing
 
 	unfetched    map[cluster.FileID]failures // forgotten at unfetchedTil
 	unfetchedTil time.Duration
