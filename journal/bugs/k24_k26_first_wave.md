@@ -12,6 +12,6 @@ Covers: K24, K26
 **Fix.** None was tried. A price for each group would narrow the first wave, but bundles make a group cheap where writes are many, so it needs measuring.
 
 **Tests.** `TestAFloodsFirstWaveHoldsUpNoBystander` is expected to fail, and was seen to. Two other simulated floods held up no bystander: writes whose points were 400 times as costly as they seemed, and a load that crept past the capacity. That points at messages, and not at points.
-`TestLargeOverloadsHoldUpNoBystander`, behind the tag `large` (docs/history-check.md), repeats the real overloads. It was never run.
+`TestLargeOverloadsHoldUpNoBystander`, behind the tag `large` (docs/history-check.md), repeats the real overloads. It was run once, on a busy host, and its first seed failed: a dashboard took 1.3 s in `write-flood`.
 
 **Cost.** None.

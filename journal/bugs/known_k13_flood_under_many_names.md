@@ -1,6 +1,6 @@
 # One flooder under many names counted as a crowd
 
-State: fixed
+State: partly fixed
 Covers: known_k13_flood_under_many_names, K13
 
 **Found by** the project's records (K13), and shown on real nodes by a tester, a model, whose part was limits.
@@ -12,6 +12,8 @@ Covers: known_k13_flood_under_many_names, K13
 **Fix.** Addresses share first, and the names at an address second. A client is modest by its address or by its name, and the first outranks the second, as a flood can make most of its own names look modest. Lines at the gateway, and turns on cores and disks, go to the address that holds least. While another address has asked in the last 2 to 4 s, all names at one address may hold three quarters of the memory for queries, and of that for bodies.
 
 **Tests.** `TestNoChoiceOfNamesHoldsUpABystander`, which also has two users behind one proxy, `TestGateServesTheAddressThatHoldsLeast` and `TestManyNamesLeaveMemoryForOtherAddresses`.
+
+**Not settled.** The tester's script refused none of the bystander's dashboards in five runs, where the old build refused 5 of 8. But it still fails, as a fifth to three fifths of them took over 1 s. The host was very busy, and the control under one name was late too, with either build. So this may be only K24, whose expected failures are in k24_k26_first_wave.md. It needs a run on a quiet host. Runs within a minute of each other use up the host's ports, and then prove nothing.
 
 **Cost.** Users behind one proxy then have only that much. A bystander's first request may have to wait until some of a flood's have ended. Each request looks up its address in a few more maps.
 
