@@ -12,7 +12,7 @@ import (
 
 var (
 	bugState        = regexp.MustCompile(`(?m)^State: (fixed|partly fixed|open)$`)
-	expectedFailure = regexp.MustCompile(`knownbug\.Expect\(\w+, "(\w+)"`)
+	expectedFailure = regexp.MustCompile(`\b(?:knownbug\.Expect|expectBug)\(\w+, "(\w+)"`)
 )
 
 // expectedFailures returns the bugs that some test is expected to show.

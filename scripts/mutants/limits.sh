@@ -1,6 +1,6 @@
 # shellcheck shell=bash
 mutant reader-progress net/socket/reader.go 'if p.bytes >= pace.Bytes {' 'if false {' ./internal/net/socket -run CutOffOnly
-mutant spool-descriptors net/socket/places.go 'if p.Taken() >= most {' 'if false {' ./internal/net/socket -run FilesOfRequests
+mutant spool-descriptors net/socket/places.go 'if atWork >= most {' 'if atWork < 0 {' ./internal/net/socket -run FilesOfRequests
 mutant spool-room api/spool.go 'most = min(most, s.SpoolRoom())' '' ./internal/api -run LeavesTheDisk
 mutant spool-memory api/spool.go 'pieceBytes, s.MemoryBytes/2)' 'pieceBytes, s.MemoryBytes*64)' ./internal/api -run SlowReadersHave
 mutant spool-bug api/send.go 'defer o.server.contain(&o.broken)' '' ./internal/api -run BugWhileSpooling

@@ -2,7 +2,9 @@ package socket
 
 import (
 	"context"
+	"crypto/tls"
 	"errors"
+	"io"
 	"net"
 	"net/http"
 	"os"
@@ -41,7 +43,9 @@ func Limit(web *http.Server, l net.Listener, limits Limits) net.Listener {
 	web.Protocols = new(http.Protocols)
 	web.Protocols.SetHTTP1(true)
 	web.ConnContext = func(ctx context.Context, c net.Conn) context.Context {
-		return context.WithValue(ctx, connKey{}, countedOf(c))
+		own := countedOf(c)
+		_, own.secure = c.(*tls.Conn)
+		return context.WithValue(ctx, connKey{}, own)
 	}
 	web.ConnState = func(c net.Conn, state http.ConnState) {
 		if state == http.StateIdle {
@@ -54,6 +58,10 @@ func Limit(web *http.Server, l net.Listener, limits Limits) net.Listener {
 		c.serve(r)
 		if limit.places.Taken() > limits.Kept {
 			w.Header().Set("Connection", "close")
+		}
+		if r.ContentLength != 0 {
+			r = new(*r) // net/http looks at the type of its own request's body
+			r.Body = awaitedBody{r.Body, c.place}
 		}
 		if r.ProtoAtLeast(1, 1) {
 			handler.ServeHTTP(w, r)
@@ -93,6 +101,21 @@ type counted struct {
 	charged  atomic.Bool  // the listener's headers may have some of them
 	pace     atomic.Pointer[Pace]
 	progress progress
+	secure   bool
+	records  records // if secure
+}
+
+// awaitedBody has its connection count as waiting during each read, so stalled senders cannot keep others out.
+type awaitedBody struct {
+	io.ReadCloser
+
+	place *Place
+}
+
+func (b awaitedBody) Read(p []byte) (int, error) {
+	b.place.Wait()
+	defer b.place.Work()
+	return b.ReadCloser.Read(p)
 }
 
 func countedOf(c net.Conn) *counted {
@@ -126,18 +149,30 @@ func (c *counted) releaseHeader() {
 
 func (c *counted) Read(p []byte) (int, error) {
 	if c.serving.Load() {
-		return c.Conn.Read(p)
+		n, err := c.receive(p)
+		if n > 0 && c.records.partial > 0 {
+			c.place.Renew() // the body's reader sees nothing until the record is whole
+		}
+		return n, err
 	}
 	// Only a further read shows that the earlier bytes were all header.
-	if header := c.header.Load(); header > freeHeaderBytes {
+	if header := c.header.Load() - int64(c.records.partial); header > freeHeaderBytes {
 		c.charged.Store(true)
 		c.listener.headers.hold(c, header)
 	}
-	n, err := c.Conn.Read(p)
+	n, err := c.receive(p)
 	c.header.Add(int64(n))
 	if errors.Is(err, os.ErrDeadlineExceeded) && !c.serving.Load() {
 		// net/http would take half a line for a malformed one, and senders drop a batch that gets its 400.
 		_ = c.Close()
+	}
+	return n, err
+}
+
+func (c *counted) receive(p []byte) (int, error) {
+	n, err := c.Conn.Read(p)
+	if c.secure {
+		c.records.follow(p[:n])
 	}
 	return n, err
 }

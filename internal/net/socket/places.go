@@ -52,9 +52,12 @@ func (p *Places) Take(conn io.Closer, stop <-chan struct{}) *Place {
 	}
 }
 
-// borrow returns a place that is at work, or nil if so many are taken.
+// borrow returns a place that is at work, or nil if so many are, or if none is free.
 func (p *Places) borrow(most int) *Place {
-	if p.Taken() >= most {
+	p.mu.Lock()
+	atWork := p.Taken() - p.waiting.Len()
+	p.mu.Unlock()
+	if atWork >= most {
 		return nil
 	}
 	select {
@@ -93,6 +96,16 @@ func (p *Place) Wait() {
 	defer p.places.mu.Unlock()
 	if p.unlist(); !p.freed {
 		p.listed, p.since = p.places.waiting.PushBack(p), time.Now()
+	}
+}
+
+// Renew starts a wait anew, as the peer has made progress. A connection that is at work stays so.
+func (p *Place) Renew() {
+	p.places.mu.Lock()
+	defer p.places.mu.Unlock()
+	if p.listed != nil {
+		p.places.waiting.MoveToBack(p.listed)
+		p.since = time.Now()
 	}
 }
 

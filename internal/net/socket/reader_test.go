@@ -71,3 +71,16 @@ func TestFilesOfRequestsCountAsConnections(t *testing.T) {
 		sayOK(w, r)
 	}, 0, false)(lastRequest))
 }
+
+func TestIdleConnectionsLeaveRoomForFiles(t *testing.T) {
+	dial := serve(t, Limits{Open: 8, Kept: 4, HeaderBytes: 1 << 20}, func(w http.ResponseWriter, r *http.Request) {
+		if free := BorrowDescriptor(r.Context()); free != nil {
+			free()
+			sayOK(w, r)
+		}
+	}, 0, false)
+	for range 4 {
+		dial("")
+	}
+	wantAnswer(t, dial(lastRequest))
+}

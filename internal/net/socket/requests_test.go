@@ -10,6 +10,7 @@ import (
 	"net/http"
 	"net/http/httptest"
 	"os"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -103,6 +104,71 @@ func TestSilentConnectionsGiveWayAndBusyOnesDoNot(t *testing.T) {
 	wantSilentClose(t, silent)
 	close(finish)
 	wantAnswer(t, busy)
+}
+
+func TestAStalledBodyGivesWayAndOneThatWasReadDoesNot(t *testing.T) {
+	began, finish := make(chan struct{}, 3), make(chan struct{})
+	defer close(finish)
+	dial := serve(t, Limits{Open: 2, Kept: 2, Grace: time.Second}, func(w http.ResponseWriter, r *http.Request) {
+		if r.URL.Path == "/stalled" {
+			began <- struct{}{}
+		}
+		if _, err := io.Copy(io.Discard, r.Body); err == nil && r.URL.Path == "/slow" {
+			began <- struct{}{}
+			<-finish
+		}
+		sayOK(w, r)
+	}, time.Hour, false)
+	const post = " HTTP/1.1\r\nHost: a\r\nConnection: close\r\nContent-Length: 2\r\n\r\n"
+	busy := dial("POST /slow" + post + "ab")
+	<-began
+	stalled := dial("POST /stalled" + post + "a")
+	<-began
+	wantAnswer(t, dial(lastRequest))
+	wantSilentClose(t, stalled)
+	finish <- struct{}{}
+	wantAnswer(t, busy)
+}
+
+// halting sends large writes in three parts, with pauses.
+type halting struct{ net.Conn }
+
+func (h halting) Write(p []byte) (n int, err error) {
+	for part := range slices.Chunk(p, 6<<10) {
+		if n > 0 {
+			time.Sleep(50 * time.Millisecond)
+		}
+		if _, err := h.Conn.Write(part); err != nil {
+			return n, err
+		}
+		n += len(part)
+	}
+	return n, nil
+}
+
+func TestABodyInItsHeadersTLSRecordIsNoHeader(t *testing.T) {
+	limits := roomy
+	limits.HeaderBytes = 2 << 10
+	web := httptest.NewUnstartedServer(http.HandlerFunc(sayOK))
+	web.Listener = Limit(web.Config, web.Listener, limits)
+	web.StartTLS()
+	defer web.Close()
+	config := web.Client().Transport.(*http.Transport).TLSClientConfig.Clone()
+	config.ServerName, config.DynamicRecordSizingDisabled = "example.com", true
+	send := func(request string) net.Conn {
+		raw, err := net.Dial("tcp", web.Listener.Addr().String())
+		if err != nil {
+			t.Fatal(err)
+		}
+		c := tls.Client(halting{raw}, config)
+		t.Cleanup(func() { _ = c.Close() })
+		_ = c.SetDeadline(time.Now().Add(patience))
+		_, _ = io.WriteString(c, request) // the server may close first
+		return c
+	}
+	filler := strings.Repeat("a", 15_000)
+	wantAnswer(t, send("POST / HTTP/1.1\r\nHost: a\r\nConnection: close\r\nContent-Length: 15000\r\n\r\n"+filler))
+	wantSilentClose(t, send("GET / HTTP/1.1\r\nA: "+filler))
 }
 
 func TestACutAnswerFailsOverHTTP10(t *testing.T) {

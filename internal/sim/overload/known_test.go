@@ -10,8 +10,8 @@ import (
 	"github.com/shardline/shardline/internal/base/knownbug"
 )
 
-// expect runs a case that shows an open bug, which it returns.
-func expect(t *testing.T, bug string, machines, groups int, show func(*rig) error) {
+// expectBug runs a case that shows an open bug, which it returns.
+func expectBug(t *testing.T, bug string, machines, groups int, show func(*rig) error) {
 	t.Parallel()
 	var broken error
 	if err := simulateOn(1, machines, groups, func(r *rig) { broken = show(r) }).Err; err != nil {
@@ -50,7 +50,7 @@ func (o outcome) overloaded() bool { return strings.Contains(o.text, `"code":"ov
 
 // Messages are most of the work, and each gateway sees little of the flood.
 func TestAFloodThroughManyGatewaysIsRefusedEarly(t *testing.T) {
-	expect(t, "k16_k37_flood_ends_in_timeouts", 12, 12, func(r *rig) error {
+	expectBug(t, "k16_k37_flood_ends_in_timeouts", 12, 12, func(r *rig) error {
 		r.loadHistory()
 		for _, c := range r.cores {
 			c.Message = 20 * time.Millisecond
@@ -64,7 +64,7 @@ func TestAFloodThroughManyGatewaysIsRefusedEarly(t *testing.T) {
 
 // Each write of the flood has few points, but goes to every group. Messages are most of the work.
 func TestAFloodsFirstWaveHoldsUpNoBystander(t *testing.T) {
-	expect(t, "k24_k26_first_wave", 12, 24, func(r *rig) error {
+	expectBug(t, "k24_k26_first_wave", 12, 24, func(r *rig) error {
 		for _, c := range r.cores {
 			c.Message = 8 * time.Millisecond
 		}
@@ -78,7 +78,7 @@ func TestAFloodsFirstWaveHoldsUpNoBystander(t *testing.T) {
 
 // All nodes share a disk that has become slow. Each sync takes as long, however few writes there are.
 func TestSlowSyncsAreNoOverload(t *testing.T) {
-	expect(t, "known_k25_slow_links_get_overloaded", 3, 3, func(r *rig) error {
+	expectBug(t, "known_k25_slow_links_get_overloaded", 3, 3, func(r *rig) error {
 		next := agentWrites(1000)
 		r.gateways = r.gateways[:1]
 		r.Must(r.send(10*time.Second, 8, next).failures())

@@ -38,7 +38,7 @@ func (n narrow) Send(to cluster.NodeID, lane string, message []byte) {
 }
 
 func TestALeaderThatLosesLargePacketsGivesWay(t *testing.T) {
-	expect(t, "large_packets_lost", nodes, nodes, func(r *rig) error {
+	expectBug(t, "large_packets_lost", nodes, nodes, func(r *rig) error {
 		sent := 0
 		next := func() request {
 			var body strings.Builder

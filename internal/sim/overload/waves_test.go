@@ -85,5 +85,5 @@ func TestACrowdOfRefusalsLetsWritesThrough(t *testing.T) {
 	if err := simulateOn(1, 3, 3, func(r *rig) { r.Must(r.keepPosting(0)) }).Err; err != nil {
 		t.Fatal("with no pause: ", err)
 	}
-	expect(t, "known_k17_posts_never_catch_up", 3, 3, func(r *rig) error { return r.keepPosting(5 * time.Second) })
+	expectBug(t, "known_k17_posts_never_catch_up", 3, 3, func(r *rig) error { return r.keepPosting(5 * time.Second) })
 }

@@ -91,10 +91,10 @@ const steadyGain = 100
 
 // limit returns the wall clock's time, less what it has jumped ahead.
 func (c *steadyClock) limit(wall int64, rt sched.Runtime, logged []state.Rule) int64 {
-	reached := int64(math.MinInt64)
+	reached := int64(math.MinInt64) // by every rule; a long one's cut-off stays ahead when the short ones' come back
 	for _, rule := range logged {
-		if rule.KeepFrom != math.MinInt64 {
-			reached = max(reached, rule.KeepFrom+rule.KeepNanos)
+		if at := rule.KeepFrom + rule.KeepNanos; rule.KeepFrom != math.MinInt64 && (reached == math.MinInt64 || at < reached) {
+			reached = at
 		}
 	}
 	c.mu.Lock()

@@ -8,6 +8,7 @@ import (
 
 	"github.com/shardline/shardline/internal/api/admin"
 	"github.com/shardline/shardline/internal/base/knownbug"
+	"github.com/shardline/shardline/internal/model/cluster"
 )
 
 const year = 365 * 24 * time.Hour
@@ -46,6 +47,23 @@ func TestALoneClockThatWasAheadBeforeIsNotFollowedAgain(t *testing.T) {
 		r.require(r.pointsLeft() == 1, "the point has gone before its hour")
 		r.process.Sleep(52 * time.Minute)
 		r.require(r.pointsLeft() == 0, "the point has outlived its hour")
+	})
+}
+
+func TestALongRuleDoesNotKeepALoneClockAhead(t *testing.T) {
+	onOneNode(t, func(r *rig) {
+		r.process.Skew = year
+		r.must(r.Control.Edit(context.Background(), func(t *cluster.Topology) error {
+			t.Retention = []cluster.RetentionRule{{KeepNanos: int64(time.Hour)}, {Selector: "energy", KeepNanos: int64(5 * year)}}
+			return nil
+		}))
+		r.process.Sleep(2 * time.Minute)
+		r.process.Skew = 0
+		r.process.Sleep(3 * time.Minute)
+		r.store(line{"a", 1, r.now()})
+		r.process.Skew = year
+		r.process.Sleep(10 * time.Minute)
+		r.require(r.pointsLeft() == 1, "the point has gone before its hour")
 	})
 }
 
