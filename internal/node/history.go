@@ -8,7 +8,6 @@ import (
 
 	"github.com/shardline/shardline/internal/base/sched"
 	"github.com/shardline/shardline/internal/model/cluster"
-	"github.com/shardline/shardline/internal/net/rpc"
 	"github.com/shardline/shardline/internal/replication/consensus"
 )
 
@@ -23,9 +22,10 @@ const (
 // outlook is what a node knows of how old its topology is. A sole voter has no peer to tell it that its disk is old, so it
 // goes by this.
 type outlook struct {
-	listenUntil atomic.Int64  // a time.Duration
-	highest     atomic.Uint32 // the greatest ID of a node that has called
-	noted       atomic.Uint32 // the same, once that has been acted on
+	listenUntil atomic.Int64                // a time.Duration
+	inherited   atomic.Bool                 // an override has restarted the control group here since the node opened, so its disk is not old
+	called      sched.Signal                // by a new stranger
+	strangers   map[cluster.NodeID]stranger // under Node.mu
 }
 
 // unsure is consensus.Config.Unsure.
@@ -33,7 +33,7 @@ func (n *Node) unsure(group cluster.GroupID) bool {
 	n.mu.Lock()
 	followed := n.followed
 	n.mu.Unlock()
-	if t := n.Control.Topology(); followed < t.Version || int(n.outlook.highest.Load()) > len(t.Nodes) {
+	if t := n.Control.Topology(); followed < t.Version || len(n.witnesses()) > 0 {
 		return true
 	}
 	if group == cluster.ControlGroup {
@@ -42,48 +42,10 @@ func (n *Node) unsure(group cluster.GroupID) bool {
 	return !n.Control.InContact() || n.Host.Status(cluster.ControlGroup).Unproven
 }
 
-// noteCaller runs before each call and message is handled. A node that the topology lacks shows that it is old.
-func (n *Node) noteCaller(from cluster.NodeID) {
-	if uint32(from) <= n.outlook.noted.Load() {
-		return
-	}
-	raise(&n.outlook.highest, uint32(from))
-	if n.opened.Load() && int(from) > len(n.Control.Topology().Nodes) && n.rulesAlone() {
-		n.Host.Doubt()
-	}
-	raise(&n.outlook.noted, uint32(from))
-}
-
-func raise(v *atomic.Uint32, to uint32) {
-	for old := v.Load(); old < to && !v.CompareAndSwap(old, to); {
-		old = v.Load()
-	}
-}
-
 // rulesAlone reports whether no topology can be committed but by this node.
 func (n *Node) rulesAlone() bool {
 	voters := n.Host.Status(cluster.ControlGroup).Voters
 	return len(voters) == 1 && voters[0] == n.cfg.Net.Self()
-}
-
-// attentive is a network that tells a node who calls it.
-type attentive struct {
-	rpc.Network
-	note func(from cluster.NodeID)
-}
-
-func (a attentive) Handle(method string, h rpc.Handler) {
-	a.Network.Handle(method, func(ctx context.Context, from cluster.NodeID, request []byte) ([]byte, error) {
-		a.note(from)
-		return h(ctx, from, request)
-	})
-}
-
-func (a attentive) Receive(lane string, f func(cluster.NodeID, []byte)) {
-	a.Network.Receive(lane, func(from cluster.NodeID, message []byte) {
-		a.note(from)
-		f(from, message)
-	})
 }
 
 // checkTopologies doubts a node that rules alone, and yet learns a topology that it has not committed, until ctx ends.

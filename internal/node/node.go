@@ -135,6 +135,7 @@ func Open(cfg Config) (*Node, error) {
 		return nil, err
 	}
 	n := &Node{changing: sched.NewSemaphore(1), overseeing: sched.NewSemaphore(1)}
+	n.outlook.called, n.outlook.strangers = sched.NewSignal(), map[cluster.NodeID]stranger{}
 	cfg.Net = attentive{cfg.Net, n.noteCaller}
 	n.cfg = cfg
 	n.Turns = gate.NewCores(cfg.Runtime, cmp.Or(cfg.Cores, runtime.GOMAXPROCS(0)))
@@ -307,7 +308,7 @@ func (n *Node) Run(ctx context.Context) error {
 	parts := []func(context.Context) error{
 		n.Host.Run, n.followTopology, endless(n.Control.Run), endless(n.service.Run), endless(n.Store.Run), endless(n.Home.Run),
 		endless(n.Repair.Run), endless(n.Repair.Balance), endless(n.Space.Run), endless(n.Sides.Run), endless(n.Query.Run),
-		endless(n.checkTopologies), endless(n.checkCuts), endless(n.watchStanding),
+		endless(n.checkTopologies), endless(n.checkStrangers), endless(n.checkCuts), endless(n.watchStanding),
 	}
 	return sched.Each(n.cfg.Runtime, len(parts), len(parts), func(i int) error {
 		err := parts[i](running)

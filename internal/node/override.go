@@ -40,7 +40,8 @@ func (n *Node) Override(ctx context.Context, req admin.Override) (*admin.Overrid
 
 // overseer returns the first member that is not named and can run an override.
 func (n *Node) overseer(ctx context.Context, lost []string) cluster.NodeID {
-	for _, m := range n.Control.Topology().Nodes[:n.cfg.Net.Self()-1] {
+	members := n.Control.Topology().Nodes
+	for _, m := range members[:min(len(members), int(n.cfg.Net.Self())-1)] {
 		if m.State == cluster.Removed || m.State == cluster.Dead || slices.Contains(lost, m.Name) {
 			continue
 		}

@@ -17,10 +17,13 @@ import (
 func (n *Node) followTopology(ctx context.Context) error {
 	for {
 		t, changed := n.Control.Watch()
-		if err := n.follow(ctx, t); err != nil {
-			return err
+		forgotten := int(n.cfg.Net.Self()) > len(t.Nodes) // by an override; it keeps its data
+		if !forgotten {
+			if err := n.follow(ctx, t); err != nil {
+				return err
+			}
 		}
-		if t.Node(n.cfg.Net.Self()).State == cluster.Removed {
+		if forgotten || t.Node(n.cfg.Net.Self()).State == cluster.Removed {
 			_ = sched.Sleep(ctx, n.cfg.Runtime, StopGrace)
 			return ErrRemoved
 		}

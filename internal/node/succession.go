@@ -152,6 +152,9 @@ func (n *Node) revive(ctx context.Context, r *revival) (*rpc.Empty, error) {
 	group, succession := r.Ballot.Group, consensus.Succession{Term: r.Ballot.Term, Lost: r.Lost}
 	if group == cluster.ControlGroup {
 		err = n.service.Override(ctx, succession, &control.Recovery{Topology: &r.Topology, Cut: r.Cut, Lost: r.Abandoned})
+		if err == nil {
+			n.outlook.inherited.Store(true)
+		}
 	} else {
 		succession.MinIndex = r.Cut[group]
 		err = n.Host.Override(ctx, group, succession)

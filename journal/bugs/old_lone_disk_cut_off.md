@@ -5,7 +5,7 @@ Covers: old_lone_disk_cut_off
 
 **Found by** the fixer of [old_disk_of_first_node](old_disk_of_first_node.md), a model, as what that fix leaves.
 
-**How it shows.** A node gets back a directory from when it was the only voter. All other nodes are down or cut off from it, and its seeds name only itself, or the copy already lists other members,
+**How it shows.** A node gets back a directory from when it was the only voter. All other nodes are down or cut off from it, or it has no replicas and the control group has no leader to call it. Also, its seeds name only itself, or the copy already lists other members,
 as one from just after an override does. After 1.5 s it is ready. It serves old data, and the writes that it takes are lost when the others reach it. It then logs that, and catches up.
 Old copies of all three nodes of a group, started together where no present member reaches them, are the same case.
 

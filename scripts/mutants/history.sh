@@ -11,7 +11,7 @@ mutant override-old-cut node/override.go 'return fmt.Errorf("%w; run the overrid
 mutant override-unfinished node/override.go 'n.finishOverride(ctx, cut))' '"")' $whole -run InterruptedOverride
 mutant override-shun replication/consensus/override.go 'if now >= r.shunUntil {' 'if true {' $raft -run HeirGives
 mutant lone-listens node/node.go 'Now() + listenFor)' 'Now())' $whole -run FirstNodeGetsBack
-mutant lone-stranger node/history.go ' || int(n.outlook.highest.Load()) > len(t.Nodes)' '' $whole -run FirstNode
+mutant lone-stranger node/history.go ' || len(n.witnesses()) > 0' '' $whole -run FirstNode
 mutant lone-doubt replication/consensus/history.go 'if !r.silent && r.store.report().alone(h.self) {' 'if false {' $whole -run FirstNodeGivesUp
 mutant lone-disown replication/consensus/restart.go 'case rep.Last.Index > 0 &&' 'case false &&' $whole -run FirstNodeGivesUp
 mutant lone-newcomer replication/control/warden.go 'if s.awaitsNewcomer(t) {' 'if false {' $whole -run JoinerThatNeverCame

@@ -137,7 +137,7 @@ func TestNextRun(t *testing.T) {
 			if random.IntN(4) == 0 {
 				*d = append(dirs[:3:3], directory{})[random.IntN(4)] // a copy, or empty
 			}
-			self := Run{Node: 1, Addr: string(rune('a' + random.IntN(3))), Started: random.Int64N(50), Process: random.Uint64()}
+			self := Run{Node: 1, Addr: string(rune('a' + random.IntN(3))), Started: random.Int64N(50), Process: random.Uint64(), Era: random.Uint64N(50)}
 			run, ok := Next(self, d.last, highest)
 			if want := d.seat == 0 || d.seat == seat || self.Addr == highest.Addr; ok != want || ok && !run.Outranks(highest) {
 				t.Fatalf("%+v after %+v, with %+v the highest, gives %+v and %v", self, d.last, highest, run, ok)
@@ -153,7 +153,7 @@ func TestNextRun(t *testing.T) {
 }
 
 func TestEveryDamagedByteIsFound(t *testing.T) {
-	disk, run := vfs.NewMem(), Run{Node: 2, Born: 3, Moved: 4, Addr: "host:1", Started: 5, Process: 6}
+	disk, run := vfs.NewMem(), Run{Node: 2, Born: 3, Moved: 4, Addr: "host:1", Started: 5, Process: 6, Era: 8}
 	want := &Record{ClusterID: 7, Own: run, Highest: []Run{run}}
 	if err := Write(disk, File, want); err != nil {
 		t.Fatal(err)
@@ -162,7 +162,7 @@ func TestEveryDamagedByteIsFound(t *testing.T) {
 		t.Fatalf("got %+v and %v", got, err)
 	}
 	sound, _ := durable.ReadFile(disk, File)
-	if stored := "SLR1\x93\x07\x96\x02\x03\x04\xa6host:1\x05\x06\x91\x96\x02\x03\x04\xa6host:1\x05\x06"; string(sound[:len(sound)-8]) != stored {
+	if stored := "SLR1\x93\x07\x97\x02\x03\x04\xa6host:1\x05\x06\x08\x91\x97\x02\x03\x04\xa6host:1\x05\x06\x08"; string(sound[:len(sound)-8]) != stored {
 		t.Errorf("the format has changed: %q", sound)
 	}
 	for i := range sound {

@@ -24,14 +24,17 @@ type Run struct {
 	Addr    string
 	Started int64  // ranks the processes at that address
 	Process uint64 // random
+	// Era ranks above all the rest. It is the topology's version when the directory came to its address, or when an
+	// older release last ran it. Such a release takes a place with no run, so only the topology can order that.
+	Era uint64
 }
 
 // Outranks reports whether r has the place rather than other. Every run outranks the zero Run.
 func (r Run) Outranks(other Run) bool {
-	return cmp.Or(r.compareSeats(other), cmp.Compare(r.Started, other.Started), cmp.Compare(r.Process, other.Process)) > 0
+	return cmp.Or(cmp.Compare(r.Era, other.Era), r.compareSeats(other), cmp.Compare(r.Started, other.Started), cmp.Compare(r.Process, other.Process)) > 0
 }
 
-// compareSeats leaves restarts out of the ranks.
+// compareSeats leaves restarts out of the ranks, those that change the release too.
 func (r Run) compareSeats(other Run) int {
 	return cmp.Or(cmp.Compare(r.Born, other.Born), cmp.Compare(r.Moved, other.Moved), cmp.Compare(r.Addr, other.Addr))
 }
@@ -44,18 +47,21 @@ func Higher(a, b Run) Run {
 	return a
 }
 
-// Next returns the run of a process, of which self has the Node, Addr and Process, and the time as Started. last is the
-// latest run of its directory, or zero if that is empty, and highest the highest known run of the member.
+// Next returns the run of a process, of which self has the Node, Addr and Process, the time as Started, and the newest
+// topology's version as Era. last is the latest run of its directory, or zero if that is empty, and highest the highest
+// known run of the member.
 //
 // It reports false if another directory, or a copy of this one, has taken the place at another address. At the
 // member's present address any directory may run, as that is how a disk is put back.
 func Next(self, last, highest Run) (Run, bool) {
 	now, highest := self.Started, Higher(last, highest)
 	self.Born, self.Moved, self.Started = highest.Born, highest.Moved, max(now, highest.Started+1)
+	self.Era = max(self.Era, highest.Era)
 	switch {
 	case last == Run{}:
 		self.Born = max(now, highest.Born+1)
 	case self.Addr == highest.Addr:
+		self.Era = highest.Era
 	case highest.compareSeats(last) == 0:
 		self.Moved = max(now, highest.Moved+1)
 	default:

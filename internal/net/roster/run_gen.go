@@ -99,14 +99,15 @@ func (z *Record) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Run) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 6
-	o = append(o, 0x96)
+	// array header, size 7
+	o = append(o, 0x97)
 	o = msgp.AppendUint32(o, uint32(z.Node))
 	o = msgp.AppendInt64(o, z.Born)
 	o = msgp.AppendInt64(o, z.Moved)
 	o = msgp.AppendString(o, z.Addr)
 	o = msgp.AppendInt64(o, z.Started)
 	o = msgp.AppendUint64(o, z.Process)
+	o = msgp.AppendUint64(o, z.Era)
 	return
 }
 
@@ -171,6 +172,14 @@ func (z *Run) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.Era, bts, err = msgp.ReadUint64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Era")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -185,7 +194,7 @@ func (z *Run) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Run) Msgsize() (s int) {
-	s = 1 + msgp.Uint32Size + msgp.Int64Size + msgp.Int64Size + msgp.StringPrefixSize + len(z.Addr) + msgp.Int64Size + msgp.Uint64Size
+	s = 1 + msgp.Uint32Size + msgp.Int64Size + msgp.Int64Size + msgp.StringPrefixSize + len(z.Addr) + msgp.Int64Size + msgp.Uint64Size + msgp.Uint64Size
 	return
 }
 

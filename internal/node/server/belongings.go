@@ -19,6 +19,9 @@ import (
 
 const maxPeers = 8
 
+// rankedFile is empty. It tells a directory whose runs were deleted from one that only older releases have run.
+const rankedFile = "ranked"
+
 // errWrongDirectory is wrapped by the errors that waiting does not mend.
 var errWrongDirectory = errors.New("give this node its own directory, or an empty one")
 
@@ -29,6 +32,7 @@ type belongings struct {
 	topology *cluster.Topology // nil if the file is missing or damaged
 	damage   error             // of that file
 	runs     *roster.Record    // nil if the file is missing or damaged, or is all that is left
+	hadRuns  bool
 	hasLog   bool
 }
 
@@ -47,6 +51,10 @@ func (b *belongings) read(dir string) (err error) {
 	b.hasLog = len(log) > 0
 	if b.topology == nil && b.damage == nil && !b.hasLog {
 		return nil
+	}
+	_, err = os.Stat(filepath.Join(dir, rankedFile))
+	if b.hadRuns = err == nil; err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return err
 	}
 	b.runs, err = roster.Read(vfs.Default, filepath.Join(dir, roster.File))
 	if errors.Is(err, fs.ErrNotExist) || errors.Is(err, roster.ErrDamaged) {

@@ -5,11 +5,13 @@ import (
 	"errors"
 	"fmt"
 	"iter"
+	"os"
 	"slices"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"github.com/shardline/shardline/internal/base/durable"
 	"github.com/shardline/shardline/internal/base/sched"
 	"github.com/shardline/shardline/internal/model/cluster"
 	"github.com/shardline/shardline/internal/net/roster"
@@ -29,7 +31,7 @@ func (l *lobby) become(m membership) error {
 		return fmt.Errorf("%s holds the data of %s, not of %s; %w", l.cfg.Dir, own.Name, other.Name, errWrongDirectory)
 	}
 	m.runs = roster.New(roster.Config{
-		Save:    func(r *roster.Record) error { return roster.Write(vfs.Default, l.path(roster.File), r) },
+		Save:    l.saveRuns,
 		Fellows: func(peer cluster.NodeID) []cluster.NodeID { return fellows(l.topology(), m.id, peer) },
 		Met: func(run roster.Run) {
 			l.mu.Lock()
@@ -76,13 +78,9 @@ func fellows(t *cluster.Topology, a, b cluster.NodeID) (ids []cluster.NodeID) {
 // find out, the first peer that knows will tell, before the node has voted.
 func (l *lobby) takePlace(ctx context.Context, m membership) (outranked <-chan struct{}, err error) {
 	self := roster.Run{Node: m.id, Addr: l.self.Addr, Process: l.process}
-	last, highest, entry := m.runs.Own(), m.runs.Highest(m.id), m.topology.Node(m.id)
+	last, highest, entry := l.lastRun(m), m.runs.Highest(m.id), m.topology.Node(m.id)
 	hasRuns := m.topology.Has(cluster.Release5)
-	unranked := last.Node == 0 && (m.create || m.saved && !hasRuns)
-	if unranked { // of two such directories, the one that came later has seen a later topology
-		last = roster.Run{Node: m.id, Moved: int64(m.topology.Version), Addr: entry.Addr}
-	}
-	found := findings{highest: highest}
+	found := findings{highest: highest, version: m.topology.Version}
 	switch {
 	case last.Addr != self.Addr, !hasRuns && !m.create:
 		found = l.inquire(ctx, m.topology, m.id, roster.Higher(last, highest))
@@ -92,19 +90,54 @@ func (l *lobby) takePlace(ctx context.Context, m membership) (outranked <-chan s
 	if found.holder != "" {
 		return nil, fmt.Errorf("another node, at %s, is running as %s: %w", found.holder, entry.Name, ErrReplaced)
 	}
-	// Where an older release has had the place, only the topology tells.
-	if at := found.listed; at == self.Addr && unranked && found.highest.Outranks(last) {
-		last = roster.Run{}
-	} else if at != "" && m.saved && !hasRuns && !slices.Contains([]string{self.Addr, last.Addr, entry.Addr}, at) {
-		return nil, replacedAt(entry.Name, at)
+	// Where an older release has the place, only the topology tells.
+	if at := found.listed; at != "" && m.saved && last.Node != 0 && !hasRuns && !slices.Contains([]string{self.Addr, last.Addr, entry.Addr}, at) {
+		return nil, l.giveWay(m, last, at)
 	}
-	self.Started = time.Now().UnixNano()
+	self.Started, self.Era = time.Now().UnixNano(), found.version
 	run, ok := roster.Next(self, last, found.highest)
 	if !ok {
 		m.runs.Learn(found.highest)
-		return nil, replacedAt(entry.Name, found.highest.Addr)
+		return nil, l.giveWay(m, last, found.highest.Addr)
 	}
 	return m.runs.Begin(run)
+}
+
+// lastRun returns the rank of the directory, or zero if it counts as empty.
+func (l *lobby) lastRun(m membership) roster.Run {
+	last, entry := m.runs.Own(), m.topology.Node(m.id)
+	mixed := m.saved && !m.topology.Has(cluster.Release5)
+	if last.Node == 0 {
+		if !m.create && (!mixed || l.found.hadRuns) {
+			return last
+		}
+		last = roster.Run{Node: m.id, Addr: entry.Addr}
+	}
+	// An older release has had the place in this directory, and so ended every run that began before.
+	if mixed && entry.Newest < cluster.Release5 && (entry.Addr == last.Addr || entry.Addr == l.self.Addr) {
+		last.Era = max(last.Era, m.topology.Version)
+	}
+	return last
+}
+
+// giveWay leaves the place to the node at addr. A directory from an older release gets runs, for an operator to delete.
+func (l *lobby) giveWay(m membership, last roster.Run, addr string) error {
+	refusal := replacedAt(m.topology.Node(m.id).Name, addr)
+	if m.runs.Own().Node != 0 {
+		return refusal
+	}
+	return errors.Join(refusal, l.saveRuns(&roster.Record{ClusterID: m.topology.ClusterID, Own: last}))
+}
+
+// saveRuns replaces the directory's runs, and then marks it as one that has had some.
+func (l *lobby) saveRuns(r *roster.Record) error {
+	if err := roster.Write(vfs.Default, l.path(roster.File), r); err != nil {
+		return err
+	}
+	if _, err := os.Stat(l.path(rankedFile)); err == nil {
+		return nil
+	}
+	return durable.WriteFile(vfs.Default, l.path(rankedFile), nil)
 }
 
 func replacedAt(name, addr string) error {
@@ -134,6 +167,7 @@ func (l *lobby) holdPlace(ctx context.Context, n *node.Node, outranked <-chan st
 // findings is what other processes say of a member.
 type findings struct {
 	highest roster.Run
+	version uint64 // of the newest topology
 	listed  string // its address in the newest topology; empty if no node of the cluster answered
 	holder  string // where another process answers as the member
 }
@@ -154,6 +188,7 @@ func (l *lobby) inquire(ctx context.Context, t *cluster.Topology, id cluster.Nod
 		}
 		found.highest, found.listed = roster.Higher(found.highest, g.Highest), newest.Node(id).Addr
 	}
+	found.version = newest.Version
 	others := slices.DeleteFunc([]string{found.listed, found.highest.Addr}, func(a string) bool { return slices.Contains(asked, a) })
 	found.holder = l.findHolder(ctx, t, id, others...)
 	return found

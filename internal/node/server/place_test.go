@@ -44,7 +44,7 @@ func (s *server) startAs(t *testing.T, id cluster.NodeID, topology *cluster.Topo
 
 func topologyOf(version cluster.Version, a, b *server) *cluster.Topology {
 	t := placement.NewTopology(7, []cluster.Node{{Name: "a", Addr: a.self.Addr}, {Name: "b", Addr: b.self.Addr}}, 1, time.Hour)
-	t.ClusterVersion = version
+	t.ClusterVersion, t.Nodes[0].Newest, t.Nodes[1].Newest = version, version, version
 	return t
 }
 

@@ -5,6 +5,8 @@ import (
 	"compress/flate"
 	"fmt"
 	"io"
+
+	"github.com/shardline/shardline/internal/model/cluster"
 )
 
 // maxTopologyBytes is room for about half a million nodes.
@@ -25,9 +27,17 @@ func (c *Client) learnPacked(packed []byte) error {
 	if len(packed) == 0 {
 		return nil
 	}
+	t, err := unpack(packed)
+	if err == nil {
+		c.Learn(t)
+	}
+	return err
+}
+
+func unpack(packed []byte) (*cluster.Topology, error) {
 	encoded, err := io.ReadAll(io.LimitReader(flate.NewReader(bytes.NewReader(packed)), maxTopologyBytes))
 	if err != nil {
-		return fmt.Errorf("unpack the topology: %w", err)
+		return nil, fmt.Errorf("unpack the topology: %w", err)
 	}
-	return c.learnEncoded(encoded)
+	return cluster.DecodeTopology(encoded)
 }

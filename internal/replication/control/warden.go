@@ -22,9 +22,18 @@ const (
 	auditEvery   = 20 * time.Second
 )
 
-// Run is the warden: while this node leads the control group, it keeps the topology true to the
-// heartbeats, and moves replicas to where they belong. It returns when ctx ends.
+// Run does the control leader's work whenever this node is that, until ctx ends.
 func (s *Service) Run(ctx context.Context) {
+	parts := []func(context.Context){s.ward, s.remindAbsent}
+	_ = sched.Each(s.cfg.Runtime, len(parts), len(parts), func(i int) error {
+		parts[i](ctx)
+		return nil
+	})
+}
+
+// ward is the warden: while this node leads the control group, it keeps the topology true to the
+// heartbeats, and moves replicas to where they belong. It returns when ctx ends.
+func (s *Service) ward(ctx context.Context) {
 	rt := s.cfg.Runtime
 	var balanced, term uint64 // the version that needed no move; the term that was last led
 	for last, audited := rt.Now(), rt.Now(); ctx.Err() == nil; {
@@ -42,7 +51,7 @@ func (s *Service) Run(ctx context.Context) {
 			continue
 		}
 		s.client.Learn(t)
-		s.remindOne(ctx, t, s.noteAbsent(t))
+		s.noteAbsent(t)
 		s.callBack(ctx, t)
 		if now-audited >= auditEvery { // older releases take it for an empty command
 			audited = now
@@ -69,7 +78,7 @@ func (s *Service) Run(ctx context.Context) {
 }
 
 // noteAbsent finds the members that have missed a heartbeat, or are lost.
-func (s *Service) noteAbsent(t *cluster.Topology) []cluster.NodeID {
+func (s *Service) noteAbsent(t *cluster.Topology) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	s.absent = nil
@@ -79,31 +88,6 @@ func (s *Service) noteAbsent(t *cluster.Topology) []cluster.NodeID {
 			s.absent = append(s.absent, n.ID)
 		}
 	}
-	return s.absent
-}
-
-// remindReplica is for a control group that has long had no leader to remind anyone. It may be waiting for
-// the very replica that needs the reminder. A sole replica has no other to remind it, so any node does.
-func (s *Service) remindReplica(ctx context.Context) {
-	t := s.client.Topology()
-	if replicas := t.Control.Members(); !s.client.InContact() && (len(replicas) == 1 || slices.Contains(replicas, s.cfg.Net.Self())) {
-		s.remindOne(ctx, t, slices.DeleteFunc(slices.Clone(replicas), func(n cluster.NodeID) bool { return n == s.cfg.Net.Self() }))
-	}
-}
-
-// remindOne sends the topology to one of some silent members. It may be alive on a disk so old that it knows
-// none of today's nodes.
-func (s *Service) remindOne(ctx context.Context, t *cluster.Topology, silent []cluster.NodeID) {
-	rt := s.cfg.Runtime
-	if len(silent) == 0 {
-		return
-	}
-	rt.Go(func() {
-		ctx, cancel := rt.WithTimeout(ctx, wardenPeriod)
-		defer cancel()
-		reminder := &request{Version: t.Version, Command: command{Topology: t.Encode()}}
-		_, _ = methodGossip.Call(ctx, s.cfg.Net, silent[rt.Rand()%uint64(len(silent))], reminder) // it is probably down
-	})
 }
 
 func (s *Service) deadAfter(t *cluster.Topology) time.Duration {

@@ -1,0 +1,61 @@
+package control
+
+import (
+	"context"
+	"math"
+	"slices"
+
+	"github.com/shardline/shardline/internal/base/sched"
+	"github.com/shardline/shardline/internal/model/cluster"
+)
+
+// A silent member may be alive on a disk so old that it knows none of today's nodes. This file tells it the topology.
+
+// remindAbsent calls every silent member in each period, while this node leads. One whose disk says that it is alone
+// listens for only a few periods before it believes that, and nobody else calls a node that has no replicas.
+func (s *Service) remindAbsent(ctx context.Context) {
+	rt := s.cfg.Runtime
+	for sched.Sleep(ctx, rt, sched.Beat(rt, wardenPeriod)) == nil {
+		t, err := s.leading()
+		if err != nil {
+			continue
+		}
+		s.mu.Lock()
+		absent := s.absent
+		s.mu.Unlock()
+		for _, n := range t.Nodes {
+			if n.State == cluster.Dead || slices.Contains(absent, n.ID) { // a new leader finds none absent at first
+				s.remind(ctx, n.ID)
+			}
+		}
+	}
+}
+
+// remindReplica is for a control group that has long had no leader to remind anyone. It may be waiting for
+// the very replica that needs the reminder. A sole replica has no other to remind it, so any node does.
+func (s *Service) remindReplica(ctx context.Context) {
+	if s.client.InContact() {
+		return
+	}
+	// The node's own copy is saved later than the replica's, so after an override it may still name the lost nodes.
+	if applied, _ := s.state.layout(); applied != nil {
+		s.client.Learn(applied)
+	}
+	replicas, self := s.client.Topology().Control.Members(), s.cfg.Net.Self()
+	others := slices.DeleteFunc(slices.Clone(replicas), func(n cluster.NodeID) bool { return n == self })
+	if len(others) > 0 && (len(replicas) == 1 || slices.Contains(replicas, self)) {
+		s.remind(ctx, others[s.cfg.Runtime.Rand()%uint64(len(others))])
+	}
+}
+
+// remind sends the topology to a member, if that answers an empty call. It does not wait.
+func (s *Service) remind(ctx context.Context, member cluster.NodeID) {
+	rt := s.cfg.Runtime
+	rt.Go(func() {
+		ctx, cancel := rt.WithTimeout(ctx, 2*wardenPeriod)
+		defer cancel()
+		if _, err := methodGossip.Call(ctx, s.cfg.Net, member, &request{Version: math.MaxUint64}); err == nil {
+			_ = s.client.Tell(ctx, member) // it is reminded again while it is silent
+		}
+	})
+}

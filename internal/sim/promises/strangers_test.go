@@ -1,0 +1,151 @@
+package promises
+
+import (
+	"context"
+	"errors"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/shardline/shardline/internal/model/cluster"
+	"github.com/shardline/shardline/internal/node"
+	"github.com/shardline/shardline/internal/replication/control"
+	"github.com/shardline/shardline/internal/sim"
+	"github.com/shardline/shardline/internal/storage/repair"
+)
+
+// loseUnknownJoiner leaves the first of three nodes as the heir of a cluster that had a fourth, of which it never heard.
+func (r *rig) loseUnknownJoiner() (heir, joiner *sim.Machine) {
+	r.writeFor(time.Second)
+	r.Await(recoveryLimit, r.settled)
+	heir = r.Machines[0]
+	heir.Kill()
+	joiner = r.join()
+	r.Sleep(2 * time.Second)
+	joiner.Kill()
+	r.Machines[1].Retire()
+	r.Machines[2].Retire()
+	heir.Start()
+	r.Sleep(2 * time.Second)
+	_, err := r.override(heir, r.Machines[1:3]...)
+	r.Must(err)
+	return heir, joiner
+}
+
+func TestLostJoinerThatTheHeirNeverKnewWakes(t *testing.T) {
+	sim.Seeds(t, 8, func(seed uint64) sim.Result {
+		return simulate(seed, []int{3}, func(r *rig) {
+			heir, joiner := r.loseUnknownJoiner()
+			restarted := seed%2 == 0
+			if restarted { // it then cannot know that its disk is not old
+				putBack(heir, heir.Disk)
+				r.Await(recoveryLimit, func() error { return r.readyNode(heir) })
+			}
+			joiner.Start()
+			for range 20 {
+				r.Sleep(500 * time.Millisecond)
+				if !restarted {
+					r.Must(r.readyNode(heir))
+				}
+			}
+			r.Must(r.write(heir, r.newPoints()))
+			if slices.Contains(r.InService(), joiner) {
+				r.World.Failf("the lost node runs on")
+			}
+			r.requireRecovery()
+		})
+	})
+}
+
+// That an override made its topology does not mean that the disk is new.
+func TestHeirGetsBackItsDiskFromBeforeOthersJoined(t *testing.T) {
+	sim.Seeds(t, 4, func(seed uint64) sim.Result {
+		return simulate(seed, []int{3}, func(r *rig) {
+			heir := r.Machines[0]
+			r.Machines[1].Retire()
+			r.Machines[2].Retire()
+			r.Sleep(3 * time.Second)
+			_, err := r.override(heir, r.Machines[1:]...)
+			r.Must(err)
+			old := r.outgrow(false)
+			heir.Isolate()
+			putBack(heir, old)
+			r.useOnly(r.Machines[3:]...)
+			r.Sleep(3 * time.Second)
+			r.Network.Heal()
+			r.requireRecovery()
+		})
+	})
+}
+
+// Only the control leader calls a dead member, and it has several to call.
+func TestFirstNodeGetsBackItsLoneDiskAmongDeadNodes(t *testing.T) {
+	sim.Seeds(t, 3, func(seed uint64) sim.Result {
+		return simulate(seed, []int{1}, func(r *rig) {
+			first, old := r.Machines[0], r.outgrow(false)
+			r.join()
+			r.Await(recoveryLimit, r.settled)
+			r.Must(r.on(first, requestLimit, func(ctx context.Context, n *node.Node) error {
+				return n.Control.Edit(ctx, func(t *cluster.Topology) error {
+					for id := range cluster.NodeID(8) {
+						control.Join(t, member(5+id))
+						t.Nodes[4+id].State = cluster.Dead
+					}
+					return nil
+				})
+			}))
+			for range 3 {
+				first.Kill()
+				r.Sleep(time.Minute)
+				putBack(first, old.Copy())
+				for range 50 {
+					r.Sleep(100 * time.Millisecond)
+					if n := r.nodes[first.Process]; n != nil && n.Ready() == nil && len(n.Control.Topology().Nodes) == 1 {
+						r.World.Failf("the node is ready, and takes itself for the whole cluster")
+					}
+				}
+			}
+		})
+	})
+}
+
+// The leader's history may be the false one, so its word that a file is dead does not count.
+func TestDivergedReplicaKeepsItsGroupsFiles(t *testing.T) {
+	sim.Seeds(t, 2, func(seed uint64) sim.Result {
+		return simulateShape(seed, func(*sim.World) shape { return shape{nodes: 3, groups: 1, windows: 2} }, func(r *rig) {
+			keeper, other := r.Machines[2], r.Machines[0]
+			holds := func(m *sim.Machine) (count int) {
+				for _, holders := range r.sliceHolders() {
+					if slices.Contains(holders, m) {
+						count++
+					}
+				}
+				return count
+			}
+			emptied := func(m *sim.Machine) func() error {
+				return func() error {
+					if holds(m) > 0 {
+						return errors.New("a node still has slices")
+					}
+					return nil
+				}
+			}
+			r.writeFor(time.Second)
+			r.Sleep(3 * repair.AuditEvery) // all is sealed and merged
+			r.Must(r.on(keeper, time.Second, func(_ context.Context, n *node.Node) error {
+				n.Host.Diverge(0, "a test")
+				return nil
+			}))
+			before := holds(keeper)
+			r.Sleep(5 * time.Second)
+			r.deleteAllVia(other)
+			r.Await(3*repair.AuditEvery, emptied(other))
+			r.Sleep(2 * repair.AuditEvery)
+			if after := holds(keeper); before == 0 || after < before {
+				r.World.Failf("the node had %d slices, and has %d", before, after)
+			}
+			putBack(keeper, keeper.Disk)
+			r.Await(3*repair.AuditEvery, emptied(keeper))
+		})
+	})
+}

@@ -1,0 +1,18 @@
+# An old lone disk was believed on a sound network, if other members were dead
+
+State: fixed
+Covers: old_lone_disk_not_reminded
+
+**Found by** the tester of the fixes to members and overrides, a model, on real processes.
+
+**How it showed.** The first node of a grown cluster had been dead for a while, like two others, and started on its directory from when it was alone. In about one start in five it served half of the points, and took a write that was then lost.
+
+**Cause.** It listens for 1.5 s before it believes its disk. A dead node has no replicas and gets no pulses, and the control leader called only one silent member, at random, every 500 ms.
+
+**Fix.** The leader calls every dead or silent member in each period, in a loop that no other work holds up. The call is empty, and the topology follows if it is answered.
+
+**Test.** `TestFirstNodeGetsBackItsLoneDiskAmongDeadNodes`.
+
+**Cost.** Two small calls a second from the control leader for each member that is down and not removed.
+
+While the control group has no leader, nobody makes these calls. That is part of [old_lone_disk_cut_off](old_lone_disk_cut_off.md).
