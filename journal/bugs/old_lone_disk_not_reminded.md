@@ -11,7 +11,10 @@ Covers: old_lone_disk_not_reminded
 
 **Fix.** The leader calls every dead or silent member in each period, in a loop that no other work holds up. The call is empty, and the topology follows if it is answered.
 
-**Test.** `TestFirstNodeGetsBackItsLoneDiskAmongDeadNodes`.
+The tester also saw, by reading, that such a node waited for a seed and then threw away the topology in its answer. It takes that before it runs.
+
+**Tests.** `TestFirstNodeGetsBackItsLoneDiskAmongDeadNodes` and `TestALoneDiskKeepsWhatItsSeedSaid`.
+`TestLoneNodeRestartsWithoutAJoinerThatNeverCame` was wrong, and failed for about one seed in twenty with or without this fix. Its one write could be a bulk write, whose slices rightly need both members. It makes ten plain writes and reads instead.
 
 **Cost.** Two small calls a second from the control leader for each member that is down and not removed.
 

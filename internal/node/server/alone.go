@@ -1,19 +1,22 @@
 package server
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"strings"
 	"time"
 
 	"github.com/shardline/shardline/internal/base/sched"
+	"github.com/shardline/shardline/internal/model/cluster"
 )
 
 // awaitSeed holds back a node whose disk says that it is the whole cluster, while its seeds name others and none of those
 // answers. A cluster is created only if all its seeds answer, so such seeds mean that it has grown, and the disk may be old.
-func (l *lobby) awaitSeed(ctx context.Context, m membership) error {
+// It returns the newest topology that it has seen, which the node must know before it runs, as the seed may not answer twice.
+func (l *lobby) awaitSeed(ctx context.Context, m membership) (*cluster.Topology, error) {
 	if m.create || len(m.topology.Nodes) > 1 {
-		return nil
+		return m.topology, nil
 	}
 	var logged time.Time
 	for pause := 100 * time.Millisecond; ; pause = min(pause*2, maxHelloPause) {
@@ -23,11 +26,11 @@ func (l *lobby) awaitSeed(ctx context.Context, m membership) error {
 			case g.err != nil:
 				silent = append(silent, g.addr)
 			case g.Process != l.process && (g.ClusterID == 0 || g.ClusterID == m.topology.ClusterID):
-				return nil // the node asks it again once it is open, and listens before it leads
+				return cmp.Or(g.topology, m.topology), nil
 			}
 		}
 		if len(silent) == 0 {
-			return nil
+			return m.topology, nil
 		}
 		reason := fmt.Sprintf("this node's disk says that it is alone, but may be old, so it waits for a seed to answer: %s; "+
 			"if the cluster has only this node, take those out of --seed", strings.Join(silent, ", "))
@@ -37,7 +40,7 @@ func (l *lobby) awaitSeed(ctx context.Context, m membership) error {
 			l.cfg.Log.Warn(reason)
 		}
 		if err := sched.Sleep(ctx, sched.Real, pause); err != nil {
-			return err
+			return nil, err
 		}
 	}
 }

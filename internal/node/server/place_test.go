@@ -143,3 +143,14 @@ func TestRunsAloneLeaveADirectoryEmpty(t *testing.T) {
 		t.Errorf("got %+v and %v", b, err)
 	}
 }
+
+func TestALoneDiskKeepsWhatItsSeedSaid(t *testing.T) {
+	lone, seed := listening(t), listening(t)
+	grown := topologyOf(cluster.Release5, lone, seed).Next()
+	seed.mustStartAs(t, 2, grown)
+	lone.mustStartAs(t, 1, placement.NewTopology(7, grown.Nodes[:1], 1, time.Hour))
+	lone.cfg.Seeds = []string{seed.self.Addr}
+	if newest, err := lone.lobby.awaitSeed(t.Context(), *lone.lobby.member.Load()); err != nil || newest.Version != grown.Version {
+		t.Errorf("got %+v and %v", newest, err)
+	}
+}

@@ -187,7 +187,8 @@ func (s *server) diskWorks() bool {
 
 func (s *server) runNode(ctx context.Context, m membership) (opened bool, err error) {
 	s.transport.Require(m.topology.InUse())
-	if err := s.lobby.awaitSeed(ctx, m); err != nil {
+	newest, err := s.lobby.awaitSeed(ctx, m)
+	if err != nil {
 		return false, err
 	}
 	outranked, err := s.lobby.takePlace(ctx, m)
@@ -208,6 +209,7 @@ func (s *server) runNode(ctx context.Context, m membership) (opened bool, err er
 	if err != nil {
 		return false, err
 	}
+	n.Control.Learn(newest)
 	s.node.Store(n)
 	defer func() {
 		s.lobby.member.Store(&membership{id: m.id, topology: n.Control.Topology(), saved: true, runs: m.runs})

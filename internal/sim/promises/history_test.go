@@ -190,7 +190,11 @@ func TestLoneNodeRestartsWithoutAJoinerThatNeverCame(t *testing.T) {
 			r.Sleep(time.Duration(seed*seed) * time.Second)
 			putBack(r.Machines[0], r.Machines[0].Disk)
 			r.Await(10*time.Second, r.ready)
-			r.requireService()
+			for range 10 { // no bulk write, as its slices need a second copy once there are two members
+				points := r.newPoints()
+				r.Must(r.write(r.Machines[0], points[:min(len(points), bulkPoints/2)]))
+				r.Must(r.read(r.Machines[0], r.Machines[0], 0))
+			}
 		})
 	})
 }

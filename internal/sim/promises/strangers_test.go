@@ -41,12 +41,11 @@ func TestLostJoinerThatTheHeirNeverKnewWakes(t *testing.T) {
 				putBack(heir, heir.Disk)
 				r.Await(recoveryLimit, func() error { return r.readyNode(heir) })
 			}
+			term := r.nodes[heir.Process].Host.Status(cluster.ControlGroup).Term
 			joiner.Start()
-			for range 20 {
-				r.Sleep(500 * time.Millisecond)
-				if !restarted {
-					r.Must(r.readyNode(heir))
-				}
+			r.Sleep(10 * time.Second)
+			if now := r.nodes[heir.Process].Host.Status(cluster.ControlGroup).Term; !restarted && now != term {
+				r.World.Failf("the heir has stopped for the lost node, and gone from term %d to %d", term, now)
 			}
 			r.Must(r.write(heir, r.newPoints()))
 			if slices.Contains(r.InService(), joiner) {
