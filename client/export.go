@@ -96,7 +96,7 @@ func (e *Export) open() error {
 		last, err := json.Marshal(struct {
 			Series
 			T int64 `json:"t"`
-		}{e.public, e.lastTime})
+		}{publicSeries(e.current), e.lastTime}) // the caller may have changed e.public
 		if err != nil {
 			return err
 		}

@@ -31,6 +31,35 @@ func TestAResumeNamesItsLastPoint(t *testing.T) {
 	}
 }
 
+func TestAResumeIgnoresWhatTheCallerDidToTheLabels(t *testing.T) {
+	c := connect(t, Config{}, newFakeNode(t, func(w http.ResponseWriter, r *http.Request) {
+		after := r.URL.Query().Get("after")
+		out := arrowio.NewWriter(w, arrowio.Header{Snapshot: "s", End: 50})
+		if after == "" {
+			_ = out.WritePoints(power.canonical(), []int64{0}, []float64{0})
+			_ = out.Flush()
+			return
+		}
+		if after != `{"name":"power","labels":{"turbine":"T7"},"t":0}` {
+			t.Errorf("resumed after %s", after)
+		}
+		_ = out.Close()
+	}))
+	e, err := c.Export(t.Context(), Scope{})
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer e.Close()
+	first, err := e.Next()
+	if err != nil {
+		t.Fatal(err)
+	}
+	first.Series.Labels["site"] = "north"
+	if _, err := e.Next(); !errors.Is(err, io.EOF) {
+		t.Errorf("got %v", err)
+	}
+}
+
 func TestAnOpenExportRenewsItsSnapshot(t *testing.T) {
 	renewed := make(chan struct{}, 1)
 	c := connect(t, Config{}, newFakeNode(t, func(w http.ResponseWriter, r *http.Request) {

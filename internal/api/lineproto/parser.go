@@ -188,7 +188,7 @@ func (p *Parser) parseLine(data []byte) (next, breaks int, err error) {
 	}
 	p.ids, p.values, p.bad = p.ids[:0], p.values[:0], p.bad[:0]
 	// A string of several lines began at a stray quote if its close could open a later line's string, and what follows
-	// is not the rest of a line. The lines after the first are then read as their own.
+	// is not the rest of a line, or closes that string. The lines after the first are then read as their own.
 	second, mayBeStray := next, false
 	malformed := func(err error) (int, int, error) {
 		switch {
@@ -245,6 +245,13 @@ func (p *Parser) parseLine(data []byte) (next, breaks int, err error) {
 	if errors.Is(err, errTimestamp) {
 		return malformed(cmp.Or(mistake, err))
 	}
+	if mayBeStray && at == end {
+		if open, err := p.inString(data, next); err != nil {
+			return 0, 0, err
+		} else if open {
+			return malformed(nil)
+		}
+	}
 	if mistake != nil {
 		return next, breaks, mistake
 	}
@@ -274,6 +281,15 @@ func (p *Parser) stringEnd(data []byte, open int) (int, error) {
 		return 0, errNeedMore
 	}
 	return 0, errOpenString
+}
+
+// inString reports whether the next quote from data[from] on can only close a string.
+func (p *Parser) inString(data []byte, from int) (bool, error) {
+	closed, err := p.stringEnd(data, from-1)
+	if errors.Is(err, errNeedMore) && len(data) < MaxLineBytes {
+		return false, err
+	}
+	return err == nil && data[closed-2] != '=', nil
 }
 
 func skipBlanks(text []byte, at int) int {

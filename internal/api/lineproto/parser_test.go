@@ -60,6 +60,8 @@ var cases = []struct{ name, body, want string }{
 	{"stray quote", "m a=\"x 1\nm b=2 2\nm c=\"y\",d=3 3\nm e=\"", `2 b{@} 2 2|3 d{@} 3 3|1 syntax|3 string|4 syntax`},
 	{"stray quote before a padded string", "m a=\"C:\\\" 1\nm b=2 2\nm c=\" OK\",d=3 3", `2 b{@} 2 2|3 d{@} 3 3|1 syntax|3 string`},
 	{"stray quote before a string with a comma", "m z=1,a=\"x 1\nm b=2 2\nm c=\",e=1\" 3\nm f=\"x\nm g=5 5\nm h=\",\" 6", `2 b{@} 2 2|5 g{@} 5 5|1 syntax|3 string|4 syntax|6 string`},
+	{"stray quote before a string that begins with a line break", "m a=1,z=\"C:\\\" 1\nm b=2 2\nm c=\"\nx\ny\",d=3 3", `2 b{@} 2 2|3 d{@} 3 3|1 syntax|3 string`},
+	{"string of several lines that ends in =", "m a=1,z=\"x\nm b=2 2\nAA==\"\nm c=\"\\\" \",d=3 3\nm e=4,z=\"\n=\" 4", `1 a{@} 99 1|4 d{@} 3 3|5 e{@} 4 4|1 string|4 string|5 string`},
 	{"line break in a string of a line that is too late", "m a=\"x\nm c=3 3\n\" 9223372036854775808", `1 syntax`},
 	{"escaped line break in a tag", "m,k=a\\\nb\\\nc,d=1 v=1 1\nm v=2 2", `4 v{@} 2 2|1 syntax|2 syntax|3 syntax`},
 	{"bad value after a string of several lines", "m a=\"x\nm c=3\ny\",b=None,d=4 1", `1 d{@} 1 4|1 string|1 syntax`},

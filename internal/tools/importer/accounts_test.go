@@ -312,7 +312,13 @@ func TestOnlyTextProvesADecimalMark(t *testing.T) {
 func TestASensorsNameDoesNotMakeItsTimesAnEvent(t *testing.T) {
 	for _, name := range []string{"Mine shaft", "Speaker", "Gust", "Power max"} {
 		rows := rowsOf(20, func(i int) string { return fmt.Sprintf("%s,%d.5,%s,%d.7", when(i), i, when(999+2*i), i) })
-		expect(t, "Time,Pump 1,Time "+name+","+name+"\n"+rows, Options{}, "!--time-column")
+		for _, pair := range []string{"Time %s,%[1]s", "Time %s,%[1]s (degC)", "%s Time,%[1]s ValueY"} {
+			expect(t, "Time,Pump 1,"+fmt.Sprintf(pair, name)+"\n"+rows, Options{}, "!--time-column")
+		}
+	}
+	for _, name := range []string{"Mine shaft", "Speaker", "Augusta", "MAXWELL"} {
+		rows := rowsOf(20, func(i int) string { return fmt.Sprintf("%s,%d.5,%d.7,%s", when(i), i, i, when(999+2*i)) })
+		expect(t, "Time,Pump 1,"+name+",Time "+name+"\n"+rows, Options{}, "!--time-column")
 	}
 }
 

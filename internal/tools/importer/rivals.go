@@ -9,8 +9,8 @@ import (
 	"time"
 )
 
-// extremeHeading matches the headings of the times at which something was highest or lowest.
-var extremeHeading = regexp.MustCompile(`(?i)tmx|tmn|max|(^|[^a-z])min|peak|gust|highest|lowest`)
+// extremeWord matches a word in the heading of the times at which something was highest or lowest.
+var extremeWord = regexp.MustCompile(`^(time|date)?(.{0,4}(tmx|tmn|max)|min|(max|min)im(um|al|a)|peaks?|(wind)?gusts?|highest|lowest)(temp|wind|gust)?(time|date)?$`)
 
 // isEvent reports whether a column beside a logger's own time, which comes first, says when something else happened, such as the highest gust.
 // It must not be the time of the values next to it, as in a file with a pair of time and value for each sensor.
@@ -20,10 +20,10 @@ func (f timeFinder) isEvent(column, best int) bool {
 		return false
 	}
 	words := wordsOf(f.headings[column])
-	if next := column + 1; next < len(f.headings) && namesAll(words, wordsOf(f.headings[next])) {
+	if next := column + 1; next < len(f.headings) && isNamedFor(words, wordsOf(f.headings[next])) {
 		return false // it stands before the column that it is named for, whatever that one's name is
 	}
-	if extremeHeading.MatchString(heading) {
+	if slices.ContainsFunc(words, extremeWord.MatchString) {
 		return true
 	}
 	var values []int // with those that have none yet
@@ -36,6 +36,11 @@ func (f timeFinder) isEvent(column, best int) bool {
 		name := wordsOf(f.headings[c])
 		return len(name) > 0 && slices.Contains(words, name[0])
 	})
+}
+
+// isNamedFor reports whether a time's heading has all of a name, or the name all that the heading says besides "time".
+func isNamedFor(words, name []string) bool {
+	return namesAll(words, name) || namesAll(name, slices.DeleteFunc(slices.Clone(words), timeHeading.MatchString))
 }
 
 func namesAll(words, name []string) bool {
