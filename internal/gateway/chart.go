@@ -126,6 +126,10 @@ func (q *query) plan(ctx context.Context) ([]*groupPlan, wire.Bill, error) {
 	}
 	if err == nil && q.neighbours {
 		err = q.planSides(ctx, &total)
+		if cluster.Is(err, cluster.OverBudget) && (keepsSealed(groups) || keepsSealed(q.sideGroups())) && !q.fetchSealed {
+			q.fetchSealed, q.resolved, q.sides = true, nil, nil // a seal must not get the chart refused
+			return q.plan(ctx)
+		}
 	}
 	if q.neighbours {
 		err = alsoNaming(err, q.allTime)

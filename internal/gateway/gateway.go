@@ -141,7 +141,9 @@ type query struct {
 	mentions  int              // counts the work requests that it has encoded
 
 	neighbours bool
-	sides      []side // where those lie
+	// fetchSealed has points that were sealed after the snapshot planned as unsealed ones.
+	fetchSealed bool
+	sides       []side // where those lie
 }
 
 // serve runs a query that has one answer, within its timeout, and counts the outcome.

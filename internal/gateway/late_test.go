@@ -115,6 +115,30 @@ func TestWhatARefusalProposesFits(t *testing.T) {
 	})
 }
 
+func TestWhatARefusalProposesFitsAfterLateRows(t *testing.T) {
+	w := newWorld(1, 3, 2)
+	w.addLate(600, 11, 400, func(i int) bool { return i%11 == 5 })
+	var refusal, again error
+	w.run(t, func() {
+		req := request("a", 100_000)
+		req.Method = chart.LTTBTime
+		_, _, refusal = w.nodes[0].chart(req)
+		if found := regexp.MustCompile(`about (\d+) of`).FindStringSubmatch(fmt.Sprint(refusal)); found != nil {
+			fewer, _ := strconv.Atoi(found[1])
+			req.Selectors = nil
+			for _, s := range w.stored[:fewer] {
+				req.Exact = append(req.Exact, s.view.Series)
+			}
+			_, _, again = w.nodes[0].chart(req)
+		}
+	})
+	if again != nil && !cluster.Is(again, cluster.OverBudget) {
+		t.Fatal(again)
+	}
+	t.Logf("the first refusal: %v", refusal)
+	knownbug.Expect(t, "over_budget_advice_does_not_fit", again)
+}
+
 func TestGapsAreRefusedBeforeReading(t *testing.T) {
 	w := newWorld(1, 3, 1)
 	times := make([]int64, gapAllowance+10)
@@ -139,4 +163,27 @@ func TestASealDoesNotGetATokenRefused(t *testing.T) {
 		s.kept, s.view = new(s.view), home.View{ID: s.view.ID, Series: s.view.Series, T: s.t, V: s.v}
 	}
 	w.run(t, func() { w.nodes[0].mustChart(request("a", 500)) })
+}
+
+func TestASealDoesNotGetATokenWithNeighboursRefused(t *testing.T) {
+	w := newWorld(1, 3, 2)
+	w.addLate(200, 450, 1, func(int) bool { return false })
+	for _, s := range w.stored {
+		s.kept, s.view = new(s.view), home.View{ID: s.view.ID, Series: s.view.Series, T: s.t, V: s.v}
+	}
+	for range 38_000 {
+		w.add("a", []int64{-5}, []float64{1}, func(int) int { return -1 }, nil)
+	}
+	w.run(t, func() {
+		req := request("a", 500)
+		req.Start, req.End, req.Neighbours = 0, 1000, true
+		w.nodes[0].do(func() {
+			answer, err := w.nodes[0].gateway.Chart(context.Background(), req)
+			if err != nil || len(answer.Lines) != len(w.stored) {
+				w.Failf("not every series has its line: %v", err)
+				return
+			}
+			answer.Release()
+		})
+	})
 }

@@ -37,16 +37,20 @@ type asking struct {
 	late  []cluster.GroupID // of these groups, those of GroupPlan.Late
 }
 
+func keepsSealed(groups []*groupPlan) bool {
+	return slices.ContainsFunc(groups, func(g *groupPlan) bool { return g.KeptSealed })
+}
+
 // resolve asks the groups that may have the selected series, and returns the plans of those that have some.
 func (q *query) resolve(ctx context.Context, req wire.ResolveRequest, exact []series.Series) ([]*groupPlan, error) {
-	req.KeepSealed = q.topo.Has(cluster.Release5)
+	req.KeepSealed = q.topo.Has(cluster.Release5) && !q.fetchSealed
 	groups, err := q.askGroups(ctx, req, exact, asking{heads: q.spec.Method != ""})
 	// Points that travel are billed, and what a gateway happens to have must not get a query refused.
 	if err == nil && slices.ContainsFunc(groups, func(g *groupPlan) bool { return g.headsWanted }) && q.unspent(groups) < 0 {
 		groups, err = q.askGroups(ctx, req, exact, asking{})
 	}
 	// Nor must a seal after the snapshot, whose runs are billed as slices.
-	if err == nil && slices.ContainsFunc(groups, func(g *groupPlan) bool { return g.KeptSealed }) && q.unspent(groups) < 0 {
+	if err == nil && keepsSealed(groups) && q.unspent(groups) < 0 {
 		req.KeepSealed = false
 		groups, err = q.askGroups(ctx, req, exact, asking{})
 	}

@@ -37,6 +37,7 @@ K1 to K39 number the faults that the project's own records showed in release 0.4
 | [late_points_pull_whole_slices](late_points_pull_whole_slices.md): Late rows made a dashboard copy whole slices, or got it refused | partly fixed | dashboard_of_400_slices_refused |
 | [many_patterns_get_unavailable](many_patterns_get_unavailable.md): A healthy cluster called many patterns unavailable | partly fixed |  |
 | [old_lone_disk_cut_off](old_lone_disk_cut_off.md): An old disk that is a whole cluster by itself is believed while no other node reaches it | open |  |
+| [over_budget_advice_does_not_fit](over_budget_advice_does_not_fit.md): What a 422 said would fit did not | partly fixed | advice_misses_on_grid_or_late_rows |
 | [prune_takes_backup_of_readonly_restore](prune_takes_backup_of_readonly_restore.md): A prune does not spare the backup of a restore that cannot write | open |  |
 | [tls_cut_answer_ends_cleanly](tls_cut_answer_ends_cleanly.md): Behind a proxy that speaks HTTP/1.0 over TLS, a cut answer ends as a clean 200 | open |  |
 | [token_after_seal_moves_raw_points](token_after_seal_moves_raw_points.md): A token from before a seal moved all the sealed points | partly fixed |  |
@@ -94,7 +95,6 @@ K1 to K39 number the faults that the project's own records showed in release 0.4
 | [numbers_dropped_as_text](numbers_dropped_as_text.md): Import left out cells with digits, and exited with 0 | fixed | unsplit_rows_dropped, open_quote_hides_rows, quoted_word_swallows_cells |
 | [old_disk_of_first_node](old_disk_of_first_node.md): A disk from when the cluster had one node overruled the other two | fixed |  |
 | [old_lone_disk_not_reminded](old_lone_disk_not_reminded.md): An old lone disk was believed on a sound network, if other members were dead | fixed |  |
-| [over_budget_advice_does_not_fit](over_budget_advice_does_not_fit.md): What a 422 said would fit did not | fixed |  |
 | [override_keeps_old_cut](override_keeps_old_cut.md): An override kept the old cut of a group that missed its last survey | fixed |  |
 | [override_lost_node_wakes](override_lost_node_wakes.md): An override left the old membership able to commit beside its heir | fixed | two_overrides, override_restarts_healthy_group, override_restarts_sound_group |
 | [override_unknown_joiner_stops_heir](override_unknown_joiner_stops_heir.md): A lost node that the heir never knew stopped the recovered cluster | fixed |  |
@@ -123,6 +123,7 @@ K1 to K39 number the faults that the project's own records showed in release 0.4
 | [reused_address_twin](reused_address_twin.md): A default name was taken for a claim to a member | fixed | new_node_takes_live_identity, swapped_addresses, damaged_topology_after_move |
 | [rule_with_bad_byte_crashes](rule_with_bad_byte_crashes.md): A retention rule with a byte that is not UTF-8 ended the node | fixed |  |
 | [s3_rot_blocks_restore](s3_rot_blocks_restore.md): One unreadable object stopped a restore, and could not be mended | fixed |  |
+| [seal_gets_token_with_neighbours_refused](seal_gets_token_with_neighbours_refused.md): A seal turned an answered chart with neighbours into a 422 | fixed | new (caused by the fix of token_after_seal_moves_raw_points) |
 | [second_table_merged](second_table_merged.md): Import stored rows of another shape under the first headings | fixed | extra_cell_shifts_values, blank_cell_shifts_spaced_columns, blank_tag_merges_devices, device_blocks_merged, unit_row_taken_for_headings, cr_file_with_one_lf_refused |
 | [second_upgrade_fences_live_member](second_upgrade_fences_live_member.md): Runs ranked a directory from an older release wrongly | fixed | copy_from_before_upgrade_refused, runs_deleted_under_hold_refused |
 | [short_windows_at_clock_change](short_windows_at_clock_change.md): Short windows did not begin as the manual said at a change of clocks | fixed |  |
@@ -137,6 +138,7 @@ K1 to K39 number the faults that the project's own records showed in release 0.4
 | [stray_quote_before_line_break](stray_quote_before_line_break.md): A stray quote swallowed lines if the next string began with a line break | fixed | new (a gap in the fix of stray_quote_swallows_lines) |
 | [stray_quote_swallows_lines](stray_quote_swallows_lines.md): A stray quote swallowed sound lines | fixed | escaped_line_break_makes_series, multiline_string_text_stored |
 | [tls_body_counted_as_header](tls_body_counted_as_header.md): Small TLS writes on slow links were disconnected | fixed | new (caused by the limit on unfinished headers) |
+| [token_after_seal_times_out](token_after_seal_times_out.md): Last values of many short series timed out at a token from before a seal | fixed | new (caused by the fix of token_after_seal_moves_raw_points) |
 | [typed_numbers_settle_text_commas](typed_numbers_settle_text_commas.md): Import took a decimal mark from numbers that have none | fixed | decimal_comma_refuses_true_numbers, thousands_dot_in_comma_csv |
 | [unavailable_omits_ranges](unavailable_omits_ranges.md): Some errors left out ranges that were known to be missing | fixed |  |
 | [up_on_busy_port_says_ready](up_on_busy_port_says_ready.md): A second `up` said ready for the first cluster's nodes | fixed |  |

@@ -1,7 +1,7 @@
 # What a 422 said would fit did not
 
-State: fixed
-Covers: over_budget_advice_does_not_fit
+State: partly fixed
+Covers: over_budget_advice_does_not_fit, advice_misses_on_grid_or_late_rows
 
 **Found by** the model that tested crashes and limits.
 
@@ -14,3 +14,5 @@ Covers: over_budget_advice_does_not_fit
 **Test.** `TestWhatARefusalProposesFits`, which fails under its mutant. The script passes.
 
 **Cost.** The advice can be more modest than it need be.
+
+**Still open.** The tester of this fix found advice that is about 1% too large. By reading: the unsealed points that may travel are an allowance of the request, which does not shrink with its series, and on the grid fewer points widen the range. `TestWhatARefusalProposesFitsAfterLateRows` is expected to fail. No fix was tried.

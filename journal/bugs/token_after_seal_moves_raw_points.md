@@ -15,4 +15,4 @@ Covers: token_after_seal_moves_raw_points
 
 **Cost.** A few small calls for a read at such a token.
 
-**Still open.** The runs are fetched as before for a fold or a refresh, when the seal ends between two rounds of a query, and when earlier and later points alternate over 32 times in a run. `TestATokenAmongMingledPointsMovesThem` shows the last.
+**Still open.** The runs are fetched as before for a fold or a refresh, when the seal ends between two rounds of a query, and when earlier and later points alternate over 32 times in a run, or more often than once in 512 points. `TestATokenAmongMingledPointsMovesThem` shows the last.

@@ -62,18 +62,32 @@ func TestAFloodThroughManyGatewaysIsRefusedEarly(t *testing.T) {
 	})
 }
 
-// Each write of the flood has few points, but goes to every group. Messages are most of the work.
 func TestAFloodsFirstWaveHoldsUpNoBystander(t *testing.T) {
-	expectBug(t, "k24_k26_first_wave", 12, 24, func(r *rig) error {
+	expectBug(t, "k24_k26_first_wave", 12, 24, firstWave(agentWrites(40)))
+}
+
+func TestAFloodUnderManyNamesHoldsUpNoBystander(t *testing.T) {
+	next, names := agentWrites(40), 0
+	expectBug(t, "known_k13_flood_under_many_names", 12, 24, firstWave(func() request {
+		req := next()
+		names++
+		req.client = fmt.Sprint("agent-", names)
+		return req
+	}))
+}
+
+// firstWave is for a flood whose writes have few points, but go to every group. Messages are most of the work.
+func firstWave(flood func() request) func(*rig) error {
+	return func(r *rig) error {
 		for _, c := range r.cores {
 			c.Message = 8 * time.Millisecond
 		}
 		r.Must(r.send(time.Second, 10, smallWrite).failures())
-		r.World.Main().Go(func() { r.send(3*time.Second, 180, agentWrites(40)) })
+		r.World.Main().Go(func() { r.send(3*time.Second, 180, flood) })
 		return r.send(3*time.Second, 10, smallWrite).wantNone("writes of another client failed or took over 1 s", func(o outcome) bool {
 			return o.failed() || o.late()
 		})
-	})
+	}
 }
 
 // All nodes share a disk that has become slow. Each sync takes as long, however few writes there are.

@@ -13,8 +13,9 @@ import (
 // run itself, with holes over the points that came later. The state knows their ranks, and asks a holder for times.
 
 const (
-	// A run is kept if it has at most mostEdges, and pointsPerEdge for each. If not, its points are cheaper to fetch.
-	mostEdges, pointsPerEdge = 32, 16
+	// A run is kept if it has at most mostEdges, and pointsPerEdge for each. If not, its points are cheaper to fetch,
+	// as the search for an edge takes several rounds of triesPerEdge times and ranks.
+	mostEdges, pointsPerEdge = 32, 512
 	// triesPerEdge is how many parts each round of a search divides a span into.
 	triesPerEdge = 16
 )
@@ -39,8 +40,8 @@ type ranked struct {
 	rank int
 }
 
-// keep reports whether a run can stand for its visible points.
-func (u *Unsealing) keep(view int, series uint32, run Run, visible []bool) bool {
+// keep reports whether a run can stand for its visible points, with perEdge points for each edge.
+func (u *Unsealing) keep(view int, series uint32, run Run, visible []bool, perEdge int) bool {
 	if !slices.Contains(visible, true) {
 		return false
 	}
@@ -49,7 +50,7 @@ func (u *Unsealing) keep(view int, series uint32, run Run, visible []bool) bool 
 		if visible[i] == visible[i-1] {
 			continue
 		}
-		if len(kept.edges) == min(mostEdges, len(visible)/pointsPerEdge) {
+		if len(kept.edges) == min(mostEdges, len(visible)/perEdge) {
 			return false
 		}
 		e := edge{rank: i, low: ranked{run.First, 0}}

@@ -44,7 +44,7 @@ func TestAKeptRunShowsExactlyItsVisiblePoints(t *testing.T) {
 		}
 		var u Unsealing
 		points, reading := manifest.Points{T: times, V: make([]float64, n)}, &Reading{Views: make([]View, 1)}
-		if !u.keep(0, 0, Run{new(cluster.FileRef), times[0], times[n-1], int64(n)}, visible) {
+		if !u.keep(0, 0, Run{new(cluster.FileRef), times[0], times[n-1], int64(n)}, visible, 16) {
 			t.Fatalf("a run of %d points with the edges %v was not kept", n, edges)
 		}
 		err := u.Hide(reading, 1, ranksIn(func(cluster.FileID, uint32) manifest.Points { return points }))
@@ -54,9 +54,16 @@ func TestAKeptRunShowsExactlyItsVisiblePoints(t *testing.T) {
 	}
 }
 
+func TestAShortRunIsFetchedRatherThanSearched(t *testing.T) {
+	visible := append(slices.Repeat([]bool{true}, 36), make([]bool, 8)...)
+	if new(Unsealing).keep(0, 0, Run{new(cluster.FileRef), 0, 43, 44}, visible, pointsPerEdge) {
+		t.Error("a run of 44 points was kept")
+	}
+}
+
 // checkKept reads again with KeepSealed, which must give the same points.
 func (w *world) checkKept(index uint64, sel Selection) {
-	sel.Room, sel.KeepSealed = nil, true
+	sel.Room, sel.KeepSealed, sel.perEdge = nil, true, 16
 	reading, unsealing, err := w.s.Read(index, &sel)
 	if err == nil {
 		err = unsealing.Hide(reading, 2, ranksIn(w.run))

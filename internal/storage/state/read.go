@@ -27,6 +27,7 @@ type Selection struct {
 	// KeepSealed lets points that were sealed after the index come as Runs. A later Read must be given Reading.KeptSealed
 	// along with Layout.
 	KeepSealed bool
+	perEdge    int // lets tests keep short runs
 	// Visit, with NamesOnly, is given the views a few at a time, and the Reading has none. They last until it returns.
 	Visit func([]View)
 }
@@ -239,7 +240,7 @@ func (rd *reading) fill(views []View, records []*record) {
 			case rd.inManifest(run.file):
 				runs = append(runs, whole)
 			case !rd.inHead(run.file):
-			case rd.sel.KeepSealed && run.file.Sealed <= rd.lastSeal && rd.unsealing.keep(i, r.id, whole, rd.visible(r, run)):
+			case rd.sel.KeepSealed && run.file.Sealed <= rd.lastSeal && rd.unsealing.keep(i, r.id, whole, rd.visible(r, run), cmp.Or(rd.sel.perEdge, pointsPerEdge)):
 				runs, rd.keptSealed = append(runs, whole), true
 			default:
 				rd.unsealing.add(i, r.id, run.file, rd.visible(r, run))
