@@ -54,7 +54,7 @@ func TestAResumeIgnoresWhatTheCallerDidToTheLabels(t *testing.T) {
 	if err != nil {
 		t.Fatal(err)
 	}
-	first.Series.Labels["site"] = "north"
+	first.Labels["site"] = "north"
 	if _, err := e.Next(); !errors.Is(err, io.EOF) {
 		t.Errorf("got %v", err)
 	}

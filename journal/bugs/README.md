@@ -39,6 +39,7 @@ K1 to K39 number the faults that the project's own records showed in release 0.4
 | [old_lone_disk_cut_off](old_lone_disk_cut_off.md): An old disk that is a whole cluster by itself is believed while no other node reaches it | open |  |
 | [over_budget_advice_does_not_fit](over_budget_advice_does_not_fit.md): What a 422 said would fit did not | partly fixed | advice_misses_on_grid_or_late_rows |
 | [prune_takes_backup_of_readonly_restore](prune_takes_backup_of_readonly_restore.md): A prune does not spare the backup of a restore that cannot write | open |  |
+| [put_back_after_going_back_refused](put_back_after_going_back_refused.md): A disk that is put back at an address that an older release gave the member is refused | open | new |
 | [tls_cut_answer_ends_cleanly](tls_cut_answer_ends_cleanly.md): Behind a proxy that speaks HTTP/1.0 over TLS, a cut answer ends as a clean 200 | open |  |
 | [token_after_seal_moves_raw_points](token_after_seal_moves_raw_points.md): A token from before a seal moved all the sealed points | partly fixed |  |
 | [where_integer_division](where_integer_division.md): In WHERE, / does not truncate a field that was written as an integer | open |  |
@@ -56,6 +57,7 @@ K1 to K39 number the faults that the project's own records showed in release 0.4
 | [bucket_rule_unprotects_others](bucket_rule_unprotects_others.md): Retention read its rules in three ways | fixed | bucket_rule_no_yes, bucket_rule_stops_expiry, bucket_rule_shadows_silently, held_bucket_rule_no_yes, resume_shadows_exemption, retention_preview_slow_clock |
 | [bulk_spins](bulk_spins.md): A bulk write kept a core busy after its sender had left | fixed |  |
 | [bulk_wait_each_other](bulk_wait_each_other.md): Bulk writes were refused after they had begun | fixed | begun_bulk_evicted, bulk_backfill_refused_midway |
+| [dead_joiner_only_log_set_aside](dead_joiner_only_log_set_aside.md): A sole voter with a dead joiner set its only log aside | fixed | new (caused by the fix of first_node_damage_refused) |
 | [deadlock_unseen_on_busy_host](deadlock_unseen_on_busy_host.md): A deadlocked node on a busy host took over a minute to exit | fixed |  |
 | [expired_token_wrong_answer](expired_token_wrong_answer.md): An expired token got 200 with series missing | fixed |  |
 | [export_cut_looks_whole](export_cut_looks_whole.md): A cut Arrow stream read as a whole one | fixed |  |
@@ -78,6 +80,7 @@ K1 to K39 number the faults that the project's own records showed in release 0.4
 | [influxql_replacement_char](influxql_replacement_char.md): Points that InfluxQL could not name | fixed | slash_database_default_policy, write_to_none_unreadable |
 | [influxql_unavailable_first_only](influxql_unavailable_first_only.md): An InfluxQL request's 503 named only its first failing question | fixed |  |
 | [integral_of_subquery](integral_of_subquery.md): Subqueries lost rows, devices and windows | fixed | subquery_null_rows_dropped, subquery_tags_only_empty, subquery_tz_drops_first_window, top_by_tag_of_subquery |
+| [interval_in_minutes_taken_for_minimum](interval_in_minutes_taken_for_minimum.md): Import took "15 min" for a minimum, and gave values another column's times | fixed | new (also in 0.4.0) |
 | [k22_parquet_memory](k22_parquet_memory.md): A damaged Parquet file could exhaust import's memory | fixed | K22 |
 | [k29c_page_over_budget](k29c_page_over_budget.md): The page refused 200 series over a long range | fixed | K29c |
 | [k8a_cut_csv_export](k8a_cut_csv_export.md): Exports that were cut or damaged imported, and sound ones did not | fixed | parquet_export_many_labels |
@@ -90,6 +93,7 @@ K1 to K39 number the faults that the project's own records showed in release 0.4
 | [leftover_slices_count_as_copies](leftover_slices_count_as_copies.md): A file of another cluster was confirmed in place of a new slice | fixed |  |
 | [lone_clock_second_jump](lone_clock_second_jump.md): A lone clock that had been ahead was followed on its next jump | fixed |  |
 | [lone_clock_second_jump_long_rule](lone_clock_second_jump_long_rule.md): A long rule kept a lone node's steady clock ahead | fixed | new (a gap in the fix of lone_clock_second_jump) |
+| [lone_clock_small_error_then_jump](lone_clock_small_error_then_jump.md): A lone clock that had been a little ahead was followed on its next jump | fixed | lone_clock_falls_a_round_late, and new (a gap in the fixes of lone_clock_second_jump) |
 | [lone_live_copy_refused](lone_live_copy_refused.md): A lone node refused a copy that was made while it took writes | fixed | new (caused by the fix of K7) |
 | [nested_difference_invents_zero](nested_difference_invents_zero.md): Two of this round's InfluxQL fixes gave wrong first rows | fixed | wildcard_misses_look_back |
 | [numbers_dropped_as_text](numbers_dropped_as_text.md): Import left out cells with digits, and exited with 0 | fixed | unsplit_rows_dropped, open_quote_hides_rows, quoted_word_swallows_cells |
@@ -133,6 +137,7 @@ K1 to K39 number the faults that the project's own records showed in release 0.4
 | [stalled_answer_hangs_prune](stalled_answer_hangs_prune.md): One stalled S3 answer hung a prune, and every later backup | fixed |  |
 | [stalled_disk_fills_memory](stalled_disk_fills_memory.md): A node with a stalled disk grew without bound | fixed |  |
 | [stalled_senders_take_all_places](stalled_senders_take_all_places.md): Stalled uploads took all connections | fixed | new (reached sooner since connections are bounded by memory) |
+| [steady_chunked_uploads_cut](steady_chunked_uploads_cut.md): Chunked uploads that were never silent were disconnected on a full node | fixed | new (caused by the fix of stalled_senders_take_all_places) |
 | [steady_reader_cut_off](steady_reader_cut_off.md): A steady reader at 10 kB/s was cut off | fixed |  |
 | [store_unmounted_midway](store_unmounted_midway.md): A backup was listed as whole though the store lacked files | fixed |  |
 | [stray_quote_before_line_break](stray_quote_before_line_break.md): A stray quote swallowed lines if the next string began with a line break | fixed | new (a gap in the fix of stray_quote_swallows_lines) |

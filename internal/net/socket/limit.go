@@ -150,8 +150,8 @@ func (c *counted) releaseHeader() {
 func (c *counted) Read(p []byte) (int, error) {
 	if c.serving.Load() {
 		n, err := c.receive(p)
-		if n > 0 && c.records.partial > 0 {
-			c.place.Renew() // the body's reader sees nothing until the record is whole
+		if n > 0 {
+			c.place.Renew() // the body's reader may see nothing until a TLS record or a chunk is whole
 		}
 		return n, err
 	}

@@ -130,6 +130,26 @@ func TestAStalledBodyGivesWayAndOneThatWasReadDoesNot(t *testing.T) {
 	wantAnswer(t, busy)
 }
 
+func TestAChunkThatKeepsComingIsNoSilence(t *testing.T) {
+	const grace, pieces = 2 * time.Second, 60
+	began := make(chan struct{}, 2)
+	dial := serve(t, Limits{Open: 1, Kept: 1, Grace: grace}, func(w http.ResponseWriter, r *http.Request) {
+		began <- struct{}{}
+		_, _ = io.Copy(io.Discard, r.Body)
+		sayOK(w, r)
+	}, time.Hour, false)
+	steady := dial(fmt.Sprintf("POST / HTTP/1.1\r\nHost: a\r\nConnection: close\r\nTransfer-Encoding: chunked\r\n\r\n%x\r\n", pieces))
+	<-began
+	next := dial(lastRequest)
+	for range pieces {
+		time.Sleep(grace * 3 / 2 / pieces)
+		_, _ = io.WriteString(steady, "a")
+	}
+	_, _ = io.WriteString(steady, "\r\n0\r\n\r\n")
+	wantAnswer(t, steady)
+	wantAnswer(t, next)
+}
+
 // halting sends large writes in three parts, with pauses.
 type halting struct{ net.Conn }
 

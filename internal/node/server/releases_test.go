@@ -5,6 +5,7 @@ import (
 	"os"
 	"testing"
 
+	"github.com/shardline/shardline/internal/base/knownbug"
 	"github.com/shardline/shardline/internal/model/cluster"
 	"github.com/shardline/shardline/internal/net/roster"
 )
@@ -82,6 +83,22 @@ func TestACopyFromBeforeTheUpgradeTakesThePlace(t *testing.T) {
 	if err := copied.startAs(t, 2, before); err != nil || !copied.runs().Own().Outranks(original.runs().Own()) {
 		t.Errorf("got %v", err)
 	}
+}
+
+func TestADiskIsPutBackWhereAnOlderReleaseMovedItsMember(t *testing.T) {
+	a, first, trial := listening(t), listening(t), listening(t)
+	before := topologyOf(cluster.Release4, a, first)
+	first.mustStartAs(t, 2, before)
+	putBack := first.end(t)
+	trial.replace(t, before)
+	a.mustStartAs(t, 1, reported(reported(before, trial, cluster.Release5), putBack, cluster.Release4))
+	a.runs().Learn(trial.runs().Own())
+	trial.end(t)
+	err := putBack.startAs(t, 2, before)
+	if err != nil && !errors.Is(err, ErrReplaced) {
+		t.Fatal(err)
+	}
+	knownbug.Expect(t, "put_back_after_going_back_refused", err)
 }
 
 func TestDeletingRunsGivesThePlaceBackBeforeTheVersionRises(t *testing.T) {

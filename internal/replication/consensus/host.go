@@ -121,7 +121,7 @@ type Host struct {
 type hostJobs struct{}
 
 // Open reads the node's log; Run must follow, to close it. A damaged log is set aside, so that the replicas
-// are rebuilt from their peers, but with OnlyCopy Open fails with raftlog.ErrDamaged.
+// are rebuilt from their peers, but Open fails with raftlog.ErrDamaged if a group has no other replica or voter.
 func Open(cfg Config) (*Host, error) {
 	h := &Host{
 		rt: cfg.Runtime, net: cfg.Net, self: cfg.Net.Self(), log: cmp.Or(cfg.Log, slog.New(slog.DiscardHandler)),
@@ -139,11 +139,11 @@ func Open(cfg Config) (*Host, error) {
 	if h.unsure == nil {
 		h.unsure = func(cluster.GroupID) bool { return false }
 	}
-	diskCfg := raftlog.Config{FS: cfg.FS, Dir: cfg.Dir, SegmentBytes: h.tuning.SegmentBytes, Rand: h.rt.Rand}
+	diskCfg := raftlog.Config{FS: cfg.FS, Dir: cfg.Dir, SegmentBytes: h.tuning.SegmentBytes, Rand: h.rt.Rand, Self: h.self}
 	var err error
 	h.disk, h.stored, err = raftlog.Open(diskCfg)
 	damaged := errors.Is(err, raftlog.ErrDamaged)
-	if damaged && cfg.OnlyCopy {
+	if damaged && (cfg.OnlyCopy || raftlog.WasSoleVoter(diskCfg)) {
 		err = errOnlyCopy(err)
 	} else if damaged {
 		err = h.replaceLog(diskCfg, err)

@@ -222,6 +222,21 @@ func TestDamage(t *testing.T) {
 				r.recover(g)
 			})
 		})
+		t.Run("stops the only voter whose joiner never came "+suffix, func(t *testing.T) {
+			scenario(t, 2, []cluster.NodeID{1}, func(r *rig, g *group) {
+				r.isolate(2)
+				r.move(g, 1, 2)
+				r.Sleep(3 * time.Second)
+				r.commit(g)
+				damageOne(r.machine(1), suffix)
+				r.exits = nil
+				r.restart(1, r.machine(1).Disk)
+				r.Sleep(3 * time.Second)
+				if !slices.ContainsFunc(r.exits, func(err error) bool { return errors.Is(err, raftlog.ErrDamaged) }) {
+					r.World.Failf("the node's exits were %v", r.exits)
+				}
+			})
+		})
 		t.Run("stops the only voter "+suffix, func(t *testing.T) {
 			scenario(t, 1, []cluster.NodeID{1}, func(r *rig, g *group) {
 				r.commit(g)

@@ -67,6 +67,7 @@ type Config struct {
 	Dir          string
 	SegmentBytes int64
 	Rand         func() uint64
+	Self         cluster.NodeID
 }
 
 // Log is an open log. Write, LastSegment and Close must be called one at a time, and so must Trim.
@@ -77,13 +78,14 @@ type Log struct {
 	first, last uint64 // segment numbers
 	valid       int64  // bytes of the last segment, up to the end of its last batch
 
-	file    vfs.File
-	witness vfs.File // nil until it is needed
-	buffer  *bufio.Writer
-	records *record.Writer
-	salt    uint64
-	count   uint32 // records in the open batch
-	scratch []byte
+	file      vfs.File
+	witness   vfs.File // nil until it is needed
+	witnessed bool     // its file may exist
+	buffer    *bufio.Writer
+	records   *record.Writer
+	salt      uint64
+	count     uint32 // records in the open batch
+	scratch   []byte
 }
 
 // Write makes all the updates durable, or none, and notes in each entry where it lies.

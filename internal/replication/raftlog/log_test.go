@@ -30,7 +30,7 @@ func check(t testing.TB, err error) {
 }
 
 func testConfig() Config {
-	return Config{FS: vfs.NewMem(), Dir: "/log", SegmentBytes: 200 << 10, Rand: func() uint64 { return 0x0123456789abcdef }}
+	return Config{FS: vfs.NewMem(), Dir: "/log", SegmentBytes: 200 << 10, Self: 1, Rand: func() uint64 { return 0x0123456789abcdef }}
 }
 
 func open(t testing.TB, cfg Config) (*Log, Groups) {

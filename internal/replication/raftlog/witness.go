@@ -24,11 +24,40 @@ const (
 
 func (l *Log) witnessPath() string { return l.cfg.FS.PathJoin(l.cfg.Dir, witnessName) }
 
-// testify follows the sync of a batch. A failure only leaves the witness behind.
-func (l *Log) testify(batch []Update) {
-	if !slices.ContainsFunc(batch, func(u Update) bool { return l.states[u.Group] != nil && len(l.states[u.Group].Members.Voters) == 1 }) {
+// WasSoleVoter reports whether a log's node was last the only voter of some group. It needs no segment to be readable.
+func WasSoleVoter(cfg Config) bool {
+	_, err := cfg.FS.Stat(cfg.FS.PathJoin(cfg.Dir, witnessName))
+	return err == nil
+}
+
+func (l *Log) votesAlone(s *State) bool {
+	return s != nil && len(s.Members.Voters) == 1 && s.Members.Voters[0] == l.cfg.Self
+}
+
+// dismissWitness removes the file once every group has other voters.
+func (l *Log) dismissWitness() {
+	if !l.witnessed {
 		return
 	}
+	for _, s := range l.states {
+		if l.votesAlone(s) {
+			return
+		}
+	}
+	if l.witness != nil {
+		_ = l.witness.Close()
+	}
+	err := l.cfg.FS.Remove(l.witnessPath())
+	l.witness, l.witnessed = nil, err != nil && !errors.Is(err, fs.ErrNotExist)
+}
+
+// testify follows the sync of a batch. A failure only leaves the witness behind.
+func (l *Log) testify(batch []Update) {
+	if !slices.ContainsFunc(batch, func(u Update) bool { return l.votesAlone(l.states[u.Group]) }) {
+		l.dismissWitness()
+		return
+	}
+	l.witnessed = true
 	if l.witness == nil {
 		file, err := l.cfg.FS.OpenReadWrite(l.witnessPath(), vfs.WriteCategoryUnspecified)
 		if err != nil {
@@ -47,6 +76,7 @@ func (l *Log) hearWitness() error {
 	if err != nil && !errors.Is(err, fs.ErrNotExist) && !durable.Unreadable(err) {
 		return fmt.Errorf("read the log: %w", err)
 	}
+	l.witnessed = !errors.Is(err, fs.ErrNotExist)
 	le := binary.LittleEndian
 	if err != nil || len(data) < witnessBytes || le.Uint64(data[16:]) != xxhash.Sum64(data[:16]) {
 		return nil //nolint:nilerr // a witness that is lost says nothing

@@ -91,7 +91,7 @@ const steadyGain = 100
 
 // limit returns the wall clock's time, less what it has jumped ahead.
 func (c *steadyClock) limit(wall int64, rt sched.Runtime, logged []state.Rule) int64 {
-	reached := int64(math.MinInt64) // by every rule; a long one's cut-off stays ahead when the short ones' come back
+	reached := int64(math.MinInt64) // by every rule
 	for _, rule := range logged {
 		if at := rule.KeepFrom + rule.KeepNanos; rule.KeepFrom != math.MinInt64 && (reached == math.MinInt64 || at < reached) {
 			reached = at
@@ -102,7 +102,7 @@ func (c *steadyClock) limit(wall int64, rt sched.Runtime, logged []state.Rule) i
 	now := rt.Now()
 	if passed := int64(now - c.at); c.running && reached != math.MinInt64 {
 		c.time = max(c.time+passed, min(wall, c.time+passed+passed/steadyGain))
-		if wall < c.time && wall > unsetClock && reached <= wall { // the cut-offs have come back, as the clock was wrong before
+		if wall < c.time && wall > unsetClock { // the clock may have been ahead before
 			c.time = wall
 		}
 	} else {

@@ -67,6 +67,20 @@ func TestALongRuleDoesNotKeepALoneClockAhead(t *testing.T) {
 	})
 }
 
+func TestALoneClockThatWasALittleAheadIsNotFollowedAgain(t *testing.T) {
+	onOneNode(t, func(r *rig) {
+		r.process.Skew = 25 * time.Minute
+		r.keepOnly(time.Hour)
+		r.process.Sleep(2 * time.Minute)
+		r.process.Skew = 0
+		r.process.Sleep(3 * time.Minute)
+		r.store(line{"a", 1, r.now()})
+		r.process.Skew = year
+		r.process.Sleep(58 * time.Minute)
+		r.require(r.pointsLeft() == 1, "the point has gone before its hour")
+	})
+}
+
 // The node follows the jump once it restarts.
 func TestAPreviewCountsByALoneClockThatHasJumped(t *testing.T) {
 	onOneNode(t, func(r *rig) {

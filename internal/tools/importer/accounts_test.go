@@ -316,6 +316,10 @@ func TestASensorsNameDoesNotMakeItsTimesAnEvent(t *testing.T) {
 			expect(t, "Time,Pump 1,"+fmt.Sprintf(pair, name)+"\n"+rows, Options{}, "!--time-column")
 		}
 	}
+	for _, headings := range []string{"Power 1 min,Timestamp 15 min,Energy", "Power,Time_15min,Energy", "Pump,Time Gust sensor,Gust (m/s)", "Pump,Time Peak load,kW"} {
+		rows := rowsOf(20, func(i int) string { return fmt.Sprintf("%s,%d.5,%s,%d.7", when(i), i, when(999+2*i), i) })
+		expect(t, "Time,"+headings+"\n"+rows, Options{}, "!--time-column")
+	}
 	for _, name := range []string{"Mine shaft", "Speaker", "Augusta", "MAXWELL"} {
 		rows := rowsOf(20, func(i int) string { return fmt.Sprintf("%s,%d.5,%d.7,%s", when(i), i, i, when(999+2*i)) })
 		expect(t, "Time,Pump 1,"+name+",Time "+name+"\n"+rows, Options{}, "!--time-column")

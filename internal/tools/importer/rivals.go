@@ -12,6 +12,13 @@ import (
 // extremeWord matches a word in the heading of the times at which something was highest or lowest.
 var extremeWord = regexp.MustCompile(`^(time|date)?(.{0,4}(tmx|tmn|max)|min|(max|min)im(um|al|a)|peaks?|(wind)?gusts?|highest|lowest)(temp|wind|gust)?(time|date)?$`)
 
+// minutes matches an interval, such as "15 min".
+var minutes = regexp.MustCompile(`(?i)(^|[^a-z\d])\d+[ _-]?min`)
+
+func namesExtreme(heading string) bool {
+	return slices.ContainsFunc(wordsOf(minutes.ReplaceAllString(heading, " ")), extremeWord.MatchString)
+}
+
 // isEvent reports whether a column beside a logger's own time, which comes first, says when something else happened, such as the highest gust.
 // It must not be the time of the values next to it, as in a file with a pair of time and value for each sensor.
 func (f timeFinder) isEvent(column, best int) bool {
@@ -23,7 +30,8 @@ func (f timeFinder) isEvent(column, best int) bool {
 	if next := column + 1; next < len(f.headings) && isNamedFor(words, wordsOf(f.headings[next])) {
 		return false // it stands before the column that it is named for, whatever that one's name is
 	}
-	if slices.ContainsFunc(words, extremeWord.MatchString) {
+	dated := func(earlier string) bool { return namesExtreme(earlier) || namesAll(words, wordsOf(earlier)) }
+	if namesExtreme(f.headings[column]) && slices.ContainsFunc(f.headings[best+1:column], dated) {
 		return true
 	}
 	var values []int // with those that have none yet
