@@ -4,8 +4,7 @@ package child
 import (
 	"fmt"
 	"math/rand/v2"
-	"net"
-	"strconv"
+	"syscall"
 )
 
 // FreePorts returns the first of n free ports on loopback. They lie below those that Linux and macOS
@@ -24,13 +23,24 @@ func FreePorts(n int) (int, error) {
 // CheckFree returns an error if any of n ports on loopback is in use.
 func CheckFree(first, n int) error {
 	for port := first; port < first+n; port++ {
-		l, err := net.Listen("tcp", "127.0.0.1:"+strconv.Itoa(port))
-		if err != nil {
-			return err
-		}
-		if err := l.Close(); err != nil {
-			return err
+		if err := probe(port); err != nil {
+			return fmt.Errorf("127.0.0.1:%d: %w", port, err)
 		}
 	}
 	return nil
+}
+
+// probe binds a port for a moment. It keeps forks out, as a child would hold the socket until its exec.
+func probe(port int) error {
+	syscall.ForkLock.RLock()
+	defer syscall.ForkLock.RUnlock()
+	fd, err := syscall.Socket(syscall.AF_INET, syscall.SOCK_STREAM, 0)
+	if err != nil {
+		return err
+	}
+	defer func() { _ = syscall.Close(fd) }()
+	if err := syscall.SetsockoptInt(fd, syscall.SOL_SOCKET, syscall.SO_REUSEADDR, 1); err != nil { // as a listener does
+		return err
+	}
+	return syscall.Bind(fd, &syscall.SockaddrInet4{Port: port, Addr: [4]byte{127, 0, 0, 1}})
 }
