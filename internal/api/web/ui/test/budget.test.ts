@@ -16,7 +16,8 @@ let cluster: Cluster;
 const pageTest = pageTests(() => ({ browser, cluster }));
 
 before(async () => {
-  [browser, cluster] = await Promise.all([startBrowser(), startCluster(1, {}, ["--slice", "1h"])]);
+  cluster = await startCluster(1, {}, ["--slice", "1h"]);
+  browser = await startBrowser();
   const row = (i: number) => repeat(SERIES, (id) => `s${id}=${i === 3001 ? 1000 + id : (i * i) % 7}`).join(",");
   for (let first = 0; first < SLICES * PER_SLICE; first += 540) {
     await write(

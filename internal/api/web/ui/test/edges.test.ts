@@ -24,7 +24,8 @@ const valueAt = (name: string, s: number) => SPIKES[name]![s] ?? 10 + (s % 70) /
 const times = repeat(END / 10 + 720, (i) => 10 * i);
 
 before(async () => {
-  [browser, cluster] = await Promise.all([startBrowser(), startCluster(1)]);
+  cluster = await startCluster(1);
+  browser = await startBrowser();
   for (const name of Object.keys(SPIKES)) {
     await write(
       cluster,

@@ -15,7 +15,8 @@ const noise = (i: number) => Math.round(1000 * Math.sin(i * i));
 const ODD_HOUR = "from=2010-01-01T00:10:01Z&to=2010-01-01T01:10:01Z";
 
 before(async () => {
-  [browser, cluster] = await Promise.all([startBrowser(), startCluster(3)]);
+  cluster = await startCluster(3);
+  browser = await startBrowser();
   await write(cluster, [
     ...repeat(7200, (i) => `ramp height=${i} ${second(i)}`),
     // Some of these lie ahead, and come into view as time passes.

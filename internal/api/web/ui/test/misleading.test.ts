@@ -20,7 +20,8 @@ const clocked = (period: number, silences: [from: number, to: number][]) =>
 const hourly = (burst: number) => [...clocked(60, []), ...repeat(burst, (i) => 60 * 2183 + i)];
 
 before(async () => {
-  [browser, cluster] = await Promise.all([startBrowser(), startCluster(1)]);
+  cluster = await startCluster(1);
+  browser = await startBrowser();
   await write(cluster, [
     ...readings(
       "lidar",

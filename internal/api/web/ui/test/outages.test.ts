@@ -13,7 +13,8 @@ let cluster: Cluster;
 const pageTest = pageTests(() => ({ browser, cluster }));
 
 before(async () => {
-  [browser, cluster] = await Promise.all([startBrowser(), startCluster(6, {}, ["--slice", "1h"])]);
+  cluster = await startCluster(6, {}, ["--slice", "1h"]);
+  browser = await startBrowser();
   const device = (id: number) => repeat(HOURS * 60, (i) => `site,id=${id} heat=${i % 11} ${second(60 * i)}`);
   await write(cluster, repeat(DEVICES, device).flat());
   assert.equal((await fetch(`${cluster.url}/api/v1/admin/seal`, { method: "POST" })).status, 204);

@@ -34,7 +34,8 @@ let cluster: Cluster;
 const voltage = (i: number) => 10_000 * Math.sin(i / 7);
 
 before(async () => {
-  [browser, cluster] = await Promise.all([startBrowser(), startCluster(3)]);
+  cluster = await startCluster(3);
+  browser = await startBrowser();
   const escaped = HOSTILE.replace(/[ ,=]/g, "\\$&");
   await write(cluster, [
     ...repeat(8000, (i) => `grid voltage=${voltage(i)} ${BURST + BigInt(i) * 20_000n}`),

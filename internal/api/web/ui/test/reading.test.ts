@@ -14,7 +14,8 @@ const sensor = (id: number, i: number) =>
   `farm,turbine=T${id} rpm=${i === 1001 ? 500 - id : id + (i % 2)} ${second(i)}`;
 
 before(async () => {
-  [browser, cluster] = await Promise.all([startBrowser(), startCluster(3)]);
+  cluster = await startCluster(3);
+  browser = await startBrowser();
   await write(cluster, [
     ...repeat(
       3600,

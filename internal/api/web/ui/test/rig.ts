@@ -3,7 +3,7 @@ import assert from "node:assert/strict";
 import { execFileSync, spawn } from "node:child_process";
 import { once } from "node:events";
 import { mkdtempSync, readFileSync, rmSync } from "node:fs";
-import { createServer } from "node:net";
+import { createServer, type Server } from "node:net";
 import { tmpdir } from "node:os";
 import { join } from "node:path";
 import { createInterface } from "node:readline";
@@ -30,7 +30,7 @@ export async function startCluster(
   flags: string[] = [],
 ): Promise<Cluster> {
   const dir = join(mkdtempSync(join(scratch, "cluster-")), "data");
-  const port = await freePorts(4 * nodes);
+  const { port, guard } = await reservePorts(4 * nodes);
   const up = spawn(binary, ["up", "--nodes", String(nodes), "--dir", dir, "--port", String(port), ...flags], {
     env: { ...process.env, ...env },
   });
@@ -46,6 +46,7 @@ export async function startCluster(
     const stop = async () => {
       up.kill();
       await exited;
+      guard.close();
     };
     return {
       url: `http://127.0.0.1:${port}`,
@@ -57,14 +58,32 @@ export async function startCluster(
   throw new Error(`the cluster did not start:\n${log}`);
 }
 
-/** The first of count free ports in a row, below those that the system gives to outgoing connections. */
-async function freePorts(count: number): Promise<number> {
+const [BLOCKS, BLOCK_PORTS] = [25, 40];
+
+async function listen(port: number): Promise<Server | undefined> {
+  const server = createServer().listen(port, "127.0.0.1").unref();
+  return once(server, "listening").then(
+    () => server,
+    () => undefined,
+  );
+}
+
+const close = (server?: Server) => server && new Promise((resolve) => server.close(resolve));
+
+/**
+ * Finds count free ports in a row, below those that the system gives to outgoing connections. Test files run side by
+ * side, so guard holds the last port of their block, and keeps the others out of it until it is closed.
+ */
+async function reservePorts(count: number): Promise<{ port: number; guard: Server }> {
+  assert.ok(count < BLOCK_PORTS);
   for (;;) {
-    const first = FIRST_PORT + Math.floor(Math.random() * 900);
-    const servers = Array.from({ length: count }, (_, i) => createServer().listen(first + i, "127.0.0.1"));
-    const outcomes = await Promise.allSettled(servers.map((server) => once(server, "listening")));
-    await Promise.all(servers.map((server) => new Promise((resolve) => server.close(resolve))));
-    if (outcomes.every((outcome) => outcome.status === "fulfilled")) return first;
+    const port = FIRST_PORT + BLOCK_PORTS * Math.floor(Math.random() * BLOCKS);
+    const guard = await listen(port + BLOCK_PORTS - 1);
+    if (!guard) continue;
+    const probes = await Promise.all(Array.from({ length: count }, (_, i) => listen(port + i)));
+    await Promise.all(probes.map(close));
+    if (probes.every(Boolean)) return { port, guard };
+    await close(guard);
   }
 }
 

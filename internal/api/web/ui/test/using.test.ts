@@ -10,7 +10,8 @@ let cluster: Cluster;
 const pageTest = pageTests(() => ({ browser, cluster }));
 
 before(async () => {
-  [browser, cluster] = await Promise.all([startBrowser(), startCluster(1)]);
+  cluster = await startCluster(1);
+  browser = await startBrowser();
   const sensor = (head: string, level: number, swing: number) =>
     repeat(60, (i) => `${head}=${level + swing * Math.sin(i / 5)} ${second(60 * i)}`);
   await write(cluster, [
