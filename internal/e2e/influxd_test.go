@@ -8,7 +8,6 @@ import (
 	"io"
 	"math"
 	"math/rand/v2"
-	"net"
 	"net/http"
 	"net/url"
 	"os/exec"
@@ -17,13 +16,13 @@ import (
 	"strings"
 	"testing"
 	"time"
+
+	"github.com/shardline/shardline/internal/base/child"
 )
 
 // startInfluxd runs InfluxDB 1.x on loopback, reporting to nobody, and returns its URL.
 func (s *site) startInfluxd() string {
-	listener := must(net.Listen("tcp", "127.0.0.1:0"))
-	address := listener.Addr().String()
-	s.check(listener.Close())
+	address := fmt.Sprint("127.0.0.1:", must(child.FreePorts(1)))
 	config := fmt.Sprintf(`reporting-disabled = true
 reporting-enabled = false
 bind-address = "127.0.0.1:0"

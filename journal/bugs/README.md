@@ -114,6 +114,7 @@ K1 to K39 number the faults that the project's own records showed in release 0.4
 | [paired_times_with_unit](paired_times_with_unit.md): A sensor with a unit in its heading still got its neighbour's times | fixed | new (a gap in the fix of paired_times_under_extreme_word) |
 | [pattern_stops_writes](pattern_stops_writes.md): One chart request stopped all writes | fixed | lookup_overlap |
 | [port_probe_inherited](port_probe_inherited.md): Tests failed now and then with "address already in use" | fixed | new (made likely by the fix of up_on_busy_port_says_ready) |
+| [ports_handed_out_twice](ports_handed_out_twice.md): Two tests were given the same ports | fixed | new |
 | [preview_slow_clock_node_down](preview_slow_clock_node_down.md): The new count of a retention change could be too low | fixed | lone_clock_preview_counts_nothing |
 | [prune_within_fast_clock](prune_within_fast_clock.md): One fast clock made a prune drop all earlier backups | fixed |  |
 | [read_blip_condemns_all_slices](read_blip_condemns_all_slices.md): A second of read errors made a node condemn half of its sound slices | fixed | new (caused by the fix that checks all copies after one is found damaged) |

@@ -3,7 +3,7 @@
 State: fixed
 Covers: new (made likely by the fix of up_on_busy_port_says_ready)
 
-**Found by** A full run of CI, in which five tests failed at once..
+**Found by** A full run of CI, in which five tests failed at once.
 
 **How it showed.** `local.Start` refused ports that it had just found free.
 

@@ -4,20 +4,51 @@ package child
 import (
 	"fmt"
 	"math/rand/v2"
+	"net"
+	"sync"
 	"syscall"
 )
 
-// FreePorts returns the first of n free ports on loopback. They lie below those that Linux and macOS
-// give to outgoing connections, which could take one while its node is down.
+// Linux and macOS give higher ports to outgoing connections, which could take one while its node is down.
+const lowestPort, portCount = 10000, 32768 - 10000
+
+// claims holds a UDP socket at the number of each TCP port that was handed out. It leaves the port free for
+// a server, and tells every other call, in any process, that the port is taken even while no server runs.
+var claims = struct {
+	sync.Mutex
+	held []*net.UDPConn
+	next int // the search goes on where it ended, which leaves no short gaps
+}{next: rand.IntN(portCount)}
+
+// FreePorts returns the first of n free ports on loopback. No other call gets them while this process runs.
 func FreePorts(n int) (int, error) {
-	const first, end = 10000, 32768
-	for try := 0; try < 100 && n < end-first; try++ {
-		base := first + rand.IntN(end-first-n)
-		if CheckFree(base, n) == nil {
-			return base, nil
+	claims.Lock()
+	defer claims.Unlock()
+	var run []*net.UDPConn
+	for range portCount + n {
+		port := lowestPort + claims.next
+		claims.next = (claims.next + 1) % portCount
+		claim, err := net.ListenUDP("udp4", &net.UDPAddr{IP: net.IPv4(127, 0, 0, 1), Port: port})
+		if err == nil {
+			run, err = append(run, claim), probe(port)
+		}
+		if err == nil && len(run) == n {
+			claims.held = append(claims.held, run...)
+			return port - n + 1, nil
+		}
+		if err != nil || claims.next == 0 {
+			release(run)
+			run = nil
 		}
 	}
+	release(run)
 	return 0, fmt.Errorf("found no %d free ports in a row", n)
+}
+
+func release(run []*net.UDPConn) {
+	for _, claim := range run {
+		_ = claim.Close()
+	}
 }
 
 // CheckFree returns an error if any of n ports on loopback is in use.
