@@ -61,14 +61,17 @@ pageTest("series of unlike sizes each fill the panel", async (page) => {
 });
 
 pageTest("lines run to the edges", async (page) => {
-  for (const view of [
-    "level&from=2010-01-01T05:01&to=2010-01-01T05:09",
-    "flow&from=2010-01-01T01:05&to=2010-01-01T01:55",
-  ]) {
+  const whole = [0, 0.3, 0.6, 0.99];
+  for (const [view, places] of Object.entries({
+    "level&from=2010-01-01T05:01&to=2010-01-01T05:09": whole,
+    "flow&from=2010-01-01T01:05&to=2010-01-01T01:55": whole,
+    // Its first and last points are at 1/6 and 5/6. The line goes on past both, until it leaves the scale.
+    "flow&from=2010-01-01T01:05&to=2010-01-01T01:35": [0.145, 0.3, 0.6, 0.845],
+  })) {
     await page.goto(`/#panel=${view}`);
     await page.reload();
     await settled(page);
-    for (const x of [0, 0.3, 0.6, 0.99]) assert.ok(await inked(page, x, x + 0.01), `${view} at ${x}`);
+    for (const x of places) assert.ok(await inked(page, x, x + 0.01), `${view} at ${x}`);
     assert.equal(await page.locator(".message").textContent(), "");
   }
 });
