@@ -15,4 +15,4 @@ Covers: new (reached sooner since connections are bounded by memory)
 
 **Cost.** On a node with no free connection, an upload that stalls for a second is disconnected. Places have no share for each client, so thousands of senders that each trickle at the least allowed pace can still fill them.
 
-**Lead.** The tester of this fix once saw 2,800 stalled bodies on `GET /health` fill them too. No handler reads those, so they are not seen to wait.
+Bodies that no handler reads are in unread_bodies_take_all_places.md.

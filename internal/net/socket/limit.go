@@ -4,7 +4,6 @@ import (
 	"context"
 	"crypto/tls"
 	"errors"
-	"io"
 	"net"
 	"net/http"
 	"os"
@@ -31,6 +30,9 @@ type limited struct {
 	closed  chan struct{}
 	close   sync.Once
 }
+
+// headerStep is how many bytes of a request that has not begun count as progress. A trickle of fewer keeps no place.
+const headerStep = 512
 
 type connKey struct{}
 
@@ -59,14 +61,19 @@ func Limit(web *http.Server, l net.Listener, limits Limits) net.Listener {
 		if limit.places.Taken() > limits.Kept {
 			w.Header().Set("Connection", "close")
 		}
+		var u *upload
 		if r.ContentLength != 0 {
+			u = &upload{ResponseWriter: w, body: awaitedBody{ReadCloser: r.Body, place: c.place}}
 			r = new(*r) // net/http looks at the type of its own request's body
-			r.Body = awaitedBody{r.Body, c.place}
+			w, r.Body = u, &u.body
 		}
 		if r.ProtoAtLeast(1, 1) {
 			handler.ServeHTTP(w, r)
 		} else {
 			c.resetUnlessWhole(w, func() { handler.ServeHTTP(w, r) })
+		}
+		if u != nil {
+			u.finish()
 		}
 	})
 	return limit
@@ -103,19 +110,6 @@ type counted struct {
 	progress progress
 	secure   bool
 	records  records // if secure
-}
-
-// awaitedBody has its connection count as waiting during each read, so stalled senders cannot keep others out.
-type awaitedBody struct {
-	io.ReadCloser
-
-	place *Place
-}
-
-func (b awaitedBody) Read(p []byte) (int, error) {
-	b.place.Wait()
-	defer b.place.Work()
-	return b.ReadCloser.Read(p)
 }
 
 func countedOf(c net.Conn) *counted {
@@ -161,7 +155,9 @@ func (c *counted) Read(p []byte) (int, error) {
 		c.listener.headers.hold(c, header)
 	}
 	n, err := c.receive(p)
-	c.header.Add(int64(n))
+	if read := c.header.Add(int64(n)); read/headerStep != (read-int64(n))/headerStep {
+		c.place.Renew() // a header's TLS record may hold much of the body too
+	}
 	if errors.Is(err, os.ErrDeadlineExceeded) && !c.serving.Load() {
 		// net/http would take half a line for a malformed one, and senders drop a batch that gets its 400.
 		_ = c.Close()

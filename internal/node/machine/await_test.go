@@ -2,11 +2,9 @@ package machine
 
 import (
 	"context"
-	"errors"
 	"testing"
 	"time"
 
-	"github.com/shardline/shardline/internal/base/knownbug"
 	"github.com/shardline/shardline/internal/sim"
 )
 
@@ -54,16 +52,27 @@ func TestBusyLoopsOfAStarvedNodeHideNoDeadlock(t *testing.T) {
 }
 
 func TestANodeInAnEndlessLoopExits(t *testing.T) {
-	const dump = "goroutine 1 [running]:\n\ngoroutine 7 [sync.RWMutex.Lock]:\n\ngoroutine 8 [runnable]:\n"
-	var broken error
-	w := sim.NewWorld(1)
-	err := w.Run(func() {
-		if !AwaitDeadlock(context.Background(), w.Main(), func() bool { return w.Now() < time.Hour }, func() string { return dump }) {
-			broken = errors.New("it has stood still for an hour, and goes on")
+	for _, c := range []struct {
+		name, others string
+		lasting      time.Duration
+		exits        bool
+	}{
+		{"a loop under a lock", "goroutine 7 [sync.RWMutex.Lock]:\n\ngoroutine 8 [runnable]:\n", time.Hour, true},
+		{"a loop with no lock", "goroutine 8 [running]:\n", time.Hour, true},
+		{"slow work", "goroutine 7 [sync.RWMutex.Lock]:\n\ngoroutine 8 [runnable]:\n", 9 * time.Minute, false},
+		{"a stalled disk on a busy node", "goroutine 7 [syscall, 9 minutes]:\n\ngoroutine 8 [runnable]:\n", time.Hour, false},
+		{"nothing at work", "goroutine 7 [select]:\n", time.Hour, false},
+	} {
+		w := sim.NewWorld(1)
+		err := w.Run(func() {
+			began := w.Now()
+			stuck, dump := func() bool { return w.Now()-began < c.lasting }, func() string { return "goroutine 1 [running]:\n\n" + c.others }
+			if got := AwaitDeadlock(context.Background(), w.Main(), stuck, dump); got != c.exits {
+				w.Failf("%s: the verdict is %t", c.name, got)
+			}
+		})
+		if err != nil {
+			t.Error(err)
 		}
-	})
-	if err != nil {
-		t.Fatal(err)
 	}
-	knownbug.Expect(t, "k19_endless_loop_never_exits", broken)
 }

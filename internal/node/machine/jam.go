@@ -22,14 +22,17 @@ const (
 	moveCheckEvery = 250 * time.Millisecond
 )
 
-// AwaitDeadlock watches a stuck node, and returns false as soon as it moves or ctx ends. Only dumps of one unbroken
-// standstill count: a goroutine that waits for the same lock in each of them may have had it in between.
+// AwaitDeadlock watches a stuck node for a deadlock or an endless loop, and returns false as soon as it moves or ctx ends.
+// Only dumps of one unbroken standstill count: a goroutine that waits for the same lock in each of them may have had it in between.
 func AwaitDeadlock(ctx context.Context, rt sched.Runtime, stuck func() bool, dump func() string) bool {
-	var jam Jam
+	var (
+		jam  Jam
+		loop spin
+	)
 	for sample, glance := rt.Now(), rt.Now(); stuck(); {
 		switch now := rt.Now(); {
 		case now >= sample:
-			if jam.Deadlocked(dump()) {
+			if stacks := dump(); jam.Deadlocked(stacks) || loop.endless(stacks) {
 				return stuck()
 			}
 			sample, glance = rt.Now()+sampleEvery, rt.Now()+glanceEvery
@@ -82,7 +85,7 @@ func (j *Jam) Deadlocked(dump string) bool {
 	for id, does := range goroutines(dump) {
 		if does == locked {
 			latest.locked[id] = true
-		} else if does == working && !j.rested[id] {
+		} else if (does == computing || does == calling) && !j.rested[id] {
 			latest.working[id] = true
 		}
 	}
@@ -110,7 +113,8 @@ func (j *Jam) Deadlocked(dump string) bool {
 type doing int
 
 const (
-	working doing = iota
+	computing doing = iota
+	calling         // the system
 	resting
 	locked
 )
@@ -141,11 +145,13 @@ func doingOf(state, stack string) doing {
 	// One that has been woken is still in its wait until it gets a core.
 	case begins(state, "IO wait") || begins(frames, "internal/poll.runtime_pollWait("):
 		if strings.Contains(stack, "os.(*File).Write") { // the log may be a full pipe
-			return working
+			return calling
 		}
 		return resting
 	case begins(state, "chan ", "select", "sleep", "sync.", "semacquire", "coroutine", "finalizer wait", "cleanup wait"):
 		return resting
+	case begins(state, "syscall"):
+		return calling
 	}
-	return working
+	return computing
 }

@@ -17,7 +17,7 @@ const (
 	pollEvery = 500 * time.Millisecond
 )
 
-var errDeadlock = errors.New("the node is deadlocked, and must be started again; please report the stacks in its log")
+var errDeadlock = errors.New("the node is deadlocked or in an endless loop, and must be started again; please report the stacks in its log")
 
 // supervise returns what run does, unless the node deadlocks, or takes too long to end after ctx has.
 func (s *server) supervise(ctx context.Context, run func() error) error {

@@ -1,0 +1,75 @@
+package socket
+
+import (
+	"errors"
+	"io"
+	"net/http"
+	"sync/atomic"
+	"time"
+)
+
+// unreadLinger is how long the rest of a body is taken after its answer, so that no reset overtakes the answer.
+const unreadLinger = 2 * time.Second
+
+// awaitedBody has its connection count as waiting during each read, so stalled senders cannot keep others out.
+type awaitedBody struct {
+	io.ReadCloser
+
+	place *Place
+	ended atomic.Bool
+}
+
+func (b *awaitedBody) Read(p []byte) (int, error) {
+	b.place.Wait()
+	defer b.place.Work()
+	n, err := b.ReadCloser.Read(p)
+	if errors.Is(err, io.EOF) {
+		b.ended.Store(true)
+	}
+	return n, err
+}
+
+// upload answers a request that has a body. An answer that begins before the body has ended closes the connection.
+// To keep it, net/http would first read the rest, in a wait that Places cannot see.
+type upload struct {
+	http.ResponseWriter
+
+	body  awaitedBody
+	begun bool
+}
+
+// Unwrap serves http.ResponseController.
+func (u *upload) Unwrap() http.ResponseWriter { return u.ResponseWriter }
+
+func (u *upload) begin() {
+	if !u.begun && !u.body.ended.Load() {
+		u.Header().Set("Connection", "close")
+	}
+	u.begun = true
+}
+
+func (u *upload) WriteHeader(status int) {
+	u.begin()
+	u.ResponseWriter.WriteHeader(status)
+}
+
+func (u *upload) Write(p []byte) (int, error) {
+	u.begin()
+	return u.ResponseWriter.Write(p)
+}
+
+// FlushError serves http.ResponseController.
+func (u *upload) FlushError() error {
+	u.begin()
+	return http.NewResponseController(u.ResponseWriter).Flush()
+}
+
+// finish follows the handler. All that is left for net/http is to send the answer's last bytes, and to wait for the body.
+func (u *upload) finish() {
+	if u.body.ended.Load() {
+		return
+	}
+	u.begin()
+	_ = http.NewResponseController(u.ResponseWriter).SetReadDeadline(time.Now().Add(unreadLinger)) // fails only once it is closed
+	u.body.place.Wait()
+}
