@@ -56,8 +56,8 @@ func choices(all []backups.Summary) string {
 // chooseBackup returns the ID of the backup that the request names or means.
 func (a *action) chooseBackup(ctx context.Context) (string, error) {
 	if id := a.req.Backup; id != "" {
-		ids, err := archive.IDs(ctx, a.store)
-		if err == nil && !slices.Contains(ids, id) {
+		has, err := archive.Has(ctx, a.store, id)
+		if err == nil && !has {
 			err = archive.NoSuchBackup(id)
 		}
 		return id, err
@@ -87,7 +87,7 @@ func (a *action) chooseBackup(ctx context.Context) (string, error) {
 	return id, nil
 }
 
-// openBackup reads the catalogue that the request is about, and keeps sweeps away if it may write.
+// openBackup reads the catalogue that the request is about, and keeps prunes away from it.
 func (a *action) openBackup(ctx context.Context) (_ *archive.Catalogue, release func(), _ error) {
 	a.begin("starting")
 	limited, cancel := a.Runtime.WithTimeout(ctx, patience+briefly)
@@ -113,9 +113,9 @@ func (a *action) openBackup(ctx context.Context) (_ *archive.Catalogue, release 
 		return nil, nil, err
 	}
 	lease, err := archive.TakeLease(limited, a.store, a.Runtime, archive.Use, id)
-	if err != nil { // the store may be read-only; what a prune takes then shows as missing
-		a.note("No lease could be stored, so a prune would not spare this backup meanwhile: %v", err)
-		return c, func() {}, nil
+	if err != nil { // the store may be read-only
+		a.note("No lease could be stored, so only this cluster's prunes spare the backup meanwhile: %v", err)
+		return c, a.leaseFromNodes(ctx, id), nil
 	}
 	a.Runtime.Go(func() { _ = lease.Keep(ctx) })
 	return c, lease.Release, nil

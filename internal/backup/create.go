@@ -111,6 +111,11 @@ func (a *action) publish(ctx context.Context, c *archive.Catalogue, lease *archi
 	if err := a.checkStored(ctx, c); err != nil {
 		return err
 	}
+	if err := archive.Enrol(ctx, a.store, c.ID); isFinal(err) { // the store may forbid replacing an object
+		a.note("The store's roll of backups could not be written, so only listings lead to this one: %v", err)
+	} else if err != nil {
+		return notHere(err)
+	}
 	if err := archive.Publish(ctx, lease, c, a.persistBriefly); err != nil {
 		return err
 	}

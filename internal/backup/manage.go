@@ -33,7 +33,7 @@ func (a *action) prune(ctx context.Context) (err error) {
 		return cluster.Errorf(cluster.BadRequest, "a prune takes how many backups to keep or for how long, or else one backup to drop")
 	}
 	a.begin("checking")
-	policy := archive.Policy{Backup: req.Backup, Keep: req.Keep, Within: req.KeepWithin}
+	policy := archive.Policy{Backup: req.Backup, Keep: req.Keep, Within: req.KeepWithin, Unleased: a.leasedFromNodes}
 	var plan *archive.Plan
 	if req.DryRun {
 		plan, err = archive.Preview(ctx, a.store, policy)

@@ -10,6 +10,7 @@ import (
 
 //go:generate go tool msgp -file messages.go -o messages_gen.go -io=false -tests=false -unexported
 //msgp:vartuple ticket describeRequest describeReply object uploadRequest tally stepRequest stepReply loadRequest loadReply
+//msgp:vartuple reader readingRequest readersReply
 //msgp:replace archive.Upload with:uint64
 //msgp:replace cluster.NodeID with:uint32
 //msgp:replace cluster.GroupID with:uint32
@@ -21,6 +22,8 @@ var (
 	prepareMethod  = rpc.NewMethod[stepRequest, rpc.Empty]("backup.Prepare")
 	stepMethod     = rpc.NewMethod[stepRequest, stepReply]("backup.Step")
 	loadMethod     = rpc.NewMethod[loadRequest, loadReply]("backup.Load")
+	readingMethod  = rpc.NewMethod[readingRequest, rpc.Empty]("backup.Reading")
+	readersMethod  = rpc.NewMethod[rpc.Empty, readersReply]("backup.Readers")
 )
 
 // ticket lets a node join in an action.
@@ -93,3 +96,16 @@ type loadRequest struct {
 }
 
 type loadReply struct{ Damage string }
+
+// reader is an action that reads a backup with no lease in the store.
+type reader struct {
+	Store, Backup string
+	Nonce         uint64
+}
+
+type readingRequest struct {
+	Reader   reader
+	ForNanos int64 // zero once it has ended
+}
+
+type readersReply struct{ Readers []reader }

@@ -86,6 +86,7 @@ func New(cfg Config) *Service {
 	}
 	cfg.Spool.clear()
 	s.registerMetrics()
+	handleReaders(cfg.Runtime, cfg.Net)
 	checkMethod.Handle(cfg.Net, func(ctx context.Context, t *ticket) (*rpc.Empty, error) {
 		_, err := s.storeOf(ctx, t)
 		return &rpc.Empty{}, err

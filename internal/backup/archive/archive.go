@@ -1,6 +1,7 @@
 // Package archive is the format of backups in a store, and the rules by which they share it.
 //
 //	backups/ID.json                                    a Catalogue; written last, so a backup with one is whole
+//	backups/roll                                       the IDs of backups, one to a line; see Enrol
 //	data/CLUSTER/GROUP/JOB-SEQ-CHECKSUM-UPLOAD.slice   a slice file; JOB is 0 for unsealed points
 //	data/CLUSTER/GROUP/CHECKSUM-UPLOAD.image           an Image: the group's series, and which points of which files count
 //	leases/KIND-ID-NONCE-COUNT                         who is at work; see Lease

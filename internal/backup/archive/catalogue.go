@@ -24,6 +24,7 @@ const (
 	catalogueFormat   = 1
 	maxCatalogueBytes = 16 << 20
 	idLayout          = "20060102T150405.000Z"
+	idLength          = len(idLayout + "-0000")
 )
 
 var validID = regexp.MustCompile(`^\d{8}T\d{6}\.\d{3}Z-[0-9a-f]{4}$`)
@@ -135,8 +136,18 @@ func DecodeCatalogue(data []byte) (*Catalogue, error) {
 
 // IDs lists the whole backups in a store, oldest first.
 func IDs(ctx context.Context, from store.Store) ([]string, error) {
-	objects, err := listTwice(ctx, from, catalogueDir)
+	objects, err := listBackups(ctx, from)
 	return idsIn(objects, catalogueSuffix), err
+}
+
+// Has reports whether IDs would list a backup. For one that a listing shows, it does not need the roll.
+func Has(ctx context.Context, from store.Store, id string) (bool, error) {
+	objects, err := listTwice(ctx, from, catalogueDir)
+	if err != nil || slices.Contains(idsIn(objects, catalogueSuffix), id) {
+		return err == nil, err
+	}
+	ids, err := IDs(ctx, from)
+	return slices.Contains(ids, id), err
 }
 
 // idsIn returns the catalogues or the drafts of a listing that have not been given up.

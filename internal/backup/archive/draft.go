@@ -30,7 +30,7 @@ func Publish(ctx context.Context, lease *Lease, c *Catalogue, persist func(conte
 		return persist(ctx, func(ctx context.Context) error { return Put(ctx, lease.store, key, data) })
 	}
 	dropDraft := func() {
-		limited, cancel := lease.rt.WithTimeout(context.WithoutCancel(ctx), renewEvery)
+		limited, cancel := lease.rt.WithTimeout(context.WithoutCancel(ctx), RenewEvery)
 		defer cancel()
 		_ = lease.store.Delete(limited, draftKey(c.ID)) // or a prune gives it up
 	}

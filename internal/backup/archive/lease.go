@@ -20,10 +20,12 @@ import (
 // by storing the next key and only then checking for the last one. So either the other sees the new key, or the owner
 // finds that it has lost its lease, and fails. Clocks decide only when that is tried.
 
+const leaseDir = "leases"
+
+// A lease lapses LeaseLife after its last renewal.
 const (
-	leaseDir   = "leases"
-	leaseLife  = 2 * time.Minute
-	renewEvery = 10 * time.Second
+	LeaseLife  = 2 * time.Minute
+	RenewEvery = 10 * time.Second
 )
 
 // Kind is what a lease is for.
@@ -64,8 +66,12 @@ func (l *Lease) Name() string { return l.name }
 
 // Sees reports whether a store has a key that begins with a name.
 func Sees(ctx context.Context, in store.Store, name string) (bool, error) {
+	named := func(o store.Object) bool { return strings.HasPrefix(o.Key, name) }
 	objects, err := listTwice(ctx, in, path.Dir(name))
-	return slices.ContainsFunc(objects, func(o store.Object) bool { return strings.HasPrefix(o.Key, name) }), err
+	if err == nil && path.Dir(name) == catalogueDir && !slices.ContainsFunc(objects, named) {
+		objects, err = listBackups(ctx, in)
+	}
+	return slices.ContainsFunc(objects, named), err
 }
 
 // Renew succeeds only if the lease has been held all along.
@@ -95,8 +101,8 @@ func (l *Lease) Renew(ctx context.Context) error {
 
 // Keep renews the lease until ctx ends or the lease is lost, and returns why.
 func (l *Lease) Keep(ctx context.Context) error {
-	for sched.Sleep(ctx, l.rt, renewEvery) == nil {
-		limited, cancel := l.rt.WithTimeout(ctx, leaseLife/4)
+	for sched.Sleep(ctx, l.rt, RenewEvery) == nil {
+		limited, cancel := l.rt.WithTimeout(ctx, LeaseLife/4)
 		err := l.Renew(limited)
 		cancel()
 		if Lost(err) {
@@ -111,7 +117,7 @@ func Lost(err error) bool { return err == error(errLeaseLost) } //nolint:errorli
 
 // Release gives the lease up. If that fails, it lapses.
 func (l *Lease) Release() {
-	ctx, cancel := l.rt.WithTimeout(context.Background(), renewEvery)
+	ctx, cancel := l.rt.WithTimeout(context.Background(), RenewEvery)
 	defer cancel()
 	if l.turn.Acquire(ctx, l.rt) == nil {
 		defer l.turn.Release()
@@ -141,7 +147,7 @@ func (l *Lease) Rivals(ctx context.Context, kind Kind) (bool, error) {
 		}
 		leases = slices.DeleteFunc(leases, func(o store.Object) bool { return !strings.HasPrefix(o.Key, fmt.Sprintf("%s/%s-", leaseDir, kind)) })
 		for _, o := range leases {
-			if !o.Modified.IsZero() && now.Sub(o.Modified) > leaseLife {
+			if !o.Modified.IsZero() && now.Sub(o.Modified) > LeaseLife {
 				lapsed = append(lapsed, o.Key)
 			}
 		}
@@ -154,9 +160,19 @@ func (l *Lease) Rivals(ctx context.Context, kind Kind) (bool, error) {
 	}
 }
 
+const usePrefix = leaseDir + "/" + string(Use) + "-"
+
 // uses reports whether a lease is for making or reading a backup.
-func uses(lease store.Object, id string) bool {
-	return strings.HasPrefix(lease.Key, fmt.Sprintf("%s/%s-%s-", leaseDir, Use, id))
+func uses(lease store.Object, id string) bool { return strings.HasPrefix(lease.Key, usePrefix+id+"-") }
+
+// usedBy returns the backups that leases are for.
+func usedBy(leases []store.Object) (ids []string) {
+	for _, o := range leases {
+		if rest, ok := strings.CutPrefix(o.Key, usePrefix); ok && len(rest) > idLength && validID.MatchString(rest[:idLength]) {
+			ids = append(ids, rest[:idLength])
+		}
+	}
+	return ids
 }
 
 func inUse(leases []store.Object, id string) bool {

@@ -29,11 +29,11 @@ func TestSweepWaitsForALeaseUntilItLapses(t *testing.T) {
 		lease, err := TakeLease(ctx, in, p, Use, "")
 		require(err == nil && Put(ctx, in, ImageBlob(1, 0, &Group{}).Key, []byte{1}) == nil && Put(ctx, in, "data/notes.txt", []byte{1}) == nil, "a put failed")
 		for range 10 {
-			p.Sleep(leaseLife - time.Second)
+			p.Sleep(LeaseLife - time.Second)
 			require(sweep() == 0, "a sweep took what a running backup has uploaded")
 			require(lease.Renew(ctx) == nil, "a lease was lost early")
 		}
-		p.Sleep(leaseLife + time.Second)
+		p.Sleep(LeaseLife + time.Second)
 		require(sweep() == 1, "a sweep left garbage, or took a stranger's file")
 		for range 2 {
 			require(Lost(lease.Renew(ctx)), "a backup went on after a sweep")

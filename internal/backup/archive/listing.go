@@ -26,9 +26,11 @@ func listTwice(ctx context.Context, in store.Store, dir string) ([]store.Object,
 		return nil, err
 	}
 	both := append(second, first...)
-	slices.SortStableFunc(both, func(a, b store.Object) int { return strings.Compare(a.Key, b.Key) })
+	slices.SortStableFunc(both, byKey)
 	return slices.CompactFunc(both, func(a, b store.Object) bool { return a.Key == b.Key }), nil
 }
+
+func byKey(a, b store.Object) int { return strings.Compare(a.Key, b.Key) }
 
 func unlisted(key string) error {
 	return fmt.Errorf("the store's listing lacks %s, which has just been stored", key)
@@ -42,7 +44,7 @@ func listWitnessed(ctx context.Context, lease *Lease) ([]store.Object, error) {
 	}
 	spent := []string{witness}
 	defer func() { _ = lease.store.Delete(ctx, spent...) }() // or a later prune does
-	objects, err := listTwice(ctx, lease.store, catalogueDir)
+	objects, err := listBackups(ctx, lease.store)
 	if err != nil {
 		return nil, err
 	}
@@ -51,7 +53,7 @@ func listWitnessed(ctx context.Context, lease *Lease) ([]store.Object, error) {
 		return nil, unlisted(witness)
 	}
 	for _, o := range objects {
-		if strings.HasPrefix(o.Key, witnessPrefix) && objects[own].Modified.Sub(o.Modified) > leaseLife {
+		if strings.HasPrefix(o.Key, witnessPrefix) && objects[own].Modified.Sub(o.Modified) > LeaseLife {
 			spent = append(spent, o.Key)
 		}
 	}

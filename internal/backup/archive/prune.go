@@ -40,12 +40,17 @@ func (p Pruner) Prune(ctx context.Context, policy Policy) (*Plan, error) {
 	if err != nil {
 		return nil, err
 	}
+	standIns, err := policy.standIns(ctx)
+	if err != nil {
+		return nil, err
+	}
+	used = used || len(standIns) > 0
 	if policy.Backup == "" { // a restore may have begun during the survey
 		leases, err := p.Store.List(ctx, leaseDir)
 		if err != nil {
 			return nil, err
 		}
-		used = plan.spare(leases) || used
+		used = plan.spare(append(leases, standIns...)) || used
 	}
 	if used {
 		plan.freeNothing("a backup or a restore is using the store. The next prune will free it")

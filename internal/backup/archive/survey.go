@@ -16,6 +16,20 @@ type Policy struct {
 	Backup string
 	Keep   int
 	Within time.Duration
+	// Unleased, if not nil, returns the backups that are being read with no lease in the store.
+	Unleased func(context.Context) ([]string, error)
+}
+
+// standIns returns the leases that the Unleased backups lack.
+func (p Policy) standIns(ctx context.Context) (leases []store.Object, _ error) {
+	if p.Unleased == nil {
+		return nil, nil
+	}
+	ids, err := p.Unleased(ctx)
+	for _, id := range ids {
+		leases = append(leases, store.Object{Key: usePrefix + id + "-"})
+	}
+	return leases, err
 }
 
 // Outdated returns the backups, of a list from oldest to newest, that are neither among their cluster's newest keep
@@ -81,7 +95,7 @@ type Plan struct {
 
 // Preview returns what Prune would do, or its refusal, and writes nothing.
 func Preview(ctx context.Context, in store.Store, policy Policy) (*Plan, error) {
-	return makePlan(ctx, in, policy, func() ([]store.Object, error) { return listTwice(ctx, in, catalogueDir) })
+	return makePlan(ctx, in, policy, func() ([]store.Object, error) { return listBackups(ctx, in) })
 }
 
 // makePlan looks twice before it refuses, since a backup that another prune is just dropping looks damaged.
@@ -115,7 +129,11 @@ func survey(ctx context.Context, in store.Store, policy Policy, listing []store.
 	if err != nil {
 		return nil, err
 	}
-	plan.Dropped, plan.going = policy.choose(all, drafts, listing, leases)
+	standIns, err := policy.standIns(ctx)
+	if err != nil {
+		return nil, err
+	}
+	plan.Dropped, plan.going = policy.choose(all, drafts, listing, append(leases, standIns...))
 	if policy.Backup != "" && len(plan.Dropped) == 0 {
 		return nil, NoSuchBackup(policy.Backup)
 	}

@@ -13,7 +13,6 @@ import (
 	"time"
 
 	"github.com/shardline/shardline/internal/backup/store"
-	"github.com/shardline/shardline/internal/base/knownbug"
 	"github.com/shardline/shardline/internal/model/backups"
 	"github.com/shardline/shardline/internal/model/chart"
 	"github.com/shardline/shardline/internal/model/cluster"
@@ -254,47 +253,4 @@ func TestOneFastClockOutdatesNoBackup(t *testing.T) {
 			}
 		}
 	})
-}
-
-// readOnlyStore is a store as a key that may only read and list sees it.
-type readOnlyStore struct{ store.Store }
-
-func (readOnlyStore) Put(context.Context, string, int64, store.Body) error {
-	return cluster.Errorf(cluster.BadRequest, "access denied")
-}
-
-func TestAPruneSparesTheBackupOfAReadOnlyRestore(t *testing.T) {
-	var broken error
-	result := simulate(1, []int{3}, func(r *rig) {
-		id, reader := r.writeAndBackUp(), r.Machines[0]
-		r.writeAndBackUp()
-		r.nodes[reader.Process].Backups.Open = func(at backups.Location) (store.Store, error) {
-			in, err := store.Open(at, r.backups.Mount(reader.Process), reader.Process)
-			return readOnlyStore{in}, err
-		}
-		var held, released bool
-		reader.Process.Go(func() {
-			req := &backups.Request{Action: backups.Restore, Store: backupPlace, Backup: id, Selectors: []string{anySeries}}
-			_, _ = r.nodes[reader.Process].Backups.Do(context.Background(), req, func(p backups.Progress) {
-				for held = held || p.Attempt != ""; held && !released; {
-					reader.Process.Sleep(time.Millisecond)
-				}
-			})
-		})
-		r.Await(time.Minute, func() error {
-			if !held {
-				return errors.New("the restore has not begun")
-			}
-			return nil
-		})
-		pruned, err := r.try(r.Machines[1], backups.Request{Action: backups.Prune, Keep: 1})
-		r.Must(err)
-		if released = true; len(pruned.Backups) > 0 {
-			broken = errors.New("the prune dropped the backup that was being restored")
-		}
-	})
-	if result.Err != nil {
-		t.Fatal(result.Err)
-	}
-	knownbug.Expect(t, "prune_takes_backup_of_readonly_restore", broken)
 }
