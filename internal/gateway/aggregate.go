@@ -101,10 +101,8 @@ func (q *query) planAggregate(ctx context.Context) ([]*groupPlan, wire.Bill, err
 }
 
 func (q *query) aggregateBill(groups []*groupPlan) wire.Bill {
-	total := wire.Bill{Bytes: int64(len(q.scope.Exact)) * wire.RowBytes}
-	for _, g := range groups {
-		total.Add(g.Bill)
-	}
+	total := sumBills(groups)
+	total.Bytes += int64(len(q.scope.Exact)) * wire.RowBytes
 	return total
 }
 

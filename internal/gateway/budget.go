@@ -39,10 +39,7 @@ func classOf(b wire.Bill, points int) class {
 
 // price completes the groups' bills and the spec's gap limit, and refuses a chart that is over budget.
 func (q *query) price(groups []*groupPlan) (wire.Bill, error) {
-	var total wire.Bill
-	for _, g := range groups {
-		total.Add(g.Bill)
-	}
+	total := sumBills(groups)
 	if q.spec.GapNanos > 0 {
 		q.spec.MaxGaps = mostGaps(total.Series, q.spec.Points)
 	}
@@ -52,7 +49,7 @@ func (q *query) price(groups []*groupPlan) (wire.Bill, error) {
 			raw, slices := g.Series[i].Size()
 			gaps, longest = gaps+q.spec.GapBytes(raw, slices), max(longest, raw)
 		}
-		if b := g.Bill; len(g.Series) == 0 && b.Series > 0 { // its replica saw that the chart is over budget
+		if b := g.Bill; g.dropped() {
 			gaps, longest = gaps+b.Series*q.spec.GapBytes(b.RawPoints/b.Series, int(mostSlices(b)/b.Series)), max(longest, b.RawPoints/b.Series)
 		}
 	}

@@ -74,6 +74,8 @@ type testNode struct {
 	diskWait time.Duration // for each read of files
 	disk     *testDisk     // may be nil
 	headCost time.Duration // CPU time for each series whose head is sampled
+	scanTime time.Duration // of each group, beyond the world's
+	unsealed bool          // it has yet to apply the seal that stored.kept comes of
 }
 
 func newWorld(seed uint64, nodes, groups int) *world {
@@ -253,7 +255,7 @@ func (n *testNode) read(ctx context.Context, group cluster.GroupID, index uint64
 	}
 	for _, s := range candidates {
 		view := s.view
-		if sel.KeepSealed && s.kept != nil {
+		if sel.KeepSealed && s.kept != nil && !n.unsealed {
 			view, reading.KeptSealed = *s.kept, true
 		}
 		if slices.Contains(sel.IDs, view.ID) || cluster.HomeOf(view.Series.Device, len(n.w.cut)) == group &&

@@ -15,7 +15,7 @@ import (
 // scan spends the time that the world's selectors take in a group, with a pause now and then.
 func (n *testNode) scan(ctx context.Context, offCore func(context.Context, func() error) error) error {
 	const stretch = 10 * time.Millisecond
-	for range n.w.scanTime / stretch {
+	for range (n.w.scanTime + n.scanTime) / stretch {
 		n.process.Sleep(stretch)
 		if err := offCore(ctx, ctx.Err); err != nil {
 			return err

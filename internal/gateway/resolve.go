@@ -70,7 +70,30 @@ func (q *query) byHome(names []series.Series) [][]series.Series {
 	return lists
 }
 
+// askGroups returns whole plans, unless their bills are over budget. A replica drops plans by the sum of its own bills, but
+// some of those may have been replaced by a quicker replica's, which are smaller if the two differ by a seal or a merge.
 func (q *query) askGroups(ctx context.Context, req wire.ResolveRequest, exact []series.Series, want asking) ([]*groupPlan, error) {
+	for {
+		groups, err := q.askOnce(ctx, req, exact, want)
+		if err != nil || !slices.ContainsFunc(groups, (*groupPlan).dropped) || sumBills(groups).Bytes > chart.BudgetBytes {
+			return groups, err
+		}
+	}
+}
+
+// dropped reports whether the replica sent only the bill, as it took the query for over budget.
+func (g *groupPlan) dropped() bool {
+	return g.Bill.Series > 0 && len(g.Series)+len(g.Packed)+len(g.Names) == 0
+}
+
+func sumBills(groups []*groupPlan) (total wire.Bill) {
+	for _, g := range groups {
+		total.Add(g.Bill)
+	}
+	return total
+}
+
+func (q *query) askOnce(ctx context.Context, req wire.ResolveRequest, exact []series.Series, want asking) ([]*groupPlan, error) {
 	var tasks []scatter.Task
 	work := resolveWork
 	if req.Names > 0 {

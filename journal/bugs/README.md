@@ -57,6 +57,7 @@ K1 to K39 number the faults that the project's own records showed in release 0.4
 | [bulk_wait_each_other](bulk_wait_each_other.md): Bulk writes were refused after they had begun | fixed | begun_bulk_evicted, bulk_backfill_refused_midway |
 | [dead_joiner_only_log_set_aside](dead_joiner_only_log_set_aside.md): A sole voter with a dead joiner set its only log aside | fixed | new (caused by the fix of first_node_damage_refused) |
 | [deadlock_unseen_on_busy_host](deadlock_unseen_on_busy_host.md): A deadlocked node on a busy host took over a minute to exit | fixed |  |
+| [dropped_plans_lose_series](dropped_plans_lose_series.md): A chart or aggregate could lack whole series | fixed |  |
 | [expired_token_wrong_answer](expired_token_wrong_answer.md): An expired token got 200 with series missing | fixed |  |
 | [export_cut_looks_whole](export_cut_looks_whole.md): A cut Arrow stream read as a whole one | fixed |  |
 | [export_restarts_from_zero](export_restarts_from_zero.md): The Go client could not always resume an export | fixed | export_slow_consumer |
