@@ -1,6 +1,7 @@
 package gateway
 
 import (
+	"context"
 	"fmt"
 	"sort"
 
@@ -9,28 +10,72 @@ import (
 	"github.com/shardline/shardline/internal/sampling/stitch"
 )
 
-// advice says what would fit in place of a chart that is over budget. lines is the sum of the groups' bills, and
-// absent and scratch are what the gateway adds to it besides gaps.
-func (q *query) advice(lines wire.Bill, absent, scratch int64) string {
-	all, points := lines.Series, q.spec.Points
-	fits := func(series int64, points int, bytes int64) bool {
-		return bytes+absent+q.mostGapBytes(lines, series, points)+q.neighbourBytes(series) <= chart.BudgetBytes
-	}
-	fewerSeries := sort.Search(int(all), func(i int) bool {
+// overBudget refuses a chart, and says what would fit in its place.
+func (q *query) overBudget(ctx context.Context, b chartBill) error {
+	each, travelling := b.lines.Bytes/max(1, b.Series)+1, q.mostTravelBytes(2, b.lines.FixedBytes-wire.SeriesBytes*b.Series)
+	fewerSeries := sort.Search(int(b.Series), func(i int) bool {
 		series := int64(i + 1)
-		return !fits(series, points, series*(lines.Bytes/all+1)+scratch)
-	})
-	fewerPoints := sort.Search(min(points, chart.BudgetBytes), func(i int) bool {
-		return !fits(all, i+1, lines.FixedBytes+int64(i+1)*(all*q.spec.BytesPerPoint()+scratchBytes))
+		return !q.fits(b, series, q.spec.Points, series*each+travelling+b.scratch)
 	})
 	advice := "a shorter range"
 	if fewerSeries > 0 {
 		advice = fmt.Sprintf("about %d of the series at a time", fewerSeries)
 	}
-	if fewerPoints >= q.spec.Method.MinPoints() {
-		advice += fmt.Sprintf(", or points=%d,", fewerPoints)
+	if points := q.fewerPoints(ctx, b); points >= q.spec.Method.MinPoints() {
+		advice += fmt.Sprintf(", or points=%d,", points)
 	}
-	return advice
+	return wire.OverBudget(b.Bytes, "%d series with points=%d need %.1f MiB, and a request may use %d MiB; %s would fit",
+		b.Series, q.spec.Points, float64(b.Bytes)/(1<<20), chart.BudgetBytes>>20, advice)
+}
+
+// fits reports whether some of a bill's series are sure to fit, if their lines take so many bytes.
+func (q *query) fits(b chartBill, series int64, points int, bytes int64) bool {
+	return bytes+b.absent+q.mostGapBytes(b.lines, series, points)+q.neighbourBytes(series) <= chart.BudgetBytes
+}
+
+// mostTravelBytes is what advice sets aside for the unsealed points that travel with a part of the series. Their allowance is
+// for the request, so fewer series may have as many. Each is charged so many times, and those of all series took at most billed.
+func (q *query) mostTravelBytes(times, billed int64) int64 {
+	price := times * stitch.PointBytes
+	return max(travelPoints*price, min(leastTravelPoints*int64(len(q.cut))*price, billed, chart.BudgetBytes/2))
+}
+
+// mostPoints returns the most points that fit over the query's range.
+func (q *query) mostPoints(b chartBill) int {
+	return sort.Search(min(q.spec.Points, chart.BudgetBytes), func(i int) bool {
+		return !q.fits(b, b.Series, i+1, b.lines.FixedBytes+int64(i+1)*(b.Series*q.spec.BytesPerPoint()+scratchBytes))
+	})
+}
+
+// fewerPoints returns points that fit, or zero. On the grid fewer points widen the range, and only a plan tells what lies there.
+func (q *query) fewerPoints(ctx context.Context, b chartBill) int {
+	const mostPlans = 3
+	points := q.mostPoints(b)
+	if q.spec.Step == 0 {
+		return points
+	}
+	scope, trial := *q.scope, *q
+	trial.scope, trial.onlyPriced, trial.holding, trial.room = &scope, true, nil, nil
+	defer func() { q.used, q.movedBytes, q.replies = trial.used, trial.movedBytes, trial.replies }()
+	for plans := 0; points >= q.spec.Method.MinPoints(); plans++ {
+		priced := trial.spec
+		trial.spec.Points = points
+		if trial.widen() != nil {
+			return 0
+		}
+		if priced.Start <= trial.spec.Start && trial.spec.End <= priced.End {
+			return points
+		}
+		if plans == mostPlans {
+			return 0
+		}
+		groups, err := trial.askGroups(ctx, wire.ResolveRequest{Selectors: scope.Selectors}, scope.Exact, asking{})
+		if err != nil {
+			return 0
+		}
+		points = trial.mostPoints(trial.price(groups))
+	}
+	return 0
 }
 
 // mostGapBytes bounds the price of gaps for some of a bill's series. Fewer series may each have more gaps.
@@ -46,4 +91,10 @@ func (q *query) mostGapBytes(lines wire.Bill, series int64, points int) int64 {
 func mostSlices(b wire.Bill) int64 {
 	cheapest := stitch.Spec{Method: chart.M4}
 	return (b.FixedBytes - wire.SeriesBytes*b.Series) / cheapest.Bytes(0, 1)
+}
+
+// fewerRows returns about how many series of an aggregate would fit, also if they are named one by one.
+func (q *query) fewerRows(b wire.Bill) int64 {
+	room := chart.BudgetBytes - q.mostTravelBytes(3, b.Bytes)
+	return room / (b.Bytes/max(1, b.Series) + 1 + wire.RowBytes)
 }

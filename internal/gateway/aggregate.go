@@ -93,7 +93,7 @@ func (q *query) planAggregate(ctx context.Context) ([]*groupPlan, wire.Bill, err
 		return groups, total, err
 	}
 	advice := "longer windows or a shorter range"
-	if fit := total.Series * chart.BudgetBytes / total.Bytes; fit > 0 {
+	if fit := q.fewerRows(total); fit > 0 {
 		advice = fmt.Sprintf("about %d of the series at a time, or %s,", fit, advice)
 	}
 	return nil, total, wire.OverBudget(total.Bytes, "%d series with up to %d windows in all need %.1f MiB, and a request may use %d MiB; %s would fit",

@@ -37,8 +37,15 @@ func classOf(b wire.Bill, points int) class {
 	return dashboardClass
 }
 
-// price completes the groups' bills and the spec's gap limit, and refuses a chart that is over budget.
-func (q *query) price(groups []*groupPlan) (wire.Bill, error) {
+// chartBill is what a chart is charged, with the parts that advice needs.
+type chartBill struct {
+	wire.Bill
+	lines           wire.Bill // the sum of the groups' bills
+	absent, scratch int64     // what the gateway adds besides gaps
+}
+
+// price completes the groups' bills and the spec's gap limit.
+func (q *query) price(groups []*groupPlan) chartBill {
 	total := sumBills(groups)
 	if q.spec.GapNanos > 0 {
 		q.spec.MaxGaps = mostGaps(total.Series, q.spec.Points)
@@ -54,13 +61,9 @@ func (q *query) price(groups []*groupPlan) (wire.Bill, error) {
 		}
 	}
 	absent := wire.SeriesBytes * max(0, int64(len(q.scope.Exact))-total.Series)
-	lines, scratch := total, scratchBytes*min(longest, int64(q.spec.Points))
-	total.Add(wire.Bill{Bytes: gaps + absent + scratch, FixedBytes: gaps + absent})
-	if total.Bytes <= chart.BudgetBytes {
-		return total, nil
-	}
-	return total, wire.OverBudget(total.Bytes, "%d series with points=%d need %.1f MiB, and a request may use %d MiB; %s would fit",
-		total.Series, q.spec.Points, float64(total.Bytes)/(1<<20), chart.BudgetBytes>>20, q.advice(lines, absent, scratch))
+	b := chartBill{Bill: total, lines: total, absent: absent, scratch: scratchBytes * min(longest, int64(q.spec.Points))}
+	b.Add(wire.Bill{Bytes: gaps + absent + b.scratch, FixedBytes: gaps + absent})
+	return b
 }
 
 // mostGaps returns how many gaps each series of a chart may have.
@@ -72,7 +75,7 @@ func mostGaps(series int64, points int) int {
 func (q *query) unspent(groups []*groupPlan) int64 {
 	total := q.aggregateBill(groups)
 	if q.spec.Method != "" {
-		total, _ = q.price(groups)
+		total = q.price(groups).Bill
 	}
 	return chart.BudgetBytes - total.Bytes - q.neighbourBytes(total.Series)
 }

@@ -18,6 +18,7 @@ func (gw *Gateway) Chart(ctx context.Context, req *chart.Request) (*chart.Answer
 	return serve(ctx, gw, &scope, func(ctx context.Context, q *query) (*chart.Answer, error) {
 		q.spec.Method, q.spec.Points, q.spec.GapNanos = req.Method, req.Points, req.GapNanos
 		if req.Grid {
+			q.asked = chart.Grid{Start: req.Start, End: req.End}
 			if err := q.widen(); err != nil {
 				return nil, err
 			}
@@ -55,7 +56,7 @@ func (q *query) widen() error {
 	if !q.topo.Has(cluster.Release4) {
 		return cluster.Errorf(cluster.BadRequest, "grid: works once every node has been upgraded")
 	}
-	g, ok := chart.GridOf(q.spec.Method, q.spec.Start, q.spec.End, q.spec.Points)
+	g, ok := chart.GridOf(q.spec.Method, q.asked.Start, q.asked.End, q.spec.Points)
 	if !ok {
 		return cluster.Errorf(cluster.BadRequest, "points: no one column of the grid holds times on both sides of 1970; ask for 2")
 	}
@@ -122,7 +123,10 @@ func (q *query) plan(ctx context.Context) ([]*groupPlan, wire.Bill, error) {
 	groups, err := q.resolve(ctx, wire.ResolveRequest{Selectors: q.scope.Selectors}, q.scope.Exact)
 	var total wire.Bill
 	if err == nil {
-		total, err = q.price(groups)
+		bill := q.price(groups)
+		if total = bill.Bill; total.Bytes > chart.BudgetBytes {
+			err = q.overBudget(ctx, bill)
+		}
 	}
 	if err == nil && q.neighbours {
 		err = q.planSides(ctx, &total)

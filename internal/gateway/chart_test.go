@@ -12,7 +12,6 @@ import (
 	"github.com/shardline/shardline/internal/model/chart"
 	"github.com/shardline/shardline/internal/model/cluster"
 	"github.com/shardline/shardline/internal/model/series"
-	"github.com/shardline/shardline/internal/query/wire"
 	"github.com/shardline/shardline/internal/sampling/reference"
 	"github.com/shardline/shardline/internal/sampling/reference/awkward"
 )
@@ -255,11 +254,7 @@ func TestBudget(t *testing.T) {
 			q, _ := w.nodes[0].gateway.begin(&req.Scope)
 			defer q.end()
 			q.cut, q.spec.Method, q.spec.Points = w.cut, req.Method, req.Points
-			var groups []*groupPlan
-			groups, err = q.resolve(context.Background(), wire.ResolveRequest{Selectors: req.Selectors}, nil)
-			if err == nil {
-				_, err = q.price(groups)
-			}
+			_, _, err = q.plan(context.Background())
 		})
 		return err
 	}

@@ -140,6 +140,8 @@ type query struct {
 	segments  []stitch.Segment // likewise
 	mentions  int              // counts the work requests that it has encoded
 
+	asked      chart.Grid // the range before widen
+	onlyPriced bool       // its plans are not going to be used
 	neighbours bool
 	// fetchSealed has points that were sealed after the snapshot planned as unsealed ones.
 	fetchSealed bool

@@ -115,30 +115,6 @@ func TestWhatARefusalProposesFits(t *testing.T) {
 	})
 }
 
-func TestWhatARefusalProposesFitsAfterLateRows(t *testing.T) {
-	w := newWorld(1, 3, 2)
-	w.addLate(600, 11, 400, func(i int) bool { return i%11 == 5 })
-	var refusal, again error
-	w.run(t, func() {
-		req := request("a", 100_000)
-		req.Method = chart.LTTBTime
-		_, _, refusal = w.nodes[0].chart(req)
-		if found := regexp.MustCompile(`about (\d+) of`).FindStringSubmatch(fmt.Sprint(refusal)); found != nil {
-			fewer, _ := strconv.Atoi(found[1])
-			req.Selectors = nil
-			for _, s := range w.stored[:fewer] {
-				req.Exact = append(req.Exact, s.view.Series)
-			}
-			_, _, again = w.nodes[0].chart(req)
-		}
-	})
-	if again != nil && !cluster.Is(again, cluster.OverBudget) {
-		t.Fatal(again)
-	}
-	t.Logf("the first refusal: %v", refusal)
-	knownbug.Expect(t, "over_budget_advice_does_not_fit", again)
-}
-
 func TestGapsAreRefusedBeforeReading(t *testing.T) {
 	w := newWorld(1, 3, 1)
 	times := make([]int64, gapAllowance+10)

@@ -22,7 +22,7 @@ func (q *query) drawnBytes() int64 {
 }
 
 // draws reports whether replicas are to draw the query's lines where they can. A refresh has cheaper ways.
-func (q *query) draws() bool { return q.holding == nil && q.spec.MayDraw() }
+func (q *query) draws() bool { return q.holding == nil && !q.onlyPriced && q.spec.MayDraw() }
 
 // allDrawn reports whether the replicas have left nothing to do.
 func allDrawn(groups []*groupPlan) bool {

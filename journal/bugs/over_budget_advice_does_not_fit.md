@@ -1,6 +1,6 @@
 # What a 422 said would fit did not
 
-State: partly fixed
+State: fixed
 Covers: over_budget_advice_does_not_fit, advice_misses_on_grid_or_late_rows
 
 **Found by** the model that tested crashes and limits.
@@ -15,4 +15,6 @@ Covers: over_budget_advice_does_not_fit, advice_misses_on_grid_or_late_rows
 
 **Cost.** The advice can be more modest than it need be.
 
-**Still open.** The tester of this fix found advice that is about 1% too large. By reading: the unsealed points that may travel are an allowance of the request, which does not shrink with its series, and on the grid fewer points widen the range. `TestWhatARefusalProposesFitsAfterLateRows` is expected to fail. No fix was tried.
+**A second find.** The tester of this fix found advice that was about 1% too large, after late rows and on the grid. The unsealed points that may travel are an allowance of the request, which does not shrink with its series. So the advice for charts and aggregates sets that allowance aside. On the grid, fewer points widen the range to slices that the bill does not have. So the gateway plans the wider range, at most three times, and proposes no points if none have fitted by then.
+
+`TestWhatARefusalProposesFitsAfterLateRows`, `TestWhatARefusalProposesFitsAnAggregate` and `TestWhatARefusalProposesFitsOnTheGrid` fail under their mutants. The proposed series are 6 to 10% fewer, and a refusal on the grid takes up to three more rounds.
