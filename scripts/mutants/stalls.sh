@@ -3,3 +3,6 @@
 mutant unread-body net/socket/upload.go '!u.begun && !u.body.ended.Load()' 'false' ./internal/net/socket -run NoHandlerReads
 mutant header-progress net/socket/limit.go 'headerStep = 512' 'headerStep = 1 << 30' ./internal/net/socket -run FirstTLSRecord
 mutant spin-disk node/machine/spin.go ' && !constant(s.calling)' '' ./internal/node/machine -run EndlessLoop
+mutant narrow-unseen replication/consensus/narrow.go 'h.setNarrow(node, true)' 'h.setNarrow(node, false)' ./internal/sim/overload -run LosesLargePackets
+mutant narrow-unwitnessed replication/consensus/narrow.go 'h.witnessed(ctx, node) && ' '' ./internal/sim/overload -run AllLoseLargePackets
+mutant narrow-second-fault replication/consensus/narrow.go 'o.unheard || o.deaf || o.narrow' 'o.narrow' ./internal/replication/consensus -run NarrowLink

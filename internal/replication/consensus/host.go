@@ -10,6 +10,7 @@ import (
 	"log/slog"
 	"slices"
 	"sync/atomic"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/prometheus/client_golang/prometheus"
@@ -90,6 +91,7 @@ type Host struct {
 	writer         writer
 	gatherings     gatherings
 	peers          peers
+	doubts         doubts
 	wake           sched.Signal
 	eagerTill      atomic.Int64  // a time.Duration
 	workTill       atomic.Int64  // likewise: see noteWork
@@ -135,6 +137,7 @@ func Open(cfg Config) (*Host, error) {
 		short: cfg.DiskShort, turns: cfg.Turns, unsure: cfg.Unsure,
 		wake: sched.NewSignal(), idle: sched.NewSignal(), transfers: sched.NewSemaphore(2),
 		replicas: map[cluster.GroupID]*replica{}, created: map[cluster.GroupID]bool{},
+		doubts: doubts{next: map[cluster.NodeID]time.Duration{}, sounding: map[cluster.NodeID]bool{}},
 	}
 	if h.unsure == nil {
 		h.unsure = func(cluster.GroupID) bool { return false }
@@ -164,6 +167,7 @@ func Open(cfg Config) (*Host, error) {
 	h.spawn(h.drain)
 	h.net.Receive(quickLane, h.receive)
 	h.net.Receive(bulkLane, h.receive)
+	h.net.Handle(echoMethod, serveEcho)
 	chunkMethod.Handle(h.net, h.receiveChunk)
 	return h, nil
 }

@@ -26,6 +26,8 @@ const (
 	kindRaftSlow // one from a replica that is too far behind to lead well
 	kindQuestion
 	kindReport
+	kindDoubt   // a call to the receiver is late
+	kindSoundMe // calls to the sender are
 
 	envelopeBytes = 5
 )
@@ -111,6 +113,10 @@ func (h *Host) receive(from cluster.NodeID, message []byte) {
 		if proto.Unmarshal(body, m) == nil && m.GetType() != pb.MsgSnap {
 			_ = h.with(group, func(r *replica) { r.step(m, message[0] == kindRaftSlow) })
 		}
+	case kindDoubt:
+		h.DoubtLink(h.self)
+	case kindSoundMe:
+		h.startSounding(from)
 	case kindQuestion:
 		var q question
 		if _, err := q.UnmarshalMsg(body); err == nil {

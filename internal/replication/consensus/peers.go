@@ -57,6 +57,8 @@ type peer struct {
 	unheard     bool
 	eager       bool
 	deaf        bool // it does not hear this node
+	narrow      bool // its link carries no large message
+	shutOut     bool // for that
 	disk        time.Duration
 	share       int64
 
@@ -64,7 +66,7 @@ type peer struct {
 	steadyAt, probation time.Duration
 }
 
-func (p *peer) silent() bool { return p.watched && (p.unheard || p.deaf) }
+func (p *peer) silent() bool { return p.watched && (p.unheard || p.deaf || p.shutOut) }
 
 func (p *peer) distrust(now time.Duration) {
 	if now > p.steadyAt+maxProbation {
@@ -166,6 +168,7 @@ func (ps *peers) judge(now, late, ownDisk time.Duration, eager bool) (next time.
 			p.distrust(now)
 		}
 	}
+	ps.shutOutNarrow()
 	return next
 }
 

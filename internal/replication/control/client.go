@@ -64,7 +64,8 @@ func NewClient(cfg Config) *Client {
 	c.cfg.Self.ID, c.cfg.Self.Newest = cfg.Net.Self(), cmp.Or(cfg.Self.Newest, cluster.NewestVersion)
 	c.topology.Store(cfg.Topology)
 	c.router = route.New(route.Config{
-		Runtime: cfg.Runtime, Net: cfg.Net, Peers: cfg.Peers, Topology: c.Topology, Status: cfg.Host.Status, Rouse: cfg.Host.Rouse,
+		Runtime: cfg.Runtime, Net: cfg.Net, Peers: cfg.Peers, Topology: c.Topology, Status: cfg.Host.Status,
+		Rouse: cfg.Host.Rouse, Doubt: cfg.Host.DoubtLink,
 	})
 	c.cfg.Net = c.router.Network()
 	promauto.With(cfg.Metrics).NewGaugeFunc(prometheus.GaugeOpts{

@@ -91,6 +91,9 @@ func (r *Router) watch() {
 		due, more = r.due(r.cfg.Peers.Lag())
 		probed := false
 		for _, a := range due {
+			if r.cfg.Doubt != nil && rt.Now()-a.start >= halting {
+				r.cfg.Doubt(a.target)
+			}
 			// On a busy cluster all calls are slow, and probing them all would make them slower. So of the targets
 			// that answer pings, only the one with the oldest call is doubted.
 			if r.cfg.Peers.Await(a.target, a.start) != liveness.Healthy {

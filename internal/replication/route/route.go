@@ -31,6 +31,7 @@ type Config struct {
 	Topology func() *cluster.Topology
 	Status   func(cluster.GroupID) consensus.Status // of this node's replicas
 	Rouse    func()                                 // if set, is told that somebody is looking for a leader
+	Doubt    func(leader cluster.NodeID)            // if set, is told of calls that are late
 }
 
 // Router remembers who leads each group.

@@ -20,8 +20,11 @@ type narrow struct {
 	rig     *rig
 }
 
+// everyNode as rig.narrowed makes all links narrow.
+const everyNode = ^cluster.NodeID(0)
+
 func (n narrow) loses(to cluster.NodeID, message []byte) bool {
-	return len(message) > 1500 && to != n.Self() && (to == n.rig.narrowed || n.Self() == n.rig.narrowed)
+	return len(message) > 1500 && to != n.Self() && (to == n.rig.narrowed || n.Self() == n.rig.narrowed || n.rig.narrowed == everyNode)
 }
 
 func (n narrow) Call(ctx context.Context, to cluster.NodeID, method string, request []byte) ([]byte, error) {
@@ -37,21 +40,55 @@ func (n narrow) Send(to cluster.NodeID, lane string, message []byte) {
 	}
 }
 
-func TestALeaderThatLosesLargePacketsGivesWay(t *testing.T) {
-	expectBug(t, "large_packets_lost", nodes, nodes, func(r *rig) error {
-		sent := 0
-		next := func() request {
-			var body strings.Builder
-			for range 500 {
-				sent++
-				fmt.Fprintf(&body, "m,id=%d v=%v %d\n", sent/501%devices, r.World.Rand.Float64(), sent)
-			}
-			return request{"agent", "/write", body.String()}
+func (r *rig) largeWrites() func() request {
+	sent := 0
+	return func() request {
+		var body strings.Builder
+		for range 500 {
+			sent++
+			fmt.Fprintf(&body, "m,id=%d v=%v %d\n", sent/501%devices, r.World.Rand.Float64(), sent)
 		}
-		r.gateways = r.gateways[1:]
-		r.Must(r.send(3*time.Second, 8, next).failures())
-		r.narrowed = r.Machines[0].ID
-		r.send(10*time.Second, 8, next)
-		return r.send(10*time.Second, 8, next).failures()
+		return request{"agent", "/write", body.String()}
+	}
+}
+
+func TestALeaderThatLosesLargePacketsGivesWay(t *testing.T) {
+	t.Parallel()
+	sim.Seeds(t, 2, func(seed uint64) sim.Result {
+		return simulate(seed, func(r *rig) {
+			next, narrowed := r.largeWrites(), r.Machines[0]
+			r.gateways = r.gateways[1:]
+			r.Must(r.send(3*time.Second, 8, next).failures())
+			r.narrowed = narrowed.ID
+			r.Must(r.send(20*time.Second, 8, next).failures())
+
+			r.narrowed = 0
+			r.Await(time.Minute, func() error {
+				for i, g := range r.topology.Groups {
+					if g.Replicas[0] == narrowed.ID && !r.running[narrowed.Process].Host.Status(cluster.GroupID(i)).Leading {
+						return fmt.Errorf("the mended node does not lead group %d again", i)
+					}
+				}
+				return r.ready()
+			})
+		})
+	})
+}
+
+// No node is to blame.
+func TestLinksThatAllLoseLargePacketsDeposeNobody(t *testing.T) {
+	t.Parallel()
+	sim.Seeds(t, 1, func(seed uint64) sim.Result {
+		return simulate(seed, func(r *rig) {
+			r.narrowed = everyNode
+			r.send(10*time.Second, 2, r.largeWrites())
+			for _, m := range r.Machines {
+				for _, other := range r.Machines {
+					if r.running[m.Process].Host.Silent(other.ID) {
+						r.World.Failf("node %d takes node %d for silent", m.ID, other.ID)
+					}
+				}
+			}
+		})
 	})
 }
