@@ -79,6 +79,8 @@ type Config struct {
 	Create bool
 	// Self is how the node can be reached now. If it has no Addr, the topology's entry stays as it is.
 	Self cluster.Node
+	// JoinedBy, if set, returns the version of a topology that has a node which has called, or zero if none is known.
+	JoinedBy func(cluster.NodeID) uint64
 
 	Memory       tuning.Shares
 	DiskReserve  int64 // zero is the default
@@ -176,9 +178,7 @@ func Open(cfg Config) (*Node, error) {
 	n.Host, err = consensus.Open(consensus.Config{
 		Runtime: cfg.Runtime, Net: cfg.Net, FS: cfg.FS, Dir: cfg.path(LogDir), Log: cfg.Log, Metrics: cfg.Metrics, Tuning: cfg.LogTuning,
 		DiskShort: func() bool { return n.Space.Level() > space.Plenty }, Turns: n.Turns, Unsure: n.unsure,
-		OnlyCopy: slices.ContainsFunc(cfg.Topology.GroupIDs(), func(g cluster.GroupID) bool {
-			return slices.Equal(cfg.Topology.Group(g).Replicas, []cluster.NodeID{cfg.Net.Self()})
-		}),
+		OnlyCopy: cfg.onlyCopy(),
 	})
 	if err != nil {
 		return nil, fmt.Errorf("open the log: %w", err)
@@ -262,8 +262,13 @@ func (cfg *Config) prepareDir() (create bool, err error) {
 	case self != cfg.Net.Self() || saved.ClusterID != cfg.Topology.ClusterID:
 		return false, fmt.Errorf("%s belongs to the node with ID %d in cluster %x, not to that with ID %d in cluster %x",
 			cfg.Dir, self, saved.ClusterID, cfg.Net.Self(), cfg.Topology.ClusterID)
-	case saved.Version > cfg.Topology.Version:
-		cfg.Topology = saved
+	default:
+		if saved.Version > cfg.Topology.Version {
+			cfg.Topology = saved
+		}
+		if err := cfg.requireLog(); err != nil {
+			return false, err
+		}
 	}
 	if err := cfg.checkVersion(cfg.Topology); err != nil {
 		return false, err

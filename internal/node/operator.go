@@ -41,7 +41,6 @@ func (n *Node) ChangeNode(ctx context.Context, change admin.NodeChange) error {
 		edit = control.Drain
 	case admin.Undrain:
 		edit = control.Undrain
-		n.Repair.Removals.Forget(member.ID)
 	case admin.Remove:
 		if err := n.checkDrained(ctx, t, member); err != nil {
 			return err

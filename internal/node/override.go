@@ -163,7 +163,7 @@ func (n *Node) plan(ctx context.Context, p *overridePlan, g groupSurvey) error {
 	p.interrupted = p.interrupted || survivors.Interrupted()
 	switch {
 	case survivors.CanElect(len(survivors) == len(g.members)):
-	case survivors.Heir() != 0:
+	case survivors.Winner() != 0:
 		p.restarts, p.survivors[g.id] = append(p.restarts, g.id), survivors
 	case g.id == cluster.ControlGroup:
 		return errNoCopy(g.id)

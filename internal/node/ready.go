@@ -142,6 +142,9 @@ func (n *Node) Ready() error {
 	if n.wasAway() {
 		return errAway
 	}
+	if self := n.Control.Topology().Node(n.cfg.Net.Self()); self.State == cluster.Dead {
+		return fmt.Errorf("the cluster counts this node as dead until it can call it at %s; if this lasts, check --advertise and the firewall", self.Addr)
+	}
 	if left := n.Store.Unchecked(); left > 0 {
 		return fmt.Errorf("%d slices have yet to be checked", left)
 	}

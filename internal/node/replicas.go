@@ -17,6 +17,7 @@ import (
 func (n *Node) followTopology(ctx context.Context) error {
 	for {
 		t, changed := n.Control.Watch()
+		n.Repair.Removals.Follow(t)
 		forgotten := int(n.cfg.Net.Self()) > len(t.Nodes) // by an override; it keeps its data
 		if !forgotten {
 			if err := n.follow(ctx, t); err != nil {

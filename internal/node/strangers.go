@@ -26,7 +26,7 @@ const (
 
 // noteCaller runs before each call and message is handled.
 func (n *Node) noteCaller(from cluster.NodeID) {
-	if n.opened.Load() && int(from) <= len(n.Control.Topology().Nodes) || n.outlook.inherited.Load() {
+	if n.opened.Load() && int(from) <= len(n.Control.Topology().Nodes) || n.outlook.inherited.Load() || n.leftOut(from) {
 		return
 	}
 	if n.noteStranger(from, strangerNew) != strangerNew {
@@ -38,6 +38,11 @@ func (n *Node) noteCaller(from cluster.NodeID) {
 	}
 	n.noteStranger(from, strangerHeeded)
 	n.outlook.called.Notify()
+}
+
+// leftOut reports whether a stranger is known, without asking it, to have joined before an override.
+func (n *Node) leftOut(id cluster.NodeID) bool {
+	return n.opened.Load() && n.cfg.JoinedBy != nil && n.Control.OverriddenSince(n.cfg.JoinedBy(id))
 }
 
 // noteStranger returns the most that is known of a stranger.
@@ -71,7 +76,7 @@ func (n *Node) checkStrangers(ctx context.Context) {
 			_ = sched.Each(rt, len(ids), surveyWidth, func(i int) error {
 				ctx, cancel := rt.WithTimeout(ctx, strangerLimit)
 				defer cancel()
-				if n.Control.Forgot(ctx, ids[i]) {
+				if n.leftOut(ids[i]) || n.Control.Forgot(ctx, ids[i]) {
 					n.cfg.Log.Info("an override has left out the node that called", "id", ids[i])
 					n.noteStranger(ids[i], strangerForgotten)
 				}

@@ -109,12 +109,18 @@ func (n *Node) supersede(ctx context.Context, p *overridePlan, group cluster.Gro
 		return heir{}, err
 	}
 	for i, node := range nodes {
-		survivors[node] = consensus.Standing{Last: *ends[i]}
+		s := survivors[node]
+		s.Last = *ends[i]
+		survivors[node] = s
 	}
-	if survivors.Heir() == 0 {
+	if survivors.Winner() == 0 {
 		return heir{}, errNoCopy(group)
 	}
-	return heir{survivors.Heir(), b}, nil
+	var acknowledged uint64
+	if group != cluster.ControlGroup {
+		acknowledged = p.cut[group]
+	}
+	return heir{survivors.Heir(acknowledged), b}, nil
 }
 
 func (n *Node) crown(ctx context.Context, p *overridePlan, h heir) error {

@@ -18,7 +18,6 @@ K1 to K39 number the faults that the project's own records showed in release 0.4
 | [k36_expired_time_written_again](k36_expired_time_written_again.md): An expired time could be written again when clocks went back | partly fixed | K36 |
 | [k38_unread_damage_not_named](k38_unread_damage_not_named.md): An `unavailable` error leaves out damage that nothing has read | partly fixed | K38 |
 | [k39_late_points_get_no_room](k39_late_points_get_no_room.md): Late points can be refused for good when the index is full | open | K39 |
-| [k7_lone_clock_jumps](k7_lone_clock_jumps.md): A lone node's clock that jumped ahead expired live points | partly fixed | K7 (the clock) |
 | [k7_lone_old_disk](k7_lone_old_disk.md): A lone node lost the end of its log unnoticed | partly fixed | lone_node_split_salt, K7 (the disk) |
 | [k8b_numbered_devices_merged](k8b_numbered_devices_merged.md): Import merged devices whose column had an unknown heading | partly fixed | decimal_ids_merged, names_under_remark_heading |
 | [k8c_stale_formula](k8c_stale_formula.md): Import stores a formula's stale result | partly fixed | K8c |
@@ -32,10 +31,11 @@ K1 to K39 number the faults that the project's own records showed in release 0.4
 | [known_k6_delete_id_from_old_release](known_k6_delete_id_from_old_release.md): A repeated delete erased corrections | partly fixed |  |
 | [last_number_cut](last_number_cut.md): A file that is cut inside its last number can import | partly fixed |  |
 | [late_points_pull_whole_slices](late_points_pull_whole_slices.md): Late rows made a dashboard copy whole slices, or got it refused | partly fixed | dashboard_of_400_slices_refused |
+| [lone_expiry_late_after_outage](lone_expiry_late_after_outage.md): After a long outage, a lone node expires points late | open | new |
+| [lone_restart_beside_dead_joiner](lone_restart_beside_dead_joiner.md): A cluster of one node stops if its first joiner dies at the wrong time | open | new |
 | [many_patterns_get_unavailable](many_patterns_get_unavailable.md): A healthy cluster called many patterns unavailable | partly fixed |  |
-| [old_lone_disk_cut_off](old_lone_disk_cut_off.md): An old disk that is a whole cluster by itself is believed while no other node reaches it | open |  |
+| [old_lone_disk_cut_off](old_lone_disk_cut_off.md): An old disk that is a whole cluster by itself is believed while no other node reaches it | partly fixed |  |
 | [prune_takes_backup_of_readonly_restore](prune_takes_backup_of_readonly_restore.md): A prune does not spare the backup of a restore that cannot write | partly fixed |  |
-| [put_back_after_going_back_refused](put_back_after_going_back_refused.md): A disk that is put back at an address that an older release gave the member is refused | open | new |
 | [tls_cut_answer_ends_cleanly](tls_cut_answer_ends_cleanly.md): Behind a proxy that speaks HTTP/1.0 over TLS, a cut answer ends as a clean 200 | open |  |
 | [token_after_seal_moves_raw_points](token_after_seal_moves_raw_points.md): A token from before a seal moved all the sealed points | partly fixed |  |
 | [where_integer_division](where_integer_division.md): In WHERE, / does not truncate a field that was written as an integer | open |  |
@@ -54,6 +54,7 @@ K1 to K39 number the faults that the project's own records showed in release 0.4
 | [bulk_spins](bulk_spins.md): A bulk write kept a core busy after its sender had left | fixed |  |
 | [bulk_wait_each_other](bulk_wait_each_other.md): Bulk writes were refused after they had begun | fixed | begun_bulk_evicted, bulk_backfill_refused_midway |
 | [dead_joiner_only_log_set_aside](dead_joiner_only_log_set_aside.md): A sole voter with a dead joiner set its only log aside | fixed | new (caused by the fix of first_node_damage_refused) |
+| [dead_node_says_ready](dead_node_says_ready.md): A node that nobody could call said that it was ready | fixed | new |
 | [deadlock_unseen_on_busy_host](deadlock_unseen_on_busy_host.md): A deadlocked node on a busy host took over a minute to exit | fixed |  |
 | [dropped_plans_lose_series](dropped_plans_lose_series.md): A chart or aggregate could lack whole series | fixed |  |
 | [expired_token_wrong_answer](expired_token_wrong_answer.md): An expired token got 200 with series missing | fixed |  |
@@ -62,6 +63,7 @@ K1 to K39 number the faults that the project's own records showed in release 0.4
 | [false_deadlock](false_deadlock.md): A node that made progress exited as deadlocked | fixed |  |
 | [fill_zero_silent_field](fill_zero_silent_field.md): Statements that differed from InfluxDB's without a word | fixed | where_cast_ignored, nested_transformations_look_back, top_by_field_shows_null, distinct_desc_other_values, difference_of_lowest_values |
 | [first_node_damage_refused](first_node_damage_refused.md): The first node of a cluster that grew refused to start over a damaged log | fixed | new (also in 0.4.0) |
+| [forgotten_joiner_not_asked_back](forgotten_joiner_not_asked_back.md): A restarted heir waited for a lost node that it could not ask | fixed | new |
 | [full_node_never_freed](full_node_never_freed.md): Adding nodes never freed a full one | fixed |  |
 | [go_abandoned_attempt_undoes_delete](go_abandoned_attempt_undoes_delete.md): A write that had failed over undid a later delete | fixed |  |
 | [go_label_splits](go_label_splits.md): A name that was not UTF-8 named another series | fixed |  |
@@ -82,6 +84,7 @@ K1 to K39 number the faults that the project's own records showed in release 0.4
 | [k22_parquet_memory](k22_parquet_memory.md): A damaged Parquet file could exhaust import's memory | fixed | K22 |
 | [k29c_page_over_budget](k29c_page_over_budget.md): The page refused 200 series over a long range | fixed | K29c |
 | [k33_store_hides_a_backup](k33_store_hides_a_backup.md): A prune trusts a store that keeps hiding one key | fixed | K33 |
+| [k7_lone_clock_jumps](k7_lone_clock_jumps.md): A lone node's clock that jumped ahead expired live points | fixed | K7 (the clock) |
 | [k8a_cut_csv_export](k8a_cut_csv_export.md): Exports that were cut or damaged imported, and sound ones did not | fixed | parquet_export_many_labels |
 | [known_k11_influxql_grid_drops_ends](known_k11_influxql_grid_drops_ends.md): InfluxQL's grid samples left out the first and last points | fixed |  |
 | [known_k1_remove_takes_last_copy](known_k1_remove_takes_last_copy.md): A removal or a move gave up the last sound copy | fixed | known_k5_remove_in_upgrade_loses_slices, K1, K5 |
@@ -95,6 +98,8 @@ K1 to K39 number the faults that the project's own records showed in release 0.4
 | [lone_clock_second_jump_long_rule](lone_clock_second_jump_long_rule.md): A long rule kept a lone node's steady clock ahead | fixed | new (a gap in the fix of lone_clock_second_jump) |
 | [lone_clock_small_error_then_jump](lone_clock_small_error_then_jump.md): A lone clock that had been a little ahead was followed on its next jump | fixed | lone_clock_falls_a_round_late, and new (a gap in the fixes of lone_clock_second_jump) |
 | [lone_live_copy_refused](lone_live_copy_refused.md): A lone node refused a copy that was made while it took writes | fixed | new (caused by the fix of K7) |
+| [lone_node_with_dead_joiner](lone_node_with_dead_joiner.md): A joiner that died crippled a cluster of one node | fixed | new |
+| [lone_node_without_log_hangs](lone_node_without_log_hangs.md): A lone node with no log hung | fixed | new |
 | [nested_difference_invents_zero](nested_difference_invents_zero.md): Two of this round's InfluxQL fixes gave wrong first rows | fixed | wildcard_misses_look_back |
 | [numbers_dropped_as_text](numbers_dropped_as_text.md): Import left out cells with digits, and exited with 0 | fixed | unsplit_rows_dropped, open_quote_hides_rows, quoted_word_swallows_cells |
 | [old_disk_of_first_node](old_disk_of_first_node.md): A disk from when the cluster had one node overruled the other two | fixed |  |
@@ -102,6 +107,7 @@ K1 to K39 number the faults that the project's own records showed in release 0.4
 | [over_budget_advice_does_not_fit](over_budget_advice_does_not_fit.md): What a 422 said would fit did not | fixed | advice_misses_on_grid_or_late_rows |
 | [override_keeps_old_cut](override_keeps_old_cut.md): An override kept the old cut of a group that missed its last survey | fixed |  |
 | [override_lost_node_wakes](override_lost_node_wakes.md): An override left the old membership able to commit beside its heir | fixed | two_overrides, override_restarts_healthy_group, override_restarts_sound_group |
+| [override_picks_false_history](override_picks_false_history.md): An override chose a false history over the replica that had every write | fixed | new |
 | [override_unknown_joiner_stops_heir](override_unknown_joiner_stops_heir.md): A lost node that the heir never knew stopped the recovered cluster | fixed |  |
 | [page_1_edges](page_1_edges.md): The page hid a spike at the edge of its range, and drew one from outside it | fixed | page_1, page_2 |
 | [page_3_outages](page_3_outages.md): The page joined an outage among dropouts, and broke a line beside a burst | fixed | page_3, page_7, page_9 |
@@ -118,10 +124,13 @@ K1 to K39 number the faults that the project's own records showed in release 0.4
 | [ports_handed_out_twice](ports_handed_out_twice.md): Two tests were given the same ports | fixed | new |
 | [preview_slow_clock_node_down](preview_slow_clock_node_down.md): The new count of a retention change could be too low | fixed | lone_clock_preview_counts_nothing |
 | [prune_within_fast_clock](prune_within_fast_clock.md): One fast clock made a prune drop all earlier backups | fixed |  |
+| [put_back_after_going_back_refused](put_back_after_going_back_refused.md): A disk that is put back at an address that an older release gave the member is refused | fixed | new |
 | [read_blip_condemns_all_slices](read_blip_condemns_all_slices.md): A second of read errors made a node condemn half of its sound slices | fixed | new (caused by the fix that checks all copies after one is found damaged) |
 | [recheck_after_overlap](recheck_after_overlap.md): `--recheck` missed the files of a backup that overlapped another | fixed |  |
 | [regex_group_matches_other_series](regex_group_matches_other_series.md): Patterns picked other series than RE2 does | fixed | regex_any_case_list_drops_umlauts, regex_group_retention_skips_preview |
+| [removal_taken_back_elsewhere](removal_taken_back_elsewhere.md): A removal counted checks from one that had been taken back | fixed | new |
 | [remove_dead_node_hangs](remove_dead_node_hangs.md): Removals and repairs waited for moves that could not end | fixed | remove_dead_node_never_ends, remove_dead_node_stops_splits, dead_joiner_cannot_be_removed, unreachable_joiner_blocks_repair, stalled_disk_blocks_removals |
+| [replaced_directory_moves_unawares](replaced_directory_moves_unawares.md): A replaced directory that moved could stop its successor | fixed | new |
 | [replaced_node_returns](replaced_node_returns.md): Two processes ran as one member | fixed | replaced_node_wakes, cloned_node_runs_twice, replacement_of_hung_node |
 | [rerun_restore_skips_deleted](rerun_restore_skips_deleted.md): A restore that was run again skipped what had been deleted since | fixed |  |
 | [resume_url_too_long](resume_url_too_long.md): A resume's URL could be too long for a proxy | fixed |  |

@@ -13,4 +13,4 @@ Covers: new (also in 0.4.0)
 
 **Tests.** `TestDamage/is repaired on a founder that was alone` failed without the fix.
 
-**Cost.** The topology alone was not enough: see dead_joiner_only_log_set_aside. A lone node whose `log/` is missing altogether still starts and answers nothing, rather than naming the directory.
+**Cost.** The topology alone was not enough: see dead_joiner_only_log_set_aside. For a `log/` that is missing altogether, see lone_node_without_log_hangs.

@@ -1,6 +1,6 @@
 # A lone node's clock that jumped ahead expired live points
 
-State: partly fixed
+State: fixed
 Covers: K7 (the clock)
 
 **Found by** the simulation, whose ledger was then loosened to allow it.
@@ -14,11 +14,15 @@ The limit is on the time and not on a rule's cut-off, or lengthening a rule duri
 
 **Tests.** `TestALoneClockThatJumpsAheadExpiresNothing` and `TestALoneNodeThatStartsBeforeItsClockIsSetGoesOnExpiring`, which fail under the mutants `lone-clock` and `unset-clock`.
 
-**Cost.** If the jump was right, as after a laptop's sleep, points stay that much longer until the node is restarted.
+**Cost.** If the jump was right, as after a laptop's sleep, points stay that much longer.
 
-## Still open
+## A clock that is ahead at the start
 
-A lone node that *starts* with its clock ahead believes it. `TestALoneNodeThatStartsWithItsClockAheadExpiresNothing` shows that.
+The monotonic clock begins anew with each process, so the first fix believed any clock at a start. A node has the same disk and reads the same clock whether it was off for a year or its clock is a year wrong, and no rule gets both right. We keep the points.
 
-The node has the same disk and reads the same clock whether it was off for a year or its clock is a year wrong, and the monotonic clock begins anew. The first case must expire the points and the second must not,
-so no rule gets both right. It could stop expiring after every long outage until an operator agrees, which would trade this for disks that fill unattended. We did not build that. Three machines avoid the question.
+A start believes the clock only if it is within 1% of the shortest rule's time, or two minutes, of the time that the log had reached. Otherwise it goes on from the log's time. It takes no part of a longer gap, or a loop of restarts would take it all.
+So a clock that is wrong by less than that still expires points that much early.
+
+`TestALoneNodeThatStartsWithItsClockAheadExpiresNothing` failed without this. The cost is [lone_expiry_late_after_outage](lone_expiry_late_after_outage.md).
+
+**Wrong guess.** We first left this open, for fear of disks that fill unattended. But a node takes no writes while it is off, so it holds no more than one that had run all the time.

@@ -13,7 +13,7 @@ Covers: known_k18_restart_beside_dead_node
 |---|---|
 | One replica is down, and another restarts | Open. To go on would risk that write. `TestRestartBesideADeadNode` is expected to fail |
 | A voter loses its disk while a dead node is listed as leaving | Open, as that node may be the only one that knows the latest membership (consensus seed 19468). One that an override has removed is no longer waited for: `TestHeirRestartsJustAfterAnOverride` |
-| A cluster of one node admits a joiner that never comes, and restarts | Fixed. A joiner gets no place in such a cluster until its first heartbeat: `TestLoneNodeRestartsWithoutAJoinerThatNeverCame`. One that came and then died is still waited for, as it may have become a voter |
+| A cluster of one node admits a joiner that never comes, and restarts | Fixed. A joiner gets no place in such a cluster until its first heartbeat: `TestLoneNodeRestartsWithoutAJoinerThatNeverCame`. One that came and then died loses its place once it counts as dead: see [lone_node_with_dead_joiner](lone_node_with_dead_joiner.md) |
 | A cluster of one node has a damaged log or `topology` | Open. There is no other copy to check it against |
 
 **Cost of the fix.** While a joiner of a one-node cluster has not come, other joiners wait too, for `--dead-after` at most.

@@ -13,4 +13,4 @@ Covers: lone_clock_second_jump
 
 **Tests.** `TestALoneClockThatWasAheadBeforeIsNotFollowedAgain`, under the mutant `lone-clock-again`. It replaces a test of this round which wanted a clock that was right, far behind and right again to be followed. The node sees the same in both cases, and we chose the points.
 
-**Cost.** After such a clock, a lone node expires late until it is restarted.
+**Cost.** After such a clock, a lone node expires late: see [lone_expiry_late_after_outage](lone_expiry_late_after_outage.md).

@@ -18,4 +18,4 @@ The tester also saw, by reading, that such a node waited for a seed and then thr
 
 **Cost.** Two small calls a second from the control leader for each member that is down and not removed.
 
-While the control group has no leader, nobody makes these calls. That is part of [old_lone_disk_cut_off](old_lone_disk_cut_off.md).
+While the control group has no leader, its replicas make these calls: see [old_lone_disk_cut_off](old_lone_disk_cut_off.md).

@@ -14,8 +14,8 @@ It goes on if that is from before the override, or lacks the caller too. A node 
 
 The test found a second bug. An heir that was killed within milliseconds of an override had the new topology only in its replica, and waited for the lost nodes for good. A node that is out of contact takes its replica's topology.
 
-**Tests.** `TestLostJoinerThatTheHeirNeverKnewWakes` shows both. `TestHeirGetsBackItsDiskFromBeforeOthersJoined` checks that an heir's old disk is still noticed.
+**Tests.** `TestLostJoinerThatTheHeirNeverKnewWakes` shows both. For a while it checked only the control group's term; it checks readiness, writes and every group's term for 10 s. `TestHeirGetsBackItsDiskFromBeforeOthersJoined` checks that an heir's old disk is still noticed.
 
-**Cost.** A restarted heir that is the only voter pauses for a question and an election when such a node calls. If the caller can never be asked, the heir waits until it restarts, since an old disk would see just the same.
+**Cost.** A restarted heir that is the only voter pauses for a question and an election when such a node calls. If the caller runs an older release and can never be asked, the heir waits until it restarts: see [forgotten_joiner_not_asked_back](forgotten_joiner_not_asked_back.md).
 
 **Options that lost.** To forget a caller after a while would let an old disk be believed again. To forget one whose topology is not newer fails too, since a node that runs alone raises its own version.

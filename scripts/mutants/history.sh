@@ -5,7 +5,7 @@ mutant superseded-leads replication/consensus/override.go 'return cluster.Leapt(
 mutant superseded-votes replication/consensus/restart.go ' || superseded(last, r.term)' '' $raft -run 'OldMembership'
 mutant override-same-term replication/consensus/override.go 'max(r.promised, last.Term)' 'last.Term' $raft -run LatestOverride
 mutant override-overtaken replication/consensus/override.go 'old.promised != s.Term || !superseded(last, s.Term) || cluster.Leapt(s.Term, old.term)' 'false' $raft -run LatestOverride
-mutant override-one-survivor node/succession.go 'nodes[i], &b)' 'survivors.Heir(), &b)' $whole -run 'WakesInAnOverride|InterruptedOverride'
+mutant override-one-survivor node/succession.go 'nodes[i], &b)' 'survivors.Winner(), &b)' $whole -run 'WakesInAnOverride|InterruptedOverride'
 mutant override-sound node/override.go 'case survivors.CanElect(' 'case false && survivors.CanElect(' $whole -run OverrideSpares
 mutant override-old-cut node/override.go 'return fmt.Errorf("%w; run the override again", err)' 'index = 0' $whole -run NeverKeepsAnOldCut
 mutant override-unfinished node/override.go 'n.finishOverride(ctx, cut))' '"")' $whole -run InterruptedOverride

@@ -6,7 +6,7 @@ mutant era-older-release node/server/place.go 'last.Era = max(last.Era, m.topolo
 mutant era-is-a-move net/roster/run.go 'case highest.compareSeats(last) == 0:' 'case highest.compareSeats(last) == 0 && highest.Era == last.Era:' $places -run CopyFromBeforeTheUpgrade
 mutant runs-deleted node/server/place.go '(!mixed || l.found.hadRuns)' '!mixed' $places -run DeletingRuns
 mutant runs-of-refused node/server/place.go 'if m.runs.Own().Node != 0 {' 'if true {' $places -run DeletingRuns
-mutant stranger-heeded node/strangers.go 'if n.Control.Forgot(ctx, ids[i]) {' 'if n.Control.Forgot(ctx, ids[i]) && false {' $whole -run LostJoiner
+mutant stranger-heeded node/strangers.go 'n.Control.Forgot(ctx, ids[i]) {' 'n.Control.Forgot(ctx, ids[i]) && false {' $whole -run LostJoiner
 mutant stranger-stops-heir node/succession.go 'n.outlook.inherited.Store(true)' '' $whole -run LostJoiner
 mutant stranger-runs-on node/replicas.go 'if forgotten || ' 'if ' $whole -run LostJoiner
 mutant heir-old-layout replication/control/remind.go 's.client.Learn(applied)' '' $whole -run LostJoiner

@@ -24,8 +24,8 @@ type Run struct {
 	Addr    string
 	Started int64  // ranks the processes at that address
 	Process uint64 // random
-	// Era ranks above all the rest. It is the topology's version when the directory came to its address, or when an
-	// older release last ran it. Such a release takes a place with no run, so only the topology can order that.
+	// Era ranks above all the rest. It is the topology's version when the directory was empty, or when an older release
+	// last ran it or could have. Such a release takes a place with no run, so only the topology can order that.
 	Era uint64
 }
 
@@ -48,7 +48,7 @@ func Higher(a, b Run) Run {
 }
 
 // Next returns the run of a process, of which self has the Node, Addr and Process, the time as Started, and the newest
-// topology's version as Era. last is the latest run of its directory, or zero if that is empty, and highest the highest
+// topology's version as Era if that may rise. last is the latest run of its directory, or zero if that is empty, and highest the highest
 // known run of the member.
 //
 // It reports false if another directory, or a copy of this one, has taken the place at another address. At the

@@ -94,7 +94,13 @@ func (l *lobby) takePlace(ctx context.Context, m membership) (outranked <-chan s
 	if at := found.listed; at != "" && m.saved && last.Node != 0 && !hasRuns && !slices.Contains([]string{self.Addr, last.Addr, entry.Addr}, at) {
 		return nil, l.giveWay(m, last, at)
 	}
-	self.Started, self.Era = time.Now().UnixNano(), found.version
+	self.Started = time.Now().UnixNano()
+	if last.Node == 0 || !hasRuns { // or a directory that was replaced could outrank its successor by moving
+		self.Era = found.version
+	}
+	if found.older && found.listed == self.Addr && found.version > found.highest.Era { // that release has moved the member here
+		found.highest.Addr, found.highest.Era = self.Addr, found.version
+	}
 	run, ok := roster.Next(self, last, found.highest)
 	if !ok {
 		m.runs.Learn(found.highest)
@@ -169,6 +175,7 @@ type findings struct {
 	highest roster.Run
 	version uint64 // of the newest topology
 	listed  string // its address in the newest topology; empty if no node of the cluster answered
+	older   bool   // an older release was the last to run it there
 	holder  string // where another process answers as the member
 }
 
@@ -188,7 +195,7 @@ func (l *lobby) inquire(ctx context.Context, t *cluster.Topology, id cluster.Nod
 		}
 		found.highest, found.listed = roster.Higher(found.highest, g.Highest), newest.Node(id).Addr
 	}
-	found.version = newest.Version
+	found.version, found.older = newest.Version, newest.Node(id).Newest < cluster.Release5
 	others := slices.DeleteFunc([]string{found.listed, found.highest.Addr}, func(a string) bool { return slices.Contains(asked, a) })
 	found.holder = l.findHolder(ctx, t, id, others...)
 	return found

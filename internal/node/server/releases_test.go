@@ -5,7 +5,6 @@ import (
 	"os"
 	"testing"
 
-	"github.com/shardline/shardline/internal/base/knownbug"
 	"github.com/shardline/shardline/internal/model/cluster"
 	"github.com/shardline/shardline/internal/net/roster"
 )
@@ -94,11 +93,9 @@ func TestADiskIsPutBackWhereAnOlderReleaseMovedItsMember(t *testing.T) {
 	a.mustStartAs(t, 1, reported(reported(before, trial, cluster.Release5), putBack, cluster.Release4))
 	a.runs().Learn(trial.runs().Own())
 	trial.end(t)
-	err := putBack.startAs(t, 2, before)
-	if err != nil && !errors.Is(err, ErrReplaced) {
-		t.Fatal(err)
+	if err := putBack.startAs(t, 2, before); err != nil || !putBack.runs().Own().Outranks(trial.runs().Own()) {
+		t.Errorf("got %v", err)
 	}
-	knownbug.Expect(t, "put_back_after_going_back_refused", err)
 }
 
 func TestDeletingRunsGivesThePlaceBackBeforeTheVersionRises(t *testing.T) {
@@ -127,5 +124,21 @@ func TestDeletingRunsGivesThePlaceBackBeforeTheVersionRises(t *testing.T) {
 				t.Errorf("with no runs it gets %v", err)
 			}
 		})
+	}
+}
+
+// The seed has a newer topology than the successor began with, and has never met the successor.
+func TestAReplacedDirectoryThatMovesUnawaresStaysOutranked(t *testing.T) {
+	a, old, heir := listening(t), listening(t), listening(t)
+	before := topologyOf(cluster.Release5, a, old)
+	a.mustStartAs(t, 1, before)
+	old.replace(t, before)
+	moved := old.end(t)
+	heir.replace(t, before)
+	heir.end(t)
+	a.lobby.member.Load().topology = reported(before, heir, cluster.Release5)
+	moved.mustStartAs(t, 2, before)
+	if own, successor := moved.runs().Own(), heir.runs().Own(); !successor.Outranks(own) {
+		t.Errorf("%+v has taken the place from %+v", own, successor)
 	}
 }

@@ -39,7 +39,7 @@ func (r *replica) standing() Standing {
 	rep := r.store.report()
 	return Standing{
 		Term: max(rep.Term, r.term), Last: rep.Last, Fence: r.fence, Members: rep.Members, Pending: rep.Pending,
-		Silent: r.silent, Diverged: r.diverged != "",
+		Silent: r.silent, Diverged: r.diverged != "", Commit: rep.Commit.Index,
 	}
 }
 

@@ -1,6 +1,7 @@
 package consensus
 
 import (
+	"cmp"
 	"maps"
 	"slices"
 
@@ -11,15 +12,35 @@ import (
 // Survivors is the standing of each replica of a group that is not lost.
 type Survivors map[cluster.NodeID]Standing
 
-// Heir returns the replica whose log would win an election, or zero if none has data.
-func (all Survivors) Heir() (heir cluster.NodeID) {
+// Heir returns the replica to restart the group from, or zero if none has data. acknowledged is the group's index in
+// the newest cut.
+//
+// In one history that is the log which would win an election. But a false history can have the later terms. So a log
+// is passed over if it ends before acknowledged entries that another has committed, and then if it has diverged.
+func (all Survivors) Heir(acknowledged uint64) cluster.NodeID {
+	var kept uint64
+	for _, s := range all {
+		kept = max(kept, min(acknowledged, s.Commit, s.Last.Index))
+	}
+	return cmp.Or(
+		all.best(func(s Standing) bool { return s.Last.Index >= kept && !s.Diverged }),
+		all.best(func(s Standing) bool { return s.Last.Index >= kept }),
+	)
+}
+
+// Winner returns the replica whose log would win an election, or zero if none has data.
+func (all Survivors) Winner() cluster.NodeID {
+	return all.best(func(Standing) bool { return true })
+}
+
+func (all Survivors) best(eligible func(Standing) bool) (winner cluster.NodeID) {
 	var best raftlog.Position
 	for _, node := range slices.Sorted(maps.Keys(all)) {
-		if last := all[node].Last; best.Less(last) {
-			heir, best = node, last
+		if s := all[node]; eligible(s) && best.Less(s.Last) {
+			winner, best = node, s.Last
 		}
 	}
-	return heir
+	return winner
 }
 
 // NextTerm returns the term for an override of the group.
@@ -34,15 +55,14 @@ func (all Survivors) term() (term uint64) {
 
 // Interrupted reports whether an override has ended the old membership, and no heir has begun a new one.
 func (all Survivors) Interrupted() bool {
-	heir := all.Heir()
-	return heir != 0 && superseded(all[heir].Last, all.term())
+	winner := all.Winner()
+	return winner != 0 && superseded(all[winner].Last, all.term())
 }
 
 // CanElect reports whether the survivors can have a leader though the other nodes never answer. It is then only a
 // matter of time. complete says that they are all the nodes that the layout names.
 func (all Survivors) CanElect(complete bool) bool {
-	heir := all.Heir()
-	if heir == 0 || all.Interrupted() {
+	if all.Winner() == 0 || all.Interrupted() {
 		return false
 	}
 	q := inquiry{reports: map[cluster.NodeID]report{}}

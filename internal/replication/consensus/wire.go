@@ -44,6 +44,7 @@ type Standing struct {
 	Members          raftlog.Members   // the last that it knows to be committed
 	Pending          []raftlog.Members // the changes after that
 	Silent, Diverged bool
+	Commit           uint64
 }
 
 // chunk is a piece of a checkpoint on its way to a follower.

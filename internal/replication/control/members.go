@@ -16,7 +16,7 @@ func Join(t *cluster.Topology, n cluster.Node) {
 	}
 }
 
-// Drain starts moving a node's copies away.
+// Drain starts moving a node's copies away. One that is dead and has no replicas can always go.
 func Drain(t *cluster.Topology, id cluster.NodeID) error {
 	n := &t.Nodes[id-1]
 	if n.State == cluster.Draining || n.State == cluster.Removed {
@@ -28,7 +28,7 @@ func Drain(t *cluster.Topology, id cluster.NodeID) error {
 			others++
 		}
 	}
-	if others < cluster.Copies {
+	if others < cluster.Copies && (n.State != cluster.Dead || ReplicasOn(t, id) > 0) {
 		return cluster.Errorf(cluster.BadRequest,
 			"without %s, %d active nodes are left for %d copies; add a node first", n.Name, others, cluster.Copies)
 	}

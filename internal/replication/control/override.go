@@ -92,7 +92,13 @@ func (c *Client) Forgot(ctx context.Context, node cluster.NodeID) bool {
 		return false
 	}
 	c.Learn(theirs)
-	return int(node) > len(theirs.Nodes) || c.Topology().Version >= theirs.Version+versionLeap/2
+	return int(node) > len(theirs.Nodes) || c.OverriddenSince(theirs.Version)
+}
+
+// OverriddenSince reports whether the control group has been overridden since the topology had a version, which is zero
+// if unknown.
+func (c *Client) OverriddenSince(version uint64) bool {
+	return version != 0 && c.Topology().Version >= version+versionLeap/2
 }
 
 // Tell gives a node this one's topology, if that is newer.

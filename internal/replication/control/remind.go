@@ -18,6 +18,7 @@ func (s *Service) remindAbsent(ctx context.Context) {
 	for sched.Sleep(ctx, rt, sched.Beat(rt, wardenPeriod)) == nil {
 		t, err := s.leading()
 		if err != nil {
+			s.remindIdle(ctx)
 			continue
 		}
 		s.mu.Lock()
@@ -27,6 +28,25 @@ func (s *Service) remindAbsent(ctx context.Context) {
 			if n.State == cluster.Dead || slices.Contains(absent, n.ID) { // a new leader finds none absent at first
 				s.remind(ctx, n.ID)
 			}
+		}
+	}
+}
+
+// remindIdle stands in for the leader while this replica knows of none. It calls the members that get no pulses.
+func (s *Service) remindIdle(ctx context.Context) {
+	if status := s.cfg.Host.Status(cluster.ControlGroup); !status.Running || status.Leader != 0 {
+		return
+	}
+	t := s.client.Topology()
+	placed := map[cluster.NodeID]bool{}
+	for _, g := range t.GroupIDs() {
+		for _, id := range t.Group(g).Replicas {
+			placed[id] = true
+		}
+	}
+	for _, n := range t.Nodes {
+		if n.State != cluster.Removed && !placed[n.ID] && (n.ID == 1 || t.Version >= versionLeap) { // only the first node or an heir was ever alone
+			s.remind(ctx, n.ID)
 		}
 	}
 }

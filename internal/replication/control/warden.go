@@ -147,16 +147,17 @@ func (s *Service) moveReplicas(ctx context.Context, t *cluster.Topology) (change
 	wish := t.Next()
 	placement.Rebalance(wish, len(t.Groups)+1, func(cluster.GroupID) bool { return true })
 	ids := slices.DeleteFunc(t.GroupIDs(), func(id cluster.GroupID) bool {
-		return len(t.Group(id).Leaving) == 0 && reflect.DeepEqual(t.Group(id), wish.Group(id))
+		return len(t.Group(id).Leaving) == 0 && reflect.DeepEqual(t.Group(id), wish.Group(id)) && !hasDeadSecond(t, t.Group(id))
 	})
 	if len(ids) == 0 {
 		return false, true
 	}
-	states := make([]progress, len(ids))
+	states, views := make([]progress, len(ids)), make([][]route.Replica, len(ids))
 	_ = sched.Each(s.cfg.Runtime, len(ids), surveyWidth, func(i int) error {
 		g := t.Group(ids[i])
 		live := slices.DeleteFunc(slices.Clone(g.Members()), func(n cluster.NodeID) bool { return t.Node(n).State == cluster.Dead })
-		states[i] = judge(g, t.Version-1, live, s.client.router.Survey(ctx, live, ids[i]))
+		views[i] = s.client.router.Survey(ctx, live, ids[i])
+		states[i] = judge(g, t.Version-1, live, views[i])
 		return nil
 	})
 	// A move sends a group's head over the network, so only a few run at once.
@@ -165,6 +166,11 @@ func (s *Service) moveReplicas(ctx context.Context, t *cluster.Topology) (change
 		g := t.Group(id)
 		if states[i] == settled && len(g.Leaving) > 0 {
 			t.SetGroup(id, cluster.Group{Replicas: g.Replicas})
+			changed = true
+			continue
+		}
+		if rest, ok := withoutDeadNewcomer(t, g, views[i]); ok && reflect.DeepEqual(g, wish.Group(id)) { // no other node can take the place
+			t.SetGroup(id, rest)
 			changed = true
 			continue
 		}

@@ -1,6 +1,10 @@
 package placement
 
-import "github.com/shardline/shardline/internal/model/cluster"
+import (
+	"slices"
+
+	"github.com/shardline/shardline/internal/model/cluster"
+)
 
 // Layout is where files belong under one topology.
 type Layout struct {
@@ -14,14 +18,21 @@ func NewLayout(t *cluster.Topology) *Layout {
 	return &Layout{Topology: t, Holders: NewHolders(t), Members: Members(t)}
 }
 
-// Members counts the nodes that are meant to hold data, whether or not they are up.
+// Members counts the nodes that are meant to hold data, whether or not they are up. A cluster that still runs on one node
+// does not count a joiner that died before it had a place.
 func Members(t *cluster.Topology) (count int) {
+	alone := runsOnOne(t)
 	for _, node := range t.Nodes {
-		if node.State == cluster.Active || node.State == cluster.Dead {
+		if node.State == cluster.Active || node.State == cluster.Dead && (!alone || node.ID == t.Control.Replicas[0]) {
 			count++
 		}
 	}
 	return count
+}
+
+func runsOnOne(t *cluster.Topology) bool {
+	first := t.Control.Members()
+	return len(first) == 1 && !slices.ContainsFunc(t.Groups, func(g cluster.Group) bool { return !slices.Equal(g.Members(), first) })
 }
 
 // DurableCopies is how many copies a file needs to outlast the loss of any one node.

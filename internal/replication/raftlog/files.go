@@ -1,8 +1,12 @@
 package raftlog
 
 import (
+	"errors"
 	"fmt"
 	"io"
+	"os"
+	"slices"
+	"strings"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
@@ -16,6 +20,15 @@ const (
 
 func (l *Log) segmentPath(number uint64) string {
 	return l.cfg.FS.PathJoin(l.cfg.Dir, fmt.Sprintf("%012d.log", number))
+}
+
+// Exists reports whether dir has a segment, as it does once a log has been opened there.
+func Exists(fs vfs.FS, dir string) (bool, error) {
+	names, err := fs.List(dir)
+	if err != nil && !errors.Is(err, os.ErrNotExist) {
+		return false, fmt.Errorf("list %s: %w", dir, err)
+	}
+	return slices.ContainsFunc(names, func(name string) bool { return strings.HasSuffix(name, ".log") }), nil
 }
 
 // publish durably gives a synced file its final name.

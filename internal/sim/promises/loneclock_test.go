@@ -5,8 +5,17 @@ import (
 	"testing"
 	"time"
 
+	"github.com/shardline/shardline/internal/api/admin"
 	"github.com/shardline/shardline/internal/base/knownbug"
 )
+
+func (r *rig) restartWithSkew(skew time.Duration) {
+	m := r.Machines[0]
+	putBack(m, m.Disk)
+	m.Process.Skew = skew
+	r.Await(recoveryLimit, r.ready)
+	r.Sleep(2 * time.Minute)
+}
 
 // restartAlone starts a cluster's only node again, with its clock off until it is set, and returns the points that are left.
 func restartAlone(t *testing.T, skew time.Duration, then func(*rig)) (left int64) {
@@ -14,11 +23,7 @@ func restartAlone(t *testing.T, skew time.Duration, then func(*rig)) (left int64
 		m := r.Machines[0]
 		r.Must(r.changeRules(m, keepFor(agedDays, "")))
 		r.writeAged()
-		m.Kill()
-		m.Start()
-		m.Process.Skew = skew
-		r.Await(recoveryLimit, r.ready)
-		r.Sleep(2 * time.Minute)
+		r.restartWithSkew(skew)
 		m.Process.Skew = 0
 		then(r)
 		left = r.countVia(m)
@@ -37,9 +42,33 @@ func TestALoneNodeThatStartsBeforeItsClockIsSetGoesOnExpiring(t *testing.T) {
 }
 
 func TestALoneNodeThatStartsWithItsClockAheadExpiresNothing(t *testing.T) {
-	var broken error
-	if left := restartAlone(t, 365*24*time.Hour, func(*rig) {}); left < agedSeries*agedDays {
-		broken = fmt.Errorf("%d live points of %d are left", left, agedSeries*agedDays)
+	for _, skew := range []time.Duration{14 * time.Hour, 365 * 24 * time.Hour} {
+		left := restartAlone(t, skew, func(r *rig) {
+			for range 10 {
+				r.restartWithSkew(skew)
+			}
+		})
+		if left != agedSeries*agedDays {
+			t.Errorf("%v ahead, %d live points of %d are left", skew, left, agedSeries*agedDays)
+		}
 	}
-	knownbug.Expect(t, "k7_lone_clock_jumps", broken)
+}
+
+// To the node, a clock that stays ahead is an outage of that length.
+func TestALoneNodeExpiresOnTimeAfterALongOutage(t *testing.T) {
+	const outage, due = 48 * time.Hour, agedSeries * (agedDays - 2)
+	var broken error
+	left := restartAlone(t, 0, func(r *rig) {
+		m := r.Machines[0]
+		r.restartWithSkew(outage)
+		if left := r.countVia(m); left > due {
+			broken = fmt.Errorf("%d points are left, want %d", left, due)
+		}
+		r.Must(r.changeRules(m, admin.RetentionChange{Delete: true}))
+		r.Must(r.changeRules(m, keepFor(agedDays, "")))
+	})
+	if left != due {
+		t.Errorf("once the rule is set again, %d points are left, want %d", left, due)
+	}
+	knownbug.Expect(t, "lone_expiry_late_after_outage", broken)
 }

@@ -38,6 +38,7 @@ type rig struct {
 	stopping   bool
 	clients    int
 	releases   map[cluster.NodeID]cluster.Version // that each machine runs; zero is this one
+	introduced bool                               // a node knows by when each caller had joined, as it does from any process that has a run
 }
 
 // shape is a cluster's size. The history takes so many windows. Files are tiny, unless it gives their points.
@@ -112,6 +113,12 @@ func (r *rig) Run(ctx context.Context, m *sim.Machine) error {
 		Topology: topology, Create: topology == r.topologies[0] && !r.created[m.ID], Self: cluster.Node{Newest: r.releases[m.ID]},
 		Memory: tuning.Shares{Heads: 64 << 20, Queries: 160 << 20, Copies: 96 << 20}, Cores: 2, DeadAfter: r.deadAfter,
 		LogTuning: logTuning, HomeTuning: r.homeTuning, Levels: levels.Rule{RunPoints: 48, CellPoints: 1}, SurplusDelay: requestLimit,
+		JoinedBy: func(id cluster.NodeID) uint64 {
+			if !r.introduced {
+				return 0
+			}
+			return r.topologies[id-1].Version
+		},
 	})
 	if err != nil {
 		return err

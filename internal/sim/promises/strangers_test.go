@@ -32,6 +32,26 @@ func (r *rig) loseUnknownJoiner() (heir, joiner *sim.Machine) {
 	return heir, joiner
 }
 
+// requireUndisturbed watches a node for 10 s, in which it must stay ready, take every write, and hold no election.
+func (r *rig) requireUndisturbed(m *sim.Machine) {
+	n := r.nodes[m.Process]
+	terms := func() (terms []uint64) {
+		for _, g := range n.Control.Topology().GroupIDs() {
+			terms = append(terms, n.Host.Status(g).Term)
+		}
+		return terms
+	}
+	before := terms()
+	for range 100 {
+		r.Sleep(100 * time.Millisecond)
+		r.Must(r.readyNode(m))
+		r.Must(r.write(m, r.newPoints()))
+	}
+	if now := terms(); !slices.Equal(now, before) {
+		r.World.Failf("node %d has gone from the terms %d to %d", m.ID, before, now)
+	}
+}
+
 func TestLostJoinerThatTheHeirNeverKnewWakes(t *testing.T) {
 	sim.Seeds(t, 8, func(seed uint64) sim.Result {
 		return simulate(seed, []int{3}, func(r *rig) {
@@ -39,14 +59,13 @@ func TestLostJoinerThatTheHeirNeverKnewWakes(t *testing.T) {
 			restarted := seed%2 == 0
 			if restarted { // it then cannot know that its disk is not old
 				putBack(heir, heir.Disk)
-				r.Await(recoveryLimit, func() error { return r.readyNode(heir) })
 			}
-			term := r.nodes[heir.Process].Host.Status(cluster.ControlGroup).Term
+			r.Await(recoveryLimit, func() error { return r.readyNode(heir) })
 			joiner.Start()
-			r.Sleep(10 * time.Second)
-			if now := r.nodes[heir.Process].Host.Status(cluster.ControlGroup).Term; !restarted && now != term {
-				r.World.Failf("the heir has stopped for the lost node, and gone from term %d to %d", term, now)
+			if restarted {
+				r.Sleep(3 * time.Second) // for a question and an election
 			}
+			r.requireUndisturbed(heir)
 			r.Must(r.write(heir, r.newPoints()))
 			if slices.Contains(r.InService(), joiner) {
 				r.World.Failf("the lost node runs on")
@@ -56,10 +75,28 @@ func TestLostJoinerThatTheHeirNeverKnewWakes(t *testing.T) {
 	})
 }
 
-// That an override made its topology does not mean that the disk is new.
-func TestHeirGetsBackItsDiskFromBeforeOthersJoined(t *testing.T) {
+func TestLostJoinerThatCannotBeAskedBack(t *testing.T) {
 	sim.Seeds(t, 4, func(seed uint64) sim.Result {
 		return simulate(seed, []int{3}, func(r *rig) {
+			r.introduced = true
+			heir, joiner := r.loseUnknownJoiner()
+			putBack(heir, heir.Disk)
+			r.Await(recoveryLimit, func() error { return r.readyNode(heir) })
+			r.Network.Cut(heir.ID, joiner.ID)
+			joiner.Start()
+			r.requireUndisturbed(heir)
+			joiner.Retire()
+			putBack(heir, heir.Disk)
+			r.requireRecovery()
+		})
+	})
+}
+
+// That an override made its topology does not mean that the disk is new.
+func TestHeirGetsBackItsDiskFromBeforeOthersJoined(t *testing.T) {
+	sim.Seeds(t, 8, func(seed uint64) sim.Result {
+		return simulate(seed, []int{3}, func(r *rig) {
+			r.introduced = seed%2 == 0
 			heir := r.Machines[0]
 			r.Machines[1].Retire()
 			r.Machines[2].Retire()
@@ -77,6 +114,19 @@ func TestHeirGetsBackItsDiskFromBeforeOthersJoined(t *testing.T) {
 	})
 }
 
+// addDeadMembers gives a cluster of four nodes eight more, which never run.
+func (r *rig) addDeadMembers(through *sim.Machine) {
+	r.Must(r.on(through, requestLimit, func(ctx context.Context, n *node.Node) error {
+		return n.Control.Edit(ctx, func(t *cluster.Topology) error {
+			for id := range cluster.NodeID(8) {
+				control.Join(t, member(5+id))
+				t.Nodes[4+id].State = cluster.Dead
+			}
+			return nil
+		})
+	}))
+}
+
 // Only the control leader calls a dead member, and it has several to call.
 func TestFirstNodeGetsBackItsLoneDiskAmongDeadNodes(t *testing.T) {
 	sim.Seeds(t, 3, func(seed uint64) sim.Result {
@@ -84,15 +134,7 @@ func TestFirstNodeGetsBackItsLoneDiskAmongDeadNodes(t *testing.T) {
 			first, old := r.Machines[0], r.outgrow(false)
 			r.join()
 			r.Await(recoveryLimit, r.settled)
-			r.Must(r.on(first, requestLimit, func(ctx context.Context, n *node.Node) error {
-				return n.Control.Edit(ctx, func(t *cluster.Topology) error {
-					for id := range cluster.NodeID(8) {
-						control.Join(t, member(5+id))
-						t.Nodes[4+id].State = cluster.Dead
-					}
-					return nil
-				})
-			}))
+			r.addDeadMembers(first)
 			for range 3 {
 				first.Kill()
 				r.Sleep(time.Minute)

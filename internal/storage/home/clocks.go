@@ -66,7 +66,8 @@ func (r *replica) askClocks(ctx context.Context) (agreedTime, error) {
 	if len(voters) == 1 {
 		now.earliest = r.expirer.steady.limit(now.earliest, r.svc.Runtime, r.state.Rules())
 		if ahead := time.Duration(now.latest - now.earliest); ahead > time.Minute {
-			r.svc.Log.Warn("the clock has jumped ahead, and retention does not follow it: set it back, or if it is right, restart the node",
+			r.svc.Log.Warn("the clock has jumped ahead, or the node was off for long, so points expire late: set the clock back, or if it is right, "+
+				"delete all retention rules and set them again",
 				"group", r.group, "ahead", ahead.Round(time.Second))
 		}
 	}
@@ -77,8 +78,8 @@ func (s *Service) serveClock(context.Context, *rpc.Empty) (*clockReply, error) {
 	return &clockReply{s.Runtime.Wall().UnixNano()}, nil
 }
 
-// steadyClock is the second opinion of a group that has only one wall clock: the time that has really passed since
-// this process began to expire its points.
+// steadyClock is the second opinion of a group that has only one wall clock: the time that its log had reached
+// when this process began to expire its points, and the time that has really passed since.
 type steadyClock struct {
 	mu      locks.Mutex[steadyClock]
 	running bool
@@ -89,13 +90,20 @@ type steadyClock struct {
 // steadyGain is the share by which the wall clock may run fast: enough for any drift, and to make up for small steps.
 const steadyGain = 100
 
+// restartGap is about how old the log's time is after a prompt restart.
+const restartGap = 2 * time.Minute
+
 // limit returns the wall clock's time, less what it has jumped ahead.
 func (c *steadyClock) limit(wall int64, rt sched.Runtime, logged []state.Rule) int64 {
-	reached := int64(math.MinInt64) // by every rule
+	reached, shortest := int64(math.MinInt64), int64(math.MaxInt64) // of all rules
 	for _, rule := range logged {
-		if at := rule.KeepFrom + rule.KeepNanos; rule.KeepFrom != math.MinInt64 && (reached == math.MinInt64 || at < reached) {
+		if rule.KeepFrom == math.MinInt64 || rule.KeepNanos == 0 {
+			continue
+		}
+		if at := rule.KeepFrom + rule.KeepNanos; reached == math.MinInt64 || at < reached {
 			reached = at
 		}
+		shortest = min(shortest, rule.KeepNanos)
 	}
 	c.mu.Lock()
 	defer c.mu.Unlock()
@@ -107,6 +115,10 @@ func (c *steadyClock) limit(wall int64, rt sched.Runtime, logged []state.Rule) i
 		}
 	} else {
 		c.time = max(wall, reached) // a machine may start before its clock is set
+		// A long outage looks like a clock that is wrong. No part of it counts, or each restart would take another.
+		if reached != math.MinInt64 && wall-max(shortest/steadyGain, int64(restartGap)) > reached {
+			c.time = reached
+		}
 	}
 	c.running, c.at = true, now
 	return min(wall, c.time)

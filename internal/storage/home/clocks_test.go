@@ -81,7 +81,7 @@ func TestALoneClockThatWasALittleAheadIsNotFollowedAgain(t *testing.T) {
 	})
 }
 
-// The node follows the jump once it restarts.
+// The node may yet come to follow the jump.
 func TestAPreviewCountsByALoneClockThatHasJumped(t *testing.T) {
 	onOneNode(t, func(r *rig) {
 		r.keepOnly(10 * year)

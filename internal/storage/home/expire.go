@@ -75,7 +75,7 @@ func (r *replica) expire(ctx context.Context) error {
 // lastExpiring returns the latest time that the series of a narrowing may lose by clocks as they are now.
 func (r *replica) lastExpiring(ctx context.Context, n *retention.Narrowing) (int64, error) {
 	now, err := r.askClocks(ctx)
-	now.earliest = now.latest // the group may come to that once a silent node is back, or a lone one has restarted
+	now.earliest = now.latest // the group may come to that once a silent node is back, or a lone one believes its clock
 	from := int64(math.MinInt64 + 1)
 	for _, rule := range now.cutoffs(n.After, r.state.Rules()) {
 		if rule.KeepNanos == n.KeepNanos {

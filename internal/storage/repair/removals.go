@@ -1,6 +1,7 @@
 package repair
 
 import (
+	"maps"
 	"time"
 
 	"github.com/shardline/shardline/internal/base/locks"
@@ -13,8 +14,9 @@ const removalPause = 5 * time.Minute
 // Removals remembers since when this node has been asked to remove each member. The holders may need far longer to read
 // their copies than one request lasts, so what they have read since the first counts for the later ones.
 type Removals struct {
-	mu    locks.Mutex[Removals]
-	asked map[cluster.NodeID]removal
+	mu       locks.Mutex[Removals]
+	asked    map[cluster.NodeID]removal
+	followed uint64 // the version of the topology
 }
 
 type removal struct{ first, last time.Duration }
@@ -34,9 +36,13 @@ func (r *Removals) Ask(member cluster.NodeID, now time.Duration) time.Duration {
 	return asked.first
 }
 
-// Forget ends a removal that was taken back.
-func (r *Removals) Forget(member cluster.NodeID) {
+// Follow ends the removals that were taken back, through whichever node. It must be given each topology that this node
+// learns. One that the node has missed may have taken back any.
+func (r *Removals) Follow(t *cluster.Topology) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	delete(r.asked, member)
+	maps.DeleteFunc(r.asked, func(member cluster.NodeID, _ removal) bool {
+		return t.Version > r.followed+1 || t.Node(member).State == cluster.Active
+	})
+	r.followed = t.Version
 }

@@ -1,0 +1,202 @@
+package promises
+
+import (
+	"context"
+	"errors"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/shardline/shardline/internal/api/admin"
+	"github.com/shardline/shardline/internal/base/knownbug"
+	"github.com/shardline/shardline/internal/model/cluster"
+	"github.com/shardline/shardline/internal/node"
+	"github.com/shardline/shardline/internal/sim"
+)
+
+// loseJoiner kills a lone node's joiner once it is in a layout, and before it votes.
+func (r *rig) loseJoiner() (first, joiner *sim.Machine) {
+	r.writeFor(time.Second)
+	first, joiner = r.Machines[0], r.join()
+	r.awaitLayout(func(t *cluster.Topology) bool { return slices.Contains(t.Control.Replicas, joiner.ID) })
+	joiner.Kill()
+	return first, joiner
+}
+
+func (r *rig) writeBulkAndSeal(m *sim.Machine) error {
+	points := r.newPoints()
+	for len(points) < bulkPoints {
+		points = r.newPoints()
+	}
+	if err := r.write(m, points); err != nil {
+		return err
+	}
+	return r.on(m, requestLimit, func(ctx context.Context, n *node.Node) error { return n.Leaders.Seal(ctx) })
+}
+
+func TestLoneNodeGoesOnWithoutAJoinerThatDied(t *testing.T) {
+	sim.Seeds(t, 8, func(seed uint64) sim.Result {
+		return simulate(seed, []int{1}, func(r *rig) {
+			first, joiner := r.loseJoiner()
+			r.Sleep(r.deadAfter + 5*time.Second)
+			r.Must(r.writeBulkAndSeal(first))
+			putBack(first, first.Disk)
+			r.Await(10*time.Second, func() error { return r.readyNode(first) })
+			r.Must(r.writeBulkAndSeal(first))
+			if seed%2 == 0 {
+				r.removeGone(joiner)
+				return
+			}
+			joiner.Start()
+			r.Await(recoveryLimit, r.settled) // with two copies of everything
+			r.requireService()
+		})
+	})
+}
+
+// The joiner may have become a voter, for all that the restarted node knows.
+func TestLoneNodeRestartsJustAfterItsJoinerDied(t *testing.T) {
+	var broken error
+	result := simulate(1, []int{1}, func(r *rig) {
+		first, joiner := r.loseJoiner()
+		r.Sleep(time.Second)
+		putBack(first, first.Disk)
+		r.Sleep(time.Minute)
+		broken = r.readyNode(first)
+		joiner.Retire()
+		_, err := r.override(first, joiner)
+		r.Must(err)
+		r.Await(recoveryLimit, r.settled)
+		r.requireService()
+	})
+	if result.Err != nil {
+		t.Fatal(result.Err)
+	}
+	knownbug.Expect(t, "lone_restart_beside_dead_joiner", broken)
+}
+
+func TestLoneNodeWithNoLogRefusesToStart(t *testing.T) {
+	sim.Seeds(t, 1, func(seed uint64) sim.Result {
+		return simulate(seed, []int{1}, func(r *rig) {
+			m := r.Machines[0]
+			r.writeFor(time.Second)
+			m.Kill()
+			disk := m.Disk.Copy()
+			fs := disk.Mount(r.World.Main())
+			r.Must(fs.RemoveAll("/data/log"))
+			files := disk.Files()
+			m.Start()
+			r.Await(recoveryLimit, r.ready)
+			_, err := node.Open(node.Config{Runtime: m.Process, Net: m.Net, FS: fs, Dir: "/data", Log: m.Log, Topology: r.topologies[0]})
+			if err == nil || !strings.Contains(err.Error(), "/data/log") || !slices.Equal(files, disk.Files()) {
+				r.World.Failf("the start gives %v, and leaves %q", err, disk.Files())
+			}
+		})
+	})
+}
+
+// Its heartbeats arrive and the leader's calls fail, as with a wrong advertised address.
+func TestNodeThatCannotBeCalledIsNotReady(t *testing.T) {
+	sim.Seeds(t, 2, func(seed uint64) sim.Result {
+		return simulate(seed, []int{3}, func(r *rig) {
+			joiner := r.join()
+			for r.nodes[joiner.Process] == nil {
+				r.Sleep(10 * time.Microsecond)
+			}
+			joiner.Net.Handle("control.Gossip", func(context.Context, cluster.NodeID, []byte) ([]byte, error) { return nil, errNoAnswer })
+			r.Sleep(r.deadAfter + time.Minute)
+			if err := r.readyNode(joiner); err == nil || !strings.Contains(err.Error(), "--advertise") {
+				r.World.Failf("the joiner is %v, and its readiness is %v", r.topology().Node(joiner.ID).State, err)
+			}
+		})
+	})
+}
+
+// The first node is dead and has no replicas, so it gets no pulses, and there is no control leader to call it.
+func TestFirstNodeGetsBackItsLoneDiskWithNoControlLeader(t *testing.T) {
+	sim.Seeds(t, 4, func(seed uint64) sim.Result {
+		return simulate(seed, []int{1}, func(r *rig) {
+			first, old := r.Machines[0], r.outgrow(false)
+			r.join()
+			r.Await(recoveryLimit, r.settled)
+			r.addDeadMembers(first)
+			first.Kill()
+			r.Sleep(r.deadAfter + time.Minute)
+			r.Machines[1].Kill()
+			r.Machines[2].Kill()
+			r.Sleep(time.Duration(seed%4) * time.Minute)
+			putBack(first, old)
+			for range 100 {
+				r.Sleep(100 * time.Millisecond)
+				if r.readyNode(first) == nil {
+					r.Must(errors.New("the node is ready, though it lacks acknowledged writes"))
+				}
+			}
+			r.Machines[1].Start()
+			r.Machines[2].Start()
+			r.Await(recoveryLimit, r.ready)
+			r.requireService()
+		})
+	})
+}
+
+// A group runs on three old disks, and so in later terms. One node then gets its true disk back, and another is lost.
+func TestOverrideChoosesTheReplicaThatHasTheCut(t *testing.T) {
+	sim.Seeds(t, 6, func(seed uint64) sim.Result {
+		return apart(seed, func(r *rig, control, home []*sim.Machine) {
+			var old []*sim.Disk
+			for _, m := range home {
+				old = append(old, m.Disk.Copy())
+			}
+			r.writeFor(2 * time.Second)
+			r.Sleep(5 * time.Second)
+			keeper, lost := home[seed%3], home[(seed+1)%3]
+			keeper.Kill()
+			sound := keeper.Disk
+			for i, m := range home {
+				putBack(m, old[i])
+			}
+			r.Sleep(5 * time.Second)
+			lost.Retire()
+			putBack(keeper, sound)
+			r.Sleep(2 * time.Second)
+			_, err := r.override(control[0], lost)
+			r.Must(err)
+			r.Must(r.read(control[0], control[0], 0))
+			other := home[(seed+2)%3]
+			putBack(other, other.Disk)
+			r.requireRecovery()
+		})
+	})
+}
+
+// A copy that was sound during one removal may have rotted by the next. The first is taken back through another node.
+func TestRemovalThatWasTakenBackVouchesForNoCopy(t *testing.T) {
+	sim.Seeds(t, 2, func(seed uint64) sim.Result {
+		return simulateSealed(seed, func(r *rig) {
+			leaver, asked, other := r.Machines[0], r.Machines[1], r.Machines[2]
+			r.Must(r.changeNode(leaver, admin.Drain))
+			r.Sleep(time.Second)
+			removals := &r.nodes[asked.Process].Repair.Removals
+			first := removals.Ask(leaver.ID, asked.Process.Now())
+			r.Must(r.on(other, requestLimit, func(ctx context.Context, n *node.Node) error {
+				return n.ChangeNode(ctx, admin.NodeChange{Name: member(leaver.ID).Name, Action: admin.Undrain})
+			}))
+			r.Must(r.changeNode(leaver, admin.Drain))
+			r.Sleep(time.Second)
+			second := removals.Ask(leaver.ID, asked.Process.Now())
+			if second == first {
+				r.World.Failf("the second removal counts what was read for the first")
+			}
+			r.Sleep(time.Minute)
+			r.Await(recoveryLimit, r.settled)
+			second = removals.Ask(leaver.ID, asked.Process.Now())
+			r.Must(r.fixGroups(!r.topology().FixedGroups))
+			r.Sleep(time.Second)
+			if removals.Ask(leaver.ID, asked.Process.Now()) != second {
+				r.World.Failf("another change of the topology has begun the removal anew")
+			}
+		})
+	})
+}
