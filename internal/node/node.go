@@ -37,6 +37,7 @@ import (
 	"github.com/shardline/shardline/internal/query/worker"
 	"github.com/shardline/shardline/internal/replication/consensus"
 	"github.com/shardline/shardline/internal/replication/control"
+	"github.com/shardline/shardline/internal/replication/raftlog"
 	"github.com/shardline/shardline/internal/sampling/levels"
 	"github.com/shardline/shardline/internal/storage/holder"
 	"github.com/shardline/shardline/internal/storage/home"
@@ -274,7 +275,7 @@ func (cfg *Config) prepareDir() (create bool, err error) {
 		return false, err
 	}
 	if create { // an interrupted creation has started no replica, so its log holds no promise
-		if err := cfg.FS.RemoveAll(cfg.path(LogDir)); err != nil {
+		if err := raftlog.Discard(cfg.FS, cfg.path(LogDir)); err != nil {
 			return false, err
 		}
 	}

@@ -9,7 +9,7 @@ Covers: new (caused by the fix of first_node_damage_refused)
 
 **Cause.** The topology names a joiner before it votes.
 
-**Fix.** `log/0-synced` exists only while the node is some group's only voter. A node that has it refuses too.
+**Fix.** `0-synced` exists only while the node is some group's only voter. A node that has it refuses too.
 
 **Tests.** `TestDamage/stops the only voter whose joiner never came` failed without the fix.
 

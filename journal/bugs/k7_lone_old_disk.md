@@ -9,13 +9,16 @@ Covers: lone_node_split_salt, K7 (the disk)
 
 **Cause.** The mark that says "synced" was sought in raw bytes, where a block's header may part it. And damage that takes the last mark leaves a segment that looks whole.
 
-**Fix.** The search skips the headers. A log with a sole voter also notes, in `log/0-synced`, how far it has been synced. A start that finds less refuses, and names both files. Deleting `0-synced` accepts the loss.
+**Fix.** The search skips the headers. A log with a sole voter also notes, in `0-synced` beside `log/`, how far it has been synced. A start that finds less refuses, and names both files. Deleting `0-synced` accepts the loss.
 
-**Tests.** `TestAMarkAcrossTwoBlocksIsFound`, `TestASoleVoterNoticesALostEnd`, `TestASoleVoterStartsAfterATornWriteWhateverItsWitnessSays`.
+**Tests.** `TestAMarkAcrossTwoBlocksIsFound`, `TestASoleVoterNoticesALostEnd`, `TestASoleVoterNoticesAnOlderCopyOfItsLog`, `TestASoleVoterStartsAfterATornWriteWhateverItsWitnessSays`.
 
 **Cost.** One write of 24 bytes for each batch, with no sync, and only on a sole voter.
 
 **What is left.** An older copy of the whole disk has the very bytes that the node would find had it been stopped when the copy was made. It must start in that case, and has no other input but a clock, which says only that it was away.
-So no program can tell the two apart without a second machine. `TestALoneNodeNoticesAnOldDisk` is expected to fail. An older copy of `log/` alone goes unnoticed too, though `slices/` could sometimes betray it.
+So no program can tell the two apart without a second machine. `TestALoneNodeNoticesAnOldDisk` is expected to fail.
+
+**What was tried.** An older copy of `log/` alone went unnoticed while `0-synced` was inside it, so the file moved up. That is as far as it can go, as the node is given one directory, and a snapshot of the machine would take any other back too.
+Inode numbers and change times tell only that files were copied, as in every sound move to another disk, and a snapshot keeps them. Clients hold no state that a plain write sends back.
 
 `0-synced` is itself not synced, which would double each write's wait. If the power fails and the log's very end is damaged too, the batches since the system last wrote that file back still look torn.

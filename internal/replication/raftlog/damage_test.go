@@ -74,8 +74,11 @@ func TestACopyInNameOrderOfARunningLogOpens(t *testing.T) {
 	l, _ := open(t, closed.cfg)
 	names, copied := must(l.cfg.FS.List(l.cfg.Dir)), testConfig()
 	check(t, copied.FS.MkdirAll(copied.Dir, 0o755))
-	for i, name := range slices.Sorted(slices.Values(names)) {
-		path := l.cfg.FS.PathJoin(l.cfg.Dir, name)
+	paths := []string{l.witnessPath()}
+	for _, name := range names {
+		paths = append(paths, l.cfg.FS.PathJoin(l.cfg.Dir, name))
+	}
+	for i, path := range slices.Sorted(slices.Values(paths)) {
 		check(t, durable.WriteFile(copied.FS, path, must(readFile(l.cfg.FS, path))))
 		check(t, l.Write([]Update{{Entries: []Entry{entry(1, uint64(4+i), 30)}}}))
 	}
@@ -155,5 +158,17 @@ func TestALogThatWasCopiedOutlastsAPowerLoss(t *testing.T) {
 	l, groups := open(t, cfg)
 	if data, err := l.ReadCheckpoint(5, 9); err != nil || string(data) != "state" || len(groups[5].Entries) != 1 {
 		t.Errorf("got %q and %+v: %v", data, groups[5], err)
+	}
+}
+
+func TestASoleVoterNoticesAnOlderCopyOfItsLog(t *testing.T) {
+	l, _, _ := soleVoter(t, 1)
+	fs, dir := l.cfg.FS, l.cfg.Dir
+	must(vfs.Clone(fs, fs, dir, "/copy"))
+	l, _ = open(t, l.cfg)
+	check(t, l.Write([]Update{{Entries: []Entry{entry(1, 4, 30)}}}))
+	check(t, errors.Join(l.Close(), fs.RemoveAll(dir), fs.Rename("/copy", dir)))
+	if _, _, err := Open(l.cfg); !errors.Is(err, ErrDamaged) {
+		t.Errorf("got %v", err)
 	}
 }

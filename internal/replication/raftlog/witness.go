@@ -15,18 +15,30 @@ import (
 
 // A segment that has lost its end looks like one that was never longer. A replica with peers learns from them what it
 // lacks. For one without, the witness file says how far the log was synced. It is written after each such sync, and is
-// not synced itself, so it may be behind or missing, but is never ahead. Its name sorts before the segments', so that
-// the same holds for a copy that tar or rsync makes of a running node.
+// not synced itself, so it may be behind or missing, but is never ahead. It lies beside the log's directory, so that it
+// also notices an older copy of that. Its name sorts first, so that it is not ahead in a copy that tar or rsync makes.
 const (
 	witnessName  = "0-synced"
 	witnessBytes = 3 * 8 // segment, valid bytes, checksum
 )
 
-func (l *Log) witnessPath() string { return l.cfg.FS.PathJoin(l.cfg.Dir, witnessName) }
+func (l *Log) witnessPath() string { return witnessPath(l.cfg.FS, l.cfg.Dir) }
+
+func witnessPath(files vfs.FS, dir string) string {
+	return files.PathJoin(files.PathDir(dir), witnessName)
+}
+
+// Discard deletes a log that has promised nothing.
+func Discard(files vfs.FS, dir string) error {
+	if err := files.Remove(witnessPath(files, dir)); err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return err
+	}
+	return files.RemoveAll(dir)
+}
 
 // WasSoleVoter reports whether a log's node was last the only voter of some group. It needs no segment to be readable.
 func WasSoleVoter(cfg Config) bool {
-	_, err := cfg.FS.Stat(cfg.FS.PathJoin(cfg.Dir, witnessName))
+	_, err := cfg.FS.Stat(witnessPath(cfg.FS, cfg.Dir))
 	return err == nil
 }
 
