@@ -12,3 +12,4 @@ mutant lone-no-log node/onlycopy.go 'err == nil && !exists' 'false && !exists' $
 mutant stranger-introduced node/strangers.go 'n.cfg.JoinedBy != nil' 'false' $lone -run CannotBeAskedBack
 mutant idle-not-reminded replication/control/remind.go 's.remindIdle(ctx)' '' $lone -run WithNoControlLeader
 mutant lone-clock-at-start storage/home/clocks.go 'c.time = reached' '_ = c' $lone -run StartsWithItsClockAhead
+mutant heir-old-clock storage/home/clocks.go ' && !cluster.Leapt(c.term, term)' '' $lone -run AnHeirWithAFastClock

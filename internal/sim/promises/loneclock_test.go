@@ -7,6 +7,7 @@ import (
 
 	"github.com/shardline/shardline/internal/api/admin"
 	"github.com/shardline/shardline/internal/base/knownbug"
+	"github.com/shardline/shardline/internal/sim"
 )
 
 func (r *rig) restartWithSkew(skew time.Duration) {
@@ -71,4 +72,34 @@ func TestALoneNodeExpiresOnTimeAfterALongOutage(t *testing.T) {
 		t.Errorf("once the rule is set again, %d points are left, want %d", left, due)
 	}
 	knownbug.Expect(t, "lone_expiry_late_after_outage", broken)
+}
+
+// The heir is each group's only voter. In half of the runs it began alone, with a clock that was wrong then too.
+func TestAnHeirWithAFastClockExpiresNothing(t *testing.T) {
+	const year = 365 * 24 * time.Hour
+	sim.Seeds(t, 4, func(seed uint64) sim.Result {
+		return simulate(seed, []int{1 + 2*int(seed%2)}, func(r *rig) {
+			heir := r.Machines[0]
+			if len(r.Machines) == 1 {
+				heir.Process.Skew = year
+				r.Must(r.changeRules(heir, keepFor(agedDays, "")))
+				r.Must(r.changeRules(heir, admin.RetentionChange{Delete: true}))
+				heir.Process.Skew = 0
+				r.join()
+				r.join()
+				r.Await(recoveryLimit, r.settled)
+			}
+			r.Must(r.changeRules(heir, keepFor(agedDays, "")))
+			r.writeAged()
+			heir.Process.Skew = year
+			r.Sleep(2 * time.Minute)
+			r.Machines[1].Retire()
+			r.Machines[2].Retire()
+			r.Sleep(3 * time.Second)
+			_, err := r.override(heir, r.Machines[1:]...)
+			r.Must(err)
+			r.Sleep(3 * time.Minute)
+			r.requirePoints(agedSeries*agedDays, "after the override")
+		})
+	})
 }

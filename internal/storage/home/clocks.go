@@ -47,7 +47,8 @@ func countBack(t, keepNanos int64) int64 {
 func (r *replica) askClocks(ctx context.Context) (agreedTime, error) {
 	ctx, cancel := r.svc.Runtime.WithTimeout(ctx, time.Second)
 	defer cancel()
-	voters := r.svc.Host.Status(r.group).Voters
+	status := r.svc.Host.Status(r.group)
+	voters := status.Voters
 	times := make([]int64, len(voters))
 	err := sched.Each(r.svc.Runtime, len(voters), len(voters), func(i int) error {
 		times[i] = math.MinInt64
@@ -64,7 +65,7 @@ func (r *replica) askClocks(ctx context.Context) (agreedTime, error) {
 	silent, _ := slices.BinarySearch(times, math.MinInt64+1)
 	now := agreedTime{times[(len(times)-1)/2], times[silent+len(times)/2]}
 	if len(voters) == 1 {
-		now.earliest = r.expirer.steady.limit(now.earliest, r.svc.Runtime, r.state.Rules())
+		now.earliest = r.expirer.steady.limit(now.earliest, r.svc.Runtime, status.Term, r.state.Rules())
 		if ahead := time.Duration(now.latest - now.earliest); ahead > time.Minute {
 			r.svc.Log.Warn("the clock has jumped ahead, or the node was off for long, so points expire late: set the clock back, or if it is right, "+
 				"delete all retention rules and set them again",
@@ -83,6 +84,7 @@ func (s *Service) serveClock(context.Context, *rpc.Empty) (*clockReply, error) {
 type steadyClock struct {
 	mu      locks.Mutex[steadyClock]
 	running bool
+	term    uint64        // an override begins the clock anew, as the group may have had other clocks since it last ran
 	time    int64         // the latest that the wall clock may say
 	at      time.Duration // by the monotonic clock
 }
@@ -94,7 +96,7 @@ const steadyGain = 100
 const restartGap = 2 * time.Minute
 
 // limit returns the wall clock's time, less what it has jumped ahead.
-func (c *steadyClock) limit(wall int64, rt sched.Runtime, logged []state.Rule) int64 {
+func (c *steadyClock) limit(wall int64, rt sched.Runtime, term uint64, logged []state.Rule) int64 {
 	reached, shortest := int64(math.MinInt64), int64(math.MaxInt64) // of all rules
 	for _, rule := range logged {
 		if rule.KeepFrom == math.MinInt64 || rule.KeepNanos == 0 {
@@ -108,7 +110,7 @@ func (c *steadyClock) limit(wall int64, rt sched.Runtime, logged []state.Rule) i
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	now := rt.Now()
-	if passed := int64(now - c.at); c.running && reached != math.MinInt64 {
+	if passed := int64(now - c.at); c.running && !cluster.Leapt(c.term, term) && reached != math.MinInt64 {
 		c.time = max(c.time+passed, min(wall, c.time+passed+passed/steadyGain))
 		if wall < c.time && wall > unsetClock { // the clock may have been ahead before
 			c.time = wall
@@ -120,6 +122,6 @@ func (c *steadyClock) limit(wall int64, rt sched.Runtime, logged []state.Rule) i
 			c.time = reached
 		}
 	}
-	c.running, c.at = true, now
+	c.running, c.term, c.at = true, term, now
 	return min(wall, c.time)
 }
