@@ -36,6 +36,7 @@ type Client struct {
 	cfg                 Config
 	live, backfill, hub platform
 	took                atomic.Int64 // by the last write that ended, for each of its parts
+	awaited             awaited
 	hubParts            prometheus.Counter
 }
 
@@ -43,6 +44,7 @@ type Client struct {
 func New(cfg Config) *Client {
 	c := &Client{
 		cfg:      cfg,
+		awaited:  awaited{writes: map[uint64]context.Context{}},
 		live:     platform{crowd: liveCrowd, shortest: tick, longest: tick, patience: tick / 2},
 		backfill: platform{crowd: backfillCrowd, shortest: shortestTick, longest: tick, patience: tick / 2},
 		hub:      platform{crowd: liveCrowd, shortest: shortestTick, longest: hubTick, patience: hubTick},
@@ -51,6 +53,7 @@ func New(cfg Config) *Client {
 		Name: "shardline_hub_parts_total", Help: "Parts of writes that this node has stored as a hub.",
 	})
 	cfg.Net.Handle(hubMethod, c.serveHub)
+	home.AwaitedMethod.Handle(cfg.Net, c.awaited.serve)
 	return c
 }
 
@@ -78,7 +81,10 @@ func (c *Client) WriteAs(ctx context.Context, by state.Writer, parts []batch.Par
 	if at != nil {
 		defer at.leave()
 	}
-	parcels := c.wrap(by, parts, known)
+	write := c.cfg.Runtime.Rand()
+	c.awaited.add(ctx, write)
+	defer c.awaited.remove(write)
+	parcels := c.wrap(write, by, parts, known)
 	c.postToHubs(ctx, parcels)
 	c.post(parcels, pace, at)
 	err = c.collect(ctx, parcels)
@@ -105,11 +111,17 @@ func (c *Client) WriteAs(ctx context.Context, by state.Writer, parts []batch.Par
 	return outcomes, nil
 }
 
-func (c *Client) wrap(by state.Writer, parts []batch.Part, known cluster.Cut) []parcel {
+func (c *Client) wrap(write uint64, by state.Writer, parts []batch.Part, known cluster.Cut) []parcel {
+	var gateway cluster.NodeID
+	if by.Epoch == 0 && c.cfg.Control.Topology().Has(cluster.Release5) { // a restore is fenced by its epoch
+		gateway = c.cfg.Net.Self()
+	}
 	parcels := make([]parcel, len(parts))
 	for i, part := range parts {
-		id := state.WriteID{High: c.cfg.Runtime.Rand(), Low: c.cfg.Runtime.Rand()}
-		parcels[i].Header = home.WriteHeader{Group: part.Group, ID: id, Points: part.Points, Sent: known[part.Group] + 1, By: by, Modulus: part.Modulus}
+		id := state.WriteID{High: write, Low: c.cfg.Runtime.Rand()}
+		parcels[i].Header = home.WriteHeader{
+			Group: part.Group, ID: id, Points: part.Points, Sent: known[part.Group] + 1, By: by, Modulus: part.Modulus, Gateway: gateway,
+		}
 		parcels[i].Part = part.Data
 	}
 	return parcels

@@ -38,6 +38,8 @@ const (
 // ErrOverloaded refuses a write of which nothing is stored.
 var ErrOverloaded = cluster.Errorf(cluster.Overloaded, "points are coming faster than the cluster can store them: try again")
 
+var errWithdrawn = cluster.Errorf(cluster.Overloaded, "the sender has withdrawn this write")
+
 // Sender is who asks for a write.
 type Sender struct {
 	Client string
@@ -186,8 +188,11 @@ func (d *Door) Write(ctx context.Context, from Sender, parts []batch.Part) ([]ba
 	}
 	defer permit.Release()
 	// From here on a delete is noticed, as the write carries the cut that this node knows.
-	if from.Withdrawn != nil && from.Withdrawn() {
-		return nil, cluster.Errorf(cluster.Overloaded, "the sender has withdrawn this write")
+	if from.Withdrawn != nil {
+		if from.Withdrawn() {
+			return nil, errWithdrawn
+		}
+		ctx = context.WithValue(ctx, withdrawnKey{}, from.Withdrawn)
 	}
 
 	// The cluster goes on with a write whose sender has left, so that must keep its place.

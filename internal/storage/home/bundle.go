@@ -118,7 +118,7 @@ func (s *Service) lookUp(d *delivery) bool {
 	d.replica, d.proposal = r, nil
 	d.lookups, err = r.state.Lookups(d.Part, s.times.files)
 	stats := r.state.Stats()
-	return err == nil && stats.HeadBytes < r.headLimit() && !stats.Misroutes(d.Header.Modulus)
+	return err == nil && stats.HeadBytes < r.headLimit() && !stats.Misroutes(d.Header.Modulus) && !stats.Bars(d.Header.awaited())
 }
 
 func (s *Service) await(ctx context.Context, d *delivery) {

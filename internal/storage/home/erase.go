@@ -51,6 +51,9 @@ func (s *Service) serveDelete(ctx context.Context, req *leaders.DeleteRequest) (
 		if err := r.closeOrphans(ctx); err != nil {
 			return nil, err
 		}
+		if err := r.bar(ctx); err != nil {
+			return nil, err
+		}
 	}
 	if !req.DryRun && !req.Check && req.Began != 0 {
 		if err := r.claimBeforeForgetting(ctx); err != nil {

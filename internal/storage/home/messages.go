@@ -9,6 +9,7 @@ import (
 //go:generate go tool msgp -file messages.go -o messages_gen.go -io=false -tests=false -unexported
 //msgp:vartuple WriteHeader WriteReceipt clockReply
 //msgp:replace cluster.GroupID with:uint32
+//msgp:replace cluster.NodeID with:uint32
 
 // WriteMethod takes a WriteHeader followed by a part's bytes, and returns a WriteReceipt.
 const WriteMethod = "home.Write"
@@ -16,6 +17,9 @@ const WriteMethod = "home.Write"
 // BundleMethod takes several parts as MessagePack bytes, each after its WriteHeader. It returns a
 // WriteReceipt for each, or nil where the write failed.
 const BundleMethod = "home.WriteBundle"
+
+// AwaitedMethod is a leader's question to the gateway of a part. It fails unless that still waits for the part.
+var AwaitedMethod = rpc.NewMethod[state.WriteID, rpc.Empty]("write.Awaited")
 
 var clockMethod = rpc.NewMethod[rpc.Empty, clockReply]("home.Clock")
 
@@ -29,7 +33,8 @@ type WriteHeader struct {
 	Sent      uint64 // see state.Write
 	Unused    bool   // keeps the places of the later fields
 	By        state.Writer
-	Modulus   int // see batch.Part
+	Modulus   int            // see batch.Part
+	Gateway   cluster.NodeID // that answers AwaitedMethod; zero for a restore, and before cluster.Release5
 }
 
 // WriteReceipt is a leader's answer about a part.

@@ -30,6 +30,7 @@ type replica struct {
 	splitter  chore
 	queue     roomQueue
 	scatter   scatter
+	overtaken overtaken
 	repairs
 
 	claimedAll atomic.Bool // see claimBeforeForgetting

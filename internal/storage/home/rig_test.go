@@ -31,6 +31,8 @@ type rig struct {
 	metrics *prometheus.Registry
 	disk    *sim.Disk
 	holds   int // calls that renew a snapshot
+
+	beforeWrite func(ctx context.Context, request []byte) error // if set, it may hold up a part or lose it
 }
 
 type countingNet struct {
@@ -41,6 +43,11 @@ type countingNet struct {
 func (c countingNet) Call(ctx context.Context, to cluster.NodeID, method string, request []byte) ([]byte, error) {
 	if method == "home.Hold" {
 		c.rig.holds++
+	}
+	if before := c.rig.beforeWrite; before != nil && method == "home.Write" {
+		if err := before(ctx, request); err != nil {
+			return nil, err
+		}
 	}
 	return c.Network.Call(ctx, to, method, request)
 }

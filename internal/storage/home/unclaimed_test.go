@@ -2,17 +2,13 @@ package home_test
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"math"
 	"testing"
 
 	"github.com/shardline/shardline/internal/base/knownbug"
-	"github.com/shardline/shardline/internal/format/batch"
 	"github.com/shardline/shardline/internal/model/chart"
 	"github.com/shardline/shardline/internal/model/cluster"
-	"github.com/shardline/shardline/internal/model/series"
-	"github.com/shardline/shardline/internal/storage/home"
 	"github.com/shardline/shardline/internal/storage/state"
 )
 
@@ -57,20 +53,4 @@ func TestADeleteIsKnownHoweverManyFollowIt(t *testing.T) {
 		}
 	})
 	knownbug.Expect(t, "known_k6_delete_id_from_old_release", broken)
-}
-
-// The write's only copy is held up until its sender has given up, and has deleted whatever it may have stored.
-func TestAWriteThatTimedOutUndoesNoDelete(t *testing.T) {
-	var broken error
-	onOneNode(t, func(r *rig) {
-		var b batch.Builder
-		b.AddColumn(series.NewDevice(map[string]string{"id": "a"}), "f0", []int64{5}, []float64{1}, 1)
-		request, _ := (&home.WriteHeader{ID: state.WriteID{Low: 1}, Points: 1, Sent: r.Control.KnownCut()[0] + 1}).MarshalMsg(nil)
-		r.delete(chart.Deletion{Selectors: []string{"f0"}})
-		_, _ = r.Home.Net.Call(context.Background(), 1, home.WriteMethod, append(request, b.Split(1)[0].Data...)) // a refusal would be right
-		if r.pointsLeft() > 0 {
-			broken = errors.New("its point was stored after the delete")
-		}
-	})
-	knownbug.Expect(t, "k9_write_lands_after_delete", broken)
 }

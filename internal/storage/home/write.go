@@ -58,8 +58,10 @@ func (s *Service) writeAsLeader(ctx context.Context, header *WriteHeader, part [
 		s.Host.Brace()
 	}
 	sched.Spend(s.Runtime, time.Duration(header.Points)*PointTime)
+	way := passage{replica: r, header: header, awaited: header.awaited()}
+	defer way.end()
 	for try := 0; ; try++ {
-		result, err := r.write(ctx, header, part, try < bulkTries)
+		result, err := r.write(ctx, &way, part, try < bulkTries)
 		if err != nil {
 			return nil, err
 		}
@@ -94,7 +96,8 @@ func (r *replica) receiptOf(header *WriteHeader, receipt *state.Receipt) (*Write
 }
 
 // write checks a part against the sealed points, and logs it.
-func (r *replica) write(ctx context.Context, header *WriteHeader, part []byte, mayBulk bool) (*state.Result, error) {
+func (r *replica) write(ctx context.Context, way *passage, part []byte, mayBulk bool) (*state.Result, error) {
+	header := way.header
 	lookups, err := r.state.Lookups(part, r.svc.times.files)
 	if err != nil {
 		return nil, cluster.Errorf(cluster.BadRequest, "group %d: %v", r.group, err)
@@ -111,12 +114,15 @@ func (r *replica) write(ctx context.Context, header *WriteHeader, part []byte, m
 	if mayBulk && header.Points >= r.svc.Tuning.BulkPoints && header.Points >= lookups.Columns*min(bulkColumnPoints, r.svc.Tuning.BulkPoints/4) {
 		begin := beginBulk(part, r.svc.currentLayout().SliceNanos, max(bulkWindows, header.Points/bulkWindowPoints))
 		if begin != nil && r.state.Fits(begin.Define, entry) {
-			return r.writeFiles(ctx, begin, entry, part)
+			return r.writeFiles(ctx, way, begin, entry, part)
 		}
 	}
 	stale, err := r.waitForRoom(ctx, &spread)
 	if stale || err != nil {
 		return &state.Result{Stale: true}, err
+	}
+	if entry.Awaited, err = way.vouch(ctx); err != nil {
+		return nil, err
 	}
 	_, result, err := r.proposeWithin(ctx, r.gatherTime(header), lookups.Encode(entry, part))
 	r.noteWrite()
@@ -125,7 +131,7 @@ func (r *replica) write(ctx context.Context, header *WriteHeader, part []byte, m
 
 func (r *replica) entryFor(header *WriteHeader, lookups *state.Lookups, hits []manifest.Hit, spread *state.Spread) *state.Write {
 	entry := lookups.Write(header.ID, hits)
-	entry.Sent, entry.Fair = header.Sent, true
+	entry.Sent, entry.Awaited, entry.Fair = header.Sent, header.awaited(), true
 	entry.By, entry.NoRoom = header.By, spread.NoRoom
 	entry.MaxSeries = r.state.MaxSeries(lookups, r.indexLimit()-r.scatter.claimed())
 	return entry
@@ -164,7 +170,7 @@ func beginBulk(part []byte, sliceNanos int64, maxWindows int) *state.Begin {
 }
 
 // writeFiles stores a part as files, which one log entry then brings into effect.
-func (r *replica) writeFiles(ctx context.Context, begin *state.Begin, entry *state.Write, part []byte) (*state.Result, error) {
+func (r *replica) writeFiles(ctx context.Context, way *passage, begin *state.Begin, entry *state.Write, part []byte) (*state.Result, error) {
 	if err := r.admitToDisks(space.Tight); err != nil {
 		return nil, err
 	}
@@ -186,7 +192,9 @@ func (r *replica) writeFiles(ctx context.Context, begin *state.Begin, entry *sta
 		}
 		var err error
 		commit.Job = job
-		commit.Files, err = finish()
+		if commit.Files, err = finish(); err == nil {
+			commit.Awaited, err = way.vouch(ctx)
+		}
 		return commit, err
 	})
 }

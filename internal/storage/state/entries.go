@@ -13,7 +13,7 @@ import (
 //go:generate go tool msgp -file entries.go -o entries_gen.go -io=false -tests=false
 //msgp:vartuple Receipt Write Tidy
 //msgp:vartuple WriteID Forget Begin Seal Bulk Compact Expire Retain Delete Move
-//msgp:vartuple Adopt Numbered Claim Fence Writer
+//msgp:vartuple Adopt Numbered Claim Fence Writer Bar
 //msgp:vartuple Audit Compare
 //msgp:vartuple Split Wean
 //msgp:replace cluster.GroupID with:uint32
@@ -58,6 +58,8 @@ type Write struct {
 	// Sent is one more than an index that was committed before the part was first sent. Zero is unknown.
 	Sent uint64
 	By   Writer
+	// Awaited is one more than an index that was committed before the part's gateway gave up, if it has. Zero is unknown.
+	Awaited uint64
 }
 
 // Writer is the run of a restore that an entry's points come from. It is zero for a client's.
@@ -90,6 +92,7 @@ type Bulk struct {
 	Receipt Receipt
 	Sent    uint64 // as in Write
 	By      Writer
+	Awaited uint64 // as in Write
 }
 
 // Compact replaces files with others that hold the same unexpired points.
@@ -131,6 +134,9 @@ type Delete struct {
 	Began   uint64 // see Deletion
 	Keep    int    // how many deletes the group then remembers the progress of; zero is 65,536
 }
+
+// Bar makes the parts stale that are not known to be awaited after it.
+type Bar struct{}
 
 // Claim takes those of the IDs that are free, and marks those as finished that say so. The group then keeps the newest Keep.
 type Claim struct {
@@ -210,6 +216,7 @@ const (
 
 	kindClaim byte = 17
 	kindFence byte = 18
+	kindBar   byte = 19
 
 	kindSplit byte = 25
 	kindWean  byte = 26
@@ -227,6 +234,7 @@ func (*Delete) kind() byte  { return kindDelete }
 func (*Adopt) kind() byte   { return kindAdopt }
 func (*Claim) kind() byte   { return kindClaim }
 func (*Fence) kind() byte   { return kindFence }
+func (*Bar) kind() byte     { return kindBar }
 func (*Audit) kind() byte   { return kindAudit }
 func (*Compare) kind() byte { return kindCompare }
 func (*Split) kind() byte   { return kindSplit }
@@ -267,6 +275,8 @@ func decodeEntry(data []byte) (e Entry, rest []byte, err error) {
 		e = new(Claim)
 	case kindFence:
 		e = new(Fence)
+	case kindBar:
+		e = new(Bar)
 	case kindAudit:
 		e = new(Audit)
 	case kindCompare:

@@ -33,6 +33,8 @@ type Counters struct {
 	LostDeletes   uint64 // the latest Began of the deletes whose progress the group has forgotten
 	LastSplit     uint64 // the last entry that gave devices away, or that the group was born at
 	Modulus       int    // of its devices, since then: see cluster.Homes
+
+	LastBar uint64 `msg:",omitempty"` // the last Bar; a state without one has the hash that earlier releases give it
 }
 
 // Adoption is how far the latest restore has come.
