@@ -11,7 +11,8 @@ import (
 // repeats one after a restore would erase those.
 
 func (d *describer) listDeleteIDs() error {
-	ids, err := d.Home.DeleteIDs(d.req.Group, d.req.Index)
+	ids, spent, err := d.Home.DeleteIDs(d.req.Group, d.req.Index)
+	d.image.SpentIDs = spent
 	for _, one := range ids {
 		d.image.DeleteIDs = append(d.image.DeleteIDs, archive.DeleteID{
 			High: one.ID.High, Low: one.ID.Low, Digest: one.Digest, Start: one.Start, End: one.End,
@@ -31,5 +32,8 @@ func (s *Service) restoreDeleteIDs(ctx context.Context, image *archive.Image) er
 			ids[i].Finished = 1 // the group puts its own index here
 		}
 	}
-	return s.Leaders.AdoptDeleteIDs(ctx, ids)
+	if err := s.Leaders.AdoptDeleteIDs(ctx, ids); err != nil {
+		return err
+	}
+	return s.Leaders.AdoptSpentIDs(ctx, image.SpentIDs)
 }

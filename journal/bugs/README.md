@@ -28,7 +28,6 @@ K1 to K39 number the faults that the project's own records showed in release 0.4
 | [known_k18_restart_beside_dead_node](known_k18_restart_beside_dead_node.md): With one node down, the restart of another stops their groups | partly fixed |  |
 | [known_k25_slow_links_get_overloaded](known_k25_slow_links_get_overloaded.md): `overloaded` where there is no overload | partly fixed | K25 |
 | [known_k29_budget_not_kept](known_k29_budget_not_kept.md): Long sums are not counted, and some refusals come after reading | open |  |
-| [known_k6_delete_id_from_old_release](known_k6_delete_id_from_old_release.md): A repeated delete erased corrections | partly fixed |  |
 | [last_number_cut](last_number_cut.md): A file that is cut inside its last number can import | partly fixed |  |
 | [late_points_pull_whole_slices](late_points_pull_whole_slices.md): Late rows made a dashboard copy whole slices, or got it refused | partly fixed | dashboard_of_400_slices_refused |
 | [lone_expiry_late_after_outage](lone_expiry_late_after_outage.md): After a long outage, a lone node expires points late | open | new |
@@ -92,6 +91,7 @@ K1 to K39 number the faults that the project's own records showed in release 0.4
 | [known_k34_write_token_signs_for_any_endpoint](known_k34_write_token_signs_for_any_endpoint.md): A request could send a node's S3 credentials anywhere | fixed |  |
 | [known_k35_partial_during_restore](known_k35_partial_during_restore.md): Queries were silently partial during a restore | fixed |  |
 | [known_k4_upgrade_expires](known_k4_upgrade_expires.md): An upgrade expired stored points | fixed |  |
+| [known_k6_delete_id_from_old_release](known_k6_delete_id_from_old_release.md): A repeated delete erased corrections | fixed |  |
 | [large_packets_lost](large_packets_lost.md): A leader whose link lost large packets kept its leads | fixed |  |
 | [leftover_slices_count_as_copies](leftover_slices_count_as_copies.md): A file of another cluster was confirmed in place of a new slice | fixed |  |
 | [lone_clock_second_jump](lone_clock_second_jump.md): A lone clock that had been ahead was followed on its next jump | fixed |  |

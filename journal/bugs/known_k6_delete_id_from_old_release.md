@@ -1,6 +1,6 @@
 # A repeated delete erased corrections
 
-State: partly fixed
+State: fixed
 Covers: known_k6_delete_id_from_old_release
 
 **Found in** the project's own records (K6). A model wrote the script.
@@ -15,12 +15,16 @@ Covers: known_k6_delete_id_from_old_release
 
 **Cost.** A group that has such records claims them once, during a delete, which then needs the groups that own those IDs.
 
-## Still open
+## An ID was forgotten after 65,536 later ones
 
-An ID is forgotten after about 65,536 later ones, and its repeat then deletes again. `TestADeleteIsKnownHoweverManyFollowIt` shows it.
+Its repeat then deleted again. We first left that open, since no fix fits in bounded memory: an ID is any text, and says nothing of its age. But the memory that it needs is small.
 
-No fix fits in bounded memory. An ID is any text that the client chooses, and says nothing of its age. With finitely many states, two different sets of used IDs lead to the same state. An ID that is in only one of them
-must be refused after one history and accepted after the other. A filter that errs towards refusing fills up, and then refuses every delete. Sparing what is newer needs the time of the first try, which is what was forgotten.
-Keeping every ID for good would do, at the price of a state that grows with each delete. We did not build that.
+**Fix.** From cluster version 4 on, an ID whose claim is dropped is spent. Its owner keeps 8 bytes of its hash for good, in checkpoints and backups too, and its repeat gets 400 and deletes nothing.
 
-A backup that an older release made lacks the IDs of 0.3.0, and nothing can add them.
+**Tests.** `TestADeleteIsKnownHoweverManyFollowIt`, `TestNoIDIsGrantedTwice` and `TestARestoredClusterKnowsItsSpentIDs`, which fail under the mutants `spent-*`.
+
+**Cost.** Each delete with an ID takes 10 bytes of one group's index for good, which `shardline_index_fullness` counts: 10 MB for a million deletes. After as many, a new ID is taken for a spent one about once in 10^13 times, and refused.
+
+**What lost.** A filter of fixed size fills up, and then refuses every delete. So would a limit on the count, as the command and the Go client give each delete an ID.
+
+What a cluster forgot before version 4 is gone, and a restore into a cluster of an earlier version leaves the spent IDs out. A backup that an older release made lacks the IDs of 0.3.0, and nothing can add them.

@@ -5,3 +5,6 @@ mutant bar-write storage/state/write.go 's.Bars(w.Awaited) ||' '' ./internal/sto
 mutant bar-bulk storage/state/bulk.go 's.Bars(b.Awaited) ||' '' ./internal/storage/home -run TimedOutUndoes
 mutant bar-withdrawn gateway/write/awaited.go 'ok && withdrawn()' 'ok && !withdrawn()' ./internal/storage/home -run WithdrawnOnItsWay
 mutant bar-starves storage/home/overtaken.go 'range parts {' 'range parts[:0] {' ./internal/storage/home -run SteadyDeletes
+mutant spent-kept storage/home/claim.go '= true, req.Spent' '= false, req.Spent' ./internal/storage/home -run HoweverManyFollow
+mutant spent-stored storage/state/snapshot.go 's.spend(header.SpentIDs)' '' ./internal/storage/state -run GrantedTwice
+mutant spent-restored backup/deleteids.go 'AdoptSpentIDs(ctx, image.SpentIDs)' 'AdoptSpentIDs(ctx, nil)' ./internal/sim/promises -run KnowsItsSpentIDs

@@ -15,6 +15,7 @@ type Image struct {
 	Series    []Series   // by ID
 	Files     []File     // by window, and then by ID
 	DeleteIDs []DeleteID // that the group owned, oldest first
+	SpentIDs  []uint64   // the High of still older ones
 }
 
 // DeleteID is a delete that a repeat must not apply again.

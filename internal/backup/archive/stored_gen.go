@@ -322,8 +322,8 @@ func (z *Group) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Image) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 3
-	o = append(o, 0x93)
+	// array header, size 4
+	o = append(o, 0x94)
 	o = msgp.AppendArrayHeader(o, uint32(len(z.Series)))
 	for za0001 := range z.Series {
 		o, err = z.Series[za0001].MarshalMsg(o)
@@ -347,6 +347,10 @@ func (z *Image) MarshalMsg(b []byte) (o []byte, err error) {
 			err = msgp.WrapError(err, "DeleteIDs", za0003)
 			return
 		}
+	}
+	o = msgp.AppendArrayHeader(o, uint32(len(z.SpentIDs)))
+	for za0004 := range z.SpentIDs {
+		o = msgp.AppendUint64(o, z.SpentIDs[za0004])
 	}
 	return
 }
@@ -423,6 +427,27 @@ func (z *Image) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		var zb0005 uint32
+		zb0005, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "SpentIDs")
+			return
+		}
+		if cap(z.SpentIDs) >= int(zb0005) {
+			z.SpentIDs = (z.SpentIDs)[:zb0005]
+		} else {
+			z.SpentIDs = make([]uint64, zb0005)
+		}
+		for za0004 := range z.SpentIDs {
+			z.SpentIDs[za0004], bts, err = msgp.ReadUint64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "SpentIDs", za0004)
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -449,6 +474,7 @@ func (z *Image) Msgsize() (s int) {
 	for za0003 := range z.DeleteIDs {
 		s += z.DeleteIDs[za0003].Msgsize()
 	}
+	s += msgp.ArrayHeaderSize + (len(z.SpentIDs) * (msgp.Uint64Size))
 	return
 }
 

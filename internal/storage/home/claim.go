@@ -8,7 +8,7 @@ import (
 	"github.com/shardline/shardline/internal/storage/state"
 )
 
-// clusterDeleteIDs is about how many IDs of deletes a cluster remembers, and groupDeleteIDs the least that a group does.
+// clusterDeleteIDs is about how many claims a cluster keeps, and groupDeleteIDs the least that a group does. Older IDs are spent.
 const clusterDeleteIDs, groupDeleteIDs = 1 << 16, 1 << 10
 
 // DeleteID is what the cluster remembers of a delete that had an ID.
@@ -19,20 +19,24 @@ func (s *Service) serveClaim(ctx context.Context, req *leaders.ClaimRequest) (*D
 	if err != nil {
 		return nil, err
 	}
-	keep := max(groupDeleteIDs, clusterDeleteIDs/s.Control.Homes().First)
-	index, result, err := r.propose(ctx, &state.Claim{IDs: req.IDs, Keep: keep}, nil)
+	entry := &state.Claim{IDs: req.IDs, Keep: max(groupDeleteIDs, clusterDeleteIDs/s.Control.Homes().First)}
+	if s.Control.Topology().Has(cluster.Release5) {
+		entry.Spend, entry.Spent = true, req.Spent
+	}
+	index, result, err := r.propose(ctx, entry, nil)
 	if err != nil {
 		return nil, err
 	}
 	return &result.Held, r.cover(ctx, index)
 }
 
-// DeleteIDs returns those that a group owned at an index, after those of its deletes that claimed none.
+// DeleteIDs returns those that a group owned at an index, after those of its deletes that claimed none, and its spent IDs.
 // This node must lead it, and have applied that index.
-func (s *Service) DeleteIDs(group cluster.GroupID, index uint64) ([]DeleteID, error) {
+func (s *Service) DeleteIDs(group cluster.GroupID, index uint64) (ids []DeleteID, spent []uint64, err error) {
 	r, err := s.leader(group)
 	if err != nil {
-		return nil, err
+		return nil, nil, err
 	}
-	return append(r.unclaimedIDs(), r.state.DeleteIDs(index)...), nil
+	ids = append(r.unclaimedIDs(), r.state.DeleteIDs(index)...)
+	return ids, r.state.SpentIDs(), nil // in this order, so that a claim which is dropped meanwhile is in one
 }

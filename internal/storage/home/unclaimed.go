@@ -3,16 +3,20 @@ package home
 import (
 	"context"
 
+	"github.com/shardline/shardline/internal/model/cluster"
 	"github.com/shardline/shardline/internal/storage/leaders"
 )
 
 // A delete from before cluster.Release4 claimed no ID, and only the groups' records of its progress stop a repeat.
 // Where those cannot go, a claim takes their place, which has the repeat refused.
 
-// unclaimedIDs returns claims for such deletes, oldest first, as far as the cluster has room beside its own.
+// unclaimedIDs returns claims for such deletes, oldest first. While a dropped claim is forgotten, they must not push out others.
 func (r *replica) unclaimedIDs() []DeleteID {
-	room := clusterDeleteIDs - r.state.ClaimCount()*r.svc.Control.Homes().First
 	ids := r.state.UnclaimedIDs()
+	if r.svc.Control.Topology().Has(cluster.Release5) {
+		return ids
+	}
+	room := clusterDeleteIDs - r.state.ClaimCount()*r.svc.Control.Homes().First
 	return ids[max(0, len(ids)-max(0, room)):]
 }
 

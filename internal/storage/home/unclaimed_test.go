@@ -2,11 +2,9 @@ package home_test
 
 import (
 	"context"
-	"fmt"
 	"math"
 	"testing"
 
-	"github.com/shardline/shardline/internal/base/knownbug"
 	"github.com/shardline/shardline/internal/model/chart"
 	"github.com/shardline/shardline/internal/model/cluster"
 	"github.com/shardline/shardline/internal/storage/state"
@@ -42,15 +40,12 @@ func TestADeleteFromBeforeClaimsOutlastsItsProgress(t *testing.T) {
 }
 
 func TestADeleteIsKnownHoweverManyFollowIt(t *testing.T) {
-	var broken error
 	onOneNode(t, func(r *rig) {
 		ids := make([]state.DeleteID, 1<<16)
 		for i := range ids {
-			ids[i].ID.Low = uint64(i)
+			ids[i].ID.High = uint64(i)
 		}
-		if !r.repeatSpares(func() { r.must(r.Leaders.AdoptDeleteIDs(context.Background(), ids)) }) {
-			broken = fmt.Errorf("after %d other IDs, the repeat erased the correction", len(ids))
-		}
+		spared := r.repeatSpares(func() { r.must(r.Leaders.AdoptDeleteIDs(context.Background(), ids)) })
+		r.require(spared, "after %d other IDs, the repeat erased the correction", len(ids))
 	})
-	knownbug.Expect(t, "known_k6_delete_id_from_old_release", broken)
 }

@@ -22,10 +22,13 @@ func (c *Client) ownerOf(id state.WriteID) cluster.GroupID {
 
 // claim logs IDs in the group that owns them, and returns what that holds for the last, once a cut covers it.
 func (c *Client) claim(ctx context.Context, ids ...DeleteID) (DeleteID, error) {
+	return c.callOwner(ctx, &ClaimRequest{Group: c.ownerOf(ids[0].ID), IDs: ids})
+}
+
+func (c *Client) callOwner(ctx context.Context, req *ClaimRequest) (DeleteID, error) {
 	ctx, cancel := c.Runtime.WithTimeout(ctx, deleteStall)
 	defer cancel()
-	group := c.ownerOf(ids[0].ID)
-	held, err := route.Call(ctx, c.Router, group, ClaimMethod, &ClaimRequest{group, ids})
+	held, err := route.Call(ctx, c.Router, req.Group, ClaimMethod, req)
 	if err != nil {
 		return DeleteID{}, err
 	}
@@ -34,13 +37,30 @@ func (c *Client) claim(ctx context.Context, ids ...DeleteID) (DeleteID, error) {
 
 // AdoptDeleteIDs gives the cluster the IDs of a backup. Those that it knows stay as they are. Repeating it is safe.
 func (c *Client) AdoptDeleteIDs(ctx context.Context, ids []DeleteID) error {
-	byOwner := map[cluster.GroupID][]DeleteID{}
-	for _, d := range ids {
-		byOwner[c.ownerOf(d.ID)] = append(byOwner[c.ownerOf(d.ID)], d)
+	return eachBatch(ids, func(d DeleteID) cluster.GroupID { return c.ownerOf(d.ID) }, func(owner cluster.GroupID, some []DeleteID) error {
+		_, err := c.callOwner(ctx, &ClaimRequest{Group: owner, IDs: some})
+		return err
+	})
+}
+
+// AdoptSpentIDs is AdoptDeleteIDs for those of which only the first half is left.
+func (c *Client) AdoptSpentIDs(ctx context.Context, ids []uint64) error {
+	return eachBatch(ids, func(high uint64) cluster.GroupID { return c.ownerOf(state.WriteID{High: high}) }, func(owner cluster.GroupID, some []uint64) error {
+		_, err := c.callOwner(ctx, &ClaimRequest{Group: owner, Spent: some})
+		return err
+	})
+}
+
+// eachBatch divides IDs into the entries of their owners, and keeps their order.
+func eachBatch[ID any](ids []ID, ownerOf func(ID) cluster.GroupID, send func(cluster.GroupID, []ID) error) error {
+	byOwner := map[cluster.GroupID][]ID{}
+	for _, id := range ids {
+		owner := ownerOf(id)
+		byOwner[owner] = append(byOwner[owner], id)
 	}
-	for _, group := range slices.Sorted(maps.Keys(byOwner)) {
-		for some := range slices.Chunk(byOwner[group], idsPerEntry) {
-			if _, err := c.claim(ctx, some...); err != nil {
+	for _, owner := range slices.Sorted(maps.Keys(byOwner)) {
+		for some := range slices.Chunk(byOwner[owner], idsPerEntry) {
+			if err := send(owner, some); err != nil {
 				return err
 			}
 		}

@@ -78,6 +78,7 @@ type DeleteReply struct {
 type ClaimRequest struct {
 	Group cluster.GroupID
 	IDs   []state.DeleteID
+	Spent []uint64 // see state.Claim
 }
 
 // FenceRequest opens or closes a restore's epoch in a group.

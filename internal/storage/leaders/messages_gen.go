@@ -13,8 +13,8 @@ import (
 // MarshalMsg implements msgp.Marshaler
 func (z *ClaimRequest) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 2
-	o = append(o, 0x92)
+	// array header, size 3
+	o = append(o, 0x93)
 	o = msgp.AppendUint32(o, uint32(z.Group))
 	o = msgp.AppendArrayHeader(o, uint32(len(z.IDs)))
 	for za0001 := range z.IDs {
@@ -23,6 +23,10 @@ func (z *ClaimRequest) MarshalMsg(b []byte) (o []byte, err error) {
 			err = msgp.WrapError(err, "IDs", za0001)
 			return
 		}
+	}
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Spent)))
+	for za0002 := range z.Spent {
+		o = msgp.AppendUint64(o, z.Spent[za0002])
 	}
 	return
 }
@@ -69,6 +73,27 @@ func (z *ClaimRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		var zb0004 uint32
+		zb0004, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Spent")
+			return
+		}
+		if cap(z.Spent) >= int(zb0004) {
+			z.Spent = (z.Spent)[:zb0004]
+		} else {
+			z.Spent = make([]uint64, zb0004)
+		}
+		for za0002 := range z.Spent {
+			z.Spent[za0002], bts, err = msgp.ReadUint64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Spent", za0002)
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -87,6 +112,7 @@ func (z *ClaimRequest) Msgsize() (s int) {
 	for za0001 := range z.IDs {
 		s += z.IDs[za0001].Msgsize()
 	}
+	s += msgp.ArrayHeaderSize + (len(z.Spent) * (msgp.Uint64Size))
 	return
 }
 

@@ -10,6 +10,7 @@ import "slices"
 type deleteIDs struct {
 	byID  map[WriteID]*DeleteID
 	order []*DeleteID // oldest first
+	spent []uint64    // ascending
 }
 
 func (ids *deleteIDs) add(d DeleteID) {
@@ -22,6 +23,10 @@ func (ids *deleteIDs) add(d DeleteID) {
 func (e *Claim) apply(s *State, _ []byte) *Result {
 	ids, result := &s.deleteIDs, new(Result)
 	for _, d := range e.IDs {
+		if ids.byID[d.ID] == nil && ids.isSpent(d.ID) {
+			result.Held = DeleteID{ID: d.ID, Digest: d.Digest} // without a Began it cannot go on
+			continue
+		}
 		if ids.byID[d.ID] == nil {
 			ids.add(DeleteID{ID: d.ID, Digest: d.Digest, Began: d.Began, Start: d.Start, End: d.End, Claimed: s.Applied})
 		}
@@ -32,9 +37,13 @@ func (e *Claim) apply(s *State, _ []byte) *Result {
 		result.Held = *held
 	}
 	for len(ids.order) > e.Keep {
+		if e.Spend {
+			e.Spent = append(e.Spent, ids.order[0].ID.High)
+		}
 		delete(ids.byID, ids.order[0].ID)
 		ids.order[0], ids.order = nil, ids.order[1:]
 	}
+	s.spend(e.Spent)
 	return result
 }
 

@@ -142,6 +142,9 @@ type Bar struct{}
 type Claim struct {
 	IDs  []DeleteID
 	Keep int
+	// Spend makes the IDs spent whose claims are dropped. Spent are more such IDs, from a backup.
+	Spend bool
+	Spent []uint64
 }
 
 // Fence opens or closes an epoch of a restore. See Restoring.

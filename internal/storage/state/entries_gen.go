@@ -540,8 +540,8 @@ func (z *Bulk) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Claim) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 2
-	o = append(o, 0x92)
+	// array header, size 4
+	o = append(o, 0x94)
 	o = msgp.AppendArrayHeader(o, uint32(len(z.IDs)))
 	for za0001 := range z.IDs {
 		o, err = z.IDs[za0001].MarshalMsg(o)
@@ -551,6 +551,11 @@ func (z *Claim) MarshalMsg(b []byte) (o []byte, err error) {
 		}
 	}
 	o = msgp.AppendInt(o, z.Keep)
+	o = msgp.AppendBool(o, z.Spend)
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Spent)))
+	for za0002 := range z.Spent {
+		o = msgp.AppendUint64(o, z.Spent[za0002])
+	}
 	return
 }
 
@@ -592,6 +597,35 @@ func (z *Claim) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.Spend, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Spend")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		var zb0003 uint32
+		zb0003, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Spent")
+			return
+		}
+		if cap(z.Spent) >= int(zb0003) {
+			z.Spent = (z.Spent)[:zb0003]
+		} else {
+			z.Spent = make([]uint64, zb0003)
+		}
+		for za0002 := range z.Spent {
+			z.Spent[za0002], bts, err = msgp.ReadUint64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Spent", za0002)
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -610,7 +644,7 @@ func (z *Claim) Msgsize() (s int) {
 	for za0001 := range z.IDs {
 		s += z.IDs[za0001].Msgsize()
 	}
-	s += msgp.IntSize
+	s += msgp.IntSize + msgp.BoolSize + msgp.ArrayHeaderSize + (len(z.Spent) * (msgp.Uint64Size))
 	return
 }
 

@@ -32,6 +32,7 @@ func (s *State) encode(data []byte, take func([]byte) []byte) []byte {
 		Jobs: s.jobs, Lasting: s.lasting, Pins: s.pins, Packed: s.receipts.order, Rules: s.rules.plain(), Gaps: s.index.gaps(),
 		Eras: s.storedEras(), Tombstones: s.storedTombstones(), Deletions: s.storedDeletions(),
 		DeleteIDs: s.deleteIDs.stored(), Restoring: s.restoring, Splits: s.splits, Origin: s.origin,
+		SpentIDs: s.deleteIDs.spent,
 	}
 	for _, f := range s.manifest.files {
 		header.Files = append(header.Files, storedFile{manifest.Built{Ref: *f.ref, Window: f.window}, f.Lifetime, f.runs})
@@ -152,6 +153,7 @@ func (s *State) decode(data []byte) error {
 	for _, d := range header.DeleteIDs {
 		s.deleteIDs.add(d)
 	}
+	s.spend(header.SpentIDs)
 	s.restoring, s.splits, s.origin = header.Restoring, header.Splits, header.Origin
 	s.Counters, s.jobs, s.lasting, s.pins = header.Counters, header.Jobs, header.Lasting, header.Pins
 	s.HeadBytes = int64(headBytes)

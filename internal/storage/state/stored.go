@@ -152,6 +152,7 @@ type storedState struct {
 	Lasting    []LastingJob
 	Splits     []cluster.Split
 	Origin     *Origin
+	SpentIDs   []uint64 `msg:",omitempty"` // ascending
 }
 
 // Origin is what a replica of a child starts from. It never changes.

@@ -2041,196 +2041,217 @@ func (z *storedSeries) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *storedState) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// map header, size 18
-	// string "Counters"
-	o = append(o, 0xde, 0x0, 0x12, 0xa8, 0x43, 0x6f, 0x75, 0x6e, 0x74, 0x65, 0x72, 0x73)
-	o, err = z.Counters.MarshalMsg(o)
-	if err != nil {
-		err = msgp.WrapError(err, "Counters")
-		return
+	// check for omitted fields
+	zb0001Len := uint32(19)
+	var zb0001Mask uint32 /* 19 bits */
+	_ = zb0001Mask
+	if z.SpentIDs == nil {
+		zb0001Len--
+		zb0001Mask |= 0x40000
 	}
-	// string "Series"
-	o = append(o, 0xa6, 0x53, 0x65, 0x72, 0x69, 0x65, 0x73)
-	o = msgp.AppendInt(o, z.Series)
-	// string "Files"
-	o = append(o, 0xa5, 0x46, 0x69, 0x6c, 0x65, 0x73)
-	o = msgp.AppendArrayHeader(o, uint32(len(z.Files)))
-	for za0001 := range z.Files {
-		// array header, size 3
-		o = append(o, 0x93)
-		o, err = z.Files[za0001].Built.MarshalMsg(o)
+	// variable map header, size zb0001Len
+	o = msgp.AppendMapHeader(o, zb0001Len)
+
+	// skip if no fields are to be emitted
+	if zb0001Len != 0 {
+		// string "Counters"
+		o = append(o, 0xa8, 0x43, 0x6f, 0x75, 0x6e, 0x74, 0x65, 0x72, 0x73)
+		o, err = z.Counters.MarshalMsg(o)
 		if err != nil {
-			err = msgp.WrapError(err, "Files", za0001, "Built")
+			err = msgp.WrapError(err, "Counters")
 			return
 		}
-		o, err = z.Files[za0001].Lifetime.MarshalMsg(o)
-		if err != nil {
-			err = msgp.WrapError(err, "Files", za0001, "Lifetime")
-			return
+		// string "Series"
+		o = append(o, 0xa6, 0x53, 0x65, 0x72, 0x69, 0x65, 0x73)
+		o = msgp.AppendInt(o, z.Series)
+		// string "Files"
+		o = append(o, 0xa5, 0x46, 0x69, 0x6c, 0x65, 0x73)
+		o = msgp.AppendArrayHeader(o, uint32(len(z.Files)))
+		for za0001 := range z.Files {
+			// array header, size 3
+			o = append(o, 0x93)
+			o, err = z.Files[za0001].Built.MarshalMsg(o)
+			if err != nil {
+				err = msgp.WrapError(err, "Files", za0001, "Built")
+				return
+			}
+			o, err = z.Files[za0001].Lifetime.MarshalMsg(o)
+			if err != nil {
+				err = msgp.WrapError(err, "Files", za0001, "Lifetime")
+				return
+			}
+			o, err = z.Files[za0001].Runs.MarshalMsg(o)
+			if err != nil {
+				err = msgp.WrapError(err, "Files", za0001, "Runs")
+				return
+			}
 		}
-		o, err = z.Files[za0001].Runs.MarshalMsg(o)
-		if err != nil {
-			err = msgp.WrapError(err, "Files", za0001, "Runs")
-			return
+		// string "Arrivals"
+		o = append(o, 0xa8, 0x41, 0x72, 0x72, 0x69, 0x76, 0x61, 0x6c, 0x73)
+		o = msgp.AppendArrayHeader(o, uint32(len(z.Arrivals)))
+		for za0002 := range z.Arrivals {
+			if z.Arrivals[za0002] == nil {
+				o = msgp.AppendNil(o)
+			} else {
+				o, err = z.Arrivals[za0002].MarshalMsg(o)
+				if err != nil {
+					err = msgp.WrapError(err, "Arrivals", za0002)
+					return
+				}
+			}
 		}
-	}
-	// string "Arrivals"
-	o = append(o, 0xa8, 0x41, 0x72, 0x72, 0x69, 0x76, 0x61, 0x6c, 0x73)
-	o = msgp.AppendArrayHeader(o, uint32(len(z.Arrivals)))
-	for za0002 := range z.Arrivals {
-		if z.Arrivals[za0002] == nil {
+		// string "Jobs"
+		o = append(o, 0xa4, 0x4a, 0x6f, 0x62, 0x73)
+		o = msgp.AppendArrayHeader(o, uint32(len(z.Jobs)))
+		for za0003 := range z.Jobs {
+			o = msgp.AppendUint64(o, z.Jobs[za0003])
+		}
+		// string "Receipts"
+		o = append(o, 0xa8, 0x52, 0x65, 0x63, 0x65, 0x69, 0x70, 0x74, 0x73)
+		o = msgp.AppendArrayHeader(o, uint32(len(z.Receipts)))
+		for za0004 := range z.Receipts {
+			if z.Receipts[za0004] == nil {
+				o = msgp.AppendNil(o)
+			} else {
+				o, err = z.Receipts[za0004].MarshalMsg(o)
+				if err != nil {
+					err = msgp.WrapError(err, "Receipts", za0004)
+					return
+				}
+			}
+		}
+		// string "Packed"
+		o = append(o, 0xa6, 0x50, 0x61, 0x63, 0x6b, 0x65, 0x64)
+		o = msgp.AppendArrayHeader(o, uint32(len(z.Packed)))
+		for za0005 := range z.Packed {
+			if z.Packed[za0005] == nil {
+				o = msgp.AppendNil(o)
+			} else {
+				o, err = z.Packed[za0005].MarshalMsg(o)
+				if err != nil {
+					err = msgp.WrapError(err, "Packed", za0005)
+					return
+				}
+			}
+		}
+		// string "Rules"
+		o = append(o, 0xa5, 0x52, 0x75, 0x6c, 0x65, 0x73)
+		o = msgp.AppendArrayHeader(o, uint32(len(z.Rules)))
+		for za0006 := range z.Rules {
+			o, err = z.Rules[za0006].MarshalMsg(o)
+			if err != nil {
+				err = msgp.WrapError(err, "Rules", za0006)
+				return
+			}
+		}
+		// string "Pins"
+		o = append(o, 0xa4, 0x50, 0x69, 0x6e, 0x73)
+		o = msgp.AppendArrayHeader(o, uint32(len(z.Pins)))
+		for za0007 := range z.Pins {
+			o = msgp.AppendUint64(o, z.Pins[za0007])
+		}
+		// string "Eras"
+		o = append(o, 0xa4, 0x45, 0x72, 0x61, 0x73)
+		o = msgp.AppendArrayHeader(o, uint32(len(z.Eras)))
+		for za0008 := range z.Eras {
+			o, err = z.Eras[za0008].MarshalMsg(o)
+			if err != nil {
+				err = msgp.WrapError(err, "Eras", za0008)
+				return
+			}
+		}
+		// string "Tombstones"
+		o = append(o, 0xaa, 0x54, 0x6f, 0x6d, 0x62, 0x73, 0x74, 0x6f, 0x6e, 0x65, 0x73)
+		o = msgp.AppendArrayHeader(o, uint32(len(z.Tombstones)))
+		for za0009 := range z.Tombstones {
+			// array header, size 2
+			o = append(o, 0x92)
+			o = msgp.AppendUint32(o, z.Tombstones[za0009].Series)
+			o = msgp.AppendArrayHeader(o, uint32(len(z.Tombstones[za0009].List)))
+			for za0010 := range z.Tombstones[za0009].List {
+				o, err = z.Tombstones[za0009].List[za0010].MarshalMsg(o)
+				if err != nil {
+					err = msgp.WrapError(err, "Tombstones", za0009, "List", za0010)
+					return
+				}
+			}
+		}
+		// string "Deletions"
+		o = append(o, 0xa9, 0x44, 0x65, 0x6c, 0x65, 0x74, 0x69, 0x6f, 0x6e, 0x73)
+		o = msgp.AppendArrayHeader(o, uint32(len(z.Deletions)))
+		for za0011 := range z.Deletions {
+			o, err = z.Deletions[za0011].MarshalMsg(o)
+			if err != nil {
+				err = msgp.WrapError(err, "Deletions", za0011)
+				return
+			}
+		}
+		// string "DeleteIDs"
+		o = append(o, 0xa9, 0x44, 0x65, 0x6c, 0x65, 0x74, 0x65, 0x49, 0x44, 0x73)
+		o = msgp.AppendArrayHeader(o, uint32(len(z.DeleteIDs)))
+		for za0012 := range z.DeleteIDs {
+			o, err = z.DeleteIDs[za0012].MarshalMsg(o)
+			if err != nil {
+				err = msgp.WrapError(err, "DeleteIDs", za0012)
+				return
+			}
+		}
+		// string "Restoring"
+		o = append(o, 0xa9, 0x52, 0x65, 0x73, 0x74, 0x6f, 0x72, 0x69, 0x6e, 0x67)
+		o = msgp.AppendArrayHeader(o, uint32(len(z.Restoring)))
+		for za0013 := range z.Restoring {
+			o, err = z.Restoring[za0013].MarshalMsg(o)
+			if err != nil {
+				err = msgp.WrapError(err, "Restoring", za0013)
+				return
+			}
+		}
+		// string "Gaps"
+		o = append(o, 0xa4, 0x47, 0x61, 0x70, 0x73)
+		o = msgp.AppendArrayHeader(o, uint32(len(z.Gaps)))
+		for za0014 := range z.Gaps {
+			// array header, size 2
+			o = append(o, 0x92)
+			o = msgp.AppendUint32(o, z.Gaps[za0014].First)
+			o = msgp.AppendUint32(o, z.Gaps[za0014].Count)
+		}
+		// string "Lasting"
+		o = append(o, 0xa7, 0x4c, 0x61, 0x73, 0x74, 0x69, 0x6e, 0x67)
+		o = msgp.AppendArrayHeader(o, uint32(len(z.Lasting)))
+		for za0015 := range z.Lasting {
+			// array header, size 2
+			o = append(o, 0x92)
+			o = msgp.AppendUint64(o, z.Lasting[za0015].Job)
+			o = msgp.AppendUint32(o, z.Lasting[za0015].Runner)
+		}
+		// string "Splits"
+		o = append(o, 0xa6, 0x53, 0x70, 0x6c, 0x69, 0x74, 0x73)
+		o = msgp.AppendArrayHeader(o, uint32(len(z.Splits)))
+		for za0016 := range z.Splits {
+			o, err = z.Splits[za0016].MarshalMsg(o)
+			if err != nil {
+				err = msgp.WrapError(err, "Splits", za0016)
+				return
+			}
+		}
+		// string "Origin"
+		o = append(o, 0xa6, 0x4f, 0x72, 0x69, 0x67, 0x69, 0x6e)
+		if z.Origin == nil {
 			o = msgp.AppendNil(o)
 		} else {
-			o, err = z.Arrivals[za0002].MarshalMsg(o)
+			o, err = z.Origin.MarshalMsg(o)
 			if err != nil {
-				err = msgp.WrapError(err, "Arrivals", za0002)
+				err = msgp.WrapError(err, "Origin")
 				return
 			}
 		}
-	}
-	// string "Jobs"
-	o = append(o, 0xa4, 0x4a, 0x6f, 0x62, 0x73)
-	o = msgp.AppendArrayHeader(o, uint32(len(z.Jobs)))
-	for za0003 := range z.Jobs {
-		o = msgp.AppendUint64(o, z.Jobs[za0003])
-	}
-	// string "Receipts"
-	o = append(o, 0xa8, 0x52, 0x65, 0x63, 0x65, 0x69, 0x70, 0x74, 0x73)
-	o = msgp.AppendArrayHeader(o, uint32(len(z.Receipts)))
-	for za0004 := range z.Receipts {
-		if z.Receipts[za0004] == nil {
-			o = msgp.AppendNil(o)
-		} else {
-			o, err = z.Receipts[za0004].MarshalMsg(o)
-			if err != nil {
-				err = msgp.WrapError(err, "Receipts", za0004)
-				return
+		if (zb0001Mask & 0x40000) == 0 { // if not omitted
+			// string "SpentIDs"
+			o = append(o, 0xa8, 0x53, 0x70, 0x65, 0x6e, 0x74, 0x49, 0x44, 0x73)
+			o = msgp.AppendArrayHeader(o, uint32(len(z.SpentIDs)))
+			for za0017 := range z.SpentIDs {
+				o = msgp.AppendUint64(o, z.SpentIDs[za0017])
 			}
-		}
-	}
-	// string "Packed"
-	o = append(o, 0xa6, 0x50, 0x61, 0x63, 0x6b, 0x65, 0x64)
-	o = msgp.AppendArrayHeader(o, uint32(len(z.Packed)))
-	for za0005 := range z.Packed {
-		if z.Packed[za0005] == nil {
-			o = msgp.AppendNil(o)
-		} else {
-			o, err = z.Packed[za0005].MarshalMsg(o)
-			if err != nil {
-				err = msgp.WrapError(err, "Packed", za0005)
-				return
-			}
-		}
-	}
-	// string "Rules"
-	o = append(o, 0xa5, 0x52, 0x75, 0x6c, 0x65, 0x73)
-	o = msgp.AppendArrayHeader(o, uint32(len(z.Rules)))
-	for za0006 := range z.Rules {
-		o, err = z.Rules[za0006].MarshalMsg(o)
-		if err != nil {
-			err = msgp.WrapError(err, "Rules", za0006)
-			return
-		}
-	}
-	// string "Pins"
-	o = append(o, 0xa4, 0x50, 0x69, 0x6e, 0x73)
-	o = msgp.AppendArrayHeader(o, uint32(len(z.Pins)))
-	for za0007 := range z.Pins {
-		o = msgp.AppendUint64(o, z.Pins[za0007])
-	}
-	// string "Eras"
-	o = append(o, 0xa4, 0x45, 0x72, 0x61, 0x73)
-	o = msgp.AppendArrayHeader(o, uint32(len(z.Eras)))
-	for za0008 := range z.Eras {
-		o, err = z.Eras[za0008].MarshalMsg(o)
-		if err != nil {
-			err = msgp.WrapError(err, "Eras", za0008)
-			return
-		}
-	}
-	// string "Tombstones"
-	o = append(o, 0xaa, 0x54, 0x6f, 0x6d, 0x62, 0x73, 0x74, 0x6f, 0x6e, 0x65, 0x73)
-	o = msgp.AppendArrayHeader(o, uint32(len(z.Tombstones)))
-	for za0009 := range z.Tombstones {
-		// array header, size 2
-		o = append(o, 0x92)
-		o = msgp.AppendUint32(o, z.Tombstones[za0009].Series)
-		o = msgp.AppendArrayHeader(o, uint32(len(z.Tombstones[za0009].List)))
-		for za0010 := range z.Tombstones[za0009].List {
-			o, err = z.Tombstones[za0009].List[za0010].MarshalMsg(o)
-			if err != nil {
-				err = msgp.WrapError(err, "Tombstones", za0009, "List", za0010)
-				return
-			}
-		}
-	}
-	// string "Deletions"
-	o = append(o, 0xa9, 0x44, 0x65, 0x6c, 0x65, 0x74, 0x69, 0x6f, 0x6e, 0x73)
-	o = msgp.AppendArrayHeader(o, uint32(len(z.Deletions)))
-	for za0011 := range z.Deletions {
-		o, err = z.Deletions[za0011].MarshalMsg(o)
-		if err != nil {
-			err = msgp.WrapError(err, "Deletions", za0011)
-			return
-		}
-	}
-	// string "DeleteIDs"
-	o = append(o, 0xa9, 0x44, 0x65, 0x6c, 0x65, 0x74, 0x65, 0x49, 0x44, 0x73)
-	o = msgp.AppendArrayHeader(o, uint32(len(z.DeleteIDs)))
-	for za0012 := range z.DeleteIDs {
-		o, err = z.DeleteIDs[za0012].MarshalMsg(o)
-		if err != nil {
-			err = msgp.WrapError(err, "DeleteIDs", za0012)
-			return
-		}
-	}
-	// string "Restoring"
-	o = append(o, 0xa9, 0x52, 0x65, 0x73, 0x74, 0x6f, 0x72, 0x69, 0x6e, 0x67)
-	o = msgp.AppendArrayHeader(o, uint32(len(z.Restoring)))
-	for za0013 := range z.Restoring {
-		o, err = z.Restoring[za0013].MarshalMsg(o)
-		if err != nil {
-			err = msgp.WrapError(err, "Restoring", za0013)
-			return
-		}
-	}
-	// string "Gaps"
-	o = append(o, 0xa4, 0x47, 0x61, 0x70, 0x73)
-	o = msgp.AppendArrayHeader(o, uint32(len(z.Gaps)))
-	for za0014 := range z.Gaps {
-		// array header, size 2
-		o = append(o, 0x92)
-		o = msgp.AppendUint32(o, z.Gaps[za0014].First)
-		o = msgp.AppendUint32(o, z.Gaps[za0014].Count)
-	}
-	// string "Lasting"
-	o = append(o, 0xa7, 0x4c, 0x61, 0x73, 0x74, 0x69, 0x6e, 0x67)
-	o = msgp.AppendArrayHeader(o, uint32(len(z.Lasting)))
-	for za0015 := range z.Lasting {
-		// array header, size 2
-		o = append(o, 0x92)
-		o = msgp.AppendUint64(o, z.Lasting[za0015].Job)
-		o = msgp.AppendUint32(o, z.Lasting[za0015].Runner)
-	}
-	// string "Splits"
-	o = append(o, 0xa6, 0x53, 0x70, 0x6c, 0x69, 0x74, 0x73)
-	o = msgp.AppendArrayHeader(o, uint32(len(z.Splits)))
-	for za0016 := range z.Splits {
-		o, err = z.Splits[za0016].MarshalMsg(o)
-		if err != nil {
-			err = msgp.WrapError(err, "Splits", za0016)
-			return
-		}
-	}
-	// string "Origin"
-	o = append(o, 0xa6, 0x4f, 0x72, 0x69, 0x67, 0x69, 0x6e)
-	if z.Origin == nil {
-		o = msgp.AppendNil(o)
-	} else {
-		o, err = z.Origin.MarshalMsg(o)
-		if err != nil {
-			err = msgp.WrapError(err, "Origin")
-			return
 		}
 	}
 	return
@@ -2726,6 +2747,25 @@ func (z *storedState) UnmarshalMsg(bts []byte) (o []byte, err error) {
 					return
 				}
 			}
+		case "SpentIDs":
+			var zb0022 uint32
+			zb0022, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "SpentIDs")
+				return
+			}
+			if cap(z.SpentIDs) >= int(zb0022) {
+				z.SpentIDs = (z.SpentIDs)[:zb0022]
+			} else {
+				z.SpentIDs = make([]uint64, zb0022)
+			}
+			for za0017 := range z.SpentIDs {
+				z.SpentIDs[za0017], bts, err = msgp.ReadUint64Bytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "SpentIDs", za0017)
+					return
+				}
+			}
 		default:
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -2805,6 +2845,7 @@ func (z *storedState) Msgsize() (s int) {
 	} else {
 		s += z.Origin.Msgsize()
 	}
+	s += 9 + msgp.ArrayHeaderSize + (len(z.SpentIDs) * (msgp.Uint64Size))
 	return
 }
 
