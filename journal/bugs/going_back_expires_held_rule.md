@@ -11,6 +11,6 @@ Covers: going_back_expires_held_rule
 
 **Fix.** It does so for as long as one may come back.
 
-**Tests.** `TestAChangeUnderAHoldCountsWhatGoingBackWouldDelete`, under the mutant `count-going-back`. `TestAPreviewCountsWhatAChangeDeletes` demanded an exact count there, which is this bug. At that version, with a bucket's rule, it now demands that no more goes than was counted.
+**Tests.** `TestAChangeUnderAHoldCountsWhatGoingBackWouldDelete`, under the mutant `count-going-back`. `TestAPreviewCountsWhatAChangeDeletes` demanded an exact count there, which is this bug. At that version, with a bucket's rule, it holds both the count and the loss to a plain model.
 
 **Cost.** Such a change may need `--yes` for points that stay.

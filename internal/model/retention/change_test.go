@@ -33,17 +33,23 @@ func current(rules []cluster.RetentionRule) *cluster.Topology {
 
 func TestRetentionChanges(t *testing.T) {
 	before := current([]cluster.RetentionRule{{Selector: "a", KeepNanos: 50}, {Selector: `{x="1"}`, KeepNanos: 10}, {Selector: `{x="2"}`}, {KeepNanos: 30}})
+	var samples []series.Series
+	for _, name := range []string{"a", "b", "c"} {
+		for _, x := range []string{"1", "2", "3"} {
+			samples = append(samples, series.Series{Name: name, Device: series.NewDevice(map[string]string{"x": x})})
+		}
+	}
 	for name, c := range map[string]struct {
 		change Change
-		want   string // the times to which series may fall, or a part of the error
+		want   string // each time to which series may fall, with the samples that do; or a part of the error
 	}{
 		"longer":                  {set("a", 60), "[]"},
-		"shorter":                 {set("a", 40), "[40]"},
-		"no longer for ever":      {set(`{x="2"}`, 99), "[99]"},
+		"shorter":                 {set("a", 40), "[40 a1 a2 a3]"},
+		"no longer for ever":      {set(`{x="2"}`, 99), "[99 b2 c2]"},
 		"new, and above the rest": {set("b", 31), "[]"},
-		"new, and below the rest": {set("b", 29), "[29]"},
-		"the rest":                {set("", 5), "[5]"},
-		"dropped":                 {drop("a"), "[10 30]"},
+		"new, and below the rest": {set("b", 29), "[29 b3]"},
+		"the rest":                {set("", 5), "[5 b3 c3]"},
+		"dropped":                 {drop("a"), "[10 a1 30 a3]"},
 		"malformed":               {set("{b", 99), "selector: "},
 		"shadowed":                {set(`a{x="3"}`, 99), "match a,"},
 		"shadowed by two":         {set(`{x=~"1|2"}`, 99), `match {x="1"} or {x="2"},`},
@@ -54,9 +60,14 @@ func TestRetentionChanges(t *testing.T) {
 		"it shadows the rest":     {set(`{__name__=~".+"}`, 99), "the rule for the rest would never apply"},
 	} {
 		after := before.Next()
-		err, times := c.change.Apply(after), []int64{}
+		err, times := c.change.Apply(after), []any{}
 		for _, n := range Narrowings(before, after) {
 			times = append(times, n.KeepNanos)
+			for _, s := range samples {
+				if n.Picker().Matches(s) {
+					times = append(times, s.Name+s.ValueOf("x"))
+				}
+			}
 		}
 		if got := fmt.Sprint(times, err); !strings.Contains(got, c.want) || (err == nil) != (c.want[0] == '[') {
 			t.Errorf("%s: got %.200s, want %s", name, got, c.want)

@@ -1,6 +1,7 @@
 package promises
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"maps"
@@ -13,6 +14,7 @@ import (
 	"github.com/shardline/shardline/internal/format/batch"
 	"github.com/shardline/shardline/internal/model/backups"
 	"github.com/shardline/shardline/internal/model/cluster"
+	"github.com/shardline/shardline/internal/model/selector"
 	"github.com/shardline/shardline/internal/model/series"
 	"github.com/shardline/shardline/internal/node"
 	"github.com/shardline/shardline/internal/sim"
@@ -25,6 +27,18 @@ func keepFor(days int, selector string) admin.RetentionChange {
 	return admin.RetentionChange{RetentionRule: admin.RetentionRule{Selector: selector, Keep: time.Duration(days) * 24 * time.Hour}}
 }
 
+func agedNames() (names []series.Series) {
+	for _, bucket := range []map[string]string{{"_db": "plant"}, {"_db": "plant", "_rp": "long"}, {"_db": "plant", "_rp": "long", "__bucket__": "7"}, {"_db": "mill"}} {
+		for _, turbine := range []string{"wt-1-north", "wt-12-north"} {
+			labels := maps.Clone(bucket)
+			labels["turbine"] = turbine
+			device := series.NewDevice(labels)
+			names = append(names, series.Series{Name: "energy", Device: device}, series.Series{Name: "wind", Device: device})
+		}
+	}
+	return names
+}
+
 // writeAged writes at noon of past days, so that no point expires by itself during a run. Those that are too old are left out.
 func (r *rig) writeAged() {
 	var builder batch.Builder
@@ -32,13 +46,8 @@ func (r *rig) writeAged() {
 	for i := range t {
 		t[i] = sim.Epoch.Add(time.Duration(12-24*(agedDays-i)) * time.Hour).UnixNano()
 	}
-	for _, bucket := range []map[string]string{{"_db": "plant"}, {"_db": "plant", "_rp": "long"}, {"_db": "plant", "_rp": "long", "__bucket__": "7"}, {"_db": "mill"}} {
-		for _, turbine := range []string{"wt-1-north", "wt-12-north"} {
-			labels := maps.Clone(bucket)
-			labels["turbine"] = turbine
-			builder.AddColumn(series.NewDevice(labels), "energy", t, make([]float64, agedDays), 0)
-			builder.AddColumn(series.NewDevice(labels), "wind", t, make([]float64, agedDays), 0)
-		}
+	for _, s := range agedNames() {
+		builder.AddColumn(s.Device, s.Name, t, make([]float64, agedDays), 0)
 	}
 	m := r.Machines[0]
 	r.Must(r.on(m, time.Minute, func(ctx context.Context, n *node.Node) error {
@@ -72,6 +81,29 @@ func namesABucket(rule cluster.RetentionRule) bool {
 	return strings.Contains(rule.Selector, "/") || strings.Contains(rule.Selector, "__bucket__")
 }
 
+// lossesAtFirstVersion is a plain model of a change that follows writeAged. What goes is less than what is counted,
+// as this release keeps all buckets while a rule names one, and a count includes what going back to 0.3.0 would delete.
+func lossesAtFirstVersion(before, after []cluster.RetentionRule) (counted, gone int64) {
+	for _, s := range agedNames() {
+		in030 := func(rules []cluster.RetentionRule) int64 {
+			for _, rule := range rules {
+				if parsed, _ := selector.ParseLogged(rule.Selector); rule.Selector == "" || parsed.Matches(s) {
+					return cmp.Or(rule.KeepNanos/int64(24*time.Hour), agedDays)
+				}
+			}
+			return agedDays
+		}
+		kept := func(rules []cluster.RetentionRule) int64 {
+			if s.ValueOf("_rp") != "" && slices.ContainsFunc(rules, namesABucket) {
+				return agedDays
+			}
+			return in030(rules)
+		}
+		counted, gone = counted+max(0, kept(before)-in030(after)), gone+max(0, kept(before)-kept(after))
+	}
+	return counted, gone
+}
+
 // The node that is asked has a clock that is days behind.
 func TestAPreviewCountsWhatAChangeDeletes(t *testing.T) {
 	selectors := []string{
@@ -101,7 +133,7 @@ func TestAPreviewCountsWhatAChangeDeletes(t *testing.T) {
 				if change.Delete = r.World.Chance(0.3); step == 18 {
 					change = admin.RetentionChange{Resume: true}
 				}
-				asked := r.Any()
+				asked, former := r.Any(), r.topology().Retention
 				asked.Process.Skew = -3 * 24 * time.Hour
 				loss, err := r.preview(asked, change)
 				asked.Process.Skew = 0
@@ -112,9 +144,13 @@ func TestAPreviewCountsWhatAChangeDeletes(t *testing.T) {
 				}
 				if r.topology().Has(cluster.Release4) || !slices.ContainsFunc(r.topology().Retention, namesABucket) {
 					r.requirePoints(before-loss.Points, "after a change of "+change.Selector)
-				} else if left := r.countVia(r.Any()); left < before-loss.Points { // the count includes what going back would delete
-					r.World.Failf("%d of %d points are left, though %d were counted", left, before, loss.Points)
+					continue
 				}
+				counted, gone := lossesAtFirstVersion(former, r.topology().Retention)
+				if err == nil && loss.Points != counted {
+					r.World.Failf("from %v to %v, %d points were counted, want %d", former, r.topology().Retention, loss.Points, counted)
+				}
+				r.requirePoints(before-gone, "at the first version, after a change of "+change.Selector)
 			}
 		})
 	})

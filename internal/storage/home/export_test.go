@@ -11,3 +11,9 @@ func (s *Service) ReceiptsFit(group cluster.GroupID, bytes int64) bool {
 func (s *Service) TombstoneBytes(group cluster.GroupID) int64 {
 	return s.replica(group).state.TombstoneBytes()
 }
+
+// LastCutoff returns that of the last rule of the local replica of a group.
+func (s *Service) LastCutoff(group cluster.GroupID) int64 {
+	rules := s.replica(group).state.Rules()
+	return rules[len(rules)-1].KeepFrom
+}
