@@ -17,7 +17,7 @@ K1 to K39 number the faults that the project's own records showed in release 0.4
 | [k31_k32_full_size](k31_k32_full_size.md): At full size, long dashboards and steady ingest can be refused | open | K31, K32 |
 | [k36_expired_time_written_again](k36_expired_time_written_again.md): An expired time could be written again when clocks went back | partly fixed | K36 |
 | [k38_unread_damage_not_named](k38_unread_damage_not_named.md): An `unavailable` error leaves out damage that nothing has read | partly fixed | K38 |
-| [k39_late_points_get_no_room](k39_late_points_get_no_room.md): Late points can be refused for good when the index is full | open | K39 |
+| [k39_late_points_get_no_room](k39_late_points_get_no_room.md): Late points can be refused for good when the index is full | partly fixed | K39 |
 | [k7_lone_old_disk](k7_lone_old_disk.md): A lone node lost the end of its log unnoticed | partly fixed | lone_node_split_salt, K7 (the disk) |
 | [k8b_numbered_devices_merged](k8b_numbered_devices_merged.md): Import merged devices whose column had an unknown heading | partly fixed | decimal_ids_merged, names_under_remark_heading |
 | [k8c_stale_formula](k8c_stale_formula.md): Import stores a formula's stale result | partly fixed | K8c |

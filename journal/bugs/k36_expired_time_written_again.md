@@ -19,5 +19,12 @@ Covers: K36
 
 A step back of more than half the rule's time, to a plausible date, still opens expired times. `TestAnExpiredTimeStaysRefusedWhenClocksGoFarBack` shows that.
 
-The group cannot tell whether its clocks were wrong before the step or after it. If they were wrong before, a cut-off that stays refuses every live point as `too_old`, and senders drop those. That loses data, where the other
-mistake only stores an old point. No cut-off for a whole rule serves both cases. One for each series, just past its last point that expired, would refuse fewer live points, but needs new state in every series. We did not build it.
+No fix is possible, with any amount of state. Take a rule of one hour, and what a group sees:
+
+1. Its clocks say 12:00. A point at 11:02 is stored, and expires at 12:02.
+2. At 12:04 they step back to 11:24, and a point at 11:02 is sent.
+
+If the clocks were right before the step, that point is 62 minutes old and must be refused. If they had been 40 minutes ahead since the cluster began, it is 22 minutes old. It was then expired by mistake, and must be stored, as any late point within retention.
+Every message, wall clock and monotonic clock is the same in both histories, so any rule gives both the same answer, and breaks a promise in one. A cut-off for each series, or even a list of all expired times, changes nothing.
+
+So we choose the lesser harm. A refusal loses data, and with a step of over an hour it would refuse live points too. Storing keeps a point too long, until the clocks are right again.

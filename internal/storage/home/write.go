@@ -91,6 +91,10 @@ func (r *replica) receiptOf(header *WriteHeader, receipt *state.Receipt) (*Write
 		if r.roomIsComing() {
 			return nil, cluster.Errorf(cluster.Overloaded, "the index of group %d is full until its expired series have left it", r.group)
 		}
+		if r.state.MergesMakeRoom(r.indexLimit(), int64(r.svc.Tuning.FilePoints)) {
+			r.svc.upkeep.NoteShortage()
+			return nil, cluster.Errorf(cluster.Overloaded, "the index of group %d is full until the files of late points have been merged", r.group)
+		}
 	}
 	return &WriteReceipt{Outcome: *receipt, Position: r.state.Position(receipt.Index)}, nil
 }

@@ -62,8 +62,10 @@ func (s *State) PromisedBytes() int64 {
 	return s.promisedBytes()
 }
 
-func (s *State) promisedBytes() int64 {
-	return s.index.bytes + max(s.manifest.bytes, runReserve*int64(len(s.index.series)))
+func (s *State) promisedBytes() int64 { return s.promisedWith(s.manifest.bytes) }
+
+func (s *State) promisedWith(manifestBytes int64) int64 {
+	return s.index.bytes + max(manifestBytes, runReserve*int64(len(s.index.series)))
 }
 
 // MaxSeries returns the Write.MaxSeries under which a part cannot take the index past limit bytes.

@@ -31,6 +31,7 @@ type Node struct {
 	SealAge    time.Duration
 
 	busyUntil, loadingUntil atomic.Int64 // time.Durations
+	shortUntil              atomic.Int64 // see NoteShortage
 }
 
 // NoteRead notes that a query is under way.
@@ -43,6 +44,10 @@ func (n *Node) NoteRead() {
 // NoteLoad notes that a bulk write or a scattered backfill is under way.
 func (n *Node) NoteLoad() { n.loadingUntil.Store(int64(n.Runtime.Now() + n.QuietAfter)) }
 
+// NoteShortage notes that writes need the room in an index that merges will free. Those then wait for no load to end.
+func (n *Node) NoteShortage() { n.shortUntil.Store(int64(n.Runtime.Now() + 2*n.QuietAfter)) }
+
+func (n *Node) short() bool   { return int64(n.Runtime.Now()) < n.shortUntil.Load() }
 func (n *Node) idle() bool    { return int64(n.Runtime.Now()) >= n.busyUntil.Load() }
 func (n *Node) loading() bool { return int64(n.Runtime.Now()) < n.loadingUntil.Load() }
 
@@ -51,7 +56,7 @@ func (n *Node) quietAfter(newest bool) time.Duration {
 	switch {
 	case newest: // it must have missed its regular seals
 		return n.QuietAfter + 2*n.SealAge
-	case n.loading(): // the load may come back to it, and needs the cores
+	case n.loading() && !n.short(): // the load may come back to it, and needs the cores
 		return n.QuietAfter + n.SealAge
 	}
 	return n.QuietAfter
