@@ -20,7 +20,7 @@ The three windows with most to gain are left out of that count. They may be writ
 
 ## Still open
 
-Points that do not fit even when merged get 400. `TestLatePointsAreTakenAtAnyAge` shows it, with 30,000 points that each need a window of their own. So may points that would only just fit, within that sixteenth.
+Points that do not fit even when merged get 400. `TestLatePointsAreTakenAtAnyAge` shows it, with 30,000 points that each need a window of their own. So may points that would only just fit, within that sixteenth: the backfill that lost 23,140 still loses one, and leaves the index 0.92 full.
 
 Each window takes a kilobyte of the index, and `--memory` bounds that. Taking the points would let one device fill every node's memory, and 503 would have senders repeat a batch for ever.
 A fix needs files that span windows, or a manifest on disk. Placement, merges, expiry and queries all go by a file's one window, and we did not attempt either.

@@ -188,10 +188,10 @@ func (d *Door) Write(ctx context.Context, from Sender, parts []batch.Part) ([]ba
 	}
 	defer permit.Release()
 	// From here on a delete is noticed, as the write carries the cut that this node knows.
+	if from.Withdrawn != nil && from.Withdrawn() {
+		return nil, errWithdrawn
+	}
 	if from.Withdrawn != nil {
-		if from.Withdrawn() {
-			return nil, errWithdrawn
-		}
 		ctx = context.WithValue(ctx, withdrawnKey{}, from.Withdrawn)
 	}
 
