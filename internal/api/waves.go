@@ -3,7 +3,9 @@ package api
 import (
 	"errors"
 	"net/http"
+	"strconv"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/shardline/shardline/internal/base/sched"
@@ -13,18 +15,39 @@ import (
 // Each write that was refused in the last second widens the spread of refusals by spreadEach, up to widestSpread.
 const spreadEach, widestSpread = 200 * time.Microsecond, 600 * time.Millisecond
 
-// waves counts refused writes.
+const (
+	// Refusals are a crowd's if a second has over crowdRefusals of them, and over one for each storedPerRefusal stored writes.
+	crowdRefusals, storedPerRefusal = 100, 4
+	// longestRetryAfter is in seconds.
+	longestRetryAfter = 10
+)
+
+// waves counts refused writes. Refusing takes cores too, and a large enough crowd that comes back each second leaves none
+// for storing. So each second of a crowd's refusals adds one to the longest Retry-After, and each other second takes one off.
 type waves struct {
+	stored atomic.Int64 // since judged
+
 	mu      sync.Mutex
 	refused rate
+	judged  time.Duration
+	extra   uint64 // seconds that a sender may be told to wait beyond the first
 }
 
-// spread counts a refusal, and returns over how long a time such refusals should be spread.
-func (w *waves) spread(now time.Duration) time.Duration {
+// refuse counts a refusal. It returns over how long a time such refusals should be spread, and the longest Retry-After.
+func (w *waves) refuse(now time.Duration) (spread time.Duration, seconds uint64) {
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	w.refused.add(now)
-	return min(time.Duration(w.refused.perSecond(now))*spreadEach, widestSpread)
+	refused := w.refused.perSecond(now)
+	if gone := uint64((now - w.judged) / time.Second); gone > 0 {
+		if stored := uint64(w.stored.Swap(0)) / gone; refused > crowdRefusals && uint64(refused)*storedPerRefusal > stored {
+			w.extra = min(w.extra+1, longestRetryAfter-1)
+		} else {
+			w.extra -= min(w.extra, gone)
+		}
+		w.judged = now
+	}
+	return min(time.Duration(refused)*spreadEach, widestSpread), 1 + w.extra
 }
 
 // scattering holds back the refusals of a crowd of writes, each for a random part of a second. Retry-After has only whole
@@ -34,9 +57,14 @@ func (s *server) scattering(serve handler) handler {
 	return func(w *response, r *http.Request) error {
 		began := s.Runtime.Now()
 		err := serve(w, r)
-		if errors.Is(err, write.ErrOverloaded) {
+		if err == nil {
+			s.waves.stored.Add(1)
+		} else if errors.Is(err, write.ErrOverloaded) {
 			now := s.Runtime.Now()
-			if at := began + time.Duration(s.Runtime.Rand()%uint64(s.waves.spread(now))); at > now {
+			spread, seconds := s.waves.refuse(now)
+			random := s.Runtime.Rand()
+			w.Header().Set("Retry-After", strconv.FormatUint(1+random>>32%seconds, 10))
+			if at := began + time.Duration(random%uint64(spread)); at > now {
 				_ = sched.Sleep(r.Context(), s.Runtime, at-now)
 			}
 		}

@@ -213,7 +213,7 @@ func Open(cfg Config) (*Node, error) {
 		Log: cfg.Log, Metrics: cfg.Metrics, SurplusDelay: cfg.SurplusDelay,
 	})
 	n.Door = write.NewDoor(cfg.Runtime, cfg.Cores, cfg.Metrics, n.Writer.Write)
-	n.Door.AllowFor(liveness.NewDistance(peers))
+	n.Door.AllowFor(liveness.NewDistance(peers), n.Host.SlowSync)
 	router.OnOutage(n.Door.Outage)
 	router.ReportTroubles(func(g cluster.GroupID) []string { return append(n.troubles(g), n.historyTroubles(g)...) })
 	promauto.With(cfg.Metrics).NewGaugeFunc(prometheus.GaugeOpts{

@@ -14,10 +14,12 @@ Covers: known_k17_posts_never_catch_up, K17
 
 **Fix, for the first.** When many writes are being refused, each refusal is held back for a random time of up to 0.6 s from the request's start (internal/api/waves.go).
 
-**Still open: the second.** The tester's script still fails: 977 posts a second were stored, and 19,800 refused. The host was busy, and the nodes took 2.0 cores before the pause where the tester saw 1.2, so those refusals alone filled the cores. On a quiet host, a like spread at the devices had let them catch up.
-We also tried to excuse up to 0.5 s of a write's time while refusals are many. In its one run the host did not even carry the load before the pause, so that showed nothing, and we took it out. A floor of 300 ms under the limit worked for the tester, but lets in seconds of a flood whose writes are costlier than they seem.
-What remains is to make refusals fewer: a `Retry-After` that grows with their rate. The script's devices always wait 1 s, and would have to read the header.
+**Fix, for the second.** `Retry-After` grows while a crowd is being refused. Each second in which a node refuses over 100 writes, and over a quarter as many as it stores, adds one to the longest wait, up to 10 s. Each other second takes one off. A refusal names a random wait up to that.
+The tester's script says that its devices obey the header, but they always wait 1 s. With one line changed so that they read it, they had caught up 46 s after the pause, in one run on a busy host.
 
-**Tests.** `TestLinedUpDevicesCatchUp` fails without the fix. `TestACrowdOfRefusalsLetsWritesThrough` is expected to fail, and was seen to. It makes requests dear so that 1,000 devices are enough, and they keep up if there is no pause.
+**Still open: devices that ignore the header.** The unchanged script still fails: 442 posts a second were stored, and 21,400 refused, which took 2.8 of 3 cores. Only holding a refusal for several seconds would make those fewer, and refusals are promised to come early.
+We also tried to excuse up to 0.5 s of a write's time while refusals are many, which showed nothing. A floor of 300 ms under the limit worked for the tester, but lets in seconds of a flood whose writes are costlier than they seem. Reopening the door whenever pings become steadily slow made the simulated crowd pass, but not the real one, and takes a queue for cores for distance. We left all three out.
 
-**Cost.** A refused write hears so up to 0.6 s later, at 3,000 refusals a second, and up to 20 ms later at 100. It holds its connection meanwhile.
+**Tests.** `TestLinedUpDevicesCatchUp` and `TestACrowdThatObeysRetryAfterGetsThrough` fail without their fixes. `TestRetryAfterGrowsOnlyWhileACrowdIsRefused` covers the rule. `TestACrowdOfRefusalsLetsWritesThrough`, whose devices ignore the header, is expected to fail. It makes requests dear so that 1,000 devices are enough, and they keep up if there is no pause.
+
+**Cost.** A refused write hears so up to 0.6 s later, at 3,000 refusals a second, and up to 20 ms later at 100. It holds its connection meanwhile. In a lasting overload, any refused sender may be told to wait for up to 10 s.

@@ -12,12 +12,15 @@ Covers: known_k25_slow_links_get_overloaded, K25
 **Fix, for slow links.** While writes are late, a gateway pings three neighbours in turn (`liveness.Distance`). The steady part of a round trip is the quickest of three, less twice their spread. The door excuses eight such trips. The tester's script then stored 200 of 200.
 A first try excused five, and pinged only when a write began. Writes take up to seven, and a door that has narrowed begins too few to keep the figure fresh.
 
+**Fix, for slow syncs.** A node measures the part of its log's writes that their size does not explain, at 1 MB/s. If that is over 100 ms twice in a row, and a peer's disk is slow too, its door excuses seven such syncs. It also takes back the narrowing that it did before it knew. A disk that writes have saturated has large writes, and gets no excuse.
+With syncs of 600 ms, 30 seeds of 30 then had no refusal. Six syncs were too few for 5 of them. Some of those writes still pass their 4 s, and get `unavailable`.
+
 **Still open.**
 
-- Slow syncs on all nodes, as on one shared disk, still count as a queue. With syncs of 600 ms, four writes of five are refused at 8 a second. No fix was tried. Nodes could report their sync time with a ping's reply, but a disk that writes have saturated looks the same unless the bytes are counted too.
+- A gateway whose own disk is quick, or that has no replica, does not know that the others' syncs are slow.
 - Links whose delay varies as much as it lasts get no excuse, and only three neighbours are measured.
 - Charts get `overloaded`, with no ranges, on a starved host. `TestPromisesHoldUnderFaults` failed so once, in `deadlock-and-stop`, beside the whole suite on six cores. That was not traced or reproduced in this round.
 
-**Tests.** `TestSlowLinksAreNoOverload` and `TestWritesBeginOverSlowLinks`. `TestSlowSyncsAreNoOverload` is expected to fail, and was seen to.
+**Tests.** `TestSlowLinksAreNoOverload`, `TestWritesBeginOverSlowLinks`, `TestSlowSyncsAreNoOverload` and `TestAFloodOnSlowSyncsIsStillRefused`. `TestSlowSyncsElsewhereAreNoOverload` is expected to fail, and was seen to.
 
-**Cost.** Seven pings a second from a gateway whose writes are late. Over slow links, a real flood may queue for up to five round trips more before it is refused.
+**Cost.** Seven pings a second from a gateway whose writes are late. Over slow links, a real flood may queue for up to five round trips more before it is refused, and on slow disks for seven syncs.

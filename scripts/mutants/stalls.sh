@@ -6,3 +6,5 @@ mutant spin-disk node/machine/spin.go ' && !constant(s.calling)' '' ./internal/n
 mutant narrow-unseen replication/consensus/narrow.go 'h.setNarrow(node, true)' 'h.setNarrow(node, false)' ./internal/sim/overload -run LosesLargePackets
 mutant narrow-unwitnessed replication/consensus/narrow.go 'h.witnessed(ctx, node) && ' '' ./internal/sim/overload -run AllLoseLargePackets
 mutant narrow-second-fault replication/consensus/narrow.go 'o.unheard || o.deaf || o.narrow' 'o.narrow' ./internal/replication/consensus -run NarrowLink
+mutant fixed-retry-after api/waves.go 'longestRetryAfter = 10' 'longestRetryAfter = 1' ./internal/sim/overload -run ObeysRetryAfter
+mutant no-slow-sync gateway/write/door.go 'syncs = 7' 'syncs = 0' ./internal/sim/overload -run SlowSyncsAreNo

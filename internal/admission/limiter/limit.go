@@ -43,3 +43,12 @@ func (c *class) adapt(cost admission.Cost, queued, runTime, now time.Duration) {
 		c.limit = max(c.limit, work) + time.Duration(room*room*float64(work))
 	}
 }
+
+// reconsider reopens a class once syncs turn out to be slow. That takes a while to measure, and meanwhile the limit has
+// shrunk for a queue that was none.
+func (c *class) reconsider(syncing time.Duration) {
+	if syncing > 2*c.syncing {
+		c.limit, c.met = max(c.limit, c.opening), 0
+	}
+	c.syncing = syncing
+}

@@ -52,9 +52,11 @@ type Limiter struct {
 	// RunTime is for requests that get no report of the queues that they meet. Whatever they take beyond it and their
 	// cost counts as queueing. Set it before the first request.
 	RunTime time.Duration
-	// Travel, if set, returns how much longer than RunTime a request takes because nodes are far apart. It must not wait.
-	// Set it before the first request.
+	// Travel, if set, returns how much longer than RunTime a request takes because nodes are far apart or slow to sync.
+	// It must not wait. Set it before the first request.
 	Travel func() time.Duration
+	// Syncing, if set, returns the part of Travel that is for syncs. It too must not wait.
+	Syncing func() time.Duration
 	// Queue, if set, returns how long a request of some class would wait behind others of its size if it started now. The
 	// smallest class is never held back by it. Set it before the first request.
 	Queue func(admission.Class) time.Duration
@@ -267,6 +269,9 @@ func (l *Limiter) next() (next *Permit) {
 			continue
 		}
 		now := l.rt.Now()
+		if l.Syncing != nil {
+			c.reconsider(l.Syncing())
+		}
 		if l.Queue != nil && i > 0 && now-c.askedAt > tuning.PingAfter/2 {
 			c.queue, c.askedAt = l.Queue(admission.Class(i)), now
 		}

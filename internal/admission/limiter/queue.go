@@ -27,6 +27,7 @@ type class struct {
 	met            time.Duration // the queue that a request has last met
 	lateAt         time.Duration // when one was last over its target
 	queue, askedAt time.Duration // see Limiter.Queue
+	syncing        time.Duration // as of the last look: see Limiter.Syncing
 	habit          habit
 
 	overloadEnds     time.Duration // zero if there is none

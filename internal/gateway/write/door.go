@@ -33,6 +33,8 @@ const (
 	// roundTrips is the most that a write takes: to its leader, the followers, the control group and its followers. It may
 	// have to wait for one that is under way at each.
 	roundTrips = 8
+	// syncs is the same for the logs of its group and of the control group, where it also waits for those under way.
+	syncs = 7
 )
 
 // ErrOverloaded refuses a write of which nothing is stored.
@@ -111,10 +113,12 @@ type Distance interface {
 	Measure()
 }
 
-// AllowFor has the door take no time that writes spend on slow links for a queue. Call it before the first write.
-func (d *Door) AllowFor(distance Distance) {
+// AllowFor has the door take no time that writes spend on slow links, or on syncs that are slow however small, for a queue.
+// Call it before the first write.
+func (d *Door) AllowFor(distance Distance, slowSync func() time.Duration) {
 	d.distance = distance
-	d.limiter.Travel = func() time.Duration { return min(roundTrips*distance.RoundTrip(), timeout) }
+	d.limiter.Syncing = func() time.Duration { return min(syncs*slowSync(), timeout) }
+	d.limiter.Travel = func() time.Duration { return min(roundTrips*distance.RoundTrip()+d.limiter.Syncing(), timeout) }
 }
 
 func (d *Door) request(from Sender, points int) limiter.Request {

@@ -89,16 +89,3 @@ func firstWave(flood func() request) func(*rig) error {
 		})
 	}
 }
-
-// All nodes share a disk that has become slow. Each sync takes as long, however few writes there are.
-func TestSlowSyncsAreNoOverload(t *testing.T) {
-	expectBug(t, "known_k25_slow_links_get_overloaded", 3, 3, func(r *rig) error {
-		next := agentWrites(1000)
-		r.gateways = r.gateways[:1]
-		r.Must(r.send(10*time.Second, 8, next).failures())
-		for _, m := range r.Machines {
-			m.Disk.MinSync, m.Disk.MaxSync = 600*time.Millisecond, 610*time.Millisecond
-		}
-		return r.send(20*time.Second, 8, next).wantNone("were refused as overloaded", outcome.overloaded)
-	})
-}

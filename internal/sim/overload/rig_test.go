@@ -101,6 +101,7 @@ type outcome struct {
 	status     int
 	text       string // of an error
 	took, over time.Duration
+	retryAfter time.Duration
 }
 
 // start sends a request through any gateway, and calls done in that node's process.
@@ -116,6 +117,7 @@ func (r *rig) start(req request, done func(outcome)) {
 		o := outcome{status: out.Code, took: w.Now() - began, over: w.Now()}
 		if o.status >= 300 {
 			o.text = out.Body.String()
+			o.retryAfter, _ = time.ParseDuration(out.Header().Get("Retry-After") + "s")
 		}
 		done(o)
 	})

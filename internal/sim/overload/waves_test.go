@@ -51,8 +51,8 @@ func TestLinedUpDevicesCatchUp(t *testing.T) {
 }
 
 // keepPosting returns an error if devices that start so far behind fall further behind. Their posts take half of the
-// gateway's cores, and refusing each device once a second would take more than all.
-func (r *rig) keepPosting(behind time.Duration) error {
+// gateway's cores, and refusing each device once a second would take more than all. retry returns how long a refused one waits.
+func (r *rig) keepPosting(behind time.Duration, retry func(outcome) time.Duration) error {
 	const fleet, every, lasting = 1000, 4 * time.Second, 20 * time.Second
 	w, stored := r.World, 0
 	r.gateways, r.serving = r.gateways[:1], 4*time.Millisecond
@@ -64,7 +64,7 @@ func (r *rig) keepPosting(behind time.Duration) error {
 				r.Sleep(max(0, wait))
 				r.start(request{"agent", "/write", fmt.Sprintf("m,id=%d v=1 %d", d%devices, due+time.Hour)}, func(o outcome) {
 					if o.failed() {
-						postIn(time.Second)
+						postIn(retry(o))
 						return
 					}
 					stored, due = stored+1, due+every
@@ -82,8 +82,18 @@ func (r *rig) keepPosting(behind time.Duration) error {
 }
 
 func TestACrowdOfRefusalsLetsWritesThrough(t *testing.T) {
-	if err := simulateOn(1, 3, 3, func(r *rig) { r.Must(r.keepPosting(0)) }).Err; err != nil {
+	eachSecond := func(outcome) time.Duration { return time.Second }
+	if err := simulateOn(1, 3, 3, func(r *rig) { r.Must(r.keepPosting(0, eachSecond)) }).Err; err != nil {
 		t.Fatal("with no pause: ", err)
 	}
-	expectBug(t, "known_k17_posts_never_catch_up", 3, 3, func(r *rig) error { return r.keepPosting(5 * time.Second) })
+	expectBug(t, "known_k17_posts_never_catch_up", 3, 3, func(r *rig) error { return r.keepPosting(5*time.Second, eachSecond) })
+}
+
+func TestACrowdThatObeysRetryAfterGetsThrough(t *testing.T) {
+	t.Parallel()
+	sim.Seeds(t, 2, func(seed uint64) sim.Result {
+		return simulateOn(seed, 3, 3, func(r *rig) {
+			r.Must(r.keepPosting(5*time.Second, func(o outcome) time.Duration { return o.retryAfter }))
+		})
+	})
 }

@@ -1,0 +1,57 @@
+package overload
+
+import (
+	"testing"
+	"time"
+
+	"github.com/shardline/shardline/internal/sim"
+)
+
+func slowSyncs(machines []*sim.Machine, each time.Duration) {
+	for _, m := range machines {
+		m.Disk.MinSync, m.Disk.MaxSync = each, each+10*time.Millisecond
+	}
+}
+
+// All nodes share a disk that has become slow. Each sync takes as long, however few writes there are.
+func TestSlowSyncsAreNoOverload(t *testing.T) {
+	t.Parallel()
+	sim.Seeds(t, 3, func(seed uint64) sim.Result {
+		return simulateOn(seed, 3, 3, func(r *rig) {
+			next := agentWrites(1000)
+			r.gateways = r.gateways[:1]
+			r.Must(r.send(10*time.Second, 8, next).failures())
+			slowSyncs(r.Machines, 600*time.Millisecond)
+			r.Must(r.send(20*time.Second, 8, next).wantNone("were refused as overloaded", outcome.overloaded))
+		})
+	})
+}
+
+func TestAFloodOnSlowSyncsIsStillRefused(t *testing.T) {
+	t.Parallel()
+	sim.Seeds(t, 1, func(seed uint64) sim.Result {
+		return simulateOn(seed, 3, 3, func(r *rig) {
+			next := agentWrites(40)
+			slowSyncs(r.Machines, 200*time.Millisecond)
+			for _, c := range r.cores {
+				c.Message = 8 * time.Millisecond
+			}
+			r.Must(r.send(5*time.Second, 2, next).failures())
+			got := r.send(15*time.Second, 600, next)
+			if got.wantNone("", outcome.overloaded) == nil {
+				r.World.Failf("the flood was no overload")
+			}
+			r.Must(got.wantNone("failed, and not by a refusal", func(o outcome) bool { return o.failed() && !o.overloaded() }))
+		})
+	})
+}
+
+func TestSlowSyncsElsewhereAreNoOverload(t *testing.T) {
+	expectBug(t, "known_k25_slow_links_get_overloaded", 3, 3, func(r *rig) error {
+		next := agentWrites(1000)
+		r.gateways = r.gateways[:1]
+		r.Must(r.send(10*time.Second, 8, next).failures())
+		slowSyncs(r.Machines[1:], 600*time.Millisecond)
+		return r.send(20*time.Second, 8, next).wantNone("were refused as overloaded", outcome.overloaded)
+	})
+}
