@@ -176,6 +176,10 @@ func (s *server) route(path, method string, needs role, serve handler) {
 			observe(w.status, took)
 			s.account(w, needs, took)
 		}()
+		if needsLength(r) {
+			s.measure(w)
+			defer w.held.close()
+		}
 		err := s.Guard.check(r, needs)
 		if err == nil && method != "" && r.Method != method && (method != "GET" || r.Method != "HEAD") {
 			w.Header().Set("Allow", method)
@@ -183,6 +187,9 @@ func (s *server) route(path, method string, needs role, serve handler) {
 		}
 		if err == nil {
 			err = serve(w, r)
+		}
+		if w.held.holding() {
+			err = w.held.end(err)
 		}
 		if err != nil {
 			w.fail(s.withSilentNodes(err))

@@ -134,7 +134,7 @@ func (s *server) export(w *response, r *http.Request) error {
 	switch {
 	case err == nil:
 		return nil
-	case w.status == 0:
+	case w.status == 0 || w.held.holding():
 		w.Header().Del("Content-Encoding")
 		return withUnreachable(err, scope)
 	default:

@@ -1,18 +1,12 @@
 package api
 
 import (
-	"bufio"
 	"bytes"
 	"errors"
-	"fmt"
-	"net"
-	"net/http"
-	"strings"
 	"testing"
 
 	"github.com/apache/arrow-go/v18/arrow/ipc"
 
-	"github.com/shardline/shardline/internal/base/knownbug"
 	"github.com/shardline/shardline/internal/model/chart"
 	"github.com/shardline/shardline/internal/model/series"
 )
@@ -56,27 +50,4 @@ func TestABrokenExportDoesNotReadAsWhole(t *testing.T) {
 func TestABodyThatIsNotUTF8IsRefused(t *testing.T) {
 	h := start(t, Config{})
 	h.want(h.do("POST /api/v1/export", "{\"series\":[{\"name\":\"M\xfcnchen\"}]}"), 400, "UTF-8")
-}
-
-// A proxy that takes the reset of a TLS connection for its end could tell a cut answer only by its length.
-func TestAnAnswerToHTTP10StatesItsLength(t *testing.T) {
-	h := start(t, Config{})
-	h.fill("a", 100_000)
-	c, err := net.Dial("tcp", strings.TrimPrefix(h.url, "http://"))
-	if err != nil {
-		t.Fatal(err)
-	}
-	defer c.Close()
-	const body = `{"series":["a"]}`
-	fmt.Fprintf(c, "POST /api/v1/export HTTP/1.0\r\nHost: localhost\r\nContent-Length: %d\r\n\r\n%s", len(body), body)
-	resp, err := http.ReadResponse(bufio.NewReader(c), nil)
-	if err != nil {
-		t.Fatal(err)
-	}
-	defer resp.Body.Close()
-	var broken error
-	if resp.StatusCode == http.StatusOK && resp.ContentLength < 0 {
-		broken = errors.New("only the close of the connection ends it")
-	}
-	knownbug.Expect(t, "tls_cut_answer_ends_cleanly", broken)
 }

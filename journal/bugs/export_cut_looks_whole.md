@@ -11,7 +11,7 @@ Covers: export_cut_looks_whole
 
 **Fix.** Three things. An answer to HTTP/1.0, in any format, resets its connection unless its last byte was sent, also when the process is killed. An Arrow answer holds its latest byte back until it has more. And `CopyChart` and the Python examples check for the end marker.
 
-What is left is in tls_cut_answer_ends_cleanly.
+TLS needed more: see tls_cut_answer_ends_cleanly.
 
 **Tests.** `TestACutAnswerFailsOverHTTP10`, `TestAnArrowChartThatStopsAfterAnyChunkDoesNotReadAsWhole`, `TestABrokenExportDoesNotReadAsWhole` and `TestCopyChartRefusesACutAnswer`. The first three fail under `reset-cut-answer` and `arrow-holdback`. The script passes.
 
