@@ -35,7 +35,6 @@ K1 to K39 number the faults that the project's own records showed in release 0.4
 | [many_patterns_get_unavailable](many_patterns_get_unavailable.md): A healthy cluster called many patterns unavailable | partly fixed |  |
 | [old_lone_disk_cut_off](old_lone_disk_cut_off.md): An old disk that is a whole cluster by itself is believed while no other node reaches it | partly fixed |  |
 | [prune_takes_backup_of_readonly_restore](prune_takes_backup_of_readonly_restore.md): A prune does not spare the backup of a restore that cannot write | partly fixed |  |
-| [tls_cut_answer_ends_cleanly](tls_cut_answer_ends_cleanly.md): Behind a proxy that speaks HTTP/1.0 over TLS, a cut answer ends as a clean 200 | open |  |
 | [token_after_seal_moves_raw_points](token_after_seal_moves_raw_points.md): A token from before a seal moved all the sealed points | partly fixed |  |
 | [where_integer_division](where_integer_division.md): In WHERE, / does not truncate a field that was written as an integer | open |  |
 | [whole_series_uneven_domains](whole_series_uneven_domains.md): One node can store a whole series | open | K30 |
@@ -157,6 +156,7 @@ K1 to K39 number the faults that the project's own records showed in release 0.4
 | [stray_quote_before_line_break](stray_quote_before_line_break.md): A stray quote swallowed lines if the next string began with a line break | fixed | new (a gap in the fix of stray_quote_swallows_lines) |
 | [stray_quote_swallows_lines](stray_quote_swallows_lines.md): A stray quote swallowed sound lines | fixed | escaped_line_break_makes_series, multiline_string_text_stored |
 | [tls_body_counted_as_header](tls_body_counted_as_header.md): Small TLS writes on slow links were disconnected | fixed | new (caused by the limit on unfinished headers) |
+| [tls_cut_answer_ends_cleanly](tls_cut_answer_ends_cleanly.md): Behind a proxy that speaks HTTP/1.0 over TLS, a cut answer ends as a clean 200 | fixed |  |
 | [token_after_seal_times_out](token_after_seal_times_out.md): Last values of many short series timed out at a token from before a seal | fixed | new (caused by the fix of token_after_seal_moves_raw_points) |
 | [typed_numbers_settle_text_commas](typed_numbers_settle_text_commas.md): Import took a decimal mark from numbers that have none | fixed | decimal_comma_refuses_true_numbers, thousands_dot_in_comma_csv |
 | [unavailable_omits_ranges](unavailable_omits_ranges.md): Some errors left out ranges that were known to be missing | fixed |  |

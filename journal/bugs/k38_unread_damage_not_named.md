@@ -11,7 +11,12 @@ Covers: K38
 
 **What is fixed.** A node reads all its slices at its start, and again as soon as one goes bad. So damage from while it was away, and other damage on a disk where a read has failed, is found without the scrub.
 
-**What is left.** Damage on a running node where no read has yet failed. To name it, a failing query would have to read all its files in full, which for a long chart takes far longer than its timeout.
-Doing so in the background was rejected by reasoning, and not built: in an outage every dashboard would keep the remaining disks reading, out of the budget that repair needs, and the first error would still be short.
+A query that finds a file with no copy left also has the holders read all its other files again, before it fails. That ends with the query. Each holder reads one file at a time, in the budget for background work, and at most 256 MiB in 10 s.
 
-**Tests.** `TestOneDamagedCopyHasAllChecked`. `TestAnErrorNamesDamageThatNothingHasRead` is expected to fail.
+**What is left, and why no fix is possible.** Files that cannot be read in that time. Only a read tells a damaged copy from a sound one, and the error is due at the timeout. Naming all that is unread would call most of a long chart unreachable in every outage, which breaks the promise that the ranges are exact.
+
+**A wrong guess.** We first rejected the rereading, since in an outage every dashboard would keep the disks busy. A limit for each holder settles that.
+
+**Tests.** `TestOneDamagedCopyHasAllChecked` and `TestAnErrorNamesDamageThatNothingHasRead`, which fails under `reread`. `TestAnErrorNamesDamageThatTakesTooLongToRead` is expected to fail.
+
+**Cost.** Up to 26 MiB a second of reads on each holder, while queries fail for a lost file. A holder of 0.4.0 does not read again.

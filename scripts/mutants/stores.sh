@@ -3,3 +3,5 @@
 mutant prune-asks-nodes backup/manage.go ', Unleased: a.leasedFromNodes}' '}' ./internal/sim/promises -run 'TestAPruneSparesTheBackupOfAReadOnly|KilledReadOnly'
 mutant roll-written backup/create.go 'archive.Enrol(ctx, a.store, c.ID)' 'error(nil)' ./internal/sim/promises -run NoListingShows
 mutant roll-read backup/archive/roll.go 'for _, id := range named {' 'for _, id := range named[:0] {' ./internal/backup/archive -run 'ListingHides|HiddenDraft'
+mutant answer-measured api/api.go 'if needsLength(r) {' 'if false {' ./internal/api -run 'HTTP10StatesItsLength|HeldAnswer'
+mutant reread gateway/missing.go 'report.lacksAny(all) {' 'false {' ./internal/sim/promises -run DamageThatNothingHasRead

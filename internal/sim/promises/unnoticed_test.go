@@ -38,8 +38,18 @@ func TestALoneNodeNoticesAnOldDisk(t *testing.T) {
 
 // All copies of a series' first two slices are ruined, on different nodes. A chart that stops at the first should name both.
 func TestAnErrorNamesDamageThatNothingHasRead(t *testing.T) {
+	if err := namesUnreadDamage(t, 0); err != nil {
+		t.Error(err)
+	}
+}
+
+func TestAnErrorNamesDamageThatTakesTooLongToRead(t *testing.T) {
+	knownbug.Expect(t, "k38_unread_damage_not_named", namesUnreadDamage(t, 3*time.Second))
+}
+
+// namesUnreadDamage ruins two of four windows, and has each read take so much longer.
+func namesUnreadDamage(t *testing.T, latency time.Duration) (broken error) {
 	const points, windows = 1200, 4
-	var broken error
 	result := simulateShape(1, func(*sim.World) shape { return shape{nodes: 6, groups: 1, windows: windows, filePoints: points} }, func(r *rig) {
 		start, window := sim.Epoch.Add(-history).UnixNano(), int64(history/windows)
 		var builder batch.Builder
@@ -68,6 +78,7 @@ func TestAnErrorNamesDamageThatNothingHasRead(t *testing.T) {
 		}
 		for _, m := range r.Machines {
 			m.Disk.Reads.Evicting = true
+			m.Disk.Reads.Latency += latency
 		}
 		scope := chart.Scope{Selectors: []string{anySeries}, Start: start + 1, End: sim.Epoch.UnixNano()}
 		_, _, err := r.chart(r.Any(), chart.Request{Scope: scope, Method: chart.LTTB, Points: 20})
@@ -78,9 +89,12 @@ func TestAnErrorNamesDamageThatNothingHasRead(t *testing.T) {
 		if !slices.ContainsFunc(gaps, func(g cluster.Gap) bool { return g.Start <= second && second < g.End }) {
 			broken = fmt.Errorf("the error names only %v", gaps)
 		}
+		if latency == 0 && slices.ContainsFunc(gaps, func(g cluster.Gap) bool { return g.End > start+window*5/2 }) {
+			r.World.Failf("the error names sound ranges: %v", gaps)
+		}
 	})
 	if result.Err != nil {
 		t.Fatal(result.Err)
 	}
-	knownbug.Expect(t, "k38_unread_damage_not_named", broken)
+	return broken
 }

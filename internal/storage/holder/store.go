@@ -55,6 +55,7 @@ type Store struct {
 	repairing   sched.Semaphore
 	pulling     sched.Semaphore
 	steady      sched.Semaphore // see steadyFile
+	rereading   sched.Semaphore
 	enqueued    sched.Signal
 	findings    atomic.Uint64
 
@@ -70,6 +71,7 @@ type Store struct {
 
 	queue     []*localCopy // to be checked
 	unchecked int
+	rereads   rereads
 	outageTil time.Duration // until then, a read error in the queue proves nothing
 
 	unfetched    map[cluster.FileID]failures // forgotten at unfetchedTil
@@ -114,6 +116,7 @@ func Open(cfg Config) (*Store, error) {
 		pulling:     sched.NewSemaphore(mostPulls),
 		repairing:   sched.NewSemaphore(1),
 		steady:      sched.NewSemaphore(steadyWrites),
+		rereading:   sched.NewSemaphore(1),
 		enqueued:    sched.NewSignal(),
 		copies:      map[cluster.FileID]*localCopy{},
 		byGroup:     map[cluster.GroupID]map[cluster.FileID]*localCopy{},
