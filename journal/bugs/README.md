@@ -63,6 +63,7 @@ K1 to K39 number the faults that the project's own records showed in release 0.4
 | [first_node_damage_refused](first_node_damage_refused.md): The first node of a cluster that grew refused to start over a damaged log | fixed | new (also in 0.4.0) |
 | [forgotten_joiner_not_asked_back](forgotten_joiner_not_asked_back.md): A restarted heir waited for a lost node that it could not ask | fixed | new |
 | [full_node_never_freed](full_node_never_freed.md): Adding nodes never freed a full one | fixed |  |
+| [glued_minutes_taken_for_minimum](glued_minutes_taken_for_minimum.md): Import judged the time of an extreme by headings alone | fixed |  |
 | [go_abandoned_attempt_undoes_delete](go_abandoned_attempt_undoes_delete.md): A write that had failed over undid a later delete | fixed |  |
 | [go_label_splits](go_label_splits.md): A name that was not UTF-8 named another series | fixed |  |
 | [go_stamps_whole_seconds](go_stamps_whole_seconds.md): The Go client stamped lines in whole seconds | fixed |  |

@@ -13,4 +13,4 @@ Covers: paired_times_under_extreme_word, slot_devices_merged
 
 **Tests.** `TestASensorsNameDoesNotMakeItsTimesAnEvent` and `TestModulesInSlotsAreDevices`, which failed before.
 
-**Cost.** `Time of gust` before `Gust`, and half hours that are numbered under `Slot`, need a flag.
+**Cost.** `Time of gust` before `Gust`, and half hours that are numbered under `Slot`, need a flag. `Gust,Gust time,Gust direction` was refused too, until glued_minutes_taken_for_minimum.

@@ -10,7 +10,7 @@ import (
 )
 
 // extremeWord matches a word in the heading of the times at which something was highest or lowest.
-var extremeWord = regexp.MustCompile(`^(time|date)?(.{0,4}(tmx|tmn|max)|min|(max|min)im(um|al|a)|peaks?|(wind)?gusts?|highest|lowest)(temp|wind|gust)?(time|date)?$`)
+var extremeWord = regexp.MustCompile(`^(time|date)?(.{0,4}(tmx|tmn|max)|t?min|(max|min)im(um|al|a)|peaks?|(wind)?gusts?|highest|lowest)(temp|wind|gust)?(time|date)?$`)
 
 // minutes matches an interval, such as "15 min".
 var minutes = regexp.MustCompile(`(?i)(^|[^a-z\d])\d+[ _-]?min`)
@@ -27,12 +27,16 @@ func (f timeFinder) isEvent(column, best int) bool {
 		return false
 	}
 	words := wordsOf(f.headings[column])
-	if next := column + 1; next < len(f.headings) && isNamedFor(words, wordsOf(f.headings[next])) {
-		return false // it stands before the column that it is named for, whatever that one's name is
+	var next []string
+	if column+1 < len(f.headings) {
+		next = wordsOf(f.headings[column+1])
 	}
-	dated := func(earlier string) bool { return namesExtreme(earlier) || namesAll(words, wordsOf(earlier)) }
-	if namesExtreme(f.headings[column]) && slices.ContainsFunc(f.headings[best+1:column], dated) {
+	leads := isNamedFor(words, next) // it stands before a column that it may be named for
+	if namesExtreme(f.headings[column]) && f.datesExtreme(column, best, leads, namesAll(words, next)) {
 		return true
+	}
+	if leads {
+		return false
 	}
 	var values []int // with those that have none yet
 	for c := range f.headings {
@@ -44,6 +48,24 @@ func (f timeFinder) isEvent(column, best int) bool {
 		name := wordsOf(f.headings[c])
 		return len(name) > 0 && slices.Contains(words, name[0])
 	})
+}
+
+// datesExtreme reports whether a column that is headed as the time of an extreme holds that of an earlier column. Its
+// cells must bear that out, and where the headings leave doubt they must also be unlike a clock's.
+func (f timeFinder) datesExtreme(column, best int, leads, namesNext bool) bool {
+	words, earlier := wordsOf(f.headings[column]), f.headings[best+1:column]
+	named := func(heading string) bool { return namesAll(words, wordsOf(heading)) }
+	cells := f.weighExtreme(column, best)
+	switch {
+	case cells.strays || namesNext:
+		return false
+	case leads:
+		return named(f.headings[column-1]) && cells.uneven
+	case slices.ContainsFunc(earlier, named):
+		return true
+	default:
+		return slices.ContainsFunc(earlier, namesExtreme) && !cells.even
+	}
 }
 
 // isNamedFor reports whether a time's heading has all of a name, or the name all that the heading says besides "time".
@@ -90,7 +112,7 @@ func (w *rivalWatch) observe(r *row) {
 		if !ok {
 			// A time of day alone may be a sensor's own too.
 			whole, _ := w.times.glance(w.time.text(r))
-			if at := (cursor{s: cell}); isClock(cell) && at.clock(&own) && timeHeading.MatchString(c.name) && !w.isEvent(c.index, best) &&
+			if at := (cursor{s: cell}); isClock(cell) && at.clock(&own) && timeHeading.MatchString(c.name) &&
 				whole.clock > 0 && (own.clock-whole.clock).Abs()%(15*time.Minute) >= time.Minute && w.splitsValues(c.index) {
 				c.clocked = true
 				c.differs.keepFirst(r.line, cell)
@@ -112,9 +134,11 @@ func (w *rivalWatch) observe(r *row) {
 
 // splitsValues reports whether a column has numbers on both sides, and is headed as the row's time would be.
 func (w *rivalWatch) splitsValues(column int) bool {
+	if !rowTimeHeading.MatchString(strings.TrimRight(w.headings[column], "0123456789._ ")) {
+		return false
+	}
 	values := w.free(func(c int) bool { return w.mostly(c, isNumeric) })
-	return len(values) > 1 && column > values[0] && column < values[len(values)-1] &&
-		rowTimeHeading.MatchString(strings.TrimRight(w.headings[column], "0123456789._ "))
+	return len(values) > 1 && column > values[0] && column < values[len(values)-1]
 }
 
 func (w *rivalWatch) check() error {
