@@ -11,6 +11,12 @@ Found by the tester of clients and connectors, a model.
 
 **What is done.** `k::integer / 2` and a subquery's counts divide as in InfluxDB, and the manual lists the difference.
 
-**Why it is open.** Points that are stored carry no type, so no fix can reach them. Truncating where all values are whole would be wrong for floats such as `wind=7`, and refusing `/` would break right statements.
+**Why no fix is possible for stored points.** Every release stores `k=8i` and `k=8` as the same bytes, in the log, in slices and in backups. InfluxDB counts 2 for the one and 1 for the other. So any answer that is computed from what is stored is wrong for one of the two writers.
+
+**What we weighed.**
+
+- Truncating where all values are whole is wrong for floats such as `wind=7`, and the answer would change when a first fraction arrives.
+- Refusing a statement where the two readings differ at some point is never wrong. But `power / 1000 > 1.5` on floats would then fail whenever a value happens to be 1600, so right dashboards would break now and then.
+- Keeping the type from now on needs a new field in writes, the log, the index and backups, and a rule for series that get both types, which are accepted today. That is a feature, and older points would still be read as floats. It was not built.
 
 **Test.** `TestIntegerFieldsDivideInWhereAsInInfluxDB`, which is expected to fail.
