@@ -106,8 +106,21 @@ func (s *site) askByGroup(server, statement string) ([]influxTable, string) {
 
 var groupLimit = regexp.MustCompile(` S(LIMIT|OFFSET) \d+`)
 
-// rowKey orders the rows of one time. InfluxDB gives "" for a tag that a subquery's group lacks, and null elsewhere.
-func rowKey(row []any) string { return strings.ReplaceAll(fmt.Sprint(row), "<nil>", "") }
+// nullForLackingTags mends a listed difference in InfluxDB's answer: it gives "" for a tag that a subquery's row lacks.
+func nullForLackingTags(statement string, tables []influxTable) {
+	if !strings.Contains(statement, "FROM (") {
+		return
+	}
+	for _, table := range tables {
+		for _, row := range table.Values {
+			for i, column := range table.Columns {
+				if row[i] == "" && (column == "site" || column == "turbine") {
+					row[i] = nil
+				}
+			}
+		}
+	}
+}
 
 // differs returns the first difference beyond rounding, or "".
 func differs(got, want []influxTable) string {
@@ -124,14 +137,14 @@ func differs(got, want []influxTable) string {
 				for to < len(rows) && rows[to][0] == rows[from][0] {
 					to++
 				}
-				slices.SortFunc(rows[from:to], func(x, y []any) int { return cmp.Compare(rowKey(x), rowKey(y)) })
+				slices.SortFunc(rows[from:to], func(x, y []any) int { return cmp.Compare(fmt.Sprint(x), fmt.Sprint(y)) })
 			}
 		}
 		for k, row := range a.Values {
 			if !slices.EqualFunc(row, b.Values[k], func(x, y any) bool {
 				u, isNumber := x.(float64)
 				v, alsoNumber := y.(float64)
-				return x == y || x == nil && y == "" || isNumber && alsoNumber && math.Abs(u-v) <= 1e-11*max(math.Abs(v), 100)
+				return x == y || isNumber && alsoNumber && math.Abs(u-v) <= 1e-11*max(math.Abs(v), 100)
 			}) {
 				return fmt.Sprintf("the row %v in %v, want %v", row, a.Tags, b.Values[k])
 			}
@@ -146,11 +159,12 @@ var (
 )
 
 func TestStatementsAgreeWithInfluxd(t *testing.T) {
-	compareWithInfluxd(t, *statementCount, slices.Concat(oddStatements, oddFunctions), anyStatement)
+	compareWithInfluxd(t, *statementCount, slices.Concat(oddStatements, oddFunctions), anyStatement, nil)
 }
 
 // compareWithInfluxd asks both for so many statements: the odd ones, and then random ones.
-func compareWithInfluxd(t *testing.T, statements int, odd []string, random func(*rand.Rand) string) {
+// If mend is not nil, it takes a listed difference out of InfluxDB's answer.
+func compareWithInfluxd(t *testing.T, statements int, odd []string, random func(*rand.Rand) string, mend func(statement string, got, want []influxTable) []influxTable) {
 	if _, err := exec.LookPath("influxd"); err != nil {
 		t.Skip("influxd is not installed")
 	}
@@ -177,6 +191,10 @@ func compareWithInfluxd(t *testing.T, statements int, odd []string, random func(
 			ask = s.askByGroup
 		}
 		want, theirRefusal := ask(theirs, statement)
+		nullForLackingTags(statement, want)
+		if mend != nil {
+			want = mend(statement, got, want)
+		}
 		if difference := cmp.Or(refusal, theirRefusal, differs(got, want)); difference != "" {
 			wrong++
 			if wrong <= 45 {

@@ -2,16 +2,18 @@ package e2e
 
 import (
 	"fmt"
+	"maps"
 	"math/rand/v2"
-	"regexp"
+	"slices"
 	"strings"
 	"testing"
 )
 
 func TestSubqueriesAndChainsAgreeWithInfluxd(t *testing.T) {
+	chains := chains{}
 	compareWithInfluxd(t, *statementCount/3, nil, func(rng *rand.Rand) string {
-		return pick(rng, rowsOfSubquery, windowsOfSubquery, windowsOfSubquery, chainStatement, silentFieldStatement)(rng)
-	})
+		return pick(rng, rowsOfSubquery, windowsOfSubquery, windowsOfSubquery, chains.statement, silentFieldStatement)(rng)
+	}, chains.dropUnreadRows)
 }
 
 // rowsOfSubquery returns a statement that chooses among a subquery's rows.
@@ -63,24 +65,90 @@ func windowsOfSubquery(rng *rand.Rand) string {
 	return fmt.Sprintf("SELECT %s FROM (%s) WHERE %s%s%s%s", outer, inner, timeRange(rng), windows, pick(rng, "", "", " LIMIT 5"), zone)
 }
 
-var nested = regexp.MustCompile(`\w+\(\w+\(\w+\(`)
+// chains has, for each column of a statement, how many windows InfluxDB fills without having read them. Each may give
+// it one more row at the start, as docs/grafana.md lists.
+type chains map[string][]int
 
-// chainStatement returns transformations of each other.
-func chainStatement(rng *rand.Rand) string {
-	column := func() string {
-		text := pick(rng, "mean", "max", "last", "count") + pick(rng, "(power)", "(wind)")
-		for range 1 + rng.IntN(3) {
-			text = stageCall(rng, text)
+// chain is transformations of each other.
+type chain struct {
+	text         string
+	looks, reads int  // how many windows before the range it asks for, and has InfluxDB read
+	sums         bool // it adds up what has looked back
+}
+
+func anyChain(rng *rand.Rand) chain {
+	c := chain{text: pick(rng, "mean", "max", "last", "count") + pick(rng, "(power)", "(wind)"), reads: 1}
+	for range 1 + rng.IntN(3) {
+		c.text = stageCall(rng, c.text)
+		if strings.HasPrefix(c.text, "cumulative_sum") {
+			c.sums = c.sums || c.looks > 0
+			continue
 		}
-		return text
+		c.looks++
+		if strings.HasPrefix(c.text, "moving_average") {
+			c.reads = max(c.reads, int(c.text[len(c.text)-2]-'0'))
+		}
 	}
-	columns, during := pick(rng, column(), column(), column()+", "+column()), timeRange(rng)
-	every, tags, fill := pick(rng, "20m", "1h", "6h"), pick(rng, "", ", turbine"), pick(rng, "", "", " fill(none)", " fill(0)", " fill(linear)")
-	if nested.MatchString(columns) && (fill == " fill(0)" || strings.Contains(columns, "count(")) { // docs/grafana.md lists that first row
-		fill = " fill(none)"
+	return c
+}
+
+// statement returns one or two chains.
+func (unread chains) statement(rng *rand.Rand) string {
+	columns := pick(rng, []chain{anyChain(rng)}, []chain{anyChain(rng)}, []chain{anyChain(rng), anyChain(rng)})
+	during, every, tags := timeRange(rng), pick(rng, "20m", "1h", "6h"), pick(rng, "", ", turbine")
+	fill, tail := pick(rng, "", "", " fill(none)", " fill(0)", " fill(linear)"), pick(rng, "", "", " ORDER BY time DESC", " LIMIT 3 OFFSET 1")
+	reads, texts, extra := 0, []string{}, make([]int, len(columns))
+	for _, c := range columns {
+		reads, texts = max(reads, c.reads), append(texts, c.text)
 	}
-	return fmt.Sprintf("SELECT %s FROM scada WHERE %s GROUP BY time(%s)%s%s%s", columns, during, every, tags, fill,
-		pick(rng, "", "", " ORDER BY time DESC", " LIMIT 3 OFFSET 1"))
+	for i, c := range columns {
+		if c.looks > reads && (fill == " fill(0)" || fill == "" && strings.Contains(c.text, "count(")) {
+			extra[i] = c.looks - reads
+			if c.sums || strings.Contains(tail, "LIMIT") { // that row would change all the others
+				fill, extra = " fill(none)", nil
+				break
+			}
+		}
+	}
+	statement := fmt.Sprintf("SELECT %s FROM scada WHERE %s GROUP BY time(%s)%s%s%s", strings.Join(texts, ", "), during, every, tags, fill, tail)
+	unread[statement] = extra
+	return statement
+}
+
+// dropUnreadRows takes those first values out of InfluxDB's answer, as far as ours lacks them.
+func (unread chains) dropUnreadRows(statement string, got, want []influxTable) []influxTable {
+	var lacking any // what a row has in a column without a value
+	if len(unread[statement]) > 1 && strings.Contains(statement, "fill(0)") {
+		lacking = 0.0
+	}
+	for i := range want {
+		table, ours := &want[i], map[any][]any{}
+		if at := slices.IndexFunc(got, func(other influxTable) bool { return maps.Equal(other.Tags, table.Tags) }); at >= 0 {
+			for _, row := range got[at].Values {
+				ours[row[0]] = row
+			}
+		}
+		spare := 0
+		for k, extra := range unread[statement] {
+			spare += extra
+			for _, row := range table.Values {
+				if own := ours[row[0]]; extra == 0 || own != nil && own[1+k] != lacking {
+					break
+				}
+				if row[1+k] != lacking {
+					row[1+k], extra = lacking, extra-1
+				}
+			}
+		}
+		table.Values = slices.DeleteFunc(table.Values, func(row []any) bool {
+			goes := spare > 0 && ours[row[0]] == nil && !slices.ContainsFunc(row[1:], func(v any) bool { return v != lacking })
+			if goes {
+				spare--
+			}
+			return goes
+		})
+	}
+	return slices.DeleteFunc(want, func(table influxTable) bool { return len(table.Values) == 0 })
 }
 
 // silentFieldStatement returns one with a field that only the first season has, or none.

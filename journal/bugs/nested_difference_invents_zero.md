@@ -15,4 +15,5 @@ Covers: nested_difference_invents_zero, wildcard_misses_look_back
 
 **Cost.** None.
 
-The comparison with influxd now gives such nested statements `fill(none)` where their windows would be filled with numbers, as it avoids the other listed differences.
+The comparison with influxd first gave all nested statements `fill(none)`, which a second reader, a model, found too loose. It now lets InfluxDB have one more first value for each window that it fills unread, and compares all the rest. Only where that value would change the others, under `LIMIT` or a later `cumulative_sum`, does it use `fill(none)`.
+It also took null for `""` in any cell. It now does so only for a tag of a subquery, which the manual lists.
