@@ -12,6 +12,8 @@ And the earlier fixes refused `Time,Gust,Gust time,Gust direction` and `Time,Tmi
 
 **Fix.** The first 500 rows must bear the heading out: an extreme's times keep to their rows' intervals. Where the heading is not named for an earlier column, they must not come at even steps, as a clock's do. Where it could also be named for the next column, they must be shown to be uneven. A heading that has all of the next column's name is still that column's.
 
-**Tests.** `TestTheTimeOfAnExtremeLiesInItsRowsInterval` and `TestASensorsOwnClockIsNoExtremeUnderAnyHeading`. The mutants are `extreme-strays` and `extreme-uneven`.
+Trying these headings with plain dates showed one more fault, also in 0.4.0: the fuller `Time Tmin` became the row's time, so `Tmax` was stored at the time of the minimum. Such a file is refused, and `--time-column` settles it.
+
+**Tests.** `TestADaysValuesDoNotTakeTheTimeOfOneExtreme`, `TestTheTimeOfAnExtremeLiesInItsRowsInterval` and `TestASensorsOwnClockIsNoExtremeUnderAnyHeading`. The mutants are `extreme-strays`, `extreme-uneven` and `extreme-of-day`.
 
 **Cost.** An extreme over a span much longer than a row, whose time changes in most rows, needs `--time-column`. A sensor that reports once in each row's interval at uneven times, under an extreme's heading, still cannot be told from an extreme. Its values are then off by about one row at most.

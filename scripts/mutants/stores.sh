@@ -7,3 +7,4 @@ mutant answer-measured api/api.go 'if needsLength(r) {' 'if false {' ./internal/
 mutant reread gateway/missing.go 'report.lacksAny(all) {' 'false {' ./internal/sim/promises -run DamageThatNothingHasRead
 mutant extreme-strays tools/importer/rivals.go 'case cells.strays || namesNext:' 'case namesNext:' ./internal/tools/importer -run OwnClockIsNoExtreme
 mutant extreme-uneven tools/importer/rivals.go ' && cells.uneven' '' ./internal/tools/importer -run OwnClockIsNoExtreme
+mutant extreme-of-day tools/importer/timecolumn.go 'f.datesOneExtreme(best)' 'false' ./internal/tools/importer -run TimeOfOneExtreme

@@ -62,3 +62,12 @@ func TestASensorsOwnClockIsNoExtremeUnderAnyHeading(t *testing.T) {
 		expect(t, beside(headings, time.DateTime, withinTheHour), Options{}, "!--time-column")
 	}
 }
+
+func TestADaysValuesDoNotTakeTheTimeOfOneExtreme(t *testing.T) {
+	const rows = "\n2024-01-01,1,2024-01-01 05:10,8\n2024-01-02,2,2024-01-02 06:40,9\n"
+	for _, day := range []string{"Date", "Time"} {
+		content := day + ",Tmin,Time Tmin,Tmax" + rows
+		expect(t, content, Options{}, "!--time-column")
+		expect(t, content, Options{TimeColumns: []string{day}, SkipColumns: []string{"Tmin"}}, "Tmax"+day1+"8"+day2+"9")
+	}
+}

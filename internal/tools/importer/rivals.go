@@ -68,6 +68,13 @@ func (f timeFinder) datesExtreme(column, best int, leads, namesNext bool) bool {
 	}
 }
 
+// datesOneExtreme reports whether a column is headed as the time of one of several values, and so not of the others.
+func (f timeFinder) datesOneExtreme(column int) bool {
+	words, values := wordsOf(f.headings[column]), f.free(func(c int) bool { return f.mostly(c, isNumeric) })
+	return namesExtreme(f.headings[column]) && len(values) > 1 &&
+		slices.ContainsFunc(values, func(c int) bool { return isNamedFor(words, wordsOf(f.headings[c])) })
+}
+
 // isNamedFor reports whether a time's heading has all of a name, or the name all that the heading says besides "time".
 func isNamedFor(words, name []string) bool {
 	return namesAll(words, name) || namesAll(name, slices.DeleteFunc(slices.Clone(words), timeHeading.MatchString))

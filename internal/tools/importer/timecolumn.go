@@ -169,6 +169,9 @@ func (f timeFinder) isDottedClock(column int) bool {
 // chooseAmong takes the column that says the most, provided that the others say nothing else.
 func (f timeFinder) chooseAmong(rivals []int) error {
 	best := slices.MaxFunc(rivals, func(a, b int) int { return int(f.detail(a) - f.detail(b)) })
+	if f.detail(rivals[0]) == toTheDay && rivals[0] != best && f.datesOneExtreme(best) {
+		return f.differentTimes(rivals, best)
+	}
 	for _, c := range rivals {
 		switch {
 		case c == best, f.detail(c) > toTheDay && f.isEvent(c, best):
