@@ -110,8 +110,7 @@ func (c *Client) CopyAggregates(ctx context.Context, w io.Writer, req *Aggregate
 		return Cost{}, err
 	}
 	defer r.release()
-	_, err = r.body.WriteTo(w)
-	return r.cost(), err
+	return copyWhole(w, r)
 }
 
 func (c *Client) aggregate(ctx context.Context, req *AggregateRequest, accept string) (*reply, error) {

@@ -222,10 +222,15 @@ func (c *Client) CopyChart(ctx context.Context, w io.Writer, req *ChartRequest) 
 	if req.Discard {
 		return r.cost(), nil
 	}
+	return copyWhole(w, r)
+}
+
+// copyWhole writes an answer to w, or nothing if it was cut short.
+func copyWhole(w io.Writer, r *reply) (Cost, error) {
 	if err := checkWhole(r); err != nil {
-		return Cost{}, fmt.Errorf("the chart from %s: %w", r.node.url, err)
+		return Cost{}, fmt.Errorf("the answer from %s: %w", r.node.url, err)
 	}
-	_, err = r.body.WriteTo(w)
+	_, err := r.body.WriteTo(w)
 	return r.cost(), err
 }
 

@@ -3,21 +3,25 @@ package client
 import "bytes"
 
 // LineLength returns the length of the first line of line protocol in data, with its line break. A string field may
-// hold line breaks of its own. If whole is false, more data could make the line longer.
+// hold line breaks of its own, and a backslash among the labels joins two lines, which a node refuses together.
+// If whole is false, more data could make the line longer.
 func LineLength(data []byte) (n int, whole bool) {
 	n, whole = afterBreak(data, 0)
 	line := bytes.TrimLeft(data[:n], " \t")
-	if bytes.IndexByte(line, '"') < 0 || line[0] == '#' {
+	if len(line) == 0 || line[0] == '#' {
 		return n, whole
 	}
-	inFields := false
-	for i := n - len(line); i < n; i++ {
+	if endsInBackslash(line) && keyLength(line) == len(line) {
+		return afterContinued(data, n)
+	}
+	if bytes.IndexByte(line, '"') < 0 {
+		return n, whole
+	}
+	for i := n - len(line) + keyLength(line); i < n; i++ {
 		switch {
 		case data[i] == '\\':
 			i++
-		case data[i] == ' ':
-			inFields = true
-		case inFields && data[i] == '"' && data[i-1] == '=':
+		case data[i] == '"' && data[i-1] == '=':
 			closed := closingQuote(data, i)
 			if closed >= len(data) {
 				return n, false
@@ -35,6 +39,33 @@ func LineLength(data []byte) (n int, whole bool) {
 		}
 	}
 	return n, whole
+}
+
+// keyLength returns the length of a line's measurement and tags.
+func keyLength(line []byte) int {
+	for i, c := range line {
+		if c == ' ' && (i == 0 || line[i-1] != '\\') {
+			return i
+		}
+	}
+	return len(line)
+}
+
+func endsInBackslash(line []byte) bool {
+	return bytes.HasSuffix(line, []byte("\\\n")) || bytes.HasSuffix(line, []byte("\\\r\n"))
+}
+
+// afterContinued returns the end of the lines that go on from one that ends at n. A blank one adds nothing to them.
+func afterContinued(data []byte, n int) (end int, whole bool) {
+	for {
+		end, whole = afterBreak(data, n)
+		if len(bytes.TrimSpace(data[n:end])) == 0 {
+			return n, whole
+		}
+		if n = end; !endsInBackslash(data[:end]) {
+			return end, whole
+		}
+	}
 }
 
 func afterBreak(data []byte, from int) (n int, found bool) {

@@ -31,10 +31,15 @@ func TestCopyChartRefusesACutAnswer(t *testing.T) {
 				w.Header().Set("Content-Type", format)
 				_, _ = w.Write(body)
 			}))
-			var copied bytes.Buffer
-			_, err := c.CopyChart(t.Context(), &copied, &ChartRequest{})
-			if cut := len(body) < len(whole); cut != (err != nil) || cut != (copied.Len() == 0) {
-				t.Errorf("%d of %d bytes of %s: copied %d, with error %v", len(body), len(whole), format, copied.Len(), err)
+			for what, copyTo := range map[string]func(io.Writer) (Cost, error){
+				"chart":      func(w io.Writer) (Cost, error) { return c.CopyChart(t.Context(), w, &ChartRequest{}) },
+				"aggregates": func(w io.Writer) (Cost, error) { return c.CopyAggregates(t.Context(), w, &AggregateRequest{}, true) },
+			} {
+				var copied bytes.Buffer
+				_, err := copyTo(&copied)
+				if cut := len(body) < len(whole); cut != (err != nil) || cut != (copied.Len() == 0) {
+					t.Errorf("%s, %d of %d bytes of %s: copied %d, with error %v", what, len(body), len(whole), format, copied.Len(), err)
+				}
 			}
 		}
 	}

@@ -24,6 +24,8 @@ type body struct {
 	w   *response
 	r   io.Reader
 	err error
+	// net/http's reader of chunks returns only when the buffer is full or the chunk ends, which would hide the sender's progress.
+	chunked bool
 
 	mu           sync.Mutex
 	patient      bool          // it is a bulk write
@@ -41,6 +43,9 @@ var (
 func (b *body) Read(p []byte) (int, error) {
 	if b.err != nil {
 		return 0, b.err
+	}
+	if b.chunked {
+		p = p[:min(len(p), chunkedReadBytes)]
 	}
 	b.mu.Lock()
 	b.waitingSince = time.Now()
@@ -118,7 +123,7 @@ func (s *server) openRaw(w *response, r *http.Request, limit int64) (*input, err
 	if r.ContentLength > limit {
 		return nil, tooLarge(limit)
 	}
-	b := &body{w: w, r: r.Body}
+	b := &body{w: w, r: r.Body, chunked: r.ContentLength < 0}
 	s.bodies.Store(b, nil)
 	return &input{Reader: &capped{r: b, limit: limit}, lease: lease{server: s, req: limiter.Request{Client: w.client}}, body: b}, nil
 }

@@ -25,6 +25,7 @@ const (
 	// A sender may fall this far behind the lowest rate.
 	sendPatience      = 30 * time.Second
 	lowestBytesPerSec = 4 << 10
+	chunkedReadBytes  = 16 << 10 // as a TLS record, which also counts only once it is whole
 	// When memory is short, it may fall only this far behind a much higher one.
 	hurriedPatience    = time.Second
 	hurriedBytesPerSec = 1 << 20

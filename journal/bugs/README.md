@@ -51,9 +51,12 @@ K1 to K39 number the faults that the project's own records showed in release 0.4
 | [bucket_rule_unprotects_others](bucket_rule_unprotects_others.md): Retention read its rules in three ways | fixed | bucket_rule_no_yes, bucket_rule_stops_expiry, bucket_rule_shadows_silently, held_bucket_rule_no_yes, resume_shadows_exemption, retention_preview_slow_clock |
 | [bulk_spins](bulk_spins.md): A bulk write kept a core busy after its sender had left | fixed |  |
 | [bulk_wait_each_other](bulk_wait_each_other.md): Bulk writes were refused after they had begun | fixed | begun_bulk_evicted, bulk_backfill_refused_midway |
+| [chunked_bulk_too_slow](chunked_bulk_too_slow.md): A steady upload in long chunks was refused as too slow | fixed |  |
+| [copied_aggregates_cut](copied_aggregates_cut.md): `CopyAggregates` passed on an answer that was cut short | fixed | new |
 | [dead_joiner_only_log_set_aside](dead_joiner_only_log_set_aside.md): A sole voter with a dead joiner set its only log aside | fixed | new (caused by the fix of first_node_damage_refused) |
 | [dead_node_says_ready](dead_node_says_ready.md): A node that nobody could call said that it was ready | fixed | new |
 | [deadlock_unseen_on_busy_host](deadlock_unseen_on_busy_host.md): A deadlocked node on a busy host took over a minute to exit | fixed |  |
+| [device_named_na_merged](device_named_na_merged.md): `import` merged two devices if one was named `NA` or `-` | fixed |  |
 | [dropped_plans_lose_series](dropped_plans_lose_series.md): A chart or aggregate could lack whole series | fixed |  |
 | [expired_token_wrong_answer](expired_token_wrong_answer.md): An expired token got 200 with series missing | fixed |  |
 | [export_cut_looks_whole](export_cut_looks_whole.md): A cut Arrow stream read as a whole one | fixed |  |
@@ -74,6 +77,7 @@ K1 to K39 number the faults that the project's own records showed in release 0.4
 | [headers_memory](headers_memory.md): Headers and connections were in no share of the memory | fixed | idle_connections |
 | [http2](http2.md): HTTP/2 tied requests to each other | fixed | h2_bulk_starves_connection, h2_export_cancels_itself, h2_client_keeps_dead_connections |
 | [idle_connections_cut_answers](idle_connections_cut_answers.md): Idle connections turned the spool off, and answers were cut | fixed | new (caused by the fixes to slow readers and connections) |
+| [import_stores_second_half_of_line](import_stores_second_half_of_line.md): The Go client and `import` stored the second half of a broken line | fixed |  |
 | [influxql_parse](influxql_parse.md): Queries were parsed and divided before any admission | fixed | calendar_flood |
 | [influxql_replacement_char](influxql_replacement_char.md): Points that InfluxQL could not name | fixed | slash_database_default_policy, write_to_none_unreadable |
 | [influxql_unavailable_first_only](influxql_unavailable_first_only.md): An InfluxQL request's 503 named only its first failing question | fixed |  |
@@ -148,6 +152,7 @@ K1 to K39 number the faults that the project's own records showed in release 0.4
 | [slow_readers_memory](slow_readers_memory.md): Slow readers were in no share of memory, disk or descriptors | fixed | spool_fills_disk, descriptors |
 | [slow_rule_stops_writes](slow_rule_stops_writes.md): A retention rule with a slow pattern stopped writes | fixed |  |
 | [slow_rules_rematched](slow_rules_rematched.md): A change of one rule's time matched all rules again | fixed |  |
+| [sole_seed_never_rejoins](sole_seed_never_rejoins.md): The only seed never came back from an empty disk | fixed |  |
 | [stalled_answer_hangs_prune](stalled_answer_hangs_prune.md): One stalled S3 answer hung a prune, and every later backup | fixed |  |
 | [stalled_disk_fills_memory](stalled_disk_fills_memory.md): A node with a stalled disk grew without bound | fixed |  |
 | [stalled_senders_take_all_places](stalled_senders_take_all_places.md): Stalled uploads took all connections | fixed | new (reached sooner since connections are bounded by memory) |
@@ -162,8 +167,10 @@ K1 to K39 number the faults that the project's own records showed in release 0.4
 | [typed_numbers_settle_text_commas](typed_numbers_settle_text_commas.md): Import took a decimal mark from numbers that have none | fixed | decimal_comma_refuses_true_numbers, thousands_dot_in_comma_csv |
 | [unavailable_omits_ranges](unavailable_omits_ranges.md): Some errors left out ranges that were known to be missing | fixed |  |
 | [unread_bodies_take_all_places](unread_bodies_take_all_places.md): Stalled bodies that no handler read took all connections | fixed | slow_first_tls_record |
+| [up_grows_ready_with_one_copy](up_grows_ready_with_one_copy.md): `up` said `ready` for a grown cluster that had one copy | fixed |  |
 | [up_on_busy_port_says_ready](up_on_busy_port_says_ready.md): A second `up` said ready for the first cluster's nodes | fixed |  |
 | [upgrade_after_failed_restore_stops_queries](upgrade_after_failed_restore_stops_queries.md): An upgrade stops the queries of a cluster whose restore once failed | fixed |  |
+| [version_column_settles_decimal_commas](version_column_settles_decimal_commas.md): A version number made `49,987` into 49987 | fixed |  |
 | [work_outside_admission](work_outside_admission.md): Some routes had no turn, no deadline or no guard against a panic | fixed |  |
 | [zone_in_heading_ignored](zone_in_heading_ignored.md): Import read words about the zone as UTC | fixed | zone_in_title_with_clock_ignored, offset_from_utc_read_as_utc, summer_time_remark_ignored, later_zone_ignored, time_format_zone_name, timezone_flag_shifts_utc_column, utc_time_shifted_by_offset_column |
 | [zones_differ_by_machine](zones_differ_by_machine.md): Nodes took time zones from their machines | fixed |  |

@@ -4,20 +4,25 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"math"
 	"net/http"
 	"os"
 	"path/filepath"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/shardline/shardline/internal/api/admin"
+	"github.com/shardline/shardline/internal/model/cluster"
 	"github.com/shardline/shardline/internal/replication/control"
 )
+
+const patience = 2 * time.Minute
 
 // form creates the cluster if told to, and waits until it takes writes through every node.
 func (c *Cluster) form(ctx context.Context, create bool) (shape, error) {
 	n := len(c.nodes)
-	ctx, cancel := context.WithTimeout(ctx, 2*time.Minute+time.Duration(n)*200*time.Millisecond)
+	ctx, cancel := context.WithTimeout(ctx, patience+time.Duration(n)*200*time.Millisecond)
 	defer cancel()
 	first := c.Admin(0)
 	if create {
@@ -54,6 +59,41 @@ func (c *Cluster) form(ctx context.Context, create bool) (shape, error) {
 		}
 	}
 	return shape{Nodes: n, Slice: layout.Slice, Groups: layout.Groups}, nil
+}
+
+// awaitCopies waits until a cluster that was too small for all its copies has made them, for as long as it gets on.
+func (c *Cluster) awaitCopies(ctx context.Context) error {
+	for fewest := int64(math.MaxInt64); fewest > 0; {
+		step, cancel := context.WithTimeout(ctx, patience)
+		err := c.poll(step, 0, func() error {
+			status, err := c.Admin(0).Status(step)
+			if err != nil {
+				return err
+			}
+			lacking, known := lackingCopies(status, min(len(c.nodes), cluster.Copies))
+			if !known || lacking >= fewest {
+				return fmt.Errorf("the new nodes lack their copies: %s", strings.Join(status.Problems, "; "))
+			}
+			fewest = lacking
+			return nil
+		})
+		cancel()
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// lackingCopies counts the files that are short of copies. It is known once every group has its replicas.
+func lackingCopies(status *admin.Status, replicas int) (files int64, known bool) {
+	for i, g := range status.Replicas {
+		if g.Running < replicas || i > 0 && !g.Counted {
+			return 0, false
+		}
+		files += g.ShortFiles
+	}
+	return files, true
 }
 
 // Admin returns an operator's client for a node.

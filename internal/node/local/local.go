@@ -21,6 +21,7 @@ import (
 
 	"github.com/shardline/shardline/internal/base/child"
 	"github.com/shardline/shardline/internal/base/durable"
+	"github.com/shardline/shardline/internal/model/cluster"
 	"github.com/shardline/shardline/internal/node/machine"
 )
 
@@ -147,6 +148,11 @@ func (c *Cluster) start(ctx context.Context) error {
 	now, err := c.form(ctx, old == nil)
 	if err != nil {
 		return err
+	}
+	if old != nil && old.Nodes < min(now.Nodes, cluster.Copies) {
+		if err := c.awaitCopies(ctx); err != nil {
+			return err
+		}
 	}
 	if err := c.save(shapeFile, now); err != nil {
 		return err

@@ -219,11 +219,16 @@ func (l *lobby) sayToAll(ctx context.Context, addrs []string, h *hello) iter.Seq
 }
 
 // stayInTouch says hello to the seeds whenever the node cannot reach the control group, or has moved.
+// A member of that group also does while any node is silent, as a seed that has lost its disk may know of nobody to ask.
 func (l *lobby) stayInTouch(ctx context.Context, n *node.Node) {
 	own := l.member.Load()
 	l.forgetPlan()
 	for pause := l.firstPause(); ; pause = min(pause*3/2, maxHelloPause) {
-		if t := n.Control.Topology(); !n.Control.InContact() || t.Node(own.id).Addr != l.self.Addr {
+		t := n.Control.Topology()
+		missing := slices.Contains(t.Control.Members(), own.id) && slices.ContainsFunc(t.Nodes, func(m cluster.Node) bool {
+			return m.State == cluster.Dead || m.State != cluster.Removed && n.Control.Unheard(m.ID)
+		})
+		if missing || !n.Control.InContact() || t.Node(own.id).Addr != l.self.Addr {
 			for g := range l.greetAll(ctx, false) {
 				if g.err != nil || g.ClusterID != t.ClusterID {
 					continue

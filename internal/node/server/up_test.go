@@ -104,6 +104,21 @@ func TestUpReopensItsDirectory(t *testing.T) {
 	step(nodes)
 }
 
+func TestAGrownClusterOutlivesItsFirstNodeOnceUpIsReady(t *testing.T) {
+	t.Parallel()
+	dir := t.TempDir()
+	t.Cleanup(func() { showLogs(t, dir) })
+	cmd, nodes := up(t, dir, 1)
+	check(t, write(nodes[0].URL(), 0))
+	check(t, seal(nodes[0].URL()))
+	check(t, cmd.Process.Signal(syscall.SIGINT))
+	check(t, cmd.Wait())
+	_, nodes = up(t, dir, 3)
+	check(t, write(nodes[0].URL(), 1))
+	crash(t, nodes[0])
+	eventually(t, func() error { return verify(nodes[1].URL(), 2) })
+}
+
 func TestArgvNeverCreatesACluster(t *testing.T) {
 	t.Parallel()
 	_, nodes := up(t, t.TempDir(), 1)

@@ -103,6 +103,11 @@ func (c *Client) gossip(_ context.Context, req *request) (*news, error) {
 	return n, nil
 }
 
+// Unheard reports whether a member has stopped answering this node.
+func (c *Client) Unheard(node cluster.NodeID) bool {
+	return len(c.cfg.Peers.Silent([]cluster.NodeID{node})) > 0
+}
+
 // InContact reports whether the control leader has answered lately. The limit outlasts a change of leader
 // that costs two heartbeats.
 func (c *Client) InContact() bool {

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"math"
 	"regexp"
+	"slices"
 	"strings"
 	"unicode"
 
@@ -23,9 +24,8 @@ type column struct {
 	last     form // of the latest cell
 	decimal  byte
 
-	first      uint64 // the hash of its first cell
-	varies     bool
-	fractional bool // some number is not whole
+	distinct   []uint64 // the hashes of its first few different cells
+	fractional bool     // some number is not whole
 
 	inexact     int // integers that float64 cannot hold
 	longExample example
@@ -40,6 +40,16 @@ func (c *column) numbers() (n int) {
 		n += count
 	}
 	return n
+}
+
+// manyValues is more than a version, a model or a setting has in one file.
+const manyValues = 8
+
+func (c *column) varies() bool { return len(c.distinct) > 1 }
+
+// holdsReadings reports whether the column has many different values, or in a short file, hardly any twice.
+func (c *column) holdsReadings() bool {
+	return c.varies() && len(c.distinct) >= min(manyValues, c.numbers()/2+1)
 }
 
 func (c *column) filled() int { return c.numbers() + c.counts[text] + c.counts[dressed] }
@@ -102,9 +112,10 @@ func (c *column) observe(r *row, times *timeline) {
 		v := plainFloat(cell)
 		c.fractional = v != math.Floor(v) || !isPlainNumber(cell)
 	}
-	if !c.varies && f != missing {
-		hash := c.hashIn(r)
-		c.first, c.varies = hash, c.first != 0 && hash != c.first
+	if len(c.distinct) < manyValues && f != missing {
+		if hash := c.hashIn(r); !slices.Contains(c.distinct, hash) {
+			c.distinct = append(c.distinct, hash)
+		}
 	}
 	c.last = f
 	c.counts[f]++

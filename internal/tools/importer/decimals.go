@@ -7,9 +7,13 @@ import (
 
 // settleDecimals gives each column its decimal mark: the stated one, or the one that its own cells prove,
 // or the one that the rest of the file proves. Only text is proof: a number that the file holds as one has no mark.
+// And only readings speak for other columns, as a version such as 2.1 is written alike everywhere.
 func (j *job) settleDecimals(columns []*column, likelyDot bool) error {
 	dots := slices.ContainsFunc(columns, func(c *column) bool { return c.counts[dotted] > 0 })
 	commas := slices.ContainsFunc(columns, func(c *column) bool { return c.counts[commaed] > 0 })
+	proven := func(f form) bool {
+		return slices.ContainsFunc(columns, func(c *column) bool { return c.counts[f] > 0 && c.holdsReadings() })
+	}
 	unit, anyComma := j.report.Unit, false
 	for _, c := range columns {
 		dot, comma := c.examples[dotted], c.examples[commaed]
@@ -22,9 +26,9 @@ func (j *job) settleDecimals(columns []*column, likelyDot bool) error {
 			return fmt.Errorf("%q has a decimal point on %s %d (%s) and a decimal comma on %s %d (%s): correct the file, "+
 				"or pass --decimal point or --decimal comma to store only those", c.name, unit, dot.line, dot.text, unit, comma.line, comma.text)
 		case dot.line > 0, open+comma.line == 0:
-		case comma.line > 0, commas && !dots && !likelyDot:
+		case comma.line > 0, proven(commaed) && !dots && !likelyDot:
 			c.decimal, anyComma = ',', true
-		case !commas && (dots || c.counts[commaEither] == 0 && likelyDot):
+		case !commas && (proven(dotted) || c.counts[commaEither] == 0 && likelyDot):
 		default:
 			either := c.examples[commaEither]
 			if either.line == 0 {

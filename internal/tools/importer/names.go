@@ -46,20 +46,24 @@ func namesNothing(heading string) bool {
 type nameWatch struct {
 	times   *timeline
 	columns []*watched
-	devices map[string][]uint64 // the hash of the last name in each column
+	devices map[string][]lastName // in each column
 }
+
+// lastName holds the hashes of a device's last name, and of its last cell that was not empty.
+type lastName struct{ name, word uint64 }
 
 type watched struct {
 	*column
 	ids            bool // numbers count
 	cleared        bool // by its heading or by a flag
 	varies, recurs bool
+	wordsVary      bool            // also those that mean no value among numbers, such as NA
 	names          bool            // it has text that is no state and no time
 	seen           map[uint64]bool // only if it may number the rows
 }
 
 func newNameWatch(t *table, columns []*column, times *timeline, opts *Options) *nameWatch {
-	w := &nameWatch{times: times, devices: map[string][]uint64{}}
+	w := &nameWatch{times: times, devices: map[string][]lastName{}}
 	for _, c := range columns {
 		one := &watched{column: c, ids: idHeading.MatchString(c.name) && !t.isAmong(c.index, opts.ValueColumns)}
 		// InfluxDB's query CSV says which columns tell its series apart.
@@ -77,43 +81,49 @@ func newNameWatch(t *table, columns []*column, times *timeline, opts *Options) *
 
 // observe sees a row, after the columns have.
 func (w *nameWatch) observe(r *row, device []byte) {
-	var last []uint64
+	var last []lastName
 	for i, c := range w.columns {
-		if c.last != text && (c.last < whole || !c.ids) {
+		cell := r.cell(c.index)
+		noValue := c.last == missing && cell != "" && c.numbers() == 0
+		if c.last != text && (c.last < whole || !c.ids) && !noValue {
 			continue
 		}
 		if last == nil {
 			last = w.lastOf(device)
 		}
-		cell := r.cell(c.index)
 		hash := c.hashIn(r)
+		c.wordsVary, last[i].word = c.wordsVary || last[i].word != 0 && last[i].word != hash, hash
+		if noValue {
+			continue
+		}
 		c.recurs = c.recurs || c.seen[hash]
 		if c.seen != nil && len(c.seen) < maxWatchedCells/64 {
 			c.seen[hash] = true
 		}
-		if hash != last[i] {
-			c.varies = c.varies || last[i] != 0
+		if hash != last[i].name {
+			c.varies = c.varies || last[i].name != 0
 			c.names = c.names || c.last == text && !stateWord.MatchString(cell) && !w.times.isDate(cell) && !isClock(cell)
-			last[i] = hash
+			last[i].name = hash
 		}
 	}
 }
 
-func (w *nameWatch) lastOf(device []byte) []uint64 {
+func (w *nameWatch) lastOf(device []byte) []lastName {
 	last := w.devices[string(device)]
 	if last == nil {
 		if len(w.devices)*(len(w.columns)+16) > maxWatchedCells {
 			clear(w.devices)
 		}
-		last = make([]uint64, len(w.columns))
+		last = make([]lastName, len(w.columns))
 		w.devices[string(device)] = last
 	}
 	return last
 }
 
 func (c *watched) mayName() bool {
+	varies := c.varies || c.wordsVary && c.numbers() == 0 && c.names
 	switch {
-	case !c.varies || c.cleared || c.holdsTimes() && !c.names:
+	case !varies || c.cleared || c.holdsTimes() && !c.names:
 		return false
 	case c.ids: // under Id, fractions are a current
 		return (c.names || c.recurs || c.seen == nil) && (c.couldBeName() || len(c.name) > len("Id"))

@@ -1,0 +1,18 @@
+# `up` said `ready` for a grown cluster that had one copy
+
+State: fixed
+Covers: up_grows_ready_with_one_copy
+
+**Found by** a model that tested the second session's code.
+
+**How it showed.** `up --nodes 1`, then `up --nodes 3`. At `ready` the first node was killed and its directory deleted, and the data was gone.
+
+**Cause.** `up` waits until each node has caught up, which a node with no replicas has.
+
+**Fix.** When it grows a cluster of fewer than three nodes, `up` also waits until every group and file has its copies. It gives up, with the problems that `status` lists, after two minutes without progress.
+
+**Tests.** `TestAGrownClusterOutlivesItsFirstNodeOnceUpIsReady` failed without the fix.
+
+**Cost.** That `ready` comes only after all data has been copied.
+
+**What went wrong.** The fix of green_with_one_replica covered `/ready` and `status`, and missed this third way of saying the same.
