@@ -84,6 +84,8 @@ type Host struct {
 	disk    *raftlog.Log
 	short   func() bool
 	unsure  func(cluster.GroupID) bool
+	// wasAlone says that some group had no other voter when the node last ran.
+	wasAlone bool
 
 	ctx  context.Context // ends when the host stops, with the reason
 	stop context.CancelCauseFunc
@@ -143,10 +145,11 @@ func Open(cfg Config) (*Host, error) {
 		h.unsure = func(cluster.GroupID) bool { return false }
 	}
 	diskCfg := raftlog.Config{FS: cfg.FS, Dir: cfg.Dir, SegmentBytes: h.tuning.SegmentBytes, Rand: h.rt.Rand, Self: h.self}
+	h.wasAlone = cfg.OnlyCopy || raftlog.WasSoleVoter(diskCfg)
 	var err error
 	h.disk, h.stored, err = raftlog.Open(diskCfg)
 	damaged := errors.Is(err, raftlog.ErrDamaged)
-	if damaged && (cfg.OnlyCopy || raftlog.WasSoleVoter(diskCfg)) {
+	if damaged && h.wasAlone {
 		err = errOnlyCopy(err)
 	} else if damaged {
 		err = h.replaceLog(diskCfg, err)
@@ -182,8 +185,9 @@ func (h *Host) replaceLog(cfg raftlog.Config, damage error) error {
 	return err
 }
 
+// onlyCopy does not go by the log alone, which may have lost its end, and with it the other voters.
 func (h *Host) onlyCopy(g *raftlog.Group) bool {
-	return slices.Equal(g.State.Members.Voters, []cluster.NodeID{h.self})
+	return h.wasAlone && slices.Equal(g.State.Members.Voters, []cluster.NodeID{h.self})
 }
 
 func errOnlyCopy(damage error) error {

@@ -12,6 +12,7 @@ import (
 	"github.com/shardline/shardline/internal/base/knownbug"
 	"github.com/shardline/shardline/internal/model/cluster"
 	"github.com/shardline/shardline/internal/node"
+	"github.com/shardline/shardline/internal/replication/control"
 	"github.com/shardline/shardline/internal/sim"
 )
 
@@ -197,6 +198,24 @@ func TestRemovalThatWasTakenBackVouchesForNoCopy(t *testing.T) {
 			if removals.Ask(leaver.ID, asked.Process.Now()) != second {
 				r.World.Failf("another change of the topology has begun the removal anew")
 			}
+		})
+	})
+}
+
+// The log has lost all since before the cluster grew, and so names checkpoints that have been replaced.
+func TestFirstNodeIsRebuiltFromALogThatEndsWhenItWasAlone(t *testing.T) {
+	sim.Seeds(t, 4, func(seed uint64) sim.Result {
+		return simulate(seed, []int{1}, func(r *rig) {
+			first, old := r.Machines[0], r.outgrow(false)
+			fs := old.Mount(r.World.Main())
+			for _, path := range old.Files() {
+				if strings.HasSuffix(path, "0-synced") || strings.HasSuffix(path, ".checkpoint") && (seed%2 == 0 || strings.Contains(path, "group-0-")) {
+					r.Must(fs.Remove(path))
+				}
+			}
+			r.Must(control.SaveTopology(fs, "/data/"+control.TopologyFile, first.ID, r.topology()))
+			putBack(first, old)
+			r.requireRecovery()
 		})
 	})
 }
