@@ -108,12 +108,44 @@ func (l *Log) RemoveCheckpoint(group cluster.GroupID, index uint64) {
 	_ = l.cfg.FS.Remove(l.checkpointPath(group, index))
 }
 
+// supersedes reports whether a checkpoint has taken the place of the one that a state names, which is gone.
+// The log has then lost its end, and with it the state that named this one.
+func (l *Log) supersedes(group cluster.GroupID, index uint64, state *State) bool {
+	named := state.Checkpoint.Position.Index
+	if named == 0 || index <= named {
+		return false
+	}
+	_, err := l.cfg.FS.Stat(l.checkpointPath(group, named))
+	return errors.Is(err, fs.ErrNotExist)
+}
+
+// adoptCheckpoints has each sole voter go on from such a checkpoint. Other replicas are rebuilt from their peers.
+func (l *Log) adoptCheckpoints(names []string, groups Groups) error {
+	for _, name := range names {
+		group, index, ok := parseCheckpointName(name)
+		g := groups[group]
+		if !ok || g == nil || !l.votesAlone(&g.State) || !l.supersedes(group, index, &g.State) {
+			continue
+		}
+		header, _, err := l.readCheckpoint(l.checkpointPath(group, index))
+		if err != nil && !errors.Is(err, ErrDamaged) {
+			return err
+		}
+		if cp := header.Checkpoint; err == nil && cp.Position.Index == index && l.votesAlone(&State{Members: cp.Members}) {
+			if err := g.advanceTo(cp); err != nil {
+				return damaged(l.cfg.Dir, "group %d: %v", group, err)
+			}
+		}
+	}
+	return nil
+}
+
 // removeLeftovers leaves what cannot be removed, as a damaged file may not be. Nothing reads it.
 func (l *Log) removeLeftovers(names []string) {
 	for _, name := range names {
 		group, index, isCheckpoint := parseCheckpointName(name)
 		state := l.states[group]
-		unused := isCheckpoint && (state == nil || state.Checkpoint.Position.Index != index)
+		unused := isCheckpoint && (state == nil || state.Checkpoint.Position.Index != index && !l.supersedes(group, index, state))
 		if unused || strings.HasSuffix(name, tempSuffix) {
 			_ = l.cfg.FS.Remove(l.cfg.FS.PathJoin(l.cfg.Dir, name))
 		}

@@ -49,6 +49,9 @@ func Open(cfg Config) (*Log, Groups, error) {
 		}
 		return nil, nil, err
 	}
+	if err := l.adoptCheckpoints(names, groups); err != nil {
+		return nil, nil, err
+	}
 	for id, g := range groups {
 		l.states[id] = new(g.State)
 	}
@@ -283,4 +286,14 @@ func (g *Group) settle() error {
 		return fmt.Errorf("entry %d is committed, but the log ends at %d", g.State.Commit.Index, last)
 	}
 	return nil
+}
+
+// advanceTo makes a later checkpoint the group's. All that it holds was committed.
+func (g *Group) advanceTo(cp Checkpoint) error {
+	s := &g.State
+	s.Checkpoint, s.Term = cp, max(s.Term, cp.Position.Term)
+	if s.Commit.Index < cp.Position.Index {
+		s.Commit, s.Members = cp.Position, cp.Members
+	}
+	return g.settle()
 }
