@@ -13,6 +13,7 @@ Covers: K39
 The three windows with most to gain are left out of that count. They may be written without end, and a 503 that never ends would hold up a sender's live points.
 
 **Tests.** `TestABackfillInNoOrderLosesNothingIfItFits` and `TestNewSeriesOutlastABackfillInNoOrder`, which fail under the mutants `room-after-merges` and `room-hastens-merges`.
+On a real node of 256 MiB, with a seal after each of 20 requests, 13 had got 400 in 7 s. None does, and they take 81 s.
 
 **Cost.** Such a backfill goes at the pace of the merges. One of 100,000 points, into an index of 1.5 MiB, took 9 simulated minutes in place of 3, in which it had lost 3,133.
 
