@@ -13,7 +13,7 @@ Old copies of all three nodes of a group, started together where no present memb
 
 **What was tried.** Waiting for a seed ends it for a node that has never had a fellow member and is given the cluster's seeds, as the manual asks. After an override, the seeds may name the lost nodes, so there it cannot wait.
 
-**Fixed in part.** With no control leader, nobody called a first node that had no replicas, though the network was sound. Each replica of the control group that knows of no leader calls it twice a second.
+**Fixed in part.** With no control leader, nobody called a first node that had no replicas, though the network was sound. Each replica of the control group calls it twice a second, if it is dead or the replica knows of no leader. The second condition alone failed in 4 seeds of 61, as an idle follower is slow to miss its leader.
 After an override any node may have been alone, so they then call all that have no replicas. `TestFirstNodeGetsBackItsLoneDiskWithNoControlLeader` failed without that.
 
 **Why the rest cannot be fixed.** Take two runs. In the first, a cluster's only node is stopped, and is started a month later. In the second, its directory is copied at that stop, the cluster grows, and a month later the copy is started where no packet reaches it.

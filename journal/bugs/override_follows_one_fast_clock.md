@@ -1,9 +1,9 @@
 # An override or a disk error let one fast clock expire live points
 
 State: fixed
-Covers: override_follows_one_fast_clock, lone_clock_followed_after_disk_error
+Covers: override_follows_one_fast_clock, lone_clock_followed_after_disk_error, override_follows_fast_clock, lone_clock_after_full_disk
 
-**Found by** a model that tested in the second session, on real processes.
+**Found by** two models that tested in the second session, on real processes.
 
 **How it showed.** One node's clock was a year ahead, and the majority kept it in check. It became the heir of an override, and all 6,400 live points went. So they did when a lone node with such a clock reopened after a disk error.
 

@@ -32,20 +32,16 @@ func (s *Service) remindAbsent(ctx context.Context) {
 	}
 }
 
-// remindIdle stands in for the leader while this replica knows of none. It calls the members that get no pulses.
+// remindIdle stands in for a leader that may be gone, and calls the members that get no pulses. A follower is slow to
+// miss its leader, so it always calls those that are dead.
 func (s *Service) remindIdle(ctx context.Context) {
-	if status := s.cfg.Host.Status(cluster.ControlGroup); !status.Running || status.Leader != 0 {
+	status, t := s.cfg.Host.Status(cluster.ControlGroup), s.client.Topology()
+	if !status.Running {
 		return
 	}
-	t := s.client.Topology()
-	placed := map[cluster.NodeID]bool{}
-	for _, g := range t.GroupIDs() {
-		for _, id := range t.Group(g).Replicas {
-			placed[id] = true
-		}
-	}
 	for _, n := range t.Nodes {
-		if n.State != cluster.Removed && !placed[n.ID] && (n.ID == 1 || t.Version >= versionLeap) { // only the first node or an heir was ever alone
+		wasAlone := n.ID == 1 || t.Version >= versionLeap // only the first node or an heir can have been
+		if wasAlone && (n.State == cluster.Dead || n.State != cluster.Removed && status.Leader == 0) && ReplicasOn(t, n.ID) == 0 {
 			s.remind(ctx, n.ID)
 		}
 	}

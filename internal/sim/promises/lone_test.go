@@ -116,7 +116,7 @@ func TestNodeThatCannotBeCalledIsNotReady(t *testing.T) {
 
 // The first node is dead and has no replicas, so it gets no pulses, and there is no control leader to call it.
 func TestFirstNodeGetsBackItsLoneDiskWithNoControlLeader(t *testing.T) {
-	sim.Seeds(t, 4, func(seed uint64) sim.Result {
+	sim.Seeds(t, 8, func(seed uint64) sim.Result {
 		return simulate(seed, []int{1}, func(r *rig) {
 			first, old := r.Machines[0], r.outgrow(false)
 			r.join()
