@@ -11,16 +11,17 @@ import (
 )
 
 // Heartbeats show only that a node can call. One that cannot be called, as with a wrong address, can take no copy.
-// So the leader calls each node back until that has once worked at its present address.
+// So the leader calls each node back: often until that works, and then a few times in each span of --dead-after.
 const (
 	callBackWidth   = 32
 	callBackTimeout = 5 * time.Second
+	callsPerSpan    = 4
 )
 
 // reach is how the calls to a node have gone.
 type reach struct {
 	addr           string
-	since, triedAt time.Duration // of the first try and the latest
+	since, triedAt time.Duration // of the first try since one worked, and of the latest
 	calling, works bool
 }
 
@@ -33,16 +34,18 @@ func (s *Service) callBack(ctx context.Context, t *cluster.Topology) {
 		seen, heard := s.heard[n.ID]
 		r := s.reaches[n.ID]
 		if n.State == cluster.Removed || !heard || rt.Now()-seen.at > s.deadAfter(t)/2 {
-			if r != nil && !r.works {
-				delete(s.reaches, n.ID) // its next heartbeat begins a new try
-			}
+			delete(s.reaches, n.ID) // its next heartbeat begins a new try
 			continue
 		}
 		if r == nil || r.addr != n.Addr {
 			r = &reach{addr: n.Addr, since: rt.Now()}
 			s.reaches[n.ID] = r
 		}
-		if !r.works && !r.calling && (r.triedAt == 0 || rt.Now()-r.triedAt >= wardenPeriod) {
+		pause := wardenPeriod
+		if r.works {
+			pause = s.deadAfter(t) / callsPerSpan
+		}
+		if !r.calling && (r.triedAt == 0 || rt.Now()-r.triedAt >= pause) {
 			due = append(due, n.ID)
 		}
 	}
@@ -50,7 +53,7 @@ func (s *Service) callBack(ctx context.Context, t *cluster.Topology) {
 	calls := make([]*reach, min(len(due), callBackWidth))
 	for i := range calls {
 		calls[i] = s.reaches[due[i]]
-		if calls[i].triedAt == 0 {
+		if calls[i].triedAt == 0 || calls[i].works {
 			calls[i].since = rt.Now()
 		}
 		calls[i].calling, calls[i].triedAt = true, rt.Now()
