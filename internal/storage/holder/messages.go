@@ -11,7 +11,7 @@ import (
 
 //go:generate go tool msgp -file messages.go -o messages_gen.go -io=false -tests=false -unexported
 //msgp:vartuple chunkRequest pullRequest Question checkRequest checkReply
-//msgp:vartuple findRequest findReply pointsReply ranksReply mergeReply
+//msgp:vartuple findRequest findReply pointsReply ranksReply timesAtReply mergeReply
 //msgp:replace space.Use with:uint8
 //msgp:replace cluster.NodeID with:uint32
 //msgp:replace cluster.GroupID with:uint32
@@ -26,6 +26,7 @@ var (
 	findMethod    = rpc.NewMethod[findRequest, findReply]("holder.Find")
 	pointsMethod  = rpc.NewMethod[findRequest, pointsReply]("holder.Points")
 	ranksMethod   = rpc.NewMethod[findRequest, ranksReply]("holder.Ranks")
+	timesAtMethod = rpc.NewMethod[findRequest, timesAtReply]("holder.TimesAt") // needs cluster.Release5
 	timesMethod   = rpc.NewMethod[findRequest, manifest.TimeSet]("holder.Times")
 	mergeMethod   = rpc.NewMethod[manifest.Merge, mergeReply]("holder.Merge")
 )
@@ -62,5 +63,7 @@ type findReply struct{ Hits []manifest.Hit }
 type pointsReply struct{ Runs []manifest.Points }
 
 type ranksReply struct{ Ranks [][]int }
+
+type timesAtReply struct{ Times [][]int64 }
 
 type mergeReply struct{ Files []manifest.Built }

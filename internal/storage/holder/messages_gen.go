@@ -801,3 +801,82 @@ func (z *ranksReply) Msgsize() (s int) {
 	}
 	return
 }
+
+// MarshalMsg implements msgp.Marshaler
+func (z *timesAtReply) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 1
+	o = append(o, 0x91)
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Times)))
+	for za0001 := range z.Times {
+		o = msgp.AppendArrayHeader(o, uint32(len(z.Times[za0001])))
+		for za0002 := range z.Times[za0001] {
+			o = msgp.AppendInt64(o, z.Times[za0001][za0002])
+		}
+	}
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *timesAtReply) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		var zb0002 uint32
+		zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Times")
+			return
+		}
+		if cap(z.Times) >= int(zb0002) {
+			z.Times = (z.Times)[:zb0002]
+		} else {
+			z.Times = make([][]int64, zb0002)
+		}
+		for za0001 := range z.Times {
+			var zb0003 uint32
+			zb0003, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Times", za0001)
+				return
+			}
+			if cap(z.Times[za0001]) >= int(zb0003) {
+				z.Times[za0001] = (z.Times[za0001])[:zb0003]
+			} else {
+				z.Times[za0001] = make([]int64, zb0003)
+			}
+			for za0002 := range z.Times[za0001] {
+				z.Times[za0001][za0002], bts, err = msgp.ReadInt64Bytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Times", za0001, za0002)
+					return
+				}
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		for ; zb0001 > 0; zb0001-- {
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *timesAtReply) Msgsize() (s int) {
+	s = 1 + msgp.ArrayHeaderSize
+	for za0001 := range z.Times {
+		s += msgp.ArrayHeaderSize + (len(z.Times[za0001]) * (msgp.Int64Size))
+	}
+	return
+}

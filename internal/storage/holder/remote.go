@@ -2,6 +2,7 @@ package holder
 
 import (
 	"context"
+	"fmt"
 	"iter"
 	"slices"
 
@@ -136,6 +137,32 @@ func (s *Store) serveRanks(ctx context.Context, req *findRequest) (*ranksReply, 
 				return err
 			}
 			reply.Ranks[i] = append(reply.Ranks[i], rank)
+		}
+		return nil
+	})
+}
+
+// TimesAt is the inverse of Ranks: the probes have ranks in place of times, and it returns the times of those points.
+func (s *Store) TimesAt(ctx context.Context, files []cluster.FileRef, probes []manifest.Probe) ([][]int64, error) {
+	times := make([][]int64, len(probes))
+	return times, probe(ctx, s, timesAtMethod, files, probes, func(reply *timesAtReply, origin []int, from, to int) {
+		for i := from; i < to; i++ {
+			times[origin[i]] = reply.Times[i]
+		}
+	})
+}
+
+func (s *Store) serveTimesAt(ctx context.Context, req *findRequest) (*timesAtReply, error) {
+	reply := &timesAtReply{Times: make([][]int64, len(req.Probes))}
+	return reply, s.eachRun(ctx, req, func(i int, run *slice.Run) (err error) {
+		var values []float64
+		for _, rank := range req.Probes[i].Times {
+			if rank < 0 || rank >= int64(run.Len()) {
+				return fmt.Errorf("series %d has no point of rank %d in a run of %d", run.ID(), rank, run.Len())
+			}
+			if reply.Times[i], values, err = run.AppendPoints(reply.Times[i], values, int(rank), int(rank)+1); err != nil {
+				return err
+			}
 		}
 		return nil
 	})

@@ -134,6 +134,7 @@ func Open(cfg Config) (*Store, error) {
 	checkMethod.Handle(cfg.Net, s.serveCheck)
 	findMethod.Handle(cfg.Net, s.serveFind)
 	ranksMethod.Handle(cfg.Net, s.serveRanks)
+	timesAtMethod.Handle(cfg.Net, s.serveTimesAt)
 	pointsMethod.Handle(cfg.Net, s.servePoints)
 	timesMethod.Handle(cfg.Net, s.serveTimes)
 	mergeMethod.Handle(cfg.Net, s.serveMerge)

@@ -43,12 +43,12 @@ func (s *Service) ReadOnCore(ctx context.Context, group cluster.GroupID, index u
 	paced.Pause = s.pauses(ctx, offCore)
 	reading, unsealing, err := r.state.Read(index, &paced)
 	if err == nil && reading.KeptSealed {
-		err = unsealing.Hide(reading, probesPerCall, func(files []cluster.FileRef, probes []manifest.Probe) (ranks [][]int, err error) {
+		err = unsealing.Hide(reading, probesPerCall, func(files []cluster.FileRef, probes []manifest.Probe) (times [][]int64, err error) {
 			err = offCore(ctx, func() (err error) {
-				ranks, err = s.Store.Ranks(ctx, files, probes)
+				times, err = s.Store.TimesAt(ctx, files, probes)
 				return err
 			})
-			return ranks, err
+			return times, err
 		})
 	}
 	if err != nil || len(unsealing.Probes) == 0 {

@@ -11,16 +11,15 @@ import (
 	"github.com/shardline/shardline/internal/storage/head"
 )
 
-func ranksIn(run func(cluster.FileID, uint32) manifest.Points) Ranker {
-	return func(files []cluster.FileRef, probes []manifest.Probe) ([][]int, error) {
-		ranks := make([][]int, len(probes))
+func timesIn(run func(cluster.FileID, uint32) manifest.Points) TimeFinder {
+	return func(files []cluster.FileRef, probes []manifest.Probe) ([][]int64, error) {
+		times := make([][]int64, len(probes))
 		for i, p := range probes {
-			for _, t := range p.Times {
-				rank, _ := slices.BinarySearch(run(files[p.File].ID, p.Series).T, t)
-				ranks[i] = append(ranks[i], rank)
+			for _, rank := range p.Times {
+				times[i] = append(times[i], run(files[p.File].ID, p.Series).T[rank])
 			}
 		}
-		return ranks, nil
+		return times, nil
 	}
 }
 
@@ -47,17 +46,24 @@ func TestAKeptRunShowsExactlyItsVisiblePoints(t *testing.T) {
 		if !u.keep(0, 0, Run{new(cluster.FileRef), times[0], times[n-1], int64(n)}, visible, 16) {
 			t.Fatalf("a run of %d points with the edges %v was not kept", n, edges)
 		}
-		err := u.Hide(reading, 1, ranksIn(func(cluster.FileID, uint32) manifest.Points { return points }))
+		err := u.Hide(reading, 1, timesIn(func(cluster.FileID, uint32) manifest.Points { return points }))
 		if got, _ := head.AppendColumns(nil, nil, around(points, reading.Views[0].Hidden)); err != nil || !slices.Equal(got, want) {
 			t.Fatalf("got %v and %v, want %v", got, err, want)
 		}
 	}
 }
 
-func TestAShortRunIsFetchedRatherThanSearched(t *testing.T) {
+func TestAShortRunIsFetched(t *testing.T) {
 	visible := append(slices.Repeat([]bool{true}, 36), make([]bool, 8)...)
 	if new(Unsealing).keep(0, 0, Run{new(cluster.FileRef), 0, 43, 44}, visible, pointsPerEdge) {
 		t.Error("a run of 44 points was kept")
+	}
+}
+
+func TestAFewMinutesOfReadingsAreKept(t *testing.T) {
+	visible := append(slices.Repeat([]bool{true}, 120), false)
+	if !new(Unsealing).keep(0, 0, Run{new(cluster.FileRef), 0, 120, 121}, visible, pointsPerEdge) {
+		t.Error("a run of 121 points, of which one came later, is fetched")
 	}
 }
 
@@ -66,7 +72,7 @@ func (w *world) checkKept(index uint64, sel Selection) {
 	sel.Room, sel.KeepSealed, sel.perEdge = nil, true, 16
 	reading, unsealing, err := w.s.Read(index, &sel)
 	if err == nil {
-		err = unsealing.Hide(reading, 2, ranksIn(w.run))
+		err = unsealing.Hide(reading, 2, timesIn(w.run))
 	}
 	if err != nil {
 		w.t.Fatal(err)
