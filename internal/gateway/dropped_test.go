@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/shardline/shardline/internal/format/manifest"
 	"github.com/shardline/shardline/internal/model/chart"
 	"github.com/shardline/shardline/internal/model/cluster"
 	"github.com/shardline/shardline/internal/storage/home"
@@ -44,6 +45,26 @@ func TestAnAggregateMissesNoSeriesWhosePlanWasDropped(t *testing.T) {
 				w.Failf("%v", err)
 			} else if len(answer.Rows) != len(w.stored) {
 				w.Failf("got %d rows, want %d", len(answer.Rows), len(w.stored))
+			}
+		})
+	})
+}
+
+func TestASealDoesNotGetAFoldRefused(t *testing.T) {
+	w := newWorld(1, 3, 1)
+	w.addLate(8, 1, 10, func(int) bool { return false })
+	for _, s := range w.stored { // the holes stand in for whatever makes the kept runs dear
+		s.kept, s.view = new(s.view), home.View{ID: s.view.ID, Series: s.view.Series, T: s.t, V: s.v}
+		for i := range int64(300_000) {
+			s.kept.Hidden = append(s.kept.Hidden, manifest.Hole{File: s.kept.Runs[0].File.ID, First: 1<<33 + i, Last: 1<<33 + i})
+		}
+	}
+	w.run(t, func() {
+		req := &chart.AggregateRequest{Scope: request("a", 0).Scope, Aggregation: chart.Aggregation{Functions: chart.SetOf(chart.Sum)}, Grouped: true}
+		req.Snapshot = encodeToken(w.topo.ClusterID, w.cut)
+		w.nodes[0].do(func() {
+			if _, err := w.nodes[0].gateway.Aggregate(context.Background(), req); err != nil {
+				w.Failf("%v", err)
 			}
 		})
 	})

@@ -166,12 +166,17 @@ func (x *exporter) step(ctx context.Context, f func(context.Context) error) erro
 }
 
 // allowLonger reports whether to repeat a listing of a begun export that has timed out behind others. Each try gets
-// twice the time, as it starts at the back of the nodes' queues, up to the longest timeout.
+// twice the time, as it starts at the back of the nodes' queues. Past the longest timeout, it goes on only while it meets
+// nothing but those queues.
 func (x *exporter) allowLonger(ctx context.Context) bool {
 	x.q.permit.Release()
 	had := max(x.q.timeout(), x.longer)
-	x.longer = min(2*had, chart.MaxTimeout)
-	return ctx.Err() == nil && had < chart.MaxTimeout
+	if had < chart.MaxTimeout {
+		x.longer = min(2*had, chart.MaxTimeout)
+		return ctx.Err() == nil
+	}
+	x.longer = 2 * had
+	return ctx.Err() == nil && x.q.nodes.LastFailure == nil
 }
 
 // groupsAnswer reports whether every group has a replica that is not silent. The nodes do not report their queues of

@@ -6,21 +6,21 @@ import (
 	"testing"
 	"time"
 
-	"github.com/shardline/shardline/internal/base/knownbug"
 	"github.com/shardline/shardline/internal/model/chart"
+	"github.com/shardline/shardline/internal/model/cluster"
 	"github.com/shardline/shardline/internal/model/series"
 )
 
 // exportHeldUp exports more series than one listing has. From the first listing's last series on, the nodes answer pings
-// but finish no listing for so long, as when look-ups fill their queues.
-func exportHeldUp(t *testing.T, wait time.Duration) (missing int, err error) {
+// but are held up for so long.
+func exportHeldUp(t *testing.T, wait time.Duration, how func(n *testNode, held bool)) (missing int, err error) {
 	w := newWorld(1, 3, 2)
 	names, _ := exportSizes(w.nodes[0].gateway.cfg.MemoryBytes)
 	missing = names + 10
 	w.addWalks("a", missing, 0, 1, 1)
 	holdUp := func(held bool) {
 		for _, n := range w.nodes {
-			n.behind = held
+			how(n, held)
 		}
 	}
 	w.run(t, func() {
@@ -41,16 +41,30 @@ func exportHeldUp(t *testing.T, wait time.Duration) (missing int, err error) {
 	return missing, err
 }
 
+func cannotRead(n *testNode, held bool) { n.behind = held }
+
 func TestABegunExportOutwaitsAQueueOfListings(t *testing.T) {
-	if missing, err := exportHeldUp(t, 12*time.Second); err != nil || missing != 0 {
+	if missing, err := exportHeldUp(t, 12*time.Second, cannotRead); err != nil || missing != 0 {
 		t.Errorf("%d series are missing: %v", missing, err)
 	}
 }
 
 func TestABegunExportOutwaitsAnyQueue(t *testing.T) {
-	missing, err := exportHeldUp(t, 10*time.Minute)
-	if err == nil && missing > 0 {
-		t.Fatalf("%d series are missing, with no error", missing)
+	missing, err := exportHeldUp(t, 10*time.Minute, func(n *testNode, held bool) {
+		if n.listWait = 0; held {
+			n.listWait = 100 * time.Second
+		}
+		if held && n.id == 3 {
+			n.process.Kill()
+		}
+	})
+	if err != nil || missing != 0 {
+		t.Errorf("%d series are missing: %v", missing, err)
 	}
-	knownbug.Expect(t, "k28_export_beside_lookups", err)
+}
+
+func TestABegunExportEndsIfNoReplicaCanRead(t *testing.T) {
+	if missing, err := exportHeldUp(t, 10*time.Minute, cannotRead); !cluster.Is(err, cluster.Unavailable) {
+		t.Errorf("%d series are missing: %v", missing, err)
+	}
 }

@@ -40,7 +40,12 @@ func (q *query) fold(ctx context.Context, plan *fold.Plan) (*fold.Answer, error)
 		return nil, err
 	}
 	f := &folding{q: q, plan: plan, collector: fold.NewCollector(plan)}
+	f.keepSealed = q.scope.Snapshot != "" && q.topo.Has(cluster.Release5)
 	cost, values, err := f.quote(ctx)
+	if f.keepSealed && cluster.Is(err, cluster.OverBudget) && cluster.AsError(err).NeededBytes > 0 { // a seal must not get a token refused
+		f.keepSealed, f.homes = false, nil
+		cost, values, err = f.quote(ctx)
+	}
 	if cluster.Is(err, cluster.OverBudget) {
 		q.learn()
 	}

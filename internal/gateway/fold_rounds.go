@@ -16,12 +16,13 @@ const quoteWork = 50 * resolveWork
 
 // folding is the three rounds of a fold, which wire.FoldMethod describes.
 type folding struct {
-	q         *query
-	plan      *fold.Plan
-	homes     []*foldHome
-	collector *fold.Collector
-	allowance int64
-	received  int64 // bytes of sheets and ends
+	q          *query
+	plan       *fold.Plan
+	homes      []*foldHome
+	collector  *fold.Collector
+	keepSealed bool // see wire.FoldRequest
+	allowance  int64
+	received   int64 // bytes of sheets and ends
 }
 
 // foldHome is a home group's part.
@@ -44,6 +45,7 @@ type foldRound struct {
 func (r *foldRound) request(tasks []int32) (string, []byte) {
 	q := r.q
 	req := &wire.FoldRequest{Ticket: q.ticket(), Spec: wire.FoldSpecOf(r.plan.Spec), Start: q.spec.Start, End: q.spec.End, Allowance: r.allowance}
+	req.Timeout, req.KeepSealed = q.timeout(), r.keepSealed
 	for _, task := range tasks {
 		r.ask(req, task)
 	}

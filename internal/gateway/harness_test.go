@@ -75,6 +75,7 @@ type testNode struct {
 	disk     *testDisk     // may be nil
 	headCost time.Duration // CPU time for each series whose head is sampled
 	scanTime time.Duration // of each group, beyond the world's
+	listWait time.Duration // that each listing spends in a queue
 	unsealed bool          // it has yet to apply the seal that stored.kept comes of
 }
 
@@ -213,6 +214,15 @@ func (n *testNode) Labels(group cluster.GroupID, _ uint64, _ int) (hashes []uint
 func (n *testNode) ReadOnCore(ctx context.Context, group cluster.GroupID, index uint64, sel *home.Selection,
 	offCore func(context.Context, func() error) error,
 ) (*home.Reading, error) {
+	if sel.NamesOnly && n.listWait > 0 {
+		_ = offCore(ctx, func() error {
+			_ = n.process.Wait(ctx, nil, n.listWait)
+			return ctx.Err()
+		})
+	}
+	if len(sel.Selectors) == 0 {
+		return n.Read(ctx, group, index, sel)
+	}
 	if err := n.scan(ctx, offCore); err != nil {
 		return nil, err
 	}

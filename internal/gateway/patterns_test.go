@@ -58,3 +58,40 @@ func TestSlowPatternsAreRefusedUpFront(t *testing.T) {
 	})
 	knownbug.Expect(t, "many_patterns_get_unavailable", broken)
 }
+
+func TestManySlowSelectorsWithoutPatternsAreRefused(t *testing.T) {
+	w := newWorld(1, 3, 1)
+	w.scanTime = time.Minute
+	req := request(`{id="0"}`, 100)
+	for i := range 100 {
+		req.Selectors = append(req.Selectors, fmt.Sprintf(`{id!="%d"}`, i))
+	}
+	w.run(t, func() {
+		if _, _, err := w.nodes[0].chart(req); !cluster.Is(err, cluster.OverBudget) {
+			w.Failf("got %v", err)
+		}
+	})
+}
+
+// A fold matches twice, for its quote and for its work.
+func TestAFoldsSlowPatternsAreAnsweredOrRefused(t *testing.T) {
+	for _, groups := range []int{1, 12} {
+		for scan := 400 * time.Millisecond; scan < 7*time.Second; scan += 700 * time.Millisecond {
+			w := newWorld(1, 3, groups)
+			w.addWalks("a", 40, 0, 1, 10)
+			w.scanTime = scan
+			w.run(t, func() {
+				req := &chart.AggregateRequest{Scope: request(`{__name__=~"(.?){9}a"}`, 0).Scope, Aggregation: chart.Aggregation{Functions: chart.SetOf(chart.Sum)}}
+				req.Grouped = true
+				w.nodes[0].do(func() {
+					_, err := w.nodes[0].gateway.Aggregate(context.Background(), req)
+					mustFit := groups == 1 && scan < 2400*time.Millisecond || scan < 500*time.Millisecond
+					refused := cluster.Is(err, cluster.OverBudget) && strings.Contains(err.Error(), "regular expressions")
+					if err != nil && (mustFit || !refused) {
+						w.Failf("%d groups of %v: got %v", groups, scan, err)
+					}
+				})
+			})
+		}
+	}
+}

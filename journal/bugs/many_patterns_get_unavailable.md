@@ -15,6 +15,8 @@ Covers: many_patterns_get_unavailable
 
 **Cost.** A look at the clock every 2 ms for a request with patterns. One that would have ended in the last 2% of its timeout is refused.
 
-**Still open.** The refusal often comes only just before the timeout, not up front: `TestSlowPatternsAreRefusedUpFront`. Folds, and thousands of `!=` selectors that match nothing, are not timed and still end as `unavailable`.
+**A second fix.** Folds are timed too, and so are 16 or more selectors with `!=`. A fold matches twice, so its quote is refused once the second time could not end within the timeout. `TestAFoldsSlowPatternsAreAnsweredOrRefused` and `TestManySlowSelectorsWithoutPatternsAreRefused` fail under their mutants.
+
+**Still open.** The refusal often comes only just before the timeout, not up front: `TestSlowPatternsAreRefusedUpFront`. A pattern's cost depends on the names that it meets, so judging a group by its first names would refuse requests that can be answered.
 
 **What went wrong.** The first refusal did not last: it went by the groups that were left, so the call's last groups were scanned after all.

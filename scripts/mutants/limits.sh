@@ -16,6 +16,6 @@ mutant bulk-shared-views api/arrowio/reader.go 'if r.spelt > MaxBatchBytes {' 'i
 mutant selectors-turn api/turns.go 'if !weighty || ' 'if true || ' ./internal/api -run LargeParses
 mutant remote-turn api/remote.go 'turns.begin()' '' ./internal/api -run LargeParses
 mutant seal-leaderless api/seal.go 'if s.Leaderless != nil {' 'if false {' ./internal/api -run HasNoMajority
-mutant export-outwaits gateway/export.go 'return ctx.Err() == nil && had < chart.MaxTimeout' 'return false' ./internal/gateway -run Outwaits
+mutant export-outwaits gateway/export.go 'if had < chart.MaxTimeout {' 'if false {' ./internal/gateway -run Outwaits
 mutant long-lookup net/socket/headers.go '3<<20 + 64<<10' '1 << 20' ./internal/net/socket -run EscapedSelectors
 mutant segment-descriptor replication/raftlog/log.go ' && !errors.Is(err, errNoDescriptor)' ' && !errors.Is(err, nil)' ./internal/replication/raftlog -run NoDescriptor

@@ -1,6 +1,8 @@
 package wire
 
 import (
+	"time"
+
 	"github.com/cespare/xxhash/v2"
 
 	"github.com/shardline/shardline/internal/format/manifest"
@@ -29,6 +31,9 @@ type FoldRequest struct {
 	Selectors  []string
 	Homes      []FoldAsk
 	Batches    []Batch
+	// Timeout and KeepSealed are as in a ResolveRequest.
+	Timeout    time.Duration
+	KeepSealed bool
 }
 
 // FoldSpec is a fold.Spec.

@@ -284,8 +284,8 @@ func (z *FoldAsk) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *FoldRequest) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 9
-	o = append(o, 0x99)
+	// array header, size 11
+	o = append(o, 0x9b)
 	o, err = z.Ticket.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Ticket")
@@ -320,6 +320,8 @@ func (z *FoldRequest) MarshalMsg(b []byte) (o []byte, err error) {
 			return
 		}
 	}
+	o = msgp.AppendDuration(o, z.Timeout)
+	o = msgp.AppendBool(o, z.KeepSealed)
 	return
 }
 
@@ -443,6 +445,22 @@ func (z *FoldRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.Timeout, bts, err = msgp.ReadDurationBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Timeout")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.KeepSealed, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "KeepSealed")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -469,6 +487,7 @@ func (z *FoldRequest) Msgsize() (s int) {
 	for za0003 := range z.Batches {
 		s += z.Batches[za0003].Msgsize()
 	}
+	s += msgp.DurationSize + msgp.BoolSize
 	return
 }
 

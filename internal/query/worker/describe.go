@@ -2,7 +2,6 @@ package worker
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"slices"
 	"sync"
@@ -42,15 +41,12 @@ func (w *Worker) serveResolve(ctx context.Context, data []byte) (*wire.Reply, er
 	if of := d.spec.Aggregation; of != nil {
 		sel.MaxSeries, sel.OnlyLast = wire.MaxAggregateSeries, of.Single() && of.Functions == chart.SetOf(chart.Last)
 	}
-	if req.All {
-		sel.Selectors = []selector.Selector{{}}
+	var err error
+	if sel.Selectors, err = parseSelectors(req.Selectors); err != nil {
+		return nil, fmt.Errorf("decode %s: %w", wire.ResolveMethod, err)
 	}
-	for _, text := range req.Selectors {
-		selector, err := selector.Parse(text)
-		if err != nil {
-			return nil, fmt.Errorf("decode %s: %w", wire.ResolveMethod, err)
-		}
-		sel.Selectors = append(sel.Selectors, selector)
+	if req.All {
+		sel.Selectors = slices.Insert(sel.Selectors, 0, selector.Selector{})
 	}
 	turn := w.turnOf(req.Ticket)
 	patience, cancel := w.rt.WithTimeout(ctx, catchUpTime)
@@ -67,8 +63,8 @@ func (w *Worker) serveResolve(ctx context.Context, data []byte) (*wire.Reply, er
 	} else {
 		sel.Room = &d.room
 	}
-	widest, matching := min(width, len(results)), newMatching(turn, &req, sel.Selectors, width*max(1, len(w.cfg.Topology().Nodes)))
-	err := sched.Each(w.rt, len(req.Groups), width, func(i int) (err error) {
+	widest, matching := min(width, len(results)), w.newMatching(turn, sel.Selectors, req.Timeout, len(req.Groups), width)
+	err = sched.Each(w.rt, len(req.Groups), width, func(i int) (err error) {
 		if results[i].Err != nil {
 			return nil
 		}
@@ -82,9 +78,8 @@ func (w *Worker) serveResolve(ctx context.Context, data []byte) (*wire.Reply, er
 		d.replicas, d.carryLate = w.cfg.Topology().Group(ask.Group).Replicas, ask.CarryLate
 		return core.run(ctx, func() error {
 			reading, err := matching.read(ctx, w.cfg.Home, ask, &sel, &core)
-			_, slow := errors.AsType[*slowSelectors](err)
 			switch {
-			case !slow && cluster.Is(err, cluster.OverBudget):
+			case tooManyMatches(err):
 				results[i].Err = cluster.AsError(wire.TooManySeries(sel.MaxSeries))
 			case err != nil:
 				results[i].Err = cluster.AsError(err)

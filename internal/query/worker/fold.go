@@ -15,6 +15,7 @@ import (
 	"github.com/shardline/shardline/internal/format/slice"
 	"github.com/shardline/shardline/internal/model/chart"
 	"github.com/shardline/shardline/internal/model/cluster"
+	"github.com/shardline/shardline/internal/model/selector"
 	"github.com/shardline/shardline/internal/query/wire"
 	"github.com/shardline/shardline/internal/sampling/fold"
 	"github.com/shardline/shardline/internal/sampling/sample"
@@ -24,11 +25,13 @@ import (
 // foldCall is one wire.FoldRequest at a worker.
 type foldCall struct {
 	wire.FoldRequest
-	worker *Worker
-	plan   *fold.Plan
-	spec   stitch.Spec // asks for what the plan needs of stored summaries
-	turn   *turn
-	bytes  atomic.Int64 // of its finished sheets, or of its quotes
+	worker    *Worker
+	plan      *fold.Plan
+	spec      stitch.Spec // asks for what the plan needs of stored summaries
+	turn      *turn
+	selectors []selector.Selector
+	matching  *matching
+	bytes     atomic.Int64 // of its finished sheets, or of its quotes
 }
 
 // serveFold answers each home group or batch by itself, on as many cores as are free.
@@ -37,6 +40,9 @@ func (w *Worker) serveFold(ctx context.Context, data []byte) (*wire.Reply, error
 	_, err := call.UnmarshalMsg(data)
 	if err == nil {
 		call.plan, err = call.Spec.Plan()
+	}
+	if err == nil {
+		call.selectors, err = parseSelectors(call.Selectors)
 	}
 	if err != nil {
 		return nil, fmt.Errorf("decode %s: %w", wire.FoldMethod, err)
@@ -48,6 +54,8 @@ func (w *Worker) serveFold(ctx context.Context, data []byte) (*wire.Reply, error
 	if w.cfg.Store.Cold() { // most will be waiting for the disk
 		width = min(len(results), w.cfg.Tasks/2)
 	}
+	call.matching = w.newMatching(call.turn, call.selectors, call.Timeout, len(call.Homes), min(width, w.cfg.Cores))
+	call.matching.scans, call.matching.again = 2, call.Quote
 	_ = sched.Each(w.rt, len(results), width, func(i int) (err error) { // each fails alone
 		task := &foldTask{foldCall: call, ctx: ctx, core: core{turn: call.turn, late: time.Duration(i)}}
 		if i < len(call.Homes) {

@@ -6,8 +6,6 @@ import (
 
 	"github.com/shardline/shardline/internal/base/sched"
 	"github.com/shardline/shardline/internal/model/chart"
-	"github.com/shardline/shardline/internal/model/cluster"
-	"github.com/shardline/shardline/internal/model/selector"
 	"github.com/shardline/shardline/internal/model/series"
 	"github.com/shardline/shardline/internal/query/wire"
 	"github.com/shardline/shardline/internal/sampling/fold"
@@ -24,7 +22,7 @@ type homeFold struct {
 	stored  storedRuns
 	ends    endPicker
 
-	read       func(*home.Selection) (*home.Reading, error)
+	at         wire.GroupAsk
 	members    []member
 	operandIDs map[series.Series]uint32
 	views      map[uint32]*home.View // by ID, of the members at hand
@@ -37,14 +35,9 @@ type homeFold struct {
 }
 
 func (t *foldTask) answerHome(ask *wire.FoldAsk) ([]byte, error) {
-	w, h := t.worker, &homeFold{foldTask: t, batches: batcher{plan: t.plan}}
-	sel := home.Selection{First: t.spec.Start, Last: t.spec.Last(), Exact: ask.Exact, Layout: ask.Layout, MaxSeries: wire.MaxAggregateSeries}
-	for _, text := range t.Selectors {
-		selector, err := selector.Parse(text)
-		if err != nil {
-			return nil, err
-		}
-		sel.Selectors = append(sel.Selectors, selector)
+	w, h := t.worker, &homeFold{foldTask: t, at: wire.GroupAsk{Group: ask.Group, Index: ask.Index}, batches: batcher{plan: t.plan}}
+	sel := home.Selection{
+		Selectors: t.selectors, First: t.spec.Start, Last: t.spec.Last(), Exact: ask.Exact, Layout: ask.Layout, MaxSeries: wire.MaxAggregateSeries,
 	}
 	if t.plan.Stored() {
 		h.stored.begin(&t.spec, w.cfg.Sides)
@@ -55,9 +48,6 @@ func (t *foldTask) answerHome(ask *wire.FoldAsk) ([]byte, error) {
 		return nil, err
 	}
 	err := t.run(func() error {
-		h.read = func(sel *home.Selection) (*home.Reading, error) {
-			return w.cfg.Home.ReadOnCore(t.ctx, ask.Group, ask.Index, sel, t.core.without)
-		}
 		if err := h.list(sel); err != nil {
 			return err
 		}
@@ -97,8 +87,8 @@ func (h *homeFold) list(sel home.Selection) error {
 			h.members = append(h.members, member{id, at, s.Device})
 		}
 	}
-	reading, err := h.read(&sel)
-	if cluster.Is(err, cluster.OverBudget) {
+	reading, err := h.matching.read(h.ctx, h.worker.cfg.Home, &h.at, &sel, &h.core)
+	if tooManyMatches(err) {
 		return wire.TooManySeries(sel.MaxSeries)
 	}
 	if err == nil {
@@ -113,7 +103,7 @@ const viewsAtOnce = 128
 
 // readViews replaces the views with those of some members and their operands.
 func (h *homeFold) readViews(members []member) error {
-	sel := home.Selection{IDs: h.ids[:0], First: h.spec.Start, Last: h.spec.Last(), Layout: h.quote.Layout, Room: &h.room}
+	sel := home.Selection{IDs: h.ids[:0], First: h.spec.Start, Last: h.spec.Last(), Layout: h.quote.Layout, KeepSealed: h.KeepSealed, Room: &h.room}
 	sel.OnlyLast = h.plan.Stored() && h.plan.Single() && h.plan.Functions == chart.SetOf(chart.Last)
 	for _, m := range members {
 		sel.IDs = append(sel.IDs, m.id)
@@ -124,7 +114,7 @@ func (h *homeFold) readViews(members []member) error {
 		}
 	}
 	h.ids = sel.IDs
-	reading, err := h.read(&sel)
+	reading, err := h.worker.cfg.Home.ReadOnCore(h.ctx, h.at.Group, h.at.Index, &sel, h.core.without)
 	clear(h.views)
 	for i := 0; err == nil && i < len(reading.Views); i++ {
 		h.views[reading.Views[i].ID] = &reading.Views[i]

@@ -2,6 +2,7 @@ package worker
 
 import (
 	"context"
+	"errors"
 	"slices"
 	"sync"
 	"time"
@@ -16,12 +17,15 @@ import (
 // longestStretch is the most that counts of a scan's time between two pauses. More means that the node stood still.
 const longestStretch = 250 * time.Millisecond
 
-// matching times a call's patterns. What they cost depends on the names that they meet, so no price can be set
+// matching times a call's selectors. What they cost depends on the names that they meet, so no price can be set
 // beforehand. They are refused as soon as it is plain that they would outlast the query, and are the reason.
 type matching struct {
 	turn    *turn
 	timeout time.Duration // zero if the call is not to be refused
-	width   int           // how many groups could be scanned at once, if all other nodes took some over
+	cores   int           // of this call
+	nodes   int           // that could take some groups over
+	scans   int           // how often the query matches each group
+	again   bool          // one of those times is still to come
 
 	mu       sync.Mutex
 	spent    time.Duration // on a core
@@ -31,12 +35,42 @@ type matching struct {
 	left     int // groups that have not begun
 }
 
-func newMatching(t *turn, req *wire.ResolveRequest, selectors []selector.Selector, width int) *matching {
-	m := &matching{turn: t, width: width, left: len(req.Groups)}
-	if slices.ContainsFunc(selectors, selector.Selector.HasPattern) {
-		m.timeout = req.Timeout
+func parseSelectors(texts []string) ([]selector.Selector, error) {
+	selectors := make([]selector.Selector, len(texts))
+	for i, text := range texts {
+		var err error
+		if selectors[i], err = selector.Parse(text); err != nil {
+			return nil, err
+		}
+	}
+	return selectors, nil
+}
+
+// newMatching is for a call that reads some groups, on so many cores.
+func (w *Worker) newMatching(t *turn, selectors []selector.Selector, timeout time.Duration, groups, cores int) *matching {
+	m := &matching{turn: t, cores: max(1, cores), nodes: max(1, len(w.cfg.Topology().Nodes)), scans: 1, left: groups}
+	if mayBeSlow(selectors) {
+		m.timeout = timeout
 	}
 	return m
+}
+
+// mayBeSlow reports whether there is a pattern, or many selectors that the index cannot answer by itself.
+func mayBeSlow(selectors []selector.Selector) bool {
+	const many = 16
+	tried := 0
+	for _, sel := range selectors {
+		if slices.ContainsFunc(sel, func(m selector.Matcher) bool { return m.OneOf == nil }) {
+			tried++
+		}
+	}
+	return tried >= many || slices.ContainsFunc(selectors, selector.Selector.HasPattern)
+}
+
+// tooManyMatches reports whether a read has passed its MaxSeries.
+func tooManyMatches(err error) bool {
+	_, slow := errors.AsType[*slowSelectors](err)
+	return !slow && cluster.Is(err, cluster.OverBudget)
 }
 
 // read reads a group on a core that the caller holds.
@@ -77,8 +111,12 @@ func (m *matching) note(change func()) error {
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	change()
-	hopeless := m.done >= 2 && m.spent > m.timeout/8 && m.quickest*time.Duration(m.left)/time.Duration(m.width) > m.timeout
-	outOfTime := m.spent > m.timeout/2 && m.turn.rt.Now()-m.turn.born > m.timeout-m.timeout/50
+	hopeless := m.done >= 2 && m.spent > m.timeout/8 && m.quickest*time.Duration(m.left)/time.Duration(m.cores*m.nodes) > m.timeout
+	end := m.turn.rt.Now() - m.turn.born
+	if m.again {
+		end += m.spent / time.Duration(m.cores)
+	}
+	outOfTime := m.spent*time.Duration(m.scans) > m.timeout/2 && end > m.timeout-m.timeout/50
 	if m.refused = m.refused || hopeless || outOfTime; !m.refused {
 		return nil
 	}
@@ -91,6 +129,6 @@ type slowSelectors struct{ timeout time.Duration }
 func (s *slowSelectors) Error() string { return s.Unwrap().Error() }
 
 func (s *slowSelectors) Unwrap() error {
-	return cluster.Errorf(cluster.OverBudget, "the selectors' regular expressions take longer to match than the timeout of %v; "+
-		"use fewer or simpler ones, add a matcher with =, or raise the timeout, up to %v", s.timeout, chart.MaxTimeout)
+	return cluster.Errorf(cluster.OverBudget, "the selectors take longer to match than the timeout of %v; "+
+		"use fewer of them or simpler regular expressions, add a matcher with =, or raise the timeout, up to %v", s.timeout, chart.MaxTimeout)
 }

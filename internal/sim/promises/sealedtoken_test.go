@@ -72,6 +72,7 @@ func tokenAcrossASeal(t *testing.T, nodes int, mingled int64) error {
 			want, token, err := r.chart(m, req)
 			r.Must(err)
 			req.Snapshot = token
+			wantFolds := foldsOf(r, m, req.Scope)
 			write(earlier+1, earlier+2*mingled, 2)
 			write(1001, 2*count, count/2)
 			write(2*count, 2*count+100, 1)
@@ -81,6 +82,9 @@ func tokenAcrossASeal(t *testing.T, nodes int, mingled int64) error {
 			r.Must(err)
 			if !reflect.DeepEqual(got, want) {
 				r.World.Failf("got\n%v, want\n%v", got, want)
+			}
+			if got := foldsOf(r, m, req.Scope); !reflect.DeepEqual(got, wantFolds) {
+				r.World.Failf("got\n%v, want\n%v", got, wantFolds)
 			}
 			if moved := r.Network.Replied - before; moved > 4*count {
 				excess.Store(int64(moved))
@@ -99,7 +103,26 @@ func tokenAcrossASeal(t *testing.T, nodes int, mingled int64) error {
 		})
 	})
 	if moved := excess.Load(); moved > 0 {
-		return fmt.Errorf("a chart of 50 points moved %d bytes", moved)
+		return fmt.Errorf("a chart of 50 points and two small folds moved %d bytes", moved)
 	}
 	return nil
+}
+
+// foldsOf returns the windows of two grouped aggregates, of which one takes each series' points in order.
+func foldsOf(r *rig, m *sim.Machine, scope chart.Scope) (windows []chart.Window) {
+	for _, functions := range []chart.Functions{chart.SetOf(chart.Count, chart.Sum, chart.Last), chart.SetOf(chart.TimeWeightedMean)} {
+		r.Must(r.on(m, time.Minute, func(ctx context.Context, n *node.Node) error {
+			answer, err := n.Query.Aggregate(ctx, &chart.AggregateRequest{Scope: scope, Aggregation: chart.Aggregation{Functions: functions}, Grouped: true})
+			if err != nil {
+				return err
+			}
+			defer answer.Release()
+			if len(answer.Rows) != 1 || answer.Rows[0].From == answer.Rows[0].To {
+				return fmt.Errorf("got the rows %v", answer.Rows)
+			}
+			windows = append(windows, answer.At(answer.Functions, int(answer.Rows[0].From)))
+			return nil
+		}))
+	}
+	return windows
 }
