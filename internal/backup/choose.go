@@ -96,6 +96,28 @@ func (a *action) openBackup(ctx context.Context) (_ *archive.Catalogue, release 
 	if err != nil {
 		return nil, nil, notHere(err)
 	}
+	release = a.lease(ctx, limited, id)
+	c, err := a.readBackup(ctx, limited, id)
+	if err != nil {
+		release()
+		return nil, nil, err
+	}
+	return c, release, nil
+}
+
+// lease keeps prunes away from a backup until it is released or ctx ends. limited bounds the wait for the store.
+func (a *action) lease(ctx, limited context.Context, id string) (release func()) {
+	lease, err := archive.TakeLease(limited, a.store, a.Runtime, archive.Use, id)
+	if err != nil { // the store may be read-only
+		a.note("No lease could be stored, so only this cluster's prunes spare the backup meanwhile: %v", err)
+		return a.leaseFromNodes(ctx, id)
+	}
+	a.Runtime.Go(func() { _ = lease.Keep(ctx) })
+	return lease.Release
+}
+
+// readBackup reads a catalogue, and checks that all nodes see it.
+func (a *action) readBackup(ctx, limited context.Context, id string) (*archive.Catalogue, error) {
 	c, err := archive.ReadCatalogue(limited, a.store, id)
 	if archive.IsDamage(err) {
 		err = cluster.Errorf(cluster.BadRequest, "%v", err)
@@ -104,19 +126,10 @@ func (a *action) openBackup(ctx context.Context) (_ *archive.Catalogue, release 
 		err = cluster.Errorf(cluster.BadRequest, "backup %s is from a later release of Shardline", id)
 	}
 	if err != nil {
-		return nil, nil, notHere(err)
+		return nil, notHere(err)
 	}
 	a.ticket.Witness, a.ticket.ClusterID = archive.CatalogueKey(id), c.ClusterID
 	a.update(func(p *backups.Progress, r *backups.Result) { p.Backup, r.Backups = id, append(r.Backups, c.Summary()) })
 	a.note("Backup %s was taken of cluster %s at %s.", id, archive.ClusterName(c.ClusterID), c.Taken.Format(time.RFC3339))
-	if err := a.checkNodes(ctx); err != nil {
-		return nil, nil, err
-	}
-	lease, err := archive.TakeLease(limited, a.store, a.Runtime, archive.Use, id)
-	if err != nil { // the store may be read-only
-		a.note("No lease could be stored, so only this cluster's prunes spare the backup meanwhile: %v", err)
-		return c, a.leaseFromNodes(ctx, id), nil
-	}
-	a.Runtime.Go(func() { _ = lease.Keep(ctx) })
-	return c, lease.Release, nil
+	return c, a.checkNodes(ctx)
 }

@@ -3,7 +3,7 @@
 State: fixed
 Covers: member_that_cannot_be_called
 
-**Found by** a model that tested the second session's code.
+**Found by** the model that tested the core in the second session.
 
 **How it showed.** A member was restarted so that its `--advertise` no longer led to it. It stayed `active`, 8 of 17 groups stayed on two replicas, and `admin remove` of a healthy node waited for it.
 

@@ -3,7 +3,7 @@
 State: fixed
 Covers: sole_seed_never_rejoins
 
-**Found by** the model that tested the operator's tools in the second session.
+**Found by** the model that tested the core in the second session.
 
 **How it showed.** A cluster grew from one node, which was every node's seed. That node's disk was replaced, and it waited for `create` for good.
 

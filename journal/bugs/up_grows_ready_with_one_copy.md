@@ -3,7 +3,7 @@
 State: fixed
 Covers: up_grows_ready_with_one_copy
 
-**Found by** a model that tested the second session's code.
+**Found by** the model that tested the operator's tools in the second session.
 
 **How it showed.** `up --nodes 1`, then `up --nodes 3`. At `ready` the first node was killed and its directory deleted, and the data was gone.
 

@@ -115,6 +115,27 @@ func TestAnotherClustersPruneSparesTheBackupOfAReadOnlyRestore(t *testing.T) {
 	knownbug.Expect(t, "prune_takes_backup_of_readonly_restore", broken)
 }
 
+func TestAPruneSparesTheBackupOfARestoreThatWaitsForANode(t *testing.T) {
+	onThreeNodes(t, func(r *rig) {
+		id, p, m := r.writeAndBackUp(), r.World.Main(), r.Machines[0]
+		r.writeAndBackUp()
+		r.Machines[2].Process.Pause()
+		defer r.Machines[2].Process.Resume()
+		m.Process.Go(func() {
+			req := &backups.Request{Action: backups.Restore, Store: backupPlace, Backup: id, Selectors: []string{anySeries}}
+			_, _ = r.nodes[m.Process].Backups.Do(context.Background(), req, func(backups.Progress) {})
+		})
+		r.Sleep(200 * time.Millisecond)
+		in, err := store.Open(backupPlace, r.backups.Mount(p), p)
+		r.Must(err)
+		stranger := archive.Pruner{Store: in, Runtime: p, Deleted: func([]store.Object, int64) {}}
+		plan, err := stranger.Prune(context.Background(), archive.Policy{Keep: 1})
+		if r.Must(err); len(plan.Dropped) > 0 {
+			r.World.Failf("the prune dropped %s", plan.Dropped[0].ID)
+		}
+	})
+}
+
 // hidingStore never lists the catalogues after one.
 type hidingStore struct {
 	store.Store
