@@ -1,6 +1,10 @@
 package archive
 
 import (
+	"context"
+	"errors"
+	"io"
+	"io/fs"
 	"slices"
 	"strings"
 	"testing"
@@ -34,6 +38,27 @@ func TestAPruneSparesABackupThatEveryListingHides(t *testing.T) {
 		if !s.whole(1, 2) || len(plan.Dropped) != 1 || len(plan.Garbage) == 0 {
 			t.Errorf("with %v hidden, the prune dropped %v and deleted %v", hidden, plan.Dropped, plan.Garbage)
 		}
+	}
+}
+
+// secretive refuses to say that a key is absent, as S3 does to a key that may not list it.
+type secretive struct{ store.Store }
+
+func (s secretive) Get(ctx context.Context, key string) (io.ReadCloser, error) {
+	body, err := s.Store.Get(ctx, key)
+	if errors.Is(err, fs.ErrNotExist) {
+		err = store.ErrDenied
+	}
+	return body, err
+}
+
+func TestAStoreThatDeniesAbsentKeysIsListed(t *testing.T) {
+	s := newShelf(t, 1, 1, 1)
+	s.check(Enrol(t.Context(), secretive{s}, s.backups[2].ID))
+	_, err := s.prune(Policy{Keep: 2})
+	s.check(err)
+	if ids, err := IDs(t.Context(), secretive{s}); err != nil || len(ids) != 2 {
+		t.Errorf("the store has %v: %v", ids, err)
 	}
 }
 

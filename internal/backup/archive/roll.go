@@ -2,6 +2,7 @@ package archive
 
 import (
 	"context"
+	"errors"
 	"slices"
 	"strings"
 
@@ -16,10 +17,13 @@ const (
 	maxRollBytes = 16 << 20
 )
 
+// mayBeAbsent reports whether an error is what S3 gives for an absent key, if that request may not list the bucket.
+func mayBeAbsent(err error) bool { return errors.Is(err, store.ErrDenied) }
+
 // readRoll takes a roll that is missing or damaged for one with fewer names.
 func readRoll(ctx context.Context, in store.Store) ([]string, error) {
 	text, err := readSmall(ctx, in, rollKey, maxRollBytes)
-	if err != nil && !IsDamage(err) {
+	if err != nil && !IsDamage(err) && !mayBeAbsent(err) {
 		return nil, err
 	}
 	return slices.DeleteFunc(strings.Fields(string(text)), func(id string) bool { return !validID.MatchString(id) }), nil
@@ -63,6 +67,7 @@ func listBackups(ctx context.Context, in store.Store) ([]store.Object, error) {
 			}
 			_, err := readSmall(ctx, in, key, 1)
 			switch damage := AsDamage(err); {
+			case mayBeAbsent(err):
 			case err != nil && damage == nil:
 				return nil, err
 			case err == nil || damage.What != isMissing:

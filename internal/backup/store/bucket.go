@@ -203,6 +203,8 @@ func (b *bucket) explain(key string, err error) error {
 		return refusal{lasting, ErrArchived}
 	case answer.StatusCode == http.StatusInsufficientStorage, slices.Contains(fullCodes, answer.Code):
 		return refusal{lasting, ErrFull}
+	case answer.Code == minio.AccessDenied:
+		return refusal{lasting, ErrDenied}
 	case untrusted, slices.Contains(lastingCodes, answer.Code), slices.Contains(lastingStatus, answer.StatusCode):
 		return lasting
 	}

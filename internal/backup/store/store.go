@@ -22,7 +22,7 @@ import (
 // Store is objects under keys like paths. What a call has changed, every later call sees, on any node.
 //
 // A missing object is fs.ErrNotExist, and a failure that will not pass by itself is cluster.BadRequest. Such a failure
-// may also be ErrFull or ErrArchived.
+// may also be ErrFull, ErrArchived or ErrDenied.
 type Store interface {
 	// Put stores an object whole and durably, or not at all. It reads the body to its end, and never after it has returned.
 	Put(ctx context.Context, key string, size int64, body Body) error
@@ -39,6 +39,7 @@ type Store interface {
 var (
 	ErrFull     = errors.New("the store is full")
 	ErrArchived = errors.New("the object is archived")
+	ErrDenied   = errors.New("access is denied")
 )
 
 // refusal is a cluster.BadRequest of one of those kinds.
