@@ -78,7 +78,7 @@ func TestLoneNodeRestartsJustAfterItsJoinerDied(t *testing.T) {
 }
 
 func TestLoneNodeWithNoLogRefusesToStart(t *testing.T) {
-	sim.Seeds(t, 1, func(seed uint64) sim.Result {
+	sim.Seeds(t, 2, func(seed uint64) sim.Result {
 		return simulate(seed, []int{1}, func(r *rig) {
 			m := r.Machines[0]
 			r.writeFor(time.Second)
@@ -86,6 +86,9 @@ func TestLoneNodeWithNoLogRefusesToStart(t *testing.T) {
 			disk := m.Disk.Copy()
 			fs := disk.Mount(r.World.Main())
 			r.Must(fs.RemoveAll("/data/log"))
+			if seed%2 == 0 { // as in a directory from an older release
+				r.Must(fs.Remove("/data/0-synced"))
+			}
 			files := disk.Files()
 			m.Start()
 			r.Await(recoveryLimit, r.ready)
