@@ -24,7 +24,9 @@ type column struct {
 	last     form // of the latest cell
 	decimal  byte
 
-	distinct   []uint64 // the hashes of its first few different cells
+	first      uint64 // the hash of its first cell
+	varies     bool
+	readings   []uint64 // the hashes of the first device's first few different numbers
 	fractional bool     // some number is not whole
 
 	inexact     int // integers that float64 cannot hold
@@ -42,14 +44,21 @@ func (c *column) numbers() (n int) {
 	return n
 }
 
-// manyValues is more than a version, a model or a setting has in one file.
+// manyValues is more than a version, a model or a setting has for one device.
 const manyValues = 8
 
-func (c *column) varies() bool { return len(c.distinct) > 1 }
+// observeReading sees a row of the file's first device, after observe has.
+func (c *column) observeReading(r *row) {
+	if len(c.readings) < manyValues && c.last.numeric() {
+		if hash := c.hashIn(r); !slices.Contains(c.readings, hash) {
+			c.readings = append(c.readings, hash)
+		}
+	}
+}
 
-// holdsReadings reports whether the column has many different values, or in a short file, hardly any twice.
-func (c *column) holdsReadings() bool {
-	return c.varies() && len(c.distinct) >= min(manyValues, c.numbers()/2+1)
+// holdsReadings reports whether the first device, in so many rows, has many different numbers, or hardly any twice.
+func (c *column) holdsReadings(rows int) bool {
+	return len(c.readings) >= max(2, min(manyValues, rows/2+1))
 }
 
 func (c *column) filled() int { return c.numbers() + c.counts[text] + c.counts[dressed] }
@@ -112,10 +121,9 @@ func (c *column) observe(r *row, times *timeline) {
 		v := plainFloat(cell)
 		c.fractional = v != math.Floor(v) || !isPlainNumber(cell)
 	}
-	if len(c.distinct) < manyValues && f != missing {
-		if hash := c.hashIn(r); !slices.Contains(c.distinct, hash) {
-			c.distinct = append(c.distinct, hash)
-		}
+	if !c.varies && (f != missing || cell != "") { // NA may be a name
+		hash := c.hashIn(r)
+		c.first, c.varies = hash, c.first != 0 && hash != c.first
 	}
 	c.last = f
 	c.counts[f]++

@@ -8,11 +8,11 @@ import (
 // settleDecimals gives each column its decimal mark: the stated one, or the one that its own cells prove,
 // or the one that the rest of the file proves. Only text is proof: a number that the file holds as one has no mark.
 // And only readings speak for other columns, as a version such as 2.1 is written alike everywhere.
-func (j *job) settleDecimals(columns []*column, likelyDot bool) error {
+func (j *job) settleDecimals(columns []*column, firstDeviceRows int, likelyDot bool) error {
 	dots := slices.ContainsFunc(columns, func(c *column) bool { return c.counts[dotted] > 0 })
 	commas := slices.ContainsFunc(columns, func(c *column) bool { return c.counts[commaed] > 0 })
 	proven := func(f form) bool {
-		return slices.ContainsFunc(columns, func(c *column) bool { return c.counts[f] > 0 && c.holdsReadings() })
+		return slices.ContainsFunc(columns, func(c *column) bool { return c.counts[f] > 0 && c.holdsReadings(firstDeviceRows) })
 	}
 	unit, anyComma := j.report.Unit, false
 	for _, c := range columns {

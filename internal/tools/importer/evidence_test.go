@@ -3,6 +3,7 @@ package importer
 import (
 	"fmt"
 	"testing"
+	"time"
 )
 
 func TestAWordForNoValueMayNameADevice(t *testing.T) {
@@ -31,4 +32,44 @@ func TestOnlyReadingsProveAnotherColumnsDecimalMark(t *testing.T) {
 	reading := func(i int) string { return fmt.Sprint(i, ".5") }
 	expect(t, file(reading, ","), Options{}, pointsOf("other", 20, func(i int) (int, float64) { return i, float64(i) + 0.5 })+"; "+
 		pointsOf("v", 20, func(i int) (int, float64) { return i, float64(49900 + i) }))
+}
+
+func TestAVersionProvesNoMarkHoweverItIsSpread(t *testing.T) {
+	for _, version := range []func(i int) string{
+		func(i int) string { return map[int]string{0: "2.1", 90: "2.2"}[i] },
+		func(i int) string { return map[int]string{0: "updated", 90: "2.2"}[i] },
+		func(i int) string { return fmt.Sprint("2.", i%10) },
+	} {
+		content := "time;id;other;v\n" + rowsOf(200, func(i int) string { return fmt.Sprintf("%s;T%d;%s;1,%d", when(i/10), i%10, version(i), 100+i) })
+		expect(t, content, Options{TagColumns: []string{"id"}}, "!--decimal")
+	}
+}
+
+func TestAWordForNoValueMayTakeTurnsWithAnyName(t *testing.T) {
+	for _, other := range []string{"NO", "N", "7"} {
+		content := "time,Country,v\n" + rowsOf(100, func(i int) string {
+			return fmt.Sprintf("%s,%s,%d.25", when(i), []string{"NA", other}[i%2], 100*(i%2)+i%7)
+		})
+		expect(t, content, Options{}, `!--tag-column "Country"`)
+	}
+}
+
+func TestADaysValuesTakeNoExtremesTimeUnderAnyHeading(t *testing.T) {
+	for _, headings := range []string{"Tmax,Time of max", "WS_ms_Max,WS_ms_TMx", "Wind max,Gust time", "High,High time"} {
+		expect(t, "Date,"+headings+",Rain\n"+rowsOf(20, func(i int) string {
+			return fmt.Sprintf("%s,%d.5,%s,%d.25", at(1440*i, time.DateOnly), i, when(1440*i+600+i*i%300), i)
+		}), Options{}, "!--time-column")
+	}
+}
+
+func TestTheTimeOfAnExtremeIsHeldToEveryRow(t *testing.T) {
+	file := func(late int) string {
+		return "Time,Temp,Gust,Gust time\n" + rowsOf(4000, func(i int) string {
+			return fmt.Sprintf("%s,%d.5,%d.25,%s", when(60*i), i, i, when(withinTheHour(i)+late*oneIf(i >= 2500)))
+		})
+	}
+	expect(t, file(600), Options{}, "!--time-column")
+	if _, err := newFakeCluster(t).load(t, file(0), Options{}); err != nil {
+		t.Error(err)
+	}
 }

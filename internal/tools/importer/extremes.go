@@ -15,24 +15,40 @@ type extremeEvidence struct {
 	even, uneven bool
 }
 
-// weighExtreme takes dates in whichever order suits the column.
-func (f timeFinder) weighExtreme(column, best int) (found extremeEvidence) {
+// stampPair is a timePair as it is written.
+type stampPair struct{ row, other stamp }
+
+func (f timeFinder) appendPair(pairs []stampPair, r *row, column, best int) []stampPair {
+	row, okRow := f.times.glance(r.cell(best))
+	if other, ok := f.times.glance(r.cell(column)); ok && okRow {
+		return append(pairs, stampPair{row, other})
+	}
+	return pairs
+}
+
+// weighExtreme goes by the table's sample.
+func (f timeFinder) weighExtreme(column, best int) extremeEvidence {
+	var pairs []stampPair
+	for i := range f.sample {
+		pairs = f.appendPair(pairs, &f.sample[i], column, best)
+	}
+	return weighStamps(pairs)
+}
+
+// weighStamps takes dates in whichever order suits them.
+func weighStamps(stamps []stampPair) (found extremeEvidence) {
 	for _, swap := range []bool{false, true} {
-		var pairs []timePair
 		valid := true
-		read := func(cell string) (time.Time, bool) {
-			st, ok := f.times.glance(cell)
+		read := func(st stamp) time.Time {
 			if swap && st.swappable {
 				st = st.swapped()
 			}
-			valid = valid && (!ok || !st.swappable || st.month <= 12)
-			return st.instant(), ok
+			valid = valid && (!st.swappable || st.month <= 12)
+			return st.instant()
 		}
-		for i := range f.sample {
-			row, okRow := read(f.sample[i].cell(best))
-			if other, ok := read(f.sample[i].cell(column)); ok && okRow {
-				pairs = append(pairs, timePair{row, other})
-			}
+		pairs := make([]timePair, len(stamps))
+		for i, p := range stamps {
+			pairs[i] = timePair{read(p.row), read(p.other)}
 		}
 		if valid {
 			if found = weighPairs(pairs); !found.strays {
@@ -42,6 +58,23 @@ func (f timeFinder) weighExtreme(column, best int) (found extremeEvidence) {
 	}
 	return found
 }
+
+// strayWatch weighs all rows of an extreme's time, in stretches that overlap, so that none is too short to judge.
+type strayWatch struct {
+	latest []stampPair
+	seen   bool
+}
+
+const strayStretch = 1000
+
+func (w *strayWatch) observe(f timeFinder, r *row, column, best int) {
+	if w.latest = f.appendPair(w.latest, r, column, best); len(w.latest) == 2*strayStretch {
+		w.seen = w.strays()
+		w.latest = slices.Delete(w.latest, 0, strayStretch)
+	}
+}
+
+func (w *strayWatch) strays() bool { return w != nil && (w.seen || weighStamps(w.latest).strays) }
 
 // weighPairs counts each of the other times once, since the extreme of a day so far stays until it is beaten.
 func weighPairs(pairs []timePair) extremeEvidence {

@@ -21,7 +21,8 @@ func namesExtreme(heading string) bool {
 
 // isEvent reports whether a column beside a logger's own time, which comes first, says when something else happened, such as the highest gust.
 // It must not be the time of the values next to it, as in a file with a pair of time and value for each sensor.
-func (f timeFinder) isEvent(column, best int) bool {
+// later is nil until all rows have been read.
+func (f timeFinder) isEvent(column, best int, later *strayWatch) bool {
 	heading := strings.ToLower(f.headings[column])
 	if best != 0 || !rowTimeHeading.MatchString(f.headings[best]) || rowTimeHeading.MatchString(strings.TrimRight(heading, "0123456789._ ")) {
 		return false
@@ -32,7 +33,7 @@ func (f timeFinder) isEvent(column, best int) bool {
 		next = wordsOf(f.headings[column+1])
 	}
 	leads := isNamedFor(words, next) // it stands before a column that it may be named for
-	if namesExtreme(f.headings[column]) && f.datesExtreme(column, best, leads, namesAll(words, next)) {
+	if namesExtreme(f.headings[column]) && !later.strays() && f.datesExtreme(column, best, leads, namesAll(words, next)) {
 		return true
 	}
 	if leads {
@@ -71,8 +72,7 @@ func (f timeFinder) datesExtreme(column, best int, leads, namesNext bool) bool {
 // datesOneExtreme reports whether a column is headed as the time of one of several values, and so not of the others.
 func (f timeFinder) datesOneExtreme(column int) bool {
 	words, values := wordsOf(f.headings[column]), f.free(func(c int) bool { return f.mostly(c, isNumeric) })
-	return namesExtreme(f.headings[column]) && len(values) > 1 &&
-		slices.ContainsFunc(values, func(c int) bool { return isNamedFor(words, wordsOf(f.headings[c])) })
+	return len(values) > 1 && (namesExtreme(f.headings[column]) || slices.Contains(words, "high") || slices.Contains(words, "low"))
 }
 
 // isNamedFor reports whether a time's heading has all of a name, or the name all that the heading says besides "time".
@@ -97,12 +97,17 @@ type rival struct {
 	seen     bool
 	clocked  bool // some cell has a time of day
 	differs  example
+	extreme  *strayWatch // if it is headed as the time of one
 }
 
 func newRivalWatch(f timeFinder, columns []*column) *rivalWatch {
 	w := &rivalWatch{timeFinder: f}
 	for _, c := range columns {
-		w.rivals = append(w.rivals, &rival{column: c, counted: slices.Contains(f.twinTimes, c.index)})
+		one := &rival{column: c, counted: slices.Contains(f.twinTimes, c.index)}
+		if namesExtreme(c.name) {
+			one.extreme = new(strayWatch)
+		}
+		w.rivals = append(w.rivals, one)
 	}
 	return w
 }
@@ -111,6 +116,9 @@ func newRivalWatch(f timeFinder, columns []*column) *rivalWatch {
 func (w *rivalWatch) observe(r *row) {
 	best := w.time[0].column
 	for _, c := range w.rivals {
+		if c.extreme != nil && c.last == text {
+			c.extreme.observe(w.timeFinder, r, c.index, best)
+		}
 		if (c.last != text || c.times == 0) && !c.counted || c.differs.line > 0 {
 			continue
 		}
@@ -154,7 +162,7 @@ func (w *rivalWatch) check() error {
 		return nil
 	}
 	for _, c := range w.rivals {
-		if c.differs.line > 0 && (c.counted || c.holdsTimes() && len(w.TimeColumns) == 0) && (!c.clocked || !w.isEvent(c.index, best)) {
+		if c.differs.line > 0 && (c.counted || c.holdsTimes() && len(w.TimeColumns) == 0) && (!c.clocked || !w.isEvent(c.index, best, c.extreme)) {
 			return fmt.Errorf("%s %d: %w", w.times.place, c.differs.line, w.differentTimes([]int{best, c.index}, c.index))
 		}
 	}

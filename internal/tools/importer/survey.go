@@ -23,6 +23,9 @@ type surveyor struct {
 
 	dated  bool // the times are dates, and not counts
 	device []byte
+
+	firstDevice     string
+	firstDeviceRows int
 }
 
 // survey reads the whole table, and returns the columns that hold numbers, or why it cannot be stored as it is.
@@ -52,7 +55,7 @@ func (j *job) survey(t *table, times *timeline) ([]*column, error) {
 	if err != nil {
 		return nil, err
 	}
-	if err := j.settleDecimals(kept, t.likelyDot); err != nil {
+	if err := j.settleDecimals(kept, s.firstDeviceRows, t.likelyDot); err != nil {
 		return nil, err
 	}
 	return kept, s.crossCheck()
@@ -86,12 +89,25 @@ func (s *surveyor) observe(r *row) error {
 		return fmt.Errorf("%s %d: %w", s.times.place, r.line, err)
 	}
 	s.device = t.appendDevice(s.device[:0], r)
+	s.observeReadings(r)
 	s.times.wholeDays.observe(s.device)
 	s.shape.observe(r, s.columns)
 	s.repeats.observe(r, when)
 	s.names.observe(r, s.device)
 	s.rivals.observe(r)
 	return s.breaks.observe(r)
+}
+
+func (s *surveyor) observeReadings(r *row) {
+	if s.firstDeviceRows == 0 {
+		s.firstDevice = string(s.device)
+	}
+	if s.firstDevice == string(s.device) {
+		s.firstDeviceRows++
+		for _, c := range s.columns {
+			c.observeReading(r)
+		}
+	}
 }
 
 func (s *surveyor) checkRows() error {

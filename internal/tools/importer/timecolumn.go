@@ -174,7 +174,7 @@ func (f timeFinder) chooseAmong(rivals []int) error {
 	}
 	for _, c := range rivals {
 		switch {
-		case c == best, f.detail(c) > toTheDay && f.isEvent(c, best):
+		case c == best, f.detail(c) > toTheDay && f.isEvent(c, best, nil):
 		case f.agrees(c, best, f.likeness(c, best)):
 			f.twinTimes = append(f.twinTimes, c)
 		default:
