@@ -25,4 +25,6 @@ So a clock that is wrong by less than that still expires points that much early.
 
 `TestALoneNodeThatStartsWithItsClockAheadExpiresNothing` failed without this. The cost is [lone_expiry_late_after_outage](lone_expiry_late_after_outage.md).
 
+The gain of 1% has the same bound. A tester, a model, saw that it crept towards any jump, and so would take all points once the node had run for a hundred times the rule's time. `TestALoneNodeDoesNotCreepTowardsAClockThatJumped` failed without the bound.
+
 **Wrong guess.** We first left this open, for fear of disks that fill unattended. But a node takes no writes while it is off, so it holds no more than one that had run all the time.

@@ -13,6 +13,6 @@ Covers: lone_clock_falls_a_round_late, and new (a gap in the fixes of lone_clock
 
 **Tests.** `TestALoneClockThatWasALittleAheadIsNotFollowedAgain` failed without the fix.
 
-**Cost.** After a step back that was itself wrong and is undone, a lone node expires late by that step. It makes up 1% of the time that passes.
+**Cost.** After a step back that was itself wrong and is undone, a lone node expires late by that step. See [lone_expiry_late_after_outage](lone_expiry_late_after_outage.md).
 
 **What went wrong.** Two earlier fixes each widened the condition for falling. It needed none.

@@ -14,3 +14,4 @@ mutant idle-not-reminded replication/control/remind.go 's.remindIdle(ctx)' '' $l
 mutant lone-clock-at-start storage/home/clocks.go 'c.time = reached' '_ = c' $lone -run StartsWithItsClockAhead
 mutant heir-old-clock storage/home/clocks.go ' && !cluster.Leapt(c.term, term)' '' $lone -run AnHeirWithAFastClock
 mutant cut-log-alone replication/consensus/host.go 'return h.wasAlone && ' 'return ' $lone -run EndsWhenItWasAlone
+mutant lone-clock-creeps storage/home/clocks.go 'c.time >= near' 'true' ./internal/storage/home -run DoesNotCreep

@@ -107,18 +107,21 @@ func (c *steadyClock) limit(wall int64, rt sched.Runtime, term uint64, logged []
 		}
 		shortest = min(shortest, rule.KeepNanos)
 	}
+	// A time before near does not move towards the wall clock, as small steps would add up to the whole jump.
+	near := wall - max(shortest/steadyGain, int64(restartGap))
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	now := rt.Now()
 	if passed := int64(now - c.at); c.running && !cluster.Leapt(c.term, term) && reached != math.MinInt64 {
-		c.time = max(c.time+passed, min(wall, c.time+passed+passed/steadyGain))
+		if c.time += passed; c.time >= near {
+			c.time = max(c.time, min(wall, c.time+passed/steadyGain))
+		}
 		if wall < c.time && wall > unsetClock { // the clock may have been ahead before
 			c.time = wall
 		}
 	} else {
-		c.time = max(wall, reached) // a machine may start before its clock is set
-		// A long outage looks like a clock that is wrong. No part of it counts, or each restart would take another.
-		if reached != math.MinInt64 && wall-max(shortest/steadyGain, int64(restartGap)) > reached {
+		c.time = max(wall, reached)                     // a machine may start before its clock is set
+		if reached != math.MinInt64 && reached < near { // a long outage looks just the same
 			c.time = reached
 		}
 	}

@@ -124,3 +124,32 @@ func TestAnExpiredTimeStaysRefusedWhenClocksGoFarBack(t *testing.T) {
 	}
 	knownbug.Expect(t, "k36_expired_time_written_again", broken)
 }
+
+func TestALoneNodeDoesNotCreepTowardsAClockThatJumped(t *testing.T) {
+	onOneNode(t, func(r *rig) {
+		r.keepOnly(10 * time.Minute)
+		r.process.Sleep(time.Minute)
+		r.process.Skew = year
+		r.process.Sleep(3 * time.Hour)
+		r.store(line{"a", 1, r.now() - int64(year)})
+		r.process.Sleep(9*time.Minute + 30*time.Second)
+		r.require(r.pointsLeft() == 1, "the point has gone before its time")
+	})
+}
+
+func TestALoneNodeExpiresOnTimeAfterItsClockDipped(t *testing.T) {
+	var broken error
+	onOneNode(t, func(r *rig) {
+		r.keepOnly(time.Hour)
+		r.process.Sleep(2 * time.Minute)
+		r.process.Skew = -20 * time.Minute
+		r.process.Sleep(2 * time.Minute)
+		r.process.Skew = 0
+		r.store(line{"a", 1, r.now()})
+		r.process.Sleep(63 * time.Minute)
+		if r.pointsLeft() > 0 {
+			broken = errors.New("the point has outlived its hour")
+		}
+	})
+	knownbug.Expect(t, "lone_expiry_late_after_outage", broken)
+}
