@@ -157,6 +157,7 @@ func Open(cfg Config) (*Node, error) {
 	peers := liveness.New(liveness.Config{
 		Runtime: cfg.Runtime, Net: cfg.Net, Log: cfg.Log, Cores: cfg.Cores, Load: endpoint.Load,
 		Missed: func(id cluster.NodeID) bool { return n.opened.Load() && (n.Host.Silent(id) || n.Control.Absent(id)) },
+		Halted: func(id cluster.NodeID) bool { return n.opened.Load() && n.Host.Halted(id) },
 		Woken:  func() bool { return n.opened.Load() && n.Host.Woken() },
 		Topology: func() *cluster.Topology {
 			if !n.opened.Load() {

@@ -74,6 +74,7 @@ K1 to K39 number the faults that the project's own records showed in release 0.4
 | [going_back_expires_held_rule](going_back_expires_held_rule.md): Going back to 0.3.0 deleted points that no count had named | fixed |  |
 | [green_with_one_replica](green_with_one_replica.md): `status` was green over groups of one replica | fixed |  |
 | [group_weighted_mean_drops_slow_series](group_weighted_mean_drops_slow_series.md): A group's lines were not its series' lines | fixed | group_integral_not_the_sum |
+| [halted_replica_gets_queries_refused](halted_replica_gets_queries_refused.md): On a starved host, a deadlocked replica got queries refused as overloaded | fixed |  |
 | [header_stall_gets_400](header_stall_gets_400.md): A stalled header got 400, and Prometheus dropped the batch | fixed |  |
 | [headers_memory](headers_memory.md): Headers and connections were in no share of the memory | fixed | idle_connections |
 | [http2](http2.md): HTTP/2 tied requests to each other | fixed | h2_bulk_starves_connection, h2_export_cancels_itself, h2_client_keeps_dead_connections |

@@ -19,7 +19,7 @@ With syncs of 600 ms, 30 seeds of 30 then had no refusal. Six syncs were too few
 
 - A gateway whose own disk is quick, or that has no replica, does not know that the others' syncs are slow.
 - Links whose delay varies as much as it lasts get no excuse, and only three neighbours are measured.
-- Charts get `overloaded`, with no ranges, on a starved host. `TestPromisesHoldUnderFaults` failed so once, in `deadlock-and-stop`, beside the whole suite on six cores. That was not traced or reproduced in this round.
+- On a starved host, writes can be refused around the fault of another node. With four nodes beside 8 or 24 busy loops, 4 of 36 runs of `deadlock-and-stop` had such refusals, up to 44. They were not traced. The charts that failed there are in halted_replica_gets_queries_refused.md.
 
 **Tests.** `TestSlowLinksAreNoOverload`, `TestWritesBeginOverSlowLinks`, `TestSlowSyncsAreNoOverload` and `TestAFloodOnSlowSyncsIsStillRefused`. `TestSlowSyncsElsewhereAreNoOverload` is expected to fail, and was seen to.
 

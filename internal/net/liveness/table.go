@@ -48,6 +48,8 @@ type Config struct {
 	Missed func(cluster.NodeID) bool
 	// Woken reports whether this node has just been paused.
 	Woken func() bool
+	// Halted reports whether one of a node's replicas stands still. That may be this node.
+	Halted func(cluster.NodeID) bool
 	// Topology has the nodes' names, for messages. It may return nil.
 	Topology func() *cluster.Topology
 }
@@ -108,6 +110,16 @@ func (t *Table) Self() cluster.NodeID { return t.cfg.Net.Self() }
 // Woken reports whether this node has just been paused. Its calls have then taken long, whatever the others did.
 func (t *Table) Woken() bool { return t.cfg.Woken != nil && t.cfg.Woken() }
 
+// Halted reports whether calls to a node may hang on a replica that stands still.
+func (t *Table) Halted(id cluster.NodeID) bool {
+	return t.cfg.Halted != nil && t.cfg.Halted(id)
+}
+
+// Missed reports whether a node's heartbeats are missing or say that it is stuck. It may answer pings all the same.
+func (t *Table) Missed(id cluster.NodeID) bool {
+	return t.cfg.Missed != nil && t.cfg.Missed(id) || t.Halted(id)
+}
+
 // PerCore returns how long some work keeps a whole node busy.
 func (t *Table) PerCore(work time.Duration) time.Duration { return work / time.Duration(t.cfg.Cores) }
 
@@ -134,7 +146,7 @@ type Status struct {
 
 // Status also has a node that is down pinged now and then, so that no request pays to find it back.
 func (t *Table) Status(id cluster.NodeID) Status {
-	missed, own := t.cfg.Missed != nil && t.cfg.Missed(id), t.cfg.Load()
+	missed, own := t.Missed(id), t.cfg.Load()
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	p, now := t.peer(id), t.rt.Now()

@@ -28,11 +28,15 @@ func (r *round) chase(now time.Duration) {
 		if crowded {
 			stuck = max(stuck, tuning.LongestRetry)
 		}
+		if age > tuning.StuckAfter && d.Peers.Halted(c.node) { // it waits for a fault, and in no queue
+			r.s.observer.Stalled()
+		}
+		wedged := age > tuning.LongestRetry && d.Peers.Missed(c.node) // on busy machines, late can outlast the timeout
 		// Another node is worth asking if it would start well within the time that this one has had.
 		idle := age / 4
 		switch health := d.Peers.Await(c.node, c.sent); {
 		case age < tuning.PingAfter:
-		case health == liveness.Down || health == liveness.Quiet && d.takeHedge(0):
+		case health == liveness.Down || (health == liveness.Quiet || wedged) && d.takeHedge(0):
 			r.s.LastFailure = fmt.Errorf("%s: %w", d.Peers.Name(c.node), errSilent)
 			r.giveUp(c, liveness.Shunned, "silent")
 		case age > stuck && r.s.standsOut(age) && d.takeHedge(forSilence/2):

@@ -107,6 +107,7 @@ type Host struct {
 	transfers      sched.Semaphore
 	ticking        activity // by Run
 	stall          atomic.Pointer[Stall]
+	halted         atomic.Bool  // see Halted
 	lookedAt       atomic.Int64 // by the watchdog: a time.Duration, or zero
 	drowsyTill     atomic.Int64 // likewise; see Woken
 

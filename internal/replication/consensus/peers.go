@@ -57,6 +57,7 @@ type peer struct {
 	unheard     bool
 	eager       bool
 	deaf        bool // it does not hear this node
+	halted      bool // see Host.Halted
 	narrow      bool // its link carries no large message
 	shutOut     bool // for that
 	disk        time.Duration
@@ -124,6 +125,7 @@ func (ps *peers) hear(from cluster.NodeID, m pulse, now time.Duration) bool {
 		p.deadline = now + idleLimit
 	}
 	p.eager, p.deaf, p.disk, p.share = m.Eager, m.Deaf, time.Duration(m.DiskNanos), m.Share
+	p.halted = m.Halted
 	if m.Braced {
 		ps.bracedTill = now + bracedLife
 	}

@@ -42,7 +42,7 @@ func (h *Host) Run(ctx context.Context) error {
 			for _, p := range due {
 				h.send(p.id, kindPulse, 0, &pulse{
 					Watching: p.watched, Eager: p.urgent, Deaf: p.unheard || p.shutOut || deaf,
-					DiskNanos: int64(lag), Share: h.share.Load(), Braced: braced,
+					DiskNanos: int64(lag), Share: h.share.Load(), Braced: braced, Halted: h.halted.Load(),
 				})
 			}
 		}

@@ -75,6 +75,16 @@ type Stall struct {
 // Stall returns nil unless some part of this node makes no progress. It never waits.
 func (h *Host) Stall() *Stall { return h.stall.Load() }
 
+// Halted reports whether a replica on a node has stood still for a quarter of the time that makes it stuck.
+// It knows that of this node, and of those that share a group with it.
+func (h *Host) Halted(node cluster.NodeID) bool {
+	if node == h.self {
+		return h.halted.Load()
+	}
+	p := h.peers.get(node)
+	return p.watched && p.halted
+}
+
 // DiskStuck reports whether this node's disk does not finish a write. It never waits.
 func (h *Host) DiskStuck() bool { return h.writer.writing.stuck.Load() }
 
@@ -101,7 +111,7 @@ func (h *Host) watch() {
 
 // look returns the stall that has lasted longest, as that is likely to be the cause of any others.
 func (h *Host) look() (oldest *Stall) {
-	now, leniency, deaf := h.rt.Now(), h.peers.leniency(), false
+	now, leniency, deaf, halted := h.rt.Now(), h.peers.leniency(), false, false
 	note := func(a *activity, reason string) {
 		if oldest == nil || now-a.still < oldest.since {
 			oldest = &Stall{Reason: reason, since: now - a.still}
@@ -125,6 +135,10 @@ func (h *Host) look() (oldest *Stall) {
 			note(&r.stepping, fmt.Sprintf("its replica of %s takes no messages", GroupName(r.group)))
 			deaf = true
 		}
+		halted = halted || r.applying.halted.Load() || r.stepping.halted.Load()
+	}
+	if !h.halted.Swap(halted) && halted {
+		h.Rouse() // so that its pulses tell soon
 	}
 	if oldest != nil {
 		oldest.deaf = deaf

@@ -17,6 +17,7 @@ type pulse struct {
 	DiskNanos int64 // how long the sender's log writes take, or how long it has been stuck
 	Share     int64 // see Host.SetShare
 	Braced    bool  // see Host.Brace
+	Halted    bool  // see Host.Halted
 }
 
 // question asks a peer for its report.
