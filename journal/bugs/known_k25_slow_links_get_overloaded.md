@@ -11,6 +11,7 @@ Covers: known_k25_slow_links_get_overloaded, K25
 
 **Fix, for slow links.** While writes are late, a gateway pings three neighbours in turn (`liveness.Distance`). The steady part of a round trip is the quickest of three, less twice their spread. The door excuses eight such trips. The tester's script then stored 200 of 200.
 A first try excused five, and pinged only when a write began. Writes take up to seven, and a door that has narrowed begins too few to keep the figure fresh.
+`TestWritesBeginOverSlowLinks` then still failed on 2 seeds of 20. The door takes the writes in flight to be half way, and doubled their age, but those that share slow steps move in bunches. With the way no longer doubled, 40 seeds of 40 passed.
 
 **Fix, for slow syncs.** A node measures the part of its log's writes that their size does not explain, at 1 MB/s. If that is over 100 ms twice in a row, and a peer's disk is slow too, its door excuses seven such syncs. It also takes back the narrowing that it did before it knew. A disk that writes have saturated has large writes, and gets no excuse.
 With syncs of 600 ms, 30 seeds of 30 then had no refusal. Six syncs were too few for 5 of them. Some of those writes still pass their 4 s, and get `unavailable`.
