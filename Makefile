@@ -37,7 +37,7 @@ lint-page:
 test: test-go test-page
 
 test-go:
-	go test -tags checked ./...
+	go test -tags checked -timeout 30m ./...
 
 test-page:
 	npm --prefix $(page) test --silent

@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"net/http"
 	"os"
+	"regexp"
 	"runtime/debug"
 	"slices"
 	"strings"
@@ -18,6 +19,9 @@ import (
 
 // exitLimit is how long a deadlocked node may take to end, by itself or when told to.
 const exitLimit = time.Minute
+
+// lockWait matches a frame that waits for a lock of the kind that is jammed, to write or to read.
+var lockWait = regexp.MustCompile(`locks\.\(\*(RW)?Mutex\[\.\.\.\]\)\.R?Lock`)
 
 // canJam reports whether the nodes were built with the tag checked, with which a signal deadlocks them.
 func canJam(o Options) bool {
@@ -54,7 +58,7 @@ func (s *strike) deadlock(jam syscall.Signal, stop bool) error {
 	if err != nil {
 		return err
 	}
-	if log = log[logged.Size():]; !bytes.Contains(log, []byte("Mutex).Lock")) {
+	if log = log[logged.Size():]; !lockWait.Match(log) {
 		return errors.New("the node has logged no stack that waits for a lock")
 	}
 	if stop && !bytes.Contains(log, []byte("stopped")) {

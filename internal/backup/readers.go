@@ -14,7 +14,7 @@ import (
 )
 
 // An action that cannot store a lease, as with a key that may only read, leaves one with every node of its cluster.
-// A prune asks all nodes, so it is enough that one of them has heard and answers. A node of an older release knows
+// A prune asks all nodes, and needs answers from most. A node of an older release knows
 // neither call, and counts as one that is down.
 
 // readers is what a node has heard of such actions.
@@ -89,11 +89,24 @@ func (a *action) leaseFromNodes(ctx context.Context, id string) (release func())
 	}
 }
 
+func liveNodes(t *cluster.Topology) (n int) {
+	for _, node := range t.Nodes {
+		if node.State != cluster.Removed && node.State != cluster.Dead {
+			n++
+		}
+	}
+	return n
+}
+
 // leasedFromNodes returns the backups of this store that such actions read. A store has many spellings, so it is also
 // known by the backups that it has.
 func (a *action) leasedFromNodes(ctx context.Context) (ids []string, _ error) {
+	replies := callAll(ctx, a.Service, readersMethod, &rpc.Empty{})
+	if t := a.Control.Topology(); t.Has(cluster.Release5) && 2*len(replies) <= liveNodes(t) {
+		return nil, cluster.Errorf(cluster.Overloaded, "only %d of %d nodes say which backups they are reading", len(replies), liveNodes(t))
+	}
 	var all []reader
-	for _, reply := range callAll(ctx, a.Service, readersMethod, &rpc.Empty{}) {
+	for _, reply := range replies {
 		all = append(all, reply.Readers...)
 	}
 	if len(all) == 0 {

@@ -53,8 +53,11 @@ K1 to K39 number the faults that the project's own records showed in release 0.4
 | [bulk_wait_each_other](bulk_wait_each_other.md): Bulk writes were refused after they had begun | fixed | begun_bulk_evicted, bulk_backfill_refused_midway |
 | [chunked_bulk_too_slow](chunked_bulk_too_slow.md): A steady upload in long chunks was refused as too slow | fixed |  |
 | [copied_aggregates_cut](copied_aggregates_cut.md): `CopyAggregates` passed on an answer that was cut short | fixed | new |
+| [cut_link_delete_fails_writes](cut_link_delete_fails_writes.md): Beside one cut link, deletes made plain writes fail | fixed | cut_link_delete_fails_writes (a regression of the fix of K9, never released) |
+| [cut_off_prune_takes_readonly_restore](cut_off_prune_takes_readonly_restore.md): A prune on a cut-off node deleted the backup that a read-only restore was reading | fixed |  |
 | [dead_joiner_only_log_set_aside](dead_joiner_only_log_set_aside.md): A sole voter with a dead joiner set its only log aside | fixed | new (caused by the fix of first_node_damage_refused) |
 | [dead_node_says_ready](dead_node_says_ready.md): A node that nobody could call said that it was ready | fixed | new |
+| [deadlock_check_misses_readers](deadlock_check_misses_readers.md): The history check missed a deadlock's stacks if only readers waited | fixed | new |
 | [deadlock_unseen_on_busy_host](deadlock_unseen_on_busy_host.md): A deadlocked node on a busy host took over a minute to exit | fixed |  |
 | [device_named_na_merged](device_named_na_merged.md): `import` merged two devices if one was named `NA` or `-` | fixed |  |
 | [dropped_plans_lose_series](dropped_plans_lose_series.md): A chart or aggregate could lack whole series | fixed |  |
@@ -79,7 +82,7 @@ K1 to K39 number the faults that the project's own records showed in release 0.4
 | [headers_memory](headers_memory.md): Headers and connections were in no share of the memory | fixed | idle_connections |
 | [http2](http2.md): HTTP/2 tied requests to each other | fixed | h2_bulk_starves_connection, h2_export_cancels_itself, h2_client_keeps_dead_connections |
 | [idle_connections_cut_answers](idle_connections_cut_answers.md): Idle connections turned the spool off, and answers were cut | fixed | new (caused by the fixes to slow readers and connections) |
-| [import_gaps_in_second_fixes](import_gaps_in_second_fixes.md): Four of `import`'s fixes each left a neighbouring case | fixed | sparse_version_settles_decimal_commas, na_beside_state_word_merged, day_values_at_time_of_max, extreme_time_strays_after_sample |
+| [import_gaps_in_second_fixes](import_gaps_in_second_fixes.md): Four of `import`'s fixes each left a neighbouring case | fixed | sparse_version_settles_decimal_commas, na_beside_state_word_merged, day_values_at_time_of_max, extreme_time_strays_after_sample, constant_columns_with_nan_hide_devices |
 | [import_stores_second_half_of_line](import_stores_second_half_of_line.md): The Go client and `import` stored the second half of a broken line | fixed |  |
 | [influxql_parse](influxql_parse.md): Queries were parsed and divided before any admission | fixed | calendar_flood |
 | [influxql_replacement_char](influxql_replacement_char.md): Points that InfluxQL could not name | fixed | slash_database_default_policy, write_to_none_unreadable |
@@ -174,7 +177,7 @@ K1 to K39 number the faults that the project's own records showed in release 0.4
 | [typed_numbers_settle_text_commas](typed_numbers_settle_text_commas.md): Import took a decimal mark from numbers that have none | fixed | decimal_comma_refuses_true_numbers, thousands_dot_in_comma_csv |
 | [unavailable_omits_ranges](unavailable_omits_ranges.md): Some errors left out ranges that were known to be missing | fixed |  |
 | [unread_bodies_take_all_places](unread_bodies_take_all_places.md): Stalled bodies that no handler read took all connections | fixed | slow_first_tls_record |
-| [up_grows_ready_with_one_copy](up_grows_ready_with_one_copy.md): `up` said `ready` for a grown cluster that had one copy | fixed |  |
+| [up_grows_ready_with_one_copy](up_grows_ready_with_one_copy.md): `up` said `ready` for a grown cluster that had one copy | fixed | up_growth_blocked_by_damaged_slice |
 | [up_on_busy_port_says_ready](up_on_busy_port_says_ready.md): A second `up` said ready for the first cluster's nodes | fixed |  |
 | [upgrade_after_failed_restore_stops_queries](upgrade_after_failed_restore_stops_queries.md): An upgrade stops the queries of a cluster whose restore once failed | fixed |  |
 | [version_column_settles_decimal_commas](version_column_settles_decimal_commas.md): A version number made `49,987` into 49987 | fixed |  |

@@ -16,7 +16,7 @@ All this needs cluster version 4.
 **Tests.** `TestAWriteThatTimedOutUndoesNoDelete` delivers the copy at 320 moments before, in and after the delete, through the log and straight into files. With it go `TestAWriteWithdrawnOnItsWayUndoesNoDelete` and `TestSteadyDeletesFailNoWrite`.
 They fail under the mutants `bar-*`.
 
-**Cost.** Each write is entered in a table at its gateway. A delete has one more log entry in each group, and a part that it overtakes one more round trip. That part gets 503 if its leader cannot reach its gateway.
+**Cost.** Each write is entered in a table at its gateway. A delete has one more log entry in each group, and a part that it overtakes one more round trip. That part gets 503 if its leader cannot reach its gateway, even through another replica.
 On three real nodes that shared three cores, with six small writers and one large, in one run of 8 s each:
 
 | Deletes of other series | Failed writes | Median small write, before and after | Median delete, before and after |

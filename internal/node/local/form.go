@@ -9,7 +9,6 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
-	"strings"
 	"time"
 
 	"github.com/shardline/shardline/internal/api/admin"
@@ -17,12 +16,12 @@ import (
 	"github.com/shardline/shardline/internal/replication/control"
 )
 
-const patience = 2 * time.Minute
+const copyPatience = time.Minute
 
 // form creates the cluster if told to, and waits until it takes writes through every node.
 func (c *Cluster) form(ctx context.Context, create bool) (shape, error) {
 	n := len(c.nodes)
-	ctx, cancel := context.WithTimeout(ctx, patience+time.Duration(n)*200*time.Millisecond)
+	ctx, cancel := context.WithTimeout(ctx, 2*time.Minute+time.Duration(n)*200*time.Millisecond)
 	defer cancel()
 	first := c.Admin(0)
 	if create {
@@ -61,39 +60,42 @@ func (c *Cluster) form(ctx context.Context, create bool) (shape, error) {
 	return shape{Nodes: n, Slice: layout.Slice, Groups: layout.Groups}, nil
 }
 
-// awaitCopies waits until a cluster that was too small for all its copies has made them, for as long as it gets on.
-func (c *Cluster) awaitCopies(ctx context.Context) error {
-	for fewest := int64(math.MaxInt64); fewest > 0; {
-		step, cancel := context.WithTimeout(ctx, patience)
-		err := c.poll(step, 0, func() error {
-			status, err := c.Admin(0).Status(step)
-			if err != nil {
-				return err
-			}
-			lacking, known := lackingCopies(status, min(len(c.nodes), cluster.Copies))
-			if !known || lacking >= fewest {
-				return fmt.Errorf("the new nodes lack their copies: %s", strings.Join(status.Problems, "; "))
-			}
-			fewest = lacking
-			return nil
-		})
-		cancel()
+// awaitCopies waits until a cluster that was too small for all its copies has made them. If that stops getting on,
+// as with a file that has no sound copy, it returns what is wrong: the rest of the cluster works.
+func (c *Cluster) awaitCopies(ctx context.Context) (problems []string, _ error) {
+	fewest, gotOn := int64(math.MaxInt64), time.Now()
+	err := c.poll(ctx, 0, func() error {
+		limited, cancel := context.WithTimeout(ctx, copyPatience)
+		defer cancel()
+		status, err := c.Admin(0).Status(limited)
 		if err != nil {
-			return err
+			problems = []string{err.Error()}
+		} else {
+			problems = status.Problems
+			if lacking, known := lackingCopies(status, min(len(c.nodes), cluster.Copies)); known && lacking < fewest {
+				fewest, gotOn = lacking, time.Now()
+			}
 		}
+		if fewest > 0 && time.Since(gotOn) < copyPatience {
+			return errors.New("the new nodes lack their copies")
+		}
+		return nil
+	})
+	if fewest == 0 {
+		return nil, err
 	}
-	return nil
+	return problems, err
 }
 
-// lackingCopies counts the files that are short of copies. It is known once every group has its replicas.
-func lackingCopies(status *admin.Status, replicas int) (files int64, known bool) {
+// lackingCopies counts the replicas that groups lack, and the files that are short of copies.
+func lackingCopies(status *admin.Status, replicas int) (n int64, known bool) {
 	for i, g := range status.Replicas {
-		if g.Running < replicas || i > 0 && !g.Counted {
+		if i > 0 && !g.Counted {
 			return 0, false
 		}
-		files += g.ShortFiles
+		n += int64(max(0, replicas-g.Running)) + g.ShortFiles
 	}
-	return files, true
+	return n, true
 }
 
 // Admin returns an operator's client for a node.

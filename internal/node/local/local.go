@@ -53,6 +53,9 @@ func (n Node) URL() string { return "http://" + n.HTTP }
 
 // Cluster is a set of node processes. It restarts none by itself.
 type Cluster struct {
+	// Uncopied lists the problems of a cluster that has just grown, and could not make all its copies.
+	Uncopied []string
+
 	opts Options
 	lock io.Closer
 
@@ -66,6 +69,8 @@ type shape struct {
 	Nodes  int           `json:"nodes"`
 	Slice  time.Duration `json:"slice_ns"`
 	Groups int           `json:"groups"`
+	// Copying says that the cluster has grown, and that no start has yet waited for the new copies.
+	Copying bool `json:"copying,omitempty"`
 }
 
 const (
@@ -149,8 +154,13 @@ func (c *Cluster) start(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	if old != nil && old.Nodes < min(now.Nodes, cluster.Copies) {
-		if err := c.awaitCopies(ctx); err != nil {
+	if old != nil && (old.Copying || old.Nodes < min(now.Nodes, cluster.Copies)) {
+		growing := now
+		growing.Copying = true
+		if err := c.save(shapeFile, growing); err != nil {
+			return err
+		}
+		if c.Uncopied, err = c.awaitCopies(ctx); err != nil {
 			return err
 		}
 	}

@@ -119,6 +119,23 @@ func TestAGrownClusterOutlivesItsFirstNodeOnceUpIsReady(t *testing.T) {
 	eventually(t, func() error { return verify(nodes[1].URL(), 2) })
 }
 
+func TestUpGrowsANodeThatHasLostASlice(t *testing.T) {
+	t.Parallel()
+	dir := t.TempDir()
+	t.Cleanup(func() { showLogs(t, dir) })
+	cmd, nodes := up(t, dir, 1)
+	check(t, write(nodes[0].URL(), 0))
+	check(t, seal(nodes[0].URL()))
+	check(t, cmd.Process.Signal(syscall.SIGINT))
+	check(t, cmd.Wait())
+	files, err := filepath.Glob(filepath.Join(nodes[0].Dir, "slices", "*.slice"))
+	check(t, err)
+	check(t, os.Remove(files[0]))
+	_, nodes = up(t, dir, 3)
+	_, err = post(nodes[2].URL()+"/write", "fresh v=1", http.StatusNoContent)
+	check(t, err)
+}
+
 func TestArgvNeverCreatesACluster(t *testing.T) {
 	t.Parallel()
 	_, nodes := up(t, t.TempDir(), 1)

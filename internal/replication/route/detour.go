@@ -13,7 +13,7 @@ import (
 
 //go:generate go tool msgp -file detour.go -o detour_gen.go -io=false -tests=false -unexported
 //msgp:vartuple relayed
-//msgp:ignore detouring
+//msgp:ignore detouring anyPath
 //msgp:replace cluster.NodeID with:uint32
 
 // When only the link to a leader is cut, nobody deposes it. Calls then go through one of its replicas.
@@ -46,6 +46,42 @@ func (d detouring) Call(ctx context.Context, to cluster.NodeID, method string, r
 	via := d.router.paths[to]
 	d.router.mu.Unlock()
 	return d.router.callVia(ctx, via, to, method, request)
+}
+
+type anyPath struct {
+	rpc.Network
+	router *Router
+	group  cluster.GroupID
+}
+
+// AnyPath is Network for a call that is safe to repeat, to a node whose link this one may never have tried.
+// If no answer comes soon, the call is also made through the group's other members.
+func (r *Router) AnyPath(group cluster.GroupID) rpc.Network { return anyPath{r.Network(), r, group} }
+
+func (a anyPath) Call(ctx context.Context, to cluster.NodeID, method string, request []byte) ([]byte, error) {
+	rt, paths := a.router.cfg.Runtime, a.router.pathsTo(a.group, to)
+	ctx, answered := context.WithCancel(ctx)
+	defer answered()
+	replies, errs := make([][]byte, len(paths)), make([]error, len(paths))
+	_ = sched.Each(rt, len(paths), len(paths), func(i int) error {
+		if i == 0 {
+			replies[i], errs[i] = a.Network.Call(ctx, to, method, request)
+		} else if errs[i] = sched.Sleep(ctx, rt, quickPing); errs[i] == nil {
+			replies[i], errs[i] = a.router.callVia(ctx, paths[i], to, method, request)
+		}
+		if errs[i] == nil {
+			answered()
+		}
+		return nil
+	})
+	first := max(0, slices.Index(errs, nil))
+	return replies[first], errs[first]
+}
+
+// pathsTo returns zero, for the direct path, and then the group's members that could be relays.
+func (r *Router) pathsTo(group cluster.GroupID, target cluster.NodeID) []cluster.NodeID {
+	return slices.DeleteFunc(slices.Concat([]cluster.NodeID{0}, r.cfg.Topology().Group(group).Members()),
+		func(n cluster.NodeID) bool { return n == target || n == r.cfg.Net.Self() })
 }
 
 // Detours returns how many nodes this one reaches only through others.
@@ -121,8 +157,7 @@ func (r *Router) findRelay(group cluster.GroupID, target cluster.NodeID) cluster
 	if r.reaches(0, target, quickPing) {
 		return 0
 	}
-	paths := slices.DeleteFunc(slices.Concat([]cluster.NodeID{0}, r.cfg.Topology().Group(group).Members()),
-		func(n cluster.NodeID) bool { return n == target || n == r.cfg.Net.Self() })
+	paths := r.pathsTo(group, target)
 	works := make([]bool, len(paths))
 	_ = sched.Each(r.cfg.Runtime, len(paths), len(paths), func(i int) error {
 		works[i] = r.reaches(paths[i], target, patientPing)

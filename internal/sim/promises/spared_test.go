@@ -83,6 +83,21 @@ func TestAPruneSparesTheBackupOfAReadOnlyRestore(t *testing.T) {
 	})
 }
 
+func TestAPruneThatHearsTooFewNodesIsRefused(t *testing.T) {
+	onThreeNodes(t, func(r *rig) {
+		id, pruner := r.writeAndBackUp(), r.Machines[1]
+		r.writeAndBackUp()
+		for _, m := range r.Machines {
+			m.Net.Handle("backup.Readers", func(context.Context, cluster.NodeID, []byte) ([]byte, error) { return nil, errNoAnswer })
+		}
+		finish := r.heldRestore(r.Machines[0], id)
+		if _, err := r.try(pruner, backups.Request{Action: backups.Prune, Keep: 1}); !cluster.Is(err, cluster.Overloaded) {
+			r.World.Failf("the prune ended with %v", err)
+		}
+		r.Must(finish())
+	})
+}
+
 func TestTheLeaseOfAKilledReadOnlyRestoreLapses(t *testing.T) {
 	onThreeNodes(t, func(r *rig) {
 		id, pruner := r.writeAndBackUp(), r.Machines[1]

@@ -69,7 +69,7 @@ func (p *passage) vouch(ctx context.Context) (uint64, error) {
 	ctx, cancel := r.svc.Runtime.WithTimeout(ctx, vouchTime)
 	defer cancel()
 	asked := r.state.Stats().Applied + 1
-	if _, err := AwaitedMethod.Call(ctx, r.svc.Router.Network(), p.header.Gateway, &p.header.ID); err != nil {
+	if _, err := AwaitedMethod.Call(ctx, r.svc.Router.AnyPath(r.group), p.header.Gateway, &p.header.ID); err != nil {
 		return 0, cluster.Errorf(cluster.Overloaded, "a delete overtook the write on its way to group %d: %v", r.group, err)
 	}
 	p.awaited = asked

@@ -24,8 +24,8 @@ type column struct {
 	last     form // of the latest cell
 	decimal  byte
 
-	first      uint64 // the hash of its first cell
-	varies     bool
+	values     variety  // of the cells that have one
+	cells      variety  // also with the words for no value, as NA may be a name
 	readings   []uint64 // the hashes of the first device's first few different numbers
 	fractional bool     // some number is not whole
 
@@ -35,6 +35,16 @@ type column struct {
 	times, garbled int // cells of text that are dates or times of day, and others that start as numbers do
 	garbledExample example
 	undecoded      example // one of those that is not UTF-8
+}
+
+// variety says whether some cells differ, by their hashes.
+type variety struct {
+	last   uint64
+	varies bool
+}
+
+func (v *variety) add(hash uint64) {
+	v.last, v.varies = hash, v.varies || v.last != 0 && hash != v.last
 }
 
 func (c *column) numbers() (n int) {
@@ -121,9 +131,11 @@ func (c *column) observe(r *row, times *timeline) {
 		v := plainFloat(cell)
 		c.fractional = v != math.Floor(v) || !isPlainNumber(cell)
 	}
-	if !c.varies && (f != missing || cell != "") { // NA may be a name
+	if !c.values.varies && (f != missing || cell != "") {
 		hash := c.hashIn(r)
-		c.first, c.varies = hash, c.first != 0 && hash != c.first
+		if c.cells.add(hash); f != missing {
+			c.values.add(hash)
+		}
 	}
 	c.last = f
 	c.counts[f]++

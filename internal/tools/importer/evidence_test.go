@@ -2,6 +2,7 @@ package importer
 
 import (
 	"fmt"
+	"strings"
 	"testing"
 	"time"
 )
@@ -72,4 +73,10 @@ func TestTheTimeOfAnExtremeIsHeldToEveryRow(t *testing.T) {
 	if _, err := newFakeCluster(t).load(t, file(0), Options{}); err != nil {
 		t.Error(err)
 	}
+}
+
+func TestConstantColumnsWithNoValueHideNoDevices(t *testing.T) {
+	expect(t, "time,Anlage,a,b,c,d,e,f,v\n"+rowsOf(100, func(i int) string {
+		return fmt.Sprintf("%s,%d,%s%d.25", when(i), 1+i%2, strings.Repeat([]string{"0,", "NaN,"}[oneIf(i == 50)], witnesses), 100*(i%2)+i%7)
+	}), Options{}, `!--tag-column "Anlage"`)
 }
