@@ -58,10 +58,10 @@ func (c *upCommand) Run(ctx context.Context) error {
 		return err
 	}
 	defer cluster.Stop()
+	fmt.Printf("ready: %d nodes in %s, the first at %s\n", c.Nodes, c.Dir, cluster.URLs()[0])
 	for _, problem := range cluster.Uncopied {
 		fmt.Fprintln(os.Stderr, "warning: not everything could be copied to the new nodes:", problem)
 	}
-	fmt.Printf("ready: %d nodes in %s, the first at %s\n", c.Nodes, c.Dir, cluster.URLs()[0])
 	<-ctx.Done()
 	return nil
 }

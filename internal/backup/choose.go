@@ -96,8 +96,8 @@ func (a *action) openBackup(ctx context.Context) (_ *archive.Catalogue, release 
 	if err != nil {
 		return nil, nil, notHere(err)
 	}
-	release = a.lease(ctx, limited, id)
-	c, err := a.readBackup(ctx, limited, id)
+	release = a.lease(ctx, id)
+	c, err := a.readBackup(ctx, id)
 	if err != nil {
 		release()
 		return nil, nil, err
@@ -105,8 +105,10 @@ func (a *action) openBackup(ctx context.Context) (_ *archive.Catalogue, release 
 	return c, release, nil
 }
 
-// lease keeps prunes away from a backup until it is released or ctx ends. limited bounds the wait for the store.
-func (a *action) lease(ctx, limited context.Context, id string) (release func()) {
+// lease keeps prunes away from a backup until it is released or ctx ends.
+func (a *action) lease(ctx context.Context, id string) (release func()) {
+	limited, cancel := a.Runtime.WithTimeout(ctx, patience+briefly)
+	defer cancel()
 	lease, err := archive.TakeLease(limited, a.store, a.Runtime, archive.Use, id)
 	if err != nil { // the store may be read-only
 		a.note("No lease could be stored, so only this cluster's prunes spare the backup meanwhile: %v", err)
@@ -117,7 +119,9 @@ func (a *action) lease(ctx, limited context.Context, id string) (release func())
 }
 
 // readBackup reads a catalogue, and checks that all nodes see it.
-func (a *action) readBackup(ctx, limited context.Context, id string) (*archive.Catalogue, error) {
+func (a *action) readBackup(ctx context.Context, id string) (*archive.Catalogue, error) {
+	limited, cancel := a.Runtime.WithTimeout(ctx, patience+briefly)
+	defer cancel()
 	c, err := archive.ReadCatalogue(limited, a.store, id)
 	if archive.IsDamage(err) {
 		err = cluster.Errorf(cluster.BadRequest, "%v", err)

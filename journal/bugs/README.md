@@ -136,7 +136,7 @@ K1 to K39 number the faults that the project's own records showed in release 0.4
 | [port_probe_inherited](port_probe_inherited.md): Tests failed now and then with "address already in use" | fixed | new (made likely by the fix of up_on_busy_port_says_ready) |
 | [ports_handed_out_twice](ports_handed_out_twice.md): Two tests were given the same ports | fixed | new |
 | [preview_slow_clock_node_down](preview_slow_clock_node_down.md): The new count of a retention change could be too low | fixed | lone_clock_preview_counts_nothing |
-| [prune_takes_backup_before_restore_lease](prune_takes_backup_before_restore_lease.md): A prune deleted the backup of a restore that was waiting for a node | fixed |  |
+| [prune_takes_backup_before_restore_lease](prune_takes_backup_before_restore_lease.md): A prune deleted the backup of a restore that was waiting for a node | fixed | restore_fails_when_store_writes_hang |
 | [prune_within_fast_clock](prune_within_fast_clock.md): One fast clock made a prune drop all earlier backups | fixed |  |
 | [put_back_after_going_back_refused](put_back_after_going_back_refused.md): A disk that is put back at an address that an older release gave the member is refused | fixed | new |
 | [read_blip_condemns_all_slices](read_blip_condemns_all_slices.md): A second of read errors made a node condemn half of its sound slices | fixed | new (caused by the fix that checks all copies after one is found damaged) |

@@ -9,7 +9,7 @@ Covers: cut_off_prune_takes_readonly_restore
 
 **Cause.** The prune took no answer for no reader, and ended before the guard for cut-off nodes fired.
 
-**Fix.** From cluster version 4 on, a prune needs answers from most of the live nodes. Otherwise it fails with 503 before it deletes anything, and the command tries another node.
+**Fix.** From cluster version 4 on, a prune needs answers from most of the live nodes. Otherwise it fails with 503 before it deletes anything.
 
 **Tests.** `TestAPruneThatHearsTooFewNodesIsRefused` failed without the fix.
 

@@ -1,7 +1,7 @@
 # A prune deleted the backup of a restore that was waiting for a node
 
 State: fixed
-Covers: prune_takes_backup_before_restore_lease
+Covers: prune_takes_backup_before_restore_lease, restore_fails_when_store_writes_hang
 
 **Found by** the model that tested the operator's tools in the second session.
 
@@ -14,3 +14,5 @@ Covers: prune_takes_backup_before_restore_lease
 **Tests.** `TestAPruneSparesTheBackupOfARestoreThatWaitsForANode` failed without the fix.
 
 **Cost.** None.
+
+**What went wrong.** The lease at first shared one deadline with the catalogue, so a store whose writes hang could not be restored from. The tester of this fix found that, and `TestAStoreWhoseWritesHangIsRestoredFrom` failed on it.

@@ -11,6 +11,7 @@ import (
 	"github.com/shardline/shardline/internal/backup/archive"
 	"github.com/shardline/shardline/internal/backup/store"
 	"github.com/shardline/shardline/internal/base/knownbug"
+	"github.com/shardline/shardline/internal/base/sched"
 	"github.com/shardline/shardline/internal/model/backups"
 	"github.com/shardline/shardline/internal/model/cluster"
 	"github.com/shardline/shardline/internal/sim"
@@ -95,6 +96,28 @@ func TestAPruneThatHearsTooFewNodesIsRefused(t *testing.T) {
 			r.World.Failf("the prune ended with %v", err)
 		}
 		r.Must(finish())
+	})
+}
+
+// frozenStore answers no write.
+type frozenStore struct {
+	store.Store
+	rt sched.Runtime
+}
+
+func (s frozenStore) Put(ctx context.Context, _ string, _ int64, _ store.Body) error {
+	return s.rt.Wait(ctx, nil, sched.Forever)
+}
+
+func TestAStoreWhoseWritesHangIsRestoredFrom(t *testing.T) {
+	onThreeNodes(t, func(r *rig) {
+		id, m := r.writeAndBackUp(), r.Machines[0]
+		r.nodes[m.Process].Backups.Open = func(at backups.Location) (store.Store, error) {
+			in, err := store.Open(at, r.backups.Mount(m.Process), m.Process)
+			return frozenStore{in, m.Process}, err
+		}
+		_, err := r.try(m, backups.Request{Action: backups.Restore, Backup: id, Selectors: []string{anySeries}})
+		r.Must(err)
 	})
 }
 
