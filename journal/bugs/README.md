@@ -14,6 +14,7 @@ K1 to K39 number the faults that the project's own records showed in release 0.4
 | [k21_past_memory](k21_past_memory.md): A node can pass `--memory` | open | K21 |
 | [k24_k26_first_wave](k24_k26_first_wave.md): A flood can hold up a bystander, above all as it begins | open | K24, K26 |
 | [k31_k32_full_size](k31_k32_full_size.md): At full size, long dashboards and steady ingest can be refused | open | K31, K32 |
+| [k33_store_hides_a_backup](k33_store_hides_a_backup.md): A prune trusts a store that keeps hiding one key | partly fixed | K33 |
 | [k36_expired_time_written_again](k36_expired_time_written_again.md): An expired time could be written again when clocks went back | partly fixed | K36 |
 | [k38_unread_damage_not_named](k38_unread_damage_not_named.md): An `unavailable` error leaves out damage that nothing has read | partly fixed | K38 |
 | [k39_late_points_get_no_room](k39_late_points_get_no_room.md): Late points can be refused for good when the index is full | partly fixed | K39 |
@@ -93,7 +94,6 @@ K1 to K39 number the faults that the project's own records showed in release 0.4
 | [k22_parquet_memory](k22_parquet_memory.md): A damaged Parquet file could exhaust import's memory | fixed | K22 |
 | [k28_export_beside_lookups](k28_export_beside_lookups.md): Large exports were broken off beside a flood of look-ups | fixed | K28 |
 | [k29c_page_over_budget](k29c_page_over_budget.md): The page refused 200 series over a long range | fixed | K29c |
-| [k33_store_hides_a_backup](k33_store_hides_a_backup.md): A prune trusts a store that keeps hiding one key | fixed | K33 |
 | [k7_lone_clock_jumps](k7_lone_clock_jumps.md): A lone node's clock that jumped ahead expired live points | fixed | K7 (the clock) |
 | [k8a_cut_csv_export](k8a_cut_csv_export.md): Exports that were cut or damaged imported, and sound ones did not | fixed | parquet_export_many_labels |
 | [known_k11_influxql_grid_drops_ends](known_k11_influxql_grid_drops_ends.md): InfluxQL's grid samples left out the first and last points | fixed |  |

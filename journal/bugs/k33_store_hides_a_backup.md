@@ -1,6 +1,6 @@
 # A prune trusts a store that keeps hiding one key
 
-State: fixed
+State: partly fixed
 Covers: K33
 
 **Found by** the project's records (K33).
@@ -13,7 +13,8 @@ Covers: K33
 
 **A wrong guess.** We first held that an index needs a conditional write. It does only if it is the truth. This one adds to the listing, so a lost update harms nothing by itself, and each writer also names the backups that have a lease.
 
-**Limits.** A backup is still missed if listings hide it and the roll lacks it too. That takes one of an earlier release that no later listing has shown, a roll that was destroyed, or a whole backup that runs while another's write of the roll is held up. The manual goes on asking for a store whose listings are up to date.
+**Still open.** A backup is still missed, and a prune deletes its files, if listings hide it and the roll lacks it too. That takes one of an earlier release that no later listing has shown, a roll that was destroyed, or a whole backup that runs while another's write of the roll is held up. The manual goes on asking for a store whose listings are up to date.
+`TestAPruneSparesAHiddenBackupThatIsNotOnTheRoll` is expected to fail. It is the first test of this bug, which the fix had changed to enrol its backups, as a second reader, a model, saw.
 The record's other half, `EINVAL` on a disk with blocks over 4,096 bytes, fails visibly, and we had no such disk to try it on.
 
 **Tests.** `TestAPruneSparesABackupThatEveryListingHides`, `TestAPruneSparesAHiddenDraft`, `TestTheRollNamesWhatIsThereOrBeingMade` and `TestBackupsThatNoListingShowsAreFoundAndSpared`. The mutants are `roll-written` and `roll-read`.

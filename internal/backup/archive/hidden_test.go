@@ -10,6 +10,7 @@ import (
 	"testing"
 
 	"github.com/shardline/shardline/internal/backup/store"
+	"github.com/shardline/shardline/internal/base/knownbug"
 	"github.com/shardline/shardline/internal/base/sched"
 )
 
@@ -39,6 +40,19 @@ func TestAPruneSparesABackupThatEveryListingHides(t *testing.T) {
 			t.Errorf("with %v hidden, the prune dropped %v and deleted %v", hidden, plan.Dropped, plan.Garbage)
 		}
 	}
+}
+
+// Release 0.4.0 puts no backup on the roll.
+func TestAPruneSparesAHiddenBackupThatIsNotOnTheRoll(t *testing.T) {
+	s := newShelf(t, 1, 1, 1)
+	s.bend = func(_ string, objects []store.Object) []store.Object {
+		return slices.DeleteFunc(objects, func(o store.Object) bool { return o.Key == CatalogueKey(s.backups[2].ID) })
+	}
+	var broken error
+	if _, err := s.prune(Policy{Keep: 2}); err == nil && !s.whole(2) {
+		broken = errors.New("the prune deleted files of the newest backup")
+	}
+	knownbug.Expect(t, "k33_store_hides_a_backup", broken)
 }
 
 // secretive refuses to say that a key is absent, as S3 does to a key that may not list it.
