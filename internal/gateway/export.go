@@ -20,6 +20,8 @@ const (
 	batchPages   = 4 << 10
 	// freshPlan is the age up to which a plan is trusted to know where the data lies.
 	freshPlan = time.Second
+	// longestListing is the most time that one try of a listing gets. Replicas that take longer are stuck, and not busy.
+	longestListing = 15 * time.Minute
 )
 
 // errMoved says that some data is no longer where an old plan has it.
@@ -85,7 +87,7 @@ func (x *exporter) run(ctx context.Context, begin func(snapshot string) error) e
 			outwaited = ctx.Err() != nil && x.groupsAnswer()
 			return err
 		})
-		if err != nil && after != (series.Series{}) && (outwaited || cluster.Is(err, cluster.Overloaded)) && x.allowLonger(ctx) {
+		if err != nil && after != (series.Series{}) && (outwaited || cluster.Is(err, cluster.Overloaded)) && x.allowLonger(ctx, outwaited) {
 			continue
 		}
 		x.longer = 0
@@ -167,16 +169,17 @@ func (x *exporter) step(ctx context.Context, f func(context.Context) error) erro
 
 // allowLonger reports whether to repeat a listing of a begun export that has timed out behind others. Each try gets
 // twice the time, as it starts at the back of the nodes' queues. Past the longest timeout, it goes on only while it meets
-// nothing but those queues.
-func (x *exporter) allowLonger(ctx context.Context) bool {
+// nothing but those queues, and until it has outwaited longestListing.
+func (x *exporter) allowLonger(ctx context.Context, outwaited bool) bool {
 	x.q.permit.Release()
 	had := max(x.q.timeout(), x.longer)
 	if had < chart.MaxTimeout {
 		x.longer = min(2*had, chart.MaxTimeout)
 		return ctx.Err() == nil
 	}
-	x.longer = 2 * had
-	return ctx.Err() == nil && x.q.nodes.LastFailure == nil
+	x.longer = min(2*had, longestListing)
+	stuck := outwaited && had >= longestListing
+	return ctx.Err() == nil && x.q.nodes.LastFailure == nil && !stuck
 }
 
 // groupsAnswer reports whether every group has a replica that is not silent. The nodes do not report their queues of

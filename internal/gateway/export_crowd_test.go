@@ -52,7 +52,7 @@ func TestABegunExportOutwaitsAQueueOfListings(t *testing.T) {
 func TestABegunExportOutwaitsAnyQueue(t *testing.T) {
 	missing, err := exportHeldUp(t, 10*time.Minute, func(n *testNode, held bool) {
 		if n.listWait = 0; held {
-			n.listWait = 100 * time.Second
+			n.listWait = 10 * time.Minute
 		}
 		if held && n.id == 3 {
 			n.process.Kill()
@@ -65,6 +65,17 @@ func TestABegunExportOutwaitsAnyQueue(t *testing.T) {
 
 func TestABegunExportEndsIfNoReplicaCanRead(t *testing.T) {
 	if missing, err := exportHeldUp(t, 10*time.Minute, cannotRead); !cluster.Is(err, cluster.Unavailable) {
+		t.Errorf("%d series are missing: %v", missing, err)
+	}
+}
+
+func TestABegunExportEndsIfNoReplicaEverReplies(t *testing.T) {
+	missing, err := exportHeldUp(t, 40*time.Minute, func(n *testNode, held bool) {
+		if n.listWait = 0; held {
+			n.listWait = 24 * time.Hour
+		}
+	})
+	if !cluster.Is(err, cluster.Unavailable) {
 		t.Errorf("%d series are missing: %v", missing, err)
 	}
 }
