@@ -23,17 +23,18 @@ func TestAStalledBodyThatNoHandlerReadsGivesWay(t *testing.T) {
 		for _, framing := range []string{"Content-Length: 2", "Transfer-Encoding: chunked"} {
 			t.Run(name, func(t *testing.T) {
 				t.Parallel()
-				began := make(chan struct{})
 				dial := serve(t, Limits{Open: 1, Kept: 1, Grace: time.Second}, func(w http.ResponseWriter, r *http.Request) {
 					if r.URL.Path != "/health" {
 						sayOK(w, r)
 						return
 					}
-					close(began)
 					answer(w)
 				}, time.Hour, false)
-				stalled := dial("GET /health HTTP/1.1\r\nHost: a\r\n" + framing + "\r\n\r\n1")
-				<-began
+				stalled := bufio.NewReader(dial("GET /health HTTP/1.1\r\nHost: a\r\n" + framing + "\r\n\r\n1"))
+				// Until its answer is on the way, a server that is held up for the grace could close it for the next.
+				if _, err := stalled.Peek(1); err != nil {
+					t.Fatalf("the stalled sender got %v", err)
+				}
 				wantAnswer(t, dial(lastRequest))
 				if got, err := io.ReadAll(stalled); err != nil || !strings.HasPrefix(string(got), "HTTP/1.1 200") {
 					t.Errorf("the stalled sender got %.100q and %v", got, err)

@@ -16,6 +16,10 @@ import (
 // The proxy passes the write on only when its sender has given up, and has deleted whatever it may have stored.
 func TestAWriteThatAProxyHeldUndoesNoDelete(t *testing.T) {
 	url, held := start(t, 1).URLs()[0], make(chan string, 1)
+	eventually(t, func() error {
+		_, err := post(url+"/write", "m other=1 5", http.StatusNoContent)
+		return err
+	})
 	sending, giveUp := context.WithCancel(t.Context())
 	defer giveUp()
 	proxy := httptest.NewServer(http.HandlerFunc(func(_ http.ResponseWriter, r *http.Request) {
@@ -32,7 +36,18 @@ func TestAWriteThatAProxyHeldUndoesNoDelete(t *testing.T) {
 	}
 	_, err = post(url+"/api/v1/admin/delete", `{"series":["power"]}`, http.StatusOK)
 	check(t, err)
-	_, _ = post(url+"/write", <-held, http.StatusNoContent) // a refusal would be right
+	body := <-held
+	eventually(t, func() error { // a refusal would be right, but a node that is busy or starting has decided nothing
+		answer, err := http.Post(url+"/write", "text/plain", strings.NewReader(body))
+		if err != nil {
+			return err
+		}
+		defer answer.Body.Close()
+		if answer.StatusCode >= http.StatusInternalServerError || answer.StatusCode == http.StatusTooManyRequests {
+			return errors.New(answer.Status)
+		}
+		return nil
+	})
 
 	left, err := post(url+"/api/v1/admin/delete", `{"series":["power"],"dry_run":true}`, http.StatusOK)
 	check(t, err)

@@ -75,6 +75,31 @@ func TestLostJoinerThatTheHeirNeverKnewWakes(t *testing.T) {
 	})
 }
 
+// An heir that has not restarted gets no time to become ready first.
+func TestLostJoinerWakesRightAfterTheOverride(t *testing.T) {
+	sim.Seeds(t, 8, func(seed uint64) sim.Result {
+		return simulate(seed, []int{3}, func(r *rig) {
+			heir, joiner := r.loseUnknownJoiner()
+			restarted := seed%2 == 0
+			if restarted {
+				putBack(heir, heir.Disk)
+				r.Await(recoveryLimit, func() error { return r.readyNode(heir) })
+			}
+			term := r.nodes[heir.Process].Host.Status(cluster.ControlGroup).Term
+			joiner.Start()
+			r.Sleep(10 * time.Second)
+			if now := r.nodes[heir.Process].Host.Status(cluster.ControlGroup).Term; !restarted && now != term {
+				r.World.Failf("the heir has stopped for the lost node, and gone from term %d to %d", term, now)
+			}
+			r.Must(r.write(heir, r.newPoints()))
+			if slices.Contains(r.InService(), joiner) {
+				r.World.Failf("the lost node runs on")
+			}
+			r.requireRecovery()
+		})
+	})
+}
+
 func TestLostJoinerThatCannotBeAskedBack(t *testing.T) {
 	sim.Seeds(t, 4, func(seed uint64) sim.Result {
 		return simulate(seed, []int{3}, func(r *rig) {
@@ -94,9 +119,14 @@ func TestLostJoinerThatCannotBeAskedBack(t *testing.T) {
 
 // That an override made its topology does not mean that the disk is new.
 func TestHeirGetsBackItsDiskFromBeforeOthersJoined(t *testing.T) {
+	t.Run("callers are not introduced", func(t *testing.T) { heirGetsBackItsDisk(t, false) })
+	t.Run("callers are introduced", func(t *testing.T) { heirGetsBackItsDisk(t, true) })
+}
+
+func heirGetsBackItsDisk(t *testing.T, introduced bool) {
 	sim.Seeds(t, 8, func(seed uint64) sim.Result {
 		return simulate(seed, []int{3}, func(r *rig) {
-			r.introduced = seed%2 == 0
+			r.introduced = introduced
 			heir := r.Machines[0]
 			r.Machines[1].Retire()
 			r.Machines[2].Retire()

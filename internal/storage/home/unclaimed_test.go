@@ -40,12 +40,14 @@ func TestADeleteFromBeforeClaimsOutlastsItsProgress(t *testing.T) {
 }
 
 func TestADeleteIsKnownHoweverManyFollowIt(t *testing.T) {
-	onOneNode(t, func(r *rig) {
-		ids := make([]state.DeleteID, 1<<16)
-		for i := range ids {
-			ids[i].ID.High = uint64(i)
-		}
-		spared := r.repeatSpares(func() { r.must(r.Leaders.AdoptDeleteIDs(context.Background(), ids)) })
-		r.require(spared, "after %d other IDs, the repeat erased the correction", len(ids))
-	})
+	for _, step := range []state.WriteID{{Low: 1}, {High: 1}} {
+		onOneNode(t, func(r *rig) {
+			ids := make([]state.DeleteID, 1<<16)
+			for i := range uint64(len(ids)) {
+				ids[i].ID = state.WriteID{High: i * step.High, Low: i * step.Low}
+			}
+			spared := r.repeatSpares(func() { r.must(r.Leaders.AdoptDeleteIDs(context.Background(), ids)) })
+			r.require(spared, "after %d other IDs in steps of %+v, the repeat erased the correction", len(ids), step)
+		})
+	}
 }
