@@ -16,9 +16,11 @@ Covers: lone_node_split_salt, K7 (the disk)
 **Cost.** One write of 24 bytes for each batch, with no sync, and only on a sole voter.
 
 **What is left.** An older copy of the whole disk has the very bytes that the node would find had it been stopped when the copy was made. It must start in that case, and has no other input but a clock, which says only that it was away.
-So no program can tell the two apart without a second machine. `TestALoneNodeNoticesAnOldDisk` is expected to fail.
+So no program can tell the two apart from that disk alone. `TestALoneNodeNoticesAnOldDisk` is expected to fail.
 
-**What was tried.** An older copy of `log/` alone went unnoticed while `0-synced` was inside it, so the file moved up. That is as far as it can go, as the node is given one directory, and a snapshot of the machine would take any other back too.
+**What was tried.** An older copy of `log/` alone went unnoticed while `0-synced` was inside it, so the file moved up. That is as far as it can go in the one directory that the node is given.
 Inode numbers and change times tell only that files were copied, as in every sound move to another disk, and a snapshot keeps them. Clients hold no state that a plain write sends back.
+
+**Left to try.** A witness on another volume would notice an older copy of the data disk, though not a snapshot of the whole machine. It needs a new setting, so it is a feature, and was not built.
 
 `0-synced` is itself not synced, which would double each write's wait. If the power fails and the log's very end is damaged too, the batches since the system last wrote that file back still look torn.

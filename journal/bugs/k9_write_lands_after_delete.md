@@ -30,5 +30,9 @@ On three real nodes that shared three cores, with six small writers and one larg
 
 A sender may give up before the cluster does. Its write may wait in a proxy, or in the socket of a paused node. `TestAWriteThatAProxyHeldUndoesNoDelete` shows that.
 
-No node can mend it. That write has the same bytes, at the same moment, as a correction sent after the delete, which must be stored. Line protocol and remote write carry no ID or time of sending.
-A sender whose timeout is shorter than the node's 4 s is in the same place: its closed connection looks like that of a device which sends and closes, whose points must be stored.
+No node can mend it for a proxy. That write has the same bytes, at the same moment, as a correction sent after the delete, which must be stored. Line protocol and remote write carry no ID or time of sending.
+
+The other two cases are left to try. We first held them to be the same, and a second reader, a model, saw that they are not:
+
+- A sender whose timeout is shorter than the node's 4 s gives up when the gateway already has its write. A closed connection is no reason to drop that, as devices send and close. But a delete could wait for the writes that the gateways hold when it begins.
+- For a write in the socket of a paused node, the kernel has the time of arrival. The node could use that to tell that the write came before the delete.

@@ -16,7 +16,9 @@ Old copies of all three nodes of a group, started together where no present memb
 **Fixed in part.** With no control leader, nobody called a first node that had no replicas, though the network was sound. Each replica of the control group calls it twice a second, if it is dead or the replica knows of no leader. The second condition alone failed in 4 seeds of 61, as an idle follower is slow to miss its leader.
 After an override any node may have been alone, so they then call all that have no replicas. `TestFirstNodeGetsBackItsLoneDiskWithNoControlLeader` failed without that.
 
-**Why the rest cannot be fixed.** Take two runs. In the first, a cluster's only node is stopped, and is started a month later. In the second, its directory is copied at that stop, the cluster grows, and a month later the copy is started where no packet reaches it.
+**Left to try.** If the node has no replicas and only the control group's nodes are down or cut off, other live nodes can reach it, but do not call it. They could, as the control group's replicas do in `remindIdle` (`internal/replication/control/remind.go`).
+
+**Why it cannot be fixed where no node reaches it.** Take two runs. In the first, a cluster's only node is stopped, and is started a month later. In the second, its directory is copied at that stop, the cluster grows, and a month later the copy is started where no packet reaches it.
 The process has the same files, flags and clock in both, and hears nothing in both, so it does the same in both. In the first it must serve, or no cluster of one node and no heir could ever restart. So it serves in the second.
 What the cluster learned after the copy can reach it only through a flag or a packet. The flag is `--seed`, which is used, and which after an override names the same silent addresses in both runs.
 

@@ -12,6 +12,7 @@ Found by the tester of clients and connectors, a model.
 **What is done.** `k::integer / 2` and a subquery's counts divide as in InfluxDB, and the manual lists the difference.
 
 **Why no fix is possible for stored points.** Every release stores `k=8i` and `k=8` as the same bytes, in the log, in slices and in backups. InfluxDB counts 2 for the one and 1 for the other. So any answer that is computed from what is stored is wrong for one of the two writers.
+This holds only for points that are already stored. For new ones a fix is possible and is left to try: see the last item below.
 
 **What we weighed.**
 
