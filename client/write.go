@@ -11,6 +11,8 @@ import (
 	"strconv"
 	"strings"
 	"time"
+
+	"github.com/shardline/shardline/internal/api/lineproto"
 )
 
 // WriteOptions qualifies a line protocol write. Its zero value means no database, and nanoseconds.
@@ -78,7 +80,9 @@ func stamped(lines []byte, unit time.Duration, now time.Time) (out []byte, inNan
 	zeros := strings.TrimPrefix(strconv.FormatInt(int64(unit), 10), "1")
 	for line := range eachLine(lines) {
 		out = append(out, bytes.TrimRight(line, " \t\r\n")...)
-		if LacksTimestamp(line) {
+		if lineproto.LeavesStringOpen(line) {
+			out = append(out, ` "!`...) // keeps it refused, whatever stamps the lines after it get
+		} else if LacksTimestamp(line) {
 			out = strconv.AppendInt(append(out, ' '), now.UnixNano(), 10)
 		} else if len(bytes.TrimSpace(line)) > 0 {
 			out = append(out, zeros...)

@@ -56,6 +56,7 @@ type Parser struct {
 	builder     *batch.Builder
 	report      *batch.Report
 	skipStrings bool
+	singly      bool // parseLine reads only one line
 
 	line      int  // the number of the line at hand
 	continued bool // the line before ended in a backslash, among its labels
@@ -106,12 +107,8 @@ func (p *Parser) Reset(b *batch.Builder, report *batch.Report, opts Options) {
 // Parse reads the whole lines at the start of data, and returns how many bytes it has used. The caller passes
 // the others again, with what follows them; they are fewer than MaxLineBytes. If last is set it uses all.
 func (p *Parser) Parse(data []byte, last bool) int {
-	p.scanner, _ = scanners.Get().(*scanner)
-	defer func() {
-		p.scanner.text, p.scanner.key = nil, nil
-		scanners.Put(p.scanner)
-		p.scanner = nil
-	}()
+	p.borrowScanner()
+	defer p.returnScanner()
 	rest := data
 	for len(rest) > 0 {
 		if p.skipping {
@@ -140,6 +137,14 @@ func (p *Parser) Parse(data []byte, last bool) int {
 		rest, p.line = rest[n:], p.line+breaks
 	}
 	return len(data) - len(rest)
+}
+
+func (p *Parser) borrowScanner() { p.scanner, _ = scanners.Get().(*scanner) }
+
+func (p *Parser) returnScanner() {
+	p.scanner.text, p.scanner.key = nil, nil
+	scanners.Put(p.scanner)
+	p.scanner = nil
 }
 
 var newline = []byte{'\n'}
@@ -181,7 +186,7 @@ func (p *Parser) parseLine(data []byte) (next, breaks int, err error) {
 		p.continued = data[end-1] == '\\'
 		return next, 1, errNoFields
 	}
-	if mistake == nil && (again || end-at > shortFields) {
+	if mistake == nil && !p.singly && (again || end-at > shortFields) {
 		if left, lines := p.scan(p.devices.id(p.builder), len(data)-at); lines > 0 {
 			return len(data) - left, lines, nil
 		}
