@@ -12,5 +12,3 @@ mutant many-selectors-timed query/worker/matching.go 'tried >= many' 'tried >= m
 mutant export-any-queue gateway/export.go '&& x.q.nodes.LastFailure == nil' '&& false' ./internal/gateway -run OutwaitsAnyQueue
 mutant export-no-reader gateway/export.go '&& x.q.nodes.LastFailure == nil' '' ./internal/gateway -run EndsIfNoReplica
 mutant sealed-short-runs storage/state/keptruns.go '= 32, 64' '= 32, 512' ./internal/storage/state -run MinutesOfReadings
-mutant sharpen-few sampling/stitch/sharpen.go 'if c.inFull ||' 'if true ||' ./internal/sampling/stitch -run FewDoubts
-mutant sharpen-forgets sampling/stitch/sharpen.go 'p.doubt, p.sharp, p.walks = false, true, nil' 'p.doubt, p.sharp = false, true' ./internal/sampling/stitch -run 'FewDoubts|Shortened'

@@ -45,9 +45,7 @@ type walked struct {
 	firstKey, lastKey int64
 	open              bool    // the last bucket goes on in the next piece
 	doubt             bool    // the sums were too rough to decide one of its picks
-	sharp             bool    // so it looks ahead to sums in full
-	shares            []byte  // of sums, from the survey
-	sums              []byte  // from lookAhead, for the walks
+	sums              []byte  // from the survey, and after lookAhead for the walks
 	sketch            *sketch // from the survey too, until joinSketches
 	walks             []walk  // those without picks have been asked for
 	picks, more       columns // the true picks, in two parts, once it is settled

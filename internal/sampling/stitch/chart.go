@@ -12,13 +12,12 @@ import (
 type phase uint8
 
 const (
-	starting   phase = iota
-	fetching         // the few raw points of an end of a Refresh
-	counting         // lttb's buckets depend on the count of every piece
-	surveying        // a piece's last picks depend on sums from later pieces
-	sharpening       // some pieces are surveyed again, as shortened sums left picks in doubt
-	walking          // its first picks depend on picks from earlier pieces; this takes one round or more
-	gathering        // each piece's answer is final: m4, a series of one piece, or one that needs no sampling
+	starting  phase = iota
+	fetching        // the few raw points of an end of a Refresh
+	counting        // lttb's buckets depend on the count of every piece
+	surveying       // a piece's last picks depend on sums from later pieces
+	walking         // its first picks depend on picks from earlier pieces; this takes one round or more
+	gathering       // each piece's answer is final: m4, a series of one piece, or one that needs no sampling
 )
 
 // shape is what a Chart makes of its pieces. All but the first are for the ends of a Refresh.
@@ -33,19 +32,18 @@ const (
 
 // Chart is the Job of sampling one series.
 type Chart struct {
-	spec      *Spec
-	pieces    []piece // without those that were counted and found empty
-	phase     phase
-	shape     shape
-	way       Way
-	zigzag    bool  // so one guess is not enough
-	inFull    bool  // shortened sums left a pick in doubt, so the walks began again with exact ones
-	sharpened int   // how often only the pieces in doubt got exact sums, before that
-	margins   int   // see Strategy
-	settled   int   // the pieces whose true picks are known
-	entry     entry // into the first piece that is not settled
-	spare     int   // the bytes that may still be spent on guesses
-	room      pickRoom
+	spec    *Spec
+	pieces  []piece // without those that were counted and found empty
+	phase   phase
+	shape   shape
+	way     Way
+	zigzag  bool  // so one guess is not enough
+	inFull  bool  // shortened sums left a pick in doubt, so the walks began again with exact ones
+	margins int   // likewise
+	settled int   // the pieces whose true picks are known
+	entry   entry // into the first piece that is not settled
+	spare   int   // the bytes that may still be spent on guesses
+	room    pickRoom
 }
 
 type piece struct {
@@ -97,10 +95,6 @@ func (c *Chart) Ask(r *Round) {
 			c.pieces = slices.DeleteFunc(c.pieces, func(p piece) bool { return p.Count == 0 })
 		}
 		switch {
-		case c.phase == walking && c.askSharper(r):
-		case c.phase == sharpening:
-			c.lookAhead()
-			c.askWalks(r)
 		case c.phase == walking:
 			c.inFull, c.settled = true, 0
 			c.askSurveys(r)
@@ -118,7 +112,6 @@ func (c *Chart) Ask(r *Round) {
 		case c.phase == counting:
 			c.askSurveys(r)
 		default:
-			c.spare += guessBytes(c.spec.Points, len(c.pieces))
 			c.lookAhead()
 			c.joinSketches()
 			c.askWalks(r)
@@ -150,10 +143,10 @@ func (c *Chart) Accept(number int, answer []byte) error {
 		p.Count, p.Excess, p.final = r.int64(), 0, r.packed()
 	case counting:
 		p.Count, p.Excess = r.int64(), 0
-	case surveying, sharpening:
+	case surveying:
 		var sum sample.Rounded
 		p.Count, p.touched, p.firstKey, p.lastKey = r.int64(), r.int(), r.int64(), r.int64()
-		p.shares, p.Excess = r.Rest, 0
+		p.sums, p.Excess = r.Rest, 0
 		r.sum(&sum)
 		r.sum(&sum)
 		if len(r.Rest) > 0 {
@@ -253,6 +246,7 @@ func (c *Chart) askSurveys(r *Round) {
 func (c *Chart) lookAhead() {
 	c.phase = walking
 	c.entry = entry{kind: startFirst, sure: true}
+	c.spare += guessBytes(c.spec.Points, len(c.pieces))
 	// The later pieces begin with the share near of the bucket named key. The bucket after that is far.
 	var near, far, rest, next sample.Rounded
 	key := int64(-1)
@@ -265,7 +259,7 @@ func (c *Chart) lookAhead() {
 		} else {
 			rest, next = sample.Rounded{}, near
 		}
-		r := read(p.shares)
+		r := read(p.sums)
 		r.sum(&near)
 		r.sum(&far)
 		key = p.firstKey
@@ -276,7 +270,7 @@ func (c *Chart) lookAhead() {
 		case 2:
 			far.Merge(&rest)
 		}
-		if !c.inFull && !p.sharp {
+		if !c.inFull {
 			rest.Shorten()
 			next.Shorten()
 		}

@@ -172,7 +172,7 @@ func TestAnyCutEqualsReference(t *testing.T) {
 					seed, way, spec, len(pieces), gotT, job.RawPoints(), wantT, len(raw))
 			}
 			limit := 2 + len(pieces)
-			if job.inFull || job.sharpened > 0 { // it surveyed and walked a second time
+			if job.inFull { // it surveyed and walked a second time
 				limit += 1 + len(pieces)
 			}
 			if holed && spec.Method == chart.LTTBTime { // it had to count
@@ -216,18 +216,14 @@ func TestShortenedSumsAreProvedOrFetchedInFull(t *testing.T) {
 		}
 		spec := &Spec{Method: []chart.Method{chart.LTTB, chart.LTTBTime}[seed%2], End: int64(n), Points: 4 + rng.IntN(20)}
 		shards, pieces := clipShards(all, spec)
-		way := Way(rng.IntN(int(TwoGuesses) + 1))
-		for _, used := range []int{0, mostSharpenings - 1, mostSharpenings} {
-			job := NewChart(spec, pieces, Strategy{Way: way})
-			job.sharpened = used
-			drive(t, &w, job, spec, shards)
-			gotT, gotV := job.Result(nil, nil)
-			if wantT, wantV := reference.Chart(spec.Method, times, values, 0, spec.End, spec.Points); !awkward.Same(gotT, gotV, wantT, wantV) {
-				t.Fatalf("seed %d, after %d sharpenings:\n got %v\nwant %v", seed, used, gotT, wantT)
-			}
-			if job.inFull && used == mostSharpenings {
-				inFull++
-			}
+		job := NewChart(spec, pieces, Strategy{Way: Way(rng.IntN(int(TwoGuesses) + 1))})
+		drive(t, &w, job, spec, shards)
+		gotT, gotV := job.Result(nil, nil)
+		if wantT, wantV := reference.Chart(spec.Method, times, values, 0, spec.End, spec.Points); !awkward.Same(gotT, gotV, wantT, wantV) {
+			t.Fatalf("seed %d:\n got %v\nwant %v", seed, gotT, wantT)
+		}
+		if job.inFull {
+			inFull++
 		}
 	}
 	t.Logf("%d of %d charts needed the sums in full", inFull, seeds)

@@ -1,0 +1,45 @@
+package stitch
+
+import (
+	"testing"
+
+	"github.com/shardline/shardline/internal/model/chart"
+	"github.com/shardline/shardline/internal/sampling/reference"
+	"github.com/shardline/shardline/internal/sampling/reference/awkward"
+)
+
+// The first bucket spans 13 pieces, and has two candidates that nearly tie. Huge values cancel in the next.
+// So a piece in the middle is in doubt, and the last one, which is not, walks from the rival that it chose.
+func TestADoubtVoidsTheWalksOfLaterPieces(t *testing.T) {
+	const slices, each, huge = 25, 8, 1e300
+	var w Worker
+	for _, middle := range []int{4, 6, 8} {
+		times, values := make([]int64, slices*each+2), make([]float64, slices*each+2)
+		in := func(slice int) []float64 { return values[1+slice*each:] }
+		for i := range slices * each {
+			times[i+1] = int64(each + i)
+		}
+		times[len(times)-1] = 29 * each
+		for s := range 13 {
+			in(s)[2] = huge / float64(20-s)
+		}
+		in(0)[1], in(middle)[1] = huge, -huge
+		copy(in(16), []float64{1.1e300, 1.1e200, 1.1e100, 1.1})
+		copy(in(22), []float64{-1.1e300, -1.1e200, -1.1e100})
+		var all []shard
+		for i := 1 - each; i < len(times); i += each {
+			from, to := max(i, 0), min(i+each, len(times))
+			all = append(all, newShard(t, times[from:to], values[from:to], 1, nil))
+		}
+		for way := range TwoGuesses + 1 {
+			spec := &Spec{Method: chart.LTTB, End: 30 * each, Points: 4}
+			shards, pieces := clipShards(all, spec)
+			job := NewChart(spec, pieces, Strategy{Way: way})
+			drive(t, &w, job, spec, shards)
+			gotT, gotV := job.Result(nil, nil)
+			if wantT, wantV := reference.Chart(spec.Method, times, values, 0, spec.End, spec.Points); !awkward.Same(gotT, gotV, wantT, wantV) {
+				t.Errorf("piece %d, way %d: got %v, want %v", middle, way, gotT, wantT)
+			}
+		}
+	}
+}
