@@ -150,7 +150,7 @@ func Open(cfg Config) (*Host, error) {
 	var err error
 	h.disk, h.stored, err = raftlog.Open(diskCfg)
 	damaged := errors.Is(err, raftlog.ErrDamaged)
-	if damaged && h.wasAlone {
+	if damaged && (h.wasAlone || raftlog.EndsAlone(diskCfg)) {
 		err = errOnlyCopy(err)
 	} else if damaged {
 		err = h.replaceLog(diskCfg, err)
@@ -186,9 +186,11 @@ func (h *Host) replaceLog(cfg raftlog.Config, damage error) error {
 	return err
 }
 
-// onlyCopy does not go by the log alone, which may have lost its end, and with it the other voters.
-func (h *Host) onlyCopy(g *raftlog.Group) bool {
-	return h.wasAlone && slices.Equal(g.State.Members.Voters, []cluster.NodeID{h.self})
+// onlyCopy judges a group whose checkpoint is damaged. If that is missing, the log may have lost its end, and with it
+// a later checkpoint and the other voters.
+func (h *Host) onlyCopy(g *raftlog.Group, damage error) bool {
+	logIsRecent := h.wasAlone || !errors.Is(damage, raftlog.ErrNoCheckpoint)
+	return logIsRecent && slices.Equal(g.State.Members.Voters, []cluster.NodeID{h.self})
 }
 
 func errOnlyCopy(damage error) error {

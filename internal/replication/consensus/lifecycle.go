@@ -84,7 +84,7 @@ func (h *Host) Start(group cluster.GroupID, sm StateMachine, peers []cluster.Nod
 	if index := stored.State.Checkpoint.Position.Index; index > 0 {
 		data, err := h.disk.ReadCheckpoint(group, index)
 		switch {
-		case errors.Is(err, raftlog.ErrDamaged) && h.onlyCopy(stored):
+		case errors.Is(err, raftlog.ErrDamaged) && h.onlyCopy(stored, err):
 			return errOnlyCopy(err)
 		case errors.Is(err, raftlog.ErrDamaged):
 			h.log.Error("a checkpoint is damaged; the replica will be rebuilt from its peers", "group", group, "error", err)

@@ -63,6 +63,9 @@ func (l *Log) WriteCheckpoint(group cluster.GroupID, cp Checkpoint, data []byte)
 	return nil
 }
 
+// ErrNoCheckpoint comes with ErrDamaged if a checkpoint has no file.
+var ErrNoCheckpoint = errors.New("the file is missing")
+
 // ReadCheckpoint returns a stored state machine, checked. A missing one is damage.
 func (l *Log) ReadCheckpoint(group cluster.GroupID, index uint64) ([]byte, error) {
 	path := l.checkpointPath(group, index)
@@ -82,7 +85,7 @@ func (l *Log) ReadCheckpoint(group cluster.GroupID, index uint64) ([]byte, error
 func (l *Log) readCheckpoint(path string) (header checkpointHeader, data []byte, err error) {
 	all, err := readFile(l.cfg.FS, path)
 	if errors.Is(err, fs.ErrNotExist) {
-		return header, nil, damaged(path, "the file is missing")
+		return header, nil, fmt.Errorf("%w: %s: %w", ErrDamaged, path, ErrNoCheckpoint)
 	} else if err != nil {
 		return header, nil, readError(path, err)
 	}
