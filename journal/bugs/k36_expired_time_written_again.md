@@ -28,3 +28,7 @@ If the clocks were right before the step, that point is 62 minutes old and must 
 Every message, wall clock and monotonic clock is the same in both histories, so any rule gives both the same answer, and breaks a promise in one. A cut-off for each series, or even a list of all expired times, changes nothing.
 
 So we choose the lesser harm. A refusal loses data, and with a step of over an hour it would refuse live points too. Storing keeps a point too long, until the clocks are right again.
+
+**What failed.** After a step of 24 h the expired time lies 23 h ahead of the clock, so a second reader, a model, proposed to refuse times that once expired and are also ahead of it. A trial did that, and mended that step, though not one of 40 minutes.
+But points from the future are valid. If it was the earlier clock that was wrong, the trial refused a forecast that a right clock accepts, and would refuse every point of a device whose clock is some minutes fast, for a day.
+The node sees the same in both cases, so refusing only the very times that had points is no better. We took the trial out. `TestAForecastThatAFastClockExpiredCanBeSentAgain` failed under it, and stays.

@@ -3,6 +3,7 @@ package home_test
 import (
 	"context"
 	"errors"
+	"fmt"
 	"testing"
 	"time"
 
@@ -118,11 +119,29 @@ func TestAnExpiredTimeStaysRefusedWhenClocksStepBack(t *testing.T) {
 }
 
 func TestAnExpiredTimeStaysRefusedWhenClocksGoFarBack(t *testing.T) {
-	var broken error
-	if expiredTimeIsTaken(t, 24*time.Hour) {
-		broken = errors.New("it was written again")
+	for _, back := range []time.Duration{40 * time.Minute, 24 * time.Hour} { // the time is then behind the clock, or ahead
+		var broken error
+		if expiredTimeIsTaken(t, back) {
+			broken = fmt.Errorf("it was written again after a step of %v", back)
+		}
+		knownbug.Expect(t, "k36_expired_time_written_again", broken)
 	}
-	knownbug.Expect(t, "k36_expired_time_written_again", broken)
+}
+
+// The node sees what it does in expiredTimeIsTaken, a day later, but here its clock is right after the step.
+func TestAForecastThatAFastClockExpiredCanBeSentAgain(t *testing.T) {
+	onOneNode(t, func(r *rig) {
+		forecast := line{"a", 1, r.now() + int64(23*time.Hour+2*time.Minute)}
+		r.process.Skew = 24 * time.Hour
+		r.keepOnly(time.Hour)
+		r.store(forecast)
+		r.process.Sleep(4 * time.Minute)
+		r.require(r.pointsLeft() == 0, "the point has not expired")
+		r.process.Skew = 0
+		r.process.Sleep(2 * time.Minute)
+		r.store(forecast)
+		r.require(r.pointsLeft() == 1, "a point within retention was refused")
+	})
 }
 
 func TestALoneNodeDoesNotCreepTowardsAClockThatJumped(t *testing.T) {
