@@ -13,5 +13,5 @@ mutant stranger-introduced node/strangers.go 'n.cfg.JoinedBy != nil' 'false' $lo
 mutant idle-not-reminded replication/control/remind.go 's.remindIdle(ctx)' '' $lone -run WithNoControlLeader
 mutant lone-clock-at-start storage/home/clocks.go 'c.time = reached' '_ = c' $lone -run StartsWithItsClockAhead
 mutant heir-old-clock storage/home/clocks.go ' && !cluster.Leapt(c.term, term)' '' $lone -run AnHeirWithAFastClock
-mutant cut-log-alone replication/consensus/host.go 'return logIsRecent && ' 'return ' $lone -run EndsWhenItWasAlone
+mutant cut-log-alone replication/consensus/host.go ':= h.wasAlone ||' ':= true ||' $lone -run EndsWhenItWasAlone
 mutant lone-clock-creeps storage/home/clocks.go 'c.time >= near' 'true' ./internal/storage/home -run DoesNotCreep
