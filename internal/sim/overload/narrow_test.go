@@ -7,6 +7,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/shardline/shardline/internal/base/knownbug"
 	"github.com/shardline/shardline/internal/base/sched"
 	"github.com/shardline/shardline/internal/model/cluster"
 	"github.com/shardline/shardline/internal/sim"
@@ -73,6 +74,22 @@ func TestALeaderThatLosesLargePacketsGivesWay(t *testing.T) {
 			})
 		})
 	})
+}
+
+func TestNoWriteIsRefusedAsALinkNarrows(t *testing.T) {
+	t.Parallel()
+	var broken error
+	result := simulate(1, func(r *rig) {
+		next := r.largeWrites()
+		r.gateways = r.gateways[1:]
+		r.Must(r.send(3*time.Second, 100, next).failures())
+		r.narrowed = r.Machines[0].ID
+		broken = r.send(5*time.Second, 100, next).failures()
+	})
+	if result.Err != nil {
+		t.Fatal(result.Err)
+	}
+	knownbug.Expect(t, "narrow_link_onset_refuses_writes", broken)
 }
 
 // No node is to blame.
