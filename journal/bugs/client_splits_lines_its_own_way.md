@@ -1,7 +1,7 @@
 # The Go client cut malformed line protocol into lines otherwise than a node
 
 State: fixed
-Covers: new
+Covers: import_tab_before_time_stored_in_1970
 
 **Found by** the model that tested the fix of import_stores_second_half_of_line, as a lead: 17 of 6,000 fuzzed bodies stored other points through the client than over plain HTTP.
 
@@ -14,3 +14,5 @@ Covers: new
 **Tests.** `TestStampsChangeNoPointOfABodyWithMistakes` compares what 20,000 seeded bodies store with and without the client's stamps. It failed without the fix.
 
 **Cost.** The client links the parser, and parses a line whose last quote follows `=` or a backslash.
+
+**What went wrong.** Once a tab could stand before a timestamp, `import` sent such lines without having read their unit, and stored them in 1970. The tester of this fix found that, and `TestATabBeforeATimestampHidesNoUnit` failed on it.

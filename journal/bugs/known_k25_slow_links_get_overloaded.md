@@ -25,3 +25,5 @@ With syncs of 600 ms, 30 seeds of 30 then had no refusal. Six syncs were too few
 **Tests.** `TestSlowLinksAreNoOverload`, `TestWritesBeginOverSlowLinks`, `TestSlowSyncsAreNoOverload` and `TestAFloodOnSlowSyncsIsStillRefused`. `TestSlowSyncsElsewhereAreNoOverload` is expected to fail, and was seen to.
 
 **Cost.** Seven pings a second from a gateway whose writes are late. Over slow links, a real flood may queue for up to five round trips more before it is refused, and on slow disks for seven syncs.
+
+**On real nodes** (slow_syncs_still_overloaded, by the model that tested this fix). With 300 ms added to every sync of three nodes, 48 of 256 light writes were still refused, where 93 of 240 had been. At 200 ms none was. The simulation does not show it, and the cause was not traced.

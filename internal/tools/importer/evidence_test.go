@@ -80,3 +80,12 @@ func TestConstantColumnsWithNoValueHideNoDevices(t *testing.T) {
 		return fmt.Sprintf("%s,%d,%s%d.25", when(i), 1+i%2, strings.Repeat([]string{"0,", "NaN,"}[oneIf(i == 50)], witnesses), 100*(i%2)+i%7)
 	}), Options{}, `!--tag-column "Anlage"`)
 }
+
+func TestATabBeforeATimestampHidesNoUnit(t *testing.T) {
+	f := newFakeCluster(t)
+	must(f.load(t, "m v=1 1790000000\n", Options{}))
+	must(f.load(t, "m v=1 \t1790000000\n", Options{Format: LineProtocol}))
+	if len(f.lines) != 2 || !strings.Contains(f.lines[0], "precision=s") || strings.ReplaceAll(f.lines[1], "\t", "") != f.lines[0] {
+		t.Errorf("it sent %q", f.lines)
+	}
+}

@@ -132,7 +132,7 @@ func (j *job) linePrecision() (string, error) {
 			return err
 		}
 		if !isPreamble(line) && !client.LacksTimestamp(line) {
-			if t, err := strconv.ParseInt(string(line[bytes.LastIndexByte(line, ' ')+1:]), 10, 64); err == nil {
+			if t, err := strconv.ParseInt(string(line[bytes.LastIndexAny(line, " \t")+1:]), 10, 64); err == nil {
 				stamps.add(float64(t), number)
 			}
 		}
