@@ -130,8 +130,11 @@ func (p *Permit) queued() time.Duration {
 	}
 	c, now := p.class(), p.l.rt.Now()
 	meanAge := (now*time.Duration(c.running) - c.starts) / time.Duration(c.running)
-	travel := p.l.travel() // those that share slow steps move in bunches, so that part of their age is not doubled
-	return max(now-p.since, 2*meanAge-travel) - p.l.RunTime - travel - p.req.Cost.Cores
+	travel, bunched := p.l.travel(), time.Duration(0)
+	if travel > p.l.RunTime { // those that share slow steps move in bunches, so that part of their age is not doubled
+		bunched = travel
+	}
+	return max(now-p.since, 2*meanAge-bunched) - p.l.RunTime - travel - p.req.Cost.Cores
 }
 
 // yields reports whether the request's class is the one to back off from a queue: no larger one has as much in flight.
