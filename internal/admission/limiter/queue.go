@@ -74,7 +74,7 @@ func (c *class) hasRoom(p *Permit, now time.Duration) bool {
 	switch {
 	case p.req.Cost.Stream: // it takes only what others leave
 		return c.work < c.limit && now-p.req.Began >= tuning.RestFactor*min(c.met-tuning.StreamTarget, tuning.Jam)
-	case c.work >= c.limit && c.habit.allows(c.work, p.l.travel(), now):
+	case c.work >= c.limit && c.habit.allows(c.work, p.l.travel(), now), c.work >= c.limit && c.trickles(p, now):
 		return true
 	case p.modesty != 0:
 		return c.work < 2*c.limit || *c.asModest(p) <= few

@@ -85,4 +85,6 @@ const (
 	// HabitLife is how long a gateway remembers its usual rate of writes. They may pass the limit at HabitPace times that
 	// rate, which lets them catch up, until HabitDelay of it is in flight. That is half of a write's timeout.
 	HabitLife, HabitPace, HabitDelay = 10 * time.Second, 1.5, 2 * time.Second
+	// Trickle is the work of some thirty small writes. They may pass the limit at any rate, until they meet a TrickleQueue.
+	Trickle, TrickleQueue = 3 * time.Millisecond, time.Second
 )

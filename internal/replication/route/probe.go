@@ -95,10 +95,13 @@ func (r *Router) watch() {
 				r.cfg.Doubt(a.target)
 			}
 			// On a busy cluster all calls are slow, and probing them all would make them slower. So of the targets
-			// that answer pings, only the one with the oldest call is doubted.
-			if r.cfg.Peers.Await(a.target, a.start) != liveness.Healthy {
+			// that answer pings and have not halted, only the one with the oldest call is doubted.
+			switch {
+			case r.cfg.Peers.Await(a.target, a.start) != liveness.Healthy:
 				r.doubtPath(a.group, a.target)
-			} else if probed {
+			case r.cfg.Peers.Halted(a.target):
+				r.tellOutage()
+			case probed:
 				continue
 			}
 			probed = true

@@ -16,6 +16,7 @@ type rig struct {
 	*sim.Fleet
 	leader cluster.NodeID
 	term   uint64
+	halted cluster.NodeID // as its pulses say
 	caller *Router
 }
 
@@ -23,7 +24,8 @@ type rig struct {
 func (r *rig) Run(ctx context.Context, m *sim.Machine) error {
 	topology := &cluster.Topology{Nodes: make([]cluster.Node, 4), Groups: []cluster.Group{{Replicas: []cluster.NodeID{1, 2, 3}}}}
 	router := New(Config{
-		Runtime: m.Process, Net: m.Net, Peers: liveness.New(liveness.Config{Runtime: m.Process, Net: m.Net}),
+		Runtime: m.Process, Net: m.Net,
+		Peers:    liveness.New(liveness.Config{Runtime: m.Process, Net: m.Net, Halted: func(id cluster.NodeID) bool { return id == r.halted }}),
 		Topology: func() *cluster.Topology { return topology },
 		Status: func(cluster.GroupID) consensus.Status {
 			if m.ID == 4 {
