@@ -37,6 +37,7 @@ K1 to K39 number the faults that the project's own records showed in release 0.4
 | [old_lone_disk_cut_off](old_lone_disk_cut_off.md): An old disk that is a whole cluster by itself is believed while no other node reaches it | partly fixed |  |
 | [prune_takes_backup_of_readonly_restore](prune_takes_backup_of_readonly_restore.md): A prune does not spare the backup of a restore that cannot write | partly fixed |  |
 | [sole_voter_without_witness](sole_voter_without_witness.md): A sole voter with a dead joiner and no 0-synced set its only log aside | partly fixed |  |
+| [thin_link_keeps_regaining_leads](thin_link_keeps_regaining_leads.md): A node with a thin link keeps getting its leads back | open |  |
 | [token_after_seal_moves_raw_points](token_after_seal_moves_raw_points.md): A token from before a seal moved all the sealed points | partly fixed | token_after_seal_short_runs_move |
 | [where_integer_division](where_integer_division.md): In WHERE, / does not truncate a field that was written as an integer | open |  |
 | [whole_series_uneven_domains](whole_series_uneven_domains.md): One node can store a whole series | open | K30 |

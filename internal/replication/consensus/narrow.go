@@ -99,7 +99,7 @@ func (h *Host) sound(node cluster.NodeID) {
 	}
 	for missingAfter(echoPatience + h.peers.leniency()) {
 		if h.witnessed(ctx, node) && missingAfter(witnessLimit) && !h.Woken() {
-			h.log.Warn("a node's link carries only small messages; check its MTU", "node", node)
+			h.log.Warn("the link to a node carries only small messages; check the MTU and the bandwidth at both ends", "node", node)
 			h.setNarrow(node, true)
 			for missingAfter(echoPause) {
 			}

@@ -3,6 +3,7 @@ package overload
 import (
 	"context"
 	"fmt"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -28,15 +29,46 @@ func (n narrow) loses(to cluster.NodeID, message []byte) bool {
 	return len(message) > 1500 && to != n.Self() && (to == n.rig.narrowed || n.Self() == n.rig.narrowed || n.rig.narrowed == everyNode)
 }
 
+// thinLink is a node's link that carries few bytes a second. Small messages pass the queue, as on a connection of their own.
+type thinLink struct {
+	node        cluster.NodeID
+	bytesPerSec int
+	freeAt      time.Duration
+}
+
+// queue returns how long a message waits for the thin link.
+func (n narrow) queue(to cluster.NodeID, message []byte) time.Duration {
+	link, now := &n.rig.thin, n.rig.World.Now()
+	if len(message) <= 1500 || to == n.Self() || to != link.node && n.Self() != link.node {
+		return 0
+	}
+	if link.freeAt-now > 500*time.Millisecond {
+		return 3 * time.Second // it is dropped, and sent again
+	}
+	link.freeAt = max(link.freeAt, now) + time.Duration(len(message))*time.Second/time.Duration(link.bytesPerSec)
+	return link.freeAt - now
+}
+
 func (n narrow) Call(ctx context.Context, to cluster.NodeID, method string, request []byte) ([]byte, error) {
 	if n.loses(to, request) {
 		return nil, n.process.Wait(ctx, sched.NewSignal(), sched.Forever)
+	}
+	if wait := n.queue(to, request); wait > 0 {
+		if err := sched.Sleep(ctx, n.process, wait); err != nil {
+			return nil, err
+		}
 	}
 	return n.Endpoint.Call(ctx, to, method, request)
 }
 
 func (n narrow) Send(to cluster.NodeID, lane string, message []byte) {
-	if !n.loses(to, message) {
+	if wait := n.queue(to, message); wait > 0 {
+		message = slices.Clone(message)
+		n.process.Go(func() {
+			n.process.Sleep(wait)
+			n.Endpoint.Send(to, lane, message)
+		})
+	} else if !n.loses(to, message) {
 		n.Endpoint.Send(to, lane, message)
 	}
 }
@@ -90,6 +122,30 @@ func TestNoWriteIsRefusedAsALinkNarrows(t *testing.T) {
 		t.Fatal(result.Err)
 	}
 	knownbug.Expect(t, "narrow_link_onset_refuses_writes", broken)
+}
+
+// Each time that it leads again, the writes to its groups are late or fail.
+func TestANodeWithAThinLinkDoesNotLeadAgain(t *testing.T) {
+	t.Parallel()
+	var broken error
+	result := simulate(1, func(r *rig) {
+		next, thin := r.largeWrites(), r.Machines[0]
+		r.gateways = r.gateways[1:]
+		r.thin = thinLink{node: thin.ID, bytesPerSec: 20_000}
+		gaveWay := false
+		for second := 0; second < 120 && broken == nil; second++ {
+			r.send(time.Second, 8, next)
+			leads := slices.ContainsFunc(r.topology.GroupIDs(), func(g cluster.GroupID) bool { return r.running[thin.Process].Host.Status(g).Leading })
+			if gaveWay && leads {
+				broken = fmt.Errorf("it leads again after %d s", second)
+			}
+			gaveWay = gaveWay || !leads
+		}
+	})
+	if result.Err != nil {
+		t.Fatal(result.Err)
+	}
+	knownbug.Expect(t, "thin_link_keeps_regaining_leads", broken)
 }
 
 // No node is to blame.

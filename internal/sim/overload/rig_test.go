@@ -32,7 +32,8 @@ type rig struct {
 	running  map[*sim.Process]*server
 	gateways []*sim.Machine // those that clients use
 	narrowed cluster.NodeID // see narrow
-	serving  time.Duration  // what HTTP takes of a core for each request
+	thin     thinLink
+	serving  time.Duration // what HTTP takes of a core for each request
 }
 
 type server struct {
