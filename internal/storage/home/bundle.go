@@ -86,7 +86,7 @@ func (s *Service) writeTogether(ctx context.Context, parts []*delivery) {
 	)
 	for i, d := range parts {
 		r := d.replica
-		if spread := r.spreadOf(d.Part, d.lookups); r.reserve(&spread) {
+		if spread := r.spreadOf(d.Part, d.lookups); len(spread.NoRoom) == 0 && r.reserve(&spread) {
 			ready, entries = append(ready, d), append(entries, d.lookups.Encode(r.entryFor(&d.Header, d.lookups, hits[i], &spread), d.Part))
 		}
 	}
@@ -128,6 +128,6 @@ func (s *Service) await(ctx context.Context, d *delivery) {
 	_, applied, err := s.Host.Await(ctx, d.proposal)
 	d.replica.noteWrite()
 	if result, ok := applied.(*state.Result); ok && err == nil && !result.Stale {
-		d.receipt, _ = d.replica.receiptOf(&d.Header, result.Receipt)
+		d.receipt, _ = d.replica.receiptOf(&d.Header, result.Receipt, new(state.Spread))
 	}
 }

@@ -61,12 +61,13 @@ func (s *Service) writeAsLeader(ctx context.Context, header *WriteHeader, part [
 	way := passage{replica: r, header: header, awaited: header.awaited()}
 	defer way.end()
 	for try := 0; ; try++ {
-		result, err := r.write(ctx, &way, part, try < bulkTries)
+		var spread state.Spread
+		result, err := r.write(ctx, &way, part, &spread, try < bulkTries)
 		if err != nil {
 			return nil, err
 		}
 		if !result.Stale {
-			return r.receiptOf(header, result.Receipt)
+			return r.receiptOf(header, result.Receipt, &spread)
 		}
 		if err := r.checkFence(header.By); err != nil {
 			return nil, err
@@ -82,7 +83,7 @@ func (s *Service) writeAsLeader(ctx context.Context, header *WriteHeader, part [
 }
 
 // receiptOf returns the answer to a write that has been applied.
-func (r *replica) receiptOf(header *WriteHeader, receipt *state.Receipt) (*WriteReceipt, error) {
+func (r *replica) receiptOf(header *WriteHeader, receipt *state.Receipt, spread *state.Spread) (*WriteReceipt, error) {
 	if r.state.Stats().Unsure(receipt, header.Sent) {
 		return nil, cluster.Errorf(cluster.Overloaded, "group %d has had too many writes to remember what became of this one", r.group)
 	}
@@ -95,12 +96,15 @@ func (r *replica) receiptOf(header *WriteHeader, receipt *state.Receipt) (*Write
 			r.svc.upkeep.NoteShortage()
 			return nil, cluster.Errorf(cluster.Overloaded, "the index of group %d is full until the files of late points have been merged", r.group)
 		}
+		if spread.Advanced(receipt) {
+			return nil, cluster.Errorf(cluster.Overloaded, "group %d has taken as many new windows as it can until they are sealed", r.group)
+		}
 	}
 	return &WriteReceipt{Outcome: *receipt, Position: r.state.Position(receipt.Index)}, nil
 }
 
-// write checks a part against the sealed points, and logs it.
-func (r *replica) write(ctx context.Context, way *passage, part []byte, mayBulk bool) (*state.Result, error) {
+// write checks a part against the sealed points, and logs it. It fills in spread.
+func (r *replica) write(ctx context.Context, way *passage, part []byte, spread *state.Spread, mayBulk bool) (*state.Result, error) {
 	header := way.header
 	lookups, err := r.state.Lookups(part, r.svc.times.files)
 	if err != nil {
@@ -113,15 +117,15 @@ func (r *replica) write(ctx context.Context, way *passage, part []byte, mayBulk 
 	if err != nil {
 		return nil, err
 	}
-	spread := r.spreadOf(part, lookups)
-	entry := r.entryFor(header, lookups, hits[0], &spread)
+	*spread = r.spreadOf(part, lookups)
+	entry := r.entryFor(header, lookups, hits[0], spread)
 	if mayBulk && header.Points >= r.svc.Tuning.BulkPoints && header.Points >= lookups.Columns*min(bulkColumnPoints, r.svc.Tuning.BulkPoints/4) {
 		begin := beginBulk(part, r.svc.currentLayout().SliceNanos, max(bulkWindows, header.Points/bulkWindowPoints))
 		if begin != nil && r.state.Fits(begin.Define, entry) {
 			return r.writeFiles(ctx, way, begin, entry, part)
 		}
 	}
-	stale, err := r.waitForRoom(ctx, &spread)
+	stale, err := r.waitForRoom(ctx, spread)
 	if stale || err != nil {
 		return &state.Result{Stale: true}, err
 	}

@@ -2,10 +2,12 @@ package state
 
 import (
 	"math"
+	"slices"
 	"sort"
 
 	"github.com/shardline/shardline/internal/format/batch"
 	"github.com/shardline/shardline/internal/model/cluster"
+	"github.com/shardline/shardline/internal/model/retention"
 	"github.com/shardline/shardline/internal/model/series"
 )
 
@@ -17,6 +19,18 @@ type Spread struct {
 	Taken   map[series.Device]int64 // the same, by device
 	Free    int64                   // the bytes that the index had left for them
 	NoRoom  []uint32                // ordinals, ascending; the rest leaves these out
+	opened  []uint32                // the ordinal of the last point in each new run that shares a file
+}
+
+// Advanced reports whether a write was refused some new windows, and stored points in others. Runs that share a
+// file are priced at their worst, so a repeat may get further once they are sealed. It has less to store, so repeats end.
+func (s *Spread) Advanced(r *Receipt) bool {
+	guessed := int64(len(s.opened)) * runBytes
+	return len(s.NoRoom) > 0 && guessed > s.Lasting/16 && slices.ContainsFunc(s.opened, func(ordinal uint32) bool {
+		_, tooOld := slices.BinarySearch(r.TooOld, ordinal)
+		_, noRoom := slices.BinarySearch(r.NoRoom, ordinal)
+		return !tooOld && !noRoom
+	})
 }
 
 // Spread describes the points of a part that lie outside [first, last], for an index of at most limit bytes.
@@ -45,7 +59,11 @@ func (s *State) Spread(part []byte, sliceNanos, first, last, limit int64) Spread
 			continue
 		}
 		r := at.find(&s.index, &reader.Column)
+		keepFrom := s.keepFromOf(r, &reader.Column)
 		for _, in := range far {
+			if reader.T[in.to-1] < keepFrom { // they are too old, and take no room
+				continue
+			}
 			cost := s.windowCost(r, in.window, sliceNanos, &spread)
 			if cost > 0 && !held.take(cost, spread.Free-spread.Lasting, at.device, s.manifest.bytes) {
 				for i := in.from; i < in.to; i++ {
@@ -58,9 +76,24 @@ func (s *State) Spread(part []byte, sliceNanos, first, last, limit int64) Spread
 			spread.Windows[in.window] = struct{}{}
 			spread.Runs++
 			spread.take(reader.Device, cost)
+			if cost == runBytes { // the price of a new file is no guess
+				spread.opened = append(spread.opened, reader.Ordinal+uint32(in.to-1))
+			}
 		}
 	}
 	return spread
+}
+
+// keepFromOf returns the time before which a column's points have expired. r is nil for a new series.
+func (s *State) keepFromOf(r *record, col *batch.Column) int64 {
+	switch {
+	case r != nil:
+		return r.keepFrom
+	case len(s.rules) == 0:
+		return math.MinInt64
+	}
+	policy := retention.Policy(s.rules)
+	return policy.KeepFrom(policy.Place(series.Series{Name: string(col.Name), Device: string(col.Device)}, 0))
 }
 
 func (s *Spread) take(device []byte, bytes int64) {
