@@ -59,14 +59,28 @@ func (n *Node) checkTopologies(ctx context.Context) {
 	}
 }
 
-// checkCuts has a leader stand aside if a cut names entries that it lacks, until ctx ends.
+// checkCuts has a leader stand aside if a cut names entries that it lacks, until ctx ends. A lone node whose log has
+// lost those entries with its end goes on without them, as it starts only once that loss is accepted.
 func (n *Node) checkCuts(ctx context.Context) {
 	rt := n.cfg.Runtime
+	_, err := n.cfg.FS.Stat(n.cutAheadPath())
+	lostEnd := err == nil
 	for sched.Sleep(ctx, rt, sched.Beat(rt, cutCheckEvery)) == nil {
-		for g, index := range n.Control.KnownCut() {
-			if group := cluster.GroupID(g); n.leadsWithout(ctx, group, index) {
+		cut := n.Control.KnownCut()
+		for g, index := range cut {
+			switch group := cluster.GroupID(g); {
+			case !n.leadsWithout(ctx, group, index):
+			case lostEnd && n.onlyMember(group):
+				if err := n.leapPast(ctx, group, cut); err != nil {
+					n.cfg.Log.Error("a group cannot go on without the end of its log", "group", group, "error", err)
+				}
+			default:
 				n.Host.Diverge(group, fmt.Sprintf("the cut, which has entry %d", index))
 			}
+		}
+		if lostEnd && n.hasApplied(cut) {
+			lostEnd = false
+			_ = n.cfg.FS.Remove(n.cutAheadPath()) // or the next start does
 		}
 	}
 }

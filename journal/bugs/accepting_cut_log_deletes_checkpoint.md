@@ -13,4 +13,4 @@ Covers: accepting_cut_log_deletes_checkpoint
 
 **Tests.** `TestASoleVoterGoesOnFromTheCheckpointThatItsCutLogLacks` and `TestACheckpointThatMayBeTheOnlyOneIsKept` failed without the fix.
 
-**Cost.** None. If the checkpoint is the control group's, its cut may be ahead of the other groups, which then count as diverged. That case was not run.
+**Cost.** None. If the checkpoint is the control group's, its cut may be ahead of the other groups: see [accepted_cut_log_groups_diverge](accepted_cut_log_groups_diverge.md).

@@ -122,6 +122,10 @@ func (l *Log) supersedes(group cluster.GroupID, index uint64, state *State) bool
 	return errors.Is(err, fs.ErrNotExist)
 }
 
+// CutAheadFile, in a log's directory, says that the control group has gone on from such a checkpoint. Its cut may name
+// entries that the other groups lost with the log's end. The node removes the file once they are past that cut.
+const CutAheadFile = "0-cut-ahead"
+
 // adoptCheckpoints has each sole voter go on from such a checkpoint. Other replicas are rebuilt from their peers.
 func (l *Log) adoptCheckpoints(names []string, groups Groups) error {
 	for _, name := range names {
@@ -137,6 +141,11 @@ func (l *Log) adoptCheckpoints(names []string, groups Groups) error {
 		if cp := header.Checkpoint; err == nil && cp.Position.Index == index && l.votesAlone(&State{Members: cp.Members}) {
 			if err := g.advanceTo(cp); err != nil {
 				return damaged(l.cfg.Dir, "group %d: %v", group, err)
+			}
+			if group == cluster.ControlGroup {
+				if err := durable.WriteFile(l.cfg.FS, l.cfg.FS.PathJoin(l.cfg.Dir, CutAheadFile), nil); err != nil {
+					return fmt.Errorf("note that the log has lost its end: %w", err)
+				}
 			}
 		}
 	}

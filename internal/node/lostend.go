@@ -1,0 +1,48 @@
+package node
+
+import (
+	"context"
+	"slices"
+
+	"github.com/shardline/shardline/internal/model/cluster"
+	"github.com/shardline/shardline/internal/replication/consensus"
+	"github.com/shardline/shardline/internal/replication/raftlog"
+)
+
+func (n *Node) cutAheadPath() string {
+	return n.cfg.FS.PathJoin(n.cfg.path(LogDir), raftlog.CutAheadFile)
+}
+
+// onlyMember reports whether there is no sign of another node that could have a group's entries.
+func (n *Node) onlyMember(group cluster.GroupID) bool {
+	self := n.cfg.Net.Self()
+	other := func(m cluster.Node) bool { return m.ID != self && m.State != cluster.Removed }
+	return n.rulesAlone() && slices.Equal(n.Host.Status(group).Voters, []cluster.NodeID{self}) &&
+		!slices.ContainsFunc(n.Control.Topology().Nodes, other) && len(n.witnesses()) == 0
+}
+
+// leapPast overrides a group whose only voter is here, which moves its log past the cut.
+func (n *Node) leapPast(ctx context.Context, group cluster.GroupID, cut cluster.Cut) error {
+	standing, err := n.Host.Standing(group)
+	if err != nil {
+		return err
+	}
+	ctx, cancel := n.cfg.Runtime.WithTimeout(ctx, overrideLimit)
+	defer cancel()
+	b := ballot{group, consensus.Survivors{n.cfg.Net.Self(): standing}.NextTerm()}
+	if _, err := n.Host.Supersede(group, b.Term); err != nil {
+		return err
+	}
+	_, err = n.revive(ctx, &revival{Ballot: b, Cut: cut})
+	return err
+}
+
+// hasApplied reports whether no replica here is behind a cut, which is nil if unknown.
+func (n *Node) hasApplied(cut cluster.Cut) bool {
+	for g, index := range cut {
+		if n.Host.Status(cluster.GroupID(g)).Applied < index {
+			return false
+		}
+	}
+	return cut != nil
+}

@@ -1,0 +1,84 @@
+package promises
+
+import (
+	"context"
+	"errors"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/shardline/shardline/internal/node"
+	"github.com/shardline/shardline/internal/replication/raftlog"
+	"github.com/shardline/shardline/internal/sim"
+)
+
+const cutAheadPath = "/data/log/" + raftlog.CutAheadFile
+
+func controlCheckpoints(d *sim.Disk) []string {
+	return slices.DeleteFunc(d.Files(), func(path string) bool {
+		return !strings.Contains(path, "group-65535-") || !strings.HasSuffix(path, ".checkpoint")
+	})
+}
+
+// loseLogEnd has a lone node lose a seal and the record of the control group's next checkpoint, and accepts that.
+// It leaves the node killed just after its next start has read the log.
+func (r *rig) loseLogEnd() *sim.Machine {
+	m := r.Machines[0]
+	r.writeFor(time.Second)
+	r.Must(r.write(m, r.newPoints()))
+	disk := m.Disk.Copy()
+	r.Must(r.on(m, requestLimit, func(ctx context.Context, n *node.Node) error { return n.Leaders.Seal(ctx) }))
+	sealed := controlCheckpoints(m.Disk)
+	r.Await(time.Hour, func() error {
+		if now := controlCheckpoints(m.Disk); len(now) != 1 || slices.Contains(sealed, now[0]) {
+			return errors.New("the control group has taken no checkpoint")
+		}
+		return nil
+	})
+	m.Kill()
+	from, to, newest := m.Disk.Mount(r.World.Main()), disk.Mount(r.World.Main()), controlCheckpoints(m.Disk)[0]
+	for _, path := range append(controlCheckpoints(disk), "/data/0-synced") {
+		r.Must(to.Remove(path))
+	}
+	r.Must(vfs.CopyAcrossFS(from, newest, to, newest))
+	putBack(m, disk)
+	r.Sleep(500 * time.Millisecond)
+	m.Kill()
+	return m
+}
+
+func TestLoneNodeGoesOnAfterTheLossOfItsLogsEndIsAccepted(t *testing.T) {
+	sim.Seeds(t, 4, func(seed uint64) sim.Result {
+		return simulate(seed, []int{1}, func(r *rig) {
+			m := r.loseLogEnd()
+			for range 2 {
+				putBack(m, m.Disk)
+				r.Sleep(10 * time.Second)
+				r.Await(recoveryLimit, r.ready)
+				r.requireService()
+				r.Must(r.writeBulkAndSeal(m))
+			}
+			if slices.Contains(m.Disk.Files(), cutAheadPath) {
+				r.World.Failf("a later loss would be accepted too")
+			}
+		})
+	})
+}
+
+func TestLoneNodeBehindTheCutForNoKnownReasonServesNothing(t *testing.T) {
+	sim.Seeds(t, 2, func(seed uint64) sim.Result {
+		return simulate(seed, []int{1}, func(r *rig) {
+			m := r.loseLogEnd()
+			disk := m.Disk.Copy()
+			r.Must(disk.Mount(r.World.Main()).Remove(cutAheadPath))
+			putBack(m, disk)
+			r.Sleep(10 * time.Second)
+			if problems := r.problems(m); !strings.Contains(strings.Join(problems, "\n"), "contradicts the cut") {
+				r.World.Failf("the status has %q", problems)
+			}
+		})
+	})
+}
