@@ -58,7 +58,8 @@ func serveEcho(context.Context, cluster.NodeID, []byte) ([]byte, error) {
 	return make([]byte, echoBytes), nil
 }
 
-func (h *Host) echoes(ctx context.Context, node cluster.NodeID, within time.Duration) bool {
+// Echoes reports whether the largest packets pass to a node and back in time. Nodes before cluster.Release5 send no echo.
+func (h *Host) Echoes(ctx context.Context, node cluster.NodeID, within time.Duration) bool {
 	ctx, cancel := h.rt.WithTimeout(ctx, within)
 	defer cancel()
 	_, err := h.net.Call(ctx, node, echoMethod, make([]byte, echoBytes))
@@ -87,7 +88,7 @@ func (h *Host) sound(node cluster.NodeID) {
 	defer stop()
 	h.spawn(func() {
 		defer stop()
-		for !h.echoes(ctx, node, echoLimit) && sched.Sleep(ctx, h.rt, echoPause) == nil {
+		for !h.Echoes(ctx, node, echoLimit) && sched.Sleep(ctx, h.rt, echoPause) == nil {
 		}
 	})
 	missingAfter := func(d time.Duration) bool {
@@ -111,7 +112,7 @@ func (h *Host) sound(node cluster.NodeID) {
 // witnessed reports whether another node's echo comes promptly. If not, the fault may be this node's, or every link's.
 func (h *Host) witnessed(ctx context.Context, suspect cluster.NodeID) bool {
 	others := h.peers.matching(func(p *peer) bool { return p.watched && p.id != suspect })
-	return len(others) > 0 && h.echoes(ctx, others[h.rt.Rand()%uint64(len(others))], witnessLimit)
+	return len(others) > 0 && h.Echoes(ctx, others[h.rt.Rand()%uint64(len(others))], witnessLimit)
 }
 
 func (h *Host) setNarrow(node cluster.NodeID, narrow bool) {

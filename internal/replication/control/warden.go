@@ -129,7 +129,7 @@ func (s *Service) review(t *cluster.Topology, term uint64) (changed bool) {
 		if m := &t.Nodes[i]; m.State == cluster.Active && (s.lost(t, *m) || n.State == cluster.Dead && !s.answers(*m)) {
 			m.State = cluster.Dead
 			if n.State == cluster.Active && s.silence(n.ID, now) < limit/2 && !seen.diskStuck {
-				s.cfg.Log.Warn("a node sends heartbeats, but cannot be called; check its --advertise and firewall", "name", n.Name, "addr", n.Addr)
+				s.cfg.Log.Warn("a node sends heartbeats, but cannot be called; check its --advertise, firewall and MTU", "name", n.Name, "addr", n.Addr)
 			}
 		}
 		changed = changed || t.Nodes[i] != n
