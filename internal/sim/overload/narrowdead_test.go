@@ -52,6 +52,14 @@ func TestANodeThatLosesLargePacketsIsGivenUpUntilItIsMended(t *testing.T) {
 			}
 			r.Await(3*control.DefaultDeadAfter, func() error { return r.deadAre(r.narrowed) })
 			r.keepsDead(r.narrowed)
+
+			leader := r.Machines[r.controlLeader().Host.Status(cluster.ControlGroup).Leader-1]
+			leader.Kill() // the next has sent no echo yet
+			r.Sleep(time.Second)
+			leader.Start()
+			r.Sleep(time.Second)
+			r.keepsDead(r.narrowed)
+
 			r.narrowed = 0
 			r.Await(control.DefaultDeadAfter, func() error { return r.deadAre() })
 		})
