@@ -20,7 +20,7 @@ With syncs of 600 ms, 30 seeds of 30 then had no refusal. Six syncs were too few
 
 - A gateway whose own disk is quick, or that has no replica, does not know that the others' syncs are slow.
 - Links whose delay varies as much as it lasts get no excuse, and only three neighbours are measured.
-- On a starved host, a deadlocked node can refuse charts in its first second: 3 of 64 runs of `deadlock-and-stop`. A chart waits 0.83 s for its turn, and the node takes about 1 s to see that it has halted. The writes that failed there are in starved_host_gets_writes_refused.md.
+- On a starved host, a deadlocked node can refuse charts in its first second: 3 of 88 runs of `deadlock-and-stop`. A chart waits 0.83 s for its turn, and the node takes about 1 s to see that it has halted, which is the likely cause. In one more run it refused a chart 12 s after the deadlock, which was not traced. The writes that failed there are in starved_host_gets_writes_refused.md.
 
 **Tests.** `TestSlowLinksAreNoOverload`, `TestWritesBeginOverSlowLinks`, `TestSlowSyncsAreNoOverload` and `TestAFloodOnSlowSyncsIsStillRefused`. `TestSlowSyncsElsewhereAreNoOverload` is expected to fail, and was seen to.
 

@@ -16,6 +16,6 @@ Covers: starved_host_gets_writes_refused
 
 **Wrong guesses.** That the deadlock explained them all. Presuming a usual rate after a restart would have left out the burst. Letting the trickle queue for 2 s made a real overload queue for 4.5 s.
 
-**Tests.** `TestATrickleOnAStarvedHostIsNoOverload`, `TestATrickleThatQueuesIsShed` and `TestACallThatHangsOnAHaltedNodeIsAnOutage`. The same experiment then had no write refused in 32 faults. One write of 0.9 MB ran out of time and got `unavailable`, while a compiler also had those cores.
+**Tests.** `TestATrickleOnAStarvedHostIsNoOverload`, `TestATrickleThatQueuesIsShed` and `TestACallThatHangsOnAHaltedNodeIsAnOutage`. The same experiment then had no write refused in 56 faults. One write of 0.9 MB ran out of time and got `unavailable`, while a compiler also had those cores.
 
 **Cost.** An overload of small but costly writes may queue for a second more before its first refusal. A gateway that shares no group with the halted node still depends on its probes.
