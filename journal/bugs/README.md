@@ -57,7 +57,7 @@ K1 to K39 number the faults that the project's own records showed in release 0.4
 | [bulk_spins](bulk_spins.md): A bulk write kept a core busy after its sender had left | fixed |  |
 | [bulk_wait_each_other](bulk_wait_each_other.md): Bulk writes were refused after they had begun | fixed | begun_bulk_evicted, bulk_backfill_refused_midway |
 | [chunked_bulk_too_slow](chunked_bulk_too_slow.md): A steady upload in long chunks was refused as too slow | fixed |  |
-| [client_splits_lines_its_own_way](client_splits_lines_its_own_way.md): The Go client cut malformed line protocol into lines otherwise than a node | fixed | import_tab_before_time_stored_in_1970 |
+| [client_splits_lines_its_own_way](client_splits_lines_its_own_way.md): The Go client cut malformed line protocol into lines otherwise than a node | fixed | import_tab_before_time_stored_in_1970, import_slow_on_strings_ending_in_equals |
 | [copied_aggregates_cut](copied_aggregates_cut.md): `CopyAggregates` passed on an answer that was cut short | fixed | new |
 | [cut_link_delete_fails_writes](cut_link_delete_fails_writes.md): Beside one cut link, deletes made plain writes fail | fixed | cut_link_delete_fails_writes (a regression of the fix of K9, never released) |
 | [cut_off_prune_takes_readonly_restore](cut_off_prune_takes_readonly_restore.md): A prune on a cut-off node deleted the backup that a read-only restore was reading | fixed |  |

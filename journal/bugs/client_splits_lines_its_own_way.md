@@ -1,7 +1,7 @@
 # The Go client cut malformed line protocol into lines otherwise than a node
 
 State: fixed
-Covers: import_tab_before_time_stored_in_1970
+Covers: import_tab_before_time_stored_in_1970, import_slow_on_strings_ending_in_equals
 
 **Found by** the model that tested the fix of import_stores_second_half_of_line, as a lead: 17 of 6,000 fuzzed bodies stored other points through the client than over plain HTTP.
 
@@ -15,4 +15,4 @@ Covers: import_tab_before_time_stored_in_1970
 
 **Cost.** The client links the parser, and parses a line whose last quote follows `=` or a backslash.
 
-**What went wrong.** Once a tab could stand before a timestamp, `import` sent such lines without having read their unit, and stored them in 1970. The tester of this fix found that, and `TestATabBeforeATimestampHidesNoUnit` failed on it.
+**What went wrong.** Once a tab could stand before a timestamp, `import` sent such lines without having read their unit, and stored them in 1970. The tester of this fix found that, and `TestATabBeforeATimestampHidesNoUnit` failed on it. A new parser for each such line also made files of base64 strings 10 to 20 times slower, and a chain of backslashes quadratic. Parsers are pooled, and `TestAnEndlessChainOfBackslashesIsCutAtTheLimit` covers the chain.

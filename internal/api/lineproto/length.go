@@ -3,6 +3,7 @@ package lineproto
 import (
 	"bytes"
 	"errors"
+	"sync"
 
 	"github.com/shardline/shardline/internal/format/batch"
 )
@@ -31,22 +32,38 @@ func mayGoOn(line []byte) bool {
 	return quote > 0 && (line[quote-1] == '=' || line[quote-1] == '\\') || bytes.HasSuffix(bytes.TrimSuffix(line, []byte{'\r'}), []byte{'\\'})
 }
 
-func newMeasurer(data []byte, last bool) *Parser {
-	p := &Parser{singly: true}
-	p.Reset(new(batch.Builder), new(batch.Report), Options{})
-	p.borrowScanner()
-	p.scanner.text, p.last = data, last
-	return p
+// measurer is a Parser whose points nobody wants.
+type measurer struct {
+	Parser
+	points  batch.Builder
+	refused batch.Report
+}
+
+var measurers = sync.Pool{New: func() any { return &measurer{Parser: Parser{singly: true}} }}
+
+func newMeasurer(data []byte, last bool) *measurer {
+	m, _ := measurers.Get().(*measurer)
+	m.points.Reset()
+	m.refused = batch.Report{}
+	m.Reset(&m.points, &m.refused, Options{SkipStrings: true})
+	m.borrowScanner()
+	m.scanner.text, m.last = data, last
+	return m
+}
+
+func (m *measurer) release() {
+	m.returnScanner()
+	measurers.Put(m)
 }
 
 func measure(data []byte, last bool) (n int, whole bool) {
 	p := newMeasurer(data, last)
-	defer p.returnScanner()
+	defer p.release()
 	for {
 		continues := p.continued
 		next, _, err := p.parseLine(data[n:])
 		if errors.Is(err, errNeedMore) {
-			return 0, false
+			return n, false
 		}
 		if continues && len(bytes.TrimSpace(data[n:n+next])) == 0 { // it adds nothing
 			return n, true
@@ -64,7 +81,7 @@ func LeavesStringOpen(line []byte) bool {
 		return false
 	}
 	p := newMeasurer(line, true)
-	defer p.returnScanner()
+	defer p.release()
 	_, _, err := p.parseLine(line)
 	return errors.Is(err, errOpenString)
 }
