@@ -95,3 +95,18 @@ func TestAFoldsSlowPatternsAreAnsweredOrRefused(t *testing.T) {
 		}
 	}
 }
+
+// A group without a match is not asked again.
+func TestAFoldIsNotRefusedForAScanThatItNeedNotRepeat(t *testing.T) {
+	w := newWorld(1, 3, 1)
+	w.addWalks("a", 40, 0, 1, 10)
+	w.scanTime = chart.DefaultTimeout * 2 / 3
+	w.run(t, func() {
+		req := &chart.AggregateRequest{Scope: request(`{__name__=~"(.?){9}b"}`, 0).Scope, Aggregation: chart.Aggregation{Functions: chart.SetOf(chart.Sum)}, Grouped: true}
+		w.nodes[0].do(func() {
+			if _, err := w.nodes[0].gateway.Aggregate(context.Background(), req); err != nil {
+				w.Failf("%v", err)
+			}
+		})
+	})
+}

@@ -11,6 +11,6 @@ Covers: new
 
 **Fix.** The check takes a wait to read or to write. It also asks that the lock is one of package `locks`, which are those that are jammed, where any mutex did before.
 
-**Tests.** The failed run's log matches the new pattern, and not the old.
+**Tests.** The failed run's log matches the new pattern, and not the old. A second reader, a model, found the old check wrong and the new one as strict.
 
 **Cost.** None.

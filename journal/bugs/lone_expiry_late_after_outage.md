@@ -11,3 +11,5 @@ Deleting all rules and setting them again ends that, since the command counts by
 **Cause.** The node cannot tell the outage from a clock that is ahead, nor a dip from a clock that was ahead, was set right, and is ahead again. Of the two promises, we keep the one that protects data.
 
 **Tests.** `TestALoneNodeExpiresOnTimeAfterALongOutage` and `TestALoneNodeExpiresOnTimeAfterItsClockDipped` are expected to fail. The first also checks the way out.
+
+**In the simulation.** Seed 4814 of `TestSimulation` failed on 7e574ea, the only one of 5,000: a lone node's clock was years behind when its rule was set, and then came right. The test is unchanged, so a long run of seeds fails until this is fixed.

@@ -7,7 +7,7 @@ mutant advice-grid gateway/advice.go 'q.spec.Step == 0' 'true' ./internal/gatewa
 mutant folds-sealed query/worker/fold_home.go 'KeepSealed: h.KeepSealed,' '' ./internal/sim/promises -run BeforeASeal
 mutant folds-sealed-refused gateway/fold.go 'if f.keepSealed &&' 'if false &&' ./internal/gateway -run GetAFoldRefused
 mutant folds-timed query/worker/fold.go 'call.selectors, call.Timeout,' 'call.selectors, 0,' ./internal/gateway -run AFoldsSlowPatterns
-mutant folds-match-twice query/worker/fold.go '= 2, call.Quote' '= 1, false' ./internal/gateway -run AFoldsSlowPatterns
+mutant folds-match-twice query/worker/fold_home.go 'h.Quote && len(h.members) > 0' 'false' ./internal/gateway -run AFoldsSlowPatterns
 mutant many-selectors-timed query/worker/matching.go 'tried >= many' 'tried >= many && false' ./internal/gateway -run ManySlowSelectors
 mutant export-any-queue gateway/export.go '&& x.q.nodes.LastFailure == nil' '&& false' ./internal/gateway -run OutwaitsAnyQueue
 mutant export-no-reader gateway/export.go '&& x.q.nodes.LastFailure == nil' '' ./internal/gateway -run EndsIfNoReplica

@@ -145,6 +145,13 @@ func (c *Cluster) start(ctx context.Context) error {
 	if err := os.Remove(filepath.Join(c.opts.Dir, listFile)); err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return err
 	}
+	// A new node may be a member from its first moment.
+	copying := old != nil && (old.Copying || old.Nodes < min(c.opts.Nodes, cluster.Copies))
+	if old != nil && old.Nodes < c.opts.Nodes {
+		if err := c.save(shapeFile, shape{Nodes: c.opts.Nodes, Slice: old.Slice, Groups: old.Groups, Copying: copying}); err != nil {
+			return err
+		}
+	}
 	for i := range c.nodes {
 		if err := c.StartNode(i); err != nil {
 			return err
@@ -154,12 +161,7 @@ func (c *Cluster) start(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	if old != nil && (old.Copying || old.Nodes < min(now.Nodes, cluster.Copies)) {
-		growing := now
-		growing.Copying = true
-		if err := c.save(shapeFile, growing); err != nil {
-			return err
-		}
+	if copying {
 		if c.Uncopied, err = c.awaitCopies(ctx); err != nil {
 			return err
 		}

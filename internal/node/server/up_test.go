@@ -136,6 +136,25 @@ func TestUpGrowsANodeThatHasLostASlice(t *testing.T) {
 	check(t, err)
 }
 
+func TestUpKnowsItsSizeAfterAGrowthThatFailed(t *testing.T) {
+	t.Parallel()
+	dir := t.TempDir()
+	cmd, _ := up(t, dir, 1)
+	check(t, cmd.Process.Signal(syscall.SIGINT))
+	check(t, cmd.Wait())
+	check(t, os.WriteFile(filepath.Join(dir, "node-2"), nil, 0o600)) // so that it cannot start, while node-1 may join
+	start := func(nodes int) error {
+		_, err := run(t, nil, "up", "--nodes", fmt.Sprint(nodes), "--dir", dir, "--port", fmt.Sprint(freePorts(t, 2*nodes)))
+		return err
+	}
+	if start(3) == nil {
+		t.Fatal("the growth did not fail")
+	}
+	if err := start(1); err == nil || !strings.Contains(err.Error(), "cluster of 3 nodes") {
+		t.Errorf("up with the old size: got %v", err)
+	}
+}
+
 func TestArgvNeverCreatesACluster(t *testing.T) {
 	t.Parallel()
 	_, nodes := up(t, t.TempDir(), 1)

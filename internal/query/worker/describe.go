@@ -77,7 +77,7 @@ func (w *Worker) serveResolve(ctx context.Context, data []byte) (*wire.Reply, er
 		core := core{turn: turn}
 		d.replicas, d.carryLate = w.cfg.Topology().Group(ask.Group).Replicas, ask.CarryLate
 		return core.run(ctx, func() error {
-			reading, err := matching.read(ctx, w.cfg.Home, ask, &sel, &core)
+			reading, err := matching.read(ctx, w.cfg.Home, ask, &sel, &core, nil)
 			switch {
 			case tooManyMatches(err):
 				results[i].Err = cluster.AsError(wire.TooManySeries(sel.MaxSeries))

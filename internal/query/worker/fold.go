@@ -55,7 +55,7 @@ func (w *Worker) serveFold(ctx context.Context, data []byte) (*wire.Reply, error
 		width = min(len(results), w.cfg.Tasks/2)
 	}
 	call.matching = w.newMatching(call.turn, call.selectors, call.Timeout, len(call.Homes), min(width, w.cfg.Cores))
-	call.matching.scans, call.matching.again = 2, call.Quote
+	call.matching.scans = 2
 	_ = sched.Each(w.rt, len(results), width, func(i int) (err error) { // each fails alone
 		task := &foldTask{foldCall: call, ctx: ctx, core: core{turn: call.turn, late: time.Duration(i)}}
 		if i < len(call.Homes) {

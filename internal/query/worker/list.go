@@ -48,7 +48,7 @@ func (w *Worker) list(ctx context.Context, matching *matching, req *wire.Resolve
 	var failure error
 	core := core{turn: turn}
 	err := core.run(ctx, func() error {
-		_, failure = matching.read(ctx, w.cfg.Home, ask, sel, &core)
+		_, failure = matching.read(ctx, w.cfg.Home, ask, sel, &core, nil)
 		l.sort()
 		return nil
 	})

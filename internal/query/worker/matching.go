@@ -25,10 +25,10 @@ type matching struct {
 	cores   int           // of this call
 	nodes   int           // that could take some groups over
 	scans   int           // how often the query matches each group
-	again   bool          // one of those times is still to come
 
 	mu       sync.Mutex
 	spent    time.Duration // on a core
+	again    time.Duration // of that, on groups that will be matched once more
 	quickest time.Duration // of the groups that are done
 	refused  bool
 	done     int
@@ -73,8 +73,8 @@ func tooManyMatches(err error) bool {
 	return !slow && cluster.Is(err, cluster.OverBudget)
 }
 
-// read reads a group on a core that the caller holds.
-func (m *matching) read(ctx context.Context, from Home, ask *wire.GroupAsk, sel *home.Selection, c *core) (*home.Reading, error) {
+// read reads a group on a core that the caller holds. again, if not nil, says afterwards whether the query will read it once more.
+func (m *matching) read(ctx context.Context, from Home, ask *wire.GroupAsk, sel *home.Selection, c *core, again func() bool) (*home.Reading, error) {
 	if m.timeout == 0 {
 		return from.ReadOnCore(ctx, ask.Group, ask.Index, sel, c.without)
 	}
@@ -94,14 +94,21 @@ func (m *matching) read(ctx context.Context, from Home, ask *wire.GroupAsk, sel 
 		}
 		return c.without(ctx, wait)
 	})
-	if err == nil {
-		_ = m.note(func() { // the next group meets the refusal
-			count()
-			if m.done == 0 || own < m.quickest {
-				m.quickest = own
-			}
-			m.done++
-		})
+	if err != nil {
+		return reading, err
+	}
+	repeats := again != nil && again()
+	refusal := m.note(func() {
+		count()
+		if m.done == 0 || own < m.quickest {
+			m.quickest = own
+		}
+		if m.done++; repeats {
+			m.again += own
+		}
+	})
+	if repeats { // otherwise the next group meets the refusal
+		err = refusal
 	}
 	return reading, err
 }
@@ -112,10 +119,7 @@ func (m *matching) note(change func()) error {
 	defer m.mu.Unlock()
 	change()
 	hopeless := m.done >= 2 && m.spent > m.timeout/8 && m.quickest*time.Duration(m.left)/time.Duration(m.cores*m.nodes) > m.timeout
-	end := m.turn.rt.Now() - m.turn.born
-	if m.again {
-		end += m.spent / time.Duration(m.cores)
-	}
+	end := m.turn.rt.Now() - m.turn.born + m.again/time.Duration(m.cores)
 	outOfTime := m.spent*time.Duration(m.scans) > m.timeout/2 && end > m.timeout-m.timeout/50
 	if m.refused = m.refused || hopeless || outOfTime; !m.refused {
 		return nil
