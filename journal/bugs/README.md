@@ -41,6 +41,7 @@ K1 to K39 number the faults that the project's own records showed in release 0.4
 | [token_after_seal_moves_raw_points](token_after_seal_moves_raw_points.md): A token from before a seal moved all the sealed points | partly fixed | token_after_seal_short_runs_move |
 | [where_integer_division](where_integer_division.md): In WHERE, / does not truncate a field that was written as an integer | open |  |
 | [whole_series_uneven_domains](whole_series_uneven_domains.md): One node can store a whole series | open | K30 |
+| [wide_history_stalls_import](wide_history_stalls_import.md): Wide history gets 503 for minutes, and `import` gives up | open |  |
 
 ## Fixed
 
@@ -119,6 +120,7 @@ K1 to K39 number the faults that the project's own records showed in release 0.4
 | [lone_node_without_log_hangs](lone_node_without_log_hangs.md): A lone node with no log hung | fixed | new |
 | [lttb_keeps_walk_from_wrong_rival](lttb_keeps_walk_from_wrong_rival.md): A fix to the budget made LTTB pick a wrong point | fixed | lttb_keeps_walk_from_wrong_rival (a regression of a try at K29, never released) |
 | [member_that_cannot_be_called](member_that_cannot_be_called.md): A member that could no longer be called was never given up | fixed |  |
+| [narrow_control_leader_gives_up_all](narrow_control_leader_gives_up_all.md): A control leader whose link lost large packets gave up the healthy nodes | fixed | narrow_control_leader_gives_up_all (a regression of the fix of narrow_node_never_given_up, never released) |
 | [narrow_node_never_given_up](narrow_node_never_given_up.md): A node whose link lost large packets was never given up | fixed |  |
 | [nested_difference_invents_zero](nested_difference_invents_zero.md): Two of this round's InfluxQL fixes gave wrong first rows | fixed | wildcard_misses_look_back |
 | [no_room_on_empty_index](no_room_on_empty_index.md): One wide request of history got `no_room` from an empty index | fixed |  |

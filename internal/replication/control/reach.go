@@ -71,12 +71,15 @@ func (s *Service) callBack(ctx context.Context, t *cluster.Topology) {
 			call, cancel := rt.WithTimeout(ctx, callBackTimeout)
 			defer cancel()
 			_, err := methodGossip.Call(call, s.cfg.Net, due[i], &request{Version: math.MaxUint64})
+			s.mu.Lock()
+			r.works = err == nil
+			s.mu.Unlock()
 			if err == nil {
 				s.sound(ctx, t, due[i], r)
 			}
 			s.mu.Lock()
 			defer s.mu.Unlock()
-			r.calling, r.works = false, err == nil
+			r.calling = false
 			if r.works && r.wide && t.Node(due[i]).State == cluster.Dead {
 				s.wake.Notify()
 			}
@@ -102,6 +105,9 @@ func (s *Service) sound(ctx context.Context, t *cluster.Topology, node cluster.N
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	r.wide, r.echoedAt = wide, began
+	if node != s.cfg.Net.Self() {
+		s.mayBeNarrow = !wide && !blamed
+	}
 	switch {
 	case wide:
 		r.narrowSince, r.narrowUntil = 0, 0
@@ -138,7 +144,7 @@ func (s *Service) lost(t *cluster.Topology, n cluster.Node) bool {
 	if r != nil && r.addr == n.Addr && r.narrowUntil-r.narrowSince > limit {
 		return true
 	}
-	return s.silence(n.ID, now) > limit || r != nil && r.addr == n.Addr && r.triedAt != 0 && !r.works && now-max(r.since, s.since) > limit
+	return s.silence(n.ID, now) > limit || r != nil && r.addr == n.Addr && r.triedAt != 0 && !r.works && !s.mayBeNarrow && now-max(r.since, s.since) > limit
 }
 
 // asAlive returns the nodes with each draining one that is lost marked as dead. That is for planning only: the topology

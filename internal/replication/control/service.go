@@ -30,9 +30,11 @@ type Service struct {
 	mu      locks.Mutex[Service]
 	heard   map[cluster.NodeID]sighting
 	reaches map[cluster.NodeID]*reach
-	met     []time.Duration  // when each node was first seen in the topology
-	absent  []cluster.NodeID // as the warden last found them; replaced, never changed
-	since   time.Duration    // silence before this moment does not count, as this node was not listening
+	// mayBeNarrow says that no echo came back at the last try. Lost ones hold up the small calls behind them, which then prove nothing.
+	mayBeNarrow bool
+	met         []time.Duration  // when each node was first seen in the topology
+	absent      []cluster.NodeID // as the warden last found them; replaced, never changed
+	since       time.Duration    // silence before this moment does not count, as this node was not listening
 }
 
 // sighting is a node's last heartbeat.

@@ -15,12 +15,14 @@ import (
 )
 
 // narrow is a node's network. It loses the large requests and messages to and from rig.narrowed, as a link with too
-// small an MTU does. A real connection would also hold up the small ones behind them.
+// small an MTU does. If rig.blockedUntil is set, it also holds up the small calls behind them, as a real connection would.
 type narrow struct {
 	*sim.Endpoint
 	process *sim.Process
 	rig     *rig
 }
+
+const blockTime = 40 * time.Second
 
 // everyNode as rig.narrowed makes all links narrow.
 const everyNode = ^cluster.NodeID(0)
@@ -50,7 +52,11 @@ func (n narrow) queue(to cluster.NodeID, message []byte) time.Duration {
 }
 
 func (n narrow) Call(ctx context.Context, to cluster.NodeID, method string, request []byte) ([]byte, error) {
-	if n.loses(to, request) {
+	link, now := [2]cluster.NodeID{n.Self(), to}, n.rig.World.Now()
+	if n.loses(to, request) && n.rig.blockedUntil != nil {
+		n.rig.blockedUntil[link] = now + blockTime
+	}
+	if n.loses(to, request) || now < n.rig.blockedUntil[link] {
 		return nil, n.process.Wait(ctx, sched.NewSignal(), sched.Forever)
 	}
 	if wait := n.queue(to, request); wait > 0 {

@@ -76,3 +76,14 @@ func TestAControlLeaderThatLosesLargePacketsGivesUpNobody(t *testing.T) {
 		})
 	})
 }
+
+func TestAControlLeaderWhoseEchoesBlockItsCallsGivesUpNobody(t *testing.T) {
+	t.Parallel()
+	sim.Seeds(t, 1, func(seed uint64) sim.Result {
+		return simulate(seed, func(r *rig) {
+			r.Sleep(5 * time.Second)
+			r.narrowed, r.blockedUntil = r.controlLeader().Host.Status(cluster.ControlGroup).Leader, map[[2]cluster.NodeID]time.Duration{}
+			r.keepsDead()
+		})
+	})
+}

@@ -27,13 +27,14 @@ const nodes = 6
 // rig is a cluster of machines with two cores each.
 type rig struct {
 	*sim.Fleet
-	topology *cluster.Topology
-	cores    []*sim.Cores // of each machine
-	running  map[*sim.Process]*server
-	gateways []*sim.Machine // those that clients use
-	narrowed cluster.NodeID // see narrow
-	thin     thinLink
-	serving  time.Duration // what HTTP takes of a core for each request
+	topology     *cluster.Topology
+	cores        []*sim.Cores // of each machine
+	running      map[*sim.Process]*server
+	gateways     []*sim.Machine // those that clients use
+	narrowed     cluster.NodeID // see narrow
+	thin         thinLink
+	blockedUntil map[[2]cluster.NodeID]time.Duration
+	serving      time.Duration // what HTTP takes of a core for each request
 }
 
 type server struct {

@@ -4,6 +4,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/shardline/shardline/internal/base/knownbug"
 	"github.com/shardline/shardline/internal/model/cluster"
 )
 
@@ -21,6 +22,21 @@ func TestOneWideRequestOfHistoryLosesNothingIfItFits(t *testing.T) {
 		r.storeAtLast(r.history(weeks, fields)...)
 		r.require(r.pointsLeft() == weeks*fields, "%d points of %d are stored", r.pointsLeft(), weeks*fields)
 	})
+}
+
+// That is how long the Go client repeats a write.
+func TestWideHistoryIsAnsweredWithinHalfAMinute(t *testing.T) {
+	var broken error
+	onOneNode(t, func(r *rig) {
+		lines := r.history(520, 240)
+		for end := r.process.Now() + 30*time.Second; r.process.Now() < end; r.process.Sleep(time.Second) {
+			if _, broken = r.write(lines...); !cluster.Is(broken, cluster.Overloaded) {
+				r.must(broken)
+				return
+			}
+		}
+	})
+	knownbug.Expect(t, "wide_history_stalls_import", broken)
 }
 
 func TestExpiredHistoryTakesNoRoomFromTheRest(t *testing.T) {
