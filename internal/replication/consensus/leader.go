@@ -10,6 +10,7 @@ import (
 	"go.etcd.io/raft/v3/tracker"
 
 	"github.com/shardline/shardline/internal/model/cluster"
+	"github.com/shardline/shardline/internal/replication/raftlog"
 )
 
 const (
@@ -222,6 +223,7 @@ type follower struct {
 	keepsUp bool // its log does
 	behind  bool // its state machine is
 	steady  bool // it has not failed lately
+	leaving bool // the log has a change without it, which a leader that is stuck may never apply
 }
 
 func (r *replica) survey(now time.Duration) []follower {
@@ -233,6 +235,8 @@ func (r *replica) survey(now time.Duration) []follower {
 				id: node, match: pr.Match, disk: p.disk, silent: p.silent(), steady: now >= p.steadyAt,
 				keepsUp: !p.silent() && pr.State == tracker.StateReplicate && pr.Match >= r.mark,
 				behind:  slices.Contains(r.laggards, node),
+				leaving: !r.store.state.Members.IsVoter(node) ||
+					slices.ContainsFunc(r.store.pending, func(next raftlog.Members) bool { return !next.IsVoter(node) }),
 			})
 		}
 	})

@@ -148,7 +148,7 @@ func (s situation) relief(disk time.Duration) (heir cluster.NodeID) {
 	for _, f := range s.followers {
 		if !f.silent && s.members.IsVoter(f.id) && stalled(disk, f.disk) {
 			sound++
-			if f.match > best && !f.behind {
+			if f.match > best && !f.behind && !f.leaving {
 				heir, best = f.id, f.match
 			}
 		}
@@ -164,7 +164,7 @@ func (s situation) relief(disk time.Duration) (heir cluster.NodeID) {
 func (s situation) fittest(desperate bool) (heir cluster.NodeID) {
 	var best follower
 	for _, f := range s.followers {
-		if !f.silent && !f.behind && s.members.IsVoter(f.id) && (desperate || f.disk < stuckAfter) && f.match > best.match {
+		if !f.silent && !f.behind && !f.leaving && s.members.IsVoter(f.id) && (desperate || f.disk < stuckAfter) && f.match > best.match {
 			best = f
 		}
 	}

@@ -98,3 +98,39 @@ func TestAStalledDiskIsShownUntilItWorks(t *testing.T) {
 		})
 	})
 }
+
+// The leader has logged a voter's removal, but never applies it. That voter does, and can lead no more.
+func TestALeaderThatWedgesInAMoveIsReplaced(t *testing.T) {
+	sim.Seeds(t, 8, func(seed uint64) sim.Result {
+		return simulate(seed&^growing, []int{3}, func(r *rig) {
+			var victim *sim.Machine
+			var wedged cluster.GroupID
+			for _, m := range r.Machines {
+				n := r.nodes[m.Process]
+				m.Wedge(func(id cluster.GroupID) bool {
+					s, leaving := n.Host.Status(id), n.Control.Topology().Group(id).Leaving
+					others := slices.DeleteFunc(slices.Clone(s.Voters), func(voter cluster.NodeID) bool { return voter == m.ID })
+					// Among voters that are equally far, the first is chosen.
+					if victim == nil && s.Leading && id != cluster.ControlGroup && len(others) == cluster.Copies && slices.Contains(leaving, slices.Min(others)) {
+						victim, wedged = m, id
+					}
+					return victim == m && id == wedged
+				})
+			}
+			for range 3 {
+				r.join()
+			}
+			for began := r.World.Now(); victim == nil; r.Sleep(100 * time.Millisecond) {
+				if r.World.Now() > began+recoveryLimit {
+					r.World.Failf("no group has moved")
+				}
+			}
+			r.Sleep(2 * noticeLimit)
+			if slices.Contains(r.leads(victim), wedged) {
+				r.World.Failf("node %d still leads group %d, which is wedged there", victim.ID, wedged)
+			}
+			victim.Wedge(nil)
+			r.Await(recoveryLimit, r.settled)
+		})
+	})
+}
