@@ -156,6 +156,7 @@ Its figures are from the day of the decision, often on a busy machine. Today's f
 
 | Entry | What was run |
 |---|---|
+| [release-0.5.0](runs/release-0.5.0.md) | The main job beside release 0.4.0, and the checks of the fixes |
 | [overload](runs/overload.md) | Floods from memory, from disk and on 1,000 nodes, before release 0.4.0 |
 | [warm-builds](runs/warm-builds.md) | Warm dashboards of several builds beside release 0.3.0 |
 | [grid-checks](runs/grid-checks.md) | The grid held to raw points on a live cluster, under pauses, deletes and retention |

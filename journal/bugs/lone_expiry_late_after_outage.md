@@ -12,4 +12,4 @@ Deleting all rules and setting them again ends that, since the command counts by
 
 **Tests.** `TestALoneNodeExpiresOnTimeAfterALongOutage` and `TestALoneNodeExpiresOnTimeAfterItsClockDipped` are expected to fail. The first also checks the way out.
 
-**In the simulation.** Seed 4814 of `TestSimulation` failed on 7e574ea, the only one of 5,000: a lone node's clock was years behind when its rule was set, and then came right. The test is unchanged, so a long run of seeds fails until this is fixed.
+**In the simulation.** Seeds 4814, 5087 and 7470 of `TestSimulation` failed, of 7,500. Each has a lone node whose clock jumps, and which then lags by months or years. The test is unchanged, so a long run of seeds fails until this is fixed.
