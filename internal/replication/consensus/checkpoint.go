@@ -18,6 +18,8 @@ const (
 	maxPinnedSegments = 64 // a slow group may keep this much of the others' log on disk
 	// tailLife is how long the entries before a checkpoint stay, for followers that are just behind.
 	tailLife = 5 * time.Second
+	// secureRate bounds the bytes a second of all the checkpoints that Secure asks of one node.
+	secureRate = 4 << 20
 )
 
 // checkpoints is a replica's state of taking checkpoints and dropping the log before them.
@@ -28,6 +30,8 @@ type checkpoints struct {
 	checkpointAt             time.Duration
 	checkpointRetry          time.Duration // after one that found no room
 	checkpointing            bool
+	roomless                 bool     // the last one did not fit on the disk
+	toSecure                 uint64   // the index that Secure waits for
 	durable, previous        uint64   // the indexes of the last two that the disk counts on
 	installed                uint64   // of the last one from a leader
 	sending                  []uint64 // of those that are on their way to followers
@@ -64,6 +68,8 @@ func (r *replica) checkpointDue(now time.Duration) bool {
 		return true
 	case r.sinceBytes >= max(tuning.CheckpointBytes, 2*size), age > 5*time.Minute:
 		return true
+	case r.toSecure > r.store.state.Checkpoint.Position.Index && r.applied.Index >= r.toSecure && age > r.securePause(size):
+		return true
 	case !swollen && (r.sinceEntries >= tuning.CheckpointEntries || age > time.Minute && r.sinceBytes >= size/8):
 		return true
 	}
@@ -73,6 +79,26 @@ func (r *replica) checkpointDue(now time.Duration) bool {
 		pinned = min(pinned, uint64(size/tuning.SegmentBytes))
 	}
 	return segment > 0 && r.host.segment.Load() > segment+pinned
+}
+
+// Secure reports whether a committed entry would outlast the loss of this log's end. That takes another voter or a
+// checkpoint, which it asks for. A disk that has no room for one must be freed all the same, so the log then has to do.
+func (h *Host) Secure(group cluster.GroupID, index uint64) bool {
+	secure := true
+	err := h.with(group, func(r *replica) {
+		if slices.Equal(r.members.Voters, []cluster.NodeID{h.self}) && r.durable < index && !r.roomless {
+			secure, r.toSecure = false, max(r.toSecure, index)
+		}
+	})
+	return secure && (err == nil || h.ctx.Err() == nil)
+}
+
+// securePause is the least age of a checkpoint that Secure has replaced.
+func (r *replica) securePause(size int64) time.Duration {
+	if r.host.short != nil && r.host.short() {
+		return time.Second
+	}
+	return time.Second * time.Duration(1+size*int64(len(r.host.all()))/secureRate)
 }
 
 func (r *replica) tickCheckpoints(now time.Duration) {
@@ -118,7 +144,7 @@ func (r *replica) takeCheckpoint() {
 			case err == nil:
 				r.do(func() { r.adoptCheckpoint(cp) })
 			case durable.Scarce(err):
-				r.do(r.postponeCheckpoint)
+				r.do(func() { r.postponeCheckpoint(err) })
 			default:
 				r.host.stop(err)
 			}
@@ -127,13 +153,15 @@ func (r *replica) takeCheckpoint() {
 }
 
 // postponeCheckpoint goes on with the log, which may still have room for the entries that free the disk.
-func (r *replica) postponeCheckpoint() {
+func (r *replica) postponeCheckpoint(failure error) {
 	r.endCheckpoint()
+	r.roomless = durable.NoSpace(failure)
 	r.checkpointRetry, r.store.wantCheckpoint = r.host.rt.Now()+tailLife, true
 }
 
 func (r *replica) adoptCheckpoint(cp raftlog.Checkpoint) {
 	r.endCheckpoint()
+	r.roomless = false
 	r.host.metrics.checkpoints.Inc()
 	s := r.store
 	if current := s.state.Checkpoint.Position.Index; cp.Position.Index <= current {

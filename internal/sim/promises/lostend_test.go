@@ -3,7 +3,6 @@ package promises
 import (
 	"context"
 	"errors"
-	"fmt"
 	"slices"
 	"strings"
 	"testing"
@@ -12,7 +11,6 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/shardline/shardline/internal/base/knownbug"
-	"github.com/shardline/shardline/internal/model/chart"
 	"github.com/shardline/shardline/internal/node"
 	"github.com/shardline/shardline/internal/replication/raftlog"
 	"github.com/shardline/shardline/internal/sim"
@@ -84,48 +82,6 @@ func TestLoneNodeBehindTheCutForNoKnownReasonServesNothing(t *testing.T) {
 			}
 		})
 	})
-}
-
-func filesIn(d *sim.Disk, dir string) []string {
-	return slices.DeleteFunc(d.Files(), func(path string) bool { return !strings.HasPrefix(path, dir) })
-}
-
-func TestAcceptingALostLogEndDeletesNoOlderPoint(t *testing.T) {
-	var broken error
-	result := simulate(1, []int{1}, func(r *rig) {
-		m := r.Machines[0]
-		r.writeFor(2 * time.Second)
-		r.Must(r.on(m, requestLimit, func(ctx context.Context, n *node.Node) error { return n.Leaders.Seal(ctx) }))
-		r.Sleep(5 * time.Minute)
-		early, points := m.Disk.Copy(), r.countVia(m)
-		raw, err := r.raw(m, "")
-		r.Must(err)
-		first := slices.MaxFunc(raw, func(a, b chart.Line) int { return len(a.T) - len(b.T) })
-		_, err = r.deleteVia(m, chart.Deletion{Selectors: []string{anySeries}, Start: first.T[0], End: first.T[0] + 1})
-		r.Must(err)
-		r.Sleep(10 * time.Minute) // the files are rewritten, and the old ones go
-		m.Kill()
-
-		disk := m.Disk.Copy()
-		from, to := early.Mount(r.World.Main()), disk.Mount(r.World.Main())
-		for _, path := range append(filesIn(disk, "/data/log/"), "/data/0-synced") {
-			r.Must(to.Remove(path))
-		}
-		for _, path := range filesIn(early, "/data/log/") {
-			r.Must(vfs.CopyAcrossFS(from, path, to, path))
-		}
-		kept := filesIn(disk, "/data/slices/")
-		putBack(m, disk)
-		r.Sleep(5 * time.Minute)
-		if _, err := r.raw(m, ""); err != nil {
-			left := filesIn(m.Disk, "/data/slices/")
-			broken = fmt.Errorf("%d of %d slices are left, and %d older points cannot be exported: %w", len(left), len(kept), points, err)
-		}
-	})
-	if result.Err != nil {
-		t.Fatal(result.Err)
-	}
-	knownbug.Expect(t, "accepted_cut_deletes_rewritten_slices", broken)
 }
 
 func TestLoneNodeThatIsKilledAsItLeapsGoesOn(t *testing.T) {

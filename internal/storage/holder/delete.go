@@ -15,6 +15,18 @@ func (s *Store) Delete(ctx context.Context, id cluster.FileID) error {
 	return s.deleteIf(ctx, id, func(*localCopy) bool { return true })
 }
 
+// keptSuffix ends the name of a kept copy whose ID another file has taken. The store never looks at it again.
+const keptSuffix = ".unknown"
+
+// Keep has a copy renamed, and not removed, if another file takes its ID. A log that has lost its end uses IDs again.
+func (s *Store) Keep(id cluster.FileID) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if c := s.copies[id]; c != nil {
+		c.kept = true
+	}
+}
+
 // DropSurplus removes this node's copies of live files that belong elsewhere, if all their holders have checked their own.
 // It calls before for each that it is about to remove. A copy that is being read stays, as its reader may
 // have to open it again.

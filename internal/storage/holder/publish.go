@@ -66,9 +66,15 @@ func (s *Store) publishAs(ref *cluster.FileRef, twin *localCopy) error {
 func (s *Store) addCopy(c *localCopy) {
 	s.mu.Lock()
 	old := s.copies[c.id]
+	kept := old != nil && old.kept
 	s.enter(c)
 	s.mu.Unlock()
-	if old != nil && old.checksum != c.checksum {
+	switch {
+	case old == nil || old.checksum == c.checksum:
+	case kept:
+		err := s.cfg.FS.Rename(s.path(old), s.path(old)+keptSuffix)
+		s.cfg.Log.Warn("renamed a slice file that the manifest does not know", "path", s.path(old)+keptSuffix, "error", err)
+	default:
 		err := s.cfg.FS.Remove(s.path(old))
 		s.cfg.Log.Warn("replaced a slice file that the manifest does not know", "path", s.path(old), "error", err)
 	}

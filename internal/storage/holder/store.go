@@ -90,6 +90,7 @@ type localCopy struct {
 	checked   bool          // this process has written it, or read all of it and synced it
 	checkedAt time.Duration // when that last began
 	queued    chan struct{} // closed when the check that it waits for has ended, or nil
+	kept      bool          // see Keep
 }
 
 // is reports whether the copy is named for the file. IDs recur, as in a directory that another cluster has used.

@@ -33,8 +33,15 @@ func (r *replica) tidyDue() bool {
 	}
 	r.judgePins()
 	_, unpin := r.changePins(0, 0)
-	return len(unpin) > 0 || r.markDue(stats) || r.nextFloor() > stats.Floor || len(r.abandonedJobs(stats.Floor)) > 0 ||
+	return len(unpin) > 0 || r.floorUncovered(stats) || r.markDue(stats) || r.nextFloor() > stats.Floor || len(r.abandonedJobs(stats.Floor)) > 0 ||
 		r.state.ExcessReceipts(r.receiptLimit()) > 0
+}
+
+// floorUncovered reports whether the latest cut may be one that the group cannot read. A lone node's log can lose the
+// record of a cut, while the group's checkpoint keeps the floor that followed from it.
+func (r *replica) floorUncovered(stats state.Counters) bool {
+	cut := r.svc.Control.KnownCut()
+	return int(r.group) < len(cut) && cut[r.group] < stats.Floor
 }
 
 func (r *replica) markDue(stats state.Counters) bool {
@@ -59,6 +66,11 @@ func (r *replica) nextFloor() (floor uint64) {
 
 func (r *replica) tidy(ctx context.Context) error {
 	stats := r.state.Stats()
+	if r.floorUncovered(stats) {
+		if err := r.cover(ctx, stats.Floor); err != nil {
+			return err
+		}
+	}
 	if r.markDue(stats) {
 		if err := r.cover(ctx, stats.LastChange); err != nil {
 			return err

@@ -65,6 +65,7 @@ type Auditor struct {
 	meeting    bool                                                 // groups may have been born since the node's topology was saved
 	unrestored map[cluster.GroupID]uint64                           // the group's log index when it first answered, or zero
 	surplus    map[cluster.GroupID]map[cluster.FileID]time.Duration // since when
+	dead       map[cluster.GroupID]deadFiles
 }
 
 // New returns an Auditor, which works while Run runs.
@@ -75,6 +76,7 @@ func New(cfg Config) *Auditor {
 		due:        map[cluster.GroupID]time.Duration{},
 		unrestored: map[cluster.GroupID]uint64{},
 		surplus:    map[cluster.GroupID]map[cluster.FileID]time.Duration{},
+		dead:       map[cluster.GroupID]deadFiles{},
 	}
 	censusMethod.Handle(cfg.Net, a.census.serve)
 	presentMethod.Handle(cfg.Net, func(ctx context.Context, req *presentRequest) (*presentReply, error) {
@@ -254,7 +256,7 @@ func (a *Auditor) audit(ctx context.Context, group cluster.GroupID) error {
 	if err != nil {
 		return err
 	}
-	for _, id := range inventory.Dead {
+	for _, id := range a.deletable(group, has, inventory) {
 		failure := a.bequeath(ctx, id, inventory.Heirs)
 		if failure == nil {
 			failure = a.cfg.Store.Delete(ctx, id)

@@ -1,0 +1,140 @@
+package promises
+
+import (
+	"context"
+	"errors"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/shardline/shardline/internal/model/chart"
+	"github.com/shardline/shardline/internal/node"
+	"github.com/shardline/shardline/internal/sim"
+)
+
+func filesLike(d *sim.Disk, suffix string) []string {
+	return slices.DeleteFunc(d.Files(), func(path string) bool { return !strings.HasSuffix(path, suffix) })
+}
+
+// replaceFiles gives a disk another's files of one kind, in place of its own.
+func (r *rig) replaceFiles(disk, source *sim.Disk, suffix string) {
+	from, to := source.Mount(r.World.Main()), disk.Mount(r.World.Main())
+	for _, path := range filesLike(disk, suffix) {
+		r.Must(to.Remove(path))
+	}
+	for _, path := range filesLike(source, suffix) {
+		r.Must(vfs.CopyAcrossFS(from, path, to, path))
+	}
+}
+
+func (r *rig) sealVia(m *sim.Machine) {
+	r.Must(r.on(m, requestLimit, func(ctx context.Context, n *node.Node) error { return n.Leaders.Seal(ctx) }))
+}
+
+// sealAlone gives a lone node files that are at rest. It then takes checkpoints as seldom as a real one.
+func (r *rig) sealAlone() (m *sim.Machine, early *sim.Disk) {
+	m = r.Machines[0]
+	r.logTuning.CheckpointEntries, r.logTuning.SegmentBytes = 0, 0
+	putBack(m, m.Disk)
+	r.Await(recoveryLimit, r.ready)
+	r.writeFor(2 * time.Second)
+	r.sealVia(m)
+	r.Sleep(time.Minute)
+	return m, m.Disk.Copy()
+}
+
+// deleteOneTime has a slice rewritten.
+func (r *rig) deleteOneTime(m *sim.Machine) {
+	raw, err := r.raw(m, "")
+	r.Must(err)
+	times := slices.MaxFunc(raw, func(a, b chart.Line) int { return len(a.T) - len(b.T) }).T
+	at := times[len(times)/2]
+	_, err = r.deleteVia(m, chart.Deletion{Selectors: []string{anySeries}, Start: at, End: at + 1})
+	r.Must(err)
+}
+
+// awaitDeletion returns as soon as one of an earlier disk's slices is gone.
+func (r *rig) awaitDeletion(m *sim.Machine, early *sim.Disk) {
+	r.Await(time.Minute, func() error {
+		left := m.Disk.Files()
+		if !slices.ContainsFunc(filesLike(early, ".slice"), func(path string) bool { return !slices.Contains(left, path) }) {
+			return errors.New("no slice has been deleted")
+		}
+		return nil
+	})
+}
+
+// The log loses all since before the slices were replaced. The checkpoints are those of the last moment.
+func TestAcceptingALostLogEndDeletesNoOlderPoint(t *testing.T) {
+	sim.Seeds(t, 8, func(seed uint64) sim.Result {
+		return simulate(seed, []int{1}, func(r *rig) {
+			m, early := r.sealAlone()
+			older := r.countVia(m)
+			if seed%2 == 0 {
+				r.deleteOneTime(m)
+				older = r.countVia(m)
+			} else { // a merge
+				for range 8 {
+					r.writeFor(200 * time.Millisecond)
+					r.sealVia(m)
+				}
+			}
+			r.awaitDeletion(m, early)
+			r.Sleep(r.World.Between(0, 30*time.Second))
+			m.Kill()
+
+			disk := m.Disk.Copy()
+			r.replaceFiles(disk, early, ".log")
+			r.Must(disk.Mount(r.World.Main()).Remove("/data/0-synced"))
+			putBack(m, disk)
+			for range 2 {
+				r.Sleep(6 * time.Second)
+				r.Must(r.ready())
+				raw, err := r.raw(m, "")
+				r.Must(err)
+				var points int64
+				for _, line := range raw {
+					points += int64(len(line.T))
+				}
+				if points < older {
+					r.World.Failf("%d of %d older points are left", points, older)
+				}
+				r.Sleep(5 * time.Minute)
+			}
+		})
+	})
+}
+
+// Here the checkpoints are old too. The new slices are then the only copies of points that the manifest cannot find.
+func TestLoneNodeThatMissesASliceKeepsThoseThatItDoesNotKnow(t *testing.T) {
+	sim.Seeds(t, 4, func(seed uint64) sim.Result {
+		return simulate(seed, []int{1}, func(r *rig) {
+			m, early := r.sealAlone()
+			r.deleteOneTime(m)
+			r.awaitDeletion(m, early)
+			r.Sleep(time.Minute)
+			m.Kill()
+
+			disk := m.Disk.Copy()
+			for _, suffix := range []string{".log", ".checkpoint", "0-synced"} {
+				r.replaceFiles(disk, early, suffix)
+			}
+			unknown := slices.DeleteFunc(filesLike(disk, ".slice"), func(path string) bool { return slices.Contains(early.Files(), path) })
+			for range 2 {
+				putBack(m, disk)
+				r.Sleep(5 * time.Second)
+				for range 200 { // the logs pass the unknown slices' jobs
+					_ = r.write(m, r.newPoints()[:1])
+				}
+				r.Sleep(5 * time.Minute)
+			}
+			left := strings.Join(m.Disk.Files(), " ") // one whose ID was used again has a longer name
+			if len(unknown) == 0 || slices.ContainsFunc(unknown, func(path string) bool { return !strings.Contains(left, path) }) {
+				r.World.Failf("the rewritten slices were %q, and the disk has %q", unknown, filesLike(m.Disk, ".slice"))
+			}
+		})
+	})
+}
