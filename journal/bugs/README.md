@@ -79,6 +79,7 @@ K1 to K39 number the faults that the project's own records showed in release 0.4
 | [first_node_damage_refused](first_node_damage_refused.md): The first node of a cluster that grew refused to start over a damaged log | fixed | new (also in 0.4.0) |
 | [fold_refused_at_half_its_timeout](fold_refused_at_half_its_timeout.md): A grouped aggregate with slow selectors was refused though it would fit | fixed | fold_refused_at_half_its_timeout (a regression of this round, never released) |
 | [forgotten_joiner_not_asked_back](forgotten_joiner_not_asked_back.md): A restarted heir waited for a lost node that it could not ask | fixed | new |
+| [fraction_column_dropped](fraction_column_dropped.md): `import` dropped a time's fraction that had a column of its own | fixed |  |
 | [full_node_never_freed](full_node_never_freed.md): Adding nodes never freed a full one | fixed |  |
 | [glued_minutes_taken_for_minimum](glued_minutes_taken_for_minimum.md): Import judged the time of an extreme by headings alone | fixed |  |
 | [go_abandoned_attempt_undoes_delete](go_abandoned_attempt_undoes_delete.md): A write that had failed over undid a later delete | fixed |  |
@@ -180,6 +181,7 @@ K1 to K39 number the faults that the project's own records showed in release 0.4
 | [stalled_disk_fills_memory](stalled_disk_fills_memory.md): A node with a stalled disk grew without bound | fixed |  |
 | [stalled_senders_take_all_places](stalled_senders_take_all_places.md): Stalled uploads took all connections | fixed | new (reached sooner since connections are bounded by memory) |
 | [starved_host_gets_writes_refused](starved_host_gets_writes_refused.md): On a starved host, healthy nodes refused a trickle of writes as overloaded | fixed |  |
+| [status_code_settles_decimal_commas](status_code_settles_decimal_commas.md): A status code such as `4.3` made `1,101` into 1101 | fixed |  |
 | [steady_chunked_uploads_cut](steady_chunked_uploads_cut.md): Chunked uploads that were never silent were disconnected on a full node | fixed | new (caused by the fix of stalled_senders_take_all_places) |
 | [steady_reader_cut_off](steady_reader_cut_off.md): A steady reader at 10 kB/s was cut off | fixed |  |
 | [store_unmounted_midway](store_unmounted_midway.md): A backup was listed as whole though the store lacked files | fixed |  |

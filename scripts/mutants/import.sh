@@ -15,3 +15,4 @@ mutant import-true-numbers tools/importer/workbook.go 'return withoutMark(c.text
 mutant import-cut-csv tools/importer/exports.go 'last.opened && !last.closed' 'false' ./internal/tools/importer -run NoCutCSV
 mutant import-export-sum tools/importer/exports.go 'points.String() != sum' 'sum == ""' ./internal/tools/importer -run DamagedParquetExport
 mutant import-stale-formula tools/importer/sheet.go 'x.behind || ' '' ./internal/tools/importer -run NotUpToDate
+mutant import-fraction-unit tools/importer/timeendings.go 'part.isSubsecond() &&' 'false &&' ./internal/tools/importer -run TakeAFraction

@@ -66,9 +66,12 @@ func (c *column) observeReading(r *row) {
 	}
 }
 
-// holdsReadings reports whether the first device, in so many rows, has many different numbers, or hardly any twice.
+// codeHeading matches the headings of numbers that are spelled alike in every locale, however they vary.
+var codeHeading = regexp.MustCompile(`(?i)(^|[^a-z])(status|state|alarm|fault|error|event|code|version|revision|release|firmware|id)s?$`)
+
+// holdsReadings reports whether the first device, in so many rows, has many different numbers that are no codes, or hardly any twice.
 func (c *column) holdsReadings(rows int) bool {
-	return len(c.readings) >= max(2, min(manyValues, rows/2+1))
+	return !codeHeading.MatchString(c.name) && len(c.readings) >= max(2, min(manyValues, rows/2+1))
 }
 
 func (c *column) filled() int { return c.numbers() + c.counts[text] + c.counts[dressed] }

@@ -89,3 +89,11 @@ func TestATabBeforeATimestampHidesNoUnit(t *testing.T) {
 		t.Errorf("it sent %q", f.lines)
 	}
 }
+
+func TestCodesProveNoMarkHoweverTheyVary(t *testing.T) {
+	for _, heading := range []string{"Status code", "Alarm", "Code", "Firmware", "SW version", "Step id"} {
+		expect(t, "time;"+heading+";v\n"+rowsOf(50, func(i int) string {
+			return fmt.Sprintf("%s;%d.%d;1,%d", when(i), 1+i*i/7%6, 1+i*i*i/11%5, 100+i)
+		}), Options{SkipTagCheck: true}, "!--decimal")
+	}
+}

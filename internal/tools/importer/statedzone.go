@@ -34,7 +34,10 @@ func (t *table) headingsOver(columns ...int) (cells []string) {
 	return cells
 }
 
-func (t *table) timeHeadings() []string { return t.headingsOver(t.time.columns()...) }
+// timeHeadings returns the headings that may say what the time counts. That of a fraction of the second does not.
+func (t *table) timeHeadings() []string {
+	return t.headingsOver(slices.DeleteFunc(slices.Clone(t.time), timePart.isSubsecond).columns()...)
+}
 
 func (t *table) headingZones(columns ...int) (all []zoneStatement) {
 	for _, cell := range t.headingsOver(columns...) {

@@ -81,13 +81,13 @@ func (f timeFinder) holdsZones(column int) bool { return f.mostly(column, isZone
 
 // isEnding reports whether a column that is named as a part of the time is one of those that may follow the time of day.
 func (f timeFinder) isEnding(column int) bool {
-	return milliHeading.MatchString(f.headings[column]) || f.mostly(column, halfOfDay.MatchString) || f.holdsZones(column) ||
+	return f.fractionDigits(column) > 0 || f.mostly(column, halfOfDay.MatchString) || f.holdsZones(column) ||
 		zoneHeading.MatchString(f.headings[column])
 }
 
-// addEndings adds the columns that hold the milliseconds, AM or PM, and the zone. The user has named some of them.
+// addEndings adds the columns that hold a fraction of the second, AM or PM, and the zone. The user has named some of them.
 func (f timeFinder) addEndings(named []int) error {
-	milli, zone := f.next(milliHeading), f.next(zoneHeading)
+	zone := f.next(zoneHeading)
 	half := append(f.free(func(c int) bool { return f.mostly(c, halfOfDay.MatchString) }), -1)[0]
 	if at := slices.IndexFunc(named, f.holdsZones); at >= 0 {
 		zone = named[at]
@@ -95,15 +95,19 @@ func (f timeFinder) addEndings(named []int) error {
 	if !slices.Contains(named, zone) && f.headedZone(f.time.columns()...) != nil {
 		zone = -1 // it is the site's, or must agree with the heading
 	}
-	if milli >= 0 && !slices.Contains(named, milli) && f.sample.count(milli, isFilled) > 0 && !f.isPlainlyMillis(milli) {
-		return f.partOrValue(milli, f.time.columns())
+	fractions, err := f.fractions(named)
+	if err != nil {
+		return err
 	}
-	for _, part := range []timePart{guessed(numberPart(milli, ".", 3)), {column: half, before: " "}, {column: zone, before: " ", trim: ".0"}} {
+	for _, part := range append(fractions, timePart{column: half, before: " "}, timePart{column: zone, before: " ", trim: ".0"}) {
 		if part.column < 0 || f.sample.count(part.column, isFilled) == 0 {
 			continue
 		}
 		rows, _ := f.dated()
 		bad := f.misfits(rows, timeParts{part})
+		if part.isSubsecond() && slices.ContainsFunc(rows, f.countsOtherUnit) {
+			bad = rows
+		}
 		if len(bad) == 0 {
 			f.time = append(f.time, part)
 			continue
@@ -115,14 +119,4 @@ func (f timeFinder) addEndings(named []int) error {
 			"--time-format, --value-column and --skip-column", f.name(part.column), bad[0].cell(part.column))
 	}
 	return nil
-}
-
-// isPlainlyMillis reports whether a column holds the time's milliseconds, and not a duration or how long a logger has run.
-func (f timeFinder) isPlainlyMillis(column int) bool {
-	if f.sample.count(column, func(cell string) bool { return plainFloat(cell) > 999 }) > 0 {
-		return false
-	}
-	last := f.time[len(f.time)-1].column
-	return strings.EqualFold(f.headings[column], "millitm") || column == last+1 && secondHeading.MatchString(f.headings[last]) ||
-		f.tellsRowsApart(column, f.time.columns())
 }

@@ -94,7 +94,6 @@ var (
 	hourHeading      = headingOf(`hour|hh|hr|hour[ _]?ending|stunde|heure|hora|ora|uur`)
 	minuteHeading    = headingOf(`minute|min|mm|mi|mn|minuto|minuut`)
 	secondHeading    = headingOf(`second|sec|ss|sekunde|seconde|segundo`)
-	milliHeading     = headingOf(`millisecond|millis|millitm|msec`)
 	clockHeading     = headingOf(`time|time[ _]?of[ _]?day|clock|hh:?mm(:?ss)?|hrmn|utc|gmt|zeit|uhrzeit|tid|tijd|czas|` +
 		`day[ _]?frac(tion)?|frac(tion)?[ _]of[ _]day|(?-i:` + zoneWords + `)`)
 	zoneHeading = regexp.MustCompile(`(?i)time[ _]?zone|zeitzone|(^|[^a-z])tz([^a-z]|$)|(utc|gmt)[ _]?offset`)
