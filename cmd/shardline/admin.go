@@ -89,6 +89,10 @@ func (c *overrideCommand) Run(ctx context.Context, parent *adminCommand) error {
 	for _, g := range result.Groups {
 		fmt.Println(g, "was restarted from one replica")
 	}
+	if len(result.Stayed) > 0 {
+		fmt.Println("finished an interrupted override; still members, as they answer:", strings.Join(result.Stayed, ", "))
+		return nil
+	}
 	fmt.Println("removed", strings.Join(c.Lost, ", "))
 	return nil
 }

@@ -69,7 +69,7 @@ func (n *Node) checkCuts(ctx context.Context) {
 		cut := n.Control.KnownCut()
 		for g, index := range cut {
 			switch group := cluster.GroupID(g); {
-			case !n.leadsWithout(ctx, group, index):
+			case !n.leadsWithout(ctx, group, index) && (!lostEnd || !n.stoppedMidLeap(group)):
 			case lostEnd && n.onlyMember(group):
 				if err := n.leapPast(ctx, group, cut); err != nil {
 					n.cfg.Log.Error("a group cannot go on without the end of its log", "group", group, "error", err)

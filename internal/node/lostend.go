@@ -21,6 +21,12 @@ func (n *Node) onlyMember(group cluster.GroupID) bool {
 		!slices.ContainsFunc(n.Control.Topology().Nodes, other) && len(n.witnesses()) == 0
 }
 
+// stoppedMidLeap reports whether an earlier leapPast has stopped a group, and not revived it. Such a group never leads.
+func (n *Node) stoppedMidLeap(group cluster.GroupID) bool {
+	s := n.Host.Status(group)
+	return s.Running && s.Superseded && !s.Unproven && n.onlyMember(group)
+}
+
 // leapPast overrides a group whose only voter is here, which moves its log past the cut.
 func (n *Node) leapPast(ctx context.Context, group cluster.GroupID, cut cluster.Cut) error {
 	standing, err := n.Host.Standing(group)

@@ -1,6 +1,7 @@
 package node
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -31,11 +32,15 @@ func (n *Node) Override(ctx context.Context, req admin.Override) (*admin.Overrid
 	if len(req.Lost) == 0 {
 		return nil, cluster.Errorf(cluster.BadRequest, "lost names no node")
 	}
-	reply, err := methodOverride.Call(ctx, n.cfg.Net, n.overseer(ctx, req.Lost), &nameList{req.Lost})
+	reply, err := methodOverride.Call(ctx, n.cfg.Net, n.overseer(ctx, req.Lost), &nameList{Names: req.Lost})
 	if err != nil {
 		return nil, err
 	}
-	return &admin.Overridden{Groups: append([]string{}, reply.Names...)}, nil
+	result := &admin.Overridden{Groups: append([]string{}, reply.Names...)}
+	if reply.Stayed {
+		result.Stayed = req.Lost
+	}
+	return result, nil
 }
 
 // overseer returns the first member that is not named and can run an override.
@@ -59,7 +64,7 @@ func (n *Node) oversee(ctx context.Context, names *nameList) (*nameList, error) 
 	defer n.overseeing.Release()
 	lost, cut, err := n.findLost(ctx, names.Names)
 	if errors.Is(err, errAnswers) {
-		return nil, cluster.Errorf(cluster.BadRequest, "%v%s", err, n.finishOverride(ctx, cut))
+		return n.finishOverride(ctx, cut, err, len(lost) == 0)
 	} else if err != nil {
 		return nil, err
 	}
@@ -67,26 +72,32 @@ func (n *Node) oversee(ctx context.Context, names *nameList) (*nameList, error) 
 	if err != nil {
 		return nil, err
 	}
-	reply := new(nameList)
+	return &nameList{Names: n.groupNames(restarted)}, nil
+}
+
+// groupNames returns them in order, and each once.
+func (n *Node) groupNames(groups []cluster.GroupID) (names []string) {
 	for _, id := range n.Control.Topology().GroupIDs() {
-		if slices.Contains(restarted, id) {
-			reply.Names = append(reply.Names, consensus.GroupName(id))
+		if slices.Contains(groups, id) {
+			names = append(names, consensus.GroupName(id))
 		}
 	}
-	return reply, nil
+	return names
 }
 
 // finishOverride frees the groups that an interrupted override has left with no membership, when the lost nodes have
-// come back since. It returns what to add to the refusal.
-func (n *Node) finishOverride(ctx context.Context, cut cluster.Cut) string {
-	restarted, err := n.override(ctx, nil, cut, true)
-	if len(restarted) == 0 {
-		return ""
+// come back since. If there are none, or a named node is still lost and so is left to be removed, the refusal stands.
+func (n *Node) finishOverride(ctx context.Context, cut cluster.Cut, refusal error, allAnswer bool) (*nameList, error) {
+	switch restarted, err := n.override(ctx, nil, cut, true); {
+	case len(restarted) == 0:
+		return nil, cluster.Errorf(cluster.BadRequest, "%v", refusal)
+	case err != nil:
+		return nil, cluster.Errorf(cluster.BadRequest, "%v; an earlier override is unfinished: %v", refusal, err)
+	case !allAnswer:
+		return nil, cluster.Errorf(cluster.BadRequest, "%v; %d groups that an unfinished override had stopped were restarted", refusal, len(restarted))
+	default:
+		return &nameList{Names: n.groupNames(restarted), Stayed: true}, nil
 	}
-	if err != nil {
-		return fmt.Sprintf("; an earlier override is unfinished: %v", err)
-	}
-	return fmt.Sprintf("; %d groups that an unfinished override had stopped were restarted", len(restarted))
 }
 
 // override returns the groups that it set out to restart. With resume, it does nothing unless another was interrupted.
@@ -272,7 +283,7 @@ func (g groupSurvey) worksWithout(lost []cluster.NodeID) bool {
 
 var errAnswers = errors.New("is not lost: it answers")
 
-// findLost checks that the named nodes are silent. It gathers the newest topology and cut that any node knows.
+// findLost returns the named nodes that are silent, and errAnswers if any is not. It gathers the newest topology and cut that any node knows.
 func (n *Node) findLost(ctx context.Context, names []string) (lost []cluster.NodeID, cut cluster.Cut, err error) {
 	t := n.Control.Topology()
 	cuts, answers := make([]cluster.Cut, len(t.Nodes)), make([]bool, len(t.Nodes))
@@ -292,9 +303,10 @@ func (n *Node) findLost(ctx context.Context, names []string) (lost []cluster.Nod
 			return nil, nil, cluster.Errorf(cluster.BadRequest, "no node is named %q", name)
 		}
 		if answers[member.ID-1] && member.State != cluster.Removed {
-			return nil, cut, fmt.Errorf("%s %w", name, errAnswers)
+			err = cmp.Or(err, fmt.Errorf("%s %w", name, errAnswers))
+			continue
 		}
 		lost = append(lost, member.ID)
 	}
-	return lost, cut, nil
+	return lost, cut, err
 }

@@ -32,7 +32,10 @@ const (
 )
 
 // nameList names nodes or groups.
-type nameList struct{ Names []string }
+type nameList struct {
+	Names  []string
+	Stayed bool // in the reply to an override: it has removed no node
+}
 
 type standingReply struct {
 	Running  bool

@@ -37,7 +37,6 @@ K1 to K39 number the faults that the project's own records showed in release 0.4
 | [old_lone_disk_cut_off](old_lone_disk_cut_off.md): An old disk that is a whole cluster by itself is believed while no other node reaches it | partly fixed |  |
 | [prune_takes_backup_of_readonly_restore](prune_takes_backup_of_readonly_restore.md): A prune does not spare the backup of a restore that cannot write | partly fixed |  |
 | [sole_voter_without_witness](sole_voter_without_witness.md): A sole voter with a dead joiner and no 0-synced set its only log aside | partly fixed |  |
-| [stop_during_leap_strands_group](stop_during_leap_strands_group.md): A lone node that is stopped as it goes on from a cut log leaves a group without a leader | open |  |
 | [thin_link_keeps_regaining_leads](thin_link_keeps_regaining_leads.md): A node with a thin link keeps getting its leads back | open |  |
 | [token_after_seal_moves_raw_points](token_after_seal_moves_raw_points.md): A token from before a seal moved all the sealed points | partly fixed | token_after_seal_short_runs_move |
 | [where_integer_division](where_integer_division.md): In WHERE, / does not truncate a field that was written as an integer | open |  |
@@ -184,6 +183,7 @@ K1 to K39 number the faults that the project's own records showed in release 0.4
 | [status_code_settles_decimal_commas](status_code_settles_decimal_commas.md): A status code such as `4.3` made `1,101` into 1101 | fixed |  |
 | [steady_chunked_uploads_cut](steady_chunked_uploads_cut.md): Chunked uploads that were never silent were disconnected on a full node | fixed | new (caused by the fix of stalled_senders_take_all_places) |
 | [steady_reader_cut_off](steady_reader_cut_off.md): A steady reader at 10 kB/s was cut off | fixed |  |
+| [stop_during_leap_strands_group](stop_during_leap_strands_group.md): A lone node that is stopped as it goes on from a cut log left a group without a leader | fixed |  |
 | [store_unmounted_midway](store_unmounted_midway.md): A backup was listed as whole though the store lacked files | fixed |  |
 | [stray_quote_before_line_break](stray_quote_before_line_break.md): A stray quote swallowed lines if the next string began with a line break | fixed | new (a gap in the fix of stray_quote_swallows_lines) |
 | [stray_quote_swallows_lines](stray_quote_swallows_lines.md): A stray quote swallowed sound lines | fixed | escaped_line_break_makes_series, multiline_string_text_stored |

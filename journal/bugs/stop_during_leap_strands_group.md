@@ -1,6 +1,6 @@
-# A lone node that is stopped as it goes on from a cut log leaves a group without a leader
+# A lone node that is stopped as it goes on from a cut log left a group without a leader
 
-State: open
+State: fixed
 Covers: stop_during_leap_strands_group
 
 **Found by** the model that tested the fixes for a lone node's cut log.
@@ -9,8 +9,9 @@ Covers: stop_during_leap_strands_group
 
 **Cause.** `leapPast` stops the group durably, and then revives it. A group that is stopped never leads, so the next start does not look at it.
 
-**Fix.** None was tried yet. Left to try: while `0-cut-ahead` exists, also leap a group that is stopped.
+**Fix.** While `0-cut-ahead` exists, the only member also leaps a group that is stopped.
+An override whose named nodes all answer, and which finishes an interrupted one, succeeds. Its answer lists them under `stayed`, as they are not removed.
 
-**Tests.** `TestLoneNodeThatIsKilledAsItLeapsGoesOn` is expected to fail, and was seen to.
+**Tests.** `TestLoneNodeThatIsKilledAsItLeapsGoesOn` and `TestOverrideThatFinishesAnotherSucceeds` failed without the fix. The mutants are `stopped-leap` and `finish-refused`.
 
-**Cost.** None.
+**Cost.** A program that takes every successful override for a removal must look at `stayed`.

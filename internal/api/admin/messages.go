@@ -96,4 +96,6 @@ type Override struct {
 // Overridden says which groups were restarted from a single replica.
 type Overridden struct {
 	Groups []string `json:"groups"`
+	// Stayed is the named nodes, if they all answer. They are then not removed, and Groups finish an interrupted override.
+	Stayed []string `json:"stayed,omitempty"`
 }

@@ -3,6 +3,7 @@ package promises
 import (
 	"context"
 	"errors"
+	"fmt"
 	"slices"
 	"strings"
 	"testing"
@@ -10,7 +11,8 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
-	"github.com/shardline/shardline/internal/base/knownbug"
+	"github.com/shardline/shardline/internal/api/admin"
+	"github.com/shardline/shardline/internal/model/cluster"
 	"github.com/shardline/shardline/internal/node"
 	"github.com/shardline/shardline/internal/replication/raftlog"
 	"github.com/shardline/shardline/internal/sim"
@@ -84,24 +86,73 @@ func TestLoneNodeBehindTheCutForNoKnownReasonServesNothing(t *testing.T) {
 	})
 }
 
-func TestLoneNodeThatIsKilledAsItLeapsGoesOn(t *testing.T) {
-	var broken error
-	result := simulate(1, []int{1}, func(r *rig) {
-		m := r.loseLogEnd()
-		disk := m.Disk.Copy()
-		// A lone node waits 2 s before it leads.
-		for after := 1950 * time.Millisecond; after < 2500*time.Millisecond && broken == nil; after += time.Millisecond {
-			putBack(m, disk.Copy())
-			r.Sleep(after)
-			m.Kill()
-			putBack(m, m.Disk)
-			r.Sleep(20 * time.Second)
-			broken = r.ready()
-			m.Kill()
+// killInLeaps kills the node at each millisecond of its leaps, and returns how often that left a group stopped.
+func (r *rig) killInLeaps(m *sim.Machine, then func(stopped bool)) (stops int) {
+	disk := m.Disk.Copy()
+	// A lone node waits 2 s before it leads.
+	for after := 1950 * time.Millisecond; after < 2500*time.Millisecond; after += time.Millisecond {
+		putBack(m, disk.Copy())
+		r.Sleep(after)
+		n := r.nodes[m.Process]
+		stopped := slices.ContainsFunc(n.Control.Topology().GroupIDs(), func(g cluster.GroupID) bool { return n.Host.Status(g).Superseded })
+		if m.Kill(); stopped {
+			stops++
 		}
-	})
-	if result.Err != nil {
-		t.Fatal(result.Err)
+		then(stopped)
+		m.Kill()
 	}
-	knownbug.Expect(t, "stop_during_leap_strands_group", broken)
+	return stops
+}
+
+func TestLoneNodeThatIsKilledAsItLeapsGoesOn(t *testing.T) {
+	sim.Seeds(t, 1, func(seed uint64) sim.Result {
+		return simulate(seed, []int{1}, func(r *rig) {
+			m := r.loseLogEnd()
+			stops := r.killInLeaps(m, func(bool) {
+				putBack(m, m.Disk)
+				r.Sleep(20 * time.Second)
+				r.Must(r.ready())
+			})
+			if stops == 0 {
+				r.World.Failf("no kill came in the middle of a leap")
+			}
+		})
+	})
+}
+
+// Without 0-cut-ahead the node leaves a stopped group to the operator, who can only name a node that answers.
+func TestOverrideThatFinishesAnotherSucceeds(t *testing.T) {
+	sim.Seeds(t, 1, func(seed uint64) sim.Result {
+		return simulate(seed, []int{1}, func(r *rig) {
+			m, finished := r.loseLogEnd(), 0
+			name := []string{member(m.ID).Name}
+			r.killInLeaps(m, func(stopped bool) {
+				if !stopped {
+					return
+				}
+				disk := m.Disk.Copy()
+				r.Must(disk.Mount(r.World.Main()).Remove(cutAheadPath))
+				putBack(m, disk)
+				r.Sleep(10 * time.Second)
+				if !strings.Contains(strings.Join(r.problems(m), "\n"), "an override has stopped") {
+					return // the stop was not yet durable
+				}
+				finished++
+				r.Must(r.on(m, time.Minute, func(ctx context.Context, n *node.Node) error {
+					result, err := n.Override(ctx, admin.Override{Lost: name})
+					if err == nil && (len(result.Groups) == 0 || !slices.Equal(result.Stayed, name)) {
+						return fmt.Errorf("the override gives %+v", result)
+					}
+					return err
+				}))
+				r.Await(10*time.Second, r.ready)
+				if _, err := r.override(m, m); !cluster.Is(err, cluster.BadRequest) {
+					r.World.Failf("with nothing left to finish, the override gives %v", err)
+				}
+			})
+			if finished == 0 {
+				r.World.Failf("no kill left a group stopped")
+			}
+		})
+	})
 }

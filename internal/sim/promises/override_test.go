@@ -188,9 +188,13 @@ func TestInterruptedOverrideIsFinished(t *testing.T) {
 				lost.Retire()
 			}
 			r.Sleep(3 * time.Second)
-			if _, err := r.override(survivors[1], lost); err == nil {
+			_, err := r.override(survivors[1], lost)
+			switch removed := r.nodes[survivors[1].Process].Control.Topology().Node(lost.ID).State == cluster.Removed; {
+			case err == nil && removed:
 				lost.Retire()
-			} else if seed%2 != 0 || !strings.Contains(err.Error(), "is not lost") {
+			case err == nil && seed%2 != 0:
+				r.World.Failf("the lost node is still a member")
+			case err != nil && (seed%2 != 0 || !strings.Contains(err.Error(), "is not lost")):
 				r.Must(err)
 			}
 			r.requireRecovery()
