@@ -36,7 +36,6 @@ K1 to K39 number the faults that the project's own records showed in release 0.4
 | [narrow_link_onset_refuses_writes](narrow_link_onset_refuses_writes.md): Writes are refused for a moment as a link begins to lose large packets | open |  |
 | [old_lone_disk_cut_off](old_lone_disk_cut_off.md): An old disk that is a whole cluster by itself is believed while no other node reaches it | partly fixed |  |
 | [prune_takes_backup_of_readonly_restore](prune_takes_backup_of_readonly_restore.md): A prune does not spare the backup of a restore that cannot write | partly fixed |  |
-| [sole_voter_without_witness](sole_voter_without_witness.md): A sole voter with a dead joiner and no 0-synced set its only log aside | partly fixed |  |
 | [thin_link_keeps_regaining_leads](thin_link_keeps_regaining_leads.md): A node with a thin link keeps getting its leads back | open |  |
 | [token_after_seal_moves_raw_points](token_after_seal_moves_raw_points.md): A token from before a seal moved all the sealed points | partly fixed | token_after_seal_short_runs_move |
 | [where_integer_division](where_integer_division.md): In WHERE, / does not truncate a field that was written as an integer | open |  |
@@ -176,6 +175,7 @@ K1 to K39 number the faults that the project's own records showed in release 0.4
 | [slow_rule_stops_writes](slow_rule_stops_writes.md): A retention rule with a slow pattern stopped writes | fixed |  |
 | [slow_rules_rematched](slow_rules_rematched.md): A change of one rule's time matched all rules again | fixed |  |
 | [sole_seed_never_rejoins](sole_seed_never_rejoins.md): The only seed never came back from an empty disk | fixed |  |
+| [sole_voter_without_witness](sole_voter_without_witness.md): A sole voter with a dead joiner and no 0-synced set its only log aside | fixed |  |
 | [stalled_answer_hangs_prune](stalled_answer_hangs_prune.md): One stalled S3 answer hung a prune, and every later backup | fixed |  |
 | [stalled_disk_fills_memory](stalled_disk_fills_memory.md): A node with a stalled disk grew without bound | fixed |  |
 | [stalled_senders_take_all_places](stalled_senders_take_all_places.md): Stalled uploads took all connections | fixed | new (reached sooner since connections are bounded by memory) |

@@ -8,7 +8,7 @@ mutant override-overtaken replication/consensus/override.go 'old.promised != s.T
 mutant override-one-survivor node/succession.go 'nodes[i], &b)' 'survivors.Winner(), &b)' $whole -run 'WakesInAnOverride|InterruptedOverride'
 mutant override-sound node/override.go 'case survivors.CanElect(' 'case false && survivors.CanElect(' $whole -run OverrideSpares
 mutant override-old-cut node/override.go 'return fmt.Errorf("%w; run the override again", err)' 'index = 0' $whole -run NeverKeepsAnOldCut
-mutant override-unfinished node/override.go 'n.finishOverride(ctx, cut))' '"")' $whole -run InterruptedOverride
+mutant override-unfinished node/override.go 'n.finishOverride(ctx, cut, err, len(lost) == 0)' 'nil, err' $whole -run InterruptedOverride
 mutant override-shun replication/consensus/override.go 'if now >= r.shunUntil {' 'if true {' $raft -run HeirGives
 mutant lone-listens node/node.go 'Now() + listenFor)' 'Now())' $whole -run FirstNodeGetsBack
 mutant lone-stranger node/history.go ' || len(n.witnesses()) > 0' '' $whole -run FirstNode

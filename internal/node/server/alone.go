@@ -44,3 +44,18 @@ func (l *lobby) awaitSeed(ctx context.Context, m membership) (*cluster.Topology,
 		}
 	}
 }
+
+// awaitPeers pauses a node that keeps its damaged files for want of a peer's word. Its peers may be others by now, or
+// elsewhere, so the next try starts from what the seeds know.
+func (l *lobby) awaitPeers(ctx context.Context, reason error) error {
+	l.refuse(reason.Error())
+	l.cfg.Log.Error("the node waits for its peers", "error", reason)
+	m := *l.member.Load()
+	l.consultSeeds(ctx, m.topology, func(t *cluster.Topology) {
+		if t.Version > m.topology.Version && len(t.Nodes) >= len(m.topology.Nodes) {
+			m.topology = t
+		}
+	})
+	l.member.Store(&m)
+	return sched.Sleep(ctx, sched.Real, time.Second)
+}

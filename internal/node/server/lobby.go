@@ -229,27 +229,33 @@ func (l *lobby) stayInTouch(ctx context.Context, n *node.Node) {
 			return m.State == cluster.Dead || m.State != cluster.Removed && n.Control.Unheard(m.ID)
 		})
 		if missing || !n.Control.InContact() || t.Node(own.id).Addr != l.self.Addr {
-			for g := range l.greetAll(ctx, false) {
-				if g.err != nil || g.ClusterID != t.ClusterID {
-					continue
-				}
-				own.runs.Learn(g.Highest)
-				if g.topology != nil {
-					n.Control.Learn(g.topology)
-				}
-				l.mu.Lock()
-				for _, m := range g.Moved {
-					// What this process heard itself is newer, and must not be kept alive by its own echo.
-					if !l.moved[m.ID].recent() {
-						l.noteAddress(t, m)
-					}
-				}
-				l.mu.Unlock()
-			}
+			l.consultSeeds(ctx, t, n.Control.Learn)
 		}
 		if sched.Sleep(ctx, sched.Real, pause) != nil {
 			return
 		}
+	}
+}
+
+// consultSeeds takes what the seeds know of runs and addresses, and passes on any topology that is newer than t.
+func (l *lobby) consultSeeds(ctx context.Context, t *cluster.Topology, learn func(*cluster.Topology)) {
+	own := l.member.Load()
+	for g := range l.greetAll(ctx, false) {
+		if g.err != nil || g.ClusterID != t.ClusterID {
+			continue
+		}
+		own.runs.Learn(g.Highest)
+		if g.topology != nil {
+			learn(g.topology)
+		}
+		l.mu.Lock()
+		for _, m := range g.Moved {
+			// What this process heard itself is newer, and must not be kept alive by its own echo.
+			if !l.moved[m.ID].recent() {
+				l.noteAddress(t, m)
+			}
+		}
+		l.mu.Unlock()
 	}
 }
 

@@ -26,6 +26,7 @@ import (
 	"github.com/shardline/shardline/internal/net/transport"
 	"github.com/shardline/shardline/internal/node"
 	"github.com/shardline/shardline/internal/node/machine"
+	"github.com/shardline/shardline/internal/replication/consensus"
 )
 
 type server struct {
@@ -156,6 +157,12 @@ func (s *server) keepRunning(ctx context.Context) error {
 		hasRun = hasRun || opened
 		if errors.Is(err, errOutranked) && ctx.Err() == nil {
 			s.refuse("this node is finding out whether another process has its place")
+			continue
+		}
+		if errors.Is(err, consensus.ErrUnvouched) {
+			if err := s.lobby.awaitPeers(ctx, err); err != nil {
+				return err
+			}
 			continue
 		}
 		diskFull := durable.NoSpace(err)

@@ -60,6 +60,8 @@ type Config struct {
 	// OnlyCopy says that some group's layout has no replica but this node. A damaged log cannot tell: what is left of it
 	// may date from before the members changed.
 	OnlyCopy bool
+	// MayBeAlone has the layout of each group whose only voter this node may be, for all that the layout says.
+	MayBeAlone map[cluster.GroupID][]cluster.NodeID
 }
 
 // Tuning holds the sizes that a simulation makes small. Zero is the default.
@@ -86,6 +88,7 @@ type Host struct {
 	unsure  func(cluster.GroupID) bool
 	// wasAlone says that some group had no other voter when the node last ran.
 	wasAlone bool
+	canvass  atomic.Pointer[canvass] // nil unless damage waits for a peer's word
 
 	ctx  context.Context // ends when the host stops, with the reason
 	stop context.CancelCauseFunc
@@ -126,7 +129,8 @@ type Host struct {
 type hostJobs struct{}
 
 // Open reads the node's log; Run must follow, to close it. A damaged log is set aside, so that the replicas
-// are rebuilt from their peers, but Open fails with raftlog.ErrDamaged if a group has no other replica or voter.
+// are rebuilt from their peers, but Open fails with raftlog.ErrDamaged if a group has no other replica or voter,
+// and with ErrUnvouched too if it may have none.
 func Open(cfg Config) (*Host, error) {
 	h := &Host{
 		rt: cfg.Runtime, net: cfg.Net, self: cfg.Net.Self(), log: cmp.Or(cfg.Log, slog.New(slog.DiscardHandler)),
@@ -153,7 +157,7 @@ func Open(cfg Config) (*Host, error) {
 	if damaged && (h.wasAlone || raftlog.EndsAlone(diskCfg)) {
 		err = errOnlyCopy(err)
 	} else if damaged {
-		err = h.replaceLog(diskCfg, err)
+		err = h.replaceLog(diskCfg, cfg.MayBeAlone, err)
 	}
 	if err != nil {
 		return nil, err
@@ -176,7 +180,11 @@ func Open(cfg Config) (*Host, error) {
 	return h, nil
 }
 
-func (h *Host) replaceLog(cfg raftlog.Config, damage error) error {
+func (h *Host) replaceLog(cfg raftlog.Config, mayBeAlone map[cluster.GroupID][]cluster.NodeID, damage error) error {
+	h.net.Receive(quickLane, h.hearVouches)
+	if err := h.requireVouches(context.Background(), mayBeAlone, damage); err != nil {
+		return err
+	}
 	aside, err := raftlog.SetAside(cfg)
 	if err != nil {
 		return fmt.Errorf("set a damaged log aside: %w", err)
@@ -190,7 +198,11 @@ func (h *Host) replaceLog(cfg raftlog.Config, damage error) error {
 // a later checkpoint and the other voters.
 func (h *Host) onlyCopy(g *raftlog.Group, damage error) bool {
 	logIsRecent := h.wasAlone || !errors.Is(damage, raftlog.ErrNoCheckpoint)
-	return logIsRecent && slices.Equal(g.State.Members.Voters, []cluster.NodeID{h.self})
+	return logIsRecent && h.votesAlone(g)
+}
+
+func (h *Host) votesAlone(g *raftlog.Group) bool {
+	return slices.Equal(g.State.Members.Voters, []cluster.NodeID{h.self})
 }
 
 func errOnlyCopy(damage error) error {

@@ -87,6 +87,11 @@ func (h *Host) Start(group cluster.GroupID, sm StateMachine, peers []cluster.Nod
 		case errors.Is(err, raftlog.ErrDamaged) && h.onlyCopy(stored, err):
 			return errOnlyCopy(err)
 		case errors.Is(err, raftlog.ErrDamaged):
+			if h.votesAlone(stored) {
+				if err := h.requireVouches(h.ctx, map[cluster.GroupID][]cluster.NodeID{group: peers}, err); err != nil {
+					return err
+				}
+			}
 			h.log.Error("a checkpoint is damaged; the replica will be rebuilt from its peers", "group", group, "error", err)
 			h.metrics.damage.Inc()
 			h.disk.SetCheckpointAside(group, index)

@@ -36,6 +36,10 @@ func envelope(kind byte, group cluster.GroupID, bodyBytes int) []byte {
 	return binary.LittleEndian.AppendUint32(append(make([]byte, 0, envelopeBytes+bodyBytes), kind), uint32(group))
 }
 
+func groupOf(message []byte) cluster.GroupID {
+	return cluster.GroupID(binary.LittleEndian.Uint32(message[1:]))
+}
+
 func (h *Host) send(to cluster.NodeID, kind byte, group cluster.GroupID, body msgp.MarshalSizer) {
 	message, _ := body.MarshalMsg(envelope(kind, group, body.Msgsize()))
 	h.net.Send(to, quickLane, message)
@@ -101,7 +105,7 @@ func (h *Host) receive(from cluster.NodeID, message []byte) {
 	if len(message) < envelopeBytes || h.ctx.Err() != nil {
 		return
 	}
-	group, body := cluster.GroupID(binary.LittleEndian.Uint32(message[1:])), message[envelopeBytes:]
+	group, body := groupOf(message), message[envelopeBytes:]
 	switch message[0] {
 	case kindPulse:
 		var p pulse
@@ -125,6 +129,7 @@ func (h *Host) receive(from cluster.NodeID, message []byte) {
 	case kindReport:
 		var rep report
 		if _, err := rep.UnmarshalMsg(body); err == nil {
+			h.noteVouch(group, rep)
 			_ = h.with(group, func(r *replica) {
 				r.reaskIfTold()
 				r.hearReport(from, rep)

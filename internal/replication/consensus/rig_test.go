@@ -66,7 +66,15 @@ func (r *rig) Run(ctx context.Context, m *sim.Machine) (err error) {
 	tuning := r.tuning
 	tuning.Hinder = m.Hinder
 	alone := slices.ContainsFunc(r.groups, func(g *group) bool { return slices.Equal(g.layout.Replicas, []cluster.NodeID{m.ID}) })
-	host, err := consensus.Open(consensus.Config{Runtime: p, Net: m.Net, FS: m.FS, Dir: "/data/log", Log: m.Log, Tuning: tuning, OnlyCopy: alone})
+	mayBeAlone := map[cluster.GroupID][]cluster.NodeID{}
+	for _, g := range r.groups {
+		if slices.Equal(g.founders, []cluster.NodeID{m.ID}) && slices.Contains(g.layout.Members(), m.ID) {
+			mayBeAlone[g.id] = g.layout.Members()
+		}
+	}
+	host, err := consensus.Open(consensus.Config{
+		Runtime: p, Net: m.Net, FS: m.FS, Dir: "/data/log", Log: m.Log, Tuning: tuning, OnlyCopy: alone, MayBeAlone: mayBeAlone,
+	})
 	if err != nil {
 		return err
 	}

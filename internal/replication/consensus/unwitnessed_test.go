@@ -7,8 +7,9 @@ import (
 	"testing"
 	"time"
 
-	"github.com/shardline/shardline/internal/base/knownbug"
+	"github.com/shardline/shardline/internal/base/durable"
 	"github.com/shardline/shardline/internal/model/cluster"
+	"github.com/shardline/shardline/internal/replication/consensus"
 	"github.com/shardline/shardline/internal/replication/raftlog"
 	"github.com/shardline/shardline/internal/sim"
 )
@@ -45,17 +46,45 @@ func TestASoleVoterWithNoWitnessKeepsItsDamagedFiles(t *testing.T) {
 				if !r.refusesWithoutWitness(g, func(m *sim.Machine) { damageOne(m, suffix) }) {
 					r.World.Failf("the node's exits were %v, and it has %v", r.exits, r.machine(1).Disk.Files())
 				}
+				if errors.Is(errors.Join(r.exits...), consensus.ErrUnvouched) {
+					r.World.Failf("the node waits for a peer, though its log says that it is alone")
+				}
 			})
 		})
 	}
 }
 
-func TestASoleVoterWithNoWitnessMissesItsCheckpoint(t *testing.T) {
-	var broken error
-	scenario(t, 2, []cluster.NodeID{1}, func(r *rig, g *group) {
-		if !r.refusesWithoutWitness(g, func(m *sim.Machine) { r.removeFiles(m, ".checkpoint") }) {
-			broken = errors.New("it dropped the only copy of the group's log")
-		}
-	})
-	knownbug.Expect(t, "sole_voter_without_witness", broken)
+// zeroLastSegment leaves no batch of it to be read.
+func (r *rig) zeroLastSegment(m *sim.Machine) {
+	m.Kill()
+	segments := slices.DeleteFunc(m.Disk.Files(), func(path string) bool { return !strings.HasSuffix(path, ".log") })
+	r.Must(durable.WriteFile(m.Disk.Mount(r.World.Main()), slices.Max(segments), make([]byte, 4<<10)))
+}
+
+// The disk then says nothing of the joiner. That is silent at first, and then answers as one that does not vote.
+func TestASoleVoterWithNoWitnessWaitsForAPeersWord(t *testing.T) {
+	for name, harm := range map[string]func(*rig, *sim.Machine){
+		"no checkpoint": func(r *rig, m *sim.Machine) { m.Kill(); r.removeFiles(m, ".checkpoint") },
+		"no batch":      (*rig).zeroLastSegment,
+	} {
+		t.Run(name, func(t *testing.T) {
+			scenario(t, 2, []cluster.NodeID{1}, func(r *rig, g *group) {
+				var sound *sim.Disk
+				if !r.refusesWithoutWitness(g, func(m *sim.Machine) { m.Kill(); sound = m.Disk.Copy(); harm(r, m) }) {
+					r.World.Failf("the node's exits were %v, and it has %v", r.exits, r.machine(1).Disk.Files())
+				}
+				r.Network.Heal()
+				r.exits = nil
+				r.Sleep(10 * time.Second)
+				if len(r.exits) == 0 || !errors.Is(r.exits[len(r.exits)-1], consensus.ErrUnvouched) {
+					r.World.Failf("beside a joiner that has nothing, the node's exits were %v", r.exits)
+				}
+				m := r.machine(1)
+				m.Kill()
+				m.Disk = sound
+				m.Start()
+				r.commit(g)
+			})
+		})
+	}
 }

@@ -32,19 +32,31 @@ func (s *Service) remindAbsent(ctx context.Context) {
 	}
 }
 
-// remindIdle stands in for a leader that may be gone, and calls the members that get no pulses. A follower is slow to
-// miss its leader, so it always calls those that are dead.
+// remindCrowd is about how many nodes outside the control group call one member in a period.
+const remindCrowd = 16
+
+// remindIdle stands in for a leader that may be gone, or cut off from the members that get no pulses, and calls those.
+// A node is slow to miss the leader, so it always calls those that are dead or absent.
 func (s *Service) remindIdle(ctx context.Context) {
 	status, t := s.cfg.Host.Status(cluster.ControlGroup), s.client.Topology()
-	if !status.Running {
-		return
-	}
+	leaderless := status.Running && status.Leader == 0 || !s.client.leaderAnswers()
 	for _, n := range t.Nodes {
-		wasAlone := n.ID == 1 || t.Version >= versionLeap // only the first node or an heir can have been
-		if wasAlone && (n.State == cluster.Dead || n.State != cluster.Removed && status.Leader == 0) && ReplicasOn(t, n.ID) == 0 {
+		if n.ID == s.cfg.Net.Self() || n.State == cluster.Removed || !MayHaveBeenAlone(t, n.ID) {
+			continue
+		}
+		if !leaderless && n.State != cluster.Dead && !s.client.Absent(n.ID) {
+			continue
+		}
+		hasTurn := status.Running || len(t.Nodes) <= remindCrowd || s.cfg.Runtime.Rand()%uint64(len(t.Nodes)) < remindCrowd
+		if hasTurn && ReplicasOn(t, n.ID) == 0 {
 			s.remind(ctx, n.ID)
 		}
 	}
+}
+
+// MayHaveBeenAlone reports whether a member can ever have been a group's only voter. Only the first node or an heir can.
+func MayHaveBeenAlone(t *cluster.Topology, id cluster.NodeID) bool {
+	return id == 1 || t.Version >= versionLeap
 }
 
 // remindReplica is for a control group that has long had no leader to remind anyone. It may be waiting for
