@@ -12,16 +12,41 @@ Covers: K39
 **Fix.** While merges that are due would free a sixteenth of the index, and leave as much free, such a write gets 503. The merges then no longer wait for the load.
 The three windows with most to gain are left out of that count. They may be written without end, and a 503 that never ends would hold up a sender's live points.
 
-**Tests.** `TestABackfillInNoOrderLosesNothingIfItFits` and `TestNewSeriesOutlastABackfillInNoOrder`, which fail under the mutants `room-after-merges` and `room-hastens-merges`.
+**Tests.** `TestABackfillInNoOrderLosesNothingIfItFits` and `TestNewSeriesOutlastABackfillInNoOrder`, and `TestLargeWindowsMakeRoomByOrdinaryMerges`, which fails under the mutants `room-after-merges` and `room-hastens-merges`.
 On a real node of 256 MiB, with a seal after each of 20 requests, 13 had got 400 in 7 s. None does, and they take 81 s.
 
 **Cost.** Such a backfill goes at the pace of the merges. One of 100,000 points, into an index of 1.5 MiB, took 9 simulated minutes in place of 3, in which it had lost 3,133.
 
 **What failed.** 503 alone. The repeats counted as a load, so the merges waited ten minutes each time, and that backfill took 69.
 
+## Points that only just fit
+
+The rule above left a margin of a sixteenth, within which points that fit still got 400. There were five causes:
+
+| Cause | Fix |
+|---|---|
+| The margin itself | The leader notes how many bytes a point lacked. It answers 503 if merging the small windows may free as many |
+| A file under a quarter of its neighbour's size was never merged | In a shortage, a window with under half a file's points becomes one file, quiet or not |
+| Merges that ended between the refusal and its answer left nothing to wait for | The answer goes by the index as it was at the refusal. A part that the gateway sent twice gets 503, as that is not known |
+| A new file was priced 10 bytes too high | Its price is exact |
+| New series were refused for the worst-case price of history that was not yet sealed | 503 and a seal, if that price is over a sixteenth of the index |
+
+Those merges leave nothing to gain, so repeats end. A write waits up to a second for them. Without that wait, a device with a wild clock got a 503 for its neighbours, and `TestOneDeviceLeavesRoomForTheOthers` failed.
+
+`TestABackfillThatOnlyJustFitsLosesNothing`, `TestNewSeriesGetTheRoomOfUnevenFiles`, `TestNewSeriesGetTheRoomThatUnsealedHistoryWillNotTake` and `TestAFullIndexEndsIn400WhileOldWindowsAreWritten` test this, with the mutants in `scripts/mutants/shortage.sh`.
+In the simulation, shuffled backfills of 60,000 and 66,000 points that fill 0.84 and 0.92 of the index lose none. They take over half a simulated hour, as each request leaves a thousand files to merge.
+
 ## Still open
 
-Points that do not fit even when merged get 400. `TestLatePointsAreTakenAtAnyAge` shows it, with 30,000 points that each need a window of their own. So may points that would only just fit, within that sixteenth: the backfill that lost 23,140 still loses one, and leaves the index 0.92 full.
+Points that do not fit even when merged get 400. `TestLatePointsAreTakenAtAnyAge` shows it, with 30,000 points that each need a window of their own. Windows of over half a file's points, and the current one, keep the margin.
 
-Each window takes a kilobyte of the index, and `--memory` bounds that. Taking the points would let one device fill every node's memory, and 503 would have senders repeat a batch for ever.
-A fix needs files that span windows, or a manifest on disk. Placement, merges, expiry and queries all go by a file's one window, and we did not attempt either.
+Three promises meet here: a late point is taken at any age, `--memory` bounds a node, and one device cannot fill the index. Each window takes a kilobyte, and a device may write to more windows than any memory holds. So with this index one of the three must give way:
+
+| Answer to a point with no room | Outcome |
+|---|---|
+| Take it | One device fills the memory of three nodes, and their groups stop |
+| 503 | Nothing will make room, so a sender repeats the batch for ever, and loses its live points too once its queue is full |
+| 400 (chosen) | The sender is told which points were not stored. Nothing that was acknowledged is lost |
+
+Every finite store must refuse at some size, so no fix removes the refusal. One could move it from memory to disk, with files that span windows or a manifest on disk.
+Placement, merges, expiry and queries all go by a file's one window, and we did not attempt either.

@@ -8,6 +8,4 @@ mutant bar-starves storage/home/overtaken.go 'range parts {' 'range parts[:0] {'
 mutant spent-kept storage/home/claim.go '= true, req.Spent' '= false, req.Spent' ./internal/storage/home -run HoweverManyFollow
 mutant spent-stored storage/state/snapshot.go 's.spend(header.SpentIDs)' '' ./internal/storage/state -run GrantedTwice
 mutant spent-restored backup/deleteids.go 'AdoptSpentIDs(ctx, image.SpentIDs)' 'AdoptSpentIDs(ctx, nil)' ./internal/sim/promises -run KnowsItsSpentIDs
-mutant room-after-merges storage/state/surplus.go 'surplus > limit/16' 'false' ./internal/storage/home -run BackfillInNoOrder
 mutant count-cutoff storage/home/expire.go 'return from - 1, err' 'return from, err' ./internal/storage/home -run NanosecondBefore
-mutant room-hastens-merges storage/home/write.go 'r.svc.upkeep.NoteShortage()' '' ./internal/storage/home -run LosesNothingIfItFits

@@ -18,6 +18,7 @@ type delivery struct {
 	*Parcel
 	replica  *replica
 	lookups  *state.Lookups
+	room     roomFound
 	proposal *consensus.Proposal
 	receipt  *WriteReceipt // nil if it failed, and the gateway must send it alone to learn why
 }
@@ -86,8 +87,8 @@ func (s *Service) writeTogether(ctx context.Context, parts []*delivery) {
 	)
 	for i, d := range parts {
 		r := d.replica
-		if spread := r.spreadOf(d.Part, d.lookups); len(spread.NoRoom) == 0 && r.reserve(&spread) {
-			ready, entries = append(ready, d), append(entries, d.lookups.Encode(r.entryFor(&d.Header, d.lookups, hits[i], &spread), d.Part))
+		if d.room = r.findRoom(d.Part, d.lookups); len(d.room.NoRoom) == 0 && !r.outrunsMerges(&d.room) && r.reserve(&d.room.Spread) {
+			ready, entries = append(ready, d), append(entries, d.lookups.Encode(r.entryFor(&d.Header, d.lookups, hits[i], &d.room), d.Part))
 		}
 	}
 	s.logTogether(ctx, ready, entries)
@@ -128,6 +129,6 @@ func (s *Service) await(ctx context.Context, d *delivery) {
 	_, applied, err := s.Host.Await(ctx, d.proposal)
 	d.replica.noteWrite()
 	if result, ok := applied.(*state.Result); ok && err == nil && !result.Stale {
-		d.receipt, _ = d.replica.receiptOf(&d.Header, result.Receipt, new(state.Spread))
+		d.receipt, _ = d.replica.receiptOf(&d.Header, result.Receipt, &d.room)
 	}
 }

@@ -16,6 +16,7 @@ import (
 	"github.com/shardline/shardline/internal/node"
 	"github.com/shardline/shardline/internal/replication/placement"
 	"github.com/shardline/shardline/internal/sim"
+	"github.com/shardline/shardline/internal/storage/home"
 )
 
 const (
@@ -30,7 +31,10 @@ type rig struct {
 	world   *sim.World
 	metrics *prometheus.Registry
 	disk    *sim.Disk
+	tuning  home.Tuning
 	holds   int // calls that renew a snapshot
+
+	fetching, mostFetching int // calls for the times of a file
 
 	beforeWrite func(ctx context.Context, request []byte) error // if set, it may hold up a part or lose it
 }
@@ -43,6 +47,11 @@ type countingNet struct {
 func (c countingNet) Call(ctx context.Context, to cluster.NodeID, method string, request []byte) ([]byte, error) {
 	if method == "home.Hold" {
 		c.rig.holds++
+	}
+	if method == "holder.Times" {
+		c.rig.fetching++
+		c.rig.mostFetching = max(c.rig.mostFetching, c.rig.fetching)
+		defer func() { c.rig.fetching-- }()
 	}
 	if before := c.rig.beforeWrite; before != nil && method == "home.Write" {
 		if err := before(ctx, request); err != nil {
@@ -58,7 +67,7 @@ func (r *rig) Run(ctx context.Context, m *sim.Machine) error {
 	n, err := node.Open(node.Config{
 		Runtime: m.Process, Net: countingNet{m.Net, r}, FS: m.FS, Dir: "/data", Log: m.Log, Metrics: r.metrics, Create: true,
 		Topology: placement.NewTopology(1, []cluster.Node{{Name: "a", Addr: "a", Domain: "a"}}, 1, week),
-		Memory:   tuning.Shares{Heads: 2 << 20, Queries: 256 << 20}, Cores: 2, DiskReserve: diskReserve,
+		Memory:   tuning.Shares{Heads: 2 << 20, Queries: 256 << 20}, Cores: 2, DiskReserve: diskReserve, HomeTuning: r.tuning,
 	})
 	if err != nil {
 		return err
@@ -70,8 +79,10 @@ func (r *rig) Run(ctx context.Context, m *sim.Machine) error {
 // Repaired implements sim.Program.
 func (r *rig) Repaired(*sim.Machine) bool { return true }
 
-func onOneNode(t *testing.T, script func(*rig)) {
-	r := new(rig)
+func onOneNode(t *testing.T, script func(*rig)) { onTunedNode(t, home.Tuning{}, script) }
+
+func onTunedNode(t *testing.T, tuning home.Tuning, script func(*rig)) {
+	r := &rig{tuning: tuning}
 	result := sim.Simulate(1, r, func(f *sim.Fleet) {
 		r.world = f.World
 		f.Add()

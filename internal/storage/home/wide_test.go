@@ -4,7 +4,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/shardline/shardline/internal/base/knownbug"
 	"github.com/shardline/shardline/internal/model/cluster"
 )
 
@@ -26,17 +25,13 @@ func TestOneWideRequestOfHistoryLosesNothingIfItFits(t *testing.T) {
 
 // That is how long the Go client repeats a write.
 func TestWideHistoryIsAnsweredWithinHalfAMinute(t *testing.T) {
-	var broken error
+	const weeks, fields = 520, 240
 	onOneNode(t, func(r *rig) {
-		lines := r.history(520, 240)
-		for end := r.process.Now() + 30*time.Second; r.process.Now() < end; r.process.Sleep(time.Second) {
-			if _, broken = r.write(lines...); !cluster.Is(broken, cluster.Overloaded) {
-				r.must(broken)
-				return
-			}
-		}
+		began := r.process.Now()
+		r.storeAtLast(r.history(weeks, fields)...)
+		r.require(r.process.Now()-began < 30*time.Second, "it took %v", r.process.Now()-began)
+		r.require(r.pointsLeft() == weeks*fields, "%d points of %d are stored", r.pointsLeft(), weeks*fields)
 	})
-	knownbug.Expect(t, "wide_history_stalls_import", broken)
 }
 
 func TestExpiredHistoryTakesNoRoomFromTheRest(t *testing.T) {

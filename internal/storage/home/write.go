@@ -61,13 +61,13 @@ func (s *Service) writeAsLeader(ctx context.Context, header *WriteHeader, part [
 	way := passage{replica: r, header: header, awaited: header.awaited()}
 	defer way.end()
 	for try := 0; ; try++ {
-		var spread state.Spread
-		result, err := r.write(ctx, &way, part, &spread, try < bulkTries)
+		var room roomFound
+		result, err := r.write(ctx, &way, part, &room, try < bulkTries)
 		if err != nil {
 			return nil, err
 		}
 		if !result.Stale {
-			return r.receiptOf(header, result.Receipt, &spread)
+			return r.receiptOf(header, result.Receipt, &room)
 		}
 		if err := r.checkFence(header.By); err != nil {
 			return nil, err
@@ -83,28 +83,21 @@ func (s *Service) writeAsLeader(ctx context.Context, header *WriteHeader, part [
 }
 
 // receiptOf returns the answer to a write that has been applied.
-func (r *replica) receiptOf(header *WriteHeader, receipt *state.Receipt, spread *state.Spread) (*WriteReceipt, error) {
+func (r *replica) receiptOf(header *WriteHeader, receipt *state.Receipt, room *roomFound) (*WriteReceipt, error) {
 	if r.state.Stats().Unsure(receipt, header.Sent) {
 		return nil, cluster.Errorf(cluster.Overloaded, "group %d has had too many writes to remember what became of this one", r.group)
 	}
 	if len(receipt.NoRoom) > 0 {
 		r.svc.metrics.fullIndexes.Inc()
-		if r.roomIsComing() {
-			return nil, cluster.Errorf(cluster.Overloaded, "the index of group %d is full until its expired series have left it", r.group)
-		}
-		if r.state.MergesMakeRoom(r.indexLimit(), int64(r.svc.Tuning.FilePoints)) {
-			r.svc.upkeep.NoteShortage()
-			return nil, cluster.Errorf(cluster.Overloaded, "the index of group %d is full until the files of late points have been merged", r.group)
-		}
-		if spread.Advanced(receipt) {
-			return nil, cluster.Errorf(cluster.Overloaded, "group %d has taken as many new windows as it can until they are sealed", r.group)
+		if err := r.passingShortage(receipt, room); err != nil {
+			return nil, err
 		}
 	}
 	return &WriteReceipt{Outcome: *receipt, Position: r.state.Position(receipt.Index)}, nil
 }
 
-// write checks a part against the sealed points, and logs it. It fills in spread.
-func (r *replica) write(ctx context.Context, way *passage, part []byte, spread *state.Spread, mayBulk bool) (*state.Result, error) {
+// write checks a part against the sealed points, and logs it. It fills in room.
+func (r *replica) write(ctx context.Context, way *passage, part []byte, room *roomFound, mayBulk bool) (*state.Result, error) {
 	header := way.header
 	lookups, err := r.state.Lookups(part, r.svc.times.files)
 	if err != nil {
@@ -117,15 +110,18 @@ func (r *replica) write(ctx context.Context, way *passage, part []byte, spread *
 	if err != nil {
 		return nil, err
 	}
-	*spread = r.spreadOf(part, lookups)
-	entry := r.entryFor(header, lookups, hits[0], spread)
+	*room = r.findRoom(part, lookups)
+	if joined, err := r.waitForMerges(ctx, room); joined || err != nil {
+		return &state.Result{Stale: true}, err
+	}
+	entry := r.entryFor(header, lookups, hits[0], room)
 	if mayBulk && header.Points >= r.svc.Tuning.BulkPoints && header.Points >= lookups.Columns*min(bulkColumnPoints, r.svc.Tuning.BulkPoints/4) {
 		begin := beginBulk(part, r.svc.currentLayout().SliceNanos, max(bulkWindows, header.Points/bulkWindowPoints))
 		if begin != nil && r.state.Fits(begin.Define, entry) {
 			return r.writeFiles(ctx, way, begin, entry, part)
 		}
 	}
-	stale, err := r.waitForRoom(ctx, spread)
+	stale, err := r.waitForRoom(ctx, &room.Spread)
 	if stale || err != nil {
 		return &state.Result{Stale: true}, err
 	}
@@ -137,11 +133,11 @@ func (r *replica) write(ctx context.Context, way *passage, part []byte, spread *
 	return result, err
 }
 
-func (r *replica) entryFor(header *WriteHeader, lookups *state.Lookups, hits []manifest.Hit, spread *state.Spread) *state.Write {
+func (r *replica) entryFor(header *WriteHeader, lookups *state.Lookups, hits []manifest.Hit, room *roomFound) *state.Write {
 	entry := lookups.Write(header.ID, hits)
 	entry.Sent, entry.Awaited, entry.Fair = header.Sent, header.awaited(), true
-	entry.By, entry.NoRoom = header.By, spread.NoRoom
-	entry.MaxSeries = r.state.MaxSeries(lookups, r.indexLimit()-r.scatter.claimed())
+	entry.By, entry.NoRoom = header.By, room.NoRoom
+	entry.MaxSeries = r.state.MaxSeries(lookups, r.indexLimit()-room.claimed)
 	return entry
 }
 

@@ -42,6 +42,7 @@ type fileList struct {
 	unplaced   map[*file]struct{}          // files with new holders, which may not be the right ones
 	windows    map[int64]uint64            // the windows that may need compaction, and the version of their last change
 	unnotified map[cluster.NodeID]struct{} // holders whose files have changed
+	loose      *looseWindows               // as last counted
 }
 
 func newFileList() fileList {

@@ -1,6 +1,7 @@
 package state
 
 import (
+	"maps"
 	"math"
 	"slices"
 	"sort"
@@ -19,29 +20,74 @@ type Spread struct {
 	Taken   map[series.Device]int64 // the same, by device
 	Free    int64                   // the bytes that the index had left for them
 	NoRoom  []uint32                // ordinals, ascending; the rest leaves these out
+	Short   int64                   // the fewest bytes that the index lacked for any of those
 	opened  []uint32                // the ordinal of the last point in each new run that shares a file
 }
 
 // Advanced reports whether a write was refused some new windows, and stored points in others. Runs that share a
 // file are priced at their worst, so a repeat may get further once they are sealed. It has less to store, so repeats end.
 func (s *Spread) Advanced(r *Receipt) bool {
-	guessed := int64(len(s.opened)) * runBytes
-	return len(s.NoRoom) > 0 && guessed > s.Lasting/16 && slices.ContainsFunc(s.opened, func(ordinal uint32) bool {
+	return s.guessedTooHigh() && slices.ContainsFunc(s.opened, func(ordinal uint32) bool {
 		_, tooOld := slices.BinarySearch(r.TooOld, ordinal)
 		_, noRoom := slices.BinarySearch(r.NoRoom, ordinal)
 		return !tooOld && !noRoom
 	})
 }
 
+// guessedTooHigh reports whether the price of the shared runs may be why some points found no room.
+func (s *Spread) guessedTooHigh() bool {
+	return len(s.NoRoom) > 0 && int64(len(s.opened))*runBytes >= s.Short
+}
+
 // Spread describes the points of a part that lie outside [first, last], for an index of at most limit bytes.
 //
 // A series gets a new window only while its device holds less of the manifest than is still free. So a device
 // whose clock runs wild takes at most half of the room that the others have left, and they can go on.
+//
+// A part that may fit in several steps is given whole windows, earliest first. Given whole series, each step would
+// leave a file in every window, and those would take the room of the next.
 func (s *State) Spread(part []byte, sliceNanos, first, last, limit int64) Spread {
 	s.mu.RLock()
 	defer s.mu.RUnlock()
+	wanted := prices{}
+	spread := s.spread(part, sliceNanos, first, last, limit, math.MaxInt64, wanted)
+	if len(spread.NoRoom) == 0 {
+		return spread
+	}
+	budget := min(spread.Lasting, spread.Free/2)
+	if through, ok := wanted.lastWithin(budget); ok {
+		if step := s.spread(part, sliceNanos, first, last, limit, through, prices{}); step.guessedTooHigh() && 2*step.Lasting >= budget {
+			return step
+		}
+	}
+	return spread
+}
+
+// prices is what a part would pay for each window if it were given all of it.
+type prices map[int64]int64
+
+func (p prices) note(window, cost int64) {
+	if p[window] > 0 { // its file is counted
+		cost = runBytes
+	}
+	p[window] += cost
+}
+
+// lastWithin returns the last of the earliest windows that together want no more than a budget.
+func (p prices) lastWithin(budget int64) (last int64, ok bool) {
+	for _, window := range slices.Sorted(maps.Keys(p)) {
+		if budget -= p[window]; budget < 0 {
+			break
+		}
+		last, ok = window, true
+	}
+	return last, ok
+}
+
+// spread gives no new windows after through. It adds the price of each window to wanted.
+func (s *State) spread(part []byte, sliceNanos, first, last, limit, through int64, wanted prices) Spread {
 	var (
-		spread = Spread{Windows: map[int64]struct{}{}, Free: limit - s.index.bytes - s.manifest.bytes}
+		spread = Spread{Windows: map[int64]struct{}{}, Free: limit - s.index.bytes - s.manifest.bytes, Short: math.MaxInt64}
 		reader = batch.Scan(part)
 		at     cursor
 		far    []stretch // of the column at hand
@@ -65,13 +111,16 @@ func (s *State) Spread(part []byte, sliceNanos, first, last, limit int64) Spread
 				continue
 			}
 			cost := s.windowCost(r, in.window, sliceNanos, &spread)
-			if cost > 0 && !held.take(cost, spread.Free-spread.Lasting, at.device, s.manifest.bytes) {
-				for i := in.from; i < in.to; i++ {
-					if t := reader.T[i]; t < first || t > last {
-						spread.NoRoom = append(spread.NoRoom, reader.Ordinal+uint32(i))
-					}
+			if cost > 0 {
+				wanted.note(in.window, cost)
+				lack := int64(1)
+				if in.window <= through {
+					lack = held.take(cost, spread.Free-spread.Lasting, at.device, s.manifest.bytes)
 				}
-				continue
+				if lack > 0 {
+					spread.refuse(&reader.Column, in, first, last, lack)
+					continue
+				}
 			}
 			spread.Windows[in.window] = struct{}{}
 			spread.Runs++
@@ -94,6 +143,16 @@ func (s *State) keepFromOf(r *record, col *batch.Column) int64 {
 	}
 	policy := retention.Policy(s.rules)
 	return policy.KeepFrom(policy.Place(series.Series{Name: string(col.Name), Device: string(col.Device)}, 0))
+}
+
+// refuse notes the points of a stretch that lie outside [first, last].
+func (s *Spread) refuse(col *batch.Column, in stretch, first, last, lack int64) {
+	s.Short = min(s.Short, lack)
+	for i := in.from; i < in.to; i++ {
+		if t := col.T[i]; t < first || t > last {
+			s.NoRoom = append(s.NoRoom, col.Ordinal+uint32(i))
+		}
+	}
 }
 
 func (s *Spread) take(device []byte, bytes int64) {
@@ -133,7 +192,7 @@ func (s *State) windowCost(r *record, window, sliceNanos int64, spread *Spread) 
 	if _, paid := spread.Windows[window]; paid || len(s.manifest.byWindow[window]) > 0 {
 		return runBytes
 	}
-	return runBytes + FileBytes
+	return FileBytes + stretchBytes + listingBytes // the only run of a file needs no row
 }
 
 func (r *record) hasWindow(window, sliceNanos int64) bool {
@@ -159,18 +218,18 @@ type holding struct {
 	counted bool
 }
 
-// take adds cost if the device would then hold no more than is free. d is nil for a new device. No device holds
-// more than all of the manifest, so while that is small there is no need to count.
-func (h *holding) take(cost, free int64, d *device, all int64) bool {
+// take adds cost if the device would then hold no more than is free, and else returns how much is lacking. d is nil
+// for a new device. No device holds more than all of the manifest, so while that is small there is no need to count.
+func (h *holding) take(cost, free int64, d *device, all int64) (lack int64) {
 	room := free - 2*cost - h.taken
-	if room >= 0 && room < all && d != nil && !h.counted {
+	if room < all && d != nil && !h.counted {
 		h.listed, h.counted = d.manifestBytes(), true
 	}
 	if h.listed > room {
-		return false
+		return h.listed - room
 	}
 	h.taken += cost
-	return true
+	return 0
 }
 
 // manifestBytes gives each device of a file an equal share of it.

@@ -38,6 +38,8 @@ type Scheduler struct {
 	written atomic.Int64 // the newest window until it is quiet, and then noWindow
 	started int          // counts tasks
 
+	joinUntil atomic.Int64 // a time.Duration; see Join
+
 	// The first lane is for tasks that others should not wait for. The rest are for those in no hurry, of which
 	// a node with dashboards to spare runs one. Windows have different holders, each of which runs one at a time.
 	lanes  [4]lane

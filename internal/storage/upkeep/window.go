@@ -15,7 +15,8 @@ type window struct {
 	added   uint64        // the last entry that brought it points
 	addedAt time.Duration // when that was seen
 	quiet   bool
-	served  int // when it last had a task, by Scheduler.started
+	join    bool // see policy
+	served  int  // when it last had a task, by Scheduler.started
 
 	stale   bool    // it must be planned again
 	lacking bool    // it has files that are not yet due to be finished
@@ -33,8 +34,10 @@ func (s *Scheduler) observe() {
 		s.lookAt, s.aged, s.seen = now+2*s.QuietAfter, s.seen, stats.Applied
 	}
 	ids, versions := s.state.Unsettled()
+	var current int64
 	if len(ids) > 0 {
-		s.newest = s.state.NewestWindow(cluster.WindowOf(s.Present(), s.Layout().SliceNanos))
+		current = s.current()
+		s.newest = s.state.NewestWindow(current)
 	}
 	windows, written := make([]*window, len(ids)), int64(noWindow)
 	for i, id := range ids {
@@ -46,8 +49,9 @@ func (s *Scheduler) observe() {
 			w.resumed, w.stale = false, true
 		}
 		quiet := now-w.addedAt >= s.quietAfter(id == s.newest)
-		w.stale = w.stale || w.version != versions[id] || w.quiet != quiet || look && (w.lacking || w.quiet)
-		w.version, w.quiet, windows[i] = versions[id], quiet, w
+		join := id != current && int64(now) < s.joinUntil.Load()
+		w.stale = w.stale || w.version != versions[id] || w.quiet != quiet || w.join != join || look && (w.lacking || w.quiet)
+		w.version, w.quiet, w.join, windows[i] = versions[id], quiet, join, w
 		if id == s.newest && !quiet {
 			written = id
 		}
@@ -68,7 +72,7 @@ func (s *Scheduler) plan(w *window) {
 	}
 	p := policy{
 		filePoints: int64(s.FilePoints), quiet: w.quiet, written: w.id == s.newest && !w.quiet, mayFinish: w.quiet || w.id == s.newest,
-		tierSpan: uint64(layout.SliceNanos / 4), aged: s.aged, mayCut: layout.Has(cluster.Release4),
+		tierSpan: uint64(layout.SliceNanos / 4), aged: s.aged, mayCut: layout.Has(cluster.Release4), join: w.join,
 	}
 	w.plan(files, p)
 	// Until merges can be cut, the long ones are left out.

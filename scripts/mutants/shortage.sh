@@ -1,0 +1,11 @@
+# shellcheck shell=bash
+# An index that is short of room.
+mutant room-after-merges storage/state/surplus.go 'surplus > limit/16' 'false' ./internal/storage/home -run LargeWindows
+mutant room-hastens-merges storage/home/shortage.go 'r.svc.upkeep.NoteShortage()' '' ./internal/storage/home -run LargeWindows
+mutant room-whole-windows storage/state/spread.go 'wanted.lastWithin(budget); ok {' 'wanted.lastWithin(budget); ok && false {' ./internal/storage/home -run WithinHalfAMinute
+mutant room-once-joined storage/home/shortage.go 'case room.mayFit(joined, receipt, limit):' 'case false:' ./internal/storage/home -run 'JustFits|UnevenFiles'
+mutant room-joins-uneven storage/upkeep/plan.go 'p.join && p.joinable(files)' 'false' ./internal/storage/home -run JustFits
+mutant room-waits-for-joins storage/home/shortage.go 'const joinTime = time.Second' 'const joinTime = 0 * time.Second' ./internal/storage/home -run OneDeviceLeavesRoom
+mutant room-paces-late-points storage/home/shortage.go 'if room.Runs == 0 {' 'if true {' ./internal/storage/home -run KnownWindowsWait
+mutant room-claimed storage/home/shortage.go 'room.claimed > limit/16' 'false' ./internal/storage/home -run UnsealedHistory
+mutant few-file-times storage/home/filetimes.go 'ft.fetches.Add(1) > maxFetches' 'ft.fetches.Add(1) < 0' ./internal/storage/home -run FewAtOnce
