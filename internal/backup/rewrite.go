@@ -2,7 +2,9 @@ package backup
 
 import (
 	"context"
+	"fmt"
 	"io"
+	"strings"
 
 	"github.com/shardline/shardline/internal/backup/archive"
 	"github.com/shardline/shardline/internal/format/batch"
@@ -10,6 +12,7 @@ import (
 	"github.com/shardline/shardline/internal/format/slice"
 	"github.com/shardline/shardline/internal/model/backups"
 	"github.com/shardline/shardline/internal/sampling/sample"
+	"github.com/shardline/shardline/internal/storage/holder"
 )
 
 const (
@@ -101,6 +104,10 @@ func (w *rewriter) flush(ctx context.Context) error {
 		outcomes, err = w.Write(ctx, w.req.By, parts)
 		return err
 	})
+	if err != nil && ctx.Err() == nil && strings.Contains(err.Error(), holder.NoReadableCopy) {
+		w.noteUnchecked(err)
+		return nil
+	}
 	if err != nil {
 		return err
 	}
@@ -114,4 +121,12 @@ func (w *rewriter) flush(ctx context.Context) error {
 	w.reply.Points.Add(points)
 	w.mu.Unlock()
 	return w.yield(ctx, &w.req.Ticket, 0, w.Runtime.Now()-began)
+}
+
+// noteUnchecked lets the restore go on past points whose times lie in a slice that the cluster has lost.
+func (w *rewriter) noteUnchecked(err error) {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	w.reply.Problems = append(w.reply.Problems,
+		fmt.Sprintf("some points were not restored, as the cluster cannot read what it has at their times (%v): %s", err, w.plan.image.Describe(w.source)))
 }

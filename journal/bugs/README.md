@@ -11,7 +11,7 @@ K1 to K39 number the faults that the project's own records showed in release 0.4
 | [k15_restarted_node_ends](k15_restarted_node_ends.md): A killed node once ended by itself when it was started again | open | K15 |
 | [k16_k37_flood_ends_in_timeouts](k16_k37_flood_ends_in_timeouts.md): Through many gateways, a flood ends in timeouts and not in early refusals | open | K16, K37 |
 | [k20_k23_k27_shared_cores](k20_k23_k27_shared_cores.md): On shared cores, growth and the soak fail requests, and load causes elections | open | K20, K23, K27 |
-| [k21_past_memory](k21_past_memory.md): A node can pass `--memory` | open | K21 |
+| [k21_past_memory](k21_past_memory.md): A node can pass `--memory` | partly fixed | K21 |
 | [k24_k26_first_wave](k24_k26_first_wave.md): A flood can hold up a bystander, above all as it begins | open | K24, K26 |
 | [k31_k32_full_size](k31_k32_full_size.md): At full size, long dashboards and steady ingest can be refused | open | K31, K32 |
 | [k33_store_hides_a_backup](k33_store_hides_a_backup.md): A prune trusts a store that keeps hiding one key | partly fixed | K33 |
@@ -74,6 +74,7 @@ K1 to K39 number the faults that the project's own records showed in release 0.4
 | [fill_zero_silent_field](fill_zero_silent_field.md): Statements that differed from InfluxDB's without a word | fixed | where_cast_ignored, nested_transformations_look_back, top_by_field_shows_null, distinct_desc_other_values, difference_of_lowest_values |
 | [first_node_cut_log_refused](first_node_cut_log_refused.md): The first node of a grown cluster never started if its log was cut short | fixed |  |
 | [first_node_damage_refused](first_node_damage_refused.md): The first node of a cluster that grew refused to start over a damaged log | fixed | new (also in 0.4.0) |
+| [fold_batches_quadratic](fold_batches_quadratic.md): Planning an aggregate took time by the square of its windows | fixed |  |
 | [fold_refused_at_half_its_timeout](fold_refused_at_half_its_timeout.md): A grouped aggregate with slow selectors was refused though it would fit | fixed | fold_refused_at_half_its_timeout (a regression of this round, never released) |
 | [forgotten_joiner_not_asked_back](forgotten_joiner_not_asked_back.md): A restarted heir waited for a lost node that it could not ask | fixed | new |
 | [fraction_column_dropped](fraction_column_dropped.md): `import` dropped a time's fraction that had a column of its own | fixed |  |
@@ -88,6 +89,7 @@ K1 to K39 number the faults that the project's own records showed in release 0.4
 | [halted_replica_gets_queries_refused](halted_replica_gets_queries_refused.md): On a starved host, a deadlocked replica got queries refused as overloaded | fixed |  |
 | [header_stall_gets_400](header_stall_gets_400.md): A stalled header got 400, and Prometheus dropped the batch | fixed |  |
 | [headers_memory](headers_memory.md): Headers and connections were in no share of the memory | fixed | idle_connections |
+| [heir_unready_after_lost_slice](heir_unready_after_lost_slice.md): An heir was never ready after an override that lost a slice | fixed |  |
 | [http2](http2.md): HTTP/2 tied requests to each other | fixed | h2_bulk_starves_connection, h2_export_cancels_itself, h2_client_keeps_dead_connections |
 | [idle_connections_cut_answers](idle_connections_cut_answers.md): Idle connections turned the spool off, and answers were cut | fixed | new (caused by the fixes to slow readers and connections) |
 | [import_gaps_in_second_fixes](import_gaps_in_second_fixes.md): Four of `import`'s fixes each left a neighbouring case | fixed | sparse_version_settles_decimal_commas, na_beside_state_word_merged, day_values_at_time_of_max, extreme_time_strays_after_sample, constant_columns_with_nan_hide_devices |
@@ -158,6 +160,7 @@ K1 to K39 number the faults that the project's own records showed in release 0.4
 | [replaced_directory_moves_unawares](replaced_directory_moves_unawares.md): A replaced directory that moved could stop its successor | fixed | new |
 | [replaced_node_returns](replaced_node_returns.md): Two processes ran as one member | fixed | replaced_node_wakes, cloned_node_runs_twice, replacement_of_hung_node |
 | [rerun_restore_skips_deleted](rerun_restore_skips_deleted.md): A restore that was run again skipped what had been deleted since | fixed |  |
+| [restore_stops_at_lost_slice](restore_stops_at_lost_slice.md): One lost slice stopped `restore --match` | fixed |  |
 | [resume_url_too_long](resume_url_too_long.md): A resume's URL could be too long for a proxy | fixed |  |
 | [resume_uses_callers_labels](resume_uses_callers_labels.md): A resumed Go export lost points if the caller had changed the labels | fixed | new (caused by the fix of export_restarts_from_zero) |
 | [retention_changes_race](retention_changes_race.md): A change of retention was not the one that had been counted | fixed | rule_during_restore |

@@ -1,9 +1,24 @@
 # A node can pass `--memory`
 
-State: open
+State: partly fixed
 Covers: K21
 
 **Found by** earlier sessions' load tests: see [memory-limit.md](../memory-limit.md).
+
+## A backfill in no order
+
+An earlier model saw the index at 7 to 10 times its limit in the simulation. On a real node of 256 MiB, three requests of 38,000 points over 2,000 windows took 725 MiB, and it was still growing.
+
+| Cause | Fix | Test |
+|---|---|---|
+| A write began to fetch the times of every small file that it met, all at once: 93,000 goroutines | At most 32 are fetched at once | `TestAWriteAmongManyFilesReadsFewAtOnce` |
+| Points in windows that their series has are never refused, but each seal of them left a file in each window, up to eight deep | Late points get 503 while the index is an eighth over its limit and merges will shrink it | `TestLatePointsInKnownWindowsWaitForMerges` |
+
+The node then peaked at 195 MiB. One seal can still add a file to every window, so the index may reach about twice its limit.
+
+**Cost.** Such a backfill goes at the pace of the merges. On three busy cores that third request was not done after five minutes, nor before the fix when we stopped it after two.
+
+## Still open
 
 **How it shows.** A node that is restarted with a `--memory` that its index alone fills took 300 MiB of 256. In one soak a heap also grew from 51 to 86 MiB, of which there is no profile.
 

@@ -38,7 +38,7 @@ In the simulation, shuffled backfills of 60,000 and 66,000 points that fill 0.84
 
 ## Still open
 
-Points that do not fit even when merged get 400. `TestLatePointsAreTakenAtAnyAge` shows it, with 30,000 points that each need a window of their own. Windows of over half a file's points, and the current one, keep the margin.
+Points that do not fit even when merged get 400. `TestLatePointsAreTakenAtAnyAge` shows it, with 30,000 points that each need a window of their own. Windows of over half a file's points, and the current one, keep the margin. A request may also be refused for up to 4 KiB that its shared runs will not take, and one with many new series is priced by its dearest.
 
 Three promises meet here: a late point is taken at any age, `--memory` bounds a node, and one device cannot fill the index. Each window takes a kilobyte, and a device may write to more windows than any memory holds. So with this index one of the three must give way:
 

@@ -9,7 +9,7 @@ Covers: no_room_on_empty_index
 
 **Cause.** Each new window of a series is priced at its worst, 32 bytes, where these took about 2. The prices of one request passed the device's share, and that refusal was final.
 
-**Fix.** A write that stored points in some new windows, and was refused others, gets 503. Its repeat is judged by the sealed files' real sizes. A write that opens no window still gets 400, as does one that lacked more room than its shared runs were priced at, since the price of a new file is right. Our first version lacked that exception, and `TestFloodsAreRefusedWhileKnownSeriesGoOn` failed. Each 503 leaves fewer points to store, so repeats end.
+**Fix.** A write that stored points in some new windows, and was refused others, gets 503. Its repeat is judged by the sealed files' real sizes. A write that opens no window still gets 400, as does one whose price is for new files but for a sixteenth or 4 KiB, since that price is right. Our first version lacked that exception, and `TestFloodsAreRefusedWhileKnownSeriesGoOn` failed. Each 503 leaves fewer points to store, so repeats end.
 Points that are too old, or whose series has no room, are not progress: counting them would give 503 for ever.
 
 Our test of that found another fault. Expired points were priced too, so they used up the share of those that followed. If all had expired, the request's own empty series passed for room that was coming, and it still got 503 after a minute of repeats. Expired points have no price.

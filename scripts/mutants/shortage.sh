@@ -7,5 +7,7 @@ mutant room-once-joined storage/home/shortage.go 'case room.mayFit(joined, recei
 mutant room-joins-uneven storage/upkeep/plan.go 'p.join && p.joinable(files)' 'false' ./internal/storage/home -run JustFits
 mutant room-waits-for-joins storage/home/shortage.go 'const joinTime = time.Second' 'const joinTime = 0 * time.Second' ./internal/storage/home -run OneDeviceLeavesRoom
 mutant room-paces-late-points storage/home/shortage.go 'if room.Runs == 0 {' 'if true {' ./internal/storage/home -run KnownWindowsWait
-mutant room-claimed storage/home/shortage.go 'room.claimed > limit/16' 'false' ./internal/storage/home -run UnsealedHistory
+mutant room-claimed storage/home/shortage.go 'room.guessed > limit/16' 'false' ./internal/storage/home -run UnsealedHistory
 mutant few-file-times storage/home/filetimes.go 'ft.fetches.Add(1) > maxFetches' 'ft.fetches.Add(1) < 0' ./internal/storage/home -run FewAtOnce
+mutant heir-awaits-lost-slice storage/repair/audit.go '!a.givenUp(ref)' 'true' ./internal/sim/promises -run SliceThatTheOverrideLost
+mutant restore-stops-at-lost-slice backup/rewrite.go 'err != nil && ctx.Err() == nil &&' 'false &&' ./internal/sim/promises -run PastASliceThatHasNoCopy

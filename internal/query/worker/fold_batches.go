@@ -3,6 +3,7 @@ package worker
 import (
 	"encoding/binary"
 	"slices"
+	"sort"
 
 	"github.com/shardline/shardline/internal/model/cluster"
 	"github.com/shardline/shardline/internal/query/wire"
@@ -47,33 +48,43 @@ func (b *batcher) place(in *openBatch, file *cluster.FileRef) uint32 {
 // batcher sorts patches into batches, one group after another.
 type batcher struct {
 	plan    *fold.Plan
-	open    map[batchKind][]*openBatch
+	open    map[batchKind][]slot
 	all     []*openBatch
 	touched []*openBatch // by the group at work
 	key     []byte
 	bytes   int // of all, encoded
 }
 
+// slot is the times for which a batch takes patches. Those of a kind are in order, and never overlap.
+type slot struct {
+	from, to int64
+	batch    *openBatch
+}
+
 // batchFor returns a batch of the kind that has other patches of the same time, so that their sheets merge.
 func (b *batcher) batchFor(kind batchKind, span stitch.Piece) *openBatch {
 	if b.open == nil {
-		b.open = map[batchKind][]*openBatch{}
+		b.open = map[batchKind][]slot{}
 	}
 	open := b.open[kind]
-	at := slices.IndexFunc(open, func(batch *openBatch) bool { return batch.From <= span.Last && span.First <= batch.To })
-	if at >= 0 && !b.full(open[at]) {
-		return open[at]
+	at := sort.Search(len(open), func(i int) bool { return open[i].to >= span.First })
+	if at == len(open) || open[at].from > span.Last {
+		open = slices.Insert(open, at, slot{})
+		b.open[kind] = open
 	}
-	batch := &openBatch{Batch: wire.Batch{
-		First: kind.first, Last: kind.last, From: span.First, To: span.Last, Own: kind.own, Tests: kind.tests, Lone: kind.lone,
-	}}
-	b.all, b.bytes = append(b.all, batch), b.bytes+batch.Msgsize()
-	if at >= 0 {
-		open[at] = batch
-	} else {
-		b.open[kind] = append(open, batch)
+	s := &open[at]
+	if s.batch == nil || b.full(s.batch) {
+		batch := &openBatch{Batch: wire.Batch{
+			First: kind.first, Last: kind.last, From: span.First, To: span.Last, Own: kind.own, Tests: kind.tests, Lone: kind.lone,
+		}}
+		b.all, b.bytes = append(b.all, batch), b.bytes+batch.Msgsize()
+		*s = slot{span.First, span.Last, batch}
 	}
-	return batch
+	s.from, s.to = min(s.from, span.First), max(s.to, span.Last)
+	if at+1 < len(open) {
+		s.to = min(s.to, open[at+1].from-1)
+	}
+	return s.batch
 }
 
 // add takes a patch whose runs are given as indexes in files.

@@ -3,6 +3,7 @@ package route
 
 import (
 	"context"
+	"fmt"
 	"slices"
 	"sync/atomic"
 	"time"
@@ -87,6 +88,7 @@ func ToLeader[T any](ctx context.Context, r *Router, group cluster.GroupID,
 ) (T, error) {
 	rt := r.cfg.Runtime
 	start := rt.Now()
+	cause := "" // the last failure that may have been the leader's own
 	for tries := 1; ; tries++ {
 		callCtx, abandon := context.WithCancel(ctx)
 		a := r.begin(group, abandon)
@@ -112,9 +114,13 @@ func ToLeader[T any](ctx context.Context, r *Router, group cluster.GroupID,
 				}
 			}
 		}
+		name, earlier := r.cfg.Topology().Name(a.target), cause
+		if !abandoned && cluster.Is(err, cluster.Unavailable) {
+			earlier, cause = "", fmt.Sprintf("; before that, %s: %v", name, err)
+		}
 		if ctx.Err() != nil {
-			return result, cluster.Errorf(cluster.Unavailable, "no leader of %s answered in time: %s: %v%s",
-				consensus.GroupName(group), r.cfg.Topology().Name(a.target), err, r.Advice(group))
+			return result, cluster.Errorf(cluster.Unavailable, "no leader of %s answered in time: %s: %v%s%s",
+				consensus.GroupName(group), name, err, earlier, r.Advice(group))
 		}
 	}
 }

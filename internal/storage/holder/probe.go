@@ -16,6 +16,9 @@ const (
 	probeTime, lookupTime = 100 * time.Microsecond, 100 * time.Nanosecond
 )
 
+// NoReadableCopy is in the error of a write that cannot be checked against a file. Every release has the same words.
+const NoReadableCopy = "no holder of a file could read it"
+
 // probing is a round with a task for each file that has probes.
 type probing[Reply any, PReply rpc.Message[Reply]] struct {
 	net    rpc.Caller
@@ -53,7 +56,7 @@ func probe[Reply any, PReply rpc.Message[Reply]](ctx context.Context, s *Store, 
 		return err
 	}
 	if p.lost {
-		return cluster.Errorf(cluster.Unavailable, "no holder of a file could read it: %v", session.LastFailure)
+		return cluster.Errorf(cluster.Unavailable, "%s: %v", NoReadableCopy, session.LastFailure)
 	}
 	return nil
 }

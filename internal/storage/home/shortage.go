@@ -18,10 +18,12 @@ type roomFound struct {
 	applied  uint64
 	manifest int64 // its bytes
 	claimed  int64 // by the new windows that await a seal
+	guessed  int64 // the part of that which they may not take
 }
 
 func (r *replica) findRoom(part []byte, lookups *state.Lookups) roomFound {
-	room := roomFound{applied: r.state.Stats().Applied, manifest: r.state.ManifestBytes(), claimed: r.scatter.claimed()}
+	room := roomFound{applied: r.state.Stats().Applied, manifest: r.state.ManifestBytes()}
+	room.claimed, room.guessed = r.scatter.claimed()
 	room.Spread = r.spreadOf(part, lookups)
 	return room
 }
@@ -85,7 +87,7 @@ func (r *replica) passingShortage(receipt *state.Receipt, room *roomFound) error
 	case room.mayFit(joined, receipt, limit):
 		r.upkeep.Join()
 		return overloaded(untilMerged)
-	case room.refusedSeries(receipt) && room.claimed > limit/16 && joined.Promised < limit-limit/16:
+	case room.refusedSeries(receipt) && room.guessed > limit/16 && joined.Promised < limit-limit/16:
 		r.scatter.askForSeal()
 		return overloaded("the index of group %d is full until the new windows of late points have been sealed")
 	case receipt.Index <= room.applied: // the part was sent twice, and judged the first time

@@ -271,12 +271,18 @@ func (a *Auditor) audit(ctx context.Context, group cluster.GroupID) error {
 	}
 	a.missing.Add(int64(len(inventory.Missing)))
 	var restoreErr error
+	awaited := false
 	for i := range inventory.Missing {
-		restoreErr = cmp.Or(a.cfg.Store.Restore(ctx, &inventory.Missing[i]), restoreErr)
+		ref := &inventory.Missing[i]
+		failure := a.cfg.Store.Restore(ctx, ref)
+		awaited = awaited || failure != nil && (slices.Contains(has.Damaged, ref.ID) || !a.givenUp(ref))
+		restoreErr = cmp.Or(failure, restoreErr)
 		a.missing.Add(-1)
 	}
 	if restoreErr != nil {
 		a.cfg.Log.Warn("a slice file cannot be restored yet", "group", group, "error", restoreErr)
+	}
+	if awaited {
 		return errors.Join(restoreErr, a.dropSurplus(ctx, group, inventory)) // which may make the room
 	}
 	// A job that began before this start may still count on a copy that the disk has lost.
@@ -289,10 +295,19 @@ func (a *Auditor) audit(ctx context.Context, group cluster.GroupID) error {
 	} else {
 		a.setRestored(group, true)
 	}
-	if len(inventory.Missing) > 0 {
+	if len(inventory.Missing) > 0 && restoreErr == nil {
 		a.schedule(group, 0) // so that the leader hears that the copies are made
 	}
-	return cmp.Or(err, a.dropSurplus(ctx, group, inventory))
+	return cmp.Or(err, a.dropSurplus(ctx, group, inventory), restoreErr)
+}
+
+// givenUp reports whether an override has removed all other nodes that had a file. No wait would bring it back, so the
+// node is as restored as it can be. The status goes on showing the loss.
+func (a *Auditor) givenUp(ref *cluster.FileRef) bool {
+	t, self := a.cfg.Control.Topology(), a.cfg.Net.Self()
+	return len(ref.Holders) > 1 && !slices.ContainsFunc(ref.Holders, func(id cluster.NodeID) bool {
+		return id != self && (int(id) > len(t.Nodes) || t.Node(id).State != cluster.Removed)
+	})
 }
 
 // bequeath gives the children that were born since a file's job their own names for its copy, before that is removed. Their audits do the rest.

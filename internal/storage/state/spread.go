@@ -34,9 +34,12 @@ func (s *Spread) Advanced(r *Receipt) bool {
 	})
 }
 
+// Guessed returns the part of Lasting that is for runs which share a file.
+func (s *Spread) Guessed() int64 { return int64(len(s.opened)) * runBytes }
+
 // guessedTooHigh reports whether the price of the shared runs may be why some points found no room.
 func (s *Spread) guessedTooHigh() bool {
-	return len(s.NoRoom) > 0 && int64(len(s.opened))*runBytes >= s.Short
+	return len(s.NoRoom) > 0 && s.Guessed() > min(s.Lasting/16, 4*FileBytes)
 }
 
 // Spread describes the points of a part that lie outside [first, last], for an index of at most limit bytes.
@@ -113,7 +116,7 @@ func (s *State) spread(part []byte, sliceNanos, first, last, limit, through int6
 			cost := s.windowCost(r, in.window, sliceNanos, &spread)
 			if cost > 0 {
 				wanted.note(in.window, cost)
-				lack := int64(1)
+				lack := int64(math.MaxInt64)
 				if in.window <= through {
 					lack = held.take(cost, spread.Free-spread.Lasting, at.device, s.manifest.bytes)
 				}
