@@ -98,7 +98,7 @@ func New(cfg Config) *Gateway {
 		costs:   newCosts(),
 		limiter: limiter.New(cfg.Runtime, time.Duration(cfg.Cores)*tuning.OpeningLimit, memory.Share{Most: cfg.MemoryBytes, Spare: cfg.Spare}),
 	}
-	gw.limiter.Queue = gw.queue
+	gw.limiter.Queue, gw.limiter.Faltering = gw.queue, gw.peers.Faltering
 	gw.metrics = newMetrics(cfg.Metrics, gw)
 	gw.labels = labels.New(labels.Config{
 		Runtime: cfg.Runtime, Net: cfg.Net, Endpoint: cfg.Endpoint, Topology: cfg.Control.Topology,

@@ -156,9 +156,10 @@ func Open(cfg Config) (*Node, error) {
 	n.Background = pace.New(cfg.Runtime, func() bool { return endpoint.Load().Work > 0 }, cfg.Metrics) // with queries that wait for the disk
 	peers := liveness.New(liveness.Config{
 		Runtime: cfg.Runtime, Net: cfg.Net, Log: cfg.Log, Cores: cfg.Cores, Load: endpoint.Load,
-		Missed: func(id cluster.NodeID) bool { return n.opened.Load() && (n.Host.Silent(id) || n.Control.Absent(id)) },
-		Halted: func(id cluster.NodeID) bool { return n.opened.Load() && n.Host.Halted(id) },
-		Woken:  func() bool { return n.opened.Load() && n.Host.Woken() },
+		Missed:    func(id cluster.NodeID) bool { return n.opened.Load() && (n.Host.Silent(id) || n.Control.Absent(id)) },
+		Halted:    func(id cluster.NodeID) bool { return n.opened.Load() && n.Host.Halted(id) },
+		Woken:     func() bool { return n.opened.Load() && n.Host.Woken() },
+		Faltering: func() bool { return n.opened.Load() && n.Host.Faltering() },
 		Topology: func() *cluster.Topology {
 			if !n.opened.Load() {
 				return nil

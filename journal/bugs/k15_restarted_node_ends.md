@@ -5,10 +5,17 @@ Covers: K15
 
 **Found by** the history check's overloads, once, on a build before `45c8f5f`. Its log was lost.
 
-**Cause.** Not known. The old process may still have held `LOCK` or a port, another program may have taken the port, or it was the cache's panic that `bccffb7` fixed. It may well be gone.
+**Cause.** Not known, and it may well be gone.
 
-**Fix.** None was tried.
+- It was not the old process's `LOCK` or port. That build's check already waited for the process to end.
+- It was not an outgoing connection, at Linux's default range. The nodes' ports lay below that.
+- Another check on that host may have taken a port. Until `a2b1e7b` nothing reserved the ports of a killed node (ports_handed_out_twice.md).
+- It may have been the cache's panic, which `bccffb7` fixed after that build.
 
-**Tests.** `TestLargeAKilledNodeStartsAgainAfterAFlood`, behind the tag `large` (docs/history-check.md), repeats the fault. It was never run, so it was not seen to fail.
+Without the log, neither of the last two can be proved.
+
+**Fix.** None besides those two.
+
+**Tests.** `TestLargeAKilledNodeStartsAgainAfterAFlood`, behind the tag `large` (docs/history-check.md), repeats the fault. On `33e73bc`, with four cores and a network namespace of its own, the node started in all of seeds 1 to 20, and every promise was kept. So the test was not seen to show the bug.
 
 **Cost.** None.

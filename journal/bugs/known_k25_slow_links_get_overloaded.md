@@ -16,14 +16,21 @@ A first try excused five, and pinged only when a write began. Writes take up to 
 **Fix, for slow syncs.** A node measures the part of its log's writes that their size does not explain, at 1 MB/s. If that is over 100 ms twice in a row, and a peer's disk is slow too, its door excuses seven such syncs. It also takes back the narrowing that it did before it knew. A disk that writes have saturated has large writes, and gets no excuse.
 With syncs of 600 ms, 30 seeds of 30 then had no refusal. Six syncs were too few for 5 of them. Some of those writes still pass their 4 s, and get `unavailable`.
 
+**Fix, for syncs of 300 ms** (slow_syncs_still_overloaded, by the model that tested the fix above). On three real nodes, 48 of 256 light writes were still refused. The trickle of starved_host_gets_writes_refused.md hid that for writes of 200 points, but with 2,000 points 84 of 256 were refused.
+A build that logged each write showed seven to twelve syncs for one. A write waits for its gateway's call to the control group that is under way, and that waits for the other gateways'. The simulations had one gateway.
+The door excuses ten syncs. None of 256 such writes was then refused, and two got `unavailable` in the warm-up.
+
+**Fix, for slow syncs elsewhere.** Pulses carry that measure. A gateway whose own disk is quick excuses them too, if two of its peers report slow ones.
+
+**Fix, for charts on a starved host.** A deadlocked node refused charts in 4 of 88 runs of `deadlock-and-stop`, three of them in its first second. A chart waits 0.83 s for its turn, and a node that is short of cores takes up to 2 s longer to call a replica halted.
+A replica that has stood still for one look of the watchdog *falters*, however starved the node is. Meanwhile its gateway begins to refuse no class of queries. This cause was read from the code: a simulated deadlock on a starved node refused no chart, with or without the fix.
+
 **Still open.**
 
-- A gateway whose own disk is quick, or that has no replica, does not know that the others' syncs are slow.
 - Links whose delay varies as much as it lasts get no excuse, and only three neighbours are measured.
-- On a starved host, a deadlocked node can refuse charts in its first second: 3 of 88 runs of `deadlock-and-stop`. A chart waits 0.83 s for its turn, and the node takes about 1 s to see that it has halted, which is the likely cause. In one more run it refused a chart 12 s after the deadlock, which was not traced. The writes that failed there are in starved_host_gets_writes_refused.md.
+- A gateway that has no replica gets no pulses, and does not know that syncs are slow.
 
-**Tests.** `TestSlowLinksAreNoOverload`, `TestWritesBeginOverSlowLinks`, `TestSlowSyncsAreNoOverload` and `TestAFloodOnSlowSyncsIsStillRefused`. `TestSlowSyncsElsewhereAreNoOverload` is expected to fail, and was seen to.
+**Tests.** `TestSlowLinksAreNoOverload`, `TestWritesBeginOverSlowLinks`, `TestSlowSyncsAreNoOverload`, `TestSlowSyncsAreNoOverloadAtManyGateways`, `TestSlowSyncsElsewhereAreNoOverload`, `TestAFloodOnSlowSyncsIsStillRefused`, `TestAStarvedNodeSoonSeesAReplicaFalter` and `TestRequestsBehindAFalteringReplicaAreNoOverload`.
+`TestUnevenSlowLinksAreNoOverload` is expected to fail, and was seen to, with 0 to 500 ms each way. With 75 to 300 ms and half the writes, none was refused.
 
-**Cost.** Seven pings a second from a gateway whose writes are late. Over slow links, a real flood may queue for up to five round trips more before it is refused, and on slow disks for seven syncs.
-
-**On real nodes** (slow_syncs_still_overloaded, by the model that tested this fix). With 300 ms added to every sync of three nodes, 48 of 256 light writes were still refused, where 93 of 240 had been. At 200 ms none was. The simulation does not show it, and the cause was not traced.
+**Cost.** Seven pings a second from a gateway whose writes are late. Over slow links, a real flood may queue for up to five round trips more before it is refused, and on slow disks for ten syncs. With syncs of 400 ms that is a write's whole time, so a flood then ends in timeouts. Each pulse has a byte more. A flood of queries at a node whose replica stands still is refused later, or times out.

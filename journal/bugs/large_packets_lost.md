@@ -18,4 +18,4 @@ We did not pad the pulses: that would cost bandwidth all the time, and more with
 
 **Cost.** Writes to that node's groups wait for about 2 to 3 s, once. While calls to a leader are late, as in an overload, it exchanges 18 kB a second with each close peer. One leader whose link is so full that an echo takes 1.7 s loses its leads too.
 
-**Limits.** At a higher rate, [some writes are refused](narrow_link_onset_refuses_writes.md) in those seconds. The node's own `/health` stays 200, and requests through it may fail. `status` exits with 1, and its peers log the cause.
+**Limits.** At a higher rate, [some writes were refused](narrow_link_onset_refuses_writes.md) in those seconds. The node's own `/health` stays 200, and requests through it may fail. `status` exits with 1, and its peers log the cause.

@@ -60,6 +60,9 @@ type Limiter struct {
 	// Queue, if set, returns how long a request of some class would wait behind others of its size if it started now. The
 	// smallest class is never held back by it. Set it before the first request.
 	Queue func(admission.Class) time.Duration
+	// Faltering, if set, reports whether running requests may hang on a fault that they have not noticed. It must not wait.
+	// Set it before the first request.
+	Faltering func() bool
 
 	rt sched.Runtime
 
@@ -152,9 +155,9 @@ func (l *Limiter) heldUp(since time.Duration) {
 	}
 }
 
-// outage reports whether a fault explains the queues: most requests wait for what is lost, or have just done so.
+// outage reports whether a fault explains the queues: most requests wait for what is lost, may do so, or have just done so.
 func (l *Limiter) outage(now time.Duration) bool {
-	return l.stalls > l.running || now-l.outageAt < tuning.Calm
+	return l.stalls > l.running || now-l.outageAt < tuning.Calm || l.Faltering != nil && l.Faltering()
 }
 
 // deadline returns until when a request that comes now may wait.

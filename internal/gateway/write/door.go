@@ -33,8 +33,9 @@ const (
 	// roundTrips is the most that a write takes: to its leader, the followers, the control group and its followers. It may
 	// have to wait for one that is under way at each.
 	roundTrips = 8
-	// syncs is the same for the logs of its group and of the control group, where it also waits for those under way.
-	syncs = 7
+	// syncs is the same for the logs of its group and of the control group, where it also waits for those under way, and for
+	// its gateway's call before, which has waited for other gateways'.
+	syncs = 10
 )
 
 // ErrOverloaded refuses a write of which nothing is stored.

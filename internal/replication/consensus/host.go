@@ -111,6 +111,7 @@ type Host struct {
 	ticking        activity // by Run
 	stall          atomic.Pointer[Stall]
 	halted         atomic.Bool  // see Halted
+	faltering      atomic.Bool  // see Faltering
 	lookedAt       atomic.Int64 // by the watchdog: a time.Duration, or zero
 	drowsyTill     atomic.Int64 // likewise; see Woken
 

@@ -232,7 +232,7 @@ func (r *replica) survey(now time.Duration) []follower {
 		if node := cluster.NodeID(id); node != r.host.self {
 			p := r.host.peers.get(node)
 			followers = append(followers, follower{
-				id: node, match: pr.Match, disk: p.disk, silent: p.silent(), steady: now >= p.steadyAt,
+				id: node, match: pr.Match, disk: p.disk, silent: p.silent(), steady: now >= p.steadyAt && !p.trial.open,
 				keepsUp: !p.silent() && pr.State == tracker.StateReplicate && pr.Match >= r.mark,
 				behind:  slices.Contains(r.laggards, node),
 				leaving: !r.store.state.Members.IsVoter(node) ||

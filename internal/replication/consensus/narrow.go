@@ -32,6 +32,9 @@ type doubts struct {
 	mu       locks.Mutex[doubts]
 	next     map[cluster.NodeID]time.Duration // when each node may be doubted again
 	sounding map[cluster.NodeID]bool
+
+	blocked  cluster.NodeID // see Host.Blocked
+	nextLook time.Duration
 }
 
 // DoubtLink says that a call to a leader is late. It does not wait.
@@ -102,6 +105,7 @@ func (h *Host) sound(node cluster.NodeID) {
 		if h.witnessed(ctx, node) && missingAfter(witnessLimit) && !h.Woken() {
 			h.log.Warn("the link to a node carries only small messages; check the MTU and the bandwidth at both ends", "node", node)
 			h.setNarrow(node, true)
+			h.putOnTrial(node)
 			for missingAfter(echoPause) {
 			}
 			h.setNarrow(node, false)
@@ -111,8 +115,17 @@ func (h *Host) sound(node cluster.NodeID) {
 
 // witnessed reports whether another node's echo comes promptly. If not, the fault may be this node's, or every link's.
 func (h *Host) witnessed(ctx context.Context, suspect cluster.NodeID) bool {
-	others := h.peers.matching(func(p *peer) bool { return p.watched && p.id != suspect })
-	return len(others) > 0 && h.Echoes(ctx, others[h.rt.Rand()%uint64(len(others))], witnessLimit)
+	witness := h.witness(suspect)
+	return witness != 0 && h.Echoes(ctx, witness, witnessLimit)
+}
+
+// witness returns any other peer that is heard, or zero.
+func (h *Host) witness(suspect cluster.NodeID) cluster.NodeID {
+	others := h.peers.matching(func(p *peer) bool { return p.watched && !p.unheard && p.id != suspect })
+	if len(others) == 0 {
+		return 0
+	}
+	return others[h.rt.Rand()%uint64(len(others))]
 }
 
 func (h *Host) setNarrow(node cluster.NodeID, narrow bool) {
@@ -121,10 +134,14 @@ func (h *Host) setNarrow(node cluster.NodeID, narrow bool) {
 }
 
 func (ps *peers) setNarrow(id cluster.NodeID, narrow bool) {
+	ps.update(id, func(p *peer) { p.narrow = narrow })
+}
+
+func (ps *peers) update(id cluster.NodeID, change func(*peer)) {
 	ps.mu.Lock()
 	defer ps.mu.Unlock()
 	if i, found := ps.search(id); found {
-		ps.list[i].narrow = narrow
+		change(ps.list[i])
 	}
 }
 

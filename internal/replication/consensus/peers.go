@@ -3,6 +3,7 @@ package consensus
 import (
 	"cmp"
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"github.com/shardline/shardline/internal/base/locks"
@@ -42,6 +43,8 @@ type peers struct {
 	bracedTill time.Duration // by this node or a peer
 
 	eager bool // this node has work
+
+	slowSync atomic.Int64 // a time.Duration: see compareSyncs
 }
 
 type peer struct {
@@ -60,7 +63,9 @@ type peer struct {
 	halted      bool // see Host.Halted
 	narrow      bool // its link carries no large message
 	shutOut     bool // for that
+	trial       trial
 	disk        time.Duration
+	slowSync    time.Duration // see syncs.slow
 	share       int64
 
 	// A peer that failed is not handed a lead until steadyAt. Each relapse doubles its probation.
@@ -125,7 +130,7 @@ func (ps *peers) hear(from cluster.NodeID, m pulse, now time.Duration) bool {
 		p.deadline = now + idleLimit
 	}
 	p.eager, p.deaf, p.disk, p.share = m.Eager, m.Deaf, time.Duration(m.DiskNanos), m.Share
-	p.halted = m.Halted
+	p.halted, p.slowSync = m.Halted, time.Duration(m.SlowSync)
 	if m.Braced {
 		ps.bracedTill = now + bracedLife
 	}
@@ -171,6 +176,7 @@ func (ps *peers) judge(now, late, ownDisk time.Duration, eager bool) (next time.
 		}
 	}
 	ps.shutOutNarrow()
+	ps.compareSyncs()
 	return next
 }
 

@@ -26,15 +26,34 @@ func (s *syncs) note(took time.Duration, bytes int64, now time.Duration) {
 	s.last = fixed
 }
 
-// SlowSync returns how long even the smallest write to the log takes, if that is unusually long. It is zero if the disks of
-// all peers are quick, as groups then commit without this one.
-func (h *Host) SlowSync() time.Duration {
-	s := &h.writer.syncs
+// slow returns how long even the smallest write to the log takes, if that is unusually long.
+func (s *syncs) slow(now time.Duration) time.Duration {
 	steady := time.Duration(s.steady.Load())
-	if steady < slowSync || int64(h.rt.Now()) > s.till.Load() || h.peers.allQuick() {
+	if steady < slowSync || int64(now) > s.till.Load() {
 		return 0
 	}
 	return steady
+}
+
+// SlowSync returns how long a sync takes that a commit may have to wait for, if that is unusually long. It is zero if only
+// one node's disk is slow, as groups then commit without it.
+func (h *Host) SlowSync() time.Duration {
+	own := h.writer.syncs.slow(h.rt.Now())
+	if own > 0 && h.peers.allQuick() {
+		own = 0
+	}
+	return max(own, time.Duration(h.peers.slowSync.Load()))
+}
+
+// compareSyncs notes the second slowest of the peers' syncs. It needs ps.mu.
+func (ps *peers) compareSyncs() {
+	var slowest, second time.Duration
+	for _, p := range ps.list {
+		if p.watched && !p.unheard {
+			slowest, second = max(slowest, p.slowSync), max(second, min(slowest, p.slowSync))
+		}
+	}
+	ps.slowSync.Store(int64(second))
 }
 
 // allQuick is false for a node that has no peers.

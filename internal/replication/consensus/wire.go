@@ -18,6 +18,7 @@ type pulse struct {
 	Share     int64 // see Host.SetShare
 	Braced    bool  // see Host.Brace
 	Halted    bool  // see Host.Halted
+	SlowSync  int64 // in nanoseconds: see syncs.slow
 }
 
 // question asks a peer for its report.

@@ -65,7 +65,7 @@ func NewClient(cfg Config) *Client {
 	c.topology.Store(cfg.Topology)
 	c.router = route.New(route.Config{
 		Runtime: cfg.Runtime, Net: cfg.Net, Peers: cfg.Peers, Topology: c.Topology, Status: cfg.Host.Status,
-		Rouse: cfg.Host.Rouse, Doubt: cfg.Host.DoubtLink,
+		Rouse: cfg.Host.Rouse, Doubt: cfg.Host.DoubtLink, Blocked: cfg.Host.Blocked,
 	})
 	c.cfg.Net = c.router.Network()
 	promauto.With(cfg.Metrics).NewGaugeFunc(prometheus.GaugeOpts{

@@ -94,6 +94,9 @@ func (r *Router) watch() {
 			if r.cfg.Doubt != nil && rt.Now()-a.start >= halting {
 				r.cfg.Doubt(a.target)
 			}
+			if r.blocked(a) {
+				r.tellOutage()
+			}
 			// On a busy cluster all calls are slow, and probing them all would make them slower. So of the targets
 			// that answer pings and have not halted, only the one with the oldest call is doubted.
 			switch {
@@ -113,6 +116,15 @@ func (r *Router) watch() {
 			r.noteOutage(a.group)
 		}
 	}
+}
+
+// blocked reports whether a call hangs because large packets do not reach its target. A link that is merely full of calls
+// goes on answering some.
+func (r *Router) blocked(a *attempt) bool {
+	r.mu.Lock()
+	quiet := r.cfg.Runtime.Now() - max(a.start, r.belief(a.group).answeredAt)
+	r.mu.Unlock()
+	return r.cfg.Blocked != nil && quiet >= halting && r.cfg.Blocked(a.target)
 }
 
 // noteOutage is for a group to which a call hangs. If a majority of it is down, the cause is no queue.
@@ -136,7 +148,7 @@ func (r *Router) tellOutage() {
 }
 
 // OnOutage has f called several times a second while a call hangs on a group whose majority is down or whose leader
-// has halted, and while one finds no leader.
+// has halted or is blocked, and while one finds no leader.
 func (r *Router) OnOutage(f func()) { r.onOutage.Store(&f) }
 
 // probe asks a group's members, but one, who leads. That also has idle ones look for a failure.

@@ -33,6 +33,7 @@ type Config struct {
 	Status   func(cluster.GroupID) consensus.Status // of this node's replicas
 	Rouse    func()                                 // if set, is told that somebody is looking for a leader
 	Doubt    func(leader cluster.NodeID)            // if set, is told of calls that are late
+	Blocked  func(leader cluster.NodeID) bool       // if set, is asked about a late call to a group that answers none
 }
 
 // Router remembers who leads each group.

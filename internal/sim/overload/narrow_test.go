@@ -8,7 +8,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/shardline/shardline/internal/base/knownbug"
 	"github.com/shardline/shardline/internal/base/sched"
 	"github.com/shardline/shardline/internal/model/cluster"
 	"github.com/shardline/shardline/internal/sim"
@@ -24,7 +23,7 @@ type narrow struct {
 
 const blockTime = 40 * time.Second
 
-// everyNode as rig.narrowed makes all links narrow.
+// everyNode as rig.narrowed makes all links narrow, and as thinLink.node has them share one thin link.
 const everyNode = ^cluster.NodeID(0)
 
 func (n narrow) loses(to cluster.NodeID, message []byte) bool {
@@ -35,13 +34,14 @@ func (n narrow) loses(to cluster.NodeID, message []byte) bool {
 type thinLink struct {
 	node        cluster.NodeID
 	bytesPerSec int
+	lucky       int // messages of up to so many bytes pass too
 	freeAt      time.Duration
 }
 
 // queue returns how long a message waits for the thin link.
 func (n narrow) queue(to cluster.NodeID, message []byte) time.Duration {
 	link, now := &n.rig.thin, n.rig.World.Now()
-	if len(message) <= 1500 || to == n.Self() || to != link.node && n.Self() != link.node {
+	if len(message) <= max(1500, link.lucky) || to == n.Self() || to != link.node && n.Self() != link.node && link.node != everyNode {
 		return 0
 	}
 	if link.freeAt-now > 500*time.Millisecond {
@@ -79,13 +79,15 @@ func (n narrow) Send(to cluster.NodeID, lane string, message []byte) {
 	}
 }
 
-func (r *rig) largeWrites() func() request {
+func (r *rig) largeWrites() func() request { return r.writesOf(500) }
+
+func (r *rig) writesOf(points int) func() request {
 	sent := 0
 	return func() request {
 		var body strings.Builder
-		for range 500 {
+		for range points {
 			sent++
-			fmt.Fprintf(&body, "m,id=%d v=%v %d\n", sent/501%devices, r.World.Rand.Float64(), sent)
+			fmt.Fprintf(&body, "m,id=%d v=%v %d\n", sent/(points+1)%devices, r.World.Rand.Float64(), sent)
 		}
 		return request{"agent", "/write", body.String()}
 	}
@@ -102,56 +104,89 @@ func TestALeaderThatLosesLargePacketsGivesWay(t *testing.T) {
 			r.Must(r.send(20*time.Second, 8, next).failures())
 
 			r.narrowed = 0
-			r.Await(time.Minute, func() error {
-				for i, g := range r.topology.Groups {
-					if g.Replicas[0] == narrowed.ID && !r.running[narrowed.Process].Host.Status(cluster.GroupID(i)).Leading {
-						return fmt.Errorf("the mended node does not lead group %d again", i)
-					}
-				}
-				return r.ready()
-			})
+			r.Await(time.Minute, func() error { return r.leadsAgain(narrowed) })
 		})
 	})
 }
 
 func TestNoWriteIsRefusedAsALinkNarrows(t *testing.T) {
 	t.Parallel()
-	var broken error
-	result := simulate(1, func(r *rig) {
-		next := r.largeWrites()
-		r.gateways = r.gateways[1:]
-		r.Must(r.send(3*time.Second, 100, next).failures())
-		r.narrowed = r.Machines[0].ID
-		broken = r.send(5*time.Second, 100, next).failures()
+	sim.Seeds(t, 2, func(seed uint64) sim.Result {
+		return simulate(seed, func(r *rig) {
+			next := r.largeWrites()
+			r.gateways = r.gateways[1:]
+			r.Must(r.send(3*time.Second, 100, next).failures())
+			if seed%2 == 0 { // pings hang too
+				r.blockedUntil = map[[2]cluster.NodeID]time.Duration{}
+			}
+			r.narrowed = r.Machines[0].ID
+			r.Must(r.send(5*time.Second, 100, next).failures())
+		})
 	})
-	if result.Err != nil {
-		t.Fatal(result.Err)
-	}
-	knownbug.Expect(t, "narrow_link_onset_refuses_writes", broken)
 }
 
-// Each time that it leads again, the writes to its groups are late or fail.
+// Each time that it led again, the writes to its groups would be late or fail.
 func TestANodeWithAThinLinkDoesNotLeadAgain(t *testing.T) {
 	t.Parallel()
-	var broken error
-	result := simulate(1, func(r *rig) {
-		next, thin := r.largeWrites(), r.Machines[0]
-		r.gateways = r.gateways[1:]
-		r.thin = thinLink{node: thin.ID, bytesPerSec: 20_000}
-		gaveWay := false
-		for second := 0; second < 120 && broken == nil; second++ {
-			r.send(time.Second, 8, next)
-			leads := slices.ContainsFunc(r.topology.GroupIDs(), func(g cluster.GroupID) bool { return r.running[thin.Process].Host.Status(g).Leading })
-			if gaveWay && leads {
-				broken = fmt.Errorf("it leads again after %d s", second)
+	sim.Seeds(t, 1, func(seed uint64) sim.Result {
+		return simulate(seed, func(r *rig) {
+			next, thin := r.largeWrites(), r.Machines[0]
+			r.gateways = r.gateways[1:]
+			r.thin = thinLink{node: thin.ID, bytesPerSec: 20_000}
+			gaveWay := false
+			for second := range 120 {
+				r.send(time.Second, 8, next)
+				leads := slices.ContainsFunc(r.topology.GroupIDs(), func(g cluster.GroupID) bool { return r.running[thin.Process].Host.Status(g).Leading })
+				if gaveWay && leads {
+					r.World.Failf("it leads again after %d s", second)
+				}
+				gaveWay = gaveWay || !leads
 			}
-			gaveWay = gaveWay || !leads
-		}
+			if !gaveWay {
+				r.World.Failf("it never gave way")
+			}
+			r.thin = thinLink{}
+			r.Await(5*time.Minute, func() error { return r.leadsAgain(thin) })
+		})
 	})
-	if result.Err != nil {
-		t.Fatal(result.Err)
+}
+
+// A policer may let an echo pass where a write does not. The verdict then comes too late.
+func TestNoWriteFailsAsALinkThins(t *testing.T) {
+	expectBug(t, "thin_link_onset_fails_writes", nodes, nodes, func(r *rig) error {
+		next := r.writesOf(5000)
+		r.gateways = r.gateways[1:]
+		r.Must(r.send(2*time.Second, 4, next).failures())
+		r.thin = thinLink{node: r.Machines[0].ID, bytesPerSec: 20_000, lucky: 10_000}
+		return r.send(6*time.Second, 4, next).failures()
+	})
+}
+
+// Where no link passes a trial, failing one is not held against a node.
+func TestAMendedNodeLeadsAgainWhereAllLinksAreThin(t *testing.T) {
+	t.Parallel()
+	sim.Seeds(t, 1, func(seed uint64) sim.Result {
+		return simulate(seed, func(r *rig) {
+			mended := r.Machines[0]
+			r.gateways = r.gateways[1:]
+			r.narrowed = mended.ID
+			r.send(5*time.Second, 8, r.largeWrites())
+			if r.leadsAgain(mended) == nil {
+				r.World.Failf("it never gave way")
+			}
+			r.narrowed, r.thin = 0, thinLink{node: everyNode, bytesPerSec: 1 << 20}
+			r.Await(time.Minute, func() error { return r.leadsAgain(mended) })
+		})
+	})
+}
+
+func (r *rig) leadsAgain(m *sim.Machine) error {
+	for i, g := range r.topology.Groups {
+		if g.Replicas[0] == m.ID && !r.running[m.Process].Host.Status(cluster.GroupID(i)).Leading {
+			return fmt.Errorf("the mended node does not lead group %d again", i)
+		}
 	}
-	knownbug.Expect(t, "thin_link_keeps_regaining_leads", broken)
+	return r.ready()
 }
 
 // No node is to blame.

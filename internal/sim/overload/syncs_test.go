@@ -27,6 +27,17 @@ func TestSlowSyncsAreNoOverload(t *testing.T) {
 	})
 }
 
+// Each gateway's call to the control group then also waits for the others'.
+func TestSlowSyncsAreNoOverloadAtManyGateways(t *testing.T) {
+	t.Parallel()
+	sim.Seeds(t, 2, func(seed uint64) sim.Result {
+		return simulateOn(seed, 3, 16, func(r *rig) {
+			slowSyncs(r.Machines, 300*time.Millisecond)
+			r.Must(r.send(20*time.Second, 8, r.writesOf(2000)).wantNone("were refused as overloaded", outcome.overloaded))
+		})
+	})
+}
+
 func TestAFloodOnSlowSyncsIsStillRefused(t *testing.T) {
 	t.Parallel()
 	sim.Seeds(t, 1, func(seed uint64) sim.Result {
@@ -47,11 +58,14 @@ func TestAFloodOnSlowSyncsIsStillRefused(t *testing.T) {
 }
 
 func TestSlowSyncsElsewhereAreNoOverload(t *testing.T) {
-	expectBug(t, "known_k25_slow_links_get_overloaded", 3, 3, func(r *rig) error {
-		next := agentWrites(1000)
-		r.gateways = r.gateways[:1]
-		r.Must(r.send(10*time.Second, 8, next).failures())
-		slowSyncs(r.Machines[1:], 600*time.Millisecond)
-		return r.send(20*time.Second, 8, next).wantNone("were refused as overloaded", outcome.overloaded)
+	t.Parallel()
+	sim.Seeds(t, 2, func(seed uint64) sim.Result {
+		return simulateOn(seed, 3, 3, func(r *rig) {
+			next := agentWrites(1000)
+			r.gateways = r.gateways[:1]
+			r.Must(r.send(10*time.Second, 8, next).failures())
+			slowSyncs(r.Machines[1:], 600*time.Millisecond)
+			r.Must(r.send(20*time.Second, 8, next).wantNone("were refused as overloaded", outcome.overloaded))
+		})
 	})
 }
