@@ -96,7 +96,7 @@ func TestLargeWindowsMakeRoomByOrdinaryMerges(t *testing.T) {
 		for range 3 {
 			r.storeAndSeal(r.weeks("old", 0, 300)...)
 		}
-		r.storeAtLast(r.weeks("old", 300, 400)...)
+		r.storeAtLast(r.weeks("old", 290, 400)...) // its repeats count as a load
 	})
 }
 
