@@ -58,7 +58,7 @@ func (c *upCommand) Run(ctx context.Context) error {
 		return err
 	}
 	defer cluster.Stop()
-	fmt.Printf("ready: %d nodes in %s, the first at %s\n", c.Nodes, c.Dir, cluster.URLs()[0])
+	fmt.Printf("ready: %d nodes in %s, the first at %s\n", c.Nodes, c.Dir, cluster.URLs()[cluster.First])
 	for _, problem := range cluster.Uncopied {
 		fmt.Fprintln(os.Stderr, "warning: not everything could be copied to the new nodes:", problem)
 	}

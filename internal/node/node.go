@@ -316,7 +316,7 @@ func (n *Node) Run(ctx context.Context) error {
 	parts := []func(context.Context) error{
 		n.Host.Run, n.followTopology, endless(n.Control.Run), endless(n.service.Run), endless(n.Store.Run), endless(n.Home.Run),
 		endless(n.Repair.Run), endless(n.Repair.Balance), endless(n.Space.Run), endless(n.Sides.Run), endless(n.Query.Run),
-		endless(n.checkTopologies), endless(n.checkStrangers), endless(n.checkCuts), endless(n.watchStanding),
+		endless(n.checkTopologies), endless(n.checkStrangers), endless(n.checkCuts), endless(n.watchStanding), endless(n.watchSupply),
 	}
 	return sched.Each(n.cfg.Runtime, len(parts), len(parts), func(i int) error {
 		err := parts[i](running)

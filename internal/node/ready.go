@@ -1,6 +1,7 @@
 package node
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -33,6 +34,9 @@ type standing struct {
 	away     bool          // it was paused or cut off, and has yet to learn what it missed
 	cut      cluster.Cut   // what its replicas must have applied
 	control  uint64        // the same for the control group
+
+	returns       uint64 // rises while it is away or counts as dead, as its files may then be given to others
+	suppliedAfter uint64 // above returns once no group owes it a file
 }
 
 // watchStanding notes, until ctx ends, what the replicas must have applied for the node to be ready.
@@ -44,11 +48,14 @@ func (n *Node) watchStanding(ctx context.Context) {
 		hadContact bool
 	)
 	for ; ctx.Err() == nil; _ = sched.Sleep(ctx, rt, sched.Beat(rt, standingEvery)) {
-		inContact := n.Control.InContact()
+		inContact, dead := n.Control.InContact(), n.countsAsDead()
 		s.mu.Lock()
 		s.away = s.away || s.overslept(rt.Now()) || hadContact && !inContact
 		s.watched, s.lookedAt = true, rt.Now()
 		away := s.away
+		if away || dead {
+			s.returns++
+		}
 		hadContact = hadContact || inContact
 		if !away && rt.Now() >= nextAt {
 			s.cut, next, nextAt = laterCut(s.cut, next), n.Control.KnownCut(), rt.Now()+mostLag
@@ -133,8 +140,9 @@ func (n *Node) awaited() error {
 	return nil
 }
 
-// Ready returns nil once the node has caught up, and checked and restored its slices, or else the reason. It then stays
-// ready while it is healthy, keeps up, and knows of no damaged file: a replica that it gains later is not yet counted on.
+// Ready returns nil once the node has caught up, checked and restored its slices, and been given those that are short of copies,
+// or else the reason. It then stays ready while it is healthy, keeps up, and knows of no damaged file: a replica that it gains later is
+// not yet counted on.
 func (n *Node) Ready() error {
 	if err := n.Health(); err != nil {
 		return err
@@ -161,17 +169,16 @@ func (n *Node) Ready() error {
 	s.mu.Lock()
 	arrived := s.arrived
 	s.mu.Unlock()
-	if arrived {
-		return nil
-	}
-	if err := n.CaughtUp(); err != nil {
-		return err
-	}
-	if err := n.awaited(); err != nil {
-		return err
+	if !arrived {
+		if err := cmp.Or(n.CaughtUp(), n.awaited()); err != nil {
+			return err
+		}
 	}
 	s.mu.Lock()
 	defer s.mu.Unlock()
+	if s.suppliedAfter <= s.returns {
+		return errUnsupplied
+	}
 	s.arrived = true
 	return nil
 }

@@ -13,6 +13,7 @@ import (
 
 	"github.com/shardline/shardline/internal/api/admin"
 	"github.com/shardline/shardline/internal/model/cluster"
+	"github.com/shardline/shardline/internal/node"
 	"github.com/shardline/shardline/internal/replication/control"
 )
 
@@ -23,14 +24,13 @@ func (c *Cluster) form(ctx context.Context, create bool) (shape, error) {
 	n := len(c.nodes)
 	ctx, cancel := context.WithTimeout(ctx, 2*time.Minute+time.Duration(n)*200*time.Millisecond)
 	defer cancel()
-	first := c.Admin(0)
 	if create {
 		for i := range n { // so that a node that cannot start is reported at once
 			if err := c.poll(ctx, i, func() error { return c.Admin(i).Listening(ctx) }); err != nil {
 				return shape{}, err
 			}
 		}
-		err := first.Create(ctx, admin.Creation{Nodes: n, Slice: c.opts.Slice, Groups: c.opts.Groups})
+		err := c.Admin(0).Create(ctx, admin.Creation{Nodes: n, Slice: c.opts.Slice, Groups: c.opts.Groups})
 		// A conflict means that an earlier start created the cluster, and was killed before it could note that.
 		if e, ok := errors.AsType[*admin.Error](err); err != nil && (!ok || e.Status != http.StatusConflict) {
 			return shape{}, fmt.Errorf("create the cluster: %w", err)
@@ -38,13 +38,11 @@ func (c *Cluster) form(ctx context.Context, create bool) (shape, error) {
 	} else if !c.anyData() {
 		return shape{}, fmt.Errorf("every node's data in %s is gone; delete that directory to create a new cluster", c.opts.Dir)
 	}
-	for i := range n {
-		if err := c.poll(ctx, i, func() error { return c.Admin(i).Check(ctx, "/health") }); err != nil {
-			return shape{}, err
-		}
+	if err := c.pollMembers(ctx, "/health"); err != nil {
+		return shape{}, err
 	}
 	var layout *admin.Layout
-	err := c.poll(ctx, 0, func() (err error) {
+	err := c.pollFirst(ctx, func(first *admin.Client) (err error) {
 		layout, err = first.Writable(ctx)
 		return err
 	})
@@ -52,22 +50,38 @@ func (c *Cluster) form(ctx context.Context, create bool) (shape, error) {
 		return shape{}, err
 	}
 	// The restart rule makes a group wait if one replica fails before the others have caught up.
-	for i := range n {
-		if err := c.poll(ctx, i, func() error { return c.Admin(i).Check(ctx, admin.CaughtUpPath) }); err != nil {
-			return shape{}, err
+	return shape{Nodes: n, Slice: layout.Slice, Groups: layout.Groups}, c.pollMembers(ctx, admin.CaughtUpPath)
+}
+
+// pollMembers waits until each node answers a path with 200, or has ended as one that was removed.
+func (c *Cluster) pollMembers(ctx context.Context, path string) error {
+	for i := range c.nodes {
+		if err := c.poll(ctx, i, func() error { return c.Admin(i).Check(ctx, path) }); err != nil && !errors.Is(err, node.ErrRemoved) {
+			return err
 		}
 	}
-	return shape{Nodes: n, Slice: layout.Slice, Groups: layout.Groups}, nil
+	return nil
+}
+
+// pollFirst polls the first node that was not removed.
+func (c *Cluster) pollFirst(ctx context.Context, try func(*admin.Client) error) (err error) {
+	for i := range c.nodes {
+		if err = c.poll(ctx, i, func() error { return try(c.Admin(i)) }); !errors.Is(err, node.ErrRemoved) {
+			c.First = i
+			break
+		}
+	}
+	return err
 }
 
 // awaitCopies waits until a cluster that was too small for all its copies has made them. If that stops getting on,
 // as with a file that has no sound copy, it returns what is wrong: the rest of the cluster works.
 func (c *Cluster) awaitCopies(ctx context.Context) (problems []string, _ error) {
 	fewest, gotOn := int64(math.MaxInt64), time.Now()
-	err := c.poll(ctx, 0, func() error {
+	err := c.pollFirst(ctx, func(first *admin.Client) error {
 		limited, cancel := context.WithTimeout(ctx, copyPatience)
 		defer cancel()
-		status, err := c.Admin(0).Status(limited)
+		status, err := first.Status(limited)
 		if err != nil {
 			problems = []string{err.Error()}
 		} else {

@@ -55,6 +55,8 @@ func (n Node) URL() string { return "http://" + n.HTTP }
 type Cluster struct {
 	// Uncopied lists the problems of a cluster that has just grown, and could not make all its copies.
 	Uncopied []string
+	// First is the first node that was not removed.
+	First int
 
 	opts Options
 	lock io.Closer

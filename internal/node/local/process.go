@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"github.com/shardline/shardline/internal/base/child"
+	"github.com/shardline/shardline/internal/node"
 	"github.com/shardline/shardline/internal/node/machine"
 )
 
@@ -99,7 +100,11 @@ func (c *Cluster) died(i int) error {
 	if p.Running() {
 		return nil
 	}
-	return fmt.Errorf("node %d ended; %s says: %s", i, n.LogFile(), lastLine(n.LogFile()))
+	reason := lastLine(n.LogFile())
+	if strings.HasSuffix(reason, node.ErrRemoved.Error()) {
+		return fmt.Errorf("node %d ended: %w", i, node.ErrRemoved)
+	}
+	return fmt.Errorf("node %d ended; %s says: %s", i, n.LogFile(), reason)
 }
 
 func lastLine(path string) string {

@@ -84,8 +84,8 @@ func (l *lobby) takePlace(ctx context.Context, m membership) (outranked <-chan s
 	switch {
 	case last.Addr != self.Addr, !hasRuns && !m.create:
 		found = l.inquire(ctx, m.topology, m.id, roster.Higher(last, highest))
-	case !m.create: // a name can lead to two machines
-		found.holder = l.findHolder(ctx, m.topology, m.id, self.Addr)
+	case !m.create: // a name can lead to two machines, and a copy that ran here before may not have told the original's peers
+		found.holder = l.inquire(ctx, m.topology, m.id, last).holder
 	}
 	if found.holder != "" {
 		return nil, fmt.Errorf("another node, at %s, is running as %s: %w", found.holder, entry.Name, ErrReplaced)
@@ -186,6 +186,7 @@ func (l *lobby) inquire(ctx context.Context, t *cluster.Topology, id cluster.Nod
 		addrs = append(addrs, t.Node(n).Addr)
 	}
 	newest, asked := t, append(addrs, t.Node(id).Addr, highest.Addr)
+	var named []string
 	for g := range l.askAbout(ctx, t, id, asked) {
 		if found.holder = holderIn(g, t, id); found.holder != "" {
 			return found
@@ -194,9 +195,10 @@ func (l *lobby) inquire(ctx context.Context, t *cluster.Topology, id cluster.Nod
 			newest = g.topology
 		}
 		found.highest, found.listed = roster.Higher(found.highest, g.Highest), newest.Node(id).Addr
+		named = append(named, g.Highest.Addr)
 	}
 	found.version, found.older = newest.Version, newest.Node(id).Newest < cluster.Release5
-	others := slices.DeleteFunc([]string{found.listed, found.highest.Addr}, func(a string) bool { return slices.Contains(asked, a) })
+	others := slices.DeleteFunc(append(named, found.listed), func(a string) bool { return slices.Contains(asked, a) })
 	found.holder = l.findHolder(ctx, t, id, others...)
 	return found
 }

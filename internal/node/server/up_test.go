@@ -188,3 +188,17 @@ func TestUpRefusesPortsThatAnotherProgramAnswersOn(t *testing.T) {
 		t.Errorf("up printed %q, and it is %t that it talked to the other program", line, asked.Load())
 	}
 }
+
+func TestUpReopensAClusterWithoutItsRemovedNode(t *testing.T) {
+	t.Parallel()
+	dir := t.TempDir()
+	t.Cleanup(func() { showLogs(t, dir) })
+	cmd, nodes := up(t, dir, 4)
+	check(t, write(nodes[0].URL(), 0))
+	_, err := run(t, nil, "admin", "remove", "node-0", "--url", nodes[1].URL())
+	check(t, err)
+	check(t, cmd.Process.Signal(syscall.SIGINT))
+	check(t, cmd.Wait())
+	_, nodes = up(t, dir, 4)
+	check(t, verify(nodes[1].URL(), 1))
+}

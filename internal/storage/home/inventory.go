@@ -66,8 +66,15 @@ func (s *Service) serveHolders(ctx context.Context, req *repair.Group) (*repair.
 		return nil, err
 	}
 	// In this order, a job that ends meanwhile is seen in one or the other.
-	holders := &repair.Holders{Working: len(r.liveJobs()) > 0}
-	for _, f := range r.state.Files() {
+	l := s.currentLayout()
+	holders := &repair.Holders{Working: len(r.liveJobs()) > 0, Version: l.Version, Alone: r.loneJobs.Load() > 0 && l.DurableCopies() > 1}
+	files := r.state.Files()
+	var tight []cluster.NodeID
+	for _, disk := range s.Space.Short() {
+		tight = append(tight, disk.Node)
+	}
+	holders.Owed = r.mover.Owed(files, tight)
+	for _, f := range files {
 		holders.Nodes = append(holders.Nodes, f.Ref.Holders...)
 	}
 	slices.Sort(holders.Nodes)

@@ -18,6 +18,10 @@ import (
 func (r *replica) runJob(ctx context.Context, kind string, begin *state.Begin,
 	work func(job uint64, series []uint32) (state.Entry, error),
 ) (*state.Result, error) {
+	if r.svc.currentLayout().DurableCopies() == 1 {
+		r.loneJobs.Add(1)
+		defer r.loneJobs.Add(-1)
+	}
 	begin.Present = r.svc.present()
 	job, begun, err := r.propose(ctx, begin, nil)
 	if err != nil {

@@ -35,6 +35,8 @@ type replica struct {
 
 	claimedAll atomic.Bool // see claimBeforeForgetting
 
+	loneJobs atomic.Int32 // running, and begun while the cluster had one node
+
 	jobsMu  locks.Mutex[replica]
 	running []uint64 // the jobs that this node is working on
 }

@@ -30,10 +30,11 @@ type census struct {
 
 // ask sorts some groups by whether they count on this node.
 func (c *census) ask(ctx context.Context, groups []cluster.GroupID) (*censusReply, error) {
-	rest := pollRest * time.Duration(len(c.cfg.Control.Topology().Groups))
+	t := c.cfg.Control.Topology()
+	rest := pollRest * time.Duration(len(t.Groups))
 	ctx, cancel := c.cfg.Runtime.WithTimeout(ctx, 3*auditTimeout+rest) // it may wait out a poll before its own
 	defer cancel()
-	return route.Call(ctx, c.cfg.Control.Router(), cluster.ControlGroup, censusMethod, &censusRequest{c.cfg.Net.Self(), groups})
+	return route.Call(ctx, c.cfg.Control.Router(), cluster.ControlGroup, censusMethod, &censusRequest{c.cfg.Net.Self(), groups, t.Version})
 }
 
 func (c *census) serve(ctx context.Context, req *censusRequest) (*censusReply, error) {
@@ -60,6 +61,9 @@ func (c *census) serve(ctx context.Context, req *censusRequest) (*censusReply, e
 			reply.Involved = append(reply.Involved, group)
 		} else {
 			reply.Clear = append(reply.Clear, group)
+		}
+		if h := c.latest[group]; h.Alone || h.Version != 0 && h.Version < req.Version || slices.Contains(h.Owed, req.Node) {
+			reply.Owing = append(reply.Owing, group)
 		}
 	}
 	return reply, nil

@@ -49,6 +49,11 @@ type Inventory struct {
 type Holders struct {
 	Nodes   []cluster.NodeID // that the manifest names, sorted
 	Working bool             // a job is making files, and may count on any node
+
+	// Releases before 0.5.0 leave these empty.
+	Owed    []cluster.NodeID // that have yet to be given a file which is short of copies, sorted
+	Version uint64           // of the topology by which they are
+	Alone   bool             // a job from when the cluster had one node is still making its single copies
 }
 
 // Weights is the size of a group's files in each window.
@@ -60,12 +65,16 @@ type Weights struct {
 }
 
 type censusRequest struct {
-	Node   cluster.NodeID
-	Groups []cluster.GroupID
+	Node    cluster.NodeID
+	Groups  []cluster.GroupID
+	Version uint64 // of the node's topology
 }
 
 // censusReply leaves out the groups that did not answer.
-type censusReply struct{ Involved, Clear []cluster.GroupID }
+type censusReply struct {
+	Involved, Clear []cluster.GroupID
+	Owing           []cluster.GroupID // those of either that may yet have to give the node a file
+}
 
 // ReleaseRequest asks whether a group can do without a node's disk.
 type ReleaseRequest struct {

@@ -58,13 +58,19 @@ func (z Group) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Holders) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 2
-	o = append(o, 0x92)
+	// array header, size 5
+	o = append(o, 0x95)
 	o = msgp.AppendArrayHeader(o, uint32(len(z.Nodes)))
 	for za0001 := range z.Nodes {
 		o = msgp.AppendUint32(o, uint32(z.Nodes[za0001]))
 	}
 	o = msgp.AppendBool(o, z.Working)
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Owed)))
+	for za0002 := range z.Owed {
+		o = msgp.AppendUint32(o, uint32(z.Owed[za0002]))
+	}
+	o = msgp.AppendUint64(o, z.Version)
+	o = msgp.AppendBool(o, z.Alone)
 	return
 }
 
@@ -110,6 +116,47 @@ func (z *Holders) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		var zb0004 uint32
+		zb0004, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Owed")
+			return
+		}
+		if cap(z.Owed) >= int(zb0004) {
+			z.Owed = (z.Owed)[:zb0004]
+		} else {
+			z.Owed = make([]cluster.NodeID, zb0004)
+		}
+		for za0002 := range z.Owed {
+			{
+				var zb0005 uint32
+				zb0005, bts, err = msgp.ReadUint32Bytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Owed", za0002)
+					return
+				}
+				z.Owed[za0002] = cluster.NodeID(zb0005)
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.Version, bts, err = msgp.ReadUint64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Version")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.Alone, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Alone")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -124,7 +171,7 @@ func (z *Holders) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Holders) Msgsize() (s int) {
-	s = 1 + msgp.ArrayHeaderSize + (len(z.Nodes) * (msgp.Uint32Size)) + msgp.BoolSize
+	s = 1 + msgp.ArrayHeaderSize + (len(z.Nodes) * (msgp.Uint32Size)) + msgp.BoolSize + msgp.ArrayHeaderSize + (len(z.Owed) * (msgp.Uint32Size)) + msgp.Uint64Size + msgp.BoolSize
 	return
 }
 
@@ -718,8 +765,8 @@ func (z *Weights) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *censusReply) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 2
-	o = append(o, 0x92)
+	// array header, size 3
+	o = append(o, 0x93)
 	o = msgp.AppendArrayHeader(o, uint32(len(z.Involved)))
 	for za0001 := range z.Involved {
 		o = msgp.AppendUint32(o, uint32(z.Involved[za0001]))
@@ -727,6 +774,10 @@ func (z *censusReply) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.AppendArrayHeader(o, uint32(len(z.Clear)))
 	for za0002 := range z.Clear {
 		o = msgp.AppendUint32(o, uint32(z.Clear[za0002]))
+	}
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Owing)))
+	for za0003 := range z.Owing {
+		o = msgp.AppendUint32(o, uint32(z.Owing[za0003]))
 	}
 	return
 }
@@ -790,6 +841,31 @@ func (z *censusReply) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		var zb0006 uint32
+		zb0006, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Owing")
+			return
+		}
+		if cap(z.Owing) >= int(zb0006) {
+			z.Owing = (z.Owing)[:zb0006]
+		} else {
+			z.Owing = make([]cluster.GroupID, zb0006)
+		}
+		for za0003 := range z.Owing {
+			{
+				var zb0007 uint32
+				zb0007, bts, err = msgp.ReadUint32Bytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Owing", za0003)
+					return
+				}
+				z.Owing[za0003] = cluster.GroupID(zb0007)
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -804,20 +880,21 @@ func (z *censusReply) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *censusReply) Msgsize() (s int) {
-	s = 1 + msgp.ArrayHeaderSize + (len(z.Involved) * (msgp.Uint32Size)) + msgp.ArrayHeaderSize + (len(z.Clear) * (msgp.Uint32Size))
+	s = 1 + msgp.ArrayHeaderSize + (len(z.Involved) * (msgp.Uint32Size)) + msgp.ArrayHeaderSize + (len(z.Clear) * (msgp.Uint32Size)) + msgp.ArrayHeaderSize + (len(z.Owing) * (msgp.Uint32Size))
 	return
 }
 
 // MarshalMsg implements msgp.Marshaler
 func (z *censusRequest) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 2
-	o = append(o, 0x92)
+	// array header, size 3
+	o = append(o, 0x93)
 	o = msgp.AppendUint32(o, uint32(z.Node))
 	o = msgp.AppendArrayHeader(o, uint32(len(z.Groups)))
 	for za0001 := range z.Groups {
 		o = msgp.AppendUint32(o, uint32(z.Groups[za0001]))
 	}
+	o = msgp.AppendUint64(o, z.Version)
 	return
 }
 
@@ -867,6 +944,14 @@ func (z *censusRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.Version, bts, err = msgp.ReadUint64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Version")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -881,7 +966,7 @@ func (z *censusRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *censusRequest) Msgsize() (s int) {
-	s = 1 + msgp.Uint32Size + msgp.ArrayHeaderSize + (len(z.Groups) * (msgp.Uint32Size))
+	s = 1 + msgp.Uint32Size + msgp.ArrayHeaderSize + (len(z.Groups) * (msgp.Uint32Size)) + msgp.Uint64Size
 	return
 }
 

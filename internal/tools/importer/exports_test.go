@@ -161,3 +161,11 @@ func withoutChecksums(t *testing.T, content []byte) []byte {
 	}
 	return content
 }
+
+func TestACSVWhoseLabelsHaveSpacesIsNoLineProtocol(t *testing.T) {
+	const content = "series,time,value\n" + `"power{""Turbine ID""=""T1""}",2024-01-01T00:00:00Z,1` + "\n"
+	f := newFakeCluster(t)
+	if report, err := f.load(t, content, Options{}); err != nil || report.Refused > 0 || len(f.points) != 1 {
+		t.Errorf("stored %s; error %v; problems %v", f, err, report.Problems)
+	}
+}

@@ -221,6 +221,8 @@ func (s *source) format(encodingName string) (Format, error) {
 		return "", errors.New("this is a tar archive: unpack it, and import its files")
 	case starts("\xd0\xcf\x11\xe0"):
 		return "", errors.New("this is an Excel workbook in the old format, or one with a password: save it as plain .xlsx or as CSV")
+	case exportStart.Match(head): // a label with a space makes its rows look like line protocol
+		return Delimited, nil
 	}
 	points, others := 0, 0
 	for rest := head[:min(len(head), readBytes)]; len(rest) > 0 && points+others < topRows; {

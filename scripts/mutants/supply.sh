@@ -1,0 +1,3 @@
+# shellcheck shell=bash
+mutant ready-supplied node/ready.go 's.suppliedAfter <= s.returns' 'false' ./internal/sim/promises -run BeforeItHasTheSlices
+mutant place-asks-again node/server/place.go 'named = append(named, g.Highest.Addr)' '' ./internal/node/server -run ACopyThatRanBefore
