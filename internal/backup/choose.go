@@ -15,20 +15,22 @@ import (
 // asker is the cluster on which a backup is to be verified or restored.
 type asker struct {
 	cluster      string
-	restoredFrom string // the ID of a backup, if any
+	own          []string // its OwnBackups
+	restoredFrom string   // the ID of a backup, if any
 	empty        bool
 	replacing    bool // it is to become a copy of the backup, so its own backups have no better claim than others
 }
 
 // choose returns the backup that is meant when none is named, of a list from oldest to newest. That is the asker's own
 // newest. Failing that, it is the newest of a store that has only one cluster's, if the asker is empty or was restored
-// from one of them. A catalogue that cannot be read may be any cluster's.
+// from one of them. A catalogue that cannot be read may be any cluster's, and one that a copy of the asker seems to
+// have made may be its own, if it has forgotten that.
 func (k asker) choose(all []backups.Summary) (id string, ok bool) {
 	for _, b := range slices.Backward(all) {
-		if b.Damage != "" {
+		if b.Damage != "" || k.madeByCopy(b) {
 			return "", false
 		}
-		if b.Cluster == k.cluster && !k.replacing {
+		if k.made(b) && !k.replacing {
 			return b.ID, true
 		}
 	}
@@ -36,6 +38,12 @@ func (k asker) choose(all []backups.Summary) (id string, ok bool) {
 	several := slices.ContainsFunc(all, func(b backups.Summary) bool { return b.Cluster != newest.Cluster })
 	heir := slices.ContainsFunc(all, func(b backups.Summary) bool { return b.ID == k.restoredFrom })
 	return newest.ID, !several && (k.replacing || k.empty || heir)
+}
+
+func (k asker) madeByCopy(b backups.Summary) bool { return ofACopy(b, k.cluster, k.own) }
+
+func (k asker) made(b backups.Summary) bool {
+	return slices.Contains(k.own, b.ID) || b.Cluster == k.cluster
 }
 
 // choices lists each cluster's newest backup, and those that cannot be read.
@@ -69,9 +77,12 @@ func (a *action) chooseBackup(ctx context.Context) (string, error) {
 	if len(all) == 0 {
 		return "", cluster.Errorf(cluster.BadRequest, "%s has no whole backup", a.req.Store)
 	}
+	fresh, cancel := a.Runtime.WithTimeout(ctx, time.Second)
+	defer cancel()
+	_, _ = a.Control.ReadCut(fresh) // brings the latest topology; an older one can only raise a doubt
 	t := a.Control.Topology()
 	k := asker{
-		cluster: archive.ClusterName(t.ClusterID), restoredFrom: t.Restore.Backup,
+		cluster: archive.LineName(t.ClusterID, t.BackupLine), own: t.OwnBackups, restoredFrom: t.Restore.Backup,
 		replacing: a.req.Action == backups.Restore && len(a.req.Selectors) == 0,
 	}
 	id, ok := k.choose(all)
@@ -134,6 +145,6 @@ func (a *action) readBackup(ctx context.Context, id string) (*archive.Catalogue,
 	}
 	a.ticket.Witness, a.ticket.ClusterID = archive.CatalogueKey(id), c.ClusterID
 	a.update(func(p *backups.Progress, r *backups.Result) { p.Backup, r.Backups = id, append(r.Backups, c.Summary()) })
-	a.note("Backup %s was taken of cluster %s at %s.", id, archive.ClusterName(c.ClusterID), c.Taken.Format(time.RFC3339))
+	a.note("Backup %s was taken of cluster %s at %s.", id, c.Summary().Cluster, c.Taken.Format(time.RFC3339))
 	return c, a.checkNodes(ctx)
 }

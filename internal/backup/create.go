@@ -23,15 +23,17 @@ func (a *action) create(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	var cut cluster.Cut
+	var (
+		cut cluster.Cut
+		t   *cluster.Topology
+	)
 	err = a.persistBriefly(ctx, func(ctx context.Context) (err error) {
-		cut, err = a.Control.ReadCut(ctx)
+		cut, t, err = cutWithItsRestore(a.Control.Topology, func() (cluster.Cut, error) { return a.Control.ReadCut(ctx) })
 		return err
 	})
 	if err != nil {
 		return err
 	}
-	t := a.Control.Topology()
 	if t.Restore.Unfinished {
 		return cluster.Errorf(cluster.BadRequest, "the cluster has only part of backup %s: finish or abandon that restore first", t.Restore.Backup)
 	}
@@ -52,6 +54,17 @@ func (a *action) create(ctx context.Context) error {
 	}
 	c.Version = a.Control.Topology().InUse()
 	return a.publish(ctx, c, lease)
+}
+
+// cutWithItsRestore returns a cut, and a topology that says whether a restore was unfinished at that cut.
+func cutWithItsRestore(topology func() *cluster.Topology, read func() (cluster.Cut, error)) (cluster.Cut, *cluster.Topology, error) {
+	for {
+		before := topology().Restore
+		cut, err := read()
+		if t := topology(); err != nil || t.Restore == before {
+			return cut, t, err
+		}
+	}
 }
 
 // claimStore returns once all nodes can use the store, and no prune will delete what they find there.
@@ -111,6 +124,7 @@ func (a *action) publish(ctx context.Context, c *archive.Catalogue, lease *archi
 	if err := a.checkStored(ctx, c); err != nil {
 		return err
 	}
+	a.claim(ctx, c)
 	if err := archive.Enrol(ctx, a.store, c.ID); isFinal(err) { // the store may forbid replacing an object
 		a.note("The store's roll of backups could not be written, so only listings lead to this one: %v", err)
 	} else if err != nil {

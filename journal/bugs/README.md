@@ -7,6 +7,7 @@ K1 to K39 number the faults that the project's own records showed in release 0.4
 
 | Bug | State | Also covers |
 |---|---|---|
+| [copy_shares_backups](copy_shares_backups.md): A copy of a cluster passed for the original in a backup store | partly fixed |  |
 | [k14_removed_node_not_revoked](k14_removed_node_not_revoked.md): A removed or stolen node's secret cannot be revoked | open | K14 |
 | [k15_restarted_node_ends](k15_restarted_node_ends.md): A killed node once ended by itself when it was started again | open | K15 |
 | [k16_k37_flood_ends_in_timeouts](k16_k37_flood_ends_in_timeouts.md): Through many gateways, a flood ends in timeouts and not in early refusals | open | K16, K37 |
@@ -49,6 +50,8 @@ K1 to K39 number the faults that the project's own records showed in release 0.4
 | [accepting_cut_log_deletes_checkpoint](accepting_cut_log_deletes_checkpoint.md): A lone node whose log was cut deleted its only checkpoint | fixed |  |
 | [aggregate_at_sensor_rate_times_out](aggregate_at_sensor_rate_times_out.md): Windows at the sensor's rate took quadratic time | fixed |  |
 | [auto_gaps_join_outage](auto_gaps_join_outage.md): The API's "auto" joined an outage among dropouts | fixed |  |
+| [backup_as_restore_ends](backup_as_restore_ends.md): A backup that began as a restore ended could be of a part | fixed |  |
+| [backup_fails_over_to_another_cluster](backup_fails_over_to_another_cluster.md): `backup` and `restore` could go on in another cluster | fixed |  |
 | [backup_hangs_on_stalled_disk](backup_hangs_on_stalled_disk.md): One stalled disk held up every backup and restore | fixed | restore_hangs_on_stalled_disk |
 | [bad_sector_in_log](bad_sector_in_log.md): A bad sector in the log kept a node down | fixed |  |
 | [bucket_label_misleads_rules](bucket_label_misleads_rules.md): A label named `__bucket__` was not the user's own | fixed |  |

@@ -30,7 +30,8 @@ const (
 
 // BackupNews is one line of an answer. The last has a result or an error.
 type BackupNews struct {
-	Nodes    []string         `json:"nodes,omitempty"` // in the first line: the members' HTTP addresses
+	Nodes    []string         `json:"nodes,omitempty"`      // in the first line: the members' HTTP addresses
+	Cluster  string           `json:"cluster_id,omitempty"` // there too; another node is asked with it
 	Progress backups.Progress `json:"progress"`
 	Result   *backups.Result  `json:"result,omitempty"`
 	Error    *Error           `json:"error,omitempty"`
@@ -39,12 +40,13 @@ type BackupNews struct {
 // Backups runs an action on backups. If this node fails, it goes on through the other URLs, or any other member.
 func (c *Client) Backups(ctx context.Context, req backups.Request, others []string, report func(backups.Progress)) (*backups.Result, error) {
 	urls, failedAt := append([]string{c.URL}, others...), time.Time{}
+	meant := "" // a member's address may lead elsewhere from here
 	for turn := 0; ; turn++ {
 		node := *c
 		node.URL = urls[turn%len(urls)]
 		began := time.Now()
-		result, err := node.followBackups(ctx, req, func(news *BackupNews) {
-			urls = node.withMembers(urls, news.Nodes)
+		result, err := node.followBackups(ctx, meant, req, func(news *BackupNews) {
+			urls, meant = node.withMembers(urls, news.Nodes), cmp.Or(meant, news.Cluster)
 			req.Attempt, req.Backup = cmp.Or(news.Progress.Attempt, req.Attempt), cmp.Or(news.Progress.Backup, req.Backup)
 			report(news.Progress)
 		})
@@ -71,12 +73,16 @@ func (c *Client) withMembers(urls, addresses []string) []string {
 	return urls
 }
 
-func (c *Client) followBackups(ctx context.Context, req backups.Request, hear func(*BackupNews)) (*backups.Result, error) {
+func (c *Client) followBackups(ctx context.Context, meant string, req backups.Request, hear func(*BackupNews)) (*backups.Result, error) {
 	ctx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
 	silence := time.AfterFunc(silenceLimit, func() { cancel(fmt.Errorf("%s has been silent for %v", c.URL, silenceLimit)) })
 	defer silence.Stop()
-	body, err := c.open(ctx, http.MethodPost, BackupPath, req)
+	path := BackupPath
+	if meant != "" {
+		path += "?cluster_id=" + url.QueryEscape(meant)
+	}
+	body, err := c.open(ctx, http.MethodPost, path, req)
 	if err != nil {
 		return nil, err
 	}

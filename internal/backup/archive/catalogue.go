@@ -40,6 +40,9 @@ type Catalogue struct {
 	Groups    []Group         `json:"groups"`
 	// FirstGroups is that of cluster.Homes, if the cluster was in the middle of doubling its groups.
 	FirstGroups int `json:"first_groups,omitempty"`
+	// Line is the cluster's BackupLine, and Remembered says that it has the ID among its OwnBackups.
+	Line       uint32 `json:"line,omitempty"`
+	Remembered bool   `json:"remembered,omitempty"`
 }
 
 // Rule is a cluster.RetentionRule, as a catalogue spells it.
@@ -75,8 +78,13 @@ func (c *Catalogue) Image(group cluster.GroupID) Blob {
 	return ImageBlob(c.ClusterID, group, &c.Groups[group])
 }
 
-// ClusterName returns a cluster's ID as a backups.Summary has it.
-func ClusterName(id uint64) string { return fmt.Sprintf("%x", id) }
+// LineName returns a cluster's ID and its line of backups, as a backups.Summary has them.
+func LineName(id uint64, line uint32) string {
+	if line == 0 {
+		return fmt.Sprintf("%x", id)
+	}
+	return fmt.Sprintf("%x-%08x", id, line)
+}
 
 // NoSuchBackup is the error for an ID that the store does not list.
 func NoSuchBackup(id string) error {
@@ -85,7 +93,7 @@ func NoSuchBackup(id string) error {
 
 // Summary describes the backup.
 func (c *Catalogue) Summary() backups.Summary {
-	s := backups.Summary{ID: c.ID, Cluster: ClusterName(c.ClusterID), Taken: c.Taken, Groups: len(c.Groups), Slice: c.Slice}
+	s := backups.Summary{ID: c.ID, Cluster: LineName(c.ClusterID, c.Line), Taken: c.Taken, Groups: len(c.Groups), Slice: c.Slice, Remembered: c.Remembered}
 	for _, g := range c.Groups {
 		s.Series, s.Files, s.Bytes = s.Series+g.Series, s.Files+g.Files, s.Bytes+g.Bytes
 	}

@@ -67,6 +67,8 @@ type Summary struct {
 	Files   int64         `json:"files"`
 	Bytes   int64         `json:"bytes"`
 	Damage  string        `json:"damage,omitempty"` // why it cannot be read; only ID is then known
+
+	Remembered bool `json:"-"` // the cluster that made it has it among its OwnBackups
 }
 
 // MaxProblems is how many problems a Result lists.

@@ -1229,116 +1229,146 @@ func (z Stage) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Topology) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// map header, size 18
-	// string "ClusterID"
-	o = append(o, 0xde, 0x0, 0x12, 0xa9, 0x43, 0x6c, 0x75, 0x73, 0x74, 0x65, 0x72, 0x49, 0x44)
-	o = msgp.AppendUint64(o, z.ClusterID)
-	// string "Version"
-	o = append(o, 0xa7, 0x56, 0x65, 0x72, 0x73, 0x69, 0x6f, 0x6e)
-	o = msgp.AppendUint64(o, z.Version)
-	// string "SliceNanos"
-	o = append(o, 0xaa, 0x53, 0x6c, 0x69, 0x63, 0x65, 0x4e, 0x61, 0x6e, 0x6f, 0x73)
-	o = msgp.AppendInt64(o, z.SliceNanos)
-	// string "Nodes"
-	o = append(o, 0xa5, 0x4e, 0x6f, 0x64, 0x65, 0x73)
-	o = msgp.AppendArrayHeader(o, uint32(len(z.Nodes)))
-	for za0001 := range z.Nodes {
-		o, err = z.Nodes[za0001].MarshalMsg(o)
+	// check for omitted fields
+	zb0001Len := uint32(20)
+	var zb0001Mask uint32 /* 20 bits */
+	_ = zb0001Mask
+	if z.OwnBackups == nil {
+		zb0001Len--
+		zb0001Mask |= 0x40000
+	}
+	if z.BackupLine == 0 {
+		zb0001Len--
+		zb0001Mask |= 0x80000
+	}
+	// variable map header, size zb0001Len
+	o = msgp.AppendMapHeader(o, zb0001Len)
+
+	// skip if no fields are to be emitted
+	if zb0001Len != 0 {
+		// string "ClusterID"
+		o = append(o, 0xa9, 0x43, 0x6c, 0x75, 0x73, 0x74, 0x65, 0x72, 0x49, 0x44)
+		o = msgp.AppendUint64(o, z.ClusterID)
+		// string "Version"
+		o = append(o, 0xa7, 0x56, 0x65, 0x72, 0x73, 0x69, 0x6f, 0x6e)
+		o = msgp.AppendUint64(o, z.Version)
+		// string "SliceNanos"
+		o = append(o, 0xaa, 0x53, 0x6c, 0x69, 0x63, 0x65, 0x4e, 0x61, 0x6e, 0x6f, 0x73)
+		o = msgp.AppendInt64(o, z.SliceNanos)
+		// string "Nodes"
+		o = append(o, 0xa5, 0x4e, 0x6f, 0x64, 0x65, 0x73)
+		o = msgp.AppendArrayHeader(o, uint32(len(z.Nodes)))
+		for za0001 := range z.Nodes {
+			o, err = z.Nodes[za0001].MarshalMsg(o)
+			if err != nil {
+				err = msgp.WrapError(err, "Nodes", za0001)
+				return
+			}
+		}
+		// string "Control"
+		o = append(o, 0xa7, 0x43, 0x6f, 0x6e, 0x74, 0x72, 0x6f, 0x6c)
+		o, err = z.Control.MarshalMsg(o)
 		if err != nil {
-			err = msgp.WrapError(err, "Nodes", za0001)
+			err = msgp.WrapError(err, "Control")
 			return
 		}
-	}
-	// string "Control"
-	o = append(o, 0xa7, 0x43, 0x6f, 0x6e, 0x74, 0x72, 0x6f, 0x6c)
-	o, err = z.Control.MarshalMsg(o)
-	if err != nil {
-		err = msgp.WrapError(err, "Control")
-		return
-	}
-	// string "Groups"
-	o = append(o, 0xa6, 0x47, 0x72, 0x6f, 0x75, 0x70, 0x73)
-	o = msgp.AppendArrayHeader(o, uint32(len(z.Groups)))
-	for za0002 := range z.Groups {
-		o, err = z.Groups[za0002].MarshalMsg(o)
-		if err != nil {
-			err = msgp.WrapError(err, "Groups", za0002)
-			return
+		// string "Groups"
+		o = append(o, 0xa6, 0x47, 0x72, 0x6f, 0x75, 0x70, 0x73)
+		o = msgp.AppendArrayHeader(o, uint32(len(z.Groups)))
+		for za0002 := range z.Groups {
+			o, err = z.Groups[za0002].MarshalMsg(o)
+			if err != nil {
+				err = msgp.WrapError(err, "Groups", za0002)
+				return
+			}
+		}
+		// string "Retention"
+		o = append(o, 0xa9, 0x52, 0x65, 0x74, 0x65, 0x6e, 0x74, 0x69, 0x6f, 0x6e)
+		o = msgp.AppendArrayHeader(o, uint32(len(z.Retention)))
+		for za0003 := range z.Retention {
+			// map header, size 2
+			// string "Selector"
+			o = append(o, 0x82, 0xa8, 0x53, 0x65, 0x6c, 0x65, 0x63, 0x74, 0x6f, 0x72)
+			o = msgp.AppendString(o, z.Retention[za0003].Selector)
+			// string "KeepNanos"
+			o = append(o, 0xa9, 0x4b, 0x65, 0x65, 0x70, 0x4e, 0x61, 0x6e, 0x6f, 0x73)
+			o = msgp.AppendInt64(o, z.Retention[za0003].KeepNanos)
+		}
+		// string "Exceptions"
+		o = append(o, 0xaa, 0x45, 0x78, 0x63, 0x65, 0x70, 0x74, 0x69, 0x6f, 0x6e, 0x73)
+		o = msgp.AppendArrayHeader(o, uint32(len(z.Exceptions)))
+		for za0004 := range z.Exceptions {
+			o, err = z.Exceptions[za0004].MarshalMsg(o)
+			if err != nil {
+				err = msgp.WrapError(err, "Exceptions", za0004)
+				return
+			}
+		}
+		// string "ClusterVersion"
+		o = append(o, 0xae, 0x43, 0x6c, 0x75, 0x73, 0x74, 0x65, 0x72, 0x56, 0x65, 0x72, 0x73, 0x69, 0x6f, 0x6e)
+		o = msgp.AppendUint16(o, uint16(z.ClusterVersion))
+		// string "HoldVersion"
+		o = append(o, 0xab, 0x48, 0x6f, 0x6c, 0x64, 0x56, 0x65, 0x72, 0x73, 0x69, 0x6f, 0x6e)
+		o = msgp.AppendBool(o, z.HoldVersion)
+		// string "Suspended"
+		o = append(o, 0xa9, 0x53, 0x75, 0x73, 0x70, 0x65, 0x6e, 0x64, 0x65, 0x64)
+		o = msgp.AppendArrayHeader(o, uint32(len(z.Suspended)))
+		for za0005 := range z.Suspended {
+			// map header, size 2
+			// string "Selector"
+			o = append(o, 0x82, 0xa8, 0x53, 0x65, 0x6c, 0x65, 0x63, 0x74, 0x6f, 0x72)
+			o = msgp.AppendString(o, z.Suspended[za0005].Selector)
+			// string "KeepNanos"
+			o = append(o, 0xa9, 0x4b, 0x65, 0x65, 0x70, 0x4e, 0x61, 0x6e, 0x6f, 0x73)
+			o = msgp.AppendInt64(o, z.Suspended[za0005].KeepNanos)
+		}
+		// string "Restore"
+		o = append(o, 0xa7, 0x52, 0x65, 0x73, 0x74, 0x6f, 0x72, 0x65)
+		// map header, size 3
+		// string "Backup"
+		o = append(o, 0x83, 0xa6, 0x42, 0x61, 0x63, 0x6b, 0x75, 0x70)
+		o = msgp.AppendString(o, z.Restore.Backup)
+		// string "Run"
+		o = append(o, 0xa3, 0x52, 0x75, 0x6e)
+		o = msgp.AppendUint64(o, z.Restore.Run)
+		// string "Unfinished"
+		o = append(o, 0xaa, 0x55, 0x6e, 0x66, 0x69, 0x6e, 0x69, 0x73, 0x68, 0x65, 0x64)
+		o = msgp.AppendBool(o, z.Restore.Unfinished)
+		// string "LastBackup"
+		o = append(o, 0xaa, 0x4c, 0x61, 0x73, 0x74, 0x42, 0x61, 0x63, 0x6b, 0x75, 0x70)
+		o = msgp.AppendInt64(o, z.LastBackup)
+		// string "SharedBefore"
+		o = append(o, 0xac, 0x53, 0x68, 0x61, 0x72, 0x65, 0x64, 0x42, 0x65, 0x66, 0x6f, 0x72, 0x65)
+		o = msgp.AppendArrayHeader(o, uint32(len(z.SharedBefore)))
+		for za0006 := range z.SharedBefore {
+			o = msgp.AppendInt64(o, z.SharedBefore[za0006])
+		}
+		// string "FirstGroups"
+		o = append(o, 0xab, 0x46, 0x69, 0x72, 0x73, 0x74, 0x47, 0x72, 0x6f, 0x75, 0x70, 0x73)
+		o = msgp.AppendInt(o, z.FirstGroups)
+		// string "FixedGroups"
+		o = append(o, 0xab, 0x46, 0x69, 0x78, 0x65, 0x64, 0x47, 0x72, 0x6f, 0x75, 0x70, 0x73)
+		o = msgp.AppendBool(o, z.FixedGroups)
+		// string "Splitting"
+		o = append(o, 0xa9, 0x53, 0x70, 0x6c, 0x69, 0x74, 0x74, 0x69, 0x6e, 0x67)
+		o = msgp.AppendBool(o, z.Splitting)
+		// string "FormerRetention"
+		o = append(o, 0xaf, 0x46, 0x6f, 0x72, 0x6d, 0x65, 0x72, 0x52, 0x65, 0x74, 0x65, 0x6e, 0x74, 0x69, 0x6f, 0x6e)
+		o = msgp.AppendUint16(o, uint16(z.FormerRetention))
+		if (zb0001Mask & 0x40000) == 0 { // if not omitted
+			// string "OwnBackups"
+			o = append(o, 0xaa, 0x4f, 0x77, 0x6e, 0x42, 0x61, 0x63, 0x6b, 0x75, 0x70, 0x73)
+			o = msgp.AppendArrayHeader(o, uint32(len(z.OwnBackups)))
+			for za0007 := range z.OwnBackups {
+				o = msgp.AppendString(o, z.OwnBackups[za0007])
+			}
+		}
+		if (zb0001Mask & 0x80000) == 0 { // if not omitted
+			// string "BackupLine"
+			o = append(o, 0xaa, 0x42, 0x61, 0x63, 0x6b, 0x75, 0x70, 0x4c, 0x69, 0x6e, 0x65)
+			o = msgp.AppendUint32(o, z.BackupLine)
 		}
 	}
-	// string "Retention"
-	o = append(o, 0xa9, 0x52, 0x65, 0x74, 0x65, 0x6e, 0x74, 0x69, 0x6f, 0x6e)
-	o = msgp.AppendArrayHeader(o, uint32(len(z.Retention)))
-	for za0003 := range z.Retention {
-		// map header, size 2
-		// string "Selector"
-		o = append(o, 0x82, 0xa8, 0x53, 0x65, 0x6c, 0x65, 0x63, 0x74, 0x6f, 0x72)
-		o = msgp.AppendString(o, z.Retention[za0003].Selector)
-		// string "KeepNanos"
-		o = append(o, 0xa9, 0x4b, 0x65, 0x65, 0x70, 0x4e, 0x61, 0x6e, 0x6f, 0x73)
-		o = msgp.AppendInt64(o, z.Retention[za0003].KeepNanos)
-	}
-	// string "Exceptions"
-	o = append(o, 0xaa, 0x45, 0x78, 0x63, 0x65, 0x70, 0x74, 0x69, 0x6f, 0x6e, 0x73)
-	o = msgp.AppendArrayHeader(o, uint32(len(z.Exceptions)))
-	for za0004 := range z.Exceptions {
-		o, err = z.Exceptions[za0004].MarshalMsg(o)
-		if err != nil {
-			err = msgp.WrapError(err, "Exceptions", za0004)
-			return
-		}
-	}
-	// string "ClusterVersion"
-	o = append(o, 0xae, 0x43, 0x6c, 0x75, 0x73, 0x74, 0x65, 0x72, 0x56, 0x65, 0x72, 0x73, 0x69, 0x6f, 0x6e)
-	o = msgp.AppendUint16(o, uint16(z.ClusterVersion))
-	// string "HoldVersion"
-	o = append(o, 0xab, 0x48, 0x6f, 0x6c, 0x64, 0x56, 0x65, 0x72, 0x73, 0x69, 0x6f, 0x6e)
-	o = msgp.AppendBool(o, z.HoldVersion)
-	// string "Suspended"
-	o = append(o, 0xa9, 0x53, 0x75, 0x73, 0x70, 0x65, 0x6e, 0x64, 0x65, 0x64)
-	o = msgp.AppendArrayHeader(o, uint32(len(z.Suspended)))
-	for za0005 := range z.Suspended {
-		// map header, size 2
-		// string "Selector"
-		o = append(o, 0x82, 0xa8, 0x53, 0x65, 0x6c, 0x65, 0x63, 0x74, 0x6f, 0x72)
-		o = msgp.AppendString(o, z.Suspended[za0005].Selector)
-		// string "KeepNanos"
-		o = append(o, 0xa9, 0x4b, 0x65, 0x65, 0x70, 0x4e, 0x61, 0x6e, 0x6f, 0x73)
-		o = msgp.AppendInt64(o, z.Suspended[za0005].KeepNanos)
-	}
-	// string "Restore"
-	o = append(o, 0xa7, 0x52, 0x65, 0x73, 0x74, 0x6f, 0x72, 0x65)
-	// map header, size 3
-	// string "Backup"
-	o = append(o, 0x83, 0xa6, 0x42, 0x61, 0x63, 0x6b, 0x75, 0x70)
-	o = msgp.AppendString(o, z.Restore.Backup)
-	// string "Run"
-	o = append(o, 0xa3, 0x52, 0x75, 0x6e)
-	o = msgp.AppendUint64(o, z.Restore.Run)
-	// string "Unfinished"
-	o = append(o, 0xaa, 0x55, 0x6e, 0x66, 0x69, 0x6e, 0x69, 0x73, 0x68, 0x65, 0x64)
-	o = msgp.AppendBool(o, z.Restore.Unfinished)
-	// string "LastBackup"
-	o = append(o, 0xaa, 0x4c, 0x61, 0x73, 0x74, 0x42, 0x61, 0x63, 0x6b, 0x75, 0x70)
-	o = msgp.AppendInt64(o, z.LastBackup)
-	// string "SharedBefore"
-	o = append(o, 0xac, 0x53, 0x68, 0x61, 0x72, 0x65, 0x64, 0x42, 0x65, 0x66, 0x6f, 0x72, 0x65)
-	o = msgp.AppendArrayHeader(o, uint32(len(z.SharedBefore)))
-	for za0006 := range z.SharedBefore {
-		o = msgp.AppendInt64(o, z.SharedBefore[za0006])
-	}
-	// string "FirstGroups"
-	o = append(o, 0xab, 0x46, 0x69, 0x72, 0x73, 0x74, 0x47, 0x72, 0x6f, 0x75, 0x70, 0x73)
-	o = msgp.AppendInt(o, z.FirstGroups)
-	// string "FixedGroups"
-	o = append(o, 0xab, 0x46, 0x69, 0x78, 0x65, 0x64, 0x47, 0x72, 0x6f, 0x75, 0x70, 0x73)
-	o = msgp.AppendBool(o, z.FixedGroups)
-	// string "Splitting"
-	o = append(o, 0xa9, 0x53, 0x70, 0x6c, 0x69, 0x74, 0x74, 0x69, 0x6e, 0x67)
-	o = msgp.AppendBool(o, z.Splitting)
-	// string "FormerRetention"
-	o = append(o, 0xaf, 0x46, 0x6f, 0x72, 0x6d, 0x65, 0x72, 0x52, 0x65, 0x74, 0x65, 0x6e, 0x74, 0x69, 0x6f, 0x6e)
-	o = msgp.AppendUint16(o, uint16(z.FormerRetention))
 	return
 }
 
@@ -1647,6 +1677,31 @@ func (z *Topology) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				}
 				z.FormerRetention = Version(zb0012)
 			}
+		case "OwnBackups":
+			var zb0013 uint32
+			zb0013, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "OwnBackups")
+				return
+			}
+			if cap(z.OwnBackups) >= int(zb0013) {
+				z.OwnBackups = (z.OwnBackups)[:zb0013]
+			} else {
+				z.OwnBackups = make([]string, zb0013)
+			}
+			for za0007 := range z.OwnBackups {
+				z.OwnBackups[za0007], bts, err = msgp.ReadStringBytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "OwnBackups", za0007)
+					return
+				}
+			}
+		case "BackupLine":
+			z.BackupLine, bts, err = msgp.ReadUint32Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "BackupLine")
+				return
+			}
 		default:
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -1681,7 +1736,11 @@ func (z *Topology) Msgsize() (s int) {
 	for za0005 := range z.Suspended {
 		s += 1 + 9 + msgp.StringPrefixSize + len(z.Suspended[za0005].Selector) + 10 + msgp.Int64Size
 	}
-	s += 8 + 1 + 7 + msgp.StringPrefixSize + len(z.Restore.Backup) + 4 + msgp.Uint64Size + 11 + msgp.BoolSize + 11 + msgp.Int64Size + 13 + msgp.ArrayHeaderSize + (len(z.SharedBefore) * (msgp.Int64Size)) + 12 + msgp.IntSize + 12 + msgp.BoolSize + 10 + msgp.BoolSize + 16 + msgp.Uint16Size
+	s += 8 + 1 + 7 + msgp.StringPrefixSize + len(z.Restore.Backup) + 4 + msgp.Uint64Size + 11 + msgp.BoolSize + 11 + msgp.Int64Size + 13 + msgp.ArrayHeaderSize + (len(z.SharedBefore) * (msgp.Int64Size)) + 12 + msgp.IntSize + 12 + msgp.BoolSize + 10 + msgp.BoolSize + 16 + msgp.Uint16Size + 11 + msgp.ArrayHeaderSize
+	for za0007 := range z.OwnBackups {
+		s += msgp.StringPrefixSize + len(z.OwnBackups[za0007])
+	}
+	s += 11 + msgp.Uint32Size
 	return
 }
 

@@ -82,6 +82,10 @@ type Topology struct {
 	// FormerRetention is the version that the rules in force were upgraded from, until an operator confirms their new meaning.
 	FormerRetention Version
 
+	// A copy of a cluster's directories has its ID. These tell the backups of the two apart.
+	OwnBackups []string `msg:",omitempty"` // the latest, sorted; replace the list rather than change it
+	BackupLine uint32   `msg:",omitempty"` // drawn when a store had a backup of the former line that was not its own
+
 	foreign []byte // the encoding that it came from, if another release wrote that; see Encode
 }
 

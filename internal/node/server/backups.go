@@ -6,6 +6,7 @@ import (
 	"io"
 	"net/http"
 	"os"
+	"strconv"
 	"sync/atomic"
 	"time"
 
@@ -23,6 +24,11 @@ func (s *server) serveBackups(n *node.Node) http.HandlerFunc {
 			fail(w, cluster.Errorf(cluster.BadRequest, "body: %v", err))
 			return
 		}
+		own := strconv.FormatUint(n.Control.Topology().ClusterID, 16)
+		if meant := r.URL.Query().Get("cluster_id"); meant != "" && meant != own {
+			fail(w, cluster.Errorf(cluster.Unavailable, "this node is of cluster %s, and not of %.20q", own, meant))
+			return
+		}
 		var progress atomic.Pointer[backups.Progress]
 		progress.Store(&backups.Progress{Phase: "starting", Backup: req.Backup, Attempt: req.Attempt})
 		ended := make(chan admin.BackupNews, 1)
@@ -36,7 +42,7 @@ func (s *server) serveBackups(n *node.Node) http.HandlerFunc {
 			ended <- last
 		}()
 		w.Header().Set("Content-Type", "application/x-ndjson")
-		news := admin.BackupNews{Nodes: httpAddresses(n.Control.Topology())}
+		news := admin.BackupNews{Nodes: httpAddresses(n.Control.Topology()), Cluster: own}
 		for {
 			news.Progress = *progress.Load()
 			_ = json.NewEncoder(w).Encode(news) // a client that has left ends the action

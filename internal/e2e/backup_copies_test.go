@@ -1,0 +1,92 @@
+package e2e
+
+import (
+	"bytes"
+	"context"
+	"encoding/json"
+	"errors"
+	"net/http"
+	"net/http/httptest"
+	"os"
+	"strings"
+	"testing"
+
+	"github.com/shardline/shardline/internal/api/admin"
+	"github.com/shardline/shardline/internal/base/knownbug"
+	"github.com/shardline/shardline/internal/model/backups"
+	"github.com/shardline/shardline/internal/node/local"
+)
+
+// withCopy stops a lone node, and starts it and a copy of its directory.
+func withCopy(t *testing.T, before func(*site)) (original, clone *site) {
+	dir, copied := t.TempDir(), t.TempDir()
+	first := openSite(t, local.Options{Nodes: 1, Dir: dir})
+	before(first)
+	first.Stop()
+	first.check(os.CopyFS(copied, os.DirFS(dir)))
+	clone = openSite(t, local.Options{Nodes: 1, Dir: copied})
+	return openSite(t, local.Options{Nodes: 1, Dir: dir}), clone
+}
+
+func TestACopyOfAClusterKeepsItsBackupsApart(t *testing.T) {
+	to := "file://" + t.TempDir()
+	original, clone := withCopy(t, func(*site) {})
+	original.write("m power=1500 1772323200000000000")
+	clone.write("m power=-1 1772323200000000000")
+	want := original.export(original.client, nil)
+	own := backupID.FindString(original.shardline("backup", "--to", to))
+	clone.fails(own, "restore", "--from", to, "--match", "power")
+	clone.wantText(clone.shardline("backup", "--to", to), "A copy of this cluster")
+	second := backupID.FindString(clone.shardline("backup", "--to", to))
+
+	clone.shardline("backup", "prune", "--to", to, "--keep", "1", "--yes")
+	if kept := backupID.FindAllString(clone.shardline("backup", "list", "--to", to), -1); len(kept) != 2 {
+		t.Errorf("the store has %q, want %s and %s", kept, own, second)
+	}
+	clone.wantText(clone.shardline("backup", "verify", "--to", to), second)
+	original.shardline("admin", "delete", "power", "--yes")
+	original.wantText(original.shardline("restore", "--from", to, "--match", "power"), own)
+	original.wantPoints(original.export(original.client, nil), want)
+}
+
+// Nothing tells the copy from a cluster that has moved, until the original has made another backup.
+func TestACopysPruneSparesTheBackupsFromBeforeIt(t *testing.T) {
+	to, shared := "file://"+t.TempDir(), ""
+	original, clone := withCopy(t, func(s *site) { shared = backupID.FindString(s.shardline("backup", "--to", to)) })
+	other := backupID.FindString(clone.shardline("backup", "--to", to))
+	original.fails(other, "restore", "--from", to, "--match", "power")
+	clone.shardline("backup", "prune", "--to", to, "--keep", "1", "--yes")
+	var broken error
+	if !strings.Contains(original.shardline("backup", "list", "--to", to), shared) {
+		broken = errors.New("the original has no backup left")
+	}
+	knownbug.Expect(t, "copy_shares_backups", broken)
+}
+
+// A member's address leads to another cluster, as a loopback address does from the operator's machine.
+func TestABackupFailsOverToNoOtherCluster(t *testing.T) {
+	meant, stranger, store := newSite(t, 1), newSite(t, 1), backups.Location{URL: "file://" + t.TempDir()}
+	ctx, cancel := context.WithCancel(t.Context())
+	defer cancel()
+	list := must(json.Marshal(backups.Request{Action: backups.List, Store: store}))
+	resp := must(http.Post(meant.URLs()[0]+admin.BackupPath, "application/json", bytes.NewReader(list)))
+	defer resp.Body.Close()
+	var first admin.BackupNews
+	meant.check(json.NewDecoder(resp.Body).Decode(&first))
+	first.Nodes, first.Result = []string{stranger.Nodes()[0].HTTP}, nil
+
+	calls := make(chan struct{}, 1)
+	dying := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) {
+		select {
+		case calls <- struct{}{}:
+			_ = json.NewEncoder(w).Encode(first)
+		default: // the stranger has been asked
+			cancel()
+		}
+	}))
+	defer dying.Close()
+	result, err := (&admin.Client{URL: dying.URL}).Backups(ctx, backups.Request{Action: backups.Create, Store: store}, nil, func(backups.Progress) {})
+	if err == nil {
+		t.Errorf("another cluster was backed up: %+v", result.Backups)
+	}
+}

@@ -1,0 +1,24 @@
+# A copy of a cluster passed for the original in a backup store
+
+State: partly fixed
+Covers: copy_shares_backups
+
+**Found by** the model that tested the operator's tools in the third session.
+
+**How it showed.** A stopped cluster's directories were copied, and both ran and backed up to one store. The copy's prune dropped the original's only backup. `restore --match` on the original took the copy's backup, and stored points that were only written to the copy.
+
+**Cause.** Backups were told apart by the cluster's ID, which a copy has too.
+
+**Fix.** A cluster enters each backup in its topology before it is published, and keeps the last 64. One that finds a backup under its name that it did not make starts a line of its own, which prunes count apart. While such a backup is the newest, `restore` and `verify` want one named. This needs cluster version 4.
+
+**Tests.** `TestACopyOfAClusterKeepsItsBackupsApart` fails under the mutants `backup-line` and `backup-of-a-copy`. `TestAClusterLeavesItsLineOnlyForACopysBackup` holds that a cluster by itself keeps its line.
+
+**Cost.** A backup reads the store's catalogues, and has one more entry in the control group. A cluster that is put back to older disks also starts a new line, and the newest backups of its old one stay until they are dropped by name.
+
+**What went wrong.** A new line at each change of addresses would miss a copy that has the same ones in another network.
+
+## Still open
+
+The backups from before the copy stay in the line of whichever backs up first, and its prunes drop them. So do both first backups, if neither saw the other's.
+No rule can spare them. Until the original has stored something, the copy has the same files and sees the same store as a cluster that was moved, whose prunes must work.
+`TestACopysPruneSparesTheBackupsFromBeforeIt` is expected to fail.
