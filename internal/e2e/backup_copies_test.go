@@ -69,7 +69,8 @@ func TestABackupFailsOverToNoOtherCluster(t *testing.T) {
 	ctx, cancel := context.WithCancel(t.Context())
 	defer cancel()
 	list := must(json.Marshal(backups.Request{Action: backups.List, Store: store}))
-	resp := must(http.Post(meant.URLs()[0]+admin.BackupPath, "application/json", bytes.NewReader(list)))
+	resp, err := http.Post(meant.URLs()[0]+admin.BackupPath, "application/json", bytes.NewReader(list))
+	meant.check(err)
 	defer resp.Body.Close()
 	var first admin.BackupNews
 	meant.check(json.NewDecoder(resp.Body).Decode(&first))

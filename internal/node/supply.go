@@ -20,8 +20,9 @@ func (n *Node) watchSupply(ctx context.Context) {
 	var (
 		supplied []cluster.GroupID
 		since    uint64
+		pause    time.Duration
 	)
-	for pause := supplyEvery; ctx.Err() == nil; _ = sched.Sleep(ctx, rt, sched.Beat(rt, pause)) {
+	for ; ctx.Err() == nil; _ = sched.Sleep(ctx, rt, sched.Beat(rt, pause)) {
 		s.mu.Lock()
 		returns, done, away := s.returns, s.suppliedAfter > s.returns, s.away
 		s.mu.Unlock()
