@@ -157,7 +157,7 @@ func (r *rig) addDeadMembers(through *sim.Machine) {
 	}))
 }
 
-// Only the control leader calls a dead member, and it has several to call.
+// The control leader has several dead members to call. In the later rounds no other node reaches the first.
 func TestFirstNodeGetsBackItsLoneDiskAmongDeadNodes(t *testing.T) {
 	sim.Seeds(t, 3, func(seed uint64) sim.Result {
 		return simulate(seed, []int{1}, func(r *rig) {
@@ -165,9 +165,15 @@ func TestFirstNodeGetsBackItsLoneDiskAmongDeadNodes(t *testing.T) {
 			r.join()
 			r.Await(recoveryLimit, r.settled)
 			r.addDeadMembers(first)
-			for range 3 {
+			for round := range 6 {
 				first.Kill()
+				r.Network.Heal()
 				r.Sleep(time.Minute)
+				for _, m := range r.Machines[1:] {
+					if round >= 3 && !r.nodes[m.Process].Host.Status(cluster.ControlGroup).Leading {
+						r.Network.Cut(m.ID, first.ID)
+					}
+				}
 				putBack(first, old.Copy())
 				for range 50 {
 					r.Sleep(100 * time.Millisecond)
