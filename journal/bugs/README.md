@@ -210,5 +210,6 @@ K1 to K39 number the faults that the project's own records showed in release 0.4
 | [version_column_settles_decimal_commas](version_column_settles_decimal_commas.md): A version number made `49,987` into 49987 | fixed |  |
 | [wide_history_stalls_import](wide_history_stalls_import.md): Wide history gets 503 for minutes, and `import` gives up | fixed |  |
 | [work_outside_admission](work_outside_admission.md): Some routes had no turn, no deadline or no guard against a panic | fixed |  |
+| [write_visible_in_pieces](write_visible_in_pieces.md): A write that got 503 for want of room was seen in pieces | fixed |  |
 | [zone_in_heading_ignored](zone_in_heading_ignored.md): Import read words about the zone as UTC | fixed | zone_in_title_with_clock_ignored, offset_from_utc_read_as_utc, summer_time_remark_ignored, later_zone_ignored, time_format_zone_name, timezone_flag_shifts_utc_column, utc_time_shifted_by_offset_column |
 | [zones_differ_by_machine](zones_differ_by_machine.md): Nodes took time zones from their machines | fixed |  |

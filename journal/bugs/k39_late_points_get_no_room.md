@@ -27,9 +27,9 @@ The rule above left a margin of a sixteenth, within which points that fit still 
 |---|---|
 | The margin itself | The leader notes how many bytes a point lacked. It answers 503 if merging the small windows may free as many |
 | A file under a quarter of its neighbour's size was never merged | In a shortage, a window with under half a file's points becomes one file, quiet or not |
-| Merges that ended between the refusal and its answer left nothing to wait for | The answer goes by the index as it was at the refusal. A part that the gateway sent twice gets 503, as that is not known |
+| Merges that ended between the refusal and its answer left nothing to wait for | The answer goes by the index as it was at the refusal. |
 | A new file was priced 10 bytes too high | Its price is exact |
-| New series were refused for the worst-case price of history that was not yet sealed | 503 and a seal, if that price is over a sixteenth of the index |
+| New series were refused for the worst-case price of history that was not yet sealed | [History is priced by what it will take](write_visible_in_pieces.md) |
 
 Those merges leave nothing to gain, so repeats end. A write waits up to a second for them. Without that wait, a device with a wild clock got a 503 for its neighbours, and `TestOneDeviceLeavesRoomForTheOthers` failed.
 
@@ -38,7 +38,7 @@ In the simulation, shuffled backfills of 60,000 and 66,000 points that fill 0.84
 
 ## Still open
 
-Points that do not fit even when merged get 400. `TestLatePointsAreTakenAtAnyAge` shows it, with 30,000 points that each need a window of their own. Windows of over half a file's points, and the current one, keep the margin. A request may also be refused for up to 4 KiB that its shared runs will not take, and one with many new series is priced by its dearest.
+Points that do not fit even when merged get 400. `TestLatePointsAreTakenAtAnyAge` shows it, with 30,000 points that each need a window of their own. Windows of over half a file's points, and the current one, keep the margin. A request with many new series is priced by its dearest. Where requests race for the last room for series, the loser gets 400 even if merges would make more. And one request's runs past about 780,000 in a group, at 256 MiB, are priced at their worst.
 
 Three promises meet here: a late point is taken at any age, `--memory` bounds a node, and one device cannot fill the index. Each window takes a kilobyte, and a device may write to more windows than any memory holds. So with this index one of the three must give way:
 

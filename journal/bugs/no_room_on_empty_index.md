@@ -9,11 +9,10 @@ Covers: no_room_on_empty_index
 
 **Cause.** Each new window of a series is priced at its worst, 32 bytes, where these took about 2. The prices of one request passed the device's share, and that refusal was final.
 
-**Fix.** A write that stored points in some new windows, and was refused others, gets 503. Its repeat is judged by the sealed files' real sizes. A write that opens no window still gets 400, as does one whose price is for new files but for a sixteenth or 4 KiB, since that price is right. Our first version lacked that exception, and `TestFloodsAreRefusedWhileKnownSeriesGoOn` failed. Each 503 leaves fewer points to store, so repeats end.
-Points that are too old, or whose series has no room, are not progress: counting them would give 503 for ever.
+**Fix.** New windows are priced by what they will take: see [write_visible_in_pieces](write_visible_in_pieces.md). The first fix stored what fitted by the worst price and answered 503, which caused that bug.
 
 Our test of that found another fault. Expired points were priced too, so they used up the share of those that followed. If all had expired, the request's own empty series passed for room that was coming, and it still got 503 after a minute of repeats. Expired points have no price.
 
-**Tests.** `TestOneWideRequestOfHistoryLosesNothingIfItFits` fails under the mutant `room-after-seal`, `TestRepeatsOfHistoryThatFindsNoRoomEnd` under `room-endless-503`, and `TestExpiredHistoryTakesNoRoomFromTheRest` under `room-for-expired`.
+**Tests.** `TestOneWideRequestOfHistoryLosesNothingIfItFits` fails under the mutant `room-worst-price`, and `TestExpiredHistoryTakesNoRoomFromTheRest` under `room-for-expired`.
 
-**Cost.** History that does not fit gets some 503s before its 400.
+**Cost.** See the other file.

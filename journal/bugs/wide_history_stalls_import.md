@@ -9,9 +9,10 @@ Covers: wide_history_stalls_import
 
 **Cause.** A request that passed its share was cut by series. So each repeat left a small file in each of 520 windows. Those files took the room of the next repeat, which then waited for 520 merges.
 
-**Fix.** Such a request is given whole windows, earliest first. A repeat then adds no file to the windows that are done, and waits only for one seal.
-We did not lower the price of a run, since that price also bounds the memory of the seal.
+**Fix.** New windows are priced by what they will take, so such a request is stored at once: see [write_visible_in_pieces](write_visible_in_pieces.md).
 
-**Tests.** `TestWideHistoryIsAnsweredWithinHalfAMinute`, which was expected to fail, and does under the mutant `room-whole-windows`.
+**What failed.** We first gave each repeat whole windows. The import then took 30 s, but the write was still seen in pieces.
 
-**Cost.** A part that is refused any window is gone through twice. A request still gets a 503 for each step, of about 80,000 pairs of a series and a window at 256 MiB.
+**Tests.** `TestWideHistoryIsAnsweredWithinHalfAMinute`, which was expected to fail, and does under the mutant `room-worst-price`.
+
+**Cost.** None but that of the other fix.

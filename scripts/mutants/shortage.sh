@@ -2,12 +2,13 @@
 # An index that is short of room.
 mutant room-after-merges storage/state/surplus.go 'surplus > limit/16' 'false' ./internal/storage/home -run LargeWindows
 mutant room-hastens-merges storage/home/shortage.go 'r.svc.upkeep.NoteShortage()' '' ./internal/storage/home -run LargeWindows
-mutant room-whole-windows storage/state/spread.go 'wanted.lastWithin(budget); ok {' 'wanted.lastWithin(budget); ok && false {' ./internal/storage/home -run WithinHalfAMinute
-mutant room-once-joined storage/home/shortage.go 'case room.mayFit(joined, receipt, limit):' 'case false:' ./internal/storage/home -run 'JustFits|UnevenFiles'
+mutant room-once-joined storage/home/shortage.go 'case room.mayFit(r.upkeep.Joined(), limit):' 'case false:' ./internal/storage/home -run 'JustFits|UnevenFiles'
 mutant room-joins-uneven storage/upkeep/plan.go 'p.join && p.joinable(files)' 'false' ./internal/storage/home -run JustFits
 mutant room-waits-for-joins storage/home/shortage.go 'const joinTime = time.Second' 'const joinTime = 0 * time.Second' ./internal/storage/home -run OneDeviceLeavesRoom
 mutant room-paces-late-points storage/home/shortage.go 'if room.Runs == 0 {' 'if true {' ./internal/storage/home -run KnownWindowsWait
-mutant room-claimed storage/home/shortage.go 'room.guessed > limit/16' 'false' ./internal/storage/home -run UnsealedHistory
+mutant room-worst-price storage/state/spread.go 'spread.Runs >= maxRuns' 'true' ./internal/storage/home -run 'OneWideRequest|InOnePiece|WithinHalfAMinute|UnsealedHistory'
+mutant room-rows-are-free storage/state/planned.go 'return cost + f.rows*f.rowBytes()' 'return 0 * cost' ./internal/storage/home -run WhatTheyReallyTake
+mutant room-series-foreseen storage/state/memory.go 'if count+own >= maxSeries {' 'if false {' ./internal/storage/home -run NotSeenInPieces
 mutant few-file-times storage/home/filetimes.go 'ft.fetches.Add(1) > maxFetches' 'ft.fetches.Add(1) < 0' ./internal/storage/home -run FewAtOnce
 mutant heir-awaits-lost-slice storage/repair/audit.go '!a.givenUp(ref)' 'true' ./internal/sim/promises -run SliceThatTheOverrideLost
 mutant restore-stops-at-lost-slice backup/rewrite.go 'err != nil && ctx.Err() == nil &&' 'false &&' ./internal/sim/promises -run PastASliceThatHasNoCopy

@@ -18,7 +18,6 @@ type delivery struct {
 	*Parcel
 	replica  *replica
 	lookups  *state.Lookups
-	room     roomFound
 	proposal *consensus.Proposal
 	receipt  *WriteReceipt // nil if it failed, and the gateway must send it alone to learn why
 }
@@ -87,8 +86,8 @@ func (s *Service) writeTogether(ctx context.Context, parts []*delivery) {
 	)
 	for i, d := range parts {
 		r := d.replica
-		if d.room = r.findRoom(d.Part, d.lookups); len(d.room.NoRoom) == 0 && !r.outrunsMerges(&d.room) && r.reserve(&d.room.Spread) {
-			ready, entries = append(ready, d), append(entries, d.lookups.Encode(r.entryFor(&d.Header, d.lookups, hits[i], &d.room), d.Part))
+		if room := r.findRoom(d.Part, d.lookups); !room.lacking() && !r.outrunsMerges(&room) && r.reserve(&room.Spread) {
+			ready, entries = append(ready, d), append(entries, d.lookups.Encode(r.entryFor(&d.Header, d.lookups, hits[i], &room), d.Part))
 		}
 	}
 	s.logTogether(ctx, ready, entries)
@@ -129,6 +128,6 @@ func (s *Service) await(ctx context.Context, d *delivery) {
 	_, applied, err := s.Host.Await(ctx, d.proposal)
 	d.replica.noteWrite()
 	if result, ok := applied.(*state.Result); ok && err == nil && !result.Stale {
-		d.receipt, _ = d.replica.receiptOf(&d.Header, result.Receipt, &d.room)
+		d.receipt, _ = d.replica.receiptOf(&d.Header, result.Receipt)
 	}
 }

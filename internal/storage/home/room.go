@@ -13,6 +13,8 @@ const (
 	// roomTimeout is how long a write waits for a seal to make room. Telegraf gives up after 5 s.
 	roomTimeout  = 3 * time.Second
 	minHeadBytes = 1 << 20
+	// leastPartRuns is how many runs of one part the smallest node has the memory to seal.
+	leastPartRuns = 768 << 10
 )
 
 // announceShare divides the node's memory among its replicas, and one more for the copy that a checkpoint makes.
@@ -106,7 +108,7 @@ func (r *replica) spreadOf(part []byte, lookups *state.Lookups) state.Spread {
 	}
 	slice := r.svc.currentLayout().SliceNanos
 	first, last := nearPresent(r.svc.Runtime.Wall().UnixNano(), slice)
-	return r.state.Spread(part, slice, first, last, r.indexLimit())
+	return r.state.Spread(part, slice, first, last, r.indexLimit(), max(leastPartRuns, int(r.svc.HeadBytes/state.SealRunBytes)))
 }
 
 func (r *replica) isNearPresent(part *state.Lookups) bool {

@@ -26,12 +26,10 @@ const scatteredWindows = 3
 // claims is the bytes of devices' new windows.
 type claims struct {
 	total    int64
-	guessed  int64 // the part of that which is a worst case
 	byDevice map[series.Device]int64
 }
 
-func (c *claims) add(byDevice map[series.Device]int64, guessed int64) {
-	c.guessed += guessed
+func (c *claims) add(byDevice map[series.Device]int64) {
 	for device, bytes := range byDevice {
 		if c.byDevice == nil {
 			c.byDevice = map[series.Device]int64{}
@@ -66,7 +64,7 @@ func (r *replica) reserve(spread *state.Spread) bool {
 		r.svc.upkeep.NoteLoad()
 	}
 	s.runs += spread.Runs
-	s.inHead.add(spread.Taken, spread.Guessed())
+	s.inHead.add(spread.Taken)
 	s.crowded = s.crowded || s.inHead.total > max(spread.Free, 0)/4
 	return true
 }
@@ -82,11 +80,11 @@ func (s *scatter) overclaims(spread *state.Spread) bool {
 	return spread.Lasting > 0 && s.inHead.total+s.inSeal.total+spread.Lasting > spread.Free
 }
 
-// claimed returns the bytes that new windows will take once they are sealed, and how many of those they may not.
-func (s *scatter) claimed() (total, guessed int64) {
+// claimed returns the bytes that new windows will take once they are sealed.
+func (s *scatter) claimed() int64 {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	return s.inHead.total + s.inSeal.total, s.inHead.guessed + s.inSeal.guessed
+	return s.inHead.total + s.inSeal.total
 }
 
 // bytes leaves out one run for each series, which every seal makes.
@@ -119,7 +117,7 @@ func (s *scatter) beginSeal(series int) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	s.sealing += s.bytes(series)
-	s.inSeal.add(s.inHead.byDevice, s.inHead.guessed)
+	s.inSeal.add(s.inHead.byDevice)
 	s.windows, s.runs, s.inHead = nil, 0, claims{}
 }
 

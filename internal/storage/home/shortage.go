@@ -12,21 +12,23 @@ import (
 // joinTime is how long a write waits for the merges that would give it room.
 const joinTime = time.Second
 
-// roomFound is how the leader judged a part. Merges and seals may end before the part is answered.
+// roomFound is how the leader judged a part.
 type roomFound struct {
 	state.Spread
-	applied  uint64
-	manifest int64 // its bytes
-	claimed  int64 // by the new windows that await a seal
-	guessed  int64 // the part of that which they may not take
+	manifest  int64 // its bytes then
+	maxSeries int
+	noSeries  bool // one of the part's series has no room
 }
 
 func (r *replica) findRoom(part []byte, lookups *state.Lookups) roomFound {
-	room := roomFound{applied: r.state.Stats().Applied, manifest: r.state.ManifestBytes()}
-	room.claimed, room.guessed = r.scatter.claimed()
+	room := roomFound{manifest: r.state.ManifestBytes()}
 	room.Spread = r.spreadOf(part, lookups)
+	room.maxSeries = r.state.MaxSeries(lookups, r.indexLimit()-r.scatter.claimed())
+	room.noSeries = r.state.RefusesSeries(lookups, part, room.maxSeries)
 	return room
 }
+
+func (room *roomFound) lacking() bool { return len(room.NoRoom) > 0 || room.noSeries }
 
 // outrunsMerges reports whether late points must wait for merges, which it hastens. Those in windows that their series
 // already have are never refused, but each seal of them leaves a file in each window.
@@ -70,40 +72,31 @@ func (r *replica) waitForMerges(ctx context.Context, room *roomFound) (joined bo
 	return false, err
 }
 
-// passingShortage returns an error if a repeat of a write may find the room that it did not. Senders drop the points
-// that are refused, and repeat a write that fails.
-func (r *replica) passingShortage(receipt *state.Receipt, room *roomFound) error {
-	overloaded := func(format string) error { return cluster.Errorf(cluster.Overloaded, format, r.group) }
-	const untilMerged = "the index of group %d is full until the files of late points have been merged"
-	limit := r.indexLimit()
-	switch joined := r.upkeep.Joined(); {
+// passingShortage returns an error if a repeat of a part may find the room that it lacks. Senders drop the points that
+// are refused, and repeat a write that fails. The part must not be logged then: it would be seen in pieces.
+func (r *replica) passingShortage(room *roomFound) error {
+	if !room.lacking() {
+		return nil
+	}
+	limit, until := r.indexLimit(), "the files of late points have been merged"
+	switch {
 	case r.roomIsComing():
-		return overloaded("the index of group %d is full until its expired series have left it")
+		until = "its expired series have left it"
 	case r.state.MergesMakeRoom(limit, int64(r.svc.Tuning.FilePoints)):
 		r.hastenMerges()
-		return overloaded(untilMerged)
-	case room.Advanced(receipt):
-		return overloaded("group %d has taken as many new windows as it can until they are sealed")
-	case room.mayFit(joined, receipt, limit):
+	case room.mayFit(r.upkeep.Joined(), limit):
 		r.upkeep.Join()
-		return overloaded(untilMerged)
-	case room.refusedSeries(receipt) && room.guessed > limit/16 && joined.Promised < limit-limit/16:
-		r.scatter.askForSeal()
-		return overloaded("the index of group %d is full until the new windows of late points have been sealed")
-	case receipt.Index <= room.applied: // the part was sent twice, and judged the first time
-		return overloaded("the index of group %d was full when this write first came")
+	default:
+		return nil
 	}
-	return nil
+	r.svc.metrics.fullIndexes.Inc()
+	return cluster.Errorf(cluster.Overloaded, "the index of group %d is full until %s", r.group, until)
 }
 
-func (room *roomFound) refusedSeries(receipt *state.Receipt) bool {
-	return len(receipt.NoRoom) > len(room.NoRoom)
-}
-
-// mayFit reports whether a refused point may have room in the joined index.
-func (room *roomFound) mayFit(joined state.Joined, receipt *state.Receipt, limit int64) bool {
+// mayFit reports whether a point that lacks room may have it in the joined index.
+func (room *roomFound) mayFit(joined state.Joined, limit int64) bool {
 	gain := room.manifest - joined.Manifest
-	return room.givenRoomBy(gain) || room.refusedSeries(receipt) && gain > 0 && joined.Promised < limit && joined.ByFiles
+	return room.givenRoomBy(gain) || room.noSeries && gain > 0 && joined.Promised < limit && joined.ByFiles
 }
 
 // givenRoomBy reports whether a smaller manifest may have room for a window that was refused. What a device's own files

@@ -2,6 +2,7 @@ package home_test
 
 import (
 	"context"
+	"fmt"
 	"testing"
 	"time"
 
@@ -50,7 +51,7 @@ func TestABackfillThatOnlyJustFitsLosesNothing(t *testing.T) {
 func TestNewSeriesGetTheRoomOfUnevenFiles(t *testing.T) {
 	onOneNode(t, func(r *rig) {
 		r.leaveUnevenFiles(300)
-		r.storeAtLast(r.newcomers(0, 2400)...)
+		r.storeAtLast(r.newcomers(0, 2100)...)
 	})
 }
 
@@ -103,6 +104,60 @@ func TestLargeWindowsMakeRoomByOrdinaryMerges(t *testing.T) {
 func TestNewSeriesGetTheRoomThatUnsealedHistoryWillNotTake(t *testing.T) {
 	onOneNode(t, func(r *rig) {
 		r.store(r.history(20, 500)...)
-		r.storeAtLast(r.newcomers(0, 2000)...)
+		r.storeAtLast(r.newcomers(0, 1800)...)
+	})
+}
+
+// storeWhole repeats a write, of which nothing may be seen until it succeeds.
+func (r *rig) storeWhole(lines ...line) (tries int) {
+	for before := r.pointsLeft(); ; r.process.Sleep(time.Second) {
+		tries++
+		noRoom, err := r.write(lines...)
+		if !cluster.Is(err, cluster.Overloaded) || tries > 300 {
+			r.require(noRoom == 0 && err == nil, "%d points found no room: %v", noRoom, err)
+			return tries
+		}
+		r.store(line{"live", 1, r.now()}) // its cut covers all that was logged
+		before++
+		r.require(r.pointsLeft() == before, "%d points of a write that failed are stored", r.pointsLeft()-before)
+	}
+}
+
+func TestAWriteThatMustWaitForRoomIsNotSeenInPieces(t *testing.T) {
+	for name, write := range map[string]func(r *rig) []line{
+		"new windows": func(r *rig) []line { return r.weeks("old", 300, 700) },
+		"new series":  func(r *rig) []line { return append(r.newcomers(0, 2100), line{"old", 2, r.now()}) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			onOneNode(t, func(r *rig) {
+				r.store(line{"live", 1, r.now()})
+				r.leaveUnevenFiles(300)
+				r.require(r.storeWhole(write(r)...) > 1, "the write did not have to wait")
+			})
+		})
+	}
+}
+
+func TestWideHistoryIsStoredInOnePiece(t *testing.T) {
+	onOneNode(t, func(r *rig) {
+		r.require(r.storeWhole(r.history(520, 240)...) == 1, "the write had to be repeated")
+	})
+}
+
+// Fields with times of their own need rows in the index, which those that share their times do not.
+func TestRunsAreRefusedByWhatTheyReallyTake(t *testing.T) {
+	onOneNode(t, func(r *rig) {
+		var lines []line
+		for i := range 400 {
+			lines = append(lines, r.history(300, 1)...)
+			for k := len(lines) - 300; k < len(lines); k++ {
+				lines[k].device, lines[k].t = fmt.Sprint(i), lines[k].t+r.world.Rand.Int64N(int64(time.Hour))
+			}
+		}
+		noRoom, err := r.write(lines...)
+		r.require(noRoom > 0 && err == nil, "%d points found no room: %v", noRoom, err)
+		r.must(r.Leaders.Seal(context.Background()))
+		fullness := r.metric("shardline_index_fullness")
+		r.require(fullness > 0.9 && fullness < 1.1, "the index is %.2f full", fullness)
 	})
 }

@@ -61,13 +61,12 @@ func (s *Service) writeAsLeader(ctx context.Context, header *WriteHeader, part [
 	way := passage{replica: r, header: header, awaited: header.awaited()}
 	defer way.end()
 	for try := 0; ; try++ {
-		var room roomFound
-		result, err := r.write(ctx, &way, part, &room, try < bulkTries)
+		result, err := r.write(ctx, &way, part, try < bulkTries)
 		if err != nil {
 			return nil, err
 		}
 		if !result.Stale {
-			return r.receiptOf(header, result.Receipt, &room)
+			return r.receiptOf(header, result.Receipt)
 		}
 		if err := r.checkFence(header.By); err != nil {
 			return nil, err
@@ -83,21 +82,18 @@ func (s *Service) writeAsLeader(ctx context.Context, header *WriteHeader, part [
 }
 
 // receiptOf returns the answer to a write that has been applied.
-func (r *replica) receiptOf(header *WriteHeader, receipt *state.Receipt, room *roomFound) (*WriteReceipt, error) {
+func (r *replica) receiptOf(header *WriteHeader, receipt *state.Receipt) (*WriteReceipt, error) {
 	if r.state.Stats().Unsure(receipt, header.Sent) {
 		return nil, cluster.Errorf(cluster.Overloaded, "group %d has had too many writes to remember what became of this one", r.group)
 	}
 	if len(receipt.NoRoom) > 0 {
 		r.svc.metrics.fullIndexes.Inc()
-		if err := r.passingShortage(receipt, room); err != nil {
-			return nil, err
-		}
 	}
 	return &WriteReceipt{Outcome: *receipt, Position: r.state.Position(receipt.Index)}, nil
 }
 
-// write checks a part against the sealed points, and logs it. It fills in room.
-func (r *replica) write(ctx context.Context, way *passage, part []byte, room *roomFound, mayBulk bool) (*state.Result, error) {
+// write checks a part against the sealed points, and logs it.
+func (r *replica) write(ctx context.Context, way *passage, part []byte, mayBulk bool) (*state.Result, error) {
 	header := way.header
 	lookups, err := r.state.Lookups(part, r.svc.times.files)
 	if err != nil {
@@ -110,9 +106,12 @@ func (r *replica) write(ctx context.Context, way *passage, part []byte, room *ro
 	if err != nil {
 		return nil, err
 	}
-	*room = r.findRoom(part, lookups)
+	room := new(r.findRoom(part, lookups))
 	if joined, err := r.waitForMerges(ctx, room); joined || err != nil {
 		return &state.Result{Stale: true}, err
+	}
+	if err := r.passingShortage(room); err != nil {
+		return nil, err
 	}
 	entry := r.entryFor(header, lookups, hits[0], room)
 	if mayBulk && header.Points >= r.svc.Tuning.BulkPoints && header.Points >= lookups.Columns*min(bulkColumnPoints, r.svc.Tuning.BulkPoints/4) {
@@ -137,7 +136,7 @@ func (r *replica) entryFor(header *WriteHeader, lookups *state.Lookups, hits []m
 	entry := lookups.Write(header.ID, hits)
 	entry.Sent, entry.Awaited, entry.Fair = header.Sent, header.awaited(), true
 	entry.By, entry.NoRoom = header.By, room.NoRoom
-	entry.MaxSeries = r.state.MaxSeries(lookups, r.indexLimit()-room.claimed)
+	entry.MaxSeries = room.maxSeries
 	return entry
 }
 

@@ -3,6 +3,7 @@ package state
 import (
 	"math"
 
+	"github.com/shardline/shardline/internal/format/batch"
 	"github.com/shardline/shardline/internal/model/series"
 )
 
@@ -72,7 +73,9 @@ func (s *State) promisedWith(manifestBytes int64) int64 {
 func (s *State) MaxSeries(part *Lookups, limit int64) int {
 	s.mu.RLock()
 	defer s.mu.RUnlock()
-	return max(1, len(s.index.series)+int(max(limit-s.promisedBytes(), 0)/part.maxSeriesCost))
+	// The index must fit beside the manifest, and beside what is set aside for runs, but not beside their sum.
+	more := min((limit-s.promisedWith(0))/part.maxSeriesCost, (limit-s.index.bytes-s.manifest.bytes)/(part.maxSeriesCost-runReserve))
+	return max(1, len(s.index.series)+int(max(more, 0)))
 }
 
 // maxID leaves room for the series that jobs under way may define.
@@ -108,4 +111,32 @@ func (s *State) Fits(names []series.Series, w *Write) bool {
 		count, own = count+1, own+1
 	}
 	return len(w.NoRoom) == 0
+}
+
+// RefusesSeries reports whether a part would have no room for one of its series, under a Write.MaxSeries and Fair.
+func (s *State) RefusesSeries(lookups *Lookups, part []byte, maxSeries int) bool {
+	if lookups.numbered.Data != nil { // all its series are known
+		return false
+	}
+	s.mu.RLock()
+	defer s.mu.RUnlock()
+	count, own, reader := len(s.index.series), 0, batch.Scan(part)
+	defer reader.Close()
+	var at cursor
+	for 2*(count+lookups.Columns) >= maxSeries && reader.Next() {
+		known := at.find(&s.index, &reader.Column) != nil
+		if reader.NewDevice {
+			if own = 0; at.device != nil {
+				own = len(at.device.series)
+			}
+		}
+		if known {
+			continue
+		}
+		if count+own >= maxSeries {
+			return true
+		}
+		count, own = count+1, own+1
+	}
+	return false
 }

@@ -1,9 +1,7 @@
 package state
 
 import (
-	"maps"
 	"math"
-	"slices"
 	"sort"
 
 	"github.com/shardline/shardline/internal/format/batch"
@@ -21,25 +19,6 @@ type Spread struct {
 	Free    int64                   // the bytes that the index had left for them
 	NoRoom  []uint32                // ordinals, ascending; the rest leaves these out
 	Short   int64                   // the fewest bytes that the index lacked for any of those
-	opened  []uint32                // the ordinal of the last point in each new run that shares a file
-}
-
-// Advanced reports whether a write was refused some new windows, and stored points in others. Runs that share a
-// file are priced at their worst, so a repeat may get further once they are sealed. It has less to store, so repeats end.
-func (s *Spread) Advanced(r *Receipt) bool {
-	return s.guessedTooHigh() && slices.ContainsFunc(s.opened, func(ordinal uint32) bool {
-		_, tooOld := slices.BinarySearch(r.TooOld, ordinal)
-		_, noRoom := slices.BinarySearch(r.NoRoom, ordinal)
-		return !tooOld && !noRoom
-	})
-}
-
-// Guessed returns the part of Lasting that is for runs which share a file.
-func (s *Spread) Guessed() int64 { return int64(len(s.opened)) * runBytes }
-
-// guessedTooHigh reports whether the price of the shared runs may be why some points found no room.
-func (s *Spread) guessedTooHigh() bool {
-	return len(s.NoRoom) > 0 && s.Guessed() > min(s.Lasting/16, 4*FileBytes)
 }
 
 // Spread describes the points of a part that lie outside [first, last], for an index of at most limit bytes.
@@ -47,52 +26,17 @@ func (s *Spread) guessedTooHigh() bool {
 // A series gets a new window only while its device holds less of the manifest than is still free. So a device
 // whose clock runs wild takes at most half of the room that the others have left, and they can go on.
 //
-// A part that may fit in several steps is given whole windows, earliest first. Given whole series, each step would
-// leave a file in every window, and those would take the room of the next.
-func (s *State) Spread(part []byte, sliceNanos, first, last, limit int64) Spread {
+// Up to maxRuns runs are priced by what they will take in the part's own files. The rest are priced at their worst,
+// which bounds the memory of the seal.
+func (s *State) Spread(part []byte, sliceNanos, first, last, limit int64, maxRuns int) Spread {
 	s.mu.RLock()
 	defer s.mu.RUnlock()
-	wanted := prices{}
-	spread := s.spread(part, sliceNanos, first, last, limit, math.MaxInt64, wanted)
-	if len(spread.NoRoom) == 0 {
-		return spread
-	}
-	budget := min(spread.Lasting, spread.Free/2)
-	if through, ok := wanted.lastWithin(budget); ok {
-		if step := s.spread(part, sliceNanos, first, last, limit, through, prices{}); step.guessedTooHigh() && 2*step.Lasting >= budget {
-			return step
-		}
-	}
-	return spread
-}
-
-// prices is what a part would pay for each window if it were given all of it.
-type prices map[int64]int64
-
-func (p prices) note(window, cost int64) {
-	if p[window] > 0 { // its file is counted
-		cost = runBytes
-	}
-	p[window] += cost
-}
-
-// lastWithin returns the last of the earliest windows that together want no more than a budget.
-func (p prices) lastWithin(budget int64) (last int64, ok bool) {
-	for _, window := range slices.Sorted(maps.Keys(p)) {
-		if budget -= p[window]; budget < 0 {
-			break
-		}
-		last, ok = window, true
-	}
-	return last, ok
-}
-
-// spread gives no new windows after through. It adds the price of each window to wanted.
-func (s *State) spread(part []byte, sliceNanos, first, last, limit, through int64, wanted prices) Spread {
 	var (
 		spread = Spread{Windows: map[int64]struct{}{}, Free: limit - s.index.bytes - s.manifest.bytes, Short: math.MaxInt64}
 		reader = batch.Scan(part)
 		at     cursor
+		files  = map[int64]plannedFile{}
+		place  columnPlace
 		far    []stretch // of the column at hand
 		held   holding   // by the device at hand
 	)
@@ -101,8 +45,8 @@ func (s *State) spread(part []byte, sliceNanos, first, last, limit, through int6
 		if reader.NewTimes {
 			far = appendFar(far[:0], reader.T, sliceNanos, first, last)
 		}
-		if reader.NewDevice {
-			held = holding{}
+		if place.column++; reader.NewDevice {
+			held, place.device = holding{}, place.column
 		}
 		if len(far) == 0 {
 			continue
@@ -113,24 +57,19 @@ func (s *State) spread(part []byte, sliceNanos, first, last, limit, through int6
 			if reader.T[in.to-1] < keepFrom { // they are too old, and take no room
 				continue
 			}
-			cost := s.windowCost(r, in.window, sliceNanos, &spread)
-			if cost > 0 {
-				wanted.note(in.window, cost)
-				lack := int64(math.MaxInt64)
-				if in.window <= through {
-					lack = held.take(cost, spread.Free-spread.Lasting, at.device, s.manifest.bytes)
-				}
-				if lack > 0 {
+			var cost int64
+			if r == nil || !r.hasWindow(in.window, sliceNanos) {
+				planned := files[in.window]
+				cost = s.addRun(&planned, &spread, in.window, reader.T[in.from:in.to], place, maxRuns)
+				if lack := held.take(cost, spread.Free-spread.Lasting, at.device, s.manifest.bytes); lack > 0 {
 					spread.refuse(&reader.Column, in, first, last, lack)
 					continue
 				}
+				files[in.window] = planned
 			}
 			spread.Windows[in.window] = struct{}{}
 			spread.Runs++
 			spread.take(reader.Device, cost)
-			if cost == runBytes { // the price of a new file is no guess
-				spread.opened = append(spread.opened, reader.Ordinal+uint32(in.to-1))
-			}
 		}
 	}
 	return spread
@@ -187,15 +126,16 @@ func appendFar(far []stretch, t []int64, sliceNanos, first, last int64) []stretc
 	return far
 }
 
-// windowCost is what a point in a window adds to the manifest for good. r is nil for a new series.
-func (s *State) windowCost(r *record, window, sliceNanos int64, spread *Spread) int64 {
-	if r != nil && r.hasWindow(window, sliceNanos) {
-		return 0
+// addRun adds a run to a window's planned file, and returns what that adds to the manifest for good.
+func (s *State) addRun(f *plannedFile, spread *Spread, window int64, t []int64, place columnPlace, maxRuns int) int64 {
+	cost := f.add(t, place)
+	if spread.Runs >= maxRuns {
+		cost = max(cost, runBytes)
 	}
-	if _, paid := spread.Windows[window]; paid || len(s.manifest.byWindow[window]) > 0 {
-		return runBytes
+	if _, paid := spread.Windows[window]; !paid && len(s.manifest.byWindow[window]) == 0 {
+		cost += FileBytes
 	}
-	return FileBytes + stretchBytes + listingBytes // the only run of a file needs no row
+	return cost
 }
 
 func (r *record) hasWindow(window, sliceNanos int64) bool {
@@ -224,6 +164,9 @@ type holding struct {
 // take adds cost if the device would then hold no more than is free, and else returns how much is lacking. d is nil
 // for a new device. No device holds more than all of the manifest, so while that is small there is no need to count.
 func (h *holding) take(cost, free int64, d *device, all int64) (lack int64) {
+	if cost == 0 {
+		return 0
+	}
 	room := free - 2*cost - h.taken
 	if room < all && d != nil && !h.counted {
 		h.listed, h.counted = d.manifestBytes(), true
