@@ -17,6 +17,7 @@ An earlier model saw the index at 7 to 10 times its limit in the simulation. On 
 The node then peaked at 195 MiB. One seal can still add a file to every window, so the index may reach about twice its limit.
 
 **Cost.** Such a backfill goes at the pace of the merges. On three busy cores that third request was not done after five minutes, nor before the fix when we stopped it after two.
+A milder one, of 12,000 points in 1,000 windows with a seal after each request, took 91 s in place of 37. One of its requests got 503 for 63 s, as seals wait for merged files to leave the index.
 
 ## Still open
 
