@@ -617,7 +617,8 @@ if (($# > 1)); then
   exit
 fi
 
-passes() { SHARDLINE_SEEDS=$1 go test -overlay "$work/overlay.json" -vet=off -failfast "${tests[@]}" >"$work/out" 2>&1; }
+# In GOFLAGS, the overlay also reaches a program that a test builds.
+passes() { SHARDLINE_SEEDS=$1 GOFLAGS="${GOFLAGS:-} -overlay=$work/overlay.json" go test -count=1 -vet=off -failfast "${tests[@]}" >"$work/out" 2>&1; }
 
 (($# == 0)) || names=("$1")
 survivors=0

@@ -28,6 +28,7 @@ type Network struct {
 	world *World
 	ends  map[cluster.NodeID]*Endpoint
 	cuts  map[link]bool
+	muted map[link]bool
 	last  map[lane]time.Duration // when the lane's latest message arrives
 }
 
@@ -42,12 +43,15 @@ type lane struct {
 func (w *World) NewNetwork() *Network {
 	return &Network{
 		MinDelay: 100 * time.Microsecond, MaxDelay: time.Millisecond,
-		world: w, ends: map[cluster.NodeID]*Endpoint{}, cuts: map[link]bool{}, last: map[lane]time.Duration{},
+		world: w, ends: map[cluster.NodeID]*Endpoint{}, cuts: map[link]bool{}, muted: map[link]bool{}, last: map[lane]time.Duration{},
 	}
 }
 
 // Cut loses all that one node sends to another.
 func (n *Network) Cut(from, to cluster.NodeID) { n.cuts[link{from, to}] = true }
+
+// Mute loses the messages that one node sends to another for good, but not its calls, as real nodes treat a removed member.
+func (n *Network) Mute(from, to cluster.NodeID) { n.muted[link{from, to}] = true }
 
 // Heal ends all cuts.
 func (n *Network) Heal() { clear(n.cuts) }
@@ -100,7 +104,7 @@ func (n *Network) transit(from, to cluster.NodeID) (time.Duration, bool) {
 // Send implements rpc.Network. A message may reach a later process of its node than it was meant for.
 func (e *Endpoint) Send(to cluster.NodeID, name string, message []byte) {
 	n, w := e.net, e.net.world
-	if e.process.dead {
+	if e.process.dead || n.muted[link{e.self, to}] {
 		return
 	}
 	w.Note(xxhash.Sum64(message))

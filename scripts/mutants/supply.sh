@@ -1,3 +1,4 @@
 # shellcheck shell=bash
 mutant ready-supplied node/ready.go 's.suppliedAfter <= s.returns' 'false' ./internal/sim/promises -run BeforeItHasTheSlices
 mutant place-asks-again node/server/place.go 'named = append(named, g.Highest.Addr)' '' ./internal/node/server -run ACopyThatRanBefore
+mutant remind-learns replication/control/remind.go 's.client.Topology().Version + versionLeap/2' '1 << 62' ./internal/sim/promises -run AnOverriddenMajority

@@ -2,7 +2,6 @@ package control
 
 import (
 	"context"
-	"math"
 	"slices"
 
 	"github.com/shardline/shardline/internal/base/sched"
@@ -77,12 +76,14 @@ func (s *Service) remindReplica(ctx context.Context) {
 }
 
 // remind sends the topology to a member, if that answers an empty call. It does not wait.
+// The member sends its own if that comes from an override, of which a majority that was cut off hears in no other way.
 func (s *Service) remind(ctx context.Context, member cluster.NodeID) {
 	rt := s.cfg.Runtime
 	rt.Go(func() {
 		ctx, cancel := rt.WithTimeout(ctx, 2*wardenPeriod)
 		defer cancel()
-		if _, err := methodGossip.Call(ctx, s.cfg.Net, member, &request{Version: math.MaxUint64}); err == nil {
+		reply, err := methodGossip.Call(ctx, s.cfg.Net, member, &request{Version: s.client.Topology().Version + versionLeap/2})
+		if err == nil && s.client.learnPacked(reply.Topology) == nil {
 			_ = s.client.Tell(ctx, member) // it is reminded again while it is silent
 		}
 	})
