@@ -31,7 +31,7 @@ The rule above left a margin of a sixteenth, within which points that fit still 
 | A new file was priced 10 bytes too high | Its price is exact |
 | New series were refused for the worst-case price of history that was not yet sealed | [History is priced by what it will take](write_visible_in_pieces.md) |
 
-Those merges leave nothing to gain, so repeats end. A write waits up to a second for them. Without that wait, a device with a wild clock got a 503 for its neighbours, and `TestOneDeviceLeavesRoomForTheOthers` failed.
+Those merges leave nothing to gain, so repeats end. A write waits up to a second for them. Without that wait, a device with a wild clock got a 503 for its neighbours (`TestAWriteWaitsForAFewMerges`).
 
 `TestABackfillThatOnlyJustFitsLosesNothing`, `TestNewSeriesGetTheRoomOfUnevenFiles`, `TestNewSeriesGetTheRoomThatUnsealedHistoryWillNotTake` and `TestAFullIndexEndsIn400WhileOldWindowsAreWritten` test this, with the mutants in `scripts/mutants/shortage.sh`.
 In the simulation, shuffled backfills of 60,000 and 66,000 points that fill 0.84 and 0.92 of the index lose none. They take over half a simulated hour, as each request leaves a thousand files to merge.

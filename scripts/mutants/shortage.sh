@@ -4,7 +4,7 @@ mutant room-after-merges storage/state/surplus.go 'surplus > limit/16' 'false' .
 mutant room-hastens-merges storage/home/shortage.go 'r.svc.upkeep.NoteShortage()' '' ./internal/storage/home -run LargeWindows
 mutant room-once-joined storage/home/shortage.go 'case room.mayFit(r.upkeep.Joined(), limit):' 'case false:' ./internal/storage/home -run 'JustFits|UnevenFiles'
 mutant room-joins-uneven storage/upkeep/plan.go 'p.join && p.joinable(files)' 'false' ./internal/storage/home -run JustFits
-mutant room-waits-for-joins storage/home/shortage.go 'const joinTime = time.Second' 'const joinTime = 0 * time.Second' ./internal/storage/home -run OneDeviceLeavesRoom
+mutant room-waits-for-joins storage/home/shortage.go 'const joinTime = time.Second' 'const joinTime = 0 * time.Second' ./internal/storage/home -run WaitsForAFewMerges
 mutant room-paces-late-points storage/home/shortage.go 'if room.Runs == 0 {' 'if true {' ./internal/storage/home -run KnownWindowsWait
 mutant room-worst-price storage/state/spread.go 'spread.Runs >= maxRuns' 'true' ./internal/storage/home -run 'OneWideRequest|InOnePiece|WithinHalfAMinute|UnsealedHistory'
 mutant room-rows-are-free storage/state/planned.go 'return cost + f.rows*f.rowBytes()' 'return 0 * cost' ./internal/storage/home -run WhatTheyReallyTake

@@ -97,7 +97,13 @@ func TestLargeWindowsMakeRoomByOrdinaryMerges(t *testing.T) {
 		for range 3 {
 			r.storeAndSeal(r.weeks("old", 0, 300)...)
 		}
-		r.storeAtLast(r.weeks("old", 290, 400)...) // its repeats count as a load
+		load := r.weeks("old", 0, 5) // merges would wait for its end
+		r.process.Go(func() {
+			for ; ; r.process.Sleep(time.Second) {
+				_, _ = r.write(load...)
+			}
+		})
+		r.storeAtLast(r.weeks("old", 300, 400)...)
 	})
 }
 
@@ -159,5 +165,12 @@ func TestRunsAreRefusedByWhatTheyReallyTake(t *testing.T) {
 		r.must(r.Leaders.Seal(context.Background()))
 		fullness := r.metric("shardline_index_fullness")
 		r.require(fullness > 0.9 && fullness < 1.1, "the index is %.2f full", fullness)
+	})
+}
+
+func TestAWriteWaitsForAFewMerges(t *testing.T) {
+	onOneNode(t, func(r *rig) {
+		r.leaveUnevenFiles(2)
+		r.store(r.weeks("old", 2, 750)...)
 	})
 }
