@@ -40,7 +40,7 @@ func (n *Node) ChangeNode(ctx context.Context, change admin.NodeChange) error {
 	case admin.Drain:
 		edit = control.Drain
 	case admin.Undrain:
-		edit = control.Undrain
+		return n.Control.Decide(ctx, func(t *cluster.Topology) error { return control.Undrain(t, member.ID) })
 	case admin.Remove:
 		if err := n.checkDrained(ctx, t, member); err != nil {
 			return err

@@ -41,7 +41,7 @@ func (n *Node) ChangeRetention(ctx context.Context, req admin.RetentionChange) (
 	if err != nil {
 		return nil, err
 	}
-	err = n.Control.Edit(ctx, func(t *cluster.Topology) error {
+	err = n.Control.Decide(ctx, func(t *cluster.Topology) error {
 		next, basis := *t, retention.Basis(t)
 		if err := change.Apply(&next); err != nil {
 			return err
@@ -99,8 +99,16 @@ func (n *Node) checkChange(ctx context.Context, req admin.RetentionChange) (chan
 	if _, err := n.Control.ReadCut(ctx); err != nil {
 		return change, nil, err
 	}
+	isAbsent := func(t *cluster.Topology) bool {
+		return req.Delete && !slices.ContainsFunc(t.Retention, func(r cluster.RetentionRule) bool { return r.Selector == rule.Selector })
+	}
+	if isAbsent(n.Control.Topology()) { // the rule may be on its way
+		if err := n.Control.Supersede(ctx); err != nil {
+			return change, nil, err
+		}
+	}
 	t := n.Control.Topology()
-	if req.Delete && !slices.ContainsFunc(t.Retention, func(r cluster.RetentionRule) bool { return r.Selector == rule.Selector }) {
+	if isAbsent(t) {
 		return change, nil, cluster.Errorf(cluster.BadRequest, "no rule has the selector %q", rule.Selector)
 	}
 	return retention.Change{Rule: rule, Delete: req.Delete, Resume: req.Resume}, t, nil

@@ -30,7 +30,7 @@ func (cfg *Config) overrated(t *cluster.Topology) bool {
 
 // HoldVersion keeps the cluster's version from rising, or lets it again.
 func (n *Node) HoldVersion(ctx context.Context, change admin.VersionChange) (admin.ClusterVersion, error) {
-	err := n.Control.Edit(ctx, func(t *cluster.Topology) error {
+	err := n.Control.Decide(ctx, func(t *cluster.Topology) error {
 		t.HoldVersion = change.Hold
 		return nil
 	})

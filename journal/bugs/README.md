@@ -174,6 +174,7 @@ K1 to K39 number the faults that the project's own records showed in release 0.4
 | [retention_preview_hangs](retention_preview_hangs.md): A preview of retention hung without the control group | fixed |  |
 | [reused_address_twin](reused_address_twin.md): A default name was taken for a claim to a member | fixed | new_node_takes_live_identity, swapped_addresses, damaged_topology_after_move |
 | [roll_absent_key_403](roll_absent_key_403.md): A store that answers 403 for absent keys could not be used | fixed | roll_absent_key_403 (a regression of the fix of K33, never released) |
+| [rule_lands_after_its_undoing](rule_lands_after_its_undoing.md): A retention rule that timed out took effect after it was taken back | fixed |  |
 | [rule_with_bad_byte_crashes](rule_with_bad_byte_crashes.md): A retention rule with a byte that is not UTF-8 ended the node | fixed |  |
 | [s3_rot_blocks_restore](s3_rot_blocks_restore.md): One unreadable object stopped a restore, and could not be mended | fixed |  |
 | [seal_gets_token_with_neighbours_refused](seal_gets_token_with_neighbours_refused.md): A seal turned an answered chart with neighbours into a 422 | fixed | new (caused by the fix of token_after_seal_moves_raw_points) |

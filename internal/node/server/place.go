@@ -85,7 +85,11 @@ func (l *lobby) takePlace(ctx context.Context, m membership) (outranked <-chan s
 	case last.Addr != self.Addr, !hasRuns && !m.create:
 		found = l.inquire(ctx, m.topology, m.id, roster.Higher(last, highest))
 	case !m.create: // a name can lead to two machines, and a copy that ran here before may not have told the original's peers
-		found.holder = l.inquire(ctx, m.topology, m.id, last).holder
+		if asked := l.inquire(ctx, m.topology, m.id, last); asked.holder == asked.highest.Addr && asked.holder != self.Addr {
+			found.highest = roster.Higher(highest, asked.highest) // a successor, which the directory is to remember
+		} else {
+			found.holder = asked.holder
+		}
 	}
 	if found.holder != "" {
 		return nil, fmt.Errorf("another node, at %s, is running as %s: %w", found.holder, entry.Name, ErrReplaced)
@@ -188,13 +192,14 @@ func (l *lobby) inquire(ctx context.Context, t *cluster.Topology, id cluster.Nod
 	newest, asked := t, append(addrs, t.Node(id).Addr, highest.Addr)
 	var named []string
 	for g := range l.askAbout(ctx, t, id, asked) {
+		found.highest = roster.Higher(found.highest, g.Highest)
 		if found.holder = holderIn(g, t, id); found.holder != "" {
 			return found
 		}
 		if g.topology != nil && g.topology.Version > newest.Version {
 			newest = g.topology
 		}
-		found.highest, found.listed = roster.Higher(found.highest, g.Highest), newest.Node(id).Addr
+		found.listed = newest.Node(id).Addr
 		named = append(named, g.Highest.Addr)
 	}
 	found.version, found.older = newest.Version, newest.Node(id).Newest < cluster.Release5

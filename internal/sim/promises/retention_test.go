@@ -65,3 +65,39 @@ func (r *rig) requireOldPointsTaken(through *sim.Machine) {
 		return err
 	}))
 }
+
+// A new rule is held up on its way to the control leader, and the operator takes it back through another node.
+func TestARuleThatTimedOutDoesNotOutliveItsUndoing(t *testing.T) {
+	sim.Seeds(t, 4, func(seed uint64) sim.Result {
+		return simulate(seed, []int{3}, func(r *rig) {
+			r.Sleep(5 * time.Second)
+			leader := r.Machines[r.nodes[r.Any().Process].Control.Router().Leader(cluster.ControlGroup)-1]
+			change := func(through *sim.Machine, keep time.Duration, drop bool) error {
+				return r.on(through, 5*time.Second, func(ctx context.Context, n *node.Node) error {
+					_, err := n.ChangeRetention(ctx, admin.RetentionChange{RetentionRule: admin.RetentionRule{Keep: keep}, Delete: drop})
+					return err
+				})
+			}
+			drop := seed%2 == 0
+			if !drop {
+				r.Must(change(leader, 1000*time.Hour, false))
+			}
+			leader.Net.OnCall = func(method string) {
+				if method == "control.Propose" {
+					leader.Process.Sleep(20 * time.Second)
+				}
+			}
+			if change(r.other(leader), time.Hour, false) == nil {
+				r.World.Failf("the rule was not held up")
+			}
+			leader.Net.OnCall = nil
+			if err := change(leader, 1000*time.Hour, drop); !drop || !cluster.Is(err, cluster.BadRequest) { // there is no such rule
+				r.Must(err)
+			}
+			r.Sleep(time.Minute)
+			if slices.ContainsFunc(r.topology().Retention, func(rule cluster.RetentionRule) bool { return rule.KeepNanos == int64(time.Hour) }) {
+				r.World.Failf("the rule has taken effect")
+			}
+		})
+	})
+}
