@@ -7,16 +7,30 @@ import { ALL_TIME } from "./time";
 /** More series than this are too many to draw, so the cluster's refusal stands. */
 const MOST_SERIES = 256;
 
-type Ask<T> = (series: Question["series"], listing?: Answer) => Promise<T>;
+/** bare says that all the series have ended before the range. */
+type Ask<T> = (series: Question["series"], listing?: Answer, bare?: boolean) => Promise<T>;
 type Scope = Pick<Question, "series" | "snapshot" | "start" | "end">;
 
 /** Too many gaps in a series are no matter of how many series are asked for at once. */
 const isTooMuch = (error: unknown) =>
   error instanceof Refusal && error.code === "over_budget" && !error.message.startsWith("gaps:");
 
+/** Lists series by a chart, since a look-up would not be of the snapshot. */
+async function listSeries({ series, snapshot, start, end }: Scope, signal: AbortSignal): Promise<Answer> {
+  const least = { series, snapshot, method: "m4", points: 1 };
+  const until = typeof end === "bigint" ? end : ALL_TIME.end;
+  try {
+    // With neighbours, a chart of an instant has every series that began by then.
+    return await fetchChart({ ...least, start: until - 1n, end: until, neighbours: true }, signal);
+  } catch (error) {
+    if (!isTooMuch(error)) throw error;
+    return fetchChart({ ...least, start, end }, signal); // only those with a point in the range
+  }
+}
+
 /** Asks for all series at once, or else for halves of them, and halves of those. */
 async function inParts<T>(scope: Scope, signal: AbortSignal, ask: Ask<T>): Promise<T[]> {
-  const { series, snapshot, end } = scope;
+  const { series } = scope;
   let listing: Answer | undefined;
   const askFor = async (some: Question["series"]): Promise<T[]> => {
     try {
@@ -25,13 +39,12 @@ async function inParts<T>(scope: Scope, signal: AbortSignal, ask: Ask<T>): Promi
       if (!isTooMuch(error)) throw error;
       let all = some;
       if (!listing) {
-        // With neighbours, a chart of an instant has every series that began by then. A look-up would not be of the snapshot.
-        const until = typeof end === "bigint" ? end : ALL_TIME.end;
-        const instant = { series, snapshot, start: until - 1n, end: until, method: "m4", points: 1, neighbours: true };
-        listing = await fetchChart(instant, signal);
+        listing = await listSeries(scope, signal);
         const { start } = rangeAsked(scope, listing.headers);
         const ended = (line: Line) => line.t.length === 0 && !line.after && (!line.before || line.before.t < start);
         all = listing.lines.filter((line) => !ended(line)).map(exactly);
+        if (all.length === 0) return [await ask(series, listing, true)];
+        if (all.length === 1) return askFor(all);
       }
       if (all.length < 2 || all.length > MOST_SERIES) throw error;
       const half = all.length >> 1;
@@ -42,10 +55,11 @@ async function inParts<T>(scope: Scope, signal: AbortSignal, ask: Ask<T>): Promi
 }
 
 export async function fetchWholeChart(question: Question, signal: AbortSignal, held?: Chart): Promise<Answer> {
-  const parts = await inParts(question, signal, (series, listing) => {
+  const parts = await inParts(question, signal, (series, listing, bare) => {
     if (!listing) return fetchChart(question, signal, held);
     const { snapshot, headers } = listing;
-    return fetchChart({ ...question, series, snapshot, ...rangeAsked(question, headers) }, signal);
+    const part = { ...question, series, snapshot, ...rangeAsked(question, headers) };
+    return fetchChart(bare ? { ...part, neighbours: undefined } : part, signal);
   });
   return {
     ...parts[0]!,

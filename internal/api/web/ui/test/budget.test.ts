@@ -64,3 +64,26 @@ pageTest("200 series fit over all their history", async (page) => {
   await page.waitForURL((url) => !url.hash.includes("2010-01-01"));
   await assertWhole(page, /^200 series · 1,296,000 raw points/);
 });
+
+pageTest("a live series is drawn beside any number that have ended", async (page) => {
+  page.setDefaultTimeout(100_000);
+  const now = Date.now();
+  for (let first = 0; first < 80_000; first += 10_000) {
+    await write(
+      cluster,
+      repeat(10_000, (i) => `pods,pod=p${first + i} cpu=1 ${now - 48 * HOUR}000000`),
+    );
+  }
+  const refusal = page.getByText("more than one panel can hold");
+  await page.goto("/#panel=cpu&from=now-1h");
+  await settled(page);
+  assert.equal(await refusal.count(), 0);
+  await write(
+    cluster,
+    repeat(300, (i) => `pods,pod=live cpu=${i} ${now - 1000 * i}000000`),
+  );
+  await page.reload();
+  await settled(page);
+  assert.equal(await refusal.count(), 0);
+  assert.match(await cost(page), /^1 series · 300 raw points/);
+});
