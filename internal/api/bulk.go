@@ -68,6 +68,8 @@ func (s *server) writeBulk(w *response, r *http.Request) error {
 	if err != nil {
 		return err
 	}
+	from := s.senderOf(r)
+	from.Bytes, from.Patient = 0, true // its parts are not the size of its body
 	in, err := s.open(w, r, noLimit)
 	if err != nil {
 		return err
@@ -79,7 +81,7 @@ func (s *server) writeBulk(w *response, r *http.Request) error {
 	defer cancel()
 	groups := s.Groups()
 	l := &loader{
-		server: s, ctx: ctx, in: in, sender: write.Sender{Client: clientOf(r), Patient: true, Withdrawn: senderOf(r).Withdrawn}, lease: &in.lease, database: database,
+		server: s, ctx: ctx, in: in, sender: from, lease: &in.lease, database: database,
 		waiting: make([]*load, groups), flying: make([]bool, groups), landed: make(chan *load),
 	}
 	err = l.read()

@@ -26,7 +26,8 @@ func (s *server) writeRemote(w *response, r *http.Request) error {
 	if err != nil {
 		return err
 	}
-	if err := s.shed(w, r); err != nil {
+	from := s.senderOf(r)
+	if err := s.shed(w, r, from); err != nil {
 		return err
 	}
 	in, err := s.openRaw(w, r, remotewrite.MaxMessageBytes)
@@ -81,7 +82,6 @@ func (s *server) writeRemote(w *response, r *http.Request) error {
 		return orBadRequest(err, "body")
 	}
 	turns.end()
-	from := senderOf(r)
 	from.Waited = in.waited
 	stored, err := s.store(ctx, from, &ws.builder, &report)
 	if err != nil {

@@ -26,7 +26,8 @@ func (s *server) writeLines(w *response, r *http.Request) error {
 	if err != nil {
 		return err
 	}
-	if err := s.shed(w, r); err != nil {
+	from := s.senderOf(r)
+	if err := s.shed(w, r, from); err != nil {
 		return err
 	}
 	in, err := s.open(w, r, maxWriteBytes)
@@ -40,7 +41,6 @@ func (s *server) writeLines(w *response, r *http.Request) error {
 
 	var report batch.Report
 	ws.parser.Reset(&ws.builder, &report, opts.Options)
-	from := senderOf(r)
 	defer from.Leave()
 	if err := s.parseLines(r.Context(), ws, in, &from); err != nil {
 		return orBadRequest(err, "body")
@@ -97,8 +97,8 @@ func (s *server) parseLines(ctx context.Context, ws *workspace, in *input, from 
 
 // shed refuses a write before it is parsed, if it would wait too long. It reads the body all the same, as that
 // costs less than the sender's next connection.
-func (s *server) shed(w *response, r *http.Request) error {
-	refusal := s.Writer.Check(senderOf(r))
+func (s *server) shed(w *response, r *http.Request, from write.Sender) error {
+	refusal := s.Writer.Check(from)
 	if refusal == nil {
 		return nil
 	}
@@ -109,13 +109,13 @@ func (s *server) shed(w *response, r *http.Request) error {
 	return refusal
 }
 
-func senderOf(r *http.Request) write.Sender {
-	from := write.Sender{Client: clientOf(r), Bytes: r.ContentLength}
-	// Others may send and leave, and mean their points to be stored.
-	if r.Header.Get("X-Shardline-Awaited") != "" {
-		from.Withdrawn = func() bool { return r.Context().Err() != nil || socket.PeerHasLeft(r.Context()) }
+// senderOf must come before the body is read, which may let in more of it and so hide how long the request has waited.
+func (s *server) senderOf(r *http.Request) write.Sender {
+	return write.Sender{
+		Client: clientOf(r), Bytes: r.ContentLength, Arrived: s.Runtime.Now() - socket.Age(r.Context()),
+		Left:      func() bool { return r.Context().Err() != nil || socket.PeerHasLeft(r.Context()) },
+		Withdraws: r.Header.Get("X-Shardline-Awaited") != "", // others may send and leave, and mean their points to be stored
 	}
-	return from
 }
 
 // sealLook is how long a part of a stream waits before it asks a full head again.

@@ -4,16 +4,26 @@ import (
 	"context"
 
 	"github.com/shardline/shardline/internal/base/locks"
+	"github.com/shardline/shardline/internal/base/sched"
 	"github.com/shardline/shardline/internal/model/cluster"
-	"github.com/shardline/shardline/internal/net/rpc"
+	"github.com/shardline/shardline/internal/storage/home"
 	"github.com/shardline/shardline/internal/storage/state"
 )
 
-// withdrawnKey is for a context's Sender.Withdrawn.
-type withdrawnKey struct{}
+// senderKey is for a context's *Sender.
+type senderKey struct{}
+
+// leftSender returns the sender of a write, if that has closed its connection.
+func leftSender(write context.Context) *Sender {
+	if from, ok := write.Value(senderKey{}).(*Sender); ok && from.Left != nil && from.Left() {
+		return from
+	}
+	return nil
+}
 
 // awaited are the writes that this node has not yet answered, by the first half of their parts' IDs.
 type awaited struct {
+	rt     sched.Runtime
 	mu     locks.Mutex[awaited]
 	writes map[uint64]context.Context
 }
@@ -31,15 +41,19 @@ func (a *awaited) remove(write uint64) {
 }
 
 // serve answers home.AwaitedMethod.
-func (a *awaited) serve(_ context.Context, part *state.WriteID) (*rpc.Empty, error) {
+func (a *awaited) serve(_ context.Context, part *state.WriteID) (*home.Awaited, error) {
 	a.mu.Lock()
 	write := a.writes[part.High]
 	a.mu.Unlock()
 	if write == nil || write.Err() != nil {
 		return nil, cluster.Errorf(cluster.Overloaded, "its node has given it up")
 	}
-	if withdrawn, ok := write.Value(withdrawnKey{}).(func() bool); ok && withdrawn() {
+	from := leftSender(write)
+	if from == nil {
+		return &home.Awaited{}, nil
+	}
+	if from.Withdraws {
 		return nil, errWithdrawn
 	}
-	return &rpc.Empty{}, nil
+	return &home.Awaited{Left: true, AgeNanos: int64(a.rt.Now() - from.Arrived)}, nil
 }

@@ -44,7 +44,7 @@ type Client struct {
 func New(cfg Config) *Client {
 	c := &Client{
 		cfg:      cfg,
-		awaited:  awaited{writes: map[uint64]context.Context{}},
+		awaited:  awaited{rt: cfg.Runtime, writes: map[uint64]context.Context{}},
 		live:     platform{crowd: liveCrowd, shortest: tick, longest: tick, patience: tick / 2},
 		backfill: platform{crowd: backfillCrowd, shortest: shortestTick, longest: tick, patience: tick / 2},
 		hub:      platform{crowd: liveCrowd, shortest: shortestTick, longest: hubTick, patience: hubTick},
@@ -85,6 +85,10 @@ func (c *Client) WriteAs(ctx context.Context, by state.Writer, parts []batch.Par
 	c.awaited.add(ctx, write)
 	defer c.awaited.remove(write)
 	parcels := c.wrap(write, by, parts, known)
+	// A sender that is still there has outlasted the deletes in the known cut. Any other may have given up before them.
+	if from := leftSender(ctx); from != nil {
+		backdate(parcels, c.cfg.Control.CutBefore(from.Arrived))
+	}
 	c.postToHubs(ctx, parcels)
 	c.post(parcels, pace, at)
 	err = c.collect(ctx, parcels)
@@ -125,6 +129,17 @@ func (c *Client) wrap(write uint64, by state.Writer, parts []batch.Part, known c
 		parcels[i].Part = part.Data
 	}
 	return parcels
+}
+
+// backdate has the leaders ask about the parts, if a delete has begun since a cut.
+func backdate(parcels []parcel, since cluster.Cut) {
+	for i := range parcels {
+		h := &parcels[i].Header
+		h.Arrived = 1
+		if int(h.Group) < len(since) {
+			h.Arrived += since[h.Group]
+		}
+	}
 }
 
 // recentCut returns a cut from before the present, and seldom more than a heartbeat before.

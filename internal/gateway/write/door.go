@@ -51,8 +51,12 @@ type Sender struct {
 	Patient bool
 	// Waited is how long it has queued already, for the memory of its body.
 	Waited time.Duration
-	// Withdrawn, if set, reports that it has had its answer from another node, and that its write must not be stored here.
-	Withdrawn func() bool
+	// Arrived is when its request reached this machine, or a little before.
+	Arrived time.Duration
+	// Left, if set, reports that it has closed its connection. Its write must then undo no delete that began after Arrived.
+	Left func() bool
+	// Withdraws says that it leaves once it has had its answer from another node. Its write must then not be stored here.
+	Withdraws bool
 
 	place *place // see Door.Enter
 }
@@ -192,13 +196,10 @@ func (d *Door) Write(ctx context.Context, from Sender, parts []batch.Part) ([]ba
 		return nil, refusal(err)
 	}
 	defer permit.Release()
-	// From here on a delete is noticed, as the write carries the cut that this node knows.
-	if from.Withdrawn != nil && from.Withdrawn() {
+	if from.Withdraws && from.Left() {
 		return nil, errWithdrawn
 	}
-	if from.Withdrawn != nil {
-		ctx = context.WithValue(ctx, withdrawnKey{}, from.Withdrawn)
-	}
+	ctx = context.WithValue(ctx, senderKey{}, &from)
 
 	// The cluster goes on with a write whose sender has left, so that must keep its place.
 	ctx, cancel := d.rt.WithTimeout(context.WithoutCancel(ctx), timeout+time.Duration(points)*timeoutPerPoint)

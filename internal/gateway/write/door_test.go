@@ -210,7 +210,7 @@ func TestAWithdrawnWriteIsNotStored(t *testing.T) {
 		return nil, nil
 	})
 	for _, withdrawn := range []bool{true, false} {
-		_, err := door.Write(t.Context(), Sender{Withdrawn: func() bool { return withdrawn }}, []batch.Part{{Points: 1}})
+		_, err := door.Write(t.Context(), Sender{Withdraws: true, Left: func() bool { return withdrawn }}, []batch.Part{{Points: 1}})
 		if (err != nil) != withdrawn || (stored == 0) != withdrawn {
 			t.Errorf("withdrawn is %t: %d were stored, with error %v", withdrawn, stored, err)
 		}

@@ -3,6 +3,7 @@ package socket
 import (
 	"context"
 	"errors"
+	"time"
 
 	"golang.org/x/sys/unix"
 )
@@ -10,12 +11,8 @@ import (
 // PeerHasLeft reports whether the client of a request that came through Limit has closed its connection. The request's
 // context tells that too, but only some time later.
 func PeerHasLeft(request context.Context) (left bool) {
-	c, ok := request.Value(connKey{}).(*counted)
-	if !ok {
-		return false
-	}
-	tcp, ok := c.Conn.(*Conn)
-	if !ok {
+	tcp := connOf(request)
+	if tcp == nil {
 		return false
 	}
 	err := tcp.raw.Control(func(fd uintptr) {
@@ -25,4 +22,20 @@ func PeerHasLeft(request context.Context) (left bool) {
 		left = asked[0].Revents&(pollPeerClosed|unix.POLLHUP|unix.POLLERR) != 0
 	})
 	return left || err != nil
+}
+
+// Age returns how long ago the latest bytes of a request that came through Limit reached this machine. That counts the
+// time in which the process was paused. It may be up to 20 ms too much, and is zero if the system does not tell.
+func Age(request context.Context) (age time.Duration) {
+	if tcp := connOf(request); tcp != nil {
+		_ = tcp.raw.Control(func(fd uintptr) { age = sinceLastData(int(fd)) }) // fails only on a closed connection
+	}
+	return age
+}
+
+func connOf(request context.Context) (tcp *Conn) {
+	if c, ok := request.Value(connKey{}).(*counted); ok {
+		tcp, _ = c.Conn.(*Conn)
+	}
+	return tcp
 }

@@ -53,6 +53,7 @@ type Client struct {
 	mu        locks.Mutex[Client]
 	cut       cluster.Cut
 	labeled   cluster.Cut
+	past      pastCuts
 	changed   chan struct{} // closed when the topology is replaced
 	contacted bool
 	contact   time.Duration // when the control leader last answered
@@ -238,6 +239,7 @@ func (c *Client) hear(n *news) error {
 	if slices.Compare(n.Cut, c.cut) > 0 {
 		c.cut, c.labeled = n.Cut, n.Labeled
 	}
+	c.past.note(c.cut, c.contact)
 	return nil
 }
 

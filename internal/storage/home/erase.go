@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/shardline/shardline/internal/base/sched"
 	"github.com/shardline/shardline/internal/model/cluster"
 	"github.com/shardline/shardline/internal/model/series"
 	"github.com/shardline/shardline/internal/storage/leaders"
@@ -51,9 +52,11 @@ func (s *Service) serveDelete(ctx context.Context, req *leaders.DeleteRequest) (
 		if err := r.closeOrphans(ctx); err != nil {
 			return nil, err
 		}
-		if err := r.bar(ctx); err != nil {
+		answerAt, err := r.bar(ctx, req)
+		if err != nil {
 			return nil, err
 		}
+		defer func() { _ = sched.Sleep(ctx, s.Runtime, max(0, answerAt-s.Runtime.Now())) }() // cut short only if nobody waits
 	}
 	if !req.DryRun && !req.Check && req.Began != 0 {
 		if err := r.claimBeforeForgetting(ctx); err != nil {

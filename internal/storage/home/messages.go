@@ -7,7 +7,7 @@ import (
 )
 
 //go:generate go tool msgp -file messages.go -o messages_gen.go -io=false -tests=false -unexported
-//msgp:vartuple WriteHeader WriteReceipt clockReply
+//msgp:vartuple WriteHeader WriteReceipt Awaited clockReply
 //msgp:replace cluster.GroupID with:uint32
 //msgp:replace cluster.NodeID with:uint32
 
@@ -19,7 +19,13 @@ const WriteMethod = "home.Write"
 const BundleMethod = "home.WriteBundle"
 
 // AwaitedMethod is a leader's question to the gateway of a part. It fails unless that still waits for the part.
-var AwaitedMethod = rpc.NewMethod[state.WriteID, rpc.Empty]("write.Awaited")
+var AwaitedMethod = rpc.NewMethod[state.WriteID, Awaited]("write.Awaited")
+
+// Awaited is what a gateway knows of the sender of a part that it waits for.
+type Awaited struct {
+	Left     bool  // it has closed its connection, to give up or because it wants no answer
+	AgeNanos int64 // if so, since its request arrived
+}
 
 var clockMethod = rpc.NewMethod[rpc.Empty, clockReply]("home.Clock")
 
@@ -35,6 +41,8 @@ type WriteHeader struct {
 	By        state.Writer
 	Modulus   int            // see batch.Part
 	Gateway   cluster.NodeID // that answers AwaitedMethod; zero for a restore, and before cluster.Release5
+	// Arrived, if the sender had left when the part was sent, is one more than an index from before its request arrived.
+	Arrived uint64
 }
 
 // WriteReceipt is a leader's answer about a part.

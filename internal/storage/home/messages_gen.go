@@ -8,10 +8,63 @@ import (
 )
 
 // MarshalMsg implements msgp.Marshaler
+func (z Awaited) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 2
+	o = append(o, 0x92)
+	o = msgp.AppendBool(o, z.Left)
+	o = msgp.AppendInt64(o, z.AgeNanos)
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *Awaited) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		z.Left, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Left")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.AgeNanos, bts, err = msgp.ReadInt64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "AgeNanos")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		for ; zb0001 > 0; zb0001-- {
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z Awaited) Msgsize() (s int) {
+	s = 1 + msgp.BoolSize + msgp.Int64Size
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
 func (z *WriteHeader) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 9
-	o = append(o, 0x99)
+	// array header, size 10
+	o = append(o, 0x9a)
 	o = msgp.AppendUint32(o, uint32(z.Group))
 	o, err = z.ID.MarshalMsg(o)
 	if err != nil {
@@ -29,6 +82,7 @@ func (z *WriteHeader) MarshalMsg(b []byte) (o []byte, err error) {
 	}
 	o = msgp.AppendInt(o, z.Modulus)
 	o = msgp.AppendUint32(o, uint32(z.Gateway))
+	o = msgp.AppendUint64(o, z.Arrived)
 	return
 }
 
@@ -121,6 +175,14 @@ func (z *WriteHeader) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.Arrived, bts, err = msgp.ReadUint64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Arrived")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -135,7 +197,7 @@ func (z *WriteHeader) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *WriteHeader) Msgsize() (s int) {
-	s = 1 + msgp.Uint32Size + z.ID.Msgsize() + msgp.IntSize + msgp.Int64Size + msgp.Uint64Size + msgp.BoolSize + z.By.Msgsize() + msgp.IntSize + msgp.Uint32Size
+	s = 1 + msgp.Uint32Size + z.ID.Msgsize() + msgp.IntSize + msgp.Int64Size + msgp.Uint64Size + msgp.BoolSize + z.By.Msgsize() + msgp.IntSize + msgp.Uint32Size + msgp.Uint64Size
 	return
 }
 

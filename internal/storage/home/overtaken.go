@@ -1,31 +1,46 @@
 package home
 
 import (
+	"cmp"
 	"context"
 	"slices"
 	"time"
 
 	"github.com/shardline/shardline/internal/base/locks"
 	"github.com/shardline/shardline/internal/model/cluster"
+	"github.com/shardline/shardline/internal/storage/leaders"
 	"github.com/shardline/shardline/internal/storage/state"
 )
 
 // A delete overtakes the parts that were sent before its state.Bar. The leader asks the gateway of each whether it still
 // waits. If so, the write is not over and may come after the delete. Later deletes then wait for it, or it could starve.
+//
+// If the part's sender has left, it may have given up before the delete began, or may be a device that never waits. Such
+// a part is refused only if it had arrived by then, and the delete names one of its points.
 
-// vouchTime is how long a gateway has to answer.
-const vouchTime = 2 * time.Second
+const (
+	// vouchTime is how long a gateway has to answer.
+	vouchTime = 2 * time.Second
+	// shortestDelete is more than the error in a part's time of arrival, so one that follows a delete's answer never seems to
+	// precede the delete. That error is the kernel's 20 ms, and the trip of a question that is answered within promptAnswer.
+	shortestDelete, promptAnswer = 30 * time.Millisecond, 10 * time.Millisecond
+	// ageQuestions is how often a leader asks for a prompt answer, before it refuses a part.
+	ageQuestions = 3
+)
 
 // overtaken are a leader's parts that a delete has overtaken.
 type overtaken struct {
 	mu    locks.Mutex[overtaken]
 	parts []chan struct{} // each is closed when its part ends
+
+	deletes recentDeletes
 }
 
-// bar logs the start of a delete, which must come before it looks for its series.
-func (r *replica) bar(ctx context.Context) error {
+// bar logs the start of a delete, which must come before it looks for its series. It returns the earliest time
+// to answer.
+func (r *replica) bar(ctx context.Context, req *leaders.DeleteRequest) (answerAt time.Duration, err error) {
 	if !r.svc.Control.Topology().Has(cluster.Release5) {
-		return nil
+		return 0, nil
 	}
 	r.overtaken.mu.Lock()
 	parts := slices.Clone(r.overtaken.parts)
@@ -34,14 +49,31 @@ func (r *replica) bar(ctx context.Context) error {
 	for _, ended := range parts {
 		_ = r.svc.Runtime.Wait(ctx, ended, max(0, until-r.svc.Runtime.Now())) // one that takes longer is overtaken again
 	}
-	_, _, err := r.propose(ctx, &state.Bar{}, nil)
-	return err
+	deletes, err := r.recentDeletes()
+	if err != nil {
+		return 0, err
+	}
+	now := r.svc.Runtime.Now()
+	deletes.add(req, now)
+	_, _, err = r.propose(ctx, &state.Bar{}, nil)
+	return now + shortestDelete, err
+}
+
+// recentDeletes fails unless the replica leads, as it would otherwise miss some.
+func (r *replica) recentDeletes() (*recentDeletes, error) {
+	stats := r.state.Stats()
+	if status := r.svc.Host.Status(r.group); !status.Leading || status.Term != stats.Term {
+		return nil, cluster.NotLeading(r.group, status.Leader)
+	}
+	r.overtaken.deletes.lead(stats, r.svc.Runtime.Now())
+	return &r.overtaken.deletes, nil
 }
 
 // passage is a part's way past the deletes that overtake it. It must end.
 type passage struct {
 	replica *replica
 	header  *WriteHeader
+	part    []byte
 	awaited uint64
 	ended   chan struct{} // nil until it has been overtaken
 }
@@ -51,7 +83,7 @@ func (h *WriteHeader) awaited() uint64 {
 	if h.Gateway == 0 {
 		return 0
 	}
-	return h.Sent
+	return cmp.Or(h.Arrived, h.Sent)
 }
 
 // vouch returns the state.Write.Awaited for the part's next entry, or fails if its gateway has given up.
@@ -69,11 +101,38 @@ func (p *passage) vouch(ctx context.Context) (uint64, error) {
 	ctx, cancel := r.svc.Runtime.WithTimeout(ctx, vouchTime)
 	defer cancel()
 	asked := r.state.Stats().Applied + 1
-	if _, err := AwaitedMethod.Call(ctx, r.svc.Router.AnyPath(r.group), p.header.Gateway, &p.header.ID); err != nil {
-		return 0, cluster.Errorf(cluster.Overloaded, "a delete overtook the write on its way to group %d: %v", r.group, err)
+	if err := p.ask(ctx); err != nil {
+		return 0, err
 	}
 	p.awaited = asked
 	return asked, nil
+}
+
+// ask fails unless the part may come after the deletes that have begun.
+func (p *passage) ask(ctx context.Context) error {
+	r := p.replica
+	refusal := func(why any) error {
+		return cluster.Errorf(cluster.Overloaded, "a delete overtook the write on its way to group %d: %v", r.group, why)
+	}
+	for range ageQuestions {
+		began := r.svc.Runtime.Now()
+		sender, err := AwaitedMethod.Call(ctx, r.svc.Router.AnyPath(r.group), p.header.Gateway, &p.header.ID)
+		if err != nil {
+			return refusal(err)
+		}
+		if !sender.Left {
+			return nil
+		}
+		took := r.svc.Runtime.Now() - began
+		deletes, err := r.recentDeletes()
+		if err != nil || !deletes.mayErase(p.part, began-time.Duration(sender.AgeNanos), p.awaited) {
+			return err
+		}
+		if took <= promptAnswer {
+			break
+		}
+	}
+	return refusal("its sender has left")
 }
 
 func (p *passage) end() {

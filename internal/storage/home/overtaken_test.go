@@ -66,7 +66,7 @@ func TestAWriteWithdrawnOnItsWayUndoesNoDelete(t *testing.T) {
 			r.delete(chart.Deletion{Selectors: []string{"f0"}})
 			return nil
 		}
-		_, err := r.Door.Write(context.Background(), write.Sender{Withdrawn: func() bool { return left }}, r.partOf(1))
+		_, err := r.Door.Write(context.Background(), write.Sender{Withdraws: true, Left: func() bool { return left }}, r.partOf(1))
 		r.require(err != nil && r.pointsLeft() == 0, "it got %v, and %d points are stored", err, r.pointsLeft())
 	})
 }

@@ -58,7 +58,7 @@ func (s *Service) writeAsLeader(ctx context.Context, header *WriteHeader, part [
 		s.Host.Brace()
 	}
 	sched.Spend(s.Runtime, time.Duration(header.Points)*PointTime)
-	way := passage{replica: r, header: header, awaited: header.awaited()}
+	way := passage{replica: r, header: header, part: part, awaited: header.awaited()}
 	defer way.end()
 	for try := 0; ; try++ {
 		result, err := r.write(ctx, &way, part, try < bulkTries)
