@@ -26,13 +26,31 @@ On three real nodes that shared three cores, with six small writers and one larg
 
 **What failed.** Refusing every part that was sent before the latest erasure failed 414 of 666 small writes, at one delete a second. A node's known index is up to a heartbeat old, so most of those were still awaited.
 
+## A sender that gives up first
+
+A sender may give up while its write waits at the gateway, or in the socket of a paused node. We first held these to be the same as a proxy, and a second reader, a model, saw that they are not.
+On three real nodes, one of them paused, all 25,019 points in its sockets were stored after their delete. With the fix none is, while writes of other series and corrections in the same sockets are all stored.
+
+**Fix.** A gateway takes a request's time of arrival from the kernel. If the sender has closed its connection, the parts count as sent at a cut from before that time, so any later bar makes the leader ask. The gateway then tells the request's age.
+A leader remembers its recent deletes, and refuses the part with 503 only if one that began after the arrival names one of its points. Devices that send and close are otherwise stored as before.
+A delete takes at least 30 ms, which is more than the error in that age, so a correction that follows its answer never seems to precede it.
+
+We did not make deletes wait for gateways. A paused one cannot answer, so that would have needed all of this as well.
+
+**Tests.** `TestAWriteWhoseSenderLeftUndoesNoDelete`, `TestAWriteWhoseSenderLeftUndoesNoDeleteOfAnEarlierLeader`, `TestAWriteWhoseSenderLeftOutlivesDeletesOfOtherPoints`, `TestACorrectionWhoseSenderLeftIsStored`,
+and on real processes `TestAWriteInAPausedNodesSocketUndoesNoDelete`. The mutants are `left-*`.
+
+**Cost.** Two system calls for each write, the 30 ms, and up to 128 KiB for each group that a node has led. A write whose sender has left is refused in doubt, even if it is a correction or of other series:
+if the leader has changed or has forgotten a delete since about a second before it arrived, or if it arrived before its node had first heard a cut and the group has had a delete.
+So is a correction that follows its delete within the time of a slow link between gateway and leader. A sender that waits for its answer is never refused for these reasons.
+
+**What failed.** The first script and test sent a `Host` that nodes refuse. Nothing was stored, so they saw no fault. The script's writes of other series showed that.
+
 ## Still open
 
-A sender may give up before the cluster does. Its write may wait in a proxy, or in the socket of a paused node. `TestAWriteThatAProxyHeldUndoesNoDelete` shows that.
+A write may wait in a proxy, or in the network, as when a whole virtual machine is paused. `TestAWriteThatAProxyHeldUndoesNoDelete` shows that.
+No node can mend it. That write has the same bytes, at the same moment, as a correction sent after the delete, which must be stored. Line protocol and remote write carry no ID or time of sending.
 
-No node can mend it for a proxy. That write has the same bytes, at the same moment, as a correction sent after the delete, which must be stored. Line protocol and remote write carry no ID or time of sending.
+A sender whose close does not reach the node, as behind a proxy that keeps its own connection open, looks like one that still waits. Its write may come after the delete. A delete that waited for gateways would narrow this, and was not tried.
 
-The other two cases are left to try. We first held them to be the same, and a second reader, a model, saw that they are not:
-
-- A sender whose timeout is shorter than the node's 4 s gives up when the gateway already has its write. A closed connection is no reason to drop that, as devices send and close. But a delete could wait for the writes that the gateways hold when it begins.
-- For a write in the socket of a paused node, the kernel has the time of arrival. The node could use that to tell that the write came before the delete.
+Only on Linux does the node ask the kernel. Elsewhere a request arrives when the node begins to read it.

@@ -13,3 +13,9 @@ Deleting all rules and setting them again ends that, since the command counts by
 **Tests.** `TestALoneNodeExpiresOnTimeAfterALongOutage` and `TestALoneNodeExpiresOnTimeAfterItsClockDipped` are expected to fail. The first also checks the way out.
 
 **In the simulation.** Seeds 4814, 5087 and 7470 of `TestSimulation` failed, of 7,500. Each has a lone node whose clock jumps, and which then lags by months or years. The test is unchanged, so a long run of seeds fails until this is fixed.
+
+In each, the clock jumps within two seconds of the first rule being set, so the log's time seems to begin on a clock that is far behind. The node would see just the same if that clock had been right, the points were forecasts, and the clock had then jumped ahead for good.
+There it must keep them. So no rule that spares every live point passes these seeds. No second reader has checked this.
+
+**Left to try.** The boot's ID and its monotonic clock would prove the length of an outage of the process alone, though not of a machine that was off.
+Expiring whatever has been stored for a rule's whole time would bound the lag, but is not safe as it stands: a forecast is still live by then.
