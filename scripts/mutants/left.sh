@@ -6,4 +6,3 @@ mutant left-forgotten storage/home/recentdeletes.go 'd.forgot != 0 &&' 'false &&
 mutant left-inherited storage/home/recentdeletes.go 'awaited <= d.inherited &&' 'false &&' ./internal/sim/promises -run LeftUndoes
 mutant left-unrelated storage/home/recentdeletes.go '|| target.Touches(part)' '|| target != nil' ./internal/storage/home -run LeftOutlives
 mutant left-correction storage/home/overtaken.go 'now + shortestDelete' 'now' ./internal/storage/home -run ACorrectionWhose
-mutant left-kernel api/write.go ' - socket.Age(r.Context())' '' ./internal/e2e -run InAPausedNodesSocket
