@@ -26,12 +26,15 @@ type asker struct {
 // from one of them. A catalogue that cannot be read may be any cluster's, and one that a copy of the asker seems to
 // have made may be its own, if it has forgotten that.
 func (k asker) choose(all []backups.Summary) (id string, ok bool) {
+	doubt := false
 	for _, b := range slices.Backward(all) {
-		if b.Damage != "" || k.madeByCopy(b) {
+		switch {
+		case b.Damage != "":
 			return "", false
-		}
-		if k.made(b) && !k.replacing {
-			return b.ID, true
+		case k.madeByCopy(b):
+			doubt = true
+		case k.made(b) && !k.replacing:
+			return b.ID, !doubt
 		}
 	}
 	newest := all[len(all)-1]

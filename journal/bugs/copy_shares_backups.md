@@ -15,7 +15,7 @@ Covers: copy_shares_backups
 
 **Cost.** A backup reads the store's catalogues, and has one more entry in the control group. A cluster that is put back to older disks also starts a new line, and the newest backups of its old one stay until they are dropped by name.
 
-**What went wrong.** A new line at each change of addresses would miss a copy that has the same ones in another network.
+**What went wrong.** A new line at each change of addresses would miss a copy that has the same ones in another network. The first version also refused a copy's backup to an empty cluster, which seven simulated tests showed.
 
 ## Still open
 
