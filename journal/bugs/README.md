@@ -29,6 +29,7 @@ K1 to K39 number the faults that the project's own records showed in release 0.4
 | [known_k18_restart_beside_dead_node](known_k18_restart_beside_dead_node.md): With one node down, the restart of another stops their groups | partly fixed |  |
 | [known_k25_slow_links_get_overloaded](known_k25_slow_links_get_overloaded.md): `overloaded` where there is no overload | partly fixed | K25 |
 | [known_k29_budget_not_kept](known_k29_budget_not_kept.md): Long sums are not counted, and some refusals come after reading | open |  |
+| [lagging_heir_deletes_rewritten_slices](lagging_heir_deletes_rewritten_slices.md): An heir that had been down lost old, sealed points | partly fixed |  |
 | [last_number_cut](last_number_cut.md): A file that is cut inside its last number can import | partly fixed |  |
 | [late_points_pull_whole_slices](late_points_pull_whole_slices.md): Late rows made a dashboard copy whole slices, or got it refused | partly fixed | dashboard_of_400_slices_refused |
 | [lone_expiry_late_after_outage](lone_expiry_late_after_outage.md): After a long outage, a lone node expires points late | open | lone_clock_dip_stalls_retention |
@@ -147,6 +148,7 @@ K1 to K39 number the faults that the project's own records showed in release 0.4
 | [page_8_small_faults](page_8_small_faults.md): Old figures, the wrong selector, and other small faults of the page | fixed | page_8, page_10, page_11 |
 | [page_cache_test_flake](page_cache_test_flake.md): A test of the page cache failed now and then | fixed |  |
 | [page_parts_count_retired_series](page_parts_count_retired_series.md): A panel counted series that ended before its range against its limit | fixed | new (a gap in the fix of K29c) |
+| [page_refused_for_ended_series](page_refused_for_ended_series.md): The page refused one series because of many that had ended | fixed |  |
 | [page_tests_share_ports](page_tests_share_ports.md): Two of the page's test files took the same ports, and the run hung | fixed | new (in the tests only) |
 | [paired_times_drift](paired_times_drift.md): Import settled the time from the first rows and from headings alone | fixed | paired_times_first_wins, hour_read_as_year, decimal_hours_read_as_minutes, number_read_as_unix_time, value_taken_for_time_part |
 | [paired_times_under_extreme_word](paired_times_under_extreme_word.md): Two words in headings still let a doubtful file in | fixed | slot_devices_merged |

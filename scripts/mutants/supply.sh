@@ -3,3 +3,4 @@ mutant ready-supplied node/ready.go 's.suppliedAfter <= s.returns' 'false' ./int
 mutant place-asks-again node/server/place.go 'named = append(named, g.Highest.Addr)' '' ./internal/node/server -run ACopyThatRanBefore
 mutant remind-learns replication/control/remind.go 's.client.Topology().Version + versionLeap/2' '1 << 62' ./internal/sim/promises -run AnOverriddenMajority
 mutant undo-supersedes replication/control/decide.go 'err != nil || changed' 'err != nil || changed || !changed' ./internal/sim/promises -run OutliveItsUndoing
+mutant keep-for-laggard storage/home/inventory.go 'len(reply.Dead) > 0 &&' 'false &&' ./internal/sim/promises -run AnHeirThatWasAway

@@ -42,6 +42,9 @@ func (s *Service) serveInventory(ctx context.Context, req *repair.InventoryReque
 	layout, has := s.currentLayout(), r.state.Judge(manifest.Listing{Sound: req.Sound, Damaged: req.Damaged}, req.Checksums)
 	var elsewhere []state.FileInfo
 	reply.Missing, elsewhere, reply.Dead = r.state.Inventory(req.Node, has)
+	if len(reply.Dead) > 0 && r.keepsForLaggard(req.Node) {
+		reply.Dead, reply.Kept = nil, true
+	}
 	for _, f := range elsewhere {
 		// A move copies files first and logs them later, so a copy that is where it belongs must stay.
 		if !slices.Contains(layout.Holders.Of(req.Group, f.Window), req.Node) {

@@ -2,6 +2,7 @@ package repair
 
 import (
 	"slices"
+	"time"
 
 	"github.com/shardline/shardline/internal/format/manifest"
 	"github.com/shardline/shardline/internal/model/cluster"
@@ -9,6 +10,9 @@ import (
 
 // A file is dead by its group's log. A sole voter's log may lose its end, and the operator may accept that. The group then
 // falls back to an older manifest, which must still find its files.
+
+// keptRetry is how soon a node asks again about files that it keeps for a replica that lags.
+const keptRetry = 10 * time.Second
 
 // deadFiles is what a node remembers of one group's dead files from one audit to the next.
 type deadFiles struct {
@@ -77,6 +81,8 @@ func (a *Auditor) deletable(group cluster.GroupID, has manifest.Listing, invento
 	a.mu.Unlock()
 	if waiting {
 		a.schedule(group, auditRetry)
+	} else if inventory.Kept {
+		a.schedule(group, keptRetry)
 	}
 	return due
 }

@@ -43,6 +43,7 @@ type Inventory struct {
 	Applied          uint64
 	OldestJob        uint64          // of those whose files may yet be logged, or zero
 	Heirs            []cluster.Split // the group's children, which may need its earlier files
+	Kept             bool            // Dead is left out, for a replica that lags
 }
 
 // Holders is the nodes that a group counts on.

@@ -1,0 +1,23 @@
+# An heir that had been down lost old, sealed points
+
+State: partly fixed
+Covers: lagging_heir_deletes_rewritten_slices
+
+**Found by** the model that tested the core in the third session, as a lead. The model that tested that session's fixes for lone nodes showed it.
+
+**How it showed.** With `--dead-after 10m`, one replica was down for 80 s while slices were merged. The other two were then lost and overridden. Points that had been sealed while all ran were `unavailable` for good.
+
+**Cause.** The heir's manifest named the replaced files, which their holders had deleted a minute after the merge. The new files were unknown to it, and were deleted as dead.
+
+**Fix.** A leader calls no file dead while a voter lacks the entries up to the group's floor. That ends when the voter counts as dead, which has it replaced, or when the holder's disk is short of room.
+
+**Tests.** `TestAnHeirThatWasAwayFindsItsSlices` failed without the fix.
+
+**Cost.** Replaced and deleted slices stay on disk for up to `--dead-after` longer while a replica is down.
+
+## Still open
+
+The heir may be further behind: on an old disk, or dead and not yet replaced, or away while disks were short of room. `TestAnHeirOnAnOldDiskFindsItsSlices` is expected to fail. If two remaining holders lack such a slice, neither becomes ready.
+
+Keeping files cannot mend that, as a disk may be of any age. The entries that say which files replaced which, and what had been deleted from them, were only on the lost nodes.
+A manifest that was guessed from the files on the survivors' disks could bring back deleted points, or take in the files of a job that failed, and answer with them. The error is the safer result.
