@@ -15,6 +15,13 @@ Covers: K20, K23, K27
 
 **Fix.** None was tried.
 
-**Tests.** `TestLargeGrowthSettles`, `TestLargeSoakPasses` and `TestLargeOverloadsCauseNoElection`, behind the tag `large` (docs/history-check.md). They were never run, so none was seen to fail. They are likelier to on a busy host.
+**Tests.** `TestLargeGrowthSettles`, `TestLargeSoakPasses` and `TestLargeOverloadsCauseNoElection`, behind the tag `large` (docs/history-check.md). They are likelier to show it on a busy host.
+
+| Run, on four cores of a busy host | Seeds | Result |
+|---|---|---|
+| `TestLargeGrowthSettles`, on `9319c84` | 1 to 10 | All settled within a minute, with no failed request |
+| `TestLargeOverloadsCauseNoElection`, on the same with a trial change to the door for writes | 1 to 20 | No election. Seeds 2, 5 and 19 held up a bystander (k24_k26_first_wave.md) |
+
+So neither K20 nor K27 showed. No fix can be named that ended them, and they stay open.
 
 **Cost.** None.

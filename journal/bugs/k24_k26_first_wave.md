@@ -7,11 +7,23 @@ Covers: K24, K26
 
 **How it showed.** With five nodes on two cores, 3 seeds of 10 failed: another client's request took up to 1.43 s in `write-flood`, and a dashboard was refused in `slow-readers` (K24). A flood's first refusals took as long (K26).
 
-**Cause.** A write is priced by its points alone (`request` in internal/gateway/write/door.go), and the door learns of a queue only from writes that are late. So a calm door lets in hundreds of small writes that each go to every group. Leaders take no turns over writes, and messages none at all, so a bystander waits behind them. The refusal in `slow-readers` has not been traced.
+**Cause.** A write is priced by its points alone (`request` in internal/gateway/write/door.go), and the door learns of a queue only from writes that are late. So a calm door lets in hundreds of small writes that each go to every group. Leaders take no turns over writes, and messages none at all, so a bystander waits behind them.
 
-**Fix.** None was tried. A price for each group would narrow the first wave, but bundles make a group cheap where writes are many, so it needs measuring.
+A build that logged each write of `write-flood` showed two more causes. As the flood began, each gateway had 8 to 11 writes in flight under a limit of 3, which the usual rate allows until the first refusal. Then a seal cut the rate of stored writes to a fifth, and even the least limit, three at each of five gateways, was a queue of 0.6 s.
+
+The refusal in `slow-readers` showed again, 0.5 s into the flood and after 41 ms. Only a client that is not modest is refused so soon. The likely cause is that modesty counts the last 2 to 4 s, in which the bystander had sent its full load and the flood almost nothing.
+
+**Fix.** None works yet. A least limit of one large write for an overloaded door shortened a modelled queue from 1.03 s to under 0.8 s. The real test still failed with it, so it was left out. A price for each group would narrow the first wave, but bundles make a group cheap where writes are many, so it needs measuring.
 
 **Tests.** `TestAFloodsFirstWaveHoldsUpNoBystander` is expected to fail, and was seen to. Two other simulated floods held up no bystander: writes whose points were 400 times as costly as they seemed, and a load that crept past the capacity. That points at messages, and not at points.
-`TestLargeOverloadsHoldUpNoBystander`, behind the tag `large` (docs/history-check.md), repeats the real overloads. It was run once, on a busy host, and its first seed failed: a dashboard took 1.3 s in `write-flood`.
+`TestLargeOverloadsHoldUpNoBystander`, behind the tag `large` (docs/history-check.md), repeats the real overloads. All its runs were on a busy host, the last two on four cores.
+
+| Build | First seed to fail | In `write-flood` |
+|---|---|---|
+| Before `33e73bc` | 1 | A dashboard took 1.3 s |
+| `33e73bc` | 1 | A write took 1.06 s |
+| With the lower least limit | 4 | A write took 1.05 s as the flood began, and one 1.27 s later on |
+
+In 20 runs of `slow-readers`, three held a chart or a write for 1.03 to 1.11 s, and one of those had the refusal. All were within 5 s of the start.
 
 **Cost.** None.

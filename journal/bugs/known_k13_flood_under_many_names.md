@@ -13,7 +13,7 @@ Covers: known_k13_flood_under_many_names, K13
 
 **Tests.** `TestNoChoiceOfNamesHoldsUpABystander`, which also has two users behind one proxy, `TestGateServesTheAddressThatHoldsLeast` and `TestManyNamesLeaveMemoryForOtherAddresses`.
 
-**Not settled.** The tester's script refused none of the bystander's dashboards in five runs, where the old build refused 5 of 8. But it still fails, as a fifth to three fifths of them took over 1 s. The host was very busy, and the control under one name was late too, with either build. So this may be only K24, whose expected failures are in k24_k26_first_wave.md. `TestAFloodUnderManyNamesHoldsUpNoBystander` shows it for a first wave from one address. A simulated flood that had lasted 5 s held up nobody. The script runs well in a network namespace of its own, where it uses up no ports of the host. There, on a busy host, none of 13 dashboards was refused and 3 took over 1 s, against 4 in the control. So the names no longer gain the flood anything, and why both are late was not traced.
+**Not settled.** The tester's script refused none of the bystander's dashboards in five runs, where the old build refused 5 of 8. But it still fails, as a fifth to three fifths of them took over 1 s. The host was very busy, and the control under one name was late too, with either build. So this may be only K24, whose expected failures are in k24_k26_first_wave.md. `TestAFloodUnderManyNamesHoldsUpNoBystander` shows it for a first wave from one address. A simulated flood that had lasted 5 s held up nobody. The script runs well in a network namespace of its own, where it uses up no ports of the host. There, on a busy host, none of 13 dashboards was refused and 3 took over 1 s, against 4 in the control. So the names no longer gain the flood anything, and why both are late was not traced. On `9319c84`, with four cores, none of 16 was refused and 2 took over 1 s.
 
 **Cost.** Users behind one proxy then have only that much. A bystander's first request may have to wait until some of a flood's have ended. Each request looks up its address in a few more maps.
 

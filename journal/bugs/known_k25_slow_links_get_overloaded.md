@@ -24,6 +24,7 @@ The door excuses ten syncs. None of 256 such writes was then refused, and two go
 
 **Fix, for charts on a starved host.** A deadlocked node refused charts in 4 of 88 runs of `deadlock-and-stop`, three of them in its first second. A chart waits 0.83 s for its turn, and a node that is short of cores takes up to 2 s longer to call a replica halted.
 A replica that has stood still for one look of the watchdog *falters*, however starved the node is. Meanwhile its gateway begins to refuse no class of queries. This cause was read from the code: a simulated deadlock on a starved node refused no chart, with or without the fix.
+An entry's bytes add a little to its patience, so halting takes three looks and not two, even on a quick host. With the fix, 20 deadlocks on two cores beside 8 busy loops broke no promise. At the old rate, that happens by chance two times in five.
 
 **Still open.**
 
