@@ -8,6 +8,7 @@ K1 to K39 number the faults that the project's own records showed in release 0.4
 | Bug | State | Also covers |
 |---|---|---|
 | [copy_shares_backups](copy_shares_backups.md): A copy of a cluster passed for the original in a backup store | partly fixed |  |
+| [copy_taken_for_a_move](copy_taken_for_a_move.md): A member that meets a copy while the original is down takes it for a move | open |  |
 | [k14_removed_node_not_revoked](k14_removed_node_not_revoked.md): A removed or stolen node's secret cannot be revoked | open | K14 |
 | [k15_restarted_node_ends](k15_restarted_node_ends.md): A killed node once ended by itself when it was started again | open | K15 |
 | [k16_k37_flood_ends_in_timeouts](k16_k37_flood_ends_in_timeouts.md): Through many gateways, a flood ends in timeouts and not in early refusals | open | K16, K37 |
@@ -62,6 +63,7 @@ K1 to K39 number the faults that the project's own records showed in release 0.4
 | [chunked_bulk_too_slow](chunked_bulk_too_slow.md): A steady upload in long chunks was refused as too slow | fixed |  |
 | [client_splits_lines_its_own_way](client_splits_lines_its_own_way.md): The Go client cut malformed line protocol into lines otherwise than a node | fixed | import_tab_before_time_stored_in_1970, import_slow_on_strings_ending_in_equals |
 | [copied_aggregates_cut](copied_aggregates_cut.md): `CopyAggregates` passed on an answer that was cut short | fixed | new |
+| [copy_captures_repaired_node](copy_captures_repaired_node.md): A copy of a cluster captured a returning member, which ended the originals | fixed |  |
 | [copy_rerun_evicts_original](copy_rerun_evicts_original.md): A copy of a cluster that was started twice ended the original | fixed |  |
 | [csv_export_taken_for_line_protocol](csv_export_taken_for_line_protocol.md): A CSV export was taken for line protocol | fixed |  |
 | [cut_link_delete_fails_writes](cut_link_delete_fails_writes.md): Beside one cut link, deletes made plain writes fail | fixed | cut_link_delete_fails_writes (a regression of the fix of K9, never released) |

@@ -17,6 +17,8 @@ type Config struct {
 	Save func(*Record) error
 	// Fellows returns the members that share a group with both this node and another.
 	Fellows func(cluster.NodeID) []cluster.NodeID
+	// Vet, if set, may refuse a connection before anything is learned from it. It may take seconds.
+	Vet func(own Run, relayed []Run) error
 	// Met is told of each run that is admitted.
 	Met func(Run)
 	// Fenced is told, under the Roster's lock, when a process that was once admitted turns out not to have its place.
@@ -222,6 +224,11 @@ func (r *Roster) Admit(id cluster.NodeID, said []byte, votes bool, hangUp func()
 		}
 		if in.Own.Node != id {
 			return nil, fmt.Errorf("the node with ID %d introduced itself with the ID %d", id, in.Own.Node)
+		}
+		if r.cfg.Vet != nil {
+			if err := r.cfg.Vet(in.Own, in.Highest); err != nil {
+				return nil, err
+			}
 		}
 	}
 	t := &talk{hangUp: hangUp, votes: votes, nameless: len(said) == 0}

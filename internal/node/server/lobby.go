@@ -37,6 +37,7 @@ type lobby struct {
 	creating sync.Mutex                 // held by a creation that this process leads
 	planning sync.Mutex                 // orders changes of the plan file against taking up a membership
 	planned  visit                      // the creator of the latest plan
+	warned   atomic.Int64               // of a refused node, in Unix nanoseconds
 
 	mu      sync.Mutex
 	waiting map[string]visit // by name
@@ -120,7 +121,13 @@ func (l *lobby) hello(_ context.Context, h *hello) (*welcome, error) {
 			w.ID = m.id
 		}
 		if h.ClusterID == m.topology.ClusterID {
+			if err := l.vet(h.Run.Addr, h.Run, nil); err != nil {
+				return nil, err
+			}
 			m.runs.Learn(h.Run)
+			if h.About != 0 {
+				w.Control = l.controlRuns()
+			}
 			w.Highest = m.runs.Highest(cmp.Or(h.About, h.Node.ID))
 		}
 	}
@@ -241,7 +248,7 @@ func (l *lobby) stayInTouch(ctx context.Context, n *node.Node) {
 func (l *lobby) consultSeeds(ctx context.Context, t *cluster.Topology, learn func(*cluster.Topology)) {
 	own := l.member.Load()
 	for g := range l.greetAll(ctx, false) {
-		if g.err != nil || g.ClusterID != t.ClusterID {
+		if g.err != nil || g.ClusterID != t.ClusterID || l.vet(g.addr, roster.Run{}, []roster.Run{g.Highest}) != nil {
 			continue
 		}
 		own.runs.Learn(g.Highest)

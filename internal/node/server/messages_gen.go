@@ -4,6 +4,7 @@ package server
 
 import (
 	"github.com/shardline/shardline/internal/model/cluster"
+	"github.com/shardline/shardline/internal/net/roster"
 	"github.com/tinylib/msgp/msgp"
 )
 
@@ -196,8 +197,8 @@ func (z *plan) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *welcome) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 8
-	o = append(o, 0x98)
+	// array header, size 9
+	o = append(o, 0x99)
 	o = msgp.AppendString(o, z.Name)
 	o = msgp.AppendUint64(o, z.ClusterID)
 	o = msgp.AppendBytes(o, []byte(z.Topology))
@@ -223,6 +224,14 @@ func (z *welcome) MarshalMsg(b []byte) (o []byte, err error) {
 	if err != nil {
 		err = msgp.WrapError(err, "Highest")
 		return
+	}
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Control)))
+	for za0003 := range z.Control {
+		o, err = z.Control[za0003].MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Control", za0003)
+			return
+		}
 	}
 	return
 }
@@ -334,6 +343,27 @@ func (z *welcome) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		var zb0006 uint32
+		zb0006, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Control")
+			return
+		}
+		if cap(z.Control) >= int(zb0006) {
+			z.Control = (z.Control)[:zb0006]
+		} else {
+			z.Control = make([]roster.Run, zb0006)
+		}
+		for za0003 := range z.Control {
+			bts, err = z.Control[za0003].UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Control", za0003)
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -356,6 +386,9 @@ func (z *welcome) Msgsize() (s int) {
 	for za0002 := range z.Waiting {
 		s += z.Waiting[za0002].Msgsize()
 	}
-	s += msgp.Uint64Size + msgp.Uint32Size + z.Highest.Msgsize()
+	s += msgp.Uint64Size + msgp.Uint32Size + z.Highest.Msgsize() + msgp.ArrayHeaderSize
+	for za0003 := range z.Control {
+		s += z.Control[za0003].Msgsize()
+	}
 	return
 }

@@ -19,7 +19,8 @@ import (
 )
 
 // ErrReplaced is wrapped by what Run returns when another process is this one's member.
-var ErrReplaced = errors.New("only one process may run as a member, so this one stops; to add it as a new node, give it an empty directory and a name of its own")
+var ErrReplaced = errors.New("only one process may run as a member, so this one stops; keep its directory until you know that the " +
+	"cluster has all its points; a new node needs another directory and a name of its own")
 
 // errOutranked closes a node, so that the process can choose a higher run or find that it may not.
 var errOutranked = errors.New("a higher run of this member is known")
@@ -33,6 +34,7 @@ func (l *lobby) become(m membership) error {
 	m.runs = roster.New(roster.Config{
 		Save:    l.saveRuns,
 		Fellows: func(peer cluster.NodeID) []cluster.NodeID { return fellows(l.topology(), m.id, peer) },
+		Vet:     func(own roster.Run, relayed []roster.Run) error { return l.vet(own.Addr, own, relayed) },
 		Met: func(run roster.Run) {
 			l.mu.Lock()
 			defer l.mu.Unlock()

@@ -1,0 +1,100 @@
+package server_test
+
+import (
+	"errors"
+	"fmt"
+	"os"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/shardline/shardline/internal/api/admin"
+	"github.com/shardline/shardline/internal/base/knownbug"
+)
+
+// copiedSite has three members at the first addresses, and a fourth, d, that is down. The three are stopped, and copies of
+// them run at other addresses, with seeds of their own. The copies go on calling d's address.
+func copiedSite(t *testing.T) (s *site, copies []*process) {
+	s, nodes := newSite(t, true)
+	d := s.start("d", 3, "--name", "d")
+	ready(d)
+	s.wantMembers(d, 0, 1, 2, 3)
+	for _, p := range append(nodes, d) {
+		p.kill()
+	}
+	other := &site{t: t, dir: s.dir, port: freePorts(t, 2*siteAddresses), count: 100}
+	other.seeds = []string{other.addr(0), other.addr(1)}
+	for at, dir := range []string{"a", "b", "c"} {
+		s.copy(dir, dir+" copied")
+		copies = append(copies, other.start(dir+" copied", at))
+	}
+	eventually(t, func() error {
+		status, err := (&admin.Client{URL: copies[0].url}).Status(t.Context())
+		for at := 0; err == nil && at < len(copies); at++ {
+			if status.Nodes[at].Addr != other.addr(at) {
+				err = fmt.Errorf("the copy has yet to list its addresses: %+v", status.Nodes)
+			}
+		}
+		return err
+	})
+	return s, copies
+}
+
+// startOriginals gives them a second write, which their copies lack.
+func (s *site) startOriginals() []*process {
+	nodes := []*process{s.start("a", 0), s.start("b", 1), s.start("c", 2)}
+	ready(nodes...)
+	eventually(s.t, func() error { return write(nodes[0].url, 1) })
+	return nodes
+}
+
+// called waits until the process has refused a copy, or one of the others has ended.
+func (p *process) called(others ...*process) {
+	eventually(p.site.t, func() error {
+		for _, other := range others {
+			if !other.Running() {
+				p.site.t.Fatalf("the process of %s has ended", other.log)
+			}
+		}
+		if log, _ := os.ReadFile(p.log); !strings.Contains(string(log), "belongs to a copy of this cluster") {
+			return errors.New("no copy was refused")
+		}
+		return nil
+	})
+}
+
+func TestAMemberThatWasDownDuringACopyReturnsToTheOriginal(t *testing.T) {
+	t.Parallel()
+	for _, dir := range []string{"d", "empty"} {
+		t.Run(dir, func(t *testing.T) {
+			s, _ := copiedSite(t)
+			nodes := s.startOriginals()
+			d := s.start(dir, 3, "--name", "d")
+			d.called(nodes...)
+			ready(d)
+			check(t, verify(d.url, 2))
+
+			// The other two speak for one that is down, while its copy calls.
+			nodes[2].kill()
+			time.Sleep(3 * time.Second)
+			nodes[2] = s.start("c", 2)
+			ready(append(nodes, d)...)
+			for _, p := range append(nodes, d) {
+				eventually(t, func() error { return verify(p.url, 2) })
+			}
+		})
+	}
+}
+
+// To the member, this is the same as a move of the other three.
+func TestAMemberThatReturnsWhileTheOriginalIsDown(t *testing.T) {
+	t.Parallel()
+	s, _ := copiedSite(t)
+	for _, p := range s.startOriginals() {
+		p.kill()
+	}
+	d := s.start("d", 3)
+	ready(d)
+	eventually(t, func() error { return verify(d.url, 1) })
+	knownbug.Expect(t, "copy_taken_for_a_move", verify(d.url, 2))
+}
