@@ -15,6 +15,7 @@ import (
 	"github.com/shardline/shardline/internal/net/roster"
 	"github.com/shardline/shardline/internal/node"
 	"github.com/shardline/shardline/internal/replication/control"
+	"github.com/shardline/shardline/internal/replication/raftlog"
 )
 
 const maxPeers = 8
@@ -58,6 +59,10 @@ func (b *belongings) read(dir string) (err error) {
 	}
 	b.runs, err = roster.Read(vfs.Default, filepath.Join(dir, roster.File))
 	if errors.Is(err, fs.ErrNotExist) || errors.Is(err, roster.ErrDamaged) {
+		// A release that has no runs opens its log before it saves a topology, and may have been killed in between.
+		if b.topology == nil && b.damage == nil && raftlog.Blank(vfs.Default, filepath.Join(dir, node.LogDir)) {
+			b.hasLog = false
+		}
 		return nil
 	}
 	return err

@@ -12,14 +12,21 @@ import (
 	"github.com/shardline/shardline/internal/base/knownbug"
 )
 
-// copiedSite has three members at the first addresses, and a fourth, d, that is down. The three are stopped, and copies of
+// copiedSite has three members at the first addresses, and a fourth, d, that is dead. The three are stopped, and copies of
 // them run at other addresses, with seeds of their own. The copies go on calling d's address.
 func copiedSite(t *testing.T) (s *site, copies []*process) {
 	s, nodes := newSite(t, true)
+	for at, dir := range []string{"a", "b", "c"} {
+		nodes[at].kill()
+		nodes[at] = s.start(dir, at, "--dead-after", "5s")
+	}
+	ready(nodes...)
 	d := s.start("d", 3, "--name", "d")
 	ready(d)
 	s.wantMembers(d, 0, 1, 2, 3)
-	for _, p := range append(nodes, d) {
+	d.kill()
+	atRest(t, nodes[0].url, func(status *admin.Status) bool { return status.Nodes[3].Replicas == 0 }, "d is dead")
+	for _, p := range nodes {
 		p.kill()
 	}
 	other := &site{t: t, dir: s.dir, port: freePorts(t, 2*siteAddresses), count: 100}
