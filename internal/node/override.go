@@ -64,6 +64,7 @@ func (n *Node) oversee(ctx context.Context, names *nameList) (*nameList, error) 
 	defer n.overseeing.Release()
 	lost, cut, err := n.findLost(ctx, names.Names)
 	if errors.Is(err, errAnswers) {
+		n.pardon(ctx, names.Names, lost)
 		return n.finishOverride(ctx, cut, err, len(lost) == 0)
 	} else if err != nil {
 		return nil, err

@@ -77,6 +77,7 @@ func (n *Node) handleOverrides() {
 		last, err := n.Host.Supersede(b.Group, b.Term)
 		return &last, err
 	})
+	methodPardon.Handle(net, n.servePardon)
 	methodCrown.Handle(net, n.revive)
 	methodCommitted.Handle(net, func(ctx context.Context, q *route.Question) (*logIndex, error) {
 		err := n.Host.ReadBarrier(ctx, q.Group)

@@ -81,6 +81,7 @@ K1 to K39 number the faults that the project's own records showed in release 0.4
 | [fill_zero_silent_field](fill_zero_silent_field.md): Statements that differed from InfluxDB's without a word | fixed | where_cast_ignored, nested_transformations_look_back, top_by_field_shows_null, distinct_desc_other_values, difference_of_lowest_values |
 | [first_node_cut_log_refused](first_node_cut_log_refused.md): The first node of a grown cluster never started if its log was cut short | fixed |  |
 | [first_node_damage_refused](first_node_damage_refused.md): The first node of a cluster that grew refused to start over a damaged log | fixed | new (also in 0.4.0) |
+| [first_start_killed_then_upgraded](first_start_killed_then_upgraded.md): A node that 0.4.0 had only begun to start was refused after an upgrade | fixed |  |
 | [fold_batches_quadratic](fold_batches_quadratic.md): Planning an aggregate took time by the square of its windows | fixed |  |
 | [fold_refused_at_half_its_timeout](fold_refused_at_half_its_timeout.md): A grouped aggregate with slow selectors was refused though it would fit | fixed | fold_refused_at_half_its_timeout (a regression of this round, never released) |
 | [forgotten_joiner_not_asked_back](forgotten_joiner_not_asked_back.md): A restarted heir waited for a lost node that it could not ask | fixed | new |
@@ -143,6 +144,7 @@ K1 to K39 number the faults that the project's own records showed in release 0.4
 | [override_keeps_old_cut](override_keeps_old_cut.md): An override kept the old cut of a group that missed its last survey | fixed |  |
 | [override_lost_node_wakes](override_lost_node_wakes.md): An override left the old membership able to commit beside its heir | fixed | two_overrides, override_restarts_healthy_group, override_restarts_sound_group |
 | [override_picks_false_history](override_picks_false_history.md): An override chose a false history over the replica that had every write | fixed | new |
+| [override_shuns_returned_nodes](override_shuns_returned_nodes.md): Running an interrupted override again left groups on one replica for a minute | fixed |  |
 | [override_unknown_joiner_stops_heir](override_unknown_joiner_stops_heir.md): A lost node that the heir never knew stopped the recovered cluster | fixed |  |
 | [page_1_edges](page_1_edges.md): The page hid a spike at the edge of its range, and drew one from outside it | fixed | page_1, page_2 |
 | [page_3_outages](page_3_outages.md): The page joined an outage among dropouts, and broke a line beside a burst | fixed | page_3, page_7, page_9 |

@@ -112,6 +112,13 @@ func (h *Host) Override(ctx context.Context, group cluster.GroupID, s Succession
 	return err
 }
 
+// Pardon lets an heir give a place again to nodes that its override, which was interrupted, has not removed.
+func (h *Host) Pardon(group cluster.GroupID, nodes []cluster.NodeID) {
+	_ = h.with(group, func(r *replica) { // without a replica there is nothing to do
+		r.shunned = slices.DeleteFunc(r.shunned, func(n cluster.NodeID) bool { return slices.Contains(nodes, n) })
+	})
+}
+
 // wanted is the layout without the lost nodes. One that woke and became a voter would take the majority with it again.
 func (r *replica) wanted(now time.Duration) []cluster.NodeID {
 	if now >= r.shunUntil {
