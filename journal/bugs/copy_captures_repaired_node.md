@@ -9,10 +9,10 @@ Covers: copy_captures_repaired_node
 
 **Cause.** A copy keeps the address of a member that did not move with it, and its runs outrank the originals'. A node took any higher run from any caller, and passed it on.
 
-**Fix.** A node vets a connection, a hello or a seed's answer that would move a member to another address (`lobby.vet`). It refuses all of it if the process that would lose its place answers and is in contact with a control group. A caller that is in contact with a control group of its own is also judged by that group's runs, so one original may restart. The exit message says to keep the directory.
+**Fix.** A node vets a connection, a hello or a seed's answer that would move a member to another address (`lobby.vet`). It refuses all of it if the process that would lose its place answers and is in contact with a control group. A caller is also judged by the runs that it relays and those of its control group, if their processes are in contact with one too, so one original may restart. A newcomer that stays refused exits. The exit message says to keep the directory.
 
 **Test.** `TestAMemberThatWasDownDuringACopyReturnsToTheOriginal`, with the member's own directory and an empty one.
 
-**Cost.** A move or replacement takes a few more hellos on each node, and up to 2 s more if the old address is silent. A replacement that could not reach the member is kept out by the nodes that can, until that member stops or loses contact.
+**Cost.** A move or replacement takes a few more hellos on each node, and up to 2 s more if the old address is silent. A replacement that could not reach the member is kept out by the nodes that can, and exits after about 20 s.
 
-**Wrong guesses.** Asking only about the caller's member fails while that one original restarts: a dead member shares no group, so the caller's introduction names nobody else. Refusing every relayed run would keep out, for good, the nodes that had accepted a replacement during a partition. What remains is in [copy_taken_for_a_move](copy_taken_for_a_move.md).
+**Wrong guesses.** Asking only about the caller's member fails while that one original restarts: a dead member shares no group, so the caller's introduction names nobody else. Refusing every relayed run would keep out, for good, the nodes that had accepted a replacement during a partition. So would refusing those of any relayer that is in contact. The first version let a refused newcomer run on, which `TestOneOfTwoNewNodesKeepsTheirName` caught. What remains is in [copy_taken_for_a_move](copy_taken_for_a_move.md).

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"os"
 	"strings"
+	"syscall"
 	"testing"
 	"time"
 
@@ -104,4 +105,27 @@ func TestAMemberThatReturnsWhileTheOriginalIsDown(t *testing.T) {
 	ready(d)
 	eventually(t, func() error { return verify(d.url, 1) })
 	knownbug.Expect(t, "copy_taken_for_a_move", verify(d.url, 2))
+}
+
+// The clone begins its run while all are down, and makes its first calls once its original is at work.
+func TestANewcomerThatIsKeptOutStops(t *testing.T) {
+	t.Parallel()
+	s, nodes := newSite(t, true)
+	for _, p := range nodes {
+		p.kill()
+	}
+	s.copy("c", "clone")
+	clone := s.start("clone", 3)
+	eventually(t, func() error {
+		if log, _ := os.ReadFile(clone.log); !strings.Contains(string(log), "msg=opened") {
+			return errors.New("the clone has yet to begin its run")
+		}
+		return nil
+	})
+	check(t, clone.Signal(syscall.SIGSTOP))
+	nodes = []*process{s.start("a", 0), s.start("b", 1), s.start("c", 2)}
+	ready(nodes...)
+	check(t, clone.Signal(syscall.SIGCONT))
+	clone.wantStop(s.addr(2) + ", is running as c")
+	s.wantMembers(nodes[2], 0, 1, 2)
 }

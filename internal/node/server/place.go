@@ -156,18 +156,25 @@ func replacedAt(name, addr string) error {
 	return fmt.Errorf("another node, at %s, has taken the place of %s: %w", addr, name, ErrReplaced)
 }
 
-// holdPlace runs the node until it ends, or a higher run is known.
+// holdPlace runs the node until it ends, a higher run is known, or the cluster has kept this one out.
 func (l *lobby) holdPlace(ctx context.Context, n *node.Node, outranked <-chan struct{}) error {
-	ctx, cancel := context.WithCancel(ctx)
-	defer cancel()
+	ctx, cancel := context.WithCancelCause(ctx)
+	defer cancel(nil)
 	go func() {
 		_ = sched.Real.Wait(ctx, outranked, sched.Forever)
-		cancel()
+		cancel(nil)
+	}()
+	go func() {
+		if refusal := l.awaitRefusal(ctx, n); refusal != nil {
+			cancel(refusal)
+		}
 	}()
 	err := n.Run(ctx)
 	m := l.member.Load()
 	own, highest := m.runs.Own(), m.runs.Highest(m.id)
 	switch {
+	case errors.Is(context.Cause(ctx), ErrReplaced):
+		return context.Cause(ctx)
 	case !highest.Outranks(own):
 		return err
 	case highest.Started > own.Started && n.Control.KnownCut() != nil: // a successor, and not a run that an old disk forgot
@@ -187,11 +194,8 @@ type findings struct {
 
 // inquire asks the seeds and the control group's nodes about a member, and then calls where it may be.
 func (l *lobby) inquire(ctx context.Context, t *cluster.Topology, id cluster.NodeID, highest roster.Run) findings {
-	found, addrs := findings{highest: highest}, slices.Clone(l.cfg.Seeds)
-	for _, n := range t.Control.Members() {
-		addrs = append(addrs, t.Node(n).Addr)
-	}
-	newest, asked := t, append(addrs, t.Node(id).Addr, highest.Addr)
+	found := findings{highest: highest}
+	newest, asked := t, append(l.informants(t), t.Node(id).Addr, highest.Addr)
 	var named []string
 	for g := range l.askAbout(ctx, t, id, asked) {
 		found.highest = roster.Higher(found.highest, g.Highest)
@@ -208,6 +212,15 @@ func (l *lobby) inquire(ctx context.Context, t *cluster.Topology, id cluster.Nod
 	others := slices.DeleteFunc(append(named, found.listed), func(a string) bool { return slices.Contains(asked, a) })
 	found.holder = l.findHolder(ctx, t, id, others...)
 	return found
+}
+
+// informants returns the addresses of the seeds and of the control group's nodes.
+func (l *lobby) informants(t *cluster.Topology) []string {
+	addrs := slices.Clone(l.cfg.Seeds)
+	for _, n := range t.Control.Members() {
+		addrs = append(addrs, t.Node(n).Addr)
+	}
+	return addrs
 }
 
 // findHolder returns one of addrs at which another process answers as the member, if there is one.

@@ -1,0 +1,7 @@
+# shellcheck shell=bash
+# What keeps a copy of a cluster apart from its original.
+mutant copy-vetted net/roster/roster.go 'if r.cfg.Vet != nil {' 'if false {' ./internal/node/server -run WasDownDuringACopy
+mutant copy-control node/server/rivals.go 'append(claims, g.Control...)' 'append(claims, g.Control[:0]...)' ./internal/node/server -run WasDownDuringACopy
+mutant blank-log replication/raftlog/blank.go ' || len(groups) > 0' '' ./internal/node/server -run HoldsNothing
+mutant pardon node/override.go 'n.pardon(ctx, names.Names, lost)' '' ./internal/sim/promises -run RerunOfAnOverride
+mutant refused-stops node/server/place.go 'cancel(refusal)' '_ = refusal' ./internal/node/server -run KeptOutStops
