@@ -171,6 +171,7 @@ K1 to K39 number the faults that the project's own records showed in release 0.4
 | [removal_taken_back_elsewhere](removal_taken_back_elsewhere.md): A removal counted checks from one that had been taken back | fixed | new |
 | [remove_dead_node_hangs](remove_dead_node_hangs.md): Removals and repairs waited for moves that could not end | fixed | remove_dead_node_never_ends, remove_dead_node_stops_splits, dead_joiner_cannot_be_removed, unreachable_joiner_blocks_repair, stalled_disk_blocks_removals |
 | [replaced_directory_moves_unawares](replaced_directory_moves_unawares.md): A replaced directory that moved could stop its successor | fixed | new |
+| [replaced_machine_ends_its_successor](replaced_machine_ends_its_successor.md): A replaced machine that booted first made its successor exit | fixed |  |
 | [replaced_node_returns](replaced_node_returns.md): Two processes ran as one member | fixed | replaced_node_wakes, cloned_node_runs_twice, replacement_of_hung_node |
 | [rerun_restore_skips_deleted](rerun_restore_skips_deleted.md): A restore that was run again skipped what had been deleted since | fixed |  |
 | [restore_stops_at_lost_slice](restore_stops_at_lost_slice.md): One lost slice stopped `restore --match` | fixed |  |

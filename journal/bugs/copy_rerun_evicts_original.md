@@ -11,7 +11,7 @@ Covers: copy_rerun_evicts_original
 
 **Fix.** Every start asks the seeds and the control group's nodes, and calls each address that any of them knows the member at.
 
-**Tests.** `TestACopyThatRanBeforeGivesWayToItsRunningOriginal` failed without the fix, in both cases.
+**Tests.** `TestACopyThatRanBeforeGivesWayToItsRunningOriginal` failed without the fix. `TestACopyThatHasWorkedGivesWayToAnOriginalAtWork` has a copy whose topology lists its own address.
 
 **Cost.** A restart takes 2 s longer while a seed or a node of the control group is silent.
 

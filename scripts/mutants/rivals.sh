@@ -5,3 +5,4 @@ mutant copy-control node/server/rivals.go 'append(claims, g.Control...)' 'append
 mutant blank-log replication/raftlog/blank.go ' || len(groups) > 0' '' ./internal/node/server -run HoldsNothing
 mutant pardon node/override.go 'n.pardon(ctx, names.Names, lost)' '' ./internal/sim/promises -run RerunOfAnOverride
 mutant refused-stops node/server/place.go 'cancel(refusal)' '_ = refusal' ./internal/node/server -run KeptOutStops
+mutant outranked-holder node/server/place.go '		settled = last' '' ./internal/node/server -run BootsFirst

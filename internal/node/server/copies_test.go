@@ -9,8 +9,11 @@ import (
 	"testing"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
+
 	"github.com/shardline/shardline/internal/api/admin"
 	"github.com/shardline/shardline/internal/base/knownbug"
+	"github.com/shardline/shardline/internal/replication/control"
 )
 
 // copiedSite has three members at the first addresses, and a fourth, d, that is dead. The three are stopped, and copies of
@@ -83,10 +86,13 @@ func TestAMemberThatWasDownDuringACopyReturnsToTheOriginal(t *testing.T) {
 			check(t, verify(d.url, 2))
 
 			// The other two speak for one that is down, while its copy calls.
-			nodes[2].kill()
-			time.Sleep(3 * time.Second)
-			nodes[2] = s.start("c", 2)
-			ready(append(nodes, d)...)
+			for at, dir := range []string{"a", "b", "c"} {
+				atRest(t, d.url, always)
+				nodes[at].kill()
+				time.Sleep(4 * time.Second)
+				nodes[at] = s.start(dir, at)
+				ready(append(nodes, d)...)
+			}
 			for _, p := range append(nodes, d) {
 				eventually(t, func() error { return verify(p.url, 2) })
 			}
@@ -116,16 +122,65 @@ func TestANewcomerThatIsKeptOutStops(t *testing.T) {
 	}
 	s.copy("c", "clone")
 	clone := s.start("clone", 3)
-	eventually(t, func() error {
-		if log, _ := os.ReadFile(clone.log); !strings.Contains(string(log), "msg=opened") {
-			return errors.New("the clone has yet to begin its run")
-		}
-		return nil
-	})
+	clone.opened()
 	check(t, clone.Signal(syscall.SIGSTOP))
 	nodes = []*process{s.start("a", 0), s.start("b", 1), s.start("c", 2)}
 	ready(nodes...)
 	check(t, clone.Signal(syscall.SIGCONT))
 	clone.wantStop(s.addr(2) + ", is running as c")
 	s.wantMembers(nodes[2], 0, 1, 2)
+}
+
+func TestAReplacedMachineThatBootsFirstDoesNotEndItsSuccessor(t *testing.T) {
+	t.Parallel()
+	for _, dir := range []string{"empty", "moved"} {
+		t.Run(dir, func(t *testing.T) {
+			s, nodes := newSite(t, true)
+			nodes[0].kill()
+			s.copy("a", "moved")
+			heir := s.start(dir, 3, "--name", "a")
+			ready(heir)
+			s.wantMembers(heir, 3, 1, 2)
+			eventually(t, func() error {
+				_, saved, err := control.LoadTopology(vfs.Default, s.path(dir, control.TopologyFile))
+				if err == nil && saved.Nodes[0].Addr != s.addr(3) {
+					err = errors.New("the heir has yet to save its address")
+				}
+				return err
+			})
+			for _, p := range []*process{heir, nodes[1], nodes[2]} {
+				p.kill()
+			}
+			old := s.start("a", 0)
+			old.opened()
+			heir = s.start(dir, 3)
+			old.wantStop(s.addr(3) + ", has taken the place of a")
+			ready(s.start("b", 1), s.start("c", 2), heir)
+			s.wantMembers(heir, 3, 1, 2)
+		})
+	}
+}
+
+// The copy has run for long enough to list its own address, and is then given the original's seeds.
+func TestACopyThatHasWorkedGivesWayToAnOriginalAtWork(t *testing.T) {
+	t.Parallel()
+	s, copies := copiedSite(t)
+	for _, p := range copies {
+		p.kill()
+	}
+	nodes, other := s.startOriginals(), copies[0].site
+	other.seeds = s.seeds
+	other.start("a copied", 0).wantStop(s.addr(0) + ", is running as a")
+	ready(nodes...)
+	check(t, verify(nodes[0].url, 2))
+}
+
+// opened waits until the process has begun its run.
+func (p *process) opened() {
+	eventually(p.site.t, func() error {
+		if log, _ := os.ReadFile(p.log); !strings.Contains(string(log), "msg=opened") {
+			return fmt.Errorf("%s has yet to open", p.log)
+		}
+		return nil
+	})
 }

@@ -77,7 +77,7 @@ func (l *lobby) join(ctx context.Context, addr string, t *cluster.Topology) erro
 	}
 	// The topology is slow to learn that a member has moved and left this address free.
 	if l.cfg.Name == "" && l.found.runs == nil {
-		if at := l.inquire(ctx, t, id, roster.Run{}).holder; at != "" {
+		if at := l.inquire(ctx, t, id, roster.Run{}, roster.Run{}).holder; at != "" {
 			return fmt.Errorf("%s has moved from this address to %s", t.Name(id), at)
 		}
 	}

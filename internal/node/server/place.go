@@ -83,11 +83,15 @@ func (l *lobby) takePlace(ctx context.Context, m membership) (outranked <-chan s
 	last, highest, entry := l.lastRun(m), m.runs.Highest(m.id), m.topology.Node(m.id)
 	hasRuns := m.topology.Has(cluster.Release5)
 	found := findings{highest: highest, version: m.topology.Version}
+	var settled roster.Run // last, if the cluster has accepted its address
+	if entry.Addr == last.Addr {
+		settled = last
+	}
 	switch {
 	case last.Addr != self.Addr, !hasRuns && !m.create:
-		found = l.inquire(ctx, m.topology, m.id, roster.Higher(last, highest))
+		found = l.inquire(ctx, m.topology, m.id, roster.Higher(last, highest), settled)
 	case !m.create: // a name can lead to two machines, and a copy that ran here before may not have told the original's peers
-		if asked := l.inquire(ctx, m.topology, m.id, last); asked.holder == asked.highest.Addr && asked.holder != self.Addr {
+		if asked := l.inquire(ctx, m.topology, m.id, last, settled); asked.holder == asked.highest.Addr && asked.holder != self.Addr {
 			found.highest = roster.Higher(highest, asked.highest) // a successor, which the directory is to remember
 		} else {
 			found.holder = asked.holder
@@ -192,14 +196,14 @@ type findings struct {
 	holder  string // where another process answers as the member
 }
 
-// inquire asks the seeds and the control group's nodes about a member, and then calls where it may be.
-func (l *lobby) inquire(ctx context.Context, t *cluster.Topology, id cluster.NodeID, highest roster.Run) findings {
+// inquire asks the seeds and the control group's nodes about a member, and then calls where it may be. For settled, see holderIn.
+func (l *lobby) inquire(ctx context.Context, t *cluster.Topology, id cluster.NodeID, highest, settled roster.Run) findings {
 	found := findings{highest: highest}
 	newest, asked := t, append(l.informants(t), t.Node(id).Addr, highest.Addr)
 	var named []string
 	for g := range l.askAbout(ctx, t, id, asked) {
 		found.highest = roster.Higher(found.highest, g.Highest)
-		if found.holder = holderIn(g, t, id); found.holder != "" {
+		if found.holder = holderIn(g, t, id, settled); found.holder != "" {
 			return found
 		}
 		if g.topology != nil && g.topology.Version > newest.Version {
@@ -210,7 +214,7 @@ func (l *lobby) inquire(ctx context.Context, t *cluster.Topology, id cluster.Nod
 	}
 	found.version, found.older = newest.Version, newest.Node(id).Newest < cluster.Release5
 	others := slices.DeleteFunc(append(named, found.listed), func(a string) bool { return slices.Contains(asked, a) })
-	found.holder = l.findHolder(ctx, t, id, others...)
+	found.holder = l.findHolder(ctx, t, id, settled, others...)
 	return found
 }
 
@@ -224,9 +228,9 @@ func (l *lobby) informants(t *cluster.Topology) []string {
 }
 
 // findHolder returns one of addrs at which another process answers as the member, if there is one.
-func (l *lobby) findHolder(ctx context.Context, t *cluster.Topology, id cluster.NodeID, addrs ...string) string {
+func (l *lobby) findHolder(ctx context.Context, t *cluster.Topology, id cluster.NodeID, settled roster.Run, addrs ...string) string {
 	for g := range l.askAbout(ctx, t, id, addrs) {
-		if holder := holderIn(g, t, id); holder != "" {
+		if holder := holderIn(g, t, id, settled); holder != "" {
 			return holder
 		}
 	}
@@ -234,7 +238,11 @@ func (l *lobby) findHolder(ctx context.Context, t *cluster.Topology, id cluster.
 }
 
 // holderIn returns the address of a process that has answered as the member. An older release tells only its name.
-func holderIn(g greeting, t *cluster.Topology, id cluster.NodeID) string {
+// One whose place the run settled has taken counts only if it is at work. Otherwise it has yet to hear that it must stop.
+func holderIn(g greeting, t *cluster.Topology, id cluster.NodeID, settled roster.Run) string {
+	if g.ID == id && len(g.Control) == 0 && g.Highest.Addr != settled.Addr && settled.Outranks(g.Highest) {
+		return ""
+	}
 	if g.ID == id || g.Process == 0 && g.Name == t.Node(id).Name {
 		return g.addr
 	}

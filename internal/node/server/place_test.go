@@ -157,23 +157,17 @@ func TestALoneDiskKeepsWhatItsSeedSaid(t *testing.T) {
 
 // A copy has run at another address, and was stopped before it had told anyone. The original has started since.
 func TestACopyThatRanBeforeGivesWayToItsRunningOriginal(t *testing.T) {
-	for _, listed := range []bool{false, true} { // whether its own topology has its address
-		a, original, clone := listening(t), listening(t), listening(t)
-		topology := topologyOf(cluster.Release5, a, original)
-		if err := errors.Join(a.startAs(t, 1, topology), original.startAs(t, 2, topology)); err != nil {
-			t.Fatal(err)
-		}
-		a.lobby.member.Load().runs.Learn(original.lobby.member.Load().runs.Own())
-		moved := roster.Run{Node: 2, Moved: 1 << 62, Addr: clone.self.Addr}
-		if err := roster.Write(vfs.Default, clone.path(roster.File), &roster.Record{ClusterID: topology.ClusterID, Own: moved, Highest: []roster.Run{moved}}); err != nil {
-			t.Fatal(err)
-		}
-		if listed {
-			topology = topology.Next()
-			topology.Nodes[1].Addr = clone.self.Addr
-		}
-		if err := clone.startAs(t, 2, topology); !errors.Is(err, ErrReplaced) {
-			t.Errorf("listed is %v: got %v", listed, err)
-		}
+	a, original, clone := listening(t), listening(t), listening(t)
+	topology := topologyOf(cluster.Release5, a, original)
+	if err := errors.Join(a.startAs(t, 1, topology), original.startAs(t, 2, topology)); err != nil {
+		t.Fatal(err)
+	}
+	a.lobby.member.Load().runs.Learn(original.lobby.member.Load().runs.Own())
+	moved := roster.Run{Node: 2, Moved: 1 << 62, Addr: clone.self.Addr}
+	if err := roster.Write(vfs.Default, clone.path(roster.File), &roster.Record{ClusterID: topology.ClusterID, Own: moved, Highest: []roster.Run{moved}}); err != nil {
+		t.Fatal(err)
+	}
+	if err := clone.startAs(t, 2, topology); !errors.Is(err, ErrReplaced) {
+		t.Errorf("got %v", err)
 	}
 }
