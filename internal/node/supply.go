@@ -12,7 +12,7 @@ import (
 
 const supplyEvery = 100 * time.Millisecond
 
-var errUnsupplied = errors.New("slices that are short of copies have yet to be copied here")
+var errUnsupplied = errors.New("slices that are short of copies have yet to be copied to or from this node")
 
 // watchSupply finds out, after the node's start and after each absence, when no group owes it a file any more.
 func (n *Node) watchSupply(ctx context.Context) {

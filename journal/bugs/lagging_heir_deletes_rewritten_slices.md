@@ -21,3 +21,6 @@ The heir may be further behind: on an old disk, or dead and not yet replaced, or
 
 Keeping files cannot mend that, as a disk may be of any age. The entries that say which files replaced which, and what had been deleted from them, were only on the lost nodes.
 A manifest that was guessed from the files on the survivors' disks could bring back deleted points, or take in the files of a job that failed, and answer with them. The error is the safer result.
+
+**The rerun.** The tester's script waits for replaced files to vanish, and so now ends as not set up. With a plain wait in its place, 27 of 2,304 sampled points were lost, and all nodes were ready. Those 27 lay in one slice, of a group that
+was not overridden, whose only copies were on the two lost nodes; we infer that it was rewritten while its third holder was down. The manual names that loss.

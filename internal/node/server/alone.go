@@ -46,7 +46,7 @@ func (l *lobby) awaitSeed(ctx context.Context, m membership) (*cluster.Topology,
 }
 
 // awaitPeers pauses a node that keeps its damaged files for want of a peer's word. Its peers may be others by now, or
-// elsewhere, so the next try starts from what the seeds know.
+// elsewhere, so the next try starts from what the seeds and its callers know.
 func (l *lobby) awaitPeers(ctx context.Context, reason error) error {
 	l.refuse(reason.Error())
 	l.cfg.Log.Error("the node waits for its peers", "error", reason)
@@ -55,7 +55,17 @@ func (l *lobby) awaitPeers(ctx context.Context, reason error) error {
 		if t.Version > m.topology.Version && len(t.Nodes) >= len(m.topology.Nodes) {
 			m.topology = t
 		}
-	})
+	}, l.strangers()...)
 	l.member.Store(&m)
 	return sched.Sleep(ctx, sched.Real, time.Second)
+}
+
+// strangers returns the addresses of the members that have called from where the topology has none.
+func (l *lobby) strangers() (addrs []string) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	for _, v := range l.moved {
+		addrs = append(addrs, v.node.Addr)
+	}
+	return addrs
 }

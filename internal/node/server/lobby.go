@@ -244,10 +244,10 @@ func (l *lobby) stayInTouch(ctx context.Context, n *node.Node) {
 	}
 }
 
-// consultSeeds takes what the seeds know of runs and addresses, and passes on any topology that is newer than t.
-func (l *lobby) consultSeeds(ctx context.Context, t *cluster.Topology, learn func(*cluster.Topology)) {
+// consultSeeds takes what the seeds, and any more nodes, know of runs and addresses, and passes on any topology that is newer than t.
+func (l *lobby) consultSeeds(ctx context.Context, t *cluster.Topology, learn func(*cluster.Topology), more ...string) {
 	own := l.member.Load()
-	for g := range l.greetAll(ctx, false) {
+	for g := range l.greetAll(ctx, false, more...) {
 		if g.err != nil || g.ClusterID != t.ClusterID || l.vet(g.addr, roster.Run{}, []roster.Run{g.Highest}) != nil {
 			continue
 		}

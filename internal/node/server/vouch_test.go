@@ -35,3 +35,27 @@ func TestFirstNodeWithAnUnreadableLogWaitsForItsPeers(t *testing.T) {
 	atRest(t, c.URLs()[1], always)
 	eventually(t, func() error { return verify(url, 1) })
 }
+
+func TestFirstNodeWithAnUnreadableLogAsksItsCallers(t *testing.T) {
+	t.Parallel()
+	s, nodes := newSite(t, true)
+	nodes[0].kill()
+	s.seeds = []string{s.addr(1), s.addr(3)}
+	joiners := []*process{s.start("d", 3, "--name", "d"), s.start("e", 4, "--name", "e"), s.start("f", 5, "--name", "f")}
+	ready(joiners...)
+	for i, name := range []string{"a", "b", "c"} {
+		action := "remove"
+		if i == 0 {
+			action = "drain"
+		}
+		_, err := run(t, nil, "admin", action, name, "--url", joiners[0].url)
+		check(t, err)
+		nodes[i].kill()
+	}
+	segments, _ := filepath.Glob(s.path("a", "log", "*.log"))
+	check(t, os.WriteFile(slices.Max(segments), make([]byte, 4<<10), 0o600))
+	_, err := run(t, nil, "admin", "undrain", "a", "--url", joiners[0].url)
+	check(t, err)
+	s.seeds = []string{s.addr(0)}
+	ready(s.start("a", 0, "--name", "a"))
+}

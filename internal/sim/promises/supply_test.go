@@ -57,3 +57,39 @@ func TestADeadNodesReplacementIsNotReadyBeforeItHasTheSlices(t *testing.T) {
 		})
 	})
 }
+
+// The joiners cannot wait for a dead node's files, so it waits for them when it is back.
+func TestTheOnlyHolderOfSlicesIsNotReadyUntilTheyAreCopied(t *testing.T) {
+	sim.Seeds(t, 3, func(seed uint64) sim.Result {
+		return simulateHistory(seed, 1, func(r *rig) {
+			first := r.Machines[0]
+			first.Disk.Reads.Latency = time.Second
+			joiners := []*sim.Machine{r.join(), r.join()}
+			r.awaitLayout(func(t *cluster.Topology) bool { return len(t.Control.Replicas) == 3 && len(t.Groups[0].Replicas) == 3 })
+			r.Sleep(5 * time.Second)
+			first.Kill()
+			r.Sleep(r.deadAfter + 30*time.Second)
+			first.Disk.Reads.Latency = 0
+			for _, m := range joiners {
+				m.Disk.MaxSync = 500 * time.Millisecond
+			}
+			first.Start()
+			r.awaitReadyClosely(first)
+			for path, holders := range r.sliceHolders() {
+				if len(holders) < 2 {
+					r.World.Failf("the first node is ready with the only copy of %s", path)
+				}
+			}
+		})
+	})
+}
+
+func TestAFullJoinerHoldsUpNoOther(t *testing.T) {
+	sim.Seeds(t, 3, func(seed uint64) sim.Result {
+		return simulateHistory(seed, 1, func(r *rig) {
+			full := r.join()
+			full.Disk.Capacity = full.Disk.Used() + 15<<20 // just under the least reserve
+			r.requireAllSlicesWhenReady(r.join(), r.Machines[0])
+		})
+	})
+}

@@ -8,6 +8,7 @@ import (
 
 	"github.com/shardline/shardline/internal/base/sched"
 	"github.com/shardline/shardline/internal/model/cluster"
+	"github.com/shardline/shardline/internal/replication/placement"
 	"github.com/shardline/shardline/internal/storage/state"
 )
 
@@ -56,10 +57,12 @@ func (m *Mover) Move(ctx context.Context) error {
 		}
 		source, moved := *f.Ref, *f.Ref
 		source.Holders, moved.Holders = m.Lacking.Sources(f.Ref, m.Runtime.Now()), l.Holders.Of(m.Group, f.Window)
-		if err := m.copyFile(ctx, &source, moved.Holders, answers); err == nil {
+		made, err := m.copyFile(ctx, &source, moved.Holders, answers)
+		if err != nil {
+			lastErr, moved.Holders = err, withCopies(l, f.Ref, made)
+		}
+		if err == nil || len(moved.Holders) > l.ActiveCopies(f.Ref) {
 			entry.Files, bytes = append(entry.Files, moved), bytes+moved.Size
-		} else {
-			lastErr = err
 		}
 		if len(entry.Files) > 0 && (len(entry.Files) >= moveFiles || bytes >= moveBytes || i == len(misplaced)-1) {
 			if err := m.Log(ctx, &entry); err != nil {
@@ -74,25 +77,40 @@ func (m *Mover) Move(ctx context.Context) error {
 	return lastErr
 }
 
-// copyFile makes sure that all the nodes have the file. A node is pinged once a pass, and again after it has
+// withCopies returns a file's live holders, and as many of the nodes that have been given it as it is short of copies.
+func withCopies(l *placement.Layout, ref *cluster.FileRef, made []cluster.NodeID) []cluster.NodeID {
+	holders := slices.DeleteFunc(slices.Clone(ref.Holders), func(n cluster.NodeID) bool {
+		return l.ActiveCopies(&cluster.FileRef{Holders: []cluster.NodeID{n}}) == 0
+	})
+	for _, node := range made {
+		if len(holders) < cluster.Copies && !slices.Contains(holders, node) {
+			holders = append(holders, node)
+		}
+	}
+	return holders
+}
+
+// copyFile gives the file to all the nodes, and returns those that have it. A node is pinged once a pass, and again after it has
 // failed, so that a paused one does not cost each file the whole copyTimeout.
-func (m *Mover) copyFile(ctx context.Context, ref *cluster.FileRef, nodes []cluster.NodeID, answers map[cluster.NodeID]error) error {
+func (m *Mover) copyFile(ctx context.Context, ref *cluster.FileRef, nodes []cluster.NodeID, answers map[cluster.NodeID]error,
+) (made []cluster.NodeID, failure error) {
 	for _, node := range nodes {
 		if _, pinged := answers[node]; !pinged {
 			answers[node] = m.Ping(ctx, node)
 		}
 		if err := answers[node]; err != nil {
-			return fmt.Errorf("%s does not answer: %w", m.Layout().Name(node), err)
+			return nil, fmt.Errorf("%s does not answer: %w", m.Layout().Name(node), err)
 		}
 	}
-	var failure error
 	for _, node := range nodes { // a full one must not keep the others from their copies
 		if err := m.copyTo(ctx, node, ref); err != nil {
 			delete(answers, node)
 			failure = err
+		} else {
+			made = append(made, node)
 		}
 	}
-	return failure
+	return made, failure
 }
 
 // copyTo gives up as soon as the node is no longer to take copies, as when its disk has stalled.

@@ -9,8 +9,8 @@ import (
 	"github.com/shardline/shardline/internal/storage/state"
 )
 
-// Owed returns the nodes that have yet to be given a file which is short of copies, sorted. No manifest names them for it,
-// so their audits cannot tell. A third copy is not owed where a disk is tight, nor any copy of a file that no live node has.
+// Owed returns the nodes that have yet to be given a file which is short of copies, or to pass on its only one, sorted.
+// Their audits cannot tell. A third copy is not owed where a disk is tight, nor any copy of a file that no live node has.
 func (l Leader) Owed(files []state.FileInfo, tight []cluster.NodeID) (nodes []cluster.NodeID) {
 	layout, lacking := l.Layout(), l.Lacking.Files(l.Runtime.Now())
 	for _, f := range files {
@@ -31,7 +31,11 @@ func owedFile(l *placement.Layout, f state.FileInfo, tight []cluster.NodeID) []c
 	if l.ActiveCopies(f.Ref) >= need || len(wanted) < l.DurableCopies() {
 		return nil
 	}
-	return slices.DeleteFunc(slices.Clone(wanted), func(n cluster.NodeID) bool { return slices.Contains(f.Ref.Holders, n) })
+	owed := slices.DeleteFunc(slices.Clone(wanted), func(n cluster.NodeID) bool { return slices.Contains(f.Ref.Holders, n) })
+	if l.ActiveCopies(f.Ref) == 1 && slices.ContainsFunc(owed, func(n cluster.NodeID) bool { return !slices.Contains(tight, n) }) {
+		owed = append(owed, f.Ref.Holders...) // the others may have become ready while it was dead
+	}
+	return owed
 }
 
 // Supplied returns those of some groups that owe this node no file, by a topology that is at least as new as its own.
