@@ -5,8 +5,10 @@ import (
 	"fmt"
 	"io"
 	"strings"
+	"time"
 
 	"github.com/shardline/shardline/internal/backup/archive"
+	"github.com/shardline/shardline/internal/base/sched"
 	"github.com/shardline/shardline/internal/format/batch"
 	"github.com/shardline/shardline/internal/format/manifest"
 	"github.com/shardline/shardline/internal/format/slice"
@@ -19,6 +21,8 @@ const (
 	// writePoints is large enough that the parts of a write go straight into files.
 	writePoints  = 1 << 20
 	decodePoints = 64 << 10
+	apartLimit   = 3 * time.Second
+	apartWidth   = 8
 )
 
 // rewrite writes a file's points as a client would, so that it overwrites nothing and suits any cluster.
@@ -56,6 +60,8 @@ type rewriter struct {
 	t       []int64
 	v       []float64
 	builder batch.Builder
+	pending []archive.Series // that have points in builder
+	apart   bool             // it writes one series, and tries that once
 }
 
 func (w *rewriter) unreadable(err error) error {
@@ -77,6 +83,9 @@ func (w *rewriter) add(ctx context.Context, one *archive.Series) error {
 		if w.part.Err() != nil {
 			break
 		}
+		if n := len(w.pending); n == 0 || w.pending[n-1].ID != one.ID {
+			w.pending = append(w.pending, *one)
+		}
 		w.builder.AddColumn(one.Name.Device, one.Name.Name, w.t, w.v, 0)
 		if w.builder.Points() < writePoints {
 			continue
@@ -97,16 +106,22 @@ func (w *rewriter) flush(ctx context.Context) error {
 	}
 	began, points := w.Runtime.Now(), backups.Points{Restored: int64(w.builder.Points())}
 	parts := w.builder.Split(w.Control.Homes().Modulus())
+	pending := w.pending
 	w.builder.Reset()
+	w.pending = nil
 	var outcomes []batch.Outcome
-	err := w.persist(ctx, func() (err error) {
+	write := func() (err error) {
 		began = w.Runtime.Now()
 		outcomes, err = w.Write(ctx, w.req.By, parts)
 		return err
-	})
-	if err != nil && ctx.Err() == nil && strings.Contains(err.Error(), holder.NoReadableCopy) {
+	}
+	var err error
+	if w.apart {
+		err = write()
+	} else if err = w.persist(ctx, write); err != nil && ctx.Err() == nil && strings.Contains(err.Error(), holder.NoReadableCopy) {
+		w.addApart(ctx, pending)
 		w.noteUnchecked(err)
-		return nil
+		return ctx.Err()
 	}
 	if err != nil {
 		return err
@@ -123,10 +138,26 @@ func (w *rewriter) flush(ctx context.Context) error {
 	return w.yield(ctx, &w.req.Ticket, 0, w.Runtime.Now()-began)
 }
 
+// addApart writes each series by itself, for a limited time, so that those which meet a lost slice hold up no other.
+func (w *rewriter) addApart(ctx context.Context, all []archive.Series) {
+	ctx, cancel := w.Runtime.WithTimeout(ctx, briefly)
+	defer cancel()
+	_ = sched.Each(w.Runtime, len(all), apartWidth, func(i int) error {
+		ctx, cancel := w.Runtime.WithTimeout(ctx, apartLimit)
+		defer cancel()
+		one := &rewriter{step: w.step, source: w.source, file: w.file, apart: true}
+		if ctx.Err() == nil && one.add(ctx, &all[i]) == nil {
+			_ = one.flush(ctx) // the file is reported in any case
+		}
+		return nil
+	})
+}
+
 // noteUnchecked lets the restore go on past points whose times lie in a slice that the cluster has lost.
 func (w *rewriter) noteUnchecked(err error) {
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	w.reply.Problems = append(w.reply.Problems,
-		fmt.Sprintf("some points were not restored, as the cluster cannot read what it has at their times (%v): %s", err, w.plan.image.Describe(w.source)))
+		fmt.Sprintf("some points were not restored, as the cluster cannot read what it has at their times (%v). "+
+			"A narrower --match or range may bring back more of %s", err, w.plan.image.Describe(w.source)))
 }

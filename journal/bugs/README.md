@@ -175,6 +175,7 @@ K1 to K39 number the faults that the project's own records showed in release 0.4
 | [replaced_machine_ends_its_successor](replaced_machine_ends_its_successor.md): A replaced machine that booted first made its successor exit | fixed |  |
 | [replaced_node_returns](replaced_node_returns.md): Two processes ran as one member | fixed | replaced_node_wakes, cloned_node_runs_twice, replacement_of_hung_node |
 | [rerun_restore_skips_deleted](rerun_restore_skips_deleted.md): A restore that was run again skipped what had been deleted since | fixed |  |
+| [restore_skips_neighbours_of_lost_slice](restore_skips_neighbours_of_lost_slice.md): `restore --match` left out series that were in no lost slice | fixed |  |
 | [restore_stops_at_lost_slice](restore_stops_at_lost_slice.md): One lost slice stopped `restore --match` | fixed |  |
 | [resume_url_too_long](resume_url_too_long.md): A resume's URL could be too long for a proxy | fixed |  |
 | [resume_uses_callers_labels](resume_uses_callers_labels.md): A resumed Go export lost points if the caller had changed the labels | fixed | new (caused by the fix of export_restarts_from_zero) |

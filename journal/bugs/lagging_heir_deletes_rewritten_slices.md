@@ -9,7 +9,7 @@ Covers: lagging_heir_deletes_rewritten_slices
 
 **Cause.** The heir's manifest named the replaced files, which their holders had deleted a minute after the merge. The new files were unknown to it, and were deleted as dead.
 
-**Fix.** A leader calls no file dead while a voter lacks the entries up to the group's floor. That ends when the voter counts as dead, which has it replaced, or when the holder's disk is short of room.
+**Fix.** A leader calls no file dead while a voter lacks the entries up to the group's floor. That ends when the voter counts as dead, which has it replaced, or when the holder's disk is short of room. A holder that is a voter and has those entries keeps nothing, as it would be the heir itself. The first version kept files there too, and broke two other tests.
 
 **Tests.** `TestAnHeirThatWasAwayFindsItsSlices` failed without the fix.
 

@@ -2,12 +2,17 @@ package promises
 
 import (
 	"context"
+	"errors"
+	"math"
 	"slices"
 	"strings"
 	"testing"
 	"time"
 
+	"github.com/shardline/shardline/internal/format/batch"
 	"github.com/shardline/shardline/internal/model/backups"
+	"github.com/shardline/shardline/internal/model/chart"
+	"github.com/shardline/shardline/internal/model/series"
 	"github.com/shardline/shardline/internal/node"
 	"github.com/shardline/shardline/internal/sim"
 )
@@ -52,6 +57,40 @@ func TestARestoreGoesOnPastASliceThatHasNoCopy(t *testing.T) {
 			r.Must(err)
 			if result.ProblemCount == 0 || !strings.Contains(result.Problems[0], "not restored") || result.Points.Present == 0 {
 				r.World.Failf("the restore met %d points, and reports %q", result.Points.Present, result.Problems)
+			}
+		})
+	})
+}
+
+func TestARestoreBringsBackTheNeighboursOfALostSlice(t *testing.T) {
+	sim.Seeds(t, 2, func(seed uint64) sim.Result {
+		return simulateShape(seed, func(*sim.World) shape { return shape{nodes: 1, groups: 1, windows: 1, filePoints: 1 << 20} }, func(r *rig) {
+			m, at := r.Machines[0], []int64{sim.Epoch.Add(-time.Second).UnixNano()}
+			var b batch.Builder
+			for _, name := range []string{"lost", "deleted"} {
+				b.AddColumn(series.NewDevice(map[string]string{"id": name}), name, at, []float64{1}, 0)
+			}
+			r.Must(r.on(m, time.Minute, func(ctx context.Context, n *node.Node) error {
+				_, err := n.Writer.Write(ctx, b.Split(1))
+				return err
+			}))
+			_, err := r.try(m, backups.Request{Action: backups.Create})
+			r.Must(err)
+			r.Must(r.on(m, time.Minute, func(ctx context.Context, n *node.Node) error {
+				_, err := n.Leaders.Delete(ctx, &chart.Deletion{Selectors: []string{"deleted"}, Start: math.MinInt64, End: math.MaxInt64}, nil)
+				return errors.Join(err, n.Leaders.Seal(ctx))
+			}))
+			r.Sleep(5 * time.Minute)
+			m.Kill()
+			for _, path := range slicesOn(m) {
+				r.Must(m.Disk.Mount(r.World.Main()).Remove(path))
+			}
+			m.Start()
+			r.Sleep(10 * time.Second)
+			result, err := r.try(m, backups.Request{Action: backups.Restore, Selectors: []string{"lost", "deleted"}})
+			r.Must(err)
+			if result.ProblemCount != 1 || result.Points.Restored != 1 {
+				r.World.Failf("the restore brought back %d points, and reports %q", result.Points.Restored, result.Problems)
 			}
 		})
 	})

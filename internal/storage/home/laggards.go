@@ -13,8 +13,11 @@ func (r *replica) keepsForLaggard(holder cluster.NodeID) bool {
 	if slices.ContainsFunc(r.svc.Space.Short(), func(disk space.Report) bool { return disk.Node == holder }) {
 		return false
 	}
-	l := r.svc.currentLayout()
-	return slices.ContainsFunc(r.svc.Host.Behind(r.group, r.state.Stats().Floor), func(voter cluster.NodeID) bool {
+	l, behind := r.svc.currentLayout(), r.svc.Host.Behind(r.group, r.state.Stats().Floor)
+	if slices.Contains(r.svc.Host.Status(r.group).Voters, holder) && !slices.Contains(behind, holder) {
+		return false // if it survives, its own replica is the better heir
+	}
+	return slices.ContainsFunc(behind, func(voter cluster.NodeID) bool {
 		return int(voter) <= len(l.Nodes) && (l.Node(voter).State == cluster.Active || l.Node(voter).State == cluster.Draining)
 	})
 }
