@@ -49,10 +49,11 @@ import (
 
 // The directories inside a node's own.
 const (
-	LogDir   = "log"
-	SliceDir = "slices"
-	SideDir  = "sides"
-	spoolDir = "restoring"
+	LogDir    = "log"
+	SliceDir  = "slices"
+	SideDir   = "sides"
+	spoolDir  = "restoring"
+	uptimeDir = "uptimes"
 )
 
 // StopGrace is how long requests in progress get when a node stops or is removed.
@@ -82,6 +83,8 @@ type Config struct {
 	Self cluster.Node
 	// JoinedBy, if set, returns the version of a topology that has a node which has called, or zero if none is known.
 	JoinedBy func(cluster.NodeID) uint64
+	// Uptime, if set, is home.Uptimes.Read.
+	Uptime func() (string, time.Duration)
 
 	Memory       tuning.Shares
 	DiskReserve  int64 // zero is the default
@@ -204,6 +207,7 @@ func Open(cfg Config) (*Node, error) {
 	n.Home = home.New(home.Config{
 		Runtime: cfg.Runtime, Net: router.Network(), Host: n.Host, Control: n.Control, Router: router, Store: n.Store, Space: n.Space,
 		Log: cfg.Log, Metrics: cfg.Metrics, HeadBytes: cfg.Memory.Heads, Cores: cfg.Cores, Tuning: cfg.HomeTuning, Background: n.Background,
+		Uptimes: home.Uptimes{Read: cfg.Uptime, FS: cfg.FS, Dir: cfg.path(uptimeDir)},
 	})
 	n.Leaders = &leaders.Client{Runtime: cfg.Runtime, Control: n.Control, Router: router, Log: cfg.Log, FloorDelay: n.Home.Tuning.FloorDelay}
 	n.Writer = write.New(write.Config{

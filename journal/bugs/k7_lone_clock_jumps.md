@@ -20,7 +20,7 @@ The limit is on the time and not on a rule's cut-off, or lengthening a rule duri
 
 The monotonic clock begins anew with each process, so the first fix believed any clock at a start. A node has the same disk and reads the same clock whether it was off for a year or its clock is a year wrong, and no rule gets both right. We keep the points.
 
-A start believes the clock only if it is within 1% of the shortest rule's time, or two minutes, of the time that the log had reached. Otherwise it goes on from the log's time. It takes no part of a longer gap, or a loop of restarts would take it all.
+A start believes the clock only if it is within 1% of the shortest rule's time, or two minutes, of the time that the log had reached. Otherwise it goes on from the log's time, to which it adds what the machine's uptime proves. It takes no part of a longer gap, or a loop of restarts would take it all.
 So a clock that is wrong by less than that still expires points that much early.
 
 `TestALoneNodeThatStartsWithItsClockAheadExpiresNothing` failed without this. The cost is [lone_expiry_late_after_outage](lone_expiry_late_after_outage.md).

@@ -211,7 +211,7 @@ func (s *server) runNode(ctx context.Context, m membership) (opened bool, err er
 		},
 		Runtime: sched.Real, Net: network, FS: vfs.Default, Dir: s.cfg.Dir, Log: s.cfg.Log, Metrics: impatient{metrics},
 		Topology: m.topology, Create: m.create, Self: s.self, Cores: s.cfg.Cores, DeadAfter: s.cfg.DeadAfter,
-		Memory: s.shares, DiskReserve: s.cfg.DiskReserve,
+		Memory: s.shares, DiskReserve: s.cfg.DiskReserve, Uptime: machine.Uptime,
 		JoinedBy: func(id cluster.NodeID) uint64 { return m.runs.Highest(id).Era },
 	})
 	if err != nil {

@@ -55,7 +55,7 @@ func TestALoneNodeThatStartsWithItsClockAheadExpiresNothing(t *testing.T) {
 	}
 }
 
-// To the node, a clock that stays ahead is an outage of that length.
+// To the node, a clock that stays ahead is a time of that length in which its machine was off.
 func TestALoneNodeExpiresOnTimeAfterALongOutage(t *testing.T) {
 	const outage, due = 48 * time.Hour, agedSeries * (agedDays - 2)
 	var broken error

@@ -151,10 +151,10 @@ func (r *rig) readSome() {
 }
 
 // expired returns nil once the points that are past their retention are gone.
-func (r *rig) expired() error {
+func (r *rig) expired(lag time.Duration) error {
 	raw, err := r.raw(r.Any(), "")
 	if slices.ContainsFunc(raw, func(l chart.Line) bool {
-		return l.Series.Device == device(0) && len(l.T) > 0 && l.T[0] < sim.Epoch.Add(-keep).UnixNano()
+		return l.Series.Device == device(0) && len(l.T) > 0 && l.T[0] < sim.Epoch.Add(-keep-lag).UnixNano()
 	}) {
 		return errors.New("points have outlived their retention")
 	}

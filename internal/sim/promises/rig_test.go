@@ -38,6 +38,9 @@ type rig struct {
 	stopping   bool
 	clients    int
 	releases   map[cluster.NodeID]cluster.Version // that each machine runs; zero is this one
+	boot       string                             // of all machines; while it is empty they know no uptime
+	lag        time.Duration                      // see watchClock
+	ruled      bool                               // a retention rule is known to hold
 	introduced bool                               // a node knows by when each caller had joined, as it does from any process that has a run
 }
 
@@ -106,6 +109,7 @@ func member(id cluster.NodeID) cluster.Node {
 func (r *rig) Run(ctx context.Context, m *sim.Machine) error {
 	topology, registry := r.topologies[m.ID-1], prometheus.NewRegistry()
 	r.registries = append(r.registries, registry)
+	r.watchClock(m)
 	logTuning := r.logTuning
 	logTuning.Hinder = m.Hinder
 	n, err := node.Open(node.Config{
@@ -113,6 +117,7 @@ func (r *rig) Run(ctx context.Context, m *sim.Machine) error {
 		Topology: topology, Create: topology == r.topologies[0] && !r.created[m.ID], Self: cluster.Node{Newest: r.releases[m.ID]},
 		Memory: tuning.Shares{Heads: 64 << 20, Queries: 160 << 20, Copies: 96 << 20}, Cores: 2, DeadAfter: r.deadAfter,
 		LogTuning: logTuning, HomeTuning: r.homeTuning, Levels: levels.Rule{RunPoints: 48, CellPoints: 1}, SurplusDelay: requestLimit,
+		Uptime: func() (string, time.Duration) { return r.boot, r.World.Now() },
 		JoinedBy: func(id cluster.NodeID) uint64 {
 			if !r.introduced {
 				return 0

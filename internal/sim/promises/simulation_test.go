@@ -39,6 +39,7 @@ const recoveryLimit = 3 * time.Minute
 func torment(seed uint64) sim.Result {
 	return simulate(seed, []int{1, 2, 3, 3, 3, 4, 4, 5, 5, 6}, func(r *rig) {
 		w, op := r.World, operator{rig: r}
+		r.boot = []string{"", "first"}[seed%2]
 		for range 3 {
 			r.every(w.Between(100*time.Millisecond, 2*time.Second), r.writeSome)
 			r.every(w.Between(300*time.Millisecond, 2*time.Second), r.readSome)
@@ -78,9 +79,8 @@ func (r *rig) requireService() {
 // operator seals, sets retention, and adds, drains and removes nodes.
 type operator struct {
 	*rig
-	retention bool
-	joining   bool
-	draining  *sim.Machine
+	joining  bool
+	draining *sim.Machine
 }
 
 func (op *operator) do(name string, f func(context.Context, *node.Node) error) error {
@@ -97,10 +97,10 @@ func (op *operator) act() {
 	switch choice := op.World.Rand.IntN(5); {
 	case op.joining || op.draining != nil && choice < 3:
 		_ = op.finish()
-	case choice == 0 && !op.retention:
+	case choice == 0 && !op.ruled:
 		op.ledger.expiring = true
-		op.retention = nil == op.do("retention rules", func(ctx context.Context, n *node.Node) error {
-			_, err := n.ChangeRetention(ctx, admin.RetentionChange{RetentionRule: admin.RetentionRule{Selector: `{turbine="T0"}`, Keep: keep}})
+		op.ruled = nil == op.do("retention rules", func(ctx context.Context, n *node.Node) error {
+			_, err := n.ChangeRetention(ctx, admin.RetentionChange{RetentionRule: firstDeviceRule})
 			return err
 		})
 	case choice == 1 && len(op.Machines) < maxMachines:
@@ -157,7 +157,7 @@ func (op *operator) finish() error {
 func (op *operator) awaitRecovery() {
 	op.Await(recoveryLimit, op.finish)
 	op.Await(recoveryLimit, op.settled)
-	if op.retention {
-		op.Await(recoveryLimit, op.expired)
+	if op.ruled {
+		op.awaitExpiry()
 	}
 }

@@ -65,9 +65,10 @@ func (r *replica) askClocks(ctx context.Context) (agreedTime, error) {
 	silent, _ := slices.BinarySearch(times, math.MinInt64+1)
 	now := agreedTime{times[(len(times)-1)/2], times[silent+len(times)/2]}
 	if len(voters) == 1 {
-		now.earliest = r.expirer.steady.limit(now.earliest, r.svc.Runtime, status.Term, r.state.Rules())
+		reached, shortest := logTime(r.state.Rules())
+		now.earliest = r.expirer.steady.limit(now.earliest, r.svc.Runtime, status.Term, r.svc.Uptimes.advance(r.group, reached), shortest)
 		if ahead := time.Duration(now.latest - now.earliest); ahead > time.Minute {
-			r.svc.Log.Warn("the clock has jumped ahead, or the node was off for long, so points expire late: set the clock back, or if it is right, "+
+			r.svc.Log.Warn("the clock has jumped ahead, or the machine was off for long, so points expire late: set the clock back, or if it is right, "+
 				"delete all retention rules and set them again",
 				"group", r.group, "ahead", ahead.Round(time.Second))
 		}
@@ -80,7 +81,7 @@ func (s *Service) serveClock(context.Context, *rpc.Empty) (*clockReply, error) {
 }
 
 // steadyClock is the second opinion of a group that has only one wall clock: the time that its log had reached
-// when this process began to expire its points, and the time that has really passed since.
+// when this process began to expire its points, and the time that is known to have passed since.
 type steadyClock struct {
 	mu      locks.Mutex[steadyClock]
 	running bool
@@ -95,9 +96,9 @@ const steadyGain = 100
 // restartGap is about how old the log's time is after a prompt restart.
 const restartGap = 2 * time.Minute
 
-// limit returns the wall clock's time, less what it has jumped ahead.
-func (c *steadyClock) limit(wall int64, rt sched.Runtime, term uint64, logged []state.Rule) int64 {
-	reached, shortest := int64(math.MinInt64), int64(math.MaxInt64) // of all rules
+// logTime returns the time that all rules have reached, and the least that one keeps.
+func logTime(logged []state.Rule) (reached, shortest int64) {
+	reached, shortest = math.MinInt64, math.MaxInt64
 	for _, rule := range logged {
 		if rule.KeepFrom == math.MinInt64 || rule.KeepNanos == 0 {
 			continue
@@ -107,6 +108,11 @@ func (c *steadyClock) limit(wall int64, rt sched.Runtime, term uint64, logged []
 		}
 		shortest = min(shortest, rule.KeepNanos)
 	}
+	return reached, shortest
+}
+
+// limit returns the wall clock's time, less what it has jumped ahead.
+func (c *steadyClock) limit(wall int64, rt sched.Runtime, term uint64, reached, shortest int64) int64 {
 	// A time before near does not move towards the wall clock, as small steps would add up to the whole jump.
 	near := wall - max(shortest/steadyGain, int64(restartGap))
 	c.mu.Lock()
@@ -121,7 +127,7 @@ func (c *steadyClock) limit(wall int64, rt sched.Runtime, term uint64, logged []
 		}
 	} else {
 		c.time = max(wall, reached)                     // a machine may start before its clock is set
-		if reached != math.MinInt64 && reached < near { // a long outage looks just the same
+		if reached != math.MinInt64 && reached < near { // a machine that was off for long looks just the same
 			c.time = reached
 		}
 	}

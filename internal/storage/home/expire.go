@@ -64,6 +64,12 @@ func (r *replica) expire(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
+	if len(r.svc.Host.Status(r.group).Voters) == 1 {
+		reached, _ := logTime(entry.Rules)
+		if err := r.svc.Uptimes.note(r.group, now.earliest, reached); err != nil {
+			r.svc.Log.Warn("cannot note the machine's uptime, so points may expire late after a restart", "group", r.group, "error", err)
+		}
+	}
 	r.expirer.logged, r.expirer.at, r.expirer.term = topology, r.svc.Runtime.Now(), r.state.Stats().Term
 	if err := r.cover(ctx, index); err != nil {
 		return err

@@ -44,6 +44,7 @@ type Config struct {
 	HeadBytes int64 // for unsealed points, over all replicas; with their indexes, twice that
 	Cores     int
 	Tuning    Tuning
+	Uptimes   Uptimes
 
 	Background *pace.Budget
 }

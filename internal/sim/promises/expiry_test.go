@@ -1,0 +1,120 @@
+package promises
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/shardline/shardline/internal/api/admin"
+	"github.com/shardline/shardline/internal/sim"
+)
+
+var firstDeviceRule = admin.RetentionRule{Selector: `{turbine="T0"}`, Keep: keep}
+
+// watchClock sets lag to how far behind a clock was when it could give a log its time: before the rule held, or when it
+// was set and had gone back far enough to take the cut-off along. Two minutes are within what awaitExpiry waits.
+func (r *rig) watchClock(m *sim.Machine) {
+	const firstSetYear = 2025
+	p, spring := m.Process, m.Net.OnCall
+	m.Net.OnCall = func(method string) {
+		spring(method)
+		if method != "home.Clock" || !r.ledger.expiring || p.Skew > -2*time.Minute {
+			return
+		}
+		if !r.ruled || m.MaxSkew-p.Skew > keep/2 && p.Wall().Year() >= firstSetYear {
+			r.lag = max(r.lag, -p.Skew)
+		}
+	}
+}
+
+// awaitExpiry waits for retention to catch up. A lone node that took its time from a clock that was behind sees what it
+// would if that had been right, and the points were forecasts. It must keep them until the rule is set again.
+func (r *rig) awaitExpiry() {
+	if machines := r.InService(); len(machines) == 1 && r.lag > 0 {
+		r.Counts["rules set again"]++
+		r.Await(recoveryLimit, func() error { return r.expired(r.lag) })
+		r.Must(r.changeRules(machines[0], admin.RetentionChange{RetentionRule: firstDeviceRule, Delete: true}))
+		r.Must(r.changeRules(machines[0], admin.RetentionChange{RetentionRule: firstDeviceRule}))
+	}
+	r.Await(recoveryLimit, func() error { return r.expired(0) })
+}
+
+// Few seeds of TestSimulation take this path of awaitExpiry.
+func TestARuleThatBeganOnASlowLoneClockHoldsOnceItIsSetAgain(t *testing.T) {
+	sim.Seeds(t, 3, func(seed uint64) sim.Result {
+		return simulate(seed, []int{1}, func(r *rig) {
+			m := r.Machines[0]
+			r.writeFor(5 * time.Second)
+			r.ledger.expiring = true
+			m.Process.Skew = []time.Duration{-20 * time.Minute, -7000 * time.Hour, -82000 * time.Hour}[seed%3]
+			r.Must(r.changeRules(m, admin.RetentionChange{RetentionRule: firstDeviceRule}))
+			m.Process.Skew, r.ruled = 0, true
+			r.awaitExpiry()
+			r.requireService()
+		})
+	})
+}
+
+// afterOutage stops a lone node for two days, and returns the points that are left once it has run with its clock off by skew.
+func afterOutage(t *testing.T, skew time.Duration, meanwhile func(*rig, *sim.Machine)) (left int64) {
+	result := simulate(1, []int{1}, func(r *rig) {
+		m := r.Machines[0]
+		r.boot = "first"
+		r.Must(r.changeRules(m, keepFor(agedDays, "")))
+		r.writeAged()
+		meanwhile(r, m)
+		m.Kill()
+		r.Sleep(48 * time.Hour)
+		for range 3 {
+			r.restartWithSkew(skew)
+		}
+		left = r.countVia(m)
+	})
+	if result.Err != nil {
+		t.Fatal(result.Err)
+	}
+	return left
+}
+
+func TestALoneNodeExpiresOnTimeIfItsMachineStayedUp(t *testing.T) {
+	const due = agedSeries * (agedDays - 2)
+	for _, skew := range []time.Duration{0, 14 * time.Hour, 365 * 24 * time.Hour} {
+		if left := afterOutage(t, skew, func(*rig, *sim.Machine) {}); left != due {
+			t.Errorf("with a clock %v ahead, %d points are left, want %d", skew, left, due)
+		}
+	}
+}
+
+// The uptime has grown by two days here too, but says nothing of the time that has passed.
+func TestALoneNodeTakesNoTimeFromAnotherBoot(t *testing.T) {
+	left := afterOutage(t, 365*24*time.Hour, func(r *rig, m *sim.Machine) {
+		m.Kill()
+		r.boot = "second"
+	})
+	if left != agedSeries*agedDays {
+		t.Errorf("%d points are left, want all %d", left, agedSeries*agedDays)
+	}
+}
+
+// The note is from when the clock was ahead. The log went on without it, as under a release that keeps none.
+func TestALoneNodeTakesNoTimeFromAnOutdatedNote(t *testing.T) {
+	const year = 365 * 24 * time.Hour
+	for _, boot := range []string{"first", ""} {
+		t.Run(fmt.Sprint("notes=", boot != ""), func(t *testing.T) {
+			sim.Seeds(t, 1, func(seed uint64) sim.Result {
+				return simulate(seed, []int{1}, func(r *rig) {
+					m := r.Machines[0]
+					r.boot, m.Process.Skew = "first", year
+					r.Must(r.changeRules(m, keepFor(agedDays, "")))
+					r.boot, m.Process.Skew = boot, 0
+					r.Sleep(2 * time.Minute)
+					r.writeAged()
+					m.Kill()
+					r.boot = "first"
+					r.restartWithSkew(year)
+					r.requirePoints(agedSeries*agedDays, "after the restart")
+				})
+			})
+		})
+	}
+}
