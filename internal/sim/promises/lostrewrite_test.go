@@ -67,6 +67,13 @@ func (r *rig) awaitDeletion(m *sim.Machine, early *sim.Disk) {
 	})
 }
 
+func pointsIn(raw []chart.Line) (points int64) {
+	for _, line := range raw {
+		points += int64(len(line.T))
+	}
+	return points
+}
+
 // The log loses all since before the slices were replaced. The checkpoints are those of the last moment.
 func TestAcceptingALostLogEndDeletesNoOlderPoint(t *testing.T) {
 	sim.Seeds(t, 8, func(seed uint64) sim.Result {
@@ -95,11 +102,7 @@ func TestAcceptingALostLogEndDeletesNoOlderPoint(t *testing.T) {
 				r.Must(r.ready())
 				raw, err := r.raw(m, "")
 				r.Must(err)
-				var points int64
-				for _, line := range raw {
-					points += int64(len(line.T))
-				}
-				if points < older {
+				if points := pointsIn(raw); points < older {
 					r.World.Failf("%d of %d older points are left", points, older)
 				}
 				r.Sleep(5 * time.Minute)
@@ -114,6 +117,7 @@ func TestLoneNodeThatMissesASliceKeepsThoseThatItDoesNotKnow(t *testing.T) {
 		return simulate(seed, []int{1}, func(r *rig) {
 			m, early := r.sealAlone()
 			r.deleteOneTime(m)
+			older := r.countVia(m)
 			r.awaitDeletion(m, early)
 			r.Sleep(time.Minute)
 			m.Kill()
@@ -126,6 +130,9 @@ func TestLoneNodeThatMissesASliceKeepsThoseThatItDoesNotKnow(t *testing.T) {
 			for range 2 {
 				putBack(m, disk)
 				r.Sleep(5 * time.Second)
+				if raw, err := r.raw(m, ""); err == nil && pointsIn(raw) < older {
+					r.World.Failf("an export passes for whole with %d of %d older points", pointsIn(raw), older)
+				}
 				for range 200 { // the logs pass the unknown slices' jobs
 					_ = r.write(m, r.newPoints()[:1])
 				}
