@@ -15,4 +15,4 @@ Covers: fraction_column_dropped
 
 **Cost.** Whole durations of under a second, under a bare unit such as `ms` next to the time, need `--value-column`.
 
-**What went wrong.** The first try took the fraction's heading for the unit of the whole count, and refused `sec,us`.
+**What went wrong.** The first try took the fraction's heading for the unit of the whole count, and refused `sec,us`. The second joined a bare `ms` after `seconds` without asking, though it may be a latency, as a tester, a model, saw.

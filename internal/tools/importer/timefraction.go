@@ -68,12 +68,15 @@ func (f timeFinder) fitsFraction(column int) bool {
 	}) == 0
 }
 
-// mayBeFraction reports whether a column fits the time, and leaves some other to hold values. Under two letters, it must follow the time.
+// isTerse reports whether a heading is a bare unit such as ms, as that of a latency is too.
+func (f timeFinder) isTerse(column int) bool { return len([]rune(f.headings[column])) <= len("ms") }
+
+// mayBeFraction reports whether a column fits the time, and leaves some other to hold values. A terse one must follow the time.
 func (f timeFinder) mayBeFraction(column int) bool {
 	rows, _ := f.dated()
 	follows := column == f.time[len(f.time)-1].column+1
 	others := f.free(func(c int) bool { return c != column && f.sample.count(c, isNumeric) > 0 })
-	return (follows || len([]rune(f.headings[column])) > len("ms")) && len(others)+len(f.ValueColumns) > 0 && f.fitsFraction(column) &&
+	return (follows || !f.isTerse(column)) && len(others)+len(f.ValueColumns) > 0 && f.fitsFraction(column) &&
 		2*len(f.misfits(rows, timeParts{f.fractionPart(column)})) < len(rows)
 }
 
@@ -82,7 +85,7 @@ func (f timeFinder) isPlainlyFraction(column int) bool {
 	last := f.time[len(f.time)-1].column
 	seconds := secondHeading.MatchString(f.unitOf(last)) || secondsHeading.MatchString(f.unitOf(last))
 	return f.fitsFraction(column) &&
-		(strings.EqualFold(f.headings[column], "millitm") || column == last+1 && seconds || f.tellsRowsApart(column, f.time.columns()))
+		(strings.EqualFold(f.headings[column], "millitm") || column == last+1 && seconds && !f.isTerse(column) || f.tellsRowsApart(column, f.time.columns()))
 }
 
 // countsOtherUnit reports whether a row's time is a count of something else than seconds, whose fraction would not be a second's.

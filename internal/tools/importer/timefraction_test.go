@@ -8,7 +8,7 @@ import (
 func TestAFractionOfASecondInItsOwnColumnIsKept(t *testing.T) {
 	for headings, want := range map[string]string{
 		"sec,nanosec": "000000007", "secs,nsecs": "000000007", "header.stamp.sec,header.stamp.nanosec": "000000007", "seconds,nanos": "000000007",
-		"tv_sec,tv_usec": "000007", "sec,us": "000007", "time_s,time_ms": "007", "sec,milliseconds": "007",
+		"tv_sec,tv_usec": "000007", "sec,micros": "000007", "time_s,time_ms": "007", "sec,milliseconds": "007",
 	} {
 		expect(t, headings+",v\n1704067200,7,1\n1704067201,0,2\n", Options{}, "v 2024-01-01T00:00:00."+want+"=1 2024-01-01T00:00:01=2")
 	}
@@ -23,6 +23,7 @@ func TestAFractionOfASecondInItsOwnColumnIsKept(t *testing.T) {
 }
 
 func TestADurationIsNoFractionOfTheTime(t *testing.T) {
+	expect(t, "seconds,ms,bytes\n1704067200,7,1\n", Options{}, `!--value-column "ms"`)
 	expect(t, "time,ms\n2024-01-01 00:00:00,7\n", Options{}, "ms"+day1+"7")
 	expect(t, "time,rtt_usec,v\n2024-01-01 00:00:00,7,1\n", Options{}, "rtt_usec"+day1+"7; v"+day1+"1")
 	expect(t, "time,a,us\n2024-01-01 00:00:00,7,1\n", Options{}, "a"+day1+"7; us"+day1+"1")
