@@ -20,16 +20,15 @@ const (
 	callsPerSpan    = 4
 )
 
-// reach is how the calls to a node have gone.
+// reach is how the tries of a node have gone. A try is a call, and then an echo if one is due.
 type reach struct {
-	addr           string
-	since, triedAt time.Duration // of the first try since one worked, and of the latest
-	calling, works bool
+	addr             string
+	since, triedAt   time.Duration // of the first try since one worked, and of the latest
+	failedAt         time.Duration // when the last that failed began
+	calling, failing bool          // a try is under way; the last one failed
 
-	wide     bool          // the last echo came back
-	echoedAt time.Duration // when that was sent
-	// The echoes from narrowSince to narrowUntil were all lost, and another node's came back.
-	narrowSince, narrowUntil time.Duration
+	works, wide bool          // the last call was answered; the last echo came back
+	echoedAt    time.Duration // when that was sent
 }
 
 // callBack starts calls to some of the nodes that send heartbeats.
@@ -60,7 +59,7 @@ func (s *Service) callBack(ctx context.Context, t *cluster.Topology) {
 	calls := make([]*reach, min(len(due), callBackWidth))
 	for i := range calls {
 		calls[i] = s.reaches[due[i]]
-		if calls[i].triedAt == 0 || calls[i].works {
+		if !calls[i].failing {
 			calls[i].since = rt.Now()
 		}
 		calls[i].calling, calls[i].triedAt = true, rt.Now()
@@ -79,8 +78,10 @@ func (s *Service) callBack(ctx context.Context, t *cluster.Topology) {
 			}
 			s.mu.Lock()
 			defer s.mu.Unlock()
-			r.calling = false
-			if r.works && r.wide && t.Node(due[i]).State == cluster.Dead {
+			r.calling, r.failing = false, !r.works || !r.wide
+			if r.failing {
+				r.failedAt = r.triedAt
+			} else if t.Node(due[i]).State == cluster.Dead {
 				s.wake.Notify()
 			}
 		})
@@ -89,62 +90,51 @@ func (s *Service) callBack(ctx context.Context, t *cluster.Topology) {
 
 // sound exchanges an echo with a node that has just answered a call, if one is due.
 func (s *Service) sound(ctx context.Context, t *cluster.Topology, node cluster.NodeID, r *reach) {
-	rt, host := s.cfg.Runtime, s.cfg.Host
-	began := rt.Now()
+	began := s.cfg.Runtime.Now()
 	s.mu.Lock()
 	due := !r.wide || began-r.echoedAt >= s.deadAfter(t)
 	s.mu.Unlock()
 	if !due {
 		return
 	}
-	wide, blamed := !t.Has(cluster.Release5) || node == s.cfg.Net.Self() || host.Echoes(ctx, node, echoTimeout), false
-	if !wide { // the fault may be this node's, or every link's
-		witness := s.widePeer(t, node)
-		blamed = witness != 0 && host.Echoes(ctx, witness, callBackTimeout)
-	}
+	wide := node == s.cfg.Net.Self() || s.echoes(ctx, t, node, echoTimeout)
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	r.wide, r.echoedAt = wide, began
-	if node != s.cfg.Net.Self() {
-		s.mayBeNarrow = !wide && !blamed
-	}
-	switch {
-	case wide:
-		r.narrowSince, r.narrowUntil = 0, 0
-	case blamed:
-		r.narrowSince, r.narrowUntil = cmp.Or(r.narrowSince, began), rt.Now()
-	}
 }
 
-// widePeer returns a third node whose last echo came back, or zero.
-func (s *Service) widePeer(t *cluster.Topology, suspect cluster.NodeID) cluster.NodeID {
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	for _, n := range t.Nodes {
-		if r := s.reaches[n.ID]; r != nil && r.works && r.wide && n.ID != suspect && n.ID != s.cfg.Net.Self() {
-			return n.ID
-		}
+// reachOf returns the tries of a node at its present address, or nil. It needs s.mu.
+func (s *Service) reachOf(n cluster.Node) *reach {
+	if r := s.reaches[n.ID]; r != nil && r.addr == n.Addr {
+		return r
 	}
-	return 0
+	return nil
 }
 
 // answers reports whether a node has been called at its present address, and its disk works. It needs s.mu.
 func (s *Service) answers(n cluster.Node) bool {
-	r := s.reaches[n.ID]
-	return r != nil && r.addr == n.Addr && r.works && r.wide && !s.heard[n.ID].diskStuck
+	r := s.reachOf(n)
+	return r != nil && r.works && r.wide && !s.heard[n.ID].diskStuck
 }
 
-// lost reports whether a node has for too long been silent, had a stuck disk, or could not be called, or lost large packets.
-// It needs s.mu.
+// lost reports whether a node has for too long had a stuck disk, or through no fault of this node's link been silent,
+// or could not be called, or lost large packets. It needs s.mu.
 func (s *Service) lost(t *cluster.Topology, n cluster.Node) bool {
-	now, limit, r := s.cfg.Runtime.Now(), s.deadAfter(t), s.reaches[n.ID]
+	now, limit := s.cfg.Runtime.Now(), s.deadAfter(t)
 	if seen := s.heard[n.ID]; seen.diskStuck && now-max(seen.diskWorked, s.since) > limit {
 		return true
 	}
-	if r != nil && r.addr == n.Addr && r.narrowUntil-r.narrowSince > limit {
+	pulseless := func(since time.Duration) bool { return now-max(since, s.link.pulsedAt[n.ID]) > limit }
+	witnessed := func(since time.Duration) bool { return s.link.provenFor(since, now) > limit }
+	if since := now - s.silence(n.ID, now); pulseless(since) || witnessed(since) {
 		return true
 	}
-	return s.silence(n.ID, now) > limit || r != nil && r.addr == n.Addr && r.triedAt != 0 && !r.works && !s.mayBeNarrow && now-max(r.since, s.since) > limit
+	r := s.reachOf(n)
+	if r == nil || !r.failing {
+		return false
+	}
+	since := max(r.since, s.since)
+	return !r.works && pulseless(since) || r.failedAt >= max(s.link.provenSince, s.since) && witnessed(since)
 }
 
 // asAlive returns the nodes with each draining one that is lost marked as dead. That is for planning only: the topology

@@ -30,11 +30,10 @@ type Service struct {
 	mu      locks.Mutex[Service]
 	heard   map[cluster.NodeID]sighting
 	reaches map[cluster.NodeID]*reach
-	// mayBeNarrow says that no echo came back at the last try. Lost ones hold up the small calls behind them, which then prove nothing.
-	mayBeNarrow bool
-	met         []time.Duration  // when each node was first seen in the topology
-	absent      []cluster.NodeID // as the warden last found them; replaced, never changed
-	since       time.Duration    // silence before this moment does not count, as this node was not listening
+	link    ownLink
+	met     []time.Duration  // when each node was first seen in the topology
+	absent  []cluster.NodeID // as the warden last found them; replaced, never changed
+	since   time.Duration    // silence before this moment does not count, as this node was not listening
 }
 
 // sighting is a node's last heartbeat.
@@ -50,6 +49,7 @@ type sighting struct {
 // NewService returns a Service that answers other nodes.
 func NewService(c *Client) *Service {
 	s := &Service{cfg: c.cfg, client: c, state: newState(), wake: sched.NewSignal(), heard: map[cluster.NodeID]sighting{}, reaches: map[cluster.NodeID]*reach{}}
+	s.link.pulsedAt = map[cluster.NodeID]time.Duration{}
 	s.reads.rt, s.reads.run = s.cfg.Runtime, s.barrier
 	s.covers.rt, s.covers.run = s.cfg.Runtime, s.cover
 	methodRead.Handle(s.cfg.Net, s.read)

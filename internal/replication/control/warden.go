@@ -24,7 +24,7 @@ const (
 
 // Run does the control leader's work whenever this node is that, until ctx ends.
 func (s *Service) Run(ctx context.Context) {
-	parts := []func(context.Context){s.ward, s.remindAbsent}
+	parts := []func(context.Context){s.ward, s.remindAbsent, s.watchOwnLink}
 	_ = sched.Each(s.cfg.Runtime, len(parts), len(parts), func(i int) error {
 		parts[i](ctx)
 		return nil
