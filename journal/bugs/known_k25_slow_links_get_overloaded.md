@@ -19,6 +19,7 @@ With syncs of 600 ms, 30 seeds of 30 then had no refusal. Six syncs were too few
 **Fix, for syncs of 300 ms** (slow_syncs_still_overloaded, by the model that tested the fix above). On three real nodes, 48 of 256 light writes were still refused. The trickle of starved_host_gets_writes_refused.md hid that for writes of 200 points, but with 2,000 points 84 of 256 were refused.
 A build that logged each write showed seven to twelve syncs for one. A write waits for its gateway's call to the control group that is under way, and that waits for the other gateways'. The simulations had one gateway.
 The door excuses ten syncs. None of 256 such writes was then refused, and two got `unavailable` in the warm-up.
+`TestSlowSyncsAreNoOverloadAtManyGateways` then still failed on half of its seeds beyond the first two. So the door excuses twelve, the most that was logged, and 39 seeds of 40 pass.
 
 **Fix, for slow syncs elsewhere.** Pulses carry that measure. A gateway whose own disk is quick excuses them too, if two of its peers report slow ones.
 
@@ -28,10 +29,11 @@ An entry's bytes add a little to its patience, so halting takes three looks and 
 
 **Still open.**
 
+- With syncs of 300 ms, one seed in 40 still refuses a few writes, also with thirteen syncs excused. The cause is not known.
 - Links whose delay varies as much as it lasts get no excuse, and only three neighbours are measured.
 - A gateway that has no replica gets no pulses, and does not know that syncs are slow.
 
 **Tests.** `TestSlowLinksAreNoOverload`, `TestWritesBeginOverSlowLinks`, `TestSlowSyncsAreNoOverload`, `TestSlowSyncsAreNoOverloadAtManyGateways`, `TestSlowSyncsElsewhereAreNoOverload`, `TestAFloodOnSlowSyncsIsStillRefused`, `TestAStarvedNodeSoonSeesAReplicaFalter` and `TestRequestsBehindAFalteringReplicaAreNoOverload`.
 `TestUnevenSlowLinksAreNoOverload` is expected to fail, and was seen to, with 0 to 500 ms each way. With 75 to 300 ms and half the writes, none was refused.
 
-**Cost.** Seven pings a second from a gateway whose writes are late. Over slow links, a real flood may queue for up to five round trips more before it is refused, and on slow disks for ten syncs. With syncs of 400 ms that is a write's whole time, so a flood then ends in timeouts. Each pulse has a byte more. A flood of queries at a node whose replica stands still is refused later, or times out.
+**Cost.** Seven pings a second from a gateway whose writes are late. Over slow links, a real flood may queue for up to five round trips more before it is refused, and on slow disks for twelve syncs. With syncs of 333 ms that is a write's whole time, so a flood then ends in timeouts. Each pulse has a byte more. A flood of queries at a node whose replica stands still is refused later, or times out.

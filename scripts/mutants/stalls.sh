@@ -7,6 +7,6 @@ mutant narrow-unseen replication/consensus/narrow.go 'h.setNarrow(node, true)' '
 mutant narrow-unwitnessed replication/consensus/narrow.go 'h.witnessed(ctx, node) && ' '' ./internal/sim/overload -run AllLoseLargePackets
 mutant narrow-second-fault replication/consensus/narrow.go 'o.unheard || o.deaf || o.narrow' 'o.narrow' ./internal/replication/consensus -run NarrowLink
 mutant fixed-retry-after api/waves.go 'longestRetryAfter = 10' 'longestRetryAfter = 1' ./internal/sim/overload -run ObeysRetryAfter
-mutant no-slow-sync gateway/write/door.go 'syncs = 10' 'syncs = 0' ./internal/sim/overload -run SlowSyncsAreNo
+mutant no-slow-sync gateway/write/door.go 'syncs = 12' 'syncs = 0' ./internal/sim/overload -run SlowSyncsAreNo
 mutant wedged-call net/scatter/chase.go 'liveness.Quiet || wedged)' 'liveness.Quiet || wedged && false)' ./internal/net/scatter -run StandsStill
 mutant halted-place net/scatter/chase.go 'd.Peers.Halted(c.node) {' 'false {' ./internal/net/scatter -run StandsStill

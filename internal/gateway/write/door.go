@@ -35,7 +35,7 @@ const (
 	roundTrips = 8
 	// syncs is the same for the logs of its group and of the control group, where it also waits for those under way, and for
 	// its gateway's call before, which has waited for other gateways'.
-	syncs = 10
+	syncs = 12
 )
 
 // ErrOverloaded refuses a write of which nothing is stored.
