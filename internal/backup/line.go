@@ -19,11 +19,23 @@ func ofACopy(b backups.Summary, name string, own []string) bool {
 	return b.Cluster == name && b.Remembered && !forgotten && !slices.Contains(own, b.ID)
 }
 
-// remember adds a backup to the cluster's own, and starts the given line if a copy has used the present one.
+// hasMoved reports whether no live node is where the control group was at the latest backup.
+func hasMoved(t *cluster.Topology) bool {
+	return len(t.BackupAddrs) > 0 && !slices.ContainsFunc(t.Nodes, func(n cluster.Node) bool {
+		return (n.State == cluster.Active || n.State == cluster.Draining) && slices.Contains(t.BackupAddrs, n.Addr)
+	})
+}
+
+// remember adds a backup to the cluster's own, and starts the given line if a copy has used the present one, or if this
+// may be a copy.
 func remember(t *cluster.Topology, id string, inStore []backups.Summary, fresh uint32) {
 	name := archive.LineName(t.ClusterID, t.BackupLine)
-	if slices.ContainsFunc(inStore, func(b backups.Summary) bool { return ofACopy(b, name, t.OwnBackups) }) {
+	if hasMoved(t) || slices.ContainsFunc(inStore, func(b backups.Summary) bool { return ofACopy(b, name, t.OwnBackups) }) {
 		t.BackupLine = fresh
+	}
+	t.BackupAddrs = nil
+	for _, id := range t.Control.Replicas {
+		t.BackupAddrs = append(t.BackupAddrs, t.Node(id).Addr)
 	}
 	own := slices.Compact(slices.Sorted(slices.Values(append(slices.Clone(t.OwnBackups), id))))
 	t.OwnBackups = own[max(0, len(own)-rememberedBackups):]
@@ -54,7 +66,8 @@ func (a *action) claim(ctx context.Context, c *archive.Catalogue) {
 		return
 	}
 	if c.Line, c.Remembered = line, true; line != before {
-		a.note("A copy of this cluster backs up to this store too. From now on this cluster's backups are listed as those of %s, and pruned apart.",
+		a.note("A copy of this cluster backs up to this store too, or all its addresses have changed. From now on its backups are listed as those "+
+			"of %s. No prune counts them against the earlier ones, so drop those by name once nothing needs them.",
 			archive.LineName(c.ClusterID, line))
 	}
 }

@@ -12,16 +12,16 @@ import (
 	"testing"
 
 	"github.com/shardline/shardline/internal/api/admin"
+	"github.com/shardline/shardline/internal/base/child"
 	"github.com/shardline/shardline/internal/base/knownbug"
 	"github.com/shardline/shardline/internal/model/backups"
 	"github.com/shardline/shardline/internal/node/local"
 )
 
 // withCopy stops a lone node, and starts it and a copy of its directory.
-func withCopy(t *testing.T, before func(*site)) (original, clone *site) {
+func withCopy(t *testing.T) (original, clone *site) {
 	dir, copied := t.TempDir(), t.TempDir()
 	first := openSite(t, local.Options{Nodes: 1, Dir: dir})
-	before(first)
 	first.Stop()
 	first.check(os.CopyFS(copied, os.DirFS(dir)))
 	clone = openSite(t, local.Options{Nodes: 1, Dir: copied})
@@ -30,7 +30,7 @@ func withCopy(t *testing.T, before func(*site)) (original, clone *site) {
 
 func TestACopyOfAClusterKeepsItsBackupsApart(t *testing.T) {
 	to := "file://" + t.TempDir()
-	original, clone := withCopy(t, func(*site) {})
+	original, clone := withCopy(t)
 	original.write("m power=1500 1772323200000000000")
 	clone.write("m power=-1 1772323200000000000")
 	want := original.export(original.client, nil)
@@ -49,18 +49,34 @@ func TestACopyOfAClusterKeepsItsBackupsApart(t *testing.T) {
 	original.wantPoints(original.export(original.client, nil), want)
 }
 
-// Nothing tells the copy from a cluster that has moved, until the original has made another backup.
-func TestACopysPruneSparesTheBackupsFromBeforeIt(t *testing.T) {
-	to, shared := "file://"+t.TempDir(), ""
-	original, clone := withCopy(t, func(s *site) { shared = backupID.FindString(s.shardline("backup", "--to", to)) })
-	other := backupID.FindString(clone.shardline("backup", "--to", to))
-	original.fails(other, "restore", "--from", to, "--match", "power")
+// pruneOnACopy returns an error if a copy of a stopped cluster drops that cluster's only backup.
+func pruneOnACopy(t *testing.T, sameAddress bool) error {
+	dir, copied, to := t.TempDir(), t.TempDir(), "file://"+t.TempDir()
+	opts := local.Options{Nodes: 1, Dir: dir, Port: must(child.FreePorts(2))}
+	original := openSite(t, opts)
+	shared := backupID.FindString(original.shardline("backup", "--to", to))
+	original.Stop()
+	original.check(os.CopyFS(copied, os.DirFS(dir)))
+	clone := openSite(t, local.Options{Nodes: 1, Dir: copied, Port: map[bool]int{true: opts.Port}[sameAddress]})
+	clone.shardline("backup", "--to", to)
 	clone.shardline("backup", "prune", "--to", to, "--keep", "1", "--yes")
-	var broken error
-	if !strings.Contains(original.shardline("backup", "list", "--to", to), shared) {
-		broken = errors.New("the original has no backup left")
+	clone.Stop()
+	if original = openSite(t, opts); !strings.Contains(original.shardline("backup", "list", "--to", to), shared) {
+		return errors.New("the original has no backup left")
 	}
-	knownbug.Expect(t, "copy_shares_backups", broken)
+	original.wantText(original.shardline("backup", "verify", "--to", to), shared)
+	return nil
+}
+
+func TestACopysPruneSparesTheBackupsFromBeforeIt(t *testing.T) {
+	if err := pruneOnACopy(t, false); err != nil {
+		t.Error(err)
+	}
+}
+
+// Nothing tells this copy from a cluster that was restarted.
+func TestACopyWithTheSameAddressSparesTheBackupsFromBeforeIt(t *testing.T) {
+	knownbug.Expect(t, "copy_shares_backups", pruneOnACopy(t, true))
 }
 
 // A member's address leads to another cluster, as a loopback address does from the operator's machine.

@@ -17,8 +17,11 @@ Covers: copy_shares_backups
 
 **What went wrong.** A new line at each change of addresses would miss a copy that has the same ones in another network. The first version also refused a copy's backup to an empty cluster, which seven simulated tests showed.
 
+**A second fix.** We first held that no rule could spare the backups from before the copy. A second reader, a model, saw that this holds only for a copy with the same addresses. A cluster therefore also starts a new line
+when no live node is where its control group was at the last backup. `TestACopysPruneSparesTheBackupsFromBeforeIt` failed without that. It costs a cluster that has really moved the same dropping by name.
+
 ## Still open
 
-The backups from before the copy stay in the line of whichever backs up first, and its prunes drop them. So do both first backups, if neither saw the other's.
-No rule can spare them. Until the original has stored something, the copy has the same files and sees the same store as a cluster that was moved, whose prunes must work.
-`TestACopysPruneSparesTheBackupsFromBeforeIt` is expected to fail.
+A copy with the original's addresses, in another network, stays in the line if it backs up first, and its prunes drop the backups from before the copy. If neither had a backup before, two first ones that did not see each other share a line too.
+Until the original has stored something, such a copy has the same files, flags and store as a cluster that was restarted, whose prunes must work.
+`TestACopyWithTheSameAddressSparesTheBackupsFromBeforeIt` is expected to fail.

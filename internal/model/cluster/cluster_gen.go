@@ -1230,8 +1230,8 @@ func (z Stage) Msgsize() (s int) {
 func (z *Topology) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// check for omitted fields
-	zb0001Len := uint32(20)
-	var zb0001Mask uint32 /* 20 bits */
+	zb0001Len := uint32(21)
+	var zb0001Mask uint32 /* 21 bits */
 	_ = zb0001Mask
 	if z.OwnBackups == nil {
 		zb0001Len--
@@ -1240,6 +1240,10 @@ func (z *Topology) MarshalMsg(b []byte) (o []byte, err error) {
 	if z.BackupLine == 0 {
 		zb0001Len--
 		zb0001Mask |= 0x80000
+	}
+	if z.BackupAddrs == nil {
+		zb0001Len--
+		zb0001Mask |= 0x100000
 	}
 	// variable map header, size zb0001Len
 	o = msgp.AppendMapHeader(o, zb0001Len)
@@ -1367,6 +1371,14 @@ func (z *Topology) MarshalMsg(b []byte) (o []byte, err error) {
 			// string "BackupLine"
 			o = append(o, 0xaa, 0x42, 0x61, 0x63, 0x6b, 0x75, 0x70, 0x4c, 0x69, 0x6e, 0x65)
 			o = msgp.AppendUint32(o, z.BackupLine)
+		}
+		if (zb0001Mask & 0x100000) == 0 { // if not omitted
+			// string "BackupAddrs"
+			o = append(o, 0xab, 0x42, 0x61, 0x63, 0x6b, 0x75, 0x70, 0x41, 0x64, 0x64, 0x72, 0x73)
+			o = msgp.AppendArrayHeader(o, uint32(len(z.BackupAddrs)))
+			for za0008 := range z.BackupAddrs {
+				o = msgp.AppendString(o, z.BackupAddrs[za0008])
+			}
 		}
 	}
 	return
@@ -1702,6 +1714,25 @@ func (z *Topology) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				err = msgp.WrapError(err, "BackupLine")
 				return
 			}
+		case "BackupAddrs":
+			var zb0014 uint32
+			zb0014, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "BackupAddrs")
+				return
+			}
+			if cap(z.BackupAddrs) >= int(zb0014) {
+				z.BackupAddrs = (z.BackupAddrs)[:zb0014]
+			} else {
+				z.BackupAddrs = make([]string, zb0014)
+			}
+			for za0008 := range z.BackupAddrs {
+				z.BackupAddrs[za0008], bts, err = msgp.ReadStringBytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "BackupAddrs", za0008)
+					return
+				}
+			}
 		default:
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -1740,7 +1771,10 @@ func (z *Topology) Msgsize() (s int) {
 	for za0007 := range z.OwnBackups {
 		s += msgp.StringPrefixSize + len(z.OwnBackups[za0007])
 	}
-	s += 11 + msgp.Uint32Size
+	s += 11 + msgp.Uint32Size + 12 + msgp.ArrayHeaderSize
+	for za0008 := range z.BackupAddrs {
+		s += msgp.StringPrefixSize + len(z.BackupAddrs[za0008])
+	}
 	return
 }
 

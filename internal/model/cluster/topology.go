@@ -83,8 +83,9 @@ type Topology struct {
 	FormerRetention Version
 
 	// A copy of a cluster's directories has its ID. These tell the backups of the two apart.
-	OwnBackups []string `msg:",omitempty"` // the latest, sorted; replace the list rather than change it
-	BackupLine uint32   `msg:",omitempty"` // drawn when a store had a backup of the former line that was not its own
+	OwnBackups  []string `msg:",omitempty"` // the latest, sorted; replace the list rather than change it
+	BackupLine  uint32   `msg:",omitempty"` // drawn when a store had a backup of the former line that was not its own, or the cluster had moved
+	BackupAddrs []string `msg:",omitempty"` // of the control group's nodes at the latest backup
 
 	foreign []byte // the encoding that it came from, if another release wrote that; see Encode
 }
