@@ -7,7 +7,7 @@ mutant room-joins-uneven storage/upkeep/plan.go 'p.join && p.joinable(files)' 'f
 mutant room-waits-for-joins storage/home/shortage.go 'const joinTime = time.Second' 'const joinTime = 0 * time.Second' ./internal/storage/home -run WaitsForAFewMerges
 mutant room-paces-late-points storage/home/shortage.go 'if room.Runs == 0 {' 'if true {' ./internal/storage/home -run KnownWindowsWait
 mutant room-worst-price storage/state/spread.go 'spread.Runs >= maxRuns' 'true' ./internal/storage/home -run 'OneWideRequest|InOnePiece|WithinHalfAMinute|UnsealedHistory'
-mutant room-rows-are-free storage/state/planned.go 'return cost + f.rows*f.rowBytes()' 'return 0 * cost' ./internal/storage/home -run WhatTheyReallyTake
+mutant room-rows-are-free storage/state/planned.go 'return f.bytes() - before' 'return 0 * before' ./internal/storage/home -run WhatTheyReallyTake
 mutant room-series-foreseen storage/state/memory.go 'if count+own >= maxSeries {' 'if false {' ./internal/storage/home -run NotSeenInPieces
 mutant few-file-times storage/home/filetimes.go 'ft.fetches.Add(1) > maxFetches' 'ft.fetches.Add(1) < 0' ./internal/storage/home -run FewAtOnce
 mutant heir-awaits-lost-slice storage/repair/audit.go '!a.givenUp(ref)' 'true' ./internal/sim/promises -run SliceThatTheOverrideLost

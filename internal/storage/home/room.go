@@ -6,6 +6,7 @@ import (
 
 	"github.com/shardline/shardline/internal/base/locks"
 	"github.com/shardline/shardline/internal/base/sched"
+	"github.com/shardline/shardline/internal/model/cluster"
 	"github.com/shardline/shardline/internal/storage/state"
 )
 
@@ -106,9 +107,12 @@ func (r *replica) spreadOf(part []byte, lookups *state.Lookups) state.Spread {
 	if r.isNearPresent(lookups) {
 		return state.Spread{}
 	}
-	slice := r.svc.currentLayout().SliceNanos
-	first, last := nearPresent(r.svc.Runtime.Wall().UnixNano(), slice)
-	return r.state.Spread(part, slice, first, last, r.indexLimit(), max(leastPartRuns, int(r.svc.HeadBytes/state.SealRunBytes)))
+	layout, maxRuns := r.svc.currentLayout(), 0
+	if layout.Has(cluster.Release5) { // without nested tables, a merge may make any run as large as it can be
+		maxRuns = max(leastPartRuns, int(r.svc.HeadBytes/state.SealRunBytes))
+	}
+	first, last := nearPresent(r.svc.Runtime.Wall().UnixNano(), layout.SliceNanos)
+	return r.state.Spread(part, layout.SliceNanos, first, last, r.indexLimit(), maxRuns)
 }
 
 func (r *replica) isNearPresent(part *state.Lookups) bool {

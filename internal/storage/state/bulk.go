@@ -16,7 +16,7 @@ func (b *Begin) apply(s *State, _ []byte) *Result {
 		result.Series[i] = s.define(name).id
 	}
 	s.claim(s.Applied, result.Series)
-	s.Present = b.Present
+	s.Present, s.NestedTables = b.Present, s.NestedTables || b.NestedTables
 	if b.Runner != 0 {
 		s.lasting = append(s.lasting, LastingJob{s.Applied, uint32(b.Runner)})
 	}

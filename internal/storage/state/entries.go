@@ -76,6 +76,8 @@ type Begin struct {
 	// Runner, if not zero, is the node that works on the job, which then stays open when the leader changes.
 	// Only release 0.3.0 sets it.
 	Runner cluster.NodeID
+	// NestedTables lets all files from here on have nested tables in the index. It needs cluster.Release5.
+	NestedTables bool
 }
 
 // Seal replaces the points that were in the head when the job began with files.

@@ -286,8 +286,8 @@ func (z Bar) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Begin) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 4
-	o = append(o, 0x94)
+	// array header, size 5
+	o = append(o, 0x95)
 	o = msgp.AppendArrayHeader(o, uint32(len(z.Define)))
 	for za0001 := range z.Define {
 		o, err = z.Define[za0001].MarshalMsg(o)
@@ -299,6 +299,7 @@ func (z *Begin) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.AppendInt64(o, z.Present)
 	o = msgp.AppendBool(o, z.Seal)
 	o = msgp.AppendUint32(o, uint32(z.Runner))
+	o = msgp.AppendBool(o, z.NestedTables)
 	return
 }
 
@@ -360,6 +361,14 @@ func (z *Begin) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.NestedTables, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "NestedTables")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -378,7 +387,7 @@ func (z *Begin) Msgsize() (s int) {
 	for za0001 := range z.Define {
 		s += z.Define[za0001].Msgsize()
 	}
-	s += msgp.Int64Size + msgp.BoolSize + msgp.Uint32Size
+	s += msgp.Int64Size + msgp.BoolSize + msgp.Uint32Size + msgp.BoolSize
 	return
 }
 

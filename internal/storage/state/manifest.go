@@ -88,8 +88,12 @@ func (m *fileList) addArrivals(a *Arrivals) {
 }
 
 func (s *State) addFiles(built []manifest.Built, life Lifetime) {
+	table := newRunTable
+	if s.NestedTables {
+		table = s.index.smallestTable
+	}
 	for _, b := range built {
-		s.addFile(b.Ref, b.Window, newRunTable(b.Runs), life)
+		s.addFile(b.Ref, b.Window, table(b.Runs), life)
 	}
 }
 

@@ -37,7 +37,7 @@ func deviceCost(length, labels int) int64 {
 func nameCost(length int) int64 { return int64(nameBytes + length + length/8) }
 
 func (f *file) bytes() int64 {
-	return FileBytes + int64(len(f.runs.Rows)+stretchBytes*len(f.runs.Series)) + listingBytes*f.devices
+	return FileBytes + f.runs.bytes() + listingBytes*f.devices
 }
 
 func (a *Arrivals) bytes() int64 { return int64(cap(a.Data) + 4*cap(a.Series) + 4*cap(a.Ends)) }

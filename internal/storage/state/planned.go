@@ -7,35 +7,72 @@ type columnPlace struct{ column, device int }
 
 // plannedFile is the runTable that a seal would make of a part's runs in one window.
 type plannedFile struct {
-	rows        int64
-	least, most [3]int64 // of the runs' first times, last times and counts
-	unit        packed.Unit
+	all, device plannedRows // the latter are those of the latest device
+	stretches   int64       // of a plain table
+	devices     int64
+	nestedCuts  int64 // the stretches of a nested table
+	ownBytes    int64 // the rows that earlier devices have in that
 	latest      columnPlace
 }
 
 // add adds a run, and returns by how much the file's bytes grow.
 func (f *plannedFile) add(t []int64, place columnPlace) int64 {
-	run := [3]int64{t[0], t[len(t)-1], int64(len(t))}
-	if f.rows == 0 {
-		f.least, f.most, f.unit = run, run, packed.Second
+	before := f.bytes()
+	gap, newDevice := f.all.rows == 0 || place.column != f.latest.column+1, place.device != f.latest.device
+	if gap {
+		f.stretches++
 	}
-	cost := -f.rows * f.rowBytes()
-	for k, x := range run {
-		f.least[k], f.most[k] = min(f.least[k], x), max(f.most[k], x)
+	if gap || newDevice {
+		f.nestedCuts, f.ownBytes, f.device = f.nestedCuts+1, f.ownBytes+f.device.ownBytes(), plannedRows{}
 	}
-	if f.rows == 0 || place.column != f.latest.column+1 {
-		cost += stretchBytes
+	if newDevice {
+		f.devices++
 	}
-	if place.device != f.latest.device {
-		cost += listingBytes
-	}
-	f.rows, f.unit, f.latest = f.rows+1, f.unit.Fit(run[0]).Fit(run[1]), place
-	return cost + f.rows*f.rowBytes()
+	f.all.add(t)
+	f.device.add(t)
+	f.latest = place
+	return f.bytes() - before
 }
 
-func (f *plannedFile) rowBytes() int64 {
-	width := func(k int, unit int64) int64 {
-		return int64(packed.WidthFor(uint64(f.most[k]-f.least[k]) / uint64(unit)))
+func (f *plannedFile) bytes() int64 {
+	row := f.all.rowBytes()
+	plain := f.stretches*stretchBytes + f.all.rows*row
+	nested := f.nestedCuts*(stretchBytes+offsetBytes+row) + f.ownBytes + f.device.ownBytes()
+	return f.devices*listingBytes + min(plain, nested)
+}
+
+// plannedRows is some runs whose rows have one width.
+type plannedRows struct {
+	rows        int64
+	least, most [3]int64 // of the runs' first times, last times and counts
+	unit        packed.Unit
+}
+
+func (p *plannedRows) add(t []int64) {
+	run := [3]int64{t[0], t[len(t)-1], int64(len(t))}
+	if p.rows == 0 {
+		p.least, p.most, p.unit = run, run, packed.Second
 	}
-	return width(0, f.unit.Nanos()) + width(1, f.unit.Nanos()) + width(2, 1)
+	for k, x := range run {
+		p.least[k], p.most[k] = min(p.least[k], x), max(p.most[k], x)
+	}
+	p.rows, p.unit = p.rows+1, p.unit.Fit(run[0]).Fit(run[1])
+}
+
+func (p *plannedRows) rowBytes() int64 {
+	if p.least == p.most {
+		return 0
+	}
+	width := func(k int, unit int64) int64 {
+		return int64(packed.WidthFor(uint64(p.most[k]-p.least[k]) / uint64(unit)))
+	}
+	return width(0, p.unit.Nanos()) + width(1, p.unit.Nanos()) + width(2, 1)
+}
+
+// ownBytes is what they take as the own rows of a nested table's stretch.
+func (p *plannedRows) ownBytes() int64 {
+	if row := p.rowBytes(); row > 0 {
+		return shapeBytes + p.rows*row
+	}
+	return 0
 }

@@ -57,7 +57,11 @@ func newRunTable(runs []manifest.RunInfo) runTable {
 	return t
 }
 
-func (t *runTable) rowBytes() int { return int(t.Widths[0]) + int(t.Widths[1]) + int(t.Widths[2]) }
+func (t *runTable) rowBytes() int { return bytesOfRow(t.Widths) }
+
+func bytesOfRow(widths [3]uint8) int { return int(widths[0]) + int(widths[1]) + int(widths[2]) }
+
+func (t *runTable) bytes() int64 { return int64(len(t.Rows) + stretchBytes*len(t.Series)) }
 
 // stretch returns the first series of a stretch, and its rows.
 func (t *runTable) stretch(i int) (series, from, to uint32) {
@@ -80,19 +84,30 @@ func (t *runTable) sound(x *index) bool {
 		}
 		rows = int(to)
 	}
+	if t.nested() {
+		return t.soundNested()
+	}
 	return len(t.Rows) == rows*t.rowBytes()
 }
 
-func (f *file) row(row uint32) run {
+// runAt returns the run of a stretch's nth series. The stretch's first row is from.
+func (f *file) runAt(stretch int, from, n uint32) run {
 	t := &f.runs
-	first, last, count := packed.Width(t.Widths[0]), packed.Width(t.Widths[1]), packed.Width(t.Widths[2])
-	at, unit := int(row)*t.rowBytes(), packed.Unit(t.Unit).Nanos()
-	return run{
-		First: t.First + unit*int64(first.At(t.Rows, at)),
-		Last:  t.LeastLast + unit*int64(last.At(t.Rows, at+int(first))),
-		Count: t.LeastCount + uint32(count.At(t.Rows, at+int(first)+int(last))),
-		file:  f,
+	r := run{First: t.First, Last: t.LeastLast, Count: t.LeastCount, file: f}
+	if t.nested() {
+		t.addNested(&r, stretch, n)
+	} else {
+		r.addRow(packed.Unit(t.Unit), t.Widths, t.Rows, int(from+n))
 	}
+	return r
+}
+
+func (r *run) addRow(unit packed.Unit, widths [3]uint8, rows []byte, row int) {
+	first, last, count := packed.Width(widths[0]), packed.Width(widths[1]), packed.Width(widths[2])
+	at, nanos := row*bytesOfRow(widths), unit.Nanos()
+	r.First += nanos * int64(first.At(rows, at))
+	r.Last += nanos * int64(last.At(rows, at+int(first)))
+	r.Count += uint32(count.At(rows, at+int(first)+int(last)))
 }
 
 // runOf returns a series' run, if the file has one.
@@ -103,7 +118,7 @@ func (f *file) runOf(id uint32) (run, bool) {
 	}
 	if i >= 0 {
 		if series, from, to := f.runs.stretch(i); id-series < to-from {
-			return f.row(from + id - series), true
+			return f.runAt(i, from, id-series), true
 		}
 	}
 	return run{}, false
@@ -112,8 +127,9 @@ func (f *file) runOf(id uint32) (run, bool) {
 // eachRun yields every series of the file, with its run. It needs no lock, as runs never change.
 func (f *file) eachRun(yield func(uint32, run) bool) {
 	for i := range f.runs.Series {
-		for series, row, to := f.runs.stretch(i); row < to; series, row = series+1, row+1 {
-			if !yield(series, f.row(row)) {
+		series, from, to := f.runs.stretch(i)
+		for n := range to - from {
+			if !yield(series+n, f.runAt(i, from, n)) {
 				return
 			}
 		}

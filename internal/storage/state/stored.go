@@ -35,6 +35,8 @@ type Counters struct {
 	Modulus       int    // of its devices, since then: see cluster.Homes
 
 	LastBar uint64 `msg:",omitempty"` // the last Bar; a state without one has the hash that earlier releases give it
+
+	NestedTables bool `msg:",omitempty"` // a Begin has allowed them
 }
 
 // Adoption is how far the latest restore has come.
@@ -203,6 +205,7 @@ type storedFile struct {
 
 // runTable is the runs of a file, a row for each series. A row has the run's first time, last time and count, each
 // less the file's least, and the times in the coarsest unit that they all allow. It never changes.
+// See nestedFlag for its other form.
 type runTable struct {
 	Series, Ends     []uint32 // for each stretch of consecutive IDs: its first, and the number of rows up to its last
 	First, LeastLast int64

@@ -87,10 +87,13 @@ type Stretch struct{ From, To uint32 }
 
 // Stretches returns the file's series, in order.
 func (f *LiveFile) Stretches() []Stretch {
-	stretches := make([]Stretch, len(f.file.runs.Series))
-	for i := range stretches {
+	var stretches []Stretch
+	for i := range f.file.runs.Series {
 		series, from, to := f.file.runs.stretch(i)
-		stretches[i] = Stretch{series, series + to - from}
+		if i == 0 || stretches[len(stretches)-1].To != series {
+			stretches = append(stretches, Stretch{From: series})
+		}
+		stretches[len(stretches)-1].To = series + to - from
 	}
 	return stretches
 }
