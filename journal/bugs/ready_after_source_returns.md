@@ -9,7 +9,7 @@ Covers: ready_after_source_returns, full_joiner_keeps_other_unready
 
 **Cause.** Both are gaps in [ready_before_slices_copied](ready_before_slices_copied.md). Nobody waited for a file whose only holder had been dead. And a move was logged only if every new holder had its copy.
 
-**Fix.** The only live holder of a file is not ready after its start until that has a second copy, if some node has room. A move that fails in part logs the copies that it made, for a file that is short of them.
+**Fix.** The only live holder of a file is not ready after its start until that has a second copy, if some node has room and its group has another voter. The last condition came after CI showed a lone node waiting for a joiner that never came. A move that fails in part logs the copies that it made, for a file that is short of them.
 
 **Tests.** `TestTheOnlyHolderOfSlicesIsNotReadyUntilTheyAreCopied` and `TestAFullJoinerHoldsUpNoOther` fail under the mutants `ready-only-holder` and `move-in-part`.
 

@@ -11,8 +11,12 @@ Medians, 0.4.0 first. [performance.md](../../docs/performance.md#against-release
 | `719401a` | 3 | 11.1 / 12.8 | 37 / 42 | 258 / 364 | 447 / 414 |
 | `719401a` | 6 | | | | 440 / 435 |
 | `623b349` | 8 | 11.7 / 11.3 | 37 / 37 | 266 / 240 | |
+| `4c1e05b` | 3 | 12.0 / 11.2 | 55 / 43 | 121 / 170 | 396 / 340 |
+| `4c1e05b`, on a crowded host | 3 | | | | 272 / 356 |
+| `4c1e05b` | 3 | | | | 446 / 373 |
 
 The third row's costs did not repeat in the larger sets. The slowest write is of only 41, and its ranges overlap in the sets whose ranges were kept.
+At `4c1e05b` the CPU of a dashboard fell from run to run for both, so that is no gain. The crowded set's runs waited up to 255 s for their cores, and tell nothing.
 
 ## Checks of the second session
 

@@ -77,6 +77,9 @@ func (s *Service) serveHolders(ctx context.Context, req *repair.Group) (*repair.
 		tight = append(tight, disk.Node)
 	}
 	holders.Owed = r.mover.Owed(files, tight)
+	if voters := s.Host.Status(req.ID).Voters; len(voters) == 1 { // it is still a lone node, whose joiner may never come
+		holders.Owed = slices.DeleteFunc(holders.Owed, func(n cluster.NodeID) bool { return n == voters[0] })
+	}
 	for _, f := range files {
 		holders.Nodes = append(holders.Nodes, f.Ref.Holders...)
 	}
