@@ -88,7 +88,7 @@ func New(rt sched.Runtime, opening time.Duration, share memory.Share) *Limiter {
 	l := &Limiter{rt: rt, memory: share, flows: map[admission.Flow]*line{}, holders: map[string]int64{}, outageAt: longAgo, refusedAt: longAgo}
 	l.addresses, l.heldAt = admission.Addresses[time.Duration]{}, map[string]int64{}
 	for c := range l.classes {
-		l.classes[c] = class{limit: opening, opening: opening, lateAt: longAgo}
+		l.classes[c] = class{limit: opening, opening: opening, lateAt: longAgo, piledAt: longAgo}
 	}
 	return l
 }

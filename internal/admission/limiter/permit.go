@@ -203,6 +203,7 @@ func (p *Permit) settle(finished bool) {
 		return
 	}
 	c, queued, now := p.class(), p.queued(), p.l.rt.Now()
+	c.notePile(p, now)
 	if p.req.Cost.Stream { // one step meets one queue, where a chart or a write meets many
 		c.met, c.lateAt = queued, now
 	} else if late := queued > c.target(p.req.Cost); late && p.yields() || !late && finished {

@@ -26,6 +26,7 @@ type class struct {
 	limit, opening time.Duration // of work
 	met            time.Duration // the queue that a request has last met
 	lateAt         time.Duration // when one was last over its target
+	piledAt        time.Duration // see notePile
 	queue, askedAt time.Duration // see Limiter.Queue
 	syncing        time.Duration // as of the last look: see Limiter.Syncing
 	habit          habit

@@ -19,9 +19,11 @@ type syncs struct {
 }
 
 // note is for a write that has just ended. One slow write may be chance, so it takes two in a row.
+// Size explains far less on most disks, so what smaller writes have shown holds until a write is quicker, or mostly size.
 func (s *syncs) note(took time.Duration, bytes int64, now time.Duration) {
 	fixed := took - time.Duration(bytes)*slowestByte
-	s.steady.Store(int64(min(s.last, fixed)))
+	shown := min(time.Duration(s.steady.Load()), took, 2*fixed)
+	s.steady.Store(int64(max(shown, min(s.last, fixed))))
 	s.till.Store(int64(now + stuckAfter + took))
 	s.last = fixed
 }
