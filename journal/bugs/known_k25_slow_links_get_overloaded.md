@@ -19,7 +19,9 @@ With syncs of 600 ms, 30 seeds of 30 then had no refusal. Six syncs were too few
 **Fix, for syncs of 300 ms** (slow_syncs_still_overloaded, by the model that tested the fix above). On three real nodes, 48 of 256 light writes were still refused. The trickle of starved_host_gets_writes_refused.md hid that for writes of 200 points, but with 2,000 points 84 of 256 were refused.
 A build that logged each write showed seven to twelve syncs for one. A write waits for its gateway's call to the control group that is under way, and that waits for the other gateways'. The simulations had one gateway.
 The door excuses ten syncs. None of 256 such writes was then refused, and two got `unavailable` in the warm-up.
-`TestSlowSyncsAreNoOverloadAtManyGateways` then still failed on half of its seeds beyond the first two. So the door excuses twelve, the most that was logged, and 39 seeds of 40 pass.
+`TestSlowSyncsAreNoOverloadAtManyGateways` then still failed on half of its seeds beyond the first two. So the door excuses twelve, the most that was logged, and 39 seeds of 40 passed.
+A trace showed why ten were too few. The microsecond that is taken off for each byte made syncs of 300 ms count as 194 to 290, so the excuse shrank just when the log's writes were large.
+What smaller writes have shown now holds until a write is quicker, or under half of that is left once its size is taken off (`TestASlowSyncIsMeasuredByTheSmallerWrites`). With that, ten syncs passed 38 seeds of 40, and twelve all of them.
 
 **Fix, for slow syncs elsewhere.** Pulses carry that measure. A gateway whose own disk is quick excuses them too, if two of its peers report slow ones.
 
@@ -29,7 +31,6 @@ An entry's bytes add a little to its patience, so halting takes three looks and 
 
 **Still open.**
 
-- With syncs of 300 ms, one seed in 40 still refuses a few writes, also with thirteen syncs excused. The cause is not known.
 - Links whose delay varies as much as it lasts get no excuse, and only three neighbours are measured.
 - A gateway that has no replica gets no pulses, and does not know that syncs are slow.
 

@@ -14,8 +14,13 @@ Covers: starved_host_gets_writes_refused
 
 **Fix.** Some thirty small writes may pass the limit at any rate, until they queue for a second or one is refused. A call that hangs on a node whose pulses say that any replica has halted is an outage, and is always probed.
 
+**A fault of that fix.** `TestLateMessagesAreNoOutage` stored 48 to 74 writes a second on six seeds, and 51 to 79 at 33e73bc. It wants 51.
+The flood's first wave makes pings so late that nodes seem down, and so some gateways refuse nothing for seconds. Each time one of their writes was quick, they let in their twenty waiters at once, and all other writes waited for those nodes.
+A write that has queued for a second, with over half a trickle in flight, ends the trickle for 10 s (`TestATrickleDoesNotResumeAfterAPileOfLateWrites`). Twelve seeds then stored 61 to 76.
+We had suspected the echoes to silent leaders and the census at a node's start. On three traced seeds the echoes reported no outage, and the census was over in the first second.
+
 **Wrong guesses.** That the deadlock explained them all. Presuming a usual rate after a restart would have left out the burst. Letting the trickle queue for 2 s made a real overload queue for 4.5 s.
 
 **Tests.** `TestATrickleOnAStarvedHostIsNoOverload`, `TestATrickleThatQueuesIsShed` and `TestACallThatHangsOnAHaltedNodeIsAnOutage`. The same experiment then had no write refused in 56 faults. One write of 0.9 MB ran out of time and got `unavailable`, while a compiler also had those cores.
 
-**Cost.** An overload of small but costly writes may queue for a second more before its first refusal. A gateway that shares no group with the halted node still depends on its probes.
+**Cost.** An overload of small but costly writes may queue for a second more before its first refusal. After a pile, a starved host has only its usual rate for 10 s. A gateway that shares no group with the halted node still depends on its probes.

@@ -14,10 +14,13 @@ import (
 	"github.com/shardline/shardline/internal/format/batch"
 )
 
-// After writes that have queued for long, one is quick and a burst comes. A few late ones are chance, and many a flood.
-func TestOnlyAPileOfLateWritesEndsATrickle(t *testing.T) {
+// A burst comes after writes that have queued for long. A few of those are chance once one has been quick, but many are a flood.
+func TestATrickleDoesNotResumeAfterAPileOfLateWrites(t *testing.T) {
 	const burst = 20
-	for late, trickles := range map[int]bool{4: true, 24: false} {
+	for _, c := range []struct {
+		late, quick int
+		trickles    bool
+	}{{4, 0, false}, {4, 1, true}, {24, 1, false}} {
 		synctest.Test(t, func(t *testing.T) {
 			var all sync.WaitGroup
 			var begun atomic.Int64
@@ -38,10 +41,10 @@ func TestOnlyAPileOfLateWritesEndsATrickle(t *testing.T) {
 				synctest.Wait()
 				return begun.Load()
 			}
-			send(late, 2*time.Second)
-			send(1, 400*time.Millisecond)
-			if in := send(burst, 400*time.Millisecond); (in == burst) != trickles {
-				t.Errorf("after %d late writes, %d of %d were let in at once", late, in, burst)
+			send(c.late, 2*time.Second)
+			send(c.quick, 400*time.Millisecond)
+			if in := send(burst, 400*time.Millisecond); (in == burst) != c.trickles {
+				t.Errorf("after %d late writes and %d quick ones, %d of %d were let in at once", c.late, c.quick, in, burst)
 			}
 		})
 	}
