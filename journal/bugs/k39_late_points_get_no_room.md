@@ -36,9 +36,15 @@ Those merges leave nothing to gain, so repeats end. A write waits up to a second
 `TestABackfillThatOnlyJustFitsLosesNothing`, `TestNewSeriesGetTheRoomOfUnevenFiles`, `TestNewSeriesGetTheRoomThatUnsealedHistoryWillNotTake` and `TestAFullIndexEndsIn400WhileOldWindowsAreWritten` test this, with the mutants in `scripts/mutants/shortage.sh`.
 In the simulation, shuffled backfills of 60,000 and 66,000 points that fill 0.84 and 0.92 of the index lose none. They take over half a simulated hour, as each request leaves a thousand files to merge.
 
+## Requests that race
+
+The model that tested those fixes suspected this, and the simulation showed it. Several requests of new series each had room when the leader judged them, so the last got 400 although merges would have made more.
+The leader now also counts the new series of the parts that are on their way to the log. `TestRequestsThatRaceForRoomForSeriesLoseNothing` tests it, with the mutant `room-series-race`.
+The count errs high, so a request that only just fits may get a 503 while room is coming.
+
 ## Still open
 
-Points that do not fit even when merged get 400. `TestLatePointsAreTakenAtAnyAge` shows it, with 30,000 points that each need a window of their own. Windows of over half a file's points, and the current one, keep the margin. A request with many new series is priced by its dearest. Where requests race for the last room for series, the loser gets 400 even if merges would make more. And one request's runs past about 780,000 in a group, at 256 MiB, are priced at their worst.
+Points that do not fit even when merged get 400. `TestLatePointsAreTakenAtAnyAge` shows it, with 30,000 points that each need a window of their own. Windows of over half a file's points, and the current one, keep the margin. A request with many new series is priced by its dearest. So where requests whose series differ much in price race for the last room, one may get 400 although merges would make more. And one request's runs past about 780,000 in a group, at 256 MiB, are priced at their worst.
 
 Three promises meet here: a late point is taken at any age, `--memory` bounds a node, and one device cannot fill the index. Each window takes a kilobyte, and a device may write to more windows than any memory holds. So with this index one of the three must give way:
 

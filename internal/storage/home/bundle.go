@@ -18,6 +18,7 @@ type delivery struct {
 	*Parcel
 	replica  *replica
 	lookups  *state.Lookups
+	expected int64 // see arriving
 	proposal *consensus.Proposal
 	receipt  *WriteReceipt // nil if it failed, and the gateway must send it alone to learn why
 }
@@ -86,11 +87,18 @@ func (s *Service) writeTogether(ctx context.Context, parts []*delivery) {
 	)
 	for i, d := range parts {
 		r := d.replica
-		if room := r.findRoom(d.Part, d.lookups); !room.lacking() && !r.outrunsMerges(&room) && r.reserve(&room.Spread) {
-			ready, entries = append(ready, d), append(entries, d.lookups.Encode(r.entryFor(&d.Header, d.lookups, hits[i], &room), d.Part))
+		room := r.findRoom(d.Part, d.lookups)
+		if room.lacking() || r.outrunsMerges(&room) || !r.reserve(&room.Spread) {
+			r.arriving.release(room.expected)
+			continue
 		}
+		d.expected = room.expected
+		ready, entries = append(ready, d), append(entries, d.lookups.Encode(r.entryFor(&d.Header, d.lookups, hits[i], &room), d.Part))
 	}
 	s.logTogether(ctx, ready, entries)
+	for _, d := range ready {
+		d.replica.arriving.release(d.expected)
+	}
 }
 
 func (s *Service) logTogether(ctx context.Context, parts []*delivery, entries [][]byte) {

@@ -30,6 +30,7 @@ type replica struct {
 	splitter  chore
 	queue     roomQueue
 	scatter   scatter
+	arriving  arriving
 	overtaken overtaken
 	repairs
 

@@ -17,14 +17,16 @@ type roomFound struct {
 	state.Spread
 	manifest  int64 // its bytes then
 	maxSeries int
-	noSeries  bool // one of the part's series has no room
+	noSeries  bool  // one of the part's series may have no room
+	expected  int64 // see arriving
 }
 
+// findRoom judges a part. The caller releases the result from r.arriving once the part is applied or given up.
 func (r *replica) findRoom(part []byte, lookups *state.Lookups) roomFound {
 	room := roomFound{manifest: r.state.ManifestBytes()}
 	room.Spread = r.spreadOf(part, lookups)
 	room.maxSeries = r.state.MaxSeries(lookups, r.indexLimit()-r.scatter.claimed())
-	room.noSeries = r.state.RefusesSeries(lookups, part, room.maxSeries)
+	r.arriving.expect(r.state, part, lookups, &room)
 	return room
 }
 

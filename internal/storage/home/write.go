@@ -107,6 +107,7 @@ func (r *replica) write(ctx context.Context, way *passage, part []byte, mayBulk 
 		return nil, err
 	}
 	room := new(r.findRoom(part, lookups))
+	defer r.arriving.release(room.expected)
 	if joined, err := r.waitForMerges(ctx, room); joined || err != nil {
 		return &state.Result{Stale: true}, err
 	}

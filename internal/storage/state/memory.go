@@ -113,30 +113,26 @@ func (s *State) Fits(names []series.Series, w *Write) bool {
 	return len(w.NoRoom) == 0
 }
 
-// RefusesSeries reports whether a part would have no room for one of its series, under a Write.MaxSeries and Fair.
-func (s *State) RefusesSeries(lookups *Lookups, part []byte, maxSeries int) bool {
-	if lookups.numbered.Data != nil { // all its series are known
-		return false
-	}
+// AllKnown reports whether the part surely has no new series.
+func (l *Lookups) AllKnown() bool { return l.numbered.Data != nil }
+
+// NewSeries counts those of a part. Under Write.Fair they all have room if the index has more than ahead places left.
+func (s *State) NewSeries(part []byte) (fresh, ahead int) {
 	s.mu.RLock()
 	defer s.mu.RUnlock()
-	count, own, reader := len(s.index.series), 0, batch.Scan(part)
+	own, reader := 0, batch.Scan(part)
 	defer reader.Close()
 	var at cursor
-	for 2*(count+lookups.Columns) >= maxSeries && reader.Next() {
+	for reader.Next() {
 		known := at.find(&s.index, &reader.Column) != nil
 		if reader.NewDevice {
 			if own = 0; at.device != nil {
 				own = len(at.device.series)
 			}
 		}
-		if known {
-			continue
+		if !known {
+			fresh, own, ahead = fresh+1, own+1, max(ahead, fresh+own)
 		}
-		if count+own >= maxSeries {
-			return true
-		}
-		count, own = count+1, own+1
 	}
-	return false
+	return fresh, ahead
 }
