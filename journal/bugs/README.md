@@ -47,6 +47,7 @@ K1 to K39 number the faults that the project's own records showed in release 0.4
 
 | Bug | State | Also covers |
 |---|---|---|
+| [abandoned_rule_outlives_undoing](abandoned_rule_outlives_undoing.md): A rule whose node had paused applied after it was taken back | fixed |  |
 | [accepted_cut_deletes_rewritten_slices](accepted_cut_deletes_rewritten_slices.md): Accepting the loss of a log's end also lost older, sealed points | fixed |  |
 | [accepted_cut_log_groups_diverge](accepted_cut_log_groups_diverge.md): A lone node served nothing after the loss of its log's end was accepted | fixed |  |
 | [accepting_cut_log_deletes_checkpoint](accepting_cut_log_deletes_checkpoint.md): A lone node whose log was cut deleted its only checkpoint | fixed |  |
@@ -138,6 +139,7 @@ K1 to K39 number the faults that the project's own records showed in release 0.4
 | [nested_difference_invents_zero](nested_difference_invents_zero.md): Two of this round's InfluxQL fixes gave wrong first rows | fixed | wildcard_misses_look_back |
 | [no_room_on_empty_index](no_room_on_empty_index.md): One wide request of history got `no_room` from an empty index | fixed |  |
 | [numbers_dropped_as_text](numbers_dropped_as_text.md): Import left out cells with digits, and exited with 0 | fixed | unsplit_rows_dropped, open_quote_hides_rows, quoted_word_swallows_cells |
+| [old_delete_drops_unawaited_writes](old_delete_drops_unawaited_writes.md): After any delete, splits and restarts dropped writes of devices that send and close | fixed |  |
 | [old_disk_of_first_node](old_disk_of_first_node.md): A disk from when the cluster had one node overruled the other two | fixed |  |
 | [old_lone_disk_not_reminded](old_lone_disk_not_reminded.md): An old lone disk was believed on a sound network, if other members were dead | fixed |  |
 | [over_budget_advice_does_not_fit](over_budget_advice_does_not_fit.md): What a 422 said would fit did not | fixed | advice_misses_on_grid_or_late_rows |
@@ -175,6 +177,7 @@ K1 to K39 number the faults that the project's own records showed in release 0.4
 | [remove_dead_node_hangs](remove_dead_node_hangs.md): Removals and repairs waited for moves that could not end | fixed | remove_dead_node_never_ends, remove_dead_node_stops_splits, dead_joiner_cannot_be_removed, unreachable_joiner_blocks_repair, stalled_disk_blocks_removals |
 | [replaced_directory_moves_unawares](replaced_directory_moves_unawares.md): A replaced directory that moved could stop its successor | fixed | new |
 | [replaced_machine_ends_its_successor](replaced_machine_ends_its_successor.md): A replaced machine that booted first made its successor exit | fixed |  |
+| [replaced_node_refuses_to_yield_in_upgrade](replaced_node_refuses_to_yield_in_upgrade.md): A replaced node refused the news of its successor | fixed | half_accepted_replacement_stalls_cluster |
 | [replaced_node_returns](replaced_node_returns.md): Two processes ran as one member | fixed | replaced_node_wakes, cloned_node_runs_twice, replacement_of_hung_node |
 | [rerun_restore_skips_deleted](rerun_restore_skips_deleted.md): A restore that was run again skipped what had been deleted since | fixed |  |
 | [restore_skips_neighbours_of_lost_slice](restore_skips_neighbours_of_lost_slice.md): `restore --match` left out series that were in no lost slice | fixed |  |

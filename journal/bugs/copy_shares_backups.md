@@ -25,3 +25,6 @@ when no live node is where its control group was at the last backup. `TestACopys
 A copy with the original's addresses, in another network, stays in the line if it backs up first, and its prunes drop the backups from before the copy. If neither had a backup before, two first ones that did not see each other share a line too.
 Until the original has stored something, such a copy has the same files, flags and store as a cluster that was restarted, whose prunes must work.
 `TestACopyWithTheSameAddressSparesTheBackupsFromBeforeIt` is expected to fail.
+
+A tester, a model, showed the same for a copy at any address, if all backups so far were made by an earlier release (`copy_of_upgraded_prunes_backups`). Those say nothing of addresses, so the copy is like a cluster that was upgraded in place.
+A new line at every cluster's first backup after the upgrade would spare them, but no upgraded cluster would then prune its earlier backups. We did not choose that.

@@ -87,7 +87,7 @@ func (c *Client) WriteAs(ctx context.Context, by state.Writer, parts []batch.Par
 	parcels := c.wrap(write, by, parts, known)
 	// A sender that is still there has outlasted the deletes in the known cut. Any other may have given up before them.
 	if from := leftSender(ctx); from != nil {
-		backdate(parcels, c.cfg.Control.CutBefore(from.Arrived))
+		backdate(parcels, c.cfg.Control.CutBefore(from.Arrived), c.cfg.Control.Homes())
 	}
 	c.postToHubs(ctx, parcels)
 	c.post(parcels, pace, at)
@@ -132,12 +132,16 @@ func (c *Client) wrap(write uint64, by state.Writer, parts []batch.Part, known c
 }
 
 // backdate has the leaders ask about the parts, if a delete has begun since a cut.
-func backdate(parcels []parcel, since cluster.Cut) {
+func backdate(parcels []parcel, since cluster.Cut, homes cluster.Homes) {
 	for i := range parcels {
 		h := &parcels[i].Header
+		group := h.Group
+		for int(group) >= max(len(since), homes.First) { // a child's log goes on from its parent's
+			group = homes.ParentOf(group)
+		}
 		h.Arrived = 1
-		if int(h.Group) < len(since) {
-			h.Arrived += since[h.Group]
+		if int(group) < len(since) {
+			h.Arrived += since[group]
 		}
 	}
 }

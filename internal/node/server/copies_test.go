@@ -113,8 +113,9 @@ func TestAMemberThatReturnsWhileTheOriginalIsDown(t *testing.T) {
 	knownbug.Expect(t, "copy_taken_for_a_move", verify(d.url, 2))
 }
 
-// The clone begins its run while all are down, and makes its first calls once its original is at work.
-func TestANewcomerThatIsKeptOutStops(t *testing.T) {
+// The clone begins its run while all are down, and makes its first calls once its original is at work. No node may side
+// with the original, as others may have accepted the clone.
+func TestOneMembersSuccessorIsNeverKeptOut(t *testing.T) {
 	t.Parallel()
 	s, nodes := newSite(t, true)
 	for _, p := range nodes {
@@ -127,8 +128,8 @@ func TestANewcomerThatIsKeptOutStops(t *testing.T) {
 	nodes = []*process{s.start("a", 0), s.start("b", 1), s.start("c", 2)}
 	ready(nodes...)
 	check(t, clone.Signal(syscall.SIGCONT))
-	clone.wantStop(s.addr(2) + ", is running as c")
-	s.wantMembers(nodes[2], 0, 1, 2)
+	nodes[2].wantStop(s.addr(3) + ", has taken the place of c")
+	s.wantMembers(clone, 0, 1, 3)
 }
 
 func TestAReplacedMachineThatBootsFirstDoesNotEndItsSuccessor(t *testing.T) {

@@ -20,7 +20,9 @@ import (
 	"github.com/shardline/shardline/internal/api/web"
 	"github.com/shardline/shardline/internal/base/sched"
 	"github.com/shardline/shardline/internal/model/cluster"
+	"github.com/shardline/shardline/internal/net/socket"
 	"github.com/shardline/shardline/internal/node"
+	"github.com/shardline/shardline/internal/replication/control"
 )
 
 const (
@@ -124,7 +126,7 @@ func (s *server) adminMux() *http.ServeMux {
 func change[In, Out any](log *slog.Logger, what string, f func(context.Context, In) (Out, error)) http.HandlerFunc {
 	return func(w http.ResponseWriter, r *http.Request) {
 		answer(func(ctx context.Context, in In) (Out, error) {
-			out, err := f(ctx, in)
+			out, err := f(control.OnBehalf(ctx, func() bool { return socket.PeerHasLeft(r.Context()) }), in)
 			request, _ := json.Marshal(in) // it came as JSON
 			log := log.With("what", what, "from", r.RemoteAddr, "request", string(request))
 			switch {

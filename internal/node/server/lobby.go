@@ -121,12 +121,12 @@ func (l *lobby) hello(_ context.Context, h *hello) (*welcome, error) {
 			w.ID = m.id
 		}
 		if h.ClusterID == m.topology.ClusterID {
-			if err := l.vet(h.Run.Addr, h.Run, nil); err != nil {
+			if err := l.vet(h.Run.Addr, h.Run); err != nil {
 				return nil, err
 			}
 			m.runs.Learn(h.Run)
 			if h.About != 0 {
-				w.Control = l.controlRuns()
+				w.Control, w.AtWork = l.controlRuns(), l.inContact()
 			}
 			w.Highest = m.runs.Highest(cmp.Or(h.About, h.Node.ID))
 		}
@@ -248,7 +248,7 @@ func (l *lobby) stayInTouch(ctx context.Context, n *node.Node) {
 func (l *lobby) consultSeeds(ctx context.Context, t *cluster.Topology, learn func(*cluster.Topology), more ...string) {
 	own := l.member.Load()
 	for g := range l.greetAll(ctx, false, more...) {
-		if g.err != nil || g.ClusterID != t.ClusterID || l.vet(g.addr, roster.Run{}, []roster.Run{g.Highest}) != nil {
+		if g.err != nil || g.ClusterID != t.ClusterID || l.vet(g.addr, g.Highest) != nil {
 			continue
 		}
 		own.runs.Learn(g.Highest)

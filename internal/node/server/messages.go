@@ -41,7 +41,8 @@ type welcome struct {
 	Process   uint64          // random, and zero from a release that has no runs
 	ID        cluster.NodeID  // the member whose place it has
 	Highest   roster.Run      // of the member that the caller is, or asks about
-	Control   []roster.Run    // for one that asks about a member: the control group's runs, if it is in contact with that
+	Control   []roster.Run    // for one that asks about a member: the control group's runs
+	AtWork    bool            // likewise: it is in contact with that group
 }
 
 // plan is the first topology of a cluster that may come to exist.

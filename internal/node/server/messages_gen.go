@@ -197,8 +197,8 @@ func (z *plan) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *welcome) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 9
-	o = append(o, 0x99)
+	// array header, size 10
+	o = append(o, 0x9a)
 	o = msgp.AppendString(o, z.Name)
 	o = msgp.AppendUint64(o, z.ClusterID)
 	o = msgp.AppendBytes(o, []byte(z.Topology))
@@ -233,6 +233,7 @@ func (z *welcome) MarshalMsg(b []byte) (o []byte, err error) {
 			return
 		}
 	}
+	o = msgp.AppendBool(o, z.AtWork)
 	return
 }
 
@@ -364,6 +365,14 @@ func (z *welcome) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.AtWork, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "AtWork")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -390,5 +399,6 @@ func (z *welcome) Msgsize() (s int) {
 	for za0003 := range z.Control {
 		s += z.Control[za0003].Msgsize()
 	}
+	s += msgp.BoolSize
 	return
 }

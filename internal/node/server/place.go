@@ -34,7 +34,9 @@ func (l *lobby) become(m membership) error {
 	m.runs = roster.New(roster.Config{
 		Save:    l.saveRuns,
 		Fellows: func(peer cluster.NodeID) []cluster.NodeID { return fellows(l.topology(), m.id, peer) },
-		Vet:     func(own roster.Run, relayed []roster.Run) error { return l.vet(own.Addr, own, relayed) },
+		Vet: func(own roster.Run, relayed []roster.Run) error {
+			return l.vet(own.Addr, append([]roster.Run{own}, relayed...)...)
+		},
 		Met: func(run roster.Run) {
 			l.mu.Lock()
 			defer l.mu.Unlock()
@@ -160,25 +162,18 @@ func replacedAt(name, addr string) error {
 	return fmt.Errorf("another node, at %s, has taken the place of %s: %w", addr, name, ErrReplaced)
 }
 
-// holdPlace runs the node until it ends, a higher run is known, or the cluster has kept this one out.
+// holdPlace runs the node until it ends, or a higher run is known.
 func (l *lobby) holdPlace(ctx context.Context, n *node.Node, outranked <-chan struct{}) error {
-	ctx, cancel := context.WithCancelCause(ctx)
-	defer cancel(nil)
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
 	go func() {
 		_ = sched.Real.Wait(ctx, outranked, sched.Forever)
-		cancel(nil)
-	}()
-	go func() {
-		if refusal := l.awaitRefusal(ctx, n); refusal != nil {
-			cancel(refusal)
-		}
+		cancel()
 	}()
 	err := n.Run(ctx)
 	m := l.member.Load()
 	own, highest := m.runs.Own(), m.runs.Highest(m.id)
 	switch {
-	case errors.Is(context.Cause(ctx), ErrReplaced):
-		return context.Cause(ctx)
 	case !highest.Outranks(own):
 		return err
 	case highest.Started > own.Started && n.Control.KnownCut() != nil: // a successor, and not a run that an old disk forgot
@@ -240,7 +235,7 @@ func (l *lobby) findHolder(ctx context.Context, t *cluster.Topology, id cluster.
 // holderIn returns the address of a process that has answered as the member. An older release tells only its name.
 // One whose place the run settled has taken counts only if it is at work. Otherwise it has yet to hear that it must stop.
 func holderIn(g greeting, t *cluster.Topology, id cluster.NodeID, settled roster.Run) string {
-	if g.ID == id && len(g.Control) == 0 && g.Highest.Addr != settled.Addr && settled.Outranks(g.Highest) {
+	if g.ID == id && !g.AtWork && g.Highest.Addr != settled.Addr && settled.Outranks(g.Highest) {
 		return ""
 	}
 	if g.ID == id || g.Process == 0 && g.Name == t.Node(id).Name {

@@ -3,47 +3,47 @@ package server
 import (
 	"context"
 	"fmt"
+	"maps"
 	"math"
+	"slices"
 	"time"
 
-	"github.com/shardline/shardline/internal/base/sched"
 	"github.com/shardline/shardline/internal/model/cluster"
 	"github.com/shardline/shardline/internal/net/roster"
-	"github.com/shardline/shardline/internal/node"
 )
 
-// A newcomer gives up only after refusalChecks in a row, as a process that has lost its place seems at work for some seconds.
-const (
-	refusalPause  = 5 * time.Second
-	refusalChecks = 4
-)
-
-// vet decides whether to listen to a process that brings runs: its own, if that is not zero, and others that it relays.
-// It refuses one that would end a member at work, which is a process that answers and is in contact with a control group.
-// A refusal is like a broken link, so it cannot let two processes vote as one member.
+// vet refuses a process that belongs to a copy of this cluster: it has most of the control group at other addresses, and would end
+// one of those members that is at work, which is a process that answers and is in contact with a control group. A refusal is
+// like a broken link, so it cannot let two processes vote as one member. An older release, which fences nobody, would void that.
 //
-// Other runs count only if their processes are at work too, as then there are two control groups, and one is a copy. Otherwise
-// the nodes that have accepted a replacement would be kept out along with it.
-func (l *lobby) vet(addr string, own roster.Run, relayed []roster.Run) error {
-	if len(l.rivals(own)) == 0 && len(l.rivals(relayed...)) == 0 {
+// The successor of a single member is never refused. Nodes that disagreed about it would stall their groups.
+func (l *lobby) vet(addr string, runs ...roster.Run) error {
+	t := l.topology()
+	if !t.Has(cluster.Release5) || len(l.rivals(runs...)) == 0 {
 		return nil
 	}
 	// The verdict must come even if each caller gives up first.
 	ctx, cancel := context.WithCancel(context.Background())
 	defer cancel()
-	claims := append([]roster.Run{own}, relayed...)
 	if g := l.askOne(ctx, addr, l.member.Load().id); g.err == nil {
-		claims = append(claims, g.Control...)
+		runs = append(runs, g.Control...)
 	}
-	rivals := l.rivals(claims...)
+	rivals, moved := l.rivals(runs...), map[cluster.NodeID]bool{}
+	maps.DeleteFunc(rivals, func(r rival, _ bool) bool { return !slices.Contains(t.Control.Replicas, r.run.Node) })
+	for r := range rivals {
+		moved[r.run.Node] = true
+	}
+	if len(moved) <= max(1, len(t.Control.Replicas)/2) {
+		return nil
+	}
 	verdicts := make(chan error, len(rivals))
 	for r := range rivals {
-		go func() { verdicts <- l.defend(ctx, r, r.run != own) }()
+		go func() { verdicts <- l.defend(ctx, r) }()
 	}
 	for range len(rivals) {
 		if err := <-verdicts; err != nil {
 			if now, last := time.Now().UnixNano(), l.warned.Load(); time.Duration(now-last) > waitLogPause && l.warned.CompareAndSwap(last, now) {
-				l.cfg.Log.Warn("refused a node that belongs to a copy of this cluster, or replaces a member that works", "from", addr, "error", err)
+				l.cfg.Log.Warn("refused a node that belongs to a copy of this cluster", "from", addr, "error", err)
 			}
 			return err
 		}
@@ -74,70 +74,38 @@ func (l *lobby) rivals(runs ...roster.Run) map[rival]bool {
 	return found
 }
 
-// defend returns an error if the rival would end a process that is at work. One that is only relayed must be at work too.
-func (l *lobby) defend(ctx context.Context, r rival, relayed bool) error {
+// defend returns an error if the rival would end a process that is at work.
+func (l *lobby) defend(ctx context.Context, r rival) error {
 	m := l.member.Load()
-	holder, works := m.runs.Own(), len(l.controlRuns()) > 0
+	holder, works := m.runs.Own(), l.inContact()
 	if r.run.Node != m.id {
 		holder, works = l.atWork(ctx, r.at, r.run.Node)
 	}
 	if !works || holder.Addr == r.run.Addr || !r.run.Outranks(holder) {
 		return nil
 	}
-	if relayed {
-		if other, works := l.atWork(ctx, r.run.Addr, r.run.Node); !works || other.Process == holder.Process {
-			return nil
-		}
-	}
 	return fmt.Errorf("%s is at work at %s, and not to be replaced by the node at %s", l.topology().Name(holder.Node), holder.Addr, r.run.Addr)
 }
 
 // atWork returns the run of the process at addr, if that is at work as the member.
 func (l *lobby) atWork(ctx context.Context, addr string, id cluster.NodeID) (roster.Run, bool) {
-	if g := l.askOne(ctx, addr, id); g.err == nil && g.ID == id && len(g.Control) > 0 {
+	if g := l.askOne(ctx, addr, id); g.err == nil && g.ID == id && g.AtWork {
 		return g.Highest, true
 	}
 	return roster.Run{}, false
 }
 
-// awaitRefusal returns an error once it is plain that the cluster keeps this run out, for another process that is at work.
-// It returns nil once the node has been in contact, or ctx ends.
-func (l *lobby) awaitRefusal(ctx context.Context, n *node.Node) error {
-	id := l.member.Load().id
-	for seen := 0; sched.Sleep(ctx, sched.Real, refusalPause) == nil && !n.Control.InContact(); {
-		t := n.Control.Topology()
-		if at := l.preferred(ctx, t, id); at == "" {
-			seen = 0
-		} else if seen++; seen == refusalChecks {
-			return fmt.Errorf("another node, at %s, is running as %s: %w", at, t.Name(id), ErrReplaced)
-		}
-	}
-	return nil
-}
-
-// preferred returns where another process is at work as the member, if none of those asked has accepted this one.
-func (l *lobby) preferred(ctx context.Context, t *cluster.Topology, id cluster.NodeID) string {
-	var theirs roster.Run
-	for g := range l.askAbout(ctx, t, id, l.informants(t)) {
-		theirs = roster.Higher(theirs, g.Highest)
-	}
-	if theirs.Node == 0 || theirs.Process == l.process {
-		return ""
-	}
-	if run, works := l.atWork(ctx, theirs.Addr, id); works && run.Process != l.process {
-		return theirs.Addr
-	}
-	return ""
-}
-
-// controlRuns returns the highest runs of the control group's nodes, or nothing if this node is not in contact with it.
+// controlRuns returns the highest runs of the control group's nodes.
 func (l *lobby) controlRuns() (runs []roster.Run) {
-	if n := l.node.Load(); n != nil && n.Control.InContact() {
-		for _, id := range n.Control.Topology().Control.Members() {
-			runs = append(runs, l.member.Load().runs.Highest(id))
-		}
+	for _, id := range l.topology().Control.Members() {
+		runs = append(runs, l.member.Load().runs.Highest(id))
 	}
 	return runs
+}
+
+func (l *lobby) inContact() bool {
+	n := l.node.Load()
+	return n != nil && n.Control.InContact()
 }
 
 // askOne asks the process at addr about a member, and not for its topology.

@@ -160,7 +160,12 @@ func (c *Client) CoverTick(ctx context.Context, positions []cluster.Position) {
 // a topology that has its change already, and must change nothing when it fails.
 func (c *Client) Edit(ctx context.Context, f func(*cluster.Topology) error) error {
 	var refusal error
-	if _, err := c.edits.do(ctx, func(t *cluster.Topology) { refusal = f(t) }); err != nil {
+	attempt := func(t *cluster.Topology) {
+		if refusal = abandoned(ctx); refusal == nil {
+			refusal = f(t)
+		}
+	}
+	if _, err := c.edits.do(ctx, attempt); err != nil {
 		return c.explain(err)
 	}
 	return refusal

@@ -7,6 +7,21 @@ import (
 	"github.com/shardline/shardline/internal/model/cluster"
 )
 
+type leftKey struct{}
+
+// OnBehalf returns a context whose edits end as soon as left reports true. The context itself may end only later.
+func OnBehalf(ctx context.Context, left func() bool) context.Context {
+	return context.WithValue(ctx, leftKey{}, left)
+}
+
+// abandoned fails if an edit's caller has given up. It may since have taken the edit back, in a version that the edit has just read.
+func abandoned(ctx context.Context) error {
+	if left, ok := ctx.Value(leftKey{}).(func() bool); ctx.Err() != nil || ok && left() {
+		return cluster.Errorf(cluster.Unavailable, "the change was given up")
+	}
+	return nil
+}
+
 // Decide is Edit for a command that may take back one that timed out. That one may still be on its way, and would
 // apply later if this one found nothing to change.
 func (c *Client) Decide(ctx context.Context, f func(*cluster.Topology) error) error {

@@ -42,3 +42,26 @@ func TestAWriteWhoseSenderLeftUndoesNoDeleteOfAnEarlierLeader(t *testing.T) {
 		})
 	})
 }
+
+// The gateway no longer knows a cut from the write's arrival, but the leader has led since before it.
+func TestAnOldDeleteDropsNoWriteWhoseSenderLeft(t *testing.T) {
+	sim.Seeds(t, 3, func(seed uint64) sim.Result {
+		return simulate(seed, []int{3}, func(r *rig) {
+			gateway := r.Machines[0]
+			r.deleteAllVia(gateway)
+			for _, m := range r.Machines {
+				putBack(m, m.Disk)
+				r.Await(recoveryLimit, r.ready)
+			}
+			r.Sleep(5 * time.Minute) // the leads settle
+			from := door.Sender{Arrived: gateway.Process.Now(), Left: func() bool { return true }}
+			r.Sleep(5 * time.Minute)
+			var builder batch.Builder
+			builder.AddColumn(device(0), "power", []int64{sim.Epoch.UnixNano()}, []float64{1}, 0)
+			r.Must(r.on(gateway, time.Minute, func(ctx context.Context, n *node.Node) error {
+				_, err := n.Door.Write(ctx, from, builder.Split(r.modulus(gateway)))
+				return err
+			}))
+		})
+	})
+}

@@ -11,6 +11,7 @@ import (
 	"github.com/shardline/shardline/internal/model/cluster"
 	"github.com/shardline/shardline/internal/model/series"
 	"github.com/shardline/shardline/internal/node"
+	"github.com/shardline/shardline/internal/replication/control"
 	"github.com/shardline/shardline/internal/sim"
 )
 
@@ -97,6 +98,38 @@ func TestARuleThatTimedOutDoesNotOutliveItsUndoing(t *testing.T) {
 			r.Sleep(time.Minute)
 			if slices.ContainsFunc(r.topology().Retention, func(rule cluster.RetentionRule) bool { return rule.KeepNanos == int64(time.Hour) }) {
 				r.World.Failf("the rule has taken effect")
+			}
+		})
+	})
+}
+
+// The node pauses at each moment of its work on a rule. When it wakes, it has yet to notice that its caller has left.
+func TestARuleWhoseNodePausedDoesNotOutliveItsUndoing(t *testing.T) {
+	sim.Seeds(t, 1, func(seed uint64) sim.Result {
+		return simulate(seed, []int{3}, func(r *rig) {
+			keep := func(ctx context.Context, n *node.Node, d time.Duration) error {
+				_, err := n.ChangeRetention(ctx, admin.RetentionChange{RetentionRule: admin.RetentionRule{Keep: d}})
+				return err
+			}
+			for after := time.Duration(0); after < 6*time.Millisecond; after += 500 * time.Microsecond {
+				r.Sleep(10 * time.Second)
+				leader := r.Machines[r.nodes[r.Any().Process].Control.Router().Leader(cluster.ControlGroup)-1]
+				m, left := r.other(leader), false
+				wait := r.aside(func() {
+					_ = r.on(m, time.Minute, func(ctx context.Context, n *node.Node) error {
+						return keep(control.OnBehalf(ctx, func() bool { return left }), n, time.Hour)
+					})
+				})
+				r.Sleep(after)
+				m.Process.Pause()
+				r.Sleep(time.Second)
+				left = true
+				r.Must(r.on(leader, 30*time.Second, func(ctx context.Context, n *node.Node) error { return keep(ctx, n, 0) }))
+				m.Process.Resume()
+				wait()
+				if rules := r.topology().Retention; rules[0].KeepNanos != 0 {
+					r.World.Failf("after a pause %v into its work, the rule has taken effect", after)
+				}
 			}
 		})
 	})

@@ -58,6 +58,7 @@ func (r *replica) patrol(ctx context.Context) {
 	if !status.Leading {
 		return
 	}
+	_, _ = r.recentDeletes() // it knows of all deletes from here on
 	r.start(ctx, &r.sealer.chore, "seal", r.sealDue, r.sealAll)
 	r.start(ctx, &r.compactor, "compact", r.upkeep.Due, func(ctx context.Context) error { r.upkeep.Dispatch(ctx); return nil })
 	r.start(ctx, &r.keeper.chore, "tidy", r.tidyDue, r.tidy)
