@@ -27,3 +27,5 @@ The refusal in `slow-readers` showed again, 0.5 s into the flood and after 41 ms
 In 20 runs of `slow-readers`, three held a chart or a write for 1.03 to 1.11 s, and one of those had the refusal. All were within 5 s of the start.
 
 **Cost.** None.
+
+In the simulation, `TestLateMessagesAreNoOutage` passed 47 of its seeds 1 to 48 at `4e03bb7`. At seed 28 nothing was refused, but the slowest write after the outage took 1.05 s of the 1 s that is allowed. One gateway had 12 writes in flight, and the cause is not proved.

@@ -63,16 +63,15 @@ func TestTheOnlyHolderOfSlicesIsNotReadyUntilTheyAreCopied(t *testing.T) {
 	sim.Seeds(t, 3, func(seed uint64) sim.Result {
 		return simulateHistory(seed, 1, func(r *rig) {
 			first := r.Machines[0]
-			first.Disk.Reads.Latency = time.Second
-			joiners := []*sim.Machine{r.join(), r.join()}
+			first.Disk.Reads.Latency = 3 * time.Second
+			r.join()
+			r.join()
 			r.awaitLayout(func(t *cluster.Topology) bool { return len(t.Control.Replicas) == 3 && len(t.Groups[0].Replicas) == 3 })
 			r.Sleep(5 * time.Second)
 			first.Kill()
 			r.Sleep(r.deadAfter + 30*time.Second)
 			first.Disk.Reads.Latency = 0
-			for _, m := range joiners {
-				m.Disk.MaxSync = 500 * time.Millisecond
-			}
+			r.Network.MinDelay, r.Network.MaxDelay = 50*time.Millisecond, 60*time.Millisecond
 			first.Start()
 			r.awaitReadyClosely(first)
 			for path, holders := range r.sliceHolders() {
