@@ -66,6 +66,7 @@ K1 to K39 number the faults that the project's own records showed in release 0.4
 | [copied_aggregates_cut](copied_aggregates_cut.md): `CopyAggregates` passed on an answer that was cut short | fixed | new |
 | [copy_captures_repaired_node](copy_captures_repaired_node.md): A copy of a cluster captured a returning member, which ended the originals | fixed |  |
 | [copy_rerun_evicts_original](copy_rerun_evicts_original.md): A copy of a cluster that was started twice ended the original | fixed |  |
+| [copy_takes_last_control_node](copy_takes_last_control_node.md): The narrowed check let a copy of the cluster in again | fixed | copy_behind_firewall_ends_original |
 | [csv_export_taken_for_line_protocol](csv_export_taken_for_line_protocol.md): A CSV export was taken for line protocol | fixed |  |
 | [cut_link_delete_fails_writes](cut_link_delete_fails_writes.md): Beside one cut link, deletes made plain writes fail | fixed | cut_link_delete_fails_writes (a regression of the fix of K9, never released) |
 | [cut_off_prune_takes_readonly_restore](cut_off_prune_takes_readonly_restore.md): A prune on a cut-off node deleted the backup that a read-only restore was reading | fixed |  |

@@ -176,6 +176,40 @@ func TestACopyThatHasWorkedGivesWayToAnOriginalAtWork(t *testing.T) {
 	check(t, verify(nodes[0].url, 2))
 }
 
+func TestACopyStaysOutAfterTheOriginalHasMoved(t *testing.T) {
+	t.Parallel()
+	s, _ := copiedSite(t)
+	nodes := s.startOriginals()
+	d := s.start("d", 3)
+	ready(d)
+	for at, dir := range []string{"a", "b"} {
+		atRest(t, d.url, always)
+		nodes[at].kill()
+		nodes[at] = s.start(dir, 4+at)
+		ready(append(nodes, d)...)
+	}
+	time.Sleep(10 * time.Second) // for the copy's calls
+	ready(append(nodes, d)...)
+	check(t, verify(d.url, 2))
+}
+
+func TestACallerThatCannotBeCalledBackEndsNoMemberAtWork(t *testing.T) {
+	t.Parallel()
+	s, nodes := newSite(t, true)
+	for _, p := range nodes {
+		p.kill()
+	}
+	s.copy("c", "clone")
+	clone := s.start("clone", 3, "--advertise", s.addr(4))
+	clone.opened()
+	check(t, clone.Signal(syscall.SIGSTOP))
+	nodes = []*process{s.start("a", 0), s.start("b", 1), s.start("c", 2)}
+	ready(nodes...)
+	check(t, clone.Signal(syscall.SIGCONT))
+	nodes[0].called(nodes...)
+	s.wantMembers(nodes[2], 0, 1, 2)
+}
+
 // opened waits until the process has begun its run.
 func (p *process) opened() {
 	eventually(p.site.t, func() error {

@@ -1,41 +1,36 @@
 package server
 
 import (
+	"cmp"
 	"context"
 	"fmt"
-	"maps"
 	"math"
-	"slices"
 	"time"
 
 	"github.com/shardline/shardline/internal/model/cluster"
 	"github.com/shardline/shardline/internal/net/roster"
 )
 
-// vet refuses a process that belongs to a copy of this cluster: it has most of the control group at other addresses, and would end
-// one of those members that is at work, which is a process that answers and is in contact with a control group. A refusal is
+// vet refuses a process of a copy of this cluster: it has most of its control group at other addresses, or cannot be asked,
+// and would end a member that is at work, which is a process that answers and is in contact with a control group. A refusal is
 // like a broken link, so it cannot let two processes vote as one member. An older release, which fences nobody, would void that.
 //
-// The successor of a single member is never refused. Nodes that disagreed about it would stall their groups.
+// The successor of a single member is accepted once it can be called. Nodes that disagreed about it would stall their groups.
 func (l *lobby) vet(addr string, runs ...roster.Run) error {
-	t := l.topology()
-	if !t.Has(cluster.Release5) || len(l.rivals(runs...)) == 0 {
+	if !l.topology().Has(cluster.Release5) || len(l.rivals(runs...)) == 0 {
 		return nil
 	}
 	// The verdict must come even if each caller gives up first.
 	ctx, cancel := context.WithCancel(context.Background())
 	defer cancel()
-	if g := l.askOne(ctx, addr, l.member.Load().id); g.err == nil {
+	g := l.askOne(ctx, addr, l.member.Load().id)
+	if g.err == nil {
+		if !l.mostlyElsewhere(g.Control) {
+			return nil
+		}
 		runs = append(runs, g.Control...)
 	}
-	rivals, moved := l.rivals(runs...), map[cluster.NodeID]bool{}
-	maps.DeleteFunc(rivals, func(r rival, _ bool) bool { return !slices.Contains(t.Control.Replicas, r.run.Node) })
-	for r := range rivals {
-		moved[r.run.Node] = true
-	}
-	if len(moved) <= max(1, len(t.Control.Replicas)/2) {
-		return nil
-	}
+	rivals := l.rivals(runs...)
 	verdicts := make(chan error, len(rivals))
 	for r := range rivals {
 		go func() { verdicts <- l.defend(ctx, r) }()
@@ -49,6 +44,17 @@ func (l *lobby) vet(addr string, runs ...roster.Run) error {
 		}
 	}
 	return nil
+}
+
+// mostlyElsewhere reports whether most of a control group's runs, and two at least, are at other addresses than the known ones.
+func (l *lobby) mostlyElsewhere(control []roster.Run) bool {
+	m, t, elsewhere := l.member.Load(), l.topology(), 0
+	for _, run := range control {
+		if run.Node != 0 && run.Addr != cmp.Or(m.runs.Highest(run.Node).Addr, t.Node(run.Node).Addr) {
+			elsewhere++
+		}
+	}
+	return elsewhere > max(1, len(control)/2)
 }
 
 // rival is a run that would take a member's place from another address.
