@@ -24,4 +24,10 @@ Covers: K20, K23, K27
 
 So neither K20 nor K27 showed. No fix can be named that ended them, and they stay open.
 
+**The soak, on `33e73bc`,** ran its two hours on eight cores of its own, with its files in memory so that no test shared their disk. In 24 rounds no request failed and no answer was wrong.
+It still failed, by the rule for leaks: the heaps of two nodes went from 75 to 92 and from 59 to 95 MiB, and the second's resident memory from 270 to 343.
+
+Two profiles of each, 21 minutes apart, suggest two causes, which are not proved. The gateway's copies of runs (`internal/query/cache/runs.go`) took 22 to 34 MiB, and those of deleted files stay until the cache is full. And what the groups keep of applied entries, such as the IDs of deletes, grew by 11 MiB on one node.
+Both have limits that a run of two hours does not reach. Left to try: drop the cached entries of files that are gone, and profile in every round.
+
 **Cost.** None.
