@@ -36,6 +36,7 @@ K1 to K39 number the faults that the project's own records showed in release 0.4
 | [lone_expiry_late_after_outage](lone_expiry_late_after_outage.md): After a long outage, a lone node expires points late | partly fixed | lone_clock_dip_stalls_retention |
 | [lone_restart_beside_dead_joiner](lone_restart_beside_dead_joiner.md): A cluster of one node stops if its first joiner dies at the wrong time | open | new |
 | [many_patterns_get_unavailable](many_patterns_get_unavailable.md): A healthy cluster called many patterns unavailable | partly fixed |  |
+| [new_series_refused_with_room](new_series_refused_with_room.md): One request of many new series gets `no_room` from a half empty index | open |  |
 | [old_lone_disk_cut_off](old_lone_disk_cut_off.md): An old disk that is a whole cluster by itself is believed while no other node reaches it | partly fixed |  |
 | [prune_takes_backup_of_readonly_restore](prune_takes_backup_of_readonly_restore.md): A prune does not spare the backup of a restore that cannot write | partly fixed |  |
 | [thin_link_onset_fails_writes](thin_link_onset_fails_writes.md): Writes fail until a leader with a thin link has lost its leads | open |  |
