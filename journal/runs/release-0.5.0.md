@@ -29,3 +29,58 @@ At `4c1e05b` the CPU of a dashboard fell from run to run for both, so that is no
 | Rolling upgrades from both releases | `6a0cc01`, `d610fb8` | Every promise was kept, in all four |
 | Seeds 1 to 7,500 of the simulation | Three commits, up to `d610fb8` | 4814, 5087 and 7470 failed, each by [lone_expiry_late_after_outage](../bugs/lone_expiry_late_after_outage.md) |
 | The testers' 90 scripts of import, answers, deletes and loss | `7e574ea` | 89 passed, one of them when rerun with the right old program. `short_windows_at_clock_change` exits with 1, as it holds the manual's former mistake |
+
+## Checks of the third session
+
+| Check | Commit | Result |
+|---|---|---|
+| The soak, two hours on 8 cores, with its files in memory | `33e73bc` | No failed request or wrong answer in 24 rounds. Failed by [the rule for leaks](../bugs/k20_k23_k27_shared_cores.md) |
+| Full CI on 9 cores | `b1e7978` | Failed four tests. Three were regressions of that session, and one was [marginal](../bugs/known_k25_slow_links_get_overloaded.md). The system was fixed for each |
+| Seeds 1 to 10,000 of the simulation | `4e03bb7` | Passed, with [a lone node's slow clock](../bugs/lone_expiry_late_after_outage.md) excused |
+| Rolling upgrades from both releases | `94baf91` | Every promise was kept |
+| The 24 scripts of faults of 0.3.0 | `4c1e05b` | All passed. `lock_reentry` first ran outside a checkout, and passed on `b36eb19` |
+
+The testers' 40 scripts of limits and recovery, on `390821e`, with three cores each. 1 is the fault, and 2 says that it was not set up.
+
+| Script | Exit |
+|---|---|
+| `limits/aggregate_at_sensor_rate_times_out` | 0 |
+| `limits/begun_bulk_evicted` | 0 |
+| `limits/bulk_spins` | 0 |
+| `limits/bulk_wait_each_other` | 0 |
+| `limits/calendar_flood` | 0 |
+| `limits/dashboard_of_400_slices_refused` | 0 |
+| `limits/descriptors` | 0 |
+| `limits/false_deadlock` | 0 |
+| `limits/headers_memory` | 0 |
+| `limits/idle_connections` | 0 |
+| `limits/influxql_parse` | 0 |
+| `limits/known_k13_flood_under_many_names` | 1 |
+| `limits/known_k25_slow_links_get_overloaded` | 0 |
+| `limits/known_k29_budget_not_kept` | 1 |
+| `limits/known_k34_write_token_signs_for_any_endpoint` | 0 |
+| `limits/late_points_pull_whole_slices` | 0 |
+| `limits/lookup_overlap` | 0 |
+| `limits/many_patterns_get_unavailable` | 0 |
+| `limits/over_budget_advice_does_not_fit` | 0 |
+| `limits/pattern_stops_writes` | 0 |
+| `limits/slow_readers_memory` | 0 |
+| `limits/slow_rule_stops_writes` | 0 |
+| `limits/spool_fills_disk` | 0 |
+| `limits/steady_reader_cut_off` | 0 |
+| `limits/token_after_seal_moves_raw_points` | 0 |
+| `recovery/bad_sector_in_log` | 0 |
+| `recovery/dead_joiner_cannot_be_removed` | 0 |
+| `recovery/export_restarts_from_zero` | 0 |
+| `recovery/export_slow_consumer` | 0 |
+| `recovery/full_node_never_freed` | 0 |
+| `recovery/known_k17_posts_never_catch_up` | 2, as it needs five cores |
+| `recovery/known_k18_restart_beside_dead_node` | 1 |
+| `recovery/large_packets_lost` | 0 |
+| `recovery/recheck_after_overlap` | 0 |
+| `recovery/remove_dead_node_hangs` | 0 |
+| `recovery/remove_dead_node_never_ends` | 0 |
+| `recovery/remove_dead_node_stops_splits` | 0 |
+| `recovery/retention_preview_hangs` | 0 |
+| `recovery/unreachable_joiner_blocks_repair` | 0 |
+| `recovery/whole_series_uneven_domains` | 1 |
