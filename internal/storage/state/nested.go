@@ -20,31 +20,36 @@ const (
 	offsetBytes = 4
 	shapeBytes  = 4
 	// manyAlike series with equal runs are a stretch of their own, so that a late point in another field leaves them be.
-	manyAlike = 16
+	// fewAlike are enough to pay for a stretch if their rows would be wide.
+	manyAlike, fewAlike = 16, 3
 )
 
 func (t *runTable) nested() bool { return t.Unit&nestedFlag != 0 }
 
 // smallestTable returns a file's table, which is nested if that saves memory.
 func (x *index) smallestTable(runs []manifest.RunInfo) runTable {
-	plain := newRunTable(runs)
-	if len(plain.Rows) == 0 {
-		return plain
+	best, stretches := newRunTable(runs), 0
+	if len(best.Rows) == 0 {
+		return best
 	}
-	if ends := x.cut(runs); int64(len(ends))*(stretchBytes+offsetBytes) < plain.bytes() {
-		if nested := newNestedTable(runs, ends); nested.bytes() < plain.bytes() {
-			return nested
+	for _, alike := range []uint32{manyAlike, fewAlike} {
+		ends := x.cut(runs, alike)
+		if len(ends) > stretches && int64(len(ends))*(stretchBytes+offsetBytes) < best.bytes() {
+			if nested := newNestedTable(runs, ends); nested.bytes() < best.bytes() {
+				best = nested
+			}
 		}
+		stretches = len(ends)
 	}
-	return plain
+	return best
 }
 
-// cut returns where in runs each stretch of a nested table ends.
-func (x *index) cut(runs []manifest.RunInfo) (ends []int) {
+// cut returns where in runs each stretch of a nested table ends. So many alike series are one by themselves.
+func (x *index) cut(runs []manifest.RunInfo, alike uint32) (ends []int) {
 	for i := 1; i < len(runs); i++ {
 		before, r := &runs[i-1], &runs[i]
 		last := before.Series + before.More
-		if r.Series != last+1 || max(before.More, r.More)+1 >= manyAlike {
+		if r.Series != last+1 || max(before.More, r.More)+1 >= alike {
 			ends = append(ends, i)
 		} else if pair := x.from(last); pair[0].device != pair[1].device {
 			ends = append(ends, i)

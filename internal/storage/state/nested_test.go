@@ -128,3 +128,18 @@ func TestTablesStayPlainUntilABeginAllowsOthers(t *testing.T) {
 		}
 	}
 }
+
+// Each block of a device's fields has times of its own, as when they come from several loggers.
+func TestBlocksOfFieldsTakeNoRows(t *testing.T) {
+	const devices, blocks, perBlock = 200, 3, 32
+	for block := 1; block <= 20; block++ {
+		var runs []manifest.RunInfo
+		for id := range devices * blocks * block {
+			at := int64(id/block%blocks) * 777_777_777_777
+			runs = append(runs, manifest.RunInfo{Series: uint32(id), Count: 1, First: at, Last: at})
+		}
+		if _, f := withFile(true, devices, blocks*block, runs); f.bytes() > int64(FileBytes+devices*(listingBytes+blocks*perBlock)) {
+			t.Errorf("with blocks of %d the file takes %d bytes", block, f.bytes())
+		}
+	}
+}
