@@ -38,6 +38,8 @@ At `4c1e05b` the CPU of a dashboard fell from run to run for both, so that is no
 | Full CI on 9 cores | `b1e7978` | Failed four tests. Three were regressions of that session, and one was [marginal](../bugs/known_k25_slow_links_get_overloaded.md). The system was fixed for each |
 | Seeds 1 to 10,000 of the simulation | `4e03bb7` | Passed, with [a lone node's slow clock](../bugs/lone_expiry_late_after_outage.md) excused |
 | Rolling upgrades from both releases | `94baf91` | Every promise was kept |
+| Full CI on 29 cores | `18f2f00` | Passed |
+| The testers' 22 scripts of answers | `aebfd3b` | 21 passed, all but `short_windows_at_clock_change`, as before |
 | The 24 scripts of faults of 0.3.0 | `4c1e05b` | All passed. `lock_reentry` first ran outside a checkout, and passed on `b36eb19` |
 
 The testers' 40 scripts of limits and recovery, on `390821e`, with three cores each. 1 is the fault, and 2 says that it was not set up.
