@@ -178,3 +178,24 @@ func TestPopularChartsEqualReferenceWhileNodesFail(t *testing.T) {
 		t.Errorf("only %d gateways made copies", copied)
 	}
 }
+
+func TestCopiesThatNoChartUsesAreDropped(t *testing.T) {
+	w, gateway := farFromGateway(10, 2, 8000, 0)
+	w.addWalks("b", 1, 0, 0, 10)
+	c := gateway.gateway.cfg.Caches.Runs
+	w.run(t, func() {
+		gateway.watch(request("a", 500), 5)
+		size, fetched := c.Size(), c.Fetched()
+		for range 3 {
+			w.Main().Sleep(6 * time.Minute)
+			gateway.watch(request("a", 500), 1)
+		}
+		if size == 0 || c.Size() != size || c.Fetched() != fetched {
+			w.Failf("copies in use went from %d to %d bytes, and %d were fetched again", size, c.Size(), c.Fetched()-fetched)
+		}
+		w.Main().Sleep(11 * time.Minute)
+		if gateway.watch(request("b", 500), 1); c.Size() > 0 {
+			w.Failf("%d bytes of idle copies are left", c.Size())
+		}
+	})
+}

@@ -4,6 +4,7 @@ import (
 	"math"
 	"slices"
 	"sync/atomic"
+	"time"
 
 	"github.com/hashicorp/golang-lru/v2/simplelru"
 
@@ -27,13 +28,15 @@ const (
 	mostShare, leastShare = 1.0 / 2, 1.0 / 1024
 	creditedRuns          = 32 << 10
 	coldShare             = 64
+	// idleAfter is how long a copy or a credit outlives its last chart. Nobody tells a gateway that a file is gone.
+	idleAfter = 10 * time.Minute
 )
 
 // Runs is the runs that a gateway charts so often that it keeps them in memory.
 //
 // A popular series would otherwise be sampled by its three holders, however large the cluster is, and each of
 // its charts would cross the network. Runs never change, and only a plan says which of them a snapshot has.
-// So a copy is never out of date, and one that no plan names any more is pushed out in time.
+// So a copy is never out of date, and one that no plan names any more is dropped in time.
 type Runs struct {
 	rt      sched.Runtime
 	net     rpc.Network
@@ -68,13 +71,17 @@ type Copy struct {
 	slice.Run
 	key   runKey
 	bytes int64
-	used  uint64 // guarded by Runs.mu
+
+	// The visit that last used it, and when that was. Guarded by Runs.mu.
+	used uint64
+	at   time.Duration
 }
 
 // credit is the share of its price that a run has earned since some visit. One or more marks a wish.
 type credit struct {
 	share float64
 	since uint64
+	at    time.Duration // of its last share
 }
 
 // wish is a run that is worth fetching.
@@ -102,7 +109,8 @@ func (c *Runs) Visit(here []bool, p *wire.SeriesPlan, files []cluster.FileRef, p
 	absent, absentBytes := buffer[:0], int64(0)
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	c.trim()
+	now := c.rt.Now()
+	c.trim(now)
 	c.visits++
 	runs := p.Runs
 	for i := range p.Segments {
@@ -110,7 +118,7 @@ func (c *Runs) Visit(here []bool, p *wire.SeriesPlan, files []cluster.FileRef, p
 		for _, run := range runs[:s.Runs] {
 			if ref := &files[run]; !s.Stored && !slices.Contains(ref.Holders, c.self) {
 				if kept, ok := c.kept.Get(keyOf(ref, p.ID)); ok {
-					kept.used = c.visits
+					kept.used, kept.at = c.visits, now
 				} else {
 					bytes := leastRunBytes + runBytesPerPoint*s.Count/int64(s.Runs)
 					absent, absentBytes = append(absent, wish{*ref, p.ID, bytes}), absentBytes+bytes
@@ -121,13 +129,13 @@ func (c *Runs) Visit(here []bool, p *wire.SeriesPlan, files []cluster.FileRef, p
 	}
 	if share := float64(pickBytes*picks+stepBytes*int64(len(absent))) / float64(max(1, absentBytes)); share >= leastShare && c.limit() > 0 {
 		for _, w := range absent {
-			c.earn(w, min(share, mostShare))
+			c.earn(w, min(share, mostShare), now)
 		}
 	}
 	return here
 }
 
-func (c *Runs) earn(w wish, share float64) {
+func (c *Runs) earn(w wish, share float64, now time.Duration) {
 	const mostWishes = 8 << 10
 	key := keyOf(&w.file, w.series)
 	earned, ok := c.credit.Peek(key)
@@ -140,7 +148,7 @@ func (c *Runs) earn(w wish, share float64) {
 		}
 		c.wishes = append(c.wishes, w)
 	}
-	c.credit.Add(key, credit{earned.share + share, earned.since})
+	c.credit.Add(key, credit{earned.share + share, earned.since, now})
 }
 
 // displacesUsed reports whether one more copy would push out a copy that has been used since some visit. A run must earn
@@ -185,15 +193,23 @@ func (c *Runs) Keep(ref *cluster.FileRef, series uint32, data []byte) {
 	if err != nil || c.kept.Contains(run.key) {
 		return
 	}
-	run.used = c.visits
+	run.used, run.at = c.visits, c.rt.Now()
 	c.kept.Add(run.key, run)
 	c.bytes += run.bytes
-	c.trim()
+	c.trim(run.at)
 }
 
-func (c *Runs) trim() {
-	for limit := c.limit(); c.bytes > limit; {
-		c.kept.RemoveOldest()
+// trim drops what is idle or over the limit.
+func (c *Runs) trim(now time.Duration) {
+	for limit := c.limit(); ; c.kept.RemoveOldest() {
+		if _, run, ok := c.kept.GetOldest(); !ok || c.bytes <= limit && now-run.at < idleAfter {
+			break
+		}
+	}
+	for ; ; c.credit.RemoveOldest() {
+		if _, earned, ok := c.credit.GetOldest(); !ok || now-earned.at < idleAfter {
+			break
+		}
 	}
 }
 
