@@ -21,25 +21,3 @@ func TestLatePointsAreTakenAtAnyAge(t *testing.T) {
 	}
 	knownbug.Expect(t, "k39_late_points_get_no_room", err)
 }
-
-// The same series fit if they come in several requests.
-func TestOneRequestOfManyNewSeriesFitsAsSeveralDo(t *testing.T) {
-	var body strings.Builder
-	for device := range 1800 {
-		fmt.Fprintf(&body, "scada,turbine=T%d f0=1", device)
-		for field := 1; field < 45; field++ {
-			fmt.Fprintf(&body, ",f%d=1", field)
-		}
-		body.WriteByte('\n')
-	}
-	url := start(t, 1, "--memory", "256MiB").URLs()[0] + "/write"
-	var broken error
-	eventually(t, func() error {
-		_, err := post(url, body.String(), http.StatusNoContent)
-		if err != nil && strings.Contains(err.Error(), "no_room") {
-			broken = err
-		}
-		return err
-	})
-	knownbug.Expect(t, "new_series_refused_with_room", broken)
-}

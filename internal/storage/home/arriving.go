@@ -1,34 +1,109 @@
 package home
 
 import (
+	"context"
 	"sync/atomic"
+	"time"
 
+	"github.com/shardline/shardline/internal/base/sched"
+	"github.com/shardline/shardline/internal/model/cluster"
 	"github.com/shardline/shardline/internal/storage/state"
 )
 
 // arriving counts the series that parts on their way to the log may define. Without it, each of several parts would
 // be judged to have room, and the last would be refused although merges could make more.
-type arriving struct{ series atomic.Int64 }
-
-// expect counts a part's new series until release is called, and notes in room whether one of them may find no room.
-func (a *arriving) expect(s *state.State, part []byte, lookups *state.Lookups, room *roomFound) {
-	if lookups.AllKnown() {
-		return
-	}
-	// A series counts twice, as it also adds to what its device holds.
-	room.expected = int64(lookups.Columns)
-	if 2*(int(a.series.Add(room.expected))+s.SeriesCount()) < room.maxSeries {
-		return
-	}
-	a.release(room.expected)
-	fresh, ahead := s.NewSeries(part)
-	room.expected = int64(fresh)
-	others := int(a.series.Add(room.expected)) - fresh
-	room.noSeries = fresh > 0 && s.SeriesCount()+2*others+ahead >= room.maxSeries
+//
+// A part's limit is a count of series, priced at their worst, so that it holds when others overtake the part. Where that
+// may refuse series which fit, the part goes alone, and they are priced by what they take.
+type arriving struct {
+	series atomic.Int64
+	alone  atomic.Bool // a part has the index to itself, or waits for those before it
 }
 
-func (a *arriving) release(expected int64) {
-	if expected > 0 {
-		a.series.Add(-expected)
+// findRoom judges a part. Unless it fails, the caller releases the result from r.arriving once the part is applied or
+// given up.
+func (r *replica) findRoom(ctx context.Context, part []byte, lookups *state.Lookups) (*roomFound, error) {
+	a, end := &r.arriving, r.svc.Runtime.Now()+roomTimeout
+	for {
+		room := r.judgeRoom(part, lookups)
+		if r.goesWithOthers(part, lookups, room) {
+			return room, nil
+		}
+		a.release(room)
+		if a.alone.CompareAndSwap(false, true) {
+			if err := r.waitForArrivals(ctx, end, func() bool { return a.series.Load() == 0 }); err != nil {
+				a.alone.Store(false)
+				return nil, err
+			}
+			return r.judgeAlone(part, lookups), nil
+		}
+		if err := r.waitForArrivals(ctx, end, func() bool { return !a.alone.Load() }); err != nil {
+			return nil, err
+		}
 	}
+}
+
+// judgeRoom prices a part's new windows, and its new series at their worst.
+func (r *replica) judgeRoom(part []byte, lookups *state.Lookups) *roomFound {
+	room := &roomFound{manifest: r.state.ManifestBytes()}
+	room.Spread = r.spreadOf(part, lookups)
+	room.seriesLimit = r.indexLimit() - r.scatter.claimed()
+	room.maxSeries = r.state.MaxSeries(lookups, room.seriesLimit)
+	return room
+}
+
+// goesWithOthers counts a part's new series as arriving, and notes in room whether one of them may find no room.
+// It reports whether that judgement stands.
+func (r *replica) goesWithOthers(part []byte, lookups *state.Lookups, room *roomFound) bool {
+	if lookups.AllKnown() {
+		return true
+	}
+	// A series counts twice, as it also adds to what its device holds. A part is counted before it looks at alone, so
+	// that it either sees the one that goes alone or is waited for.
+	a := &r.arriving
+	room.expected = int64(lookups.Columns)
+	if 2*(int(a.series.Add(room.expected))+r.state.SeriesCount()) < room.maxSeries && !a.alone.Load() {
+		return true
+	}
+	a.release(room)
+	fresh := r.state.NewSeries(part, lookups, &room.Spread, room.seriesLimit)
+	if room.expected = int64(fresh.Count); fresh.Count == 0 {
+		return true
+	}
+	others := int(a.series.Add(room.expected)) - fresh.Count
+	places := room.maxSeries - r.state.SeriesCount() - 2*others
+	room.noSeries = fresh.Ahead >= places
+	return !a.alone.Load() && (fresh.Fitting == 0 || fresh.FittingAhead < places)
+}
+
+// judgeAlone judges a part while no other adds series.
+func (r *replica) judgeAlone(part []byte, lookups *state.Lookups) *roomFound {
+	room := r.judgeRoom(part, lookups)
+	fresh := r.state.NewSeries(part, lookups, &room.Spread, room.seriesLimit)
+	room.alone, room.maxSeries = true, max(room.maxSeries, fresh.MaxSeries)
+	room.noSeries = fresh.Count > 0 && r.state.SeriesCount()+fresh.Ahead >= room.maxSeries
+	return room
+}
+
+// waitForArrivals waits until done, and fails if it is not by end. The part is then repeated.
+func (r *replica) waitForArrivals(ctx context.Context, end time.Duration, done func() bool) error {
+	for r.svc.Runtime.Now() <= end {
+		if done() {
+			return nil
+		}
+		if err := sched.Sleep(ctx, r.svc.Runtime, 5*time.Millisecond); err != nil {
+			return err
+		}
+	}
+	return cluster.Errorf(cluster.Overloaded, "group %d is still adding the new series of other writes", r.group)
+}
+
+func (a *arriving) release(room *roomFound) {
+	if room.expected > 0 {
+		a.series.Add(-room.expected)
+	}
+	if room.alone {
+		a.alone.Store(false)
+	}
+	room.expected, room.alone = 0, false
 }

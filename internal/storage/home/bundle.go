@@ -18,7 +18,7 @@ type delivery struct {
 	*Parcel
 	replica  *replica
 	lookups  *state.Lookups
-	expected int64 // see arriving
+	room     *roomFound
 	proposal *consensus.Proposal
 	receipt  *WriteReceipt // nil if it failed, and the gateway must send it alone to learn why
 }
@@ -87,17 +87,17 @@ func (s *Service) writeTogether(ctx context.Context, parts []*delivery) {
 	)
 	for i, d := range parts {
 		r := d.replica
-		room := r.findRoom(d.Part, d.lookups)
-		if room.lacking() || r.outrunsMerges(&room) || !r.reserve(&room.Spread) {
-			r.arriving.release(room.expected)
+		room := r.judgeRoom(d.Part, d.lookups)
+		if !r.goesWithOthers(d.Part, d.lookups, room) || room.lacking() || r.outrunsMerges(room) || !r.reserve(&room.Spread) {
+			r.arriving.release(room)
 			continue
 		}
-		d.expected = room.expected
-		ready, entries = append(ready, d), append(entries, d.lookups.Encode(r.entryFor(&d.Header, d.lookups, hits[i], &room), d.Part))
+		d.room = room
+		ready, entries = append(ready, d), append(entries, d.lookups.Encode(r.entryFor(&d.Header, d.lookups, hits[i], room), d.Part))
 	}
 	s.logTogether(ctx, ready, entries)
 	for _, d := range ready {
-		d.replica.arriving.release(d.expected)
+		d.replica.arriving.release(d.room)
 	}
 }
 

@@ -15,19 +15,12 @@ const joinTime = time.Second
 // roomFound is how the leader judged a part.
 type roomFound struct {
 	state.Spread
-	manifest  int64 // its bytes then
-	maxSeries int
-	noSeries  bool  // one of the part's series may have no room
-	expected  int64 // see arriving
-}
-
-// findRoom judges a part. The caller releases the result from r.arriving once the part is applied or given up.
-func (r *replica) findRoom(part []byte, lookups *state.Lookups) roomFound {
-	room := roomFound{manifest: r.state.ManifestBytes()}
-	room.Spread = r.spreadOf(part, lookups)
-	room.maxSeries = r.state.MaxSeries(lookups, r.indexLimit()-r.scatter.claimed())
-	r.arriving.expect(r.state, part, lookups, &room)
-	return room
+	manifest    int64 // its bytes then
+	seriesLimit int64 // the index's, less what unsealed windows will take
+	maxSeries   int
+	noSeries    bool  // one of the part's series may have no room
+	expected    int64 // see arriving
+	alone       bool  // the same
 }
 
 func (room *roomFound) lacking() bool { return len(room.NoRoom) > 0 || room.noSeries }

@@ -51,7 +51,7 @@ func TestABackfillThatOnlyJustFitsLosesNothing(t *testing.T) {
 func TestNewSeriesGetTheRoomOfUnevenFiles(t *testing.T) {
 	onOneNode(t, func(r *rig) {
 		r.leaveUnevenFiles(300)
-		r.storeAtLast(r.newcomers(0, 2100)...)
+		r.storeAtLast(r.newcomers(0, 2520)...)
 	})
 }
 
@@ -132,7 +132,7 @@ func (r *rig) storeWhole(lines ...line) (tries int) {
 func TestAWriteThatMustWaitForRoomIsNotSeenInPieces(t *testing.T) {
 	for name, write := range map[string]func(r *rig) []line{
 		"new windows": func(r *rig) []line { return r.weeks("old", 300, 700) },
-		"new series":  func(r *rig) []line { return append(r.newcomers(0, 2100), line{"old", 2, r.now()}) },
+		"new series":  func(r *rig) []line { return append(r.newcomers(0, 2520), line{"old", 2, r.now()}) },
 	} {
 		t.Run(name, func(t *testing.T) {
 			onOneNode(t, func(r *rig) {

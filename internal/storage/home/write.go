@@ -106,8 +106,11 @@ func (r *replica) write(ctx context.Context, way *passage, part []byte, mayBulk 
 	if err != nil {
 		return nil, err
 	}
-	room := new(r.findRoom(part, lookups))
-	defer r.arriving.release(room.expected)
+	room, err := r.findRoom(ctx, part, lookups)
+	if err != nil {
+		return nil, err
+	}
+	defer r.arriving.release(room)
 	if joined, err := r.waitForMerges(ctx, room); joined || err != nil {
 		return &state.Result{Stale: true}, err
 	}

@@ -3,7 +3,6 @@ package state
 import (
 	"math"
 
-	"github.com/shardline/shardline/internal/format/batch"
 	"github.com/shardline/shardline/internal/model/series"
 )
 
@@ -73,9 +72,25 @@ func (s *State) promisedWith(manifestBytes int64) int64 {
 func (s *State) MaxSeries(part *Lookups, limit int64) int {
 	s.mu.RLock()
 	defer s.mu.RUnlock()
-	// The index must fit beside the manifest, and beside what is set aside for runs, but not beside their sum.
-	more := min((limit-s.promisedWith(0))/part.maxSeriesCost, (limit-s.index.bytes-s.manifest.bytes)/(part.maxSeriesCost-runReserve))
-	return max(1, len(s.index.series)+int(max(more, 0)))
+	return max(1, len(s.index.series)+s.seriesRoom(limit).places(part.maxSeriesCost))
+}
+
+// seriesRoom is the bytes that are left for new series. The index must fit beside the manifest, and beside what is set
+// aside for runs, but not beside their sum.
+type seriesRoom struct{ besideReserve, besideManifest int64 }
+
+func (s *State) seriesRoom(limit int64) seriesRoom {
+	return seriesRoom{limit - s.promisedWith(0), limit - s.index.bytes - s.manifest.bytes}
+}
+
+// places returns how many series fit. Their cost includes runReserve.
+func (r seriesRoom) places(cost int64) int {
+	return int(max(0, min(r.besideReserve/cost, r.besideManifest/(cost-runReserve))))
+}
+
+func (r *seriesRoom) take(cost int64) {
+	r.besideReserve -= cost
+	r.besideManifest -= cost - runReserve
 }
 
 // maxID leaves room for the series that jobs under way may define.
@@ -115,24 +130,3 @@ func (s *State) Fits(names []series.Series, w *Write) bool {
 
 // AllKnown reports whether the part surely has no new series.
 func (l *Lookups) AllKnown() bool { return l.numbered.Data != nil }
-
-// NewSeries counts those of a part. Under Write.Fair they all have room if the index has more than ahead places left.
-func (s *State) NewSeries(part []byte) (fresh, ahead int) {
-	s.mu.RLock()
-	defer s.mu.RUnlock()
-	own, reader := 0, batch.Scan(part)
-	defer reader.Close()
-	var at cursor
-	for reader.Next() {
-		known := at.find(&s.index, &reader.Column) != nil
-		if reader.NewDevice {
-			if own = 0; at.device != nil {
-				own = len(at.device.series)
-			}
-		}
-		if !known {
-			fresh, own, ahead = fresh+1, own+1, max(ahead, fresh+own)
-		}
-	}
-	return fresh, ahead
-}

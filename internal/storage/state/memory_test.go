@@ -3,6 +3,7 @@ package state
 import (
 	"fmt"
 	"math"
+	"math/rand/v2"
 	"reflect"
 	"runtime"
 	"slices"
@@ -172,5 +173,39 @@ func TestAReadFromBeforeASealOfManyWindowsAllocatesLittleForEach(t *testing.T) {
 	runtime.ReadMemStats(&after)
 	if each := (after.TotalAlloc - before.TotalAlloc) / windows; err != nil || len(unsealing.Files) != windows || each > most {
 		t.Errorf("%d files took %d bytes each: %v", len(unsealing.Files), each, err)
+	}
+}
+
+// Parts mix cheap and dear series, of new and known devices, some of which the leader has refused for their windows.
+func TestNewSeriesArePricedByWhatTheyTake(t *testing.T) {
+	const limit = 256 << 10
+	for seed := range uint64(200) {
+		s, random := New(0), rand.New(rand.NewPCG(seed, 0))
+		text := func(kinds int) string {
+			n := random.IntN(kinds)
+			return fmt.Sprint(n, strings.Repeat("x", max(0, n-kinds+3)*int(seed)))
+		}
+		for index := uint64(1); index < 6; index++ {
+			var b batch.Builder
+			for range 1 + random.IntN(60) {
+				device := series.NewDevice(map[string]string{"site": text(5), "id": text(40)})
+				for range 1 + random.IntN(30) {
+					b.AddColumn(device, text(50), []int64{int64(index)}, []float64{1}, 1)
+				}
+			}
+			part := b.Split(1)[0].Data
+			l, _ := s.Lookups(part, nil)
+			entry, before := l.Write(WriteID{Low: index}, nil), s.SeriesCount()
+			for ordinal := range uint32(seed % 2 * 100) {
+				entry.NoRoom = append(entry.NoRoom, ordinal)
+			}
+			fresh := s.NewSeries(part, l, &Spread{NoRoom: entry.NoRoom}, limit)
+			entry.MaxSeries, entry.Fair = fresh.MaxSeries, true
+			s.Apply(index, 1, l.Encode(entry, part))
+			bytes, added := s.PromisedBytes(), s.SeriesCount()-before
+			if bytes > limit || added < fresh.Fitting || added < fresh.Count && limit-bytes > 50*l.maxSeriesCost {
+				t.Fatalf("seed %d: %d series of %+v were added, and the index takes %d bytes of %d", seed, added, fresh, bytes, limit)
+			}
+		}
 	}
 }

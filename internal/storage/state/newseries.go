@@ -1,0 +1,83 @@
+package state
+
+import (
+	"github.com/shardline/shardline/internal/format/batch"
+	"github.com/shardline/shardline/internal/model/series"
+)
+
+// NewSeries describes those of a part.
+type NewSeries struct {
+	Count int
+	// Under Write.Fair they all have room if the index has more than Ahead places left.
+	Ahead int
+	// The first Fitting of them have room by what they really take, and FittingAhead is the same as Ahead for those.
+	Fitting, FittingAhead int
+	// MaxSeries is a Write.MaxSeries that lets those in, and prices the rest at their worst. It keeps the index within
+	// its limit only if no other part adds a series meanwhile.
+	MaxSeries int
+}
+
+// NewSeries prices those of a part for an index of limit bytes, as if each came in a part of its own.
+func (s *State) NewSeries(part []byte, lookups *Lookups, spread *Spread, limit int64) NewSeries {
+	s.mu.RLock()
+	defer s.mu.RUnlock()
+	var (
+		found  NewSeries
+		room   = s.seriesRoom(limit)
+		prices = seriesPrices{index: &s.index}
+		sv     = sieve{noRoom: spread.NoRoom}
+		reader = batch.Scan(part)
+		at     cursor
+		own    int // the series of the device at hand
+	)
+	defer reader.Close()
+	room.besideManifest -= spread.Lasting
+	for reader.Next() {
+		known := at.find(&s.index, &reader.Column) != nil
+		if reader.NewDevice {
+			if own = 0; at.device != nil {
+				own = len(at.device.series)
+			}
+		}
+		if known || sv.refusesAll(&reader.Column) {
+			continue
+		}
+		found.Ahead = max(found.Ahead, found.Count+own)
+		if found.Fitting == found.Count && own < room.places(lookups.maxSeriesCost) {
+			room.take(prices.add(reader, own == 0))
+			found.Fitting, found.FittingAhead = found.Fitting+1, found.Ahead
+		}
+		found.Count, own = found.Count+1, own+1
+	}
+	found.MaxSeries = max(1, len(s.index.series)+found.Fitting+room.places(lookups.maxSeriesCost))
+	return found
+}
+
+// seriesPrices charges each name and label of a part once, as index.add does.
+type seriesPrices struct {
+	index  *index
+	names  []bool // by batch.Column.NameIndex
+	labels map[uint32]bool
+}
+
+// add returns what the reader's series adds to the index, with its runReserve.
+func (p *seriesPrices) add(reader *batch.Reader, newDevice bool) int64 {
+	if p.names == nil {
+		p.names, p.labels = make([]bool, reader.Names()), map[uint32]bool{}
+	}
+	cost := int64(seriesBytes + runReserve)
+	if !p.names[reader.NameIndex] && len(p.index.byName[string(reader.Name)]) == 0 {
+		cost += nameCost(len(reader.Name))
+	}
+	p.names[reader.NameIndex] = true
+	if !newDevice {
+		return cost
+	}
+	for name, value := range series.Labels(series.Device(reader.Device)) {
+		hash := series.Label{Name: name, Value: value}.Hash()
+		if cost += postingBytes; !p.labels[hash] && p.index.byLabel[hash].count == 0 {
+			cost, p.labels[hash] = cost+labelBytes, true
+		}
+	}
+	return cost + deviceCost(len(reader.Device), 0)
+}
