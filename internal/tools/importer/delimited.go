@@ -92,6 +92,9 @@ func (j *job) openDelimited(times *timeline) (*table, error) {
 	if err != nil {
 		return nil, err
 	}
+	if err := p.checkNoDataAbove(heading); err != nil {
+		return nil, err
+	}
 	t := &table{headings: names, sample: p.data(), above: p.rows[:p.first], headingLine: heading.line, delimiter: p.delimiter, likelyDot: p.delimiter == ','}
 	firstLine := t.sample[0].line
 	if heading.line > 0 {

@@ -40,13 +40,25 @@ func (r *epochRange) add(v float64, line int) {
 	r.count++
 }
 
-// unit returns the only unit that makes every time a likely date.
-func (r *epochRange) unit(place, choices string) (string, error) {
+// likelyUnit returns the only unit that makes every count from low to high a likely date, or "".
+func likelyUnit(low, high float64) string {
 	for unit, digits := range epochDigits {
 		perSecond := math.Pow10(9 - digits)
-		if r.low >= earliestLikely*perSecond && r.high < latestLikely*perSecond {
-			return unit, nil
+		if low >= earliestLikely*perSecond && high < latestLikely*perSecond {
+			return unit
 		}
+	}
+	return ""
+}
+
+func isLikelyEpoch(cell string) bool {
+	return isPlainNumber(cell) && likelyUnit(plainFloat(cell), plainFloat(cell)) != ""
+}
+
+// unit returns the unit of the times, or asks for it.
+func (r *epochRange) unit(place, choices string) (string, error) {
+	if unit := likelyUnit(r.low, r.high); unit != "" {
+		return unit, nil
 	}
 	return "", fmt.Errorf("the times are numbers from %s (%s %d) to %s (%s %d), which are not dates between 1990 and 2100 in any one unit: "+
 		"pass --epoch %s", strconv.FormatFloat(r.low, 'f', -1, 64), place, r.lowLine,
