@@ -14,3 +14,6 @@ Covers: up_after_remove
 **Tests.** `TestUpReopensAClusterWithoutItsRemovedNode` failed without the fix.
 
 **Cost.** None.
+
+**A later try.** The model that tested this fix deleted the removed node's directory, and `up --nodes 4` started a new fourth node (`up_revives_removed_node`). The manual's new sentence had left that case out, and now has it.
+The program is unchanged: release 0.4.0 did the same, and it is the only way to get the fourth node back. So that script still exits 1.
