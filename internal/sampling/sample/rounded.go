@@ -18,7 +18,7 @@ type Rounded struct {
 	slack float64
 }
 
-// A total with more than longDigits nonzero digits of 52 bits is cut to its first keptDigits.
+// A total with more than longDigits nonzero digits of 52 bits is cut to its first keptDigits, and as many after a gap.
 const (
 	longDigits = 6
 	keptDigits = 3

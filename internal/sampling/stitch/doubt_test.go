@@ -36,6 +36,9 @@ func TestADoubtVoidsTheWalksOfLaterPieces(t *testing.T) {
 			shards, pieces := clipShards(all, spec)
 			job := NewChart(spec, pieces, Strategy{Way: way})
 			drive(t, &w, job, spec, shards)
+			if !job.inFull {
+				t.Errorf("piece %d, way %d: no pick was in doubt", middle, way)
+			}
 			gotT, gotV := job.Result(nil, nil)
 			if wantT, wantV := reference.Chart(spec.Method, times, values, 0, spec.End, spec.Points); !awkward.Same(gotT, gotV, wantT, wantV) {
 				t.Errorf("piece %d, way %d: got %v, want %v", middle, way, gotT, wantT)

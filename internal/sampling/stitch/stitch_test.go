@@ -198,7 +198,7 @@ func TestAnyCutEqualsReference(t *testing.T) {
 // a shortened sum drops.
 func TestShortenedSumsAreProvedOrFetchedInFull(t *testing.T) {
 	var w Worker
-	inFull, seeds := 0, 1500
+	inFull, seeds := 0, 3000
 	for seed := range seeds {
 		rng := rand.New(rand.NewPCG(uint64(seed), 1))
 		n, huge := 200+rng.IntN(400), rng.IntN(4)
@@ -207,6 +207,9 @@ func TestShortenedSumsAreProvedOrFetchedInFull(t *testing.T) {
 			times[i], values[i] = int64(i), math.Ldexp(rng.Float64()-0.5, rng.IntN(900)-1000)
 			if rng.IntN(8) < huge {
 				values[i] = math.Copysign(1e300, float64(rng.IntN(2*huge)-huge/2)-0.5)
+				if seed >= seeds/2 && rng.IntN(2) == 0 { // which fills the gap after the first digits
+					values[i] *= 1e-50
+				}
 			}
 		}
 		var all []shard
