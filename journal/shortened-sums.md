@@ -22,5 +22,6 @@ between. The pick must also keep its side.
 ## What is left
 
 Where huge values cancel exactly, the dropped digits decide. `TestShortenedSumsAreProvedOrFetchedInFull` builds such series;
-119 of its 1,500 charts start again with the sums in full, and the test fails if that step is taken out. 200 such series of
-400 slices would be exact, but over the budget.
+145 of its 3,000 charts start again with the sums in full, and the test fails if that step is taken out. A sum now also keeps three
+digits after a gap, which settles huge values of one size. Those of several sizes leave no gap: 200 such series of 400 slices are exact, but
+[over the budget](bugs/known_k29_budget_not_kept.md).

@@ -42,7 +42,6 @@ func chartCancelling(t *testing.T, huge ...float64) (excess error) {
 			req := request("a", points)
 			req.Timeout = chart.MaxTimeout
 			cost, _ := w.nodes[0].mustChart(req)
-			t.Log(points, float64(cost.MovedBytes)*10/(1<<20), cost.Rounds)
 			if cost.MovedBytes > chart.BudgetBytes/10 {
 				excess = fmt.Errorf("20 series of %d points moved %d bytes", points, cost.MovedBytes)
 			}

@@ -25,7 +25,7 @@ A milder one, of 12,000 points in 1,000 windows with a seal after each request, 
 
 **Cause.** The index is all in memory, and a quarter of each share is granted however full the heap is. Steps that are under way go on allocating while the brake is on.
 
-**Why it is open.** Without that quarter such a node refused large writes and charts for good, and it would still pass the limit with a larger index. Refusing to start would take a copy of the data out of service. A fix needs an index that can leave memory, which was not tried. [The latest soak](k20_k23_k27_shared_cores.md) saw heaps grow too.
+**Why it is open.** Without that quarter such a node refused large writes and charts for good, and it would still pass the limit with a larger index. Refusing to start would take a copy of the data out of service, and with it the deletes that could shrink the index. So once the index alone is over `--memory`, the limit conflicts with serving the acknowledged data, and the data wins. A fix needs an index that can leave memory, which was not tried. [The latest soak](k20_k23_k27_shared_cores.md) saw heaps grow too.
 
 Connections, headers and [slow readers](slow_readers_memory.md) are in shares, and so no part of this.
 

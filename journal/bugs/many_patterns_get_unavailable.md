@@ -20,3 +20,6 @@ Covers: many_patterns_get_unavailable
 **Still open.** The refusal often comes only just before the timeout, not up front: `TestSlowPatternsAreRefusedUpFront`. A pattern's cost depends on the names that it meets, so judging a group by its first names would refuse requests that can be answered.
 
 **What went wrong.** The first refusal did not last: it went by the groups that were left, so the call's last groups were scanned after all.
+
+**Weighed and not built.** A price from the pattern and the number of names is an upper bound, and refuses what is answered today. A timed random sample of the names is no bound either way: a few long names can take most of the time, and a busy moment makes a sample slow.
+So "refused up front" conflicts here with answering what fits. Meanwhile such a scan reads no slice, and gives up its core every 2 ms.
