@@ -14,7 +14,7 @@ Covers: known_k29_budget_not_kept
 **Cost.** A dashboard of random bits in 400 slices moves 36 MiB in place of 33. Ordinary sums are never shortened.
 
 **Still open.** Huge values of several sizes, such as 1e300 and 1e250, leave no gap, and move about 83 MiB. More digits would only move that line, and random bits already hold 62 MiB. With this protocol two promises conflict:
-such a dashboard is promised an answer for any signal, and its sums in full [pass the budget by themselves](../shortened-sums.md). Counting them could only refuse it, and only after reading.
+such a dashboard is promised an answer for any signal, and sums in full [can pass the budget by themselves](../shortened-sums.md). Counting them could only refuse it, and only after reading.
 Refusing (b) by the worst case would refuse most charts with gaps that are answered today. An exact count needs the gaps of every length in the manifests, which was not tried.
 
 **What failed.** Fetching only the sums that a piece in doubt needs took the script from 97 to 46 MiB, but [gave wrong picks](lttb_keeps_walk_from_wrong_rival.md), and was undone.
