@@ -29,7 +29,7 @@ K1 to K39 number the faults that the project's own records showed in release 0.4
 | [known_k17_posts_never_catch_up](known_k17_posts_never_catch_up.md): After a pause, a crowd of posting devices may never catch up | partly fixed | K17 |
 | [known_k18_restart_beside_dead_node](known_k18_restart_beside_dead_node.md): With one node down, the restart of another stops their groups | partly fixed |  |
 | [known_k25_slow_links_get_overloaded](known_k25_slow_links_get_overloaded.md): `overloaded` where there is no overload | partly fixed | K25 |
-| [known_k29_budget_not_kept](known_k29_budget_not_kept.md): Long sums are not counted, and some refusals come after reading | open |  |
+| [known_k29_budget_not_kept](known_k29_budget_not_kept.md): Long sums are not counted, and some refusals come after reading | partly fixed |  |
 | [lagging_heir_deletes_rewritten_slices](lagging_heir_deletes_rewritten_slices.md): An heir that had been down lost old, sealed points | partly fixed |  |
 | [last_number_cut](last_number_cut.md): A file that is cut inside its last number can import | partly fixed |  |
 | [late_points_pull_whole_slices](late_points_pull_whole_slices.md): Late rows made a dashboard copy whole slices, or got it refused | partly fixed | dashboard_of_400_slices_refused |
