@@ -113,8 +113,12 @@ func (c *column) hashIn(r *row) uint64 {
 // numberLike matches text that starts as a number does, or that is one after a currency's letters.
 var numberLike = regexp.MustCompile(`^\PL{0,3}\pN|^\pL{1,3}\PL?[-+]?[\d ]+[.,]\d+$`)
 
-// startsWithFraction tells those from a code with its meaning, such as "2 - stopped".
-var startsWithFraction = regexp.MustCompile(`^\PL*\d[.,]\d`)
+var fractionOrHex = regexp.MustCompile(`^\PL*\d[.,]\d|^0[xX][[:xdigit:]]+$`)
+
+// isReadingLike tells those from a code with its meaning, such as "2 - stopped".
+func isReadingLike(cell string) bool {
+	return fractionOrHex.MatchString(cell) || unitOfValue.MatchString(strings.TrimLeft(cell, "+-0123456789 "))
+}
 
 func (c *column) observe(r *row, times *timeline) {
 	cell := r.cell(c.index)
@@ -150,7 +154,7 @@ func (c *column) observe(r *row, times *timeline) {
 func (c *column) observeText(cell string, line int, times *timeline) {
 	if _, dated := parseStamp(cell); dated || isClock(cell) || times.isDate(cell) {
 		c.times++
-	} else if numberLike.MatchString(cell) && (!c.remarks || startsWithFraction.MatchString(cell)) {
+	} else if numberLike.MatchString(cell) && (!c.remarks || isReadingLike(cell)) {
 		c.garbled++
 		c.garbledExample.keepFirst(line, cell)
 		if checkText(cell) != nil {

@@ -156,7 +156,8 @@ func (t *table) isTitle(r, headings *row, opts *Options) bool {
 	case r.line < headings.line:
 		return !startsWithDigit(when) || !dateOrClock.MatchString(when) || r.numbersBeside(t.time[0].column) == 0
 	case headings.line == 0 && (opts.NoHeadings || isSetting(r)):
-		return !startsWithDigit(when)
+		dated := dateOrClock.MatchString(when) || anyYear.MatchString(when)
+		return !startsWithDigit(when) && (!dated || isSetting(r) || r.numbersBeside(t.time[0].column) == 0)
 	}
 	return t.isUnitRow(r)
 }

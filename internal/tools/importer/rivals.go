@@ -24,7 +24,7 @@ func namesExtreme(heading string) bool {
 // later is nil until all rows have been read.
 func (f timeFinder) isEvent(column, best int, later *strayWatch) bool {
 	heading := strings.ToLower(f.headings[column])
-	if best != 0 || !rowTimeHeading.MatchString(f.headings[best]) || rowTimeHeading.MatchString(strings.TrimRight(heading, "0123456789._ ")) {
+	if best != 0 || !rowTimeHeading.MatchString(f.headings[best]) || rowTimeHeading.MatchString(unnumbered(heading)) {
 		return false
 	}
 	words := wordsOf(f.headings[column])
@@ -147,9 +147,26 @@ func (w *rivalWatch) observe(r *row) {
 	}
 }
 
-// splitsValues reports whether a column has numbers on both sides, and is headed as the row's time would be.
+// unnumbered returns a heading without the number that tells it from its twins.
+func unnumbered(heading string) string { return strings.TrimRight(heading, "0123456789._ ") }
+
+// headsTimeOf reports whether a column is headed as the time of another, and not of its extreme.
+func (f timeFinder) headsTimeOf(column, other int) bool {
+	heading := f.headings[column]
+	return other >= 0 && other < len(f.headings) && f.mostly(other, isNumeric) && timeHeading.MatchString(heading) &&
+		!namesExtreme(heading) && namesAll(wordsOf(heading), wordsOf(f.headings[other]))
+}
+
+// countsOwnTimes reports whether a column has Unix times, and is headed like the row's time or as that of a neighbour.
+func (f timeFinder) countsOwnTimes(column int) bool {
+	stem := unnumbered(f.headings[column])
+	return f.mostly(column, isLikelyEpoch) &&
+		(stem != "" && stem == unnumbered(f.headings[f.time[0].column]) || f.headsTimeOf(column, column+1) || f.headsTimeOf(column, column-1))
+}
+
+// splitsValues reports whether a column has numbers on both sides, and is headed as the time of the row or of the next column.
 func (w *rivalWatch) splitsValues(column int) bool {
-	if !rowTimeHeading.MatchString(strings.TrimRight(w.headings[column], "0123456789._ ")) {
+	if !rowTimeHeading.MatchString(unnumbered(w.headings[column])) && !w.headsTimeOf(column, column+1) {
 		return false
 	}
 	values := w.free(func(c int) bool { return w.mostly(c, isNumeric) })

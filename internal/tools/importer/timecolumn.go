@@ -36,7 +36,9 @@ func (j *job) findTime(t *table, times *timeline) error {
 	case len(named) > 0:
 		err = f.complete(named[0])
 	default:
-		err = f.choose()
+		if err = f.choose(); err == nil {
+			t.twinTimes = append(t.twinTimes, f.free(f.countsOwnTimes)...)
+		}
 	}
 	if err != nil {
 		return err

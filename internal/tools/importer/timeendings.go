@@ -2,6 +2,7 @@ package importer
 
 import (
 	"fmt"
+	"math"
 	"regexp"
 	"slices"
 	"strings"
@@ -9,7 +10,7 @@ import (
 
 var (
 	// spelledOut matches the headings of parts of a time that name nothing else. A minimum is min too, and rain is mm.
-	spelledOut = regexp.MustCompile(`(?i)minu[tu]|se[ckg][ou]nd|millitm`)
+	spelledOut = regexp.MustCompile(`(?i)minu[tu]|se[ckg][ou]nd|millitm|zone|offset`)
 	statistic  = regexp.MustCompile(`(?i)^(max|maximum|mean|avg|average|median|std)\b`)
 )
 
@@ -85,6 +86,21 @@ func (f timeFinder) isEnding(column int) bool {
 		zoneHeading.MatchString(f.headings[column])
 }
 
+func zonePart(column int) timePart { return timePart{column: column, before: " ", trim: ".0"} }
+
+// mayBeReadings reports whether a column headed like Tz, as a torque is too, has numbers that change more than summer time would.
+func (f timeFinder) mayBeReadings(column int) bool {
+	const mostChanges = 3 // in a sample of days
+	if spelledOut.MatchString(f.headings[column]) || f.holdsZones(column) || !f.mostly(column, isPlainNumber) {
+		return false
+	}
+	moved := 0.0
+	for i := 1; i < len(f.sample); i++ {
+		moved += math.Abs(plainFloat(f.sample[i].cell(column)) - plainFloat(f.sample[i-1].cell(column)))
+	}
+	return moved > mostChanges
+}
+
 // addEndings adds the columns that hold a fraction of the second, AM or PM, and the zone. The user has named some of them.
 func (f timeFinder) addEndings(named []int) error {
 	zone := f.next(zoneHeading)
@@ -95,11 +111,14 @@ func (f timeFinder) addEndings(named []int) error {
 	if !slices.Contains(named, zone) && f.headedZone(f.time.columns()...) != nil {
 		zone = -1 // it is the site's, or must agree with the heading
 	}
+	if zone >= 0 && !slices.Contains(named, zone) && f.mayBeReadings(zone) && len(f.misfits(f.sample, timeParts{zonePart(zone)})) < len(f.sample) {
+		return f.partOrValue(zone, f.time.columns())
+	}
 	fractions, err := f.fractions(named)
 	if err != nil {
 		return err
 	}
-	for _, part := range append(fractions, timePart{column: half, before: " "}, timePart{column: zone, before: " ", trim: ".0"}) {
+	for _, part := range append(fractions, timePart{column: half, before: " "}, zonePart(zone)) {
 		if part.column < 0 || f.sample.count(part.column, isFilled) == 0 {
 			continue
 		}
