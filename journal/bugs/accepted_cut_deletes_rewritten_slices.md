@@ -13,7 +13,7 @@ Covers: accepted_cut_deletes_rewritten_slices
 
 - A sole voter deletes a dead file only once a durable checkpoint has it as dead, and asks for one. Files that a merge, a delete, expiry or a split has left all go by that one path. A seal replaces no file.
 - The group may then come back with a floor that is past the cut, as the cut's record was lost too. Every query failed with `snapshot_expired`. Its leader has the cut cover the floor.
-- If a file is gone and has no other holder, the node keeps the files that the manifest did not know at that moment. One whose ID a later job takes is renamed to `.slice.unknown`.
+- If a file is gone and has no other holder, the node keeps the files that the manifest did not know at that moment. One whose ID a later job takes is renamed to `.slice.unknown`. It may have the only copy of some points, and no node can tell when that stops mattering, so the manual leaves its deletion to the operator.
 
 **Tests.** `TestAcceptingALostLogEndDeletesNoOlderPoint` (deletes and merges) and `TestLoneNodeThatMissesASliceKeepsThoseThatItDoesNotKnow` failed in every seed without the fix. The mutants are in `scripts/mutants/lostrewrite.sh`.
 The first test's earlier form put back old checkpoints along with the old segments, which is an old copy of `log/` and not a lost end. That case is the second test.

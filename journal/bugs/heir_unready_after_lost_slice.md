@@ -15,6 +15,6 @@ Covers: heir_unready_after_lost_slice
 
 **Cost.** None.
 
-**Limits.** If two remaining holders both lack the slice, each still waits for the other. That is from the code, and was not run.
+**Limits.** Two remaining holders that both lacked the slice still waited for each other. [lost_slice_holds_up_nodes](lost_slice_holds_up_nodes.md) has the present rule.
 
 **A lead that did not hold.** `/ready` was also seen at 503 after the removal of merged slices was lost. If the files come back, the node is ready in 3 s. If the log lost the entry and the files are gone, it is ready in 69 s, once no snapshot can need them.

@@ -29,3 +29,4 @@ In 20 runs of `slow-readers`, three held a chart or a write for 1.03 to 1.11 s, 
 **Cost.** None.
 
 In the simulation, `TestLateMessagesAreNoOutage` passed 47 of its seeds 1 to 48 at `4e03bb7`. At seed 28 nothing was refused, but the slowest write after the outage took 1.05 s of the 1 s that is allowed. One gateway had 12 writes in flight, and the cause is not proved.
+The host cannot change such a verdict. That test and the six of `TestFloods` gave the same traces with 1, 4 and 32 threads, and `TestFloodSeedsRepeat` checks that a flood repeats.

@@ -36,5 +36,6 @@ An entry's bytes add a little to its patience, so halting takes three looks and 
 
 **Tests.** `TestSlowLinksAreNoOverload`, `TestWritesBeginOverSlowLinks`, `TestSlowSyncsAreNoOverload`, `TestSlowSyncsAreNoOverloadAtManyGateways`, `TestSlowSyncsElsewhereAreNoOverload`, `TestAFloodOnSlowSyncsIsStillRefused`, `TestAStarvedNodeSoonSeesAReplicaFalter` and `TestRequestsBehindAFalteringReplicaAreNoOverload`.
 `TestUnevenSlowLinksAreNoOverload` is expected to fail, and was seen to, with 0 to 500 ms each way. With 75 to 300 ms and half the writes, none was refused.
+`TestSlowSyncsAreNoOverloadAtAGatewayWithNoReplica` is expected to fail too: 107 of 173 writes were refused, and none through a node with a replica.
 
 **Cost.** Seven pings a second from a gateway whose writes are late. Over slow links, a real flood may queue for up to five round trips more before it is refused, and on slow disks for twelve syncs. With syncs of 333 ms that is a write's whole time, so a flood then ends in timeouts. Each pulse has a byte more. A flood of queries at a node whose replica stands still is refused later, or times out.

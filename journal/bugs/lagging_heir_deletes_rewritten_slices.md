@@ -17,7 +17,7 @@ Covers: lagging_heir_deletes_rewritten_slices
 
 ## Still open
 
-The heir may be further behind: on an old disk, or dead and not yet replaced, or away while disks were short of room. `TestAnHeirOnAnOldDiskFindsItsSlices` is expected to fail. If two remaining holders lack such a slice, neither becomes ready.
+The heir may be further behind: on an old disk, or dead and not yet replaced, or away while disks were short of room. `TestAnHeirOnAnOldDiskFindsItsSlices` is expected to fail. The nodes [become ready](lost_slice_holds_up_nodes.md) without such slices.
 
 Keeping files cannot mend that, as a disk may be of any age. The entries that say which files replaced which, and what had been deleted from them, were only on the lost nodes.
 A manifest that was guessed from the files on the survivors' disks could bring back deleted points, or take in the files of a job that failed, and answer with them. The error is the safer result.

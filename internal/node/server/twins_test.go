@@ -1,6 +1,7 @@
 package server_test
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"os"
@@ -13,6 +14,7 @@ import (
 	"time"
 
 	"github.com/shardline/shardline/internal/api/admin"
+	"github.com/shardline/shardline/internal/base/knownbug"
 	"github.com/shardline/shardline/internal/node/local"
 )
 
@@ -23,6 +25,8 @@ type site struct {
 	port  int
 	seeds []string
 	count int // of processes so far
+
+	programs map[string]string // by directory, where it is not this build
 }
 
 const siteAddresses = 6
@@ -34,8 +38,10 @@ type process struct {
 }
 
 // newSite creates a cluster of the directories a, b and c at the first three addresses, and gives it one write.
-func newSite(t *testing.T, named bool) (*site, []*process) {
-	s := &site{t: t, dir: t.TempDir(), port: freePorts(t, 2*siteAddresses)}
+func newSite(t *testing.T, named bool) (*site, []*process) { return newSiteOf(t, named, nil) }
+
+func newSiteOf(t *testing.T, named bool, programs map[string]string) (*site, []*process) {
+	s := &site{t: t, dir: t.TempDir(), port: freePorts(t, 2*siteAddresses), programs: programs}
 	s.seeds = []string{s.addr(0), s.addr(1)}
 	t.Cleanup(func() { showLogs(t, s.dir) })
 	var nodes []*process
@@ -63,7 +69,7 @@ func (s *site) start(dir string, at int, args ...string) *process {
 	s.count++
 	web := fmt.Sprint("127.0.0.1:", s.port+at)
 	p := &process{site: s, url: "http://" + web, log: s.path(fmt.Sprintf("%d-%s.log", s.count, dir))}
-	cmd := exec.Command(binary, append([]string{
+	cmd := exec.Command(cmp.Or(s.programs[dir], binary), append([]string{
 		"node", "--dir", s.path(dir), "--http", web, "--listen", s.addr(at), "--failure-domain", dir, "--seed", strings.Join(s.seeds, ","),
 	}, args...)...)
 	var err error
@@ -126,6 +132,26 @@ func TestAHungNodeThatWasReplacedStopsWhenItWakes(t *testing.T) {
 	check(t, nodes[2].Signal(syscall.SIGCONT))
 	nodes[2].wantStop(s.addr(3) + ", has taken the place of c")
 	s.wantMembers(heir, 0, 1, 3)
+}
+
+// A peer of release 0.4.0 keeps sending Raft's messages to the hung process, for as long as its connection lasts.
+func TestAHungNodeIsReplacedBesideAnOlderPeer(t *testing.T) {
+	older := os.Getenv("SHARDLINE_OLDER")
+	if older == "" {
+		t.Skip("SHARDLINE_OLDER does not name a program of release 0.4.0")
+	}
+	t.Parallel()
+	s, nodes := newSiteOf(t, true, map[string]string{"a": older})
+	check(t, nodes[2].Signal(syscall.SIGSTOP))
+	heir := s.start("empty", 3, "--name", "c")
+	unready := errors.New("not asked")
+	for until := time.Now().Add(30 * time.Second); unready != nil && time.Now().Before(until); time.Sleep(100 * time.Millisecond) {
+		unready = (&admin.Client{URL: heir.url}).Check(t.Context(), "/ready")
+	}
+	nodes[2].kill()
+	ready(heir)
+	check(t, verify(heir.url, 1))
+	knownbug.Expect(t, "older_peer_holds_up_replacement", unready)
 }
 
 func TestAReplacedDirectoryStaysFencedAcrossRestarts(t *testing.T) {

@@ -1,6 +1,7 @@
 package overload
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -67,5 +68,17 @@ func TestSlowSyncsElsewhereAreNoOverload(t *testing.T) {
 			slowSyncs(r.Machines[1:], 600*time.Millisecond)
 			r.Must(r.send(20*time.Second, 8, next).wantNone("were refused as overloaded", outcome.overloaded))
 		})
+	})
+}
+
+// Only pulses tell of slow syncs, and only replicas exchange those.
+func TestSlowSyncsAreNoOverloadAtAGatewayWithNoReplica(t *testing.T) {
+	expectBug(t, "known_k25_slow_links_get_overloaded", 7, 1, func(r *rig) error {
+		replicas := slices.Concat(r.topology.Control.Replicas, r.topology.Groups[0].Replicas)
+		r.gateways = slices.DeleteFunc(r.gateways, func(m *sim.Machine) bool { return slices.Contains(replicas, m.ID) })[:1]
+		next := agentWrites(1000)
+		r.Must(r.send(10*time.Second, 8, next).failures())
+		slowSyncs(r.Machines, 600*time.Millisecond)
+		return r.send(20*time.Second, 8, next).wantNone("were refused as overloaded", outcome.overloaded)
 	})
 }

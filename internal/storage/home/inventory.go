@@ -35,7 +35,7 @@ func (s *Service) serveInventory(ctx context.Context, req *repair.InventoryReque
 	if err != nil {
 		return nil, err
 	}
-	reply := repair.Inventory{Applied: r.state.Stats().Applied}
+	reply := repair.Inventory{Applied: r.state.Stats().Applied, Overridden: cluster.Leapt(0, s.Host.Status(req.Group).Term)}
 	if jobs := r.liveJobs(); len(jobs) > 0 {
 		reply.OldestJob = slices.Min(jobs)
 	}

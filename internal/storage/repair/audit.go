@@ -271,18 +271,18 @@ func (a *Auditor) audit(ctx context.Context, group cluster.GroupID) error {
 	}
 	a.missing.Add(int64(len(inventory.Missing)))
 	var restoreErr error
-	awaited := false
+	var unfetched []cluster.FileRef
 	for i := range inventory.Missing {
 		ref := &inventory.Missing[i]
-		failure := a.cfg.Store.Restore(ctx, ref)
-		awaited = awaited || failure != nil && (slices.Contains(has.Damaged, ref.ID) || !a.givenUp(ref))
-		restoreErr = cmp.Or(failure, restoreErr)
+		if failure := a.cfg.Store.Restore(ctx, ref); failure != nil {
+			unfetched, restoreErr = append(unfetched, *ref), failure
+		}
 		a.missing.Add(-1)
 	}
 	if restoreErr != nil {
 		a.cfg.Log.Warn("a slice file cannot be restored yet", "group", group, "error", restoreErr)
 	}
-	if awaited {
+	if len(unfetched) > 0 && (a.isRestored(group) || !a.givenUp(ctx, unfetched, inventory)) { // a restored group needs no search
 		return errors.Join(restoreErr, a.dropSurplus(ctx, group, inventory)) // which may make the room
 	}
 	// A job that began before this start may still count on a copy that the disk has lost.
@@ -301,15 +301,6 @@ func (a *Auditor) audit(ctx context.Context, group cluster.GroupID) error {
 	return cmp.Or(err, a.dropSurplus(ctx, group, inventory), restoreErr)
 }
 
-// givenUp reports whether an override has removed all other nodes that had a file. No wait would bring it back, so the
-// node is as restored as it can be. The status goes on showing the loss.
-func (a *Auditor) givenUp(ref *cluster.FileRef) bool {
-	t, self := a.cfg.Control.Topology(), a.cfg.Net.Self()
-	return len(ref.Holders) > 1 && !slices.ContainsFunc(ref.Holders, func(id cluster.NodeID) bool {
-		return id != self && (int(id) > len(t.Nodes) || t.Node(id).State != cluster.Removed)
-	})
-}
-
 // bequeath gives the children that were born since a file's job their own names for its copy, before that is removed. Their audits do the rest.
 func (a *Auditor) bequeath(ctx context.Context, id cluster.FileID, heirs []cluster.Split) error {
 	for _, heir := range heirs {
@@ -322,6 +313,13 @@ func (a *Auditor) bequeath(ctx context.Context, id cluster.FileID, heirs []clust
 		a.schedule(heir.Child, 0)
 	}
 	return nil
+}
+
+func (a *Auditor) isRestored(group cluster.GroupID) bool {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	_, restoring := a.unrestored[group]
+	return !restoring
 }
 
 func (a *Auditor) setRestored(group cluster.GroupID, restored bool) {

@@ -44,6 +44,7 @@ type Inventory struct {
 	OldestJob        uint64          // of those whose files may yet be logged, or zero
 	Heirs            []cluster.Split // the group's children, which may need its earlier files
 	Kept             bool            // Dead is left out, for a replica that lags
+	Overridden       bool            // an override has restarted the group at some time
 }
 
 // Holders is the nodes that a group counts on.

@@ -178,8 +178,8 @@ func (z *Holders) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Inventory) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 7
-	o = append(o, 0x97)
+	// array header, size 8
+	o = append(o, 0x98)
 	o = msgp.AppendArrayHeader(o, uint32(len(z.Missing)))
 	for za0001 := range z.Missing {
 		o, err = z.Missing[za0001].MarshalMsg(o)
@@ -215,6 +215,7 @@ func (z *Inventory) MarshalMsg(b []byte) (o []byte, err error) {
 		}
 	}
 	o = msgp.AppendBool(o, z.Kept)
+	o = msgp.AppendBool(o, z.Overridden)
 	return
 }
 
@@ -335,6 +336,14 @@ func (z *Inventory) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.Overridden, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Overridden")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -365,7 +374,7 @@ func (z *Inventory) Msgsize() (s int) {
 	for za0004 := range z.Heirs {
 		s += z.Heirs[za0004].Msgsize()
 	}
-	s += msgp.BoolSize
+	s += msgp.BoolSize + msgp.BoolSize
 	return
 }
 

@@ -2,6 +2,7 @@ package repair
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"slices"
 	"time"
@@ -50,6 +51,7 @@ func (m *Mover) Move(ctx context.Context) error {
 		bytes   int64
 		answers = map[cluster.NodeID]error{} // to a ping
 		lastErr error
+		unmoved []state.FileInfo
 	)
 	for i, f := range misplaced {
 		if m.Layout().Topology != l.Topology || !m.Leading() {
@@ -63,6 +65,8 @@ func (m *Mover) Move(ctx context.Context) error {
 		}
 		if err == nil || len(moved.Holders) > l.ActiveCopies(f.Ref) {
 			entry.Files, bytes = append(entry.Files, moved), bytes+moved.Size
+		} else {
+			unmoved = append(unmoved, f)
 		}
 		if len(entry.Files) > 0 && (len(entry.Files) >= moveFiles || bytes >= moveBytes || i == len(misplaced)-1) {
 			if err := m.Log(ctx, &entry); err != nil {
@@ -74,7 +78,41 @@ func (m *Mover) Move(ctx context.Context) error {
 	if lastErr == nil {
 		m.settled = l.Version
 	}
-	return lastErr
+	return errors.Join(lastErr, m.handOverLost(ctx, l, unmoved))
+}
+
+// handOverLost names other holders in place of the draining ones, for those of some files that no member has.
+// Such a file can never be copied, and would keep those nodes from leaving.
+func (m *Mover) handOverLost(ctx context.Context, l *placement.Layout, files []state.FileInfo) error {
+	var (
+		lacking  = m.Lacking.Files(m.Runtime.Now())
+		draining = func(n cluster.NodeID) bool { return l.Node(n).State == cluster.Draining }
+		suspects []cluster.FileRef
+		windows  = map[cluster.FileID]int64{}
+	)
+	for _, f := range files {
+		if slices.ContainsFunc(f.Ref.Holders, draining) && len(lacking[f.Ref.ID]) >= l.ActiveCopies(f.Ref) {
+			suspects, windows[f.Ref.ID] = append(suspects, *f.Ref), f.Window
+		}
+	}
+	for lost := range slices.Chunk(search{m.Runtime, m.Store, l.Topology}.lost(ctx, suspects), moveFiles) {
+		for i, ref := range lost {
+			holders := slices.DeleteFunc(slices.Clone(ref.Holders), draining)
+			for _, node := range l.Holders.Of(m.Group, windows[ref.ID]) {
+				if len(holders) < len(ref.Holders) && !slices.Contains(holders, node) {
+					holders = append(holders, node)
+				}
+			}
+			lost[i].Holders = holders
+		}
+		if m.Layout().Topology != l.Topology { // a new holder may be leaving too
+			return nil
+		}
+		if err := m.Log(ctx, &state.Move{Files: lost}); err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 // withCopies returns a file's live holders, and as many of the nodes that have been given it as it is short of copies.

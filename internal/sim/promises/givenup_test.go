@@ -1,0 +1,133 @@
+package promises
+
+import (
+	"errors"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/shardline/shardline/internal/model/cluster"
+	"github.com/shardline/shardline/internal/sim"
+)
+
+// loseSlice takes a slice from all its holders, and returns a disk that has it.
+func (r *rig) loseSlice() (path string, holders []*sim.Machine, saved *sim.Disk) {
+	r.Sleep(5 * time.Minute) // until replaced files have gone
+	path, holders, _ = r.oneSlice()
+	saved = holders[0].Disk.Copy()
+	for _, m := range holders {
+		m.Kill()
+		r.Must(m.Disk.Mount(r.World.Main()).Remove(path))
+	}
+	for _, m := range holders {
+		m.Start()
+	}
+	r.Sleep(20 * time.Second)
+	r.requireUnready(holders, 5*time.Second) // no operator has accepted a loss
+	return path, holders, saved
+}
+
+func (r *rig) requireUnready(machines []*sim.Machine, lasting time.Duration) {
+	for until := r.World.Now() + lasting; r.World.Now() < until; r.Sleep(10 * time.Millisecond) {
+		for _, m := range machines {
+			if r.readyNode(m) == nil {
+				r.World.Failf("node %d is ready without its slice", m.ID)
+			}
+		}
+	}
+}
+
+func (r *rig) overrideOne(lost *sim.Machine) {
+	lost.Retire()
+	r.Await(time.Minute, func() error { _, err := r.override(r.Any(), lost); return err })
+}
+
+func TestTwoHoldersAreReadyWithoutASliceThatTheOverrideLost(t *testing.T) {
+	sim.Seeds(t, 3, func(seed uint64) sim.Result {
+		return simulateSealed(seed, func(r *rig) {
+			_, holders, _ := r.loseSlice()
+			r.overrideOne(holders[0])
+			r.Await(time.Minute, r.ready)
+			if _, err := r.raw(r.Any(), ""); err == nil || r.settled() == nil {
+				r.World.Failf("the loss does not show; an export gave the error %v", err)
+			}
+		})
+	})
+}
+
+// The heir's manifest names slices that were merged away, and whose holders are all still members.
+func TestNodesAreReadyAfterAnOverrideFromAnOldDisk(t *testing.T) {
+	sim.Seeds(t, 3, func(seed uint64) sim.Result {
+		return simulateSealed(seed, func(r *rig) {
+			_ = r.overrideWithALaggard(true)
+			for _, m := range r.InService() {
+				putBack(m, m.Disk)
+				r.Await(time.Minute, r.ready)
+			}
+		})
+	})
+}
+
+// The last copy is on a node that is down: a holder, however long, or another node that does not yet count as dead.
+func TestNoSliceIsGivenUpThatANodeMayHave(t *testing.T) {
+	sim.Seeds(t, 6, func(seed uint64) sim.Result {
+		return simulateSealed(seed, func(r *rig) {
+			r.deadAfter = 30 * time.Second
+			for _, m := range r.Machines {
+				putBack(m, m.Disk)
+				r.Await(recoveryLimit, r.settled)
+			}
+			path, holders, saved := r.loseSlice()
+			keepers, lasting := holders, time.Minute
+			if seed%2 == 0 {
+				keepers, lasting = slices.DeleteFunc(r.InService(), func(m *sim.Machine) bool { return slices.Contains(holders, m) }), 20*time.Second
+			}
+			lost, keeper, err := r.inNoCommonGroup(holders, keepers)
+			r.Must(err)
+			keeper.Kill()
+			r.Must(vfs.CopyAcrossFS(saved.Mount(r.World.Main()), path, keeper.Disk.Mount(r.World.Main()), path))
+			r.overrideOne(lost)
+			waiting := slices.DeleteFunc(holders, func(m *sim.Machine) bool { return m == lost || m == keeper })
+			r.requireUnready(waiting, lasting)
+			keeper.Start()
+			r.Await(recoveryLimit, r.settled)
+			r.requireService()
+		})
+	})
+}
+
+// inNoCommonGroup returns one of each list, that may be down at once.
+func (r *rig) inNoCommonGroup(some, others []*sim.Machine) (a, b *sim.Machine, _ error) {
+	t := r.topology()
+	for _, a := range some {
+		for _, b := range others {
+			if a != b && !slices.ContainsFunc(t.GroupIDs(), func(g cluster.GroupID) bool {
+				return slices.Contains(t.Group(g).Replicas, a.ID) && slices.Contains(t.Group(g).Replicas, b.ID)
+			}) {
+				return a, b, nil
+			}
+		}
+	}
+	return nil, nil, errors.New("all those nodes share a group")
+}
+
+func TestRemovalOfAHolderOfALostSliceEnds(t *testing.T) {
+	sim.Seeds(t, 4, func(seed uint64) sim.Result {
+		return simulateSealed(seed, func(r *rig) {
+			_, holders, _ := r.loseSlice()
+			if seed%2 == 0 {
+				r.overrideOne(holders[0])
+				holders = holders[1:]
+			}
+			for _, m := range holders {
+				op := operator{rig: r, draining: m}
+				r.Await(recoveryLimit, op.finish)
+			}
+			if _, err := r.raw(r.Any(), ""); err == nil || r.settled() == nil {
+				r.World.Failf("the loss does not show; an export gave the error %v", err)
+			}
+		})
+	})
+}
