@@ -14,5 +14,5 @@ mutant room-series-at-worst storage/home/arriving.go 'max(room.maxSeries, fresh.
 mutant room-series-not-alone storage/home/arriving.go 'a.series.Load() == 0' 'true' ./internal/storage/home -run AndNoMore
 mutant room-series-refused-are-cheap storage/state/newseries.go 'known || sv.refusesAll(&reader.Column)' 'known || sv.idle() && false' ./internal/storage/state -run PricedByWhatTheyTake
 mutant few-file-times storage/home/filetimes.go 'ft.fetches.Add(1) > maxFetches' 'ft.fetches.Add(1) < 0' ./internal/storage/home -run FewAtOnce
-mutant heir-awaits-lost-slice storage/repair/audit.go '!a.givenUp(ref)' 'true' ./internal/sim/promises -run SliceThatTheOverrideLost
+mutant heir-awaits-lost-slice storage/repair/audit.go '!a.givenUp(ctx, unfetched, inventory)' 'true' ./internal/sim/promises -run SliceThatTheOverrideLost
 mutant restore-stops-at-lost-slice backup/rewrite.go 'err != nil && ctx.Err() == nil &&' 'false &&' ./internal/sim/promises -run PastASliceThatHasNoCopy
