@@ -6,7 +6,7 @@ Covers: new
 **Found by** the model that fixed [heir_unready_after_lost_slice](heir_unready_after_lost_slice.md), as a lead. A model that fixed bugs in the fourth session showed it, and found the removal's part.
 
 **How it showed.** Of five real nodes, two holders lacked a slice and the third was overridden. Both still said "the slices are being restored" after 45 s. `admin remove` of one still said "it has 843 bytes of slices" after 60 s.
-In the simulation, nodes that restarted after an override from an old disk were never ready either, though all holders of the lost slices were still members.
+In the simulation, nodes that restarted after an override from an old disk were never ready either.
 
 **Cause.** A node gave a slice up only if all its other holders had been removed. A slice left a draining node's name only by being copied.
 
@@ -18,7 +18,7 @@ In the simulation, nodes that restarted after an override from an old disk were 
 The earlier rule also went by the reports that the leader had, and a new leader has none for up to two minutes. So an heir could be ready while another node had a copy.
 
 **Tests.** `TestTwoHoldersAreReadyWithoutASliceThatTheOverrideLost`, `TestNodesAreReadyAfterAnOverrideFromAnOldDisk` and `TestRemovalOfAHolderOfALostSliceEnds` failed in every seed without the fix. `TestNoSliceIsGivenUpThatANodeMayHave` guards the other side.
-The mutants are in `scripts/mutants/givenup.sh`. The five real nodes were ready in 2 s, and the removal took 4 s.
+`TestHoldersAreReadyWithoutASliceOfARestartedGroup` has a slice none of whose holders was removed, which the test of the old disk turned out not to have. The mutants are in `scripts/mutants/givenup.sh`. The five real nodes were ready in 2 s, and the removal took 4 s.
 
 **Cost.** One more field in an audit's answer, which older nodes pass over. A node that waits for such a slice asks each member about once a second.
 

@@ -2,6 +2,7 @@ package promises
 
 import (
 	"errors"
+	"maps"
 	"slices"
 	"testing"
 	"time"
@@ -17,6 +18,11 @@ func (r *rig) loseSlice() (path string, holders []*sim.Machine, saved *sim.Disk)
 	r.Sleep(5 * time.Minute) // until replaced files have gone
 	path, holders, _ = r.oneSlice()
 	saved = holders[0].Disk.Copy()
+	r.takeSlice(path, holders)
+	return path, holders, saved
+}
+
+func (r *rig) takeSlice(path string, holders []*sim.Machine) {
 	for _, m := range holders {
 		m.Kill()
 		r.Must(m.Disk.Mount(r.World.Main()).Remove(path))
@@ -26,7 +32,6 @@ func (r *rig) loseSlice() (path string, holders []*sim.Machine, saved *sim.Disk)
 	}
 	r.Sleep(20 * time.Second)
 	r.requireUnready(holders, 5*time.Second) // no operator has accepted a loss
-	return path, holders, saved
 }
 
 func (r *rig) requireUnready(machines []*sim.Machine, lasting time.Duration) {
@@ -57,7 +62,7 @@ func TestTwoHoldersAreReadyWithoutASliceThatTheOverrideLost(t *testing.T) {
 	})
 }
 
-// The heir's manifest names slices that were merged away, and whose holders are all still members.
+// The heir's manifest names slices that were merged away.
 func TestNodesAreReadyAfterAnOverrideFromAnOldDisk(t *testing.T) {
 	sim.Seeds(t, 3, func(seed uint64) sim.Result {
 		return simulateSealed(seed, func(r *rig) {
@@ -66,6 +71,33 @@ func TestNodesAreReadyAfterAnOverrideFromAnOldDisk(t *testing.T) {
 				putBack(m, m.Disk)
 				r.Await(time.Minute, r.ready)
 			}
+		})
+	})
+}
+
+// Such a slice's holders may all still be members.
+func TestHoldersAreReadyWithoutASliceOfARestartedGroup(t *testing.T) {
+	sim.Seeds(t, 3, func(seed uint64) sim.Result {
+		return simulateSealed(seed, func(r *rig) {
+			r.Sleep(5 * time.Minute)
+			all := r.sliceHolders()
+			for _, path := range slices.Sorted(maps.Keys(all)) {
+				lost := slices.DeleteFunc(r.InService(), func(m *sim.Machine) bool {
+					return slices.Contains(all[path], m) || !slices.Contains(r.topology().Groups[0].Replicas, m.ID)
+				})
+				if len(lost) != 2 {
+					continue
+				}
+				r.takeSlice(path, all[path])
+				for _, m := range lost {
+					m.Retire()
+				}
+				_, err := r.override(r.Any(), lost...)
+				r.Must(err)
+				r.Await(time.Minute, r.ready)
+				return
+			}
+			r.World.Failf("no slice has just one holder among its group's replicas")
 		})
 	})
 }
