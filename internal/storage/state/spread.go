@@ -31,6 +31,17 @@ type Spread struct {
 func (s *State) Spread(part []byte, sliceNanos, first, last, limit int64, maxRuns int) Spread {
 	s.mu.RLock()
 	defer s.mu.RUnlock()
+	others := &partWindows{index: &s.index, part: part, sliceNanos: sliceNanos}
+	spread := s.spread(others, first, last, limit, maxRuns)
+	if len(spread.NoRoom) > 0 && others.trusted { // the runs that were to fill another device's gaps may be refused
+		others.doubted = true
+		return s.spread(others, first, last, limit, maxRuns)
+	}
+	return spread
+}
+
+func (s *State) spread(others *partWindows, first, last, limit int64, maxRuns int) Spread {
+	part, sliceNanos := others.part, others.sliceNanos
 	var (
 		spread = Spread{Windows: map[int64]struct{}{}, Free: limit - s.index.bytes - s.manifest.bytes, Short: math.MaxInt64}
 		reader = batch.Scan(part)
@@ -39,6 +50,7 @@ func (s *State) Spread(part []byte, sliceNanos, first, last, limit int64, maxRun
 		place  columnPlace
 		far    []stretch // of the column at hand
 		held   holding   // by the device at hand
+		before *record   // of the last column that was looked up
 	)
 	defer reader.Close()
 	for reader.Next() {
@@ -53,6 +65,8 @@ func (s *State) Spread(part []byte, sliceNanos, first, last, limit int64, maxRun
 		}
 		r := at.find(&s.index, &reader.Column)
 		keepFrom := s.keepFromOf(r, &reader.Column)
+		outOfTurn := r != nil && (before == nil || before.id+1 != r.id) // else the columns show the gaps
+		place.afterOther, before = r != nil && s.index.followsOther(r), r
 		for _, in := range far {
 			if reader.T[in.to-1] < keepFrom { // they are too old, and take no room
 				continue
@@ -60,6 +74,7 @@ func (s *State) Spread(part []byte, sliceNanos, first, last, limit int64, maxRun
 			var cost int64
 			if r == nil || !r.hasWindow(in.window, sliceNanos) {
 				planned := files[in.window]
+				place.afterGap = outOfTurn && planned.all.rows > 0 && !others.fills(r.id-1, in.window, place.afterOther)
 				cost = s.addRun(&planned, &spread, in.window, reader.T[in.from:in.to], place, maxRuns)
 				if lack := held.take(cost, spread.Free-spread.Lasting, at.device, s.manifest.bytes); lack > 0 {
 					spread.refuse(&reader.Column, in, first, last, lack)
