@@ -44,7 +44,7 @@ The count errs high, so a request that only just fits may get a 503 while room i
 
 ## Still open
 
-Points that do not fit even when merged get 400. `TestLatePointsAreTakenAtAnyAge` shows it, with 30,000 points that each need a window of their own. Windows of over half a file's points, and the current one, keep the margin. A request with many new series is priced by its dearest. So where requests whose series differ much in price race for the last room, one may get 400 although merges would make more. And one request's runs past about 780,000 in a group, at 256 MiB, are priced at their worst.
+Points that do not fit even when merged get 400. `TestLatePointsAreTakenAtAnyAge` shows it, with 30,000 points that each need a window of their own. Windows of over half a file's points, and the current one, keep the margin. Requests whose new series differ much in price may race for the last room, and one may then get 400 although merges would make more. And one request's runs past about 780,000 in a group, at 256 MiB, are priced at their worst.
 
 Three promises meet here: a late point is taken at any age, `--memory` bounds a node, and one device cannot fill the index. Each window takes a kilobyte, and a device may write to more windows than any memory holds. So with this index one of the three must give way:
 
@@ -55,4 +55,18 @@ Three promises meet here: a late point is taken at any age, `--memory` bounds a 
 | 400 (chosen) | The sender is told which points were not stored. Nothing that was acknowledged is lost |
 
 Every finite store must refuse at some size, so no fix removes the refusal. One could move it from memory to disk, with files that span windows or a manifest on disk.
-Placement, merges, expiry and queries all go by a file's one window, and we did not attempt either.
+
+## A try with files that span windows
+
+We built it as a prototype, in which seals, bulk writes and prices took 1,024 old windows for one, and ran it on a real node of 256 MiB with windows of a minute.
+
+| Case | Outcome |
+|---|---|
+| The test's 30,000 points | All were stored and exported, with the index 0.01 full |
+| 16,000 points that lie 1,024 windows apart | 14,231 got 400. The refusal only moves, and a wild clock still reaches it |
+| A backup of the first case | It failed with "file is malformed", since an image requires each run to lie in its file's window |
+
+It was not kept. The backups' format could be changed, but such a file also breaks two promises by its nature. `--slice` is the longest time that a stored slice may span. And no node stores all of a series that has two windows in a row, whereas a file lies whole on each of its holders.
+
+A manifest on disk breaks neither, and is the one way left. It was not tried: entries are applied and queries planned from the manifest in memory, under a lock and without reading a disk, so it is a new design of the group's state.
+Leaving such points unsealed is no smaller way. The heads are bounded too, and a full one stops live writes.

@@ -23,4 +23,4 @@ Until then new windows are priced at their worst, as in 0.4.0.
 
 **Cost.** Applying a seal or merge goes through its runs once more, and may build two tables. Before the cluster version rises, wide history may get 400 although it would fit.
 
-**What is still not priced.** A merge may add up to about 40 bytes for each stretch. Late points in windows that their series have are never refused, and may widen the rows of their own device. A table that is already wide stays so until its file is rewritten.
+**What is still not priced.** A merge may add up to about 40 bytes for each stretch. Late points in windows that their series have are never refused, and may [widen the rows of their own device](late_points_widen_rows.md). A table that is already wide stays so until its file is rewritten.
