@@ -9,6 +9,7 @@ K1 to K39 number the faults that the project's own records showed in release 0.4
 |---|---|---|
 | [copy_shares_backups](copy_shares_backups.md): A copy of a cluster passed for the original in a backup store | partly fixed |  |
 | [copy_taken_for_a_move](copy_taken_for_a_move.md): A member that meets a copy while the original is down takes it for a move | open |  |
+| [history_waits_at_full_index](history_waits_at_full_index.md): History gets 503 for minutes when the index is nearly full | open |  |
 | [k14_removed_node_not_revoked](k14_removed_node_not_revoked.md): A removed or stolen node's secret cannot be revoked | open | K14 |
 | [k15_restarted_node_ends](k15_restarted_node_ends.md): A killed node once ended by itself when it was started again | open | K15 |
 | [k16_k37_flood_ends_in_timeouts](k16_k37_flood_ends_in_timeouts.md): Through many gateways, a flood ends in timeouts and not in early refusals | open | K16, K37 |
@@ -33,6 +34,7 @@ K1 to K39 number the faults that the project's own records showed in release 0.4
 | [lagging_heir_deletes_rewritten_slices](lagging_heir_deletes_rewritten_slices.md): An heir that had been down lost old, sealed points | partly fixed |  |
 | [last_number_cut](last_number_cut.md): A file that is cut inside its last number can import | partly fixed |  |
 | [late_points_pull_whole_slices](late_points_pull_whole_slices.md): Late rows made a dashboard copy whole slices, or got it refused | partly fixed | dashboard_of_400_slices_refused |
+| [late_points_widen_rows](late_points_widen_rows.md): Late points at times of their own can take the index past its limit | open |  |
 | [lone_expiry_late_after_outage](lone_expiry_late_after_outage.md): After a long outage, a lone node expires points late | partly fixed | lone_clock_dip_stalls_retention |
 | [lone_restart_beside_dead_joiner](lone_restart_beside_dead_joiner.md): A cluster of one node stops if its first joiner dies at the wrong time | open | new |
 | [many_patterns_get_unavailable](many_patterns_get_unavailable.md): A healthy cluster called many patterns unavailable | partly fixed |  |
@@ -112,6 +114,7 @@ K1 to K39 number the faults that the project's own records showed in release 0.4
 | [influxql_replacement_char](influxql_replacement_char.md): Points that InfluxQL could not name | fixed | slash_database_default_policy, write_to_none_unreadable |
 | [influxql_unavailable_first_only](influxql_unavailable_first_only.md): An InfluxQL request's 503 named only its first failing question | fixed |  |
 | [integral_of_subquery](integral_of_subquery.md): Subqueries lost rows, devices and windows | fixed | subquery_null_rows_dropped, subquery_tags_only_empty, subquery_tz_drops_first_window, top_by_tag_of_subquery |
+| [interleaved_series_underpriced](interleaved_series_underpriced.md): History of series with interleaved IDs took the index to twice its limit | fixed |  |
 | [interval_in_minutes_taken_for_minimum](interval_in_minutes_taken_for_minimum.md): Import took "15 min" for a minimum, and gave values another column's times | fixed | new (also in 0.4.0) |
 | [k19_endless_loop_never_exits](k19_endless_loop_never_exits.md): A node in an endless loop never exited | fixed | K19 |
 | [k22_parquet_memory](k22_parquet_memory.md): A damaged Parquet file could exhaust import's memory | fixed | K22 |
