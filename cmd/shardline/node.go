@@ -8,7 +8,10 @@ import (
 	"slices"
 	"time"
 
+	"github.com/alecthomas/kong"
+
 	"github.com/shardline/shardline/internal/api"
+	"github.com/shardline/shardline/internal/base/lossy"
 	"github.com/shardline/shardline/internal/node"
 	"github.com/shardline/shardline/internal/node/server"
 )
@@ -63,18 +66,30 @@ Examples:
   shardline node --dir /var/lib/shardline --http :8400 --listen :8401 --seed a:8401,b:8401,c:8401`
 }
 
-func (c *nodeCommand) Run(ctx context.Context) error {
-	options := &slog.HandlerOptions{Level: c.LogLevel}
-	var handler slog.Handler = slog.NewTextHandler(os.Stderr, options)
-	if c.LogFormat == "json" {
-		handler = slog.NewJSONHandler(os.Stderr, options)
+// openLog returns a log that never stalls the node, and has the program's last words go the same way.
+func (c *nodeCommand) openLog(cli *kong.Context) (log *slog.Logger, flush func()) {
+	out := lossy.NewWriter(os.Stderr, func(dropped int) { log.Warn("the log was not read for a while", "lines_dropped", dropped) })
+	flush = func() { out.Flush(2 * time.Second) }
+	cli.Stderr, cli.Exit = out, func(code int) {
+		flush()
+		os.Exit(code)
 	}
+	options := &slog.HandlerOptions{Level: c.LogLevel}
+	if c.LogFormat == "json" {
+		return slog.New(slog.NewJSONHandler(out, options)), flush
+	}
+	return slog.New(slog.NewTextHandler(out, options)), flush
+}
+
+func (c *nodeCommand) Run(ctx context.Context, cli *kong.Context) error {
+	log, flush := c.openLog(cli)
+	defer flush()
 	err := server.Run(ctx, server.Config{
 		Dir: c.Dir, HTTP: c.HTTP, Listen: c.Listen, Advertise: c.Advertise, Seeds: c.Seed, Name: c.Name, Domain: c.FailureDomain,
 		Secret: c.Secret, Tokens: c.tokens(), TokenFile: c.TokenFile, AllowedHosts: c.AllowHost,
 		CertFile: c.TLSCert, KeyFile: c.TLSKey,
 		Memory: int64(c.Memory), Cache: int64(c.Cache), DiskReserve: int64(c.DiskReserve), Cores: int(c.Cores), DeadAfter: c.DeadAfter, SlowQuery: c.SlowQuery,
-		Strings: c.Strings, Version: buildVersion(), Log: slog.New(handler),
+		Strings: c.Strings, Version: buildVersion(), Log: log,
 	})
 	if errors.Is(err, node.ErrRemoved) || errors.Is(err, server.ErrReplaced) {
 		return removedError{err}

@@ -60,6 +60,7 @@ K1 to K39 number the faults that the project's own records showed in release 0.4
 | [backup_fails_over_to_another_cluster](backup_fails_over_to_another_cluster.md): `backup` and `restore` could go on in another cluster | fixed |  |
 | [backup_hangs_on_stalled_disk](backup_hangs_on_stalled_disk.md): One stalled disk held up every backup and restore | fixed | restore_hangs_on_stalled_disk |
 | [bad_sector_in_log](bad_sector_in_log.md): A bad sector in the log kept a node down | fixed |  |
+| [blocked_log_blocks_removal](blocked_log_blocks_removal.md): A node whose log was not read was stuck for good | fixed |  |
 | [bucket_label_misleads_rules](bucket_label_misleads_rules.md): A label named `__bucket__` was not the user's own | fixed |  |
 | [bucket_rule_unprotects_others](bucket_rule_unprotects_others.md): Retention read its rules in three ways | fixed | bucket_rule_no_yes, bucket_rule_stops_expiry, bucket_rule_shadows_silently, held_bucket_rule_no_yes, resume_shadows_exemption, retention_preview_slow_clock |
 | [bulk_spins](bulk_spins.md): A bulk write kept a core busy after its sender had left | fixed |  |
