@@ -9,8 +9,8 @@ Covers: going_back_expires_held_rule
 
 **Cause.** The count went by 0.3.0's reading only while a node ran 0.3.0.
 
-**Fix.** It does so for as long as one may come back.
+**Fix.** It did so for as long as one might come back. Since [the guard](going_back_expires_kept_buckets.md), going back deletes nothing that this release keeps.
 
-**Tests.** `TestAChangeUnderAHoldCountsWhatGoingBackWouldDelete`, under the mutant `count-going-back`. `TestAPreviewCountsWhatAChangeDeletes` demanded an exact count there, which is this bug. At that version, with a bucket's rule, it holds both the count and the loss to a plain model.
+**Tests.** `TestAChangeUnderAHoldLeavesGoingBackNothingToDelete`, under the mutant `guard-in-change`. `TestAPreviewCountsWhatAChangeDeletes` demanded an exact count there, which is this bug. At that version, with a bucket's rule, it holds both the count and the loss to a plain model.
 
-**Cost.** Such a change may need `--yes` for points that stay.
+**Cost.** The guard's.

@@ -32,3 +32,7 @@ So we choose the lesser harm. A refusal loses data, and with a step of over an h
 **What failed.** After a step of 24 h the expired time lies 23 h ahead of the clock, so a second reader, a model, proposed to refuse times that once expired and are also ahead of it. A trial did that, and mended that step, though not one of 40 minutes.
 But points from the future are valid. If it was the earlier clock that was wrong, the trial refused a forecast that a right clock accepts, and would refuse every point of a device whose clock is some minutes fast, for a day.
 The node sees the same in both cases, so refusing only the very times that had points is no better. We took the trial out. `TestAForecastThatAFastClockExpiredCanBeSentAgain` failed under it, and stays.
+
+**A smaller step, and a new rule for a bucket.** Until the clocks have caught up, such a rule counts from them, and may open up to the step's length of expired times. `TestABucketsNewRuleAfterAStepBackOpensNoExpiredTime` shows that.
+[Other new rules](new_rule_opens_expired_times.md) start from the cut-off that their series had. A bucket's series may come from several rules, an exemption among them, so no one cut-off is right for all.
+A fix is possible: replicas would keep each series' own cut-off unless its time grows. That changes how a logged entry applies, and was not built.

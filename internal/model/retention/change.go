@@ -29,12 +29,19 @@ type Change struct {
 
 // Apply changes a topology that is not yet published, or refuses and leaves it. Applying a change again does no more.
 func (c Change) Apply(t *cluster.Topology) (err error) {
-	next := *t
+	if err := c.checkGuard(t); err != nil {
+		return err
+	}
+	next, rules := *t, list(t.Retention).withoutGuard()
 	if c.Resume {
-		next.Retention, next.Suspended, next.FormerRetention = Resumed(t.Suspended, t.Retention), nil, 0
-		err = list(next.Retention).checkMerged(t.Suspended, t.Retention)
+		suspended := list(t.Suspended).withoutGuard()
+		next.Retention, next.Suspended, next.FormerRetention = Resumed(suspended, rules), nil, 0
+		err = list(next.Retention).checkMerged(suspended, rules)
 	} else {
-		next.Retention, err = list(t.Retention).with(c, t.InUse())
+		next.Retention, err = rules.with(c, t.InUse())
+	}
+	if needsGuard(&next) || c.keepsGuard(t.Retention, next.Retention) {
+		next.Retention = list(next.Retention).withGuard()
 	}
 	if !slices.Contains(Unconfirmed(t), true) || !slices.Contains(Unconfirmed(&next), true) {
 		next.FormerRetention = 0

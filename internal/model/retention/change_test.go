@@ -170,18 +170,40 @@ func TestRulesWaitForTheEndOfARestore(t *testing.T) {
 }
 
 // Under a hold every node runs this release, and any may yet go back to one that cannot match a bucket.
-func TestAChangeUnderAHoldCountsWhatGoingBackWouldDelete(t *testing.T) {
-	before := &cluster.Topology{
-		ClusterVersion: cluster.FirstVersion, Nodes: []cluster.Node{{Newest: cluster.NewestVersion}},
-		Retention: []cluster.RetentionRule{{Selector: `{_db="plant/long"}`}},
-	}
-	after := before.Next()
-	if err := (Change{Rule: cluster.RetentionRule{KeepNanos: 30}}).Apply(after); err != nil {
-		t.Fatal(err)
+func TestAChangeUnderAHoldLeavesGoingBackNothingToDelete(t *testing.T) {
+	bucket := cluster.RetentionRule{Selector: `{_db="plant/long"}`}
+	held := &cluster.Topology{ClusterVersion: cluster.FirstVersion, Nodes: []cluster.Node{{Newest: cluster.NewestVersion}}}
+	for _, rule := range []cluster.RetentionRule{bucket, {KeepNanos: 30}} {
+		if err := (Change{Rule: rule}).Apply(held); err != nil {
+			t.Fatal(err)
+		}
 	}
 	long := series.Series{Name: "power", Device: series.NewDevice(map[string]string{"_db": "plant", "_rp": "long"})}
-	if !slices.ContainsFunc(Narrowings(before, after), func(n Narrowing) bool { return n.Picker().Matches(long) }) {
-		t.Error("the bucket's series is not counted")
+	if keep := NewPolicy(asText(held.Retention), nil).Keep(long); keep != 0 {
+		t.Errorf("0.3.0 would keep the bucket's series for %d", keep)
+	}
+	upgraded, orphaned := held.Next(), held.Next()
+	upgraded.Raise(cluster.Release5)
+	orphaned.Retention = slices.Delete(orphaned.Retention, 1, 2) // as 0.3.0 deletes the bucket's rule
+	other := Change{Rule: cluster.RetentionRule{Selector: "wind", KeepNanos: 5}}
+	for name, c := range map[string]struct {
+		from             *cluster.Topology
+		change           Change
+		refused, guarded bool
+	}{
+		"deleting the guard too soon":   {held, Change{Rule: guard, Delete: true}, true, true},
+		"setting the guard":             {upgraded, Change{Rule: guard}, true, true},
+		"resuming too soon":             {held, Change{Resume: true}, false, true},
+		"deleting the bucket's rule":    {held, Change{Rule: bucket, Delete: true}, false, false},
+		"a change after the upgrade":    {upgraded, other, false, true},
+		"resuming after the upgrade":    {upgraded, Change{Resume: true}, false, false},
+		"a change beside a spare guard": {orphaned, other, false, true},
+		"deleting a spare guard":        {orphaned, Change{Rule: guard, Delete: true}, false, false},
+	} {
+		next := c.from.Next()
+		if err := c.change.Apply(next); (err != nil) != c.refused || (next.Retention[0] == guard) != c.guarded {
+			t.Errorf("%s gave %v: %v", name, next.Retention, err)
+		}
 	}
 }
 

@@ -138,7 +138,7 @@ func (m model) step(t *testing.T, r *rand.Rand, next *cluster.Topology, all []se
 }
 
 func TestRulesAgreeWithAPlainModel(t *testing.T) {
-	all, m := allSeries(), model{}
+	all, m := allSeries(), model{guard.Selector: terms("_rp", "!= ")}
 	for seed := range uint64(300) {
 		r := rand.New(rand.NewPCG(seed, 31))
 		before := &cluster.Topology{
@@ -150,6 +150,7 @@ func TestRulesAgreeWithAPlainModel(t *testing.T) {
 				before.Retention = append(before.Retention, rule)
 			}
 		}
+		Guard(before) // as a leader does before it logs them
 		for range 20 {
 			after := before.Next()
 			counted := m.step(t, r, after, all)
@@ -184,15 +185,11 @@ func (m model) check(t *testing.T, before, after *cluster.Topology, counted bool
 				counts = append(counts, narrowings[i].KeepNanos)
 			}
 		}
-		least := is
-		if !after.Has(cluster.Release4) { // a node may go back to 0.3.0
-			least = NewPolicy(asText(after.Retention), nil).Keep(s)
+		if back := NewPolicy(asText(after.Retention), nil).Keep(s); !after.Has(cluster.Release4) && back != is {
+			fail("the keep after going back to 0.3.0", back, is)
 		}
-		if shorter(is, least) {
-			fail("the keep, which is under the one that is counted,", is, least)
-		}
-		if shorter(least, was) {
-			want = []int64{least}
+		if shorter(is, was) {
+			want = []int64{is}
 		}
 		if !slices.Equal(counts, want) {
 			fail("the counts", counts, want)

@@ -11,9 +11,6 @@ import (
 // There are none if it is plain from the rules that no series can lose.
 func Narrowings(before, after *cluster.Topology) (narrowings []Narrowing) {
 	n := Narrowing{Before: Spell(before), After: Spell(after)}
-	if !after.Has(cluster.Release4) { // a node may be on 0.3.0, or go back to it, and such a leader protects no bucket
-		n.After = asText(after.Retention)
-	}
 	for _, n.KeepNanos = range shorterTimes(NewPolicy(n.Before, nil), NewPolicy(n.After, nil)) {
 		narrowings = append(narrowings, n)
 	}

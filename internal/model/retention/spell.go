@@ -28,7 +28,7 @@ func SpellAlike(a, b *cluster.Topology) bool {
 func Unconfirmed(t *cluster.Topology) []bool {
 	marks := make([]bool, len(t.Retention))
 	for i, r := range t.Retention {
-		marks[i] = t.FormerRetention != 0 && mayDiffer(r, t.FormerRetention)
+		marks[i] = t.FormerRetention != 0 && (r == guard || mayDiffer(r, t.FormerRetention))
 	}
 	return marks
 }

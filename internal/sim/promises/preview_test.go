@@ -81,8 +81,8 @@ func namesABucket(rule cluster.RetentionRule) bool {
 	return strings.Contains(rule.Selector, "/") || strings.Contains(rule.Selector, "__bucket__")
 }
 
-// lossesAtFirstVersion is a plain model of a change that follows writeAged. What goes is less than what is counted,
-// as this release keeps all buckets while a rule names one, and a count includes what going back to 0.3.0 would delete.
+// lossesAtFirstVersion is a plain model of a change that follows writeAged. This release keeps all buckets while
+// a rule names one, and a count includes what going back to 0.3.0 would delete.
 func lossesAtFirstVersion(before, after []cluster.RetentionRule) (counted, gone int64) {
 	for _, s := range agedNames() {
 		in030 := func(rules []cluster.RetentionRule) int64 {
@@ -260,6 +260,47 @@ func TestAPreviewBesideASlowClockAndASilentNodeCountsAll(t *testing.T) {
 		if all.Points == 0 || loss.Points != all.Points {
 			r.World.Failf("it counts %d points of %d", loss.Points, all.Points)
 		}
+	})
+}
+
+func TestANewRuleBesideASlowClockAndASilentNodeOpensNoExpiredTime(t *testing.T) {
+	for _, change := range []admin.RetentionChange{keepFor(4, ""), keepFor(4, "wind"), keepFor(6, "")} {
+		onThreeNodes(t, func(r *rig) {
+			r.writeAged()
+			r.Must(r.changeRules(r.Machines[0], keepFor(5, "")))
+			r.Machines[1].Process.Skew = -3 * 24 * time.Hour
+			r.Machines[2].Kill()
+			r.Await(recoveryLimit, func() error { return r.changeRules(r.Machines[0], change) })
+			r.writeAged()
+			days := int64(change.Keep / (24 * time.Hour))
+			if change.Selector == "" {
+				r.requirePoints(agedSeries*days, "after a new rule for all")
+			} else {
+				r.requirePoints(agedSeries/2*(days+5), "after a new rule for half")
+			}
+		})
+	}
+}
+
+// An older release has set the rules. Its leaders log them as they stand in the topology.
+func TestWhatIsKeptUnderAHoldOutlastsGoingBack(t *testing.T) {
+	sim.Seeds(t, 2, func(seed uint64) sim.Result {
+		return simulateShape(seed, func(*sim.World) shape { return shape{nodes: 3, groups: 2, windows: 1, release: cluster.FirstVersion} }, func(r *rig) {
+			r.hold(true)
+			r.roll(r.Machines, cluster.NewestVersion)
+			r.Must(r.on(r.Any(), time.Minute, func(ctx context.Context, n *node.Node) error {
+				return errors.Join(n.Control.Edit(ctx, func(t *cluster.Topology) error {
+					t.Retention = []cluster.RetentionRule{{Selector: `{_db="plant/long"}`}, {KeepNanos: int64(24 * time.Hour)}}
+					return nil
+				}), n.Leaders.AwaitRetention(ctx))
+			}))
+			r.writeAged()
+			r.requirePoints(agedSeries/2*(agedDays+1), "under the hold")
+			rules := r.topology().Retention
+			if back, _ := lossesAtFirstVersion(rules, rules); back > 0 {
+				r.World.Failf("going back would delete %d points, by %v", back, rules)
+			}
+		})
 	})
 }
 

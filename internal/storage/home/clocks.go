@@ -25,15 +25,27 @@ var unsetClock = time.Date(2025, 1, 1, 0, 0, 0, 0, time.UTC).UnixNano()
 func (now agreedTime) cutoffs(rules, logged []state.Rule) (cutoffs []state.Rule) {
 	for _, rule := range rules {
 		rule.KeepFrom = countBack(now.earliest, rule.KeepNanos)
-		if i := slices.IndexFunc(logged, func(r state.Rule) bool { return r.Selector == rule.Selector && r.KeepNanos == rule.KeepNanos }); i >= 0 {
-			rule.KeepFrom = max(rule.KeepFrom, logged[i].KeepFrom)
-		}
+		rule.KeepFrom = max(rule.KeepFrom, expiredBefore(rule, logged))
 		if now.latest > unsetClock && rule.KeepFrom > countBack(now.latest, rule.KeepNanos-rule.KeepNanos/2) {
 			rule.KeepFrom = countBack(now.latest, rule.KeepNanos)
 		}
 		cutoffs = append(cutoffs, rule)
 	}
 	return cutoffs
+}
+
+// expiredBefore returns the cut-off that a rule's series have had so far, unless the rule now keeps them longer.
+func expiredBefore(rule state.Rule, logged []state.Rule) int64 {
+	former := rule.Selector
+	if !rule.Takes && !slices.ContainsFunc(logged, func(r state.Rule) bool { return r.Selector == former }) {
+		former = "" // a new rule comes after all others, but for that one
+	}
+	for _, r := range logged {
+		if r.Selector == former && rule.KeepNanos != 0 && r.KeepNanos >= rule.KeepNanos {
+			return r.KeepFrom
+		}
+	}
+	return math.MinInt64
 }
 
 // countBack takes a keep of zero for ever.
@@ -64,8 +76,11 @@ func (r *replica) askClocks(ctx context.Context) (agreedTime, error) {
 	}
 	silent, _ := slices.BinarySearch(times, math.MinInt64+1)
 	now := agreedTime{times[(len(times)-1)/2], times[silent+len(times)/2]}
+	reached, shortest := logTime(r.state.Rules())
+	if len(voters) > 1 { // a silent clock may have helped the log that far, and a new rule must not count from before it
+		now.earliest = max(now.earliest, min(reached, now.latest))
+	}
 	if len(voters) == 1 {
-		reached, shortest := logTime(r.state.Rules())
 		now.earliest = r.expirer.steady.limit(now.earliest, r.svc.Runtime, status.Term, r.svc.Uptimes.advance(r.group, reached), shortest)
 		if ahead := time.Duration(now.latest - now.earliest); ahead > time.Minute {
 			r.svc.Log.Warn("the clock has jumped ahead, or the machine was off for long, so points expire late: set the clock back, or if it is right, "+
