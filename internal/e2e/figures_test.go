@@ -106,6 +106,14 @@ func TestIntegerFieldsDivideInWhereAsInInfluxDB(t *testing.T) {
 	knownbug.Expect(t, "where_integer_division", broken)
 }
 
+// The cluster holds the same as above, so whatever mends that test by what is stored fails this one.
+func TestWholeFloatsDivideInWhereAsInInfluxDB(t *testing.T) {
+	t.Parallel()
+	s := newSite(t, 1)
+	s.writeSeconds("farm", "m k=8 1", "m k=9 2")
+	s.wantRows("farm", map[string]string{`SELECT count(k) FROM m WHERE k / 2 = 4`: "[[0 1]]"})
+}
+
 func TestGridSamplesKeepTheEndsAndExtremesOfTheirRange(t *testing.T) {
 	t.Parallel()
 	s, rng := newSite(t, 1), rand.New(rand.NewPCG(1, 11))
