@@ -111,8 +111,10 @@ func (s *server) shed(w *response, r *http.Request, from write.Sender) error {
 
 // senderOf must come before the body is read, which may let in more of it and so hide how long the request has waited.
 func (s *server) senderOf(r *http.Request) write.Sender {
+	unread := socket.Age(r.Context())
 	return write.Sender{
-		Client: clientOf(r), Bytes: r.ContentLength, Arrived: s.Runtime.Now() - socket.Age(r.Context()),
+		Client: clientOf(r), Bytes: r.ContentLength, Arrived: s.Runtime.Now() - unread,
+		Held:      func() time.Duration { return max(unread, socket.Age(r.Context())) }, // a slow upload is not held
 		Left:      func() bool { return r.Context().Err() != nil || socket.PeerHasLeft(r.Context()) },
 		Withdraws: r.Header.Get("X-Shardline-Awaited") != "", // others may send and leave, and mean their points to be stored
 	}

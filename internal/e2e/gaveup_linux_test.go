@@ -1,8 +1,10 @@
 package e2e
 
 import (
+	"bufio"
 	"fmt"
 	"net"
+	"net/http"
 	"strings"
 	"syscall"
 	"testing"
@@ -11,11 +13,13 @@ import (
 	"github.com/shardline/shardline/client"
 )
 
-func (s *site) sendAndClose(node int, lines string) {
+func (s *site) sendUnawaited(node int, lines string) net.Conn {
 	conn := must(net.Dial("tcp", strings.TrimPrefix(s.URLs()[node], "http://")))
 	must(fmt.Fprintf(conn, "POST /write HTTP/1.1\r\nHost: 127.0.0.1\r\nContent-Length: %d\r\n\r\n%s", len(lines), lines))
-	s.check(conn.Close())
+	return conn
 }
+
+func (s *site) sendAndClose(node int, lines string) { s.check(s.sendUnawaited(node, lines).Close()) }
 
 func TestAWriteInAPausedNodesSocketUndoesNoDelete(t *testing.T) {
 	const paused, devices = 1, 20
@@ -32,6 +36,31 @@ func TestAWriteInAPausedNodesSocketUndoesNoDelete(t *testing.T) {
 	woken := must(client.New(client.Config{URLs: s.URLs()[paused:][:1]}))
 	must(woken.Write(t.Context(), []byte("m other=1"), client.WriteOptions{}))
 	time.Sleep(time.Second)
+	all.DryRun = true
+	if back := must(s.client.Delete(t.Context(), all)); back.Points > 0 {
+		t.Errorf("%d deleted points are back", back.Points)
+	}
+}
+
+// The connections stay open, as a proxy's may when its client has given up.
+func TestAnOverdueWriteInAPausedNodesSocketUndoesNoDelete(t *testing.T) {
+	const paused, devices = 1, 20
+	s := newSite(t, 3)
+	s.check(s.Signal(paused, syscall.SIGSTOP))
+	var conns []net.Conn
+	for i := range devices {
+		conns = append(conns, s.sendUnawaited(paused, fmt.Sprintf("m,turbine=T%d power=1 1", i)))
+	}
+	time.Sleep(5 * time.Second) // Telegraf's timeout
+	all := client.Deletion{Selectors: []string{"power"}}
+	must(s.client.Delete(t.Context(), all))
+	s.check(s.Signal(paused, syscall.SIGCONT))
+	for _, conn := range conns {
+		answer, err := http.ReadResponse(bufio.NewReader(conn), nil)
+		s.check(err)
+		s.check(answer.Body.Close())
+		s.check(conn.Close())
+	}
 	all.DryRun = true
 	if back := must(s.client.Delete(t.Context(), all)); back.Points > 0 {
 		t.Errorf("%d deleted points are back", back.Points)

@@ -46,11 +46,34 @@ So is a correction that follows its delete within the time of a slow link betwee
 
 **What failed.** The first script and test sent a `Host` that nodes refuse. Nothing was stored, so they saw no fault. The script's writes of other series showed that.
 
+## A close that the node does not see
+
+A proxy may keep its own connection open when its client has given up. On three real nodes, 20 of 20 writes that lay for 5 s in a paused node's open sockets were stored after their delete.
+
+**Fix.** A write is **overdue** once the machine has had it for longer than its answer may take: 4 s, and 1 s for each 50,000 points. That is the time for which it lay unread, or since its last byte came, so a slow upload is not overdue.
+Its sender then counts as one that has left. None of the 20 is stored now, while other series and corrections in the same sockets all are.
+
+**Tests.** `TestAnOverdueWriteUndoesNoDelete`, and on real processes `TestAnOverdueWriteInAPausedNodesSocketUndoesNoDelete`. The mutants are `left-overdue`, `left-slow-upload` and `left-unread`.
+
+**Cost.** An overdue write gets 503 in the same cases of doubt as one whose sender has left.
+
+**What else we tried.** Eight writers and one deleter used the same series through two nodes for 20 s, while the third was paused twice. Another run held 20 writes for only 1 s.
+
+| Which writes a delete keeps out | Failed writes | Deletes done | Of the 20, stored after the delete |
+|---|---|---|---|
+| Overdue ones, which is the fix | 0 of 6,877 | 73 | 20 |
+| All that had arrived before it | 293 of 6,812 | 72 | 0 |
+| Overdue ones, and each delete first waits 4.2 s | 0 of 7,933 | 5 | 0 |
+
+The second fails requests through sound nodes, which breaks a promise. The third is sound for writes of up to 10,000 points, but makes every delete a hundred times slower, and would have to wait for minutes to cover the largest.
+Asking the gateways might shorten that while all answer, and was not built. We left the wait out: a sender cannot know that its write had reached a node, so it would be no safer than the first case below leaves it.
+
 ## Still open
 
 A write may wait in a proxy, or in the network, as when a whole virtual machine is paused. `TestAWriteThatAProxyHeldUndoesNoDelete` shows that.
 No node can mend it. That write has the same bytes, at the same moment, as a correction sent after the delete, which must be stored. Line protocol and remote write carry no ID or time of sending.
 
-A sender whose close does not reach the node, as behind a proxy that keeps its own connection open, looks like one that still waits. Its write may come after the delete. A delete that waited for gateways would narrow this, and was not tried.
+A sender that gives up before its answer is due, and whose close does not reach the node, looks like one that still waits. Its write may come after the delete, if the node goes on with it before it is overdue.
+`TestAWriteGivenUpEarlyAndUnseenUndoesNoDelete` shows that. No refusal can mend it, as the same write with a sender that waits must succeed. Only a delete that waits can, at the price above. A bulk write has no time limit, and so is never overdue.
 
 Only on Linux does the node ask the kernel. Elsewhere a request arrives when the node begins to read it.

@@ -6,3 +6,6 @@ mutant left-forgotten storage/home/recentdeletes.go 'd.forgot != 0 &&' 'false &&
 mutant left-inherited storage/home/recentdeletes.go 'awaited <= d.inherited &&' 'false &&' ./internal/sim/promises -run LeftUndoes
 mutant left-unrelated storage/home/recentdeletes.go '|| target.Touches(part)' '|| target != nil' ./internal/storage/home -run LeftOutlives
 mutant left-correction storage/home/overtaken.go 'now + shortestDelete' 'now' ./internal/storage/home -run ACorrectionWhose
+mutant left-overdue gateway/write/door.go 'from.Held != nil && !from.Patient' 'false' ./internal/storage/home -run AnOverdueWrite
+mutant left-slow-upload gateway/write/door.go ' && from.Held() > limit' '' ./internal/storage/home -run AnOverdueWrite
+mutant left-unread api/write.go 'max(unread, socket.Age(r.Context()))' '0' ./internal/e2e -run AnOverdueWrite

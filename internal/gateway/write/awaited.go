@@ -13,9 +13,9 @@ import (
 // senderKey is for a context's *Sender.
 type senderKey struct{}
 
-// leftSender returns the sender of a write, if that has closed its connection.
+// leftSender returns the sender of a write, if that has closed its connection or its answer is overdue.
 func leftSender(write context.Context) *Sender {
-	if from, ok := write.Value(senderKey{}).(*Sender); ok && from.Left != nil && from.Left() {
+	if from, ok := write.Value(senderKey{}).(*Sender); ok && (from.Left != nil && from.Left() || from.overdue != nil && from.overdue()) {
 		return from
 	}
 	return nil
@@ -52,7 +52,7 @@ func (a *awaited) serve(_ context.Context, part *state.WriteID) (*home.Awaited, 
 	if from == nil {
 		return &home.Awaited{}, nil
 	}
-	if from.Withdraws {
+	if from.Withdraws && from.Left() {
 		return nil, errWithdrawn
 	}
 	return &home.Awaited{Left: true, AgeNanos: int64(a.rt.Now() - from.Arrived)}, nil

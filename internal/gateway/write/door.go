@@ -57,8 +57,11 @@ type Sender struct {
 	Left func() bool
 	// Withdraws says that it leaves once it has had its answer from another node. Its write must then not be stored here.
 	Withdraws bool
+	// Held, if set, returns how long this machine has had the request without reading it, or has had all of it.
+	Held func() time.Duration
 
-	place *place // see Door.Enter
+	place   *place      // see Door.Enter
+	overdue func() bool // see Door.Write
 }
 
 // place is a turn that a write has got for so many points, before it was parsed.
@@ -199,10 +202,15 @@ func (d *Door) Write(ctx context.Context, from Sender, parts []batch.Part) ([]ba
 	if from.Withdraws && from.Left() {
 		return nil, errWithdrawn
 	}
+	// A sender may give up once its answer is due, and a proxy may then keep the connection open.
+	limit := timeout + time.Duration(points)*timeoutPerPoint
+	if from.Held != nil && !from.Patient {
+		from.overdue = func() bool { return d.rt.Now()-from.Arrived > limit && from.Held() > limit }
+	}
 	ctx = context.WithValue(ctx, senderKey{}, &from)
 
 	// The cluster goes on with a write whose sender has left, so that must keep its place.
-	ctx, cancel := d.rt.WithTimeout(context.WithoutCancel(ctx), timeout+time.Duration(points)*timeoutPerPoint)
+	ctx, cancel := d.rt.WithTimeout(context.WithoutCancel(ctx), limit)
 	defer cancel()
 	defer d.track(entry{permit, d.rt.Now()})()
 	ctx = context.WithValue(ctx, viaHubsKey{}, func() { permit.Allow(hubsTime) })

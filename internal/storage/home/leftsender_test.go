@@ -2,11 +2,13 @@ package home_test
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"strings"
 	"testing"
 	"time"
 
+	"github.com/shardline/shardline/internal/base/knownbug"
 	"github.com/shardline/shardline/internal/gateway/write"
 	"github.com/shardline/shardline/internal/model/chart"
 	"github.com/shardline/shardline/internal/model/series"
@@ -76,4 +78,49 @@ func TestACorrectionWhoseSenderLeftIsStored(t *testing.T) {
 			r.require(err == nil && r.pointsLeft() == 1, "held for %v, it got %v, and %d points are stored", held, err, r.pointsLeft())
 		}
 	})
+}
+
+// writeAfterDelete has a write arrive, a delete run, and the write go on a while later. Its connection stays open.
+func (r *rig) writeAfterDelete(selector string, later time.Duration, from write.Sender) error {
+	r.process.Sleep(2 * time.Second)
+	from.Arrived, from.Left = r.process.Now(), func() bool { return false }
+	if from.Held == nil {
+		from.Held = func() time.Duration { return r.process.Now() - from.Arrived }
+	}
+	r.delete(chart.Deletion{Selectors: []string{selector}})
+	r.process.Sleep(later)
+	_, err := r.Door.Write(context.Background(), from, r.partOf(1))
+	return err
+}
+
+func TestAnOverdueWriteUndoesNoDelete(t *testing.T) {
+	const overdue = 5 * time.Second
+	for name, c := range map[string]struct {
+		deleted string
+		from    write.Sender
+		stored  int64
+	}{
+		"its points are deleted":   {"f0", write.Sender{}, 0},
+		"others are":               {"other", write.Sender{}, 1},
+		"it is from the Go client": {"other", write.Sender{Withdraws: true}, 1},
+		"its upload was slow":      {"f0", write.Sender{Held: func() time.Duration { return 0 }}, 1},
+		"it is part of a stream":   {"f0", write.Sender{Patient: true}, 1},
+	} {
+		onOneNode(t, func(r *rig) {
+			err := r.writeAfterDelete(c.deleted, overdue, c.from)
+			r.require((err == nil) == (c.stored > 0) && r.pointsLeft() == c.stored, "%s: it got %v, and %d points are stored", name, err, r.pointsLeft())
+		})
+	}
+}
+
+// The node cannot tell that this sender has given up. A refusal would fail those that have not.
+func TestAWriteGivenUpEarlyAndUnseenUndoesNoDelete(t *testing.T) {
+	var broken error
+	onOneNode(t, func(r *rig) {
+		r.must(r.writeAfterDelete("f0", 2*time.Second, write.Sender{}))
+		if r.pointsLeft() > 0 {
+			broken = errors.New("its point was stored after the delete")
+		}
+	})
+	knownbug.Expect(t, "k9_write_lands_after_delete", broken)
 }

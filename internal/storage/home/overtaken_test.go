@@ -59,16 +59,18 @@ func TestAWriteThatTimedOutUndoesNoDelete(t *testing.T) {
 }
 
 func TestAWriteWithdrawnOnItsWayUndoesNoDelete(t *testing.T) {
-	onOneNode(t, func(r *rig) {
-		left := false
-		r.beforeWrite = func(context.Context, []byte) error {
-			left = true
-			r.delete(chart.Deletion{Selectors: []string{"f0"}})
-			return nil
-		}
-		_, err := r.Door.Write(context.Background(), write.Sender{Withdraws: true, Left: func() bool { return left }}, r.partOf(1))
-		r.require(err != nil && r.pointsLeft() == 0, "it got %v, and %d points are stored", err, r.pointsLeft())
-	})
+	for _, deleted := range []string{"f0", "other"} { // another node has stored it, so it goes either way
+		onOneNode(t, func(r *rig) {
+			left := false
+			r.beforeWrite = func(context.Context, []byte) error {
+				left = true
+				r.delete(chart.Deletion{Selectors: []string{deleted}})
+				return nil
+			}
+			_, err := r.Door.Write(context.Background(), write.Sender{Withdraws: true, Left: func() bool { return left }}, r.partOf(1))
+			r.require(err != nil && r.pointsLeft() == 0, "it got %v, and %d points are stored", err, r.pointsLeft())
+		})
+	}
 }
 
 func TestSteadyDeletesFailNoWrite(t *testing.T) {
