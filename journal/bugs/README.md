@@ -57,6 +57,7 @@ K1 to K39 number the faults that the project's own records showed in release 0.4
 | [aggregate_at_sensor_rate_times_out](aggregate_at_sensor_rate_times_out.md): Windows at the sensor's rate took quadratic time | fixed |  |
 | [auto_gaps_join_outage](auto_gaps_join_outage.md): The API's "auto" joined an outage among dropouts | fixed |  |
 | [backup_as_restore_ends](backup_as_restore_ends.md): A backup that began as a restore ended could be of a part | fixed |  |
+| [backup_fails_in_rolling_restart](backup_fails_in_rolling_restart.md): A long backup failed during a rolling restart | fixed |  |
 | [backup_fails_over_to_another_cluster](backup_fails_over_to_another_cluster.md): `backup` and `restore` could go on in another cluster | fixed |  |
 | [backup_hangs_on_stalled_disk](backup_hangs_on_stalled_disk.md): One stalled disk held up every backup and restore | fixed | restore_hangs_on_stalled_disk |
 | [bad_sector_in_log](bad_sector_in_log.md): A bad sector in the log kept a node down | fixed |  |
@@ -98,6 +99,7 @@ K1 to K39 number the faults that the project's own records showed in release 0.4
 | [go_label_splits](go_label_splits.md): A name that was not UTF-8 named another series | fixed |  |
 | [go_stamps_whole_seconds](go_stamps_whole_seconds.md): The Go client stamped lines in whole seconds | fixed |  |
 | [going_back_expires_held_rule](going_back_expires_held_rule.md): Going back to 0.3.0 deleted points that no count had named | fixed |  |
+| [going_back_expires_kept_buckets](going_back_expires_kept_buckets.md): Going back to 0.3.0 expired what a bucket's rule had kept | fixed |  |
 | [green_with_one_replica](green_with_one_replica.md): `status` was green over groups of one replica | fixed |  |
 | [group_weighted_mean_drops_slow_series](group_weighted_mean_drops_slow_series.md): A group's lines were not its series' lines | fixed | group_integral_not_the_sum |
 | [halted_replica_gets_queries_refused](halted_replica_gets_queries_refused.md): On a starved host, a deadlocked replica got queries refused as overloaded | fixed |  |
@@ -108,12 +110,16 @@ K1 to K39 number the faults that the project's own records showed in release 0.4
 | [idle_connections_cut_answers](idle_connections_cut_answers.md): Idle connections turned the spool off, and answers were cut | fixed | new (caused by the fixes to slow readers and connections) |
 | [import_columns_and_rows_left_out](import_columns_and_rows_left_out.md): Import left out numbers on the word of a heading | fixed |  |
 | [import_drops_rows_above_wider_headings](import_drops_rows_above_wider_headings.md): Import dropped the data above a later row of headings | fixed |  |
+| [import_drops_rows_in_other_encoding](import_drops_rows_in_other_encoding.md): Import took rows in another encoding for a footer | fixed |  |
 | [import_gaps_in_second_fixes](import_gaps_in_second_fixes.md): Four of `import`'s fixes each left a neighbouring case | fixed | sparse_version_settles_decimal_commas, na_beside_state_word_merged, day_values_at_time_of_max, extreme_time_strays_after_sample, constant_columns_with_nan_hide_devices |
 | [import_paired_times_missed](import_paired_times_missed.md): Import gave a sensor its neighbour's times in three more layouts | fixed |  |
+| [import_pandas_index_merges_devices](import_pandas_index_merges_devices.md): Import merged the devices in an unnamed index of pandas | fixed |  |
 | [import_stores_second_half_of_line](import_stores_second_half_of_line.md): The Go client and `import` stored the second half of a broken line | fixed |  |
+| [import_typed_cells_misread](import_typed_cells_misread.md): Import misread INT96 times, numbers with a unit, and counts from other years | fixed |  |
 | [influxql_parse](influxql_parse.md): Queries were parsed and divided before any admission | fixed | calendar_flood |
 | [influxql_replacement_char](influxql_replacement_char.md): Points that InfluxQL could not name | fixed | slash_database_default_policy, write_to_none_unreadable |
 | [influxql_unavailable_first_only](influxql_unavailable_first_only.md): An InfluxQL request's 503 named only its first failing question | fixed |  |
+| [influxql_unlisted_differences](influxql_unlisted_differences.md): InfluxQL took `_tagKey` for a tag, and three differences were not listed | fixed |  |
 | [integral_of_subquery](integral_of_subquery.md): Subqueries lost rows, devices and windows | fixed | subquery_null_rows_dropped, subquery_tags_only_empty, subquery_tz_drops_first_window, top_by_tag_of_subquery |
 | [interleaved_series_underpriced](interleaved_series_underpriced.md): History of series with interleaved IDs took the index to twice its limit | fixed |  |
 | [interval_in_minutes_taken_for_minimum](interval_in_minutes_taken_for_minimum.md): Import took "15 min" for a minimum, and gave values another column's times | fixed | new (also in 0.4.0) |
@@ -148,6 +154,7 @@ K1 to K39 number the faults that the project's own records showed in release 0.4
 | [narrow_links_give_up_sound_nodes](narrow_links_give_up_sound_nodes.md): The control leader gave up sound nodes when its link, or every link, lost large packets | fixed |  |
 | [narrow_node_never_given_up](narrow_node_never_given_up.md): A node whose link lost large packets was never given up | fixed |  |
 | [nested_difference_invents_zero](nested_difference_invents_zero.md): Two of this round's InfluxQL fixes gave wrong first rows | fixed | wildcard_misses_look_back |
+| [new_rule_opens_expired_times](new_rule_opens_expired_times.md): A change of retention beside a slow clock opened expired times | fixed |  |
 | [new_series_refused_with_room](new_series_refused_with_room.md): One request of many new series gets `no_room` from a half empty index | fixed |  |
 | [no_room_on_empty_index](no_room_on_empty_index.md): One wide request of history got `no_room` from an empty index | fixed |  |
 | [numbers_dropped_as_text](numbers_dropped_as_text.md): Import left out cells with digits, and exited with 0 | fixed | unsplit_rows_dropped, open_quote_hides_rows, quoted_word_swallows_cells |

@@ -44,17 +44,19 @@ func (c *Client) Backups(ctx context.Context, req backups.Request, others []stri
 	for turn := 0; ; turn++ {
 		node := *c
 		node.URL = urls[turn%len(urls)]
-		began := time.Now()
+		began, worked := time.Now(), false
 		result, err := node.followBackups(ctx, meant, req, func(news *BackupNews) {
 			urls, meant = node.withMembers(urls, news.Nodes), cmp.Or(meant, news.Cluster)
 			req.Attempt, req.Backup = cmp.Or(news.Progress.Attempt, req.Attempt), cmp.Or(news.Progress.Backup, req.Backup)
+			worked = time.Since(began) > silenceLimit
 			report(news.Progress)
 		})
 		refusal, refused := errors.AsType[*Error](err)
 		if err == nil || refused && refusal.Code != string(cluster.Unavailable) && refusal.Status < http.StatusInternalServerError {
 			return result, err
 		}
-		if failedAt.IsZero() || time.Since(began) > failoverLimit {
+		// A node that worked for a while and then went away, as in a rolling restart, was not tried in vain.
+		if failedAt.IsZero() || time.Since(began) > failoverLimit || worked && !refused {
 			failedAt = time.Now()
 		}
 		if time.Since(failedAt) > failoverLimit || sched.Sleep(ctx, sched.Real, NewsEvery) != nil {

@@ -292,7 +292,7 @@ var operators = map[ql.Token]string{ql.EQ: "=", ql.NEQ: "!=", ql.EQREGEX: "=~", 
 func comparison(e *ql.BinaryExpr) (filter, error) {
 	tag, ok := e.LHS.(*ql.VarRef)
 	op := operators[e.Op]
-	if !ok || op == "" || (tag.Type != ql.Unknown && tag.Type != ql.Tag) || tag.Val == "_name" {
+	if !ok || op == "" || (tag.Type != ql.Unknown && tag.Type != ql.Tag) || tag.Val == "_name" || tag.Val == "_tagKey" {
 		return nil, unsupportedCondition(e)
 	}
 	switch value := e.RHS.(type) {

@@ -238,6 +238,7 @@ func TestWireFormat(t *testing.T) {
 
 func TestOutsideTheSubset(t *testing.T) {
 	for q, want := range map[string]string{
+		`SHOW TAG VALUES WITH KEY =~ /./ WHERE _tagKey = 'turbine'`:                      "_tagKey",
 		`SELECT holt_winters(mean(wind), 1, 0) FROM scada`:                               "holt_winters() is not supported",
 		`SELECT mean(wind) FROM scada GROUP BY time(1ms)`:                                "fill(none)",
 		`SELECT mean(wind) FROM scada GROUP BY time(0s)`:                                 "positive duration",

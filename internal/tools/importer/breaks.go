@@ -6,6 +6,7 @@ import (
 	"regexp"
 	"slices"
 	"strings"
+	"unicode"
 )
 
 var (
@@ -69,10 +70,19 @@ func (t *table) strayValues(r *row, valueColumns []int) (n int) {
 			n++
 		}
 	}
-	if n == 0 && len(r.cells) != len(t.headings) && (startsWithDigit(r.cell(0)) || startsWithDigit(t.time.text(r))) || n == 0 && t.isUnsplit(r) {
+	if n == 0 && len(r.cells) != len(t.headings) && (startsWithDigit(r.cell(0)) || startsWithDigit(t.time.text(r))) ||
+		n == 0 && (t.isUnsplit(r) || slices.ContainsFunc(r.cells, isGibberish)) {
 		return 1
 	}
 	return n
+}
+
+// isGibberish reports whether a cell is nothing that a person wrote, and so may hide any number of rows.
+// Control characters at its ends are padding.
+func isGibberish(cell string) bool {
+	const longestWord = 2048
+	unprintable := func(c rune) bool { return !unicode.IsGraphic(c) && !unicode.IsSpace(c) && !unicode.Is(unicode.Cf, c) }
+	return strings.ContainsFunc(strings.TrimFunc(cell, unicode.IsControl), unprintable) || len(cell) > longestWord && !strings.Contains(cell, " ")
 }
 
 // isUnsplit reports whether a row is one of data with another delimiter than the file's, or one that is quoted whole.

@@ -65,6 +65,21 @@ func (r *epochRange) unit(place, choices string) (string, error) {
 		strconv.FormatFloat(r.high, 'f', -1, 64), place, r.highLine, choices)
 }
 
+// checkOrigin fails if the times are those of this century in a well-known count from another year.
+func (r *epochRange) checkOrigin(unit string) error {
+	const ticksAt2100, ntpAt2000 = 662380416e9, 3155673600
+	other := ""
+	switch {
+	case unit == "ns" && r.high < ticksAt2100:
+		other = ".NET ticks"
+	case unit == "s" && r.low >= ntpAt2000:
+		other = "NTP's seconds since 1900"
+	default:
+		return nil
+	}
+	return fmt.Errorf("times like %.0f may be %s: convert those to dates, or pass --epoch %s if they count from 1970", r.low, other, unit)
+}
+
 // parseEpoch turns a plain number into nanoseconds by moving its decimal mark, since a float64 would lose them.
 func parseEpoch(s, unit string) (int64, error) {
 	shift := epochDigits[unit]

@@ -1,9 +1,14 @@
 package importer
 
 import (
+	"bytes"
 	"fmt"
+	"strings"
 	"testing"
 	"time"
+
+	"github.com/parquet-go/parquet-go"
+	"github.com/parquet-go/parquet-go/deprecated"
 )
 
 func TestNoHeadingExcusesNumbersThatAreLeftOut(t *testing.T) {
@@ -50,4 +55,67 @@ func TestASensorsOwnTimesInAnotherFormStopAnImport(t *testing.T) {
 			t.Errorf("%.40q: %v", content, err)
 		}
 	}
+}
+
+func TestRowsInAnotherEncodingAreNoFooter(t *testing.T) {
+	const top, more = "time,v\r\n2024-01-01,1\r\n2024-01-02,2\r\n", "2024-01-03,3\r\n"
+	wide := func(text string) string { return strings.Join(strings.Split(text, ""), "\x00") + "\x00" }
+	expectListed(t, strings.Repeat("A long title ", 20)+"\r\n"+top+wide(more), Options{}, twoDays, 5)
+	expectListed(t, "\xff\xfe"+wide(top)+more+more, Options{}, twoDays, 4)
+	expectListed(t, "\xff\xfe"+wide(top)+strings.Repeat("2024-01-03,33\n", 200), Options{}, twoDays, 4)
+	for _, footer := range []string{"\x00\x00\x00\x00", "\x1a", "Ende der Messung\tgeprüft\r\n", "数据结束\r\n"} {
+		expect(t, top+footer, Options{}, twoDays)
+	}
+}
+
+func parquetOf[T any](t *testing.T, n int, record func(i int) T) string {
+	var b bytes.Buffer
+	records := make([]T, n)
+	for i := range records {
+		records[i] = record(i)
+	}
+	if err := parquet.Write(&b, records); err != nil {
+		t.Fatal(err)
+	}
+	return b.String()
+}
+
+func TestAnUnnamedIndexMayNameDevices(t *testing.T) {
+	type indexed[T any] struct {
+		Time  string  `parquet:"time"`
+		P     float64 `parquet:"p"`
+		Index T       `parquet:"__index_level_0__"`
+	}
+	level := func(i int) float64 { return float64(i + i%2*2000) }
+	expect(t, parquetOf(t, 40, func(i int) indexed[string] { return indexed[string]{when(i), level(i), fmt.Sprint("T", i%2)} }), Options{}, "!--tag-column")
+	expect(t, parquetOf(t, 40, func(i int) indexed[int] { return indexed[int]{when(i), level(i), i % 2} }), Options{}, "!--tag-column")
+	expect(t, parquetOf(t, 40, func(i int) indexed[int] { return indexed[int]{when(i), level(i), 3 * (i % 20)} }), Options{},
+		pointsOf("p", 40, func(i int) (int, float64) { return i, level(i) }))
+}
+
+func TestOldParquetTimesAreInTheStatedZone(t *testing.T) {
+	type record struct {
+		Time deprecated.Int96 `parquet:"time"`
+		V    float64          `parquet:"v"`
+	}
+	const julianDay = 2460311 // 2024-01-01
+	file := parquetOf(t, 2, func(i int) record { return record{deprecated.Int96{0, 0, uint32(julianDay + i)}, float64(i + 1)} })
+	expect(t, file, Options{}, twoDays)
+	expect(t, file, zone("-01:00"), strings.ReplaceAll(twoDays, "T00", "T01"))
+}
+
+func TestAUnitInANumberFormatMakesNoDate(t *testing.T) {
+	for code, want := range map[string]shownAs{
+		"0.0 dB": asNumber, "#,##0 kWh": asNumber, "0 m/s": asNumber, "[$-409]d/m/yy": asDate, "mm:ss.000": asClock, "yyyy-mm-dd 00:00": asDate,
+	} {
+		if got := showing(200, code); got != want {
+			t.Errorf("%q shows as %v", code, got)
+		}
+	}
+}
+
+func TestCountsFromOtherYearsAreNoUnixTimes(t *testing.T) {
+	expect(t, "time,v\n638396640000000000,1\n638397504000000000,2\n", Options{}, "!ticks")
+	expect(t, "time,v\n3913056000,1\n3913142400,2\n", Options{}, "!NTP")
+	expect(t, "time,v\n3913056000,1\n", Options{Epoch: "s"}, "v 2093-12-31T00:00:00=1")
 }

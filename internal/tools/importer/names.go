@@ -72,7 +72,7 @@ func newNameWatch(t *table, columns []*column, times *timeline, opts *Options) *
 		if rowHeading.MatchString(c.name) {
 			one.seen = map[uint64]bool{}
 		}
-		if !t.isBookkeeping(c.name) && !slices.Contains(t.zoneColumns, c.index) {
+		if !t.namesTables(c.name) && !slices.Contains(t.zoneColumns, c.index) {
 			w.columns = append(w.columns, one)
 		}
 	}

@@ -11,6 +11,9 @@ import (
 	"github.com/parquet-go/parquet-go/format"
 )
 
+// localLayout spells a local clock's reading, to which --timezone applies.
+const localLayout = "2006-01-02T15:04:05.999999999"
+
 // parquetColumn turns a column's values into the cells of a table, so that Parquet and CSV obey the same rules.
 type parquetColumn struct {
 	spell   func(parquet.Value) string
@@ -77,11 +80,11 @@ func spelling(typ parquet.Type) func(parquet.Value) string {
 	switch typ.Kind() {
 	case parquet.Float, parquet.Double:
 		return func(v parquet.Value) string { return strconv.FormatFloat(parquetFloat(v), 'f', -1, 64) }
-	case parquet.Int96: // Spark's and Impala's timestamps: nanoseconds in the day, and the Julian day
+	case parquet.Int96: // Spark's and Impala's timestamps: nanoseconds in the day, and the Julian day. They name no zone.
 		return func(v parquet.Value) string {
 			const unixEpochDay = 2440588
 			words := v.Int96()
-			return time.Unix(86400*(int64(words[2])-unixEpochDay), int64(words[1])<<32|int64(words[0])).UTC().Format(time.RFC3339Nano)
+			return time.Unix(86400*(int64(words[2])-unixEpochDay), int64(words[1])<<32|int64(words[0])).UTC().Format(localLayout)
 		}
 	}
 	return func(v parquet.Value) string { return strings.TrimSpace(v.String()) }
@@ -89,11 +92,10 @@ func spelling(typ parquet.Type) func(parquet.Value) string {
 
 func spellTimestamp(l *format.TimestampType) func(parquet.Value) string {
 	return func(v parquet.Value) string {
-		text := parquetInstant(v.Int64(), l.Unit).Format(time.RFC3339Nano)
-		if !l.IsAdjustedToUTC { // a local clock's reading, to which --timezone applies
-			return strings.TrimSuffix(text, "Z")
+		if !l.IsAdjustedToUTC {
+			return parquetInstant(v.Int64(), l.Unit).Format(localLayout)
 		}
-		return text
+		return parquetInstant(v.Int64(), l.Unit).Format(time.RFC3339Nano)
 	}
 }
 

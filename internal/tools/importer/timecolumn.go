@@ -241,5 +241,10 @@ const (
 
 // isBookkeeping reports whether a column's numbers only count rows or tables, for the program that wrote them.
 func (t *table) isBookkeeping(name string) bool {
-	return strings.HasPrefix(name, pandasIndex) || name == fluxTable && slices.Contains(t.headings, fluxTime)
+	return strings.HasPrefix(name, pandasIndex) || t.namesTables(name)
+}
+
+// namesTables reports whether a column is the one that numbers InfluxDB's tables. Unlike an index of pandas, it cannot name devices.
+func (t *table) namesTables(name string) bool {
+	return name == fluxTable && slices.Contains(t.headings, fluxTime)
 }

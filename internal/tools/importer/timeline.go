@@ -175,6 +175,9 @@ func (tl *timeline) settle(columns []string, report *Report) error {
 			if err != nil {
 				return err
 			}
+			if err := tl.numbers.checkOrigin(tl.epoch); err != nil {
+				return err
+			}
 			report.note("times count %s since 1970, the only unit that gives likely dates", tl.epoch)
 		}
 	}

@@ -67,7 +67,7 @@ func newTurnWatch(t *table, all []*column, opts *Options) *turnWatch {
 	numeric := slices.DeleteFunc(slices.Clone(all), func(c *column) bool { return c.numbers() == 0 || t.isBookkeeping(c.name) })
 	for _, c := range all {
 		others := len(numeric) - oneIf(slices.Contains(numeric, c))
-		if c.cells.varies && others > 0 && !c.holdsTimes() && !t.isBookkeeping(c.name) && !t.isAmong(c.index, opts.ValueColumns) &&
+		if c.cells.varies && others > 0 && !c.holdsTimes() && !t.namesTables(c.name) && !t.isAmong(c.index, opts.ValueColumns) &&
 			!calendarHeading.MatchString(c.name) && !slices.Contains(t.zoneColumns, c.index) {
 			w.columns = append(w.columns, &turning{column: c, names: map[uint64]*lastTurn{}})
 		}

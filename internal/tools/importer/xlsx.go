@@ -175,12 +175,14 @@ var (
 	// literalInFormat matches what a number format shows as it is, and its colours, conditions and locales.
 	literalInFormat = regexp.MustCompile(`"[^"]*"|[\\_*].|\[[^\]]*\]|(?i:general)`)
 	elapsedInFormat = regexp.MustCompile(`(?i)\[(h+|m+|s+)\]`)
+	// digitFirst matches the format of a number, after which letters are its unit.
+	digitFirst = regexp.MustCompile(`^\PL*[0#?]`)
 )
 
 // showing reads a number format's code, or else its ID among the built-in ones of part 1, 18.8.30.
 func showing(id int, code string) shownAs {
 	switch letters := strings.ToLower(literalInFormat.ReplaceAllString(code, "")); {
-	case elapsedInFormat.MatchString(code):
+	case elapsedInFormat.MatchString(code), digitFirst.MatchString(letters):
 	case strings.ContainsAny(letters, "yd"):
 		return asDate
 	case strings.ContainsAny(letters, "hs"):
