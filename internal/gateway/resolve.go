@@ -7,6 +7,7 @@ import (
 
 	"github.com/shardline/shardline/internal/model/chart"
 	"github.com/shardline/shardline/internal/model/cluster"
+	"github.com/shardline/shardline/internal/model/selector"
 	"github.com/shardline/shardline/internal/model/series"
 	"github.com/shardline/shardline/internal/net/scatter"
 	"github.com/shardline/shardline/internal/query/labels"
@@ -148,7 +149,7 @@ func (r *resolution) request(tasks []int32) (string, []byte) {
 		req.Groups[k] = r.req.Groups[i]
 	}
 	req.Selectors = nil // each would be parsed there, and held against the index
-	for i, text := range r.req.Selectors {
+	for i, text := range selector.ForVersion(r.q.topo.InUse(), r.req.Selectors) {
 		if slices.ContainsFunc(req.Groups, func(ask wire.GroupAsk) bool { return r.choices[ask.Group].Has(i) }) {
 			req.Selectors = append(req.Selectors, text)
 		}

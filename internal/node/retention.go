@@ -99,6 +99,10 @@ func (n *Node) checkChange(ctx context.Context, req admin.RetentionChange) (chan
 	if _, err := n.Control.ReadCut(ctx); err != nil {
 		return change, nil, err
 	}
+	var err error
+	if rule.Selector, err = retention.NameIn(n.Control.Topology(), rule, req.Delete); err != nil {
+		return change, nil, err
+	}
 	isAbsent := func(t *cluster.Topology) bool {
 		return req.Delete && !slices.ContainsFunc(t.Retention, func(r cluster.RetentionRule) bool { return r.Selector == rule.Selector })
 	}
@@ -109,7 +113,7 @@ func (n *Node) checkChange(ctx context.Context, req admin.RetentionChange) (chan
 	}
 	t := n.Control.Topology()
 	if isAbsent(t) {
-		return change, nil, cluster.Errorf(cluster.BadRequest, "no rule has the selector %q", rule.Selector)
+		return change, nil, cluster.Errorf(cluster.BadRequest, "no rule has the selector %q", strings.TrimSpace(req.Selector))
 	}
 	return retention.Change{Rule: rule, Delete: req.Delete, Resume: req.Resume}, t, nil
 }

@@ -10,7 +10,7 @@ import (
 	"github.com/shardline/shardline/internal/model/series"
 )
 
-// agreesWithRegexp holds =~ and !~ to package regexp, as selectors and as stored conditions.
+// agreesWithRegexp holds =~ and !~ to package regexp, as selectors, as stored conditions, and as respelt for older releases.
 func agreesWithRegexp(t *testing.T, pattern string, values []string) {
 	t.Helper()
 	re := regexp.MustCompile("^(?s:" + pattern + ")$")
@@ -23,8 +23,17 @@ func agreesWithRegexp(t *testing.T, pattern string, values []string) {
 		if err != nil {
 			t.Fatalf("%s: %v", pattern, err)
 		}
+		respelt := Respell("power{a" + operator + strconv.QuoteToASCII(pattern) + "}")
+		here, _ := Parse(respelt)
+		formerly, err := ParseLogged(respelt)
+		if err != nil || !LoggedAlike(respelt) || Respell(respelt) != respelt {
+			t.Fatalf("%s is respelt as %s: %v", pattern, respelt, err)
+		}
 		for _, value := range append(values, sel[0].OneOf...) {
 			s := series.Series{Name: "power", Device: device("a", value)}
+			if want := re.MatchString(value) == wanted; here.Matches(s) != want || formerly.Matches(s) != want {
+				t.Fatalf("%s on %q: this release says %v and older ones %v, want %v", respelt, value, here.Matches(s), formerly.Matches(s), want)
+			}
 			if want := re.MatchString(value) == wanted; sel.Matches(s) != want || filter.Matches(s) != want {
 				t.Fatalf("a%s%q on %q: the selector says %v and its conditions %v, want %v", operator, pattern, value, sel.Matches(s), filter.Matches(s), want)
 			}
@@ -100,6 +109,9 @@ func TestAQuoteMayRunToThePatternsEnd(t *testing.T) {
 	if err != nil || !sel[0].Matches("T(1)") || sel[0].Matches("T1") {
 		t.Errorf("got %v, %v", sel, err)
 	}
+	if sel, err = Parse(Respell("{a=~`.*\\Q(1)`}")); err != nil || !sel[0].Matches("T(1)") || sel[0].Matches("T1") {
+		t.Errorf("respelt, got %v, %v", sel, err)
+	}
 }
 
 // Replicas of different releases apply such a rule, and would differ if one of them read it rightly.
@@ -148,6 +160,17 @@ func TestBucketIsALabelLikeAnyOther(t *testing.T) {
 	for _, text := range []string{`{__bucket__="7"}`, `{"__bucket__"="7"}`} { // an import of CSV needs the one value
 		if sel, _ := Parse(text); len(sel[0].OneOf) != 1 {
 			t.Errorf("%s: got %v", text, sel)
+		}
+	}
+}
+
+func TestARespeltRuleIsForBucketsOnlyIfItWas(t *testing.T) {
+	for _, pattern := range []string{`a[./0]b+`, `a\x2fb+`, `(a)/b+`, `(a)b+`} {
+		agreesWithRegexp(t, pattern, []string{"a/b", "a.b", "ab", "/a/b"})
+		text := "{_db=~`" + pattern + "`}"
+		was, _ := RuleParts(text)
+		if is, err := RuleParts(Respell(text)); err != nil || len(is) != len(was) {
+			t.Errorf("%s has %d parts, and %s has %d: %v", text, len(was), Respell(text), len(is), err)
 		}
 	}
 }

@@ -12,7 +12,7 @@ import (
 )
 
 // Earlier cluster versions read retention rules otherwise, with faults that must stay: replicas of every release have
-// to make the same of a logged rule, and an upgrade must not expire what the old reading kept. Nothing else may use this file.
+// to make the same of a logged rule, and an upgrade must not expire what the old reading kept. Only Respell may also use this file.
 
 // Logged is the selector of a rule before cluster.Release4, whose patterns Prometheus matches.
 type Logged struct {
@@ -49,7 +49,7 @@ var plainPattern = regexp.MustCompile(`^([\w /:-]|\\[./-]|\.[*+])*$`)
 // LoggedAlike reports whether ParseLogged surely reads a rule's patterns as Parse does.
 func LoggedAlike(text string) bool {
 	l, _ := ParseLogged(text)
-	return !slices.ContainsFunc(l.patterns, func(m *labels.Matcher) bool { return !plainPattern.MatchString(m.Value) })
+	return !slices.ContainsFunc(l.patterns, mayBeMisread)
 }
 
 // Release4Bucket stands for series.Bucket in a rule of cluster.Release4, unless the series has such a label.

@@ -282,6 +282,31 @@ func TestANewRuleBesideASlowClockAndASilentNodeOpensNoExpiredTime(t *testing.T) 
 	}
 }
 
+func TestANewPatternUnderAHoldExpiresOnlyWhatItNames(t *testing.T) {
+	const pattern = `{turbine=~".*-(1)-.*"}`
+	sim.Seeds(t, 1, func(seed uint64) sim.Result {
+		return simulateShape(seed, func(*sim.World) shape { return shape{nodes: 3, groups: 2, windows: 1, release: cluster.FirstVersion} }, func(r *rig) {
+			r.hold(true)
+			r.roll(r.Machines, cluster.NewestVersion)
+			r.writeAged()
+			for _, days := range []int{3, 2, 1} {
+				if days == 1 {
+					r.hold(false)
+					r.requireVersion(cluster.NewestVersion)
+				}
+				r.Must(r.changeRules(r.Any(), keepFor(days, pattern)))
+				r.requirePoints(int64(agedSeries/2*(agedDays+days)), "with a rule for half")
+			}
+			undo := keepFor(0, pattern)
+			undo.Delete = true
+			r.Must(r.changeRules(r.Any(), undo))
+			if rules := r.topology().Retention; len(rules) > 0 {
+				r.World.Failf("%v is left", rules)
+			}
+		})
+	})
+}
+
 // An older release has set the rules. Its leaders log them as they stand in the topology.
 func TestWhatIsKeptUnderAHoldOutlastsGoingBack(t *testing.T) {
 	sim.Seeds(t, 2, func(seed uint64) sim.Result {

@@ -137,7 +137,7 @@ func (c *Client) dueSince(requests []DeleteRequest, from, count int) []DeleteReq
 func (c *Client) commonRequest(d *chart.Deletion) DeleteRequest {
 	common := DeleteRequest{
 		ID: state.WriteID{High: c.Runtime.Rand(), Low: c.Runtime.Rand()}, Digest: d.Digest, DryRun: d.DryRun,
-		Selectors: d.Selectors, Exact: d.Exact, Asker: cluster.NewestVersion,
+		Selectors: selector.ForVersion(c.Control.Topology().InUse(), d.Selectors), Exact: d.Exact, Asker: cluster.NewestVersion,
 	}
 	if d.ID != "" {
 		sum := sha256.Sum256([]byte(d.ID))
