@@ -68,7 +68,7 @@ func (r *epochRange) unit(place, choices string) (string, error) {
 // checkOrigin fails if the times are those of this century in a well-known count from another year.
 func (r *epochRange) checkOrigin(unit string) error {
 	const ticksAt2100, ntpAt2000 = 662380416e9, 3155673600
-	other := ""
+	var other string
 	switch {
 	case unit == "ns" && r.high < ticksAt2100:
 		other = ".NET ticks"
