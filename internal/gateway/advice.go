@@ -12,29 +12,20 @@ import (
 
 // overBudget refuses a chart, and says what would fit in its place.
 func (q *query) overBudget(ctx context.Context, b chartBill) error {
-	advice := partAdvice(q.fewerSeries(b))
+	each, travelling := b.lines.Bytes/max(1, b.Series)+1, q.mostTravelBytes(2, b.lines.FixedBytes-wire.SeriesBytes*b.Series)
+	fewerSeries := sort.Search(int(b.Series), func(i int) bool {
+		series := int64(i + 1)
+		return !q.fits(b, series, q.spec.Points, series*each+travelling+b.scratch)
+	})
+	advice := "a shorter range"
+	if fewerSeries > 0 {
+		advice = fmt.Sprintf("about %d of the series at a time", fewerSeries)
+	}
 	if points := q.fewerPoints(ctx, b); points >= q.spec.Method.MinPoints() {
 		advice += fmt.Sprintf(", or points=%d,", points)
 	}
 	return wire.OverBudget(b.Bytes, "%d series with points=%d need %.1f MiB, and a request may use %d MiB; %s would fit",
 		b.Series, q.spec.Points, float64(b.Bytes)/(1<<20), chart.BudgetBytes>>20, advice)
-}
-
-// partAdvice proposes to ask for so many series at a time, which may be none.
-func partAdvice(series int64) string {
-	if series <= 0 {
-		return "a shorter range"
-	}
-	return fmt.Sprintf("about %d of the series at a time", series)
-}
-
-// fewerSeries returns about how many series of a chart would fit.
-func (q *query) fewerSeries(b chartBill) int64 {
-	each, travelling := b.lines.Bytes/max(1, b.Series)+1, q.mostTravelBytes(2, b.lines.FixedBytes-wire.SeriesBytes*b.Series)
-	return int64(sort.Search(int(b.Series), func(i int) bool {
-		series := int64(i + 1)
-		return !q.fits(b, series, q.spec.Points, series*each+travelling+b.scratch)
-	}))
 }
 
 // fits reports whether some of a bill's series are sure to fit, if their lines take so many bytes.

@@ -51,7 +51,6 @@ type world struct {
 	scanTime            time.Duration // of each group
 	labelReads          int
 	claimsLevels        bool // see lostSides
-	noSpareCopies       bool // only a file's holders say that they have it
 }
 
 type stored struct {
@@ -286,9 +285,7 @@ type testStore struct{ *testNode }
 
 func (testStore) Reread(context.Context, []cluster.FileID, time.Duration) {}
 
-func (n testStore) Has(id cluster.FileID) bool {
-	return !n.damaged && !n.w.lost[id] && (!n.w.noSpareCopies || slices.Contains(n.w.refs[id.Job].Holders, n.id))
-}
+func (n testStore) Has(id cluster.FileID) bool { return !n.damaged && !n.w.lost[id] }
 
 func (n testStore) Backlog() time.Duration { return n.disk.backlog() }
 func (n testStore) Cold() bool             { return n.disk != nil }

@@ -47,98 +47,14 @@ func TestLatePointsGoToTheSlices(t *testing.T) {
 	})
 }
 
-// tooLate returns a world with 20 series that have more late points than the budget can carry. Of their 40 files,
-// which are said to have some size, every other one is on no replica.
-func tooLate(fileBytes int64) *world {
+func TestTooManyLatePointsToCarry(t *testing.T) {
 	w := newWorld(1, 16, 1)
-	w.addLate(20, 2, 40_000, func(i int) bool { return i%10 != 0 })
-	w.topo.Groups[0].Replicas, w.noSpareCopies = []cluster.NodeID{1, 2, 3}, true
-	for i, ref := range w.refs {
-		ref.Size, ref.Holders = fileBytes, [][]cluster.NodeID{{4, 5, 6}, {3, 7, 8}}[i%2]
-	}
-	return w
-}
-
-func TestTooManyLatePointsToCarryAreRefused(t *testing.T) {
-	proposal := regexp.MustCompile(`late points .* about (\d+) of the series at a time`)
-	for _, aggregate := range []bool{false, true} {
-		w := tooLate(4 << 20)
-		ask := func(series int) (err error) {
-			req := request("a", 300)
-			req.Selectors = nil
-			for _, s := range w.stored[:series] {
-				req.Exact = append(req.Exact, s.view.Series)
-			}
-			if !aggregate {
-				_, _, err = w.nodes[9].chart(req)
-				return err
-			}
-			w.nodes[9].do(func() {
-				sum := chart.Aggregation{Functions: chart.SetOf(chart.Sum)}
-				_, err = w.nodes[9].gateway.Aggregate(context.Background(), &chart.AggregateRequest{Scope: req.Scope, Aggregation: sum})
-			})
-			return err
-		}
-		w.run(t, func() {
-			err := ask(len(w.stored))
-			found := proposal.FindStringSubmatch(fmt.Sprint(err))
-			if !cluster.Is(err, cluster.OverBudget) || found == nil || w.sliceReads > 0 {
-				w.Failf("got %v after %d reads", err, w.sliceReads)
-				return
-			}
-			fewer, _ := strconv.Atoi(found[1])
-			if err := ask(fewer); err != nil || w.fetches > 0 || fewer < 5 {
-				w.Failf("%d series fetched %d files and got %v", fewer, w.fetches, err)
-			}
-		})
-	}
-}
-
-func TestLatePointsWhoseFilesFitAreNotRefused(t *testing.T) {
-	small, copied := tooLate(3<<20), tooLate(4<<20)
-	copied.noSpareCopies = false
-	for _, w := range []*world{small, copied} {
-		w.run(t, func() { w.nodes[9].mustChart(request("a", 300)) })
-	}
-}
-
-func TestAFoldCarriesItsLatePoints(t *testing.T) {
-	w := newWorld(1, 16, 1)
-	w.addLate(20, 4, 500, func(i int) bool { return i%5 == 1 })
-	w.run(t, func() {
-		w.nodes[0].do(func() {
-			req := &chart.AggregateRequest{Scope: request("a", 0).Scope, Aggregation: chart.Aggregation{Functions: chart.SetOf(chart.TimeWeightedMean)}}
-			if _, err := w.nodes[0].gateway.Aggregate(context.Background(), req); err != nil || w.fetches > 0 {
-				w.Failf("it fetched %d files and got %v", w.fetches, err)
-			}
-		})
-	})
-}
-
-// The client holds nothing of use, so every series is sampled whole.
-func TestARefreshOverTooManyLatePoints(t *testing.T) {
-	w := tooLate(4 << 20)
-	req := request("a", 300)
-	req.Method, req.Start, req.End = chart.LTTBTime, 0, 100_000
+	w.addLate(20, 2, 30_000, func(i int) bool { return i%10 != 0 })
+	w.run(t, func() { w.nodes[0].mustChart(request("a", 300)) })
 	var broken error
-	w.run(t, func() {
-		w.nodes[9].do(func() {
-			other := *req
-			other.Selectors = []string{"b"}
-			first, err := w.nodes[9].gateway.Chart(context.Background(), &other)
-			if err != nil {
-				w.Failf("%v", err)
-				return
-			}
-			req.Held = &chart.Held{
-				Basis: chart.Basis{Snapshot: first.Snapshot, End: req.End, Method: req.Method, Points: req.Points},
-				Lines: []chart.HeldLine{{Key: math.MaxUint32}},
-			}
-		})
-		if _, _, err := w.nodes[9].chart(req); err == nil && w.fetches > 0 {
-			broken = fmt.Errorf("whole files were fetched %d times on no bill", w.fetches)
-		}
-	})
+	if w.fetches > 0 {
+		broken = fmt.Errorf("%d whole files were fetched on no bill", w.fetches)
+	}
 	knownbug.Expect(t, "late_points_pull_whole_slices", broken)
 }
 

@@ -33,7 +33,7 @@ K1 to K39 number the faults that the project's own records showed in release 0.4
 | [known_k29_budget_not_kept](known_k29_budget_not_kept.md): Long sums are not counted, and some refusals come after reading | partly fixed |  |
 | [lagging_heir_deletes_rewritten_slices](lagging_heir_deletes_rewritten_slices.md): An heir that had been down lost old, sealed points | partly fixed |  |
 | [last_number_cut](last_number_cut.md): A file that is cut inside its last number can import | partly fixed |  |
-| [late_points_pull_whole_slices](late_points_pull_whole_slices.md): Late rows made a dashboard copy whole slices, or got it refused | partly fixed | dashboard_of_400_slices_refused |
+| [late_points_pull_whole_slices](late_points_pull_whole_slices.md): Late rows made a dashboard copy whole slices, or got it refused | partly fixed | dashboard_of_400_slices_refused, dashboard_refused_in_backfill |
 | [late_points_widen_rows](late_points_widen_rows.md): Late points at times of their own can take the index past its limit | open |  |
 | [lone_expiry_late_after_outage](lone_expiry_late_after_outage.md): After a long outage, a lone node expires points late | partly fixed | lone_clock_dip_stalls_retention |
 | [lone_restart_beside_dead_joiner](lone_restart_beside_dead_joiner.md): A cluster of one node stops if its first joiner dies at the wrong time | open | new |

@@ -1,7 +1,7 @@
 # Late rows made a dashboard copy whole slices, or got it refused
 
 State: partly fixed
-Covers: late_points_pull_whole_slices, dashboard_of_400_slices_refused
+Covers: late_points_pull_whole_slices, dashboard_of_400_slices_refused, dashboard_refused_in_backfill
 
 **Found by** the model that tested crashes and limits.
 
@@ -15,16 +15,14 @@ Covers: late_points_pull_whole_slices, dashboard_of_400_slices_refused
 
 **Cost.** One more round for a query that meets many late points, in a cluster where some replica lacks their slices.
 
-**A second fix.** Late points that the budget has no room for (over about 450,000 for a usual dashboard) still had their slices fetched, uncounted. The replica now adds up those files, and a chart or aggregate is refused before any read if they pass the budget.
-On 16 nodes, a sum over 20,000 series with 60 late points each had copied 155 MiB. It now gets 422, and copies nothing in the parts that the refusal proposes, or after a seal.
-`TestTooManyLatePointsToCarryAreRefused` and `TestLatePointsWhoseFilesFitAreNotRefused` fail under their mutants.
+**A second fix, which was undone.** Late points that the budget has no room for (over about 450,000 for a usual dashboard) still have their slices fetched, uncounted. On 16 nodes, a sum over 20,000 series with 60 late points each copied 155 MiB.
+`c575e868` added up those files, and refused the query before any read if they passed the budget.
 
-**Its cost.** Such a query used to be answered, and its repeats found the copies. It is now refused until the seal, which takes up to ten minutes if no series has over 64 late points. That can hit the promised dashboard: either the late points or the sealed ones must move, so the two promises conflict, and the budget wins.
-To spare queries that would move little, a file that the planning replica has a copy of is not counted. So this one refusal can depend on the replica.
+The model that tested it got 422 for the promised dashboard in all five bursts of an ordinary backfill, and for up to 14 s after each (`dashboard_refused_in_backfill`). Nodes also stated different costs at one snapshot. That is worse than a right answer over budget.
+Either the late points or the sealed ones must move, so until the seal the two promises conflict.
 
 **Still open.**
 
-- A refresh is not refused, as it may read only the ends of its range, and the gateway learns that later. One that must sample its series whole fetches as before: `TestARefreshOverTooManyLatePoints`.
-- The count is of the least that must move, so that no query within the budget is refused. Files of under 64 MiB come on top of the bill, and a hedge fetches them again at another replica.
-- Overlapping runs that share no holder are fetched uncounted, also by folds. Late points alone make no fold fetch, as this file once said: `TestAFoldCarriesItsLatePoints`.
+- Over about 450,000 unsealed late points, a query copies their slices uncounted.
+- Overlapping runs that share no holder are fetched uncounted, also by folds.
 - At 400 slices, over about 400 late points a series can get a dashboard refused.

@@ -1,7 +1,7 @@
 # shellcheck shell=bash
 # What a query may cost, and what it says of itself.
 mutant outage-dropouts model/chart/outages.go 'silent[i] ||' 'silent[i] && false ||' ./internal/model/chart -run Dropouts
-mutant late-carried gateway/late.go 'len(want.late) > 0' 'false' ./internal/gateway -run LatePointsGo
+mutant late-carried gateway/late.go 'len(want.late) == 0' 'true' ./internal/gateway -run LatePointsGo
 mutant late-strays query/wire/bill.go 's.Count > StrayPoints' 'true' ./internal/gateway -run RowsBetweenSlices
 mutant advice-gaps gateway/advice.go 'GapNanos: q.spec.GapNanos,' '' ./internal/gateway -run RefusalProposes
 mutant selector-families model/selector/family.go 'if !known {' 'if !known || true {' ./internal/storage/state -run ShareOneScan
@@ -11,8 +11,4 @@ mutant sealed-kept gateway/resolve.go 'req.KeepSealed = q.topo.Has(cluster.Relea
 mutant sealed-holes storage/home/read.go 'err == nil && reading.KeptSealed' 'false' ./internal/sim/promises -run BeforeASeal
 mutant sealed-heads query/worker/work.go 'KeepSealed: at.KeepSealed,' '' ./internal/sim/promises -run BeforeASeal
 mutant sealed-refused gateway/resolve.go 'return g.KeptSealed' 'return false' ./internal/gateway -run ASealDoesNot
-mutant late-refused gateway/late.go 'fetched > chart.BudgetBytes &&' 'false &&' ./internal/gateway -run LatePointsToCarry
-mutant late-advice gateway/late.go 'b.lines.Bytes += late * lateBytes' '' ./internal/gateway -run LatePointsToCarry
-mutant late-held query/worker/describe.go '!held && ' '(held || !held) && ' ./internal/gateway -run WhoseFilesFit
-mutant late-copied query/worker/describe.go '&& !d.worker.hasRun(file, series)' '' ./internal/gateway -run WhoseFilesFit
 mutant sum-gap base/exact/total.go 's.limbs[cut-1] == 0 && s.limbs[cut-2] == 0' 'false' ./internal/gateway -run CancelKeepTheBudget

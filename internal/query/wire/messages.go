@@ -125,8 +125,6 @@ type GroupPlan struct {
 	// Late counts the unsealed points that do not travel, and lie in runs that some replica would have to fetch.
 	Late       int64
 	KeptSealed bool // that of the home.Reading
-	// LateFileBytes is the size of the files of those runs that no replica holds, and of which this one has no copy.
-	LateFileBytes int64
 }
 
 // Bill is what some series are charged.

@@ -640,8 +640,8 @@ func (z *GroupAt) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *GroupPlan) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 9
-	o = append(o, 0x99)
+	// array header, size 8
+	o = append(o, 0x98)
 	o = msgp.AppendUint64(o, z.Layout)
 	o, err = z.Bill.MarshalMsg(o)
 	if err != nil {
@@ -675,7 +675,6 @@ func (z *GroupPlan) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.AppendBytes(o, z.Packed)
 	o = msgp.AppendInt64(o, z.Late)
 	o = msgp.AppendBool(o, z.KeptSealed)
-	o = msgp.AppendInt64(o, z.LateFileBytes)
 	return
 }
 
@@ -791,14 +790,6 @@ func (z *GroupPlan) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
-		z.LateFileBytes, bts, err = msgp.ReadInt64Bytes(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "LateFileBytes")
-			return
-		}
-		if zb0001--; zb0001 == 0 {
-			break
-		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -825,7 +816,7 @@ func (z *GroupPlan) Msgsize() (s int) {
 	for za0003 := range z.Names {
 		s += z.Names[za0003].Msgsize()
 	}
-	s += msgp.BytesPrefixSize + len(z.Packed) + msgp.Int64Size + msgp.BoolSize + msgp.Int64Size
+	s += msgp.BytesPrefixSize + len(z.Packed) + msgp.Int64Size + msgp.BoolSize
 	return
 }
 

@@ -12,8 +12,7 @@ import (
 func (d *describer) describePacked(reading *home.Reading) []byte {
 	of, plan := d.spec.Aggregation, wire.GroupPlan{Layout: reading.Layout, KeptSealed: reading.KeptSealed}
 	clear(d.files)
-	clear(d.lateFiles)
-	d.plan.Files, d.plan.Late, d.plan.LateFileBytes, d.travel = d.plan.Files[:0], 0, 0, d.req.Travel
+	d.plan.Files, d.plan.Late, d.travel = d.plan.Files[:0], 0, d.req.Travel
 	var packer wire.PlanPacker
 	var ends endPicker
 	for i := range reading.Views {
@@ -36,7 +35,7 @@ func (d *describer) describePacked(reading *home.Reading) []byte {
 		}
 	}
 	if d.bytes <= chart.BudgetBytes {
-		plan.Files, plan.Late, plan.LateFileBytes = d.plan.Files, d.plan.Late, d.plan.LateFileBytes
+		plan.Files, plan.Late = d.plan.Files, d.plan.Late
 	}
 	data, _ := plan.MarshalMsg(nil) // cannot fail
 	return data

@@ -32,7 +32,7 @@ func (w *Worker) serveResolve(ctx context.Context, data []byte) (*wire.Reply, er
 	}
 	d := describers.Get().(*describer)
 	defer d.release()
-	d.worker, d.spec, d.req, d.bytes = w, req.Spec.Stitch(), &req, 0
+	d.spec, d.req, d.bytes = req.Spec.Stitch(), &req, 0
 	d.stored.begin(d.spec, w.cfg.Sides)
 	sel := home.Selection{First: d.spec.Start, Last: d.spec.Last(), NamesOnly: req.Names > 0}
 	if d.spec.Method != "" {
@@ -118,7 +118,6 @@ func (w *Worker) awaitIndex(ctx context.Context, at wire.GroupAt) error {
 
 // describer turns readings into plans.
 type describer struct {
-	worker  *Worker
 	spec    *stitch.Spec
 	req     *wire.ResolveRequest
 	bytes   int64    // billed for all groups so far
@@ -128,7 +127,6 @@ type describer struct {
 	replicas  []cluster.NodeID
 	plan      wire.GroupPlan
 	files     map[cluster.FileID]uint32
-	lateFiles map[uint32]bool // those in plan.LateFileBytes
 	segments  []wire.Segment
 	runs      []uint32
 	travel    int
@@ -138,14 +136,12 @@ type describer struct {
 	stored    storedRuns
 }
 
-var describers = sync.Pool{New: func() any {
-	return &describer{files: map[cluster.FileID]uint32{}, lateFiles: map[uint32]bool{}}
-}}
+var describers = sync.Pool{New: func() any { return &describer{files: map[cluster.FileID]uint32{}} }}
 
 func (d *describer) release() {
 	const seriesBytes, segmentBytes = 200, 50
 	if d.room.Bytes()+seriesBytes*cap(d.plan.Series)+segmentBytes*cap(d.segments) <= keptScratchBytes {
-		d.worker, d.req, d.encoded, d.wanted = nil, nil, nil, wantedHeads{}
+		d.req, d.encoded, d.wanted = nil, nil, wantedHeads{}
 		clear(d.plan.Series[:cap(d.plan.Series)])
 		describers.Put(d)
 	}
@@ -155,7 +151,6 @@ func (d *describer) release() {
 func (d *describer) describe(reading *home.Reading, heads []wire.HeadSpan) {
 	d.plan = wire.GroupPlan{Layout: reading.Layout, KeptSealed: reading.KeptSealed, Files: d.plan.Files[:0], Series: d.plan.Series[:0]}
 	clear(d.files)
-	clear(d.lateFiles)
 	d.segments, d.runs, d.travel = d.segments[:0], d.runs[:0], d.req.Travel
 	d.wanted = wantedHeads{heads, wantedTravel * d.req.Travel}
 	for i := range reading.Views {
@@ -209,7 +204,6 @@ func (d *describer) add(view *home.View) {
 			s.AtHome = true
 		case !d.carryLate:
 			s.AtHome, d.plan.Late = true, d.plan.Late+int64(n)
-			d.countLateFiles(view.ID, d.runs[len(d.runs)-int(s.Runs):])
 		}
 		if !s.AtHome {
 			s.Loose, loose = int32(len(times)), stitch.AppendColumns(loose, times, values)
@@ -269,18 +263,6 @@ func (d *describer) someReplicaLacks(runs []uint32) bool {
 		holders := d.plan.Files[run].Holders
 		return slices.ContainsFunc(d.replicas, func(id cluster.NodeID) bool { return !slices.Contains(holders, id) })
 	})
-}
-
-// countLateFiles adds the files that must be fetched to read these runs, whichever replica does it.
-func (d *describer) countLateFiles(series uint32, runs []uint32) {
-	for _, run := range runs {
-		file := &d.plan.Files[run]
-		held := slices.ContainsFunc(d.replicas, func(id cluster.NodeID) bool { return slices.Contains(file.Holders, id) })
-		if !held && !d.lateFiles[run] && !d.worker.hasRun(file, series) {
-			d.lateFiles[run] = true
-			d.plan.LateFileBytes += file.Size
-		}
-	}
 }
 
 // sealedApart reports whether a series' few runs are all on the same nodes, none of which has its head.

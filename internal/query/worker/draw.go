@@ -5,7 +5,6 @@ import (
 	"slices"
 
 	"github.com/shardline/shardline/internal/model/chart"
-	"github.com/shardline/shardline/internal/model/cluster"
 	"github.com/shardline/shardline/internal/query/wire"
 	"github.com/shardline/shardline/internal/sampling/stitch"
 	"github.com/shardline/shardline/internal/storage/home"
@@ -57,12 +56,10 @@ func (w *Worker) newDrawing(t *turn, spec *stitch.Spec, plan *wire.GroupPlan, vi
 
 // hasCopies reports whether no file would have to be fetched, as for a holder that has lost its own.
 func (d *drawing) hasCopies(series uint32, runs []uint32) bool {
-	return !slices.ContainsFunc(runs, func(run uint32) bool { return !d.worker.hasRun(&d.Files[run], series) })
-}
-
-// hasRun reports whether this node can read a series' run without fetching its file.
-func (w *Worker) hasRun(file *cluster.FileRef, series uint32) bool {
-	return w.cfg.Caches.Runs.Find(file, series) != nil || w.cfg.Store.Has(file.ID)
+	cfg := &d.worker.cfg
+	return !slices.ContainsFunc(runs, func(run uint32) bool {
+		return cfg.Caches.Runs.Find(&d.Files[run], series) == nil && !cfg.Store.Has(d.Files[run].ID)
+	})
 }
 
 // run draws the lines, and puts them in the plan. It returns the buffers that they lie in.
