@@ -16,11 +16,11 @@ import (
 )
 
 type retentionCommand struct {
-	Match  *string `env:"-" placeholder:"SELECTOR" help:"The series that the rule is for (default: all that no other rule matches)."`
-	Keep   string  `env:"-" xor:"change" placeholder:"DURATION" help:"Keep their points this long, such as 90d, or forever."`
-	Delete bool    `env:"-" xor:"change" help:"Delete the rule."`
-	Resume bool    `env:"-" xor:"change" help:"Apply the rules that a restore has suspended, or an upgrade has left unconfirmed."`
-	Yes    bool    `env:"-" help:"Go ahead even if that deletes stored points."`
+	Match  []string `env:"-" sep:"none" placeholder:"SELECTOR" help:"The series that the rule is for (default: all that no other rule matches)."`
+	Keep   *string  `env:"-" xor:"change" placeholder:"DURATION" help:"Keep their points this long, such as 90d, or forever."`
+	Delete bool     `env:"-" xor:"change" help:"Delete the rule."`
+	Resume bool     `env:"-" xor:"change" help:"Apply the rules that a restore has suspended, or an upgrade has left unconfirmed."`
+	Yes    bool     `env:"-" help:"Go ahead even if that deletes stored points."`
 }
 
 func (*retentionCommand) Help() string {
@@ -38,22 +38,28 @@ Examples:
 func (c *retentionCommand) change() (*admin.RetentionChange, error) {
 	change := &admin.RetentionChange{Delete: c.Delete}
 	if c.Match != nil {
-		change.Selector = strings.TrimSpace(*c.Match)
+		change.Selector = strings.TrimSpace(c.Match[0])
 	}
 	switch {
+	case len(c.Match) > 1:
+		return nil, errors.New("a rule has one --match: run the command for each")
+	case c.Resume && c.Match != nil:
+		return nil, errors.New("--resume applies all suspended rules, and takes no --match")
+	case c.Keep != nil && strings.TrimSpace(*c.Keep) == "":
+		return nil, errors.New("--keep is blank: give a duration, or forever")
 	case c.Resume:
 		change.Resume = true
 		return change, nil
 	case c.Match != nil && change.Selector == "":
 		return nil, errors.New("--match is blank: give a selector, or leave it out to mean all series that no other rule matches")
-	case c.Keep == "" && !c.Delete && c.Match != nil:
+	case c.Keep == nil && !c.Delete && c.Match != nil:
 		return nil, errors.New("--match needs --keep or --delete")
-	case c.Keep == "" && !c.Delete:
+	case c.Keep == nil && !c.Delete:
 		return nil, nil
-	case c.Delete || c.Keep == "forever":
+	case c.Delete || *c.Keep == "forever":
 		return change, nil
 	}
-	if err := (*longDuration)(&change.Keep).UnmarshalText([]byte(c.Keep)); err != nil {
+	if err := (*longDuration)(&change.Keep).UnmarshalText([]byte(*c.Keep)); err != nil {
 		return nil, fmt.Errorf("--keep: %w", err)
 	}
 	return change, nil

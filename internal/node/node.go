@@ -157,6 +157,7 @@ func Open(cfg Config) (*Node, error) {
 	}
 	endpoint := wire.NewEndpoint(cfg.Runtime, cfg.Net)
 	n.Background = pace.New(cfg.Runtime, func() bool { return endpoint.Load().Work > 0 }, cfg.Metrics) // with queries that wait for the disk
+	n.Background.Served = endpoint.ServedWithin
 	peers := liveness.New(liveness.Config{
 		Runtime: cfg.Runtime, Net: cfg.Net, Log: cfg.Log, Cores: cfg.Cores, Load: endpoint.Load,
 		Missed:    func(id cluster.NodeID) bool { return n.opened.Load() && (n.Host.Silent(id) || n.Control.Absent(id)) },

@@ -60,6 +60,10 @@ func timeFor(bytes, rate int64) time.Duration {
 
 // Budget is safe for concurrent use.
 type Budget struct {
+	// Served, if set before the first step, reports whether a query was answered so lately. A backup's steps are too
+	// few to meet short queries at work.
+	Served func(within time.Duration) bool
+
 	rt    sched.Runtime
 	busy  func() bool
 	spent [kinds]prometheus.Counter
@@ -90,7 +94,8 @@ func New(rt sched.Runtime, busy func() bool, metrics prometheus.Registerer) *Bud
 
 // Spend waits until a step has been paid for, with the earlier ones of its kind. It fails only when ctx ends.
 func (b *Budget) Spend(ctx context.Context, kind Kind, step Step) error {
-	if (kind == Backup || kind == Check || kind == Summary) && !b.servesQueries() {
+	served := kind == Backup && b.Served != nil && b.Served(busyMemory)
+	if (kind == Backup || kind == Check || kind == Summary) && !b.servesQueries() && !served {
 		return nil
 	}
 	owed, notBefore := b.charge(kind, step)

@@ -23,6 +23,13 @@ type Endpoint struct {
 	Backlog atomic.Int64
 	pace    atomic.Int64 // how long a core has lately taken over ChunkWork
 	measure atomic.Pointer[func() liveness.Load]
+	served  atomic.Int64 // when a call last ended, or zero
+}
+
+// ServedWithin reports whether a call has ended so lately.
+func (e *Endpoint) ServedWithin(d time.Duration) bool {
+	at := time.Duration(e.served.Load())
+	return at != 0 && e.rt.Now()-at < d
 }
 
 // Measure has Load ask f for the queues as measured, which show what Backlog underrates. f must be cheap.
@@ -61,6 +68,7 @@ func (e *Endpoint) Handle(method string, serve Handler) {
 		r, err := serve(ctx, request)
 		if err == nil {
 			r.Took, r.Load = e.rt.Now()-arrived, e.Load()
+			e.served.Store(int64(arrived + r.Took))
 		}
 		return r, err
 	}
