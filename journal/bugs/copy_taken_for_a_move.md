@@ -9,6 +9,8 @@ Covers: copy_taken_for_a_move
 
 A copy that has listed its own addresses does the same to an original node that is not in contact with its control group, if it is given that node as a seed.
 
+A clone also takes the place of an original that is down, starting or out of reach when the clone first calls.
+
 **Why it stays.** Take two histories: the other nodes were moved with `mv`, or they were copied with `cp`, and the originals took writes and stopped. The member's disk and every message that it gets are the same in both. It must join in the first, or a cluster could not move while a node is down. Only the operator can tell them apart, by removing the member from the copy, or by restoring a backup into a new cluster in place of copying.
 
 **What was tried.** Asking the old addresses, which fixes the case in which the original works. Counting any process that answers there, with or without a control group, would let a node that was cut off and replaced keep its neighbours out of the cluster.

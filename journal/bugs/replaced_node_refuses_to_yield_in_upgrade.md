@@ -11,6 +11,6 @@ Covers: replaced_node_refuses_to_yield_in_upgrade, half_accepted_replacement_sta
 
 **Fix.** A caller counts as a copy only if it has most of the control group at other addresses, and only once no older release is left. One member's successor is accepted as it was before.
 
-**Tests.** `TestOneMembersSuccessorIsNeverKeptOut` fails under the mutant `copy-majority`. It replaces a test of that session which demanded the refusal.
+**Tests.** The successors in `TestWhoIsTakenForACopy` fail under the mutants `copy-majority`, `copy-relayed` and `copy-half-accepted`, and `TestACopyBesideAnOlderRelease` under `copy-older`.
 
-**Cost.** A clone that began its run while all were down takes its original's place, as the manual says.
+**Cost.** The fix let [clones](clones_end_all_originals.md) and [some copies](copy_of_one_node_ends_original.md) end their originals, and the rule was widened again. The test that it had replaced, `TestANewcomerThatIsKeptOutStops`, was right, and is back.

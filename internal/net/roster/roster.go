@@ -124,6 +124,16 @@ func (r *Roster) Elsewhere(id cluster.NodeID, addr string) bool {
 	return m != nil && m.connected() && m.highest.Addr != addr
 }
 
+// Connected returns the run of a member if there is a connection with it, or zero.
+func (r *Roster) Connected(id cluster.NodeID) Run {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	if m := r.members[id]; m != nil && m.connected() {
+		return m.highest
+	}
+	return Run{}
+}
+
 // Learn takes in runs of this cluster's members, and hangs up on those that they outrank.
 func (r *Roster) Learn(runs ...Run) {
 	r.mu.Lock()

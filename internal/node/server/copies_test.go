@@ -113,23 +113,70 @@ func TestAMemberThatReturnsWhileTheOriginalIsDown(t *testing.T) {
 	knownbug.Expect(t, "copy_taken_for_a_move", verify(d.url, 2))
 }
 
-// The clone begins its run while all are down, and makes its first calls once its original is at work. No node may side
-// with the original, as others may have accepted the clone.
-func TestOneMembersSuccessorIsNeverKeptOut(t *testing.T) {
+func TestACopyOfOneNodeEndsNoOriginal(t *testing.T) {
 	t.Parallel()
-	s, nodes := newSite(t, true)
-	for _, p := range nodes {
-		p.kill()
+	s, copies := copiedSite(t)
+	copies[1].kill()
+	copies[2].kill()
+	eventually(t, func() error {
+		_, err := run(t, nil, "admin", "override", "b", "c", "--accept-data-loss", "--url", copies[0].url)
+		return err
+	})
+	nodes := s.startOriginals()
+	d := s.start("d", 3)
+	d.called(nodes...)
+	ready(append(nodes, d)...)
+	check(t, verify(d.url, 2))
+}
+
+// Each clone begins its run while no original answers, and makes its first calls once they are at work and have more points.
+func TestANewcomerThatIsKeptOutStops(t *testing.T) {
+	t.Parallel()
+	for name, c := range map[string]struct {
+		first int  // the first member that is cloned
+		later bool // the clones start after the originals
+	}{"one": {2, false}, "all": {0, false}, "all, later": {0, true}} {
+		t.Run(name, func(t *testing.T) {
+			s, nodes := newSite(t, true)
+			dirs := []string{"a", "b", "c"}
+			for at, p := range nodes {
+				p.kill()
+				s.copy(dirs[at], dirs[at]+" cloned")
+			}
+			if c.later {
+				nodes = s.startOriginals()
+				signal(syscall.SIGSTOP, nodes...)
+			}
+			var clones []*process
+			for at := c.first; at < len(dirs); at++ {
+				clone := s.start(dirs[at]+" cloned", 3+at)
+				clone.opened()
+				signal(syscall.SIGSTOP, clone)
+				clones = append(clones, clone)
+			}
+			if c.later {
+				signal(syscall.SIGCONT, nodes...)
+			} else {
+				nodes = s.startOriginals()
+			}
+			eventually(t, func() error { return write(nodes[0].url, 2) })
+			ready(nodes...)
+			signal(syscall.SIGCONT, clones...)
+			for i, clone := range clones {
+				clone.wantStop(s.addr(c.first+i) + ", is running as " + dirs[c.first+i])
+			}
+			ready(nodes...)
+			for _, p := range nodes {
+				check(t, verify(p.url, 3))
+			}
+		})
 	}
-	s.copy("c", "clone")
-	clone := s.start("clone", 3)
-	clone.opened()
-	check(t, clone.Signal(syscall.SIGSTOP))
-	nodes = []*process{s.start("a", 0), s.start("b", 1), s.start("c", 2)}
-	ready(nodes...)
-	check(t, clone.Signal(syscall.SIGCONT))
-	nodes[2].wantStop(s.addr(3) + ", has taken the place of c")
-	s.wantMembers(clone, 0, 1, 3)
+}
+
+func signal(sig syscall.Signal, processes ...*process) {
+	for _, p := range processes {
+		check(p.site.t, p.Signal(sig))
+	}
 }
 
 func TestAReplacedMachineThatBootsFirstDoesNotEndItsSuccessor(t *testing.T) {

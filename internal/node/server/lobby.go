@@ -126,7 +126,7 @@ func (l *lobby) hello(_ context.Context, h *hello) (*welcome, error) {
 			}
 			m.runs.Learn(h.Run)
 			if h.About != 0 {
-				w.Control, w.AtWork = l.controlRuns(), l.inContact()
+				l.testify(w, h.About)
 			}
 			w.Highest = m.runs.Highest(cmp.Or(h.About, h.Node.ID))
 		}
@@ -248,7 +248,7 @@ func (l *lobby) stayInTouch(ctx context.Context, n *node.Node) {
 func (l *lobby) consultSeeds(ctx context.Context, t *cluster.Topology, learn func(*cluster.Topology), more ...string) {
 	own := l.member.Load()
 	for g := range l.greetAll(ctx, false, more...) {
-		if g.err != nil || g.ClusterID != t.ClusterID || l.vet(g.addr, g.Highest) != nil {
+		if g.err != nil || g.ClusterID != t.ClusterID || l.vet(g.addr, roster.Run{}, g.Highest) != nil {
 			continue
 		}
 		own.runs.Learn(g.Highest)

@@ -43,6 +43,8 @@ type welcome struct {
 	Highest   roster.Run      // of the member that the caller is, or asks about
 	Control   []roster.Run    // for one that asks about a member: the control group's runs
 	AtWork    bool            // likewise: it is in contact with that group
+	Leader    uint64          // likewise: the Process that leads it then, or zero if that is not known
+	Listed    string          // likewise: that member's name in its topology
 }
 
 // plan is the first topology of a cluster that may come to exist.

@@ -197,8 +197,8 @@ func (z *plan) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *welcome) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 10
-	o = append(o, 0x9a)
+	// array header, size 12
+	o = append(o, 0x9c)
 	o = msgp.AppendString(o, z.Name)
 	o = msgp.AppendUint64(o, z.ClusterID)
 	o = msgp.AppendBytes(o, []byte(z.Topology))
@@ -234,6 +234,8 @@ func (z *welcome) MarshalMsg(b []byte) (o []byte, err error) {
 		}
 	}
 	o = msgp.AppendBool(o, z.AtWork)
+	o = msgp.AppendUint64(o, z.Leader)
+	o = msgp.AppendString(o, z.Listed)
 	return
 }
 
@@ -373,6 +375,22 @@ func (z *welcome) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.Leader, bts, err = msgp.ReadUint64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Leader")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.Listed, bts, err = msgp.ReadStringBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Listed")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -399,6 +417,6 @@ func (z *welcome) Msgsize() (s int) {
 	for za0003 := range z.Control {
 		s += z.Control[za0003].Msgsize()
 	}
-	s += msgp.BoolSize
+	s += msgp.BoolSize + msgp.Uint64Size + msgp.StringPrefixSize + len(z.Listed)
 	return
 }

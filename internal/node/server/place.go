@@ -35,7 +35,7 @@ func (l *lobby) become(m membership) error {
 		Save:    l.saveRuns,
 		Fellows: func(peer cluster.NodeID) []cluster.NodeID { return fellows(l.topology(), m.id, peer) },
 		Vet: func(own roster.Run, relayed []roster.Run) error {
-			return l.vet(own.Addr, append([]roster.Run{own}, relayed...)...)
+			return l.vet(own.Addr, own, relayed...)
 		},
 		Met: func(run roster.Run) {
 			l.mu.Lock()
@@ -162,18 +162,25 @@ func replacedAt(name, addr string) error {
 	return fmt.Errorf("another node, at %s, has taken the place of %s: %w", addr, name, ErrReplaced)
 }
 
-// holdPlace runs the node until it ends, or a higher run is known.
+// holdPlace runs the node until it ends, a higher run is known, or the cluster has kept this one out.
 func (l *lobby) holdPlace(ctx context.Context, n *node.Node, outranked <-chan struct{}) error {
-	ctx, cancel := context.WithCancel(ctx)
-	defer cancel()
+	ctx, cancel := context.WithCancelCause(ctx)
+	defer cancel(nil)
 	go func() {
 		_ = sched.Real.Wait(ctx, outranked, sched.Forever)
-		cancel()
+		cancel(nil)
+	}()
+	go func() {
+		if refusal := l.awaitRefusal(ctx, n); refusal != nil {
+			cancel(refusal)
+		}
 	}()
 	err := n.Run(ctx)
 	m := l.member.Load()
 	own, highest := m.runs.Own(), m.runs.Highest(m.id)
 	switch {
+	case errors.Is(context.Cause(ctx), ErrReplaced):
+		return context.Cause(ctx)
 	case !highest.Outranks(own):
 		return err
 	case highest.Started > own.Started && n.Control.KnownCut() != nil: // a successor, and not a run that an old disk forgot

@@ -3,47 +3,129 @@ package server
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
+	"iter"
 	"math"
+	"slices"
 	"time"
 
+	"github.com/shardline/shardline/internal/base/sched"
 	"github.com/shardline/shardline/internal/model/cluster"
 	"github.com/shardline/shardline/internal/net/roster"
+	"github.com/shardline/shardline/internal/node"
 )
 
-// vet refuses a process of a copy of this cluster: it has most of its control group at other addresses, or cannot be asked,
-// and would end a member that is at work, which is a process that answers and is in contact with a control group. A refusal is
-// like a broken link, so it cannot let two processes vote as one member. An older release, which fences nobody, would void that.
+// A newcomer gives up only after refusalChecks in a row, as a process that has lost its place seems at work for some seconds.
+const (
+	refusalPause  = 5 * time.Second
+	refusalChecks = 4
+)
+
+// vet refuses a process of a copy of this cluster, for the sake of members that are at work: that answer, and are in contact with a
+// control group. The process at addr brings its own run, unless that is zero, and relays others. A refusal is like a broken
+// link, so it cannot let two processes vote as one member. An older release, which fences nobody, would void that.
 //
-// The successor of a single member is accepted once it can be called. Nodes that disagreed about it would stall their groups.
-func (l *lobby) vet(addr string, runs ...roster.Run) error {
-	if !l.topology().Has(cluster.Release5) || len(l.rivals(runs...)) == 0 {
+// Nodes that disagreed for long would stall their groups. So within one cluster, a run that one node has accepted soon passes everywhere.
+func (l *lobby) vet(addr string, own roster.Run, relayed ...roster.Run) error {
+	runs := append([]roster.Run{own}, relayed...)
+	if l.topology().Common() < cluster.Release5 || len(l.rivals(runs...)) == 0 && !slices.ContainsFunc(runs, l.unknown) {
 		return nil
 	}
 	// The verdict must come even if each caller gives up first.
 	ctx, cancel := context.WithCancel(context.Background())
 	defer cancel()
-	g := l.askOne(ctx, addr, l.member.Load().id)
-	if g.err == nil {
-		if !l.mostlyElsewhere(g.Control) {
-			return nil
+	err := l.judge(ctx, l.askOne(ctx, addr, l.member.Load().id), own, runs)
+	if now, last := time.Now().UnixNano(), l.warned.Load(); err != nil && time.Duration(now-last) > waitLogPause && l.warned.CompareAndSwap(last, now) {
+		l.cfg.Log.Warn("refused a node that belongs to a copy of this cluster", "from", addr, "error", err)
+	}
+	return err
+}
+
+// judge decides on a caller by what it said when it was called back.
+func (l *lobby) judge(ctx context.Context, caller greeting, own roster.Run, runs []roster.Run) error {
+	if caller.err != nil {
+		return l.defendAll(ctx, runs...)
+	}
+	if l.mostlyElsewhere(caller.Control) {
+		if err := l.defendAll(ctx, append(runs, caller.Control...)...); err != nil {
+			return err
 		}
-		runs = append(runs, g.Control...)
 	}
-	rivals := l.rivals(runs...)
-	verdicts := make(chan error, len(rivals))
-	for r := range rivals {
-		go func() { verdicts <- l.defend(ctx, r) }()
-	}
-	for range len(rivals) {
-		if err := <-verdicts; err != nil {
-			if now, last := time.Now().UnixNano(), l.warned.Load(); time.Duration(now-last) > waitLogPause && l.warned.CompareAndSwap(last, now) {
-				l.cfg.Log.Warn("refused a node that belongs to a copy of this cluster", "from", addr, "error", err)
-			}
+	witnesses := l.witnesses(ctx, cmp.Or(own.Node, l.member.Load().id), runs)
+	switch {
+	case caller.Leader != 0: // one cluster has two only for the seconds of an election
+		if denied(witnesses, func(w *welcome) (bool, bool) { return w.Leader != 0, w.Leader == caller.Leader }) {
+			return errors.New("it is at work under another control leader than this node's fellows")
+		}
+	case l.unknown(own):
+		if denied(witnesses, func(w *welcome) (bool, bool) { return w.AtWork, w.Listed == caller.Name }) {
+			return fmt.Errorf("this node's fellows are at work, and have no member %s", caller.Name)
+		}
+	default: // what it relays, a node has accepted
+		err := l.defendAll(ctx, own)
+		if err != nil && denied(witnesses, func(w *welcome) (bool, bool) { return w.Process != own.Process, w.Highest == own }) {
 			return err
 		}
 	}
 	return nil
+}
+
+// unknown reports whether this node has never heard of a run's member.
+func (l *lobby) unknown(run roster.Run) bool {
+	return int(run.Node) > len(l.topology().Nodes) && l.member.Load().runs.Highest(run.Node).Addr != run.Addr
+}
+
+// witnesses yields what this process says about a member, and then what the seeds and the control group's nodes say, and those that
+// the runs would displace.
+func (l *lobby) witnesses(ctx context.Context, about cluster.NodeID, runs []roster.Run) iter.Seq[*welcome] {
+	return func(yield func(*welcome) bool) {
+		own := &welcome{Process: l.process, Highest: l.member.Load().runs.Highest(about)}
+		l.testify(own, about)
+		if !yield(own) {
+			return
+		}
+		t := l.topology()
+		addrs := l.informants(t)
+		for _, run := range own.Control {
+			addrs = append(addrs, run.Addr)
+		}
+		for r := range l.rivals(runs...) {
+			addrs = append(addrs, r.at)
+		}
+		for g := range l.askAbout(ctx, t, about, addrs) {
+			if !yield(g.welcome) {
+				return
+			}
+		}
+	}
+}
+
+// denied reports whether a witness can tell, and none of those that can agrees.
+func denied(witnesses iter.Seq[*welcome], ask func(*welcome) (canTell, agrees bool)) (denial bool) {
+	for w := range witnesses {
+		canTell, agrees := ask(w)
+		if canTell && agrees {
+			return false
+		}
+		denial = denial || canTell
+	}
+	return denial
+}
+
+// testify fills in the answer to one that asks about a member.
+func (l *lobby) testify(w *welcome, about cluster.NodeID) {
+	m, t := l.member.Load(), l.topology()
+	for _, id := range t.Control.Members() {
+		w.Control = append(w.Control, m.runs.Highest(id))
+	}
+	w.Listed = t.Node(about).Name
+	if n := l.node.Load(); n != nil && n.Control.InContact() {
+		w.AtWork, w.Leader = true, l.process
+		if id := n.Control.Router().Leader(cluster.ControlGroup); id != m.id {
+			w.Leader = m.runs.Connected(id).Process // of a node that it reaches only through others, it may know an old run
+		}
+	}
 }
 
 // mostlyElsewhere reports whether most of a control group's runs, and two at least, are at other addresses than the known ones.
@@ -80,6 +162,21 @@ func (l *lobby) rivals(runs ...roster.Run) map[rival]bool {
 	return found
 }
 
+// defendAll returns an error if one of the runs would end a process that is at work.
+func (l *lobby) defendAll(ctx context.Context, runs ...roster.Run) error {
+	rivals := l.rivals(runs...)
+	verdicts := make(chan error, len(rivals))
+	for r := range rivals {
+		go func() { verdicts <- l.defend(ctx, r) }()
+	}
+	for range len(rivals) {
+		if err := <-verdicts; err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
 // defend returns an error if the rival would end a process that is at work.
 func (l *lobby) defend(ctx context.Context, r rival) error {
 	m := l.member.Load()
@@ -101,12 +198,34 @@ func (l *lobby) atWork(ctx context.Context, addr string, id cluster.NodeID) (ros
 	return roster.Run{}, false
 }
 
-// controlRuns returns the highest runs of the control group's nodes.
-func (l *lobby) controlRuns() (runs []roster.Run) {
-	for _, id := range l.topology().Control.Members() {
-		runs = append(runs, l.member.Load().runs.Highest(id))
+// awaitRefusal returns an error once it is plain that the cluster keeps this run out, for another process that is at work.
+// It returns nil once the node has been in contact, or ctx ends.
+func (l *lobby) awaitRefusal(ctx context.Context, n *node.Node) error {
+	id := l.member.Load().id
+	for seen := 0; sched.Sleep(ctx, sched.Real, refusalPause) == nil && !n.Control.InContact(); {
+		t := n.Control.Topology()
+		if at := l.preferred(ctx, t, id); at == "" {
+			seen = 0
+		} else if seen++; seen == refusalChecks {
+			return fmt.Errorf("another node, at %s, is running as %s: %w", at, t.Name(id), ErrReplaced)
+		}
 	}
-	return runs
+	return nil
+}
+
+// preferred returns where another process is at work as the member, if none of those asked has accepted this one.
+func (l *lobby) preferred(ctx context.Context, t *cluster.Topology, id cluster.NodeID) string {
+	var theirs roster.Run
+	for g := range l.askAbout(ctx, t, id, l.informants(t)) {
+		theirs = roster.Higher(theirs, g.Highest)
+	}
+	if theirs.Node == 0 || theirs.Process == l.process {
+		return ""
+	}
+	if run, works := l.atWork(ctx, theirs.Addr, id); works && run.Process != l.process {
+		return theirs.Addr
+	}
+	return ""
 }
 
 func (l *lobby) inContact() bool {
