@@ -11,8 +11,8 @@ Covers: clones_end_all_originals
 
 **Fix.** A caller that is not at work cannot displace a process that is, unless a seed or a node of the control group has accepted it already. Runs that it only relays are not held against it, so nodes that disagree come to agree. A process that stays refused exits with 3.
 
-**Tests.** `TestANewcomerThatIsKeptOutStops`, with one clone and with all, and `TestWhoIsTakenForACopy`.
+**Tests.** `TestANewcomerThatIsKeptOutStops`, with one clone and with all, `TestAHalfAcceptedSuccessorGetsThePlace`, and `TestWhoIsTakenForACopy`.
 
-**Cost.** If the old address is silent, a replacement waits 2 s more at each node that it meets before it is at work. One that could not reach a member at work no longer takes its place, and exits after about 20 s. If a node that is no witness had accepted it, that node ends the member when the two next meet, and the replacement must be started again.
+**Cost.** If the old address is silent, a replacement waits 2 s more at each node that it meets before it is at work. One that could not reach a member at work no longer takes its place, and exits after about 20 s. If only a node that was not asked, or did not answer, had accepted it, that node ends the member when the two next meet, and the replacement must be started again.
 
 **Wrong guesses.** Refusing only a caller that started before the holder would miss clones that boot on a network of their own while the originals run.

@@ -11,6 +11,6 @@ Covers: copy_takes_last_control_node, copy_behind_firewall_ends_original
 
 **Fix.** A caller's control group counts as elsewhere by its addresses, whichever ranks higher. One that cannot be called back displaces no member that is at work.
 
-**Tests.** `TestACopyStaysOutAfterTheOriginalHasMoved` and `TestACallerThatCannotBeCalledBackEndsNoMemberAtWork`, with the mutants `copy-any-rank` and `copy-unasked`.
+**Tests.** `TestACopyStaysOutAfterTheOriginalHasMoved` and `TestACallerThatCannotBeCalledBackEndsNoMemberAtWork`, with the mutant `copy-unasked`. `TestWhoIsTakenForACopy` catches `copy-any-rank`.
 
-**Cost.** A successor that cannot be called stays out while the member works, and does not exit.
+**Cost.** A successor that cannot be called stays out while the member works.

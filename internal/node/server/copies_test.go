@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"os"
+	"slices"
 	"strings"
 	"syscall"
 	"testing"
@@ -13,6 +14,7 @@ import (
 
 	"github.com/shardline/shardline/internal/api/admin"
 	"github.com/shardline/shardline/internal/base/knownbug"
+	"github.com/shardline/shardline/internal/net/roster"
 	"github.com/shardline/shardline/internal/replication/control"
 )
 
@@ -171,6 +173,31 @@ func TestANewcomerThatIsKeptOutStops(t *testing.T) {
 			}
 		})
 	}
+}
+
+// Only a has accepted the heir, and the other two have gone on without them.
+func TestAHalfAcceptedSuccessorGetsThePlace(t *testing.T) {
+	t.Parallel()
+	s, nodes := newSite(t, true)
+	signal(syscall.SIGSTOP, nodes[1:]...)
+	heir := s.start("empty", 3, "--name", "c")
+	eventually(t, func() error {
+		saved, err := roster.Read(vfs.Default, s.path("a", roster.File))
+		if err == nil && !slices.ContainsFunc(saved.Highest, func(r roster.Run) bool { return r.Addr == s.addr(3) }) {
+			err = errors.New("a has yet to accept the heir")
+		}
+		return err
+	})
+	signal(syscall.SIGSTOP, heir)
+	nodes[0].kill()
+	signal(syscall.SIGCONT, nodes[1:]...)
+	eventually(t, func() error { return write(nodes[1].url, 1) })
+	a := s.start("a", 0)
+	a.opened()
+	signal(syscall.SIGCONT, heir)
+	nodes[2].wantStop(s.addr(3) + ", has taken the place of c")
+	ready(a, nodes[1], heir)
+	check(t, verify(heir.url, 2))
 }
 
 func signal(sig syscall.Signal, processes ...*process) {

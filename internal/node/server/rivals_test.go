@@ -60,10 +60,10 @@ func (h *hearing) callerWorksUnder(leader uint64) { h.caller.AtWork, h.caller.Le
 func (h *hearing) callerIsNew() { h.own.Node, h.caller.Name, h.caller.Control = 5, "x", nil }
 
 // callerHasOthersElsewhere leaves only the addresses to go by, since a is down and the caller is not at work.
-func (h *hearing) callerHasOthersElsewhere(moved int64) {
+func (h *hearing) callerHasOthersElsewhere() {
 	h.fellows[0].AtWork, h.fellows[0].Leader = false, 0
-	h.caller.Control[1].Addr, h.caller.Control[1].Moved = "127.0.0.1:b", moved
-	h.caller.Control[2].Addr, h.caller.Control[2].Moved = "127.0.0.1:c", moved
+	h.caller.Control[1].Addr, h.caller.Control[1].Moved = "127.0.0.1:b", 1
+	h.caller.Control[2].Addr, h.caller.Control[2].Moved = "127.0.0.1:c", 1
 }
 
 func TestWhoIsTakenForACopy(t *testing.T) {
@@ -75,17 +75,24 @@ func TestWhoIsTakenForACopy(t *testing.T) {
 		"the successor of one cut off":    {false, func(h *hearing) { h.fellows[0].AtWork = false }},
 		"a successor that c has accepted": {false, func(h *hearing) { h.accepted = h.own }},
 		"a successor under their leader":  {false, func(h *hearing) { h.callerWorksUnder(2) }},
-		"b, which relays a successor":     {false, func(h *hearing) { h.own, h.relayed = h.holders[1], []roster.Run{h.own} }},
+		"b, which has restarted and relays a successor": {false, func(h *hearing) {
+			h.own, h.relayed = h.holders[1], []roster.Run{h.own}
+			h.own.Started++
+		}},
 		"a copy of one node": {true, func(h *hearing) {
 			h.callerWorksUnder(9)
 			h.caller.Control, h.fellows[0].AtWork, h.fellows[0].Leader = []roster.Run{h.own}, false, 0
 		}},
-		"a copy that is starting":         {true, func(h *hearing) { h.callerHasOthersElsewhere(1) }},
-		"a copy that has some lower runs": {true, func(h *hearing) { h.callerHasOthersElsewhere(-1); h.caller.Control[1].Moved = 1 }},
-		"a copy's new node":               {true, func(h *hearing) { h.callerIsNew(); h.callerWorksUnder(9) }},
-		"a copy's new node that starts":   {true, (*hearing).callerIsNew},
-		"a new node":                      {false, func(h *hearing) { h.callerIsNew(); h.callerWorksUnder(2) }},
-		"a new node that c lists":         {false, func(h *hearing) { h.callerIsNew(); h.fellows[2].Listed = "x" }},
+		"a copy that is starting": {true, (*hearing).callerHasOthersElsewhere},
+		"a copy that has a lower run": {true, func(h *hearing) {
+			h.callerHasOthersElsewhere()
+			h.caller.Control[0].Moved = -1
+			h.caller.Control[2] = h.holders[2]
+		}},
+		"a copy's new node":             {true, func(h *hearing) { h.callerIsNew(); h.callerWorksUnder(9) }},
+		"a copy's new node that starts": {true, (*hearing).callerIsNew},
+		"a new node":                    {false, func(h *hearing) { h.callerIsNew(); h.callerWorksUnder(2) }},
+		"a new node that c lists":       {false, func(h *hearing) { h.callerIsNew(); h.fellows[2].Listed = "x" }},
 		"a new node after a has overridden b and c": {false, func(h *hearing) {
 			h.callerIsNew()
 			h.callerWorksUnder(1)
