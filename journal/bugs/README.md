@@ -7,6 +7,7 @@ K1 to K39 number the faults that the project's own records showed in release 0.4
 
 | Bug | State | Also covers |
 |---|---|---|
+| [copy_in_held_upgrade_ends_original](copy_in_held_upgrade_ends_original.md): During an upgrade, a copy ends the nodes of a working original | partly fixed |  |
 | [copy_shares_backups](copy_shares_backups.md): A copy of a cluster passed for the original in a backup store | partly fixed |  |
 | [copy_taken_for_a_move](copy_taken_for_a_move.md): A member that meets a copy while the original is down takes it for a move | open |  |
 | [history_waits_at_full_index](history_waits_at_full_index.md): History gets 503 for minutes when the index is nearly full | open |  |
@@ -69,8 +70,10 @@ K1 to K39 number the faults that the project's own records showed in release 0.4
 | [busy_rate_does_not_bind](busy_rate_does_not_bind.md): `--busy-rate` did not hold beside light queries | fixed |  |
 | [chunked_bulk_too_slow](chunked_bulk_too_slow.md): A steady upload in long chunks was refused as too slow | fixed |  |
 | [client_splits_lines_its_own_way](client_splits_lines_its_own_way.md): The Go client cut malformed line protocol into lines otherwise than a node | fixed | import_tab_before_time_stored_in_1970, import_slow_on_strings_ending_in_equals |
+| [clones_end_all_originals](clones_end_all_originals.md): Clones that had not met each other ended every node of a working cluster | fixed |  |
 | [copied_aggregates_cut](copied_aggregates_cut.md): `CopyAggregates` passed on an answer that was cut short | fixed | new |
 | [copy_captures_repaired_node](copy_captures_repaired_node.md): A copy of a cluster captured a returning member, which ended the originals | fixed |  |
+| [copy_of_one_node_ends_original](copy_of_one_node_ends_original.md): A copy with another control group captured a returning member | fixed | copy_on_new_nodes_captures_member |
 | [copy_rerun_evicts_original](copy_rerun_evicts_original.md): A copy of a cluster that was started twice ended the original | fixed |  |
 | [copy_takes_last_control_node](copy_takes_last_control_node.md): The narrowed check let a copy of the cluster in again | fixed | copy_behind_firewall_ends_original |
 | [csv_export_taken_for_line_protocol](csv_export_taken_for_line_protocol.md): A CSV export was taken for line protocol | fixed |  |
