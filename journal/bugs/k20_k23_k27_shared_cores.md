@@ -30,4 +30,7 @@ It still failed, by the rule for leaks: the heaps of two nodes went from 75 to 9
 Two profiles of each, 21 minutes apart, suggest two causes, which are not proved. The gateway's copies of runs (`internal/query/cache/runs.go`) took 22 to 34 MiB, and those of deleted files stay until the cache is full. And what the groups keep of applied entries, such as the IDs of deletes, grew by 11 MiB on one node.
 Both have limits that a run of two hours does not reach. Left to try: drop the cached entries of files that are gone, and profile in every round.
 
+**The history check on two cores.** `TestPromisesHoldUnderFaults` runs real processes, so its seed does not fix its schedule. With all its nodes and clients on two cores of a busy host, it failed 3 of 5 runs, and no answer was wrong in any.
+In one, beside a compiler, a write got `unavailable` after 5 s while a node restarted. In the other two, 63 and 4 requests were counted as failed, and those that the report lists got `overloaded`. The causes were not traced.
+
 **Cost.** None.
