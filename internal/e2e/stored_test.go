@@ -54,6 +54,21 @@ func storedSeries() []client.Points {
 	return all
 }
 
+// storedApart is devices that each read all their fields at their own times, which gives a file a nested table in the index.
+// Directories named *-nested hold it too.
+func storedApart() (all []client.Points) {
+	for device := range int64(20) {
+		for field := range 20 {
+			p := client.Points{Series: client.Series{Name: fmt.Sprint("f", field), Labels: map[string]string{"apart": fmt.Sprint(device)}}}
+			for i := range 2 + device%3 {
+				p.T, p.V = append(p.T, storedStart+device*123_456_789_012+i*(device+1)*1e9), append(p.V, float64(field))
+			}
+			all = append(all, p)
+		}
+	}
+	return all
+}
+
 // Each directory was written by a released version. A new format adds a directory, and changes none.
 func TestDataOfEveryReleaseOpens(t *testing.T) {
 	dirs := must(filepath.Glob("testdata/stored/*"))
@@ -82,6 +97,9 @@ func TestDataOfEveryReleaseOpens(t *testing.T) {
 			if hasLong {
 				s.wantLongStored()
 				defer s.wantLongStored()
+			}
+			if strings.HasSuffix(stored, "-nested") {
+				s.wantCharts(`{apart!=""}`, storedApart(), storedPoints)
 			}
 			s.wantStoredCharts()
 			result, err := s.client.WriteBulk(t.Context(), storedSeries())
@@ -168,6 +186,7 @@ func TestWriteStoredData(t *testing.T) {
 	began := time.Now()
 	round(bulk)
 	round(sealed)
+	must(s.client.WriteBulk(t.Context(), storedApart()))
 	s.writeLong(func(second int64) bool {
 		return second < longPoints-200 || second >= longPoints-100 && second < longPoints-75
 	})

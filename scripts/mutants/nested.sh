@@ -8,3 +8,4 @@ mutant tables-priced-without-gaps storage/state/planned.go 'gap = gap || place.a
 mutant tables-priced-all-gaps storage/state/planned.go 'return found' 'return found && false' ./internal/storage/home -run ComeTogether
 mutant tables-priced-by-device storage/state/planned.go ' || place.afterOther' '' ./internal/storage/home -run InterleavedSeriesWithTheirOwn
 mutant tables-priced-on-refused-runs storage/state/planned.go 'ofOther && p.doubted' 'false' ./internal/storage/home -run InterleavedSeriesWithTheirOwn
+mutant tables-pinned storage/state/nested.go 'nestedFlag  = 0x80' 'nestedFlag  = 0x40' ./internal/e2e -run DataOfEveryRelease/0.5.0-nested
