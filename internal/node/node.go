@@ -185,7 +185,7 @@ func Open(cfg Config) (*Node, error) {
 	n.Host, err = consensus.Open(consensus.Config{
 		Runtime: cfg.Runtime, Net: cfg.Net, FS: cfg.FS, Dir: cfg.path(LogDir), Log: cfg.Log, Metrics: cfg.Metrics, Tuning: cfg.LogTuning,
 		DiskShort: func() bool { return n.Space.Level() > space.Plenty }, Turns: n.Turns, Unsure: n.unsure,
-		OnlyCopy: cfg.onlyCopy(), MayBeAlone: cfg.mayBeAlone(),
+		OnlyCopy: cfg.onlyCopy(), MayBeAlone: cfg.mayBeAlone(), OtherWrites: n.Store.Writes,
 	})
 	if err != nil {
 		return nil, fmt.Errorf("open the log: %w", err)

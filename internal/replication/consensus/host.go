@@ -52,6 +52,9 @@ type Config struct {
 	Tuning  Tuning
 	// DiskShort, if set, says when the log should give back room as soon as it can.
 	DiskShort func() bool
+	// OtherWrites, if set, says whether the node waits for its disk outside the log, with a count that rises while that goes
+	// on. An idle log shows nothing of the disk. It must not wait.
+	OtherWrites func() (waiting bool, progress uint64)
 	// Turns, if set, shares the cores between applying large entries and the node's other work.
 	Turns *gate.Cores
 	// Unsure, if set, says that the node may yet learn of members which a group's layout lacks. A replica that is its
@@ -109,6 +112,8 @@ type Host struct {
 	trimming       atomic.Bool
 	transfers      sched.Semaphore
 	ticking        activity // by Run
+	storing        activity // by otherWrites
+	otherWrites    func() (waiting bool, progress uint64)
 	stall          atomic.Pointer[Stall]
 	halted         atomic.Bool  // see Halted
 	faltering      atomic.Bool  // see Faltering
@@ -142,7 +147,7 @@ func Open(cfg Config) (*Host, error) {
 			ChunkBytes:        cmp.Or(cfg.Tuning.ChunkBytes, 1<<20),
 			Hinder:            cfg.Tuning.Hinder,
 		},
-		short: cfg.DiskShort, turns: cfg.Turns, unsure: cfg.Unsure,
+		short: cfg.DiskShort, turns: cfg.Turns, unsure: cfg.Unsure, otherWrites: cfg.OtherWrites,
 		wake: sched.NewSignal(), idle: sched.NewSignal(), transfers: sched.NewSemaphore(2),
 		replicas: map[cluster.GroupID]*replica{}, created: map[cluster.GroupID]bool{},
 		doubts: doubts{next: map[cluster.NodeID]time.Duration{}, sounding: map[cluster.NodeID]bool{}},

@@ -21,7 +21,7 @@ func (r *replica) steer(now time.Duration, followers []follower) {
 	}
 	s := situation{self: r.host.self, members: r.members, want: r.wanted(now), followers: followers}
 	heir := s.relief(r.host.writer.holdingUp(now) - r.host.peers.leniency())
-	if heir == 0 && (r.stuck() || r.host.Stall() != nil && !r.host.writer.writing.stuck.Load()) {
+	if heir == 0 && (r.stuck() || r.host.Stall() != nil && !r.host.DiskStuck()) {
 		heir = s.fittest(r.stuck())
 	}
 	stalled := heir != 0

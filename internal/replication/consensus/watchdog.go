@@ -23,6 +23,8 @@ const (
 	// Others are often ahead in the queue for a core, or for the disk.
 	turnPatience = 12 * time.Second
 	diskPatience = 5 * time.Second
+	// storePatience is for the writes outside the log, which are larger, and hold up no request.
+	storePatience = 10 * time.Second
 )
 
 // Working is a StateMachine with steps that take longer the more it holds. It is not stuck while its count rises.
@@ -95,7 +97,7 @@ func (h *Host) Halted(node cluster.NodeID) bool {
 func (h *Host) Faltering() bool { return h.faltering.Load() }
 
 // DiskStuck reports whether this node's disk does not finish a write. It never waits.
-func (h *Host) DiskStuck() bool { return h.writer.writing.stuck.Load() }
+func (h *Host) DiskStuck() bool { return h.writer.writing.stuck.Load() || h.storing.stuck.Load() }
 
 // Woken reports whether the whole process has just stood still, for longer than a lack of cores explains.
 func (h *Host) Woken() bool { return h.overslept() || int64(h.rt.Now()) < h.drowsyTill.Load() }
@@ -129,6 +131,9 @@ func (h *Host) look() (oldest *Stall) {
 	if h.writer.writing.look(0, leniency) {
 		note(&h.writer.writing, "its disk does not finish a write")
 	}
+	if h.lookAtOtherWrites(leniency) {
+		note(&h.storing, "its disk does not finish a write")
+	}
 	if h.ticking.look(0, leniency) {
 		note(&h.ticking, "it sends no heartbeats")
 	}
@@ -155,6 +160,20 @@ func (h *Host) look() (oldest *Stall) {
 		oldest.deaf = deaf
 	}
 	return oldest
+}
+
+// lookAtOtherWrites reports whether the writes outside the log are stuck.
+func (h *Host) lookAtOtherWrites(leniency time.Duration) bool {
+	if h.otherWrites == nil {
+		return false
+	}
+	waiting, progress := h.otherWrites()
+	var patience time.Duration
+	if waiting {
+		patience = storePatience
+	}
+	h.storing.patience.Store(int64(patience))
+	return h.storing.look(progress, leniency)
 }
 
 // stuck needs no lock.

@@ -117,11 +117,26 @@ func (s *Service) answers(n cluster.Node) bool {
 	return r != nil && r.works && r.wide && !s.heard[n.ID].diskStuck
 }
 
-// lost reports whether a node has for too long had a stuck disk, or through no fault of this node's link been silent,
-// or could not be called, or lost large packets. It needs s.mu.
+// tryOwnDisks commits an empty command while a node that is not yet lost has a stuck disk. If all disks have stalled, that fails.
+// A verdict would wait in the log instead, and take effect just when they work again.
+func (s *Service) tryOwnDisks(ctx context.Context, t *cluster.Topology) {
+	s.mu.Lock()
+	due := slices.ContainsFunc(t.Nodes, func(n cluster.Node) bool {
+		return (n.State == cluster.Active || n.State == cluster.Draining) && s.heard[n.ID].diskStuck && !s.lost(t, n)
+	})
+	s.mu.Unlock()
+	if due && s.commit(ctx, &command{}) != nil {
+		s.mu.Lock()
+		defer s.mu.Unlock()
+		s.haltedAt = s.cfg.Runtime.Now()
+	}
+}
+
+// lost reports whether a node has for too long had a stuck disk while the control group's worked, or through no fault of
+// this node's link been silent, or could not be called, or lost large packets. It needs s.mu.
 func (s *Service) lost(t *cluster.Topology, n cluster.Node) bool {
 	now, limit := s.cfg.Runtime.Now(), s.deadAfter(t)
-	if seen := s.heard[n.ID]; seen.diskStuck && now-max(seen.diskWorked, s.since) > limit {
+	if seen := s.heard[n.ID]; seen.diskStuck && now-max(seen.diskWorked, s.since, s.haltedAt) > limit {
 		return true
 	}
 	pulseless := func(since time.Duration) bool { return now-max(since, s.link.pulsedAt[n.ID]) > limit }

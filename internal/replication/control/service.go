@@ -34,6 +34,8 @@ type Service struct {
 	met     []time.Duration  // when each node was first seen in the topology
 	absent  []cluster.NodeID // as the warden last found them; replaced, never changed
 	since   time.Duration    // silence before this moment does not count, as this node was not listening
+	// haltedAt is when this group last failed to commit while a disk was stuck. No disk is to blame for the time before.
+	haltedAt time.Duration
 }
 
 // sighting is a node's last heartbeat.

@@ -51,6 +51,7 @@ func (s *Service) ward(ctx context.Context) {
 			continue
 		}
 		s.client.Learn(t)
+		s.tryOwnDisks(ctx, t)
 		s.noteAbsent(t)
 		s.callBack(ctx, t)
 		if now-audited >= auditEvery { // older releases take it for an empty command

@@ -46,8 +46,9 @@ type Config struct {
 
 // Store is the slice files of one node.
 type Store struct {
-	cfg   Config
-	pager *paged.Pager
+	cfg    Config
+	pager  *paged.Pager
+	writes writes
 
 	merging     sched.Semaphore
 	mergingLong sched.Semaphore // one fewer, so that short merges go on
@@ -125,6 +126,7 @@ func Open(cfg Config) (*Store, error) {
 		offers:      map[cluster.FileID][]byte{},
 		syncing:     map[cluster.FileID]time.Duration{},
 	}
+	s.cfg.FS = watchedFS{cfg.FS, &s.writes}
 	if err := s.list(); err != nil {
 		return nil, fmt.Errorf("list slice files in %s: %w", cfg.Dir, err)
 	}

@@ -12,15 +12,16 @@ import (
 	"github.com/shardline/shardline/internal/storage/repair"
 )
 
-func (s *Service) serveSummary(_ context.Context, req *leaders.Question) (*leaders.Summary, error) {
+func (s *Service) serveSummary(ctx context.Context, req *leaders.Question) (*leaders.Summary, error) {
 	r, err := s.leader(req.Group)
 	if err != nil {
 		return nil, err
 	}
-	return r.summary(), nil
+	return r.summary(r.mover.Unconfirmed(ctx, r.state.Files())), nil
 }
 
-func (r *replica) summary() *leaders.Summary {
+// summary counts the unconfirmed files as short of copies, besides those that are known to be.
+func (r *replica) summary(unconfirmed map[cluster.FileID]bool) *leaders.Summary {
 	l, lacking := r.svc.currentLayout(), r.lacking.Files(r.svc.Runtime.Now())
 	sum := &leaders.Summary{
 		Series: int64(r.state.SeriesCount()), HeadPoints: r.state.Stats().HeadPoints, UnfinishedBytes: r.upkeep.UnfinishedBytes(),
@@ -45,7 +46,7 @@ func (r *replica) summary() *leaders.Summary {
 		sum.FileBytes += f.Ref.Size
 		sum.SealedPoints += f.Points
 		isLacking := func(node cluster.NodeID) bool { return slices.Contains(lacking[f.Ref.ID], node) }
-		if l.ActiveCopies(f.Ref) < min(cluster.Copies, l.Members) || slices.ContainsFunc(f.Ref.Holders, isLacking) {
+		if l.ActiveCopies(f.Ref) < min(cluster.Copies, l.Members) || slices.ContainsFunc(f.Ref.Holders, isLacking) || unconfirmed[f.Ref.ID] {
 			sum.ShortFiles++
 		}
 	}
@@ -95,7 +96,7 @@ func (m *metrics) init(s *Service) {
 	gauge("shardline_head_points", "Unsealed points in the groups that this node leads.",
 		func(r *replica) int64 { return r.state.Stats().HeadPoints })
 	gauge("shardline_files_short_of_copies", "Files with a dead holder or a missing or damaged copy, in the groups that this node leads.",
-		func(r *replica) int64 { return r.summary().ShortFiles })
+		func(r *replica) int64 { return r.summary(nil).ShortFiles })
 	gauge("shardline_slice_unfinished_bytes", "Bytes of files that have yet to be rewritten in the newest format, with tiers, in the groups that this node leads.",
 		func(r *replica) int64 { return r.upkeep.UnfinishedBytes() })
 	with.NewGaugeFunc(prometheus.GaugeOpts{
