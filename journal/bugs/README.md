@@ -113,10 +113,10 @@ K1 to K39 number the faults that the project's own records showed in release 0.4
 | [http2](http2.md): HTTP/2 tied requests to each other | fixed | h2_bulk_starves_connection, h2_export_cancels_itself, h2_client_keeps_dead_connections |
 | [idle_connections_cut_answers](idle_connections_cut_answers.md): Idle connections turned the spool off, and answers were cut | fixed | new (caused by the fixes to slow readers and connections) |
 | [import_columns_and_rows_left_out](import_columns_and_rows_left_out.md): Import left out numbers on the word of a heading | fixed |  |
-| [import_drops_rows_above_wider_headings](import_drops_rows_above_wider_headings.md): Import dropped the data above a later row of headings | fixed |  |
+| [import_drops_rows_above_wider_headings](import_drops_rows_above_wider_headings.md): Import dropped the data above a later row of headings | fixed | import_stops_ordinary_files |
 | [import_drops_rows_in_other_encoding](import_drops_rows_in_other_encoding.md): Import took rows in another encoding for a footer | fixed |  |
 | [import_gaps_in_second_fixes](import_gaps_in_second_fixes.md): Four of `import`'s fixes each left a neighbouring case | fixed | sparse_version_settles_decimal_commas, na_beside_state_word_merged, day_values_at_time_of_max, extreme_time_strays_after_sample, constant_columns_with_nan_hide_devices |
-| [import_paired_times_missed](import_paired_times_missed.md): Import gave a sensor its neighbour's times in three more layouts | fixed |  |
+| [import_paired_times_missed](import_paired_times_missed.md): Import gave a sensor its neighbour's times in three more layouts | fixed | import_misreads_beside_new_guards |
 | [import_pandas_index_merges_devices](import_pandas_index_merges_devices.md): Import merged the devices in an unnamed index of pandas | fixed |  |
 | [import_stores_second_half_of_line](import_stores_second_half_of_line.md): The Go client and `import` stored the second half of a broken line | fixed |  |
 | [import_typed_cells_misread](import_typed_cells_misread.md): Import misread INT96 times, numbers with a unit, and counts from other years | fixed |  |

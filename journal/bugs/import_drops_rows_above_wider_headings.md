@@ -1,7 +1,7 @@
 # Import dropped the data above a later row of headings
 
 State: fixed
-Covers: import_drops_rows_above_wider_headings
+Covers: import_drops_rows_above_wider_headings, import_stops_ordinary_files
 
 **Found by** the tester of clients and connectors, a model.
 
@@ -14,3 +14,5 @@ Covers: import_drops_rows_above_wider_headings
 **Test.** `TestDataAboveTheHeadingsStopsAnImport`. Its nine files all imported in part before.
 
 **Cost.** A file whose preamble has a table of dates and numbers needs `--heading-line`.
+
+**What failed.** The model that tested the fix found that it stopped sound preambles, such as `lat,lon` or a table of serial numbers, and missed rows with another delimiter. Numbers now count as times only if their own headings do not say otherwise, and rows are split by any delimiter.

@@ -1,6 +1,6 @@
 # shellcheck shell=bash
 mutant import-digits tools/importer/load.go 'f == text && hasDigit(cell)' 'false && hasDigit(cell)' ./internal/tools/importer -run WithADigit
-mutant import-unsplit tools/importer/breaks.go '|| n == 0 && t.isUnsplit(r)' '' ./internal/tools/importer -run WithADigit
+mutant import-unsplit tools/importer/breaks.go '(t.isUnsplit(r) || ' '(' ./internal/tools/importer -run WithADigit
 mutant import-quotes tools/importer/delimited.go 't.checkQuotes(r, times)' 'error(nil)' ./internal/tools/importer -run WithADigit
 mutant import-widths tools/importer/survey.go '!s.table.typed && !s.RaggedRows' 'false' ./internal/tools/importer -run OneShape
 mutant import-breaks tools/importer/survey.go 's.breaks.check(s.times.place), ' '' ./internal/tools/importer -run OneShape

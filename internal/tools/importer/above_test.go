@@ -2,6 +2,7 @@ package importer
 
 import (
 	"fmt"
+	"strings"
 	"testing"
 )
 
@@ -26,6 +27,7 @@ func TestDataAboveTheHeadingsStopsAnImport(t *testing.T) {
 		"the first headings are lost":     unix(0, 1, "") + "time,p\n" + unix(1, 5, ""),
 		"so are those of a time in parts": parts(0, 1, "") + calendar + "\n" + parts(1, 5, ""),
 		"the time moves":                  "time,p\n" + dated(0, 3, "") + "id,time,p\n" + dated(3, 9, "7,"),
+		"the delimiter changes":           strings.ReplaceAll("time,p\n"+dated(0, 300, ""), ",", ";") + "time,p,w\n" + rowsOf(100, func(i int) string { return when(300+i) + ",1,2" }),
 		"and has another name":            "stamp,q\n" + dated(0, 3, "") + "id,time,p\n" + dated(3, 9, "7,"),
 	} {
 		t.Run(name, func(t *testing.T) { expect(t, content, Options{}, "!above the headings") })
@@ -33,9 +35,12 @@ func TestDataAboveTheHeadingsStopsAnImport(t *testing.T) {
 
 	want := pointsOf("p", 5, func(i int) (int, float64) { return i, float64(i) })
 	expect(t, unix(9, 3, "")+"time,p\n"+unix(0, 5, ""), Options{HeadingLine: 4}, want)
+	expect(t, "month,year\n1,2012\n2,2009\ntime,p,\n"+unix(0, 5, ","), Options{}, want)
 	for _, titles := range []string{
 		"Station,Elevation,Installed\nA7,120,2020-03-01\n",
 		"Channel,Height,Slope\n1,80,0.765\n2,60,0.761\n",
+		"lat,lon\n48.2,16.4\n",
+		"Serial,Height\n1500000001,80\n1500000002,60\n",
 		"690150,PALMS,CA,34.3\n",
 	} {
 		expect(t, titles+"time,p\n"+unix(0, 5, ""), Options{}, want)

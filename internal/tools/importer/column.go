@@ -117,7 +117,8 @@ var fractionOrHex = regexp.MustCompile(`^\PL*\d[.,]\d|^0[xX][[:xdigit:]]+$`)
 
 // isReadingLike tells those from a code with its meaning, such as "2 - stopped".
 func isReadingLike(cell string) bool {
-	return fractionOrHex.MatchString(cell) || unitOfValue.MatchString(strings.TrimLeft(cell, "+-0123456789 "))
+	unit := strings.TrimLeft(cell, "+-0123456789 ") // one letter may be a shift's
+	return fractionOrHex.MatchString(cell) || len(unit) > 1 && unitOfValue.MatchString(unit)
 }
 
 func (c *column) observe(r *row, times *timeline) {

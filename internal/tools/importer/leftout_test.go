@@ -47,10 +47,19 @@ func TestASensorsOwnTimesInAnotherFormStopAnImport(t *testing.T) {
 		file("t1,power,t2,wind", count, count),
 		file("time,power,wind_time,wind", when, count),
 		file("Date,Time,power,Time wind,wind", parts, clock),
+		file("t_power,power,t_wind,wind", count, count),
+		file("t1 [s],power,t2 [s],wind", count, count),
+		file("time,power,wind_time,wind_speed", when, count),
+		file("Date,Time,power,Time wind,wind (m/s)", parts, clock),
 	} {
 		expect(t, content, Options{}, "!hold different times")
 	}
-	for _, content := range []string{file("time,power,boot_time,wind", when, count), file("Date,Time,Gust,Gust time,wind", parts, clock)} {
+	for _, content := range []string{
+		file("time,power,boot_time,wind", when, func(int) string { return count(-60) }),
+		file("time,energy,energy_lifetime,wind", when, func(i int) string { return fmt.Sprint(900_000_000 + i) }),
+		file("time,power,shift,wind", when, func(i int) string { return fmt.Sprint(1+i/30, "A") }),
+		file("Date,Time,Gust,Gust time,wind", parts, clock),
+	} {
 		if _, err := newFakeCluster(t).load(t, content, Options{}); err != nil {
 			t.Errorf("%.40q: %v", content, err)
 		}

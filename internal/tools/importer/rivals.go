@@ -152,24 +152,36 @@ func unnumbered(heading string) string { return strings.TrimRight(heading, "0123
 
 // headsTimeOf reports whether a column is headed as the time of another, and not of its extreme.
 func (f timeFinder) headsTimeOf(column, other int) bool {
-	heading := f.headings[column]
-	return other >= 0 && other < len(f.headings) && f.mostly(other, isNumeric) && timeHeading.MatchString(heading) &&
-		!namesExtreme(heading) && namesAll(wordsOf(heading), wordsOf(f.headings[other]))
-}
-
-// countsOwnTimes reports whether a column has Unix times, and is headed like the row's time or as that of a neighbour.
-func (f timeFinder) countsOwnTimes(column int) bool {
-	stem := unnumbered(f.headings[column])
-	return f.mostly(column, isLikelyEpoch) &&
-		(stem != "" && stem == unnumbered(f.headings[f.time[0].column]) || f.headsTimeOf(column, column+1) || f.headsTimeOf(column, column-1))
-}
-
-// splitsValues reports whether a column has numbers on both sides, and is headed as the time of the row or of the next column.
-func (w *rivalWatch) splitsValues(column int) bool {
-	if !rowTimeHeading.MatchString(unnumbered(w.headings[column])) && !w.headsTimeOf(column, column+1) {
+	if other < 0 || other >= len(f.headings) || !f.mostly(other, isNumeric) {
 		return false
 	}
-	values := w.free(func(c int) bool { return w.mostly(c, isNumeric) })
+	heading, name := f.headings[column], wordsOf(f.headings[other])
+	return timeHeading.MatchString(heading) && !namesExtreme(heading) && len(name) > 0 && slices.Contains(wordsOf(heading), name[0])
+}
+
+// countsOwnTimes reports whether a column has Unix times that run on near the rows' own, and may be those of a neighbour.
+func (f timeFinder) countsOwnTimes(column int) bool {
+	const near = 366 * 24 * time.Hour
+	if !f.mostly(column, isLikelyEpoch) || !f.standsAmidValues(column) && !f.headsTimeOf(column, column-1) {
+		return false
+	}
+	moves, last := 0, ""
+	for i := range f.sample {
+		cell := f.sample[i].cell(column)
+		own, isTime := f.times.glance(cell)
+		rows, _ := f.times.glance(f.time.text(&f.sample[i]))
+		moves, last = moves+oneIf(isTime && cell != last && own.instant().Sub(rows.instant()).Abs() < near), cell
+	}
+	return 2*moves > f.sample.count(column, isFilled)
+}
+
+// splitsValues reports whether a column stands amid values, and is headed as the time of the row or of the next column.
+func (f timeFinder) splitsValues(column int) bool {
+	return (rowTimeHeading.MatchString(unnumbered(f.headings[column])) || f.headsTimeOf(column, column+1)) && f.standsAmidValues(column)
+}
+
+func (f timeFinder) standsAmidValues(column int) bool {
+	values := f.free(func(c int) bool { return f.mostly(c, isNumeric) })
 	return len(values) > 1 && column > values[0] && column < values[len(values)-1]
 }
 
