@@ -11,6 +11,7 @@ const (
 	SliceFormat2         // every release that has versions reads that format, so nothing waits for this one
 	Release4             // the calls, log entries and files that came with 0.4.0
 	Release5             // those that came with 0.5.0
+	Release6             // those that came with 0.6.0
 
 	// NewestVersion is the newest cluster version that this build knows.
 	NewestVersion Version = iota
