@@ -8,7 +8,6 @@ import (
 
 	"github.com/cespare/xxhash/v2"
 
-	"github.com/shardline/shardline/internal/model/cluster"
 	"github.com/shardline/shardline/internal/net/rpc"
 	"github.com/shardline/shardline/internal/storage/state"
 )
@@ -21,11 +20,11 @@ func keyOf(backup string, what ...string) uint64 {
 	return xxhash.Sum64String(fmt.Sprintf("%q %q", backup, what))
 }
 
-// newEpoch returns one that no earlier run exceeds, or zero if the cluster's version has none.
+// newEpoch returns one that no earlier run exceeds.
 func (a *action) newEpoch(ctx context.Context) (epoch uint64, _ error) {
 	err := a.persistBriefly(ctx, func(ctx context.Context) error {
 		cut, err := a.Control.ReadCut(ctx)
-		if err == nil && a.Control.Topology().Has(cluster.Release4) {
+		if err == nil {
 			epoch = cut.Clock()
 		}
 		return err
@@ -34,9 +33,6 @@ func (a *action) newEpoch(ctx context.Context) (epoch uint64, _ error) {
 }
 
 func (a *action) fence(ctx context.Context, f state.Fence) (restored int64, _ error) {
-	if f.Epoch == 0 {
-		return a.result.Points.Restored, nil
-	}
 	err := a.persistBriefly(ctx, func(ctx context.Context) (err error) {
 		restored, err = a.Leaders.Fence(ctx, f)
 		return err
@@ -62,7 +58,7 @@ func (a *action) inEpoch(ctx context.Context, f state.Fence, run func(state.Writ
 		return err
 	}
 	restored, err := a.closeAll(ctx, f)
-	if err == nil && f.Epoch != 0 { // a step that was done again took what its first try wrote for points that were there
+	if err == nil { // a step that was done again took what its first try wrote for points that were there
 		p := &a.result.Points
 		p.Restored, p.Present = restored, max(0, p.Present+p.Restored-restored)
 	}

@@ -44,9 +44,6 @@ func remember(t *cluster.Topology, id string, inStore []backups.Summary, fresh u
 // claim has the cluster remember a backup before it is published, and gives that the cluster's line.
 // A backup that is whole is published even if this fails.
 func (a *action) claim(ctx context.Context, c *archive.Catalogue) {
-	if !a.Control.Topology().Has(cluster.Release5) {
-		return
-	}
 	c.Line = a.Control.Topology().BackupLine
 	listing, cancel := a.Runtime.WithTimeout(ctx, patience+briefly)
 	defer cancel()

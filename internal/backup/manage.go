@@ -38,7 +38,7 @@ func (a *action) prune(ctx context.Context) (err error) {
 	if req.DryRun {
 		plan, err = archive.Preview(ctx, a.store, policy)
 	} else {
-		pruner := archive.Pruner{Store: a.store, Runtime: a.Runtime, NamedKeys: a.Control.Topology().Has(cluster.Release4), Deleted: a.showDeleted}
+		pruner := archive.Pruner{Store: a.store, Runtime: a.Runtime, NamedKeys: true, Deleted: a.showDeleted}
 		plan, err = pruner.Prune(ctx, policy)
 	}
 	if err != nil {

@@ -102,7 +102,7 @@ func liveNodes(t *cluster.Topology) (n int) {
 // known by the backups that it has.
 func (a *action) leasedFromNodes(ctx context.Context) (ids []string, _ error) {
 	replies := callAll(ctx, a.Service, readersMethod, &rpc.Empty{})
-	if t := a.Control.Topology(); t.Has(cluster.Release5) && 2*len(replies) <= liveNodes(t) {
+	if t := a.Control.Topology(); 2*len(replies) <= liveNodes(t) {
 		return nil, cluster.Errorf(cluster.Overloaded, "only %d of %d nodes say which backups they are reading", len(replies), liveNodes(t))
 	}
 	var all []reader

@@ -42,7 +42,6 @@ func (a *action) restore(ctx context.Context) error {
 	attempt := cmp.Or(a.req.Attempt, strconv.FormatUint(a.Runtime.Rand(), 10))
 	a.update(func(p *backups.Progress, _ *backups.Result) { p.Attempt = attempt })
 	key := keyOf(c.ID, append([]string{a.req.Start.Text, a.req.End.Text}, steps.Selectors...)...)
-	steps.Selectors = selector.ForVersion(a.Control.Topology().InUse(), steps.Selectors)
 	return a.inEpoch(ctx, state.Fence{Key: key, Attempt: xxhash.Sum64String(attempt), Epoch: epoch}, func(by state.Writer) error {
 		steps.By = by
 		return a.restorePoints(ctx, c, steps)

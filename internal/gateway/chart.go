@@ -53,9 +53,6 @@ func check(req *chart.Request) error {
 
 // widen puts the query on the grid.
 func (q *query) widen() error {
-	if !q.topo.Has(cluster.Release4) {
-		return cluster.Errorf(cluster.BadRequest, "grid: works once every node has been upgraded")
-	}
 	g, ok := chart.GridOf(q.spec.Method, q.asked.Start, q.asked.End, q.spec.Points)
 	if !ok {
 		return cluster.Errorf(cluster.BadRequest, "points: no one column of the grid holds times on both sides of 1970; ask for 2")

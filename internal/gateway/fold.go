@@ -28,9 +28,6 @@ func (gw *Gateway) Fold(ctx context.Context, req *fold.Request) (*fold.Answer, e
 	return serve(ctx, gw, &req.Scope, func(ctx context.Context, q *query) (*fold.Answer, error) {
 		q.class, q.spec.Aggregation = foldClass, &chart.Aggregation{Windows: req.Windows, Functions: plan.Functions}
 		q.detail = fmt.Sprint(req.Reducers, req.By, req.Apart, req.Where)
-		if !q.topo.Has(cluster.Release4) {
-			return q.foldHere(ctx, plan)
-		}
 		return q.fold(ctx, plan)
 	})
 }
@@ -40,7 +37,7 @@ func (q *query) fold(ctx context.Context, plan *fold.Plan) (*fold.Answer, error)
 		return nil, err
 	}
 	f := &folding{q: q, plan: plan, collector: fold.NewCollector(plan)}
-	f.keepSealed = q.scope.Snapshot != "" && q.topo.Has(cluster.Release5)
+	f.keepSealed = q.scope.Snapshot != ""
 	cost, values, err := f.quote(ctx)
 	if f.keepSealed && cluster.Is(err, cluster.OverBudget) && cluster.AsError(err).NeededBytes > 0 { // a seal must not get a token refused
 		f.keepSealed, f.homes = false, nil
@@ -109,9 +106,6 @@ func (all *quotes) add(quote *wire.Quote) error {
 func (f *folding) price(all *quotes) (cost admission.Cost, values int, err error) {
 	price := fold.Price{Bytes: all.bytes}
 	for _, g := range all.groups {
-		if f.plan.Bridges() && g.series > 1 && !f.q.topo.Has(cluster.Release5) { // an older node would leave out lines
-			return cost, 0, cluster.Errorf(cluster.BadRequest, "time_weighted_mean of several series with by and every works once every node has been upgraded")
-		}
 		price.Add(f.plan, g.size, g.series == 1)
 		all.work += f.plan.BridgeWork(g.size, g.series)
 	}

@@ -5,7 +5,6 @@ import (
 
 	"github.com/shardline/shardline/internal/model/chart"
 	"github.com/shardline/shardline/internal/model/cluster"
-	"github.com/shardline/shardline/internal/model/selector"
 	"github.com/shardline/shardline/internal/model/series"
 	"github.com/shardline/shardline/internal/net/scatter"
 	"github.com/shardline/shardline/internal/query/wire"
@@ -46,11 +45,6 @@ type foldRound struct {
 func (r *foldRound) request(tasks []int32) (string, []byte) {
 	q := r.q
 	req := &wire.FoldRequest{Ticket: q.ticket(), Spec: wire.FoldSpecOf(r.plan.Spec), Start: q.spec.Start, End: q.spec.End, Allowance: r.allowance}
-	if !q.topo.Has(cluster.Release5) {
-		for i := range req.Spec.Operands {
-			req.Spec.Operands[i].Selector = selector.Respell(req.Spec.Operands[i].Selector)
-		}
-	}
 	req.Timeout, req.KeepSealed = q.timeout(), r.keepSealed
 	for _, task := range tasks {
 		r.ask(req, task)
@@ -91,9 +85,8 @@ func (f *folding) homeRound(ctx context.Context, quote bool, take func(h *foldHo
 		tasks[i] = scatter.Task{Sites: h.replicas, Work: quoteWork + wire.WorkTime(h.quote.Work)}
 	}
 	r := &foldRound{folding: f, ctx: ctx}
-	selectors := selector.ForVersion(f.q.topo.InUse(), f.q.scope.Selectors)
 	r.ask = func(req *wire.FoldRequest, task int32) {
-		req.Quote, req.Selectors, req.Homes = quote, selectors, append(req.Homes, f.homes[task].ask)
+		req.Quote, req.Selectors, req.Homes = quote, f.q.scope.Selectors, append(req.Homes, f.homes[task].ask)
 	}
 	r.take = func(task int32, data []byte) error { return take(f.homes[task], data) }
 	return tasks, r.run(tasks, func(int) (int64, int64) { return f.q.scope.Start, f.q.scope.End })

@@ -3,9 +3,7 @@ package gateway
 import (
 	"context"
 
-	"github.com/shardline/shardline/internal/base/exact"
 	"github.com/shardline/shardline/internal/model/chart"
-	"github.com/shardline/shardline/internal/model/cluster"
 	"github.com/shardline/shardline/internal/sampling/fold"
 )
 
@@ -35,40 +33,4 @@ func (gw *Gateway) aggregateByFold(ctx context.Context, req *chart.AggregateRequ
 	}
 	out.Rows = withExactRows(out.Rows, named)
 	return out, nil
-}
-
-// foldHere is for a cluster that has nodes which cannot fold. It fetches the windows of each series, and merges them itself.
-func (q *query) foldHere(ctx context.Context, plan *fold.Plan) (*fold.Answer, error) {
-	if !plan.Stored() {
-		return nil, cluster.Errorf(cluster.BadRequest,
-			"conditions on values, and functions other than count, sum, mean, min, max, first, last and spread, work once every node has been upgraded")
-	}
-	of := q.spec.Aggregation
-	of.Unrounded = true
-	if of.Functions.Adds() {
-		of.Functions |= chart.SetOf(chart.Count)
-	}
-	each, err := q.aggregate(ctx)
-	if err != nil {
-		return nil, err
-	}
-	collector, groupOf := fold.NewCollector(plan), plan.Grouper()
-	var folder fold.Folder
-	var total exact.Total
-	folder.Reset(plan)
-	for _, row := range each.Rows {
-		folder.Begin(false)
-		for i := int(row.From); i < int(row.To); i++ {
-			w := each.At(of.Functions, i)
-			w.T, _ = plan.Of(w.T)
-			if of.Functions.Adds() {
-				_, _ = total.Decode(each.Totals[each.TotalAt[i]:]) // this process encoded it
-			}
-			folder.Window(&w, &total)
-		}
-		folder.End()
-		collector.Add(groupOf(row.Series), folder.Sheet())
-	}
-	rows, _ := collector.Rows() // likewise
-	return &fold.Answer{Snapshot: each.Snapshot, Rows: rows, Cost: each.Cost, Release: each.Release}, nil
 }

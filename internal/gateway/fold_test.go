@@ -74,17 +74,12 @@ func TestFoldsHaveTheSameBitsOnAnyClusterWhileNodesFail(t *testing.T) {
 				w.erase(s)
 			}
 		}
-		old := seed%10 == 0
-		if old {
-			w.topo.ClusterVersion = cluster.Release4 - 1
-		}
 		err := w.Run(func() {
 			w.breakOneSoon()
 			for range 5 {
 				req := &fold.Request{Scope: awkward.Request(w.rng, times).Scope}
 				req.Selectors, req.Spec = []string{"a", "b"}, awkward.Fold(w.rng, awkward.Aggregation(w.rng, times).Windows, []string{"id"}, []string{"b", "a"}, value)
-				plan, _ := fold.NewPlan(&req.Spec)
-				if _, err := w.nodes[0].fold(req); cluster.Is(err, cluster.BadRequest) != (old && !plan.Stored()) || err != nil && !old {
+				if _, err := w.nodes[0].fold(req); err != nil {
 					w.Failf("%+v: %v", req, err)
 				}
 			}

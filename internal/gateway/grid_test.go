@@ -54,7 +54,5 @@ func TestGridIsRefusedWhereItHasNoMeaning(t *testing.T) {
 		refused(req)
 		req.Method, req.Points, req.Start = chart.M4, 1, -1
 		refused(req)
-		req.Points, w.topo.ClusterVersion = 1500, cluster.SliceFormat2 // an older node would ignore the step
-		refused(req)
 	})
 }

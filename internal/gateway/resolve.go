@@ -7,7 +7,6 @@ import (
 
 	"github.com/shardline/shardline/internal/model/chart"
 	"github.com/shardline/shardline/internal/model/cluster"
-	"github.com/shardline/shardline/internal/model/selector"
 	"github.com/shardline/shardline/internal/model/series"
 	"github.com/shardline/shardline/internal/net/scatter"
 	"github.com/shardline/shardline/internal/query/labels"
@@ -44,7 +43,7 @@ func keepsSealed(groups []*groupPlan) bool {
 
 // resolve asks the groups that may have the selected series, and returns the plans of those that have some.
 func (q *query) resolve(ctx context.Context, req wire.ResolveRequest, exact []series.Series) ([]*groupPlan, error) {
-	req.KeepSealed = q.topo.Has(cluster.Release5) && !q.fetchSealed
+	req.KeepSealed = !q.fetchSealed
 	groups, err := q.askGroups(ctx, req, exact, asking{heads: q.spec.Method != ""})
 	// Points that travel are billed, and what a gateway happens to have must not get a query refused.
 	if err == nil && slices.ContainsFunc(groups, func(g *groupPlan) bool { return g.headsWanted }) && q.unspent(groups) < 0 {
@@ -149,7 +148,7 @@ func (r *resolution) request(tasks []int32) (string, []byte) {
 		req.Groups[k] = r.req.Groups[i]
 	}
 	req.Selectors = nil // each would be parsed there, and held against the index
-	for i, text := range selector.ForVersion(r.q.topo.InUse(), r.req.Selectors) {
+	for i, text := range r.req.Selectors {
 		if slices.ContainsFunc(req.Groups, func(ask wire.GroupAsk) bool { return r.choices[ask.Group].Has(i) }) {
 			req.Selectors = append(req.Selectors, text)
 		}

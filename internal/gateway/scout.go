@@ -86,8 +86,7 @@ func (q *query) selectGroups(ctx context.Context, selectors []string) (choices [
 		return slices.Repeat([]labels.Choice{labels.Every(len(selectors))}, len(q.cut)), false
 	}
 	choices, lacking := gw.labels.Match(wanted, q.cut, labeled)
-	scoutsMayErr := q.scope.Snapshot != "" && !q.topo.Has(cluster.Release5) // older ones take every cut for a recent one
-	if lacking <= 1 || len(q.topo.Nodes) <= mostNodesUnscouted || scoutsMayErr {
+	if lacking <= 1 || len(q.topo.Nodes) <= mostNodesUnscouted {
 		return choices, lacking > 0
 	}
 	if gw.scoutings.Add(1)*listsPerScouting > int64(max(lacking, 4*listsPerScouting)) {

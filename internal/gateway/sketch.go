@@ -5,7 +5,6 @@ import (
 	"slices"
 
 	"github.com/shardline/shardline/internal/model/chart"
-	"github.com/shardline/shardline/internal/model/cluster"
 	"github.com/shardline/shardline/internal/query/wire"
 	"github.com/shardline/shardline/internal/sampling/stitch"
 )
@@ -24,7 +23,7 @@ const (
 // chooseSketches marks the groups whose series are to be sketched, the cheapest first. It returns the bytes that this
 // may take, which are at most room.
 func (q *query) chooseSketches(groups []*groupPlan, room int64) (bytes int64) {
-	if q.spec.Method == chart.M4 || q.holding != nil || len(groups) == 0 || !q.topo.Has(cluster.Release4) {
+	if q.spec.Method == chart.M4 || q.holding != nil || len(groups) == 0 {
 		return 0
 	}
 	type candidate struct {

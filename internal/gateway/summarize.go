@@ -55,9 +55,6 @@ func (q *query) summarize(ctx context.Context, groups []*groupPlan, bill wire.Bi
 		if err != nil {
 			return nil, s.withRestOutOfReach(err)
 		}
-		if size := int64(len(s.out.Totals)); size > chart.BudgetBytes/2 {
-			return nil, wire.OverBudget(2*size, "the exact sums of values so far apart need too much memory; ask for longer windows, or fewer series")
-		}
 	}
 	return s.out, nil
 }

@@ -95,11 +95,6 @@ func (n *Node) checkDrained(ctx context.Context, t *cluster.Topology, member clu
 	if size > 0 {
 		return fmt.Errorf("%s %w: it has %d bytes of slices%s", member.Name, ErrNotDrained, size, full)
 	}
-	for _, g := range groups {
-		if leader := t.Node(g.members[g.leader]); leader.Newest < cluster.Release5 {
-			return fmt.Errorf("%s %w: %s must be upgraded first, to check the copies of %s", member.Name, ErrNotDrained, leader.Name, consensus.GroupName(g.id))
-		}
-	}
 	return n.checkCopies(ctx, t, member)
 }
 

@@ -99,10 +99,7 @@ func (n *Node) checkChange(ctx context.Context, req admin.RetentionChange) (chan
 	if _, err := n.Control.ReadCut(ctx); err != nil {
 		return change, nil, err
 	}
-	var err error
-	if rule.Selector, err = retention.NameIn(n.Control.Topology(), rule, req.Delete); err != nil {
-		return change, nil, err
-	}
+	rule.Selector = retention.NameIn(n.Control.Topology(), rule.Selector)
 	isAbsent := func(t *cluster.Topology) bool {
 		return req.Delete && !slices.ContainsFunc(t.Retention, func(r cluster.RetentionRule) bool { return r.Selector == rule.Selector })
 	}

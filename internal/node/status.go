@@ -57,9 +57,7 @@ func (n *Node) survey(ctx context.Context, t *cluster.Topology, summarize bool) 
 			if summary, err := n.Leaders.Summary(ctx, g.id); err == nil {
 				g.summary = summary
 			}
-			if t.Has(cluster.Release4) {
-				g.lacking = n.Sides.Lacking(ctx, g.members[g.leader], g.id)
-			}
+			g.lacking = n.Sides.Lacking(ctx, g.members[g.leader], g.id)
 		}
 		groups[i] = g
 		return nil

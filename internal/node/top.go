@@ -44,11 +44,7 @@ func (n *Node) Top(ctx context.Context) *activity.Top {
 	return top
 }
 
-// activityOf goes by the member's own release and not the cluster's version, so it works during an upgrade.
 func (n *Node) activityOf(ctx context.Context, member *cluster.Node) (_ *activity.Report, whyNot string) {
-	if member.ID != n.cfg.Net.Self() && member.Newest < cluster.Release4 {
-		return nil, "runs an earlier release"
-	}
 	ctx, cancel := n.cfg.Runtime.WithTimeout(ctx, surveyLimit)
 	defer cancel()
 	report, err := methodActivity.Call(ctx, n.cfg.Net, member.ID, &rpc.Empty{})

@@ -13,11 +13,8 @@ import (
 var ErrWrongRelease = errors.New("this release cannot run in this cluster")
 
 func (cfg *Config) checkVersion(t *cluster.Topology) error {
-	switch v := t.InUse(); {
-	case v > cfg.Self.Newest:
+	if v := t.InUse(); v > cfg.Self.Newest {
 		return fmt.Errorf("%w, which is at version %d: it knows only up to %d, so start a newer one", ErrWrongRelease, v, cfg.Self.Newest)
-	case v < cluster.OldestVersion:
-		return fmt.Errorf("%w, which is at version %d: it needs %d, so first upgrade to a release in between", ErrWrongRelease, v, cluster.OldestVersion)
 	}
 	return nil
 }

@@ -24,8 +24,6 @@ type Network struct {
 	Loss, Repeat, Straggler float64
 	// Replied counts the bytes of all replies.
 	Replied int
-	// Overhear, if set, is shown every call.
-	Overhear func(method string, request []byte)
 
 	world *World
 	ends  map[cluster.NodeID]*Endpoint
@@ -146,9 +144,6 @@ func (e *Endpoint) Call(ctx context.Context, to cluster.NodeID, method string, r
 	n, c := e.net, &call{from: e, to: to, done: sched.NewSignal()}
 	if !e.process.dead {
 		n.world.Note(xxhash.Sum64(request))
-		if n.Overhear != nil {
-			n.Overhear(method, request)
-		}
 		if delay, arrives := n.transit(e.self, to); arrives {
 			n.world.after(delay, func() { c.serve(method, request) })
 		} else {

@@ -3,7 +3,6 @@
 mutant count-latest storage/home/expire.go 'now.earliest = now.latest' '' ./internal/sim/promises -run SlowClockAndASilentNode
 mutant guard-in-change model/retention/change.go 'needsGuard(&next) ||' '' ./internal/model/retention -run UnderAHold
 mutant guard-stays model/retention/change.go '|| c.keepsGuard(t.Retention, next.Retention)' '' ./internal/model/retention -run UnderAHold
-mutant guard-old-rules storage/home/expire.go 'retention.Unguarded(topology)' 'false' ./internal/sim/promises -run OutlastsGoingBack
 mutant new-rule-clock storage/home/clocks.go 'len(voters) > 1 {' 'false {' ./internal/sim/promises -run OpensNoExpiredTime
 mutant tightened-rule storage/home/clocks.go 'r.KeepNanos >= rule.KeepNanos' 'r.KeepNanos == rule.KeepNanos' ./internal/storage/home -run CutoffMoves
 mutant lone-clock-again storage/home/clocks.go 'wall > unsetClock { //' 'false { //' ./internal/storage/home -run WasAheadBefore

@@ -104,7 +104,7 @@ type Merge struct {
 	Sift      bool          // whether their long runs get tiers
 	Long      bool          // it is in no hurry, and leaves room at its holder for those that are
 	Cores     int           // that may build tiers at once, if more than one
-	Cut       uint32        // if not zero, the series from here on get files of their own; it needs cluster.Release4
+	Cut       uint32        // if not zero, the series from here on get files of their own
 }
 
 // Listing is the files of one group on one node, in ID order.

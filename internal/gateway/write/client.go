@@ -117,7 +117,7 @@ func (c *Client) WriteAs(ctx context.Context, by state.Writer, parts []batch.Par
 
 func (c *Client) wrap(write uint64, by state.Writer, parts []batch.Part, known cluster.Cut) []parcel {
 	var gateway cluster.NodeID
-	if by.Epoch == 0 && c.cfg.Control.Topology().Has(cluster.Release5) { // a restore is fenced by its epoch
+	if by.Epoch == 0 { // a restore is fenced by its epoch
 		gateway = c.cfg.Net.Self()
 	}
 	parcels := make([]parcel, len(parts))

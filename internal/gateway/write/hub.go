@@ -46,7 +46,7 @@ func tellViaHubs(ctx context.Context) {
 // postToHubs sends off the parcels that go by way of hubs.
 func (c *Client) postToHubs(ctx context.Context, parcels []parcel) {
 	t := c.cfg.Control.Topology()
-	if len(parcels) < c.cfg.HubParts || len(t.Nodes) < hubNodes*c.cfg.HubParts || !t.Has(cluster.Release4) {
+	if len(parcels) < c.cfg.HubParts || len(t.Nodes) < hubNodes*c.cfg.HubParts {
 		return
 	}
 	blocks := make([][]*parcel, (len(t.Groups)+blockGroups-1)/blockGroups)

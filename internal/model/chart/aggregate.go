@@ -127,8 +127,6 @@ func (w *Windows) Touched(first, last, limit int64) int64 {
 type Aggregation struct {
 	Windows
 	Functions Functions
-	// Unrounded asks for Table.Totals in place of the values of Sum and Mean, so that series can be merged.
-	Unrounded bool
 }
 
 // OnlyEnds reports whether no point matters but the first and last of the range.
@@ -142,9 +140,6 @@ func (a *Aggregation) WindowBytes() int64 {
 		if f.Selects() {
 			size += 8
 		}
-	}
-	if a.Unrounded && a.Functions.Adds() {
-		size += 24 // on ordinary data
 	}
 	return size
 }
@@ -198,9 +193,6 @@ type Table struct {
 	T, Count []int64
 	Values   [numFunctions][]float64
 	Times    [numFunctions][]int64
-	// Totals is each window's encoded exact.Total in turn, and TotalAt says where it begins.
-	Totals  []byte
-	TotalAt []int32
 }
 
 // Grow makes room for so many more windows.

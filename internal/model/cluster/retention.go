@@ -9,8 +9,13 @@ type RetentionRule struct {
 
 // Raise sets the cluster's version, in a topology that is not yet published. Its rules go on keeping what they did.
 func (t *Topology) Raise(v Version) {
-	if !t.Has(Release5) && v >= Release5 && len(t.Retention) > 0 {
-		t.FormerRetention = t.InUse()
+	t.FormerRetention, t.ClusterVersion = t.FormerReading(), v
+}
+
+// FormerReading returns the earlier version at which the rules were set, if they may have kept more then.
+func (t *Topology) FormerReading() Version {
+	if !t.Has(Release5) && len(t.Retention) > 0 {
+		return t.InUse()
 	}
-	t.ClusterVersion = v
+	return t.FormerRetention
 }

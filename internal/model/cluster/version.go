@@ -17,8 +17,17 @@ const (
 	NewestVersion Version = iota
 )
 
-// OldestVersion is the oldest cluster version that this build can run in.
-const OldestVersion = FirstVersion
+// OldestVersion is the oldest cluster version at which this build works beside older releases. It takes all that came
+// up to it for granted, and raises an older cluster to it at once.
+const OldestVersion = Release5
+
+// LeastPeer returns the version that another process must know, to share a cluster at v with this build.
+func (v Version) LeastPeer() Version {
+	if v < OldestVersion { // no earlier release takes as much for granted, so such an upgrade does not roll
+		return OldestVersion + 1
+	}
+	return v
+}
 
 // InUse returns the cluster's version. One from before there were versions has the first.
 func (t *Topology) InUse() Version { return max(t.ClusterVersion, FirstVersion) }

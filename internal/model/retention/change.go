@@ -29,18 +29,19 @@ type Change struct {
 
 // Apply changes a topology that is not yet published, or refuses and leaves it. Applying a change again does no more.
 func (c Change) Apply(t *cluster.Topology) (err error) {
-	if err := c.checkGuard(t); err != nil {
-		return err
+	if c.Rule.Selector == guard.Selector && !c.Delete {
+		return cluster.Errorf(cluster.BadRequest, "this rule is left from an upgrade, and can only be deleted")
 	}
 	next, rules := *t, list(t.Retention).withoutGuard()
+	next.Raise(max(t.InUse(), cluster.OldestVersion))
 	if c.Resume {
 		suspended := list(t.Suspended).withoutGuard()
 		next.Retention, next.Suspended, next.FormerRetention = Resumed(suspended, rules), nil, 0
 		err = list(next.Retention).checkMerged(suspended, rules)
 	} else {
-		next.Retention, err = rules.with(c, t.InUse())
+		next.Retention, err = rules.with(c)
 	}
-	if needsGuard(&next) || c.keepsGuard(t.Retention, next.Retention) {
+	if c.keepsGuard(t.Retention, next.Retention) {
 		next.Retention = list(next.Retention).withGuard()
 	}
 	if !slices.Contains(Unconfirmed(t), true) || !slices.Contains(Unconfirmed(&next), true) {
@@ -59,7 +60,7 @@ func (c Change) Apply(t *cluster.Topology) (err error) {
 // Basis is the same for two topologies if any change means the same in both.
 func Basis(t *cluster.Topology) string {
 	return fmt.Sprintf("%016x", xxhash.Sum64(fmt.Appendf(nil, "%#v %#v %d %d %#v",
-		append(list{}, t.Retention...), append(list{}, t.Suspended...), t.InUse(), t.FormerRetention, t.Restore)))
+		append(list{}, t.Retention...), append(list{}, t.Suspended...), max(t.InUse(), cluster.OldestVersion), t.FormerReading(), t.Restore)))
 }
 
 // list is the operator's rules, in the order in which they are tried.
@@ -79,7 +80,7 @@ func (l list) end() int {
 
 // with returns the rules after one is set or deleted. What is checked is what the change adds, so a list that fails
 // these checks can still be mended.
-func (l list) with(c Change, v cluster.Version) (list, error) {
+func (l list) with(c Change) (list, error) {
 	changed, at := slices.Clone(l), l.find(c.Rule.Selector)
 	switch {
 	case c.Delete:
@@ -96,7 +97,7 @@ func (l list) with(c Change, v cluster.Version) (list, error) {
 		return nil, err
 	}
 	rules := changed.read()
-	err := cmp.Or(rules.checkReached(at), rules.checkSpelt(at, v))
+	err := rules.checkReached(at)
 	if err == nil && at < len(l) && l.read().checkReached(at) == nil { // the rule for all series
 		err = rules.checkReached(at + 1)
 	}
@@ -152,15 +153,4 @@ func (l readList) checkReached(at int) error {
 	}
 	return cluster.Errorf(cluster.BadRequest, "the rule for %s would never apply: all its series match %s, and the first rule "+
 		"that matches decides. Set narrower rules before wider ones", cmp.Or(l.list[at].Selector, "the rest"), strings.Join(earlier, " or "))
-}
-
-// checkSpelt refuses a rule that cluster.Release4 would let change the keep of series that it does not name.
-func (l readList) checkSpelt(at int, v cluster.Version) error {
-	isNarrow := func(p selector.Part) bool { return p.Takes && len(p.Conditions()) > 1 }
-	yields := func(parts []selector.Part) bool { return len(parts) > 0 && parts[0].Yields }
-	if v == cluster.Release4 && slices.ContainsFunc(l.parts[at], isNarrow) && slices.ContainsFunc(l.parts[:at], yields) {
-		return cluster.Errorf(cluster.BadRequest,
-			"a rule for some series of a bucket can follow a rule for a database only when the upgrade is complete: see `shardline admin upgrade`")
-	}
-	return nil
 }

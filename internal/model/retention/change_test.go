@@ -117,16 +117,6 @@ func TestAListThatFailsTheChecksCanBeMended(t *testing.T) {
 	}
 }
 
-func TestANarrowBucketRuleWaitsForTheUpgrade(t *testing.T) {
-	topology := &cluster.Topology{ClusterVersion: cluster.Release4, Retention: rulesOf(`{_db="plant"} `)}
-	if err := set(`wind{_db="plant/long"}`, 0).Apply(topology); err == nil {
-		t.Error("the bucket's other series would have fallen to the last rule")
-	}
-	if err := set(`{_db="plant/long"}`, 0).Apply(topology); err != nil {
-		t.Error(err)
-	}
-}
-
 func TestResumedRulesKeepTheirOrder(t *testing.T) {
 	for since, want := range map[string]string{
 		`wind`:                             `wind{t="7"}:1 wind:1 :3`,
@@ -169,19 +159,9 @@ func TestRulesWaitForTheEndOfARestore(t *testing.T) {
 	}
 }
 
-// Under a hold every node runs this release, and any may yet go back to one that cannot match a bucket.
-func TestAChangeUnderAHoldLeavesGoingBackNothingToDelete(t *testing.T) {
+func TestOnlyACountedChangeRemovesTheGuard(t *testing.T) {
 	bucket := cluster.RetentionRule{Selector: `{_db="plant/long"}`}
-	held := &cluster.Topology{ClusterVersion: cluster.FirstVersion, Nodes: []cluster.Node{{Newest: cluster.NewestVersion}}}
-	for _, rule := range []cluster.RetentionRule{bucket, {KeepNanos: 30}} {
-		if err := (Change{Rule: rule}).Apply(held); err != nil {
-			t.Fatal(err)
-		}
-	}
-	long := series.Series{Name: "power", Device: series.NewDevice(map[string]string{"_db": "plant", "_rp": "long"})}
-	if keep := NewPolicy(asText(held.Retention), nil).Keep(long); keep != 0 {
-		t.Errorf("0.3.0 would keep the bucket's series for %d", keep)
-	}
+	held := &cluster.Topology{ClusterVersion: cluster.FirstVersion, Retention: []cluster.RetentionRule{guard, bucket, {KeepNanos: 30}}}
 	upgraded, orphaned := held.Next(), held.Next()
 	upgraded.Raise(cluster.Release5)
 	orphaned.Retention = slices.Delete(orphaned.Retention, 1, 2) // as 0.3.0 deletes the bucket's rule
@@ -191,9 +171,7 @@ func TestAChangeUnderAHoldLeavesGoingBackNothingToDelete(t *testing.T) {
 		change           Change
 		refused, guarded bool
 	}{
-		"deleting the guard too soon":   {held, Change{Rule: guard, Delete: true}, true, true},
 		"setting the guard":             {upgraded, Change{Rule: guard}, true, true},
-		"resuming too soon":             {held, Change{Resume: true}, false, true},
 		"deleting the bucket's rule":    {held, Change{Rule: bucket, Delete: true}, false, false},
 		"a change after the upgrade":    {upgraded, other, false, true},
 		"resuming after the upgrade":    {upgraded, Change{Resume: true}, false, false},

@@ -11,16 +11,16 @@ import (
 // Spell returns the rules that the groups are to log, but for their KeepFrom. It does for all replicas what each
 // release might do a little otherwise. A rule may become several of one name.
 func Spell(t *cluster.Topology) []Rule {
-	rules := spellAt(t.InUse(), t.Retention)
+	rules := spellCurrent(t.Retention)
 	if slices.Contains(Unconfirmed(t), true) {
-		rules = append(rules, spellAt(t.FormerRetention, t.Retention)...)
+		rules = append(rules, spellFormer(t.FormerReading(), t.Retention)...)
 	}
 	return rules
 }
 
 // SpellAlike reports whether two topologies have the same rules, with the same meaning.
 func SpellAlike(a, b *cluster.Topology) bool {
-	return slices.Equal(a.Retention, b.Retention) && a.InUse() == b.InUse() && a.FormerRetention == b.FormerRetention
+	return slices.Equal(a.Retention, b.Retention) && a.FormerReading() == b.FormerReading()
 }
 
 // Unconfirmed says of each rule in force whether it may have kept more before an upgrade. While one may, the list
@@ -28,7 +28,7 @@ func SpellAlike(a, b *cluster.Topology) bool {
 func Unconfirmed(t *cluster.Topology) []bool {
 	marks := make([]bool, len(t.Retention))
 	for i, r := range t.Retention {
-		marks[i] = t.FormerRetention != 0 && (r == guard || mayDiffer(r, t.FormerRetention))
+		marks[i] = t.FormerReading() != 0 && (r == guard || mayDiffer(r, t.FormerReading()))
 	}
 	return marks
 }
@@ -39,10 +39,9 @@ func mayDiffer(r cluster.RetentionRule, former cluster.Version) bool {
 	}) || former < cluster.Release4 && !selector.LoggedAlike(r.Selector)
 }
 
-func spellAt(v cluster.Version, list []cluster.RetentionRule) []Rule {
+// spellFormer reads a list as a cluster at an earlier version did.
+func spellFormer(v cluster.Version, list []cluster.RetentionRule) []Rule {
 	switch {
-	case v >= cluster.Release5:
-		return spellCurrent(list)
 	case v == cluster.Release4:
 		return spellAtRelease4(list)
 	case slices.ContainsFunc(spellAtRelease4(list), namesBucket): // older replicas cannot tell which series that protects

@@ -6,39 +6,18 @@ import (
 	"strings"
 
 	"github.com/prometheus/prometheus/model/labels"
-
-	"github.com/shardline/shardline/internal/base/cache"
-	"github.com/shardline/shardline/internal/model/cluster"
 )
 
 // Releases before 0.5.0 match patterns by Prometheus' shortcuts, some of which are wrong. None of those applies to a pattern with
 // an alternative that tests for a word's boundary, so package regexp then decides. This alternative matches nothing.
 const respeltStart, respeltEnd = "(?:", `)|\b\B`
 
-var respelt = cache.New[string, string](cacheBytes / 8)
-
-// ForVersion returns selectors that mean to every node of a cluster what the given ones do here. Any that go to
-// another node as text need this. Do not change the result.
-func ForVersion(v cluster.Version, texts []string) []string {
-	if v >= cluster.Release5 {
-		return texts
-	}
-	texts = slices.Clone(texts)
-	for i, text := range texts {
-		texts[i] = Respell(text)
-	}
-	return texts
-}
-
-// Respell returns a selector that every release reads as Parse reads text. That is text itself if it is invalid or LoggedAlike.
+// Respell returns the spelling in which release 0.5.0 stored a retention rule while 0.3.0 might have to read it.
+// That is text itself if it is invalid or LoggedAlike.
 func Respell(text string) string {
 	if sel, err := Parse(text); err != nil || !sel.HasPattern() {
 		return text
 	}
-	if known, ok := respelt.Get(text); ok {
-		return known
-	}
-	text = strings.Clone(text)
 	all, _ := matchersOf(text) // Parse has
 	out := text
 	if slices.ContainsFunc(all, mayBeMisread) {
@@ -49,7 +28,6 @@ func Respell(text string) string {
 		}
 		out = strings.ReplaceAll(all.with(), "\ufffd", `\ufffd`) // which PromQL takes only as an escape
 	}
-	respelt.Put(text, out, int64(len(text)+len(out)))
 	return out
 }
 

@@ -21,8 +21,8 @@ import (
 // Two nodes talk if their ranges of cluster versions overlap. Every release must keep this much, so that it can
 // tell another why they cannot.
 //
-// Between members that both know cluster.Release5, the answer holds an introduction, and so does one more frame from
-// the caller. Each side then hangs up unless its roster admits the other.
+// Between members, the answer holds an introduction, and so does one more frame from the caller.
+// Each side then hangs up unless its roster admits the other.
 const (
 	protocolFamily = "shardline/"
 	protocol       = protocolFamily + "3"
@@ -50,8 +50,8 @@ type route struct {
 // versions are the cluster versions at which a process can work.
 type versions struct{ oldest, newest cluster.Version }
 
-// Require refuses new connections with releases that do not know v.
-func (t *Transport) Require(v cluster.Version) { t.required.Store(uint32(v)) }
+// Require refuses new connections with releases that cannot share a cluster at version v with this one.
+func (t *Transport) Require(v cluster.Version) { t.required.Store(uint32(v.LeastPeer())) }
 
 func (t *Transport) versions() versions {
 	return versions{max(cluster.OldestVersion, cluster.Version(t.required.Load())), cluster.NewestVersion}

@@ -12,9 +12,6 @@ const maxIntroductionBytes = 1 << 20
 
 // meetCaller answers the greeting of a member, and finds out which of its processes that is.
 func (n *Network) meetCaller(c *conn, g greeting) error {
-	if g.newest < cluster.Release5 {
-		return c.answerGreeting(n.enter(c, g.from, nil, g.lane))
-	}
 	if err := c.introduce(n.roster.Introduce(g.from)); err != nil {
 		return err
 	}

@@ -52,7 +52,7 @@ func aggregationOf(a *chart.Aggregation) *Aggregation {
 	if a == nil {
 		return nil
 	}
-	return &Aggregation{uint8(a.Functions), a.Every, a.Offset, a.Edges, a.Unrounded}
+	return &Aggregation{uint8(a.Functions), a.Every, a.Offset, a.Edges, false}
 }
 
 func (a *Aggregation) model() *chart.Aggregation {
@@ -60,5 +60,5 @@ func (a *Aggregation) model() *chart.Aggregation {
 		return nil
 	}
 	windows := chart.Windows{Every: a.Every, Offset: a.Offset, Edges: a.Edges}
-	return &chart.Aggregation{Windows: windows, Functions: chart.Functions(a.Functions), Unrounded: a.Unrounded}
+	return &chart.Aggregation{Windows: windows, Functions: chart.Functions(a.Functions)}
 }

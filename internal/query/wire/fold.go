@@ -17,7 +17,7 @@ import (
 //msgp:vartuple FoldRequest FoldSpec foldTerm foldOperand FoldAsk Quote QuotedGroup FoldSize Folded Sheet StretchEnds Batch Patch PatchPart
 //msgp:replace cluster.GroupID with:uint32
 
-// FoldMethod takes a FoldRequest, and needs cluster.Release4. A fold has three rounds. The home replicas each give a Quote.
+// FoldMethod takes a FoldRequest. A fold has three rounds. The home replicas each give a Quote.
 // They then fold their heads and levels, and answer with a Folded, which has the rest as batches. The holders fold those.
 const FoldMethod = "query.Fold"
 

@@ -58,7 +58,7 @@ type Aggregation struct {
 	Functions     uint8
 	Every, Offset int64
 	Edges         []int64
-	Unrounded     bool
+	Unused        bool
 }
 
 type replyHeader struct {
@@ -86,7 +86,7 @@ type ResolveRequest struct {
 	After  series.Series
 	Reduce Reduction // applied first
 	Draw   int       // how many bytes of finished lines each group may send in place of plans
-	// KeepSealed is that of a home.Selection. It needs cluster.Release5, as every replica must then obey GroupAt.KeepSealed.
+	// KeepSealed is that of a home.Selection.
 	KeepSealed bool
 	// Timeout, if not zero, is the query's. Selectors that cannot be matched within it are refused.
 	Timeout time.Duration

@@ -20,7 +20,7 @@ func (z *Aggregation) MarshalMsg(b []byte) (o []byte, err error) {
 	for za0001 := range z.Edges {
 		o = msgp.AppendInt64(o, z.Edges[za0001])
 	}
-	o = msgp.AppendBool(o, z.Unrounded)
+	o = msgp.AppendBool(o, z.Unused)
 	return
 }
 
@@ -78,9 +78,9 @@ func (z *Aggregation) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
-		z.Unrounded, bts, err = msgp.ReadBoolBytes(bts)
+		z.Unused, bts, err = msgp.ReadBoolBytes(bts)
 		if err != nil {
-			err = msgp.WrapError(err, "Unrounded")
+			err = msgp.WrapError(err, "Unused")
 			return
 		}
 		if zb0001--; zb0001 == 0 {

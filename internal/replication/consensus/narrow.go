@@ -61,7 +61,7 @@ func serveEcho(context.Context, cluster.NodeID, []byte) ([]byte, error) {
 	return make([]byte, echoBytes), nil
 }
 
-// Echoes reports whether the largest packets pass to a node and back in time. Nodes before cluster.Release5 send no echo.
+// Echoes reports whether the largest packets pass to a node and back in time.
 func (h *Host) Echoes(ctx context.Context, node cluster.NodeID, within time.Duration) bool {
 	ctx, cancel := h.rt.WithTimeout(ctx, within)
 	defer cancel()

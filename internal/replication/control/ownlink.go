@@ -116,9 +116,9 @@ func (s *Service) nextWitness(t *cluster.Topology) cluster.NodeID {
 	return sound[s.cfg.Runtime.Rand()%uint64(len(sound))]
 }
 
-// echoes exchanges an echo with another node. While older releases may run, all links count as wide.
+// echoes exchanges an echo with another node.
 func (s *Service) echoes(ctx context.Context, t *cluster.Topology, node cluster.NodeID, within time.Duration) bool {
-	if t.Has(cluster.Release5) && !s.cfg.Host.Echoes(ctx, node, within) {
+	if !s.cfg.Host.Echoes(ctx, node, within) {
 		return false
 	}
 	s.mu.Lock()

@@ -5,11 +5,12 @@ import "github.com/shardline/shardline/internal/model/cluster"
 // raiseVersion moves the cluster to the newest version that all members know, and reports whether that is a change.
 // Each must be running: one that is down may be on its way back to an older release. It needs s.mu.
 func (s *Service) raiseVersion(t *cluster.Topology) bool {
+	if !t.Has(cluster.OldestVersion) { // all nodes were stopped for this upgrade, and it has no way back
+		t.Raise(cluster.OldestVersion)
+		return true
+	}
 	common := t.Common()
 	if t.HoldVersion || common == t.InUse() {
-		return false
-	}
-	if common < cluster.Release5 && len(t.Retention) > 0 { // 0.4.0 would give the rules their new meaning, unconfirmed
 		return false
 	}
 	fresh := max(s.since, s.cfg.Runtime.Now()-2*heartbeatPeriod(t))

@@ -28,7 +28,6 @@ func TestGroupsDoubleAsNodesJoin(t *testing.T) {
 		{3, 12, 32, asOldRelease},
 		{3, 12, 4, func(t *cluster.Topology) { t.FirstGroups, t.Groups = 0, t.Groups[:4] }},
 		{3, 12, 16, func(t *cluster.Topology) { t.FixedGroups = true }},
-		{3, 12, 16, func(t *cluster.Topology) { t.ClusterVersion = cluster.Release4 - 1 }},
 		{3, 12, 16, func(t *cluster.Topology) { t.Restore.Unfinished = true }},
 		{3, 12, 16, func(t *cluster.Topology) { t.Nodes[11].State = cluster.Dead }},
 		{3, 3, 32, func(t *cluster.Topology) { t.Groups = append(t.Groups, t.Groups[0]) }},

@@ -34,9 +34,7 @@ func NewTopology(clusterID uint64, nodes []cluster.Node, groups int, slice time.
 		t.Nodes[i].ID, t.Nodes[i].Newest = cluster.NodeID(i+1), cmp.Or(nodes[i].Newest, cluster.NewestVersion)
 	}
 	t.ClusterVersion = t.Common()
-	if t.Has(cluster.Release4) {
-		t.SharedBefore = slices.Repeat([]int64{math.MaxInt64}, groups)
-	}
+	t.SharedBefore = slices.Repeat([]int64{math.MaxInt64}, groups)
 	p := newPlanner(t)
 	for _, g := range t.GroupIDs() {
 		for range min(cluster.Copies, len(nodes)) {

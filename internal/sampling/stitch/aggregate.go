@@ -62,12 +62,10 @@ func AppendWindows(table *chart.Table, of *chart.Aggregation, answers ...[]byte)
 		unrounded   bool // open has a total
 	)
 	closeWindow := func() {
-		switch {
-		case open.Count == 0:
+		if open.Count == 0 {
 			return
-		case unrounded && of.Unrounded:
-			table.TotalAt, table.Totals = append(table.TotalAt, int32(len(table.Totals))), total.Append(table.Totals)
-		case unrounded:
+		}
+		if unrounded {
 			round(&open, of.Functions, &total)
 		}
 		table.Append(of.Functions, &open)
@@ -170,7 +168,7 @@ func (w *Worker) EachWindow(spec *Spec, yield func(w *chart.Window, total *exact
 
 // appendSummary writes a window, with its total only if that may yet be added to.
 func appendSummary(dst []byte, w *chart.Window, total *exact.Total, of *chart.Aggregation, shared bool) []byte {
-	if !shared && !of.Unrounded || !of.Functions.Adds() {
+	if !shared || !of.Functions.Adds() {
 		round(w, of.Functions, total)
 		total = nil
 	}

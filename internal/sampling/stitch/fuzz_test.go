@@ -23,11 +23,10 @@ func FuzzWindows(f *testing.F) {
 	var w Worker
 	w.Part.Reset(s.runs, s.t, s.v, s.First, s.Last)
 	answer := w.Aggregate(nil, &Spec{End: 90, Aggregation: &of})
-	f.Add(answer, []byte{}, false)
-	f.Add(answer, answer, true)
-	f.Fuzz(func(t *testing.T, first, second []byte, unrounded bool) {
+	f.Add(answer, []byte{})
+	f.Add(answer, answer)
+	f.Fuzz(func(t *testing.T, first, second []byte) {
 		var table chart.Table
-		of.Unrounded = unrounded
 		if AppendWindows(&table, &of, first, second) == nil && len(table.T)*8 > len(first)+len(second) {
 			t.Fatalf("%d bytes made %d windows", len(first)+len(second), len(table.T))
 		}

@@ -1,29 +1,35 @@
 package promises
 
 import (
+	"context"
 	"maps"
+	"math"
 	"slices"
 	"testing"
+	"time"
 
 	"github.com/shardline/shardline/internal/model/backups"
 	"github.com/shardline/shardline/internal/model/chart"
 	"github.com/shardline/shardline/internal/model/cluster"
+	"github.com/shardline/shardline/internal/node"
 	"github.com/shardline/shardline/internal/sim"
+	"github.com/shardline/shardline/internal/storage/leaders/leaderstest"
 )
 
 func TestARestoredClusterKnowsTheDeletesFromBeforeClaims(t *testing.T) {
 	sim.Seeds(t, 3, func(seed uint64) sim.Result {
 		var files map[string]string
-		d := chart.Deletion{Selectors: []string{anySeries}, ID: "x", Digest: 1}
-		old := func(*sim.World) shape { return shape{nodes: 3, groups: 2, windows: 1, release: cluster.FirstVersion} }
+		d := chart.Deletion{Selectors: []string{anySeries}, Start: math.MinInt64, End: math.MaxInt64, ID: "x", Digest: 1}
+		old := func(*sim.World) shape { return shape{nodes: 3, groups: 2, windows: 1} }
 		made := simulateShape(seed, old, func(r *rig) {
 			r.writeAged()
-			_, err := r.deleteVia(r.Any(), d)
-			r.Must(err)
-			r.roll(r.Machines, cluster.NewestVersion)
-			r.requireVersion(cluster.NewestVersion)
+			r.Must(r.on(r.Any(), time.Minute, func(ctx context.Context, n *node.Node) error {
+				_, err := leaderstest.DeleteUnclaimed(ctx, n.Leaders, &d)
+				return err
+			}))
+			r.requirePoints(0, "after the delete")
 			r.writeAged()
-			_, err = r.act(backups.Request{Action: backups.Create}, recoveryLimit, ignoreProgress)
+			_, err := r.act(backups.Request{Action: backups.Create}, recoveryLimit, ignoreProgress)
 			r.Must(err)
 			files = r.storedFiles()
 		})

@@ -1,12 +1,9 @@
 package promises
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"maps"
-	"slices"
-	"strings"
 	"testing"
 	"time"
 
@@ -14,7 +11,6 @@ import (
 	"github.com/shardline/shardline/internal/format/batch"
 	"github.com/shardline/shardline/internal/model/backups"
 	"github.com/shardline/shardline/internal/model/cluster"
-	"github.com/shardline/shardline/internal/model/selector"
 	"github.com/shardline/shardline/internal/model/series"
 	"github.com/shardline/shardline/internal/node"
 	"github.com/shardline/shardline/internal/sim"
@@ -77,31 +73,14 @@ func (r *rig) requirePoints(want int64, when string) {
 	}
 }
 
-func namesABucket(rule cluster.RetentionRule) bool {
-	return strings.Contains(rule.Selector, "/") || strings.Contains(rule.Selector, "__bucket__")
-}
-
-// lossesAtFirstVersion is a plain model of a change that follows writeAged. This release keeps all buckets while
-// a rule names one, and a count includes what going back to 0.3.0 would delete.
-func lossesAtFirstVersion(before, after []cluster.RetentionRule) (counted, gone int64) {
-	for _, s := range agedNames() {
-		in030 := func(rules []cluster.RetentionRule) int64 {
-			for _, rule := range rules {
-				if parsed, _ := selector.ParseLogged(rule.Selector); rule.Selector == "" || parsed.Matches(s) {
-					return cmp.Or(rule.KeepNanos/int64(24*time.Hour), agedDays)
-				}
-			}
-			return agedDays
-		}
-		kept := func(rules []cluster.RetentionRule) int64 {
-			if s.ValueOf("_rp") != "" && slices.ContainsFunc(rules, namesABucket) {
-				return agedDays
-			}
-			return in030(rules)
-		}
-		counted, gone = counted+max(0, kept(before)-in030(after)), gone+max(0, kept(before)-kept(after))
-	}
-	return counted, gone
+// comeFrom gives the cluster the topology of an earlier version, as an upgrade with all nodes stopped finds it.
+func (r *rig) comeFrom(v cluster.Version, rules ...cluster.RetentionRule) {
+	r.Must(r.on(r.Any(), time.Minute, func(ctx context.Context, n *node.Node) error {
+		return errors.Join(n.Control.Edit(ctx, func(t *cluster.Topology) error {
+			t.ClusterVersion, t.Retention = v, rules
+			return nil
+		}), n.Leaders.AwaitRetention(ctx))
+	}))
 }
 
 // The node that is asked has a clock that is days behind.
@@ -111,16 +90,11 @@ func TestAPreviewCountsWhatAChangeDeletes(t *testing.T) {
 		`{turbine!~".*-(1)-.*"}`, "energy", `{__bucket__!=""}`,
 	}
 	sim.Seeds(t, 12, func(seed uint64) sim.Result {
-		release := []cluster.Version{cluster.FirstVersion, cluster.Release4, cluster.NewestVersion}[seed%3]
-		return simulateShape(seed, func(*sim.World) shape { return shape{nodes: 3, groups: 2, windows: 1, release: release} }, func(r *rig) {
+		return simulateShape(seed, func(*sim.World) shape { return shape{nodes: 3, groups: 2, windows: 1} }, func(r *rig) {
 			r.hold(true)
-			r.roll(r.Machines, cluster.NewestVersion)
-			r.Await(recoveryLimit, func() error { // until then a count allows for older leaders, and may be too high
-				if r.topology().Common() < cluster.NewestVersion {
-					return errors.New("a node's release is not yet known")
-				}
-				return nil
-			})
+			if from := []cluster.Version{cluster.FirstVersion, cluster.Release4, 0}[seed%3]; from != 0 {
+				r.comeFrom(from, cluster.RetentionRule{Selector: `{_db="plant/long"}`, KeepNanos: int64(2 * 24 * time.Hour)})
+			}
 			for step := range 24 {
 				r.writeAged()
 				before, rand := r.countVia(r.Machines[0]), r.World.Rand
@@ -133,7 +107,7 @@ func TestAPreviewCountsWhatAChangeDeletes(t *testing.T) {
 				if change.Delete = r.World.Chance(0.3); step == 18 {
 					change = admin.RetentionChange{Resume: true}
 				}
-				asked, former := r.Any(), r.topology().Retention
+				asked := r.Any()
 				asked.Process.Skew = -3 * 24 * time.Hour
 				loss, err := r.preview(asked, change)
 				asked.Process.Skew = 0
@@ -142,15 +116,7 @@ func TestAPreviewCountsWhatAChangeDeletes(t *testing.T) {
 					r.Must(errors.Join(err, r.changeRules(r.Any(), change)))
 					r.Counts["points counted"] += int(loss.Points)
 				}
-				if r.topology().Has(cluster.Release4) || !slices.ContainsFunc(r.topology().Retention, namesABucket) {
-					r.requirePoints(before-loss.Points, "after a change of "+change.Selector)
-					continue
-				}
-				counted, gone := lossesAtFirstVersion(former, r.topology().Retention)
-				if err == nil && loss.Points != counted {
-					r.World.Failf("from %v to %v, %d points were counted, want %d", former, r.topology().Retention, loss.Points, counted)
-				}
-				r.requirePoints(before-gone, "at the first version, after a change of "+change.Selector)
+				r.requirePoints(before-loss.Points, "after a change of "+change.Selector)
 			}
 		})
 	})
@@ -159,9 +125,9 @@ func TestAPreviewCountsWhatAChangeDeletes(t *testing.T) {
 func TestAnUpgradeExpiresNothingUntilThatIsConfirmed(t *testing.T) {
 	sim.Seeds(t, 2, func(seed uint64) sim.Result {
 		release := []cluster.Version{cluster.FirstVersion, cluster.Release4}[seed%2]
-		return simulateShape(seed, func(*sim.World) shape { return shape{nodes: 3, groups: 2, windows: 1, release: release} }, func(r *rig) {
+		return simulateShape(seed, func(*sim.World) shape { return shape{nodes: 3, groups: 2, windows: 1} }, func(r *rig) {
 			m := r.Machines[0]
-			r.Must(r.changeRules(m, keepFor(1, `{_db="plant/long"}`)))
+			r.comeFrom(release, cluster.RetentionRule{Selector: `{_db="plant/long"}`, KeepNanos: int64(24 * time.Hour)})
 			r.writeAged()
 			before := r.countVia(m)
 			r.roll(r.Machines, cluster.NewestVersion)
@@ -280,69 +246,4 @@ func TestANewRuleBesideASlowClockAndASilentNodeOpensNoExpiredTime(t *testing.T) 
 			}
 		})
 	}
-}
-
-func TestANewPatternUnderAHoldExpiresOnlyWhatItNames(t *testing.T) {
-	const pattern = `{turbine=~".*-(1)-.*"}`
-	sim.Seeds(t, 1, func(seed uint64) sim.Result {
-		return simulateShape(seed, func(*sim.World) shape { return shape{nodes: 3, groups: 2, windows: 1, release: cluster.FirstVersion} }, func(r *rig) {
-			r.hold(true)
-			r.roll(r.Machines, cluster.NewestVersion)
-			r.writeAged()
-			for _, days := range []int{3, 2, 1} {
-				if days == 1 {
-					r.hold(false)
-					r.requireVersion(cluster.NewestVersion)
-				}
-				r.Must(r.changeRules(r.Any(), keepFor(days, pattern)))
-				r.requirePoints(int64(agedSeries/2*(agedDays+days)), "with a rule for half")
-			}
-			undo := keepFor(0, pattern)
-			undo.Delete = true
-			r.Must(r.changeRules(r.Any(), undo))
-			if rules := r.topology().Retention; len(rules) > 0 {
-				r.World.Failf("%v is left", rules)
-			}
-		})
-	})
-}
-
-// An older release has set the rules. Its leaders log them as they stand in the topology.
-func TestWhatIsKeptUnderAHoldOutlastsGoingBack(t *testing.T) {
-	sim.Seeds(t, 2, func(seed uint64) sim.Result {
-		return simulateShape(seed, func(*sim.World) shape { return shape{nodes: 3, groups: 2, windows: 1, release: cluster.FirstVersion} }, func(r *rig) {
-			r.hold(true)
-			r.roll(r.Machines, cluster.NewestVersion)
-			r.Must(r.on(r.Any(), time.Minute, func(ctx context.Context, n *node.Node) error {
-				return errors.Join(n.Control.Edit(ctx, func(t *cluster.Topology) error {
-					t.Retention = []cluster.RetentionRule{{Selector: `{_db="plant/long"}`}, {KeepNanos: int64(24 * time.Hour)}}
-					return nil
-				}), n.Leaders.AwaitRetention(ctx))
-			}))
-			r.writeAged()
-			r.requirePoints(agedSeries/2*(agedDays+1), "under the hold")
-			rules := r.topology().Retention
-			if back, _ := lossesAtFirstVersion(rules, rules); back > 0 {
-				r.World.Failf("going back would delete %d points, by %v", back, rules)
-			}
-		})
-	})
-}
-
-// One node has got only as far as 0.4.0, which would not keep the rules' former meaning.
-func TestAnUpgradeByWayOfTheLastReleaseExpiresNothing(t *testing.T) {
-	sim.Seeds(t, 2, func(seed uint64) sim.Result {
-		return simulateShape(seed, func(*sim.World) shape { return shape{nodes: 3, groups: 2, windows: 1, release: cluster.FirstVersion} }, func(r *rig) {
-			r.Must(r.changeRules(r.Any(), keepFor(1, `{_db="plant/long"}`)))
-			r.writeAged()
-			before := r.countVia(r.Any())
-			r.roll(r.Machines[:1], cluster.Release4)
-			r.roll(r.Machines[1:], cluster.NewestVersion)
-			r.Sleep(2 * time.Minute)
-			r.requirePoints(before, "among two releases")
-			r.roll(r.Machines[:1], cluster.NewestVersion)
-			r.requireVersion(cluster.NewestVersion)
-			r.requirePoints(before, "after the upgrade")
-		})
-	})
 }

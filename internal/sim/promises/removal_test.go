@@ -106,15 +106,14 @@ func TestALostFileHoldsUpNoRemoval(t *testing.T) {
 	})
 }
 
-// A dead member holds the cluster's version back. Its removal waits for the others' upgrade, and then asks their disks.
+// A dead member holds the cluster's version back. Its removal still asks the others' disks.
 func TestRemovalInAnOlderClusterAsksTheDisks(t *testing.T) {
 	sim.Seeds(t, 3, func(seed uint64) sim.Result {
-		return simulateSealedAs(seed, cluster.Release4-1, func(r *rig) {
+		return simulateSealedAs(seed, cluster.OldestVersion, func(r *rig) {
 			path, _, leaver := r.oneSlice()
 			r.Must(r.changeNode(leaver, admin.Drain))
 			r.Sleep(time.Minute)
 			leaver.Kill()
-			r.requireKept(leaver) // older leaders cannot tell, though nothing is amiss
 			for _, m := range r.Machines {
 				if m != leaver {
 					r.restartAs(m, cluster.NewestVersion)
@@ -123,7 +122,7 @@ func TestRemovalInAnOlderClusterAsksTheDisks(t *testing.T) {
 			}
 			r.strand(path, r.sliceHolders()[path], leaver)
 			r.requireKept(leaver)
-			if r.topology().Has(cluster.Release4) {
+			if r.topology().Has(cluster.NewestVersion) {
 				r.World.Failf("the version has risen")
 			}
 			leaver.Start()

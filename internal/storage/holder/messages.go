@@ -26,7 +26,7 @@ var (
 	findMethod    = rpc.NewMethod[findRequest, findReply]("holder.Find")
 	pointsMethod  = rpc.NewMethod[findRequest, pointsReply]("holder.Points")
 	ranksMethod   = rpc.NewMethod[findRequest, ranksReply]("holder.Ranks")
-	timesAtMethod = rpc.NewMethod[findRequest, timesAtReply]("holder.TimesAt") // needs cluster.Release5
+	timesAtMethod = rpc.NewMethod[findRequest, timesAtReply]("holder.TimesAt")
 	timesMethod   = rpc.NewMethod[findRequest, manifest.TimeSet]("holder.Times")
 	mergeMethod   = rpc.NewMethod[manifest.Merge, mergeReply]("holder.Merge")
 )

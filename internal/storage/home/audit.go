@@ -19,7 +19,7 @@ type auditor struct {
 func (r *replica) auditDue() bool {
 	a, stats := &r.auditor, r.state.Stats()
 	age := r.svc.Runtime.Now() - a.at
-	return stats.LastChange > a.index && r.svc.Control.Topology().Has(cluster.Release4) &&
+	return stats.LastChange > a.index &&
 		(age >= 2*r.svc.Tuning.SealAge || age >= r.svc.Tuning.SealAge && stats.HeadPoints < r.svc.Tuning.SealPoints)
 }
 

@@ -19,10 +19,7 @@ func (s *Service) serveClaim(ctx context.Context, req *leaders.ClaimRequest) (*D
 	if err != nil {
 		return nil, err
 	}
-	entry := &state.Claim{IDs: req.IDs, Keep: max(groupDeleteIDs, clusterDeleteIDs/s.Control.Homes().First)}
-	if s.Control.Topology().Has(cluster.Release5) {
-		entry.Spend, entry.Spent = true, req.Spent
-	}
+	entry := &state.Claim{IDs: req.IDs, Keep: max(groupDeleteIDs, clusterDeleteIDs/s.Control.Homes().First), Spend: true, Spent: req.Spent}
 	index, result, err := r.propose(ctx, entry, nil)
 	if err != nil {
 		return nil, err
@@ -37,6 +34,6 @@ func (s *Service) DeleteIDs(group cluster.GroupID, index uint64) (ids []DeleteID
 	if err != nil {
 		return nil, nil, err
 	}
-	ids = append(r.unclaimedIDs(), r.state.DeleteIDs(index)...)
+	ids = append(r.state.UnclaimedIDs(), r.state.DeleteIDs(index)...)
 	return ids, r.state.SpentIDs(), nil // in this order, so that a claim which is dropped meanwhile is in one
 }

@@ -59,12 +59,6 @@ func (r *replica) expire(ctx context.Context) error {
 		return err
 	}
 	topology := r.svc.Control.Topology()
-	if retention.Unguarded(topology) { // the rules that are logged must keep no more than the next leader's
-		if err := r.svc.Control.Edit(ctx, func(t *cluster.Topology) error { retention.Guard(t); return nil }); err != nil {
-			return err
-		}
-		topology = r.svc.Control.Topology()
-	}
 	entry := state.Retain{Rules: now.cutoffs(retention.Spell(topology), r.state.Rules())}
 	index, _, err := r.propose(ctx, &entry, nil)
 	if err != nil {

@@ -22,7 +22,7 @@ func (r *replica) runJob(ctx context.Context, kind string, begin *state.Begin,
 		r.loneJobs.Add(1)
 		defer r.loneJobs.Add(-1)
 	}
-	begin.Present, begin.NestedTables = r.svc.present(), r.svc.currentLayout().Has(cluster.Release5)
+	begin.Present, begin.NestedTables = r.svc.present(), true
 	job, begun, err := r.propose(ctx, begin, nil)
 	if err != nil {
 		return nil, err

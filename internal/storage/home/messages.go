@@ -40,7 +40,7 @@ type WriteHeader struct {
 	Unused    bool   // keeps the places of the later fields
 	By        state.Writer
 	Modulus   int            // see batch.Part
-	Gateway   cluster.NodeID // that answers AwaitedMethod; zero for a restore, and before cluster.Release5
+	Gateway   cluster.NodeID // that answers AwaitedMethod; zero for a restore
 	// Arrived, if the sender had left when the part was sent, is one more than an index from before its request arrived.
 	Arrived uint64
 }

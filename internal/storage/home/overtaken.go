@@ -39,9 +39,6 @@ type overtaken struct {
 // bar logs the start of a delete, which must come before it looks for its series. It returns the earliest time
 // to answer.
 func (r *replica) bar(ctx context.Context, req *leaders.DeleteRequest) (answerAt time.Duration, err error) {
-	if !r.svc.Control.Topology().Has(cluster.Release5) {
-		return 0, nil
-	}
 	r.overtaken.mu.Lock()
 	parts := slices.Clone(r.overtaken.parts)
 	r.overtaken.mu.Unlock()

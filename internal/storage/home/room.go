@@ -6,7 +6,6 @@ import (
 
 	"github.com/shardline/shardline/internal/base/locks"
 	"github.com/shardline/shardline/internal/base/sched"
-	"github.com/shardline/shardline/internal/model/cluster"
 	"github.com/shardline/shardline/internal/storage/state"
 )
 
@@ -107,10 +106,7 @@ func (r *replica) spreadOf(part []byte, lookups *state.Lookups) state.Spread {
 	if r.isNearPresent(lookups) {
 		return state.Spread{}
 	}
-	layout, maxRuns := r.svc.currentLayout(), 0
-	if layout.Has(cluster.Release5) { // without nested tables, a merge may make any run as large as it can be
-		maxRuns = max(leastPartRuns, int(r.svc.HeadBytes/state.SealRunBytes))
-	}
+	layout, maxRuns := r.svc.currentLayout(), max(leastPartRuns, int(r.svc.HeadBytes/state.SealRunBytes))
 	first, last := nearPresent(r.svc.Runtime.Wall().UnixNano(), layout.SliceNanos)
 	return r.state.Spread(part, layout.SliceNanos, first, last, r.indexLimit(), maxRuns)
 }

@@ -3,22 +3,11 @@ package home
 import (
 	"context"
 
-	"github.com/shardline/shardline/internal/model/cluster"
 	"github.com/shardline/shardline/internal/storage/leaders"
 )
 
 // A delete from before cluster.Release4 claimed no ID, and only the groups' records of its progress stop a repeat.
 // Where those cannot go, a claim takes their place, which has the repeat refused.
-
-// unclaimedIDs returns claims for such deletes, oldest first. While a dropped claim is forgotten, they must not push out others.
-func (r *replica) unclaimedIDs() []DeleteID {
-	ids := r.state.UnclaimedIDs()
-	if r.svc.Control.Topology().Has(cluster.Release5) {
-		return ids
-	}
-	room := clusterDeleteIDs - r.state.ClaimCount()*r.svc.Control.Homes().First
-	return ids[max(0, len(ids)-max(0, room)):]
-}
 
 // claimBeforeForgetting must precede a delete that can make the group forget the progress of earlier ones.
 func (r *replica) claimBeforeForgetting(ctx context.Context) error {
@@ -26,7 +15,7 @@ func (r *replica) claimBeforeForgetting(ctx context.Context) error {
 		return nil
 	}
 	owners := leaders.Client{Runtime: r.svc.Runtime, Control: r.svc.Control, Router: r.svc.Router, Log: r.svc.Log}
-	err := owners.AdoptDeleteIDs(ctx, r.unclaimedIDs())
+	err := owners.AdoptDeleteIDs(ctx, r.state.UnclaimedIDs())
 	r.claimedAll.Store(err == nil)
 	return err
 }

@@ -7,21 +7,15 @@ import (
 
 	"github.com/shardline/shardline/internal/model/chart"
 	"github.com/shardline/shardline/internal/model/cluster"
+	"github.com/shardline/shardline/internal/storage/leaders/leaderstest"
 	"github.com/shardline/shardline/internal/storage/state"
 )
 
-func (r *rig) holdVersion(v cluster.Version) {
-	r.must(r.Control.Edit(context.Background(), func(t *cluster.Topology) error {
-		t.ClusterVersion, t.HoldVersion = v, true
-		return nil
-	}))
-}
-
 // repeatSpares makes a delete and a correction, has the group forget that delete's progress, and repeats it.
-func (r *rig) repeatSpares(meanwhile func()) bool {
+func (r *rig) repeatSpares(first func(chart.Deletion) int64, meanwhile func()) bool {
 	d := chart.Deletion{Selectors: []string{"f0"}, Start: math.MinInt64, End: math.MaxInt64, ID: "wrong-zone", Digest: 1}
 	r.store(line{"a", 1, 5})
-	r.require(r.delete(d).Points == 1, "the point was not deleted")
+	r.require(first(d) == 1, "the point was not deleted")
 	r.store(line{"a", 1, 5})
 	meanwhile()
 	for range 4000 {
@@ -34,8 +28,12 @@ func (r *rig) repeatSpares(meanwhile func()) bool {
 
 func TestADeleteFromBeforeClaimsOutlastsItsProgress(t *testing.T) {
 	onOneNode(t, func(r *rig) {
-		r.holdVersion(cluster.FirstVersion)
-		r.require(r.repeatSpares(func() { r.holdVersion(cluster.NewestVersion) }), "the repeat erased the correction")
+		unclaimed := func(d chart.Deletion) int64 {
+			points, err := leaderstest.DeleteUnclaimed(context.Background(), r.Leaders, &d)
+			r.must(err)
+			return points
+		}
+		r.require(r.repeatSpares(unclaimed, func() {}), "the repeat erased the correction")
 	})
 }
 
@@ -46,7 +44,8 @@ func TestADeleteIsKnownHoweverManyFollowIt(t *testing.T) {
 			for i := range uint64(len(ids)) {
 				ids[i].ID = state.WriteID{High: i * step.High, Low: i * step.Low}
 			}
-			spared := r.repeatSpares(func() { r.must(r.Leaders.AdoptDeleteIDs(context.Background(), ids)) })
+			claimed := func(d chart.Deletion) int64 { return r.delete(d).Points }
+			spared := r.repeatSpares(claimed, func() { r.must(r.Leaders.AdoptDeleteIDs(context.Background(), ids)) })
 			r.require(spared, "after %d other IDs in steps of %+v, the repeat erased the correction", len(ids), step)
 		})
 	}

@@ -37,9 +37,7 @@ func (c *Client) Delete(ctx context.Context, d *chart.Deletion, progress func(ch
 	if _, err := common.Target(); err != nil {
 		return chart.Deleted{}, err
 	}
-	if c.Control.Topology().Has(cluster.Release4) {
-		common.Began = cut.Clock()
-	}
+	common.Began = cut.Clock()
 	if d.DryRun || d.ID == "" || common.Began == 0 {
 		return c.deleteInGroups(ctx, common, times, cut, progress)
 	}
@@ -137,7 +135,7 @@ func (c *Client) dueSince(requests []DeleteRequest, from, count int) []DeleteReq
 func (c *Client) commonRequest(d *chart.Deletion) DeleteRequest {
 	common := DeleteRequest{
 		ID: state.WriteID{High: c.Runtime.Rand(), Low: c.Runtime.Rand()}, Digest: d.Digest, DryRun: d.DryRun,
-		Selectors: selector.ForVersion(c.Control.Topology().InUse(), d.Selectors), Exact: d.Exact, Asker: cluster.NewestVersion,
+		Selectors: d.Selectors, Exact: d.Exact,
 	}
 	if d.ID != "" {
 		sum := sha256.Sum256([]byte(d.ID))
@@ -185,19 +183,13 @@ func (c *Client) deleteSome(ctx context.Context, req DeleteRequest) (*DeleteRepl
 	if err != nil {
 		return nil, err
 	}
-	if req.Narrowing != nil && !reply.Narrowed && reply.Done.Points > 0 {
-		return nil, errOlderLeader
-	}
 	return reply, c.Control.Cover(ctx, []cluster.Position{reply.Position})
 }
 
 // Target parses the request's selectors.
 func (req *DeleteRequest) Target() (*state.Target, error) {
-	if err := req.checkAsker(); err != nil {
-		return nil, err
-	}
-	selectors := make([]selector.Selector, len(req.Selectors)+len(req.Except)+1)
-	for i, text := range slices.Concat(req.Selectors, req.Except, []string{req.Only}) {
+	selectors := make([]selector.Selector, len(req.Selectors))
+	for i, text := range req.Selectors {
 		if text == "" {
 			continue
 		}
@@ -207,11 +199,7 @@ func (req *DeleteRequest) Target() (*state.Target, error) {
 			return nil, cluster.Errorf(cluster.BadRequest, "series: %v", err)
 		}
 	}
-	except, only := selectors[len(req.Selectors):len(selectors)-1], selectors[len(selectors)-1]
-	target := &state.Target{
-		Selectors: selectors[:len(req.Selectors)], Exact: req.Exact, First: req.First, Last: req.Last,
-		Only: only, Except: except,
-	}
+	target := &state.Target{Selectors: selectors, Exact: req.Exact, First: req.First, Last: req.Last}
 	if req.Narrowing != nil {
 		target.Narrowed = req.Narrowing.Picker()
 	}

@@ -54,14 +54,14 @@ type DeleteRequest struct {
 	Digest      uint64
 	Selectors   []string // an empty one matches all
 	Exact       []series.Series
-	Only        string // with Except, how nodes before cluster.Release5 preview a change of retention
-	Except      []string
+	Unused1     string
+	Unused2     []string
 	First, Last int64
 	DryRun      bool
-	Counted     state.Deletion  // how far a dry run has come; the group itself knows that of a delete
-	Began       uint64          // see state.Deletion
-	Check       bool            // only find out whether the group would refuse it
-	Asker       cluster.Version // the newest that the asking node knows
+	Counted     state.Deletion // how far a dry run has come; the group itself knows that of a delete
+	Began       uint64         // see state.Deletion
+	Check       bool           // only find out whether the group would refuse it
+	Unused3     uint16
 	// Narrowing limits a dry run to its series, and its cut-off takes the place of Last.
 	Narrowing *retention.Narrowing
 }
@@ -71,7 +71,7 @@ type DeleteReply struct {
 	Done                 state.Deletion
 	Devices, DevicesLeft int // that this call has passed, and has not
 	Position             cluster.Position
-	Narrowed             bool // the leader has heeded DeleteRequest.Narrowing
+	Narrowed             bool // the leader has heeded DeleteRequest.Narrowing, which release 0.5.0 checks
 }
 
 // ClaimRequest brings IDs of deletes to the group that owns them.

@@ -3,11 +3,12 @@
 package leaders
 
 import (
+	"github.com/tinylib/msgp/msgp"
+
 	"github.com/shardline/shardline/internal/model/cluster"
 	"github.com/shardline/shardline/internal/model/retention"
 	"github.com/shardline/shardline/internal/model/series"
 	"github.com/shardline/shardline/internal/storage/state"
-	"github.com/tinylib/msgp/msgp"
 )
 
 // MarshalMsg implements msgp.Marshaler
@@ -229,10 +230,10 @@ func (z *DeleteRequest) MarshalMsg(b []byte) (o []byte, err error) {
 			return
 		}
 	}
-	o = msgp.AppendString(o, z.Only)
-	o = msgp.AppendArrayHeader(o, uint32(len(z.Except)))
-	for za0003 := range z.Except {
-		o = msgp.AppendString(o, z.Except[za0003])
+	o = msgp.AppendString(o, z.Unused1)
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Unused2)))
+	for za0003 := range z.Unused2 {
+		o = msgp.AppendString(o, z.Unused2[za0003])
 	}
 	o = msgp.AppendInt64(o, z.First)
 	o = msgp.AppendInt64(o, z.Last)
@@ -244,7 +245,7 @@ func (z *DeleteRequest) MarshalMsg(b []byte) (o []byte, err error) {
 	}
 	o = msgp.AppendUint64(o, z.Began)
 	o = msgp.AppendBool(o, z.Check)
-	o = msgp.AppendUint16(o, uint16(z.Asker))
+	o = msgp.AppendUint16(o, z.Unused3)
 	if z.Narrowing == nil {
 		o = msgp.AppendNil(o)
 	} else {
@@ -344,9 +345,9 @@ func (z *DeleteRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
-		z.Only, bts, err = msgp.ReadStringBytes(bts)
+		z.Unused1, bts, err = msgp.ReadStringBytes(bts)
 		if err != nil {
-			err = msgp.WrapError(err, "Only")
+			err = msgp.WrapError(err, "Unused1")
 			return
 		}
 		if zb0001--; zb0001 == 0 {
@@ -355,18 +356,18 @@ func (z *DeleteRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		var zb0005 uint32
 		zb0005, bts, err = msgp.ReadArrayHeaderBytes(bts)
 		if err != nil {
-			err = msgp.WrapError(err, "Except")
+			err = msgp.WrapError(err, "Unused2")
 			return
 		}
-		if cap(z.Except) >= int(zb0005) {
-			z.Except = (z.Except)[:zb0005]
+		if cap(z.Unused2) >= int(zb0005) {
+			z.Unused2 = (z.Unused2)[:zb0005]
 		} else {
-			z.Except = make([]string, zb0005)
+			z.Unused2 = make([]string, zb0005)
 		}
-		for za0003 := range z.Except {
-			z.Except[za0003], bts, err = msgp.ReadStringBytes(bts)
+		for za0003 := range z.Unused2 {
+			z.Unused2[za0003], bts, err = msgp.ReadStringBytes(bts)
 			if err != nil {
-				err = msgp.WrapError(err, "Except", za0003)
+				err = msgp.WrapError(err, "Unused2", za0003)
 				return
 			}
 		}
@@ -421,14 +422,10 @@ func (z *DeleteRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
-		{
-			var zb0006 uint16
-			zb0006, bts, err = msgp.ReadUint16Bytes(bts)
-			if err != nil {
-				err = msgp.WrapError(err, "Asker")
-				return
-			}
-			z.Asker = cluster.Version(zb0006)
+		z.Unused3, bts, err = msgp.ReadUint16Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Unused3")
+			return
 		}
 		if zb0001--; zb0001 == 0 {
 			break
@@ -474,9 +471,9 @@ func (z *DeleteRequest) Msgsize() (s int) {
 	for za0002 := range z.Exact {
 		s += z.Exact[za0002].Msgsize()
 	}
-	s += msgp.StringPrefixSize + len(z.Only) + msgp.ArrayHeaderSize
-	for za0003 := range z.Except {
-		s += msgp.StringPrefixSize + len(z.Except[za0003])
+	s += msgp.StringPrefixSize + len(z.Unused1) + msgp.ArrayHeaderSize
+	for za0003 := range z.Unused2 {
+		s += msgp.StringPrefixSize + len(z.Unused2[za0003])
 	}
 	s += msgp.Int64Size + msgp.Int64Size + msgp.BoolSize + z.Counted.Msgsize() + msgp.Uint64Size + msgp.BoolSize + msgp.Uint16Size
 	if z.Narrowing == nil {

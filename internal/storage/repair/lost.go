@@ -57,7 +57,7 @@ func (s search) absentFrom(ctx context.Context, nodes []cluster.Node, files []cl
 				found[id] = true
 			}
 		}
-		mustAnswer := node.State == cluster.Active && node.Newest >= cluster.Release5
+		mustAnswer := node.State == cluster.Active
 		files = slices.DeleteFunc(files, func(f cluster.FileRef) bool {
 			return found[f.ID] || answers[i] == nil && (mustAnswer || slices.Contains(f.Holders, node.ID))
 		})

@@ -35,8 +35,8 @@ func (l *Leader) Release(ctx context.Context, req *ReleaseRequest) *Release {
 		switch has, want := tallies[f.ID], min(need, len(f.Holders)); {
 		case has.Sound+has.Unread < want:
 			(&Notifier{*l, append([]cluster.NodeID{req.Node}, f.Holders...)}).Notify(ctx) // their audits mend it
-			return &Release{Obstacle: fmt.Sprintf("%s of slice %v, which only %d of its %d holders confirm%s",
-				why, f.ID, has.Sound+has.Unread, len(f.Holders), l.olderAmong(f.Holders))}
+			return &Release{Obstacle: fmt.Sprintf("%s of slice %v, which only %d of its %d holders confirm",
+				why, f.ID, has.Sound+has.Unread, len(f.Holders))}
 		case has.Sound < want:
 			unread++
 		}
@@ -45,16 +45,6 @@ func (l *Leader) Release(ctx context.Context, req *ReleaseRequest) *Release {
 		return &Release{Obstacle: fmt.Sprintf("the holders of %d slices are still reading their copies", unread)}
 	}
 	return &Release{Checked: true}
-}
-
-// olderAmong names a holder that cannot confirm a copy, if there is one.
-func (l *Leader) olderAmong(holders []cluster.NodeID) string {
-	for _, node := range l.Layout().Nodes {
-		if node.Newest < cluster.Release5 && slices.Contains(holders, node.ID) {
-			return "; " + node.Name + " must be upgraded first"
-		}
-	}
-	return ""
 }
 
 // copiesOn returns the files of which a node has a copy, in whatever state.

@@ -19,9 +19,6 @@ const confirmTimeout = time.Second
 // once two have the file, and one whose audits stand still, as on a stalled disk, never reports that it lacks it.
 func (l *Leader) Unconfirmed(ctx context.Context, files []state.FileInfo) map[cluster.FileID]bool {
 	layout := l.Layout()
-	if !layout.Has(cluster.Release5) { // older holders do not answer
-		return nil
-	}
 	unreported := l.Lacking.unreported(files, l.Runtime.Now())
 	nodes := slices.DeleteFunc(slices.Sorted(maps.Keys(unreported)), func(n cluster.NodeID) bool {
 		return layout.ActiveCopies(&cluster.FileRef{Holders: []cluster.NodeID{n}}) == 0 // its files are short anyway

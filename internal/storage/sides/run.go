@@ -68,7 +68,7 @@ func (s *Store) Run(ctx context.Context) {
 		}
 		t, damage, lacking, total := s.cfg.Topology(), s.damage.Swap(false), map[cluster.GroupID]int{}, 0
 		busy = false
-		for g := 0; g < len(t.Groups) && t.Has(cluster.Release4); g++ {
+		for g := range t.Groups {
 			group := cluster.GroupID(g)
 			if !slices.Contains(t.Groups[g].Members(), s.cfg.Net.Self()) {
 				delete(keepers, group)

@@ -24,15 +24,12 @@ const (
 type Target struct {
 	Selectors   []selector.Selector
 	Exact       []series.Series
-	Only        selector.Selector   // of those, only the series that it picks
-	Except      []selector.Selector // and none of these does
-	Narrowed    *retention.Picker   // and this does, unless it is nil
-	First, Last int64               // inclusive
+	Narrowed    *retention.Picker // of those, only the series that it picks, unless it is nil
+	First, Last int64             // inclusive
 }
 
 func (t *Target) allows(name series.Series) bool {
-	return t.Only.Matches(name) && (t.Narrowed == nil || t.Narrowed.Matches(name)) &&
-		!slices.ContainsFunc(t.Except, func(sel selector.Selector) bool { return sel.Matches(name) })
+	return t.Narrowed == nil || t.Narrowed.Matches(name)
 }
 
 func (e *Delete) apply(s *State, _ []byte) *Result {

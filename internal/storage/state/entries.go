@@ -76,7 +76,7 @@ type Begin struct {
 	// Runner, if not zero, is the node that works on the job, which then stays open when the leader changes.
 	// Only release 0.3.0 sets it.
 	Runner cluster.NodeID
-	// NestedTables lets all files from here on have nested tables in the index. It needs cluster.Release5.
+	// NestedTables lets all files from here on have nested tables in the index.
 	NestedTables bool
 }
 

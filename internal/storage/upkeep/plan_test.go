@@ -144,23 +144,3 @@ func TestAWeekIsMergedInShortJobs(t *testing.T) {
 		}
 	}
 }
-
-// A node of 0.3.0 would ignore the cut.
-func TestWithoutCutsRunsStayFewAndNoQuietMergeIsLong(t *testing.T) {
-	w := newWeek(t, rand.New(rand.NewPCG(1, 0)), 100, 1000)
-	w.policy.mayCut = false
-	for range 200 {
-		for w.seal(); w.work(); {
-			continue
-		}
-		if w.runsPerSeries() > MaxRuns {
-			t.Fatalf("series have %.1f runs", w.runsPerSeries())
-		}
-	}
-	for w.largest, w.policy.quiet = 0, true; w.work(); {
-		continue
-	}
-	if w.copied > 0 || w.largest > w.policy.piecePoints() {
-		t.Errorf("%d points were split, and a job took %d", w.copied, w.largest)
-	}
-}

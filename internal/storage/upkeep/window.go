@@ -4,8 +4,6 @@ import (
 	"cmp"
 	"slices"
 	"time"
-
-	"github.com/shardline/shardline/internal/model/cluster"
 )
 
 // window is one that may need work.
@@ -72,11 +70,10 @@ func (s *Scheduler) plan(w *window) {
 	}
 	p := policy{
 		filePoints: int64(s.FilePoints), quiet: w.quiet, written: w.id == s.newest && !w.quiet, mayFinish: w.quiet || w.id == s.newest,
-		tierSpan: uint64(layout.SliceNanos / 4), aged: s.aged, mayCut: layout.Has(cluster.Release4), join: w.join,
+		tierSpan: uint64(layout.SliceNanos / 4), aged: s.aged, join: w.join,
 	}
 	w.plan(files, p)
-	// Until merges can be cut, the long ones are left out.
-	if w.quiet && !w.lacking && len(w.waiting)+len(w.running) == 0 && (p.mayCut || pointsOf(files) <= p.piecePoints()) {
+	if w.quiet && !w.lacking && len(w.waiting)+len(w.running) == 0 {
 		s.state.Settle(w.id, w.version)
 	}
 }
@@ -88,7 +85,7 @@ func (w *window) plan(files []*file, p policy) {
 		w.long, w.resumed = resumeLongMerge(files), true
 	}
 	w.stepLong(files, p)
-	p.mayCut = p.mayCut && w.long == nil
+	p.mayCut = w.long == nil
 	t, long := p.plan(w.free(files))
 	if t != nil {
 		w.waiting = append(w.waiting, t)
