@@ -31,7 +31,7 @@ type Disk struct {
 type inode struct {
 	data    []byte
 	synced  int // bytes of data
-	created time.Duration
+	written time.Duration
 
 	entries, syncedEntries map[string]*inode
 }
@@ -82,7 +82,7 @@ func (d *Disk) losePower(n *inode) {
 // clone returns a copy in which all is synced.
 func (n *inode) clone() *inode {
 	if n.entries == nil {
-		return &inode{data: bytes.Clone(n.data), synced: len(n.data)}
+		return &inode{data: bytes.Clone(n.data), synced: len(n.data), written: n.written}
 	}
 	c := newDirectory()
 	for name, child := range n.entries {
@@ -126,7 +126,7 @@ func (d *Disk) Files() (paths []string) {
 	return paths
 }
 
-// Damage flips a bit of a file, zeroes a stretch of it, cuts it short or deletes it.
+// Damage flips a bit of a file, zeroes a stretch of it, cuts it short or deletes it. Like rot, it leaves the file's time alone.
 func (d *Disk) Damage(file string) {
 	w, n := d.world, d.find(file)
 	if n == nil || len(n.data) == 0 {
@@ -145,3 +145,6 @@ func (d *Disk) Damage(file string) {
 		n.data[at] ^= 1 << w.Rand.IntN(8)
 	}
 }
+
+// Rot flips the first bit of a file, and leaves its time alone.
+func (d *Disk) Rot(file string) { d.find(file).data[0] ^= 1 }

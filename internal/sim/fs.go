@@ -56,7 +56,7 @@ func (m mount) Create(name string, _ vfs.DiskWriteCategory) (vfs.File, error) {
 	if err != nil {
 		return nil, err
 	}
-	dir[base] = &inode{created: m.disk.world.now}
+	dir[base] = &inode{written: m.disk.world.now}
 	return m.Open(name)
 }
 
@@ -217,6 +217,7 @@ func (f *file) WriteAt(p []byte, offset int64) (_ int, err error) {
 		p, err = p[:d.world.Rand.IntN(len(p))], pathError("write", f.name, syscall.ENOSPC)
 	}
 	n.data = append(n.data, make([]byte, max(0, int(offset)+len(p)-len(n.data)))...)
+	n.written = d.world.now
 	return copy(n.data[offset:], p), err
 }
 
@@ -253,20 +254,20 @@ func (*file) Preallocate(int64, int64) error { return nil }
 func (*file) Prefetch(int64, int64) error    { return nil }
 func (*file) Fd() uintptr                    { return vfs.InvalidFd }
 func (f *file) Stat() (vfs.FileInfo, error) {
-	return fileInfo{path.Base(f.name), int64(len(f.inode.data)), f.inode.entries != nil, f.inode.created}, nil
+	return fileInfo{path.Base(f.name), int64(len(f.inode.data)), f.inode.entries != nil, f.inode.written}, nil
 }
 
 type fileInfo struct {
 	name    string
 	size    int64
 	dir     bool
-	created time.Duration
+	written time.Duration
 }
 
 func (i fileInfo) Name() string         { return i.name }
 func (i fileInfo) Size() int64          { return i.size }
 func (i fileInfo) IsDir() bool          { return i.dir }
 func (fileInfo) Mode() fs.FileMode      { return 0o644 }
-func (i fileInfo) ModTime() time.Time   { return Epoch.Add(i.created) }
+func (i fileInfo) ModTime() time.Time   { return Epoch.Add(i.written) }
 func (fileInfo) Sys() any               { return nil }
 func (fileInfo) DeviceID() vfs.DeviceID { return vfs.DeviceID{} }

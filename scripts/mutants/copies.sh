@@ -11,7 +11,7 @@ mutant ready-unchecked node/ready.go 'left > 0' 'left < 0' ./internal/sim/promis
 mutant ready-unheeded storage/repair/audit.go 'a.cfg.Store.Findings() == a.heeded.Load() && ' '' ./internal/sim/promises -run NotReadyOverDamaged
 mutant removal-disk storage/holder/present.go 'err != nil || info.Size()' 'err == nil && info.Size()' ./internal/storage/holder -run ThatIsGone
 mutant damage-comes-alone storage/holder/check.go 'damaged && wasTrusted' 'damaged && wasTrusted && false' ./internal/storage/holder -run OneDamagedCopy
-mutant ready-unsynced storage/holder/check.go 'if sync {' 'if false {' ./internal/sim/promises -run HasSyncedItsSlices
+mutant ready-unsynced storage/holder/check.go 'got.stamp != synced {' 'false {' ./internal/sim/promises -run HasSyncedItsSlices
 mutant ready-away node/ready.go 'if n.wasAway() {' 'if false {' ./internal/sim/promises -run ThatWasAway
 mutant ready-away-slices node/ready.go 'n.Repair.Resume()' '' ./internal/sim/promises -run ThatWasAway
 mutant ready-behind node/ready.go 'n.lags); i >= 0' 'n.lags); i >= 0 && false' ./internal/sim/promises -run ThatFallsBehind

@@ -16,8 +16,8 @@ import (
 	"github.com/shardline/shardline/internal/model/cluster"
 )
 
-// A check reads a whole copy, and compares it with the checksum in its name. Anything may have happened to the files
-// that a store finds at its start, so it checks and syncs them all. It also checks those that another node will count on.
+// A check reads a whole copy, and compares it with the checksum in its name. A store checks and syncs each file that it
+// finds at its start with a new stamp. It also checks those that another node will count on.
 const (
 	checkWidth = 4
 	checkRetry = time.Second
@@ -38,7 +38,7 @@ const (
 	inScrub
 )
 
-// Unchecked counts the copies that have yet to be read since the start, or since another was found damaged.
+// Unchecked counts the copies that have yet to be read since they changed, or since another was found damaged.
 func (s *Store) Unchecked() int {
 	s.mu.Lock()
 	defer s.mu.Unlock()
@@ -99,7 +99,7 @@ func (s *Store) doubtAll() {
 	}
 }
 
-// vouches reports whether a sound copy of the file is here, and durable. It checks one that has not been since the start.
+// vouches reports whether a sound copy of the file is here, and durable. It checks one that is unchecked.
 func (s *Store) vouches(ctx context.Context, ref *cluster.FileRef) bool {
 	s.mu.Lock()
 	c := s.copies[ref.ID]
@@ -136,16 +136,19 @@ func (s *Store) verify(ctx context.Context, c *localCopy, why occasion) error {
 	began := s.cfg.Runtime.Now()
 	moot := func() bool { return s.copies[c.id] != c || c.damaged && why != inScrub }
 	s.mu.Lock()
-	needless, unsynced, size := moot(), !c.checked || c.damaged, c.size
+	needless, synced := moot(), c.stamp.hash
+	if !c.checked || c.damaged {
+		synced = 0
+	}
 	s.mu.Unlock()
 	if needless || ctx.Err() != nil {
 		return ctx.Err()
 	}
-	sum, size, err := s.checksum(ctx, s.path(c), size, unsynced, why)
+	got, err := s.readWhole(ctx, c, synced, why)
 	if err != nil && (ctx.Err() != nil || durable.Scarce(err)) {
 		return err
 	}
-	damaged := err != nil || sum != c.checksum
+	damaged := err != nil || got.checksum != c.checksum
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	if moot() {
@@ -159,7 +162,8 @@ func (s *Store) verify(ctx context.Context, c *localCopy, why occasion) error {
 		c.uncache()
 		s.damagedFiles.Inc()
 		s.findings.Add(1)
-		s.cfg.Log.Error("slice file is damaged", "path", s.path(c), "checksum", sum, "want", c.checksum, "error", err)
+		s.found.Notify()
+		s.cfg.Log.Error("slice file is damaged", "path", s.path(c), "checksum", got.checksum, "want", c.checksum, "error", err)
 	case c.damaged && !damaged:
 		s.cfg.Log.Info("slice file can be read again", "path", s.path(c))
 	}
@@ -167,8 +171,11 @@ func (s *Store) verify(ctx context.Context, c *localCopy, why occasion) error {
 	if !c.checked {
 		s.unchecked--
 	}
+	if wasTrusted == damaged || !damaged && c.stamp.hash != got.stamp {
+		s.changes++
+	}
 	if !damaged {
-		c.size = size
+		c.size, c.stamp.hash = got.size, got.stamp
 	}
 	c.damaged, c.checked, c.checkedAt = damaged, true, began
 	if damaged && wasTrusted {
@@ -180,39 +187,50 @@ func (s *Store) verify(ctx context.Context, c *localCopy, why occasion) error {
 	return nil
 }
 
-// checksum returns the checksum and the true size of a file.
-func (s *Store) checksum(ctx context.Context, path string, likelySize int64, sync bool, why occasion) (sum uint64, size int64, err error) {
-	file, err := s.cfg.FS.Open(path)
+// contents is what a check has found.
+type contents struct {
+	checksum, stamp uint64
+	size            int64
+}
+
+// readWhole also syncs the file, unless it still has the stamp with which it was synced.
+func (s *Store) readWhole(ctx context.Context, c *localCopy, synced uint64, why occasion) (got contents, err error) {
+	file, err := s.cfg.FS.Open(s.path(c))
 	if err != nil {
-		return 0, 0, err
+		return got, err
 	}
 	defer func() { _ = file.Close() }()
-	if sync {
+	info, err := file.Stat() // first, so that a write during the check spoils the stamp
+	if err != nil {
+		return got, err
+	}
+	if got.stamp = stampOf(c.checksum, info); got.stamp != synced {
 		if err := file.Sync(); err != nil {
-			return 0, 0, err
+			return got, err
 		}
 	}
 	hash := xxhash.New()
-	buf := make([]byte, min(max(likelySize+1, leastCheckRead), mostCheckRead))
+	buf := make([]byte, min(max(info.Size()+1, leastCheckRead), mostCheckRead))
 	for end := false; !end; {
 		began := s.cfg.Runtime.Now()
-		n, err := s.pager.ReadOnce(ctx, file, buf, size)
+		n, err := s.pager.ReadOnce(ctx, file, buf, got.size)
 		if end = errors.Is(err, io.EOF); err != nil && !end {
-			return 0, 0, err
+			return got, err
 		}
 		_, _ = hash.Write(buf[:n])
-		size += int64(n)
+		got.size += int64(n)
 		if err := s.payForRead(ctx, why, int64(n), s.cfg.Runtime.Now()-began); err != nil {
-			return 0, 0, err
+			return got, err
 		}
 	}
-	return hash.Sum64(), size, nil
+	got.checksum = hash.Sum64()
+	return got, nil
 }
 
 func (s *Store) payForRead(ctx context.Context, why occasion, bytes int64, took time.Duration) error {
 	switch why {
 	case inScrub:
-		return s.cfg.Background.Spend(ctx, pace.Scrub, pace.Step{Bytes: max(bytes, leastScrubRead), Rate: scrubBytesPerSecond})
+		return s.cfg.Background.Spend(ctx, pace.Scrub, pace.Step{Bytes: max(bytes, leastScrubRead), Rate: s.scrubRate.Load()})
 	case inQueue:
 		return s.cfg.Background.Spend(ctx, pace.Check, pace.Step{Bytes: bytes, Device: took / checkWidth, Rate: checkBytesPerSecond})
 	default:

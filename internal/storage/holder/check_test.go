@@ -146,7 +146,7 @@ func (f failingFS) Stat(name string) (vfs.FileInfo, error) {
 }
 
 func (f failingFS) Open(name string, opts ...vfs.OpenOption) (vfs.File, error) {
-	if !f.tried.Swap(true) {
+	if filepath.Ext(name) == ".slice" && !f.tried.Swap(true) {
 		return nil, f.err
 	}
 	return f.FS.Open(name, opts...)

@@ -74,8 +74,15 @@ func (s *Store) deleteIf(ctx context.Context, id cluster.FileID, unwanted func(*
 		return nil
 	}
 	s.strike(id)
+	linked := c.stamp.linked
 	s.mu.Unlock()
-	if err := s.cfg.FS.Remove(s.path(c)); !errors.Is(err, fs.ErrNotExist) {
+	remove := func() error { return s.cfg.FS.Remove(s.path(c)) }
+	if linked {
+		err = s.relink(c, remove)
+	} else {
+		err = remove()
+	}
+	if !errors.Is(err, fs.ErrNotExist) {
 		return err
 	}
 	return nil

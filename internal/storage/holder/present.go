@@ -18,6 +18,8 @@ const (
 	presentTimeout = 5 * time.Second
 	// Ever is a time before all checks.
 	Ever time.Duration = -1 << 62
+	// beforeStart is the time of the checks that earlier processes made.
+	beforeStart = Ever / 2
 )
 
 // Presence is what a node has of some files. Those that it lacks are left out.

@@ -24,7 +24,7 @@ const (
 // publish stores what write produces, if it has ref's checksum. On success the file is durable under its
 // final name. The caller has claimed the ID.
 func (s *Store) publish(ref *cluster.FileRef, write func(io.Writer) error) error {
-	c := &localCopy{id: ref.ID, checksum: ref.Checksum, size: ref.Size}
+	c := &localCopy{id: ref.ID, checksum: ref.Checksum, size: ref.Size, stamp: new(stamp)}
 	err := durable.Write(s.cfg.FS, s.path(c), func(file durable.File) error {
 		hash := xxhash.New()
 		if err := write(io.MultiWriter(hash, steadyFile{s, ref.ID, file})); err != nil {
@@ -42,6 +42,9 @@ func (s *Store) publish(ref *cluster.FileRef, write func(io.Writer) error) error
 	}
 	s.fetchedBytes.Add(float64(ref.Size))
 	c.checked, c.checkedAt = true, s.cfg.Runtime.Now()
+	if info, err := s.cfg.FS.Stat(s.path(c)); err == nil {
+		c.stamp.hash = stampOf(c.checksum, info)
+	}
 	s.addCopy(c)
 	return nil
 }
@@ -49,9 +52,13 @@ func (s *Store) publish(ref *cluster.FileRef, write func(io.Writer) error) error
 // publishAs is publish for the bytes of a copy that is here. It writes none of them.
 func (s *Store) publishAs(ref *cluster.FileRef, twin *localCopy) error {
 	s.mu.Lock()
-	c := &localCopy{id: ref.ID, checksum: ref.Checksum, size: ref.Size, damaged: twin.damaged, checked: twin.checked, checkedAt: twin.checkedAt}
+	c := &localCopy{
+		id: ref.ID, checksum: ref.Checksum, size: ref.Size,
+		damaged: twin.damaged, checked: twin.checked, checkedAt: twin.checkedAt, stamp: twin.stamp,
+	}
+	twin.stamp.linked = true
 	s.mu.Unlock()
-	if err := s.cfg.FS.Link(s.path(twin), s.path(c)); err != nil {
+	if err := s.relink(twin, func() error { return s.cfg.FS.Link(s.path(twin), s.path(c)) }); err != nil {
 		return err
 	}
 	if err := durable.SyncDir(s.cfg.FS, s.cfg.Dir); err != nil {

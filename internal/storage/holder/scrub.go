@@ -13,9 +13,12 @@ import (
 )
 
 const (
+	// scrubPeriod is the longest time from one pass to the next. A pass aims at half of it, as other work shares its budget.
+	scrubPeriod = 7 * 24 * time.Hour
+	// scrubBytesPerSecond is the least rate.
 	scrubBytesPerSecond = 8 << 20
 	leastScrubRead      = 32 << 10 // a shorter one costs as much
-	// The scrub rests for scrubRest between passes, and for scrubRestFactor times as long as a pass took.
+	// The scrub rests for scrubRest between passes, and for scrubRestFactor times as long as a pass took, within scrubPeriod.
 	scrubRest       = 20 * time.Second
 	scrubRestFactor = 4
 	// cursorFile names a file that the scrub has lately checked, so that a restart goes on from there.
@@ -26,7 +29,7 @@ const (
 
 // Run checks and scrubs the files until ctx ends, and then closes them.
 func (s *Store) Run(ctx context.Context) {
-	parts := []func(context.Context){s.runChecks, s.runScrub}
+	parts := []func(context.Context){s.runChecks, s.runScrub, s.runStamps}
 	_ = sched.Each(s.cfg.Runtime, len(parts), len(parts), func(i int) error { parts[i](ctx); return nil })
 	s.mu.Lock()
 	defer s.mu.Unlock()
@@ -40,14 +43,30 @@ func (s *Store) runScrub(ctx context.Context) {
 	for rest := scrubRest; sched.Sleep(ctx, rt, rest) == nil; {
 		began := rt.Now()
 		s.scrub(ctx)
-		rest = scrubRest + scrubRestFactor*(rt.Now()-began)
+		rest = restAfter(rt.Now() - began)
 	}
+}
+
+func restAfter(pass time.Duration) time.Duration {
+	return scrubRest + max(0, min(scrubRestFactor*pass, scrubPeriod-scrubRest-pass))
+}
+
+// rateFor returns the bytes a second at which to scrub the copies. It needs s.mu.
+func rateFor(all []*localCopy) int64 {
+	var bytes int64
+	for _, c := range all {
+		bytes += max(c.size, leastScrubRead)
+	}
+	return max(scrubBytesPerSecond, bytes/int64(scrubPeriod/2/time.Second))
 }
 
 // scrub checks each file once, beginning after the cursor.
 func (s *Store) scrub(ctx context.Context) {
 	cursor, savedAt := s.readCursor(), s.cfg.Runtime.Now()
 	all := s.sortedCopies()
+	s.mu.Lock()
+	s.scrubRate.Store(rateFor(all))
+	s.mu.Unlock()
 	next := sort.Search(len(all), func(i int) bool { return cluster.CompareFileIDs(all[i].id, cursor) > 0 })
 	for _, c := range slices.Concat(all[next:], all[:next]) {
 		_ = s.verify(ctx, c, inScrub)

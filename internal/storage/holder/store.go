@@ -58,7 +58,9 @@ type Store struct {
 	steady      sched.Semaphore // see steadyFile
 	rereading   sched.Semaphore
 	enqueued    sched.Signal
+	found       sched.Signal // damage
 	findings    atomic.Uint64
+	scrubRate   atomic.Int64 // bytes a second, in this pass
 
 	fetchedBytes prometheus.Counter
 	damagedFiles prometheus.Counter
@@ -72,6 +74,7 @@ type Store struct {
 
 	queue     []*localCopy // to be checked
 	unchecked int
+	changes   uint64 // to what stampFile should have
 	rereads   rereads
 	outageTil time.Duration // until then, a read error in the queue proves nothing
 
@@ -88,8 +91,9 @@ type localCopy struct {
 	promises uint64  // counts the times that another node was told that this copy exists
 	cached   *cached // nil until it is read
 
-	checked   bool          // this process has written it, or read all of it and synced it
-	checkedAt time.Duration // when that last began
+	checked   bool          // this node has written it, or read all of it and synced it, and it has had the same stamp since
+	checkedAt time.Duration // when that last began, or beforeStart
+	stamp     *stamp
 	queued    chan struct{} // closed when the check that it waits for has ended, or nil
 	kept      bool          // see Keep
 }
@@ -102,7 +106,11 @@ func (c *localCopy) is(ref *cluster.FileRef) bool {
 // serves reports whether c, which may be nil, is a copy of the file with no known damage.
 func (c *localCopy) serves(ref *cluster.FileRef) bool { return c != nil && !c.damaged && c.is(ref) }
 
-const nameFormat = "%d-%d-%d-%x.slice"
+const (
+	nameFormat = "%d-%d-%d-%x.slice"
+	// statWidth keeps a disk busy while a start looks at files whose inodes are not cached.
+	statWidth = 32
+)
 
 // Open lists the files in cfg.Dir and starts answering other nodes.
 func Open(cfg Config) (*Store, error) {
@@ -120,6 +128,7 @@ func Open(cfg Config) (*Store, error) {
 		steady:      sched.NewSemaphore(steadyWrites),
 		rereading:   sched.NewSemaphore(1),
 		enqueued:    sched.NewSignal(),
+		found:       sched.NewSignal(),
 		copies:      map[cluster.FileID]*localCopy{},
 		byGroup:     map[cluster.GroupID]map[cluster.FileID]*localCopy{},
 		busy:        map[cluster.FileID]chan struct{}{},
@@ -158,6 +167,7 @@ func (s *Store) list() error {
 		return err
 	}
 	slices.Sort(names)
+	var listed []*localCopy
 	for _, name := range names {
 		path := fs.PathJoin(s.cfg.Dir, name)
 		if strings.HasSuffix(name, durable.AsideSuffix) {
@@ -166,13 +176,24 @@ func (s *Store) list() error {
 			}
 			continue
 		}
-		c := new(localCopy)
+		c := &localCopy{stamp: new(stamp)}
 		if _, err := fmt.Sscanf(name, nameFormat, &c.id.Group, &c.id.Job, &c.id.Seq, &c.checksum); err != nil || s.path(c) != path {
 			continue
 		}
-		if info, err := fs.Stat(path); err == nil { // or its check finds out what is wrong
+		listed = append(listed, c)
+	}
+	stamps := s.readStamps()
+	_ = sched.Each(s.cfg.Runtime, len(listed), 1+min(len(listed)/1000, statWidth), func(i int) error {
+		c := listed[i]
+		if info, err := fs.Stat(s.path(c)); err == nil { // or its check finds out what is wrong
 			c.size = info.Size()
+			if same := stamps[stampOf(c.checksum, info)]; same != nil {
+				c.checked, c.checkedAt, c.stamp = true, beforeStart, same
+			}
 		}
+		return nil
+	})
+	for _, c := range listed {
 		s.enter(c)
 	}
 	return nil
@@ -223,6 +244,7 @@ func (s *Store) holds(ref *cluster.FileRef) bool {
 // enter and strike need s.mu.
 func (s *Store) enter(c *localCopy) {
 	s.strike(c.id)
+	s.changes++
 	if !c.checked {
 		s.unchecked++
 		s.enqueue(c)
