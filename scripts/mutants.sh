@@ -19,7 +19,7 @@ names=(fsync cut-wait hub-cut silent-hub vacancy joined-probes finder-page resta
   sieve-hemmed sieve-window sieve-blocks sieve-sharpen sieve-miss sieve-warp sieve-slopes sieve-short sieve-level sieve-guess sieve-leads sieve-rival sieve-timed
   fields-range fields-size fields-flat fields-trend fields-dropout fields-step fields-window split-rest split-room
   shared-window hidden-end hidden-latest
-  fold-lone fold-inner fold-overlap fold-holes fold-old-node fold-cut-cell fold-lost-level fold-quote fold-quotes
+  fold-lone fold-inner fold-overlap fold-holes fold-cut-cell fold-lost-level fold-quote fold-quotes
   sweep-lease condemned condemn-first unsettled draft-root draft-renew draft-void backup-holes adopt-twice adopt-clash pin reserve
   prune-flawed prune-one-listing prune-witness prune-own-lease prune-named-key s3-answers export-moved
   level-outline level-shared-sum level-end-links level-exit-mean level-last-mean level-entry level-expired level-unknown level-vague level-seam-gap
@@ -32,7 +32,7 @@ names=(fsync cut-wait hub-cut silent-hub vacancy joined-probes finder-page resta
   fork-follow fork-dry-run fork-lineage fork-keys fork-early-end fork-override fork-damaged
   no-habit newcomer-silence old-delay
   waits-for-itself arriving-copy stray-copy one-sided sketch-met sketch-whole sketch-tail sketch-head
-  removal-asks removal-silent removal-all removal-lost removal-older
+  removal-asks removal-silent removal-all removal-lost
   paged-loading paged-short paged-error paged-failed paged-stall paged-pin paged-summary paged-turns slow-clock leaderless-reminder write-outage
   fence second-round own-commit empty-voter old-checkpoint leaver-ack read-barrier)
 cluster=(./internal/sim/promises -run '^TestSimulation$')
@@ -171,7 +171,6 @@ choose() {
     fold-inner) set -- sampling/fold/folder.go ' && f.cells > 1' '' ;;
     fold-overlap) set -- query/worker/fold_stretches.go 'len(fields) > 1 || h.plan.Ordered()' 'len(fields) > 1' ;;
     fold-holes) set -- query/worker/fold_stretches.go 'holes != nil {' 'holes != nil && false {' ;;
-    fold-old-node) set -- gateway/fold.go '!q.topo.Has(cluster.Release4)' 'false' ;;
     fold-cut-cell) set -- query/worker/fold_stretches.go 'from = level.Edge(first)' 'from = first' ;;
     fold-lost-level) set -- query/worker/fold_stretches.go 'h.spans[i]; whole {' 'h.spans[i]; whole || true {' ;;
     esac
@@ -459,7 +458,7 @@ choose() {
     restore-orphan) set -- storage/home/erase.go '!req.DryRun && !req.Check {' 'false {' ;;
     restore-alive) set -- backup/epoch.go 's.running[*by] == 0' 's.running[*by] >= 0' ;;
     restore-again) set -- storage/home/fence.go 'cluster.Errorf(cluster.SnapshotExpired' 'cluster.Errorf(cluster.BadRequest' ;;
-    restore-count) set -- backup/epoch.go 'err == nil && f.Epoch != 0 {' 'false {' ;;
+    restore-count) set -- backup/epoch.go 'if err == nil { // a step' 'if false { // a step' ;;
     esac
     ;;
   fork-stale | fork-stale-bulk | fork-counts | fork-tied)
@@ -509,7 +508,6 @@ choose() {
     tests=(./internal/sim/promises -run 'Removal')
     case $1 in
     removal-asks) set -- node/operator.go '!release.Checked' 'false' ;;
-    removal-older) set -- node/operator.go 'leader.Newest < cluster.Release5' 'false' ;;
     removal-silent) set -- storage/repair/release.go 'l.Layout().DurableCopies(), "' '0, "' ;;
     removal-all) set -- storage/repair/release.go 'cluster.Copies, "it' '2, "it' ;;
     removal-lost) set -- storage/repair/release.go 'return !found' 'return !found && false' ;;

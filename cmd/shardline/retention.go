@@ -20,6 +20,7 @@ type retentionCommand struct {
 	Keep   *string  `env:"-" xor:"change" placeholder:"DURATION" help:"Keep their points this long, such as 90d, or forever."`
 	Delete bool     `env:"-" xor:"change" help:"Delete the rule."`
 	Resume bool     `env:"-" xor:"change" help:"Apply the rules that a restore has suspended, or an upgrade has left unconfirmed."`
+	Reset  bool     `env:"-" xor:"change" help:"Count all rules from the clocks as they are now, after those were wrong."`
 	Yes    bool     `env:"-" help:"Go ahead even if that deletes stored points."`
 }
 
@@ -45,10 +46,12 @@ func (c *retentionCommand) change() (*admin.RetentionChange, error) {
 		return nil, errors.New("a rule has one --match: run the command for each")
 	case c.Resume && c.Match != nil:
 		return nil, errors.New("--resume applies all suspended rules, and takes no --match")
+	case c.Reset && c.Match != nil:
+		return nil, errors.New("--reset is for all rules, and takes no --match")
 	case c.Keep != nil && strings.TrimSpace(*c.Keep) == "":
 		return nil, errors.New("--keep is blank: give a duration, or forever")
-	case c.Resume:
-		change.Resume = true
+	case c.Resume || c.Reset:
+		change.Resume, change.Reset = c.Resume, c.Reset
 		return change, nil
 	case c.Match != nil && change.Selector == "":
 		return nil, errors.New("--match is blank: give a selector, or leave it out to mean all series that no other rule matches")

@@ -89,6 +89,8 @@ func (n *Node) checkChange(ctx context.Context, req admin.RetentionChange) (chan
 	switch {
 	case req.Suspended || req.Resume && req != admin.RetentionChange{Resume: true, Basis: req.Basis}:
 		return change, nil, cluster.Errorf(cluster.BadRequest, "resume goes with no other field, and only a restore suspends rules")
+	case req.Reset && req != admin.RetentionChange{Reset: true, Basis: req.Basis}:
+		return change, nil, cluster.Errorf(cluster.BadRequest, "reset goes with no other field")
 	case req.Keep < 0:
 		return change, nil, cluster.Errorf(cluster.BadRequest, "keep_ns is negative")
 	case rule.Selector == "" && req.Selector != "":
@@ -112,5 +114,5 @@ func (n *Node) checkChange(ctx context.Context, req admin.RetentionChange) (chan
 	if isAbsent(t) {
 		return change, nil, cluster.Errorf(cluster.BadRequest, "no rule has the selector %q", strings.TrimSpace(req.Selector))
 	}
-	return retention.Change{Rule: rule, Delete: req.Delete, Resume: req.Resume}, t, nil
+	return retention.Change{Rule: rule, Delete: req.Delete, Resume: req.Resume, Reset: req.Reset}, t, nil
 }

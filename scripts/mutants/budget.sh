@@ -7,7 +7,7 @@ mutant advice-gaps gateway/advice.go 'GapNanos: q.spec.GapNanos,' '' ./internal/
 mutant selector-families model/selector/family.go 'if !known {' 'if !known || true {' ./internal/storage/state -run ShareOneScan
 mutant selector-clues storage/state/patterns.go 'len(selectors) < fewestForClues' 'true' ./internal/storage/state -run ShareOneScan
 mutant slow-patterns query/worker/matching.go 'm.timeout = timeout' '_ = timeout' ./internal/gateway -run SlowPatterns
-mutant sealed-kept gateway/resolve.go 'req.KeepSealed = q.topo.Has(cluster.Release5)' 'req.KeepSealed = false && q.topo.Has(cluster.Release5)' ./internal/sim/promises -run BeforeASeal
+mutant sealed-kept gateway/resolve.go 'req.KeepSealed = !q.fetchSealed' 'req.KeepSealed = false' ./internal/sim/promises -run BeforeASeal
 mutant sealed-holes storage/home/read.go 'err == nil && reading.KeptSealed' 'false' ./internal/sim/promises -run BeforeASeal
 mutant sealed-heads query/worker/work.go 'KeepSealed: at.KeepSealed,' '' ./internal/sim/promises -run BeforeASeal
 mutant sealed-refused gateway/resolve.go 'return g.KeptSealed' 'return false' ./internal/gateway -run ASealDoesNot

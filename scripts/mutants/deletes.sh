@@ -7,14 +7,12 @@ mutant bucket-shadow model/selector/shadow.go 'only(series.PolicyLabel); ok &&' 
 mutant rule-moves model/retention/narrowing.go 'return !ahead.Yields && (' 'return (' ./internal/model/retention -run PlainModel
 mutant rule-price model/retention/change.go 'own > maxRuleBranches || own > 0 && all > maxListBranches' 'false' ./internal/model/retention -run RetentionChanges
 mutant resume-order model/retention/resume.go 'at = merged.placeFor(rule, next)' 'at = next' ./internal/model/retention -run ResumedRules
-mutant former-rules model/cluster/retention.go 't.FormerRetention = t.InUse()' '' ./internal/sim/promises -run AnUpgradeExpires
+mutant former-rules model/cluster/retention.go '= t.FormerReading(), v' '= 0, v' ./internal/sim/promises -run AnUpgradeExpires
 mutant rule-basis node/retention.go 'req.Basis != "" &&' 'false &&' ./internal/sim/promises -run AfterItsPreview
 mutant rule-in-restore model/retention/change.go 'case t.Restore.Unfinished &&' 'case false &&' ./internal/sim/promises -run DuringARestore
 mutant preview-clocks storage/home/erase.go 'err == nil && req.Narrowing != nil' 'false' ./internal/sim/promises -run APreviewCounts
 mutant preview-timeout node/retention.go 'rulesTimeout = 20 * time.Second' 'rulesTimeout = time.Hour' ./internal/sim/promises -run APreviewFailsSoon
 mutant lone-clock storage/home/clocks.go 'len(voters) == 1' 'false' ./internal/storage/home -run JumpsAhead
 mutant unset-clock storage/home/clocks.go 'c.time = max(wall, reached)' 'c.time = wall' ./internal/sim/promises -run BeforeItsClockIsSet
-mutant cutoff-holds storage/home/clocks.go 'rule.KeepNanos-rule.KeepNanos/2' 'rule.KeepNanos' ./internal/storage/home -run ClocksStepBack
-mutant old-id-backup storage/home/claim.go 'append(r.unclaimedIDs(), ' 'append([]DeleteID{}, ' ./internal/sim/promises -run FromBeforeClaims
+mutant old-id-backup storage/home/claim.go 'append(r.state.UnclaimedIDs(), ' 'append([]DeleteID{}, ' ./internal/sim/promises -run FromBeforeClaims
 mutant old-id-claim storage/home/unclaimed.go 'if r.claimedAll.Load() ||' 'if true ||' ./internal/storage/home -run OutlastsItsProgress
-mutant reset-clock storage/home/clocks.go 'now.latest > unsetClock &&' '' ./internal/storage/home -run ClocksStepBack

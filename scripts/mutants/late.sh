@@ -1,11 +1,11 @@
 # shellcheck shell=bash
 # What arrives late, or again, after a delete.
-mutant bar-logged storage/home/overtaken.go '!r.svc.Control.Topology().Has(cluster.Release5)' 'r.svc.Control.Topology().Has(cluster.Release5)' ./internal/storage/home -run TimedOutUndoes
+mutant bar-logged storage/home/overtaken.go 'r.overtaken.mu.Lock()
+	parts :=' 'if req != nil { return 0, nil }; r.overtaken.mu.Lock(); parts :=' ./internal/storage/home -run TimedOutUndoes
 mutant bar-write storage/state/write.go 's.Bars(w.Awaited) ||' '' ./internal/storage/home -run TimedOutUndoes
 mutant bar-bulk storage/state/bulk.go 's.Bars(b.Awaited) ||' '' ./internal/storage/home -run TimedOutUndoes
 mutant bar-withdrawn gateway/write/awaited.go 'if from.Withdraws && from.Left() {' 'if false {' ./internal/storage/home -run WithdrawnOnItsWay
 mutant bar-starves storage/home/overtaken.go 'range parts {' 'range parts[:0] {' ./internal/storage/home -run SteadyDeletes
-mutant spent-kept storage/home/claim.go '= true, req.Spent' '= false, req.Spent' ./internal/storage/home -run HoweverManyFollow
+mutant spent-kept storage/home/claim.go 'Spend: true' 'Spend: false' ./internal/storage/home -run HoweverManyFollow
 mutant spent-stored storage/state/snapshot.go 's.spend(header.SpentIDs)' '' ./internal/storage/state -run GrantedTwice
 mutant spent-restored backup/deleteids.go 'AdoptSpentIDs(ctx, image.SpentIDs)' 'AdoptSpentIDs(ctx, nil)' ./internal/sim/promises -run KnowsItsSpentIDs
-mutant count-cutoff storage/home/expire.go 'return from - 1, err' 'return from, err' ./internal/storage/home -run NanosecondBefore

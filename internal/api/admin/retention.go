@@ -17,6 +17,8 @@ type RetentionChange struct {
 	Delete bool `json:"delete"`
 	// Resume, in place of a rule, applies the rules that are suspended or unconfirmed.
 	Resume bool `json:"resume,omitempty"`
+	// Reset, in place of a rule, has all cut-offs count from the clocks as they are now.
+	Reset bool `json:"reset,omitempty"`
 	// Basis, if set, is that of a Loss. The change is then refused if the rules are no longer those that were previewed.
 	Basis string `json:"basis,omitempty"`
 }

@@ -1230,20 +1230,24 @@ func (z Stage) Msgsize() (s int) {
 func (z *Topology) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// check for omitted fields
-	zb0001Len := uint32(21)
-	var zb0001Mask uint32 /* 21 bits */
+	zb0001Len := uint32(22)
+	var zb0001Mask uint32 /* 22 bits */
 	_ = zb0001Mask
-	if z.OwnBackups == nil {
+	if z.RetentionResets == 0 {
 		zb0001Len--
 		zb0001Mask |= 0x40000
 	}
-	if z.BackupLine == 0 {
+	if z.OwnBackups == nil {
 		zb0001Len--
 		zb0001Mask |= 0x80000
 	}
-	if z.BackupAddrs == nil {
+	if z.BackupLine == 0 {
 		zb0001Len--
 		zb0001Mask |= 0x100000
+	}
+	if z.BackupAddrs == nil {
+		zb0001Len--
+		zb0001Mask |= 0x200000
 	}
 	// variable map header, size zb0001Len
 	o = msgp.AppendMapHeader(o, zb0001Len)
@@ -1360,6 +1364,11 @@ func (z *Topology) MarshalMsg(b []byte) (o []byte, err error) {
 		o = append(o, 0xaf, 0x46, 0x6f, 0x72, 0x6d, 0x65, 0x72, 0x52, 0x65, 0x74, 0x65, 0x6e, 0x74, 0x69, 0x6f, 0x6e)
 		o = msgp.AppendUint16(o, uint16(z.FormerRetention))
 		if (zb0001Mask & 0x40000) == 0 { // if not omitted
+			// string "RetentionResets"
+			o = append(o, 0xaf, 0x52, 0x65, 0x74, 0x65, 0x6e, 0x74, 0x69, 0x6f, 0x6e, 0x52, 0x65, 0x73, 0x65, 0x74, 0x73)
+			o = msgp.AppendUint64(o, z.RetentionResets)
+		}
+		if (zb0001Mask & 0x80000) == 0 { // if not omitted
 			// string "OwnBackups"
 			o = append(o, 0xaa, 0x4f, 0x77, 0x6e, 0x42, 0x61, 0x63, 0x6b, 0x75, 0x70, 0x73)
 			o = msgp.AppendArrayHeader(o, uint32(len(z.OwnBackups)))
@@ -1367,12 +1376,12 @@ func (z *Topology) MarshalMsg(b []byte) (o []byte, err error) {
 				o = msgp.AppendString(o, z.OwnBackups[za0007])
 			}
 		}
-		if (zb0001Mask & 0x80000) == 0 { // if not omitted
+		if (zb0001Mask & 0x100000) == 0 { // if not omitted
 			// string "BackupLine"
 			o = append(o, 0xaa, 0x42, 0x61, 0x63, 0x6b, 0x75, 0x70, 0x4c, 0x69, 0x6e, 0x65)
 			o = msgp.AppendUint32(o, z.BackupLine)
 		}
-		if (zb0001Mask & 0x100000) == 0 { // if not omitted
+		if (zb0001Mask & 0x200000) == 0 { // if not omitted
 			// string "BackupAddrs"
 			o = append(o, 0xab, 0x42, 0x61, 0x63, 0x6b, 0x75, 0x70, 0x41, 0x64, 0x64, 0x72, 0x73)
 			o = msgp.AppendArrayHeader(o, uint32(len(z.BackupAddrs)))
@@ -1689,6 +1698,12 @@ func (z *Topology) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				}
 				z.FormerRetention = Version(zb0012)
 			}
+		case "RetentionResets":
+			z.RetentionResets, bts, err = msgp.ReadUint64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "RetentionResets")
+				return
+			}
 		case "OwnBackups":
 			var zb0013 uint32
 			zb0013, bts, err = msgp.ReadArrayHeaderBytes(bts)
@@ -1767,7 +1782,7 @@ func (z *Topology) Msgsize() (s int) {
 	for za0005 := range z.Suspended {
 		s += 1 + 9 + msgp.StringPrefixSize + len(z.Suspended[za0005].Selector) + 10 + msgp.Int64Size
 	}
-	s += 8 + 1 + 7 + msgp.StringPrefixSize + len(z.Restore.Backup) + 4 + msgp.Uint64Size + 11 + msgp.BoolSize + 11 + msgp.Int64Size + 13 + msgp.ArrayHeaderSize + (len(z.SharedBefore) * (msgp.Int64Size)) + 12 + msgp.IntSize + 12 + msgp.BoolSize + 10 + msgp.BoolSize + 16 + msgp.Uint16Size + 11 + msgp.ArrayHeaderSize
+	s += 8 + 1 + 7 + msgp.StringPrefixSize + len(z.Restore.Backup) + 4 + msgp.Uint64Size + 11 + msgp.BoolSize + 11 + msgp.Int64Size + 13 + msgp.ArrayHeaderSize + (len(z.SharedBefore) * (msgp.Int64Size)) + 12 + msgp.IntSize + 12 + msgp.BoolSize + 10 + msgp.BoolSize + 16 + msgp.Uint16Size + 16 + msgp.Uint64Size + 11 + msgp.ArrayHeaderSize
 	for za0007 := range z.OwnBackups {
 		s += msgp.StringPrefixSize + len(z.OwnBackups[za0007])
 	}

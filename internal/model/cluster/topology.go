@@ -81,6 +81,8 @@ type Topology struct {
 
 	// FormerRetention is the version that the rules in force were upgraded from, until an operator confirms their new meaning.
 	FormerRetention Version
+	// RetentionResets is how often an operator has had the cut-offs count from the clocks anew.
+	RetentionResets uint64 `msg:",omitempty"`
 
 	// A copy of a cluster's directories has its ID. These tell the backups of the two apart.
 	OwnBackups  []string `msg:",omitempty"` // the latest, sorted; replace the list rather than change it

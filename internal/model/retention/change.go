@@ -25,20 +25,27 @@ type Change struct {
 	Delete bool
 	// Resume, in place of a rule, applies what a restore has suspended and what an upgrade has left unconfirmed.
 	Resume bool
+	// Reset, in place of a rule, has all cut-offs count from the clocks as they are now.
+	Reset bool
 }
 
-// Apply changes a topology that is not yet published, or refuses and leaves it. Applying a change again does no more.
+// Apply changes a topology that is not yet published, or refuses and leaves it. It is safe to apply a change again.
 func (c Change) Apply(t *cluster.Topology) (err error) {
 	if c.Rule.Selector == guard.Selector && !c.Delete {
 		return cluster.Errorf(cluster.BadRequest, "this rule is left from an upgrade, and can only be deleted")
 	}
 	next, rules := *t, list(t.Retention).withoutGuard()
 	next.Raise(max(t.InUse(), cluster.OldestVersion))
-	if c.Resume {
+	switch {
+	case c.Reset && !t.Has(cluster.Release6):
+		err = cluster.Errorf(cluster.BadRequest, "cut-offs can be reset once the upgrade is complete: see `shardline admin upgrade`")
+	case c.Reset:
+		next.RetentionResets++
+	case c.Resume:
 		suspended := list(t.Suspended).withoutGuard()
 		next.Retention, next.Suspended, next.FormerRetention = Resumed(suspended, rules), nil, 0
 		err = list(next.Retention).checkMerged(suspended, rules)
-	} else {
+	default:
 		next.Retention, err = rules.with(c)
 	}
 	if c.keepsGuard(t.Retention, next.Retention) {

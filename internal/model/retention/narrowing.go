@@ -11,6 +11,9 @@ import (
 // There are none if it is plain from the rules that no series can lose.
 func Narrowings(before, after *cluster.Topology) (narrowings []Narrowing) {
 	n := Narrowing{Before: Spell(before), After: Spell(after)}
+	if before.RetentionResets != after.RetentionResets { // cut-offs that were late may catch up
+		n.Before = nil
+	}
 	for _, n.KeepNanos = range shorterTimes(NewPolicy(n.Before, nil), NewPolicy(n.After, nil)) {
 		narrowings = append(narrowings, n)
 	}

@@ -36,7 +36,7 @@ func NewPolicy(rules []Rule, known Policy) Policy {
 		}
 		if err != nil {
 			// A rule that cannot be read might have protected anything: keep all that no earlier rule matches.
-			c.filter, c.KeepFrom = nil, math.MinInt64
+			c.filter, c.KeepFrom, c.ClosedNanos = nil, math.MinInt64, 0
 		}
 	}
 	return p
@@ -92,6 +92,14 @@ func (p Policy) KeepFrom(place int) int64 {
 		return math.MinInt64
 	}
 	return p[place].KeepFrom
+}
+
+// OpenFrom returns that of the rule at a place.
+func (p Policy) OpenFrom(place int) int64 {
+	if place == len(p) {
+		return math.MinInt64
+	}
+	return p[place].OpenFrom()
 }
 
 func (p Policy) keepAt(place int) int64 {

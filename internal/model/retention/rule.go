@@ -23,7 +23,13 @@ type Rule struct {
 	// Current rules are read as since cluster.Release5, and come first. Any others are a list of their own.
 	Current       bool
 	Yields, Takes bool // see selector.Part
+	// ClosedNanos is how far past KeepFrom points may have expired before the clocks went back. Those times stay closed.
+	ClosedNanos int64
+	Resets      uint64 // the topology's RetentionResets. Both need cluster.Release6.
 }
+
+// OpenFrom returns the earliest time that cannot have expired.
+func (r Rule) OpenFrom() int64 { return r.KeepFrom + r.ClosedNanos }
 
 func (r Rule) matchesAs(other Rule) bool {
 	return r.Selector == other.Selector && r.Parsed == other.Parsed && r.Current == other.Current && r.Takes == other.Takes &&

@@ -3,8 +3,9 @@
 package retention
 
 import (
-	"github.com/shardline/shardline/internal/model/selector"
 	"github.com/tinylib/msgp/msgp"
+
+	"github.com/shardline/shardline/internal/model/selector"
 )
 
 // MarshalMsg implements msgp.Marshaler
@@ -120,8 +121,8 @@ func (z *Narrowing) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Rule) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 8
-	o = append(o, 0x98)
+	// array header, size 10
+	o = append(o, 0x9a)
 	o = msgp.AppendString(o, z.Selector)
 	o = msgp.AppendInt64(o, z.KeepFrom)
 	o = msgp.AppendInt64(o, z.KeepNanos)
@@ -137,6 +138,8 @@ func (z *Rule) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.AppendBool(o, z.Current)
 	o = msgp.AppendBool(o, z.Yields)
 	o = msgp.AppendBool(o, z.Takes)
+	o = msgp.AppendInt64(o, z.ClosedNanos)
+	o = msgp.AppendUint64(o, z.Resets)
 	return
 }
 
@@ -226,6 +229,22 @@ func (z *Rule) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.ClosedNanos, bts, err = msgp.ReadInt64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "ClosedNanos")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.Resets, bts, err = msgp.ReadUint64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Resets")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -244,6 +263,6 @@ func (z *Rule) Msgsize() (s int) {
 	for za0001 := range z.Conditions {
 		s += z.Conditions[za0001].Msgsize()
 	}
-	s += msgp.BoolSize + msgp.BoolSize + msgp.BoolSize
+	s += msgp.BoolSize + msgp.BoolSize + msgp.BoolSize + msgp.Int64Size + msgp.Uint64Size
 	return
 }

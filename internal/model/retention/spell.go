@@ -15,12 +15,15 @@ func Spell(t *cluster.Topology) []Rule {
 	if slices.Contains(Unconfirmed(t), true) {
 		rules = append(rules, spellFormer(t.FormerReading(), t.Retention)...)
 	}
+	for i := range rules {
+		rules[i].Resets = t.RetentionResets
+	}
 	return rules
 }
 
 // SpellAlike reports whether two topologies have the same rules, with the same meaning.
 func SpellAlike(a, b *cluster.Topology) bool {
-	return slices.Equal(a.Retention, b.Retention) && a.FormerReading() == b.FormerReading()
+	return slices.Equal(a.Retention, b.Retention) && a.FormerReading() == b.FormerReading() && a.RetentionResets == b.RetentionResets
 }
 
 // Unconfirmed says of each rule in force whether it may have kept more before an upgrade. While one may, the list

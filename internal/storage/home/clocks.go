@@ -19,48 +19,10 @@ type agreedTime struct{ earliest, latest int64 }
 // unsetClock is a time before any cluster was made. Clocks that say less have been reset, and were not wrong before.
 var unsetClock = time.Date(2025, 1, 1, 0, 0, 0, 0, time.UTC).UnixNano()
 
-// cutoffs moves a rule's cut-off forward only as far as a majority of the clocks require, so one clock that jumps
-// ahead deletes nothing. It moves one back only if most clocks have come near it. They may have been wrong before,
-// and live points would then be refused.
-func (now agreedTime) cutoffs(rules, logged []state.Rule) (cutoffs []state.Rule) {
-	for _, rule := range rules {
-		rule.KeepFrom = countBack(now.earliest, rule.KeepNanos)
-		rule.KeepFrom = max(rule.KeepFrom, expiredBefore(rule, logged))
-		if now.latest > unsetClock && rule.KeepFrom > countBack(now.latest, rule.KeepNanos-rule.KeepNanos/2) {
-			rule.KeepFrom = countBack(now.latest, rule.KeepNanos)
-		}
-		cutoffs = append(cutoffs, rule)
-	}
-	return cutoffs
-}
-
-// expiredBefore returns the cut-off that a rule's series have had so far, unless the rule now keeps them longer.
-func expiredBefore(rule state.Rule, logged []state.Rule) int64 {
-	former := rule.Selector
-	if !rule.Takes && !slices.ContainsFunc(logged, func(r state.Rule) bool { return r.Selector == former }) {
-		former = "" // a new rule comes after all others, but for that one
-	}
-	for _, r := range logged {
-		if r.Selector == former && rule.KeepNanos != 0 && r.KeepNanos >= rule.KeepNanos {
-			return r.KeepFrom
-		}
-	}
-	return math.MinInt64
-}
-
-// countBack takes a keep of zero for ever.
-func countBack(t, keepNanos int64) int64 {
-	if keepNanos == 0 || t < math.MinInt64+keepNanos {
-		return math.MinInt64
-	}
-	return t - keepNanos
-}
-
 func (r *replica) askClocks(ctx context.Context) (agreedTime, error) {
 	ctx, cancel := r.svc.Runtime.WithTimeout(ctx, time.Second)
 	defer cancel()
-	status := r.svc.Host.Status(r.group)
-	voters := status.Voters
+	voters := r.svc.Host.Status(r.group).Voters
 	times := make([]int64, len(voters))
 	err := sched.Each(r.svc.Runtime, len(voters), len(voters), func(i int) error {
 		times[i] = math.MinInt64
@@ -75,20 +37,38 @@ func (r *replica) askClocks(ctx context.Context) (agreedTime, error) {
 		return agreedTime{}, cluster.Errorf(cluster.Unavailable, "too few replicas told the time: %v", err)
 	}
 	silent, _ := slices.BinarySearch(times, math.MinInt64+1)
-	now := agreedTime{times[(len(times)-1)/2], times[silent+len(times)/2]}
-	reached, shortest := logTime(r.state.Rules())
-	if len(voters) > 1 { // a silent clock may have helped the log that far, and a new rule must not count from before it
-		now.earliest = max(now.earliest, min(reached, now.latest))
-	}
-	if len(voters) == 1 {
-		now.earliest = r.expirer.steady.limit(now.earliest, r.svc.Runtime, status.Term, r.svc.Uptimes.advance(r.group, reached), shortest)
-		if ahead := time.Duration(now.latest - now.earliest); ahead > time.Minute {
+	return agreedTime{times[(len(times)-1)/2], times[silent+len(times)/2]}, nil
+}
+
+// expiryTime returns the time that rules are to count from, after the logged ones. It moves only as far as a majority
+// of the clocks require, so one that jumps ahead deletes nothing.
+func (r *replica) expiryTime(now agreedTime, logged []state.Rule) int64 {
+	reached, shortest := logTime(logged)
+	at := max(now.earliest, min(reached, now.latest)) // a silent clock may have helped the log that far
+	if status := r.svc.Host.Status(r.group); len(status.Voters) == 1 {
+		at = r.expirer.steady.limit(at, r.svc.Runtime, status.Term, r.svc.Uptimes.advance(r.group, reached), shortest)
+		if ahead := time.Duration(now.latest - at); ahead > time.Minute {
 			r.svc.Log.Warn("the clock has jumped ahead, or the machine was off for long, so points expire late: set the clock back, or if it is right, "+
-				"delete all retention rules and set them again",
-				"group", r.group, "ahead", ahead.Round(time.Second))
+				"run `shardline admin retention --reset`", "group", r.group, "ahead", ahead.Round(time.Second))
 		}
 	}
-	return now, nil
+	if now.latest < unsetClock {
+		return max(at, reached)
+	}
+	return at
+}
+
+// checkTooOld fails if a cut-off has refused points that the clocks would keep. Their sender must not drop them.
+func (r *replica) checkTooOld(ctx context.Context, part []byte, refused []uint32) error {
+	if len(refused) == 0 {
+		return nil
+	}
+	now, err := r.askClocks(ctx)
+	if err == nil && r.state.WithinRetention(part, refused, now.latest) {
+		return cluster.Errorf(cluster.Overloaded, "some points are at times that have expired, but the clocks have gone back since: "+
+			"set them right, or if they are right now, run `shardline admin retention --reset`")
+	}
+	return err
 }
 
 func (s *Service) serveClock(context.Context, *rpc.Empty) (*clockReply, error) {

@@ -3,7 +3,7 @@ package home_test
 import (
 	"context"
 	"errors"
-	"fmt"
+	"strings"
 	"testing"
 	"time"
 
@@ -41,6 +41,7 @@ func TestALoneClockThatWasAheadBeforeIsNotFollowedAgain(t *testing.T) {
 		r.keepOnly(time.Hour)
 		r.process.Sleep(2 * time.Minute)
 		r.process.Skew = 0
+		r.resetCutoffs()
 		r.process.Sleep(3 * time.Minute)
 		r.store(line{"a", 1, r.now()})
 		r.process.Skew = year
@@ -60,6 +61,7 @@ func TestALongRuleDoesNotKeepALoneClockAhead(t *testing.T) {
 		}))
 		r.process.Sleep(2 * time.Minute)
 		r.process.Skew = 0
+		r.resetCutoffs()
 		r.process.Sleep(3 * time.Minute)
 		r.store(line{"a", 1, r.now()})
 		r.process.Skew = year
@@ -94,42 +96,38 @@ func TestAPreviewCountsByALoneClockThatHasJumped(t *testing.T) {
 	})
 }
 
-// expiredTimeIsTaken reports whether a time that has expired can be written again once the clock has gone back.
-func expiredTimeIsTaken(t *testing.T, back time.Duration) (taken bool) {
-	onOneNode(t, func(r *rig) {
-		r.keepOnly(time.Hour)
-		old := line{"a", 1, r.now() - int64(58*time.Minute)}
-		r.store(old)
-		r.process.Sleep(4 * time.Minute)
-		r.require(r.pointsLeft() == 0, "the point has not expired")
-		r.process.Skew = -back
-		r.process.Sleep(2 * time.Minute)
-		r.store(old)
-		taken = r.pointsLeft() > 0
-	})
-	return taken
+func (r *rig) resetCutoffs() {
+	_, err := r.ChangeRetention(context.Background(), admin.RetentionChange{Reset: true})
+	r.must(err)
+}
+
+func (r *rig) requireHeldBack(l line, when string) {
+	_, err := r.write(l)
+	r.require(cluster.Is(err, cluster.Overloaded) && strings.Contains(err.Error(), "--reset"), "%s, the write got %v", when, err)
+	r.require(r.pointsLeft() == 0, "%s, an expired time was written again", when)
 }
 
 func TestAnExpiredTimeStaysRefusedWhenClocksStepBack(t *testing.T) {
-	for _, back := range []time.Duration{20 * time.Minute, 50 * year} {
-		if expiredTimeIsTaken(t, back) {
-			t.Errorf("it was written again after a step of %v", back)
-		}
+	for _, back := range []time.Duration{20 * time.Minute, 40 * time.Minute, 24 * time.Hour, 50 * year} {
+		onOneNode(t, func(r *rig) {
+			r.keepOnly(time.Hour)
+			old := line{"a", 1, r.now() - int64(58*time.Minute)}
+			r.store(old, line{"b", 1, r.now() - int64(2*time.Hour)}) // too old by the clock too, which is no error
+			r.process.Sleep(4 * time.Minute)
+			r.require(r.pointsLeft() == 0, "the point has not expired")
+			r.process.Skew = -back
+			r.requireHeldBack(old, "just after the step")
+			r.process.Sleep(5 * time.Minute)
+			r.requireHeldBack(old, "once its series has left the index")
+			_, err := r.ChangeRetention(context.Background(), admin.RetentionChange{RetentionRule: admin.RetentionRule{Selector: "f0", Keep: time.Hour}})
+			r.must(err)
+			r.requireHeldBack(old, "under a new rule")
+		})
 	}
 }
 
-func TestAnExpiredTimeStaysRefusedWhenClocksGoFarBack(t *testing.T) {
-	for _, back := range []time.Duration{40 * time.Minute, 24 * time.Hour} { // the time is then behind the clock, or ahead
-		var broken error
-		if expiredTimeIsTaken(t, back) {
-			broken = fmt.Errorf("it was written again after a step of %v", back)
-		}
-		knownbug.Expect(t, "k36_expired_time_written_again", broken)
-	}
-}
-
-// The node sees what it does in expiredTimeIsTaken, a day later, but here its clock is right after the step.
-func TestAForecastThatAFastClockExpiredCanBeSentAgain(t *testing.T) {
+// The node sees what it does above, a day later, but here its clock is right after the step.
+func TestAForecastThatAFastClockExpiredCanBeSentAgainAfterAReset(t *testing.T) {
 	onOneNode(t, func(r *rig) {
 		forecast := line{"a", 1, r.now() + int64(23*time.Hour+2*time.Minute)}
 		r.process.Skew = 24 * time.Hour
@@ -139,8 +137,37 @@ func TestAForecastThatAFastClockExpiredCanBeSentAgain(t *testing.T) {
 		r.require(r.pointsLeft() == 0, "the point has not expired")
 		r.process.Skew = 0
 		r.process.Sleep(2 * time.Minute)
+		r.requireHeldBack(forecast, "before the reset")
+		r.resetCutoffs()
 		r.store(forecast)
 		r.require(r.pointsLeft() == 1, "a point within retention was refused")
+	})
+}
+
+func TestALivePointIsNotDroppedAfterAFastClock(t *testing.T) {
+	onOneNode(t, func(r *rig) {
+		r.process.Skew = year
+		r.keepOnly(time.Hour)
+		r.process.Sleep(2 * time.Minute)
+		r.process.Skew = 0
+		r.requireHeldBack(line{"a", 1, r.now()}, "just after the step")
+		r.resetCutoffs()
+		r.store(line{"a", 1, r.now()})
+		r.require(r.pointsLeft() == 1, "the point is not stored")
+	})
+}
+
+func TestAResetCountsAndEndsALoneNodesLag(t *testing.T) {
+	onOneNode(t, func(r *rig) {
+		r.keepOnly(time.Hour)
+		r.store(line{"a", 1, r.now()}, line{"a", 1, r.now() + int64(year)})
+		r.process.Sleep(2 * time.Minute)
+		r.process.Skew = year
+		r.process.Sleep(2 * time.Minute)
+		loss, err := r.PreviewRetention(context.Background(), admin.RetentionChange{Reset: true})
+		r.require(err == nil && loss.Points == 1 && r.pointsLeft() == 2, "it counts %d of %d points: %v", loss.Points, r.pointsLeft(), err)
+		r.resetCutoffs()
+		r.require(r.pointsLeft() == 1, "%d points are left", r.pointsLeft())
 	})
 }
 

@@ -8,7 +8,7 @@ import (
 	"github.com/shardline/shardline/internal/api/admin"
 )
 
-// The clock steps back a little, so that the cut-off stands still.
+// The clock is unset, so that the cut-off stands still.
 func TestAPreviewCountsUpToTheNanosecondBeforeTheCutoff(t *testing.T) {
 	onOneNode(t, func(r *rig) {
 		exempt := admin.RetentionChange{RetentionRule: admin.RetentionRule{Selector: "f0"}}
@@ -18,7 +18,7 @@ func TestAPreviewCountsUpToTheNanosecondBeforeTheCutoff(t *testing.T) {
 		}
 		cutoff := r.Home.LastCutoff(0)
 		r.require(time.Duration(r.now()-cutoff).Truncate(time.Second) == time.Hour, "the cut-off is %v ago", time.Duration(r.now()-cutoff))
-		r.process.Skew = -10 * time.Minute
+		r.process.Skew = -50 * year
 		r.store(line{"a", 1, cutoff - 2}, line{"a", 1, cutoff - 1}, line{"a", 1, cutoff}, line{"a", 1, cutoff + 1})
 
 		exempt.Delete = true

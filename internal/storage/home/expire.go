@@ -3,6 +3,7 @@ package home
 import (
 	"context"
 	"math"
+	"slices"
 	"sync/atomic"
 	"time"
 
@@ -59,14 +60,19 @@ func (r *replica) expire(ctx context.Context) error {
 		return err
 	}
 	topology := r.svc.Control.Topology()
-	entry := state.Retain{Rules: now.cutoffs(retention.Spell(topology), r.state.Rules())}
+	logged := retention.SinceReset(r.state.Rules(), topology.RetentionResets)
+	at := r.expiryTime(now, logged)
+	entry := state.Retain{Rules: retention.Cutoffs(retention.Spell(topology), at, logged)}
+	if !topology.Has(cluster.Release6) && slices.ContainsFunc(entry.Rules, func(r state.Rule) bool { return r.ClosedNanos > 0 }) {
+		return cluster.Errorf(cluster.Unavailable, "the clocks have gone back, so the cut-offs stand still until the upgrade is complete")
+	}
 	index, _, err := r.propose(ctx, &entry, nil)
 	if err != nil {
 		return err
 	}
 	if len(r.svc.Host.Status(r.group).Voters) == 1 {
 		reached, _ := logTime(entry.Rules)
-		if err := r.svc.Uptimes.note(r.group, now.earliest, reached); err != nil {
+		if err := r.svc.Uptimes.note(r.group, at, reached); err != nil {
 			r.svc.Log.Warn("cannot note the machine's uptime, so points may expire late after a restart", "group", r.group, "error", err)
 		}
 	}
@@ -81,14 +87,11 @@ func (r *replica) expire(ctx context.Context) error {
 // lastExpiring returns the latest time that the series of a narrowing may lose by clocks as they are now.
 func (r *replica) lastExpiring(ctx context.Context, n *retention.Narrowing) (int64, error) {
 	now, err := r.askClocks(ctx)
-	now.earliest = now.latest // the group may come to that once a silent node is back, or a lone one believes its clock
-	from := int64(math.MinInt64 + 1)
-	for _, rule := range now.cutoffs(n.After, r.state.Rules()) {
-		if rule.KeepNanos == n.KeepNanos {
-			from = max(from, rule.KeepFrom)
-		}
+	at := now.latest // the group may come to that once a silent node is back, or a lone one believes its clock
+	if reached, _ := logTime(r.state.Rules()); at < unsetClock {
+		at = max(at, reached)
 	}
-	return from - 1, err
+	return max(retention.CountBack(at, n.KeepNanos), math.MinInt64+1) - 1, err
 }
 
 // serveRetention takes a version of the topology for an index.

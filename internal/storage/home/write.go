@@ -66,6 +66,9 @@ func (s *Service) writeAsLeader(ctx context.Context, header *WriteHeader, part [
 			return nil, err
 		}
 		if !result.Stale {
+			if err := r.checkTooOld(ctx, part, result.Receipt.TooOld); err != nil {
+				return nil, err
+			}
 			return r.receiptOf(header, result.Receipt)
 		}
 		if err := r.checkFence(header.By); err != nil {

@@ -4,7 +4,9 @@ import (
 	"math"
 	"slices"
 
+	"github.com/shardline/shardline/internal/format/batch"
 	"github.com/shardline/shardline/internal/model/retention"
+	"github.com/shardline/shardline/internal/model/series"
 )
 
 // Rule is a retention rule as it is logged.
@@ -32,6 +34,8 @@ func (rs rules) placeOf(r *record, common int) uint16 {
 
 func (rs rules) keepFrom(place uint16) int64 { return retention.Policy(rs).KeepFrom(int(place)) }
 
+func (rs rules) openFrom(place uint16) int64 { return retention.Policy(rs).OpenFrom(int(place)) }
+
 // Rules returns the retention rules in force.
 func (s *State) Rules() []Rule {
 	s.mu.RLock()
@@ -39,10 +43,29 @@ func (s *State) Rules() []Rule {
 	return s.rules.plain()
 }
 
+// WithinRetention reports whether any of some points of a part is young enough to be kept at a time.
+func (s *State) WithinRetention(part []byte, points []uint32, now int64) bool {
+	s.mu.RLock()
+	defer s.mu.RUnlock()
+	reader := batch.Reader{SkipValues: true}
+	for reader.Reset(part); len(points) > 0 && reader.Next(); {
+		n, _ := slices.BinarySearch(points, reader.Ordinal+uint32(len(reader.T)))
+		if n == 0 {
+			continue
+		}
+		keep := retention.Policy(s.rules).Keep(series.Series{Name: string(reader.Name), Device: string(reader.Device)})
+		if reader.T[points[n-1]-reader.Ordinal] >= retention.CountBack(now, keep) {
+			return true
+		}
+		points = points[n:]
+	}
+	return false
+}
+
 // applyRules gives a new series its rule.
 func (s *State) applyRules(r *record) {
 	r.rule = s.rules.placeOf(r, 0)
-	r.keepFrom = s.rules.keepFrom(r.rule)
+	r.keepFrom = s.rules.openFrom(r.rule)
 }
 
 func (e *Retain) apply(s *State, _ []byte) *Result { return s.retain(e.Rules, true) }
@@ -63,7 +86,7 @@ func (s *State) retain(plain []Rule, mayRelax bool) *Result {
 			before.Stricter = append(before.Stricter, OwnCutoff{r.id, r.keepFrom})
 		}
 		r.rule = s.rules.placeOf(r, common)
-		switch from := s.rules.keepFrom(r.rule); {
+		switch from, open := s.rules.keepFrom(r.rule), s.rules.openFrom(r.rule); {
 		case from > r.keepFrom:
 			runs = r.appendRuns(runs[:0], r.keepFrom, from-1)
 			for _, run := range runs {
@@ -72,12 +95,12 @@ func (s *State) retain(plain []Rule, mayRelax bool) *Result {
 				}
 			}
 			r.keepFrom, s.LastExpiry = from, s.Applied
-		case from < r.keepFrom && mayRelax:
+		case open < r.keepFrom && mayRelax:
 			if erasers[r.keepFrom] == nil {
 				erasers[r.keepFrom] = s.newEraser(math.MinInt64, r.keepFrom-1)
 			}
 			erasers[r.keepFrom].erase(r)
-			r.keepFrom = from
+			r.keepFrom = open
 		}
 	}
 	s.findLatestCutoff()
@@ -99,7 +122,7 @@ func (s *State) retain(plain []Rule, mayRelax bool) *Result {
 func (s *State) findLatestCutoff() {
 	s.latestCutoff = math.MinInt64
 	for _, r := range s.rules { // for the series to come
-		s.latestCutoff = max(s.latestCutoff, r.KeepFrom)
+		s.latestCutoff = max(s.latestCutoff, r.OpenFrom())
 	}
 	for r := range s.eachSeries {
 		s.latestCutoff = max(s.latestCutoff, r.keepFrom)
