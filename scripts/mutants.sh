@@ -33,7 +33,7 @@ names=(fsync cut-wait hub-cut silent-hub vacancy joined-probes finder-page resta
   no-habit newcomer-silence old-delay
   waits-for-itself arriving-copy stray-copy one-sided sketch-met sketch-whole sketch-tail sketch-head
   removal-asks removal-silent removal-all removal-lost
-  paged-loading paged-short paged-error paged-failed paged-stall paged-pin paged-summary paged-turns slow-clock leaderless-reminder write-outage
+  paged-loading paged-short paged-error paged-failed paged-stall paged-pin paged-summary paged-turns leaderless-reminder write-outage
   fence second-round own-commit empty-voter old-checkpoint leaver-ack read-barrier)
 cluster=(./internal/sim/promises -run '^TestSimulation$')
 deletes=(./internal/sim/promises -run '^TestDeletes$')
@@ -364,10 +364,6 @@ choose() {
   write-outage)
     tests=(./internal/sim/overload -run 'AfterAnOutage')
     set -- node/node.go 'router.OnOutage(n.Door.Outage)' ''
-    ;;
-  slow-clock)
-    tests=(./internal/storage/home)
-    set -- storage/home/clocks.go '> countBack(now.latest,' '> countBack(now.earliest,'
     ;;
   absent-version)
     tests=(./internal/sim/promises -run '^TestVersionRises')

@@ -12,7 +12,7 @@ mutant rule-basis node/retention.go 'req.Basis != "" &&' 'false &&' ./internal/s
 mutant rule-in-restore model/retention/change.go 'case t.Restore.Unfinished &&' 'case false &&' ./internal/sim/promises -run DuringARestore
 mutant preview-clocks storage/home/erase.go 'err == nil && req.Narrowing != nil' 'false' ./internal/sim/promises -run APreviewCounts
 mutant preview-timeout node/retention.go 'rulesTimeout = 20 * time.Second' 'rulesTimeout = time.Hour' ./internal/sim/promises -run APreviewFailsSoon
-mutant lone-clock storage/home/clocks.go 'len(voters) == 1' 'false' ./internal/storage/home -run JumpsAhead
+mutant lone-clock storage/home/clocks.go 'len(status.Voters) == 1' 'false' ./internal/storage/home -run JumpsAhead
 mutant unset-clock storage/home/clocks.go 'c.time = max(wall, reached)' 'c.time = wall' ./internal/sim/promises -run BeforeItsClockIsSet
 mutant old-id-backup storage/home/claim.go 'append(r.state.UnclaimedIDs(), ' 'append([]DeleteID{}, ' ./internal/sim/promises -run FromBeforeClaims
 mutant old-id-claim storage/home/unclaimed.go 'if r.claimedAll.Load() ||' 'if true ||' ./internal/storage/home -run OutlastsItsProgress
