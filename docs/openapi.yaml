@@ -270,7 +270,13 @@ paths:
       operationId: ping
       summary: Whether the process is running
       security: []
-      responses: {"204": {description: It is.}}
+      parameters:
+        - {name: verbose, in: query, schema: {type: boolean}, description: Answer with a body.}
+      responses:
+        "200":
+          description: It is, and `verbose` was given.
+          content: {application/json: {schema: {type: object, properties: {version: {type: string}}}}}
+        "204": {description: It is.}
   /metrics:
     get:
       operationId: metrics

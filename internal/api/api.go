@@ -70,6 +70,8 @@ type Config struct {
 	Guard *Guard
 	// MemoryBytes is what the write requests in progress may hold together. The default is 512 MiB.
 	MemoryBytes int64
+	// Outbox takes the writes that fail after their senders have left. The default holds a quarter of MemoryBytes.
+	Outbox *write.Outbox
 	// Spare lowers that while the heap is short: see memory.Share.
 	Spare tuning.Spare
 	// Runtime is the clock on which requests wait for memory. The default is sched.Real.
@@ -110,9 +112,13 @@ func New(cfg Config) http.Handler {
 	cfg.Metrics = cmp.Or(cfg.Metrics, prometheus.NewRegistry())
 	cfg.Guard = cmp.Or(cfg.Guard, NewGuard(Tokens{}, nil))
 	cfg.Activity = cmp.Or(cfg.Activity, activity.NewTracker(cfg.Runtime))
+	if cfg.Outbox == nil {
+		cfg.Outbox = write.NewOutbox(cfg.Runtime, cfg.MemoryBytes/4, cfg.Log)
+	}
 	s := &server{Config: cfg, mux: http.NewServeMux(), refusals: refusalLog{log: cfg.Log, period: cmp.Or(cfg.RefusalsEvery, 10*time.Second)}}
 	s.intake = newIntake(&s.Config)
 	s.metrics = newMetrics(s)
+	s.Outbox.Use(s.storeAgain)
 	s.workspaces = newWorkspaces(cfg.MemoryBytes / 8)
 
 	s.route("/health", "GET", probe, s.status(cfg.Health, "pass"))
@@ -120,11 +126,11 @@ func New(cfg Config) http.Handler {
 	s.route("/ping", "GET", probe, s.ping)
 	s.route("/metrics", "GET", reader, s.mount(promhttp.HandlerFor(cfg.Metrics, promhttp.HandlerOpts{})))
 
-	s.route("/write", "POST", writer, s.joined(forInflux(s.scattering(s.writeLines))))
-	s.route("/api/v2/write", "POST", writer, s.joined(forInflux(s.scattering(s.writeLines))))
-	s.route(writePathV3, "POST", writer, s.joined(forInflux(s.scattering(s.writeLines))))
-	s.route("/api/v1/write", "POST", writer, s.joined(s.scattering(s.writeRemote)))
-	s.route("/api/v1/bulk", "POST", writer, s.joined(s.writeBulk))
+	s.route("/write", "POST", writer, forInflux(s.writing(s.writeLines)))
+	s.route("/api/v2/write", "POST", writer, forInflux(s.writing(s.writeLines)))
+	s.route(writePathV3, "POST", writer, forInflux(s.writing(s.writeLines)))
+	s.route("/api/v1/write", "POST", writer, s.writing(s.writeRemote))
+	s.route("/api/v1/bulk", "POST", writer, s.writing(s.writeBulk))
 
 	s.route("/api/v1/chart", "POST", reader, s.chart)
 	s.route("/api/v1/aggregate", "POST", reader, s.aggregate)
@@ -159,6 +165,7 @@ type server struct {
 
 	streams                streams
 	spoolDisk, spoolMemory allowance
+	refusedBodies          allowance
 	spoolWarnings          atomic.Int64 // when the next may be logged
 }
 
@@ -168,6 +175,9 @@ type handler func(w *response, r *http.Request) error
 // route serves a path to those who have the role. An empty method is any.
 func (s *server) route(path, method string, needs role, serve handler) {
 	observe := s.metrics.forRoute(path)
+	if needs == reader {
+		serve = s.reading(serve)
+	}
 	s.mux.HandleFunc(path, func(out http.ResponseWriter, r *http.Request) {
 		w := newResponse(out, r)
 		w.visit = visit{route: path, client: clientOf(r), began: time.Now()}
@@ -247,9 +257,14 @@ func (s *server) status(check func(context.Context) error, word string) handler 
 	}
 }
 
-func (s *server) ping(w *response, _ *http.Request) error {
+// ping answers as InfluxDB 1 does, whose clients may ask for a 200 in place of the 204.
+func (s *server) ping(w *response, r *http.Request) error {
 	w.Header().Set("X-Influxdb-Build", "Shardline")
 	w.Header().Set("X-Influxdb-Version", s.Version)
-	w.WriteHeader(http.StatusNoContent)
+	if verbose := r.URL.Query().Get("verbose"); verbose != "" && verbose != "0" && verbose != "false" {
+		w.json(http.StatusOK, map[string]string{"version": s.Version})
+	} else {
+		w.WriteHeader(http.StatusNoContent)
+	}
 	return nil
 }

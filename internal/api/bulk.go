@@ -47,10 +47,11 @@ type loader struct {
 
 	readerBytes, waitingBytes, flyingBytes int64
 
-	turnAt time.Time
-	points int // read so far; a point's line is its number
-	report batch.Report
-	err    error // of the first part that failed
+	turnAt   time.Time
+	points   int // read so far; a point's line is its number
+	report   batch.Report
+	err      error        // of the first part that failed
+	unstored []batch.Part // those that failed
 }
 
 // load is points for one group.
@@ -58,18 +59,21 @@ type load struct {
 	builder batch.Builder
 	group   cluster.GroupID
 	report  batch.Report
+	post    post
 	err     error
 }
 
 var loads pool[load]
 
-func (s *server) writeBulk(w *response, r *http.Request) error {
+func (s *server) writeBulk(_ context.Context, w *response, r *http.Request, p *post) error {
 	_, database, err := writeParams(r)
 	if err != nil {
 		return err
 	}
-	from := s.senderOf(r)
-	from.Bytes, from.Patient = 0, true // its parts are not the size of its body
+	if s.Groups() == 0 {
+		return errNotJoined
+	}
+	p.Bytes, p.Patient = 0, true // its parts are not the size of its body
 	in, err := s.open(w, r, noLimit)
 	if err != nil {
 		return err
@@ -81,10 +85,11 @@ func (s *server) writeBulk(w *response, r *http.Request) error {
 	defer cancel()
 	groups := s.Groups()
 	l := &loader{
-		server: s, ctx: ctx, in: in, sender: from, lease: &in.lease, database: database,
+		server: s, ctx: ctx, in: in, sender: p.Sender, lease: &in.lease, database: database,
 		waiting: make([]*load, groups), flying: make([]bool, groups), landed: make(chan *load),
 	}
 	err = l.read()
+	short := err == nil && l.points <= bulkAtomicPoints // so each group has one part, and their order does not matter
 	if err == nil {
 		l.sendAll()
 	}
@@ -93,6 +98,9 @@ func (s *server) writeBulk(w *response, r *http.Request) error {
 	}
 	err = cmp.Or(l.err, err)
 	if err != nil {
+		if short {
+			p.unstored = l.unstoredParts()
+		}
 		return orBadRequest(err, "body")
 	}
 	return s.answerWrite(w, &l.report)
@@ -268,8 +276,19 @@ func (l *loader) send(next *load) {
 	go func() {
 		defer func() { l.landed <- next }()
 		defer l.server.contain(&next.err)
-		_, next.err = l.server.store(l.ctx, l.sender, &next.builder, &next.report)
+		next.post = post{Sender: l.sender}
+		_, next.err = l.server.store(l.ctx, &next.post, &next.builder, &next.report)
 	}()
+}
+
+// unstoredParts returns the parts that have failed, and those that were not sent for that reason.
+func (l *loader) unstoredParts() []batch.Part {
+	for _, next := range l.waiting {
+		if next != nil {
+			l.unstored = append(l.unstored, next.builder.Split(len(l.waiting))...)
+		}
+	}
+	return l.unstored
 }
 
 // land waits for a load in flight.
@@ -281,6 +300,7 @@ func (l *loader) land() {
 	l.err = cmp.Or(l.err, done.err)
 	l.report.Merge(&done.report)
 	done.builder.Reset()
-	done.report = batch.Report{}
+	l.unstored = append(l.unstored, done.post.unstored...)
+	done.report, done.post = batch.Report{}, post{}
 	loads.Put(done)
 }

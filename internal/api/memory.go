@@ -9,6 +9,7 @@ import (
 	"github.com/shardline/shardline/internal/admission"
 	"github.com/shardline/shardline/internal/admission/limiter"
 	"github.com/shardline/shardline/internal/admission/memory"
+	"github.com/shardline/shardline/internal/base/sched"
 	"github.com/shardline/shardline/internal/model/chart"
 	"github.com/shardline/shardline/internal/model/cluster"
 )
@@ -37,6 +38,7 @@ func writeCost(r *http.Request) admission.Cost {
 type lease struct {
 	server *server
 	req    limiter.Request
+	post   *post // nil unless it is a write that comes in one piece
 	permit *limiter.Permit
 	held   int64
 	wanted int64         // by the latest call of grow
@@ -66,7 +68,14 @@ func (l *lease) grow(ctx context.Context, bytes int64) error {
 		return l.tooLarge()
 	}
 	l.wanted = bytes
-	return l.queue(ctx, bytes, func() { l.evictFor(l.wanted) })
+	rt := l.server.Runtime
+	for began := rt.Now(); ; l.waited = 0 {
+		err := l.queue(ctx, bytes, func() { l.evictFor(l.wanted) })
+		if err == nil || l.post == nil || !l.post.departed() || rt.Now()-began > departedMemoryWait {
+			return err
+		}
+		_ = sched.Sleep(ctx, rt, closeGrace) // an overloaded queue refuses at once
+	}
 }
 
 // queue waits for memory. The first call's meanwhile serves all later ones.

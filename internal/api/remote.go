@@ -1,6 +1,7 @@
 package api
 
 import (
+	"context"
 	"net/http"
 	"strconv"
 	"strings"
@@ -13,7 +14,7 @@ import (
 )
 
 // writeRemote takes Prometheus remote write.
-func (s *server) writeRemote(w *response, r *http.Request) error {
+func (s *server) writeRemote(ctx context.Context, w *response, r *http.Request, p *post) error {
 	version, err := remotewrite.VersionOf(r.Header.Get("Content-Type"))
 	if err != nil {
 		return failf(http.StatusUnsupportedMediaType, "Content-Type: %v", err)
@@ -26,8 +27,7 @@ func (s *server) writeRemote(w *response, r *http.Request) error {
 	if err != nil {
 		return err
 	}
-	from := s.senderOf(r)
-	if err := s.shed(w, r, from); err != nil {
+	if err := s.shed(w, r, p); err != nil {
 		return err
 	}
 	in, err := s.openRaw(w, r, remotewrite.MaxMessageBytes)
@@ -35,11 +35,10 @@ func (s *server) writeRemote(w *response, r *http.Request) error {
 		return err
 	}
 	defer in.close()
-	in.req.Cost = writeCost(r)
+	in.req.Cost, in.post = writeCost(r), p
 	ws := s.workspaces.get()
 	defer s.workspaces.put(ws)
 
-	ctx := r.Context()
 	ws.buffer, err = in.readAll(ctx, ws.buffer[:0], 2)
 	if err != nil {
 		return err
@@ -82,8 +81,8 @@ func (s *server) writeRemote(w *response, r *http.Request) error {
 		return orBadRequest(err, "body")
 	}
 	turns.end()
-	from.Waited = in.waited
-	stored, err := s.store(ctx, from, &ws.builder, &report)
+	p.Waited = in.waited
+	stored, err := s.store(ctx, p, &ws.builder, &report)
 	if err != nil {
 		return err
 	}

@@ -172,6 +172,9 @@ func asFailure(err error) *failure {
 // fail answers with an error.
 func (w *response) fail(err error) {
 	f := *asFailure(err)
+	if f.Message == errAbandoned.Message {
+		defer func() { w.status = statusAbandoned }()
+	}
 	f.Echo, w.refusal = f.Message, f.Code+": "+f.Message
 	switch f.status {
 	case http.StatusServiceUnavailable:

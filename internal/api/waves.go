@@ -2,7 +2,6 @@ package api
 
 import (
 	"errors"
-	"net/http"
 	"strconv"
 	"sync"
 	"sync/atomic"
@@ -50,26 +49,23 @@ func (w *waves) refuse(now time.Duration) (spread time.Duration, seconds uint64)
 	return min(time.Duration(refused)*spreadEach, widestSpread), 1 + w.extra
 }
 
-// scattering holds back the refusals of a crowd of writes, each for a random part of a second. Retry-After has only whole
-// seconds, so senders that a pause has lined up would otherwise come back together every time, and get few writes through.
-// A refusal that waits holds nothing but its connection.
-func (s *server) scattering(serve handler) handler {
-	return func(w *response, r *http.Request) error {
-		began := s.Runtime.Now()
-		err := serve(w, r)
-		if err == nil {
-			s.waves.stored.Add(1)
-		} else if errors.Is(err, write.ErrOverloaded) {
-			now := s.Runtime.Now()
-			spread, seconds := s.waves.refuse(now)
-			random := s.Runtime.Rand()
-			w.Header().Set("Retry-After", strconv.FormatUint(1+random>>32%seconds, 10))
-			if at := began + time.Duration(random%uint64(spread)); at > now {
-				_ = sched.Sleep(r.Context(), s.Runtime, at-now)
-			}
-		}
-		return err
+// linger holds back the 503 of a write, once, until its sender has had time to leave.
+//
+// The refusals of a crowd wait longer, each for a random part of a second. Retry-After has only whole seconds, so senders
+// that a pause has lined up would otherwise come back together every time, and get few writes through.
+func (s *server) linger(w *response, refusal error) {
+	if w.lingered {
+		return
 	}
+	w.lingered = true
+	wait := closeGrace
+	if errors.Is(refusal, write.ErrOverloaded) {
+		spread, seconds := s.waves.refuse(s.Runtime.Now())
+		random := s.Runtime.Rand()
+		w.Header().Set("Retry-After", strconv.FormatUint(1+random>>32%seconds, 10))
+		wait = max(wait, time.Duration(random%uint64(spread)))
+	}
+	_ = sched.Sleep(w.request.Context(), s.Runtime, wait-time.Since(w.began))
 }
 
 // rate counts events by the second. It is not safe for concurrent use.

@@ -21,13 +21,12 @@ import (
 
 // writeLines takes line protocol. It parses the body as it arrives, but stores nothing until it has all of it,
 // because a device's points become visible together.
-func (s *server) writeLines(w *response, r *http.Request) error {
+func (s *server) writeLines(ctx context.Context, w *response, r *http.Request, p *post) error {
 	opts, err := s.lineOptionsOf(r)
 	if err != nil {
 		return err
 	}
-	from := s.senderOf(r)
-	if err := s.shed(w, r, from); err != nil {
+	if err := s.shed(w, r, p); err != nil {
 		return err
 	}
 	in, err := s.open(w, r, maxWriteBytes)
@@ -35,20 +34,20 @@ func (s *server) writeLines(w *response, r *http.Request) error {
 		return err
 	}
 	defer in.close()
-	in.req.Cost = writeCost(r)
+	in.req.Cost, in.post = writeCost(r), p
 	ws := s.workspaces.get()
 	defer s.workspaces.put(ws)
 
 	var report batch.Report
 	ws.parser.Reset(&ws.builder, &report, opts.Options)
-	defer from.Leave()
-	if err := s.parseLines(r.Context(), ws, in, &from); err != nil {
+	defer p.Leave()
+	if err := s.parseLines(ctx, ws, in, p); err != nil {
 		return orBadRequest(err, "body")
 	}
 	if opts.allOrNone && report.Refused > 0 {
 		return badField("body", "line %d is refused (%s), so with accept_partial=false nothing is stored", report.First[0].Line, report.First[0].Reason)
 	}
-	if _, err := s.store(r.Context(), from, &ws.builder, &report); err != nil {
+	if _, err := s.store(ctx, p, &ws.builder, &report); err != nil {
 		return err
 	}
 	return s.answerWrite(w, &report)
@@ -62,7 +61,7 @@ const largeText, manyPoints = 32 << 10, 8 << 10
 //
 // A large write that comes in one chunk waits for its turn before it is parsed, since parsing a flood would leave
 // no cores to store any of it. A longer one cannot, as its sender may be slow.
-func (s *server) parseLines(ctx context.Context, ws *workspace, in *input, from *write.Sender) error {
+func (s *server) parseLines(ctx context.Context, ws *workspace, in *input, from *post) error {
 	chunkBytes := 128 << 10
 	if from.Bytes >= 0 && from.Bytes < 512<<10 && in.gzip == nil {
 		chunkBytes = int(from.Bytes + 1)
@@ -86,27 +85,13 @@ func (s *server) parseLines(ctx context.Context, ws *workspace, in *input, from 
 			}
 			data = data[:len(data)+n]
 		}
-		if first && ended && len(data) >= largeText {
-			if err := s.Writer.Enter(ctx, from); err != nil {
-				return err
+		if first && ended && len(data) >= largeText && from.refusal == nil {
+			if from.refusal = s.Writer.Enter(ctx, &from.Sender); from.refusal != nil && !from.departed() {
+				return from.refusal
 			}
 		}
 		s.Turns.Parse(from.Client, len(data) >= largeText, func() { buffer = data[:copy(data, data[ws.parser.Parse(data, ended):])] })
 	}
-}
-
-// shed refuses a write before it is parsed, if it would wait too long. It reads the body all the same, as that
-// costs less than the sender's next connection.
-func (s *server) shed(w *response, r *http.Request, from write.Sender) error {
-	refusal := s.Writer.Check(from)
-	if refusal == nil {
-		return nil
-	}
-	if in, err := s.openRaw(w, r, maxWriteBytes); err == nil {
-		_, _ = io.Copy(io.Discard, in)
-		in.close()
-	}
-	return refusal
 }
 
 // senderOf must come before the body is read, which may let in more of it and so hide how long the request has waited.
@@ -124,15 +109,22 @@ func (s *server) senderOf(r *http.Request) write.Sender {
 const sealLook = 500 * time.Millisecond
 
 // store writes the builder's points, adds what became of them to report, and returns how many are now stored.
-func (s *server) store(ctx context.Context, from write.Sender, b *batch.Builder, report *batch.Report) (int, error) {
+func (s *server) store(ctx context.Context, from *post, b *batch.Builder, report *batch.Report) (int, error) {
 	if b.Points() == 0 {
 		return 0, nil
 	}
 	var parts []batch.Part
-	s.Turns.Parse(from.Client, b.Points() >= manyPoints, func() { parts = b.Split(s.Groups()) })
-	outcomes, err := s.Writer.Write(ctx, from, parts)
+	s.Turns.Parse(from.Client, b.Points() >= manyPoints, func() { parts = b.Split(max(1, s.Groups())) })
+	if from.refusal != nil {
+		from.unstored = parts
+		return 0, from.refusal
+	}
+	outcomes, err := s.Writer.Write(ctx, from.Sender, parts)
 	for from.Patient && write.AwaitsSeal(err) && sched.Sleep(ctx, s.Runtime, sealLook) == nil {
-		outcomes, err = s.Writer.Write(ctx, from, parts)
+		outcomes, err = s.Writer.Write(ctx, from.Sender, parts)
+	}
+	if err != nil {
+		from.unstored = parts
 	}
 	if errors.Is(err, write.ErrOverloaded) {
 		return 0, err

@@ -1,6 +1,6 @@
 # A write that timed out can be stored after a later delete
 
-State: partly fixed
+State: assumption
 Covers: K9
 
 **Found by** the history check, whose writer waits 15 s after a failure to avoid it.
@@ -42,7 +42,7 @@ and on real processes `TestAWriteInAPausedNodesSocketUndoesNoDelete`. The mutant
 
 **Cost.** Two system calls for each write, the 30 ms, and up to 128 KiB for each group that a node has led. A write whose sender has left is refused in doubt, even if it is a correction or of other series:
 if the leader has changed or has forgotten a delete since about a second before it arrived, or if it arrived before its node had first heard a cut and the group has had a delete.
-So is a correction that follows its delete within the time of a slow link between gateway and leader. A sender that waits for its answer is never refused for these reasons.
+So is a correction that follows its delete within the time of a slow link between gateway and leader. A sender that waits for its answer is never refused for these reasons. Bars now [state their deletes](../outbox.md), which ends most of the doubt after a change of leader.
 
 **What failed.** The first script and test sent a `Host` that nodes refuse. Nothing was stored, so they saw no fault. The script's writes of other series showed that.
 
@@ -68,12 +68,12 @@ Its sender then counts as one that has left. None of the 20 is stored now, while
 The second fails requests through sound nodes, which breaks a promise. The third is sound for writes of up to 10,000 points, but makes every delete a hundred times slower, and would have to wait for minutes to cover the largest.
 Asking the gateways might shorten that while all answer, and was not built. We left the wait out: a sender cannot know that its write had reached a node, so it would be no safer than the first case below leaves it.
 
-## Still open
+## What is assumed
 
-A write may wait in a proxy, or in the network, as when a whole virtual machine is paused. `TestAWriteThatAProxyHeldUndoesNoDelete` shows that.
+A write may wait in a proxy, or in the network, as when a whole virtual machine is paused. It counts as sent when it reaches a node, which `TestAWriteThatAProxyHeldComesAfterADelete` checks.
 No node can mend it. That write has the same bytes, at the same moment, as a correction sent after the delete, which must be stored. Line protocol and remote write carry no ID or time of sending.
 
 A sender that gives up before its answer is due, and whose close does not reach the node, looks like one that still waits. Its write may come after the delete, if the node goes on with it before it is overdue.
-`TestAWriteGivenUpEarlyAndUnseenUndoesNoDelete` shows that. No refusal can mend it, as the same write with a sender that waits must succeed. Only a delete that waits can, at the price above. A bulk write has no time limit, and so is never overdue.
+`TestAWriteThatIsNotYetDueComesAfterADelete` checks that. No refusal can mend it, as the same write with a sender that waits must succeed. Only a delete that waits can, at the price above. A bulk write has no time limit, and so is never overdue.
 
 Only on Linux does the node ask the kernel. Elsewhere a request arrives when the node begins to read it.

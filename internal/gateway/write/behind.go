@@ -12,3 +12,8 @@ import (
 func AwaitsSeal(err error) bool {
 	return cluster.Is(err, cluster.Overloaded) && strings.HasSuffix(cluster.AsError(err).Message, home.BehindOnSeals)
 }
+
+// IsOvertaken reports whether a write whose sender has left failed for good, because a later delete may name its points.
+func IsOvertaken(err error) bool {
+	return cluster.Is(err, cluster.Overloaded) && strings.HasSuffix(cluster.AsError(err).Message, home.SenderHasLeft)
+}

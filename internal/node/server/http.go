@@ -97,7 +97,7 @@ func (s *server) serve(n *node.Node, metrics *prometheus.Registry) {
 
 func (s *server) install(cfg api.Config) {
 	cfg.Guard, cfg.MemoryBytes, cfg.SlowQuery = s.credentials.guard, s.shares.Writes, s.cfg.SlowQuery
-	cfg.Spare, cfg.Strings = s.shares.Spare, s.cfg.Strings
+	cfg.Spare, cfg.Strings, cfg.Outbox = s.shares.Spare, s.cfg.Strings, s.outbox
 	cfg.SpoolDir = s.cfg.Dir // the temporary directory may be memory
 	cfg.Version, cfg.Log, cfg.Page = s.cfg.Version, s.cfg.Log, web.Handler()
 	inner := api.New(cfg)

@@ -21,6 +21,7 @@ import (
 	"github.com/shardline/shardline/internal/base/durable"
 	"github.com/shardline/shardline/internal/base/sched"
 	"github.com/shardline/shardline/internal/base/tuning"
+	"github.com/shardline/shardline/internal/gateway/write"
 	"github.com/shardline/shardline/internal/model/cluster"
 	"github.com/shardline/shardline/internal/net/socket"
 	"github.com/shardline/shardline/internal/net/transport"
@@ -38,6 +39,7 @@ type server struct {
 	lobby       *lobby
 	credentials *credentials
 	web         *http.Server
+	outbox      *write.Outbox
 	node        atomic.Pointer[node.Node] // nil while none runs
 	handler     atomic.Pointer[http.Handler]
 	starting    context.Context // ends when the node first opens, or after startHold
@@ -63,6 +65,7 @@ func Run(ctx context.Context, cfg Config) error {
 	defer lock.Close()
 
 	s := &server{cfg: cfg, shares: shares, braked: braked, self: self}
+	s.outbox = write.NewOutbox(sched.Real, shares.Writes/4, cfg.Log)
 	s.credentials, err = loadCredentials(&cfg)
 	if err != nil {
 		return err
@@ -129,6 +132,7 @@ func (s *server) shutDown() {
 	if s.web.Shutdown(ctx) != nil {
 		_ = s.web.Close()
 	}
+	s.outbox.Close(ctx)
 }
 
 // follow keeps out the releases and the members that the cluster has left behind. Once the node is removed, it turns new

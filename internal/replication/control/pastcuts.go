@@ -19,11 +19,27 @@ type pastCut struct {
 
 func (p *pastCuts) note(cut cluster.Cut, now time.Duration) {
 	if n := len(*p); n == 0 || now-(*p)[n-1].at >= pastCutEvery {
-		*p = append(slices.Delete(*p, 0, max(0, n+1-pastCutsKept)), pastCut{cut, now})
+		*p = append(*p, pastCut{cut, now})
+	}
+	if len(*p) > pastCutsKept {
+		p.thin(now)
 	}
 }
 
-// CutBefore returns a cut that was committed by a recent time of this node's Runtime, or nil if it knows none so old.
+// thin drops the cut that leaves the shortest hole for its age. So a write that has waited for hours still finds one
+// from not long before it came.
+func (p *pastCuts) thin(now time.Duration) {
+	hole := func(i int) float64 { return float64((*p)[i+1].at-(*p)[i-1].at) / float64(now-(*p)[i].at) }
+	least := 1
+	for i := 2; i < len(*p)-1; i++ {
+		if hole(i) < hole(least) {
+			least = i
+		}
+	}
+	*p = slices.Delete(*p, least, least+1)
+}
+
+// CutBefore returns a cut that was committed by a time of this node's Runtime, or nil if it knows none so old.
 func (c *Client) CutBefore(at time.Duration) cluster.Cut {
 	c.mu.Lock()
 	defer c.mu.Unlock()

@@ -2,11 +2,14 @@ package promises
 
 import (
 	"context"
+	"fmt"
+	"math"
 	"testing"
 	"time"
 
 	"github.com/shardline/shardline/internal/format/batch"
 	door "github.com/shardline/shardline/internal/gateway/write"
+	"github.com/shardline/shardline/internal/model/chart"
 	"github.com/shardline/shardline/internal/node"
 	"github.com/shardline/shardline/internal/sim"
 )
@@ -39,6 +42,40 @@ func TestAWriteWhoseSenderLeftUndoesNoDeleteOfAnEarlierLeader(t *testing.T) {
 			r.requirePoints(0, "after writes from before the delete")
 			writeAll(corrected)
 			r.requirePoints(devices, "after writes from after the delete")
+		})
+	})
+}
+
+// The leaders that deleted are gone, and their successors have only the log to tell them what was deleted.
+func TestAWriteWhoseSenderLeftOutlivesAnEarlierLeadersDeleteOfOtherPoints(t *testing.T) {
+	sim.Seeds(t, 6, func(seed uint64) sim.Result {
+		return simulate(seed, []int{3}, func(r *rig) {
+			const devices = 12
+			gateway := r.Machines[0]
+			r.Sleep(5 * time.Second)
+			from := door.Sender{Arrived: gateway.Process.Now(), Left: func() bool { return true }}
+			r.Must(r.on(r.Machines[1], time.Minute, func(ctx context.Context, n *node.Node) error {
+				_, err := n.Leaders.Delete(ctx, &chart.Deletion{Selectors: []string{"wind"}, Start: math.MinInt64, End: math.MaxInt64}, nil)
+				return err
+			}))
+			r.Machines[1].Kill()
+			r.Sleep(10 * time.Second)
+			for _, name := range []string{"wind", "power"} {
+				for d := range devices {
+					var builder batch.Builder
+					builder.AddColumn(device(d), name, []int64{sim.Epoch.UnixNano()}, []float64{1}, 0)
+					r.Must(r.on(gateway, time.Minute, func(ctx context.Context, n *node.Node) error {
+						_, err := n.Door.Write(ctx, from, builder.Split(r.modulus(gateway)))
+						if name == "power" {
+							return err
+						} else if !door.IsOvertaken(err) {
+							return fmt.Errorf("a write of the deleted series got %w", err)
+						}
+						return nil
+					}))
+				}
+			}
+			r.requirePoints(devices, "after writes of another series")
 		})
 	})
 }

@@ -28,6 +28,9 @@ const (
 	ageQuestions = 3
 )
 
+// SenderHasLeft ends the refusal of a part that a delete keeps out for good. Leaders of every release use these words.
+const SenderHasLeft = "its sender has left"
+
 // overtaken are a leader's parts that a delete has overtaken.
 type overtaken struct {
 	mu    locks.Mutex[overtaken]
@@ -52,7 +55,11 @@ func (r *replica) bar(ctx context.Context, req *leaders.DeleteRequest) (answerAt
 	}
 	now := r.svc.Runtime.Now()
 	deletes.add(req, now)
-	_, _, err = r.propose(ctx, &state.Bar{}, nil)
+	var stated []byte // for later leaders
+	if r.svc.Control.Topology().Has(cluster.Release6) && req.Msgsize() <= state.StatedDeleteBytes/4 {
+		stated, _ = req.MarshalMsg(nil) // no field can fail to encode
+	}
+	_, _, err = r.propose(ctx, &state.Bar{}, stated)
 	return now + shortestDelete, err
 }
 
@@ -122,14 +129,14 @@ func (p *passage) ask(ctx context.Context) error {
 		}
 		took := r.svc.Runtime.Now() - began
 		deletes, err := r.recentDeletes()
-		if err != nil || !deletes.mayErase(p.part, began-time.Duration(sender.AgeNanos), p.awaited) {
+		if err != nil || !deletes.mayErase(p.part, began-time.Duration(sender.AgeNanos), p.awaited, r.state) {
 			return err
 		}
 		if took <= promptAnswer {
 			break
 		}
 	}
-	return refusal("its sender has left")
+	return refusal(SenderHasLeft)
 }
 
 func (p *passage) end() {

@@ -52,12 +52,28 @@ func (d *recentDeletes) add(req *leaders.DeleteRequest, now time.Duration) {
 
 // mayErase reports whether a delete that began after a part had arrived may name one of its points. The bars before
 // the index awaited do not count.
-func (d *recentDeletes) mayErase(part []byte, arrived time.Duration, awaited uint64) bool {
+func (d *recentDeletes) mayErase(part []byte, arrived time.Duration, awaited uint64, logged *state.State) bool {
 	d.mu.Lock()
-	unknown := d.forgot != 0 && arrived <= d.forgot || awaited <= d.inherited && arrived <= d.inheritedAt
-	list := slices.Clone(d.list)
+	forgotten := d.forgot != 0 && arrived <= d.forgot
+	inherited, inheritedAt, list := d.inherited, d.inheritedAt, slices.Clone(d.list)
 	d.mu.Unlock()
-	return unknown || slices.ContainsFunc(list, func(one recentDelete) bool {
+	if forgotten {
+		return true
+	}
+	if arrived <= inheritedAt { // the log tells what earlier leaders deleted, but not when
+		stated, known := logged.StatedDeletes(awaited, inherited)
+		if !known {
+			return true
+		}
+		for _, data := range stated {
+			req := new(leaders.DeleteRequest)
+			if _, err := req.UnmarshalMsg(data); err != nil {
+				return true
+			}
+			list = append(list, recentDelete{req, inheritedAt})
+		}
+	}
+	return slices.ContainsFunc(list, func(one recentDelete) bool {
 		if one.at < arrived {
 			return false
 		}

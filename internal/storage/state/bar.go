@@ -11,7 +11,8 @@ import (
 // A part can reach its leader long after its gateway has given up, and after the sender has deleted whatever it may have
 // stored. So a delete begins with a Bar, after which the group takes a part only on word that its gateway still waited then.
 
-func (*Bar) apply(s *State, _ []byte) *Result {
+func (*Bar) apply(s *State, stated []byte) *Result {
+	s.bars.add(s.Applied, s.LastBar, stated)
 	s.LastBar = s.Applied
 	return &Result{}
 }

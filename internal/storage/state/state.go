@@ -57,6 +57,7 @@ type State struct {
 	progress *atomic.Uint64 // counts the series and files that steps which visit them all have come to
 
 	audited audit.Record
+	bars    statedBars
 
 	heads head.Writer
 	scratch
