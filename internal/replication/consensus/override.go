@@ -73,6 +73,9 @@ type Succession struct {
 	Term     uint64 // to which every surviving replica has agreed in Supersede
 	MinIndex uint64 // the log moves past this
 	Lost     []cluster.NodeID
+	// Found, unless it is nil, is a Snapshot from elsewhere, of committed entries up to FoundAt. The heir goes on from it if its own log ends earlier.
+	Found   []byte
+	FoundAt raftlog.Position
 }
 
 // Override makes this replica the group's only voter, accepting that entries may be lost. It is the operator's way out
@@ -97,7 +100,7 @@ func (h *Host) Override(ctx context.Context, group cluster.GroupID, s Succession
 	if refusal != nil {
 		return refusal
 	}
-	next, err := old.override(s.MinIndex)
+	next, err := old.override(s)
 	if err != nil {
 		h.stop(err) // the replica is halted, and only a new start brings it back
 		return err
@@ -128,7 +131,7 @@ func (r *replica) wanted(now time.Duration) []cluster.NodeID {
 }
 
 // override halts the replica and returns its successor.
-func (r *replica) override(minIndex uint64) (*replica, error) {
+func (r *replica) override(heir Succession) (*replica, error) {
 	h, s := r.host, r.store
 	if err := errors.Join(r.haltAndWait(), h.store(raftlog.Update{})); err != nil {
 		return nil, err
@@ -159,11 +162,14 @@ func (r *replica) override(minIndex uint64) (*replica, error) {
 			r.sm.Apply(from, e.GetTerm(), data)
 		}
 	}
+	if err == nil && heir.Found != nil && s.last().Less(heir.FoundAt) {
+		from, err = max(from, heir.FoundAt.Index), r.sm.Restore(heir.FoundAt.Index, heir.Found)
+	}
 	if err != nil {
 		return nil, err
 	}
 	// The index leaps as far as the term, so that the heirs of successive overrides are in one order by both.
-	at := raftlog.Position{Term: r.term + 1, Index: max(from, minIndex) + max(r.term-s.last().Term, cluster.OverrideLeap)}
+	at := raftlog.Position{Term: r.term + 1, Index: max(from, heir.MinIndex) + max(r.term-s.last().Term, cluster.OverrideLeap)}
 	data = r.sm.Snapshot()
 	stored, err := h.storeOrigin(r.group, at, []cluster.NodeID{h.self}, data)
 	if err == nil {

@@ -25,7 +25,7 @@ func (s *scrubber) Run(ctx context.Context, m *sim.Machine) (err error) {
 		data := bytes.Repeat([]byte{1}, 1<<20)
 		for job := range uint64(scrubbedFiles) {
 			sum := xxhash.Sum64(data) + job/(scrubbedFiles-1)
-			if err := durable.WriteFile(m.FS, fmt.Sprintf("/"+nameFormat, 0, job+1, 0, sum), data); err != nil {
+			if err := durable.WriteFile(m.FS, fmt.Sprintf("/"+nameFormat+"slice", 0, job+1, 0, sum), data); err != nil {
 				return err
 			}
 		}
@@ -76,7 +76,7 @@ const tinyCount = 2 * scrubBytesPerSecond / leastScrubRead
 func (s *tinyFiles) Run(ctx context.Context, m *sim.Machine) (err error) {
 	for job := range uint64(tinyCount) {
 		sum := xxhash.Sum64([]byte{1}) + job/(tinyCount-1)
-		if err := durable.WriteFile(m.FS, fmt.Sprintf("/"+nameFormat, 0, job+1, 0, sum), []byte{1}); err != nil {
+		if err := durable.WriteFile(m.FS, fmt.Sprintf("/"+nameFormat+"slice", 0, job+1, 0, sum), []byte{1}); err != nil {
 			return err
 		}
 	}

@@ -107,7 +107,7 @@ func (c *localCopy) is(ref *cluster.FileRef) bool {
 func (c *localCopy) serves(ref *cluster.FileRef) bool { return c != nil && !c.damaged && c.is(ref) }
 
 const (
-	nameFormat = "%d-%d-%d-%x.slice"
+	nameFormat = "%d-%d-%d-%x." // and the kind
 	// statWidth keeps a disk busy while a start looks at files whose inodes are not cached.
 	statWidth = 32
 )
@@ -200,7 +200,7 @@ func (s *Store) list() error {
 }
 
 func (s *Store) path(c *localCopy) string {
-	return s.cfg.FS.PathJoin(s.cfg.Dir, fmt.Sprintf(nameFormat, c.id.Group, c.id.Job, c.id.Seq, c.checksum))
+	return s.cfg.FS.PathJoin(s.cfg.Dir, fmt.Sprintf(nameFormat, c.id.Group, c.id.Job, c.id.Seq, c.checksum)+string(c.id.Kind()))
 }
 
 func (s *Store) registerMetrics() {
