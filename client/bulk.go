@@ -30,11 +30,13 @@ type Points struct {
 	Series
 	T []int64 // Unix nanoseconds
 	V []float64
+	// Integer says that the values were written as integers, which InfluxQL divides as such. They must be whole.
+	Integer bool
 }
 
 // WriteBulk stores points in one request, as Arrow, and returns once they are durable. Its errors are Write's.
 func (c *Client) WriteBulk(ctx context.Context, batch []Points) (WriteResult, error) {
-	b := newBulk(pointCount(batch))
+	b := newBulk(pointCount(batch), hasIntegers(batch))
 	if err := b.addAll(batch); err != nil {
 		return WriteResult{}, err
 	}
@@ -55,6 +57,10 @@ func pointCount(batch []Points) (n int) {
 	return n
 }
 
+func hasIntegers(batch []Points) bool {
+	return slices.ContainsFunc(batch, func(p Points) bool { return p.Integer })
+}
+
 // bulk is the body of one request.
 type bulk struct {
 	body            *bytes.Buffer
@@ -65,10 +71,10 @@ type bulk struct {
 
 type span struct{ first, last int64 }
 
-func newBulk(expectedPoints int) *bulk {
+func newBulk(expectedPoints int, types bool) *bulk {
 	const pointBytes = 17 // with room for framing
 	body := bytes.NewBuffer(make([]byte, 0, expectedPoints*pointBytes))
-	return &bulk{body: body, out: arrowio.NewWriter(body, arrowio.Header{}), spans: map[series.Series]span{}}
+	return &bulk{body: body, out: arrowio.NewWriter(body, arrowio.Header{Types: types}), spans: map[series.Series]span{}}
 }
 
 func (b *bulk) addAll(batch []Points) error {
@@ -85,7 +91,11 @@ func (b *bulk) addAll(batch []Points) error {
 		}
 		b.spans[key] = covered
 		b.points, b.columns = b.points+len(p.T), b.columns+1
-		if err := b.out.WritePoints(key, p.T, p.V); err != nil {
+		as := series.Float
+		if p.Integer {
+			as = series.Integer
+		}
+		if err := b.out.WriteTyped(key, as, p.T, p.V); err != nil {
 			return err
 		}
 	}
@@ -142,7 +152,7 @@ func (w *BulkWriter) Add(s Series, t []int64, v []float64) error {
 	}
 	for len(t) > 0 {
 		if w.filling == nil {
-			w.filling = newBulk(w.opts.BatchPoints)
+			w.filling = newBulk(w.opts.BatchPoints, false)
 		}
 		n := min(len(t), w.opts.BatchPoints-w.filling.points)
 		if err := w.filling.addAll([]Points{{Series: s, T: t[:n], V: v[:n]}}); err != nil {
@@ -161,7 +171,7 @@ func (w *BulkWriter) Add(s Series, t []int64, v []float64) error {
 // Send copies a batch into a request of its own. If the cluster answers it, answered is called with the points
 // that were refused, or nil. Those calls come from other goroutines, one at a time.
 func (w *BulkWriter) Send(batch []Points, answered func(WriteResult, *Error)) error {
-	b := newBulk(pointCount(batch))
+	b := newBulk(pointCount(batch), hasIntegers(batch))
 	if err := errors.Join(w.flush(), b.addAll(batch)); err != nil {
 		return err
 	}

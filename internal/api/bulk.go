@@ -142,7 +142,7 @@ func (l *loader) read() error {
 		case errors.Is(err, arrowio.ErrBadSeries):
 			err = l.refuseRow(row, err)
 		case err == nil:
-			err = l.addRow(row)
+			err = l.addRow(row, rows.Type)
 		}
 		if err == nil {
 			err = l.attend()
@@ -167,7 +167,7 @@ func (l *loader) refuseRow(row *chart.Line, why error) error {
 	return nil
 }
 
-func (l *loader) addRow(row *chart.Line) (err error) {
+func (l *loader) addRow(row *chart.Line, as series.Type) (err error) {
 	s := row.Series
 	s.Device, err = l.database.Label(s.Device)
 	if err != nil {
@@ -185,7 +185,7 @@ func (l *loader) addRow(row *chart.Line) (err error) {
 				}
 				return refusal
 			})
-		} else if err := l.add(group, s, t[:n], v[:n]); err != nil {
+		} else if err := l.add(group, s, as, t[:n], v[:n]); err != nil {
 			return err
 		}
 		t, v = t[n:], v[n:]
@@ -203,7 +203,7 @@ func storablePrefix(times []int64, values []float64) int {
 	return len(values)
 }
 
-func (l *loader) add(group cluster.GroupID, s series.Series, t []int64, v []float64) error {
+func (l *loader) add(group cluster.GroupID, s series.Series, as series.Type, t []int64, v []float64) error {
 	if next := l.waiting[group]; next != nil && next.builder.Points()+len(t) > bulkPartPoints {
 		l.send(next)
 	}
@@ -216,7 +216,7 @@ func (l *loader) add(group cluster.GroupID, s series.Series, t []int64, v []floa
 	}
 	b := &l.waiting[group].builder
 	l.waitingBytes -= b.Bytes()
-	b.AddColumn(s.Device, s.Name, t, v, l.points+1)
+	b.AddTyped(s, as, t, v, l.points+1)
 	l.waitingBytes += b.Bytes()
 	l.points += len(t)
 	return nil

@@ -30,7 +30,7 @@ func (st *step) adopt(ctx context.Context) (bool, error) {
 	case !st.plan.defined:
 		return false, nil
 	}
-	return st.Home.Adopt(ctx, req.Group, req.By, req.Run, req.Step, func(job uint64, l *placement.Layout) ([]manifest.Built, bool, error) {
+	return st.Home.Adopt(ctx, req.Group, req.By, req.Run, req.Step, st.plan.image.Integers(st.files), func(job uint64, l *placement.Layout) ([]manifest.Built, bool, error) {
 		built := make([]manifest.Built, len(st.files))
 		err := st.eachFile(ctx, func(ctx context.Context, i int, f *archive.File) error {
 			ref := f.Ref

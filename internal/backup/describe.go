@@ -146,7 +146,7 @@ func (d *describer) readSeries(ctx context.Context) error {
 }
 
 func (d *describer) add(view *home.View) {
-	kept := archive.Series{ID: view.ID, Name: view.Series, KeepFrom: math.MinInt64, Hidden: view.Hidden}
+	kept := archive.Series{ID: view.ID, Name: view.Series, KeepFrom: math.MinInt64, Hidden: view.Hidden, Type: uint8(view.Type)}
 	for _, run := range view.Runs {
 		f := d.files[run.File.ID]
 		if f == nil {

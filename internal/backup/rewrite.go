@@ -13,6 +13,7 @@ import (
 	"github.com/shardline/shardline/internal/format/manifest"
 	"github.com/shardline/shardline/internal/format/slice"
 	"github.com/shardline/shardline/internal/model/backups"
+	"github.com/shardline/shardline/internal/model/series"
 	"github.com/shardline/shardline/internal/sampling/sample"
 	"github.com/shardline/shardline/internal/storage/holder"
 )
@@ -86,7 +87,7 @@ func (w *rewriter) add(ctx context.Context, one *archive.Series) error {
 		if n := len(w.pending); n == 0 || w.pending[n-1].ID != one.ID {
 			w.pending = append(w.pending, *one)
 		}
-		w.builder.AddColumn(one.Name.Device, one.Name.Name, w.t, w.v, 0)
+		w.builder.AddTyped(one.Name, series.Type(one.Type), w.t, w.v, 0)
 		if w.builder.Points() < writePoints {
 			continue
 		}

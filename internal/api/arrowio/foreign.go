@@ -3,6 +3,7 @@ package arrowio
 import (
 	"fmt"
 	"math"
+	"slices"
 
 	"github.com/apache/arrow-go/v18/arrow"
 	"github.com/apache/arrow-go/v18/arrow/array"
@@ -53,7 +54,7 @@ func holdsLabels(typ arrow.DataType) bool {
 func compatible(got arrow.DataType, column int) bool {
 	item := itemType(got)
 	switch column {
-	case colName:
+	case colName, colType:
 		return isText(got)
 	case colLabels:
 		return holdsLabels(got)
@@ -126,6 +127,22 @@ func nanoseconds(m *messages, items arrow.Array) ([]int64, error) {
 		}
 		return t * unit, nil
 	})
+}
+
+// typeOf returns that of a row, given its cell in the column type. Where that is empty, the Arrow type of v says.
+func typeOf(stated string, column arrow.DataType, v []float64) (series.Type, error) {
+	switch {
+	case stated == "" && arrow.IsInteger(itemType(column).ID()):
+		return series.Integer, nil
+	case stated == "" || stated == series.Float.String():
+		return series.Float, nil
+	case stated != series.Integer.String():
+		return 0, fmt.Errorf("the type %.32q of an Arrow row is neither integer nor float", stated)
+	}
+	if i := slices.IndexFunc(v, func(x float64) bool { return math.Abs(x-math.Trunc(x)) > 0 }); i >= 0 {
+		return 0, fmt.Errorf("an Arrow row of the type integer has the value %v", v[i])
+	}
+	return series.Integer, nil
 }
 
 // floats returns all the items of a column of values.

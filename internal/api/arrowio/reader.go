@@ -26,6 +26,7 @@ var ErrBadSeries = errors.New("bad series")
 // compressed batches and a missing labels column.
 type Reader struct {
 	Header Header
+	Type   series.Type // of the row that Next has returned
 
 	messages messages
 	ipc      *ipc.Reader
@@ -98,7 +99,7 @@ func (r *Reader) placeField(at int, field arrow.Field) error {
 		r.index[c] = at
 		return nil
 	}
-	return fmt.Errorf("the Arrow column %.64q is unknown or repeated: the columns are name, labels, t and v", field.Name)
+	return fmt.Errorf("the Arrow column %.64q is unknown or repeated: the columns are name, labels, t, v and type", field.Name)
 }
 
 // Next returns the next row, whose slices are valid until the next call, or io.EOF after the last.
@@ -125,6 +126,13 @@ func (r *Reader) Next() (line *chart.Line, err error) {
 	line.T, line.V = items(r, &r.times, colT), items(r, &r.values, colV)
 	if len(line.T) != len(line.V) {
 		return nil, fmt.Errorf("an Arrow row has %d times and %d values", len(line.T), len(line.V))
+	}
+	var stated string
+	if r.index[colType] >= 0 {
+		stated = textAt(r.column(colType), r.row)
+	}
+	if r.Type, err = typeOf(stated, r.column(colV).DataType(), line.V); err != nil {
+		return nil, err
 	}
 	if r.Header.Chart {
 		line.RawPoints = r.column(colRawPoints).(*array.Int64).Value(r.row)

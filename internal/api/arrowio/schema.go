@@ -6,6 +6,7 @@
 //	labels      map<utf8, utf8>
 //	t           list<timestamp[ns, UTC]>
 //	v           list<float64>
+//	type        utf8                       bulk writes only, and optional: "integer", or "float" or null
 //	raw_points  int64                      charts only
 //	gap_t       list<timestamp[ns, UTC]>   charts with gaps only: before, after, before, after...
 //	gap_v       list<float64>              likewise
@@ -27,6 +28,7 @@ type Header struct {
 	Snapshot   string
 	Start, End int64
 	Step       uint64 // of a chart on the grid
+	Types      bool   // rows of a bulk write have type
 	Chart      bool   // rows have raw_points
 	Gaps       bool   // rows of a chart have gap_t and gap_v
 	Neighbours bool   // they have before_t, before_v, after_t and after_v
@@ -41,6 +43,7 @@ const (
 	colRawPoints
 	colGapT
 	colGapV
+	colType
 	columnCount
 )
 
@@ -56,17 +59,21 @@ var (
 		colRawPoints: {Name: "raw_points", Type: arrow.PrimitiveTypes.Int64},
 		colGapT:      {Name: "gap_t", Type: timeList},
 		colGapV:      {Name: "gap_v", Type: valueList},
+		colType:      {Name: "type", Type: arrow.BinaryTypes.String},
 	}
 )
 
-func (h Header) columns() int {
+// columnsOf returns those of all columns that a stream has.
+func columnsOf[T any](h Header, all *[columnCount]T) []T {
 	switch {
 	case h.Chart && h.Gaps:
-		return columnCount
+		return all[:colGapV+1]
 	case h.Chart:
-		return colRawPoints + 1
+		return all[:colRawPoints+1]
+	case h.Types:
+		return slices.Concat(all[:colV+1], all[colType:])
 	default:
-		return colV + 1
+		return all[:colV+1]
 	}
 }
 
@@ -77,7 +84,7 @@ func (h Header) schema() *arrow.Schema {
 	}
 	metadata := arrow.NewMetadata(keys, values)
 	if h.Neighbours {
-		return arrow.NewSchema(slices.Concat(fields[:h.columns()], neighbourFields), &metadata)
+		return arrow.NewSchema(slices.Concat(columnsOf(h, &fields), neighbourFields), &metadata)
 	}
-	return arrow.NewSchema(fields[:h.columns()], &metadata)
+	return arrow.NewSchema(columnsOf(h, &fields), &metadata)
 }

@@ -33,12 +33,12 @@ type Writer struct {
 
 // pending is the record batch being filled.
 type pending struct {
-	names, labelNames, labelValues lists[byte]
-	labelOffsets                   []int32
-	t, gapT                        lists[int64]
-	v, gapV                        lists[float64]
-	rawPoints                      []int64
-	before, after                  []*chart.Point
+	names, types, labelNames, labelValues lists[byte]
+	labelOffsets                          []int32
+	t, gapT                               lists[int64]
+	v, gapV                               lists[float64]
+	rawPoints                             []int64
+	before, after                         []*chart.Point
 }
 
 var pendingPool = sync.Pool{New: func() any { return new(pending) }}
@@ -59,22 +59,30 @@ func NewAnswerWriter(w io.Writer, h Header) *Writer {
 	return out
 }
 
-// WritePoints writes raw points of a series. A long column becomes several rows.
+// WritePoints is WriteTyped for floats.
 func (w *Writer) WritePoints(s series.Series, t []int64, v []float64) error {
+	return w.WriteTyped(s, series.Float, t, v)
+}
+
+// WriteTyped writes raw points of a series, and with Header.Types their type. A long column becomes several rows.
+func (w *Writer) WriteTyped(s series.Series, as series.Type, t []int64, v []float64) error {
 	if len(t) != len(v) {
 		return errors.New("times and values differ in number")
 	}
 	for len(t) > maxRowPoints {
-		if err := w.WriteLine(&chart.Line{Series: s, T: t[:maxRowPoints], V: v[:maxRowPoints]}); err != nil {
+		if err := w.writeRow(&chart.Line{Series: s, T: t[:maxRowPoints], V: v[:maxRowPoints]}, as); err != nil {
 			return err
 		}
 		t, v = t[maxRowPoints:], v[maxRowPoints:]
 	}
-	return w.WriteLine(&chart.Line{Series: s, T: t, V: v})
+	return w.writeRow(&chart.Line{Series: s, T: t, V: v}, as)
 }
 
 // WriteLine writes one row.
-func (w *Writer) WriteLine(line *chart.Line) error {
+func (w *Writer) WriteLine(line *chart.Line) error { return w.writeRow(line, series.Float) }
+
+func (w *Writer) writeRow(line *chart.Line, as series.Type) error {
+	w.types.add([]byte(as.String()))
 	w.addSeries(line.Series)
 	w.before, w.after = append(w.before, line.Before), append(w.after, line.After)
 	w.t.add(line.T)
@@ -106,10 +114,11 @@ func (w *Writer) Flush() error {
 		colRawPoints: newData(arrow.PrimitiveTypes.Int64, rows, [][]byte{arrow.GetBytes(w.rawPoints)}),
 		colGapT:      list(timeList, &w.gapT),
 		colGapV:      list(valueList, &w.gapV),
+		colType:      text(&w.types),
 	}
-	columns := make([]arrow.Array, w.header.columns())
-	for i := range columns {
-		columns[i] = array.MakeFromData(data[i])
+	var columns []arrow.Array
+	for _, one := range columnsOf(w.header, &data) {
+		columns = append(columns, array.MakeFromData(one))
 	}
 	if w.header.Neighbours {
 		columns = appendPointColumns(appendPointColumns(columns, w.before), w.after)
@@ -136,7 +145,7 @@ func (w *Writer) Close() error {
 }
 
 func (p *pending) reset() {
-	for _, l := range []interface{ reset() }{&p.names, &p.labelNames, &p.labelValues, &p.t, &p.v, &p.gapT, &p.gapV} {
+	for _, l := range []interface{ reset() }{&p.names, &p.types, &p.labelNames, &p.labelValues, &p.t, &p.v, &p.gapT, &p.gapV} {
 		l.reset()
 	}
 	p.labelOffsets, p.rawPoints = append(p.labelOffsets[:0], 0), p.rawPoints[:0]

@@ -52,6 +52,9 @@ func byInflux(line string) ([]string, bool) {
 		}
 		s := series.Series{Name: string(field.FieldKey()), Device: series.NewDevice(labels)}
 		stored = append(stored, fmt.Sprint("1 ", s, " ", points[0].UnixNano(), " ", v))
+		if field.Type() == models.Integer || field.Type() == models.Unsigned {
+			stored[len(stored)-1] += "i"
+		}
 	}
 	return append(stored, refused...), true
 }

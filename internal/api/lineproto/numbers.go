@@ -11,6 +11,7 @@ import (
 	"unsafe"
 
 	"github.com/shardline/shardline/internal/format/batch"
+	"github.com/shardline/shardline/internal/model/series"
 )
 
 // maxDigits always fit in a uint64.
@@ -141,6 +142,14 @@ func readAnyValue(line []byte, start int) (float64, int, batch.Reason) {
 	}
 	v, reason := parseValue(line[start:at], plain)
 	return v, at, reason
+}
+
+// typeOf takes the last byte of a sound value.
+func typeOf(last byte) (t series.Type) {
+	if last == 'i' || last == 'u' {
+		t = series.Integer
+	}
+	return t
 }
 
 func endsValue(line []byte, at int) bool {

@@ -234,7 +234,7 @@ func (p *Parser) parseLine(data []byte) (next, breaks int, err error) {
 				return malformed(nil)
 			}
 			if reason == "" && err == nil {
-				p.ids, p.values = append(p.ids, name), append(p.values, v)
+				p.ids, p.values = append(p.ids, name.As(typeOf(data[at-1]))), append(p.values, v)
 			}
 		}
 		if err != nil {

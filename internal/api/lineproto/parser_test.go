@@ -35,6 +35,9 @@ func parse(body string, opts Options, chunkBytes int) (out []string) {
 				index := indexes[int(r.Ordinal)+i]
 				o := b.Origin(index)
 				out[index] = fmt.Sprint(o.Line, " ", o.Series, " ", o.T, " ", v)
+				if r.Type == series.Integer {
+					out[index] += "i"
+				}
 			}
 		}
 	}
@@ -49,9 +52,11 @@ var cases = []struct{ name, body, want string }{
 	{"blank lines, comments, CRLF", "\ufeff# c\r\n\r\n  m v=1  -5 \r\n\t#\nm v=2\r\n", `3 v{@} -5 1|5 v{@} 99 2`},
 	{"escapes", `m\ \,=,k\==\ \x\, a\ \=\\b=1 1`, `1 {"a =\\\\b",_measurement="m ,=","k="=" \\x,"} 1 1`},
 	{"numbers", "m v=-0,v=-0i,v=.5,v=1.,v=1E3,v=7u,v=0.1234567890123456789 1", `1 v{@} 1 -0|1 v{@} 1 0|1 v{@} 1 0.5|1 v{@} 1 1|1 v{@} 1 1000|1 v{@} 1 7|1 v{@} 1 0.12345678901234568`},
+	{"types", "m a=1i,b=2u,c=3,d=4i,e=5 1\nm d=4,e=5i 2\nn c=3i 1",
+		`1 a{@} 1 1i|1 b{@} 1 2i|1 c{@} 1 3|1 d{@} 1 4|1 e{@} 1 5|2 d{@} 2 4|2 e{@} 2 5|3 c{_measurement="n"} 1 3i`},
 	{"booleans", "m a=t,b=FALSE,c=tRUE 1", `1 a{@} 1 1|1 b{@} 1 0|1 syntax`},
 	{"large integers", "m a=9007199254740993i,b=-9223372036854775808i,c=18446744073709551615u,d=9007199254740994u 1",
-		`1 b{@} 1 -9.223372036854776e+18|1 d{@} 1 9.007199254740994e+15|1 inexact_integer|1 inexact_integer`},
+		`1 b{@} 1 -9.223372036854776e+18i|1 d{@} 1 9.007199254740994e+15i|1 inexact_integer|1 inexact_integer`},
 	{"not finite", "m a=NaN,b=+Inf,c=-inf,d=1e999,e=1 1", `1 e{@} 1 1|1 non_finite|1 non_finite|1 non_finite|1 non_finite`},
 	{"bad values", "m a=,b=0x1p0,c=1_0,d=-1u,e=1.5i,f=-,g=1 1", `1 g{@} 1 1` + strings.Repeat("|1 syntax", 6)},
 	{"strings", `m a="x, y=1 \"\\",b=2 1`, `1 b{@} 1 2|1 string`},

@@ -6,6 +6,7 @@ import (
 	"sync/atomic"
 
 	"github.com/shardline/shardline/internal/format/batch"
+	"github.com/shardline/shardline/internal/model/series"
 )
 
 // scanner reads plain lines with vector instructions. Those have short keys that it has met before, decimals of up to 19
@@ -25,7 +26,7 @@ type scanner struct {
 
 	times  [scanFields]int64
 	ends   [scanFields]uint32       // of each line's fields
-	ids    [scanFields]batch.NameID // at first, the places of their slots
+	ids    [scanFields]batch.NameID // at first, the places of their slots, with their types in the top byte
 	values [scanFields]float64
 }
 
@@ -58,7 +59,7 @@ func (p *Parser) scan(device batch.DeviceID, left int) (stillLeft, lines int) {
 	}
 	ids := s.ids[:s.ends[s.lines-1]]
 	for i, slot := range ids {
-		ids[i] = s.names.slots[slot%nameSlots].idFor(p.builder, p.request)
+		ids[i] = s.names.slots[slot%nameSlots].idFor(p.builder, p.request).As(series.Type(slot >> 24))
 	}
 	p.builder.AddLines(device, p.line, s.times[:s.lines], s.ends[:s.lines], ids, s.values[:len(ids)])
 	return len(s.text) - s.at, s.lines

@@ -120,6 +120,7 @@ probe:
 	CMPB     (SI), $0x69
 	SETEQ    R13
 	ADDQ     R13, SI
+	MOVB     R13, (scanner_ids+3)(DI)(R10*4)
 	CMPL     BX, $15
 	JA       long
 	LEAL     (R11)(R12*2), DX

@@ -6,6 +6,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"maps"
 	"math"
 	"slices"
 	"time"
@@ -100,7 +101,7 @@ func (s *Series) sound(shape Shape) bool {
 	for name, value := range series.Labels(s.Name.Device) {
 		labels[name] = value
 	}
-	if series.NewDevice(labels) != s.Name.Device || s.Name.Name == "" || shape.homeOf(s.Name.Device) != shape.Group {
+	if series.NewDevice(labels) != s.Name.Device || s.Name.Name == "" || series.Type(s.Type) > series.Integer || shape.homeOf(s.Name.Device) != shape.Group {
 		return false
 	}
 	for i, h := range s.Hidden {
@@ -132,6 +133,21 @@ func (m *Image) SeriesOf(run *manifest.RunInfo) []Series {
 		return nil
 	}
 	return rest[:run.More+1]
+}
+
+// Integers returns the ascending IDs of the series of that type that have runs in some files.
+func (m *Image) Integers(files []*File) []uint32 {
+	ids := map[uint32]bool{}
+	for _, f := range files {
+		for i := range f.Runs {
+			for _, s := range m.SeriesOf(&f.Runs[i]) {
+				if series.Type(s.Type) == series.Integer {
+					ids[s.ID] = true
+				}
+			}
+		}
+	}
+	return slices.Sorted(maps.Keys(ids))
 }
 
 // Describe says which points a file has, for an operator who has lost it.

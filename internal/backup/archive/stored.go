@@ -32,6 +32,7 @@ type Series struct {
 	Name     series.Series
 	KeepFrom int64          // earlier points have expired
 	Hidden   manifest.Holes // these have been deleted
+	Type     uint8          // a series.Type
 }
 
 // File is a slice file, with those of its runs that have points left.

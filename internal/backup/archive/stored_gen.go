@@ -481,8 +481,8 @@ func (z *Image) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Series) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 4
-	o = append(o, 0x94)
+	// array header, size 5
+	o = append(o, 0x95)
 	o = msgp.AppendUint32(o, z.ID)
 	o, err = z.Name.MarshalMsg(o)
 	if err != nil {
@@ -495,6 +495,7 @@ func (z *Series) MarshalMsg(b []byte) (o []byte, err error) {
 		err = msgp.WrapError(err, "Hidden")
 		return
 	}
+	o = msgp.AppendUint8(o, z.Type)
 	return
 }
 
@@ -539,6 +540,14 @@ func (z *Series) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.Type, bts, err = msgp.ReadUint8Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Type")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -553,7 +562,7 @@ func (z *Series) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Series) Msgsize() (s int) {
-	s = 1 + msgp.Uint32Size + z.Name.Msgsize() + msgp.Int64Size + z.Hidden.Msgsize()
+	s = 1 + msgp.Uint32Size + z.Name.Msgsize() + msgp.Int64Size + z.Hidden.Msgsize() + msgp.Uint8Size
 	return
 }
 

@@ -27,7 +27,11 @@ type Outcome struct {
 const (
 	magic           = "SLB"
 	version         = 3
-	numberedVersion = 4 // see AppendNumbered
+	numberedVersion = 4 // see Numberer
+
+	// These state types, and need cluster.Release6. A part that has only floats does not use them.
+	typedVersion         = 5
+	typedNumberedVersion = 6
 
 	// Logs from before may have these, whose points are not packed.
 	plainVersion         = 1
@@ -43,4 +47,6 @@ const (
 	flagDevice = 1 << iota // a device follows; else the column has the previous one
 	flagTimes              // times follow; else the column has the previous ones
 	flagBits   = iota
+
+	flagInteger = flagDevice // in a numbered part, which has no devices
 )

@@ -13,6 +13,12 @@ type (
 	NameID   uint32
 )
 
+// As returns the ID for points of that name which were written as a type. Builder.Name gives that of floats.
+func (n NameID) As(t series.Type) NameID { return n | NameID(t) }
+
+func (n NameID) number() uint32    { return uint32(n >> 1) }
+func (n NameID) kind() series.Type { return series.Type(n & 1) }
+
 // Builder collects the points of one request. Its zero value is ready, and reuse avoids allocation.
 //
 // It only appends while points arrive. Split does the grouping, once.
@@ -80,14 +86,14 @@ func (b *Builder) Announce(device []byte) Announced {
 func (b *Builder) Resolve(a Announced) DeviceID { return DeviceID(b.devices.id(a.text, a.hash)) }
 
 // Name returns the ID of a series name.
-func (b *Builder) Name(name []byte) NameID { return NameID(b.names.id(name, hashOf(name))) }
+func (b *Builder) Name(name []byte) NameID { return NameID(b.names.id(name, hashOf(name)) << 1) }
 
 // NameText returns the name that an ID stands for. It must not be changed.
-func (b *Builder) NameText(name NameID) []byte { return b.names.at(uint32(name)) }
+func (b *Builder) NameText(name NameID) []byte { return b.names.at(name.number()) }
 
 // Series returns the series that the IDs stand for.
 func (b *Builder) Series(device DeviceID, name NameID) series.Series {
-	return series.Series{Name: string(b.names.at(uint32(name))), Device: string(b.devices.at(uint32(device)))}
+	return series.Series{Name: string(b.NameText(name)), Device: string(b.devices.at(uint32(device)))}
 }
 
 // BeginLine sets the device and the line of the points that are added next.
@@ -148,10 +154,15 @@ func roomFor[T any](s []T, more int) []T {
 	return buffers.Grow(s, max(more, len(s)))
 }
 
-// AddColumn adds points of one series, in any order. The first is on the given line, and the others follow.
+// AddColumn is AddTyped for floats.
 func (b *Builder) AddColumn(device, name string, t []int64, v []float64, line int) {
-	b.BeginLine(b.Device([]byte(device)), line)
-	b.AddPoints(b.Name([]byte(name)), t, v)
+	b.AddTyped(series.Series{Name: name, Device: device}, series.Float, t, v, line)
+}
+
+// AddTyped adds points of one series, in any order. The first is on the given line, and the others follow.
+func (b *Builder) AddTyped(s series.Series, as series.Type, t []int64, v []float64, line int) {
+	b.BeginLine(b.Device([]byte(s.Device)), line)
+	b.AddPoints(b.Name([]byte(s.Name)).As(as), t, v)
 }
 
 // Origin says where a point was in its request.

@@ -17,7 +17,7 @@ type encoder struct {
 	points      int
 	first, last int64
 	names       []NameID
-	nameIndex   []uint32 // each of the request's names' place in names
+	nameIndex   []uint32 // by NameID: its place in names
 
 	// Those of the previous column.
 	device  []byte
@@ -29,10 +29,10 @@ const keptBodyBytes = 1 << 20
 
 // reset starts a Part of about so many points.
 func (e *encoder) reset(names *dictionary, points int) {
-	room := len(magic) + 1 + binary.MaxVarintLen32*(1+names.len()) + len(names.text)
+	room := len(magic) + 1 + binary.MaxVarintLen32*(1+2*names.len()) + 2*len(names.text)
 	*e = encoder{
 		body: buffers.Grow(e.body[:0], room+9*points+points/8)[:room], headerRoom: room,
-		names: e.names[:0], nameIndex: filled(e.nameIndex, names.len()), ownT: e.ownT, first: math.MaxInt64, last: math.MinInt64,
+		names: e.names[:0], nameIndex: filled(e.nameIndex, 2*names.len()), ownT: e.ownT, first: math.MaxInt64, last: math.MinInt64,
 	}
 }
 
@@ -69,7 +69,11 @@ func (e *encoder) finish(names *dictionary) []byte {
 	// The names are known only now, but go first. They are written at the start, and moved up to the columns.
 	header := binary.AppendUvarint(append(append(e.body[:0], magic...), version), uint64(len(e.names)))
 	for _, name := range e.names {
-		header = appendText(header, names.at(uint32(name)))
+		text, mark := names.at(name.number()), name.kind().Mark()
+		header = append(append(binary.AppendUvarint(header, uint64(len(text)+len(mark))), text...), mark...)
+		if mark != "" {
+			header[len(magic)] = typedVersion
+		}
 	}
 	data := e.body[e.headerRoom-len(header):]
 	copy(data, header)

@@ -1,6 +1,10 @@
 package batch
 
-import "slices"
+import (
+	"slices"
+
+	"github.com/shardline/shardline/internal/model/series"
+)
 
 // Halves is a Part divided between its group and the child that has split from it.
 type Halves struct {
@@ -15,7 +19,7 @@ func Halve(whole Part) (Halves, error) {
 		r Reader
 	)
 	for r.Reset(whole.Data); r.Next(); {
-		b.AddColumn(string(r.Device), string(r.Name), r.T, r.V, 0)
+		b.AddTyped(series.Series{Name: string(r.Name), Device: string(r.Device)}, r.Type, r.T, r.V, 0)
 	}
 	h := Halves{Parts: b.Split(2 * whole.Modulus)}
 	for _, half := range h.Parts {

@@ -9,6 +9,7 @@ import (
 	"github.com/shardline/shardline/internal/base/buffers"
 	"github.com/shardline/shardline/internal/base/vector"
 	"github.com/shardline/shardline/internal/format/packed"
+	"github.com/shardline/shardline/internal/model/series"
 )
 
 // Column is the points of one series. Its slices are valid until the next column is read, and must
@@ -18,9 +19,10 @@ type Column struct {
 	NewDevice bool   // false if the previous column had this device; a device's columns are adjacent
 	Devices   int    // how many the Part has had so far
 	Name      []byte
-	NameIndex int  // equal within one Part for equal names, and below Reader.Names
+	NameIndex int  // equal within one Part for equal names of one type, and below Reader.Names
 	Numbered  bool // the column has Series in place of the fields above
 	Series    uint32
+	Type      series.Type
 	Ordinal   uint32 // of T[0]
 	NewTimes  bool   // false if the previous column had these times
 	Repeats   bool   // some of them are equal
@@ -44,8 +46,13 @@ type Reader struct {
 	values []byte // the column's, encoded
 	keptT  bool
 	plain  bool
-	names  [][]byte
+	names  []typedName
 	err    error
+}
+
+type typedName struct {
+	text []byte
+	as   series.Type
 }
 
 // Readers of long columns are pooled apart, so that small writes do not keep their memory from being collected.
@@ -90,14 +97,18 @@ func (r *Reader) Reset(data []byte) {
 		return
 	}
 	got := data[len(magic)]
-	r.Numbered, r.plain = got == numberedVersion || got == plainNumberedVersion, got <= plainNumberedVersion
-	if got < plainVersion || got > numberedVersion {
-		r.fail(fmt.Sprintf("version %d, want %d to %d", got, plainVersion, numberedVersion))
+	r.Numbered, r.plain = got%2 == 0, got <= plainNumberedVersion
+	if got < plainVersion || got > typedNumberedVersion {
+		r.fail(fmt.Sprintf("version %d, want %d to %d", got, plainVersion, typedNumberedVersion))
 		return
 	}
 	r.rest = data[len(magic)+1:]
 	for n := r.uvarint(); n > 0 && r.err == nil; n-- {
-		r.names = append(r.names, r.text())
+		name := typedName{text: r.text()}
+		if got == typedVersion {
+			name.text, name.as = series.CutMark(name.text)
+		}
+		r.names = append(r.names, name)
 	}
 }
 
@@ -107,7 +118,7 @@ func (r *Reader) Names() int { return len(r.names) }
 // LongestName returns the length of the longest of them.
 func (r *Reader) LongestName() (bytes int) {
 	for _, name := range r.names {
-		bytes = max(bytes, len(name))
+		bytes = max(bytes, len(name.text))
 	}
 	return bytes
 }
@@ -127,11 +138,11 @@ func (r *Reader) Next() bool {
 	}
 	switch name := tag >> flagBits; {
 	case r.Numbered:
-		r.Series += uint32(vector.Unzigzag(name))
+		r.Series, r.Type = r.Series+uint32(vector.Unzigzag(name)), series.Type(tag&flagInteger)
 	case name >= uint64(len(r.names)):
 		return r.fail("bad column tag")
 	default:
-		r.NameIndex, r.Name, r.NewDevice = int(name), r.names[name], tag&flagDevice != 0
+		r.NameIndex, r.Name, r.Type, r.NewDevice = int(name), r.names[name].text, r.names[name].as, tag&flagDevice != 0
 		if r.NewDevice && !r.readDevice() {
 			return false
 		}

@@ -14,7 +14,7 @@ import (
 const none = math.MaxUint32
 
 // maxNameSlots bounds the name tables of all encoders together.
-const maxNameSlots = 64 << 10
+const maxNameSlots = 128 << 10
 
 // splitter is the scratch space of Split. It regroups by threading linked lists through the rows and the
 // strips, which takes linear time and moves no point.
@@ -22,7 +22,7 @@ type splitter struct {
 	encoderOf, deviceEncoder []uint32 // the number of each group's encoder, and of each device's
 	firstRow, nextRow        []uint32 // the rows of each device
 	lastStrip, nextStrip     []uint32 // the strips of each name, on the device at hand
-	heads                    []uint32 // the first strip of each column of that device
+	heads                    []uint32 // the first strip of each column of that device; it has the column's type
 
 	order []timedIndex // the column at hand
 	t     []int64
@@ -66,7 +66,7 @@ func (b *Builder) Split(groups int) []Part {
 	}
 	// The parts grow side by side, so that the request is read once, in order. Each encoder has a table of all
 	// names, so a request with very many takes several passes.
-	width := min(len(parts), max(1, maxNameSlots/max(1, b.names.len())))
+	width := min(len(parts), max(1, maxNameSlots/max(1, 2*b.names.len())))
 	s.encoders = append(s.encoders, make([]encoder, max(0, width-len(s.encoders)))...)
 	for from := 0; from < len(parts); from += width {
 		b.encode(parts[from:min(from+width, len(parts))], uint32(from), len(parts))
@@ -130,17 +130,19 @@ func (b *Builder) linkColumns(device uint32) []uint32 {
 	heads := s.heads[:0]
 	for r := s.firstRow[device]; r != none; r = s.nextRow[r] {
 		for p, end := b.stripsOf(r); p < end; p++ {
-			last := &s.lastStrip[b.strips[p].name]
+			last := &s.lastStrip[b.strips[p].name.number()]
 			if *last == none {
 				heads = append(heads, p)
 			} else {
 				s.nextStrip[*last] = p
+				b.strips[p].name &= b.strips[*last].name // one float makes a column of floats
 			}
 			*last = p
 		}
 	}
 	for _, p := range heads {
-		s.lastStrip[b.strips[p].name] = none
+		last := &s.lastStrip[b.strips[p].name.number()]
+		b.strips[p].name, *last = b.strips[*last].name, none
 	}
 	s.heads = heads
 	return heads

@@ -120,13 +120,15 @@ func (c *Client) wrap(write uint64, by state.Writer, parts []batch.Part, known c
 	if by.Epoch == 0 { // a restore is fenced by its epoch
 		gateway = c.cfg.Net.Self()
 	}
-	parcels := make([]parcel, len(parts))
+	parcels, typed := make([]parcel, len(parts)), c.cfg.Control.Topology().Has(cluster.Release6)
 	for i, part := range parts {
 		id := state.WriteID{High: write, Low: c.cfg.Runtime.Rand()}
 		parcels[i].Header = home.WriteHeader{
 			Group: part.Group, ID: id, Points: part.Points, Sent: known[part.Group] + 1, By: by, Modulus: part.Modulus, Gateway: gateway,
 		}
-		parcels[i].Part = part.Data
+		if parcels[i].Part = part.Data; !typed {
+			parcels[i].Part = batch.Untyped(part.Data)
+		}
 	}
 	return parcels
 }

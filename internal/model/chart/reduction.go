@@ -22,6 +22,8 @@ type Reduction struct {
 	DropName bool
 	Keep     []string // labels
 	Others   Others
+	// Types has a listing end each name with the series.Type.Mark of its series. Reducer leaves that to its caller.
+	Types bool
 }
 
 // Apply appends the distinct reductions of some series to dst, which may share their memory.

@@ -96,6 +96,7 @@ type Reduction struct {
 	DropName bool
 	Keep     []string
 	Others   uint8
+	Types    bool
 }
 
 type GroupAsk struct {

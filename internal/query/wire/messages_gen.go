@@ -1173,14 +1173,15 @@ func (z LabelsRequest) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Reduction) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 3
-	o = append(o, 0x93)
+	// array header, size 4
+	o = append(o, 0x94)
 	o = msgp.AppendBool(o, z.DropName)
 	o = msgp.AppendArrayHeader(o, uint32(len(z.Keep)))
 	for za0001 := range z.Keep {
 		o = msgp.AppendString(o, z.Keep[za0001])
 	}
 	o = msgp.AppendUint8(o, z.Others)
+	o = msgp.AppendBool(o, z.Types)
 	return
 }
 
@@ -1230,6 +1231,14 @@ func (z *Reduction) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.Types, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Types")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -1248,7 +1257,7 @@ func (z *Reduction) Msgsize() (s int) {
 	for za0001 := range z.Keep {
 		s += msgp.StringPrefixSize + len(z.Keep[za0001])
 	}
-	s += msgp.Uint8Size
+	s += msgp.Uint8Size + msgp.BoolSize
 	return
 }
 

@@ -21,6 +21,7 @@ const namesPerCount = 512
 type listing struct {
 	after  series.Series
 	limit  int
+	types  bool
 	reduce func(series.Series) series.Series
 
 	// Sorting all names would be slow, so the list is pruned whenever it has doubled. If full, it begins with limit names in order.
@@ -69,13 +70,17 @@ func (w *Worker) list(ctx context.Context, matching *matching, req *wire.Resolve
 
 func newListing(req *wire.ResolveRequest) *listing {
 	reduction := chart.Reduction{DropName: req.Reduce.DropName, Keep: req.Reduce.Keep, Others: chart.Others(req.Reduce.Others)}
-	return &listing{after: req.After, limit: req.Names, reduce: reduction.Reducer(), unsure: map[series.Series][]uint32{}}
+	return &listing{after: req.After, limit: req.Names, types: req.Reduce.Types, reduce: reduction.Reducer(), unsure: map[series.Series][]uint32{}}
 }
 
 // add takes some of the group's series.
 func (l *listing) add(views []home.View) {
 	for i := range views {
-		switch name := l.reduce(views[i].Series); {
+		name := l.reduce(views[i].Series)
+		if l.types {
+			name.Name += views[i].Type.Mark()
+		}
+		switch {
 		case !wire.IsAfter(name, l.after) || l.full && wire.IsAfter(name, l.names[l.limit-1]):
 		case views[i].MayBeEmpty:
 			l.unsure[name] = append(l.unsure[name], views[i].ID)

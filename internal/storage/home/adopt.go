@@ -103,8 +103,8 @@ func (r *replica) checkRoomToAdopt() error {
 }
 
 // Adopt runs one step of a restore as a job. load stores the files, and reports whether the backup lacked any.
-// Adopt reports whether they could be added; if not, they clash with other points.
-func (s *Service) Adopt(ctx context.Context, group cluster.GroupID, by state.Writer, run uint64, step uint32,
+// integers is as in state.Adopt. Adopt reports whether they could be added; if not, they clash with other points.
+func (s *Service) Adopt(ctx context.Context, group cluster.GroupID, by state.Writer, run uint64, step uint32, integers []uint32,
 	load func(job uint64, l *placement.Layout) (files []manifest.Built, lacking bool, err error),
 ) (bool, error) {
 	r, err := s.leader(group)
@@ -114,9 +114,12 @@ func (s *Service) Adopt(ctx context.Context, group cluster.GroupID, by state.Wri
 	if err != nil {
 		return false, err
 	}
+	if !s.Control.Topology().Has(cluster.Release6) {
+		integers = nil
+	}
 	result, err := r.runJob(ctx, "restore", &state.Begin{}, func(job uint64, _ []uint32) (state.Entry, error) {
 		files, lacking, err := load(job, s.currentLayout())
-		return &state.Adopt{Run: run, Step: step, Job: job, Files: files, Lacking: lacking, By: by}, err
+		return &state.Adopt{Run: run, Step: step, Job: job, Files: files, Lacking: lacking, By: by, Integers: integers}, err
 	})
 	if err != nil {
 		return false, err

@@ -29,6 +29,7 @@ func (e *Adopt) apply(s *State, _ []byte) *Result {
 	if !e.Lacking && done.Whole == e.Step-1 {
 		done.Whole = e.Step
 	}
+	s.typeFiles(e.Files, e.Integers)
 	s.addFiles(e.Files, Lifetime{From: s.Applied, Added: s.Applied, Adopted: true})
 	return &Result{}
 }

@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"github.com/shardline/shardline/internal/format/batch"
+	"github.com/shardline/shardline/internal/model/series"
 	"github.com/shardline/shardline/internal/storage/head"
 )
 
@@ -61,8 +62,12 @@ func (s *State) Sift(w *Write, part []byte, ids []uint32) ([]Column, *Bulk) {
 		s.mu.RUnlock()
 		if len(kept.T) > 0 {
 			columns = append(columns, kept)
+			if col.Type == series.Integer {
+				commit.Integers = append(commit.Integers, kept.Series)
+			}
 		}
 	}
+	slices.Sort(commit.Integers)
 	slices.SortFunc(columns, func(a, b Column) int { return cmp.Compare(a.Series, b.Series) })
 	return columns, commit
 }
@@ -88,6 +93,7 @@ func (b *Bulk) apply(s *State, _ []byte) *Result {
 			}
 		}
 	}
+	s.typeFiles(b.Files, b.Integers)
 	s.addFiles(b.Files, Lifetime{From: s.Applied, Added: s.Applied})
 	s.credit(b.By, points)
 	receipt := b.Receipt

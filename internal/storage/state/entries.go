@@ -95,6 +95,8 @@ type Bulk struct {
 	Sent    uint64 // as in Write
 	By      Writer
 	Awaited uint64 // as in Write
+	// Integers are the series whose points in Files were written as such, ascending. It needs cluster.Release6.
+	Integers []uint32
 }
 
 // Compact replaces files with others that hold the same unexpired points.
@@ -181,13 +183,14 @@ type Forget struct{ Series []uint32 }
 
 // Adopt is one step of a restore. Step 0 defines series, and the later ones add files.
 type Adopt struct {
-	Run     uint64 // names the restore; later ones have higher numbers
-	Step    uint32
-	Series  []Numbered
-	Job     uint64
-	Files   []manifest.Built
-	Lacking bool // some files of the step were missing or damaged
-	By      Writer
+	Run      uint64 // names the restore; later ones have higher numbers
+	Step     uint32
+	Series   []Numbered
+	Job      uint64
+	Files    []manifest.Built
+	Lacking  bool // some files of the step were missing or damaged
+	By       Writer
+	Integers []uint32 // as in Bulk
 }
 
 // Numbered is a series with its ID.

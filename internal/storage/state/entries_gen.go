@@ -12,8 +12,8 @@ import (
 // MarshalMsg implements msgp.Marshaler
 func (z *Adopt) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 7
-	o = append(o, 0x97)
+	// array header, size 8
+	o = append(o, 0x98)
 	o = msgp.AppendUint64(o, z.Run)
 	o = msgp.AppendUint32(o, z.Step)
 	o = msgp.AppendArrayHeader(o, uint32(len(z.Series)))
@@ -41,6 +41,10 @@ func (z *Adopt) MarshalMsg(b []byte) (o []byte, err error) {
 	o = append(o, 0x92)
 	o = msgp.AppendUint64(o, z.By.Key)
 	o = msgp.AppendUint64(o, z.By.Epoch)
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Integers)))
+	for za0003 := range z.Integers {
+		o = msgp.AppendUint32(o, z.Integers[za0003])
+	}
 	return
 }
 
@@ -187,6 +191,27 @@ func (z *Adopt) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		var zb0006 uint32
+		zb0006, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Integers")
+			return
+		}
+		if cap(z.Integers) >= int(zb0006) {
+			z.Integers = (z.Integers)[:zb0006]
+		} else {
+			z.Integers = make([]uint32, zb0006)
+		}
+		for za0003 := range z.Integers {
+			z.Integers[za0003], bts, err = msgp.ReadUint32Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Integers", za0003)
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -209,7 +234,7 @@ func (z *Adopt) Msgsize() (s int) {
 	for za0002 := range z.Files {
 		s += z.Files[za0002].Msgsize()
 	}
-	s += msgp.BoolSize + 1 + msgp.Uint64Size + msgp.Uint64Size
+	s += msgp.BoolSize + 1 + msgp.Uint64Size + msgp.Uint64Size + msgp.ArrayHeaderSize + (len(z.Integers) * (msgp.Uint32Size))
 	return
 }
 
@@ -394,8 +419,8 @@ func (z *Begin) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Bulk) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 7
-	o = append(o, 0x97)
+	// array header, size 8
+	o = append(o, 0x98)
 	o = msgp.AppendUint64(o, z.Job)
 	o = msgp.AppendUint64(o, z.Checked)
 	o = msgp.AppendArrayHeader(o, uint32(len(z.Files)))
@@ -417,6 +442,10 @@ func (z *Bulk) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.AppendUint64(o, z.By.Key)
 	o = msgp.AppendUint64(o, z.By.Epoch)
 	o = msgp.AppendUint64(o, z.Awaited)
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Integers)))
+	for za0002 := range z.Integers {
+		o = msgp.AppendUint32(o, z.Integers[za0002])
+	}
 	return
 }
 
@@ -524,6 +553,27 @@ func (z *Bulk) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		var zb0004 uint32
+		zb0004, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Integers")
+			return
+		}
+		if cap(z.Integers) >= int(zb0004) {
+			z.Integers = (z.Integers)[:zb0004]
+		} else {
+			z.Integers = make([]uint32, zb0004)
+		}
+		for za0002 := range z.Integers {
+			z.Integers[za0002], bts, err = msgp.ReadUint32Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Integers", za0002)
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -542,7 +592,7 @@ func (z *Bulk) Msgsize() (s int) {
 	for za0001 := range z.Files {
 		s += z.Files[za0001].Msgsize()
 	}
-	s += z.Receipt.Msgsize() + msgp.Uint64Size + 1 + msgp.Uint64Size + msgp.Uint64Size + msgp.Uint64Size
+	s += z.Receipt.Msgsize() + msgp.Uint64Size + 1 + msgp.Uint64Size + msgp.Uint64Size + msgp.Uint64Size + msgp.ArrayHeaderSize + (len(z.Integers) * (msgp.Uint32Size))
 	return
 }
 

@@ -23,6 +23,7 @@ type record struct {
 	id         uint32
 	rule       uint16 // the place of its retention rule
 	late       uint8  // of its head's points, up to freeLatePoints
+	kind       series.Type
 	device     *device
 	tombstones []Tombstone // sorted by First
 	head       head.Head

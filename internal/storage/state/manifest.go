@@ -176,6 +176,7 @@ func (t *Tidy) apply(s *State, _ []byte) *Result {
 	s.ReceiptFloor = max(s.ReceiptFloor, t.Receipts)
 	s.receipts.forget(max(s.Floor, s.ReceiptFloor))
 	s.forgetEras()
+	s.forgetRetypings()
 	m, seals := &s.manifest, s.pinnedSeals()
 	m.arrivals = slices.DeleteFunc(m.arrivals, func(a *Arrivals) bool { return a.Sealed <= s.Floor && !slices.Contains(seals, a.Sealed) })
 	dead := func(f *file) bool {

@@ -47,6 +47,7 @@ type Run struct {
 type View struct {
 	ID     uint32
 	Series series.Series
+	Type   series.Type
 	First  int64   // Selection.First, or later if retention has cut the series
 	Runs   []Run   // sorted by First
 	T      []int64 // shared, like V: do not change them
@@ -120,7 +121,7 @@ func (rd *reading) visit(records []*record) error {
 func (rd *reading) views(old []View, records []*record) []View {
 	views := slices.Grow(old[:0], len(records))[:len(records)]
 	for i, r := range records {
-		views[i] = View{ID: r.id, Series: r.series(), First: rd.first(r), MayBeEmpty: rd.sel.NamesOnly && !rd.surelyHasPoints(r)}
+		views[i] = View{ID: r.id, Series: r.series(), Type: rd.s.typeAt(r, rd.index), First: rd.first(r), MayBeEmpty: rd.sel.NamesOnly && !rd.surelyHasPoints(r)}
 	}
 	if !rd.sel.NamesOnly {
 		rd.fill(views, records)

@@ -32,7 +32,7 @@ func (s *State) encode(data []byte, take func([]byte) []byte) []byte {
 		Jobs: s.jobs, Lasting: s.lasting, Pins: s.pins, Packed: s.receipts.order, Rules: s.rules.plain(), Gaps: s.index.gaps(),
 		Eras: s.storedEras(), Tombstones: s.storedTombstones(), Deletions: s.storedDeletions(),
 		DeleteIDs: s.deleteIDs.stored(), Restoring: s.restoring, Splits: s.splits, Origin: s.origin,
-		SpentIDs: s.deleteIDs.spent,
+		SpentIDs: s.deleteIDs.spent, Retypings: s.retypings.stored(),
 	}
 	for _, f := range s.manifest.files {
 		header.Files = append(header.Files, storedFile{manifest.Built{Ref: *f.ref, Window: f.window}, f.Lifetime, f.runs})
@@ -47,7 +47,7 @@ func (s *State) encode(data []byte, take func([]byte) []byte) []byte {
 	data = take(data)
 	var lastDevice *device
 	for r := range s.eachSeries {
-		stored := storedSeries{Name: r.name, SameDevice: r.device == lastDevice, KeepFrom: r.keepFrom, Head: r.head.Data()}
+		stored := storedSeries{Name: r.name, SameDevice: r.device == lastDevice, KeepFrom: r.keepFrom, Head: r.head.Data(), Type: uint8(r.kind)}
 		if !stored.SameDevice {
 			lastDevice, stored.Device = r.device, r.device.key
 		}
@@ -108,7 +108,7 @@ func (s *State) decode(data []byte) error {
 		}
 		header.Gaps = s.index.skipGap(header.Gaps)
 		r := s.index.add(name)
-		r.keepFrom = stored.KeepFrom
+		r.keepFrom, r.kind = stored.KeepFrom, series.Type(stored.Type)
 		if len(stored.Head) > 0 {
 			err = s.heads.Restore(&r.head, stored.Head)
 		} else {
@@ -154,6 +154,7 @@ func (s *State) decode(data []byte) error {
 		s.deleteIDs.add(d)
 	}
 	s.spend(header.SpentIDs)
+	s.retypings.add(header.Retypings...)
 	s.restoring, s.splits, s.origin = header.Restoring, header.Splits, header.Origin
 	s.Counters, s.jobs, s.lasting, s.pins = header.Counters, header.Jobs, header.Lasting, header.Pins
 	s.HeadBytes = int64(headBytes)

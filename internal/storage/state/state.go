@@ -37,6 +37,7 @@ type State struct {
 	latestCutoff int64     // of any series, once there has been a rule
 	eras         []era     // oldest first
 	entombed     []*record // the series that have tombstones
+	retypings    retypings
 	deletions    deletions
 	deleteIDs    deleteIDs
 	restoring    []Restoring     // by epoch, latest first
@@ -77,7 +78,7 @@ func (s *State) reset() {
 	s.jobs, s.lasting, s.pins, s.receipts, s.rules = nil, nil, nil, receipts{}, nil
 	s.eras, s.entombed, s.deletions = nil, nil, deletions{}
 	s.deleteIDs, s.restoring = deleteIDs{}, nil
-	s.splits, s.origin = nil, nil
+	s.splits, s.origin, s.retypings = nil, nil, nil
 	s.claims = map[uint64][]uint32{}
 	s.sealPlan.Store(nil)
 	s.audited.Forget()

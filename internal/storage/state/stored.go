@@ -6,7 +6,7 @@ import (
 )
 
 //go:generate go tool msgp -file stored.go -o stored_gen.go -io=false -tests=false -unexported
-//msgp:vartuple LastingJob Lifetime Cutoff Era OwnCutoff Tombstone Buried storedTombstones Deletion Arrivals packedReceipt storedSeries storedFile idGap runTable Adoption DeleteID Restoring Origin
+//msgp:vartuple LastingJob Lifetime Cutoff Era OwnCutoff Tombstone Buried storedTombstones Deletion Arrivals packedReceipt storedSeries storedFile idGap runTable Adoption DeleteID Restoring Origin Retyping
 //msgp:replace cluster.GroupID with:uint32
 //msgp:replace cluster.NodeID with:uint32
 
@@ -154,7 +154,15 @@ type storedState struct {
 	Lasting    []LastingJob
 	Splits     []cluster.Split
 	Origin     *Origin
-	SpentIDs   []uint64 `msg:",omitempty"` // ascending
+	SpentIDs   []uint64   `msg:",omitempty"` // ascending
+	Retypings  []Retyping `msg:",omitempty"`
+}
+
+// Retyping says that a series had the series.Type From before the entry at Index.
+type Retyping struct {
+	Series uint32
+	Index  uint64
+	From   uint8
 }
 
 // Origin is what a replica of a child starts from. It never changes.
@@ -195,6 +203,7 @@ type storedSeries struct {
 	Late   int
 
 	Head []byte
+	Type uint8 // a series.Type
 }
 
 type storedFile struct {

@@ -1433,6 +1433,68 @@ func (z *Restoring) Msgsize() (s int) {
 }
 
 // MarshalMsg implements msgp.Marshaler
+func (z Retyping) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 3
+	o = append(o, 0x93)
+	o = msgp.AppendUint32(o, z.Series)
+	o = msgp.AppendUint64(o, z.Index)
+	o = msgp.AppendUint8(o, z.From)
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *Retyping) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		z.Series, bts, err = msgp.ReadUint32Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Series")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.Index, bts, err = msgp.ReadUint64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Index")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.From, bts, err = msgp.ReadUint8Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "From")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		for ; zb0001 > 0; zb0001-- {
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z Retyping) Msgsize() (s int) {
+	s = 1 + msgp.Uint32Size + msgp.Uint64Size + msgp.Uint8Size
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
 func (z *Tombstone) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// array header, size 4
@@ -1886,8 +1948,8 @@ func (z *storedFile) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *storedSeries) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 10
-	o = append(o, 0x9a)
+	// array header, size 11
+	o = append(o, 0x9b)
 	o = msgp.AppendString(o, z.Name)
 	o = msgp.AppendString(o, z.Device)
 	o = msgp.AppendBool(o, z.SameDevice)
@@ -1904,6 +1966,7 @@ func (z *storedSeries) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.AppendInt(o, z.Values)
 	o = msgp.AppendInt(o, z.Late)
 	o = msgp.AppendBytes(o, z.Head)
+	o = msgp.AppendUint8(o, z.Type)
 	return
 }
 
@@ -2035,6 +2098,14 @@ func (z *storedSeries) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.Type, bts, err = msgp.ReadUint8Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Type")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -2049,7 +2120,7 @@ func (z *storedSeries) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *storedSeries) Msgsize() (s int) {
-	s = 1 + msgp.StringPrefixSize + len(z.Name) + msgp.StringPrefixSize + len(z.Device) + msgp.BoolSize + msgp.Int64Size + msgp.ArrayHeaderSize + (len(z.Cutoffs) * (16 + msgp.Uint64Size + msgp.Int64Size)) + msgp.IntSize + msgp.IntSize + msgp.IntSize + msgp.IntSize + msgp.BytesPrefixSize + len(z.Head)
+	s = 1 + msgp.StringPrefixSize + len(z.Name) + msgp.StringPrefixSize + len(z.Device) + msgp.BoolSize + msgp.Int64Size + msgp.ArrayHeaderSize + (len(z.Cutoffs) * (16 + msgp.Uint64Size + msgp.Int64Size)) + msgp.IntSize + msgp.IntSize + msgp.IntSize + msgp.IntSize + msgp.BytesPrefixSize + len(z.Head) + msgp.Uint8Size
 	return
 }
 
@@ -2057,12 +2128,16 @@ func (z *storedSeries) Msgsize() (s int) {
 func (z *storedState) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// check for omitted fields
-	zb0001Len := uint32(19)
-	var zb0001Mask uint32 /* 19 bits */
+	zb0001Len := uint32(20)
+	var zb0001Mask uint32 /* 20 bits */
 	_ = zb0001Mask
 	if z.SpentIDs == nil {
 		zb0001Len--
 		zb0001Mask |= 0x40000
+	}
+	if z.Retypings == nil {
+		zb0001Len--
+		zb0001Mask |= 0x80000
 	}
 	// variable map header, size zb0001Len
 	o = msgp.AppendMapHeader(o, zb0001Len)
@@ -2266,6 +2341,18 @@ func (z *storedState) MarshalMsg(b []byte) (o []byte, err error) {
 			o = msgp.AppendArrayHeader(o, uint32(len(z.SpentIDs)))
 			for za0017 := range z.SpentIDs {
 				o = msgp.AppendUint64(o, z.SpentIDs[za0017])
+			}
+		}
+		if (zb0001Mask & 0x80000) == 0 { // if not omitted
+			// string "Retypings"
+			o = append(o, 0xa9, 0x52, 0x65, 0x74, 0x79, 0x70, 0x69, 0x6e, 0x67, 0x73)
+			o = msgp.AppendArrayHeader(o, uint32(len(z.Retypings)))
+			for za0018 := range z.Retypings {
+				// array header, size 3
+				o = append(o, 0x93)
+				o = msgp.AppendUint32(o, z.Retypings[za0018].Series)
+				o = msgp.AppendUint64(o, z.Retypings[za0018].Index)
+				o = msgp.AppendUint8(o, z.Retypings[za0018].From)
 			}
 		}
 	}
@@ -2781,6 +2868,59 @@ func (z *storedState) UnmarshalMsg(bts []byte) (o []byte, err error) {
 					return
 				}
 			}
+		case "Retypings":
+			var zb0023 uint32
+			zb0023, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Retypings")
+				return
+			}
+			if cap(z.Retypings) >= int(zb0023) {
+				z.Retypings = (z.Retypings)[:zb0023]
+			} else {
+				z.Retypings = make([]Retyping, zb0023)
+			}
+			for za0018 := range z.Retypings {
+				var zb0024 uint32
+				zb0024, bts, err = msgp.ReadArrayHeaderBytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Retypings", za0018)
+					return
+				}
+				for zb0024 > 0 {
+					z.Retypings[za0018].Series, bts, err = msgp.ReadUint32Bytes(bts)
+					if err != nil {
+						err = msgp.WrapError(err, "Retypings", za0018, "Series")
+						return
+					}
+					if zb0024--; zb0024 == 0 {
+						break
+					}
+					z.Retypings[za0018].Index, bts, err = msgp.ReadUint64Bytes(bts)
+					if err != nil {
+						err = msgp.WrapError(err, "Retypings", za0018, "Index")
+						return
+					}
+					if zb0024--; zb0024 == 0 {
+						break
+					}
+					z.Retypings[za0018].From, bts, err = msgp.ReadUint8Bytes(bts)
+					if err != nil {
+						err = msgp.WrapError(err, "Retypings", za0018, "From")
+						return
+					}
+					if zb0024--; zb0024 == 0 {
+						break
+					}
+					for ; zb0024 > 0; zb0024-- {
+						bts, err = msgp.Skip(bts)
+						if err != nil {
+							err = msgp.WrapError(err)
+							return
+						}
+					}
+				}
+			}
 		default:
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -2860,7 +3000,7 @@ func (z *storedState) Msgsize() (s int) {
 	} else {
 		s += z.Origin.Msgsize()
 	}
-	s += 9 + msgp.ArrayHeaderSize + (len(z.SpentIDs) * (msgp.Uint64Size))
+	s += 9 + msgp.ArrayHeaderSize + (len(z.SpentIDs) * (msgp.Uint64Size)) + 10 + msgp.ArrayHeaderSize + (len(z.Retypings) * (19 + msgp.Uint32Size + msgp.Uint64Size + msgp.Uint8Size))
 	return
 }
 

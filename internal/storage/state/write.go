@@ -113,13 +113,19 @@ func (w *Write) apply(s *State, part []byte) *Result {
 			at.device = r.device
 		}
 		at.warm(&s.index, r, use{byName: !col.Numbered, writing: true})
-		if whole && !col.NewTimes && r.head.Shape() == shape && col.T[0] >= r.keepFrom {
+		retypes := r.changesType(col.Type)
+		if whole && !retypes && !col.NewTimes && r.head.Shape() == shape && col.T[0] >= r.keepFrom {
 			s.HeadBytes += int64(s.heads.Follow(&r.head, col.T, s.reader.PackedValues(), s.Applied))
 			s.countInHead(r, col.T)
 			continue
 		}
 		shape = r.head.Shape()
-		whole = s.addColumn(r, &sv) && unjudged && len(col.T) <= packed.BlockLen
+		if retypes {
+			whole = s.addRetyping(r, &sv)
+		} else {
+			whole = s.addColumn(r, &sv)
+		}
+		whole = whole && unjudged && len(col.T) <= packed.BlockLen
 	}
 	s.reader.Reset(nil)
 	if len(part) > 1<<20 {

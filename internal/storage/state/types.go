@@ -1,0 +1,89 @@
+package state
+
+import (
+	"maps"
+	"slices"
+
+	"github.com/shardline/shardline/internal/format/manifest"
+	"github.com/shardline/shardline/internal/model/series"
+)
+
+// A series has the type of its first points, until a float is stored in it. Once all its points have been deleted or
+// have expired, the next ones are its first again, whether or not it has been forgotten in between.
+
+// retypings has, for each series, the changes of its type that a readable index lies before. They ascend.
+type retypings map[uint32][]Retyping
+
+// changesType reports whether the series would take the type of new points, if they were stored now.
+func (r *record) changesType(to series.Type) bool {
+	return r.kind != to && (to == series.Float || r.leaving())
+}
+
+// retype must come before the points are added, or be told whether the series was vacant then.
+func (s *State) retype(r *record, to series.Type, wasVacant bool) {
+	if !wasVacant {
+		s.retypings.add(Retyping{Series: r.id, Index: s.Applied, From: uint8(r.kind)})
+	}
+	r.kind = to
+}
+
+func (all *retypings) add(changes ...Retyping) {
+	for _, c := range changes {
+		if *all == nil {
+			*all = retypings{}
+		}
+		(*all)[c.Series] = append((*all)[c.Series], c)
+	}
+}
+
+// addRetyping is addColumn where changesType holds. Replays and conflicts store nothing, and so change no type.
+func (s *State) addRetyping(r *record, sv *sieve) (whole bool) {
+	before, vacant := s.HeadPoints, r.vacant()
+	if whole = s.addColumn(r, sv); s.HeadPoints > before {
+		s.retype(r, s.reader.Type, vacant)
+	}
+	return whole
+}
+
+// typeFiles must come before files of new points are added. Those are floats but for some series, which ascend.
+func (s *State) typeFiles(files []manifest.Built, integers []uint32) {
+	for _, built := range files {
+		for _, run := range built.Runs {
+			for id := range run.EachSeries {
+				to := series.Float
+				if _, found := slices.BinarySearch(integers, id); found {
+					to = series.Integer
+				}
+				if r := s.index.byID(id); r.changesType(to) {
+					s.retype(r, to, r.vacant())
+				}
+			}
+		}
+	}
+}
+
+// typeAt returns a series' type at a readable index.
+func (s *State) typeAt(r *record, index uint64) series.Type {
+	for _, c := range s.retypings[r.id] {
+		if c.Index > index {
+			return series.Type(c.From)
+		}
+	}
+	return r.kind
+}
+
+func (s *State) forgetRetypings() {
+	for id, changes := range s.retypings {
+		s.retypings[id] = slices.DeleteFunc(changes, func(c Retyping) bool { return !s.readable(0, c.Index) })
+		if len(s.retypings[id]) == 0 {
+			delete(s.retypings, id)
+		}
+	}
+}
+
+func (all retypings) stored() (changes []Retyping) {
+	for _, id := range slices.Sorted(maps.Keys(all)) {
+		changes = append(changes, all[id]...)
+	}
+	return changes
+}
