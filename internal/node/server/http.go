@@ -35,6 +35,9 @@ const (
 
 // ServeHTTP holds a request for data that comes while the process is starting, as the node is about to open.
 func (s *server) ServeHTTP(w http.ResponseWriter, r *http.Request) {
+	if s.farewell.greet(w, r) {
+		return
+	}
 	if s.starting.Err() == nil && r.URL.Path != "/health" && r.URL.Path != "/ready" && r.URL.Path != admin.CreatePath {
 		_ = sched.Real.Wait(r.Context(), s.starting.Done(), sched.Forever)
 	}

@@ -39,6 +39,7 @@ type server struct {
 	lobby       *lobby
 	credentials *credentials
 	web         *http.Server
+	farewell    farewell
 	outbox      *write.Outbox
 	node        atomic.Pointer[node.Node] // nil while none runs
 	handler     atomic.Pointer[http.Handler]
@@ -93,7 +94,7 @@ func Run(ctx context.Context, cfg Config) error {
 	running, stop := context.WithCancel(context.WithoutCancel(ctx))
 	defer stop()
 	go s.credentials.follow(running)
-	defer context.AfterFunc(ctx, func() { s.shutDown(); stop() })()
+	defer context.AfterFunc(ctx, func() { s.stopGently(running); stop() })()
 	err = s.supervise(running, func() error { return s.keepRunning(running) })
 	if running.Err() != nil {
 		cfg.Log.Info("stopped")

@@ -108,7 +108,7 @@ func (r *replica) scheduleCampaign(pause time.Duration) {
 	h, now := r.host, r.host.rt.Now()
 	rank := 0
 	for _, node := range r.byPreference(r.members.Voters) {
-		if node == h.self {
+		if node == h.self && !h.stopping.Load() {
 			break
 		}
 		if !h.peers.fading(node, now) {

@@ -116,6 +116,7 @@ type Host struct {
 	otherWrites    func() (waiting bool, progress uint64)
 	stall          atomic.Pointer[Stall]
 	halted         atomic.Bool  // see Halted
+	stopping       atomic.Bool  // see HandOver
 	faltering      atomic.Bool  // see Faltering
 	lookedAt       atomic.Int64 // by the watchdog: a time.Duration, or zero
 	drowsyTill     atomic.Int64 // likewise; see Woken

@@ -216,14 +216,15 @@ func (r *replica) tickLeader(now, elapsed time.Duration) {
 
 // follower is what a leader knows of another member.
 type follower struct {
-	id      cluster.NodeID
-	match   uint64
-	disk    time.Duration
-	silent  bool
-	keepsUp bool // its log does
-	behind  bool // its state machine is
-	steady  bool // it has not failed lately
-	leaving bool // the log has a change without it, which a leader that is stuck may never apply
+	id       cluster.NodeID
+	match    uint64
+	disk     time.Duration
+	silent   bool
+	keepsUp  bool // its log does
+	behind   bool // its state machine is
+	steady   bool // it has not failed lately
+	stopping bool // see Host.HandOver
+	leaving  bool // the log has a change without it, which a leader that is stuck may never apply
 }
 
 func (r *replica) survey(now time.Duration) []follower {
@@ -232,9 +233,9 @@ func (r *replica) survey(now time.Duration) []follower {
 		if node := cluster.NodeID(id); node != r.host.self {
 			p := r.host.peers.get(node)
 			followers = append(followers, follower{
-				id: node, match: pr.Match, disk: p.disk, silent: p.silent(), steady: now >= p.steadyAt && !p.trial.open,
+				id: node, match: pr.Match, disk: p.disk, silent: p.silent(), steady: now >= p.steadyAt && !p.trial.open && !p.stopping,
 				keepsUp: !p.silent() && pr.State == tracker.StateReplicate && pr.Match >= r.mark,
-				behind:  slices.Contains(r.laggards, node),
+				behind:  slices.Contains(r.laggards, node), stopping: p.stopping,
 				leaving: !r.store.state.Members.IsVoter(node) ||
 					slices.ContainsFunc(r.store.pending, func(next raftlog.Members) bool { return !next.IsVoter(node) }),
 			})

@@ -61,6 +61,7 @@ type peer struct {
 	eager       bool
 	deaf        bool // it does not hear this node
 	halted      bool // see Host.Halted
+	stopping    bool // see Host.HandOver
 	narrow      bool // its link carries no large message
 	shutOut     bool // for that
 	trial       trial
@@ -130,7 +131,7 @@ func (ps *peers) hear(from cluster.NodeID, m pulse, now time.Duration) bool {
 		p.deadline = now + idleLimit
 	}
 	p.eager, p.deaf, p.disk, p.share = m.Eager, m.Deaf, time.Duration(m.DiskNanos), m.Share
-	p.halted, p.slowSync = m.Halted, time.Duration(m.SlowSync)
+	p.halted, p.stopping, p.slowSync = m.Halted, m.Stopping, time.Duration(m.SlowSync)
 	if m.Braced {
 		ps.bracedTill = now + bracedLife
 	}
@@ -171,7 +172,7 @@ func (ps *peers) judge(now, late, ownDisk time.Duration, eager bool) (next time.
 		if p.watched && !p.unheard {
 			next = min(next, p.deadline)
 		}
-		if p.silent() || stalled(p.disk-leniency, ownDisk) {
+		if p.silent() || p.stopping || stalled(p.disk-leniency, ownDisk) {
 			p.distrust(now)
 		}
 	}

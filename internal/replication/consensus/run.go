@@ -43,7 +43,7 @@ func (h *Host) Run(ctx context.Context) error {
 				h.send(p.id, kindPulse, 0, &pulse{
 					Watching: p.watched, Eager: p.urgent, Deaf: p.unheard || p.shutOut || deaf,
 					DiskNanos: int64(lag), Share: h.share.Load(), Braced: braced, Halted: h.halted.Load(),
-					SlowSync: int64(h.writer.syncs.slow(now)),
+					SlowSync: int64(h.writer.syncs.slow(now)), Stopping: h.stopping.Load(),
 				})
 			}
 		}

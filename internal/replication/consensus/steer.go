@@ -25,7 +25,9 @@ func (r *replica) steer(now time.Duration, followers []follower) {
 		heir = s.fittest(r.stuck())
 	}
 	stalled := heir != 0
-	if !stalled && r.takesProposals() && len(s.want) > 0 {
+	if !stalled && r.host.stopping.Load() {
+		heir = s.successor()
+	} else if !stalled && r.takesProposals() && len(s.want) > 0 {
 		if kind, node := s.change(); node != 0 {
 			r.proposeChange(kind, node)
 			return
@@ -164,7 +166,7 @@ func (s situation) relief(disk time.Duration) (heir cluster.NodeID) {
 func (s situation) fittest(desperate bool) (heir cluster.NodeID) {
 	var best follower
 	for _, f := range s.followers {
-		if !f.silent && !f.behind && !f.leaving && s.members.IsVoter(f.id) && (desperate || f.disk < stuckAfter) && f.match > best.match {
+		if !f.silent && !f.behind && !f.leaving && !f.stopping && s.members.IsVoter(f.id) && (desperate || f.disk < stuckAfter) && f.match > best.match {
 			best = f
 		}
 	}

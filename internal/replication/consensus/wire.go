@@ -19,6 +19,7 @@ type pulse struct {
 	Braced    bool  // see Host.Brace
 	Halted    bool  // see Host.Halted
 	SlowSync  int64 // in nanoseconds: see syncs.slow
+	Stopping  bool  // see Host.HandOver
 }
 
 // question asks a peer for its report.

@@ -256,8 +256,8 @@ func (z *chunk) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *pulse) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 8
-	o = append(o, 0x98)
+	// array header, size 9
+	o = append(o, 0x99)
 	o = msgp.AppendBool(o, z.Watching)
 	o = msgp.AppendBool(o, z.Eager)
 	o = msgp.AppendBool(o, z.Deaf)
@@ -266,6 +266,7 @@ func (z *pulse) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.AppendBool(o, z.Braced)
 	o = msgp.AppendBool(o, z.Halted)
 	o = msgp.AppendInt64(o, z.SlowSync)
+	o = msgp.AppendBool(o, z.Stopping)
 	return
 }
 
@@ -342,6 +343,14 @@ func (z *pulse) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.Stopping, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Stopping")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -356,7 +365,7 @@ func (z *pulse) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *pulse) Msgsize() (s int) {
-	s = 1 + msgp.BoolSize + msgp.BoolSize + msgp.BoolSize + msgp.Int64Size + msgp.Int64Size + msgp.BoolSize + msgp.BoolSize + msgp.Int64Size
+	s = 1 + msgp.BoolSize + msgp.BoolSize + msgp.BoolSize + msgp.Int64Size + msgp.Int64Size + msgp.BoolSize + msgp.BoolSize + msgp.Int64Size + msgp.BoolSize
 	return
 }
 
