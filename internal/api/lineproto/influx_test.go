@@ -22,7 +22,8 @@ func byInflux(line string) ([]string, bool) {
 	}
 	labels := points[0].Tags().Map()
 	labels[series.MeasurementLabel] = string(points[0].Name())
-	var stored, refused []string
+	var stored, names, refused []string
+	floats := map[string]bool{}
 	for field := points[0].FieldIterator(); field.Next(); {
 		var v float64
 		accuracy := big.Exact
@@ -52,8 +53,12 @@ func byInflux(line string) ([]string, bool) {
 		}
 		s := series.Series{Name: string(field.FieldKey()), Device: series.NewDevice(labels)}
 		stored = append(stored, fmt.Sprint("1 ", s, " ", points[0].UnixNano(), " ", v))
-		if field.Type() == models.Integer || field.Type() == models.Unsigned {
-			stored[len(stored)-1] += "i"
+		names = append(names, s.Name)
+		floats[s.Name] = floats[s.Name] || field.Type() != models.Integer && field.Type() != models.Unsigned
+	}
+	for i, name := range names {
+		if !floats[name] {
+			stored[i] += "i"
 		}
 	}
 	return append(stored, refused...), true
