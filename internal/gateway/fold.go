@@ -52,10 +52,10 @@ func (q *query) fold(ctx context.Context, plan *fold.Plan) (*fold.Answer, error)
 	if err := q.reserve(ctx, cost, func() {}); err != nil {
 		return nil, err
 	}
-	if err := f.askHomes(ctx); err != nil {
+	if err := f.pass(ctx); err != nil {
 		return nil, err
 	}
-	if err := f.askHolders(ctx); err != nil {
+	if err := f.passAgain(ctx, &cost); err != nil {
 		return nil, err
 	}
 	rows, err := f.collector.Rows()
@@ -64,6 +64,26 @@ func (q *query) fold(ctx context.Context, plan *fold.Plan) (*fold.Answer, error)
 	}
 	release := sync.OnceFunc(q.handOver(cost.Bytes, encodingTime(values)))
 	return &fold.Answer{Snapshot: q.token(), Rows: rows, Cost: q.spent(), Release: release}, nil
+}
+
+// passAgain is for series that may take turns. Only the first pass tells what their pauses cost. An older node counts no steps.
+func (f *folding) passAgain(ctx context.Context, cost *admission.Cost) error {
+	if !f.plan.MayTakeTurns() || !f.q.topo.Has(cluster.Release6) {
+		return nil
+	}
+	pauses, moreEnds := f.collector.Suspects()
+	if len(pauses) == 0 {
+		return nil
+	}
+	if cost.Bytes += moreEnds * fold.PauseBytes; cost.Bytes > chart.BudgetBytes {
+		return wire.OverBudget(cost.Bytes, "%d series may take turns, and their %d pauses need %.1f MiB; about %s of the range would fit, or groups of one series",
+			len(pauses), moreEnds, float64(cost.Bytes)/(1<<20), share(chart.BudgetBytes, cost.Bytes))
+	}
+	if err := f.q.reserve(ctx, *cost, func() {}); err != nil {
+		return err
+	}
+	f.tellPauses(pauses)
+	return f.pass(ctx)
 }
 
 // quote returns the fold's cost, and how many values its answer may have.

@@ -2,6 +2,8 @@ package gateway
 
 import (
 	"context"
+	"maps"
+	"slices"
 
 	"github.com/shardline/shardline/internal/model/chart"
 	"github.com/shardline/shardline/internal/model/cluster"
@@ -126,6 +128,27 @@ func (f *folding) askQuotes(ctx context.Context, sum *quotes) error {
 	return err
 }
 
+// pass gives the collector all sheets and ends.
+func (f *folding) pass(ctx context.Context) error {
+	f.received = 0
+	if err := f.askHomes(ctx); err != nil {
+		return err
+	}
+	return f.askHolders(ctx)
+}
+
+// tellPauses prepares a second pass. The numbers of series are those that collect gives.
+func (f *folding) tellPauses(pauses map[uint64]uint64) {
+	byHome := map[cluster.GroupID][]wire.Pause{}
+	for _, number := range slices.Sorted(maps.Keys(pauses)) {
+		group := cluster.GroupID(number >> 32)
+		byHome[group] = append(byHome[group], wire.Pause{ID: uint32(number), Nanos: pauses[number]})
+	}
+	for _, h := range f.homes {
+		h.ask.Pauses = byHome[h.ask.Group]
+	}
+}
+
 func (f *folding) askHomes(ctx context.Context) error {
 	_, err := f.homeRound(ctx, false, func(h *foldHome, data []byte) error {
 		var folded wire.Folded
@@ -174,7 +197,8 @@ func (f *folding) collect(h *foldHome, folded *wire.Folded) error {
 	}
 	f.received += int64(len(folded.Ends)) * fold.EndsBytes
 	for _, e := range folded.Ends {
-		ends := fold.Ends{First: chart.Point{T: e.FirstT, V: e.FirstV}, Last: chart.Point{T: e.LastT, V: e.LastV}}
+		ends := fold.Ends{First: chart.Point{T: e.FirstT, V: e.FirstV}, Last: chart.Point{T: e.LastT, V: e.LastV}, Steps: e.Steps}
+		f.received += int64(len(e.Steps))
 		f.collector.AddEnds(h.groups[e.Group], uint64(h.ask.Group)<<32|uint64(e.ID), ends)
 	}
 	if f.received > f.allowance {

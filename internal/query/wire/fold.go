@@ -14,7 +14,7 @@ import (
 )
 
 //go:generate go tool msgp -file fold.go -o fold_gen.go -io=false -tests=false -unexported
-//msgp:vartuple FoldRequest FoldSpec foldTerm foldOperand FoldAsk Quote QuotedGroup FoldSize Folded Sheet StretchEnds Batch Patch PatchPart
+//msgp:vartuple FoldRequest FoldSpec foldTerm foldOperand FoldAsk Pause Quote QuotedGroup FoldSize Folded Sheet StretchEnds Batch Patch PatchPart
 //msgp:replace cluster.GroupID with:uint32
 
 // FoldMethod takes a FoldRequest. A fold has three rounds. The home replicas each give a Quote.
@@ -59,6 +59,13 @@ type FoldAsk struct {
 	Index, Layout uint64
 	Exact         []series.Series
 	Lone          []uint64 // the sorted hashes of its groups that have one series in the whole cluster
+	Pauses        []Pause  // in a second pass, by ID: see fold.Collector.Suspects
+}
+
+// Pause is the step at which the stretches of a series are cut.
+type Pause struct {
+	ID    uint32
+	Nanos uint64
 }
 
 // Quote is what folding a home group's series will take.
@@ -104,6 +111,7 @@ type StretchEnds struct {
 	Group, ID     uint32
 	FirstT, LastT int64
 	FirstV, LastV float64
+	Steps         []byte
 }
 
 // Batch is stretches of series whose files have the same holders, and that differ in little else.
@@ -122,6 +130,7 @@ type Batch struct {
 type Patch struct {
 	Group, ID, File uint32
 	Parts           []PatchPart // the series, and then the other fields that the condition needs
+	Pause           uint64      // from FoldAsk.Pauses
 }
 
 // PatchPart is the points of one series in a Patch.

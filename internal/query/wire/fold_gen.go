@@ -160,8 +160,8 @@ func (z *Batch) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *FoldAsk) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 5
-	o = append(o, 0x95)
+	// array header, size 6
+	o = append(o, 0x96)
 	o = msgp.AppendUint32(o, uint32(z.Group))
 	o = msgp.AppendUint64(o, z.Index)
 	o = msgp.AppendUint64(o, z.Layout)
@@ -176,6 +176,13 @@ func (z *FoldAsk) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.AppendArrayHeader(o, uint32(len(z.Lone)))
 	for za0002 := range z.Lone {
 		o = msgp.AppendUint64(o, z.Lone[za0002])
+	}
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Pauses)))
+	for za0003 := range z.Pauses {
+		// array header, size 2
+		o = append(o, 0x92)
+		o = msgp.AppendUint32(o, z.Pauses[za0003].ID)
+		o = msgp.AppendUint64(o, z.Pauses[za0003].Nanos)
 	}
 	return
 }
@@ -259,6 +266,53 @@ func (z *FoldAsk) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		var zb0005 uint32
+		zb0005, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Pauses")
+			return
+		}
+		if cap(z.Pauses) >= int(zb0005) {
+			z.Pauses = (z.Pauses)[:zb0005]
+		} else {
+			z.Pauses = make([]Pause, zb0005)
+		}
+		for za0003 := range z.Pauses {
+			var zb0006 uint32
+			zb0006, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Pauses", za0003)
+				return
+			}
+			for zb0006 > 0 {
+				z.Pauses[za0003].ID, bts, err = msgp.ReadUint32Bytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Pauses", za0003, "ID")
+					return
+				}
+				if zb0006--; zb0006 == 0 {
+					break
+				}
+				z.Pauses[za0003].Nanos, bts, err = msgp.ReadUint64Bytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Pauses", za0003, "Nanos")
+					return
+				}
+				if zb0006--; zb0006 == 0 {
+					break
+				}
+				for ; zb0006 > 0; zb0006-- {
+					bts, err = msgp.Skip(bts)
+					if err != nil {
+						err = msgp.WrapError(err)
+						return
+					}
+				}
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -277,7 +331,7 @@ func (z *FoldAsk) Msgsize() (s int) {
 	for za0001 := range z.Exact {
 		s += z.Exact[za0001].Msgsize()
 	}
-	s += msgp.ArrayHeaderSize + (len(z.Lone) * (msgp.Uint64Size))
+	s += msgp.ArrayHeaderSize + (len(z.Lone) * (msgp.Uint64Size)) + msgp.ArrayHeaderSize + (len(z.Pauses) * (10 + msgp.Uint32Size + msgp.Uint64Size))
 	return
 }
 
@@ -1111,8 +1165,8 @@ func (z *Folded) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Patch) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 4
-	o = append(o, 0x94)
+	// array header, size 5
+	o = append(o, 0x95)
 	o = msgp.AppendUint32(o, z.Group)
 	o = msgp.AppendUint32(o, z.ID)
 	o = msgp.AppendUint32(o, z.File)
@@ -1124,6 +1178,7 @@ func (z *Patch) MarshalMsg(b []byte) (o []byte, err error) {
 			return
 		}
 	}
+	o = msgp.AppendUint64(o, z.Pause)
 	return
 }
 
@@ -1181,6 +1236,14 @@ func (z *Patch) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.Pause, bts, err = msgp.ReadUint64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Pause")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -1199,6 +1262,7 @@ func (z *Patch) Msgsize() (s int) {
 	for za0001 := range z.Parts {
 		s += z.Parts[za0001].Msgsize()
 	}
+	s += msgp.Uint64Size
 	return
 }
 
@@ -1349,6 +1413,59 @@ func (z *PatchPart) UnmarshalMsg(bts []byte) (o []byte, err error) {
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *PatchPart) Msgsize() (s int) {
 	s = 1 + msgp.IntSize + msgp.Uint32Size + msgp.Int64Size + msgp.ArrayHeaderSize + (len(z.Runs) * (msgp.Uint32Size)) + z.Holes.Msgsize() + msgp.ArrayHeaderSize + (len(z.T) * (msgp.Int64Size)) + msgp.ArrayHeaderSize + (len(z.V) * (msgp.Float64Size))
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z Pause) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 2
+	o = append(o, 0x92)
+	o = msgp.AppendUint32(o, z.ID)
+	o = msgp.AppendUint64(o, z.Nanos)
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *Pause) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		z.ID, bts, err = msgp.ReadUint32Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "ID")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.Nanos, bts, err = msgp.ReadUint64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Nanos")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		for ; zb0001 > 0; zb0001-- {
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z Pause) Msgsize() (s int) {
+	s = 1 + msgp.Uint32Size + msgp.Uint64Size
 	return
 }
 
@@ -1616,14 +1733,15 @@ func (z *Sheet) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *StretchEnds) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 6
-	o = append(o, 0x96)
+	// array header, size 7
+	o = append(o, 0x97)
 	o = msgp.AppendUint32(o, z.Group)
 	o = msgp.AppendUint32(o, z.ID)
 	o = msgp.AppendInt64(o, z.FirstT)
 	o = msgp.AppendInt64(o, z.LastT)
 	o = msgp.AppendFloat64(o, z.FirstV)
 	o = msgp.AppendFloat64(o, z.LastV)
+	o = msgp.AppendBytes(o, z.Steps)
 	return
 }
 
@@ -1684,6 +1802,14 @@ func (z *StretchEnds) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.Steps, bts, err = msgp.ReadBytesBytes(bts, z.Steps)
+		if err != nil {
+			err = msgp.WrapError(err, "Steps")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -1698,7 +1824,7 @@ func (z *StretchEnds) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *StretchEnds) Msgsize() (s int) {
-	s = 1 + msgp.Uint32Size + msgp.Uint32Size + msgp.Int64Size + msgp.Int64Size + msgp.Float64Size + msgp.Float64Size
+	s = 1 + msgp.Uint32Size + msgp.Uint32Size + msgp.Int64Size + msgp.Int64Size + msgp.Float64Size + msgp.Float64Size + msgp.BytesPrefixSize + len(z.Steps)
 	return
 }
 

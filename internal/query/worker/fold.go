@@ -179,6 +179,7 @@ func (t *foldTask) foldPatch(b *wire.Batch, files []*slice.File, p *wire.Patch) 
 	}
 	err := t.load(&t.Part, b, files, &parts[0])
 	t.folder.Begin(b.Lone)
+	t.folder.CutAt(p.Pause)
 	if err == nil && t.plan.Stored() {
 		t.EachWindow(&t.spec, func(w *chart.Window, total *exact.Total, _ bool) { t.folder.Window(w, total) })
 	} else if err == nil {
@@ -190,7 +191,7 @@ func (t *foldTask) foldPatch(b *wire.Batch, files []*slice.File, p *wire.Patch) 
 	for _, ends := range t.folder.End() {
 		t.bytes.Add(fold.EndsBytes)
 		t.out.Ends = append(t.out.Ends, wire.StretchEnds{
-			Group: p.Group, ID: p.ID, FirstT: ends.First.T, LastT: ends.Last.T, FirstV: ends.First.V, LastV: ends.Last.V,
+			Group: p.Group, ID: p.ID, FirstT: ends.First.T, LastT: ends.Last.T, FirstV: ends.First.V, LastV: ends.Last.V, Steps: ends.Steps,
 		})
 	}
 	return t.pause()

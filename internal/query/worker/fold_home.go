@@ -23,6 +23,7 @@ type homeFold struct {
 	ends    endPicker
 
 	at         wire.GroupAsk
+	pauses     []wire.Pause
 	members    []member
 	operandIDs map[series.Series]uint32
 	views      map[uint32]*home.View // by ID, of the members at hand
@@ -35,7 +36,7 @@ type homeFold struct {
 }
 
 func (t *foldTask) answerHome(ask *wire.FoldAsk) ([]byte, error) {
-	w, h := t.worker, &homeFold{foldTask: t, at: wire.GroupAsk{Group: ask.Group, Index: ask.Index}, batches: batcher{plan: t.plan}}
+	w, h := t.worker, &homeFold{foldTask: t, at: wire.GroupAsk{Group: ask.Group, Index: ask.Index}, batches: batcher{plan: t.plan}, pauses: ask.Pauses}
 	sel := home.Selection{
 		Selectors: t.selectors, First: t.spec.Start, Last: t.spec.Last(), Exact: ask.Exact, Layout: ask.Layout, MaxSeries: wire.MaxAggregateSeries,
 	}
@@ -57,6 +58,15 @@ func (t *foldTask) answerHome(ask *wire.FoldAsk) ([]byte, error) {
 		return wire.Encode(&h.quote), err
 	}
 	return wire.Encode(&t.out), err
+}
+
+// patchOf begins a stretch of a series of the group at work.
+func (h *homeFold) patchOf(id uint32) wire.Patch {
+	patch := wire.Patch{Group: h.group, ID: id}
+	if at, found := slices.BinarySearchFunc(h.pauses, id, func(p wire.Pause, id uint32) int { return cmp.Compare(p.ID, id) }); found {
+		patch.Pause = h.pauses[at].Nanos
+	}
+	return patch
 }
 
 // member is a series to fold.

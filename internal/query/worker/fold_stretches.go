@@ -93,7 +93,7 @@ func (h *homeFold) sendRun(view *home.View, run *home.Run, first, last int64) {
 	if span.Count == 0 {
 		return
 	}
-	kind, patch := h.kind, wire.Patch{Group: h.group, ID: view.ID}
+	kind, patch := h.kind, h.patchOf(view.ID)
 	kind.first, kind.last = first, last
 	if holes := view.Hidden.In(run.File.ID); holes != nil {
 		patch.Parts = []wire.PatchPart{{ID: view.ID, First: first, Runs: []uint32{0}, Holes: holes}}
@@ -140,7 +140,7 @@ func (f field) loose(first, last int64) wire.PatchPart {
 
 // addLoose folds the unsealed points in [first, last].
 func (h *homeFold) addLoose(fields []field, first, last int64) error {
-	patch := wire.Patch{Group: h.group, ID: fields[0].ID}
+	patch := h.patchOf(fields[0].ID)
 	for _, f := range fields {
 		patch.Parts = append(patch.Parts, f.loose(first, last))
 	}
@@ -196,7 +196,7 @@ func (h *homeFold) addInOrder(fields []field) error {
 }
 
 func (h *homeFold) sendRuns(fields []field, runs []fieldRun, first, last int64) {
-	patch := wire.Patch{Group: h.group, ID: fields[0].ID}
+	patch := h.patchOf(fields[0].ID)
 	for _, f := range fields {
 		patch.Parts = append(patch.Parts, f.loose(first, last))
 	}

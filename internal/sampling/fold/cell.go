@@ -142,12 +142,13 @@ func (c *cell) addLine(a, b chart.Point) {
 }
 
 // addLines adds those between a series' points. Where they are evenly spaced, the values are added first.
-func (c *cell) addLines(t []int64, v []float64, scratch *exact.Total) {
+func (c *cell) addLines(t []int64, v []float64, scratch *exact.Total, steps *stepCounts) {
 	for i := 0; i+1 < len(t); {
 		step, j := t[i+1]-t[i], i+1
 		for step > 0 && j+1 < len(t) && t[j+1]-t[j] == step {
 			j++
 		}
+		steps.add(step, j-i)
 		if j == i+1 {
 			c.addLine(chart.Point{T: t[i], V: v[i]}, chart.Point{T: t[j], V: v[j]})
 		} else {

@@ -12,6 +12,7 @@ import (
 type Collector struct {
 	plan   *Plan
 	groups map[series.Series]*collected
+	pauses map[uint64]uint64 // in a second pass
 }
 
 type collected struct {
@@ -25,7 +26,9 @@ type seriesEnds struct {
 }
 
 // NewCollector returns one with no groups.
-func NewCollector(p *Plan) *Collector { return &Collector{p, map[series.Series]*collected{}} }
+func NewCollector(p *Plan) *Collector {
+	return &Collector{plan: p, groups: map[series.Series]*collected{}}
+}
 
 func (c *Collector) of(group series.Series) *collected {
 	g := c.groups[group]
@@ -42,7 +45,7 @@ func (c *Collector) Add(group series.Series, sheet []byte) {
 	g.sheets = append(g.sheets, sheet)
 }
 
-// AddEnds takes those of a stretch of the series that has some number, which is unique in its group.
+// AddEnds takes those of a stretch of the series that has some number, which no other has.
 func (c *Collector) AddEnds(group series.Series, number uint64, ends Ends) {
 	g := c.of(group)
 	g.ends = append(g.ends, seriesEnds{ends, number})
@@ -53,6 +56,11 @@ func (c *Collector) Rows() ([]Row, error) {
 	p, rows, m := c.plan, make([]Row, 0, len(c.groups)), new(merger)
 	for _, name := range slices.SortedFunc(maps.Keys(c.groups), series.Compare) {
 		g, columns, points := c.groups[name], make([][]Value, len(p.Reducers)), false
+		if g.sortEnds(); c.pauses != nil {
+			if err := g.joinTurns(name, c.pauses); err != nil {
+				return nil, err
+			}
+		}
 		lines := g.drawLines(p, &m.cell)
 		err := m.each(p, g.sheets, func(whole *cell) {
 			if whole.Count == 0 {
@@ -89,13 +97,23 @@ func Local(p *Plan, all []Series) ([]Row, error) {
 	for i := range all {
 		byName[all[i].Series] = &all[i]
 	}
-	c, groupOf, f := NewCollector(p), p.Grouper(), new(Folder)
+	c := NewCollector(p)
+	c.addLocal(all, byName)
+	if pauses, _ := c.Suspects(); len(pauses) > 0 {
+		c.addLocal(all, byName)
+	}
+	return c.Rows()
+}
+
+func (c *Collector) addLocal(all []Series, byName map[series.Series]*Series) {
+	p, groupOf, f := c.plan, c.plan.Grouper(), new(Folder)
 	f.Reset(p)
 	for i, s := range all {
 		if !p.Folds(s.Name) {
 			continue
 		}
 		f.Begin(false)
+		f.CutAt(c.pauses[uint64(i)])
 		f.Points(s.T, s.V, p.Tests(s.Series), func(operand int, at []int64) []float64 {
 			other := cmp.Or(byName[series.Series{Name: p.Operands[operand].Field, Device: s.Device}], &Series{})
 			return Align(nil, at, other.T, other.V)
@@ -105,5 +123,4 @@ func Local(p *Plan, all []Series) ([]Row, error) {
 		}
 		c.Add(groupOf(s.Series), f.Sheet())
 	}
-	return c.Rows()
 }

@@ -23,8 +23,10 @@ type Folder struct {
 	last  int64 // the last time of the cell's window
 	cells int   // that it has begun
 	lone  bool
-	ends  Ends   // of its latest part
-	parts []Ends // the earlier ones
+	pause uint64
+	steps stepCounts // of the lines that it has drawn
+	ends  Ends       // of its latest part
+	parts []Ends     // the earlier ones
 
 	// The group's earlier stretches: one sheet of those that have been merged, and then the others' sheets.
 	sheets []byte
@@ -40,7 +42,10 @@ type Folder struct {
 }
 
 // Ends is the first and last point of a stretch, or of a part of it. The lines between them are drawn by the Collector.
-type Ends struct{ First, Last chart.Point }
+type Ends struct {
+	First, Last chart.Point
+	Steps       []byte // in a stretch's last part: the encoded stepCounts of all its parts
+}
 
 // Reset forgets any group, and takes a plan.
 func (f *Folder) Reset(p *Plan) { f.plan, f.sheets, f.bounds = p, f.sheets[:0], f.bounds[:0] }
@@ -48,9 +53,16 @@ func (f *Folder) Reset(p *Plan) { f.plan, f.sheets, f.bounds = p, f.sheets[:0], 
 // Begin starts a stretch of a series, and drops one that was not ended. lone says that the group has no other points from its
 // first to its last.
 func (f *Folder) Begin(lone bool) {
+	f.pause = 0
+	f.steps.reset()
 	f.out, f.cells, f.lone, f.parts = sheetWriter{data: f.out.data[:0]}, 0, lone, f.parts[:0]
 	f.cell.reset(0)
 }
+
+// CutAt ends a part of the stretch at each step of at least so many nanoseconds, unless that is zero. See Collector.Suspects.
+func (f *Folder) CutAt(pause uint64) { f.pause = pause }
+
+func (f *Folder) pauses(from, to int64) bool { return f.pause > 0 && uint64(to-from) >= f.pause }
 
 // Window adds the stretch's next window, for a plan that is Stored.
 func (f *Folder) Window(w *chart.Window, total *exact.Total) {
@@ -87,6 +99,11 @@ func (f *Folder) Points(t []int64, v []float64, tests uint32, column Column) {
 		if found {
 			n++
 		}
+		for i := 1; i < n && f.pause > 0; i++ {
+			if f.pauses(t[i-1], t[i]) {
+				n = i
+			}
+		}
 		f.add(t[:n], v[:n])
 		t, v = t[n:], v[n:]
 	}
@@ -106,13 +123,18 @@ func (f *Folder) leavesLine(next chart.Point, mayBeLast bool) bool {
 // reach makes the cell that of the next point, and draws the line to it.
 func (f *Folder) reach(next chart.Point, mayBeLast bool) {
 	p, c, from := f.plan, &f.cell, f.ends.Last
-	if f.cells == 0 {
+	cut := f.cells > 0 && (f.pauses(from.T, next.T) || next.T > f.last && f.leavesLine(next, mayBeLast))
+	if cut {
+		f.parts = append(f.parts, f.ends)
+	}
+	if cut || f.cells == 0 {
 		f.ends.First, from = next, next
-	} else if next.T > f.last {
-		if f.leavesLine(next, mayBeLast) {
-			f.parts = append(f.parts, f.ends)
-			f.ends.First, from = next, next
-		} else if p.area != "" {
+	}
+	if p.area != "" {
+		f.steps.add(next.T-from.T, 1)
+	}
+	if f.cells > 0 && next.T > f.last {
+		if !cut && p.area != "" {
 			leaves, enters := p.cut(from, next)
 			c.addLine(from, leaves)
 			from = enters
@@ -151,7 +173,7 @@ func (f *Folder) add(t []int64, v []float64) {
 		f.spare = c.addSquares(v, f.spare)
 	}
 	if p.area != "" {
-		c.addLines(t, v, &f.sum)
+		c.addLines(t, v, &f.sum, &f.steps)
 	}
 	if p.hasItems() {
 		c.addItems(p, t, v)
@@ -171,7 +193,11 @@ func (f *Folder) End() []Ends {
 	}
 	f.out.data = f.out.data[:0]
 	if f.cells > 0 && f.plan.area != "" {
-		f.parts = append(f.parts, f.ends)
+		last := f.ends
+		if f.plan.MayTakeTurns() && f.pause == 0 {
+			last.Steps = f.steps.append(nil)
+		}
+		f.parts = append(f.parts, last)
 	}
 	return f.parts
 }

@@ -17,11 +17,14 @@ type groupLines struct {
 // bridge is a line that passes through whole windows.
 type bridge struct{ from, to chart.Point }
 
-// drawLines adds a sheet for each series, with the lines between its stretches.
-func (g *collected) drawLines(p *Plan, c *cell) (lines groupLines) {
+func (g *collected) sortEnds() {
 	slices.SortFunc(g.ends, func(a, b seriesEnds) int {
 		return cmp.Or(cmp.Compare(a.series, b.series), cmp.Compare(a.First.T, b.First.T))
 	})
+}
+
+// drawLines adds a sheet for each series, with the lines between its stretches. Those must be in order.
+func (g *collected) drawLines(p *Plan, c *cell) (lines groupLines) {
 	var out sheetWriter
 	for i, e := range g.ends {
 		final := i+1 == len(g.ends) || g.ends[i+1].series != e.series

@@ -12,6 +12,8 @@ const (
 
 	// EndsBytes is what one Ends takes.
 	EndsBytes = 48
+	// PauseBytes is what a pause takes in a second pass: an Ends and a burst.
+	PauseBytes = EndsBytes + 48
 
 	// OpenBytes is the most that sheets may take where no useful bound is known beforehand, as with distinct values.
 	OpenBytes = 16 << 20

@@ -181,6 +181,9 @@ func (p *Plan) Ordered() bool { return p.area != "" || p.settles }
 // Bridges reports whether a series' line counts in the windows that it only passes through, if others of its group have points there.
 func (p *Plan) Bridges() bool { return p.area == weightedMean && !p.Apart && !p.Single() }
 
+// MayTakeTurns reports whether the result depends on whether series of a group do. See Collector.Suspects.
+func (p *Plan) MayTakeTurns() bool { return p.area != "" && !p.Apart }
+
 // Settles reports whether it pays to know which groups have one series.
 func (p *Plan) Settles() bool { return p.settles }
 
