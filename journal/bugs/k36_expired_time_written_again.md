@@ -1,6 +1,6 @@
 # An expired time could be written again when clocks went back
 
-State: partly fixed
+State: fixed
 Covers: K36
 
 **Found by** the simulation, with one slow clock. That was mended, and the case of a majority was left.
@@ -9,13 +9,17 @@ Covers: K36
 
 **Cause.** The cut-off went back so that a group could recover from clocks that had been ahead. It did so for any step.
 
-**Fix.** The cut-off stays where it is, unless the clocks have gone back by more than half of the rule's time. It also stays for clocks that say a time before 2025, which have been reset.
+**Fix.** No cut-off goes back by itself, and a write that only a cut-off refuses gets 503: see [closed-times](../closed-times.md).
 
-**Test.** `TestAnExpiredTimeStaysRefusedWhenClocksStepBack`, which fails under the mutants `cutoff-holds` and `reset-clock`.
+**Test.** `TestAnExpiredTimeStaysRefusedWhenClocksStepBack` and `TestALivePointIsNotDroppedAfterAFastClock`, with the mutants in `scripts/mutants/cutoffs.sh`.
+
+## The first fix, in 0.5.0
+
+The cut-off stayed where it was, unless the clocks have gone back by more than half of the rule's time. It also stays for clocks that say a time before 2025, which have been reset.
 
 **Cost.** After such a step, up to half of the rule's time is closed to late points until the clocks have caught up. Clocks that were reset get their own stamps refused as too old.
 
-## Still open
+## What that left open, as we saw it then
 
 A step back of more than half the rule's time, to a plausible date, still opens expired times. `TestAnExpiredTimeStaysRefusedWhenClocksGoFarBack` shows that.
 

@@ -6,7 +6,7 @@ Covers: lone_clock_dip_stalls_retention
 **Found by** the fixer of [k7_lone_clock_jumps](k7_lone_clock_jumps.md), a model. It is the price of that fix. A tester, a model, found the same after a dip of the clock.
 
 **How it shows.** The machine of a cluster of one node was off for over 1% of its shortest rule's time, and over two minutes. Its points then go later by the length of the outage, and the log warns. So they do after its clock has been behind for a while, and is set right. It makes up a smaller lag by 1% of the time that it runs, and a larger one not at all.
-Deleting all rules and setting them again ends that, since the command counts by the clock and asks before it deletes.
+`admin retention --reset` ends that, since the command counts by the clock and asks before it deletes.
 
 **Cause.** The node cannot tell the outage from a clock that is ahead, nor a dip from a clock that was ahead, was set right, and is ahead again. Of the two promises, we keep the one that protects data.
 

@@ -1,0 +1,29 @@
+# Upgrades roll only from cluster version 4
+
+This decision stands.
+
+## The problem
+
+`OldestVersion` was 1, so some forty places asked whether a call or an entry of 0.4.0 or 0.5.0 could be used, and had a second way if not. Those ways were where the last round's upgrade bugs lay,
+and [one](bugs/copy_in_held_upgrade_ends_original.md) could not be mended while a process without a run might be a member.
+
+## Options for a directory at an older version
+
+| Option | Result |
+|---|---|
+| Refuse it, and ask for 0.5.0 in between | Not allowed: every release's data must open |
+| Raise the version as a topology is decoded | One line, but a node that is started by mistake among old ones would save the new version, and could not go back |
+| **Take version 4 for granted, keep other releases out, and let the control leader raise it** | Chosen. A lone new node among old ones reaches no majority, so it logs nothing new |
+
+A 0.5.0 node in a cluster at version 3 can read all of version 4, but could pass it on to a 0.4.0 node. So the transport asks for version 5 of its peers while the cluster is below 4.
+An old disk from below version 4, under the new program, therefore waits until its peers are upgraded too.
+
+The rules of retention must keep their former reading in the moment before the rise as well, so `Topology.FormerReading` gives the same answer on both sides of it.
+
+## What went, and what stays
+
+Gone are the gateway's own folding with its unrounded totals, the respelling of selectors for older nodes, the preview that 0.4.0 sent, and the adding of the rule that guarded a way back to 0.3.0.
+Stored data still needs the old readings of rules, the removal of that guard, and the spelling in which 0.5.0 stored some rules. We first meant to delete that too. But an operator who then lengthened such a rule
+by its typed name would have added a second one behind it, and lost points.
+
+`testdata/stopped/0.3.0` is three real nodes of that release, with a rule for a bucket and a delete that claimed no ID.
