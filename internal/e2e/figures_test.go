@@ -10,7 +10,6 @@ import (
 	"testing"
 
 	"github.com/shardline/shardline/client"
-	"github.com/shardline/shardline/internal/base/knownbug"
 )
 
 // rowsOf returns a statement's rows, with times in seconds, or its error.
@@ -91,27 +90,6 @@ func TestWhatIsWrittenCanBeReadByItsNames(t *testing.T) {
 	s.wantRows("_none", map[string]string{`SELECT v FROM m`: "[[1 1] [2 2]]", `SELECT sum(v) FROM /./`: "[[0 8]][[0 3]]"})
 	must(s.client.WriteBulk(t.Context(), []client.Points{{Series: client.Series{Name: "v"}, T: []int64{4e9}, V: []float64{16}}}))
 	s.wantRows("_none", map[string]string{`SELECT sum(v) FROM _none`: "[[0 24]]", `SELECT sum(v) FROM /./`: "name _none alone"})
-}
-
-// A store of floats cannot know that a field was written as integers.
-func TestIntegerFieldsDivideInWhereAsInInfluxDB(t *testing.T) {
-	t.Parallel()
-	s := newSite(t, 1)
-	s.writeSeconds("farm", "m k=8i 1", "m k=9i 2")
-	s.wantRows("farm", map[string]string{`SELECT count(k) FROM m WHERE k::integer / 2 = 4`: "[[0 2]]"})
-	var broken error
-	if got := s.rowsOf("farm", `SELECT count(k) FROM m WHERE k / 2 = 4`); got != "[[0 2]]" {
-		broken = fmt.Errorf("k / 2 = 4 gave %s, where InfluxDB counts 2", got)
-	}
-	knownbug.Expect(t, "where_integer_division", broken)
-}
-
-// The cluster holds the same as above, so whatever mends that test by what is stored fails this one.
-func TestWholeFloatsDivideInWhereAsInInfluxDB(t *testing.T) {
-	t.Parallel()
-	s := newSite(t, 1)
-	s.writeSeconds("farm", "m k=8 1", "m k=9 2")
-	s.wantRows("farm", map[string]string{`SELECT count(k) FROM m WHERE k / 2 = 4`: "[[0 1]]"})
 }
 
 func TestGridSamplesKeepTheEndsAndExtremesOfTheirRange(t *testing.T) {

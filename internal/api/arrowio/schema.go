@@ -59,7 +59,7 @@ var (
 		colRawPoints: {Name: "raw_points", Type: arrow.PrimitiveTypes.Int64},
 		colGapT:      {Name: "gap_t", Type: timeList},
 		colGapV:      {Name: "gap_v", Type: valueList},
-		colType:      {Name: "type", Type: arrow.BinaryTypes.String},
+		colType:      {Name: "type", Type: arrow.BinaryTypes.String, Nullable: true},
 	}
 )
 

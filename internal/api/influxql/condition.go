@@ -13,7 +13,7 @@ import (
 type condition struct {
 	formula  formula.Formula
 	operands []fold.Operand
-	integers map[string]bool // among a subquery's columns
+	integers map[string]bool // among its fields
 }
 
 // comparesValues reports whether an expression compares numbers, and not a tag with text.

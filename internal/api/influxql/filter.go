@@ -122,8 +122,9 @@ type selection struct {
 	start, end int64
 	sources    filter // labels, without WHERE
 	where      condition
-	from       *subquery // nil for the store
-	unnamed    bool      // FROM names only that measurement
+	texts      []textName // of WHERE
+	from       *subquery  // nil for the store
+	unnamed    bool       // FROM names only that measurement
 }
 
 func (s *session) choose(ctx context.Context, c clauses) (selection, error) {
@@ -141,10 +142,18 @@ func (s *session) choose(ctx context.Context, c clauses) (selection, error) {
 		return selection{}, err
 	}
 	sel := selection{labels: sources.and(conditions), sources: sources, from: c.subquery, start: start, end: end, unnamed: onlyUnnamed(c.from)}
-	sel.where.integers = c.subquery.integers()
 	if err := sel.where.require(rest); err != nil {
 		return selection{}, err
 	}
+	integers, err := s.integersIn(ctx, sel, rest)
+	if err == nil && len(integers) > 0 { // only now are its fields known, and bounded
+		sel.where = condition{integers: integers}
+		err = sel.where.require(rest)
+	}
+	if err != nil {
+		return selection{}, err
+	}
+	sel.texts = textsIn(rest)
 	if err := s.refuseQuotedTags(ctx, sel, rest); err != nil {
 		return selection{}, err
 	}
@@ -161,7 +170,7 @@ func putTagFirst(n ql.Node) {
 }
 
 // refuseFields fails if a condition that holds for an absent tag names a field of the sources, since it would
-// let every row through. Any other comparison of a number with a string selects nothing, as in InfluxDB.
+// let every row through.
 func (s *session) refuseFields(ctx context.Context, sel selection, where ql.Expr) error {
 	var names []string
 	ql.WalkFunc(where, func(n ql.Node) {

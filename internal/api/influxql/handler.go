@@ -100,6 +100,7 @@ func (h handler) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	defer s.store.giveBack()
 
 	var results []result
+	asCSV := wantsCSV(r)
 	for _, statement := range query.Statements {
 		tables, err := s.run(r.Context(), statement)
 		if s.store.outage.err != nil {
@@ -112,7 +113,7 @@ func (h handler) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 		if err == nil {
 			err = s.spendListed(tables)
 		}
-		if err != nil && r.FormValue("chunked") == "true" { // some readers of chunks skip errors, and would report no rows
+		if err != nil && (asCSV || r.FormValue("chunked") == "true") { // CSV has no place for it, and some readers of chunks would skip it
 			writeError(w, http.StatusBadRequest, err.Error())
 			return
 		}
@@ -126,8 +127,13 @@ func (h handler) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 		return
 	}
 	release()
-	w.Header().Set("Content-Type", "application/json")
-	front.Stream(func(out io.Writer) { writeResults(out, results, req.unit) }, func() {
+	format, write := "application/json", writeResults
+	if asCSV {
+		format, write = csvType, writeCSV
+	}
+	w.Header().Set("Content-Type", format)
+	w.Header().Add("Vary", "Accept")
+	front.Stream(func(out io.Writer) { write(out, results, req.unit) }, func() {
 		results = nil
 		s.store.giveBack()
 	})

@@ -205,14 +205,14 @@ func TestAnswers(t *testing.T) {
 		`SELECT cumulative_sum(max(wind)) FROM scada WHERE time < 150s GROUP BY time(50s)`:      `scada [[0 5] [100 9]]`,
 		`SELECT sum(d) FROM (SELECT non_negative_difference(power) AS d FROM scada GROUP BY *)`: `scada [[0 24]]`,
 
-		`SELECT m4(wind, 1) FROM scada WHERE ` + timeFilter + ` fill(none)`:              `scada [[1 0] [3 5] [102 -3] [104 4]]`,
-		`SELECT lttb_time(wind, 4, 1h) FROM scada WHERE time > 1s AND time < 4s`:         `scada [[2 1] [3 5]]`,
-		`SELECT lttb(wind) FROM scada WHERE time >= 3s AND time <= 102s`:                 `scada [[3 5] [4 2] [52 <nil>] [101 0.5] [102 -3]]`,
-		`SELECT lttb(*) FROM scada WHERE time = 2s GROUP BY * SLIMIT 1`:                  `scadamap[_field:power site:north turbine:T1] [[2 1]] scadamap[_field:wind site:north turbine:T1] [[2 1]]`,
-		`SELECT power FROM other.autogen./^sc/ ORDER BY time DESC LIMIT 2 OFFSET 1`:      `scada [[103 1] [102 -3]]`,
-		`SELECT wind FROM scada WHERE time = 2s AND power::tag != '1' AND other != '1'`:  `scada [[2 1]]`,
-		`SELECT lttb(wind) FROM scada WHERE time > 5s AND time < 2s`:                     ``,
-		`SELECT up FROM _none.._none WHERE time = '1970-01-01 01:00:03' tz('Etc/GMT-1')`: `_none [[3 5]]`,
+		`SELECT m4(wind, 1) FROM scada WHERE ` + timeFilter + ` fill(none)`:                  `scada [[1 0] [3 5] [102 -3] [104 4]]`,
+		`SELECT lttb_time(wind, 4, 1h) FROM scada WHERE time > 1s AND time < 4s`:             `scada [[2 1] [3 5]]`,
+		`SELECT lttb(wind) FROM scada WHERE time >= 3s AND time <= 102s`:                     `scada [[3 5] [4 2] [52 <nil>] [101 0.5] [102 -3]]`,
+		`SELECT lttb(*) FROM scada WHERE time = 2s GROUP BY * SLIMIT 1`:                      `scadamap[_field:power site:north turbine:T1] [[2 1]] scadamap[_field:wind site:north turbine:T1] [[2 1]]`,
+		`SELECT power FROM other.autogen./^sc/ ORDER BY time DESC LIMIT 2 OFFSET 1`:          `scada [[103 1] [102 -3]]`,
+		`SELECT wind FROM scada WHERE time = 2s AND power::tag != '1' AND other::tag != '1'`: `scada [[2 1]]`,
+		`SELECT lttb(wind) FROM scada WHERE time > 5s AND time < 2s`:                         ``,
+		`SELECT up FROM _none.._none WHERE time = '1970-01-01 01:00:03' tz('Etc/GMT-1')`:     `_none [[3 5]]`,
 	} {
 		s := newFakeStore()
 		if status, body := ask(s, "db=farm&epoch=s", q); status != http.StatusOK || brief(t, body) != want || s.borrowed != 0 {

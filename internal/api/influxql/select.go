@@ -128,6 +128,14 @@ func (s *session) selectPoints(ctx context.Context, st *ql.SelectStatement) ([]t
 	if err != nil {
 		return nil, err
 	}
+	tables, err := s.selectChosen(ctx, st, sel)
+	if err != nil {
+		return nil, err
+	}
+	return tables, s.checkTexts(ctx, st, sel, tables)
+}
+
+func (s *session) selectChosen(ctx context.Context, st *ql.SelectStatement, sel selection) ([]table, error) {
 	if slices.ContainsFunc(st.Fields, isSample) {
 		return s.selectSamples(ctx, st, sel)
 	}
@@ -135,8 +143,8 @@ func (s *session) selectPoints(ctx context.Context, st *ql.SelectStatement) ([]t
 	if err != nil {
 		return nil, err
 	}
-	if from != nil {
-		from.markRowsFor(q.list)
+	if sel.from != nil {
+		sel.from.markRowsFor(q.list)
 	}
 	return q.run(ctx)
 }

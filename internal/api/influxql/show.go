@@ -152,10 +152,18 @@ func (m byMeasurement) tables(offset, limit int, columns ...string) []table {
 
 func (s *session) showFieldKeys(ctx context.Context, st *ql.ShowFieldKeysStatement) ([]table, error) {
 	found, err := s.show(ctx, clauses{database: st.Database, from: st.Sources}, st.SortFields,
-		chart.Reduction{Keep: []string{measurementLabel}, Others: chart.DropOthers})
-	fields := byMeasurement{}
+		chart.Reduction{Keep: []string{measurementLabel}, Others: chart.DropOthers, Types: true})
+	types, fields := map[string]fieldTypes{}, byMeasurement{}
 	for _, one := range found {
-		fields.add(one, one.Name, "float")
+		measurement := nameOf(one, measurementLabel)
+		if types[measurement] == nil {
+			types[measurement] = fieldTypes{}
+		}
+		types[measurement].add(one.Name)
+	}
+	for _, one := range found {
+		name, _ := series.CutMark(one.Name)
+		fields.add(one, name, types[nameOf(one, measurementLabel)][name].String())
 	}
 	return fields.tables(st.Offset, st.Limit, "fieldKey", "fieldType"), err
 }

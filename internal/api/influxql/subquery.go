@@ -95,14 +95,18 @@ func tagsOfTop(st *ql.SelectStatement) (names []string) {
 	return names
 }
 
-// integers returns the columns that InfluxDB would have as such. sub may be nil.
+// integers returns the columns that are such whatever the type of their fields. sub may be nil.
 func (sub *subquery) integers() map[string]bool {
 	if sub == nil {
 		return nil
 	}
+	return sub.inner.list.integerColumns(sub.inner.st)
+}
+
+func (l *selectList) integerColumns(st *ql.SelectStatement) map[string]bool {
 	whole := map[string]bool{}
-	for i, name := range sub.inner.st.ColumnNames()[1:] {
-		whole[name] = sub.inner.list.whole[i]
+	for i, name := range st.ColumnNames()[1:] {
+		whole[name] = l.whole[i]
 	}
 	return whole
 }

@@ -19,7 +19,7 @@ func (r *record) changesType(to series.Type) bool {
 	return r.kind != to && (to == series.Float || r.leaving())
 }
 
-// retype must come before the points are added, or be told whether the series was vacant then.
+// retype is told whether the series was vacant before its new points, as then no snapshot can ask for the old type.
 func (s *State) retype(r *record, to series.Type, wasVacant bool) {
 	if !wasVacant {
 		s.retypings.add(Retyping{Series: r.id, Index: s.Applied, From: uint8(r.kind)})

@@ -2,6 +2,7 @@ package state
 
 import (
 	"math"
+	"slices"
 	"testing"
 
 	"github.com/shardline/shardline/internal/format/batch"
@@ -76,5 +77,21 @@ func TestFilesBringTheirTypes(t *testing.T) {
 			}
 			s.wantTypes(t, map[uint64]series.Type{2: series.Integer, 5: series.Integer, 6: series.Float, 8: series.Float})
 		})
+	}
+}
+
+func TestASplitKeepsTheType(t *testing.T) {
+	parent := script{New(0)}
+	var b batch.Builder
+	for _, name := range namesOf(fleetPart(12, 1, 5)) {
+		b.AddTyped(name, series.Integer, []int64{1}, []float64{8}, 0)
+	}
+	parent.apply(&Write{}, b.Split(1)[0].Data)
+	child := replayed{parent.State, t}.split()
+	for _, s := range []*State{parent.State, child.State} {
+		reading, _, err := s.Read(s.Stats().Applied, &Selection{Selectors: []selector.Selector{{}}, Last: math.MaxInt64})
+		if err != nil || len(reading.Views) == 0 || slices.ContainsFunc(reading.Views, func(v View) bool { return v.Type != series.Integer }) {
+			t.Errorf("group %d has %+v: %v", s.group, reading, err)
+		}
 	}
 }

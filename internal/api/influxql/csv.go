@@ -1,0 +1,89 @@
+package influxql
+
+import (
+	"encoding/csv"
+	"fmt"
+	"io"
+	"maps"
+	"math"
+	"net/http"
+	"slices"
+	"strconv"
+	"strings"
+	"time"
+
+	"github.com/munnerz/goautoneg"
+)
+
+const csvType = "text/csv"
+
+func wantsCSV(r *http.Request) bool {
+	return strings.HasSuffix(goautoneg.Negotiate(r.Header.Get("Accept"), []string{"application/json", "application/csv", csvType}), "/csv")
+}
+
+// writeCSV sends InfluxDB's CSV. Each statement has headings of its own, after an empty line. A failed write means that the client has left.
+func writeCSV(w io.Writer, results []result, unit time.Duration) {
+	out, begun := csv.NewWriter(w), false
+	defer out.Flush()
+	for _, r := range results {
+		for i := range r.tables {
+			tb := &r.tables[i]
+			if i == 0 || !slices.Equal(tb.Columns, r.tables[i-1].Columns) {
+				if begun {
+					_ = out.Write(nil)
+				}
+				headings := []string{"name", "tags"}
+				for _, name := range tb.Columns {
+					headings = append(headings, asText(name))
+				}
+				_, begun = out.Write(headings), true
+			}
+			if tb.writeCSV(out, max(unit, time.Nanosecond)) != nil {
+				return
+			}
+		}
+	}
+}
+
+func (tb *table) writeCSV(out *csv.Writer, unit time.Duration) (err error) {
+	var tags []string
+	for _, key := range slices.Sorted(maps.Keys(tb.Tags)) {
+		if value := tb.Tags[key]; value != "" {
+			tags = append(tags, escapeTag.Replace(key)+"="+escapeTag.Replace(value))
+		}
+	}
+	record := []string{asText(tb.Name), asText(strings.Join(tags, ","))}
+	for i := 0; i < len(tb.Rows) && err == nil; i++ {
+		record = record[:2]
+		for _, cell := range tb.Rows[i] {
+			record = append(record, asText(fmt.Sprint(cell)))
+		}
+		err = out.Write(record)
+	}
+	for i := 0; i < len(tb.t) && err == nil; i++ {
+		record = append(record[:2], strconv.FormatInt(tb.t[i]/int64(unit), 10))
+		for _, c := range tb.cells {
+			record = append(record, c.csvCell(i))
+		}
+		err = out.Write(record)
+	}
+	return err
+}
+
+func (c cells) csvCell(row int) string {
+	switch {
+	case c.text != nil:
+		return asText(c.text[row])
+	case math.IsNaN(c.v[row]) || math.IsInf(c.v[row], 0):
+		return ""
+	}
+	return strconv.FormatFloat(c.v[row], 'f', -1, 64)
+}
+
+// asText puts an apostrophe before what a spreadsheet would take for a formula.
+func asText(text string) string {
+	if strings.IndexAny(text, "=+-@\t\r") != 0 || strings.Trim(text[1:], "0123456789.") == "" && text[0] != '=' {
+		return text
+	}
+	return "'" + text
+}

@@ -1,0 +1,141 @@
+package influxql
+
+import (
+	"context"
+	"maps"
+	"math"
+	"regexp"
+	"slices"
+
+	ql "github.com/influxdata/influxql"
+
+	"github.com/shardline/shardline/internal/model/chart"
+	"github.com/shardline/shardline/internal/model/series"
+)
+
+// A name that WHERE compares with text is taken for a tag, which is empty where a series lacks it. But it may be a string
+// field that was skipped or refused, of which nothing is stored. So it must be seen to be a tag, or be written as one.
+
+// textName is a name that is compared with text, and not written as a tag.
+type textName struct {
+	name     string
+	required bool // no series without that tag meets the whole condition
+	passes   bool // some comparison holds for a series without it
+}
+
+// anyText matches the patterns that Grafana sends for "All", which hold whatever the text is.
+var anyText = regexp.MustCompile(`^\^?(\.\*|\(\.\*\))\$?$`)
+
+func textsIn(where ql.Expr) (all []textName) {
+	ql.WalkFunc(where, func(n ql.Node) {
+		e, _ := n.(*ql.BinaryExpr)
+		name, ok := comparedWithText(e)
+		if !ok {
+			return
+		}
+		at := slices.IndexFunc(all, func(t textName) bool { return t.name == name })
+		if at < 0 {
+			at, all = len(all), append(all, textName{name: name, required: requires(where, name)})
+		}
+		all[at].passes = all[at].passes || holdsIfAbsent(e)
+	})
+	return all
+}
+
+// comparedWithText takes nil too.
+func comparedWithText(e *ql.BinaryExpr) (name string, ok bool) {
+	if e == nil {
+		return "", false
+	}
+	ref, isRef := e.LHS.(*ql.VarRef)
+	if !isRef || ref.Type != ql.Unknown {
+		return "", false
+	}
+	switch value := e.RHS.(type) {
+	case *ql.StringLiteral:
+		return ref.Val, true
+	case *ql.RegexLiteral:
+		return ref.Val, e.Op != ql.EQREGEX || !anyText.MatchString(value.Val.String())
+	}
+	return "", false
+}
+
+func requires(e ql.Expr, tag string) bool {
+	switch e := e.(type) {
+	case *ql.ParenExpr:
+		return requires(e.Expr, tag)
+	case *ql.BinaryExpr:
+		switch e.Op {
+		case ql.AND:
+			return requires(e.LHS, tag) || requires(e.RHS, tag)
+		case ql.OR:
+			return requires(e.LHS, tag) && requires(e.RHS, tag)
+		}
+		name, ok := comparedWithText(e)
+		return ok && name == tag && !holdsIfAbsent(e)
+	}
+	return false
+}
+
+// checkTexts fails unless the names that a statement and its subquery compare with text are tags. It comes after the statement has
+// run, as in the usual case its rows prove that at no cost.
+func (s *session) checkTexts(ctx context.Context, st *ql.SelectStatement, sel selection, tables []table) error {
+	texts := sel.texts
+	if sub := sel.from; sub != nil {
+		columns := sub.schema().fields
+		texts = slices.DeleteFunc(slices.Clone(texts), func(t textName) bool { return columns[t.name] == ql.Tag })
+		st, sel = sub.inner.st, sub.inner.sel
+		texts = append(texts, sel.texts...)
+	}
+	answered := map[string]bool{}
+	for i := range tables {
+		answered[tables[i].Name] = true
+	}
+	texts = slices.DeleteFunc(slices.Clone(texts), func(t textName) bool { return t.required && len(tables) > 0 })
+	if len(texts) == 0 {
+		return nil
+	}
+	fields, someSeries := oneOf(namesIn(st.Fields)), false
+	for _, labels := range []filter{sel.labels.and(fields), sel.sources.and(fields), sel.sources} { // the cheapest first
+		keys, err := s.tagKeys(ctx, labels)
+		if err != nil {
+			return err
+		}
+		someSeries = len(keys) > 0
+		if texts = slices.DeleteFunc(texts, func(t textName) bool { return t.isTag(keys, answered) }); len(texts) == 0 {
+			return nil
+		}
+	}
+	if !someSeries {
+		return nil
+	}
+	return refuse("WHERE compares %q with text, but the measurement has no such tag, and string fields are not stored: send it as a tag "+
+		"or a number, or for a tag that is absent write %[1]q::tag", texts[0].name)
+}
+
+// isTag asks that some measurement has the tag. If the condition holds without it, each measurement that gave rows must.
+func (t textName) isTag(keys map[string]map[string]bool, answered map[string]bool) bool {
+	for measurement := range answered {
+		if t.passes && !keys[measurement][t.name] {
+			return false
+		}
+	}
+	return slices.ContainsFunc(slices.Collect(maps.Values(keys)), func(of map[string]bool) bool { return of[t.name] })
+}
+
+// tagKeys returns the labels that each measurement has in some series, at any time.
+func (s *session) tagKeys(ctx context.Context, labels filter) (map[string]map[string]bool, error) {
+	found, err := s.list(ctx, selection{labels: labels, start: math.MinInt64, end: math.MaxInt64},
+		chart.Reduction{DropName: true, Keep: []string{measurementLabel}, Others: chart.BlankOthers})
+	keys := map[string]map[string]bool{}
+	for _, one := range found {
+		measurement := nameOf(one, measurementLabel)
+		if keys[measurement] == nil {
+			keys[measurement] = map[string]bool{}
+		}
+		for key := range series.Labels(one.Device) {
+			keys[measurement][key] = true
+		}
+	}
+	return keys, err
+}

@@ -1,0 +1,82 @@
+package influxql
+
+import (
+	"context"
+	"slices"
+
+	ql "github.com/influxdata/influxql"
+
+	"github.com/shardline/shardline/internal/model/chart"
+	"github.com/shardline/shardline/internal/model/series"
+)
+
+// fieldTypes has the type of each field. As in InfluxDB, one series of floats makes a field of floats.
+type fieldTypes map[string]series.Type
+
+// add takes a name from a listing with types.
+func (types fieldTypes) add(marked string) {
+	name, as := series.CutMark(marked)
+	if _, seen := types[name]; !seen || as == series.Float {
+		types[name] = as
+	}
+}
+
+// integersIn returns those of the names in a condition that are integers, if that matters.
+func (s *session) integersIn(ctx context.Context, sel selection, where ql.Expr) (map[string]bool, error) {
+	divides := false
+	ql.WalkFunc(where, func(n ql.Node) {
+		if e, ok := n.(*ql.BinaryExpr); ok && (e.Op == ql.DIV || e.Op == ql.MOD) {
+			divides = true
+		}
+	})
+	if !divides {
+		return nil, nil
+	}
+	if sel.from == nil {
+		return s.storedIntegers(ctx, sel, sel.where.fields())
+	}
+	inner := sel.from.inner
+	stored, err := s.storedIntegers(ctx, inner.sel.within(sel), namesIn(inner.st.Fields))
+	if err != nil {
+		return nil, err
+	}
+	list, err := parseSelectList(inner.st, inner.interval, stored)
+	if err != nil {
+		return nil, err
+	}
+	return list.integerColumns(inner.st), nil
+}
+
+// storedIntegers looks at the sources' series in the weeks that the range touches, whatever their tags.
+func (s *session) storedIntegers(ctx context.Context, sel selection, names []string) (map[string]bool, error) {
+	if len(names) == 0 {
+		return nil, nil
+	}
+	sel = sel.wholeWeeks()
+	sel.labels = sel.sources.and(oneOf(names))
+	found, err := s.list(ctx, sel, chart.Reduction{Others: chart.DropOthers, Types: true})
+	types, integers := fieldTypes{}, map[string]bool{}
+	for _, one := range found {
+		types.add(one.Name)
+	}
+	for name, as := range types {
+		integers[name] = as == series.Integer
+	}
+	return integers, err
+}
+
+// namesIn returns the distinct names of fields and tags under a node.
+func namesIn(node ql.Node) (names []string) {
+	ql.WalkFunc(node, func(n ql.Node) {
+		if ref, ok := n.(*ql.VarRef); ok && !slices.Contains(names, ref.Val) {
+			names = append(names, ref.Val)
+		}
+	})
+	return names
+}
+
+// within returns a subquery's selection, cut to the range of its statement's.
+func (sel selection) within(outer selection) selection {
+	sel.start, sel.end = max(sel.start, outer.start), min(sel.end, outer.end)
+	return sel
+}
