@@ -56,3 +56,19 @@ unless the name is `value`. Four turbines with names in words can still be split
 
 A colour depends on what the page showed before, so that it stays when other series leave. Hashing the name would need no state, but gives two of four lines
 the same one of eight colours 59% of the time. A link instead lists the colours that a fresh page might not give, which is usually none.
+
+## What is drawn must be in the range
+
+Six faults had right data and a wrong picture. Each came of a threshold that had been tuned to one example.
+
+| Fault | The guess | Now |
+|---|---|---|
+| A stroke to the top at an edge | A line ran on unless its last point was within 1/600 of the edge. At 1/432 it was a vertical stroke | The slope decides, as that is what makes a spike. A steep run-on is level and dashed. Leaving it out would look like an outage, and cutting it at the line's own extent would still draw a false spike for a line that has a true one |
+| Breaks beside a burst | The page looked around only if the gaps were half of the range | Any break in a row of gaps that touches an edge gets a look past that edge, sized by the gap. The old look is sized by the range, and would list no 10-minute gaps beside a burst of 10 hours |
+| A failing turbine on an axis of its own | Sizes split a name, unless its labels differed only in digits | Values never decide what a quantity is, since an unlike size is just what a fault looks like. This replaces "Scales for one name". The price is that `sensor_1` and `sensor_2`, or `used` of memory and of disks, share an axis, and the smaller may lie flat |
+| A click chose another line | Distance to points | Distance to the drawn segments picks the line, and then its nearest point is shown |
+| Refused beside 60,000 ended series | The chart fitted, but the two for its edges repeated its selectors | They name the sampled lines. The earlier test had 80,000, where the first chart is refused and takes another path, so the test now steps through the counts |
+| An outage of 13 intervals was joined | Unless the picks happened to look periodic, unseen intervals were taken for exponential, which allows 19 | The gaps that are *not* listed bound the spread, on the page and in the API's `auto`. Among 2,600 hourly readings with one gap over 3 hours, the limit is 6.8 hours |
+
+The server cannot state the last fact either. The spread of intervals is in no summary, so it would have to read every raw time of a chart that now reads none.
+A sum of squared intervals in each run's summary would do it, at the price of a new slice format. Without that, an unsteady sensor's outage is sure to be found from three steps up: in our test it was first missed at 2.7.

@@ -44,7 +44,7 @@ func (s *server) chart(w *response, r *http.Request) error {
 	}
 	if body.Gaps == autoGaps {
 		for i := range answer.Lines {
-			answer.Lines[i].KeepOutages()
+			answer.Lines[i].KeepOutages(req.GapNanos)
 		}
 	}
 

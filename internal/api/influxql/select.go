@@ -249,7 +249,7 @@ func (s *session) chart(ctx context.Context, sel selection, f field, nulls bool)
 		return nil, err
 	}
 	for i := 0; i < len(lines) && f.longGap == 0; i++ {
-		lines[i].KeepOutages()
+		lines[i].KeepOutages(req.GapNanos)
 	}
 	if err := s.fitToRange(ctx, req, lines); err != nil {
 		return nil, err

@@ -27,16 +27,16 @@ func (r *Request) VisibleGap() int64 {
 	return VisibleGap(r.Start, r.End, r.Points)
 }
 
-// KeepOutages drops the gaps that the series' own pace explains.
+// KeepOutages drops the gaps that the series' own pace explains. Its Gaps must be all that are longer than listed.
 //
 // The longest of n random intervals grows as ln n, so no fixed multiple of the usual interval will do. A gap is
 // an outage if it is far out in the tail of the shorter intervals, by their mean and their spread. Dropouts inflate both,
 // so a sensor that keeps a period is also judged by that.
-func (l *Line) KeepOutages() {
+func (l *Line) KeepOutages(listed int64) {
 	if len(l.Gaps) == 0 {
 		return
 	}
-	longest, silent := l.longestUsual(), l.silences()
+	longest, silent := l.longestUsual(float64(listed)), l.silences()
 	outages := l.Gaps[:0]
 	for rest := l.Gaps; len(rest) > 0; {
 		n := 1
@@ -58,7 +58,7 @@ func (l *Line) KeepOutages() {
 }
 
 // longestUsual returns the longest interval that fits the whole line's pace.
-func (l *Line) longestUsual() float64 {
+func (l *Line) longestUsual(listed float64) float64 {
 	steps := l.steps()
 	if l.RawPoints == int64(len(l.T)) {
 		return pace{}.longest(steps)
@@ -74,10 +74,22 @@ func (l *Line) longestUsual() float64 {
 		mean := short.sum / short.count
 		short.squares = float64(short.sum * mean)
 		if !onGrid(steps, mean) {
-			short.squares *= 2 // as if they were exponential
+			spread := spreadBelow(listed, mean, short.count, float64(len(gaps)))
+			short.squares += float64(short.count * spread * spread)
 		}
 	}
 	return short.longest(gaps)
+}
+
+// spreadBelow estimates the standard deviation of count intervals of which only the mean is known, and that so many
+// more are longer than listed. It takes them for exponential, unless that would have made more of them so long.
+func spreadBelow(listed, mean, count, longer float64) float64 {
+	excess := max(0, listed-mean)
+	spread := min(mean, math.Sqrt(mean*excess)) // no values between 0 and listed have more
+	if rarity := logarithm((count + longer) / (longer + 1)); rarity > 2 {
+		spread = min(spread, excess/(rarity-1)) // as if they were exponential after a fixed time
+	}
+	return spread
 }
 
 // onGrid reports whether most steps are whole multiples of one period, which is close to mean.

@@ -20,7 +20,7 @@ func outagesOf(method chart.Method, intervals []float64) (found []float64) {
 	end := t[len(t)-1] + 1
 	line := chart.Line{RawPoints: int64(len(t)), Gaps: reference.Gaps(t, v, 0, end, chart.VisibleGap(0, end, points))}
 	line.T, line.V = reference.Chart(method, t, v, 0, end, points)
-	line.KeepOutages()
+	line.KeepOutages(chart.VisibleGap(0, end, points))
 	for _, g := range line.Gaps {
 		found = append(found, math.Round(float64(g.AfterT-g.BeforeT)/1e9))
 	}
@@ -34,6 +34,7 @@ func TestOutagesAreFoundAndNeverInvented(t *testing.T) {
 	}{
 		"steady":        {func(*rand.Rand) float64 { return 1 }, 12},
 		"jittered":      {func(r *rand.Rand) float64 { return 0.99 + r.Float64()/50 }, 12},
+		"unsteady":      {func(r *rand.Rand) float64 { return 0.5 + r.Float64() }, 25},
 		"missing a few": {func(r *rand.Rand) float64 { return float64(1 + r.IntN(100)/99) }, 12},
 		"random":        {(*rand.Rand).ExpFloat64, 60},
 		"dead time":     {func(r *rand.Rand) float64 { return 0.5 + r.ExpFloat64()/2 }, 60},
@@ -55,6 +56,21 @@ func TestOutagesAreFoundAndNeverInvented(t *testing.T) {
 					t.Errorf("%s, %d intervals, %s: found %v", name, n, method, got)
 				}
 			}
+		}
+	}
+}
+
+// The picks cannot show that such a sensor is not random, but the lack of other gaps does.
+func TestAnUnsteadySensorsOutageIsFoundOnceItIsThreePointsWide(t *testing.T) {
+	rng := rand.New(rand.NewPCG(1, 2))
+	for n := 100; n <= 1280; n += 20 {
+		intervals := make([]float64, n)
+		for i := range intervals {
+			intervals[i] = 0.7 + 0.6*rng.Float64()
+		}
+		intervals[n/3] = 13
+		if got := outagesOf(chart.LTTBTime, intervals); !slices.Equal(got, []float64{13}) {
+			t.Errorf("among %d intervals it found %v", n, got)
 		}
 	}
 }

@@ -15,8 +15,6 @@ export interface Chart extends Range {
   snapshot: string;
   /** The step of the grid, or 0 off it. */
   step: bigint;
-  /** Its lines list the gaps that are longer than this, or none if it is 0. */
-  gapLength: bigint;
   lines: Line[];
   /** The answer's first bytes, and the key of each line. */
   basis: Uint8Array;
@@ -33,7 +31,7 @@ export function readChart(body: Uint8Array, held?: Chart): Chart {
   const [snapshot, _method] = [reader.text(), reader.text()];
   const [start, end, _points, gapLength] = [reader.number(), reader.number(), reader.number(), reader.number()];
   const step = magic === ON_GRID ? reader.varint() : 0n;
-  const chart: Chart = { snapshot, start, end, step, gapLength, lines: [], basis: body.slice(0, reader.at), keys: [] };
+  const chart: Chart = { snapshot, start, end, step, lines: [], basis: body.slice(0, reader.at), keys: [] };
   const origin = originOf(start);
   const readGaps = () => (gapLength === 0n ? join() : reader.points(origin));
   for (let left = reader.count(), patched = -1; left > 0; left--) {
@@ -42,7 +40,14 @@ export function readChart(body: Uint8Array, held?: Chart): Chart {
       chart.keys.push(reader.varint());
       const name = reader.text();
       const labels = new Map(Array.from({ length: reader.count() }, () => [reader.text(), reader.text()]));
-      chart.lines.push({ name, labels, rawPoints: reader.count(), ...reader.points(origin), gaps: readGaps() });
+      chart.lines.push({
+        name,
+        labels,
+        gapLength,
+        rawPoints: reader.count(),
+        ...reader.points(origin),
+        gaps: readGaps(),
+      });
       continue;
     }
     patched += skip;
@@ -53,7 +58,7 @@ export function readChart(body: Uint8Array, held?: Chart): Chart {
     // A gap's two points lie at an even index and the next.
     const kept = part(old.gaps, (upTo(old.gaps, front.t[0]! - 1n) + 1) & ~1, upTo(old.gaps, until) & ~1);
     chart.keys.push(held!.keys[patched]!);
-    chart.lines.push({ ...old, rawPoints, ...points, gaps: join(kept, readGaps()) });
+    chart.lines.push({ ...old, gapLength, rawPoints, ...points, gaps: join(kept, readGaps()) });
   }
   const neighbour = () => {
     const { t, v } = reader.points(origin);

@@ -17,6 +17,9 @@ import { offerSignIn } from "./token";
 import { Toolbar } from "./toolbar";
 import { formatView, parseView, pinned, resolve, type View } from "./view";
 
+/** Marks an entry of the history that has become the same as the one before it. The next step takes its place. */
+const UNDONE = "undone";
+
 export class Dashboard {
   private view = parseView("");
   private panels: Panel[] = [];
@@ -48,7 +51,10 @@ export class Dashboard {
 
   private readonly panelActions: PanelActions = {
     edit: (panel, text) => this.edit(panel, text),
-    remember: () => history.replaceState(null, "", formatView(this.view)),
+    remember: (how) => {
+      if (how === "step") visit(formatView(this.view));
+      else history.replaceState(how === "undo" ? UNDONE : history.state, "", formatView(this.view));
+    },
     open: (series) => withSelector(series, (text) => this.open(text)),
     fit: (panel) => this.fit([panel.text]),
     zoom: (range) => this.change(pinned(range)),
@@ -117,7 +123,7 @@ export class Dashboard {
   /** A range that was typed and not yet entered goes along, unless the settings have their own. */
   private change(settings: Partial<View>): void {
     const fragment = formatView({ ...this.view, ...(settings.from ? {} : this.toolbar.typed()), ...settings });
-    if (fragment !== location.hash) history.pushState(null, "", fragment);
+    if (fragment !== location.hash) visit(fragment);
     this.follow();
   }
 
@@ -180,7 +186,8 @@ export class Dashboard {
     for (const [i, { root }] of this.panels.entries()) {
       if (grid.children[i] !== root) grid.insertBefore(root, grid.children[i] ?? null);
     }
-    grid.style.gridTemplateColumns = this.view.cols ? `repeat(${this.view.cols}, minmax(0, 1fr))` : "";
+    grid.classList.toggle("counted", this.view.cols > 0);
+    grid.style.setProperty("--columns", String(this.view.cols));
     byId("welcome").hidden = this.panels.length > 0;
     this.toolbar.show(this.view);
     this.load("loading");
@@ -219,7 +226,7 @@ export class Dashboard {
           return noteRetry(error);
         };
         const [edges, paces] = await Promise.all([
-          fetchEdges(questions[i]!.series, answer, signal),
+          fetchEdges(answer, signal),
           view.gaps === "auto" ? learnPaces(answer, signal).catch(noPaces) : undefined,
         ]);
         if (signal.aborted) return;
@@ -242,6 +249,11 @@ export class Dashboard {
     if (signal.aborted || !(view.live || progress.retries)) return;
     this.later(view.live || RETRY_SECONDS, () => this.load("refreshing"));
   }
+}
+
+function visit(fragment: string): void {
+  if (history.state === UNDONE) history.replaceState(null, "", fragment);
+  else history.pushState(null, "", fragment);
 }
 
 /** Passes on selectors as they are, and a series as the selector of it alone. */

@@ -14,6 +14,11 @@ export function button(text: string, title: string, onclick: () => void): HTMLBu
   return element("button", { type: "button", title, onclick }, text);
 }
 
+/** A button that opens or closes something, and so takes a double-click for one click. */
+export function singleButton(text: string, title: string, onclick: () => void): HTMLButtonElement {
+  return element("button", { type: "button", title, onclick: (event) => event.detail < 2 && onclick() }, text);
+}
+
 export function byId<T extends HTMLElement = HTMLElement>(id: string): T {
   return document.getElementById(id) as T;
 }

@@ -3,9 +3,6 @@ import { type Line, type Point, type Points, upTo } from "./series";
 import type { ValueScale } from "./ticks";
 import { parseDuration, type Range } from "./time";
 
-/** A point within one part in this many of a range's end is at its edge: a pixel or two. */
-const EDGE_SHARE = 600n;
-
 /** The gaps to ask for. The setting is auto, off or a duration. A step is about a pixel, and costs the cluster least. */
 export function gapsFor(setting: string): bigint | "step" | undefined {
   if (setting === "off") return undefined;
@@ -47,8 +44,9 @@ export function traceOf(line: Line, outages?: boolean[]): Trace {
   return { t: t.subarray(0, count), v: v.subarray(0, count), breaks };
 }
 
-/** A line with its neighbours as points, and with the intervals up to them as gaps if they are longer than threshold. */
-export function withNeighbours(line: Line, threshold: bigint): Line {
+/** A line with its neighbours as points, and with the intervals up to them as gaps if they are long enough. */
+export function withNeighbours(line: Line): Line {
+  const threshold = line.gapLength;
   const at = (i: number) => (line.t.length > 0 ? { t: line.t.at(i)!, v: line.v.at(i)! } : undefined);
   const gap = (a?: Point, b?: Point) => (a && b && threshold > 0n && b.t - a.t > threshold ? [a, b] : []);
   const [before, after] = [line.before ? [line.before] : [], line.after ? [line.after] : []];
@@ -105,13 +103,11 @@ export function clipped(trace: Trace, range: Range): Trace {
     const share = Number(edge - t[i]!) / Number(t[i + 1]! - t[i]!);
     return v[i] === v[i + 1] ? v[i] : (1 - share) * v[i]! + share * v[i + 1]!;
   };
-  // A line need not run on from a point that is at the edge already, where a value from beyond would look like a spike.
-  const atEdge = (distance: bigint) => from < to && distance * EDGE_SHARE < range.end - range.start;
   return {
     ...within(trace, range),
     breaks: new Set([...breaks].map((i) => i - from)),
-    enters: atEdge((t[from] ?? 0n) - range.start) ? undefined : crossing(from - 1, range.start),
-    leaves: atEdge(range.end - (t[to - 1] ?? 0n)) ? undefined : crossing(to - 1, range.end),
+    enters: crossing(from - 1, range.start),
+    leaves: crossing(to - 1, range.end),
   };
 }
 

@@ -28,29 +28,52 @@ export function pointNear(trace: Trace, t: bigint, range: Range): number | undef
   return nearest !== undefined && (joined || distance(nearest) <= reach) ? nearest : undefined;
 }
 
-/** The drawn point that is nearest on screen to the mouse, in a chart of this size. */
+type Place = { left: number; top: number };
+
+/** How far a place is from the straight line between two others. */
+function distanceTo(place: Place, a: Place, b: Place): number {
+  const [dx, dy, x, y] = [b.left - a.left, b.top - a.top, place.left - a.left, place.top - a.top];
+  const along = Math.max(0, Math.min(1, (x * dx + y * dy) / (dx * dx + dy * dy) || 0));
+  return Math.hypot(x - along * dx, y - along * dy);
+}
+
+/** Of the line that is nearest on screen to the mouse, in a chart of this size, the point that is nearest. */
 export function spotNear(
   traces: Trace[],
   { range, scale }: Frame,
-  mouse: { left: number; top: number },
+  mouse: Place,
   size: { width: number; height: number },
 ): Spot | undefined {
   const at = (offset: number) => timeAt((mouse.left + offset) / size.width, range);
   const [from, t, to] = [at(-REACH_PIXELS), at(0), at(REACH_PIXELS)];
-  let spot: Spot | undefined;
-  let least = Infinity;
+  let [nearest, least]: [Spot | undefined, number] = [undefined, Infinity];
   for (const [number, trace] of traces.entries()) {
-    const consider = (index: number) => {
-      const left = timePosition(trace.t[index]!, range) * size.width;
-      const top = (1 - (trace.scale ?? scale).position(trace.v[index]!)) * size.height;
-      const distance = Math.hypot(left - mouse.left, top - mouse.top);
-      if (distance < least) [least, spot] = [distance, { trace: number, index, left, top }];
+    const spotOf = (index: number): Spot => ({
+      trace: number,
+      index,
+      left: timePosition(trace.t[index]!, range) * size.width,
+      top: (1 - (trace.scale ?? scale).position(trace.v[index]!)) * size.height,
+    });
+    let [spot, toSpot, toLine]: [Spot | undefined, number, number] = [undefined, Infinity, Infinity];
+    const consider = (one: Spot) => {
+      const distance = distanceTo(mouse, one, one);
+      if (distance < toSpot) [spot, toSpot] = [one, distance];
     };
     const near = pointNear(trace, t, range);
-    if (near !== undefined) consider(near);
-    for (let i = upTo(trace, from - 1n); i < trace.t.length && trace.t[i]! <= to; i++) consider(i);
+    if (near !== undefined) consider(spotOf(near));
+    // These are the points within reach, and one more on each side.
+    const [first, last] = [upTo(trace, from - 1n) - 1, upTo(trace, to)];
+    let before: Spot | undefined;
+    for (let i = Math.max(0, first); i <= last && i < trace.t.length; i++) {
+      const one = spotOf(i);
+      if (i > first && i < last) consider(one);
+      if (before && !trace.breaks.has(i - 1)) toLine = Math.min(toLine, distanceTo(mouse, before, one));
+      before = one;
+    }
+    const distance = Math.min(toSpot, toLine);
+    if (spot && distance < least) [nearest, least] = [spot, distance];
   }
-  return spot;
+  return nearest;
 }
 
 /** A value for a legend, to the digits that the chart can tell apart. "≈" says that it has more. */

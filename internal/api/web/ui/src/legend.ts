@@ -1,7 +1,7 @@
 // A panel's legend: each series' colour and name, and its figures over all raw points of the range.
 import { FIGURES, type Figures } from "./api";
 import { formatValue } from "./csv";
-import { button, element, wrappable } from "./dom";
+import { button, element, singleButton, wrappable } from "./dom";
 import type { Trace } from "./gaps";
 import { briefTime, briefValue } from "./hover";
 import { Roving } from "./roving";
@@ -15,6 +15,9 @@ type Column = keyof typeof HEADINGS;
 
 /** The figures lose digits, in these steps, until they fit the panel. */
 const DIGITS = [Infinity, 7, 5, 4, 3, 2];
+
+/** Two lines. */
+const MOST_NAME_PIXELS = 40;
 
 export interface LegendEvents {
   open(series: Series): void;
@@ -114,6 +117,18 @@ export class Legend {
   }
 
   private fill(): void {
+    const { scrollTop } = this.root;
+    this.root.classList.remove("stacked");
+    this.fitFigures();
+    // A name that has little width beside its figures gets a line of its own.
+    const isCramped = (row: HTMLElement) => row.querySelector("span")!.offsetHeight > MOST_NAME_PIXELS;
+    if (!this.rows.some(isCramped)) return;
+    this.root.classList.add("stacked");
+    this.fitFigures();
+    this.root.scrollTop = scrollTop;
+  }
+
+  private fitFigures(): void {
     for (const digits of DIGITS) {
       for (const [i, row] of this.rows.entries()) {
         for (const [k, cell] of row.querySelectorAll("data").entries()) {
@@ -127,7 +142,7 @@ export class Legend {
   }
 
   private row({ name, labels }: Series): HTMLElement {
-    const open = button("", `Open ${selectorOf({ name, labels })}`, () => this.events.open({ name, labels }));
+    const open = singleButton("", `Open ${selectorOf({ name, labels })}`, () => this.events.open({ name, labels }));
     open.append(element("span"));
     const cells = FIGURES.map(() => element("td", {}, element("data")));
     cells.at(-1)!.append(element("div", { className: "pointed" }, element("b"), element("time")));

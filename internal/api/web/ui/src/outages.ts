@@ -53,8 +53,20 @@ export function longestUsual(line: Line): number {
   const gaps = gapLengths(line);
   const count = line.rawPoints - 1 - gaps.length;
   const sum = gaps.reduce((left, length) => left - length, Number(t.at(-1)! - t[0]!));
-  const squares = count > 0 ? ((sum * sum) / count) * (onGrid(steps, sum / count) ? 1 : 2) : 0;
-  return longest({ count, sum, squares }, gaps);
+  if (count === 0) return longest(NO_PACE, gaps);
+  const mean = sum / count;
+  const spread = onGrid(steps, mean) ? 0 : spreadBelow(Number(line.gapLength), mean, count, gaps.length);
+  return longest({ count, sum, squares: sum * mean + count * spread * spread }, gaps);
+}
+
+/**
+ * Estimates the standard deviation of count intervals of which only the mean is known, and that so many more are longer
+ * than listed. It takes them for exponential, unless that would have made more of them so long.
+ */
+function spreadBelow(listed: number, mean: number, count: number, longer: number): number {
+  const excess = Math.max(0, listed - mean);
+  const rarity = Math.log((count + longer) / (longer + 1));
+  return Math.min(mean, Math.sqrt(mean * excess), rarity > 2 ? excess / (rarity - 1) : Infinity);
 }
 
 /** Whether most steps are whole multiples of one period, which is close to mean. */

@@ -60,6 +60,58 @@ function inDoubt(line: Line, own: Line): boolean {
   return outages > 0 && outages < 2 * FEWEST_FOR_PACE;
 }
 
+/** The gaps in a row at one end of a line. They may be the last of a longer row, whose pace the range hides. */
+function gapsAtEnd({ t, gaps }: Line, atStart: boolean): number[] {
+  const row: number[] = [];
+  const [count, step] = [gaps.t.length / 2, atStart ? 1 : -1];
+  for (let i = atStart ? 0 : count - 1, end = t.at(atStart ? 0 : -1); i >= 0 && i < count; i += step) {
+    if (gaps.t[2 * i + (atStart ? 0 : 1)] !== end) break;
+    row.push(i);
+    end = gaps.t[2 * i + (atStart ? 1 : 0)];
+  }
+  return row;
+}
+
+/** The least power of two above a length, so that similar lines share a request. */
+const roundUp = (length: bigint) => 1n << BigInt(length.toString(2).length);
+
+/** Asks for each group of lines, so many at a time. */
+async function forGroups(groups: Map<bigint, Line[]>, ask: (lines: Line[], size: bigint) => Promise<void>) {
+  const askAll = async ([size, lines]: [bigint, Line[]]) => {
+    while (lines.length > 0) await ask(lines.splice(0, LINES_IN_LOOK), size);
+  };
+  await Promise.all([...groups].map(askAll));
+}
+
+/** Looks past one edge for the lines that would break there, and notes the gaps that turn out to be a slow pace. */
+async function lookPastEdge(answer: Answer, atStart: boolean, paces: Paces, signal: AbortSignal): Promise<void> {
+  const byLength = new Map<bigint, Line[]>();
+  for (const own of answer.lines.filter(({ rawPoints }) => rawPoints >= FEWEST_FOR_PACE)) {
+    const line = withNeighbours(own);
+    const row = gapsAtEnd(line, atStart);
+    if (row.length === 0 || row.length >= FEWEST_FOR_PACE) continue;
+    const outages = outagesOf(line, own, paces.get(selectorOf(own)));
+    const outermost = row.find((i) => outages[i]);
+    if (outermost === undefined) continue;
+    const length = roundUp(line.gaps.t[2 * outermost + 1]! - line.gaps.t[2 * outermost]!);
+    byLength.set(length, [...(byLength.get(length) ?? []), own]);
+  }
+  await forGroups(byLength, async (lines, length) => {
+    const [edge, reach] = [atStart ? answer.start : answer.end, 2n * BigInt(FEWEST_FOR_PACE) * length];
+    const range = { start: clamp(edge - reach), end: clamp(edge + reach) };
+    const question = { ...range, method: "lttb", points: PICKS, gaps: length / 8n + 1n, snapshot: answer.snapshot };
+    for (const line of (await fetchWholeChart({ ...question, series: lines.map(exactly) }, signal)).lines) {
+      const pace = paces.get(selectorOf(line)) ?? { usual: 0, slow: new Set(), silent: new Set() };
+      const [{ slow, silent }, outages] = [rhythmOf(line), findOutages(line, 0)];
+      for (const [i, outage] of outages.entries()) {
+        const start = line.gaps.t[2 * i]!;
+        if (slow.has(start) || !(outage || silent.has(start))) pace.slow.add(start);
+      }
+      paces.set(selectorOf(line), pace);
+    }
+  });
+}
+
 /** Looks around the answer's range for those of its lines that are in doubt. */
 export async function learnPaces(answer: Answer, signal: AbortSignal): Promise<Paces> {
   const paces: Paces = new Map();
@@ -80,15 +132,12 @@ export async function learnPaces(answer: Answer, signal: AbortSignal): Promise<P
   };
   const byReach = new Map<bigint, Line[]>();
   for (const own of answer.lines) {
-    if (!inDoubt(withNeighbours(own, answer.gapLength), own)) continue;
+    if (!inDoubt(withNeighbours(own), own)) continue;
     const span = (own.after?.t ?? answer.end) - (own.before?.t ?? answer.start);
-    // A power of two, so that similar lines share a request.
-    const reach = 1n << BigInt(((WIDENING * span) / 2n).toString(2).length);
+    const reach = roundUp((WIDENING * span) / 2n);
     byReach.set(reach, [...(byReach.get(reach) ?? []), own]);
   }
-  const lookForAll = async ([reach, lines]: [bigint, Line[]]) => {
-    while (lines.length > 0) await look(lines.splice(0, LINES_IN_LOOK), reach, LOOKS);
-  };
-  await Promise.all([...byReach].map(lookForAll));
+  await forGroups(byReach, (lines, reach) => look(lines, reach, LOOKS));
+  await Promise.all([true, false].map((atStart) => lookPastEdge(answer, atStart, paces, signal)));
   return paces;
 }

@@ -9,8 +9,10 @@ const MARK_SPACING = 8;
 const NOISY_TRAVEL = 20;
 /** An outage narrower than this many pixels is hard to see as a break, so it gets a wedge of this size on the axis. */
 const WEDGE = 7;
-/** In heights of the chart. A canvas drops a path with much larger coordinates. */
-const FAR = 1000;
+/** A line that climbs this many heights of the chart in one width looks like a spike. */
+const STEEP = 8;
+/** The dashes of a line that is only said to go on. */
+const DASHES = [2, 2];
 
 export interface Frame {
   range: Range;
@@ -30,15 +32,28 @@ export function paint(canvas: HTMLCanvasElement, trace: Trace, frame: Frame, pen
   const wedge = WEDGE * devicePixelRatio;
   let travel = 0;
   let [lastX, lastY] = [0, 0];
-  // A line may run on to a value that is far off the scale.
-  const placeOf = (value: number) => Math.max(-FAR, Math.min(FAR, (trace.scale ?? frame.scale).position(value)));
-  const heightOf = (value: number) => (1 - placeOf(value)) * height;
+  const heightOf = (value: number) => (1 - (trace.scale ?? frame.scale).position(value)) * height;
   context.beginPath();
-  if (trace.enters !== undefined) context.moveTo(0, heightOf(trace.enters));
+  const level = new Path2D();
+  // A line runs on towards a point beyond the edge. Where that would be steep it stays level, as the range has no such spike.
+  const runOn = (i: number, edge: number, value: number) => {
+    const [x, y] = [timePosition(trace.t[i]!, frame.range) * width, heightOf(trace.v[i]!)];
+    const gentle = Math.abs(heightOf(value) - y) / height <= (STEEP * Math.abs(edge - x)) / width;
+    const path = gentle ? context : level;
+    path.moveTo(edge, gentle ? heightOf(value) : y);
+    path.lineTo(x, y);
+  };
+  if (trace.t.length > 0) {
+    if (trace.enters !== undefined) runOn(0, 0, trace.enters);
+    if (trace.leaves !== undefined) runOn(trace.t.length - 1, width, trace.leaves);
+  } else if (trace.enters !== undefined && trace.leaves !== undefined) {
+    context.moveTo(0, heightOf(trace.enters));
+    context.lineTo(width, heightOf(trace.leaves));
+  }
   for (let i = 0; i < trace.t.length; i++) {
     const x = timePosition(trace.t[i]!, frame.range) * width;
     const y = heightOf(trace.v[i]!);
-    const starts = i === 0 ? trace.enters === undefined : trace.breaks.has(i - 1);
+    const starts = i === 0 || trace.breaks.has(i - 1);
     if (starts) context.moveTo(x, y);
     else context.lineTo(x, y);
     if (i > 0 && starts && x - lastX < wedge) {
@@ -51,18 +66,21 @@ export function paint(canvas: HTMLCanvasElement, trace: Trace, frame: Frame, pen
     travel += Math.abs(y - lastY);
     lastY = y;
     // A run with no width would otherwise be invisible.
-    if (markAll || (starts && runWidth(trace, i, frame.range) * width < 1)) {
+    const alone = starts && (i > 0 || trace.enters === undefined);
+    if (markAll || (alone && runWidth(trace, i, frame.range) * width < 1)) {
       marks.moveTo(x + radius, y);
       marks.arc(x, y, radius, 0, 2 * Math.PI);
     }
   }
-  if (trace.leaves !== undefined) context.lineTo(width, heightOf(trace.leaves));
   context.strokeStyle = trace.color!;
   context.fillStyle = trace.color!;
   context.lineWidth = travel > NOISY_TRAVEL * width ? 1 : pen;
   context.lineJoin = "bevel";
   context.stroke();
   context.fill(marks);
+  context.setLineDash(DASHES.map((length) => length * devicePixelRatio));
+  context.stroke(level);
+  context.setLineDash([]);
 }
 
 /** The share of the range covered by the unbroken run that starts at a point. */

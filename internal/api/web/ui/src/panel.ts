@@ -2,7 +2,7 @@
 import { type Answer, type Figures, fetchSeries } from "./api";
 import { Colors } from "./colors";
 import { csvFile, formatValue } from "./csv";
-import { button, download, element, wrappable } from "./dom";
+import { button, download, element, singleButton, wrappable } from "./dom";
 import type { Edges } from "./edges";
 import { plainly } from "./explain";
 import { bands, missingParts, report } from "./failure";
@@ -19,10 +19,12 @@ import { METHODS, type PanelView, type View } from "./view";
 
 const NOTHING = { t: new BigInt64Array(), v: new Float64Array(), enters: undefined, leaves: undefined };
 
+export type Remembering = "step" | "amend" | "undo";
+
 export interface PanelActions {
   edit(panel: Panel, text: string): void;
-  /** Writes the panels' settings to the link. */
-  remember(): void;
+  /** Writes the panels' settings to the link: as a step that Back undoes, as a part of the last step, or to undo that. */
+  remember(how: Remembering): void;
   open(series: Series): void;
   fit(panel: Panel): void;
   zoom(range: Range): void;
@@ -46,7 +48,7 @@ export class Panel {
     open: (series) => this.actions.open(series),
     highlight: (index) => this.plot.highlight(index),
     sort: (sort) => {
-      this.adjust({ sort: sort === "name" ? "" : sort });
+      this.adjust({ sort: sort === "name" ? "" : sort }, "step");
       this.legend.setOrder(sort);
     },
   });
@@ -76,7 +78,12 @@ export class Panel {
   ) {
     const input = element("input", { value: text, title: text, ariaLabel: "Selectors", spellcheck: false });
     input.onchange = () => actions.edit(this, input.value);
-    const close = button("×", "Close the panel", () => actions.edit(this, ""));
+    const close = singleButton("×", "Close the panel", () => {
+      input.onchange = null;
+      actions.edit(this, "");
+    });
+    // Leaving the box would replace the panel, and this button with it, before the click has ended.
+    close.onmousedown = (event) => event.preventDefault();
     const host = element("div", { className: "plot" });
     // The box lies over the heading, and shows while it has the focus.
     const name = element("div", { className: "name" }, element("h2", {}, ...wrappable(titleOf(text))), input);
@@ -96,7 +103,7 @@ export class Panel {
         this.onlyBeforeClick = this.own.only ?? "";
         this.singleOut(trace);
       },
-      unchoose: () => this.showOnly(this.onlyBeforeClick),
+      unchoose: () => this.showOnly(this.onlyBeforeClick, "undo"),
       point: (at) => this.point(at),
     });
     this.plot.area.append(this.missing, this.tip);
@@ -126,7 +133,7 @@ export class Panel {
   show(answer: Answer, view: View, { edges, paces, paceError }: Surroundings): void {
     this.held = answer;
     const traces = answer.lines.map((own) => {
-      const [key, line] = [selectorOf(own), withNeighbours(own, answer.gapLength)];
+      const [key, line] = [selectorOf(own), withNeighbours(own)];
       const outages = view.gaps === "auto" ? outagesOf(line, own, paces?.get(key)) : undefined;
       return clipped(traceOf(withPoints(line, edges.get(key)), outages), answer.asked);
     });
@@ -230,7 +237,7 @@ export class Panel {
     const only = this.own.only || undefined;
     const keys = this.lines.map(selectorOf);
     const { colors, pins } = this.colors.of(keys, this.own.colors);
-    if (keys.length > 0) this.adjust({ colors: pins });
+    if (keys.length > 0) this.adjust({ colors: pins }, "amend");
     for (const [i, trace] of this.traces.entries()) trace.color = colors[i];
     const traces = this.traces.map((trace, i): Trace => ({ ...trace, ...(only && keys[i] !== only && NOTHING) }));
     const scales = assignScales(traces, this.lines);
@@ -244,20 +251,20 @@ export class Panel {
   }
 
   /** Changes what the link says of this panel, which needs no new chart. */
-  private adjust(settings: Omit<PanelView, "text">): void {
+  private adjust(settings: Omit<PanelView, "text">, how: Remembering): void {
     const changed = Object.entries(settings).some(([key, value]) => value !== (this.own[key as keyof PanelView] ?? ""));
     Object.assign(this.own, settings);
-    if (changed) this.actions.remember();
+    if (changed) this.actions.remember(how);
   }
 
   /** Shows only one trace, or all again. */
   private singleOut(trace: number | undefined): void {
     const all = trace === undefined || this.own.only || this.lines.length < 2;
-    this.showOnly(all ? "" : selectorOf(this.lines[trace]!));
+    this.showOnly(all ? "" : selectorOf(this.lines[trace]!), "step");
   }
 
-  private showOnly(only: string): void {
-    this.adjust({ only });
+  private showOnly(only: string, how: Remembering): void {
+    this.adjust({ only }, how);
     this.draw();
     if (this.lines.length > 0) this.sayIfEmpty();
   }

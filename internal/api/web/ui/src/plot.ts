@@ -85,10 +85,16 @@ export class Plot {
       host,
     );
     this.plot.over.prepend(this.layer, this.spotlight);
-    this.plot.over.ondblclick = () => events.zoomOut();
+    // A double-click may begin elsewhere, on something that moves this chart under the mouse.
+    let began = false;
+    this.area.addEventListener("mouseleave", () => {
+      began = false;
+    });
+    this.plot.over.ondblclick = () => began && events.zoomOut();
     this.plot.over.onclick = ({ detail: clicks }) => {
+      began ||= clicks < 2;
       if (clicks < 2) events.choose(this.nearest?.trace);
-      else events.unchoose();
+      else if (began) events.unchoose();
     };
     watchTouches(this.area, {
       preview: (from, to) => {

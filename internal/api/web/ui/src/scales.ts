@@ -1,23 +1,20 @@
-// Gives series of unlike sizes scales of their own, so that each is readable.
+// Gives unlike quantities scales of their own, so that each is readable. Series of one quantity share one, to be compared.
 import { isBlank, type Trace } from "./gaps";
-import { type Series, selectorOf } from "./series";
+import type { Series } from "./series";
 import { ValueScale } from "./ticks";
 
-/** Names share a scale while each fills at least this share of its height. */
+/** Quantities share a scale while each fills at least this share of its height. */
 const LEAST_SHARE = 1 / 5;
-/** Series of one name are unlike if one is this many times the size of the other. */
-const UNLIKE = 10;
-/** A smaller part of a name's series is a few odd ones, such as an idle turbine in a fleet, and must look odd. */
-const LEAST_PART = 1 / 8;
+/** These names say nothing of what is measured. One of the labels below then does. */
+const VAGUE_NAME = /^val(ue)?$/i;
+const QUANTITY_LABEL = /^(_measurement|sensor|field|metric|signal|channel|quantity|unit|entity_id|topic)$/i;
 
 interface Extent {
   low: number;
   high: number;
-  /** Half the span of its flattest name that is not constant. Halves cannot overflow. */
+  /** Half the span of its flattest quantity that is not constant. Halves cannot overflow. */
   least: number;
 }
-
-const NONE: Extent = { low: Infinity, high: -Infinity, least: Infinity };
 
 function extentOf(traces: Trace[]): Extent {
   let [low, high] = [Infinity, -Infinity];
@@ -36,54 +33,37 @@ function union(a: Extent, b: Extent): Extent {
   return { low: Math.min(a.low, b.low), high: Math.max(a.high, b.high), least: Math.min(a.least, b.least) };
 }
 
-/** Whether series are one sensor of like devices, such as T1 and T2. The name "value" says nothing of the sensor. */
-function areNumbered(all: Series[]): boolean {
-  return (
-    !/^val(ue)?$/i.test(all[0]!.name) && new Set(all.map((one) => selectorOf(one).replace(/\d+/g, "0"))).size === 1
-  );
-}
-
-/** Splits the traces of one name where they cannot be of one quantity. Peers stay together, to be compared. */
-function quantitiesOf(traces: Trace[]): Trace[][] {
-  const sizeOf = ({ low, high }: Extent) => Math.max(0, high, -low);
-  const all = traces.map((trace) => ({ trace, ...extentOf([trace]) })).sort((a, b) => sizeOf(a) - sizeOf(b));
-  const places = [...all.keys()].filter((i) => i > 0 && Math.min(i, all.length - i) >= LEAST_PART * all.length);
-  let cuts = places.filter((i) => sizeOf(all[i]!) >= UNLIKE * sizeOf(all[i - 1]!));
-  if (cuts.length === 0 && places.length > 0) {
-    // Two narrow bands far apart, such as 50 Hz and 230 V.
-    const spanOf = ({ low, high }: Extent) => high / 2 - low / 2;
-    const running = (extents: Extent[]) => {
-      let sum = NONE;
-      return extents.map((extent) => {
-        sum = union(sum, extent);
-        return spanOf(sum);
-      });
-    };
-    const [upTo, from] = [running(all), running([...all].reverse()).reverse()];
-    cuts = places.filter((i) => from[0]! > 2 * UNLIKE * Math.max(upTo[i - 1]!, from[i]!));
-  }
-  return [0, ...cuts].map((from, k) => all.slice(from, cuts[k]).map(({ trace }) => trace));
+/**
+ * What a series measures, as far as its name tells. Its values never count: a failing turbine has an unlike size too.
+ * Nor do digits, which number like things, as in T1_power and T2_power.
+ */
+function quantityOf({ name, labels }: Series): string {
+  const telling = VAGUE_NAME.test(name) ? [...labels].filter(([label]) => QUANTITY_LABEL.test(label)).sort() : [];
+  return JSON.stringify([name, telling]).replace(/\d+/g, "0");
 }
 
 /** Sets each trace's scale, and returns them all: the left axis', the right axis', and any more. */
 export function assignScales(traces: Trace[], series: Series[]): ValueScale[] {
-  const names = series.map(({ name }) => name);
+  const byQuantity = new Map<string, { name: string; peers: Trace[] }>();
+  for (const [i, trace] of traces.entries()) {
+    if (isBlank(trace)) continue;
+    const key = quantityOf(series[i]!);
+    if (!byQuantity.has(key)) byQuantity.set(key, { name: series[i]!.name, peers: [] });
+    byQuantity.get(key)!.peers.push(trace);
+  }
+  const quantities = [...byQuantity.values()].map(({ name, peers }) => ({ name, peers, own: extentOf(peers) }));
+  // Of one name, the largest comes first, and has the left axis.
+  const sizeOf = ({ low, high }: Extent) => Math.max(high, -low);
+  const names = [...new Set(series.map(({ name }) => name))];
+  quantities.sort((a, b) => names.indexOf(a.name) - names.indexOf(b.name) || sizeOf(b.own) - sizeOf(a.own));
   const extents: Extent[] = [];
   const places = new Map<Trace, number>();
-  for (const name of new Set(names)) {
-    const drawn = traces.filter((trace, i) => names[i] === name && !isBlank(trace));
-    if (drawn.length === 0) continue;
-    // The largest comes first, and has the left axis.
-    for (const peers of areNumbered(series.filter((one) => one.name === name))
-      ? [drawn]
-      : quantitiesOf(drawn).reverse()) {
-      const own = extentOf(peers);
-      const fits = ({ low, high, least }: Extent) => least >= LEAST_SHARE * (high / 2 - low / 2);
-      const found = extents.findIndex((other) => fits(union(other, own)));
-      const place = found < 0 ? extents.length : found;
-      extents[place] = union(extents[place] ?? own, own);
-      for (const trace of peers) places.set(trace, place);
-    }
+  for (const { peers, own } of quantities) {
+    const fits = ({ low, high, least }: Extent) => least >= LEAST_SHARE * (high / 2 - low / 2);
+    const found = extents.findIndex((other) => fits(union(other, own)));
+    const place = found < 0 ? extents.length : found;
+    extents[place] = union(extents[place] ?? own, own);
+    for (const trace of peers) places.set(trace, place);
   }
   const scales = extents.map(({ low, high }) => new ValueScale(low, high));
   for (const trace of traces) trace.scale = scales[places.get(trace) ?? 0];

@@ -1,6 +1,6 @@
 // The side bar: the names that match the search, each of which unfolds into its series.
 import { fetchLabels, fetchSeries, fetchValues, mayPass, RETRY_SECONDS } from "./api";
-import { button, byId, element, wrappable } from "./dom";
+import { button, byId, element, singleButton, wrappable } from "./dom";
 import { plainly } from "./explain";
 import { Roving } from "./roving";
 import { naturally, type Series, selectorOf, shortNames, splitSelectors } from "./series";
@@ -117,9 +117,9 @@ export class Search {
 
   private row(text: string, what: string | Series): HTMLElement {
     const title = `Open ${typeof what === "string" ? what : selectorOf(what)}`;
-    const open = button("", title, () => this.actions.open(what));
+    const open = singleButton("", title, () => this.actions.open(what));
     open.append(...wrappable(text));
-    const add = button("+", "Add to the last panel", () => this.actions.addToLast(what));
+    const add = singleButton("+", "Add to the last panel", () => this.actions.addToLast(what));
     open.className = "open";
     add.className = "add";
     return element("div", { className: "row" }, open, add);

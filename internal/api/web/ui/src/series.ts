@@ -20,6 +20,8 @@ export interface Line extends Series, Points {
   rawPoints: number;
   /** The raw points before and after each gap, in pairs. */
   gaps: Points;
+  /** Those are all that are longer than this, or none if it is 0. */
+  gapLength: bigint;
   /** The nearest raw point on each side of the range, if it was asked for and there is one. */
   before?: Point;
   after?: Point;

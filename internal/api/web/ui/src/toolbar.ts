@@ -1,7 +1,7 @@
 // The controls above the panels. They show a view and ask for changes to it.
 import { now } from "./clock";
 import { button, byId, element } from "./dom";
-import { formatTime, formatUTC, parseRelative, parseTime } from "./time";
+import { formatTime, formatUTC, parseRelative, parseTyped } from "./time";
 import { following, METHODS, type View } from "./view";
 
 const PRESETS = ["5m", "1h", "6h", "1d", "7d", "30d", "90d"];
@@ -114,7 +114,7 @@ function shownAs(text: string, zone: string): string {
 function rewrite(text: string, zone: string, format: (t: bigint) => string): string {
   const trimmed = text.trim();
   try {
-    return parseRelative(trimmed) === undefined ? format(parseTime(trimmed, zone, 0n)) : trimmed;
+    return parseRelative(trimmed) === undefined ? format(parseTyped(trimmed, zone, 0n)) : trimmed;
   } catch {
     return trimmed;
   }

@@ -1,6 +1,6 @@
 // A view is everything that the page shows. It lives in the URL's fragment.
 import { gapsFor } from "./gaps";
-import { clamp, DAY, formatUTC, HOUR, MINUTE, parseRelative, parseTime, type Range, SECOND, zoneOffset } from "./time";
+import { clamp, DAY, formatUTC, HOUR, MINUTE, parseRelative, parseTyped, type Range, SECOND, zoneOffset } from "./time";
 
 /** The ways to sample, with their names on the page. All but classic LTTB are on the grid. */
 export const METHODS = new Map([
@@ -81,7 +81,7 @@ export function resolve(view: View, now: bigint): Range {
   } catch {
     throw new Error(`"${view.tz}" is not a time zone such as UTC or Europe/Oslo`);
   }
-  const range = { start: parseTime(view.from, view.tz, now), end: parseTime(view.to, view.tz, now) };
+  const range = { start: parseTyped(view.from, view.tz, now), end: parseTyped(view.to, view.tz, now) };
   if (range.start >= range.end) throw new Error("The range must start before it ends");
   gapsFor(view.gaps);
   return range;

@@ -18,7 +18,14 @@ const utc = (text: string) => parseTime(text, "UTC", 0n);
 function line(raw: number[], picks: number[], gapsOver: number, name = "a"): Line {
   const points = (times: number[]) => ({ t: BigInt64Array.from(times, BigInt), v: Float64Array.from(times) });
   const edges = raw.flatMap((t, i) => (i > 0 && t - raw[i - 1]! > gapsOver ? [raw[i - 1]!, t] : []));
-  return { name, labels: new Map(), rawPoints: raw.length, ...points(picks), gaps: points(edges) };
+  return {
+    name,
+    labels: new Map(),
+    rawPoints: raw.length,
+    ...points(picks),
+    gaps: points(edges),
+    gapLength: BigInt(gapsOver),
+  };
 }
 
 test("times keep every nanosecond, in every zone", () => {

@@ -395,6 +395,7 @@ test("the page finds the outages that the API's auto does", async () => {
     type Listed = { raw_points: number; t: string[]; gaps: { t: string[] }[] };
     return (JSON.parse(text.replace(/\d{19}/g, '"$&"')).series as Listed[]).map((s) => ({
       rawPoints: s.raw_points,
+      gapLength: 3_000_000_001n,
       t: BigInt64Array.from(s.t, BigInt),
       gaps: {
         t: BigInt64Array.from(
