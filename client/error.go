@@ -52,6 +52,7 @@ type Error struct {
 	NeededBytes  int64         `json:"needed_bytes"`  // OverBudget
 	LimitBytes   int64         `json:"limit_bytes"`   // OverBudget
 	Unreachable  []Unreachable `json:"unreachable"`   // Unavailable
+	Unchecked    []Unreachable `json:"unchecked"`     // Unavailable: not read before the request failed, so perhaps lost too
 }
 
 func (e *Error) Error() string {

@@ -489,13 +489,14 @@ components:
         limit_bytes: {type: integer, format: int64}
         unreachable:
           type: array
-          items:
+          items: &range
             type: object
             required: [series, start, end]
             properties:
               series: {type: string}
               start: {$ref: "#/components/schemas/Nanos"}
               end: {$ref: "#/components/schemas/Nanos"}
+        unchecked: {type: array, items: *range, description: "With unreachable. What else had not been read, and so may be lost too."}
         silent_nodes: {type: array, items: {type: string}, description: With unreachable. The nodes that this one cannot reach.}
         refused_count: {type: integer, format: int64}
         refused:

@@ -66,6 +66,9 @@ func explain(err error) error {
 	if more := len(refusal.Unreachable) - shown; more > 0 {
 		fmt.Fprintf(&ranges, "\n  and %d more ranges", more)
 	}
+	if len(refusal.Unchecked) > 0 {
+		ranges.WriteString("\n  Other ranges had not been read yet, and may be missing too.")
+	}
 	return fmt.Errorf("%w%s", err, &ranges)
 }
 

@@ -77,12 +77,21 @@ func encoders(otherCharts int) int {
 }
 
 // withUnreachable makes sure that an unavailable answer names ranges: if nothing narrower is known, all of them.
+// Otherwise it adds those that were not checked.
 func withUnreachable(err error, scope *chart.Scope) error {
 	f := asFailure(err)
-	if f.Code == string(cluster.Unavailable) && len(f.Unreachable) == 0 {
-		for _, gap := range scope.Whole() {
-			f.Unreachable = append(f.Unreachable, unreachable(gap))
+	list := func(gaps []cluster.Gap) (listed []unreachable) {
+		for _, gap := range gaps {
+			listed = append(listed, unreachable(gap))
 		}
+		return listed
+	}
+	switch {
+	case f.Code != string(cluster.Unavailable):
+	case len(f.Unreachable) == 0:
+		f.Unreachable = list(scope.Whole())
+	default:
+		f.Unchecked = list(scope.Unchecked(cluster.AsError(err)))
 	}
 	return f
 }

@@ -70,7 +70,7 @@ func TestErrorsKeepTheirFields(t *testing.T) {
 		{cluster.Errorf(cluster.SnapshotExpired, "x"), 410, "snapshot_expired"},
 		{&cluster.Error{Code: cluster.OverBudget, NeededBytes: 2, LimitBytes: 1}, 422, `"needed_bytes":2,"limit_bytes":1`},
 		{cluster.Errorf(cluster.Overloaded, "x"), 503, `"code":"overloaded"`},
-		{&cluster.Error{Code: cluster.Unavailable, Unreachable: []cluster.Gap{{Series: "s", End: 2}}}, 503, `[{"series":"s","start":0,"end":2}]`},
+		{&cluster.Error{Code: cluster.Unavailable, Unreachable: []cluster.Gap{{Series: "s", End: 2}}}, 503, `"unreachable":[{"series":"s","start":0,"end":2}],"unchecked":[{"series":`},
 		{cluster.Errorf(cluster.NotLeader, "x"), 503, `"unreachable":[{"series":"a","start":0,"end":9}]`},
 	} {
 		h.err = c.err

@@ -107,6 +107,7 @@ type failure struct {
 	NeededBytes  int64           `json:"needed_bytes,omitempty"`
 	LimitBytes   int64           `json:"limit_bytes,omitempty"`
 	Unreachable  []unreachable   `json:"unreachable,omitzero"`
+	Unchecked    []unreachable   `json:"unchecked,omitempty"`
 	SilentNodes  []string        `json:"silent_nodes,omitempty"`
 }
 

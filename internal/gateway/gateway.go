@@ -132,6 +132,8 @@ type query struct {
 	told           struct{ cores, disk time.Duration } // to Config.Used
 
 	nextDoubt time.Duration    // see askHolders
+	unchecked []cluster.Gap    // see noteUnchecked
+	itemized  bool             // that has all, as the query failed in its jobs
 	resolved  []*groupPlan     // those with series, in the latest resolve
 	report    *holderReport    // of their files; nil until the query is in trouble
 	replies   [][]byte         // which its jobs refer to
@@ -159,7 +161,7 @@ func serve[Answer any](ctx context.Context, gw *Gateway, scope *chart.Scope, run
 	defer cancel()
 	answer, err := run(limited, q)
 	if err != nil {
-		return nil, gw.metrics.failed(ctx, err)
+		return nil, gw.metrics.failed(ctx, q.withUnchecked(err))
 	}
 	gw.metrics.answered(q)
 	return answer, nil

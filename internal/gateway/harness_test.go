@@ -283,8 +283,6 @@ func (n *testNode) Count(context.Context, cluster.GroupID, uint64, []uint32, int
 
 type testStore struct{ *testNode }
 
-func (testStore) Reread(context.Context, []cluster.FileID, time.Duration) {}
-
 func (n testStore) Has(id cluster.FileID) bool { return !n.damaged && !n.w.lost[id] }
 
 func (n testStore) Backlog() time.Duration { return n.disk.backlog() }

@@ -82,7 +82,9 @@ func (q *query) runJobs(ctx context.Context, plans []plan, restart func(*plan)) 
 		}
 		err := q.runRound(ctx, s, tasks)
 		if isTimeout(err) {
-			return unavailable(q.explain(err), append(s.unanswered(tasks), q.outOfReach(plans)...))
+			unanswered := s.unanswered(tasks)
+			s.noteFinished(plans, tasks)
+			return unavailable(q.explain(err), append(unanswered, q.outOfReach(plans)...))
 		}
 		if err != nil {
 			return err

@@ -3,10 +3,8 @@ package gateway
 import (
 	"context"
 	"slices"
-	"time"
 
 	"github.com/shardline/shardline/internal/base/locks"
-	"github.com/shardline/shardline/internal/base/sched"
 	"github.com/shardline/shardline/internal/base/tuning"
 	"github.com/shardline/shardline/internal/model/cluster"
 	"github.com/shardline/shardline/internal/query/wire"
@@ -33,14 +31,10 @@ func (q *query) askHolders(ctx context.Context) {
 	}
 	report, e := &holderReport{sound: map[cluster.FileID][]cluster.NodeID{}}, q.gw
 	q.report = report
-	var (
-		nodes []cluster.NodeID
-		all   []cluster.FileID
-	)
+	var nodes []cluster.NodeID
 	held := map[cluster.NodeID][]cluster.FileID{}
 	for _, g := range slices.Concat(q.resolved, q.sideGroups()) {
 		for _, file := range g.Files {
-			all = append(all, file.ID)
 			for _, id := range file.Holders {
 				if held[id] == nil {
 					nodes = append(nodes, id)
@@ -49,44 +43,22 @@ func (q *query) askHolders(ctx context.Context) {
 			}
 		}
 	}
-	ask := func(reread, age time.Duration) {
-		for _, id := range nodes {
-			e.rt.Go(func() {
-				req := &wire.HasRequest{Files: slices.Clone(held[id]), RereadNanos: int64(reread), AgeNanos: int64(age)}
-				if reply, err := wire.HasMethod.Call(ctx, e.cfg.Net, id, req); err == nil {
-					report.record(id, held[id], reply.Files)
-				}
-			})
-		}
+	for _, id := range nodes {
+		e.rt.Go(func() {
+			if reply, err := wire.HasMethod.Call(ctx, e.cfg.Net, id, &wire.HasRequest{Files: held[id]}); err == nil {
+				report.record(id, reply.Files)
+			}
+		})
 	}
-	ask(0, 0)
-	// A holder knows of damage only once it has read it. That is worth its disk's time only if the query is bound to fail.
-	began, timeout := q.began, q.timeout()
-	e.rt.Go(func() {
-		if sched.Sleep(ctx, e.rt, timeout/8) == nil && report.lacksAny(all) {
-			age := e.rt.Now() - began
-			ask((timeout-age)*3/4, age)
-		}
-	})
 }
 
-// record replaces what a node has said of the files that it was asked about.
-func (r *holderReport) record(node cluster.NodeID, asked, sound []cluster.FileID) {
+// record notes the files that a node has.
+func (r *holderReport) record(node cluster.NodeID, sound []cluster.FileID) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	for _, file := range asked {
-		r.sound[file] = slices.DeleteFunc(r.sound[file], func(id cluster.NodeID) bool { return id == node })
-	}
 	for _, file := range sound {
 		r.sound[file] = append(r.sound[file], node)
 	}
-}
-
-// lacksAny reports whether no holder has said that it has one of the files.
-func (r *holderReport) lacksAny(files []cluster.FileID) bool {
-	r.mu.Lock()
-	defer r.mu.Unlock()
-	return slices.ContainsFunc(files, func(file cluster.FileID) bool { return len(r.sound[file]) == 0 })
 }
 
 // holders returns the nodes that may have a file: those that said so, or all of its holders if none was asked.

@@ -40,6 +40,8 @@ type plan struct {
 	jobs    []stitch.Job
 	active  []stitch.Job     // those that may have more to ask
 	lists   [2][2]stitch.Job // hold those two
+
+	finished bool // see steps.noteFinished
 }
 
 // piece is adjacent segments that one node can read.

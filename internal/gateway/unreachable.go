@@ -1,29 +1,20 @@
 package gateway
 
 import (
-	"cmp"
 	"errors"
 	"slices"
 
+	"github.com/shardline/shardline/internal/model/chart"
 	"github.com/shardline/shardline/internal/model/cluster"
 	"github.com/shardline/shardline/internal/net/liveness"
 	"github.com/shardline/shardline/internal/net/scatter"
+	"github.com/shardline/shardline/internal/query/wire"
+	"github.com/shardline/shardline/internal/sampling/stitch"
 )
 
 // unavailable returns the error for some unreachable ranges, which it sorts and joins.
 func unavailable(message string, gaps []cluster.Gap) error {
-	slices.SortFunc(gaps, func(a, b cluster.Gap) int {
-		return cmp.Or(cmp.Compare(a.Series, b.Series), cmp.Compare(a.Start, b.Start))
-	})
-	err := &cluster.Error{Code: cluster.Unavailable, Message: message}
-	for _, gap := range gaps {
-		if n := len(err.Unreachable) - 1; n >= 0 && err.Unreachable[n].Series == gap.Series && gap.Start <= err.Unreachable[n].End {
-			err.Unreachable[n].End = max(err.Unreachable[n].End, gap.End)
-		} else {
-			err.Unreachable = append(err.Unreachable, gap)
-		}
-	}
-	return err
+	return &cluster.Error{Code: cluster.Unavailable, Message: message, Unreachable: chart.JoinGaps(gaps)}
 }
 
 // alsoNaming adds to an unavailable error the ranges of work that its query did not come to. It leaves others alone.
@@ -68,13 +59,57 @@ func (s *steps) unanswered(tasks []scatter.Task) (gaps []cluster.Gap) {
 	return gaps
 }
 
+// noteFinished finds the plans of a failed round that have got all their answers, and need no more. It spoils their jobs.
+func (s *steps) noteFinished(plans []plan, tasks []scatter.Task) {
+	waiting := map[*plan]bool{}
+	for i := range tasks {
+		if !tasks[i].Done() {
+			waiting[s.owners[i].plan] = true
+		}
+	}
+	for i := range plans {
+		if p := &plans[i]; !waiting[p] && !p.resplit {
+			var next stitch.Round
+			for _, job := range p.active {
+				job.Ask(&next)
+			}
+			p.finished = len(next.Steps) == 0
+		}
+	}
+	s.q.itemized = true
+}
+
+// noteUnchecked is for a plan of a query that has failed.
+func (q *query) noteUnchecked(p *plan) {
+	if !p.finished && slices.ContainsFunc(p.Segments, func(s wire.Segment) bool { return s.AtHome || s.Runs > 0 }) {
+		first, last := p.Segments[0].First, p.Segments[len(p.Segments)-1].Last
+		q.unchecked = append(q.unchecked, cluster.Gap{Series: p.Series.String(), Start: first, End: max(last, last+1)})
+	}
+}
+
+// withUnchecked completes the error of a query that failed after it had planned every series.
+func (q *query) withUnchecked(err error) error {
+	e, ok := errors.AsType[*cluster.Error](err)
+	if !ok || e.Code != cluster.Unavailable || !q.itemized {
+		return err
+	}
+	whole := *e
+	whole.Unchecked = append([]cluster.Gap{}, q.unchecked...)
+	if q.neighbours && len(q.unchecked) > chart.MostUnchecked { // the scope would leave out the sides
+		whole.Unchecked = q.allTime()
+	}
+	return &whole
+}
+
 // outOfReach names the segments that need nodes which are all down or lack the file. A query that stops at one
 // round has not asked for all of them. Neighbours are joined, since the series has no points between them.
+// It notes the rest of each unfinished plan as unchecked.
 func (q *query) outOfReach(plans []plan) (gaps []cluster.Gap) {
 	q.nodes.Refresh()
 	allDown := func(nodes []cluster.NodeID) bool { return q.nodes.BestHealth(nodes) >= liveness.Quiet }
 	for i := range plans {
 		p, joined := &plans[i], false
+		q.noteUnchecked(p)
 		runs := p.Runs
 		for _, s := range p.Segments {
 			lost := s.AtHome && allDown(p.group.replicas.Nodes) ||

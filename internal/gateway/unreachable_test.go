@@ -4,6 +4,7 @@ import (
 	"slices"
 	"testing"
 
+	"github.com/shardline/shardline/internal/model/chart"
 	"github.com/shardline/shardline/internal/model/cluster"
 )
 
@@ -48,4 +49,22 @@ func TestAChartNamesItsLostNeighboursWhicheverPartFailsFirst(t *testing.T) {
 			}
 		})
 	}
+}
+
+// A series that is in neither list has been read to its end.
+func TestAnErrorListsAsUncheckedOnlyTheSeriesThatAreUnfinished(t *testing.T) {
+	w := newWorld(1, 4, 1)
+	w.addWalks("a", 3, 3, 100, 0)
+	broken := w.stored[1]
+	w.lost[broken.view.Runs[1].File.ID] = true
+	req := request("a", 10)
+	req.Method, req.Start, req.End = chart.M4, 0, 300
+	w.run(t, func() {
+		_, _, err := w.nodes[0].chart(req)
+		name := broken.view.Series.String()
+		want := []cluster.Gap{{Series: name, Start: 0, End: 100}, {Series: name, Start: 200, End: 300}}
+		if got := req.Unchecked(cluster.AsError(err)); !slices.Equal(got, want) {
+			w.Failf("%#v leaves %v unchecked, want %v", err, got, want)
+		}
+	})
 }

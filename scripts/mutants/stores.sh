@@ -4,7 +4,7 @@ mutant prune-asks-nodes backup/manage.go ', Unleased: a.leasedFromNodes}' '}' ./
 mutant roll-written backup/create.go 'archive.Enrol(ctx, a.store, c.ID)' 'error(nil)' ./internal/sim/promises -run NoListingShows
 mutant roll-read backup/archive/roll.go 'for _, id := range named {' 'for _, id := range named[:0] {' ./internal/backup/archive -run 'ListingHides|HiddenDraft'
 mutant answer-measured api/api.go 'if needsLength(r) {' 'if false {' ./internal/api -run 'HTTP10StatesItsLength|HeldAnswer'
-mutant reread gateway/missing.go 'report.lacksAny(all) {' 'false {' ./internal/sim/promises -run DamageThatNothingHasRead
+mutant unchecked gateway/unreachable.go 'q.noteUnchecked(p)' '' ./internal/sim/promises -run WhatNothingHasRead
 mutant extreme-strays tools/importer/rivals.go 'case cells.strays || namesNext:' 'case namesNext:' ./internal/tools/importer -run OwnClockIsNoExtreme
 mutant extreme-uneven tools/importer/rivals.go ' && cells.uneven' '' ./internal/tools/importer -run OwnClockIsNoExtreme
 mutant extreme-of-day tools/importer/timecolumn.go 'f.datesOneExtreme(best)' 'false' ./internal/tools/importer -run TimeOfOneExtreme

@@ -34,6 +34,9 @@ func (o *outage) absorb(err error, scope *chart.Scope) error {
 		o.err.Unreachable = append(o.err.Unreachable, scope.Whole()...)
 	}
 	o.err.Unreachable = append(o.err.Unreachable, e.Unreachable...)
+	if len(e.Unreachable) > 0 {
+		o.err.Unchecked = append(o.err.Unchecked, scope.Unchecked(e)...)
+	}
 	return nil
 }
 
@@ -64,7 +67,11 @@ func writeRetry(w http.ResponseWriter, e *cluster.Error) {
 	body := struct {
 		Error       string        `json:"error"`
 		Unreachable []unreachable `json:"unreachable,omitempty"`
+		Unchecked   []unreachable `json:"unchecked,omitempty"`
 	}{Error: string(e.Code) + ": " + e.Message}
+	for _, gap := range chart.JoinGaps(e.Unchecked) {
+		body.Unchecked = append(body.Unchecked, unreachable(gap))
+	}
 	for i, gap := range gaps {
 		if body.Unreachable = append(body.Unreachable, unreachable(gap)); i < shown {
 			body.Error += fmt.Sprintf("; %s from %s to %s", gap.Series,

@@ -32,6 +32,8 @@ type Error struct {
 	Leader                  NodeID // NotLeader: who leads, if known
 	NeededBytes, LimitBytes int64  // OverBudget
 	Unreachable             []Gap  // Unavailable
+	// Unchecked is what else a gateway's query had yet to read, or nil if that may be anything. See chart.Scope.Unchecked.
+	Unchecked []Gap `msg:"-"`
 }
 
 func (e *Error) Error() string { return e.Message }

@@ -217,11 +217,8 @@ type CopyReply struct{ Runs [][]byte }
 
 var HasMethod = rpc.NewMethod[HasRequest, HasReply]("query.Has")
 
-type HasRequest struct {
-	Files []cluster.FileID
-	// The node first spends up to RereadNanos on checking the copies whose last check is older than AgeNanos.
-	RereadNanos, AgeNanos int64
-}
+// HasRequest had two more fields in 0.5.0, which any later ones must follow.
+type HasRequest struct{ Files []cluster.FileID }
 
 // HasReply lists those of which the node has a copy with no known damage.
 type HasReply struct{ Files []cluster.FileID }

@@ -890,8 +890,8 @@ func (z *HasReply) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *HasRequest) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 3
-	o = append(o, 0x93)
+	// array header, size 1
+	o = append(o, 0x91)
 	o = msgp.AppendArrayHeader(o, uint32(len(z.Files)))
 	for za0001 := range z.Files {
 		o, err = z.Files[za0001].MarshalMsg(o)
@@ -900,8 +900,6 @@ func (z *HasRequest) MarshalMsg(b []byte) (o []byte, err error) {
 			return
 		}
 	}
-	o = msgp.AppendInt64(o, z.RereadNanos)
-	o = msgp.AppendInt64(o, z.AgeNanos)
 	return
 }
 
@@ -935,22 +933,6 @@ func (z *HasRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
-		z.RereadNanos, bts, err = msgp.ReadInt64Bytes(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "RereadNanos")
-			return
-		}
-		if zb0001--; zb0001 == 0 {
-			break
-		}
-		z.AgeNanos, bts, err = msgp.ReadInt64Bytes(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "AgeNanos")
-			return
-		}
-		if zb0001--; zb0001 == 0 {
-			break
-		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -969,7 +951,6 @@ func (z *HasRequest) Msgsize() (s int) {
 	for za0001 := range z.Files {
 		s += z.Files[za0001].Msgsize()
 	}
-	s += msgp.Int64Size + msgp.Int64Size
 	return
 }
 

@@ -3,7 +3,6 @@ package worker
 import (
 	"context"
 	"slices"
-	"time"
 
 	"github.com/shardline/shardline/internal/format/slice"
 	"github.com/shardline/shardline/internal/model/cluster"
@@ -28,11 +27,6 @@ func (w *Worker) serveCopy(ctx context.Context, req *wire.CopyRequest) (*wire.Co
 	})
 }
 
-func (w *Worker) serveHas(ctx context.Context, req *wire.HasRequest) (*wire.HasReply, error) {
-	if req.RereadNanos > 0 {
-		ctx, cancel := w.cfg.Runtime.WithTimeout(ctx, time.Duration(req.RereadNanos))
-		defer cancel()
-		w.cfg.Store.Reread(ctx, req.Files, w.cfg.Runtime.Now()-time.Duration(req.AgeNanos))
-	}
+func (w *Worker) serveHas(_ context.Context, req *wire.HasRequest) (*wire.HasReply, error) {
 	return &wire.HasReply{Files: slices.DeleteFunc(req.Files, func(id cluster.FileID) bool { return !w.cfg.Store.Has(id) })}, nil
 }

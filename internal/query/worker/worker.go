@@ -36,7 +36,6 @@ type Store interface {
 	Backlog() time.Duration
 	Cold() bool
 	Has(id cluster.FileID) bool
-	Reread(ctx context.Context, ids []cluster.FileID, since time.Duration)
 }
 
 // Config is what a Worker runs on.

@@ -36,19 +36,16 @@ func TestALoneNodeNoticesAnOldDisk(t *testing.T) {
 	knownbug.Expect(t, "k7_lone_old_disk", broken)
 }
 
-// All copies of a series' first two slices are ruined, on different nodes. A chart that stops at the first should name both.
-func TestAnErrorNamesDamageThatNothingHasRead(t *testing.T) {
-	if err := namesUnreadDamage(t, 0); err != nil {
-		t.Error(err)
+// All copies of a series' first two slices are ruined, on different nodes. A chart that stops at the first must not pass
+// the second for sound, however long a read takes.
+func TestAnErrorNamesWhatNothingHasRead(t *testing.T) {
+	for _, latency := range []time.Duration{0, 3 * time.Second} {
+		namesUnreadDamage(t, latency)
 	}
 }
 
-func TestAnErrorNamesDamageThatTakesTooLongToRead(t *testing.T) {
-	knownbug.Expect(t, "k38_unread_damage_not_named", namesUnreadDamage(t, 3*time.Second))
-}
-
 // namesUnreadDamage ruins two of four windows, and has each read take so much longer.
-func namesUnreadDamage(t *testing.T, latency time.Duration) (broken error) {
+func namesUnreadDamage(t *testing.T, latency time.Duration) {
 	const points, windows = 1200, 4
 	result := simulateShape(1, func(*sim.World) shape { return shape{nodes: 6, groups: 1, windows: windows, filePoints: points} }, func(r *rig) {
 		start, window := sim.Epoch.Add(-history).UnixNano(), int64(history/windows)
@@ -86,8 +83,9 @@ func namesUnreadDamage(t *testing.T, latency time.Duration) (broken error) {
 			r.Must(fmt.Errorf("a chart of ruined slices gave %w", err))
 		}
 		gaps, second := cluster.AsError(err).Unreachable, start+window*3/2
-		if !slices.ContainsFunc(gaps, func(g cluster.Gap) bool { return g.Start <= second && second < g.End }) {
-			broken = fmt.Errorf("the error names only %v", gaps)
+		named := slices.Concat(gaps, scope.Unchecked(cluster.AsError(err)))
+		if !slices.ContainsFunc(named, func(g cluster.Gap) bool { return g.Series != anySeries && g.Start <= second && second < g.End }) {
+			r.World.Failf("the error names only %v", named)
 		}
 		if latency == 0 && slices.ContainsFunc(gaps, func(g cluster.Gap) bool { return g.End > start+window*5/2 }) {
 			r.World.Failf("the error names sound ranges: %v", gaps)
@@ -96,5 +94,4 @@ func namesUnreadDamage(t *testing.T, latency time.Duration) (broken error) {
 	if result.Err != nil {
 		t.Fatal(result.Err)
 	}
-	return broken
 }

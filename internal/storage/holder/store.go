@@ -56,7 +56,6 @@ type Store struct {
 	repairing   sched.Semaphore
 	pulling     sched.Semaphore
 	steady      sched.Semaphore // see steadyFile
-	rereading   sched.Semaphore
 	enqueued    sched.Signal
 	found       sched.Signal // damage
 	findings    atomic.Uint64
@@ -74,8 +73,7 @@ type Store struct {
 
 	queue     []*localCopy // to be checked
 	unchecked int
-	changes   uint64 // to what stampFile should have
-	rereads   rereads
+	changes   uint64        // to what stampFile should have
 	outageTil time.Duration // until then, a read error in the queue proves nothing
 
 	unfetched    map[cluster.FileID]failures // forgotten at unfetchedTil
@@ -126,7 +124,6 @@ func Open(cfg Config) (*Store, error) {
 		pulling:     sched.NewSemaphore(mostPulls),
 		repairing:   sched.NewSemaphore(1),
 		steady:      sched.NewSemaphore(steadyWrites),
-		rereading:   sched.NewSemaphore(1),
 		enqueued:    sched.NewSignal(),
 		found:       sched.NewSignal(),
 		copies:      map[cluster.FileID]*localCopy{},
