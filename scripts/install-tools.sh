@@ -42,7 +42,8 @@ if command -v micromamba >/dev/null; then
   "$tools/python/bin/python" -c 'import pyarrow' 2>/dev/null ||
     micromamba create -q -y -p "$tools/python" -c conda-forge pyarrow
   [[ -x $tools/seaweedfs/bin/weed ]] || micromamba create -q -y -p "$tools/seaweedfs" -c conda-forge seaweedfs
-  ln -sf "$tools/seaweedfs/bin/weed" "$tools/bin/"
+  [[ -x $tools/minio/bin/minio ]] || micromamba create -q -y -p "$tools/minio" -c conda-forge minio-server
+  ln -sf "$tools/seaweedfs/bin/weed" "$tools/minio/bin/minio" "$tools/bin/"
 fi
 
 npm --prefix internal/api/web/ui ci --ignore-scripts

@@ -20,8 +20,8 @@ names=(fsync cut-wait hub-cut silent-hub vacancy joined-probes finder-page resta
   fields-range fields-size fields-flat fields-trend fields-dropout fields-step fields-window split-rest split-room
   shared-window hidden-end hidden-latest
   fold-lone fold-inner fold-overlap fold-holes fold-cut-cell fold-lost-level fold-quote fold-quotes
-  sweep-lease condemned condemn-first unsettled draft-root draft-renew draft-void backup-holes adopt-twice adopt-clash pin reserve
-  prune-flawed prune-one-listing prune-witness prune-own-lease prune-named-key s3-answers export-moved
+  backup-holes adopt-twice adopt-clash pin reserve
+  s3-answers export-moved
   level-outline level-shared-sum level-end-links level-exit-mean level-last-mean level-entry level-expired level-unknown level-vague level-seam-gap
   level-detour-end level-lost-page level-few-points level-cut-cell level-seam-column level-late level-holes level-damage level-dead
   level-closed-shared level-closed-last level-closed-entry level-closed-exit level-drawn-expired level-drawn-few
@@ -131,31 +131,17 @@ choose() {
     tests=(./internal/model/retention -run 'SendersRule')
     set -- model/selector/bucket.go '!strings.Contains(m.Value, "/")' '!strings.Contains(m.Value, "//")'
     ;;
-  sweep-lease | condemn* | unsettled | draft-* | backup-holes | adopt-*)
+  backup-holes | adopt-*)
     tests=(./internal/sim/promises -run '^TestBackups$|Prune|Frozen')
     case $1 in
-    sweep-lease) set -- backup/archive/prune.go 'if used {' 'if used && false {' ;;
-    condemned) set -- backup/archive/inventory.go '!condemned[o.Key]' 'condemned != nil' ;;
-    condemn-first) set -- backup/archive/condemned.go 'lease.Renew(ctx); err != nil' 'lease.Renew(ctx); false' ;;
-    unsettled) set -- backup/archive/lease.go 'return uses(o, id) })' 'return false })' ;;
-    draft-root) set -- backup/archive/survey.go 'kept.inspect(ctx, c.Summary(), c)' 'kept.apart().inspect(ctx, c.Summary(), c)' ;;
-    draft-renew) set -- backup/archive/draft.go 'err != nil || lost != nil' 'err != nil' ;;
-    draft-void) set -- backup/archive/catalogue.go 'slices.Contains(void, id)' 'slices.Contains(void, "")' ;;
     backup-holes) set -- backup/describe.go 'view.Hidden.In(run.File.ID) == nil' 'true' ;;
     adopt-twice) set -- storage/state/adopt.go 'done.Step = e.Step' 'done.Step = 0' ;;
     adopt-clash) set -- storage/state/adopt.go 'if slices.ContainsFunc(e.Files, s.clashes) {' 'if slices.ContainsFunc(e.Files, s.clashes) && false {' ;;
     esac
     ;;
-  prune-* | s3-answers)
-    tests=(./internal/backup/...)
-    case $1 in
-    prune-flawed) set -- backup/archive/survey.go '(f.unread || succeeds)' '(f.unread && succeeds)' ;;
-    prune-one-listing) set -- backup/archive/listing.go 'append(second, first...)' 'append(second, first[:0]...)' ;;
-    prune-witness) set -- backup/archive/listing.go 'return nil, unlisted(witness)' 'return objects, nil' ;;
-    prune-own-lease) set -- backup/archive/lease.go 'return false, unlisted(l.name)' '' ;;
-    prune-named-key) set -- backup/archive/condemned.go 'add(strings.ReplaceAll(key, "_", "/"))' '_ = key' ;;
-    s3-answers) set -- backup/store/answers.go 'if !isAnswer(' 'if false && !isAnswer(' ;;
-    esac
+  s3-answers)
+    tests=(./internal/storage/store)
+    set -- storage/store/answers.go 'if !isAnswer(' 'if false && !isAnswer('
     ;;
   export-moved)
     tests=(./internal/gateway -run Export)

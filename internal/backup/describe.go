@@ -10,12 +10,12 @@ import (
 	"github.com/cespare/xxhash/v2"
 
 	"github.com/shardline/shardline/internal/backup/archive"
-	"github.com/shardline/shardline/internal/backup/store"
 	"github.com/shardline/shardline/internal/format/manifest"
 	"github.com/shardline/shardline/internal/format/slice"
 	"github.com/shardline/shardline/internal/model/cluster"
 	"github.com/shardline/shardline/internal/model/selector"
 	"github.com/shardline/shardline/internal/storage/home"
+	"github.com/shardline/shardline/internal/storage/store"
 )
 
 const (

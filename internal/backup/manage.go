@@ -5,9 +5,9 @@ import (
 	"math"
 
 	"github.com/shardline/shardline/internal/backup/archive"
-	"github.com/shardline/shardline/internal/backup/store"
 	"github.com/shardline/shardline/internal/model/backups"
 	"github.com/shardline/shardline/internal/model/cluster"
+	"github.com/shardline/shardline/internal/storage/store"
 )
 
 func (a *action) list(ctx context.Context) (err error) {

@@ -7,8 +7,8 @@ import (
 	"io"
 	"io/fs"
 
-	"github.com/shardline/shardline/internal/backup/store"
 	"github.com/shardline/shardline/internal/model/backups"
+	"github.com/shardline/shardline/internal/storage/store"
 )
 
 // patientStore is the store of the node that runs an action. Each call persists, so no action ends on a passing failure.

@@ -17,7 +17,6 @@ import (
 
 	"github.com/shardline/shardline/internal/admission/pace"
 	"github.com/shardline/shardline/internal/backup/archive"
-	"github.com/shardline/shardline/internal/backup/store"
 	"github.com/shardline/shardline/internal/base/locks"
 	"github.com/shardline/shardline/internal/base/sched"
 	"github.com/shardline/shardline/internal/format/batch"
@@ -30,6 +29,7 @@ import (
 	"github.com/shardline/shardline/internal/storage/home"
 	"github.com/shardline/shardline/internal/storage/leaders"
 	"github.com/shardline/shardline/internal/storage/state"
+	"github.com/shardline/shardline/internal/storage/store"
 )
 
 // Config is what a Service runs on.

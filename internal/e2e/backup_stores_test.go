@@ -10,8 +10,8 @@ import (
 	"sync/atomic"
 	"testing"
 
-	"github.com/shardline/shardline/internal/backup/store/s3test"
 	"github.com/shardline/shardline/internal/model/backups"
+	"github.com/shardline/shardline/internal/storage/store/s3test"
 )
 
 func TestClustersThatShareAStoreGetTheirOwnBackups(t *testing.T) {
@@ -44,7 +44,7 @@ func useS3(t *testing.T, at backups.Location) {
 
 // The bucket has Object Lock, and so versions. Its proxy answers the first requests of each command by itself.
 func TestEveryCommandOutlastsAProxyBeforeALockedBucket(t *testing.T) {
-	at := s3test.StartLocked(t)
+	at := s3test.SeaweedFS.StartLocked(t)
 	proxy := httputil.NewSingleHostReverseProxy(must(url.Parse(at.Endpoint)))
 	var wrong atomic.Int64
 	front := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {

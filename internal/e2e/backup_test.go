@@ -19,9 +19,9 @@ import (
 	"time"
 
 	"github.com/shardline/shardline/client"
-	"github.com/shardline/shardline/internal/backup/store/s3test"
 	"github.com/shardline/shardline/internal/base/sched"
 	"github.com/shardline/shardline/internal/node/local"
+	"github.com/shardline/shardline/internal/storage/store/s3test"
 )
 
 var backupID = regexp.MustCompile(`\d{8}T\d{6}\.\d{3}Z-[0-9a-f]{4}`)
@@ -232,7 +232,7 @@ func (g *gate) start(on *site, args ...string) (_ *os.Process, wait func() error
 }
 
 func TestBackupToS3OutlivesItsNodeAndItsCommand(t *testing.T) {
-	at, g := s3test.Start(t), new(gate)
+	at, g := s3test.SeaweedFS.Start(t), new(gate)
 	front := httptest.NewServer(g.before(at.Endpoint))
 	t.Cleanup(front.Close)
 	t.Cleanup(g.open)

@@ -6,11 +6,11 @@ import (
 	"math"
 
 	"github.com/shardline/shardline/internal/backup"
-	"github.com/shardline/shardline/internal/backup/store"
 	"github.com/shardline/shardline/internal/model/backups"
 	"github.com/shardline/shardline/internal/model/chart"
 	"github.com/shardline/shardline/internal/net/liveness"
 	"github.com/shardline/shardline/internal/storage/space"
+	"github.com/shardline/shardline/internal/storage/store"
 )
 
 func (n *Node) newBackups(peers *liveness.Table, disk *space.Disk) *backup.Service {

@@ -98,6 +98,14 @@ func (m mount) RemoveAll(name string) error {
 }
 
 func (m mount) Link(from, to string) error {
+	if m.disk.find(to) != nil {
+		return pathError("link", to, syscall.EEXIST)
+	}
+	return m.link(from, to)
+}
+
+// link replaces what has the name.
+func (m mount) link(from, to string) error {
 	dir, base, err := m.parent("link", to)
 	if err != nil {
 		return err
@@ -111,7 +119,7 @@ func (m mount) Link(from, to string) error {
 }
 
 func (m mount) Rename(from, to string) error {
-	if err := m.Link(from, to); err != nil {
+	if err := m.link(from, to); err != nil {
 		return err
 	}
 	return m.RemoveAll(from)

@@ -25,8 +25,8 @@ import (
 
 	"github.com/cespare/xxhash/v2"
 
-	"github.com/shardline/shardline/internal/backup/store"
 	"github.com/shardline/shardline/internal/model/cluster"
+	"github.com/shardline/shardline/internal/storage/store"
 )
 
 const dataDir = "data"

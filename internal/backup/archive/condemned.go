@@ -9,7 +9,7 @@ import (
 	"slices"
 	"strings"
 
-	"github.com/shardline/shardline/internal/backup/store"
+	"github.com/shardline/shardline/internal/storage/store"
 )
 
 // A lease cannot stop a delete that is already on its way: its sweep may have been frozen, or the request held up,

@@ -5,7 +5,7 @@ import (
 	"errors"
 	"slices"
 
-	"github.com/shardline/shardline/internal/backup/store"
+	"github.com/shardline/shardline/internal/storage/store"
 )
 
 // A lease cannot stop a catalogue that is already on its way, and that must be whole whenever it arrives.

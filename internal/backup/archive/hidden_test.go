@@ -9,9 +9,9 @@ import (
 	"strings"
 	"testing"
 
-	"github.com/shardline/shardline/internal/backup/store"
 	"github.com/shardline/shardline/internal/base/knownbug"
 	"github.com/shardline/shardline/internal/base/sched"
+	"github.com/shardline/shardline/internal/storage/store"
 )
 
 // hide keeps every key that has a backup's ID out of listings.

@@ -14,10 +14,10 @@ import (
 	"github.com/cespare/xxhash/v2"
 	"github.com/tinylib/msgp/msgp"
 
-	"github.com/shardline/shardline/internal/backup/store"
 	"github.com/shardline/shardline/internal/format/manifest"
 	"github.com/shardline/shardline/internal/model/cluster"
 	"github.com/shardline/shardline/internal/model/series"
+	"github.com/shardline/shardline/internal/storage/store"
 )
 
 // imageMagic, which ends in the format's version, is followed by the Image in MessagePack.

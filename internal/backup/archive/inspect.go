@@ -5,9 +5,9 @@ import (
 	"context"
 	"fmt"
 
-	"github.com/shardline/shardline/internal/backup/store"
 	"github.com/shardline/shardline/internal/model/backups"
 	"github.com/shardline/shardline/internal/model/cluster"
+	"github.com/shardline/shardline/internal/storage/store"
 )
 
 // flaw is the first thing found wrong with a backup.

@@ -5,8 +5,8 @@ import (
 	"maps"
 	"slices"
 
-	"github.com/shardline/shardline/internal/backup/store"
 	"github.com/shardline/shardline/internal/model/cluster"
+	"github.com/shardline/shardline/internal/storage/store"
 )
 
 // Inventory is the objects of one group that a backup may count on, by their keys less the upload.

@@ -8,9 +8,9 @@ import (
 	"strings"
 	"time"
 
-	"github.com/shardline/shardline/internal/backup/store"
 	"github.com/shardline/shardline/internal/base/sched"
 	"github.com/shardline/shardline/internal/model/cluster"
+	"github.com/shardline/shardline/internal/storage/store"
 )
 
 // A backup counts on objects that no catalogue lists yet, so it must not run beside a sweep. Each first stores a

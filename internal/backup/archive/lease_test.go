@@ -5,9 +5,9 @@ import (
 	"testing"
 	"time"
 
-	"github.com/shardline/shardline/internal/backup/store"
 	"github.com/shardline/shardline/internal/model/backups"
 	"github.com/shardline/shardline/internal/sim"
+	"github.com/shardline/shardline/internal/storage/store"
 )
 
 func TestSweepWaitsForALeaseUntilItLapses(t *testing.T) {

@@ -6,7 +6,7 @@ import (
 	"slices"
 	"strings"
 
-	"github.com/shardline/shardline/internal/backup/store"
+	"github.com/shardline/shardline/internal/storage/store"
 )
 
 // A listing that wrongly lacks a catalogue, a lease or a condemned key would make needed objects look free. So nothing

@@ -4,10 +4,10 @@ import (
 	"context"
 	"slices"
 
-	"github.com/shardline/shardline/internal/backup/store"
 	"github.com/shardline/shardline/internal/base/sched"
 	"github.com/shardline/shardline/internal/model/backups"
 	"github.com/shardline/shardline/internal/model/cluster"
+	"github.com/shardline/shardline/internal/storage/store"
 )
 
 // Pruner drops backups, and deletes the objects that only they need.

@@ -6,7 +6,7 @@ import (
 	"slices"
 	"strings"
 
-	"github.com/shardline/shardline/internal/backup/store"
+	"github.com/shardline/shardline/internal/storage/store"
 )
 
 // The roll names the store's backups under a fixed key, so that one is found even if no listing ever shows it. It only

@@ -6,9 +6,9 @@ import (
 	"slices"
 	"time"
 
-	"github.com/shardline/shardline/internal/backup/store"
 	"github.com/shardline/shardline/internal/model/backups"
 	"github.com/shardline/shardline/internal/model/cluster"
+	"github.com/shardline/shardline/internal/storage/store"
 )
 
 // Policy says which backups a prune drops: the one that it names, or else those that are Outdated.

@@ -1255,11 +1255,73 @@ func (z Stage) Msgsize() (s int) {
 }
 
 // MarshalMsg implements msgp.Marshaler
+func (z StoreToken) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 3
+	o = append(o, 0x93)
+	o = msgp.AppendUint64(o, z.Store)
+	o = msgp.AppendUint64(o, z.Entry)
+	o = msgp.AppendUint64(o, z.Value)
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *StoreToken) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		z.Store, bts, err = msgp.ReadUint64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Store")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.Entry, bts, err = msgp.ReadUint64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Entry")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.Value, bts, err = msgp.ReadUint64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Value")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		for ; zb0001 > 0; zb0001-- {
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z StoreToken) Msgsize() (s int) {
+	s = 1 + msgp.Uint64Size + msgp.Uint64Size + msgp.Uint64Size
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
 func (z *Topology) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// check for omitted fields
-	zb0001Len := uint32(22)
-	var zb0001Mask uint32 /* 22 bits */
+	zb0001Len := uint32(23)
+	var zb0001Mask uint32 /* 23 bits */
 	_ = zb0001Mask
 	if z.RetentionResets == 0 {
 		zb0001Len--
@@ -1276,6 +1338,10 @@ func (z *Topology) MarshalMsg(b []byte) (o []byte, err error) {
 	if z.BackupAddrs == nil {
 		zb0001Len--
 		zb0001Mask |= 0x200000
+	}
+	if z.StoreTokens == nil {
+		zb0001Len--
+		zb0001Mask |= 0x400000
 	}
 	// variable map header, size zb0001Len
 	o = msgp.AppendMapHeader(o, zb0001Len)
@@ -1415,6 +1481,18 @@ func (z *Topology) MarshalMsg(b []byte) (o []byte, err error) {
 			o = msgp.AppendArrayHeader(o, uint32(len(z.BackupAddrs)))
 			for za0008 := range z.BackupAddrs {
 				o = msgp.AppendString(o, z.BackupAddrs[za0008])
+			}
+		}
+		if (zb0001Mask & 0x400000) == 0 { // if not omitted
+			// string "StoreTokens"
+			o = append(o, 0xab, 0x53, 0x74, 0x6f, 0x72, 0x65, 0x54, 0x6f, 0x6b, 0x65, 0x6e, 0x73)
+			o = msgp.AppendArrayHeader(o, uint32(len(z.StoreTokens)))
+			for za0009 := range z.StoreTokens {
+				// array header, size 3
+				o = append(o, 0x93)
+				o = msgp.AppendUint64(o, z.StoreTokens[za0009].Store)
+				o = msgp.AppendUint64(o, z.StoreTokens[za0009].Entry)
+				o = msgp.AppendUint64(o, z.StoreTokens[za0009].Value)
 			}
 		}
 	}
@@ -1776,6 +1854,59 @@ func (z *Topology) UnmarshalMsg(bts []byte) (o []byte, err error) {
 					return
 				}
 			}
+		case "StoreTokens":
+			var zb0015 uint32
+			zb0015, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "StoreTokens")
+				return
+			}
+			if cap(z.StoreTokens) >= int(zb0015) {
+				z.StoreTokens = (z.StoreTokens)[:zb0015]
+			} else {
+				z.StoreTokens = make([]StoreToken, zb0015)
+			}
+			for za0009 := range z.StoreTokens {
+				var zb0016 uint32
+				zb0016, bts, err = msgp.ReadArrayHeaderBytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "StoreTokens", za0009)
+					return
+				}
+				for zb0016 > 0 {
+					z.StoreTokens[za0009].Store, bts, err = msgp.ReadUint64Bytes(bts)
+					if err != nil {
+						err = msgp.WrapError(err, "StoreTokens", za0009, "Store")
+						return
+					}
+					if zb0016--; zb0016 == 0 {
+						break
+					}
+					z.StoreTokens[za0009].Entry, bts, err = msgp.ReadUint64Bytes(bts)
+					if err != nil {
+						err = msgp.WrapError(err, "StoreTokens", za0009, "Entry")
+						return
+					}
+					if zb0016--; zb0016 == 0 {
+						break
+					}
+					z.StoreTokens[za0009].Value, bts, err = msgp.ReadUint64Bytes(bts)
+					if err != nil {
+						err = msgp.WrapError(err, "StoreTokens", za0009, "Value")
+						return
+					}
+					if zb0016--; zb0016 == 0 {
+						break
+					}
+					for ; zb0016 > 0; zb0016-- {
+						bts, err = msgp.Skip(bts)
+						if err != nil {
+							err = msgp.WrapError(err)
+							return
+						}
+					}
+				}
+			}
 		default:
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -1818,6 +1949,7 @@ func (z *Topology) Msgsize() (s int) {
 	for za0008 := range z.BackupAddrs {
 		s += msgp.StringPrefixSize + len(z.BackupAddrs[za0008])
 	}
+	s += 12 + msgp.ArrayHeaderSize + (len(z.StoreTokens) * (19 + msgp.Uint64Size + msgp.Uint64Size + msgp.Uint64Size))
 	return
 }
 

@@ -85,9 +85,11 @@ type Topology struct {
 	RetentionResets uint64 `msg:",omitempty"`
 
 	// A copy of a cluster's directories has its ID. These tell the backups of the two apart.
-	OwnBackups  []string `msg:",omitempty"` // the latest, sorted; replace the list rather than change it
-	BackupLine  uint32   `msg:",omitempty"` // drawn when a store had a backup of the former line that was not its own, or the cluster had moved
-	BackupAddrs []string `msg:",omitempty"` // of the control group's nodes at the latest backup
+	OwnBackups  []string `msg:",omitempty"` // the latest that release 0.5.0 made, sorted
+	BackupLine  uint32   `msg:",omitempty"` // stores take clusters that differ in this for different ones
+	BackupAddrs []string `msg:",omitempty"` // only release 0.5.0 reads them
+
+	StoreTokens []StoreToken `msg:",omitempty"` // show which stores the cluster owns; replace the list rather than change it
 
 	foreign []byte // the encoding that it came from, if another release wrote that; see Encode
 }

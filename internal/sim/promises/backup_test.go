@@ -13,7 +13,6 @@ import (
 	"time"
 
 	"github.com/shardline/shardline/internal/backup/archive"
-	"github.com/shardline/shardline/internal/backup/store"
 	"github.com/shardline/shardline/internal/base/durable"
 	"github.com/shardline/shardline/internal/format/batch"
 	"github.com/shardline/shardline/internal/format/slice"
@@ -23,6 +22,7 @@ import (
 	"github.com/shardline/shardline/internal/model/series"
 	"github.com/shardline/shardline/internal/node"
 	"github.com/shardline/shardline/internal/sim"
+	"github.com/shardline/shardline/internal/storage/store"
 )
 
 var backupPlace = backups.Location{URL: "file:///backups"}

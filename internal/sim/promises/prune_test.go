@@ -7,9 +7,9 @@ import (
 	"time"
 
 	"github.com/shardline/shardline/internal/backup/archive"
-	"github.com/shardline/shardline/internal/backup/store"
 	"github.com/shardline/shardline/internal/model/backups"
 	"github.com/shardline/shardline/internal/node"
+	"github.com/shardline/shardline/internal/storage/store"
 )
 
 // freezer is the store of a sweep that freezes at one of its changes. Once it thaws, that change is made, however late.

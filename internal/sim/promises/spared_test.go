@@ -9,12 +9,12 @@ import (
 	"time"
 
 	"github.com/shardline/shardline/internal/backup/archive"
-	"github.com/shardline/shardline/internal/backup/store"
 	"github.com/shardline/shardline/internal/base/knownbug"
 	"github.com/shardline/shardline/internal/base/sched"
 	"github.com/shardline/shardline/internal/model/backups"
 	"github.com/shardline/shardline/internal/model/cluster"
 	"github.com/shardline/shardline/internal/sim"
+	"github.com/shardline/shardline/internal/storage/store"
 )
 
 // readOnlyStore is a store as a key that may only read and list sees it.

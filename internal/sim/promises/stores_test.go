@@ -12,12 +12,12 @@ import (
 	"testing/iotest"
 	"time"
 
-	"github.com/shardline/shardline/internal/backup/store"
 	"github.com/shardline/shardline/internal/model/backups"
 	"github.com/shardline/shardline/internal/model/chart"
 	"github.com/shardline/shardline/internal/model/cluster"
 	"github.com/shardline/shardline/internal/node"
 	"github.com/shardline/shardline/internal/sim"
+	"github.com/shardline/shardline/internal/storage/store"
 )
 
 // bentStore has some of its calls replaced.

@@ -26,7 +26,11 @@ import (
 type Store interface {
 	// Put stores an object whole and durably, or not at all. It reads the body to its end, and never after it has returned.
 	Put(ctx context.Context, key string, size int64, body Body) error
+	// Create is Put for a key that is free. Of any number of calls at once, one succeeds, and the others fail with fs.ErrExist.
+	Create(ctx context.Context, key string, size int64, body Body) error
 	Get(ctx context.Context, key string) (io.ReadCloser, error)
+	// ReadAt fills p, which is not empty, from an offset in an object. It fails if the object ends sooner.
+	ReadAt(ctx context.Context, key string, p []byte, offset int64) error
 	// List returns the objects at any depth under a directory, sorted by key.
 	List(ctx context.Context, dir string) ([]Object, error)
 	// Delete also succeeds if an object is gone already.
@@ -57,6 +61,16 @@ type Body func() (io.ReadCloser, error)
 // InMemory returns data as a Body.
 func InMemory(data []byte) Body {
 	return func() (io.ReadCloser, error) { return io.NopCloser(bytes.NewReader(data)), nil }
+}
+
+// ReadSmall returns the first bytes of an object.
+func ReadSmall(ctx context.Context, from Store, key string, limit int64) ([]byte, error) {
+	body, err := from.Get(ctx, key)
+	if err != nil {
+		return nil, err
+	}
+	defer body.Close()
+	return io.ReadAll(io.LimitReader(body, limit))
 }
 
 // Object describes a stored object.

@@ -28,6 +28,28 @@ type directory struct {
 }
 
 func (d *directory) Put(ctx context.Context, key string, size int64, body Body) error {
+	return d.put(ctx, key, size, body, d.fs.Rename)
+}
+
+// Create gives the object its name by a hard link, which is the one way to do that atomically over NFS.
+func (d *directory) Create(ctx context.Context, key string, size int64, body Body) error {
+	if _, err := d.fs.Stat(path.Join(d.root, key)); err == nil { // so that a full disk gives this answer too
+		return fmt.Errorf("%s: %w", key, fs.ErrExist)
+	}
+	return d.put(ctx, key, size, body, func(aside, final string) error {
+		err := d.fs.Link(aside, final)
+		switch {
+		case err == nil:
+			_ = d.fs.Remove(aside) // or a prune will
+		case errors.Is(err, syscall.EPERM), errors.Is(err, errors.ErrUnsupported):
+			return cluster.Errorf(cluster.BadRequest, "%v: a store's file system must have hard links", err)
+		}
+		return err
+	})
+}
+
+// put writes an object aside, and has name put it in its place.
+func (d *directory) put(ctx context.Context, key string, size int64, body Body, name func(aside, final string) error) error {
 	contents, err := body()
 	if err != nil {
 		return err
@@ -52,7 +74,10 @@ func (d *directory) Put(ctx context.Context, key string, size int64, body Body) 
 	}
 	err = errors.Join(err, file.Close())
 	if err == nil {
-		err = d.fs.Rename(aside, final)
+		err = name(aside, final)
+	}
+	if errors.Is(err, fs.ErrNotExist) { // which callers would take for a lasting answer about the key
+		err = fmt.Errorf("%s was deleted on its way: %v", key, err)
 	}
 	if err != nil {
 		_ = d.fs.Remove(aside) // or a prune will
@@ -71,6 +96,16 @@ func (d *directory) Get(ctx context.Context, key string) (io.ReadCloser, error) 
 		io.Reader
 		io.Closer
 	}{cancellable{ctx, r}, r}, nil
+}
+
+func (d *directory) ReadAt(ctx context.Context, key string, p []byte, offset int64) error {
+	file, err := d.fs.Open(path.Join(d.root, key))
+	if err != nil {
+		return lasting(err)
+	}
+	defer file.Close()
+	_, err = io.ReadFull(cancellable{ctx, io.NewSectionReader(file, offset, int64(len(p)))}, p)
+	return err
 }
 
 func (d *directory) List(ctx context.Context, dir string) ([]Object, error) {

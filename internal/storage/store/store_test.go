@@ -20,12 +20,12 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
-	"github.com/shardline/shardline/internal/backup/store"
-	"github.com/shardline/shardline/internal/backup/store/s3test"
 	"github.com/shardline/shardline/internal/base/sched"
 	"github.com/shardline/shardline/internal/base/uncached"
 	"github.com/shardline/shardline/internal/model/backups"
 	"github.com/shardline/shardline/internal/model/cluster"
+	"github.com/shardline/shardline/internal/storage/store"
+	"github.com/shardline/shardline/internal/storage/store/s3test"
 )
 
 func open(t *testing.T, at backups.Location) store.Store {
@@ -50,7 +50,13 @@ func TestDirectory(t *testing.T) {
 }
 
 func TestBucket(t *testing.T) {
-	at := s3test.Start(t)
+	for _, server := range s3test.Servers {
+		t.Run(server.Program, func(t *testing.T) { checkBucket(t, server.Start(t)) })
+		t.Run(server.Program+" with Object Lock", func(t *testing.T) { checkCreate(t, open(t, server.StartLocked(t))) })
+	}
+}
+
+func checkBucket(t *testing.T, at backups.Location) {
 	checkStore(t, open(t, at))
 
 	wrongSecret, wrongBucket := at, at
@@ -86,6 +92,8 @@ func checkStore(t *testing.T, s store.Store) {
 		}
 		want, keys = append(want, fmt.Sprint(key, " ", size)), append(keys, key)
 	}
+	checkCreate(t, s)
+	checkRanges(t, s)
 	check(t, s.Put(ctx, "ab/c", 1, store.InMemory([]byte("x"))))
 	check(t, s.Put(ctx, "ab/empty", 0, store.InMemory(nil)))
 
@@ -116,6 +124,51 @@ func checkStore(t *testing.T, s store.Store) {
 	}
 	if s.KeepsDeleted(ctx) {
 		t.Error("it is taken to keep what is deleted")
+	}
+}
+
+// checkCreate has many writers race for each key. The first of them has an empty object.
+func checkCreate(t *testing.T, s store.Store) {
+	const keys, writers = 3, 4 // SeaweedFS takes a second for each writer that waits
+	create := func(key string, size int) (err error) {
+		for range writers { // MinIO closes a connection after a refusal, and the next request may be on it by then
+			if err = s.Create(t.Context(), key, int64(size), store.InMemory(make([]byte, size))); err == nil || errors.Is(err, fs.ErrExist) {
+				break
+			}
+		}
+		return err
+	}
+	for k := range keys {
+		key, errs := fmt.Sprint("raced/", k), make([]error, writers)
+		_ = sched.Each(sched.Real, writers, writers, func(i int) error {
+			errs[i] = create(key, i)
+			return nil
+		})
+		stored, err := store.ReadSmall(t.Context(), s, key, writers)
+		check(t, err)
+		for i, err := range errs {
+			if won := i == len(stored); won && err != nil || !won && !errors.Is(err, fs.ErrExist) {
+				t.Fatalf("%s has the object of writer %d, and the writers got %v", key, len(stored), errs)
+			}
+		}
+		if err := create(key, 0); !errors.Is(err, fs.ErrExist) {
+			t.Fatalf("a later writer got %v", err)
+		}
+	}
+}
+
+func checkRanges(t *testing.T, s store.Store) {
+	const text = "0123456789"
+	check(t, s.Put(t.Context(), "ranged", int64(len(text)), store.InMemory([]byte(text))))
+	for _, r := range [][2]int{{0, 1}, {0, 10}, {3, 7}, {9, 10}, {9, 11}, {10, 11}} {
+		got := make([]byte, r[1]-r[0])
+		err := s.ReadAt(t.Context(), "ranged", got, int64(r[0]))
+		if within := r[1] <= len(text); within != (err == nil) || within && string(got) != text[r[0]:r[1]] {
+			t.Errorf("the range %v gave %q, %v", r, got, err)
+		}
+	}
+	if err := s.ReadAt(t.Context(), "absent", make([]byte, 1), 0); !errors.Is(err, fs.ErrNotExist) {
+		t.Errorf("a range of a missing object gave: %v", err)
 	}
 }
 

@@ -100,9 +100,28 @@ func narrowTransport(secure bool) (*http.Transport, error) {
 	return transport, nil
 }
 
-// Put makes one request, since no object comes near the 5 GB that one may carry. It reads the body twice, as the one
-// checksum that every store takes, and Object Lock requires, goes before it. That is signed, so the body need not be.
 func (b *bucket) Put(ctx context.Context, key string, size int64, body Body) error {
+	return b.explain(key, b.put(ctx, key, size, body, minio.PutObjectOptions{}))
+}
+
+func (b *bucket) Create(ctx context.Context, key string, size int64, body Body) error {
+	var opts minio.PutObjectOptions
+	opts.SetMatchETagExcept("*")
+	err := b.put(ctx, key, size, body, opts)
+	switch minio.ToErrorResponse(err).StatusCode {
+	case http.StatusPreconditionFailed:
+		err = fs.ErrExist
+	case http.StatusConflict, http.StatusForbidden: // a bucket that replaces nothing may say so before it looks at the condition
+		if _, absent := ReadSmall(ctx, b, key, 0); absent == nil {
+			err = fs.ErrExist
+		}
+	}
+	return b.explain(key, err)
+}
+
+// put makes one request, since no object comes near the 5 GB that one may carry. It reads the body twice, as the one
+// checksum that every store takes, and Object Lock requires, goes before it. That is signed, so the body need not be.
+func (b *bucket) put(ctx context.Context, key string, size int64, body Body, opts minio.PutObjectOptions) error {
 	sum, err := contentMD5(body)
 	if err != nil {
 		return err
@@ -114,8 +133,9 @@ func (b *bucket) Put(ctx context.Context, key string, size int64, body Body) err
 	defer contents.Close()
 	lent := &loan{body: contents}
 	defer lent.end()
-	_, err = b.client.PutObject(ctx, b.name, path.Join(b.prefix, key), lent, size, sum, "", minio.PutObjectOptions{DisableContentSha256: true})
-	return b.explain(key, err)
+	opts.DisableContentSha256 = true
+	_, err = b.client.PutObject(ctx, b.name, path.Join(b.prefix, key), lent, size, sum, "", opts)
+	return err
 }
 
 func contentMD5(body Body) (string, error) {
@@ -155,6 +175,24 @@ func (l *loan) end() {
 func (b *bucket) Get(ctx context.Context, key string) (io.ReadCloser, error) {
 	body, _, _, err := b.client.GetObject(ctx, b.name, path.Join(b.prefix, key), minio.GetObjectOptions{})
 	return body, b.explain(key, err)
+}
+
+func (b *bucket) ReadAt(ctx context.Context, key string, p []byte, offset int64) error {
+	var opts minio.GetObjectOptions
+	last := offset + int64(len(p)) - 1
+	if err := opts.SetRange(offset, last); err != nil {
+		return err
+	}
+	body, _, header, err := b.client.GetObject(ctx, b.name, path.Join(b.prefix, key), opts)
+	if err != nil {
+		return b.explain(key, err)
+	}
+	defer body.Close()
+	if got := header.Get("Content-Range"); !strings.HasPrefix(got, fmt.Sprintf("bytes %d-%d/", offset, last)) {
+		return b.explain(key, fmt.Errorf("the answer has the range %.60q, want bytes %d-%d", got, offset, last))
+	}
+	_, err = io.ReadFull(body, p)
+	return b.explain(key, err)
 }
 
 func (b *bucket) List(ctx context.Context, dir string) (objects []Object, _ error) {
