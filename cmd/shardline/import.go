@@ -7,6 +7,7 @@ import (
 	"io"
 	"maps"
 	"os"
+	"reflect"
 	"time"
 	"unicode/utf8"
 
@@ -14,18 +15,25 @@ import (
 
 	"github.com/shardline/shardline/client"
 	"github.com/shardline/shardline/internal/tools/importer"
+	"github.com/shardline/shardline/internal/tools/importer/guess"
+	"github.com/shardline/shardline/internal/tools/importer/loader"
+	"github.com/shardline/shardline/internal/tools/importer/mapping"
+	"github.com/shardline/shardline/internal/tools/importer/reader"
 	"github.com/shardline/shardline/internal/tools/render"
 )
 
 type importCommand struct {
 	Files []string `arg:"" name:"file" help:"CSV, TSV, Excel, line protocol, Parquet or an export, plain or compressed. A dash is standard input."`
 	connectFlags
-	DryRun bool   `help:"Check the file and say what would be stored, without a cluster."`
-	Format string `enum:",csv,xlsx,line-protocol,parquet,arrow" default:"" env:"-" help:"csv, xlsx, line-protocol, parquet or arrow (default: from the content)."`
+	DryRun       bool   `help:"Check the file and say what would be stored, without a cluster."`
+	Mapping      string `type:"existingfile" env:"-" placeholder:"FILE" help:"Read the files as this mapping says, and guess nothing."`
+	PrintMapping bool   `env:"-" help:"Check one file without a cluster, and print its mapping as JSON, to edit and pass to --mapping."`
+	Format       string `enum:",csv,xlsx,line-protocol,parquet,arrow" default:"" env:"-" help:"csv, xlsx, line-protocol, parquet or arrow (default: from the content)."`
 
 	TagColumn    []string          `group:"Series" sep:"none" placeholder:"NAME" help:"A column that says which device a row is of. It becomes a label. Repeatable."`
 	SkipColumn   []string          `group:"Series" sep:"none" placeholder:"NAME" help:"A column to leave out. Repeatable."`
-	ValueColumn  []string          `group:"Series" sep:"none" placeholder:"NAME" help:"A column of values that looks like a part of the time, such as min. Repeatable."`
+	ValueColumn  []string          `group:"Series" sep:"none" placeholder:"NAME" help:"A column of readings that looks like a device's number, or like a part of the time, such as min. Repeatable."`
+	NameColumn   string            `group:"Series" placeholder:"NAME" help:"A column that names the series of each row's one value."`
 	EmptyTag     string            `group:"Series" enum:",above,none" default:"" placeholder:"MEANING" help:"What an empty tag means: the name above it, or none."`
 	SkipTagCheck bool              `group:"Series" help:"Go on although a column seems to name devices and is not a tag."`
 	Measurement  string            `group:"Series" placeholder:"NAME" help:"The label _measurement (default: the file's name less its extension)."`
@@ -60,25 +68,22 @@ Examples:
 
   shardline import scada.csv
   shardline import farm.csv.gz --tag-column StationId --timezone Europe/London --day-first
+  shardline import may.csv --print-mapping > logger.json; shardline import *.csv --mapping logger.json
   shardline import backup.arrows.zst --url http://10.0.0.1:8400 --url http://10.0.0.2:8400`
 }
 
-func (c *importCommand) options() (importer.Options, error) {
-	opts := importer.Options{
-		Format: importer.Format(c.Format), Labels: map[string]string{}, Database: c.DB,
-		Sheet: c.Sheet, Encoding: c.Encoding, HeadingLine: int(c.HeadingLine), Decimal: map[string]byte{"point": '.', "comma": ','}[c.Decimal],
+func (c *importCommand) options() (guess.Options, error) {
+	opts := guess.Options{
+		Format: reader.Format(c.Format), NameColumn: c.NameColumn,
+		Sheet: c.Sheet, Encoding: c.Encoding, HeadingLine: int(c.HeadingLine), Decimal: mapping.Decimal(c.Decimal),
 		TimeColumns: c.TimeColumn, TagColumns: c.TagColumn, SkipColumns: c.SkipColumn, SkipTagCheck: c.SkipTagCheck,
-		Zone: c.Timezone.zone, RepeatedHour: importer.RepeatedHour(c.RepeatedHour), SpanStart: c.SpanStart, Epoch: c.Epoch, TimeLayout: c.TimeFormat,
-		ValueColumns: c.ValueColumn, EmptyTag: importer.EmptyTag(c.EmptyTag), DecimalHours: c.DecimalHours, NoHeadings: c.NoHeadings, RaggedRows: c.RaggedRows,
-	}
-	maps.Copy(opts.Labels, c.Label)
-	if c.Measurement != "" {
-		opts.Labels["_measurement"] = c.Measurement
+		Zone: c.Timezone.zone, RepeatedHour: mapping.RepeatedHour(c.RepeatedHour), SpanStart: c.SpanStart, Epoch: c.Epoch, TimeLayout: c.TimeFormat,
+		ValueColumns: c.ValueColumn, EmptyTag: mapping.EmptyTag(c.EmptyTag), DecimalHours: c.DecimalHours, NoHeadings: c.NoHeadings, RaggedRows: c.RaggedRows,
 	}
 	if c.DayFirst {
-		opts.DateOrder = importer.DayFirst
+		opts.DateOrder = mapping.DayFirst
 	} else if c.MonthFirst {
-		opts.DateOrder = importer.MonthFirst
+		opts.DateOrder = mapping.MonthFirst
 	}
 	switch first, size := utf8.DecodeRuneInString(c.Delimiter); {
 	case c.Delimiter == "":
@@ -92,10 +97,57 @@ func (c *importCommand) options() (importer.Options, error) {
 	return opts, nil
 }
 
+// stated returns all that the flags say about each file.
+func (c *importCommand) stated() (f importer.File, err error) {
+	f = importer.File{Stdin: os.Stdin, Database: c.DB}
+	if f.Options, err = c.options(); err != nil {
+		return f, err
+	}
+	if c.Mapping != "" && !reflect.ValueOf(f.Options).IsZero() {
+		return f, errors.New("a mapping says how the file is read, so only --measurement, --label and --db may add to it: edit the mapping instead")
+	}
+	f.Labels = map[string]string{}
+	maps.Copy(f.Labels, c.Label)
+	if c.Measurement != "" {
+		f.Labels["_measurement"] = c.Measurement
+	}
+	if c.Mapping == "" {
+		return f, nil
+	}
+	text, err := os.ReadFile(c.Mapping)
+	if err == nil {
+		f.Mapping, err = mapping.Read(text)
+	}
+	if err != nil {
+		return f, fmt.Errorf("--mapping %s: %w", c.Mapping, err)
+	}
+	return f, nil
+}
+
+// printMapping prints even a draft that leaves something unsettled, as that is when it helps most.
+func (c *importCommand) printMapping(ctx context.Context, f importer.File) error {
+	if len(c.Files) > 1 {
+		return errors.New("--print-mapping takes one file")
+	}
+	f.Path = c.Files[0]
+	report, err := importer.Run(ctx, nil, f)
+	if report.Mapping != nil {
+		fmt.Print(report.Mapping)
+	} else if err == nil {
+		err = errors.New("it is no table, and needs no mapping")
+	}
+	if err != nil {
+		return fmt.Errorf("%s: %w", f.Path, err)
+	}
+	return nil
+}
+
 func (c *importCommand) Run(ctx context.Context) error {
-	opts, err := c.options()
+	file, err := c.stated()
 	if err != nil {
 		return err
+	} else if c.PrintMapping {
+		return c.printMapping(ctx, file)
 	}
 	var cluster *client.Client
 	if !c.DryRun {
@@ -107,7 +159,7 @@ func (c *importCommand) Run(ctx context.Context) error {
 	}
 	var failures []error
 	for _, path := range c.Files {
-		if err := c.importFile(ctx, cluster, path, opts); err != nil {
+		if err := c.importFile(ctx, cluster, path, file); err != nil {
 			failures = append(failures, fmt.Errorf("%s: %w", path, err))
 			if _, refused := errors.AsType[*client.Error](err); refused || ctx.Err() != nil {
 				break
@@ -117,11 +169,11 @@ func (c *importCommand) Run(ctx context.Context) error {
 	return errors.Join(failures...)
 }
 
-func (c *importCommand) importFile(ctx context.Context, cluster *client.Client, path string, opts importer.Options) error {
+func (c *importCommand) importFile(ctx context.Context, cluster *client.Client, path string, f importer.File) error {
 	var bar transferBar
-	opts.Progress, opts.Namesake = bar.show, importer.Namesake(path, c.Files)
+	f.Path, f.Progress, f.Namesake = path, bar.show, reader.Namesake(path, c.Files)
 	began := time.Now()
-	report, err := importer.Run(ctx, cluster, path, os.Stdin, opts)
+	report, err := importer.Run(ctx, cluster, f)
 	bar.clear()
 	switch {
 	case err != nil && !report.Sent:
@@ -139,7 +191,7 @@ func (c *importCommand) importFile(ctx context.Context, cluster *client.Client, 
 	if report.Conflicts > 0 {
 		fmt.Fprintln(os.Stderr, "A timestamp keeps its first value. To correct stored points, remove them with `shardline admin delete` and import again.")
 	}
-	if report.Conflicts > 0 && (report.Format == importer.Delimited || report.Format == importer.Workbook) {
+	if report.Conflicts > 0 && (report.Format == reader.Delimited || report.Format == reader.Workbook) {
 		fmt.Fprintln(os.Stderr, "If times repeat because the file holds several devices, see --tag-column;\n"+
 			"if they repeat because summer time ended, see --timezone and --repeated-hour.")
 	}
@@ -149,9 +201,9 @@ func (c *importCommand) importFile(ctx context.Context, cluster *client.Client, 
 	return fmt.Errorf("%s refused (%d listed above); the rest is stored", quantity(report.Refused, "value"), len(report.Problems))
 }
 
-func (c *importCommand) summarize(out io.Writer, path string, r *importer.Report, took time.Duration) {
+func (c *importCommand) summarize(out io.Writer, path string, r *loader.Report, took time.Duration) {
 	what := quantity(r.Rows, "line")
-	if r.Format != importer.LineProtocol {
+	if r.Format != reader.LineProtocol {
 		what = fmt.Sprintf("%s in %s series", quantity(r.Points, "point"), humanize.Comma(int64(r.Series)))
 	}
 	if c.DryRun {

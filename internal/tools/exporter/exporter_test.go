@@ -42,7 +42,7 @@ func export(t *testing.T, n int, finishes bool, format Format, w io.Writer) erro
 }
 
 func imports(t *testing.T, file []byte) bool {
-	_, err := importer.Run(t.Context(), nil, "-", bytes.NewReader(file), importer.Options{})
+	_, err := importer.Run(t.Context(), nil, importer.File{Path: "-", Stdin: bytes.NewReader(file)})
 	return err == nil
 }
 

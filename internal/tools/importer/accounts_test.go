@@ -3,12 +3,17 @@ package importer
 import (
 	"archive/tar"
 	"fmt"
+	"math"
+	"math/rand/v2"
+	"os"
+	"path/filepath"
 	"slices"
 	"strings"
 	"testing"
 	"time"
 
-	"github.com/shardline/shardline/internal/base/knownbug"
+	"github.com/shardline/shardline/internal/tools/importer/mapping"
+	"github.com/shardline/shardline/internal/tools/importer/reader"
 )
 
 // at writes a time, some minutes into a day in May.
@@ -88,7 +93,7 @@ func TestEveryCellWithADigitIsAccountedFor(t *testing.T) {
 	for _, unsplit := range []string{"A;2024-01-02;2", "A\t2024-01-02\t2", "A 2024-01-02 2", `"A,2024-01-02,2"`, "A;1704153600;2"} {
 		expectListed(t, "id,time,v\nA,2024-01-01,1\n"+unsplit+"\n", tagged, `v{id="A"}`+day1+"1", 3)
 	}
-	expectListed(t, "when,v\n2023-31-12 00:00,7\ntime,v\n2024-01-01,1\n2024-01-02,2\n", Options{}, twoDays, 2)
+	expect(t, "when,v\n2023-31-12 00:00,7\ntime,v\n2024-01-01,1\n2024-01-02,2\n", Options{}, "!line 2 looks like data")
 	expectListed(t, "2023-31-12,7\n2024-01-01,1\n", Options{}, "column_2"+day1+"1", 1)
 
 	fixed := "time,v\n" + rowsOf(10, func(i int) string { return when(i) + ",12.25" })
@@ -112,8 +117,8 @@ func TestRowsHaveOneShape(t *testing.T) {
 		{name: "blank among spaces", content: "time v w \n2024-01-01 1 5 \n2024-01-02   6 \n", message: "line 3 has 2 cells", before: Options{Delimiter: ' '}},
 		{name: "delimiter in a heading", content: "time,wind (m/s, avg),v\n2024-01-01,5,1\n", message: "3 cells under 4"},
 		{name: "thousands push out an empty cell", content: "time,v,w,x\n2024-01-01,999,5,\n2024-01-02,1,000,5,\n", message: "line 3 has 5 cells"},
-		{"empty tag above", blanks, "--empty-tag above", tagged, Options{TagColumns: tagged.TagColumns, EmptyTag: TagAbove}, `v{id="A"}` + day1 + "1" + day2 + `2; v{id="B"}` + day3 + "3"},
-		{"empty tag none", blanks, "--empty-tag none", tagged, Options{TagColumns: tagged.TagColumns, EmptyTag: NoTag}, "v" + day2 + `2; v{id="A"}` + day1 + `1; v{id="B"}` + day3 + "3"},
+		{"empty tag above", blanks, "--empty-tag above", tagged, Options{TagColumns: tagged.TagColumns, EmptyTag: mapping.TagAbove}, `v{id="A"}` + day1 + "1" + day2 + `2; v{id="B"}` + day3 + "3"},
+		{"empty tag none", blanks, "--empty-tag none", tagged, Options{TagColumns: tagged.TagColumns, EmptyTag: mapping.NoTag}, "v" + day2 + `2; v{id="A"}` + day1 + `1; v{id="B"}` + day3 + "3"},
 		{name: "tag with a no-break space", content: "id,time,v\nT 1," + first + "T\u00a01," + second, message: "spell them alike", before: tagged},
 		{name: "row made a comment", content: "id,time,v\nT1," + first + "#T1," + second, message: "may be a comment", before: tagged},
 		{name: "other headings", content: ",v,w\n2024-01-01,1,2\n,w,v\n2024-01-02,2,1\n", message: "another table", before: one},
@@ -129,7 +134,6 @@ func TestRowsHaveOneShape(t *testing.T) {
 		{name: "numbered caption", content: "time,v\n" + first + "102,\n" + second, message: "several devices"},
 		{"settings alone", "Site,North\nLogger,A\n" + first + second, "--no-headings", Options{}, Options{NoHeadings: true}, "column_2" + twoDays[1:]},
 		{"format over the time", "Horodatage,v\nyyyy-mm-dd,kW\n" + first + second, "--heading-line", Options{}, Options{HeadingLine: 1}, twoDays},
-		{"files of one name", "time,v\n" + first + second, "--measurement", Options{Namesake: "b/file.csv"}, Options{Namesake: "b/file.csv", Labels: map[string]string{"_measurement": "m"}}, twoDays},
 	})
 	for _, content := range []string{
 		"time,v\r2024-01-01,1\r2024-01-02,2\r\n", "time,v\r2024-01-01,1\r2024-01-02,2\n", "time\r,v\r\n2024-01-01\r,1\r\n2024-01-02\r,2\r\n",
@@ -142,8 +146,15 @@ func TestRowsHaveOneShape(t *testing.T) {
 		expect(t, content, Options{}, twoDays)
 	}
 	expect(t, "Height:,80\n"+first+second, Options{}, "column_2"+twoDays[1:])
+	twin := File{Path: filepath.Join(t.TempDir(), "file.csv"), Namesake: "b/file.csv"}
+	must(0, os.WriteFile(twin.Path, []byte("time,v\n"+first), 0o600))
+	if _, err := Run(t.Context(), nil, twin); !strings.Contains(fmt.Sprint(err), "--measurement") {
+		t.Errorf("files of one name gave %v", err)
+	}
+	twin.Labels = map[string]string{"_measurement": "m"}
+	must(Run(t.Context(), nil, twin))
 	files2 := []string{"a/data.csv", "b/data.csv.gz", "b/other.csv"}
-	if Namesake(files2[0], files2) != files2[1] || Namesake(files2[2], files2) != "" {
+	if reader.Namesake(files2[0], files2) != files2[1] || reader.Namesake(files2[2], files2) != "" {
 		t.Error("the files that share a name are not told from the others")
 	}
 }
@@ -205,7 +216,7 @@ func TestAllThatIsSaidOfTheTimeAgrees(t *testing.T) {
 		{name: "named after its sensor", content: "time,flow,level,level_at\n2024-01-01 10:00,1,2,2024-01-01 10:07\n", message: "different times"},
 		{name: "late start", content: "time,flow,at,level\n" + rowsOf(600, func(i int) string { return when(i) + ",1,," }) + when(600) + ",1," + when(0) + ",2\n", message: "different times"},
 		{name: "no year", content: "time,v\nMay 14 13:00:00,1\n", message: "--time-format"},
-		{name: "no year, in numbers", content: "time,v\n 01/01  01:00:00,1\n", message: "--time-format", before: Options{DateOrder: MonthFirst}},
+		{name: "no year, in numbers", content: "time,v\n 01/01  01:00:00,1\n", message: "--time-format", before: Options{DateOrder: mapping.MonthFirst}},
 		{name: "hours for years", content: "time,v\nMay 14 00,1\nMay 14 01,2\n", message: "may not be the year"},
 		{name: "times of day for years", content: "time,v\nMay 14 1600,1\nMay 14 2000,2\n", message: "give each date its year"},
 		{"year first", "time,v\n24-Jan-01,1\n24-Jan-02,2\n", "--time-format", Options{}, Options{TimeLayout: "06-Jan-02"}, twoDays},
@@ -262,7 +273,8 @@ func TestNamesAreToldByWhatTheyHold(t *testing.T) {
 	for _, heading := range []string{"turbine_id", "device", "Turbine No."} {
 		expect(t, "time,"+heading+",v\n2024-01-01,1.0,1\n2024-01-02,2.0,2\n", Options{}, "!--tag-column")
 	}
-	expect(t, "#group,false,false,true,false\n,table,_time,wea,v\n,0,2024-01-01T00:00:00Z,7,1\n,1,2024-01-02T00:00:00Z,8,2\n", Options{}, `!--tag-column "wea"`)
+	expect(t, "#group,false,false,true,false\n,table,_time,wea,v\n,0,2024-01-01T00:00:00Z,7,1\n,1,2024-01-02T00:00:00Z,8,2\n", Options{},
+		`v{wea="7"}`+day1+`1; v{wea="8"}`+day2+"2")
 	expect(t, "time,height,v\n"+rowsOf(60, func(i int) string { return fmt.Sprintf("%s,%d.5,%d.25", when(i/3), i%3, i) }), Options{}, `!--tag-column "height"`)
 	// Readings that recur: a counter, the hours of daylight, a switch that is logged when it moves, and a state.
 	for _, line := range []func(i int) string{
@@ -277,33 +289,76 @@ func TestNamesAreToldByWhatTheyHold(t *testing.T) {
 	}
 }
 
-// Numbers that hand over on one unbroken clock look just like a setting that was changed.
+// Numbers that hand over on one unbroken clock are the same file as a setting that was changed, so they are read as one unless stated.
 func TestNumberedDevicesThatHandOver(t *testing.T) {
 	content := "time,wea,v\n" + rowsOf(60, func(i int) string { return fmt.Sprintf("%s,%d,%d.5", when(i), 100+i/20, i) })
-	var broken error
-	if report, err := newFakeCluster(t).load(t, content, Options{}); err == nil {
-		broken = fmt.Errorf("three turbines gave %d series", report.Series)
+	for series, opts := range map[int]Options{2: {}, 3: {TagColumns: []string{"wea"}}} {
+		if report := must(newFakeCluster(t).load(t, content, opts)); report.Series != series {
+			t.Errorf("got %d series, want %d", report.Series, series)
+		}
 	}
-	knownbug.Expect(t, "k8b_numbered_devices_merged", broken)
 }
 
-// Without a line break at its end, a whole file looks just like one that was cut there.
-func TestLastNumberCutAmongUnevenDecimals(t *testing.T) {
-	f := newFakeCluster(t)
-	var broken error
-	if _, err := f.load(t, strings.TrimSuffix("time,v\n2024-01-01,1\n2024-01-02,25\n", "5\n"), Options{}); err == nil && f.String() == twoDays {
-		broken = fmt.Errorf("stored %s", f)
+func TestASecondDeviceFarDownTheFile(t *testing.T) {
+	late := "time,wea,v\n" + rowsOf(60_000, func(i int) string { return fmt.Sprintf("%s,%d,%d.5", when(i%50_000), i/50_000, i) })
+	expect(t, late, Options{}, `!--tag-column "wea"`)
+}
+
+func TestAnIdleMachineIsNoDevice(t *testing.T) {
+	for seed := range uint64(40) {
+		noise, decimals, rows := rand.New(rand.NewPCG(seed, 0)), int(seed%2*3), 0
+		content := "time,kw,amps,volts\n" + rowsOf(7*96, func(i int) string {
+			if noise.IntN(200) == 0 {
+				return ""
+			}
+			rows++
+			kw := max(50*math.Sin((float64(i%96)/4-7)/10*math.Pi), 0) * (0.6 + 0.4*noise.Float64()) * float64(oneIf(i%96 > 28 && i%96 < 68))
+			return fmt.Sprintf("%s,%.*f,%.2f,%.0f", when(15*i), decimals, kw, kw*1.44, 228+5*noise.Float64())
+		})
+		if report, err := newFakeCluster(t).load(t, content, Options{}); err != nil || report.Points != 3*rows {
+			t.Errorf("seed %d: %d points; error %v", seed, report.Points, err)
+		}
 	}
-	knownbug.Expect(t, "last_number_cut", broken)
+}
+
+func TestANameIsNoZone(t *testing.T) {
+	const table = "time,v\n2024-01-01,1\n2024-01-02,2\n"
+	for _, title := range []string{"TOA5,WET,CR300,1207,CR300.Std.10,CPU:MST.CR300,4410,EST", "Station:,WET", "Site: MST", "WET WELL 3", "Pump_IST log", "MST2"} {
+		expect(t, title+"\n"+table, Options{}, twoDays)
+	}
+	for _, title := range []string{"WET", "Station: North (CET)", "Wind data CET", "Site:,North,MST", "Site time: MST"} {
+		expect(t, title+"\n"+table, Options{}, "!--timezone")
+	}
+}
+
+func TestALastCellThatIsCutShort(t *testing.T) {
+	for name, line := range map[string]func(i int) string{
+		"time,id,v": func(i int) string { return when(i) + ",T12,12.25" },
+		"id,v,time": func(i int) string { return "T12,12.25," + when(i) },
+		"time,v,id": func(i int) string { return when(i) + ",12.25,T12" },
+		"id,time,v": func(i int) string { return "T12," + when(i) + `,"12.25"` },
+	} {
+		whole, want := name+"\n"+rowsOf(10, line), pointsOf(`v{id="T12"}`, 9, func(i int) (int, float64) { return i, 12.25 })
+		for cut := 2 + strings.Count(line(0), `"`)/2; cut < len(line(0))-len("T12,12.25,"); cut++ {
+			f := newFakeCluster(t)
+			report, err := f.load(t, whole[:len(whole)-cut], Options{TagColumns: []string{"id"}})
+			if err == nil && (report.Refused == 0 || f.String() != want) {
+				t.Errorf("%s, less %d bytes: refused %d, and stored %s", name, cut, report.Refused, f)
+			}
+		}
+	}
+	expect(t, "time,v\n2024-01-01,\"1\"\n2024-01-02,\"2", Options{}, "!not closed")
+	// Among numbers of uneven length, a file that is cut here is byte for byte a whole one.
+	expect(t, "time,v\n2024-01-01,1\n2024-01-02,2", Options{}, twoDays)
 }
 
 func TestOnlyTextProvesADecimalMark(t *testing.T) {
 	book := workbook(t, false, nil, [][]any{{"time", "u", "v"}, {"2024-01-01", 229.5, "49,987"}, {"2024-01-02", 1.234, nil}})
 	expectDoubts(t, []doubt{
-		{"true numbers", book, "--decimal", Options{}, Options{Decimal: ','}, "u" + day1 + "229.5" + day2 + "1.234; v" + day1 + "49.987"},
-		{"commas in a comma-separated file", "time,u,v\n2024-01-01,1.250,\"5,5\"\n", "--decimal", Options{}, Options{Decimal: ','}, "u" + day1 + "1250; v" + day1 + "5.5"},
+		{"true numbers", book, "--decimal", Options{}, Options{Decimal: mapping.Comma}, "u" + day1 + "229.5" + day2 + "1.234; v" + day1 + "49.987"},
+		{"commas in a comma-separated file", "time,u,v\n2024-01-01,1.250,\"5,5\"\n", "--decimal", Options{}, Options{Decimal: mapping.Comma}, "u" + day1 + "1250; v" + day1 + "5.5"},
 		{
-			"a mark for each column", "time;u;v;w\n2024-01-01;1.250;5,5;2.5\n", "--decimal", Options{}, Options{Decimal: '.'},
+			"a mark for each column", "time;u;v;w\n2024-01-01;1.250;5,5;2.5\n", "--decimal", Options{}, Options{Decimal: mapping.Point},
 			"u" + day1 + "1.25; v" + day1 + "5.5; w" + day1 + "2.5",
 		},
 	})

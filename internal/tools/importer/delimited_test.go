@@ -12,6 +12,8 @@ import (
 	"golang.org/x/text/encoding/unicode"
 
 	"github.com/shardline/shardline/internal/base/shareddata"
+	"github.com/shardline/shardline/internal/tools/importer/mapping"
+	"github.com/shardline/shardline/internal/tools/importer/parse"
 )
 
 func gzipped(s string) string {
@@ -75,23 +77,23 @@ func TestAmbiguities(t *testing.T) {
 		before, after          Options
 		want                   string
 	}{
-		{"day first", "time,v\n01/02/2024,1\n", "--day-first", Options{}, Options{DateOrder: DayFirst}, "v 2024-02-01T00:00:00=1"},
-		{"month first", "time,v\n01/02/2024,1\n", "--month-first", Options{}, Options{DateOrder: MonthFirst}, "v 2024-01-02T00:00:00=1"},
-		{"wrong order", "time,v\n13/02/2024,1\n", "--day-first", Options{DateOrder: MonthFirst}, Options{}, "v 2024-02-13T00:00:00=1"},
+		{"day first", "time,v\n01/02/2024,1\n", "--day-first", Options{}, Options{DateOrder: mapping.DayFirst}, "v 2024-02-01T00:00:00=1"},
+		{"month first", "time,v\n01/02/2024,1\n", "--month-first", Options{}, Options{DateOrder: mapping.MonthFirst}, "v 2024-01-02T00:00:00=1"},
+		{"wrong order", "time,v\n13/02/2024,1\n", "--day-first", Options{DateOrder: mapping.MonthFirst}, Options{}, "v 2024-02-13T00:00:00=1"},
 		{"short year", "time,v\n24/03/20,1\n", "--time-format", Options{}, Options{TimeLayout: "06/01/02"}, "v 2024-03-20T00:00:00=1"},
 		{
-			"repeated hour", autumn, "line 3: \"2024-10-27 02:30\" is ambiguous", Options{Zone: berlin()}, Options{Zone: berlin(), RepeatedHour: InOrder},
+			"repeated hour", autumn, "line 3: \"2024-10-27 02:30\" is ambiguous", Options{Zone: berlin()}, Options{Zone: berlin(), RepeatedHour: mapping.InOrder},
 			"v 2024-10-26T23:30:00=1 2024-10-27T00:30:00=2 2024-10-27T01:30:00=3 2024-10-27T02:30:00=4",
 		},
 		{
 			"repeated hour, newest first", "time,v\n2024-10-27 03:30,4\n2024-10-27 02:30,3\n", "oldest first",
-			Options{Zone: berlin(), RepeatedHour: InOrder}, Options{Zone: berlin(), RepeatedHour: Second}, "v 2024-10-27T01:30:00=3 2024-10-27T02:30:00=4",
+			Options{Zone: berlin(), RepeatedHour: mapping.InOrder}, Options{Zone: berlin(), RepeatedHour: mapping.Second}, "v 2024-10-27T01:30:00=3 2024-10-27T02:30:00=4",
 		},
-		{"skipped hour", "time,v\n2024-03-31 02:30,1\n", "--timezone +01:00", Options{Zone: berlin()}, Options{Zone: time.FixedZone("", 3600)}, "v 2024-03-31T01:30:00=1"},
-		{"1.234", "time;v\n2024-01-01;1.234\n", "--decimal", Options{}, Options{Decimal: ','}, "v 2024-01-01T00:00:00=1234"},
-		{"1,234", "time,v\n2024-01-01,\"1,234\"\n", "--decimal", Options{}, Options{Decimal: ','}, "v 2024-01-01T00:00:00=1.234"},
+		{"skipped hour", "time,v\n2024-03-31 02:30,1\n", "--timezone +01:00", Options{Zone: berlin()}, Options{Zone: must(ParseZone("+01:00"))}, "v 2024-03-31T01:30:00=1"},
+		{"1.234", "time;v\n2024-01-01;1.234\n", "--decimal", Options{}, Options{Decimal: mapping.Comma}, "v 2024-01-01T00:00:00=1234"},
+		{"1,234", "time,v\n2024-01-01,\"1,234\"\n", "--decimal", Options{}, Options{Decimal: mapping.Comma}, "v 2024-01-01T00:00:00=1.234"},
 		{"small numbers", "time,v\n5,1\n", "--epoch", Options{}, Options{Epoch: "ms"}, "v 1970-01-01T00:00:00.005=1"},
-		{"serial dates", "time,v\n45371.4166666667,1\n", "excel", Options{}, Options{Epoch: excel}, "v 2024-03-20T10:00:00=1"},
+		{"serial dates", "time,v\n45371.4166666667,1\n", "excel", Options{}, Options{Epoch: parse.Excel}, "v 2024-03-20T10:00:00=1"},
 		{"hours or seconds", "time,v\n2024032010,1\n", "--time-format", Options{}, Options{TimeLayout: "2006010215"}, "v 2024-03-20T10:00:00=1"},
 		{
 			"alternating devices", "time,k,v\n2024-01-01,7,0.5\n2024-01-01,8,0.25\n", `--tag-column "k"`, Options{}, Options{TagColumns: []string{"k"}},
@@ -197,14 +199,13 @@ func TestDevicesOneAfterAnother(t *testing.T) {
 }
 
 func TestConflictsAcrossBatchesAndReruns(t *testing.T) {
-	defer func(n int) { batchPoints = n }(batchPoints)
-	batchPoints = 8
 	var b strings.Builder
 	b.WriteString("time,a,b\n")
 	for i := range 100 {
 		fmt.Fprintf(&b, "%d,%d.5,1.5\n", 1700000000+i%97, i)
 	}
 	f := newFakeCluster(t)
+	f.file.requestSize = 8
 	for _, replays := range []int{3, 197} {
 		report, err := f.load(t, b.String(), Options{})
 		if err != nil || !slices.Equal(problemLines(report), []int{99, 100, 101}) || report.Replays != replays || report.Points != 197 {
@@ -227,12 +228,12 @@ func TestSensorFiles(t *testing.T) {
 		{"hill_of_towie_tblSCTurFlag_2024_07", Options{TagColumns: []string{"StationId"}}, 21 * 38, 2000 * 38, 0, "2024-07-01T00:00:00Z"},
 		{"nab_machine_temperature", Options{}, 1, 22_695 - 12, 12, "2013-12-02T21:15:00Z"},
 		{"mhkit_three_phase_50khz", Options{}, 6, 24_000, 0, "2020-02-24T18:15:21.499998208Z"},
-		{"brightwind_met_mast_toa5", Options{DateOrder: DayFirst}, 31, 188 * 31, 0, "2016-01-09T15:30:00Z"},
+		{"brightwind_met_mast_toa5", Options{DateOrder: mapping.DayFirst}, 31, 188 * 31, 0, "2016-01-09T15:30:00Z"},
 		{"brightwind_floating_lidar", Options{}, 4, 4*1634 - 183, 0, "2012-10-23T13:10:00Z"},
 	} {
 		t.Run(tc.file, func(t *testing.T) {
 			path := shareddata.Path(t, tc.file+".csv")
-			r, err := Run(t.Context(), newFakeCluster(t).client, path, nil, tc.opts)
+			r, err := run(t.Context(), newFakeCluster(t).client, path, nil, tc.opts)
 			if err != nil || r.Series != tc.series || r.Points != tc.points || r.Refused != tc.conflicts ||
 				len(r.Problems) != tc.conflicts || formatTime(r.First) != tc.first {
 				t.Errorf("error %v; report %+v", err, r)
@@ -250,14 +251,14 @@ func FuzzImport(f *testing.F) {
 	f.Add("m,t=a f=1 1700000000\n")
 	f.Fuzz(func(t *testing.T, content string) {
 		for _, opts := range []Options{
-			{}, {Zone: berlin(), RepeatedHour: InOrder, DateOrder: DayFirst, HeadingLine: 1, Epoch: "s"},
-			{TagColumns: []string{"column_1"}, EmptyTag: TagAbove, DecimalHours: true, RaggedRows: true},
+			{}, {Zone: berlin(), RepeatedHour: mapping.InOrder, DateOrder: mapping.DayFirst, HeadingLine: 1, Epoch: "s"},
+			{TagColumns: []string{"column_1"}, EmptyTag: mapping.TagAbove, DecimalHours: true, RaggedRows: true},
 			{NoHeadings: true, Delimiter: ' ', TimeLayout: "2006-01-02 MST", Zone: berlin()},
 		} {
-			if !linePoint.MatchString(content) {
+			if !strings.Contains(content, "=") {
 				opts.Labels = map[string]string{"_measurement": "m"}
 			}
-			if report, err := Run(t.Context(), nil, "-", strings.NewReader(content), opts); err == nil && len(report.Problems) > report.Refused {
+			if report, err := run(t.Context(), nil, "-", strings.NewReader(content), opts); err == nil && len(report.Problems) > report.Refused {
 				t.Errorf("report %+v", report)
 			}
 		}
@@ -276,7 +277,7 @@ func BenchmarkCheckAndParse(b *testing.B) {
 	}
 	b.SetBytes(int64(len(text)))
 	for b.Loop() {
-		if _, err := Run(b.Context(), nil, "-", bytes.NewReader(text), Options{Labels: map[string]string{"_measurement": "m"}}); err != nil {
+		if _, err := run(b.Context(), nil, "-", bytes.NewReader(text), Options{Labels: map[string]string{"_measurement": "m"}}); err != nil {
 			b.Fatal(err)
 		}
 	}

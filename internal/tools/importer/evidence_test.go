@@ -5,6 +5,8 @@ import (
 	"strings"
 	"testing"
 	"time"
+
+	"github.com/shardline/shardline/internal/tools/importer/reader"
 )
 
 func TestAWordForNoValueMayNameADevice(t *testing.T) {
@@ -77,14 +79,14 @@ func TestTheTimeOfAnExtremeIsHeldToEveryRow(t *testing.T) {
 
 func TestConstantColumnsWithNoValueHideNoDevices(t *testing.T) {
 	expect(t, "time,Anlage,a,b,c,d,e,f,v\n"+rowsOf(100, func(i int) string {
-		return fmt.Sprintf("%s,%d,%s%d.25", when(i), 1+i%2, strings.Repeat([]string{"0,", "NaN,"}[oneIf(i == 50)], witnesses), 100*(i%2)+i%7)
+		return fmt.Sprintf("%s,%d,%s%d.25", when(i), 1+i%2, strings.Repeat([]string{"0,", "NaN,"}[oneIf(i == 50)], 6), 100*(i%2)+i%7)
 	}), Options{}, `!--tag-column "Anlage"`)
 }
 
 func TestATabBeforeATimestampHidesNoUnit(t *testing.T) {
 	f := newFakeCluster(t)
 	must(f.load(t, "m v=1 1790000000\n", Options{}))
-	must(f.load(t, "m v=1 \t1790000000\n", Options{Format: LineProtocol}))
+	must(f.load(t, "m v=1 \t1790000000\n", Options{Format: reader.LineProtocol}))
 	if len(f.lines) != 2 || !strings.Contains(f.lines[0], "precision=s") || strings.ReplaceAll(f.lines[1], "\t", "") != f.lines[0] {
 		t.Errorf("it sent %q", f.lines)
 	}

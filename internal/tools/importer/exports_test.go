@@ -4,8 +4,8 @@ import (
 	"bytes"
 	"encoding/binary"
 	"encoding/csv"
-	"errors"
 	"fmt"
+	"math"
 	"net/http"
 	"net/http/httptest"
 	"os"
@@ -17,7 +17,6 @@ import (
 
 	"github.com/shardline/shardline/client"
 	"github.com/shardline/shardline/internal/api/arrowio"
-	"github.com/shardline/shardline/internal/base/knownbug"
 	"github.com/shardline/shardline/internal/model/series"
 	"github.com/shardline/shardline/internal/tools/exporter"
 )
@@ -82,7 +81,7 @@ func flipBits(t *testing.T, whole string) error {
 		flipped[at] ^= 1 << (at % 8)
 		clear(f.points)
 		must(0, os.WriteFile(path, flipped, 0o600))
-		if _, err := Run(t.Context(), f.client, path, nil, Options{}); f.String() != map[bool]string{true: want}[err == nil] {
+		if _, err := run(t.Context(), f.client, path, nil, Options{}); f.String() != map[bool]string{true: want}[err == nil] {
 			return fmt.Errorf("with byte %d changed, stored %s; error %v", at, f, err)
 		}
 	}
@@ -95,9 +94,20 @@ func TestADamagedParquetExportGivesEveryPointOrNone(t *testing.T) {
 	}
 }
 
+// Without checksums, only a changed value that leaves its column's stated range can show.
 func TestDamageToParquetWithoutChecksums(t *testing.T) {
-	whole := string(must(os.ReadFile("testdata/pandas_index.parquet")))
-	knownbug.Expect(t, "k8d_parquet_without_checksums", flipBits(t, whole))
+	type record struct {
+		Time int64   `parquet:"time,plain"`
+		V    float64 `parquet:"v,plain"`
+	}
+	whole := withoutChecksums(t, []byte(parquetOf(t, 3, func(i int) record { return record{1704067200 + 86400*int64(i), float64(i + 1)} })))
+	changed := func(from, to uint64) string {
+		return string(bytes.Replace(whole, binary.LittleEndian.AppendUint64(nil, from), binary.LittleEndian.AppendUint64(nil, to), 1))
+	}
+	expect(t, string(whole), Options{}, twoDays+day3+"3")
+	expect(t, changed(math.Float64bits(2), math.Float64bits(4)), Options{}, "!outside the range")
+	expect(t, changed(1704153600, 1804153600), Options{}, "!outside the range")
+	expect(t, changed(math.Float64bits(2), math.Float64bits(2.5)), Options{}, twoDays+".5"+day3+"3")
 }
 
 func TestDamagedEncodingsTakeLittleMemory(t *testing.T) {
@@ -130,17 +140,17 @@ func TestFormulasThatAreNotUpToDate(t *testing.T) {
 		expect(t, behind, Options{}, "!recalculate")
 		expect(t, behind, Options{SkipColumns: []string{"b"}}, "a"+day1+"5")
 	}
-	var broken error
-	if f := newFakeCluster(t); func() bool { _, err := f.load(t, book, Options{}); return err == nil }() && strings.HasSuffix(f.String(), "=7.5") {
-		broken = errors.New("twice 5 was stored as 7.5")
+	// A workbook that says nothing of the kind is believed, and the report says so.
+	f := newFakeCluster(t)
+	if report := must(f.load(t, book, Options{})); !strings.HasSuffix(f.String(), "=7.5") || !strings.Contains(strings.Join(report.Notes, ""), "saved results") {
+		t.Errorf("stored %s, with the notes %q", f, report.Notes)
 	}
-	knownbug.Expect(t, "k8c_stale_formula", broken)
 }
 
 // withoutChecksums gives each page's checksum the value 0, which stands for none, in as many bytes as it had.
 func withoutChecksums(t *testing.T, content []byte) []byte {
 	content = bytes.Clone(content)
-	file := must(openParquetFile(bytes.NewReader(content), int64(len(content))))
+	file := must(parquet.OpenFile(bytes.NewReader(content), int64(len(content))))
 	for _, column := range file.Metadata().RowGroups[0].Columns {
 		for _, at := range []int64{column.MetaData.DictionaryPageOffset, column.MetaData.DataPageOffset} {
 			if at == 0 {

@@ -2,6 +2,7 @@ package importer
 
 import (
 	"bufio"
+	"context"
 	"encoding/json"
 	"fmt"
 	"io"
@@ -15,15 +16,19 @@ import (
 	"strings"
 	"sync"
 	"testing"
+	"time"
 
 	"github.com/shardline/shardline/client"
 	"github.com/shardline/shardline/internal/api/arrowio"
 	"github.com/shardline/shardline/internal/model/series"
+	"github.com/shardline/shardline/internal/tools/importer/guess"
+	"github.com/shardline/shardline/internal/tools/importer/loader"
 )
 
 // fakeCluster keeps the first value at each timestamp, and reports the others as a node does.
 type fakeCluster struct {
 	client *client.Client
+	file   File // what is stated of each file besides its Options
 
 	mu     sync.Mutex
 	points map[string]map[int64]float64 // by series, less its _measurement
@@ -113,15 +118,27 @@ func (f *fakeCluster) String() string {
 	return strings.Join(all, "; ")
 }
 
-func (f *fakeCluster) load(t testing.TB, content string, opts Options) (*Report, error) {
+func (f *fakeCluster) load(t testing.TB, content string, opts Options) (*loader.Report, error) {
 	path := filepath.Join(t.TempDir(), "file.csv")
 	if err := os.WriteFile(path, []byte(content), 0o600); err != nil {
 		t.Fatal(err)
 	}
-	return Run(t.Context(), f.client, path, nil, opts)
+	file := f.file
+	file.Path, file.Options = path, opts
+	return Run(t.Context(), f.client, file)
 }
 
-func problemLines(r *Report) (lines []int) {
+type Options = guess.Options
+
+func run(ctx context.Context, c *client.Client, path string, stdin io.Reader, opts Options) (*loader.Report, error) {
+	return Run(ctx, c, File{Path: path, Stdin: stdin, Options: opts})
+}
+
+func formatTime(t int64) string { return time.Unix(0, t).UTC().Format(time.RFC3339Nano) }
+
+func oneIf(b bool) int { return map[bool]int{true: 1}[b] }
+
+func problemLines(r *loader.Report) (lines []int) {
 	for _, p := range r.Problems {
 		lines = append(lines, p.Line)
 	}

@@ -24,9 +24,8 @@ import (
 )
 
 func TestLineProtocol(t *testing.T) {
-	defer func(n int) { requestBytes = n }(requestBytes)
-	requestBytes = 30
 	f := newFakeCluster(t)
+	f.file.requestSize = 30
 	report, err := f.load(t, `# DDL
 CREATE DATABASE farm WITH NAME autogen
 m,turbine=T\ 7 a=1,b=2 1700000000
@@ -91,7 +90,7 @@ func checkInLittleMemory(t *testing.T, path string, content []byte) {
 	}
 	var before, after runtime.MemStats
 	runtime.ReadMemStats(&before)
-	_, err := Run(t.Context(), nil, path, nil, Options{TagColumns: []string{"turbine"}})
+	_, err := run(t.Context(), nil, path, nil, Options{TagColumns: []string{"turbine"}})
 	runtime.ReadMemStats(&after)
 	if took := (after.TotalAlloc - before.TotalAlloc) >> 20; took > 128 {
 		t.Fatalf("%d bytes took %d MiB; error %v", len(content), took, err)
@@ -143,7 +142,10 @@ func TestEveryExportRestoresItsSeries(t *testing.T) {
 	}
 	const table = "series,time,value\n\"flow\",2024-01-01T00:00:00Z,1\n"
 	expect(t, table, Options{TagColumns: []string{"series"}}, `value{series="flow"} 2024-01-01T00:00:00=1`)
-	expect(t, strings.ReplaceAll(table, `"`, ""), Options{}, "value 2024-01-01T00:00:00=1")
+	bare := strings.ReplaceAll(table, `"`, "")
+	expect(t, bare, Options{}, `!--name-column "series"`)
+	expect(t, bare, Options{NameColumn: "series"}, "flow"+day1+"1")
+	expect(t, bare, Options{SkipTagCheck: true}, "value"+day1+"1")
 }
 
 func FuzzParquet(f *testing.F) {
@@ -162,7 +164,7 @@ func TestArrowIsStoredOnlyWhenWhole(t *testing.T) {
 	_ = out.Close()
 	f := newFakeCluster(t)
 	for n := range b.Len() {
-		if _, err := Run(t.Context(), f.client, "-", bytes.NewReader(b.Bytes()[:n]), Options{}); err == nil || len(f.points) > 0 {
+		if _, err := run(t.Context(), f.client, "-", bytes.NewReader(b.Bytes()[:n]), Options{}); err == nil || len(f.points) > 0 {
 			t.Fatalf("the first %d of %d bytes stored %s, with the error %v", n, b.Len(), f, err)
 		}
 	}
@@ -201,11 +203,15 @@ m a=2 1700000000
 	for stated, database := range map[string]string{"": "farm", "other": "other"} {
 		f := newFakeCluster(t)
 		want := []string{"bucket=" + database + "&precision=s m a=1 1700000000", "bucket=" + database + "%2Fyear&precision=s m a=2 1700000000"}
-		if _, err := f.load(t, export, Options{Database: stated}); err != nil || !slices.Equal(f.lines, want) {
+		f.file.Database = stated
+		if _, err := f.load(t, export, Options{}); err != nil || !slices.Equal(f.lines, want) {
 			t.Errorf("sent %q; error %v", f.lines, err)
 		}
 	}
-	expect(t, export, Options{Database: "farm/week"}, "!retention policy")
+	_, err := Run(t.Context(), nil, File{Path: "-", Stdin: strings.NewReader(export), Database: "farm/week"})
+	if !strings.Contains(fmt.Sprint(err), "retention policy") {
+		t.Errorf("a second policy gave %v", err)
+	}
 }
 
 func TestLineBreakInAString(t *testing.T) {
@@ -217,7 +223,7 @@ func TestLineBreakInAString(t *testing.T) {
 	}))
 	defer server.Close()
 	c := must(client.New(client.Config{URLs: []string{server.URL}}))
-	report, err := Run(t.Context(), c, "-", strings.NewReader(point+"m a=1\n"), Options{})
+	report, err := run(t.Context(), c, "-", strings.NewReader(point+"m a=1\n"), Options{})
 	if err != nil || string(sent) != point+"\n" || !slices.Equal(problemLines(report), []int{6}) {
 		t.Errorf("sent %q; error %v; problems %v", sent, err, report.Problems)
 	}

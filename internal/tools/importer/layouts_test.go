@@ -4,7 +4,9 @@ import (
 	"fmt"
 	"strings"
 	"testing"
-	"time"
+
+	"github.com/shardline/shardline/internal/tools/importer/mapping"
+	"github.com/shardline/shardline/internal/tools/importer/parse"
 )
 
 // expect imports a file. A want that starts with "!" is part of the message of a refusal, after which nothing may be stored.
@@ -18,6 +20,12 @@ func expect(t *testing.T, content string, opts Options, want string) {
 		}
 	} else if err != nil || report.Refused > 0 || f.String() != want {
 		t.Errorf("%.100q: stored %.300s; error %v; problems %v", content, f, err, report.Problems)
+	} else if report.Mapping != nil { // the printed mapping must say all that was guessed or stated
+		clear(f.points)
+		f.file.Mapping = must(mapping.Read([]byte(report.Mapping.String())))
+		if again, err := f.load(t, content, Options{}); err != nil || again.Refused > 0 || f.String() != want {
+			t.Errorf("%.100q: stored %.300s, with the error %v, under the mapping %s", content, f, err, report.Mapping)
+		}
 	}
 }
 
@@ -58,7 +66,7 @@ func TestTimesInParts(t *testing.T) {
 	}
 	const serial = "Date,Time,kw\n45371,09:05:00,1.5\n45372,14:30:00,2.5\n"
 	expect(t, serial, Options{}, "!excel")
-	expect(t, serial, Options{Epoch: excel}, twoPoints)
+	expect(t, serial, Options{Epoch: parse.Excel}, twoPoints)
 	expect(t, "a,b,c,d,e,kw\n2024,3,20,9,5,1.5\n2024,3,21,14,30,2.5\n", Options{TimeColumns: strings.Split("abcde", "")}, twoPoints)
 	expect(t, "Date,Hour,v\n2024-03-20,24,1\n", Options{}, "v 2024-03-21T00:00:00=1")
 	expect(t, "Date,Time,Millitm,v\n2024-03-20,10:00:01,7,1\n", Options{}, "v 2024-03-20T10:00:01.007=1")
@@ -89,9 +97,9 @@ func TestNoColumnThatMaySayWhenIsDropped(t *testing.T) {
 
 func TestAFlagThatTheFileContradicts(t *testing.T) {
 	const content = "time,v\n03/04/22 12:00,1\n03/18/22 12:00,2\n"
-	expect(t, content, Options{DateOrder: DayFirst}, "!--month-first")
+	expect(t, content, Options{DateOrder: mapping.DayFirst}, "!--month-first")
 	expect(t, content, Options{TimeLayout: "02/01/06 15:04"}, "!swapped")
-	expect(t, content, Options{DateOrder: MonthFirst}, "v 2022-03-04T12:00:00=1 2022-03-18T12:00:00=2")
+	expect(t, content, Options{DateOrder: mapping.MonthFirst}, "v 2022-03-04T12:00:00=1 2022-03-18T12:00:00=2")
 }
 
 func TestStatedZones(t *testing.T) {
@@ -113,7 +121,7 @@ func TestStatedZones(t *testing.T) {
 		"Logger zone: UTC-6\nSite zone: UTC-7\ntime,v\n":   "!two zones",
 	} {
 		expect(t, above+data, Options{}, want)
-		expect(t, above+data, Options{Zone: time.FixedZone("", 3600)}, "v 2024-03-20T09:00:00=1")
+		expect(t, above+data, Options{Zone: must(ParseZone("+01:00"))}, "v 2024-03-20T09:00:00=1")
 	}
 	expect(t, "Time zone: Mountain\ntime,v\n2024-03-20 16:00Z,1\n", Options{}, right)
 }
@@ -176,7 +184,11 @@ func TestLayouts(t *testing.T) {
 	expect(t, ",I5,I5\n,a,b\n,Analog,Analog\nDD.MM.YYYY,[W],[V]\n20.03.2024,1,2\n", Options{}, "a 2024-03-20T00:00:00=1; b 2024-03-20T00:00:00=2")
 	expect(t, ",T1,,T2\ntime,a,b,a\n2024-03-20,1,2,3\n", Options{},
 		`{"T1 a"} 2024-03-20T00:00:00=1; {"T1 b"} 2024-03-20T00:00:00=2; {"T2 a"} 2024-03-20T00:00:00=3`)
-	expect(t, "time,v\n2024-03-20,1\n", Options{Database: "farm/year"}, `v{_db="farm",_rp="year"} 2024-03-20T00:00:00=1`)
+	f := newFakeCluster(t)
+	f.file.Database = "farm/year"
+	if must(f.load(t, "time,v\n2024-03-20,1\n", Options{})); f.String() != `v{_db="farm",_rp="year"} 2024-03-20T00:00:00=1` {
+		t.Errorf("with a database, stored %s", f)
+	}
 }
 
 func TestSpansOfTime(t *testing.T) {
@@ -230,10 +242,10 @@ func TestAdviceThatWorks(t *testing.T) {
 		advised          Options
 		want             string
 	}{
-		{"Date,Time,kw\n45371,0.378472222222,1.5\n45372,0.604166666667,2.5\n", "--epoch excel", Options{Epoch: excel}, twoPoints},
-		{"Date;Time;kw\n20.03.2024;0,378472222222;1,5\n21.03.2024;0,604166666667;2,5\n", "--epoch excel", Options{Epoch: excel}, twoPoints},
-		{"Date,Time,v\n45371,0,1\n45371,0.5,2\n45371,1,3\n", "--epoch excel", Options{Epoch: excel}, "v 2024-03-20T00:00:00=1 2024-03-20T12:00:00=2 2024-03-21T00:00:00=3"},
-		{"Year,DOY,PST,kw\n2024,80,105,1.5\n2024,81,630,2.5\n", "--timezone", Options{Zone: time.FixedZone("", -8*3600)}, twoPoints},
+		{"Date,Time,kw\n45371,0.378472222222,1.5\n45372,0.604166666667,2.5\n", "--epoch excel", Options{Epoch: parse.Excel}, twoPoints},
+		{"Date;Time;kw\n20.03.2024;0,378472222222;1,5\n21.03.2024;0,604166666667;2,5\n", "--epoch excel", Options{Epoch: parse.Excel}, twoPoints},
+		{"Date,Time,v\n45371,0,1\n45371,0.5,2\n45371,1,3\n", "--epoch excel", Options{Epoch: parse.Excel}, "v 2024-03-20T00:00:00=1 2024-03-20T12:00:00=2 2024-03-21T00:00:00=3"},
+		{"Year,DOY,PST,kw\n2024,80,105,1.5\n2024,81,630,2.5\n", "--timezone", Options{Zone: must(ParseZone("-08:00"))}, twoPoints},
 		{
 			"Year,DOY,Klo,v\n2024,1,0,0.5\n2024,1,930,1.5\n", "--time-column", Options{TimeColumns: []string{"Year", "DOY", "Klo"}},
 			"v 2024-01-01T00:00:00=0.5 2024-01-01T09:30:00=1.5",
@@ -250,10 +262,10 @@ func TestAdviceThatWorks(t *testing.T) {
 		expect(t, tc.content, Options{}, "!"+tc.message)
 		expect(t, tc.content, tc.advised, tc.want)
 	}
-	expect(t, "Date,v,Part\n45371,7.5,0.25\n45371,8.5,0.5\n", Options{Epoch: excel}, "!no time of day")
+	expect(t, "Date,v,Part\n45371,7.5,0.25\n45371,8.5,0.5\n", Options{Epoch: parse.Excel}, "!no time of day")
 	const unnamedFraction = "Date,Part,kw\n45371,0.378472222222,1.5\n45372,0.604166666667,2.5\n"
-	expect(t, unnamedFraction, Options{Epoch: excel}, `!--time-column "Date" --time-column "Part"`)
-	expect(t, unnamedFraction, Options{Epoch: excel, TimeColumns: []string{"Date", "Part"}}, twoPoints)
+	expect(t, unnamedFraction, Options{Epoch: parse.Excel}, `!--time-column "Date" --time-column "Part"`)
+	expect(t, unnamedFraction, Options{Epoch: parse.Excel, TimeColumns: []string{"Date", "Part"}}, twoPoints)
 	expect(t, "time,v,time,v\n2024-01-01 10:00,1,2024-01-01 10:07,2\n", Options{TimeColumns: []string{"time"}}, "!different times")
 }
 
@@ -265,5 +277,5 @@ func TestTwinHeadingsStayApart(t *testing.T) {
 
 func TestPassesOfTheRepeatedHourThatAlternate(t *testing.T) {
 	const content = "time,v\n2023-10-29 02:00,1\n2023-10-29 02:00,3\n2023-10-29 02:30,2\n2023-10-29 02:30,4\n"
-	expect(t, content, Options{Zone: berlin(), RepeatedHour: InOrder}, "!the whole first pass comes before the second")
+	expect(t, content, Options{Zone: berlin(), RepeatedHour: mapping.InOrder}, "!the whole first pass comes before the second")
 }

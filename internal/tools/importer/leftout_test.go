@@ -113,16 +113,6 @@ func TestOldParquetTimesAreInTheStatedZone(t *testing.T) {
 	expect(t, file, zone("-01:00"), strings.ReplaceAll(twoDays, "T00", "T01"))
 }
 
-func TestAUnitInANumberFormatMakesNoDate(t *testing.T) {
-	for code, want := range map[string]shownAs{
-		"0.0 dB": asNumber, "#,##0 kWh": asNumber, "0 m/s": asNumber, "[$-409]d/m/yy": asDate, "mm:ss.000": asClock, "yyyy-mm-dd 00:00": asDate,
-	} {
-		if got := showing(200, code); got != want {
-			t.Errorf("%q shows as %v", code, got)
-		}
-	}
-}
-
 func TestCountsFromOtherYearsAreNoUnixTimes(t *testing.T) {
 	expect(t, "time,v\n638396640000000000,1\n638397504000000000,2\n", Options{}, "!ticks")
 	expect(t, "time,v\n3913056000,1\n3913142400,2\n", Options{}, "!NTP")

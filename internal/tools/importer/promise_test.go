@@ -8,6 +8,8 @@ import (
 	"strings"
 	"testing"
 	"time"
+
+	"github.com/shardline/shardline/internal/tools/importer/mapping"
 )
 
 // story is some known points, written as a file in a layout that a seed chooses.
@@ -85,7 +87,7 @@ func (s *story) writeTimes() {
 	s.answers["--timezone"] = func(o *Options) { o.Zone = s.zone }
 	date := pick(s.Rand, time.DateOnly, time.DateOnly, "02.01.2006", "1/2/2006", "2 Jan 2006", "02-Jan-06")
 	s.answers["--day-first"] = func(o *Options) {
-		o.DateOrder = map[bool]DateOrder{true: MonthFirst, false: DayFirst}[date == "1/2/2006"]
+		o.DateOrder = map[bool]mapping.DateOrder{true: mapping.MonthFirst, false: mapping.DayFirst}[date == "1/2/2006"]
 	}
 	switch s.IntN(7) {
 	case 0:
@@ -125,7 +127,7 @@ func (s *story) tellZone() string {
 	case 4:
 		s.titles = append(s.titles, "From "+first.Format("2006-01-02 15:04")+" to "+last.Format("2006-01-02 15:04")+" (GMT"+offset+")")
 	case 5:
-		s.titles = append(s.titles, "# timezone = UTC"+winter.In(s.zone).Format("-07:00")+pick(s.Rand, " with DST", " + summer", " Paris"))
+		s.titles = append(s.titles, "# timezone = UTC"+time.Unix(0, 0).In(s.zone).Format("-07:00")+pick(s.Rand, " with DST", " + summer", " Paris"))
 	default:
 		s.titles = append(s.titles, "All times are "+pick(s.Rand, "local time", "UTC"+offset))
 	}
@@ -145,7 +147,7 @@ func (s *story) writeDevices() {
 					s.lines[i][column] = ""
 				}
 			}
-			s.answers["--empty-tag"] = func(o *Options) { o.EmptyTag = TagAbove }
+			s.answers["--empty-tag"] = func(o *Options) { o.EmptyTag = mapping.TagAbove }
 		}
 	}
 	for _, r := range s.rows {
@@ -161,7 +163,9 @@ func (s *story) writeDevices() {
 
 func (s *story) writeValues() {
 	marks := pick(s.Rand, [2]string{".", ""}, [2]string{".", ""}, [2]string{".", ","}, [2]string{",", "."}, [2]string{",", "\u00a0"})
-	s.answers["--decimal "] = func(o *Options) { o.Decimal = marks[0][0] }
+	s.answers["--decimal "] = func(o *Options) {
+		o.Decimal = map[string]mapping.Decimal{".": mapping.Point, ",": mapping.Comma}[marks[0]]
+	}
 	for c, name := range storyNames {
 		form := pick(s.Rand, "%v", "%.3f", "%.4f")
 		s.add(name, func(r storyRow) string {
@@ -260,7 +264,7 @@ func keepsPromise(t *testing.T, f *fakeCluster, seed uint64) error {
 	s.opts.Labels = map[string]string{"_measurement": "m"}
 	for {
 		clear(f.points)
-		report, err := Run(t.Context(), f.client, "-", strings.NewReader(content), s.opts)
+		report, err := run(t.Context(), f.client, "-", strings.NewReader(content), s.opts)
 		fail := func(what string) error {
 			return fmt.Errorf("seed %d: %s, with the error %v, %d refused and the notes %q:\n%.500q", seed, what, err, report.Refused, report.Notes, content)
 		}

@@ -1,0 +1,165 @@
+package guess
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"regexp"
+	"slices"
+	"strings"
+
+	"github.com/shardline/shardline/internal/tools/importer/mapping"
+	"github.com/shardline/shardline/internal/tools/importer/parse"
+	"github.com/shardline/shardline/internal/tools/importer/reader"
+)
+
+// recognize gives roles to the columns of files that name their own series: an export, also one that another program has saved
+// again, and InfluxDB's CSV. It reports whether that settles the whole mapping.
+func (g *guesser) recognize() (settled bool, err error) {
+	at := func(heading string) int { return slices.Index(g.headings, heading) }
+	switch {
+	case at("_time") >= 0 && (at("table") >= 0 || at("_field") >= 0):
+		g.recognizeFlux()
+	case at("name") >= 0 && at("tags") == at("name")+1 && at("time") == at("name")+2:
+		return false, g.recognizeInfluxQL(at("name"))
+	case len(g.TagColumns) > 0:
+	case at("time") >= 0 && at("value") >= 0 && max(at("series"), at("name")) >= 0:
+		return g.recognizeExport(at("series"), at("name"), at("time"), at("value"))
+	case g.file.Checksum != "":
+		return false, errors.New("the export is damaged, as it lacks one of its columns: copy or export it again")
+	}
+	return false, nil
+}
+
+// give sets the role of a free column.
+func (g *guesser) give(c int, role mapping.Role, name string) {
+	if _, stated := g.Labels[cmp.Or(name, g.headings[c])]; g.isFree(c) && !g.isAmong(c, g.ValueColumns) && (role != mapping.Label || !stated) {
+		g.columns[c].Role, g.columns[c].Name = role, name
+		if role == mapping.Label {
+			g.columns[c].Empty = mapping.NoTag
+		}
+	}
+}
+
+// isGrouped reports whether InfluxDB's query CSV says that a column tells its series apart.
+func (g *guesser) isGrouped(c int) bool {
+	return slices.ContainsFunc(g.above, func(r reader.Row) bool { return r.Cell(0) == "#group" && r.Cell(c) == "true" })
+}
+
+// recognizeFlux reads the query CSV of InfluxDB 2. With --tag-column, the user chooses the labels.
+func (g *guesser) recognizeFlux() {
+	long := slices.Contains(g.headings, "_field") && slices.Contains(g.headings, "_value")
+	for c, heading := range g.headings {
+		switch {
+		case heading == "_time", heading == "_value":
+		case slices.Contains([]string{"result", "table", "_start", "_stop"}, heading), isRowNumber.MatchString(heading):
+			if !g.isAmong(c, g.TimeColumns) {
+				g.give(c, mapping.Skip, "")
+			}
+		case len(g.TagColumns) > 0:
+		case long && heading == "_field":
+			g.give(c, mapping.Name, "")
+		case long, heading == "_measurement", g.isGrouped(c):
+			g.give(c, mapping.Label, "")
+		}
+	}
+	g.note("this is InfluxDB's query CSV")
+}
+
+// recognizeInfluxQL reads the CSV of InfluxDB 1, which starts with the measurement, the tags of a GROUP BY, and the time.
+func (g *guesser) recognizeInfluxQL(name int) error {
+	tags := name + 1
+	if g.sample.count(tags, func(cell string) bool { return cell != "" && !strings.Contains(cell, "=") }) > 0 {
+		return nil
+	}
+	g.give(name, mapping.Label, "_measurement")
+	if g.columns[tags].Role != mapping.Skip {
+		g.columns[tags].Role = mapping.Labels
+	}
+	g.note(`this is InfluxDB's CSV, so "name" is the measurement and "tags" holds labels`)
+	for _, c := range g.free(func(c int) bool { return c > tags+1 && g.mostly(c, isWord) }) {
+		if !g.SkipTagCheck {
+			return fmt.Errorf("InfluxDB's CSV does not say whether %q is a tag or a field of text: pass --tag-column %[1]q or --skip-column %[1]q", g.name(c))
+		}
+	}
+	return nil
+}
+
+func isWord(cell string) bool {
+	f, _ := parse.Classify(cell)
+	return f == parse.Text
+}
+
+// isRowNumber matches the headings that pandas, polars, DuckDB and R give to the numbers of rows.
+var isRowNumber = regexp.MustCompile(`^(|Unnamed: \d+|__index_level_\d+__|column0+|index|row_nr|level_0|X|\.\.\.1)$`)
+
+// recognizeExport reads a table with a column of series, or with one of names and one for each label. Other programs drop an
+// export's marks, but no other table has selectors, or a label such as _measurement, under these headings.
+func (g *guesser) recognizeExport(series, name, when, value int) (settled bool, err error) {
+	own, role := name, mapping.Name
+	certain := slices.Contains(g.headings, "_measurement") || slices.Contains(g.headings, "_db")
+	if series >= 0 && (name < 0 || !certain && series < name) {
+		own, role = series, mapping.Series
+		certain = g.sample.count(series, func(cell string) bool { return strings.HasSuffix(cell, `"}`) }) > 0
+	}
+	switch stated := g.columns[own].Role; {
+	case stated == mapping.Skip, g.NameColumn != "" && stated != mapping.Name:
+		return false, nil
+	case certain, g.file.Export, stated == mapping.Name:
+	case g.SkipTagCheck || value != when+1 || value != len(g.headings)-1 || g.mostly(own, parse.IsNumeric) ||
+		slices.ContainsFunc(g.headings[:own], func(heading string) bool { return !isRowNumber.MatchString(heading) }):
+		return false, nil
+	default:
+		return false, fmt.Errorf("the file has the columns of an export, but none of its marks: pass --name-column %q if that column names "+
+			`the series, or --tag-column %[1]q if it names devices, or --skip-tag-check to store all rows as "value"`, g.name(own))
+	}
+	g.columns[own].Role = role
+	for _, c := range g.free(func(c int) bool { return c != when && c != value }) {
+		switch {
+		case isRowNumber.MatchString(g.headings[c]) && (c < own || c > value) && g.sample.count(c, parse.IsPlain) == len(g.sample):
+			g.give(c, mapping.Skip, "")
+		case role == mapping.Name:
+			if err := g.takeExportLabel(c, c > value); err != nil {
+				return false, err
+			}
+		}
+	}
+	g.note("the file names its own series, as an export does")
+	// An export as it was written needs no survey.
+	if !g.file.Export || len(g.where(g.isFree)) > 2 || g.sample.count(when, isZoned) < len(g.sample) || g.file.Checksum == "" && len(g.SkipColumns) > 0 {
+		return false, nil
+	}
+	if len(g.Labels)+len(g.TimeColumns)+len(g.SkipColumns)+len(g.ValueColumns) > 0 || g.Zone != nil {
+		return false, ErrOwnSeries
+	}
+	g.time = mapping.Parts{mapping.PartIn(when, mapping.Written)}
+	return true, nil
+}
+
+// ErrOwnSeries keeps flags from being silently ignored.
+var ErrOwnSeries = errors.New("this file names its own series and holds absolute times, so --measurement, --label, " +
+	"--timezone and the column flags do not apply")
+
+func isZoned(cell string) bool {
+	st, ok := parse.Date(cell)
+	return ok && st.Zoned
+}
+
+// takeExportLabel fails if another program may have added the column, or changed what it says.
+func (g *guesser) takeExportLabel(c int, afterValue bool) error {
+	const advice = "correct the file, or pass --print-mapping, state the column's role and name in that, and pass it to --mapping"
+	heading := g.headings[c]
+	bare, prefixed := strings.CutPrefix(heading, "label_")
+	floats := g.sample.count(c, func(cell string) bool { return strings.HasSuffix(cell, ".0") && parse.IsPlain(cell) })
+	g.give(c, mapping.Label, g.file.Renamed[heading])
+	switch {
+	case g.file.Checksum != "":
+	case prefixed && g.file.Renamed == nil && slices.ContainsFunc(g.headings, func(other string) bool { return strings.EqualFold(other, bare) }):
+		return fmt.Errorf("the export's column %q may be that label, or %q: %s", heading, bare, advice)
+	case afterValue && !slices.Contains(g.file.Index, heading):
+		return fmt.Errorf("%q follows the export's values, so it may be no label: pass --skip-column %[1]q, or %s", heading, advice)
+	case g.file.Headings == nil && floats > 0 && floats == g.sample.count(c, isFilled):
+		return fmt.Errorf("the label %q has only values like 7.0, as pandas writes 7 in a column with gaps: %s", heading, advice)
+	}
+	return nil
+}

@@ -1,0 +1,168 @@
+package guess
+
+import (
+	"cmp"
+	"fmt"
+	"slices"
+	"strings"
+
+	"github.com/shardline/shardline/internal/model/series"
+	"github.com/shardline/shardline/internal/tools/importer/mapping"
+	"github.com/shardline/shardline/internal/tools/importer/parse"
+	"github.com/shardline/shardline/internal/tools/importer/reader"
+)
+
+// surveyor is the guesser's reading of the whole table, for what its first rows cannot show.
+type surveyor struct {
+	*guesser
+	timeline timeline
+	all      []*column // the free ones
+	devices  *deviceWatch
+	zones    []zoneStatement // between and below the rows of data
+
+	tags        []int
+	key         []byte
+	firstDevice string
+	// rows counts those of data, firstRows those of the first device, and widest their cells.
+	rows, firstRows, widest int
+}
+
+// survey settles the times, and gives each free column its role.
+func (g *guesser) survey() error {
+	s := &surveyor{guesser: g, timeline: timeline{Time: g.times}, tags: g.Mapping.With(mapping.Naming...)}
+	for _, c := range g.where(g.isFree) {
+		s.all = append(s.all, &column{index: c, name: g.name(c), remarks: remarkHeading.MatchString(g.name(c)), rival: rival{
+			counted: slices.Contains(g.twinTimes, c), leads: g.headsTimeOf(c, c+1) && g.standsAmidValues(c), peak: g.newPeakTimes(c),
+		}})
+	}
+	s.devices = newDeviceWatch(g, s.all)
+	if err := g.file.Rows.Ahead()(reader.Surveying, s.observe); err != nil || s.rows == 0 {
+		return err // the loader says why no row fits
+	}
+	// The roles come first, so that a draft has them whatever it leaves unsettled.
+	noValues := s.assignColumns()
+	for _, step := range []func() error{s.settleTime, s.checkColumns, s.devices.check, func() error { return noValues }, s.settleDecimals} {
+		if err := step(); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// fits reports whether a row's cells can be matched to the headings.
+func (g *guesser) fits(r *reader.Row) bool {
+	if len(r.Cells) <= len(g.headings) {
+		return !r.Cut || len(r.Cells) == len(g.headings)
+	}
+	return !slices.ContainsFunc(r.Cells[len(g.headings):], isFilled)
+}
+
+func (s *surveyor) observe(r *reader.Row) error {
+	if r.Line < s.Mapping.DataLine {
+		return nil
+	}
+	when := s.time.Text(r)
+	if !s.fits(r) || s.timeline.dates > 0 && parse.IsPlain(when) && len(r.Filled()) == 1 || !s.timeline.observe(when, r.Line) {
+		s.observeUntimed(r, when)
+		return nil
+	}
+	s.key = r.AppendKey(s.key[:0], s.tags)
+	if s.rows++; s.rows == 1 {
+		s.firstDevice = string(s.key)
+	}
+	first := s.firstDevice == string(s.key)
+	s.firstRows, s.widest = s.firstRows+oneIf(first), max(s.widest, len(r.Cells))
+	for _, c := range s.all {
+		c.observe(r, s.times, first)
+		s.observeRival(c, r, when)
+	}
+	s.timeline.wholeDays.observe(s.key)
+	s.devices.observe(r, s.key, when)
+	return nil
+}
+
+func (s *surveyor) observeUntimed(r *reader.Row, when string) {
+	if len(s.zones) >= topRows || parse.StartsWithDigit(when) && r.NumbersBeside(-1) > 0 || !slices.ContainsFunc(r.Cells, isWord) ||
+		slices.ContainsFunc(s.above, func(top reader.Row) bool { return slices.Equal(top.Cells, r.Cells) }) {
+		return
+	}
+	for _, stated := range titleZones(sample{*r}) {
+		stated.weak, stated.below = true, true
+		s.zones = append(s.zones, stated)
+	}
+}
+
+func (s *surveyor) settleTime() error {
+	if err := s.checkRivals(s.all); err != nil {
+		return err
+	}
+	if err := s.settleTimes(&s.timeline); err != nil || !s.timeline.local {
+		return err
+	}
+	var clocks []int
+	for _, c := range s.all {
+		if c.clocked && (c.counted || c.holdsTimes()) {
+			clocks = append(clocks, c.index)
+		}
+	}
+	if err := cmp.Or(s.checkZoneFlag(clocks), s.settleZone(s.statedZones(s.zones))); err != nil {
+		return err
+	}
+	return s.checkZoneColumns(clocks)
+}
+
+// assignColumns makes a series of each column that has a number, or that may have one in the next file.
+func (s *surveyor) assignColumns() error {
+	var texts []string
+	names, anyNumber := map[string]bool{}, false
+	for _, c := range s.all {
+		column, word := &s.columns[c.index], c.examples[parse.Text]
+		switch {
+		case strings.HasPrefix(c.name, "__index_level_") && word.Line == 0: // pandas numbers its rows
+			column.Role = mapping.Skip
+			continue
+		case c.numbers() == 0 && (word.Line > 0 || s.headings[c.index] == "" || noteHeading.MatchString(c.name)):
+			if column.Role = mapping.Text; word.Line > 0 {
+				texts = append(texts, fmt.Sprintf("%q (%.20q)", c.name, word.Text))
+			}
+			continue
+		case word.Line > 0:
+			s.note("%q has %d numbers and %d cells of text, such as %.40q on %s %d; the text is left out",
+				c.name, c.numbers(), c.counts[parse.Text], word.Text, s.file.Unit, word.Line)
+		}
+		// An empty column keeps its name too, or its twin would join its series in a month without readings.
+		name := c.name
+		for names[name] {
+			name = fmt.Sprintf("%s (column %d)", name, c.index+1)
+			column.Name = name
+			s.note("the heading %q comes again, and is stored as %q (--skip-column %s%d leaves it out)", c.name, name, mapping.Unnamed, c.index+1)
+		}
+		if column.Role = mapping.Value; c.numbers() == 0 && cmp.Or(parse.CheckText(name), series.CheckName([]byte(name))) != nil {
+			column.Role = mapping.Text
+		}
+		names[name], anyNumber = true, anyNumber || c.numbers() > 0
+	}
+	if !anyNumber {
+		return fmt.Errorf("no column holds numbers; the columns of text are: %s", strings.Join(texts, ", "))
+	}
+	if len(texts) > 0 {
+		s.note("columns of text are left out: %s", strings.Join(texts, ", "))
+	}
+	return nil
+}
+
+func (s *surveyor) checkColumns() error {
+	for _, c := range s.all {
+		if slices.Contains(s.zoneColumns, c.index) {
+			continue
+		}
+		if err := c.checkReadable(s.file.Unit); err != nil {
+			return err
+		}
+		if s.widest > len(s.headings) && c.index == len(s.headings)-1 && c.numbers() > 0 && noteHeading.MatchString(c.name) && !s.RaggedRows {
+			return fmt.Errorf("%q holds numbers, and rows have %d cells under %d headings, so values may stand in the wrong columns: "+
+				"correct the file, or pass --ragged-rows if such rows only have more empty cells at their end", c.name, s.widest, len(s.headings))
+		}
+	}
+	return nil
+}

@@ -1,0 +1,145 @@
+package loader
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"math"
+	"strconv"
+	"time"
+
+	"github.com/shardline/shardline/client"
+	"github.com/shardline/shardline/internal/model/series"
+	"github.com/shardline/shardline/internal/tools/importer/parse"
+	"github.com/shardline/shardline/internal/tools/importer/reader"
+)
+
+// requestBytes is the usual size of a request of line protocol.
+const requestBytes = 8 << 20
+
+// With these comments, influx_inspect's exports name the database and retention policy of the lines below.
+const (
+	contextDatabase = "# CONTEXT-DATABASE:"
+	contextPolicy   = "# CONTEXT-RETENTION-POLICY:"
+)
+
+// lineContext is where the lines of a file go.
+type lineContext struct{ database, policy string }
+
+// after returns the context for what follows a line.
+func (c lineContext) after(line []byte) lineContext {
+	if name, ok := bytes.CutPrefix(line, []byte(contextDatabase)); ok {
+		return lineContext{database: string(bytes.TrimSpace(name))}
+	}
+	if name, ok := bytes.CutPrefix(line, []byte(contextPolicy)); ok {
+		c.policy = string(bytes.TrimSpace(name))
+	}
+	return c
+}
+
+// bucket returns the context as a write names it. The user's database replaces the file's, but policies stay apart.
+func (c lineContext) bucket(stated string) (string, error) {
+	d, err := series.ParseDatabase(cmp.Or(stated, c.database), c.policy)
+	switch {
+	case err != nil:
+		return "", fmt.Errorf("the database %q with the retention policy %q: %w", cmp.Or(stated, c.database), c.policy, err)
+	case d.Policy == "":
+		return d.Name, nil
+	case d.Name == "":
+		return "", fmt.Errorf("the retention policy %q has no database: pass --db", d.Policy)
+	}
+	return d.Name + "/" + d.Policy, nil
+}
+
+// Lines loads line protocol. It leaves parsing to the cluster, and sends one request at a time so that the earlier line wins.
+// An empty database or epoch is taken from the file.
+func (j *Job) Lines(ctx context.Context, source *reader.Source, encoding, database, epoch string) error {
+	read := func(phase string, visit func(int, []byte) error) error { return source.Lines(phase, encoding, visit) }
+	unit, err := j.linePrecision(read, database, epoch)
+	if err != nil {
+		return err
+	}
+	opts := client.WriteOptions{Database: database, Precision: time.Duration(math.Pow10(parse.EpochDigits[unit]))}
+	var body []byte
+	linesBefore := 0 // those of the file before the body's first
+	send := func(nextLine int) error {
+		err := j.sendLines(ctx, body, opts, linesBefore)
+		body, linesBefore = body[:0], nextLine-1
+		return err
+	}
+	var where lineContext
+	err = read(reader.Loading, func(number int, line []byte) error {
+		before := where
+		where = where.after(line)
+		if where != before || len(body) >= cmp.Or(j.RequestSize, requestBytes) {
+			if err := send(number); err != nil {
+				return err
+			}
+			opts.Database, _ = where.bucket(database) // checked by the first reading
+		}
+		switch {
+		case reader.IsPreamble(line):
+		case client.LacksTimestamp(line):
+			j.Report.refuse(number, 1, "the line has no timestamp, so each import would store it anew")
+			body = append(body, bytes.Repeat(newline, bytes.Count(line, newline))...)
+		default:
+			j.Report.Rows++
+			body = append(body, line...)
+		}
+		body = append(body, '\n') // even after nothing, to keep the lines' numbers
+		return nil
+	})
+	if err != nil {
+		return err
+	}
+	return send(0)
+}
+
+func (j *Job) sendLines(ctx context.Context, body []byte, opts client.WriteOptions, linesBefore int) error {
+	if j.Client == nil || len(bytes.TrimSpace(body)) == 0 {
+		return nil
+	}
+	j.Report.Sent = true
+	result, err := j.Client.Write(ctx, body, opts)
+	if err != nil && !errors.Is(err, client.RefusedPoints) {
+		return err
+	}
+	refused, _ := errors.AsType[*client.Error](err)
+	j.Report.answered(0, result, refused, func(line int) int { return linesBefore + line })
+	return nil
+}
+
+// linePrecision reads the whole file, and returns the unit of its timestamps.
+func (j *Job) linePrecision(read func(string, func(int, []byte) error) error, database, epoch string) (string, error) {
+	const units = "s, ms, us or ns"
+	if epoch == parse.Excel {
+		return "", errors.New("for line protocol, --epoch is " + units)
+	}
+	var stamps parse.EpochRange
+	var where lineContext
+	err := read(reader.Checking, func(number int, line []byte) error {
+		if next := where.after(line); next != where {
+			where = next
+			_, err := where.bucket(database)
+			return err
+		}
+		if !reader.IsPreamble(line) && !client.LacksTimestamp(line) {
+			if t, err := strconv.ParseInt(string(line[bytes.LastIndexAny(line, " \t")+1:]), 10, 64); err == nil {
+				stamps.Add(float64(t), number)
+			}
+		}
+		return nil
+	})
+	if err != nil || epoch != "" || stamps.Count == 0 {
+		return epoch, err
+	}
+	unit, err := stamps.Unit("line", units)
+	if err == nil && unit != "ns" {
+		j.Report.note("timestamps count %s since 1970, the only unit that gives likely dates", unit)
+	}
+	return unit, err
+}
+
+var newline = []byte{'\n'}

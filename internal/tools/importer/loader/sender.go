@@ -1,0 +1,105 @@
+package loader
+
+import (
+	"cmp"
+	"context"
+	"errors"
+
+	"github.com/cespare/xxhash/v2"
+
+	"github.com/shardline/shardline/client"
+	"github.com/shardline/shardline/internal/model/series"
+)
+
+// piece is the points of one series in a batch, with the line that each came from.
+type piece struct {
+	client.Points
+	lines []int
+}
+
+// sender gathers points into batches, and reports the cluster's refusals by their lines in the file.
+type sender struct {
+	writer      *client.BulkWriter // nil when only checking
+	report      *Report
+	batchPoints int
+	series      map[uint64]struct{} // hashes of those seen
+
+	pieces []*piece
+	points int
+	room   int // points that the pieces were made for
+
+	usualPiece int // a little over the mean length of the last batch's pieces
+}
+
+func (j *Job) newSender(ctx context.Context) *sender {
+	s := &sender{report: j.Report, batchPoints: cmp.Or(j.RequestSize, client.DefaultBatchPoints), series: map[uint64]struct{}{}}
+	if j.Client != nil {
+		s.writer = j.Client.NewBulkWriter(ctx, client.BulkOptions{})
+	}
+	return s
+}
+
+// newPiece adds a series to the batch, expecting room points.
+func (s *sender) newPiece(name string, labels map[string]string, room int) *piece {
+	room = max(min(room, 2*s.batchPoints-s.room), 0)
+	s.room += room
+	p := &piece{lines: make([]int, 0, room), Points: client.Points{
+		Series: client.Series{Name: name, Labels: labels}, T: make([]int64, 0, room), V: make([]float64, 0, room),
+	}}
+	s.pieces = append(s.pieces, p)
+	return p
+}
+
+func (s *sender) add(p *piece, t int64, v float64, line int) {
+	p.T, p.V, p.lines = append(p.T, t), append(p.V, v), append(p.lines, line)
+	s.points++
+}
+
+func (s *sender) full() bool {
+	return s.points >= s.batchPoints || len(s.pieces) >= client.MaxBatchColumns
+}
+
+// flush sends the batch. Its pieces must not be added to again.
+func (s *sender) flush() error {
+	batch, lines, points := make([]client.Points, len(s.pieces)), make([][]int, len(s.pieces)), s.points
+	for i, p := range s.pieces {
+		batch[i], lines[i] = p.Points, p.lines
+		s.report.cover(p.T)
+		s.series[xxhash.Sum64String(p.Name+"\xff"+series.NewDevice(p.Labels))] = struct{}{}
+		s.report.Series = len(s.series)
+	}
+	s.pieces, s.points, s.room, s.usualPiece = nil, 0, 0, points/max(len(batch), 1)*9/8
+	if s.writer == nil || points == 0 {
+		s.report.answered(points, client.WriteResult{}, nil, nil)
+		return nil
+	}
+	s.report.Sent = true
+	return s.writer.Send(batch, func(result client.WriteResult, refused *client.Error) {
+		s.report.answered(points, result, refused, func(place int) int { return lineAt(lines, place) })
+	})
+}
+
+// lineAt returns the line of a batch's point, counting both from 1, or 0 if there is no such point.
+func lineAt(lines [][]int, place int) int {
+	for _, l := range lines {
+		if place >= 1 && place <= len(l) {
+			return l[place-1]
+		}
+		place -= len(l)
+	}
+	return 0
+}
+
+// close sends what is left, unless the reading failed, and waits for every answer.
+func (s *sender) close(readErr error) error {
+	if readErr == nil {
+		readErr = s.flush()
+	}
+	if s.writer == nil {
+		return readErr
+	}
+	if _, err := s.writer.Close(); !errors.Is(err, client.RefusedPoints) {
+		return cmp.Or(readErr, err)
+	}
+	return readErr
+}

@@ -1,0 +1,190 @@
+// Package mapping is the whole statement of how a table becomes points. The guesser drafts one, a user may edit it as JSON,
+// and the loader obeys it.
+package mapping
+
+import (
+	"bytes"
+	"cmp"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"regexp"
+	"slices"
+	"strconv"
+	"strings"
+	"unicode/utf8"
+
+	"github.com/shardline/shardline/internal/model/series"
+	"github.com/shardline/shardline/internal/tools/importer/parse"
+	"github.com/shardline/shardline/internal/tools/importer/reader"
+)
+
+// Mapping says what each row and column of a table is. Its JSON names are those of the flags that set them.
+type Mapping struct {
+	// Unsettled is the doubt at which the guesser stopped. No file is loaded while there is one.
+	Unsettled string `json:"unsettled,omitempty"`
+
+	reader.Settings
+	HeadingLine  int  `json:"heading_line,omitempty"` // 0 if no row has the headings
+	DataLine     int  `json:"data_line,omitempty"`    // the rows above it are titles, headings and units
+	RaggedRows   bool `json:"ragged_rows,omitempty"`  // a row of another width only lacks or adds empty cells at its end
+	SkipTagCheck bool `json:"skip_tag_check,omitempty"`
+
+	Labels  map[string]string `json:"labels,omitempty"` // of every series
+	Time    Time              `json:"time"`
+	Columns []Column          `json:"columns"` // all of the file's, in order
+}
+
+// Column is one of a table.
+type Column struct {
+	Heading string `json:"heading"` // as the file has it
+	Role    Role   `json:"role"`
+	Name    string `json:"name,omitempty"` // of its series or label, if that is not the heading
+
+	Decimal Decimal  `json:"decimal,omitempty"` // of values
+	Empty   EmptyTag `json:"empty,omitempty"`   // of a label
+}
+
+// Role is what a column holds.
+type Role string
+
+// The roles.
+const (
+	When   Role = "time"   // the time, or a part of it
+	Value  Role = "value"  // numbers, which are a series
+	Label  Role = "label"  // the value of one label
+	Labels Role = "labels" // a list such as site=north,turbine=T1
+	Name   Role = "name"   // the name of the series in the one column of values
+	Series Role = "series" // that name with its labels, as in power{turbine="T1"}
+	Text   Role = "text"   // words, which are not stored; a number among them stops the import
+	Skip   Role = "skip"   // anything, which is not stored
+)
+
+// Naming are the roles that say which series a row is of.
+var Naming = []Role{Label, Labels, Name, Series}
+
+// Decimal is a decimal mark.
+type Decimal string
+
+// The zero Decimal is a point.
+const (
+	Point Decimal = "point"
+	Comma Decimal = "comma"
+)
+
+// EmptyTag says what an empty cell in a label's column means.
+type EmptyTag string
+
+// The zero EmptyTag stops the import at such a cell, unless all are empty.
+const (
+	TagAbove EmptyTag = "above"
+	NoTag    EmptyTag = "none"
+)
+
+// Unnamed starts the name of a column without a heading.
+const Unnamed = "column_"
+
+// NameOf returns the name of a column's series or label.
+func (m *Mapping) NameOf(column int) string {
+	return cmp.Or(m.Columns[column].Name, m.Columns[column].Heading, Unnamed+strconv.Itoa(column+1))
+}
+
+// With returns the columns that have one of the roles, counted from 0.
+func (m *Mapping) With(roles ...Role) (columns []int) {
+	for c, column := range m.Columns {
+		if slices.Contains(roles, column.Role) {
+			columns = append(columns, c)
+		}
+	}
+	return columns
+}
+
+// Check fails unless the mapping has one meaning.
+func (m *Mapping) Check() error {
+	if m.Unsettled != "" {
+		return fmt.Errorf(`the mapping is a draft: settle this, and remove "unsettled": %s`, m.Unsettled)
+	}
+	err := cmp.Or(oneOf("format", m.Format, reader.Delimited, reader.Workbook, reader.Parquet), m.Time.check(m.With(When)))
+	switch values, names := m.With(Value), m.With(Name, Series); {
+	case err != nil:
+		return err
+	case m.Format == reader.Delimited && utf8.RuneCountInString(m.Delimiter) != 1:
+		return errors.New(`the mapping's "delimiter" must be one character`)
+	case m.HeadingLine < 0 || m.HeadingLine > 0 && (m.DataLine <= m.HeadingLine || m.Format == reader.Parquet):
+		return errors.New(`the mapping's "heading_line" must come before its "data_line", and Parquet has none`)
+	case len(values) == 0:
+		return errors.New(`no column of the mapping has the role "value"`)
+	case len(names) > 1 || len(names) == 1 && len(values) > 1:
+		return fmt.Errorf("%q names each row's series, so the file may have no other such column, and only one of values: "+
+			"pass --skip-column for the others", m.NameOf(names[0]))
+	}
+	return m.checkColumns()
+}
+
+func (m *Mapping) checkColumns() error {
+	taken := map[Role]map[string]bool{Value: {}, Label: {}}
+	for name := range m.Labels {
+		taken[Label][name] = true
+	}
+	for c, column := range m.Columns {
+		name := m.NameOf(c)
+		err := cmp.Or(oneOf("role", column.Role, When, Value, Label, Labels, Name, Series, Text, Skip),
+			oneOf("decimal", column.Decimal, "", Point, Comma), oneOf("empty", column.Empty, "", TagAbove, NoTag))
+		if names := taken[column.Role]; err == nil && names != nil {
+			if err = parse.CheckText(name); names[name] {
+				err = fmt.Errorf("%q is already the name of another %s", name, column.Role)
+			} else if err == nil && column.Role == Value {
+				err = series.CheckName([]byte(name))
+			}
+			names[name] = true
+		}
+		if err != nil {
+			return fmt.Errorf("column %d: %w", c+1, err)
+		}
+	}
+	return nil
+}
+
+func oneOf[T ~string](field string, value T, choices ...T) error {
+	if slices.Contains(choices, value) {
+		return nil
+	}
+	return fmt.Errorf("the mapping's %q is %.40q, and not one of %q", field, value, choices)
+}
+
+// Read decodes a mapping, and checks it.
+func Read(text []byte) (*Mapping, error) {
+	in := json.NewDecoder(bytes.NewReader(bytes.TrimPrefix(text, []byte("\ufeff"))))
+	in.DisallowUnknownFields()
+	m := new(Mapping)
+	if err := in.Decode(m); err != nil {
+		at := in.InputOffset()
+		if syntax, ok := errors.AsType[*json.SyntaxError](err); ok {
+			at = syntax.Offset
+		}
+		return nil, fmt.Errorf("the mapping, by line %d: %w", 1+bytes.Count(text[:min(int(at), len(text))], []byte("\n")), err)
+	}
+	if in.More() {
+		return nil, errors.New("more follows the end of the mapping")
+	}
+	return m, m.Check()
+}
+
+// leaf matches an indented object that has no other within it.
+var leaf = regexp.MustCompile(`(?m)^ +\{\n( +".*[^\[{\n]\n)+ +\}`)
+
+// String returns JSON with a line for each column.
+func (m *Mapping) String() string {
+	var text strings.Builder
+	out := json.NewEncoder(&text)
+	out.SetEscapeHTML(false)
+	out.SetIndent("", "  ")
+	_ = out.Encode(m) // no field can fail
+	return leaf.ReplaceAllStringFunc(text.String(), func(object string) string {
+		lines := strings.Split(object, "\n")
+		for i := 1; i < len(lines); i++ {
+			lines[i] = strings.TrimSpace(lines[i])
+		}
+		return strings.Join(lines, " ")
+	})
+}
