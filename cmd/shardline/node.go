@@ -32,7 +32,7 @@ type nodeCommand struct {
 	Cache       byteSize      `group:"Tuning" placeholder:"SIZE" help:"Cache at most this much of the history (default: what the memory limit leaves)."`
 	DiskReserve byteSize      `group:"Tuning" placeholder:"SIZE" help:"Free space at which writes are refused (default: a twentieth of the disk, up to 1GiB)."`
 	Cores       uint16        `group:"Tuning" placeholder:"N" help:"Cores to use (default: all)."`
-	DeadAfter   time.Duration `group:"Tuning" default:"30s" help:"Rebuild a node's copies elsewhere after this much silence."`
+	DeadAfter   time.Duration `group:"Tuning" placeholder:"DURATION" help:"Rebuild a node's copies elsewhere after this much silence (default: 30s for replicas, and 15m more for slices)."`
 	SlowQuery   time.Duration `group:"Tuning" default:"1s" help:"Log requests that take longer."`
 	LogLevel    slog.Level    `group:"Tuning" default:"info" help:"One of debug, info, warn and error."`
 	LogFormat   string        `group:"Tuning" default:"text" enum:"text,json" help:"Either text or json."`

@@ -14,6 +14,7 @@ import (
 	"github.com/dustin/go-humanize"
 
 	"github.com/shardline/shardline/internal/api/admin"
+	"github.com/shardline/shardline/internal/replication/control"
 )
 
 const maxProblemsShown = 20
@@ -92,6 +93,11 @@ func (c *statusCommand) print(out io.Writer, s *admin.Status) error {
 	}
 	if s.UnfinishedBytes > 0 {
 		fmt.Fprintf(w, "Files still to be rewritten for quicker long charts: %s\n", humanize.IBytes(uint64(s.UnfinishedBytes)))
+	}
+	for _, n := range s.Nodes {
+		if n.Awaited {
+			fmt.Fprintf(w, "The slices of %s wait up to %s for it. To rebuild them now: shardline admin drain %s\n", n.Name, longDuration(control.AwaitFor), n.Name)
+		}
 	}
 	if s.Moving > 0 {
 		fmt.Fprintf(w, "Replicas and files on the move: %d\n", s.Moving)

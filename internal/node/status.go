@@ -21,8 +21,6 @@ const (
 	surveyLimit = 2 * time.Second
 	// handOver is how long a healthy group may be between leaders.
 	handOver = 100 * time.Millisecond
-	// lateHeartbeat is well past the longest period between heartbeats.
-	lateHeartbeat = 5 * time.Second
 )
 
 // groupSurvey is what a group's members say of it.
@@ -87,23 +85,25 @@ func (n *Node) Status(ctx context.Context) *admin.Status {
 	_, _ = n.Control.ReadCut(brief) // brings the latest topology; a failure shows in the survey
 	silences, _ := n.Control.Silences(brief)
 	t := n.Control.Topology()
-	return report(t, silences, n.survey(ctx, t, true))
+	return report(t, n.hear(ctx, t, silences), n.survey(ctx, t, true))
 }
 
-func report(t *cluster.Topology, silences []int64, groups []groupSurvey) *admin.Status {
+func report(t *cluster.Topology, heard []hearing, groups []groupSurvey) *admin.Status {
 	s := &admin.Status{Layout: layoutOf(t), Version: t.Version, ClusterVersion: versionOf(t), Retention: retentionOf(t), Problems: []string{}}
 	s.WantedGroups = placement.WantedGroups(t)
+	s.Problems = append(s.Problems, advice(t, heard, groups)...)
 	if t.Restore.Unfinished {
 		s.Problems = append(s.Problems, "the restore of backup "+t.Restore.Backup+" is unfinished")
 	}
 	for i, m := range t.Nodes {
 		ns := admin.NodeStatus{ID: uint32(m.ID), Name: m.Name, HTTP: m.HTTP, Addr: m.Addr, Domain: m.Domain, State: m.State.String()}
-		if i < len(silences) {
-			ns.Silence = time.Duration(silences[i])
+		ns.Silence, ns.Awaited = heard[i].silence, m.IsAwaited()
+		if m.State == cluster.Active && heard[i].silent {
+			ns.State = "silent"
 		}
 		if m.State == cluster.Dead {
 			s.Problems = append(s.Problems, m.Name+" is dead")
-		} else if m.State != cluster.Removed && ns.Silence > lateHeartbeat {
+		} else if m.State != cluster.Removed && heard[i].silent {
 			s.Problems = append(s.Problems, fmt.Sprintf("%s has been silent for %s", m.Name, ns.Silence.Round(time.Second)))
 		}
 		s.Nodes = append(s.Nodes, ns)

@@ -46,8 +46,9 @@ type NodeStatus struct {
 	HTTP     string        `json:"http"`
 	Addr     string        `json:"addr"`
 	Domain   string        `json:"failure_domain"`
-	State    string        `json:"state"`
-	Silence  time.Duration `json:"silence_ns"` // since its last heartbeat
+	State    string        `json:"state"`      // "silent" is for an active node that does not answer
+	Awaited  bool          `json:"awaited"`    // it is dead, and its slices still wait for it
+	Silence  time.Duration `json:"silence_ns"` // since its last heartbeat or, if the control group is down, its last answer to the node that was asked
 	Replicas int           `json:"replicas"`
 	Leads    int           `json:"leads"`
 	Lag      uint64        `json:"lag_entries"` // of its replica that is furthest behind

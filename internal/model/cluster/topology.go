@@ -38,14 +38,18 @@ func (s NodeState) String() string { return [...]string{"active", "dead", "drain
 
 // Node is one member.
 type Node struct {
-	ID     NodeID
-	Name   string // how a node with an empty disk finds its ID
-	Addr   string // for other nodes
-	HTTP   string // for clients
-	Domain string // copies go to different domains
-	State  NodeState
-	Newest Version // that its program knew when it last reported
+	ID      NodeID
+	Name    string // how a node with an empty disk finds its ID
+	Addr    string // for other nodes
+	HTTP    string // for clients
+	Domain  string // copies go to different domains
+	State   NodeState
+	Newest  Version // that its program knew when it last reported
+	Awaited bool    // read it with IsAwaited
 }
+
+// IsAwaited reports whether the node is dead, and its slices still wait for it to come back.
+func (n Node) IsAwaited() bool { return n.State == Dead && n.Awaited }
 
 // Group says where a Raft group should run. Its real membership follows within moments.
 type Group struct {

@@ -58,8 +58,9 @@ type Config struct {
 
 // Table is safe for concurrent use.
 type Table struct {
-	cfg Config
-	rt  sched.Runtime
+	cfg  Config
+	rt   sched.Runtime
+	born time.Duration
 
 	mu       locks.Mutex[Table]
 	peers    map[cluster.NodeID]*peer
@@ -101,7 +102,7 @@ func New(cfg Config) *Table {
 	if cfg.Load == nil {
 		cfg.Load = func() Load { return Load{} }
 	}
-	t := &Table{cfg: cfg, rt: cfg.Runtime, peers: map[cluster.NodeID]*peer{}}
+	t := &Table{cfg: cfg, rt: cfg.Runtime, born: cfg.Runtime.Now(), peers: map[cluster.NodeID]*peer{}}
 	cfg.Net.Handle(PingMethod, t.servePing)
 	return t
 }
@@ -198,6 +199,13 @@ func (t *Table) Rank(nodes []cluster.NodeID) []cluster.NodeID {
 func (t *Table) Silent(nodes []cluster.NodeID) []cluster.NodeID {
 	nodes = slices.Compact(slices.Sorted(slices.Values(nodes)))
 	return slices.DeleteFunc(nodes, func(id cluster.NodeID) bool { return t.Status(id).Health < Quiet })
+}
+
+// Silence returns how long ago a node last answered this one, or how long this one has run.
+func (t *Table) Silence(id cluster.NodeID) time.Duration {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	return t.rt.Now() - max(t.peer(id).heard, t.born)
 }
 
 // CountDown returns how many nodes are down.

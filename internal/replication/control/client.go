@@ -33,7 +33,7 @@ type Config struct {
 	Topology *cluster.Topology // the one to start from, which may be old
 	// Self is how this node can be reached now. If it has no Addr, the topology's entry stays as it is.
 	Self cluster.Node
-	// DeadAfter is the silence after which a node's copies are rebuilt elsewhere.
+	// DeadAfter is the silence after which a node's copies are rebuilt elsewhere. Zero is DefaultDeadAfter, and for slices AwaitFor more.
 	DeadAfter time.Duration
 }
 

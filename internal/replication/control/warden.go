@@ -24,7 +24,7 @@ const (
 
 // Run does the control leader's work whenever this node is that, until ctx ends.
 func (s *Service) Run(ctx context.Context) {
-	parts := []func(context.Context){s.ward, s.remindAbsent, s.watchOwnLink}
+	parts := []func(context.Context){s.ward, s.remindAbsent, s.watchOwnLink, s.endWaits}
 	_ = sched.Each(s.cfg.Runtime, len(parts), len(parts), func(i int) error {
 		parts[i](ctx)
 		return nil
@@ -128,7 +128,7 @@ func (s *Service) review(t *cluster.Topology, term uint64) (changed bool) {
 			}
 		}
 		if m := &t.Nodes[i]; m.State == cluster.Active && (s.lost(t, *m) || n.State == cluster.Dead && !s.answers(*m)) {
-			m.State = cluster.Dead
+			m.State, m.Awaited = cluster.Dead, s.awaits(t, n)
 			if n.State == cluster.Active && s.silence(n.ID, now) < limit/2 && !seen.diskStuck {
 				s.cfg.Log.Warn("a node sends heartbeats, but cannot be called; check its --advertise, firewall and MTU", "name", n.Name, "addr", n.Addr)
 			}

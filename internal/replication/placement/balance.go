@@ -41,8 +41,11 @@ func Spread(t *cluster.Topology, shares []Share) []int64 {
 }
 
 // Balance returns the exceptions that even out the active nodes' disks by moving few bytes, given all shares
-// that have files. Exceptions for other shares are dropped.
+// that have files. Exceptions for other shares are dropped. It changes nothing while a node is awaited.
 func Balance(t *cluster.Topology, shares []Share) []cluster.Exception {
+	if slices.ContainsFunc(t.Nodes, cluster.Node.IsAwaited) {
+		return t.Exceptions
+	}
 	b := newBalancer(t, shares)
 	if len(b.nodes) > b.copies && b.load[b.byLoad()[len(b.nodes)-1]] > tooFull*b.mean {
 		b.even()

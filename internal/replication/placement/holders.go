@@ -46,6 +46,7 @@ type Holders struct {
 	active       []bool // by node
 	exceptions   map[place][]cluster.NodeID
 	sharedBefore []int64
+	onReturn     *Holders // as if the awaited nodes were back; nil if there are none
 }
 
 type place struct {
@@ -65,11 +66,21 @@ func NewHolders(t *cluster.Topology) *Holders {
 	for _, e := range t.Exceptions {
 		h.exceptions[place{e.Group, e.Window}] = e.Holders
 	}
+	if slices.ContainsFunc(t.Nodes, cluster.Node.IsAwaited) {
+		back := t.Next()
+		for i, n := range back.Nodes {
+			if n.IsAwaited() {
+				back.Nodes[i].State = cluster.Active
+			}
+		}
+		h.onReturn = NewHolders(back)
+	}
 	return h
 }
 
 // Of returns the active nodes, in different domains, that should hold a group's files for a window.
-// With too few domains, the copies span all that there are.
+// With too few domains, the copies span all that there are. While nodes are awaited, only they have stand-ins.
+// For a file that exists, see Layout.Wanted.
 func (h *Holders) Of(group cluster.GroupID, window int64) []cluster.NodeID {
 	h.split.Do(h.drawSides)
 	phase := uint64(window) % cycle
@@ -80,6 +91,9 @@ func (h *Holders) Of(group cluster.GroupID, window int64) []cluster.NodeID {
 	w.once.Do(func() { w.holders = h.place(phase) })
 	usual := w.holders[int(group)*h.copies:][:h.copies]
 	exception, ok := h.exceptions[place{group, window}]
+	if h.onReturn != nil {
+		exception, ok = h.onReturn.Of(group, window), true
+	}
 	if !ok {
 		return slices.Clone(usual)
 	}

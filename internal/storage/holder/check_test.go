@@ -59,7 +59,7 @@ func (c *testCluster) reopen(t *testing.T, node cluster.NodeID, fs vfs.FS) *Stor
 
 func TestAFileWithTheSameIDIsNoCopy(t *testing.T) {
 	for name, store := range map[string]func(*Store, cluster.FileRef) error{
-		"pulled": func(s *Store, ref cluster.FileRef) error { return s.CopyTo(t.Context(), 3, &ref) },
+		"pulled": func(s *Store, ref cluster.FileRef) error { return s.CopyTo(t.Context(), 3, &ref, 2) },
 		"loaded": func(s *Store, ref cluster.FileRef) error { _, err := s.Fetch(t.Context(), &ref); return err },
 		"read":   func(s *Store, ref cluster.FileRef) error { _, _, err := readAll(s, ref); return err },
 	} {
@@ -91,7 +91,7 @@ func TestAFileWithTheSameIDIsNoCopy(t *testing.T) {
 func TestADropWaitsForCopiesThatWereRead(t *testing.T) {
 	c := newTestCluster(t)
 	ref := c.mustBuild(t, 1, 0, 1)
-	if err := c.stores[3].Restore(t.Context(), &ref); err != nil {
+	if err := c.stores[3].Restore(t.Context(), &ref, 2); err != nil {
 		t.Fatal(err)
 	}
 	c.rot(t, 1, ref)
@@ -107,7 +107,7 @@ func TestADropWaitsForCopiesThatWereRead(t *testing.T) {
 	stray.Holders = []cluster.NodeID{3}
 	for _, node := range ref.Holders {
 		await(t, "the damage to be found", func() bool { return !c.stores[node].Has(ref.ID) })
-		if err := c.stores[node].Restore(t.Context(), &stray); err != nil {
+		if err := c.stores[node].Restore(t.Context(), &stray, 2); err != nil {
 			t.Fatal(err)
 		}
 	}

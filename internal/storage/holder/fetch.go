@@ -10,7 +10,7 @@ import (
 	"slices"
 	"time"
 
-	"github.com/shardline/shardline/internal/admission/pace"
+	"github.com/shardline/shardline/internal/admission/burst"
 	"github.com/shardline/shardline/internal/base/sched"
 	"github.com/shardline/shardline/internal/base/tuning"
 	"github.com/shardline/shardline/internal/model/cluster"
@@ -30,38 +30,25 @@ const (
 // gait is how a file is pulled.
 type gait struct {
 	chunk    int64         // bytes that are asked for at once
-	repair   bool          // one file at a time, out of the budget for background work
+	stream   *burst.Stream // of a repair, with a step for each chunk
 	patience time.Duration // for one chunk, before the next holder is asked
 }
 
 var (
 	prompt = gait{chunk: chunkBytes, patience: chunkTimeout}
-	gentle = gait{chunk: chunkBytes, repair: true, patience: chunkTimeout}
 	// Many files at once may fill a link or a disk, so that any one chunk takes long.
 	bulk = gait{chunk: tuning.StreamBytes, patience: time.Minute}
 )
 
-// Restore makes sure that a durable copy is here, at a pace that spares the queries.
-func (s *Store) Restore(ctx context.Context, ref *cluster.FileRef) error {
-	return s.fetch(ctx, ref, space.Copy, gentle)
-}
-
-// CopyTo makes sure that another node has a durable copy, at the same pace.
-func (s *Store) CopyTo(ctx context.Context, node cluster.NodeID, ref *cluster.FileRef) error {
-	_, err := pullMethod.Call(ctx, s.cfg.Net, node, &pullRequest{File: *ref, Use: space.Copy})
-	return err
-}
-
 func (s *Store) servePull(ctx context.Context, req *pullRequest) (*rpc.Empty, error) {
-	g := gentle
-	if req.Use != space.Copy {
-		g = prompt
-		if err := s.pulling.Acquire(ctx, s.cfg.Runtime); err != nil {
-			return nil, err
-		}
+	var err error
+	if req.Use == space.Copy {
+		err = s.Restore(ctx, &req.File, req.Copies)
+	} else if err = s.pulling.Acquire(ctx, s.cfg.Runtime); err == nil {
 		defer s.pulling.Release()
+		err = s.fetch(ctx, &req.File, req.Use, prompt)
 	}
-	if err := s.fetch(ctx, &req.File, req.Use, g); err != nil {
+	if err != nil {
 		return nil, err
 	}
 	s.mu.Lock()
@@ -123,12 +110,6 @@ func (s *Store) fetch(ctx context.Context, ref *cluster.FileRef, use space.Use, 
 	if s.inherit(ctx, ref); s.vouches(ctx, ref) {
 		return nil
 	}
-	if g.repair {
-		if err := s.repairing.Acquire(ctx, s.cfg.Runtime); err != nil {
-			return err
-		}
-		defer s.repairing.Release()
-	}
 	return s.ifAbsent(ctx, ref, use, func() error { return s.pull(ctx, ref, g) })
 }
 
@@ -139,6 +120,11 @@ func (s *Store) ifAbsent(ctx context.Context, ref *cluster.FileRef, use space.Us
 		return err
 	}
 	defer release()
+	return s.ifStillAbsent(ctx, ref, use, store)
+}
+
+// ifStillAbsent is ifAbsent for a caller that has claimed the ID.
+func (s *Store) ifStillAbsent(ctx context.Context, ref *cluster.FileRef, use space.Use, store func() error) error {
 	if s.vouches(ctx, ref) {
 		return nil
 	}
@@ -158,11 +144,13 @@ func (s *Store) pull(ctx context.Context, ref *cluster.FileRef, g gait) error {
 		return s.publish(ref, func(w io.Writer) error { _, err := w.Write(offered); return err })
 	}
 	err := errors.New("no other node holds it")
-	for _, node := range s.cfg.Scatter.Peers.Rank(ref.Holders) {
+	for _, node := range s.cfg.Scatter.Peers.Rank(s.leastUsedFirst(ref)) {
 		if node == s.cfg.Net.Self() || ctx.Err() != nil {
 			continue
 		}
+		s.countPull(node, 1)
 		err = s.publish(ref, func(w io.Writer) error { return s.download(ctx, w, node, ref, g) })
+		s.countPull(node, -1)
 		if err == nil {
 			return nil
 		}
@@ -183,7 +171,11 @@ func (s *Store) download(ctx context.Context, w io.Writer, node cluster.NodeID, 
 func (s *Store) copyChunks(ctx context.Context, w io.Writer, node cluster.NodeID, ref *cluster.FileRef, g gait) error {
 	for offset := int64(0); offset < ref.Size; offset += g.chunk {
 		request, _ := (&chunkRequest{ID: ref.ID, Offset: offset, Bytes: min(g.chunk, ref.Size-offset)}).MarshalMsg(nil)
-		began := s.cfg.Runtime.Now()
+		if g.stream != nil && offset > 0 {
+			if err := g.stream.Next(ctx); err != nil {
+				return err
+			}
+		}
 		callCtx, cancel := s.cfg.Runtime.WithTimeout(ctx, g.patience)
 		chunk, err := s.cfg.Net.Call(callCtx, node, chunkMethod, request)
 		cancel()
@@ -192,14 +184,6 @@ func (s *Store) copyChunks(ctx context.Context, w io.Writer, node cluster.NodeID
 			return fmt.Errorf("from %s: %w", s.cfg.Scatter.Peers.Name(node), err)
 		}
 		if _, err := w.Write(chunk); err != nil {
-			return err
-		}
-		if !g.repair {
-			continue
-		}
-		// A whole chunk that comes slowly shows a busy link or node. A short one shows only the round trip.
-		took := (s.cfg.Runtime.Now() - began) * time.Duration(len(chunk)) / chunkBytes
-		if err := s.cfg.Background.Spend(ctx, pace.Repair, pace.Step{Bytes: int64(len(chunk)), Device: took}); err != nil {
 			return err
 		}
 	}

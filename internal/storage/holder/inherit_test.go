@@ -5,7 +5,7 @@ import "testing"
 func TestAChildGetsEvenACopyThatSeemsDamaged(t *testing.T) {
 	c := newTestCluster(t)
 	ref, s := c.mustBuild(t, 1, 0, 1), c.stores[1]
-	if err := s.Restore(t.Context(), &ref); err != nil {
+	if err := s.Restore(t.Context(), &ref, 2); err != nil {
 		t.Fatal(err)
 	}
 	s.mu.Lock()

@@ -37,8 +37,9 @@ type chunkRequest struct {
 }
 
 type pullRequest struct {
-	File cluster.FileRef // its Holders are the nodes to pull from
-	Use  space.Use
+	File   cluster.FileRef // its Holders are the nodes to pull from
+	Use    space.Use
+	Copies int // that the file has now; those with the fewest are pulled first
 }
 
 // Question asks for a sound copy of a file.

@@ -665,14 +665,15 @@ func (z *pointsReply) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *pullRequest) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 2
-	o = append(o, 0x92)
+	// array header, size 3
+	o = append(o, 0x93)
 	o, err = z.File.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "File")
 		return
 	}
 	o = msgp.AppendUint8(o, uint8(z.Use))
+	o = msgp.AppendInt(o, z.Copies)
 	return
 }
 
@@ -705,6 +706,14 @@ func (z *pullRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.Copies, bts, err = msgp.ReadIntBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Copies")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -719,7 +728,7 @@ func (z *pullRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *pullRequest) Msgsize() (s int) {
-	s = 1 + z.File.Msgsize() + msgp.Uint8Size
+	s = 1 + z.File.Msgsize() + msgp.Uint8Size + msgp.IntSize
 	return
 }
 

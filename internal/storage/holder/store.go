@@ -5,6 +5,7 @@
 package holder
 
 import (
+	"context"
 	"fmt"
 	"log/slog"
 	"maps"
@@ -17,6 +18,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
 
+	"github.com/shardline/shardline/internal/admission/burst"
 	"github.com/shardline/shardline/internal/admission/gate"
 	"github.com/shardline/shardline/internal/admission/pace"
 	"github.com/shardline/shardline/internal/base/durable"
@@ -53,7 +55,7 @@ type Store struct {
 	merging     sched.Semaphore
 	mergingLong sched.Semaphore // one fewer, so that short merges go on
 	finding     sched.Semaphore // of many times
-	repairing   sched.Semaphore
+	repairing   *burst.Gate
 	pulling     sched.Semaphore
 	steady      sched.Semaphore // see steadyFile
 	enqueued    sched.Signal
@@ -70,6 +72,7 @@ type Store struct {
 	busy    map[cluster.FileID]chan struct{}                  // being fetched or deleted; closed when that ends
 	offers  map[cluster.FileID][]byte                         // built here, and not yet pulled by their holders
 	syncing map[cluster.FileID]time.Duration                  // since when
+	sources map[cluster.NodeID]int                            // how many files are being pulled from each
 
 	queue     []*localCopy // to be checked
 	unchecked int
@@ -122,15 +125,18 @@ func Open(cfg Config) (*Store, error) {
 		mergingLong: sched.NewSemaphore(1),
 		finding:     sched.NewSemaphore(2),
 		pulling:     sched.NewSemaphore(mostPulls),
-		repairing:   sched.NewSemaphore(1),
-		steady:      sched.NewSemaphore(steadyWrites),
-		enqueued:    sched.NewSignal(),
-		found:       sched.NewSignal(),
-		copies:      map[cluster.FileID]*localCopy{},
-		byGroup:     map[cluster.GroupID]map[cluster.FileID]*localCopy{},
-		busy:        map[cluster.FileID]chan struct{}{},
-		offers:      map[cluster.FileID][]byte{},
-		syncing:     map[cluster.FileID]time.Duration{},
+		repairing: burst.New(cfg.Runtime, func(worked time.Duration) {
+			_ = cfg.Background.Spend(context.Background(), pace.Repair, pace.Step{Core: worked})
+		}),
+		sources:  map[cluster.NodeID]int{},
+		steady:   sched.NewSemaphore(steadyWrites),
+		enqueued: sched.NewSignal(),
+		found:    sched.NewSignal(),
+		copies:   map[cluster.FileID]*localCopy{},
+		byGroup:  map[cluster.GroupID]map[cluster.FileID]*localCopy{},
+		busy:     map[cluster.FileID]chan struct{}{},
+		offers:   map[cluster.FileID][]byte{},
+		syncing:  map[cluster.FileID]time.Duration{},
 	}
 	s.cfg.FS = watchedFS{cfg.FS, &s.writes}
 	if err := s.list(); err != nil {

@@ -52,11 +52,7 @@ func (s *Service) serveInventory(ctx context.Context, req *repair.InventoryReque
 		}
 	}
 	reply.Heirs = r.state.Children() // after the files, so that it has every child that began with them
-	now := s.Runtime.Now()
-	r.lacking.Report(req.Node, reply.Missing, has, now)
-	for i := range reply.Missing {
-		reply.Missing[i].Holders = r.lacking.Sources(&reply.Missing[i], now)
-	}
+	r.mover.Report(req.Node, has, &reply)
 	return &reply, nil
 }
 

@@ -8,6 +8,7 @@ import (
 	"log/slog"
 	"maps"
 	"slices"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -32,6 +33,8 @@ const (
 	auditRetry   = time.Second
 	auditTimeout = 2 * time.Second
 	auditWidth   = 4
+	// copyWidth is how many files of one group are asked for at once. Their takers set the pace, and the order among groups.
+	copyWidth = 8
 )
 
 // Config is what an Auditor runs on.
@@ -225,8 +228,14 @@ func (a *Auditor) auditDue(ctx context.Context) {
 	}
 	a.mu.Unlock()
 	if len(groups) > 0 {
-		_ = sched.Each(a.cfg.Runtime, len(groups), auditWidth, func(i int) error {
-			if err := a.audit(ctx, groups[i]); err != nil && ctx.Err() == nil {
+		places := sched.NewSemaphore(auditWidth)
+		_ = sched.Each(a.cfg.Runtime, len(groups), len(groups), func(i int) error {
+			if places.Acquire(ctx, a.cfg.Runtime) != nil {
+				return nil
+			}
+			leave := sync.OnceFunc(places.Release)
+			defer leave()
+			if err := a.audit(ctx, groups[i], leave); err != nil && ctx.Err() == nil {
 				a.cfg.Log.Debug("audit failed and will be tried again", "group", groups[i], "error", err)
 				a.schedule(groups[i], auditRetry+a.stagger())
 			}
@@ -238,7 +247,8 @@ func (a *Auditor) auditDue(ctx context.Context) {
 	a.noteRestored()
 }
 
-func (a *Auditor) audit(ctx context.Context, group cluster.GroupID) error {
+// audit calls leave before it waits for files. Other groups are audited meanwhile, since theirs may have fewer copies.
+func (a *Auditor) audit(ctx context.Context, group cluster.GroupID, leave func()) error {
 	if int(group) >= len(a.cfg.Control.Topology().Groups) {
 		return errors.New("the group is newer than this node's topology")
 	}
@@ -269,16 +279,10 @@ func (a *Auditor) audit(ctx context.Context, group cluster.GroupID) error {
 	}) {
 		a.setRestored(group, false)
 	}
-	a.missing.Add(int64(len(inventory.Missing)))
-	var restoreErr error
-	var unfetched []cluster.FileRef
-	for i := range inventory.Missing {
-		ref := &inventory.Missing[i]
-		if failure := a.cfg.Store.Restore(ctx, ref); failure != nil {
-			unfetched, restoreErr = append(unfetched, *ref), failure
-		}
-		a.missing.Add(-1)
+	if len(inventory.Missing) > 0 {
+		leave()
 	}
+	unfetched, restoreErr := a.restore(ctx, inventory)
 	if restoreErr != nil {
 		a.cfg.Log.Warn("a slice file cannot be restored yet", "group", group, "error", restoreErr)
 	}
@@ -299,6 +303,28 @@ func (a *Auditor) audit(ctx context.Context, group cluster.GroupID) error {
 		a.schedule(group, 0) // so that the leader hears that the copies are made
 	}
 	return cmp.Or(err, a.dropSurplus(ctx, group, inventory), restoreErr)
+}
+
+// restore fetches an inventory's missing files, and returns those that it could not.
+func (a *Auditor) restore(ctx context.Context, inventory *Inventory) (unfetched []cluster.FileRef, _ error) {
+	files := inventory.Missing
+	a.missing.Add(int64(len(files)))
+	failures := make([]error, len(files))
+	err := sched.Each(a.cfg.Runtime, len(files), copyWidth, func(i int) error {
+		defer a.missing.Add(-1)
+		copies := cluster.Copies - 1
+		if i < len(inventory.Copies) {
+			copies = inventory.Copies[i]
+		}
+		failures[i] = a.cfg.Store.Restore(ctx, &files[i], copies)
+		return failures[i]
+	})
+	for i, failure := range failures {
+		if failure != nil {
+			unfetched = append(unfetched, files[i])
+		}
+	}
+	return unfetched, err
 }
 
 // bequeath gives the children that were born since a file's job their own names for its copy, before that is removed. Their audits do the rest.

@@ -32,7 +32,7 @@ type Leader struct {
 
 // Misplaced reports whether a file's holders differ from those that the layout wants.
 func Misplaced(l *placement.Layout, f state.FileInfo) bool {
-	want := l.Holders.Of(f.Ref.ID.Group, f.Window)
+	want := l.Wanted(f.Ref, f.Window)
 	return len(want) != len(f.Ref.Holders) || slices.ContainsFunc(want, func(n cluster.NodeID) bool { return !slices.Contains(f.Ref.Holders, n) })
 }
 
@@ -61,6 +61,31 @@ func (l *Lacking) Built(job uint64, now time.Duration) {
 	}
 	maps.DeleteFunc(l.built, func(_ uint64, at time.Duration) bool { return now-at >= lastCopyTime })
 	l.built[job] = now
+}
+
+// Report notes what a node has and lacks. It sorts the files that it lacks by their copies, and says where those lie.
+func (l *Leader) Report(node cluster.NodeID, has manifest.Listing, inventory *Inventory) {
+	layout, now, missing := l.Layout(), l.Runtime.Now(), inventory.Missing
+	l.Lacking.Report(node, slices.Clone(missing), has, now)
+	if len(missing) == 0 {
+		return
+	}
+	lacking := l.Lacking.Files(now)
+	slices.SortStableFunc(missing, func(a, b cluster.FileRef) int { return copiesOf(layout, &a, lacking) - copiesOf(layout, &b, lacking) })
+	for i := range missing {
+		inventory.Copies = append(inventory.Copies, copiesOf(layout, &missing[i], lacking))
+		missing[i].Holders = l.Lacking.Sources(&missing[i], now)
+	}
+}
+
+// copiesOf counts a file's holders that are neither lost nor known to lack it.
+func copiesOf(l *placement.Layout, ref *cluster.FileRef, lacking map[cluster.FileID][]cluster.NodeID) (copies int) {
+	for _, node := range ref.Holders {
+		if l.Serves(node) && !slices.Contains(lacking[ref.ID], node) {
+			copies++
+		}
+	}
+	return copies
 }
 
 // Report replaces what a node lacks and has.

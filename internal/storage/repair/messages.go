@@ -45,6 +45,7 @@ type Inventory struct {
 	Heirs            []cluster.Split // the group's children, which may need its earlier files
 	Kept             bool            // Dead is left out, for a replica that lags
 	Overridden       bool            // an override has restarted the group at some time
+	Copies           []int           // that each of Missing has now, in rising order. Releases before 0.6.0 leave it empty
 }
 
 // Holders is the nodes that a group counts on.

@@ -178,8 +178,8 @@ func (z *Holders) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Inventory) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 8
-	o = append(o, 0x98)
+	// array header, size 9
+	o = append(o, 0x99)
 	o = msgp.AppendArrayHeader(o, uint32(len(z.Missing)))
 	for za0001 := range z.Missing {
 		o, err = z.Missing[za0001].MarshalMsg(o)
@@ -216,6 +216,10 @@ func (z *Inventory) MarshalMsg(b []byte) (o []byte, err error) {
 	}
 	o = msgp.AppendBool(o, z.Kept)
 	o = msgp.AppendBool(o, z.Overridden)
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Copies)))
+	for za0005 := range z.Copies {
+		o = msgp.AppendInt(o, z.Copies[za0005])
+	}
 	return
 }
 
@@ -344,6 +348,27 @@ func (z *Inventory) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		var zb0006 uint32
+		zb0006, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Copies")
+			return
+		}
+		if cap(z.Copies) >= int(zb0006) {
+			z.Copies = (z.Copies)[:zb0006]
+		} else {
+			z.Copies = make([]int, zb0006)
+		}
+		for za0005 := range z.Copies {
+			z.Copies[za0005], bts, err = msgp.ReadIntBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Copies", za0005)
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -374,7 +399,7 @@ func (z *Inventory) Msgsize() (s int) {
 	for za0004 := range z.Heirs {
 		s += z.Heirs[za0004].Msgsize()
 	}
-	s += msgp.BoolSize + msgp.BoolSize
+	s += msgp.BoolSize + msgp.BoolSize + msgp.ArrayHeaderSize + (len(z.Copies) * (msgp.IntSize))
 	return
 }
 

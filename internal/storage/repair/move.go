@@ -1,12 +1,15 @@
 package repair
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
+	"iter"
 	"slices"
 	"time"
 
+	"github.com/shardline/shardline/internal/base/locks"
 	"github.com/shardline/shardline/internal/base/sched"
 	"github.com/shardline/shardline/internal/model/cluster"
 	"github.com/shardline/shardline/internal/replication/placement"
@@ -17,8 +20,8 @@ const (
 	// One Move entry records at most this many files or bytes, so that little work is lost with a leader.
 	moveFiles = 64
 	moveBytes = 256 << 20
-	// copyTimeout allows for a queue of other groups' files at the receiving node.
-	copyTimeout = 2 * time.Minute
+	// copyTimeout allows for a queue of all other groups' files at the receiving node.
+	copyTimeout = time.Hour
 )
 
 // Mover brings a group's files to the nodes where the topology wants them. That both repairs and rebalances.
@@ -43,42 +46,88 @@ func (m *Mover) Move(ctx context.Context) error {
 	misplaced := slices.DeleteFunc(files, func(f state.FileInfo) bool {
 		return !Misplaced(l, f) || len(l.Holders.Of(m.Group, f.Window)) < l.DurableCopies()
 	})
-	// The files with fewest copies go first.
-	slices.SortStableFunc(misplaced, func(a, b state.FileInfo) int { return l.ActiveCopies(a.Ref) - l.ActiveCopies(b.Ref) })
-
+	p := pass{Mover: m, layout: l, lacking: m.Lacking.Files(m.Runtime.Now()), answers: map[cluster.NodeID]error{}}
+	slices.SortStableFunc(misplaced, func(a, b state.FileInfo) int { return copiesOf(l, a.Ref, p.lacking) - copiesOf(l, b.Ref, p.lacking) })
 	var (
-		entry   state.Move
-		bytes   int64
-		answers = map[cluster.NodeID]error{} // to a ping
 		lastErr error
 		unmoved []state.FileInfo
 	)
-	for i, f := range misplaced {
-		if m.Layout().Topology != l.Topology || !m.Leading() {
+	for batch := range inBatches(misplaced) {
+		holders := make([][]cluster.NodeID, len(batch))
+		err := sched.Each(m.Runtime, len(batch), copyWidth, func(i int) (err error) {
+			holders[i], err = p.move(ctx, batch[i])
+			return err
+		})
+		if p.outdated() {
 			return nil // the next patrol starts again; the copies made so far are not wasted
 		}
-		source, moved := *f.Ref, *f.Ref
-		source.Holders, moved.Holders = m.Lacking.Sources(f.Ref, m.Runtime.Now()), l.Holders.Of(m.Group, f.Window)
-		made, err := m.copyFile(ctx, &source, moved.Holders, answers)
-		if err != nil {
-			lastErr, moved.Holders = err, withCopies(l, f.Ref, made)
+		lastErr = cmp.Or(err, lastErr)
+		var entry state.Move
+		for i, f := range batch {
+			if moved := *f.Ref; holders[i] != nil {
+				moved.Holders = holders[i]
+				entry.Files = append(entry.Files, moved)
+			} else {
+				unmoved = append(unmoved, f)
+			}
 		}
-		if err == nil || len(moved.Holders) > l.ActiveCopies(f.Ref) {
-			entry.Files, bytes = append(entry.Files, moved), bytes+moved.Size
-		} else {
-			unmoved = append(unmoved, f)
-		}
-		if len(entry.Files) > 0 && (len(entry.Files) >= moveFiles || bytes >= moveBytes || i == len(misplaced)-1) {
+		if len(entry.Files) > 0 {
 			if err := m.Log(ctx, &entry); err != nil {
 				return err
 			}
-			entry.Files, bytes = nil, 0
 		}
 	}
 	if lastErr == nil {
 		m.settled = l.Version
 	}
 	return errors.Join(lastErr, m.handOverLost(ctx, l, unmoved))
+}
+
+// inBatches cuts files into those of one Move entry each.
+func inBatches(files []state.FileInfo) iter.Seq[[]state.FileInfo] {
+	return func(yield func([]state.FileInfo) bool) {
+		for len(files) > 0 {
+			n := 0
+			for bytes := int64(0); n < min(len(files), moveFiles) && bytes < moveBytes; n++ {
+				bytes += files[n].Ref.Size
+			}
+			if !yield(files[:n]) {
+				return
+			}
+			files = files[n:]
+		}
+	}
+}
+
+// pass is one run through the misplaced files, under one topology.
+type pass struct {
+	*Mover
+	layout  *placement.Layout
+	lacking map[cluster.FileID][]cluster.NodeID
+
+	mu      locks.Mutex[pass]
+	answers map[cluster.NodeID]error // to a ping
+}
+
+func (p *pass) outdated() bool { return p.Layout().Topology != p.layout.Topology || !p.Leading() }
+
+// move copies a file, and returns its new holders, or nil if it has gained nothing.
+func (p *pass) move(ctx context.Context, f state.FileInfo) ([]cluster.NodeID, error) {
+	if p.outdated() {
+		return nil, nil
+	}
+	l, source := p.layout, *f.Ref
+	source.Holders = p.Lacking.Sources(f.Ref, p.Runtime.Now())
+	wanted := l.Wanted(f.Ref, f.Window)
+	takers := slices.DeleteFunc(slices.Clone(wanted), func(n cluster.NodeID) bool { return !l.Serves(n) })
+	made, err := p.copyFile(ctx, &source, copiesOf(l, f.Ref, p.lacking), takers)
+	if err == nil {
+		return wanted, nil
+	}
+	if holders := withCopies(l, f.Ref, made); len(holders) > l.ActiveCopies(f.Ref) {
+		return holders, err
+	}
+	return nil, err
 }
 
 // handOverLost names other holders in place of the draining ones, for those of some files that no member has.
@@ -117,9 +166,7 @@ func (m *Mover) handOverLost(ctx context.Context, l *placement.Layout, files []s
 
 // withCopies returns a file's live holders, and as many of the nodes that have been given it as it is short of copies.
 func withCopies(l *placement.Layout, ref *cluster.FileRef, made []cluster.NodeID) []cluster.NodeID {
-	holders := slices.DeleteFunc(slices.Clone(ref.Holders), func(n cluster.NodeID) bool {
-		return l.ActiveCopies(&cluster.FileRef{Holders: []cluster.NodeID{n}}) == 0
-	})
+	holders := slices.DeleteFunc(slices.Clone(ref.Holders), func(n cluster.NodeID) bool { return !l.Serves(n) })
 	for _, node := range made {
 		if len(holders) < cluster.Copies && !slices.Contains(holders, node) {
 			holders = append(holders, node)
@@ -129,20 +176,18 @@ func withCopies(l *placement.Layout, ref *cluster.FileRef, made []cluster.NodeID
 }
 
 // copyFile gives the file to all the nodes, and returns those that have it. A node is pinged once a pass, and again after it has
-// failed, so that a paused one does not cost each file the whole copyTimeout.
-func (m *Mover) copyFile(ctx context.Context, ref *cluster.FileRef, nodes []cluster.NodeID, answers map[cluster.NodeID]error,
-) (made []cluster.NodeID, failure error) {
+// failed, so that a paused one does not hold up each file.
+func (p *pass) copyFile(ctx context.Context, ref *cluster.FileRef, copies int, nodes []cluster.NodeID) (made []cluster.NodeID, failure error) {
 	for _, node := range nodes {
-		if _, pinged := answers[node]; !pinged {
-			answers[node] = m.Ping(ctx, node)
-		}
-		if err := answers[node]; err != nil {
-			return nil, fmt.Errorf("%s does not answer: %w", m.Layout().Name(node), err)
+		if err := p.ping(ctx, node); err != nil {
+			return nil, fmt.Errorf("%s does not answer: %w", p.layout.Name(node), err)
 		}
 	}
 	for _, node := range nodes { // a full one must not keep the others from their copies
-		if err := m.copyTo(ctx, node, ref); err != nil {
-			delete(answers, node)
+		if err := p.copyTo(ctx, node, ref, copies); err != nil {
+			p.mu.Lock()
+			delete(p.answers, node)
+			p.mu.Unlock()
 			failure = err
 		} else {
 			made = append(made, node)
@@ -151,8 +196,21 @@ func (m *Mover) copyFile(ctx context.Context, ref *cluster.FileRef, nodes []clus
 	return made, failure
 }
 
+func (p *pass) ping(ctx context.Context, node cluster.NodeID) error {
+	p.mu.Lock()
+	err, pinged := p.answers[node]
+	p.mu.Unlock()
+	if !pinged {
+		err = p.Ping(ctx, node)
+		p.mu.Lock()
+		defer p.mu.Unlock()
+		p.answers[node] = err
+	}
+	return err
+}
+
 // copyTo gives up as soon as the node is no longer to take copies, as when its disk has stalled.
-func (m *Mover) copyTo(ctx context.Context, node cluster.NodeID, ref *cluster.FileRef) error {
+func (m *Mover) copyTo(ctx context.Context, node cluster.NodeID, ref *cluster.FileRef, copies int) error {
 	ctx, cancel := m.Runtime.WithTimeout(ctx, copyTimeout)
 	defer cancel()
 	m.Runtime.Go(func() {
@@ -160,5 +218,5 @@ func (m *Mover) copyTo(ctx context.Context, node cluster.NodeID, ref *cluster.Fi
 		for m.Layout().Node(node).State == cluster.Active && sched.Sleep(ctx, m.Runtime, time.Second) == nil {
 		}
 	})
-	return m.Store.CopyTo(ctx, node, ref)
+	return m.Store.CopyTo(ctx, node, ref, copies)
 }

@@ -21,7 +21,7 @@ func (l *Leader) Unconfirmed(ctx context.Context, files []state.FileInfo) map[cl
 	layout := l.Layout()
 	unreported := l.Lacking.unreported(files, l.Runtime.Now())
 	nodes := slices.DeleteFunc(slices.Sorted(maps.Keys(unreported)), func(n cluster.NodeID) bool {
-		return layout.ActiveCopies(&cluster.FileRef{Holders: []cluster.NodeID{n}}) == 0 // its files are short anyway
+		return !layout.Serves(n) // its files are short anyway
 	})
 	if len(nodes) == 0 {
 		return nil

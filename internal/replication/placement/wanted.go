@@ -1,0 +1,37 @@
+package placement
+
+import (
+	"slices"
+
+	"github.com/shardline/shardline/internal/model/cluster"
+)
+
+// Wanted returns where a file of that window should be. All that moves files, or waits for them to move, goes by this.
+//
+// Those are the holders that a new file would get, but that an awaited node keeps its place while the file has enough
+// other copies to outlast one more loss.
+func (l *Layout) Wanted(ref *cluster.FileRef, window int64) []cluster.NodeID {
+	h := l.Holders
+	wanted := h.Of(ref.ID.Group, window)
+	if h.onReturn == nil || l.ActiveCopies(ref) < l.DurableCopies() {
+		return wanted
+	}
+	usual := h.onReturn.Of(ref.ID.Group, window)
+	for _, n := range usual {
+		if h.active[n] || !slices.Contains(ref.Holders, n) {
+			continue
+		}
+		standIn := slices.IndexFunc(wanted, func(m cluster.NodeID) bool { return !slices.Contains(usual, m) && !slices.Contains(ref.Holders, m) })
+		if len(wanted) < len(usual) {
+			wanted = append(wanted, n)
+		} else if standIn >= 0 {
+			wanted[standIn] = n
+		}
+	}
+	return wanted
+}
+
+// Serves reports whether a holder is not known to be lost. One that this topology lacks has only just joined.
+func (l *Layout) Serves(node cluster.NodeID) bool {
+	return int(node) > len(l.Nodes) || l.Nodes[node-1].State == cluster.Active || l.Nodes[node-1].State == cluster.Draining
+}

@@ -1,0 +1,58 @@
+package holder
+
+import (
+	"cmp"
+	"context"
+	"slices"
+
+	"github.com/shardline/shardline/internal/model/cluster"
+	"github.com/shardline/shardline/internal/storage/space"
+)
+
+// Restore makes sure that a durable copy is here, of a file that has so many now. All such calls together take half of
+// what the disk, the link and the cores can give. The files with the fewest copies go first.
+func (s *Store) Restore(ctx context.Context, ref *cluster.FileRef, copies int) error {
+	for s.inherit(ctx, ref); !s.vouches(ctx, ref); {
+		stream, err := s.repairing.Begin(ctx, copies)
+		if err != nil {
+			return err
+		}
+		if release := s.tryClaim(ref.ID); release != nil {
+			defer release()
+			defer stream.End()
+			g := gait{chunk: chunkBytes, stream: stream, patience: chunkTimeout}
+			return s.ifStillAbsent(ctx, ref, space.Copy, func() error { return s.pull(ctx, ref, g) })
+		}
+		stream.End() // whoever has the claim may need its place
+		release, err := s.claim(ctx, ref.ID)
+		if err != nil {
+			return err
+		}
+		release()
+	}
+	return nil
+}
+
+// CopyTo is Restore on another node. It gives up when that node is gone.
+func (s *Store) CopyTo(ctx context.Context, node cluster.NodeID, ref *cluster.FileRef, copies int) error {
+	ctx, stop := s.cfg.Scatter.Peers.While(ctx, node)
+	defer stop()
+	_, err := pullMethod.Call(ctx, s.cfg.Net, node, &pullRequest{File: *ref, Use: space.Copy, Copies: copies})
+	return err
+}
+
+// leastUsedFirst orders a file's holders so that this node's pulls spread over them, and avoid one that is slow.
+func (s *Store) leastUsedFirst(ref *cluster.FileRef) []cluster.NodeID {
+	turn := ref.Checksum % uint64(max(1, len(ref.Holders)))
+	nodes := slices.Concat(ref.Holders[turn:], ref.Holders[:turn])
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	slices.SortStableFunc(nodes, func(a, b cluster.NodeID) int { return cmp.Compare(s.sources[a], s.sources[b]) })
+	return nodes
+}
+
+func (s *Store) countPull(node cluster.NodeID, change int) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.sources[node] += change
+}
