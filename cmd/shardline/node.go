@@ -24,6 +24,7 @@ type nodeCommand struct {
 	Seed          []string `placeholder:"HOST:PORT" help:"The --listen addresses of a few nodes. Give every node the same ones."`
 	Name          string   `help:"Name by which the node is known again after losing its disk (default: its first advertised address)."`
 	FailureDomain string   `help:"Copies go to different domains (default: the host's name)."`
+	VoterOnly     bool     `help:"Join as a small control voter that holds no points. Two of them let three nodes come back from a power cut without one machine. It counts only at the first start."`
 	Strings       string   `default:"refuse" enum:"refuse,skip" help:"What becomes of string fields in a write that does not say: refuse or skip. Give every node the same."`
 
 	securityFlags
@@ -86,7 +87,7 @@ func (c *nodeCommand) Run(ctx context.Context, cli *kong.Context) error {
 	defer flush()
 	err := server.Run(ctx, server.Config{
 		Dir: c.Dir, HTTP: c.HTTP, Listen: c.Listen, Advertise: c.Advertise, Seeds: c.Seed, Name: c.Name, Domain: c.FailureDomain,
-		Secret: c.Secret, Tokens: c.tokens(), TokenFile: c.TokenFile, AllowedHosts: c.AllowHost,
+		VoterOnly: c.VoterOnly, Secret: c.Secret, Tokens: c.tokens(), TokenFile: c.TokenFile, AllowedHosts: c.AllowHost,
 		CertFile: c.TLSCert, KeyFile: c.TLSKey,
 		Memory: int64(c.Memory), Cache: int64(c.Cache), DiskReserve: int64(c.DiskReserve), Cores: int(c.Cores), DeadAfter: c.DeadAfter, SlowQuery: c.SlowQuery,
 		Strings: c.Strings, Version: buildVersion(), Log: log,

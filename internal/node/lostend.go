@@ -35,7 +35,7 @@ func (n *Node) leapPast(ctx context.Context, group cluster.GroupID, cut cluster.
 	}
 	ctx, cancel := n.cfg.Runtime.WithTimeout(ctx, overrideLimit)
 	defer cancel()
-	b := ballot{group, consensus.Survivors{n.cfg.Net.Self(): standing}.NextTerm()}
+	b := ballot{group, consensus.Survivors{n.cfg.Net.Self(): standing}.NextTerm(n.Control.Topology().Reign(group).Term)}
 	if _, err := n.Host.Supersede(group, b.Term); err != nil {
 		return err
 	}

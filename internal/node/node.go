@@ -121,6 +121,7 @@ type Node struct {
 	overseeing sched.Semaphore // held while this node runs an override
 	outlook    outlook
 	standing   standing
+	stopping   atomic.Bool // see serveMisses
 
 	mu       locks.Mutex[Node]
 	replicas []cluster.GroupID // those that are started
@@ -322,6 +323,7 @@ func (n *Node) Run(ctx context.Context) error {
 		n.Host.Run, n.followTopology, endless(n.Control.Run), endless(n.service.Run), endless(n.Store.Run), endless(n.Home.Run),
 		endless(n.Repair.Run), endless(n.Repair.Balance), endless(n.Space.Run), endless(n.Sides.Run), endless(n.Query.Run),
 		endless(n.checkTopologies), endless(n.checkStrangers), endless(n.checkCuts), endless(n.watchStanding), endless(n.watchSupply),
+		endless(n.watchLeaderless),
 	}
 	return sched.Each(n.cfg.Runtime, len(parts), len(parts), func(i int) error {
 		err := parts[i](running)

@@ -213,14 +213,15 @@ func (n *Node) restartGroups(ctx context.Context, p *overridePlan) error {
 	positions := make([]cluster.Position, len(t.Groups))
 	err = sched.Each(rt, len(t.Groups), surveyWidth, func(i int) error {
 		g := cluster.GroupID(i)
-		if !slices.Contains(p.unborn, g) && !slices.Contains(p.heirless, g) {
-			index, err := n.committed(ctx, g)
-			if err != nil {
-				return fmt.Errorf("%w; run the override again", err)
-			}
-			p.cut[g] = max(p.cut[g], index)
+		if slices.Contains(p.unborn, g) || slices.Contains(p.heirless, g) {
+			return nil
 		}
-		positions[g] = cluster.Position{Group: g, Index: p.cut[g]}
+		at, err := n.committed(ctx, g)
+		if err != nil {
+			return fmt.Errorf("%w; run the override again", err)
+		}
+		p.cut[g] = max(p.cut[g], at.Index)
+		positions[g] = cluster.Position{Group: g, Index: p.cut[g], Term: at.Term}
 		return nil
 	})
 	if err != nil {
@@ -233,16 +234,20 @@ func (n *Node) restartGroups(ctx context.Context, p *overridePlan) error {
 			return err
 		case at.Split == nil || at.Split.Child != child:
 			p.cut, positions = p.cut[:child], positions[:child]
-		case len(p.unborn) > 0:
-			return errJustBorn
 		default:
-			positions[parent].Split = at.Split
+			p.cut[child], positions[parent].Split = max(p.cut[child], at.Split.Index), at.Split
 		}
 	}
 	if err := n.crown(ctx, p, heir); err != nil {
 		return err
 	}
-	return n.Control.Cover(ctx, positions)
+	if heir.node == 0 { // or it has started from that cut
+		err = n.Control.Cover(ctx, slices.DeleteFunc(positions, func(at cluster.Position) bool { return at.Index == 0 }))
+	}
+	if err == nil && len(p.unborn) > 0 && len(p.cut) == len(t.Groups) { // its replicas start now that the cut has it
+		return errJustBorn
+	}
+	return err
 }
 
 // abandon removes the lost nodes, and tells every node at once. One that did not know would go on asking them, if they woke.

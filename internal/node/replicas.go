@@ -10,7 +10,9 @@ import (
 	"github.com/shardline/shardline/internal/base/sched"
 	"github.com/shardline/shardline/internal/model/cluster"
 	"github.com/shardline/shardline/internal/replication/consensus"
+	"github.com/shardline/shardline/internal/replication/placement"
 	"github.com/shardline/shardline/internal/replication/raftlog"
+	"github.com/shardline/shardline/internal/storage/state"
 )
 
 // followTopology starts and removes replicas as the topology changes, until ctx ends.
@@ -43,12 +45,27 @@ func (n *Node) awaitChange(ctx context.Context, t *cluster.Topology, changed <-c
 	if !splitting || !slices.Contains(t.Group(child).Members(), n.cfg.Net.Self()) || n.Host.Status(child).Running || n.cfg.overrated(t) {
 		return n.cfg.Runtime.Wait(ctx, changed, sched.Forever)
 	}
-	for n.Home.Origin(parent, child) == nil {
+	for n.firstState(parent, child) == nil {
+		if n.Home.Origin(parent, child) != nil {
+			limited, cancel := n.cfg.Runtime.WithTimeout(ctx, standingLimit)
+			_, _ = n.Control.ReadCut(limited) // or the next try does
+			cancel()
+		}
 		if err := n.cfg.Runtime.Wait(ctx, changed, originPause); !errors.Is(err, sched.ErrTimeout) {
 			return err
 		}
 	}
 	return nil
+}
+
+// firstState returns a child's first state, if the parent's replica here has it and a cut has the child. Until then a
+// restart of the parent may undo the split.
+func (n *Node) firstState(parent, child cluster.GroupID) *state.Origin {
+	cut := n.Control.KnownCut()
+	if int(child) >= len(cut) || cluster.Leapt(n.Host.Status(parent).Applied, cut[parent]) {
+		return nil
+	}
+	return n.Home.Origin(parent, child)
 }
 
 // prepareChild gives a group that is born of a split its first state, if the parent's replica here has that. It reports
@@ -59,7 +76,7 @@ func (n *Node) prepareChild(t *cluster.Topology, id cluster.GroupID) (mayStart b
 		return true, nil
 	}
 	parent := homes.ParentOf(id)
-	if origin := n.Home.Origin(parent, id); origin != nil {
+	if origin := n.firstState(parent, id); origin != nil {
 		return true, n.Host.Fork(parent, id, raftlog.Position{Term: origin.Term, Index: origin.Index}, origin.Voters, origin.State)
 	}
 	_, newborn, splitting := t.Newborn()
@@ -99,6 +116,8 @@ func (n *Node) follow(ctx context.Context, t *cluster.Topology) error {
 				}
 			}
 			n.Host.SetMembers(id, g.Replicas, notRemoved(t, g.Leaving))
+			n.Host.SetCompany(id, placement.HasCompany(t, id, n.cfg.Net.Self()))
+			n.Host.Outdate(id, t.Reign(id).Term)
 			replicas = append(replicas, id)
 		} else if started || slices.Contains(stored, id) {
 			if err := n.Host.Remove(id); err != nil {

@@ -20,7 +20,7 @@ import (
 // An older node does not answer them, so the override is refused before it has changed a group.
 
 //go:generate go tool msgp -file succession.go -o succession_gen.go -io=false -tests=false -unexported
-//msgp:vartuple nameList standingReply ballot revival logIndex
+//msgp:vartuple nameList absentee standingReply ballot revival logIndex
 //msgp:ignore heir
 //msgp:replace cluster.NodeID with:uint32
 //msgp:replace cluster.GroupID with:uint32
@@ -54,11 +54,16 @@ type revival struct {
 	Topology        cluster.Topology
 	Cut             cluster.Cut
 	Lost, Abandoned []cluster.NodeID
+	Partner         cluster.NodeID // see consensus.Succession
 }
 
-type logIndex struct{ Index uint64 }
+type logIndex struct{ Index, Term uint64 }
+
+// absentee names a node that seems to be down. In a reply it is zero unless the receiver agrees.
+type absentee struct{ Node cluster.NodeID }
 
 var (
+	methodMisses    = rpc.NewMethod[absentee, absentee]("node.Misses")
 	methodOverride  = rpc.NewMethod[nameList, nameList]("node.Override")
 	methodStanding  = rpc.NewMethod[route.Question, standingReply]("node.Standing")
 	methodSupersede = rpc.NewMethod[ballot, raftlog.Position]("node.Supersede")
@@ -77,11 +82,16 @@ func (n *Node) handleOverrides() {
 		last, err := n.Host.Supersede(b.Group, b.Term)
 		return &last, err
 	})
+	methodMisses.Handle(net, n.serveMisses)
 	methodPardon.Handle(net, n.servePardon)
 	methodCrown.Handle(net, n.revive)
 	methodCommitted.Handle(net, func(ctx context.Context, q *route.Question) (*logIndex, error) {
 		err := n.Host.ReadBarrier(ctx, q.Group)
-		return &logIndex{n.Host.Status(q.Group).Applied}, err
+		s := n.Host.Status(q.Group)
+		if err == nil && !s.Leading {
+			err = cluster.NotLeading(q.Group, s.Leader)
+		}
+		return &logIndex{s.Applied, s.Term}, err
 	})
 }
 
@@ -103,7 +113,15 @@ func (n *Node) supersede(ctx context.Context, p *overridePlan, group cluster.Gro
 	if survivors == nil {
 		return heir{}, nil
 	}
-	b, nodes := ballot{group, survivors.NextTerm()}, slices.Sorted(maps.Keys(survivors))
+	former := n.Control.Topology().Reign(group).Term
+	b, nodes := ballot{group, survivors.NextTerm(former)}, slices.Sorted(maps.Keys(survivors))
+	// Lost nodes that wake could begin a reign of their own, which must come before this one or after it.
+	if p.survivors[cluster.ControlGroup] == nil && p.topology.Has(cluster.Release6) {
+		reign := cluster.Reign{Group: group, Term: b.Term, Heir: n.cfg.Net.Self()}
+		if err := n.Control.Claim(ctx, reign, former, 0); err != nil {
+			return heir{}, fmt.Errorf("%w; run the override again", err)
+		}
+	}
 	ends := make([]*raftlog.Position, len(nodes))
 	err := sched.Each(n.cfg.Runtime, len(nodes), len(nodes), func(i int) (err error) {
 		ends[i], err = methodSupersede.Call(ctx, n.Control.Router().Network(), nodes[i], &b)
@@ -131,7 +149,7 @@ func (n *Node) crown(ctx context.Context, p *overridePlan, h heir) error {
 	if h.node == 0 {
 		return nil
 	}
-	_, err := methodCrown.Call(ctx, n.Control.Router().Network(), h.node, &revival{h.ballot, *p.topology, p.cut, p.lost, p.abandoned})
+	_, err := methodCrown.Call(ctx, n.Control.Router().Network(), h.node, &revival{h.ballot, *p.topology, p.cut, p.lost, p.abandoned, 0})
 	return p.failure("restart", h.ballot.Group, h.node, err)
 }
 
@@ -142,15 +160,11 @@ func (p *overridePlan) failure(step string, group cluster.GroupID, node cluster.
 	return fmt.Errorf("%s %s on %s: %w; run the override again", step, consensus.GroupName(group), p.topology.Name(node), err)
 }
 
-// committed returns an index of a group that no cut so far can have passed.
-func (n *Node) committed(ctx context.Context, group cluster.GroupID) (uint64, error) {
+// committed returns a position of a group that no cut so far can have passed.
+func (n *Node) committed(ctx context.Context, group cluster.GroupID) (*logIndex, error) {
 	ctx, cancel := n.cfg.Runtime.WithTimeout(ctx, leaderLimit)
 	defer cancel()
-	reply, err := route.Call(ctx, n.Control.Router(), group, methodCommitted, &route.Question{Group: group})
-	if err != nil {
-		return 0, err
-	}
-	return reply.Index, nil
+	return route.Call(ctx, n.Control.Router(), group, methodCommitted, &route.Question{Group: group})
 }
 
 func (n *Node) revive(ctx context.Context, r *revival) (*rpc.Empty, error) {
@@ -159,15 +173,20 @@ func (n *Node) revive(ctx context.Context, r *revival) (*rpc.Empty, error) {
 	}
 	defer n.changing.Release()
 	var err error
-	group, succession := r.Ballot.Group, consensus.Succession{Term: r.Ballot.Term, Lost: r.Lost}
+	group, succession := r.Ballot.Group, consensus.Succession{Term: r.Ballot.Term, Lost: r.Lost, Partner: r.Partner}
 	if group == cluster.ControlGroup {
 		err = n.service.Override(ctx, succession, &control.Recovery{Topology: &r.Topology, Cut: r.Cut, Lost: r.Abandoned})
 		if err == nil {
 			n.outlook.inherited.Store(true)
 		}
 	} else {
-		succession.MinIndex = r.Cut[group]
+		if int(group) < len(r.Cut) {
+			succession.MinIndex = r.Cut[group]
+		}
 		err = n.Host.Override(ctx, group, succession)
+	}
+	if err == nil && r.Partner == 0 {
+		n.cfg.Log.Warn("overrode the group's membership; writes may be lost", "group", group)
 	}
 	t := n.Control.Topology()
 	n.Host.SetMembers(group, t.Group(group).Replicas, notRemoved(t, t.Group(group).Leaving))

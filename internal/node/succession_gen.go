@@ -8,6 +8,54 @@ import (
 )
 
 // MarshalMsg implements msgp.Marshaler
+func (z absentee) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 1
+	o = append(o, 0x91)
+	o = msgp.AppendUint32(o, uint32(z.Node))
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *absentee) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		{
+			var zb0002 uint32
+			zb0002, bts, err = msgp.ReadUint32Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Node")
+				return
+			}
+			z.Node = cluster.NodeID(zb0002)
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		for ; zb0001 > 0; zb0001-- {
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z absentee) Msgsize() (s int) {
+	s = 1 + msgp.Uint32Size
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
 func (z ballot) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// array header, size 2
@@ -67,9 +115,10 @@ func (z ballot) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z logIndex) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 1
-	o = append(o, 0x91)
+	// array header, size 2
+	o = append(o, 0x92)
 	o = msgp.AppendUint64(o, z.Index)
+	o = msgp.AppendUint64(o, z.Term)
 	return
 }
 
@@ -90,6 +139,14 @@ func (z *logIndex) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.Term, bts, err = msgp.ReadUint64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Term")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -104,7 +161,7 @@ func (z *logIndex) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z logIndex) Msgsize() (s int) {
-	s = 1 + msgp.Uint64Size
+	s = 1 + msgp.Uint64Size + msgp.Uint64Size
 	return
 }
 
@@ -184,8 +241,8 @@ func (z *nameList) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *revival) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 5
-	o = append(o, 0x95)
+	// array header, size 6
+	o = append(o, 0x96)
 	// array header, size 2
 	o = append(o, 0x92)
 	o = msgp.AppendUint32(o, uint32(z.Ballot.Group))
@@ -208,6 +265,7 @@ func (z *revival) MarshalMsg(b []byte) (o []byte, err error) {
 	for za0002 := range z.Abandoned {
 		o = msgp.AppendUint32(o, uint32(z.Abandoned[za0002]))
 	}
+	o = msgp.AppendUint32(o, uint32(z.Partner))
 	return
 }
 
@@ -324,6 +382,18 @@ func (z *revival) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		{
+			var zb0008 uint32
+			zb0008, bts, err = msgp.ReadUint32Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Partner")
+				return
+			}
+			z.Partner = cluster.NodeID(zb0008)
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -338,7 +408,7 @@ func (z *revival) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *revival) Msgsize() (s int) {
-	s = 1 + 1 + msgp.Uint32Size + msgp.Uint64Size + z.Topology.Msgsize() + z.Cut.Msgsize() + msgp.ArrayHeaderSize + (len(z.Lost) * (msgp.Uint32Size)) + msgp.ArrayHeaderSize + (len(z.Abandoned) * (msgp.Uint32Size))
+	s = 1 + 1 + msgp.Uint32Size + msgp.Uint64Size + z.Topology.Msgsize() + z.Cut.Msgsize() + msgp.ArrayHeaderSize + (len(z.Lost) * (msgp.Uint32Size)) + msgp.ArrayHeaderSize + (len(z.Abandoned) * (msgp.Uint32Size)) + msgp.Uint32Size
 	return
 }
 

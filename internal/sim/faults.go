@@ -14,6 +14,8 @@ type Plan struct {
 	For time.Duration
 	// LoseData allows old and empty disks and damaged files, on one machine at a time.
 	LoseData bool
+	// Absences adds the faults that keep one machine away while others restart. Each run has some of them.
+	Absences bool
 	// Moments are parts of file names and method names. Half the faults wait until some machine syncs
 	// such a file or is called with such a method, and strike it just then.
 	Moments []string
@@ -59,6 +61,9 @@ func (f *Fleet) Torment(plan Plan) {
 				mix = append(mix, candidate)
 			}
 		}
+	}
+	if plan.Absences {
+		mix = f.withAbsences(mix)
 	}
 	gap := w.Between(300*time.Millisecond, 4*time.Second)
 	for end := w.now + plan.For; w.now < end; w.main.Sleep(w.Between(0, gap)) {

@@ -732,31 +732,49 @@ func (z GroupID) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Node) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// map header, size 8
-	// string "ID"
-	o = append(o, 0x88, 0xa2, 0x49, 0x44)
-	o = msgp.AppendUint32(o, uint32(z.ID))
-	// string "Name"
-	o = append(o, 0xa4, 0x4e, 0x61, 0x6d, 0x65)
-	o = msgp.AppendString(o, z.Name)
-	// string "Addr"
-	o = append(o, 0xa4, 0x41, 0x64, 0x64, 0x72)
-	o = msgp.AppendString(o, z.Addr)
-	// string "HTTP"
-	o = append(o, 0xa4, 0x48, 0x54, 0x54, 0x50)
-	o = msgp.AppendString(o, z.HTTP)
-	// string "Domain"
-	o = append(o, 0xa6, 0x44, 0x6f, 0x6d, 0x61, 0x69, 0x6e)
-	o = msgp.AppendString(o, z.Domain)
-	// string "State"
-	o = append(o, 0xa5, 0x53, 0x74, 0x61, 0x74, 0x65)
-	o = msgp.AppendUint8(o, uint8(z.State))
-	// string "Newest"
-	o = append(o, 0xa6, 0x4e, 0x65, 0x77, 0x65, 0x73, 0x74)
-	o = msgp.AppendUint16(o, uint16(z.Newest))
-	// string "Awaited"
-	o = append(o, 0xa7, 0x41, 0x77, 0x61, 0x69, 0x74, 0x65, 0x64)
-	o = msgp.AppendBool(o, z.Awaited)
+	// check for omitted fields
+	zb0001Len := uint32(9)
+	var zb0001Mask uint16 /* 9 bits */
+	_ = zb0001Mask
+	if z.VoterOnly == false {
+		zb0001Len--
+		zb0001Mask |= 0x100
+	}
+	// variable map header, size zb0001Len
+	o = append(o, 0x80|uint8(zb0001Len))
+
+	// skip if no fields are to be emitted
+	if zb0001Len != 0 {
+		// string "ID"
+		o = append(o, 0xa2, 0x49, 0x44)
+		o = msgp.AppendUint32(o, uint32(z.ID))
+		// string "Name"
+		o = append(o, 0xa4, 0x4e, 0x61, 0x6d, 0x65)
+		o = msgp.AppendString(o, z.Name)
+		// string "Addr"
+		o = append(o, 0xa4, 0x41, 0x64, 0x64, 0x72)
+		o = msgp.AppendString(o, z.Addr)
+		// string "HTTP"
+		o = append(o, 0xa4, 0x48, 0x54, 0x54, 0x50)
+		o = msgp.AppendString(o, z.HTTP)
+		// string "Domain"
+		o = append(o, 0xa6, 0x44, 0x6f, 0x6d, 0x61, 0x69, 0x6e)
+		o = msgp.AppendString(o, z.Domain)
+		// string "State"
+		o = append(o, 0xa5, 0x53, 0x74, 0x61, 0x74, 0x65)
+		o = msgp.AppendUint8(o, uint8(z.State))
+		// string "Newest"
+		o = append(o, 0xa6, 0x4e, 0x65, 0x77, 0x65, 0x73, 0x74)
+		o = msgp.AppendUint16(o, uint16(z.Newest))
+		// string "Awaited"
+		o = append(o, 0xa7, 0x41, 0x77, 0x61, 0x69, 0x74, 0x65, 0x64)
+		o = msgp.AppendBool(o, z.Awaited)
+		if (zb0001Mask & 0x100) == 0 { // if not omitted
+			// string "VoterOnly"
+			o = append(o, 0xa9, 0x56, 0x6f, 0x74, 0x65, 0x72, 0x4f, 0x6e, 0x6c, 0x79)
+			o = msgp.AppendBool(o, z.VoterOnly)
+		}
+	}
 	return
 }
 
@@ -838,6 +856,12 @@ func (z *Node) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				err = msgp.WrapError(err, "Awaited")
 				return
 			}
+		case "VoterOnly":
+			z.VoterOnly, bts, err = msgp.ReadBoolBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "VoterOnly")
+				return
+			}
 		default:
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -852,7 +876,7 @@ func (z *Node) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Node) Msgsize() (s int) {
-	s = 1 + 3 + msgp.Uint32Size + 5 + msgp.StringPrefixSize + len(z.Name) + 5 + msgp.StringPrefixSize + len(z.Addr) + 5 + msgp.StringPrefixSize + len(z.HTTP) + 7 + msgp.StringPrefixSize + len(z.Domain) + 6 + msgp.Uint8Size + 7 + msgp.Uint16Size + 8 + msgp.BoolSize
+	s = 1 + 3 + msgp.Uint32Size + 5 + msgp.StringPrefixSize + len(z.Name) + 5 + msgp.StringPrefixSize + len(z.Addr) + 5 + msgp.StringPrefixSize + len(z.HTTP) + 7 + msgp.StringPrefixSize + len(z.Domain) + 6 + msgp.Uint8Size + 7 + msgp.Uint16Size + 8 + msgp.BoolSize + 10 + msgp.BoolSize
 	return
 }
 
@@ -916,12 +940,16 @@ func (z NodeState) Msgsize() (s int) {
 func (z *Position) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// check for omitted fields
-	zb0001Len := uint32(4)
-	var zb0001Mask uint8 /* 4 bits */
+	zb0001Len := uint32(5)
+	var zb0001Mask uint8 /* 5 bits */
 	_ = zb0001Mask
 	if z.Split == nil {
 		zb0001Len--
 		zb0001Mask |= 0x8
+	}
+	if z.Term == 0 {
+		zb0001Len--
+		zb0001Mask |= 0x10
 	}
 	// variable map header, size zb0001Len
 	o = append(o, 0x80|uint8(zb0001Len))
@@ -949,6 +977,11 @@ func (z *Position) MarshalMsg(b []byte) (o []byte, err error) {
 					return
 				}
 			}
+		}
+		if (zb0001Mask & 0x10) == 0 { // if not omitted
+			// string "Term"
+			o = append(o, 0xa4, 0x54, 0x65, 0x72, 0x6d)
+			o = msgp.AppendUint64(o, z.Term)
 		}
 	}
 	return
@@ -1011,6 +1044,12 @@ func (z *Position) UnmarshalMsg(bts []byte) (o []byte, err error) {
 					return
 				}
 			}
+		case "Term":
+			z.Term, bts, err = msgp.ReadUint64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Term")
+				return
+			}
 		default:
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -1031,6 +1070,85 @@ func (z *Position) Msgsize() (s int) {
 	} else {
 		s += z.Split.Msgsize()
 	}
+	s += 5 + msgp.Uint64Size
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z Reign) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// map header, size 3
+	// string "Group"
+	o = append(o, 0x83, 0xa5, 0x47, 0x72, 0x6f, 0x75, 0x70)
+	o = msgp.AppendUint32(o, uint32(z.Group))
+	// string "Term"
+	o = append(o, 0xa4, 0x54, 0x65, 0x72, 0x6d)
+	o = msgp.AppendUint64(o, z.Term)
+	// string "Heir"
+	o = append(o, 0xa4, 0x48, 0x65, 0x69, 0x72)
+	o = msgp.AppendUint32(o, uint32(z.Heir))
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *Reign) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var field []byte
+	_ = field
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadMapHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		zb0001--
+		field, bts, err = msgp.ReadMapKeyZC(bts)
+		if err != nil {
+			err = msgp.WrapError(err)
+			return
+		}
+		switch msgp.UnsafeString(field) {
+		case "Group":
+			{
+				var zb0002 uint32
+				zb0002, bts, err = msgp.ReadUint32Bytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Group")
+					return
+				}
+				z.Group = GroupID(zb0002)
+			}
+		case "Term":
+			z.Term, bts, err = msgp.ReadUint64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Term")
+				return
+			}
+		case "Heir":
+			{
+				var zb0003 uint32
+				zb0003, bts, err = msgp.ReadUint32Bytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Heir")
+					return
+				}
+				z.Heir = NodeID(zb0003)
+			}
+		default:
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z Reign) Msgsize() (s int) {
+	s = 1 + 6 + msgp.Uint32Size + 5 + msgp.Uint64Size + 5 + msgp.Uint32Size
 	return
 }
 
@@ -1329,8 +1447,8 @@ func (z StoreToken) Msgsize() (s int) {
 func (z *Topology) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// check for omitted fields
-	zb0001Len := uint32(23)
-	var zb0001Mask uint32 /* 23 bits */
+	zb0001Len := uint32(24)
+	var zb0001Mask uint32 /* 24 bits */
 	_ = zb0001Mask
 	if z.RetentionResets == 0 {
 		zb0001Len--
@@ -1351,6 +1469,10 @@ func (z *Topology) MarshalMsg(b []byte) (o []byte, err error) {
 	if z.StoreTokens == nil {
 		zb0001Len--
 		zb0001Mask |= 0x400000
+	}
+	if z.Reigns == nil {
+		zb0001Len--
+		zb0001Mask |= 0x800000
 	}
 	// variable map header, size zb0001Len
 	o = msgp.AppendMapHeader(o, zb0001Len)
@@ -1502,6 +1624,18 @@ func (z *Topology) MarshalMsg(b []byte) (o []byte, err error) {
 				o = msgp.AppendUint64(o, z.StoreTokens[za0009].Store)
 				o = msgp.AppendUint64(o, z.StoreTokens[za0009].Entry)
 				o = msgp.AppendUint64(o, z.StoreTokens[za0009].Value)
+			}
+		}
+		if (zb0001Mask & 0x800000) == 0 { // if not omitted
+			// string "Reigns"
+			o = append(o, 0xa6, 0x52, 0x65, 0x69, 0x67, 0x6e, 0x73)
+			o = msgp.AppendArrayHeader(o, uint32(len(z.Reigns)))
+			for za0010 := range z.Reigns {
+				o, err = z.Reigns[za0010].MarshalMsg(o)
+				if err != nil {
+					err = msgp.WrapError(err, "Reigns", za0010)
+					return
+				}
 			}
 		}
 	}
@@ -1916,6 +2050,25 @@ func (z *Topology) UnmarshalMsg(bts []byte) (o []byte, err error) {
 					}
 				}
 			}
+		case "Reigns":
+			var zb0017 uint32
+			zb0017, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Reigns")
+				return
+			}
+			if cap(z.Reigns) >= int(zb0017) {
+				z.Reigns = (z.Reigns)[:zb0017]
+			} else {
+				z.Reigns = make([]Reign, zb0017)
+			}
+			for za0010 := range z.Reigns {
+				bts, err = z.Reigns[za0010].UnmarshalMsg(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Reigns", za0010)
+					return
+				}
+			}
 		default:
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -1958,7 +2111,10 @@ func (z *Topology) Msgsize() (s int) {
 	for za0008 := range z.BackupAddrs {
 		s += msgp.StringPrefixSize + len(z.BackupAddrs[za0008])
 	}
-	s += 12 + msgp.ArrayHeaderSize + (len(z.StoreTokens) * (19 + msgp.Uint64Size + msgp.Uint64Size + msgp.Uint64Size))
+	s += 12 + msgp.ArrayHeaderSize + (len(z.StoreTokens) * (19 + msgp.Uint64Size + msgp.Uint64Size + msgp.Uint64Size)) + 7 + msgp.ArrayHeaderSize
+	for za0010 := range z.Reigns {
+		s += z.Reigns[za0010].Msgsize()
+	}
 	return
 }
 

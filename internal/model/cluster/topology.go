@@ -46,7 +46,15 @@ type Node struct {
 	State   NodeState
 	Newest  Version // that its program knew when it last reported
 	Awaited bool    // read it with IsAwaited
+	// VoterOnly says that it may vote in the control group, and gets no home replica and no slice. It is fixed at the join.
+	VoterOnly bool `msg:",omitempty"`
 }
+
+// Stores reports whether the node should be given home replicas and slices.
+func (n Node) Stores() bool { return n.State == Active && !n.VoterOnly }
+
+// Gone reports whether nothing should wait for the node.
+func (n Node) Gone() bool { return n.State == Dead || n.State == Removed }
 
 // IsAwaited reports whether the node is dead, and its slices still wait for it to come back.
 func (n Node) IsAwaited() bool { return n.State == Dead && n.Awaited }
@@ -94,6 +102,8 @@ type Topology struct {
 	BackupAddrs []string `msg:",omitempty"` // only release 0.5.0 reads them
 
 	StoreTokens []StoreToken `msg:",omitempty"` // show which stores the cluster owns; replace the list rather than change it
+
+	Reigns []Reign `msg:",omitempty"` // by group, of those that have had one; see Reign and SetReign
 
 	foreign []byte // the encoding that it came from, if another release wrote that; see Encode
 }
@@ -171,6 +181,12 @@ func (g Group) Members() []NodeID {
 	return append(g.Replicas[:len(g.Replicas):len(g.Replicas)], g.Leaving...)
 }
 
+// Without returns the layout in which one of the replicas is leaving.
+func (g Group) Without(node NodeID) Group {
+	rest := slices.DeleteFunc(slices.Clone(g.Replicas), func(n NodeID) bool { return n == node })
+	return Group{Replicas: rest, Leaving: append(slices.Clone(g.Leaving), node)}
+}
+
 // HomeOf returns the group that owns a device, if all groups have that modulus: see Homes. Stored data depends on this function.
 func HomeOf(device string, groups int) GroupID {
 	return GroupID(xxhash.Sum64String(device) % uint64(groups))
@@ -193,6 +209,8 @@ type Position struct {
 	Quiet uint64
 	// Split is the group's latest up to Index, if it has had one. A cut must have both of its groups or neither.
 	Split *Split `msg:",omitempty"`
+	// Term is that of a committed entry at Index or later, in the same reign. It is zero if unknown.
+	Term uint64 `msg:",omitempty"`
 }
 
 // OverrideLeap puts an overridden log's term and index beyond any that a lost replica can have reached.

@@ -26,6 +26,7 @@ type Config struct {
 	Seeds     []string
 	Name      string // by default, the advertised address
 	Domain    string // by default, the host's name
+	VoterOnly bool   // see cluster.Node
 
 	Secret            string
 	Tokens            api.Tokens
@@ -69,7 +70,7 @@ func (c *Config) complete() (cluster.Node, error) {
 	if err != nil {
 		return cluster.Node{}, fmt.Errorf("--advertise: %w", err)
 	}
-	self.Name, self.HTTP = cmp.Or(c.Name, self.Addr), reachable(c.HTTP, host)
+	self.Name, self.HTTP, self.VoterOnly = cmp.Or(c.Name, self.Addr), reachable(c.HTTP, host), c.VoterOnly
 	for _, seed := range c.Seeds {
 		if _, _, err := net.SplitHostPort(seed); err != nil {
 			return cluster.Node{}, fmt.Errorf("--seed takes other nodes' --listen addresses, as HOST:PORT: %w", err)

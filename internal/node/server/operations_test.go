@@ -83,7 +83,7 @@ func TestJoinDrainAndRemoveFailNoRequest(t *testing.T) {
 // Two of the control group's three first members die, so it works only if it has been rebuilt in between.
 func TestDeadNodesAreReplaced(t *testing.T) {
 	t.Parallel()
-	c := start(t, 5, "--dead-after", "4s")
+	c := start(t, 6, "--dead-after", "4s")
 	s := atRest(t, c.URLs()[0], always)
 	first, second := indexOf(s, s.Replicas[0].Replicas[0]), indexOf(s, s.Replicas[0].Replicas[1])
 	urls := except(except(c.URLs(), max(first, second)), min(first, second))

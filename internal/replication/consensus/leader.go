@@ -90,9 +90,14 @@ func (r *replica) takesProposals() bool {
 	return r.leading() && r.transferee == 0 && r.changing <= r.applied.Index
 }
 
-// offer returns nil if this replica takes no proposals.
+// takesData is false for a home group's heir that awaits its second voter. The control group's must be able to choose one.
+func (r *replica) takesData() bool {
+	return r.takesProposals() && (r.group == cluster.ControlGroup || !r.awaitsSecond())
+}
+
+// offer returns nil if this replica takes no data.
 func (r *replica) offer(data []byte, wait time.Duration) *Proposal {
-	if !r.takesProposals() {
+	if !r.takesData() {
 		return nil
 	}
 	p := &Proposal{data: data, done: make(chan struct{})}

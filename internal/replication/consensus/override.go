@@ -23,6 +23,7 @@ type overriding struct {
 	promised  uint64 // the term of the last one that it has agreed to, or else the term in which it started
 	shunned   []cluster.NodeID
 	shunUntil time.Duration
+	company   bool // see SetCompany
 }
 
 // superseded reports whether an override has ended the membership that a log belongs to. Such a log never leads again.
@@ -39,7 +40,7 @@ func (r *replica) standing() Standing {
 	rep := r.store.report()
 	return Standing{
 		Term: max(rep.Term, r.term), Last: rep.Last, Fence: r.fence, Members: rep.Members, Pending: rep.Pending,
-		Silent: r.silent, Diverged: r.diverged != "", Commit: rep.Commit.Index,
+		Silent: r.silent, Diverged: r.diverged != "", Commit: rep.Commit.Index, Led: r.leader != 0,
 	}
 }
 
@@ -76,16 +77,17 @@ type Succession struct {
 	// Found, unless it is nil, is a Snapshot from elsewhere, of committed entries up to FoundAt. The heir goes on from it if its own log ends earlier.
 	Found   []byte
 	FoundAt raftlog.Position
+	Partner cluster.NodeID // if set, the second voter, without which the heir commits nothing
 }
 
-// Override makes this replica the group's only voter, accepting that entries may be lost. It is the operator's way out
-// of a lost majority.
+// Override restarts the group from this replica's log, with no other voter but the partner. Entries that the log lacks
+// are lost.
 func (h *Host) Override(ctx context.Context, group cluster.GroupID, s Succession) error {
 	old, err := h.replica(group)
 	if err != nil {
 		return err
 	}
-	refusal := errNoReplica(group)
+	refusal, company := errNoReplica(group), false
 	old.do(func() {
 		switch last := old.store.last(); {
 		case last.Index == 0:
@@ -93,7 +95,7 @@ func (h *Host) Override(ctx context.Context, group cluster.GroupID, s Succession
 		case old.promised != s.Term || !superseded(last, s.Term) || cluster.Leapt(s.Term, old.term):
 			refusal = errOvertaken(group)
 		default:
-			refusal = nil
+			refusal, company = nil, old.company
 			old.haltLocked() // before it can agree to another override
 		}
 	})
@@ -105,9 +107,13 @@ func (h *Host) Override(ctx context.Context, group cluster.GroupID, s Succession
 		h.stop(err) // the replica is halted, and only a new start brings it back
 		return err
 	}
-	h.log.Warn("overrode the group's membership; writes may be lost", "group", group, "index", next.applied.Index)
+	h.log.Info("the group restarts from this replica", "group", group, "index", next.applied.Index, "voters", next.members.Voters)
 	next.shunned, next.shunUntil = slices.Clone(s.Lost), h.rt.Now()+shunFor
+	next.company = company
 	h.run(next, nil, true)
+	if s.Partner != 0 {
+		return nil // whether it comes to lead is up to the partner
+	}
 	v, err := next.await(ctx, func(v *view) bool { return v.Leading || v.Superseded })
 	if err == nil && v.Superseded {
 		return errOvertaken(group)
@@ -120,6 +126,17 @@ func (h *Host) Pardon(group cluster.GroupID, nodes []cluster.NodeID) {
 	_ = h.with(group, func(r *replica) { // without a replica there is nothing to do
 		r.shunned = slices.DeleteFunc(r.shunned, func(n cluster.NodeID) bool { return slices.Contains(nodes, n) })
 	})
+}
+
+// SetCompany says whether the cluster has another node that could vote in a group.
+func (h *Host) SetCompany(group cluster.GroupID, has bool) {
+	_ = h.with(group, func(r *replica) { r.company = has }) // a replica that starts later is told then
+}
+
+// awaitsSecond reports whether this is an override's heir that could have a second voter, and has none yet. What it
+// confirmed would be on one disk, in a group that nobody could tell from its own past.
+func (r *replica) awaitsSecond() bool {
+	return r.company && len(r.members.Voters) == 1 && cluster.Leapt(0, r.members.Index)
 }
 
 // wanted is the layout without the lost nodes. One that woke and became a voter would take the majority with it again.
@@ -171,7 +188,11 @@ func (r *replica) override(heir Succession) (*replica, error) {
 	// The index leaps as far as the term, so that the heirs of successive overrides are in one order by both.
 	at := raftlog.Position{Term: r.term + 1, Index: max(from, heir.MinIndex) + max(r.term-s.last().Term, cluster.OverrideLeap)}
 	data = r.sm.Snapshot()
-	stored, err := h.storeOrigin(r.group, at, []cluster.NodeID{h.self}, data)
+	voters := []cluster.NodeID{h.self}
+	if heir.Partner != 0 {
+		voters = append(voters, heir.Partner)
+	}
+	stored, err := h.storeOrigin(r.group, at, voters, data)
 	if err == nil {
 		h.disk.RemoveCheckpoint(r.group, s.state.Checkpoint.Position.Index)
 		err = r.sm.Restore(at.Index, data)

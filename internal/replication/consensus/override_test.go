@@ -23,7 +23,7 @@ func (r *rig) survivors(g *group, ids ...cluster.NodeID) consensus.Survivors {
 
 // supersede takes the first step of an override, and returns its term.
 func (r *rig) supersede(g *group, ids ...cluster.NodeID) uint64 {
-	term := r.survivors(g, ids...).NextTerm()
+	term := r.survivors(g, ids...).NextTerm(0)
 	for _, id := range ids {
 		r.Must(r.supersedeAt(id, g, term))
 	}

@@ -84,7 +84,7 @@ func (q *inquiry) enough(named []cluster.NodeID) bool {
 			return false
 		}
 		// With no other voter, or one without data, a newer membership may have left no trace here.
-		if (others == 0 || slices.ContainsFunc(m.Voters, q.lacksData)) && !q.heardAll(named) {
+		if (others == 0 || slices.ContainsFunc(m.Voters, q.lacksData) && !q.othersAtWork(m)) && !q.heardAll(named) {
 			return false
 		}
 		voter, missing = voter || m.IsVoter(q.self), missing || answered < others
@@ -103,6 +103,15 @@ func (q *inquiry) lacksData(node cluster.NodeID) bool {
 		rep, heard = q.own, true
 	}
 	return heard && rep.Last.Index == 0 || heard && rep.outgrown(node, q.memberships()[0])
+}
+
+// othersAtWork reports whether all other voters have data and are past the restart rule. Their disks are then not old, and
+// one of them would know of a newer membership.
+func (q *inquiry) othersAtWork(m raftlog.Members) bool {
+	return !slices.ContainsFunc(m.Voters, func(node cluster.NodeID) bool {
+		rep, heard := q.reports[node]
+		return node != q.self && (!heard || rep.Silent || q.lacksData(node))
+	})
 }
 
 func (q *inquiry) heardAll(nodes []cluster.NodeID) bool {

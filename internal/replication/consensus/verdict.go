@@ -43,8 +43,10 @@ func (all Survivors) best(eligible func(Standing) bool) (winner cluster.NodeID) 
 	return winner
 }
 
-// NextTerm returns the term for an override of the group.
-func (all Survivors) NextTerm() uint64 { return all.term() + cluster.OverrideLeap }
+// NextTerm returns the term for a restart of the group, whose reign has the given one.
+func (all Survivors) NextTerm(reign uint64) uint64 {
+	return max(all.term(), reign) + cluster.OverrideLeap
+}
 
 func (all Survivors) term() (term uint64) {
 	for _, s := range all {

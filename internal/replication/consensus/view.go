@@ -21,6 +21,7 @@ type Status struct {
 	Superseded       bool             // an override has ended its membership, and it has yet to get the heir's state
 	Unproven         bool             // what it has applied may be of another history than its group's, so it serves nothing
 	Diverged         string           // what its history contradicts, if anything; it is then Unproven
+	AwaitsSecond     bool             // it is an override's heir, and confirms nothing until it has a second voter
 }
 
 // view is a published Status, which others read without the replica's lock.
@@ -36,8 +37,9 @@ func (r *replica) publish() {
 			Running: !r.stopped, Leader: r.leader, Leading: !r.stopped && r.leading(), Term: r.term, Commit: r.commit,
 			Applied: r.applied.Index, Voters: r.members.Voters, Learners: r.members.Learners, CaughtUp: r.caughtUp(),
 			Superseded: r.applied.Index > 0 && superseded(r.store.last(), r.term), Unproven: r.unproven(), Diverged: r.diverged,
+			AwaitsSecond: r.awaitsSecond(),
 		},
-		open: r.takesProposals(),
+		open: r.takesData(),
 	}
 	if next.CaughtUp && r.caughtUpAt == 0 {
 		r.caughtUpAt = next.Applied
@@ -59,7 +61,7 @@ func (r *replica) publish() {
 func (v *view) equal(w *view) bool {
 	return v.Commit == w.Commit && v.Applied == w.Applied && v.Term == w.Term && v.Leader == w.Leader &&
 		v.Running == w.Running && v.Leading == w.Leading && v.CaughtUp == w.CaughtUp && v.open == w.open && v.sameMembers(w) &&
-		v.Superseded == w.Superseded && v.Unproven == w.Unproven && v.Diverged == w.Diverged
+		v.Superseded == w.Superseded && v.Unproven == w.Unproven && v.Diverged == w.Diverged && v.AwaitsSecond == w.AwaitsSecond
 }
 
 func (v *view) sameMembers(w *view) bool {

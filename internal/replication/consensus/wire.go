@@ -48,6 +48,7 @@ type Standing struct {
 	Pending          []raftlog.Members // the changes after that
 	Silent, Diverged bool
 	Commit           uint64
+	Led              bool // it leads, or follows a leader
 }
 
 // chunk is a piece of a checkpoint on its way to a follower.

@@ -11,8 +11,8 @@ import (
 // MarshalMsg implements msgp.Marshaler
 func (z *Standing) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 8
-	o = append(o, 0x98)
+	// array header, size 9
+	o = append(o, 0x99)
 	o = msgp.AppendUint64(o, z.Term)
 	o, err = z.Last.MarshalMsg(o)
 	if err != nil {
@@ -40,6 +40,7 @@ func (z *Standing) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.AppendBool(o, z.Silent)
 	o = msgp.AppendBool(o, z.Diverged)
 	o = msgp.AppendUint64(o, z.Commit)
+	o = msgp.AppendBool(o, z.Led)
 	return
 }
 
@@ -129,6 +130,14 @@ func (z *Standing) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.Led, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Led")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -147,7 +156,7 @@ func (z *Standing) Msgsize() (s int) {
 	for za0001 := range z.Pending {
 		s += z.Pending[za0001].Msgsize()
 	}
-	s += msgp.BoolSize + msgp.BoolSize + msgp.Uint64Size
+	s += msgp.BoolSize + msgp.BoolSize + msgp.Uint64Size + msgp.BoolSize
 	return
 }
 

@@ -139,13 +139,18 @@ func (c *Client) Labeled() cluster.Cut {
 	return c.labeled
 }
 
-// Cover returns once a committed cut covers all the positions. Concurrent calls share one entry.
+// Cover returns once a committed cut covers all the positions. Concurrent calls share one entry. It fails if a
+// group has been restarted since its position, as the index may then name another entry.
 func (c *Client) Cover(ctx context.Context, positions []cluster.Position) error {
-	if c.KnownCut().Covers(positions) {
-		return nil
+	if !c.KnownCut().Covers(positions) {
+		if _, err := c.covers.do(ctx, slices.Clone(positions)); err != nil {
+			return c.explain(err)
+		}
 	}
-	_, err := c.covers.do(ctx, slices.Clone(positions))
-	return c.explain(err)
+	if i := slices.IndexFunc(positions, c.Topology().Outdated); i >= 0 { // the topology is at least as new as the cut
+		return cluster.Errorf(cluster.Unavailable, "%s was restarted meanwhile", consensus.GroupName(positions[i].Group))
+	}
+	return nil
 }
 
 // CoverTick tries to cover the writes that left on a tick, in one entry with those of the other gateways. Cover then

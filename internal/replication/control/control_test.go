@@ -81,7 +81,7 @@ func TestRecoveryKeepsTheGreaterOfEverything(t *testing.T) {
 	s.setRecovery(&Recovery{Topology: newer, Cut: cluster.Cut{4, 8, 0}, Lost: []cluster.NodeID{1, 2}})
 	got := restored(t, s.Snapshot())
 	if top := got.topology; !slices.Equal(got.cut, cluster.Cut{5, 8, 0}) || len(top.Nodes) != 4 || top.Version <= versionLeap ||
-		top.Node(2).State != cluster.Removed || !slices.Equal(top.Control.Replicas, []cluster.NodeID{3}) {
+		top.Node(2).State != cluster.Removed || !slices.Equal(top.Control.Replicas, []cluster.NodeID{3, 4}) {
 		t.Errorf("got %v and %+v", got.cut, top)
 	}
 }

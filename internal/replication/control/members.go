@@ -24,11 +24,11 @@ func Drain(t *cluster.Topology, id cluster.NodeID) error {
 	}
 	others := 0
 	for _, m := range t.Nodes {
-		if m.ID != id && m.State == cluster.Active {
+		if m.ID != id && m.Stores() {
 			others++
 		}
 	}
-	if others < cluster.Copies && (n.State != cluster.Dead || ReplicasOn(t, id) > 0) {
+	if others < cluster.Copies && !n.VoterOnly && (n.State != cluster.Dead || ReplicasOn(t, id) > 0) {
 		return cluster.Errorf(cluster.BadRequest,
 			"without %s, %d active nodes are left for %d copies; add a node first", n.Name, others, cluster.Copies)
 	}

@@ -6,9 +6,10 @@ import (
 )
 
 //go:generate go tool msgp -file messages.go -o messages_gen.go -io=false -tests=false -unexported
-//msgp:vartuple command request heartbeat echo silences testimony
+//msgp:vartuple command request heartbeat echo silences testimony groupRequest claim
 //msgp:vartuple news
 //msgp:replace cluster.NodeID with:uint32
+//msgp:replace cluster.GroupID with:uint32
 
 // command is an entry of the control group's log.
 type command struct {
@@ -33,6 +34,8 @@ type news struct {
 	Labeled  cluster.Cut // no group gained a label after its index here, up to Cut
 	// ClockNanos is the leader's monotonic clock. It is zero from any other node, and in a snapshot.
 	ClockNanos int64
+	// Terms has the cluster.Position.Term with which each group's index in Cut was covered. Only a snapshot has them.
+	Terms []uint64
 }
 
 // testimony is a replica's answer to a read that does without the leader.
@@ -60,7 +63,18 @@ type silences struct {
 	Nanos []int64
 }
 
+type groupRequest struct{ Group cluster.GroupID }
+
+// claim asks for a reign in place of the one that had the term Former.
+type claim struct {
+	Reign   cluster.Reign
+	Former  uint64
+	Partner cluster.NodeID
+}
+
 var (
+	methodConfirmed = rpc.NewMethod[groupRequest, cluster.Position]("control.Confirmed")
+	methodClaim     = rpc.NewMethod[claim, rpc.Empty]("control.Claim")
 	methodRead      = rpc.NewMethod[request, news]("control.Read")
 	methodTestify   = rpc.NewMethod[request, testimony]("control.Testify")
 	methodPropose   = rpc.NewMethod[request, news]("control.Propose")

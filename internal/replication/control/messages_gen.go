@@ -8,6 +8,76 @@ import (
 )
 
 // MarshalMsg implements msgp.Marshaler
+func (z *claim) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 3
+	o = append(o, 0x93)
+	o, err = z.Reign.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Reign")
+		return
+	}
+	o = msgp.AppendUint64(o, z.Former)
+	o = msgp.AppendUint32(o, uint32(z.Partner))
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *claim) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		bts, err = z.Reign.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Reign")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.Former, bts, err = msgp.ReadUint64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Former")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		{
+			var zb0002 uint32
+			zb0002, bts, err = msgp.ReadUint32Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Partner")
+				return
+			}
+			z.Partner = cluster.NodeID(zb0002)
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		for ; zb0001 > 0; zb0001-- {
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *claim) Msgsize() (s int) {
+	s = 1 + z.Reign.Msgsize() + msgp.Uint64Size + msgp.Uint32Size
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
 func (z *command) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// array header, size 5
@@ -189,6 +259,54 @@ func (z *echo) Msgsize() (s int) {
 }
 
 // MarshalMsg implements msgp.Marshaler
+func (z groupRequest) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 1
+	o = append(o, 0x91)
+	o = msgp.AppendUint32(o, uint32(z.Group))
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *groupRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		{
+			var zb0002 uint32
+			zb0002, bts, err = msgp.ReadUint32Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Group")
+				return
+			}
+			z.Group = cluster.GroupID(zb0002)
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		for ; zb0001 > 0; zb0001-- {
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z groupRequest) Msgsize() (s int) {
+	s = 1 + msgp.Uint32Size
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
 func (z *heartbeat) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// array header, size 4
@@ -266,8 +384,8 @@ func (z *heartbeat) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *news) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 4
-	o = append(o, 0x94)
+	// array header, size 5
+	o = append(o, 0x95)
 	o, err = z.Cut.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Cut")
@@ -280,6 +398,10 @@ func (z *news) MarshalMsg(b []byte) (o []byte, err error) {
 		return
 	}
 	o = msgp.AppendInt64(o, z.ClockNanos)
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Terms)))
+	for za0001 := range z.Terms {
+		o = msgp.AppendUint64(o, z.Terms[za0001])
+	}
 	return
 }
 
@@ -324,6 +446,27 @@ func (z *news) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		var zb0002 uint32
+		zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Terms")
+			return
+		}
+		if cap(z.Terms) >= int(zb0002) {
+			z.Terms = (z.Terms)[:zb0002]
+		} else {
+			z.Terms = make([]uint64, zb0002)
+		}
+		for za0001 := range z.Terms {
+			z.Terms[za0001], bts, err = msgp.ReadUint64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Terms", za0001)
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -338,7 +481,7 @@ func (z *news) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *news) Msgsize() (s int) {
-	s = 1 + z.Cut.Msgsize() + msgp.BytesPrefixSize + len(z.Topology) + z.Labeled.Msgsize() + msgp.Int64Size
+	s = 1 + z.Cut.Msgsize() + msgp.BytesPrefixSize + len(z.Topology) + z.Labeled.Msgsize() + msgp.Int64Size + msgp.ArrayHeaderSize + (len(z.Terms) * (msgp.Uint64Size))
 	return
 }
 

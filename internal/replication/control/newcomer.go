@@ -26,7 +26,7 @@ func withoutDeadNewcomer(t *cluster.Topology, g cluster.Group, views []route.Rep
 		return g, false
 	}
 	voter := slices.Index(g.Replicas, views[leader].Voters[0])
-	if voter < 0 || t.Node(g.Replicas[1-voter]).State != cluster.Dead {
+	if voter < 0 || !t.Node(g.Replicas[1-voter]).Gone() {
 		return g, false
 	}
 	return cluster.Group{Replicas: []cluster.NodeID{g.Replicas[voter]}, Leaving: append(slices.Clone(g.Leaving), g.Replicas[1-voter])}, true
@@ -34,5 +34,5 @@ func withoutDeadNewcomer(t *cluster.Topology, g cluster.Group, views []route.Rep
 
 // hasDeadSecond reports whether a group has two places, one of which is a dead node's.
 func hasDeadSecond(t *cluster.Topology, g cluster.Group) bool {
-	return len(g.Replicas) == 2 && slices.ContainsFunc(g.Replicas, func(n cluster.NodeID) bool { return t.Node(n).State == cluster.Dead })
+	return len(g.Replicas) == 2 && slices.ContainsFunc(g.Replicas, func(n cluster.NodeID) bool { return t.Node(n).Gone() })
 }

@@ -6,6 +6,7 @@ import (
 
 	"github.com/shardline/shardline/internal/model/cluster"
 	"github.com/shardline/shardline/internal/replication/consensus"
+	"github.com/shardline/shardline/internal/replication/placement"
 )
 
 // versionLeap puts an overridden topology beyond any that a lost node can have seen.
@@ -66,6 +67,7 @@ func Abandon(t *cluster.Topology, lost []cluster.NodeID) {
 			t.SetGroup(id, cluster.Group{Replicas: keep, Leaving: leaving})
 		}
 	}
+	placement.AddSeconds(t)
 }
 
 // Poll asks a node for its topology, which this one adopts if it is newer, and for the newest cut that it has seen.

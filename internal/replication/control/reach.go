@@ -152,7 +152,7 @@ func (s *Service) lost(t *cluster.Topology, n cluster.Node) bool {
 	return !r.works && pulseless(since) || r.failedAt >= max(s.link.provenSince, s.since) && witnessed(since)
 }
 
-// asAlive returns the nodes with each draining one that is lost marked as dead. That is for planning only: the topology
+// asAlive returns the nodes with each draining one that is lost marked as removed. That is for planning only: the topology
 // keeps what the operator wants, or the node would take copies again when it came back.
 func (s *Service) asAlive(t *cluster.Topology) []cluster.Node {
 	s.mu.Lock()
@@ -160,7 +160,7 @@ func (s *Service) asAlive(t *cluster.Topology) []cluster.Node {
 	nodes := slices.Clone(t.Nodes)
 	for i, n := range nodes {
 		if n.State == cluster.Draining && s.lost(t, n) {
-			nodes[i].State = cluster.Dead
+			nodes[i].State = cluster.Removed // it is not expected back, as a dead one is
 		}
 	}
 	return nodes

@@ -59,6 +59,8 @@ func NewService(c *Client) *Service {
 	methodPropose.Handle(s.cfg.Net, s.propose)
 	methodHeartbeat.Handle(s.cfg.Net, s.heartbeat)
 	methodSilences.Handle(s.cfg.Net, s.silences)
+	methodConfirmed.Handle(s.cfg.Net, s.confirmed)
+	methodClaim.Handle(s.cfg.Net, s.claim)
 	return s
 }
 
@@ -111,6 +113,9 @@ func (s *Service) propose(ctx context.Context, req *request) (*news, error) {
 
 func (s *Service) cover(ctx context.Context, lists [][]cluster.Position) (struct{}, error) {
 	if positions := uncovered(s.state.news(^uint64(0)).Cut, lists); len(positions) > 0 {
+		if s.cfg.Host.Status(cluster.ControlGroup).AwaitsSecond {
+			return struct{}{}, cluster.Errorf(cluster.Unavailable, "the control group waits for a second voter")
+		}
 		return struct{}{}, s.commit(ctx, &command{Cover: positions})
 	}
 	return struct{}{}, nil

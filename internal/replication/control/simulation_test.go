@@ -21,18 +21,18 @@ type rig struct {
 	*sim.Fleet
 	topology *cluster.Topology
 	hosts    map[cluster.NodeID]*consensus.Host
-	services [6]*Service
+	services [7]*Service
 	// seen is the least cut that covers all that any client has been told.
 	seen cluster.Cut
 	// When each machine last finished a read and a cover, and the longest that it has waited for either.
-	readAt, coverAt [6]time.Duration
-	slowest         [6]time.Duration
+	readAt, coverAt [7]time.Duration
+	slowest         [7]time.Duration
 }
 
 func simulate(seed uint64, main func(*rig)) sim.Result {
-	nodes := make([]cluster.Node, 5)
+	nodes := make([]cluster.Node, 6)
 	for i := range nodes {
-		nodes[i].Domain = fmt.Sprint(i)
+		nodes[i].Domain = fmt.Sprint(min(i, []int{2, 5}[seed%2])) // three voters or five
 	}
 	r := &rig{topology: placement.NewTopology(1, nodes, 2, time.Hour), hosts: map[cluster.NodeID]*consensus.Host{}, seen: cluster.Cut{0, 0}}
 	return sim.Simulate(seed, r, func(f *sim.Fleet) {

@@ -18,6 +18,7 @@ type state struct {
 	mu       locks.Mutex[state]
 	cut      cluster.Cut
 	labeled  cluster.Cut       // as in news
+	terms    []uint64          // as in news; as long as cut, and changed in place
 	topology *cluster.Topology // nil until the first snapshot
 	encoded  []byte            // of topology
 	packed   []byte            // of encoded; nil until a reply needs it
@@ -81,21 +82,27 @@ func (s *state) Apply(index, _ uint64, data []byte) any {
 	return nil
 }
 
-// raise makes the cut the least one that covers the positions too.
+// raise makes the cut the least one that covers the positions too, but for those from before their group's reign.
 func (s *state) raise(positions []cluster.Position) {
 	if s.cut.Covers(positions) {
 		return
 	}
 	s.cut, s.labeled = slices.Clone(s.cut), slices.Clone(s.labeled)
 	for _, p := range positions {
+		if s.topology != nil && s.topology.Outdated(p) {
+			continue
+		}
 		if born := p.Split; born != nil && int(born.Child) == len(s.cut) {
-			s.cut, s.labeled = append(s.cut, born.Index), append(s.labeled, born.Index)
+			s.cut, s.labeled, s.terms = append(s.cut, born.Index), append(s.labeled, born.Index), append(s.terms, 0)
 			if s.cut[born.Parent] < born.Index { // or it would show the child's devices too
-				s.cut[born.Parent], s.labeled[born.Parent] = born.Index, born.Index
+				s.cut[born.Parent], s.labeled[born.Parent], s.terms[born.Parent] = born.Index, born.Index, 0
 			}
 		}
-		if int(p.Group) >= len(s.cut) || p.Index <= s.cut[p.Group] {
+		if int(p.Group) >= len(s.cut) || p.Index < s.cut[p.Group] {
 			continue
+		}
+		if s.topology != nil && s.topology.Has(cluster.Release6) {
+			s.terms[p.Group] = p.Term
 		}
 		if quietAfter := p.Index - p.Quiet; quietAfter > s.cut[p.Group] {
 			s.labeled[p.Group] = quietAfter
@@ -110,7 +117,9 @@ func (s *state) setTopology(t *cluster.Topology, encoded []byte) {
 	s.changed = make(chan struct{})
 }
 
-func (s *state) whole() *news { return &news{Cut: s.cut, Topology: s.encoded, Labeled: s.labeled} }
+func (s *state) whole() *news {
+	return &news{Cut: s.cut, Topology: s.encoded, Labeled: s.labeled, Terms: s.terms}
+}
 
 // nextAudit is the leader's command for an audit.
 func (s *state) nextAudit() *command {
@@ -153,6 +162,8 @@ func (s *state) Restore(_ uint64, data []byte) error {
 	defer s.mu.Unlock()
 	s.audited.Forget()
 	s.cut, s.labeled = n.Cut, n.Labeled
+	s.terms = make([]uint64, len(s.cut))
+	copy(s.terms, n.Terms)
 	if len(s.labeled) == 0 {
 		s.labeled = s.cut // in a new or overridden cluster, any entry may have brought a label
 	}

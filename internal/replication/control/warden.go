@@ -156,7 +156,7 @@ func (s *Service) moveReplicas(ctx context.Context, t *cluster.Topology) (change
 	states, views := make([]progress, len(ids)), make([][]route.Replica, len(ids))
 	_ = sched.Each(s.cfg.Runtime, len(ids), surveyWidth, func(i int) error {
 		g := t.Group(ids[i])
-		live := slices.DeleteFunc(slices.Clone(g.Members()), func(n cluster.NodeID) bool { return t.Node(n).State == cluster.Dead })
+		live := slices.DeleteFunc(slices.Clone(g.Members()), func(n cluster.NodeID) bool { return t.Node(n).Gone() })
 		views[i] = s.client.router.Survey(ctx, live, ids[i])
 		states[i] = judge(g, t.Version-1, live, views[i])
 		return nil

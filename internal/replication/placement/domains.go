@@ -26,6 +26,16 @@ func (d domains) has(nodes []cluster.NodeID, n cluster.NodeID) bool {
 	return slices.ContainsFunc(nodes, func(m cluster.NodeID) bool { return d[m] == d[n] })
 }
 
+// count returns how many of the nodes are in n's domain.
+func (d domains) count(nodes []cluster.NodeID, n cluster.NodeID) (count int) {
+	for _, m := range nodes {
+		if d[m] == d[n] {
+			count++
+		}
+	}
+	return count
+}
+
 // span counts the nodes' domains, up to cluster.Copies.
 func (d domains) span(nodes []cluster.NodeID) int {
 	distinct := make([]cluster.NodeID, 0, cluster.Copies)
@@ -40,10 +50,11 @@ func (d domains) span(nodes []cluster.NodeID) int {
 	return len(distinct)
 }
 
+// activeNodes returns those that should be given data.
 func activeNodes(t *cluster.Topology) []cluster.NodeID {
 	var ids []cluster.NodeID
 	for _, n := range t.Nodes {
-		if n.State == cluster.Active {
+		if n.Stores() {
 			ids = append(ids, n.ID)
 		}
 	}

@@ -23,6 +23,9 @@ func NewLayout(t *cluster.Topology) *Layout {
 func Members(t *cluster.Topology) (count int) {
 	alone := runsOnOne(t)
 	for _, node := range t.Nodes {
+		if node.VoterOnly {
+			continue
+		}
 		if node.State == cluster.Active || node.State == cluster.Dead && (!alone || node.ID == t.Control.Replicas[0]) {
 			count++
 		}

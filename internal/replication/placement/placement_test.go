@@ -72,9 +72,10 @@ func TestAnyClusterGetsSeparateCopies(t *testing.T) {
 				top = grow(top, fmt.Sprint(rng.IntN(domains+1)))
 			}
 			settle(t, top)
-			for _, id := range top.GroupIDs() {
-				checkCopies(t, top, top.Group(id).Replicas)
+			for _, g := range top.Groups {
+				checkCopies(t, top, g.Replicas)
 			}
+			checkVoters(t, top)
 			h := NewHolders(top)
 			for g := range cluster.GroupID(len(top.Groups)) {
 				checkCopies(t, top, h.Of(g, rng.Int64N(100)-50))
@@ -121,7 +122,7 @@ func TestNodesHaveFewPartners(t *testing.T) {
 
 func TestNewNodeTakesOnlyItsShareOfReplicas(t *testing.T) {
 	top := grow(layout(6, 6), "new")
-	if moves, share := settle(t, top), 17*3/7; moves != share {
+	if moves, share := settle(t, top), (16*3+5)/7; moves != share {
 		t.Errorf("%d moves, want %d", moves, share)
 	}
 }

@@ -28,16 +28,16 @@ func NewTopology(clusterID uint64, nodes []cluster.Node, groups int, slice time.
 	t := &cluster.Topology{
 		ClusterID: clusterID, Version: 1, SliceNanos: int64(slice),
 		Nodes: slices.Clone(nodes), Groups: make([]cluster.Group, groups),
-		FirstGroups: groups, FixedGroups: groups != DefaultGroups(len(nodes)),
+		FirstGroups: groups,
 	}
 	for i := range t.Nodes {
 		t.Nodes[i].ID, t.Nodes[i].Newest = cluster.NodeID(i+1), cmp.Or(nodes[i].Newest, cluster.NewestVersion)
 	}
-	t.ClusterVersion = t.Common()
+	t.ClusterVersion, t.FixedGroups = t.Common(), groups != DefaultGroups(len(activeNodes(t)))
 	t.SharedBefore = slices.Repeat([]int64{math.MaxInt64}, groups)
 	p := newPlanner(t)
 	for _, g := range t.GroupIDs() {
-		for range min(cluster.Copies, len(nodes)) {
+		for range p.places(g) {
 			p.replace(g, 0, p.best(g, t.Group(g).Replicas))
 		}
 	}
@@ -59,8 +59,7 @@ func NewTopology(clusterID uint64, nodes []cluster.Node, groups int, slice time.
 func Rebalance(t *cluster.Topology, limit int, movable func(cluster.GroupID) bool) bool {
 	p := newPlanner(t)
 	moved := map[cluster.GroupID]bool{}
-	parent, child, splitting := t.Newborn()
-	steps := []func(cluster.GroupID) bool{p.rebuild, p.repair, p.separate}
+	steps := []func(cluster.GroupID) bool{p.rebuild, p.trim, p.repair, p.separate}
 	// The heaviest nodes give first, or a node that gave would have to be filled again.
 	for level := slices.Max(p.load); level >= p.lightest()+2; level-- {
 		steps = append(steps, func(g cluster.GroupID) bool { return p.even(g, level) })
@@ -71,8 +70,7 @@ func Rebalance(t *cluster.Topology, limit int, movable func(cluster.GroupID) boo
 			limit = max(limit, leastRebuilds)
 		}
 		for _, g := range t.GroupIDs() {
-			tied := splitting && (g == parent || g == child) // each replica of the child starts from one of the parent
-			if len(moved) < limit && !moved[g] && !tied && movable(g) && step(g) {
+			if len(moved) < limit && !moved[g] && !isTied(t, g) && movable(g) && step(g) {
 				moved[g] = true
 			}
 		}
@@ -110,9 +108,9 @@ func (p *planner) count(n cluster.NodeID, change int) {
 
 func (p *planner) isActive(n cluster.NodeID) bool { return p.t.Node(n).State == cluster.Active }
 
-// best returns the node to put beside keep, or zero: in a new domain, then still leaving the group, then lightly loaded, then sharing
-// the most groups with keep already, then in a lightly loaded domain. Nodes that share a group exchange pulses,
-// so few partners make an idle node cheap. They also make it unlikely that two failures hit one group.
+// best returns the node to put beside keep, or zero: in the domain that has the fewest of them, then still leaving the
+// group, then holding no points, then lightly loaded, then sharing the most groups with keep already, then in a lightly
+// loaded domain. Nodes that share a group exchange pulses, so few partners make an idle node cheap. They also make it unlikely that two failures hit one group.
 func (p *planner) best(g cluster.GroupID, keep []cluster.NodeID) cluster.NodeID {
 	var best cluster.NodeID
 	var bestCost [5]int
@@ -126,16 +124,19 @@ func (p *planner) best(g cluster.GroupID, keep []cluster.NodeID) cluster.NodeID 
 			}
 		}
 	}
-	for _, n := range p.active {
+	nodes := p.active
+	if g == cluster.ControlGroup {
+		nodes = candidates(p.t, g)
+	}
+	for _, n := range nodes {
 		if slices.Contains(group.Replicas, n) {
 			continue
 		}
 		d := p.domain[n]
-		cost := [5]int{0, p.load[n], -shared[n], p.inDomain[d] * 16 / p.size[d], int(hash(uint64(g), uint64(n)) >> 33)}
-		if p.domain.has(keep, n) {
-			cost[0] = 1
-		}
+		cost := [5]int{p.domain.count(keep, n), p.load[n], -shared[n], p.inDomain[d] * 16 / max(p.size[d], 1), int(hash(uint64(g), uint64(n)) >> 33)}
 		if slices.Contains(group.Leaving, n) {
+			cost[1] = -2
+		} else if p.t.Node(n).VoterOnly {
 			cost[1] = -1
 		}
 		if best == 0 || slices.Compare(cost[:], bestCost[:]) < 0 {
@@ -169,18 +170,28 @@ func without(nodes []cluster.NodeID, n cluster.NodeID) []cluster.NodeID {
 	return slices.DeleteFunc(slices.Clone(nodes), func(m cluster.NodeID) bool { return m == n })
 }
 
-// rebuild replaces a replica on a node that is gone. The last move may never end, so it does not wait for that.
+// rebuild replaces a replica on a node that is gone, or else drops it. The last move may never end, so it does not wait for that.
 func (p *planner) rebuild(id cluster.GroupID) bool {
 	g := p.t.Group(id)
 	return slices.ContainsFunc(g.Replicas, func(old cluster.NodeID) bool {
-		return !p.isActive(old) && p.t.Node(old).State != cluster.Draining && p.replace(id, old, p.best(id, without(g.Replicas, old)))
+		if !p.t.Node(old).Gone() || len(g.Replicas) > p.places(id) {
+			return false
+		}
+		if p.replace(id, old, p.best(id, without(g.Replicas, old))) {
+			return true
+		}
+		dropped := Drop(p.t, id, old)
+		if dropped {
+			p.count(old, -1)
+		}
+		return dropped
 	})
 }
 
 // repair adds a missing replica, or replaces one on a draining node. During another move it only takes that one back.
 func (p *planner) repair(id cluster.GroupID) bool {
 	g := p.t.Group(id)
-	if len(g.Replicas) < cluster.Copies && len(g.Leaving) == 0 && p.replace(id, 0, p.best(id, g.Replicas)) {
+	if len(g.Replicas) < p.places(id) && len(g.Leaving) == 0 && p.replace(id, 0, p.best(id, g.Replicas)) {
 		return true
 	}
 	return slices.ContainsFunc(g.Replicas, func(old cluster.NodeID) bool {
@@ -192,17 +203,21 @@ func (p *planner) repair(id cluster.GroupID) bool {
 	})
 }
 
-// separate moves a replica out of a domain that has two.
+// separate moves a replica to a domain that has fewer, or a control voter to a node that holds no points.
 func (p *planner) separate(id cluster.GroupID) bool {
 	g := p.t.Group(id)
 	if len(g.Leaving) > 0 {
 		return false
 	}
 	for _, old := range slices.Backward(g.Replicas) {
-		if keep := without(g.Replicas, old); p.domain.has(keep, old) {
-			if n := p.best(id, keep); n != 0 && !p.domain.has(keep, n) {
-				return p.replace(id, old, n)
-			}
+		keep := without(g.Replicas, old)
+		if !p.domain.has(keep, old) && id != cluster.ControlGroup {
+			continue
+		}
+		n := p.best(id, keep)
+		gain := p.domain.count(keep, old) - p.domain.count(keep, n)
+		if n != 0 && (gain > 0 || gain == 0 && p.t.Node(n).VoterOnly && !p.t.Node(old).VoterOnly) {
+			return p.replace(id, old, n)
 		}
 	}
 	return false
@@ -251,11 +266,11 @@ func (p *planner) evenLeaders() (changed bool) {
 		for _, id := range p.t.GroupIDs() {
 			g := p.t.Group(id)
 			old := g.Replicas[0]
-			if len(g.Leaving) > 0 || id == cluster.ControlGroup && p.isActive(old) {
+			if len(g.Leaving) > 0 || id == cluster.ControlGroup && p.t.Node(old).Stores() {
 				continue
 			}
 			for _, n := range g.Replicas[1:] {
-				if p.isActive(n) && (!p.isActive(old) || leads[old] >= leads[n]+2) {
+				if p.leadsBetter(n, old, leads) {
 					g.Replicas = append([]cluster.NodeID{n}, without(g.Replicas, n)...)
 					p.t.SetGroup(id, g)
 					leads[old]--
@@ -267,4 +282,12 @@ func (p *planner) evenLeaders() (changed bool) {
 		}
 	}
 	return changed
+}
+
+// leadsBetter reports whether n should lead in place of old. A node that holds no points may be a small one.
+func (p *planner) leadsBetter(n, old cluster.NodeID, leads []int) bool {
+	if !p.t.Node(n).Stores() {
+		return p.isActive(n) && !p.isActive(old)
+	}
+	return !p.t.Node(old).Stores() || leads[old] >= leads[n]+2
 }

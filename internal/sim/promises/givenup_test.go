@@ -136,7 +136,7 @@ func (r *rig) inNoCommonGroup(some, others []*sim.Machine) (a, b *sim.Machine, _
 	for _, a := range some {
 		for _, b := range others {
 			if a != b && !slices.ContainsFunc(t.GroupIDs(), func(g cluster.GroupID) bool {
-				return slices.Contains(t.Group(g).Replicas, a.ID) && slices.Contains(t.Group(g).Replicas, b.ID)
+				return len(t.Group(g).Replicas) <= cluster.Copies && slices.Contains(t.Group(g).Replicas, a.ID) && slices.Contains(t.Group(g).Replicas, b.ID)
 			}) {
 				return a, b, nil
 			}

@@ -3,7 +3,6 @@ package promises
 import (
 	"context"
 	"errors"
-	"fmt"
 	"slices"
 	"strings"
 	"testing"
@@ -156,25 +155,6 @@ func TestGroupBehindTheCutServesNothing(t *testing.T) {
 			r.Await(recoveryLimit, r.settled)
 		})
 	})
-}
-
-func TestRestartBesideADeadNode(t *testing.T) {
-	var broken error
-	result := simulate(1, []int{3}, func(r *rig) {
-		r.writeFor(time.Second)
-		r.Machines[2].Retire()
-		r.Sleep(time.Second)
-		r.Must(r.write(r.Machines[0], r.newPoints()))
-		putBack(r.Machines[1], r.Machines[1].Disk)
-		r.Sleep(time.Minute)
-		if err := r.write(r.Machines[0], r.newPoints()); err != nil {
-			broken = fmt.Errorf("two of three nodes have been up for a minute, and a write fails: %w", err)
-		}
-	})
-	if result.Err != nil {
-		t.Fatal(result.Err)
-	}
-	knownbug.Expect(t, "known_k18_restart_beside_dead_node", broken)
 }
 
 func TestLoneNodeRestartsWithoutAJoinerThatNeverCame(t *testing.T) {

@@ -18,7 +18,7 @@ func TestFirstNodeGetsBackItsLoneDiskWithTheControlGroupAway(t *testing.T) {
 	sim.Seeds(t, 6, func(seed uint64) sim.Result {
 		return simulate(seed, []int{1}, func(r *rig) {
 			first, old := r.Machines[0], r.outgrow(false)
-			for range 2 {
+			for range 4 {
 				r.join()
 				r.Await(recoveryLimit, r.settled)
 			}

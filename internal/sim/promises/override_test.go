@@ -232,7 +232,7 @@ func TestOverrideSparesGroupsThatHaveAMajority(t *testing.T) {
 
 // apart creates a cluster whose one home group shares no node with the control group.
 func apart(seed uint64, main func(r *rig, control, home []*sim.Machine)) sim.Result {
-	return simulateShape(seed, func(*sim.World) shape { return shape{nodes: 6, groups: 1, windows: 2} }, func(r *rig) {
+	return simulateShape(seed, func(*sim.World) shape { return shape{nodes: 8, groups: 1, windows: 2} }, func(r *rig) {
 		var control, home []*sim.Machine
 		for _, m := range r.Machines {
 			if slices.Contains(r.topologies[0].Control.Replicas, m.ID) {
@@ -260,8 +260,9 @@ func TestOverrideNeverKeepsAnOldCut(t *testing.T) {
 				r.Must(r.write(lost[0], r.newPoints()))
 			}
 			acknowledged := r.nodes[lost[0].Process].Control.KnownCut()[0]
-			lost[0].Retire()
-			lost[1].Retire()
+			for _, m := range lost {
+				m.Retire()
+			}
 			survivor.Start()
 			r.Sleep(100 * time.Millisecond)
 			var err error

@@ -18,7 +18,7 @@ import (
 func withQuietHolder(t *testing.T, main func(r *rig, quiet *sim.Machine)) {
 	t.Helper()
 	sim.Seeds(t, 4, func(seed uint64) sim.Result {
-		return simulateShape(seed&^growing, func(*sim.World) shape { return shape{nodes: 8, groups: 1, windows: 6} }, func(r *rig) {
+		return simulateShape(seed&^growing, func(*sim.World) shape { return shape{nodes: 10, groups: 1, windows: 6} }, func(r *rig) {
 			r.every(500*time.Millisecond, r.writeSome)
 			r.Sleep(time.Minute)
 			topology := r.topology()

@@ -245,6 +245,9 @@ func (r *rig) settled() error {
 				status.Problems = slices.DeleteFunc(status.Problems, func(p string) bool { return p == member(m.ID).Name+" is dead" })
 			}
 		}
+		if len(r.InService()) == placement.ControlVoters-1 { // no node can take a dead voter's place
+			status.Problems = slices.DeleteFunc(status.Problems, func(p string) bool { return p == "the control group has 4 of 5 replicas" })
+		}
 		if len(status.Problems) > 0 || status.Moving > 0 {
 			return fmt.Errorf("%d moves are under way; problems: %q; groups: %+v", status.Moving, status.Problems, status.Replicas)
 		}

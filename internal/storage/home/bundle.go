@@ -136,6 +136,6 @@ func (s *Service) await(ctx context.Context, d *delivery) {
 	_, applied, err := s.Host.Await(ctx, d.proposal)
 	d.replica.noteWrite()
 	if result, ok := applied.(*state.Result); ok && err == nil && !result.Stale {
-		d.receipt, _ = d.replica.receiptOf(&d.Header, result.Receipt)
+		d.receipt, _ = d.replica.receiptOf(&d.Header, result.Receipt, 0)
 	}
 }

@@ -36,7 +36,7 @@ func (s *Service) serveDelete(ctx context.Context, req *leaders.DeleteRequest) (
 	if err != nil {
 		return nil, err
 	}
-	e := &erasure{replica: r, req: req, done: req.Counted}
+	e, began := &erasure{replica: r, req: req, done: req.Counted}, r.state.Stats().Applied
 	e.target, err = req.Target()
 	if err == nil && req.Narrowing != nil {
 		e.target.Last, err = r.lastExpiring(ctx, req.Narrowing)
@@ -67,7 +67,7 @@ func (s *Service) serveDelete(ctx context.Context, req *leaders.DeleteRequest) (
 		return nil, err
 	}
 	return &leaders.DeleteReply{
-		Done: e.done, Devices: e.passed, DevicesLeft: len(e.devices), Position: r.state.Position(r.state.Stats().Applied), Narrowed: req.Narrowing != nil,
+		Done: e.done, Devices: e.passed, DevicesLeft: len(e.devices), Position: r.positionSince(began), Narrowed: req.Narrowing != nil,
 	}, nil
 }
 

@@ -52,6 +52,9 @@ func (s *Service) serveInventory(ctx context.Context, req *repair.InventoryReque
 		}
 	}
 	reply.Heirs = r.state.Children() // after the files, so that it has every child that began with them
+	if len(reply.Dead)+len(reply.Surplus) > 0 && r.makeFinal(ctx, reply.Applied) != nil {
+		reply.Dead, reply.Surplus, reply.Kept = nil, nil, true
+	}
 	r.mover.Report(req.Node, has, &reply)
 	return &reply, nil
 }
@@ -92,5 +95,7 @@ func (s *Service) serveRelease(ctx context.Context, req *repair.ReleaseRequest) 
 	if err != nil {
 		return nil, err
 	}
-	return r.mover.Release(ctx, req), nil
+	began := r.state.Stats().Applied
+	release := r.mover.Release(ctx, req)
+	return release, r.makeFinal(ctx, began)
 }

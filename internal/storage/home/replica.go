@@ -120,5 +120,24 @@ func (r *replica) proposeWithin(ctx context.Context, wait time.Duration, entry [
 func (r *replica) cover(ctx context.Context, index uint64) error {
 	ctx, cancel := r.svc.Runtime.WithTimeout(ctx, stepTimeout)
 	defer cancel()
+	if applied := r.state.Stats().Applied; cluster.Leapt(index, applied) {
+		index = applied // the cut of a restarted group passes over its former indexes
+	}
 	return r.svc.Control.Cover(ctx, []cluster.Position{r.state.Position(index)})
+}
+
+// makeFinal returns once no restart of the group can undo what the state has shown since it had applied an index. That
+// must come before anything that cannot be undone either, such as the deletion of a file.
+func (r *replica) makeFinal(ctx context.Context, since uint64) error {
+	ctx, cancel := r.svc.Runtime.WithTimeout(ctx, stepTimeout)
+	defer cancel()
+	return r.svc.Control.Cover(ctx, []cluster.Position{r.positionSince(since)})
+}
+
+// positionSince returns the applied position. No cut takes it if the group has been restarted since an index was applied.
+func (r *replica) positionSince(index uint64) cluster.Position {
+	if applied := r.state.Stats().Applied; !cluster.Leapt(index, applied) {
+		index = applied
+	}
+	return r.state.Position(index)
 }

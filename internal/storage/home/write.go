@@ -61,6 +61,7 @@ func (s *Service) writeAsLeader(ctx context.Context, header *WriteHeader, part [
 	way := passage{replica: r, header: header, part: part, awaited: header.awaited()}
 	defer way.end()
 	for try := 0; ; try++ {
+		began := r.state.Stats().Applied
 		result, err := r.write(ctx, &way, part, try < bulkTries)
 		if err != nil {
 			return nil, err
@@ -69,7 +70,7 @@ func (s *Service) writeAsLeader(ctx context.Context, header *WriteHeader, part [
 			if err := r.checkTooOld(ctx, part, result.Receipt.TooOld); err != nil {
 				return nil, err
 			}
-			return r.receiptOf(header, result.Receipt)
+			return r.receiptOf(header, result.Receipt, began)
 		}
 		if err := r.checkFence(header.By); err != nil {
 			return nil, err
@@ -78,21 +79,25 @@ func (s *Service) writeAsLeader(ctx context.Context, header *WriteHeader, part [
 			return nil, cluster.Errorf(cluster.Overloaded, "the write took too long to reach group %d", r.group)
 		}
 		if result.Moved {
-			return &WriteReceipt{Position: r.state.Position(r.state.Stats().Applied), Moved: true}, nil
+			return &WriteReceipt{Position: r.positionSince(began), Moved: true}, nil
 		}
 		s.metrics.staleWrites.Inc()
 	}
 }
 
-// receiptOf returns the answer to a write that has been applied.
-func (r *replica) receiptOf(header *WriteHeader, receipt *state.Receipt) (*WriteReceipt, error) {
+// receiptOf returns the answer to a write that has been applied. began is an index that had been applied before, or zero.
+func (r *replica) receiptOf(header *WriteHeader, receipt *state.Receipt, began uint64) (*WriteReceipt, error) {
 	if r.state.Stats().Unsure(receipt, header.Sent) {
 		return nil, cluster.Errorf(cluster.Overloaded, "group %d has had too many writes to remember what became of this one", r.group)
 	}
 	if len(receipt.NoRoom) > 0 {
 		r.svc.metrics.fullIndexes.Inc()
 	}
-	return &WriteReceipt{Outcome: *receipt, Position: r.state.Position(receipt.Index)}, nil
+	index := receipt.Index
+	if cluster.Leapt(index, began) { // an earlier try was logged before the group restarted, and the heir had it
+		index = began
+	}
+	return &WriteReceipt{Outcome: *receipt, Position: r.state.Position(index)}, nil
 }
 
 // write checks a part against the sealed points, and logs it.

@@ -11,6 +11,9 @@ func (s *State) Position(index uint64) cluster.Position {
 	s.mu.RLock()
 	defer s.mu.RUnlock()
 	p := cluster.Position{Group: s.group, Index: index, Quiet: index - min(index, s.labeled)}
+	if !cluster.Leapt(index, s.Applied) { // or the index may be of a history that this state has replaced
+		p.Term = s.Term
+	}
 	if s.LastSplit != 0 && index >= s.LastSplit { // all cuts have the earlier ones
 		p.Split = &s.splits[len(s.splits)-1]
 	}

@@ -1,0 +1,129 @@
+package node
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/shardline/shardline/internal/base/sched"
+	"github.com/shardline/shardline/internal/model/cluster"
+	"github.com/shardline/shardline/internal/replication/consensus"
+)
+
+// A home group that has a replica gone and another restarted is stuck under the restart rule. But the cut says how far it
+// was confirmed, so a replica whose log reaches that far may restart it, in a new reign. docs/replication.md argues this.
+
+const (
+	// reignPatience is how long a group may be without a leader before its replicas ask why. It also separates their tries.
+	reignPatience = time.Second
+	// rollCallLimit is how long a member may take to answer. One that is wrongly left out costs only a needless reign.
+	rollCallLimit = 500 * time.Millisecond
+	reignLimit    = 10 * time.Second
+	reignWidth    = 8 // groups at once; each heir holds a copy of its state
+)
+
+// watchLeaderless restarts the stuck groups whose best log is on this node, until ctx ends.
+func (n *Node) watchLeaderless(ctx context.Context) {
+	rt := n.cfg.Runtime
+	since := map[cluster.GroupID]time.Duration{}
+	for pause := reignPatience / 10; sched.Sleep(ctx, rt, pause) == nil; {
+		n.mu.Lock()
+		replicas := n.replicas
+		n.mu.Unlock()
+		var due []cluster.GroupID
+		still := map[cluster.GroupID]time.Duration{}
+		for _, id := range replicas {
+			if id == cluster.ControlGroup || n.Host.Status(id).Leader != 0 {
+				continue
+			}
+			at, known := since[id]
+			switch {
+			case !known:
+				still[id] = rt.Now()
+			case rt.Now()-at >= reignPatience && n.Control.InContact() && n.Control.Topology().Has(cluster.Release6):
+				due = append(due, id)
+			default:
+				still[id] = at
+			}
+		}
+		n.restartStuck(ctx, due)
+		if since, pause = still, reignPatience/10; len(still) == 0 {
+			pause = sched.Beat(rt, reignPatience/2)
+		}
+	}
+}
+
+func (n *Node) restartStuck(ctx context.Context, groups []cluster.GroupID) {
+	rt, stuck := n.cfg.Runtime, make([]consensus.Survivors, len(groups))
+	_ = sched.Each(rt, len(groups), len(groups), func(i int) error {
+		if survivors, complete := n.rollCall(ctx, groups[i]); survivors.Stuck(complete) {
+			stuck[i] = survivors
+		}
+		return nil
+	})
+	_ = sched.Each(rt, len(groups), reignWidth, func(i int) error {
+		if heir, partner := stuck[i].Pair(); heir == n.cfg.Net.Self() && partner != 0 {
+			if err := n.beginReign(ctx, groups[i], stuck[i], partner); err != nil && ctx.Err() == nil {
+				n.cfg.Log.Warn("a group has no leader, and cannot be restarted from this replica", "group", groups[i], "error", err)
+			}
+		}
+		return nil
+	})
+}
+
+// rollCall returns the replicas of a group that answer, and whether those are all that its layout names.
+func (n *Node) rollCall(ctx context.Context, group cluster.GroupID) (_ consensus.Survivors, complete bool) {
+	ctx, cancel := n.cfg.Runtime.WithTimeout(ctx, rollCallLimit)
+	defer cancel()
+	t := n.Control.Topology()
+	members := notRemoved(t, t.Group(group).Members())
+	replies := make([]*standingReply, len(members))
+	_ = sched.Each(n.cfg.Runtime, len(members), len(members), func(i int) error {
+		if reply, err := n.askStanding(ctx, members[i], group); err == nil && reply.Running {
+			replies[i] = reply
+		}
+		return nil
+	})
+	survivors := consensus.Survivors{}
+	for i, reply := range replies {
+		if reply != nil {
+			survivors[members[i]] = reply.Standing
+		}
+	}
+	return survivors, !slices.Contains(replies, nil)
+}
+
+// beginReign makes this node's replica the heir, if it has all that was confirmed.
+func (n *Node) beginReign(ctx context.Context, group cluster.GroupID, survivors consensus.Survivors, partner cluster.NodeID) error {
+	ctx, cancel := n.cfg.Runtime.WithTimeout(ctx, reignLimit)
+	defer cancel()
+	if err := n.requireConfirmed(ctx, group); err != nil { // a claim would stop the replicas that do have it
+		return err
+	}
+	former := n.Control.Topology().Reign(group).Term
+	if !survivors.Know(former) || n.Host.Status(group).Leader != 0 {
+		return nil // what they said is out of date
+	}
+	reign := cluster.Reign{Group: group, Term: survivors.NextTerm(former), Heir: n.cfg.Net.Self()}
+	if err := n.Control.Claim(ctx, reign, former, partner); err != nil {
+		return err
+	}
+	if _, err := n.Host.Supersede(group, reign.Term); err != nil {
+		return err
+	}
+	if err := n.requireConfirmed(ctx, group); err != nil { // only now can neither the cut nor the log change
+		return err
+	}
+	_, err := n.revive(ctx, &revival{Ballot: ballot{group, reign.Term}, Partner: partner})
+	return err
+}
+
+// requireConfirmed fails unless this node's log of a group has every entry that a cut has covered.
+func (n *Node) requireConfirmed(ctx context.Context, group cluster.GroupID) error {
+	confirmed, err := n.Control.Confirmed(ctx, group)
+	if err == nil && !n.Host.Holds(*confirmed) {
+		return fmt.Errorf("entry %d was confirmed, and only a node that does not answer can have it", confirmed.Index)
+	}
+	return err
+}
