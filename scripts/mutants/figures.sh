@@ -1,6 +1,6 @@
 # shellcheck shell=bash
 mutant line-through-windows sampling/fold/lines.go 'p.Bridges() && leaves.T < enters.T' 'false' ./internal/sampling/fold -run EveryLineThatCrosses
-mutant line-within-stretch sampling/fold/folder.go 'if f.leavesLine(next, mayBeLast) {' 'if false {' ./internal/sampling/fold -run 'EveryLineThatCrosses|SumOfItsSeries'
+mutant line-within-stretch sampling/fold/folder.go '&& f.leavesLine(next, mayBeLast))' '&& false)' ./internal/sampling/fold -run 'EveryLineThatCrosses|SumOfItsSeries'
 mutant ranks-from-the-start sampling/sample/sample.go 'rest = rest[sort.Search(len(rest), func(k int) bool { return rest[k].last >= times[0] }):]' '' ./internal/sampling/stitch -run SensorsRate
 mutant subquery-tangled api/influxql/store.go 'sel.from.tangled &&' 'false &&' ./internal/api/influxql -run FunctionsOfOneLine
 mutant shared-times api/influxql/stages.go 'p.v[i] != p.v[i-1]' 'false' ./internal/api/influxql -run FunctionsOfOneLine

@@ -259,6 +259,7 @@ func TestOutsideTheSubset(t *testing.T) {
 		`SELECT lttb(wind) FROM scada WHERE site = 'x' OR time > 5s`:                     "joined by AND",
 		`SELECT wind FROM scada WHERE "power" != '1'`:                                    `"power" is a field`,
 		`SELECT wind FROM scada WHERE site = 'x' OR power =~ /.*/`:                       `"power" is a field`,
+		`SELECT wind FROM scada WHERE quality != 'bad'`:                                  "string fields are not stored",
 		`SHOW SERIES WHERE power !~ /1/`:                                                 `"power" is a field`,
 		`SHOW SERIES WHERE ` + strings.Repeat(`a='1' AND `, 5000) + `true`:               "conditions by AND",
 		`SHOW SERIES WHERE a =~ /` + strings.Repeat(`x{1000}`, 3000) + `/`:               "too costly",

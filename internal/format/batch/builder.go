@@ -16,6 +16,7 @@ type (
 // As returns the ID for points of that name which were written as a type. Builder.Name gives that of floats.
 func (n NameID) As(t series.Type) NameID { return n | NameID(t) }
 
+func (n NameID) twin() NameID      { return n ^ 1 } // of the other type
 func (n NameID) number() uint32    { return uint32(n >> 1) }
 func (n NameID) kind() series.Type { return series.Type(n & 1) }
 

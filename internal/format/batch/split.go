@@ -8,6 +8,7 @@ import (
 
 	"github.com/shardline/shardline/internal/base/buffers"
 	"github.com/shardline/shardline/internal/model/cluster"
+	"github.com/shardline/shardline/internal/model/series"
 )
 
 // none ends a linked list.
@@ -22,7 +23,7 @@ type splitter struct {
 	encoderOf, deviceEncoder []uint32 // the number of each group's encoder, and of each device's
 	firstRow, nextRow        []uint32 // the rows of each device
 	lastStrip, nextStrip     []uint32 // the strips of each name, on the device at hand
-	heads                    []uint32 // the first strip of each column of that device; it has the column's type
+	heads                    []uint32 // the first strip of each column of that device
 
 	order []timedIndex // the column at hand
 	t     []int64
@@ -53,7 +54,7 @@ func (b *Builder) Split(groups int) []Part {
 		d := b.rows[r].device
 		s.nextRow[r], s.firstRow[d] = s.firstRow[d], uint32(r)
 	}
-	s.lastStrip, s.nextStrip = filled(s.lastStrip, b.names.len()), filled(s.nextStrip, len(b.strips))
+	s.lastStrip, s.nextStrip = filled(s.lastStrip, 2*b.names.len()), filled(s.nextStrip, len(b.strips))
 	s.encoderOf, s.deviceEncoder = filled(s.encoderOf, groups), s.deviceEncoder[:0]
 	var parts []Part
 	for d := range uint32(b.devices.len()) {
@@ -130,22 +131,46 @@ func (b *Builder) linkColumns(device uint32) []uint32 {
 	heads := s.heads[:0]
 	for r := s.firstRow[device]; r != none; r = s.nextRow[r] {
 		for p, end := b.stripsOf(r); p < end; p++ {
-			last := &s.lastStrip[b.strips[p].name.number()]
+			last := &s.lastStrip[b.strips[p].name]
 			if *last == none {
 				heads = append(heads, p)
 			} else {
 				s.nextStrip[*last] = p
-				b.strips[p].name &= b.strips[*last].name // one float makes a column of floats
 			}
 			*last = p
 		}
 	}
+	mixed := false
 	for _, p := range heads {
-		last := &s.lastStrip[b.strips[p].name.number()]
-		b.strips[p].name, *last = b.strips[*last].name, none
+		name := b.strips[p].name
+		if s.lastStrip[name] = none; s.lastStrip[name.twin()] != none {
+			mixed = true
+		}
 	}
 	s.heads = heads
+	if mixed {
+		b.mixTypes(heads)
+		return b.linkColumns(device)
+	}
 	return heads
+}
+
+// mixTypes makes floats of the chains of integers whose names also have a chain of floats.
+func (b *Builder) mixTypes(heads []uint32) {
+	s := &b.splitter
+	for _, p := range heads {
+		s.lastStrip[b.strips[p].name] = p
+	}
+	for _, head := range heads {
+		if name := b.strips[head].name; name.kind() == series.Integer && s.lastStrip[name.twin()] != none {
+			for p := head; p != none; p = s.nextStrip[p] {
+				b.strips[p].name = name.twin()
+			}
+		}
+	}
+	for _, p := range heads {
+		s.lastStrip[b.strips[p].name], s.lastStrip[b.strips[p].name.twin()] = none, none
+	}
 }
 
 // sortColumn returns the points of a chain by time, and then in request order.

@@ -19,19 +19,19 @@ func (t Type) String() string {
 }
 
 // integerMark is a byte that UTF-8 never holds. journal/series-types.md keeps 0xfa for text.
-const integerMark = 0xf9
+const integerMark = "\xf9"
 
 // Mark returns what follows a name to state its type, in a write batch or a listing.
 func (t Type) Mark() string {
 	if t == Integer {
-		return string([]byte{integerMark})
+		return integerMark
 	}
 	return ""
 }
 
 // CutMark returns a name without its Mark, and the type that it states.
 func CutMark[Text string | []byte](marked Text) (name Text, t Type) {
-	if n := len(marked) - 1; n >= 0 && marked[n] == integerMark {
+	if n := len(marked) - 1; n >= 0 && marked[n] == integerMark[0] {
 		return marked[:n], Integer
 	}
 	return marked, Float

@@ -5,6 +5,7 @@ import (
 	"maps"
 	"slices"
 
+	"github.com/shardline/shardline/internal/model/chart"
 	"github.com/shardline/shardline/internal/model/series"
 )
 
@@ -18,11 +19,12 @@ type Collector struct {
 type collected struct {
 	sheets [][]byte
 	ends   []seriesEnds
+	steps  map[uint64][]byte // by series: the Ends.Steps of all its stretches
 }
 
 type seriesEnds struct {
-	Ends
-	series uint64
+	First, Last chart.Point
+	series      uint64
 }
 
 // NewCollector returns one with no groups.
@@ -48,7 +50,13 @@ func (c *Collector) Add(group series.Series, sheet []byte) {
 // AddEnds takes those of a stretch of the series that has some number, which no other has.
 func (c *Collector) AddEnds(group series.Series, number uint64, ends Ends) {
 	g := c.of(group)
-	g.ends = append(g.ends, seriesEnds{ends, number})
+	g.ends = append(g.ends, seriesEnds{ends.First, ends.Last, number})
+	if len(ends.Steps) > 0 {
+		if g.steps == nil {
+			g.steps = map[uint64][]byte{}
+		}
+		g.steps[number] = append(g.steps[number], ends.Steps...)
+	}
 }
 
 // Rows returns the groups that have points, in order.

@@ -58,6 +58,8 @@ func (c *Collector) Suspects() (pauses map[uint64]uint64, moreEnds int64) {
 		}
 		counts := make([]int64, len(all))
 		for i := range all {
+			steps.reset()
+			steps.addEncoded(g.steps[all[i].ends[0].series])
 			counts[i] = all[i].findPace(&steps)
 		}
 		for i, suspect := range suspects(all) {
@@ -73,14 +75,10 @@ func (c *Collector) Suspects() (pauses map[uint64]uint64, moreEnds int64) {
 	return pauses, moreEnds
 }
 
-// findPace returns how many pauses the series has.
+// findPace takes the steps within the series' stretches, and returns how many pauses it has.
 func (t *track) findPace(steps *stepCounts) int64 {
-	steps.reset()
-	for i, e := range t.ends {
-		steps.addEncoded(e.Steps)
-		if i > 0 {
-			steps.add(e.First.T-t.ends[i-1].Last.T, 1)
-		}
+	for i, e := range t.ends[1:] {
+		steps.add(e.First.T-t.ends[i].Last.T, 1)
 	}
 	shortest, count, idle := steps.pauses()
 	t.pause, t.idle = shortest, float64(idle)
@@ -246,7 +244,7 @@ func (g *collected) joinTurns(name series.Series, pauses map[uint64]uint64) erro
 	var joined []seriesEnds
 	for _, b := range bursts {
 		for _, e := range b.ends {
-			joined = append(joined, seriesEnds{Ends: e.Ends})
+			joined = append(joined, seriesEnds{First: e.First, Last: e.Last})
 		}
 	}
 	g.ends = joined

@@ -1,0 +1,10 @@
+# shellcheck shell=bash
+# The types of series, conditions on text that is not stored, and series that take turns.
+mutant types-early gateway/write/client.go 'parcels[i].Part = part.Data; !typed {' 'parcels[i].Part = part.Data; !typed && false {' ./internal/sim/promises -run NoTypeIsLogged
+mutant types-mixed format/batch/split.go 'mixed = true' 'mixed = false' ./internal/format/batch -run KeepsItsType
+mutant types-snapshot storage/state/types.go 'if c.Index > index {' 'if false {' ./internal/storage/state -run UntilAFloat
+mutant types-replay storage/state/types.go 's.HeadPoints > before {' 's.HeadPoints >= before {' ./internal/storage/state -run UntilAFloat
+mutant unstored-text api/influxql/texts.go 'if !someSeries {' 'if !someSeries || true {' ./internal/api/influxql -run OutsideTheSubset
+mutant turns-second-pass gateway/fold.go 'if len(pauses) == 0 {' 'if len(pauses) >= 0 {' ./internal/gateway -run TakeTurns
+mutant turns-beside-others sampling/fold/turns.go 'if !oneLine {' 'if false {' ./internal/sampling/fold -run BesideOthers
+mutant turns-outage sampling/fold/turns.go 'oneLine && x.paused+y.paused > 0' 'x.paused+y.paused > 0' ./internal/sampling/fold -run OtherSeriesAddUp
