@@ -8,6 +8,8 @@ import { DAY, formatTime, MINUTE, type Range, SECOND } from "./time";
 
 /** Points this many pixels to either side of the mouse compete by their height too. */
 const REACH_PIXELS = 16;
+/** A point wins over a line that is this much nearer, so that a spike's tip can be hit beside a taller spike. */
+const POINT_LEAD_PIXELS = 6;
 
 /** A point of one of a chart's traces, and its place in pixels. */
 export interface Spot {
@@ -70,7 +72,7 @@ export function spotNear(
       if (before && !trace.breaks.has(i - 1)) toLine = Math.min(toLine, distanceTo(mouse, before, one));
       before = one;
     }
-    const distance = Math.min(toSpot, toLine);
+    const distance = Math.min(toSpot, toLine + POINT_LEAD_PIXELS);
     if (spot && distance < least) [nearest, least] = [spot, distance];
   }
   return nearest;
