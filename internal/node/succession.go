@@ -168,21 +168,26 @@ func (n *Node) committed(ctx context.Context, group cluster.GroupID) (*logIndex,
 }
 
 func (n *Node) revive(ctx context.Context, r *revival) (*rpc.Empty, error) {
+	group, succession := r.Ballot.Group, consensus.Succession{Term: r.Ballot.Term, Lost: r.Lost, Partner: r.Partner}
+	if group != cluster.ControlGroup && int(group) < len(r.Cut) {
+		succession.MinIndex = r.Cut[group]
+	}
+	if group != cluster.ControlGroup && r.Partner == 0 { // else its log has the cut, and no file goes before that
+		if err := n.Home.Inherit(ctx, &r.Topology, group, &succession); err != nil {
+			return nil, err
+		}
+	}
 	if err := n.changing.Acquire(ctx, n.cfg.Runtime); err != nil {
 		return nil, err
 	}
 	defer n.changing.Release()
 	var err error
-	group, succession := r.Ballot.Group, consensus.Succession{Term: r.Ballot.Term, Lost: r.Lost, Partner: r.Partner}
 	if group == cluster.ControlGroup {
 		err = n.service.Override(ctx, succession, &control.Recovery{Topology: &r.Topology, Cut: r.Cut, Lost: r.Abandoned})
 		if err == nil {
 			n.outlook.inherited.Store(true)
 		}
 	} else {
-		if int(group) < len(r.Cut) {
-			succession.MinIndex = r.Cut[group]
-		}
 		err = n.Host.Override(ctx, group, succession)
 	}
 	if err == nil && r.Partner == 0 {

@@ -5,8 +5,6 @@ import (
 	"net/http"
 	"strings"
 	"testing"
-
-	"github.com/shardline/shardline/internal/base/knownbug"
 )
 
 // A slice is a minute long, so each of these points needs a file of its own.
@@ -16,8 +14,7 @@ func TestLatePointsAreTakenAtAnyAge(t *testing.T) {
 		fmt.Fprintf(&body, "m late=1 %d\n", 60*i)
 	}
 	_, err := post(start(t, 1, "--memory", "256MiB").URLs()[0]+"/write?precision=s", body.String(), http.StatusNoContent)
-	if err != nil && !strings.Contains(err.Error(), "no_room") {
+	if err != nil {
 		t.Fatal(err)
 	}
-	knownbug.Expect(t, "k39_late_points_get_no_room", err)
 }

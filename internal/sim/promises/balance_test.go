@@ -7,6 +7,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/shardline/shardline/internal/model/cluster"
 	"github.com/shardline/shardline/internal/node"
 	"github.com/shardline/shardline/internal/sim"
 )
@@ -75,8 +76,7 @@ func TestNoNodeKeepsASeriesThatSkipsEveryOtherWindow(t *testing.T) {
 				r.Await(recoveryLimit, r.settled)
 				copies, most := 0, 0
 				for _, m := range r.Machines {
-					_, checksums := r.nodes[m.Process].Store.List(0)
-					held := len(checksums)
+					held := len(r.nodes[m.Process].Store.Held(0, cluster.SliceFile))
 					copies, most = copies+held, max(most, held)
 				}
 				if copies != 3*len(points) || most == len(points) {

@@ -8,7 +8,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/shardline/shardline/internal/base/knownbug"
 	"github.com/shardline/shardline/internal/node"
 	"github.com/shardline/shardline/internal/sim"
 )
@@ -64,9 +63,7 @@ func TestAnHeirThatWasAwayFindsItsSlices(t *testing.T) {
 }
 
 func TestAnHeirOnAnOldDiskFindsItsSlices(t *testing.T) {
-	var broken error
-	if result := simulateSealed(1, func(r *rig) { broken = r.overrideWithALaggard(true) }); result.Err != nil {
-		t.Fatal(result.Err)
-	}
-	knownbug.Expect(t, "lagging_heir_deletes_rewritten_slices", broken)
+	sim.Seeds(t, 6, func(seed uint64) sim.Result {
+		return simulateSealed(seed, func(r *rig) { r.Must(r.overrideWithALaggard(true)) })
+	})
 }

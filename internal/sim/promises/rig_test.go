@@ -69,6 +69,9 @@ func simulateShape(seed uint64, draw func(*sim.World) shape, main func(*rig)) si
 			FilePoints: 128 << rand.IntN(6), QuietAfter: w.Between(time.Second, 5*time.Second),
 			FloorDelay: w.Between(requestLimit+time.Second, 20*time.Second), BulkJobs: 2, DeleteSeries: 1 + int(seed%4),
 		}
+		if seed%2 == 1 {
+			r.homeTuning.RecentSpan, r.homeTuning.ManifestBytes = 1, 256<<(seed/2%4)
+		}
 		size := draw(w)
 		r.homeTuning.FilePoints = max(r.homeTuning.FilePoints, size.filePoints)
 		r.homeTuning.HubParts = size.hubParts

@@ -23,13 +23,13 @@ func (s *Service) Leads(group cluster.GroupID) error {
 	return err
 }
 
-// Files returns a group's manifest, with the files that pins keep.
+// Files returns a group's slices, with those that pins keep.
 func (s *Service) Files(group cluster.GroupID) ([]state.FileInfo, error) {
 	r, err := s.leader(group)
 	if err != nil {
 		return nil, err
 	}
-	return r.state.Files(), nil
+	return r.state.FilesOf(cluster.SliceFile), nil
 }
 
 // AwaitNoRules returns once a group has dropped the retention rules that the topology has dropped.
@@ -94,9 +94,9 @@ func (s *Service) Define(ctx context.Context, group cluster.GroupID, series []st
 	return true, nil
 }
 
-// checkRoomToAdopt allows an index as large as seals may make it.
+// checkRoomToAdopt allows more series than writes could define.
 func (r *replica) checkRoomToAdopt() error {
-	if r.state.IndexBytes()-r.state.PassingBytes() > r.indexLimit()*4/3 {
+	if r.state.IndexBytes()-r.state.TableBytes() > r.indexLimit()*4/3 {
 		return cluster.Errorf(cluster.BadRequest, "the index of group %d has no room for this backup: raise --memory or add nodes", r.group)
 	}
 	return nil
@@ -109,7 +109,7 @@ func (s *Service) Adopt(ctx context.Context, group cluster.GroupID, by state.Wri
 ) (bool, error) {
 	r, err := s.leader(group)
 	if err == nil {
-		err = r.checkRoomToAdopt()
+		err = cmp.Or(r.checkRoomToAdopt(), r.waitFor(ctx, r.checkTables))
 	}
 	if err != nil {
 		return false, err

@@ -87,8 +87,8 @@ func (s *Service) writeTogether(ctx context.Context, parts []*delivery) {
 	)
 	for i, d := range parts {
 		r := d.replica
-		room := r.judgeRoom(d.Part, d.lookups)
-		if !r.goesWithOthers(d.Part, d.lookups, room) || room.lacking() || r.outrunsMerges(room) || !r.reserve(&room.Spread) {
+		room := r.judgeRoom(d.lookups)
+		if !r.goesWithOthers(d.Part, d.lookups, room) || room.noSeries || r.admitFar(r.spreadOf(d.Part, d.lookups)) != nil {
 			r.arriving.release(room)
 			continue
 		}

@@ -10,7 +10,7 @@ import (
 	"github.com/shardline/shardline/internal/storage/state"
 )
 
-// LocalFiles returns the manifest of this node's replica, however far behind that is, unless it still has a version.
+// LocalFiles returns the slices of this node's replica, however far behind that is, unless it still has a version.
 func (s *Service) LocalFiles(group cluster.GroupID, unless uint64) (list state.FileList, changed bool) {
 	if r := s.replica(group); r != nil {
 		return r.state.FilesUnless(unless)
@@ -42,7 +42,7 @@ func (s *Service) serveInventory(ctx context.Context, req *repair.InventoryReque
 	layout, has := s.currentLayout(), r.state.Judge(manifest.Listing{Sound: req.Sound, Damaged: req.Damaged}, req.Checksums)
 	var elsewhere []state.FileInfo
 	reply.Missing, elsewhere, reply.Dead = r.state.Inventory(req.Node, has)
-	if len(reply.Dead) > 0 && r.keepsForLaggard(req.Node) {
+	if len(reply.Dead) > 0 && r.keepsForHeir(req.Node) {
 		reply.Dead, reply.Kept = nil, true
 	}
 	for _, f := range elsewhere {

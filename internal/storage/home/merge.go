@@ -56,10 +56,10 @@ func (r *replica) buildMerge(ctx context.Context, merge *manifest.Merge, points 
 	for _, input := range merge.Inputs {
 		entry.Inputs = append(entry.Inputs, input.ID)
 	}
-	if !r.state.Trim(merge) {
-		return nil, nil
+	err := r.state.Trim(merge)
+	if err != nil {
+		return nil, err
 	}
-	var err error
 	if len(merge.Series) > 0 {
 		entry.Files, err = r.svc.Store.Merge(ctx, merge)
 	}

@@ -1,13 +1,15 @@
 package home
 
 import (
+	"github.com/shardline/shardline/internal/format/manifest"
 	"github.com/shardline/shardline/internal/model/cluster"
 	"github.com/shardline/shardline/internal/net/rpc"
+	"github.com/shardline/shardline/internal/storage/repair"
 	"github.com/shardline/shardline/internal/storage/state"
 )
 
 //go:generate go tool msgp -file messages.go -o messages_gen.go -io=false -tests=false -unexported
-//msgp:vartuple WriteHeader WriteReceipt Awaited clockReply
+//msgp:vartuple WriteHeader WriteReceipt Awaited clockReply runsReply copiesReply
 //msgp:replace cluster.GroupID with:uint32
 //msgp:replace cluster.NodeID with:uint32
 
@@ -28,6 +30,12 @@ type Awaited struct {
 }
 
 var clockMethod = rpc.NewMethod[rpc.Empty, clockReply]("home.Clock")
+
+// These need cluster.Release6.
+var (
+	runsMethod   = rpc.NewMethod[cluster.FileRef, runsReply]("home.Runs")
+	copiesMethod = rpc.NewMethod[repair.Group, copiesReply]("home.Copies")
+)
 
 // WriteHeader says where a part goes.
 type WriteHeader struct {
@@ -53,3 +61,9 @@ type WriteReceipt struct {
 }
 
 type clockReply struct{ UnixNanos int64 }
+
+// runsReply is what a slice says of itself.
+type runsReply struct{ Runs []manifest.RunInfo }
+
+// copiesReply is the copies of a group's state that a node has.
+type copiesReply struct{ Files []cluster.FileRef }

@@ -10,12 +10,15 @@ import (
 	"github.com/shardline/shardline/internal/model/cluster"
 )
 
-// Each request fits alone, and all of them do once the files are merged.
+// Each request fits alone, and all of them do once the expired series have left.
 func TestRequestsThatRaceForRoomForSeriesLoseNothing(t *testing.T) {
 	const all = 2520
 	for _, senders := range []int{2, 7, 60} {
 		onOneNode(t, func(r *rig) {
-			r.leaveUnevenFiles(300)
+			r.store(r.newcomers(all, 1000)...)
+			r.process.Sleep(time.Hour)
+			r.keep(30 * time.Minute)
+			r.process.Sleep(5 * time.Second)
 			r.must(sched.Each(r.process, senders, senders, func(i int) error {
 				r.storeAtLast(r.newcomers(i*all/senders, all/senders)...)
 				return nil

@@ -22,7 +22,7 @@ type (
 // Read returns series as of a committed index, from this node's replica, once it has applied that index.
 // It fails with cluster.SnapshotExpired if the group has forgotten the index.
 func (s *Service) Read(ctx context.Context, group cluster.GroupID, index uint64, sel *Selection) (*Reading, error) {
-	return s.ReadOnCore(ctx, group, index, sel, func(_ context.Context, wait func() error) error { return wait() })
+	return s.ReadOnCore(ctx, group, index, sel, onCore)
 }
 
 // ReadOnCore is Read for a caller that holds a core. Each wait, for the log or for another node, runs inside offCore.
@@ -41,6 +41,7 @@ func (s *Service) ReadOnCore(ctx context.Context, group cluster.GroupID, index u
 	}
 	paced := *sel
 	paced.Pause = s.pauses(ctx, offCore)
+	paced.Fetch = func(wanted []state.Shelved) ([]*state.Table, error) { return r.fetch(ctx, wanted, offCore) }
 	reading, unsealing, err := r.state.Read(index, &paced)
 	if err == nil && reading.KeptSealed {
 		err = unsealing.Hide(reading, probesPerCall, func(files []cluster.FileRef, probes []manifest.Probe) (times [][]int64, err error) {

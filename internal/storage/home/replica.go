@@ -28,6 +28,9 @@ type replica struct {
 	sweeper   sweeper
 	auditor   auditor
 	splitter  chore
+	shelver   shelver
+	vetter    chore
+	copier    copier
 	queue     roomQueue
 	scatter   scatter
 	arriving  arriving
@@ -46,7 +49,7 @@ func newReplica(s *Service, group cluster.GroupID) *replica {
 	r := &replica{svc: s, group: group, state: state.New(group)}
 	r.sealer.turn = sched.NewSemaphore(1)
 	r.upkeep = s.upkeep.Schedule(group, r.state, r.merge)
-	r.state.SealBegun = s.wake
+	r.state.SealBegun, r.state.Fetch = s.wake, r.fetchForChore
 	r.initRepairs()
 	return r
 }
@@ -62,6 +65,9 @@ func (r *replica) patrol(ctx context.Context) {
 	r.start(ctx, &r.sealer.chore, "seal", r.sealDue, r.sealAll)
 	r.start(ctx, &r.compactor, "compact", r.upkeep.Due, func(ctx context.Context) error { r.upkeep.Dispatch(ctx); return nil })
 	r.start(ctx, &r.keeper.chore, "tidy", r.tidyDue, r.tidy)
+	r.start(ctx, &r.shelver.chore, "shelve", r.shelveDue, r.shelve)
+	r.start(ctx, &r.vetter, "vet", r.vetDue, r.vet)
+	r.start(ctx, &r.copier.chore, "copy the state", r.copyDue, r.copyState)
 	r.start(ctx, &r.sweeper.chore, "forget series", r.sweepDue, r.sweep)
 	r.start(ctx, &r.expirer.chore, "expire", r.expiryDue, r.expire)
 	r.start(ctx, &r.auditor.chore, "audit", r.auditDue, r.audit)

@@ -134,14 +134,14 @@ func (r *rig) store(lines ...line) {
 	r.require(noRoom == 0 && err == nil, "%d points found no room: %v", noRoom, err)
 }
 
-// metric returns a gauge, or how many jobs of a kind have been done.
+// metric returns a gauge or a counter, or how many jobs of a kind have been done.
 func (r *rig) metric(name string) float64 {
 	families, err := r.metrics.Gather()
 	r.must(err)
 	for _, family := range families {
 		for _, m := range family.GetMetric() {
 			if family.GetName() == name {
-				return m.GetGauge().GetValue()
+				return m.GetGauge().GetValue() + m.GetCounter().GetValue()
 			}
 			if family.GetName() == "shardline_job_seconds" && m.GetLabel()[0].GetValue() == name {
 				return float64(m.GetHistogram().GetSampleCount())

@@ -2,6 +2,7 @@ package home
 
 import (
 	"context"
+	"errors"
 	"time"
 
 	"github.com/shardline/shardline/internal/base/locks"
@@ -13,8 +14,6 @@ const (
 	// roomTimeout is how long a write waits for a seal to make room. Telegraf gives up after 5 s.
 	roomTimeout  = 3 * time.Second
 	minHeadBytes = 1 << 20
-	// leastPartRuns is how many runs of one part the smallest node has the memory to seal.
-	leastPartRuns = 768 << 10
 )
 
 // announceShare divides the node's memory among its replicas, and one more for the copy that a checkpoint makes.
@@ -25,10 +24,15 @@ func (s *Service) announceShare() { s.Host.SetShare(s.HeadBytes / int64(len(s.re
 // both together two.
 func (r *replica) indexLimit() int64 { return r.svc.Host.Share(r.group) * 3 / 2 }
 
+// indexBytes includes what each file takes, which nothing but merges and expiry can lessen.
+func (r *replica) indexBytes() int64 {
+	return r.state.IndexBytes() + state.FileBytes*int64(r.state.FileCount())
+}
+
 // headLimit is the bytes at which a head takes no more points. A sixth of its memory is left for spare room.
 func (r *replica) headLimit() int64 {
 	share := r.svc.Host.Share(r.group)
-	memory := min(max(2*share-r.state.IndexBytes(), share/2), share*3/2)
+	memory := min(max(2*share-r.indexBytes(), share/2), share*3/2)
 	return max(memory*5/6, min(2*r.svc.Tuning.SealPoints, minHeadBytes))
 }
 
@@ -67,51 +71,43 @@ func (q *roomQueue) waited(lastSeal uint64, now time.Duration) time.Duration {
 	return now - q.since
 }
 
-// waitForRoom returns once the head can take a part. It reports whether a seal has changed the manifest meanwhile,
-// in which case the part's spread must be worked out again.
-func (r *replica) waitForRoom(ctx context.Context, spread *state.Spread) (stale bool, err error) {
-	began, lastSeal := r.svc.Runtime.Now(), r.state.Stats().LastSeal
-	for {
+// waitForRoom returns once the head can take a part.
+func (r *replica) waitForRoom(ctx context.Context, far *spread) error {
+	return r.waitFor(ctx, func() error {
 		stats := r.state.Stats()
-		if spread.Lasting > 0 && stats.LastSeal != lastSeal {
-			return true, nil
-		}
-		if stats.HeadBytes < r.headLimit() && r.reserve(spread) {
-			return false, nil
-		}
-		now := r.svc.Runtime.Now()
-		if max(now-began, r.queue.waited(stats.LastSeal, now)) > roomTimeout {
-			r.svc.metrics.fullHeads.Inc()
-			return false, r.headFull()
+		if stats.HeadBytes < r.headLimit() {
+			return r.admitFar(far)
 		}
 		if !r.sealer.busy() && !r.floorBehind() {
 			r.svc.wake.Notify()
 		}
-		if err := sched.Sleep(ctx, r.svc.Runtime, 5*time.Millisecond); err != nil {
-			return false, err
+		if r.queue.waited(stats.LastSeal, r.svc.Runtime.Now()) > roomTimeout {
+			return hopeless{r.headFull()}
+		}
+		return r.headFull()
+	})
+}
+
+// hopeless is an obstacle that a write need not wait for.
+type hopeless struct{ error }
+
+// waitFor returns once there is no obstacle, or returns the one that is left after roomTimeout.
+func (r *replica) waitFor(ctx context.Context, obstacle func() error) error {
+	for began := r.svc.Runtime.Now(); ; {
+		err := obstacle()
+		if err == nil {
+			return nil
+		}
+		waited := r.svc.Runtime.Now() - began
+		if h, ok := errors.AsType[hopeless](err); ok {
+			err, waited = h.error, roomTimeout
+		}
+		if waited >= roomTimeout {
+			r.svc.metrics.fullHeads.Inc()
+			return err
+		}
+		if err := sched.Sleep(ctx, r.svc.Runtime, 5*time.Millisecond+waited/16); err != nil {
+			return err
 		}
 	}
-}
-
-// nearPresent returns the times at which a known series' point is never refused for lack of room: a window either
-// side of now, or if windows are short, as many of them as fit in a day, up to 32.
-func nearPresent(now, sliceNanos int64) (first, last int64) {
-	const day, century = int64(24 * time.Hour), int64(100 * 365 * 24 * time.Hour)
-	reach := max(min(sliceNanos, century), 32*min(sliceNanos, day/32))
-	return now - reach, now + reach
-}
-
-// spreadOf finds a part's points that are far from the present, and those among them that the index has no room for.
-func (r *replica) spreadOf(part []byte, lookups *state.Lookups) state.Spread {
-	if r.isNearPresent(lookups) {
-		return state.Spread{}
-	}
-	layout, maxRuns := r.svc.currentLayout(), max(leastPartRuns, int(r.svc.HeadBytes/state.SealRunBytes))
-	first, last := nearPresent(r.svc.Runtime.Wall().UnixNano(), layout.SliceNanos)
-	return r.state.Spread(part, layout.SliceNanos, first, last, r.indexLimit(), maxRuns)
-}
-
-func (r *replica) isNearPresent(part *state.Lookups) bool {
-	first, last := nearPresent(r.svc.Runtime.Wall().UnixNano(), r.svc.currentLayout().SliceNanos)
-	return part.First >= first && part.Last <= last
 }

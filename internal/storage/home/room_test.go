@@ -69,28 +69,32 @@ func TestAnIndexFullOfExpiredSeriesAsksToTryAgain(t *testing.T) {
 	})
 }
 
-func TestOneDeviceLeavesRoomForTheOthers(t *testing.T) {
-	for name, greedy := range map[string]func(r *rig, round int) line{
-		"wild clock": func(r *rig, _ int) line {
-			return line{"broken", 60, r.now() + 4*int64(week) + r.world.Rand.Int64N(math.MaxInt64/2)}
-		},
-		"new fields": func(r *rig, round int) line { return line{"broken", 20 * (round + 1), r.now()} },
-	} {
-		t.Run(name, func(t *testing.T) {
-			onOneNode(t, func(r *rig) {
-				for round, refusals := 0, 0; refusals < 50; round++ {
-					noRoom, err := r.write(greedy(r, round), line{"healthy", 1, r.now()})
-					r.must(err)
-					refusals += min(noRoom, 1)
-				}
-				r.must(r.Leaders.Seal(context.Background()))
-				fullness := r.metric("shardline_index_fullness")
-				r.require(fullness > 0.25 && fullness < 0.65, "the index is %.2f full, want about half", fullness)
-				r.store(r.newcomers(0, 300)...)
-				r.store(line{"broken", 1, r.now()}, line{"healthy", 1, r.now() - 52*int64(week)})
-			})
-		})
-	}
+func TestEndlessFieldsLeaveRoomForOtherDevices(t *testing.T) {
+	onOneNode(t, func(r *rig) {
+		for round, refusals := 0, 0; refusals < 50; round++ {
+			noRoom, err := r.write(line{"broken", 20 * (round + 1), r.now()}, line{"healthy", 1, r.now()})
+			r.must(err)
+			refusals += min(noRoom, 1)
+		}
+		r.must(r.Leaders.Seal(context.Background()))
+		fullness := r.metric("shardline_index_fullness")
+		r.require(fullness > 0.25 && fullness < 0.65, "the index is %.2f full, want about half", fullness)
+		r.store(r.newcomers(0, 300)...)
+		r.store(line{"broken", 1, r.now()}, line{"healthy", 1, r.now() - 52*int64(week)})
+	})
+}
+
+func TestAWildClockLeavesRoomForOtherDevices(t *testing.T) {
+	onOneNode(t, func(r *rig) {
+		for range 3000 {
+			r.store(line{"broken", 60, r.now() + 4*int64(week) + r.world.Rand.Int64N(math.MaxInt64/2)}, line{"healthy", 1, r.now()})
+		}
+		r.must(r.Leaders.Seal(context.Background()))
+		fullness := r.metric("shardline_index_fullness")
+		r.require(fullness < 0.05, "the index is %.2f full", fullness)
+		r.store(r.newcomers(0, 2000)...)
+		r.store(line{"broken", 1, r.now()}, line{"healthy", 1, r.now() - 52*int64(week)})
+	})
 }
 
 func TestAPointAheadMakesNoLivePointLate(t *testing.T) {

@@ -60,34 +60,41 @@ type Tuning struct {
 	BulkJobs     int           // how many bulk parts a node builds at once
 	HubParts     int           // a request with so many small parts for one block of groups sends them by way of a hub
 	DeleteSeries int           // about how many series one entry of a delete has
+
+	RecentSpan    time.Duration // the runs of slices this recent stay in memory, if they fit
+	ManifestBytes int64         // about how much memory one manifest frees
 }
 
 // Files are built in memory, so a small node makes smaller ones, and fewer at once.
 func (t Tuning) withDefaults(headBytes int64, cores int) Tuning {
 	return Tuning{
-		SealPoints:   cmp.Or(t.SealPoints, 512<<10),
-		SealAge:      cmp.Or(t.SealAge, 10*time.Minute),
-		BulkPoints:   cmp.Or(t.BulkPoints, 32<<10),
-		FilePoints:   cmp.Or(t.FilePoints, int(min(16<<20, max(1<<20, headBytes/64)))),
-		QuietAfter:   cmp.Or(t.QuietAfter, 5*time.Second),
-		FloorDelay:   cmp.Or(t.FloorDelay, chart.MaxTimeout+chart.SnapshotLife+5*time.Second),
-		HubParts:     cmp.Or(t.HubParts, 8),
-		DeleteSeries: cmp.Or(t.DeleteSeries, 1024),
-		BulkJobs:     cmp.Or(t.BulkJobs, max(2, min(cores, int(headBytes>>26)))),
+		SealPoints:    cmp.Or(t.SealPoints, 512<<10),
+		SealAge:       cmp.Or(t.SealAge, 10*time.Minute),
+		BulkPoints:    cmp.Or(t.BulkPoints, 32<<10),
+		FilePoints:    cmp.Or(t.FilePoints, int(min(16<<20, max(1<<20, headBytes/64)))),
+		QuietAfter:    cmp.Or(t.QuietAfter, 5*time.Second),
+		FloorDelay:    cmp.Or(t.FloorDelay, chart.MaxTimeout+chart.SnapshotLife+5*time.Second),
+		HubParts:      cmp.Or(t.HubParts, 8),
+		DeleteSeries:  cmp.Or(t.DeleteSeries, 1024),
+		RecentSpan:    cmp.Or(t.RecentSpan, 92*24*time.Hour),
+		ManifestBytes: cmp.Or(t.ManifestBytes, 256<<10),
+		BulkJobs:      cmp.Or(t.BulkJobs, max(2, min(cores, int(headBytes>>26)))),
 	}
 }
 
 // Service is a node's replicas of home groups.
 type Service struct {
 	Config
-	metrics  metrics
-	building sched.Semaphore
-	sealing  sched.Semaphore
-	deleting sched.Semaphore
-	times    fileTimes
-	wake     sched.Signal // some replica's head wants sealing
-	upkeep   *upkeep.Node
-	layout   atomic.Pointer[placement.Layout]
+	metrics   metrics
+	building  sched.Semaphore
+	sealing   sched.Semaphore
+	deleting  sched.Semaphore
+	copying   sched.Semaphore
+	times     fileTimes
+	manifests *manifestCache
+	wake      sched.Signal // some replica's head wants sealing
+	upkeep    *upkeep.Node
+	layout    atomic.Pointer[placement.Layout]
 
 	mu       locks.RWMutex[Service]
 	replicas map[cluster.GroupID]*replica
@@ -97,13 +104,15 @@ type Service struct {
 func New(cfg Config) *Service {
 	cfg.Tuning = cfg.Tuning.withDefaults(cfg.HeadBytes, cfg.Cores)
 	s := &Service{
-		Config:   cfg,
-		building: sched.NewSemaphore(cfg.Tuning.BulkJobs),
-		sealing:  sched.NewSemaphore(max(1, cfg.Cores/2)),
-		deleting: sched.NewSemaphore(deleteBatches),
-		times:    newFileTimes(cfg.HeadBytes),
-		wake:     sched.NewSignal(),
-		replicas: map[cluster.GroupID]*replica{},
+		Config:    cfg,
+		building:  sched.NewSemaphore(cfg.Tuning.BulkJobs),
+		sealing:   sched.NewSemaphore(max(1, cfg.Cores/2)),
+		deleting:  sched.NewSemaphore(deleteBatches),
+		times:     newFileTimes(cfg.HeadBytes),
+		copying:   sched.NewSemaphore(1),
+		manifests: newManifestCache(cfg.HeadBytes),
+		wake:      sched.NewSignal(),
+		replicas:  map[cluster.GroupID]*replica{},
 	}
 	s.upkeep = &upkeep.Node{
 		Runtime: s.Runtime, Log: s.Log, Background: s.Background, Space: s.Space, Layout: s.currentLayout, Present: s.present, Wake: s.wake,
@@ -125,6 +134,8 @@ func New(cfg Config) *Service {
 	repair.ReleaseMethod.Handle(cfg.Net, s.serveRelease)
 	repair.WeighMethod.Handle(cfg.Net, s.serveWeights)
 	clockMethod.Handle(cfg.Net, s.serveClock)
+	runsMethod.Handle(cfg.Net, s.serveRuns)
+	copiesMethod.Handle(cfg.Net, s.serveCopies)
 	return s
 }
 

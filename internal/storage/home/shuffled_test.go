@@ -20,8 +20,8 @@ func (r *rig) storeAtLast(lines ...line) {
 	r.require(noRoom == 0 && err == nil, "%d points found no room: %v", noRoom, err)
 }
 
-// Once merged, these points take a third of the index. Until then they have a file for each window and seal.
-func TestABackfillInNoOrderLosesNothingIfItFits(t *testing.T) {
+// Until they are merged, these points have a file for each window and seal.
+func TestABackfillInNoOrderLosesNothing(t *testing.T) {
 	const windows, devices, each = 400, 4, 3
 	onOneNode(t, func(r *rig) {
 		var all []line

@@ -42,9 +42,9 @@ func (r *replica) summary(unconfirmed map[cluster.FileID]bool) *leaders.Summary 
 		if !f.Live {
 			continue
 		}
-		sum.Files++
-		sum.FileBytes += f.Ref.Size
-		sum.SealedPoints += f.Points
+		if f.Ref.ID.Kind() == cluster.SliceFile {
+			sum.Files, sum.FileBytes, sum.SealedPoints = sum.Files+1, sum.FileBytes+f.Ref.Size, sum.SealedPoints+f.Points
+		}
 		isLacking := func(node cluster.NodeID) bool { return slices.Contains(lacking[f.Ref.ID], node) }
 		if l.ActiveCopies(f.Ref) < min(cluster.Copies, l.Members) || slices.ContainsFunc(f.Ref.Holders, isLacking) || unconfirmed[f.Ref.ID] {
 			sum.ShortFiles++
@@ -55,7 +55,7 @@ func (r *replica) summary(unconfirmed map[cluster.FileID]bool) *leaders.Summary 
 
 type metrics struct {
 	staleWrites, fullHeads, fullIndexes, movedBytes prometheus.Counter
-	mergedPoints                                    prometheus.Counter
+	mergedPoints, manifestReads                     prometheus.Counter
 	fullDisks, revokedPins                          prometheus.Counter
 	jobSeconds                                      *prometheus.HistogramVec
 }
@@ -66,14 +66,15 @@ func (m *metrics) init(s *Service) {
 		return with.NewCounter(prometheus.CounterOpts{Name: name, Help: help})
 	}
 	m.staleWrites = counter("shardline_write_rechecks_total", "Writes checked again because their time range was sealed meanwhile.")
-	m.fullHeads = counter("shardline_write_head_full_total", "Writes refused because a head was full.")
+	m.fullHeads = counter("shardline_write_head_full_total", "Writes refused because a head was full, or late points came faster than they could be filed.")
 	m.fullIndexes = counter("shardline_write_index_full_total", "Writes with points that an index had no room for.")
 	m.fullDisks = counter("shardline_write_disk_full_total", "Writes refused because disks were short of room.")
 	m.revokedPins = counter("shardline_pins_revoked_total", "Snapshots of exports and backups that were given up for lack of room.")
 	m.movedBytes = counter("shardline_slice_moved_bytes_total", "Bytes of slice files given new holders by repair or rebalancing.")
 	m.mergedPoints = counter("shardline_slice_merged_points_total", "Points in the files that compaction has replaced.")
+	m.manifestReads = counter("shardline_manifest_reads_total", "Manifests that were read because this node's cache lacked them.")
 	m.jobSeconds = with.NewHistogramVec(prometheus.HistogramOpts{
-		Name: "shardline_job_seconds", Help: "Time taken by seals, compactions and bulk writes.",
+		Name: "shardline_job_seconds", Help: "Time taken by seals, compactions, bulk writes and other jobs that store files.",
 		Buckets: prometheus.ExponentialBuckets(0.004, 4, 8),
 	}, []string{"kind"})
 
@@ -93,6 +94,8 @@ func (m *metrics) init(s *Service) {
 		func(r *replica) int64 { return int64(r.state.SeriesCount()) })
 	gauge("shardline_slice_runs", "Runs of those series in files. Compaction keeps them to 8 for each series in the newest window, and about 1 in each other.",
 		func(r *replica) int64 { return r.state.LiveRuns() })
+	gauge("shardline_run_table_bytes", "Memory of the runs that are not shelved in manifests, in the groups that this node leads.",
+		func(r *replica) int64 { return r.state.TableBytes() })
 	gauge("shardline_head_points", "Unsealed points in the groups that this node leads.",
 		func(r *replica) int64 { return r.state.Stats().HeadPoints })
 	gauge("shardline_files_short_of_copies", "Files with a dead holder or a missing or damaged copy, in the groups that this node leads.",
@@ -100,7 +103,7 @@ func (m *metrics) init(s *Service) {
 	gauge("shardline_slice_unfinished_bytes", "Bytes of files that have yet to be rewritten in the newest format, with tiers, in the groups that this node leads.",
 		func(r *replica) int64 { return r.upkeep.UnfinishedBytes() })
 	with.NewGaugeFunc(prometheus.GaugeOpts{
-		Name: "shardline_index_fullness", Help: "Of the groups on this node, the highest share of an index's memory in use. At 1, new series are refused.",
+		Name: "shardline_index_fullness", Help: "Of the groups on this node, the highest share of an index's memory that its series take. At 1, new series are refused.",
 	}, func() (most float64) {
 		for _, r := range s.allReplicas() {
 			most = max(most, float64(r.state.PromisedBytes())/float64(max(1, r.indexLimit())))

@@ -5,7 +5,6 @@ import (
 	"time"
 
 	"github.com/shardline/shardline/internal/base/locks"
-	"github.com/shardline/shardline/internal/storage/state"
 )
 
 // sweeper removes the series that have no points left. Only a rise of the floor makes one vacant.
@@ -34,7 +33,11 @@ func (r *replica) sweep(ctx context.Context) error {
 	floor := r.state.Stats().Floor
 	vacant, _ := r.state.Vacancies()
 	if len(vacant) > 0 {
-		if _, _, err := r.propose(ctx, &state.Forget{Series: vacant}, nil); err != nil {
+		entry, err := r.state.PlanForget(vacant)
+		if err == nil && len(entry.Series) > 0 {
+			_, _, err = r.propose(ctx, entry, nil)
+		}
+		if err != nil {
 			return err
 		}
 	}

@@ -105,7 +105,7 @@ func (r *replica) write(ctx context.Context, way *passage, part []byte, mayBulk 
 	header := way.header
 	lookups, err := r.state.Lookups(part, r.svc.times.files)
 	if err != nil {
-		return nil, cluster.Errorf(cluster.BadRequest, "group %d: %v", r.group, err)
+		return nil, err
 	}
 	if r.state.Stats().Misroutes(header.Modulus) { // a split that comes after this makes the entry stale
 		return r.state.Misrouted(header.ID), nil
@@ -119,22 +119,21 @@ func (r *replica) write(ctx context.Context, way *passage, part []byte, mayBulk 
 		return nil, err
 	}
 	defer r.arriving.release(room)
-	if joined, err := r.waitForMerges(ctx, room); joined || err != nil {
-		return &state.Result{Stale: true}, err
-	}
 	if err := r.passingShortage(room); err != nil {
 		return nil, err
 	}
-	entry := r.entryFor(header, lookups, hits[0], room)
+	entry, far := r.entryFor(header, lookups, hits[0], room), r.spreadOf(part, lookups)
 	if mayBulk && header.Points >= r.svc.Tuning.BulkPoints && header.Points >= lookups.Columns*min(bulkColumnPoints, r.svc.Tuning.BulkPoints/4) {
 		begin := beginBulk(part, r.svc.currentLayout().SliceNanos, max(bulkWindows, header.Points/bulkWindowPoints))
 		if begin != nil && r.state.Fits(begin.Define, entry) {
+			if err := r.waitFor(ctx, func() error { return r.checkBacklog(far) }); err != nil {
+				return nil, err
+			}
 			return r.writeFiles(ctx, way, begin, entry, part)
 		}
 	}
-	stale, err := r.waitForRoom(ctx, &room.Spread)
-	if stale || err != nil {
-		return &state.Result{Stale: true}, err
+	if err := r.waitForRoom(ctx, far); err != nil {
+		return nil, err
 	}
 	if entry.Awaited, err = way.vouch(ctx); err != nil {
 		return nil, err
@@ -147,8 +146,7 @@ func (r *replica) write(ctx context.Context, way *passage, part []byte, mayBulk 
 func (r *replica) entryFor(header *WriteHeader, lookups *state.Lookups, hits []manifest.Hit, room *roomFound) *state.Write {
 	entry := lookups.Write(header.ID, hits)
 	entry.Sent, entry.Awaited, entry.Fair = header.Sent, header.awaited(), true
-	entry.By, entry.NoRoom = header.By, room.NoRoom
-	entry.MaxSeries = room.maxSeries
+	entry.By, entry.MaxSeries = header.By, room.maxSeries
 	return entry
 }
 

@@ -29,7 +29,7 @@ func (e *Adopt) apply(s *State, _ []byte) *Result {
 	if !e.Lacking && done.Whole == e.Step-1 {
 		done.Whole = e.Step
 	}
-	s.typeFiles(e.Files, e.Integers)
+	s.typeFiles(e.Files, e.Integers, true)
 	s.addFiles(e.Files, Lifetime{From: s.Applied, Added: s.Applied, Adopted: true})
 	return &Result{}
 }
@@ -50,11 +50,12 @@ func (s *State) defineAs(numbered []Numbered) bool {
 
 // clashes reports whether a file may share a time with points that were not adopted, or has a series that is gone.
 func (s *State) clashes(built manifest.Built) bool {
-	foreign := func(r run) bool { return r.file.live() && !r.file.Adopted }
+	foreign := func(f *file) bool { return f.live() && !f.Adopted }
 	for _, info := range built.Runs {
 		for id := range info.EachSeries {
 			r := s.index.byID(id)
-			if r == nil || r.head.Holds(info.First, info.Last, 0, math.MaxUint64) || r.hasRun(info.First, info.Last, foreign) {
+			if r == nil || r.head.Holds(info.First, info.Last, 0, math.MaxUint64) || r.hasRun(info.First, info.Last, func(run run) bool { return foreign(run.file) }) ||
+				s.suspect(r, info.First, info.Last, foreign) != nil {
 				return true
 			}
 		}

@@ -49,7 +49,7 @@ func (s *State) Sift(w *Write, part []byte, ids []uint32) ([]Column, *Bulk) {
 		col, kept := &reader.Column, Column{Series: ids[0]}
 		s.mu.RLock()
 		r := s.index.byID(ids[0])
-		if r == nil || s.LastAdded > w.Checked && r.overlapsAdded(col.T[0], col.T[len(col.T)-1], w.Checked) {
+		if r == nil || s.LastAdded > w.Checked && s.overlapsAdded(r, col.T[0], col.T[len(col.T)-1], w.Checked) {
 			s.mu.RUnlock()
 			return nil, nil
 		}
@@ -87,13 +87,13 @@ func (b *Bulk) apply(s *State, _ []byte) *Result {
 			points += int64(run.Count) * int64(run.More+1)
 			for id := range run.EachSeries {
 				r := s.index.byID(id)
-				if r == nil || r.head.Holds(run.First, run.Last, b.Checked, math.MaxUint64) || r.overlapsAdded(run.First, run.Last, b.Checked) {
+				if r == nil || r.head.Holds(run.First, run.Last, b.Checked, math.MaxUint64) || s.overlapsAdded(r, run.First, run.Last, b.Checked) {
 					return &Result{Stale: true}
 				}
 			}
 		}
 	}
-	s.typeFiles(b.Files, b.Integers)
+	s.typeFiles(b.Files, b.Integers, false)
 	s.addFiles(b.Files, Lifetime{From: s.Applied, Added: s.Applied})
 	s.credit(b.By, points)
 	receipt := b.Receipt

@@ -13,7 +13,7 @@ import (
 // A function or an interface that a caller hands in could end up running under the lock.
 func TestCallersHandInNoCode(t *testing.T) {
 	allowed := []string{
-		"EachUnsealed", "Selection.Visit", "Selection.Pause", "Devices", "PlanDelete", // these let go of the lock first
+		"EachUnsealed", "Selection.Visit", "Selection.Pause", "Devices", "PlanDelete", "Selection.Fetch", "State.Fetch", // these let go of the lock first
 		"FileCost.Runs", "Encode", // the code is this package's
 	}
 	paths, _ := filepath.Glob("*.go")
@@ -24,7 +24,7 @@ func TestCallersHandInNoCode(t *testing.T) {
 			case *ast.FuncType, *ast.InterfaceType:
 				found = append(found, name)
 			case *ast.Ident:
-				if n.Name == "Entry" || n.Name == "Pause" || n.Name == "Seq" || n.Name == "Seq2" {
+				if n.Name == "Entry" || n.Name == "Pause" || n.Name == "Fetch" || n.Name == "Seq" || n.Name == "Seq2" {
 					found = append(found, name)
 				}
 			}

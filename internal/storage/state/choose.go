@@ -51,7 +51,8 @@ func errReplaced(group cluster.GroupID) error {
 type choice struct {
 	*reading
 	records  []*record
-	distinct int // how many there were when repeats were last removed
+	doubtful map[*record]struct{} // it takes manifests to tell whether these have points in the span
+	distinct int                  // how many there were when repeats were last removed
 }
 
 // choose returns the selected series, sorted by ID.
@@ -74,7 +75,7 @@ func (rd *reading) choose() ([]*record, error) {
 		}
 		c.records = append(c.records, r)
 	}
-	if !c.removeRepeats() {
+	if !c.settle() || !c.removeRepeats() {
 		return nil, rd.err
 	}
 	return c.records, nil
@@ -87,7 +88,7 @@ func (c *choice) addMatches(family selector.Family) {
 	}
 	var candidates []*record
 	sieve := newFamilySieve(family.Rests, c.sel.Pause)
-	settle := func() bool {
+	sift := func() bool {
 		matches := candidates
 		candidates = candidates[:0]
 		return c.unlocked(func() (err error) {
@@ -97,16 +98,22 @@ func (c *choice) addMatches(family selector.Family) {
 	}
 	c.s.index.match(family.Lists, c.pause, func(r *record) bool {
 		candidates = append(candidates, r)
-		return len(candidates) < seriesPerPause || settle()
+		return len(candidates) < seriesPerPause || sift()
 	})
 	if c.err == nil && len(candidates) > 0 {
-		settle()
+		sift()
 	}
 }
 
 // add reports whether the read can go on. Selectors may overlap, so repeats never get to be most of a long list.
 func (c *choice) add(r *record) bool {
-	if !c.mayHavePoints(r) {
+	if unsealing := c.s.ShelvedSeal > c.index; unsealing || !c.mayHavePoints(r) {
+		if unsealing || r.device.shelved.meets(c.first(r), c.sel.Last) {
+			if c.doubtful == nil {
+				c.doubtful = map[*record]struct{}{}
+			}
+			c.doubtful[r] = struct{}{}
+		}
 		return true
 	}
 	if len(c.records) == cap(c.records) {

@@ -71,7 +71,7 @@ func (e *Delete) stillHolds(s *State) bool {
 	var previous *device
 	for _, id := range e.Series {
 		r := s.index.byID(id)
-		if r == nil || s.LastAdded > e.Checked && r.overlapsAdded(e.First, e.Last, e.Checked) ||
+		if r == nil || s.LastAdded > e.Checked && s.overlapsAdded(r, e.First, e.Last, e.Checked) ||
 			slices.ContainsFunc(r.tombstones, func(t Tombstone) bool { return t.Index > e.Checked }) ||
 			r.device != previous && slices.ContainsFunc(r.device.series, func(r *record) bool { return r.id > e.Newest }) {
 			return false

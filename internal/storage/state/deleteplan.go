@@ -56,11 +56,17 @@ func (s *State) PlanDelete(target *Target, devices []series.Device, maxSeries in
 	if s.restores != restores {
 		return nil, nil, errReplaced(s.group)
 	}
-	entry.Checked = s.Applied
+	sel := &Selection{First: target.First, Last: target.Last, Pause: pause}
+	before := s.newReading(s.Applied, sel)
+	if !before.recall(slices.SortedFunc(slices.Values(records), compareRecords), (*file).live) {
+		return nil, nil, before.err
+	}
+	rd := s.newReading(s.Applied, sel) // entries may have come during a fetch, and no point must be left to unseal
+	entry.Checked, rd.recalled = s.Applied, before.recalled
 	for _, r := range records {
 		entry.Series = append(entry.Series, r.id)
 	}
-	return entry, s.newReading(s.Applied, &Selection{First: target.First, Last: target.Last}).views(nil, records), nil
+	return entry, rd.views(nil, records), nil
 }
 
 // seriesOf returns a list that may be read without the lock.

@@ -16,6 +16,7 @@ import (
 //msgp:vartuple Adopt Numbered Claim Fence Writer Bar
 //msgp:vartuple Audit Compare
 //msgp:vartuple Split Wean
+//msgp:vartuple Shelve Shelf Vet Vetted Copy
 //msgp:replace cluster.GroupID with:uint32
 //msgp:replace cluster.NodeID with:uint32
 //msgp:ignore Entry
@@ -38,7 +39,7 @@ type Receipt struct {
 	Replays   int
 	Conflicts []uint32
 	TooOld    []uint32
-	NoRoom    []uint32 // of new series, or in new windows, that the group had no room for
+	NoRoom    []uint32 // of new series that the group had no room for
 }
 
 // Write adds points to the head. The encoded batch.Part follows it.
@@ -53,7 +54,7 @@ type Write struct {
 	MaxSeries int
 	// Fair makes a device's own series count twice towards MaxSeries, so that it leaves as much room as it takes.
 	Fair bool
-	// NoRoom are the points in new windows that the leader found no room for.
+	// NoRoom are points that the leader refused. Only releases up to 0.5.0 name any.
 	NoRoom []uint32
 	// Sent is one more than an index that was committed before the part was first sent. Zero is unknown.
 	Sent uint64
@@ -179,7 +180,41 @@ type Wean struct{ Child cluster.GroupID }
 type Move struct{ Files []cluster.FileRef }
 
 // Forget removes those of the series that are vacant.
-type Forget struct{ Series []uint32 }
+type Forget struct {
+	Series []uint32
+	// Checked is an index at which the leader found them in no manifest.
+	Checked uint64
+}
+
+// Shelve drops the runs of slices from memory, now that manifests have them. It needs cluster.Release6, like Vet and Copy.
+type Shelve struct {
+	Job     uint64
+	Shelves []Shelf
+}
+
+// Shelf is a manifest that is durable on enough of its holders.
+type Shelf struct {
+	Ref    cluster.FileRef
+	Window int64
+	Slices []cluster.FileID
+}
+
+// Vet records that tombstones hide nothing of some shelved slices.
+type Vet struct{ Slices []Vetted }
+
+// Vetted is a slice of which no tombstone up to an index hides a point.
+type Vetted struct {
+	ID    cluster.FileID
+	Index uint64
+}
+
+// Copy adds a file with the state as of Index, in place of the last.
+type Copy struct {
+	Job    uint64
+	Ref    cluster.FileRef
+	Window int64
+	Index  uint64
+}
 
 // Adopt is one step of a restore. Step 0 defines series, and the later ones add files.
 type Adopt struct {
@@ -228,6 +263,10 @@ const (
 
 	kindSplit byte = 25
 	kindWean  byte = 26
+
+	kindShelve byte = 40
+	kindVet    byte = 41
+	kindCopy   byte = 42
 )
 
 func (*Write) kind() byte   { return kindWrite }
@@ -249,6 +288,9 @@ func (*Split) kind() byte   { return kindSplit }
 func (*Wean) kind() byte    { return kindWean }
 func (*Move) kind() byte    { return kindMove }
 func (*Forget) kind() byte  { return kindForget }
+func (*Shelve) kind() byte  { return kindShelve }
+func (*Vet) kind() byte     { return kindVet }
+func (*Copy) kind() byte    { return kindCopy }
 
 // Encode returns the log entry for e. Only a Write has a rest.
 func Encode(e Entry, rest []byte) []byte {
@@ -297,6 +339,12 @@ func decodeEntry(data []byte) (e Entry, rest []byte, err error) {
 		e = new(Move)
 	case kindForget:
 		e = new(Forget)
+	case kindShelve:
+		e = new(Shelve)
+	case kindVet:
+		e = new(Vet)
+	case kindCopy:
+		e = new(Copy)
 	default:
 		return nil, nil, fmt.Errorf("kind %d is from a newer version", data[0])
 	}

@@ -10,7 +10,7 @@ import (
 )
 
 // vacant reports whether no readable index has a point of the series. A run stays for as long as a snapshot or a
-// pin needs its file.
+// pin needs its file. Like leaving, it knows nothing of shelved runs.
 func (r *record) vacant() bool {
 	return r.head.Empty() && len(r.tombstones) == 0 && !r.hasRun(math.MinInt64, math.MaxInt64, func(run) bool { return true })
 }
@@ -39,31 +39,66 @@ func (s *State) claimed(id uint32) bool {
 	return false
 }
 
-// Vacancies returns the series that a Forget should remove now, and how many will follow them without a write.
+// Vacancies returns the series that may be vacant, for PlanForget, and how many will follow them without a write.
 func (s *State) Vacancies() (vacant []uint32, leaving int) {
 	for id, more := uint32(0), true; more; {
 		s.mu.RLock()
+		s.workMu.Lock()
 		rest := s.index.from(id)
 		more = len(rest) > seriesPerPause
 		for _, r := range rest[:min(len(rest), seriesPerPause)] {
 			id = r.id + 1
-			switch {
-			case !r.leaving() || s.claimed(r.id):
-			case r.vacant():
-				vacant = append(vacant, r.id)
-			default:
+			if !r.leaving() || s.claimed(r.id) {
+				continue
+			}
+			switch known := s.manifest.dormant[r.id]; {
+			case known.file == nil || known.file.shelf == nil:
+				delete(s.manifest.dormant, r.id)
+				if r.vacant() {
+					vacant = append(vacant, r.id)
+				} else {
+					leaving++
+				}
+			case !known.file.live() || !r.shows(known, r.keepFrom, math.MaxInt64, math.MaxUint64):
 				leaving++
 			}
 		}
+		s.workMu.Unlock()
 		s.mu.RUnlock()
 	}
 	return vacant, leaving
 }
 
+// PlanForget returns the entry for those of some series that no manifest has. The IDs ascend. It remembers a run of
+// each of the others, so that a series which is no longer written costs one search.
+func (s *State) PlanForget(ids []uint32) (*Forget, error) {
+	s.mu.RLock()
+	defer s.mu.RUnlock()
+	var all seekers
+	for _, id := range ids {
+		if r := s.index.byID(id); r != nil {
+			all = append(all, seeker{record: r, first: math.MinInt64})
+		}
+	}
+	entry, rd := &Forget{Checked: s.Applied}, s.newReading(s.Applied, new(Selection))
+	files := slices.Collect(s.manifest.shelvedIn(math.MinInt64, math.MaxInt64))
+	rd.open(files, func(f *file) bool { return all.want(f, math.MaxInt64) }, func(t table) {
+		s.workMu.Lock()
+		defer s.workMu.Unlock()
+		all.each(t, func(k *seeker, run run) { k.done, s.manifest.dormant[k.id] = true, run })
+	})
+	for _, k := range all {
+		if !k.done {
+			entry.Series = append(entry.Series, k.id)
+		}
+	}
+	return entry, rd.err
+}
+
 func (f *Forget) apply(s *State, _ []byte) *Result {
 	gone := map[*record]bool{}
 	for _, id := range f.Series {
-		if r := s.index.byID(id); r != nil && r.vacant() {
+		if r := s.index.byID(id); r != nil && r.vacant() && (r.device.shelved == noSpan || f.Checked >= s.LastShelve) {
 			gone[r] = true
 		}
 	}

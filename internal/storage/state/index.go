@@ -37,8 +37,9 @@ type device struct {
 	// byName finds places in series, once there are too many to scan. It is a table with open addressing, at most
 	// half full, of places plus one.
 	byName     []uint32
-	files      []*file                // that have any of its series, by their first times
-	sealedLast int64                  // none of them has had a later point
+	files      []*file                // that have any of its series and are not shelved, by their first times
+	sealedLast int64                  // no file has had a later point of it
+	shelved    span                   // has all its points in shelved files
 	next       atomic.Pointer[device] // the one that followed it in its last write; writers repeat their order of devices
 }
 
@@ -131,7 +132,7 @@ func (x *index) find(s series.Series) *record {
 func (x *index) add(s series.Series) *record {
 	d := x.devices[s.Device]
 	if d == nil {
-		d = &device{key: s.Device, sealedLast: math.MinInt64}
+		d = &device{key: s.Device, sealedLast: math.MinInt64, shelved: noSpan}
 		x.devices[d.key] = d
 		for name, value := range series.Labels(d.key) {
 			hash := series.Label{Name: name, Value: value}.Hash()

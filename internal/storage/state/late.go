@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"math"
 	"slices"
+	"sort"
 	"sync/atomic"
 
 	"github.com/shardline/shardline/internal/base/buffers"
@@ -34,6 +35,7 @@ type Lookups struct {
 	known  *ProbedFiles
 	absent []*file // by the place of a file in a device's list: that file, if it lacks all times of the column at hand
 	vacant vacancy
+	cold   []lateColumn // those that may have times in shelved slices
 }
 
 // vacancy is a span of time in which a device's files have no point.
@@ -65,21 +67,29 @@ type lookedUp struct {
 }
 
 // Lookups returns what must be read for a part. known may be nil.
-// It fails if the part cannot be decoded.
+// It fails with cluster.BadRequest if the part cannot be decoded.
 func (s *State) Lookups(part []byte, known *ProbedFiles) (*Lookups, error) {
 	s.mu.RLock()
 	defer s.mu.RUnlock()
-	return s.lateLookups(part, 0, known, true)
+	l, err := s.lateLookups(part, 0, known, true)
+	if err != nil {
+		return nil, cluster.Errorf(cluster.BadRequest, "group %d: %v", s.group, err)
+	}
+	if err := l.addShelved(s); err != nil {
+		l.dropNumbered()
+		return nil, cluster.Errorf(cluster.Unavailable, "%v", err) // a write has no snapshot that could expire
+	}
+	return l, nil
 }
 
 // lateLookups considers only the files with points that were sealed or imported after index since.
-// With numbering, the same pass prepares for Encode.
-func (s *State) lateLookups(part []byte, since uint64, known *ProbedFiles, numbering bool) (*Lookups, error) {
+// It leaves out shelved ones. With leading, the same pass prepares for addShelved and Encode.
+func (s *State) lateLookups(part []byte, since uint64, known *ProbedFiles, leading bool) (*Lookups, error) {
 	l := &Lookups{index: s.Applied, known: known, First: math.MaxInt64, Last: math.MinInt64}
 	warmPart(part)
 	reader, at := batch.Scan(part), cursor{}
 	defer reader.Close()
-	dearestDevice := int64(0)
+	dearestDevice, numbering := int64(0), leading
 	for ; reader.Next(); l.Columns++ {
 		col := &reader.Column
 		if col.NewTimes {
@@ -103,6 +113,9 @@ func (s *State) lateLookups(part []byte, since uint64, known *ProbedFiles, numbe
 		}
 		if late && r != nil && col.T[0] <= r.device.sealedLast && !l.isVacant(r.device, col.T, since) {
 			l.addColumn(r, reader, since)
+		}
+		if leading && late && r != nil && r.device.shelved.meets(col.T[0], col.T[len(col.T)-1]) {
+			l.noteCold(r, reader)
 		}
 	}
 	if !numbering {
@@ -147,8 +160,8 @@ func (l *Lookups) vacancyAt(d *device, t int64, since uint64) vacancy {
 	v := vacancy{d, math.MinInt64, math.MaxInt64}
 	for _, f := range d.files {
 		switch {
-		case f.runs.First > t:
-			v.last = min(v.last, f.runs.First-1)
+		case f.first > t:
+			v.last = min(v.last, f.first-1)
 			return v
 		case f.last < t:
 			v.first = max(v.first, f.last+1)
@@ -174,36 +187,91 @@ func (l *Lookups) timesOf(f *file) *manifest.TimeSet {
 	return nil
 }
 
+// lateColumn is a copy of a part's column.
+type lateColumn struct {
+	*record
+	ordinal uint32
+	t       []int64
+	v       []float64
+}
+
 func (l *Lookups) addColumn(r *record, col *batch.Reader, since uint64) {
-	var (
-		t []int64
-		v []float64
-	)
+	var late lateColumn
 	for k, f := range r.device.files {
-		if f.runs.First > col.T[len(col.T)-1] {
+		if f.first > col.T[len(col.T)-1] {
 			break
 		}
 		if f.last < col.T[0] || !f.live() || f.Added <= since || l.rulesOut(k, f, col.T) {
 			continue
 		}
-		run, ok := f.runOf(r.id)
-		if !ok {
+		run, ok := f.table().runOf(r.id)
+		if i, j := head.Span(col.T, run.First, run.Last); !ok || i >= j {
 			continue
 		}
-		for first, last := range r.appendHoles(nil, run, l.index).Around(run.First, run.Last) {
-			i, j := head.Span(col.T, first, last)
-			if i >= j {
-				continue
-			}
-			if t == nil {
-				t, v = slices.Clone(col.T), col.AppendValues(nil)
-			}
-			place := l.place(run.file)
-			l.Costs[place].Probes++
-			l.Probes = append(l.Probes, manifest.Probe{File: place, Series: r.id, Times: t[i:j]})
-			l.points = append(l.points, lookedUp{col.Ordinal + uint32(i), v[i:j]})
+		if late.record == nil {
+			late = lateColumn{r, col.Ordinal, slices.Clone(col.T), col.AppendValues(nil)}
 		}
+		l.probe(&late, f.table(), run)
 	}
+}
+
+// probe asks about the times of a column that lie in a run, and in none of its holes.
+func (l *Lookups) probe(col *lateColumn, in table, run run) {
+	for first, last := range col.appendHoles(nil, run, l.index).Around(run.First, run.Last) {
+		i, j := head.Span(col.t, first, last)
+		if i >= j {
+			continue
+		}
+		place := l.place(in)
+		l.Costs[place].Probes++
+		l.Probes = append(l.Probes, manifest.Probe{File: place, Series: col.id, Times: col.t[i:j]})
+		l.points = append(l.points, lookedUp{col.ordinal + uint32(i), col.v[i:j]})
+	}
+}
+
+func (l *Lookups) noteCold(r *record, col *batch.Reader) {
+	late := lateColumn{record: r, ordinal: col.Ordinal, v: col.AppendValues(nil)}
+	if n := len(l.cold); n > 0 && slices.Equal(l.cold[n-1].t, col.T) {
+		late.t = l.cold[n-1].t
+	} else {
+		late.t = slices.Clone(col.T)
+	}
+	l.cold = append(l.cold, late)
+}
+
+// addShelved adds the probes of shelved slices. The lock has been held since lateLookups, and is let go for each fetch.
+func (l *Lookups) addShelved(s *State) error {
+	cold := l.cold
+	if l.cold = nil; len(cold) == 0 {
+		return nil
+	}
+	slices.SortFunc(cold, func(a, b lateColumn) int { return compareRecords(a.record, b.record) })
+	in := func(f *file) []lateColumn {
+		some := cold[sort.Search(len(cold), func(i int) bool { return cold[i].id >= f.firstSeries }):]
+		return some[:sort.Search(len(some), func(i int) bool { return some[i].id > f.lastSeries })]
+	}
+	files := slices.DeleteFunc(slices.Collect(s.manifest.shelvedIn(l.First, l.Last)), func(f *file) bool { return !f.live() })
+	rd := s.newReading(l.index, new(Selection)) // while that index can be read, these files and their holes are known
+	rd.open(files, func(f *file) bool {
+		var tried *int64
+		times := l.timesOf(f)
+		return slices.ContainsFunc(in(f), func(col lateColumn) bool {
+			if &col.t[0] == tried {
+				return false
+			}
+			tried = &col.t[0]
+			i, j := head.Span(col.t, f.first, f.last)
+			return i < j && !times.Lacks(col.t[i:j])
+		})
+	}, func(t table) {
+		some := in(t.file)
+		for i := range some {
+			if run, ok := t.runOf(some[i].id); ok {
+				l.probe(&some[i], t, run)
+			}
+		}
+	})
+	return rd.err
 }
 
 // rulesOut reports whether a device's k-th file is known to lack all the times. Neighbouring
@@ -220,14 +288,15 @@ func (l *Lookups) rulesOut(k int, f *file, times []int64) bool {
 	return true
 }
 
-func (l *Lookups) place(f *file) int {
+func (l *Lookups) place(t table) int {
+	f := t.file
 	i, ok := l.places[f]
 	if !ok {
 		if l.places == nil {
 			l.places = map[*file]int{}
 		}
 		i, l.places[f] = len(l.Files), len(l.Files)
-		l.Files, l.Costs = append(l.Files, *f.ref), append(l.Costs, FileCost{Runs: f.runInfos, Points: f.points})
+		l.Files, l.Costs = append(l.Files, *f.ref), append(l.Costs, FileCost{Runs: t.runInfos, Points: f.points})
 	}
 	return i
 }
@@ -248,7 +317,8 @@ func (l *Lookups) Write(id WriteID, hits []manifest.Hit) *Write {
 	return w
 }
 
-// overlapsAdded reports whether points in [first, last] may have entered files after index since.
-func (r *record) overlapsAdded(first, last int64, since uint64) bool {
-	return r.hasRun(first, last, func(run run) bool { return run.file.live() && run.file.Added > since })
+// overlapsAdded reports whether points of a series in [first, last] may have entered files after index since.
+func (s *State) overlapsAdded(r *record, first, last int64, since uint64) bool {
+	added := func(f *file) bool { return f.live() && f.Added > since }
+	return r.hasRun(first, last, func(run run) bool { return added(run.file) }) || s.ShelvedAdded > since && s.suspect(r, first, last, added) != nil
 }

@@ -18,11 +18,16 @@ func (rd *reading) latestKnown(r *record, first int64, unsealed *head.Selection)
 			break
 		}
 	}
-	r.hasRun(first, last, func(run run) bool {
-		if first < run.Last && run.Last <= last && rd.inManifest(run.file) && r.shows(run, run.Last, run.Last, rd.index) {
+	rd.hasRun(r, first, last, func(run run) bool {
+		if first < run.Last && rd.inManifest(run.file) && rd.endsVisibly(r, run) {
 			first = run.Last
 		}
 		return false
 	})
 	return first
+}
+
+// endsVisibly reports whether a run's last point is still there, and not past the span.
+func (rd *reading) endsVisibly(r *record, run run) bool {
+	return run.Last <= rd.sel.Last && r.shows(run, run.Last, run.Last, rd.index)
 }

@@ -2,53 +2,62 @@ package state
 
 import (
 	"maps"
-	"math"
 	"slices"
 
 	"github.com/shardline/shardline/internal/format/manifest"
 	"github.com/shardline/shardline/internal/model/cluster"
 )
 
-// file is a slice file that some readable index needs.
+// file is a file that some readable index needs: a slice, or else a manifest or a copy of the state.
 type file struct {
-	ref             *cluster.FileRef // replaced, never changed, since readers share it
-	window          int64
-	runs            runTable
-	last            int64 // the time of its latest point
-	points          int64
-	longest         int64 // the points of its longest run
-	series, devices int64 // that have a run in it
+	ref    *cluster.FileRef // replaced, never changed, since readers share it
+	window int64            // which chooses its holders
+	outline
 	Lifetime
+
+	// A slice has either its runs here, or a shelf: see shelve.go.
+	runs      *runTable
+	devices   int32 // that list it, while it has its runs
+	listed    int32 // the slices of a manifest
+	shelf     *file
+	shelvedAt uint64 // not replicated: a restored replica has 1
+	vetted    uint64 // no tombstone up to this index hides a point of a shelved slice
 }
 
 func (f *file) live() bool { return f.Until == 0 }
 
+func (f *file) isSlice() bool { return f.ref.ID.Kind() == cluster.SliceFile }
+
 func (f *file) info() FileInfo {
-	return FileInfo{f.ref, f.window, f.points, f.live(), f.last, f.longest, f.From, f.Added}
+	return FileInfo{f.ref, f.window, f.points, f.live(), f.last, int64(f.longest), f.From, f.Added}
 }
 
 // fileList is the group's files.
 type fileList struct {
-	files    []*file // by ID
-	byWindow map[int64][]*file
+	files    []*file           // by ID
+	byWindow map[int64][]*file // the slices
+	shelved  []*file           // those of them that have a shelf, by their first times
 	arrivals []*Arrivals
-	bytes    int64 // of memory, in live files
-	passing  int64 // in the others, and in arrivals, until the floor has passed them
+	bytes    int64 // of memory, in the run tables of live slices
+	passing  int64 // in those of the others, and in arrivals, until the floor has passed them
 	entombed int64 // the part of that which is in tombstones
 	pinned   int64 // in those that are left then
 
 	// The rest is not replicated: it tells a leader where there may be work. See State.workMu.
-	version    uint64                      // counts changes
-	unplaced   map[*file]struct{}          // files with new holders, which may not be the right ones
-	windows    map[int64]uint64            // the windows that may need compaction, and the version of their last change
-	unnotified map[cluster.NodeID]struct{} // holders whose files have changed
-	loose      *looseWindows               // as last counted
+	version     uint64                      // counts changes
+	lastRetired uint64                      // the latest Until of a slice
+	unplaced    map[*file]struct{}          // files with new holders, which may not be the right ones
+	windows     map[int64]uint64            // the windows that may need compaction, and the version of their last change
+	unnotified  map[cluster.NodeID]struct{} // holders whose files have changed
+	cleared     map[*file]uint64            // shelved slices that no tombstone up to that index hides, until a Vet says so
+	dormant     map[uint32]run              // series that were found to have shelved runs, and no others
 }
 
 func newFileList() fileList {
 	return fileList{
 		byWindow: map[int64][]*file{}, windows: map[int64]uint64{},
 		unplaced: map[*file]struct{}{}, unnotified: map[cluster.NodeID]struct{}{},
+		cleared: map[*file]uint64{}, dormant: map[uint32]run{},
 	}
 }
 
@@ -81,6 +90,9 @@ func (m *fileList) unsettle(window int64) {
 func (m *fileList) retire(f *file, index uint64) {
 	bytes := f.bytes()
 	f.Until, m.bytes, m.passing = index, m.bytes-bytes, m.passing+bytes
+	if f.isSlice() {
+		m.lastRetired = index
+	}
 }
 
 func (m *fileList) addArrivals(a *Arrivals) {
@@ -98,30 +110,34 @@ func (s *State) addFiles(built []manifest.Built, life Lifetime) {
 }
 
 func (s *State) addFile(ref cluster.FileRef, window int64, runs runTable, life Lifetime) {
-	s.progress.Add(1)
-	f := &file{ref: &ref, window: window, runs: runs, last: math.MinInt64, Lifetime: life}
-	for _, run := range f.eachRun {
-		f.last, f.points, f.series = max(f.last, run.Last), f.points+int64(run.Count), f.series+1
-		f.longest = max(f.longest, int64(run.Count))
-	}
+	f := &file{ref: &ref, window: window, runs: &runs, outline: runs.outline(), Lifetime: life}
 	for d := range s.index.devicesOf(f) {
 		if d.list(f) {
 			f.devices++
 		}
 	}
 	s.SealedLast = max(s.SealedLast, f.last)
-	if f.live() {
-		s.manifest.bytes += f.bytes()
-	} else {
-		s.manifest.passing += f.bytes()
-	}
-	s.manifest.unplaced[f] = struct{}{}
-	at, _ := s.manifest.search(ref.ID)
-	s.manifest.files = slices.Insert(s.manifest.files, at, f)
-	s.manifest.byWindow[f.window] = append(s.manifest.byWindow[f.window], f)
-	s.manifest.touch(f)
-	s.manifest.unsettle(f.window)
 	s.LastAdded = max(s.LastAdded, life.Added)
+	s.enter(f)
+}
+
+// enter lists a file of any kind.
+func (s *State) enter(f *file) {
+	s.progress.Add(1)
+	m := &s.manifest
+	if f.live() {
+		m.bytes += f.bytes()
+	} else {
+		m.passing += f.bytes()
+	}
+	m.unplaced[f] = struct{}{}
+	at, _ := m.search(f.ref.ID)
+	m.files = slices.Insert(m.files, at, f)
+	m.touch(f)
+	if f.isSlice() {
+		m.byWindow[f.window], m.lastRetired = append(m.byWindow[f.window], f), max(m.lastRetired, f.Until)
+		m.unsettle(f.window)
+	}
 }
 
 // closeJob reports whether the job was open.
@@ -147,7 +163,7 @@ func (c *Compact) apply(s *State, _ []byte) *Result {
 	life := Lifetime{From: s.Applied, Adopted: true, PieceOf: c.PieceOf}
 	for _, id := range c.Inputs {
 		f := s.manifest.find(id)
-		if f == nil || !f.live() {
+		if f == nil || !f.live() || !f.isSlice() {
 			return &Result{Stale: true}
 		}
 		life.Added, life.Adopted = max(life.Added, f.Added), life.Adopted && f.Adopted
@@ -179,32 +195,51 @@ func (t *Tidy) apply(s *State, _ []byte) *Result {
 	s.forgetRetypings()
 	m, seals := &s.manifest, s.pinnedSeals()
 	m.arrivals = slices.DeleteFunc(m.arrivals, func(a *Arrivals) bool { return a.Sealed <= s.Floor && !slices.Contains(seals, a.Sealed) })
-	dead := func(f *file) bool {
+	s.drop(func(f *file) bool {
 		return !f.live() && !s.readable(f.From, f.Until) && !slices.Contains(seals, f.Sealed)
-	}
-	thinned := map[int64]struct{}{}
-	for _, f := range m.files {
+	})
+	s.drop(func(f *file) bool { return f.ref.ID.Kind() == cluster.ManifestFile && f.listed == 0 })
+	s.forgetTombstones()
+	s.countRetired()
+	return &Result{}
+}
+
+// drop forgets the dead files, which their holders then delete.
+func (s *State) drop(dead func(*file) bool) {
+	m, thinned := &s.manifest, map[int64]struct{}{}
+	m.files = slices.DeleteFunc(m.files, func(f *file) bool {
 		if !dead(f) {
-			continue
+			return false
 		}
 		s.progress.Add(1)
 		m.touch(f)
 		delete(m.unplaced, f)
+		delete(m.cleared, f)
+		if !f.isSlice() {
+			return true
+		}
 		thinned[f.window] = struct{}{}
+		if s.Copied != 0 {
+			s.Dropped = max(s.Dropped, f.Until)
+		}
+		if f.shelf != nil {
+			f.shelf.listed, f.shelf = f.shelf.listed-1, nil
+			return true
+		}
 		for d := range s.index.devicesOf(f) {
 			d.unlist(f)
 		}
-	}
+		return true
+	})
 	for window := range thinned {
 		m.byWindow[window] = slices.DeleteFunc(m.byWindow[window], dead)
 		if len(m.byWindow[window]) == 0 {
 			delete(m.byWindow, window)
 		}
 	}
-	m.files = slices.DeleteFunc(m.files, dead)
-	s.forgetTombstones()
-	s.countRetired()
-	return &Result{}
+	if len(thinned) > 0 {
+		m.shelved = slices.DeleteFunc(m.shelved, dead)
+	}
 }
 
 // OpenJobs returns the jobs that have begun and not ended.
@@ -221,7 +256,7 @@ func (s *State) LastingJobs() []LastingJob {
 	return slices.Clone(s.lasting)
 }
 
-// FileInfo describes a file of the manifest.
+// FileInfo describes a file of the group. One that is no slice has no points, and its Window only chooses its holders.
 type FileInfo struct {
 	Ref         *cluster.FileRef
 	Window      int64
@@ -239,27 +274,39 @@ type FileList struct {
 	Version uint64 // changes with the files
 }
 
-// FilesUnless returns the manifest, unless it still has a version.
+// FilesUnless returns the slices, unless the files still have a version.
 func (s *State) FilesUnless(version uint64) (list FileList, changed bool) {
 	s.mu.RLock()
 	defer s.mu.RUnlock()
 	if s.manifest.version == version {
 		return FileList{}, false
 	}
-	return FileList{s.manifest.infos(), s.Applied, s.manifest.version}, true
+	return FileList{s.manifest.infos(cluster.SliceFile), s.Applied, s.manifest.version}, true
 }
 
-// Files returns the manifest.
+// Files returns the files of all kinds, by ID.
 func (s *State) Files() []FileInfo {
 	s.mu.RLock()
 	defer s.mu.RUnlock()
-	return s.manifest.infos()
+	return s.manifest.infos("")
 }
 
-func (m *fileList) infos() []FileInfo {
-	infos := make([]FileInfo, len(m.files))
-	for i, f := range m.files {
-		infos[i] = f.info()
+// FilesOf returns those of one kind.
+func (s *State) FilesOf(kind cluster.FileKind) []FileInfo {
+	s.mu.RLock()
+	defer s.mu.RUnlock()
+	return s.manifest.infos(kind)
+}
+
+// infos takes no kind for all.
+func (m *fileList) infos(kind cluster.FileKind) (infos []FileInfo) {
+	if kind == "" || kind == cluster.SliceFile {
+		infos = make([]FileInfo, 0, len(m.files))
+	}
+	for _, f := range m.files {
+		if kind == "" || f.ref.ID.Kind() == kind {
+			infos = append(infos, f.info())
+		}
 	}
 	return infos
 }
@@ -270,7 +317,7 @@ func (s *State) LiveRuns() (runs int64) {
 	defer s.mu.RUnlock()
 	for _, f := range s.manifest.files {
 		if f.live() {
-			runs += f.series
+			runs += int64(f.series)
 		}
 	}
 	return runs

@@ -9,17 +9,18 @@ import (
 // The memory that the index and the manifest take, with the spare room of their arrays and maps.
 const (
 	seriesBytes  = 168
-	deviceBytes  = 168
+	deviceBytes  = 184
 	postingBytes = 20
 	labelBytes   = 28
 	nameBytes    = 96
-	stretchBytes = 10 // of series in a file
-	listingBytes = 12 // of a file in a device's list
-	runBytes     = 32 // about the most that a run adds of these and of a row
-	tickBytes    = 16 // a time and a log index
+	stretchBytes = 10              // of series in a file
+	listingBytes = 12              // of a file in a device's list
+	tableBytes   = 112             // of a runTable, without its lists
+	listedBytes  = tableBytes + 48 // of one in a Manifest
+	tickBytes    = 16              // a time and a log index
 	valueBytes   = 8
 
-	// FileBytes includes what the file's holder and the leader's chores keep about it.
+	// FileBytes is what any file takes, without its runs. It includes what its holder and the leader's chores keep about it.
 	FileBytes = 1024
 	// SealRunBytes is the most that a run takes on its way through a seal and its log entry.
 	SealRunBytes = 128
@@ -35,8 +36,12 @@ func deviceCost(length, labels int) int64 {
 
 func nameCost(length int) int64 { return int64(nameBytes + length + length/8) }
 
+// bytes is the memory that shelving a slice frees.
 func (f *file) bytes() int64 {
-	return FileBytes + f.runs.bytes() + listingBytes*f.devices
+	if f.runs == nil {
+		return 0
+	}
+	return tableBytes + f.runs.bytes() + listingBytes*int64(f.devices)
 }
 
 func (a *Arrivals) bytes() int64 { return int64(cap(a.Data) + 4*cap(a.Series) + 4*cap(a.Ends)) }
@@ -48,50 +53,45 @@ func (s *State) PassingBytes() int64 {
 	return s.manifest.passing
 }
 
-// IndexBytes estimates the memory of the series' names and of the manifest.
+// IndexBytes estimates the memory of the series' names, and of the runs that are not shelved.
 func (s *State) IndexBytes() int64 {
 	s.mu.RLock()
 	defer s.mu.RUnlock()
 	return s.index.bytes + s.manifest.bytes + s.manifest.passing
 }
 
-// PromisedBytes is what lasts of IndexBytes, with the room that is set aside for the series' runs.
+// TableBytes is the part of IndexBytes that is not for the series' names.
+func (s *State) TableBytes() int64 {
+	s.mu.RLock()
+	defer s.mu.RUnlock()
+	return s.manifest.bytes + s.manifest.passing
+}
+
+// FileCount returns how many files the group has, of which each takes FileBytes.
+func (s *State) FileCount() int {
+	s.mu.RLock()
+	defer s.mu.RUnlock()
+	return len(s.manifest.files)
+}
+
+// PromisedBytes is the memory of the series' names, with the room that is set aside for their recent runs.
 func (s *State) PromisedBytes() int64 {
 	s.mu.RLock()
 	defer s.mu.RUnlock()
 	return s.promisedBytes()
 }
 
-func (s *State) promisedBytes() int64 { return s.promisedWith(s.manifest.bytes) }
+func (s *State) promisedBytes() int64 { return s.index.bytes + runReserve*int64(len(s.index.series)) }
 
-func (s *State) promisedWith(manifestBytes int64) int64 {
-	return s.index.bytes + max(manifestBytes, runReserve*int64(len(s.index.series)))
-}
-
-// MaxSeries returns the Write.MaxSeries under which a part cannot take the index past limit bytes.
+// MaxSeries returns the Write.MaxSeries under which a part cannot take PromisedBytes past a limit.
 func (s *State) MaxSeries(part *Lookups, limit int64) int {
 	s.mu.RLock()
 	defer s.mu.RUnlock()
-	return max(1, len(s.index.series)+s.seriesRoom(limit).places(part.maxSeriesCost))
+	return max(1, len(s.index.series)+part.seriesIn(limit-s.promisedBytes()))
 }
 
-// seriesRoom is the bytes that are left for new series. The index must fit beside the manifest, and beside what is set
-// aside for runs, but not beside their sum.
-type seriesRoom struct{ besideReserve, besideManifest int64 }
-
-func (s *State) seriesRoom(limit int64) seriesRoom {
-	return seriesRoom{limit - s.promisedWith(0), limit - s.index.bytes - s.manifest.bytes}
-}
-
-// places returns how many series fit. Their cost includes runReserve.
-func (r seriesRoom) places(cost int64) int {
-	return int(max(0, min(r.besideReserve/cost, r.besideManifest/(cost-runReserve))))
-}
-
-func (r *seriesRoom) take(cost int64) {
-	r.besideReserve -= cost
-	r.besideManifest -= cost - runReserve
-}
+// seriesIn returns how many of the part's series surely fit in so many bytes.
+func (l *Lookups) seriesIn(free int64) int { return int(max(0, free/l.maxSeriesCost)) }
 
 // maxID leaves room for the series that jobs under way may define.
 const maxID = math.MaxUint32 - 1<<24
@@ -125,7 +125,7 @@ func (s *State) Fits(names []series.Series, w *Write) bool {
 		}
 		count, own = count+1, own+1
 	}
-	return len(w.NoRoom) == 0
+	return true
 }
 
 // AllKnown reports whether the part surely has no new series.

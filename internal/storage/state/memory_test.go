@@ -176,7 +176,7 @@ func TestAReadFromBeforeASealOfManyWindowsAllocatesLittleForEach(t *testing.T) {
 	}
 }
 
-// Parts mix cheap and dear series, of new and known devices, some of which the leader has refused for their windows.
+// Parts mix cheap and dear series, of new and known devices.
 func TestNewSeriesArePricedByWhatTheyTake(t *testing.T) {
 	const limit = 256 << 10
 	for seed := range uint64(200) {
@@ -196,10 +196,7 @@ func TestNewSeriesArePricedByWhatTheyTake(t *testing.T) {
 			part := b.Split(1)[0].Data
 			l, _ := s.Lookups(part, nil)
 			entry, before := l.Write(WriteID{Low: index}, nil), s.SeriesCount()
-			for ordinal := range uint32(seed % 2 * 100) {
-				entry.NoRoom = append(entry.NoRoom, ordinal)
-			}
-			fresh := s.NewSeries(part, l, &Spread{NoRoom: entry.NoRoom}, limit)
+			fresh := s.NewSeries(part, l, limit)
 			entry.MaxSeries, entry.Fair = fresh.MaxSeries, true
 			s.Apply(index, 1, l.Encode(entry, part))
 			bytes, added := s.PromisedBytes(), s.SeriesCount()-before

@@ -5,14 +5,19 @@ import (
 	"slices"
 
 	"github.com/shardline/shardline/internal/format/manifest"
+	"github.com/shardline/shardline/internal/model/cluster"
 )
 
 // MergeOf returns the merge of some files of one window, with its Inputs and Series filled in. It lists each series'
 // inputs without the lock, as that takes long in a large group.
-func (s *State) MergeOf(files []*LiveFile) *manifest.Merge {
+func (s *State) MergeOf(files []*LiveFile) (*manifest.Merge, error) {
+	tables, err := s.tablesOf(files)
+	if err != nil {
+		return nil, err
+	}
 	var runs []uint64 // a series, and below it a place in files
-	for place, f := range files {
-		for id := range f.file.eachRun {
+	for place, t := range tables {
+		for id := range t.eachRun {
 			runs = append(runs, uint64(id)<<32|uint64(place))
 		}
 	}
@@ -29,41 +34,46 @@ func (s *State) MergeOf(files []*LiveFile) *manifest.Merge {
 	for _, f := range files {
 		merge.Inputs = append(merge.Inputs, *f.file.ref)
 	}
-	return merge
+	return merge, nil
 }
 
 // Trim leaves a merge's expired and erased points out of it, and the runs and series that have no others. Its job
-// must have begun, as the new files are taken to lack all that was erased by then. It returns false if the inputs
-// have gone.
-func (s *State) Trim(merge *manifest.Merge) bool {
+// must have begun, as the new files are taken to lack all that was erased by then. It fails with ErrGone if an input has gone.
+func (s *State) Trim(merge *manifest.Merge) error {
+	ids := make([]cluster.FileID, len(merge.Inputs))
+	for i, input := range merge.Inputs {
+		ids[i] = input.ID
+	}
+	tables, err := s.tables(ids)
+	if err != nil {
+		return err
+	}
 	for some := range slices.Chunk(merge.Series, seriesPerStep) {
-		if !s.trim(merge, some) {
-			return false
+		if !s.trim(tables, some) {
+			return ErrGone
 		}
 	}
 	merge.Series = slices.DeleteFunc(merge.Series, func(of manifest.MergeSeries) bool { return len(of.Files) == 0 })
-	return true
+	return nil
 }
 
-func (s *State) trim(merge *manifest.Merge, some []manifest.MergeSeries) bool {
+func (s *State) trim(inputs []table, some []manifest.MergeSeries) bool {
 	s.mu.RLock()
 	defer s.mu.RUnlock()
+	if slices.ContainsFunc(inputs, func(t table) bool { return s.manifest.find(t.file.ref.ID) != t.file }) { // its tombstones may have gone with it
+		return false
+	}
 	for i := range some {
 		of := &some[i]
 		r := s.index.byID(of.Series)
 		if r == nil {
 			return false
 		}
-		of.KeepFrom = r.keepFrom
-		runs, places := r.runsIn(merge.Window), of.Files
-		of.Files = places[:0]
+		places := of.Files
+		of.KeepFrom, of.Files = r.keepFrom, places[:0]
 		for _, place := range places {
-			at := slices.IndexFunc(runs, func(run run) bool { return run.file.ref.ID == merge.Inputs[place].ID })
-			if at < 0 {
-				return false
-			}
-			if r.shows(runs[at], r.keepFrom, math.MaxInt64, s.Applied) {
-				of.Files, of.Hidden = append(of.Files, place), r.appendHoles(of.Hidden, runs[at], s.Applied)
+			if run, _ := inputs[place].runOf(r.id); r.shows(run, r.keepFrom, math.MaxInt64, s.Applied) {
+				of.Files, of.Hidden = append(of.Files, place), r.appendHoles(of.Hidden, run, s.Applied)
 			}
 		}
 	}

@@ -104,17 +104,18 @@ func (w *world) deleteSome(id WriteID, target *Target, visited map[series.Series
 	if err != nil {
 		w.t.Fatal(err)
 	}
-	entry, views, err := w.s.PlanDelete(target, devices, 1, nil)
-	if err != nil {
-		w.t.Fatal(err)
-	}
-	entry.ID, entry.From, entry.Sealed = id, from.Next, w.count(views, target.Last)
 	for _, s := range testSeries {
 		passedOver := s.Device >= from.Next && !slices.Contains(devices, s.Device)
 		if passedOver && target.Selectors[0].Matches(s) && len(w.visible(s, w.index, target.First, target.Last)) > 0 {
 			w.t.Fatalf("the delete passes over %v, which has points", s)
 		}
 	}
+	w.busy = true
+	entry, views, err := w.s.PlanDelete(target, devices, 1, nil)
+	if w.busy = false; err != nil {
+		w.t.Fatal(err)
+	}
+	entry.ID, entry.From, entry.Sealed = id, from.Next, w.count(views, target.Last)
 	w.later(func() {
 		want, _ := w.s.Deletion(id, 0)
 		if !want.Done {
@@ -147,14 +148,17 @@ func (w *world) purge() {
 	w.apply(&Retain{}, nil)
 	windows, _ := w.s.Unsettled()
 	for _, window := range windows {
-		for _, f := range w.s.LiveFiles(window) {
+		for _, f := range w.liveFiles(window) {
 			if !f.Holed && f.DeadSeries == 0 {
 				continue
 			}
-			w.merge(w.s.MergeOf([]*LiveFile{f}))
+			w.merge([]*LiveFile{f})
 			w.step()
 			w.step()
 		}
+	}
+	if entry := w.s.PlanVet(); entry != nil {
+		w.apply(entry, nil)
 	}
 	w.read()
 }

@@ -67,10 +67,18 @@ type world struct {
 	pins       []uint64
 	room       Room
 	layouts    map[uint64]uint64 // an index, and the layout of some read of it
+
+	twin      *State // a replica that never restarts
+	manifests map[cluster.FileID][]byte
+	busy      bool // jobs go on during each fetch of a manifest
+	fetches   int
 }
 
 func (w *world) apply(e Entry, rest []byte) *Result {
 	w.index++
+	if w.twin != nil {
+		w.twin.Apply(w.index, w.term, Encode(e, rest))
+	}
 	return w.s.Apply(w.index, w.term, Encode(e, rest)).(*Result)
 }
 
@@ -144,7 +152,9 @@ func (w *world) check(part batch.Part) *Write {
 		}
 		known.Put(f.Ref.ID, probed, 0)
 	}
+	w.busy = true
 	l, err := w.s.Lookups(part.Data, known)
+	w.busy = false
 	if err != nil {
 		w.t.Fatal(err)
 	}
@@ -273,20 +283,24 @@ func (w *world) seal() {
 
 // compact merges any of a window's files, as a release may choose them as it likes.
 func (w *world) compact() {
-	files := slices.DeleteFunc(w.s.LiveFiles(w.rng.Int64N(2*testSpan/testWindow)-1), func(*LiveFile) bool { return w.rng.IntN(4) == 0 })
+	files := slices.DeleteFunc(w.liveFiles(w.rng.Int64N(2*testSpan/testWindow)-1), func(*LiveFile) bool { return w.rng.IntN(4) == 0 })
 	if len(files) > 0 {
-		w.merge(w.s.MergeOf(files))
+		w.merge(files)
 	}
 }
 
-func (w *world) merge(merge *manifest.Merge) {
+func (w *world) merge(files []*LiveFile) {
+	merge, err := w.s.MergeOf(files)
+	if err != nil {
+		w.t.Fatal(err)
+	}
 	w.apply(&Begin{}, nil)
 	entry := &Compact{Job: w.index}
 	for _, input := range merge.Inputs {
 		entry.Inputs = append(entry.Inputs, input.ID)
 	}
 	w.later(func() {
-		if !w.s.Trim(merge) {
+		if w.s.Trim(merge) != nil {
 			return
 		}
 		var columns []Column
@@ -324,6 +338,7 @@ func (w *world) tidy() {
 	w.apply(entry, nil)
 	_, _, dead := w.s.Inventory(1, manifest.Listing{Sound: slices.SortedFunc(maps.Keys(w.files), cluster.CompareFileIDs)})
 	for _, id := range dead {
+		delete(w.manifests, id)
 		// A running job may still read or name a dead file, and then fails; keep the bytes for it, but not for reads.
 		w.files[id][math.MaxUint32] = manifest.Points{}
 	}
@@ -347,11 +362,13 @@ func (w *world) read() {
 	if index%2 == 0 {
 		sel.Room = &w.room
 	}
+	w.busy = true
 	reading, unsealing, err := w.s.Read(index, sel)
+	w.busy = false
 	if err != nil {
 		w.t.Fatal(err)
 	}
-	w.layouts[index] = reading.Layout
+	w.layouts[index], sel.Layout = reading.Layout, reading.Layout
 	var runs []manifest.Points
 	for part := range unsealing.Parts(1 + int(index%8)) {
 		runs = runs[:0]
@@ -362,7 +379,9 @@ func (w *world) read() {
 	}
 	w.checkKept(index, *sel)
 	sealed := w.count(reading.Views, sel.Last)
+	w.busy = true
 	names, _, err := w.s.Read(index, &Selection{Exact: testSeries, First: first, Last: sel.Last, NamesOnly: true})
+	w.busy = false
 	if err != nil {
 		w.t.Fatal(err)
 	}
@@ -396,7 +415,11 @@ func (w *world) read() {
 
 func (w *world) restart() {
 	data := w.s.Snapshot()
+	if w.twin != nil && w.s.hash() != w.twin.hash() {
+		w.t.Fatal("a replica that has restarted differs from one that has not")
+	}
 	w.s = New(0)
+	w.s.Fetch = w.fetch
 	if err := w.s.Restore(w.index, data); err != nil {
 		w.t.Fatal(err)
 	}
@@ -415,14 +438,16 @@ func (w *world) step() {
 }
 
 func TestEveryReadableIndexAgreesWithAPlainModel(t *testing.T) {
-	for seed := range uint64(100) {
+	for seed := range uint64(300) {
 		t.Run(fmt.Sprint("seed ", seed), func(t *testing.T) {
 			w := &world{
 				t: t, rng: rand.New(rand.NewPCG(seed, 0)), s: New(0), term: 1, now: testSpan * 3 / 4,
 				files:  map[cluster.FileID]map[uint32]manifest.Points{},
 				points: map[series.Series]map[int64]stored{}, layouts: map[uint64]uint64{},
 				erased: map[series.Series][]erased{}, expires: map[series.Series][]expiry{}, oldRelease: seed%4 == 0,
+				twin: New(0), manifests: map[cluster.FileID][]byte{},
 			}
+			w.s.Fetch = w.fetch
 			var begin Begin
 			for _, s := range testSeries {
 				w.points[s] = map[int64]stored{}
@@ -435,6 +460,10 @@ func TestEveryReadableIndexAgreesWithAPlainModel(t *testing.T) {
 			for range 8 {
 				actions = append(actions, w.step)
 			}
+			shelves := seed >= 100
+			if shelves {
+				actions = append(actions, w.shelve, w.review, w.step, w.step)
+			}
 			rare := []func(){w.restart, w.expire, func() { w.term++ }}
 			for step := range 1000 {
 				w.oldRelease = w.oldRelease && step < 500
@@ -446,8 +475,8 @@ func TestEveryReadableIndexAgreesWithAPlainModel(t *testing.T) {
 				}
 				actions[w.rng.IntN(len(actions))]()
 			}
-			if stats := w.s.Stats(); stats.LastSeal == 0 || stats.Floor == 0 {
-				t.Fatalf("the run never sealed or tidied: %+v", stats)
+			if stats := w.s.Stats(); !shelves && stats.LastSeal == 0 || stats.Floor == 0 || shelves && w.fetches == 0 {
+				t.Fatalf("the run never sealed, tidied or read a manifest: %+v", stats)
 			}
 			w.purge()
 			w.apply(&Tidy{Floor: w.index, Unpin: w.pins}, nil)

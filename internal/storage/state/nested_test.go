@@ -63,12 +63,12 @@ func TestNestedTablesKeepEveryRun(t *testing.T) {
 		if f = restored.manifest.files[0]; f.bytes() > plain.bytes() || f.runs.First != plain.runs.First || f.devices != plain.devices {
 			t.Fatalf("got %+v, and a plain table %+v", f, plain)
 		}
-		if !slices.Equal(f.runInfos(), manifest.JoinRuns(runs)) || !slices.Equal((&LiveFile{file: f}).Stretches(), (&LiveFile{file: plain}).Stretches()) {
-			t.Fatalf("got %v, want %v", f.runInfos(), runs)
+		if !slices.Equal(f.table().runInfos(), manifest.JoinRuns(runs)) || !slices.Equal((&LiveFile{runs: f.runs}).Stretches(), (&LiveFile{runs: plain.runs}).Stretches()) {
+			t.Fatalf("got %v, want %v", f.table().runInfos(), runs)
 		}
 		for id := range uint32(devices * fields) {
-			got, ok := f.runOf(id)
-			want, wanted := plain.runOf(id)
+			got, ok := f.table().runOf(id)
+			want, wanted := plain.table().runOf(id)
 			if got.file = want.file; got != want || ok != wanted {
 				t.Fatalf("series %d has %+v, want %+v", id, got, want)
 			}
@@ -87,7 +87,7 @@ func TestADamagedNestedTableIsRefusedOrReadable(t *testing.T) {
 		for range 100 {
 			f.runs.Rows = slices.Clip(slices.Clone(whole[:len(whole)-rng.IntN(2)*rng.IntN(len(whole))]))
 			f.runs.Rows[rng.IntN(len(f.runs.Rows))] = byte(rng.Uint32())
-			if f.runs.sound(&s.index) && len(f.runInfos()) == 0 {
+			if f.runs.sound() && s.index.hasSeriesOf(f.runs) && len(f.table().runInfos()) == 0 {
 				t.Fatal("a sound table has no runs")
 			}
 		}
@@ -109,7 +109,7 @@ func TestADevicesRowsAreNotWidenedByOthers(t *testing.T) {
 			at := int64(id/fields)*77_777_777_777 + shape.offset(id%fields)
 			runs = append(runs, manifest.RunInfo{Series: uint32(id), Count: 1, First: at, Last: at})
 		}
-		if _, f := withFile(true, devices, fields, runs); f.bytes() > int64(FileBytes+devices*(perDevice+fields*shape.rowBytes)) {
+		if _, f := withFile(true, devices, fields, runs); f.bytes() > int64(tableBytes+devices*(perDevice+fields*shape.rowBytes)) {
 			t.Errorf("%s: the file takes %d bytes", name, f.bytes())
 		}
 	}
@@ -138,7 +138,7 @@ func TestBlocksOfFieldsTakeNoRows(t *testing.T) {
 			at := int64(id/block%blocks) * 777_777_777_777
 			runs = append(runs, manifest.RunInfo{Series: uint32(id), Count: 1, First: at, Last: at})
 		}
-		if _, f := withFile(true, devices, blocks*block, runs); f.bytes() > int64(FileBytes+devices*(listingBytes+blocks*perBlock)) {
+		if _, f := withFile(true, devices, blocks*block, runs); f.bytes() > int64(tableBytes+devices*(listingBytes+blocks*perBlock)) {
 			t.Errorf("with blocks of %d the file takes %d bytes", block, f.bytes())
 		}
 	}

@@ -18,20 +18,18 @@ type NewSeries struct {
 }
 
 // NewSeries prices those of a part for an index of limit bytes, as if each came in a part of its own.
-func (s *State) NewSeries(part []byte, lookups *Lookups, spread *Spread, limit int64) NewSeries {
+func (s *State) NewSeries(part []byte, lookups *Lookups, limit int64) NewSeries {
 	s.mu.RLock()
 	defer s.mu.RUnlock()
 	var (
 		found  NewSeries
-		room   = s.seriesRoom(limit)
+		room   = limit - s.promisedBytes()
 		prices = seriesPrices{index: &s.index}
-		sv     = sieve{noRoom: spread.NoRoom}
 		reader = batch.Scan(part)
 		at     cursor
 		own    int // the series of the device at hand
 	)
 	defer reader.Close()
-	room.besideManifest -= spread.Lasting
 	for reader.Next() {
 		known := at.find(&s.index, &reader.Column) != nil
 		if reader.NewDevice {
@@ -39,17 +37,17 @@ func (s *State) NewSeries(part []byte, lookups *Lookups, spread *Spread, limit i
 				own = len(at.device.series)
 			}
 		}
-		if known || sv.refusesAll(&reader.Column) {
+		if known {
 			continue
 		}
 		found.Ahead = max(found.Ahead, found.Count+own)
-		if found.Fitting == found.Count && own < room.places(lookups.maxSeriesCost) {
-			room.take(prices.add(reader, own == 0))
+		if found.Fitting == found.Count && own < lookups.seriesIn(room) {
+			room -= prices.add(reader, own == 0)
 			found.Fitting, found.FittingAhead = found.Fitting+1, found.Ahead
 		}
 		found.Count, own = found.Count+1, own+1
 	}
-	found.MaxSeries = max(1, len(s.index.series)+found.Fitting+room.places(lookups.maxSeriesCost))
+	found.MaxSeries = max(1, len(s.index.series)+found.Fitting+lookups.seriesIn(room))
 	return found
 }
 

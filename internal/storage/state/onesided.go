@@ -6,37 +6,55 @@ import "slices"
 // or only in odd ones. The sides of package placement do not keep such a series apart.
 func (s *State) OneSided(before int64) (window int64, found bool) {
 	s.mu.RLock()
-	var files []*file
-	if slices.ContainsFunc(s.manifest.files, func(f *file) bool { return f.window < before }) {
-		files = slices.DeleteFunc(slices.Clone(s.manifest.files), func(f *file) bool { return !f.live() })
+	defer s.mu.RUnlock()
+	if !slices.ContainsFunc(s.manifest.files, func(f *file) bool { return f.isSlice() && f.window < before }) {
+		return 0, false
 	}
-	s.mu.RUnlock()
-
+	files := slices.DeleteFunc(slices.Clone(s.manifest.files), func(f *file) bool { return !f.live() || !f.isSlice() })
+	slices.SortFunc(files, compareFiles)
 	type lie struct {
 		first, second int64 // its earliest windows; the same if it has one
 		sides         uint8 // a bit for each
 	}
-	var series []lie // by ID
-	for _, f := range files {
-		for id := range f.eachRun {
+	var (
+		series   []lie // by ID
+		suspects int   // they have two windows before the limit, and one side so far
+		rd       = s.newReading(s.Applied, new(Selection))
+	)
+	suspected := func(l *lie) bool { return l.sides != 3 && l.second != l.first && l.second < before }
+	count := func(t table) {
+		w := t.file.window
+		for id := range t.eachRun {
 			if int(id) >= len(series) {
 				series = append(series, make([]lie, int(id)+1-len(series))...)
 			}
-			l, w := &series[id], f.window
-			switch {
-			case l.sides == 0:
+			l := &series[id]
+			if l.sides == 0 {
 				l.first, l.second = w, w
-			case w < l.first:
-				l.first, l.second = w, l.first
-			case w > l.first && (w < l.second || l.second == l.first):
+			}
+			if suspected(l) {
+				suspects--
+			}
+			if l.second == l.first {
 				l.second = w
 			}
-			l.sides |= 1 << (w & 1)
+			if l.sides |= 1 << (w & 1); suspected(l) {
+				suspects++
+			}
+		}
+	}
+	for _, f := range files {
+		if f.window >= before && suspects == 0 {
+			break
+		}
+		var its table
+		if !rd.open([]*file{f}, everyFile, func(t table) { its = t }) || its.file != nil && !rd.unlocked(func() error { count(its); return nil }) {
+			return 0, false // the control leader asks again
 		}
 	}
 	window = before
 	for _, l := range series {
-		if l.sides != 3 && l.second != l.first {
+		if suspected(&l) {
 			window = min(window, l.second)
 		}
 	}

@@ -2,6 +2,7 @@ package state
 
 import (
 	"cmp"
+	"math"
 	"slices"
 
 	"github.com/shardline/shardline/internal/format/manifest"
@@ -24,6 +25,7 @@ type Selection struct {
 	OnlyLast    bool                // lets each View begin as late as still includes its last point
 	Room        *Room               // if not nil, the views lie in it, and last only until the next Read that is given it
 	Pause       Pause
+	Fetch       Fetch // if not nil, it stands in for the state's
 	// KeepSealed lets points that were sealed after the index come as Runs. A later Read must be given Reading.KeptSealed
 	// along with Layout.
 	KeepSealed bool
@@ -93,6 +95,9 @@ func (s *State) Read(index uint64, sel *Selection) (*Reading, *Unsealing, error)
 	if sel.NamesOnly && sel.Visit != nil {
 		return &Reading{Layout: rd.lastSeal + 1}, &rd.unsealing, rd.visit(records)
 	}
+	if !sel.NamesOnly && !rd.recall(records, rd.needs) {
+		return nil, nil, rd.err
+	}
 	views := new([]View)
 	if sel.Room != nil {
 		views = &sel.Room.views
@@ -117,7 +122,7 @@ func (rd *reading) visit(records []*record) error {
 	return rd.err
 }
 
-// views reuses the memory of old.
+// views reuses the memory of old. Unless they are only names, it must follow recall.
 func (rd *reading) views(old []View, records []*record) []View {
 	views := slices.Grow(old[:0], len(records))[:len(records)]
 	for i, r := range records {
@@ -141,6 +146,8 @@ type reading struct {
 	outlined   outlined
 	masked     *record          // the series that masks are about
 	masks      map[*file][]bool // see visible
+	recalled   seekers
+	sure       map[*record]bool // series of which a manifest has shown a point in the span
 
 	tried int   // series and devices, by selectors
 	err   error // why a pause ended the read
@@ -163,7 +170,7 @@ func (rd *reading) mayHavePoints(r *record) bool {
 	if first > last {
 		return false
 	}
-	return rd.hasUnsealed(r, first) || r.hasRun(first, last, func(run run) bool {
+	return rd.hasUnsealed(r, first) || rd.hasRun(r, first, last, func(run run) bool {
 		return r.shows(run, first, last, rd.index) &&
 			(rd.inManifest(run.file) || rd.inHead(run.file) && slices.Contains(rd.visible(r, run), true))
 	})
@@ -176,10 +183,14 @@ func (rd *reading) hasUnsealed(r *record, first int64) bool {
 // surelyHasPoints looks for a point whose time the state knows: an unsealed one, or the end of a run.
 func (rd *reading) surelyHasPoints(r *record) bool {
 	first := rd.first(r)
-	shows := func(run run, t int64) bool { return first <= t && t <= rd.sel.Last && r.shows(run, t, t, rd.index) }
-	return first <= rd.sel.Last && (rd.hasUnsealed(r, first) || r.hasRun(first, rd.sel.Last, func(run run) bool {
-		return (shows(run, run.First) || shows(run, run.Last)) && rd.inManifest(run.file)
+	return first <= rd.sel.Last && (rd.sure[r] || rd.hasUnsealed(r, first) || r.hasRun(first, rd.sel.Last, func(run run) bool {
+		return rd.inManifest(run.file) && rd.showsAnEnd(r, run)
 	}))
+}
+
+func (rd *reading) showsAnEnd(r *record, run run) bool {
+	shows := func(t int64) bool { return rd.first(r) <= t && t <= rd.sel.Last && r.shows(run, t, t, rd.index) }
+	return shows(run.First) || shows(run.Last)
 }
 
 // visible says which points of a sealed run had arrived by the index. A seal may have thousands of windows, so it
@@ -191,22 +202,19 @@ func (rd *reading) visible(r *record, of run) []bool {
 	if mask, known := rd.masks[of.file]; known {
 		return mask
 	}
-	m := &rd.s.manifest
-	at := slices.IndexFunc(m.arrivals, func(a *Arrivals) bool { return a.Sealed == of.file.Sealed })
-	if at < 0 { // the index is pinned, and this seal took only later points
+	arrivals := rd.s.manifest.arrivalsOf(of.file)
+	if arrivals == nil { // the index is pinned, and this seal took only later points
 		return nil
 	}
 	var runs []run
-	for _, f := range r.device.files {
-		if f.Sealed != of.file.Sealed {
-			continue
-		}
-		if run, ok := f.runOf(r.id); ok {
+	rd.hasRun(r, math.MinInt64, math.MaxInt64, func(run run) bool {
+		if run.file.Sealed == of.file.Sealed {
 			runs = append(runs, run)
 		}
-	}
+		return false
+	})
 	sortRuns(runs)
-	rest := m.arrivals[at].visible(r.id, rd.index)
+	rest := arrivals.visible(r.id, rd.index)
 	for _, run := range runs {
 		rd.masks[run.file], rest = rest[:run.Count], rest[run.Count:]
 	}
@@ -229,9 +237,12 @@ func (rd *reading) fill(views []View, records []*record) {
 			continue
 		}
 		if rd.sel.OnlyLast {
+			if k := rd.seeker(r); k != nil { // its earlier runs have not been recalled
+				view.First = k.first
+			}
 			view.First = rd.latestKnown(r, view.First, &newest)
 		}
-		room.own = r.appendRuns(room.own[:0], view.First, last)
+		room.own = rd.appendRuns(room.own[:0], r, view.First, last)
 		own := room.own
 		runs := spare(&room.runs, len(own))
 		for _, run := range own {

@@ -1,6 +1,8 @@
 package state
 
 import (
+	"cmp"
+	"maps"
 	"math"
 	"slices"
 
@@ -76,10 +78,12 @@ func (s *State) retain(plain []Rule, mayRelax bool) *Result {
 	old, before := s.rules, era{Era{Until: s.Applied, Rules: s.rules.plain()}, s.rules}
 	s.rules = parseRules(plain, old)
 	var (
-		common  = s.rules.common(old)
-		runs    []run
-		erasers = map[int64]*eraser{}
-		expired = map[*file]struct{}{} // with a run that has just expired whole
+		common   = s.rules.common(old)
+		runs     []run
+		erasers  = map[int64]*eraser{}
+		expired  = map[*file]struct{}{} // with a run that has just expired whole
+		passed   = map[span]struct{}{}  // times that have just expired for a series with shelved points
+		earliest = int64(math.MaxInt64) // of all cut-offs
 	)
 	for r := range s.eachSeries {
 		if r.keepFrom != old.keepFrom(r.rule) {
@@ -94,6 +98,9 @@ func (s *State) retain(plain []Rule, mayRelax bool) *Result {
 					expired[run.file] = struct{}{}
 				}
 			}
+			if r.device.shelved.meets(r.keepFrom, from-1) {
+				passed[span{r.keepFrom, from - 1}] = struct{}{}
+			}
 			r.keepFrom, s.LastExpiry = from, s.Applied
 		case open < r.keepFrom && mayRelax:
 			if erasers[r.keepFrom] == nil {
@@ -102,6 +109,7 @@ func (s *State) retain(plain []Rule, mayRelax bool) *Result {
 			erasers[r.keepFrom].erase(r)
 			r.keepFrom = open
 		}
+		earliest = min(earliest, r.keepFrom)
 	}
 	s.findLatestCutoff()
 	s.eras = append(s.eras, before)
@@ -111,12 +119,33 @@ func (s *State) retain(plain []Rule, mayRelax bool) *Result {
 			continue
 		}
 		s.progress.Add(1)
-		if s.wasteOf(f).Expired == f.points {
+		if s.wasteOf(f.table()).Expired == f.points {
 			s.manifest.retire(f, s.Applied)
 		}
 		s.manifest.unsettle(f.window)
 	}
+	s.expireShelved(slices.SortedFunc(maps.Keys(passed), compareSpans), earliest)
 	return &Result{}
+}
+
+// expireShelved retires the shelved slices that end before every cut-off. The leader looks at the others in which a
+// run may have expired.
+func (s *State) expireShelved(passed []span, earliest int64) {
+	m := &s.manifest
+	for _, times := range passed {
+		for f := range m.shelvedIn(times.first, times.last) {
+			if !f.live() || f.leastLast > times.last {
+				continue
+			}
+			if m.unsettle(f.window); f.last < earliest {
+				m.retire(f, s.Applied)
+			}
+		}
+	}
+}
+
+func compareSpans(a, b span) int {
+	return cmp.Or(cmp.Compare(a.first, b.first), cmp.Compare(a.last, b.last))
 }
 
 func (s *State) findLatestCutoff() {

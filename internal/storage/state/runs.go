@@ -20,7 +20,7 @@ type run struct {
 }
 
 // A group has a run for each series and window, and up to 17 in the newest. So they are not objects: each file has a
-// runTable, and each device lists the files that have any of its series.
+// runTable, and each device lists the files that have any of its series. Old files have neither in memory: see shelve.go.
 
 func newRunTable(runs []manifest.RunInfo) runTable {
 	t := runTable{First: math.MaxInt64, LeastLast: math.MaxInt64, LeastCount: math.MaxUint32}
@@ -71,15 +71,15 @@ func (t *runTable) stretch(i int) (series, from, to uint32) {
 	return t.Series[i], from, t.Ends[i]
 }
 
-// sound checks a table that was read from a snapshot.
-func (t *runTable) sound(x *index) bool {
-	if len(t.Series) != len(t.Ends) || slices.Max(t.Widths[:]) > 8 {
+// sound checks a table that was read from a file.
+func (t *runTable) sound() bool {
+	if len(t.Series) == 0 || len(t.Series) != len(t.Ends) || slices.Max(t.Widths[:]) > 8 {
 		return false
 	}
 	rows := 0
 	for i := range t.Series {
 		series, from, to := t.stretch(i)
-		if to <= from || !x.hasAll(&manifest.RunInfo{Series: series, More: to - from - 1}) {
+		if to <= from || uint64(series)+uint64(to-from) > math.MaxUint32 {
 			return false
 		}
 		rows = int(to)
@@ -90,10 +90,46 @@ func (t *runTable) sound(x *index) bool {
 	return len(t.Rows) == rows*t.rowBytes()
 }
 
+// hasSeriesOf reports whether all the series of a sound table exist.
+func (x *index) hasSeriesOf(t *runTable) bool {
+	for i := range t.Series {
+		if series, from, to := t.stretch(i); !x.hasAll(&manifest.RunInfo{Series: series, More: to - from - 1}) {
+			return false
+		}
+	}
+	return true
+}
+
+// outline is what is known of a slice without its runs.
+type outline struct {
+	first, last             int64 // the times of its earliest point and its latest
+	leastLast               int64 // no run ends earlier
+	points                  int64
+	longest, series         uint32 // the points of its longest run, and how many runs it has
+	firstSeries, lastSeries uint32
+}
+
+func (t *runTable) outline() outline {
+	o := outline{first: t.First, last: math.MinInt64, leastLast: t.LeastLast, firstSeries: math.MaxUint32}
+	for id, run := range (table{runTable: t}).eachRun {
+		o.last, o.points, o.series, o.longest = max(o.last, run.Last), o.points+int64(run.Count), o.series+1, max(o.longest, run.Count)
+		o.firstSeries, o.lastSeries = min(o.firstSeries, id), id
+	}
+	return o
+}
+
+// table is a slice with its runs. Its methods need no lock, as runs never change.
+type table struct {
+	*runTable
+	file *file
+}
+
+// table needs the lock, and a slice that is not shelved.
+func (f *file) table() table { return table{f.runs, f} }
+
 // runAt returns the run of a stretch's nth series. The stretch's first row is from.
-func (f *file) runAt(stretch int, from, n uint32) run {
-	t := &f.runs
-	r := run{First: t.First, Last: t.LeastLast, Count: t.LeastCount, file: f}
+func (t table) runAt(stretch int, from, n uint32) run {
+	r := run{First: t.First, Last: t.LeastLast, Count: t.LeastCount, file: t.file}
 	if t.nested() {
 		t.addNested(&r, stretch, n)
 	} else {
@@ -111,34 +147,34 @@ func (r *run) addRow(unit packed.Unit, widths [3]uint8, rows []byte, row int) {
 }
 
 // runOf returns a series' run, if the file has one.
-func (f *file) runOf(id uint32) (run, bool) {
-	i, starts := slices.BinarySearch(f.runs.Series, id)
+func (t table) runOf(id uint32) (run, bool) {
+	i, starts := slices.BinarySearch(t.Series, id)
 	if !starts {
 		i--
 	}
 	if i >= 0 {
-		if series, from, to := f.runs.stretch(i); id-series < to-from {
-			return f.runAt(i, from, id-series), true
+		if series, from, to := t.stretch(i); id-series < to-from {
+			return t.runAt(i, from, id-series), true
 		}
 	}
 	return run{}, false
 }
 
-// eachRun yields every series of the file, with its run. It needs no lock, as runs never change.
-func (f *file) eachRun(yield func(uint32, run) bool) {
-	for i := range f.runs.Series {
-		series, from, to := f.runs.stretch(i)
+// eachRun yields every series of the file, with its run.
+func (t table) eachRun(yield func(uint32, run) bool) {
+	for i := range t.Series {
+		series, from, to := t.stretch(i)
 		for n := range to - from {
-			if !yield(series+n, f.runAt(i, from, n)) {
+			if !yield(series+n, t.runAt(i, from, n)) {
 				return
 			}
 		}
 	}
 }
 
-func (f *file) runInfos() []manifest.RunInfo {
-	infos := make([]manifest.RunInfo, 0, f.series)
-	for id, run := range f.eachRun {
+func (t table) runInfos() []manifest.RunInfo {
+	infos := make([]manifest.RunInfo, 0, t.file.series)
+	for id, run := range t.eachRun {
 		infos = append(infos, manifest.RunInfo{Series: id, Count: run.Count, First: run.First, Last: run.Last})
 	}
 	return manifest.JoinRuns(infos)
@@ -161,8 +197,8 @@ func (x *index) devicesOf(f *file) iter.Seq[*device] {
 }
 
 func compareFiles(a, b *file) int {
-	if a.runs.First != b.runs.First {
-		return cmp.Compare(a.runs.First, b.runs.First)
+	if a.first != b.first {
+		return cmp.Compare(a.first, b.first)
 	}
 	return cluster.CompareFileIDs(a.ref.ID, b.ref.ID)
 }
@@ -180,27 +216,24 @@ func (d *device) unlist(f *file) {
 	if at, listed := slices.BinarySearchFunc(d.files, f, compareFiles); listed {
 		d.files = slices.Delete(d.files, at, at+1)
 	}
+	if cap(d.files) > 4*len(d.files)+16 { // as after a load of history
+		d.files = append([]*file(nil), d.files...)
+	}
 }
 
-// filesIn returns the device's files of one window.
-func (d *device) filesIn(window int64) []*file {
-	files := d.files[sort.Search(len(d.files), func(i int) bool { return d.files[i].window >= window }):]
-	return files[:sort.Search(len(files), func(i int) bool { return files[i].window > window })]
-}
-
-// hasRun reports whether is accepts any of the series' runs that reach into [first, last].
+// hasRun reports whether is accepts any of the series' runs that reach into [first, last]. It leaves out shelved ones.
 func (r *record) hasRun(first, last int64, is func(run) bool) bool {
 	if first > r.device.sealedLast {
 		return false
 	}
 	for _, f := range r.device.files {
-		if f.runs.First > last {
+		if f.first > last {
 			break
 		}
 		if f.last < first {
 			continue
 		}
-		if run, ok := f.runOf(r.id); ok && run.First <= last && run.Last >= first && is(run) {
+		if run, ok := f.table().runOf(r.id); ok && run.First <= last && run.Last >= first && is(run) {
 			return true
 		}
 	}
@@ -218,17 +251,6 @@ func (r *record) appendRuns(runs []run, first, last int64) []run {
 	return runs
 }
 
-// runsIn returns the series' runs in one window, sorted by First.
-func (r *record) runsIn(window int64) (runs []run) {
-	for _, f := range r.device.filesIn(window) {
-		if run, ok := f.runOf(r.id); ok {
-			runs = append(runs, run)
-		}
-	}
-	sortRuns(runs)
-	return runs
-}
-
 func sortRuns(runs []run) {
 	slices.SortFunc(runs, func(a, b run) int {
 		if a.First != b.First {
@@ -236,4 +258,10 @@ func sortRuns(runs []run) {
 		}
 		return cluster.CompareFileIDs(a.file.ref.ID, b.file.ref.ID)
 	})
+}
+
+// FirstWindow returns the window of the first of some ascending times, and how many of them lie in it.
+func FirstWindow(t []int64, sliceNanos int64) (window int64, n int) {
+	window = cluster.WindowOf(t[0], sliceNanos)
+	return window, sort.Search(len(t), func(i int) bool { return cluster.WindowOf(t[i], sliceNanos) > window })
 }

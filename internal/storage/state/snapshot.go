@@ -9,6 +9,7 @@ import (
 	"slices"
 
 	"github.com/shardline/shardline/internal/format/manifest"
+	"github.com/shardline/shardline/internal/model/cluster"
 	"github.com/shardline/shardline/internal/model/series"
 	"github.com/shardline/shardline/internal/storage/head"
 )
@@ -35,8 +36,16 @@ func (s *State) encode(data []byte, take func([]byte) []byte) []byte {
 		SpentIDs: s.deleteIDs.spent, Retypings: s.retypings.stored(),
 	}
 	for _, f := range s.manifest.files {
-		header.Files = append(header.Files, storedFile{manifest.Built{Ref: *f.ref, Window: f.window}, f.Lifetime, f.runs})
+		switch {
+		case !f.isSlice():
+			header.Others = append(header.Others, storedOther{*f.ref, f.window, f.From, f.Until})
+		case f.shelf != nil:
+			header.Shelved = append(header.Shelved, f.storedShelved())
+		default:
+			header.Files = append(header.Files, storedFile{manifest.Built{Ref: *f.ref, Window: f.window}, f.Lifetime, *f.runs})
+		}
 	}
+	header.Spans = s.storedSpans()
 	if take == nil {
 		take = func(data []byte) []byte { return data }
 		data = slices.Grow(data, header.Msgsize()+int(s.HeadBytes)+header.Series*48)
@@ -126,11 +135,14 @@ func (s *State) decode(data []byte) error {
 	if slices.Contains(header.Receipts, nil) || slices.Contains(header.Packed, nil) || slices.Contains(header.Arrivals, nil) {
 		return errors.New("a receipt or an arrival list is nil")
 	}
+	if err := s.restoreShelves(&header); err != nil {
+		return err
+	}
 	for _, f := range header.Files {
 		if len(f.Built.Runs) > 0 && !slices.ContainsFunc(f.Built.Runs, func(run manifest.RunInfo) bool { return !s.index.hasAll(&run) }) {
 			f.Runs = newRunTable(f.Built.Runs)
 		}
-		if len(f.Runs.Series) == 0 || !f.Runs.sound(&s.index) {
+		if f.Built.Ref.ID.Kind() != cluster.SliceFile || !f.Runs.sound() || !s.index.hasSeriesOf(&f.Runs) {
 			return fmt.Errorf("file %v has an unknown series", f.Built.Ref.ID)
 		}
 		s.addFile(f.Built.Ref, f.Built.Window, f.Runs, f.Lifetime)

@@ -56,6 +56,7 @@ func (e *Split) prepare(s *State, index, term uint64) {
 // dropParentsPast leaves to the parent what must be counted or granted only once.
 func (s *State) dropParentsPast() {
 	s.splits, s.origin, s.deleteIDs, s.pins = nil, nil, deleteIDs{}, nil
+	s.dropCopies()
 	s.Adoption, s.LatePoints = Adoption{}, 0 // replicas may differ in the latter
 	for _, d := range s.deletions.order {
 		d.Series, d.Points = 0, 0
@@ -112,12 +113,18 @@ func (s *State) Children() []cluster.Split {
 	return slices.DeleteFunc(slices.Clone(s.splits), func(split cluster.Split) bool { return split.Parent != s.group })
 }
 
-// KeepsForeignRuns reports whether a live file still has points of a device that the group has given away.
+// KeepsForeignRuns reports whether a live file may still have points of a device that the group has given away.
 func (s *State) KeepsForeignRuns() bool {
 	s.mu.RLock()
 	defer s.mu.RUnlock()
 	for _, f := range s.manifest.files {
-		if !f.live() || f.asOf() >= s.LastSplit {
+		if !f.live() || !f.isSlice() || max(f.asOf(), f.vetted) >= s.LastSplit {
+			continue
+		}
+		if f.shelf != nil {
+			if len(s.entombed) > 0 {
+				return true
+			}
 			continue
 		}
 		for d := range s.index.devicesOf(f) {

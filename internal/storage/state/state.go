@@ -5,7 +5,7 @@
 // arrived, until the floor has passed it.
 //
 // No caller's code runs under the state's lock, where a call back into the state would deadlock with a waiting entry.
-// So methods take data, not functions. The two that stream their results let go of the lock for each call.
+// So methods take data, not functions. Those that stream their results, or fetch manifests, let go of the lock for each call.
 package state
 
 import (
@@ -50,6 +50,9 @@ type State struct {
 	// workMu lets a holder of mu's read lock use the manifest's lists of work. A waiting writer stops new readers,
 	// so only entries take the write lock.
 	workMu locks.Mutex[fileList]
+
+	// Fetch must be set before anything is read of a state that has shelved slices. No entry calls it.
+	Fetch Fetch
 
 	// SealBegun, if set before the first entry, is notified when PlanSeal has work.
 	SealBegun sched.Signal

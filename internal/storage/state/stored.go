@@ -7,6 +7,7 @@ import (
 
 //go:generate go tool msgp -file stored.go -o stored_gen.go -io=false -tests=false -unexported
 //msgp:vartuple LastingJob Lifetime Cutoff Era OwnCutoff Tombstone Buried storedTombstones Deletion Arrivals packedReceipt storedSeries storedFile idGap runTable Adoption DeleteID Restoring Origin Retyping
+//msgp:vartuple storedShelved storedOther storedSpan storedManifest listedSlice
 //msgp:replace cluster.GroupID with:uint32
 //msgp:replace cluster.NodeID with:uint32
 
@@ -37,6 +38,13 @@ type Counters struct {
 	LastBar uint64 `msg:",omitempty"` // the last Bar; a state without one has the hash that earlier releases give it
 
 	NestedTables bool `msg:",omitempty"` // a Begin has allowed them
+
+	LastShelve   uint64 `msg:",omitempty"` // the last Shelve
+	ShelvedAdded uint64 `msg:",omitempty"` // the highest Added of the slices that have been shelved
+	ShelvedSeal  uint64 `msg:",omitempty"` // and their highest Sealed
+
+	Copied  uint64 `msg:",omitempty"` // the index of the latest copy of the state
+	Dropped uint64 `msg:",omitempty"` // the highest Until of the slices that have been forgotten since the first copy
 }
 
 // Adoption is how far the latest restore has come.
@@ -156,6 +164,10 @@ type storedState struct {
 	Origin     *Origin
 	SpentIDs   []uint64   `msg:",omitempty"` // ascending
 	Retypings  []Retyping `msg:",omitempty"`
+
+	Others  []storedOther   `msg:",omitempty"`
+	Shelved []storedShelved `msg:",omitempty"`
+	Spans   []storedSpan    `msg:",omitempty"`
 }
 
 // Retyping says that a series had the series.Type From before the entry at Index.
@@ -222,4 +234,42 @@ type runTable struct {
 	Unit             uint8
 	Widths           [3]uint8
 	Rows             []byte
+}
+
+// storedOther is a file that is no slice.
+type storedOther struct {
+	Ref         cluster.FileRef
+	Window      int64
+	From, Until uint64
+}
+
+// storedShelved is a slice whose runs are in a manifest.
+type storedShelved struct {
+	Ref      cluster.FileRef
+	Window   int64
+	Lifetime Lifetime
+	Manifest cluster.FileID
+	Vetted   uint64
+
+	First, Last, LeastLast, Points           int64
+	Longest, Series, FirstSeries, LastSeries uint32
+}
+
+// storedSpan is the times within which a device has shelved points.
+type storedSpan struct {
+	Series      uint32 // its first
+	First, Last int64
+}
+
+// storedManifest follows the magic and the version in a manifest's file.
+type storedManifest struct{ Slices []listedSlice }
+
+// listedSlice names no group, as a child has its parent's files, and no place, as that changes.
+type listedSlice struct {
+	Job      uint64
+	Seq      uint32
+	Checksum uint64
+	Size     int64
+	Window   int64
+	Runs     runTable
 }

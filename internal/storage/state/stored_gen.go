@@ -295,8 +295,8 @@ func (z *Buried) Msgsize() (s int) {
 func (z *Counters) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// check for omitted fields
-	zb0001Len := uint32(24)
-	var zb0001Mask uint32 /* 24 bits */
+	zb0001Len := uint32(29)
+	var zb0001Mask uint32 /* 29 bits */
 	_ = zb0001Mask
 	if z.LastBar == 0 {
 		zb0001Len--
@@ -305,6 +305,26 @@ func (z *Counters) MarshalMsg(b []byte) (o []byte, err error) {
 	if z.NestedTables == false {
 		zb0001Len--
 		zb0001Mask |= 0x800000
+	}
+	if z.LastShelve == 0 {
+		zb0001Len--
+		zb0001Mask |= 0x1000000
+	}
+	if z.ShelvedAdded == 0 {
+		zb0001Len--
+		zb0001Mask |= 0x2000000
+	}
+	if z.ShelvedSeal == 0 {
+		zb0001Len--
+		zb0001Mask |= 0x4000000
+	}
+	if z.Copied == 0 {
+		zb0001Len--
+		zb0001Mask |= 0x8000000
+	}
+	if z.Dropped == 0 {
+		zb0001Len--
+		zb0001Mask |= 0x10000000
 	}
 	// variable map header, size zb0001Len
 	o = msgp.AppendMapHeader(o, zb0001Len)
@@ -390,6 +410,31 @@ func (z *Counters) MarshalMsg(b []byte) (o []byte, err error) {
 			// string "NestedTables"
 			o = append(o, 0xac, 0x4e, 0x65, 0x73, 0x74, 0x65, 0x64, 0x54, 0x61, 0x62, 0x6c, 0x65, 0x73)
 			o = msgp.AppendBool(o, z.NestedTables)
+		}
+		if (zb0001Mask & 0x1000000) == 0 { // if not omitted
+			// string "LastShelve"
+			o = append(o, 0xaa, 0x4c, 0x61, 0x73, 0x74, 0x53, 0x68, 0x65, 0x6c, 0x76, 0x65)
+			o = msgp.AppendUint64(o, z.LastShelve)
+		}
+		if (zb0001Mask & 0x2000000) == 0 { // if not omitted
+			// string "ShelvedAdded"
+			o = append(o, 0xac, 0x53, 0x68, 0x65, 0x6c, 0x76, 0x65, 0x64, 0x41, 0x64, 0x64, 0x65, 0x64)
+			o = msgp.AppendUint64(o, z.ShelvedAdded)
+		}
+		if (zb0001Mask & 0x4000000) == 0 { // if not omitted
+			// string "ShelvedSeal"
+			o = append(o, 0xab, 0x53, 0x68, 0x65, 0x6c, 0x76, 0x65, 0x64, 0x53, 0x65, 0x61, 0x6c)
+			o = msgp.AppendUint64(o, z.ShelvedSeal)
+		}
+		if (zb0001Mask & 0x8000000) == 0 { // if not omitted
+			// string "Copied"
+			o = append(o, 0xa6, 0x43, 0x6f, 0x70, 0x69, 0x65, 0x64)
+			o = msgp.AppendUint64(o, z.Copied)
+		}
+		if (zb0001Mask & 0x10000000) == 0 { // if not omitted
+			// string "Dropped"
+			o = append(o, 0xa7, 0x44, 0x72, 0x6f, 0x70, 0x70, 0x65, 0x64)
+			o = msgp.AppendUint64(o, z.Dropped)
 		}
 	}
 	return
@@ -591,6 +636,36 @@ func (z *Counters) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				err = msgp.WrapError(err, "NestedTables")
 				return
 			}
+		case "LastShelve":
+			z.LastShelve, bts, err = msgp.ReadUint64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "LastShelve")
+				return
+			}
+		case "ShelvedAdded":
+			z.ShelvedAdded, bts, err = msgp.ReadUint64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "ShelvedAdded")
+				return
+			}
+		case "ShelvedSeal":
+			z.ShelvedSeal, bts, err = msgp.ReadUint64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "ShelvedSeal")
+				return
+			}
+		case "Copied":
+			z.Copied, bts, err = msgp.ReadUint64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Copied")
+				return
+			}
+		case "Dropped":
+			z.Dropped, bts, err = msgp.ReadUint64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Dropped")
+				return
+			}
 		default:
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -605,7 +680,7 @@ func (z *Counters) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Counters) Msgsize() (s int) {
-	s = 3 + 8 + msgp.Uint64Size + 5 + msgp.Uint64Size + 6 + msgp.Uint64Size + 11 + msgp.Uint64Size + 10 + msgp.Uint64Size + 9 + msgp.Uint64Size + 11 + msgp.Uint64Size + 12 + msgp.Uint64Size + 11 + msgp.Uint64Size + 11 + msgp.Uint64Size + 8 + msgp.Int64Size + 11 + msgp.Uint64Size + 13 + msgp.Uint64Size + 14 + msgp.Uint64Size + 11 + msgp.Int64Size + 11 + msgp.Int64Size + 10 + msgp.Int64Size + 11 + msgp.Int64Size + 9 + 1 + msgp.Uint64Size + msgp.Uint32Size + msgp.Uint32Size + 12 + msgp.Uint64Size + 10 + msgp.Uint64Size + 8 + msgp.IntSize + 8 + msgp.Uint64Size + 13 + msgp.BoolSize
+	s = 3 + 8 + msgp.Uint64Size + 5 + msgp.Uint64Size + 6 + msgp.Uint64Size + 11 + msgp.Uint64Size + 10 + msgp.Uint64Size + 9 + msgp.Uint64Size + 11 + msgp.Uint64Size + 12 + msgp.Uint64Size + 11 + msgp.Uint64Size + 11 + msgp.Uint64Size + 8 + msgp.Int64Size + 11 + msgp.Uint64Size + 13 + msgp.Uint64Size + 14 + msgp.Uint64Size + 11 + msgp.Int64Size + 11 + msgp.Int64Size + 10 + msgp.Int64Size + 11 + msgp.Int64Size + 9 + 1 + msgp.Uint64Size + msgp.Uint32Size + msgp.Uint32Size + 12 + msgp.Uint64Size + 10 + msgp.Uint64Size + 8 + msgp.IntSize + 8 + msgp.Uint64Size + 13 + msgp.BoolSize + 11 + msgp.Uint64Size + 13 + msgp.Uint64Size + 12 + msgp.Uint64Size + 7 + msgp.Uint64Size + 8 + msgp.Uint64Size
 	return
 }
 
@@ -1643,6 +1718,99 @@ func (z idGap) Msgsize() (s int) {
 }
 
 // MarshalMsg implements msgp.Marshaler
+func (z *listedSlice) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 6
+	o = append(o, 0x96)
+	o = msgp.AppendUint64(o, z.Job)
+	o = msgp.AppendUint32(o, z.Seq)
+	o = msgp.AppendUint64(o, z.Checksum)
+	o = msgp.AppendInt64(o, z.Size)
+	o = msgp.AppendInt64(o, z.Window)
+	o, err = z.Runs.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Runs")
+		return
+	}
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *listedSlice) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		z.Job, bts, err = msgp.ReadUint64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Job")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.Seq, bts, err = msgp.ReadUint32Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Seq")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.Checksum, bts, err = msgp.ReadUint64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Checksum")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.Size, bts, err = msgp.ReadInt64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Size")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.Window, bts, err = msgp.ReadInt64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Window")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		bts, err = z.Runs.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Runs")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		for ; zb0001 > 0; zb0001-- {
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *listedSlice) Msgsize() (s int) {
+	s = 1 + msgp.Uint64Size + msgp.Uint32Size + msgp.Uint64Size + msgp.Int64Size + msgp.Int64Size + z.Runs.Msgsize()
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
 func (z *packedReceipt) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// array header, size 4
@@ -1946,6 +2114,148 @@ func (z *storedFile) Msgsize() (s int) {
 }
 
 // MarshalMsg implements msgp.Marshaler
+func (z *storedManifest) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 1
+	o = append(o, 0x91)
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Slices)))
+	for za0001 := range z.Slices {
+		o, err = z.Slices[za0001].MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Slices", za0001)
+			return
+		}
+	}
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *storedManifest) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		var zb0002 uint32
+		zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Slices")
+			return
+		}
+		if cap(z.Slices) >= int(zb0002) {
+			z.Slices = (z.Slices)[:zb0002]
+		} else {
+			z.Slices = make([]listedSlice, zb0002)
+		}
+		for za0001 := range z.Slices {
+			bts, err = z.Slices[za0001].UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Slices", za0001)
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		for ; zb0001 > 0; zb0001-- {
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *storedManifest) Msgsize() (s int) {
+	s = 1 + msgp.ArrayHeaderSize
+	for za0001 := range z.Slices {
+		s += z.Slices[za0001].Msgsize()
+	}
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z *storedOther) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 4
+	o = append(o, 0x94)
+	o, err = z.Ref.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Ref")
+		return
+	}
+	o = msgp.AppendInt64(o, z.Window)
+	o = msgp.AppendUint64(o, z.From)
+	o = msgp.AppendUint64(o, z.Until)
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *storedOther) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		bts, err = z.Ref.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Ref")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.Window, bts, err = msgp.ReadInt64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Window")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.From, bts, err = msgp.ReadUint64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "From")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.Until, bts, err = msgp.ReadUint64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Until")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		for ; zb0001 > 0; zb0001-- {
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *storedOther) Msgsize() (s int) {
+	s = 1 + z.Ref.Msgsize() + msgp.Int64Size + msgp.Uint64Size + msgp.Uint64Size
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
 func (z *storedSeries) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// array header, size 11
@@ -2125,11 +2435,237 @@ func (z *storedSeries) Msgsize() (s int) {
 }
 
 // MarshalMsg implements msgp.Marshaler
+func (z *storedShelved) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 13
+	o = append(o, 0x9d)
+	o, err = z.Ref.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Ref")
+		return
+	}
+	o = msgp.AppendInt64(o, z.Window)
+	o, err = z.Lifetime.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Lifetime")
+		return
+	}
+	o, err = z.Manifest.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Manifest")
+		return
+	}
+	o = msgp.AppendUint64(o, z.Vetted)
+	o = msgp.AppendInt64(o, z.First)
+	o = msgp.AppendInt64(o, z.Last)
+	o = msgp.AppendInt64(o, z.LeastLast)
+	o = msgp.AppendInt64(o, z.Points)
+	o = msgp.AppendUint32(o, z.Longest)
+	o = msgp.AppendUint32(o, z.Series)
+	o = msgp.AppendUint32(o, z.FirstSeries)
+	o = msgp.AppendUint32(o, z.LastSeries)
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *storedShelved) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		bts, err = z.Ref.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Ref")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.Window, bts, err = msgp.ReadInt64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Window")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		bts, err = z.Lifetime.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Lifetime")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		bts, err = z.Manifest.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Manifest")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.Vetted, bts, err = msgp.ReadUint64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Vetted")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.First, bts, err = msgp.ReadInt64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "First")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.Last, bts, err = msgp.ReadInt64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Last")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.LeastLast, bts, err = msgp.ReadInt64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "LeastLast")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.Points, bts, err = msgp.ReadInt64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Points")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.Longest, bts, err = msgp.ReadUint32Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Longest")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.Series, bts, err = msgp.ReadUint32Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Series")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.FirstSeries, bts, err = msgp.ReadUint32Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "FirstSeries")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.LastSeries, bts, err = msgp.ReadUint32Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "LastSeries")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		for ; zb0001 > 0; zb0001-- {
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *storedShelved) Msgsize() (s int) {
+	s = 1 + z.Ref.Msgsize() + msgp.Int64Size + z.Lifetime.Msgsize() + z.Manifest.Msgsize() + msgp.Uint64Size + msgp.Int64Size + msgp.Int64Size + msgp.Int64Size + msgp.Int64Size + msgp.Uint32Size + msgp.Uint32Size + msgp.Uint32Size + msgp.Uint32Size
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z storedSpan) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 3
+	o = append(o, 0x93)
+	o = msgp.AppendUint32(o, z.Series)
+	o = msgp.AppendInt64(o, z.First)
+	o = msgp.AppendInt64(o, z.Last)
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *storedSpan) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		z.Series, bts, err = msgp.ReadUint32Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Series")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.First, bts, err = msgp.ReadInt64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "First")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.Last, bts, err = msgp.ReadInt64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Last")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		for ; zb0001 > 0; zb0001-- {
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z storedSpan) Msgsize() (s int) {
+	s = 1 + msgp.Uint32Size + msgp.Int64Size + msgp.Int64Size
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
 func (z *storedState) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// check for omitted fields
-	zb0001Len := uint32(20)
-	var zb0001Mask uint32 /* 20 bits */
+	zb0001Len := uint32(23)
+	var zb0001Mask uint32 /* 23 bits */
 	_ = zb0001Mask
 	if z.SpentIDs == nil {
 		zb0001Len--
@@ -2138,6 +2674,18 @@ func (z *storedState) MarshalMsg(b []byte) (o []byte, err error) {
 	if z.Retypings == nil {
 		zb0001Len--
 		zb0001Mask |= 0x80000
+	}
+	if z.Others == nil {
+		zb0001Len--
+		zb0001Mask |= 0x100000
+	}
+	if z.Shelved == nil {
+		zb0001Len--
+		zb0001Mask |= 0x200000
+	}
+	if z.Spans == nil {
+		zb0001Len--
+		zb0001Mask |= 0x400000
 	}
 	// variable map header, size zb0001Len
 	o = msgp.AppendMapHeader(o, zb0001Len)
@@ -2353,6 +2901,42 @@ func (z *storedState) MarshalMsg(b []byte) (o []byte, err error) {
 				o = msgp.AppendUint32(o, z.Retypings[za0018].Series)
 				o = msgp.AppendUint64(o, z.Retypings[za0018].Index)
 				o = msgp.AppendUint8(o, z.Retypings[za0018].From)
+			}
+		}
+		if (zb0001Mask & 0x100000) == 0 { // if not omitted
+			// string "Others"
+			o = append(o, 0xa6, 0x4f, 0x74, 0x68, 0x65, 0x72, 0x73)
+			o = msgp.AppendArrayHeader(o, uint32(len(z.Others)))
+			for za0019 := range z.Others {
+				o, err = z.Others[za0019].MarshalMsg(o)
+				if err != nil {
+					err = msgp.WrapError(err, "Others", za0019)
+					return
+				}
+			}
+		}
+		if (zb0001Mask & 0x200000) == 0 { // if not omitted
+			// string "Shelved"
+			o = append(o, 0xa7, 0x53, 0x68, 0x65, 0x6c, 0x76, 0x65, 0x64)
+			o = msgp.AppendArrayHeader(o, uint32(len(z.Shelved)))
+			for za0020 := range z.Shelved {
+				o, err = z.Shelved[za0020].MarshalMsg(o)
+				if err != nil {
+					err = msgp.WrapError(err, "Shelved", za0020)
+					return
+				}
+			}
+		}
+		if (zb0001Mask & 0x400000) == 0 { // if not omitted
+			// string "Spans"
+			o = append(o, 0xa5, 0x53, 0x70, 0x61, 0x6e, 0x73)
+			o = msgp.AppendArrayHeader(o, uint32(len(z.Spans)))
+			for za0021 := range z.Spans {
+				// array header, size 3
+				o = append(o, 0x93)
+				o = msgp.AppendUint32(o, z.Spans[za0021].Series)
+				o = msgp.AppendInt64(o, z.Spans[za0021].First)
+				o = msgp.AppendInt64(o, z.Spans[za0021].Last)
 			}
 		}
 	}
@@ -2921,6 +3505,97 @@ func (z *storedState) UnmarshalMsg(bts []byte) (o []byte, err error) {
 					}
 				}
 			}
+		case "Others":
+			var zb0025 uint32
+			zb0025, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Others")
+				return
+			}
+			if cap(z.Others) >= int(zb0025) {
+				z.Others = (z.Others)[:zb0025]
+			} else {
+				z.Others = make([]storedOther, zb0025)
+			}
+			for za0019 := range z.Others {
+				bts, err = z.Others[za0019].UnmarshalMsg(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Others", za0019)
+					return
+				}
+			}
+		case "Shelved":
+			var zb0026 uint32
+			zb0026, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Shelved")
+				return
+			}
+			if cap(z.Shelved) >= int(zb0026) {
+				z.Shelved = (z.Shelved)[:zb0026]
+			} else {
+				z.Shelved = make([]storedShelved, zb0026)
+			}
+			for za0020 := range z.Shelved {
+				bts, err = z.Shelved[za0020].UnmarshalMsg(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Shelved", za0020)
+					return
+				}
+			}
+		case "Spans":
+			var zb0027 uint32
+			zb0027, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Spans")
+				return
+			}
+			if cap(z.Spans) >= int(zb0027) {
+				z.Spans = (z.Spans)[:zb0027]
+			} else {
+				z.Spans = make([]storedSpan, zb0027)
+			}
+			for za0021 := range z.Spans {
+				var zb0028 uint32
+				zb0028, bts, err = msgp.ReadArrayHeaderBytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Spans", za0021)
+					return
+				}
+				for zb0028 > 0 {
+					z.Spans[za0021].Series, bts, err = msgp.ReadUint32Bytes(bts)
+					if err != nil {
+						err = msgp.WrapError(err, "Spans", za0021, "Series")
+						return
+					}
+					if zb0028--; zb0028 == 0 {
+						break
+					}
+					z.Spans[za0021].First, bts, err = msgp.ReadInt64Bytes(bts)
+					if err != nil {
+						err = msgp.WrapError(err, "Spans", za0021, "First")
+						return
+					}
+					if zb0028--; zb0028 == 0 {
+						break
+					}
+					z.Spans[za0021].Last, bts, err = msgp.ReadInt64Bytes(bts)
+					if err != nil {
+						err = msgp.WrapError(err, "Spans", za0021, "Last")
+						return
+					}
+					if zb0028--; zb0028 == 0 {
+						break
+					}
+					for ; zb0028 > 0; zb0028-- {
+						bts, err = msgp.Skip(bts)
+						if err != nil {
+							err = msgp.WrapError(err)
+							return
+						}
+					}
+				}
+			}
 		default:
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -3000,7 +3675,15 @@ func (z *storedState) Msgsize() (s int) {
 	} else {
 		s += z.Origin.Msgsize()
 	}
-	s += 9 + msgp.ArrayHeaderSize + (len(z.SpentIDs) * (msgp.Uint64Size)) + 10 + msgp.ArrayHeaderSize + (len(z.Retypings) * (19 + msgp.Uint32Size + msgp.Uint64Size + msgp.Uint8Size))
+	s += 9 + msgp.ArrayHeaderSize + (len(z.SpentIDs) * (msgp.Uint64Size)) + 10 + msgp.ArrayHeaderSize + (len(z.Retypings) * (19 + msgp.Uint32Size + msgp.Uint64Size + msgp.Uint8Size)) + 7 + msgp.ArrayHeaderSize
+	for za0019 := range z.Others {
+		s += z.Others[za0019].Msgsize()
+	}
+	s += 8 + msgp.ArrayHeaderSize
+	for za0020 := range z.Shelved {
+		s += z.Shelved[za0020].Msgsize()
+	}
+	s += 6 + msgp.ArrayHeaderSize + (len(z.Spans) * (19 + msgp.Uint32Size + msgp.Int64Size + msgp.Int64Size))
 	return
 }
 

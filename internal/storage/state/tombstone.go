@@ -57,6 +57,9 @@ func (f *file) asOf() uint64 {
 	return f.ref.ID.Job
 }
 
+// mayHide is hides for a shelved slice.
+func (t *Tombstone) mayHide(f *file) bool { return max(f.asOf(), f.vetted) < t.Index }
+
 func (t *Tombstone) hides(run run) bool {
 	return run.First <= t.Last && run.Last >= t.First && run.file.asOf() < t.Index
 }
@@ -113,6 +116,7 @@ type eraser struct {
 
 func (s *State) newEraser(first, last int64) *eraser {
 	s.LastErasure = s.Applied
+	s.manifest.unsettleShelved(first, last)
 	return &eraser{
 		s: s, first: first, last: last, taken: head.Between(first, last),
 		previous: new(head.Head), windows: map[int64]struct{}{},
@@ -132,6 +136,9 @@ func (e *eraser) erase(r *record) []int64 {
 			e.windows[run.file.window] = struct{}{}
 			s.manifest.unsettle(run.file.window)
 		}
+	}
+	if t.witness == nil {
+		t.witness = s.suspect(r, t.First, t.Last, func(f *file) bool { return f.live() && t.mayHide(f) })
 	}
 	if t.witness == nil && t.Unsealed == nil {
 		return nil
@@ -176,8 +183,8 @@ func (s *State) forgetTombstones() {
 			if t.Unsealed != nil && t.Index <= s.Floor && !s.readable(slices.Min(t.Unsealed.Index), t.Index) {
 				t.Unsealed = nil
 			}
-			if f := t.witness; f == nil || !f.live() && !s.readable(f.From, f.Until) {
-				t.witness = r.newestHiddenBy(t)
+			if f := t.witness; f == nil || !f.live() && !s.readable(f.From, f.Until) || !t.mayHide(f) {
+				t.witness = s.newestHiddenBy(r, t)
 			}
 		}
 		r.tombstones = slices.DeleteFunc(r.tombstones, func(t Tombstone) bool {
@@ -191,16 +198,17 @@ func (s *State) forgetTombstones() {
 }
 
 // newestHiddenBy returns the file with the latest points that a tombstone hides, which is the last to be rewritten.
-func (r *record) newestHiddenBy(t *Tombstone) *file {
+// Failing that, it returns a shelved one that may have such points.
+func (s *State) newestHiddenBy(r *record, t *Tombstone) *file {
 	for _, f := range slices.Backward(r.device.files) {
-		if f.asOf() >= t.Index || f.runs.First > t.Last || f.last < t.First {
+		if f.asOf() >= t.Index || f.first > t.Last || f.last < t.First {
 			continue
 		}
-		if run, ok := f.runOf(r.id); ok && t.hides(run) {
+		if run, ok := f.table().runOf(r.id); ok && t.hides(run) {
 			return f
 		}
 	}
-	return nil
+	return s.suspect(r, t.First, t.Last, t.mayHide)
 }
 
 // countTombstones gives their memory to count, with the index before which it is needed.
@@ -245,7 +253,7 @@ func (s *State) restoreTombstones(stored []storedTombstones) bool {
 		r.tombstones, s.entombed = of.List, append(s.entombed, r)
 		for i := range of.List {
 			t := &of.List[i]
-			t.witness = r.newestHiddenBy(t)
+			t.witness = s.newestHiddenBy(r, t)
 			b := t.Unsealed
 			if b == nil {
 				continue

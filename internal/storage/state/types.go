@@ -2,6 +2,7 @@ package state
 
 import (
 	"maps"
+	"math"
 	"slices"
 
 	"github.com/shardline/shardline/internal/format/manifest"
@@ -14,9 +15,16 @@ import (
 // retypings has, for each series, the changes of its type that a readable index lies before. They ascend.
 type retypings map[uint32][]Retyping
 
-// changesType reports whether the series would take the type of new points, if they were stored now.
-func (r *record) changesType(to series.Type) bool {
-	return r.kind != to && (to == series.Float || r.leaving())
+// changesType reports whether the series would take the type of new points, if they were stored now. It stays a float
+// while a shelved slice may show a point of it. The slices of a backup do not count against others that are adopted.
+func (s *State) changesType(r *record, to series.Type, adopting bool) bool {
+	return r.kind != to && (to == series.Float || r.leaving() && s.suspect(r, r.keepFrom, math.MaxInt64, func(f *file) bool {
+		return f.live() && !(adopting && f.Adopted) && r.shows(run{First: f.first, Last: f.last, file: f}, r.keepFrom, math.MaxInt64, math.MaxUint64)
+	}) == nil)
+}
+
+func (s *State) surelyVacant(r *record) bool {
+	return r.vacant() && s.suspect(r, math.MinInt64, math.MaxInt64, everyFile) == nil
 }
 
 // retype is told whether the series was vacant before its new points, as then no snapshot can ask for the old type.
@@ -38,7 +46,7 @@ func (all *retypings) add(changes ...Retyping) {
 
 // addRetyping is addColumn where changesType holds. Replays and conflicts store nothing, and so change no type.
 func (s *State) addRetyping(r *record, sv *sieve) (whole bool) {
-	before, vacant := s.HeadPoints, r.vacant()
+	before, vacant := s.HeadPoints, s.surelyVacant(r)
 	if whole = s.addColumn(r, sv); s.HeadPoints > before {
 		s.retype(r, s.reader.Type, vacant)
 	}
@@ -46,7 +54,7 @@ func (s *State) addRetyping(r *record, sv *sieve) (whole bool) {
 }
 
 // typeFiles must come before files of new points are added. Those are floats but for some series, which ascend.
-func (s *State) typeFiles(files []manifest.Built, integers []uint32) {
+func (s *State) typeFiles(files []manifest.Built, integers []uint32, adopting bool) {
 	for _, built := range files {
 		for _, run := range built.Runs {
 			for id := range run.EachSeries {
@@ -54,8 +62,8 @@ func (s *State) typeFiles(files []manifest.Built, integers []uint32) {
 				if _, found := slices.BinarySearch(integers, id); found {
 					to = series.Integer
 				}
-				if r := s.index.byID(id); r.changesType(to) {
-					s.retype(r, to, r.vacant())
+				if r := s.index.byID(id); s.changesType(r, to, adopting) {
+					s.retype(r, to, s.surelyVacant(r))
 				}
 			}
 		}

@@ -2,7 +2,6 @@ package state
 
 import (
 	"math"
-	"slices"
 )
 
 // Waste is what a file holds that no fresh snapshot reads.
@@ -10,13 +9,22 @@ type Waste struct {
 	Expired    int64 // the points of runs that have expired whole
 	DeadSeries int64 // whose runs have expired or are erased whole
 	Holed      bool  // it has erased points that had not expired
+	hidden     bool  // it has erased points
 }
 
-func (s *State) wasteOf(f *file) (w Waste) {
-	if (s.LastExpiry == 0 || f.runs.LeastLast >= s.latestCutoff) && s.LastErasure <= f.asOf() {
+func (s *State) mayBeErased(f *file) bool {
+	return len(s.entombed) > 0 && s.LastErasure > max(f.asOf(), f.vetted)
+}
+
+func (s *State) mayHaveWaste(f *file) bool {
+	return s.LastExpiry != 0 && f.leastLast < s.latestCutoff || s.mayBeErased(f)
+}
+
+func (s *State) wasteOf(in table) (w Waste) {
+	if !s.mayHaveWaste(in.file) {
 		return w
 	}
-	for id, run := range f.eachRun {
+	for id, run := range in.eachRun {
 		r := s.index.byID(id)
 		if run.Last < r.keepFrom {
 			w.Expired += int64(run.Count)
@@ -24,7 +32,11 @@ func (s *State) wasteOf(f *file) (w Waste) {
 		if !r.shows(run, r.keepFrom, math.MaxInt64, s.Applied) {
 			w.DeadSeries++
 		}
-		w.Holed = w.Holed || slices.ContainsFunc(r.tombstones, func(t Tombstone) bool { return t.Last >= r.keepFrom && t.hides(run) })
+		for i := range r.tombstones {
+			if t := &r.tombstones[i]; t.hides(run) {
+				w.hidden, w.Holed = true, w.Holed || t.Last >= r.keepFrom
+			}
+		}
 	}
 	return w
 }

@@ -1,6 +1,7 @@
 package state
 
 import (
+	"errors"
 	"maps"
 	"math"
 	"slices"
@@ -60,26 +61,69 @@ type LiveFile struct {
 	PieceOf                 []uint64 // see Compact
 
 	file *file
+	runs *runTable // see OpenFiles
 }
 
 // LiveFiles returns those of a window. That may visit every run, so it lets entries be applied between files.
-func (s *State) LiveFiles(window int64) (live []*LiveFile) {
+func (s *State) LiveFiles(window int64) (live []*LiveFile, _ error) {
 	s.mu.RLock()
-	files, restores := slices.Clone(s.manifest.byWindow[window]), s.restores
-	s.mu.RUnlock()
-	for _, f := range files {
-		s.mu.RLock()
-		if f.live() && s.restores == restores {
-			series, from, to := f.runs.stretch(len(f.runs.Series) - 1)
-			live = append(live, &LiveFile{
-				FileInfo: f.info(), Waste: s.wasteOf(f), First: f.runs.First, Ahead: s.isAhead(f.runs.First),
-				Series: f.series, FirstSeries: f.runs.Series[0], LastSeries: series + to - from - 1, PieceOf: f.PieceOf, file: f,
-			})
+	defer s.mu.RUnlock()
+	add := func(f *file, waste Waste) {
+		live = append(live, &LiveFile{
+			FileInfo: f.info(), Waste: waste, First: f.first, Ahead: s.isAhead(f.first),
+			Series: int64(f.series), FirstSeries: f.firstSeries, LastSeries: f.lastSeries, PieceOf: f.PieceOf, file: f,
+		})
+	}
+	rd := s.newReading(s.Applied, new(Selection))
+	for _, f := range slices.Clone(s.manifest.byWindow[window]) {
+		switch {
+		case !f.live():
+		case !s.mayHaveWaste(f):
+			add(f, Waste{})
+		case !rd.open([]*file{f}, everyFile, func(t table) { add(f, s.vet(t)) }) || !rd.rest():
+			return nil, rd.err
 		}
-		s.mu.RUnlock()
 	}
 	slices.SortFunc(live, func(a, b *LiveFile) int { return cluster.CompareFileIDs(a.Ref.ID, b.Ref.ID) })
-	return live
+	return live, nil
+}
+
+// vet is wasteOf, and notes a shelved slice that turns out to have no erased points.
+func (s *State) vet(t table) Waste {
+	waste := s.wasteOf(t)
+	if f := t.file; f.shelf != nil && s.mayBeErased(f) && !waste.hidden {
+		s.workMu.Lock()
+		defer s.workMu.Unlock()
+		s.manifest.cleared[f] = s.Applied
+	}
+	return waste
+}
+
+// OpenFiles lets Stretches and Start be called, until CloseFiles.
+func (s *State) OpenFiles(files []*LiveFile) error {
+	tables, err := s.tablesOf(files)
+	for i, t := range tables {
+		files[i].runs = t.runTable
+	}
+	return err
+}
+
+// CloseFiles lets go of the files' runs, so that a plan which waits keeps none in memory.
+func CloseFiles(files []*LiveFile) {
+	for _, f := range files {
+		f.runs = nil
+	}
+}
+
+// ErrGone says that a file has died since it was listed.
+var ErrGone = errors.New("a file has gone")
+
+func (s *State) tablesOf(live []*LiveFile) ([]table, error) {
+	ids := make([]cluster.FileID, len(live))
+	for i, f := range live {
+		ids[i] = f.Ref.ID
+	}
+	return s.tables(ids)
 }
 
 // Stretch is the series [From, To).
@@ -88,8 +132,8 @@ type Stretch struct{ From, To uint32 }
 // Stretches returns the file's series, in order.
 func (f *LiveFile) Stretches() []Stretch {
 	var stretches []Stretch
-	for i := range f.file.runs.Series {
-		series, from, to := f.file.runs.stretch(i)
+	for i := range f.runs.Series {
+		series, from, to := f.runs.stretch(i)
 		if i == 0 || stretches[len(stretches)-1].To != series {
 			stretches = append(stretches, Stretch{From: series})
 		}
@@ -100,6 +144,6 @@ func (f *LiveFile) Stretches() []Stretch {
 
 // Start returns the time of a series' first point in the file, if it has any.
 func (f *LiveFile) Start(series uint32) (int64, bool) {
-	run, ok := f.file.runOf(series)
+	run, ok := table{f.runs, f.file}.runOf(series)
 	return run.First, ok
 }

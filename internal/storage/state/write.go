@@ -79,7 +79,7 @@ func (w *Write) apply(s *State, part []byte) *Result {
 		return &Result{Receipt: first}
 	}
 	if s.LastAdded > w.Checked {
-		if late, _ := s.lateLookups(part, w.Checked, nil, false); len(late.Probes) > 0 {
+		if late, _ := s.lateLookups(part, w.Checked, nil, false); len(late.Probes) > 0 || s.shelvedSince(late.First, late.Last, w.Checked) {
 			return &Result{Stale: true}
 		}
 	}
@@ -113,7 +113,7 @@ func (w *Write) apply(s *State, part []byte) *Result {
 			at.device = r.device
 		}
 		at.warm(&s.index, r, use{byName: !col.Numbered, writing: true})
-		retypes := r.changesType(col.Type)
+		retypes := s.changesType(r, col.Type, false)
 		if whole && !retypes && !col.NewTimes && r.head.Shape() == shape && col.T[0] >= r.keepFrom {
 			s.HeadBytes += int64(s.heads.Follow(&r.head, col.T, s.reader.PackedValues(), s.Applied))
 			s.countInHead(r, col.T)
@@ -177,17 +177,23 @@ func (s *State) countInHead(r *record, t []int64) {
 }
 
 func (s *State) countLate(r *record, t []int64) {
-	last := int64(math.MinInt64) // of the sealed points
+	sealed := r.device.shelved
+	if s.isAhead(sealed.last) {
+		sealed = noSpan
+	}
 	r.hasRun(t[0], math.MaxInt64, func(run run) bool {
 		if !s.isAhead(run.First) {
-			last = max(last, run.Last)
+			sealed.last = max(sealed.last, run.Last)
 		}
-		return last >= t[len(t)-1]
+		return sealed.last >= t[len(t)-1]
 	})
-	if last < t[0] || len(r.device.files) == 0 {
+	if sealed.last < t[0] {
 		return
 	}
-	from, to := head.Span(t, r.device.files[0].runs.First, last)
+	if len(r.device.files) > 0 {
+		sealed.first = min(sealed.first, r.device.files[0].first)
+	}
+	from, to := head.Span(t, sealed.first, sealed.last)
 	late := max(to-from, 0)
 	free := min(late, freeLatePoints-int(r.late))
 	r.late += uint8(free)

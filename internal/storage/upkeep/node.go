@@ -44,7 +44,7 @@ func (n *Node) NoteRead() {
 // NoteLoad notes that a bulk write or a scattered backfill is under way.
 func (n *Node) NoteLoad() { n.loadingUntil.Store(int64(n.Runtime.Now() + n.QuietAfter)) }
 
-// NoteShortage notes that writes need the room in an index that merges will free. Those then wait for no load to end.
+// NoteShortage notes that late points wait for merges. Those then wait for no load to end.
 func (n *Node) NoteShortage() { n.shortUntil.Store(int64(n.Runtime.Now() + 2*n.QuietAfter)) }
 
 func (n *Node) short() bool   { return int64(n.Runtime.Now()) < n.shortUntil.Load() }

@@ -36,7 +36,6 @@ type policy struct {
 	written    bool   // it is the newest window, and is not quiet
 	mayFinish  bool   // it is quiet or the newest; any other is being loaded
 	mayCut     bool   // a longMerge may begin
-	join       bool   // writes need the room in the index that its small files take
 	tierSpan   uint64 // how long a time a layer must span to deserve tiers
 	aged       uint64 // a log index of some seconds ago
 }
@@ -50,9 +49,6 @@ func (p policy) plan(files []*file) (*task, *longMerge) {
 	if len(dead) > 0 {
 		return &task{kind: merge, files: dead}, nil
 	}
-	if p.join && p.joinable(files) {
-		return &task{kind: merge, files: files, tiers: p.quiet}, nil
-	}
 	var sides [][]*layer
 	for _, ahead := range []bool{false, true} {
 		layers := layersOf(slices.DeleteFunc(slices.Clone(files), func(f *file) bool { return f.Ahead != ahead }))
@@ -65,16 +61,6 @@ func (p policy) plan(files []*file) (*task, *longMerge) {
 		return &task{kind: purge, files: files[at : at+1], tiers: true}, nil
 	}
 	return p.planFinish(slices.Concat(sides...)), nil
-}
-
-func (p policy) joinable(files []*file) bool {
-	ahead := 0
-	for _, f := range files {
-		if f.Ahead {
-			ahead++
-		}
-	}
-	return state.Joinable(len(files), ahead, pointsOf(files), p.filePoints)
 }
 
 func wasteful(f *file) bool { return f.Holed || 4*f.Expired >= f.Points || 4*f.DeadSeries >= f.Series }

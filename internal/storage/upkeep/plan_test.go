@@ -1,6 +1,7 @@
 package upkeep
 
 import (
+	"cmp"
 	"math"
 	"math/rand/v2"
 	"testing"
@@ -68,7 +69,11 @@ func (w *week) seal() {
 
 // work does the tasks that the window has now, and reports whether there were any.
 func (w *week) work() bool {
-	w.window.plan(w.state.LiveFiles(0), w.policy)
+	files, err := w.state.LiveFiles(0)
+	if err = cmp.Or(err, w.state.OpenFiles(files)); err != nil {
+		w.t.Fatal(err)
+	}
+	w.window.plan(files, w.policy)
 	for _, t := range w.window.waiting {
 		w.run(t)
 		w.window.done(t)

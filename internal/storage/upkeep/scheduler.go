@@ -38,8 +38,6 @@ type Scheduler struct {
 	written atomic.Int64 // the newest window until it is quiet, and then noWindow
 	started int          // counts tasks
 
-	joinUntil atomic.Int64 // a time.Duration; see Join
-
 	// The first lane is for tasks that others should not wait for. The rest are for those in no hurry, of which
 	// a node with dashboards to spare runs one. Windows have different holders, each of which runs one at a time.
 	lanes  [4]lane
@@ -73,7 +71,7 @@ func (s *Scheduler) Due() bool {
 	}
 	s.observe()
 	return slices.ContainsFunc(s.windows, func(w *window) bool {
-		return w.stale || slices.ContainsFunc(w.waiting, func(t *task) bool { return s.laneFor(w, t) != nil })
+		return w.planDue(s.Runtime.Now()) || slices.ContainsFunc(w.waiting, func(t *task) bool { return s.laneFor(w, t) != nil })
 	})
 }
 
@@ -84,9 +82,13 @@ func (s *Scheduler) Dispatch(ctx context.Context) {
 		*task
 	}
 	var offers []offer
+	until := s.Runtime.Now() + planTime
 	for _, w := range slices.Backward(s.windows) { // the latest is charted most
-		if w.stale {
+		if now := s.Runtime.Now(); w.planDue(now) && now < until {
 			s.plan(w)
+		}
+		if w.stale {
+			continue
 		}
 		for _, t := range w.waiting {
 			offers = append(offers, offer{w, t})
@@ -158,7 +160,7 @@ func (s *Scheduler) start(ctx context.Context, l *lane, w *window, t *task) {
 	w.waiting = slices.DeleteFunc(w.waiting, func(other *task) bool { return other == t })
 	l.window, l.task = w, t
 	s.Runtime.Go(func() {
-		l.err = s.merge(ctx, s.mergeOf(t, l != &s.lanes[0]), pointsOf(t.files), t.names)
+		l.err = s.run(ctx, t, l != &s.lanes[0])
 		l.ended.Store(true)
 		if endTurn != nil {
 			endTurn()
@@ -168,8 +170,11 @@ func (s *Scheduler) start(ctx context.Context, l *lane, w *window, t *task) {
 	})
 }
 
-func (s *Scheduler) mergeOf(t *task, unhurried bool) *manifest.Merge {
-	m := s.state.MergeOf(t.files)
+func (s *Scheduler) run(ctx context.Context, t *task, unhurried bool) error {
+	m, err := s.state.MergeOf(t.files)
+	if err != nil {
+		return err
+	}
 	m.Sift, m.Long = t.tiers, unhurried
 	if t.kind == split {
 		m.Cut = t.cut
@@ -177,7 +182,7 @@ func (s *Scheduler) mergeOf(t *task, unhurried bool) *manifest.Merge {
 	if unhurried && s.idle() && !s.loading() {
 		m.Cores = s.Cores / 2 // the others are for live writes
 	}
-	return m
+	return s.merge(ctx, m, pointsOf(t.files), t.names)
 }
 
 // collect frees a lane whose task has ended.
@@ -196,7 +201,7 @@ func (s *Scheduler) collect(l *lane) {
 	default:
 		l.backoff = min(max(2*l.backoff, 250*time.Millisecond), 5*time.Second)
 		l.retryAt = s.Runtime.Now() + l.backoff
-		if !errors.Is(err, ErrStale) && !cluster.Is(err, cluster.NotLeader) {
+		if !errors.Is(err, ErrStale) && !errors.Is(err, state.ErrGone) && !cluster.Is(err, cluster.NotLeader) {
 			s.Log.Warn("upkeep failed and will be tried again", "group", s.group, "step", "compact", "error", err)
 		}
 		return

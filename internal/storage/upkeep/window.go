@@ -4,6 +4,9 @@ import (
 	"cmp"
 	"slices"
 	"time"
+
+	"github.com/shardline/shardline/internal/model/cluster"
+	"github.com/shardline/shardline/internal/storage/state"
 )
 
 // window is one that may need work.
@@ -13,16 +16,24 @@ type window struct {
 	added   uint64        // the last entry that brought it points
 	addedAt time.Duration // when that was seen
 	quiet   bool
-	join    bool // see policy
-	served  int  // when it last had a task, by Scheduler.started
+	served  int // when it last had a task, by Scheduler.started
 
-	stale   bool    // it must be planned again
-	lacking bool    // it has files that are not yet due to be finished
-	waiting []*task // at most a step of long, and one other
+	stale   bool          // it must be planned again
+	planAt  time.Duration // but not before this, as its runs could not be fetched
+	lacking bool          // it has files that are not yet due to be finished
+	waiting []*task       // at most a step of long, and one other
 	running []*task
 	long    *longMerge
 	resumed bool // this leader has looked for a long merge of an earlier one
 }
+
+const (
+	planRetry = 10 * time.Second
+	// planTime is how long plans may keep tasks from starting, as when each waits for a manifest.
+	planTime = time.Second
+)
+
+func (w *window) planDue(now time.Duration) bool { return w.stale && now >= w.planAt }
 
 // observe follows the state's list of windows, and marks those whose plans may no longer hold.
 func (s *Scheduler) observe() {
@@ -32,10 +43,8 @@ func (s *Scheduler) observe() {
 		s.lookAt, s.aged, s.seen = now+2*s.QuietAfter, s.seen, stats.Applied
 	}
 	ids, versions := s.state.Unsettled()
-	var current int64
 	if len(ids) > 0 {
-		current = s.current()
-		s.newest = s.state.NewestWindow(current)
+		s.newest = s.state.NewestWindow(cluster.WindowOf(s.Present(), s.Layout().SliceNanos))
 	}
 	windows, written := make([]*window, len(ids)), int64(noWindow)
 	for i, id := range ids {
@@ -47,9 +56,8 @@ func (s *Scheduler) observe() {
 			w.resumed, w.stale = false, true
 		}
 		quiet := now-w.addedAt >= s.quietAfter(id == s.newest)
-		join := id != current && int64(now) < s.joinUntil.Load()
-		w.stale = w.stale || w.version != versions[id] || w.quiet != quiet || w.join != join || look && (w.lacking || w.quiet)
-		w.version, w.quiet, w.join, windows[i] = versions[id], quiet, join, w
+		w.stale = w.stale || w.version != versions[id] || w.quiet != quiet || look && (w.lacking || w.quiet)
+		w.version, w.quiet, windows[i] = versions[id], quiet, w
 		if id == s.newest && !quiet {
 			written = id
 		}
@@ -62,7 +70,16 @@ func (w *window) compare(id int64) int { return cmp.Compare(w.id, id) }
 
 // plan finds a window's next tasks, and takes it off the state's list if it will need none.
 func (s *Scheduler) plan(w *window) {
-	files, layout := s.state.LiveFiles(w.id), s.Layout()
+	files, err := s.state.LiveFiles(w.id)
+	if err == nil && len(layersOf(files)) > 1 { // a single layer needs no runs, so a restart reads few manifests
+		err = s.state.OpenFiles(files)
+		defer state.CloseFiles(files)
+	}
+	if err != nil {
+		w.planAt = s.Runtime.Now() + planRetry
+		s.Log.Debug("a window cannot be planned yet", "group", s.group, "window", w.id, "error", err)
+		return
+	}
 	for _, f := range files {
 		if f.Added > w.added {
 			w.added, w.addedAt, w.quiet = f.Added, s.Runtime.Now(), false
@@ -70,7 +87,7 @@ func (s *Scheduler) plan(w *window) {
 	}
 	p := policy{
 		filePoints: int64(s.FilePoints), quiet: w.quiet, written: w.id == s.newest && !w.quiet, mayFinish: w.quiet || w.id == s.newest,
-		tierSpan: uint64(layout.SliceNanos / 4), aged: s.aged, join: w.join,
+		tierSpan: uint64(s.Layout().SliceNanos / 4), aged: s.aged,
 	}
 	w.plan(files, p)
 	if w.quiet && !w.lacking && len(w.waiting)+len(w.running) == 0 {

@@ -11,7 +11,7 @@ import (
 )
 
 // arriving counts the series that parts on their way to the log may define. Without it, each of several parts would
-// be judged to have room, and the last would be refused although merges could make more.
+// be judged to have room, and the last would be refused although expired series were about to leave.
 //
 // A part's limit is a count of series, priced at their worst, so that it holds when others overtake the part. Where that
 // may refuse series which fit, the part goes alone, and they are priced by what they take.
@@ -20,12 +20,31 @@ type arriving struct {
 	alone  atomic.Bool // a part has the index to itself, or waits for those before it
 }
 
+// roomFound is how the leader judged a part's new series.
+type roomFound struct {
+	limit     int64 // of the index
+	maxSeries int
+	noSeries  bool  // one of them may have no room
+	expected  int64 // see arriving
+	alone     bool  // the same
+}
+
+// passingShortage returns an error if a repeat of a part may find the room that it lacks. Senders drop the points that
+// are refused, and repeat a write that fails. The part must not be logged then: it would be seen in pieces.
+func (r *replica) passingShortage(room *roomFound) error {
+	if !room.noSeries || !r.roomIsComing() {
+		return nil
+	}
+	r.svc.metrics.fullIndexes.Inc()
+	return cluster.Errorf(cluster.Overloaded, "the index of group %d is full until its expired series have left it", r.group)
+}
+
 // findRoom judges a part. Unless it fails, the caller releases the result from r.arriving once the part is applied or
 // given up.
 func (r *replica) findRoom(ctx context.Context, part []byte, lookups *state.Lookups) (*roomFound, error) {
 	a, end := &r.arriving, r.svc.Runtime.Now()+roomTimeout
 	for {
-		room := r.judgeRoom(part, lookups)
+		room := r.judgeRoom(lookups)
 		if r.goesWithOthers(part, lookups, room) {
 			return room, nil
 		}
@@ -43,13 +62,10 @@ func (r *replica) findRoom(ctx context.Context, part []byte, lookups *state.Look
 	}
 }
 
-// judgeRoom prices a part's new windows, and its new series at their worst.
-func (r *replica) judgeRoom(part []byte, lookups *state.Lookups) *roomFound {
-	room := &roomFound{manifest: r.state.ManifestBytes()}
-	room.Spread = r.spreadOf(part, lookups)
-	room.seriesLimit = r.indexLimit() - r.scatter.claimed()
-	room.maxSeries = r.state.MaxSeries(lookups, room.seriesLimit)
-	return room
+// judgeRoom prices a part's new series at their worst.
+func (r *replica) judgeRoom(lookups *state.Lookups) *roomFound {
+	limit := r.indexLimit()
+	return &roomFound{limit: limit, maxSeries: r.state.MaxSeries(lookups, limit)}
 }
 
 // goesWithOthers counts a part's new series as arriving, and notes in room whether one of them may find no room.
@@ -66,7 +82,7 @@ func (r *replica) goesWithOthers(part []byte, lookups *state.Lookups, room *room
 		return true
 	}
 	a.release(room)
-	fresh := r.state.NewSeries(part, lookups, &room.Spread, room.seriesLimit)
+	fresh := r.state.NewSeries(part, lookups, room.limit)
 	if room.expected = int64(fresh.Count); fresh.Count == 0 {
 		return true
 	}
@@ -78,8 +94,8 @@ func (r *replica) goesWithOthers(part []byte, lookups *state.Lookups, room *room
 
 // judgeAlone judges a part while no other adds series.
 func (r *replica) judgeAlone(part []byte, lookups *state.Lookups) *roomFound {
-	room := r.judgeRoom(part, lookups)
-	fresh := r.state.NewSeries(part, lookups, &room.Spread, room.seriesLimit)
+	room := r.judgeRoom(lookups)
+	fresh := r.state.NewSeries(part, lookups, room.limit)
 	room.alone, room.maxSeries = true, max(room.maxSeries, fresh.MaxSeries)
 	room.noSeries = fresh.Count > 0 && r.state.SeriesCount()+fresh.Ahead >= room.maxSeries
 	return room

@@ -1,0 +1,83 @@
+package home_test
+
+import (
+	"context"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/shardline/shardline/internal/base/durable"
+	"github.com/shardline/shardline/internal/model/chart"
+	"github.com/shardline/shardline/internal/model/selector"
+	"github.com/shardline/shardline/internal/storage/home"
+)
+
+// shelved stores history that goes into manifests.
+func (r *rig) shelved(devices, weeks int) []line {
+	lines := r.scatteredHistory(devices, weeks)
+	r.storeAndSeal(lines...)
+	r.process.Sleep(time.Hour)
+	r.require(len(r.files(".manifest")) > 0, "no manifest was written")
+	return lines
+}
+
+func (r *rig) files(suffix string) []string {
+	return slices.DeleteFunc(r.disk.Files(), func(path string) bool { return !strings.HasSuffix(path, suffix) })
+}
+
+func TestShelvedPointsAreFoundAgainByWrites(t *testing.T) {
+	onOneNode(t, func(r *rig) {
+		lines := r.shelved(100, 200)
+		r.store(lines...)
+		r.must(r.Leaders.Seal(context.Background()))
+		r.require(r.pointsLeft() == 100*200, "a replay left %d points", r.pointsLeft())
+	})
+}
+
+func TestRecentChartsAndLiveWritesReadNoManifest(t *testing.T) {
+	onOneNode(t, func(r *rig) {
+		r.shelved(100, 200)
+		before := r.metric("shardline_manifest_reads_total")
+		r.store(line{"own1", 1, r.now()})
+		sel := home.Selection{Selectors: []selector.Selector{{}}, First: r.now() - int64(90*24*time.Hour), Last: r.now()}
+		reading, err := r.Home.Read(context.Background(), 0, r.Home.LocalStats(0).Applied, &sel)
+		r.require(err == nil && len(reading.Views) == 100, "the read gave %v", err)
+		r.require(r.metric("shardline_manifest_reads_total") == before, "a manifest was read")
+		r.pointsLeft()
+		r.require(r.metric("shardline_manifest_reads_total") > before, "all of history was read without a manifest")
+	})
+}
+
+func TestShelvedPointsLeaveTheDiskWithTheirSeries(t *testing.T) {
+	for name, remove := range map[string]func(r *rig){
+		"expiry": func(r *rig) { r.keep(week) },
+		"delete": func(r *rig) { r.delete(chart.Deletion{Selectors: []string{""}}) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			onOneNode(t, func(r *rig) {
+				r.shelved(100, 200)
+				remove(r)
+				r.process.Sleep(time.Hour)
+				left := slices.Concat(r.files(".slice"), r.files(".manifest"))
+				r.require(len(left) == 0 && r.metric("shardline_series") == 0, "%v series are left, and %v", r.metric("shardline_series"), left)
+			})
+		})
+	}
+}
+
+// The slices have their own runs too.
+func TestALostManifestIsWrittenAgain(t *testing.T) {
+	onOneNode(t, func(r *rig) {
+		r.shelved(100, 200)
+		lost, fs := r.files(".manifest"), r.disk.Mount(r.process)
+		for _, path := range lost {
+			r.must(durable.WriteFile(fs, path, make([]byte, 1<<20)))
+		}
+		r.require(r.pointsLeft() == 100*200, "%d points are found", r.pointsLeft())
+		r.process.Sleep(10 * time.Minute)
+		now := r.files(".manifest")
+		r.require(len(now) > 0 && !slices.ContainsFunc(lost, func(path string) bool { return slices.Contains(now, path) }), "the manifests were %v, and are %v", lost, now)
+		r.require(r.pointsLeft() == 100*200, "%d points are found", r.pointsLeft())
+	})
+}
