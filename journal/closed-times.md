@@ -25,7 +25,8 @@ All were weighed on paper, and only the last was built. None changes the cost of
 Expiry goes by the clocks alone, so a wrong past deletes nothing more. The second time only stops cut-offs from going back, and is where a new series begins, which has no points to lose.
 It is logged as a distance from the first, so it is zero while clocks are sound, and old entries apply as they did.
 
-The choice of 400 or 503 asks the voters' clocks afresh, at the price of one small round of calls for each part that has a point too old. The logged time would be free, but is up to a minute stale, and that minute was the loss.
+The logged time alone cannot choose between 400 and 503: it is up to a minute stale, and that minute was the loss. We first asked the voters' clocks about every point that was too old, but a paused voter then holds up
+such a write for a second. Now they are asked only if the leader's own clock or the logged time would keep the point. That first version also missed the posts that share a call, which take another path.
 
 ## The reset
 

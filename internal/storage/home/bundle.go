@@ -135,7 +135,7 @@ func (s *Service) await(ctx context.Context, d *delivery) {
 	}
 	_, applied, err := s.Host.Await(ctx, d.proposal)
 	d.replica.noteWrite()
-	if result, ok := applied.(*state.Result); ok && err == nil && !result.Stale {
+	if result, ok := applied.(*state.Result); ok && err == nil && !result.Stale && !d.replica.mayBeKept(d.Part, result.Receipt.TooOld) {
 		d.receipt, _ = d.replica.receiptOf(&d.Header, result.Receipt, 0)
 	}
 }

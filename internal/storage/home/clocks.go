@@ -58,9 +58,18 @@ func (r *replica) expiryTime(now agreedTime, logged []state.Rule) int64 {
 	return at
 }
 
+// mayBeKept reports whether this node's clock, or the time in the log, would keep points that a cut-off has refused.
+func (r *replica) mayBeKept(part []byte, refused []uint32) bool {
+	if len(refused) == 0 {
+		return false
+	}
+	reached, _ := logTime(r.state.Rules())
+	return r.state.WithinRetention(part, refused, min(reached, r.svc.Runtime.Wall().UnixNano()))
+}
+
 // checkTooOld fails if a cut-off has refused points that the clocks would keep. Their sender must not drop them.
 func (r *replica) checkTooOld(ctx context.Context, part []byte, refused []uint32) error {
-	if len(refused) == 0 {
+	if !r.mayBeKept(part, refused) {
 		return nil
 	}
 	now, err := r.askClocks(ctx)

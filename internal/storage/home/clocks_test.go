@@ -3,12 +3,14 @@ package home_test
 import (
 	"context"
 	"errors"
+	"fmt"
 	"strings"
 	"testing"
 	"time"
 
 	"github.com/shardline/shardline/internal/api/admin"
 	"github.com/shardline/shardline/internal/base/knownbug"
+	"github.com/shardline/shardline/internal/base/sched"
 	"github.com/shardline/shardline/internal/model/cluster"
 )
 
@@ -118,7 +120,8 @@ func TestAnExpiredTimeStaysRefusedWhenClocksStepBack(t *testing.T) {
 			r.process.Skew = -back
 			r.requireHeldBack(old, "just after the step")
 			r.process.Sleep(5 * time.Minute)
-			r.requireHeldBack(old, "once its series has left the index")
+			r.requireHeldBack(old, "after some rounds of expiry")
+			r.requireHeldBack(line{"c", 1, old.t}, "in a series that may have left the index")
 			_, err := r.ChangeRetention(context.Background(), admin.RetentionChange{RetentionRule: admin.RetentionRule{Selector: "f0", Keep: time.Hour}})
 			r.must(err)
 			r.requireHeldBack(old, "under a new rule")
@@ -154,6 +157,19 @@ func TestALivePointIsNotDroppedAfterAFastClock(t *testing.T) {
 		r.resetCutoffs()
 		r.store(line{"a", 1, r.now()})
 		r.require(r.pointsLeft() == 1, "the point is not stored")
+	})
+}
+
+func TestPostsThatShareACallAreNotDroppedAfterAFastClock(t *testing.T) {
+	onOneNode(t, func(r *rig) {
+		r.process.Skew = year
+		r.keepOnly(time.Hour)
+		r.process.Sleep(2 * time.Minute)
+		r.process.Skew = 0
+		r.must(sched.Each(r.process, 20, 20, func(i int) error {
+			r.requireHeldBack(line{fmt.Sprint(i), 1, r.now() - int64(time.Second)}, "beside other posts")
+			return nil
+		}))
 	})
 }
 
