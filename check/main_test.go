@@ -40,6 +40,12 @@ func TestPromisesHoldUnderFaults(t *testing.T) {
 		"patched lines compared, lttb-time on the grid", "patched lines compared, m4 on the grid")
 }
 
+func TestServiceReturnsWithoutOneMachine(t *testing.T) {
+	run := localCmd{Options: rig.Options{Nodes: 5, Voters: 2, Slice: time.Minute}, Calm: 500 * time.Millisecond, Rate: 20}
+	run.Fault = []string{"power-cut", "old-disk-in-power-cut"}
+	wantKept(t, run, "points acknowledged", "deletes", "requests that failed", "charts compared, lttb")
+}
+
 func TestPromisesHoldForLongSeries(t *testing.T) {
 	run := localCmd{Options: rig.Options{Nodes: 4, Slice: 24 * time.Hour, Long: true}, Calm: 6 * time.Second, Rate: 5}
 	run.Fault = []string{"tokens", "truncated-slices", "backup"}

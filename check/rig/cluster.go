@@ -31,6 +31,7 @@ type Options struct {
 	Binary   string        `required:"" type:"existingfile" help:"The shardline program."`
 	Dir      string        `required:"" type:"path" help:"A new directory for the nodes, their logs and the record."`
 	Nodes    int           `default:"5" help:"Number of nodes."`
+	Voters   int           `help:"So many of the nodes are small voters, which hold no points."`
 	Port     int           `help:"The first of 3 ports a node, counting those that join or move (default: free ones)."`
 	Slice    time.Duration `default:"1m" help:"The cluster's slice length."`
 	TLS      bool          `help:"Use a cluster secret, tokens and HTTPS."`
@@ -188,6 +189,9 @@ func (c *Cluster) add(port int) error {
 	n.argv = []string{
 		"node", "--dir", n.dir, "--name", n.name, "--failure-domain", n.name, "--memory", fmt.Sprintf("%dMiB", c.opts.Memory), "--cores", c.opts.nodeCores(),
 		"--http", loopback(port), "--listen", loopback(port + 1), "--advertise", c.advertised(port),
+	}
+	if i < c.opts.Nodes && i >= c.opts.Nodes-c.opts.Voters {
+		n.argv = append(n.argv, "--voter-only")
 	}
 	if c.opts.Cold {
 		n.argv = append(n.argv, "--cache", "64KiB")

@@ -136,7 +136,7 @@ func (h *Host) SetCompany(group cluster.GroupID, has bool) {
 // awaitsSecond reports whether this is an override's heir that could have a second voter, and has none yet. What it
 // confirmed would be on one disk, in a group that nobody could tell from its own past.
 func (r *replica) awaitsSecond() bool {
-	return r.company && len(r.members.Voters) == 1 && cluster.Leapt(0, r.members.Index)
+	return r.company && len(r.members.Voters) == 1 && cluster.Leapt(0, r.term)
 }
 
 // wanted is the layout without the lost nodes. One that woke and became a voter would take the majority with it again.
