@@ -30,13 +30,15 @@ type fakeCluster struct {
 	client *client.Client
 	file   File // what is stated of each file besides its Options
 
-	mu     sync.Mutex
-	points map[string]map[int64]float64 // by series, less its _measurement
-	lines  []string                     // of line protocol, each after its request's query
+	mu           sync.Mutex
+	points       map[string]map[int64]float64 // by series, less its _measurement
+	measurements map[string]string            // of each series
+	integers     map[string]bool              // the series that were sent as such
+	lines        []string                     // of line protocol, each after its request's query
 }
 
 func newFakeCluster(t testing.TB) *fakeCluster {
-	f := &fakeCluster{points: map[string]map[int64]float64{}}
+	f := &fakeCluster{measurements: map[string]string{}, integers: map[string]bool{}, points: map[string]map[int64]float64{}}
 	server := httptest.NewServer(f)
 	t.Cleanup(server.Close)
 	var err error
@@ -89,6 +91,8 @@ func (f *fakeCluster) bulk(body io.Reader) (refused []client.Refusal, replays in
 		labels := maps.Collect(series.Labels(line.Series.Device))
 		delete(labels, "_measurement")
 		name := client.Series{Name: line.Series.Name, Labels: labels}.String()
+		f.integers[name] = in.Type == series.Integer
+		f.measurements[name] = series.Value(line.Series.Device, "_measurement")
 		if f.points[name] == nil {
 			f.points[name] = map[int64]float64{}
 		}

@@ -31,7 +31,9 @@ func TestNoHeadingExcusesNumbersThatAreLeftOut(t *testing.T) {
 			message: "--value-column", after: Options{ValueColumns: []string{"Tz"}, SkipColumns: []string{"p"}}, want: torque,
 		},
 	})
-	expect(t, file("time,p,tz", func(int) string { return "-5" }), Options{}, pointsOf("p", 20, func(i int) (int, float64) { return i + 300, float64(i) }))
+	west := file("time,p,tz", func(int) string { return "-5" })
+	expect(t, west, Options{}, `!--time-column "tz"`)
+	expect(t, west, Options{TimeColumns: []string{"time", "tz"}}, pointsOf("p", 20, func(i int) (int, float64) { return i + 300, float64(i) }))
 	expectListed(t, "Logger 7,2\nOkt 20 2024 13:00,5\n2024-01-01,1\n2024-01-02,2\n", Options{NoHeadings: true}, "column_2"+day1+"1"+day2+"2", 2)
 }
 

@@ -169,7 +169,7 @@ func (w *deviceWatch) holdsNames(c *column, head *head) bool {
 	case namesNothing(c.name):
 		return false
 	case idHeading.MatchString(c.name): // under Id, fractions are a current
-		numbersRows := rowHeading.MatchString(c.name) && !c.words && head.distinct(c) == head.filled(c)
+		numbersRows := rowHeading.MatchString(c.name) && !c.words && head.distinct(c) >= min(len(head.rows), c.filled())
 		return !numbersRows && (!c.fractional || len(c.name) > len("Id")) && c.filled() > 0
 	}
 	return c.words && !c.fractional && (c.counts[parse.Text] > c.numbers() || thingHeading.MatchString(c.name))

@@ -67,6 +67,7 @@ type guesser struct {
 
 	twinTimes   []int // the other columns of numbers that are times
 	zoneColumns []int
+	floated     []*floatedLabel
 }
 
 // Table drafts a mapping. If it fails once it knows the columns, the draft has the doubt as Unsettled.
@@ -144,6 +145,8 @@ func (g *guesser) completeColumn(c int) {
 	if column.Name == "" && g.headings[c] != column.Heading {
 		column.Name = g.name(c)
 	}
+	// Another program may have made integers of an export's whole floats.
+	column.Integer = column.Role == mapping.Value && slices.Contains(g.file.Integers, c) && (g.NameColumn != "" || g.Mapping.With(mapping.Name, mapping.Series) == nil)
 	if column.Role == mapping.Label {
 		if g.file.MergedDown[c] > g.Mapping.HeadingLine || g.file.Export { // the file fills its own cells
 			column.Empty = mapping.NoTag

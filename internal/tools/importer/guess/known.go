@@ -23,10 +23,10 @@ func (g *guesser) recognize() (settled bool, err error) {
 	case at("name") >= 0 && at("tags") == at("name")+1 && at("time") == at("name")+2:
 		return false, g.recognizeInfluxQL(at("name"))
 	case len(g.TagColumns) > 0:
-	case at("time") >= 0 && at("value") >= 0 && max(at("series"), at("name")) >= 0:
-		return g.recognizeExport(at("series"), at("name"), at("time"), at("value"))
-	case g.file.Checksum != "":
+	case g.file.Checksum != "" && min(at("name"), at("time"), at("value")) < 0:
 		return false, errors.New("the export is damaged, as it lacks one of its columns: copy or export it again")
+	case max(at("series"), at("name")) >= 0:
+		return g.recognizeExport(at("series"), at("name"), at("time"), at("value"))
 	}
 	return false, nil
 }
@@ -105,6 +105,11 @@ func (g *guesser) recognizeExport(series, name, when, value int) (settled bool, 
 	switch stated := g.columns[own].Role; {
 	case stated == mapping.Skip, g.NameColumn != "" && stated != mapping.Name:
 		return false, nil
+	case min(when, value) < 0 && certain && !g.SkipTagCheck && stated == "":
+		return false, fmt.Errorf(`%q seems to name series as an export does, but no columns are headed "time" and "value": `+
+			"head them so, or pass --tag-column for each column of labels", g.name(own))
+	case min(when, value) < 0:
+		return false, nil
 	case certain, g.file.Export, stated == mapping.Name:
 	case g.SkipTagCheck || value != when+1 || value != len(g.headings)-1 || g.mostly(own, parse.IsNumeric) ||
 		slices.ContainsFunc(g.headings[:own], func(heading string) bool { return !isRowNumber.MatchString(heading) }):
@@ -147,19 +152,40 @@ func isZoned(cell string) bool {
 
 // takeExportLabel fails if another program may have added the column, or changed what it says.
 func (g *guesser) takeExportLabel(c int, afterValue bool) error {
-	const advice = "correct the file, or pass --print-mapping, state the column's role and name in that, and pass it to --mapping"
 	heading := g.headings[c]
 	bare, prefixed := strings.CutPrefix(heading, "label_")
-	floats := g.sample.count(c, func(cell string) bool { return strings.HasSuffix(cell, ".0") && parse.IsPlain(cell) })
 	g.give(c, mapping.Label, g.file.Renamed[heading])
 	switch {
 	case g.file.Checksum != "":
 	case prefixed && g.file.Renamed == nil && slices.ContainsFunc(g.headings, func(other string) bool { return strings.EqualFold(other, bare) }):
-		return fmt.Errorf("the export's column %q may be that label, or %q: %s", heading, bare, advice)
+		return fmt.Errorf("the export's column %q may be that label, or %q: %s", heading, bare, mappingAdvice)
 	case afterValue && !slices.Contains(g.file.Index, heading):
-		return fmt.Errorf("%q follows the export's values, so it may be no label: pass --skip-column %[1]q, or %s", heading, advice)
-	case g.file.Headings == nil && floats > 0 && floats == g.sample.count(c, isFilled):
-		return fmt.Errorf("the label %q has only values like 7.0, as pandas writes 7 in a column with gaps: %s", heading, advice)
+		return fmt.Errorf("%q follows the export's values, so it may be no label: pass --skip-column %[1]q, or %s", heading, mappingAdvice)
+	case g.file.Delimiter != 0:
+		g.floated = append(g.floated, &floatedLabel{column: c})
+	}
+	return nil
+}
+
+const mappingAdvice = "correct the file, or pass --print-mapping, state the column's role and name in that, and pass it to --mapping"
+
+// floatedLabel watches a label in an export's CSV. pandas reads whole numbers with gaps as floats, and writes 7 back as 7.0.
+type floatedLabel struct {
+	column             int
+	gap, float, others bool
+}
+
+func (l *floatedLabel) observe(r *reader.Row) {
+	cell := r.Cell(l.column)
+	float := !l.others && strings.HasSuffix(cell, ".0") && parse.IsPlain(cell)
+	l.gap, l.float, l.others = l.gap || cell == "", l.float || float, l.others || cell != "" && !float
+}
+
+func (g *guesser) checkFloatedLabels() error {
+	for _, l := range g.floated {
+		if l.gap && l.float && !l.others {
+			return fmt.Errorf("the label %q has only values like 7.0, as pandas writes 7 in a column with gaps: %s", g.name(l.column), mappingAdvice)
+		}
 	}
 	return nil
 }

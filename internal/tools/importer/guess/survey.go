@@ -32,7 +32,7 @@ func (g *guesser) survey() error {
 	s := &surveyor{guesser: g, timeline: timeline{Time: g.times}, tags: g.Mapping.With(mapping.Naming...)}
 	for _, c := range g.where(g.isFree) {
 		s.all = append(s.all, &column{index: c, name: g.name(c), remarks: remarkHeading.MatchString(g.name(c)), rival: rival{
-			counted: slices.Contains(g.twinTimes, c), leads: g.headsTimeOf(c, c+1) && g.standsAmidValues(c), peak: g.newPeakTimes(c),
+			counted: slices.Contains(g.twinTimes, c), leads: g.headsTimeOf(c, c+1) && g.standsAmidValues(c),
 		}})
 	}
 	s.devices = newDeviceWatch(g, s.all)
@@ -41,7 +41,7 @@ func (g *guesser) survey() error {
 	}
 	// The roles come first, so that a draft has them whatever it leaves unsettled.
 	noValues := s.assignColumns()
-	for _, step := range []func() error{s.settleTime, s.checkColumns, s.devices.check, func() error { return noValues }, s.settleDecimals} {
+	for _, step := range []func() error{s.settleTime, s.checkColumns, s.checkFloatedLabels, s.devices.check, func() error { return noValues }, s.settleDecimals} {
 		if err := step(); err != nil {
 			return err
 		}
@@ -75,6 +75,9 @@ func (s *surveyor) observe(r *reader.Row) error {
 	for _, c := range s.all {
 		c.observe(r, s.times, first)
 		s.observeRival(c, r, when)
+	}
+	for _, label := range s.floated {
+		label.observe(r)
 	}
 	s.timeline.wholeDays.observe(s.key)
 	s.devices.observe(r, s.key, when)

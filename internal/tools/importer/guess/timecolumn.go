@@ -4,8 +4,6 @@ import (
 	"fmt"
 	"regexp"
 	"slices"
-	"strconv"
-	"strings"
 	"time"
 
 	"github.com/shardline/shardline/internal/tools/importer/mapping"
@@ -40,13 +38,14 @@ func (g *guesser) findTime() error {
 	if len(g.time) == 1 && g.DecimalHours {
 		g.time[0].As = mapping.DecimalHours
 	}
-	g.zoneColumns = g.free(g.holdsZones)
+	g.zoneColumns = g.free(func(c int) bool { return g.mostly(c, isZoneCell) })
 	g.note("the time is in %s", parse.QuoteAll(g.names(g.time.Columns())))
 	return g.checkGrid()
 }
 
 var (
 	clockInHeading = regexp.MustCompile(`(?i)(^|\D)\d\d?([:h]\d\d| ?[ap]m\b)|^[0-2]?\d(\.[0-5][05]|-[0-2]?\dh?|h)$|^[0-2]\d[0134][05]$`)
+	hourOfDay      = regexp.MustCompile(`^([01]?[02468]|0?3|0?9|15|2[0124])$`) // at which an equal part of the day ends
 	slotHeading    = regexp.MustCompile(`(?i)^(h|he|hh|hr|hour|hour ending|period|sp|p|interval|slot|day|d)?[ _]?\d{1,4}(-\d{1,4})?h?$`)
 )
 
@@ -62,7 +61,7 @@ func (g *guesser) checkGrid() error {
 			return slices.DeleteFunc(slices.Clone(values), func(c int) bool { return !heading.MatchString(r.Cell(c)) })
 		}
 		times := headed(clockInHeading)
-		if slots := headed(slotHeading); len(slots) >= fewestHours || divideTheDay(r, slots) {
+		if slots := headed(slotHeading); len(slots) >= fewestHours || len(slots) >= 3 && len(headed(hourOfDay)) == len(values) {
 			times = slots
 		}
 		if len(times) >= 2 && 2*len(times) >= len(values) {
@@ -71,21 +70,6 @@ func (g *guesser) checkGrid() error {
 		}
 	}
 	return nil
-}
-
-// divideTheDay reports whether some headings are the hours at which equal parts of a day begin or end, as 0, 6, 12 and 18 are.
-func divideTheDay(r reader.Row, columns []int) bool {
-	if len(columns) < 3 || 24%len(columns) != 0 {
-		return false
-	}
-	step, first := 24/len(columns), r.Cell(columns[0])
-	for i, c := range columns {
-		hour, err := strconv.Atoi(r.Cell(c))
-		if err != nil || hour != (i+oneIf(strings.Trim(first, "0") != ""))*step {
-			return false
-		}
-	}
-	return true
 }
 
 // isCount reports whether a column holds numbers under the name of a time.

@@ -68,7 +68,7 @@ func (g *guesser) complete(first int) error {
 	if err := g.addClock(); err != nil {
 		return err
 	}
-	return g.addEndings(nil)
+	return g.addEndings()
 }
 
 func isPastMonths(cell string) bool { return parse.Float(cell) > 12 }
@@ -81,9 +81,8 @@ func isYear(cell string) bool {
 func (g *guesser) joinNamed(columns []int) error {
 	g.time = parts(columns, mapping.Written)
 	rest := columns[1:]
-	var endings []int
-	for len(rest) > 0 && g.TimeLayout == "" && g.isEnding(rest[len(rest)-1]) {
-		rest, endings = rest[:len(rest)-1], append(endings, rest[len(rest)-1])
+	for len(rest) > 0 && g.TimeLayout == "" && g.endingIn(rest[len(rest)-1]) != "" {
+		rest = rest[:len(rest)-1]
 	}
 	switch {
 	case len(rest) == 0:
@@ -109,7 +108,7 @@ func (g *guesser) joinNamed(columns []int) error {
 			return err
 		}
 	}
-	return g.addEndings(endings)
+	return g.addEndings()
 }
 
 // dated returns the rows of the sample whose time, as far as it is known, is a date.

@@ -21,48 +21,44 @@ type head struct {
 	rows      []headRow
 	values    []*column // that have numbers
 	direction int       // 1 or -1 if most steps of the time are of that sign
+	steady    bool      // most are like the one before that
 	uneven    int       // the steps that are unlike the one before
 }
 
 type headRow struct {
 	reader.Row
 	device, when string
-	at           int64
+	at, step     int64
 	before       *headRow // of the same device
 }
 
 func (w *deviceWatch) readHead() *head {
 	h := &head{values: slices.DeleteFunc(slices.Clone(w.all), func(c *column) bool { return c.numbers() == 0 || w.columns[c.index].Role != mapping.Value })}
 	h.rows = make([]headRow, 0, len(w.head))
-	latest, steps := map[string]*headRow{}, map[int]int{}
+	latest, steps, steady := map[string]*headRow{}, map[int]int{}, 0
 	for _, r := range w.head {
 		var err error
 		if r.at, err = w.instant(r.when); err != nil {
 			continue
 		}
 		if r.before = latest[r.device]; r.before != nil {
-			step := r.at - r.before.at
-			steps[cmp.Compare(step, 0)]++
-			if earlier := r.before.before; earlier != nil {
-				h.uneven += oneIf(math.Abs(float64(step-(r.before.at-earlier.at))) > math.Abs(float64(step))/4)
+			isLike := func(step int64) bool {
+				return step == 0 || math.Abs(float64(r.step-step)) <= math.Abs(float64(r.step))/4
 			}
+			r.step = r.at - r.before.at
+			steps[cmp.Compare(r.step, 0)]++
+			h.uneven, steady = h.uneven+oneIf(!isLike(r.before.step)), steady+oneIf(r.before.before == nil || isLike(r.before.before.step))
 		}
 		h.rows = append(h.rows, r)
 		latest[r.device] = &h.rows[len(h.rows)-1]
 	}
+	h.steady = 10*steady >= 8*len(h.rows)
 	for _, sign := range []int{1, -1} {
 		if steps[sign] >= 4*max(steps[0]+steps[-sign], 1) {
 			h.direction = sign
 		}
 	}
 	return h
-}
-
-func (h *head) filled(c *column) (n int) {
-	for i := range h.rows {
-		n += oneIf(nameIn(&h.rows[i].Row, c.index) != name{})
-	}
-	return n
 }
 
 func (h *head) distinct(c *column) int {
@@ -152,39 +148,12 @@ func (h *head) takesTurns(c *column) bool {
 		return false
 	case 10*foreseen < 7*followed:
 		return !onOff && 4*names <= steps && (2*h.uneven > steps && h.separates(c, 8) || names <= 16 && h.separates(c, 16))
-	case onOff: // a switch that is logged when it moves alternates too, but keeps no clock
-		return h.keepsClocks(c) && (h.uneven > 1 && 4*h.uneven >= steps || h.separates(c, 4))
+	case onOff: // a switch that is logged when it moves alternates too
+		return c.numbers() > 0 && h.steady && (4*h.uneven >= steps || h.separates(c, 4))
 	}
 	// A counter and a remark may go round by themselves, but then the rows keep one clock and one level.
 	innocent := c.numbers() > 0 || plainRemark.MatchString(c.name)
 	return !innocent || h.uneven > 1 && 2*h.uneven*names >= steps || h.separates(c, 4)
-}
-
-// eachTurn calls visit with each row and the last one that had the same name in a column.
-func (h *head) eachTurn(c *column, visit func(r, last *headRow)) {
-	type turn struct {
-		device string
-		name
-	}
-	latest := map[turn]*headRow{}
-	for i := range h.rows {
-		r := &h.rows[i]
-		key := turn{r.device, nameIn(&r.Row, c.index)}
-		if last := latest[key]; last != nil && key.name != (name{}) {
-			visit(r, last)
-		}
-		latest[key] = r
-	}
-}
-
-// keepsClocks reports whether most names come again after about the same time.
-func (h *head) keepsClocks(c *column) bool {
-	var gaps, even, last float64
-	h.eachTurn(c, func(r, turn *headRow) {
-		gap := float64(r.at - turn.at)
-		gaps, even, last = gaps+1, even+float64(oneIf(math.Abs(gap-last) <= math.Abs(gap)/10)), gap
-	})
-	return 10*even >= 7*gaps
 }
 
 // separates reports whether some other column, which is no mere function of this one, moves so many times less between the rows of one name.
@@ -193,14 +162,24 @@ func (h *head) separates(c *column, times float64) bool {
 	others := slices.DeleteFunc(slices.Clone(h.values), func(other *column) bool { return other == c || len(other.readings) < 2 })
 	others = others[:min(len(others), asked)]
 	var across, within [asked]float64
-	h.eachTurn(c, func(r, last *headRow) {
-		for i, other := range others {
+	type turn struct {
+		device string
+		name
+	}
+	latest := map[turn]*headRow{}
+	for k := range h.rows {
+		r := &h.rows[k]
+		key := turn{r.device, nameIn(&r.Row, c.index)}
+		last := latest[key]
+		for i := 0; i < len(others) && last != nil && key.name != (name{}); i++ {
+			other := others[i]
 			v := other.valueIn(&r.Row)
 			if a, w := math.Abs(v-other.valueIn(&r.before.Row)), math.Abs(v-other.valueIn(&last.Row)); !math.IsNaN(a + w) {
 				across[i], within[i] = across[i]+a, within[i]+w
 			}
 		}
-	})
+		latest[key] = r
+	}
 	for i := range others {
 		if within[i] > 0 && across[i] >= times*within[i] {
 			return true

@@ -25,77 +25,53 @@ func (g *guesser) checkZoneFlag(clocks []int) error {
 	return nil
 }
 
-// checkZoneColumns holds each row's instant against the columns that show the zone of times that name none.
+// checkZoneColumns holds the zone of times that name none against each column of zones, and each of times whose zone is known.
 // That needs the date order and the zone, and so a reading of its own.
 func (g *guesser) checkZoneColumns(clocks []int) error {
-	var checks []func(r *reader.Row, at int64) error
 	own, zone := g.headedZone(g.time.Columns()...), cmp.Or(g.times.Zone.Location, time.UTC)
-	for _, c := range g.zoneColumns {
-		checks = append(checks, g.offsetCheck(c, zone))
+	if own != nil {
+		clocks = nil
 	}
-	for _, c := range clocks {
-		if own == nil {
-			checks = append(checks, g.instantCheck(c, zone))
-		}
-	}
-	if checks == nil || own != nil && sameZone(own, time.UTC) && g.Zone == nil {
+	if len(clocks)+len(g.zoneColumns) == 0 || own != nil && sameZone(own, time.UTC) && g.Zone == nil {
 		return nil
 	}
 	clock, tags := g.times.NewClock(), g.Mapping.With(mapping.Naming...)
+	zones := map[string]*time.Location{} // of cells and headings
+	for _, c := range clocks {
+		zones[g.name(c)] = g.headedZone(c)
+	}
 	return g.file.Rows(reader.Surveying, func(r *reader.Row) error {
 		at, bad := clock.Instant(g.time.Text(r), r.AppendKey(nil, tags))
-		for i := 0; i < len(checks) && bad == nil && r.Line >= g.Mapping.DataLine && g.fits(r); i++ {
-			if err := checks[i](r, at); err != nil {
-				return fmt.Errorf("%s %d: %w", g.file.Unit, r.Line, err)
+		if bad != nil || r.Line < g.Mapping.DataLine || !g.fits(r) {
+			return nil //nolint:nilerr // the loader accounts for the row
+		}
+		when := time.Unix(0, at)
+		for _, c := range g.zoneColumns {
+			stated, known := zones[r.Cell(c)]
+			if !known {
+				s, _ := readZone(r.Cell(c), inSetting)
+				stated, zones[r.Cell(c)] = s.zone, s.zone
+			}
+			if r.Cell(c) != "" && (stated == nil && g.Zone == nil || stated != nil && offsetAt(when, stated) != offsetAt(when, zone)) {
+				return fmt.Errorf("%s %d: %q has the zone %.40q, but the time would be read in %s: pass --timezone, or%s if it holds each time's offset, "+
+					"or --skip-column %[3]q", g.file.Unit, r.Line, g.name(c), r.Cell(c), zone, g.timeFlags(append(g.time.Columns(), c)))
+			}
+		}
+		for _, c := range clocks {
+			st, ok := g.times.Glance(r.Cell(c))
+			if st.Swappable && g.times.DateOrder == mapping.MonthFirst {
+				st = st.Swapped()
+			}
+			if headed := zones[g.name(c)]; !st.Zoned && headed != nil {
+				st.Offset, st.Zoned = offsetAt(when, headed), true
+			}
+			if apart := st.Instant().Sub(when).Abs(); ok && st.Zoned && apart > 0 && isZoneApart(apart) {
+				return fmt.Errorf("%s %d: %q has %.40q, which is not the row's time if that is read in %s: pass the right --timezone, "+
+					"or --time-column %[3]q, or --skip-column %[3]q if it says when something else happened", g.file.Unit, r.Line, g.name(c), r.Cell(c), zone)
 			}
 		}
 		return nil
 	})
-}
-
-func (g *guesser) offsetCheck(column int, zone *time.Location) func(*reader.Row, int64) error {
-	var last string
-	var stated *time.Location
-	return func(r *reader.Row, at int64) error {
-		cell := r.Cell(column)
-		if cell != last {
-			s, _ := readZone(cell, inSetting)
-			last, stated = cell, s.zone
-		}
-		when := time.Unix(0, at)
-		if cell == "" || stated == nil && g.Zone != nil || stated != nil && offsetAt(when, stated) == offsetAt(when, zone) {
-			return nil
-		}
-		parts := ""
-		for _, name := range append(g.names(g.time.Columns()), g.name(column)) {
-			parts += fmt.Sprintf(" --time-column %q", name)
-		}
-		return fmt.Errorf("%q has the zone %.40q, but the time would be read in %s: pass --timezone, or%s if it holds each time's offset, "+
-			"or --skip-column %[1]q", g.name(column), cell, zone, parts)
-	}
-}
-
-// instantCheck fails where a column whose zone is known is off from the row's time by just as much as a zone can be.
-func (g *guesser) instantCheck(column int, zone *time.Location) func(*reader.Row, int64) error {
-	headed := g.headedZone(column)
-	return func(r *reader.Row, at int64) error {
-		st, ok := g.times.Glance(r.Cell(column))
-		if !ok || !st.Zoned && headed == nil {
-			return nil
-		}
-		if st.Swappable && g.times.DateOrder == mapping.MonthFirst {
-			st = st.Swapped()
-		}
-		when := time.Unix(0, at)
-		if !st.Zoned {
-			st.Offset = offsetAt(when, headed)
-		}
-		if apart := st.Instant().Sub(when).Abs(); apart == 0 || !isZoneApart(apart) {
-			return nil
-		}
-		return fmt.Errorf("%q has %.40q, which is not the row's time if that is read in %s: pass the right --timezone, "+
-			"or --time-column %[1]q, or --skip-column %[1]q if it says when something else happened", g.name(column), r.Cell(column), zone)
-	}
 }
 
 func isZoneApart(apart time.Duration) bool {

@@ -4,23 +4,26 @@ import (
 	"context"
 	"maps"
 
+	"github.com/shardline/shardline/internal/model/chart"
 	"github.com/shardline/shardline/internal/model/series"
 	"github.com/shardline/shardline/internal/tools/importer/reader"
 )
 
 // Arrow restores the series of an export, once it has been read whole.
 func (j *Job) Arrow(ctx context.Context, source *reader.Source) error {
-	if err := source.Points(reader.Checking, func(series.Series, []int64, []float64) error { return nil }); err != nil {
+	if err := source.Points(reader.Checking, func(*chart.Line, series.Type) error { return nil }); err != nil {
 		return err
 	}
 	j.Report.Unit = "point"
 	s, place := j.newSender(ctx), 0
 	var last series.Series
 	var p *piece
-	return s.close(source.Points(reader.Loading, func(of series.Series, t []int64, v []float64) error {
+	return s.close(source.Points(reader.Loading, func(line *chart.Line, as series.Type) error {
+		of, t, v := line.Series, line.T, line.V
 		for i := range t {
-			if p == nil || i == 0 && of != last {
+			if p == nil || i == 0 && (of != last || p.Integer != (as == series.Integer)) {
 				p, last = s.newPiece(of.Name, maps.Collect(series.Labels(of.Device)), len(t)), of
+				p.Integer = as == series.Integer
 			}
 			place++
 			s.add(p, t[i], v[i], place)

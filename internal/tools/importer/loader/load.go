@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"math"
 	"slices"
+	"strings"
 
 	"github.com/shardline/shardline/client"
 	"github.com/shardline/shardline/internal/tools/importer/mapping"
@@ -32,6 +33,7 @@ type table struct {
 	values, naming, texts []int           // the columns in those roles
 	above                 []reader.Row    // the rows before the data
 	gists                 map[string]bool // of those
+	types                 []string        // that InfluxDB's CSV gives the columns of its current table
 	lastCellCut           bool            // the file ends inside a cell
 }
 
@@ -63,6 +65,9 @@ func (t *table) rows(phase string, visit func(*timed) error) error {
 	clock, above := t.Time.NewClock(), make([]string, len(t.Columns))
 	var row timed
 	return t.file.Rows.Ahead()(phase, func(r *reader.Row) error {
+		if r.Cell(0) == "#datatype" {
+			t.types = slices.Clone(r.Cells)
+		}
 		if r.Line < t.DataLine && phase == reader.Checking {
 			return t.takeTitle(r)
 		} else if r.Line < t.DataLine || r.IsAnnotation() {
@@ -118,9 +123,14 @@ func (p *pass) add(r *timed) (err error) {
 		return nil
 	}
 	for i, c := range p.values {
-		if v, ok, err := p.value(r.Row, c); ok {
+		v, ok, err := p.value(r.Row, c)
+		if ok && v != math.Floor(v) && (p.isInteger(c) || d.pieces[i] != nil && d.pieces[i].Integer) {
+			ok, err = false, errors.New("is not the integer that its column is stated to hold")
+		}
+		if ok {
 			if d.pieces[i] == nil {
 				d.pieces[i] = p.sender.newPiece(cmp.Or(d.name, p.NameOf(c)), d.labels, p.sender.usualPiece)
+				d.pieces[i].Integer = p.isInteger(c)
 			}
 			p.sender.add(d.pieces[i], r.at, v, r.Line)
 		} else if err != nil {
@@ -132,6 +142,10 @@ func (p *pass) add(r *timed) (err error) {
 	}
 	clear(p.devices)
 	return p.sender.flush()
+}
+
+func (t *table) isInteger(column int) bool {
+	return t.Columns[column].Integer || column < len(t.types) && strings.HasSuffix(strings.ToLower(t.types[column]), "long")
 }
 
 var errNotPlain = errors.New("is not a plain number")

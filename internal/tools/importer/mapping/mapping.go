@@ -41,6 +41,7 @@ type Column struct {
 	Role    Role   `json:"role"`
 	Name    string `json:"name,omitempty"` // of its series or label, if that is not the heading
 
+	Integer bool     `json:"integer,omitempty"` // its values are integers, which InfluxQL divides as such
 	Decimal Decimal  `json:"decimal,omitempty"` // of values
 	Empty   EmptyTag `json:"empty,omitempty"`   // of a label
 }
@@ -104,7 +105,7 @@ func (m *Mapping) Check() error {
 	if m.Unsettled != "" {
 		return fmt.Errorf(`the mapping is a draft: settle this, and remove "unsettled": %s`, m.Unsettled)
 	}
-	err := cmp.Or(oneOf("format", m.Format, reader.Delimited, reader.Workbook, reader.Parquet), m.Time.check(m.With(When)))
+	err := cmp.Or(oneOf("format", m.Format, reader.Delimited, reader.Workbook, reader.Parquet), m.checkColumns(), m.Time.check(m.With(When)))
 	switch values, names := m.With(Value), m.With(Name, Series); {
 	case err != nil:
 		return err
@@ -118,7 +119,7 @@ func (m *Mapping) Check() error {
 		return fmt.Errorf("%q names each row's series, so the file may have no other such column, and only one of values: "+
 			"pass --skip-column for the others", m.NameOf(names[0]))
 	}
-	return m.checkColumns()
+	return nil
 }
 
 func (m *Mapping) checkColumns() error {

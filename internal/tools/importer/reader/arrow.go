@@ -12,7 +12,7 @@ import (
 )
 
 // Points calls visit with each run of points of an Arrow export.
-func (s *Source) Points(phase string, visit func(series.Series, []int64, []float64) error) error {
+func (s *Source) Points(phase string, visit func(*chart.Line, series.Type) error) error {
 	return s.read(phase, func(raw io.Reader) error {
 		r := bufio.NewReader(raw)
 		if magic, _ := r.Peek(6); string(magic) == "ARROW1" {
@@ -26,7 +26,7 @@ func (s *Source) Points(phase string, visit func(series.Series, []int64, []float
 			var line *chart.Line
 			line, err = in.Next()
 			if err == nil {
-				err = visit(line.Series, line.T, line.V)
+				err = visit(line, in.Type)
 			}
 		}
 		if !errors.Is(err, io.EOF) {

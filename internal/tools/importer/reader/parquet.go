@@ -63,6 +63,9 @@ func (s *Source) openParquet(skipped []string) (t *Table, err error) {
 		if typ := leaf.Node.Type(); leaf.MaxRepetitionLevel > 0 || typ.Kind() == parquet.FixedLenByteArray && typ.Length() == 2 && !isDecimal(typ) {
 			name, t.Unreadable = path[0], append(t.Unreadable, c)
 		}
+		if isInteger(leaf.Node.Type()) {
+			t.Integers = append(t.Integers, c)
+		}
 		column.skipped = slices.Contains(skipped, name) || slices.Contains(t.Unreadable, c)
 		t.Headings, p.columns = append(t.Headings, name), append(p.columns, column)
 	}

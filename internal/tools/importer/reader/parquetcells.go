@@ -58,6 +58,11 @@ func logicalType(typ parquet.Type) format.LogicalTypeValue {
 	return nil
 }
 
+func isInteger(typ parquet.Type) bool {
+	_, is := logicalType(typ).(*format.IntType)
+	return is || logicalType(typ) == nil && (typ.Kind() == parquet.Int32 || typ.Kind() == parquet.Int64)
+}
+
 func isDecimal(typ parquet.Type) bool {
 	_, is := logicalType(typ).(*format.DecimalType)
 	return is

@@ -115,6 +115,7 @@ type Table struct {
 	Renamed  map[string]string // an export's labels, by their columns; nil unless it says
 
 	Formulas   int   // how many cells of a sheet are
+	Integers   []int // the columns that the file declares as such
 	Unreadable []int // the columns of lists, maps or float16
 	// These hold the last row in which each column of a sheet has such a cell.
 	Uncalculated, MergedDown, MergedNumbers map[int]int

@@ -1,0 +1,105 @@
+package importer
+
+import (
+	"errors"
+	"maps"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/shardline/shardline/internal/api/arrowio"
+	"github.com/shardline/shardline/internal/model/series"
+)
+
+// expectNamed is expect for a file that gives its series their _measurement.
+func expectNamed(t *testing.T, content string, opts Options, want, measurement string) *fakeCluster {
+	t.Helper()
+	expect(t, content, opts, want)
+	f := newFakeCluster(t)
+	must(f.load(t, content, opts))
+	for name, got := range f.measurements {
+		if got != measurement {
+			t.Errorf("%.60q: %s has the measurement %q", content, name, got)
+		}
+	}
+	return f
+}
+
+func TestAnExportThatWasSavedAgainKeepsItsSeries(t *testing.T) {
+	const want = `kw{id="7"}` + day1 + `1.5; rpm{site="a b"}` + day2 + "2"
+	const kw, rpm = `"kw{_measurement=""m"",id=""7""}"`, `"rpm{_measurement=""m"",site=""a b""}"`
+	for _, content := range []string{
+		",series,time,value\n0," + kw + ",2024-01-01 00:00:00+00:00,1.5\n1," + rpm + ",2024-01-02 00:00:00+00:00,2.0\n",
+		"series,time,value\n" + kw + ",2024-01-01 00:00:00+00,1.5\n" + rpm + ",2024-01-02 00:00:00+00,2.0\n",
+		"time;series;value\n01.01.2024 00:00;" + kw + ";1,5\n2024-01-02;" + rpm + ";2",
+		"name,_measurement,id,site,time,value\nkw,m,7,,2024-01-01T00:00:00.000000000+0000,1.5\nrpm,m,,a b,2024-01-02T00:00:00.000000000+0000,2.0\n",
+		"time,name,_measurement,id,site,value\n2024-01-01,kw,m,7,,1.5\n2024-01-02,rpm,m,,a b,2\n",
+	} {
+		expectNamed(t, content, Options{}, want, "m")
+	}
+	type flat struct {
+		Name        string    `parquet:"name"`
+		Measurement string    `parquet:"_measurement"`
+		ID          *int64    `parquet:"id,optional"`
+		Site        *string   `parquet:"site,optional"`
+		Time        time.Time `parquet:"time,timestamp(microsecond)"`
+		Value       float64   `parquet:"value"`
+		Row         int64     `parquet:"__index_level_0__"`
+	}
+	day := time.Date(2024, 1, 1, 0, 0, 0, 0, time.UTC)
+	expectNamed(t, parquetOf(t, 2, func(i int) flat {
+		return []flat{{"kw", "m", new(int64(7)), nil, day, 1.5, 4}, {"rpm", "m", nil, new("a b"), day.AddDate(0, 0, 1), 2, 9}}[i]
+	}), Options{}, want, "m")
+
+	const row = ",2024-01-01,1\n"
+	expectDoubts(t, []doubt{
+		{"no mark", "name,job,time,value\nup,node" + row, `--name-column "name"`, Options{}, Options{NameColumn: "name"}, `up{job="node"}` + day1 + "1"},
+		{"an added column", "name,_db,time,value,twice\nv,d,2024-01-01,1,2\n", `--skip-column "twice"`, Options{}, Options{SkipColumns: []string{"twice"}}, `v{_db="d"}` + day1 + "1"},
+		{name: "renamed values", content: "name,_db,time,kw\nv,d" + row, message: `headed "time" and "value"`},
+		{name: "two values", content: "series,time,value,twice\n" + kw + ",2024-01-01,1,2\n", message: "only one of values"},
+		{name: "a label that was renamed", content: "name,_db,label_name,time,value\nv,d,x" + row, message: "--print-mapping"},
+		{name: "a label made a float", content: "name,_db,id,time,value\nv,d,7.0" + row + "v,d," + row, message: "like 7.0"},
+	})
+}
+
+func TestInfluxCSVKeepsItsTags(t *testing.T) {
+	const grouped = "name,tags,time,kw\n" + `scada,"site=a\,b\ c,turbine=T1",1704067200000000000,1` + "\nname,tags,time,kw\n" +
+		`scada,"site=x,y,turbine=",1704153600000000000,2` + "\n"
+	const want = `kw{site="a,b c",turbine="T1"}` + day1 + `1; kw{site="x,y"}` + day2 + "2"
+	expectNamed(t, grouped, Options{}, want, "scada")
+	expectNamed(t, grouped, Options{TagColumns: []string{"tags"}}, want, "scada")
+	const plain = "name,tags,time,host,kw\nscada,,1704067200000000000,a,1\n"
+	expect(t, plain, Options{}, `!--tag-column "host"`)
+	expectNamed(t, plain, Options{TagColumns: []string{"host"}}, `kw{host="a"}`+day1+"1", "scada")
+
+	table := func(datatype, row string) string {
+		return "#group,false,false,true,true,false,false,true,true,true\n" +
+			"#datatype,string,long,dateTime:RFC3339,dateTime:RFC3339,dateTime:RFC3339," + datatype + ",string,string,string\n#default,_result,,,,,,,,\n" +
+			",result,table,_start,_stop,_time,_value,_field,_measurement,id\n,,0,2020-01-01T00:00:00Z,2025-01-01T00:00:00Z," + row + ",scada,7\n\n"
+	}
+	flux := table("double", "2024-01-01T00:00:00Z,1,kw") + table("long", "2024-01-02T00:00:00Z,2,starts")
+	f := expectNamed(t, flux, Options{}, `kw{id="7"}`+day1+`1; starts{id="7"}`+day2+"2", "scada")
+	if f.integers[`kw{id="7"}`] || !f.integers[`starts{id="7"}`] {
+		t.Errorf("the integers are %v", f.integers)
+	}
+}
+
+func TestOnlyAStatedTypeMakesIntegers(t *testing.T) {
+	type record struct {
+		Time string  `parquet:"time"`
+		N    int32   `parquet:"n"`
+		V    float64 `parquet:"v"`
+	}
+	var stream strings.Builder
+	out := arrowio.NewWriter(&stream, arrowio.Header{Types: true})
+	must(0, errors.Join(out.WriteTyped(series.Series{Name: "n"}, series.Integer, []int64{1}, []float64{7}),
+		out.WritePoints(series.Series{Name: "v"}, []int64{1}, []float64{7}), out.Close()))
+	for content, typed := range map[string]bool{
+		parquetOf(t, 1, func(int) record { return record{"2024-01-01", 7, 7} }): true, stream.String(): true, "time,n,v\n2024-01-01,7,7\n": false,
+	} {
+		f := newFakeCluster(t)
+		if must(f.load(t, content, Options{})); !maps.Equal(f.integers, map[string]bool{"n": typed, "v": false}) {
+			t.Errorf("%.20q: the integers are %v", content, f.integers)
+		}
+	}
+}
