@@ -26,7 +26,8 @@ type statusCommand struct {
 }
 
 func (*statusCommand) Help() string {
-	return `Exits with 1 if a node is silent, a group has no leader, or anything is short of copies.
+	return `Exits with 1 if a node is silent, a group has no leader, or anything is short of copies, or has too many in
+one failure domain.
 
 Example:
 

@@ -36,7 +36,7 @@ type standing struct {
 	control  uint64        // the same for the control group
 
 	returns       uint64 // rises while it is away or counts as dead, as its files may then be given to others
-	suppliedAfter uint64 // above returns once no group owes it a file
+	suppliedAfter uint64 // above returns once no group owes it or its domain a copy
 }
 
 // watchStanding notes, until ctx ends, what the replicas must have applied for the node to be ready.
@@ -121,19 +121,16 @@ func (n *Node) lags(group cluster.GroupID) bool {
 		slices.Contains(n.Control.Topology().Group(group).Replicas, self)
 }
 
-// wantedReplicas is how many voters each group needs.
-func wantedReplicas(t *cluster.Topology) int { return min(cluster.Copies, placement.Members(t)) }
-
 // awaited returns an error if a group has too few voters, and this node has yet to become one of them.
 func (n *Node) awaited() error {
 	t, self := n.Control.Topology(), n.cfg.Net.Self()
-	want := wantedReplicas(t)
+	want := min(cluster.Copies, placement.Members(t))
 	for _, id := range t.GroupIDs() {
 		voters := t.Group(id).Replicas
 		if slices.Contains(voters, self) {
 			voters = n.Host.Status(id).Voters
 		}
-		if len(voters) < want && !slices.Contains(voters, self) && t.Node(self).State == cluster.Active {
+		if len(voters) < want && !slices.Contains(voters, self) && t.Node(self).Stores() {
 			return fmt.Errorf("%s has yet to gain a replica here", consensus.GroupName(id))
 		}
 	}
@@ -141,7 +138,7 @@ func (n *Node) awaited() error {
 }
 
 // Ready returns nil once the node has caught up, checked and restored its slices, and been given those that are short of copies,
-// or else the reason. It then stays ready while it is healthy, keeps up, and knows of no damaged file: a replica that it gains later is
+// and its domain has its share of every group and slice, or else the reason. It then stays ready while it is healthy, keeps up, and knows of no damaged file: a replica that it gains later is
 // not yet counted on.
 func (n *Node) Ready() error {
 	if err := n.Health(); err != nil {

@@ -146,8 +146,12 @@ func reportGroup(s *admin.Status, t *cluster.Topology, g groupSurvey) admin.Grou
 		}
 	}
 	s.Moving += int64(len(layout.Leaving))
-	if want := max(len(layout.Replicas), wantedReplicas(t)); gs.Running < want {
+	if want := max(len(layout.Replicas), placement.WantedReplicas(t, g.id)); gs.Running < want {
 		problem("has %d of %d replicas", gs.Running, want)
+	} else if g.leader >= 0 {
+		if _, unspread := placement.Unspread(t, g.id, g.views[g.leader].Voters); unspread {
+			problem("has too many of its replicas in one failure domain")
+		}
 	}
 	if g.leader < 0 {
 		problem("has no leader")
@@ -170,6 +174,9 @@ func reportGroup(s *admin.Status, t *cluster.Topology, g groupSurvey) admin.Grou
 	s.UnsummedFiles += int64(g.lacking)
 	if sum.ShortFiles > 0 {
 		problem("has %d files short of copies", sum.ShortFiles)
+	}
+	if sum.CrowdedFiles > 0 {
+		problem("has %d files with too many of their copies in one failure domain", sum.CrowdedFiles)
 	}
 	for _, name := range names(t, sum.ShortDisks) {
 		addOnce("the disk of " + name + " is nearly full")

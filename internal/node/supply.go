@@ -12,9 +12,9 @@ import (
 
 const supplyEvery = 100 * time.Millisecond
 
-var errUnsupplied = errors.New("slices that are short of copies have yet to be copied to or from this node")
+var errUnsupplied = errors.New("replicas or slices have yet to be copied to this node or its failure domain, or from it")
 
-// watchSupply finds out, after the node's start and after each absence, when no group owes it a file any more.
+// watchSupply finds out, after the node's start and after each absence, when no group owes it or its domain a copy any more.
 func (n *Node) watchSupply(ctx context.Context) {
 	rt, s := n.cfg.Runtime, &n.standing
 	var (

@@ -47,6 +47,7 @@ type rig struct {
 // shape is a cluster's size. The history takes so many windows. Files are tiny, unless it gives their points.
 type shape struct {
 	nodes, groups, windows, filePoints, hubParts int
+	domains                                      int             // zero gives each node its own
 	release                                      cluster.Version // that all machines run; zero is this one
 }
 
@@ -80,6 +81,9 @@ func simulateShape(seed uint64, draw func(*sim.World) shape, main func(*rig)) si
 		r.ledger.oneClock = len(members) == 1
 		for i := range members {
 			members[i] = member(cluster.NodeID(i + 1))
+			if size.domains > 0 {
+				members[i].Domain = fmt.Sprint("zone-", (i+1)%size.domains)
+			}
 			r.releases[cluster.NodeID(i+1)] = size.release
 		}
 		topology := placement.NewTopology(seed, members, size.groups, history/time.Duration(size.windows))

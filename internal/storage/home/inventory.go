@@ -75,10 +75,7 @@ func (s *Service) serveHolders(ctx context.Context, req *repair.Group) (*repair.
 	for _, disk := range s.Space.Short() {
 		tight = append(tight, disk.Node)
 	}
-	holders.Owed = r.mover.Owed(files, tight)
-	if voters := s.Host.Status(req.ID).Voters; len(voters) == 1 { // it is still a lone node, whose joiner may never come
-		holders.Owed = slices.DeleteFunc(holders.Owed, func(n cluster.NodeID) bool { return n == voters[0] })
-	}
+	holders.Owed = r.mover.Owed(files, s.Host.Status(req.ID).Voters, tight)
 	for _, f := range files {
 		holders.Nodes = append(holders.Nodes, f.Ref.Holders...)
 	}

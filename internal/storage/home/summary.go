@@ -48,6 +48,8 @@ func (r *replica) summary(unconfirmed map[cluster.FileID]bool) *leaders.Summary 
 		isLacking := func(node cluster.NodeID) bool { return slices.Contains(lacking[f.Ref.ID], node) }
 		if l.ActiveCopies(f.Ref) < min(cluster.Copies, l.Members) || slices.ContainsFunc(f.Ref.Holders, isLacking) || unconfirmed[f.Ref.ID] {
 			sum.ShortFiles++
+		} else if l.Bare(f.Ref, l.Wanted(f.Ref, f.Window)) != nil {
+			sum.CrowdedFiles++
 		}
 	}
 	return sum

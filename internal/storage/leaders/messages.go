@@ -38,6 +38,7 @@ type Summary struct {
 	BytesByNode                      []int64          // indexed by NodeID
 	ShortDisks                       []cluster.NodeID // as far as the leader has heard
 	UnfinishedBytes                  int64            // in files that have yet to be rewritten in the newest format, with tiers
+	CrowdedFiles                     int64            // that have all their copies, in fewer failure domains than they should
 }
 
 // Question asks about a group, and for some methods about one of its log indexes.

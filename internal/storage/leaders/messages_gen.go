@@ -3,12 +3,11 @@
 package leaders
 
 import (
-	"github.com/tinylib/msgp/msgp"
-
 	"github.com/shardline/shardline/internal/model/cluster"
 	"github.com/shardline/shardline/internal/model/retention"
 	"github.com/shardline/shardline/internal/model/series"
 	"github.com/shardline/shardline/internal/storage/state"
+	"github.com/tinylib/msgp/msgp"
 )
 
 // MarshalMsg implements msgp.Marshaler
@@ -649,8 +648,8 @@ func (z Question) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Summary) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 10
-	o = append(o, 0x9a)
+	// array header, size 11
+	o = append(o, 0x9b)
 	o = msgp.AppendInt64(o, z.Series)
 	o = msgp.AppendInt64(o, z.HeadPoints)
 	o = msgp.AppendInt64(o, z.SealedPoints)
@@ -667,6 +666,7 @@ func (z *Summary) MarshalMsg(b []byte) (o []byte, err error) {
 		o = msgp.AppendUint32(o, uint32(z.ShortDisks[za0002]))
 	}
 	o = msgp.AppendInt64(o, z.UnfinishedBytes)
+	o = msgp.AppendInt64(o, z.CrowdedFiles)
 	return
 }
 
@@ -789,6 +789,14 @@ func (z *Summary) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.CrowdedFiles, bts, err = msgp.ReadInt64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "CrowdedFiles")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -803,6 +811,6 @@ func (z *Summary) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Summary) Msgsize() (s int) {
-	s = 1 + msgp.Int64Size + msgp.Int64Size + msgp.Int64Size + msgp.Int64Size + msgp.Int64Size + msgp.Int64Size + msgp.Int64Size + msgp.ArrayHeaderSize + (len(z.BytesByNode) * (msgp.Int64Size)) + msgp.ArrayHeaderSize + (len(z.ShortDisks) * (msgp.Uint32Size)) + msgp.Int64Size
+	s = 1 + msgp.Int64Size + msgp.Int64Size + msgp.Int64Size + msgp.Int64Size + msgp.Int64Size + msgp.Int64Size + msgp.Int64Size + msgp.ArrayHeaderSize + (len(z.BytesByNode) * (msgp.Int64Size)) + msgp.ArrayHeaderSize + (len(z.ShortDisks) * (msgp.Uint32Size)) + msgp.Int64Size + msgp.Int64Size
 	return
 }

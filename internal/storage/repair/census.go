@@ -8,6 +8,7 @@ import (
 
 	"github.com/shardline/shardline/internal/base/sched"
 	"github.com/shardline/shardline/internal/model/cluster"
+	"github.com/shardline/shardline/internal/replication/placement"
 	"github.com/shardline/shardline/internal/replication/route"
 )
 
@@ -52,7 +53,9 @@ func (c *census) serve(ctx context.Context, req *censusRequest) (*censusReply, e
 		}
 		c.poll()
 	}
-	reply := new(censusReply)
+	t := c.cfg.Control.Topology()
+	others, _ := placement.Unspread(t, cluster.ControlGroup, c.cfg.Host.Status(cluster.ControlGroup).Voters)
+	reply, controlOwes := new(censusReply), t.Version < req.Version || slices.Contains(others, req.Node)
 	for _, group := range req.Groups {
 		if int(group) >= len(c.latest) || c.latest[group] == nil {
 			continue
@@ -62,7 +65,7 @@ func (c *census) serve(ctx context.Context, req *censusRequest) (*censusReply, e
 		} else {
 			reply.Clear = append(reply.Clear, group)
 		}
-		if h := c.latest[group]; h.Alone || h.Version != 0 && h.Version < req.Version || slices.Contains(h.Owed, req.Node) {
+		if h := c.latest[group]; controlOwes || h.Alone || h.Version != 0 && h.Version < req.Version || slices.Contains(h.Owed, req.Node) {
 			reply.Owing = append(reply.Owing, group)
 		}
 	}

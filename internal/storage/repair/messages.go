@@ -54,7 +54,7 @@ type Holders struct {
 	Working bool             // a job is making files, and may count on any node
 
 	// Releases before 0.5.0 leave these empty.
-	Owed    []cluster.NodeID // that have yet to be given a file which is short of copies, sorted
+	Owed    []cluster.NodeID // see Leader.Owed
 	Version uint64           // of the topology by which they are
 	Alone   bool             // a job from when the cluster had one node is still making its single copies
 }
@@ -76,7 +76,7 @@ type censusRequest struct {
 // censusReply leaves out the groups that did not answer.
 type censusReply struct {
 	Involved, Clear []cluster.GroupID
-	Owing           []cluster.GroupID // those of either that may yet have to give the node a file
+	Owing           []cluster.GroupID // those of either that may yet have to give the node or its domain a copy
 }
 
 // ReleaseRequest asks whether a group can do without a node's disk.

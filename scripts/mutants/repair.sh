@@ -1,0 +1,12 @@
+# shellcheck shell=bash
+mutant zone-ready-groups storage/repair/owed.go 'append(nodes, others...)' 'append(nodes, others[:0]...)' ./internal/sim/promises -run AReturningZone
+mutant zone-ready-slices storage/repair/owed.go 'sortedSet(bare)' 'bare[:0]' ./internal/sim/promises -run AReturningZone
+mutant zone-green-groups node/status.go '; unspread {' '; unspread && false {' ./internal/sim/promises -run AReturningZone
+mutant zone-green-slices node/status.go 'sum.CrowdedFiles > 0' 'false' ./internal/sim/promises -run AReturningZone
+mutant await-none replication/control/await.go 's.cfg.DeadAfter == 0' 'false' ./internal/sim/promises -run ARebootMovesNoSlice
+mutant await-for-ever replication/control/await.go '.Awaited = false' '.Awaited = true' ./internal/sim/promises -run StaysAwayAreRebuilt
+mutant await-last-copy replication/placement/wanted.go ' || l.ActiveCopies(ref) < l.DurableCopies()' '' ./internal/sim/promises -run NoSliceWaitsWithOneCopy
+mutant repair-unordered storage/repair/leader.go 'l.Serves(node) && !slices.Contains(lacking[ref.ID], node)' 'l.Serves(node)' ./internal/sim/promises -run FewestCopiesAreRestoredFirst
+mutant repair-no-rest admission/burst/burst.go 'min(worked, longestRest)' 'min(worked, 0)' ./internal/admission/burst
+mutant repair-queues admission/burst/burst.go 'g.width /= 2' 'g.width = MostStreams' ./internal/admission/burst
+mutant status-unpinged node/silent.go 'silences != nil' 'true' ./internal/sim/promises -run StatusNamesTheDead
