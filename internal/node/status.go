@@ -146,7 +146,11 @@ func reportGroup(s *admin.Status, t *cluster.Topology, g groupSurvey) admin.Grou
 		}
 	}
 	s.Moving += int64(len(layout.Leaving))
-	if want := max(len(layout.Replicas), placement.WantedReplicas(t, g.id)); gs.Running < want {
+	want := placement.WantedReplicas(t, g.id)
+	if slices.ContainsFunc(t.Nodes, func(n cluster.Node) bool { return n.State == cluster.Dead }) { // the control group does not grow meanwhile
+		want = min(want, cluster.Copies)
+	}
+	if want = max(want, len(layout.Replicas)); gs.Running < want {
 		problem("has %d of %d replicas", gs.Running, want)
 	} else if g.leader >= 0 {
 		if _, unspread := placement.Unspread(t, g.id, g.views[g.leader].Voters); unspread {

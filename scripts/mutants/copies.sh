@@ -16,7 +16,7 @@ mutant ready-away node/ready.go 'if n.wasAway() {' 'if false {' ./internal/sim/p
 mutant ready-away-slices node/ready.go 'n.Repair.Resume()' '' ./internal/sim/promises -run ThatWasAway
 mutant ready-behind node/ready.go 'n.lags); i >= 0' 'n.lags); i >= 0 && false' ./internal/sim/promises -run ThatFallsBehind
 mutant ready-no-voter node/ready.go 'len(voters) < want &&' 'len(voters) < want-9 &&' ./internal/sim/promises -run GreenMeans
-mutant green-few node/status.go 'max(len(layout.Replicas), placement.WantedReplicas(t, g.id))' 'len(layout.Replicas)' ./internal/sim/promises -run GreenMeans
+mutant green-few node/status.go 'max(want, len(layout.Replicas))' 'len(layout.Replicas)' ./internal/sim/promises -run GreenMeans
 mutant green-learner node/status.go ' && slices.Contains(v.Voters, g.members[m])' '' ./internal/sim/promises -run GreenMeans
 mutant full-keeps-surplus storage/repair/audit.go 'errors.Join(restoreErr, a.dropSurplus(ctx, group, inventory))' 'restoreErr' ./internal/sim/promises -run FullNodeDrops
 mutant full-holds-up storage/repair/move.go 'failure = err' 'return err' ./internal/sim/promises -run FullNodeHoldsUp
