@@ -42,29 +42,32 @@ linters:
         below-replication:
           files: ["**/internal/{base,model,format,sampling,net,admission}/**", "!$test", "!**/*test/*"]
           deny: [{pkg: github.com/shardline/shardline/internal/replication, desc: it is a later layer}]
-        below-storage:
+        below-membership:
           files: ["**/internal/{base,model,format,sampling,net,admission,replication}/**", "!$test", "!**/*test/*"]
+          deny: [{pkg: github.com/shardline/shardline/internal/membership, desc: it is a later layer}]
+        below-storage:
+          files: ["**/internal/{base,model,format,sampling,net,admission,replication,membership}/**", "!$test", "!**/*test/*"]
           deny: [{pkg: github.com/shardline/shardline/internal/storage, desc: it is a later layer}]
         below-query:
-          files: ["**/internal/{base,model,format,sampling,net,admission,replication,storage}/**", "!$test", "!**/*test/*"]
+          files: ["**/internal/{base,model,format,sampling,net,admission,replication,membership,storage}/**", "!$test", "!**/*test/*"]
           deny: [{pkg: github.com/shardline/shardline/internal/query, desc: it is a later layer}]
         below-gateway:
-          files: ["**/internal/{base,model,format,sampling,net,admission,replication,storage,query}/**", "!$test", "!**/*test/*"]
+          files: ["**/internal/{base,model,format,sampling,net,admission,replication,membership,storage,query}/**", "!$test", "!**/*test/*"]
           deny: [{pkg: github.com/shardline/shardline/internal/gateway, desc: it is a later layer}]
         below-backup:
-          files: ["**/internal/{base,model,format,sampling,net,admission,replication,storage,query,gateway}/**", "!$test", "!**/*test/*"]
+          files: ["**/internal/{base,model,format,sampling,net,admission,replication,membership,storage,query,gateway}/**", "!$test", "!**/*test/*"]
           deny: [{pkg: github.com/shardline/shardline/internal/backup, desc: it is a later layer}]
         below-api:
-          files: ["**/internal/{base,model,format,sampling,net,admission,replication,storage,query,gateway,backup}/**", "!$test", "!**/*test/*"]
+          files: ["**/internal/{base,model,format,sampling,net,admission,replication,membership,storage,query,gateway,backup}/**", "!$test", "!**/*test/*"]
           deny: [{pkg: github.com/shardline/shardline/internal/api, desc: it is a later layer}]
         below-node:
-          files: ["**/internal/{base,model,format,sampling,net,admission,replication,storage,query,gateway,backup,api}/**", "!$test", "!**/*test/*"]
+          files: ["**/internal/{base,model,format,sampling,net,admission,replication,membership,storage,query,gateway,backup,api}/**", "!$test", "!**/*test/*"]
           deny: [{pkg: github.com/shardline/shardline/internal/node, desc: it is a later layer}]
         below-tools:
-          files: ["**/internal/{base,model,format,sampling,net,admission,replication,storage,query,gateway,backup,api,node}/**", "!$test", "!**/*test/*"]
+          files: ["**/internal/{base,model,format,sampling,net,admission,replication,membership,storage,query,gateway,backup,api,node}/**", "!$test", "!**/*test/*"]
           deny: [{pkg: github.com/shardline/shardline/internal/tools, desc: it is a later layer}]
         below-sim:
-          files: ["**/internal/{base,model,format,sampling,net,admission,replication,storage,query,gateway,backup,api,node,tools}/**", "!$test", "!**/*test/*"]
+          files: ["**/internal/{base,model,format,sampling,net,admission,replication,membership,storage,query,gateway,backup,api,node,tools}/**", "!$test", "!**/*test/*"]
           deny: [{pkg: github.com/shardline/shardline/internal/sim, desc: it is a later layer}]
     errcheck:
       # Closing a file that was written must be checked; these never lose data.

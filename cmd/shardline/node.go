@@ -12,6 +12,7 @@ import (
 
 	"github.com/shardline/shardline/internal/api"
 	"github.com/shardline/shardline/internal/base/lossy"
+	"github.com/shardline/shardline/internal/membership"
 	"github.com/shardline/shardline/internal/node"
 	"github.com/shardline/shardline/internal/node/server"
 )
@@ -21,7 +22,7 @@ type nodeCommand struct {
 	HTTP          string   `name:"http" default:"127.0.0.1:8400" help:"Address for clients."`
 	Listen        string   `default:"127.0.0.1:8401" help:"Address for other nodes."`
 	Advertise     string   `placeholder:"HOST:PORT" help:"How other nodes reach --listen, if that differs."`
-	Seed          []string `placeholder:"HOST:PORT" help:"The --listen addresses of a few nodes. Give every node the same ones."`
+	Seed          []string `placeholder:"HOST:PORT" help:"The --listen addresses of a few nodes. Give every node the same ones. A node that is alone admits only these."`
 	Name          string   `help:"Name by which the node is known again after losing its disk (default: its first advertised address)."`
 	FailureDomain string   `help:"Copies go to different domains (default: the host's name)."`
 	VoterOnly     bool     `help:"Join as a small control voter that holds no points. Two of them let three nodes come back from a power cut without one machine. It counts only at the first start."`
@@ -92,7 +93,7 @@ func (c *nodeCommand) Run(ctx context.Context, cli *kong.Context) error {
 		Memory: int64(c.Memory), Cache: int64(c.Cache), DiskReserve: int64(c.DiskReserve), Cores: int(c.Cores), DeadAfter: c.DeadAfter, SlowQuery: c.SlowQuery,
 		Strings: c.Strings, Version: buildVersion(), Log: log,
 	})
-	if errors.Is(err, node.ErrRemoved) || errors.Is(err, server.ErrReplaced) {
+	if errors.Is(err, node.ErrRemoved) || errors.Is(err, membership.ErrReplaced) {
 		return removedError{err}
 	}
 	return err

@@ -26,7 +26,7 @@ import (
 	"storj.io/drpc/drpcwire"
 
 	"github.com/shardline/shardline/internal/model/cluster"
-	"github.com/shardline/shardline/internal/net/roster"
+	"github.com/shardline/shardline/internal/net/rpc"
 	"github.com/shardline/shardline/internal/net/transport"
 )
 
@@ -52,8 +52,8 @@ func ours(secret string) contender {
 		one, two := must(transport.Listen("127.0.0.1:0", secret, log)), must(transport.Listen("127.0.0.1:0", secret, log))
 		b.Cleanup(func() { _, _ = one.Close(), two.Close() })
 		addr := two.Addr()
-		caller := one.Open(1, 1, func(cluster.NodeID) string { return addr }, roster.Transient(roster.Run{Node: 1, Started: 1}))
-		callee := two.Open(1, 2, nil, roster.Transient(roster.Run{Node: 2, Started: 1}))
+		caller := one.Open(1, 1, func(cluster.NodeID) string { return addr }, rpc.Anyone{})
+		callee := two.Open(1, 2, nil, rpc.Anyone{})
 		callee.Handle("m", func(context.Context, cluster.NodeID, []byte) ([]byte, error) { return reply, nil })
 		return func(request []byte) ([]byte, error) { return caller.Call(b.Context(), 2, "m", request) }
 	}

@@ -14,7 +14,7 @@ import (
 	"github.com/shardline/shardline/internal/base/sched"
 	"github.com/shardline/shardline/internal/base/tuning"
 	"github.com/shardline/shardline/internal/model/cluster"
-	"github.com/shardline/shardline/internal/net/roster"
+	"github.com/shardline/shardline/internal/net/rpc"
 	"github.com/shardline/shardline/internal/net/transport"
 	"github.com/shardline/shardline/internal/node"
 	"github.com/shardline/shardline/internal/replication/control"
@@ -34,7 +34,7 @@ func TestSplitStoredData(t *testing.T) {
 	s.check(err)
 	sockets := must(transport.Listen("127.0.0.1:0", "", log))
 	defer sockets.Close()
-	runs := roster.Transient(roster.Run{Node: self, Started: 1})
+	runs := rpc.Anyone{}
 	n := must(node.Open(node.Config{
 		Runtime: sched.Real, Net: sockets.Open(topology.ClusterID, self, func(cluster.NodeID) string { return sockets.Addr() }, runs),
 		FS: vfs.Default, Dir: dir, Log: log, Metrics: prometheus.NewRegistry(), Topology: topology, Cores: 2,

@@ -3,7 +3,7 @@ package node
 import (
 	"context"
 	"fmt"
-	"sync/atomic"
+	"strings"
 	"time"
 
 	"github.com/shardline/shardline/internal/base/sched"
@@ -11,35 +11,40 @@ import (
 	"github.com/shardline/shardline/internal/replication/consensus"
 )
 
-const (
-	// listenFor is how long a node that seems to be alone waits to be called before it believes its disk. Idle nodes
-	// send two pulses in that time.
-	listenFor = 1500 * time.Millisecond
-	// cutCheckEvery is how often leaders are compared with the cut.
-	cutCheckEvery = time.Second
-)
+// cutCheckEvery is how often leaders are compared with the cut.
+const cutCheckEvery = time.Second
 
-// outlook is what a node knows of how old its topology is. A sole voter has no peer to tell it that its disk is old, so it
-// goes by this.
-type outlook struct {
-	listenUntil atomic.Int64                // a time.Duration
-	inherited   atomic.Bool                 // an override has restarted the control group here since the node opened, so its disk is not old
-	called      sched.Signal                // by a new stranger
-	strangers   map[cluster.NodeID]stranger // under Node.mu
-}
-
-// unsure is consensus.Config.Unsure.
+// unsure is consensus.Config.Unsure. A sole voter has no peer to tell it that its disk is old, so the control group's goes
+// by its seeds, and a home group's by the control group.
 func (n *Node) unsure(group cluster.GroupID) bool {
+	silent := n.silentSeeds() // first, as a seed's topology is learned before it counts as heard
 	n.mu.Lock()
 	followed := n.followed
 	n.mu.Unlock()
-	if t := n.Control.Topology(); followed < t.Version || len(n.witnesses()) > 0 {
+	switch {
+	case followed < n.Control.Topology().Version:
 		return true
-	}
-	if group == cluster.ControlGroup {
-		return n.cfg.Runtime.Now() < time.Duration(n.outlook.listenUntil.Load())
+	case group == cluster.ControlGroup:
+		return len(silent) > 0
 	}
 	return !n.Control.InContact() || n.Host.Status(cluster.ControlGroup).Unproven
+}
+
+func (n *Node) silentSeeds() []string {
+	if n.cfg.SilentSeeds == nil {
+		return nil
+	}
+	return n.cfg.SilentSeeds()
+}
+
+// AwaitsSeeds returns an error while the node serves nothing because a seed has not answered.
+func (n *Node) AwaitsSeeds() error {
+	silent := n.silentSeeds()
+	if s := n.Host.Status(cluster.ControlGroup); len(silent) == 0 || !s.Unproven || s.Diverged != "" {
+		return nil
+	}
+	return fmt.Errorf("this node's disk says that it runs the cluster alone, but may be old, so it waits for a seed to answer: %s; "+
+		"if those nodes are gone for good, take them out of --seed", strings.Join(silent, ", "))
 }
 
 // rulesAlone reports whether no topology can be committed but by this node.
@@ -48,15 +53,13 @@ func (n *Node) rulesAlone() bool {
 	return len(voters) == 1 && voters[0] == n.cfg.Net.Self()
 }
 
-// checkTopologies doubts a node that rules alone, and yet learns a topology that it has not committed, until ctx ends.
-func (n *Node) checkTopologies(ctx context.Context) {
-	for ctx.Err() == nil {
-		t, changed := n.Control.Watch()
-		if n.rulesAlone() && n.service.Lags(t) {
-			n.Host.Doubt()
-		}
-		_ = n.cfg.Runtime.Wait(ctx, changed, sched.Forever)
+// checkTopology closes a node that has served alone, and yet learns a topology that it has not committed. Its disk is old, so
+// what it holds in memory may be false. When it opens again, the restart rule has it ask that topology's nodes.
+func (n *Node) checkTopology(t *cluster.Topology) error {
+	if n.rulesAlone() && !n.Host.Status(cluster.ControlGroup).Unproven && n.service.Lags(t) {
+		return consensus.ErrOutgrown
 	}
+	return nil
 }
 
 // checkCuts has a leader stand aside if a cut names entries that it lacks, until ctx ends. A lone node whose log has

@@ -18,7 +18,7 @@ func (n *Node) onlyMember(group cluster.GroupID) bool {
 	self := n.cfg.Net.Self()
 	other := func(m cluster.Node) bool { return m.ID != self && m.State != cluster.Removed }
 	return n.rulesAlone() && slices.Equal(n.Host.Status(group).Voters, []cluster.NodeID{self}) &&
-		!slices.ContainsFunc(n.Control.Topology().Nodes, other) && len(n.witnesses()) == 0
+		!slices.ContainsFunc(n.Control.Topology().Nodes, other)
 }
 
 // stoppedMidLeap reports whether an earlier leapPast has stopped a group, and not revived it. Such a group never leads.

@@ -81,8 +81,10 @@ type Config struct {
 	Create bool
 	// Self is how the node can be reached now. If it has no Addr, the topology's entry stays as it is.
 	Self cluster.Node
-	// JoinedBy, if set, returns the version of a topology that has a node which has called, or zero if none is known.
-	JoinedBy func(cluster.NodeID) uint64
+	// SilentSeeds, if set, returns the seeds whose topologies the node has yet to hear. The control group's only voter waits for them.
+	SilentSeeds func() []string
+	// Site, if set, returns the process's site. That is 1 until the cluster has moved as a whole, and a copy of it has another.
+	Site func() uint64
 	// Uptime, if set, is home.Uptimes.Read.
 	Uptime func() (string, time.Duration)
 
@@ -119,7 +121,6 @@ type Node struct {
 	service    *control.Service
 	changing   sched.Semaphore // held while replicas are started, removed or overridden
 	overseeing sched.Semaphore // held while this node runs an override
-	outlook    outlook
 	standing   standing
 	stopping   atomic.Bool // see serveMisses
 
@@ -142,8 +143,6 @@ func Open(cfg Config) (*Node, error) {
 		return nil, err
 	}
 	n := &Node{changing: sched.NewSemaphore(1), overseeing: sched.NewSemaphore(1)}
-	n.outlook.called, n.outlook.strangers = sched.NewSignal(), map[cluster.NodeID]stranger{}
-	cfg.Net = attentive{cfg.Net, n.noteCaller}
 	n.cfg = cfg
 	n.Turns = gate.NewCores(cfg.Runtime, cmp.Or(cfg.Cores, runtime.GOMAXPROCS(0)))
 	n.Turns.Brake = cfg.Memory.Brake
@@ -315,14 +314,13 @@ func (n *Node) save(t *cluster.Topology) error {
 func (n *Node) Run(ctx context.Context) error {
 	running, stop := context.WithCancel(ctx)
 	defer stop()
-	n.outlook.listenUntil.Store(int64(n.cfg.Runtime.Now() + listenFor))
 	endless := func(run func(context.Context)) func(context.Context) error {
 		return func(ctx context.Context) error { run(ctx); return nil }
 	}
 	parts := []func(context.Context) error{
 		n.Host.Run, n.followTopology, endless(n.Control.Run), endless(n.service.Run), endless(n.Store.Run), endless(n.Home.Run),
 		endless(n.Repair.Run), endless(n.Repair.Balance), endless(n.Space.Run), endless(n.Sides.Run), endless(n.Query.Run),
-		endless(n.checkTopologies), endless(n.checkStrangers), endless(n.checkCuts), endless(n.watchStanding), endless(n.watchSupply),
+		endless(n.checkCuts), endless(n.watchStanding), endless(n.watchSupply),
 		endless(n.watchLeaderless),
 	}
 	return sched.Each(n.cfg.Runtime, len(parts), len(parts), func(i int) error {

@@ -19,6 +19,9 @@ import (
 func (n *Node) followTopology(ctx context.Context) error {
 	for {
 		t, changed := n.Control.Watch()
+		if err := n.checkTopology(t); err != nil {
+			return errors.Join(err, n.save(t))
+		}
 		n.Repair.Removals.Follow(t)
 		forgotten := int(n.cfg.Net.Self()) > len(t.Nodes) // by an override; it keeps its data
 		if !forgotten {

@@ -184,9 +184,6 @@ func (n *Node) revive(ctx context.Context, r *revival) (*rpc.Empty, error) {
 	var err error
 	if group == cluster.ControlGroup {
 		err = n.service.Override(ctx, succession, &control.Recovery{Topology: &r.Topology, Cut: r.Cut, Lost: r.Abandoned})
-		if err == nil {
-			n.outlook.inherited.Store(true)
-		}
 	} else {
 		err = n.Host.Override(ctx, group, succession)
 	}

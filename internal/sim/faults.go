@@ -87,7 +87,7 @@ type trap struct {
 }
 
 func (f *Fleet) spring(m *Machine, event string) {
-	if t := f.trap; t != nil && strings.Contains(event, t.moment) {
+	if t := f.trap; t != nil && m.ID < firstAside && strings.Contains(event, t.moment) {
 		f.trap = nil
 		f.strike(t.fault, m, t.moment)
 	}

@@ -28,6 +28,10 @@ type Fleet struct {
 	striking int // faults that are not over
 	healed   bool
 	lost     *Machine // its disk lost data, which may not be repaired yet
+
+	asides      cluster.NodeID
+	listeners   map[string]*Sockets // by address
+	connections []*connection       // between Sockets, by number
 }
 
 // Program is what runs on each machine.
@@ -63,7 +67,7 @@ type Machine struct {
 
 // NewFleet returns a fleet with no machines. SHARDLINE_SIM_LOG=1 prints what happens in it.
 func NewFleet(w *World, program Program) *Fleet {
-	f := &Fleet{World: w, Network: w.NewNetwork(), Counts: map[string]int{}, program: program}
+	f := &Fleet{World: w, Network: w.NewNetwork(), Counts: map[string]int{}, program: program, listeners: map[string]*Sockets{}}
 	if os.Getenv("SHARDLINE_SIM_LOG") != "" {
 		f.out = os.Stdout
 	}
@@ -79,7 +83,21 @@ func (f *Fleet) Logf(format string, args ...any) {
 
 // Add starts a machine with an empty disk and the next node ID.
 func (f *Fleet) Add() *Machine {
-	m := &Machine{ID: cluster.NodeID(len(f.Machines) + 1), Disk: f.World.NewDisk(), fleet: f, Log: slog.New(slog.DiscardHandler)}
+	m := f.start(cluster.NodeID(len(f.Machines)+1), f.World.NewDisk())
+	f.Machines = append(f.Machines, m)
+	return m
+}
+
+const firstAside = 1000
+
+// AddAside starts a machine that is not among Machines, so that no fault strikes it.
+func (f *Fleet) AddAside(disk *Disk) *Machine {
+	f.asides++
+	return f.start(firstAside+f.asides, disk)
+}
+
+func (f *Fleet) start(id cluster.NodeID, disk *Disk) *Machine {
+	m := &Machine{ID: id, Disk: disk, fleet: f, Log: slog.New(slog.DiscardHandler)}
 	if f.out != nil {
 		m.Log = slog.New(slog.NewTextHandler(f.out, &slog.HandlerOptions{Level: slog.LevelDebug, ReplaceAttr: func(_ []string, a slog.Attr) slog.Attr {
 			if a.Key == slog.TimeKey {
@@ -88,7 +106,6 @@ func (f *Fleet) Add() *Machine {
 			return a
 		}})).With("self", m.ID)
 	}
-	f.Machines = append(f.Machines, m)
 	m.Start()
 	return m
 }
@@ -154,6 +171,9 @@ func (m *Machine) Retire() {
 	m.retired = true
 	m.Kill()
 }
+
+// Reinstate undoes Retire, and leaves the machine down.
+func (m *Machine) Reinstate() { m.retired = false }
 
 // Backup keeps a copy of the disk, which a later fault may put back.
 func (m *Machine) Backup() { m.backups = append(m.backups, m.Disk.Copy()) }

@@ -25,7 +25,6 @@ mutant log-witness replication/raftlog/log.go 'l.testify(updates)' '' ./internal
 mutant log-bad-sector replication/raftlog/files.go 'if durable.Unreadable(err) {' 'if false {' ./internal/replication/raftlog -run BadSector
 mutant log-whole-disk replication/raftlog/checkpoint.go 'if readable {' 'if readable || true {' ./internal/replication/raftlog -run BadSector
 mutant log-unsynced replication/raftlog/open.go 'file.Sync(), file.Close()' 'file.Close()' ./internal/replication/raftlog -run ThatWasCopied
-mutant create-over-slices node/server/create.go '== ".slice"' '== ".none"' ./internal/node/server -run OverOldSlices
 mutant stalled-pulls storage/holder/store.go 'NewSemaphore(mostPulls)' 'NewSemaphore(1000)' ./internal/storage/holder -run FewPulls
 mutant stalled-checkpoints replication/consensus/transfer.go 'a.storing = true' '' ./internal/replication/consensus -run OneCheckpointWaits
 mutant short-sender replication/consensus/transfer.go '!durable.Scarce(err)' 'true' ./internal/replication/consensus -run ShortageInATransfer

@@ -10,10 +10,8 @@ mutant override-sound node/override.go 'case survivors.CanElect(' 'case false &&
 mutant override-old-cut node/override.go 'return fmt.Errorf("%w; run the override again", err)' 'index = 0' $whole -run NeverKeepsAnOldCut
 mutant override-unfinished node/override.go 'n.finishOverride(ctx, cut, err, len(lost) == 0)' 'nil, err' $whole -run InterruptedOverride
 mutant override-shun replication/consensus/override.go 'if now >= r.shunUntil {' 'if true {' $raft -run HeirGives
-mutant lone-listens node/node.go 'Now() + listenFor)' 'Now())' $whole -run FirstNodeGetsBack
-mutant lone-stranger node/history.go ' || len(n.witnesses()) > 0' '' $whole -run FirstNode
-mutant lone-doubt replication/consensus/history.go 'if !r.silent && r.store.report().alone(h.self) {' 'if false {' $whole -run FirstNodeGivesUp
-mutant lone-disown replication/consensus/restart.go 'case rep.Last.Index > 0 &&' 'case false &&' $whole -run FirstNodeGivesUp
+mutant lone-goes-on node/history.go 'return consensus.ErrOutgrown' 'return nil' $whole -run WronglyBelieved
+mutant lone-disown replication/consensus/restart.go 'case rep.Last.Index > 0 &&' 'case false &&' $whole -run WronglyBelieved
 mutant lone-newcomer replication/control/warden.go 'if s.awaitsNewcomer(t) {' 'if false {' $whole -run JoinerThatNeverCame
 mutant diverged-follower replication/consensus/history.go 'if !agrees {' 'if false {' $raft -run AnotherHistory
 mutant diverged-leader node/history.go 'return s.Leading && s.Applied < index' 'return s.Leading && false' $whole -run BehindTheCut

@@ -1,11 +1,9 @@
 # shellcheck shell=bash
 mutant ready-supplied node/ready.go 's.suppliedAfter <= s.returns' 'false' ./internal/sim/promises -run BeforeItHasTheSlices
-mutant place-asks-again node/server/place.go 'named = append(named, g.Highest.Addr)' '' ./internal/node/server -run ACopyThatRanBefore
 mutant remind-learns replication/control/remind.go 's.client.Topology().Version + versionLeap/2' '1 << 62' ./internal/sim/promises -run AnOverriddenMajority
 mutant undo-supersedes replication/control/decide.go 'err != nil || changed' 'err != nil || changed || !changed' ./internal/sim/promises -run OutliveItsUndoing
 mutant keep-for-laggard storage/home/inventory.go 'len(reply.Dead) > 0 &&' 'false &&' ./internal/sim/promises -run AnHeirThatWasAway
 mutant ready-only-holder storage/repair/owed.go 'l.ActiveCopies(ref) == 1 &&' 'false &&' ./internal/sim/promises -run TheOnlyHolderOfSlices
 mutant move-in-part storage/repair/move.go 'len(holders) > l.ActiveCopies(f.Ref)' 'false' ./internal/sim/promises -run AFullJoinerHolds
-mutant vouch-callers node/server/alone.go 'l.strangers()...' 'l.strangers()[:0]...' ./internal/node/server -run AsksItsCallers
 mutant edit-abandoned replication/control/decide.go 'ok && left()' 'ok && left() && false' ./internal/sim/promises -run ARuleWhoseNodePaused
 mutant deletes-known-since-term storage/home/replica.go '_, _ = r.recentDeletes()' '' ./internal/sim/promises -run AnOldDeleteDropsNoWrite

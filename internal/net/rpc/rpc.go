@@ -38,6 +38,31 @@ type Network interface {
 	Receive(lane string, f func(from cluster.NodeID, message []byte))
 }
 
+// Lobby makes and answers calls by address, whatever the cluster of either side.
+type Lobby interface {
+	Registry
+	// At returns a caller of the lobby at addr. It ignores the node ID of a call.
+	At(addr string) Caller
+}
+
+// Roster decides which processes a Network talks with.
+type Roster interface {
+	// Introduce returns what this process tells a member on a new connection.
+	Introduce(to cluster.NodeID) []byte
+	// Admit decides on a connection with a member, from what its Introduce returned. Lanes carry votes, and calls do not.
+	// hangUp must close the connection, and not block. The caller must call leave once the connection has ended.
+	Admit(id cluster.NodeID, said []byte, votes bool, hangUp func()) (leave func(), err error)
+}
+
+// Anyone is a Roster that admits every process.
+type Anyone struct{}
+
+// Introduce implements Roster.
+func (Anyone) Introduce(cluster.NodeID) []byte { return []byte{0} }
+
+// Admit implements Roster.
+func (Anyone) Admit(cluster.NodeID, []byte, bool, func()) (func(), error) { return func() {}, nil }
+
 // Message is a pointer to a type with generated msgp code, which is declared a vartuple so that it can gain fields at
 // its end. An older node skips those, and a newer one finds them zero in an older one's message.
 type Message[T any] interface {

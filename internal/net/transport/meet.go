@@ -2,7 +2,6 @@ package transport
 
 import (
 	"context"
-	"errors"
 	"time"
 
 	"github.com/shardline/shardline/internal/model/cluster"
@@ -19,9 +18,6 @@ func (n *Network) meetCaller(c *conn, g greeting) error {
 	if err != nil {
 		return err
 	}
-	if len(said) == 0 {
-		return errors.New("the caller did not introduce itself")
-	}
 	if err := n.enter(c, g.from, said, g.lane); err != nil {
 		return err
 	}
@@ -31,10 +27,8 @@ func (n *Network) meetCaller(c *conn, g greeting) error {
 // meetCalled is the other side of meetCaller. It introduces itself also to a process that it will hang up on, which
 // so learns that it has lost its place.
 func (n *Network) meetCalled(c *conn, id cluster.NodeID, said []byte, lane string) error {
-	if len(said) > 0 {
-		if err := c.introduce(n.roster.Introduce(id)); err != nil {
-			return err
-		}
+	if err := c.introduce(n.roster.Introduce(id)); err != nil {
+		return err
 	}
 	return n.enter(c, id, said, lane)
 }

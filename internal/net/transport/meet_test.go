@@ -2,14 +2,39 @@ package transport
 
 import (
 	"context"
+	"errors"
 	"net"
+	"sync"
 	"sync/atomic"
 	"testing"
 	"time"
 
 	"github.com/shardline/shardline/internal/model/cluster"
-	"github.com/shardline/shardline/internal/net/roster"
 )
+
+// ranks is a roster for one peer, of whose processes it talks only with the highest.
+type ranks struct {
+	mu           sync.Mutex
+	own, highest byte
+	hangUps      []func()
+}
+
+func (r *ranks) Introduce(cluster.NodeID) []byte { return []byte{r.own} }
+
+func (r *ranks) Admit(_ cluster.NodeID, said []byte, _ bool, hangUp func()) (func(), error) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	if said[0] < r.highest {
+		return nil, errors.New("outranked")
+	}
+	if said[0] > r.highest {
+		for _, hangUp := range r.hangUps {
+			hangUp()
+		}
+	}
+	r.highest, r.hangUps = said[0], append(r.hangUps, hangUp)
+	return func() {}, nil
+}
 
 // member is a process whose peer's address can change.
 type member struct {
@@ -18,10 +43,10 @@ type member struct {
 	heard chan string
 }
 
-func newMember(t *testing.T, run roster.Run, peer string) *member {
+func newMember(t *testing.T, id cluster.NodeID, rank byte, peer string) *member {
 	m := &member{heard: make(chan string, 1<<16)}
 	m.peer.Store(peer)
-	m.Network = listen(t, "127.0.0.1:0", secret).Open(7, run.Node, func(cluster.NodeID) string { return m.peer.Load().(string) }, roster.Transient(run))
+	m.Network = listen(t, "127.0.0.1:0", secret).Open(7, id, func(cluster.NodeID) string { return m.peer.Load().(string) }, &ranks{own: rank})
 	m.Handle("echo", func(_ context.Context, _ cluster.NodeID, request []byte) ([]byte, error) { return request, nil })
 	m.Receive("lane", func(_ cluster.NodeID, message []byte) { m.heard <- string(message) })
 	t.Cleanup(m.Close)
@@ -46,8 +71,8 @@ func reach(t *testing.T, from, to *member, text string) {
 }
 
 func TestLanesAndCallsLeaveAReplacedProcess(t *testing.T) {
-	peer := newMember(t, roster.Run{Node: 1, Born: 1}, "")
-	old, heir := newMember(t, roster.Run{Node: 2, Born: 1}, peer.t.Addr()), newMember(t, roster.Run{Node: 2, Born: 2}, peer.t.Addr())
+	peer := newMember(t, 1, 1, "")
+	old, heir := newMember(t, 2, 1, peer.t.Addr()), newMember(t, 2, 2, peer.t.Addr())
 	peer.peer.Store(old.t.Addr())
 	reach(t, peer, old, "to the old")
 	if _, err := old.Call(t.Context(), 1, "echo", nil); err != nil {
@@ -70,7 +95,7 @@ func TestALaneDoesNotWaitAtAFormerAddress(t *testing.T) {
 		t.Fatal(err)
 	}
 	defer hung.Close()
-	peer, heir := newMember(t, roster.Run{Node: 1, Born: 1}, hung.Addr().String()), newMember(t, roster.Run{Node: 2, Born: 1}, "")
+	peer, heir := newMember(t, 1, 1, hung.Addr().String()), newMember(t, 2, 1, "")
 	peer.Send(2, "lane", nil)
 	socket, err := hung.Accept()
 	if err != nil {

@@ -7,7 +7,6 @@ import (
 	"sync"
 
 	"github.com/shardline/shardline/internal/model/cluster"
-	"github.com/shardline/shardline/internal/net/roster"
 	"github.com/shardline/shardline/internal/net/rpc"
 )
 
@@ -20,7 +19,7 @@ type Network struct {
 	self      cluster.NodeID
 	clusterID uint64
 	addr      Directory
-	roster    *roster.Roster
+	roster    rpc.Roster
 	ctx       context.Context // ends with Close
 	cancel    context.CancelFunc
 	methods   registry[rpc.Handler]
@@ -33,7 +32,7 @@ type Network struct {
 var errClosed = cluster.Errorf(cluster.Unavailable, "the node is not running")
 
 // Open makes the Transport answer as a node, in place of any earlier Network. It talks with the processes that runs admits.
-func (t *Transport) Open(clusterID uint64, self cluster.NodeID, addr Directory, runs *roster.Roster) *Network {
+func (t *Transport) Open(clusterID uint64, self cluster.NodeID, addr Directory, runs rpc.Roster) *Network {
 	n := &Network{t: t, self: self, clusterID: clusterID, addr: addr, roster: runs, lanes: map[laneKey]*lane{}}
 	n.ctx, n.cancel = context.WithCancel(t.ctx)
 	t.network.Store(n)

@@ -16,7 +16,7 @@ import (
 	"time"
 
 	"github.com/shardline/shardline/internal/model/cluster"
-	"github.com/shardline/shardline/internal/net/roster"
+	"github.com/shardline/shardline/internal/net/rpc"
 )
 
 var secret = strings.Repeat("s", MinSecretLength)
@@ -33,7 +33,7 @@ func listen(tb testing.TB, addr, secret string) *Transport {
 
 // open runs a node that echoes, and that takes every other node to be at peer.
 func open(tb testing.TB, tr *Transport, clusterID uint64, self cluster.NodeID, peer string) *Network {
-	n := tr.Open(clusterID, self, func(cluster.NodeID) string { return peer }, roster.Transient(roster.Run{Node: self, Started: 1}))
+	n := tr.Open(clusterID, self, func(cluster.NodeID) string { return peer }, rpc.Anyone{})
 	n.Handle("echo", func(_ context.Context, _ cluster.NodeID, request []byte) ([]byte, error) { return request, nil })
 	tb.Cleanup(n.Close)
 	return n

@@ -4,7 +4,6 @@ import (
 	"errors"
 	"fmt"
 	"os"
-	"slices"
 	"strings"
 	"syscall"
 	"testing"
@@ -13,8 +12,6 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/shardline/shardline/internal/api/admin"
-	"github.com/shardline/shardline/internal/base/knownbug"
-	"github.com/shardline/shardline/internal/net/roster"
 	"github.com/shardline/shardline/internal/replication/control"
 )
 
@@ -61,21 +58,6 @@ func (s *site) startOriginals() []*process {
 	return nodes
 }
 
-// called waits until the process has refused a copy, or one of the others has ended.
-func (p *process) called(others ...*process) {
-	eventually(p.site.t, func() error {
-		for _, other := range others {
-			if !other.Running() {
-				p.site.t.Fatalf("the process of %s has ended", other.log)
-			}
-		}
-		if log, _ := os.ReadFile(p.log); !strings.Contains(string(log), "belongs to a copy of this cluster") {
-			return errors.New("no copy was refused")
-		}
-		return nil
-	})
-}
-
 func TestAMemberThatWasDownDuringACopyReturnsToTheOriginal(t *testing.T) {
 	t.Parallel()
 	for _, dir := range []string{"d", "empty"} {
@@ -83,7 +65,6 @@ func TestAMemberThatWasDownDuringACopyReturnsToTheOriginal(t *testing.T) {
 			s, _ := copiedSite(t)
 			nodes := s.startOriginals()
 			d := s.start(dir, 3, "--name", "d")
-			d.called(nodes...)
 			ready(d)
 			check(t, verify(d.url, 2))
 
@@ -102,7 +83,7 @@ func TestAMemberThatWasDownDuringACopyReturnsToTheOriginal(t *testing.T) {
 	}
 }
 
-// To the member, this is the same as a move of the other three.
+// To the member, this is the same as a move of the other three. It follows only its seeds.
 func TestAMemberThatReturnsWhileTheOriginalIsDown(t *testing.T) {
 	t.Parallel()
 	s, _ := copiedSite(t)
@@ -110,9 +91,13 @@ func TestAMemberThatReturnsWhileTheOriginalIsDown(t *testing.T) {
 		p.kill()
 	}
 	d := s.start("d", 3)
-	ready(d)
-	eventually(t, func() error { return verify(d.url, 1) })
-	knownbug.Expect(t, "copy_taken_for_a_move", verify(d.url, 2))
+	d.opened()
+	time.Sleep(5 * time.Second) // for the copy's calls
+	if (&admin.Client{URL: d.url}).Check(t.Context(), "/health") == nil {
+		t.Fatal("the member has joined the copy")
+	}
+	ready(s.start("a", 0), s.start("b", 1), s.start("c", 2), d)
+	check(t, verify(d.url, 2))
 }
 
 func TestACopyOfOneNodeEndsNoOriginal(t *testing.T) {
@@ -126,12 +111,12 @@ func TestACopyOfOneNodeEndsNoOriginal(t *testing.T) {
 	})
 	nodes := s.startOriginals()
 	d := s.start("d", 3)
-	d.called(nodes...)
+	time.Sleep(5 * time.Second) // for the copy's calls
 	ready(append(nodes, d)...)
 	check(t, verify(d.url, 2))
 }
 
-// Each clone begins its run while no original answers, and makes its first calls once they are at work and have more points.
+// Each clone starts while no original answers, and asks again once they are at work and have more points.
 func TestANewcomerThatIsKeptOutStops(t *testing.T) {
 	t.Parallel()
 	for name, c := range map[string]struct {
@@ -152,7 +137,7 @@ func TestANewcomerThatIsKeptOutStops(t *testing.T) {
 			var clones []*process
 			for at := c.first; at < len(dirs); at++ {
 				clone := s.start(dirs[at]+" cloned", 3+at)
-				clone.opened()
+				clone.waiting()
 				signal(syscall.SIGSTOP, clone)
 				clones = append(clones, clone)
 			}
@@ -182,8 +167,8 @@ func TestAHalfAcceptedSuccessorGetsThePlace(t *testing.T) {
 	signal(syscall.SIGSTOP, nodes[1:]...)
 	heir := s.start("empty", 3, "--name", "c")
 	eventually(t, func() error {
-		saved, err := roster.Read(vfs.Default, s.path("a", roster.File))
-		if err == nil && !slices.ContainsFunc(saved.Highest, func(r roster.Run) bool { return r.Addr == s.addr(3) }) {
+		saved, err := os.ReadFile(s.path("a", "runs"))
+		if err == nil && !strings.Contains(string(saved), s.addr(3)) {
 			err = errors.New("a has yet to accept the heir")
 		}
 		return err
@@ -237,7 +222,7 @@ func TestAReplacedMachineThatBootsFirstDoesNotEndItsSuccessor(t *testing.T) {
 }
 
 // The copy has run for long enough to list its own address, and is then given the original's seeds.
-func TestACopyThatHasWorkedGivesWayToAnOriginalAtWork(t *testing.T) {
+func TestACopyThatHasWorkedStaysOutOfTheOriginal(t *testing.T) {
 	t.Parallel()
 	s, copies := copiedSite(t)
 	for _, p := range copies {
@@ -245,7 +230,7 @@ func TestACopyThatHasWorkedGivesWayToAnOriginalAtWork(t *testing.T) {
 	}
 	nodes, other := s.startOriginals(), copies[0].site
 	other.seeds = s.seeds
-	other.start("a copied", 0).wantStop(s.addr(0) + ", is running as a")
+	other.start("a copied", 0).logs("a seed belongs to a copy of this cluster")
 	ready(nodes...)
 	check(t, verify(nodes[0].url, 2))
 }
@@ -275,20 +260,25 @@ func TestACallerThatCannotBeCalledBackEndsNoMemberAtWork(t *testing.T) {
 	}
 	s.copy("c", "clone")
 	clone := s.start("clone", 3, "--advertise", s.addr(4))
-	clone.opened()
+	clone.waiting()
 	check(t, clone.Signal(syscall.SIGSTOP))
 	nodes = []*process{s.start("a", 0), s.start("b", 1), s.start("c", 2)}
 	ready(nodes...)
 	check(t, clone.Signal(syscall.SIGCONT))
-	nodes[0].called(nodes...)
+	clone.wantStop(s.addr(2) + ", is running as c")
 	s.wantMembers(nodes[2], 0, 1, 2)
 }
 
 // opened waits until the process has begun its run.
-func (p *process) opened() {
+func (p *process) opened() { p.logs("msg=opened") }
+
+// waiting waits until the process says that it has not been let in.
+func (p *process) waiting() { p.logs("this node waits for") }
+
+func (p *process) logs(text string) {
 	eventually(p.site.t, func() error {
-		if log, _ := os.ReadFile(p.log); !strings.Contains(string(log), "msg=opened") {
-			return fmt.Errorf("%s has yet to open", p.log)
+		if log, _ := os.ReadFile(p.log); !strings.Contains(string(log), text) {
+			return fmt.Errorf("%s has yet to say %q", p.log, text)
 		}
 		return nil
 	})

@@ -19,6 +19,7 @@ import (
 	"github.com/shardline/shardline/internal/api/influxql"
 	"github.com/shardline/shardline/internal/api/web"
 	"github.com/shardline/shardline/internal/base/sched"
+	"github.com/shardline/shardline/internal/membership"
 	"github.com/shardline/shardline/internal/model/cluster"
 	"github.com/shardline/shardline/internal/net/socket"
 	"github.com/shardline/shardline/internal/node"
@@ -86,8 +87,8 @@ func (s *server) serve(n *node.Node, metrics *prometheus.Registry) {
 				_, err := n.Writable(ctx)
 				return err
 			},
-			Health: func(context.Context) error { return n.Health() },
-			Ready:  func(context.Context) error { return n.Ready() },
+			Health: func(context.Context) error { return cmp.Or(n.AwaitsSeeds(), n.Health()) },
+			Ready:  func(context.Context) error { return cmp.Or(n.AwaitsSeeds(), n.Ready()) },
 			Silent: func() []string { return n.Control.Router().Peers().SilentMembers(n.Control.Topology()) },
 		},
 		SpoolRoom: func() int64 {
@@ -117,7 +118,10 @@ func (s *server) install(cfg api.Config) {
 // adminMux has the endpoints that need no running node.
 func (s *server) adminMux() *http.ServeMux {
 	mux := http.NewServeMux()
-	mux.Handle("POST "+admin.CreatePath, change(s.cfg.Log, "create", s.lobby.create))
+	mux.Handle("POST "+admin.CreatePath, change(s.cfg.Log, "create", func(ctx context.Context, c admin.Creation) (admin.Creation, error) {
+		made, err := s.member.Create(ctx, membership.Creation(c))
+		return admin.Creation(made), err
+	}))
 	// There is no cmdline, which could show the secret.
 	mux.Handle(adminPrefix+profilesPrefix, http.StripPrefix(adminPrefix, http.HandlerFunc(pprof.Index)))
 	mux.HandleFunc(adminPrefix+profilesPrefix+"profile", pprof.Profile)
@@ -143,7 +147,7 @@ func change[In, Out any](log *slog.Logger, what string, f func(context.Context, 
 	}
 }
 
-var longTimeouts = map[string]time.Duration{admin.CreatePath: creationTimeout, admin.RetentionPreviewPath: time.Hour}
+var longTimeouts = map[string]time.Duration{admin.CreatePath: time.Minute, admin.RetentionPreviewPath: time.Hour}
 
 // answer serves f with JSON in and out.
 func answer[In, Out any](f func(context.Context, In) (Out, error)) http.HandlerFunc {
@@ -172,7 +176,7 @@ func fail(w http.ResponseWriter, err error) {
 	status, code := http.StatusServiceUnavailable, string(cluster.AsError(err).Code)
 	if cluster.Is(err, cluster.BadRequest) {
 		status = http.StatusBadRequest
-	} else if errors.Is(err, node.ErrNotDrained) || errors.Is(err, node.ErrRulesChanged) || errors.Is(err, errExists) {
+	} else if errors.Is(err, node.ErrNotDrained) || errors.Is(err, node.ErrRulesChanged) || errors.Is(err, membership.ErrExists) {
 		status, code = http.StatusConflict, "conflict"
 	}
 	writeJSON(w, status, admin.Error{Code: code, Message: err.Error()})

@@ -27,10 +27,10 @@ func (s *server) newMetrics() *prometheus.Registry {
 	}, func() float64 { return s.braked().Seconds() })
 	with.NewGaugeFunc(prometheus.GaugeOpts{
 		Name: "shardline_topology_version", Help: "The newest version of the topology that this node knows.",
-	}, func() float64 { return float64(s.lobby.topology().Version) })
+	}, func() float64 { return float64(s.member.Topology().Version) })
 	with.NewGaugeFunc(prometheus.GaugeOpts{
 		Name: "shardline_groups", Help: "Raft groups in the cluster, with the control group.",
-	}, func() float64 { return float64(len(s.lobby.topology().Groups) + 1) })
+	}, func() float64 { return float64(len(s.member.Topology().Groups) + 1) })
 	flag := func(name, help string, is func(*node.Node) bool) {
 		with.NewGaugeFunc(prometheus.GaugeOpts{Name: name, Help: help}, func() float64 {
 			if n := s.node.Load(); n != nil && is(n) {
@@ -46,7 +46,7 @@ func (s *server) newMetrics() *prometheus.Registry {
 		with.NewGaugeFunc(prometheus.GaugeOpts{
 			Name: "shardline_nodes", Help: "Members of the cluster.", ConstLabels: prometheus.Labels{"state": state.String()},
 		}, func() (count float64) {
-			for _, n := range s.lobby.topology().Nodes {
+			for _, n := range s.member.Topology().Nodes {
 				if n.State == state {
 					count++
 				}

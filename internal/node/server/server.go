@@ -1,5 +1,4 @@
-// Package server is a node's process: its sockets, how it finds or creates its cluster, and how it
-// comes back from a failed disk.
+// Package server is a node's process: its sockets, its HTTP routes, and how it comes back from a failed disk.
 package server
 
 import (
@@ -22,12 +21,12 @@ import (
 	"github.com/shardline/shardline/internal/base/sched"
 	"github.com/shardline/shardline/internal/base/tuning"
 	"github.com/shardline/shardline/internal/gateway/write"
+	"github.com/shardline/shardline/internal/membership"
 	"github.com/shardline/shardline/internal/model/cluster"
 	"github.com/shardline/shardline/internal/net/socket"
 	"github.com/shardline/shardline/internal/net/transport"
 	"github.com/shardline/shardline/internal/node"
 	"github.com/shardline/shardline/internal/node/machine"
-	"github.com/shardline/shardline/internal/replication/consensus"
 )
 
 type server struct {
@@ -36,7 +35,7 @@ type server struct {
 	self        cluster.Node // without its ID
 	braked      func() time.Duration
 	transport   *transport.Transport
-	lobby       *lobby
+	member      *membership.Process
 	credentials *credentials
 	web         *http.Server
 	farewell    farewell
@@ -78,11 +77,14 @@ func Run(ctx context.Context, cfg Config) error {
 		return fmt.Errorf("--listen: %w", err)
 	}
 	defer s.transport.Close()
-	s.lobby, err = newLobby(s)
+	s.member, err = membership.Start(membership.Config{
+		Runtime: sched.Real, Lobby: s.transport, FS: vfs.Default, Log: cfg.Log, Dir: cfg.Dir, LogDir: node.LogDir, SliceDir: node.SliceDir,
+		Self: self, Name: cfg.Name, Seeds: cfg.Seeds, Waiting: s.refuse,
+	})
 	if err != nil {
 		return err
 	}
-	defer s.lobby.close()
+	defer s.member.Close()
 	s.refuse("this node is waiting for its cluster; `shardline create` makes a new one")
 	s.web, err = s.serveHTTP()
 	if err != nil {
@@ -136,14 +138,13 @@ func (s *server) shutDown() {
 	s.outbox.Close(ctx)
 }
 
-// follow keeps out the releases and the members that the cluster has left behind. Once the node is removed, it turns new
+// follow keeps out the releases that the cluster has left behind. Once the node is removed, it turns new
 // clients away while the node can still finish the requests that it has.
-func (s *server) follow(ctx context.Context, n *node.Node, m membership) {
+func (s *server) follow(ctx context.Context, n *node.Node, id cluster.NodeID) {
 	for ctx.Err() == nil {
 		t, changed := n.Control.Watch()
 		s.transport.Require(t.InUse())
-		dismissRemoved(m.runs, t)
-		if t.Node(m.id).State == cluster.Removed {
+		if t.Node(id).State == cluster.Removed {
 			s.shutDown()
 			return
 		}
@@ -154,24 +155,13 @@ func (s *server) follow(ctx context.Context, n *node.Node, m membership) {
 // keepRunning opens the node again whenever its disk has failed and works once more.
 func (s *server) keepRunning(ctx context.Context) error {
 	for hasRun := false; ; {
-		m, err := s.lobby.find(ctx)
-		if err != nil {
-			return err
-		}
-		opened, err := s.runNode(ctx, m)
-		hasRun = hasRun || opened
-		if errors.Is(err, errOutranked) && ctx.Err() == nil {
-			s.refuse("this node is finding out whether another process has its place")
-			continue
-		}
-		if errors.Is(err, consensus.ErrUnvouched) {
-			if err := s.lobby.awaitPeers(ctx, err); err != nil {
-				return err
-			}
-			continue
-		}
+		err := s.member.Run(ctx, func(place membership.Place) (membership.Node, error) {
+			n, err := s.open(place)
+			hasRun = hasRun || err == nil
+			return n, err
+		})
 		diskFull := durable.NoSpace(err)
-		final := errors.Is(err, node.ErrRemoved) || errors.Is(err, ErrReplaced) || errors.Is(err, node.ErrWrongRelease)
+		final := errors.Is(err, node.ErrRemoved) || errors.Is(err, membership.ErrReplaced) || errors.Is(err, node.ErrWrongRelease)
 		if ctx.Err() != nil || final || !hasRun && !diskFull {
 			return err
 		}
@@ -197,44 +187,34 @@ func (s *server) diskWorks() bool {
 	return errors.Join(durable.WriteFile(vfs.Default, path, make([]byte, 64<<10)), os.Remove(path)) == nil
 }
 
-func (s *server) runNode(ctx context.Context, m membership) (opened bool, err error) {
-	s.transport.Require(m.topology.InUse())
-	newest, err := s.lobby.awaitSeed(ctx, m)
-	if err != nil {
-		return false, err
-	}
-	outranked, err := s.lobby.takePlace(ctx, m)
-	if err != nil {
-		return false, err
-	}
-	network := s.transport.Open(m.topology.ClusterID, m.id, s.lobby.address, m.runs)
-	defer network.Close()
+func (s *server) open(place membership.Place) (membership.Node, error) {
+	s.transport.Require(place.Topology.InUse())
+	network := s.transport.Open(place.Topology.ClusterID, place.ID, place.Address, place.Roster)
 	metrics := s.newMetrics()
 	n, err := node.Open(node.Config{
 		Bug: func(err error, stack []byte) {
 			s.cfg.Log.Error("a task has panicked", "error", err, "stack", string(stack))
 		},
 		Runtime: sched.Real, Net: network, FS: vfs.Default, Dir: s.cfg.Dir, Log: s.cfg.Log, Metrics: impatient{metrics},
-		Topology: m.topology, Create: m.create, Self: s.self, Cores: s.cfg.Cores, DeadAfter: s.cfg.DeadAfter,
+		Topology: place.Topology, Create: place.Create, Self: s.self, Cores: s.cfg.Cores, DeadAfter: s.cfg.DeadAfter,
 		Memory: s.shares, DiskReserve: s.cfg.DiskReserve, Uptime: machine.Uptime,
-		JoinedBy: func(id cluster.NodeID) uint64 { return m.runs.Highest(id).Era },
+		SilentSeeds: place.SilentSeeds, Site: place.Site,
 	})
 	if err != nil {
-		return false, err
+		network.Close()
+		return membership.Node{}, err
 	}
-	n.Control.Learn(newest)
-	s.node.Store(n)
-	defer func() {
-		s.lobby.member.Store(&membership{id: m.id, topology: n.Control.Topology(), saved: true, runs: m.runs})
-		s.node.Store(nil)
-	}()
-	s.serve(n, metrics)
-	s.started()
-	s.cfg.Log.Info("opened", "cluster", fmt.Sprintf("%x", m.topology.ClusterID), "id", m.id)
-	ctx, cancel := context.WithCancel(ctx)
-	defer cancel()
-	go s.lobby.stayInTouch(ctx, n)
-	go s.keepBallast(ctx, n)
-	go s.follow(ctx, n, m)
-	return true, s.lobby.holdPlace(ctx, n, outranked)
+	return membership.Node{Control: n.Control, Host: n.Host, Run: func(ctx context.Context) error {
+		defer network.Close()
+		s.node.Store(n)
+		defer s.node.Store(nil)
+		s.serve(n, metrics)
+		s.started()
+		s.cfg.Log.Info("opened", "cluster", fmt.Sprintf("%x", place.Topology.ClusterID), "id", place.ID)
+		go s.keepBallast(ctx, n)
+		go s.follow(ctx, n, place.ID)
+		return n.Run(ctx)
+	}}, nil
 }
+
+func (s *server) path(name string) string { return filepath.Join(s.cfg.Dir, name) }

@@ -14,7 +14,6 @@ import (
 	"time"
 
 	"github.com/shardline/shardline/internal/api/admin"
-	"github.com/shardline/shardline/internal/base/knownbug"
 	"github.com/shardline/shardline/internal/node/local"
 )
 
@@ -132,26 +131,6 @@ func TestAHungNodeThatWasReplacedStopsWhenItWakes(t *testing.T) {
 	check(t, nodes[2].Signal(syscall.SIGCONT))
 	nodes[2].wantStop(s.addr(3) + ", has taken the place of c")
 	s.wantMembers(heir, 0, 1, 3)
-}
-
-// A peer of release 0.4.0 keeps sending Raft's messages to the hung process, for as long as its connection lasts.
-func TestAHungNodeIsReplacedBesideAnOlderPeer(t *testing.T) {
-	older := os.Getenv("SHARDLINE_OLDER")
-	if older == "" {
-		t.Skip("SHARDLINE_OLDER does not name a program of release 0.4.0")
-	}
-	t.Parallel()
-	s, nodes := newSiteOf(t, true, map[string]string{"a": older})
-	check(t, nodes[2].Signal(syscall.SIGSTOP))
-	heir := s.start("empty", 3, "--name", "c")
-	unready := errors.New("not asked")
-	for until := time.Now().Add(30 * time.Second); unready != nil && time.Now().Before(until); time.Sleep(100 * time.Millisecond) {
-		unready = (&admin.Client{URL: heir.url}).Check(t.Context(), "/ready")
-	}
-	nodes[2].kill()
-	ready(heir)
-	check(t, verify(heir.url, 1))
-	knownbug.Expect(t, "older_peer_holds_up_replacement", unready)
 }
 
 func TestAReplacedDirectoryStaysFencedAcrossRestarts(t *testing.T) {

@@ -49,20 +49,6 @@ func (r *replica) disown(witness cluster.NodeID) {
 	})
 }
 
-// Doubt puts each sole voter under the restart rule again. The node has found that its layouts are old.
-func (h *Host) Doubt() {
-	for _, r := range h.all() {
-		r.do(func() {
-			if !r.silent && r.store.report().alone(h.self) {
-				r.raiseTerm(r.term + 1)
-				r.advance()
-				r.inquire()
-				h.wake.Notify()
-			}
-		})
-	}
-}
-
 // Diverge makes a replica stand aside until the node restarts, because its history contradicts something.
 func (h *Host) Diverge(group cluster.GroupID, contradicts string) {
 	_ = h.with(group, func(r *replica) { r.diverge(contradicts) })

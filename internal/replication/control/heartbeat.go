@@ -81,9 +81,6 @@ func (c *Client) Absent(node cluster.NodeID) (absent bool) {
 	return absent
 }
 
-// leaderAnswers reports whether the last heartbeat was answered.
-func (c *Client) leaderAnswers() bool { return c.absent.Load() != nil }
-
 // askAnyNode finds the control group after all the replicas that this node knew have been replaced.
 func (c *Client) askAnyNode(ctx context.Context, limit time.Duration) {
 	ctx, cancel := c.cfg.Runtime.WithTimeout(ctx, limit/4)

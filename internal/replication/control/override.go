@@ -79,30 +79,6 @@ func (c *Client) Poll(ctx context.Context, node cluster.NodeID) (cluster.Cut, er
 	return n.Cut, c.learnPacked(n.Topology)
 }
 
-// Forgot asks a node that the topology lacks whether it is from before an override, or has heard that one left it out.
-// It reports false if there is no answer.
-func (c *Client) Forgot(ctx context.Context, node cluster.NodeID) bool {
-	if c.Topology().Version < versionLeap {
-		return false
-	}
-	n, err := methodGossip.Call(ctx, c.cfg.Net, node, &request{})
-	if err != nil {
-		return false
-	}
-	theirs, err := unpack(n.Topology)
-	if err != nil {
-		return false
-	}
-	c.Learn(theirs)
-	return int(node) > len(theirs.Nodes) || c.OverriddenSince(theirs.Version)
-}
-
-// OverriddenSince reports whether the control group has been overridden since the topology had a version, which is zero
-// if unknown.
-func (c *Client) OverriddenSince(version uint64) bool {
-	return version != 0 && c.Topology().Version >= version+versionLeap/2
-}
-
 // Tell gives a node this one's topology, if that is newer.
 func (c *Client) Tell(ctx context.Context, node cluster.NodeID) error {
 	t := c.Topology()

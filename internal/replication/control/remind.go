@@ -10,14 +10,12 @@ import (
 
 // A silent member may be alive on a disk so old that it knows none of today's nodes. This file tells it the topology.
 
-// remindAbsent calls every silent member in each period, while this node leads. One whose disk says that it is alone
-// listens for only a few periods before it believes that, and nobody else calls a node that has no replicas.
+// remindAbsent calls every silent member in each period, while this node leads. Nobody else calls a node that has no replicas.
 func (s *Service) remindAbsent(ctx context.Context) {
 	rt := s.cfg.Runtime
 	for sched.Sleep(ctx, rt, sched.Beat(rt, wardenPeriod)) == nil {
 		t, err := s.leading()
 		if err != nil {
-			s.remindIdle(ctx)
 			continue
 		}
 		s.mu.Lock()
@@ -27,28 +25,6 @@ func (s *Service) remindAbsent(ctx context.Context) {
 			if n.State == cluster.Dead || slices.Contains(absent, n.ID) { // a new leader finds none absent at first
 				s.remind(ctx, n.ID)
 			}
-		}
-	}
-}
-
-// remindCrowd is about how many nodes outside the control group call one member in a period.
-const remindCrowd = 16
-
-// remindIdle stands in for a leader that may be gone, or cut off from the members that get no pulses, and calls those.
-// A node is slow to miss the leader, so it always calls those that are dead or absent.
-func (s *Service) remindIdle(ctx context.Context) {
-	status, t := s.cfg.Host.Status(cluster.ControlGroup), s.client.Topology()
-	leaderless := status.Running && status.Leader == 0 || !s.client.leaderAnswers()
-	for _, n := range t.Nodes {
-		if n.ID == s.cfg.Net.Self() || n.State == cluster.Removed || !MayHaveBeenAlone(t, n.ID) {
-			continue
-		}
-		if !leaderless && n.State != cluster.Dead && !s.client.Absent(n.ID) {
-			continue
-		}
-		hasTurn := status.Running || len(t.Nodes) <= remindCrowd || s.cfg.Runtime.Rand()%uint64(len(t.Nodes)) < remindCrowd
-		if hasTurn && ReplicasOn(t, n.ID) == 0 {
-			s.remind(ctx, n.ID)
 		}
 	}
 }

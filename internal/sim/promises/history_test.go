@@ -9,7 +9,6 @@ import (
 	"time"
 
 	"github.com/shardline/shardline/internal/api/admin"
-	"github.com/shardline/shardline/internal/base/knownbug"
 	"github.com/shardline/shardline/internal/model/cluster"
 	"github.com/shardline/shardline/internal/node"
 	"github.com/shardline/shardline/internal/replication/control"
@@ -22,8 +21,8 @@ func putBack(m *sim.Machine, disk *sim.Disk) {
 	m.Start()
 }
 
-// outgrow grows a cluster of one node to three, and returns that node's disk from before, or from on the way.
-func (r *rig) outgrow(midway bool) (old *sim.Disk) {
+// outgrow grows a cluster of one node to three, and returns that node's disk from before.
+func (r *rig) outgrow() (old *sim.Disk) {
 	first, op := r.Machines[0], operator{rig: r}
 	r.writeFor(time.Second)
 	old = first.Disk.Copy()
@@ -31,14 +30,16 @@ func (r *rig) outgrow(midway bool) (old *sim.Disk) {
 		putBack(first, first.Disk)
 		r.Await(recoveryLimit, r.ready)
 	}
-	for i := range 2 {
+	for range 2 {
 		op.joining = true
 		r.Await(recoveryLimit, op.finish)
-		if midway && i == 0 {
-			r.Sleep(r.World.Between(0, 700*time.Millisecond))
-			old = first.Disk.Copy()
-		}
 	}
+	r.awaitThreeCopies()
+	return old
+}
+
+// awaitThreeCopies waits until a cluster has grown, and gives it writes that only its present disks have.
+func (r *rig) awaitThreeCopies() {
 	r.Await(recoveryLimit, func() error {
 		t := r.topology()
 		if slices.ContainsFunc(t.GroupIDs(), func(g cluster.GroupID) bool { return len(t.Group(g).Replicas) < cluster.Copies }) {
@@ -49,65 +50,6 @@ func (r *rig) outgrow(midway bool) (old *sim.Disk) {
 	r.Sleep(3 * time.Second)
 	r.writeFor(time.Second)
 	r.Await(recoveryLimit, r.settled)
-	return old
-}
-
-func TestFirstNodeGetsBackItsDiskFromWhenItWasAlone(t *testing.T) {
-	sim.Seeds(t, 16, func(seed uint64) sim.Result {
-		return simulate(seed, []int{1}, func(r *rig) {
-			old := r.outgrow(seed%2 == 0)
-			r.Sleep(r.World.Between(0, 15*time.Second)) // the others may be idle
-			r.Machines[0].Kill()
-			r.Sleep(r.World.Between(0, 3*time.Second))
-			putBack(r.Machines[0], old)
-			r.useOnly(r.Machines[:1+seed%3]...)
-			r.Machines[0].Isolate() // its peers take a moment to connect
-			r.Sleep(r.World.Between(0, 700*time.Millisecond))
-			r.Network.Heal()
-			r.requireRecovery()
-		})
-	})
-}
-
-// While it is cut off it makes a history of its own, in ever higher terms. No client reaches it meanwhile.
-func TestFirstNodeGivesUpTheHistoryThatItMadeAlone(t *testing.T) {
-	sim.Seeds(t, 12, func(seed uint64) sim.Result {
-		return simulate(seed, []int{1}, func(r *rig) {
-			first, old := r.Machines[0], r.outgrow(false)
-			first.Isolate()
-			putBack(first, old)
-			for range seed % 4 * 4 {
-				r.Sleep(2 * time.Second)
-				putBack(first, first.Disk)
-			}
-			r.useOnly(r.Machines[1:]...)
-			r.Sleep(3 * time.Second)
-			if seed%3 == 0 {
-				for _, m := range r.Machines {
-					putBack(m, m.Disk)
-				}
-			}
-			r.Network.Heal()
-			r.requireRecovery()
-		})
-	})
-}
-
-func TestOldLoneDiskThatNoPeerReaches(t *testing.T) {
-	var broken error
-	result := simulate(1, []int{1}, func(r *rig) {
-		first, old := r.Machines[0], r.outgrow(false)
-		first.Isolate()
-		putBack(first, old)
-		r.Sleep(5 * time.Second)
-		if r.on(first, time.Second, func(_ context.Context, n *node.Node) error { return n.Ready() }) == nil {
-			broken = errors.New("the node is ready, though it lacks acknowledged writes")
-		}
-	})
-	if result.Err != nil {
-		t.Fatal(result.Err)
-	}
-	knownbug.Expect(t, "old_lone_disk_cut_off", broken)
 }
 
 func (r *rig) problems(through *sim.Machine) (problems []string) {
@@ -220,7 +162,7 @@ func TestOldCopiesOfTwoRemovedNodesStartTogether(t *testing.T) {
 func TestTopologyThatALoneNodeMadeIsNotLearned(t *testing.T) {
 	result := simulate(1, []int{1}, func(r *rig) {
 		alone := r.topology().Next()
-		r.outgrow(false)
+		r.outgrow()
 		alone.Version = r.topology().Version + 10
 		r.Must(r.on(r.Machines[1], time.Second, func(_ context.Context, n *node.Node) error {
 			if n.Control.Learn(alone); n.Control.Topology() == alone {

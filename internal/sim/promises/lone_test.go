@@ -2,14 +2,12 @@ package promises
 
 import (
 	"context"
-	"errors"
 	"slices"
 	"strings"
 	"testing"
 	"time"
 
 	"github.com/shardline/shardline/internal/api/admin"
-	"github.com/shardline/shardline/internal/base/knownbug"
 	"github.com/shardline/shardline/internal/model/cluster"
 	"github.com/shardline/shardline/internal/node"
 	"github.com/shardline/shardline/internal/replication/control"
@@ -56,15 +54,16 @@ func TestLoneNodeGoesOnWithoutAJoinerThatDied(t *testing.T) {
 	})
 }
 
-// The joiner may have become a voter, for all that the restarted node knows.
-func TestLoneNodeRestartsJustAfterItsJoinerDied(t *testing.T) {
-	var broken error
+// The joiner may have become a voter, for all that the restarted node knows. So it waits, as in any cluster of two.
+func TestAnOverrideEndsTheWaitForAJoinerThatDied(t *testing.T) {
 	result := simulate(1, []int{1}, func(r *rig) {
 		first, joiner := r.loseJoiner()
 		r.Sleep(time.Second)
 		putBack(first, first.Disk)
 		r.Sleep(time.Minute)
-		broken = r.readyNode(first)
+		if r.readyNode(first) == nil {
+			r.World.Failf("the node serves from a disk that may be old")
+		}
 		joiner.Retire()
 		_, err := r.override(first, joiner)
 		r.Must(err)
@@ -74,7 +73,6 @@ func TestLoneNodeRestartsJustAfterItsJoinerDied(t *testing.T) {
 	if result.Err != nil {
 		t.Fatal(result.Err)
 	}
-	knownbug.Expect(t, "lone_restart_beside_dead_joiner", broken)
 }
 
 func TestLoneNodeWithNoLogRefusesToStart(t *testing.T) {
@@ -113,34 +111,6 @@ func TestNodeThatCannotBeCalledIsNotReady(t *testing.T) {
 			if err := r.readyNode(joiner); err == nil || !strings.Contains(err.Error(), "--advertise") {
 				r.World.Failf("the joiner is %v, and its readiness is %v", r.topology().Node(joiner.ID).State, err)
 			}
-		})
-	})
-}
-
-// The first node is dead and has no replicas, so it gets no pulses, and there is no control leader to call it.
-func TestFirstNodeGetsBackItsLoneDiskWithNoControlLeader(t *testing.T) {
-	sim.Seeds(t, 8, func(seed uint64) sim.Result {
-		return simulate(seed, []int{1}, func(r *rig) {
-			first, old := r.Machines[0], r.outgrow(false)
-			r.join()
-			r.Await(recoveryLimit, r.settled)
-			r.addDeadMembers(first)
-			first.Kill()
-			r.Sleep(r.deadAfter + time.Minute)
-			r.Machines[1].Kill()
-			r.Machines[2].Kill()
-			r.Sleep(time.Duration(seed%4) * time.Minute)
-			putBack(first, old)
-			for range 100 {
-				r.Sleep(100 * time.Millisecond)
-				if r.readyNode(first) == nil {
-					r.Must(errors.New("the node is ready, though it lacks acknowledged writes"))
-				}
-			}
-			r.Machines[1].Start()
-			r.Machines[2].Start()
-			r.Await(recoveryLimit, r.ready)
-			r.requireService()
 		})
 	})
 }
@@ -209,7 +179,7 @@ func TestRemovalThatWasTakenBackVouchesForNoCopy(t *testing.T) {
 func TestFirstNodeIsRebuiltFromALogThatEndsWhenItWasAlone(t *testing.T) {
 	sim.Seeds(t, 4, func(seed uint64) sim.Result {
 		return simulate(seed, []int{1}, func(r *rig) {
-			first, old := r.Machines[0], r.outgrow(false)
+			first, old := r.Machines[0], r.outgrow()
 			fs := old.Mount(r.World.Main())
 			for _, path := range old.Files() {
 				if strings.HasSuffix(path, "0-synced") || strings.HasSuffix(path, ".checkpoint") && (seed%2 == 0 || strings.Contains(path, "group-0-")) {

@@ -48,7 +48,9 @@ func (r *rig) loseLogEnd() *sim.Machine {
 	}
 	r.Must(vfs.CopyAcrossFS(from, newest, to, newest))
 	putBack(m, disk)
-	r.Sleep(500 * time.Millisecond)
+	for !slices.Contains(m.Disk.Files(), cutAheadPath) || r.nodes[m.Process] == nil {
+		r.Sleep(10 * time.Microsecond)
+	}
 	m.Kill()
 	return m
 }
@@ -89,8 +91,8 @@ func TestLoneNodeBehindTheCutForNoKnownReasonServesNothing(t *testing.T) {
 // killInLeaps kills the node at each millisecond of its leaps, and returns how often that left a group stopped.
 func (r *rig) killInLeaps(m *sim.Machine, then func(stopped bool)) (stops int) {
 	disk := m.Disk.Copy()
-	// A lone node waits 2 s before it leads.
-	for after := 1950 * time.Millisecond; after < 2500*time.Millisecond; after += time.Millisecond {
+	// A node first compares its groups with the cut after a second.
+	for after := 950 * time.Millisecond; after < 1500*time.Millisecond; after += time.Millisecond {
 		putBack(m, disk.Copy())
 		r.Sleep(after)
 		n := r.nodes[m.Process]

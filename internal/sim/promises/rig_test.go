@@ -41,7 +41,7 @@ type rig struct {
 	boot       string                             // of all machines; while it is empty they know no uptime
 	lag        time.Duration                      // see watchClock
 	ruled      bool                               // a retention rule is known to hold
-	introduced bool                               // a node knows by when each caller had joined, as it does from any process that has a run
+	launches   map[cluster.NodeID]*launch         // nil unless the shape has addresses
 }
 
 // shape is a cluster's size. The history takes so many windows. Files are tiny, unless it gives their points.
@@ -49,6 +49,7 @@ type shape struct {
 	nodes, groups, windows, filePoints, hubParts int
 	domains                                      int             // zero gives each node its own
 	release                                      cluster.Version // that all machines run; zero is this one
+	addresses                                    bool            // see launch
 }
 
 // simulate creates a cluster of one of the sizes, with a few groups and windows.
@@ -94,7 +95,10 @@ func simulateShape(seed uint64, draw func(*sim.World) shape, main func(*rig)) si
 			}
 			topology.FixedGroups = true
 		}
-		for range members {
+		if size.addresses {
+			r.createAtAddresses(topology)
+		}
+		for range members[len(f.Machines):] {
 			r.topologies = append(r.topologies, topology)
 			f.Add()
 		}
@@ -114,24 +118,22 @@ func member(id cluster.NodeID) cluster.Node {
 
 // Run implements sim.Program.
 func (r *rig) Run(ctx context.Context, m *sim.Machine) error {
-	topology, registry := r.topologies[m.ID-1], prometheus.NewRegistry()
+	topology, registry := r.topologies[min(int(m.ID), len(r.topologies))-1], prometheus.NewRegistry()
 	r.registries = append(r.registries, registry)
 	r.watchClock(m)
 	logTuning := r.logTuning
 	logTuning.Hinder = m.Hinder
-	n, err := node.Open(node.Config{
+	cfg := node.Config{
 		Runtime: m.Process, Net: m.Net, FS: m.FS, Dir: "/data", BackupFS: r.backups.Mount(m.Process), Log: m.Log, Metrics: registry,
 		Topology: topology, Create: topology == r.topologies[0] && !r.created[m.ID], Self: cluster.Node{Newest: r.releases[m.ID]},
 		Memory: tuning.Shares{Heads: 64 << 20, Queries: 160 << 20, Copies: 96 << 20}, Cores: 2, DeadAfter: r.deadAfter,
 		LogTuning: logTuning, HomeTuning: r.homeTuning, Levels: levels.Rule{RunPoints: 48, CellPoints: 1}, SurplusDelay: requestLimit,
 		Uptime: func() (string, time.Duration) { return r.boot, r.World.Now() },
-		JoinedBy: func(id cluster.NodeID) uint64 {
-			if !r.introduced {
-				return 0
-			}
-			return r.topologies[id-1].Version
-		},
-	})
+	}
+	if r.launches != nil {
+		return r.runProcess(ctx, m, cfg)
+	}
+	n, err := node.Open(cfg)
 	if err != nil {
 		return err
 	}
@@ -183,8 +185,8 @@ var errNoAnswer = cluster.Errorf(cluster.Unavailable, "the node did not answer")
 
 // on runs a request in a node's process. What f stores counts only if the result is nil.
 func (r *rig) on(m *sim.Machine, limit time.Duration, f func(context.Context, *node.Node) error) error {
-	p := m.Process
-	if r.nodes[p] == nil {
+	p, n := m.Process, r.nodes[m.Process]
+	if n == nil {
 		r.Sleep(time.Millisecond)
 		return errNoAnswer
 	}
@@ -192,7 +194,7 @@ func (r *rig) on(m *sim.Machine, limit time.Duration, f func(context.Context, *n
 	answered := p.Do(limit+time.Second, func() {
 		ctx, cancel := p.WithTimeout(context.Background(), limit)
 		defer cancel()
-		err = f(ctx, r.nodes[p])
+		err = f(ctx, n)
 	})
 	if !answered {
 		return errNoAnswer

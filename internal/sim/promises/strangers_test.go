@@ -9,7 +9,6 @@ import (
 
 	"github.com/shardline/shardline/internal/model/cluster"
 	"github.com/shardline/shardline/internal/node"
-	"github.com/shardline/shardline/internal/replication/control"
 	"github.com/shardline/shardline/internal/sim"
 	"github.com/shardline/shardline/internal/storage/repair"
 )
@@ -103,7 +102,6 @@ func TestLostJoinerWakesRightAfterTheOverride(t *testing.T) {
 func TestLostJoinerThatCannotBeAskedBack(t *testing.T) {
 	sim.Seeds(t, 4, func(seed uint64) sim.Result {
 		return simulate(seed, []int{3}, func(r *rig) {
-			r.introduced = true
 			heir, joiner := r.loseUnknownJoiner()
 			putBack(heir, heir.Disk)
 			r.Await(recoveryLimit, func() error { return r.readyNode(heir) })
@@ -113,75 +111,6 @@ func TestLostJoinerThatCannotBeAskedBack(t *testing.T) {
 			joiner.Retire()
 			putBack(heir, heir.Disk)
 			r.requireRecovery()
-		})
-	})
-}
-
-// That an override made its topology does not mean that the disk is new.
-func TestHeirGetsBackItsDiskFromBeforeOthersJoined(t *testing.T) {
-	t.Run("callers are not introduced", func(t *testing.T) { heirGetsBackItsDisk(t, false) })
-	t.Run("callers are introduced", func(t *testing.T) { heirGetsBackItsDisk(t, true) })
-}
-
-func heirGetsBackItsDisk(t *testing.T, introduced bool) {
-	sim.Seeds(t, 8, func(seed uint64) sim.Result {
-		return simulate(seed, []int{3}, func(r *rig) {
-			r.introduced = introduced
-			heir := r.Machines[0]
-			r.Machines[1].Retire()
-			r.Machines[2].Retire()
-			r.Sleep(3 * time.Second)
-			_, err := r.override(heir, r.Machines[1:]...)
-			r.Must(err)
-			old := r.outgrow(false)
-			heir.Isolate()
-			putBack(heir, old)
-			r.useOnly(r.Machines[3:]...)
-			r.Sleep(3 * time.Second)
-			r.Network.Heal()
-			r.requireRecovery()
-		})
-	})
-}
-
-// addDeadMembers gives a cluster of four nodes eight more, which never run.
-func (r *rig) addDeadMembers(through *sim.Machine) {
-	r.Must(r.on(through, requestLimit, func(ctx context.Context, n *node.Node) error {
-		return n.Control.Edit(ctx, func(t *cluster.Topology) error {
-			for id := range cluster.NodeID(8) {
-				control.Join(t, member(5+id))
-				t.Nodes[4+id].State = cluster.Dead
-			}
-			return nil
-		})
-	}))
-}
-
-// The control leader has several dead members to call. In the later rounds no other node reaches the first.
-func TestFirstNodeGetsBackItsLoneDiskAmongDeadNodes(t *testing.T) {
-	sim.Seeds(t, 3, func(seed uint64) sim.Result {
-		return simulate(seed, []int{1}, func(r *rig) {
-			first, old := r.Machines[0], r.outgrow(false)
-			r.join()
-			r.Await(recoveryLimit, r.settled)
-			r.addDeadMembers(first)
-			for round := range 6 {
-				first.Kill()
-				r.Network.Heal()
-				r.Sleep(time.Minute)
-				for _, m := range r.Machines[1:] {
-					if round >= 3 && !r.nodes[m.Process].Host.Status(cluster.ControlGroup).Leading {
-						r.Network.Cut(m.ID, first.ID)
-					}
-				}
-				putBack(first, old.Copy())
-				for range 50 {
-					r.Sleep(100 * time.Millisecond)
-					if n := r.nodes[first.Process]; n != nil && n.Ready() == nil && len(n.Control.Topology().Nodes) == 1 {
-						r.World.Failf("the node is ready, and takes itself for the whole cluster")
-					}
-				}
-			}
 		})
 	})
 }

@@ -1,27 +1,18 @@
-package server
+package membership
 
 import (
 	"errors"
 	"fmt"
 	"io/fs"
 	"net"
-	"os"
-	"path/filepath"
 	"slices"
 
-	"github.com/cockroachdb/pebble/v2/vfs"
-
 	"github.com/shardline/shardline/internal/model/cluster"
-	"github.com/shardline/shardline/internal/net/roster"
-	"github.com/shardline/shardline/internal/node"
 	"github.com/shardline/shardline/internal/replication/control"
 	"github.com/shardline/shardline/internal/replication/raftlog"
 )
 
 const maxPeers = 8
-
-// rankedFile is empty. It tells a directory whose runs were deleted from one that only older releases have run.
-const rankedFile = "ranked"
 
 // errWrongDirectory is wrapped by the errors that waiting does not mend.
 var errWrongDirectory = errors.New("give this node its own directory, or an empty one")
@@ -32,20 +23,19 @@ type belongings struct {
 	id       cluster.NodeID
 	topology *cluster.Topology // nil if the file is missing or damaged
 	damage   error             // of that file
-	runs     *roster.Record    // nil if the file is missing or damaged, or is all that is left
-	hadRuns  bool
+	runs     *record           // nil if the file is missing or damaged, or is all that is left
 	hasLog   bool
 }
 
-func (b *belongings) read(dir string) (err error) {
-	b.dir = dir
-	b.id, b.topology, err = control.LoadTopology(vfs.Default, filepath.Join(dir, control.TopologyFile))
+func (b *belongings) read(cfg *Config) (err error) {
+	b.dir = cfg.Dir
+	b.id, b.topology, err = control.LoadTopology(cfg.FS, cfg.path(control.TopologyFile))
 	if errors.Is(err, control.ErrDamaged) {
 		b.damage = err
 	} else if err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return err
 	}
-	log, err := os.ReadDir(filepath.Join(dir, node.LogDir))
+	log, err := cfg.FS.List(cfg.path(cfg.LogDir))
 	if err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return err
 	}
@@ -53,14 +43,10 @@ func (b *belongings) read(dir string) (err error) {
 	if b.topology == nil && b.damage == nil && !b.hasLog {
 		return nil
 	}
-	_, err = os.Stat(filepath.Join(dir, rankedFile))
-	if b.hadRuns = err == nil; err != nil && !errors.Is(err, fs.ErrNotExist) {
-		return err
-	}
-	b.runs, err = roster.Read(vfs.Default, filepath.Join(dir, roster.File))
-	if errors.Is(err, fs.ErrNotExist) || errors.Is(err, roster.ErrDamaged) {
+	b.runs, err = readRecord(cfg.FS, cfg.path(runsFile))
+	if errors.Is(err, fs.ErrNotExist) || errors.Is(err, errDamaged) {
 		// A release that has no runs opens its log before it saves a topology, and may have been killed in between.
-		if b.topology == nil && b.damage == nil && raftlog.Blank(vfs.Default, filepath.Join(dir, node.LogDir)) {
+		if b.topology == nil && b.damage == nil && raftlog.Blank(cfg.FS, cfg.path(cfg.LogDir)) {
 			b.hasLog = false
 		}
 		return nil
@@ -107,9 +93,9 @@ func namelessAt(t *cluster.Topology, addr string) (found cluster.Node) {
 // peers returns the addresses of a few other members, for a node that may be its own only seed.
 func (b *belongings) peers() (addrs []string) {
 	if b.runs != nil {
-		for _, run := range slices.Backward(b.runs.Highest) {
-			if run.Node != b.runs.Own.Node && len(addrs) < maxPeers {
-				addrs = append(addrs, run.Addr)
+		for _, r := range slices.Backward(b.runs.Highest) {
+			if r.Node != b.runs.Own.Node && len(addrs) < maxPeers {
+				addrs = append(addrs, r.Addr)
 			}
 		}
 	}
@@ -117,9 +103,9 @@ func (b *belongings) peers() (addrs []string) {
 }
 
 // record returns the directory's runs, if they are those of the given member.
-func (b *belongings) record(clusterID uint64, id cluster.NodeID) *roster.Record {
+func (b *belongings) record(clusterID uint64, id cluster.NodeID) *record {
 	if b.runs != nil && b.runs.ClusterID == clusterID && b.runs.Own.Node == id {
 		return b.runs
 	}
-	return &roster.Record{ClusterID: clusterID}
+	return &record{ClusterID: clusterID}
 }

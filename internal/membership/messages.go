@@ -1,8 +1,7 @@
-package server
+package membership
 
 import (
 	"github.com/shardline/shardline/internal/model/cluster"
-	"github.com/shardline/shardline/internal/net/roster"
 	"github.com/shardline/shardline/internal/net/rpc"
 )
 
@@ -21,14 +20,16 @@ func (e encodedTopology) decode() (*cluster.Topology, error) {
 	return cluster.DecodeTopology(e)
 }
 
-// hello introduces a process to a seed.
+// hello introduces a process to a seed, or asks about a member.
 type hello struct {
 	Node      cluster.Node // with no ID if it has no cluster
 	ClusterID uint64
 	Version   uint64
 	Roll      bool           // asks who is waiting
-	Run       roster.Run     // the caller's, if it has one
-	About     cluster.NodeID // the member whose place the caller may take
+	Run       run            // the caller's, if it has its place
+	About     cluster.NodeID // makes this a question, from which nothing is learned
+	Site      uint64
+	ToSeed    bool // the question is put to one of the caller's seeds
 }
 
 // welcome is a process's answer to hello.
@@ -38,13 +39,15 @@ type welcome struct {
 	Topology  encodedTopology // if it is newer than the caller's
 	Moved     []cluster.Node  // replicas of the control group that are not where the topology says
 	Waiting   []cluster.Node  // those that said hello lately, and have no cluster
-	Process   uint64          // random, and zero from a release that has no runs
+	Process   uint64          // random
 	ID        cluster.NodeID  // the member whose place it has
-	Highest   roster.Run      // of the member that the caller is, or asks about
-	Control   []roster.Run    // for one that asks about a member: the control group's runs
+	Highest   run             // of the member that the caller is, or asks about
+	Control   []run           // for a question: the control group's runs
 	AtWork    bool            // likewise: it is in contact with that group
-	Leader    uint64          // likewise: the Process that leads it then, or zero if that is not known
-	Listed    string          // likewise: that member's name in its topology
+	Leader    uint64          // only release 0.5.0 sets and reads this
+	Listed    string          // for a question of that release: the member's name
+	Site      uint64
+	Moving    bool // its directory has not run at its address, and waits to be let in
 }
 
 // plan is the first topology of a cluster that may come to exist.
