@@ -14,7 +14,6 @@ const (
 	// The last recentWeeks have a point an hour. Earlier ones have few, since memory goes by runs and not by points.
 	recentWeeks, recentPoints, oldPoints = 13, 168, 2
 	requestPoints                        = 500_000
-	boardSeries                          = 200
 )
 
 // bench is one cluster.
@@ -62,13 +61,13 @@ func (b *bench) load(ctx context.Context) error {
 }
 
 // chart draws so many boards of the last weeks, and checks that they have all their points.
-func (b *bench) chart(ctx context.Context, boards, weeks int, grid bool) error {
+func (b *bench) chart(ctx context.Context, boards, series, weeks int, grid bool) error {
 	random := rand.New(rand.NewPCG(2, 2))
 	want := int64(min(weeks, recentWeeks)*recentPoints + max(0, weeks-recentWeeks)*oldPoints)
 	for range boards {
 		req := &client.ChartRequest{Grid: grid, Method: client.M4, Points: 400}
 		req.Start, req.End = client.Nanos(b.end.Add(-time.Duration(weeks)*week).UnixNano()), client.Nanos(b.end.UnixNano())
-		for first, i := random.IntN(b.Devices*b.Fields), 0; i < boardSeries; i++ {
+		for first, i := random.IntN(b.Devices*b.Fields), 0; i < series; i++ {
 			req.Series = append(req.Series, b.series((first+i)%(b.Devices*b.Fields)))
 		}
 		chart, err := b.client.Chart(ctx, req)

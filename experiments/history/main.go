@@ -23,10 +23,11 @@ type flags struct {
 	Fields   int           `default:"60"`
 	Regular  bool          `help:"All series have the same times, which takes least memory. By default each has its own."`
 	Nodes    int           `default:"1"`
+	Groups   int           `help:"By default, as many as a new cluster gets. A large cluster has about 9,000 series in each."`
 	Memory   int64         `default:"4096" help:"MiB for each node."`
-	Rest     time.Duration `default:"3m" help:"From the load to the first measure. Replaced slices stay for over a minute."`
+	Rest     time.Duration `default:"4m" help:"From the load to the first measure. Replaced slices stay for over a minute."`
 	Restarts int           `default:"5"`
-	Boards   int           `default:"300" help:"Dashboards of 200 series in each measure of CPU."`
+	Boards   int           `default:"300" help:"Dashboards of 200 series in each measure of CPU. Those of all of history are a tenth as many, and have 60 series."`
 }
 
 const (
@@ -78,7 +79,7 @@ func measure(ctx context.Context, f *flags, binary string, weeks int) (r *result
 	}
 	defer func() { _ = os.RemoveAll(dir) }()
 	nodes, err := local.Start(ctx, local.Options{
-		Binary: binary, Nodes: f.Nodes, Dir: dir, Memory: f.Memory << 20, Slice: week,
+		Binary: binary, Nodes: f.Nodes, Dir: dir, Memory: f.Memory << 20, Slice: week, Groups: f.Groups,
 		Args: []string{"--write-token", adminToken}, Token: adminToken,
 	})
 	if err != nil {

@@ -25,9 +25,9 @@ func (b *bench) measure(ctx context.Context) (_ *result, err error) {
 	time.Sleep(15 * time.Second) // its leaders look at every window
 	var errs [5]error
 	r.restartedHeapMiB, errs[0] = b.heapMiB(ctx)
-	r.recentCPU, errs[1] = b.boardCPU(ctx, b.Boards, recentWeeks-1, false)
-	r.gridCPU, errs[2] = b.boardCPU(ctx, b.Boards, recentWeeks-1, true)
-	r.wholeCPU, errs[3] = b.boardCPU(ctx, max(1, b.Boards/20), b.weeks, false)
+	r.recentCPU, errs[1] = b.boardCPU(ctx, b.Boards, 200, recentWeeks-1, false)
+	r.gridCPU, errs[2] = b.boardCPU(ctx, b.Boards, 200, recentWeeks-1, true)
+	r.wholeCPU, errs[3] = b.boardCPU(ctx, max(1, b.Boards/10), 60, b.weeks, false)
 	r.chartedHeapMiB, errs[4] = b.heapMiB(ctx)
 	return r, errors.Join(errs[:]...)
 }
@@ -78,11 +78,11 @@ func (b *bench) restart(ctx context.Context) (time.Duration, error) {
 }
 
 // boardCPU draws the boards once to warm the caches, and returns the least of three more rounds.
-func (b *bench) boardCPU(ctx context.Context, boards, weeks int, grid bool) (time.Duration, error) {
+func (b *bench) boardCPU(ctx context.Context, boards, series, weeks int, grid bool) (time.Duration, error) {
 	var times []time.Duration
 	for range 4 {
 		before := b.cpu()
-		if err := b.chart(ctx, boards, weeks, grid); err != nil {
+		if err := b.chart(ctx, boards, series, weeks, grid); err != nil {
 			return 0, err
 		}
 		times = append(times, b.cpu()-before)

@@ -62,11 +62,19 @@ func TestTwoHoldersAreReadyWithoutASliceThatTheOverrideLost(t *testing.T) {
 	})
 }
 
-// The heir's manifest names slices that were merged away.
+// No copy of the group's state can be read, so the heir names slices that were merged away.
 func TestNodesAreReadyAfterAnOverrideFromAnOldDisk(t *testing.T) {
 	sim.Seeds(t, 3, func(seed uint64) sim.Result {
 		return simulateSealed(seed, func(r *rig) {
-			_ = r.overrideWithALaggard(true)
+			l, _ := r.leaveALaggard(true)
+			for _, m := range r.InService() {
+				for _, path := range filesLike(m.Disk, ".state") {
+					m.Disk.Rot(path)
+				}
+			}
+			_, err := r.override(l.heir, l.lost...)
+			r.Must(err)
+			r.Sleep(time.Minute)
 			for _, m := range r.InService() {
 				putBack(m, m.Disk)
 				r.Await(time.Minute, r.ready)

@@ -3,67 +3,172 @@ package promises
 import (
 	"context"
 	"fmt"
+	"maps"
 	"math"
 	"slices"
+	"strings"
+	"syscall"
 	"testing"
 	"time"
 
+	"github.com/shardline/shardline/internal/model/chart"
+	"github.com/shardline/shardline/internal/model/cluster"
 	"github.com/shardline/shardline/internal/node"
+	"github.com/shardline/shardline/internal/replication/consensus"
 	"github.com/shardline/shardline/internal/sim"
 )
 
-// overrideWithALaggard has slices merged while one replica is away, or after its disk was copied. That replica is then
-// the heir. It returns an error if its manifest names a slice that no survivor has.
-func (r *rig) overrideWithALaggard(oldDisk bool) error {
+// laggard is a replica that was away, or had its disk copied, before its group's slices were merged.
+type laggard struct {
+	*rig
+	heir *sim.Machine
+	lost []*sim.Machine
+}
+
+// leaveALaggard has points written, merged and deleted, and then leaves the group with only the laggard. It returns the points
+// that were left. The delete comes last, so slices are replaced after all the writes.
+func (r *rig) leaveALaggard(oldDisk bool) (*laggard, []chart.Line) {
 	r.deadAfter = time.Hour
 	for _, m := range r.Machines {
 		putBack(m, m.Disk)
 		r.Await(recoveryLimit, r.settled)
 	}
 	replicas := r.topology().Groups[0].Replicas
-	heir, lost := r.Machines[replicas[0]-1], []*sim.Machine{r.Machines[replicas[1]-1], r.Machines[replicas[2]-1]}
-	disk := heir.Disk.Copy()
+	l := &laggard{r, r.Machines[replicas[0]-1], []*sim.Machine{r.Machines[replicas[1]-1], r.Machines[replicas[2]-1]}}
+	disk := l.heir.Disk.Copy()
 	if !oldDisk {
-		heir.Kill()
+		l.heir.Kill()
 	}
 	for range 10 {
 		for range 20 {
-			_ = r.write(lost[0], r.newPoints())
+			_ = r.write(l.lost[0], r.newPoints())
 		}
-		r.Must(r.on(lost[0], time.Minute, func(ctx context.Context, n *node.Node) error { return n.Leaders.Seal(ctx) }))
+		r.Must(r.on(l.lost[0], time.Minute, func(ctx context.Context, n *node.Node) error { return n.Leaders.Seal(ctx) }))
 	}
+	r.deleteOneTime(l.lost[0])
 	r.Sleep(10 * time.Minute)
-	for _, m := range lost {
+	points, err := r.raw(l.lost[0], "")
+	r.Must(err)
+	for _, m := range l.lost {
 		m.Retire()
 	}
-	putBack(heir, disk)
+	putBack(l.heir, disk)
 	r.Sleep(5 * time.Second)
-	_, err := r.override(heir, lost...)
-	r.Must(err)
-	r.Sleep(time.Minute)
-	list, _ := r.nodes[heir.Process].Home.LocalFiles(0, math.MaxUint64)
+	return l, points
+}
+
+// requireSlices fails if the heir's state names a slice that no survivor has.
+func (l *laggard) requireSlices() {
+	list, _ := l.nodes[l.heir.Process].Home.LocalFiles(0, math.MaxUint64)
 	if len(list.Files) == 0 {
-		r.World.Failf("the heir has no manifest")
+		l.World.Failf("the heir knows no slice")
 	}
-	holders := r.sliceHolders()
+	holders := l.sliceHolders()
 	for _, f := range list.Files {
 		if path := fmt.Sprintf("/data/slices/%v-%x.slice", f.Ref.ID, f.Ref.Checksum); !slices.ContainsFunc(holders[path], func(m *sim.Machine) bool {
-			return !slices.Contains(lost, m)
+			return !slices.Contains(l.lost, m)
 		}) {
-			return fmt.Errorf("no survivor has %s", path)
+			l.World.Failf("no survivor has %s, whose holders are %v", path, f.Ref.Holders)
 		}
 	}
-	return nil
+}
+
+func (l *laggard) inherit(want []chart.Line) {
+	_, err := l.override(l.heir, l.lost...)
+	l.Must(err)
+	l.Sleep(time.Minute)
+	l.requireSlices()
+	got, err := l.raw(l.heir, "")
+	l.Must(err)
+	if !slices.EqualFunc(got, want, func(a, b chart.Line) bool {
+		return a.Series == b.Series && slices.Equal(a.T, b.T) && slices.Equal(a.V, b.V)
+	}) {
+		l.World.Failf("the heir has other points than the group had")
+	}
 }
 
 func TestAnHeirThatWasAwayFindsItsSlices(t *testing.T) {
 	sim.Seeds(t, 3, func(seed uint64) sim.Result {
-		return simulateSealed(seed, func(r *rig) { r.Must(r.overrideWithALaggard(false)) })
+		return simulateSealed(seed, func(r *rig) {
+			l, points := r.leaveALaggard(false)
+			l.inherit(points)
+		})
 	})
 }
 
 func TestAnHeirOnAnOldDiskFindsItsSlices(t *testing.T) {
 	sim.Seeds(t, 6, func(seed uint64) sim.Result {
-		return simulateSealed(seed, func(r *rig) { r.Must(r.overrideWithALaggard(true)) })
+		return simulateSealed(seed, func(r *rig) {
+			l, points := r.leaveALaggard(true)
+			l.inherit(points)
+		})
+	})
+}
+
+// No copies of the state are made yet, so the holders keep what the laggard names.
+func TestAnHeirThatWasAwayInAnUpgradeFindsItsSlices(t *testing.T) {
+	sim.Seeds(t, 2, func(seed uint64) sim.Result {
+		return simulateSealedAs(seed, cluster.Release5, func(r *rig) {
+			l, _ := r.leaveALaggard(false)
+			_, err := r.override(l.heir, l.lost...)
+			r.Must(err)
+			r.Sleep(time.Minute)
+			l.requireSlices()
+		})
+	})
+}
+
+func TestAnHeirOnAnOldDiskWaitsForTheNodesThatMayHaveItsState(t *testing.T) {
+	sim.Seeds(t, 2, func(seed uint64) sim.Result {
+		return simulateSealed(seed, func(r *rig) {
+			l, points := r.leaveALaggard(true)
+			away := slices.DeleteFunc(r.InService(), func(m *sim.Machine) bool { return m == l.heir })
+			for _, m := range away {
+				m.Kill()
+			}
+			for _, path := range filesLike(l.heir.Disk, ".state") {
+				l.heir.Disk.Rot(path)
+			}
+			err := r.on(l.heir, time.Minute, func(ctx context.Context, n *node.Node) error {
+				return n.Home.Inherit(ctx, n.Control.Topology(), 0, &consensus.Succession{MinIndex: math.MaxInt64, Lost: []cluster.NodeID{l.lost[0].ID, l.lost[1].ID}})
+			})
+			if !cluster.Is(err, cluster.Unavailable) {
+				r.World.Failf("an heir that nobody answers got %v", err)
+			}
+			for _, m := range away {
+				m.Start()
+			}
+			r.Sleep(5 * time.Second)
+			l.inherit(points)
+		})
+	})
+}
+
+func TestNoSliceGoesBeforeTheStateIsCopied(t *testing.T) {
+	sim.Seeds(t, 2, func(seed uint64) sim.Result {
+		return simulateSealed(seed, func(r *rig) {
+			refused := true
+			for _, m := range r.Machines {
+				m.Disk.OnOpen = func(path string) error {
+					if refused && strings.Contains(path, ".state") {
+						return syscall.EMFILE
+					}
+					return nil
+				}
+			}
+			before := r.sliceHolders()
+			someGone := func() bool {
+				now := r.sliceHolders()
+				return slices.ContainsFunc(slices.Collect(maps.Keys(before)), func(path string) bool { return now[path] == nil })
+			}
+			r.deleteOneTime(r.Any())
+			if r.Sleep(5 * time.Minute); someGone() {
+				r.World.Failf("a slice has gone, although no copy of the state could be stored")
+			}
+			refused = false
+			if r.Sleep(time.Minute); !someGone() {
+				r.World.Failf("no slice has gone")
+			}
+		})
 	})
 }

@@ -21,6 +21,8 @@ const (
 	// A copy counts as a file of one of so many windows past the end of time, whichever has the best holders.
 	// They lie so far apart that no two share their holders by rule.
 	firstCopyWindow, copyWindows, copyWindowStep = 1 << 62, 64, 33
+	// copyBytesPerSecond bounds a group's copies in the long run. Past that, replaced slices stay longer.
+	copyBytesPerSecond = 512 << 10
 	// An heir waits so long for a node to say what it has, and asks so many at once.
 	copySearchTime, copySearchWidth = 2 * time.Second, 64
 )
@@ -65,7 +67,7 @@ func (r *replica) hasLaggard(l *placement.Layout, holder cluster.NodeID) bool {
 	})
 }
 
-// copyDue lets merges share a copy, which is still stored before the floor passes the first of them.
+// copyDue lets merges share a copy, which as a rule is still stored before the floor passes the first of them.
 func (r *replica) copyDue() bool {
 	c, l := &r.copier, r.svc.currentLayout()
 	if !copiesState(l) || r.svc.Runtime.Now() < c.nextAt {
@@ -109,15 +111,17 @@ func (r *replica) copyState(ctx context.Context) error {
 		return err
 	}
 	defer s.copying.Release()
+	var size int
 	result, err := r.runJob(ctx, "copy", new(state.Begin), func(job uint64, _ []uint32) (state.Entry, error) {
 		l := s.currentLayout()
 		data, index := r.state.EncodeCopy(l.ClusterID)
+		size = len(data)
 		id, window := cluster.FileID{Group: r.group, Job: job, Seq: cluster.StateSeq}, r.copyWindow(l)
 		ref, err := s.Store.Save(ctx, id, data, l.Holders.Of(r.group, window), l.DurableCopies(), space.Merge)
 		return &state.Copy{Job: job, Ref: ref, Window: window, Index: index}, err
 	})
 	if err == nil && !result.Stale {
-		r.copier.nextAt = s.Runtime.Now() + s.Tuning.FloorDelay/2
+		r.copier.nextAt = s.Runtime.Now() + max(s.Tuning.FloorDelay/2, time.Duration(size/copyBytesPerSecond)*time.Second)
 	}
 	return err
 }

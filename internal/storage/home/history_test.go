@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -201,5 +202,18 @@ func TestAWriteThatMustWaitIsNotSeenInPieces(t *testing.T) {
 func TestWideHistoryIsStoredInOnePiece(t *testing.T) {
 	onOneNode(t, func(r *rig) {
 		r.require(r.storeWhole(r.history(520, 240)...) == 1, "the write had to be repeated")
+	})
+}
+
+func TestAWriteToMoreWindowsThanMemoryAllowsIsAskedToWait(t *testing.T) {
+	onOneNode(t, func(r *rig) {
+		r.must(r.Control.Edit(context.Background(), func(t *cluster.Topology) error { t.SliceNanos = int64(time.Minute); return nil }))
+		lines := make([]line, 40_000)
+		for i := range lines {
+			lines[i] = line{"wild", 1, int64(i) * int64(time.Minute)}
+		}
+		_, err := r.write(lines...)
+		r.require(cluster.Is(err, cluster.Overloaded) && strings.Contains(err.Error(), "40000 windows") && r.pointsLeft() == 0, "the write got %v", err)
+		r.store(lines[:100]...)
 	})
 }

@@ -1,0 +1,110 @@
+package state
+
+import (
+	"math"
+	"testing"
+
+	"github.com/shardline/shardline/internal/format/batch"
+	"github.com/shardline/shardline/internal/format/manifest"
+	"github.com/shardline/shardline/internal/model/cluster"
+	"github.com/shardline/shardline/internal/model/selector"
+	"github.com/shardline/shardline/internal/model/series"
+)
+
+// shelvedFleet returns a group whose devices each have one series, with a point in one shelved slice.
+func shelvedFleet(t *testing.T, devices int) replayed {
+	r := replayed{New(0), t}
+	r.do(&Write{ID: WriteID{Low: 1}}, fleetPart(devices, 1, 5).Data)
+	r.sealAs(manifest.RunInfo{Count: 1, First: 5, Last: 5, More: uint32(devices - 1)})
+	r.shelveAll()
+	return r
+}
+
+func (r replayed) sealAs(run manifest.RunInfo) {
+	r.do(&Begin{}, nil)
+	r.do(&Seal{Job: r.Applied, Files: []manifest.Built{{Ref: cluster.FileRef{ID: cluster.FileID{Job: r.Applied}}, Runs: []manifest.RunInfo{run}}}}, nil)
+}
+
+func (r replayed) shelveAll() {
+	var ids []cluster.FileID
+	for _, f := range r.FilesOf(cluster.SliceFile) {
+		ids = append(ids, f.Ref.ID)
+	}
+	m, _, err := r.NewManifest(ids)
+	r.want("a manifest can be made", err == nil)
+	r.Fetch = func(wanted []Shelved) (tables []*Table, _ error) {
+		for _, one := range wanted {
+			tables = append(tables, m.Table(one.Slice))
+		}
+		return tables, nil
+	}
+	r.do(&Begin{}, nil)
+	ref := cluster.FileRef{ID: cluster.FileID{Job: r.Applied, Seq: cluster.FirstManifestSeq}}
+	r.do(&Shelve{Job: r.Applied, Shelves: []Shelf{{Ref: ref, Slices: ids}}}, nil)
+}
+
+func TestASeriesWithShelvedPointsIsNotForgotten(t *testing.T) {
+	r := replayed{New(0), t}
+	r.do(&Begin{Define: testSeries[:1]}, nil)
+	early, err := r.PlanForget([]uint32{0})
+	r.want("an empty series may go", err == nil && len(early.Series) == 1)
+	var b batch.Builder
+	b.AddColumn(testSeries[0].Device, testSeries[0].Name, []int64{5}, []float64{1}, 1)
+	r.do(&Write{}, b.Split(1)[0].Data)
+	r.sealAs(manifest.RunInfo{Count: 1, First: 5, Last: 5})
+	r.shelveAll()
+	r.do(early, nil)
+	r.want("an entry from before its points is void", r.SeriesCount() == 1)
+
+	r.do(&Tidy{Abandoned: r.OpenJobs()}, nil)
+	vacant, _ := r.Vacancies()
+	late, err := r.PlanForget(vacant)
+	r.want("the manifest has it", err == nil && len(vacant) == 1 && len(late.Series) == 0)
+	vacant, leaving := r.Vacancies()
+	r.want("it is not looked for again", len(vacant)+leaving == 0)
+}
+
+func TestShelvedPointsClashWithABackupsFiles(t *testing.T) {
+	r := shelvedFleet(t, 2)
+	r.do(&Begin{}, nil)
+	file := manifest.Built{Ref: cluster.FileRef{ID: cluster.FileID{Job: r.Applied}}, Runs: []manifest.RunInfo{{Count: 2, First: 0, Last: 9}}}
+	r.want("the file is refused", r.do(&Adopt{Run: 1, Step: 1, Job: r.Applied, Files: []manifest.Built{file}}, nil).Clash)
+}
+
+func TestShelvedFloatsKeepTheirType(t *testing.T) {
+	r := shelvedFleet(t, 1)
+	r.want("an integer does not change it", !r.changesType(r.index.series[0], series.Integer, false))
+	r.do(&Delete{Series: []uint32{0}, Sealed: []int64{1}, Checked: r.Applied, First: math.MinInt64, Last: math.MaxInt64}, nil)
+	r.want("until they are deleted", r.changesType(r.index.series[0], series.Integer, false))
+}
+
+func TestBothHalvesOfASplitReadAndRewriteShelvedSlices(t *testing.T) {
+	const devices = 12
+	parent := shelvedFleet(t, devices)
+	child := parent.split()
+	child.Fetch = parent.Fetch
+	shown := 0
+	for _, half := range []replayed{parent, child} {
+		reading, _, err := half.Read(half.Applied, &Selection{Selectors: []selector.Selector{{}}, First: math.MinInt64, Last: math.MaxInt64})
+		half.want("it can be read", err == nil)
+		for _, v := range reading.Views {
+			half.want("a series is its own", cluster.HomeOf(v.Series.Device, 2) == half.group && len(v.Runs) == 1 && v.Runs[0].File.ID.Group == half.group)
+		}
+		files, err := half.LiveFiles(0)
+		half.want("it waits for a rewrite", err == nil && files[0].Holed && half.KeepsForeignRuns())
+		half.want("its manifest has its name", half.FilesOf(cluster.ManifestFile)[0].Ref.ID.Group == half.group)
+		shown += len(reading.Views)
+	}
+	parent.want("each series is in one", shown == devices)
+}
+
+func TestAnHeirTakesOnlyItsOwnGroupsCopy(t *testing.T) {
+	r := shelvedFleet(t, 3)
+	data, index := r.EncodeCopy(7)
+	_, _, _, otherCluster := Inherit(data, 8, 0)
+	_, _, _, otherGroup := Inherit(data, 7, 1)
+	r.want("others are refused", otherCluster != nil && otherGroup != nil)
+	snapshot, _, at, err := Inherit(data, 7, 0)
+	heir := New(0)
+	r.want("its own is taken", err == nil && at == index && heir.Restore(at, snapshot) == nil && heir.SealedPoints() == 3)
+}
