@@ -126,7 +126,14 @@ func (c cluster) settle() {
 	}
 	c.await(func(s *admin.Status) bool {
 		time.Sleep(time.Second)
-		return atRest(s) && !slices.ContainsFunc(s.Nodes, func(n admin.NodeStatus) bool { return size(c.slices(int(n.ID)-1)) > n.Bytes })
+		var surplus int64 // as in files that merges have replaced
+		for _, n := range s.Nodes {
+			surplus += n.Bytes
+		}
+		for _, g := range s.Replicas {
+			surplus -= 3 * g.FileBytes
+		}
+		return atRest(s) && surplus == 0 && !slices.ContainsFunc(s.Nodes, func(n admin.NodeStatus) bool { return size(c.slices(int(n.ID)-1)) > n.Bytes })
 	})
 }
 

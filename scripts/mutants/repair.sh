@@ -8,5 +8,5 @@ mutant await-for-ever replication/control/await.go '.Awaited = false' '.Awaited 
 mutant await-last-copy replication/placement/wanted.go ' || l.ActiveCopies(ref) < l.DurableCopies()' '' ./internal/sim/promises -run NoSliceWaitsWithOneCopy
 mutant repair-unordered storage/repair/leader.go 'l.Serves(node) && !slices.Contains(lacking[ref.ID], node)' 'l.Serves(node)' ./internal/sim/promises -run FewestCopiesAreRestoredFirst
 mutant repair-no-rest admission/burst/burst.go 'min(worked, longestRest)' 'min(worked, 0)' ./internal/admission/burst
-mutant repair-queues admission/burst/burst.go 'g.width /= 2' 'g.width = MostStreams' ./internal/admission/burst
+mutant repair-queues admission/burst/burst.go 'g.width/2, true' 'MostStreams, true' ./internal/admission/burst
 mutant status-unpinged node/silent.go 'silences != nil' 'true' ./internal/sim/promises -run StatusNamesTheDead

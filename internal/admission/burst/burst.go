@@ -36,6 +36,7 @@ type Gate struct {
 	width   int
 	running int
 	resting bool
+	limited bool          // it has met a queue, and so grows by single streams
 	alone   time.Duration // a step's mean time when the width was last 1
 
 	// Of this burst.
@@ -155,8 +156,10 @@ func (g *Gate) adapt() {
 		g.alone = mean
 	}
 	if mean > g.alone+mostQueue {
-		g.width /= 2
-	} else if len(g.waiting) > 0 {
+		g.width, g.limited = g.width/2, true
+	} else if len(g.waiting) > 0 && g.limited {
 		g.width = min(g.width+1, MostStreams)
+	} else if len(g.waiting) > 0 {
+		g.width = min(2*g.width, MostStreams)
 	}
 }

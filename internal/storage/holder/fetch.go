@@ -14,6 +14,7 @@ import (
 	"github.com/shardline/shardline/internal/base/sched"
 	"github.com/shardline/shardline/internal/base/tuning"
 	"github.com/shardline/shardline/internal/model/cluster"
+	"github.com/shardline/shardline/internal/net/liveness"
 	"github.com/shardline/shardline/internal/net/rpc"
 	"github.com/shardline/shardline/internal/storage/space"
 )
@@ -32,10 +33,12 @@ type gait struct {
 	chunk    int64         // bytes that are asked for at once
 	stream   *burst.Stream // of a repair, with a step for each chunk
 	patience time.Duration // for one chunk, before the next holder is asked
+	hurried  bool          // a request waits, so the next is asked as soon as this one is down
 }
 
 var (
-	prompt = gait{chunk: chunkBytes, patience: chunkTimeout}
+	prompt  = gait{chunk: chunkBytes, patience: chunkTimeout}
+	forRead = gait{chunk: chunkBytes, patience: chunkTimeout, hurried: true}
 	// Many files at once may fill a link or a disk, so that any one chunk takes long.
 	bulk = gait{chunk: tuning.StreamBytes, patience: time.Minute}
 )
@@ -76,7 +79,7 @@ func (s *Store) fetchForRead(ctx context.Context, ref *cluster.FileRef) error {
 		if before.latest > came {
 			return errUnfetched
 		}
-		err := s.pull(ctx, ref, prompt)
+		err := s.pull(ctx, ref, forRead)
 		if err != nil && ctx.Err() == nil {
 			s.mu.Lock()
 			defer s.mu.Unlock()
@@ -161,11 +164,25 @@ func (s *Store) pull(ctx context.Context, ref *cluster.FileRef, g gait) error {
 func (s *Store) download(ctx context.Context, w io.Writer, node cluster.NodeID, ref *cluster.FileRef, g gait) error {
 	ctx, stop := s.cfg.Scatter.Peers.While(ctx, node)
 	defer stop()
+	if g.hurried {
+		s.cfg.Runtime.Go(func() { s.stopOnceDown(ctx, node, ref.Holders, stop) })
+	}
 	if g.chunk < chunkBytes {
 		whole := bufio.NewWriterSize(w, int(min(ref.Size, chunkBytes)))
 		return cmp.Or(s.copyChunks(ctx, whole, node, ref, g), whole.Flush())
 	}
 	return s.copyChunks(ctx, w, node, ref, g)
+}
+
+// stopOnceDown calls stop when a holder is down, and another is not.
+func (s *Store) stopOnceDown(ctx context.Context, node cluster.NodeID, holders []cluster.NodeID, stop func()) {
+	peers, since := s.cfg.Scatter.Peers, s.cfg.Runtime.Now()
+	answers := func(n cluster.NodeID) bool { return n != peers.Self() && peers.Await(n, since) == liveness.Healthy }
+	for sched.Sleep(ctx, s.cfg.Runtime, tuning.PingAfter) == nil {
+		if peers.Await(node, since) == liveness.Down && slices.ContainsFunc(holders, answers) {
+			stop()
+		}
+	}
 }
 
 func (s *Store) copyChunks(ctx context.Context, w io.Writer, node cluster.NodeID, ref *cluster.FileRef, g gait) error {

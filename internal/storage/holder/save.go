@@ -23,7 +23,7 @@ func (s *Store) Download(ctx context.Context, ref *cluster.FileRef) ([]byte, err
 	err := errNoCopy(ref.ID)
 	for _, node := range s.cfg.Scatter.Peers.Rank(ref.Holders) {
 		data := bytes.NewBuffer(make([]byte, 0, ref.Size))
-		if err = s.download(ctx, data, node, ref, prompt); err != nil {
+		if err = s.download(ctx, data, node, ref, forRead); err != nil {
 			continue
 		}
 		if xxhash.Sum64(data.Bytes()) == ref.Checksum {
