@@ -10,3 +10,4 @@ mutant repair-unordered storage/repair/leader.go 'l.Serves(node) && !slices.Cont
 mutant repair-no-rest admission/burst/burst.go 'min(worked, longestRest)' 'min(worked, 0)' ./internal/admission/burst
 mutant repair-queues admission/burst/burst.go 'g.width/2, true' 'MostStreams, true' ./internal/admission/burst
 mutant status-unpinged node/silent.go 'silences != nil' 'true' ./internal/sim/promises -run StatusNamesTheDead
+mutant read-awaits-paused storage/holder/fetch.go 'if g.hurried {' 'if false {' ./internal/storage/holder -run PausedHolder
