@@ -97,12 +97,13 @@ Examples:
 }
 
 type backupCreateCommand struct {
-	Recheck bool `env:"-" help:"Also read the files that the store has already, and replace those that are damaged."`
+	Recheck  bool `env:"-" help:"Also read the files that the store has already, and replace those that are damaged."`
+	TakeOver bool `env:"-" help:"Become the store's owner, in place of a copy of this cluster, which then loses it. Also for a cluster or store that was put back to an earlier state."`
 }
 
 func (c *backupCreateCommand) Run(ctx context.Context, parent *backupCommand) error {
 	began := time.Now()
-	result, err := parent.act(ctx, parent.To, backups.Request{Action: backups.Create, Recheck: c.Recheck})
+	result, err := parent.act(ctx, parent.To, backups.Request{Action: backups.Create, Recheck: c.Recheck, TakeOver: c.TakeOver})
 	if err != nil {
 		return err
 	}
@@ -151,9 +152,9 @@ func (c *backupVerifyCommand) Run(ctx context.Context, parent *backupCommand) er
 }
 
 type backupPruneCommand struct {
-	Keep       uint16       `env:"-" placeholder:"N" help:"Keep so many of each cluster's newest backups."`
-	KeepWithin longDuration `env:"-" placeholder:"DURATION" help:"Keep those that are at most this much older than their cluster's newest."`
-	Backup     string       `env:"-" placeholder:"ID" help:"Drop just this backup."`
+	Keep       uint16       `env:"-" placeholder:"N" help:"Keep so many of this cluster's newest backups."`
+	KeepWithin longDuration `env:"-" placeholder:"DURATION" help:"Keep those that are at most this much older than this cluster's newest."`
+	Backup     string       `env:"-" placeholder:"ID" help:"Drop just this backup, which may be another cluster's."`
 	Yes        bool         `env:"-" help:"Go ahead. Without this, it only says what would go."`
 }
 

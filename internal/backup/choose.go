@@ -14,8 +14,8 @@ import (
 
 // asker is the cluster on which a backup is to be verified or restored.
 type asker struct {
-	cluster      string
-	own          []string // its OwnBackups
+	cluster      string   // its name
+	own          []string // the names whose latest backups it has made
 	restoredFrom string   // the ID of a backup, if any
 	empty        bool
 	replacing    bool // it is to become a copy of the backup, so its own backups have no better claim than others
@@ -23,30 +23,37 @@ type asker struct {
 
 // choose returns the backup that is meant when none is named, of a list from oldest to newest. That is the asker's own
 // newest. Failing that, it is the newest of a store that has only one cluster's, if the asker is empty or was restored
-// from one of them. A catalogue that cannot be read may be any cluster's, and one that a copy of the asker seems to
-// have made may be its own, if it has forgotten that.
-func (k asker) choose(all []backups.Summary) (id string, ok bool) {
-	doubt := false
+// from one of them. A backup of an unknown cluster may be any cluster's.
+func (k asker) choose(all []archive.Entry) (id string, ok bool) {
 	for _, b := range slices.Backward(all) {
 		switch {
-		case b.Damage != "":
+		case b.Unknown:
 			return "", false
-		case k.madeByCopy(b):
-			doubt = true
-		case k.made(b) && !k.replacing:
-			return b.ID, !doubt
+		case slices.Contains(k.own, b.Name()) && !k.replacing:
+			return b.ID, true
 		}
 	}
 	newest := all[len(all)-1]
-	several := slices.ContainsFunc(all, func(b backups.Summary) bool { return b.Cluster != newest.Cluster })
-	heir := slices.ContainsFunc(all, func(b backups.Summary) bool { return b.ID == k.restoredFrom })
+	several := slices.ContainsFunc(all, func(b archive.Entry) bool { return b.Name() != newest.Name() })
+	heir := slices.ContainsFunc(all, func(b archive.Entry) bool { return b.ID == k.restoredFrom })
 	return newest.ID, !several && (k.replacing || k.empty || heir)
 }
 
-func (k asker) madeByCopy(b backups.Summary) bool { return ofACopy(b, k.cluster, k.own) }
-
-func (k asker) made(b backups.Summary) bool {
-	return slices.Contains(k.own, b.ID) || b.Cluster == k.cluster
+// newAsker counts an earlier line as the cluster's own for as long as it has that line's token.
+func (a *action) newAsker(ctx context.Context, c *archive.Catalogue) asker {
+	fresh, cancel := a.Runtime.WithTimeout(ctx, time.Second)
+	defer cancel()
+	_, _ = a.Control.ReadCut(fresh) // brings the latest topology; an older one can only raise a doubt
+	t := a.Control.Topology()
+	k := asker{cluster: a.name(), restoredFrom: t.Restore.Backup, replacing: a.req.Action == backups.Restore && len(a.req.Selectors) == 0}
+	for _, e := range c.Backups {
+		name := e.Name()
+		related := uint64(e.ClusterID) == t.ClusterID && (c.Head.Claimed(name) || e.Line == t.BackupLine)
+		if related && !slices.Contains(k.own, name) && c.Head.Admits(name, t) && made(ctx, t, c, name) {
+			k.own = append(k.own, name)
+		}
+	}
+	return k
 }
 
 // choices lists each cluster's newest backup, and those that cannot be read.
@@ -65,89 +72,85 @@ func choices(all []backups.Summary) string {
 }
 
 // chooseBackup returns the ID of the backup that the request names or means.
-func (a *action) chooseBackup(ctx context.Context) (string, error) {
+func (a *action) chooseBackup(ctx context.Context, c *archive.Catalogue) (string, error) {
 	if id := a.req.Backup; id != "" {
-		has, err := archive.Has(ctx, a.store, id)
-		if err == nil && !has {
+		err := c.Consider(ctx, id)
+		if err == nil && !c.Has(id) {
 			err = archive.NoSuchBackup(id)
 		}
 		return id, err
 	}
-	all, err := archive.Summaries(ctx, a.store)
-	if err != nil {
-		return "", err
-	}
-	if len(all) == 0 {
+	if len(c.Backups) == 0 {
 		return "", cluster.Errorf(cluster.BadRequest, "%s has no whole backup", a.req.Store)
 	}
-	fresh, cancel := a.Runtime.WithTimeout(ctx, time.Second)
-	defer cancel()
-	_, _ = a.Control.ReadCut(fresh) // brings the latest topology; an older one can only raise a doubt
-	t := a.Control.Topology()
-	k := asker{
-		cluster: archive.LineName(t.ClusterID, t.BackupLine), own: t.OwnBackups, restoredFrom: t.Restore.Backup,
-		replacing: a.req.Action == backups.Restore && len(a.req.Selectors) == 0,
-	}
-	id, ok := k.choose(all)
+	k := a.newAsker(ctx, c)
+	id, ok := k.choose(c.Backups)
 	if !ok && !k.replacing { // only now, since a cluster that has lost data may be unable to say
 		has, err := a.HasPoints(ctx)
 		k.empty = err == nil && !has
-		id, ok = k.choose(all)
+		id, ok = k.choose(c.Backups)
 	}
-	if !ok {
-		return "", cluster.Errorf(cluster.BadRequest, "it is not certain which backup is meant, so name one with --backup. This is cluster %s, and %s has:%s",
-			k.cluster, a.req.Store, choices(all))
+	if ok && c.Head.Damage == "" {
+		return id, nil
 	}
-	return id, nil
+	all, err := c.Summaries(ctx, c.Backups)
+	if err != nil {
+		return "", err
+	}
+	return "", cluster.Errorf(cluster.BadRequest, "it is not certain which backup is meant, so name one with --backup. This is cluster %s, and %s has:%s",
+		k.cluster, a.req.Store, choices(all))
 }
 
-// openBackup reads the catalogue that the request is about, and keeps prunes away from it.
-func (a *action) openBackup(ctx context.Context) (_ *archive.Catalogue, release func(), _ error) {
+// openBackup reads the backup that the request is about.
+func (a *action) openBackup(ctx context.Context) (*archive.Backup, error) {
+	ctx, cancel := a.Runtime.WithTimeout(ctx, patience+briefly)
+	defer cancel()
+	c, err := archive.Open(ctx, a.store)
+	if err != nil {
+		return nil, err
+	}
+	id, err := a.chooseBackup(ctx, c)
+	if err != nil {
+		return nil, err
+	}
+	b, err := c.Backup(ctx, id)
+	switch {
+	case archive.IsDamage(err):
+		return nil, cluster.Errorf(cluster.BadRequest, "%v", err)
+	case err == nil && b.Version > cluster.NewestVersion:
+		return nil, cluster.Errorf(cluster.BadRequest, "backup %s is from a later release of Shardline", id)
+	}
+	return b, err
+}
+
+// withBackup calls use with the backup that the request is about, once all nodes see it. If that goes wrong and the
+// backup has been dropped meanwhile, the failure says so.
+func (a *action) withBackup(ctx context.Context, use func(*archive.Backup) error) error {
 	a.begin("starting")
-	limited, cancel := a.Runtime.WithTimeout(ctx, patience+briefly)
-	defer cancel()
-	id, err := a.chooseBackup(limited)
+	b, err := a.openBackup(ctx)
 	if err != nil {
-		return nil, nil, notHere(err)
+		return notHere(err)
 	}
-	release = a.lease(ctx, id)
-	c, err := a.readBackup(ctx, id)
-	if err != nil {
-		release()
-		return nil, nil, err
+	defer a.announce(reader{Backup: b.ID})()
+	a.ticket.Witness, a.ticket.ClusterID = archive.BackupKey(b.ID), b.ClusterID
+	a.update(func(p *backups.Progress, r *backups.Result) {
+		p.Backup, r.Backups = b.ID, append(r.Backups, b.Summary())
+	})
+	a.note("Backup %s was taken of cluster %s at %s.", b.ID, b.Summary().Cluster, b.Taken.Format(time.RFC3339))
+	if err = a.checkNodes(ctx); err == nil {
+		err = use(b)
 	}
-	return c, release, nil
+	if (isFinal(err) || err == nil && a.result.ProblemCount > 0) && a.wasDropped(ctx, b.ID) {
+		return fmt.Errorf("backup %s: %w", b.ID, errDropped)
+	}
+	return err
 }
 
-// lease keeps prunes away from a backup until it is released or ctx ends.
-func (a *action) lease(ctx context.Context, id string) (release func()) {
-	limited, cancel := a.Runtime.WithTimeout(ctx, patience+briefly)
-	defer cancel()
-	lease, err := archive.TakeLease(limited, a.store, a.Runtime, archive.Use, id)
-	if err != nil { // the store may be read-only
-		a.note("No lease could be stored, so only this cluster's prunes spare the backup meanwhile: %v", err)
-		return a.leaseFromNodes(ctx, id)
-	}
-	a.Runtime.Go(func() { _ = lease.Keep(ctx) })
-	return lease.Release
-}
+var errDropped = cluster.Errorf(cluster.BadRequest, "a prune dropped it before all of it was read. Use another, after `restore --abandon` if a whole restore had begun")
 
-// readBackup reads a catalogue, and checks that all nodes see it.
-func (a *action) readBackup(ctx context.Context, id string) (*archive.Catalogue, error) {
-	limited, cancel := a.Runtime.WithTimeout(ctx, patience+briefly)
+func (a *action) wasDropped(ctx context.Context, id string) bool {
+	ctx, cancel := a.Runtime.WithTimeout(context.WithoutCancel(ctx), briefly)
 	defer cancel()
-	c, err := archive.ReadCatalogue(limited, a.store, id)
-	if archive.IsDamage(err) {
-		err = cluster.Errorf(cluster.BadRequest, "%v", err)
-	}
-	if err == nil && c.Version > cluster.NewestVersion {
-		err = cluster.Errorf(cluster.BadRequest, "backup %s is from a later release of Shardline", id)
-	}
-	if err != nil {
-		return nil, notHere(err)
-	}
-	a.ticket.Witness, a.ticket.ClusterID = archive.CatalogueKey(id), c.ClusterID
-	a.update(func(p *backups.Progress, r *backups.Result) { p.Backup, r.Backups = id, append(r.Backups, c.Summary()) })
-	a.note("Backup %s was taken of cluster %s at %s.", id, c.Summary().Cluster, c.Taken.Format(time.RFC3339))
-	return c, a.checkNodes(ctx)
+	c, err := archive.Open(ctx, a.store)
+	return err == nil && c.Consider(ctx, id) == nil && !c.Has(id)
 }

@@ -4,11 +4,12 @@ import (
 	"strings"
 	"testing"
 
-	"github.com/shardline/shardline/internal/model/backups"
+	"github.com/shardline/shardline/internal/backup/archive"
+	"github.com/shardline/shardline/internal/storage/store/ledger"
 )
 
 func TestABackupIsChosenOnlyIfItsClusterIsCertain(t *testing.T) {
-	live, fresh := asker{cluster: "p"}, asker{cluster: "n", empty: true, replacing: true}
+	live, fresh := asker{own: []string{archive.LineName('p', 0)}}, asker{own: []string{archive.LineName('n', 0)}, empty: true, replacing: true}
 	for _, c := range []struct {
 		asker       asker
 		store, want string // an ID begins with its cluster, or with ? if it cannot be read
@@ -17,20 +18,20 @@ func TestABackupIsChosenOnlyIfItsClusterIsCertain(t *testing.T) {
 		{live, "?1 p2 s3", "p2"},
 		{live, "p1 ?2", ""},
 		{live, "s1 s2", ""},
-		{asker{cluster: "n", restoredFrom: "p1"}, "p1 p2", "p2"},
-		{asker{cluster: "n", restoredFrom: "p1"}, "p1 s2", ""},
-		{asker{cluster: "n", empty: true}, "p1 p2", "p2"},
-		{asker{cluster: "n", empty: true}, "p1 s2", ""},
+		{asker{restoredFrom: "p1"}, "p1 p2", "p2"},
+		{asker{restoredFrom: "p1"}, "p1 s2", ""},
+		{asker{empty: true}, "p1 p2", "p2"},
+		{asker{empty: true}, "p1 s2", ""},
 		{fresh, "p1 p2", "p2"},
 		{fresh, "p1 s2", ""},
 		{fresh, "p1 n2", ""},
 		{fresh, "?1 s2", ""},
 	} {
-		var all []backups.Summary
+		var all []archive.Entry
 		for id := range strings.FieldsSeq(c.store) {
-			b := backups.Summary{ID: id, Cluster: id[:1]}
+			b := archive.Entry{ID: id, ClusterID: ledger.Hex(id[0])}
 			if id[0] == '?' {
-				b.Cluster, b.Damage = "", "cannot be read"
+				b.Unknown = true
 			}
 			all = append(all, b)
 		}

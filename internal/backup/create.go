@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"slices"
 	"time"
 
 	"github.com/shardline/shardline/internal/backup/archive"
@@ -11,23 +12,46 @@ import (
 	"github.com/shardline/shardline/internal/model/backups"
 	"github.com/shardline/shardline/internal/model/cluster"
 	"github.com/shardline/shardline/internal/model/retention"
+	"github.com/shardline/shardline/internal/storage/store/ledger"
 )
 
-// create adds a backup to the store.
-func (a *action) create(ctx context.Context) error {
-	a.begin("starting")
-	id, lease, err := a.claimStore(ctx)
-	if lease != nil {
-		defer lease.Release()
+// attempt is one try at a backup.
+type attempt struct {
+	*action
+	by     ledger.Owner
+	id     string
+	upload archive.Upload // for the objects that it adds
+	base   string         // the backup whose objects it shares
+	others []string       // the backups that a recheck mends too
+}
+
+// create adds a backup to the store. If a prune that did not hear of it overtakes it, it begins again.
+func (a *action) create(ctx context.Context) (err error) {
+	const tries = 3
+	by := a.owner()
+	for try := range tries {
+		by.TakeOver = a.req.TakeOver && try == 0
+		if err = (&attempt{action: a, by: by}).run(ctx); !errors.Is(err, archive.ErrSwept) {
+			break
+		}
 	}
-	if err != nil {
+	return a.explain(err)
+}
+
+func (a *attempt) run(ctx context.Context) error {
+	a.begin("starting")
+	defer a.announce(reader{Adding: true})()
+	if err := a.claimStore(ctx); err != nil {
 		return err
 	}
+	defer a.announce(reader{Backup: a.base})()
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
 	var (
 		cut cluster.Cut
 		t   *cluster.Topology
 	)
-	err = a.persistBriefly(ctx, func(ctx context.Context) (err error) {
+	err := a.persistBriefly(ctx, func(ctx context.Context) (err error) {
 		cut, t, err = cutWithItsRestore(a.Control.Topology, func() (cluster.Cut, error) { return a.Control.ReadCut(ctx) })
 		return err
 	})
@@ -37,9 +61,14 @@ func (a *action) create(ctx context.Context) error {
 	if t.Restore.Unfinished {
 		return cluster.Errorf(cluster.BadRequest, "the cluster has only part of backup %s: finish or abandon that restore first", t.Restore.Backup)
 	}
-	a.Runtime.Go(func() { a.stop(a.Leaders.KeepHolding(ctx, cut, true)) })
-	c := &archive.Catalogue{
-		ID: id, ClusterID: t.ClusterID, Taken: a.Runtime.Wall().UTC(), Slice: time.Duration(t.SliceNanos), Groups: make([]archive.Group, len(cut)),
+	a.Runtime.Go(func() {
+		if err := a.Leaders.KeepHolding(ctx, cut, true); ctx.Err() == nil {
+			a.stop(err)
+		}
+	})
+	c := &archive.Backup{
+		ID: a.id, ClusterID: t.ClusterID, Line: a.line(), Catalogued: true,
+		Taken: a.Runtime.Wall().UTC(), Slice: time.Duration(t.SliceNanos), Groups: make([]archive.Group, len(cut)),
 	}
 	if homes := t.HomesAt(len(cut)); !homes.Even() {
 		c.FirstGroups = homes.First
@@ -48,12 +77,12 @@ func (a *action) create(ctx context.Context) error {
 		c.Retention = append(c.Retention, archive.Rule(rule))
 	}
 	a.begin("uploading")
-	u := &uploads{action: a, cut: cut, fresh: archive.Upload(a.Runtime.Rand()), entries: c.Groups, stored: map[stored]bool{}}
+	u := &uploads{attempt: a, cut: cut, entries: c.Groups, stored: map[stored]bool{}}
 	if err := u.run(ctx); err != nil {
 		return err
 	}
 	c.Version = a.Control.Topology().InUse()
-	return a.publish(ctx, c, lease)
+	return a.publish(ctx, c)
 }
 
 // cutWithItsRestore returns a cut, and a topology that says whether a restore was unfinished at that cut.
@@ -67,75 +96,85 @@ func cutWithItsRestore(topology func() *cluster.Topology, read func() (cluster.C
 	}
 }
 
-// claimStore returns once all nodes can use the store, and no prune will delete what they find there.
-func (a *action) claimStore(ctx context.Context) (id string, lease *archive.Lease, _ error) {
-	limited, cancel := a.Runtime.WithTimeout(ctx, patience+briefly)
-	defer cancel()
-	earlier, err := archive.IDs(limited, a.store)
-	if err == nil && a.req.Attempt != "" {
-		err = archive.Evict(limited, a.store, a.req.Attempt)
-	}
-	if err != nil {
-		return "", nil, notHere(err)
-	}
-	id = archive.NewID(a.Runtime.Wall(), a.Runtime.Rand(), earlier)
-	a.update(func(p *backups.Progress, _ *backups.Result) { p.Attempt = id })
-	err = a.persistBriefly(ctx, func(ctx context.Context) (err error) {
-		lease, err = archive.TakeLease(ctx, a.store, a.Runtime, archive.Use, id)
-		return err
-	})
-	if err != nil {
-		return "", lease, err
-	}
-	a.Runtime.Go(func() { a.stop(lease.Keep(ctx)) })
-	a.ticket.Witness, a.ticket.ClusterID = lease.Name(), a.Control.Topology().ClusterID
-	err = a.checkNodes(ctx)
-	for sweeping := true; sweeping && err == nil; {
-		err = a.persistBriefly(ctx, func(ctx context.Context) (err error) {
-			sweeping, err = lease.Rivals(ctx, archive.Sweep)
+// claimStore returns once the cluster owns the store, and all nodes can use it.
+func (a *attempt) claimStore(ctx context.Context) error {
+	clusterID := a.Control.Topology().ClusterID
+	err := archive.Change(ctx, a.store, func(c *archive.Catalogue) error {
+		if err := a.mayChange(ctx, c, a.by); err != nil {
 			return err
-		})
-		if sweeping && err == nil {
-			a.begin("waiting for a prune")
-			err = sched.Sleep(ctx, a.Runtime, time.Second)
 		}
+		if a.by.TakeOver || !c.Head.Claimed(a.by.Name) {
+			if err := c.Claim(ctx, a.by); err != nil {
+				return err
+			}
+		}
+		a.id, a.base = c.NewID(a.Runtime.Wall(), a.Runtime.Rand()), c.Base(clusterID, a.line())
+		a.upload, a.ticket.Witness, a.ticket.ClusterID = archive.NewUpload(c.Generation(clusterID), a.Runtime.Rand()), c.Key(), clusterID
+		if a.req.Recheck {
+			a.others = c.IDsOf(clusterID)
+		}
+		if i := slices.IndexFunc(c.Backups, func(e archive.Entry) bool { return e.ID == a.base }); i >= 0 && c.Backups[i].Name() != a.by.Name {
+			a.note("The cluster has moved as a whole, or is a copy, so its backups are now listed as those of %s. "+
+				"Its prunes leave those of %s alone: drop them with `prune --backup` once nothing needs them.", a.by.Name, c.Backups[i].Name())
+		}
+		return nil
+	})
+	if a.by.TakeOver = false; err != nil {
+		return err
 	}
-	return id, lease, err
+	return a.checkNodes(ctx)
 }
 
 // checkStored asks the store itself. A node that has lost its mount puts its files on its own disk, and sees no error.
-func (a *action) checkStored(ctx context.Context, c *archive.Catalogue) error {
+func (a *attempt) checkStored(ctx context.Context, b *archive.Backup) error {
 	const width = 4
-	return sched.Each(a.Runtime, len(c.Groups), width, func(g int) error {
-		err := archive.CheckGroup(ctx, a.store, c, cluster.GroupID(g))
-		if archive.IsDamage(err) { // one listing may be stale
-			err = archive.CheckGroup(ctx, a.store, c, cluster.GroupID(g))
-		}
-		if archive.IsDamage(err) {
-			return cluster.Errorf(cluster.BadRequest, "no backup was made, since the store lacks what a node has put there: %v. "+
-				"See that every node still reaches %s, and run this again", err, a.req.Store)
-		}
-		return notHere(err)
-	})
+	err := sched.Each(a.Runtime, len(b.Groups), width, func(g int) error { return archive.CheckGroup(ctx, a.store, b, cluster.GroupID(g)) })
+	if !archive.IsDamage(err) {
+		return err
+	}
+	if c, failure := archive.Open(ctx, a.store); failure == nil && !c.Keeps(b.ClusterID, a.upload, a.base) && c.Head.Number > 0 {
+		return archive.ErrSwept
+	}
+	return cluster.Errorf(cluster.BadRequest, "no backup was made, since the store lacks what a node has put there: %v. "+
+		"See that every node still reaches %s, and run this again", err, a.req.Store)
 }
 
-// publish stores the catalogue, and tells the cluster.
-func (a *action) publish(ctx context.Context, c *archive.Catalogue, lease *archive.Lease) error {
+// enter stores the backup's own object, and adds it to the catalogue.
+func (a *attempt) enter(ctx context.Context, b *archive.Backup) error {
+	if err := b.Put(ctx, a.store); err != nil {
+		return err
+	}
+	err := archive.Change(ctx, a.store, func(c *archive.Catalogue) error {
+		if !c.Head.Claimed(a.by.Name) {
+			return errLostStore
+		}
+		if err := a.mayChange(ctx, c, a.by); err != nil {
+			return err
+		}
+		return c.Add(ctx, a.by, b, a.upload, a.base)
+	})
+	if errors.Is(err, archive.ErrSwept) { // release 0.5.0 would take it for a backup
+		_ = a.store.Delete(ctx, archive.BackupKey(b.ID))
+	}
+	if err != nil {
+		return err
+	}
+	// The catalogue went to the same place if the earlier one is still there.
+	if same, err := archive.Sees(ctx, a.store, a.ticket.Witness); err != nil || !same {
+		return cmp.Or(err, errLostStore)
+	}
+	return nil
+}
+
+var errLostStore = errors.New("this node has lost the store, which may lack the backup")
+
+// publish makes the backup whole, and tells the cluster.
+func (a *attempt) publish(ctx context.Context, c *archive.Backup) error {
 	if err := a.checkStored(ctx, c); err != nil {
 		return err
 	}
-	a.claim(ctx, c)
-	if err := archive.Enrol(ctx, a.store, c.ID); isFinal(err) { // the store may forbid replacing an object
-		a.note("The store's roll of backups could not be written, so only listings lead to this one: %v", err)
-	} else if err != nil {
-		return notHere(err)
-	}
-	if err := archive.Publish(ctx, lease, c, a.persistBriefly); err != nil {
+	if err := a.enter(ctx, c); err != nil {
 		return err
-	}
-	// The catalogue went to the same place if the lease is still there.
-	if same, err := archive.Sees(ctx, a.store, lease.Name()); err != nil || !same {
-		return notHere(cmp.Or(err, errors.New("this node has lost the store, which may lack the backup")))
 	}
 	a.update(func(_ *backups.Progress, r *backups.Result) { r.Backups = append(r.Backups, c.Summary()) })
 	limited, cancel := a.Runtime.WithTimeout(ctx, briefly)

@@ -38,7 +38,7 @@ func (s *Service) serveDescribe(ctx context.Context, req *describeRequest) (*des
 	if err := s.Home.Leads(req.Group); err != nil { // only the leader is sure to catch up soon
 		return nil, err
 	}
-	stored, err := archive.TakeInventory(ctx, to, req.Ticket.ClusterID, req.Group, req.Recheck)
+	stored, err := takeInventory(ctx, to, req)
 	if err != nil {
 		return nil, err
 	}
@@ -46,7 +46,7 @@ func (s *Service) serveDescribe(ctx context.Context, req *describeRequest) (*des
 	if err := d.readSeries(ctx); err != nil {
 		return nil, err
 	}
-	if err := d.listFiles(); err != nil {
+	if err := d.listFiles(ctx); err != nil {
 		return nil, err
 	}
 	if err := d.listDeleteIDs(); err != nil {
@@ -55,12 +55,30 @@ func (s *Service) serveDescribe(ctx context.Context, req *describeRequest) (*des
 	return &d.reply, d.putImage(ctx)
 }
 
+// takeInventory finds the backups itself for a node of release 0.5.0, whose lease keeps prunes away from them.
+func takeInventory(ctx context.Context, in store.Store, req *describeRequest) (*archive.Inventory, error) {
+	clusterID, base, others := req.Ticket.ClusterID, req.Base, req.Others
+	if !req.Catalogued {
+		c, err := archive.Open(ctx, in)
+		if err != nil {
+			return nil, err
+		}
+		if ids := c.IDsOf(clusterID); len(ids) > 0 {
+			base = ids[len(ids)-1]
+		}
+		if req.Recheck {
+			others = c.IDsOf(clusterID)
+		}
+	}
+	return archive.TakeInventory(ctx, in, clusterID, req.Group, req.Upload, base, others)
+}
+
 // describer makes the image of one group.
 type describer struct {
 	*Service
 	req    *describeRequest
 	to     store.Store
-	stored archive.Inventory
+	stored *archive.Inventory
 	files  map[cluster.FileID]*archive.File
 	image  archive.Image
 	reply  describeReply
@@ -70,22 +88,21 @@ type describer struct {
 	loosePoints int
 }
 
-// find returns the upload under which the backup names a blob, and those that must be stored or checked for it. Earlier
-// backups may name any of several, so a recheck takes them all.
-func (d *describer) find(blob archive.Blob) (named archive.Upload, due []archive.Upload) {
-	named, has := d.stored.Find(blob)
-	switch {
-	case d.req.Recheck:
-		return named, d.stored.Uploads(blob)
-	case has:
+// find returns the upload under which the backup names a blob, and those that must be stored or checked for it.
+func (d *describer) find(ctx context.Context, blob archive.Blob) (named archive.Upload, due []archive.Upload) {
+	if d.req.Recheck {
+		return d.stored.FindAll(blob)
+	}
+	named, has := d.stored.Find(ctx, blob)
+	if has {
 		return named, nil
 	}
 	return named, []archive.Upload{named}
 }
 
 // name sets a file's upload, and returns those that are due.
-func (d *describer) name(f *archive.File) (due []archive.Upload) {
-	f.Upload, due = d.find(archive.SliceBlob(d.req.Ticket.ClusterID, &f.Ref, d.req.Upload))
+func (d *describer) name(ctx context.Context, f *archive.File) (due []archive.Upload) {
+	f.Upload, due = d.find(ctx, archive.SliceBlob(d.req.Ticket.ClusterID, &f.Ref, d.req.Upload))
 	return due
 }
 
@@ -95,7 +112,7 @@ func (d *describer) putImage(ctx context.Context) error {
 		entry.ImageUpload = upload
 		return archive.ImageBlob(d.req.Ticket.ClusterID, d.req.Group, &entry)
 	}
-	named, due := d.find(blobAs(d.req.Upload))
+	named, due := d.find(ctx, blobAs(d.req.Upload))
 	for _, upload := range due {
 		if err := d.put(ctx, blobAs(upload), data); err != nil {
 			return err
@@ -111,7 +128,7 @@ func (d *describer) put(ctx context.Context, blob archive.Blob, data []byte) err
 	defer cancel()
 	d.reply.Uploaded.Files++
 	d.reply.Uploaded.Bytes += blob.Size
-	return archive.Put(ctx, d.to, blob.Key, data)
+	return blob.Put(ctx, d.to, store.InMemory(data))
 }
 
 func (d *describer) readSeries(ctx context.Context) error {
@@ -178,7 +195,7 @@ func (d *describer) flushLoose(ctx context.Context) error {
 	data := d.loose.Finish()
 	id := cluster.FileID{Group: d.req.Group, Seq: uint32(len(d.image.Files))}
 	f := archive.File{Ref: cluster.FileRef{ID: id, Size: int64(len(data)), Checksum: xxhash.Sum64(data)}, Runs: manifest.JoinRuns(d.looseRuns)}
-	due := d.name(&f)
+	due := d.name(ctx, &f)
 	d.image.Files, d.loose, d.looseRuns, d.loosePoints = append(d.image.Files, f), nil, nil, 0
 	for _, upload := range due {
 		if err := d.put(ctx, archive.SliceBlob(d.req.Ticket.ClusterID, &f.Ref, upload), data); err != nil {
@@ -189,7 +206,7 @@ func (d *describer) flushLoose(ctx context.Context) error {
 }
 
 // listFiles adds the sealed files to the image.
-func (d *describer) listFiles() error {
+func (d *describer) listFiles(ctx context.Context) error {
 	infos, err := d.Home.Files(d.req.Group)
 	if err != nil {
 		return err
@@ -205,7 +222,7 @@ func (d *describer) listFiles() error {
 			points += int64(run.Count)
 		}
 		f.Ref.Holders, f.Window, f.Runs, f.Whole = nil, info.Window, manifest.JoinRuns(f.Runs), f.Whole && points == info.Points
-		due := d.name(f)
+		due := d.name(ctx, f)
 		d.image.Files = append(d.image.Files, *f)
 		for _, upload := range due {
 			d.reply.Missing = append(d.reply.Missing, object{*info.Ref, upload})

@@ -10,39 +10,49 @@ import (
 	"github.com/shardline/shardline/internal/storage/store"
 )
 
-func (a *action) list(ctx context.Context) (err error) {
+func (a *action) list(ctx context.Context) error {
 	a.begin("listing")
-	a.result.Backups, err = archive.Summaries(ctx, a.store)
+	c, err := archive.Open(ctx, a.store)
+	if err != nil {
+		return notHere(err)
+	}
+	if c.Head.Damage != "" {
+		a.note("The store's latest catalogue, %s. These are the backups that its listing shows.", c.Head.Damage)
+	}
+	a.result.Backups, err = c.Summaries(ctx, c.Backups)
 	return notHere(err)
 }
 
 // verify reads every object of a backup.
 func (a *action) verify(ctx context.Context) error {
-	c, release, err := a.openBackup(ctx)
-	if err != nil {
-		return err
-	}
-	defer release()
-	return a.runSteps(ctx, "verifying", c, stepRequest{Verify: true, First: math.MinInt64, Last: math.MaxInt64})
+	return a.withBackup(ctx, func(b *archive.Backup) error {
+		return a.runSteps(ctx, "verifying", b, stepRequest{Verify: true, First: math.MinInt64, Last: math.MaxInt64})
+	})
 }
 
-// prune drops catalogues, and then the objects that no other lists.
-func (a *action) prune(ctx context.Context) (err error) {
+// prune drops backups, and then the objects that no other needs.
+func (a *action) prune(ctx context.Context) error {
 	req := a.req
 	if byAge := req.Keep != 0 || req.KeepWithin != 0; req.Keep < 0 || req.KeepWithin < 0 || byAge == (req.Backup != "") {
 		return cluster.Errorf(cluster.BadRequest, "a prune takes how many backups to keep or for how long, or else one backup to drop")
 	}
 	a.begin("checking")
-	policy := archive.Policy{Backup: req.Backup, Keep: req.Keep, Within: req.KeepWithin, Unleased: a.leasedFromNodes}
-	var plan *archive.Plan
-	if req.DryRun {
-		plan, err = archive.Preview(ctx, a.store, policy)
-	} else {
-		pruner := archive.Pruner{Store: a.store, Runtime: a.Runtime, NamedKeys: true, Deleted: a.showDeleted}
-		plan, err = pruner.Prune(ctx, policy)
+	pruner := archive.Pruner{Owner: a.owner(), Deleted: a.showDeleted}
+	pruner.Policy = func(c *archive.Catalogue) (archive.Policy, error) {
+		policy := archive.Policy{Backup: req.Backup, Keep: req.Keep, Within: req.KeepWithin, ClusterID: a.Control.Topology().ClusterID, Line: a.line()}
+		if err := a.mayChange(ctx, c, pruner.Owner); err != nil {
+			return policy, err
+		}
+		policy.InUse, policy.Adding = a.askReaders(ctx)
+		return policy, nil
 	}
+	run := pruner.Prune
+	if req.DryRun {
+		run = pruner.Preview
+	}
+	plan, err := run(ctx)
 	if err != nil {
-		return notHere(err)
+		return a.explain(err)
 	}
 	hidden := len(plan.Garbage) > 0 && a.store.KeepsDeleted(ctx)
 	a.update(func(_ *backups.Progress, r *backups.Result) {

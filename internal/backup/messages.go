@@ -10,7 +10,7 @@ import (
 
 //go:generate go tool msgp -file messages.go -o messages_gen.go -io=false -tests=false -unexported
 //msgp:vartuple ticket describeRequest describeReply object uploadRequest tally stepRequest stepReply loadRequest loadReply
-//msgp:vartuple reader readingRequest readersReply
+//msgp:vartuple reader readersReply
 //msgp:replace archive.Upload with:uint64
 //msgp:replace cluster.NodeID with:uint32
 //msgp:replace cluster.GroupID with:uint32
@@ -22,14 +22,13 @@ var (
 	prepareMethod  = rpc.NewMethod[stepRequest, rpc.Empty]("backup.Prepare")
 	stepMethod     = rpc.NewMethod[stepRequest, stepReply]("backup.Step")
 	loadMethod     = rpc.NewMethod[loadRequest, loadReply]("backup.Load")
-	readingMethod  = rpc.NewMethod[readingRequest, rpc.Empty]("backup.Reading")
 	readersMethod  = rpc.NewMethod[rpc.Empty, readersReply]("backup.Readers")
 )
 
 // ticket lets a node join in an action.
 type ticket struct {
 	Store     backups.Location
-	Witness   string // begins a key that the node must see in the store
+	Witness   string // a key that the node must see in the store
 	ClusterID uint64 // that the objects are from
 	BusyRate  int64
 }
@@ -43,6 +42,10 @@ type describeRequest struct {
 	Index   uint64
 	Recheck bool
 	Upload  archive.Upload // for new objects
+
+	Catalogued bool     // the next two are set, as they are not by release 0.5.0
+	Base       string   // the backup whose objects may be shared
+	Others     []string // the backups that a recheck mends too
 }
 
 // object is a slice file in the store.
@@ -78,7 +81,7 @@ type stepRequest struct {
 	Selectors   []string // none is all
 	First, Last int64
 	By          state.Writer
-	FirstGroups int // as in the backup's catalogue
+	FirstGroups int // as in the archive.Backup
 }
 
 type stepReply struct {
@@ -97,15 +100,11 @@ type loadRequest struct {
 
 type loadReply struct{ Damage string }
 
-// reader is an action that reads a backup with no lease in the store.
+// reader is an action that a prune had better not overtake.
 type reader struct {
-	Store, Backup string
+	Store, Backup string // which it reads, if any
 	Nonce         uint64
-}
-
-type readingRequest struct {
-	Reader   reader
-	ForNanos int64 // zero once it has ended
+	Adding        bool // it makes a backup
 }
 
 type readersReply struct{ Readers []reader }

@@ -162,8 +162,8 @@ func (z *describeReply) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *describeRequest) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 5
-	o = append(o, 0x95)
+	// array header, size 8
+	o = append(o, 0x98)
 	o, err = z.Ticket.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Ticket")
@@ -173,6 +173,12 @@ func (z *describeRequest) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.AppendUint64(o, z.Index)
 	o = msgp.AppendBool(o, z.Recheck)
 	o = msgp.AppendUint64(o, uint64(z.Upload))
+	o = msgp.AppendBool(o, z.Catalogued)
+	o = msgp.AppendString(o, z.Base)
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Others)))
+	for za0001 := range z.Others {
+		o = msgp.AppendString(o, z.Others[za0001])
+	}
 	return
 }
 
@@ -233,6 +239,43 @@ func (z *describeRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.Catalogued, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Catalogued")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.Base, bts, err = msgp.ReadStringBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Base")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		var zb0004 uint32
+		zb0004, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Others")
+			return
+		}
+		if cap(z.Others) >= int(zb0004) {
+			z.Others = (z.Others)[:zb0004]
+		} else {
+			z.Others = make([]string, zb0004)
+		}
+		for za0001 := range z.Others {
+			z.Others[za0001], bts, err = msgp.ReadStringBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Others", za0001)
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -247,7 +290,10 @@ func (z *describeRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *describeRequest) Msgsize() (s int) {
-	s = 1 + z.Ticket.Msgsize() + msgp.Uint32Size + msgp.Uint64Size + msgp.BoolSize + msgp.Uint64Size
+	s = 1 + z.Ticket.Msgsize() + msgp.Uint32Size + msgp.Uint64Size + msgp.BoolSize + msgp.Uint64Size + msgp.BoolSize + msgp.StringPrefixSize + len(z.Base) + msgp.ArrayHeaderSize
+	for za0001 := range z.Others {
+		s += msgp.StringPrefixSize + len(z.Others[za0001])
+	}
 	return
 }
 
@@ -464,13 +510,14 @@ func (z *object) Msgsize() (s int) {
 }
 
 // MarshalMsg implements msgp.Marshaler
-func (z reader) MarshalMsg(b []byte) (o []byte, err error) {
+func (z *reader) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 3
-	o = append(o, 0x93)
+	// array header, size 4
+	o = append(o, 0x94)
 	o = msgp.AppendString(o, z.Store)
 	o = msgp.AppendString(o, z.Backup)
 	o = msgp.AppendUint64(o, z.Nonce)
+	o = msgp.AppendBool(o, z.Adding)
 	return
 }
 
@@ -507,6 +554,14 @@ func (z *reader) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.Adding, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Adding")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -520,8 +575,8 @@ func (z *reader) UnmarshalMsg(bts []byte) (o []byte, err error) {
 }
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
-func (z reader) Msgsize() (s int) {
-	s = 1 + msgp.StringPrefixSize + len(z.Store) + msgp.StringPrefixSize + len(z.Backup) + msgp.Uint64Size
+func (z *reader) Msgsize() (s int) {
+	s = 1 + msgp.StringPrefixSize + len(z.Store) + msgp.StringPrefixSize + len(z.Backup) + msgp.Uint64Size + msgp.BoolSize
 	return
 }
 
@@ -532,11 +587,11 @@ func (z *readersReply) MarshalMsg(b []byte) (o []byte, err error) {
 	o = append(o, 0x91)
 	o = msgp.AppendArrayHeader(o, uint32(len(z.Readers)))
 	for za0001 := range z.Readers {
-		// array header, size 3
-		o = append(o, 0x93)
-		o = msgp.AppendString(o, z.Readers[za0001].Store)
-		o = msgp.AppendString(o, z.Readers[za0001].Backup)
-		o = msgp.AppendUint64(o, z.Readers[za0001].Nonce)
+		o, err = z.Readers[za0001].MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Readers", za0001)
+			return
+		}
 	}
 	return
 }
@@ -562,44 +617,10 @@ func (z *readersReply) UnmarshalMsg(bts []byte) (o []byte, err error) {
 			z.Readers = make([]reader, zb0002)
 		}
 		for za0001 := range z.Readers {
-			var zb0003 uint32
-			zb0003, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			bts, err = z.Readers[za0001].UnmarshalMsg(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "Readers", za0001)
 				return
-			}
-			for zb0003 > 0 {
-				z.Readers[za0001].Store, bts, err = msgp.ReadStringBytes(bts)
-				if err != nil {
-					err = msgp.WrapError(err, "Readers", za0001, "Store")
-					return
-				}
-				if zb0003--; zb0003 == 0 {
-					break
-				}
-				z.Readers[za0001].Backup, bts, err = msgp.ReadStringBytes(bts)
-				if err != nil {
-					err = msgp.WrapError(err, "Readers", za0001, "Backup")
-					return
-				}
-				if zb0003--; zb0003 == 0 {
-					break
-				}
-				z.Readers[za0001].Nonce, bts, err = msgp.ReadUint64Bytes(bts)
-				if err != nil {
-					err = msgp.WrapError(err, "Readers", za0001, "Nonce")
-					return
-				}
-				if zb0003--; zb0003 == 0 {
-					break
-				}
-				for ; zb0003 > 0; zb0003-- {
-					bts, err = msgp.Skip(bts)
-					if err != nil {
-						err = msgp.WrapError(err)
-						return
-					}
-				}
 			}
 		}
 		if zb0001--; zb0001 == 0 {
@@ -621,99 +642,8 @@ func (z *readersReply) UnmarshalMsg(bts []byte) (o []byte, err error) {
 func (z *readersReply) Msgsize() (s int) {
 	s = 1 + msgp.ArrayHeaderSize
 	for za0001 := range z.Readers {
-		s += 1 + msgp.StringPrefixSize + len(z.Readers[za0001].Store) + msgp.StringPrefixSize + len(z.Readers[za0001].Backup) + msgp.Uint64Size
+		s += z.Readers[za0001].Msgsize()
 	}
-	return
-}
-
-// MarshalMsg implements msgp.Marshaler
-func (z *readingRequest) MarshalMsg(b []byte) (o []byte, err error) {
-	o = msgp.Require(b, z.Msgsize())
-	// array header, size 2
-	o = append(o, 0x92)
-	// array header, size 3
-	o = append(o, 0x93)
-	o = msgp.AppendString(o, z.Reader.Store)
-	o = msgp.AppendString(o, z.Reader.Backup)
-	o = msgp.AppendUint64(o, z.Reader.Nonce)
-	o = msgp.AppendInt64(o, z.ForNanos)
-	return
-}
-
-// UnmarshalMsg implements msgp.Unmarshaler
-func (z *readingRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
-	var zb0001 uint32
-	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err)
-		return
-	}
-	for zb0001 > 0 {
-		var zb0002 uint32
-		zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "Reader")
-			return
-		}
-		for zb0002 > 0 {
-			z.Reader.Store, bts, err = msgp.ReadStringBytes(bts)
-			if err != nil {
-				err = msgp.WrapError(err, "Reader", "Store")
-				return
-			}
-			if zb0002--; zb0002 == 0 {
-				break
-			}
-			z.Reader.Backup, bts, err = msgp.ReadStringBytes(bts)
-			if err != nil {
-				err = msgp.WrapError(err, "Reader", "Backup")
-				return
-			}
-			if zb0002--; zb0002 == 0 {
-				break
-			}
-			z.Reader.Nonce, bts, err = msgp.ReadUint64Bytes(bts)
-			if err != nil {
-				err = msgp.WrapError(err, "Reader", "Nonce")
-				return
-			}
-			if zb0002--; zb0002 == 0 {
-				break
-			}
-			for ; zb0002 > 0; zb0002-- {
-				bts, err = msgp.Skip(bts)
-				if err != nil {
-					err = msgp.WrapError(err)
-					return
-				}
-			}
-		}
-		if zb0001--; zb0001 == 0 {
-			break
-		}
-		z.ForNanos, bts, err = msgp.ReadInt64Bytes(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "ForNanos")
-			return
-		}
-		if zb0001--; zb0001 == 0 {
-			break
-		}
-		for ; zb0001 > 0; zb0001-- {
-			bts, err = msgp.Skip(bts)
-			if err != nil {
-				err = msgp.WrapError(err)
-				return
-			}
-		}
-	}
-	o = bts
-	return
-}
-
-// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
-func (z *readingRequest) Msgsize() (s int) {
-	s = 1 + 1 + msgp.StringPrefixSize + len(z.Reader.Store) + msgp.StringPrefixSize + len(z.Reader.Backup) + msgp.Uint64Size + msgp.Int64Size
 	return
 }
 

@@ -25,7 +25,7 @@ func (s patientStore) persist(ctx context.Context, call func() error) (err error
 	shown := false
 	_ = s.action.persist(ctx, func() error {
 		err = call()
-		if err == nil || isFinal(err) || errors.Is(err, fs.ErrNotExist) || ctx.Err() != nil {
+		if err == nil || isFinal(err) || errors.Is(err, fs.ErrNotExist) || errors.Is(err, fs.ErrExist) || ctx.Err() != nil {
 			return nil
 		}
 		shown = true
@@ -40,6 +40,10 @@ func (s patientStore) persist(ctx context.Context, call func() error) (err error
 
 func (s patientStore) Put(ctx context.Context, key string, size int64, body store.Body) error {
 	return s.persist(ctx, func() error { return s.Store.Put(ctx, key, size, body) })
+}
+
+func (s patientStore) Create(ctx context.Context, key string, size int64, body store.Body) error {
+	return s.persist(ctx, func() error { return s.Store.Create(ctx, key, size, body) })
 }
 
 func (s patientStore) Get(ctx context.Context, key string) (io.ReadCloser, error) {

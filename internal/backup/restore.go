@@ -30,14 +30,15 @@ func (a *action) restore(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	c, release, err := a.openBackup(ctx)
-	if err != nil {
-		return err
-	}
-	defer release()
-	if len(steps.Selectors) == 0 {
-		return a.restoreAll(ctx, c, steps, epoch)
-	}
+	return a.withBackup(ctx, func(c *archive.Backup) error {
+		if len(steps.Selectors) == 0 {
+			return a.restoreAll(ctx, c, steps, epoch)
+		}
+		return a.restoreSome(ctx, c, steps, epoch)
+	})
+}
+
+func (a *action) restoreSome(ctx context.Context, c *archive.Backup, steps stepRequest, epoch uint64) error {
 	a.changed = true
 	attempt := cmp.Or(a.req.Attempt, strconv.FormatUint(a.Runtime.Rand(), 10))
 	a.update(func(p *backups.Progress, _ *backups.Result) { p.Attempt = attempt })
@@ -85,7 +86,7 @@ func parseSelectors(texts []string) ([]selector.Selector, error) {
 }
 
 // restorePoints runs a restore's steps, and judges what became of the points that they wrote.
-func (a *action) restorePoints(ctx context.Context, c *archive.Catalogue, steps stepRequest) error {
+func (a *action) restorePoints(ctx context.Context, c *archive.Backup, steps stepRequest) error {
 	if err := a.runSteps(ctx, "restoring", c, steps); err != nil {
 		return err
 	}
@@ -98,7 +99,7 @@ func (a *action) restorePoints(ctx context.Context, c *archive.Catalogue, steps 
 	return nil
 }
 
-func (a *action) restoreAll(ctx context.Context, c *archive.Catalogue, steps stepRequest, epoch uint64) error {
+func (a *action) restoreAll(ctx context.Context, c *archive.Backup, steps stepRequest, epoch uint64) error {
 	var run cluster.Restore
 	err := a.persistBriefly(ctx, func(ctx context.Context) (err error) {
 		run, err = a.claimCluster(ctx, c)
@@ -150,7 +151,7 @@ func (s *Service) servePrepare(ctx context.Context, req *stepRequest) (*rpc.Empt
 }
 
 // claimCluster gives an empty cluster the backup's settings, or finds that a restore of it has begun there.
-func (a *action) claimCluster(ctx context.Context, c *archive.Catalogue) (cluster.Restore, error) {
+func (a *action) claimCluster(ctx context.Context, c *archive.Backup) (cluster.Restore, error) {
 	if _, err := a.Control.ReadCut(ctx); err != nil {
 		return cluster.Restore{}, err
 	}
@@ -194,7 +195,7 @@ func (a *action) claimCluster(ctx context.Context, c *archive.Catalogue) (cluste
 }
 
 // chooseSlice takes the backup's length of a window, unless the cluster still has files of deleted points in its own.
-func (a *action) chooseSlice(ctx context.Context, c *archive.Catalogue) (int64, error) {
+func (a *action) chooseSlice(ctx context.Context, c *archive.Backup) (int64, error) {
 	t := a.Control.Topology()
 	var used atomic.Bool
 	err := sched.Each(a.Runtime, len(t.Groups), len(t.Groups), func(g int) error {
@@ -245,7 +246,7 @@ func (a *action) abandon(ctx context.Context) error {
 }
 
 // runSteps takes all groups of a backup through their steps at once.
-func (a *action) runSteps(ctx context.Context, phase string, c *archive.Catalogue, common stepRequest) error {
+func (a *action) runSteps(ctx context.Context, phase string, c *archive.Backup, common stepRequest) error {
 	a.begin(phase)
 	common.Ticket, common.Groups, common.SliceNanos = a.ticket, len(c.Groups), int64(c.Slice)
 	common.FirstGroups = c.FirstGroups

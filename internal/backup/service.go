@@ -8,6 +8,7 @@ package backup
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"log/slog"
 	"time"
@@ -51,7 +52,8 @@ type Config struct {
 	Open      func(backups.Location) (store.Store, error)
 	Write     func(context.Context, state.Writer, []batch.Part) ([]batch.Outcome, error)
 	HasPoints func(context.Context) (bool, error)
-	Stalled   func() bool // the node is stuck, or its disk ends no read
+	Stalled   func() bool   // the node is stuck, or its disk ends no read
+	Site      func() uint64 // is over 1 once the cluster has moved as a whole, or is a copy elsewhere
 }
 
 // filesAtOnce is how many files a node has the memory to move at once. Each takes up to 2 MiB, and a backup and a
@@ -72,6 +74,7 @@ type Service struct {
 	rotten  map[ticket]bool // see noteRot
 	plans   map[string]*plan
 	running map[state.Writer]int // the restores that were asked of this node
+	readers []reader
 }
 
 // New returns a Service that answers other nodes.
@@ -86,7 +89,7 @@ func New(cfg Config) *Service {
 	}
 	cfg.Spool.clear()
 	s.registerMetrics()
-	handleReaders(cfg.Runtime, cfg.Net)
+	readersMethod.Handle(cfg.Net, s.serveReaders)
 	checkMethod.Handle(cfg.Net, func(ctx context.Context, t *ticket) (*rpc.Empty, error) {
 		_, err := s.storeOf(ctx, t)
 		return &rpc.Empty{}, err
@@ -180,7 +183,9 @@ func (s *Service) Do(ctx context.Context, req *backups.Request, report func(back
 	}
 	s.Runtime.Go(func() { a.stopWhenCutOff(ctx) })
 	if err := run(ctx); err != nil {
-		err = cmp.Or(context.Cause(ctx), err)
+		if !errors.Is(err, errDropped) { // which explains whatever has stopped the action
+			err = cmp.Or(context.Cause(ctx), err)
+		}
 		if req.Action == backups.Restore && cluster.Is(err, cluster.SnapshotExpired) { // a delete took this node for dead
 			err = cluster.Errorf(cluster.Unavailable, "%v", err)
 		} else if a.changed && isFinal(err) { // it is too late to refuse

@@ -18,9 +18,8 @@ import (
 
 // uploads brings every group's image and files to the store.
 type uploads struct {
-	*action
+	*attempt
 	cut     cluster.Cut
-	fresh   archive.Upload
 	entries []archive.Group
 
 	mu      locks.Mutex[uploads]
@@ -75,7 +74,7 @@ func (u *uploads) run(ctx context.Context) error {
 }
 
 func (u *uploads) describe(ctx context.Context, group cluster.GroupID) error {
-	reply, err := callLeader(ctx, u.Service, group, describeMethod, &describeRequest{u.ticket, group, u.cut[group], u.req.Recheck, u.fresh})
+	reply, err := callLeader(ctx, u.Service, group, describeMethod, &describeRequest{u.ticket, group, u.cut[group], u.req.Recheck, u.upload, true, u.base, u.others})
 	if err != nil {
 		return err
 	}
@@ -197,7 +196,7 @@ func (s *Service) serveUpload(ctx context.Context, req *uploadRequest) (*tally, 
 			io.Closer
 		}{blob.Checked(&pacedReader{m, file}), file}, err
 	}
-	if err := to.Put(ctx, blob.Key, blob.Size, body); err != nil {
+	if err := blob.Put(ctx, to, body); err != nil {
 		if archive.IsDamage(err) {
 			s.Files.Doubt(&req.File.Ref)
 		}

@@ -4,79 +4,102 @@ import (
 	"bytes"
 	"context"
 	"encoding/json"
-	"errors"
 	"net/http"
 	"net/http/httptest"
 	"os"
-	"strings"
+	"slices"
 	"testing"
 
 	"github.com/shardline/shardline/internal/api/admin"
 	"github.com/shardline/shardline/internal/base/child"
-	"github.com/shardline/shardline/internal/base/knownbug"
 	"github.com/shardline/shardline/internal/model/backups"
 	"github.com/shardline/shardline/internal/node/local"
 )
 
-// withCopy stops a lone node, and starts it and a copy of its directory.
-func withCopy(t *testing.T) (original, clone *site) {
-	dir, copied := t.TempDir(), t.TempDir()
-	first := openSite(t, local.Options{Nodes: 1, Dir: dir})
-	first.Stop()
-	first.check(os.CopyFS(copied, os.DirFS(dir)))
-	clone = openSite(t, local.Options{Nodes: 1, Dir: copied})
-	return openSite(t, local.Options{Nodes: 1, Dir: dir}), clone
+// twins is a lone node's directory with one backup, and a copy of that directory. They run in turn, at one address.
+type twins struct {
+	t              *testing.T
+	original, copy local.Options
+	to, shared     string
 }
 
-func TestACopyOfAClusterKeepsItsBackupsApart(t *testing.T) {
-	to := "file://" + t.TempDir()
-	original, clone := withCopy(t)
-	original.write("m power=1500 1772323200000000000")
-	clone.write("m power=-1 1772323200000000000")
-	want := original.export(original.client, nil)
-	own := backupID.FindString(original.shardline("backup", "--to", to))
-	clone.fails(own, "restore", "--from", to, "--match", "power")
-	clone.wantText(clone.shardline("backup", "--to", to), "A copy of this cluster")
-	second := backupID.FindString(clone.shardline("backup", "--to", to))
-
-	clone.shardline("backup", "prune", "--to", to, "--keep", "1", "--yes")
-	if kept := backupID.FindAllString(clone.shardline("backup", "list", "--to", to), -1); len(kept) != 2 {
-		t.Errorf("the store has %q, want %s and %s", kept, own, second)
+func newTwins(t *testing.T) twins {
+	port := must(child.FreePorts(2))
+	w := twins{t: t, to: "file://" + t.TempDir()}
+	w.original, w.copy = local.Options{Nodes: 1, Dir: t.TempDir(), Port: port}, local.Options{Nodes: 1, Dir: t.TempDir(), Port: port}
+	w.on(w.original, func(s *site) {
+		s.write("m power=1 1")
+		w.shared = w.backUp(s)
+	})
+	if err := os.CopyFS(w.copy.Dir, os.DirFS(w.original.Dir)); err != nil {
+		t.Fatal(err)
 	}
-	clone.wantText(clone.shardline("backup", "verify", "--to", to), second)
-	original.shardline("admin", "delete", "power", "--yes")
-	original.wantText(original.shardline("restore", "--from", to, "--match", "power"), own)
-	original.wantPoints(original.export(original.client, nil), want)
+	return w
 }
 
-// pruneOnACopy returns an error if a copy of a stopped cluster drops that cluster's only backup.
-func pruneOnACopy(t *testing.T, sameAddress bool) error {
-	dir, copied, to := t.TempDir(), t.TempDir(), "file://"+t.TempDir()
-	opts := local.Options{Nodes: 1, Dir: dir, Port: must(child.FreePorts(2))}
-	original := openSite(t, opts)
-	shared := backupID.FindString(original.shardline("backup", "--to", to))
-	original.Stop()
-	original.check(os.CopyFS(copied, os.DirFS(dir)))
-	clone := openSite(t, local.Options{Nodes: 1, Dir: copied, Port: map[bool]int{true: opts.Port}[sameAddress]})
-	clone.shardline("backup", "--to", to)
-	clone.shardline("backup", "prune", "--to", to, "--keep", "1", "--yes")
-	clone.Stop()
-	if original = openSite(t, opts); !strings.Contains(original.shardline("backup", "list", "--to", to), shared) {
-		return errors.New("the original has no backup left")
+func (w twins) on(opts local.Options, run func(*site)) {
+	s := openSite(w.t, opts)
+	defer s.Stop()
+	run(s)
+}
+
+func (w twins) backUp(s *site, flags ...string) string {
+	return backupID.FindString(s.shardline(append([]string{"backup", "--to", w.to}, flags...)...))
+}
+
+func (w twins) wantListed(s *site, ids ...string) {
+	w.t.Helper()
+	if listed := backupID.FindAllString(s.shardline("backup", "list", "--to", w.to), -1); !slices.Equal(listed, ids) {
+		w.t.Fatalf("the store has %q, want %q", listed, ids)
 	}
-	original.wantText(original.shardline("backup", "verify", "--to", to), shared)
-	return nil
-}
-
-func TestACopysPruneSparesTheBackupsFromBeforeIt(t *testing.T) {
-	if err := pruneOnACopy(t, false); err != nil {
-		t.Error(err)
+	for _, id := range ids {
+		s.shardline("backup", "verify", "--to", w.to, "--backup", id)
 	}
 }
 
-// Nothing tells this copy from a cluster that was restarted.
-func TestACopyWithTheSameAddressSparesTheBackupsFromBeforeIt(t *testing.T) {
-	knownbug.Expect(t, "copy_shares_backups", pruneOnACopy(t, true))
+func (w twins) wantRefused(s *site) {
+	s.fails("--take-over", "backup", "--to", w.to)
+	s.fails("--take-over", "backup", "prune", "--to", w.to, "--keep", "1", "--yes")
+	s.fails("--take-over", "backup", "prune", "--to", w.to, "--backup", w.shared, "--yes")
+	s.fails("--backup", "restore", "--from", w.to, "--match", "power")
+}
+
+// Nothing tells the two apart, so this holds whichever of them is the original.
+func TestAnIdenticalCopyLosesAStoreOnceTheOriginalUsesIt(t *testing.T) {
+	w, own, taken := newTwins(t), "", ""
+	w.on(w.original, func(s *site) { own = w.backUp(s) })
+	w.on(w.copy, func(s *site) {
+		w.wantRefused(s)
+		w.wantListed(s, w.shared, own)
+		taken = w.backUp(s, "--take-over")
+	})
+	w.on(w.original, func(s *site) {
+		w.wantRefused(s)
+		w.wantListed(s, w.shared, own, taken)
+	})
+}
+
+func TestACopyElsewhereKeepsItsBackupsApart(t *testing.T) {
+	w, second := newTwins(t), ""
+	w.copy.Port = 0
+	w.on(w.copy, func(s *site) {
+		s.wantText(s.shardline("backup", "verify", "--to", w.to), w.shared) // it may be the original, which has moved
+		s.wantText(s.shardline("backup", "--to", w.to), "or is a copy", "Uploaded 0 files")
+		s.write("m power=-1 2")
+		second = w.backUp(s)
+		s.shardline("backup", "prune", "--to", w.to, "--keep", "1", "--yes")
+		w.wantListed(s, w.shared, second)
+		s.wantText(s.shardline("backup", "verify", "--to", w.to), second)
+	})
+	w.on(w.original, func(s *site) {
+		want := s.export(s.client, nil)
+		s.shardline("admin", "delete", "power", "--yes")
+		s.wantText(s.shardline("restore", "--from", w.to, "--match", "power"), w.shared)
+		s.wantPoints(s.export(s.client, nil), want)
+		own := w.backUp(s)
+		s.shardline("backup", "prune", "--to", w.to, "--keep", "1", "--yes")
+		w.wantListed(s, second, own)
+	})
 }
 
 // A member's address leads to another cluster, as a loopback address does from the operator's machine.

@@ -1,12 +1,14 @@
 package e2e
 
 import (
+	"fmt"
 	"io"
 	"net/http"
 	"net/http/httptest"
 	"net/http/httputil"
 	"net/url"
 	"strings"
+	"sync"
 	"sync/atomic"
 	"testing"
 
@@ -44,7 +46,12 @@ func useS3(t *testing.T, at backups.Location) {
 
 // The bucket has Object Lock, and so versions. Its proxy answers the first requests of each command by itself.
 func TestEveryCommandOutlastsAProxyBeforeALockedBucket(t *testing.T) {
-	at := s3test.SeaweedFS.StartLocked(t)
+	for _, server := range s3test.Servers {
+		t.Run(server.Program, func(t *testing.T) { outlastProxy(t, server.StartLocked(t)) })
+	}
+}
+
+func outlastProxy(t *testing.T, at backups.Location) {
 	proxy := httputil.NewSingleHostReverseProxy(must(url.Parse(at.Endpoint)))
 	var wrong atomic.Int64
 	front := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
@@ -83,4 +90,41 @@ func TestEveryCommandOutlastsAProxyBeforeALockedBucket(t *testing.T) {
 	run(s, "backup verify --to")
 	run(fresh, "restore --from")
 	fresh.wantPoints(fresh.export(fresh.client, nil), s.export(s.client, nil))
+}
+
+// The proxy refuses every delete, and every request to store a key that it has passed on before.
+func TestBackupsGoOnInABucketThatNeitherDeletesNorReplaces(t *testing.T) {
+	for _, server := range s3test.Servers {
+		t.Run(server.Program, func(t *testing.T) {
+			at := server.Start(t)
+			proxy := httputil.NewSingleHostReverseProxy(must(url.Parse(at.Endpoint)))
+			var stored sync.Map
+			front := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+				refused := r.Method == http.MethodDelete
+				if r.Method == http.MethodPut {
+					_, refused = stored.LoadOrStore(r.URL.Path, true)
+				}
+				if !refused {
+					proxy.ServeHTTP(w, r)
+					return
+				}
+				w.WriteHeader(http.StatusForbidden)
+				_, _ = io.WriteString(w, "<Error><Code>AccessDenied</Code><Message>Access Denied</Message></Error>")
+			}))
+			t.Cleanup(front.Close)
+			at.Endpoint = front.URL
+			s, fresh := newSite(t, 1), newSite(t, 1)
+			useS3(t, at)
+			var made []string
+			for day := range 3 {
+				s.write(fmt.Sprintf("m power=%d %[1]d", day))
+				if made = append(made, backupID.FindString(s.shardline("backup", "--to", at.URL))); day > 0 {
+					s.fails("Access Denied", "backup", "prune", "--keep", "1", "--yes", "--to", at.URL)
+				}
+			}
+			s.wantText(s.shardline("backup", "list", "--to", at.URL), made...)
+			fresh.shardline("restore", "--from", at.URL)
+			fresh.wantPoints(fresh.export(fresh.client, nil), s.export(s.client, nil))
+		})
+	}
 }

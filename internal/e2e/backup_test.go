@@ -20,6 +20,7 @@ import (
 
 	"github.com/shardline/shardline/client"
 	"github.com/shardline/shardline/internal/base/sched"
+	"github.com/shardline/shardline/internal/model/backups"
 	"github.com/shardline/shardline/internal/node/local"
 	"github.com/shardline/shardline/internal/storage/store/s3test"
 )
@@ -232,7 +233,13 @@ func (g *gate) start(on *site, args ...string) (_ *os.Process, wait func() error
 }
 
 func TestBackupToS3OutlivesItsNodeAndItsCommand(t *testing.T) {
-	at, g := s3test.SeaweedFS.Start(t), new(gate)
+	for _, server := range s3test.Servers {
+		t.Run(server.Program, func(t *testing.T) { backUpThroughFailures(t, server.Start(t)) })
+	}
+}
+
+func backUpThroughFailures(t *testing.T, at backups.Location) {
+	g := new(gate)
 	front := httptest.NewServer(g.before(at.Endpoint))
 	t.Cleanup(front.Close)
 	t.Cleanup(g.open)
@@ -243,7 +250,7 @@ func TestBackupToS3OutlivesItsNodeAndItsCommand(t *testing.T) {
 	s.check(s.client.Seal(t.Context()))
 
 	command, wait := g.start(s, "backup", "--to", at.URL)
-	s.wantText(s.shardline("backup", "prune", "--to", at.URL, "--keep", "1", "--yes"), "No space was freed")
+	s.wantText(s.shardline("backup", "prune", "--to", at.URL, "--keep", "1", "--yes"), "A backup is under way")
 	s.check(command.Kill())
 	_ = wait()
 	fresh.fails("has no whole backup", "restore", "--from", at.URL)

@@ -6,6 +6,4 @@ mutant restore-erased storage/home/adopt.go 'stats.LastDelete > 0 ||' '' ./inter
 mutant store-rot backup/download.go 'return &archive.Damage{Key: blob.Key, What: fmt.Sprintf("cannot be read (%v)", failure)}' 'return fmt.Errorf("%v", failure)' ./internal/sim/promises -run CannotBeRead
 mutant store-outage backup/download.go 's.Runtime.Now()-since > patience' 's.Runtime.Now() > since' ./internal/sim/promises -run OutageOfReads
 mutant store-resume backup/patient.go 'return fmt.Errorf("read %s: %w", b.key, err)' 'ended = true; return nil' ./internal/sim/promises -run OutageOfReads
-mutant recheck-all backup/describe.go 'd.stored.Uploads(blob)' '[]archive.Upload{named}' ./internal/sim/promises -run EveryUpload
 mutant backup-stalled node/backups.go 'n.Stuck() != nil || n.Store.ReadsStalled()' 'false' ./internal/sim/promises -run WithoutAStalledDisk
-mutant prune-clock backup/archive/survey.go 'Outdated(atStoredTimes(settled, listing),' 'Outdated(settled,' ./internal/sim/promises -run OneFastClockOutdates

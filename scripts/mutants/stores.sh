@@ -1,8 +1,5 @@
 # shellcheck shell=bash
 # What a prune must spare, and answers that must not look whole.
-mutant prune-asks-nodes backup/manage.go ', Unleased: a.leasedFromNodes}' '}' ./internal/sim/promises -run 'TestAPruneSparesTheBackupOfAReadOnly|KilledReadOnly'
-mutant roll-written backup/create.go 'archive.Enrol(ctx, a.store, c.ID)' 'error(nil)' ./internal/sim/promises -run NoListingShows
-mutant roll-read backup/archive/roll.go 'for _, id := range named {' 'for _, id := range named[:0] {' ./internal/backup/archive -run 'ListingHides|HiddenDraft'
 mutant answer-measured api/api.go 'if needsLength(r) {' 'if false {' ./internal/api -run 'HTTP10StatesItsLength|HeldAnswer'
 mutant unchecked gateway/unreachable.go 'q.noteUnchecked(p)' '' ./internal/sim/promises -run WhatNothingHasRead
 mutant extreme-strays tools/importer/rivals.go 'case cells.strays || namesNext:' 'case namesNext:' ./internal/tools/importer -run OwnClockIsNoExtreme

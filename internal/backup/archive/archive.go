@@ -1,14 +1,18 @@
 // Package archive is the format of backups in a store, and the rules by which they share it.
 //
-//	backups/ID.json                                    a Catalogue; written last, so a backup with one is whole
-//	backups/roll                                       the IDs of backups, one to a line; see Enrol
-//	data/CLUSTER/GROUP/JOB-SEQ-CHECKSUM-UPLOAD.slice   a slice file; JOB is 0 for unsealed points
+//	backups/NUMBER.catalogue                           an entry of the ledger whose state says which backups there are
+//	backups/ID.json                                    a Backup: the cluster's settings, and its images
 //	data/CLUSTER/GROUP/CHECKSUM-UPLOAD.image           an Image: the group's series, and which points of which files count
-//	leases/KIND-ID-NONCE-COUNT                         who is at work; see Lease
-//	condemned/NONCE                                    keys that a sweep may yet delete, one to a line
-//	leases/condemned-NONCE-KEY                         one such key, on a store that has no room for a list
+//	data/CLUSTER/GROUP/JOB-SEQ-CHECKSUM-UPLOAD.slice   a slice file; JOB is 0 for unsealed points
 //
-// Objects under data never change, and backups share them.
+// Objects under data never change, and a cluster's backups share them. Such an object is alive while a backup in the
+// catalogue names it, or while its Upload is of its cluster's present generation. Three rules keep every backup whole:
+//
+//   - A backup enters the catalogue only if all its objects are alive. So a dead object stays dead.
+//   - A prune first changes the catalogue, and then deletes only objects that are dead. So its deletes may arrive at any time.
+//   - The catalogue changes only by conditional create, so of a backup and a prune that race, one sees the other.
+//
+// Listings only say where to look. One that lacks a key costs a request, an upload, or space until a later prune.
 package archive
 
 import (
@@ -31,14 +35,22 @@ import (
 
 const dataDir = "data"
 
-// ownKey matches what a prune may delete. Anything else in the store is left alone.
-var ownKey = regexp.MustCompile(`^(` + dataDir + `/[0-9a-f]{16}/\d+/(\d+-\d+(-[0-9a-f]{16}){2}\.slice|[0-9a-f]{16}-[0-9a-f]{16}\.image)|` +
-	store.Incoming + `/[0-9a-f]{16}\.part)$`)
+// dataKey and partKey match what a prune may delete, beside backups. Anything else in the store is left alone.
+var (
+	dataKey = regexp.MustCompile(`^` + dataDir + `/[0-9a-f]{16}/\d+/(\d+-\d+(-[0-9a-f]{16}){2}\.slice|[0-9a-f]{16}-[0-9a-f]{16}\.image)$`)
+	partKey = regexp.MustCompile(`^` + store.Incoming + `/[0-9a-f]{16}\.part$`)
+)
 
-// GroupDir returns where the objects of one group of a cluster lie.
-func GroupDir(clusterID uint64, group cluster.GroupID) string {
-	return fmt.Sprintf("%s/%016x/%d", dataDir, clusterID, group)
+func clusterDir(clusterID uint64) string { return fmt.Sprintf("%s/%016x", dataDir, clusterID) }
+
+func groupDir(clusterID uint64, group cluster.GroupID) string {
+	return fmt.Sprintf("%s/%d", clusterDir(clusterID), group)
 }
+
+// NewUpload returns an Upload of a generation.
+func NewUpload(generation, random uint64) Upload { return Upload(generation<<32 | random>>32) }
+
+func (u Upload) generation() uint64 { return uint64(u) >> 32 }
 
 // Blob is an object whose contents are known.
 type Blob struct {
@@ -49,20 +61,20 @@ type Blob struct {
 
 // SliceBlob returns the object of a slice file.
 func SliceBlob(clusterID uint64, ref *cluster.FileRef, upload Upload) Blob {
-	key := fmt.Sprintf("%s/%d-%d-%016x-%016x.slice", GroupDir(clusterID, ref.ID.Group), ref.ID.Job, ref.ID.Seq, ref.Checksum, upload)
+	key := fmt.Sprintf("%s/%d-%d-%016x-%016x.slice", groupDir(clusterID, ref.ID.Group), ref.ID.Job, ref.ID.Seq, ref.Checksum, upload)
 	return Blob{key, ref.Size, ref.Checksum}
 }
 
 // ImageBlob returns the object of a group's image.
 func ImageBlob(clusterID uint64, group cluster.GroupID, entry *Group) Blob {
-	key := fmt.Sprintf("%s/%016x-%016x.image", GroupDir(clusterID, group), entry.ImageChecksum, entry.ImageUpload)
+	key := fmt.Sprintf("%s/%016x-%016x.image", groupDir(clusterID, group), entry.ImageChecksum, entry.ImageUpload)
 	return Blob{key, entry.ImageBytes, entry.ImageChecksum}
 }
 
 // splitKey takes the upload out of a blob's key.
 func splitKey(key string) (stem string, _ Upload) {
 	at := strings.LastIndexByte(key, '-')
-	upload, _ := strconv.ParseUint(strings.TrimSuffix(key[at+1:], path.Ext(key)), 16, 64) // ownKey has checked it
+	upload, _ := strconv.ParseUint(strings.TrimSuffix(key[at+1:], path.Ext(key)), 16, 64) // dataKey has checked it
 	return key[:at], Upload(upload)
 }
 
@@ -82,29 +94,49 @@ func AsDamage(err error) *Damage {
 	return damage
 }
 
-// get is Store.Get, but fails with a Damage if the object is missing or archived.
-func get(ctx context.Context, from store.Store, key string) (io.ReadCloser, error) {
-	body, err := from.Get(ctx, key)
+// asDamage turns the failure to get an object that is missing or archived into a Damage.
+func asDamage(key string, err error) error {
 	switch {
 	case errors.Is(err, fs.ErrNotExist):
-		return nil, &Damage{key, isMissing}
+		return &Damage{key, isMissing}
 	case errors.Is(err, store.ErrArchived):
-		return nil, &Damage{key, isArchived}
+		return &Damage{key, isArchived}
 	}
-	return body, err
+	return err
 }
 
-// compare returns what a listing shows to be wrong with a blob's object, which is zero if it was not listed.
-func (b Blob) compare(listed store.Object) *Damage {
-	switch {
+// listing is objects by their keys.
+type listing map[string]store.Object
+
+func byKey(objects []store.Object) listing {
+	l := make(listing, len(objects))
+	for _, o := range objects {
+		l[o.Key] = o
+	}
+	return l
+}
+
+// check fails with a Damage if a blob's object is missing, archived or of the wrong size. It asks for one that is not listed.
+func (l listing) check(ctx context.Context, in store.Store, b Blob) error {
+	switch listed := l[b.Key]; {
 	case listed.Size == 0:
-		return &Damage{b.Key, isMissing}
+		_, err := l.read(ctx, in, b.Key, 0)
+		return err
 	case listed.Archived:
 		return &Damage{b.Key, isArchived}
 	case listed.Size != b.Size:
 		return &Damage{b.Key, fmt.Sprintf("has %d bytes, not %d", listed.Size, b.Size)}
 	}
 	return nil
+}
+
+// read returns the first bytes of an object. S3 denies a request for an absent key, if that request may not list the bucket.
+func (l listing) read(ctx context.Context, from store.Store, key string, limit int64) ([]byte, error) {
+	data, err := store.ReadSmall(ctx, from, key, limit)
+	if _, listed := l[key]; errors.Is(err, store.ErrDenied) && l != nil && !listed {
+		err = fs.ErrNotExist
+	}
+	return data, asDamage(key, err)
 }
 
 // Checked passes on a blob's bytes. If they are wrong it holds back the last of them, and fails with a Damage.
@@ -134,9 +166,9 @@ func (c *checker) Read(p []byte) (int, error) {
 
 // Copy writes a blob to w, and checks it.
 func (b Blob) Copy(ctx context.Context, from store.Store, w io.Writer) error {
-	body, err := get(ctx, from, b.Key)
+	body, err := from.Get(ctx, b.Key)
 	if err != nil {
-		return err
+		return asDamage(b.Key, err)
 	}
 	defer body.Close()
 	_, err = io.Copy(w, b.Checked(body))
@@ -151,7 +183,11 @@ func (b Blob) Read(ctx context.Context, from store.Store) ([]byte, error) {
 	return data.Bytes(), err
 }
 
-// Put stores an object that is in memory.
-func Put(ctx context.Context, to store.Store, key string, data []byte) error {
-	return to.Put(ctx, key, int64(len(data)), store.InMemory(data))
+// Put stores a blob. A store that replaces nothing refuses one that an earlier try has left there, which is as good.
+func (b Blob) Put(ctx context.Context, to store.Store, body store.Body) error {
+	err := to.Put(ctx, b.Key, b.Size, body)
+	if err != nil && !IsDamage(err) && b.Copy(ctx, to, io.Discard) == nil {
+		return nil
+	}
+	return err
 }

@@ -13,7 +13,6 @@ import (
 	"github.com/cespare/xxhash/v2"
 
 	"github.com/shardline/shardline/internal/format/manifest"
-	"github.com/shardline/shardline/internal/model/backups"
 	"github.com/shardline/shardline/internal/model/cluster"
 	"github.com/shardline/shardline/internal/model/series"
 )
@@ -34,26 +33,26 @@ func someImage() *Image {
 	}
 }
 
-func someCatalogue() *Catalogue {
+func someBackup() *Backup {
 	_, entry := someImage().Encode()
 	taken := time.Date(2030, 1, 2, 3, 4, 5, 0, time.UTC)
-	return &Catalogue{
+	return &Backup{
 		ID: NewID(taken, 7, nil), ClusterID: math.MaxUint64, Taken: taken, Version: 2, Slice: 100,
 		Retention: []Rule{{`{a="<b>"}`, 5}}, Groups: []Group{entry},
 	}
 }
 
-func TestEveryDamagedCatalogueIsRefusedOrUnchanged(t *testing.T) {
-	want := someCatalogue()
+func TestEveryDamagedBackupIsRefusedOrUnchanged(t *testing.T) {
+	want := someBackup()
 	data, _ := want.Encode()
-	if got, err := DecodeCatalogue(data); err != nil || !reflect.DeepEqual(got, want) {
+	if got, err := DecodeBackup(data); err != nil || !reflect.DeepEqual(got, want) {
 		t.Fatalf("got %+v, %v", got, err)
 	}
 	for bit := range 8 * len(data) {
 		damaged := slices.Clone(data)
 		damaged[bit/8] ^= 1 << (bit % 8)
 		for _, wrong := range [][]byte{damaged, data[:bit/8]} {
-			if got, err := DecodeCatalogue(wrong); err == nil && !reflect.DeepEqual(got, want) {
+			if got, err := DecodeBackup(wrong); err == nil && !reflect.DeepEqual(got, want) {
 				t.Fatalf("%s was read as %+v", wrong, got)
 			}
 		}
@@ -84,17 +83,17 @@ func TestMalformedImagesAreRefused(t *testing.T) {
 }
 
 // The checksum is made right, or the fuzzer would never get past it.
-func FuzzCatalogue(f *testing.F) {
-	body, _ := json.Marshal(someCatalogue())
+func FuzzBackup(f *testing.F) {
+	body, _ := json.Marshal(someBackup())
 	f.Add(body)
 	f.Fuzz(func(t *testing.T, body []byte) {
-		_, _ = DecodeCatalogue(body)
-		head, _ := json.Marshal(envelope{catalogueFormat, xxhash.Sum64(body), []byte("0")})
-		c, err := DecodeCatalogue(slices.Concat(head[:len(head)-2], body, []byte("}")))
+		_, _ = DecodeBackup(body)
+		head, _ := json.Marshal(envelope{backupFormat, xxhash.Sum64(body), []byte("0")})
+		c, err := DecodeBackup(slices.Concat(head[:len(head)-2], body, []byte("}")))
 		if err != nil {
 			return
 		}
-		if key := c.Image(0).Key; !ownKey.MatchString(key) || c.Summary().ID != c.ID || NewID(time.Time{}, 0, []string{c.ID}) == "" {
+		if key := c.Image(0).Key; !dataKey.MatchString(key) || c.Summary().ID != c.ID || NewID(time.Time{}, 0, []string{c.ID}) == "" {
 			t.Fatalf("%s names the object %s", body, key)
 		}
 	})
@@ -109,7 +108,7 @@ func FuzzImage(f *testing.F) {
 			return
 		}
 		for i := range m.Files {
-			if key := SliceBlob(1, &m.Files[i].Ref, m.Files[i].Upload).Key; !ownKey.MatchString(key) || m.Describe(&m.Files[i]) == "" {
+			if key := SliceBlob(1, &m.Files[i].Ref, m.Files[i].Upload).Key; !dataKey.MatchString(key) || m.Describe(&m.Files[i]) == "" {
 				t.Fatalf("an image names the object %s", key)
 			}
 		}
@@ -142,16 +141,16 @@ func TestNewIDComesLastWhateverTheClockSays(t *testing.T) {
 
 func TestOutdated(t *testing.T) {
 	day := func(n int) time.Time { return time.Unix(int64(n)*86400, 0) }
-	all := []backups.Summary{
-		{ID: "unread", Damage: "is wrong"}, {ID: "other", Cluster: "b", Taken: day(0)}, {ID: "unread too", Damage: "is wrong"},
-		{ID: "1", Cluster: "a", Taken: day(1)}, {ID: "5", Cluster: "a", Taken: day(5)}, {ID: "6", Cluster: "a", Taken: day(6)},
-	}
+	catalogue := &Catalogue{contents: contents{Backups: []Entry{
+		{ID: "unread"}, {ID: "other", ClusterID: 2, Taken: day(0)}, {ID: "other line", ClusterID: 1, Line: 1, Taken: day(0)},
+		{ID: "1", ClusterID: 1, Taken: day(1)}, {ID: "5", ClusterID: 1, Taken: day(5)}, {ID: "6", ClusterID: 1, Taken: day(6)}, {ID: "7", ClusterID: 2, Taken: day(7)},
+	}}}
 	for _, c := range []struct {
 		keep, days int
 		want       []string
 	}{{1, 0, []string{"1", "5"}}, {2, 0, []string{"1"}}, {0, 1, []string{"1"}}, {3, 1, nil}, {1, 5, nil}} {
 		var got []string
-		for _, b := range Outdated(all, c.keep, time.Duration(c.days)*24*time.Hour) {
+		for _, b := range (Policy{ClusterID: 1, Keep: c.keep, Within: time.Duration(c.days) * 24 * time.Hour}).choose(catalogue) {
 			got = append(got, b.ID)
 		}
 		if !slices.Equal(got, c.want) {

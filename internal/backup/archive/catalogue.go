@@ -5,215 +5,273 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
-	"regexp"
+	"maps"
+	"path"
 	"slices"
 	"strings"
 	"time"
 
-	"github.com/cespare/xxhash/v2"
-
 	"github.com/shardline/shardline/internal/model/backups"
-	"github.com/shardline/shardline/internal/model/cluster"
-	"github.com/shardline/shardline/internal/replication/placement"
 	"github.com/shardline/shardline/internal/storage/store"
+	"github.com/shardline/shardline/internal/storage/store/ledger"
 )
 
-const (
-	catalogueDir      = "backups"
-	catalogueSuffix   = ".json"
-	catalogueFormat   = 1
-	maxCatalogueBytes = 16 << 20
-	idLayout          = "20060102T150405.000Z"
-	idLength          = len(idLayout + "-0000")
-)
+// voidSuffix marks an ID that a prune of release 0.5.0 or earlier has given up.
+const voidSuffix = ".void"
 
-var validID = regexp.MustCompile(`^\d{8}T\d{6}\.\d{3}Z-[0-9a-f]{4}$`)
+// Ledger returns a store's catalogues. They lie beside the backups, since a full disk may have no room for another directory.
+func Ledger(in store.Store) ledger.Ledger { return ledger.Ledger{Store: in, Dir: backupDir} }
 
-// Catalogue is one backup: the cluster's settings, and an image of each of its groups at one cut.
+// contents is the state in that ledger.
+type contents struct {
+	Backups []Entry `json:"backups"` // by ID
+	// Swept has, for each cluster, the number of the catalogue that began its present generation. A blank one begins a
+	// generation for all.
+	Swept map[ledger.Hex]uint64 `json:"swept,omitempty"`
+	// Dropped has the backups that were not Catalogued, so that none comes back if its object is still there.
+	Dropped []string `json:"dropped,omitempty"`
+}
+
+// Entry is what a catalogue says of a backup. That is enough to drop it when its own object cannot be read.
+type Entry struct {
+	ID        string     `json:"id"`
+	ClusterID ledger.Hex `json:"cluster_id"`
+	Line      uint32     `json:"line,omitempty"`
+	Taken     time.Time  `json:"taken"`
+	// Former says that it has the format of release 0.5.0, which drops a backup by deleting its object.
+	Former bool `json:"former,omitempty"`
+	// Unknown says that only the ID is known, since it is in no catalogue and its object cannot be read.
+	Unknown bool `json:"-"`
+}
+
+func (b *Backup) entry() Entry {
+	return Entry{b.ID, ledger.Hex(b.ClusterID), b.Line, b.Taken, b.format() == formerFormat, false}
+}
+
+// Name returns the name of the cluster that made the backup, or "" if that is unknown.
+func (e Entry) Name() string {
+	if e.Unknown {
+		return ""
+	}
+	return LineName(uint64(e.ClusterID), e.Line)
+}
+
+// Catalogue is a store's latest catalogue, with the backups that earlier releases have added beside it.
 type Catalogue struct {
-	ID        string          `json:"id"`
-	ClusterID uint64          `json:"cluster_id,string"`
-	Taken     time.Time       `json:"taken"`
-	Version   cluster.Version `json:"cluster_version"` // no file has a later format
-	Slice     time.Duration   `json:"slice_ns"`
-	Retention []Rule          `json:"retention"`
-	Groups    []Group         `json:"groups"`
-	// FirstGroups is that of cluster.Homes, if the cluster was in the middle of doubling its groups.
-	FirstGroups int `json:"first_groups,omitempty"`
-	// Line is the cluster's BackupLine, and Remembered says that it has the ID among its OwnBackups.
-	Line       uint32 `json:"line,omitempty"`
-	Remembered bool   `json:"remembered,omitempty"`
+	Head *ledger.Head
+	contents
+
+	store    store.Store
+	listed   listing            // of backupDir
+	read     map[string]*Backup // nil for those that are damaged
+	damage   map[string]*Damage
+	stranded []*Backup // are in the store, but were dropped or never entered
 }
 
-// Rule is a cluster.RetentionRule, as a catalogue spells it.
-type Rule struct {
-	Selector  string `json:"selector"`
-	KeepNanos int64  `json:"keep_ns"`
-}
-
-// envelope is a catalogue's object. The checksum is the xxhash of the bytes of Backup.
-type envelope struct {
-	Format   int             `json:"shardline_backup_format"`
-	Checksum uint64          `json:"checksum,string"`
-	Backup   json.RawMessage `json:"backup"`
-}
-
-// CatalogueKey returns the key of a backup's catalogue.
-func CatalogueKey(id string) string { return catalogueDir + "/" + id + catalogueSuffix }
-
-// NewID returns an ID that sorts after the given ones, whatever the clock says.
-func NewID(now time.Time, random uint64, earlier []string) string {
-	now = now.Truncate(time.Millisecond)
-	for _, id := range earlier {
-		at, _ := time.Parse(idLayout, id[:len(idLayout)]) // one that is no time has no say
-		if next := at.Add(time.Millisecond); next.After(now) {
-			now = next
-		}
-	}
-	return fmt.Sprintf("%s-%04x", now.UTC().Format(idLayout), uint16(random))
-}
-
-// Image returns the object of a group's image.
-func (c *Catalogue) Image(group cluster.GroupID) Blob {
-	return ImageBlob(c.ClusterID, group, &c.Groups[group])
-}
-
-// LineName returns a cluster's ID and its line of backups, as a backups.Summary has them.
-func LineName(id uint64, line uint32) string {
-	if line == 0 {
-		return fmt.Sprintf("%x", id)
-	}
-	return fmt.Sprintf("%x-%08x", id, line)
-}
-
-// NoSuchBackup is the error for an ID that the store does not list.
-func NoSuchBackup(id string) error {
-	return cluster.Errorf(cluster.BadRequest, "the store has no backup %.60q", id)
-}
-
-// Summary describes the backup.
-func (c *Catalogue) Summary() backups.Summary {
-	s := backups.Summary{ID: c.ID, Cluster: LineName(c.ClusterID, c.Line), Taken: c.Taken, Groups: len(c.Groups), Slice: c.Slice, Remembered: c.Remembered}
-	for _, g := range c.Groups {
-		s.Series, s.Files, s.Bytes = s.Series+g.Series, s.Files+g.Files, s.Bytes+g.Bytes
-	}
-	return s
-}
-
-// Encode returns the catalogue's object.
-func (c *Catalogue) Encode() ([]byte, error) {
-	body, err := json.Marshal(c)
+// Open reads a store's catalogue.
+func Open(ctx context.Context, in store.Store) (*Catalogue, error) {
+	objects, err := in.List(ctx, backupDir)
 	if err != nil {
 		return nil, err
 	}
-	return json.Marshal(envelope{catalogueFormat, xxhash.Sum64(body), body})
-}
-
-// DecodeCatalogue checks all that a restore relies on.
-func DecodeCatalogue(data []byte) (*Catalogue, error) {
-	var outer envelope
-	switch err := json.Unmarshal(data, &outer); {
-	case err != nil:
+	c := &Catalogue{store: in, listed: byKey(objects), read: map[string]*Backup{}, damage: map[string]*Damage{}}
+	if c.Head, err = Ledger(in).Read(ctx, Ledger(in).Highest(objects)); err != nil {
 		return nil, err
-	case outer.Format != catalogueFormat:
-		return nil, fmt.Errorf("its format is %d, and this release reads %d", outer.Format, catalogueFormat)
-	case xxhash.Sum64(outer.Backup) != outer.Checksum:
-		return nil, errors.New("its checksum is wrong")
 	}
-	c := new(Catalogue)
-	switch err := json.Unmarshal(outer.Backup, c); {
-	case err != nil:
-		return nil, err
-	case !validID.MatchString(c.ID):
-		return nil, fmt.Errorf("its ID is %.40q", c.ID)
-	case c.Slice <= 0 || len(c.Groups) == 0 || len(c.Groups) > placement.MaxGroups || c.FirstGroups < 0 || c.FirstGroups > len(c.Groups):
-		return nil, fmt.Errorf("it has %d groups and slices of %v", len(c.Groups), c.Slice)
-	}
-	for _, g := range c.Groups {
-		if g.ImageBytes <= 0 || min(g.Series, g.Files, g.Bytes) < 0 {
-			return nil, errors.New("a group has an impossible size")
+	if c.Head.State != nil {
+		if err := json.Unmarshal(c.Head.State, &c.contents); err != nil {
+			return nil, fmt.Errorf("%s: %w", c.Key(), err)
 		}
 	}
-	for _, r := range c.Retention {
-		if r.KeepNanos < 0 {
-			return nil, errors.New("a retention rule is negative")
-		}
+	if err := c.forgetDeleted(ctx); err != nil {
+		return nil, err
 	}
-	return c, nil
-}
-
-// IDs lists the whole backups in a store, oldest first.
-func IDs(ctx context.Context, from store.Store) ([]string, error) {
-	objects, err := listBackups(ctx, from)
-	return idsIn(objects, catalogueSuffix), err
-}
-
-// Has reports whether IDs would list a backup. For one that a listing shows, it does not need the roll.
-func Has(ctx context.Context, from store.Store, id string) (bool, error) {
-	objects, err := listTwice(ctx, from, catalogueDir)
-	if err != nil || slices.Contains(idsIn(objects, catalogueSuffix), id) {
-		return err == nil, err
-	}
-	ids, err := IDs(ctx, from)
-	return slices.Contains(ids, id), err
-}
-
-// idsIn returns the catalogues or the drafts of a listing that have not been given up.
-func idsIn(objects []store.Object, suffix string) []string {
-	having := func(suffix string) (ids []string) {
-		for _, o := range objects {
-			if id, ok := strings.CutSuffix(strings.TrimPrefix(o.Key, catalogueDir+"/"), suffix); ok && validID.MatchString(id) {
-				ids = append(ids, id)
+	for _, o := range objects {
+		if id, ok := strings.CutSuffix(path.Base(o.Key), backupSuffix); ok && o.Key == BackupKey(id) {
+			if err := c.Consider(ctx, id); err != nil {
+				return nil, err
 			}
 		}
-		return ids
-	}
-	void := having(voidSuffix)
-	return slices.DeleteFunc(having(suffix), func(id string) bool { return slices.Contains(void, id) })
-}
-
-// ReadCatalogue fails with a Damage if the catalogue is missing or wrong.
-func ReadCatalogue(ctx context.Context, from store.Store, id string) (*Catalogue, error) {
-	return readCatalogue(ctx, from, CatalogueKey(id), id)
-}
-
-func readCatalogue(ctx context.Context, from store.Store, key, id string) (*Catalogue, error) {
-	data, err := readSmall(ctx, from, key, maxCatalogueBytes)
-	if err != nil {
-		return nil, err
-	}
-	c, err := DecodeCatalogue(data)
-	if err == nil && c.ID != id {
-		err = fmt.Errorf("it holds backup %s", c.ID)
-	}
-	if err != nil {
-		return nil, &Damage{key, "cannot be read: " + err.Error()}
 	}
 	return c, nil
 }
 
-// Summaries describes the backups in a store, oldest first.
-func Summaries(ctx context.Context, from store.Store) ([]backups.Summary, error) {
-	ids, err := IDs(ctx, from)
-	if err != nil {
-		return nil, err
-	}
-	all, _, err := readCatalogues(ctx, from, ids)
-	return all, err
-}
-
-// readCatalogues gives nil, and a summary with its Damage, for one that cannot be read.
-func readCatalogues(ctx context.Context, from store.Store, ids []string) ([]backups.Summary, []*Catalogue, error) {
-	all, catalogues := make([]backups.Summary, len(ids)), make([]*Catalogue, len(ids))
-	for i, id := range ids {
-		switch c, err := ReadCatalogue(ctx, from, id); {
-		case IsDamage(err):
-			all[i] = backups.Summary{ID: id, Damage: err.Error()}
-		case err != nil:
-			return nil, nil, err
-		default:
-			all[i], catalogues[i] = c.Summary(), c
+// forgetDeleted leaves out the backups that an earlier release has dropped.
+func (c *Catalogue) forgetDeleted(ctx context.Context) error {
+	for _, e := range c.Backups {
+		if _, listed := c.listed[BackupKey(e.ID)]; e.Former && !listed {
+			if _, err := c.Backup(ctx, e.ID); err != nil && !IsDamage(err) {
+				return err
+			}
 		}
 	}
-	return all, catalogues, nil
+	c.Backups = slices.DeleteFunc(c.Backups, func(e Entry) bool { return c.isMissing(e.ID) })
+	return nil
+}
+
+func (c *Catalogue) isMissing(id string) bool {
+	return c.damage[id] != nil && c.damage[id].What == isMissing
+}
+
+func (c *Catalogue) find(id string) (int, bool) {
+	return slices.BinarySearchFunc(c.Backups, id, func(e Entry, id string) int { return strings.Compare(e.ID, id) })
+}
+
+// Has reports whether an ID is that of a backup.
+func (c *Catalogue) Has(id string) bool {
+	_, has := c.find(id)
+	return has
+}
+
+// Consider adds a backup that an earlier release has stored. If the latest catalogue is damaged, any backup will do.
+func (c *Catalogue) Consider(ctx context.Context, id string) error {
+	at, has := c.find(id)
+	if _, void := c.listed[backupDir+"/"+id+voidSuffix]; has || void || !validID.MatchString(id) {
+		return nil
+	}
+	b, err := c.Backup(ctx, id)
+	switch dropped := slices.Contains(c.Dropped, id); {
+	case err != nil && !IsDamage(err):
+		return err
+	case err != nil && (dropped || c.isMissing(id)):
+	case err != nil:
+		c.Backups = slices.Insert(c.Backups, at, Entry{ID: id, Unknown: true})
+	case dropped || b.Catalogued && c.Head.Damage == "":
+		c.stranded = append(c.stranded, b)
+	default:
+		c.Backups = slices.Insert(c.Backups, at, b.entry())
+	}
+	return nil
+}
+
+// Backup reads a backup's object, once.
+func (c *Catalogue) Backup(ctx context.Context, id string) (*Backup, error) {
+	if _, known := c.read[id]; !known {
+		b, err := c.listed.readBackup(ctx, c.store, id)
+		if err != nil && !IsDamage(err) {
+			return nil, err
+		}
+		c.read[id], c.damage[id] = b, AsDamage(err)
+	}
+	if damage := c.damage[id]; damage != nil {
+		return nil, damage
+	}
+	return c.read[id], nil
+}
+
+// Summaries describes some of the backups.
+func (c *Catalogue) Summaries(ctx context.Context, entries []Entry) ([]backups.Summary, error) {
+	all := make([]backups.Summary, len(entries))
+	for i, e := range entries {
+		switch b, err := c.Backup(ctx, e.ID); {
+		case IsDamage(err):
+			all[i] = backups.Summary{ID: e.ID, Cluster: e.Name(), Taken: e.Taken, Damage: err.Error()}
+		case err != nil:
+			return nil, err
+		default:
+			all[i] = b.Summary()
+		}
+	}
+	return all, nil
+}
+
+// Key returns the key of the catalogue, which is never deleted.
+func (c *Catalogue) Key() string { return Ledger(c.store).Key(c.Head.Number) }
+
+// Generation returns a cluster's present one.
+func (c *Catalogue) Generation(clusterID uint64) uint64 {
+	return max(c.Swept[ledger.Hex(clusterID)], c.Head.Blank)
+}
+
+// NewID returns an ID that sorts after those of all backups.
+func (c *Catalogue) NewID(now time.Time, random uint64) string {
+	var earlier []string
+	for _, e := range c.Backups {
+		earlier = append(earlier, e.ID)
+	}
+	return NewID(now, random, earlier)
+}
+
+// IDsOf returns a cluster's backups, oldest first.
+func (c *Catalogue) IDsOf(clusterID uint64) (ids []string) {
+	for _, e := range c.Backups {
+		if uint64(e.ClusterID) == clusterID {
+			ids = append(ids, e.ID)
+		}
+	}
+	return ids
+}
+
+// Base returns the backup whose objects a new one may share, or "". That is the line's newest, or else the cluster's.
+func (c *Catalogue) Base(clusterID uint64, line uint32) (id string) {
+	for _, e := range slices.Backward(c.Backups) {
+		if uint64(e.ClusterID) == clusterID && e.Line == line {
+			return e.ID
+		} else if uint64(e.ClusterID) == clusterID && id == "" {
+			id = e.ID
+		}
+	}
+	return id
+}
+
+// next returns the contents for the next catalogue.
+func (c *Catalogue) next() contents {
+	next := contents{Backups: slices.Clone(c.Backups), Swept: map[ledger.Hex]uint64{}, Dropped: slices.Clone(c.Dropped)}
+	next.Backups = slices.DeleteFunc(next.Backups, func(e Entry) bool { return e.Unknown })
+	maps.Copy(next.Swept, c.Swept)
+	return next
+}
+
+// Change calls try with the latest catalogue, until that does not fail with ledger.ErrOvertaken.
+func Change(ctx context.Context, in store.Store, try func(*Catalogue) error) error {
+	for {
+		c, err := Open(ctx, in)
+		if err == nil {
+			err = try(c)
+		}
+		if !errors.Is(err, ledger.ErrOvertaken) {
+			return err
+		}
+	}
+}
+
+// Claim adds a catalogue that changes nothing but the owner's token.
+func (c *Catalogue) Claim(ctx context.Context, by ledger.Owner) error {
+	head, err := by.Append(ctx, c.Head, c.next())
+	if err == nil {
+		c.Head = head
+	}
+	return err
+}
+
+// ErrSwept says that a prune has overtaken a backup, whose objects may be dead.
+var ErrSwept = errors.New("a prune has overtaken the backup")
+
+// Keeps reports whether the objects of an upload and those of a base are all still alive.
+func (c *Catalogue) Keeps(clusterID uint64, upload Upload, base string) bool {
+	return c.Generation(clusterID) == upload.generation() && (base == "" || c.Has(base))
+}
+
+// Add enters a backup, which has stored its own object, and shares those of an upload's generation and of a base.
+func (c *Catalogue) Add(ctx context.Context, by ledger.Owner, b *Backup, upload Upload, base string) error {
+	if c.Has(b.ID) {
+		return nil
+	}
+	if !c.Keeps(b.ClusterID, upload, base) {
+		return ErrSwept
+	}
+	next := c.next()
+	next.Backups = append(next.Backups, b.entry())
+	slices.SortFunc(next.Backups, func(a, b Entry) int { return strings.Compare(a.ID, b.ID) })
+	_, err := by.Append(ctx, c.Head, next)
+	return err
+}
+
+// Sees reports whether a store has a key. Release 0.5.0 names only the beginning of one.
+func Sees(ctx context.Context, in store.Store, key string) (bool, error) {
+	if _, err := store.ReadSmall(ctx, in, key, 0); err == nil {
+		return true, nil
+	}
+	objects, err := in.List(ctx, path.Dir(key))
+	return slices.ContainsFunc(objects, func(o store.Object) bool { return strings.HasPrefix(o.Key, key) }), err
 }

@@ -23,7 +23,7 @@ import (
 // imageMagic, which ends in the format's version, is followed by the Image in MessagePack.
 const imageMagic = "SLBI\x01"
 
-// Encode returns the image's object, and its entry in a catalogue.
+// Encode returns the image's object, and its entry in a Backup.
 func (m *Image) Encode() ([]byte, Group) {
 	data, _ := m.MarshalMsg([]byte(imageMagic)) // no field can fail to encode
 	g := Group{ImageBytes: int64(len(data)), ImageChecksum: xxhash.Sum64(data), Series: int64(len(m.Series)), Files: int64(len(m.Files))}
@@ -38,7 +38,7 @@ type Shape struct {
 	Group       cluster.GroupID
 	Groups      int
 	SliceNanos  int64
-	FirstGroups int // as in Catalogue
+	FirstGroups int // as in Backup
 }
 
 func (s Shape) homeOf(device string) cluster.GroupID {
@@ -46,8 +46,8 @@ func (s Shape) homeOf(device string) cluster.GroupID {
 }
 
 // Shape returns the shape of one of the backup's images.
-func (c *Catalogue) Shape(group cluster.GroupID) Shape {
-	return Shape{group, len(c.Groups), int64(c.Slice), c.FirstGroups}
+func (b *Backup) Shape(group cluster.GroupID) Shape {
+	return Shape{group, len(b.Groups), int64(b.Slice), b.FirstGroups}
 }
 
 // ReadImage fails with a Damage if the image is missing or wrong.

@@ -9,85 +9,93 @@ import (
 	"github.com/shardline/shardline/internal/storage/store"
 )
 
-// Inventory is the objects of one group that a backup may count on, by their keys less the upload.
-type Inventory map[string][]store.Object
+// Inventory is what a store has of one group, for a backup that is being made.
+type Inventory struct {
+	store  store.Store
+	listed listing
+	// These have keys by what is left of them without the upload.
+	shared map[string][]string // the backup may name these
+	others map[string][]string // only other backups name these
+}
 
-// TakeInventory is for the holder of a Use lease that has found no rival sweep. With mend, it also has the objects that
-// whole backups list and the store has lost, with no size, so that storing them again makes those backups whole.
-func TakeInventory(ctx context.Context, in store.Store, clusterID uint64, group cluster.GroupID, mend bool) (Inventory, error) {
-	dir := GroupDir(clusterID, group)
-	// In this order, the objects of a list that has gone are gone too.
-	condemned, err := readCondemned(ctx, in, dir)
+// TakeInventory finds the objects that a backup may share: those of its base, and those of its upload's generation.
+// It also finds those that some other backups name.
+func TakeInventory(ctx context.Context, in store.Store, clusterID uint64, group cluster.GroupID, upload Upload, base string, others []string) (*Inventory, error) {
+	objects, err := in.List(ctx, groupDir(clusterID, group))
 	if err != nil {
 		return nil, err
 	}
-	objects, err := in.List(ctx, dir)
-	if err != nil {
-		return nil, err
-	}
-	if mend {
-		needed, err := neededOf(ctx, in, clusterID, group)
-		if err != nil {
-			return nil, err
-		}
-		for _, o := range objects {
-			delete(needed, o.Key)
-		}
-		for _, key := range slices.Sorted(maps.Keys(needed)) {
-			objects = append(objects, store.Object{Key: key})
-		}
-	}
-	inventory := Inventory{}
+	v := &Inventory{store: in, listed: byKey(objects), shared: map[string][]string{}, others: map[string][]string{}}
+	shared, named := map[string]bool{}, map[string]bool{}
 	for _, o := range objects {
-		if ownKey.MatchString(o.Key) && !condemned[o.Key] {
-			stem, _ := splitKey(o.Key)
-			inventory[stem] = append(inventory[stem], o)
+		if dataKey.MatchString(o.Key) {
+			if _, of := splitKey(o.Key); of.generation() == upload.generation() {
+				shared[o.Key] = true
+			}
 		}
 	}
-	return inventory, nil
-}
-
-// neededOf returns the keys that backups list for one group, as far as they can be read.
-func neededOf(ctx context.Context, in store.Store, clusterID uint64, group cluster.GroupID) (map[string]bool, error) {
-	ids, err := IDs(ctx, in)
-	if err != nil {
+	if err := v.note(ctx, shared, base, group); err != nil {
 		return nil, err
 	}
-	found := newInspector(in, nil)
-	for _, id := range ids {
-		c, err := ReadCatalogue(ctx, in, id)
-		if err == nil && c.ClusterID == clusterID && int(group) < len(c.Groups) {
-			_, err = found.inspectGroup(ctx, c, group)
-		}
-		if err != nil && !IsDamage(err) {
+	for _, id := range others {
+		if err := v.note(ctx, named, id, group); err != nil {
 			return nil, err
 		}
 	}
-	return found.needed, nil
+	maps.Copy(named, shared)
+	for _, key := range slices.Sorted(maps.Keys(named)) {
+		if stem, _ := splitKey(key); shared[key] {
+			v.shared[stem] = append(v.shared[stem], key)
+		} else {
+			v.others[stem] = append(v.others[stem], key)
+		}
+	}
+	return v, nil
 }
 
-// Find returns the upload of an object for the blob's contents, and whether that has the right size and is not archived.
-// It prefers such a one. With none at all, it returns the blob's own upload.
-func (v Inventory) Find(blob Blob) (_ Upload, whole bool) {
-	stem, upload := splitKey(blob.Key)
-	for _, o := range v[stem] {
-		_, upload = splitKey(o.Key)
-		if blob.compare(o) == nil {
+// note adds the keys that a backup names for a group, as far as they can be read.
+func (v *Inventory) note(ctx context.Context, keys map[string]bool, id string, group cluster.GroupID) error {
+	if id == "" {
+		return nil
+	}
+	var blobs []Blob
+	b, err := ReadBackup(ctx, v.store, id)
+	if err == nil && int(group) < len(b.Groups) {
+		blobs, err = b.blobs(ctx, v.store, group)
+	}
+	for _, blob := range blobs {
+		keys[blob.Key] = true
+	}
+	if IsDamage(err) {
+		return nil
+	}
+	return err
+}
+
+// Find returns the upload under which the backup is to name a blob's contents, and whether the store has that object.
+// If there is none to share, that is the blob's own.
+func (v *Inventory) Find(ctx context.Context, blob Blob) (_ Upload, has bool) {
+	stem, own := splitKey(blob.Key)
+	for _, blob.Key = range v.shared[stem] {
+		if v.listed.check(ctx, v.store, blob) == nil {
+			_, upload := splitKey(blob.Key)
 			return upload, true
 		}
 	}
-	return upload, false
+	return own, false
 }
 
-// Uploads returns those of all objects for the blob's contents, or with none at all the blob's own.
-func (v Inventory) Uploads(blob Blob) (uploads []Upload) {
-	stem, own := splitKey(blob.Key)
-	for _, o := range v[stem] {
-		_, upload := splitKey(o.Key)
-		uploads = append(uploads, upload)
+// FindAll is Find for a backup that reads each object, and replaces it if need be. It also returns the uploads of all
+// objects for those contents, since earlier backups may name any.
+func (v *Inventory) FindAll(blob Blob) (named Upload, all []Upload) {
+	stem, _ := splitKey(blob.Key)
+	shared := v.shared[stem]
+	if shared == nil {
+		shared = []string{blob.Key}
 	}
-	if uploads == nil {
-		return []Upload{own}
+	for _, key := range slices.Concat(shared, v.others[stem]) {
+		_, upload := splitKey(key)
+		all = append(all, upload)
 	}
-	return uploads
+	return all[0], all
 }

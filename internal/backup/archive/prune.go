@@ -2,80 +2,129 @@ package archive
 
 import (
 	"context"
+	"errors"
 	"slices"
 
-	"github.com/shardline/shardline/internal/base/sched"
-	"github.com/shardline/shardline/internal/model/backups"
 	"github.com/shardline/shardline/internal/model/cluster"
 	"github.com/shardline/shardline/internal/storage/store"
+	"github.com/shardline/shardline/internal/storage/store/ledger"
 )
+
+// deletesAtOnce is how many objects go between two reports.
+const deletesAtOnce = 256
 
 // Pruner drops backups, and deletes the objects that only they need.
 type Pruner struct {
-	Store   store.Store
-	Runtime sched.Runtime
-	// NamedKeys says that the backups which use the store read condemned keys from names. See condemnInName.
-	NamedKeys bool
+	Owner ledger.Owner
+	// Policy is asked anew whenever the catalogue has changed.
+	Policy func(*Catalogue) (Policy, error)
 	// Deleted is called as objects go.
 	Deleted func(objects []store.Object, totalBytes int64)
 }
 
-// Prune makes every check before its first change, so after cluster.BadRequest the store is as it was. Until it has
-// freed some space, it stores only objects that are empty.
-func (p Pruner) Prune(ctx context.Context, policy Policy) (*Plan, error) {
-	lease, err := TakeLease(ctx, p.Store, p.Runtime, Sweep, "")
-	defer lease.Release()
+// Preview returns what Prune would do, or its refusal, and writes nothing.
+func (p Pruner) Preview(ctx context.Context) (plan *Plan, _ error) {
+	err := Change(ctx, p.Owner.Store, func(c *Catalogue) (err error) {
+		plan, err = p.plan(ctx, c)
+		return err
+	})
+	return plan, err
+}
+
+// plan refuses only if the catalogue is still the latest, since a backup that another prune has dropped looks damaged.
+func (p Pruner) plan(ctx context.Context, c *Catalogue) (*Plan, error) {
+	policy, err := p.Policy(c)
 	if err != nil {
 		return nil, err
 	}
-	ctx, cancel := context.WithCancel(ctx)
-	defer cancel()
-	p.Runtime.Go(func() { _ = lease.Keep(ctx) }) // a loss shows in the next Renew
-	// In this order, a backup that ends meanwhile is seen by its lease or by its catalogue.
-	used, err := lease.Rivals(ctx, Use)
-	if err != nil {
-		return nil, err
-	}
-	plan, err := makePlan(ctx, p.Store, policy, func() ([]store.Object, error) { return listWitnessed(ctx, lease) })
-	if err != nil {
-		return nil, err
-	}
-	standIns, err := policy.standIns(ctx)
-	if err != nil {
-		return nil, err
-	}
-	used = used || len(standIns) > 0
-	if policy.Backup == "" { // a restore may have begun during the survey
-		leases, err := p.Store.List(ctx, leaseDir)
-		if err != nil {
-			return nil, err
+	plan, err := MakePlan(ctx, c, policy)
+	if cluster.Is(err, cluster.BadRequest) {
+		if head, failure := p.Owner.Read(ctx, c.Head.Number); failure == nil && head.Number != c.Head.Number {
+			return nil, ledger.ErrOvertaken
 		}
-		used = plan.spare(append(leases, standIns...)) || used
 	}
-	if used {
-		plan.freeNothing("a backup or a restore is using the store. The next prune will free it")
+	return plan, err
+}
+
+// Prune makes every check before its first change, so after cluster.BadRequest the store is as it was.
+func (p Pruner) Prune(ctx context.Context) (*Plan, error) {
+	var (
+		plan    *Plan
+		blank   bool
+		changed bool
+		in      = p.Owner.Store
+	)
+	err := Change(ctx, in, func(c *Catalogue) (err error) {
+		if plan, err = p.plan(ctx, c); err != nil || len(plan.spent)+len(plan.Garbage) == 0 {
+			return err
+		}
+		if err := in.Delete(ctx, backupDir+"/absent"); err != nil { // a key that may not delete would drop backups, and free nothing
+			return err
+		}
+		_, err = p.Owner.Append(ctx, c.Head, plan.apply(c))
+		if blank = errors.Is(err, store.ErrFull); blank {
+			err = p.dropWithoutRoom(ctx, plan, &changed)
+		}
+		return err
+	})
+	if err == nil {
+		changed, err = true, p.deleteAll(ctx, plan)
 	}
-	if err := p.carryOut(ctx, lease, plan); err != nil {
+	if err == nil && blank {
+		err = Change(ctx, in, func(c *Catalogue) error {
+			plan.sweeps = false // the blank ones have
+			_, err := p.Owner.Append(ctx, c.Head, plan.apply(c))
+			return err
+		})
+	}
+	if err != nil && changed {
 		return nil, cluster.Errorf(cluster.Overloaded, "the prune has begun but not ended, so run it again: %v", err)
 	}
-	return plan, nil
+	return plan, err
 }
 
-// spare keeps the backups that are in use, and reports whether there were any.
-func (p *Plan) spare(leases []store.Object) bool {
-	before := len(p.going)
-	p.going = slices.DeleteFunc(p.going, func(id string) bool { return inUse(leases, id) })
-	p.Dropped = slices.DeleteFunc(p.Dropped, func(b backups.Summary) bool { return inUse(leases, b.ID) })
-	return len(p.going) < before
+// apply returns the contents of the catalogue that carries out the plan.
+func (p *Plan) apply(c *Catalogue) contents {
+	next := c.next()
+	next.Backups = slices.DeleteFunc(next.Backups, func(e Entry) bool { return p.drops(e.ID) })
+	for _, b := range p.Dropped {
+		if read := p.catalogue.read[b.ID]; read == nil || !read.Catalogued {
+			next.Dropped = append(next.Dropped, b.ID)
+		}
+	}
+	if p.sweeps {
+		next.Swept[ledger.Hex(p.clusterID)] = c.Head.Number + 1
+	}
+	return next
 }
 
-func (p Pruner) carryOut(ctx context.Context, lease *Lease, plan *Plan) error {
-	if err := drop(ctx, p.Store, plan.going, plan.drafts); err != nil {
+// dropWithoutRoom makes the plan's garbage dead with two empty objects. The first shows that the plan is of the latest
+// catalogue, and that the store takes such objects. The backups then lose their own objects, so that none can be a base
+// any more. The second ends the backups under way, which may have read one before that.
+func (p Pruner) dropWithoutRoom(ctx context.Context, plan *Plan, changed *bool) error {
+	head, err := p.Owner.AppendBlank(ctx, plan.catalogue.Head)
+	if err != nil {
+		return err
+	}
+	*changed = true
+	if err := p.Owner.Store.Delete(ctx, plan.spent...); err != nil {
+		return err
+	}
+	_, err = p.Owner.AppendBlank(ctx, head)
+	return err
+}
+
+func (p Pruner) deleteAll(ctx context.Context, plan *Plan) error {
+	if err := p.Owner.Store.Delete(ctx, plan.spent...); err != nil {
 		return err
 	}
 	total := store.Bytes(plan.Garbage)
-	for some := range slices.Chunk(plan.Garbage, deletesPerRenewal) {
-		if err := sweep(ctx, lease, slices.Clone(some), p.NamedKeys); err != nil {
+	for some := range slices.Chunk(plan.Garbage, deletesAtOnce) {
+		keys := make([]string, len(some))
+		for i, o := range some {
+			keys[i] = o.Key
+		}
+		if err := p.Owner.Store.Delete(ctx, keys...); err != nil {
 			return err
 		}
 		p.Deleted(some, total)

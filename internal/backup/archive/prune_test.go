@@ -1,136 +1,30 @@
 package archive
 
 import (
-	"bytes"
-	"context"
+	"errors"
 	"fmt"
-	"io"
-	"maps"
+	"math/rand/v2"
 	"slices"
 	"strings"
 	"testing"
 	"time"
 
-	"github.com/cespare/xxhash/v2"
-	"github.com/cockroachdb/pebble/v2/vfs"
-
-	"github.com/shardline/shardline/internal/base/sched"
-	"github.com/shardline/shardline/internal/model/backups"
 	"github.com/shardline/shardline/internal/model/cluster"
 	"github.com/shardline/shardline/internal/storage/store"
 )
 
-// shelf is a store with backups, whose answers a test may bend.
-type shelf struct {
-	store.Store
-	t       *testing.T
-	backups []*Catalogue
-	files   [][]Blob // of each backup: one that all of its cluster share, and one of its own
-
-	bend     func(dir string, objects []store.Object) []store.Object
-	capacity int64 // if not 0, what the objects may take
-	onDelete func(key string)
-}
-
-const fileBytes = 1000
-
-// newShelf has a backup of each of the clusters, in that order.
-func newShelf(t *testing.T, clusters ...uint64) *shelf {
-	in, _ := store.Open(backups.Location{URL: "file:///b"}, vfs.NewMem(), sched.Real)
-	s := &shelf{Store: in, t: t}
-	for i, id := range clusters {
-		image, c := someImage(), someCatalogue()
-		image.Files[1].Ref.ID.Job += uint64(i)
-		var files []Blob
-		for k := range image.Files {
-			ref, data := &image.Files[k].Ref, bytes.Repeat([]byte{byte(k)}, fileBytes)
-			ref.Size, ref.Checksum = fileBytes, xxhash.Sum64(data)
-			files = append(files, SliceBlob(id, ref, 0))
-			s.put(files[k].Key, data)
-		}
-		data, entry := image.Encode()
-		c.ClusterID, c.Groups, c.Taken = id, []Group{entry}, c.Taken.Add(time.Duration(i)*time.Hour)
-		c.ID = NewID(c.Taken, 0, nil)
-		s.put(c.Image(0).Key, data)
-		data, _ = c.Encode()
-		s.put(CatalogueKey(c.ID), data)
-		s.backups, s.files = append(s.backups, c), append(s.files, files)
-	}
-	return s
-}
-
-func (s *shelf) check(err error) {
-	s.t.Helper()
-	if err != nil {
-		s.t.Fatal(err)
-	}
-}
-
-func (s *shelf) put(key string, data []byte) { s.check(Put(s.t.Context(), s.Store, key, data)) }
-
-func (s *shelf) List(ctx context.Context, dir string) ([]store.Object, error) {
-	objects, err := s.Store.List(ctx, dir)
-	for i, o := range objects {
-		if at := slices.IndexFunc(s.backups, func(c *Catalogue) bool { return CatalogueKey(c.ID) == o.Key }); at >= 0 {
-			objects[i].Modified = s.backups[at].Taken // it was stored when it was taken
-		}
-	}
-	if s.bend != nil {
-		objects = s.bend(dir, objects)
-	}
-	return objects, err
-}
-
-func (s *shelf) Put(ctx context.Context, key string, size int64, body store.Body) error {
-	if all, _ := s.Store.List(ctx, ""); size > 0 && s.capacity != 0 && store.Bytes(all)+size > s.capacity {
-		return store.ErrFull
-	}
-	return s.Store.Put(ctx, key, size, body)
-}
-
-func (s *shelf) Delete(ctx context.Context, keys ...string) error {
-	for i := 0; s.onDelete != nil && i < len(keys); i++ {
-		s.onDelete(keys[i])
-	}
-	return s.Store.Delete(ctx, keys...)
-}
-
-func (s *shelf) sizes() map[string]int64 {
-	all, err := s.Store.List(s.t.Context(), "")
-	s.check(err)
-	sizes := map[string]int64{}
-	for _, o := range all {
-		sizes[o.Key] = o.Size
-	}
-	return sizes
-}
-
-func (s *shelf) prune(policy Policy) (*Plan, error) {
-	return Pruner{Store: s, Runtime: sched.Real, NamedKeys: true, Deleted: func([]store.Object, int64) {}}.Prune(s.t.Context(), policy)
-}
-
-// whole reads all of some backups.
-func (s *shelf) whole(backups ...int) bool {
-	return !slices.ContainsFunc(backups, func(i int) bool {
-		_, err := ReadCatalogue(s.t.Context(), s.Store, s.backups[i].ID)
-		return err != nil || slices.ContainsFunc(append(s.files[i], s.backups[i].Image(0)), func(b Blob) bool {
-			return b.Copy(s.t.Context(), s.Store, io.Discard) != nil
-		})
-	})
-}
-
 // spoilers each make backup i less than whole.
 var spoilers = map[string]func(s *shelf, i int){
-	"a damaged catalogue": func(s *shelf, i int) { s.put(CatalogueKey(s.backups[i].ID), []byte("{")) },
-	"a short image":       func(s *shelf, i int) { s.put(s.backups[i].Image(0).Key, []byte("SL")) },
-	"no image":            func(s *shelf, i int) { s.check(s.Delete(s.t.Context(), s.backups[i].Image(0).Key)) },
-	"a missing file":      func(s *shelf, i int) { s.check(s.Delete(s.t.Context(), s.files[i][1].Key)) },
-	"a short file":        func(s *shelf, i int) { s.put(s.files[i][1].Key, []byte{1}) },
+	"a damaged object": func(s *shelf, i int) { s.put(BackupKey(s.backups[i].ID), []byte("{")) },
+	"a short image":    func(s *shelf, i int) { s.put(s.backups[i].Image(0).Key, []byte("SL")) },
+	"no image":         func(s *shelf, i int) { s.check(s.Delete(s.t.Context(), s.backups[i].Image(0).Key)) },
+	"a missing file":   func(s *shelf, i int) { s.check(s.Delete(s.t.Context(), s.files[i][1].Key)) },
+	"a short file":     func(s *shelf, i int) { s.put(s.files[i][1].Key, []byte{1}) },
 	"an archived file": func(s *shelf, i int) {
 		before := s.bend
-		s.bend = func(dir string, objects []store.Object) []store.Object {
+		s.bend = func(objects []store.Object) []store.Object {
 			if before != nil {
-				objects = before(dir, objects)
+				objects = before(objects)
 			}
 			for k := range objects {
 				objects[k].Archived = objects[k].Archived || objects[k].Key == s.files[i][1].Key
@@ -145,132 +39,252 @@ func TestAPruneThatWouldKeepAFlawedBackupChangesNothing(t *testing.T) {
 		s := newShelf(t, 1, 1, 1, 1)
 		spoil(s, 2)
 		spoil(s, 3)
-		before := s.sizes()
+		before := s.objects("")
 		for _, policy := range []Policy{{Keep: 1}, {Within: time.Hour}, {Backup: s.backups[1].ID}} {
-			_, previewed := Preview(t.Context(), s, policy)
+			_, previewed := s.pruner(policy).Preview(t.Context())
 			_, err := s.prune(policy)
-			if !cluster.Is(err, cluster.BadRequest) || previewed == nil || previewed.Error() != err.Error() || !maps.Equal(s.sizes(), before) {
-				t.Fatalf("with %s, %+v gave %v, and its preview %v; %d objects became %d", name, policy, err, previewed, len(before), len(s.sizes()))
+			if !cluster.Is(err, cluster.BadRequest) || previewed == nil || previewed.Error() != err.Error() || !slices.Equal(s.objects(""), before) {
+				t.Fatalf("with %s, %+v gave %v, and its preview %v; %v is left", name, policy, err, previewed, s.objects(""))
 			}
 		}
 		// The way out that the refusal names.
 		for _, policy := range []Policy{{Backup: s.backups[3].ID}, {Backup: s.backups[2].ID}, {Keep: 1}} {
-			_, err := s.prune(policy)
-			s.check(err)
+			s.mustPrune(policy)
 		}
-		if !s.whole(1) || len(s.sizes()) != 4 {
-			t.Errorf("with %s, the end was %v", name, s.sizes())
+		if s.wantOnly(1); len(s.objects(dataDir)) != 3 {
+			t.Errorf("with %s, the end was %v", name, s.objects(""))
 		}
 	}
 }
 
-func TestAnotherClustersMissingFileStopsNoPrune(t *testing.T) {
-	s := newShelf(t, 1, 1, 2)
-	spoilers["a missing file"](s, 2)
-	plan, err := s.prune(Policy{Keep: 1})
-	s.check(err)
-	if len(plan.Dropped) != 1 || len(plan.Garbage) != 2 || len(plan.Notes) != 1 || !strings.Contains(plan.Notes[0], s.files[2][1].Key) {
+// wantOnly checks that just these backups are listed, and that they are whole.
+func (s *shelf) wantOnly(backups ...int) {
+	s.t.Helper()
+	if listed := s.listed(); !slices.Equal(listed, backups) || !s.whole(backups...) {
+		s.t.Fatalf("the backups %v are listed, want %v whole; the store has %v", listed, backups, s.objects(""))
+	}
+}
+
+func TestAPruneTouchesAnotherClustersBackupOnlyByName(t *testing.T) {
+	s := newShelf(t, 2, 2, 1, 1, 2)
+	spoilers["no image"](s, 4)
+	if plan := s.mustPrune(Policy{Keep: 1}); len(plan.Dropped) != 1 || len(plan.Garbage) != 2 {
 		t.Errorf("got %+v", plan)
 	}
+	s.mustPrune(Policy{Backup: s.backups[4].ID})
+	s.wantOnly(0, 1, 3)
+	s.mustPrune(Policy{Backup: s.backups[0].ID})
+	if s.wantOnly(1, 3); len(s.objects(dataDir)) != 6 {
+		t.Errorf("%v is left", s.objects(dataDir))
+	}
 }
 
-// A wrong listing lacks all its objects, or any one of them.
-func TestNoWrongListingCostsAnObjectThatIsNeeded(t *testing.T) {
-	for _, running := range []bool{false, true} {
-		for wrong, listings := 1, 1; wrong <= listings; wrong++ {
-			for lacking := -1; lacking < 10; lacking++ {
-				s, uploaded := newShelf(t, 2, 1, 1, 1), ImageBlob(1, 0, &Group{}).Key
-				if running {
-					_, err := TakeLease(t.Context(), s, sched.Real, Use, "")
-					s.check(err)
-				}
-				s.put(uploaded, []byte{1})
-				count := 0
-				s.bend = func(_ string, objects []store.Object) []store.Object {
-					count++
-					switch {
-					case count != wrong || lacking >= len(objects):
-						return objects
-					case lacking < 0:
-						return nil
+// Each listing is empty, lacks keys at random, or is as it was some time ago.
+func TestNoListingSpoilsABackup(t *testing.T) {
+	for seed := range 60 {
+		s := newShelf(t)
+		s.random = rand.New(rand.NewPCG(uint64(seed), 1))
+		var earlier [][]store.Object
+		s.bend = func(objects []store.Object) []store.Object {
+			switch seed % 3 {
+			case 0:
+				return nil
+			case 1:
+				return slices.DeleteFunc(objects, func(store.Object) bool { return s.random.IntN(60) < seed })
+			}
+			if len(objects) > 0 && strings.HasPrefix(objects[0].Key, backupDir) {
+				earlier = append(earlier, objects)
+				return slices.Clone(earlier[s.random.IntN(len(earlier))])
+			}
+			return objects
+		}
+		for i := range 6 {
+			s.check(s.backUp(1, s.random.IntN(3)))
+			if s.mustPrune(Policy{Keep: 2}); i > 0 {
+				s.wantOnly(i-1, i)
+			}
+		}
+		s.bend = nil
+		if s.mustPrune(Policy{Keep: 1}); len(s.objects(dataDir)) != 3 {
+			t.Errorf("with seed %d, true listings left %v", seed, s.objects(dataDir))
+		}
+	}
+}
+
+// races are prunes of three backups.
+var races = map[string]func(s *shelf) Policy{
+	"old backups":       func(*shelf) Policy { return Policy{Keep: 1} },
+	"the newest backup": func(s *shelf) Policy { return Policy{Backup: s.backups[2].ID} },
+	"beside a backup":   func(s *shelf) Policy { return Policy{Backup: s.backups[2].ID, Adding: true} },
+}
+
+// One of a prune and a backup stops at each of its calls in turn, and the other runs from start to end meanwhile.
+// The backup needs just what the prune frees: the file of a backup that goes, or of one that has failed.
+func TestABackupAndAPruneMayEachFreezeAtAnyCall(t *testing.T) {
+	for name, policyOf := range races {
+		for variant := range 16 {
+			file, full, pruneFreezes := variant%4, variant&4 > 0, variant&8 > 0
+			for call, happened := 0, true; happened; call++ {
+				s := newShelf(t, 1, 1, 1)
+				s.leaveUploads(3)
+				policy, made := policyOf(s), false
+				backUp := func() {
+					capacity := s.capacity
+					s.capacity = 0
+					err := s.backUp(1, file)
+					if s.capacity, made = capacity, err == nil; !made && (pruneFreezes && !full || !errors.Is(err, ErrSwept)) {
+						t.Fatalf("%s, variant %d, call %d: %v", name, variant, call, err)
 					}
-					return slices.Delete(objects, lacking, lacking+1)
 				}
-				_, err := s.prune(Policy{Keep: 2})
-				if err != nil || !s.whole(0, 2, 3) || running && s.sizes()[uploaded] == 0 {
-					t.Fatalf("listing %d lacked object %d: %v, and %v is left", wrong, lacking, err, s.sizes())
+				prune := func() {
+					if full {
+						s.capacity = s.used()
+					}
+					if _, err := s.prune(policy); err != nil && !full {
+						t.Fatalf("%s, variant %d, call %d: %v", name, variant, call, err)
+					}
+					s.capacity = 0
 				}
-				listings = max(listings, count)
+				frozen, other := backUp, prune
+				if pruneFreezes {
+					frozen, other = prune, backUp
+				}
+				interrupted := s.interrupt(call, other)
+				frozen()
+				happened, s.before = *interrupted, func(string) {}
+				if made && !s.whole(len(s.backups)-1) {
+					t.Fatalf("%s, variant %d, call %d: the new backup is not whole", name, variant, call)
+				}
+				if _, err := s.prune(policy); err != nil && !strings.Contains(err.Error(), "has no backup") || !s.whole(s.listed()...) {
+					t.Fatalf("%s, variant %d, call %d: %v, and %v are not all whole", name, variant, call, err, s.listed())
+				}
 			}
 		}
 	}
 }
 
-func TestListingsThatStayEmptyOrStaleStopAPrune(t *testing.T) {
-	for _, dir := range []string{catalogueDir, leaseDir, dataDir} {
-		for shown := range 2 {
-			s := newShelf(t, 1, 1, 1)
-			stale, _ := s.List(t.Context(), dir)
-			s.bend = func(listed string, objects []store.Object) []store.Object {
-				if listed == dir {
-					return slices.Clone(stale[:min(shown, len(stale))])
-				}
-				return objects
-			}
-			before := s.sizes()
-			if _, err := s.prune(Policy{Keep: 1}); err == nil || !maps.Equal(s.sizes(), before) {
-				t.Errorf("with %d listed in %s: %v, and %v is left", shown, dir, err, s.sizes())
-			}
+// leaveUploads stores what a backup that fails at its end leaves behind.
+func (s *shelf) leaveUploads(file int) {
+	s.before = func(call string) {
+		if call == "create" {
+			s.capacity = 1
 		}
+	}
+	if err := s.backUp(1, file); !errors.Is(err, store.ErrFull) {
+		s.t.Fatal(err)
+	}
+	s.before, s.capacity = func(string) {}, 0
+}
+
+func TestABackupUploadsOnlyWhatIsNew(t *testing.T) {
+	s := newShelf(t, 1)
+	s.leaveUploads(1)
+	s.uploaded = 0
+	s.check(s.backUp(1, 1)) // goes on from the one that failed
+	s.mustPrune(Policy{Keep: 1})
+	s.check(s.backUp(1, 1))
+	if s.wantOnly(2, 3); s.uploaded != 0 {
+		t.Errorf("%d objects were uploaded again", s.uploaded)
+	}
+	spoilers["an archived file"](s, 3)
+	if s.check(s.backUp(1, 1)); s.uploaded != 2 || s.files[4][1] == s.files[3][1] {
+		t.Errorf("for an archived file, %d objects were uploaded", s.uploaded)
 	}
 }
 
 func TestAPruneFreesAFullStore(t *testing.T) {
-	for _, over := range []int64{0, 5 * fileBytes} { // another writer may have taken more than there is
-		s := newShelf(t, slices.Repeat([]uint64{1}, 12)...)
-		for _, c := range s.backups[:11] { // so dropping frees nothing
-			s.check(s.Delete(t.Context(), CatalogueKey(c.ID)))
+	for _, c := range []struct{ former, made, failed int }{{0, 12, 0}, {0, 1, 11}, {12, 0, 0}} {
+		s := newShelf(t, slices.Repeat([]uint64{1}, c.made)...)
+		for i := range c.former {
+			s.backUpFormerly(i)
 		}
-		all, _ := s.List(t.Context(), "")
-		s.capacity = store.Bytes(all) - over
-		s.onDelete = func(key string) {
-			condemned, err := readCondemned(t.Context(), s, dataDir)
-			if err != nil || strings.HasPrefix(key, dataDir) && !condemned[key] {
-				t.Errorf("a backup could still count on %s: %v", key, err)
-			}
+		for i := range c.failed {
+			s.leaveUploads(1 + i)
 		}
-		_, err := s.prune(Policy{Keep: 1})
-		if err != nil || !s.whole(11) || len(s.sizes()) != 4 {
-			t.Errorf("%v, and %v is left", err, s.sizes())
+		s.capacity = s.used() - 5*fileBytes // another writer may have taken more than there is
+		s.mustPrune(Policy{Keep: 1})
+		if s.wantOnly(c.former + c.made - 1); len(s.objects(dataDir)) != 3 {
+			t.Errorf("%+v: %v is left", c, s.objects(""))
 		}
+		s.check(s.backUp(1, 20))
 	}
 }
 
-func TestAPruneSparesABackupWhoseRestoreBeginsMeanwhile(t *testing.T) {
+func TestAPruneThatMayNotDeleteChangesNothing(t *testing.T) {
 	s := newShelf(t, 1, 1)
-	s.bend = func(dir string, objects []store.Object) []store.Object {
-		if dir == dataDir {
-			_, err := TakeLease(t.Context(), s, sched.Real, Use, s.backups[0].ID)
-			s.check(err)
-		}
-		return objects
+	before := s.objects("")
+	s.refusal = store.ErrDenied
+	if _, err := s.prune(Policy{Keep: 1}); !errors.Is(err, store.ErrDenied) || !slices.Equal(s.objects(""), before) {
+		t.Errorf("got %v, and %v", err, s.objects(""))
 	}
-	if plan, err := s.prune(Policy{Keep: 1}); err != nil || len(plan.Dropped)+len(plan.Garbage) > 0 || !s.whole(0, 1) {
-		t.Errorf("got %+v, %v", plan, err)
+	s.check(s.backUp(1, 2))
+	s.wantOnly(0, 1, 2)
+}
+
+func TestADroppedBackupStaysDroppedIfItsObjectStays(t *testing.T) {
+	s := newShelf(t)
+	s.backUpFormerly(0)
+	s.check(errors.Join(s.backUp(1, 1), s.backUp(1, 2)))
+	s.before = func(call string) {
+		if call == "create" {
+			s.refusal = errors.New("no answer")
+		}
+	}
+	if _, err := s.prune(Policy{Keep: 1}); !cluster.Is(err, cluster.Overloaded) {
+		t.Fatal(err)
+	}
+	s.wantOnly(2)
+	s.before, s.refusal = func(string) {}, nil
+	if s.mustPrune(Policy{Keep: 1}); s.whole(0) || s.whole(1) || len(s.objects(dataDir)) != 3 {
+		t.Errorf("%v is left", s.objects(""))
 	}
 }
 
-func TestABackupStoresAnArchivedFileAgain(t *testing.T) {
-	s := newShelf(t, 1)
-	spoilers["an archived file"](s, 0)
-	inventory, err := TakeInventory(t.Context(), s, 1, 0, false)
-	s.check(err)
-	var found []bool
-	for _, file := range s.files[0] {
-		_, has := inventory.Find(file)
-		found = append(found, has)
+// A backup of an earlier release is in no catalogue until a listing has shown it.
+func TestAPruneSparesAHiddenBackupOfAnEarlierRelease(t *testing.T) {
+	for _, hidden := range [][]int{{3}, {2}, {2, 3}, {0, 1, 2, 3}} {
+		s := newShelf(t)
+		for i := range 4 {
+			s.backUpFormerly(i)
+		}
+		s.bend = func(objects []store.Object) []store.Object {
+			return slices.DeleteFunc(objects, func(o store.Object) bool {
+				return slices.ContainsFunc(hidden, func(i int) bool { return o.Key == BackupKey(s.backups[i].ID) })
+			})
+		}
+		if s.mustPrune(Policy{Keep: 2}); !s.whole(2, 3) {
+			t.Errorf("with %v hidden, %v is left", hidden, s.objects(""))
+		}
+		s.check(s.backUp(1, 3))
+		if s.mustPrune(Policy{Keep: 2}); !s.whole(3, 4) {
+			t.Errorf("with %v hidden and a new backup, %v is left", hidden, s.objects(""))
+		}
+		s.check(errors.Join(s.backUp(1, 3), s.backUp(1, 3)))
+		if s.mustPrune(Policy{Keep: 2}); !s.whole(5, 6) || len(s.objects(dataDir)) != 3 {
+			t.Errorf("with %v hidden and outdated, %v is left", hidden, s.objects(dataDir))
+		}
 	}
-	if got := fmt.Sprint(found); got != "[true false]" {
-		t.Errorf("the store is taken to have the files: %s", got)
+}
+
+func TestTheCatalogueFollowsAnEarlierReleasesChanges(t *testing.T) {
+	s := newShelf(t)
+	s.backUpFormerly(0)
+	s.backUpFormerly(1)
+	s.check(s.backUp(1, 1))
+	if s.uploaded != 0 {
+		t.Errorf("the first backup after an upgrade uploaded %d objects", s.uploaded)
 	}
+	s.check(s.Delete(t.Context(), BackupKey(s.backups[0].ID)))
+	s.backUpFormerly(3)
+	s.backUpFormerly(4)
+	s.put(fmt.Sprint(backupDir, "/", s.backups[4].ID, voidSuffix), nil)
+	s.wantOnly(1, 2, 3)
+}
+
+func TestADamagedCatalogueLosesNoBackup(t *testing.T) {
+	s := newShelf(t, 1, 1)
+	s.put(Ledger(s).Key(2), []byte("{"))
+	s.wantOnly(0, 1)
+	s.check(s.backUp(1, 2))
+	s.wantOnly(0, 1, 2)
 }

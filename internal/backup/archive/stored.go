@@ -45,7 +45,8 @@ type File struct {
 	Upload Upload
 }
 
-// Upload is a random number that an attempt at a backup puts in the keys of the objects that it adds.
+// Upload is in the keys of the objects that an attempt at a backup adds. Its upper half is their generation, and the
+// rest is random. Up to release 0.5.0 all of it was.
 type Upload uint64
 
 // Group names a group's image, and says how much that lists.

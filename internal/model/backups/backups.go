@@ -31,9 +31,10 @@ type Request struct {
 	// Attempt is that of the last Progress, when a request is repeated because its node has failed.
 	Attempt string `json:"attempt,omitempty"`
 
-	Recheck bool `json:"recheck,omitempty"` // Create: read the files that the store has already, and replace damaged ones
+	Recheck  bool `json:"recheck,omitempty"`   // Create: read the files that the store has already, and replace damaged ones
+	TakeOver bool `json:"take_over,omitempty"` // Create: become the store's owner in place of a copy of this cluster, or of its own later self
 
-	Keep       int           `json:"keep,omitempty"`           // Prune: so many of each cluster's newest stay
+	Keep       int           `json:"keep,omitempty"`           // Prune: so many of the cluster's newest stay
 	KeepWithin time.Duration `json:"keep_within_ns,omitempty"` // Prune: and those this close to its newest
 	DryRun     bool          `json:"dry_run,omitempty"`        // Prune
 
@@ -66,9 +67,7 @@ type Summary struct {
 	Series  int64         `json:"series"`
 	Files   int64         `json:"files"`
 	Bytes   int64         `json:"bytes"`
-	Damage  string        `json:"damage,omitempty"` // why it cannot be read; only ID is then known
-
-	Remembered bool `json:"-"` // the cluster that made it has it among its OwnBackups
+	Damage  string        `json:"damage,omitempty"` // why it cannot be read; only the first three are then known, or only ID
 }
 
 // MaxProblems is how many problems a Result lists.

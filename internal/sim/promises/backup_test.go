@@ -108,7 +108,6 @@ func (b *backedUp) make(r *rig) {
 		return err
 	}))
 
-	// A prune that was killed holds the store until its lease lapses.
 	result, err := r.act(backups.Request{Action: backups.Create}, recoveryLimit, ignoreProgress)
 	r.Must(err)
 	_, err = r.act(backups.Request{Action: backups.Verify}, recoveryLimit, ignoreProgress)
@@ -145,16 +144,17 @@ func (r *rig) backUpSome() {
 	}
 }
 
-// readBackups returns the points of every backup that has a catalogue, and fails the run if one is not whole. It takes no time.
+// readBackups returns the points of every backup in the catalogue, and fails the run if one is not whole. It takes no time.
 func (r *rig) readBackups() map[string][]chart.Line {
 	ctx, main := context.Background(), r.World.Main()
 	from, err := store.Open(backupPlace, r.backups.Mount(main), main)
 	r.Must(err)
-	ids, err := archive.IDs(ctx, from)
+	catalogue, err := archive.Open(ctx, from)
 	r.Must(err)
 	all := map[string][]chart.Line{}
-	for _, id := range ids {
-		c, err := archive.ReadCatalogue(ctx, from, id)
+	for _, entry := range catalogue.Backups {
+		id := entry.ID
+		c, err := archive.ReadBackup(ctx, from, id)
 		r.Must(err)
 		points := map[series.Series]map[int64]float64{}
 		for g := range cluster.GroupID(len(c.Groups)) {
@@ -173,7 +173,7 @@ func (r *rig) readBackups() map[string][]chart.Line {
 }
 
 // readGroup follows the format as plainly as can be.
-func readGroup(from store.Store, c *archive.Catalogue, g cluster.GroupID, points map[series.Series]map[int64]float64) error {
+func readGroup(from store.Store, c *archive.Backup, g cluster.GroupID, points map[series.Series]map[int64]float64) error {
 	image, err := archive.ReadImage(context.Background(), from, c.Image(g), c.Shape(g))
 	if err != nil {
 		return err

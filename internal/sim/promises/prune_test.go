@@ -2,186 +2,198 @@ package promises
 
 import (
 	"context"
+	"errors"
+	"fmt"
 	"strings"
 	"testing"
 	"time"
 
-	"github.com/shardline/shardline/internal/backup/archive"
 	"github.com/shardline/shardline/internal/model/backups"
+	"github.com/shardline/shardline/internal/model/cluster"
 	"github.com/shardline/shardline/internal/node"
+	"github.com/shardline/shardline/internal/sim"
 	"github.com/shardline/shardline/internal/storage/store"
 )
 
-// freezer is the store of a sweep that freezes at one of its changes. Once it thaws, that change is made, however late.
+// freezer holds up the first change to a store whose key has some ending. Once it thaws, that change is made, however late.
 type freezer struct {
-	store.Store
-	rig            *rig
-	at             func(key string) bool
+	call, ending   string
 	frozen, thawed bool
 }
 
-func (f *freezer) pass(key string) {
-	f.frozen = f.frozen || f.at(key)
-	for f.frozen && !f.thawed {
-		f.rig.Sleep(time.Second)
+type freezingStore struct {
+	store.Store
+	*freezer
+	process *sim.Process
+}
+
+func (s freezingStore) pass(call, key string) {
+	if s.frozen || call != s.call || !strings.HasSuffix(key, s.ending) || strings.HasSuffix(key, "0000000000.catalogue") {
+		return
+	}
+	for s.frozen = true; !s.thawed; {
+		s.process.Sleep(time.Second)
 	}
 }
 
-func (f *freezer) Put(_ context.Context, key string, size int64, body store.Body) error {
-	f.pass(key)
-	return f.Store.Put(context.Background(), key, size, body)
+func (s freezingStore) Put(_ context.Context, key string, size int64, body store.Body) error {
+	s.pass("put", key)
+	return s.Store.Put(context.Background(), key, size, body)
 }
 
-func (f *freezer) Delete(_ context.Context, keys ...string) error {
+func (s freezingStore) Create(_ context.Context, key string, size int64, body store.Body) error {
+	s.pass("create", key)
+	return s.Store.Create(context.Background(), key, size, body)
+}
+
+func (s freezingStore) Delete(_ context.Context, keys ...string) error {
 	for _, key := range keys {
-		f.pass(key)
+		s.pass("delete", key)
 	}
-	return f.Store.Delete(context.Background(), keys...)
+	return s.Store.Delete(context.Background(), keys...)
 }
 
-// The objects of a dropped backup are garbage to the sweep, and just what the next backup needs.
+// wrapStores has every node reach the store through wrap.
+func (r *rig) wrapStores(wrap func(store.Store, *sim.Process) store.Store) {
+	for _, m := range r.Machines {
+		r.nodes[m.Process].Backups.Open = func(at backups.Location) (store.Store, error) {
+			in, err := store.Open(at, r.backups.Mount(m.Process), m.Process)
+			return wrap(in, m.Process), err
+		}
+	}
+}
+
+// freeze begins an action, and returns once that has stood still for longer than anything waits.
+func (r *rig) freeze(req backups.Request, call, ending string) (thaw func() (*backups.Result, error)) {
+	f, m := &freezer{call: call, ending: ending}, r.Any()
+	r.wrapStores(func(in store.Store, p *sim.Process) store.Store { return freezingStore{in, f, p} })
+	var (
+		result *backups.Result
+		err    error
+		ended  bool
+	)
+	req.Store = backupPlace
+	m.Process.Go(func() {
+		result, err = r.nodes[m.Process].Backups.Do(context.Background(), &req, ignoreProgress)
+		ended = true
+	})
+	r.awaitTrue(&f.frozen)
+	r.Sleep(3 * time.Minute)
+	return func() (*backups.Result, error) {
+		f.thawed = true
+		r.awaitTrue(&ended)
+		return result, err
+	}
+}
+
+func (r *rig) awaitTrue(done *bool) {
+	r.Await(time.Minute, func() error {
+		if !*done {
+			return errors.New("the action has not come so far")
+		}
+		return nil
+	})
+}
+
+func (r *rig) mustBackUp() *backups.Result {
+	result, err := r.act(backups.Request{Action: backups.Create}, 10*time.Minute, ignoreProgress)
+	r.Must(err)
+	return result
+}
+
+// The objects of a dropped backup are garbage to the prune, and just what the next backup needs.
 func TestBackupsOutliveAFrozenPrune(t *testing.T) {
-	for _, prefix := range []string{"condemned/", "data/"} {
+	for _, at := range [][2]string{{"create", ".catalogue"}, {"delete", ".json"}, {"delete", ".slice"}} {
 		for seed := range uint64(3) {
-			result := simulate(seed, []int{1, 3}, func(r *rig) { r.backUpBesideFrozenPrune(prefix) })
+			result := simulate(seed, []int{1, 3}, func(r *rig) { r.backUpBesideFrozenPrune(at[0], at[1]) })
 			if result.Err != nil {
-				t.Errorf("frozen at %s, seed %d: %v", prefix, seed, result.Err)
+				t.Errorf("frozen at %s, seed %d: %v", at, seed, result.Err)
 			}
 		}
 	}
 }
 
-func (r *rig) backUpBesideFrozenPrune(prefix string) {
-	ctx, main := context.Background(), r.World.Main()
-	backUp := func() *backups.Result {
-		result, err := r.act(backups.Request{Action: backups.Create}, 10*time.Minute, ignoreProgress)
-		r.Must(err)
-		return result
-	}
+func (r *rig) backUpBesideFrozenPrune(call, ending string) {
 	for range 20 {
 		r.writeSome()
 	}
 	r.Must(r.on(r.Any(), time.Minute, func(ctx context.Context, n *node.Node) error { return n.Leaders.Seal(ctx) }))
 	r.Sleep(time.Minute) // merges end
-	in, err := store.Open(backupPlace, r.backups.Mount(main), main)
+	thaw := r.freeze(backups.Request{Action: backups.Prune, Backup: r.mustBackUp().Backups[0].ID}, call, ending)
+	made := r.mustBackUp().Backups[0].ID
+	_, err := thaw()
 	r.Must(err)
-	r.Must(in.Delete(ctx, archive.CatalogueKey(backUp().Backups[0].ID)))
-
-	f, ended := &freezer{Store: in, rig: r, at: func(key string) bool { return strings.HasPrefix(key, prefix) }}, false
-	main.Go(func() {
-		_, _ = archive.Pruner{Store: f, Runtime: main, Deleted: func([]store.Object, int64) {}}.Prune(ctx, archive.Policy{Keep: 1})
-		ended = true
-	})
-	for !f.frozen {
-		r.Sleep(time.Second)
+	if all := r.readBackups(); len(all) != 1 || all[made] == nil {
+		r.World.Failf("the store has %d backups", len(all))
 	}
-	backUp()
-	for f.thawed = true; !ended; {
-		r.Sleep(time.Second)
-	}
-	r.readBackups()
-	if again := backUp(); again.Files > 0 {
+	if again := r.mustBackUp(); again.Files > 0 {
 		r.World.Failf("the next backup uploaded %d files again", again.Files)
-	}
-	if lists, _ := in.List(ctx, "condemned"); len(lists) > 0 {
-		r.World.Failf("a sweep that ended left %v", lists)
 	}
 }
 
-func TestAPruneSparesABackupThatIsBeingRead(t *testing.T) {
-	result := simulate(1, []int{1}, func(r *rig) {
-		ctx, main := context.Background(), r.World.Main()
-		in, err := store.Open(backupPlace, r.backups.Mount(main), main)
-		r.Must(err)
-		var ids []string
-		for range 2 {
-			r.writeSome()
-			made, err := r.act(backups.Request{Action: backups.Create}, time.Minute, ignoreProgress)
-			r.Must(err)
-			ids = append(ids, made.Backups[0].ID)
+// hearNoReaders keeps prunes from learning what else is under way.
+func (r *rig) hearNoReaders() {
+	for _, m := range r.Machines {
+		m.Net.Handle("backup.Readers", func(context.Context, cluster.NodeID, []byte) ([]byte, error) { return nil, errNoAnswer })
+	}
+}
+
+// A backup is frozen as it stores its own object or its catalogue, while prunes run that may not hear of it.
+func TestAFrozenBackupIsWholeOrNone(t *testing.T) {
+	for _, at := range [][2]string{{"put", ".json"}, {"create", ".catalogue"}} {
+		for variant := range 4 {
+			result := simulate(1, []int{1}, func(r *rig) { r.freezeBackup(at[0], at[1], variant&1 > 0, variant&2 > 0) })
+			if result.Err != nil {
+				t.Errorf("frozen at %s, variant %d: %v", at, variant, result.Err)
+			}
 		}
-		reader, err := archive.TakeLease(ctx, in, main, archive.Use, ids[0])
-		r.Must(err)
-		_, err = r.act(backups.Request{Action: backups.Prune, Keep: 1}, time.Minute, ignoreProgress)
-		r.Must(err)
-		reader.Release()
-		if _, kept := r.readBackups()[ids[0]]; !kept {
-			r.World.Failf("it was dropped")
+	}
+}
+
+func (r *rig) freezeBackup(call, ending string, heard, outdated bool) {
+	r.writeAndBackUp()
+	for range 20 {
+		r.writeSome()
+	}
+	if !heard {
+		r.hearNoReaders()
+	}
+	thaw := r.freeze(backups.Request{Action: backups.Create}, call, ending)
+	if outdated {
+		r.writeAndBackUp()
+	}
+	prune := backups.Request{Action: backups.Prune, Keep: 1}
+	pruned, err := r.try(r.Any(), prune)
+	if r.Must(err); pruned.Files > 0 == heard {
+		r.World.Failf("the prune deleted %d files", pruned.Files)
+	}
+	made, err := thaw()
+	if r.Must(err); r.readBackups()[made.Backups[0].ID] == nil {
+		r.World.Failf("the backup is not listed")
+	}
+	_, err = r.try(r.Any(), prune)
+	r.Must(err)
+	if objects := strings.Count(fmt.Sprint(r.backups.Files()), ".json"); len(r.readBackups()) != 1 || objects != 1 {
+		r.World.Failf("%v is left", r.backups.Files())
+	}
+}
+
+func TestNodesOfTheLastReleaseMakeAndPruneBackupsWhileAnyLives(t *testing.T) {
+	size := func(*sim.World) shape { return shape{nodes: 4, groups: 2, windows: 2, release: cluster.Release5} }
+	result := simulateShape(1, size, func(r *rig) {
+		r.roll(r.Machines[:3], cluster.NewestVersion)
+		for _, req := range []backups.Request{{Action: backups.Create}, {Action: backups.Prune, Keep: 1}} {
+			if _, err := r.try(r.Machines[0], req); !cluster.Is(err, cluster.Unavailable) || !strings.Contains(err.Error(), "upgraded") {
+				r.World.Failf("%s got %v", req.Action, err)
+			}
 		}
+		r.Machines[3].Kill()
+		r.Await(10*time.Minute, func() error {
+			_, err := r.try(r.Machines[0], backups.Request{Action: backups.Create})
+			return err
+		})
 	})
 	if result.Err != nil {
 		t.Fatal(result.Err)
-	}
-}
-
-// A backup is frozen past its lease as it stores its draft or its catalogue, while prunes run. Then that one object
-// arrives, and nothing more.
-func TestAFrozenBackupIsWholeOrNone(t *testing.T) {
-	for _, c := range []struct {
-		suffix           string
-		outdated, listed bool
-	}{{".draft", false, false}, {".json", false, true}, {".json", true, false}} {
-		result := simulate(1, []int{1}, func(r *rig) { r.freezeBackup(c.suffix, c.outdated, c.listed) })
-		if result.Err != nil {
-			t.Errorf("%+v: %v", c, result.Err)
-		}
-	}
-}
-
-// undeletable is the store of a backup that is killed before it can take anything back.
-type undeletable struct{ store.Store }
-
-func (undeletable) Delete(context.Context, ...string) error { return nil }
-
-func (r *rig) freezeBackup(suffix string, outdated, listed bool) {
-	ctx, main := context.Background(), r.World.Main()
-	in, err := store.Open(backupPlace, r.backups.Mount(main), main)
-	r.Must(err)
-	backUp := func() string {
-		for range 20 {
-			r.writeSome()
-		}
-		made, err := r.act(backups.Request{Action: backups.Create}, time.Minute, ignoreProgress)
-		r.Must(err)
-		return made.Backups[0].ID
-	}
-	prune := func() {
-		for range 2 { // the first ends the lease
-			_, err := r.act(backups.Request{Action: backups.Prune, Keep: 1}, time.Minute, ignoreProgress)
-			r.Must(err)
-		}
-	}
-	last := backUp()
-	c, err := archive.ReadCatalogue(ctx, in, backUp())
-	r.Must(err)
-	r.Must(in.Delete(ctx, archive.CatalogueKey(c.ID))) // it is now as it was after its uploads
-
-	f, ended := &freezer{Store: undeletable{in}, rig: r, at: func(key string) bool { return strings.HasSuffix(key, suffix) }}, false
-	lease, err := archive.TakeLease(ctx, f, main, archive.Use, c.ID)
-	r.Must(err)
-	main.Go(func() {
-		_ = archive.Publish(ctx, lease, c, func(ctx context.Context, step func(context.Context) error) error { return step(ctx) })
-		ended = true
-	})
-	r.Sleep(3 * time.Minute)
-	if outdated {
-		last = backUp()
-	}
-	prune()
-	for f.thawed = true; !ended; {
-		r.Sleep(time.Second)
-	}
-	if listed {
-		last = c.ID
-	}
-	if _, found := r.readBackups()[c.ID]; found != listed {
-		r.World.Failf("that it is listed is %v", found)
-	}
-	prune()
-	if _, kept := r.readBackups()[last]; !kept {
-		r.World.Failf("the newest whole backup is gone")
-	}
-	if _, err := in.Get(ctx, c.Image(0).Key); outdated && err == nil {
-		r.World.Failf("its image was not freed")
 	}
 }

@@ -3,13 +3,12 @@ package promises
 import (
 	"context"
 	"errors"
+	"fmt"
 	"slices"
 	"strings"
 	"testing"
 	"time"
 
-	"github.com/shardline/shardline/internal/backup/archive"
-	"github.com/shardline/shardline/internal/base/knownbug"
 	"github.com/shardline/shardline/internal/base/sched"
 	"github.com/shardline/shardline/internal/model/backups"
 	"github.com/shardline/shardline/internal/model/cluster"
@@ -22,6 +21,10 @@ type readOnlyStore struct{ store.Store }
 
 func (readOnlyStore) Put(context.Context, string, int64, store.Body) error {
 	return cluster.Errorf(cluster.BadRequest, "access denied")
+}
+
+func (s readOnlyStore) Create(ctx context.Context, key string, size int64, body store.Body) error {
+	return s.Put(ctx, key, size, body)
 }
 
 // heldRestore begins a restore that cannot write to the store. It reads no file until finish is called.
@@ -44,18 +47,10 @@ func (r *rig) heldRestore(m *sim.Machine, id string) (finish func() error) {
 			failure = errors.New(result.Problems[0])
 		}
 	})
-	await := func(done *bool) {
-		r.Await(time.Minute, func() error {
-			if !*done {
-				return errors.New("the restore has not come so far")
-			}
-			return nil
-		})
-	}
-	await(&held)
+	r.awaitTrue(&held)
 	return func() error {
 		released = true
-		await(&ended)
+		r.awaitTrue(&ended)
 		return failure
 	}
 }
@@ -75,28 +70,30 @@ func TestAPruneSparesTheBackupOfAReadOnlyRestore(t *testing.T) {
 		finish := r.heldRestore(r.Machines[0], id)
 		r.mustPrune(pruner, backups.Request{Keep: 1, DryRun: true}, 0, false)
 		r.mustPrune(pruner, backups.Request{Keep: 1}, 0, false)
-		r.Sleep(archive.LeaseLife + time.Second)
-		r.mustPrune(pruner, backups.Request{Keep: 1}, 0, false)
-		r.mustPrune(pruner, backups.Request{Backup: id}, 1, false) // as with a lease, its files stay
+		r.Sleep(10 * time.Minute)
 		r.mustPrune(pruner, backups.Request{Keep: 1}, 0, false)
 		r.Must(finish())
-		r.mustPrune(pruner, backups.Request{Keep: 1}, 0, true)
+		r.mustPrune(pruner, backups.Request{Keep: 1}, 1, true)
 	})
 }
 
-func TestAPruneThatHearsTooFewNodesIsRefused(t *testing.T) {
-	onThreeNodes(t, func(r *rig) {
-		id, pruner := r.writeAndBackUp(), r.Machines[1]
-		r.writeAndBackUp()
-		for _, m := range r.Machines {
-			m.Net.Handle("backup.Readers", func(context.Context, cluster.NodeID, []byte) ([]byte, error) { return nil, errNoAnswer })
-		}
-		finish := r.heldRestore(r.Machines[0], id)
-		if _, err := r.try(pruner, backups.Request{Action: backups.Prune, Keep: 1}); !cluster.Is(err, cluster.Overloaded) {
-			r.World.Failf("the prune ended with %v", err)
-		}
-		r.Must(finish())
-	})
+// The prune names the backup, or does not hear of the restore, as it would not of another cluster's.
+func TestARestoreThatAPruneOvertakesSaysSo(t *testing.T) {
+	for _, named := range []bool{false, true} {
+		onThreeNodes(t, func(r *rig) {
+			id := r.writeAndBackUp()
+			r.writeAndBackUp()
+			finish, prune := r.heldRestore(r.Machines[0], id), backups.Request{Backup: id}
+			if !named {
+				r.hearNoReaders()
+				prune = backups.Request{Keep: 1}
+			}
+			r.mustPrune(r.Machines[1], prune, 1, true)
+			if err := finish(); cluster.Is(err, cluster.Unavailable) || !strings.Contains(fmt.Sprint(err), "a prune dropped it") {
+				r.World.Failf("the restore ended with %v", err)
+			}
+		})
+	}
 }
 
 // frozenStore answers no write.
@@ -107,6 +104,10 @@ type frozenStore struct {
 
 func (s frozenStore) Put(ctx context.Context, _ string, _ int64, _ store.Body) error {
 	return s.rt.Wait(ctx, nil, sched.Forever)
+}
+
+func (s frozenStore) Create(ctx context.Context, key string, size int64, body store.Body) error {
+	return s.Put(ctx, key, size, body)
 }
 
 func TestAStoreWhoseWritesHangIsRestoredFrom(t *testing.T) {
@@ -121,81 +122,48 @@ func TestAStoreWhoseWritesHangIsRestoredFrom(t *testing.T) {
 	})
 }
 
-func TestTheLeaseOfAKilledReadOnlyRestoreLapses(t *testing.T) {
+func TestAKilledRestoreHoldsUpNoPrune(t *testing.T) {
 	onThreeNodes(t, func(r *rig) {
-		id, pruner := r.writeAndBackUp(), r.Machines[1]
+		id := r.writeAndBackUp()
 		r.writeAndBackUp()
 		r.heldRestore(r.Machines[0], id)
 		r.Machines[0].Process.Kill()
 		r.Sleep(10 * time.Second)
-		r.mustPrune(pruner, backups.Request{Keep: 1}, 0, false)
-		r.Sleep(archive.LeaseLife)
-		r.mustPrune(pruner, backups.Request{Keep: 1}, 1, true)
+		r.mustPrune(r.Machines[1], backups.Request{Keep: 1}, 1, true)
 	})
-}
-
-func TestAnotherClustersPruneSparesTheBackupOfAReadOnlyRestore(t *testing.T) {
-	var broken error
-	result := simulate(1, []int{3}, func(r *rig) {
-		id, p := r.writeAndBackUp(), r.World.Main()
-		r.writeAndBackUp()
-		finish := r.heldRestore(r.Machines[0], id)
-		in, err := store.Open(backupPlace, r.backups.Mount(p), p)
-		r.Must(err)
-		stranger := archive.Pruner{Store: in, Runtime: p, Deleted: func([]store.Object, int64) {}}
-		_, err = stranger.Prune(context.Background(), archive.Policy{Keep: 1})
-		r.Must(err)
-		broken = finish()
-	})
-	if result.Err != nil {
-		t.Fatal(result.Err)
-	}
-	knownbug.Expect(t, "prune_takes_backup_of_readonly_restore", broken)
 }
 
 func TestAPruneSparesTheBackupOfARestoreThatWaitsForANode(t *testing.T) {
 	onThreeNodes(t, func(r *rig) {
-		id, p, m := r.writeAndBackUp(), r.World.Main(), r.Machines[0]
+		id, m := r.writeAndBackUp(), r.Machines[0]
 		r.writeAndBackUp()
 		r.Machines[2].Process.Pause()
 		defer r.Machines[2].Process.Resume()
 		m.Process.Go(func() {
 			req := &backups.Request{Action: backups.Restore, Store: backupPlace, Backup: id, Selectors: []string{anySeries}}
-			_, _ = r.nodes[m.Process].Backups.Do(context.Background(), req, func(backups.Progress) {})
+			_, _ = r.nodes[m.Process].Backups.Do(context.Background(), req, func(p backups.Progress) {
+				if p.Phase == "restoring" {
+					m.Process.Sleep(time.Minute)
+				}
+			})
 		})
 		r.Sleep(200 * time.Millisecond)
-		in, err := store.Open(backupPlace, r.backups.Mount(p), p)
-		r.Must(err)
-		stranger := archive.Pruner{Store: in, Runtime: p, Deleted: func([]store.Object, int64) {}}
-		plan, err := stranger.Prune(context.Background(), archive.Policy{Keep: 1})
-		if r.Must(err); len(plan.Dropped) > 0 {
-			r.World.Failf("the prune dropped %s", plan.Dropped[0].ID)
-		}
+		r.mustPrune(r.Machines[1], backups.Request{Keep: 1}, 0, false)
 	})
 }
 
-// hidingStore never lists the catalogues after one.
-type hidingStore struct {
-	store.Store
-	last string
-}
+// hidingStore lists no backup and no catalogue.
+type hidingStore struct{ store.Store }
 
 func (s hidingStore) List(ctx context.Context, dir string) ([]store.Object, error) {
 	objects, err := s.Store.List(ctx, dir)
-	return slices.DeleteFunc(objects, func(o store.Object) bool {
-		return strings.HasSuffix(o.Key, ".json") && o.Key > archive.CatalogueKey(s.last)
-	}), err
+	return slices.DeleteFunc(objects, func(o store.Object) bool { return strings.HasPrefix(o.Key, "backups/") }), err
 }
 
 func TestBackupsThatNoListingShowsAreFoundAndSpared(t *testing.T) {
 	onThreeNodes(t, func(r *rig) {
-		first := r.writeAndBackUp()
-		for _, m := range r.Machines {
-			r.nodes[m.Process].Backups.Open = func(at backups.Location) (store.Store, error) {
-				in, err := store.Open(at, r.backups.Mount(m.Process), m.Process)
-				return hidingStore{in, first}, err
-			}
-		}
+		r.wrapStores(func(in store.Store, _ *sim.Process) store.Store { return hidingStore{in} })
+		r.writeAndBackUp()
 		kept := []string{r.writeAndBackUp(), r.writeAndBackUp()}
 		r.mustPrune(r.Any(), backups.Request{Keep: 2}, 1, true)
 		for _, id := range kept {

@@ -214,13 +214,13 @@ func TestAnOutageOfReadsIsNoDamage(t *testing.T) {
 func TestARecheckMendsEveryUploadOfAFile(t *testing.T) {
 	onThreeNodes(t, func(r *rig) {
 		_, file := r.sealedBackup()
-		// A backup beside the first would have stored the file under an upload of its own.
-		twin, data := file[:strings.LastIndexByte(file, '-')]+"-ffffffffffffffff.slice", r.storedFiles()[file]
-		r.storeFile(twin, strings.Repeat("x", len(data)))
+		data := r.storedFiles()[file]
+		r.storeFile(file, data[1:])
+		r.mustBackUp() // which stores the file under an upload of its own
 		_, err := r.try(r.Any(), backups.Request{Action: backups.Create, Recheck: true})
 		r.Must(err)
-		if r.storedFiles()[twin] != data {
-			r.World.Failf("%s is still damaged", twin)
+		if r.storedFiles()[file] != data {
+			r.World.Failf("%s is still damaged", file)
 		}
 	})
 }

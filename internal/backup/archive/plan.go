@@ -1,0 +1,179 @@
+package archive
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/shardline/shardline/internal/model/backups"
+	"github.com/shardline/shardline/internal/model/cluster"
+	"github.com/shardline/shardline/internal/storage/store"
+)
+
+// Policy says which backups a prune drops: the one that it names, or else those of its own line that are outdated.
+type Policy struct {
+	Backup string
+	Keep   int
+	Within time.Duration
+
+	ClusterID uint64
+	Line      uint32
+	// InUse are backups that somebody is known to be reading, and Adding says that a new one is known to be under way.
+	// They only save work: a prune is as safe without them.
+	InUse  []string
+	Adding bool
+}
+
+// outdated reports whether the backup at i, of one line's from oldest to newest, is neither among the newest that
+// stay nor within some time of the newest. So the newest always stays.
+func (p Policy) outdated(line []Entry, i int, timeOf func(Entry) time.Time) bool {
+	return len(line)-i > max(p.Keep, 1) && (p.Within == 0 || timeOf(line[len(line)-1]).Sub(timeOf(line[i])) > p.Within)
+}
+
+func (p Policy) choose(c *Catalogue) (dropped []Entry) {
+	if p.Backup != "" {
+		return slices.DeleteFunc(slices.Clone(c.Backups), func(e Entry) bool { return e.ID != p.Backup })
+	}
+	taken := func(e Entry) time.Time { return e.Taken }
+	stored := func(e Entry) time.Time { // Taken is one node's word, so the store's clock must agree
+		if o, listed := c.listed[BackupKey(e.ID)]; listed {
+			return o.Modified
+		}
+		return e.Taken
+	}
+	line := slices.DeleteFunc(slices.Clone(c.Backups), func(e Entry) bool { return e.Name() != LineName(p.ClusterID, p.Line) })
+	for i, e := range line {
+		if p.outdated(line, i, taken) && p.outdated(line, i, stored) && !slices.Contains(p.InUse, e.ID) {
+			dropped = append(dropped, e)
+		}
+	}
+	return dropped
+}
+
+// Plan is what a prune will do.
+type Plan struct {
+	Dropped []backups.Summary
+	Garbage []store.Object // these are dead once the catalogue has changed
+	Notes   []string
+
+	catalogue *Catalogue
+	clusterID uint64   // whose objects go
+	sweeps    bool     // it ends their generation
+	spent     []string // the keys of backups that are dropped, or can no longer be entered
+}
+
+// MakePlan checks that the backups which would stay are whole, as far as their images and the sizes of their files show,
+// and finds what they do not need. It writes nothing.
+func MakePlan(ctx context.Context, c *Catalogue, policy Policy) (*Plan, error) {
+	if err := c.Consider(ctx, policy.Backup); err != nil {
+		return nil, err
+	}
+	p, going := &Plan{catalogue: c, clusterID: policy.ClusterID}, policy.choose(c)
+	if policy.Backup != "" && len(going) == 0 {
+		return nil, NoSuchBackup(policy.Backup)
+	}
+	if policy.Backup != "" && !going[0].Unknown {
+		p.clusterID = uint64(going[0].ClusterID)
+	}
+	p.sweeps = !policy.Adding || p.clusterID != policy.ClusterID
+	objects, err := c.store.List(ctx, clusterDir(p.clusterID))
+	if err == nil {
+		p.Dropped, err = c.Summaries(ctx, going)
+	}
+	if err != nil {
+		return nil, err
+	}
+	listed := byKey(objects)
+	kept, freed, dropsFlawed := newInspector(c.store, listed), newInspector(c.store, listed), false
+	for _, e := range going {
+		f, err := freed.inspect(ctx, c, e.ID)
+		if err != nil {
+			return nil, err
+		}
+		p.spent, dropsFlawed = append(p.spent, BackupKey(e.ID)), f.what != "" && policy.Backup != ""
+	}
+	for _, b := range c.stranded { // a prune that dropped it may have stopped there
+		if _, err := freed.inspect(ctx, c, b.ID); err != nil {
+			return nil, err
+		}
+	}
+	known, err := p.checkKept(ctx, kept, dropsFlawed)
+	if err != nil || !known {
+		return p, err
+	}
+	outlived := policy.Backup == "" && p.outlivesEarlierReleases()
+	p.Garbage = slices.DeleteFunc(objects, func(o store.Object) bool {
+		if !dataKey.MatchString(o.Key) || kept.needed[o.Key] {
+			return true
+		}
+		_, upload := splitKey(o.Key)
+		if upload.generation() > c.Head.Number { // an earlier release's, which a backup that no listing shows may need
+			return !freed.needed[o.Key] && !outlived
+		}
+		return !p.sweeps && upload.generation() >= c.Generation(p.clusterID)
+	})
+	return p, p.addLeftovers(ctx, policy)
+}
+
+func (p *Plan) drops(id string) bool {
+	return slices.ContainsFunc(p.Dropped, func(b backups.Summary) bool { return b.ID == id })
+}
+
+// checkKept reports whether it is known what the cluster's other backups need. It refuses to drop a backup in favour of
+// one that is not whole, or to guess. A backup that is named and is not whole itself may always go, or two such backups
+// would keep each other for ever.
+func (p *Plan) checkKept(ctx context.Context, kept *inspector, dropsFlawed bool) (known bool, _ error) {
+	known = true
+	for _, e := range p.catalogue.Backups {
+		if p.drops(e.ID) || !e.Unknown && uint64(e.ClusterID) != p.clusterID {
+			continue
+		}
+		f, err := kept.inspect(ctx, p.catalogue, e.ID)
+		if err != nil {
+			return false, err
+		}
+		if f.what == "" {
+			continue
+		}
+		succeeds := slices.ContainsFunc(p.Dropped, func(b backups.Summary) bool { return b.Cluster == e.Name() })
+		if !dropsFlawed && (f.unread || succeeds) {
+			return false, cluster.Errorf(cluster.BadRequest, "nothing was changed, since backup %[1]s, which would stay, is not whole: %s. "+
+				"Mend it with `backup --recheck`, or drop it with `backup prune --backup %[1]s`", e.ID, f.what)
+		}
+		p.Notes = append(p.Notes, fmt.Sprintf("Backup %s is not whole: %s.", e.ID, f.what))
+		known = known && !f.unread
+	}
+	if !known {
+		p.Notes = append(p.Notes, "No space was freed, since it is unknown what such a backup needs.")
+	}
+	return known, nil
+}
+
+// outlivesEarlierReleases reports whether the plan drops a backup that is newer than all of theirs, known or not.
+func (p *Plan) outlivesEarlierReleases() bool {
+	return slices.ContainsFunc(p.Dropped, func(b backups.Summary) bool {
+		read := p.catalogue.read[b.ID]
+		return read != nil && read.format() != formerFormat
+	})
+}
+
+// addLeftovers adds what attempts have left beside their data, and says what stays.
+func (p *Plan) addLeftovers(ctx context.Context, policy Policy) error {
+	c, own := p.catalogue, LineName(policy.ClusterID, policy.Line)
+	if i := slices.IndexFunc(c.Backups, func(e Entry) bool { return e.Name() != own }); i >= 0 && policy.Backup == "" {
+		p.Notes = append(p.Notes, fmt.Sprintf("The backups of other clusters, such as %s, stay. Drop one that is no longer needed with --backup.", c.Backups[i].Name()))
+	}
+	if !p.sweeps {
+		p.Notes = append(p.Notes, "A backup is under way, so the files that were uploaded since the last prune stay until the next.")
+		return nil
+	}
+	for _, b := range c.stranded {
+		if b.ClusterID == p.clusterID {
+			p.spent = append(p.spent, BackupKey(b.ID))
+		}
+	}
+	parts, err := c.store.List(ctx, store.Incoming)
+	p.Garbage = append(p.Garbage, slices.DeleteFunc(parts, func(o store.Object) bool { return !partKey.MatchString(o.Key) })...)
+	return err
+}

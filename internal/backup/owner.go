@@ -1,0 +1,100 @@
+package backup
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"strconv"
+	"strings"
+
+	"github.com/cespare/xxhash/v2"
+
+	"github.com/shardline/shardline/internal/backup/archive"
+	"github.com/shardline/shardline/internal/model/cluster"
+	"github.com/shardline/shardline/internal/storage/store/ledger"
+)
+
+// line tells the cluster's backups from those of a copy of it that runs elsewhere. Nothing tells such a copy from a
+// cluster that has moved as a whole, so that begins a new line too.
+func (s *Service) line() uint32 {
+	if site := s.Site(); site > 1 {
+		return uint32(xxhash.Sum64String(strconv.FormatUint(site, 10))) | 1
+	}
+	return s.Control.Topology().BackupLine
+}
+
+func (s *Service) name() string { return archive.LineName(s.Control.Topology().ClusterID, s.line()) }
+
+// owner changes the catalogue in this cluster's name.
+func (a *action) owner() ledger.Owner {
+	edit := func(ctx context.Context, change func(*cluster.Topology) error) (refusal error) {
+		err := a.persistBriefly(ctx, func(ctx context.Context) error {
+			return a.Control.Edit(ctx, func(t *cluster.Topology) error {
+				refusal = change(t)
+				return nil
+			})
+		})
+		if err != nil {
+			return err
+		}
+		return refusal
+	}
+	return ledger.Owner{Ledger: archive.Ledger(a.store), Name: a.name(), Edit: edit, Rand: a.Runtime.Rand}
+}
+
+// made reports whether a cluster may have made the latest backup under a name that has no token yet. Release 0.5.0 kept
+// the IDs of its backups to that end.
+func made(ctx context.Context, t *cluster.Topology, c *archive.Catalogue, name string) bool {
+	for _, e := range slices.Backward(c.Backups) {
+		if e.Name() == name && !c.Head.Claimed(name) {
+			b, err := c.Backup(ctx, e.ID)
+			return err != nil || !b.Remembered || slices.Contains(t.OwnBackups, e.ID)
+		}
+	}
+	return true
+}
+
+// mayChange fails unless this node may change the catalogue now.
+func (a *action) mayChange(ctx context.Context, c *archive.Catalogue, by ledger.Owner) error {
+	err := by.Check(ctx, c.Head) // which also brings the latest topology
+	if err == nil && !by.TakeOver && !made(ctx, a.Control.Topology(), c, by.Name) {
+		err = ledger.ErrNotOwner
+	}
+	if errors.Is(err, ledger.ErrNotOwner) && c.Head.Damage != "" {
+		return cluster.Errorf(cluster.BadRequest, "the store's latest catalogue, %s. `backup --take-over` makes a new one from the backups that are there", c.Head.Damage)
+	}
+	if err != nil {
+		return err
+	}
+	return a.leaveToOlderNodes()
+}
+
+// leaveToOlderNodes fails while a live member runs release 0.5.0, whose backups and prunes know no catalogue. They are
+// safe beside each other, so the client is sent to such a node.
+func (s *Service) leaveToOlderNodes() error {
+	var older []string
+	for _, n := range s.Control.Topology().Nodes {
+		if n.Newest < cluster.Release6 && n.State != cluster.Removed && n.State != cluster.Dead {
+			older = append(older, n.Name)
+		}
+	}
+	if older == nil {
+		return nil
+	}
+	return fmt.Errorf("%w: ask %s", errOlderNodes, strings.Join(older, " or "))
+}
+
+var errOlderNodes = cluster.Errorf(cluster.Unavailable, "until all nodes are upgraded, backups are made and pruned by those that are not")
+
+// explain gives the failure of a change to the catalogue its code.
+func (a *action) explain(err error) error {
+	switch {
+	case errors.Is(err, ledger.ErrNotOwner):
+		return cluster.Errorf(cluster.BadRequest, "%s belongs to another cluster with the name %s: one is a copy of the other, or this one or the store "+
+			"was put back to an earlier state. Give this cluster a store of its own, or take this one with `backup --take-over`", a.req.Store, a.name())
+	case errors.Is(err, errOlderNodes):
+		return err
+	}
+	return notHere(err)
+}

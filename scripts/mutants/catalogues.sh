@@ -1,0 +1,26 @@
+# shellcheck shell=bash
+# What keeps listings, copies and prunes from spoiling a backup.
+ledger=./internal/storage/store/ledger archive=./internal/backup/archive
+mutant ledger-owner storage/store/ledger/owner.go '!o.TakeOver && !head.Admits(o.Name, t)' 'false' $ledger
+mutant ledger-pending storage/store/ledger/owner.go 'token.Entry >= fresh.Entry &&' 'false &&' $ledger
+mutant ledger-in-force storage/store/ledger/owner.go 'case inForce(token):' 'case false:' $ledger
+mutant ledger-condition storage/store/ledger/owner.go 'for range 2 {' 'for { if true { return nil }' $ledger
+mutant ledger-own-entry storage/store/ledger/owner.go '(len(data) == 0 || !bytes.Equal(stored, data))' '!bytes.Equal(stored, stored)' $ledger
+mutant backup-generation backup/archive/catalogue.go 'c.Generation(clusterID) == upload.generation() &&' '' $archive
+mutant backup-base backup/archive/catalogue.go '(base == "" || c.Has(base))' 'true' $archive
+mutant backup-blank backup/archive/catalogue.go 'ledger.Hex(clusterID)], c.Head.Blank)' 'ledger.Hex(clusterID)], 0)' $archive
+mutant backup-dead backup/archive/inventory.go 'of.generation() == upload.generation()' 'of.generation() <= upload.generation()' $archive
+mutant backup-unlisted backup/archive/archive.go '_, err := l.read(ctx, in, b.Key, 0)' 'err := error(&Damage{b.Key, isMissing})' $archive
+mutant backup-dropped backup/archive/prune.go 'next.Dropped = append(next.Dropped, b.ID)' '' $archive
+mutant prune-second-blank backup/archive/prune.go '_, err = p.Owner.AppendBlank(ctx, head)' '_ = head' $archive
+mutant prune-may-delete backup/archive/prune.go 'backupDir+"/absent"); err != nil' 'backupDir+"/absent"); err != nil && false' $archive
+mutant prune-flawed backup/archive/plan.go '(f.unread || succeeds)' '(f.unread && succeeds)' $archive
+mutant prune-hidden backup/archive/plan.go 'return !freed.needed[o.Key] && !outlived' 'return false && outlived' $archive
+mutant prune-adding backup/archive/plan.go 'return !p.sweeps && upload' 'return false && upload' $archive
+mutant prune-clock backup/archive/plan.go 'p.outdated(line, i, stored)' 'stored != nil' ./internal/sim/promises -run OneFastClockOutdates
+mutant prune-asks-nodes backup/manage.go 'policy.InUse, policy.Adding = a.askReaders(ctx)' '' ./internal/sim/promises -run APruneSpares
+mutant restore-overtaken backup/choose.go 'return err == nil && c.Consider' 'return false && err == nil && c.Consider' ./internal/sim/promises -run APruneOvertakes
+mutant recheck-all backup/archive/inventory.go 'slices.Concat(shared, v.others[stem])' 'shared[:1]' ./internal/sim/promises -run EveryUpload
+mutant backup-older-nodes backup/owner.go 'if older == nil {' 'if true {' ./internal/sim/promises -run LastReleaseMakeAndPrune
+mutant backup-line backup/owner.go 'site > 1 {' 'site > 1 && false {' ./internal/e2e -run KeepsItsBackupsApart
+mutant backup-of-a-copy backup/choose.go ' && c.Head.Admits(name, t)' '' ./internal/e2e -run IdenticalCopyLoses
