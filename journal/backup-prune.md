@@ -1,6 +1,6 @@
 # A prune checks first, distrusts listings, and needs no room
 
-Status: current.
+Status: [backup-catalogues](backup-catalogues.md) replaces the parts on listings and on a full store. The rest is current.
 
 **Problem.** Three faults had one root: a prune acted on what it had not checked.
 

@@ -1,5 +1,5 @@
 # Backups copy files, and restores adopt them
-Status: current. [backup-prune](backup-prune.md) changes how a prune goes, and [restore-epochs](restore-epochs.md) how a restore ends.
+Status: current, but for its leases. [backup-catalogues](backup-catalogues.md) replaces those, [backup-prune](backup-prune.md) changes how a prune goes, and [restore-epochs](restore-epochs.md) how a restore ends.
 
 **Problem.** The only backup was an export: one stream, decoded and encoded point by point. For 20 trillion points that is 7 days out and
 19 back. Slice files never change, so a backup can be the files that the store lacks.
