@@ -18,8 +18,8 @@ import (
 // line tells the cluster's backups from those of a copy of it that runs elsewhere. Nothing tells such a copy from a
 // cluster that has moved as a whole, so that begins a new line too.
 func (s *Service) line() uint32 {
-	if site := s.Site(); site > 1 {
-		return uint32(xxhash.Sum64String(strconv.FormatUint(site, 10))) | 1
+	if s.Site != nil && s.Site() > 1 {
+		return uint32(xxhash.Sum64String(strconv.FormatUint(s.Site(), 10))) | 1
 	}
 	return s.Control.Topology().BackupLine
 }

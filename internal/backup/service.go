@@ -53,7 +53,7 @@ type Config struct {
 	Write     func(context.Context, state.Writer, []batch.Part) ([]batch.Outcome, error)
 	HasPoints func(context.Context) (bool, error)
 	Stalled   func() bool   // the node is stuck, or its disk ends no read
-	Site      func() uint64 // is over 1 once the cluster has moved as a whole, or is a copy elsewhere
+	Site      func() uint64 // may be nil; is over 1 once the cluster has moved as a whole, or is a copy elsewhere
 }
 
 // filesAtOnce is how many files a node has the memory to move at once. Each takes up to 2 MiB, and a backup and a
