@@ -123,7 +123,7 @@ func (c *Catalogue) Has(id string) bool {
 	return has
 }
 
-// Consider adds a backup that an earlier release has stored. If the latest catalogue is damaged, any backup will do.
+// Consider adds a backup that an earlier release has stored. If the latest catalogue is damaged, or there is none, any backup will do.
 func (c *Catalogue) Consider(ctx context.Context, id string) error {
 	at, has := c.find(id)
 	if _, void := c.listed[backupDir+"/"+id+voidSuffix]; has || void || !validID.MatchString(id) {
@@ -136,7 +136,7 @@ func (c *Catalogue) Consider(ctx context.Context, id string) error {
 	case err != nil && (dropped || c.isMissing(id)):
 	case err != nil:
 		c.Backups = slices.Insert(c.Backups, at, Entry{ID: id, Unknown: true})
-	case dropped || b.Catalogued && c.Head.Damage == "":
+	case dropped || b.Catalogued && c.Head.Damage == "" && c.Head.State != nil:
 		c.stranded = append(c.stranded, b)
 	default:
 		c.Backups = slices.Insert(c.Backups, at, b.entry())

@@ -281,10 +281,15 @@ func TestTheCatalogueFollowsAnEarlierReleasesChanges(t *testing.T) {
 	s.wantOnly(1, 2, 3)
 }
 
-func TestADamagedCatalogueLosesNoBackup(t *testing.T) {
-	s := newShelf(t, 1, 1)
-	s.put(Ledger(s).Key(2), []byte("{"))
-	s.wantOnly(0, 1)
-	s.check(s.backUp(1, 2))
-	s.wantOnly(0, 1, 2)
+func TestDamagedOrLostCataloguesLoseNoBackup(t *testing.T) {
+	for _, lost := range []bool{false, true} {
+		s := newShelf(t, 1, 1)
+		if s.put(Ledger(s).Key(3), []byte("{")); lost {
+			s.check(s.Delete(t.Context(), Ledger(s).Key(1), Ledger(s).Key(2), Ledger(s).Key(3)))
+		}
+		s.wantOnly(0, 1)
+		s.check(s.backUp(1, 2))
+		s.mustPrune(Policy{Keep: 3})
+		s.wantOnly(0, 1, 2)
+	}
 }

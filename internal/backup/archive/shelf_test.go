@@ -93,6 +93,9 @@ func (s *shelf) backUp(clusterID uint64, file int) (failure error) {
 	ctx := s.t.Context()
 	c, err := Open(ctx, s)
 	s.check(err)
+	if !c.Head.Claimed(LineName(clusterID, 0)) {
+		s.check(c.Claim(ctx, s.owner(clusterID)))
+	}
 	base, upload := c.Base(clusterID, 0), NewUpload(c.Generation(clusterID), s.random.Uint64())
 	inventory, err := TakeInventory(ctx, s, clusterID, 0, upload, base, nil)
 	s.check(err)
