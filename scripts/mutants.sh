@@ -449,7 +449,7 @@ choose() {
     fork-stale) set -- storage/state/write.go 's.LastSplit > w.Checked ||' '' ;;
     fork-stale-bulk) set -- storage/state/bulk.go 's.LastSplit > b.Checked ||' '' ;;
     fork-counts) set -- storage/state/split.go 'd.Series, d.Points = 0, 0' '_ = d' ;;
-    fork-tied) set -- replication/placement/replicas.go 'tied := splitting &&' 'tied := false && splitting &&' ;;
+    fork-tied) set -- replication/placement/voters.go 'return splitting &&' 'return false && splitting &&' ;;
     esac
     ;;
   arriving-copy)

@@ -83,6 +83,12 @@ func (r *rig) leaderOf(id cluster.GroupID) *sim.Machine {
 	return nil
 }
 
+// writeFew makes a write that goes through the log, and needs no holder.
+func (r *rig) writeFew(m *sim.Machine) error {
+	points := r.newPoints()
+	return r.write(m, points[:min(len(points), bulkPoints/2)])
+}
+
 // requireReturn fails the run unless every running node serves within returnLimit.
 func (r *rig) requireReturn() {
 	began := r.World.Now()
@@ -90,8 +96,7 @@ func (r *rig) requireReturn() {
 	r.Counts["ms until all groups led"] += int((r.World.Now() - began).Milliseconds())
 	for _, m := range r.Machines {
 		if m.Process != nil {
-			points := r.newPoints()
-			r.Must(r.write(m, points[:min(len(points), bulkPoints/2)]))
+			r.Must(r.writeFew(m))
 			r.Must(r.read(m, m, 0))
 		}
 	}
@@ -162,6 +167,22 @@ func TestThreeNodesSurviveARestartOnceADeadVoterIsDropped(t *testing.T) {
 	})
 }
 
+// "The restarted disk is sound" looks the same as "it is old, and the dead node has the only copy of a write".
+func TestThreeNodesWaitAfterAPowerCutThatKillsOne(t *testing.T) {
+	sim.Seeds(t, 2, func(seed uint64) sim.Result {
+		return simulate(seed, []int{3}, func(r *rig) {
+			r.writeFor(time.Second)
+			r.cutPower(r.Machines[2])
+			r.Sleep(time.Minute)
+			if r.writeFew(r.Machines[0]) == nil {
+				r.World.Failf("two restarted nodes of three acknowledge a write")
+			}
+			r.Machines[2].Start()
+			r.requireReturn()
+		})
+	})
+}
+
 func TestNodesThatStopTogetherDropNobody(t *testing.T) {
 	sim.Seeds(t, 3, func(seed uint64) sim.Result {
 		return simulate(seed, []int{3}, func(r *rig) {
@@ -192,8 +213,7 @@ func TestAGroupWaitsForTheOnlyCopyOfAConfirmedWrite(t *testing.T) {
 			laggard.Kill()
 			old := forgetful.Disk.Copy()
 			for range 3 {
-				points := r.newPoints()
-				r.Must(r.write(away, points[:min(len(points), bulkPoints/2)]))
+				r.Must(r.writeFew(away))
 			}
 			away.Kill()
 			putBack(forgetful, old)
