@@ -83,13 +83,27 @@ func TestAGroupWhoseSeriesTakeTurnsIsRightOrRefused(t *testing.T) {
 	t.Parallel()
 	s := newSite(t, 1)
 	s.writeSeconds("farm", modeLines()...)
+	var overlapping []string // two collectors, of which each goes on for a while after the other has taken over
+	for minute := range 1440 {
+		for collector := range 2 {
+			if (minute+120*collector)%240 < 125 {
+				overlapping = append(overlapping, fmt.Sprintf("meter,collector=%d flow=5 %d", collector, 60*minute))
+			}
+		}
+	}
+	s.writeSeconds("farm", overlapping...)
 	s.wantRows("farm", map[string]string{
-		`SELECT integral(power, 1m) FROM scada GROUP BY turbine`: "[[0 935500]][[0 935500]]",
-		`SELECT integral(power, 1m) FROM scada`:                  "take turns",
+		`SELECT integral(power, 1m) FROM scada GROUP BY turbine`:    "[[0 935500]][[0 935500]]",
+		`SELECT integral(power, 1m) FROM scada`:                     "[[0 1.871e+06]]",
+		`SELECT integral(power, 1m) FROM (SELECT power FROM scada)`: "[[0 1.871e+06]]",
+		`SELECT integral(flow, 1m) FROM meter`:                      "take turns",
+
+		`SELECT integral(f, 1m) FROM (SELECT mean(flow) AS f FROM meter GROUP BY time(1m)) WHERE time < 1d`: "[[0 7195]]",
 	})
-	for by, want := range map[string]string{`["turbine"]`: fmt.Sprint(`"time_weighted_mean":[`, 935500.0/1439), `[]`: "take turns"} {
-		body := `{"series": ["power"], "functions": ["time_weighted_mean"], "by": ` + by + `}`
-		r := must(http.Post(s.URLs()[0]+"/api/v1/aggregate", "application/json", strings.NewReader(body)))
+	for name, want := range map[string]string{"power": fmt.Sprint(`"time_weighted_mean":[`, 935500.0/1439), "flow": "take turns"} {
+		body := `{"series": ["` + name + `"], "functions": ["time_weighted_mean"], "by": []}`
+		r, err := http.Post(s.URLs()[0]+"/api/v1/aggregate", "application/json", strings.NewReader(body))
+		s.check(err)
 		s.wantText(string(must(io.ReadAll(r.Body))), want)
 		s.check(r.Body.Close())
 	}
@@ -98,7 +112,8 @@ func TestAGroupWhoseSeriesTakeTurnsIsRightOrRefused(t *testing.T) {
 func (s *site) askForCSV(server string, form url.Values) (int, string) {
 	req := must(http.NewRequestWithContext(s.t.Context(), http.MethodGet, server+"/query?db=farm&"+form.Encode(), http.NoBody))
 	req.Header.Set("Accept", "application/csv")
-	r := must(http.DefaultClient.Do(req))
+	r, err := http.DefaultClient.Do(req)
+	s.check(err)
 	defer func() { s.check(r.Body.Close()) }()
 	return r.StatusCode, r.Header.Get("Content-Type") + "\n" + string(must(io.ReadAll(r.Body)))
 }

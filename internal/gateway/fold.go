@@ -75,7 +75,7 @@ func (f *folding) passAgain(ctx context.Context, cost *admission.Cost) error {
 	if len(pauses) == 0 {
 		return nil
 	}
-	if cost.Bytes += moreEnds * fold.PauseBytes; cost.Bytes > chart.BudgetBytes {
+	if cost.Bytes += moreEnds*fold.PauseBytes + f.series*fold.SuspectBytes; cost.Bytes > chart.BudgetBytes {
 		return wire.OverBudget(cost.Bytes, "%d series may take turns, and their %d pauses need %.1f MiB; about %s of the range would fit, or groups of one series",
 			len(pauses), moreEnds, float64(cost.Bytes)/(1<<20), share(chart.BudgetBytes, cost.Bytes))
 	}
@@ -92,6 +92,7 @@ func (f *folding) quote(ctx context.Context) (cost admission.Cost, values int, e
 	if err := f.askQuotes(ctx, all); err != nil {
 		return cost, 0, err
 	}
+	f.series = all.series
 	return f.price(all)
 }
 

@@ -23,6 +23,7 @@ type folding struct {
 	homes      []*foldHome
 	collector  *fold.Collector
 	keepSealed bool // see wire.FoldRequest
+	series     int64
 	allowance  int64
 	received   int64 // bytes of sheets and ends
 }
@@ -35,6 +36,9 @@ type foldHome struct {
 	groups   []series.Series
 	batches  []wire.Batch
 }
+
+// number is how the collector knows a series.
+func (h *foldHome) number(id uint32) uint64 { return uint64(h.ask.Group)<<32 | uint64(id) }
 
 // foldRound is the exchange of any of the rounds.
 type foldRound struct {
@@ -137,7 +141,7 @@ func (f *folding) pass(ctx context.Context) error {
 	return f.askHolders(ctx)
 }
 
-// tellPauses prepares a second pass. The numbers of series are those that collect gives.
+// tellPauses prepares a second pass.
 func (f *folding) tellPauses(pauses map[uint64]uint64) {
 	byHome := map[cluster.GroupID][]wire.Pause{}
 	for _, number := range slices.Sorted(maps.Keys(pauses)) {
@@ -145,7 +149,7 @@ func (f *folding) tellPauses(pauses map[uint64]uint64) {
 		byHome[group] = append(byHome[group], wire.Pause{ID: uint32(number), Nanos: pauses[number]})
 	}
 	for _, h := range f.homes {
-		h.ask.Pauses = byHome[h.ask.Group]
+		h.ask.Again, h.ask.Pauses = true, byHome[h.ask.Group]
 	}
 }
 
@@ -199,7 +203,11 @@ func (f *folding) collect(h *foldHome, folded *wire.Folded) error {
 	for _, e := range folded.Ends {
 		ends := fold.Ends{First: chart.Point{T: e.FirstT, V: e.FirstV}, Last: chart.Point{T: e.LastT, V: e.LastV}, Steps: e.Steps}
 		f.received += int64(len(e.Steps))
-		f.collector.AddEnds(h.groups[e.Group], uint64(h.ask.Group)<<32|uint64(e.ID), ends)
+		f.collector.AddEnds(h.groups[e.Group], h.number(e.ID), ends)
+	}
+	for _, m := range folded.Members {
+		f.collector.AddDevice(h.number(m.ID), m.Device)
+		f.received += int64(len(m.Device))
 	}
 	if f.received > f.allowance {
 		return wire.TooManyValues(f.allowance)

@@ -6,5 +6,7 @@ mutant types-snapshot storage/state/types.go 'if c.Index > index {' 'if false {'
 mutant types-replay storage/state/types.go 's.HeadPoints > before {' 's.HeadPoints >= before {' ./internal/storage/state -run UntilAFloat
 mutant unstored-text api/influxql/texts.go 'if !someSeries {' 'if !someSeries || true {' ./internal/api/influxql -run OutsideTheSubset
 mutant turns-second-pass gateway/fold.go 'if len(pauses) == 0 {' 'if len(pauses) >= 0 {' ./internal/gateway -run TakeTurns
-mutant turns-beside-others sampling/fold/turns.go 'if !oneLine {' 'if false {' ./internal/sampling/fold -run BesideOthers
-mutant turns-outage sampling/fold/turns.go 'oneLine && x.paused+y.paused > 0' 'x.paused+y.paused > 0' ./internal/sampling/fold -run OtherSeriesAddUp
+mutant turns-unjoined sampling/fold/turns.go 'if !pair[0].explained && !pair[1].explained {' 'if false {' ./internal/sampling/fold -run BesideOthers
+mutant turns-outage sampling/fold/turns.go 'return each || snug > 0' 'return each || snug >= 0' ./internal/sampling/fold -run OtherSeriesAddUp
+mutant turns-chance sampling/fold/turns.go 'len(f.members)))+3' 'len(f.members)))*0' ./internal/sampling/fold -run AFleetIs
+mutant turns-blips sampling/fold/suspects.go 'most.regular && t.median' 'false && t.median' ./internal/sampling/fold -run AreOneLine

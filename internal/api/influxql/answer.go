@@ -8,6 +8,8 @@ import (
 	"net/http"
 	"strconv"
 	"time"
+
+	"github.com/shardline/shardline/internal/model/series"
 )
 
 // result is the outcome of one statement.
@@ -26,8 +28,9 @@ type table struct {
 	t     []int64
 	cells []cells // of the other columns
 	zone  *time.Location
-	// devices is as in frame, for a subquery.
+	// These are as in frame, for a subquery.
 	devices []int
+	origins []series.Device
 }
 
 // cells is a column of numbers or of tags. NaN and "" stand for null.

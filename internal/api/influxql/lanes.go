@@ -75,6 +75,11 @@ func (tb *table) text(row int) string {
 func (tb *table) device(row, lane int) series.Device {
 	labels := maps.Clone(tb.Tags)
 	labels[measurementLabel], labels[laneLabel] = tb.Name, fmt.Sprintf("%08d", lane) // so that lanes sort in order
+	if tb.origins != nil {                                                           // the statement cannot see these, but a fold needs them to find series that take turns
+		for name, value := range tags(tb.origins[lane]) {
+			labels[laneLabel+name] = value
+		}
+	}
 	for i, c := range tb.cells {
 		if c.text != nil {
 			labels[tb.Columns[1+i]] = c.text[row]

@@ -146,7 +146,7 @@ func (q *tableSelect) join(group []chart.Line) (f frame, err error) {
 	var rows []row
 	devices := make([]int, len(group))
 	for i, line := range group {
-		devices[i] = i
+		devices[i], f.origins = i, append(f.origins, line.Series.Device)
 		if i > 0 && line.Series.Device == group[i-1].Series.Device {
 			devices[i] = devices[i-1]
 		}

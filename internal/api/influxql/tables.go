@@ -143,7 +143,8 @@ func (all groups[M]) of(q *tableSelect, s series.Series) (*group[M], error) {
 type frame struct {
 	t       []int64
 	inputs  []cells
-	devices []int // of raw rows: a number for each one's device
+	devices []int // of raw rows: the place of each one's device in origins
+	origins []series.Device
 }
 
 // tables makes a table from the inputs of each group.
@@ -172,7 +173,7 @@ func (all groups[M]) tables(q *tableSelect, frameOf func([]M) (frame, error)) ([
 		}
 		tb.t, tb.cells = t, q.list.evaluate(inputs, len(t))
 		if q.outer != nil {
-			tb.devices = rows.devices
+			tb.devices, tb.origins = rows.devices, rows.origins
 		}
 		tables = append(tables, tb)
 	}

@@ -14,7 +14,7 @@ import (
 )
 
 //go:generate go tool msgp -file fold.go -o fold_gen.go -io=false -tests=false -unexported
-//msgp:vartuple FoldRequest FoldSpec foldTerm foldOperand FoldAsk Pause Quote QuotedGroup FoldSize Folded Sheet StretchEnds Batch Patch PatchPart
+//msgp:vartuple FoldRequest FoldSpec foldTerm foldOperand FoldAsk Member Pause Quote QuotedGroup FoldSize Folded Sheet StretchEnds Batch Patch PatchPart
 //msgp:replace cluster.GroupID with:uint32
 
 // FoldMethod takes a FoldRequest. A fold has three rounds. The home replicas each give a Quote.
@@ -59,7 +59,8 @@ type FoldAsk struct {
 	Index, Layout uint64
 	Exact         []series.Series
 	Lone          []uint64 // the sorted hashes of its groups that have one series in the whole cluster
-	Pauses        []Pause  // in a second pass, by ID: see fold.Collector.Suspects
+	Again         bool     // this is a second pass: see fold.Collector.Suspects
+	Pauses        []Pause  // by ID
 }
 
 // Pause is the step at which the stretches of a series are cut.
@@ -98,6 +99,13 @@ type Folded struct {
 	Ends    []StretchEnds
 	Groups  []series.Series
 	Batches []Batch
+	Members []Member // with FoldAsk.Again
+}
+
+// Member is a series that is folded.
+type Member struct {
+	ID     uint32
+	Device string
 }
 
 // Sheet is one of package fold.

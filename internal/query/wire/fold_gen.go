@@ -160,8 +160,8 @@ func (z *Batch) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *FoldAsk) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 6
-	o = append(o, 0x96)
+	// array header, size 7
+	o = append(o, 0x97)
 	o = msgp.AppendUint32(o, uint32(z.Group))
 	o = msgp.AppendUint64(o, z.Index)
 	o = msgp.AppendUint64(o, z.Layout)
@@ -177,6 +177,7 @@ func (z *FoldAsk) MarshalMsg(b []byte) (o []byte, err error) {
 	for za0002 := range z.Lone {
 		o = msgp.AppendUint64(o, z.Lone[za0002])
 	}
+	o = msgp.AppendBool(o, z.Again)
 	o = msgp.AppendArrayHeader(o, uint32(len(z.Pauses)))
 	for za0003 := range z.Pauses {
 		// array header, size 2
@@ -266,6 +267,14 @@ func (z *FoldAsk) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.Again, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Again")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		var zb0005 uint32
 		zb0005, bts, err = msgp.ReadArrayHeaderBytes(bts)
 		if err != nil {
@@ -331,7 +340,7 @@ func (z *FoldAsk) Msgsize() (s int) {
 	for za0001 := range z.Exact {
 		s += z.Exact[za0001].Msgsize()
 	}
-	s += msgp.ArrayHeaderSize + (len(z.Lone) * (msgp.Uint64Size)) + msgp.ArrayHeaderSize + (len(z.Pauses) * (10 + msgp.Uint32Size + msgp.Uint64Size))
+	s += msgp.ArrayHeaderSize + (len(z.Lone) * (msgp.Uint64Size)) + msgp.BoolSize + msgp.ArrayHeaderSize + (len(z.Pauses) * (10 + msgp.Uint32Size + msgp.Uint64Size))
 	return
 }
 
@@ -974,8 +983,8 @@ func (z *FoldSpec) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Folded) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 4
-	o = append(o, 0x94)
+	// array header, size 5
+	o = append(o, 0x95)
 	o = msgp.AppendArrayHeader(o, uint32(len(z.Sheets)))
 	for za0001 := range z.Sheets {
 		// array header, size 2
@@ -1006,6 +1015,13 @@ func (z *Folded) MarshalMsg(b []byte) (o []byte, err error) {
 			err = msgp.WrapError(err, "Batches", za0004)
 			return
 		}
+	}
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Members)))
+	for za0005 := range z.Members {
+		// array header, size 2
+		o = append(o, 0x92)
+		o = msgp.AppendUint32(o, z.Members[za0005].ID)
+		o = msgp.AppendString(o, z.Members[za0005].Device)
 	}
 	return
 }
@@ -1129,6 +1145,53 @@ func (z *Folded) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		var zb0007 uint32
+		zb0007, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Members")
+			return
+		}
+		if cap(z.Members) >= int(zb0007) {
+			z.Members = (z.Members)[:zb0007]
+		} else {
+			z.Members = make([]Member, zb0007)
+		}
+		for za0005 := range z.Members {
+			var zb0008 uint32
+			zb0008, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Members", za0005)
+				return
+			}
+			for zb0008 > 0 {
+				z.Members[za0005].ID, bts, err = msgp.ReadUint32Bytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Members", za0005, "ID")
+					return
+				}
+				if zb0008--; zb0008 == 0 {
+					break
+				}
+				z.Members[za0005].Device, bts, err = msgp.ReadStringBytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Members", za0005, "Device")
+					return
+				}
+				if zb0008--; zb0008 == 0 {
+					break
+				}
+				for ; zb0008 > 0; zb0008-- {
+					bts, err = msgp.Skip(bts)
+					if err != nil {
+						err = msgp.WrapError(err)
+						return
+					}
+				}
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -1159,6 +1222,63 @@ func (z *Folded) Msgsize() (s int) {
 	for za0004 := range z.Batches {
 		s += z.Batches[za0004].Msgsize()
 	}
+	s += msgp.ArrayHeaderSize
+	for za0005 := range z.Members {
+		s += 1 + msgp.Uint32Size + msgp.StringPrefixSize + len(z.Members[za0005].Device)
+	}
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z Member) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 2
+	o = append(o, 0x92)
+	o = msgp.AppendUint32(o, z.ID)
+	o = msgp.AppendString(o, z.Device)
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *Member) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		z.ID, bts, err = msgp.ReadUint32Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "ID")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.Device, bts, err = msgp.ReadStringBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Device")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		for ; zb0001 > 0; zb0001-- {
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z Member) Msgsize() (s int) {
+	s = 1 + msgp.Uint32Size + msgp.StringPrefixSize + len(z.Device)
 	return
 }
 

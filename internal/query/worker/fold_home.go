@@ -52,6 +52,9 @@ func (t *foldTask) answerHome(ask *wire.FoldAsk) ([]byte, error) {
 		if err := h.list(sel); err != nil {
 			return err
 		}
+		for i := 0; ask.Again && i < len(h.members); i++ {
+			t.out.Members = append(t.out.Members, wire.Member{ID: h.members[i].id, Device: h.members[i].device})
+		}
 		return h.addAll(ask.Lone)
 	})
 	if t.Quote {

@@ -13,7 +13,10 @@ import (
 type Collector struct {
 	plan   *Plan
 	groups map[series.Series]*collected
-	pauses map[uint64]uint64 // in a second pass
+
+	// In a second pass, by series. Only suspects have a pace.
+	paces   map[uint64]pace
+	devices map[uint64]series.Device
 }
 
 type collected struct {
@@ -64,8 +67,8 @@ func (c *Collector) Rows() ([]Row, error) {
 	p, rows, m := c.plan, make([]Row, 0, len(c.groups)), new(merger)
 	for _, name := range slices.SortedFunc(maps.Keys(c.groups), series.Compare) {
 		g, columns, points := c.groups[name], make([][]Value, len(p.Reducers)), false
-		if g.sortEnds(); c.pauses != nil {
-			if err := g.joinTurns(name, c.pauses); err != nil {
+		if g.sortEnds(); c.paces != nil {
+			if err := c.joinTurns(g); err != nil {
 				return nil, err
 			}
 		}
@@ -108,6 +111,9 @@ func Local(p *Plan, all []Series) ([]Row, error) {
 	c := NewCollector(p)
 	c.addLocal(all, byName)
 	if pauses, _ := c.Suspects(); len(pauses) > 0 {
+		for i := range all {
+			c.AddDevice(uint64(i), all[i].Device)
+		}
 		c.addLocal(all, byName)
 	}
 	return c.Rows()
@@ -121,7 +127,7 @@ func (c *Collector) addLocal(all []Series, byName map[series.Series]*Series) {
 			continue
 		}
 		f.Begin(false)
-		f.CutAt(c.pauses[uint64(i)])
+		f.CutAt(c.paces[uint64(i)].pause)
 		f.Points(s.T, s.V, p.Tests(s.Series), func(operand int, at []int64) []float64 {
 			other := cmp.Or(byName[series.Series{Name: p.Operands[operand].Field, Device: s.Device}], &Series{})
 			return Align(nil, at, other.T, other.V)

@@ -12,8 +12,11 @@ import (
 // Those counts add up, so a series has the same pace however its points were divided.
 const (
 	stepClasses = 4 * 63
-	// pauseClasses is how far above the class of its median step a regular series' pauses begin: above two such steps, and by three.
-	pauseClasses = 6
+	// pauseClasses is how far above the class of its median step a regular series' pauses begin: at about one and a half
+	// such steps, so that one missing point is a pause.
+	pauseClasses = 3
+	// maxSpreadClasses bounds how much later they begin in an irregular one.
+	maxSpreadClasses = 8
 )
 
 func classOf(nanos uint64) uint8 {
@@ -87,16 +90,35 @@ func (s *stepCounts) quantile(quarters uint64) int {
 	return 0
 }
 
-// pauses returns the shortest step that is long for the series' pace, how many such it has, and their time. All are zero if it has none.
-// The less regular its shorter steps are, the longer a pause must be, so that a series which reports at random has few.
-func (s *stepCounts) pauses() (shortest, count, idle uint64) {
+// pace is how a series reports.
+type pace struct {
+	median   uint64 // about its median step
+	pause    uint64 // the shortest step that is long for it
+	points   uint64
+	pauses   uint64
+	idle     float64 // the time in those
+	regular  bool    // its shorter steps are about equal
+	borrowed bool    // pause is that of another series
+}
+
+// ownPace makes a pause the longer, the less regular the shorter steps are. A series that reports at random then has few.
+func (s *stepCounts) ownPace() pace {
 	slices.Sort(s.used)
 	median := s.quantile(2)
-	from := median + pauseClasses + min(median-s.quantile(1), pauseClasses)
+	spread := min(2*max(median-s.quantile(1)-1, 0), maxSpreadClasses) // a little jitter may straddle two classes
+	p := s.paceAt(shortestOf(uint8(min(median+pauseClasses+spread, stepClasses-1))))
+	p.median, p.regular = shortestOf(uint8(median)), spread == 0
+	return p
+}
+
+// paceAt takes the shortest step of a class.
+func (s *stepCounts) paceAt(pause uint64) pace {
+	p, idle := pace{pause: pause, points: 1}, uint64(0)
 	for _, class := range s.used {
-		if int(class) >= from {
-			shortest, count, idle = shortestOf(uint8(from)), count+s.classes[class].count, idle+s.classes[class].nanos
+		if p.points += s.classes[class].count; shortestOf(class) >= pause {
+			p.pauses, idle = p.pauses+s.classes[class].count, idle+s.classes[class].nanos
 		}
 	}
-	return shortest, count, idle
+	p.idle = float64(idle)
+	return p
 }

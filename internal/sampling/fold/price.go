@@ -12,8 +12,10 @@ const (
 
 	// EndsBytes is what one Ends takes.
 	EndsBytes = 48
-	// PauseBytes is what a pause takes in a second pass: an Ends and a burst.
-	PauseBytes = EndsBytes + 48
+	// PauseBytes is what a pause takes in a second pass: a burst, and an Ends before and after series are joined.
+	PauseBytes = 2*EndsBytes + 48
+	// SuspectBytes is what a series takes in that pass, with its labels.
+	SuspectBytes = 300
 
 	// OpenBytes is the most that sheets may take where no useful bound is known beforehand, as with distinct values.
 	OpenBytes = 16 << 20

@@ -2,251 +2,166 @@ package fold
 
 import (
 	"cmp"
+	"math/bits"
 	"slices"
 	"sort"
+	"strings"
 
 	"github.com/shardline/shardline/internal/model/cluster"
 	"github.com/shardline/shardline/internal/model/series"
 )
 
-// When a tag of one device changes back and forth, its series take turns: each pauses while another has the points. Their
-// lines across those pauses would count the same time again. Finding them takes up to two passes over the points.
-//
-// The first counts each series' steps, which tells how long it is idle. Series that are mostly at work cannot take
-// turns, so for most groups that is all. Otherwise a second pass cuts the suspects' stretches at their pauses, which
-// gives their bursts. Series that do take turns are joined into one line if they are all of their group, and else refused.
+// Two series may take turns if nearly all their bursts lie in each other's pauses. In a large fleet some pairs do so by chance, so
+// their labels decide. The series that differ from them only in the tags in which the two differ are a family. If that tag changes,
+// the family is one device, and is drawn as one line. If it names devices, the family is at work side by side.
 
-// track is what is known of one series of a group.
-type track struct {
-	first, last float64 // times, near enough for suspicion
-	idle        float64
-	pause       uint64
-	ends        []seriesEnds
-	bursts      []burst
-	triedWith   *track
-}
-
-// burst is points of a series that have no pause between them.
-type burst struct {
-	first, last int64
-	of          *track
-	ends        []seriesEnds
-}
-
-func (b *burst) middle() int64 { return b.first + int64(uint64(b.last-b.first)/2) }
-
-// tracks divides a group's ends, which must be in order, among its series.
-func (g *collected) tracks() (all []track) {
-	for from, to := 0, 1; to <= len(g.ends); to++ {
-		if to == len(g.ends) || g.ends[to].series != g.ends[from].series {
-			all, from = append(all, track{first: float64(g.ends[from].First.T), last: float64(g.ends[to-1].Last.T), ends: g.ends[from:to]}), to
-		}
-	}
-	return all
-}
-
-// Suspects ends a first pass. It returns the series that may take turns, by their numbers, each with its shortest pause. If there
-// are any, the Collector is empty again and needs a second pass, in which a Folder is told those pauses. That adds so many Ends.
-func (c *Collector) Suspects() (pauses map[uint64]uint64, moreEnds int64) {
-	var steps stepCounts
-	pauses = map[uint64]uint64{}
-	for _, g := range c.groups {
-		g.sortEnds()
-		all := g.tracks()
-		if len(all) < 2 {
-			continue
-		}
-		counts := make([]int64, len(all))
-		for i := range all {
-			steps.reset()
-			steps.addEncoded(g.steps[all[i].ends[0].series])
-			counts[i] = all[i].findPace(&steps)
-		}
-		for i, suspect := range suspects(all) {
-			if suspect {
-				pauses[all[i].ends[0].series], moreEnds = all[i].pause, moreEnds+counts[i]
-			}
-		}
-	}
-	if len(pauses) > 0 {
-		c.pauses = pauses
-		clear(c.groups)
-	}
-	return pauses, moreEnds
-}
-
-// findPace takes the steps within the series' stretches, and returns how many pauses it has.
-func (t *track) findPace(steps *stepCounts) int64 {
-	for i, e := range t.ends[1:] {
-		steps.add(e.First.T-t.ends[i].Last.T, 1)
-	}
-	shortest, count, idle := steps.pauses()
-	t.pause, t.idle = shortest, float64(idle)
-	return int64(count)
-}
-
-// idleShare is the least that the idle times of two series which take turns add up to, as a share of the time that both span.
-// It is below one, as their bursts may overlap a little.
-const idleShare = 0.75
-
-func mayTakeTurns(a, b *track) bool {
-	shared := min(a.last, b.last) - max(a.first, b.first)
-	return a != b && shared > 0 && a.idle+b.idle >= idleShare*shared
-}
-
-// suspects tells for each series whether it mayTakeTurns with another.
-func suspects(all []track) []bool {
-	first, last := all[0].first, all[0].last
-	for i := range all {
-		first, last = min(first, all[i].first), max(last, all[i].last)
-	}
-	// Two that each miss so little of the group's time cannot, which saves trying all pairs of a large fleet.
-	steady := func(t *track) bool { return t.idle/idleShare+(t.first-first)+(last-t.last) < (last-first)/3 }
-	var every, unsteady []*track
-	for i := range all {
-		if every = append(every, &all[i]); !steady(&all[i]) {
-			unsteady = append(unsteady, &all[i])
-		}
-	}
-	idle := slices.DeleteFunc(slices.Clone(every), func(t *track) bool { return t.idle == 0 })
-	found := make([]bool, len(all))
-	for i, t := range every {
-		others := every
-		if steady(t) {
-			others = unsteady
-		} else if t.idle == 0 {
-			others = idle
-		}
-		found[i] = slices.ContainsFunc(others, func(other *track) bool { return mayTakeTurns(t, other) })
-	}
-	return found
-}
-
-// findBursts takes the series' shortest pause, or zero.
-func (t *track) findBursts(pause uint64) {
-	t.pause = pause
-	for from, to := 0, 1; to <= len(t.ends); to++ {
-		step := uint64(0)
-		if to < len(t.ends) {
-			step = uint64(t.ends[to].First.T - t.ends[to-1].Last.T)
-		}
-		if to == len(t.ends) || pause > 0 && step >= pause {
-			t.bursts, from = append(t.bursts, burst{t.ends[from].First.T, t.ends[to-1].Last.T, t, t.ends[from:to]}), to
-			t.idle += float64(step)
-		}
-	}
-}
-
-// places counts those of a series' bursts that lie between another's first and last point.
-type places struct {
-	beside int // a burst of the other
-	paused int // in a pause of the other
-	snug   int // those that leave nothing of it
-}
-
-func (t *track) placesAmong(other *track) (n places) {
-	at, all := 0, other.bursts
-	for _, b := range t.bursts {
-		if b.first < all[0].first || b.last > all[len(all)-1].last {
-			continue
-		}
-		for all[at].last < b.middle() {
-			at++
-		}
-		if all[at].first <= b.middle() {
-			n.beside++
-			continue
-		}
-		if n.paused++; other.goesOn(all[at-1].last, b.first) && other.goesOn(b.last, all[at].first) {
-			n.snug++
-		}
-	}
-	return n
-}
-
-// goesOn reports whether the series would not have paused between two times.
-func (t *track) goesOn(from, to int64) bool { return to <= from || uint64(to-from) < t.pause }
-
-// takeTurns allows one burst in ten to be a stray. A device that works only during another's outage is common in a fleet, so if
-// only one has pauses that the other fills, it must fill them whole, or the group must look like one line.
-func takeTurns(a, b *track, oneLine bool) bool {
-	x, y := a.placesAmong(b), b.placesAmong(a)
-	filled := x.paused > 0 && y.paused > 0 || x.snug+y.snug > 0 || oneLine && x.paused+y.paused > 0
-	return filled && x.paused+y.paused >= 9*(x.beside+y.beside)
+// turns finds such pairs in one group.
+type turns struct {
+	all      []*suspect                           // of the part at hand: see byDevice
+	families map[string]map[series.Device]*family // by the tags that vary, and then by the other labels
+	work     int
+	unjoined [][2]*suspect // pairs that take turns, in families that are not one line
 }
 
 // maxTurnsWork bounds the bursts that are looked at for one group, to about a second.
 const maxTurnsWork = 200 << 20
 
-// findTurn reports whether any two series take turns. It tries only those of which one has a burst in a pause of the other.
-func findTurn(all []track, bursts []burst, oneLine bool) (bool, error) {
-	bursts = slices.SortedFunc(slices.Values(bursts), func(a, b burst) int { return cmp.Compare(a.middle(), b.middle()) })
-	work := 0
-	for i := range all {
-		a := &all[i]
+// labelWork is as much as reading a series' labels.
+const labelWork = 200
+
+// joinTurns makes one series of those that take turns, or refuses the group. It leaves the ends in order.
+func (c *Collector) joinTurns(g *collected) error {
+	tracks, t := g.tracks(), new(turns)
+	if !slices.ContainsFunc(tracks, func(t track) bool { return c.paces[t.number()].pauses > 0 }) {
+		return nil
+	}
+	var all []*suspect
+	for _, one := range tracks {
+		s := &suspect{track: one, device: c.devices[one.number()]}
+		s.pace = c.paces[one.number()]
+		s.findBursts()
+		all = append(all, s)
+	}
+	for _, t.all = range byDevice(all) {
+		if err := t.tryPairs(); err != nil {
+			return err
+		}
+	}
+	lines := map[*suspect][]*suspect{}
+	for _, s := range all {
+		lines[s.line()] = append(lines[s.line()], s)
+	}
+	ends := make([]seriesEnds, 0, len(g.ends))
+	for _, s := range all {
+		bursts := burstsOf(lines[s])
+		if len(lines[s]) > 1 {
+			if shapeOf(bursts) != oneLine {
+				return takeTurnsError(lines[s][0], lines[s][1])
+			}
+			explain(lines[s], bursts)
+		}
+		for _, b := range bursts {
+			for _, e := range b.ends {
+				ends = append(ends, seriesEnds{e.First, e.Last, s.number()})
+			}
+		}
+	}
+	for _, pair := range t.unjoined { // in a fleet whose tags change together, each series also takes turns with those of other devices
+		if !pair[0].explained && !pair[1].explained {
+			return takeTurnsError(pair[0], pair[1])
+		}
+	}
+	g.ends = ends
+	return nil
+}
+
+// explain marks the series of a line that are idle for much longer than the line is.
+func explain(line []*suspect, bursts []burst) {
+	var idle float64
+	for i, b := range bursts[1:] {
+		if a := &bursts[i]; !a.of.goesOn(a.last, b.first) && !b.of.goesOn(a.last, b.first) {
+			idle += float64(uint64(b.first - a.last))
+		}
+	}
+	for _, s := range line {
+		s.explained = s.idle >= 2*idle
+	}
+}
+
+// line returns the series that stands for all that are joined with this one.
+func (s *suspect) line() *suspect {
+	if s.joined == nil {
+		return s
+	}
+	s.joined = s.joined.line()
+	return s.joined
+}
+
+// tryPairs tries only those of which one has a burst in a pause of the other.
+func (t *turns) tryPairs() error {
+	bursts := burstsOf(t.all)
+	t.families = map[string]map[series.Device]*family{}
+	slices.SortFunc(bursts, func(a, b burst) int { return cmp.Compare(a.middle(), b.middle()) })
+	for _, a := range t.all {
 		for k := 1; k < len(a.bursts); k++ {
 			at := sort.Search(len(bursts), func(n int) bool { return bursts[n].middle() > a.bursts[k-1].last })
 			for ; at < len(bursts) && bursts[at].middle() < a.bursts[k].first; at++ {
 				b := bursts[at].of
-				if work++; b.triedWith != a && mayTakeTurns(a, b) {
-					if work, b.triedWith = work+len(a.bursts)+len(b.bursts), a; takeTurns(a, b, oneLine) {
-						return true, nil
-					}
+				if t.work++; t.work > maxTurnsWork {
+					return cluster.Errorf(cluster.BadRequest, "so many series of one group pause at different times that it is not known "+
+						"which take turns: choose a shorter range, or group by more tags")
+				}
+				if b.triedWith == a || !mayTakeTurns(&a.track, &b.track) {
+					continue
+				}
+				if b.triedWith = a; t.try(a, b) {
+					t.unjoined = append(t.unjoined, [2]*suspect{a, b})
 				}
 			}
-			if work > maxTurnsWork {
-				return false, errTooManyPauses
+		}
+	}
+	return nil
+}
+
+// snugBits is how much less likely by chance a burst is that fills a pause whole, than one that only lies in it.
+const snugBits = 6
+
+// try joins the family of two series that take turns, or reports that they do and that it cannot.
+func (t *turns) try(a, b *suspect) (unjoined bool) {
+	x, y := a.placesAmong(b), b.placesAmong(a)
+	t.work += 4 * (x.paused + x.beside + y.paused + y.beside)
+	paused, snug := x.paused+y.paused, x.snug+y.snug
+	if paused == 0 || paused < strays*(x.beside+y.beside) {
+		return false
+	}
+	each := x.paused > 0 && y.paused > 0
+	if a.borrowed || b.borrowed { // only the points say that it pauses
+		each, paused = false, snug
+	}
+	if paused == 0 {
+		return false
+	}
+	switch f := t.familyOf(a, b); f.shape {
+	case oneLine:
+		for _, s := range f.members {
+			if line := a.line(); s.line() != line {
+				s.line().joined = line
 			}
 		}
+		return false
+	case oneAtATime: // it is common that a device works only during another's outage
+		return each || snug > 0
+	default: // the more pairs there are, the more it takes to rule out chance
+		return min(paused, snugBits+1)+snugBits*snug >= bits.Len(uint(len(f.members)*len(f.members)))+3
 	}
-	return false, nil
 }
 
-var errTooManyPauses = cluster.Errorf(cluster.BadRequest,
-	"so many series of a group pause at different times that it is not known which take turns: group by the labels that name one device")
-
-// isOneLine reports whether no two bursts overlap, and most that follow another series' do so without a pause. It sorts them.
-func isOneLine(bursts []burst) bool {
-	slices.SortFunc(bursts, func(a, b burst) int {
-		return cmp.Or(cmp.Compare(a.first, b.first), cmp.Compare(a.last, b.last), cmp.Compare(a.ends[0].First.V, b.ends[0].First.V))
-	})
-	prompt := 0
-	for i := 1; i < len(bursts); i++ {
-		switch a, b := &bursts[i-1], &bursts[i]; {
-		case b.first < a.last:
-			return false
-		case a.of == b.of:
-		case a.of.goesOn(a.last, b.first) || b.of.goesOn(a.last, b.first):
-			prompt++
-		default:
-			prompt--
-		}
-	}
-	return prompt >= 0
+func takeTurnsError(a, b *suspect) error {
+	return cluster.Errorf(cluster.BadRequest, "%.300s and %.300s take turns, as when a tag of one device changes back and forth, but are not one line, so the "+
+		"same time would count twice: reduce each device to one series first, as with a subquery of mean() by time() and the tags that name it",
+		labelsOf(a), labelsOf(b))
 }
 
-// joinTurns makes one series of a group whose series take turns, or refuses it. pauses is from Suspects.
-func (g *collected) joinTurns(name series.Series, pauses map[uint64]uint64) error {
-	all := g.tracks()
-	var bursts []burst
-	for i := range all {
-		all[i].findBursts(pauses[all[i].ends[0].series])
-		bursts = append(bursts, all[i].bursts...)
-	}
-	oneLine := isOneLine(bursts)
-	if turn, err := findTurn(all, bursts, oneLine); !turn {
-		return err
-	}
-	if !oneLine {
-		return cluster.Errorf(cluster.BadRequest, "some series of %.200s take turns, as when a tag of one device changes back and forth, so their lines would "+
-			"count the same time twice: group by the tags that name one device, or choose series that do not take turns", name)
-	}
-	var joined []seriesEnds
-	for _, b := range bursts {
-		for _, e := range b.ends {
-			joined = append(joined, seriesEnds{First: e.First, Last: e.Last})
-		}
-	}
-	g.ends = joined
-	return nil
+func labelsOf(s *suspect) string {
+	return strings.Replace(series.Series{Device: s.device}.String(), `"",`, "", 1)
 }

@@ -61,6 +61,7 @@ func TestSeriesThatTakeTurnsAreOneLine(t *testing.T) {
 		"an outage too":   drawn("##  #   ##  #", "  ##  ##  ##"),
 		"a lone point":    drawn("##  ##  #", "  ##  #", "       ."),
 		"two points each": drawn("..  ..  ..", "  ..  ..  .."),
+		"single points":   drawn("..... ...... ....", "     .      ."),
 		"two paces":       drawn("##      ##      ##", "  ......  ......"),
 	} {
 		for _, spec := range lineSpecs {

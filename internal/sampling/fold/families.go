@@ -1,0 +1,99 @@
+package fold
+
+import (
+	"cmp"
+	"maps"
+	"slices"
+	"strings"
+
+	"github.com/shardline/shardline/internal/model/series"
+)
+
+// family is the series that are equal but for some tags.
+type family struct {
+	members []*suspect
+	shape   shape
+	known   bool
+}
+
+func (t *turns) familyOf(a, b *suspect) *family {
+	tags := differingTags(a.device, b.device)
+	rest := func(s *suspect) series.Device {
+		labels := maps.Collect(series.Labels(s.device))
+		maps.DeleteFunc(labels, func(name, _ string) bool { return slices.Contains(tags, name) })
+		t.work += labelWork
+		return series.NewDevice(labels)
+	}
+	id := strings.Join(tags, "\xff")
+	if t.families[id] == nil {
+		t.families[id] = map[series.Device]*family{}
+		for _, s := range t.all {
+			key := rest(s)
+			f := cmp.Or(t.families[id][key], new(family))
+			f.members, t.families[id][key] = append(f.members, s), f
+		}
+	}
+	f := t.families[id][rest(a)]
+	if !f.known {
+		bursts := burstsOf(f.members)
+		f.shape, f.known, t.work = shapeOf(bursts), true, t.work+20*len(bursts)
+	}
+	return f
+}
+
+// differingTags returns them in order.
+func differingTags(a, b series.Device) (tags []string) {
+	for _, pair := range [][2]series.Device{{a, b}, {b, a}} {
+		for name, value := range series.Labels(pair[0]) {
+			if series.Value(pair[1], name) != value {
+				tags = append(tags, name)
+			}
+		}
+	}
+	slices.Sort(tags)
+	return slices.Compact(tags)
+}
+
+// manyAtOnce is how many values of a tag must be at work at one time to show that it names devices.
+const manyAtOnce = 64
+
+// byDevice divides a large fleet, whose pairs are too many to try, by the tag that has the most values at work at one time. Of two such
+// it takes the one that changes less. It leaves out the parts of one series.
+func byDevice(all []*suspect) (parts [][]*suspect) {
+	bursts := burstsOf(all)
+	at, atWork, ever := bursts[len(bursts)/2].middle(), map[string]int{}, map[string]int{}
+	count := func(counts map[string]int, seen map[series.Label]bool, s *suspect) {
+		for name, value := range series.Labels(s.device) {
+			if label := (series.Label{Name: name, Value: value}); !seen[label] {
+				seen[label], counts[name] = true, counts[name]+1
+			}
+		}
+	}
+	seen := map[series.Label]bool{}
+	for _, b := range bursts {
+		if b.first <= at && at <= b.last {
+			count(atWork, seen, b.of)
+		}
+	}
+	clear(seen)
+	for _, s := range all {
+		count(ever, seen, s)
+	}
+	tag := ""
+	for name, n := range atWork {
+		if n > manyAtOnce && cmp.Or(cmp.Compare(atWork[tag], n), cmp.Compare(ever[name], ever[tag]), cmp.Compare(name, tag)) < 0 {
+			tag = name
+		}
+	}
+	byValue := map[string][]*suspect{}
+	for _, s := range all {
+		value := series.Value(s.device, tag)
+		byValue[value] = append(byValue[value], s)
+	}
+	for _, value := range slices.Sorted(maps.Keys(byValue)) {
+		if len(byValue[value]) > 1 {
+			parts = append(parts, byValue[value])
+		}
+	}
+	return parts
+}

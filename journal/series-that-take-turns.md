@@ -1,0 +1,53 @@
+# Series that take turns
+
+**Problem.** A group's integral is the sum of its series' integrals, because InfluxDB's one zigzag through all of a farm's turbines is useless. But a turbine whose tag `mode` changes every two hours is two series, and each one's line crosses the other's hours:
+36,787 kWh for 19,200. The group's `time_weighted_mean` weighed both modes alike for the same reason. Nothing states which tags name a device, so the points must show it. The verdict must also be the same however the points are divided into slices.
+
+## Finding pauses
+
+| Option | Outcome |
+|---|---|
+| Each stretch lists the steps that are long beside their neighbours | One pass, but a series that reports at random lists about one step in 15, at no bounded price |
+| Each lists its longest few | Bounded, but the lists of two series need not meet, so a turn may be missed |
+| Count steps by length, and look again only at series that are idle enough | Chosen. Counts add up exactly, and they price the second pass |
+
+The first two were only worked out on paper. `BenchmarkIntegral` folds a million points of one group on one core of a busy machine:
+
+| Series | Before | Now |
+|---|---|---|
+| 100, evenly spaced | 3.9 ms | 3.8 ms |
+| 100, with jitter | 36 ms | 39 ms |
+| 100, idle for 60% of the time, so two passes | 4.3 ms | 12 ms |
+| 40,000 of 25 points | 65 ms | 128 ms |
+| The same, idle for 60% | 71 ms | 409 ms |
+
+## Telling turns from chance
+
+The first design looked only at times. It joined a group if all of it was one line, and refused it if any two series took turns. It passed every case that we had drawn by hand. Then we drew 200 days of each of some fleets at random, as `TestTheIntegralOfAFleetIsThatOfItsDevices` now does:
+
+| Days of 200 that are right; the others are refused | Times alone | With families |
+|---|---|---|
+| 200 turbines with no changing tag, 97% available | 175 | 200 |
+| The same, 90% | 4 | 200 |
+| The same, 70% | 0 | 200 |
+| Five turbines, 50% | 156 | 200 |
+| One turbine, two modes of two hours | 168, and 10 wrong | 200 |
+| The same, with five points in a mode | 0, and 200 wrong | 200 |
+| 20 turbines with three modes | 0 | 200 |
+
+Our wrong guess was that chance is rare. Among 20,000 pairs, one turbine nearly always works only while another is down. What mended it:
+
+- **Families.** A pair's differing tags give the series that must *all* take turns if that tag changes. For `turbine` they plainly do not. This also gives a farm its sum in place of an error. Labels travel only in the second pass.
+  By itself it left 54 of 200 days refused at 70%, and 196 for the farm with modes.
+- **Stricter evidence** ended those. A burst fills a pause only if both its ends meet the pause's. A larger family needs more such bursts, and a series whose own family explains its pauses does not count against another.
+- **One missing point is a pause**, in a regular series. At three steps, a mode that lasted one point lay inside the other's burst. A series that only has such points has no pace, and borrows one.
+- **A large fleet is divided first**, by the tag that has the most values at work at once, if those are over 64. Trying pairs took 2 s for a day of 40,000 turbines at 97%, and was given up at 90%. Now either takes about 1 s on one core, half of it for the first pass.
+
+## What remains
+
+- Two devices that are each down for 30% of the time were refused on 2 days of 200, and one that reports irregularly and changes modes on 12.
+- A farm with outages and two changing tags was refused on 13. On 14 its sum was over 1% low, as no line is drawn across an outage in which the tag changed for good. No day counted time twice.
+- A tag that changes at every point looks like two devices, and is added up as two.
+- In a large fleet, a changing tag that has more values at work than any tag that names devices is taken for one of those.
+- A group with more than about 450,000 pauses among its suspects is over budget, where it used to be answered.
+- Nodes of 0.5.0 count no steps, so the old sum stays until the cluster's version rises.
