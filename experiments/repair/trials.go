@@ -34,14 +34,22 @@ func (c cluster) restart(node int) string {
 	return fmt.Sprintf("ready in %.2f s with %d slices of %d MiB, having read %d MiB", took.Seconds(), len(held), size(held)>>20, read>>20)
 }
 
-// empty times a node that has lost its slices, from its start until it is ready.
+// empty times a node that has lost its slices, from its start until it is ready. The last two thirds show the pace on a large disk.
 func (c cluster) empty(node int) string {
 	return c.besideDashboards(func() string {
 		bytes := c.killAndEmpty(node)
 		began := time.Now()
 		must(c.StartNode(node))
+		awaitBytes := func(want int64) time.Time {
+			for size(c.slices(node)) < want {
+				time.Sleep(20*time.Millisecond + time.Since(began)/100)
+			}
+			return time.Now()
+		}
+		underWay := awaitBytes(bytes / 3)
+		rest := awaitBytes(bytes).Sub(underWay)
 		must(c.WaitReady(context.Background(), node))
-		return speed(bytes, time.Since(began))
+		return speed(bytes, time.Since(began)) + "; the last " + speed(bytes-bytes/3, rest)
 	})
 }
 
