@@ -19,13 +19,13 @@ type flags struct {
 	Binary   []string      `required:"" help:"The programs to compare."`
 	Dir      string        `required:"" help:"Holds each cluster in turn."`
 	Weeks    []int         `default:"13,1044" help:"The lengths of history. Ratios are to the first."`
-	Devices  int           `default:"300"`
+	Devices  int           `default:"150"`
 	Fields   int           `default:"60"`
 	Regular  bool          `help:"All series have the same times, which takes least memory. By default each has its own."`
 	Nodes    int           `default:"1"`
 	Groups   int           `help:"By default, as many as a new cluster gets. A large cluster has about 9,000 series in each."`
 	Memory   int64         `default:"4096" help:"MiB for each node."`
-	Rest     time.Duration `default:"4m" help:"From the load to the first measure. Replaced slices stay for over a minute."`
+	Rest     time.Duration `default:"3m" help:"From the load to the first measure. Replaced slices stay for over a minute."`
 	Restarts int           `default:"5"`
 	Boards   int           `default:"300" help:"Dashboards of 200 series in each measure of CPU. Those of all of history are a tenth as many, and have 60 series."`
 }

@@ -19,7 +19,7 @@ mutant shelved-split storage/state/split.go 'len(s.entombed) > 0' 'false' ./inte
 mutant manifest-mended storage/home/shelve.go 'now >= s.mendAt' 'false' ./internal/storage/home -run LostManifest
 mutant manifest-checksum storage/holder/save.go 'xxhash.Sum64(data.Bytes()) == ref.Checksum' 'true' ./internal/storage/home -run LostManifest
 mutant far-waits-for-merges storage/home/far.go '> r.indexLimit() {' '> r.indexLimit()<<20 {' ./internal/storage/home -run KnownWindowsWait
-mutant far-windows storage/home/far.go 'fresh > 0 && all > most' 'fresh < 0 && all > most' ./internal/storage/home -run MoreWindows
+mutant far-windows storage/home/far.go 'all <= most' 'all <= most || true' ./internal/storage/home -run MoreWindows
 mutant heir-takes-copy replication/consensus/override.go 'heir.Found != nil &&' 'false &&' ./internal/sim/promises -run OnAnOldDiskFinds
 mutant heir-waits-for-copy storage/home/heir.go 'len(silent) > 0' 'len(silent) < 0' ./internal/sim/promises -run OnAnOldDiskWaits
 mutant copy-before-delete storage/state/copy.go 'c.Dropped <= c.Copied' 'true' ./internal/sim/promises -run BeforeTheStateIsCopied

@@ -11,12 +11,12 @@ import (
 )
 
 // A point takes a few bytes in the head, but alone in its window it becomes a file. So a part with points far from the
-// present waits until seals, merges and shelving have caught up with the earlier ones. It is never refused for good.
+// present waits until seals, merges and shelving have caught up with the earlier ones.
 
 const (
 	// scatteredWindows far from the present in one head mean a backfill in no order.
 	scatteredWindows = 3
-	// leastWindows may have slices in any group. All of time has fewer weeks.
+	// leastWindows may have slices on any node. All of time has fewer weeks.
 	leastWindows = 32 << 10
 	// backlogLife is how long a count of the backlog is used, as it takes a walk through the files.
 	backlogLife = 100 * time.Millisecond
@@ -65,8 +65,9 @@ func (r *replica) spreadOf(part []byte, lookups *state.Lookups) *spread {
 type scatter struct {
 	mu locks.Mutex[scatter]
 	spread
-	sealing int64 // the memory of the seal in progress
-	crowded bool  // a seal is wanted
+	sealing        int64 // the memory of the seal in progress
+	sealingWindows int   // and its windows
+	crowded        bool  // a seal is wanted
 
 	backlog   error
 	countedAt time.Duration
@@ -84,6 +85,10 @@ func (s *spread) sealBytes(series int) int64 {
 func (r *replica) admitFar(far *spread) error {
 	if far == nil {
 		return nil
+	}
+	if len(far.windows) > scatteredWindows { // parts of one request may each bring thousands
+		r.svc.admitting.Lock()
+		defer r.svc.admitting.Unlock()
 	}
 	if err := r.checkBacklog(far); err != nil {
 		return err
@@ -112,10 +117,8 @@ func (r *replica) checkBacklog(far *spread) error {
 	if far == nil {
 		return nil
 	}
-	most := max(leastWindows, int(r.indexLimit()/state.FileBytes))
-	if all, fresh := r.state.WindowsWith(far.windows); fresh > 0 && all > most {
-		return hopeless{cluster.Errorf(cluster.Overloaded, "group %d would have points in %d windows of %v, and has the memory for %d: "+
-			"check the senders' clocks, delete points, or raise --memory", r.group, all, time.Duration(r.svc.currentLayout().SliceNanos), most)}
+	if err := r.checkWindows(far); err != nil {
+		return err
 	}
 	s, now := &r.scatter, r.svc.Runtime.Now()
 	s.mu.Lock()
@@ -128,6 +131,30 @@ func (r *replica) checkBacklog(far *spread) error {
 		s.mu.Unlock()
 	}
 	return backlog
+}
+
+// checkWindows keeps senders with wild clocks from filling the node's memory with files, as they could fill its disk.
+// A group may always have its share of windows, and more while the node has few in all.
+func (r *replica) checkWindows(far *spread) error {
+	own, fresh := r.state.WindowsWith(far.windows)
+	if own += r.scatter.unsealedWindows(); fresh == 0 || int64(own)*state.FileBytes <= r.indexLimit() {
+		return nil
+	}
+	all, most := fresh, max(leastWindows, int(r.svc.HeadBytes/state.FileBytes))
+	for _, other := range r.svc.allReplicas() {
+		windows, _ := other.state.WindowsWith(nil)
+		all += windows + other.scatter.unsealedWindows()
+	}
+	if all <= most {
+		return nil
+	}
+	for _, other := range r.svc.allReplicas() {
+		if other.scatter.unsealedWindows() > 0 { // they may be counted twice
+			other.scatter.askForSeal()
+		}
+	}
+	return cluster.Errorf(cluster.Overloaded, "group %d would have points in %d windows of %v, and its node has the memory for %d in all groups: "+
+		"check the senders' clocks, delete points, or raise --memory", r.group, own, time.Duration(r.svc.currentLayout().SliceNanos), most)
 }
 
 func (r *replica) countBacklog() error {
@@ -154,10 +181,22 @@ func (r *replica) checkTables() error {
 	return nil
 }
 
+func (s *scatter) unsealedWindows() int {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return len(s.windows) + s.sealingWindows
+}
+
 func (s *scatter) isScattered() bool {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	return len(s.windows) >= scatteredWindows
+}
+
+// forget is for a replica that does not lead.
+func (s *scatter) forget() {
+	s.beginSeal(0)
+	s.endSeal()
 }
 
 func (s *scatter) askForSeal() {
@@ -175,12 +214,12 @@ func (s *scatter) wantsSeal() bool {
 func (s *scatter) beginSeal(series int) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	s.sealing, s.spread = s.sealing+s.sealBytes(series), spread{}
+	s.sealing, s.sealingWindows, s.spread = s.sealing+s.sealBytes(series), s.sealingWindows+len(s.windows), spread{}
 }
 
 // endSeal follows a seal that has succeeded, whose files now count in the backlog.
 func (s *scatter) endSeal() {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	s.sealing, s.crowded, s.countedAt = 0, false, 0
+	s.sealing, s.sealingWindows, s.crowded, s.countedAt = 0, 0, false, 0
 }

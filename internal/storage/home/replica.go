@@ -59,6 +59,7 @@ func (r *replica) patrol(ctx context.Context) {
 	r.start(ctx, &r.planner, "plan a seal", r.state.SealUnplanned, r.planSeal)
 	status := r.svc.Host.Status(r.group)
 	if !status.Leading {
+		r.scatter.forget()
 		return
 	}
 	_, _ = r.recentDeletes() // it knows of all deletes from here on

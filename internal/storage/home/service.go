@@ -96,6 +96,8 @@ type Service struct {
 	upkeep    *upkeep.Node
 	layout    atomic.Pointer[placement.Layout]
 
+	admitting locks.Mutex[spread] // see admitFar
+
 	mu       locks.RWMutex[Service]
 	replicas map[cluster.GroupID]*replica
 }
