@@ -45,7 +45,7 @@ func (a *action) newAsker(ctx context.Context, c *archive.Catalogue) asker {
 	defer cancel()
 	_, _ = a.Control.ReadCut(fresh) // brings the latest topology; an older one can only raise a doubt
 	t := a.Control.Topology()
-	k := asker{cluster: a.name(), restoredFrom: t.Restore.Backup, replacing: a.req.Action == backups.Restore && len(a.req.Selectors) == 0}
+	k := asker{cluster: a.placeIn(c).Name(), restoredFrom: t.Restore.Backup, replacing: a.req.Action == backups.Restore && len(a.req.Selectors) == 0}
 	for _, e := range c.Backups {
 		name := e.Name()
 		related := uint64(e.ClusterID) == t.ClusterID && (c.Head.Claimed(name) || e.Line == t.BackupLine)

@@ -28,6 +28,9 @@ type attempt struct {
 // create adds a backup to the store. If a prune that did not hear of it overtakes it, it begins again.
 func (a *action) create(ctx context.Context) (err error) {
 	const tries = 3
+	if err := a.locate(ctx); err != nil {
+		return notHere(err)
+	}
 	by := a.owner()
 	for try := range tries {
 		by.TakeOver = a.req.TakeOver && try == 0
@@ -67,7 +70,7 @@ func (a *attempt) run(ctx context.Context) error {
 		}
 	})
 	c := &archive.Backup{
-		ID: a.id, ClusterID: t.ClusterID, Line: a.line(), Catalogued: true,
+		ID: a.id, ClusterID: t.ClusterID, Line: a.place.Line, Catalogued: true,
 		Taken: a.Runtime.Wall().UTC(), Slice: time.Duration(t.SliceNanos), Groups: make([]archive.Group, len(cut)),
 	}
 	if homes := t.HomesAt(len(cut)); !homes.Even() {
@@ -108,7 +111,7 @@ func (a *attempt) claimStore(ctx context.Context) error {
 				return err
 			}
 		}
-		a.id, a.base = c.NewID(a.Runtime.Wall(), a.Runtime.Rand()), c.Base(clusterID, a.line())
+		a.id, a.base = c.NewID(a.Runtime.Wall(), a.Runtime.Rand()), c.Base(clusterID, a.place.Line)
 		a.upload, a.ticket.Witness, a.ticket.ClusterID = archive.NewUpload(c.Generation(clusterID), a.Runtime.Rand()), c.Key(), clusterID
 		if a.req.Recheck {
 			a.others = c.IDsOf(clusterID)
@@ -151,6 +154,7 @@ func (a *attempt) enter(ctx context.Context, b *archive.Backup) error {
 		if err := a.mayChange(ctx, c, a.by); err != nil {
 			return err
 		}
+		c.Settle(a.place)
 		return c.Add(ctx, a.by, b, a.upload, a.base)
 	})
 	if errors.Is(err, archive.ErrSwept) { // release 0.5.0 would take it for a backup

@@ -37,9 +37,12 @@ func (a *action) prune(ctx context.Context) error {
 		return cluster.Errorf(cluster.BadRequest, "a prune takes how many backups to keep or for how long, or else one backup to drop")
 	}
 	a.begin("checking")
+	if err := a.locate(ctx); err != nil {
+		return notHere(err)
+	}
 	pruner := archive.Pruner{Owner: a.owner(), Deleted: a.showDeleted}
 	pruner.Policy = func(c *archive.Catalogue) (archive.Policy, error) {
-		policy := archive.Policy{Backup: req.Backup, Keep: req.Keep, Within: req.KeepWithin, ClusterID: a.Control.Topology().ClusterID, Line: a.line()}
+		policy := archive.Policy{Backup: req.Backup, Keep: req.Keep, Within: req.KeepWithin, ClusterID: a.Control.Topology().ClusterID, Line: a.place.Line}
 		if err := a.mayChange(ctx, c, pruner.Owner); err != nil {
 			return policy, err
 		}

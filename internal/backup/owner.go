@@ -5,26 +5,33 @@ import (
 	"errors"
 	"fmt"
 	"slices"
-	"strconv"
 	"strings"
-
-	"github.com/cespare/xxhash/v2"
 
 	"github.com/shardline/shardline/internal/backup/archive"
 	"github.com/shardline/shardline/internal/model/cluster"
 	"github.com/shardline/shardline/internal/storage/store/ledger"
 )
 
-// line tells the cluster's backups from those of a copy of it that runs elsewhere. Nothing tells such a copy from a
-// cluster that has moved as a whole, so that begins a new line too.
-func (s *Service) line() uint32 {
-	if s.Site != nil && s.Site() > 1 {
-		return uint32(xxhash.Sum64String(strconv.FormatUint(s.Site(), 10))) | 1
+// locate finds the cluster's line of backups in the store.
+func (a *action) locate(ctx context.Context) error {
+	c, err := archive.Open(ctx, a.store)
+	if err != nil {
+		return err
 	}
-	return s.Control.Topology().BackupLine
+	return a.persistBriefly(ctx, func(ctx context.Context) error {
+		_, err := a.Control.ReadCut(ctx) // brings the latest tokens
+		a.place = a.placeIn(c)
+		return err
+	})
 }
 
-func (s *Service) name() string { return archive.LineName(s.Control.Topology().ClusterID, s.line()) }
+func (s *Service) placeIn(c *archive.Catalogue) archive.Place {
+	var site uint64
+	if s.Site != nil {
+		site = s.Site()
+	}
+	return c.Locate(s.Control.Topology(), site, s.Seeds)
+}
 
 // owner changes the catalogue in this cluster's name.
 func (a *action) owner() ledger.Owner {
@@ -40,7 +47,7 @@ func (a *action) owner() ledger.Owner {
 		}
 		return refusal
 	}
-	return ledger.Owner{Ledger: archive.Ledger(a.store), Name: a.name(), Edit: edit, Rand: a.Runtime.Rand}
+	return ledger.Owner{Ledger: archive.Ledger(a.store), Name: a.place.Name(), Edit: edit, Rand: a.Runtime.Rand}
 }
 
 // made reports whether a cluster may have made the latest backup under a name that has no token yet. Release 0.5.0 kept
@@ -92,7 +99,7 @@ func (a *action) explain(err error) error {
 	switch {
 	case errors.Is(err, ledger.ErrNotOwner):
 		return cluster.Errorf(cluster.BadRequest, "%s belongs to another cluster with the name %s: one is a copy of the other, or this one or the store "+
-			"was put back to an earlier state. Give this cluster a store of its own, or take this one with `backup --take-over`", a.req.Store, a.name())
+			"was put back to an earlier state. Give this cluster a store of its own, or take this one with `backup --take-over`", a.req.Store, a.place.Name())
 	case errors.Is(err, errOlderNodes):
 		return err
 	}

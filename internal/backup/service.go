@@ -52,8 +52,11 @@ type Config struct {
 	Open      func(backups.Location) (store.Store, error)
 	Write     func(context.Context, state.Writer, []batch.Part) ([]batch.Outcome, error)
 	HasPoints func(context.Context) (bool, error)
-	Stalled   func() bool   // the node is stuck, or its disk ends no read
-	Site      func() uint64 // may be nil; is over 1 once the cluster has moved as a whole, or is a copy elsewhere
+	Stalled   func() bool // the node is stuck, or its disk ends no read
+
+	// These tell the cluster from a copy of it elsewhere. Site may be nil.
+	Site  func() uint64
+	Seeds []string
 }
 
 // filesAtOnce is how many files a node has the memory to move at once. Each takes up to 2 MiB, and a backup and a
@@ -201,6 +204,7 @@ type action struct {
 	*Service
 	req     *backups.Request
 	store   store.Store
+	place   archive.Place // of an action that changes the catalogue
 	ticket  ticket
 	stop    context.CancelCauseFunc // fails the action
 	report  func(backups.Progress)

@@ -2,6 +2,8 @@ package e2e
 
 import (
 	"fmt"
+	"io"
+	"net"
 	"os"
 	"slices"
 	"strings"
@@ -88,4 +90,44 @@ func TestBackupsGoOnThroughARollingUpgrade(t *testing.T) {
 	fresh := newSite(t, 1)
 	fresh.shardline("restore", "--from", to)
 	fresh.wantPoints(fresh.export(fresh.client, nil), s.export(s.client, nil))
+}
+
+// The nodes listen at new addresses, and relays at the old ones stand for names that now lead there.
+func TestAClusterThatMovesBehindItsNamesKeepsItsBackups(t *testing.T) {
+	s, to := newSite(t, 3), "file://"+t.TempDir()
+	s.shardline("backup", "--to", to)
+	for i := range s.Nodes() {
+		s.StopNode(i)
+	}
+	for i, node := range s.Nodes() {
+		listen := &node.Argv[slices.Index(node.Argv, "--listen")+1]
+		name := must(net.Listen("tcp", *listen))
+		t.Cleanup(func() { _ = name.Close() })
+		*listen = fmt.Sprint("127.0.0.1:", must(child.FreePorts(1)))
+		go passOn(name, *listen)
+		s.check(s.StartNode(i))
+	}
+	for i := range s.Nodes() {
+		s.check(s.WaitReady(t.Context(), i))
+	}
+	newest := backupID.FindString(s.shardline("backup", "--to", to))
+	s.shardline("backup", "prune", "--to", to, "--keep", "1", "--yes")
+	if left := s.listBackups(to); !slices.Equal(left, []string{newest}) {
+		t.Errorf("the store has %q, want %s", left, newest)
+	}
+}
+
+func passOn(from net.Listener, to string) {
+	pump := func(dst, src net.Conn) {
+		_, _ = io.Copy(dst, src)
+		_ = dst.Close()
+	}
+	for in, err := from.Accept(); err == nil; in, err = from.Accept() {
+		if out, err := net.Dial("tcp", to); err != nil {
+			_ = in.Close()
+		} else {
+			go pump(in, out)
+			go pump(out, in)
+		}
+	}
 }

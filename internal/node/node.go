@@ -85,6 +85,8 @@ type Config struct {
 	SilentSeeds func() []string
 	// Site, if set, returns the process's site. That is 1 until the cluster has moved as a whole, and a copy of it has another.
 	Site func() uint64
+	// Seeds are the names by which the process found its cluster.
+	Seeds []string
 	// Uptime, if set, is home.Uptimes.Read.
 	Uptime func() (string, time.Duration)
 

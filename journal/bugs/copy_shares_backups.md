@@ -9,9 +9,9 @@ Covers: copy_shares_backups
 
 **Cause.** Backups were told apart by the cluster's ID, which a copy has too. A list of the cluster's own backups and of its addresses then guessed at copies, and took a rolling move for one.
 
-**Fix.** A cluster owns its backups by [a token](../backup-catalogues.md) that it renews with each change. A copy elsewhere is at another site, and so gets a name of its own. Of two that nothing tells apart, the second to use the store is refused.
+**Fix.** A cluster owns its backups by [a token](../backup-catalogues.md) that it renews with each change. A copy elsewhere has another site and other seeds, and so gets a name of its own. Of two that nothing tells apart, the second to use the store is refused.
 
-**What is assumed.** Until the original has used the store, a copy at its very addresses has the same files, flags and store as a cluster that was restarted, whose prunes must work. If it comes first, it keeps the store, and the original is refused and says so.
+**What is assumed.** Until the original has used the store, a copy at its very names or addresses has the same files, flags and store as a cluster that was restarted, whose prunes must work. If it comes first, it keeps the store, and the original is refused and says so.
 
 **Tests.** `TestAnIdenticalCopyLosesAStoreOnceTheOriginalUsesIt`, `TestACopyElsewhereKeepsItsBackupsApart` and `TestOfAClusterAndItsCopyTheFirstToUseAStoreKeepsIt`. The mutants are `ledger-owner`, `backup-line` and `backup-of-a-copy`.
 

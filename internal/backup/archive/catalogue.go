@@ -30,6 +30,8 @@ type contents struct {
 	Swept map[ledger.Hex]uint64 `json:"swept,omitempty"`
 	// Dropped has the backups that were not Catalogued, so that none comes back if its object is still there.
 	Dropped []string `json:"dropped,omitempty"`
+	// Places says where the cluster of each line ran when it last added a backup.
+	Places []Place `json:"places,omitempty"`
 }
 
 // Entry is what a catalogue says of a backup. That is enough to drop it when its own object cannot be read.
@@ -216,7 +218,7 @@ func (c *Catalogue) Base(clusterID uint64, line uint32) (id string) {
 
 // next returns the contents for the next catalogue.
 func (c *Catalogue) next() contents {
-	next := contents{Backups: slices.Clone(c.Backups), Swept: map[ledger.Hex]uint64{}, Dropped: slices.Clone(c.Dropped)}
+	next := contents{Backups: slices.Clone(c.Backups), Swept: map[ledger.Hex]uint64{}, Dropped: slices.Clone(c.Dropped), Places: c.Places}
 	next.Backups = slices.DeleteFunc(next.Backups, func(e Entry) bool { return e.Unknown })
 	maps.Copy(next.Swept, c.Swept)
 	return next

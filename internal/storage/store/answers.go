@@ -24,6 +24,10 @@ type strictTransport struct {
 }
 
 func (t *strictTransport) RoundTrip(req *http.Request) (*http.Response, error) {
+	if req.Header.Get("If-None-Match") != "" { // MinIO drops the connection after a refusal, without saying so
+		req = req.Clone(req.Context())
+		req.Close = true
+	}
 	resp, err := t.next.RoundTrip(req)
 	if err != nil {
 		return nil, err

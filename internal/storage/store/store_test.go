@@ -130,13 +130,8 @@ func checkStore(t *testing.T, s store.Store) {
 // checkCreate has many writers race for each key. The first of them has an empty object.
 func checkCreate(t *testing.T, s store.Store) {
 	const keys, writers = 3, 4 // SeaweedFS takes a second for each writer that waits
-	create := func(key string, size int) (err error) {
-		for range writers { // MinIO closes a connection after a refusal, and the next request may be on it by then
-			if err = s.Create(t.Context(), key, int64(size), store.InMemory(make([]byte, size))); err == nil || errors.Is(err, fs.ErrExist) {
-				break
-			}
-		}
-		return err
+	create := func(key string, size int) error {
+		return s.Create(t.Context(), key, int64(size), store.InMemory(make([]byte, size)))
 	}
 	for k := range keys {
 		key, errs := fmt.Sprint("raced/", k), make([]error, writers)
