@@ -77,7 +77,7 @@ func (m *Mover) Move(ctx context.Context) error {
 			}
 		}
 	}
-	if lastErr == nil {
+	if lastErr == nil && len(unmoved) == 0 { // a file is passed over while the lead is lost, which may be for a moment
 		m.settled = l.Version
 	}
 	return errors.Join(lastErr, m.handOverLost(ctx, l, unmoved))
