@@ -108,9 +108,12 @@ func (r *rig) runProcess(ctx context.Context, m *sim.Machine, cfg node.Config) (
 		}}, nil
 	})
 	l.process.Close()
-	if replaced := errors.Is(err, membership.ErrReplaced); replaced && !l.mayStop {
+	switch replaced := errors.Is(err, membership.ErrReplaced); {
+	case replaced && !l.mayStop && r.Counts["old disk"] > 0 && !r.Whole(): // one from before a move cannot move itself
+		m.Disk = r.World.NewDisk()
+	case replaced && !l.mayStop:
 		r.World.Failf("node %d has lost its place: %v", m.ID, err)
-	} else if replaced || errors.Is(err, node.ErrRemoved) {
+	case replaced || errors.Is(err, node.ErrRemoved):
 		l.refusal = err
 		r.World.Main().Go(m.Retire)
 	}
