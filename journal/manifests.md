@@ -43,4 +43,5 @@ An entry that would need a shelved run assumes that there is one, by the slice's
 ## What is left in memory
 
 Each slice keeps its ID, holders and outline in the state, since repair goes through all of them every few minutes and must not read a manifest to do so. Its holder keeps about as much. So memory follows the number of files, and no longer series times windows.
-All of time is 30,500 weeks. With shorter windows a wild clock could still make files without end, so a group takes points in at most 32,768 windows, or more if its memory allows, and answers 503 past that.
+All of time is 30,500 weeks. Wild clocks could still make more files than a small node can list, in short windows or in many groups at once. So a node's groups together take points in a number of windows that its memory sets, and answer 503 past that.
+Our first bound was 32,768 for each group, which for 16 groups is 300 MB. The second counted only sealed windows, which one request to all groups would pass.

@@ -1,6 +1,6 @@
-# History gets 503 for minutes when the index is nearly full
+# History got 503 for minutes when the index was nearly full
 
-State: open
+State: fixed
 Covers: history_waits_at_full_index
 
 **Found by** an earlier session, as a lead. A later model reproduced it.
@@ -12,8 +12,9 @@ In the simulation, with one group, a request that fits waits 68 s. Nothing is lo
 On a real node a request must also find all of its groups ready at once.
 
 **What was tried.** Without `floorBehind`, no request of the test waited over 2.2 s. But nothing then bounds the memory of replaced tables, so it was not kept. A shorter wait for the floor would expire snapshots early.
-Left to try: let a merged file share the unchanged rows of its inputs.
 
-**Tests.** `TestHistoryThatFitsIsTakenWithinAMinute` is expected to fail.
+**Fix.** Nothing is merged just to make room, and the tables of replaced slices can be [shelved](../manifests.md) like any other.
+
+**Tests.** `TestHistoryIsTakenWithinHalfAMinute`.
 
 **Cost.** None.

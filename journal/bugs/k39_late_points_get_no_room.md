@@ -1,6 +1,6 @@
-# Late points can be refused for good when the index is full
+# Late points could be refused for good when the index is full
 
-State: partly fixed
+State: fixed
 Covers: K39
 
 **Found by** the project's records (K39). The model that was to fix it found that it also hit data which fits.
@@ -9,7 +9,10 @@ Covers: K39
 
 **Cause.** Each seal of such a backfill leaves a file in each window, and merges wait for the load to end. Those files filled the index, and the refusal took a passing shortage for a lasting one. New series were refused too.
 
-**Fix.** While merges that are due would free a sixteenth of the index, and leave as much free, such a write gets 503. The merges then no longer wait for the load.
+**Fix.** Old runs now lie in [manifests](../manifests.md), so a known series' point never gets `no_room`. It may get 503 while seals, merges or shelving are behind, or when a node has more windows than its memory can list.
+`TestLatePointsAreTakenAtAnyAge`, `TestAFullIndexTakesLatePointsOfKnownSeries` and `TestHistoryOfAnyShapeIsStoredAndLeavesTheIndexFree` test it. The rest of this page is what came before, whose code and tests have gone.
+
+**The first fix.** While merges that are due would free a sixteenth of the index, and leave as much free, such a write gets 503. The merges then no longer wait for the load.
 The three windows with most to gain are left out of that count. They may be written without end, and a 503 that never ends would hold up a sender's live points.
 
 **Tests.** `TestABackfillInNoOrderLosesNothingIfItFits` and `TestNewSeriesOutlastABackfillInNoOrder`, and `TestLargeWindowsMakeRoomByOrdinaryMerges`, which fails under the mutants `room-after-merges` and `room-hastens-merges`.
@@ -42,7 +45,7 @@ The model that tested those fixes suspected this, and the simulation showed it. 
 The leader now also counts the new series of the parts that are on their way to the log. `TestRequestsThatRaceForRoomForSeriesLoseNothing` tests it, with the mutant `room-series-race`.
 The count errs high, so a request that only just fits may get a 503 while room is coming.
 
-## Still open
+## What those left open
 
 Points that do not fit even when merged get 400. `TestLatePointsAreTakenAtAnyAge` shows it, with 30,000 points that each need a window of their own. Windows of over half a file's points, and the current one, keep the margin. Requests whose new series differ much in price may race for the last room, and one may then get 400 although merges would make more. And one request's runs past about 780,000 in a group, at 256 MiB, are priced at their worst.
 

@@ -1,6 +1,6 @@
-# Late points at times of their own can take the index past its limit
+# Late points at times of their own could take the index past its limit
 
-State: open
+State: fixed
 Covers: late_points_widen_rows
 
 **Found by** the model that fixed [merged_history_outgrows_index](merged_history_outgrows_index.md), as a limit of that fix. A later one reproduced it.
@@ -10,7 +10,7 @@ Covers: late_points_widen_rows
 **Cause.** Fields that share their times take no rows in the index, and are priced so. A point in a window that its series has is not priced at all, but it gives that run times of its own, which take about 12 bytes.
 A merge of devices with their own times may likewise add a row for each stretch, which for [interleaved series](interleaved_series_underpriced.md) is each run.
 
-**Fix.** None was built. Each way that we saw gives up something else:
+**Fix.** Runs that outgrow the index are [shelved](../manifests.md), and no longer count against new series. Each way of keeping them in memory gave up something else:
 
 | Way | Gives up |
 |---|---|
@@ -18,6 +18,6 @@ A merge of devices with their own times may likewise add a row for each stretch,
 | Price every new run as a full row, as 0.4.0 did | Wide history that fits: see [no_room_on_empty_index](no_room_on_empty_index.md) |
 | Keep only coarse bounds of a run in the index | The exact first and last times, by which queries, deletes and the duplicate check go |
 
-**Tests.** `TestLatePointsOfOneDeviceLeaveRoomForOthers` is expected to fail.
+**Tests.** `TestHistoryOfAnyShapeIsStoredAndLeavesTheIndexFree`, in its case of late points at their own times.
 
 **Cost.** None.
