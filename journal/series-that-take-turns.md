@@ -15,11 +15,11 @@ The first two were only worked out on paper. `BenchmarkIntegral` folds a million
 
 | Series | Before | Now |
 |---|---|---|
-| 100, evenly spaced | 3.9 ms | 3.8 ms |
-| 100, with jitter | 36 ms | 39 ms |
-| 100, idle for 60% of the time, so two passes | 4.3 ms | 12 ms |
-| 40,000 of 25 points | 65 ms | 128 ms |
-| The same, idle for 60% | 71 ms | 409 ms |
+| 100, evenly spaced | 5.8 ms | 6.2 ms |
+| 100, with jitter | 57 ms | 62 ms |
+| 100, idle for 60% of the time, so two passes | 6.6 ms | 20 ms |
+| 40,000 of 25 points | 127 ms | 197 ms |
+| The same, idle for 60% | 133 ms | 806 ms |
 
 ## Telling turns from chance
 
