@@ -15,6 +15,19 @@ that is missing for 4 s, a full head, a node that has not joined yet, and a new 
 
 The rule is one sentence: the node does for a sender that has left what a 503 asks of one that stays. Letting all small writes wait in a bounded line would be the same outbox, with senders that are told the outcome.
 
+## Measured
+
+Meters that post one line and close, against three nodes of one core that shared three cores with the sender. One run each:
+
+| | Stored by 0.5.0 | Stored now | Of those, by the outbox |
+|---|---|---|---|
+| 15,000 as fast as one process can send | 9,000 | 15,000 | 6,005 |
+| 6,000 while two nodes are paused, for 8 s more | 2,367 | 6,000, 1.4 s after the pause | 6,000 |
+| 3,000 into the sockets of a paused node | 620 | 3,000 | 0 |
+| 3,000 after a delete of other series, and a kill of one node | 2,934 | 3,000 | 0 |
+
+So detaching the context is enough for the last two, and the outbox is needed for the first two.
+
 ## Details that matter
 
 - **The close races the refusal.** A node can read a request and refuse it between its sender's `send` and `close`. So no 503 of a write goes out within 100 ms. A sender that closes later than that without reading looks like one that has read it.

@@ -44,7 +44,6 @@ type visit struct {
 	details       []any // for the log, if it proves slow
 	received      int64 // bytes of its body
 	refusal       string
-	lingered      bool // see server.linger
 }
 
 // showQuery lists a request among the running queries.

@@ -36,6 +36,7 @@ type post struct {
 	kept    keptBody
 	// unstored are the parts of a write that has failed.
 	unstored []batch.Part
+	lingered bool // see server.linger
 }
 
 // departed reports whether nobody will hear the answer to a write that is meant to be stored.
@@ -62,7 +63,7 @@ func (s *server) writing(serve writeHandler) handler {
 		if sizeOf(p.unstored) > largeText && !p.departed() { // only small ones may be kept with no lease
 			p.unstored = nil
 		}
-		s.linger(w, err)
+		s.linger(w, p, err)
 		switch {
 		case !p.departed():
 		case p.unstored != nil:
@@ -103,7 +104,7 @@ func (s *server) shed(w *response, r *http.Request, p *post) error {
 	} else if err != nil {
 		return refusal
 	}
-	s.linger(w, refusal)
+	s.linger(w, p, refusal)
 	if p.kept.lost || !p.departed() {
 		return refusal
 	}

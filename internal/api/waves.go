@@ -53,12 +53,15 @@ func (w *waves) refuse(now time.Duration) (spread time.Duration, seconds uint64)
 //
 // The refusals of a crowd wait longer, each for a random part of a second. Retry-After has only whole seconds, so senders
 // that a pause has lined up would otherwise come back together every time, and get few writes through.
-func (s *server) linger(w *response, refusal error) {
-	if w.lingered {
+func (s *server) linger(w *response, p *post, refusal error) {
+	if p.lingered {
 		return
 	}
-	w.lingered = true
+	p.lingered = true
 	wait := closeGrace
+	if p.Withdraws { // it may be waiting to try another node
+		wait = 0
+	}
 	if errors.Is(refusal, write.ErrOverloaded) {
 		spread, seconds := s.waves.refuse(s.Runtime.Now())
 		random := s.Runtime.Rand()
