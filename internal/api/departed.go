@@ -31,6 +31,7 @@ const (
 type post struct {
 	write.Sender
 
+	began time.Duration // when this node began to serve it
 	// refusal is set for a write that has been turned away, and is parsed only for the outbox.
 	refusal error
 	kept    keptBody
@@ -48,7 +49,7 @@ type writeHandler func(ctx context.Context, w *response, r *http.Request, p *pos
 // writing sees to it that a write which fails with a 503 is heard of: by its sender, or else by the outbox.
 func (s *server) writing(serve writeHandler) handler {
 	return func(w *response, r *http.Request) error {
-		p, ctx := &post{Sender: s.senderOf(r)}, r.Context()
+		p, ctx := &post{Sender: s.senderOf(r), began: s.Runtime.Now()}, r.Context()
 		if !p.Withdraws {
 			ctx = context.WithoutCancel(ctx)
 		}

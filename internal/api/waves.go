@@ -68,7 +68,7 @@ func (s *server) linger(w *response, p *post, refusal error) {
 		w.Header().Set("Retry-After", strconv.FormatUint(1+random>>32%seconds, 10))
 		wait = max(wait, time.Duration(random%uint64(spread)))
 	}
-	_ = sched.Sleep(w.request.Context(), s.Runtime, wait-time.Since(w.began))
+	_ = sched.Sleep(w.request.Context(), s.Runtime, p.began+wait-s.Runtime.Now())
 }
 
 // rate counts events by the second. It is not safe for concurrent use.
