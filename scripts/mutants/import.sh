@@ -1,18 +1,28 @@
 # shellcheck shell=bash
-mutant import-digits tools/importer/load.go 'f == text && hasDigit(cell)' 'false && hasDigit(cell)' ./internal/tools/importer -run WithADigit
-mutant import-unsplit tools/importer/breaks.go '(t.isUnsplit(r) || ' '(' ./internal/tools/importer -run WithADigit
-mutant import-quotes tools/importer/delimited.go 't.checkQuotes(r, times)' 'error(nil)' ./internal/tools/importer -run WithADigit
-mutant import-widths tools/importer/survey.go '!s.table.typed && !s.RaggedRows' 'false' ./internal/tools/importer -run OneShape
-mutant import-breaks tools/importer/survey.go 's.breaks.check(s.times.place), ' '' ./internal/tools/importer -run OneShape
-mutant import-second-table tools/importer/breaks.go 'before.headings.line > 0' 'false' ./internal/tools/importer -run OneShape
-mutant import-empty-tag tools/importer/tags.go 'opts.EmptyTag == ""' 'false' ./internal/tools/importer -run OneShape
-mutant import-zone-words tools/importer/zonetext.go 'return !harmlessWord.MatchString(word) })' 'return false })' ./internal/tools/importer -run OfTheZone
-mutant import-zone-witness tools/importer/survey.go 'witness(r, at); err != nil' 'witness(r, at); false' ./internal/tools/importer -run OfTheZone
-mutant import-rivals tools/importer/survey.go 's.rivals.observe(r)' '' ./internal/tools/importer -run OfTheTime
-mutant import-spellings tools/importer/timeline.go 'tl.spellings.observe(&st, s, line)' '' ./internal/tools/importer -run OfTheTime
-mutant import-turns tools/importer/survey.go 'return turns.check()' 'return nil' ./internal/tools/importer -run WhatTheyHold
-mutant import-true-numbers tools/importer/workbook.go 'return withoutMark(c.text)' 'return c.text' ./internal/tools/importer -run DecimalMark
-mutant import-cut-csv tools/importer/exports.go 'last.opened && !last.closed' 'false' ./internal/tools/importer -run NoCutCSV
-mutant import-export-sum tools/importer/exports.go 'points.String() != sum' 'sum == ""' ./internal/tools/importer -run DamagedParquetExport
-mutant import-stale-formula tools/importer/sheet.go 'x.behind || ' '' ./internal/tools/importer -run NotUpToDate
-mutant import-fraction-unit tools/importer/timeendings.go 'part.isSubsecond() &&' 'false &&' ./internal/tools/importer -run TakeAFraction
+mutant import-digits tools/importer/loader/load.go 'f == parse.Text && parse.HasDigit(cell)' 'false && parse.HasDigit(cell)' ./internal/tools/importer -run WithADigit
+mutant import-unsplit tools/importer/loader/breaks.go 't.isUnsplit(r.Row) || slices' 'slices' ./internal/tools/importer -run WithADigit
+mutant import-quotes tools/importer/loader/check.go 'c.checkQuotes(r.Row)' 'error(nil)' ./internal/tools/importer -run WithADigit
+mutant import-widths tools/importer/loader/check.go 'c.shape.check(), ' '' ./internal/tools/importer -run OneShape
+mutant import-breaks tools/importer/loader/check.go ', c.breaks.check()' '' ./internal/tools/importer -run OneShape
+mutant import-second-table tools/importer/loader/breaks.go 'before.headings.Line > 0' 'false' ./internal/tools/importer -run OneShape
+mutant import-empty-tag tools/importer/loader/tags.go 'w.Columns[c].Empty == ""' 'false' ./internal/tools/importer -run OneShape
+mutant import-last-cell tools/importer/loader/shape.go 'length < w.length' 'false' ./internal/tools/importer -run LastCell
+mutant import-mapping-headings tools/importer/loader/check.go 'return t.checkHeadings(r)' 'return nil' ./internal/tools/importer -run FitItsMapping
+mutant import-mapping-data-line tools/importer/loader/check.go 'timed && t.countValues(r) > 0' 'timed && false' ./internal/tools/importer -run FitItsMapping
+mutant import-mapping-text tools/importer/loader/check.go 'range c.texts' 'range c.texts[:0]' ./internal/tools/importer -run FitItsMapping
+mutant import-mapping-draft tools/importer/mapping/mapping.go 'm.Unsettled != ""' 'false' ./internal/tools/importer -run EditedMapping
+mutant import-export-sum tools/importer/loader/check.go 'c.sum != nil && c.sum.String() != t.file.Checksum' 'false' ./internal/tools/importer -run DamagedParquetExport
+mutant import-zone-words tools/importer/guess/zonetext.go 'return !harmlessWord.MatchString(word) })' 'return false })' ./internal/tools/importer -run OfTheZone
+mutant import-zone-columns tools/importer/guess/survey.go 'return s.checkZoneColumns(clocks)' 'return nil' ./internal/tools/importer -run OfTheZone
+mutant import-rivals tools/importer/guess/survey.go 's.observeRival(c, r, when)' '' ./internal/tools/importer -run OfTheTime
+mutant import-spellings tools/importer/guess/timeline.go 'tl.spellings.observe(&st, s, line)' '' ./internal/tools/importer -run OfTheTime
+mutant import-fraction-unit tools/importer/guess/timeendings.go 'part.As.Subsecond() > 0 &&' 'false &&' ./internal/tools/importer -run TakeAFraction
+mutant import-turns tools/importer/guess/devices.go 'case head.takesTurns(c):' 'case false:' ./internal/tools/importer -run WhatTheyHold
+mutant import-any-order tools/importer/guess/turns.go 'return unsteady && balanced' 'return false && balanced' ./internal/tools/importer -run InAnyOrder
+mutant import-blocks tools/importer/guess/devices.go 'case w.comesInBlocks(c, head):' 'case false:' ./internal/tools/importer -run FarDownTheFile
+mutant import-saved-export tools/importer/guess/known.go 'case certain, g.file.Export,' 'case g.file.Export,' ./internal/tools/importer -run SavedAgain
+mutant import-floated-label tools/importer/guess/survey.go 's.checkFloatedLabels, ' '' ./internal/tools/importer -run SavedAgain
+mutant import-true-numbers tools/importer/reader/workbook.go 'return c.text, c.text' 'return c.text, ""' ./internal/tools/importer -run DecimalMark
+mutant import-cut-csv tools/importer/reader/delimited.go 'rows = 0; open' 'rows = 0; false && open' ./internal/tools/importer -run NoCutCSV
+mutant import-parquet-range tools/importer/reader/parquet.go 'case column.ranged &&' 'case false &&' ./internal/tools/importer -run WithoutChecksums
+mutant import-stale-formula tools/importer/reader/sheet.go 'x.behind || ' '' ./internal/tools/importer -run NotUpToDate

@@ -304,18 +304,32 @@ func TestASecondDeviceFarDownTheFile(t *testing.T) {
 	expect(t, late, Options{}, `!--tag-column "wea"`)
 }
 
+func TestDevicesThatReportInAnyOrder(t *testing.T) {
+	for seed := range uint64(20) {
+		noise, devices := rand.New(rand.NewPCG(seed, 1)), 2+int(seed%4)
+		lines := make([]string, 40*devices)
+		for i := range lines {
+			lines[i] = fmt.Sprintf("%s,%d,%.2f\n", when(60*(i/devices)+i%devices+devices*noise.IntN(60/devices)), i%devices, noise.Float64())
+		}
+		if slices.Sort(lines); seed%2 == 0 {
+			noise.Shuffle(len(lines), func(a, b int) { lines[a], lines[b] = lines[b], lines[a] })
+		}
+		expect(t, "time,wea,v\n"+strings.Join(lines, ""), Options{}, `!--tag-column "wea"`)
+	}
+}
+
 func TestAnIdleMachineIsNoDevice(t *testing.T) {
 	for seed := range uint64(40) {
 		noise, decimals, rows := rand.New(rand.NewPCG(seed, 0)), int(seed%2*3), 0
-		content := "time,kw,amps,volts\n" + rowsOf(7*96, func(i int) string {
-			if noise.IntN(200) == 0 {
+		content := "time,counter,kw,amps,volts\n" + rowsOf(7*96, func(i int) string {
+			if noise.IntN(20) == 0 {
 				return ""
 			}
 			rows++
 			kw := max(50*math.Sin((float64(i%96)/4-7)/10*math.Pi), 0) * (0.6 + 0.4*noise.Float64()) * float64(oneIf(i%96 > 28 && i%96 < 68))
-			return fmt.Sprintf("%s,%.*f,%.2f,%.0f", when(15*i), decimals, kw, kw*1.44, 228+5*noise.Float64())
+			return fmt.Sprintf("%s,%d,%.*f,%.2f,%.0f", when(15*i), i%16, decimals, kw, kw*1.44, 228+5*noise.Float64())
 		})
-		if report, err := newFakeCluster(t).load(t, content, Options{}); err != nil || report.Points != 3*rows {
+		if report, err := newFakeCluster(t).load(t, content, Options{}); err != nil || report.Points != 4*rows {
 			t.Errorf("seed %d: %d points; error %v", seed, report.Points, err)
 		}
 	}

@@ -16,7 +16,12 @@ import (
 // recognize gives roles to the columns of files that name their own series: an export, also one that another program has saved
 // again, and InfluxDB's CSV. It reports whether that settles the whole mapping.
 func (g *guesser) recognize() (settled bool, err error) {
-	at := func(heading string) int { return slices.Index(g.headings, heading) }
+	at := func(heading string) int { // in any case, if none has that one
+		if c := slices.Index(g.headings, heading); c >= 0 {
+			return c
+		}
+		return slices.IndexFunc(g.headings, func(own string) bool { return strings.EqualFold(own, heading) })
+	}
 	switch {
 	case at("_time") >= 0 && (at("table") >= 0 || at("_field") >= 0):
 		g.recognizeFlux()
@@ -97,7 +102,7 @@ var isRowNumber = regexp.MustCompile(`^(|Unnamed: \d+|__index_level_\d+__|column
 // export's marks, but no other table has selectors, or a label such as _measurement, under these headings.
 func (g *guesser) recognizeExport(series, name, when, value int) (settled bool, err error) {
 	own, role := name, mapping.Name
-	certain := slices.Contains(g.headings, "_measurement") || slices.Contains(g.headings, "_db")
+	certain := slices.ContainsFunc(g.headings, func(own string) bool { return strings.EqualFold(own, "_measurement") || own == "_db" })
 	if series >= 0 && (name < 0 || !certain && series < name) {
 		own, role = series, mapping.Series
 		certain = g.sample.count(series, func(cell string) bool { return strings.HasSuffix(cell, `"}`) }) > 0
@@ -111,7 +116,7 @@ func (g *guesser) recognizeExport(series, name, when, value int) (settled bool, 
 	case min(when, value) < 0:
 		return false, nil
 	case certain, g.file.Export, stated == mapping.Name:
-	case g.SkipTagCheck || value != when+1 || value != len(g.headings)-1 || g.mostly(own, parse.IsNumeric) ||
+	case g.SkipTagCheck || value != when+1 || value != len(g.headings)-1 || g.headings[value] != "value" || g.mostly(own, parse.IsNumeric) ||
 		slices.ContainsFunc(g.headings[:own], func(heading string) bool { return !isRowNumber.MatchString(heading) }):
 		return false, nil
 	default:
@@ -123,7 +128,7 @@ func (g *guesser) recognizeExport(series, name, when, value int) (settled bool, 
 		switch {
 		case isRowNumber.MatchString(g.headings[c]) && (c < own || c > value) && g.sample.count(c, parse.IsPlain) == len(g.sample):
 			g.give(c, mapping.Skip, "")
-		case role == mapping.Name:
+		case role == mapping.Name && g.headings[c] != "":
 			if err := g.takeExportLabel(c, c > value); err != nil {
 				return false, err
 			}

@@ -32,9 +32,11 @@ func (tl *timeline) observe(s string, line int) bool {
 	}
 	st, ok := parse.Date(s)
 	if plain := parse.IsPlain(s); plain || !ok {
-		count, _, split := parse.CutSerial(s)
-		if !plain && !split {
-			return false
+		count, split := s, false
+		if !plain {
+			if count, _, split = parse.CutSerial(s); !split {
+				return false
+			}
 		}
 		v := parse.Float(count)
 		tl.numbers.Add(v, line)

@@ -124,7 +124,8 @@ func (c *checker) observe(r *timed) error {
 	if err := c.checkQuotes(r.Row); err != nil {
 		return err
 	}
-	isData := r.err == nil || errors.As(r.err, &mapping.Misfit{})
+	_, misfit := errors.AsType[mapping.Misfit](r.err)
+	isData := r.err == nil || misfit
 	if why := c.misshapen(r.Row); why != "" && (isData || r.Cut) {
 		if !r.Cut {
 			c.shape.overfull.KeepFirst(r.Line, why)

@@ -65,12 +65,13 @@ func (t *table) rows(phase string, visit func(*timed) error) error {
 	clock, above := t.Time.NewClock(), make([]string, len(t.Columns))
 	var row timed
 	return t.file.Rows.Ahead()(phase, func(r *reader.Row) error {
-		if r.Cell(0) == "#datatype" {
+		annotation := r.IsAnnotation()
+		if annotation && r.Cells[0] == "#datatype" {
 			t.types = slices.Clone(r.Cells)
 		}
 		if r.Line < t.DataLine && phase == reader.Checking {
 			return t.takeTitle(r)
-		} else if r.Line < t.DataLine || r.IsAnnotation() {
+		} else if r.Line < t.DataLine || annotation {
 			return nil
 		}
 		row.Row, row.when = r, t.Time.Parts.Text(r)
@@ -93,27 +94,32 @@ type pass struct {
 	report  *Report
 	sender  *sender
 	devices map[string]*device // of the batch being filled
+	last    *device
 }
 
 // device is the points of one key in the current batch.
 type device struct {
+	key    string
 	name   string // if its rows give one
 	labels map[string]string
 	pieces []*piece
 }
 
 func (p *pass) add(r *timed) (err error) {
-	d := p.devices[string(r.key)]
+	d := p.last
+	if d == nil || d.key != string(r.key) {
+		d = p.devices[string(r.key)]
+	}
 	switch why := p.misshapen(r.Row); {
 	case why != "":
 		err = errors.New(why)
 	case r.err != nil:
 		err = fmt.Errorf("the time %.60q %w", r.when, r.err)
 	case d == nil:
-		d = &device{pieces: make([]*piece, len(p.values))}
+		d = &device{key: string(r.key), pieces: make([]*piece, len(p.values))}
 		d.name, d.labels, err = p.identify(r.Row)
 		if err == nil {
-			p.devices[string(r.key)] = d
+			p.devices[d.key] = d
 		}
 	}
 	if err != nil {
@@ -137,10 +143,11 @@ func (p *pass) add(r *timed) (err error) {
 			p.report.refuse(r.Line, 1, "%.60q in %q %v", r.Cell(c), p.NameOf(c), err)
 		}
 	}
-	if !p.sender.full() {
+	if p.last = d; !p.sender.full() {
 		return nil
 	}
 	clear(p.devices)
+	p.last = nil
 	return p.sender.flush()
 }
 

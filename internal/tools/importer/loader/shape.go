@@ -26,6 +26,7 @@ func (t *table) misshapen(r *reader.Row) string {
 type shapeWatch struct {
 	*table
 	widths   map[int]*rowsOfWidth
+	usual    bool          // some row has had a cell for each column, so that another adds nothing
 	overfull parse.Example // a row with a filled cell past the headings
 
 	seen          int // rows
@@ -43,7 +44,7 @@ func newShapeWatch(t *table) *shapeWatch {
 }
 
 func (w *shapeWatch) observe(r *reader.Row) {
-	if !slices.ContainsFunc(w.values, func(c int) bool { return parse.HasDigit(r.Cell(c)) || parse.IsNumeric(r.Cell(c)) }) {
+	if w.usual && len(r.Cells) == len(w.Columns) && r.Cells[len(r.Cells)-1] != "" || !slices.ContainsFunc(w.values, func(c int) bool { return parse.HasDigit(r.Cell(c)) || parse.IsNumeric(r.Cell(c)) }) {
 		return
 	}
 	rows := w.widths[len(r.Cells)]
@@ -51,6 +52,7 @@ func (w *shapeWatch) observe(r *reader.Row) {
 		rows = &rowsOfWidth{line: r.Line}
 		w.widths[len(r.Cells)] = rows
 	}
+	w.usual = w.usual || len(r.Cells) == len(w.Columns)
 	rows.endsEmpty = rows.endsEmpty || r.Cells[len(r.Cells)-1] == ""
 	rows.shifted = rows.shifted || len(r.Cells) < len(w.Columns) && slices.ContainsFunc(w.values, func(c int) bool {
 		f, _ := parse.Classify(r.Cell(c))

@@ -61,6 +61,11 @@ func (t *Time) reading(s string) (at time.Time, zoned bool, name string, err err
 	if t.Format != "" {
 		return t.readFormat(s)
 	}
+	if len(s) <= len("2006-01-02T15:04:05.999999999Z") && strings.HasSuffix(s, "Z") { // as in an export, which package time reads faster
+		if at, err := time.Parse(time.RFC3339, s); err == nil {
+			return at, true, "", nil
+		}
+	}
 	if t.Epoch == parse.Excel {
 		if days, st, split := parse.CutSerial(s); split || parse.IsPlain(s) {
 			at, err = parse.Serial(parse.Float(days))

@@ -130,6 +130,13 @@ const FirstLikelySerial, LastSerial = 18264, 132000
 
 // Float returns the value of a plain number with either mark, or 0.
 func Float(s string) float64 {
+	if len(s) < len("18446744073709551615") && SkipDigits(s, 0) == len(s) { // as most counts of time are, which ParseFloat is slow at
+		var n uint64
+		for i := range len(s) {
+			n = 10*n + uint64(s[i]-'0')
+		}
+		return float64(n)
+	}
 	v, _ := strconv.ParseFloat(strings.Replace(s, ",", ".", 1), 64) // an overflow is infinite, and in no unit's range
 	return v
 }

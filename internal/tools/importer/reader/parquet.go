@@ -132,7 +132,7 @@ func (p *parquetReader) readGroup(g int, b *parquetBlock, phase string, visit fu
 		}
 		chunks[c] = parquet.NewColumnChunkValueReader(file.RowGroups()[g].ColumnChunks()[c])
 		defer chunks[c].Close()
-		p.columns[c].takeRange(&file.Metadata().RowGroups[g].Columns[c].MetaData)
+		p.columns[c].takeRange(&file.Metadata().RowGroups[g].Columns[c].MetaData, phase == Checking)
 	}
 	for left := p.file.RowGroups()[g].NumRows(); left > 0; left -= parquetRows {
 		b.reset(int(min(left, parquetRows)))
@@ -178,7 +178,7 @@ func (b *parquetBlock) fill(c int, column *parquetColumn, in parquet.ValueReader
 			cell, float := "", math.NaN()
 			switch {
 			case v.IsNull():
-			case column.isOutOfRange(v):
+			case column.ranged && (parquetFloat(v) < column.low || parquetFloat(v) > column.high):
 				return fmt.Errorf("column %d has a value outside the range that the file states for it", c+1)
 			case column.isFloat:
 				float = parquetFloat(v)

@@ -2,7 +2,6 @@ package reader
 
 import (
 	"fmt"
-	"math"
 	"math/big"
 	"strconv"
 	"strings"
@@ -22,23 +21,18 @@ type parquetColumn struct {
 	narrow  bool // it has 32 bits, although it may be read as 64
 	skipped bool
 
+	ranged    bool
 	low, high float64 // of the current chunk
 }
 
 // takeRange reads a chunk's least and greatest values. In a file without checksums, nothing else can show a changed one.
-func (c *parquetColumn) takeRange(chunk *format.ColumnMetaData) {
-	c.low, c.high = math.NaN(), math.NaN()
-	low, high := chunk.Statistics.MinValue, chunk.Statistics.MaxValue
-	if size := map[format.Type]int{format.Float: 4, format.Double: 8, format.Int64: 8}[chunk.Type]; size > 0 && len(low) == size && len(high) == size {
-		kind := parquet.Kind(chunk.Type)
-		if c.low, c.high = parquetFloat(kind.Value(low)), parquetFloat(kind.Value(high)); !(c.low <= c.high) { // NaN, or unsigned
-			c.low, c.high = math.NaN(), math.NaN()
-		}
+func (c *parquetColumn) takeRange(chunk *format.ColumnMetaData, wanted bool) {
+	low, high, kind := chunk.Statistics.MinValue, chunk.Statistics.MaxValue, parquet.Kind(chunk.Type)
+	size := map[parquet.Kind]int{parquet.Float: 4, parquet.Double: 8, parquet.Int64: 8}[kind]
+	if c.ranged = wanted && size > 0 && len(low) == size && len(high) == size; c.ranged {
+		c.low, c.high = parquetFloat(kind.Value(low)), parquetFloat(kind.Value(high))
+		c.ranged = c.low <= c.high // unless they are NaN, or unsigned
 	}
-}
-
-func (c *parquetColumn) isOutOfRange(v parquet.Value) bool {
-	return c.low <= c.high && (parquetFloat(v) < c.low || parquetFloat(v) > c.high)
 }
 
 func parquetFloat(v parquet.Value) float64 {

@@ -80,7 +80,7 @@ func (r *Row) NumbersBeside(column int) (n int) {
 }
 
 // IsComment reports whether the row starts with #.
-func (r *Row) IsComment() bool { return strings.HasPrefix(r.Cell(0), "#") }
+func (r *Row) IsComment() bool { return len(r.Cells) > 0 && strings.HasPrefix(r.Cells[0], "#") }
 
 // IsAnnotation reports whether the row describes the columns of InfluxDB's query CSV.
 func (r *Row) IsAnnotation() bool {
