@@ -28,6 +28,7 @@ lint-go:
 
 lint-scripts:
 	git ls-files -z '*.sh' | xargs -0 shellcheck .ci/run
+	scripts/mutants.sh --list >/dev/null
 	git ls-files -z '*.py' | xargs -0r pyflakes3
 	git ls-files -z '*.mjs' | xargs -0r $(page)/node_modules/.bin/biome lint --error-on-warnings
 

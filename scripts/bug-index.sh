@@ -22,6 +22,7 @@ Each file says who found a bug, how it showed, its cause, the fix and its test. 
 K1 to K39 number the faults that the project's own records showed in release 0.4.0. `scripts/bug-index.sh` writes this page.
 TEXT
   section Open 'open|partly fixed'
+  section 'Beyond any system' assumption
   section Fixed fixed
 )
 printf '%s\n' "$index" >README.md

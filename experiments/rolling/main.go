@@ -67,7 +67,7 @@ func (c *command) Run(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	defer os.RemoveAll(dir)
+	defer func() { _ = os.RemoveAll(dir) }()
 	nodes, err := local.Start(ctx, local.Options{Binary: c.Binary, Nodes: c.Nodes, Dir: dir})
 	if err != nil {
 		return err

@@ -57,7 +57,8 @@ func TestADeleteOfAnOldReleaseAppliesOnceAfterAnUpgradeAndARestore(t *testing.T)
 	upgraded.shardline("backup", "--to", store)
 	restored.shardline("restore", "--from", store)
 	for _, s := range []*site{upgraded, restored} {
-		answer := must(http.Post(s.URLs()[0]+"/api/v1/admin/delete", "application/json", strings.NewReader(oldDelete)))
+		answer, err := http.Post(s.URLs()[0]+"/api/v1/admin/delete", "application/json", strings.NewReader(oldDelete))
+		s.check(err)
 		s.check(answer.Body.Close())
 		if got := s.valuesOf("power"); answer.StatusCode >= 500 || len(got) != 1 || got[0] != 2 {
 			t.Errorf("the repeat got %d, and left %v of the correction", answer.StatusCode, got)
