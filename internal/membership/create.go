@@ -56,11 +56,17 @@ func (p *Process) Create(ctx context.Context, c Creation) (Creation, error) {
 	if err != nil {
 		return c, err
 	}
+	if !slices.ContainsFunc(nodes, cluster.Node.Stores) {
+		return c, cluster.Errorf(cluster.BadRequest, "every node has --voter-only, so none would hold points")
+	}
 	c.Nodes = len(nodes)
 	chosen := c.Groups != 0
 	c.Groups, c.Slice = cmp.Or(c.Groups, placement.DefaultGroups(c.Nodes)), cmp.Or(c.Slice, placement.DefaultSlice)
 	t := placement.NewTopology(p.rt.Rand()|1, nodes, c.Groups, c.Slice)
 	t.FixedGroups = chosen
+	if !t.Has(cluster.Release6) && slices.ContainsFunc(nodes, func(n cluster.Node) bool { return n.VoterOnly }) {
+		return c, cluster.Errorf(cluster.BadRequest, "a node runs an older release, which would give points to one with --voter-only")
+	}
 	err = sched.Each(p.rt, len(nodes), creationWidth, func(i int) (err error) {
 		if first := (&plan{p.cfg.Self.Name, t.Encode()}); nodes[i] == p.cfg.Self {
 			_, err = p.prepare(ctx, first)

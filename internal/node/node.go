@@ -126,6 +126,8 @@ type Node struct {
 	standing   standing
 	stopping   atomic.Bool // see serveMisses
 
+	overridingTill atomic.Int64 // a time.Duration; see standingReply
+
 	mu       locks.Mutex[Node]
 	replicas []cluster.GroupID // those that are started
 	followed uint64            // the version of the topology that replicas follows

@@ -72,7 +72,8 @@ func (n *Node) restartStuck(ctx context.Context, groups []cluster.GroupID) {
 	})
 }
 
-// rollCall returns the replicas of a group that answer, and whether those are all that its layout names.
+// rollCall returns the replicas of a group that answer, and whether those are all that its layout names. It returns none
+// during an override, which stops groups on purpose, and may stop the control group before a reign has begun.
 func (n *Node) rollCall(ctx context.Context, group cluster.GroupID) (_ consensus.Survivors, complete bool) {
 	ctx, cancel := n.cfg.Runtime.WithTimeout(ctx, rollCallLimit)
 	defer cancel()
@@ -87,9 +88,13 @@ func (n *Node) rollCall(ctx context.Context, group cluster.GroupID) (_ consensus
 	})
 	survivors := consensus.Survivors{}
 	for i, reply := range replies {
-		if reply != nil {
-			survivors[members[i]] = reply.Standing
+		if reply == nil {
+			continue
 		}
+		if reply.Overriding {
+			return nil, false
+		}
+		survivors[members[i]] = reply.Standing
 	}
 	return survivors, !slices.Contains(replies, nil)
 }

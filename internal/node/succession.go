@@ -38,8 +38,9 @@ type nameList struct {
 }
 
 type standingReply struct {
-	Running  bool
-	Standing consensus.Standing
+	Running    bool
+	Standing   consensus.Standing
+	Overriding bool // an operator's override has just stopped one of the node's replicas
 }
 
 // ballot is one override of one group.
@@ -76,9 +77,10 @@ func (n *Node) handleOverrides() {
 	methodOverride.Handle(net, n.oversee)
 	methodStanding.Handle(net, func(_ context.Context, q *route.Question) (*standingReply, error) {
 		standing, err := n.Host.Standing(q.Group)
-		return &standingReply{err == nil, standing}, nil
+		return &standingReply{err == nil, standing, n.cfg.Runtime.Now() < time.Duration(n.overridingTill.Load())}, nil
 	})
 	methodSupersede.Handle(net, func(_ context.Context, b *ballot) (*raftlog.Position, error) {
+		n.overridingTill.Store(int64(n.cfg.Runtime.Now() + leaderLimit))
 		last, err := n.Host.Supersede(b.Group, b.Term)
 		return &last, err
 	})
@@ -121,6 +123,8 @@ func (n *Node) supersede(ctx context.Context, p *overridePlan, group cluster.Gro
 		if err := n.Control.Claim(ctx, reign, former, 0); err != nil {
 			return heir{}, fmt.Errorf("%w; run the override again", err)
 		}
+	} else {
+		b.Term += cluster.OverrideLeap
 	}
 	ends := make([]*raftlog.Position, len(nodes))
 	err := sched.Each(n.cfg.Runtime, len(nodes), len(nodes), func(i int) (err error) {

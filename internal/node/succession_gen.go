@@ -415,14 +415,15 @@ func (z *revival) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *standingReply) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 2
-	o = append(o, 0x92)
+	// array header, size 3
+	o = append(o, 0x93)
 	o = msgp.AppendBool(o, z.Running)
 	o, err = z.Standing.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Standing")
 		return
 	}
+	o = msgp.AppendBool(o, z.Overriding)
 	return
 }
 
@@ -451,6 +452,14 @@ func (z *standingReply) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.Overriding, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Overriding")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -465,6 +474,6 @@ func (z *standingReply) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *standingReply) Msgsize() (s int) {
-	s = 1 + msgp.BoolSize + z.Standing.Msgsize()
+	s = 1 + msgp.BoolSize + z.Standing.Msgsize() + msgp.BoolSize
 	return
 }

@@ -22,3 +22,4 @@ mutant five-in-one-domain replication/placement/voters.go 'sizes[n.Domain] <= Co
 mutant five-drop replication/placement/voters.go 'len(t.Control.Replicas) > cluster.Copies || ' '' ./internal/replication/placement -run DropsADeadOne
 mutant restarted-voter-suffices replication/consensus/restart.go '!heard || rep.Silent || q.lacksData(node)' '!heard || rep.Silent && false || q.lacksData(node)' \
   ./internal/replication/consensus -run VotersAtWork
+mutant reign-in-override node/reigns.go 'if reply.Overriding {' 'if false {' ./internal/sim/promises -run MiddleOfAnOverride

@@ -226,3 +226,24 @@ func TestAnOverridesHeirConfirmsNothingAlone(t *testing.T) {
 		})
 	})
 }
+
+// The override has stopped the home groups, and is slow to restart them.
+func TestNoReignBeginsInTheMiddleOfAnOverride(t *testing.T) {
+	sim.Seeds(t, 3, func(seed uint64) sim.Result {
+		return simulate(seed, []int{3}, func(r *rig) {
+			lost, survivors := r.stall()
+			for _, m := range survivors {
+				m.Net.OnCall = func(method string) {
+					if method == "node.Crown" && !r.stopping {
+						lost.Process.Resume() // so the control group works again
+						m.Process.Sleep(3 * time.Second)
+					}
+				}
+			}
+			_, err := r.override(survivors[0], lost)
+			r.Must(err)
+			lost.Retire()
+			r.requireRecovery()
+		})
+	})
+}
