@@ -15,5 +15,5 @@ Covers: K33
 
 **Tests.** `TestNoListingSpoilsABackup`, `TestAPruneSparesAHiddenBackupOfAnEarlierRelease` and `TestBackupsThatNoListingShowsAreFoundAndSpared`. The mutants are `backup-unlisted` and `prune-hidden`.
 
-**Cost.** What a failed backup of an earlier release left stays in the store until that release's backups are outdated.
+**Cost.** What a failed backup of an earlier release left stays in the store until that release's backups are outdated. Nothing can find a backup of an earlier release that no listing ever shows, so one that is dropped by name takes along the files that it shares only with that.
 The record's other half, `EINVAL` on a disk with blocks over 4,096 bytes, fails visibly, and we had no such disk to try it on.
