@@ -25,3 +25,5 @@ mutant backup-older-nodes backup/owner.go 'if older == nil {' 'if true {' ./inte
 mutant backup-line backup/archive/place.go 'site > firstSite {' 'false {' ./internal/e2e -run KeepsItsBackupsApart
 mutant backup-of-a-copy backup/choose.go ' && c.Head.Admits(name, t)' '' ./internal/e2e -run IdenticalCopyLoses
 mutant backup-names backup/archive/place.go 'named && c.Head' 'false && named && c.Head' ./internal/e2e -run BehindItsNamesKeepsItsBackups
+mutant backup-stored-twice backup/archive/archive.go 'b.Copy(ctx, to, io.Discard) == nil' 'false' $archive
+mutant backup-remembered backup/owner.go '!b.Remembered ||' 'b != nil ||' ./internal/backup -run FromBeforeTheUpgrade

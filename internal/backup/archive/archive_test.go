@@ -2,6 +2,7 @@ package archive
 
 import (
 	"bytes"
+	"context"
 	"encoding/json"
 	"io"
 	"math"
@@ -15,6 +16,7 @@ import (
 	"github.com/shardline/shardline/internal/format/manifest"
 	"github.com/shardline/shardline/internal/model/cluster"
 	"github.com/shardline/shardline/internal/model/series"
+	"github.com/shardline/shardline/internal/storage/store"
 )
 
 var oneGroup = Shape{Groups: 1, SliceNanos: 100}
@@ -155,6 +157,23 @@ func TestOutdated(t *testing.T) {
 		}
 		if !slices.Equal(got, c.want) {
 			t.Errorf("keeping %d and %d days drops %q, want %q", c.keep, c.days, got, c.want)
+		}
+	}
+}
+
+// writeOnce replaces no object.
+type writeOnce struct{ store.Store }
+
+func (s writeOnce) Put(ctx context.Context, key string, size int64, body store.Body) error {
+	return s.Create(ctx, key, size, body)
+}
+
+func TestAnUploadMayBeRepeatedInAStoreThatReplacesNothing(t *testing.T) {
+	s, right := newShelf(t), []byte("0123456789")
+	s.put("wrong", []byte("9876543210"))
+	for _, key := range []string{"right", "right", "wrong"} {
+		if err := (Blob{key, 10, xxhash.Sum64(right)}).Put(t.Context(), writeOnce{s}, store.InMemory(right)); (err == nil) != (key == "right") {
+			t.Errorf("storing %s gave %v", key, err)
 		}
 	}
 }

@@ -116,6 +116,10 @@ var races = map[string]func(s *shelf) Policy{
 	"old backups":       func(*shelf) Policy { return Policy{Keep: 1} },
 	"the newest backup": func(s *shelf) Policy { return Policy{Backup: s.backups[2].ID} },
 	"beside a backup":   func(s *shelf) Policy { return Policy{Backup: s.backups[2].ID, Adding: true} },
+	"beside a backup, after a prune": func(s *shelf) Policy {
+		s.mustPrune(Policy{Keep: 3})
+		return Policy{Backup: s.backups[2].ID, Adding: true}
+	},
 }
 
 // One of a prune and a backup stops at each of its calls in turn, and the other runs from start to end meanwhile.
