@@ -79,7 +79,7 @@ func (r *roster) unsaved() (_ *record, changes uint64) {
 	if r.saved == r.changes || r.closed || r.own.Node == 0 {
 		return nil, 0
 	}
-	all := &record{ClusterID: r.clusterID, Own: r.own, Site: r.site}
+	all := &record{ClusterID: r.clusterID, Own: r.own, Site: r.site, WasAlone: r.wasAlone}
 	for _, p := range r.sorted() {
 		if p.highest.Node != 0 {
 			all.Highest = append(all.Highest, p.highest)

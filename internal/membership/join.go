@@ -21,7 +21,7 @@ func (p *Process) find(ctx context.Context) (*membership, error) {
 		p.mu.Unlock()
 		var failure, refusal error
 		for g := range p.sayToAll(ctx, slices.Concat(p.otherSeeds(), p.found.peers(), []string{lead}), p.ownHello()) {
-			if g.err == nil && g.topology != nil && (g.addr == lead || slices.Contains(p.cfg.Seeds, g.addr) || sameSite(g.Site, p.found.runs.Site)) {
+			if g.err == nil && g.topology != nil && (g.addr == lead || slices.Contains(p.cfg.Seeds, g.addr) || sameSite(g.Site, max(p.found.runs.Site, firstSite))) {
 				if g.err = p.join(ctx, g.addr, g.topology); g.err == nil {
 					break
 				}

@@ -102,6 +102,9 @@ func Start(cfg Config) (*Process, error) {
 	if err == nil && p.found.topology != nil {
 		err = p.become(membership{id: p.found.id, topology: p.found.topology, saved: true})
 	}
+	if err == nil {
+		err = p.requireSeeds()
+	}
 	if err != nil {
 		return nil, err
 	}
@@ -176,6 +179,9 @@ func (p *Process) runOnce(ctx context.Context, open func(Place) (Node, error)) e
 		for ctx.Err() == nil {
 			t, changed := n.Control.Watch()
 			m.runs.dismissRemoved(t)
+			if isAlone(t, m.id) {
+				m.runs.noteAlone()
+			}
 			_ = p.rt.Wait(ctx, changed, sched.Forever)
 		}
 	})

@@ -36,6 +36,7 @@ type roster struct {
 	mu        locks.Mutex[roster]
 	own       run
 	site      uint64
+	wasAlone  bool
 	outranked chan struct{} // closed once a higher run than own is known; nil while the process has no place
 	peers     map[cluster.NodeID]*peer
 	changes   uint64 // counts what was learned
@@ -63,7 +64,7 @@ type talk struct {
 func newRoster(cfg rosterConfig, saved *record) *roster {
 	r := &roster{
 		rosterConfig: cfg, clusterID: saved.ClusterID, saving: sched.NewSemaphore(1),
-		own: saved.Own, site: saved.Site, peers: map[cluster.NodeID]*peer{},
+		own: saved.Own, site: saved.Site, wasAlone: saved.WasAlone, peers: map[cluster.NodeID]*peer{},
 	}
 	for _, highest := range saved.Highest {
 		r.peer(highest.Node).highest = highest
@@ -108,6 +109,17 @@ func (r *roster) follow(site uint64) {
 	if site > r.site {
 		r.hangUpAll()
 		r.site = site
+		r.changes++
+		r.saveSoon()
+	}
+}
+
+// noteAlone has the directory remember that it has been the control group's only voter.
+func (r *roster) noteAlone() {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	if !r.wasAlone {
+		r.wasAlone = true
 		r.changes++
 		r.saveSoon()
 	}

@@ -2,6 +2,7 @@ package membership
 
 import (
 	"context"
+	"fmt"
 	"slices"
 	"strings"
 	"time"
@@ -16,6 +17,19 @@ import (
 // otherSeeds leaves out the process's own address. It may still be among them by another name.
 func (p *Process) otherSeeds() []string {
 	return slices.DeleteFunc(slices.Clone(p.cfg.Seeds), func(addr string) bool { return addr == p.cfg.Self.Addr })
+}
+
+func isAlone(t *cluster.Topology, id cluster.NodeID) bool {
+	return slices.Equal(t.Control.Replicas, []cluster.NodeID{id})
+}
+
+// requireSeeds refuses flags which say that a node is alone, when its directory has been and no longer is. With those flags,
+// a copy from that time would be believed.
+func (p *Process) requireSeeds() error {
+	if b := &p.found; b.topology != nil && b.runs != nil && b.runs.WasAlone && !isAlone(b.topology, b.id) && len(p.otherSeeds()) == 0 {
+		return fmt.Errorf("the cluster has grown since %s ran it alone, so --seed must name some of the other nodes, even if they are lost", b.topology.Name(b.id))
+	}
+	return nil
 }
 
 // doubtSeeds counts all seeds as silent.
@@ -42,7 +56,7 @@ func (p *Process) noteAnswer(seed string) {
 func (p *Process) stayInTouch(ctx context.Context, c *control.Client) {
 	id := p.member.Load().id
 	p.forgetPlan()
-	if t := c.Topology(); len(p.otherSeeds()) == 0 && len(t.Nodes) > 1 && control.MayHaveBeenAlone(t, id) {
+	if t := c.Topology(); len(p.otherSeeds()) == 0 && !isAlone(t, id) && control.MayHaveBeenAlone(t, id) { // release 0.5.0 kept no record of that
 		p.cfg.Log.Warn("--seed names no other node, so this one would believe a disk from when it was alone; add some")
 	}
 	for pause := p.firstPause(); ; pause = nextPause(pause) {

@@ -28,7 +28,7 @@ func (p *Process) expects(in introduction) error {
 
 // outgrownBy reports whether a node that alone admits members has never heard of one.
 func outgrownBy(t *cluster.Topology, self, member cluster.NodeID) bool {
-	return int(member) > len(t.Nodes) && slices.Equal(t.Control.Replicas, []cluster.NodeID{self})
+	return int(member) > len(t.Nodes) && isAlone(t, self)
 }
 
 // askAboutRefused has the seeds say where the members are that expects has refused. A node that runs alone asks those members

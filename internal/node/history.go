@@ -31,7 +31,7 @@ func (n *Node) unsure(group cluster.GroupID) bool {
 }
 
 func (n *Node) silentSeeds() []string {
-	if n.cfg.SilentSeeds == nil {
+	if n.cfg.SilentSeeds == nil || n.overridden.Load() {
 		return nil
 	}
 	return n.cfg.SilentSeeds()
@@ -44,7 +44,7 @@ func (n *Node) AwaitsSeeds() error {
 		return nil
 	}
 	return fmt.Errorf("this node's disk says that it runs the cluster alone, but may be old, so it waits for a seed to answer: %s; "+
-		"if those nodes are gone for good, take them out of --seed", strings.Join(silent, ", "))
+		"if those nodes are gone for good, take them out of --seed, or run `shardline admin override`", strings.Join(silent, ", "))
 }
 
 // rulesAlone reports whether no topology can be committed but by this node.

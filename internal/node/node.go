@@ -120,6 +120,7 @@ type Node struct {
 
 	cfg        Config
 	opened     atomic.Bool // Host and Control are set
+	overridden atomic.Bool // since the node opened, so the operator has said that the silent nodes are lost
 	service    *control.Service
 	changing   sched.Semaphore // held while replicas are started, removed or overridden
 	overseeing sched.Semaphore // held while this node runs an override

@@ -69,6 +69,7 @@ func (n *Node) oversee(ctx context.Context, names *nameList) (*nameList, error) 
 	} else if err != nil {
 		return nil, err
 	}
+	n.overridden.Store(true)
 	restarted, err := n.override(ctx, lost, cut, false)
 	if err != nil {
 		return nil, err

@@ -25,3 +25,4 @@ mutant lone-believed node/history.go 'return len(silent) > 0' 'return len(silent
 mutant lone-one-seed membership/seeds.go 'return addr == seed })' 'return true })' $simulated -run WaitsForEverySeed
 mutant lone-admits-any membership/join.go 'p.mayAdmit(ctx, n, newcomer)' 'error(nil)' $simulated -run AdmitsOnlyItsSeeds
 mutant vouch-callers membership/seeds.go 'p.callers()...' 'p.callers()[:0]...' ./internal/node/server -run AsksItsCallers
+mutant grown-without-seeds membership/process.go 'err = p.requireSeeds()' '' $simulated -run DoesNotStartWithoutSeeds

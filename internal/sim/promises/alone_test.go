@@ -130,6 +130,41 @@ func TestAnHeirsOldDiskNeverServes(t *testing.T) {
 	})
 }
 
+func TestAnHeirThatRestartsGoesOnOnceItIsToldAgain(t *testing.T) {
+	sim.Seeds(t, 4, func(seed uint64) sim.Result {
+		return simulateProcesses(seed, 3, func(r *rig) {
+			heir, lost := r.Machines[0], r.Machines[1:]
+			lost[0].Retire()
+			lost[1].Retire()
+			for range 2 {
+				r.restart(heir)
+				r.requireSilence(3*time.Second, heir)
+				_, err := r.override(heir, lost...)
+				r.Must(err)
+				r.Await(recoveryLimit, r.ready)
+				r.requireService()
+			}
+			r.restart(heir, r.launches[heir.ID].addr)
+			r.Await(recoveryLimit, r.ready)
+			r.requireService()
+		})
+	})
+}
+
+func TestANodeThatWasAloneDoesNotStartWithoutSeeds(t *testing.T) {
+	sim.Seeds(t, 2, func(seed uint64) sim.Result {
+		return simulateProcesses(seed, 1, func(r *rig) {
+			first := r.Machines[0]
+			r.outgrowBySeeds(first, false)
+			r.restart(first, r.launches[first.ID].addr)
+			r.requireSilence(3*time.Second, first)
+			if reason := r.launches[first.ID].waiting; !strings.Contains(reason, "--seed must name some of the other nodes") {
+				r.Must(fmt.Errorf("the node says %q", reason))
+			}
+		})
+	})
+}
+
 // So no joiner can stop it, or leave it with a disk that it would wrongly believe.
 func TestALoneNodeAdmitsOnlyItsSeeds(t *testing.T) {
 	sim.Seeds(t, 4, func(seed uint64) sim.Result {

@@ -88,6 +88,7 @@ func (r *rig) runProcess(ctx context.Context, m *sim.Machine, cfg node.Config) (
 		err = m.FS.MkdirAll(cfg.Dir, 0o700)
 	}
 	if err != nil {
+		l.waiting = err.Error()
 		return err
 	}
 	err = l.process.Run(ctx, func(place membership.Place) (membership.Node, error) {

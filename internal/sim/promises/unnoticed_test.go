@@ -8,7 +8,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/shardline/shardline/internal/base/knownbug"
 	"github.com/shardline/shardline/internal/format/batch"
 	"github.com/shardline/shardline/internal/model/chart"
 	"github.com/shardline/shardline/internal/model/cluster"
@@ -16,24 +15,22 @@ import (
 	"github.com/shardline/shardline/internal/sim"
 )
 
-func TestALoneNodeNoticesAnOldDisk(t *testing.T) {
-	var broken error
-	result := simulate(1, []int{1}, func(r *rig) {
-		m := r.Machines[0]
-		old := m.Disk.Copy()
-		r.writeAged()
-		m.Kill()
-		m.Disk = old
-		m.Start()
-		r.Sleep(time.Minute)
-		if r.readyNode(m) == nil && r.countVia(m) < agedSeries*agedDays {
-			broken = fmt.Errorf("the node is ready with %d of %d acknowledged points", r.countVia(m), agedSeries*agedDays)
-		}
+// Its flags say that it is alone, and its disk is as it would be had it been stopped when the copy was made.
+func TestALoneNodeGoesOnFromAnOldDisk(t *testing.T) {
+	sim.Seeds(t, 1, func(seed uint64) sim.Result {
+		return simulateProcesses(seed, 1, func(r *rig) {
+			m := r.Machines[0]
+			old := m.Disk.Copy()
+			r.writeAged()
+			putBack(m, old)
+			r.Await(time.Second, r.ready)
+			if count := r.countVia(m); count != 0 {
+				r.World.Failf("the node has %d points, and the copy had none", count)
+			}
+			r.writeAged()
+			r.requirePoints(agedSeries*agedDays, "after they were sent again")
+		})
 	})
-	if result.Err != nil {
-		t.Fatal(result.Err)
-	}
-	knownbug.Expect(t, "k7_lone_old_disk", broken)
 }
 
 // All copies of a series' first two slices are ruined, on different nodes. A chart that stops at the first must not pass
