@@ -130,9 +130,9 @@ func (c *claim) judge() verdict {
 		return verdict{heir: highest}
 	}
 	for _, g := range heeded {
-		// One whose place this directory has taken has yet to hear that it must stop, unless it goes on working.
-		replaced := c.last.compareSeats(g.Highest) > 0 && c.last.Addr != g.Highest.Addr
-		if g.ID == c.self.Node && (!replaced || g.AtWork) {
+		// One whose place this directory has taken, as the cluster has recorded, has yet to hear that it must stop.
+		replaced := c.last.comparePlaces(g.Highest) > 0 && c.last.Addr != g.Highest.Addr
+		if g.ID == c.self.Node && (!replaced || g.AtWork || c.topology.Node(g.ID).Addr != c.last.Addr) {
 			return verdict{holder: g.addr, mayYield: replaced}
 		}
 	}

@@ -64,3 +64,15 @@ func TestClaims(t *testing.T) {
 		}
 	}
 }
+
+// The copy has begun a run at another address, and was stopped before the cluster had recorded that.
+func TestACopyThatRanBeforeGivesWayToItsRunningOriginal(t *testing.T) {
+	c := &claim{
+		self: run{Node: 1, Addr: "x", Started: 30, Process: 1}, last: run{Node: 1, Addr: "x", Moved: 10, Started: 10}, site: firstSite,
+		topology: &cluster.Topology{ClusterID: 7, Nodes: []cluster.Node{{ID: 1, Addr: "a"}}}, saved: true,
+		answers: []greeting{{addr: "a", welcome: &welcome{ClusterID: 7, Process: 2, ID: 1, Site: firstSite, Highest: run{Node: 1, Addr: "a", Started: 20}}}},
+	}
+	if v := c.judge(); v.holder != "a" {
+		t.Errorf("got %+v", v)
+	}
+}

@@ -165,6 +165,25 @@ func TestNextRun(t *testing.T) {
 	}
 }
 
+func TestAReplacedDirectoryThatMovesUnawaresStaysOutranked(t *testing.T) {
+	old, _ := next(run{Node: 1, Addr: "a", Started: 1}, run{}, run{})
+	successor, _ := next(run{Node: 1, Addr: "b", Started: 2}, run{}, old)
+	if moved, ok := next(run{Node: 1, Addr: "c", Started: 3}, old, old); !ok || !successor.outranks(moved) {
+		t.Errorf("%+v has taken the place from %+v", moved, successor)
+	}
+}
+
+func TestAReplacedProcessDrawsNoCallsAway(t *testing.T) {
+	p := &Process{cfg: *emptyDirectory(t), rt: sched.Real, moved: map[cluster.NodeID]visit{}}
+	check(t, p.become(membership{id: 1, topology: &cluster.Topology{ClusterID: 7, Nodes: []cluster.Node{{ID: 1, Name: "a"}, {ID: 2, Name: "b", Addr: "heir:1"}}}}))
+	t.Cleanup(p.Close)
+	p.member.Load().runs.learn(run{Node: 2, Addr: "heir:1", Seat: 2})
+	_, err := p.hello(t.Context(), &hello{Node: cluster.Node{ID: 2, Addr: "old:1"}, ClusterID: 7, Run: run{Node: 2, Addr: "old:1", Seat: 1}})
+	if got := p.address(2); err != nil || got != "heir:1" {
+		t.Errorf("calls go to %s (%v)", got, err)
+	}
+}
+
 func TestEveryDamagedByteIsFound(t *testing.T) {
 	disk, r := vfs.NewMem(), run{Node: 2, Born: 3, Moved: 4, Addr: "host:1", Started: 5, Process: 6, Seat: 8}
 	want := &record{ClusterID: 7, Own: r, Highest: []run{r}, Site: 9}

@@ -13,28 +13,28 @@ import (
 //msgp:vartuple run record introduction
 //msgp:replace cluster.NodeID with:uint32
 
-// run is one process's time as a member. Of two runs of a member, the one with the later seat has its place, and in one
-// seat the one that started later.
+// run is one process's time as a member. A member's runs are ranked by Seat, then by Moved, and then by Started.
 //
-// Seats, starts and sites are numbers that rise. They are taken from the clock where that is ahead, so that a process
-// which knows too little seldom has to choose again. Nothing but that depends on the clock.
+// Those numbers rise, as sites do. They are taken from the clock where that is ahead, so that a process which knows too
+// little seldom has to choose again. Nothing but that depends on the clock.
 type run struct {
-	Node cluster.NodeID
-	// Born and Moved are part of a seat that release 0.5.0 made, and zero in any other.
-	Born, Moved int64
-	Addr        string
-	Started     int64
-	Process     uint64 // random
-	Seat        uint64 // rises when an empty directory takes the place, or the member gets another address
+	Node    cluster.NodeID
+	Born    int64 // part of a seat that release 0.5.0 made, and zero in any other
+	Moved   int64 // rises when the directory gets another address, so a copy that has run outranks its original
+	Addr    string
+	Started int64
+	Process uint64 // random
+	Seat    uint64 // rises when an empty directory takes the place
 }
 
 // outranks reports whether r has the place rather than other. Every run outranks the zero run.
 func (r run) outranks(other run) bool {
-	return cmp.Or(r.compareSeats(other), cmp.Compare(r.Started, other.Started), cmp.Compare(r.Process, other.Process)) > 0
+	return cmp.Or(r.comparePlaces(other), cmp.Compare(r.Started, other.Started), cmp.Compare(r.Process, other.Process)) > 0
 }
 
-// compareSeats must give the order that 0.5.0 does, or a cluster could hear two processes while it is upgraded.
-func (r run) compareSeats(other run) int {
+// comparePlaces leaves restarts out of the ranks. It must give the order that 0.5.0 does, or a cluster could hear two
+// processes while it is upgraded.
+func (r run) comparePlaces(other run) int {
 	return cmp.Or(cmp.Compare(r.Seat, other.Seat), cmp.Compare(r.Born, other.Born), cmp.Compare(r.Moved, other.Moved), cmp.Compare(r.Addr, other.Addr))
 }
 
@@ -54,11 +54,13 @@ func higher(a, b run) run {
 func next(self, last, highest run) (run, bool) {
 	now, highest := self.Started, higher(last, highest)
 	self.Started = max(now, highest.Started+1)
-	switch empty := last == (run{}); {
-	case !empty && self.Addr == highest.Addr:
-		self.Seat, self.Born, self.Moved = highest.Seat, highest.Born, highest.Moved
-	case empty || highest.compareSeats(last) == 0:
-		self.Seat = max(uint64(max(now, 0)), highest.Seat+1)
+	self.Seat, self.Born, self.Moved = highest.Seat, highest.Born, highest.Moved
+	switch {
+	case last == run{}:
+		self.Seat, self.Born, self.Moved = max(uint64(max(now, 0)), highest.Seat+1), 0, 0
+	case self.Addr == highest.Addr:
+	case highest.comparePlaces(last) == 0:
+		self.Moved = max(now, highest.Moved+1)
 	default:
 		return run{}, false
 	}

@@ -16,3 +16,5 @@ Covers: clones_end_all_originals
 **Cost.** If the old address is silent, a replacement waits 2 s more at each node that it meets before it is at work. One that could not reach a member at work no longer takes its place, and exits after about 20 s. If only a node that was not asked, or did not answer, had accepted it, that node ends the member when the two next meet, and the replacement must be started again.
 
 **Wrong guesses.** Refusing only a caller that started before the holder would miss clones that boot on a network of their own while the originals run.
+
+**Since.** [Stated membership](../stated-membership.md) has replaced this fix in whole or in part, and lists the tests that took the place of any named here.

@@ -17,3 +17,5 @@ Covers: copy_of_one_node_ends_original, copy_on_new_nodes_captures_member
 If a majority that was overridden returns and works, a member that missed the override stays with it when every heir has changed its address, unless a seed leads to an heir. That case looks the same as a copy.
 
 **Wrong guesses.** Checking a seed's newer topology as well would keep nodes that were overridden from learning it. Going by the first witness that answers would side with them at random.
+
+**Since.** [Stated membership](../stated-membership.md) has replaced this fix in whole or in part, and lists the tests that took the place of any named here.

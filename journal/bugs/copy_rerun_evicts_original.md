@@ -16,3 +16,5 @@ Covers: copy_rerun_evicts_original
 **Cost.** A restart takes 2 s longer while a seed or a node of the control group is silent.
 
 **What went wrong.** Asking only while the topology has another address for the node itself was not enough. It may have that one already, and still the original's for its peers.
+
+**Since.** [Stated membership](../stated-membership.md) has replaced this fix in whole or in part, and lists the tests that took the place of any named here.

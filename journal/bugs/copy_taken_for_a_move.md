@@ -1,20 +1,19 @@
-# A member that meets a copy while the original is down takes it for a move
+# A member that met a copy while the original was down took it for a move
 
-State: open
+State: fixed
 Covers: copy_taken_for_a_move
 
-**Found by** the model that fixed [copy_captures_repaired_node](copy_captures_repaired_node.md), as what that fix leaves.
+**Found by** the model that fixed [copy_captures_repaired_node](copy_captures_repaired_node.md), as what that fix left.
 
-**How it shows.** A copy of a cluster runs at other addresses, and still lists a member that was not copied. That member runs while the original's control group is down, starting or out of its reach. It joins the copy, and answers without the original's later points. An original node that then starts and asks it exits with 3, and so do running ones that meet it once the copy has stopped.
+**How it showed.** A copy of a cluster ran at other addresses, and still listed a member that was not copied. While the original was down, that member joined the copy, and answered without the original's later points. Original nodes that met it then exited with 3.
+A clone also took the place of an original that was down when the clone first called.
 
-A copy that has listed its own addresses does the same to an original node that is not in contact with its control group, if it is given that node as a seed.
+**Cause.** The member's disk and every message that it gets are the same after `mv` and after `cp`. It guessed by whether the old addresses were at work.
 
-A clone also takes the place of an original that is down, starting or out of reach when the clone first calls.
+**Fix.** It no longer decides. Seeds that have all moved found a new site, and a member joins that only if its own `--seed` leads there. A clone that the member has run since takes the place only beside most of the control group, where it is no more than one old disk. See [stated-membership](../stated-membership.md).
 
-**Why it stays.** Take two histories: the other nodes were moved with `mv`, or they were copied with `cp`, and the originals took writes and stopped. The member's disk and every message that it gets are the same in both. It must join in the first, or a cluster could not move while a node is down. Only the operator can tell them apart, by removing the member from the copy, or by restoring a backup into a new cluster in place of copying.
+**What is assumed.** A copy that has the original's addresses, or any of its seeds, counts as the same nodes.
 
-**What was tried.** Asking the old addresses, which fixes the case in which the original works. Counting any process that answers there, with or without a control group, would let a node that was cut off and replaced keep its neighbours out of the cluster.
+**Tests.** `TestACopyNeverCapturesAMemberThatWasLeftBehind`, `TestACopyThatStartsSlowlyTakesNoPlaceInTheOriginal`, `TestACopyWithTheOriginalsSeedsStaysApart`, `TestOldClonesTakeNoPlacesWhileTheClusterIsDown`, and on real processes `TestAMemberThatReturnsWhileTheOriginalIsDown`. The mutants are `copy-*` and `old-clones` in `membership.sh`.
 
-**Way back.** The originals' directories are whole. Stop the copy and the member, delete `runs` on each original that has exited, and give the member an empty directory.
-
-**Test.** `TestAMemberThatReturnsWhileTheOriginalIsDown`, which is expected to fail.
+**Cost.** A node that was down while all others moved needs the new seeds.

@@ -14,3 +14,5 @@ Covers: copy_takes_last_control_node, copy_behind_firewall_ends_original
 **Tests.** `TestACopyStaysOutAfterTheOriginalHasMoved` and `TestACallerThatCannotBeCalledBackEndsNoMemberAtWork`, with the mutant `copy-unasked`. `TestWhoIsTakenForACopy` catches `copy-any-rank`.
 
 **Cost.** A successor that cannot be called stays out while the member works.
+
+**Since.** [Stated membership](../stated-membership.md) has replaced this fix in whole or in part, and lists the tests that took the place of any named here.

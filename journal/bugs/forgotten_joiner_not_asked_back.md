@@ -14,3 +14,5 @@ Covers: new
 **Tests.** `TestLostJoinerThatCannotBeAskedBack` failed without the fix. `TestHeirGetsBackItsDiskFromBeforeOthersJoined` runs with and without introductions.
 
 **Cost.** None.
+
+**Since.** [Stated membership](../stated-membership.md) has replaced this fix in whole or in part, and lists the tests that took the place of any named here.

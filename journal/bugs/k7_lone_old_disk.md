@@ -1,6 +1,6 @@
 # A lone node lost the end of its log unnoticed
 
-State: partly fixed
+State: assumption
 Covers: lone_node_split_salt, K7 (the disk)
 
 **Found by** a model that tested damage to the log, and for K7 by reading.
@@ -15,8 +15,8 @@ Covers: lone_node_split_salt, K7 (the disk)
 
 **Cost.** One write of 24 bytes for each batch, with no sync, and only on a sole voter.
 
-**What is left.** An older copy of the whole disk has the very bytes that the node would find had it been stopped when the copy was made. It must start in that case, and has no other input but a clock, which says only that it was away.
-So no program can tell the two apart from that disk alone. `TestALoneNodeNoticesAnOldDisk` is expected to fail.
+**What is assumed.** An older copy of the whole disk has the very bytes that the node would find had it been stopped when the copy was made. It must start in that case, and has no other input but a clock, which says only that it was away.
+So no program can tell the two apart from that disk alone. A node is alone only if its `--seed` names no other, so that is the operator's choice. `TestALoneNodeGoesOnFromAnOldDisk` checks that it serves what the copy has, and takes the lost points again.
 
 **What was tried.** An older copy of `log/` alone went unnoticed while `0-synced` was inside it, so the file moved up. That is as far as it can go in the one directory that the node is given.
 Inode numbers and change times tell only that files were copied, as in every sound move to another disk, and a snapshot keeps them. Clients hold no state that a plain write sends back.

@@ -1,19 +1,16 @@
-# A cluster of one node stops if its first joiner dies at the wrong time
+# A cluster of one node stopped if its first joiner died at the wrong time
 
-State: open
+State: fixed
 Covers: new
 
-**Found by** the fixer of [lone_node_with_dead_joiner](lone_node_with_dead_joiner.md), a model, as what that fix leaves.
+**Found by** the fixer of [lone_node_with_dead_joiner](lone_node_with_dead_joiner.md), a model, as what that fix left.
 
-**How it shows.** A joiner dies, and the first node restarts before `--dead-after` has passed. It serves nothing until the joiner is back or is overridden. A group in which the joiner had begun to vote stops at once, as it has one of two voters. Nothing is lost.
+**How it showed.** A joiner died, and the first node restarted before `--dead-after` had passed. It served nothing until the joiner was back or was overridden. Nothing was lost.
 
-**Cause.** The restarted node's disk could be a copy from just before the joiner began to vote. The joiner may then be the only one that knows of later members and writes. This is the restart rule, as in [K18](known_k18_restart_beside_dead_node.md).
+**Cause.** Any process that named the lone node as its seed made it a cluster of two, which waits for both nodes after a restart.
 
-**Why no fix is safe.** Take two runs in which the layout names a joiner that does not yet vote. In the first, the joiner dies and the node restarts. In the second, the node's directory is copied at that moment,
-the joiner comes to vote, writes are acknowledged, and the copy is started while the joiner is down. The node has the same files in both and hears nothing in both.
-If it served in the first run it would serve old data in the second, where the restart rule promises that it waits. A mark on the disk, such as one of a clean stop, is copied with it.
-Once the joiner votes, the group has one of two voters, and the joiner may have been made the only one by an override that this node has not heard of.
+**Fix.** A node that is alone admits only its own seeds, so no other process can stop it.
 
-Taking the place back sooner than `--dead-after` would shorten the first window and not close it. It was not tried, as a slow joiner would lose its place again and again.
+**What stays.** Once the operator has restarted it with a joiner as its seed, it is a cluster of two, and waits like one. Its disk could be a copy from just before the joiner began to vote, and it would have the same files and hear the same silence. An override ends that wait, and loses nothing if the joiner never voted.
 
-**Test.** `TestLoneNodeRestartsJustAfterItsJoinerDied` is expected to fail. It also checks that an override ends the wait.
+**Tests.** `TestALoneNodeAdmitsOnlyItsSeeds`, with the mutant `lone-admits-any`. `TestAnOverrideEndsTheWaitForAJoinerThatDied` checks the wait and its end.

@@ -27,3 +27,5 @@ every group from the healthy nodes. `status` stayed green.
 That is why an outgrown replica drops its data rather than let Raft mend its log. And a check of leaders once a second let writes carry a false log past the cut before it looked.
 
 What is left is in [old_lone_disk_cut_off](old_lone_disk_cut_off.md).
+
+**Since.** [Stated membership](../stated-membership.md) has replaced this fix in whole or in part, and lists the tests that took the place of any named here.

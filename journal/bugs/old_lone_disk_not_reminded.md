@@ -19,3 +19,5 @@ The tester also saw, by reading, that such a node waited for a seed and then thr
 **Cost.** Two small calls a second from the control leader for each member that is down and not removed.
 
 While the control group has no leader, its replicas make these calls: see [old_lone_disk_cut_off](old_lone_disk_cut_off.md).
+
+**Since.** [Stated membership](../stated-membership.md) has replaced this fix in whole or in part, and lists the tests that took the place of any named here.

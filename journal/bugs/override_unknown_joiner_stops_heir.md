@@ -19,3 +19,5 @@ The test found a second bug. An heir that was killed within milliseconds of an o
 **Cost.** A restarted heir that is the only voter pauses for a question and an election when such a node calls. If the caller runs an older release and can never be asked, the heir waits until it restarts: see [forgotten_joiner_not_asked_back](forgotten_joiner_not_asked_back.md).
 
 **Options that lost.** To forget a caller after a while would let an old disk be believed again. To forget one whose topology is not newer fails too, since a node that runs alone raises its own version.
+
+**Since.** [Stated membership](../stated-membership.md) has replaced this fix in whole or in part, and lists the tests that took the place of any named here.

@@ -14,3 +14,5 @@ Covers: new
 **Tests.** `TestADiskIsPutBackWhereAnOlderReleaseMovedItsMember` failed without the fix.
 
 **Cost.** None.
+
+**Since.** [Stated membership](../stated-membership.md) has replaced this fix in whole or in part, and lists the tests that took the place of any named here.

@@ -14,3 +14,5 @@ Covers: replaced_node_refuses_to_yield_in_upgrade, half_accepted_replacement_sta
 **Tests.** The successors in `TestWhoIsTakenForACopy` fail under the mutants `copy-majority`, `copy-relayed` and `copy-half-accepted`, and `TestACopyBesideAnOlderRelease` under `copy-older`.
 
 **Cost.** The fix let [clones](clones_end_all_originals.md) and [some copies](copy_of_one_node_ends_original.md) end their originals, and the rule was widened again. The test that it had replaced, `TestANewcomerThatIsKeptOutStops`, was right, and is back.
+
+**Since.** [Stated membership](../stated-membership.md) has replaced this fix in whole or in part, and lists the tests that took the place of any named here.

@@ -32,3 +32,5 @@ A run with both releases found that. `TestAReplacedProcessDrawsNoCallsAway` cove
 
 **Options that lost.** A token for each directory, committed in the topology, does not tell a clone from its original, and makes a replacement wait for a control group that may be waiting for it.
 A commit at each start deadlocks a full restart. Ranking by start alone is safe, but lets the old machine's supervisor take the place back, again and again.
+
+**Since.** [Stated membership](../stated-membership.md) has replaced this fix in whole or in part, and lists the tests that took the place of any named here.

@@ -19,3 +19,5 @@ The era is no part of the question whether a copy is from before a move. The emp
 **Cost.** One more number in a run, and one empty file. A copy from before a replacement that an older release made at the same address may take the place elsewhere, as nothing records that replacement. It counts as an old disk.
 
 **Options that lost.** To let any directory run at the address that the topology lists would let a replaced one back in while the topology lags. To give an upgraded directory the time as `born` needs a peer to vouch for it, and a cluster that restarts as a whole has none.
+
+**Since.** [Stated membership](../stated-membership.md) has replaced this fix in whole or in part, and lists the tests that took the place of any named here.

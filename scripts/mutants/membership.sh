@@ -5,9 +5,9 @@ mutant twin-admitted membership/roster.go 'case in.Own != p.highest:' 'case fals
 mutant twin-stays-connected membership/roster.go $'p.hangUp()\n\tif p.heard' 'if p.heard' $unit
 mutant twin-forgotten membership/roster.go 'r.settle(id)' '' $unit
 mutant twin-untold membership/roster.go 'append(r.fellows(to), to)' '[]cluster.NodeID{to}' $unit
-mutant twin-takes-back membership/run.go 'case empty || highest.compareSeats(last) == 0:' 'case true:' $unit
+mutant twin-takes-back membership/run.go 'case highest.comparePlaces(last) == 0:' 'case true:' $unit
 mutant twin-beside-holder membership/claim.go 'if g.ID == c.self.Node && (' 'if false && (' $simulated -run OldClones
-mutant twin-ends-successor membership/claim.go '(!replaced || g.AtWork)' 'true' $unit -run Claims
+mutant twin-ends-successor membership/claim.go '(!replaced ||' '(true ||' $unit -run Claims
 mutant old-clones membership/claim.go 'case said && !stale,' 'case said && (!stale || true),' $simulated -run OldClones
 mutant removed-votes membership/roster.go 'case p.removed && t.votes:' 'case false:' $unit
 mutant foreign-runs membership/directory.go 'b.runs.ClusterID != t.ClusterID' 'false' $unit
@@ -26,3 +26,4 @@ mutant lone-one-seed membership/seeds.go 'return addr == seed })' 'return true }
 mutant lone-admits-any membership/join.go 'p.mayAdmit(ctx, n, newcomer)' 'error(nil)' $simulated -run AdmitsOnlyItsSeeds
 mutant vouch-callers membership/seeds.go 'p.callers()...' 'p.callers()[:0]...' ./internal/node/server -run AsksItsCallers
 mutant grown-without-seeds membership/process.go 'err = p.requireSeeds()' '' $simulated -run DoesNotStartWithoutSeeds
+mutant twin-draws-calls membership/hello.go 'm.runs.highest(h.Run.Node) == h.Run' 'true' $unit -run DrawsNoCalls

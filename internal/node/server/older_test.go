@@ -2,6 +2,7 @@ package server_test
 
 import (
 	"os"
+	"syscall"
 	"testing"
 	"time"
 
@@ -42,6 +43,16 @@ func TestMembersOfBothReleasesMoveAndAreReplaced(t *testing.T) {
 	s.wantMembers(b, 0, 3, 2, 4)
 	ready(s.roll(a, "a", 0, older), s.roll(b, "b", 1, older), c)
 	s.wantMembers(c, 0, 1, 2, 4)
+}
+
+func TestAHungNodeIsReplacedBesideAnOlderPeer(t *testing.T) {
+	s, nodes, _ := olderSite(t)
+	check(t, nodes[2].Signal(syscall.SIGSTOP))
+	heir := s.start("empty", 3, "--name", "c")
+	ready(heir)
+	check(t, nodes[2].Signal(syscall.SIGCONT))
+	nodes[2].wantStop(s.addr(3) + ", has taken the place of c")
+	s.wantMembers(heir, 0, 1, 3)
 }
 
 func TestAClusterGoesBackAfterItHasMovedAsAWhole(t *testing.T) {
