@@ -10,12 +10,14 @@ import (
 	"github.com/shardline/shardline/internal/base/knownbug"
 )
 
-// expectBug runs a case that shows an open bug, which it returns.
+// expectBug runs a case that shows an open bug, which it returns. The bug is gone only if no seed shows it.
 func expectBug(t *testing.T, bug string, machines, groups int, show func(*rig) error) {
 	t.Parallel()
 	var broken error
-	if err := simulateOn(1, machines, groups, func(r *rig) { broken = show(r) }).Err; err != nil {
-		t.Fatal(err)
+	for seed := uint64(1); seed <= 12 && broken == nil; seed++ { // any change of the code gives a seed another history
+		if err := simulateOn(seed, machines, groups, func(r *rig) { broken = show(r) }).Err; err != nil {
+			t.Fatal(err)
+		}
 	}
 	knownbug.Expect(t, bug, broken)
 }

@@ -166,9 +166,9 @@ func TestReopenedClusterServesAtOnce(t *testing.T) {
 
 func TestUnavailableNamesTheNodesThatItWaitsFor(t *testing.T) {
 	sim.Seeds(t, 3, func(seed uint64) sim.Result {
-		return simulate(seed, func(r *rig) {
+		return simulateOn(seed, 3, nodes, func(r *rig) {
 			r.loadHistory()
-			// One replica is down and another restarts, so their group waits for the first.
+			// One replica is down and another restarts, so on three nodes their groups wait for the first.
 			group := r.topology.GroupIDs()[r.World.Rand.IntN(nodes+1)]
 			replicas := r.topology.Group(group).Replicas
 			down, restarted := r.Machines[replicas[0]-1], r.Machines[replicas[1]-1]

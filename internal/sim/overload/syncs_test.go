@@ -73,7 +73,7 @@ func TestSlowSyncsElsewhereAreNoOverload(t *testing.T) {
 
 // Only pulses tell of slow syncs, and only replicas exchange those.
 func TestSlowSyncsAreNoOverloadAtAGatewayWithNoReplica(t *testing.T) {
-	expectBug(t, "known_k25_slow_links_get_overloaded", 7, 1, func(r *rig) error {
+	expectBug(t, "known_k25_slow_links_get_overloaded", 9, 1, func(r *rig) error {
 		replicas := slices.Concat(r.topology.Control.Replicas, r.topology.Groups[0].Replicas)
 		r.gateways = slices.DeleteFunc(r.gateways, func(m *sim.Machine) bool { return slices.Contains(replicas, m.ID) })[:1]
 		next := agentWrites(1000)
