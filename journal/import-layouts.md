@@ -1,5 +1,5 @@
 # Import: which columns say when, and which series
-Status: current. [import-refuses](import-refuses.md) refuses some layouts that it guessed.
+Status: current. [import-refuses](import-refuses.md) refuses some layouts that it guessed, and [import-mapping](import-mapping.md) moves the guessing out of the loader.
 
 ## Problem
 

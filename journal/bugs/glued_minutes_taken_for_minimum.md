@@ -10,7 +10,7 @@ And the earlier fixes refused `Time,Gust,Gust time,Gust direction` and `Time,Tmi
 
 **Cause.** Headings cannot tell the time of an extreme from a sensor's own clock, and three fixes had each only moved the line. `Tmin` was also missing from the words for an extreme.
 
-**Fix.** The first 500 rows must bear the heading out: an extreme's times keep to their rows' intervals. Where the heading is not named for an earlier column, they must not come at even steps, as a clock's do. Where it could also be named for the next column, they must be shown to be uneven. A heading that has all of the next column's name is still that column's.
+**Fix.** The heading must be named for the column before it, and not for the next. All rows must bear it out: an extreme's times keep to their rows' intervals, and do not come at even steps, as a clock's do.
 
 Trying these headings with plain dates showed one more fault, also in 0.4.0: the fuller `Time Tmin` became the row's time, so `Tmax` was stored at the time of the minimum. Such a file is refused, and `--time-column` settles it.
 

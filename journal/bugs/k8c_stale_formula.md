@@ -1,6 +1,6 @@
 # Import stores a formula's stale result
 
-State: partly fixed
+State: assumption
 Covers: K8c
 
 **Found by** the project's own records.
@@ -11,8 +11,8 @@ Covers: K8c
 
 **Fix.** A workbook that says it was saved without calculating (`calcMode="manual"` with `calcOnSave="0"`, or `calcCompleted="0"`) stops the import.
 
-**Still open.** A program that changes a cell and keeps the old result leaves no trace. Only calculating as Excel does would show it.
+**Assumption.** A program that changes a cell and keeps the old result leaves no trace. Only calculating as Excel does would show it, so import believes the result, and its report says that the sheet has formulas.
 
-**Test.** `TestFormulasThatAreNotUpToDate` shows both parts.
+**Test.** `TestFormulasThatAreNotUpToDate` checks both parts.
 
 **Cost.** Such workbooks must be calculated, or the column skipped.

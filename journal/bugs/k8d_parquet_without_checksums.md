@@ -1,6 +1,6 @@
 # A changed value in a Parquet file without checksums goes unseen
 
-State: open
+State: assumption
 Covers: K8d
 
 **Found by** the project's own records.
@@ -9,8 +9,10 @@ Covers: K8d
 
 **Cause.** Checksums are optional in Parquet, and pyarrow writes none by default. The changed file is a sound file of other values.
 
-**Fix.** None is possible short of refusing all such files. Our own exports have checksums.
+**Fix.** A float or a 64-bit integer outside the range that the file states for its chunk stops the import. Our own exports have checksums.
 
-**Test.** `TestDamageToParquetWithoutChecksums` shows it.
+**Assumption.** Any other change leaves a sound file, which import believes.
+
+**Test.** `TestDamageToParquetWithoutChecksums` checks both parts.
 
 **Cost.** None.

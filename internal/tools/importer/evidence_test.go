@@ -65,6 +65,18 @@ func TestADaysValuesTakeNoExtremesTimeUnderAnyHeading(t *testing.T) {
 	}
 }
 
+func TestTheTimeOfAnExtremeIsHeldToEveryRow(t *testing.T) {
+	file := func(late int) string {
+		return "Time,Temp,Gust,Gust time\n" + rowsOf(4000, func(i int) string {
+			return fmt.Sprintf("%s,%d.5,%d.25,%s", when(60*i), i, i, when(withinTheHour(i)+late*oneIf(i >= 2500)))
+		})
+	}
+	expect(t, file(600), Options{}, "!--time-column")
+	if _, err := newFakeCluster(t).load(t, file(0), Options{}); err != nil {
+		t.Error(err)
+	}
+}
+
 func TestConstantColumnsWithNoValueHideNoDevices(t *testing.T) {
 	expect(t, "time,Anlage,a,b,c,d,e,f,v\n"+rowsOf(100, func(i int) string {
 		return fmt.Sprintf("%s,%d,%s%d.25", when(i), 1+i%2, strings.Repeat([]string{"0,", "NaN,"}[oneIf(i == 50)], 6), 100*(i%2)+i%7)

@@ -2,6 +2,7 @@ package importer
 
 import (
 	"fmt"
+	"sort"
 	"strings"
 	"testing"
 	"time"
@@ -18,16 +19,26 @@ func beside(headings, layout string, minutes func(i int) int) string {
 
 func withinTheHour(i int) int { return 60*i - i*i*7%59 }
 
-func TestTheTimeOfAnExtremeIsLeftOutOnceThatIsStated(t *testing.T) {
-	for _, headings := range []string{"Gust,Gust time,Gust direction", "Tmin,Time Tmin,Tmax", "kw_Max,kw_TMx,volts"} {
-		for _, layout := range []string{time.DateTime, "01/02/2006 15:04", "02.01.2006 15:04"} {
-			content, named := beside(headings, layout, withinTheHour), newFakeCluster(t)
-			must(named.load(t, content, Options{TimeColumns: []string{"Time"}}))
-			if strings.Count(named.String(), "=") != 2*extremeRows {
-				t.Fatalf("%s: with the flag, it stored %.300s", headings, named)
+func TestTheTimeOfAnExtremeLiesInItsRowsInterval(t *testing.T) {
+	for _, headings := range []string{"Gust,Gust time,Gust direction", "Tmin,Time Tmin,Tmax", "Tmax,Time Tmax,Tmin", "kw_Max,kw_TMx,volts"} {
+		for name, minutes := range map[string]func(int) int{
+			"before the row's time": withinTheHour,
+			"after it":              func(i int) int { return withinTheHour(i) + 60 },
+			"of the day so far": func(i int) int {
+				return withinTheHour([]int{-5, 3, 4, 9, 17, 20, 31, 34}[sort.SearchInts([]int{2, 3, 8, 16, 19, 30, 33}, i)])
+			},
+		} {
+			for _, layout := range []string{time.DateTime, "01/02/2006 15:04", "02.01.2006 15:04"} {
+				t.Run(headings+" "+name+" "+layout, func(t *testing.T) {
+					content := beside(headings, layout, minutes)
+					named := newFakeCluster(t)
+					must(named.load(t, content, Options{TimeColumns: []string{"Time"}}))
+					if strings.Count(named.String(), "=") != 2*extremeRows {
+						t.Fatalf("with the flag, it stored %.300s", named)
+					}
+					expect(t, content, Options{}, named.String())
+				})
 			}
-			// Campbell's format states it.
-			expect(t, content, Options{}, map[bool]string{true: named.String(), false: "!--time-column"}[strings.Contains(headings, "_TMx")])
 		}
 	}
 }

@@ -30,13 +30,15 @@ func (s *surveyor) settleDecimals() error {
 			return fmt.Errorf("%q has a decimal point on %s %d (%s) and a decimal comma on %s %d (%s): correct the file, "+
 				"or pass --decimal point or --decimal comma to store only those", c.name, unit, dot.Line, dot.Text, unit, comma.Line, comma.Text)
 		case dot.Line > 0:
+			*mark = mapping.Point
 		case open+comma.Line == 0: // the next file may have a fraction here
-			if s.columns[c.index].Role == mapping.Value && commas && !dots {
-				*mark = mapping.Comma
+			if s.columns[c.index].Role == mapping.Value {
+				*mark = s.Decimal
 			}
 		case comma.Line > 0, proven(parse.Commaed) && !dots && !likelyDot:
 			*mark, anyComma = mapping.Comma, true
 		case !commas && (proven(parse.Dotted) || c.counts[parse.CommaEither] == 0 && likelyDot):
+			*mark = mapping.Point
 		default:
 			either := c.examples[parse.CommaEither]
 			if either.Line == 0 {

@@ -142,7 +142,7 @@ func (g *guesser) recognizeExport(series, name, when, value int) (settled bool, 
 	if len(g.Labels)+len(g.TimeColumns)+len(g.SkipColumns)+len(g.ValueColumns) > 0 || g.Zone != nil {
 		return false, ErrOwnSeries
 	}
-	g.time = mapping.Parts{mapping.PartIn(when, mapping.Written)}
+	g.time, g.columns[value].Decimal = mapping.Parts{mapping.PartIn(when, mapping.Written)}, cmp.Or(g.Decimal, mapping.Point)
 	return true, nil
 }
 

@@ -1,6 +1,7 @@
 package guess
 
 import (
+	"cmp"
 	"fmt"
 	"regexp"
 	"slices"
@@ -18,13 +19,14 @@ type rival struct {
 	leads    bool // it stands amid values, and is headed as the time of the next
 	seen     bool
 	likeness detail
-	clocked  bool // some cell has a time of day
-	differs  int  // the first line
+	clocked  bool       // some cell has a time of day
+	peak     *peakTimes // if it is headed as the time of the last column's extreme
+	differs  int        // the first line
 }
 
 // observeRival sees a row whose time is when, after the column has.
 func (g *guesser) observeRival(c *column, r *reader.Row, when string) {
-	if (c.last != parse.Text || c.times == 0) && !c.counted || c.differs > 0 {
+	if (c.last != parse.Text || c.times == 0) && !c.counted || c.differs > 0 && c.peak == nil {
 		return
 	}
 	cell := r.Cell(c.index)
@@ -45,7 +47,11 @@ func (g *guesser) observeRival(c *column, r *reader.Row, when string) {
 		}
 	}
 	c.clocked = c.clocked || own.HasClock || own.Clock > 0
-	if !g.agree(cell, r.Cell(best), c.likeness) {
+	if c.peak != nil {
+		whole, _ := g.times.Glance(when)
+		c.peak.observe(whole, own)
+	}
+	if c.differs == 0 && !g.agree(cell, r.Cell(best), c.likeness) {
 		c.differs = r.Line
 	}
 }
@@ -54,7 +60,7 @@ func (g *guesser) observeRival(c *column, r *reader.Row, when string) {
 func (g *guesser) checkRivals(columns []*column) error {
 	best := g.time.Columns()[0]
 	for _, c := range columns {
-		if c.differs > 0 && !g.isIndex(best) && (c.counted || c.holdsTimes() && len(g.TimeColumns) == 0) && (!c.clocked || !g.isAside(c.index, best)) {
+		if c.differs > 0 && !g.isIndex(best) && (c.counted || c.holdsTimes() && len(g.TimeColumns) == 0) && (!c.clocked || !g.isAside(c, best)) {
 			return fmt.Errorf("%s %d: %w", g.file.Unit, c.differs, g.differentTimes(best, c.index))
 		}
 	}
@@ -67,18 +73,54 @@ func (g *guesser) differentTimes(best, other int) error {
 }
 
 // isAside reports whether a column beside a logger's own time, which comes first, says when something else happened. It does if
-// Campbell's format says so, or if it stands outside the values and is named for none of them.
-func (g *guesser) isAside(column, best int) bool {
-	heading := g.headings[column]
+// it is the time of an extreme, or if it stands outside the values and is named for none of them.
+func (g *guesser) isAside(of *column, best int) bool {
+	column, heading := of.index, g.headings[of.index]
 	if best != 0 || !rowTimeHeading.MatchString(g.headings[best]) || isRowTime(heading) {
 		return false
 	}
 	values := g.where(func(c int) bool {
 		return c != column && g.columns[c].Role == mapping.Value
 	})
-	return campbellTime.MatchString(heading) || len(values) == 0 ||
+	return campbellTime.MatchString(heading) || of.peak != nil && of.peak.holds() || len(values) == 0 ||
 		(column < values[0] || column > values[len(values)-1]) && !slices.ContainsFunc(values, func(c int) bool { return g.isNamedFor(column, c) })
 }
+
+// peakTimes tells the times of an extreme, which keep to their rows' intervals, from those of a clock of its own, which takes even steps.
+type peakTimes struct {
+	row, own            parse.Stamp // the latest
+	rowStep, ownStep    time.Duration
+	moves, strays, even int
+}
+
+var peakWord = regexp.MustCompile(`^(t?(max|min)(imum)?|peak|gust|high(est)?|low(est)?)$`)
+
+// newPeakTimes returns nil unless a column is headed as the time of an extreme in the column before it.
+func (g *guesser) newPeakTimes(column int) *peakTimes {
+	words := wordsOf(g.headings[column])
+	names := func(other int) bool {
+		return other >= 0 && other < len(g.headings) && g.isNamedFor(column, other) &&
+			!slices.ContainsFunc(wordsOf(g.headings[other]), func(word string) bool { return !slices.Contains(words, word) })
+	}
+	if !slices.ContainsFunc(words, peakWord.MatchString) || !names(column-1) || names(column+1) {
+		return nil
+	}
+	return new(peakTimes)
+}
+
+func (p *peakTimes) observe(row, own parse.Stamp) {
+	apart := func(a, b parse.Stamp) time.Duration { // in either order of day and month
+		return min(a.Instant().Sub(b.Instant()).Abs(), a.Swapped().Instant().Sub(b.Swapped().Instant()).Abs())
+	}
+	p.rowStep = cmp.Or(apart(row, p.row), p.rowStep)
+	if step := apart(own, p.own); step > 0 && p.own.Year != 0 { // the extreme of a day so far stays until it is beaten
+		p.moves, p.strays, p.even = p.moves+1, p.strays+oneIf(apart(row, own) > p.rowStep+p.rowStep/2), p.even+oneIf(step == p.ownStep)
+		p.ownStep = step
+	}
+	p.row, p.own = row, own
+}
+
+func (p *peakTimes) holds() bool { return 5*p.strays <= p.moves && 2*p.even <= p.moves }
 
 // campbellTime matches the heading that a Campbell logger gives to the time of a maximum or a minimum.
 var campbellTime = regexp.MustCompile(`_TM[xn](\(\d+\))?$`)

@@ -32,7 +32,7 @@ func (g *guesser) survey() error {
 	s := &surveyor{guesser: g, timeline: timeline{Time: g.times}, tags: g.Mapping.With(mapping.Naming...)}
 	for _, c := range g.where(g.isFree) {
 		s.all = append(s.all, &column{index: c, name: g.name(c), remarks: remarkHeading.MatchString(g.name(c)), rival: rival{
-			counted: slices.Contains(g.twinTimes, c), leads: g.headsTimeOf(c, c+1) && g.standsAmidValues(c),
+			counted: slices.Contains(g.twinTimes, c), leads: g.headsTimeOf(c, c+1) && g.standsAmidValues(c), peak: g.newPeakTimes(c),
 		}})
 	}
 	s.devices = newDeviceWatch(g, s.all)

@@ -155,7 +155,10 @@ func (t *table) isInteger(column int) bool {
 	return t.Columns[column].Integer || column < len(t.types) && strings.HasSuffix(strings.ToLower(t.types[column]), "long")
 }
 
-var errNotPlain = errors.New("is not a plain number")
+var (
+	errNotPlain = errors.New("is not a plain number")
+	errNoMark   = errors.New(`is ambiguous, and the mapping gives its column no "decimal"`)
+)
 
 // value reads a cell of values. One that has no value is no error.
 func (t *table) value(r *reader.Row, column int) (v float64, ok bool, err error) {
@@ -173,8 +176,10 @@ func (t *table) value(r *reader.Row, column int) (v float64, ok bool, err error)
 		}
 		return 0, false, err
 	}
-	if t.Columns[column].Decimal == mapping.Comma {
+	if stated := t.Columns[column].Decimal; stated == mapping.Comma {
 		mark = ','
+	} else if stated == "" && f >= parse.DotEither {
+		return 0, false, errNoMark
 	}
 	v, err = parse.Number(cell, f, plain, mark)
 	return v, err == nil, err

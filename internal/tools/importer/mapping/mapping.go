@@ -67,7 +67,7 @@ var Naming = []Role{Label, Labels, Name, Series}
 // Decimal is a decimal mark.
 type Decimal string
 
-// The zero Decimal is a point.
+// The zero Decimal is a point, but refuses numbers such as 1.234, which the other mark would read too.
 const (
 	Point Decimal = "point"
 	Comma Decimal = "comma"
