@@ -12,6 +12,7 @@ import (
 	"flag"
 	"fmt"
 	"log"
+	"net/http"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -36,7 +37,11 @@ var (
 	trials  = flag.String("trials", "restart,empty,dead", "which to run")
 )
 
-const deadAfter = 5 * time.Second
+const (
+	deadAfter = 5 * time.Second
+	// mostBulkWindows keeps a request from having to make thousands of slices.
+	mostBulkWindows = 500
+)
 
 func must(err error) {
 	if err != nil {
@@ -86,8 +91,18 @@ func load(program string) {
 	_, err := c.Admin(0).Version(context.Background(), &admin.VersionChange{Hold: true})
 	must(err)
 	loader := c.bench(*nodes, "--load-only", "--workers", "2")
+	if *history / *window > mostBulkWindows {
+		loader = c.bench(*nodes, "--load-only", "--workers", "2", "--lines", "oldest", "--no-seal")
+	}
 	loader.Stdout, loader.Stderr = os.Stderr, os.Stderr
 	must(loader.Run())
+	for { // a seal of very many slices outlasts its request
+		reply, err := http.Post(c.URLs()[0]+"/api/v1/admin/seal", "", nil)
+		must(err)
+		if must(reply.Body.Close()); reply.StatusCode == http.StatusNoContent {
+			break
+		}
+	}
 	c.await(func(s *admin.Status) bool { return atRest(s) && s.UnfinishedBytes == 0 })
 }
 
