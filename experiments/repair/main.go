@@ -32,6 +32,7 @@ var (
 	devices = flag.Int("devices", 2000, "series of random bits, at 1 Hz")
 	history = flag.Duration("history", 20*time.Hour, "how much of them")
 	window  = flag.Duration("slice", 2*time.Hour, "the length of a window")
+	memory  = flag.Int64("memory", 1, "GiB for each node")
 	rounds  = flag.Int("rounds", 3, "runs of each program")
 	rate    = flag.Float64("rate", 0, "dashboards a second during each trial")
 	trials  = flag.String("trials", "restart,empty,dead", "which to run")
@@ -71,7 +72,7 @@ type cluster struct {
 
 func start(program string) cluster {
 	c, err := local.Start(context.Background(), local.Options{
-		Binary: program, Nodes: *nodes, Dir: *dir, Port: *port, Slice: *window, Memory: 1 << 30, Args: []string{"--dead-after", deadAfter.String()},
+		Binary: program, Nodes: *nodes, Dir: *dir, Port: *port, Slice: *window, Memory: *memory << 30, Args: []string{"--dead-after", deadAfter.String()},
 	})
 	must(err)
 	return cluster{c, program}
