@@ -319,7 +319,7 @@ choose() {
     ;;
   braced-peer)
     tests=("${consensus[@]}" -run Braced)
-    set -- replication/consensus/peers.go 'if m.Braced {' 'if false {'
+    set -- net/liveness/pulses.go 'if m.Braced {' 'if false {'
     ;;
   no-place)
     tests=(./internal/query/worker -run WaitForAPlace)
@@ -353,7 +353,7 @@ choose() {
     ;;
   absent-version)
     tests=(./internal/sim/promises -run '^TestVersionRises')
-    set -- replication/control/version.go '.at < fresh {' '.at < fresh && false {'
+    set -- replication/control/version.go '!s.roll.Of(t, n).Present' 'false'
     ;;
   stepped-back)
     tests=(./internal/sim/promises -run '^TestNodeThatGoesBack')
@@ -476,7 +476,7 @@ choose() {
     ;;
   newcomer-silence)
     tests=(./internal/replication/control -run 'Newcomer')
-    set -- replication/control/service.go ' s.met[id-1],' ''
+    set -- net/liveness/roll.go ' s.met[id-1],' ''
     ;;
   old-delay)
     tests=(./internal/net/liveness -run 'Hiccup')

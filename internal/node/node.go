@@ -165,8 +165,13 @@ func Open(cfg Config) (*Node, error) {
 	n.Background.Served = endpoint.ServedWithin
 	peers := liveness.New(liveness.Config{
 		Runtime: cfg.Runtime, Net: cfg.Net, Log: cfg.Log, Cores: cfg.Cores, Load: endpoint.Load,
-		Missed:    func(id cluster.NodeID) bool { return n.opened.Load() && (n.Host.Silent(id) || n.Control.Absent(id)) },
-		Halted:    func(id cluster.NodeID) bool { return n.opened.Load() && n.Host.Halted(id) },
+		Disk: func() time.Duration {
+			if !n.opened.Load() {
+				return 0
+			}
+			return n.Host.DiskLag()
+		},
+		Halted:    func(id cluster.NodeID) bool { return id == cfg.Net.Self() && n.opened.Load() && n.Host.Halted(id) },
 		Woken:     func() bool { return n.opened.Load() && n.Host.Woken() },
 		Faltering: func() bool { return n.opened.Load() && n.Host.Faltering() },
 		Topology: func() *cluster.Topology {
@@ -189,7 +194,7 @@ func Open(cfg Config) (*Node, error) {
 	}
 	n.Host, err = consensus.Open(consensus.Config{
 		Runtime: cfg.Runtime, Net: cfg.Net, FS: cfg.FS, Dir: cfg.path(LogDir), Log: cfg.Log, Metrics: cfg.Metrics, Tuning: cfg.LogTuning,
-		DiskShort: func() bool { return n.Space.Level() > space.Plenty }, Turns: n.Turns, Unsure: n.unsure,
+		DiskShort: func() bool { return n.Space.Level() > space.Plenty }, Turns: n.Turns, Unsure: n.unsure, Peers: peers,
 		OnlyCopy: cfg.onlyCopy(), MayBeAlone: cfg.mayBeAlone(), OtherWrites: n.Store.Writes,
 	})
 	if err != nil {

@@ -3,9 +3,9 @@
 mutant unread-body net/socket/upload.go '!u.begun && !u.body.ended.Load()' 'false' ./internal/net/socket -run NoHandlerReads
 mutant header-progress net/socket/limit.go 'headerStep = 512' 'headerStep = 1 << 30' ./internal/net/socket -run FirstTLSRecord
 mutant spin-disk node/machine/spin.go ' && !constant(s.calling)' '' ./internal/node/machine -run EndlessLoop
-mutant narrow-unseen replication/consensus/narrow.go 'h.setNarrow(node, true)' 'h.setNarrow(node, false)' ./internal/sim/overload -run LosesLargePackets
-mutant narrow-unwitnessed replication/consensus/narrow.go 'h.witnessed(ctx, node) && ' '' ./internal/sim/overload -run AllLoseLargePackets
-mutant narrow-second-fault replication/consensus/narrow.go 'o.unheard || o.deaf || o.narrow' 'o.narrow' ./internal/replication/consensus -run NarrowLink
+mutant narrow-unseen net/liveness/narrow.go 't.setNarrow(node, true)' 't.setNarrow(node, false)' ./internal/sim/overload -run LosesLargePackets
+mutant narrow-unwitnessed net/liveness/narrow.go 't.witnessed(ctx, node) && ' '' ./internal/sim/overload -run AllLoseLargePackets
+mutant narrow-second-fault net/liveness/narrow.go 'o.unheard || o.deaf || o.narrow' 'o.narrow' ./internal/net/liveness -run NarrowLink
 mutant fixed-retry-after api/waves.go 'longestRetryAfter = 10' 'longestRetryAfter = 1' ./internal/sim/overload -run ObeysRetryAfter
 mutant no-slow-sync gateway/write/door.go 'syncs = 12' 'syncs = 0' ./internal/sim/overload -run SlowSyncsAreNo
 mutant wedged-call net/scatter/chase.go 'liveness.Quiet || wedged)' 'liveness.Quiet || wedged && false)' ./internal/net/scatter -run StandsStill

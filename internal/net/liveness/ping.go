@@ -11,8 +11,25 @@ import (
 	"github.com/shardline/shardline/internal/model/cluster"
 )
 
-// PingMethod is the cheapest call there is. The request is empty, and the reply is a Load.
-const PingMethod = "liveness.Ping"
+// A node is probed in two ways.
+const (
+	// PingMethod is the cheapest call there is. The request is empty, and the reply is a Load.
+	PingMethod = "liveness.Ping"
+	// echoMethod has echoBytes each way, which fill the largest packet. Older releases know it by this name.
+	echoMethod, echoBytes = "consensus.Echo", 9000
+)
+
+func serveEcho(context.Context, cluster.NodeID, []byte) ([]byte, error) {
+	return make([]byte, echoBytes), nil
+}
+
+// Echoes reports whether the largest packets pass to a node and back in time.
+func (t *Table) Echoes(ctx context.Context, node cluster.NodeID, within time.Duration) bool {
+	ctx, cancel := t.rt.WithTimeout(ctx, within)
+	defer cancel()
+	_, err := t.cfg.Net.Call(ctx, node, echoMethod, make([]byte, echoBytes))
+	return err == nil
+}
 
 func (t *Table) servePing(context.Context, cluster.NodeID, []byte) ([]byte, error) {
 	load := t.cfg.Load()

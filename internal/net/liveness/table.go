@@ -1,4 +1,9 @@
 // Package liveness is a node's one table of how the other nodes are: whether they answer, and how busy they are.
+// No other package judges that. They feed the table, and act on its verdicts, of which there are three:
+//
+//   - Where to send work, within tens of milliseconds: Table.Status, from calls and pings.
+//   - Whether to replace a Raft leader, within a few hundred: Pulses, from pulses and echoes.
+//   - Whether to give a node up, after many seconds: Roll, on the control leader, from heartbeats and all of those.
 //
 // A slow call says little by itself, as its node may be paused or as busy as all the others. So a node that owes an
 // answer and says nothing is pinged, and a ping waits in no queue of ours. A wrong verdict costs time, never an answer.
@@ -6,9 +11,11 @@ package liveness
 
 import (
 	"cmp"
+	"context"
 	"log/slog"
 	"math"
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"github.com/shardline/shardline/internal/base/locks"
@@ -44,11 +51,11 @@ type Config struct {
 	Log     *slog.Logger
 	Cores   int // of this node, and presumably of the others
 	Load    func() Load
-	// Missed reports the nodes whose heartbeats are missing, so that no call has to find out.
-	Missed func(cluster.NodeID) bool
+	// Disk returns how long this node's log writes now take. Others' disks are judged by that.
+	Disk func() time.Duration
 	// Woken reports whether this node has just been paused.
 	Woken func() bool
-	// Halted reports whether one of a node's replicas stands still. That may be this node.
+	// Halted reports whether one of a node's replicas stands still, where no pulse tells, as for this node.
 	Halted func(cluster.NodeID) bool
 	// Faltering reports whether one of this node's replicas may be about to halt.
 	Faltering func() bool
@@ -58,6 +65,12 @@ type Config struct {
 
 // Table is safe for concurrent use.
 type Table struct {
+	Pulses Pulses
+
+	replicas Replicas
+	doubts   doubts
+	absent   atomic.Pointer[[]cluster.NodeID]
+
 	cfg  Config
 	rt   sched.Runtime
 	born time.Duration
@@ -103,8 +116,32 @@ func New(cfg Config) *Table {
 		cfg.Load = func() Load { return Load{} }
 	}
 	t := &Table{cfg: cfg, rt: cfg.Runtime, born: cfg.Runtime.Now(), peers: map[cluster.NodeID]*peer{}}
+	t.doubts = doubts{next: map[cluster.NodeID]time.Duration{}, sounding: map[cluster.NodeID]bool{}}
 	cfg.Net.Handle(PingMethod, t.servePing)
+	cfg.Net.Handle(echoMethod, serveEcho)
 	return t
+}
+
+// Replicas is the part of a node that exchanges the pulses.
+type Replicas struct {
+	Ctx  context.Context   // links are sounded until it ends
+	Go   func(func()) bool // runs a job, unless Ctx has ended
+	Wake func()            // a verdict of the Pulses may have changed
+}
+
+// Attach must come before the first call of Sound or Blocked.
+func (t *Table) Attach(r Replicas) { t.replicas = r }
+
+// SetAbsent takes the control leader's word of whose heartbeats are overdue. The list is sorted, and never changes.
+func (t *Table) SetAbsent(nodes []cluster.NodeID) { t.absent.Store(&nodes) }
+
+// Absent reports whether that names a node. It is a hint, which saves each of a thousand gateways from finding out by a
+// call that hangs.
+func (t *Table) Absent(id cluster.NodeID) (absent bool) {
+	if nodes := t.absent.Load(); nodes != nil {
+		_, absent = slices.BinarySearch(*nodes, id)
+	}
+	return absent
 }
 
 // Self returns this node's ID.
@@ -115,7 +152,8 @@ func (t *Table) Woken() bool { return t.cfg.Woken != nil && t.cfg.Woken() }
 
 // Halted reports whether calls to a node may hang on a replica that stands still.
 func (t *Table) Halted(id cluster.NodeID) bool {
-	return t.cfg.Halted != nil && t.cfg.Halted(id)
+	p := t.Pulses.get(id)
+	return p.watched && p.halted || t.cfg.Halted != nil && t.cfg.Halted(id)
 }
 
 // Faltering reports whether this node's requests may hang on one of its replicas, which it is too soon to call halted.
@@ -123,7 +161,7 @@ func (t *Table) Faltering() bool { return t.cfg.Faltering != nil && t.cfg.Falter
 
 // Missed reports whether a node's heartbeats are missing or say that it is stuck. It may answer pings all the same.
 func (t *Table) Missed(id cluster.NodeID) bool {
-	return t.cfg.Missed != nil && t.cfg.Missed(id) || t.Halted(id)
+	return t.cfg.Disk != nil && t.Pulses.Failing(id, t.cfg.Disk()) || t.Absent(id) || t.Halted(id)
 }
 
 // PerCore returns how long some work keeps a whole node busy.
@@ -199,6 +237,18 @@ func (t *Table) Rank(nodes []cluster.NodeID) []cluster.NodeID {
 func (t *Table) Silent(nodes []cluster.NodeID) []cluster.NodeID {
 	nodes = slices.Compact(slices.Sorted(slices.Values(nodes)))
 	return slices.DeleteFunc(nodes, func(id cluster.NodeID) bool { return t.Status(id).Health < Quiet })
+}
+
+// MostlyDown reports whether half of some nodes are down, or more. It has them pinged.
+func (t *Table) MostlyDown(nodes []cluster.NodeID) bool {
+	t.Doubt(nodes...)
+	down := 0
+	for _, id := range nodes {
+		if t.Status(id).Health == Down {
+			down++
+		}
+	}
+	return 2*down >= len(nodes)
 }
 
 // Silence returns how long ago a node last answered this one, or how long this one has run.

@@ -8,10 +8,11 @@ import (
 	"go.etcd.io/raft/v3"
 
 	"github.com/shardline/shardline/internal/model/cluster"
+	"github.com/shardline/shardline/internal/net/liveness"
 )
 
 const (
-	askInterval = 2 * pulseInterval
+	askInterval = 2 * liveness.PulseInterval
 	// campaignStagger keeps survivors, which notice a failure together, from splitting their votes.
 	campaignStagger = 25 * time.Millisecond
 	campaignRetry   = 100 * time.Millisecond
@@ -54,7 +55,7 @@ func (r *replica) tick(now, elapsed time.Duration) time.Duration {
 func (r *replica) tickElection(now, elapsed time.Duration) time.Duration {
 	if r.leader != 0 {
 		r.unheard += elapsed
-		if r.unheard < lostLimit && !r.host.peers.silent(r.leader) {
+		if r.unheard < lostLimit && !r.host.peers.Pulses.Silent(r.leader) {
 			return never
 		}
 		r.host.log.Info("the leader is silent", "group", r.group, "leader", r.leader)
@@ -111,7 +112,7 @@ func (r *replica) scheduleCampaign(pause time.Duration) {
 		if node == h.self && !h.stopping.Load() {
 			break
 		}
-		if !h.peers.fading(node, now) {
+		if !h.peers.Pulses.Fading(node, now) {
 			rank++
 		}
 	}

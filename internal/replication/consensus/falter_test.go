@@ -14,7 +14,9 @@ func TestAStarvedNodeSoonSeesAReplicaFalter(t *testing.T) {
 		m := f.Add()
 		p.work = func() { m.Process.Sleep(2 * time.Second) }
 		f.Sleep(2 * time.Second)
-		p.host.peers.jitter = maxLeniency / 4
+		for range 10 { // its timers have been as late as it allows for
+			p.host.peers.Pulses.Judge(m.Process.Now(), time.Second, 0, false)
+		}
 		m.Process.Go(func() { _, _, _ = p.host.Propose(context.Background(), 0, []byte{1}) })
 		if f.Sleep(600 * time.Millisecond); !p.host.Faltering() || p.host.Halted(m.ID) {
 			f.World.Failf("faltering is %t, and halted %t", p.host.Faltering(), p.host.Halted(m.ID))

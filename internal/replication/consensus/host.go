@@ -10,7 +10,6 @@ import (
 	"log/slog"
 	"slices"
 	"sync/atomic"
-	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/prometheus/client_golang/prometheus"
@@ -19,6 +18,7 @@ import (
 	"github.com/shardline/shardline/internal/base/locks"
 	"github.com/shardline/shardline/internal/base/sched"
 	"github.com/shardline/shardline/internal/model/cluster"
+	"github.com/shardline/shardline/internal/net/liveness"
 	"github.com/shardline/shardline/internal/net/rpc"
 	"github.com/shardline/shardline/internal/replication/raftlog"
 )
@@ -50,6 +50,7 @@ type Config struct {
 	Log     *slog.Logger
 	Metrics prometheus.Registerer
 	Tuning  Tuning
+	Peers   *liveness.Table // nil gives it one of its own
 	// DiskShort, if set, says when the log should give back room as soon as it can.
 	DiskShort func() bool
 	// OtherWrites, if set, says whether the node waits for its disk outside the log, with a count that rises while that goes
@@ -98,8 +99,7 @@ type Host struct {
 
 	writer         writer
 	gatherings     gatherings
-	peers          peers
-	doubts         doubts
+	peers          *liveness.Table
 	wake           sched.Signal
 	eagerTill      atomic.Int64  // a time.Duration
 	workTill       atomic.Int64  // likewise: see noteWork
@@ -151,7 +151,10 @@ func Open(cfg Config) (*Host, error) {
 		short: cfg.DiskShort, turns: cfg.Turns, unsure: cfg.Unsure, otherWrites: cfg.OtherWrites,
 		wake: sched.NewSignal(), idle: sched.NewSignal(), transfers: sched.NewSemaphore(2),
 		replicas: map[cluster.GroupID]*replica{}, created: map[cluster.GroupID]bool{},
-		doubts: doubts{next: map[cluster.NodeID]time.Duration{}, sounding: map[cluster.NodeID]bool{}},
+		peers: cfg.Peers,
+	}
+	if h.peers == nil {
+		h.peers = liveness.New(liveness.Config{Runtime: h.rt, Net: h.net, Log: h.log, Woken: h.Woken})
 	}
 	if h.unsure == nil {
 		h.unsure = func(cluster.GroupID) bool { return false }
@@ -178,11 +181,11 @@ func Open(cfg Config) (*Host, error) {
 		cancel(reason)
 		h.wake.Notify()
 	}
+	h.peers.Attach(liveness.Replicas{Ctx: h.ctx, Go: h.spawn, Wake: h.wake.Notify})
 	h.writer.queued, h.writer.queuedAt = sched.NewSignal(), never
 	h.spawn(h.drain)
 	h.net.Receive(quickLane, h.receive)
 	h.net.Receive(bulkLane, h.receive)
-	h.net.Handle(echoMethod, serveEcho)
 	chunkMethod.Handle(h.net, h.receiveChunk)
 	return h, nil
 }

@@ -236,11 +236,11 @@ func (r *replica) survey(now time.Duration) []follower {
 	followers := make([]follower, 0, len(r.members.Voters))
 	r.raft.WithProgress(func(id uint64, _ raft.ProgressType, pr tracker.Progress) {
 		if node := cluster.NodeID(id); node != r.host.self {
-			p := r.host.peers.get(node)
+			p := r.host.peers.Pulses.Of(node, now)
 			followers = append(followers, follower{
-				id: node, match: pr.Match, disk: p.disk, silent: p.silent(), steady: now >= p.steadyAt && !p.trial.open && !p.stopping,
-				keepsUp: !p.silent() && pr.State == tracker.StateReplicate && pr.Match >= r.mark,
-				behind:  slices.Contains(r.laggards, node), stopping: p.stopping,
+				id: node, match: pr.Match, disk: p.Disk, silent: p.Silent, steady: p.Steady,
+				keepsUp: !p.Silent && pr.State == tracker.StateReplicate && pr.Match >= r.mark,
+				behind:  slices.Contains(r.laggards, node), stopping: p.Stopping,
 				leaving: !r.store.state.Members.IsVoter(node) ||
 					slices.ContainsFunc(r.store.pending, func(next raftlog.Members) bool { return !next.IsVoter(node) }),
 			})

@@ -10,6 +10,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/shardline/shardline/internal/model/cluster"
+	"github.com/shardline/shardline/internal/net/liveness"
 	"github.com/shardline/shardline/internal/replication/raftlog"
 )
 
@@ -63,7 +64,7 @@ func (r *replica) sendRaft(m *pb.Message) {
 		}
 	case m.GetType() == pb.MsgAppResp && !m.GetReject():
 		acked, now := raftlog.Position{Term: m.GetTerm(), Index: m.GetIndex()}, r.host.rt.Now()
-		if acked == r.acked && now < r.ackedAt+pulseInterval/2 {
+		if acked == r.acked && now < r.ackedAt+liveness.PulseInterval/2 {
 			return
 		}
 		r.acked, r.ackedAt = acked, now
@@ -89,7 +90,7 @@ func (r *replica) transmit(m *pb.Message) {
 		return
 	case pb.MsgApp, pb.MsgHeartbeat:
 		// A leader that cannot hear a follower must not keep it from electing another.
-		if r.host.peers.silent(to) {
+		if r.host.peers.Pulses.Silent(to) {
 			return
 		}
 		if m.GetType() == pb.MsgApp && r.group != cluster.ControlGroup {
@@ -108,8 +109,8 @@ func (h *Host) receive(from cluster.NodeID, message []byte) {
 	group, body := groupOf(message), message[envelopeBytes:]
 	switch message[0] {
 	case kindPulse:
-		var p pulse
-		if _, err := p.UnmarshalMsg(body); err == nil && h.peers.hear(from, p, h.rt.Now()) {
+		var p liveness.Pulse
+		if _, err := p.UnmarshalMsg(body); err == nil && h.peers.Pulses.Hear(from, p, h.rt.Now()) {
 			h.wake.Notify()
 		}
 	case kindRaft, kindRaftSlow:
@@ -120,7 +121,7 @@ func (h *Host) receive(from cluster.NodeID, message []byte) {
 	case kindDoubt:
 		h.DoubtLink(h.self)
 	case kindSoundMe:
-		h.startSounding(from)
+		h.peers.Sound(from)
 	case kindQuestion:
 		var q question
 		if _, err := q.UnmarshalMsg(body); err == nil {

@@ -108,7 +108,7 @@ func (r *replica) step(m *pb.Message, senderBehind bool) {
 	switch m.GetType() {
 	case pb.MsgPreVote, pb.MsgVote:
 		r.beats = max(r.beats, 1) // a leader answers with a heartbeat
-		if from == r.leader || r.host.peers.fading(r.leader, now) {
+		if from == r.leader || r.host.peers.Pulses.Fading(r.leader, now) {
 			r.forgetLeader()
 		}
 		mayHaveVoted := m.GetType() == pb.MsgVote && m.GetTerm() <= r.startTerm

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/shardline/shardline/internal/model/cluster"
+	"github.com/shardline/shardline/internal/net/liveness"
 )
 
 // Propose commits and applies data, and returns its index and Apply's result. On a follower it fails
@@ -96,10 +97,10 @@ func (h *Host) WaitApplied(ctx context.Context, group cluster.GroupID, index uin
 			return nil
 		case r.stuck():
 			return ErrStuck(group)
-		case v.Leader != 0 && v.Leader != h.self && stalled(h.writer.waiting(h.rt.Now()), h.peers.get(v.Leader).disk):
+		case v.Leader != 0 && v.Leader != h.self && liveness.Stalled(h.writer.waiting(h.rt.Now()), h.peers.Pulses.Of(v.Leader, h.rt.Now()).Disk):
 			return cluster.Errorf(cluster.Unavailable, "the node's disk has stalled")
 		default:
-			_ = h.rt.Wait(ctx, v.replaced, pulseInterval)
+			_ = h.rt.Wait(ctx, v.replaced, liveness.PulseInterval)
 			err = ctx.Err()
 		}
 	}

@@ -6,14 +6,21 @@ import (
 	"time"
 
 	"github.com/shardline/shardline/internal/model/cluster"
+	"github.com/shardline/shardline/internal/net/liveness"
+)
+
+const (
+	eagerFor = 10 * time.Second // after the last work
+	// Work is rare while it comes less often than each rareWork, give or take a workBurst.
+	rareWork, workBurst = 200 * time.Millisecond, 5
+	bracedFor           = 2 * time.Second // after the last such work
 )
 
 // Run drives the replicas until ctx ends or the disk fails, and then closes the log. Only a failure is an error.
 func (h *Host) Run(ctx context.Context) error {
 	var (
 		wakeAt   = h.rt.Now()
-		pulsedAt = wakeAt - idleInterval
-		due      []peer
+		pulsedAt = wakeAt - liveness.IdleInterval
 	)
 	h.requestTrim()
 	h.spawn(h.watch)
@@ -24,31 +31,28 @@ func (h *Host) Run(ctx context.Context) error {
 			h.watchPeers()
 		}
 		disk := h.writer.lag(now)
-		if disk > pulseInterval/2 { // disks are judged by each other, which needs fresh word of them
+		if disk > liveness.PulseInterval/2 { // disks are judged by each other, which needs fresh word of them
 			h.Rouse()
 		}
 		eager, braced := now < time.Duration(h.eagerTill.Load()), now < time.Duration(h.bracedTill.Load())
 		if braced {
-			h.peers.brace(now)
+			h.peers.Pulses.Brace(now)
 		}
-		verdictAt := h.peers.judge(now, max(now-wakeAt, 0), disk, eager)
-		interval, elapsed := h.peers.interval(), time.Duration(0)
+		verdictAt := h.peers.Pulses.Judge(now, max(now-wakeAt, 0), disk, eager)
+		interval, elapsed := h.peers.Pulses.Interval(), time.Duration(0)
 		if now >= pulsedAt-pulsedAt%interval+interval { // on a beat, with the node's other loops
-			pulsedAt, elapsed, due = now, min(now-pulsedAt, idleInterval), h.peers.due(due[:0], now, braced)
+			pulsedAt, elapsed = now, min(now-pulsedAt, liveness.IdleInterval)
 			lag, deaf := disk, false
 			if stall := h.Stall(); stall != nil {
 				lag, deaf = max(disk, now-stall.since), stall.deaf
 			}
-			for _, p := range due {
-				h.send(p.id, kindPulse, 0, &pulse{
-					Watching: p.watched, Eager: p.urgent, Deaf: p.unheard || p.shutOut || deaf,
-					DiskNanos: int64(lag), Share: h.share.Load(), Braced: braced, Halted: h.halted.Load(),
-					SlowSync: int64(h.writer.syncs.slow(now)), Stopping: h.stopping.Load(),
-				})
-			}
+			h.peers.Pulses.Due(now, liveness.Pulse{
+				Deaf: deaf, DiskNanos: int64(lag), Share: h.share.Load(), Braced: braced, Halted: h.halted.Load(),
+				SlowSync: int64(h.writer.syncs.slow(now)), Stopping: h.stopping.Load(),
+			}, func(to cluster.NodeID, m liveness.Pulse) { h.send(to, kindPulse, 0, &m) })
 		}
 		wakeAt = min(verdictAt, pulsedAt-pulsedAt%interval+interval, h.tickReplicas(elapsed))
-		if at := time.Duration(h.workedAt.Load()) + pulseInterval; at > now && !eager {
+		if at := time.Duration(h.workedAt.Load()) + liveness.PulseInterval; at > now && !eager {
 			wakeAt = min(wakeAt, at)
 		}
 		_ = h.rt.Wait(ctx, h.wake, max(wakeAt-h.rt.Now(), 0))
@@ -73,7 +77,7 @@ func (h *Host) noteWork() {
 	h.workTill.Store(int64(now + min(ahead, workBurst*rareWork)))
 	if ahead > workBurst*rareWork {
 		h.Rouse()
-	} else if now > time.Duration(h.workedAt.Load())+pulseInterval { // Run looks once at how the disk takes it
+	} else if now > time.Duration(h.workedAt.Load())+liveness.PulseInterval { // Run looks once at how the disk takes it
 		h.workedAt.Store(int64(now))
 		h.wake.Notify()
 	}
@@ -115,7 +119,7 @@ func (h *Host) watchPeers() {
 		}
 	}
 	slices.Sort(nodes)
-	h.peers.watch(slices.DeleteFunc(slices.Compact(nodes), func(n cluster.NodeID) bool { return n == 0 || n == h.self }), closeNodes, h.rt.Now())
+	h.peers.Pulses.Watch(slices.DeleteFunc(slices.Compact(nodes), func(n cluster.NodeID) bool { return n == 0 || n == h.self }), closeNodes, h.rt.Now())
 }
 
 // SetShare says how many bytes of memory this node has for each state machine. Pulses carry that to its peers.
@@ -126,16 +130,10 @@ func (h *Host) Share(group cluster.GroupID) int64 {
 	least, status := h.share.Load(), h.Status(group)
 	for _, nodes := range [][]cluster.NodeID{status.Voters, status.Learners} {
 		for _, node := range nodes {
-			if share := h.peers.get(node).share; share > 0 {
+			if share := h.peers.Pulses.Of(node, h.rt.Now()).Share; share > 0 {
 				least = min(least, share)
 			}
 		}
 	}
 	return least
-}
-
-// Silent reports whether a node that shares a group with this one has stopped answering, or is stuck, or its disk is.
-func (h *Host) Silent(node cluster.NodeID) bool {
-	p := h.peers.get(node)
-	return p.silent() || p.watched && stalled(p.disk, h.writer.lag(h.rt.Now()))
 }

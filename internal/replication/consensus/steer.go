@@ -8,6 +8,7 @@ import (
 	pb "go.etcd.io/raft/v3/raftpb"
 
 	"github.com/shardline/shardline/internal/model/cluster"
+	"github.com/shardline/shardline/internal/net/liveness"
 	"github.com/shardline/shardline/internal/replication/raftlog"
 )
 
@@ -20,7 +21,7 @@ func (r *replica) steer(now time.Duration, followers []follower) {
 		return
 	}
 	s := situation{self: r.host.self, members: r.members, want: r.wanted(now), followers: followers}
-	heir := s.relief(r.host.writer.holdingUp(now) - r.host.peers.leniency())
+	heir := s.relief(r.host.writer.holdingUp(now) - r.host.peers.Pulses.Leniency())
 	if heir == 0 && (r.stuck() || r.host.Stall() != nil && !r.host.DiskStuck()) {
 		heir = s.fittest(r.stuck())
 	}
@@ -148,7 +149,7 @@ func (s situation) heir() cluster.NodeID {
 func (s situation) relief(disk time.Duration) (heir cluster.NodeID) {
 	sound, best := 0, uint64(0)
 	for _, f := range s.followers {
-		if !f.silent && s.members.IsVoter(f.id) && stalled(disk, f.disk) {
+		if !f.silent && s.members.IsVoter(f.id) && liveness.Stalled(disk, f.disk) {
 			sound++
 			if f.match > best && !f.behind && !f.leaving {
 				heir, best = f.id, f.match

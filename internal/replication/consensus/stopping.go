@@ -29,7 +29,7 @@ func (h *Host) Stopping(node cluster.NodeID) bool {
 	if node == h.self {
 		return h.stopping.Load()
 	}
-	return h.peers.get(node).stopping
+	return h.peers.Pulses.Of(node, h.rt.Now()).Stopping
 }
 
 // hasLeadToGive also holds while the election that a hand-over began needs this replica's vote.
@@ -37,7 +37,7 @@ func (r *replica) hasLeadToGive() bool {
 	v := r.view.Load()
 	others := 0
 	for _, node := range v.Voters {
-		if node != r.host.self && !r.host.Stopping(node) && !r.host.peers.silent(node) {
+		if node != r.host.self && !r.host.Stopping(node) && !r.host.peers.Pulses.Silent(node) {
 			others++
 		}
 	}

@@ -3,11 +3,11 @@ package consensus
 import (
 	"sync/atomic"
 	"time"
+
+	"github.com/shardline/shardline/internal/net/liveness"
 )
 
 const (
-	// slowSync is the most that is usual. Callers allow for that anyway.
-	slowSync = 100 * time.Millisecond
 	// slowestByte is what a byte of the log takes on the slowest disk that might be merely full of writes.
 	slowestByte = time.Microsecond
 )
@@ -31,7 +31,7 @@ func (s *syncs) note(took time.Duration, bytes int64, now time.Duration) {
 // slow returns how long even the smallest write to the log takes, if that is unusually long.
 func (s *syncs) slow(now time.Duration) time.Duration {
 	steady := time.Duration(s.steady.Load())
-	if steady < slowSync || int64(now) > s.till.Load() {
+	if steady < liveness.UsualSync || int64(now) > s.till.Load() {
 		return 0
 	}
 	return steady
@@ -40,33 +40,5 @@ func (s *syncs) slow(now time.Duration) time.Duration {
 // SlowSync returns how long a sync takes that a commit may have to wait for, if that is unusually long. It is zero if only
 // one node's disk is slow, as groups then commit without it.
 func (h *Host) SlowSync() time.Duration {
-	own := h.writer.syncs.slow(h.rt.Now())
-	if own > 0 && h.peers.allQuick() {
-		own = 0
-	}
-	return max(own, time.Duration(h.peers.slowSync.Load()))
-}
-
-// compareSyncs notes the second slowest of the peers' syncs. It needs ps.mu.
-func (ps *peers) compareSyncs() {
-	var slowest, second time.Duration
-	for _, p := range ps.list {
-		if p.watched && !p.unheard {
-			slowest, second = max(slowest, p.slowSync), max(second, min(slowest, p.slowSync))
-		}
-	}
-	ps.slowSync.Store(int64(second))
-}
-
-// allQuick is false for a node that has no peers.
-func (ps *peers) allQuick() (quick bool) {
-	ps.mu.Lock()
-	defer ps.mu.Unlock()
-	for _, p := range ps.list {
-		if p.watched && p.disk >= slowSync {
-			return false
-		}
-		quick = quick || p.watched
-	}
-	return quick
+	return h.peers.Pulses.SlowSync(h.writer.syncs.slow(h.rt.Now()))
 }

@@ -67,7 +67,7 @@ func (r *replica) pushCheckpoint(m *pb.Message, index uint64) error {
 	defer h.transfers.Release()
 	useless := func() bool {
 		v := r.view.Load()
-		return !v.Running || v.Term > m.GetTerm() || h.peers.silent(to)
+		return !v.Running || v.Term > m.GetTerm() || h.peers.Pulses.Silent(to)
 	}
 	if useless() {
 		return r.errNotLeader(0)

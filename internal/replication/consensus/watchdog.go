@@ -88,8 +88,7 @@ func (h *Host) Halted(node cluster.NodeID) bool {
 	if node == h.self {
 		return h.halted.Load()
 	}
-	p := h.peers.get(node)
-	return p.watched && p.halted
+	return h.peers.Pulses.Of(node, h.rt.Now()).Halted
 }
 
 // Faltering reports whether a replica on this node has stood still for a tenth of the time that makes it stuck, however
@@ -122,7 +121,7 @@ func (h *Host) watch() {
 
 // look returns the stall that has lasted longest, as that is likely to be the cause of any others.
 func (h *Host) look() (oldest *Stall) {
-	now, leniency, deaf, halted, faltering := h.rt.Now(), h.peers.leniency(), false, false, false
+	now, leniency, deaf, halted, faltering := h.rt.Now(), h.peers.Pulses.Leniency(), false, false, false
 	note := func(a *activity, reason string) {
 		if oldest == nil || now-a.still < oldest.since {
 			oldest = &Stall{Reason: reason, since: now - a.still}

@@ -6,21 +6,8 @@ import (
 )
 
 //go:generate go tool msgp -file wire.go -o wire_gen.go -io=false -tests=false -unexported
-//msgp:vartuple pulse question report chunk Standing
+//msgp:vartuple question report chunk Standing
 //msgp:replace cluster.GroupID with:uint32
-
-// pulse is the heartbeat between two nodes, for all the groups they share.
-type pulse struct {
-	Watching  bool  // the sender wants pulses back
-	Eager     bool  // and wants them often
-	Deaf      bool  // the sender has stopped hearing the receiver
-	DiskNanos int64 // how long the sender's log writes take, or how long it has been stuck
-	Share     int64 // see Host.SetShare
-	Braced    bool  // see Host.Brace
-	Halted    bool  // see Host.Halted
-	SlowSync  int64 // in nanoseconds: see syncs.slow
-	Stopping  bool  // see Host.HandOver
-}
 
 // question asks a peer for its report.
 type question struct {

@@ -42,7 +42,6 @@ type Client struct {
 	cfg      Config
 	router   *route.Router
 	topology atomic.Pointer[cluster.Topology]
-	absent   atomic.Pointer[[]cluster.NodeID]
 	reads    batcher[struct{}, cluster.Cut]
 	covers   batcher[[]cluster.Position, cluster.Cut]
 	edits    batcher[func(*cluster.Topology), struct{}]
@@ -66,7 +65,7 @@ func NewClient(cfg Config) *Client {
 	c.topology.Store(cfg.Topology)
 	c.router = route.New(route.Config{
 		Runtime: cfg.Runtime, Net: cfg.Net, Peers: cfg.Peers, Topology: c.Topology, Status: cfg.Host.Status,
-		Rouse: cfg.Host.Rouse, Doubt: cfg.Host.DoubtLink, Blocked: cfg.Host.Blocked,
+		Rouse: cfg.Host.Rouse, Doubt: cfg.Host.DoubtLink, Blocked: cfg.Host.Peers().Blocked,
 	})
 	c.cfg.Net = c.router.Network()
 	promauto.With(cfg.Metrics).NewGaugeFunc(prometheus.GaugeOpts{

@@ -2,11 +2,11 @@ package control
 
 import (
 	"context"
-	"slices"
 	"time"
 
 	"github.com/shardline/shardline/internal/base/sched"
 	"github.com/shardline/shardline/internal/model/cluster"
+	"github.com/shardline/shardline/internal/net/liveness"
 )
 
 const (
@@ -16,18 +16,13 @@ const (
 	warmEvery = 30 * time.Second
 )
 
-// heartbeatPeriod grows with the cluster, so that the leader gets at most 500 a second.
-func heartbeatPeriod(t *cluster.Topology) time.Duration {
-	return max(time.Second, time.Duration(len(t.Nodes))*2*time.Millisecond)
-}
-
 // Run tells the control leader that this node lives, until ctx ends. The leader holds each heartbeat for a
 // period, and answers early when the topology changes, so news is prompt and an idle cluster is quiet.
 func (c *Client) Run(ctx context.Context) {
 	rt := c.cfg.Runtime
 	var warmAt time.Duration
 	for failures := 0; ctx.Err() == nil; {
-		period := heartbeatPeriod(c.Topology())
+		period := liveness.HeartbeatPeriod(c.Topology())
 		if len(c.Topology().Nodes) > crowdNodes && rt.Now() >= warmAt {
 			if warmAt > 0 { // the first pause spreads out the nodes that start together
 				c.warmReplicas(ctx)
@@ -64,22 +59,16 @@ func (c *Client) beat(ctx context.Context, period time.Duration, hold bool) erro
 	leader := c.router.Leader(cluster.ControlGroup)
 	reply, err := methodHeartbeat.Call(ctx, c.cfg.Net, leader, &heartbeat{c.Topology().Version, c.cfg.Self, hold, c.cfg.Host.DiskStuck()})
 	if err != nil {
-		c.absent.Store(nil)
+		c.cfg.Peers.SetAbsent(nil)
 		c.router.Failed(cluster.ControlGroup, leader, err)
 		return err
 	}
-	c.absent.Store(&reply.Absent)
+	c.cfg.Peers.SetAbsent(reply.Absent)
 	return c.hear(&reply.News)
 }
 
-// Absent reports whether the control leader lately said that a node's heartbeats are overdue. It is a hint,
-// which saves each of a thousand gateways from finding out by a call that hangs.
-func (c *Client) Absent(node cluster.NodeID) (absent bool) {
-	if nodes := c.absent.Load(); nodes != nil {
-		_, absent = slices.BinarySearch(*nodes, node)
-	}
-	return absent
-}
+// Absent reports whether the control leader lately said that a node's heartbeats are overdue.
+func (c *Client) Absent(node cluster.NodeID) bool { return c.cfg.Peers.Absent(node) }
 
 // askAnyNode finds the control group after all the replicas that this node knew have been replaced.
 func (c *Client) askAnyNode(ctx context.Context, limit time.Duration) {
@@ -113,5 +102,5 @@ func (c *Client) Unheard(node cluster.NodeID) bool {
 func (c *Client) InContact() bool {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	return c.contacted && c.cfg.Runtime.Now()-c.contact < 2*heartbeatPeriod(c.Topology())+3*time.Second
+	return c.contacted && c.cfg.Runtime.Now()-c.contact < 2*liveness.HeartbeatPeriod(c.Topology())+3*time.Second
 }

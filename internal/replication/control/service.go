@@ -8,6 +8,7 @@ import (
 	"github.com/shardline/shardline/internal/base/locks"
 	"github.com/shardline/shardline/internal/base/sched"
 	"github.com/shardline/shardline/internal/model/cluster"
+	"github.com/shardline/shardline/internal/net/liveness"
 	"github.com/shardline/shardline/internal/net/rpc"
 	"github.com/shardline/shardline/internal/replication/consensus"
 )
@@ -27,31 +28,23 @@ type Service struct {
 	covers batcher[[]cluster.Position, struct{}]
 	wake   sched.Signal // the warden has work
 
-	mu      locks.Mutex[Service]
-	heard   map[cluster.NodeID]sighting
-	reaches map[cluster.NodeID]*reach
-	link    ownLink
-	met     []time.Duration  // when each node was first seen in the topology
-	absent  []cluster.NodeID // as the warden last found them; replaced, never changed
-	since   time.Duration    // silence before this moment does not count, as this node was not listening
-	// haltedAt is when this group last failed to commit while a disk was stuck. No disk is to blame for the time before.
-	haltedAt time.Duration
+	roll *liveness.Roll
+
+	mu     locks.Mutex[Service]
+	heard  map[cluster.NodeID]sighting
+	absent []cluster.NodeID // as the warden last found them; replaced, never changed
 }
 
-// sighting is a node's last heartbeat.
+// sighting is what a node said of itself in its last heartbeat.
 type sighting struct {
 	node cluster.Node
-	at   time.Duration
 	term uint64 // of the control group
-	// diskWorked is when it last said that its disk was not stuck, or else first said that it was.
-	diskWorked time.Duration
-	diskStuck  bool
 }
 
 // NewService returns a Service that answers other nodes.
 func NewService(c *Client) *Service {
-	s := &Service{cfg: c.cfg, client: c, state: newState(), wake: sched.NewSignal(), heard: map[cluster.NodeID]sighting{}, reaches: map[cluster.NodeID]*reach{}}
-	s.link.pulsedAt = map[cluster.NodeID]time.Duration{}
+	s := &Service{cfg: c.cfg, client: c, state: newState(), wake: sched.NewSignal(), heard: map[cluster.NodeID]sighting{}}
+	s.roll = s.newRoll()
 	s.reads.rt, s.reads.run = s.cfg.Runtime, s.barrier
 	s.covers.rt, s.covers.run = s.cfg.Runtime, s.cover
 	methodRead.Handle(s.cfg.Net, s.read)
@@ -140,19 +133,16 @@ func (s *Service) heartbeat(ctx context.Context, h *heartbeat) (*echo, error) {
 	if err != nil {
 		return nil, err
 	}
-	now := s.cfg.Runtime.Now()
-	seen := sighting{h.Node, now, s.cfg.Host.Status(cluster.ControlGroup).Term, now, h.DiskStuck}
+	seen := sighting{h.Node, s.cfg.Host.Status(cluster.ControlGroup).Term}
 	s.mu.Lock()
-	if before, ok := s.heard[h.Node.ID]; ok && h.DiskStuck {
-		seen.diskWorked = before.diskWorked
-	}
+	s.roll.Hear(h.Node.ID, h.DiskStuck)
 	s.heard[h.Node.ID] = seen
 	s.mu.Unlock()
 	if known := t.Node(h.Node.ID); revised(known, h.Node) != known {
 		s.wake.Notify()
 	}
 	if t, changed := s.state.layout(); h.Hold && t != nil && t.Version <= h.Version {
-		_ = s.cfg.Runtime.Wait(ctx, changed, heartbeatPeriod(t))
+		_ = s.cfg.Runtime.Wait(ctx, changed, liveness.HeartbeatPeriod(t))
 	}
 	if _, err := s.leading(); err != nil {
 		return nil, err
@@ -169,20 +159,9 @@ func (s *Service) silences(context.Context, *rpc.Empty) (*silences, error) {
 	if err != nil {
 		return nil, err
 	}
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	reply, now := new(silences), s.cfg.Runtime.Now()
+	reply := new(silences)
 	for _, n := range t.Nodes {
-		reply.Nanos = append(reply.Nanos, int64(s.silence(n.ID, now)))
+		reply.Nanos = append(reply.Nanos, int64(s.roll.Of(t, n).Silence))
 	}
 	return reply, nil
-}
-
-// silence returns how long this leader has waited for a member's heartbeat. A newcomer owes none from before it joined.
-// It needs s.mu.
-func (s *Service) silence(id cluster.NodeID, now time.Duration) time.Duration {
-	for len(s.met) < int(id) {
-		s.met = append(s.met, now)
-	}
-	return now - max(s.heard[id].at, s.met[id-1], s.since)
 }

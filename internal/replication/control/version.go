@@ -13,9 +13,8 @@ func (s *Service) raiseVersion(t *cluster.Topology) bool {
 	if t.HoldVersion || common == t.InUse() {
 		return false
 	}
-	fresh := max(s.since, s.cfg.Runtime.Now()-2*heartbeatPeriod(t))
 	for _, n := range t.Nodes {
-		if n.State != cluster.Removed && s.heard[n.ID].at < fresh {
+		if n.State != cluster.Removed && !s.roll.Of(t, n).Present {
 			return false
 		}
 	}

@@ -8,6 +8,7 @@ import (
 
 	"github.com/shardline/shardline/internal/base/sched"
 	"github.com/shardline/shardline/internal/model/cluster"
+	"github.com/shardline/shardline/internal/net/liveness"
 	"github.com/shardline/shardline/internal/replication/placement"
 	"github.com/shardline/shardline/internal/replication/route"
 )
@@ -16,7 +17,7 @@ import (
 const DefaultDeadAfter = 30 * time.Second
 
 const (
-	wardenPeriod = 500 * time.Millisecond
+	wardenPeriod = liveness.RollPeriod
 	wardenPause  = 50 * time.Millisecond // lets a burst of changes share one topology
 	surveyWidth  = 32
 	auditEvery   = 20 * time.Second
@@ -40,9 +41,10 @@ func (s *Service) ward(ctx context.Context) {
 		_ = rt.Wait(ctx, s.wake, sched.Beat(rt, wardenPeriod))
 		t, err := s.leading()
 		now, current := rt.Now(), s.cfg.Host.Status(cluster.ControlGroup).Term
-		if err != nil || current != term || now-last > s.deadAfter(t)/2 {
+		if err != nil || current != term || now-last > s.roll.DeadAfter(t)/2 {
+			s.roll.Listen()
 			s.mu.Lock()
-			s.since, s.absent, term = now, nil, current
+			s.absent, term = nil, current
 			s.mu.Unlock()
 		}
 		last = now
@@ -53,7 +55,7 @@ func (s *Service) ward(ctx context.Context) {
 		s.client.Learn(t)
 		s.tryOwnDisks(ctx, t)
 		s.noteAbsent(t)
-		s.callBack(ctx, t)
+		s.roll.CallBack(ctx, t)
 		if now-audited >= auditEvery { // older releases take it for an empty command
 			audited = now
 			_ = s.commit(ctx, s.state.nextAudit()) // the next one does as well
@@ -83,20 +85,11 @@ func (s *Service) noteAbsent(t *cluster.Topology) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	s.absent = nil
-	now := s.cfg.Runtime.Now()
 	for _, n := range t.Nodes {
-		if n.State != cluster.Removed && (s.silence(n.ID, now) > 2*heartbeatPeriod(t) || s.lost(t, n)) {
+		if n.State != cluster.Removed && s.roll.Of(t, n).Absent {
 			s.absent = append(s.absent, n.ID)
 		}
 	}
-}
-
-func (s *Service) deadAfter(t *cluster.Topology) time.Duration {
-	limit := s.cfg.DeadAfter
-	if limit == 0 {
-		limit = DefaultDeadAfter
-	}
-	return max(limit, 3*heartbeatPeriod(t)+time.Second)
 }
 
 // revised returns a member's entry after a heartbeat in which it described itself as told.
@@ -118,18 +111,17 @@ func revised(known, told cluster.Node) cluster.Node {
 func (s *Service) review(t *cluster.Topology, term uint64) (changed bool) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	now, limit := s.cfg.Runtime.Now(), s.deadAfter(t)
 	for i, n := range t.Nodes {
-		seen, ok := s.heard[n.ID]
-		if ok && now-seen.at < limit/2 {
+		if seen := s.heard[n.ID]; s.roll.Of(t, n).Heard {
 			t.Nodes[i] = revised(n, seen.node)
 			if seen.term != term { // it may have told another leader of an older release since
 				t.Nodes[i].Newest = n.Newest
 			}
 		}
-		if m := &t.Nodes[i]; m.State == cluster.Active && (s.lost(t, *m) || n.State == cluster.Dead && !s.answers(*m)) {
+		m := &t.Nodes[i]
+		if is := s.roll.Of(t, *m); m.State == cluster.Active && (is.Lost || n.State == cluster.Dead && !is.Answers) {
 			m.State, m.Awaited = cluster.Dead, s.awaits(t, n)
-			if n.State == cluster.Active && s.silence(n.ID, now) < limit/2 && !seen.diskStuck {
+			if n.State == cluster.Active && is.Silence < s.roll.DeadAfter(t)/2 && !is.DiskStuck {
 				s.cfg.Log.Warn("a node sends heartbeats, but cannot be called; check its --advertise, firewall and MTU", "name", n.Name, "addr", n.Addr)
 			}
 		}

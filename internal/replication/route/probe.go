@@ -129,14 +129,7 @@ func (r *Router) blocked(a *attempt) bool {
 
 // noteOutage is for a group to which a call hangs. If a majority of it is down, the cause is no queue.
 func (r *Router) noteOutage(group cluster.GroupID) {
-	members, down := r.cfg.Topology().Group(group).Members(), 0
-	r.cfg.Peers.Doubt(members...)
-	for _, node := range members {
-		if r.cfg.Peers.Status(node).Health == liveness.Down {
-			down++
-		}
-	}
-	if 2*down >= len(members) {
+	if r.cfg.Peers.MostlyDown(r.cfg.Topology().Group(group).Members()) {
 		r.tellOutage()
 	}
 }

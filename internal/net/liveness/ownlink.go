@@ -1,11 +1,10 @@
-package control
+package liveness
 
 import (
 	"context"
 	"slices"
 	"time"
 
-	"github.com/shardline/shardline/internal/base/sched"
 	"github.com/shardline/shardline/internal/model/cluster"
 )
 
@@ -45,53 +44,47 @@ func (l *ownLink) provenFor(since, now time.Duration) time.Duration {
 }
 
 // proofGap is the longest wait for an echo that does not end a run.
-func (s *Service) proofGap(t *cluster.Topology) time.Duration {
-	return min(longestGap, s.deadAfter(t)*2/3)
+func (s *Roll) proofGap(t *cluster.Topology) time.Duration {
+	return min(longestGap, s.DeadAfter(t)*2/3)
 }
 
-// watchOwnLink exchanges echoes while this node leads and another is in trouble. It is apart from the warden, who may wait long.
-func (s *Service) watchOwnLink(ctx context.Context) {
-	rt := s.cfg.Runtime
-	for sched.Sleep(ctx, rt, sched.Beat(rt, wardenPeriod)) == nil {
-		t, err := s.leading()
-		if err != nil {
-			continue
-		}
-		s.notePulses(t)
-		if witness := s.nextWitness(t); witness != 0 {
-			rt.Go(func() { s.echoes(ctx, t, witness, longestGap) })
-		}
+// WatchOwnLink exchanges an echo, if one is due while another node is in trouble. It does not wait.
+func (s *Roll) WatchOwnLink(ctx context.Context, t *cluster.Topology) {
+	s.notePulses(t)
+	if witness := s.nextWitness(t); witness != 0 {
+		s.rt.Go(func() { s.echoes(ctx, t, witness, longestGap) })
 	}
 }
 
 // notePulses takes a node that exchanges no pulses with this one to be as well off as the best that does.
-func (s *Service) notePulses(t *cluster.Topology) {
-	passing, failing := s.cfg.Host.Pulses()
+func (s *Roll) notePulses(t *cluster.Topology) {
+	passing := s.table.Pulses.matching(func(p *partner) bool { return p.watched && !p.unheard && !p.deaf })
+	failing := s.table.Pulses.matching(func(p *partner) bool { return p.watched && (p.unheard || p.deaf) })
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	for _, n := range t.Nodes {
 		if _, fails := slices.BinarySearch(failing, n.ID); !fails && len(passing) > 0 {
-			s.link.pulsedAt[n.ID] = s.cfg.Runtime.Now()
+			s.link.pulsedAt[n.ID] = s.rt.Now()
 		}
 	}
 }
 
 // nextWitness returns the node with which to exchange an echo now, or zero.
-func (s *Service) nextWitness(t *cluster.Topology) cluster.NodeID {
+func (s *Roll) nextWitness(t *cluster.Topology) cluster.NodeID {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	now, link := s.cfg.Runtime.Now(), &s.link
+	now, link := s.rt.Now(), &s.link
 	var sound, suspects []cluster.NodeID
 	oldest := now
 	for _, n := range t.Nodes {
-		if n.State == cluster.Removed || n.ID == s.cfg.Net.Self() || s.lost(t, n) {
+		if n.State == cluster.Removed || n.ID == s.table.Self() || s.lost(t, n) {
 			continue
 		}
 		since := now - s.silence(n.ID, now)
 		if r := s.reachOf(n); r != nil && (r.calling || r.failing) {
 			since = min(since, max(r.since, s.since))
 		}
-		if now-since > 2*heartbeatPeriod(t) {
+		if now-since > 2*HeartbeatPeriod(t) {
 			suspects, oldest = append(suspects, n.ID), min(oldest, since)
 		} else if n.State != cluster.Dead {
 			sound = append(sound, n.ID)
@@ -102,9 +95,9 @@ func (s *Service) nextWitness(t *cluster.Topology) cluster.NodeID {
 		return 0
 	}
 	link.wantedSince = max(oldest, 1)
-	pause := proofPause - wardenPeriod/2
+	pause := proofPause - RollPeriod/2
 	if link.overdue(now, s.proofGap(t)) { // each lost echo holds up other calls
-		pause = s.deadAfter(t) / callsPerSpan
+		pause = s.DeadAfter(t) / callsPerSpan
 	}
 	if now-link.askedAt < pause {
 		return 0
@@ -113,16 +106,16 @@ func (s *Service) nextWitness(t *cluster.Topology) cluster.NodeID {
 	if len(sound) == 0 { // any node's echo will do
 		sound = suspects
 	}
-	return sound[s.cfg.Runtime.Rand()%uint64(len(sound))]
+	return sound[s.rt.Rand()%uint64(len(sound))]
 }
 
 // echoes exchanges an echo with another node.
-func (s *Service) echoes(ctx context.Context, t *cluster.Topology, node cluster.NodeID, within time.Duration) bool {
-	if !s.cfg.Host.Echoes(ctx, node, within) {
+func (s *Roll) echoes(ctx context.Context, t *cluster.Topology, node cluster.NodeID, within time.Duration) bool {
+	if !s.table.Echoes(ctx, node, within) {
 		return false
 	}
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	s.link.prove(s.cfg.Runtime.Now(), s.proofGap(t))
+	s.link.prove(s.rt.Now(), s.proofGap(t))
 	return true
 }

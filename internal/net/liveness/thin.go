@@ -1,4 +1,4 @@
-package consensus
+package liveness
 
 import (
 	"errors"
@@ -35,34 +35,34 @@ func (t *trial) fail(now time.Duration) {
 }
 
 // putOnTrial is for a node whose link has been found narrow. It does not wait.
-func (h *Host) putOnTrial(node cluster.NodeID) {
-	h.peers.update(node, func(p *peer) {
+func (t *Table) putOnTrial(node cluster.NodeID) {
+	t.Pulses.update(node, func(p *partner) {
 		if !p.trial.open {
-			h.spawn(func() { h.try(node) })
+			t.replicas.Go(func() { t.try(node) })
 		}
-		p.trial.fail(h.rt.Now())
+		p.trial.fail(t.rt.Now())
 	})
 }
 
 // try ends a trial once the node's link carries a load, or another node's does no better: the fault is then not its own.
-func (h *Host) try(node cluster.NodeID) {
-	for sched.Sleep(h.ctx, h.rt, h.peers.get(node).trial.pause) == nil {
-		switch p := h.peers.get(node); {
+func (t *Table) try(node cluster.NodeID) {
+	for sched.Sleep(t.replicas.Ctx, t.rt, t.Pulses.get(node).trial.pause) == nil {
+		switch p := t.Pulses.get(node); {
 		case p.watched && (p.narrow || p.unheard):
-		case p.watched && !h.carriesLoad(node) && h.carriesLoad(h.witness(node)):
-			h.peers.update(node, func(p *peer) { p.trial.fail(h.rt.Now()) })
+		case p.watched && !t.carriesLoad(node) && t.carriesLoad(t.witness(node)):
+			t.Pulses.update(node, func(p *partner) { p.trial.fail(t.rt.Now()) })
 		default:
-			h.peers.update(node, func(p *peer) { p.trial.open = false })
+			t.Pulses.update(node, func(p *partner) { p.trial.open = false })
 			return
 		}
 	}
 }
 
 // carriesLoad doubles its bursts, so that a thin link gets little more than it can carry.
-func (h *Host) carriesLoad(node cluster.NodeID) bool {
+func (t *Table) carriesLoad(node cluster.NodeID) bool {
 	for burst := 1; node != 0 && burst <= largestBurst; burst *= 2 {
-		err := sched.Each(h.rt, burst, burst, func(int) error {
-			if !h.Echoes(h.ctx, node, witnessLimit) {
+		err := sched.Each(t.rt, burst, burst, func(int) error {
+			if !t.Echoes(t.replicas.Ctx, node, witnessLimit) {
 				return errLateEcho
 			}
 			return nil

@@ -1,4 +1,4 @@
-package consensus
+package liveness
 
 import (
 	"testing"
@@ -8,14 +8,14 @@ import (
 
 func TestANarrowLinkIsUsedWhileAnotherPeerFails(t *testing.T) {
 	const narrow, other = 1, 2
-	var ps peers
+	var ps Pulses
 	both := []cluster.NodeID{narrow, other}
-	ps.watch(both, both, 0)
+	ps.Watch(both, both, 0)
 	ps.setNarrow(narrow, true)
 	for _, otherFails := range []bool{false, true, false} {
-		ps.hear(other, pulse{Deaf: otherFails}, 0)
-		ps.judge(0, 0, 0, true)
-		if ps.silent(narrow) == otherFails {
+		ps.Hear(other, Pulse{Deaf: otherFails}, 0)
+		ps.Judge(0, 0, 0, true)
+		if ps.Silent(narrow) == otherFails {
 			t.Errorf("the other's failing is %t, and so is this one's silence", otherFails)
 		}
 	}

@@ -1,4 +1,4 @@
-package consensus
+package liveness
 
 import (
 	"context"
@@ -17,37 +17,37 @@ const (
 
 // Blocked reports whether an echo from a node is overdue. It does not wait, but sends that echo if none is under way to any
 // node. So ask again while calls hang.
-func (h *Host) Blocked(node cluster.NodeID) bool {
-	d := &h.doubts
+func (t *Table) Blocked(node cluster.NodeID) bool {
+	d := &t.doubts
 	d.mu.Lock()
 	defer d.mu.Unlock()
-	if node != h.self && h.rt.Now() >= d.nextLook {
+	if node != t.Self() && t.rt.Now() >= d.nextLook {
 		d.nextLook = never
-		h.spawn(func() {
-			h.lookInto(node)
+		t.replicas.Go(func() {
+			t.lookInto(node)
 			d.mu.Lock()
 			defer d.mu.Unlock()
-			d.blocked, d.nextLook = 0, h.rt.Now()+echoPause
+			d.blocked, d.nextLook = 0, t.rt.Now()+echoPause
 		})
 	}
 	return d.blocked == node
 }
 
 // lookInto returns once the echo has come or is given up.
-func (h *Host) lookInto(node cluster.NodeID) {
-	ctx, stop := context.WithCancel(h.ctx)
+func (t *Table) lookInto(node cluster.NodeID) {
+	ctx, stop := context.WithCancel(t.replicas.Ctx)
 	defer stop()
-	h.spawn(func() {
+	t.replicas.Go(func() {
 		defer stop()
-		h.Echoes(ctx, node, echoLimit)
+		t.Echoes(ctx, node, echoLimit)
 	})
-	for sched.Sleep(ctx, h.rt, overdueAfter) == nil {
-		asked := h.rt.Now()
-		if h.witnessed(ctx, node) && sched.Sleep(ctx, h.rt, (overdueFactor-1)*(h.rt.Now()-asked)) == nil {
-			h.doubts.mu.Lock()
-			h.doubts.blocked = node
-			h.doubts.mu.Unlock()
-			_ = h.rt.Wait(ctx, nil, sched.Forever)
+	for sched.Sleep(ctx, t.rt, overdueAfter) == nil {
+		asked := t.rt.Now()
+		if t.witnessed(ctx, node) && sched.Sleep(ctx, t.rt, (overdueFactor-1)*(t.rt.Now()-asked)) == nil {
+			t.doubts.mu.Lock()
+			t.doubts.blocked = node
+			t.doubts.mu.Unlock()
+			_ = t.rt.Wait(ctx, nil, sched.Forever)
 		}
 	}
 }
