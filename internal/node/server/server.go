@@ -217,4 +217,3 @@ func (s *server) open(place membership.Place) (membership.Node, error) {
 	}}, nil
 }
 
-func (s *server) path(name string) string { return filepath.Join(s.cfg.Dir, name) }

@@ -76,7 +76,8 @@ func (s *site) reseed() {
 	}
 }
 
-// place restarts the machines, each at the address of its index.
+// place restarts the machines, each at the address of its index. Any that has yet to come back from the last change gets the
+// new seeds at once too.
 func (s *site) place(machines []*sim.Machine, addrs []string) {
 	for i, m := range machines {
 		m.Kill()
@@ -84,6 +85,11 @@ func (s *site) place(machines []*sim.Machine, addrs []string) {
 	}
 	if s.withNames && s.launches[1].alias == "" { // a name answers only from its machine's next start
 		machines = s.InService()
+	}
+	for _, m := range s.InService() {
+		if n := s.nodes[m.Process]; !s.withNames && !slices.Contains(machines, m) && (n == nil || !n.Control.InContact()) {
+			machines = append(slices.Clip(machines), m)
+		}
 	}
 	s.reseed()
 	for _, i := range s.World.Rand.Perm(len(machines)) {
