@@ -24,7 +24,7 @@ Each needs a rule of its own, on a path that runs once in years. So the two loss
 The leader stores the group's ordinary snapshot as a file on three holders, away from the replicas where it can. No dead file is deleted while the latest copy counts on it. The heir restores the latest copy that any node has, if that is ahead of its log.
 A copy is one committed state, so there is nothing to reconcile. It also brings back the deletes and unsealed points up to its index.
 
-A copy is due only once a slice has been replaced, and at most twice in the 65 s for which that slice stays anyway. So no deletion waits for it. We kept the heads in it: merges follow seals, so they are small then, and without them the heir's own heads would have to be grafted on.
+A copy is made at most twice in the 65 s for which a replaced slice stays anyway, so as a rule no deletion waits for it. At first only a replaced slice made one due. But an heir would then delete the slices of later seals as garbage, and could bring back unsealed points that were deleted long ago. We kept the heads in it: merges follow seals, so they are small then, and without them the heir's own heads would have to be grafted on.
 
 ## For memory: shelved slices
 

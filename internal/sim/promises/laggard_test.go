@@ -26,7 +26,7 @@ type laggard struct {
 }
 
 // leaveALaggard has points written, merged and deleted, and then leaves the group with only the laggard. It returns the points
-// that were left. The delete comes last, so slices are replaced after all the writes.
+// that were left.
 func (r *rig) leaveALaggard(oldDisk bool) (*laggard, []chart.Line) {
 	r.deadAfter = time.Hour
 	for _, m := range r.Machines {
@@ -47,6 +47,8 @@ func (r *rig) leaveALaggard(oldDisk bool) (*laggard, []chart.Line) {
 	}
 	r.deleteOneTime(l.lost[0])
 	r.Sleep(10 * time.Minute)
+	r.Must(r.write(l.lost[0], []point{{key{r.ledger.series[0], sim.Epoch.Add(-2 * history).UnixNano()}, 1}})) // its slice replaces none
+	r.Sleep(2 * time.Minute)
 	points, err := r.raw(l.lost[0], "")
 	r.Must(err)
 	for _, m := range l.lost {

@@ -1,6 +1,7 @@
 package home
 
 import (
+	"cmp"
 	"context"
 	"slices"
 	"sync/atomic"
@@ -30,9 +31,10 @@ const (
 // copier stores the copies.
 type copier struct {
 	chore
-	wanted atomic.Bool // a holder has dead files
-	nextAt time.Duration
-	lookAt time.Duration // whether the latest copy still lies well
+	wanted     atomic.Bool   // a holder has dead files
+	outdatedAt time.Duration // when that was first seen
+	nextAt     time.Duration
+	lookAt     time.Duration // whether the latest copy still lies well
 }
 
 // copiesState reports whether any node could outlive the group's replicas.
@@ -67,19 +69,24 @@ func (r *replica) hasLaggard(l *placement.Layout, holder cluster.NodeID) bool {
 	})
 }
 
-// copyDue lets merges share a copy, which as a rule is still stored before the floor passes the first of them.
+// copyDue lets a seal and its merges share a copy, which as a rule is still stored before the floor passes the first of them.
 func (r *replica) copyDue() bool {
-	c, l := &r.copier, r.svc.currentLayout()
-	if !copiesState(l) || r.svc.Runtime.Now() < c.nextAt {
+	c, l, now := &r.copier, r.svc.currentLayout(), r.svc.Runtime.Now()
+	if !copiesState(l) || now < c.nextAt {
 		return false
 	}
-	if r.state.CopyOutdated() || c.wanted.Swap(false) && !r.state.Stats().CopyAllowsDeletes() {
+	if c.wanted.Swap(false) && !r.state.Stats().CopyAllowsDeletes() {
 		return true
 	}
-	if r.svc.Runtime.Now() < c.lookAt {
+	if r.state.CopyOutdated() {
+		c.outdatedAt = cmp.Or(c.outdatedAt, now)
+		return now >= c.outdatedAt+r.svc.Tuning.FloorDelay/8
+	}
+	c.outdatedAt = 0
+	if now < c.lookAt {
 		return false
 	}
-	c.lookAt = r.svc.Runtime.Now() + r.svc.Tuning.FloorDelay/4
+	c.lookAt = now + r.svc.Tuning.FloorDelay/4
 	return len(r.lost(cluster.StateFile)) > 0 || slices.ContainsFunc(r.state.FilesOf(cluster.StateFile), func(f state.FileInfo) bool {
 		return f.Live && r.exposure(l, f.Window) > r.exposure(l, r.copyWindow(l)) // the replicas have moved
 	})
@@ -121,6 +128,7 @@ func (r *replica) copyState(ctx context.Context) error {
 		return &state.Copy{Job: job, Ref: ref, Window: window, Index: index}, err
 	})
 	if err == nil && !result.Stale {
+		r.copier.outdatedAt = 0
 		r.copier.nextAt = s.Runtime.Now() + max(s.Tuning.FloorDelay/2, time.Duration(size/copyBytesPerSecond)*time.Second)
 	}
 	return err

@@ -58,11 +58,11 @@ func (m *fileList) latestCopy() *file {
 	return nil
 }
 
-// CopyOutdated reports whether a slice has been retired since the latest copy, or without one.
+// CopyOutdated reports whether a slice has come or gone since the latest copy, or points have been deleted.
 func (s *State) CopyOutdated() bool {
 	s.mu.RLock()
 	defer s.mu.RUnlock()
-	return max(s.manifest.lastRetired, s.Dropped) > s.Copied
+	return max(s.manifest.lastRetired, s.Dropped, s.LastAdded, s.LastDelete) > s.Copied
 }
 
 // CopyAllowsDeletes reports whether there is a copy, which counts on no slice that the state has forgotten.
