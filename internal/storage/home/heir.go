@@ -80,7 +80,7 @@ func (r *replica) copyDue() bool {
 	}
 	if r.state.CopyOutdated() {
 		c.outdatedAt = cmp.Or(c.outdatedAt, now)
-		return now >= c.outdatedAt+r.svc.Tuning.FloorDelay/8
+		return now >= c.outdatedAt+r.svc.Tuning.FloorDelay/4
 	}
 	c.outdatedAt = 0
 	if now < c.lookAt {
