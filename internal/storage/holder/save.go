@@ -40,9 +40,9 @@ func (s *Store) Download(ctx context.Context, ref *cluster.FileRef) ([]byte, err
 func (s *Store) Held(group cluster.GroupID, kind cluster.FileKind) (refs []cluster.FileRef) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	for id, c := range s.byGroup[group] {
-		if id.Kind() == kind && !c.damaged {
-			refs = append(refs, cluster.FileRef{ID: id, Size: c.size, Checksum: c.checksum, Holders: []cluster.NodeID{s.cfg.Net.Self()}})
+	for c := range s.byGroup[group] {
+		if c.id.Kind() == kind && !c.damaged {
+			refs = append(refs, cluster.FileRef{ID: c.id, Size: c.size, Checksum: c.checksum, Holders: []cluster.NodeID{s.cfg.Net.Self()}})
 		}
 	}
 	slices.SortFunc(refs, func(a, b cluster.FileRef) int { return cluster.CompareFileIDs(a.ID, b.ID) })

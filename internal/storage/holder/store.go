@@ -68,11 +68,11 @@ type Store struct {
 
 	mu      locks.Mutex[Store]
 	copies  map[cluster.FileID]*localCopy
-	byGroup map[cluster.GroupID]map[cluster.FileID]*localCopy // the same
-	busy    map[cluster.FileID]chan struct{}                  // being fetched or deleted; closed when that ends
-	offers  map[cluster.FileID][]byte                         // built here, and not yet pulled by their holders
-	syncing map[cluster.FileID]time.Duration                  // since when
-	sources map[cluster.NodeID]int                            // how many files are being pulled from each
+	byGroup map[cluster.GroupID]map[*localCopy]struct{} // the same
+	busy    map[cluster.FileID]chan struct{}            // being fetched or deleted; closed when that ends
+	offers  map[cluster.FileID][]byte                   // built here, and not yet pulled by their holders
+	syncing map[cluster.FileID]time.Duration            // since when
+	sources map[cluster.NodeID]int                      // how many files are being pulled from each
 
 	queue     []*localCopy // to be checked
 	unchecked int
@@ -88,15 +88,15 @@ type localCopy struct {
 	id       cluster.FileID
 	checksum uint64
 	size     int64
-	damaged  bool
 	promises uint64  // counts the times that another node was told that this copy exists
 	cached   *cached // nil until it is read
 
+	damaged   bool
+	kept      bool          // see Keep
 	checked   bool          // this node has written it, or read all of it and synced it, and it has had the same stamp since
 	checkedAt time.Duration // when that last began, or beforeStart
 	stamp     *stamp
 	queued    chan struct{} // closed when the check that it waits for has ended, or nil
-	kept      bool          // see Keep
 }
 
 // is reports whether the copy is named for the file. IDs recur, as in a directory that another cluster has used.
@@ -133,7 +133,7 @@ func Open(cfg Config) (*Store, error) {
 		enqueued: sched.NewSignal(),
 		found:    sched.NewSignal(),
 		copies:   map[cluster.FileID]*localCopy{},
-		byGroup:  map[cluster.GroupID]map[cluster.FileID]*localCopy{},
+		byGroup:  map[cluster.GroupID]map[*localCopy]struct{}{},
 		busy:     map[cluster.FileID]chan struct{}{},
 		offers:   map[cluster.FileID][]byte{},
 		syncing:  map[cluster.FileID]time.Duration{},
@@ -253,9 +253,9 @@ func (s *Store) enter(c *localCopy) {
 		s.enqueue(c)
 	}
 	if s.byGroup[c.id.Group] == nil {
-		s.byGroup[c.id.Group] = map[cluster.FileID]*localCopy{}
+		s.byGroup[c.id.Group] = map[*localCopy]struct{}{}
 	}
-	s.copies[c.id], s.byGroup[c.id.Group][c.id] = c, c
+	s.copies[c.id], s.byGroup[c.id.Group][c] = c, struct{}{}
 }
 
 func (s *Store) strike(id cluster.FileID) {
@@ -268,7 +268,7 @@ func (s *Store) strike(id cluster.FileID) {
 	}
 	c.uncache()
 	delete(s.copies, id)
-	delete(s.byGroup[id.Group], id)
+	delete(s.byGroup[id.Group], c)
 	if len(s.byGroup[id.Group]) == 0 {
 		delete(s.byGroup, id.Group)
 	}
@@ -285,9 +285,9 @@ func (s *Store) Groups() []cluster.GroupID {
 func (s *Store) List(group cluster.GroupID) (l manifest.Listing, checksums []uint64) {
 	var sound []*localCopy
 	s.mu.Lock()
-	for id, c := range s.byGroup[group] {
+	for c := range s.byGroup[group] {
 		if c.damaged {
-			l.Damaged = append(l.Damaged, id)
+			l.Damaged = append(l.Damaged, c.id)
 		} else {
 			sound = append(sound, c)
 		}

@@ -7,8 +7,8 @@ import (
 	"testing"
 	"time"
 
-	"github.com/shardline/shardline/internal/base/durable"
 	"github.com/shardline/shardline/internal/model/chart"
+	"github.com/shardline/shardline/internal/model/cluster"
 	"github.com/shardline/shardline/internal/model/selector"
 	"github.com/shardline/shardline/internal/storage/home"
 )
@@ -70,10 +70,12 @@ func TestShelvedPointsLeaveTheDiskWithTheirSeries(t *testing.T) {
 func TestALostManifestIsWrittenAgain(t *testing.T) {
 	onOneNode(t, func(r *rig) {
 		r.shelved(100, 200)
-		lost, fs := r.files(".manifest"), r.disk.Mount(r.process)
+		lost, first := r.files(".manifest"), r.Store.Held(0, cluster.ManifestFile)[0]
 		for _, path := range lost {
-			r.must(durable.WriteFile(fs, path, make([]byte, 1<<20)))
+			r.disk.Rot(path)
 		}
+		_, err := r.Store.Download(context.Background(), &first)
+		r.require(err != nil, "a damaged manifest was read")
 		r.require(r.pointsLeft() == 100*200, "%d points are found", r.pointsLeft())
 		r.process.Sleep(10 * time.Minute)
 		now := r.files(".manifest")

@@ -41,7 +41,9 @@ func (s *Service) ReadOnCore(ctx context.Context, group cluster.GroupID, index u
 	}
 	paced := *sel
 	paced.Pause = s.pauses(ctx, offCore)
-	paced.Fetch = func(wanted []state.Shelved) ([]*state.Table, error) { return r.fetch(ctx, wanted, offCore) }
+	paced.Fetch = func(wanted []state.Shelved) ([]*state.Table, error) {
+		return s.fetch(ctx, s.manifests.requests, wanted, offCore)
+	}
 	reading, unsealing, err := r.state.Read(index, &paced)
 	if err == nil && reading.KeptSealed {
 		err = unsealing.Hide(reading, probesPerCall, func(files []cluster.FileRef, probes []manifest.Probe) (times [][]int64, err error) {

@@ -91,7 +91,7 @@ type Service struct {
 	deleting  sched.Semaphore
 	copying   sched.Semaphore
 	times     fileTimes
-	manifests *manifestCache
+	manifests manifestCaches
 	wake      sched.Signal // some replica's head wants sealing
 	upkeep    *upkeep.Node
 	layout    atomic.Pointer[placement.Layout]
@@ -112,7 +112,7 @@ func New(cfg Config) *Service {
 		deleting:  sched.NewSemaphore(deleteBatches),
 		times:     newFileTimes(cfg.HeadBytes),
 		copying:   sched.NewSemaphore(1),
-		manifests: newManifestCache(cfg.HeadBytes),
+		manifests: manifestCaches{requests: newManifestCache(cfg.HeadBytes)},
 		wake:      sched.NewSignal(),
 		replicas:  map[cluster.GroupID]*replica{},
 	}
@@ -149,6 +149,7 @@ func (s *Service) Run(ctx context.Context) {
 	for ctx.Err() == nil {
 		replicas := s.allReplicas()
 		s.promiseRoom(replicas)
+		s.manifests.tidy(s.Runtime.Now())
 		for _, r := range replicas {
 			r.patrol(ctx)
 		}

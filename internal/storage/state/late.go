@@ -251,7 +251,7 @@ func (l *Lookups) addShelved(s *State) error {
 		return some[:sort.Search(len(some), func(i int) bool { return some[i].id > f.lastSeries })]
 	}
 	files := slices.DeleteFunc(slices.Collect(s.manifest.shelvedIn(l.First, l.Last)), func(f *file) bool { return !f.live() })
-	rd := s.newReading(l.index, new(Selection)) // while that index can be read, these files and their holes are known
+	rd := s.newReading(l.index, &Selection{Fetch: s.FetchForWrite}) // while that index can be read, these files and their holes are known
 	rd.open(files, func(f *file) bool {
 		var tried *int64
 		times := l.timesOf(f)

@@ -15,7 +15,7 @@ func (s *State) Judge(has manifest.Listing, checksums []uint64) manifest.Listing
 	}
 	s.mu.RLock()
 	defer s.mu.RUnlock()
-	judged := manifest.Listing{Damaged: slices.Clone(has.Damaged)}
+	judged := manifest.Listing{Sound: make([]cluster.FileID, 0, len(has.Sound)), Damaged: slices.Clone(has.Damaged)}
 	for i, id := range has.Sound {
 		if f := s.manifest.find(id); f != nil && f.ref.Checksum != checksums[i] {
 			judged.Damaged = append(judged.Damaged, id)

@@ -3,6 +3,7 @@ package state
 import (
 	"maps"
 	"slices"
+	"sort"
 
 	"github.com/shardline/shardline/internal/format/manifest"
 	"github.com/shardline/shardline/internal/model/cluster"
@@ -35,8 +36,9 @@ func (f *file) info() FileInfo {
 // fileList is the group's files.
 type fileList struct {
 	files    []*file           // by ID
-	byWindow map[int64][]*file // the slices
-	shelved  []*file           // those of them that have a shelf, by their first times
+	shelved  []*file           // the slices that have a shelf, by their first times
+	byWindow map[int64][]*file // the other slices
+	spanned  int               // windows that have any slice
 	arrivals []*Arrivals
 	bytes    int64 // of memory, in the run tables of live slices
 	passing  int64 // in those of the others, and in arrivals, until the floor has passed them
@@ -47,7 +49,9 @@ type fileList struct {
 	version     uint64                      // counts changes
 	lastRetired uint64                      // the latest Until of a slice
 	unplaced    map[*file]struct{}          // files with new holders, which may not be the right ones
+	allUnplaced bool                        // there were too many to list, as on a replica that does not lead
 	windows     map[int64]uint64            // the windows that may need compaction, and the version of their last change
+	settled     int                         // have left that map since it was made
 	unnotified  map[cluster.NodeID]struct{} // holders whose files have changed
 	cleared     map[*file]uint64            // shelved slices that no tombstone up to that index hides, until a Vet says so
 	dormant     map[uint32]run              // series that were found to have shelved runs, and no others
@@ -77,6 +81,17 @@ func (m *fileList) touch(f *file) {
 	m.version++
 	for _, node := range f.ref.Holders {
 		m.unnotified[node] = struct{}{}
+	}
+}
+
+func (m *fileList) noteUnplaced(f *file) {
+	const mostListed = 256
+	switch {
+	case m.allUnplaced:
+	case len(m.unplaced) < max(mostListed, len(m.files)/16):
+		m.unplaced[f] = struct{}{}
+	default:
+		m.unplaced, m.allUnplaced = map[*file]struct{}{}, true
 	}
 }
 
@@ -118,10 +133,15 @@ func (s *State) addFile(ref cluster.FileRef, window int64, runs runTable, life L
 	}
 	s.SealedLast = max(s.SealedLast, f.last)
 	s.LastAdded = max(s.LastAdded, life.Added)
+	m := &s.manifest
+	if !m.hasWindow(window) {
+		m.spanned++
+	}
+	m.byWindow[window] = append(m.byWindow[window], f)
 	s.enter(f)
 }
 
-// enter lists a file of any kind.
+// enter lists a file of any kind by its ID.
 func (s *State) enter(f *file) {
 	s.progress.Add(1)
 	m := &s.manifest
@@ -130,12 +150,12 @@ func (s *State) enter(f *file) {
 	} else {
 		m.passing += f.bytes()
 	}
-	m.unplaced[f] = struct{}{}
+	m.noteUnplaced(f)
 	at, _ := m.search(f.ref.ID)
 	m.files = slices.Insert(m.files, at, f)
 	m.touch(f)
 	if f.isSlice() {
-		m.byWindow[f.window], m.lastRetired = append(m.byWindow[f.window], f), max(m.lastRetired, f.Until)
+		m.lastRetired = max(m.lastRetired, f.Until)
 		m.unsettle(f.window)
 	}
 }
@@ -179,7 +199,8 @@ func (m *Move) apply(s *State, _ []byte) *Result {
 	for _, ref := range m.Files {
 		if f := s.manifest.find(ref.ID); f != nil {
 			s.manifest.touch(f)
-			f.ref, s.manifest.unplaced[f] = &ref, struct{}{}
+			f.ref = &ref
+			s.manifest.noteUnplaced(f)
 			s.manifest.touch(f)
 		}
 	}
@@ -231,15 +252,38 @@ func (s *State) drop(dead func(*file) bool) {
 		}
 		return true
 	})
-	for window := range thinned {
-		m.byWindow[window] = slices.DeleteFunc(m.byWindow[window], dead)
-		if len(m.byWindow[window]) == 0 {
-			delete(m.byWindow, window)
-		}
-	}
 	if len(thinned) > 0 {
 		m.shelved = slices.DeleteFunc(m.shelved, dead)
 	}
+	for window := range thinned {
+		if m.thin(window, dead); !m.hasWindow(window) {
+			m.spanned--
+		}
+	}
+}
+
+// thin takes slices out of byWindow.
+func (m *fileList) thin(window int64, gone func(*file) bool) {
+	if left := slices.DeleteFunc(m.byWindow[window], gone); len(left) > 0 {
+		m.byWindow[window] = left
+	} else {
+		delete(m.byWindow, window)
+	}
+}
+
+// shelvedOf returns a window's part of shelved.
+func (m *fileList) shelvedOf(window int64) []*file {
+	rest := m.shelved[sort.Search(len(m.shelved), func(i int) bool { return m.shelved[i].window >= window }):]
+	return rest[:sort.Search(len(rest), func(i int) bool { return rest[i].window > window })]
+}
+
+func (m *fileList) hasWindow(window int64) bool {
+	return len(m.byWindow[window])+len(m.shelvedOf(window)) > 0
+}
+
+// slicesIn returns a new list.
+func (m *fileList) slicesIn(window int64) []*file {
+	return slices.Concat(m.shelvedOf(window), m.byWindow[window])
 }
 
 // OpenJobs returns the jobs that have begun and not ended.
@@ -329,15 +373,19 @@ func (s *State) HasUnplaced() bool {
 	defer s.mu.RUnlock()
 	s.workMu.Lock()
 	defer s.workMu.Unlock()
-	return len(s.manifest.unplaced) > 0
+	return s.manifest.allUnplaced || len(s.manifest.unplaced) > 0
 }
 
-// TakeUnplaced returns the files that have come or moved since the last call.
+// TakeUnplaced returns the files that have come or moved since the last call, and perhaps others.
 func (s *State) TakeUnplaced() (infos []FileInfo) {
 	s.mu.RLock()
 	defer s.mu.RUnlock()
 	s.workMu.Lock()
 	defer s.workMu.Unlock()
+	if s.manifest.allUnplaced {
+		s.manifest.allUnplaced = false
+		return s.manifest.infos("")
+	}
 	for f := range s.manifest.unplaced {
 		infos = append(infos, f.info())
 	}

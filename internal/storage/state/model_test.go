@@ -483,6 +483,13 @@ func TestEveryReadableIndexAgreesWithAPlainModel(t *testing.T) {
 			if len(w.s.entombed) > 0 {
 				t.Errorf("%d series still have tombstones", len(w.s.entombed))
 			}
+			windows := map[int64]struct{}{}
+			for _, f := range w.s.FilesOf(cluster.SliceFile) {
+				windows[f.Window] = struct{}{}
+			}
+			if all, fresh := w.s.WindowsWith(windows); all != len(windows) || fresh != 0 {
+				t.Errorf("%d windows are counted as %d, and %d of them as new", len(windows), all, fresh)
+			}
 			before := w.s.IndexBytes()
 			_, pinned := w.s.Pins()
 			if passing := w.s.PassingBytes() + pinned; passing != 0 {

@@ -3,6 +3,7 @@ package state
 import (
 	"fmt"
 	"iter"
+	"maps"
 	"math"
 	"slices"
 	"sort"
@@ -52,7 +53,7 @@ func (e *Shelve) apply(s *State, _ []byte) *Result {
 		}
 	}
 	slices.SortFunc(m.shelved, compareFiles)
-	s.LastShelve = s.Applied
+	m.byWindow, s.LastShelve = maps.Collect(maps.All(m.byWindow)), s.Applied // a map never shrinks
 	s.countRetired()
 	return &Result{}
 }
@@ -76,6 +77,7 @@ func (s *State) shelve(f, shelf *file) {
 	if f.live() {
 		m.bytes -= f.bytes()
 	}
+	m.thin(f.window, func(other *file) bool { return other == f })
 	f.runs, f.devices, f.shelvedAt, m.shelved = nil, 0, s.Applied, append(m.shelved, f)
 	s.ShelvedAdded, s.ShelvedSeal = max(s.ShelvedAdded, f.Added), max(s.ShelvedSeal, f.Sealed)
 }
@@ -179,6 +181,7 @@ func (s *State) restoreShelves(header *storedState) error {
 		}
 		s.enter(&file{ref: new(other.Ref), window: other.Window, Lifetime: Lifetime{From: other.From, Until: other.Until}})
 	}
+	m.shelved = make([]*file, len(header.Shelved))
 	for i := range header.Shelved {
 		stored := &header.Shelved[i]
 		shelf := m.find(stored.Manifest)
@@ -189,10 +192,15 @@ func (s *State) restoreShelves(header *storedState) error {
 			ref: new(stored.Ref), window: stored.Window, Lifetime: stored.Lifetime, shelf: shelf, shelvedAt: 1, vetted: stored.Vetted,
 			outline: outline{stored.First, stored.Last, stored.LeastLast, stored.Points, stored.Longest, stored.Series, stored.FirstSeries, stored.LastSeries},
 		}
-		shelf.listed, m.shelved = shelf.listed+1, append(m.shelved, f)
+		shelf.listed, m.shelved[i] = shelf.listed+1, f
 		s.enter(f)
 	}
 	slices.SortFunc(m.shelved, compareFiles)
+	for i, f := range m.shelved {
+		if i == 0 || f.window != m.shelved[i-1].window {
+			m.spanned++
+		}
+	}
 	for _, stored := range header.Spans {
 		r := s.index.byID(stored.Series)
 		if r == nil {

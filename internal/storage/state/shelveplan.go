@@ -143,7 +143,7 @@ func (s *State) SurplusFiles(first, last, filePoints int64) (surplus int) {
 	defer s.workMu.Unlock()
 	for window := range s.manifest.windows {
 		small := 0
-		for _, f := range s.manifest.byWindow[window] {
+		for _, f := range s.manifest.slicesIn(window) {
 			if f.live() && f.points < filePoints/2 && !(span{first, last}).meets(f.first, f.last) {
 				small++
 			}
@@ -158,9 +158,9 @@ func (s *State) WindowsWith(more map[int64]struct{}) (all, fresh int) {
 	s.mu.RLock()
 	defer s.mu.RUnlock()
 	for window := range more {
-		if s.manifest.byWindow[window] == nil {
+		if !s.manifest.hasWindow(window) {
 			fresh++
 		}
 	}
-	return len(s.manifest.byWindow) + fresh, fresh
+	return s.manifest.spanned + fresh, fresh
 }

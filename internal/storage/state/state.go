@@ -52,7 +52,8 @@ type State struct {
 	workMu locks.Mutex[fileList]
 
 	// Fetch must be set before anything is read of a state that has shelved slices. No entry calls it.
-	Fetch Fetch
+	// FetchForWrite, if set, stands in for it in Lookups.
+	Fetch, FetchForWrite Fetch
 
 	// SealBegun, if set before the first entry, is notified when PlanSeal has work.
 	SealBegun sched.Signal

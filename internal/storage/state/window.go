@@ -5,6 +5,7 @@ import (
 	"maps"
 	"math"
 	"slices"
+	"sort"
 
 	"github.com/shardline/shardline/internal/model/cluster"
 )
@@ -27,7 +28,10 @@ func (s *State) NewestWindow(limit int64) int64 {
 	if len(s.manifest.byWindow[limit]) > 0 {
 		return limit
 	}
-	newest := int64(math.MinInt64)
+	newest, shelved := int64(math.MinInt64), s.manifest.shelved
+	if at := sort.Search(len(shelved), func(i int) bool { return shelved[i].window > limit }); at > 0 {
+		newest = shelved[at-1].window
+	}
 	for window := range s.manifest.byWindow {
 		if window <= limit {
 			newest = max(newest, window)
@@ -45,8 +49,13 @@ func (s *State) Settle(window int64, version uint64) {
 	defer s.mu.RUnlock()
 	s.workMu.Lock()
 	defer s.workMu.Unlock()
-	if s.manifest.windows[window] == version {
-		delete(s.manifest.windows, window)
+	m := &s.manifest
+	if m.windows[window] != version {
+		return
+	}
+	delete(m.windows, window)
+	if m.settled++; m.settled > 4*len(m.windows) { // a map never shrinks
+		m.windows, m.settled = maps.Collect(maps.All(m.windows)), 0
 	}
 }
 
@@ -75,7 +84,7 @@ func (s *State) LiveFiles(window int64) (live []*LiveFile, _ error) {
 		})
 	}
 	rd := s.newReading(s.Applied, new(Selection))
-	for _, f := range slices.Clone(s.manifest.byWindow[window]) {
+	for _, f := range s.manifest.slicesIn(window) {
 		switch {
 		case !f.live():
 		case !s.mayHaveWaste(f):
