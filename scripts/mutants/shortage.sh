@@ -1,6 +1,6 @@
 # shellcheck shell=bash
 # An index that is short of room.
-mutant room-series-foreseen storage/home/newseries.go 'fresh.Count > 0 &&' 'false &&' ./internal/storage/home -run ExpiredSeriesAsks
+mutant room-series-foreseen storage/home/newseries.go 'fresh.Count > 0 &&' 'false &&' ./internal/storage/home -run RaceForRoom
 mutant room-series-race storage/home/newseries.go '- 2*others' '- 0*others' ./internal/storage/home -run RaceForRoom
 mutant room-series-at-worst storage/home/newseries.go 'max(room.maxSeries, fresh.MaxSeries)' 'room.maxSeries' ./internal/storage/home -run HoweverTheyAreDivided
 mutant room-series-not-alone storage/home/newseries.go 'a.series.Load() == 0' 'true' ./internal/storage/home -run AndNoMore
