@@ -24,7 +24,7 @@ type Shelving struct {
 const manifestsPerJob = 16
 
 func (p *Shelving) allows(f *file) bool {
-	return f.runs != nil && !(f.live() && span{p.NearFirst, p.NearLast}.meets(f.first, f.last))
+	return f.runs != nil && (!f.live() || !span{p.NearFirst, p.NearLast}.meets(f.first, f.last))
 }
 
 // distance is from the present.

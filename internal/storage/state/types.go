@@ -19,7 +19,7 @@ type retypings map[uint32][]Retyping
 // while a shelved slice may show a point of it. The slices of a backup do not count against others that are adopted.
 func (s *State) changesType(r *record, to series.Type, adopting bool) bool {
 	return r.kind != to && (to == series.Float || r.leaving() && s.suspect(r, r.keepFrom, math.MaxInt64, func(f *file) bool {
-		return f.live() && !(adopting && f.Adopted) && r.shows(run{First: f.first, Last: f.last, file: f}, r.keepFrom, math.MaxInt64, math.MaxUint64)
+		return f.live() && (!adopting || !f.Adopted) && r.shows(run{First: f.first, Last: f.last, file: f}, r.keepFrom, math.MaxInt64, math.MaxUint64)
 	}) == nil)
 }
 
