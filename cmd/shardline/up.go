@@ -23,9 +23,10 @@ type layoutFlags struct {
 }
 
 type upCommand struct {
-	Nodes int    `default:"3" help:"Number of nodes."`
-	Dir   string `required:"" type:"path" help:"Directory for the cluster. If it has one already, that is reopened."`
-	Port  int    `default:"8400" help:"Node i serves HTTP on this port plus i. As many ports again follow, for the nodes' own traffic."`
+	Nodes  int    `default:"3" help:"Number of nodes."`
+	Voters int    `placeholder:"N" help:"Start the last N nodes with --voter-only, as in --nodes 5 --voters 2."`
+	Dir    string `required:"" type:"path" help:"Directory for the cluster. If it has one already, that is reopened."`
+	Port   int    `default:"8400" help:"Node i serves HTTP on this port plus i. As many ports again follow, for the nodes' own traffic."`
 	layoutFlags
 	Memory   byteSize `placeholder:"SIZE" help:"Memory limit of each node (default: half of the machine, divided between them)."`
 	NodeArgs []string `arg:"" optional:"" env:"-" help:"More flags for every node, after --."`
@@ -47,7 +48,7 @@ func (c *upCommand) Run(ctx context.Context) error {
 		return err
 	}
 	cluster, err := local.Start(ctx, local.Options{
-		Nodes: c.Nodes, Dir: c.Dir, Port: c.Port, Slice: time.Duration(c.Slice), Groups: int(c.Groups),
+		Nodes: c.Nodes, Voters: c.Voters, Dir: c.Dir, Port: c.Port, Slice: time.Duration(c.Slice), Groups: int(c.Groups),
 		Memory: int64(c.Memory), Args: c.NodeArgs, Outlive: true,
 		Token: token,
 	})

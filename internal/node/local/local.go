@@ -29,6 +29,7 @@ import (
 type Options struct {
 	Binary string // the shardline program; by default, the running one
 	Nodes  int
+	Voters int // how many of the last nodes are small voters, if they are new
 	Dir    string
 	Port   int           // node i serves HTTP on Port+i; zero picks free ports
 	Slice  time.Duration // zero is the default, or what Dir already has
@@ -104,6 +105,9 @@ func Start(ctx context.Context, opts Options) (*Cluster, error) {
 func (o *Options) complete() (err error) {
 	if o.Nodes < 1 {
 		return errors.New("a cluster needs at least one node")
+	}
+	if o.Voters != 0 && (o.Voters < 0 || o.Nodes-o.Voters < cluster.Copies) {
+		return fmt.Errorf("--voters %d must leave at least %d of the %d nodes to hold points", o.Voters, cluster.Copies, o.Nodes)
 	}
 	if o.Binary == "" {
 		o.Binary, err = os.Executable()
@@ -222,6 +226,9 @@ func (c *Cluster) describe(i int) Node {
 		"--http", n.HTTP, "--listen", loopback(o.Port + o.Nodes + i), "--seed", strings.Join(seeds, ","),
 		"--memory", strconv.FormatInt(o.Memory, 10), "--cores", strconv.Itoa(cores),
 	}, o.Args...)
+	if i >= o.Nodes-o.Voters {
+		n.Argv = append(n.Argv, "--voter-only")
+	}
 	return n
 }
 

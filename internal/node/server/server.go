@@ -216,4 +216,3 @@ func (s *server) open(place membership.Place) (membership.Node, error) {
 		return n.Run(ctx)
 	}}, nil
 }
-

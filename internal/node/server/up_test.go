@@ -202,3 +202,20 @@ func TestUpReopensAClusterWithoutItsRemovedNode(t *testing.T) {
 	_, nodes = up(t, dir, 4)
 	check(t, verify(nodes[1].URL(), 1))
 }
+
+func TestUpStartsSmallVoters(t *testing.T) {
+	t.Parallel()
+	options := local.Options{Binary: binary, Nodes: 4, Voters: 2, Dir: t.TempDir(), Groups: 2}
+	if _, err := local.Start(t.Context(), options); err == nil || !strings.Contains(err.Error(), "to hold points") {
+		t.Errorf("with two nodes for points: got %v", err)
+	}
+	options.Nodes = 5
+	c, err := local.Start(t.Context(), options)
+	check(t, err)
+	defer c.Stop()
+	check(t, write(c.URLs()[4], 0))
+	s := atRest(t, c.URLs()[0], always)
+	if s.Nodes[2].Replicas != 3 || s.Nodes[3].Replicas != 1 || s.Nodes[4].Replicas != 1 {
+		t.Errorf("the nodes are %+v", s.Nodes)
+	}
+}
