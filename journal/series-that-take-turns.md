@@ -43,11 +43,35 @@ Our wrong guess was that chance is rare. Among 20,000 pairs, one turbine nearly 
 - **One missing point is a pause**, in a regular series. At three steps, a mode that lasted one point lay inside the other's burst. A series that only has such points has no pace, and borrows one.
 - **A large fleet is divided first**, by the tag that has the most values at work at once, if those are over 64. Trying pairs took 2 s for a day of 40,000 turbines at 97%, and was given up at 90%. Now either takes about 1 s on one core, half of it for the first pass.
 
+## Fleets that it was not tuned to
+
+A tester, a model, drew some thirty other habits of reporting. `habits_test.go` keeps those that failed. Days of 40 before, and of 100 after:
+
+| Fleet | Counting bursts | Weighing them by time |
+|---|---|---|
+| One device that reports each 30 minutes while idle, and each minute otherwise | 28% up to twice too high | None wrong |
+| One that also reports at the moment of a change | 20% up to twice too high | None wrong |
+| 30 devices that lose a tenth of their points, over an hour | 90% refused | None refused |
+| 30 with four different paces | 45% refused | None refused |
+| 30 that report on change, and each quarter of an hour | 88% refused | None refused |
+| 30 that wake each quarter of an hour for three points | All refused | None refused |
+
+Both faults had one cause: a burst counted as one, whatever its length. A few short turns that hid between the other's points cleared a pair, and a lone point in a lost one's place condemned it. Now:
+
+- Two series are apart if little of their *time* at work is shared, including the bursts at their ends.
+- A family that overlaps is refused if its series mostly hand over with no pause, if they fill half of each other's pauses, or if each works in the other's pauses and those are uneven. Equal pauses are a series' pace.
+- A snug burst is evidence by its length.
+
+Requiring only that pauses be filled also cleared two devices that work at odd times with long silences, which a changing tag explains as well. Those stay refused.
+Weighing by time without the count of strays refused 37 of 40 days of devices that lose 40% of their points, so families that work side by side need both.
+
 ## What remains
 
 - Two devices that are each down for 30% of the time were refused on 2 days of 200, and one that reports irregularly and changes modes on 12.
-- A farm with outages and two changing tags was refused on 13. On 14 its sum was over 1% low, as no line is drawn across an outage in which the tag changed for good. No day counted time twice.
-- A tag that changes at every point looks like two devices, and is added up as two.
+- A farm with outages and two changing tags was refused on 13. On 14 its sum was over 1% low, as no line is drawn across an outage in which the tag changed for good. Such series do not take turns. No day counted time twice, or lacked any that a series spans.
+- A tag that changes at every point or two, or at each waking, looks like several devices, and is added up as those. Taking the shortest common step for the pace would find a gateway that is drawn at random,
+  but would also send every fleet that reports on change into the second pass, and a large one over its budget.
+- Devices that report only while in use, such as two chargers, take turns on many days, and are refused. Two that have a dozen points each, at random, were joined on one day of 100.
 - In a large fleet, a changing tag that has more values at work than any tag that names devices is taken for one of those.
 - A group with more than about 450,000 pauses among its suspects is over budget, where it used to be answered.
 - Nodes of 0.5.0 count no steps, so the old sum stays until the cluster's version rises.

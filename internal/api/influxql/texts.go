@@ -23,8 +23,8 @@ type textName struct {
 	passes   bool // some comparison holds for a series without it
 }
 
-// anyText matches the patterns that Grafana sends for "All", which hold whatever the text is.
-var anyText = regexp.MustCompile(`^\^?(\.\*|\(\.\*\))\$?$`)
+// anyText matches the patterns that Grafana sends for "All" or an empty variable, which hold whatever the text is.
+var anyText = regexp.MustCompile(`^(\^?(\.\*|\(\.\*\))\$?)?$`)
 
 func textsIn(where ql.Expr) (all []textName) {
 	ql.WalkFunc(where, func(n ql.Node) {

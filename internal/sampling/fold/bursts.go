@@ -2,6 +2,7 @@ package fold
 
 import (
 	"cmp"
+	"math/bits"
 	"slices"
 
 	"github.com/shardline/shardline/internal/model/series"
@@ -41,40 +42,79 @@ func (s *suspect) goesOn(from, to int64) bool { return to <= from || uint64(to-f
 // near reports whether two times are less than a pause apart, in either order.
 func (s *suspect) near(a, b int64) bool { return s.goesOn(a, b) && s.goesOn(b, a) }
 
-// places counts those of a series' bursts that lie between another's first and last point.
+// weight is the time that a burst stands for, so that one point counts too.
+func (b *burst) weight() float64 { return float64(uint64(b.last-b.first)) + float64(b.of.median) }
+
+// places says how a series' bursts lie among another's.
 type places struct {
-	beside int // a burst of the other
-	paused int // in a long pause of the other, or snug in any
-	snug   int // those that begin and end with the pause
+	busy, beside float64 // their weight, and how much of that the other is at work too
+	paused       int     // bursts in a long pause of the other, or snug in any
+	strays       int     // those whose middle lies in a burst of the other
+	snugBits     int     // how unlikely by chance those are that begin and end with the pause
 }
 
-// strays is how many bursts must lie in pauses to make up for one that does not.
-const strays = 9
+// apart reports whether the series mostly works alone. It goes by time, as short turns hide between the other's points.
+func (n places) apart() bool { return n.beside <= (1-idleShare)*n.busy }
 
-// placesAmong gives up once too many are beside.
+// maxSnugBits is for a long burst. Any lost point leaves a pause that a short one may fill.
+const maxSnugBits = 6
+
 func (s *suspect) placesAmong(other *suspect) (n places) {
 	at, all := 0, other.bursts
 	for _, b := range s.bursts {
-		if b.first < all[0].first || b.last > all[len(all)-1].last {
-			continue
-		}
-		for all[at].last < b.middle() {
+		n.busy += b.weight()
+		for at < len(all) && all[at].last < b.first {
 			at++
 		}
-		if all[at].first <= b.middle() {
-			if n.beside++; strays*n.beside > len(s.bursts)+len(all) {
-				break
+		mid := at // the first that does not end before the middle
+		for k := at; k < len(all) && all[k].first <= b.last; k++ {
+			shared := uint64(min(b.last, all[k].last) - max(b.first, all[k].first))
+			n.beside += float64(max(shared, s.median/2)) // they may have only one time in common
+			if all[k].last < b.middle() {
+				mid++
 			}
-			continue
 		}
-		switch from, to := all[at-1].last, all[at].first; {
-		case other.regular && other.near(from, b.first) && other.near(b.last, to):
-			n.paused, n.snug = n.paused+1, n.snug+1
-		case uint64(to-from)/2 >= other.pause:
+		switch {
+		case mid == len(all):
+		case all[mid].first <= b.middle():
+			n.beside, n.strays = n.beside+float64(s.median), n.strays+1
+		case mid == 0:
+		case other.regular && other.near(all[mid-1].last, b.first) && other.near(b.last, all[mid].first):
+			steps := uint64(b.last-b.first) / max(s.median, other.median, 1)
+			n.paused, n.snugBits = n.paused+1, n.snugBits+min(1+bits.Len64(steps), maxSnugBits)
+		case uint64(all[mid].first-all[mid-1].last)/2 >= other.pause:
 			n.paused++
 		}
 	}
 	return n
+}
+
+// filledBy reports whether others' bursts, which are in order, take up half of the pauses that they lie in.
+func (s *suspect) filledBy(bursts []burst) bool {
+	var filled, paused float64
+	at, counted := 1, 0
+	for _, b := range bursts {
+		for at < len(s.bursts) && s.bursts[at].first <= b.middle() {
+			at++
+		}
+		if at == len(s.bursts) || b.middle() <= s.bursts[at-1].last {
+			continue
+		}
+		if filled += b.weight(); counted != at {
+			paused, counted = paused+float64(uint64(s.bursts[at].first-s.bursts[at-1].last)), at
+		}
+	}
+	return paused > 0 && filled >= paused/2
+}
+
+// wakes reports whether most of several pauses are about equal. Those are the series' pace, as in a device that sleeps between bursts.
+func (s *suspect) wakes() bool {
+	var pauses []uint64
+	for i, b := range s.bursts[1:] {
+		pauses = append(pauses, uint64(b.first-s.bursts[i].last))
+	}
+	slices.Sort(pauses)
+	return len(pauses) >= 3 && classOf(pauses[len(pauses)*2/3])-classOf(pauses[len(pauses)/4]) <= 1
 }
 
 // burstsOf returns those of some series, in order.
@@ -94,7 +134,8 @@ type shape uint8
 const (
 	sideBySide shape = iota // several are often at work at once
 	oneAtATime              // more or less
-	oneLine                 // no bursts overlap, and most that follow another series' do so without a pause
+	handedOver              // and most bursts that follow another series' do so without a pause
+	oneLine                 // and none overlap
 )
 
 func shapeOf(bursts []burst) shape {
@@ -115,8 +156,10 @@ func shapeOf(bursts []burst) shape {
 	switch {
 	case !overlaps && prompt >= 0:
 		return oneLine
-	case twice <= (1-idleShare)*(busy-twice):
-		return oneAtATime
+	case twice > (1-idleShare)*(busy-twice):
+		return sideBySide
+	case prompt > 0:
+		return handedOver
 	}
-	return sideBySide
+	return oneAtATime
 }

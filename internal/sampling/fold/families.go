@@ -13,7 +13,7 @@ import (
 type family struct {
 	members []*suspect
 	shape   shape
-	known   bool
+	bursts  []burst // once it has been asked for
 }
 
 func (t *turns) familyOf(a, b *suspect) *family {
@@ -34,9 +34,9 @@ func (t *turns) familyOf(a, b *suspect) *family {
 		}
 	}
 	f := t.families[id][rest(a)]
-	if !f.known {
-		bursts := burstsOf(f.members)
-		f.shape, f.known, t.work = shapeOf(bursts), true, t.work+20*len(bursts)
+	if f.bursts == nil {
+		f.bursts = burstsOf(f.members)
+		f.shape, t.work = shapeOf(f.bursts), t.work+20*len(f.bursts)
 	}
 	return f
 }

@@ -1,9 +1,11 @@
 package fold_test
 
 import (
+	"cmp"
 	"flag"
 	"math"
 	"math/rand/v2"
+	"slices"
 	"strconv"
 	"testing"
 
@@ -24,8 +26,21 @@ type fleet struct {
 	unclear bool
 }
 
-// day returns the series, and the minutes that the devices' lines span.
-func (f fleet) day(seed uint64) (all []fold.Series, minutes float64) {
+// spanned returns the minutes that lie between the first and last point of any of some series.
+func spanned(all []fold.Series) (minutes float64) {
+	all = slices.DeleteFunc(slices.Clone(all), func(s fold.Series) bool { return len(s.T) == 0 })
+	slices.SortFunc(all, func(a, b fold.Series) int { return cmp.Compare(a.T[0], b.T[0]) })
+	var reached int64
+	for _, s := range all {
+		from := max(reached, s.T[0])
+		reached = max(from, s.T[len(s.T)-1])
+		minutes += float64(reached-from) / 60e9
+	}
+	return minutes
+}
+
+// day returns the series, the minutes that the devices' lines span, and those without the times between series that only follow each other.
+func (f fleet) day(seed uint64) (all []fold.Series, minutes, least float64) {
 	rng := rand.New(rand.NewPCG(seed, 9))
 	for device := range f.devices {
 		modes, switches := make([]fold.Series, max(f.modes, 1)), rng
@@ -47,7 +62,7 @@ func (f fleet) day(seed uint64) (all []fold.Series, minutes float64) {
 			}
 			at += step
 		}
-		minutes += max(last-first, 0)
+		minutes, least = minutes+max(last-first, 0), least+spanned(modes)
 		for mode, s := range modes {
 			labels := map[string]string{"id": strconv.Itoa(device), "mode": strconv.Itoa(mode)}
 			if f.twoTags {
@@ -58,7 +73,7 @@ func (f fleet) day(seed uint64) (all []fold.Series, minutes float64) {
 			}
 		}
 	}
-	return all, minutes
+	return all, minutes, least
 }
 
 func TestTheIntegralOfAFleetIsThatOfItsDevices(t *testing.T) {
@@ -85,13 +100,14 @@ func TestTheIntegralOfAFleetIsThatOfItsDevices(t *testing.T) {
 	} {
 		var refused, wrong int
 		for seed := range *fleetDays {
-			all, want := f.day(seed)
+			all, want, least := f.day(seed)
 			rows, err := fold.Local(plan, all)
 			if err != nil {
 				refused++
 			}
 			for _, row := range rows {
-				if excess, slack := row.Columns[0][0].V-want, want/100+f.pace; excess > slack || -excess > slack && !f.unclear {
+				got := row.Columns[0][0].V
+				if excess, slack := got-want, want/100+f.pace; excess > slack || -excess > slack && !f.unclear || got < least-1e-6 {
 					wrong++
 				}
 			}

@@ -77,7 +77,7 @@ func (g *collected) findPaces(all []track, steps *stepCounts) {
 	for i := range all {
 		if t := &all[i]; most.regular && t.median >= most.pause && t.points <= 2*most.pauses {
 			t.pace = count(t).paceAt(most.pause)
-			t.borrowed = true
+			t.median, t.borrowed = most.median, true
 		}
 	}
 }

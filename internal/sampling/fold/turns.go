@@ -123,22 +123,15 @@ func (t *turns) tryPairs() error {
 	return nil
 }
 
-// snugBits is how much less likely by chance a burst is that fills a pause whole, than one that only lies in it.
-const snugBits = 6
+// pausedPerStray is how many bursts must lie in pauses to make up for one that does not, where labels do not help.
+const pausedPerStray = 9
 
 // try joins the family of two series that take turns, or reports that they do and that it cannot.
 func (t *turns) try(a, b *suspect) (unjoined bool) {
 	x, y := a.placesAmong(b), b.placesAmong(a)
-	t.work += 4 * (x.paused + x.beside + y.paused + y.beside)
-	paused, snug := x.paused+y.paused, x.snug+y.snug
-	if paused == 0 || paused < strays*(x.beside+y.beside) {
-		return false
-	}
-	each := x.paused > 0 && y.paused > 0
-	if a.borrowed || b.borrowed { // only the points say that it pauses
-		each, paused = false, snug
-	}
-	if paused == 0 {
+	t.work += 4 * (len(a.bursts) + len(b.bursts))
+	paused, snugBits := x.paused+y.paused, x.snugBits+y.snugBits
+	if paused == 0 || !x.apart() || !y.apart() || a.borrowed && b.borrowed { // a borrowed pace makes any step a pause
 		return false
 	}
 	switch f := t.familyOf(a, b); f.shape {
@@ -149,10 +142,15 @@ func (t *turns) try(a, b *suspect) (unjoined bool) {
 			}
 		}
 		return false
-	case oneAtATime: // it is common that a device works only during another's outage
-		return each || snug > 0
+	case handedOver:
+		return true
+	case oneAtATime: // it is common that a device works only during another's outage, or while it sleeps
+		t.work += len(f.bursts)
+		each := x.paused > 0 && y.paused > 0 && !a.borrowed && !b.borrowed
+		return a.filledBy(f.bursts) || each && !a.wakes() && !b.wakes()
 	default: // the more pairs there are, the more it takes to rule out chance
-		return min(paused, snugBits+1)+snugBits*snug >= bits.Len(uint(len(f.members)*len(f.members)))+3
+		return a.filledBy(b.bursts) && paused >= pausedPerStray*(x.strays+y.strays) &&
+			min(paused, maxSnugBits+1)+snugBits >= bits.Len(uint(len(f.members)*len(f.members)))+3
 	}
 }
 

@@ -115,6 +115,7 @@ func TestOtherSeriesAddUp(t *testing.T) {
 		"one works in an outage":  drawn("###       ###", "      #"),
 		"one reports after it":    drawn("###               .", "###################"),
 		"a slow one in an outage": drawn("##      ##", ".........."),
+		"points lost by chance":   drawn(" ... .", ".. ..."),
 		"outages":                 reporters(rng, false),
 		"at random":               reporters(rng, true),
 	} {

@@ -1,0 +1,132 @@
+package fold_test
+
+import (
+	"maps"
+	"math"
+	"math/rand/v2"
+	"slices"
+	"strconv"
+	"testing"
+
+	"github.com/shardline/shardline/internal/model/series"
+	"github.com/shardline/shardline/internal/sampling/fold"
+)
+
+// habit is how one device reports. Its times are minutes, and ascend within each mode.
+type habit func(rng *rand.Rand, device int, report func(mode int, at float64))
+
+// integralOf returns that of devices of a constant 1, as a share of the time that their lines span.
+func (h habit) integralOf(devices int, seed uint64) (float64, error) {
+	rng, all, spanned := rand.New(rand.NewPCG(seed, 77)), []fold.Series(nil), 0.0
+	for device := range devices {
+		times, first, last := map[int][]int64{}, math.Inf(1), 0.0
+		h(rng, device, func(mode int, at float64) {
+			if t := int64(at * 60e9); !slices.Contains(times[mode][max(len(times[mode])-1, 0):], t) {
+				times[mode], first, last = append(times[mode], t), min(first, at), max(last, at)
+			}
+		})
+		spanned += max(last-first, 0)
+		for _, mode := range slices.Sorted(maps.Keys(times)) {
+			labels := series.NewDevice(map[string]string{"id": strconv.Itoa(device), "mode": strconv.Itoa(mode)})
+			all = append(all, fold.Series{Series: series.Series{Name: "a", Device: labels}, T: times[mode], V: slices.Repeat([]float64{1}, len(times[mode]))})
+		}
+	}
+	plan, _ := fold.NewPlan(&fold.Spec{Reducers: []fold.Reducer{{Op: fold.Integral, Arg: 60e9}}})
+	rows, err := fold.Local(plan, all)
+	if err != nil {
+		return 0, err
+	}
+	return rows[0].Columns[0][0].V / spanned, nil
+}
+
+// changing reports at each mode's pace, changes its mode about every two hours, and then calls changed.
+func changing(paces [2]float64, changed func(rng *rand.Rand, mode int, at float64, report func(int, float64))) habit {
+	return func(rng *rand.Rand, _ int, report func(int, float64)) {
+		for mode, at := 0, 0.0; at < 1440; {
+			step := paces[mode]
+			if report(mode, at); rng.Float64()*120 < step {
+				mode = 1 - mode
+				changed(rng, mode, at, report)
+			}
+			at += step
+		}
+	}
+}
+
+// lossy reports each ten minutes from a time of its own, and loses a share of its points.
+func lossy(minutes, lost float64) habit {
+	return func(rng *rand.Rand, _ int, report func(int, float64)) {
+		for at := 10 * rng.Float64(); at < minutes; at += 10 {
+			if rng.Float64() >= lost {
+				report(0, at)
+			}
+		}
+	}
+}
+
+func TestUntidyChangesOfATagCountNoTimeTwice(t *testing.T) {
+	for name, h := range map[string]habit{
+		"both modes have the point at a change": changing([2]float64{1, 1}, func(_ *rand.Rand, mode int, at float64, report func(int, float64)) {
+			report(mode, at)
+		}),
+		"a change is reported at once": changing([2]float64{10, 10}, func(rng *rand.Rand, mode int, at float64, report func(int, float64)) {
+			report(mode, at+10*rng.Float64())
+		}),
+		"it reports seldom while idle": changing([2]float64{1, 30}, func(*rand.Rand, int, float64, func(int, float64)) {}),
+	} {
+		for _, devices := range []int{1, 5} {
+			wrong := 0
+			for seed := range 3 * *fleetDays {
+				if share, err := h.integralOf(devices, seed); err == nil && math.Abs(share-1) > 0.02 {
+					wrong++
+				}
+			}
+			if wrong > 0 {
+				t.Errorf("%s, %d devices: %d days are wrong", name, devices, wrong)
+			}
+		}
+	}
+}
+
+func TestDevicesThatOftenPauseAddUp(t *testing.T) {
+	for name, h := range map[string]habit{
+		"an hour with lost points": lossy(60, 0.1),
+		"a day with many lost":     lossy(1440, 0.4),
+		"different paces": func(rng *rand.Rand, device int, report func(int, float64)) {
+			pace := []float64{1, 60, 15, 360}[device%4]
+			for at := rng.Float64() * pace; at < 1440; at += pace {
+				if rng.IntN(20) > 0 {
+					report(0, at)
+				}
+			}
+		},
+		"on change, and each quarter of an hour": func(rng *rand.Rand, _ int, report func(int, float64)) {
+			for at := 15 * rng.Float64(); at < 1440; at += 15 {
+				report(0, at)
+				for moving := rng.IntN(8) == 0; moving; moving = rng.IntN(30) > 0 {
+					at += 0.2
+					report(0, at)
+				}
+			}
+		},
+		"three points on each waking": func(rng *rand.Rand, _ int, report func(int, float64)) {
+			for at := 15 * rng.Float64(); at < 1440; at += 15 {
+				for k := range 3 {
+					report(0, at+float64(k)/60)
+				}
+			}
+		},
+	} {
+		for _, devices := range []int{2, 30} {
+			var missed uint64 // chance alone draws two that take turns on about one day in a hundred
+			for seed := range *fleetDays {
+				if share, err := h.integralOf(devices, seed); err != nil || math.Abs(share-1) > 1e-6 {
+					missed++
+				}
+			}
+			if missed > *fleetDays/50 {
+				t.Errorf("%s, %d devices: %d days are refused or wrong", name, devices, missed)
+			}
+		}
+	}
+}
