@@ -66,8 +66,8 @@ type View struct {
 // Reading is the result of a Read.
 type Reading struct {
 	Views []View // sorted by ID
-	// Layout says how the points were divided between Runs and T. It is one more than the index of the
-	// last seal whose files may be in Runs.
+	// Layout says how the points were divided between Runs and T. It is one more than the index up to
+	// which a seal's files may be in Runs.
 	Layout uint64
 	// KeptSealed says that Selection.KeepSealed had an effect.
 	KeptSealed bool
@@ -84,6 +84,13 @@ func (s *State) Read(index uint64, sel *Selection) (*Reading, *Unsealing, error)
 	rd := s.newReading(index, sel)
 	if sel.Layout != 0 {
 		rd.lastSeal = sel.Layout - 1
+	}
+	// No cut need cover a seal after the index, so a restart of the group may have lost it, or brought another.
+	if rd.lastSeal > index && cluster.Leapt(rd.lastSeal, s.Applied) {
+		if sel.Layout != 0 {
+			return nil, nil, cluster.Errorf(cluster.Unavailable, "group %d was restarted during the read", s.group)
+		}
+		rd.lastSeal = s.Applied // which no replica of the former history reaches
 	}
 	if s.Applied < max(index, rd.lastSeal) {
 		return nil, nil, cluster.Errorf(cluster.Unavailable, "this replica of group %d is behind", s.group)
