@@ -128,6 +128,7 @@ type Node struct {
 	stopping   atomic.Bool // see serveMisses
 
 	overridingTill atomic.Int64 // a time.Duration; see standingReply
+	crowning       crowning
 
 	mu       locks.Mutex[Node]
 	replicas []cluster.GroupID // those that are started

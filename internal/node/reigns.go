@@ -6,6 +6,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/shardline/shardline/internal/base/locks"
 	"github.com/shardline/shardline/internal/base/sched"
 	"github.com/shardline/shardline/internal/model/cluster"
 	"github.com/shardline/shardline/internal/replication/consensus"
@@ -22,6 +23,26 @@ const (
 	reignLimit    = 10 * time.Second
 	reignWidth    = 8 // groups at once; each heir holds a copy of its state
 )
+
+// crowning is the replica that is halted while it becomes an heir. Its peers would take it for gone, and begin another reign.
+// They wait only so long, as its disk may have stalled.
+type crowning struct {
+	mu    locks.Mutex[crowning]
+	group cluster.GroupID
+	until time.Duration
+}
+
+func (c *crowning) set(group cluster.GroupID, until time.Duration) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.group, c.until = group, until
+}
+
+func (c *crowning) lasts(group cluster.GroupID, now time.Duration) bool {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return c.group == group && now < c.until
+}
 
 // watchLeaderless restarts the stuck groups whose best log is on this node, until ctx ends.
 func (n *Node) watchLeaderless(ctx context.Context) {
@@ -72,8 +93,8 @@ func (n *Node) restartStuck(ctx context.Context, groups []cluster.GroupID) {
 	})
 }
 
-// rollCall returns the replicas of a group that answer, and whether those are all that its layout names. It returns none
-// during an override, which stops groups on purpose, and may stop the control group before a reign has begun.
+// rollCall returns the replicas of a group that answer and have room, and whether those are all that its layout names. It returns
+// none while an heir is at work, or during an override, which stops groups on purpose, and may stop the control group before a reign has begun.
 func (n *Node) rollCall(ctx context.Context, group cluster.GroupID) (_ consensus.Survivors, complete bool) {
 	ctx, cancel := n.cfg.Runtime.WithTimeout(ctx, rollCallLimit)
 	defer cancel()
@@ -81,7 +102,7 @@ func (n *Node) rollCall(ctx context.Context, group cluster.GroupID) (_ consensus
 	members := notRemoved(t, t.Group(group).Members())
 	replies := make([]*standingReply, len(members))
 	_ = sched.Each(n.cfg.Runtime, len(members), len(members), func(i int) error {
-		if reply, err := n.askStanding(ctx, members[i], group); err == nil && reply.Running {
+		if reply, err := n.askStanding(ctx, members[i], group); err == nil && (reply.Overriding || reply.Running && !reply.Roomless) {
 			replies[i] = reply
 		}
 		return nil

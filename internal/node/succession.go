@@ -40,7 +40,8 @@ type nameList struct {
 type standingReply struct {
 	Running    bool
 	Standing   consensus.Standing
-	Overriding bool // an operator's override has just stopped one of the node's replicas
+	Overriding bool // an operator's override has just stopped one of the node's replicas, or this one is beginning a reign
+	Roomless   bool // the disk could not take the checkpoint with which a reign begins
 }
 
 // ballot is one override of one group.
@@ -77,7 +78,9 @@ func (n *Node) handleOverrides() {
 	methodOverride.Handle(net, n.oversee)
 	methodStanding.Handle(net, func(_ context.Context, q *route.Question) (*standingReply, error) {
 		standing, err := n.Host.Standing(q.Group)
-		return &standingReply{err == nil, standing, n.cfg.Runtime.Now() < time.Duration(n.overridingTill.Load())}, nil
+		disk, now := n.Space.Disk().Usage(), n.cfg.Runtime.Now()
+		overriding := now < time.Duration(n.overridingTill.Load()) || n.crowning.lasts(q.Group, now)
+		return &standingReply{err == nil, standing, overriding, disk.Free < disk.CheckpointBytes}, nil
 	})
 	methodSupersede.Handle(net, func(_ context.Context, b *ballot) (*raftlog.Position, error) {
 		n.overridingTill.Store(int64(n.cfg.Runtime.Now() + leaderLimit))
@@ -185,6 +188,8 @@ func (n *Node) revive(ctx context.Context, r *revival) (*rpc.Empty, error) {
 		return nil, err
 	}
 	defer n.changing.Release()
+	n.crowning.set(group, n.cfg.Runtime.Now()+reignLimit)
+	defer n.crowning.set(group, 0)
 	var err error
 	if group == cluster.ControlGroup {
 		err = n.service.Override(ctx, succession, &control.Recovery{Topology: &r.Topology, Cut: r.Cut, Lost: r.Abandoned})

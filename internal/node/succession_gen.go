@@ -415,8 +415,8 @@ func (z *revival) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *standingReply) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 3
-	o = append(o, 0x93)
+	// array header, size 4
+	o = append(o, 0x94)
 	o = msgp.AppendBool(o, z.Running)
 	o, err = z.Standing.MarshalMsg(o)
 	if err != nil {
@@ -424,6 +424,7 @@ func (z *standingReply) MarshalMsg(b []byte) (o []byte, err error) {
 		return
 	}
 	o = msgp.AppendBool(o, z.Overriding)
+	o = msgp.AppendBool(o, z.Roomless)
 	return
 }
 
@@ -460,6 +461,14 @@ func (z *standingReply) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.Roomless, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Roomless")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -474,6 +483,6 @@ func (z *standingReply) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *standingReply) Msgsize() (s int) {
-	s = 1 + msgp.BoolSize + z.Standing.Msgsize() + msgp.BoolSize
+	s = 1 + msgp.BoolSize + z.Standing.Msgsize() + msgp.BoolSize + msgp.BoolSize
 	return
 }

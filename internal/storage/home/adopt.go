@@ -76,12 +76,13 @@ func (s *Service) Adoption(ctx context.Context, group cluster.GroupID) (state.Ad
 	return stats.Adoption, r.cover(ctx, stats.Applied)
 }
 
-// Define reports whether it could give the series these IDs, which ascend. Repeating it is safe.
+// Define reports whether it could give the series these IDs, which ascend, for good. Repeating it is safe.
 func (s *Service) Define(ctx context.Context, group cluster.GroupID, series []state.Numbered) (bool, error) {
 	r, err := s.leader(group)
 	if err != nil {
 		return false, err
 	}
+	began := r.state.Stats().Applied
 	for some := range slices.Chunk(series, seriesPerEntry) {
 		if err := r.checkRoomToAdopt(); err != nil {
 			return false, err
@@ -91,7 +92,7 @@ func (s *Service) Define(ctx context.Context, group cluster.GroupID, series []st
 			return false, err
 		}
 	}
-	return true, nil
+	return true, r.makeFinal(ctx, began)
 }
 
 // checkRoomToAdopt allows more series than writes could define.

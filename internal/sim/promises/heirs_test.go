@@ -1,0 +1,97 @@
+package promises
+
+import (
+	"context"
+	"errors"
+	"strings"
+	"syscall"
+	"testing"
+	"time"
+
+	"github.com/shardline/shardline/internal/base/durable"
+	"github.com/shardline/shardline/internal/model/cluster"
+	"github.com/shardline/shardline/internal/model/series"
+	"github.com/shardline/shardline/internal/node"
+	"github.com/shardline/shardline/internal/sim"
+	"github.com/shardline/shardline/internal/storage/state"
+)
+
+// A restore remembers that its series have their IDs, and later adopts files that name them so.
+func TestSeriesAreNotDefinedByAnEntryThatMayBeLost(t *testing.T) {
+	withForgetting(t, func(f *forgetting) {
+		f.part()
+		numbered := []state.Numbered{{ID: 1000, Series: series.Series{Name: "restored", Device: series.NewDevice(map[string]string{"id": "a"})}}}
+		f.Must(f.on(f.leader, time.Minute, func(ctx context.Context, n *node.Node) error {
+			if defined, err := n.Home.Define(ctx, 0, numbered); defined && err == nil {
+				return errors.New("the series count as defined, though no cut covers that")
+			}
+			return nil
+		}))
+	})
+}
+
+// onCheckpoint runs f before a machine writes one.
+func onCheckpoint(m *sim.Machine, f func() error) {
+	m.Disk.OnOpen = func(path string) error {
+		if strings.Contains(path, ".checkpoint") && strings.HasSuffix(path, durable.AsideSuffix) {
+			return f()
+		}
+		return nil
+	}
+}
+
+// The heir's replica is halted while it stores its checkpoint, and the machine that was away comes back just then.
+func TestASlowHeirIsNotDeposed(t *testing.T) {
+	sim.Seeds(t, 6, func(seed uint64) sim.Result {
+		return apart(seed, func(r *rig, _, home []*sim.Machine) {
+			r.writeFor(time.Second)
+			for _, m := range home {
+				onCheckpoint(m, func() error { m.Process.Sleep(r.World.Between(2*time.Second, 5*time.Second)); return nil })
+			}
+			home[0].Kill()
+			putBack(home[1], home[1].Disk)
+			r.Await(returnLimit, func() error {
+				if len(r.topology().Reigns) == 0 {
+					return errors.New("nobody has claimed the group")
+				}
+				return nil
+			})
+			first := r.topology().Reign(0)
+			home[0].Start()
+			r.Await(recoveryLimit, r.leaderless)
+			if last := r.topology().Reign(0); last != first {
+				r.World.Failf("%d reigns have followed the first", (last.Term-first.Term)/cluster.OverrideLeap)
+			}
+		})
+	})
+}
+
+// Another program has filled a disk, but for the little that the log needs.
+func TestNoReignCountsOnADiskWithoutRoomForIt(t *testing.T) {
+	sim.Seeds(t, 6, func(seed uint64) sim.Result {
+		return apart(seed, func(r *rig, _, home []*sim.Machine) {
+			r.writeFor(time.Second)
+			r.Sleep(time.Second)
+			away, restarted, full := home[seed%3], home[(seed+1)%3], home[(seed+2)%3]
+			onCheckpoint(full, func() error { return syscall.ENOSPC })
+			full.Disk.Capacity = full.Disk.Used() + r.nodes[full.Process].Space.Disk().Usage().CheckpointBytes - 1
+			away.Kill()
+			putBack(restarted, restarted.Disk)
+			r.Sleep(returnLimit)
+			away.Start()
+			r.Await(returnLimit, r.leaderless)
+		})
+	})
+}
+
+func TestAGroupGoesOnAfterManyReigns(t *testing.T) {
+	withForgetting(t, func(f *forgetting) {
+		f.Must(f.on(f.control[0], requestLimit, func(ctx context.Context, n *node.Node) error { // no index fits in 32 bits after it
+			return n.Control.Claim(ctx, cluster.Reign{Term: 1000 * cluster.OverrideLeap, Heir: f.laggard.ID}, 0, f.forgetful.ID)
+		}))
+		f.Sleep(returnLimit)
+		f.writeFor(time.Second)
+		f.Must(f.read(f.control[0], f.control[1], 0))
+		f.sealVia(f.control[0])
+	})
+}
