@@ -55,7 +55,7 @@ func storedSeries() []client.Points {
 }
 
 // storedApart is devices that each read all their fields at their own times, which gives a file a nested table in the index.
-// Directories named *-nested hold it too.
+// Directories named *-nested or *-shelved hold it too.
 func storedApart() (all []client.Points) {
 	for device := range int64(20) {
 		for field := range 20 {
@@ -98,7 +98,11 @@ func TestDataOfEveryReleaseOpens(t *testing.T) {
 				s.wantLongStored()
 				defer s.wantLongStored()
 			}
-			if strings.HasSuffix(stored, "-nested") {
+			shelved := strings.HasSuffix(stored, "-shelved")
+			if shelved {
+				s.wantHistory()
+			}
+			if shelved || strings.HasSuffix(stored, "-nested") {
 				s.wantCharts(`{apart!=""}`, storedApart(), storedPoints)
 			}
 			s.wantStoredCharts()
@@ -146,7 +150,7 @@ func (s *site) wantCharts(selector string, stored []client.Points, seconds int) 
 }
 
 // TestWriteStoredData makes a directory for testdata/stored, at the path in SHARDLINE_WRITE_STORED. It leaves
-// files with tiers and holes, side files and an overview, a checkpoint with a head and tombstones, and log entries after it.
+// files with tiers and holes, side files and an overview, a manifest, a checkpoint with a head and tombstones, and log entries after it.
 // Both have a delete's claim and a restore's epoch.
 func TestWriteStoredData(t *testing.T) {
 	dir := os.Getenv("SHARDLINE_WRITE_STORED")
@@ -186,6 +190,7 @@ func TestWriteStoredData(t *testing.T) {
 	began := time.Now()
 	round(bulk)
 	round(sealed)
+	s.writeHistory(dir)
 	must(s.client.WriteBulk(t.Context(), storedApart()))
 	s.writeLong(func(second int64) bool {
 		return second < longPoints-200 || second >= longPoints-100 && second < longPoints-75

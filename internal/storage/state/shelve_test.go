@@ -1,7 +1,10 @@
 package state
 
 import (
+	"errors"
 	"math"
+	"math/rand/v2"
+	"os"
 	"testing"
 
 	"github.com/shardline/shardline/internal/format/batch"
@@ -25,6 +28,15 @@ func (r replayed) sealAs(run manifest.RunInfo) {
 	r.do(&Seal{Job: r.Applied, Files: []manifest.Built{{Ref: cluster.FileRef{ID: cluster.FileID{Job: r.Applied}}, Runs: []manifest.RunInfo{run}}}}, nil)
 }
 
+func fetchFrom(m *Manifest) Fetch {
+	return func(wanted []Shelved) (tables []*Table, _ error) {
+		for _, one := range wanted {
+			tables = append(tables, m.Table(one.Slice))
+		}
+		return tables, nil
+	}
+}
+
 func (r replayed) shelveAll() {
 	var ids []cluster.FileID
 	for _, f := range r.FilesOf(cluster.SliceFile) {
@@ -32,12 +44,7 @@ func (r replayed) shelveAll() {
 	}
 	m, _, err := r.NewManifest(ids)
 	r.want("a manifest can be made", err == nil)
-	r.Fetch = func(wanted []Shelved) (tables []*Table, _ error) {
-		for _, one := range wanted {
-			tables = append(tables, m.Table(one.Slice))
-		}
-		return tables, nil
-	}
+	r.Fetch = fetchFrom(m)
 	r.do(&Begin{}, nil)
 	ref := cluster.FileRef{ID: cluster.FileID{Job: r.Applied, Seq: cluster.FirstManifestSeq}}
 	r.do(&Shelve{Job: r.Applied, Shelves: []Shelf{{Ref: ref, Slices: ids}}}, nil)
@@ -107,4 +114,61 @@ func TestAnHeirTakesOnlyItsOwnGroupsCopy(t *testing.T) {
 	snapshot, _, at, err := Inherit(data, 7, 0)
 	heir := New(0)
 	r.want("its own is taken", err == nil && at == index && heir.Restore(at, snapshot) == nil && heir.SealedPoints() == 3)
+}
+
+// The files in testdata are those of shelvedFleet(3) as release 0.6.0 wrote them, for cluster 7.
+func TestAStoredCopyAndItsManifestCanBeRead(t *testing.T) {
+	copied, copyErr := os.ReadFile("testdata/0.6.0/copy")
+	listed, listErr := os.ReadFile("testdata/0.6.0/manifest")
+	m, decodeErr := DecodeManifest(listed)
+	snapshot, _, index, inheritErr := Inherit(copied, 7, 0)
+	heir := replayed{New(0), t}
+	if err := errors.Join(copyErr, listErr, decodeErr, inheritErr, heir.Restore(index, snapshot)); err != nil {
+		t.Fatal(err)
+	}
+	heir.Fetch = fetchFrom(m)
+	reading, _, err := heir.Read(index, &Selection{Selectors: []selector.Selector{{}}, First: math.MinInt64, Last: math.MaxInt64})
+	heir.want("it has the series", err == nil && len(reading.Views) == 3)
+	for _, v := range reading.Views {
+		heir.want("each has its run", len(v.Runs) == 1 && v.Runs[0] == Run{v.Runs[0].File, 5, 5, 1})
+	}
+}
+
+// BenchmarkRead plans 60 series of a group of 9,000, whose runs have their own times.
+func BenchmarkRead(b *testing.B) {
+	const devices, fields, windows, recent = 150, 60, 1044, 13
+	r, random := New(0), rand.New(rand.NewPCG(1, 1))
+	r.Apply(1, 1, Encode(&Write{}, fleetPart(devices, fields, windows<<32).Data))
+	var old []cluster.FileID
+	for window := range int64(windows) {
+		built := manifest.Built{Ref: cluster.FileRef{ID: cluster.FileID{Seq: uint32(window)}}, Window: window}
+		for id := range uint32(devices * fields) {
+			first := window<<32 + random.Int64N(1<<31)
+			built.Runs = append(built.Runs, manifest.RunInfo{Series: id, Count: 2, First: first, Last: first + random.Int64N(1<<31)})
+		}
+		if r.addFiles([]manifest.Built{built}, Lifetime{}); window < windows-recent {
+			old = append(old, built.Ref.ID)
+		}
+	}
+	sel := Selection{Last: math.MaxInt64, Room: new(Room)}
+	for id := range uint32(fields) {
+		sel.IDs = append(sel.IDs, 4000+id)
+	}
+	read := func(name string, first int64) {
+		b.Run(name, func(b *testing.B) {
+			for sel.First = first; b.Loop(); {
+				if _, _, err := r.Read(r.Applied, &sel); err != nil {
+					b.Fatal(err)
+				}
+			}
+		})
+	}
+	read("recent", (windows-recent)<<32)
+	read("all", 0)
+	m, _, _ := r.NewManifest(old)
+	r.Fetch = fetchFrom(m)
+	r.Apply(2, 1, Encode(&Begin{}, nil))
+	r.Apply(3, 1, Encode(&Shelve{Job: 2, Shelves: []Shelf{{Ref: cluster.FileRef{ID: cluster.FileID{Job: 2, Seq: cluster.FirstManifestSeq}}, Slices: old}}}, nil))
+	read("recent, the rest shelved", (windows-recent)<<32)
+	read("all, shelved", 0)
 }
