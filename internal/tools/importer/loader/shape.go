@@ -121,7 +121,7 @@ func (w *shapeWatch) mayBeShifted(width int, rows *rowsOfWidth) bool {
 
 // checkQuotes finds a stray quote that has swallowed the cells or the rows after it.
 func (t *table) checkQuotes(r *reader.Row) error {
-	if t.file.Delimiter == 0 {
+	if t.file.Delimiter == 0 || !r.Multiline && len(r.Cells) >= len(t.Columns) {
 		return nil
 	}
 	delimiter, times := string(t.file.Delimiter), &t.Time

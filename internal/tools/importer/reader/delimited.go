@@ -77,6 +77,8 @@ func Records(text io.Reader, delimiter rune, visit func(*Row) error) error {
 			cells[i] = strings.TrimSpace(cell)
 		}
 		r.Line, _ = in.FieldPos(0)
+		lastLine, _ := in.FieldPos(len(cells) - 1)
+		r.Multiline = lastLine != r.Line || strings.Contains(cells[len(cells)-1], "\n")
 		r.Cells, limit.pending = cells, 0
 		if err := visit(&r); err != nil {
 			return err

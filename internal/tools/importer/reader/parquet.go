@@ -174,18 +174,23 @@ func (b *parquetBlock) fill(c int, column *parquetColumn, in parquet.ValueReader
 		} else {
 			return errors.Join(io.ErrUnexpectedEOF, err)
 		}
-		for _, v := range values {
-			cell, float := "", math.NaN()
+		for i := range values {
+			v, cell, float := &values[i], "", math.NaN()
 			switch {
 			case v.IsNull():
-			case column.ranged && (parquetFloat(v) < column.low || parquetFloat(v) > column.high):
-				return fmt.Errorf("column %d has a value outside the range that the file states for it", c+1)
-			case column.isFloat:
-				float = parquetFloat(v)
-			case column.narrow:
+			case column.kind == parquet.Double:
+				float = v.Double()
+			case column.kind == parquet.Float:
+				float = float64(v.Float())
+			case column.kind == parquet.Int32:
 				cell = column.spell(parquet.Int32Value(v.Int32()))
 			default:
-				cell = column.spell(v)
+				cell = column.spell(*v)
+			}
+			if column.ranged && !v.IsNull() {
+				if x := parquetFloat(*v); x < column.low || x > column.high {
+					return fmt.Errorf("column %d has a value outside the range that the file states for it", c+1)
+				}
 			}
 			b.cells[done*b.width+c], b.floats[done*b.width+c] = cell, float
 			done++

@@ -11,14 +11,13 @@ import (
 	"github.com/parquet-go/parquet-go/format"
 )
 
-// localLayout spells a local clock's reading, to which --timezone applies.
-const localLayout = "2006-01-02T15:04:05.999999999"
+// spellLocal spells a time in UTC as the reading of a local clock, to which --timezone applies. Package time is quick at this one layout.
+func spellLocal(t time.Time) string { return strings.TrimSuffix(t.Format(time.RFC3339Nano), "Z") }
 
 // parquetColumn turns a column's values into the cells of a table, so that Parquet and CSV obey the same rules.
 type parquetColumn struct {
 	spell   func(parquet.Value) string
-	isFloat bool // it is used as it is, and never spelled
-	narrow  bool // it has 32 bits, although it may be read as 64
+	kind    parquet.Kind // floats are never spelled, and 32 bits may be read as 64
 	skipped bool
 
 	ranged    bool
@@ -65,7 +64,7 @@ func isDecimal(typ parquet.Type) bool {
 // newParquetColumn keeps the spaces around text if it is verbatim, as the labels of an export are.
 func newParquetColumn(typ parquet.Type, verbatim bool) parquetColumn {
 	kind := typ.Kind()
-	return parquetColumn{spell: spelling(typ, verbatim), isFloat: kind == parquet.Float || kind == parquet.Double, narrow: kind == parquet.Int32}
+	return parquetColumn{spell: spelling(typ, verbatim), kind: kind}
 }
 
 func spelling(typ parquet.Type, verbatim bool) func(parquet.Value) string {
@@ -101,7 +100,7 @@ func spelling(typ parquet.Type, verbatim bool) func(parquet.Value) string {
 		return func(v parquet.Value) string {
 			const unixEpochDay = 2440588
 			words := v.Int96()
-			return time.Unix(86400*(int64(words[2])-unixEpochDay), int64(words[1])<<32|int64(words[0])).UTC().Format(localLayout)
+			return spellLocal(time.Unix(86400*(int64(words[2])-unixEpochDay), int64(words[1])<<32|int64(words[0])).UTC())
 		}
 	}
 	if verbatim {
@@ -113,7 +112,7 @@ func spelling(typ parquet.Type, verbatim bool) func(parquet.Value) string {
 func spellTimestamp(l *format.TimestampType) func(parquet.Value) string {
 	return func(v parquet.Value) string {
 		if !l.IsAdjustedToUTC {
-			return parquetInstant(v.Int64(), l.Unit).Format(localLayout)
+			return spellLocal(parquetInstant(v.Int64(), l.Unit))
 		}
 		return parquetInstant(v.Int64(), l.Unit).Format(time.RFC3339Nano)
 	}

@@ -32,10 +32,11 @@ const (
 
 // Row is one record of a table. Its slices are valid until the next.
 type Row struct {
-	Line   int
-	Cells  []string  // trimmed; there may be fewer or more than headings
-	Floats []float64 // if not nil, each cell that the file holds as a float, and NaN for the others
-	Cut    bool      // no line break ends it
+	Line      int
+	Cells     []string  // trimmed; there may be fewer or more than headings
+	Floats    []float64 // if not nil, each cell that the file holds as a float, and NaN for the others
+	Cut       bool      // no line break ends it
+	Multiline bool      // a cell may hold a line break
 
 	secondQuoted bool // its second cell, of three, was in quotes
 }
