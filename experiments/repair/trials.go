@@ -55,8 +55,8 @@ func (c cluster) empty(node int) string {
 
 // dead times the others, from when a node counts as dead until every slice has three copies again.
 func (c cluster) dead(node int) string {
-	defer func() { must(c.StartNode(node)) }()
 	return c.besideDashboards(func() string {
+		defer func() { must(c.StartNode(node)) }()
 		bytes := c.killAndEmpty(node)
 		c.await(func(s *admin.Status) bool { return s.Nodes[node].State == "dead" })
 		began := time.Now()
@@ -76,7 +76,7 @@ func (c cluster) killAndEmpty(node int) (bytes int64) {
 	return bytes
 }
 
-// besideDashboards adds the waits of the dashboards of the trial's first 20 s, which go through the other nodes.
+// besideDashboards repeats a trial for 20 s, and adds the waits of the dashboards that go through the other nodes meanwhile.
 func (c cluster) besideDashboards(trial func() string) string {
 	if *rate == 0 {
 		for node := range *nodes {
@@ -84,21 +84,25 @@ func (c cluster) besideDashboards(trial func() string) string {
 		}
 		return trial()
 	}
-	const warmUp = 5 * time.Second
+	const warmUp, window = 5 * time.Second, 20 * time.Second
 	file, begin := filepath.Join(*dir, "report.json"), time.Now().Add(2*time.Second)
 	viewer := c.bench(*nodes-1, "--no-load", "--no-seal", "--rate", fmt.Sprint(*rate), "--report", file, "--checks", "1",
-		"--start-at", begin.Format(time.RFC3339Nano), "--warm-up", warmUp.String(), "--duration", "20s")
+		"--start-at", begin.Format(time.RFC3339Nano), "--warm-up", warmUp.String(), "--duration", window.String())
 	viewer.Stderr = os.Stderr
 	must(viewer.Start())
 	time.Sleep(time.Until(begin.Add(warmUp)))
-	result := trial()
+	result, repeats := trial(), 0
+	for ; time.Since(begin) < warmUp+window; repeats++ {
+		trial()
+	}
 	must(viewer.Wait())
 	var report bench.Report
 	data, err := os.ReadFile(file)
 	must(err)
 	must(json.Unmarshal(data, &report))
 	views := report.Windows[0].Dashboards
-	return fmt.Sprintf("%s; %d dashboards, p50 %.0f ms, p99 %.0f ms, %d errors", result, views.Count, views.P50, views.P99, views.Errors)
+	return fmt.Sprintf("%s; with %d repeats, %d dashboards, p50 %.0f ms, p99 %.0f ms, %d errors",
+		result, repeats, views.Count, views.P50, views.P99, views.Errors)
 }
 
 // roofline copies files on one disk as fast as it goes: from a cold cache, 16 at once, each synced.

@@ -11,3 +11,4 @@ mutant repair-no-rest admission/burst/burst.go 'min(worked, longestRest)' 'min(w
 mutant repair-queues admission/burst/burst.go 'g.width/2, true' 'MostStreams, true' ./internal/admission/burst
 mutant status-unpinged node/silent.go 'silences != nil' 'true' ./internal/sim/promises -run StatusNamesTheDead
 mutant read-awaits-paused storage/holder/fetch.go 'if g.hurried {' 'if false {' ./internal/storage/holder -run PausedHolder
+mutant advice-stale net/liveness/advice.go '{ t.Silent(nodes) }' '{}' ./internal/sim/promises -run StillDown

@@ -26,6 +26,9 @@ func (t *Table) SilentMembers(topo *cluster.Topology) (names []string) {
 	return names
 }
 
+// Recheck has those of some nodes pinged that did not answer their last ping, so that Advice names none that is back.
+func (t *Table) Recheck(nodes []cluster.NodeID) { t.Silent(nodes) }
+
 // Advice ends the message of a request that timed out while it needed some of the nodes. It names those that do not
 // answer, and says what an operator can do. If all answer, it is empty.
 func (t *Table) Advice(topo *cluster.Topology, needed []cluster.NodeID) string {

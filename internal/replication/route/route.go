@@ -109,6 +109,7 @@ func ToLeader[T any](ctx context.Context, r *Router, group cluster.GroupID,
 			}
 			// Go once round the replicas without a pause, as the next one usually knows.
 			if tries >= cluster.Copies {
+				r.cfg.Peers.Recheck(r.cfg.Topology().Group(group).Members())
 				r.awaitTurn(ctx, group, start)
 				if rt.Now()-start >= halting { // this call never hangs, but the writes that share it do
 					r.tellOutage()

@@ -191,3 +191,32 @@ func TestStatusNamesTheDeadNodesWhenTheControlGroupIsDown(t *testing.T) {
 		})
 	})
 }
+
+// One control voter is dead. Two others were down too, and are back on empty disks, so the group waits for the first.
+func TestAnErrorNamesOnlyTheNodesThatAreStillDown(t *testing.T) {
+	sim.Seeds(t, 4, func(seed uint64) sim.Result {
+		return simulate(seed, []int{6}, func(r *rig) {
+			voters := r.topology().Control.Replicas
+			asked := r.Machines[voters[3]-1]
+			cover := func() error { return r.write(asked, r.newPoints()) }
+			for _, id := range voters[:3] {
+				r.Machines[id-1].Kill()
+			}
+			if cover() == nil {
+				r.World.Failf("a write succeeded without the control group")
+			}
+			for _, id := range voters[1:3] {
+				putBack(r.Machines[id-1], r.World.NewDisk())
+			}
+			r.Sleep(time.Second)
+			err := r.on(asked, time.Second, func(ctx context.Context, n *node.Node) error { _, err := n.Control.ReadCut(ctx); return err })
+			dead := member(voters[0]).Name
+			if err == nil || !strings.Contains(err.Error(), "waiting for "+dead+", which") {
+				r.World.Failf("with only %s down: %v", dead, err)
+			}
+			if first := r.statusOn(asked).Problems[0]; !strings.Contains(first, "override "+dead+" --accept") {
+				r.World.Failf("with only %s down, the status says %q", dead, first)
+			}
+		})
+	})
+}
