@@ -91,7 +91,7 @@ func (e *Export) renew(ctx context.Context, every time.Duration) {
 }
 
 func (e *Export) open() error {
-	path := exportPath
+	path := exportPath + "?types=true"
 	if e.delivered > 0 {
 		last, err := json.Marshal(struct {
 			Series
@@ -101,7 +101,7 @@ func (e *Export) open() error {
 			return err
 		}
 		if after := url.QueryEscape(string(last)); len(after) <= longestAfter {
-			path += "?after=" + after
+			path += "&after=" + after
 		}
 	}
 	call, err := (&ChartRequest{Scope: e.scope}).body().call(path, arrowio.ContentType)
@@ -149,7 +149,7 @@ func (e *Export) Next() (Points, error) {
 			e.current, e.public = row.Series, publicSeries(row.Series)
 		}
 		e.delivered, e.lastTime, e.breaks = e.delivered+int64(len(row.T)-repeated), row.T[len(row.T)-1], 0
-		return Points{Series: e.public, T: row.T[repeated:], V: row.V[repeated:]}, nil
+		return Points{Series: e.public, T: row.T[repeated:], V: row.V[repeated:], Integer: e.in.Type == series.Integer}, nil
 	}
 }
 

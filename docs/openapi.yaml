@@ -131,6 +131,7 @@ paths:
       summary: Stream raw points at one snapshot
       parameters:
         - {name: after, in: query, description: "The last point of an export that broke off, as JSON with name, labels and t.", schema: {type: string}}
+        - {name: types, in: query, description: Add the column type., schema: {type: boolean}}
         - {name: renew, in: query, description: Only keep the snapshot for another 30 s., schema: {type: boolean}}
       requestBody:
         required: true

@@ -95,7 +95,7 @@ func (s *server) export(w *response, r *http.Request) error {
 	if err != nil {
 		return err
 	}
-	scope.Client = w.client
+	scope.Client, scope.Types = w.client, r.URL.Query().Get("types") == "true"
 	if scope.After, err = placeOf(r.URL.Query().Get("after"), scope); err != nil {
 		return err
 	}
@@ -123,10 +123,11 @@ func (s *server) export(w *response, r *http.Request) error {
 	err = querier.Export(r.Context(), scope, func(snapshot string) error {
 		w.Header().Set("Content-Type", arrowio.ContentType)
 		w.Header().Set("X-Shardline-Snapshot", snapshot)
-		rows = arrowio.NewAnswerWriter(out, arrowio.Header{Snapshot: snapshot, Start: scope.Start, End: scope.End})
+		rows = arrowio.NewAnswerWriter(out, arrowio.Header{Snapshot: snapshot, Start: scope.Start, End: scope.End, Types: scope.Types})
 		return nil
 	}, func(one series.Series, t []int64, v []float64) error {
-		return rows.WritePoints(one, t, v)
+		name, as := series.CutMark(one.Name)
+		return rows.WriteTyped(series.Series{Name: name, Device: one.Device}, as, t, v)
 	})
 	if err == nil {
 		err = errors.Join(rows.Close(), finish(), buffered.Flush())

@@ -1,6 +1,7 @@
 package e2e
 
 import (
+	"path/filepath"
 	"strings"
 	"testing"
 
@@ -52,6 +53,13 @@ func TestAFieldOfIntegersStaysOneUntilItGetsAFloat(t *testing.T) {
 		fresh.wantTypes(integers, floats)
 		fresh.Stop()
 	}
+
+	export := filepath.Join(t.TempDir(), "points.arrows.zst")
+	s.shardline("export", "-o", export)
+	moved := openSite(t, local.Options{Nodes: 1, Groups: 3, Dir: t.TempDir()})
+	moved.shardline("import", export)
+	moved.wantTypes(integers, floats)
+	moved.Stop()
 
 	s.shardline("admin", "delete", "whole", "--yes")
 	s.write("m whole=8i 1\nm whole=9i 2")

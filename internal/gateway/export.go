@@ -315,7 +315,11 @@ func (x *exporter) flush(ctx context.Context) error {
 	for i := 0; i < len(x.pages) && err == nil; i++ {
 		if page := x.pages[i]; len(page.T) > 0 {
 			x.lastSeries, x.lastTime = x.owners[i].Series, page.T[len(page.T)-1]
-			err = x.emit(x.lastSeries, page.T, page.V)
+			marked := x.lastSeries
+			if x.q.scope.Types && x.owners[i].Integer {
+				marked.Name += series.Integer.Mark()
+			}
+			err = x.emit(marked, page.T, page.V)
 		}
 	}
 	x.q.tellUsed()

@@ -6,7 +6,7 @@
 //	labels      map<utf8, utf8>
 //	t           list<timestamp[ns, UTC]>
 //	v           list<float64>
-//	type        utf8                       bulk writes only, and optional: "integer", or "float" or null
+//	type        utf8                       optional, and not in charts: "integer", or "float" or null
 //	raw_points  int64                      charts only
 //	gap_t       list<timestamp[ns, UTC]>   charts with gaps only: before, after, before, after...
 //	gap_v       list<float64>              likewise
@@ -28,7 +28,7 @@ type Header struct {
 	Snapshot   string
 	Start, End int64
 	Step       uint64 // of a chart on the grid
-	Types      bool   // rows of a bulk write have type
+	Types      bool   // rows of a bulk write or an export have type
 	Chart      bool   // rows have raw_points
 	Gaps       bool   // rows of a chart have gap_t and gap_v
 	Neighbours bool   // they have before_t, before_v, after_t and after_v

@@ -52,6 +52,7 @@ type Scope struct {
 	Reduce     Reduction // of the selectors' matches, in a listing only
 	Client     string    // groups requests for fair queueing
 	After      *Place    // of an export: the last point of one that broke off
+	Types      bool      // an export ends each name with its series.Type.Mark
 }
 
 // Place is one point's in an export.

@@ -150,6 +150,7 @@ type SeriesPlan struct {
 	// UnchangedBefore is that of a home.View, if the GroupAsk has Since.
 	UnchangedBefore int64
 	Drawn           Drawn
+	Integer         bool // its type
 }
 
 // Drawn stands for a series' segments, runs and points if its replica has drawn its line.

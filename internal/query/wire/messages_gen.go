@@ -1706,8 +1706,8 @@ func (z *Segment) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *SeriesPlan) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 10
-	o = append(o, 0x9a)
+	// array header, size 11
+	o = append(o, 0x9b)
 	o = msgp.AppendUint32(o, z.ID)
 	o, err = z.Series.MarshalMsg(o)
 	if err != nil {
@@ -1740,6 +1740,7 @@ func (z *SeriesPlan) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.AppendBytes(o, z.Drawn.Line)
 	o = msgp.AppendInt64(o, z.Drawn.RawPoints)
 	o = msgp.AppendInt(o, z.Drawn.Slices)
+	o = msgp.AppendBool(o, z.Integer)
 	return
 }
 
@@ -1892,6 +1893,14 @@ func (z *SeriesPlan) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.Integer, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Integer")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -1910,7 +1919,7 @@ func (z *SeriesPlan) Msgsize() (s int) {
 	for za0001 := range z.Segments {
 		s += z.Segments[za0001].Msgsize()
 	}
-	s += msgp.ArrayHeaderSize + (len(z.Runs) * (msgp.Uint32Size)) + msgp.BytesPrefixSize + len(z.Loose) + msgp.IntSize + msgp.Uint64Size + z.Holes.Msgsize() + msgp.Int64Size + 1 + msgp.BytesPrefixSize + len(z.Drawn.Line) + msgp.Int64Size + msgp.IntSize
+	s += msgp.ArrayHeaderSize + (len(z.Runs) * (msgp.Uint32Size)) + msgp.BytesPrefixSize + len(z.Loose) + msgp.IntSize + msgp.Uint64Size + z.Holes.Msgsize() + msgp.Int64Size + 1 + msgp.BytesPrefixSize + len(z.Drawn.Line) + msgp.Int64Size + msgp.IntSize + msgp.BoolSize
 	return
 }
 

@@ -11,6 +11,7 @@ import (
 	"github.com/shardline/shardline/internal/model/chart"
 	"github.com/shardline/shardline/internal/model/cluster"
 	"github.com/shardline/shardline/internal/model/selector"
+	"github.com/shardline/shardline/internal/model/series"
 	"github.com/shardline/shardline/internal/query/wire"
 	"github.com/shardline/shardline/internal/sampling/stitch"
 	"github.com/shardline/shardline/internal/storage/home"
@@ -249,7 +250,7 @@ func (d *describer) add(view *home.View) {
 		return
 	}
 	p := wire.SeriesPlan{ID: view.ID, Series: view.Series, Segments: d.segments[firstSegment:], Runs: d.runs[firstRun:], Loose: loose, Holes: view.Hidden}
-	p.UnchangedBefore = view.UnchangedBefore
+	p.UnchangedBefore, p.Integer = view.UnchangedBefore, view.Type == series.Integer
 	b := wire.BillFor(d.spec, &p)
 	d.wanted.omit(&p)
 	d.plan.Series = append(d.plan.Series, p)

@@ -133,12 +133,16 @@ func newArrowWriter(w io.Writer, format Format, in *client.Export) (*arrowWriter
 		}
 		w = a.frame
 	}
-	a.stream = arrowio.NewWriter(w, arrowio.Header{Snapshot: in.Snapshot, Start: in.Start, End: in.End})
+	a.stream = arrowio.NewWriter(w, arrowio.Header{Snapshot: in.Snapshot, Start: in.Start, End: in.End, Types: true})
 	return a, nil
 }
 
 func (a *arrowWriter) Write(p client.Points) error {
-	return a.stream.WritePoints(canonical(p.Series), p.T, p.V)
+	as := series.Float
+	if p.Integer {
+		as = series.Integer
+	}
+	return a.stream.WriteTyped(canonical(p.Series), as, p.T, p.V)
 }
 
 func (a *arrowWriter) Close() error {
