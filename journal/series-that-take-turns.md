@@ -60,7 +60,8 @@ Both faults had one cause: a burst counted as one, whatever its length. A few sh
 
 - Two series are apart if little of their *time* at work is shared, including the bursts at their ends.
 - A family that overlaps is refused if its series mostly hand over with no pause, if they fill half of each other's pauses, or if each works in the other's pauses and those are uneven. Equal pauses are a series' pace.
-- A snug burst is evidence by its length.
+- A snug burst is evidence by its length, and only if it goes on at the other's pace. Any other pause counts only in a series with three short steps.
+  Of 20,000 short ranges of four devices with deleted spans and late points, that left 26 refused and 2 joined by chance, where counting bursts gave 64 and 1. Six steps gave 16 and 1, but missed a turn in a farm.
 
 Requiring only that pauses be filled also cleared two devices that work at odd times with long silences, which a changing tag explains as well. Those stay refused.
 Weighing by time without the count of strays refused 37 of 40 days of devices that lose 40% of their points, so families that work side by side need both.

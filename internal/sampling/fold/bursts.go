@@ -78,15 +78,26 @@ func (s *suspect) placesAmong(other *suspect) (n places) {
 		case mid == len(all):
 		case all[mid].first <= b.middle():
 			n.beside, n.strays = n.beside+float64(s.median), n.strays+1
-		case mid == 0:
-		case other.regular && other.near(all[mid-1].last, b.first) && other.near(b.last, all[mid].first):
-			steps := uint64(b.last-b.first) / max(s.median, other.median, 1)
-			n.paused, n.snugBits = n.paused+1, n.snugBits+min(1+bits.Len64(steps), maxSnugBits)
-		case uint64(all[mid].first-all[mid-1].last)/2 >= other.pause:
-			n.paused++
+		case mid > 0:
+			n.addInPause(&b, other, all[mid-1].last, all[mid].first)
 		}
 	}
 	return n
+}
+
+// fewestSteps is how many short steps show a series' pace, if nothing else does.
+const fewestSteps = 3
+
+func (n *places) addInPause(b *burst, other *suspect, from, to int64) {
+	// A snug burst goes on at the other's pace. One that comes much sooner only interleaves with it.
+	soonest := int64(min(b.of.median, other.median) / 2)
+	switch {
+	case other.regular && other.near(from, b.first) && other.near(b.last, to) && b.first-from >= soonest && to-b.last >= soonest:
+		steps := uint64(b.last-b.first) / max(b.of.median, other.median, 1)
+		n.paused, n.snugBits = n.paused+1, n.snugBits+min(1+bits.Len64(steps), maxSnugBits)
+	case uint64(to-from)/2 >= other.pause && other.points > other.pauses+fewestSteps:
+		n.paused++
+	}
 }
 
 // filledBy reports whether others' bursts, which are in order, take up half of the pauses that they lie in.
