@@ -28,12 +28,20 @@ There is no coordinator. The best log claims the reign, and the control leader o
 | Dropping a dead voter | Three nodes never come back from a restart beside a dead one: `dead-voter-stays` |
 | Dropping it at a clean stop | They do so only once `--dead-after` has passed: `stop-drops-nobody` |
 
+Five voters cost syncs. In `TestGatewaysShareSyncsAtAHubAndOutlastIt`, the worst seed took 940 for 1,865 posts, where three voters took 843.
+
 ## The model
 
 `internal/replication/model` visits every state of three replicas with one old or empty disk, delayed covers, and reigns that begin at any moment, also beside a working leader. It requires one confirmed history, no replica that would
 answer for the cut from another, and with sound disks two logs that hold the cut. Each of four rules, when left out, breaks one of those. It leaves out splits, files, changes of members and the two rounds of the restart rule, which the simulation has.
 
-@MODEL@
+| Entries | Elections in a reign | Reigns | States | Faults |
+|---|---|---|---|---|
+| 2 | 2 | 1 | 1.9 million | None |
+| 3 | 2 | 1 | 15.7 million | None |
+| 3 | 1 | 2 | 35.9 million | None |
+
+`go test` runs the first, and `SHARDLINE_DEEP=1` all three. States are told apart by a hash of 64 bits.
 
 A first version let every replica restart, and did not end in 100 s. A restart on a sound disk only takes steps away, so only the fallible replica restarts now.
 
@@ -52,8 +60,6 @@ A first version let every replica restart, and did not end in 100 s. A restart o
 When the machine that stays off is a small voter, no reign is needed, and it takes 0.6 s. The rest is chosen waiting: a second without a leader, and half a second for the absent node's answer. A reign has the third replica rebuilt from a checkpoint,
 so a node that boots a moment late should not cause one. A heir writes its whole state and sends it to its partner, so the time grows with the heads and the index.
 
-@LARGE@
-
 ## Wrong guesses
 
 - **Dropping dead voters everywhere.** A cluster of five that is shut down one node at a time would shrink to the last two, and then wait if one of those did not boot. So five voters never shrink by death, and such a cluster drops nothing.
@@ -69,4 +75,4 @@ Replies of the control group are no larger: the terms are only in its checkpoint
 
 ## Seeds
 
-@SEEDS@
+`TestRecoveryUnderFaults` passed seeds 1 to 8,000 at `ff14c317`.

@@ -5,17 +5,18 @@ import (
 	"testing"
 	"time"
 
+	"github.com/shardline/shardline/internal/model/cluster"
 	"github.com/shardline/shardline/internal/sim"
 )
 
 // simulateHubs creates a cluster in which every small write goes by way of a hub.
-func simulateHubs(seed uint64, main func(*rig)) sim.Result {
-	return simulateShape(seed, func(*sim.World) shape { return shape{nodes: 6, groups: 3, windows: 3, hubParts: 1} }, main)
+func simulateHubs(seed uint64, release cluster.Version, main func(*rig)) sim.Result {
+	return simulateShape(seed, func(*sim.World) shape { return shape{nodes: 6, groups: 3, windows: 3, hubParts: 1, release: release} }, main)
 }
 
 func TestHubsKeepThePromisesUnderFaults(t *testing.T) {
 	sim.Seeds(t, 4, func(seed uint64) sim.Result {
-		return simulateHubs(seed, func(r *rig) {
+		return simulateHubs(seed, 0, func(r *rig) {
 			for range 12 { // a crowd, whose late points and replays share bundles
 				r.every(time.Duration(1+seed%2*20)*30*time.Millisecond, r.writeSome)
 			}
@@ -30,8 +31,14 @@ func TestHubsKeepThePromisesUnderFaults(t *testing.T) {
 
 // No gateway has a crowd of its own, so only the hub can share their syncs.
 func TestGatewaysShareSyncsAtAHubAndOutlastIt(t *testing.T) {
+	t.Run("three control voters", func(t *testing.T) { shareSyncsAtAHub(t, cluster.Release5) })
+	t.Run("five", func(t *testing.T) { shareSyncsAtAHub(t, 0) })
+}
+
+// shareSyncsAtAHub allows each replica one sync for 24 posts.
+func shareSyncsAtAHub(t *testing.T, release cluster.Version) {
 	sim.Seeds(t, 4, func(seed uint64) sim.Result {
-		return simulateHubs(seed, func(r *rig) {
+		return simulateHubs(seed, release, func(r *rig) {
 			replicas := r.topologies[0].Groups[0].Replicas
 			hub := r.Machines[replicas[len(replicas)-1]-1]
 			gateways := slices.DeleteFunc(slices.Clone(r.Machines), func(m *sim.Machine) bool { return m == hub })
@@ -45,7 +52,8 @@ func TestGatewaysShareSyncsAtAHubAndOutlastIt(t *testing.T) {
 			r.Sleep(time.Second / 2)
 			postedBefore, syncsBefore := posted, r.syncs()
 			r.Sleep(time.Second / 2)
-			if posts, syncs := posted-postedBefore, r.syncs()-syncsBefore; 2*syncs > posts {
+			all := int64(len(r.topologies[0].Control.Replicas) + cluster.Copies*len(r.topologies[0].Groups))
+			if posts, syncs := posted-postedBefore, r.syncs()-syncsBefore; 24*syncs > all*posts {
 				r.World.Failf("%d posts took %d syncs", posts, syncs)
 			}
 			if seed%2 == 0 {
