@@ -52,7 +52,7 @@ The test of levels, by which another column is much smoother within each name, i
 
 ## Parquet: arrow-go lost
 
-425 lines guard parquet-go against damaged lengths and wide differences. [experiments/arrowparquet](../experiments/arrowparquet/main.go) tried arrow-go 18.9.0 in their place, with pages limited to 32 MiB.
+425 lines guard parquet-go against damaged lengths and wide differences. `experiments/arrowparquet` tried arrow-go 18.9.0 in their place, with pages limited to 32 MiB.
 
 | File | arrow-go | parquet-go with the guards |
 |---|---|---|

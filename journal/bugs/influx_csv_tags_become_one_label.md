@@ -9,7 +9,7 @@ Covers: influx_csv_tags_become_one_label
 
 **Cause.** Import knew the layout of InfluxDB's files, but not what their columns mean.
 
-**Fix.** The guesser gives those columns their roles (`guess/known.go`), for both versions of InfluxDB.
+**Fix.** The guesser gives those columns their roles (`guess/known.go`), for both versions of InfluxDB. Files from a real InfluxDB 1, by its HTTP API and by its shell, gave the original labels.
 
 **Test.** `TestInfluxCSVKeepsItsTags`.
 
