@@ -8,6 +8,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"math/rand/v2"
 	"net/http"
 	"os"
 	"os/exec"
@@ -28,6 +29,7 @@ type command struct {
 	Nodes  int           `default:"5"`
 	Voters int           `help:"So many of Shardline's nodes hold no points."`
 	Trials int           `default:"5"`
+	Fill   int           `help:"First write so many million points, of 100,000 series."`
 	Load   time.Duration `default:"3s" help:"How long to write before the cut."`
 }
 
@@ -52,20 +54,20 @@ func (c *command) Run(ctx context.Context) error {
 
 // trial returns the time from the start of the processes until a write and a read have succeeded through each of them.
 func (c *command) trial(ctx context.Context, off int) (time.Duration, error) {
-	ctx, cancel := context.WithTimeout(ctx, time.Minute)
+	ctx, cancel := context.WithTimeout(ctx, 3*time.Minute)
 	defer cancel()
 	dir, err := os.MkdirTemp("", "powercut")
 	if err != nil {
 		return 0, err
 	}
-	defer os.RemoveAll(dir)
+	defer func() { _ = os.RemoveAll(dir) }() // it is a temporary directory
 	port, err := child.FreePorts(2 * c.Nodes)
 	if err != nil {
 		return 0, err
 	}
 	s := &site{command: c, dir: dir, port: port}
 	defer s.kill()
-	if err := errors.Join(s.start(-1), s.create(ctx), s.awaitService(ctx, -1)); err != nil {
+	if err := errors.Join(s.start(-1), s.create(ctx), s.awaitService(ctx, -1), s.fill(ctx)); err != nil {
 		return 0, err
 	}
 	loading, stop := context.WithCancel(ctx)
@@ -110,7 +112,7 @@ func (s *site) args(i int) []string {
 		}
 	}
 	return []string{
-		"node", "--name", name, "--dir", filepath.Join(s.dir, name), "--failure-domain", name, "--memory", "512MiB",
+		"node", "--name", name, "--dir", filepath.Join(s.dir, name), "--failure-domain", name, "--memory", "2GiB",
 		"--http", strings.TrimPrefix(s.url(i), "http://"), "--listen", s.peer(i), "--seed", strings.Join(seeds, ","),
 		"--voter-only=" + strconv.FormatBool(i >= s.Nodes-s.Voters),
 	}
@@ -176,24 +178,42 @@ var key = base64.StdEncoding.EncodeToString([]byte("key"))
 
 func (s *site) write(ctx context.Context, i int) error {
 	if s.Etcd {
-		return post(ctx, s.url(i)+"/v3/kv/put", fmt.Sprintf(`{"key": %q, "value": %[1]q}`, key))
+		return send(ctx, s.url(i)+"/v3/kv/put", fmt.Sprintf(`{"key": %q, "value": %[1]q}`, key))
 	}
 	var lines strings.Builder
 	for device := range devices {
 		fmt.Fprintf(&lines, "m,d=%d v=1 %d\n", device, time.Now().UnixNano())
 	}
-	return post(ctx, s.url(i)+"/write", lines.String())
+	return send(ctx, s.url(i)+"/write", lines.String())
+}
+
+// fill gives the groups an index and heads, which a heir must write and send.
+func (s *site) fill(ctx context.Context) error {
+	for post := range s.Fill * 100 {
+		var lines strings.Builder
+		for device := range 200 {
+			fmt.Fprintf(&lines, "fill,d=%d s0=0", post%10*200+device)
+			for sensor := 1; sensor < 50; sensor++ {
+				fmt.Fprintf(&lines, ",s%d=%.2f", sensor, 100*rand.Float64())
+			}
+			fmt.Fprintln(&lines, "", time.Now().UnixNano())
+		}
+		if err := persist(ctx, func() error { return send(ctx, s.url(0)+"/write", lines.String()) }); err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 func (s *site) read(ctx context.Context, i int) error {
 	if s.Etcd {
-		return post(ctx, s.url(i)+"/v3/kv/range", fmt.Sprintf(`{"key": %q}`, key))
+		return send(ctx, s.url(i)+"/v3/kv/range", fmt.Sprintf(`{"key": %q}`, key))
 	}
-	return post(ctx, s.url(i)+"/api/v1/aggregate", `{"series": ["v"], "functions": ["count"]}`)
+	return send(ctx, s.url(i)+"/api/v1/aggregate", `{"series": ["v"], "functions": ["count"]}`)
 }
 
-// post gives up soon, since a request that came before there was a leader may wait for much longer than a new one.
-func post(ctx context.Context, url, body string) error {
+// send gives up soon, since a request that came before there was a leader may wait for much longer than a new one.
+func send(ctx context.Context, url, body string) error {
 	ctx, cancel := context.WithTimeout(ctx, 500*time.Millisecond)
 	defer cancel()
 	req, err := http.NewRequestWithContext(ctx, http.MethodPost, url, strings.NewReader(body))
