@@ -33,7 +33,7 @@ func (a *action) verify(ctx context.Context) error {
 // prune drops backups, and then the objects that no other needs.
 func (a *action) prune(ctx context.Context) error {
 	req := a.req
-	if byAge := req.Keep != 0 || req.KeepWithin != 0; req.Keep < 0 || req.KeepWithin < 0 || byAge == (req.Backup != "") {
+	if byAge := req.Keep != 0 || req.KeepWithin != 0; req.Keep < 0 || req.KeepWithin < 0 || byAge && req.Backup != "" || !byAge && req.Backup == "" && !req.Unlisted {
 		return cluster.Errorf(cluster.BadRequest, "a prune takes how many backups to keep or for how long, or else one backup to drop")
 	}
 	a.begin("checking")
@@ -45,6 +45,9 @@ func (a *action) prune(ctx context.Context) error {
 		policy := archive.Policy{Backup: req.Backup, Keep: req.Keep, Within: req.KeepWithin, ClusterID: a.Control.Topology().ClusterID, Line: a.place.Line}
 		if err := a.mayChange(ctx, c, pruner.Owner); err != nil {
 			return policy, err
+		}
+		if req.Unlisted {
+			policy.Unlisted = c.NewID(a.Runtime.Wall(), 0)
 		}
 		policy.InUse, policy.Adding = a.askReaders(ctx)
 		return policy, nil

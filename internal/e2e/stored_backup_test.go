@@ -31,7 +31,7 @@ func TestBackupOfEveryReleaseRestores(t *testing.T) {
 				// The store goes on: the restored cluster adds its own backup, and drops the one that it came from.
 				from := backupID.FindString(s.shardline("backup", "list", "--to", "file://"+dir))
 				s.shardline("backup", "--to", "file://"+dir)
-				s.shardline("backup", "prune", "--to", "file://"+dir, "--backup", from, "--yes")
+				s.shardline("backup", "prune", "--to", "file://"+dir, "--backup", from, "--unlisted", "--yes")
 				s.shardline("backup", "verify", "--to", "file://"+dir)
 				if images := filesUnder(dir, ".image"); len(images) != groups {
 					t.Errorf("the store still has %q", images)

@@ -30,6 +30,8 @@ type contents struct {
 	Swept map[ledger.Hex]uint64 `json:"swept,omitempty"`
 	// Dropped has the backups that were not Catalogued, so that none comes back if its object is still there.
 	Dropped []string `json:"dropped,omitempty"`
+	// Closed has, for each cluster, the ID up to which a prune has dropped all backups that are not in Backups.
+	Closed map[ledger.Hex]string `json:"closed,omitempty"`
 	// Places says where the cluster of each line ran when it last added a backup.
 	Places []Place `json:"places,omitempty"`
 }
@@ -138,7 +140,7 @@ func (c *Catalogue) Consider(ctx context.Context, id string) error {
 	case err != nil && (dropped || c.isMissing(id)):
 	case err != nil:
 		c.Backups = slices.Insert(c.Backups, at, Entry{ID: id, Unknown: true})
-	case dropped || b.Catalogued && c.Head.Damage == "" && c.Head.State != nil:
+	case dropped || c.Head.Damage == "" && c.Head.State != nil && (b.Catalogued || id <= c.Closed[ledger.Hex(b.ClusterID)]):
 		c.stranded = append(c.stranded, b)
 	default:
 		c.Backups = slices.Insert(c.Backups, at, b.entry())
@@ -220,7 +222,9 @@ func (c *Catalogue) Base(clusterID uint64, line uint32) (id string) {
 func (c *Catalogue) next() contents {
 	next := contents{Backups: slices.Clone(c.Backups), Swept: map[ledger.Hex]uint64{}, Dropped: slices.Clone(c.Dropped), Places: c.Places}
 	next.Backups = slices.DeleteFunc(next.Backups, func(e Entry) bool { return e.Unknown })
+	next.Closed = map[ledger.Hex]string{}
 	maps.Copy(next.Swept, c.Swept)
+	maps.Copy(next.Closed, c.Closed)
 	return next
 }
 

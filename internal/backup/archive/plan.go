@@ -6,9 +6,12 @@ import (
 	"slices"
 	"time"
 
+	"github.com/dustin/go-humanize"
+
 	"github.com/shardline/shardline/internal/model/backups"
 	"github.com/shardline/shardline/internal/model/cluster"
 	"github.com/shardline/shardline/internal/storage/store"
+	"github.com/shardline/shardline/internal/storage/store/ledger"
 )
 
 // Policy says which backups a prune drops: the one that it names, or else those of its own line that are outdated.
@@ -16,6 +19,9 @@ type Policy struct {
 	Backup string
 	Keep   int
 	Within time.Duration
+	// Unlisted, if set, is an ID of the present time. It also drops the cluster's backups up to that which the catalogue
+	// lacks. Only earlier releases have such, and until then any of their files may be needed by one.
+	Unlisted string
 
 	ClusterID uint64
 	Line      uint32
@@ -34,6 +40,9 @@ func (p Policy) outdated(line []Entry, i int, timeOf func(Entry) time.Time) bool
 func (p Policy) choose(c *Catalogue) (dropped []Entry) {
 	if p.Backup != "" {
 		return slices.DeleteFunc(slices.Clone(c.Backups), func(e Entry) bool { return e.ID != p.Backup })
+	}
+	if p.Keep == 0 && p.Within == 0 {
+		return nil
 	}
 	taken := func(e Entry) time.Time { return e.Taken }
 	stored := func(e Entry) time.Time { // Taken is one node's word, so the store's clock must agree
@@ -61,6 +70,8 @@ type Plan struct {
 	clusterID uint64   // whose objects go
 	sweeps    bool     // it ends their generation
 	spent     []string // the keys of backups that are dropped, or can no longer be entered
+	unlisted  string   // as in Policy
+	held      int64    // the bytes that stay for want of that
 }
 
 // MakePlan checks that the backups which would stay are whole, as far as their images and the sizes of their files show,
@@ -69,7 +80,7 @@ func MakePlan(ctx context.Context, c *Catalogue, policy Policy) (*Plan, error) {
 	if err := c.Consider(ctx, policy.Backup); err != nil {
 		return nil, err
 	}
-	p, going := &Plan{catalogue: c, clusterID: policy.ClusterID}, policy.choose(c)
+	p, going := &Plan{catalogue: c, clusterID: policy.ClusterID, unlisted: policy.Unlisted}, policy.choose(c)
 	if policy.Backup != "" && len(going) == 0 {
 		return nil, NoSuchBackup(policy.Backup)
 	}
@@ -85,35 +96,51 @@ func MakePlan(ctx context.Context, c *Catalogue, policy Policy) (*Plan, error) {
 		return nil, err
 	}
 	listed := byKey(objects)
-	kept, freed, dropsFlawed := newInspector(c.store, listed), newInspector(c.store, listed), false
+	kept, dropsFlawed := newInspector(c.store, listed), false
 	for _, e := range going {
-		f, err := freed.inspect(ctx, c, e.ID)
+		p.spent = append(p.spent, BackupKey(e.ID))
+	}
+	if policy.Backup != "" {
+		f, err := newInspector(c.store, listed).inspect(ctx, c, policy.Backup)
 		if err != nil {
 			return nil, err
 		}
-		p.spent, dropsFlawed = append(p.spent, BackupKey(e.ID)), f.what != "" && policy.Backup != ""
-	}
-	for _, b := range c.stranded { // a prune that dropped it may have stopped there
-		if _, err := freed.inspect(ctx, c, b.ID); err != nil {
-			return nil, err
-		}
+		dropsFlawed = f.what != ""
 	}
 	known, err := p.checkKept(ctx, kept, dropsFlawed)
 	if err != nil || !known {
 		return p, err
 	}
-	outlived := policy.Backup == "" && p.outlivesEarlierReleases()
+	closed := policy.Unlisted != "" || c.Closed[ledger.Hex(p.clusterID)] != ""
 	p.Garbage = slices.DeleteFunc(objects, func(o store.Object) bool {
 		if !dataKey.MatchString(o.Key) || kept.needed[o.Key] {
 			return true
 		}
 		_, upload := splitKey(o.Key)
 		if upload.generation() > c.Head.Number { // an earlier release's, which a backup that no listing shows may need
-			return !freed.needed[o.Key] && !outlived
+			if !closed {
+				p.held += o.Size
+			}
+			return !closed
 		}
 		return !p.sweeps && upload.generation() >= c.Generation(p.clusterID)
 	})
+	if p.held > 0 {
+		if p.clusterID != policy.ClusterID && len(c.IDsOf(p.clusterID)) == 1 {
+			return nil, p.refuseToHold("no later prune could reach that cluster's files")
+		}
+		p.Notes = append(p.Notes, p.whatIsHeld()+".")
+	}
 	return p, p.addLeftovers(ctx, policy)
+}
+
+func (p *Plan) whatIsHeld() string {
+	return fmt.Sprintf("%s that release 0.5.0 or an earlier one uploaded can go only with --unlisted, since that release kept no sure record of its backups. "+
+		"If `backup list` shows all that you need, prune once with that flag", humanize.IBytes(uint64(p.held)))
+}
+
+func (p *Plan) refuseToHold(since string) error {
+	return cluster.Errorf(cluster.BadRequest, "nothing was changed, since %s. %s", since, p.whatIsHeld())
 }
 
 func (p *Plan) drops(id string) bool {
@@ -148,14 +175,6 @@ func (p *Plan) checkKept(ctx context.Context, kept *inspector, dropsFlawed bool)
 		p.Notes = append(p.Notes, "No space was freed, since it is unknown what such a backup needs.")
 	}
 	return known, nil
-}
-
-// outlivesEarlierReleases reports whether the plan drops a backup that is newer than all of theirs, known or not.
-func (p *Plan) outlivesEarlierReleases() bool {
-	return slices.ContainsFunc(p.Dropped, func(b backups.Summary) bool {
-		read := p.catalogue.read[b.ID]
-		return read != nil && read.format() != formerFormat
-	})
 }
 
 // addLeftovers adds what attempts have left beside their data, and says what stays.

@@ -55,14 +55,16 @@ func (p Pruner) Prune(ctx context.Context) (*Plan, error) {
 		in      = p.Owner.Store
 	)
 	err := Change(ctx, in, func(c *Catalogue) (err error) {
-		if plan, err = p.plan(ctx, c); err != nil || len(plan.spent)+len(plan.Garbage) == 0 {
+		if plan, err = p.plan(ctx, c); err != nil || len(plan.spent)+len(plan.Garbage) == 0 && plan.unlisted == "" {
 			return err
 		}
 		if err := in.Delete(ctx, backupDir+"/absent"); err != nil { // a key that may not delete would drop backups, and free nothing
 			return err
 		}
 		_, err = p.Owner.Append(ctx, c.Head, plan.apply(c))
-		if blank = errors.Is(err, store.ErrFull); blank {
+		if blank = errors.Is(err, store.ErrFull); blank && plan.held > 0 {
+			return plan.refuseToHold("the store is full, and might stay so")
+		} else if blank {
 			err = p.dropWithoutRoom(ctx, plan, &changed)
 		}
 		return err
@@ -91,6 +93,9 @@ func (p *Plan) apply(c *Catalogue) contents {
 		if read := p.catalogue.read[b.ID]; read == nil || !read.Catalogued {
 			next.Dropped = append(next.Dropped, b.ID)
 		}
+	}
+	if p.unlisted != "" {
+		next.Closed[ledger.Hex(p.clusterID)] = p.unlisted
 	}
 	if p.sweeps {
 		next.Swept[ledger.Hex(p.clusterID)] = c.Head.Number + 1

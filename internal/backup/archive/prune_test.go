@@ -206,7 +206,14 @@ func TestAPruneFreesAFullStore(t *testing.T) {
 			s.leaveUploads(1 + i)
 		}
 		s.capacity = s.used() - 5*fileBytes // another writer may have taken more than there is
-		s.mustPrune(Policy{Keep: 1})
+		policy, before := Policy{Keep: 1}, s.used()
+		if c.former > 0 {
+			if _, err := s.prune(policy); !cluster.Is(err, cluster.BadRequest) || !strings.Contains(err.Error(), "--unlisted") || s.used() != before {
+				t.Errorf("a prune that could free nothing gave %v, and left %v", err, s.objects(""))
+			}
+			policy.Unlisted = s.now()
+		}
+		s.mustPrune(policy)
 		if s.wantOnly(c.former + c.made - 1); len(s.objects(dataDir)) != 3 {
 			t.Errorf("%+v: %v is left", c, s.objects(""))
 		}
@@ -227,6 +234,7 @@ func TestAPruneThatMayNotDeleteChangesNothing(t *testing.T) {
 
 func TestADroppedBackupStaysDroppedIfItsObjectStays(t *testing.T) {
 	s := newShelf(t)
+	s.mustPrune(Policy{Unlisted: NewID(time.Time{}, 0, nil)})
 	s.backUpFormerly(0)
 	s.check(errors.Join(s.backUp(1, 1), s.backUp(1, 2)))
 	s.before = func(call string) {
@@ -251,11 +259,7 @@ func TestAPruneSparesAHiddenBackupOfAnEarlierRelease(t *testing.T) {
 		for i := range 4 {
 			s.backUpFormerly(i)
 		}
-		s.bend = func(objects []store.Object) []store.Object {
-			return slices.DeleteFunc(objects, func(o store.Object) bool {
-				return slices.ContainsFunc(hidden, func(i int) bool { return o.Key == BackupKey(s.backups[i].ID) })
-			})
-		}
+		s.hide(hidden...)
 		if s.mustPrune(Policy{Keep: 2}); !s.whole(2, 3) {
 			t.Errorf("with %v hidden, %v is left", hidden, s.objects(""))
 		}
@@ -264,7 +268,7 @@ func TestAPruneSparesAHiddenBackupOfAnEarlierRelease(t *testing.T) {
 			t.Errorf("with %v hidden and a new backup, %v is left", hidden, s.objects(""))
 		}
 		s.check(errors.Join(s.backUp(1, 3), s.backUp(1, 3)))
-		if s.mustPrune(Policy{Keep: 2}); !s.whole(5, 6) || len(s.objects(dataDir)) != 3 {
+		if s.mustPrune(Policy{Keep: 2, Unlisted: s.now()}); !s.whole(5, 6) || len(s.objects(dataDir)) != 3 {
 			t.Errorf("with %v hidden and outdated, %v is left", hidden, s.objects(dataDir))
 		}
 	}
