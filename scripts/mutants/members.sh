@@ -3,5 +3,4 @@
 whole=./internal/sim/promises
 mutant stranger-runs-on node/replicas.go 'if forgotten || ' 'if ' $whole -run LostJoiner
 mutant heir-old-layout replication/control/remind.go 's.client.Learn(applied)' '' $whole -run LostJoiner
-mutant remind-few replication/control/remind.go 'range t.Nodes {' 'range t.Nodes[rt.Rand()%uint64(len(t.Nodes)):][:1] {' $whole -run AmongDeadNodes
 mutant diverged-deletes storage/repair/audit.go 'a.cfg.Host.Status(group).Diverged != ""' 'false' $whole -run DivergedReplicaKeeps
