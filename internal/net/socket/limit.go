@@ -27,6 +27,7 @@ type limited struct {
 	places  *Places
 	kept    int
 	headers headers
+	unread  atomic.Int64 // connections that have not begun a request
 	closed  chan struct{}
 	close   sync.Once
 }
@@ -89,6 +90,7 @@ func (l *limited) Accept() (net.Conn, error) {
 		_ = conn.Close()
 		return nil, net.ErrClosed
 	}
+	l.unread.Add(1)
 	return c, nil
 }
 
@@ -103,6 +105,7 @@ type counted struct {
 
 	listener *limited
 	place    *Place
+	begun    atomic.Bool
 	serving  atomic.Bool  // a request's header is complete, and its answer is not
 	header   atomic.Int64 // bytes read since the last answer, until then
 	charged  atomic.Bool  // the listener's headers may have some of them
@@ -120,6 +123,7 @@ func countedOf(c net.Conn) *counted {
 }
 
 func (c *counted) serve(r *http.Request) {
+	c.begin()
 	c.serving.Store(true)
 	c.place.Work()
 	if c.charged.Load() {
@@ -201,6 +205,7 @@ func (c *counted) CloseWrite() error {
 }
 
 func (c *counted) Close() error {
+	c.begin()
 	defer c.place.Free()
 	defer c.releaseHeader()
 	return c.Conn.Close()

@@ -39,6 +39,7 @@ type server struct {
 	credentials *credentials
 	web         *http.Server
 	farewell    farewell
+	listener    net.Listener // of web
 	outbox      *write.Outbox
 	node        atomic.Pointer[node.Node] // nil while none runs
 	handler     atomic.Pointer[http.Handler]
@@ -121,6 +122,7 @@ func (s *server) serveHTTP() (*http.Server, error) {
 		return nil, fmt.Errorf("--http: %w", err)
 	}
 	l = socket.Limit(web, l, clientLimits(s.cfg.Memory, socket.Descriptors()))
+	s.listener = l
 	if web.TLSConfig != nil {
 		go func() { _ = web.ServeTLS(l, "", "") }() // ends with shutDown
 	} else {
@@ -130,12 +132,22 @@ func (s *server) serveHTTP() (*http.Server, error) {
 }
 
 func (s *server) shutDown() {
-	ctx, cancel := context.WithTimeout(context.Background(), node.StopGrace)
-	defer cancel()
-	if s.web.Shutdown(ctx) != nil {
-		_ = s.web.Close()
+	within := func(limit time.Duration, step func(context.Context)) {
+		ctx, cancel := context.WithTimeout(context.Background(), limit)
+		defer cancel()
+		step(ctx)
 	}
-	s.outbox.Close(ctx)
+	within(drainLimit, func(ctx context.Context) {
+		if !socket.Drain(ctx, s.listener) {
+			s.cfg.Log.Warn("closed the port while connections still waited, so writes whose senders had left may be lost uncounted")
+		}
+	})
+	within(node.StopGrace, func(ctx context.Context) {
+		if s.web.Shutdown(ctx) != nil {
+			_ = s.web.Close()
+		}
+	})
+	within(node.StopGrace, s.outbox.Close) // it gets its last writes only now
 }
 
 // follow keeps out the releases that the cluster has left behind. Once the node is removed, it turns new

@@ -15,6 +15,9 @@ const (
 	lingerQuiet = 100 * time.Millisecond
 )
 
+// drainLimit is for reading the requests of the connections that were made before the port closed.
+const drainLimit = 2 * time.Second
+
 var errStopping = errors.New("this node is stopping")
 
 // farewell sends the clients of a stopping node elsewhere.
