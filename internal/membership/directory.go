@@ -104,8 +104,12 @@ func (b *belongings) peers() (addrs []string) {
 
 // record returns the directory's runs, if they are those of the given member.
 func (b *belongings) record(clusterID uint64, id cluster.NodeID) *record {
+	saved := record{ClusterID: clusterID}
 	if b.runs != nil && b.runs.ClusterID == clusterID && b.runs.Own.Node == id {
-		return b.runs
+		saved = *b.runs
 	}
-	return &record{ClusterID: clusterID}
+	if saved.Site == 0 && b.topology != nil { // the file is lost, or is from a release that did not note this
+		saved.WasAlone = control.MayHaveBeenAlone(b.topology, id)
+	}
+	return &saved
 }

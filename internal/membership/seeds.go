@@ -26,8 +26,8 @@ func isAlone(t *cluster.Topology, id cluster.NodeID) bool {
 // requireSeeds refuses flags which say that a node is alone, when its directory has been and no longer is. With those flags,
 // a copy from that time would be believed.
 func (p *Process) requireSeeds() error {
-	if b := &p.found; b.topology != nil && b.runs != nil && b.runs.WasAlone && !isAlone(b.topology, b.id) && len(p.otherSeeds()) == 0 {
-		return fmt.Errorf("the cluster has grown since %s ran it alone, so --seed must name some of the other nodes, even if they are lost", b.topology.Name(b.id))
+	if b := &p.found; b.topology != nil && b.record(b.topology.ClusterID, b.id).WasAlone && !isAlone(b.topology, b.id) && len(p.otherSeeds()) == 0 {
+		return fmt.Errorf("%s may have run the cluster alone before it grew, so --seed must name some of the other nodes, even if they are lost", b.topology.Name(b.id))
 	}
 	return nil
 }
@@ -56,9 +56,6 @@ func (p *Process) noteAnswer(seed string) {
 func (p *Process) stayInTouch(ctx context.Context, c *control.Client) {
 	id := p.member.Load().id
 	p.forgetPlan()
-	if t := c.Topology(); len(p.otherSeeds()) == 0 && !isAlone(t, id) && control.MayHaveBeenAlone(t, id) { // release 0.5.0 kept no record of that
-		p.cfg.Log.Warn("--seed names no other node, so this one would believe a disk from when it was alone; add some")
-	}
 	for pause := p.firstPause(); ; pause = nextPause(pause) {
 		t := c.Topology()
 		missing := slices.Contains(t.Control.Members(), id) && slices.ContainsFunc(t.Nodes, func(m cluster.Node) bool {
