@@ -40,6 +40,7 @@ Its figures are from the day of the decision, often on a busy machine. Today's f
 | [refreshes](refreshes.md) | The client names a few of its picks, and gets only what changed |
 | [aggregates](aggregates.md) | Exact aggregates and last values from the same pyramid |
 | [folds](folds.md) | One mergeable summary for fleet totals, ranks, integrals and conditions |
+| [series-that-take-turns](series-that-take-turns.md) | Series that fill each other's pauses are one line |
 
 ## Storage
 
@@ -57,6 +58,10 @@ Its figures are from the day of the decision, often on a busy machine. Today's f
 | [tombstones](tombstones.md) | A run with a hole is several clipped runs |
 | [delete-ids](delete-ids.md) | One group owns a delete's ID, and what groups remember of deletes is bounded |
 | [index-memory](index-memory.md) | The leader logs a limit on series, from the smallest member's memory |
+| [manifests](manifests.md) | Old runs lie in files, and holders keep a copy of the state for heirs |
+| [series-types](series-types.md) | A mark after a name states a type, and the design of text |
+| [closed-times](closed-times.md) | Expired times stay closed, and a sender is told to wait |
+| [outbox](outbox.md) | A node sends again the writes whose senders have left |
 | [disk-reserve](disk-reserve.md) | Each disk keeps the room that it needs to recover |
 
 ## Writes
@@ -77,6 +82,7 @@ Its figures are from the day of the decision, often on a busy machine. Today's f
 | [backup](backup.md) | Backups copy files, and restores adopt them |
 | [backup-streams](backup-streams.md) | Bound the bytes on their way, not the rate, and add streams while each stays brisk |
 | [backup-prune](backup-prune.md) | A prune checks first, distrusts listings, and needs no room |
+| [backup-catalogues](backup-catalogues.md) | Numbered catalogues that are only created, by one owner |
 | [restore-epochs](restore-epochs.md) | Epochs fence a restore's late writes, and why the simulation missed them |
 | [assumptions](assumptions.md) | What S3, its library and the kernel really promise |
 
@@ -86,13 +92,18 @@ Its figures are from the day of the decision, often on a busy machine. Today's f
 |---|---|
 | [log-store](log-store.md) | Segment files in Pebble's framing, not a Pebble database |
 | [restart-rule](restart-rule.md) | What a replica must learn before it votes |
+| [reigns](reigns.md) | A stuck group restarts from any log that holds the cut |
+| [hand-over](hand-over.md) | A node that is told to stop gives its leads away first |
 | [take-over](take-over.md) | How a silent leader is replaced |
 | [stalls-and-elections](stalls-and-elections.md) | Large copies stopped whole nodes, and a bulk load caused elections |
 | [stuck-replicas](stuck-replicas.md) | A lock checker, a watchdog, and telling a deadlock from a stalled disk |
 | [replicas-agree](replicas-agree.md) | Log retention rules parsed, and compare the replicas' states |
 | [reading-the-cut](reading-the-cut.md) | Read the cut from a majority when the control leader is slow |
 | [membership](membership.md) | Creating, finding and overriding a cluster |
+| [stated-membership](stated-membership.md) | The seeds say where a cluster is, and whether a node is alone |
 | [rolling-upgrades](rolling-upgrades.md) | One version for the cluster, and messages that may grow |
+| [dropping-old-versions](dropping-old-versions.md) | Upgrades roll only from cluster version 4 |
+| [formats-of-version-5](formats-of-version-5.md) | The log, manifest and placement formats, designed once for all of 0.6.0 |
 | [splitting-groups](splitting-groups.md) | A cluster grows by forking its groups, one at a time |
 | [placement](placement.md) | Where replicas and files go |
 | [placement-at-scale](placement-at-scale.md) | Why files no longer stay in a band of 128 nodes, and the number of groups at 1,000 |
@@ -132,6 +143,7 @@ Its figures are from the day of the decision, often on a busy machine. Today's f
 | [import-reads-twice](import-reads-twice.md) | Import settles a file's ambiguities before it writes |
 | [import-layouts](import-layouts.md) | Find the data, then the headings, then which columns say when |
 | [import-refuses](import-refuses.md) | A reader of our own for workbooks, and refusals in place of guesses |
+| [import-mapping](import-mapping.md) | Import acts on a stated mapping, which guessing only drafts |
 | [export-format](export-format.md) | An Arrow stream in a Zstandard frame |
 | [export-replan](export-replan.md) | An export plans anew when its data has moved |
 | [influxql-subset](influxql-subset.md) | What InfluxQL means here |

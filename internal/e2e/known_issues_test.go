@@ -11,7 +11,7 @@ import (
 )
 
 var (
-	bugState        = regexp.MustCompile(`(?m)^State: (fixed|partly fixed|open)$`)
+	bugState        = regexp.MustCompile(`(?m)^State: (fixed|partly fixed|open|assumption)$`)
 	expectedFailure = regexp.MustCompile(`\b(?:knownbug\.Expect|expectBug)\(\w+, "(\w+)"`)
 )
 
@@ -48,7 +48,7 @@ func TestEveryOpenBugIsAKnownIssueWithATest(t *testing.T) {
 			t.Errorf("%s has no state, or scripts/bug-index.sh has not listed it", file)
 			continue
 		}
-		if open, listed := string(state[1]) != "fixed", slices.Contains(pages["README.md"].links, file); open != listed || open != expected[name] {
+		if open, listed := !slices.Contains([]string{"fixed", "assumption"}, string(state[1])), slices.Contains(pages["README.md"].links, file); open != listed || open != expected[name] {
 			t.Errorf("%s is %s; in the README: %t; with a test that is expected to fail: %t", name, state[1], listed, expected[name])
 		}
 		delete(expected, name)
