@@ -30,6 +30,7 @@ type command struct {
 	Voters int           `help:"So many of Shardline's nodes hold no points."`
 	Trials int           `default:"5"`
 	Fill   int           `help:"First write so many million points, of 100,000 series."`
+	All    bool          `help:"Start every node again, for comparison."`
 	Load   time.Duration `default:"3s" help:"How long to write before the cut."`
 }
 
@@ -41,7 +42,11 @@ const devices = 500
 func (c *command) Run(ctx context.Context) error {
 	var times []time.Duration
 	for trial := range c.Trials {
-		took, err := c.trial(ctx, trial%c.Nodes)
+		off := trial % c.Nodes
+		if c.All {
+			off = -1
+		}
+		took, err := c.trial(ctx, off)
 		if err != nil {
 			return err
 		}
