@@ -47,4 +47,4 @@ The first model proposed to set the rule again in any run in which a sole voter'
 It goes by the simulation's own skews, and not by what the node says. Even then the points must go that are due by the slow clock, and all once the rule is set again, each within the same limit.
 
 With that, the three seeds pass on `33e73bc`. Of 2,000 seeds that begin with one node, 12 were excused: 11 fail the earlier check, and in one no old point was left.
-`TestARuleThatBeganOnASlowLoneClockHoldsOnceItIsSetAgain` takes that path in each run.
+`TestARuleThatBeganOnASlowLoneClockHoldsAfterAReset` takes that path in each run.

@@ -28,19 +28,26 @@ func (r *rig) watchClock(m *sim.Machine) {
 }
 
 // awaitExpiry waits for retention to catch up. A lone node that took its time from a clock that was behind sees what it
-// would if that had been right, and the points were forecasts. It must keep them until the rule is set again.
+// would if that had been right, and the points were forecasts. It must keep them until the cut-offs are reset.
 func (r *rig) awaitExpiry() {
-	if machines := r.InService(); len(machines) == 1 && r.lag > 0 {
-		r.Counts["rules set again"]++
+	if len(r.InService()) == 1 && r.lag > 0 {
+		r.Counts["late cut-offs reset"]++
 		r.Await(recoveryLimit, func() error { return r.expired(r.lag) })
-		r.Must(r.changeRules(machines[0], admin.RetentionChange{RetentionRule: firstDeviceRule, Delete: true}))
-		r.Must(r.changeRules(machines[0], admin.RetentionChange{RetentionRule: firstDeviceRule}))
+		r.resetCutoffs()
 	}
 	r.Await(recoveryLimit, func() error { return r.expired(0) })
+	if r.ledger.mostAhead() > 0 { // times that such clocks have expired stay closed
+		r.resetCutoffs()
+	}
+}
+
+func (r *rig) resetCutoffs() {
+	r.ledger.reopened = true
+	r.Must(r.changeRules(r.InService()[0], admin.RetentionChange{Reset: true}))
 }
 
 // Few seeds of TestSimulation take this path of awaitExpiry.
-func TestARuleThatBeganOnASlowLoneClockHoldsOnceItIsSetAgain(t *testing.T) {
+func TestARuleThatBeganOnASlowLoneClockHoldsAfterAReset(t *testing.T) {
 	sim.Seeds(t, 3, func(seed uint64) sim.Result {
 		return simulate(seed, []int{1}, func(r *rig) {
 			m := r.Machines[0]

@@ -26,6 +26,7 @@ type ledger struct {
 	writes    []*write
 	snapshots [][]bool // the latest ones: which slots they had
 	expiring  bool     // a retention rule may be in force
+	reopened  bool     // an operator has reset the cut-offs
 	oneClock  bool     // the cluster began as one node, which has only its own
 }
 
@@ -72,9 +73,11 @@ func newLedger(f *sim.Fleet) *ledger {
 
 // mayExpire reports whether retention can have removed the slot. One wrong clock must not hasten that.
 func (l *ledger) mayExpire(s *slot) bool {
-	if !l.expiring || s.series.Device != device(0) {
-		return false
-	}
+	return l.expiring && s.series.Device == device(0) && s.t < sim.Epoch.Add(l.World.Now()+l.mostAhead()-keep).UnixNano()
+}
+
+// mostAhead returns how far ahead a majority of a group's clocks can have been.
+func (l *ledger) mostAhead() time.Duration {
 	skews := []time.Duration{}
 	for _, m := range l.Machines {
 		skews = append(skews, m.MaxSkew)
@@ -83,14 +86,14 @@ func (l *ledger) mayExpire(s *slot) bool {
 	if !l.oneClock {
 		skews = skews[:len(skews)-1]
 	}
-	return s.t < sim.Epoch.Add(l.World.Now()+slices.Max(skews)-keep).UnixNano()
+	return slices.Max(skews)
 }
 
-// mayRecur reports whether the slot can have expired and then been written again. That takes a majority of a
-// group's clocks that are wrong about its expiry, the same way and while one leader asks them.
+// mayRecur reports whether the slot can have expired and then been written again. That takes an operator, and a
+// majority of a group's clocks that are wrong about its expiry, the same way and while one leader asks them.
 func (l *ledger) mayRecur(s *slot) bool {
 	const asking = time.Second
-	if !l.mayExpire(s) {
+	if !l.reopened || !l.mayExpire(s) {
 		return false
 	}
 	expiry := time.Unix(0, s.t).Sub(sim.Epoch) + keep
