@@ -75,7 +75,7 @@ func choices(all []backups.Summary) string {
 func (a *action) chooseBackup(ctx context.Context, c *archive.Catalogue) (string, error) {
 	if id := a.req.Backup; id != "" {
 		err := c.Consider(ctx, id)
-		if err == nil && !c.Has(id) {
+		if err == nil && !c.Has(id) && !slices.Contains(c.Strays(), id) {
 			err = archive.NoSuchBackup(id)
 		}
 		return id, err
@@ -91,6 +91,9 @@ func (a *action) chooseBackup(ctx context.Context, c *archive.Catalogue) (string
 		id, ok = k.choose(c.Backups)
 	}
 	if ok && c.Head.Damage == "" {
+		if strays := c.Strays(); len(strays) > 0 && slices.Max(strays) > id {
+			a.note("The store also has the later backup %s, which is in no catalogue. It may be unfinished or dropped, but --backup can name it.", slices.Max(strays))
+		}
 		return id, nil
 	}
 	all, err := c.Summaries(ctx, c.Backups)

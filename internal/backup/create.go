@@ -106,6 +106,9 @@ func (a *attempt) claimStore(ctx context.Context) error {
 		if err := a.mayChange(ctx, c, a.by); err != nil {
 			return err
 		}
+		if a.by.TakeOver && c.Head.Lacks(a.by.Name, a.Control.Topology()) {
+			c.Reclaim(clusterID)
+		}
 		if a.by.TakeOver || !c.Head.Claimed(a.by.Name) {
 			if err := c.Claim(ctx, a.by); err != nil {
 				return err

@@ -99,7 +99,8 @@ func (a *action) explain(err error) error {
 	switch {
 	case errors.Is(err, ledger.ErrNotOwner):
 		return cluster.Errorf(cluster.BadRequest, "%s belongs to another cluster with the name %s: one is a copy of the other, or this one or the store "+
-			"was put back to an earlier state. Give this cluster a store of its own, or take this one with `backup --take-over`", a.req.Store, a.place.Name())
+			"was put back to an earlier state, as by an override or the loss of a catalogue. "+
+			"Give this cluster a store of its own, or take this one with `backup --take-over`", a.req.Store, a.place.Name())
 	case errors.Is(err, errOlderNodes):
 		return err
 	}

@@ -1,7 +1,9 @@
 # shellcheck shell=bash
 # What keeps listings, copies and prunes from spoiling a backup.
 ledger=./internal/storage/store/ledger archive=./internal/backup/archive
-mutant ledger-owner storage/store/ledger/owner.go '!o.TakeOver && !head.Admits(o.Name, t)' 'false' $ledger
+mutant ledger-owner storage/store/ledger/owner.go '!head.Admits(o.Name, t) ||' '' $ledger
+mutant ledger-lost storage/store/ledger/owner.go '|| head.Lacks(o.Name, t)' '' ./internal/e2e -run EmptiedOrLostCatalogue
+mutant prune-stays-full backup/archive/catalogue.go 'blank || e.Former' 'blank && false || e.Former' $archive
 mutant ledger-pending storage/store/ledger/owner.go 'token.Entry >= fresh.Entry &&' 'false &&' $ledger
 mutant ledger-in-force storage/store/ledger/owner.go 'case inForce(token):' 'case false:' $ledger
 mutant ledger-condition storage/store/ledger/owner.go 'for range 2 {' 'for { if true { return nil }' $ledger

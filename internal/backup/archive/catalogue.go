@@ -100,10 +100,12 @@ func Open(ctx context.Context, in store.Store) (*Catalogue, error) {
 	return c, nil
 }
 
-// forgetDeleted leaves out the backups that an earlier release has dropped.
+// forgetDeleted leaves out the backups that were dropped by deleting their objects: by an earlier release, or by a
+// prune that had room only for blank catalogues.
 func (c *Catalogue) forgetDeleted(ctx context.Context) error {
+	blank := c.Head.Blank == c.Head.Number && c.Head.Damage == ""
 	for _, e := range c.Backups {
-		if _, listed := c.listed[BackupKey(e.ID)]; e.Former && !listed {
+		if _, listed := c.listed[BackupKey(e.ID)]; blank || e.Former && !listed {
 			if _, err := c.Backup(ctx, e.ID); err != nil && !IsDamage(err) {
 				return err
 			}
@@ -146,6 +148,26 @@ func (c *Catalogue) Consider(ctx context.Context, id string) error {
 		c.Backups = slices.Insert(c.Backups, at, b.entry())
 	}
 	return nil
+}
+
+// Strays returns the backups whose objects are in the store, though the catalogue lacks them. They may be on their way
+// in or out, or the store may have lost a catalogue.
+func (c *Catalogue) Strays() (ids []string) {
+	for _, b := range c.stranded {
+		if b.Catalogued && !slices.Contains(ids, b.ID) {
+			ids = append(ids, b.ID)
+		}
+	}
+	return ids
+}
+
+// Reclaim has the next catalogue name a cluster's strays, in place of one that the store has lost.
+func (c *Catalogue) Reclaim(clusterID uint64) {
+	for _, id := range c.Strays() {
+		if at, has := c.find(id); !has && c.read[id].ClusterID == clusterID {
+			c.Backups = slices.Insert(c.Backups, at, c.read[id].entry())
+		}
+	}
 }
 
 // Backup reads a backup's object, once.

@@ -76,6 +76,9 @@ func (p Pruner) Prune(ctx context.Context) (*Plan, error) {
 		err = Change(ctx, in, func(c *Catalogue) error {
 			plan.sweeps = false // the blank ones have
 			_, err := p.Owner.Append(ctx, c.Head, plan.apply(c))
+			if errors.Is(err, store.ErrFull) && plan.unlisted == "" { // the next catalogue will leave them out
+				return nil
+			}
 			return err
 		})
 	}

@@ -1382,13 +1382,14 @@ func (z Stage) Msgsize() (s int) {
 }
 
 // MarshalMsg implements msgp.Marshaler
-func (z StoreToken) MarshalMsg(b []byte) (o []byte, err error) {
+func (z *StoreToken) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 3
-	o = append(o, 0x93)
+	// array header, size 4
+	o = append(o, 0x94)
 	o = msgp.AppendUint64(o, z.Store)
 	o = msgp.AppendUint64(o, z.Entry)
 	o = msgp.AppendUint64(o, z.Value)
+	o = msgp.AppendBool(o, z.Landed)
 	return
 }
 
@@ -1425,6 +1426,14 @@ func (z *StoreToken) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.Landed, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Landed")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -1438,8 +1447,8 @@ func (z *StoreToken) UnmarshalMsg(bts []byte) (o []byte, err error) {
 }
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
-func (z StoreToken) Msgsize() (s int) {
-	s = 1 + msgp.Uint64Size + msgp.Uint64Size + msgp.Uint64Size
+func (z *StoreToken) Msgsize() (s int) {
+	s = 1 + msgp.Uint64Size + msgp.Uint64Size + msgp.Uint64Size + msgp.BoolSize
 	return
 }
 
@@ -1619,11 +1628,11 @@ func (z *Topology) MarshalMsg(b []byte) (o []byte, err error) {
 			o = append(o, 0xab, 0x53, 0x74, 0x6f, 0x72, 0x65, 0x54, 0x6f, 0x6b, 0x65, 0x6e, 0x73)
 			o = msgp.AppendArrayHeader(o, uint32(len(z.StoreTokens)))
 			for za0009 := range z.StoreTokens {
-				// array header, size 3
-				o = append(o, 0x93)
-				o = msgp.AppendUint64(o, z.StoreTokens[za0009].Store)
-				o = msgp.AppendUint64(o, z.StoreTokens[za0009].Entry)
-				o = msgp.AppendUint64(o, z.StoreTokens[za0009].Value)
+				o, err = z.StoreTokens[za0009].MarshalMsg(o)
+				if err != nil {
+					err = msgp.WrapError(err, "StoreTokens", za0009)
+					return
+				}
 			}
 		}
 		if (zb0001Mask & 0x800000) == 0 { // if not omitted
@@ -2010,57 +2019,23 @@ func (z *Topology) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				z.StoreTokens = make([]StoreToken, zb0015)
 			}
 			for za0009 := range z.StoreTokens {
-				var zb0016 uint32
-				zb0016, bts, err = msgp.ReadArrayHeaderBytes(bts)
+				bts, err = z.StoreTokens[za0009].UnmarshalMsg(bts)
 				if err != nil {
 					err = msgp.WrapError(err, "StoreTokens", za0009)
 					return
 				}
-				for zb0016 > 0 {
-					z.StoreTokens[za0009].Store, bts, err = msgp.ReadUint64Bytes(bts)
-					if err != nil {
-						err = msgp.WrapError(err, "StoreTokens", za0009, "Store")
-						return
-					}
-					if zb0016--; zb0016 == 0 {
-						break
-					}
-					z.StoreTokens[za0009].Entry, bts, err = msgp.ReadUint64Bytes(bts)
-					if err != nil {
-						err = msgp.WrapError(err, "StoreTokens", za0009, "Entry")
-						return
-					}
-					if zb0016--; zb0016 == 0 {
-						break
-					}
-					z.StoreTokens[za0009].Value, bts, err = msgp.ReadUint64Bytes(bts)
-					if err != nil {
-						err = msgp.WrapError(err, "StoreTokens", za0009, "Value")
-						return
-					}
-					if zb0016--; zb0016 == 0 {
-						break
-					}
-					for ; zb0016 > 0; zb0016-- {
-						bts, err = msgp.Skip(bts)
-						if err != nil {
-							err = msgp.WrapError(err)
-							return
-						}
-					}
-				}
 			}
 		case "Reigns":
-			var zb0017 uint32
-			zb0017, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			var zb0016 uint32
+			zb0016, bts, err = msgp.ReadArrayHeaderBytes(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "Reigns")
 				return
 			}
-			if cap(z.Reigns) >= int(zb0017) {
-				z.Reigns = (z.Reigns)[:zb0017]
+			if cap(z.Reigns) >= int(zb0016) {
+				z.Reigns = (z.Reigns)[:zb0016]
 			} else {
-				z.Reigns = make([]Reign, zb0017)
+				z.Reigns = make([]Reign, zb0016)
 			}
 			for za0010 := range z.Reigns {
 				bts, err = z.Reigns[za0010].UnmarshalMsg(bts)
@@ -2111,7 +2086,11 @@ func (z *Topology) Msgsize() (s int) {
 	for za0008 := range z.BackupAddrs {
 		s += msgp.StringPrefixSize + len(z.BackupAddrs[za0008])
 	}
-	s += 12 + msgp.ArrayHeaderSize + (len(z.StoreTokens) * (19 + msgp.Uint64Size + msgp.Uint64Size + msgp.Uint64Size)) + 7 + msgp.ArrayHeaderSize
+	s += 12 + msgp.ArrayHeaderSize
+	for za0009 := range z.StoreTokens {
+		s += z.StoreTokens[za0009].Msgsize()
+	}
+	s += 7 + msgp.ArrayHeaderSize
 	for za0010 := range z.Reigns {
 		s += z.Reigns[za0010].Msgsize()
 	}

@@ -27,7 +27,7 @@ const (
 var (
 	// ErrOvertaken says that another entry has come first. Read the ledger again.
 	ErrOvertaken = errors.New("the store's catalogue has changed meanwhile")
-	// ErrNotOwner says that the ledger has a token under the owner's name that the cluster does not know.
+	// ErrNotOwner says that the ledger has a token under the owner's name that the cluster does not know, or has lost its latest.
 	ErrNotOwner = errors.New("the cluster does not own the store")
 )
 
@@ -53,6 +53,15 @@ func (h *Head) Admits(name string, t *cluster.Topology) bool {
 	return h.Damage == "" && (!h.Claimed(name) || slices.ContainsFunc(t.StoreTokens, h.isTokenOf(name)))
 }
 
+// Lacks reports whether the store has confirmed a later entry to the cluster than the one that has its token here.
+// If h is the latest, the store has lost that entry.
+func (h *Head) Lacks(name string, t *cluster.Topology) bool {
+	i := slices.IndexFunc(t.StoreTokens, h.isTokenOf(name))
+	return i >= 0 && slices.ContainsFunc(t.StoreTokens, func(token cluster.StoreToken) bool {
+		return token.Store == h.ID && token.Landed && token.Entry > t.StoreTokens[i].Entry
+	})
+}
+
 func (h *Head) isTokenOf(name string) func(cluster.StoreToken) bool {
 	return func(token cluster.StoreToken) bool { return token.Store == h.ID && Hex(token.Value) == h.Owners[name] }
 }
@@ -64,7 +73,7 @@ func (o Owner) Check(ctx context.Context, head *Head) error {
 
 func (o Owner) ifAdmitted(ctx context.Context, head *Head, change func(*cluster.Topology)) error {
 	err := o.Edit(ctx, func(t *cluster.Topology) error {
-		if !o.TakeOver && !head.Admits(o.Name, t) {
+		if !o.TakeOver && (!head.Admits(o.Name, t) || head.Lacks(o.Name, t)) {
 			return ErrNotOwner
 		}
 		change(t)
@@ -106,7 +115,17 @@ func (o Owner) Append(ctx context.Context, head *Head, state any) (*Head, error)
 	if err != nil {
 		return nil, err
 	}
-	return next, o.create(ctx, next.Number, data)
+	if err := o.create(ctx, next.Number, data); err != nil {
+		return next, err
+	}
+	_ = o.Edit(ctx, func(t *cluster.Topology) error { // the entry stands without this, but its loss would go unnoticed
+		if i := slices.Index(t.StoreTokens, token); i >= 0 {
+			t.StoreTokens = slices.Clone(t.StoreTokens)
+			t.StoreTokens[i].Landed = true
+		}
+		return nil
+	})
+	return next, nil
 }
 
 // AppendBlank is Append for a store that has no room. It renews no token.
@@ -133,7 +152,7 @@ func withToken(tokens []cluster.StoreToken, fresh cluster.StoreToken, inForce fu
 			others, ledgers = append(others, token), append(ledgers, token.Store)
 		case inForce(token):
 			kept = append(kept, token)
-		case token.Entry >= fresh.Entry && token != fresh:
+		case token.Entry >= fresh.Entry && token != fresh && !token.Landed:
 			pending = append(pending, token)
 		}
 	}
