@@ -12,3 +12,4 @@ mutant repair-queues admission/burst/burst.go 'g.width/2, true' 'MostStreams, tr
 mutant status-unpinged node/silent.go 'silences != nil' 'true' ./internal/sim/promises -run StatusNamesTheDead
 mutant read-awaits-paused storage/holder/fetch.go 'if g.hurried {' 'if false {' ./internal/storage/holder -run PausedHolder
 mutant advice-stale net/liveness/advice.go '{ t.Silent(nodes) }' '{}' ./internal/sim/promises -run StillDown
+mutant repair-one-spell storage/repair/audit.go 'firstSpell = 2 * time.Second' 'firstSpell = time.Hour' ./internal/sim/promises -run FewestCopiesAreRestoredFirst

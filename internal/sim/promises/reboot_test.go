@@ -9,6 +9,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/shardline/shardline/internal/admission/burst"
 	"github.com/shardline/shardline/internal/api/admin"
 	"github.com/shardline/shardline/internal/model/cluster"
 	"github.com/shardline/shardline/internal/node"
@@ -128,11 +129,12 @@ func TestNoSliceWaitsWithOneCopy(t *testing.T) {
 	})
 }
 
-// Two nodes are emptied at once. While a slice has one copy, few of those with two get their third.
+// Two nodes are emptied at once. While a slice has one copy, few of those with two get their third:
+// those that are fetched beside it, or in the first spell.
 func TestTheSlicesWithTheFewestCopiesAreRestoredFirst(t *testing.T) {
 	sim.Seeds(t, 3, func(seed uint64) sim.Result {
-		return simulateShape(seed, func(*sim.World) shape { return shape{nodes: 6, groups: 6, windows: 24} }, func(r *rig) {
-			for range 60 {
+		return simulateShape(seed, func(*sim.World) shape { return shape{nodes: 8, groups: 6, windows: 600} }, func(r *rig) {
+			for range 200 {
 				r.writeSome()
 			}
 			r.Must(r.on(r.Any(), requestLimit, func(ctx context.Context, n *node.Node) error { return n.Leaders.Seal(ctx) }))
@@ -157,7 +159,7 @@ func TestTheSlicesWithTheFewestCopiesAreRestoredFirst(t *testing.T) {
 			now := r.sliceHolders()
 			last := slices.DeleteFunc(slices.Clone(lacked), func(path string) bool { return len(now[path]) > 1 })
 			r.awaitCopies(last, 2)
-			if others, early := len(lacked)-len(last), len(slicesOn(holders[0]))-len(last); len(last) == 0 || early > others/2 {
+			if others, early := len(lacked)-len(last), len(slicesOn(holders[0]))-len(last); len(last) == 0 || others < 2*burst.MostStreams || early > others/2 {
 				r.World.Failf("%d of %d other slices came before the %d that had one copy", early, others, len(last))
 			}
 		})

@@ -3,6 +3,7 @@ package holder
 import (
 	"cmp"
 	"context"
+	"errors"
 	"slices"
 
 	"github.com/shardline/shardline/internal/model/cluster"
@@ -12,10 +13,21 @@ import (
 // Restore makes sure that a durable copy is here, of a file that has so many now. All such calls together take half of
 // what the disk, the link and the cores can give. The files with the fewest copies go first.
 func (s *Store) Restore(ctx context.Context, ref *cluster.FileRef, copies int) error {
+	return s.RestoreSoon(ctx, ctx, ref, copies)
+}
+
+// ErrPostponed says that a file's turn has not come.
+var ErrPostponed = errors.New("other files come first")
+
+// RestoreSoon is Restore, but returns ErrPostponed if its turn has not come when patience ends. That must end with ctx.
+func (s *Store) RestoreSoon(ctx, patience context.Context, ref *cluster.FileRef, copies int) error {
 	for s.inherit(ctx, ref); !s.vouches(ctx, ref); {
-		stream, err := s.repairing.Begin(ctx, copies)
+		if patience.Err() != nil {
+			return cmp.Or(ctx.Err(), ErrPostponed)
+		}
+		stream, err := s.repairing.Begin(patience, copies)
 		if err != nil {
-			return err
+			continue
 		}
 		if release := s.tryClaim(ref.ID); release != nil {
 			defer release()

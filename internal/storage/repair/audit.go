@@ -15,6 +15,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
 
+	"github.com/shardline/shardline/internal/admission/burst"
 	"github.com/shardline/shardline/internal/base/locks"
 	"github.com/shardline/shardline/internal/base/sched"
 	"github.com/shardline/shardline/internal/model/chart"
@@ -33,8 +34,11 @@ const (
 	auditRetry   = time.Second
 	auditTimeout = 2 * time.Second
 	auditWidth   = 4
-	// copyWidth is how many files of one group are asked for at once. Their takers set the pace, and the order among groups.
-	copyWidth = 8
+	// restoreWidth files of one group are asked for at once, so that it can fill all streams if its files come first.
+	restoreWidth = burst.MostStreams + 4
+	// firstSpell is how long a restore goes by one inventory. Each further spell is twice as long. The first inventories
+	// may be late, or come from a new leader that does not know which other copies are missing.
+	firstSpell = 2 * time.Second
 )
 
 // Config is what an Auditor runs on.
@@ -61,7 +65,9 @@ type Auditor struct {
 	heeded             atomic.Uint64 // the store's findings that restored takes into account
 	resumed, restarted atomic.Uint64 // count the calls of Resume, and those that Run has acted on
 	missing            atomic.Int64
-	met                int // groups; belongs to Run
+	met                int           // groups; belongs to Run
+	spell              time.Duration // see firstSpell; changed by Run between audits
+	postponed          atomic.Bool   // a spell has ended with files left
 
 	mu         locks.Mutex[Auditor]
 	due        map[cluster.GroupID]time.Duration
@@ -228,6 +234,9 @@ func (a *Auditor) auditDue(ctx context.Context) {
 	}
 	a.mu.Unlock()
 	if len(groups) > 0 {
+		if a.spell *= 2; !a.postponed.Swap(false) {
+			a.spell = firstSpell
+		}
 		places := sched.NewSemaphore(auditWidth)
 		_ = sched.Each(a.cfg.Runtime, len(groups), len(groups), func(i int) error {
 			if places.Acquire(ctx, a.cfg.Runtime) != nil {
@@ -283,6 +292,11 @@ func (a *Auditor) audit(ctx context.Context, group cluster.GroupID, leave func()
 		leave()
 	}
 	unfetched, restoreErr := a.restore(ctx, inventory)
+	if errors.Is(restoreErr, holder.ErrPostponed) {
+		a.postponed.Store(true)
+		a.schedule(group, 0)
+		return err
+	}
 	if restoreErr != nil {
 		a.cfg.Log.Warn("a slice file cannot be restored yet", "group", group, "error", restoreErr)
 	}
@@ -305,22 +319,26 @@ func (a *Auditor) audit(ctx context.Context, group cluster.GroupID, leave func()
 	return cmp.Or(err, a.dropSurplus(ctx, group, inventory), restoreErr)
 }
 
-// restore fetches an inventory's missing files, and returns those that it could not.
+// restore fetches an inventory's missing files, and returns those that it could not, or holder.ErrPostponed.
 func (a *Auditor) restore(ctx context.Context, inventory *Inventory) (unfetched []cluster.FileRef, _ error) {
 	files := inventory.Missing
 	a.missing.Add(int64(len(files)))
+	spell, cancel := a.cfg.Runtime.WithTimeout(ctx, a.spell)
+	defer cancel()
 	failures := make([]error, len(files))
-	err := sched.Each(a.cfg.Runtime, len(files), copyWidth, func(i int) error {
+	err := sched.Each(a.cfg.Runtime, len(files), restoreWidth, func(i int) error {
 		defer a.missing.Add(-1)
 		copies := cluster.Copies - 1
 		if i < len(inventory.Copies) {
 			copies = inventory.Copies[i]
 		}
-		failures[i] = a.cfg.Store.Restore(ctx, &files[i], copies)
+		failures[i] = a.cfg.Store.RestoreSoon(ctx, spell, &files[i], copies)
 		return failures[i]
 	})
 	for i, failure := range failures {
-		if failure != nil {
+		if errors.Is(failure, holder.ErrPostponed) {
+			return nil, failure
+		} else if failure != nil {
 			unfetched = append(unfetched, files[i])
 		}
 	}

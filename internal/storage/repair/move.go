@@ -20,6 +20,8 @@ const (
 	// One Move entry records at most this many files or bytes, so that little work is lost with a leader.
 	moveFiles = 64
 	moveBytes = 256 << 20
+	// copyWidth is how many of a group's files move at once. Their takers set the pace, and the order among groups.
+	copyWidth = 8
 	// copyTimeout allows for a queue of all other groups' files at the receiving node.
 	copyTimeout = time.Hour
 )
