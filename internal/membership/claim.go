@@ -11,14 +11,15 @@ import (
 
 // claim is a process that wants a member's place, and what others have said of that. It does no I/O.
 type claim struct {
-	self     run // as for next
-	last     run // of its directory; zero if that is empty
-	highest  run // that its directory knows of the member
-	site     uint64
-	topology *cluster.Topology
-	saved    bool // topology is the directory's own
-	seeds    []string
-	answers  []greeting
+	self      run // as for next
+	last      run // of its directory; zero if that is empty
+	highest   run // that its directory knows of the member
+	site      uint64
+	topology  *cluster.Topology
+	saved     bool // topology is the directory's own
+	seeds     []string
+	lastSeeds []string // of its directory
+	answers   []greeting
 }
 
 // moves reports whether the directory needs others to let it in. One that has run at this address does not.
@@ -26,7 +27,8 @@ func (c *claim) moves() bool { return c.last.Addr != c.self.Addr }
 
 // seedsAtHome reports whether the seeds still point to where the directory last saw its cluster.
 func (c *claim) seedsAtHome() bool {
-	return c.saved && (len(c.seeds) == 0 || slices.ContainsFunc(c.topology.Nodes, func(n cluster.Node) bool {
+	same := len(c.seeds) == 0 || slices.ContainsFunc(c.seeds, func(addr string) bool { return slices.Contains(c.lastSeeds, addr) })
+	return c.saved && (same || slices.ContainsFunc(c.topology.Nodes, func(n cluster.Node) bool {
 		return n.Addr == c.self.Addr && n.ID == c.self.Node || slices.Contains(c.seeds, n.Addr)
 	}))
 }
@@ -149,7 +151,7 @@ func (c *claim) judge() verdict {
 		return verdict{run: own, site: c.newSite()}
 	}
 	return verdict{waitFor: fmt.Sprintf("a seed that runs, or for most seeds to start (--seed %q); "+
-		"if the other nodes are lost, make this one its only seed", strings.Join(c.seeds, ","))}
+		"if other nodes run, put their present addresses in --seed, and only if all are lost make this one its only seed", strings.Join(c.seeds, ","))}
 }
 
 func (c *claim) newSite() uint64 {

@@ -58,6 +58,7 @@ func (p *Process) newClaim(m *membership) *claim {
 	c := &claim{
 		self:    run{Node: m.id, Addr: p.cfg.Self.Addr, Started: p.rt.Wall().UnixNano(), Process: p.id},
 		highest: m.runs.highest(m.id), topology: m.topology, saved: m.saved, seeds: p.cfg.Seeds,
+		lastSeeds: p.found.record(m.topology.ClusterID, m.id).Seeds,
 	}
 	c.last, c.site = m.runs.last()
 	if c.last.Node == 0 && (m.create || m.saved && !m.topology.Has(cluster.Release5)) { // it has its place, though no runs

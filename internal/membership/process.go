@@ -194,9 +194,15 @@ func (p *Process) become(m membership) error {
 	if other, ok := m.topology.Named(p.cfg.Name); ok && other.ID != m.id && own.State != cluster.Removed {
 		return fmt.Errorf("%s holds the data of %s, not of %s; %w", p.cfg.Dir, own.Name, other.Name, errWrongDirectory)
 	}
+	saved := p.found.record(m.topology.ClusterID, m.id)
 	m.runs = newRoster(rosterConfig{
-		rt:      p.rt,
-		write:   func(r *record) error { return writeRecord(p.cfg.FS, p.cfg.path(runsFile), r) },
+		rt: p.rt,
+		write: func(r *record) error {
+			if r.Seeds = saved.Seeds; r.Own.Process == p.id {
+				r.Seeds = p.cfg.Seeds
+			}
+			return writeRecord(p.cfg.FS, p.cfg.path(runsFile), r)
+		},
 		fellows: func(peer cluster.NodeID) []cluster.NodeID { return fellows(p.Topology(), m.id, peer) },
 		expects: p.expects,
 		met:     func(r run) { p.noteAddress(cluster.Node{ID: r.Node, Addr: r.Addr}) },
@@ -205,7 +211,7 @@ func (p *Process) become(m membership) error {
 				n.Host.Reask()
 			}
 		},
-	}, p.found.record(m.topology.ClusterID, m.id))
+	}, saved)
 	m.runs.dismissRemoved(m.topology)
 	p.member.Store(&m)
 	return nil

@@ -194,7 +194,7 @@ func TestEveryDamagedByteIsFound(t *testing.T) {
 		t.Fatalf("got %+v and %v", got, err)
 	}
 	sound, _ := durable.ReadFile(disk, runsFile)
-	if stored := "SLR1\x95\x07\x97\x02\x03\x04\xa6host:1\x05\x06\x08\x91\x97\x02\x03\x04\xa6host:1\x05\x06\x08\x09\xc2"; string(sound[:len(sound)-8]) != stored {
+	if stored := "SLR1\x96\x07\x97\x02\x03\x04\xa6host:1\x05\x06\x08\x91\x97\x02\x03\x04\xa6host:1\x05\x06\x08\x09\xc2\x90"; string(sound[:len(sound)-8]) != stored {
 		t.Errorf("the format has changed: %q", sound)
 	}
 	for i := range sound {

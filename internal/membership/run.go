@@ -76,7 +76,8 @@ type record struct {
 	Own       run
 	Highest   []run // of each member that has been heard of
 	Site      uint64
-	WasAlone  bool // the directory has been the control group's only voter, so a copy of it may say that it is
+	WasAlone  bool     // the directory has been the control group's only voter, so a copy of it may say that it is
+	Seeds     []string // with which Own began
 }
 
 // introduction is what two processes tell each other before they use a connection.

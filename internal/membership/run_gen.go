@@ -100,8 +100,8 @@ func (z *introduction) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *record) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 5
-	o = append(o, 0x95)
+	// array header, size 6
+	o = append(o, 0x96)
 	o = msgp.AppendUint64(o, z.ClusterID)
 	o, err = z.Own.MarshalMsg(o)
 	if err != nil {
@@ -118,6 +118,10 @@ func (z *record) MarshalMsg(b []byte) (o []byte, err error) {
 	}
 	o = msgp.AppendUint64(o, z.Site)
 	o = msgp.AppendBool(o, z.WasAlone)
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Seeds)))
+	for za0002 := range z.Seeds {
+		o = msgp.AppendString(o, z.Seeds[za0002])
+	}
 	return
 }
 
@@ -183,6 +187,27 @@ func (z *record) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		var zb0003 uint32
+		zb0003, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Seeds")
+			return
+		}
+		if cap(z.Seeds) >= int(zb0003) {
+			z.Seeds = (z.Seeds)[:zb0003]
+		} else {
+			z.Seeds = make([]string, zb0003)
+		}
+		for za0002 := range z.Seeds {
+			z.Seeds[za0002], bts, err = msgp.ReadStringBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Seeds", za0002)
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -201,7 +226,10 @@ func (z *record) Msgsize() (s int) {
 	for za0001 := range z.Highest {
 		s += z.Highest[za0001].Msgsize()
 	}
-	s += msgp.Uint64Size + msgp.BoolSize
+	s += msgp.Uint64Size + msgp.BoolSize + msgp.ArrayHeaderSize
+	for za0002 := range z.Seeds {
+		s += msgp.StringPrefixSize + len(z.Seeds[za0002])
+	}
 	return
 }
 

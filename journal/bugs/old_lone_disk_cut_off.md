@@ -11,7 +11,7 @@ Covers: old_lone_disk_cut_off
 
 **Fix.** The control group's only voter serves once every seed has answered. It admits only its seeds, so it cannot grow without flags that an old disk would wait for, and it refuses to start if those are taken away again. An heir waits in the same way. See [stated-membership](../stated-membership.md).
 
-**What is assumed.** The flags are true. A cluster that grew under 0.5.0 has no record of it, so its first node only logs a warning if it names no other seed. Old copies of all of a group's disks at once are outside the promise.
+**What is assumed.** The flags are true. Old copies of all of a group's disks at once are outside the promise.
 
 **Tests.** `TestAnOldLoneDiskNeverServes`, `TestAnOldLoneDiskWaitsForEverySeed`, `TestAnHeirsOldDiskNeverServes`, `TestALoneNodeAdmitsOnlyItsSeeds` and `TestANodeThatWasAloneDoesNotStartWithoutSeeds`. The mutants are `lone-believed`, `lone-one-seed`, `lone-admits-any` and `grown-without-seeds`.
 

@@ -27,3 +27,4 @@ mutant lone-admits-any membership/join.go 'p.mayAdmit(ctx, n, newcomer)' 'error(
 mutant vouch-callers membership/seeds.go 'p.callers()...' 'p.callers()[:0]...' ./internal/node/server -run AsksItsCallers
 mutant grown-without-seeds membership/process.go 'err = p.requireSeeds()' '' $simulated -run DoesNotStartWithoutSeeds
 mutant twin-draws-calls membership/hello.go 'm.runs.highest(h.Run.Node) == h.Run' 'true' $unit -run DrawsNoCalls
+mutant seeds-forgotten membership/claim.go 'slices.Contains(c.lastSeeds, addr)' 'false' $simulated -run NeverUpdated

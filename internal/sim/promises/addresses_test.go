@@ -289,13 +289,29 @@ func TestAMemberThatWasLeftBehindFollowsItsNewSeeds(t *testing.T) {
 			s, last := &site{rig: r}, r.Machines[3]
 			r.writeFor(time.Second)
 			seeds := r.launches[last.ID].seeds
-			last.Kill()
+			last.Retire() // or it would get the new seeds with the others
 			s.place(r.Machines[:3], []string{s.freshAddress(), s.freshAddress(), s.freshAddress()})
+			last.Reinstate()
 			r.restart(last, seeds...)
 			r.requireSilence(10*time.Second, last)
 			r.restart(last, r.launches[1].seeds...)
 			r.awaitAddresses()
 			r.requireService()
+		})
+	})
+}
+
+// After the third move no seed leads anywhere.
+func TestNodesMoveInTurnThoughTheirSeedsAreNeverUpdated(t *testing.T) {
+	sim.Seeds(t, 2, func(seed uint64) sim.Result {
+		return simulateProcesses(seed, 3, func(r *rig) {
+			s := &site{rig: r}
+			for _, m := range slices.Concat(r.Machines, r.Machines) {
+				r.launches[m.ID].addr = s.freshAddress()
+				r.restart(m)
+				r.awaitAddresses()
+				r.requireService()
+			}
 		})
 	})
 }
