@@ -114,6 +114,7 @@ func TestALoneNodeTakesNoTimeFromAnOutdatedNote(t *testing.T) {
 					r.boot, m.Process.Skew = "first", year
 					r.Must(r.changeRules(m, keepFor(agedDays, "")))
 					r.boot, m.Process.Skew = boot, 0
+					r.resetCutoffs()
 					r.Sleep(2 * time.Minute)
 					r.writeAged()
 					m.Kill()
