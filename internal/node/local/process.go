@@ -17,7 +17,7 @@ import (
 )
 
 // stopGrace is how long a node has to finish its requests before it is killed.
-const stopGrace = 5 * time.Second
+const stopGrace = 10 * time.Second
 
 func (c *Cluster) node(i int) (Node, *Child) {
 	c.mu.Lock()

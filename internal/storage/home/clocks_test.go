@@ -215,3 +215,19 @@ func TestALoneNodeExpiresOnTimeAfterItsClockDipped(t *testing.T) {
 	})
 	knownbug.Expect(t, "lone_expiry_late_after_outage", broken)
 }
+
+func TestALargeWriteIsNotDroppedAfterAFastClock(t *testing.T) {
+	onOneNode(t, func(r *rig) {
+		r.process.Skew = year
+		r.keepOnly(time.Hour)
+		r.process.Sleep(2 * time.Minute)
+		r.process.Skew = 0
+		err := r.noise(r.now(), 40_000) // which would go straight into a file
+		r.require(cluster.Is(err, cluster.Overloaded), "the write got %v", err)
+		_, err = r.write(line{"a", 1, r.now()}, line{"a", 1, r.now() - int64(year)}, line{"b", 1, r.now() - int64(year)})
+		r.require(cluster.Is(err, cluster.Overloaded), "beside points that are too old, a live one got %v", err)
+		r.resetCutoffs()
+		r.must(r.noise(r.now(), 40_000))
+		r.require(r.pointsLeft() == 40_000, "%d points are stored", r.pointsLeft())
+	})
+}
