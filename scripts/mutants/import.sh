@@ -21,7 +21,7 @@ mutant import-turns tools/importer/guess/devices.go 'case head.takesTurns(c):' '
 mutant import-any-order tools/importer/guess/turns.go 'return unsteady && balanced' 'return false && balanced' ./internal/tools/importer -run InAnyOrder
 mutant import-blocks tools/importer/guess/devices.go 'case w.comesInBlocks(c, head):' 'case false:' ./internal/tools/importer -run FarDownTheFile
 mutant import-saved-export tools/importer/guess/known.go 'case certain, g.file.Export,' 'case g.file.Export,' ./internal/tools/importer -run SavedAgain
-mutant import-floated-label tools/importer/guess/survey.go 's.checkFloatedLabels, ' '' ./internal/tools/importer -run SavedAgain
+mutant import-floated-label tools/importer/guess/survey.go 's.checkSavedLabels, ' '' ./internal/tools/importer -run SavedAgain
 mutant import-true-numbers tools/importer/reader/workbook.go 'return c.text, c.text' 'return c.text, ""' ./internal/tools/importer -run DecimalMark
 mutant import-cut-csv tools/importer/reader/delimited.go 'rows = 0; open' 'rows = 0; false && open' ./internal/tools/importer -run NoCutCSV
 mutant import-parquet-range tools/importer/reader/parquet.go 'if column.ranged &&' 'if false &&' ./internal/tools/importer -run WithoutChecksums
@@ -29,3 +29,7 @@ mutant import-stale-formula tools/importer/reader/sheet.go 'x.behind || ' '' ./i
 mutant extreme-strays tools/importer/guess/rivals.go '5*p.strays <= p.moves && ' '' ./internal/tools/importer -run HeldToEveryRow
 mutant extreme-uneven tools/importer/guess/rivals.go ' && 2*p.even <= p.moves' '' ./internal/tools/importer -run OwnClockIsNoExtreme
 mutant extreme-of-day tools/importer/guess/timecolumn.go 'best > values[0] &&' 'false &&' ./internal/tools/importer -run TimeOfOneExtreme
+mutant import-null-label tools/importer/guess/known.go 'l.null != "" && !l.gap' 'false' ./internal/tools/importer -run AnotherProgram
+mutant import-flux-tables tools/importer/guess/devices.go ', slices.Contains(w.dividers, c.index)' '' ./internal/tools/importer -run FluxTables
+mutant import-stated-label tools/importer/loader/tags.go 'labels[label] != stated' 'false' ./internal/tools/importer -run StatedLabel
+mutant import-partitions tools/importer/importer.go 'labels[name] == "" && ' 'false && ' ./internal/tools/importer -run Partitions

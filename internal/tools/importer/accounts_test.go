@@ -318,6 +318,11 @@ func TestDevicesThatReportInAnyOrder(t *testing.T) {
 	}
 }
 
+func TestACounterThatDevicesShareIsNoDevice(t *testing.T) {
+	content := "time,count,wea,v\n" + rowsOf(300, func(i int) string { return fmt.Sprintf("%s,%d,%d,%d.5", when(600*(i/3)+i%3), i/3*3, i%3, i/3%7) })
+	expect(t, content, Options{}, `!--tag-column "wea"`)
+}
+
 func TestAnIdleMachineIsNoDevice(t *testing.T) {
 	for seed := range uint64(40) {
 		noise, decimals, rows := rand.New(rand.NewPCG(seed, 0)), int(seed%2*3), 0

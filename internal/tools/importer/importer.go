@@ -11,7 +11,9 @@ import (
 	"fmt"
 	"io"
 	"maps"
+	"path/filepath"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/shardline/shardline/client"
@@ -138,9 +140,12 @@ func (f *File) labels(m *mapping.Mapping, stem string) (map[string]string, error
 	labels := map[string]string{series.DatabaseLabel: database.Name, series.PolicyLabel: database.Policy}
 	maps.Copy(labels, m.Labels)
 	maps.Copy(labels, f.Labels)
+	if err := f.checkFolders(m, labels); err != nil {
+		return nil, err
+	}
 	switch {
 	case labels[measurement] != "", m.With(mapping.Name, mapping.Series) != nil:
-	case slices.ContainsFunc(m.With(mapping.Label), func(c int) bool { return m.NameOf(c) == measurement }):
+	case hasLabel(m, measurement):
 	case stem == "":
 		return nil, errors.New("the input has no file name to serve as _measurement: pass --measurement NAME")
 	case f.Namesake != "":
@@ -158,6 +163,24 @@ func (f *File) labels(m *mapping.Mapping, stem string) (map[string]string, error
 	}
 	_, err = series.AppendDevice(nil, raw)
 	return labels, err
+}
+
+func hasLabel(m *mapping.Mapping, name string) bool {
+	return slices.ContainsFunc(m.With(mapping.Label), func(c int) bool { return m.NameOf(c) == name })
+}
+
+// checkFolders fails if a file names its own series, but a label of theirs may be in a folder's name, as partitioning leaves it.
+func (f *File) checkFolders(m *mapping.Mapping, labels map[string]string) error {
+	if m.With(mapping.Name) == nil || m.SkipTagCheck || f.Path == "-" {
+		return nil
+	}
+	path, err := filepath.Abs(f.Path)
+	for dir := filepath.Dir(path); strings.Contains(filepath.Base(dir), "="); dir = filepath.Dir(dir) {
+		if name, _, _ := strings.Cut(filepath.Base(dir), "="); labels[name] == "" && !hasLabel(m, name) {
+			return fmt.Errorf("the folder %q may hold a label that partitioning took out of the file: pass --label %[1]q, or --skip-tag-check if it is none", filepath.Base(dir))
+		}
+	}
+	return err
 }
 
 // ParseZone reads the argument of --timezone.

@@ -3,9 +3,13 @@ package importer
 import (
 	"errors"
 	"maps"
+	"os"
+	"path/filepath"
 	"strings"
 	"testing"
 	"time"
+
+	"github.com/parquet-go/parquet-go"
 
 	"github.com/shardline/shardline/internal/api/arrowio"
 	"github.com/shardline/shardline/internal/model/series"
@@ -100,6 +104,67 @@ func TestOnlyAStatedTypeMakesIntegers(t *testing.T) {
 		f := newFakeCluster(t)
 		if must(f.load(t, content, Options{})); !maps.Equal(f.integers, map[string]bool{"n": typed, "v": false}) {
 			t.Errorf("%.20q: the integers are %v", content, f.integers)
+		}
+	}
+}
+
+func TestFluxTablesStayApart(t *testing.T) {
+	const head = ",result,table,_time,_value,_field,_measurement,host\n"
+	result := func(name, host, row string) string {
+		return "#group,false,false,false,false,true,true,true\n#default," + name + ",,,,,," + host + "\n" + head + ",,0," + row + ",v,m,\n"
+	}
+	expectNamed(t, result("_result", "a", "2024-01-01,1")+result("_result", "b", "2024-01-02,2"), Options{}, `v{host="a"}`+day1+`1; v{host="b"}`+day2+"2", "m")
+	const byResult = `v{result="max"}` + day2 + `2; v{result="min"}` + day1 + "1"
+	apart := Options{TagColumns: []string{"result"}}
+	expectDoubts(t, []doubt{
+		{"two results", head + ",min,0,2024-01-01,1,v,m,\n,max,0,2024-01-02,2,v,m,\n", `--tag-column "result"`, Options{}, apart, byResult},
+		{"two results by default", result("min", "", "2024-01-01,1") + result("max", "", "2024-01-02,2"), `--tag-column "result"`, Options{}, apart, byResult},
+		{
+			"a numbered tag", ",result,table,_time,unit,v\n,_result,0,2024-01-01,7,1\n,_result,1,2024-01-02,8,2\n", `"table" has several`,
+			Options{}, Options{TagColumns: []string{"unit"}}, `v{unit="7"}` + day1 + `1; v{unit="8"}` + day2 + "2",
+		},
+		{
+			"one host", ",result,table,_time,_measurement,host,v\n,_result,0,2024-01-01,m,a,1\n", `--tag-column "host"`,
+			Options{}, Options{TagColumns: []string{"host"}}, `v{host="a"}` + day1 + "1",
+		},
+	})
+}
+
+func TestAnotherProgramAddsNoSeriesAndNoLabel(t *testing.T) {
+	expectNamed(t, ",name,tags,time,v\n0,m,id=7,2024-01-01,1\n1,m,id=7,2024-01-02,2\n", Options{}, `v{id="7"}`+day1+"1"+day2+"2", "m")
+	for _, none := range []string{"NA", "NULL", "nan", `\N`} {
+		content := "name,_measurement,site,time,value\nv,m,north,2024-01-01,1\nv,m," + none + ",2024-01-02,2\n"
+		expect(t, content, Options{}, `!the label "site" has`)
+	}
+	// Beside an empty cell, it is a name.
+	expect(t, "name,_measurement,site,time,value\nv,m,,2024-01-01,1\nv,m,NA,2024-01-02,2\n", Options{}, "v"+day1+`1; v{site="NA"}`+day2+"2")
+}
+
+func TestAStatedLabelIsNeverIgnored(t *testing.T) {
+	north := Options{Labels: map[string]string{"site": "north"}}
+	const want = `v{site="north"}` + day1 + "1"
+	expectListed(t, "name,tags,time,v\nm,site=north,2024-01-01,1\nm,site=south,2024-01-02,2\n", north, want, 3)
+	expectListed(t, ",series,time,value\n0,v,2024-01-01,1\n1,\"v{site=\"\"south\"\"}\",2024-01-02,2\n", north, want, 3)
+}
+
+func TestALabelThatPartitionsAnExportIsAskedFor(t *testing.T) {
+	type flat struct {
+		Name        string    `parquet:"name"`
+		Measurement string    `parquet:"_measurement"`
+		Time        time.Time `parquet:"time,timestamp(microsecond)"`
+		Value       float64   `parquet:"value"`
+	}
+	// pyarrow keeps an export's metadata in each part.
+	for _, options := range [][]parquet.WriterOption{nil, {parquet.KeyValueMetadata("snapshot", "1")}} {
+		path := filepath.Join(t.TempDir(), "turbine=T1", "_measurement=m", "data_0.parquet")
+		must(0, os.MkdirAll(filepath.Dir(path), 0o700))
+		must(0, parquet.WriteFile(path, []flat{{"v", "m", time.Date(2024, 1, 1, 0, 0, 0, 0, time.UTC), 1}}, options...))
+		f := newFakeCluster(t)
+		if _, err := run(t.Context(), f.client, path, nil, Options{}); err == nil || !strings.Contains(err.Error(), `--label "turbine=T1"`) {
+			t.Errorf("got %v, and stored %s", err, f)
+		}
+		if _, err := run(t.Context(), f.client, path, nil, Options{Labels: map[string]string{"turbine": "T1"}}); f.String() != `v{turbine="T1"}`+day1+"1" {
+			t.Errorf("got %v, and stored %s", err, f)
 		}
 	}
 }

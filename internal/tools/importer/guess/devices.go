@@ -164,7 +164,7 @@ func (w *deviceWatch) doubt(c *column, why, more string) error {
 // is a remark or a reading, and whole numbers only if their heading says so.
 func (w *deviceWatch) holdsNames(c *column, head *head) bool {
 	switch {
-	case w.isGrouped(c.index):
+	case w.isGrouped(c.index), slices.Contains(w.dividers, c.index):
 		return true
 	case namesNothing(c.name):
 		return false

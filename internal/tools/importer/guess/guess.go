@@ -67,7 +67,8 @@ type guesser struct {
 
 	twinTimes   []int // the other columns of numbers that are times
 	zoneColumns []int
-	floated     []*floatedLabel
+	dividers    []int // they hold no values, but change where another series starts
+	saved       []*savedLabel
 }
 
 // Table drafts a mapping. If it fails once it knows the columns, the draft has the doubt as Unsettled.

@@ -24,7 +24,7 @@ func (g *guesser) recognize() (settled bool, err error) {
 	}
 	switch {
 	case at("_time") >= 0 && (at("table") >= 0 || at("_field") >= 0):
-		g.recognizeFlux()
+		return false, g.recognizeFlux()
 	case at("name") >= 0 && at("tags") == at("name")+1 && at("time") == at("name")+2:
 		return false, g.recognizeInfluxQL(at("name"))
 	case len(g.TagColumns) > 0:
@@ -51,17 +51,19 @@ func (g *guesser) isGrouped(c int) bool {
 	return slices.ContainsFunc(g.above, func(r reader.Row) bool { return r.Cell(0) == "#group" && r.Cell(c) == "true" })
 }
 
-// recognizeFlux reads the query CSV of InfluxDB 2. With --tag-column, the user chooses the labels.
-func (g *guesser) recognizeFlux() {
+// recognizeFlux reads the query CSV of InfluxDB 2. With --tag-column for more than its result, the user chooses the labels.
+func (g *guesser) recognizeFlux() error {
 	long := slices.Contains(g.headings, "_field") && slices.Contains(g.headings, "_value")
+	tagged := long || len(g.where(g.isGrouped)) > 0 // the file says which columns are tags
+	chosen := slices.ContainsFunc(g.TagColumns, func(name string) bool { return name != "result" })
 	for c, heading := range g.headings {
 		switch {
-		case heading == "_time", heading == "_value":
-		case slices.Contains([]string{"result", "table", "_start", "_stop"}, heading), isRowNumber.MatchString(heading):
-			if !g.isAmong(c, g.TimeColumns) {
-				g.give(c, mapping.Skip, "")
-			}
-		case len(g.TagColumns) > 0:
+		case heading == "_time", heading == "_value", g.isAmong(c, g.TimeColumns):
+		case heading == "result", heading == "table" && !tagged:
+			g.dividers = append(g.dividers, c)
+		case heading == "table", heading == "_start", heading == "_stop", isRowNumber.MatchString(heading):
+			g.give(c, mapping.Skip, "")
+		case chosen:
 		case long && heading == "_field":
 			g.give(c, mapping.Name, "")
 		case long, heading == "_measurement", g.isGrouped(c):
@@ -69,6 +71,10 @@ func (g *guesser) recognizeFlux() {
 		}
 	}
 	g.note("this is InfluxDB's query CSV")
+	if tagged || chosen {
+		return nil
+	}
+	return g.checkInfluxText(slices.Index(g.headings, "_time"))
 }
 
 // recognizeInfluxQL reads the CSV of InfluxDB 1, which starts with the measurement, the tags of a GROUP BY, and the time.
@@ -77,17 +83,24 @@ func (g *guesser) recognizeInfluxQL(name int) error {
 	if g.sample.count(tags, func(cell string) bool { return cell != "" && !strings.Contains(cell, "=") }) > 0 {
 		return nil
 	}
+	for _, c := range g.free(func(c int) bool { return c < name && isRowNumber.MatchString(g.headings[c]) }) {
+		g.give(c, mapping.Skip, "")
+	}
 	g.give(name, mapping.Label, "_measurement")
 	if g.columns[tags].Role != mapping.Skip {
 		g.columns[tags].Role = mapping.Labels
 	}
 	g.note(`this is InfluxDB's CSV, so "name" is the measurement and "tags" holds labels`)
-	for _, c := range g.free(func(c int) bool { return c > tags+1 && g.mostly(c, isWord) }) {
-		if !g.SkipTagCheck {
-			return fmt.Errorf("InfluxDB's CSV does not say whether %q is a tag or a field of text: pass --tag-column %[1]q or --skip-column %[1]q", g.name(c))
-		}
+	return g.checkInfluxText(tags + 1)
+}
+
+// checkInfluxText fails at a column of words after the time. If it is a tag, another file has the same series with another word.
+func (g *guesser) checkInfluxText(when int) error {
+	words := g.free(func(c int) bool { return c > when && g.mostly(c, isWord) })
+	if words == nil || g.SkipTagCheck {
+		return nil
 	}
-	return nil
+	return fmt.Errorf("InfluxDB's CSV does not say whether %q is a tag or a field of text: pass --tag-column %[1]q or --skip-column %[1]q", g.name(words[0]))
 }
 
 func isWord(cell string) bool {
@@ -136,7 +149,8 @@ func (g *guesser) recognizeExport(series, name, when, value int) (settled bool, 
 	}
 	g.note("the file names its own series, as an export does")
 	// An export as it was written needs no survey.
-	if !g.file.Export || len(g.where(g.isFree)) > 2 || g.sample.count(when, isZoned) < len(g.sample) || g.file.Checksum == "" && len(g.SkipColumns) > 0 {
+	edited := g.file.Checksum == "" && (len(g.SkipColumns) > 0 || role == mapping.Name && len(g.Labels) > 0)
+	if !g.file.Export || edited || len(g.where(g.isFree)) > 2 || g.sample.count(when, isZoned) < len(g.sample) {
 		return false, nil
 	}
 	if len(g.Labels)+len(g.TimeColumns)+len(g.SkipColumns)+len(g.ValueColumns) > 0 || g.Zone != nil {
@@ -167,29 +181,38 @@ func (g *guesser) takeExportLabel(c int, afterValue bool) error {
 	case afterValue && !slices.Contains(g.file.Index, heading):
 		return fmt.Errorf("%q follows the export's values, so it may be no label: pass --skip-column %[1]q, or %s", heading, mappingAdvice)
 	case g.file.Delimiter != 0:
-		g.floated = append(g.floated, &floatedLabel{column: c})
+		g.saved = append(g.saved, &savedLabel{column: c})
 	}
 	return nil
 }
 
 const mappingAdvice = "correct the file, or pass --print-mapping, state the column's role and name in that, and pass it to --mapping"
 
-// floatedLabel watches a label in an export's CSV. pandas reads whole numbers with gaps as floats, and writes 7 back as 7.0.
-type floatedLabel struct {
+// savedLabel watches a label in an export's CSV for what other programs make of one that some series lack.
+// R writes NA in the gaps. pandas reads whole numbers with gaps as floats, and writes 7 back as 7.0.
+type savedLabel struct {
 	column             int
 	gap, float, others bool
+	null               string
 }
 
-func (l *floatedLabel) observe(r *reader.Row) {
+var nulls = []string{"NA", "<NA>", "NULL", "null", "NaN", "nan", "None", `\N`}
+
+func (l *savedLabel) observe(r *reader.Row) {
 	cell := r.Cell(l.column)
 	float := !l.others && strings.HasSuffix(cell, ".0") && parse.IsPlain(cell)
 	l.gap, l.float, l.others = l.gap || cell == "", l.float || float, l.others || cell != "" && !float
+	if slices.Contains(nulls, cell) {
+		l.null = cell
+	}
 }
 
-func (g *guesser) checkFloatedLabels() error {
-	for _, l := range g.floated {
+func (g *guesser) checkSavedLabels() error {
+	for _, l := range g.saved {
 		if l.gap && l.float && !l.others {
 			return fmt.Errorf("the label %q has only values like 7.0, as pandas writes 7 in a column with gaps: %s", g.name(l.column), mappingAdvice)
+		} else if l.null != "" && !l.gap {
+			return fmt.Errorf("the label %q has %s, which may be a value or stand for an empty cell: %s", g.name(l.column), l.null, mappingAdvice)
 		}
 	}
 	return nil

@@ -41,7 +41,7 @@ func (g *guesser) survey() error {
 	}
 	// The roles come first, so that a draft has them whatever it leaves unsettled.
 	noValues := s.assignColumns()
-	for _, step := range []func() error{s.settleTime, s.checkColumns, s.checkFloatedLabels, s.devices.check, func() error { return noValues }, s.settleDecimals} {
+	for _, step := range []func() error{s.settleTime, s.checkColumns, s.checkSavedLabels, s.devices.check, func() error { return noValues }, s.settleDecimals} {
 		if err := step(); err != nil {
 			return err
 		}
@@ -76,7 +76,7 @@ func (s *surveyor) observe(r *reader.Row) error {
 		c.observe(r, s.times, first)
 		s.observeRival(c, r, when)
 	}
-	for _, label := range s.floated {
+	for _, label := range s.saved {
 		label.observe(r)
 	}
 	s.timeline.wholeDays.observe(s.key)
@@ -121,7 +121,7 @@ func (s *surveyor) assignColumns() error {
 	for _, c := range s.all {
 		column, word := &s.columns[c.index], c.examples[parse.Text]
 		switch {
-		case strings.HasPrefix(c.name, "__index_level_") && word.Line == 0: // pandas numbers its rows
+		case strings.HasPrefix(c.name, "__index_level_") && word.Line == 0, slices.Contains(s.dividers, c.index): // pandas numbers its rows
 			column.Role = mapping.Skip
 			continue
 		case c.numbers() == 0 && (word.Line > 0 || s.headings[c.index] == "" || noteHeading.MatchString(c.name)):

@@ -75,7 +75,7 @@ func (h *head) takesTurns(c *column) bool {
 	case 10*t.switches < 3*t.steps || t.again < 2 || 2*names > t.steps || len(t.hours) == 1 && names >= 8: // the last is the hour of the day
 		return false
 	case 10*t.foreseen < 7*t.again: // the order changes from round to round, or there are none
-		return unsteady && balanced && t.again >= 20 && 20*t.late < t.again ||
+		return unsteady && balanced && 10*t.switches >= 6*t.steps && t.again >= 20 && 20*t.late < t.again ||
 			!t.onOff && 4*names <= t.steps && (unsteady && h.separates(c, 8) || names <= 16 && h.separates(c, 16))
 	case t.onOff: // a switch that is logged when it moves alternates too, but keeps no clock
 		return c.numbers() > 0 && 10*t.steady >= 8*t.again && (clocked || h.separates(c, 4))

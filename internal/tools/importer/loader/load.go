@@ -38,7 +38,7 @@ type table struct {
 }
 
 // Table checks a whole table against a mapping that has passed its Check, and then stores it.
-// The labels are those of every series, unless its row gives others.
+// The labels are those of every series.
 func (j *Job) Table(ctx context.Context, file *reader.Table, m *mapping.Mapping, labels map[string]string) error {
 	t := &table{
 		Mapping: m, file: file, labels: labels, gists: map[string]bool{},

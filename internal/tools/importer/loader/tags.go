@@ -33,6 +33,11 @@ func (t *table) identify(r *reader.Row) (name string, labels map[string]string, 
 			labels[t.NameOf(c)] = cmp.Or(cell, labels[t.NameOf(c)])
 		}
 	}
+	for label, stated := range t.labels {
+		if stated != "" && labels[label] != stated {
+			return "", nil, fmt.Errorf("the row's %q is %.60q, but a flag or the mapping gives every series %.60q", label, labels[label], stated)
+		}
+	}
 	maps.DeleteFunc(labels, func(_, value string) bool { return value == "" })
 	if err == nil {
 		_, err = series.New(cmp.Or(name, "any"), labels)

@@ -116,6 +116,8 @@ func (s *Source) openDelimited(how Settings) (*Table, error) {
 	}
 	if t.Export = exportStart.Match(head) || string(head) == render.EmptyExport; t.Export {
 		t.Rows = t.Rows.wholeExports()
+	} else if bytes.Contains(head, []byte("#default")) {
+		t.Rows = t.Rows.withDefaults()
 	}
 	return t, nil
 }

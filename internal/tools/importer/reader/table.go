@@ -2,6 +2,7 @@
 package reader
 
 import (
+	"cmp"
 	"errors"
 	"math"
 	"slices"
@@ -98,6 +99,22 @@ func (r *Row) AppendKey(key []byte, columns []int) []byte {
 
 // Reading is a pass over all rows of a table, titles and headings too. An empty phase shows no progress.
 type Reading func(phase string, visit func(*Row) error) error
+
+// withDefaults returns a reading in which an empty cell of InfluxDB's query CSV has what the last #default gives its column.
+func (read Reading) withDefaults() Reading {
+	return func(phase string, visit func(*Row) error) error {
+		var defaults []string
+		return read(phase, func(r *Row) error {
+			if r.Cell(0) == "#default" {
+				defaults = slices.Clone(r.Cells)
+			}
+			for c := 1; c < min(len(defaults), len(r.Cells)) && r.Cells[0] == ""; c++ {
+				r.Cells[c] = cmp.Or(r.Cells[c], defaults[c])
+			}
+			return visit(r)
+		})
+	}
+}
 
 // ErrEnough is for a visitor to end a reading with.
 var ErrEnough = errors.New("enough rows")
