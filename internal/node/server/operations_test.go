@@ -80,7 +80,7 @@ func TestJoinDrainAndRemoveFailNoRequest(t *testing.T) {
 	}
 }
 
-// Two of the control group's three first members die, so it works only if it has been rebuilt in between.
+// A control voter dies and is replaced, with all its replicas and slices. Then another dies.
 func TestDeadNodesAreReplaced(t *testing.T) {
 	t.Parallel()
 	c := start(t, 6, "--dead-after", "4s")
