@@ -68,8 +68,9 @@ Weighing by time without the count of strays refused 37 of 40 days of devices th
 
 ## What remains
 
-- Two devices that are each down for 30% of the time were refused on 2 days of 200, and one that reports irregularly and changes modes on 12.
+- Two devices that are each down for 30% of the time were refused on 1 day of 200, and one that reports irregularly and changes modes on 12.
 - A farm with outages and two changing tags was refused on 13. On 14 its sum was over 1% low, as no line is drawn across an outage in which the tag changed for good. Such series do not take turns. No day counted time twice, or lacked any that a series spans.
+- A farm whose changes are untidy, such as with a point of both modes at one time, is mostly refused, since one overlap in one device is enough.
 - A tag that changes at every point or two, or at each waking, looks like several devices, and is added up as those. Taking the shortest common step for the pace would find a gateway that is drawn at random,
   but would also send every fleet that reports on change into the second pass, and a large one over its budget.
 - Devices that report only while in use, such as two chargers, take turns on many days, and are refused. Two that have a dozen points each, at random, were joined on one day of 100.
