@@ -30,6 +30,7 @@ func storedHistory() (all []client.Points) {
 
 func (s *site) writeHistory(dir string) {
 	must(s.client.WriteBulk(s.t.Context(), storedHistory()))
+	must(s.client.Write(s.t.Context(), fmt.Append(nil, "removed v=1 ", storedStart), client.WriteOptions{})) // history counts back from the latest point
 	s.check(s.client.Seal(s.t.Context()))
 	s.await("manifest", 2*time.Minute, func() bool { return len(must(filepath.Glob(dir+"/node-0/slices/*.manifest"))) > 0 })
 }

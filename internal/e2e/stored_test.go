@@ -187,10 +187,10 @@ func TestWriteStoredData(t *testing.T) {
 			return n == bulk
 		})
 	}
+	s.writeHistory(dir)
 	began := time.Now()
 	round(bulk)
 	round(sealed)
-	s.writeHistory(dir)
 	must(s.client.WriteBulk(t.Context(), storedApart()))
 	s.writeLong(func(second int64) bool {
 		return second < longPoints-200 || second >= longPoints-100 && second < longPoints-75
