@@ -13,7 +13,7 @@ A node that woke after a minute was ready at entry 8 of 129, without the slices 
 **Fix.** A start reads and syncs every slice, and syncs the log's files and the directories above them. The node serves meanwhile, but is not ready, and `status` says so. A copy that goes bad later has all the others read again.
 After a pause of 2 s or a loss of contact, a node must reach a fresh cut and audit its groups again. A voter that is 5 to 10 s behind the cut is not ready either.
 
-Checking only files whose times have changed was rejected, as damage below the file system changes no time.
+Checking only files whose times have changed was rejected at first, as damage below the file system changes no time. The full read proved too slow for large disks, so a start [now does just that](../restart-stamps.md), and the scrub finds the rest. The costs below are those of the full read.
 
 **Tests.** `TestANodeIsNotReadyOverDamagedSlices`, `TestAReadyNodeHasSyncedItsSlices`, `TestALogThatWasCopiedOutlastsAPowerLoss`, `TestANodeThatWasAwayIsNotReadyAtOnce`, `TestANodeThatFallsBehindIsNotReady`.
 The two tests of the scrub's pace run it without the start's check, which would find their damage first.

@@ -2,7 +2,8 @@
 //
 // Work pays after each step, in seconds of the budget, and goes on when it has paid. The node earns one such second a
 // second, which the kinds that owe something share equally. So all of them together take no more than any one may alone:
-// 96 MiB a second, or a third of the time of a disk or a link, or half a core.
+// 96 MiB a second, or a third of the time of a disk or a link, or half a core. Repairs pay for their time as a core's, and
+// so get half of any hardware: see package burst.
 package pace
 
 import (
@@ -30,7 +31,7 @@ type Kind int
 // The kinds.
 const (
 	Backup  Kind = iota // restores too; it is free while the node serves no queries
-	Check               // of slices at a start, or before a copy is given up; like Backup, it is free while the node serves no queries
+	Check               // of slices that have changed, or before a copy is given up; like Backup, it is free while the node serves no queries
 	Copying             // of popular runs to a gateway
 	Repair
 	Rewrite // of files that no chart or write needs rewritten soon
