@@ -94,6 +94,7 @@ K1 to K39 number the faults that the project's own records showed in release 0.4
 | [forgotten_joiner_not_asked_back](forgotten_joiner_not_asked_back.md): A restarted heir waited for a lost node that it could not ask | fixed | new |
 | [fraction_column_dropped](fraction_column_dropped.md): `import` dropped a time's fraction that had a column of its own | fixed |  |
 | [full_node_never_freed](full_node_never_freed.md): Adding nodes never freed a full one | fixed |  |
+| [full_store_stops_second_prune](full_store_stops_second_prune.md): A prune that left a store full blocked the next | fixed |  |
 | [glued_minutes_taken_for_minimum](glued_minutes_taken_for_minimum.md): Import judged the time of an extreme by headings alone | fixed |  |
 | [go_abandoned_attempt_undoes_delete](go_abandoned_attempt_undoes_delete.md): A write that had failed over undid a later delete | fixed |  |
 | [go_label_splits](go_label_splits.md): A name that was not UTF-8 named another series | fixed |  |
@@ -156,16 +157,19 @@ K1 to K39 number the faults that the project's own records showed in release 0.4
 | [lone_clock_second_jump](lone_clock_second_jump.md): A lone clock that had been ahead was followed on its next jump | fixed |  |
 | [lone_clock_second_jump_long_rule](lone_clock_second_jump_long_rule.md): A long rule kept a lone node's steady clock ahead | fixed | new (a gap in the fix of lone_clock_second_jump) |
 | [lone_clock_small_error_then_jump](lone_clock_small_error_then_jump.md): A lone clock that had been a little ahead was followed on its next jump | fixed | lone_clock_falls_a_round_late, and new (a gap in the fixes of lone_clock_second_jump) |
+| [lone_disk_after_upgrade](lone_disk_after_upgrade.md): A cluster that had grown under 0.5.0 believed its first node's old disk | fixed |  |
 | [lone_live_copy_refused](lone_live_copy_refused.md): A lone node refused a copy that was made while it took writes | fixed | new (caused by the fix of K7) |
 | [lone_node_with_dead_joiner](lone_node_with_dead_joiner.md): A joiner that died crippled a cluster of one node | fixed | new |
 | [lone_node_without_log_hangs](lone_node_without_log_hangs.md): A lone node with no log hung | fixed | new |
 | [lone_restart_beside_dead_joiner](lone_restart_beside_dead_joiner.md): A cluster of one node stopped if its first joiner died at the wrong time | fixed | new |
+| [lost_catalogue_costs_backup](lost_catalogue_costs_backup.md): A prune deleted the newest backup once its catalogue was lost or emptied | fixed |  |
 | [lost_slice_holds_up_nodes](lost_slice_holds_up_nodes.md): A lost slice kept its other holders unready, and from being removed | fixed | new |
 | [lttb_keeps_walk_from_wrong_rival](lttb_keeps_walk_from_wrong_rival.md): A fix to the budget made LTTB pick a wrong point | fixed | lttb_keeps_walk_from_wrong_rival (a regression of a try at K29, never released) |
 | [member_that_cannot_be_called](member_that_cannot_be_called.md): A member that could no longer be called was never given up | fixed |  |
 | [merged_blocks_outgrow_index](merged_blocks_outgrow_index.md): Merges took the index to three times its limit, with fields in small blocks | fixed |  |
 | [merged_history_outgrows_index](merged_history_outgrows_index.md): Merges took the index to six times its limit | fixed |  |
 | [name_taken_for_zone](name_taken_for_zone.md): A station named WET was taken for a zone | fixed |  |
+| [named_files_merge_series](named_files_merge_series.md): Files that name their own series put points in the wrong ones | fixed |  |
 | [narrow_control_leader_gives_up_all](narrow_control_leader_gives_up_all.md): A control leader whose link lost large packets gave up the healthy nodes | fixed | narrow_control_leader_gives_up_all (a regression of the fix of narrow_node_never_given_up, never released) |
 | [narrow_link_onset_refuses_writes](narrow_link_onset_refuses_writes.md): Writes were refused for a moment as a link began to lose large packets | fixed |  |
 | [narrow_links_give_up_sound_nodes](narrow_links_give_up_sound_nodes.md): The control leader gave up sound nodes when its link, or every link, lost large packets | fixed |  |
@@ -211,6 +215,7 @@ K1 to K39 number the faults that the project's own records showed in release 0.4
 | [prune_within_fast_clock](prune_within_fast_clock.md): One fast clock made a prune drop all earlier backups | fixed |  |
 | [put_back_after_going_back_refused](put_back_after_going_back_refused.md): A disk that is put back at an address that an older release gave the member is refused | fixed | new |
 | [read_blip_condemns_all_slices](read_blip_condemns_all_slices.md): A second of read errors made a node condemn half of its sound slices | fixed | new (caused by the fix that checks all copies after one is found damaged) |
+| [read_waits_for_paused_holder](read_waits_for_paused_holder.md): A chart waited 2 s for a holder that had just paused | fixed |  |
 | [ready_after_source_returns](ready_after_source_returns.md): All three nodes were ready with one copy, after the first had been dead | fixed | full_joiner_keeps_other_unready |
 | [ready_before_slices_copied](ready_before_slices_copied.md): A new node was ready before it had the slices | fixed |  |
 | [recheck_after_overlap](recheck_after_overlap.md): `--recheck` missed the files of a backup that overlapped another | fixed |  |
@@ -224,6 +229,7 @@ K1 to K39 number the faults that the project's own records showed in release 0.4
 | [replaced_node_refuses_to_yield_in_upgrade](replaced_node_refuses_to_yield_in_upgrade.md): A replaced node refused the news of its successor | fixed | half_accepted_replacement_stalls_cluster |
 | [replaced_node_returns](replaced_node_returns.md): Two processes ran as one member | fixed | replaced_node_wakes, cloned_node_runs_twice, replacement_of_hung_node |
 | [rerun_restore_skips_deleted](rerun_restore_skips_deleted.md): A restore that was run again skipped what had been deleted since | fixed |  |
+| [restart_reads_every_slice](restart_reads_every_slice.md): A restart read the whole disk | fixed |  |
 | [restore_skips_neighbours_of_lost_slice](restore_skips_neighbours_of_lost_slice.md): `restore --match` left out series that were in no lost slice | fixed |  |
 | [restore_stops_at_lost_slice](restore_stops_at_lost_slice.md): One lost slice stopped `restore --match` | fixed |  |
 | [restore_trusts_lost_ids](restore_trusts_lost_ids.md): A restore could trust series IDs that a reign had lost | fixed |  |
@@ -255,6 +261,7 @@ K1 to K39 number the faults that the project's own records showed in release 0.4
 | [stalled_senders_take_all_places](stalled_senders_take_all_places.md): Stalled uploads took all connections | fixed | new (reached sooner since connections are bounded by memory) |
 | [starved_host_gets_writes_refused](starved_host_gets_writes_refused.md): On a starved host, healthy nodes refused a trickle of writes as overloaded | fixed |  |
 | [status_code_settles_decimal_commas](status_code_settles_decimal_commas.md): A status code such as `4.3` made `1,101` into 1101 | fixed |  |
+| [status_hides_dead_nodes](status_hides_dead_nodes.md): Status showed dead nodes as active while the control group was down | fixed |  |
 | [steady_chunked_uploads_cut](steady_chunked_uploads_cut.md): Chunked uploads that were never silent were disconnected on a full node | fixed | new (caused by the fix of stalled_senders_take_all_places) |
 | [steady_reader_cut_off](steady_reader_cut_off.md): A steady reader at 10 kB/s was cut off | fixed |  |
 | [stop_drops_unread_writes](stop_drops_unread_writes.md): A stopping node dropped writes that it had not read | fixed |  |
@@ -283,4 +290,5 @@ K1 to K39 number the faults that the project's own records showed in release 0.4
 | [work_outside_admission](work_outside_admission.md): Some routes had no turn, no deadline or no guard against a panic | fixed |  |
 | [write_visible_in_pieces](write_visible_in_pieces.md): A write that got 503 for want of room was seen in pieces | fixed |  |
 | [zone_in_heading_ignored](zone_in_heading_ignored.md): Import read words about the zone as UTC | fixed | zone_in_title_with_clock_ignored, offset_from_utc_read_as_utc, summer_time_remark_ignored, later_zone_ignored, time_format_zone_name, timezone_flag_shifts_utc_column, utc_time_shifted_by_offset_column |
+| [zone_ready_before_copies_spread](zone_ready_before_copies_spread.md): A returning zone was ready before it had its share | fixed |  |
 | [zones_differ_by_machine](zones_differ_by_machine.md): Nodes took time zones from their machines | fixed |  |
