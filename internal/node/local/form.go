@@ -1,6 +1,7 @@
 package local
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -53,10 +54,31 @@ func (c *Cluster) form(ctx context.Context, create bool) (shape, error) {
 	return shape{Nodes: n, Slice: layout.Slice, Groups: layout.Groups}, c.pollMembers(ctx, admin.CaughtUpPath)
 }
 
-// pollMembers waits until each node answers a path with 200, or has ended as one that was removed.
+// pollMembers waits until each node answers a path with 200, or has ended as one that was removed. It gives up as soon as
+// any other has ended, since the rest may be waiting for that one.
 func (c *Cluster) pollMembers(ctx context.Context, path string) error {
 	for i := range c.nodes {
-		if err := c.poll(ctx, i, func() error { return c.Admin(i).Check(ctx, path) }); err != nil && !errors.Is(err, node.ErrRemoved) {
+		var failure error
+		err := c.poll(ctx, i, func() error {
+			err := c.Admin(i).Check(ctx, path)
+			if err != nil {
+				if failure = c.firstFailure(); failure != nil {
+					return nil
+				}
+			}
+			return err
+		})
+		if err = cmp.Or(failure, err); err != nil && !errors.Is(err, node.ErrRemoved) {
+			return err
+		}
+	}
+	return nil
+}
+
+// firstFailure explains the end of a node that was not removed, or returns nil.
+func (c *Cluster) firstFailure() error {
+	for i := range c.nodes {
+		if err := c.died(i); err != nil && !errors.Is(err, node.ErrRemoved) {
 			return err
 		}
 	}

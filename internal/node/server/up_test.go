@@ -147,8 +147,8 @@ func TestUpKnowsItsSizeAfterAGrowthThatFailed(t *testing.T) {
 		_, err := run(t, nil, "up", "--nodes", fmt.Sprint(nodes), "--dir", dir, "--port", fmt.Sprint(freePorts(t, 2*nodes)))
 		return err
 	}
-	if start(3) == nil {
-		t.Fatal("the growth did not fail")
+	if err := start(3); err == nil || !strings.Contains(err.Error(), "node 2 ended") {
+		t.Fatalf("the growth gives %v", err)
 	}
 	if err := start(1); err == nil || !strings.Contains(err.Error(), "cluster of 3 nodes") {
 		t.Errorf("up with the old size: got %v", err)
