@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"testing"
 	"time"
 
@@ -187,7 +188,17 @@ func TestOverrideInASplit(t *testing.T) {
 			} else {
 				r.awaitSplit()
 			}
+			r.stopping = false
+			r.every(20*time.Millisecond, func() {
+				for _, m := range r.InService() {
+					cut, first := r.nodes[m.Process].Control.KnownCut(), len(r.topologies[0].Groups)
+					if len(cut) > first && slices.Contains(cut[first:], 0) {
+						r.World.Failf("the cut %v has a child from before its split", cut)
+					}
+				}
+			})
 			r.overrideTwoLost()
+			r.stopClients()
 			r.Must(r.read(r.Any(), r.Any(), 0))
 			r.Await(recoveryLimit, func() error {
 				if r.topology().Splitting {
