@@ -45,3 +45,35 @@ An entry that would need a shelved run assumes that there is one, by the slice's
 Each slice keeps its ID, holders and outline in the state, since repair goes through all of them every few minutes and must not read a manifest to do so. Its holder keeps about as much. So memory follows the number of files, and no longer series times windows.
 All of time is 30,500 weeks. Wild clocks could still make more files than a small node can list, in short windows or in many groups at once. So a node's groups together take points in a number of windows that its memory sets, and answer 503 past that.
 Our first bound was 32,768 for each group, which for 16 groups is 300 MB. The second counted only sealed windows, which one request to all groups would pass.
+
+## Measured
+
+`experiments/history`, with 9,000 series that each have their own times, on one node with two cores of a busy host. Each figure is from one run. Boards are CPU when warm: 200 series for 90 days, and 60 for all of history.
+The aim was at most 1.2 times the heap and restart of 90 days, and no more CPU.
+
+| Groups | Program | Weeks | Heap, MiB | After a restart | Restart | Board of 90 days | On the grid | Of all history |
+|---|---|---|---|---|---|---|---|---|
+| 1 | 0.5.0 | 13 | 9.2 | 4.9 | 2.64 s | 18.8 ms | 16.8 ms | 7 ms |
+| 1 | 0.5.0 | 1,044 | 69.4 (7.55x) | 64.3 (13.2x) | 2.66 s | 19.3 ms | 17.4 ms | 135 ms |
+| 1 | 0.6.0 | 13 | 9.3 | 4.9 | 0.46 s | 18.4 ms | 17.2 ms | 6 ms |
+| 1 | 0.6.0 | 1,044 | 11.1 (1.20x) | 6.2 (1.24x) | 0.47 s (1.02x) | 18.7 ms | 17.4 ms | 159 ms |
+| 16 | 0.5.0 | 13 | 31.2 | 5.3 | 2.64 s | 15.9 ms | 15.2 ms | 6 ms |
+| 16 | 0.5.0 | 1,044 | 103.3 (3.32x) | 77.9 (14.8x) | 2.66 s | 19.1 ms | 15.7 ms | 108 ms |
+| 16 | 0.6.0 | 13 | 31.0 | 5.4 | 0.46 s | 16.6 ms | 14.5 ms | 6 ms |
+| 16 | 0.6.0 | 1,044 | 41.3 (1.33x) | 15.7 (2.93x) | 0.74 s (1.61x) | 16.1 ms | 15.9 ms | 160 ms |
+
+- The heap meets the aim just barely where a group has as many series as in a large cluster, and misses it just after a restart. With 16 nearly empty groups it misses clearly, as all that is left is the 600 bytes of each file.
+- Boards of 90 days cost the same. Planning 60 series of them takes 27 µs where it took 114, since a device's list no longer has the old files (`BenchmarkRead`).
+- A board of all history cost 18 to 48% more. Planning it takes 4.7 ms in place of 2.1, which is too little to explain that, and a profile has the collector at 9%, as the live heap is smaller. On one set of files with 1,200 series, the two programs took 91 to 107 ms and 101 to 112. We did not find the rest.
+- The shorter restart comes from other changes of the release.
+
+**A wrong guess.** We took a restart to read no manifests, since a window with one layer needs no runs to be planned. But two requests make two layers, so the leader read them all and left them in its cache: 62.8 MiB after a restart, as much as before. Chores now have a cache of their own that does not last, which gave 6.2.
+Shorter lists of the files, in the state and the holder, took the heap from 11.4 to 11.1 MiB with one group, and from 44.5 to 41.3 with 16.
+
+## Next steps
+
+1. **Less for each slice.** About half is the holder's, and goes with a slice that is offloaded. The state's half could be packed to some 50 bytes: keep the outlines of a manifest's settled slices as one encoded block, and unpack a slice when an entry or a read names it.
+   We estimate 1.3 times for the 16 groups after a restart if the holder did the same. Dropping the outlines too needs audits that compare a digest for each manifest and node.
+2. **Smaller copies.** A checkpoint and a copy have about 110 bytes for each shelved slice, which is 50 MB for 20 years of a full group. The same blocks would mend that.
+3. **Manifests by series.** A read of one series fetches whole manifests. That is cheap while the cache holds a group's, and a small node with long history fetches them for each read.
+4. **A group with no replica left** could start from its copy. Today the override still refuses.
