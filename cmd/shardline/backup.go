@@ -155,7 +155,7 @@ type backupPruneCommand struct {
 	Keep       uint16       `env:"-" placeholder:"N" help:"Keep so many of this cluster's newest backups."`
 	KeepWithin longDuration `env:"-" placeholder:"DURATION" help:"Keep those that are at most this much older than this cluster's newest."`
 	Backup     string       `env:"-" placeholder:"ID" help:"Drop just this backup, which may be another cluster's."`
-	Unlisted   bool         `env:"-" help:"Also drop any backup of release 0.5.0 or earlier that 'list' does not show. No file of those releases is deleted until one prune has had this."`
+	Unlisted   bool         `env:"-" help:"Also drop any backup of release 0.5.0 or earlier that 'list' does not show. No file from before the upgrade is deleted until one prune has had this."`
 	Yes        bool         `env:"-" help:"Go ahead. Without this, it only says what would go."`
 }
 

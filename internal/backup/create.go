@@ -115,7 +115,8 @@ func (a *attempt) claimStore(ctx context.Context) error {
 			}
 		}
 		a.id, a.base = c.NewID(a.Runtime.Wall(), a.Runtime.Rand()), c.Base(clusterID, a.place.Line)
-		a.upload, a.ticket.Witness, a.ticket.ClusterID = archive.NewUpload(c.Generation(clusterID), a.Runtime.Rand()), c.Key(), clusterID
+		a.upload = archive.NewUpload(c.Generation(clusterID), a.Control.Topology().InUse(), a.Runtime.Rand())
+		a.ticket.Witness, a.ticket.ClusterID = c.Key(), clusterID
 		if a.req.Recheck {
 			a.others = c.IDsOf(clusterID)
 		}

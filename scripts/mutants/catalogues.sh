@@ -17,7 +17,8 @@ mutant backup-dropped backup/archive/prune.go 'next.Dropped = append(next.Droppe
 mutant prune-second-blank backup/archive/prune.go '_, err = p.Owner.AppendBlank(ctx, head)' '_ = head' $archive
 mutant prune-may-delete backup/archive/prune.go 'backupDir+"/absent"); err != nil' 'backupDir+"/absent"); err != nil && false' $archive
 mutant prune-flawed backup/archive/plan.go '(f.unread || succeeds)' '(f.unread && succeeds)' $archive
-mutant prune-hidden backup/archive/plan.go 'return !closed' 'return false' $archive
+mutant prune-hidden backup/archive/plan.go '(earlier || upload' '(false || upload' $archive
+mutant prune-before-rise backup/archive/archive.go 'u |= beforeRise' '' $archive
 mutant prune-closes backup/archive/catalogue.go '|| id <= c.Closed[ledger.Hex(b.ClusterID)]' '' $archive
 mutant prune-full-held backup/archive/prune.go 'blank && plan.held > 0' 'blank && false' $archive
 mutant prune-adding backup/archive/plan.go 'return !p.sweeps && upload' 'return false && upload' $archive

@@ -47,8 +47,17 @@ func groupDir(clusterID uint64, group cluster.GroupID) string {
 	return fmt.Sprintf("%s/%d", clusterDir(clusterID), group)
 }
 
-// NewUpload returns an Upload of a generation.
-func NewUpload(generation, random uint64) Upload { return Upload(generation<<32 | random>>32) }
+// beforeRise marks an Upload that release 0.5.0 may yet share, since the cluster can go back to that.
+const beforeRise Upload = 1 << 31
+
+// NewUpload returns an Upload of a generation, for a cluster at some version.
+func NewUpload(generation uint64, version cluster.Version, random uint64) Upload {
+	u := Upload(generation<<32 | random>>33)
+	if version < cluster.Release6 {
+		u |= beforeRise
+	}
+	return u
+}
 
 func (u Upload) generation() uint64 { return uint64(u) >> 32 }
 

@@ -117,13 +117,12 @@ func MakePlan(ctx context.Context, c *Catalogue, policy Policy) (*Plan, error) {
 			return true
 		}
 		_, upload := splitKey(o.Key)
-		if upload.generation() > c.Head.Number { // an earlier release's, which a backup that no listing shows may need
-			if !closed {
-				p.held += o.Size
-			}
-			return !closed
+		earlier := upload.generation() > c.Head.Number      // an earlier release's upload is all random
+		if !closed && (earlier || upload&beforeRise != 0) { // a backup that no listing shows may need it
+			p.held += o.Size
+			return true
 		}
-		return !p.sweeps && upload.generation() >= c.Generation(p.clusterID)
+		return !p.sweeps && upload.generation() >= c.Generation(p.clusterID) && !earlier
 	})
 	if p.held > 0 {
 		if p.clusterID != policy.ClusterID && len(c.IDsOf(p.clusterID)) == 1 {
@@ -135,7 +134,7 @@ func MakePlan(ctx context.Context, c *Catalogue, policy Policy) (*Plan, error) {
 }
 
 func (p *Plan) whatIsHeld() string {
-	return fmt.Sprintf("%s that release 0.5.0 or an earlier one uploaded can go only with --unlisted, since that release kept no sure record of its backups. "+
+	return fmt.Sprintf("%s from before the upgrade can go only with --unlisted, since releases up to 0.5.0 kept no sure record of their backups. "+
 		"If `backup list` shows all that you need, prune once with that flag", humanize.IBytes(uint64(p.held)))
 }
 

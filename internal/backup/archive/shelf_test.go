@@ -32,6 +32,7 @@ type shelf struct {
 	backups  []*Backup // that were ever made
 	files    [][]Blob  // of each
 	uploaded int
+	version  cluster.Version // of the clusters
 
 	bend     func(objects []store.Object) []store.Object
 	capacity int64             // if not 0, what the objects may take
@@ -42,7 +43,7 @@ type shelf struct {
 // newShelf has a backup of each of the clusters, in that order. Each has a file that all share, and one of its own.
 func newShelf(t *testing.T, clusters ...uint64) *shelf {
 	in, _ := store.Open(backups.Location{URL: "file:///b"}, vfs.NewMem(), sched.Real)
-	s := &shelf{Store: in, t: t, random: rand.New(rand.NewPCG(1, 1)), before: func(string) {}}
+	s := &shelf{Store: in, t: t, version: cluster.Release6, random: rand.New(rand.NewPCG(1, 1)), before: func(string) {}}
 	for i, id := range clusters {
 		s.check(s.backUp(id, i))
 	}
@@ -96,7 +97,7 @@ func (s *shelf) backUp(clusterID uint64, file int) (failure error) {
 	if !c.Head.Claimed(LineName(clusterID, 0)) {
 		s.check(c.Claim(ctx, s.owner(clusterID)))
 	}
-	base, upload := c.Base(clusterID, 0), NewUpload(c.Generation(clusterID), s.random.Uint64())
+	base, upload := c.Base(clusterID, 0), NewUpload(c.Generation(clusterID), s.version, s.random.Uint64())
 	inventory, err := TakeInventory(ctx, s, clusterID, 0, upload, base, nil)
 	s.check(err)
 	b, files := s.compose(clusterID, file, func(blob Blob, data []byte) Upload {
@@ -107,7 +108,7 @@ func (s *shelf) backUp(clusterID uint64, file int) (failure error) {
 		}
 		return named
 	})
-	b.Version, b.Catalogued = cluster.Release6, true
+	b.Version, b.Catalogued = s.version, true
 	if failure = errors.Join(failure, b.Put(ctx, s)); failure != nil {
 		return failure
 	}

@@ -46,7 +46,7 @@ type File struct {
 }
 
 // Upload is in the keys of the objects that an attempt at a backup adds. Its upper half is their generation, and the
-// rest is random. Up to release 0.5.0 all of it was.
+// rest is random but for beforeRise. Up to release 0.5.0 all of it was random.
 type Upload uint64
 
 // Group names a group's image, and says how much that lists.
