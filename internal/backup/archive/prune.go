@@ -111,7 +111,9 @@ func (p *Plan) apply(c *Catalogue) contents {
 // any more. The second ends the backups under way, which may have read one before that.
 func (p Pruner) dropWithoutRoom(ctx context.Context, plan *Plan, changed *bool) error {
 	head, err := p.Owner.AppendBlank(ctx, plan.catalogue.Head)
-	if err != nil {
+	if errors.Is(err, store.ErrFull) {
+		return cluster.Errorf(cluster.BadRequest, "nothing was changed, since a prune must store an empty object first. Lift the store's quota until it has run: %v", err)
+	} else if err != nil {
 		return err
 	}
 	*changed = true

@@ -1,0 +1,15 @@
+# A MinIO bucket that is over its quota cannot be pruned
+
+State: open
+
+**Found by** a second tester, with a hard quota of 6 MB on MinIO. Release 0.5.0 fails too. A MinIO whose disk is full can be pruned.
+
+**How it showed.** Once backups were refused, so was `prune --keep 1`. Nothing is lost, and it says to lift the quota.
+
+**Cause.** A prune creates a catalogue before it deletes, so that no backup under way can name what goes. That may be empty, but MinIO refuses every upload to such a bucket.
+
+**Fix.** None yet. Deleting first would let a frozen backup enter the catalogue without its files. The control group could stop the cluster's own backups, but not a copy's, nor a request that is already on its way.
+
+**Tests.** `TestAPruneFreesABucketThatIsOverItsQuota` is expected to fail, and was seen to.
+
+**Cost.** None.
