@@ -165,7 +165,8 @@ func (s *Store) download(ctx context.Context, w io.Writer, node cluster.NodeID, 
 	ctx, stop := s.cfg.Scatter.Peers.While(ctx, node)
 	defer stop()
 	if g.hurried {
-		s.cfg.Runtime.Go(func() { s.stopOnceDown(ctx, node, ref.Holders, stop) })
+		holders := ref.Holders // the goroutine may start after the caller has reused ref
+		s.cfg.Runtime.Go(func() { s.stopOnceDown(ctx, node, holders, stop) })
 	}
 	if g.chunk < chunkBytes {
 		whole := bufio.NewWriterSize(w, int(min(ref.Size, chunkBytes)))
