@@ -118,7 +118,7 @@ func (s *shelf) backUp(clusterID uint64, file int) (failure error) {
 
 // backUpFormerly adds a backup of cluster 1 as release 0.5.0 did.
 func (s *shelf) backUpFormerly(file int) {
-	const upload = 0xc2ca622be163b10c
+	const upload = 0xc2ca622b6163b10c // without beforeRise, so that only its generation shows its release
 	b, files := s.compose(1, file, func(blob Blob, data []byte) Upload {
 		s.put(blob.as(upload).Key, data)
 		return upload
