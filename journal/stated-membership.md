@@ -49,9 +49,10 @@ Runs are still compared by the six fields of 0.5.0, since two releases that rank
 - **That one number could rank both replacements and moves.** A replaced directory that moved unawares would then outrank its successor, [as once before](bugs/replaced_directory_moves_unawares.md).
 - **That a warning would do for a cluster that grew under 0.5.0.** A tester, a model, lost 592 acknowledged points that way. Such a first node now refuses to start with no other seed.
 - **That seeds would be kept current.** After three nodes had moved in turn, no seed led anywhere, and the next move waited for good. A directory now remembers its seeds: unchanged ones still say that this is the same cluster.
+- **That one round of questions is enough.** A clone that was paused in the middle of it went by a silence that had since ended, and displaced its running original. It now calls the member again last of all.
 - **That a file which stayed short of copies was this work's fault.** It showed in 4 seeds of 150. A leader that lost its lead and won it back within one pass of moves skipped some files, and took all for placed. None of 100 seeds failed after that fix, which has no scripted test.
 
-3 seeds of 2,000 stayed down because a seed moved again before the cluster was back, and the nodes that were waiting kept the old seeds. We left that to the operator, and the test now restarts those nodes with the new seeds.
+4 seeds of 3,500 stayed down because a seed moved again before the cluster was back, and other nodes kept the old seeds. We left that to the operator, and the test now restarts those nodes with the new seeds.
 To follow a caller instead would let a copy that has the original's seeds capture it.
 
 ## Tests that were replaced

@@ -27,10 +27,13 @@ func (p *Process) takePlace(ctx context.Context, m *membership) (outranked <-cha
 	for pause := p.firstPause(); ; pause = nextPause(pause) {
 		c := p.newClaim(m)
 		p.survey(ctx, c, m.create)
+		v := c.judge()
+		if v.run.Node != 0 && c.moves() {
+			v = p.confirm(ctx, c)
+		}
 		if ctx.Err() != nil { // nobody has answered, which proves nothing
 			return nil, ctx.Err()
 		}
-		v := c.judge()
 		switch {
 		case v.heir.Node != 0:
 			m.runs.learn(v.heir)
@@ -98,6 +101,29 @@ func (p *Process) survey(ctx context.Context, c *claim, creating bool) {
 		for ask(c.leads(), false) {
 		}
 	}
+}
+
+// confirm calls the member's addresses again. It may have started there while the others were being asked, or this process
+// may have been paused, so that a call ran out unheard.
+func (p *Process) confirm(ctx context.Context, c *claim) verdict {
+	site, _ := c.offeredSite()
+	if site == 0 { // a new site displaces nobody
+		return c.judge()
+	}
+	addrs := []string{c.highest.Addr}
+	for _, g := range c.heeded(site) {
+		addrs = append(addrs, g.Highest.Addr)
+	}
+	began := p.rt.Now()
+	for g := range p.sayToAll(ctx, addrs, p.question(c.topology, c.self.Node, false)) {
+		if g.err == nil && g.ID == c.self.Node {
+			c.answers = append(c.answers, g)
+		}
+	}
+	if p.rt.Now()-began > helloTimeout*5/4 {
+		return verdict{waitFor: "answers that are not out of date"}
+	}
+	return c.judge()
 }
 
 func replacedAt(name, addr string) error {

@@ -28,3 +28,4 @@ mutant vouch-callers membership/seeds.go 'p.callers()...' 'p.callers()[:0]...' .
 mutant grown-without-seeds membership/process.go 'err = p.requireSeeds()' '' $simulated -run DoesNotStartWithoutSeeds
 mutant twin-draws-calls membership/hello.go 'm.runs.highest(h.Run.Node) == h.Run' 'true' $unit -run DrawsNoCalls
 mutant seeds-forgotten membership/claim.go 'slices.Contains(c.lastSeeds, addr)' 'false' $simulated -run NeverUpdated
+mutant clone-asks-once membership/place.go 'v = p.confirm(ctx, c)' '' $simulated -run PausedAsksAgain

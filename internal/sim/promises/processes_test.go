@@ -26,9 +26,10 @@ type launch struct {
 	seeds      []string
 
 	process *membership.Process
-	waiting string // why it last had no node
-	refusal error  // with which it has stopped for good
-	mayStop bool   // because another has its place
+	running []string // its seeds
+	waiting string   // why it last had no node
+	refusal error    // with which it has stopped for good
+	mayStop bool     // because another has its place
 }
 
 func simulateProcesses(seed uint64, nodes int, main func(*rig)) sim.Result {
@@ -79,6 +80,7 @@ func (r *rig) addAside(of *sim.Machine, disk *sim.Disk, addr string, seeds ...st
 // runProcess is Run for a machine that has an address.
 func (r *rig) runProcess(ctx context.Context, m *sim.Machine, cfg node.Config) (err error) {
 	l, p := r.launches[m.ID], m.Process
+	l.running = l.seeds
 	sockets, self := m.Listen(l.addr, l.alias), cluster.Node{Name: l.name, Addr: l.addr, Domain: l.name, Newest: cluster.NewestVersion}
 	l.process, err = membership.Start(membership.Config{
 		Runtime: p, Lobby: sockets, FS: m.FS, Log: m.Log, Dir: cfg.Dir, LogDir: node.LogDir, SliceDir: node.SliceDir,
