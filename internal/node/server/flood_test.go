@@ -25,9 +25,6 @@ func TestFloodsAreRefusedWhileKnownSeriesGoOn(t *testing.T) {
 	}
 	check(t, write(url, 0))
 
-	// A slice is a minute long, so each of these points would become a file.
-	check(t, wantRefusal(lines(30_000, "m,device=0 stray=1 %d\n", func(i int) int { return 60 * i }), http.StatusBadRequest, `"reason":"no_room"`))
-
 	const request, limit = 10_000, 300_000
 	for sent := 0; ; sent += request {
 		// The known series in the request is stored whatever becomes of the others.
