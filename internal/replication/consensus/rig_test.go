@@ -248,7 +248,7 @@ func (r *rig) settled() error {
 		r.release(g)
 		for _, id := range g.layout.Replicas {
 			s := r.status(id, g)
-			if !s.CaughtUp || s.Applied < g.newest || s.Leader != g.layout.Replicas[0] || s.Leading != (id == s.Leader) || !hasMembers(s, g.layout.Replicas) {
+			if !r.heard(id, g) || !s.CaughtUp || s.Applied < g.newest || s.Leader != g.layout.Replicas[0] || s.Leading != (id == s.Leader) || !hasMembers(s, g.layout.Replicas) {
 				err := fmt.Errorf("group %d should be at %d on %+v", g.id, g.newest, g.layout)
 				for _, m := range r.Machines {
 					err = fmt.Errorf("%w\nnode %d: %+v", err, m.ID, r.status(m.ID, g))
