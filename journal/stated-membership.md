@@ -50,6 +50,7 @@ Runs are still compared by the six fields of 0.5.0, since two releases that rank
 - **That a warning would do for a cluster that grew under 0.5.0.** A tester, a model, lost 592 acknowledged points that way. Such a first node now refuses to start with no other seed.
 - **That seeds would be kept current.** After three nodes had moved in turn, no seed led anywhere, and the next move waited for good. A directory now remembers its seeds: unchanged ones still say that this is the same cluster.
 - **That one round of questions is enough.** A clone that was paused in the middle of it went by a silence that had since ended, and displaced its running original. It now calls the member again last of all.
+- **That a site exists once it is drawn.** In 1 seed of 4,500 its founder could not save it, and settled in the former one, which stranded a node that had joined. A process now offers a site only once its disk has it.
 - **That a file which stayed short of copies was this work's fault.** It showed in 4 seeds of 150. A leader that lost its lead and won it back within one pass of moves skipped some files, and took all for placed. None of 100 seeds failed after that fix, which has no scripted test.
 
 4 seeds of 3,500 stayed down because a seed moved again before the cluster was back, and other nodes kept the old seeds. We left that to the operator, and the test now restarts those nodes with the new seeds.

@@ -89,7 +89,7 @@ func (p *Process) hello(_ context.Context, h *hello) (*welcome, error) {
 }
 
 func (p *Process) answerAsMember(m *membership, h *hello, w *welcome) {
-	t := p.Topology()
+	t, begun := p.Topology(), p.begun.Load()
 	own, site := m.runs.last()
 	w.Site, w.Moving = site, own.Addr != p.cfg.Self.Addr
 	w.Name, w.ClusterID = m.topology.Node(m.id).Name, t.ClusterID
@@ -114,7 +114,7 @@ func (p *Process) answerAsMember(m *membership, h *hello, w *welcome) {
 		n := p.node.Load()
 		w.AtWork, w.Listed = n != nil && n.Control.InContact(), t.Node(h.About).Name
 	}
-	if m.runs.highest(m.id).Process == p.id {
+	if begun && m.runs.highest(m.id).Process == p.id {
 		w.ID = m.id
 	}
 }

@@ -46,7 +46,10 @@ func (p *Process) takePlace(ctx context.Context, m *membership) (outranked <-cha
 			if c.site != 0 && v.site != c.site {
 				p.cfg.Log.Info("the cluster has moved as a whole, or this is a copy of it; nodes that stayed follow only if their --seed leads here")
 			}
-			return m.runs.begin(v.run, v.site)
+			p.begun.Store(false)
+			outranked, err = m.runs.begin(v.run, v.site)
+			p.begun.Store(err == nil)
+			return outranked, err
 		}
 		reason := "before its directory runs at " + p.cfg.Self.Addr + ", this node waits for " + v.waitFor
 		p.cfg.Waiting(reason)

@@ -67,6 +67,7 @@ type Process struct {
 	found  belongings
 	wake   sched.Signal
 	member atomic.Pointer[membership] // nil until the process has a cluster
+	begun  atomic.Bool                // its run is on the disk. Until then a site that it founds could be forgotten, so none may join that
 	node   atomic.Pointer[Node]       // nil while none runs
 
 	creating sched.Semaphore // held by a creation that this process leads

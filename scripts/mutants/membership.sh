@@ -29,3 +29,4 @@ mutant grown-without-seeds membership/process.go 'err = p.requireSeeds()' '' $si
 mutant twin-draws-calls membership/hello.go 'm.runs.highest(h.Run.Node) == h.Run' 'true' $unit -run DrawsNoCalls
 mutant seeds-forgotten membership/claim.go 'slices.Contains(c.lastSeeds, addr)' 'false' $simulated -run NeverUpdated
 mutant clone-asks-once membership/place.go 'v = p.confirm(ctx, c)' '' $simulated -run PausedAsksAgain
+mutant site-unsaved membership/hello.go 'if begun &&' 'if (begun || true) &&' $simulated -run FounderCannotSave

@@ -309,6 +309,27 @@ func TestAMemberThatWasLeftBehindFollowsItsNewSeeds(t *testing.T) {
 	})
 }
 
+// After a crash the founder could settle in the former site, and no node goes back from a later one.
+func TestNoNodeJoinsASiteThatItsFounderCannotSave(t *testing.T) {
+	sim.Seeds(t, 2, func(seed uint64) sim.Result {
+		return simulateProcesses(seed, 3, func(r *rig) {
+			s, founder, joiner := &site{rig: r}, r.Machines[0], r.Machines[1]
+			for _, m := range r.Machines {
+				m.Kill()
+			}
+			founder.Disk.StallUntil = r.World.Now() + time.Minute
+			r.launches[founder.ID].addr, r.launches[joiner.ID].addr = s.freshAddress(), s.freshAddress()
+			for _, m := range []*sim.Machine{founder, joiner} {
+				r.restart(m, r.launches[founder.ID].addr)
+			}
+			r.Sleep(5 * time.Second)
+			if r.nodes[joiner.Process] != nil {
+				r.World.Failf("a node runs in a site that no seed's disk has")
+			}
+		})
+	})
+}
+
 // After the third move no seed leads anywhere.
 func TestNodesMoveInTurnThoughTheirSeedsAreNeverUpdated(t *testing.T) {
 	sim.Seeds(t, 2, func(seed uint64) sim.Result {
