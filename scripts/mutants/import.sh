@@ -24,7 +24,7 @@ mutant import-saved-export tools/importer/guess/known.go 'case certain, g.file.E
 mutant import-floated-label tools/importer/guess/survey.go 's.checkSavedLabels, ' '' ./internal/tools/importer -run SavedAgain
 mutant import-true-numbers tools/importer/reader/workbook.go 'return c.text, c.text' 'return c.text, ""' ./internal/tools/importer -run DecimalMark
 mutant import-cut-csv tools/importer/reader/delimited.go 'rows = 0; open' 'rows = 0; false && open' ./internal/tools/importer -run NoCutCSV
-mutant import-parquet-range tools/importer/reader/parquet.go 'if column.ranged &&' 'if false &&' ./internal/tools/importer -run WithoutChecksums
+mutant import-parquet-range tools/importer/reader/parquet.go 'case column.ranged &&' 'case false &&' ./internal/tools/importer -run WithoutChecksums
 mutant import-stale-formula tools/importer/reader/sheet.go 'x.behind || ' '' ./internal/tools/importer -run NotUpToDate
 mutant extreme-strays tools/importer/guess/rivals.go '5*p.strays <= p.moves && ' '' ./internal/tools/importer -run HeldToEveryRow
 mutant extreme-uneven tools/importer/guess/rivals.go ' && 2*p.even <= p.moves' '' ./internal/tools/importer -run OwnClockIsNoExtreme

@@ -29,7 +29,7 @@ type surveyor struct {
 
 // survey settles the times, and gives each free column its role.
 func (g *guesser) survey() error {
-	s := &surveyor{guesser: g, timeline: timeline{Time: g.times}, tags: g.Mapping.With(mapping.Naming...)}
+	s := &surveyor{guesser: g, timeline: timeline{Time: g.times, packed: slices.Clone(packedLayouts)}, tags: g.Mapping.With(mapping.Naming...)}
 	for _, c := range g.where(g.isFree) {
 		s.all = append(s.all, &column{index: c, name: g.name(c), remarks: remarkHeading.MatchString(g.name(c)), rival: rival{
 			counted: slices.Contains(g.twinTimes, c), leads: g.headsTimeOf(c, c+1) && g.standsAmidValues(c), peak: g.newPeakTimes(c),
@@ -49,20 +49,12 @@ func (g *guesser) survey() error {
 	return nil
 }
 
-// fits reports whether a row's cells can be matched to the headings.
-func (g *guesser) fits(r *reader.Row) bool {
-	if len(r.Cells) <= len(g.headings) {
-		return !r.Cut || len(r.Cells) == len(g.headings)
-	}
-	return !slices.ContainsFunc(r.Cells[len(g.headings):], isFilled)
-}
-
 func (s *surveyor) observe(r *reader.Row) error {
 	if r.Line < s.Mapping.DataLine {
 		return nil
 	}
 	when := s.time.Text(r)
-	if !s.fits(r) || s.timeline.dates > 0 && parse.IsPlain(when) && len(r.Filled()) == 1 || !s.timeline.observe(when, r.Line) {
+	if !r.Fits(len(s.headings)) || s.timeline.dates > 0 && parse.IsPlain(when) && len(r.Filled()) == 1 || !s.timeline.observe(when, r.Line) {
 		s.observeUntimed(r, when)
 		return nil
 	}

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"math/bits"
 	"regexp"
+	"slices"
 	"strings"
 	"time"
 	"unicode"
@@ -95,33 +96,20 @@ func (w *wholeDays) found() bool {
 }
 
 // packedLayouts are dates and times that, without separators, also pass for counts since 1970.
-var packedLayouts = [...]string{"2006010215", "0601021504", "0201061504", "0102061504", "2006002150405", "20060102150405"}
+var packedLayouts = []string{"2006010215", "0601021504", "0201061504", "0102061504", "2006002150405", withFraction}
 
-// packedDates follows which of packedLayouts fit every number so far.
-type packedDates struct{ misfits [len(packedLayouts)]bool }
+const withFraction = "20060102150405" // one may follow
 
-func (p *packedDates) observe(s string) {
-	for i, layout := range packedLayouts {
-		if p.misfits[i] {
-			continue
-		}
+// fitting drops the layouts that do not give a likely date.
+func fitting(layouts []string, s string) []string {
+	return slices.DeleteFunc(layouts, func(layout string) bool {
 		start := s
-		if i == len(packedLayouts)-1 { // a fraction may follow
+		if layout == withFraction {
 			start = s[:min(len(s), len(layout))]
 		}
 		t, err := time.Parse(layout, start)
-		p.misfits[i] = err != nil || t.Year() < 1969 || t.Year() > 2100
-	}
-}
-
-// layout returns the first that fits, or "".
-func (p *packedDates) layout() string {
-	for i, layout := range packedLayouts {
-		if !p.misfits[i] {
-			return layout
-		}
-	}
-	return ""
+		return err != nil || t.Year() < 1969 || t.Year() > 2100
+	})
 }
 
 var (

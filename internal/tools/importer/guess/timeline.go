@@ -17,8 +17,8 @@ type timeline struct {
 	local                bool // some time has no zone
 	anyClock             bool // some date has a time of day
 	numbers              parse.EpochRange
-	numbersAreDates      int // how many also read as 20240131 or 202401311200
-	packed               packedDates
+	numbersAreDates      int      // how many also read as 20240131 or 202401311200
+	packed               []string // the layouts that fit every number so far
 	spellings            spellings
 	wholeDays            wholeDays
 }
@@ -42,7 +42,7 @@ func (tl *timeline) observe(s string, line int) bool {
 		tl.numbers.Add(v, line)
 		tl.anyClock = tl.anyClock || split || ok && st.Clock > 0 || v != math.Floor(v)
 		tl.numbersAreDates += oneIf(ok)
-		tl.packed.observe(s)
+		tl.packed = fitting(tl.packed, s)
 		return true
 	}
 	tl.dates++
@@ -92,9 +92,9 @@ func (g *guesser) settleEpoch(tl *timeline) (err error) {
 		tl.local = true
 		return nil
 	}
-	if layout := tl.packed.layout(); layout != "" && !slices.ContainsFunc(g.names(g.time.Columns()), saysUnix.MatchString) {
+	if len(tl.packed) > 0 && !slices.ContainsFunc(g.names(g.time.Columns()), saysUnix.MatchString) {
 		return fmt.Errorf("%s %d: %.0f can be a count since 1970 or a date without separators: pass --epoch with its unit, such as --epoch s, "+
-			"or a layout such as --time-format %s", g.file.Unit, tl.numbers.LowLine, tl.numbers.Low, layout)
+			"or a layout such as --time-format %s", g.file.Unit, tl.numbers.LowLine, tl.numbers.Low, tl.packed[0])
 	}
 	if tl.Epoch, err = tl.numbers.Unit(g.file.Unit, "s, ms, us, ns or excel, or name another column with --time-column"); err != nil {
 		return err

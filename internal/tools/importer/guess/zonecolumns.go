@@ -42,7 +42,7 @@ func (g *guesser) checkZoneColumns(clocks []int) error {
 	}
 	return g.file.Rows(reader.Surveying, func(r *reader.Row) error {
 		at, bad := clock.Instant(g.time.Text(r), r.AppendKey(nil, tags))
-		if bad != nil || r.Line < g.Mapping.DataLine || !g.fits(r) {
+		if bad != nil || r.Line < g.Mapping.DataLine || !r.Fits(len(g.headings)) {
 			return nil //nolint:nilerr // the loader accounts for the row
 		}
 		when := time.Unix(0, at)

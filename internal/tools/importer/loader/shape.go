@@ -15,7 +15,7 @@ func (t *table) misshapen(r *reader.Row) string {
 	if r.Cut && (len(r.Cells) < len(t.Columns) || t.lastCellCut) {
 		return "the file ends in the middle of this row; if the row is whole, end it with a line break"
 	}
-	if len(r.Cells) > len(t.Columns) && strings.Join(r.Cells[len(t.Columns):], "") != "" {
+	if !r.Fits(len(t.Columns)) {
 		return fmt.Sprintf("%d cells, but %d headings", len(r.Cells), len(t.Columns))
 	}
 	return ""

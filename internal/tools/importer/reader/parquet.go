@@ -1,11 +1,13 @@
 package reader
 
 import (
+	"cmp"
 	"encoding/json"
 	"errors"
 	"fmt"
 	"io"
 	"math"
+	"math/bits"
 	"slices"
 	"strings"
 
@@ -23,8 +25,8 @@ const (
 // parquetReader reads a file as a table.
 type parquetReader struct {
 	source     *Source
-	file, wide *parquet.File // see widened
-	columns    []parquetColumn
+	file, wide *parquet.File   // see widened
+	columns    []parquetColumn // those to decode
 }
 
 func openParquetFile(content io.ReaderAt, size int64) (*parquet.File, error) {
@@ -37,39 +39,45 @@ func (s *Source) openParquet(skipped []string) (t *Table, err error) {
 		return nil, err
 	}
 	p := &parquetReader{source: s}
-	err = checkParquetSizes(s.file, s.size)
-	if err == nil {
+	if err = checkFooter(s.file, s.size); err == nil {
 		p.file, err = openParquetFile(s.file, s.size)
 	}
 	if err == nil {
-		err = p.checkPageBodies(skipped)
+		t = p.describe(skipped)
+		err = p.checkPages()
 	}
 	if err == nil {
 		p.wide, err = widened(p.file, s.file, s.size)
 	}
 	if errors.Is(err, errLargePages) {
-		return nil, err
+		return nil, errLargePages
 	} else if err != nil {
 		return nil, fmt.Errorf("the Parquet file is cut short or damaged: %w", err)
 	}
-	t = &Table{Rows: p.read, Unit: "row", Index: pandasIndexColumns(p.file)}
-	schema := p.file.Schema()
+	return t, p.readExportMarks(t)
+}
+
+// describe reads the schema, and chooses the columns to decode.
+func (p *parquetReader) describe(skipped []string) *Table {
+	t, schema := &Table{Rows: p.read, Unit: "row", Index: pandasIndexColumns(p.file)}, p.file.Schema()
 	_, named := schema.Lookup("name")
 	_, valued := schema.Lookup("value")
 	for c, path := range schema.Columns() {
 		leaf, _ := schema.Lookup(path...)
-		name, column := strings.Join(path, "."), newParquetColumn(leaf.Node.Type(), named && valued)
+		name, typ := strings.Join(path, "."), leaf.Node.Type()
 		// The library does not pass on that two bytes are a float16.
-		if typ := leaf.Node.Type(); leaf.MaxRepetitionLevel > 0 || typ.Kind() == parquet.FixedLenByteArray && typ.Length() == 2 && !isDecimal(typ) {
+		if leaf.MaxRepetitionLevel > 0 || typ.Kind() == parquet.FixedLenByteArray && typ.Length() == 2 && !isDecimal(typ) {
 			name, t.Unreadable = path[0], append(t.Unreadable, c)
+		} else if !slices.Contains(skipped, name) {
+			p.columns = append(p.columns, parquetColumn{
+				index: c, kind: typ.Kind(), spell: spelling(typ, named && valued), levelBits: bits.Len(uint(leaf.MaxDefinitionLevel)),
+			})
 		}
-		if isInteger(leaf.Node.Type()) {
+		if t.Headings = append(t.Headings, name); isInteger(typ) {
 			t.Integers = append(t.Integers, c)
 		}
-		column.skipped = slices.Contains(skipped, name) || slices.Contains(t.Unreadable, c)
-		t.Headings, p.columns = append(t.Headings, name), append(p.columns, column)
 	}
-	return t, p.readExportMarks(t)
+	return t
 }
 
 // readExportMarks reads an export's metadata. A program that picks some of the points may copy it,
@@ -111,73 +119,68 @@ func recoverDamage(err *error) {
 
 func (p *parquetReader) read(phase string, visit func(*Row) error) (err error) {
 	defer recoverDamage(&err)
-	b := &parquetBlock{width: len(p.columns)}
+	width, rows := len(p.file.Schema().Columns()), int(min(max(p.file.NumRows(), 1), parquetRows))
+	b := &parquetBlock{width: width, values: make([]parquet.Value, rows), cells: make([]string, rows*width), floats: slices.Repeat([]float64{math.NaN()}, rows*width)}
 	for g := range p.file.RowGroups() {
 		if err := p.readGroup(g, b, phase, visit); err != nil {
 			return err
 		}
 	}
-	if int64(b.line) != p.file.NumRows() {
-		return fmt.Errorf("the Parquet file is damaged: it has %d of its %d rows", b.line, p.file.NumRows())
+	if int64(b.Line) != p.file.NumRows() {
+		return fmt.Errorf("the Parquet file is damaged: it has %d of its %d rows", b.Line, p.file.NumRows())
 	}
 	return nil
 }
 
 func (p *parquetReader) readGroup(g int, b *parquetBlock, phase string, visit func(*Row) error) error {
 	chunks := make([]parquet.ColumnChunkValueReader, len(p.columns))
-	for c := range chunks {
-		file := p.file
-		if hasNarrowDeltas(&file.Metadata().RowGroups[g].Columns[c].MetaData) {
+	for i, column := range p.columns {
+		file, stated := p.file, &p.file.Metadata().RowGroups[g].Columns[column.index].MetaData
+		if p.columns[i].takeRange(stated, phase == Checking); hasNarrowDeltas(stated) {
 			file = p.wide
 		}
-		chunks[c] = parquet.NewColumnChunkValueReader(file.RowGroups()[g].ColumnChunks()[c])
-		defer chunks[c].Close()
-		p.columns[c].takeRange(&file.Metadata().RowGroups[g].Columns[c].MetaData, phase == Checking)
+		chunks[i] = parquet.NewColumnChunkValueReader(file.RowGroups()[g].ColumnChunks()[column.index])
+		defer chunks[i].Close()
 	}
-	for left := p.file.RowGroups()[g].NumRows(); left > 0; left -= parquetRows {
-		b.reset(int(min(left, parquetRows)))
-		for c := range chunks {
-			if err := b.fill(c, &p.columns[c], chunks[c]); err != nil {
-				return fmt.Errorf("the Parquet file is damaged after row %d: %v", b.line, err)
+	for left := int(p.file.RowGroups()[g].NumRows()); left > 0; left -= len(b.values) {
+		rows := min(left, len(b.values))
+		for i := range chunks {
+			if err := errors.Join(p.source.ctx.Err(), b.fill(rows, &p.columns[i], chunks[i])); err != nil {
+				return err
 			}
 		}
-		if err := errors.Join(p.source.ctx.Err(), b.each(visit)); err != nil {
-			return err
+		for at := 0; at < rows*b.width; at += b.width {
+			b.Line, b.Cells, b.Floats = b.Line+1, b.cells[at:at+b.width], b.floats[at:at+b.width]
+			if err := visit(&b.Row); err != nil {
+				return err
+			}
 		}
-		if phase != "" {
-			p.source.progress(phase, int64(float64(b.line)/float64(max(p.file.NumRows(), 1))*float64(p.source.size)), p.source.size)
-		}
+		p.source.progress(phase, int64(float64(b.Line)/float64(max(p.file.NumRows(), 1))*float64(p.source.size)), p.source.size)
 	}
 	return nil
 }
 
 // parquetBlock turns a run of each column's values into rows.
 type parquetBlock struct {
-	width, line int
-	values      []parquet.Value
-	cells       []string
-	floats      []float64
+	Row    // the latest
+	width  int
+	values []parquet.Value
+	cells  []string
+	floats []float64
 }
 
-func (b *parquetBlock) reset(rows int) {
-	b.values = slices.Grow(b.values[:0], rows)[:rows]
-	b.cells, b.floats = slices.Grow(b.cells[:0], rows*b.width)[:rows*b.width], slices.Grow(b.floats[:0], rows*b.width)[:rows*b.width]
-}
-
-func (b *parquetBlock) fill(c int, column *parquetColumn, in parquet.ValueReader) error {
-	for done := 0; done < len(b.values); {
-		values := b.values[done:]
-		if column.skipped {
-			clear(values)
-		} else if n, err := in.ReadValues(values); n > 0 {
-			values = values[:n]
-		} else {
-			return errors.Join(io.ErrUnexpectedEOF, err)
+func (b *parquetBlock) fill(rows int, column *parquetColumn, in parquet.ValueReader) error {
+	for done := 0; done < rows; {
+		n, err := in.ReadValues(b.values[done:rows])
+		if n <= 0 {
+			return fmt.Errorf("the Parquet file is damaged after row %d: %v", b.Line, cmp.Or(err, io.ErrUnexpectedEOF))
 		}
-		for i := range values {
-			v, cell, float := &values[i], "", math.NaN()
+		for end := done + n; done < end; done++ {
+			v, cell, float := &b.values[done], "", math.NaN()
 			switch {
 			case v.IsNull():
+			case column.ranged && (parquetFloat(*v) < column.low || parquetFloat(*v) > column.high):
+				return fmt.Errorf("the Parquet file is damaged after row %d: column %d has a value outside the range that the file states for it", b.Line, column.index+1)
 			case column.kind == parquet.Double:
 				float = v.Double()
 			case column.kind == parquet.Float:
@@ -187,25 +190,7 @@ func (b *parquetBlock) fill(c int, column *parquetColumn, in parquet.ValueReader
 			default:
 				cell = column.spell(*v)
 			}
-			if column.ranged && !v.IsNull() {
-				if x := parquetFloat(*v); x < column.low || x > column.high {
-					return fmt.Errorf("column %d has a value outside the range that the file states for it", c+1)
-				}
-			}
-			b.cells[done*b.width+c], b.floats[done*b.width+c] = cell, float
-			done++
-		}
-	}
-	return nil
-}
-
-func (b *parquetBlock) each(visit func(*Row) error) error {
-	var r Row
-	for at := 0; at < len(b.cells); at += b.width {
-		b.line++
-		r.Line, r.Cells, r.Floats = b.line, b.cells[at:at+b.width], b.floats[at:at+b.width]
-		if err := visit(&r); err != nil {
-			return err
+			b.cells[done*b.width+column.index], b.floats[done*b.width+column.index] = cell, float
 		}
 	}
 	return nil

@@ -16,9 +16,10 @@ func spellLocal(t time.Time) string { return strings.TrimSuffix(t.Format(time.RF
 
 // parquetColumn turns a column's values into the cells of a table, so that Parquet and CSV obey the same rules.
 type parquetColumn struct {
-	spell   func(parquet.Value) string
-	kind    parquet.Kind // floats are never spelled, and 32 bits may be read as 64
-	skipped bool
+	index     int
+	spell     func(parquet.Value) string
+	kind      parquet.Kind // floats are never spelled, and 32 bits may be read as 64
+	levelBits int          // of the numbers that mark its nulls
 
 	ranged    bool
 	low, high float64 // of the current chunk
@@ -61,12 +62,7 @@ func isDecimal(typ parquet.Type) bool {
 	return is
 }
 
-// newParquetColumn keeps the spaces around text if it is verbatim, as the labels of an export are.
-func newParquetColumn(typ parquet.Type, verbatim bool) parquetColumn {
-	kind := typ.Kind()
-	return parquetColumn{spell: spelling(typ, verbatim), kind: kind}
-}
-
+// spelling keeps the spaces around text if it is verbatim, as the labels of an export are.
 func spelling(typ parquet.Type, verbatim bool) func(parquet.Value) string {
 	switch l := logicalType(typ).(type) {
 	case *format.TimestampType:

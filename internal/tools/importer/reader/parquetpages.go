@@ -1,15 +1,11 @@
 package reader
 
 import (
-	"bufio"
 	"bytes"
 	"encoding/binary"
 	"errors"
-	"fmt"
 	"io"
-	"math/bits"
 	"slices"
-	"strings"
 
 	"github.com/klauspost/compress/gzip"
 	"github.com/klauspost/compress/snappy"
@@ -26,36 +22,6 @@ var errPageBody = errors.New("it holds more than its header says")
 type pageChecker struct {
 	zstd          *zstd.Decoder
 	packed, plain []byte
-}
-
-// checkPageBodies reads every page of the columns that import will decode. checkParquetSizes has passed their headers.
-func (p *parquetReader) checkPageBodies(skipped []string) (err error) {
-	c, buffer, schema := &pageChecker{}, bufio.NewReader(nil), p.file.Schema()
-	c.zstd, err = zstd.NewReader(nil, zstd.WithDecodeAllCapLimit(true), zstd.WithDecoderConcurrency(1))
-	if err != nil {
-		return err
-	}
-	defer c.zstd.Close()
-	for i, path := range schema.Columns() {
-		leaf, _ := schema.Lookup(path...)
-		if leaf.MaxRepetitionLevel > 0 || slices.Contains(skipped, strings.Join(path, ".")) {
-			continue
-		}
-		for _, group := range p.file.Metadata().RowGroups {
-			chunk := &group.Columns[i].MetaData
-			err := eachPage(buffer, p.source.file, p.source.size, chunk, func(h *format.PageHeader, body int64) error {
-				c.packed = slices.Grow(c.packed[:0], int(h.CompressedPageSize))[:h.CompressedPageSize]
-				if _, err := p.source.file.ReadAt(c.packed, body); err != nil {
-					return err
-				}
-				return errors.Join(p.source.ctx.Err(), c.check(h, chunk.Codec, bits.Len(uint(leaf.MaxDefinitionLevel))))
-			})
-			if err != nil {
-				return fmt.Errorf("column %d: %w", i+1, err)
-			}
-		}
-	}
-	return nil
 }
 
 // check reads the page in c.packed. levelBits is the width of the numbers that mark its nulls.

@@ -6,7 +6,9 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"slices"
 
+	"github.com/klauspost/compress/zstd"
 	"github.com/parquet-go/parquet-go/encoding/thrift"
 	"github.com/parquet-go/parquet-go/format"
 )
@@ -18,57 +20,55 @@ const pageAllowance, pageGrowth = 128 << 20, 16
 var errLargePages = errors.New("the Parquet file's pages unpack to over 128 MiB and 16 times its size: " +
 	"write it with smaller row groups, such as pyarrow's row_group_size=100000")
 
-// checkParquetSizes holds the lengths in a file's footer and page headers against each other. They have no
-// checksum, and the library allocates whatever they say.
-func checkParquetSizes(file io.ReaderAt, size int64) error {
+// checkFooter decodes a file's footer within its size. It has no checksum, and the library allocates whatever it says.
+func checkFooter(file io.ReaderAt, size int64) error {
 	var trailer [8]byte
-	if _, err := file.ReadAt(trailer[:], size-8); err != nil {
-		return err
-	}
+	_, err := file.ReadAt(trailer[:], size-8)
 	footerBytes := int64(binary.LittleEndian.Uint32(trailer[:]))
-	if string(trailer[4:]) != "PAR1" || footerBytes > size-8 {
+	if err != nil || string(trailer[4:]) != parquetMagic || footerBytes > size-8 {
 		return errors.New("it has no footer")
 	}
-	var footer format.FileMetaData
-	buffer := bufio.NewReader(nil)
-	if _, err := decodeThrift(buffer, io.NewSectionReader(file, size-8-footerBytes, footerBytes), &footer); err != nil {
-		return fmt.Errorf("its footer: %w", err)
+	_, err = decodeThrift(bufio.NewReader(nil), io.NewSectionReader(file, size-8-footerBytes, footerBytes), new(format.FileMetaData))
+	return err
+}
+
+// checkPages holds each page's header against its chunk, and its body against its header, in the columns that will be decoded.
+func (p *parquetReader) checkPages() (err error) {
+	c, buffer := &pageChecker{}, bufio.NewReader(nil)
+	if c.zstd, err = zstd.NewReader(nil, zstd.WithDecodeAllCapLimit(true), zstd.WithDecoderConcurrency(1)); err != nil {
+		return err
 	}
-	for _, group := range footer.RowGroups {
-		room := pageAllowance + pageGrowth*size
-		for i := range group.Columns {
-			held, err := checkPages(buffer, file, size, &group.Columns[i].MetaData)
-			if err != nil {
-				return fmt.Errorf("column %d: %w", i+1, err)
+	defer c.zstd.Close()
+	for _, group := range p.file.Metadata().RowGroups {
+		room := pageAllowance + pageGrowth*p.source.size
+		for _, column := range p.columns {
+			chunk, largest := &group.Columns[column.index].MetaData, int64(0) // of its pages, once decoded
+			err := eachPage(buffer, p.source.file, p.source.size, chunk, func(h *format.PageHeader, body int64) error {
+				// Some writers get the chunk's totals wrong, which does no harm while a page is small.
+				const harmless = 16 << 20
+				values, unpacked := int64(max(h.DataPageHeader.V.NumValues, h.DataPageHeaderV2.V.NumValues, 0)), int64(max(h.UncompressedPageSize, 0))
+				if unpacked > max(harmless, chunk.TotalUncompressedSize) || values > chunk.NumValues || int64(h.DictionaryPageHeader.V.NumValues) > 8*unpacked {
+					return errPageSize
+				} else if h.Type == format.DictionaryPage {
+					room -= unpacked
+				} else {
+					largest = max(largest, unpacked, 8*values)
+				}
+				if largest > room {
+					return errLargePages
+				}
+				c.packed = slices.Grow(c.packed[:0], int(h.CompressedPageSize))[:h.CompressedPageSize]
+				if _, err := p.source.file.ReadAt(c.packed, body); err != nil {
+					return err
+				}
+				return errors.Join(p.source.ctx.Err(), c.check(h, chunk.Codec, column.levelBits))
+			})
+			if room -= largest; err != nil {
+				return fmt.Errorf("column %d: %w", column.index+1, err)
 			}
-			room -= held
-		}
-		if room < 0 {
-			return errLargePages
 		}
 	}
 	return nil
-}
-
-// checkPages returns about how many bytes the chunk's dictionary and its largest page take once they are decoded.
-func checkPages(buffer *bufio.Reader, file io.ReaderAt, size int64, chunk *format.ColumnMetaData) (int64, error) {
-	var dictionary, largest int64
-	err := eachPage(buffer, file, size, chunk, func(h *format.PageHeader, _ int64) error {
-		// Some writers get the chunk's totals wrong, which does no harm while a page is small.
-		const harmless = 16 << 20
-		values := int64(max(h.DataPageHeader.V.NumValues, h.DataPageHeaderV2.V.NumValues, 0))
-		if int64(h.UncompressedPageSize) > max(harmless, chunk.TotalUncompressedSize) ||
-			values > chunk.NumValues || int64(h.DictionaryPageHeader.V.NumValues) > 8*int64(h.UncompressedPageSize) {
-			return errPageSize
-		}
-		if unpacked := int64(max(h.UncompressedPageSize, 0)); h.Type == format.DictionaryPage {
-			dictionary += unpacked
-		} else {
-			largest = max(largest, unpacked, 8*values)
-		}
-		return nil
-	})
-	return dictionary + largest, err
 }
 
 var errPageSize = errors.New("it is larger than its column")

@@ -42,10 +42,11 @@ type Source struct {
 
 // Open opens a file, or stdin if the path is "-". Progress, if set, is told how many bytes each reading has passed.
 func Open(ctx context.Context, path string, stdin io.Reader, progress func(string, int64, int64)) (*Source, error) {
-	if progress == nil {
-		progress = func(string, int64, int64) {}
-	}
-	s := &Source{ctx: ctx, progress: progress}
+	s := &Source{ctx: ctx, progress: func(phase string, done, total int64) {
+		if progress != nil && phase != "" {
+			progress(phase, done, total)
+		}
+	}}
 	if path == "-" {
 		return s, s.spool(stdin)
 	}
@@ -135,9 +136,7 @@ func (m *meter) Read(p []byte) (int, error) {
 	}
 	n, err := io.NewSectionReader(m.file, 0, m.size).ReadAt(p, m.done)
 	m.done += int64(n)
-	if m.phase != "" {
-		m.progress(m.phase, m.done, m.size)
-	}
+	m.progress(m.phase, m.done, m.size)
 	return n, err
 }
 

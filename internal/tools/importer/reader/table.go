@@ -81,6 +81,11 @@ func (r *Row) NumbersBeside(column int) (n int) {
 	return n
 }
 
+// Fits reports whether the row's cells can be matched to so many columns.
+func (r *Row) Fits(columns int) bool {
+	return len(r.Cells) >= columns && strings.Join(r.Cells[columns:], "") == "" || len(r.Cells) < columns && !r.Cut
+}
+
 // IsComment reports whether the row starts with #.
 func (r *Row) IsComment() bool { return len(r.Cells) > 0 && strings.HasPrefix(r.Cells[0], "#") }
 
