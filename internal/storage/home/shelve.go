@@ -93,6 +93,7 @@ func (r *replica) shelve(ctx context.Context) error {
 		return nil
 	}
 	if err == nil {
+		r.shelver.mendAt = min(r.shelver.mendAt, r.svc.Runtime.Now()+time.Second)
 		r.svc.wake.Notify() // there may be more
 	}
 	return err

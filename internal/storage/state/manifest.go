@@ -219,7 +219,7 @@ func (t *Tidy) apply(s *State, _ []byte) *Result {
 	s.drop(func(f *file) bool {
 		return !f.live() && !s.readable(f.From, f.Until) && !slices.Contains(seals, f.Sealed)
 	})
-	s.drop(func(f *file) bool { return f.ref.ID.Kind() == cluster.ManifestFile && f.listed == 0 })
+	s.drop((*file).isEmptyManifest)
 	s.forgetTombstones()
 	s.countRetired()
 	return &Result{}

@@ -52,10 +52,15 @@ func (e *Shelve) apply(s *State, _ []byte) *Result {
 			}
 		}
 	}
+	s.drop((*file).isEmptyManifest) // a holder that has lost one is not ready until then
 	slices.SortFunc(m.shelved, compareFiles)
 	m.byWindow, s.LastShelve = maps.Collect(maps.All(m.byWindow)), s.Applied // a map never shrinks
 	s.countRetired()
 	return &Result{}
+}
+
+func (f *file) isEmptyManifest() bool {
+	return f.ref.ID.Kind() == cluster.ManifestFile && f.listed == 0
 }
 
 func (s *State) shelve(f, shelf *file) {
