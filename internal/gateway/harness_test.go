@@ -51,6 +51,7 @@ type world struct {
 	scanTime            time.Duration // of each group
 	labelReads          int
 	claimsLevels        bool // see lostSides
+	mostRuns, cutReads  int  // see limitRuns
 }
 
 type stored struct {
@@ -274,7 +275,7 @@ func (n *testNode) read(ctx context.Context, group cluster.GroupID, index uint64
 			reading.Views = append(reading.Views, view)
 		}
 	}
-	return reading, nil
+	return reading, n.w.limitRuns(sel, reading)
 }
 
 func (n *testNode) Count(context.Context, cluster.GroupID, uint64, []uint32, int64, int64) ([]int64, error) {

@@ -9,14 +9,14 @@ import (
 )
 
 // describePacked returns the encoded GroupPlan of an aggregate.
-func (d *describer) describePacked(reading *home.Reading) []byte {
-	of, plan := d.spec.Aggregation, wire.GroupPlan{Layout: reading.Layout, KeptSealed: reading.KeptSealed}
+func (d *describer) describePacked(found *groupViews) []byte {
+	of, plan := d.spec.Aggregation, wire.GroupPlan{Layout: found.Layout}
 	clear(d.files)
 	d.plan.Files, d.plan.Late, d.travel = d.plan.Files[:0], 0, d.req.Travel
 	var packer wire.PlanPacker
 	var ends endPicker
-	for i := range reading.Views {
-		view := reading.Views[i]
+	for shared := range found.each {
+		view := *shared
 		if of.OnlyEnds() {
 			ends.keep(&view, of.Functions, d.spec.Last())
 			d.travel = len(view.T)
@@ -34,6 +34,7 @@ func (d *describer) describePacked(reading *home.Reading) []byte {
 			plan.Packed = plan.Packed[:0]
 		}
 	}
+	plan.KeptSealed = found.KeptSealed
 	if d.bytes <= chart.BudgetBytes {
 		plan.Files, plan.Late = d.plan.Files, d.plan.Late
 	}

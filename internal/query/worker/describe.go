@@ -2,6 +2,7 @@ package worker
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"slices"
 	"sync"
@@ -62,7 +63,7 @@ func (w *Worker) serveResolve(ctx context.Context, data []byte) (*wire.Reply, er
 	if req.Names > 0 {
 		width = w.cfg.Cores
 	} else {
-		sel.Room = &d.room
+		sel.Room, sel.MaxRuns = &d.room, runsPerRead
 	}
 	widest, matching := min(width, len(results)), w.newMatching(turn, sel.Selectors, req.Timeout, len(req.Groups), width)
 	err = sched.Each(w.rt, len(req.Groups), width, func(i int) (err error) {
@@ -79,17 +80,23 @@ func (w *Worker) serveResolve(ctx context.Context, data []byte) (*wire.Reply, er
 		d.replicas, d.carryLate = w.cfg.Topology().Group(ask.Group).Replicas, ask.CarryLate
 		return core.run(ctx, func() error {
 			reading, err := matching.read(ctx, w.cfg.Home, ask, &sel, &core, nil)
+			found := groupViews{Reading: reading}
+			if errors.Is(err, home.ErrTooManyRuns) {
+				found, err = viewsInParts(sel, func(sel *home.Selection) (*home.Reading, error) {
+					return w.cfg.Home.ReadOnCore(ctx, ask.Group, ask.Index, sel, core.without)
+				})
+			}
 			switch {
 			case tooManyMatches(err):
 				results[i].Err = cluster.AsError(wire.TooManySeries(sel.MaxSeries))
 			case err != nil:
 				results[i].Err = cluster.AsError(err)
 			case d.spec.Aggregation != nil:
-				results[i].Data = d.describePacked(reading)
+				results[i].Data = d.describePacked(&found)
 			default:
-				d.describe(reading, ask.Heads)
+				d.describe(&found, ask.Heads)
 				var lines [][]byte
-				if req.Draw > 0 && ask.Since == 0 && d.spec.MayDraw() {
+				if req.Draw > 0 && found.whole() && ask.Since == 0 && d.spec.MayDraw() {
 					drawing := w.newDrawing(turn, d.spec, &d.plan, reading.Views, req.Draw)
 					core.leave() // the lines take turns of their own
 					lines = drawing.run(ctx, &d.plan, req.Draw)
@@ -97,6 +104,9 @@ func (w *Worker) serveResolve(ctx context.Context, data []byte) (*wire.Reply, er
 				}
 				results[i].Data = d.encode()
 				wire.Recycle(lines)
+			}
+			if found.err != nil {
+				results[i] = wire.Result{Err: cluster.AsError(found.err)}
 			}
 			return nil
 		})
@@ -149,14 +159,17 @@ func (d *describer) release() {
 }
 
 // describe fills in d.plan.
-func (d *describer) describe(reading *home.Reading, heads []wire.HeadSpan) {
-	d.plan = wire.GroupPlan{Layout: reading.Layout, KeptSealed: reading.KeptSealed, Files: d.plan.Files[:0], Series: d.plan.Series[:0]}
+func (d *describer) describe(found *groupViews, heads []wire.HeadSpan) {
+	d.plan = wire.GroupPlan{Layout: found.Layout, Files: d.plan.Files[:0], Series: d.plan.Series[:0]}
 	clear(d.files)
 	d.segments, d.runs, d.travel = d.segments[:0], d.runs[:0], d.req.Travel
 	d.wanted = wantedHeads{heads, wantedTravel * d.req.Travel}
-	for i := range reading.Views {
-		d.add(&reading.Views[i])
+	for view := range found.each {
+		if d.add(view); d.bytes > chart.BudgetBytes { // only the bill will be sent
+			d.plan.Series, d.segments, d.runs = d.plan.Series[:0], d.segments[:0], d.runs[:0]
+		}
 	}
+	d.plan.KeptSealed = found.KeptSealed
 	if d.bytes > chart.BudgetBytes {
 		d.plan.Files, d.plan.Series = nil, nil
 	}

@@ -19,6 +19,9 @@ type (
 	Run       = state.Run
 )
 
+// ErrTooManyRuns says that a Read has passed Selection.MaxRuns.
+var ErrTooManyRuns = state.ErrTooManyRuns
+
 // Read returns series as of a committed index, from this node's replica, once it has applied that index.
 // It fails with cluster.SnapshotExpired if the group has forgotten the index.
 func (s *Service) Read(ctx context.Context, group cluster.GroupID, index uint64, sel *Selection) (*Reading, error) {

@@ -2,6 +2,7 @@ package state
 
 import (
 	"cmp"
+	"errors"
 	"math"
 	"slices"
 
@@ -19,6 +20,7 @@ type Selection struct {
 	IDs         []uint32            // series that an earlier Read returned
 	First, Last int64               // inclusive
 	MaxSeries   int                 // more matches fail with cluster.OverBudget; zero is no limit
+	MaxRuns     int                 // more runs fail with ErrTooManyRuns, before they take much memory; zero is no limit
 	NamesOnly   bool                // leave Runs, T and V empty
 	Layout      uint64              // from an earlier Read of this index, on any replica, to get the same Runs, T and V
 	Since       uint64              // if not zero, an earlier index, for View.UnchangedBefore
@@ -33,6 +35,9 @@ type Selection struct {
 	// Visit, with NamesOnly, is given the views a few at a time, and the Reading has none. They last until it returns.
 	Visit func([]View)
 }
+
+// ErrTooManyRuns says that a Read has passed Selection.MaxRuns.
+var ErrTooManyRuns = errors.New("the series have too many runs for one read")
 
 // Run is a series' points in one file.
 type Run struct {
@@ -109,7 +114,9 @@ func (s *State) Read(index uint64, sel *Selection) (*Reading, *Unsealing, error)
 	if sel.Room != nil {
 		views = &sel.Room.views
 	}
-	*views = rd.views(*views, records)
+	if *views = rd.views(*views, records); rd.err != nil {
+		return nil, nil, rd.err
+	}
 	return &Reading{Views: *views, Layout: rd.lastSeal + 1, KeptSealed: rd.keptSealed}, &rd.unsealing, nil
 }
 
@@ -158,6 +165,15 @@ type reading struct {
 
 	tried int   // series and devices, by selectors
 	err   error // why a pause ended the read
+}
+
+// tooMany reports whether so many runs end the read.
+func (rd *reading) tooMany(runs int) bool {
+	if rd.sel.MaxRuns == 0 || runs <= rd.sel.MaxRuns {
+		return false
+	}
+	rd.err = ErrTooManyRuns
+	return true
 }
 
 func (rd *reading) first(r *record) int64 { return max(rd.sel.First, rd.cutoffs.of(r)) }
@@ -237,6 +253,7 @@ func (rd *reading) fill(views []View, records []*record) {
 		unsealed = &room.unsealed
 		newest   head.Selection
 		t        []int64 // its times, for good
+		found    int     // runs
 	)
 	for i, r := range records {
 		view := &views[i]
@@ -251,6 +268,9 @@ func (rd *reading) fill(views []View, records []*record) {
 		}
 		room.own = rd.appendRuns(room.own[:0], r, view.First, last)
 		own := room.own
+		if found += len(own); rd.tooMany(found) {
+			return
+		}
 		runs := spare(&room.runs, len(own))
 		for _, run := range own {
 			whole := Run{run.file.ref, run.First, run.Last, int64(run.Count)}

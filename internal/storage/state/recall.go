@@ -175,8 +175,9 @@ func (rd *reading) toRecall(after uint64, needs func(*file) bool) (files []*file
 // From then on, and until the lock is let go, the reading's hasRun and appendRuns lack none that it needs.
 func (rd *reading) recall(records []*record, needs func(*file) bool) bool {
 	var (
-		all  seekers
-		last = rd.sel.Last
+		all   seekers
+		found int // runs
+		last  = rd.sel.Last
 	)
 	rd.recalled = nil
 	for after := uint64(0); after < rd.s.LastShelve; { // more may be shelved during a fetch
@@ -187,18 +188,21 @@ func (rd *reading) recall(records []*record, needs func(*file) bool) bool {
 		if all == nil {
 			all = rd.seekersOf(records)
 		}
-		if len(all) > 0 && !rd.open(files, func(f *file) bool { return rd.unseals(f) || all.want(f, last) }, func(t table) {
+		if len(all) > 0 && !rd.open(files, func(f *file) bool { return !rd.tooMany(found) && (rd.unseals(f) || all.want(f, last)) }, func(t table) {
+			if rd.tooMany(found) {
+				return
+			}
 			whole, visible := rd.unseals(t.file), rd.inManifest(t.file)
 			all.each(t, func(k *seeker, run run) {
 				if !whole && (run.First > last || run.Last < k.first) {
 					return
 				}
-				k.runs = append(k.runs, run)
+				k.runs, found = append(k.runs, run), found+1
 				if rd.sel.OnlyLast && visible && rd.endsVisibly(k.record, run) {
 					k.first = max(k.first, run.Last)
 				}
 			})
-		}) {
+		}) || rd.tooMany(found) {
 			return false
 		}
 	}
