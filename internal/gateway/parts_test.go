@@ -24,7 +24,7 @@ func (w *world) limitRuns(sel *home.Selection, reading *home.Reading) error {
 
 func TestSeriesWithTooManyRunsForOneReadGetTheSameAnswers(t *testing.T) {
 	w := newWorld(1, 3, 2)
-	w.addWalks("a", 600, 6, 400, 10)
+	w.addWalks("a", 600, 6, 800, 10)
 	w.addWalks("a", 1, 40, 10, 0)
 	// Answers are checked against the reference, so only the refusals are left to compare.
 	ask := func(points int, every int64) string {
