@@ -15,4 +15,5 @@ Refusing at the limit would have been shorter. But the 422 could not then say wh
 
 **Tests.** `TestAReadStopsAtItsLimitOfRuns` and `TestSeriesWithTooManyRunsForOneReadGetTheSameAnswers`.
 
-**What is left.** Exports, backups, folds and deletes go through a fixed number of series at a time, 512 for an export, and hold all the runs of those.
+**What is left.** Exports and folds go through a fixed number of series at a time, 512 and 128, and hold all the runs of those. A backup holds all of a group's runs.
+On the same data an export peaked at 191 MiB, a fold at 128 and a backup at 223, as in 0.5.0. All three grow with history.
