@@ -93,6 +93,9 @@ Its figures are from the day of the decision, often on a busy machine. Today's f
 | [log-store](log-store.md) | Segment files in Pebble's framing, not a Pebble database |
 | [restart-rule](restart-rule.md) | What a replica must learn before it votes |
 | [reigns](reigns.md) | A stuck group restarts from any log that holds the cut |
+| [restart-stamps](restart-stamps.md) | A start reads only the slices that can have changed |
+| [repair-in-bursts](repair-in-bursts.md) | Repair works for half of the time, and waits out a reboot |
+| [one-liveness](one-liveness.md) | One package judges whether a node is well |
 | [hand-over](hand-over.md) | A node that is told to stop gives its leads away first |
 | [take-over](take-over.md) | How a silent leader is replaced |
 | [stalls-and-elections](stalls-and-elections.md) | Large copies stopped whole nodes, and a bulk load caused elections |

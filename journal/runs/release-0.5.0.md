@@ -86,3 +86,26 @@ The testers' 40 scripts of limits and recovery, on `390821e`, with three cores e
 | `recovery/retention_preview_hangs` | 0 |
 | `recovery/unreachable_joiner_blocks_repair` | 0 |
 | `recovery/whole_series_uneven_domains` | 1 |
+
+## The published comparison with 0.4.0
+
+On one host, in alternating runs against `aaeaffb`: eight each of the first command with `623b349`, and three each of the second with `4c1e05b`.
+
+```sh
+shardline bench --dir s --devices 4 --history 90d --no-seal --burst 700 --fault pause:busiest --warm-up 15s --duration 10s --fault-for 10s --recover-for 1s
+shardline bench --nodes 3 --fleet mixed --devices 6000 --traffic posts --history 0 --rate 0 --warm-up 15s --duration 30s
+```
+
+| ms | 0.4.0 | 0.5.0 |
+|---|---|---|
+| Dashboards of 700 users and a burst: p50 | 11.7 (9.8-12.7) | 11.3 (10.6-11.5) |
+| p99 | 82 (74-89) | 81 (77-85) |
+| p99 with the busiest node paused | 94 (82-223) | 85 (79-252) |
+| CPU a dashboard | 37 (31-42) | 37 (35-39) |
+| Slowest write | 22 (12-56) | 21 (13-27) |
+| Slowest write with that node paused | 266 (95-418) | 240 (21-459) |
+| Ingest by small posts: p50 | 52 (52-55) | 53 (53-54) |
+| p99 | 100 (97-115) | 97 (94-104) |
+| Thousand points a CPU second | 446 (379-459) | 373 (367-384) |
+
+No request failed. Small posts take about a fifth more CPU. Each has two more system calls, to see when it arrived and whether its sender has left, but we did not isolate the cause. Side files may still have been building for both, so compare only within this table. Other sets of runs showed costs that these did not.
