@@ -30,3 +30,5 @@ A milder one, of 12,000 points in 1,000 windows with a seal after each request, 
 Connections, headers and [slow readers](slow_readers_memory.md) are in shares, and so no part of this.
 
 **Test.** `TestAFullHeapTakesNoMoreRequests` shows the grant at the limiter. It does not start a node.
+
+**A long history.** A backup holds all of a group's runs in memory, and an export those of 512 series. With 10,000 series in 600 weeks, a backup, an export and a fold peaked at 223, 191 and 128 MiB, as in 0.5.0. No test shows that yet.

@@ -2,7 +2,7 @@
 
 ## The main job against `aaeaffb`
 
-Medians, 0.4.0 first. [performance.md](../../docs/performance.md#against-release-040) has the commands and the two largest sets.
+Medians, 0.4.0 first. [performance.md](#the-published-comparison-with-040) has the commands and the two largest sets.
 
 | Commit | Runs each | Dashboards p50, ms | CPU a dashboard, ms | Slowest write in a pause, ms | Thousand points a CPU second |
 |---|---|---|---|---|---|
