@@ -73,7 +73,7 @@ Weighing by time without the count of strays refused 37 of 40 days of devices th
 - A farm whose changes are untidy, such as with a point of both modes at one time, is mostly refused, since one overlap in one device is enough.
 - A tag that changes at every point or two, or at each waking, looks like several devices, and is added up as those. Taking the shortest common step for the pace would find a gateway that is drawn at random,
   but would also send every fleet that reports on change into the second pass, and a large one over its budget.
-- Devices that report only while in use, such as two chargers, take turns on many days, and are refused. Two that have a dozen points each, at random, were joined on one day of 100.
+- Devices that report only while in use, such as two chargers, take turns on many days, and are refused. Two that have a dozen points each, at random, were joined on one day of 100, until [few points came to need more proof](bugs/turns_refused_by_chance.md).
 - In a large fleet, a changing tag that has more values at work than any tag that names devices is taken for one of those.
 - A group with more than about 450,000 pauses among its suspects is over budget, where it used to be answered.
 - Nodes of 0.5.0 count no steps, so the old sum stays until the cluster's version rises.

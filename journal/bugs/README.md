@@ -24,6 +24,7 @@ K1 to K39 number the faults that the project's own records showed in release 0.4
 | [quota_blocks_prune](quota_blocks_prune.md): A MinIO bucket that is over its quota cannot be pruned | open |  |
 | [thin_link_onset_fails_writes](thin_link_onset_fails_writes.md): Writes fail until a leader with a thin link has lost its leads | open |  |
 | [token_after_seal_moves_raw_points](token_after_seal_moves_raw_points.md): A token from before a seal moved all the sealed points | partly fixed | token_after_seal_short_runs_move |
+| [turns_refused_by_chance](turns_refused_by_chance.md): Separate devices can be taken for series that take turns | partly fixed | new |
 | [whole_series_uneven_domains](whole_series_uneven_domains.md): One node can store a whole series | open | K30 |
 
 ## Beyond any system

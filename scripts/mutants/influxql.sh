@@ -12,3 +12,4 @@ mutant turns-chance sampling/fold/turns.go 'len(f.members)))+3' 'len(f.members))
 mutant turns-blips sampling/fold/suspects.go 'most.regular && t.median' 'false && t.median' ./internal/sampling/fold -run AreOneLine
 mutant turns-waking sampling/fold/bursts.go 'return len(pauses) >= 3 &&' 'return false && len(pauses) >= 3 &&' ./internal/sampling/fold -run OftenPause
 mutant turns-short sampling/fold/bursts.go 'n.beside <= (1-idleShare)*n.busy' 'n.beside == 0' ./internal/sampling/fold -run UntidyChanges
+mutant turns-proof sampling/fold/turns.go '!f.provesOneLine()' 'false' ./internal/sampling/fold -run AtRandomAreNot

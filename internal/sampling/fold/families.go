@@ -41,6 +41,32 @@ func (t *turns) familyOf(a, b *suspect) *family {
 	return f
 }
 
+// provingPoints is how many points at uneven times do not fall into one line by chance.
+const provingPoints = 64
+
+// provesOneLine reports whether a family that has the shape of one line can hardly be several devices: it has many points,
+// or most of its bursts go on from the last at a steady pace.
+func (f *family) provesOneLine() bool {
+	var points uint64
+	for _, s := range f.members {
+		points += s.points
+	}
+	steady := 0
+	for i, b := range f.bursts[1:] {
+		a := f.bursts[i]
+		step := classOf(uint64(b.first - a.last))
+		atPace := func(s *suspect) bool {
+			return s.regular && step == classOf(s.median)
+		}
+		if a.of != b.of && (atPace(a.of) || atPace(b.of)) {
+			steady++
+		} else if a.of != b.of {
+			steady--
+		}
+	}
+	return points >= provingPoints || steady >= 3
+}
+
 // differingTags returns them in order.
 func differingTags(a, b series.Device) (tags []string) {
 	for _, pair := range [][2]series.Device{{a, b}, {b, a}} {

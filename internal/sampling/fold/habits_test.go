@@ -8,6 +8,7 @@ import (
 	"strconv"
 	"testing"
 
+	"github.com/shardline/shardline/internal/base/knownbug"
 	"github.com/shardline/shardline/internal/model/series"
 	"github.com/shardline/shardline/internal/sampling/fold"
 )
@@ -129,4 +130,43 @@ func TestDevicesThatOftenPauseAddUp(t *testing.T) {
 			}
 		}
 	}
+}
+
+// atRandom reports so many times a day, on average.
+func atRandom(times float64) habit {
+	return func(rng *rand.Rand, _ int, report func(int, float64)) {
+		for at := 1440 / times * rng.ExpFloat64(); at < 1440; at += 1440 / times * rng.ExpFloat64() {
+			report(0, at)
+		}
+	}
+}
+
+func TestDevicesThatReportAtRandomAreNotTakenForOne(t *testing.T) {
+	for _, times := range []float64{8, 12, 24, 40} {
+		wrong := 0
+		for seed := range uint64(5000) {
+			if share, err := atRandom(times).integralOf(2, seed); err == nil && math.Abs(share-1) > 1e-6 {
+				wrong++
+			}
+		}
+		if wrong > 0 {
+			t.Errorf("with %v points a day, %d days are wrong", times, wrong)
+		}
+	}
+}
+
+// A device whose tag changes while it is off looks the same.
+func TestDevicesThatReportOnlyInUseAddUp(t *testing.T) {
+	charger := habit(func(rng *rand.Rand, _ int, report func(int, float64)) {
+		for at := 300 * rng.ExpFloat64(); at < 1440; at += 300 * rng.ExpFloat64() {
+			for end := at + 20 + 40*rng.Float64(); at < end; at++ {
+				report(0, at)
+			}
+		}
+	})
+	var broken error
+	for seed := uint64(0); seed < 40 && broken == nil; seed++ {
+		_, broken = charger.integralOf(2, seed)
+	}
+	knownbug.Expect(t, "turns_refused_by_chance", broken)
 }

@@ -136,6 +136,9 @@ func (t *turns) try(a, b *suspect) (unjoined bool) {
 	}
 	switch f := t.familyOf(a, b); f.shape {
 	case oneLine:
+		if !f.provesOneLine() {
+			return true
+		}
 		for _, s := range f.members {
 			if line := a.line(); s.line() != line {
 				s.line().joined = line
