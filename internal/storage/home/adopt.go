@@ -118,6 +118,7 @@ func (s *Service) Adopt(ctx context.Context, group cluster.GroupID, by state.Wri
 	if !s.Control.Topology().Has(cluster.Release6) {
 		integers = nil
 	}
+	began := r.state.Stats().Applied
 	result, err := r.runJob(ctx, "restore", &state.Begin{}, func(job uint64, _ []uint32) (state.Entry, error) {
 		files, lacking, err := load(job, s.currentLayout())
 		return &state.Adopt{Run: run, Step: step, Job: job, Files: files, Lacking: lacking, By: by, Integers: integers}, err
@@ -128,5 +129,5 @@ func (s *Service) Adopt(ctx context.Context, group cluster.GroupID, by state.Wri
 	if result.Stale {
 		return false, cmp.Or[error](r.checkFence(by), cluster.Errorf(cluster.Unavailable, "group %d changed during a step of a restore", group))
 	}
-	return !result.Clash, r.cover(ctx, r.state.Stats().Applied)
+	return !result.Clash, r.makeFinal(ctx, began)
 }

@@ -24,7 +24,7 @@ func (s *Service) serveClaim(ctx context.Context, req *leaders.ClaimRequest) (*D
 	if err != nil {
 		return nil, err
 	}
-	return &result.Held, r.cover(ctx, index)
+	return &result.Held, r.makeFinal(ctx, index)
 }
 
 // DeleteIDs returns those that a group owned at an index, after those of its deletes that claimed none, and its spent IDs.

@@ -76,10 +76,10 @@ func (r *replica) expire(ctx context.Context) error {
 			r.svc.Log.Warn("cannot note the machine's uptime, so points may expire late after a restart", "group", r.group, "error", err)
 		}
 	}
-	r.expirer.logged, r.expirer.at, r.expirer.term = topology, r.svc.Runtime.Now(), r.state.Stats().Term
-	if err := r.cover(ctx, index); err != nil {
+	if err := r.makeFinal(ctx, index); err != nil {
 		return err
 	}
+	r.expirer.logged, r.expirer.at, r.expirer.term = topology, r.svc.Runtime.Now(), r.state.Stats().Term
 	r.expirer.inForce.Store(topology.Version)
 	return nil
 }

@@ -21,7 +21,7 @@ func (s *Service) serveFence(ctx context.Context, req *leaders.FenceRequest) (*l
 	}
 	index, result, err := r.propose(ctx, &req.Fence, nil)
 	if err == nil {
-		err = r.cover(ctx, index) // so the next run has a later epoch, and snapshots have all that this one wrote
+		err = r.makeFinal(ctx, index) // so the next run has a later epoch, and snapshots have all that this one wrote
 	}
 	switch {
 	case err != nil:
