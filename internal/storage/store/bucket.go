@@ -104,10 +104,16 @@ func (b *bucket) Put(ctx context.Context, key string, size int64, body Body) err
 	return b.explain(key, b.put(ctx, key, size, body, minio.PutObjectOptions{}))
 }
 
+const createRetries = 3
+
 func (b *bucket) Create(ctx context.Context, key string, size int64, body Body) error {
 	var opts minio.PutObjectOptions
 	opts.SetMatchETagExcept("*")
 	err := b.put(ctx, key, size, body, opts)
+	// SeaweedFS fails a writer that has waited too long behind others. Another try learns who won.
+	for try := 0; try < createRetries && minio.ToErrorResponse(err).StatusCode == http.StatusInternalServerError; try++ {
+		err = b.put(ctx, key, size, body, opts)
+	}
 	switch minio.ToErrorResponse(err).StatusCode {
 	case http.StatusPreconditionFailed:
 		err = fs.ErrExist
