@@ -196,6 +196,12 @@ func Open(cfg Config) (*Node, error) {
 	n.Host, err = consensus.Open(consensus.Config{
 		Runtime: cfg.Runtime, Net: cfg.Net, FS: cfg.FS, Dir: cfg.path(LogDir), Log: cfg.Log, Metrics: cfg.Metrics, Tuning: cfg.LogTuning,
 		DiskShort: func() bool { return n.Space.Level() > space.Plenty }, Turns: n.Turns, Unsure: n.unsure, Peers: peers,
+		Reign: func(g cluster.GroupID) uint64 {
+			if !n.opened.Load() {
+				return 0
+			}
+			return n.Control.Topology().Reign(g).Term
+		},
 		OnlyCopy: cfg.onlyCopy(), MayBeAlone: cfg.mayBeAlone(), OtherWrites: n.Store.Writes,
 	})
 	if err != nil {

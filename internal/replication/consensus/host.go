@@ -61,6 +61,8 @@ type Config struct {
 	// Unsure, if set, says that the node may yet learn of members which a group's layout lacks. A replica that is its
 	// group's only voter stays under the restart rule meanwhile. It must not wait.
 	Unsure func(cluster.GroupID) bool
+	// Reign, if set, returns the term of a group's latest reign, or zero. It must not wait.
+	Reign func(cluster.GroupID) uint64
 	// OnlyCopy says that some group's layout has no replica but this node. A damaged log cannot tell: what is left of it
 	// may date from before the members changed.
 	OnlyCopy bool
@@ -90,6 +92,7 @@ type Host struct {
 	disk    *raftlog.Log
 	short   func() bool
 	unsure  func(cluster.GroupID) bool
+	reign   func(cluster.GroupID) uint64
 	// wasAlone says that some group had no other voter when the node last ran.
 	wasAlone bool
 	canvass  atomic.Pointer[canvass] // nil unless damage waits for a peer's word
@@ -148,7 +151,7 @@ func Open(cfg Config) (*Host, error) {
 			ChunkBytes:        cmp.Or(cfg.Tuning.ChunkBytes, 1<<20),
 			Hinder:            cfg.Tuning.Hinder,
 		},
-		short: cfg.DiskShort, turns: cfg.Turns, unsure: cfg.Unsure, otherWrites: cfg.OtherWrites,
+		short: cfg.DiskShort, turns: cfg.Turns, unsure: cfg.Unsure, reign: cfg.Reign, otherWrites: cfg.OtherWrites,
 		wake: sched.NewSignal(), idle: sched.NewSignal(), transfers: sched.NewSemaphore(2),
 		replicas: map[cluster.GroupID]*replica{}, created: map[cluster.GroupID]bool{},
 		peers: cfg.Peers,

@@ -154,5 +154,9 @@ func (h *Host) answer(to cluster.NodeID, group cluster.GroupID, q question) {
 		}
 	}
 	rep.Nonce = q.Nonce
+	if h.reign != nil {
+		term := h.reign(group)
+		rep.Reigned = term != 0 && !cluster.Leapt(term, rep.Term)
+	}
 	h.send(to, kindReport, group, &rep)
 }

@@ -35,7 +35,7 @@ type canvass struct {
 
 // vouches reports whether a peer knows that the group has another voter than the node which asks.
 func (rep report) vouches(asker cluster.NodeID) bool {
-	ended := rep.Last.Index > 0 && superseded(rep.Last, rep.Term) // the asker may be the heir
+	ended := rep.Last.Index > 0 && superseded(rep.Last, rep.Term) && !rep.Reigned // the asker may be an override's heir; a reign's is never alone
 	return !ended && slices.ContainsFunc(rep.Members.Voters, func(n cluster.NodeID) bool { return n != asker })
 }
 

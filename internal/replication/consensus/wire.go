@@ -25,6 +25,7 @@ type report struct {
 	Last, Commit raftlog.Position
 	Members      raftlog.Members   // as of Commit
 	Pending      []raftlog.Members // the changes after Commit
+	Reigned      bool              // no override has leapt past the group's latest reign
 }
 
 // Standing is what an override asks of a replica.

@@ -327,8 +327,8 @@ func (z question) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *report) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 8
-	o = append(o, 0x98)
+	// array header, size 9
+	o = append(o, 0x99)
 	o = msgp.AppendUint64(o, z.Nonce)
 	o = msgp.AppendBool(o, z.Absent)
 	o = msgp.AppendBool(o, z.Silent)
@@ -356,6 +356,7 @@ func (z *report) MarshalMsg(b []byte) (o []byte, err error) {
 			return
 		}
 	}
+	o = msgp.AppendBool(o, z.Reigned)
 	return
 }
 
@@ -445,6 +446,14 @@ func (z *report) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.Reigned, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Reigned")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -463,5 +472,6 @@ func (z *report) Msgsize() (s int) {
 	for za0001 := range z.Pending {
 		s += z.Pending[za0001].Msgsize()
 	}
+	s += msgp.BoolSize
 	return
 }

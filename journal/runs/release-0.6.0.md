@@ -1,0 +1,23 @@
+# Runs on the way to release 0.6.0
+
+These were made while the losses and recovery were being mended, on one busy host, and not on one commit. The testers were models that had not written the code. Their finds are in [bugs](../bugs/README.md).
+
+| Check | Result |
+|---|---|
+| The independent history check, with power cuts, absent machines, old and empty disks, zones, splits and mixes with 0.5.0 | 11 runs and 876,000 changes, with no loss. Four [refusals by chance](../bugs/turns_refused_by_chance.md). Two other alarms went once the checker's own assumptions were corrected, in shorter runs |
+| The project's check, with unsynced writes lost | Every promise kept on 3, 3+2, 5 and 9 nodes. Two runs failed in the rig, as a disk did not unmount, and passed in a mount namespace of their own |
+| `TestRecoveryUnderFaults` | 25,500 seeds passed on three commits. Of 20,000 more at `4c04119`, [one failed](../bugs/damaged_heir_waits_for_ever.md) |
+| The demo's fleet, rolled from `1cfeeaa3` under load | No failed request, and 283 series exact: during the roll, and afterwards by `lttb`, by `m4` and on the grid |
+| One of three zones killed, beside 1,500 posts and 70 dashboards a second and a burst of 700, with no retries | No failed request. The slowest post took 332 ms. The nodes used 1.6 of 7 cores, so this was no peak |
+| Upgrades with all nodes stopped, from 0.1.0 to 0.4.0 | Exact |
+| Backups to a directory, MinIO and SeaweedFS, under kills and racing prunes | None of 383 lost a file |
+
+## Seen, and not followed up
+
+- A node on an old disk opens twice. A request that reaches the first opening can wait 5 s and fail.
+- A disk that fills in the middle of a reign holds its group up. An heir that takes over 10 s for its checkpoint can be deposed.
+- Once, with three of six nodes paused, a range that an error listed only as `unchecked` failed when it was asked for again.
+- Counting 600,000 scattered late points got 422 before they were merged, and then took 14 to 18 s.
+- By the code, a float series may stay a float when a ranged delete has removed its shelved points and integers follow.
+- With `FROM a, b`, a name that is a tag in one and a skipped string in the other is taken for a tag in both.
+- On the page, like series whose names differ by letters can still get two axes, of which the second is marked.
