@@ -43,6 +43,8 @@ func (d *disk) Peek(from int) []byte {
 
 func (d *disk) Ahead(from, to int, _ slice.Kind) { d.read(d.pages(from, to)) }
 
+func (*disk) Price() int { return *price << 10 }
+
 func (*disk) Lasts() bool { return !*churn }
 
 func (d *disk) Read(from, to, limit int, _ slice.Kind) ([]byte, error) {

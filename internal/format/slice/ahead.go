@@ -2,9 +2,6 @@ package slice
 
 import "github.com/shardline/shardline/internal/base/vector"
 
-// ReadBytes is how many bytes a disk delivers in the time that one more read takes.
-const ReadBytes = 32 << 10
-
 // The methods here start reads, and wait for none but those that tell them offsets. They change no result, and leave
 // any error to the reads that follow.
 
@@ -19,7 +16,7 @@ func (r *Run) LeafBytesPerPoint() float64 {
 // ReadWholeAhead starts reading all of the run but its sieves, unless what lies beyond the given share of it costs more
 // than the reads that this spares. It reports whether it did. A part of a run takes two or more, one after the other.
 func (r *Run) ReadWholeAhead(share float64) bool {
-	from, spared := r.from, ReadBytes
+	from, spared := r.from, r.Price()
 	if r.HasTier() {
 		from = r.tier.gaps
 	} else if !r.even { // ranks take the pyramid too
@@ -37,8 +34,8 @@ func (r *Run) ReadWholeAhead(share float64) bool {
 // ReadTimesAhead starts reading the leaves between two times, if those take about one read and can be found without
 // the pyramid. Ranking the times would otherwise read the two ends first, each on its own. It reports whether it did.
 func (r *Reader) ReadTimesAhead(first, last int64) bool {
-	const most = 16 * ReadBytes
 	run := &r.run
+	most := float64(16 * run.Price())
 	if !run.HasTier() || run.even || run.file.src == nil ||
 		share(run.first, run.first+(last-first), run.last)*float64(run.tier.leavesEnd-run.from) > most {
 		return false
@@ -58,7 +55,7 @@ func (r *Run) ReadSieveAhead(s *Sieve, i, j, lead int) {
 	margin := s.PageLen() + min(i, r.n-i)/16 // pages differ in size
 	from := offset(i - margin)
 	margin = s.PageLen() + min(j, r.n-j)/16
-	if to, rows := offset(j+margin), s.to-s.tableSize(r.n); rows-to > ReadBytes {
+	if to, rows := offset(j+margin), s.to-s.tableSize(r.n); rows-to > r.Price() {
 		r.file.ahead(from, to, Summary)
 		from = rows
 	}
@@ -67,7 +64,7 @@ func (r *Run) ReadSieveAhead(s *Sieve, i, j, lead int) {
 	switch {
 	case s.copied > 0:
 		end = s.to + min(s.copied, end-r.tier.gaps)
-	case r.tier.gaps-s.to > ReadBytes:
+	case r.tier.gaps-s.to > r.Price():
 		r.file.ahead(from, s.to, Summary)
 		from = r.tier.gaps
 	}
@@ -88,6 +85,9 @@ func (r *Run) ReadLeadAhead(lead int) {
 func (r *Run) leadEnd(lead int) int {
 	return min(r.tier.leavesEnd, r.tier.leaves+int(float64(lead)*r.LeafBytesPerPoint()))
 }
+
+// Price is Source.Price.
+func (r *Run) Price() int { return r.file.Price() }
 
 // Lasts is Source.Lasts.
 func (r *Run) Lasts() bool { return r.file.src == nil || r.file.src.Lasts() }

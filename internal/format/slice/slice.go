@@ -97,8 +97,7 @@ func open(f *File) (*File, error) {
 
 // OpenAhead starts the read that OpenFrom needs. A usual directory comes in with the footer.
 func OpenAhead(src Source, size int) {
-	const usualDirectory = 6 << 10
-	src.Ahead(max(0, size-usualDirectory), size, Summary)
+	src.Ahead(max(0, size-src.Price()/5), size, Summary)
 }
 
 // label returns the footer or, if the file has none, the header.
@@ -132,7 +131,7 @@ func (f *File) RunAt(k int) (Run, error) { return f.entry(k) }
 
 // Run returns the points of a series. A series that the file lacks is an error.
 func (f *File) Run(id uint32) (Run, error) {
-	if end := f.size - vector.Overread; end-f.directory <= ReadBytes && len(f.peek(f.directory, end)) < end-f.directory {
+	if end := f.size - vector.Overread; end-f.directory <= f.Price() && len(f.peek(f.directory, end)) < end-f.directory {
 		f.ahead(f.directory, end, Summary)
 	}
 	k, err := f.search(f.directory, f.runs, idSize, id)
@@ -153,7 +152,7 @@ func (f *File) Run(id uint32) (Run, error) {
 // search returns the place of the first ID that is not below id, among count records of some size that begin with theirs.
 func (f *File) search(at, count, size int, id uint32) (int, error) {
 	low, high := 0, count
-	for (high-low)*size > ReadBytes {
+	for (high-low)*size > DiskPrice {
 		middle := (low + high) / 2
 		b, err := f.bytes(at+middle*size, at+middle*size+idSize, 0, Summary)
 		if err != nil {

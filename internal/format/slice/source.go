@@ -31,6 +31,19 @@ type Source interface {
 	Ahead(from, to int, kind Kind)
 	// Lasts reports whether bytes that are read now will probably still be at hand for a query's later rounds.
 	Lasts() bool
+	// Price returns how many bytes cost as much as one more read does. Every choice of what to read ahead goes by it.
+	Price() int
+}
+
+// DiskPrice is the Price of a file on a local disk, which delivers so many bytes in the time of one more read.
+const DiskPrice = 32 << 10
+
+// Price is Source.Price.
+func (f *File) Price() int {
+	if f.src == nil {
+		return DiskPrice
+	}
+	return f.src.Price()
 }
 
 // With returns the same file, which asks src for its bytes.

@@ -3,16 +3,20 @@ package sample
 import "github.com/shardline/shardline/internal/format/slice"
 
 // Where no sieve serves, a chart either streams a run's leaves, or reads its pyramid and then single leaves. The choice
-// is by disk time, and changes only what is read ahead.
+// is by the price of a read, and changes only what is read ahead.
 
 const (
-	// missBytes is the disk time of reading one leaf.
-	missBytes = slice.ReadBytes + 4<<10
 	// fewPages is how many pages of a pyramid take as long to read as one alone does.
 	fewPages = 16
 	// patientMisses is how many leaves a walk reads singly before it judges by their rate.
 	patientMisses = 4
 )
+
+// price returns how many bytes cost as much as one more read of the source.
+func (s *source) price() float64 { return float64(s.run.Price()) }
+
+// missBytes is the cost of reading one leaf.
+func (s *source) missBytes() float64 { return s.price() + 4<<10 }
 
 // likelyMisses guesses how many leaves a search of the pyramid opens for each bucket. If ranked, the edges need ranks.
 func (s *source) likelyMisses(ranked bool) float64 {
@@ -31,7 +35,7 @@ func (s *source) readAhead(i, j int, bucket, misses float64) {
 		return
 	}
 	scanned := bucket <= maxScan || !s.tall
-	s.streamed = scanned || bucket*s.run.BytesPerPoint() <= misses*missBytes
+	s.streamed = scanned || bucket*s.run.BytesPerPoint() <= misses*s.missBytes()
 	share := 0.95 * float64(j-i) / float64(s.size) // the exact sums are of little use
 	if scanned && s.tall {
 		share *= 0.85 // and so is the pyramid

@@ -107,7 +107,7 @@ func (p *Part) Aim(a Aim) {
 func (s *source) readFor(a Aim, bucket float64, first, ranked bool) {
 	end, lead := s.to, 0
 	if a.Pass == Survey && first && s.from == 0 && s.run.HasTier() {
-		lead = leadOf(a.Lead, bucket, s.run.LeafBytesPerPoint())
+		lead = s.leadOf(a.Lead, bucket)
 	}
 	switch {
 	case a.Pass == Rewalk && !first:
@@ -129,9 +129,9 @@ func (s *source) readFor(a Aim, bucket float64, first, ranked bool) {
 
 // leadOf returns how many of a run's first points to read for the sums of its first buckets. Those need only the leaf
 // at each bucket's end, which is a read of its own if the leaves before it would take longer.
-func leadOf(buckets, bucket, bytesPerPoint float64) int {
+func (s *source) leadOf(buckets, bucket float64) int {
 	for _, upTo := range [2]float64{buckets, buckets - 1} {
-		if upTo*bucket*bytesPerPoint <= math.Ceil(upTo)*slice.ReadBytes {
+		if upTo*bucket*s.run.LeafBytesPerPoint() <= math.Ceil(upTo)*s.price() {
 			return int(max(upTo, 0)*bucket) + slice.LeafLen
 		}
 	}

@@ -129,7 +129,7 @@ func (p *Part) refine() {
 func (s *share) readCutBlocks() {
 	first, _ := s.page(s.from.Page).Covers(s.from.Block)
 	last, _ := s.page(s.to.Page).Covers(s.to.Block)
-	if end := s.from.Rank + s.from.Doubt; float64(last-end)*s.run.LeafBytesPerPoint() > slice.ReadBytes {
+	if end := s.from.Rank + s.from.Doubt; float64(last-end)*s.run.LeafBytesPerPoint() > s.price() {
 		s.readLeaves(first, end)
 		first = last
 	}

@@ -142,7 +142,7 @@ func (s *source) end(last bool) Point {
 // reads of a way through the pyramid. It reports whether it did.
 func (s *source) readLeaves(i, j int) bool {
 	i, j = max(i, 0), min(j, s.size)
-	if s.sieve == nil || i >= j || float64(j-i)*s.run.LeafBytesPerPoint() > 4*slice.ReadBytes {
+	if s.sieve == nil || i >= j || float64(j-i)*s.run.LeafBytesPerPoint() > 4*s.price() {
 		return false
 	}
 	if i > s.missedTo+slice.LeafLen {
@@ -150,7 +150,7 @@ func (s *source) readLeaves(i, j int) bool {
 	}
 	// The writer's trial charts may have been unlike this one.
 	s.missedTo = j
-	if float64(s.missed-patientMisses)*missBytes > float64(j-s.from)*s.run.LeafBytesPerPoint() {
+	if float64(s.missed-patientMisses)*s.missBytes() > float64(j-s.from)*s.run.LeafBytesPerPoint() {
 		s.open().ReadAhead(0, i, max(j, s.to))
 	} else {
 		s.open().ReadStrayAhead(i, j)

@@ -19,7 +19,7 @@ const (
 	// MinPoints is the length of the shortest run that gets a tier. A shorter one is read whole in one go.
 	MinPoints = 16 << 10
 
-	readBytes = slice.ReadBytes
+	readBytes = slice.DiskPrice
 	// month is a little less than a bucket of 30 days on a wide screen. Other sieves' buckets differ by powers of three.
 	month = int64(20 * time.Minute)
 	// A sieve's smallest bucket has at least fewestPoints. If it lasts less than month, its leaves also take manyBytes,

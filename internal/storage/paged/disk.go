@@ -123,8 +123,13 @@ func (d *disk) read(f *File, rooms [][]byte, from, size int, direct bool) error 
 
 // readAndCopy is readAt for any file.
 func readAndCopy(file vfs.File, pieces [][]byte, offset int) (int, error) {
+	return readJoined(pieces, func(whole []byte) (int, error) { return file.ReadAt(whole, int64(offset)) })
+}
+
+// readJoined fills several pieces by one call of read.
+func readJoined(pieces [][]byte, read func(whole []byte) (int, error)) (int, error) {
 	if len(pieces) == 1 {
-		return file.ReadAt(pieces[0], int64(offset))
+		return read(pieces[0])
 	}
 	size := 0
 	for _, piece := range pieces {
@@ -132,7 +137,7 @@ func readAndCopy(file vfs.File, pieces [][]byte, offset int) (int, error) {
 	}
 	whole := buffers.Get(size)[:size]
 	defer buffers.Put(whole)
-	n, err := file.ReadAt(whole, int64(offset))
+	n, err := read(whole)
 	for rest := whole[:n]; len(rest) > 0; pieces = pieces[1:] {
 		rest = rest[copy(pieces[0], rest):]
 	}

@@ -15,10 +15,11 @@ func (s span) has(at int) bool { return s.from <= at && at < s.to }
 
 // File is what the cache has of one file. It is safe for concurrent use.
 type File struct {
-	pager *Pager
-	path  string
-	size  int
-	users atomic.Int32
+	pager  *Pager
+	path   string
+	size   int
+	remote Remote // nil for a file on the disk
+	users  atomic.Int32
 
 	mu    locks.Mutex[File]
 	index []indexed // ascending, and none overlap

@@ -25,7 +25,7 @@ import (
 
 const (
 	// leastCost is the bytes that a disk moves in the time of one small read.
-	leastCost = 32 << 10
+	leastCost = slice.DiskPrice
 	// longestRead keeps one read from holding up the others for more than about a millisecond.
 	longestRead = 512 << 10
 	// inFlight keeps a disk busy. The rest wait here, where their order can be chosen.
@@ -47,6 +47,7 @@ type Pager struct {
 	rt      sched.Runtime
 	gate    *gate.Gate
 	disk    *disk
+	store   *storeQueue
 	cache   cache
 	evicter evicter // usually nil
 
@@ -71,6 +72,7 @@ func New(rt sched.Runtime, fs vfs.FS, metrics prometheus.Registerer) *Pager {
 	p.evicter, _ = fs.(evicter)
 	p.cache.limit.Store(usualCache)
 	with := promauto.With(metrics)
+	p.store = newStoreQueue(rt, with)
 	p.reads = with.NewCounter(prometheus.CounterOpts{
 		Name: "shardline_slice_reads_total", Help: "Reads of slice files that missed the cache.",
 	})

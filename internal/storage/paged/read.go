@@ -1,6 +1,7 @@
 package paged
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"sync/atomic"
@@ -12,10 +13,11 @@ import (
 	"github.com/shardline/shardline/internal/format/slice"
 )
 
-// read is a request to the disk. It takes memory only once it has its turn, and then serves every task that needs its pages.
+// read is a request to the disk or a store. It takes memory only once it has its turn, and then serves every task that needs its pages.
 type read struct {
 	span
 	kind  slice.Kind
+	far   bool         // it goes to a store
 	began atomic.Int64 // one more than when the disk was given it
 	done  chan struct{}
 	err   error
@@ -53,23 +55,32 @@ func (r *read) ended() bool {
 }
 
 func (s *Session) queue(f *File, pages span, kind slice.Kind) *read {
-	p, r := s.pager, &read{span: pages, kind: kind, done: make(chan struct{})}
+	p, r := s.pager, &read{span: pages, kind: kind, far: f.far(pages), done: make(chan struct{})}
 	if s.cancel == nil {
 		s.ctx, s.cancel = p.rt.WithTimeout(s.ctx, 1000*time.Hour)
 	}
-	ctx, cost := s.ctx, int64(max(leastCost, pages.len()))
+	ctx, line, cost := s.ctx, p.gate, int64(max(leastCost, pages.len()))
+	var busy time.Duration
+	if r.far {
+		line = p.store.gate
+		cost, busy = p.store.cost(pages, p.cache.limit.Load())
+	} else {
+		busy = p.enqueue(cost)
+	}
 	flow, born := s.task.Place()
-	s.task.Bill(p.enqueue(cost))
+	s.task.Bill(busy)
 	f.Retain()
 	r.holders.Store(1)
 	p.rt.Go(func() {
 		defer f.Release()
-		r.err = p.gate.Acquire(ctx, flow, born, cost)
+		r.err = line.Acquire(ctx, flow, born, cost)
 		if r.err == nil {
-			defer p.gate.Release(flow, cost)
-			r.err = f.load(r)
+			defer line.Release(flow, cost)
+			r.err = f.load(ctx, r)
 		}
-		p.enqueue(-cost)
+		if !r.far {
+			p.enqueue(-cost)
+		}
 		close(r.done)
 		r.letGo()
 	})
@@ -78,7 +89,7 @@ func (s *Session) queue(f *File, pages span, kind slice.Kind) *read {
 
 // atOnce calls read if the page cache probably has some bytes, which then need no turn. It reports whether that had them.
 func (f *File) atOnce(s span, read func(vfs.File) bool) bool {
-	if f.pager.bypasses() {
+	if f.pager.bypasses() || f.remote != nil {
 		return false
 	}
 	h := f.pager.disk.find(handleKey{f, false})
@@ -122,7 +133,7 @@ func (f *File) roomsOf(pieces []*extent) (s span, rooms [][]byte, size int) {
 }
 
 // load reads the pages that no other task has read meanwhile.
-func (f *File) load(r *read) error {
+func (f *File) load(ctx context.Context, r *read) error {
 	p, pieces := f.pager, f.claim(r)
 	if len(pieces) == 0 {
 		return nil
@@ -130,10 +141,20 @@ func (f *File) load(r *read) error {
 	r.pieces = pieces
 	defer f.publish(pieces)
 	s, rooms, size := f.roomsOf(pieces)
+	if r.far {
+		err := p.store.timed(p.rt, size, func() error { return f.fetch(ctx, rooms, s.from, size) })
+		if err != nil {
+			f.forget(s)
+		}
+		return err
+	}
 	r.began.Store(int64(p.rt.Now()) + 1)
 	p.reads.Inc()
 	p.bytes.Add(float64(s.len()))
 	err := p.timed(int64(max(leastCost, s.len())), func() error {
+		if f.remote != nil {
+			return f.fetch(ctx, rooms, s.from, size)
+		}
 		direct := true
 		if !p.bypasses() {
 			_ = p.disk.use(handleKey{f, false}, func(file vfs.File) error { // the read meets an error again
@@ -145,9 +166,11 @@ func (f *File) load(r *read) error {
 	})
 	if err != nil {
 		f.forget(s)
+	}
+	if err != nil && f.remote == nil {
 		return f.unreadable(s.from, err)
 	}
-	return nil
+	return err
 }
 
 func (f *File) unreadable(offset int, err error) error {
@@ -158,7 +181,7 @@ func (s *Session) wait(r *read) error {
 	rt := s.pager.rt
 	for !r.ended() {
 		began := time.Duration(r.began.Load())
-		if s.pager.Stalled() || began > 0 && rt.Now()-began >= s.pager.patience() {
+		if !r.far && s.pager.Stalled() || began > 0 && rt.Now()-began >= s.pager.patience() {
 			return ErrStalled
 		}
 		if err := rt.Wait(s.ctx, r.done, stallLimit/4); !errors.Is(err, sched.ErrTimeout) {

@@ -15,6 +15,8 @@ type Disk struct {
 	Prompt bool
 	// Churning is the opposite of Lasts.
 	Churning bool
+	// Dearer is how many bytes a read costs more than on a disk.
+	Dearer int
 	// Reads and Bytes count what was not cached.
 	Reads, Bytes int
 
@@ -72,6 +74,9 @@ func (d *Disk) Ahead(from, to int, _ slice.Kind) {
 
 // Lasts implements slice.Source.
 func (d *Disk) Lasts() bool { return !d.Churning }
+
+// Price implements slice.Source.
+func (d *Disk) Price() int { return slice.DiskPrice + d.Dearer }
 
 func (d *Disk) load(from, to int) {
 	before := d.Bytes
