@@ -32,10 +32,11 @@ type build struct {
 type spent struct {
 	cpu, wall                        time.Duration
 	dashboards, rounds, calls, moved int64
+	reads, read                      int64
 }
 
 func (s *spent) add(o spent) {
-	*s = spent{s.cpu + o.cpu, s.wall + o.wall, s.dashboards + o.dashboards, s.rounds + o.rounds, s.calls + o.calls, s.moved + o.moved}
+	*s = spent{s.cpu + o.cpu, s.wall + o.wall, s.dashboards + o.dashboards, s.rounds + o.rounds, s.calls + o.calls, s.moved + o.moved, s.reads + o.reads, s.read + o.read}
 }
 
 func (s *spent) each(total int64) float64 { return float64(total) / float64(s.dashboards) }
@@ -51,6 +52,9 @@ func (c *command) startAll(ctx context.Context) ([]*build, error) {
 		}
 		if len(c.Pin) > 0 {
 			opts.Args = []string{"--cores", "1"}
+		}
+		if c.Cache != "" {
+			opts.Args = append(opts.Args, "--cache", c.Cache)
 		}
 		target, err := bench.Start(ctx, opts)
 		if err != nil {
@@ -70,7 +74,10 @@ func (c *command) prepare(ctx context.Context, b *build) error {
 	if _, err := bench.Run(ctx, b.Target, load); err != nil {
 		return err
 	}
-	err := errors.Join(rig.WaitFinished(ctx, b.Target), b.Warm())
+	err := rig.WaitFinished(ctx, b.Target)
+	if c.Cache == "" {
+		err = errors.Join(err, b.Warm())
+	}
 	for i, node := range b.Local.Nodes() {
 		gateway, failed := client.New(client.Config{URLs: []string{node.URL()}})
 		b.gateways, err = append(b.gateways, gateway), errors.Join(err, failed)
@@ -87,6 +94,7 @@ func (b *build) answer(ctx context.Context, requests []client.ChartRequest, atOn
 	var mu sync.Mutex
 	var group errgroup.Group
 	group.SetLimit(atOnce)
+	usage := b.Meter(ctx)
 	before, err := b.cpuTime()
 	began := time.Now()
 	for _, req := range requests {
@@ -105,7 +113,8 @@ func (b *build) answer(ctx context.Context, requests []client.ChartRequest, atOn
 	err = errors.Join(err, group.Wait())
 	all.wall = time.Since(began)
 	after, failed := b.cpuTime()
-	all.cpu = after - before
+	used := usage()
+	all.cpu, all.reads, all.read = after-before, int64(used.Reads), int64(used.ReadBytes)
 	return all, errors.Join(err, failed)
 }
 

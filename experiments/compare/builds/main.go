@@ -23,9 +23,12 @@ type command struct {
 	Binaries []string       `arg:"" type:"existingfile" help:"The shardline programs. Each keeps its data in a folder of its own name, and is compared with the first."`
 	Dir      string         `required:"" type:"path" help:"Where to keep the data."`
 	Fleet    string         `default:"scada" help:"The fleet, or a shape."`
-	Devices  int            `default:"4" help:"How many devices to load. A dashboard has all their series, or the first 200."`
+	Devices  int            `default:"4" help:"How many devices to load."`
 	History  bench.Length   `default:"90d" help:"How much history to load."`
 	Ranges   []bench.Length `default:"1h,1d,7d,30d,90d" help:"The dashboards' ranges."`
+	Series   int            `default:"200" help:"The most series in a dashboard."`
+	Methods  []string       `default:"lttb" help:"The dashboards' methods."`
+	Cache    string         `placeholder:"SIZE" help:"Bound each node's cache, so that charts come from the disk (default: everything is cached)."`
 	Nodes    int            `default:"6" help:"The nodes of each cluster."`
 	Pin      []int          `placeholder:"CPU" help:"Give each node one core: the first node of each cluster the first of these, and so on."`
 	Memory   int64          `default:"8" placeholder:"GIB" help:"Each node's memory in GiB."`
@@ -36,11 +39,12 @@ type command struct {
 	Count    int            `default:"60" help:"How many dashboards make a round."`
 	Rounds   int            `default:"5" help:"How many rounds to measure."`
 
-	fleet *fleet.Fleet
+	fleet  *fleet.Fleet
+	method string
 }
 
 func main() {
-	rig.Main("Compare what a warm dashboard costs in several builds.", &command{})
+	rig.Main("Compare what a dashboard costs in several builds.", &command{})
 }
 
 func (c *command) Run(ctx context.Context) (err error) {
@@ -60,10 +64,12 @@ func (c *command) Run(ctx context.Context) (err error) {
 	if err != nil {
 		return err
 	}
-	fmt.Print("Median (lowest-highest) of the rounds.\n\n| Range | Build | CPU ms | Percent of the first's | Wall ms | Rounds | Calls | KB moved |\n|---|---|---|---|---|---|---|---|\n")
-	for _, length := range c.Ranges {
-		if err := c.compare(ctx, builds, length); err != nil {
-			return fmt.Errorf("%s: %w", length, err)
+	fmt.Print("Median (lowest-highest) of the rounds.\n\n| Chart | Build | CPU ms | Percent of the first's | Wall ms | Rounds | Calls | KB moved | Reads | MB read |\n|---|---|---|---|---|---|---|---|---|---|\n")
+	for _, c.method = range c.Methods {
+		for _, length := range c.Ranges {
+			if err := c.compare(ctx, builds, length); err != nil {
+				return fmt.Errorf("%s: %w", length, err)
+			}
 		}
 	}
 	return nil
@@ -90,8 +96,8 @@ func (c *command) compare(ctx context.Context, builds []*build, length bench.Len
 		}
 	}
 	for i, r := range rows {
-		fmt.Printf("| %s | %s | %s | %s | %.1f | %.1f | %.1f | %.0f |\n", length, filepath.Base(c.Binaries[i]), r.cpu, r.percent, r.wall.Median(),
-			r.all.each(r.all.rounds), r.all.each(r.all.calls), r.all.each(r.all.moved)/1e3)
+		fmt.Printf("| %s %s | %s | %s | %s | %.1f | %.1f | %.1f | %.0f | %.0f | %.1f |\n", c.method, length, filepath.Base(c.Binaries[i]), r.cpu, r.percent, r.wall.Median(),
+			r.all.each(r.all.rounds), r.all.each(r.all.calls), r.all.each(r.all.moved)/1e3, r.all.each(r.all.reads), r.all.each(r.all.read)/1e6)
 	}
 	return nil
 }
@@ -118,15 +124,16 @@ func (c *command) round(ctx context.Context, builds []*build, length bench.Lengt
 // request returns a dashboard of a range that no other has.
 func (c *command) request(length bench.Length) (req client.ChartRequest) {
 	var names, turbines []string
-	devices := min(c.fleet.Devices(), rig.Series)
+	devices := min(c.fleet.Devices(), c.Series)
 	for device := range devices {
 		turbines = append(turbines, fleet.Turbine(device))
 	}
-	for field := range min(c.fleet.Fields(), rig.Series/devices) {
-		names = append(names, c.fleet.Series(field*c.fleet.Fields()/min(c.fleet.Fields(), rig.Series/devices)).Name)
+	for field := range min(c.fleet.Fields(), c.Series/devices) {
+		names = append(names, c.fleet.Series(field*c.fleet.Fields()/min(c.fleet.Fields(), c.Series/devices)).Name)
 	}
 	req.Selectors = []string{fmt.Sprintf(`{__name__=~%q,turbine=~%q}`, strings.Join(names, "|"), strings.Join(turbines, "|"))}
 	start, end := bench.Class{Range: length}.DrawRange(rig.End.Add(-time.Duration(c.History)).UnixNano(), rig.End.UnixNano())
 	req.Start, req.End, req.Discard = client.Nanos(start), client.Nanos(end), true
+	req.Method = client.Method(c.method)
 	return req
 }
