@@ -66,13 +66,24 @@ Both faults had one cause: a burst counted as one, whatever its length. A few sh
 Requiring only that pauses be filled also cleared two devices that work at odd times with long silences, which a changing tag explains as well. Those stay refused.
 Weighing by time without the count of strays refused 37 of 40 days of devices that lose 40% of their points, so families that work side by side need both.
 
+## A tag that changes at nearly every point
+
+With three gateways drawn at random, every day was three times too high, since a series' usual step was then a pause. A series whose shortest steps are common, with none between one and two of them, now takes those for its pace.
+
+| Design | Relayed, days wrong of 171 | Devices that lose 70% of their points or report on change |
+|---|---|---|
+| The median step | 142 | None refused |
+| The beat, with the same verdicts | 0 | Up to 8 days of 10 refused, and a large fleet over its budget |
+| The beat, only for a family that seldom has two points on one. Past 200,000 skips only each series' start is cut, which can only refuse | 0 | None of 200 refused |
+
+Asking the family before comparing a pair took a test of 100 relayed devices from 16 s to under 3. The price is a second pass for fleets that report on change at a fixed scan.
+
 ## What remains
 
 - Two devices that are each down for 30% of the time were refused on 1 day of 200, and one that reports irregularly and changes modes on 12.
 - A farm with outages and two changing tags was refused on 13. On 14 its sum was over 1% low, as no line is drawn across an outage in which the tag changed for good. Such series do not take turns. No day counted time twice, or lacked any that a series spans.
 - A farm whose changes are untidy, such as with a point of both modes at one time, is mostly refused, since one overlap in one device is enough.
-- A tag that changes at every point or two, or at each waking, looks like several devices, and is added up as those. Taking the shortest common step for the pace would find a gateway that is drawn at random,
-  but would also send every fleet that reports on change into the second pass, and a large one over its budget.
+- A tag that changes in strict rotation, or at each waking, has the same times as several devices, and is added up as those.
 - Devices that report only while in use, such as two chargers, take turns on many days, and are refused. Two that have a dozen points each, at random, were joined on one day of 100, until [few points came to need more proof](bugs/turns_refused_by_chance.md).
 - In a large fleet, a changing tag that has more values at work than any tag that names devices is taken for one of those.
 - A group with more than about 450,000 pauses among its suspects is over budget, where it used to be answered.

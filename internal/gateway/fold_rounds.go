@@ -142,11 +142,11 @@ func (f *folding) pass(ctx context.Context) error {
 }
 
 // tellPauses prepares a second pass.
-func (f *folding) tellPauses(pauses map[uint64]uint64) {
+func (f *folding) tellPauses(pauses map[uint64]fold.Pause) {
 	byHome := map[cluster.GroupID][]wire.Pause{}
 	for _, number := range slices.Sorted(maps.Keys(pauses)) {
 		group := cluster.GroupID(number >> 32)
-		byHome[group] = append(byHome[group], wire.Pause{ID: uint32(number), Nanos: pauses[number]})
+		byHome[group] = append(byHome[group], wire.Pause{ID: uint32(number), Steps: wire.PauseSteps(pauses[number])})
 	}
 	for _, h := range f.homes {
 		h.ask.Again, h.ask.Pauses = true, byHome[h.ask.Group]

@@ -14,7 +14,7 @@ import (
 )
 
 //go:generate go tool msgp -file fold.go -o fold_gen.go -io=false -tests=false -unexported
-//msgp:vartuple FoldRequest FoldSpec foldTerm foldOperand FoldAsk Member Pause Quote QuotedGroup FoldSize Folded Sheet StretchEnds Batch Patch PatchPart
+//msgp:vartuple FoldRequest FoldSpec foldTerm foldOperand FoldAsk Member Pause PauseSteps Quote QuotedGroup FoldSize Folded Sheet StretchEnds Batch Patch PatchPart
 //msgp:replace cluster.GroupID with:uint32
 
 // FoldMethod takes a FoldRequest. A fold has three rounds. The home replicas each give a Quote.
@@ -66,7 +66,13 @@ type FoldAsk struct {
 // Pause is the step at which the stretches of a series are cut.
 type Pause struct {
 	ID    uint32
-	Nanos uint64
+	Steps PauseSteps
+}
+
+// PauseSteps is a fold.Pause.
+type PauseSteps struct {
+	Nanos, Early uint64
+	Until        int64
 }
 
 // Quote is what folding a home group's series will take.
@@ -138,7 +144,7 @@ type Batch struct {
 type Patch struct {
 	Group, ID, File uint32
 	Parts           []PatchPart // the series, and then the other fields that the condition needs
-	Pause           uint64      // from FoldAsk.Pauses
+	Pause           PauseSteps  // from FoldAsk.Pauses
 }
 
 // PatchPart is the points of one series in a Patch.

@@ -180,10 +180,11 @@ func (z *FoldAsk) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.AppendBool(o, z.Again)
 	o = msgp.AppendArrayHeader(o, uint32(len(z.Pauses)))
 	for za0003 := range z.Pauses {
-		// array header, size 2
-		o = append(o, 0x92)
-		o = msgp.AppendUint32(o, z.Pauses[za0003].ID)
-		o = msgp.AppendUint64(o, z.Pauses[za0003].Nanos)
+		o, err = z.Pauses[za0003].MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Pauses", za0003)
+			return
+		}
 	}
 	return
 }
@@ -287,36 +288,10 @@ func (z *FoldAsk) UnmarshalMsg(bts []byte) (o []byte, err error) {
 			z.Pauses = make([]Pause, zb0005)
 		}
 		for za0003 := range z.Pauses {
-			var zb0006 uint32
-			zb0006, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			bts, err = z.Pauses[za0003].UnmarshalMsg(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "Pauses", za0003)
 				return
-			}
-			for zb0006 > 0 {
-				z.Pauses[za0003].ID, bts, err = msgp.ReadUint32Bytes(bts)
-				if err != nil {
-					err = msgp.WrapError(err, "Pauses", za0003, "ID")
-					return
-				}
-				if zb0006--; zb0006 == 0 {
-					break
-				}
-				z.Pauses[za0003].Nanos, bts, err = msgp.ReadUint64Bytes(bts)
-				if err != nil {
-					err = msgp.WrapError(err, "Pauses", za0003, "Nanos")
-					return
-				}
-				if zb0006--; zb0006 == 0 {
-					break
-				}
-				for ; zb0006 > 0; zb0006-- {
-					bts, err = msgp.Skip(bts)
-					if err != nil {
-						err = msgp.WrapError(err)
-						return
-					}
-				}
 			}
 		}
 		if zb0001--; zb0001 == 0 {
@@ -340,7 +315,10 @@ func (z *FoldAsk) Msgsize() (s int) {
 	for za0001 := range z.Exact {
 		s += z.Exact[za0001].Msgsize()
 	}
-	s += msgp.ArrayHeaderSize + (len(z.Lone) * (msgp.Uint64Size)) + msgp.BoolSize + msgp.ArrayHeaderSize + (len(z.Pauses) * (10 + msgp.Uint32Size + msgp.Uint64Size))
+	s += msgp.ArrayHeaderSize + (len(z.Lone) * (msgp.Uint64Size)) + msgp.BoolSize + msgp.ArrayHeaderSize
+	for za0003 := range z.Pauses {
+		s += z.Pauses[za0003].Msgsize()
+	}
 	return
 }
 
@@ -1298,7 +1276,11 @@ func (z *Patch) MarshalMsg(b []byte) (o []byte, err error) {
 			return
 		}
 	}
-	o = msgp.AppendUint64(o, z.Pause)
+	// array header, size 3
+	o = append(o, 0x93)
+	o = msgp.AppendUint64(o, z.Pause.Nanos)
+	o = msgp.AppendUint64(o, z.Pause.Early)
+	o = msgp.AppendInt64(o, z.Pause.Until)
 	return
 }
 
@@ -1356,10 +1338,44 @@ func (z *Patch) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
-		z.Pause, bts, err = msgp.ReadUint64Bytes(bts)
+		var zb0003 uint32
+		zb0003, bts, err = msgp.ReadArrayHeaderBytes(bts)
 		if err != nil {
 			err = msgp.WrapError(err, "Pause")
 			return
+		}
+		for zb0003 > 0 {
+			z.Pause.Nanos, bts, err = msgp.ReadUint64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Pause", "Nanos")
+				return
+			}
+			if zb0003--; zb0003 == 0 {
+				break
+			}
+			z.Pause.Early, bts, err = msgp.ReadUint64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Pause", "Early")
+				return
+			}
+			if zb0003--; zb0003 == 0 {
+				break
+			}
+			z.Pause.Until, bts, err = msgp.ReadInt64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Pause", "Until")
+				return
+			}
+			if zb0003--; zb0003 == 0 {
+				break
+			}
+			for ; zb0003 > 0; zb0003-- {
+				bts, err = msgp.Skip(bts)
+				if err != nil {
+					err = msgp.WrapError(err)
+					return
+				}
+			}
 		}
 		if zb0001--; zb0001 == 0 {
 			break
@@ -1382,7 +1398,7 @@ func (z *Patch) Msgsize() (s int) {
 	for za0001 := range z.Parts {
 		s += z.Parts[za0001].Msgsize()
 	}
-	s += msgp.Uint64Size
+	s += 1 + msgp.Uint64Size + msgp.Uint64Size + msgp.Int64Size
 	return
 }
 
@@ -1537,12 +1553,16 @@ func (z *PatchPart) Msgsize() (s int) {
 }
 
 // MarshalMsg implements msgp.Marshaler
-func (z Pause) MarshalMsg(b []byte) (o []byte, err error) {
+func (z *Pause) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// array header, size 2
 	o = append(o, 0x92)
 	o = msgp.AppendUint32(o, z.ID)
-	o = msgp.AppendUint64(o, z.Nanos)
+	// array header, size 3
+	o = append(o, 0x93)
+	o = msgp.AppendUint64(o, z.Steps.Nanos)
+	o = msgp.AppendUint64(o, z.Steps.Early)
+	o = msgp.AppendInt64(o, z.Steps.Until)
 	return
 }
 
@@ -1563,9 +1583,105 @@ func (z *Pause) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		var zb0002 uint32
+		zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Steps")
+			return
+		}
+		for zb0002 > 0 {
+			z.Steps.Nanos, bts, err = msgp.ReadUint64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Steps", "Nanos")
+				return
+			}
+			if zb0002--; zb0002 == 0 {
+				break
+			}
+			z.Steps.Early, bts, err = msgp.ReadUint64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Steps", "Early")
+				return
+			}
+			if zb0002--; zb0002 == 0 {
+				break
+			}
+			z.Steps.Until, bts, err = msgp.ReadInt64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Steps", "Until")
+				return
+			}
+			if zb0002--; zb0002 == 0 {
+				break
+			}
+			for ; zb0002 > 0; zb0002-- {
+				bts, err = msgp.Skip(bts)
+				if err != nil {
+					err = msgp.WrapError(err)
+					return
+				}
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		for ; zb0001 > 0; zb0001-- {
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *Pause) Msgsize() (s int) {
+	s = 1 + msgp.Uint32Size + 1 + msgp.Uint64Size + msgp.Uint64Size + msgp.Int64Size
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z PauseSteps) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 3
+	o = append(o, 0x93)
+	o = msgp.AppendUint64(o, z.Nanos)
+	o = msgp.AppendUint64(o, z.Early)
+	o = msgp.AppendInt64(o, z.Until)
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *PauseSteps) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
 		z.Nanos, bts, err = msgp.ReadUint64Bytes(bts)
 		if err != nil {
 			err = msgp.WrapError(err, "Nanos")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.Early, bts, err = msgp.ReadUint64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Early")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.Until, bts, err = msgp.ReadInt64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Until")
 			return
 		}
 		if zb0001--; zb0001 == 0 {
@@ -1584,8 +1700,8 @@ func (z *Pause) UnmarshalMsg(bts []byte) (o []byte, err error) {
 }
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
-func (z Pause) Msgsize() (s int) {
-	s = 1 + msgp.Uint32Size + msgp.Uint64Size
+func (z PauseSteps) Msgsize() (s int) {
+	s = 1 + msgp.Uint64Size + msgp.Uint64Size + msgp.Int64Size
 	return
 }
 

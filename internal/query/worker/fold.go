@@ -179,7 +179,7 @@ func (t *foldTask) foldPatch(b *wire.Batch, files []*slice.File, p *wire.Patch) 
 	}
 	err := t.load(&t.Part, b, files, &parts[0])
 	t.folder.Begin(b.Lone)
-	t.folder.CutAt(p.Pause)
+	t.folder.CutAt(fold.Pause(p.Pause))
 	if err == nil && t.plan.Stored() {
 		t.EachWindow(&t.spec, func(w *chart.Window, total *exact.Total, _ bool) { t.folder.Window(w, total) })
 	} else if err == nil {

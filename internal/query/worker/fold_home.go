@@ -67,7 +67,7 @@ func (t *foldTask) answerHome(ask *wire.FoldAsk) ([]byte, error) {
 func (h *homeFold) patchOf(id uint32) wire.Patch {
 	patch := wire.Patch{Group: h.group, ID: id}
 	if at, found := slices.BinarySearchFunc(h.pauses, id, func(p wire.Pause, id uint32) int { return cmp.Compare(p.ID, id) }); found {
-		patch.Pause = h.pauses[at].Nanos
+		patch.Pause = h.pauses[at].Steps
 	}
 	return patch
 }

@@ -16,6 +16,7 @@ type Collector struct {
 
 	// In a second pass, by series. Only suspects have a pace.
 	paces   map[uint64]pace
+	probes  map[uint64]probe
 	devices map[uint64]series.Device
 }
 
@@ -68,7 +69,7 @@ func (c *Collector) Rows() ([]Row, error) {
 	for _, name := range slices.SortedFunc(maps.Keys(c.groups), series.Compare) {
 		g, columns, points := c.groups[name], make([][]Value, len(p.Reducers)), false
 		if g.sortEnds(); c.paces != nil {
-			if err := c.joinTurns(g); err != nil {
+			if err := cmp.Or(c.probeStarts(g), c.joinTurns(g)); err != nil {
 				return nil, err
 			}
 		}
@@ -109,17 +110,17 @@ func Local(p *Plan, all []Series) ([]Row, error) {
 		byName[all[i].Series] = &all[i]
 	}
 	c := NewCollector(p)
-	c.addLocal(all, byName)
+	c.addLocal(all, byName, nil)
 	if pauses, _ := c.Suspects(); len(pauses) > 0 {
 		for i := range all {
 			c.AddDevice(uint64(i), all[i].Device)
 		}
-		c.addLocal(all, byName)
+		c.addLocal(all, byName, pauses)
 	}
 	return c.Rows()
 }
 
-func (c *Collector) addLocal(all []Series, byName map[series.Series]*Series) {
+func (c *Collector) addLocal(all []Series, byName map[series.Series]*Series, pauses map[uint64]Pause) {
 	p, groupOf, f := c.plan, c.plan.Grouper(), new(Folder)
 	f.Reset(p)
 	for i, s := range all {
@@ -127,7 +128,7 @@ func (c *Collector) addLocal(all []Series, byName map[series.Series]*Series) {
 			continue
 		}
 		f.Begin(false)
-		f.CutAt(c.paces[uint64(i)].pause)
+		f.CutAt(pauses[uint64(i)])
 		f.Points(s.T, s.V, p.Tests(s.Series), func(operand int, at []int64) []float64 {
 			other := cmp.Or(byName[series.Series{Name: p.Operands[operand].Field, Device: s.Device}], &Series{})
 			return Align(nil, at, other.T, other.V)

@@ -13,6 +13,7 @@ import (
 type family struct {
 	members []*suspect
 	shape   shape
+	fills   bool    // see fillsBeats
 	bursts  []burst // once it has been asked for
 }
 
@@ -36,7 +37,7 @@ func (t *turns) familyOf(a, b *suspect) *family {
 	f := t.families[id][rest(a)]
 	if f.bursts == nil {
 		f.bursts = burstsOf(f.members)
-		f.shape, t.work = shapeOf(f.bursts), t.work+20*len(f.bursts)
+		f.shape, f.fills, t.work = shapeOf(f.bursts), f.fillsBeats(), t.work+20*len(f.bursts)
 	}
 	return f
 }

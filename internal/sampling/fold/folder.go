@@ -23,7 +23,7 @@ type Folder struct {
 	last  int64 // the last time of the cell's window
 	cells int   // that it has begun
 	lone  bool
-	pause uint64
+	pause Pause
 	steps stepCounts // of the lines that it has drawn
 	ends  Ends       // of its latest part
 	parts []Ends     // the earlier ones
@@ -53,16 +53,26 @@ func (f *Folder) Reset(p *Plan) { f.plan, f.sheets, f.bounds = p, f.sheets[:0], 
 // Begin starts a stretch of a series, and drops one that was not ended. lone says that the group has no other points from its
 // first to its last.
 func (f *Folder) Begin(lone bool) {
-	f.pause = 0
+	f.pause = Pause{}
 	f.steps.reset()
 	f.out, f.cells, f.lone, f.parts = sheetWriter{data: f.out.data[:0]}, 0, lone, f.parts[:0]
 	f.cell.reset(0)
 }
 
-// CutAt ends a part of the stretch at each step of at least so many nanoseconds, unless that is zero. See Collector.Suspects.
-func (f *Folder) CutAt(pause uint64) { f.pause = pause }
+// Pause is the shortest step at which a series is cut, in nanoseconds. Zero stands for none.
+type Pause struct {
+	Nanos uint64
+	Early uint64 // for steps that begin before Until
+	Until int64
+}
 
-func (f *Folder) pauses(from, to int64) bool { return f.pause > 0 && uint64(to-from) >= f.pause }
+// CutAt ends a part of the stretch at each pause. See Collector.Suspects.
+func (f *Folder) CutAt(p Pause) { f.pause = p }
+
+func (f *Folder) pauses(from, to int64) bool {
+	p, step := &f.pause, uint64(to-from)
+	return p.Nanos > 0 && step >= p.Nanos || p.Early > 0 && step >= p.Early && from < p.Until
+}
 
 // Window adds the stretch's next window, for a plan that is Stored.
 func (f *Folder) Window(w *chart.Window, total *exact.Total) {
@@ -99,7 +109,7 @@ func (f *Folder) Points(t []int64, v []float64, tests uint32, column Column) {
 		if found {
 			n++
 		}
-		for i := 1; i < n && f.pause > 0; i++ {
+		for i, cuts := 1, f.pause != (Pause{}); cuts && i < n; i++ {
 			if f.pauses(t[i-1], t[i]) {
 				n = i
 			}
@@ -194,7 +204,7 @@ func (f *Folder) End() []Ends {
 	f.out.data = f.out.data[:0]
 	if f.cells > 0 && f.plan.area != "" {
 		last := f.ends
-		if f.plan.MayTakeTurns() && f.pause == 0 {
+		if f.plan.MayTakeTurns() && f.pause == (Pause{}) {
 			last.Steps = f.steps.append(nil)
 		}
 		f.parts = append(f.parts, last)

@@ -93,6 +93,9 @@ func TestDevicesThatOftenPauseAddUp(t *testing.T) {
 	for name, h := range map[string]habit{
 		"an hour with lost points": lossy(60, 0.1),
 		"a day with many lost":     lossy(1440, 0.4),
+		"a day with most lost":     lossy(1440, 0.7),
+		"on change, often":         scanned(0.45),
+		"on change, seldom":        scanned(0.15),
 		"different paces": func(rng *rand.Rand, device int, report func(int, float64)) {
 			pace := []float64{1, 60, 15, 360}[device%4]
 			for at := rng.Float64() * pace; at < 1440; at += pace {
@@ -169,4 +172,52 @@ func TestDevicesThatReportOnlyInUseAddUp(t *testing.T) {
 		_, broken = charger.integralOf(2, seed)
 	}
 	knownbug.Expect(t, "turns_refused_by_chance", broken)
+}
+
+// relayed reports at a steady pace, and each point names the gateway that happened to pass it on.
+func relayed(gateways int, pace, jitter float64) habit {
+	return func(rng *rand.Rand, _ int, report func(int, float64)) {
+		for at := pace * rng.Float64(); at < 1440; at += pace {
+			report(rng.IntN(gateways), at+jitter*pace*rng.Float64())
+		}
+	}
+}
+
+func TestATagThatChangesAtNearlyEveryPointCountsNoTimeTwice(t *testing.T) {
+	for _, c := range []struct {
+		gateways, devices int
+		pace, jitter      float64
+		days              uint64
+	}{{2, 1, 1, 0, 40}, {3, 1, 1, 0, 40}, {3, 1, 10, 0.05, 40}, {5, 1, 1, 0.05, 40}, {3, 20, 1, 0.05, 10}, {3, 1, 0.002, 0, 1}, {3, 100, 0.1, 0.05, 1}} {
+		wrong, refused := 0, 0
+		for seed := range c.days {
+			if share, err := relayed(c.gateways, c.pace, c.jitter).integralOf(c.devices, seed); err != nil {
+				refused++
+			} else if math.Abs(share-1) > 0.02 {
+				wrong++
+			}
+		}
+		if wrong > 0 || refused > 0 && c.pace >= 1 { // a faster device has too many pauses to join
+			t.Errorf("%+v: %d days are wrong, and %d refused", c, wrong, refused)
+		}
+	}
+}
+
+// scanned looks at its value each minute, on the minute, and reports it if it has changed.
+func scanned(changes float64) habit {
+	return func(rng *rand.Rand, _ int, report func(int, float64)) {
+		for at := range 1440 {
+			if rng.Float64() < changes {
+				report(0, float64(at))
+			}
+		}
+	}
+}
+
+func TestALargeFleetThatReportsOnChangeAddsUp(t *testing.T) {
+	for _, devices := range []int{400, 1500} {
+		if share, err := scanned(0.15).integralOf(devices, 1); err != nil || math.Abs(share-1) > 1e-6 {
+			t.Errorf("%d devices: got %v of their integral, and %v", devices, share, err)
+		}
+	}
 }

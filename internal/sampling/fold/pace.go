@@ -98,6 +98,7 @@ type pace struct {
 	pauses   uint64
 	idle     float64 // the time in those
 	regular  bool    // its shorter steps are about equal
+	beats    bool    // pause is one skipped beat: see beatPace
 	borrowed bool    // pause is that of another series
 }
 

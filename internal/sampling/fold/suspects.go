@@ -18,6 +18,7 @@ type track struct {
 	pace
 	first, last float64 // times, near enough for suspicion
 	ends        []seriesEnds
+	probe       probe
 }
 
 func (t *track) number() uint64 { return t.ends[0].series }
@@ -35,9 +36,9 @@ func (g *collected) tracks() (all []track) {
 // Suspects ends a first pass. It returns the series that may take turns, by their numbers, each with its shortest pause. If there are
 // any, the Collector is empty again and needs a second pass. In that a Folder is told those pauses, which makes so many more Ends,
 // and the Collector is told the device of every series.
-func (c *Collector) Suspects() (pauses map[uint64]uint64, moreEnds int64) {
-	steps, paces := new(stepCounts), map[uint64]pace{}
-	pauses = map[uint64]uint64{}
+func (c *Collector) Suspects() (pauses map[uint64]Pause, moreEnds int64) {
+	steps, paces, probes := new(stepCounts), map[uint64]pace{}, map[uint64]probe{}
+	pauses = map[uint64]Pause{}
 	for _, g := range c.groups {
 		g.sortEnds()
 		all := g.tracks()
@@ -46,11 +47,16 @@ func (c *Collector) Suspects() (pauses map[uint64]uint64, moreEnds int64) {
 		}
 		g.findPaces(all, steps)
 		for _, t := range suspects(all) {
-			paces[t.number()], pauses[t.number()], moreEnds = t.pace, t.pause, moreEnds+int64(t.pauses)
+			paces[t.number()], pauses[t.number()], moreEnds = t.pace, Pause{Nanos: t.pause}, moreEnds+int64(t.pauses)
+		}
+		for i := range all {
+			if n, p := all[i].number(), all[i].probe; p.pause > 0 {
+				probes[n], pauses[n], moreEnds = p, Pause{pauses[n].Nanos, p.pause, p.until}, moreEnds+int64(p.pauses)
+			}
 		}
 	}
 	if len(pauses) > 0 {
-		c.paces, c.devices = paces, map[uint64]series.Device{}
+		c.paces, c.probes, c.devices = paces, probes, map[uint64]series.Device{}
 		clear(c.groups)
 	}
 	return pauses, moreEnds
@@ -70,9 +76,15 @@ func (g *collected) findPaces(all []track, steps *stepCounts) {
 		}
 		return steps
 	}
+	beats := map[*track]pace{}
 	for i := range all {
-		all[i].pace = count(&all[i]).ownPace()
+		t := &all[i]
+		t.pace = count(t).ownPace()
+		if p, ok := steps.beatPace(t.pace); ok {
+			beats[t] = p
+		}
 	}
+	useBeats(beats)
 	most := slices.MaxFunc(all, func(a, b track) int { return cmp.Or(cmp.Compare(a.pauses, b.pauses), cmp.Compare(b.pause, a.pause)) })
 	for i := range all {
 		if t := &all[i]; most.regular && t.median >= most.pause && t.points <= 2*most.pauses {

@@ -37,10 +37,8 @@ func (c *Collector) joinTurns(g *collected) error {
 	}
 	var all []*suspect
 	for _, one := range tracks {
-		s := &suspect{track: one, device: c.devices[one.number()]}
-		s.pace = c.paces[one.number()]
-		s.findBursts()
-		all = append(all, s)
+		one.pace = c.paces[one.number()]
+		all = append(all, c.suspectOf(one))
 	}
 	for _, t.all = range byDevice(all) {
 		if err := t.tryPairs(); err != nil {
@@ -73,6 +71,12 @@ func (c *Collector) joinTurns(g *collected) error {
 	}
 	g.ends = ends
 	return nil
+}
+
+func (c *Collector) suspectOf(one track) *suspect {
+	s := &suspect{track: one, device: c.devices[one.number()]}
+	s.findBursts()
+	return s
 }
 
 // explain marks the series of a line that are idle for much longer than the line is.
@@ -128,6 +132,9 @@ const pausedPerStray = 9
 
 // try joins the family of two series that take turns, or reports that they do and that it cannot.
 func (t *turns) try(a, b *suspect) (unjoined bool) {
+	if (a.beats || b.beats) && !t.familyOf(a, b).fills {
+		return false
+	}
 	x, y := a.placesAmong(b), b.placesAmong(a)
 	t.work += 4 * (len(a.bursts) + len(b.bursts))
 	paused, snugBits := x.paused+y.paused, x.snugBits+y.snugBits
