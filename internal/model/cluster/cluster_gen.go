@@ -425,8 +425,8 @@ func (z FileKind) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *FileRef) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 5
-	o = append(o, 0x95)
+	// array header, size 6
+	o = append(o, 0x96)
 	o, err = z.ID.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "ID")
@@ -439,6 +439,15 @@ func (z *FileRef) MarshalMsg(b []byte) (o []byte, err error) {
 		o = msgp.AppendUint32(o, uint32(z.Holders[za0001]))
 	}
 	o = msgp.AppendUint8(o, uint8(z.Stage))
+	if z.Object == nil {
+		o = msgp.AppendNil(o)
+	} else {
+		o, err = z.Object.MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Object")
+			return
+		}
+	}
 	return
 }
 
@@ -512,6 +521,25 @@ func (z *FileRef) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		if msgp.IsNil(bts) {
+			bts, err = msgp.ReadNilBytes(bts)
+			if err != nil {
+				return
+			}
+			z.Object = nil
+		} else {
+			if z.Object == nil {
+				z.Object = new(Object)
+			}
+			bts, err = z.Object.UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Object")
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -527,6 +555,11 @@ func (z *FileRef) UnmarshalMsg(bts []byte) (o []byte, err error) {
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *FileRef) Msgsize() (s int) {
 	s = 1 + z.ID.Msgsize() + msgp.Int64Size + msgp.Uint64Size + msgp.ArrayHeaderSize + (len(z.Holders) * (msgp.Uint32Size)) + msgp.Uint8Size
+	if z.Object == nil {
+		s += msgp.NilSize
+	} else {
+		s += z.Object.Msgsize()
+	}
 	return
 }
 
@@ -933,6 +966,254 @@ func (z *NodeState) UnmarshalMsg(bts []byte) (o []byte, err error) {
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z NodeState) Msgsize() (s int) {
 	s = msgp.Uint8Size
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z Object) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 3
+	o = append(o, 0x93)
+	o = msgp.AppendUint64(o, z.Store)
+	o = msgp.AppendUint32(o, uint32(z.Group))
+	o = msgp.AppendUint64(o, z.Job)
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *Object) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		z.Store, bts, err = msgp.ReadUint64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Store")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		{
+			var zb0002 uint32
+			zb0002, bts, err = msgp.ReadUint32Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Group")
+				return
+			}
+			z.Group = GroupID(zb0002)
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.Job, bts, err = msgp.ReadUint64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Job")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		for ; zb0001 > 0; zb0001-- {
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z Object) Msgsize() (s int) {
+	s = 1 + msgp.Uint64Size + msgp.Uint32Size + msgp.Uint64Size
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z *Offload) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// map header, size 4
+	// string "To"
+	o = append(o, 0x84, 0xa2, 0x54, 0x6f)
+	o = msgp.AppendUint64(o, z.To)
+	// string "After"
+	o = append(o, 0xa5, 0x41, 0x66, 0x74, 0x65, 0x72)
+	o = msgp.AppendInt64(o, z.After)
+	// string "DeleteAfter"
+	o = append(o, 0xab, 0x44, 0x65, 0x6c, 0x65, 0x74, 0x65, 0x41, 0x66, 0x74, 0x65, 0x72)
+	o = msgp.AppendInt64(o, z.DeleteAfter)
+	// string "Stores"
+	o = append(o, 0xa6, 0x53, 0x74, 0x6f, 0x72, 0x65, 0x73)
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Stores)))
+	for za0001 := range z.Stores {
+		o, err = z.Stores[za0001].MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Stores", za0001)
+			return
+		}
+	}
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *Offload) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var field []byte
+	_ = field
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadMapHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		zb0001--
+		field, bts, err = msgp.ReadMapKeyZC(bts)
+		if err != nil {
+			err = msgp.WrapError(err)
+			return
+		}
+		switch msgp.UnsafeString(field) {
+		case "To":
+			z.To, bts, err = msgp.ReadUint64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "To")
+				return
+			}
+		case "After":
+			z.After, bts, err = msgp.ReadInt64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "After")
+				return
+			}
+		case "DeleteAfter":
+			z.DeleteAfter, bts, err = msgp.ReadInt64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "DeleteAfter")
+				return
+			}
+		case "Stores":
+			var zb0002 uint32
+			zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Stores")
+				return
+			}
+			if cap(z.Stores) >= int(zb0002) {
+				z.Stores = (z.Stores)[:zb0002]
+			} else {
+				z.Stores = make([]OffloadStore, zb0002)
+			}
+			for za0001 := range z.Stores {
+				bts, err = z.Stores[za0001].UnmarshalMsg(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Stores", za0001)
+					return
+				}
+			}
+		default:
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *Offload) Msgsize() (s int) {
+	s = 1 + 3 + msgp.Uint64Size + 6 + msgp.Int64Size + 12 + msgp.Int64Size + 7 + msgp.ArrayHeaderSize
+	for za0001 := range z.Stores {
+		s += z.Stores[za0001].Msgsize()
+	}
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z *OffloadStore) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 5
+	o = append(o, 0x95)
+	o = msgp.AppendUint64(o, z.ID)
+	o = msgp.AppendString(o, z.URL)
+	o = msgp.AppendString(o, z.Region)
+	o = msgp.AppendString(o, z.Addressing)
+	o = msgp.AppendBool(o, z.Yielded)
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *OffloadStore) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		z.ID, bts, err = msgp.ReadUint64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "ID")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.URL, bts, err = msgp.ReadStringBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "URL")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.Region, bts, err = msgp.ReadStringBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Region")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.Addressing, bts, err = msgp.ReadStringBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Addressing")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.Yielded, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Yielded")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		for ; zb0001 > 0; zb0001-- {
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *OffloadStore) Msgsize() (s int) {
+	s = 1 + msgp.Uint64Size + msgp.StringPrefixSize + len(z.URL) + msgp.StringPrefixSize + len(z.Region) + msgp.StringPrefixSize + len(z.Addressing) + msgp.BoolSize
 	return
 }
 
@@ -1456,8 +1737,8 @@ func (z *StoreToken) Msgsize() (s int) {
 func (z *Topology) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// check for omitted fields
-	zb0001Len := uint32(24)
-	var zb0001Mask uint32 /* 24 bits */
+	zb0001Len := uint32(25)
+	var zb0001Mask uint32 /* 25 bits */
 	_ = zb0001Mask
 	if z.RetentionResets == 0 {
 		zb0001Len--
@@ -1479,9 +1760,13 @@ func (z *Topology) MarshalMsg(b []byte) (o []byte, err error) {
 		zb0001Len--
 		zb0001Mask |= 0x400000
 	}
-	if z.Reigns == nil {
+	if z.Offload == nil {
 		zb0001Len--
 		zb0001Mask |= 0x800000
+	}
+	if z.Reigns == nil {
+		zb0001Len--
+		zb0001Mask |= 0x1000000
 	}
 	// variable map header, size zb0001Len
 	o = msgp.AppendMapHeader(o, zb0001Len)
@@ -1636,6 +1921,19 @@ func (z *Topology) MarshalMsg(b []byte) (o []byte, err error) {
 			}
 		}
 		if (zb0001Mask & 0x800000) == 0 { // if not omitted
+			// string "Offload"
+			o = append(o, 0xa7, 0x4f, 0x66, 0x66, 0x6c, 0x6f, 0x61, 0x64)
+			if z.Offload == nil {
+				o = msgp.AppendNil(o)
+			} else {
+				o, err = z.Offload.MarshalMsg(o)
+				if err != nil {
+					err = msgp.WrapError(err, "Offload")
+					return
+				}
+			}
+		}
+		if (zb0001Mask & 0x1000000) == 0 { // if not omitted
 			// string "Reigns"
 			o = append(o, 0xa6, 0x52, 0x65, 0x69, 0x67, 0x6e, 0x73)
 			o = msgp.AppendArrayHeader(o, uint32(len(z.Reigns)))
@@ -2025,6 +2323,23 @@ func (z *Topology) UnmarshalMsg(bts []byte) (o []byte, err error) {
 					return
 				}
 			}
+		case "Offload":
+			if msgp.IsNil(bts) {
+				bts, err = msgp.ReadNilBytes(bts)
+				if err != nil {
+					return
+				}
+				z.Offload = nil
+			} else {
+				if z.Offload == nil {
+					z.Offload = new(Offload)
+				}
+				bts, err = z.Offload.UnmarshalMsg(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Offload")
+					return
+				}
+			}
 		case "Reigns":
 			var zb0016 uint32
 			zb0016, bts, err = msgp.ReadArrayHeaderBytes(bts)
@@ -2089,6 +2404,12 @@ func (z *Topology) Msgsize() (s int) {
 	s += 12 + msgp.ArrayHeaderSize
 	for za0009 := range z.StoreTokens {
 		s += z.StoreTokens[za0009].Msgsize()
+	}
+	s += 8
+	if z.Offload == nil {
+		s += msgp.NilSize
+	} else {
+		s += z.Offload.Msgsize()
 	}
 	s += 7 + msgp.ArrayHeaderSize
 	for za0010 := range z.Reigns {

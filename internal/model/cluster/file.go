@@ -29,6 +29,7 @@ type FileRef struct {
 	Checksum uint64 // xxhash of the whole file
 	Holders  []NodeID
 	Stage    Stage
+	Object   *Object // nil unless it is offloaded
 }
 
 // Stage says whether a file has yet to be rewritten for its own sake.

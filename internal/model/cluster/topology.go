@@ -103,6 +103,8 @@ type Topology struct {
 
 	StoreTokens []StoreToken `msg:",omitempty"` // show which stores the cluster owns; replace the list rather than change it
 
+	Offload *Offload `msg:",omitempty"`
+
 	Reigns []Reign `msg:",omitempty"` // by group, of those that have had one; see Reign and SetReign
 
 	foreign []byte // the encoding that it came from, if another release wrote that; see Encode

@@ -343,6 +343,8 @@ func decodeEntry(data []byte) (e Entry, rest []byte, err error) {
 		e = new(Shelve)
 	case kindVet:
 		e = new(Vet)
+	case kindOffload:
+		e = new(Offload)
 	case kindCopy:
 		e = new(Copy)
 	default:

@@ -197,11 +197,12 @@ func (c *Compact) apply(s *State, _ []byte) *Result {
 
 func (m *Move) apply(s *State, _ []byte) *Result {
 	for _, ref := range m.Files {
-		if f := s.manifest.find(ref.ID); f != nil {
-			s.manifest.touch(f)
-			f.ref = &ref
+		switch f := s.manifest.find(ref.ID); {
+		case f == nil:
+		case f.ref.Offloaded() == ref.Offloaded():
+			s.manifest.place(f, ref.Holders, f.ref.Object)
+		default: // the move was made for a file that needed no copies, or the reverse
 			s.manifest.noteUnplaced(f)
-			s.manifest.touch(f)
 		}
 	}
 	return &Result{}
@@ -411,7 +412,7 @@ func (s *State) Inventory(node cluster.NodeID, has manifest.Listing) (missing []
 	s.mu.RLock()
 	defer s.mu.RUnlock()
 	for _, f := range s.manifest.files {
-		if _, ok := slices.BinarySearchFunc(has.Sound, f.ref.ID, cluster.CompareFileIDs); !ok && slices.Contains(f.ref.Holders, node) {
+		if _, ok := slices.BinarySearchFunc(has.Sound, f.ref.ID, cluster.CompareFileIDs); !ok && !f.ref.Offloaded() && slices.Contains(f.ref.Holders, node) {
 			missing = append(missing, *f.ref)
 		}
 	}
@@ -419,7 +420,7 @@ func (s *State) Inventory(node cluster.NodeID, has manifest.Listing) (missing []
 		switch f := s.manifest.find(id); {
 		case f == nil && id.Job <= s.Applied && !slices.Contains(s.jobs, id.Job):
 			dead = append(dead, id)
-		case f != nil && f.live() && !slices.Contains(f.ref.Holders, node):
+		case f != nil && f.live() && !f.ref.Offloaded() && !slices.Contains(f.ref.Holders, node):
 			elsewhere = append(elsewhere, f.info())
 		}
 	}
