@@ -39,6 +39,7 @@ type loader struct {
 	in       *input
 	lease    *lease
 	database series.Database
+	scope    series.Scope
 
 	waiting  []*load // by group; nil if it has no points
 	flying   []bool  // by group
@@ -85,7 +86,7 @@ func (s *server) writeBulk(_ context.Context, w *response, r *http.Request, p *p
 	defer cancel()
 	groups := s.Groups()
 	l := &loader{
-		server: s, ctx: ctx, in: in, sender: p.Sender, lease: &in.lease, database: database,
+		server: s, ctx: ctx, in: in, sender: p.Sender, lease: &in.lease, database: database, scope: s.scopeOf(r),
 		waiting: make([]*load, groups), flying: make([]bool, groups), landed: make(chan *load),
 	}
 	err = l.read()
@@ -172,6 +173,12 @@ func (l *loader) addRow(row *chart.Line, as series.Type) (err error) {
 	s.Device, err = l.database.Label(s.Device)
 	if err != nil {
 		return l.refuseRow(row, err)
+	}
+	if l.scope != nil && !l.scope([]byte(s.Device)).Allows([]byte(s.Name)) {
+		l.refuse(len(row.T), func() batch.Refusal {
+			return batch.Refusal{Line: l.points + 1, Reason: batch.Forbidden, Series: s.String()}
+		})
+		return nil
 	}
 	group := cluster.HomeOf(s.Device, len(l.waiting))
 	for t, v := row.T, row.V; len(t) > 0; {

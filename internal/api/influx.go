@@ -40,7 +40,7 @@ func (s *server) lineOptionsOf(r *http.Request) (lineOptions, error) {
 	if err != nil {
 		return lineOptions{}, err
 	}
-	opts := lineOptions{Options: lineproto.Options{Database: database, Now: time.Now().UnixNano()}}
+	opts := lineOptions{Options: lineproto.Options{Database: database, Scope: s.scopeOf(r), Now: time.Now().UnixNano()}}
 	precision := params.Get("precision")
 	if r.URL.Path == writePathV3 {
 		precision, opts.allOrNone = cmp.Or(precision, "auto"), params.Get("accept_partial") == "false"

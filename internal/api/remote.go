@@ -68,7 +68,7 @@ func (s *server) writeRemote(ctx context.Context, w *response, r *http.Request, 
 
 	var report batch.Report
 	decoder := remotewrite.Decoder{
-		Version: version, Database: database, Builder: &ws.builder, Report: &report,
+		Version: version, Database: database, Scope: s.scopeOf(r), Builder: &ws.builder, Report: &report,
 		Grown: func() error {
 			need := held + ws.builder.Bytes()
 			if need <= in.held && !turns.isLong() {

@@ -16,6 +16,7 @@ import (
 	"github.com/shardline/shardline/internal/format/batch"
 	"github.com/shardline/shardline/internal/gateway/write"
 	"github.com/shardline/shardline/internal/model/cluster"
+	"github.com/shardline/shardline/internal/model/series"
 	"github.com/shardline/shardline/internal/net/socket"
 )
 
@@ -93,6 +94,9 @@ func (s *server) parseLines(ctx context.Context, ws *workspace, in *input, from 
 		s.Turns.Parse(from.Client, len(data) >= largeText, func() { buffer = data[:copy(data, data[ws.parser.Parse(data, ended):])] })
 	}
 }
+
+// scopeOf returns the series that a request may write. Every token that may write at all may write any.
+func (s *server) scopeOf(*http.Request) series.Scope { return nil }
 
 // senderOf must come before the body is read, which may let in more of it and so hide how long the request has waited.
 func (s *server) senderOf(r *http.Request) write.Sender {

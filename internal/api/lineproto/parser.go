@@ -24,6 +24,7 @@ type Options struct {
 	Precision   time.Duration // the unit of timestamps, or AutoPrecision; zero is nanoseconds
 	Now         int64         // the time of lines that have none
 	SkipStrings bool          // count string fields as skipped, and not as refused
+	Scope       series.Scope
 }
 
 // AutoPrecision takes each timestamp's unit from its size, as InfluxDB 3 does by default.
@@ -55,6 +56,8 @@ func ParsePrecision(text string) (time.Duration, error) {
 type Parser struct {
 	builder     *batch.Builder
 	report      *batch.Report
+	scope       series.Scope
+	allowed     series.Names // on the device at hand
 	skipStrings bool
 	singly      bool // parseLine reads only one line
 
@@ -97,7 +100,7 @@ type badSeries struct{ error }
 
 // Reset starts a body whose points go to b, and whose refusals go to report.
 func (p *Parser) Reset(b *batch.Builder, report *batch.Report, opts Options) {
-	p.builder, p.report, p.skipStrings = b, report, opts.SkipStrings
+	p.builder, p.report, p.scope, p.skipStrings = b, report, opts.Scope, opts.SkipStrings
 	p.line, p.skipping, p.continued = 1, false, false
 	p.devices.reset(opts.Database)
 	p.request = requests.Add(1)
@@ -181,12 +184,15 @@ func (p *Parser) parseLine(data []byte) (next, breaks int, err error) {
 	}
 	// A mistake in the labels is held back until the fields are read, since only they show where the line ends.
 	n, again, mistake := p.devices.read(p.builder, data[at:end])
+	if !again && mistake == nil {
+		p.allowed = p.scope.Of(p.devices.device)
+	}
 	at = skipBlanks(data[:end], at+n)
 	if at == end {
 		p.continued = data[end-1] == '\\'
 		return next, 1, errNoFields
 	}
-	if mistake == nil && !p.singly && (again || end-at > shortFields) {
+	if mistake == nil && !p.singly && p.allowed == nil && (again || end-at > shortFields) {
 		if left, lines := p.scan(p.devices.id(p.builder), len(data)-at); lines > 0 {
 			return len(data) - left, lines, nil
 		}
@@ -232,6 +238,9 @@ func (p *Parser) parseLine(data []byte) (next, breaks int, err error) {
 			v, at, reason = readValue(data[:end], at)
 			if reason == batch.Syntax && mayBeStray {
 				return malformed(nil)
+			}
+			if p.allowed != nil && err == nil && !p.allowed(p.builder.NameText(name)) {
+				reason = batch.Forbidden
 			}
 			if reason == "" && err == nil {
 				p.ids, p.values = append(p.ids, name.As(typeOf(data[at-1]))), append(p.values, v)

@@ -66,6 +66,7 @@ var (
 type Decoder struct {
 	Version  Version
 	Database series.Database
+	Scope    series.Scope
 	Builder  *batch.Builder
 	Report   *batch.Report
 	// Grown is called now and then as the Builder fills. Its error ends the decoding.
@@ -117,6 +118,7 @@ func (d *Decoder) timeSeries(message []byte) error {
 	if d.labelBytes > MaxLabelBytes {
 		return errTooManyLabels
 	}
+	forbidden := d.Scope != nil && mistake == nil && !d.Scope(d.device).Allows(d.Builder.NameText(name))
 	refuse := func(reason batch.Reason, t *int64, text string) {
 		d.Report.Refuse(d.Builder, func() batch.Refusal {
 			if mistake != nil {
@@ -137,6 +139,8 @@ func (d *Decoder) timeSeries(message []byte) error {
 				d.Report.Skipped++
 			case mistake != nil || ms < math.MinInt64/1_000_000 || ms > batch.MaxTime/1_000_000:
 				refuse(batch.Syntax, nil, "the timestamp does not fit in 64 bits of nanoseconds")
+			case forbidden:
+				refuse(batch.Forbidden, new(ms*1e6), "")
 			case math.IsInf(v, 0):
 				refuse(batch.NonFinite, new(ms*1e6), "")
 			default:

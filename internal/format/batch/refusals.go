@@ -21,6 +21,7 @@ const (
 	InexactInteger Reason = "inexact_integer"
 	BadSeries      Reason = "bad_series"
 	Unsupported    Reason = "unsupported"
+	Forbidden      Reason = "forbidden"
 )
 
 // MaxTime is the latest time that can be written. A range excludes its end, so none could hold a later one.
