@@ -18,9 +18,10 @@ type Part struct {
 // Outcome is what became of a Part. Every point that it does not mention was stored.
 type Outcome struct {
 	Replays   int
-	Conflicts []uint32 // ordinals, ascending
-	TooOld    []uint32 // ordinals, ascending
-	NoRoom    []uint32 // ordinals, ascending
+	Replayed  Stretches // which those are, if it has so many ordinals
+	Conflicts []uint32  // ordinals, ascending
+	TooOld    []uint32  // ordinals, ascending
+	NoRoom    []uint32  // ordinals, ascending
 }
 
 // The first bytes of a Part's Data.

@@ -42,6 +42,9 @@ func (h Halves) Join(outcomes []Outcome) (whole Outcome) {
 	for i := range h.Parts {
 		whole.Replays += outcomes[i].Replays
 	}
+	for _, ordinal := range join(func(o *Outcome) []uint32 { return slices.Collect(o.Replayed.All) }) {
+		whole.Replayed.Add(ordinal)
+	}
 	whole.Conflicts = join(func(o *Outcome) []uint32 { return o.Conflicts })
 	whole.TooOld = join(func(o *Outcome) []uint32 { return o.TooOld })
 	whole.NoRoom = join(func(o *Outcome) []uint32 { return o.NoRoom })

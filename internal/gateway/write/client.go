@@ -105,7 +105,7 @@ func (c *Client) WriteAs(ctx context.Context, by state.Writer, parts []batch.Par
 	for i := range parcels {
 		receipt := parcels[i].receipt
 		o := &receipt.Outcome
-		outcomes[i] = batch.Outcome{Replays: o.Replays, Conflicts: o.Conflicts, TooOld: o.TooOld, NoRoom: o.NoRoom}
+		outcomes[i] = batch.Outcome{Replays: o.Replays, Replayed: receipt.Replayed, Conflicts: o.Conflicts, TooOld: o.TooOld, NoRoom: o.NoRoom}
 		if receipt.Moved {
 			if outcomes[i], err = c.followSplit(ctx, by, parts[i], receipt.Position); err != nil {
 				return nil, cluster.AsError(err)

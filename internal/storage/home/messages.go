@@ -58,6 +58,7 @@ type WriteReceipt struct {
 	Outcome  state.Receipt
 	Position cluster.Position // for a cut to cover
 	Moved    bool             // the group has split and stored nothing; once a cut covers Position, the part must be halved
+	Replayed []uint32         // see state.Receipt
 }
 
 type clockReply struct{ UnixNanos int64 }

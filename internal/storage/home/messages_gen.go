@@ -205,8 +205,8 @@ func (z *WriteHeader) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *WriteReceipt) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 3
-	o = append(o, 0x93)
+	// array header, size 4
+	o = append(o, 0x94)
 	o, err = z.Outcome.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Outcome")
@@ -218,6 +218,10 @@ func (z *WriteReceipt) MarshalMsg(b []byte) (o []byte, err error) {
 		return
 	}
 	o = msgp.AppendBool(o, z.Moved)
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Replayed)))
+	for za0001 := range z.Replayed {
+		o = msgp.AppendUint32(o, z.Replayed[za0001])
+	}
 	return
 }
 
@@ -254,6 +258,27 @@ func (z *WriteReceipt) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		var zb0002 uint32
+		zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Replayed")
+			return
+		}
+		if cap(z.Replayed) >= int(zb0002) {
+			z.Replayed = (z.Replayed)[:zb0002]
+		} else {
+			z.Replayed = make([]uint32, zb0002)
+		}
+		for za0001 := range z.Replayed {
+			z.Replayed[za0001], bts, err = msgp.ReadUint32Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Replayed", za0001)
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -268,7 +293,7 @@ func (z *WriteReceipt) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *WriteReceipt) Msgsize() (s int) {
-	s = 1 + z.Outcome.Msgsize() + z.Position.Msgsize() + msgp.BoolSize
+	s = 1 + z.Outcome.Msgsize() + z.Position.Msgsize() + msgp.BoolSize + msgp.ArrayHeaderSize + (len(z.Replayed) * (msgp.Uint32Size))
 	return
 }
 

@@ -97,7 +97,7 @@ func (r *replica) receiptOf(header *WriteHeader, receipt *state.Receipt, began u
 	if cluster.Leapt(index, began) { // an earlier try was logged before the group restarted, and the heir had it
 		index = began
 	}
-	return &WriteReceipt{Outcome: *receipt, Position: r.state.Position(index)}, nil
+	return &WriteReceipt{Outcome: *receipt, Position: r.state.Position(index), Replayed: r.state.Replayed(receipt)}, nil
 }
 
 // write checks a part against the sealed points, and logs it.

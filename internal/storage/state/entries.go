@@ -5,6 +5,7 @@ import (
 
 	"github.com/tinylib/msgp/msgp"
 
+	"github.com/shardline/shardline/internal/format/batch"
 	"github.com/shardline/shardline/internal/format/manifest"
 	"github.com/shardline/shardline/internal/model/cluster"
 	"github.com/shardline/shardline/internal/model/series"
@@ -40,6 +41,8 @@ type Receipt struct {
 	Conflicts []uint32
 	TooOld    []uint32
 	NoRoom    []uint32 // of new series that the group had no room for
+	// Replayed is in no entry or checkpoint, so only a first copy's receipt has it: see State.Replayed.
+	Replayed batch.Stretches `msg:"-"`
 }
 
 // Write adds points to the head. The encoded batch.Part follows it.

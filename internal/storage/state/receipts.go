@@ -10,6 +10,7 @@ type receipts struct {
 
 	listed    []*packedReceipt // those with Lists, oldest first
 	listBytes int
+	replayed  recentReplays
 }
 
 // maxListBytes bounds the lists, but for the newest. A write is sent twice only around a change of leader, and
@@ -39,6 +40,7 @@ func (rs *receipts) add(r *Receipt) {
 		}
 	}
 	rs.keep(p)
+	rs.replayed.add(r)
 }
 
 func (rs *receipts) keep(p *packedReceipt) {

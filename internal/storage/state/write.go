@@ -12,7 +12,7 @@ import (
 // judge records a point whose time already holds the value stored.
 func (r *Receipt) judge(ordinal uint32, v, stored float64) {
 	if sameBits(v, stored) {
-		r.Replays++
+		r.replay(ordinal)
 	} else {
 		r.Conflicts = append(r.Conflicts, ordinal)
 	}
@@ -58,7 +58,7 @@ func (sv *sieve) sift(fresh []head.Point, r *record, col *batch.Column, stored [
 		case sv.noRoom.has(ordinal):
 			sv.receipt.NoRoom = append(sv.receipt.NoRoom, ordinal)
 		case sv.replays.has(ordinal):
-			sv.receipt.Replays++
+			sv.receipt.replay(ordinal)
 		case sv.conflicts.has(ordinal):
 			sv.receipt.Conflicts = append(sv.receipt.Conflicts, ordinal)
 		case len(fresh) > 0 && fresh[len(fresh)-1].T == t:
