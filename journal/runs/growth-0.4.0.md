@@ -1,5 +1,5 @@
 # Growth, many files and the whole job, before release 0.4.0
-Status: a record of every run. [benchmarks.md](../../docs/benchmarks.md#growth-many-files-and-the-whole-job) has the commands. All ran on one host.
+Status: a record of every run. [benchmarks.md](../../docs/benchmarks.md#growth-many-files-and-the-close-of-a-window) has the commands. All ran on one host.
 
 ## Growing from 3 nodes to 100
 
@@ -60,7 +60,7 @@ Loading a window still gets dearer as the windows add up, and we did not find ou
 
 ## The whole job
 
-`whole-job.sh` on an idle host of 32 cores and one disk, with eight nodes (`--cores 4 --memory 6GiB --cache 24MiB`) and four generators. The history is 102 days of 4 `scada` turbines, or 2.6 billion points.
+`whole-job.sh` (now `window-close.sh`) on an idle host of 32 cores and one disk, with eight nodes (`--cores 4 --memory 6GiB --cache 24MiB`) and four generators. The history is 102 days of 4 `scada` turbines, or 2.6 billion points.
 One node is lost 35 s before a window closes. At the close 11 days expire, and the other seven restart in turn. Waits are counted from 40 s before the close until 60 s after it.
 The builds took turns: `0b4663a`, from before [the usual rate](../usual-rate.md), and `7f5d394`. Each pair ran at a lower rate because the one before had missed.
 

@@ -73,6 +73,12 @@ type Checks struct {
 	Problems []string `json:"problems,omitempty"`
 }
 
+// Add counts other checks too.
+func (c *Checks) Add(o Checks) {
+	c.Exact, c.Expired, c.Wrong, c.Skipped = c.Exact+o.Exact, c.Expired+o.Expired, c.Wrong+o.Wrong, c.Skipped+o.Skipped
+	c.Problems = append(c.Problems, o.Problems...)
+}
+
 // checker keeps a sample of answers during a run, and checks them afterwards, when that disturbs nothing.
 type checker struct {
 	fleet     *fleet.Fleet

@@ -23,6 +23,9 @@ func (l *Length) UnmarshalText(text []byte) error {
 	return err
 }
 
+// MarshalText writes what UnmarshalText reads.
+func (l Length) MarshalText() ([]byte, error) { return []byte(l.String()), nil }
+
 func (l Length) String() string {
 	for _, unit := range []struct {
 		length time.Duration

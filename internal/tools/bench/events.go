@@ -26,6 +26,7 @@ type opened struct {
 type written struct {
 	attempt
 	points, replays int
+	held            bool // by a node that a script had paused
 }
 
 // Cost is what a dashboard took by the cluster's own account, summed over its panels.

@@ -78,7 +78,8 @@ type FeedOptions struct {
 	// Failed, if set, is told of each request that failed.
 	Failed func(error)
 
-	log *eventLog
+	record func(written)
+	script *Script // if set, it says how often devices post
 }
 
 // minWriters keeps a small fleet's devices on separate connections, as real ones are.
@@ -99,7 +100,7 @@ func StartFeed(ctx context.Context, t *Target, o FeedOptions) *Feed {
 		w.devices = devices.piece(i, len(f.writers))
 		w.acked.Store(o.Start)
 		if o.Traffic == Posts {
-			f.running.Go(func() { w.post(ctx, t, &o, first) })
+			f.running.Go(func() { w.post(ctx, t, o, first) })
 			continue
 		}
 		offset := o.Every * time.Duration(i+1) / time.Duration(len(f.writers))
@@ -126,8 +127,8 @@ func (s *lineSender) deliver(ctx context.Context, o *FeedOptions, due time.Time)
 			// Cut off, but its wait so far still counts.
 			result.err, result.points = nil, 0
 		}
-		if o.log != nil && s.points > 0 {
-			o.log.addWrite(result)
+		if o.record != nil && s.points > 0 {
+			o.record(result)
 		}
 		if result.err != nil && o.Failed != nil {
 			o.Failed(result.err)

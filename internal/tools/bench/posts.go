@@ -6,6 +6,7 @@ import (
 	"math/rand/v2"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 )
 
@@ -44,21 +45,28 @@ type poster struct {
 }
 
 // post sends the device's points until ctx ends. The first request is due within an interval of first.
-func (w *feedWriter) post(ctx context.Context, t *Target, o *FeedOptions, first time.Time) {
+func (w *feedWriter) post(ctx context.Context, t *Target, o FeedOptions, first time.Time) {
 	device := w.devices.from
-	p := &poster{feedWriter: w, o: o, random: rand.New(rand.NewPCG(uint64(device), 0)), next: o.Start}
+	p := &poster{feedWriter: w, o: &o, random: rand.New(rand.NewPCG(uint64(device), 0)), next: o.Start}
 	link := t.newUplink(device)
-	defer link.transport.CloseIdleConnections()
+	defer link.close()
 	defer p.others.Wait()
+	if o.script != nil {
+		p.markHeld(link)
+	}
 	spread := o.Every
 	if p.random.IntN(onTickOneIn) == 0 {
 		spread = min(spread, tickSpread)
 	}
 	offset := p.upTo(spread)
 	sender := &lineSender{fleet: o.Fleet, write: link.write}
-	for due := first.Add(o.Every - offset).Truncate(o.Every).Add(offset); ; due = due.Add(o.Every) {
+	for due, every := first, o.Every; ; {
+		if o.script != nil {
+			every = o.script.Periods[o.script.periodAt(due)].PostEvery
+		}
+		due = due.Add(every - offset).Truncate(every).Add(offset)
 		// Those that flush together must not also render together.
-		if !sleepUntil(ctx, due.Add(-o.Every/4-p.upTo(o.Every/2))) {
+		if !sleepUntil(ctx, due.Add(-every/4-p.upTo(every/2))) {
 			return
 		}
 		start := p.open(due.UnixNano())
@@ -67,12 +75,27 @@ func (w *feedWriter) post(ctx context.Context, t *Target, o *FeedOptions, first 
 			p.sendLater(ctx, sender, due, func() { p.close(start) })
 			continue
 		}
-		if sender.deliver(ctx, o, due) {
+		if sender.deliver(ctx, &o, due) {
 			p.close(start)
 		}
 		if p.random.IntN(repeatOneIn) == 0 {
 			p.sendLater(ctx, sender, due, func() {})
 		}
+	}
+}
+
+// markHeld tells the posts that a paused node held up from those through healthy nodes.
+func (p *poster) markHeld(link *uplink) {
+	var heldUntil atomic.Int64
+	link.tried = func(node int, began time.Time) {
+		if now := time.Now(); p.o.script.stoodStill(node, began, now) {
+			heldUntil.Store(now.UnixNano())
+		}
+	}
+	record := p.o.record
+	p.o.record = func(w written) {
+		w.held = w.due.UnixNano() < heldUntil.Load()
+		record(w)
 	}
 }
 

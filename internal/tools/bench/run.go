@@ -175,7 +175,7 @@ func (r *run) seal(ctx context.Context) error {
 func (r *run) measure(ctx context.Context) error {
 	if r.live() {
 		r.feed = StartFeed(ctx, r.target, FeedOptions{
-			Fleet: r.Fleet, Part: r.Part, Start: r.loadedUntil, Traffic: r.Traffic, Every: r.WriteEvery, BatchPoints: r.BatchPoints, NoRetry: r.NoRetry, log: &r.log,
+			Fleet: r.Fleet, Part: r.Part, Start: r.loadedUntil, Traffic: r.Traffic, Every: r.WriteEvery, BatchPoints: r.BatchPoints, NoRetry: r.NoRetry, record: r.log.addWrite,
 		})
 		defer r.feed.Stop()
 	}

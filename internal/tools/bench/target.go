@@ -8,6 +8,7 @@ import (
 	"io"
 	"math/rand/v2"
 	"net/http"
+	"strings"
 	"sync/atomic"
 	"time"
 
@@ -129,4 +130,20 @@ func sleepUntil(ctx context.Context, at time.Time) bool {
 	case <-time.After(time.Until(at)):
 	}
 	return ctx.Err() == nil
+}
+
+// endpoint is for one node, whose URL may lack its scheme.
+func endpoint(url, path string) string {
+	if !strings.Contains(url, "://") {
+		url = "http://" + url
+	}
+	return strings.TrimRight(url, "/") + path
+}
+
+func (t *Target) newRequest(ctx context.Context, method, url, path string, body io.Reader) (*http.Request, error) {
+	req, err := http.NewRequestWithContext(ctx, method, endpoint(url, path), body)
+	if err == nil && t.token != "" {
+		req.Header.Set("Authorization", "Bearer "+t.token)
+	}
+	return req, err
 }

@@ -20,6 +20,7 @@ type nodeUsage struct {
 	cpuSeconds       float64
 	residentBytes    float64
 	reads, readBytes float64
+	sentBytes        float64
 }
 
 // usage is the counters at one moment.
@@ -40,7 +41,8 @@ type Usage struct {
 	MaxResidentBytes float64   `json:"max_node_resident_bytes"`
 	Reads            float64   `json:"reads"` // of slice files, that missed the cache
 	ReadBytes        float64   `json:"read_bytes"`
-	Refusals         int64     `json:"refusals"` // 5xx answers, also those that a retry made good
+	SentBytes        float64   `json:"sent_bytes"` // to other nodes
+	Refusals         int64     `json:"refusals"`   // 5xx answers, also those that a retry made good
 	GeneratorCPUSecs float64   `json:"generator_cpu_s"`
 }
 
@@ -83,6 +85,8 @@ func (t *Target) scrape(ctx context.Context, url string) (n nodeUsage) {
 			n.reads = value
 		case name == "shardline_slice_read_bytes_total":
 			n.readBytes = value
+		case name == "shardline_peer_sent_bytes_total":
+			n.sentBytes = value
 		case name == "process_start_time_seconds":
 			n.started = value
 		}
@@ -108,6 +112,7 @@ func (u usage) since(before usage) Usage {
 			was = nodeUsage{}
 		}
 		d.Reads, d.ReadBytes = d.Reads+n.reads-was.reads, d.ReadBytes+n.readBytes-was.readBytes
+		d.SentBytes += n.sentBytes - was.sentBytes
 		d.NodeCPUSeconds[i] = n.cpuSeconds - was.cpuSeconds
 		d.CPUSeconds += d.NodeCPUSeconds[i]
 		if d.NodeCPUSeconds[i] > d.NodeCPUSeconds[d.BusiestNode] {

@@ -1,11 +1,11 @@
 #!/usr/bin/env bash
-# Runs the whole job across the close of a window, with one node on each server. See lib.sh.
+# Runs full ingest and dashboards across the close of a window, a lost node and a rolling restart, with one node on each server. See lib.sh.
 #
-#   whole-job.sh load HOST TIME    start a cluster of which a window closes at that Unix time, and load the history.
+#   window-close.sh load HOST TIME    start a cluster of which a window closes at that Unix time, and load the history.
 #                                  Leave time for its tiers, until shardline status shows no work left.
-#   whole-job.sh job HOST TIME     the job, around that time
-#   whole-job.sh stop HOST         end the node and remove its data
-#   whole-job.sh report FILE...    on any one machine: pool the generators' files named "waits"
+#   window-close.sh job HOST TIME     the job, around that time
+#   window-close.sh stop HOST         end the node and remove its data
+#   window-close.sh report FILE...    on any one machine: pool the generators' files named "waits"
 
 # report prints each class's p99 for each period and for the whole run, and then the errors.
 report() {
