@@ -82,6 +82,15 @@ func openBucket(at backups.Location, name, prefix string, newTransport func(secu
 	return &bucket{*client, transport, name, prefix}, nil
 }
 
+// wideTransport keeps the connections of a wide chart for the next.
+func wideTransport(secure bool) (*http.Transport, error) {
+	transport, err := minio.DefaultTransport(secure)
+	if err == nil {
+		transport.MaxIdleConns, transport.MaxIdleConnsPerHost = MostReads, MostReads
+	}
+	return transport, err
+}
+
 // narrowTransport limits what each connection has on its way. Left to itself, TCP fills a link's queue with megabytes.
 func narrowTransport(secure bool) (*http.Transport, error) {
 	transport, err := minio.DefaultTransport(secure)

@@ -6,6 +6,7 @@ import (
 	"context"
 	"errors"
 	"io"
+	"net/http"
 	"net/url"
 	"path"
 	"slices"
@@ -91,15 +92,27 @@ func Bytes(objects []Object) (total int64) {
 
 // Open returns the store at a location, and touches nothing. A directory is on fs.
 func Open(at backups.Location, fs vfs.FS, rt sched.Runtime) (Store, error) {
+	return open(at, fs, rt, narrowTransport)
+}
+
+// MostReads is how many calls of ReadAt at once a store from OpenForQueries is made for.
+const MostReads = 640
+
+// OpenForQueries is Open for a store whose reads requests wait for.
+func OpenForQueries(at backups.Location, fs vfs.FS, rt sched.Runtime) (Store, error) {
+	return open(at, fs, rt, wideTransport)
+}
+
+func open(at backups.Location, fs vfs.FS, rt sched.Runtime, newTransport func(secure bool) (*http.Transport, error)) (Store, error) {
 	// The errors do not repeat a URL, as it may hold a password.
 	u, err := url.Parse(at.URL)
 	switch {
 	case err != nil || u.Scheme != "file" && u.Scheme != "s3":
-		return nil, cluster.Errorf(cluster.BadRequest, "a store of backups is written file:///DIR or s3://BUCKET/PREFIX")
+		return nil, cluster.Errorf(cluster.BadRequest, "a store is written file:///DIR or s3://BUCKET/PREFIX")
 	case u.User != nil || u.RawQuery != "" || u.Fragment != "":
 		return nil, cluster.Errorf(cluster.BadRequest, "a store's URL takes no user, query or fragment: put credentials in AWS_ACCESS_KEY_ID and AWS_SECRET_ACCESS_KEY")
 	case u.Scheme == "s3":
-		return openBucket(at, u.Host, strings.Trim(path.Clean("/"+u.Path), "/"), narrowTransport)
+		return openBucket(at, u.Host, strings.Trim(path.Clean("/"+u.Path), "/"), newTransport)
 	case u.Host != "" && u.Host != "localhost" || !path.IsAbs(u.Path):
 		return nil, cluster.Errorf(cluster.BadRequest, "a directory is written file:///DIR, with three slashes")
 	}
