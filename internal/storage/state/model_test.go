@@ -200,6 +200,10 @@ func (w *world) settle(part batch.Part, result *Result, judged uint64) {
 	if got, want := fmt.Sprint(*result.Receipt), fmt.Sprint(want); got != want {
 		w.t.Fatalf("receipt %s, want %s", got, want)
 	}
+	result.Receipt.Replayed = nil // as in the receipt of a repeat
+	if got := w.s.Replayed(result.Receipt); !slices.Equal(got, want.Replayed) {
+		w.t.Fatalf("the state remembers the replays %v, want %v", got, want.Replayed)
+	}
 }
 
 func (w *world) build(job uint64, columns []Column) []manifest.Built {
