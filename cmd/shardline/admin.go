@@ -14,6 +14,7 @@ type adminCommand struct {
 	Undrain   undrainCommand   `cmd:"" help:"Let a draining node take copies again."`
 	Remove    removeCommand    `cmd:"" help:"Drain a node, wait for that, and end its membership."`
 	Retention retentionCommand `cmd:"" help:"Show or change how long points are kept."`
+	Offload   offloadCommand   `cmd:"" help:"Keep old points in an object store, and not on the nodes' disks."`
 	Upgrade   upgradeCommand   `cmd:"" help:"Show where an upgrade stands, or keep the way back open."`
 	Delete    deleteCommand    `cmd:"" help:"Delete the points of some series in a range of time."`
 	Override  overrideCommand  `cmd:"" help:"Go on without nodes that are lost for good, accepting that writes may be lost."`

@@ -30,14 +30,15 @@ type nodeCommand struct {
 
 	securityFlags
 
-	Memory      byteSize      `group:"Tuning" placeholder:"SIZE" help:"Memory limit, such as 8GiB (default: half of the machine, and idle memory as cache). A lower GOMEMLIMIT replaces it."`
-	Cache       byteSize      `group:"Tuning" placeholder:"SIZE" help:"Cache at most this much of the history (default: what the memory limit leaves)."`
-	DiskReserve byteSize      `group:"Tuning" placeholder:"SIZE" help:"Free space at which writes are refused (default: a twentieth of the disk, up to 1GiB)."`
-	Cores       uint16        `group:"Tuning" placeholder:"N" help:"Cores to use (default: all)."`
-	DeadAfter   time.Duration `group:"Tuning" placeholder:"DURATION" help:"Rebuild a node's copies elsewhere after this much silence (default: 30s for replicas, and 15m more for slices)."`
-	SlowQuery   time.Duration `group:"Tuning" default:"1s" help:"Log requests that take longer."`
-	LogLevel    slog.Level    `group:"Tuning" default:"info" help:"One of debug, info, warn and error."`
-	LogFormat   string        `group:"Tuning" default:"text" enum:"text,json" help:"Either text or json."`
+	Memory       byteSize      `group:"Tuning" placeholder:"SIZE" help:"Memory limit, such as 8GiB (default: half of the machine, and idle memory as cache). A lower GOMEMLIMIT replaces it."`
+	Cache        byteSize      `group:"Tuning" placeholder:"SIZE" help:"Cache at most this much of the history (default: what the memory limit leaves)."`
+	DiskReserve  byteSize      `group:"Tuning" placeholder:"SIZE" help:"Free space at which writes are refused (default: a twentieth of the disk, up to 1GiB)."`
+	OffloadCache byteSize      `group:"Tuning" placeholder:"SIZE" help:"Disk space for offloaded points that were read lately (default: a twentieth of the disk, or less with little memory)."`
+	Cores        uint16        `group:"Tuning" placeholder:"N" help:"Cores to use (default: all)."`
+	DeadAfter    time.Duration `group:"Tuning" placeholder:"DURATION" help:"Rebuild a node's copies elsewhere after this much silence (default: 30s for replicas, and 15m more for slices)."`
+	SlowQuery    time.Duration `group:"Tuning" default:"1s" help:"Log requests that take longer."`
+	LogLevel     slog.Level    `group:"Tuning" default:"info" help:"One of debug, info, warn and error."`
+	LogFormat    string        `group:"Tuning" default:"text" enum:"text,json" help:"Either text or json."`
 }
 
 type securityFlags struct {
@@ -91,7 +92,7 @@ func (c *nodeCommand) Run(ctx context.Context, cli *kong.Context) error {
 		VoterOnly: c.VoterOnly, Secret: c.Secret, Tokens: c.tokens(), TokenFile: c.TokenFile, AllowedHosts: c.AllowHost,
 		CertFile: c.TLSCert, KeyFile: c.TLSKey,
 		Memory: int64(c.Memory), Cache: int64(c.Cache), DiskReserve: int64(c.DiskReserve), Cores: int(c.Cores), DeadAfter: c.DeadAfter, SlowQuery: c.SlowQuery,
-		Strings: c.Strings, Version: buildVersion(), Log: log,
+		OffloadCache: int64(c.OffloadCache), Strings: c.Strings, Version: buildVersion(), Log: log,
 	})
 	if errors.Is(err, node.ErrRemoved) || errors.Is(err, membership.ErrReplaced) {
 		return removedError{err}

@@ -83,6 +83,7 @@ func (c *statusCommand) print(out io.Writer, s *admin.Status) error {
 		fmt.Fprintln(w, describeVersion(v))
 	}
 	noteUnconfirmed(w, s.Retention)
+	describeOffload(w, s.Offload)
 	if !s.CertificateExpires.IsZero() {
 		fmt.Fprintln(w, "This node's certificate expires on", s.CertificateExpires.Format(time.DateOnly)+".")
 	}

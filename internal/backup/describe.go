@@ -222,6 +222,7 @@ func (d *describer) listFiles(ctx context.Context) error {
 			points += int64(run.Count)
 		}
 		f.Ref.Holders, f.Window, f.Runs, f.Whole = nil, info.Window, manifest.JoinRuns(f.Runs), f.Whole && points == info.Points
+		f.Ref.Object = nil // a backup has all its files itself
 		due := d.name(ctx, f)
 		d.image.Files = append(d.image.Files, *f)
 		for _, upload := range due {

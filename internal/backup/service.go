@@ -51,6 +51,7 @@ type Config struct {
 
 	Open      func(backups.Location) (store.Store, error)
 	Write     func(context.Context, state.Writer, []batch.Part) ([]batch.Outcome, error)
+	Offloaded func(url string) string // returns the offload store that a place lies in, if any
 	HasPoints func(context.Context) (bool, error)
 	Stalled   func() bool // the node is stuck, or its disk ends no read
 

@@ -190,7 +190,7 @@ func (s *Service) serveUpload(ctx context.Context, req *uploadRequest) (*tally, 
 	ctx, m, end := s.beginTransfer(ctx, &req.Ticket)
 	defer end()
 	body := func() (io.ReadCloser, error) {
-		file, err := s.Files.OpenUncached(ctx, req.File.Ref.ID)
+		file, err := s.Files.OpenUncached(ctx, &req.File.Ref)
 		return struct {
 			io.Reader
 			io.Closer

@@ -22,8 +22,9 @@ func (n *Node) newBackups(peers *liveness.Table, disk *space.Disk) *backup.Servi
 		Open: func(at backups.Location) (store.Store, error) {
 			return store.Open(at, cmp.Or(cfg.BackupFS, cfg.FS), cfg.Runtime)
 		},
-		Stalled: func() bool { return n.Stuck() != nil || n.Store.ReadsStalled() },
-		Site:    cfg.Site, Seeds: cfg.Seeds,
+		Offloaded: func(url string) string { return n.offload.StoreAround(url) },
+		Stalled:   func() bool { return n.Stuck() != nil || n.Store.ReadsStalled() },
+		Site:      cfg.Site, Seeds: cfg.Seeds,
 		HasPoints: func(ctx context.Context) (bool, error) {
 			_, found, err := n.Query.Series(ctx, &chart.Scope{Start: math.MinInt64, End: math.MaxInt64}, 1)
 			return len(found) > 0, err

@@ -42,9 +42,12 @@ import (
 	"github.com/shardline/shardline/internal/storage/holder"
 	"github.com/shardline/shardline/internal/storage/home"
 	"github.com/shardline/shardline/internal/storage/leaders"
+	"github.com/shardline/shardline/internal/storage/offload"
+	"github.com/shardline/shardline/internal/storage/remote"
 	"github.com/shardline/shardline/internal/storage/repair"
 	"github.com/shardline/shardline/internal/storage/sides"
 	"github.com/shardline/shardline/internal/storage/space"
+	"github.com/shardline/shardline/internal/storage/store"
 )
 
 // The directories inside a node's own.
@@ -68,11 +71,15 @@ type Config struct {
 	Net     rpc.Network
 	FS      vfs.FS
 	Dir     string
-	// BackupFS, if set, has the directories that backups go to, in place of FS.
+	// BackupFS, if set, has the directories that backups and offloaded slices go to, in place of FS.
 	BackupFS vfs.FS
-	Log      *slog.Logger
-	Metrics  prometheus.Registerer
-	Bug      func(err error, stack []byte) // see worker.Config
+	// Getenv, if set, has the endpoint and credentials for offloading. WrapOffloadStore lets a simulation add faults.
+	Getenv           func(string) string
+	WrapOffloadStore func(store.Store) store.Store
+
+	Log     *slog.Logger
+	Metrics prometheus.Registerer
+	Bug     func(err error, stack []byte) // see worker.Config
 
 	// Topology is any committed layout of the cluster. The disk's copy is used if it is newer.
 	Topology *cluster.Topology
@@ -92,6 +99,7 @@ type Config struct {
 
 	Memory       tuning.Shares
 	DiskReserve  int64 // zero is the default
+	OffloadCache int64 // bytes of disk; zero is the default
 	Cores        int
 	DeadAfter    time.Duration // zero is control.DefaultDeadAfter
 	LogTuning    consensus.Tuning
@@ -122,6 +130,8 @@ type Node struct {
 	opened     atomic.Bool // Host and Control are set
 	overridden atomic.Bool // since the node opened, so the operator has said that the silent nodes are lost
 	service    *control.Service
+	remote     *remote.Client
+	offload    *offload.Service
 	changing   sched.Semaphore // held while replicas are started, removed or overridden
 	overseeing sched.Semaphore // held while this node runs an override
 	standing   standing
@@ -183,9 +193,10 @@ func Open(cfg Config) (*Node, error) {
 		},
 	})
 	dispatcher := scatter.New(cfg.Runtime, peers)
+	n.remote = n.newRemote(disk)
 	n.Store, err = holder.Open(holder.Config{
 		Scatter: dispatcher, Runtime: cfg.Runtime, Net: cfg.Net, FS: cfg.FS, Dir: cfg.path(SliceDir), Space: disk, Log: cfg.Log, Metrics: cfg.Metrics,
-		Turns: n.Turns, Background: n.Background,
+		Turns: n.Turns, Background: n.Background, Remote: n.remote,
 	})
 	if err != nil {
 		return nil, fmt.Errorf("open the slices: %w", err)
@@ -266,7 +277,7 @@ func Open(cfg Config) (*Node, error) {
 		Log: cfg.Log, Metrics: cfg.Metrics, MemoryBytes: cfg.Memory.Queries, Cores: cfg.Cores,
 		Turns: n.Turns, Scatter: dispatcher, Spare: cfg.Memory.Spare,
 	})
-	n.Backups = n.newBackups(peers, disk)
+	n.Backups, n.offload = n.newBackups(peers, disk), n.newOffload(peers)
 	methodActivity.Handle(cfg.Net, n.serveActivity)
 	n.handleOverrides()
 	return n, nil
@@ -337,6 +348,7 @@ func (n *Node) Run(ctx context.Context) error {
 	parts := []func(context.Context) error{
 		n.Host.Run, n.followTopology, endless(n.Control.Run), endless(n.service.Run), endless(n.Store.Run), endless(n.Home.Run),
 		endless(n.Repair.Run), endless(n.Repair.Balance), endless(n.Space.Run), endless(n.Sides.Run), endless(n.Query.Run),
+		endless(n.remote.Run), endless(n.offload.Run), endless(n.offload.Watch), endless(n.offload.Sweep),
 		endless(n.checkCuts), endless(n.watchStanding), endless(n.watchSupply),
 		endless(n.watchLeaderless),
 	}

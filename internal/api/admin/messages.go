@@ -25,6 +25,7 @@ type Status struct {
 	Retention []RetentionRule `json:"retention"`
 
 	ClusterVersion ClusterVersion `json:"cluster_version"`
+	Offload        *Offload       `json:"offload,omitempty"`
 	// Problems is empty when every node answers, every group has a leader and everything has all its copies.
 	Problems []string `json:"problems"`
 	// UnfinishedBytes is the size of the files that have yet to be rewritten in the newest format, with tiers.

@@ -38,7 +38,6 @@ const dataDir = "data"
 // dataKey and partKey match what a prune may delete, beside backups. Anything else in the store is left alone.
 var (
 	dataKey = regexp.MustCompile(`^` + dataDir + `/[0-9a-f]{16}/\d+/(\d+-\d+(-[0-9a-f]{16}){2}\.slice|[0-9a-f]{16}-[0-9a-f]{16}\.image)$`)
-	partKey = regexp.MustCompile(`^` + store.Incoming + `/[0-9a-f]{16}\.part$`)
 )
 
 func clusterDir(clusterID uint64) string { return fmt.Sprintf("%s/%016x", dataDir, clusterID) }

@@ -295,6 +295,14 @@ func (c *Catalogue) Add(ctx context.Context, by ledger.Owner, b *Backup, upload 
 	return err
 }
 
+// Exists reports whether a store is known to have been used for backups. Release 0.5.0 left a roll in place of catalogues.
+func Exists(ctx context.Context, in store.Store) bool {
+	return slices.ContainsFunc([]string{Ledger(in).Key(0), backupDir + "/roll"}, func(key string) bool {
+		_, err := store.ReadSmall(ctx, in, key, 0)
+		return err == nil
+	})
+}
+
 // Sees reports whether a store has a key. Release 0.5.0 names only the beginning of one.
 func Sees(ctx context.Context, in store.Store, key string) (bool, error) {
 	if _, err := store.ReadSmall(ctx, in, key, 0); err == nil {

@@ -192,6 +192,6 @@ func (p *Plan) addLeftovers(ctx context.Context, policy Policy) error {
 		}
 	}
 	parts, err := c.store.List(ctx, store.Incoming)
-	p.Garbage = append(p.Garbage, slices.DeleteFunc(parts, func(o store.Object) bool { return !partKey.MatchString(o.Key) })...)
+	p.Garbage = append(p.Garbage, slices.DeleteFunc(parts, func(o store.Object) bool { return !store.IsUnfinished(o.Key) })...)
 	return err
 }

@@ -34,15 +34,16 @@ type Config struct {
 	AllowedHosts      []string // names by which clients may reach a node that has no tokens
 	CertFile, KeyFile string
 
-	Memory      int64
-	Cache       int64 // zero leaves it to Memory
-	DiskReserve int64 // zero is the default
-	Cores       int
-	DeadAfter   time.Duration
-	SlowQuery   time.Duration
-	Strings     string // see api.Config
-	Version     string
-	Log         *slog.Logger
+	Memory       int64
+	Cache        int64 // zero leaves it to Memory
+	DiskReserve  int64 // zero is the default
+	OffloadCache int64 // bytes of disk; zero is the default
+	Cores        int
+	DeadAfter    time.Duration
+	SlowQuery    time.Duration
+	Strings      string // see api.Config
+	Version      string
+	Log          *slog.Logger
 
 	withCache int64 // Memory if that was given, and otherwise the whole machine
 }

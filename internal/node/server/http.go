@@ -79,6 +79,8 @@ func (s *server) serve(n *node.Node, metrics *prometheus.Registry) {
 		return c, n.ChangeNode(ctx, c)
 	}))
 	mux.Handle("POST "+admin.OverridePath, change(s.cfg.Log, "override", n.Override))
+	mux.Handle("GET "+admin.OffloadPath, answer(func(ctx context.Context, _ struct{}) (any, error) { return n.Offload(ctx) }))
+	mux.Handle("POST "+admin.OffloadPath, answer(s.changeOffload(n)))
 	mux.Handle("POST "+admin.BackupPath, s.serveBackups(n))
 	s.install(api.Config{
 		Backend: api.Backend{

@@ -209,7 +209,7 @@ func (s *server) open(place membership.Place) (membership.Node, error) {
 		},
 		Runtime: sched.Real, Net: network, FS: vfs.Default, Dir: s.cfg.Dir, Log: s.cfg.Log, Metrics: impatient{metrics},
 		Topology: place.Topology, Create: place.Create, Self: s.self, Cores: s.cfg.Cores, DeadAfter: s.cfg.DeadAfter,
-		Memory: s.shares, DiskReserve: s.cfg.DiskReserve, Uptime: machine.Uptime,
+		Memory: s.shares, DiskReserve: s.cfg.DiskReserve, Uptime: machine.Uptime, OffloadCache: s.cfg.OffloadCache, Getenv: os.Getenv,
 		SilentSeeds: place.SilentSeeds, Site: place.Site, Seeds: s.cfg.Seeds,
 	})
 	if err != nil {

@@ -53,7 +53,7 @@ func (s *Store) DropSurplus(ctx context.Context, files []Question, before func(c
 		err := before(ref.ID)
 		if err == nil {
 			err = s.deleteIf(ctx, ref.ID, func(c *localCopy) bool {
-				return c == copies[i] && c.promises == promises[i] && (c.cached == nil || !c.cached.pages.Shared())
+				return c == copies[i] && c.promises == promises[i] && !c.isRead()
 			})
 		}
 		failure = cmp.Or(err, failure)

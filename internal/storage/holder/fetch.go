@@ -146,6 +146,9 @@ func (s *Store) pull(ctx context.Context, ref *cluster.FileRef, g gait) error {
 	if offered != nil {
 		return s.publish(ref, func(w io.Writer) error { _, err := w.Write(offered); return err })
 	}
+	if ref.Offloaded() {
+		return s.recall(ctx, ref, g)
+	}
 	err := errors.New("no other node holds it")
 	for _, node := range s.cfg.Scatter.Peers.Rank(s.leastUsedFirst(ref)) {
 		if node == s.cfg.Net.Self() || ctx.Err() != nil {

@@ -37,16 +37,19 @@ func (s *Store) Merge(ctx context.Context, m *manifest.Merge) ([]manifest.Built,
 }
 
 func (s *Store) serveMerge(ctx context.Context, m *manifest.Merge) (*mergeReply, error) {
-	if m.Long {
+	merging := s.merging
+	if AnyOffloaded(m.Inputs) {
+		merging = s.mergingRemote
+	} else if m.Long {
 		if err := s.mergingLong.Acquire(ctx, s.cfg.Runtime); err != nil {
 			return nil, err
 		}
 		defer s.mergingLong.Release()
 	}
-	if err := s.merging.Acquire(ctx, s.cfg.Runtime); err != nil {
+	if err := merging.Acquire(ctx, s.cfg.Runtime); err != nil {
 		return nil, err
 	}
-	defer s.merging.Release()
+	defer merging.Release()
 	w := s.NewWriter(Job{
 		Group: m.Group, Index: m.Job, Use: space.Merge, Copies: m.Copies, MaxPoints: m.MaxPoints, Sift: m.Sift,
 		Cores:   m.Cores,

@@ -23,8 +23,9 @@ type cached struct {
 // heldFile is one reader's use of a copy.
 type heldFile struct {
 	*cached
-	view  paged.View
-	slice slice.File
+	view   paged.View
+	slice  slice.File
+	remote bool
 }
 
 // reading is the memory of one call of ReadFor.
@@ -67,6 +68,9 @@ func (s *Store) ReadFor(ctx context.Context, task paged.Task, refs []cluster.Fil
 		if c := s.copies[refs[i].ID]; c != nil && !c.damaged {
 			held[i].cached, _ = s.retain(c, &refs[i]) // open meets the error again
 		}
+		if held[i].cached == nil && refs[i].Offloaded() {
+			held[i].cached, held[i].remote = s.retainRemote(&refs[i]), true
+		}
 	}
 	s.mu.Unlock()
 	for i := range held {
@@ -82,6 +86,12 @@ func (s *Store) ReadFor(ctx context.Context, task paged.Task, refs []cluster.Fil
 		files[i] = &h.slice
 		if h.cached != nil && h.file.Load() != nil {
 			_ = h.openSlice() // it reads nothing
+			continue
+		}
+		if h.remote {
+			if err := h.openSlice(); err != nil {
+				return fmt.Errorf("open slice %v: %w", refs[i].ID, err)
+			}
 			continue
 		}
 		if _, chore := task.(paged.Chore); !chore && s.awaitsRepair(&refs[i]) {

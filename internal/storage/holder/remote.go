@@ -20,10 +20,14 @@ const findTimes = 32 << 10
 func (s *Store) Find(ctx context.Context, files []cluster.FileRef, probes []manifest.Probe) ([]manifest.Hit, error) {
 	left := countTimes(probes)
 	if left > findTimes {
-		if err := s.finding.Acquire(ctx, s.cfg.Runtime); err != nil {
+		finding := s.finding
+		if AnyOffloaded(files) {
+			finding = s.findingRemote
+		}
+		if err := finding.Acquire(ctx, s.cfg.Runtime); err != nil {
 			return nil, err
 		}
-		defer s.finding.Release()
+		defer finding.Release()
 	}
 	var hits []manifest.Hit
 	for round, starts := range inRounds(probes) {

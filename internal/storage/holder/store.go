@@ -15,6 +15,7 @@ import (
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/hashicorp/golang-lru/v2/simplelru"
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
 
@@ -29,6 +30,7 @@ import (
 	"github.com/shardline/shardline/internal/net/rpc"
 	"github.com/shardline/shardline/internal/net/scatter"
 	"github.com/shardline/shardline/internal/storage/paged"
+	"github.com/shardline/shardline/internal/storage/remote"
 	"github.com/shardline/shardline/internal/storage/space"
 )
 
@@ -42,8 +44,9 @@ type Config struct {
 	Space      *space.Disk
 	Log        *slog.Logger
 	Metrics    prometheus.Registerer
-	Turns      *gate.Cores  // may be nil
-	Background *pace.Budget // nil gives it one of its own
+	Remote     *remote.Client // may be nil if no slice is offloaded
+	Turns      *gate.Cores    // may be nil
+	Background *pace.Budget   // nil gives it one of its own
 }
 
 // Store is the slice files of one node.
@@ -52,16 +55,17 @@ type Store struct {
 	pager  *paged.Pager
 	writes writes
 
-	merging     sched.Semaphore
-	mergingLong sched.Semaphore // one fewer, so that short merges go on
-	finding     sched.Semaphore // of many times
-	repairing   *burst.Gate
-	pulling     sched.Semaphore
-	steady      sched.Semaphore // see steadyFile
-	enqueued    sched.Signal
-	found       sched.Signal // damage
-	findings    atomic.Uint64
-	scrubRate   atomic.Int64 // bytes a second, in this pass
+	merging                      sched.Semaphore
+	mergingLong                  sched.Semaphore // one fewer, so that short merges go on
+	mergingRemote, findingRemote sched.Semaphore // apart, so that a slow store holds up no other work
+	finding                      sched.Semaphore // of many times
+	repairing                    *burst.Gate
+	pulling                      sched.Semaphore
+	steady                       sched.Semaphore // see steadyFile
+	enqueued                     sched.Signal
+	found                        sched.Signal // damage
+	findings                     atomic.Uint64
+	scrubRate                    atomic.Int64 // bytes a second, in this pass
 
 	fetchedBytes prometheus.Counter
 	damagedFiles prometheus.Counter
@@ -72,7 +76,8 @@ type Store struct {
 	busy    map[cluster.FileID]chan struct{}            // being fetched or deleted; closed when that ends
 	offers  map[cluster.FileID][]byte                   // built here, and not yet pulled by their holders
 	syncing map[cluster.FileID]time.Duration            // since when
-	sources map[cluster.NodeID]int                      // how many files are being pulled from each
+	remotes *simplelru.LRU[remoteName, *cached]
+	sources map[cluster.NodeID]int // how many files are being pulled from each
 
 	queue     []*localCopy // to be checked
 	unchecked int
@@ -119,12 +124,13 @@ func Open(cfg Config) (*Store, error) {
 		cfg.Background = pace.New(cfg.Runtime, nil, nil)
 	}
 	s := &Store{
-		cfg:         cfg,
-		pager:       paged.New(cfg.Runtime, cfg.FS, cfg.Metrics),
-		merging:     sched.NewSemaphore(2),
-		mergingLong: sched.NewSemaphore(1),
-		finding:     sched.NewSemaphore(2),
-		pulling:     sched.NewSemaphore(mostPulls),
+		cfg:           cfg,
+		pager:         paged.New(cfg.Runtime, cfg.FS, cfg.Metrics),
+		merging:       sched.NewSemaphore(2),
+		mergingLong:   sched.NewSemaphore(1),
+		finding:       sched.NewSemaphore(2),
+		mergingRemote: sched.NewSemaphore(2), findingRemote: sched.NewSemaphore(2), remotes: newRemotes(),
+		pulling: sched.NewSemaphore(mostPulls),
 		repairing: burst.New(cfg.Runtime, func(worked time.Duration) {
 			_ = cfg.Background.Spend(context.Background(), pace.Repair, pace.Step{Core: worked})
 		}),

@@ -10,14 +10,17 @@ import (
 )
 
 // OpenUncached returns the bytes of this node's copy, unchecked, in turns with the charts. It neither adds to the page cache
-// nor takes from it.
-func (s *Store) OpenUncached(ctx context.Context, id cluster.FileID) (io.ReadCloser, error) {
+// nor takes from it. An offloaded slice with no copy here comes from its store.
+func (s *Store) OpenUncached(ctx context.Context, ref *cluster.FileRef) (io.ReadCloser, error) {
 	s.mu.Lock()
-	c := s.copies[id]
-	sound := c != nil && !c.damaged
+	c := s.copies[ref.ID]
+	sound := c.serves(ref)
 	s.mu.Unlock()
+	if !sound && ref.Offloaded() {
+		return io.NopCloser(s.cfg.Remote.File(ref).Stream(ctx)), nil
+	}
 	if !sound {
-		return nil, errNoCopy(id)
+		return nil, errNoCopy(ref.ID)
 	}
 	file, err := s.cfg.FS.Open(s.path(c))
 	if err != nil {

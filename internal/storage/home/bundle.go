@@ -37,6 +37,7 @@ func (s *Service) serveBundle(ctx context.Context, _ cluster.NodeID, request []b
 	if err != nil {
 		return nil, err
 	}
+	ctx = shared(ctx)
 	var small, large []*delivery
 	all := make([]delivery, len(parcels))
 	for i := range all {

@@ -29,7 +29,8 @@ func (s *Service) LocalStats(group cluster.GroupID) (stats state.Counters) {
 // serveInventory compares a node's files with the manifest.
 func (s *Service) serveInventory(ctx context.Context, req *repair.InventoryRequest) (*repair.Inventory, error) {
 	r, err := s.leader(req.Group)
-	if err == nil && req.Restoring {
+	offloads := s.currentLayout().Offload != nil
+	if err == nil && (req.Restoring || offloads) { // a deposed leader may not know that a slice has come back
 		err = s.Host.ReadBarrier(ctx, req.Group)
 	}
 	if err != nil {
@@ -42,8 +43,11 @@ func (s *Service) serveInventory(ctx context.Context, req *repair.InventoryReque
 	layout, has := s.currentLayout(), r.state.Judge(manifest.Listing{Sound: req.Sound, Damaged: req.Damaged}, req.Checksums)
 	var elsewhere []state.FileInfo
 	reply.Missing, elsewhere, reply.Dead = r.state.Inventory(req.Node, has)
-	if len(reply.Dead) > 0 && r.keepsForHeir(req.Node) {
-		reply.Dead, reply.Kept = nil, true
+	if offloads {
+		reply.Offloaded = r.state.Offloaded(slices.Concat(has.Sound, has.Damaged), r.recall.Load())
+	}
+	if len(reply.Dead)+len(reply.Offloaded) > 0 && r.keepsForHeir(req.Node) {
+		reply.Dead, reply.Offloaded, reply.Kept = nil, nil, true
 	}
 	for _, f := range elsewhere {
 		// A move copies files first and logs them later, so a copy that is where it belongs must stay.
@@ -52,8 +56,8 @@ func (s *Service) serveInventory(ctx context.Context, req *repair.InventoryReque
 		}
 	}
 	reply.Heirs = r.state.Children() // after the files, so that it has every child that began with them
-	if len(reply.Dead)+len(reply.Surplus) > 0 && r.makeFinal(ctx, reply.Applied) != nil {
-		reply.Dead, reply.Surplus, reply.Kept = nil, nil, true
+	if len(reply.Dead)+len(reply.Surplus)+len(reply.Offloaded) > 0 && r.makeFinal(ctx, reply.Applied) != nil {
+		reply.Dead, reply.Surplus, reply.Offloaded, reply.Kept = nil, nil, nil, true
 	}
 	r.mover.Report(req.Node, has, &reply)
 	return &reply, nil
@@ -77,7 +81,9 @@ func (s *Service) serveHolders(ctx context.Context, req *repair.Group) (*repair.
 	}
 	holders.Owed = r.mover.Owed(files, s.Host.Status(req.ID).Voters, tight)
 	for _, f := range files {
-		holders.Nodes = append(holders.Nodes, f.Ref.Holders...)
+		if !f.Ref.Offloaded() {
+			holders.Nodes = append(holders.Nodes, f.Ref.Holders...)
+		}
 	}
 	slices.Sort(holders.Nodes)
 	holders.Nodes = slices.Compact(holders.Nodes)

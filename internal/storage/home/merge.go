@@ -48,11 +48,7 @@ func (r *replica) merge(ctx context.Context, merge *manifest.Merge, points int64
 func (r *replica) buildMerge(ctx context.Context, merge *manifest.Merge, points int64, entry *state.Compact) (state.Entry, error) {
 	ctx, cancel := r.svc.Runtime.WithTimeout(ctx, timeLimit(merge, points))
 	defer cancel()
-	r.svc.Runtime.Go(func() {
-		for r.isOpen(merge.Job) && sched.Sleep(ctx, r.svc.Runtime, jobPoll) == nil {
-		}
-		cancel()
-	})
+	r.svc.Runtime.Go(func() { r.cancelOnceClosed(ctx, merge.Job, cancel) })
 	for _, input := range merge.Inputs {
 		entry.Inputs = append(entry.Inputs, input.ID)
 	}
@@ -78,6 +74,12 @@ func timeLimit(merge *manifest.Merge, points int64) time.Duration {
 		limit += queueTime
 	}
 	return limit
+}
+
+func (r *replica) cancelOnceClosed(ctx context.Context, job uint64, cancel func()) {
+	for r.isOpen(job) && sched.Sleep(ctx, r.svc.Runtime, jobPoll) == nil {
+	}
+	cancel()
 }
 
 func (r *replica) isOpen(job uint64) bool {

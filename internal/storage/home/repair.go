@@ -2,6 +2,7 @@ package home
 
 import (
 	"context"
+	"sync/atomic"
 	"time"
 
 	"github.com/shardline/shardline/internal/model/cluster"
@@ -15,6 +16,7 @@ type repairs struct {
 	mover             repair.Mover
 	notifier          repair.Notifier
 	lacking           repair.Lacking
+	recall            atomic.Uint64 // the latest job that brings offloaded slices back
 }
 
 func (r *replica) initRepairs() {
@@ -31,7 +33,9 @@ func (r *replica) logMove(ctx context.Context, entry *state.Move) error {
 		return err
 	}
 	for _, ref := range entry.Files {
-		r.svc.metrics.movedBytes.Add(float64(ref.Size))
+		if !ref.Offloaded() {
+			r.svc.metrics.movedBytes.Add(float64(ref.Size))
+		}
 	}
 	return nil
 }

@@ -35,7 +35,7 @@ func (r *replica) summary(unconfirmed map[cluster.FileID]bool) *leaders.Summary 
 			sum.MisplacedFiles++
 		}
 		for _, node := range f.Ref.Holders {
-			if int(node) < len(sum.BytesByNode) {
+			if int(node) < len(sum.BytesByNode) && !f.Ref.Offloaded() {
 				sum.BytesByNode[node] += f.Ref.Size
 			}
 		}
@@ -44,6 +44,9 @@ func (r *replica) summary(unconfirmed map[cluster.FileID]bool) *leaders.Summary 
 		}
 		if f.Ref.ID.Kind() == cluster.SliceFile {
 			sum.Files, sum.FileBytes, sum.SealedPoints = sum.Files+1, sum.FileBytes+f.Ref.Size, sum.SealedPoints+f.Points
+		}
+		if f.Ref.Offloaded() {
+			continue
 		}
 		isLacking := func(node cluster.NodeID) bool { return slices.Contains(lacking[f.Ref.ID], node) }
 		if l.ActiveCopies(f.Ref) < min(cluster.Copies, l.Members) || slices.ContainsFunc(f.Ref.Holders, isLacking) || unconfirmed[f.Ref.ID] {

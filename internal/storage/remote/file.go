@@ -68,10 +68,10 @@ func (f *File) read(ctx context.Context, dst []byte, offset int64, cached bool) 
 	}
 	if cached {
 		if b = c.cache.trim(b, deliver); b.first == b.end {
-			c.metrics.hits.Inc()
+			c.hits.Add(1)
 			return nil
 		}
-		c.metrics.misses.Inc()
+		c.misses.Add(1)
 	}
 	frames, err := c.fetch(ctx, b)
 	if err != nil {

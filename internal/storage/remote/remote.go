@@ -9,6 +9,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"sync/atomic"
 	"time"
 
 	"github.com/cespare/xxhash/v2"
@@ -45,12 +46,14 @@ type Client struct {
 	record   record
 	metrics  metrics
 
+	hits, misses atomic.Int64
+
 	mu     locks.Mutex[Client]
 	stores map[backups.Location]store.Store
 }
 
 type metrics struct {
-	reads, readBytes, hedges, failures, sentBytes, hits, misses prometheus.Counter
+	reads, readBytes, hedges, failures, sentBytes prometheus.Counter
 }
 
 // New returns a Client with an empty cache.
@@ -65,13 +68,21 @@ func New(cfg Config) *Client {
 		hedges:    counter("hedged_reads_total", "Those that repeated a slow one."),
 		failures:  counter("failed_reads_total", "Those that failed or brought wrong bytes."),
 		sentBytes: counter("sent_bytes_total", "Bytes of slices that this node has uploaded and checked."),
-		hits:      counter("cache_hits_total", "Reads of offloaded slices that the cache on disk has answered."),
-		misses:    counter("cache_misses_total", "Reads of offloaded slices that needed the store."),
 	}
+	tally := func(name, help string, count *atomic.Int64) {
+		promauto.With(cfg.Metrics).NewCounterFunc(prometheus.CounterOpts{Name: "shardline_offload_" + name, Help: help}, func() float64 { return float64(count.Load()) })
+	}
+	tally("cache_hits_total", "Reads of offloaded slices that the cache on disk has answered.", &c.hits)
+	tally("cache_misses_total", "Reads of offloaded slices that needed the store.", &c.misses)
 	promauto.With(cfg.Metrics).NewGaugeFunc(prometheus.GaugeOpts{
 		Name: "shardline_offload_cache_bytes", Help: "The size of this node's cache of offloaded slices on disk.",
 	}, func() float64 { return float64(c.cache.bytes()) })
 	return c
+}
+
+// Cache returns the size of the cache, and how many reads it has answered and has not.
+func (c *Client) Cache() (bytes, hits, misses int64) {
+	return c.cache.bytes(), c.hits.Load(), c.misses.Load()
 }
 
 // Run looks after the cache until ctx ends.

@@ -75,6 +75,7 @@ type Auditor struct {
 	unrestored map[cluster.GroupID]uint64                           // the group's log index when it first answered, or zero
 	surplus    map[cluster.GroupID]map[cluster.FileID]time.Duration // since when
 	dead       map[cluster.GroupID]deadFiles
+	offloaded  map[cluster.GroupID]map[cluster.FileID]offloadedCopy
 }
 
 // New returns an Auditor, which works while Run runs.
@@ -86,6 +87,7 @@ func New(cfg Config) *Auditor {
 		unrestored: map[cluster.GroupID]uint64{},
 		surplus:    map[cluster.GroupID]map[cluster.FileID]time.Duration{},
 		dead:       map[cluster.GroupID]deadFiles{},
+		offloaded:  map[cluster.GroupID]map[cluster.FileID]offloadedCopy{},
 	}
 	censusMethod.Handle(cfg.Net, a.census.serve)
 	presentMethod.Handle(cfg.Net, func(ctx context.Context, req *presentRequest) (*presentReply, error) {
@@ -269,12 +271,17 @@ func (a *Auditor) audit(ctx context.Context, group cluster.GroupID, leave func()
 	a.mu.Unlock()
 	askCtx, cancel := a.cfg.Runtime.WithTimeout(ctx, auditTimeout)
 	defer cancel()
+	var promises holder.Promises
+	if a.cfg.Control.Topology().Offload != nil {
+		promises = a.cfg.Store.Promises(group)
+	}
 	has, checksums := a.cfg.Store.List(group)
 	request := &InventoryRequest{group, a.cfg.Net.Self(), has.Sound, has.Damaged, restoring, checksums}
 	inventory, err := route.Call(askCtx, a.cfg.Control.Router(), group, InventoryMethod, request)
 	if err != nil {
 		return err
 	}
+	err = a.dropOffloaded(ctx, group, inventory, promises)
 	for _, id := range a.deletable(group, has, inventory) {
 		failure := a.bequeath(ctx, id, inventory.Heirs)
 		if failure == nil {

@@ -24,7 +24,7 @@ const (
 )
 
 // Weigh describes the files of a group. Those that only old snapshots need are about to go, and count as empty.
-// So does the copy of its state, whose size keeps changing.
+// So do offloaded slices, and the copy of its state, whose size keeps changing.
 func Weigh(layout *placement.Layout, group cluster.GroupID, s *state.State) *Weights {
 	bytes, w := map[int64]int64{}, new(Weights)
 	if int(group) < len(layout.SharedBefore) {
@@ -35,7 +35,7 @@ func Weigh(layout *placement.Layout, group cluster.GroupID, s *state.State) *Wei
 	for _, f := range s.Files() {
 		w.Moving = w.Moving || Misplaced(layout, f)
 		size := f.Ref.Size
-		if !f.Live || f.Ref.ID.Kind() == cluster.StateFile {
+		if !f.Live || f.Ref.Offloaded() || f.Ref.ID.Kind() == cluster.StateFile {
 			size = 0
 		}
 		bytes[f.Window] += size

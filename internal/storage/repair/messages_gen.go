@@ -178,8 +178,8 @@ func (z *Holders) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Inventory) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 9
-	o = append(o, 0x99)
+	// array header, size 10
+	o = append(o, 0x9a)
 	o = msgp.AppendArrayHeader(o, uint32(len(z.Missing)))
 	for za0001 := range z.Missing {
 		o, err = z.Missing[za0001].MarshalMsg(o)
@@ -219,6 +219,14 @@ func (z *Inventory) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.AppendArrayHeader(o, uint32(len(z.Copies)))
 	for za0005 := range z.Copies {
 		o = msgp.AppendInt(o, z.Copies[za0005])
+	}
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Offloaded)))
+	for za0006 := range z.Offloaded {
+		o, err = z.Offloaded[za0006].MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Offloaded", za0006)
+			return
+		}
 	}
 	return
 }
@@ -369,6 +377,27 @@ func (z *Inventory) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		var zb0007 uint32
+		zb0007, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Offloaded")
+			return
+		}
+		if cap(z.Offloaded) >= int(zb0007) {
+			z.Offloaded = (z.Offloaded)[:zb0007]
+		} else {
+			z.Offloaded = make([]cluster.FileID, zb0007)
+		}
+		for za0006 := range z.Offloaded {
+			bts, err = z.Offloaded[za0006].UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Offloaded", za0006)
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -399,7 +428,10 @@ func (z *Inventory) Msgsize() (s int) {
 	for za0004 := range z.Heirs {
 		s += z.Heirs[za0004].Msgsize()
 	}
-	s += msgp.BoolSize + msgp.BoolSize + msgp.ArrayHeaderSize + (len(z.Copies) * (msgp.IntSize))
+	s += msgp.BoolSize + msgp.BoolSize + msgp.ArrayHeaderSize + (len(z.Copies) * (msgp.IntSize)) + msgp.ArrayHeaderSize
+	for za0006 := range z.Offloaded {
+		s += z.Offloaded[za0006].Msgsize()
+	}
 	return
 }
 

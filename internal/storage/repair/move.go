@@ -91,7 +91,9 @@ func inBatches(files []state.FileInfo) iter.Seq[[]state.FileInfo] {
 		for len(files) > 0 {
 			n := 0
 			for bytes := int64(0); n < min(len(files), moveFiles) && bytes < moveBytes; n++ {
-				bytes += files[n].Ref.Size
+				if !files[n].Ref.Offloaded() {
+					bytes += files[n].Ref.Size
+				}
 			}
 			if !yield(files[:n]) {
 				return
@@ -121,6 +123,9 @@ func (p *pass) move(ctx context.Context, f state.FileInfo) ([]cluster.NodeID, er
 	l, source := p.layout, *f.Ref
 	source.Holders = p.Lacking.Sources(f.Ref, p.Runtime.Now())
 	wanted := l.Wanted(f.Ref, f.Window)
+	if f.Ref.Offloaded() { // its holders need no copies
+		return wanted, nil
+	}
 	takers := slices.DeleteFunc(slices.Clone(wanted), func(n cluster.NodeID) bool { return !l.Serves(n) })
 	made, err := p.copyFile(ctx, &source, copiesOf(l, f.Ref, p.lacking), takers)
 	if err == nil {

@@ -16,7 +16,7 @@ func (l Leader) Owed(files []state.FileInfo, voters, tight []cluster.NodeID) (no
 	layout, lacking := l.Layout(), l.Lacking.Files(l.Runtime.Now())
 	var bare []cluster.NodeID
 	for _, f := range files {
-		if !f.Live || len(lacking[f.Ref.ID]) >= layout.ActiveCopies(f.Ref) {
+		if !f.Live || f.Ref.Offloaded() || len(lacking[f.Ref.ID]) >= layout.ActiveCopies(f.Ref) {
 			continue
 		}
 		wanted := layout.Wanted(f.Ref, f.Window)

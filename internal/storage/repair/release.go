@@ -21,7 +21,7 @@ func (l *Leader) Release(ctx context.Context, req *ReleaseRequest) *Release {
 		if slices.Contains(f.Ref.Holders, req.Node) {
 			return &Release{Obstacle: fmt.Sprintf("slice %v has yet to move", f.Ref.ID)}
 		}
-		if f.Live {
+		if f.Live && !f.Ref.Offloaded() {
 			files = append(files, *f.Ref)
 		}
 	}

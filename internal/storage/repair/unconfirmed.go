@@ -52,7 +52,7 @@ func (l *Lacking) unreported(files []state.FileInfo, now time.Duration) map[clus
 	defer l.mu.Unlock()
 	byNode := map[cluster.NodeID][]cluster.FileRef{}
 	for _, f := range files {
-		if at, isNew := l.built[f.Ref.ID.Job]; !f.Live || isNew && now-at < lastCopyTime {
+		if at, isNew := l.built[f.Ref.ID.Job]; !f.Live || f.Ref.Offloaded() || isNew && now-at < lastCopyTime {
 			continue
 		}
 		for _, node := range f.Ref.Holders {

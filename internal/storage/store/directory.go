@@ -7,6 +7,7 @@ import (
 	"io"
 	"io/fs"
 	"path"
+	"regexp"
 	"slices"
 	"syscall"
 
@@ -20,6 +21,11 @@ import (
 
 // Incoming is where a directory keeps objects until they are whole. A node that is killed leaves some there.
 const Incoming = "incoming"
+
+var unfinishedKey = regexp.MustCompile(`^` + Incoming + `/[0-9a-f]{16}\.part$`)
+
+// IsUnfinished reports whether a key is that of such an object.
+func IsUnfinished(key string) bool { return unfinishedKey.MatchString(key) }
 
 type directory struct {
 	fs   vfs.FS

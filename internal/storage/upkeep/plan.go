@@ -29,6 +29,10 @@ type task struct {
 	names []uint64
 }
 
+func (t *task) readsStore() bool {
+	return slices.ContainsFunc(t.files, func(f *file) bool { return f.Ref.Offloaded() && f.DeadSeries < f.Series })
+}
+
 // policy is all that the choice of a window's next task depends on, besides its files.
 type policy struct {
 	filePoints int64

@@ -40,7 +40,8 @@ type Scheduler struct {
 
 	// The first lane is for tasks that others should not wait for. The rest are for those in no hurry, of which
 	// a node with dashboards to spare runs one. Windows have different holders, each of which runs one at a time.
-	lanes  [4]lane
+	// The last is for tasks that read offloaded slices, so that a slow store holds up no other.
+	lanes  [5]lane
 	purges purges
 
 	lookAt     time.Duration // when to look again for files that lack something
@@ -109,7 +110,13 @@ func (s *Scheduler) Dispatch(ctx context.Context) {
 
 // laneFor returns nil if a task must wait.
 func (s *Scheduler) laneFor(w *window, t *task) *lane {
-	prompt, unhurried := s.lanes[:1], s.lanes[1:]
+	prompt, unhurried := s.lanes[:1], s.lanes[1:4]
+	if t.readsStore() {
+		if s.Space.Check(s.Layout().Holders.Of(s.group, w.id), space.Tight) != nil { // its files take room until they are offloaded too
+			return nil
+		}
+		prompt, unhurried = s.lanes[4:], s.lanes[4:]
+	}
 	if s.paced(t) && !s.Background.Ready(pace.Rewrite) {
 		return nil
 	}

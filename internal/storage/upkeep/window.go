@@ -46,6 +46,9 @@ func (s *Scheduler) observe() {
 	if len(ids) > 0 {
 		s.newest = s.state.NewestWindow(cluster.WindowOf(s.Present(), s.Layout().SliceNanos))
 	}
+	if s.Layout().Offloads(s.newest, s.Runtime.Wall().UnixNano()) { // it is history, and must settle first
+		s.newest = noWindow
+	}
 	windows, written := make([]*window, len(ids)), int64(noWindow)
 	for i, id := range ids {
 		w := &window{id: id, addedAt: now}

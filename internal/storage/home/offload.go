@@ -1,0 +1,76 @@
+package home
+
+import (
+	"context"
+	"errors"
+
+	"github.com/shardline/shardline/internal/base/sched"
+	"github.com/shardline/shardline/internal/model/cluster"
+	"github.com/shardline/shardline/internal/replication/placement"
+	"github.com/shardline/shardline/internal/storage/state"
+)
+
+// Led is a group that this node leads, as package offload needs it.
+type Led struct{ r *replica }
+
+// Led returns the groups that this node leads.
+func (s *Service) Led() (groups []Led) {
+	for _, r := range s.allReplicas() {
+		if s.Leads(r.group) == nil {
+			groups = append(groups, Led{r})
+		}
+	}
+	return groups
+}
+
+// LedNow returns a group once it has applied all that was committed before the call.
+func (s *Service) LedNow(ctx context.Context, group cluster.GroupID) (Led, error) {
+	r, err := s.currentLeader(ctx, group)
+	return Led{r}, err
+}
+
+// ID names the group.
+func (g Led) ID() cluster.GroupID { return g.r.group }
+
+// State is the local replica.
+func (g Led) State() *state.State { return g.r.state }
+
+// Layout is the latest that the node knows.
+func (g Led) Layout() *placement.Layout { return g.r.svc.currentLayout() }
+
+// Transfer runs a job that moves slices to a store, or with recall from one, and logs the places that work returns.
+func (g Led) Transfer(ctx context.Context, recall bool, work func(ctx context.Context, job uint64) []cluster.FileRef) error {
+	r := g.r
+	result, err := r.runJob(ctx, "offload", new(state.Begin), func(job uint64, _ []uint32) (state.Entry, error) {
+		if recall {
+			r.recall.Store(job)
+		}
+		ctx, cancel := context.WithCancel(ctx)
+		defer cancel()
+		r.svc.Runtime.Go(func() { r.cancelOnceClosed(ctx, job, cancel) })
+		return &state.Offload{Job: job, Files: work(ctx, job)}, nil
+	})
+	if err != nil || result.Stale {
+		return err
+	}
+	return r.cover(ctx, r.state.Stats().Applied)
+}
+
+// Settle returns once nothing can take the group back to before what its state has shown since it had applied an index:
+// no restart, no override, and no loss of the end of its log.
+func (g Led) Settle(ctx context.Context, since uint64) error {
+	r, applied := g.r, g.r.state.Stats().Applied
+	for r.keepsForHeir(0) || !r.svc.Host.Secure(r.group, applied) {
+		if err := sched.Sleep(ctx, r.svc.Runtime, patrolEvery); err != nil {
+			return err
+		}
+	}
+	return r.makeFinal(ctx, since)
+}
+
+// A call that has parts of several requests must not wait for a store. Its gateway sends a part that fails so alone.
+type sharedCall struct{}
+
+var errNeedsStore = errors.New("the part must be checked against offloaded points")
+
+func shared(ctx context.Context) context.Context { return context.WithValue(ctx, sharedCall{}, true) }

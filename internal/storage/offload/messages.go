@@ -1,0 +1,67 @@
+package offload
+
+import (
+	"github.com/shardline/shardline/internal/model/cluster"
+	"github.com/shardline/shardline/internal/net/rpc"
+)
+
+//go:generate go tool msgp -file messages.go -o messages_gen.go -io=false -tests=false -unexported
+//msgp:vartuple uploadRequest probeRequest progressRequest Progress filesRequest object judgeRequest judgeReply
+//msgp:replace cluster.GroupID with:uint32
+
+// Any node answers the first four, and a group's leader the others.
+var (
+	uploadMethod    = rpc.NewMethod[uploadRequest, rpc.Empty]("offload.Upload")
+	probeMethod     = rpc.NewMethod[probeRequest, rpc.Empty]("offload.Probe")
+	leftoversMethod = rpc.NewMethod[rpc.Empty, Progress]("offload.Leftovers")
+	cacheMethod     = rpc.NewMethod[rpc.Empty, Progress]("offload.Cache")
+	progressMethod  = rpc.NewMethod[progressRequest, Progress]("offload.Progress")
+	unneededMethod  = rpc.NewMethod[filesRequest, Progress]("offload.Unneeded")
+	judgeMethod     = rpc.NewMethod[judgeRequest, judgeReply]("offload.Judge")
+)
+
+type uploadRequest struct {
+	File cluster.FileRef
+	As   cluster.Object
+}
+
+// probeRequest asks whether a node may use a store. With an Entry, the node must find that in the ledger there, and be able to write.
+type probeRequest struct {
+	Store cluster.OffloadStore
+	Entry uint64
+	Token uint64
+}
+
+type progressRequest struct {
+	Group   cluster.GroupID
+	Version uint64 // of the topology that the answer must go by, at least
+}
+
+// Progress is how far offloading has come.
+type Progress struct {
+	Files, Bytes                       int64 // that are offloaded
+	DueFiles, DueBytes                 int64 // that are to go to the store
+	RecalledFiles, RecalledBytes       int64 // that are to come back
+	Leftovers                          int64 // copies on the nodes that offloading has made needless
+	CacheBytes, CacheHits, CacheMisses int64
+	Stores                             []uint64
+	Troubles                           []string
+}
+
+type filesRequest struct {
+	Group cluster.GroupID
+	Files []cluster.FileID
+}
+
+// object is one that a listing has shown. Its Store is zero, as two stores may be one place.
+type object struct {
+	Upload   cluster.Object
+	Checksum uint64
+}
+
+type judgeRequest struct {
+	Group   cluster.GroupID
+	Objects []object
+}
+
+type judgeReply struct{ Needed []object }
