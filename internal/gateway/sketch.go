@@ -1,7 +1,6 @@
 package gateway
 
 import (
-	"cmp"
 	"slices"
 
 	"github.com/shardline/shardline/internal/model/chart"
@@ -10,7 +9,7 @@ import (
 )
 
 // A series of several pieces takes a survey and two walks at each of its holders. A sketch takes one round, but brings
-// raw points along. That saves calls only if it goes for all series of the group, which share those holders.
+// raw points along. That saves rounds only if it goes for all series of the chart.
 const (
 	// So many raw points cost as much to send as the calls that a group saves, and as the steps that a piece does.
 	groupMargins, pieceMargins = 96 << 10, 512
@@ -20,37 +19,26 @@ const (
 	groupNodes = 8
 )
 
-// chooseSketches marks the groups whose series are to be sketched, the cheapest first. It returns the bytes that this
-// may take, which are at most room.
+// chooseSketches has all groups' series sketched, or none. It returns the bytes that this may take, which are at most room.
 func (q *query) chooseSketches(groups []*groupPlan, room int64) (bytes int64) {
-	if q.spec.Method == chart.M4 || q.holding != nil || len(groups) == 0 {
+	if q.spec.Method == chart.M4 || q.holding != nil {
 		return 0
 	}
-	type candidate struct {
-		*groupPlan
-		points int64
-	}
-	var cheap []candidate
-	forCalls := min(groupMargins, groupMargins*int64(len(q.topo.Nodes))/int64(groupNodes*len(groups)))
+	points, limit := int64(0), groupMargins*int64(min(groupNodes*len(groups), len(q.topo.Nodes)))/groupNodes
 	for _, g := range groups {
-		c, limit := candidate{groupPlan: g}, forCalls
 		for i := range g.Series {
 			if each, pieces := q.marginPoints(&g.Series[i]), int64(len(g.Series[i].Segments)); each > 0 {
-				c.points, limit = c.points+each*pieces, limit+pieceMargins*pieces
+				points, limit = points+each*pieces, limit+pieceMargins*pieces
 			}
 		}
-		if c.points > 0 && c.points <= limit {
-			cheap = append(cheap, c)
-		}
 	}
-	slices.SortStableFunc(cheap, func(a, b candidate) int { return cmp.Compare(a.points, b.points) })
-	for _, c := range cheap {
-		if bytes+c.points*stitch.MarginBytes > room {
-			break
-		}
-		c.sketched, bytes = true, bytes+c.points*stitch.MarginBytes
+	if points > min(limit, room/stitch.MarginBytes) {
+		return 0
 	}
-	return bytes
+	for _, g := range groups {
+		g.sketched = true
+	}
+	return points * stitch.MarginBytes
 }
 
 // marginPoints returns how many raw points each piece of a series may send with its sketch. One that has a single

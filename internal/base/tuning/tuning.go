@@ -40,12 +40,17 @@ const (
 	HedgeBurst = 32
 	// LongestRetry is the longest pause between tries of work that every copy has failed.
 	LongestRetry = time.Second
-	// CallCost is how much idler a node must be to be worth one more call.
+	// CallCost is what a call takes of cores, beside its work.
 	CallCost = 500 * time.Microsecond
+	// SpreadCost is how much waiting one more call must save. A shorter queue has passed by the time that it is heard of,
+	// and shorter work ends before anyone would notice.
+	SpreadCost = 10 * time.Millisecond
+	// DomainCost is how much idler a node must be to be worth leaving the gateway's failure domain, over slower and dearer links.
+	DomainCost = 5 * time.Millisecond
 	// DialCost is how much idler it must be to be worth a new connection, whose handshake both ends pay for.
 	DialCost = 10 * time.Millisecond
 	// MoveCost is how much idler than the gateway it must be, as moving a result costs a good part of making it.
-	MoveCost = 12 * time.Millisecond
+	MoveCost = 7 * time.Millisecond
 	// CacheCost is what it is worth to read a series where it is cached, and not from another node's disk.
 	CacheCost = 200 * time.Millisecond
 )

@@ -8,12 +8,14 @@ import (
 )
 
 // Name returns what messages call a node.
-func (t *Table) Name(id cluster.NodeID) string {
-	var topo *cluster.Topology
-	if t.cfg.Topology != nil {
-		topo = t.cfg.Topology()
+func (t *Table) Name(id cluster.NodeID) string { return t.topology().Name(id) }
+
+// topology may return nil.
+func (t *Table) topology() *cluster.Topology {
+	if t.cfg.Topology == nil {
+		return nil
 	}
-	return topo.Name(id)
+	return t.cfg.Topology()
 }
 
 // SilentMembers names the cluster's members that do not answer.

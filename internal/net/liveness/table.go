@@ -59,7 +59,7 @@ type Config struct {
 	Halted func(cluster.NodeID) bool
 	// Faltering reports whether one of this node's replicas may be about to halt.
 	Faltering func() bool
-	// Topology has the nodes' names, for messages. It may return nil.
+	// Topology has the nodes' names and failure domains. It may return nil.
 	Topology func() *cluster.Topology
 }
 
@@ -186,11 +186,13 @@ type Status struct {
 	Delay    time.Duration // how long its latest answer was held up on its way
 	Cold     bool
 	Stranger bool // a call would have to connect first
+	// OtherDomain says that it is in another failure domain than this node.
+	OtherDomain bool
 }
 
 // Status also has a node that is down pinged now and then, so that no request pays to find it back.
 func (t *Table) Status(id cluster.NodeID) Status {
-	missed, own := t.Missed(id), t.cfg.Load()
+	missed, own, topo := t.Missed(id), t.cfg.Load(), t.topology()
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	p, now := t.peer(id), t.rt.Now()
@@ -198,6 +200,7 @@ func (t *Table) Status(id cluster.NodeID) Status {
 		p.load, p.reported = own, now
 	}
 	s := Status{Health: p.verdict, Wait: t.wait(p, now), Cold: p.load.Cold || own.Cold, Stranger: id != t.Self() && p.stranger(now)}
+	s.OtherDomain = topo != nil && topo.Node(id).Domain != topo.Node(t.Self()).Domain
 	if now-p.reported <= tuning.ReportLife {
 		s.CoreWait, s.DiskWait, s.Delay = t.PerCore(p.load.Work), p.load.Disk, p.delay
 	}

@@ -79,9 +79,12 @@ type view struct {
 	// The rest holds from one Refresh to the next.
 	assessed bool
 	liveness.Status
-	offers int   // how many tasks it could take, of those that neither this node nor one with a call can
-	call   *call // being filled
+	planned bool  // it is to get a call, or is this node
+	call    *call // being filled
 }
+
+// abroad reports whether some work should rather stay in this node's failure domain. Work that may miss the caches should not.
+func (v *view) abroad(at *Sites) bool { return v.OtherDomain && (at.Key == 0 || !v.Cold) }
 
 // view returns a pointer that is valid until the next call.
 func (s *Session) view(id cluster.NodeID) *view {
@@ -94,7 +97,7 @@ func (s *Session) view(id cluster.NodeID) *view {
 	}
 	v := &s.views[s.places[id]-1]
 	if !v.assessed {
-		v.assessed, v.Status = true, s.d.Peers.Status(id)
+		v.assessed, v.Status, v.planned = true, s.d.Peers.Status(id), id == s.d.Peers.Self()
 		if v.failed {
 			v.Health = max(v.Health, liveness.Shunned)
 		}
@@ -124,11 +127,21 @@ func (s *Session) BestHealth(nodes []cluster.NodeID) liveness.Health {
 
 // Price returns what it would cost to have work done on a node. Work that stays here moves no result.
 func (s *Session) Price(id cluster.NodeID) time.Duration {
-	if id == s.d.Peers.Self() {
-		return s.view(id).Wait/2 - tuning.MoveCost
+	switch v := s.view(id); {
+	case id == s.d.Peers.Self():
+		return v.Wait/2 - tuning.MoveCost
+	case v.planned:
+		return v.Wait
+	case v.Stranger:
+		return v.Wait + s.spreadCost() + tuning.DialCost
+	default:
+		return v.Wait + s.spreadCost()
 	}
-	return s.view(id).Wait
 }
+
+// spreadCost returns how much waiting one more call must save. Queues differ by more where all are long, and load must not
+// make requests dearer.
+func (s *Session) spreadCost() time.Duration { return tuning.SpreadCost + s.backlog/4 }
 
 // Assign counts some work as waiting at a node.
 func (s *Session) Assign(id cluster.NodeID, work time.Duration) {
@@ -178,35 +191,6 @@ func mix(key uint64, id cluster.NodeID) uint64 {
 	return x ^ x>>31
 }
 
-// offersForHalfPrice is how many other calls a node must spare for its own to cost half.
-const offersForHalfPrice = 16
-
-// mostOffers returns the offers of the best of the nodes that are near some work.
-func (s *Session) mostOffers(at *Sites) (most int) {
-	for _, id := range at.NearNodes() {
-		most = max(most, s.view(id).offers)
-	}
-	return most
-}
-
-// offer adds to the offers of the nodes that are near some work.
-func (s *Session) offer(at *Sites, n int) {
-	for _, id := range at.NearNodes() {
-		s.view(id).offers += n
-	}
-}
-
-// cover returns the work that a node, which is getting a call, could not take as well.
-func (s *Session) cover(uncovered []*Sites, id cluster.NodeID) []*Sites {
-	return slices.DeleteFunc(uncovered, func(at *Sites) bool {
-		covered := slices.Contains(at.NearNodes(), id)
-		if covered {
-			s.offer(at, -1)
-		}
-		return covered
-	})
-}
-
 // reach says which nodes a task may go to.
 type reach struct {
 	worst liveness.Health
@@ -214,17 +198,34 @@ type reach struct {
 	wait  time.Duration // the longest that it may have to wait there
 }
 
+// allows reports whether a task may go to its node k, which has the view v.
+func (r reach) allows(t *Task, k int, v *view) bool {
+	return t.tried&(1<<k) == 0 && v.Health <= r.worst && v.Wait <= r.wait && (k < t.Near || r.far)
+}
+
 // upTo reaches every node that is no worse than worst.
 func upTo(worst liveness.Health) reach { return reach{worst: worst, far: true, wait: math.MaxInt64} }
+
+// warm returns the index of the healthy node that did a task's work last, or -1.
+func (s *Session) warm(t *Task, r reach) int {
+	r.worst = liveness.Healthy
+	if k := slices.Index(t.NearNodes(), t.Last); k >= 0 && r.allows(t, k, s.view(t.Last)) {
+		return k
+	}
+	return -1
+}
 
 // choose returns the index of the best node for a task that it has not tried, or -1. A node that does not
 // answer or is far is a last resort.
 //
-// Among equally healthy nodes it is the one with least work, counting the price of one more call and of
-// moving the result. So a small query stays on few nodes, and a large one spreads over all copies.
+// Among equally healthy nodes it is the one with the least Price. So work stays on the planned nodes, unless they have
+// real queues or it is long.
 func (s *Session) choose(t *Task, r reach) int {
 	const tier = 1 << 50
-	self, owner := s.d.Peers.Self(), s.Owner(t.Sites)
+	if k := s.warm(t, r); k >= 0 {
+		return k
+	}
+	owner := s.Owner(t.Sites)
 	var deputy cluster.NodeID
 	if owner != 0 {
 		deputy = s.ownerBut(t.Sites, owner)
@@ -232,11 +233,8 @@ func (s *Session) choose(t *Task, r reach) int {
 	best, least := -1, time.Duration(math.MaxInt64)
 	for i, id := range t.Nodes {
 		price, v := s.Price(id), s.view(id)
-		if t.tried&(1<<i) != 0 || v.Health > r.worst || v.Wait > r.wait || i >= t.Near && !r.far {
+		if !r.allows(t, i, v) {
 			continue
-		}
-		if id == t.Last && v.Health == liveness.Healthy && i < t.Near {
-			return i
 		}
 		price += time.Duration(mix(s.salt, id) >> 53) // a microsecond or two, to break ties
 		switch id {
@@ -245,11 +243,8 @@ func (s *Session) choose(t *Task, r reach) int {
 		case deputy:
 			price -= tuning.CacheCost
 		}
-		if id != self && v.call == nil {
-			price += tuning.CallCost - tuning.CallCost/2*time.Duration(min(v.offers, offersForHalfPrice))/offersForHalfPrice
-		}
-		if v.Stranger && v.call == nil {
-			price += tuning.DialCost
+		if v.abroad(t.Sites) {
+			price += tuning.DomainCost
 		}
 		if i >= t.Near {
 			price += 2 * tier

@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"iter"
 	"slices"
 	"time"
 
@@ -180,15 +179,9 @@ func (r *round) move(tasks []int32, worst liveness.Health) {
 func (r *round) send(tasks []int32, within reach, hedgeFor *call) (unsent []int32) {
 	s := r.s
 	s.Refresh()
-	var uncovered []*Sites
-	for _, i := range tasks {
-		if t := &r.tasks[i]; t.Last == 0 && !slices.Contains(t.NearNodes(), s.d.Peers.Self()) {
-			uncovered = append(uncovered, t.Sites)
-			s.offer(t.Sites, 1)
-		}
-	}
+	r.planCalls(tasks, within)
 	var calls []*call
-	for i := range r.bestFirst(tasks, uncovered) {
+	for _, i := range tasks {
 		t := &r.tasks[i]
 		k := s.choose(t, within)
 		if k < 0 {
@@ -201,12 +194,12 @@ func (r *round) send(tasks []int32, within reach, hedgeFor *call) (unsent []int3
 			s.Assign(t.Nodes[k], t.Work)
 		}
 		t.Last, t.tried, t.running, t.hopes = t.Nodes[k], t.tried|1<<k, t.running|1<<k, t.hopes+1
-		c := s.view(t.Last).call
-		if c == nil {
-			c = &call{node: t.Last, hedgeFor: hedgeFor}
-			s.view(t.Last).call = c
-			calls, uncovered = append(calls, c), s.cover(uncovered, t.Last)
+		v := s.view(t.Last)
+		if v.call == nil {
+			v.call, v.planned = &call{node: t.Last, hedgeFor: hedgeFor}, true
+			calls = append(calls, v.call)
 		}
+		c := v.call
 		c.tasks, c.work, c.reads = append(c.tasks, i), c.work+s.expected(t.Work), c.reads || t.Key != 0
 	}
 	for _, c := range calls {
@@ -214,31 +207,6 @@ func (r *round) send(tasks []int32, within reach, hedgeFor *call) (unsent []int3
 		r.start(c)
 	}
 	return unsent
-}
-
-// bestFirst yields first the tasks whose nodes can take most others, as a greedy cover of a set does. Where tasks
-// far outnumber nodes, all nodes get a call anyway.
-func (r *round) bestFirst(tasks []int32, uncovered []*Sites) iter.Seq[int32] {
-	most := 0
-	for i := 0; i < len(uncovered) && most < offersForHalfPrice; i++ {
-		most = max(most, r.s.mostOffers(uncovered[i]))
-	}
-	if most >= offersForHalfPrice {
-		most = 0
-	}
-	return func(yield func(int32) bool) {
-		for left := tasks; len(left) > 0; most-- {
-			var later []int32
-			for _, i := range left {
-				if most > 1 && r.s.mostOffers(r.tasks[i].Sites) < most {
-					later = append(later, i)
-				} else if !yield(i) {
-					return
-				}
-			}
-			left = later
-		}
-	}
 }
 
 func (r *round) start(c *call) {
