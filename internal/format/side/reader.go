@@ -80,20 +80,41 @@ type Visit func(key Key, source int, data []byte)
 func (s *Scanner) Scan(t *Table, read ReadAt, first, last Key, visit Visit) error {
 	from, to := reach(len(t.roots), func(i int) Key { return t.roots[i] }, first, last)
 	for page := from; page < to; page++ {
-		n, at := min(indexLen, t.blocks-page*indexLen), t.blocksEnd+int64(page*indexPageBytes)
-		index := s.index[:n*indexBytes+offsetBytes+sumBytes]
-		if err := read(index, at); err != nil {
+		index, err := s.readIndex(t, read, page)
+		if err != nil {
 			return err
 		}
-		index, ok := unseal(index, at)
-		if !ok {
-			return damaged("bad page of the index", at)
-		}
-		if err := s.scanBlocks(t, read, indexPage(index), first, last, visit); err != nil {
+		if err := s.scanBlocks(t, read, index, first, last, visit); err != nil {
 			return err
 		}
 	}
 	return nil
+}
+
+func (s *Scanner) readIndex(t *Table, read ReadAt, page int) (indexPage, error) {
+	n, at := min(indexLen, t.blocks-page*indexLen), t.blocksEnd+int64(page*indexPageBytes)
+	index := s.index[:n*indexBytes+offsetBytes+sumBytes]
+	if err := read(index, at); err != nil {
+		return nil, err
+	}
+	index, ok := unseal(index, at)
+	if !ok {
+		return nil, damaged("bad page of the index", at)
+	}
+	return index, nil
+}
+
+// Offset returns the bytes of the blocks that begin before a key.
+func (s *Scanner) Offset(t *Table, read ReadAt, key Key) (int64, error) {
+	page, _ := slices.BinarySearchFunc(t.roots, key, CompareKeys)
+	if page == 0 {
+		return 0, nil
+	}
+	index, err := s.readIndex(t, read, page-1)
+	if err != nil {
+		return 0, err
+	}
+	return index.offset(sort.Search(index.len(), func(i int) bool { return CompareKeys(index.key(i), key) >= 0 })), nil
 }
 
 // reach returns which of n stretches may have keys from first to last, given the first key of each.

@@ -17,7 +17,7 @@ import (
 // Sides is what a Worker needs of a sides.Store.
 type Sides interface {
 	Rule() levels.Rule
-	Has(ref *cluster.FileRef) bool
+	Has(ref *cluster.FileRef, level levels.Level) bool
 	Read(ctx context.Context, task paged.Task, r *sides.Reader, refs []*cluster.FileRef, series uint32, level levels.Level, first, last int64,
 		visit func(ref int, page int64, data []byte))
 }
@@ -47,7 +47,7 @@ func (s *storedRuns) has(run *home.Run) bool {
 	}
 	has, known := s.files[run.File.ID]
 	if !known {
-		has = s.sides.Has(run.File)
+		has = s.sides.Has(run.File, s.level)
 		s.files[run.File.ID] = has
 	}
 	return has

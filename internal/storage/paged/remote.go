@@ -24,7 +24,7 @@ const (
 	// StorePrice is slice.Source.Price for a remote file. journal/reading-a-store.md has the trials of others.
 	StorePrice = 256 << 10
 	// remoteBlock is the unit in which a Remote fetches and checks its bytes.
-	remoteBlock = 32 << 10
+	remoteBlock = 16 << 10
 	// storeInFlight is a gigabyte a second at a usual latency.
 	storeInFlight = 32 << 20
 	// storeRequests is the most that are in flight.

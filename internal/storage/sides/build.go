@@ -28,15 +28,10 @@ func (s *Store) serveBuild(ctx context.Context, ref *cluster.FileRef) (*rpc.Empt
 		return nil, err
 	}
 	defer s.building.Release()
-	var data []byte
-	err := s.cfg.Slices.Read(ctx, []cluster.FileRef{*ref}, func(files []*slice.File) (err error) {
-		data, err = Build(files[0], ref, &levels.Builder{Rule: s.cfg.Rule, Window: s.cfg.Topology().SliceNanos}, s.cfg.Background.Stepper(ctx, pace.Summary))
-		return err
-	})
+	data, err := s.make(ctx, ref)
 	if err != nil {
 		return nil, err
 	}
-	s.metrics.built.Inc()
 	n := nameOf(ref)
 	s.mu.Lock()
 	s.offers[n] = data
@@ -48,7 +43,25 @@ func (s *Store) serveBuild(ctx context.Context, ref *cluster.FileRef) (*rpc.Empt
 	return &rpc.Empty{}, nil
 }
 
-func nameOf(ref *cluster.FileRef) name { return name{group: ref.ID.Group, source: sourceOf(ref)} }
+// make returns the side file of a slice. It reads the points, unless this node has trimmed its own.
+func (s *Store) make(ctx context.Context, ref *cluster.FileRef) (data []byte, err error) {
+	if s.named(nameOf(ref)) == nil && s.hasAll(ref) {
+		return s.reassemble(ctx, ref)
+	}
+	err = s.cfg.Slices.Read(ctx, []cluster.FileRef{*ref}, func(files []*slice.File) (err error) {
+		data, err = Build(files[0], ref, &levels.Builder{Rule: s.cfg.Rule, Window: s.cfg.Topology().SliceNanos}, s.cfg.Background.Stepper(ctx, pace.Summary))
+		return err
+	})
+	if err == nil {
+		s.metrics.built.Inc()
+	}
+	return data, err
+}
+
+// nameOf returns the name of a slice's side file as it is built and copied.
+func nameOf(ref *cluster.FileRef) name {
+	return name{group: ref.ID.Group, source: sourceOf(ref), omitted: unwanted(ref)}
+}
 
 func (s *Store) withdraw(n name) {
 	s.mu.Lock()
@@ -91,7 +104,9 @@ func Build(f *slice.File, ref *cluster.FileRef, builder *levels.Builder, step fu
 		v      []float64
 	)
 	emit := func(l levels.Level, page int64, data []byte) {
-		piles[l].add(side.Key{Section: uint8(l), Series: series, Page: page}, 0, data)
+		if !unwanted(ref).has(l) {
+			piles[l].add(side.Key{Section: uint8(l), Series: series, Page: page}, 0, data)
+		}
 	}
 	for k := range f.Len() {
 		run, err := f.RunAt(k)

@@ -17,22 +17,29 @@ import (
 type name struct {
 	group    cluster.GroupID
 	source   side.Source
+	omitted  omitted
 	overview bool
 	era      int64
 	version  uint64
 }
 
-const sideName, overviewName = "%d-%d-%x.side", "%d_%d_%d.overview"
+// A trimmed file sorts before the whole one, so if a crash leaves both, the whole one is kept.
+const sideName, trimmedName, overviewName = "%d-%d-%x.side", "%d-%d-%x-%d.side", "%d_%d_%d.overview"
 
 func (n name) String() string {
 	if n.overview {
 		return fmt.Sprintf(overviewName, n.group, n.era, n.version)
 	}
+	if n.omitted != 0 {
+		return fmt.Sprintf(trimmedName, n.group, n.source.Job, n.source.Checksum, n.omitted)
+	}
 	return fmt.Sprintf(sideName, n.group, n.source.Job, n.source.Checksum)
 }
 
+func (n name) whole() name { return name{group: n.group, source: n.source} }
+
 func parseName(text string) (n name, ok bool) {
-	if _, err := fmt.Sscanf(text, sideName, &n.group, &n.source.Job, &n.source.Checksum); err != nil {
+	if found, _ := fmt.Sscanf(text, trimmedName, &n.group, &n.source.Job, &n.source.Checksum, &n.omitted); found < 3 {
 		n = name{overview: true}
 		_, _ = fmt.Sscanf(text, overviewName, &n.group, &n.era, &n.version) // a failure shows below
 	}
@@ -59,7 +66,7 @@ func (s *Store) list() error {
 	return err
 }
 
-// add begins to use a file, in place of any earlier overview of its era.
+// add begins to use a file, in place of any earlier one of its source or era.
 func (s *Store) add(n name, size int64) *file {
 	f := &file{name: n, pages: s.cfg.Pager.Open(s.path(n), size)}
 	s.metrics.bytes.Add(float64(size))
@@ -71,8 +78,11 @@ func (s *Store) add(n name, size int64) *file {
 		s.groups[n.group] = g
 	}
 	if !n.overview {
+		if old := g.sides[n.source]; old != nil {
+			s.drop(old)
+		}
 		g.sides[n.source] = f
-		delete(s.damaged, n)
+		delete(s.damaged, n.whole())
 		return f
 	}
 	if old := g.overviews[n.era]; old != nil {

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"slices"
 	"time"
 
 	"github.com/shardline/shardline/internal/base/tuning"
@@ -21,8 +22,10 @@ const (
 func (s *Store) serveHave(_ context.Context, req *haveRequest) (*haveReply, error) {
 	reply := new(haveReply)
 	for i := range req.Slices {
-		if s.Has(&req.Slices[i]) {
+		if ref := &req.Slices[i]; s.named(nameOf(ref)) != nil {
 			reply.Indexes = append(reply.Indexes, i)
+		} else if s.hasAll(ref) {
+			reply.Trimmed = append(reply.Trimmed, i)
 		}
 	}
 	return reply, nil
@@ -33,9 +36,9 @@ func (s *Store) serveHave(_ context.Context, req *haveRequest) (*haveReply, erro
 func (s *Store) serveFetch(ctx context.Context, req *fetchRequest) (*fetchReply, error) {
 	n := nameOf(&req.Slice)
 	s.mu.RLock()
-	offer, f := s.offers[n], s.groups[n.group].find(n.source, false)
+	offer := s.offers[n]
 	s.mu.RUnlock()
-	size := int64(len(offer))
+	f, size := s.named(n), int64(len(offer))
 	if offer == nil && f != nil {
 		size = int64(f.pages.Size())
 	}
@@ -95,9 +98,7 @@ func (s *Store) build(ctx context.Context, ref *cluster.FileRef) (err error) {
 	// Start from a different holder for each file, so that the work spreads over them.
 	turn := int(ref.Checksum % uint64(len(ref.Holders)))
 	for _, holder := range s.cfg.Peers.Rank(append(ref.Holders[turn:len(ref.Holders):len(ref.Holders)], ref.Holders[:turn]...)) {
-		limited, cancel := s.cfg.Runtime.WithTimeout(ctx, buildTimeout)
-		_, failure := buildMethod.Call(limited, s.cfg.Net, holder, ref)
-		cancel()
+		failure := s.order(ctx, holder, ref)
 		if failure == nil {
 			return s.fetch(ctx, holder, ref)
 		}
@@ -106,9 +107,33 @@ func (s *Store) build(ctx context.Context, ref *cluster.FileRef) (err error) {
 	return cmp.Or(ctx.Err(), err)
 }
 
+// order has a node offer the side file of a slice.
+func (s *Store) order(ctx context.Context, from cluster.NodeID, ref *cluster.FileRef) error {
+	limited, cancel := s.cfg.Runtime.WithTimeout(ctx, buildTimeout)
+	defer cancel()
+	_, err := buildMethod.Call(limited, s.cfg.Net, from, ref)
+	return err
+}
+
+// supplier is a replica that has the levels of a slice.
+type supplier struct {
+	node    cluster.NodeID
+	trimmed bool
+}
+
+// copyFrom gets the side file of a slice from another replica.
+func (s *Store) copyFrom(ctx context.Context, from supplier, ref *cluster.FileRef) error {
+	if from.trimmed {
+		if err := s.order(ctx, from.node, ref); err != nil {
+			return err
+		}
+	}
+	return s.fetch(ctx, from.node, ref)
+}
+
 // sourcesFor returns, for each of some slices, another replica of their group that has its side file, or zero.
-func (s *Store) sourcesFor(ctx context.Context, members []cluster.NodeID, refs []cluster.FileRef) []cluster.NodeID {
-	found := make([]cluster.NodeID, len(refs))
+func (s *Store) sourcesFor(ctx context.Context, members []cluster.NodeID, refs []cluster.FileRef) []supplier {
+	found := make([]supplier, len(refs))
 	for _, member := range members {
 		if member == s.cfg.Net.Self() || s.cfg.Peers.Status(member).Health != liveness.Healthy {
 			continue
@@ -116,9 +141,9 @@ func (s *Store) sourcesFor(ctx context.Context, members []cluster.NodeID, refs [
 		limited, cancel := s.cfg.Runtime.WithTimeout(ctx, callTimeout)
 		reply, err := haveMethod.Call(limited, s.cfg.Net, member, &haveRequest{refs})
 		cancel()
-		for k := 0; err == nil && k < len(reply.Indexes); k++ {
-			if i := reply.Indexes[k]; i >= 0 && i < len(found) {
-				found[i] = member
+		for i := 0; err == nil && i < len(found); i++ {
+			if whole := slices.Contains(reply.Indexes, i); whole || found[i].node == 0 && slices.Contains(reply.Trimmed, i) {
+				found[i] = supplier{member, !whole}
 			}
 		}
 	}

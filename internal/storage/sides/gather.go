@@ -8,7 +8,6 @@ import (
 	"slices"
 	"time"
 
-	"github.com/shardline/shardline/internal/admission/pace"
 	"github.com/shardline/shardline/internal/format/side"
 	"github.com/shardline/shardline/internal/sampling/levels"
 	"github.com/shardline/shardline/internal/storage/paged"
@@ -24,8 +23,6 @@ const (
 	staleShare, staleFor = 8, time.Hour
 	// gatherRate is how many bytes of overviews a node writes in a second, on average.
 	gatherRate = 2 << 20
-	// batchBytes is about how many bytes are sorted at a time.
-	batchBytes = 1 << 20
 )
 
 func eraOf(t int64) int64 { return (t - (t%eraNanos+eraNanos)%eraNanos) / eraNanos }
@@ -33,18 +30,12 @@ func eraOf(t int64) int64 { return (t - (t%eraNanos+eraNanos)%eraNanos) / eraNan
 // gatherOne rewrites the stalest of the group's overviews, if that is due. It returns when to look again if nothing changes.
 func (k *keeper) gatherOne(ctx context.Context) (next time.Duration) {
 	now, next := k.cfg.Runtime.Now(), time.Duration(math.MaxInt64)
-	k.mu.RLock()
-	var overviews map[int64]*file
-	if g := k.groups[k.group]; g != nil {
-		overviews = maps.Clone(g.overviews)
-	}
-	k.mu.RUnlock()
-	wanted := map[int64][]side.Source{}
+	overviews, wanted := k.overviews(), map[int64][]side.Source{}
 	for era := range overviews {
 		wanted[era] = nil
 	}
 	for _, f := range k.wanted {
-		if k.Has(f.Ref) {
+		if k.Has(f.Ref, levels.NumLevels-1) { // which is coarse
 			wanted[eraOf(f.Last)] = append(wanted[eraOf(f.Last)], sourceOf(f.Ref))
 		}
 	}
@@ -104,29 +95,24 @@ func (s *Store) use(ctx context.Context, f *file) []side.Source {
 }
 
 func (k *keeper) rewrite(ctx context.Context, era int64, old *file, sources []side.Source) {
-	if len(sources) < 2 {
+	if len(sources) == 0 {
 		k.forget(old)
 		return
 	}
-	g := gathering{Store: k.Store, sources: sources, step: k.cfg.Background.Stepper(ctx, pace.Summary)}
-	size, taken := int64(0), map[*file]bool{}
+	size := int64(1 << 10) // about
+	if old != nil {
+		size += int64(old.pages.Size())
+	}
 	k.mu.RLock()
 	for _, source := range sources {
-		f := k.groups[k.group].find(source, true)
-		if f != nil && !taken[f] {
-			f.retain()
-			taken[f] = true
-			g.inputs, size = append(g.inputs, f), size+f.coarseBytes()
+		if g := k.groups[k.group]; g.gathered[source] == nil && g.sides[source] != nil {
+			size += int64(g.sides[source].pages.Size()) / 8
 		}
-		g.from = append(g.from, f)
 	}
 	k.mu.RUnlock()
-	g.session = k.cfg.Pager.Begin(ctx, paged.Chore{Born: k.cfg.Runtime.Now()})
-	f, err := k.write(name{group: k.group, overview: true, era: era, version: k.cfg.Runtime.Rand()}, size, g.writeTo)
-	g.session.End()
-	for _, input := range g.inputs {
-		input.release()
-	}
+	f, err := k.write(name{group: k.group, overview: true, era: era, version: k.cfg.Runtime.Rand()}, size, func(out io.Writer) error {
+		return k.compose(ctx, out, k.group, sources, func(l levels.Level) bool { return !l.Coarse() })
+	})
 	if err != nil {
 		k.cfg.Log.Debug("cannot write an overview yet", "group", k.group, "error", err)
 		k.nextGather = k.cfg.Runtime.Now() + retryAfter
@@ -134,66 +120,15 @@ func (k *keeper) rewrite(ctx context.Context, era int64, old *file, sources []si
 	}
 	k.use(ctx, f)
 	k.metrics.gathered.Inc()
-	k.nextGather = k.cfg.Runtime.Now() + time.Duration(f.pages.Size())*(time.Second/gatherRate)
+	k.trimmed, k.nextGather = 0, k.cfg.Runtime.Now()+time.Duration(f.pages.Size())*(time.Second/gatherRate)
 }
 
-// coarseBytes estimates how much of a file its coarse levels take.
-func (f *file) coarseBytes() int64 {
-	if f.overview {
-		return int64(f.pages.Size())
+// overviews returns the group's, by era.
+func (k *keeper) overviews() map[int64]*file {
+	k.mu.RLock()
+	defer k.mu.RUnlock()
+	if g := k.groups[k.group]; g != nil {
+		return maps.Clone(g.overviews)
 	}
-	return int64(f.pages.Size()) / 8
-}
-
-// gathering is an overview in the making.
-type gathering struct {
-	*Store
-	sources []side.Source
-	from    []*file // for each source
-	inputs  []*file // those, each once
-	step    func() error
-	session *paged.Session
-	scanner side.Scanner
-	pile    pile
-}
-
-func (g *gathering) writeTo(out io.Writer) error {
-	least, most := uint32(math.MaxUint32), uint32(0)
-	for _, f := range g.inputs {
-		table, err := g.tableOf(g.session, f)
-		if err != nil {
-			return err
-		}
-		least, most = min(least, table.Least), max(most, table.Most)
-	}
-	w := side.NewWriter(out, g.sources)
-	for level := range levels.NumLevels {
-		// A batch of series grows or shrinks until it has about batchBytes.
-		for first, batch := uint64(least), uint64(8); level.Coarse() && first <= uint64(most); {
-			last := min(first+batch-1, uint64(most))
-			if err := g.collect(level, uint32(first), uint32(last)); err != nil {
-				return err
-			}
-			first, batch = last+1, max(1, min(2*batch, batch*batchBytes/uint64(len(g.pile.data)+1)))
-			slices.SortStableFunc(g.pile.pages, func(a, b page) int { return side.CompareKeys(a.Key, b.Key) })
-			g.pile.moveTo(w)
-		}
-	}
-	_, err := w.Close()
-	return err
-}
-
-func (g *gathering) collect(level levels.Level, first, last uint32) error {
-	from, to := side.Key{Section: uint8(level), Series: first, Page: math.MinInt64}, side.Key{Section: uint8(level), Series: last, Page: math.MaxInt64}
-	for _, f := range g.inputs {
-		err := g.scan(g.session, &g.scanner, f, from, to, func(key side.Key, source side.Source, data []byte) {
-			if i, ok := slices.BinarySearchFunc(g.sources, source, side.CompareSources); ok && g.from[i] == f {
-				g.pile.add(key, i, data)
-			}
-		})
-		if err != nil {
-			return err
-		}
-	}
-	return g.step()
+	return nil
 }

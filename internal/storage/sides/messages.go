@@ -19,7 +19,10 @@ var (
 type haveRequest struct{ Slices []cluster.FileRef }
 
 // haveReply has the indexes of the slices whose side files the node has.
-type haveReply struct{ Indexes []int }
+type haveReply struct {
+	Indexes []int
+	Trimmed []int // those that it must first be asked to build, from the levels that it has
+}
 
 type fetchRequest struct {
 	Slice  cluster.FileRef

@@ -120,11 +120,15 @@ func (z *fetchRequest) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *haveReply) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 1
-	o = append(o, 0x91)
+	// array header, size 2
+	o = append(o, 0x92)
 	o = msgp.AppendArrayHeader(o, uint32(len(z.Indexes)))
 	for za0001 := range z.Indexes {
 		o = msgp.AppendInt(o, z.Indexes[za0001])
+	}
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Trimmed)))
+	for za0002 := range z.Trimmed {
+		o = msgp.AppendInt(o, z.Trimmed[za0002])
 	}
 	return
 }
@@ -159,6 +163,27 @@ func (z *haveReply) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		var zb0003 uint32
+		zb0003, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Trimmed")
+			return
+		}
+		if cap(z.Trimmed) >= int(zb0003) {
+			z.Trimmed = (z.Trimmed)[:zb0003]
+		} else {
+			z.Trimmed = make([]int, zb0003)
+		}
+		for za0002 := range z.Trimmed {
+			z.Trimmed[za0002], bts, err = msgp.ReadIntBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Trimmed", za0002)
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -173,7 +198,7 @@ func (z *haveReply) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *haveReply) Msgsize() (s int) {
-	s = 1 + msgp.ArrayHeaderSize + (len(z.Indexes) * (msgp.IntSize))
+	s = 1 + msgp.ArrayHeaderSize + (len(z.Indexes) * (msgp.IntSize)) + msgp.ArrayHeaderSize + (len(z.Trimmed) * (msgp.IntSize))
 	return
 }
 

@@ -53,6 +53,7 @@ type keeper struct {
 	manifest   state.FileList
 	wanted     []state.FileInfo // the live slices that get a side file, latest first
 	missing    []state.FileInfo // those of them that have none yet
+	trimmed    int              // so many of the wanted have been looked at by trimSome
 	failed     map[side.Source]time.Duration
 	backfill   backfill
 	staleSince map[int64]time.Duration // by era
@@ -100,7 +101,12 @@ func (s *Store) Run(ctx context.Context) {
 // cost does not grow with the group's files.
 func (k *keeper) turn(ctx context.Context, members []cluster.NodeID, damage bool) (some bool) {
 	if k.follow() || damage {
-		k.missing, k.gatherAt = slices.DeleteFunc(slices.Clone(k.wanted), func(f state.FileInfo) bool { return k.Has(f.Ref) }), 0
+		overviews := k.overviews()
+		for _, era := range slices.Sorted(maps.Keys(overviews)) {
+			k.use(ctx, overviews[era]) // a trimmed side file is whole only with its overview
+		}
+		k.trimmed = 0
+		k.missing, k.gatherAt = slices.DeleteFunc(slices.Clone(k.wanted), func(f state.FileInfo) bool { return k.hasAll(f.Ref) }), 0
 	}
 	some = k.getSome(ctx, members)
 	now := k.cfg.Runtime.Now()
@@ -110,6 +116,7 @@ func (k *keeper) turn(ctx context.Context, members []cluster.NodeID, damage bool
 	if now >= k.gatherAt {
 		k.gatherAt = k.gatherOne(ctx)
 	}
+	k.trimSome(ctx)
 	return some
 }
 
@@ -184,7 +191,7 @@ func (k *keeper) getSome(ctx context.Context, members []cluster.NodeID) (some bo
 		}
 	}
 	defer func() {
-		left := slices.DeleteFunc(k.missing[:seen], func(f state.FileInfo) bool { return k.Has(f.Ref) })
+		left := slices.DeleteFunc(k.missing[:seen], func(f state.FileInfo) bool { return k.hasAll(f.Ref) })
 		k.missing = k.missing[seen-len(left):]
 		copy(k.missing, left)
 	}()
@@ -199,8 +206,8 @@ func (k *keeper) getSome(ctx context.Context, members []cluster.NodeID) (some bo
 		switch {
 		case left == 0:
 			return some
-		case from != 0 && !damaged:
-			err = k.fetch(ctx, from, ref)
+		case from.node != 0 && !damaged:
+			err = k.copyFrom(ctx, from, ref)
 		case leads || damaged:
 			err = k.build(ctx, ref)
 		default:

@@ -92,9 +92,10 @@ type shelf struct {
 // file is a side file or an overview on disk.
 type file struct {
 	name
-	pages *paged.File
-	table atomic.Pointer[side.Table] // nil until it is read
-	used  bool                       // an overview is in its shelf's gathered
+	pages   *paged.File
+	table   atomic.Pointer[side.Table] // nil until it is read
+	weighed omitted                    // levels that it could do without, and that trim has looked at; belongs to Run
+	used    bool                       // an overview is in its shelf's gathered
 }
 
 // Open lists the directory, and answers other nodes from then on.
@@ -117,25 +118,54 @@ func sourceOf(ref *cluster.FileRef) side.Source {
 	return side.Source{Job: ref.ID.Job, Checksum: ref.Checksum}
 }
 
-// Has reports whether this node has the side file of a slice.
-func (s *Store) Has(ref *cluster.FileRef) bool {
+// Has reports whether this node has a level of those runs of a slice that get it.
+func (s *Store) Has(ref *cluster.FileRef, level levels.Level) bool {
 	s.mu.RLock()
 	defer s.mu.RUnlock()
-	return s.groups[ref.ID.Group].find(sourceOf(ref), false) != nil
+	return s.groups[ref.ID.Group].fileOf(sourceOf(ref), level) != nil
+}
+
+// hasAll reports whether this node has all the levels of a slice that are wanted.
+func (s *Store) hasAll(ref *cluster.FileRef) bool {
+	s.mu.RLock()
+	defer s.mu.RUnlock()
+	g, source := s.groups[ref.ID.Group], sourceOf(ref)
+	f, spare := g.side(source), unwanted(ref)
+	if f != nil && g.gathered[source] != nil {
+		spare |= coarse
+	}
+	return f != nil && f.omitted&^spare == 0
+}
+
+// named returns the side file of a name, or nil.
+func (s *Store) named(n name) *file {
+	s.mu.RLock()
+	defer s.mu.RUnlock()
+	if f := s.groups[n.group].side(n.source); f != nil && f.name == n {
+		return f
+	}
+	return nil
 }
 
 // Rule says which runs have which levels.
 func (s *Store) Rule() levels.Rule { return s.cfg.Rule }
 
-// find returns the best file for a source's coarse levels, or for its others.
-func (g *shelf) find(source side.Source, coarse bool) *file {
-	switch {
-	case g == nil:
+func (g *shelf) side(source side.Source) *file {
+	if g == nil {
 		return nil
-	case coarse && g.gathered[source] != nil:
-		return g.gathered[source]
 	}
 	return g.sides[source]
+}
+
+// fileOf returns the best file for a level of a source, or nil.
+func (g *shelf) fileOf(source side.Source, level levels.Level) *file {
+	if g != nil && level.Coarse() && g.gathered[source] != nil {
+		return g.gathered[source]
+	}
+	if f := g.side(source); f != nil && !f.omitted.has(level) {
+		return f
+	}
+	return nil
 }
 
 // Reader reads levels for one task. Its zero value is ready, and reuse avoids allocation.
@@ -158,7 +188,7 @@ func (s *Store) Read(ctx context.Context, task paged.Task, r *Reader, refs []*cl
 	s.mu.RLock()
 	for i, ref := range refs {
 		r.sources, r.order = append(r.sources, sourceOf(ref)), append(r.order, i)
-		r.files = append(r.files, s.groups[ref.ID.Group].find(sourceOf(ref), level.Coarse()))
+		r.files = append(r.files, s.groups[ref.ID.Group].fileOf(sourceOf(ref), level))
 	}
 	for _, f := range r.files {
 		f.retain()
@@ -241,7 +271,7 @@ func (s *Store) doubt(f *file, err error) error {
 	defer s.mu.Unlock()
 	if s.drop(f) {
 		if !f.overview {
-			s.damaged[f.name] = true
+			s.damaged[f.whole()] = true
 		}
 		s.cfg.Log.Warn("replacing a damaged side file", "file", f.name, "error", err)
 		s.metrics.damaged.Inc()
@@ -253,5 +283,5 @@ func (s *Store) doubt(f *file, err error) error {
 func (s *Store) wasDamaged(n name) bool {
 	s.mu.RLock()
 	defer s.mu.RUnlock()
-	return s.damaged[n]
+	return s.damaged[n.whole()]
 }
