@@ -16,6 +16,7 @@ type adminCommand struct {
 	Retention retentionCommand `cmd:"" help:"Show or change how long points are kept."`
 	Offload   offloadCommand   `cmd:"" help:"Keep old points in an object store, and not on the nodes' disks."`
 	Upgrade   upgradeCommand   `cmd:"" help:"Show where an upgrade stands, or keep the way back open."`
+	PlaceBy   placeCommand     `cmd:"" help:"Show or change the label by which devices are kept together."`
 	Delete    deleteCommand    `cmd:"" help:"Delete the points of some series in a range of time."`
 	Override  overrideCommand  `cmd:"" help:"Go on without nodes that are lost for good, accepting that writes may be lost."`
 }

@@ -28,7 +28,7 @@ func (c *createCommand) Run(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	if err := node.Create(ctx, admin.Creation{Nodes: c.Nodes, Slice: time.Duration(c.Slice), Groups: int(c.Groups)}); err != nil {
+	if err := node.Create(ctx, admin.Creation{Nodes: c.Nodes, Slice: time.Duration(c.Slice), Groups: int(c.Groups), PlaceBy: c.PlaceBy}); err != nil {
 		return err
 	}
 	return waitUntil(ctx, func() error {

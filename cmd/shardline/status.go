@@ -90,6 +90,9 @@ func (c *statusCommand) print(out io.Writer, s *admin.Status) error {
 	if s.WantedGroups > s.Groups {
 		fmt.Fprintf(w, "The groups are splitting, until there are %d.\n", s.WantedGroups)
 	}
+	if s.Placement != (admin.Placement{}) {
+		fmt.Fprintln(w, describePlacement(&s.Placement))
+	}
 	if s.UnsummedFiles > 0 {
 		fmt.Fprintf(w, "Files still to be summed up for quicker charts on the grid: %d\n", s.UnsummedFiles)
 	}

@@ -16,10 +16,12 @@ import (
 	"github.com/shardline/shardline/internal/node/server"
 )
 
-// layoutFlags are fixed when a cluster is created.
+// layoutFlags are chosen when a cluster is created.
 type layoutFlags struct {
 	Slice  longDuration `placeholder:"DURATION" help:"Longest time that one stored slice may span (default: 7d)."`
-	Groups uint16       `placeholder:"N" help:"A fixed number of home groups (default: two a node, from 16 to 256, and more as nodes join)."`
+	Groups uint16       `placeholder:"N" help:"A fixed number of home groups (default: two a node, from 16 to 1,024, and more as nodes join)."`
+
+	PlaceBy string `placeholder:"LABEL" help:"Keep the devices that share this label's value, such as a farm's, on few nodes."`
 }
 
 type upCommand struct {
@@ -50,7 +52,7 @@ func (c *upCommand) Run(ctx context.Context) error {
 	cluster, err := local.Start(ctx, local.Options{
 		Nodes: c.Nodes, Voters: c.Voters, Dir: c.Dir, Port: c.Port, Slice: time.Duration(c.Slice), Groups: int(c.Groups),
 		Memory: int64(c.Memory), Args: c.NodeArgs, Outlive: true,
-		Token: token,
+		Token: token, PlaceBy: c.PlaceBy,
 	})
 	if err != nil {
 		if ctx.Err() != nil {

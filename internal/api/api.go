@@ -57,6 +57,8 @@ type Backend struct {
 	// Groups returns the number of home groups, or zero while the node does not know its cluster.
 	// Until then neither Querier nor Writer is called.
 	Groups func() int
+	// Homes, if set, says where writes go. Otherwise they go by the hash of their devices.
+	Homes func() cluster.Homes
 	// Health and Ready return nil, or the reason for a 503.
 	Health, Ready func(ctx context.Context) error
 	// Silent, if set, names the nodes that this one cannot reach.

@@ -41,6 +41,7 @@ type loader struct {
 	database series.Database
 	scope    series.Scope
 
+	homes    cluster.Homes
 	waiting  []*load // by group; nil if it has no points
 	flying   []bool  // by group
 	inFlight int
@@ -84,10 +85,10 @@ func (s *server) writeBulk(_ context.Context, w *response, r *http.Request, p *p
 	defer s.streams.enter(&in.lease)()
 	ctx, cancel := whileAwaited(r)
 	defer cancel()
-	groups := s.Groups()
+	homes := s.homes()
 	l := &loader{
 		server: s, ctx: ctx, in: in, sender: p.Sender, lease: &in.lease, database: database, scope: s.scopeOf(r),
-		waiting: make([]*load, groups), flying: make([]bool, groups), landed: make(chan *load),
+		homes: homes, waiting: make([]*load, homes.Count), flying: make([]bool, homes.Count), landed: make(chan *load),
 	}
 	err = l.read()
 	short := err == nil && l.points <= bulkAtomicPoints // so each group has one part, and their order does not matter
@@ -180,7 +181,7 @@ func (l *loader) addRow(row *chart.Line, as series.Type) (err error) {
 		})
 		return nil
 	}
-	group := cluster.HomeOf(s.Device, len(l.waiting))
+	group := l.homes.Of(s.Device)
 	for t, v := row.T, row.V; len(t) > 0; {
 		n := storablePrefix(t, v[:min(len(v), 64<<10)])
 		if n == 0 {
@@ -292,7 +293,7 @@ func (l *loader) send(next *load) {
 func (l *loader) unstoredParts() []batch.Part {
 	for _, next := range l.waiting {
 		if next != nil {
-			l.unstored = append(l.unstored, next.builder.Split(len(l.waiting))...)
+			l.unstored = append(l.unstored, next.builder.SplitBy(l.homes)...)
 		}
 	}
 	return l.unstored

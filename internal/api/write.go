@@ -118,7 +118,7 @@ func (s *server) store(ctx context.Context, from *post, b *batch.Builder, report
 		return 0, nil
 	}
 	var parts []batch.Part
-	s.Turns.Parse(from.Client, b.Points() >= manyPoints, func() { parts = b.Split(max(1, s.Groups())) })
+	s.Turns.Parse(from.Client, b.Points() >= manyPoints, func() { parts = b.SplitBy(s.homes()) })
 	if from.refusal != nil {
 		from.unstored = parts
 		return 0, from.refusal

@@ -79,11 +79,12 @@ func (a *attempt) run(ctx context.Context) error {
 	if homes := t.HomesAt(len(cut)); !homes.Even() {
 		c.FirstGroups = homes.First
 	}
+	c.Placement = t.Homes().Placed
 	for _, rule := range retention.Resumed(t.Suspended, t.Retention) {
 		c.Retention = append(c.Retention, archive.Rule(rule))
 	}
 	a.begin("uploading")
-	u := &uploads{attempt: a, cut: cut, entries: c.Groups, stored: map[stored]bool{}}
+	u := &uploads{attempt: a, cut: cut, generation: t.Generation(), entries: c.Groups, stored: map[stored]bool{}}
 	if err := u.run(ctx); err != nil {
 		return err
 	}
@@ -91,12 +92,12 @@ func (a *attempt) run(ctx context.Context) error {
 	return a.publish(ctx, c)
 }
 
-// cutWithItsRestore returns a cut, and a topology that says whether a restore was unfinished at that cut.
+// cutWithItsRestore returns a cut, and a topology that has its generation and says whether a restore was unfinished at that cut.
 func cutWithItsRestore(topology func() *cluster.Topology, read func() (cluster.Cut, error)) (cluster.Cut, *cluster.Topology, error) {
 	for {
-		before := topology().Restore
+		before := topology()
 		cut, err := read()
-		if t := topology(); err != nil || t.Restore == before {
+		if t := topology(); err != nil || t.ReadsAs(before) {
 			return cut, t, err
 		}
 	}

@@ -132,7 +132,7 @@ func (d *describer) put(ctx context.Context, blob archive.Blob, data []byte) err
 }
 
 func (d *describer) readSeries(ctx context.Context) error {
-	sel := home.Selection{Selectors: []selector.Selector{{}}, First: math.MinInt64, Last: math.MaxInt64, NamesOnly: true}
+	sel := home.Selection{Selectors: []selector.Selector{{}}, First: math.MinInt64, Last: math.MaxInt64, NamesOnly: true, Generation: d.req.Generation}
 	all, err := d.Home.Read(ctx, d.req.Group, d.req.Index, &sel)
 	if err != nil {
 		return err

@@ -46,6 +46,7 @@ type describeRequest struct {
 	Catalogued bool     // the next two are set, as they are not by release 0.5.0
 	Base       string   // the backup whose objects may be shared
 	Others     []string // the backups that a recheck mends too
+	Generation uint64   // of the snapshot
 }
 
 // object is a slice file in the store.
@@ -81,7 +82,8 @@ type stepRequest struct {
 	Selectors   []string // none is all
 	First, Last int64
 	By          state.Writer
-	FirstGroups int // as in the archive.Backup
+	FirstGroups int                // as in the archive.Backup
+	Placement   *cluster.Placement // likewise
 }
 
 type stepReply struct {

@@ -162,8 +162,8 @@ func (z *describeReply) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *describeRequest) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 8
-	o = append(o, 0x98)
+	// array header, size 9
+	o = append(o, 0x99)
 	o, err = z.Ticket.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Ticket")
@@ -179,6 +179,7 @@ func (z *describeRequest) MarshalMsg(b []byte) (o []byte, err error) {
 	for za0001 := range z.Others {
 		o = msgp.AppendString(o, z.Others[za0001])
 	}
+	o = msgp.AppendUint64(o, z.Generation)
 	return
 }
 
@@ -276,6 +277,14 @@ func (z *describeRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.Generation, bts, err = msgp.ReadUint64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Generation")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -294,6 +303,7 @@ func (z *describeRequest) Msgsize() (s int) {
 	for za0001 := range z.Others {
 		s += msgp.StringPrefixSize + len(z.Others[za0001])
 	}
+	s += msgp.Uint64Size
 	return
 }
 
@@ -782,8 +792,8 @@ func (z *stepReply) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *stepRequest) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 14
-	o = append(o, 0x9e)
+	// array header, size 15
+	o = append(o, 0x9f)
 	o, err = z.Ticket.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Ticket")
@@ -813,6 +823,15 @@ func (z *stepRequest) MarshalMsg(b []byte) (o []byte, err error) {
 		return
 	}
 	o = msgp.AppendInt(o, z.FirstGroups)
+	if z.Placement == nil {
+		o = msgp.AppendNil(o)
+	} else {
+		o, err = z.Placement.MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Placement")
+			return
+		}
+	}
 	return
 }
 
@@ -958,6 +977,25 @@ func (z *stepRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		if msgp.IsNil(bts) {
+			bts, err = msgp.ReadNilBytes(bts)
+			if err != nil {
+				return
+			}
+			z.Placement = nil
+		} else {
+			if z.Placement == nil {
+				z.Placement = new(cluster.Placement)
+			}
+			bts, err = z.Placement.UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Placement")
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -977,6 +1015,11 @@ func (z *stepRequest) Msgsize() (s int) {
 		s += msgp.StringPrefixSize + len(z.Selectors[za0001])
 	}
 	s += msgp.Int64Size + msgp.Int64Size + z.By.Msgsize() + msgp.IntSize
+	if z.Placement == nil {
+		s += msgp.NilSize
+	} else {
+		s += z.Placement.Msgsize()
+	}
 	return
 }
 

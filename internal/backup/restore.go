@@ -119,12 +119,17 @@ func (a *action) restoreAll(ctx context.Context, c *archive.Backup, steps stepRe
 		_, err := a.closeAll(ctx, fence)
 		return err
 	}
+	sameHomes, err := a.adoptHomes(ctx, c, run.Run)
 	switch {
+	case err != nil:
+		return err
 	case c.FirstGroups != 0 || !t.Homes().Even():
 		a.note("Groups were splitting, in the backup or in this cluster, so every point was written anew.")
 	case len(t.Groups) != len(c.Groups):
 		a.note("The backup has %d groups and the cluster %d, so every point was written anew. With --groups %[1]d, a cluster copies whole files, which is faster.",
 			len(c.Groups), len(t.Groups))
+	case !sameHomes:
+		a.note("The backup's devices were not all placed by this cluster's label, so every point was written anew.")
 	case t.Has(c.Version) && t.SliceNanos == int64(c.Slice):
 		steps.Run = run.Run
 	}
@@ -249,7 +254,7 @@ func (a *action) abandon(ctx context.Context) error {
 func (a *action) runSteps(ctx context.Context, phase string, c *archive.Backup, common stepRequest) error {
 	a.begin(phase)
 	common.Ticket, common.Groups, common.SliceNanos = a.ticket, len(c.Groups), int64(c.Slice)
-	common.FirstGroups = c.FirstGroups
+	common.FirstGroups, common.Placement = c.FirstGroups, c.Placement
 	leaders := len(a.Control.Topology().Groups)
 	err := a.each(len(c.Groups), func(g int) error {
 		req := common

@@ -106,7 +106,7 @@ func (w *rewriter) flush(ctx context.Context) error {
 		return nil
 	}
 	began, points := w.Runtime.Now(), backups.Points{Restored: int64(w.builder.Points())}
-	parts := w.builder.Split(w.Control.Homes().Modulus())
+	parts := w.builder.SplitBy(w.Control.WriteHomes())
 	pending := w.pending
 	w.builder.Reset()
 	w.pending = nil

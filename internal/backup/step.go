@@ -99,7 +99,7 @@ func (s *Service) planOf(ctx context.Context, req *stepRequest) (*plan, error) {
 	blob := archive.ImageBlob(req.Ticket.ClusterID, req.Group, &req.Entry)
 	limited, cancel := s.Runtime.WithTimeout(ctx, transferLimit(blob.Size))
 	defer cancel()
-	shape := archive.Shape{Group: req.Group, Groups: req.Groups, SliceNanos: req.SliceNanos, FirstGroups: req.FirstGroups}
+	shape := archive.Shape{Group: req.Group, Groups: req.Groups, SliceNanos: req.SliceNanos, FirstGroups: req.FirstGroups, Placement: req.Placement}
 	image, err := archive.ReadImage(limited, from, blob, shape)
 	if err != nil {
 		return nil, s.blame(ctx, &req.Ticket, blob, err)

@@ -19,7 +19,10 @@ import (
 // uploads brings every group's image and files to the store.
 type uploads struct {
 	*attempt
-	cut     cluster.Cut
+	cut cluster.Cut
+
+	generation uint64 // of the cut
+
 	entries []archive.Group
 
 	mu      locks.Mutex[uploads]
@@ -74,7 +77,7 @@ func (u *uploads) run(ctx context.Context) error {
 }
 
 func (u *uploads) describe(ctx context.Context, group cluster.GroupID) error {
-	reply, err := callLeader(ctx, u.Service, group, describeMethod, &describeRequest{u.ticket, group, u.cut[group], u.req.Recheck, u.upload, true, u.base, u.others})
+	reply, err := callLeader(ctx, u.Service, group, describeMethod, &describeRequest{u.ticket, group, u.cut[group], u.req.Recheck, u.upload, true, u.base, u.others, u.generation})
 	if err != nil {
 		return err
 	}

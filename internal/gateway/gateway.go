@@ -109,11 +109,14 @@ func New(cfg Config) *Gateway {
 
 // query is one request at its gateway. It is for one goroutine.
 type query struct {
-	gw      *Gateway
-	scope   *chart.Scope
-	spec    stitch.Spec
-	topo    *cluster.Topology
-	cut     cluster.Cut
+	gw    *Gateway
+	scope *chart.Scope
+	spec  stitch.Spec
+	topo  *cluster.Topology
+	cut   cluster.Cut
+
+	generation uint64 // of the snapshot: see cluster.Placement
+
 	client  string
 	packed  bool     // lines may stay encoded
 	holding *holding // nil unless it is a refresh

@@ -24,7 +24,7 @@ func (q *query) follow(held *chart.Held) {
 	if held == nil || !q.spec.Follows(&held.Basis) {
 		return
 	}
-	cut, err := decodeToken(held.Snapshot, q.topo)
+	cut, _, err := decodeToken(held.Snapshot, q.topo)
 	if err != nil { // it may be of a cluster that this one has replaced
 		return
 	}

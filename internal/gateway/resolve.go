@@ -60,9 +60,12 @@ func (q *query) resolve(ctx context.Context, req wire.ResolveRequest, exact []se
 	return q.carryLate(ctx, req, exact, groups)
 }
 
-// byHome returns, for each group of the query's cut, those of the series that are at home in it.
+// byHome returns, for each group of the query's cut, those of the series that may be at home in it.
 func (q *query) byHome(names []series.Series) [][]series.Series {
 	lists, homes := make([][]series.Series, len(q.cut)), q.topo.HomesAt(len(q.cut))
+	if homes.Generation() != q.generation { // the snapshot's map is gone
+		return slices.Repeat([][]series.Series{names}, len(lists))
+	}
 	for _, s := range names {
 		g := homes.Of(s.Device)
 		lists[g] = append(lists[g], s)
@@ -102,7 +105,7 @@ func (q *query) askOnce(ctx context.Context, req wire.ResolveRequest, exact []se
 	choices, stale := q.selectGroups(ctx, req.Selectors)
 	for g, names := range q.byHome(exact) {
 		if req.All || choices[g] != nil || len(names) > 0 {
-			ask := wire.GroupAsk{Group: cluster.GroupID(g), Index: q.cut[g], Exact: names}
+			ask := wire.GroupAsk{Group: cluster.GroupID(g), Index: q.cut[g], Exact: names, Generation: q.generation}
 			ask.Since, ask.CarryLate = q.since(ask.Group), slices.Contains(want.late, ask.Group)
 			members := q.topo.Groups[g].Members()
 			if want.heads && ask.Since == 0 && !slices.Contains(members, q.gw.cfg.Net.Self()) {

@@ -34,6 +34,8 @@ type Creation struct {
 	Nodes  int // wait for this many
 	Slice  time.Duration
 	Groups int
+
+	PlaceBy string // a label, or empty
 }
 
 // Create makes a cluster of the waiting nodes, in two steps so that a failure leaves all or nothing.
@@ -47,6 +49,9 @@ func (p *Process) Create(ctx context.Context, c Creation) (Creation, error) {
 		return c, cluster.Errorf(cluster.BadRequest, "groups is %d, want 1 to %d", c.Groups, placement.MaxGroups)
 	case c.Slice != 0 && c.Slice < minSlice:
 		return c, cluster.Errorf(cluster.BadRequest, "slice is %s, want at least %s", c.Slice, minSlice)
+	}
+	if err := placement.CheckLabel(c.PlaceBy); err != nil {
+		return c, err
 	}
 	if err := p.creating.Acquire(ctx, p.rt); err != nil {
 		return c, err
@@ -62,10 +67,13 @@ func (p *Process) Create(ctx context.Context, c Creation) (Creation, error) {
 	c.Nodes = len(nodes)
 	chosen := c.Groups != 0
 	c.Groups, c.Slice = cmp.Or(c.Groups, placement.DefaultGroups(c.Nodes)), cmp.Or(c.Slice, placement.DefaultSlice)
-	t := placement.NewTopology(p.rt.Rand()|1, nodes, c.Groups, c.Slice)
+	t := placement.NewPlacedTopology(p.rt.Rand()|1, nodes, c.Groups, c.Slice, c.PlaceBy)
 	t.FixedGroups = chosen
 	if !t.Has(cluster.Release6) && slices.ContainsFunc(nodes, func(n cluster.Node) bool { return n.VoterOnly }) {
 		return c, cluster.Errorf(cluster.BadRequest, "a node runs an older release, which would give points to one with --voter-only")
+	}
+	if !t.Has(cluster.Release6) && c.PlaceBy != "" {
+		return c, cluster.Errorf(cluster.BadRequest, "a node runs an older release, which cannot place devices by a label")
 	}
 	err = sched.Each(p.rt, len(nodes), creationWidth, func(i int) (err error) {
 		if first := (&plan{p.cfg.Self.Name, t.Encode()}); nodes[i] == p.cfg.Self {

@@ -350,7 +350,7 @@ func (n *Node) Run(ctx context.Context) error {
 		endless(n.Repair.Run), endless(n.Repair.Balance), endless(n.Space.Run), endless(n.Sides.Run), endless(n.Query.Run),
 		endless(n.remote.Run), endless(n.offload.Run), endless(n.offload.Watch), endless(n.offload.Sweep),
 		endless(n.checkCuts), endless(n.watchStanding), endless(n.watchSupply),
-		endless(n.watchLeaderless),
+		endless(n.watchLeaderless), endless(n.regroup),
 	}
 	return sched.Each(n.cfg.Runtime, len(parts), len(parts), func(i int) error {
 		err := parts[i](running)

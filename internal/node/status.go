@@ -90,14 +90,14 @@ func (n *Node) Status(ctx context.Context) *admin.Status {
 
 func report(t *cluster.Topology, heard []hearing, groups []groupSurvey) *admin.Status {
 	s := &admin.Status{Layout: layoutOf(t), Version: t.Version, ClusterVersion: versionOf(t), Retention: retentionOf(t), Problems: []string{}}
-	s.WantedGroups = placement.WantedGroups(t)
+	s.WantedGroups, s.Placement = placement.WantedGroups(t), placementOf(t)
 	s.Problems = append(s.Problems, advice(t, heard, groups)...)
 	if t.Restore.Unfinished {
 		s.Problems = append(s.Problems, "the restore of backup "+t.Restore.Backup+" is unfinished")
 	}
 	for i, m := range t.Nodes {
 		ns := admin.NodeStatus{ID: uint32(m.ID), Name: m.Name, HTTP: m.HTTP, Addr: m.Addr, Domain: m.Domain, State: m.State.String()}
-		ns.Silence, ns.Awaited = heard[i].silence, m.IsAwaited()
+		ns.Silence, ns.Awaited, ns.Cell = heard[i].silence, m.IsAwaited(), placement.CellOfNode(t, m.ID)+1
 		if m.State == cluster.Active && heard[i].silent {
 			ns.State = "silent"
 		}

@@ -7,6 +7,8 @@ type Creation struct {
 	Nodes  int           `json:"nodes"` // wait for this many
 	Slice  time.Duration `json:"slice_ns"`
 	Groups int           `json:"groups"`
+
+	PlaceBy string `json:"place_by,omitempty"` // see Placement
 }
 
 // Layout is what is fixed when a cluster is created.
@@ -33,7 +35,8 @@ type Status struct {
 	// UnsummedFiles counts the slice files whose levels for the grid have yet to be built.
 	UnsummedFiles int64 `json:"unsummed_files"`
 	// WantedGroups is more than Groups while the groups are splitting.
-	WantedGroups int `json:"wanted_groups"`
+	WantedGroups int       `json:"wanted_groups"`
+	Placement    Placement `json:"placement"`
 	// Moving counts the replicas and files that are on their way to other nodes.
 	Moving int64 `json:"moving"`
 	// CertificateExpires is of the node that answers, if it serves HTTPS.
@@ -54,6 +57,7 @@ type NodeStatus struct {
 	Leads    int           `json:"leads"`
 	Lag      uint64        `json:"lag_entries"` // of its replica that is furthest behind
 	Bytes    int64         `json:"slice_bytes"`
+	Cell     int           `json:"cell,omitempty"` // counting from one
 }
 
 // GroupStatus is one Raft group. Its sizes are zero if Counted is false.

@@ -38,6 +38,8 @@ type Backup struct {
 	Groups    []Group         `json:"groups"`
 	// FirstGroups is that of cluster.Homes, if the cluster was in the middle of doubling its groups.
 	FirstGroups int `json:"first_groups,omitempty"`
+	// Placement says which group has each device, unless they go by hash.
+	Placement *cluster.Placement `json:"placement,omitempty"`
 	// Line tells a cluster's backups from those of a copy of it.
 	Line uint32 `json:"line,omitempty"`
 	// Remembered says that a cluster of release 0.5.0 has the ID among its OwnBackups.
@@ -146,6 +148,8 @@ func DecodeBackup(data []byte) (*Backup, error) {
 		return nil, fmt.Errorf("its ID is %.40q", b.ID)
 	case b.Slice <= 0 || len(b.Groups) == 0 || len(b.Groups) > placement.MaxGroups || b.FirstGroups < 0 || b.FirstGroups > len(b.Groups):
 		return nil, fmt.Errorf("it has %d groups and slices of %v", len(b.Groups), b.Slice)
+	case b.Placement != nil && !b.Placement.Fits(len(b.Groups)):
+		return nil, errors.New("its placement is malformed")
 	}
 	for _, g := range b.Groups {
 		if g.ImageBytes <= 0 || min(g.Series, g.Files, g.Bytes) < 0 {

@@ -38,16 +38,17 @@ type Shape struct {
 	Group       cluster.GroupID
 	Groups      int
 	SliceNanos  int64
-	FirstGroups int // as in Backup
+	FirstGroups int                // as in Backup
+	Placement   *cluster.Placement // likewise
 }
 
 func (s Shape) homeOf(device string) cluster.GroupID {
-	return cluster.Homes{First: cmp.Or(s.FirstGroups, s.Groups), Count: s.Groups}.Of(device)
+	return cluster.Homes{First: cmp.Or(s.FirstGroups, s.Groups), Count: s.Groups, Placed: s.Placement}.Of(device)
 }
 
 // Shape returns the shape of one of the backup's images.
 func (b *Backup) Shape(group cluster.GroupID) Shape {
-	return Shape{group, len(b.Groups), int64(b.Slice), b.FirstGroups}
+	return Shape{group, len(b.Groups), int64(b.Slice), b.FirstGroups, b.Placement}
 }
 
 // ReadImage fails with a Damage if the image is missing or wrong.

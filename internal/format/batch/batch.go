@@ -9,7 +9,8 @@ import "github.com/shardline/shardline/internal/model/cluster"
 // A point's ordinal is its place among all the part's points, counting from zero, column after column.
 type Part struct {
 	Group       cluster.GroupID
-	Modulus     int // it has the devices for which cluster.HomeOf, with this number, gives Group
+	Modulus     int    // it has the devices for which cluster.HomeOf, with this number, gives Group
+	Generation  uint64 // if not zero, it has those that the cluster.Placement of this generation gives Group
 	Points      int
 	First, Last int64  // the times of its earliest and latest point
 	Data        []byte // drawn in docs/write-batch-format.md

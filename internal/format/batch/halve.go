@@ -3,17 +3,21 @@ package batch
 import (
 	"slices"
 
+	"github.com/shardline/shardline/internal/model/cluster"
 	"github.com/shardline/shardline/internal/model/series"
 )
 
-// Halves is a Part divided between its group and the child that has split from it.
+// Halves is a Part divided among the groups that its devices have gone to.
 type Halves struct {
-	Parts    []Part     // one or two
+	Parts    []Part
 	ordinals [][]uint32 // that their points have in the whole
 }
 
 // Halve divides a Part by twice its Modulus.
-func Halve(whole Part) (Halves, error) {
+func Halve(whole Part) (Halves, error) { return Divide(whole, cluster.ByHash(2*whole.Modulus)) }
+
+// Divide divides a Part by other homes than it was made with.
+func Divide(whole Part, homes cluster.Homes) (Halves, error) {
 	var (
 		b Builder
 		r Reader
@@ -21,7 +25,7 @@ func Halve(whole Part) (Halves, error) {
 	for r.Reset(whole.Data); r.Next(); {
 		b.AddTyped(series.Series{Name: string(r.Name), Device: string(r.Device)}, r.Type, r.T, r.V, 0)
 	}
-	h := Halves{Parts: b.Split(2 * whole.Modulus)}
+	h := Halves{Parts: b.SplitBy(homes)}
 	for _, half := range h.Parts {
 		h.ordinals = append(h.ordinals, b.Indexes(half))
 	}

@@ -46,9 +46,13 @@ func filled(s []uint32, n int) []uint32 {
 	return s
 }
 
-// Split returns a Part for each home group that has points.
-func (b *Builder) Split(groups int) []Part {
-	s := &b.splitter
+// Split is SplitBy for so many groups, whose devices go by hash.
+func (b *Builder) Split(groups int) []Part { return b.SplitBy(cluster.ByHash(groups)) }
+
+// SplitBy returns a Part for each home group that has points.
+func (b *Builder) SplitBy(homes cluster.Homes) []Part {
+	homes = homes.OfParts()
+	s, groups := &b.splitter, homes.Count
 	s.firstRow, s.nextRow = filled(s.firstRow, b.devices.len()), filled(s.nextRow, len(b.rows))
 	for r := len(b.rows) - 1; r >= 0; r-- {
 		d := b.rows[r].device
@@ -59,9 +63,9 @@ func (b *Builder) Split(groups int) []Part {
 	var parts []Part
 	for d := range uint32(b.devices.len()) {
 		text := b.devices.at(d)
-		g := cluster.HomeOf(unsafe.String(unsafe.SliceData(text), len(text)), groups) // only hashed
+		g := homes.Of(unsafe.String(unsafe.SliceData(text), len(text))) // only hashed
 		if s.encoderOf[g] == none {
-			s.encoderOf[g], parts = uint32(len(parts)), append(parts, Part{Group: g, Modulus: groups})
+			s.encoderOf[g], parts = uint32(len(parts)), append(parts, Part{Group: g, Modulus: groups, Generation: homes.Generation()})
 		}
 		s.deviceEncoder = append(s.deviceEncoder, s.encoderOf[g])
 	}

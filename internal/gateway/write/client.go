@@ -69,11 +69,15 @@ func (c *Client) WriteAs(ctx context.Context, by state.Writer, parts []batch.Par
 	ctx, cancel := c.cfg.Runtime.WithTimeout(ctx, chart.MaxTimeout)
 	defer cancel()
 	known, err := c.recentCut(ctx)
+	if err == nil && slices.ContainsFunc(parts, func(p batch.Part) bool { return int(p.Group) >= len(known) }) {
+		known, err = c.cfg.Control.ReadCut(ctx) // the map is newer than the cut
+	}
 	if err != nil {
 		return nil, cluster.AsError(err)
 	}
-	if slices.ContainsFunc(parts, func(p batch.Part) bool { return isOutdated(p, known) }) {
-		return c.writeHalved(ctx, by, parts, known)
+	homes := c.cfg.Control.Topology().Homes()
+	if slices.ContainsFunc(parts, func(p batch.Part) bool { return isOutdated(p, known, homes) }) {
+		return c.writeHalved(ctx, by, parts, known, homes)
 	}
 	began := c.cfg.Runtime.Now()
 	defer func() { c.took.Store(int64(c.cfg.Runtime.Now()-began) / int64(max(1, len(parts)))) }()
@@ -125,6 +129,7 @@ func (c *Client) wrap(write uint64, by state.Writer, parts []batch.Part, known c
 		id := state.WriteID{High: write, Low: c.cfg.Runtime.Rand()}
 		parcels[i].Header = home.WriteHeader{
 			Group: part.Group, ID: id, Points: part.Points, Sent: known[part.Group] + 1, By: by, Modulus: part.Modulus, Gateway: gateway,
+			Generation: part.Generation,
 		}
 		if parcels[i].Part = part.Data; !typed {
 			parcels[i].Part = batch.Untyped(part.Data)

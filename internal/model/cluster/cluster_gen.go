@@ -7,6 +7,193 @@ import (
 )
 
 // MarshalMsg implements msgp.Marshaler
+func (z *Cells) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// map header, size 7
+	// string "PlaceBy"
+	o = append(o, 0x87, 0xa7, 0x50, 0x6c, 0x61, 0x63, 0x65, 0x42, 0x79)
+	o = msgp.AppendString(o, z.PlaceBy)
+	// string "Placement"
+	o = append(o, 0xa9, 0x50, 0x6c, 0x61, 0x63, 0x65, 0x6d, 0x65, 0x6e, 0x74)
+	if z.Placement == nil {
+		o = msgp.AppendNil(o)
+	} else {
+		o, err = z.Placement.MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Placement")
+			return
+		}
+	}
+	// string "Round"
+	o = append(o, 0xa5, 0x52, 0x6f, 0x75, 0x6e, 0x64)
+	o = msgp.AppendUint64(o, z.Round)
+	// string "Runner"
+	o = append(o, 0xa6, 0x52, 0x75, 0x6e, 0x6e, 0x65, 0x72)
+	o = msgp.AppendUint64(o, z.Runner)
+	// string "KeptFor"
+	o = append(o, 0xa7, 0x4b, 0x65, 0x70, 0x74, 0x46, 0x6f, 0x72)
+	o = msgp.AppendUint64(o, z.KeptFor)
+	// string "Trios"
+	o = append(o, 0xa5, 0x54, 0x72, 0x69, 0x6f, 0x73)
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Trios)))
+	for za0001 := range z.Trios {
+		o = msgp.AppendArrayHeader(o, uint32(len(z.Trios[za0001])))
+		for za0002 := range z.Trios[za0001] {
+			o = msgp.AppendUint32(o, uint32(z.Trios[za0001][za0002]))
+		}
+	}
+	// string "TrioOf"
+	o = append(o, 0xa6, 0x54, 0x72, 0x69, 0x6f, 0x4f, 0x66)
+	o = msgp.AppendArrayHeader(o, uint32(len(z.TrioOf)))
+	for za0003 := range z.TrioOf {
+		o = msgp.AppendUint16(o, z.TrioOf[za0003])
+	}
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *Cells) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var field []byte
+	_ = field
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadMapHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		zb0001--
+		field, bts, err = msgp.ReadMapKeyZC(bts)
+		if err != nil {
+			err = msgp.WrapError(err)
+			return
+		}
+		switch msgp.UnsafeString(field) {
+		case "PlaceBy":
+			z.PlaceBy, bts, err = msgp.ReadStringBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "PlaceBy")
+				return
+			}
+		case "Placement":
+			if msgp.IsNil(bts) {
+				bts, err = msgp.ReadNilBytes(bts)
+				if err != nil {
+					return
+				}
+				z.Placement = nil
+			} else {
+				if z.Placement == nil {
+					z.Placement = new(Placement)
+				}
+				bts, err = z.Placement.UnmarshalMsg(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Placement")
+					return
+				}
+			}
+		case "Round":
+			z.Round, bts, err = msgp.ReadUint64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Round")
+				return
+			}
+		case "Runner":
+			z.Runner, bts, err = msgp.ReadUint64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Runner")
+				return
+			}
+		case "KeptFor":
+			z.KeptFor, bts, err = msgp.ReadUint64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "KeptFor")
+				return
+			}
+		case "Trios":
+			var zb0002 uint32
+			zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Trios")
+				return
+			}
+			if cap(z.Trios) >= int(zb0002) {
+				z.Trios = (z.Trios)[:zb0002]
+			} else {
+				z.Trios = make([][]NodeID, zb0002)
+			}
+			for za0001 := range z.Trios {
+				var zb0003 uint32
+				zb0003, bts, err = msgp.ReadArrayHeaderBytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Trios", za0001)
+					return
+				}
+				if cap(z.Trios[za0001]) >= int(zb0003) {
+					z.Trios[za0001] = (z.Trios[za0001])[:zb0003]
+				} else {
+					z.Trios[za0001] = make([]NodeID, zb0003)
+				}
+				for za0002 := range z.Trios[za0001] {
+					{
+						var zb0004 uint32
+						zb0004, bts, err = msgp.ReadUint32Bytes(bts)
+						if err != nil {
+							err = msgp.WrapError(err, "Trios", za0001, za0002)
+							return
+						}
+						z.Trios[za0001][za0002] = NodeID(zb0004)
+					}
+				}
+			}
+		case "TrioOf":
+			var zb0005 uint32
+			zb0005, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "TrioOf")
+				return
+			}
+			if cap(z.TrioOf) >= int(zb0005) {
+				z.TrioOf = (z.TrioOf)[:zb0005]
+			} else {
+				z.TrioOf = make([]uint16, zb0005)
+			}
+			for za0003 := range z.TrioOf {
+				z.TrioOf[za0003], bts, err = msgp.ReadUint16Bytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "TrioOf", za0003)
+					return
+				}
+			}
+		default:
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *Cells) Msgsize() (s int) {
+	s = 1 + 8 + msgp.StringPrefixSize + len(z.PlaceBy) + 10
+	if z.Placement == nil {
+		s += msgp.NilSize
+	} else {
+		s += z.Placement.Msgsize()
+	}
+	s += 6 + msgp.Uint64Size + 7 + msgp.Uint64Size + 8 + msgp.Uint64Size + 6 + msgp.ArrayHeaderSize
+	for za0001 := range z.Trios {
+		s += msgp.ArrayHeaderSize + (len(z.Trios[za0001]) * (msgp.Uint32Size))
+	}
+	s += 7 + msgp.ArrayHeaderSize + (len(z.TrioOf) * (msgp.Uint16Size))
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
 func (z Code) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	o = msgp.AppendString(o, string(z))
@@ -763,6 +950,194 @@ func (z GroupID) Msgsize() (s int) {
 }
 
 // MarshalMsg implements msgp.Marshaler
+func (z *Homes) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 3
+	o = append(o, 0x93)
+	o = msgp.AppendInt(o, z.First)
+	o = msgp.AppendInt(o, z.Count)
+	if z.Placed == nil {
+		o = msgp.AppendNil(o)
+	} else {
+		o, err = z.Placed.MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Placed")
+			return
+		}
+	}
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *Homes) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		z.First, bts, err = msgp.ReadIntBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "First")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.Count, bts, err = msgp.ReadIntBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Count")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		if msgp.IsNil(bts) {
+			bts, err = msgp.ReadNilBytes(bts)
+			if err != nil {
+				return
+			}
+			z.Placed = nil
+		} else {
+			if z.Placed == nil {
+				z.Placed = new(Placement)
+			}
+			bts, err = z.Placed.UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Placed")
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		for ; zb0001 > 0; zb0001-- {
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *Homes) Msgsize() (s int) {
+	s = 1 + msgp.IntSize + msgp.IntSize
+	if z.Placed == nil {
+		s += msgp.NilSize
+	} else {
+		s += z.Placed.Msgsize()
+	}
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z *Map) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 2
+	o = append(o, 0x92)
+	o = msgp.AppendString(o, z.Label)
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Regions)))
+	for za0001 := range z.Regions {
+		// array header, size 2
+		o = append(o, 0x92)
+		o = msgp.AppendUint64(o, z.Regions[za0001].From)
+		o = msgp.AppendUint32(o, uint32(z.Regions[za0001].Group))
+	}
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *Map) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		z.Label, bts, err = msgp.ReadStringBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Label")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		var zb0002 uint32
+		zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Regions")
+			return
+		}
+		if cap(z.Regions) >= int(zb0002) {
+			z.Regions = (z.Regions)[:zb0002]
+		} else {
+			z.Regions = make([]Region, zb0002)
+		}
+		for za0001 := range z.Regions {
+			var zb0003 uint32
+			zb0003, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Regions", za0001)
+				return
+			}
+			for zb0003 > 0 {
+				z.Regions[za0001].From, bts, err = msgp.ReadUint64Bytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Regions", za0001, "From")
+					return
+				}
+				if zb0003--; zb0003 == 0 {
+					break
+				}
+				{
+					var zb0004 uint32
+					zb0004, bts, err = msgp.ReadUint32Bytes(bts)
+					if err != nil {
+						err = msgp.WrapError(err, "Regions", za0001, "Group")
+						return
+					}
+					z.Regions[za0001].Group = GroupID(zb0004)
+				}
+				if zb0003--; zb0003 == 0 {
+					break
+				}
+				for ; zb0003 > 0; zb0003-- {
+					bts, err = msgp.Skip(bts)
+					if err != nil {
+						err = msgp.WrapError(err)
+						return
+					}
+				}
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		for ; zb0001 > 0; zb0001-- {
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *Map) Msgsize() (s int) {
+	s = 1 + msgp.StringPrefixSize + len(z.Label) + msgp.ArrayHeaderSize + (len(z.Regions) * (12 + msgp.Uint64Size + msgp.Uint32Size))
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
 func (z *Node) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// check for omitted fields
@@ -1218,6 +1593,251 @@ func (z *OffloadStore) Msgsize() (s int) {
 }
 
 // MarshalMsg implements msgp.Marshaler
+func (z *Placement) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 6
+	o = append(o, 0x96)
+	o = msgp.AppendUint64(o, z.Generation)
+	// array header, size 2
+	o = append(o, 0x92)
+	o = msgp.AppendString(o, z.Map.Label)
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Map.Regions)))
+	for za0001 := range z.Map.Regions {
+		// array header, size 2
+		o = append(o, 0x92)
+		o = msgp.AppendUint64(o, z.Map.Regions[za0001].From)
+		o = msgp.AppendUint32(o, uint32(z.Map.Regions[za0001].Group))
+	}
+	// array header, size 2
+	o = append(o, 0x92)
+	o = msgp.AppendString(o, z.Former.Label)
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Former.Regions)))
+	for za0002 := range z.Former.Regions {
+		// array header, size 2
+		o = append(o, 0x92)
+		o = msgp.AppendUint64(o, z.Former.Regions[za0002].From)
+		o = msgp.AppendUint32(o, uint32(z.Former.Regions[za0002].Group))
+	}
+	o = msgp.AppendInt(o, z.Waiting)
+	o = msgp.AppendInt(o, z.FirstHashed)
+	o = msgp.AppendInt(o, z.Hashed)
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *Placement) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		z.Generation, bts, err = msgp.ReadUint64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Generation")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		var zb0002 uint32
+		zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Map")
+			return
+		}
+		for zb0002 > 0 {
+			z.Map.Label, bts, err = msgp.ReadStringBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Map", "Label")
+				return
+			}
+			if zb0002--; zb0002 == 0 {
+				break
+			}
+			var zb0003 uint32
+			zb0003, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Map", "Regions")
+				return
+			}
+			if cap(z.Map.Regions) >= int(zb0003) {
+				z.Map.Regions = (z.Map.Regions)[:zb0003]
+			} else {
+				z.Map.Regions = make([]Region, zb0003)
+			}
+			for za0001 := range z.Map.Regions {
+				var zb0004 uint32
+				zb0004, bts, err = msgp.ReadArrayHeaderBytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Map", "Regions", za0001)
+					return
+				}
+				for zb0004 > 0 {
+					z.Map.Regions[za0001].From, bts, err = msgp.ReadUint64Bytes(bts)
+					if err != nil {
+						err = msgp.WrapError(err, "Map", "Regions", za0001, "From")
+						return
+					}
+					if zb0004--; zb0004 == 0 {
+						break
+					}
+					{
+						var zb0005 uint32
+						zb0005, bts, err = msgp.ReadUint32Bytes(bts)
+						if err != nil {
+							err = msgp.WrapError(err, "Map", "Regions", za0001, "Group")
+							return
+						}
+						z.Map.Regions[za0001].Group = GroupID(zb0005)
+					}
+					if zb0004--; zb0004 == 0 {
+						break
+					}
+					for ; zb0004 > 0; zb0004-- {
+						bts, err = msgp.Skip(bts)
+						if err != nil {
+							err = msgp.WrapError(err)
+							return
+						}
+					}
+				}
+			}
+			if zb0002--; zb0002 == 0 {
+				break
+			}
+			for ; zb0002 > 0; zb0002-- {
+				bts, err = msgp.Skip(bts)
+				if err != nil {
+					err = msgp.WrapError(err)
+					return
+				}
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		var zb0006 uint32
+		zb0006, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Former")
+			return
+		}
+		for zb0006 > 0 {
+			z.Former.Label, bts, err = msgp.ReadStringBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Former", "Label")
+				return
+			}
+			if zb0006--; zb0006 == 0 {
+				break
+			}
+			var zb0007 uint32
+			zb0007, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Former", "Regions")
+				return
+			}
+			if cap(z.Former.Regions) >= int(zb0007) {
+				z.Former.Regions = (z.Former.Regions)[:zb0007]
+			} else {
+				z.Former.Regions = make([]Region, zb0007)
+			}
+			for za0002 := range z.Former.Regions {
+				var zb0008 uint32
+				zb0008, bts, err = msgp.ReadArrayHeaderBytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Former", "Regions", za0002)
+					return
+				}
+				for zb0008 > 0 {
+					z.Former.Regions[za0002].From, bts, err = msgp.ReadUint64Bytes(bts)
+					if err != nil {
+						err = msgp.WrapError(err, "Former", "Regions", za0002, "From")
+						return
+					}
+					if zb0008--; zb0008 == 0 {
+						break
+					}
+					{
+						var zb0009 uint32
+						zb0009, bts, err = msgp.ReadUint32Bytes(bts)
+						if err != nil {
+							err = msgp.WrapError(err, "Former", "Regions", za0002, "Group")
+							return
+						}
+						z.Former.Regions[za0002].Group = GroupID(zb0009)
+					}
+					if zb0008--; zb0008 == 0 {
+						break
+					}
+					for ; zb0008 > 0; zb0008-- {
+						bts, err = msgp.Skip(bts)
+						if err != nil {
+							err = msgp.WrapError(err)
+							return
+						}
+					}
+				}
+			}
+			if zb0006--; zb0006 == 0 {
+				break
+			}
+			for ; zb0006 > 0; zb0006-- {
+				bts, err = msgp.Skip(bts)
+				if err != nil {
+					err = msgp.WrapError(err)
+					return
+				}
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.Waiting, bts, err = msgp.ReadIntBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Waiting")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.FirstHashed, bts, err = msgp.ReadIntBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "FirstHashed")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.Hashed, bts, err = msgp.ReadIntBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Hashed")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		for ; zb0001 > 0; zb0001-- {
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *Placement) Msgsize() (s int) {
+	s = 1 + msgp.Uint64Size + 1 + msgp.StringPrefixSize + len(z.Map.Label) + msgp.ArrayHeaderSize + (len(z.Map.Regions) * (12 + msgp.Uint64Size + msgp.Uint32Size)) + 1 + msgp.StringPrefixSize + len(z.Former.Label) + msgp.ArrayHeaderSize + (len(z.Former.Regions) * (12 + msgp.Uint64Size + msgp.Uint32Size)) + msgp.IntSize + msgp.IntSize + msgp.IntSize
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
 func (z *Position) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// check for omitted fields
@@ -1352,6 +1972,63 @@ func (z *Position) Msgsize() (s int) {
 		s += z.Split.Msgsize()
 	}
 	s += 5 + msgp.Uint64Size
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z Region) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 2
+	o = append(o, 0x92)
+	o = msgp.AppendUint64(o, z.From)
+	o = msgp.AppendUint32(o, uint32(z.Group))
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *Region) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		z.From, bts, err = msgp.ReadUint64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "From")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		{
+			var zb0002 uint32
+			zb0002, bts, err = msgp.ReadUint32Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Group")
+				return
+			}
+			z.Group = GroupID(zb0002)
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		for ; zb0001 > 0; zb0001-- {
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z Region) Msgsize() (s int) {
+	s = 1 + msgp.Uint64Size + msgp.Uint32Size
 	return
 }
 
@@ -1737,36 +2414,40 @@ func (z *StoreToken) Msgsize() (s int) {
 func (z *Topology) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// check for omitted fields
-	zb0001Len := uint32(25)
-	var zb0001Mask uint32 /* 25 bits */
+	zb0001Len := uint32(26)
+	var zb0001Mask uint32 /* 26 bits */
 	_ = zb0001Mask
-	if z.RetentionResets == 0 {
+	if z.Cells == nil {
 		zb0001Len--
-		zb0001Mask |= 0x40000
+		zb0001Mask |= 0x20000
 	}
-	if z.OwnBackups == nil {
+	if z.RetentionResets == 0 {
 		zb0001Len--
 		zb0001Mask |= 0x80000
 	}
-	if z.BackupLine == 0 {
+	if z.OwnBackups == nil {
 		zb0001Len--
 		zb0001Mask |= 0x100000
 	}
-	if z.BackupAddrs == nil {
+	if z.BackupLine == 0 {
 		zb0001Len--
 		zb0001Mask |= 0x200000
 	}
-	if z.StoreTokens == nil {
+	if z.BackupAddrs == nil {
 		zb0001Len--
 		zb0001Mask |= 0x400000
 	}
-	if z.Offload == nil {
+	if z.StoreTokens == nil {
 		zb0001Len--
 		zb0001Mask |= 0x800000
 	}
-	if z.Reigns == nil {
+	if z.Offload == nil {
 		zb0001Len--
 		zb0001Mask |= 0x1000000
+	}
+	if z.Reigns == nil {
+		zb0001Len--
+		zb0001Mask |= 0x2000000
 	}
 	// variable map header, size zb0001Len
 	o = msgp.AppendMapHeader(o, zb0001Len)
@@ -1879,15 +2560,28 @@ func (z *Topology) MarshalMsg(b []byte) (o []byte, err error) {
 		// string "Splitting"
 		o = append(o, 0xa9, 0x53, 0x70, 0x6c, 0x69, 0x74, 0x74, 0x69, 0x6e, 0x67)
 		o = msgp.AppendBool(o, z.Splitting)
+		if (zb0001Mask & 0x20000) == 0 { // if not omitted
+			// string "Cells"
+			o = append(o, 0xa5, 0x43, 0x65, 0x6c, 0x6c, 0x73)
+			if z.Cells == nil {
+				o = msgp.AppendNil(o)
+			} else {
+				o, err = z.Cells.MarshalMsg(o)
+				if err != nil {
+					err = msgp.WrapError(err, "Cells")
+					return
+				}
+			}
+		}
 		// string "FormerRetention"
 		o = append(o, 0xaf, 0x46, 0x6f, 0x72, 0x6d, 0x65, 0x72, 0x52, 0x65, 0x74, 0x65, 0x6e, 0x74, 0x69, 0x6f, 0x6e)
 		o = msgp.AppendUint16(o, uint16(z.FormerRetention))
-		if (zb0001Mask & 0x40000) == 0 { // if not omitted
+		if (zb0001Mask & 0x80000) == 0 { // if not omitted
 			// string "RetentionResets"
 			o = append(o, 0xaf, 0x52, 0x65, 0x74, 0x65, 0x6e, 0x74, 0x69, 0x6f, 0x6e, 0x52, 0x65, 0x73, 0x65, 0x74, 0x73)
 			o = msgp.AppendUint64(o, z.RetentionResets)
 		}
-		if (zb0001Mask & 0x80000) == 0 { // if not omitted
+		if (zb0001Mask & 0x100000) == 0 { // if not omitted
 			// string "OwnBackups"
 			o = append(o, 0xaa, 0x4f, 0x77, 0x6e, 0x42, 0x61, 0x63, 0x6b, 0x75, 0x70, 0x73)
 			o = msgp.AppendArrayHeader(o, uint32(len(z.OwnBackups)))
@@ -1895,12 +2589,12 @@ func (z *Topology) MarshalMsg(b []byte) (o []byte, err error) {
 				o = msgp.AppendString(o, z.OwnBackups[za0007])
 			}
 		}
-		if (zb0001Mask & 0x100000) == 0 { // if not omitted
+		if (zb0001Mask & 0x200000) == 0 { // if not omitted
 			// string "BackupLine"
 			o = append(o, 0xaa, 0x42, 0x61, 0x63, 0x6b, 0x75, 0x70, 0x4c, 0x69, 0x6e, 0x65)
 			o = msgp.AppendUint32(o, z.BackupLine)
 		}
-		if (zb0001Mask & 0x200000) == 0 { // if not omitted
+		if (zb0001Mask & 0x400000) == 0 { // if not omitted
 			// string "BackupAddrs"
 			o = append(o, 0xab, 0x42, 0x61, 0x63, 0x6b, 0x75, 0x70, 0x41, 0x64, 0x64, 0x72, 0x73)
 			o = msgp.AppendArrayHeader(o, uint32(len(z.BackupAddrs)))
@@ -1908,7 +2602,7 @@ func (z *Topology) MarshalMsg(b []byte) (o []byte, err error) {
 				o = msgp.AppendString(o, z.BackupAddrs[za0008])
 			}
 		}
-		if (zb0001Mask & 0x400000) == 0 { // if not omitted
+		if (zb0001Mask & 0x800000) == 0 { // if not omitted
 			// string "StoreTokens"
 			o = append(o, 0xab, 0x53, 0x74, 0x6f, 0x72, 0x65, 0x54, 0x6f, 0x6b, 0x65, 0x6e, 0x73)
 			o = msgp.AppendArrayHeader(o, uint32(len(z.StoreTokens)))
@@ -1920,7 +2614,7 @@ func (z *Topology) MarshalMsg(b []byte) (o []byte, err error) {
 				}
 			}
 		}
-		if (zb0001Mask & 0x800000) == 0 { // if not omitted
+		if (zb0001Mask & 0x1000000) == 0 { // if not omitted
 			// string "Offload"
 			o = append(o, 0xa7, 0x4f, 0x66, 0x66, 0x6c, 0x6f, 0x61, 0x64)
 			if z.Offload == nil {
@@ -1933,7 +2627,7 @@ func (z *Topology) MarshalMsg(b []byte) (o []byte, err error) {
 				}
 			}
 		}
-		if (zb0001Mask & 0x1000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x2000000) == 0 { // if not omitted
 			// string "Reigns"
 			o = append(o, 0xa6, 0x52, 0x65, 0x69, 0x67, 0x6e, 0x73)
 			o = msgp.AppendArrayHeader(o, uint32(len(z.Reigns)))
@@ -2244,6 +2938,23 @@ func (z *Topology) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				err = msgp.WrapError(err, "Splitting")
 				return
 			}
+		case "Cells":
+			if msgp.IsNil(bts) {
+				bts, err = msgp.ReadNilBytes(bts)
+				if err != nil {
+					return
+				}
+				z.Cells = nil
+			} else {
+				if z.Cells == nil {
+					z.Cells = new(Cells)
+				}
+				bts, err = z.Cells.UnmarshalMsg(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Cells")
+					return
+				}
+			}
 		case "FormerRetention":
 			{
 				var zb0012 uint16
@@ -2393,7 +3104,13 @@ func (z *Topology) Msgsize() (s int) {
 	for za0005 := range z.Suspended {
 		s += 1 + 9 + msgp.StringPrefixSize + len(z.Suspended[za0005].Selector) + 10 + msgp.Int64Size
 	}
-	s += 8 + 1 + 7 + msgp.StringPrefixSize + len(z.Restore.Backup) + 4 + msgp.Uint64Size + 11 + msgp.BoolSize + 11 + msgp.Int64Size + 13 + msgp.ArrayHeaderSize + (len(z.SharedBefore) * (msgp.Int64Size)) + 12 + msgp.IntSize + 12 + msgp.BoolSize + 10 + msgp.BoolSize + 16 + msgp.Uint16Size + 16 + msgp.Uint64Size + 11 + msgp.ArrayHeaderSize
+	s += 8 + 1 + 7 + msgp.StringPrefixSize + len(z.Restore.Backup) + 4 + msgp.Uint64Size + 11 + msgp.BoolSize + 11 + msgp.Int64Size + 13 + msgp.ArrayHeaderSize + (len(z.SharedBefore) * (msgp.Int64Size)) + 12 + msgp.IntSize + 12 + msgp.BoolSize + 10 + msgp.BoolSize + 6
+	if z.Cells == nil {
+		s += msgp.NilSize
+	} else {
+		s += z.Cells.Msgsize()
+	}
+	s += 16 + msgp.Uint16Size + 16 + msgp.Uint64Size + 11 + msgp.ArrayHeaderSize
 	for za0007 := range z.OwnBackups {
 		s += msgp.StringPrefixSize + len(z.OwnBackups[za0007])
 	}

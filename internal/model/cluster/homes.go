@@ -2,8 +2,7 @@ package cluster
 
 import "math/bits"
 
-//msgp:ignore Homes
-//msgp:vartuple Split
+//msgp:vartuple Homes Split
 
 // Homes says which group is each device's home, in a cluster that was born with First groups and now has Count.
 //
@@ -14,7 +13,14 @@ import "math/bits"
 //	modulus    8  8  4  4  8  8      0 and 1 have split into 4 and 5; 2 is next
 //
 // A cut has an index for each group that has been born, so its length is the Count of its snapshot.
-type Homes struct{ First, Count int }
+type Homes struct {
+	First, Count int
+	// Placed, if not nil, says where devices are in place of the hash. A child is then born empty.
+	Placed *Placement
+}
+
+// ByHash returns the Homes of so many groups that have never split.
+func ByHash(groups int) Homes { return Homes{First: groups, Count: groups} }
 
 // Modulus returns the largest one that all groups have reached.
 func (h Homes) Modulus() int { return h.First << (bits.Len(uint(h.Count/h.First)) - 1) }
@@ -24,6 +30,12 @@ func (h Homes) Even() bool { return h.Modulus() == h.Count }
 
 // Of returns a device's home.
 func (h Homes) Of(device string) GroupID {
+	if h.Placed != nil {
+		return h.Placed.homeOf(device)
+	}
+	if h.First == h.Count {
+		return HomeOf(device, h.Count)
+	}
 	modulus := h.Modulus()
 	group := HomeOf(device, 2*modulus)
 	if int(group) >= h.Count {
@@ -32,8 +44,24 @@ func (h Homes) Of(device string) GroupID {
 	return group
 }
 
-// Lineage returns a device's homes since the cluster's birth, oldest first.
+// OfParts returns the Homes by which a write is divided. All its parts have one modulus, and those of groups that have
+// split since are divided again.
+func (h Homes) OfParts() Homes {
+	if h.Placed != nil {
+		return h
+	}
+	return ByHash(h.Modulus())
+}
+
+// Lineage returns the groups that may have been a device's home since the cluster's birth.
 func (h Homes) Lineage(device string) []GroupID {
+	if h.Placed != nil {
+		groups := make([]GroupID, h.Count)
+		for g := range groups {
+			groups[g] = GroupID(g)
+		}
+		return groups
+	}
 	groups := []GroupID{HomeOf(device, h.First)}
 	for modulus := h.First; modulus < h.Count; modulus *= 2 {
 		if g := HomeOf(device, 2*modulus); int(g) >= modulus && int(g) < h.Count {
@@ -45,7 +73,7 @@ func (h Homes) Lineage(device string) []GroupID {
 
 // ParentOf returns the group that splits to make another, which must not be one of the first.
 func (h Homes) ParentOf(child GroupID) GroupID {
-	return child - GroupID(Homes{h.First, int(child)}.Modulus())
+	return child - GroupID(Homes{First: h.First, Count: int(child)}.Modulus())
 }
 
 // Split is the birth of a group. The child's log goes on from the parent's entry at Index.
@@ -63,7 +91,11 @@ func (t *Topology) HomesAt(length int) Homes {
 	if first == 0 {
 		first = len(t.Groups)
 	}
-	return Homes{first, max(first, length)}
+	homes := Homes{First: first, Count: max(first, length)}
+	if t.Cells != nil {
+		homes.Placed = t.Cells.Placement
+	}
+	return homes
 }
 
 // Newborn returns the groups of the split that is under way, if there is one.

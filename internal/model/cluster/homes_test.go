@@ -9,7 +9,7 @@ import (
 func TestASplitMovesOnlyDevicesOfItsParent(t *testing.T) {
 	for _, first := range []int{1, 3, 16, 20} {
 		for count := first; count < 8*first; count++ {
-			before, after, moved := Homes{first, count}, Homes{first, count + 1}, 0
+			before, after, moved := Homes{First: first, Count: count}, Homes{First: first, Count: count + 1}, 0
 			child := GroupID(count)
 			for i := range 4000 {
 				device := fmt.Sprint("turbine=", i)

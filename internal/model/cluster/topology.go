@@ -91,6 +91,8 @@ type Topology struct {
 	FixedGroups bool // an operator chose their number, so none splits
 	Splitting   bool // the last group is being born: see Newborn
 
+	Cells *Cells `msg:",omitempty"` // nil unless an operator has named a label; it needs Release6
+
 	// FormerRetention is the version that the rules in force were upgraded from, until an operator confirms their new meaning.
 	FormerRetention Version
 	// RetentionResets is how often an operator has had the cut-offs count from the clocks anew.
@@ -175,6 +177,9 @@ func (t *Topology) Next() *Topology {
 	next := *t
 	next.Version++
 	next.Nodes, next.Groups, next.Retention = slices.Clone(t.Nodes), slices.Clone(t.Groups), slices.Clone(t.Retention)
+	if t.Cells != nil {
+		next.Cells = new(*t.Cells)
+	}
 	return &next
 }
 

@@ -31,7 +31,7 @@ func (c *Cluster) form(ctx context.Context, create bool) (shape, error) {
 				return shape{}, err
 			}
 		}
-		err := c.Admin(0).Create(ctx, admin.Creation{Nodes: n, Slice: c.opts.Slice, Groups: c.opts.Groups})
+		err := c.Admin(0).Create(ctx, admin.Creation{Nodes: n, Slice: c.opts.Slice, Groups: c.opts.Groups, PlaceBy: c.opts.PlaceBy})
 		// A conflict means that an earlier start created the cluster, and was killed before it could note that.
 		if e, ok := errors.AsType[*admin.Error](err); err != nil && (!ok || e.Status != http.StatusConflict) {
 			return shape{}, fmt.Errorf("create the cluster: %w", err)
@@ -47,6 +47,9 @@ func (c *Cluster) form(ctx context.Context, create bool) (shape, error) {
 		layout, err = first.Writable(ctx)
 		return err
 	})
+	if err == nil && c.opts.PlaceBy != "" { // a cluster that is reopened may have another label
+		_, err = c.Admin(c.First).Placement(ctx, &admin.PlacementChange{Label: c.opts.PlaceBy})
+	}
 	if err != nil {
 		return shape{}, err
 	}

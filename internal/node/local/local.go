@@ -34,9 +34,12 @@ type Options struct {
 	Port   int           // node i serves HTTP on Port+i; zero picks free ports
 	Slice  time.Duration // zero is the default, or what Dir already has
 	Groups int           // likewise
-	Memory int64         // bytes for each node; zero divides the machine
-	Args   []string      // more flags for every node
-	Token  string        // the admin token that Args or the environment give the nodes; without it they take none from the environment
+
+	PlaceBy string // the label by which devices are placed; empty leaves that as it is
+
+	Memory int64    // bytes for each node; zero divides the machine
+	Args   []string // more flags for every node
+	Token  string   // the admin token that Args or the environment give the nodes; without it they take none from the environment
 	// Outlive lets the nodes run on if this process is killed. The next Start in Dir replaces them.
 	Outlive bool
 }

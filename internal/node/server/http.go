@@ -73,6 +73,8 @@ func (s *server) serve(n *node.Node, metrics *prometheus.Registry) {
 	mux.Handle("GET "+admin.RetentionPath, answer(func(ctx context.Context, _ struct{}) (any, error) { return n.Retention(ctx) }))
 	mux.Handle("GET "+admin.VersionPath, answer(func(ctx context.Context, _ struct{}) (any, error) { return n.ClusterVersion(ctx) }))
 	mux.Handle("POST "+admin.VersionPath, change(s.cfg.Log, "upgrade", n.HoldVersion))
+	mux.Handle("GET "+admin.PlacementPath, answer(func(ctx context.Context, _ struct{}) (any, error) { return n.Placement(ctx) }))
+	mux.Handle("POST "+admin.PlacementPath, change(s.cfg.Log, "placement", n.PlaceBy))
 	mux.Handle("POST "+admin.RetentionPath, change(s.cfg.Log, "retention", n.ChangeRetention))
 	mux.Handle("POST "+admin.RetentionPreviewPath, answer(n.PreviewRetention))
 	mux.Handle("POST "+admin.NodePath, change(s.cfg.Log, "node", func(ctx context.Context, c admin.NodeChange) (any, error) {
@@ -85,6 +87,7 @@ func (s *server) serve(n *node.Node, metrics *prometheus.Registry) {
 	s.install(api.Config{
 		Backend: api.Backend{
 			Querier: n.Query, Writer: n.Door, Seal: n.Leaders.Seal, Delete: n.Leaders.Delete, Groups: func() int { return n.Control.Homes().Modulus() },
+			Homes: n.Control.WriteHomes,
 			Leaderless: func(ctx context.Context) error {
 				_, err := n.Writable(ctx)
 				return err

@@ -61,6 +61,7 @@ type FoldAsk struct {
 	Lone          []uint64 // the sorted hashes of its groups that have one series in the whole cluster
 	Again         bool     // this is a second pass: see fold.Collector.Suspects
 	Pauses        []Pause  // by ID
+	Generation    uint64   // of the snapshot
 }
 
 // Pause is the step at which the stretches of a series are cut.

@@ -106,7 +106,8 @@ type GroupAsk struct {
 	Heads []HeadSpan // by ID
 	Since uint64     // if not zero, the index that a refresh is from
 	// CarryLate has the points of GroupPlan.Late travel.
-	CarryLate bool
+	CarryLate  bool
+	Generation uint64 // of the snapshot
 }
 
 // HeadSpan asks for a series' unsealed points, and says which of them the gateway has.

@@ -394,8 +394,8 @@ func (z *Drawn) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *GroupAsk) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 6
-	o = append(o, 0x96)
+	// array header, size 7
+	o = append(o, 0x97)
 	o = msgp.AppendUint32(o, uint32(z.Group))
 	o = msgp.AppendUint64(o, z.Index)
 	o = msgp.AppendArrayHeader(o, uint32(len(z.Exact)))
@@ -416,6 +416,7 @@ func (z *GroupAsk) MarshalMsg(b []byte) (o []byte, err error) {
 	}
 	o = msgp.AppendUint64(o, z.Since)
 	o = msgp.AppendBool(o, z.CarryLate)
+	o = msgp.AppendUint64(o, z.Generation)
 	return
 }
 
@@ -540,6 +541,14 @@ func (z *GroupAsk) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.Generation, bts, err = msgp.ReadUint64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Generation")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -558,7 +567,7 @@ func (z *GroupAsk) Msgsize() (s int) {
 	for za0001 := range z.Exact {
 		s += z.Exact[za0001].Msgsize()
 	}
-	s += msgp.ArrayHeaderSize + (len(z.Heads) * (15 + msgp.Uint32Size + msgp.Int64Size + msgp.Int64Size)) + msgp.Uint64Size + msgp.BoolSize
+	s += msgp.ArrayHeaderSize + (len(z.Heads) * (15 + msgp.Uint32Size + msgp.Int64Size + msgp.Int64Size)) + msgp.Uint64Size + msgp.BoolSize + msgp.Uint64Size
 	return
 }
 

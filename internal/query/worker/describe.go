@@ -72,6 +72,7 @@ func (w *Worker) serveResolve(ctx context.Context, data []byte) (*wire.Reply, er
 		}
 		ask, sel := &req.Groups[i], sel
 		sel.Exact, sel.Since, sel.KeepSealed = ask.Exact, ask.Since, req.KeepSealed && ask.Since == 0
+		sel.Generation = ask.Generation
 		if req.Names > 0 {
 			results[i], err = w.list(ctx, matching, &req, ask, &sel)
 			return err

@@ -131,6 +131,14 @@ func (c *Client) Homes() cluster.Homes {
 	return c.Topology().HomesAt(length)
 }
 
+// WriteHomes returns the Homes by which a write is best divided now. A map may name groups that the known cut lacks.
+func (c *Client) WriteHomes() cluster.Homes {
+	if homes := c.Homes(); homes.Placed == nil {
+		return homes.OfParts()
+	}
+	return c.Topology().Homes()
+}
+
 // Labeled returns an index for each group, after which it gained no label in any cut that this node has seen.
 func (c *Client) Labeled() cluster.Cut {
 	c.mu.Lock()

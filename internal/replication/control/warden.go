@@ -135,6 +135,9 @@ func (s *Service) moveReplicas(ctx context.Context, t *cluster.Topology) (change
 	if s.awaitsNewcomer(t) {
 		return false, false
 	}
+	if placement.FormCells(t) {
+		return true, false
+	}
 	defer func(wanted []cluster.Node) { t.Nodes = wanted }(t.Nodes)
 	t.Nodes = s.asAlive(t)
 	wish := t.Next()

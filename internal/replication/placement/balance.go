@@ -47,6 +47,9 @@ func Balance(t *cluster.Topology, shares []Share) []cluster.Exception {
 		return t.Exceptions
 	}
 	b := newBalancer(t, shares)
+	if b.cells != nil {
+		b.recall()
+	}
 	if len(b.nodes) > b.copies && b.load[b.byLoad()[len(b.nodes)-1]] > tooFull*b.mean {
 		b.even()
 	}

@@ -17,7 +17,7 @@ func WantedGroups(t *cluster.Topology) int {
 		return homes.Count
 	}
 	wanted, usual := homes.Modulus(), groupsFor(len(activeNodes(t)))
-	for wanted < homes.Count || 3*wanted <= 2*usual {
+	for wanted < homes.Count || 3*wanted <= 2*usual && 2*wanted <= MaxGroups {
 		wanted *= 2
 	}
 	return wanted
@@ -49,6 +49,9 @@ func BeginSplit(t *cluster.Topology, parent cluster.GroupID) {
 	t.FirstGroups, t.Splitting = t.Homes().First, true
 	if len(t.SharedBefore) == len(t.Groups) {
 		t.SharedBefore = append(slices.Clip(t.SharedBefore), t.SharedBefore[parent])
+	}
+	if CellCount(t) > 0 {
+		t.Cells.TrioOf = append(slices.Clip(t.Cells.TrioOf), t.Cells.TrioOf[parent])
 	}
 	t.Groups = append(t.Groups, cluster.Group{Replicas: t.Groups[parent].Replicas})
 }

@@ -24,7 +24,7 @@ func TestGroupsDoubleAsNodesJoin(t *testing.T) {
 		born, nodes, want int
 		change            func(*cluster.Topology)
 	}{
-		{3, 11, 16, nil}, {3, 12, 32, nil}, {3, 95, 128, nil}, {3, 100, 256, nil}, {3, 1000, 256, nil}, {100, 1000, 200, nil}, {10, 15, 40, nil},
+		{3, 11, 16, nil}, {3, 12, 32, nil}, {3, 95, 128, nil}, {3, 100, 256, nil}, {3, 1000, 1024, nil}, {100, 1000, 800, nil}, {9, 1000, 576, nil}, {10, 15, 40, nil},
 		{3, 12, 32, asOldRelease},
 		{3, 12, 4, func(t *cluster.Topology) { t.FirstGroups, t.Groups = 0, t.Groups[:4] }},
 		{3, 12, 16, func(t *cluster.Topology) { t.FixedGroups = true }},

@@ -30,6 +30,8 @@ const (
 // A chart of small windows is nearly all calls, and spreading them gains nothing. So a stretch of a group's windows counts as
 // one on each side, until it has a large window, or a series that lies on one side only: see Spread.
 //
+// In a cluster that has cells, the sides only supply stand-ins: see inCell.
+//
 // Nothing is found by this rule: manifests name the holders. Files that lie elsewhere are moved in time.
 type Holders struct {
 	groups  int
@@ -46,7 +48,8 @@ type Holders struct {
 	active       []bool // by node
 	exceptions   map[place][]cluster.NodeID
 	sharedBefore []int64
-	onReturn     *Holders // as if the awaited nodes were back; nil if there are none
+	cells        *cluster.Cells // nil unless it has trios
+	onReturn     *Holders       // as if the awaited nodes were back; nil if there are none
 }
 
 type place struct {
@@ -57,6 +60,9 @@ type place struct {
 // NewHolders prepares the answers for a topology.
 func NewHolders(t *cluster.Topology) *Holders {
 	h := &Holders{groups: len(t.Groups), nodes: activeNodes(t), domain: domainsOf(t), sharedBefore: t.SharedBefore}
+	if CellCount(t) > 0 {
+		h.cells = t.Cells
+	}
 	h.copies = min(cluster.Copies, len(h.nodes))
 	h.spread = h.domain.span(h.nodes)
 	h.active, h.exceptions = make([]bool, len(h.domain)), make(map[place][]cluster.NodeID, len(t.Exceptions))
@@ -82,6 +88,9 @@ func NewHolders(t *cluster.Topology) *Holders {
 // With too few domains, the copies span all that there are. While nodes are awaited, only they have stand-ins.
 // For a file that exists, see Layout.Wanted.
 func (h *Holders) Of(group cluster.GroupID, window int64) []cluster.NodeID {
+	if h.cells != nil {
+		return h.inCell(group, window)
+	}
 	h.split.Do(h.drawSides)
 	phase := uint64(window) % cycle
 	if h.shared(group, window) {
@@ -106,7 +115,7 @@ func (h *Holders) Of(group cluster.GroupID, window int64) []cluster.NodeID {
 }
 
 func (h *Holders) shared(group cluster.GroupID, window int64) bool {
-	return len(h.nodes) > mostNodesUnshared && int(group) < len(h.sharedBefore) && window >= 0 && window < h.sharedBefore[group]
+	return h.cells == nil && len(h.nodes) > mostNodesUnshared && int(group) < len(h.sharedBefore) && window >= 0 && window < h.sharedBefore[group]
 }
 
 func (h *Holders) drawSides() {

@@ -21,7 +21,7 @@ const leastRebuilds = 2
 // DefaultGroups is the number of home groups for a new cluster of so many nodes.
 func DefaultGroups(nodes int) int { return max(leastGroups, groupsFor(nodes)) }
 
-func groupsFor(nodes int) int { return min(2*nodes, 256) }
+func groupsFor(nodes int) int { return min(2*nodes, MaxGroups) }
 
 // NewTopology lays out a new cluster. It numbers the nodes in the order given.
 func NewTopology(clusterID uint64, nodes []cluster.Node, groups int, slice time.Duration) *cluster.Topology {
@@ -59,7 +59,7 @@ func NewTopology(clusterID uint64, nodes []cluster.Node, groups int, slice time.
 func Rebalance(t *cluster.Topology, limit int, movable func(cluster.GroupID) bool) bool {
 	p := newPlanner(t)
 	moved := map[cluster.GroupID]bool{}
-	steps := []func(cluster.GroupID) bool{p.rebuild, p.trim, p.repair, p.separate}
+	steps := []func(cluster.GroupID) bool{p.rebuild, p.trim, p.repair, p.separate, p.gather}
 	// The heaviest nodes give first, or a node that gave would have to be filled again.
 	for level := slices.Max(p.load); level >= p.lightest()+2; level-- {
 		steps = append(steps, func(g cluster.GroupID) bool { return p.even(g, level) })
@@ -109,7 +109,7 @@ func (p *planner) count(n cluster.NodeID, change int) {
 func (p *planner) isActive(n cluster.NodeID) bool { return p.t.Node(n).State == cluster.Active }
 
 // best returns the node to put beside keep, or zero: in the domain that has the fewest of them, then still leaving the
-// group, then holding no points, then lightly loaded, then sharing the most groups with keep already, then in a lightly
+// group, then in its trio, then holding no points, then lightly loaded, then sharing the most groups with keep already, then in a lightly
 // loaded domain. Nodes that share a group exchange pulses, so few partners make an idle node cheap. They also make it unlikely that two failures hit one group.
 func (p *planner) best(g cluster.GroupID, keep []cluster.NodeID) cluster.NodeID {
 	var best cluster.NodeID
@@ -124,7 +124,7 @@ func (p *planner) best(g cluster.GroupID, keep []cluster.NodeID) cluster.NodeID 
 			}
 		}
 	}
-	nodes := p.active
+	nodes, trio := p.active, trioOf(p.t, g)
 	if g == cluster.ControlGroup {
 		nodes = candidates(p.t, g)
 	}
@@ -135,6 +135,8 @@ func (p *planner) best(g cluster.GroupID, keep []cluster.NodeID) cluster.NodeID 
 		d := p.domain[n]
 		cost := [5]int{p.domain.count(keep, n), p.load[n], -shared[n], p.inDomain[d] * 16 / max(p.size[d], 1), int(hash(uint64(g), uint64(n)) >> 33)}
 		if slices.Contains(group.Leaving, n) {
+			cost[1] = -3
+		} else if slices.Contains(trio, n) {
 			cost[1] = -2
 		} else if p.t.Node(n).VoterOnly {
 			cost[1] = -1
@@ -235,7 +237,7 @@ func (p *planner) lightest() int {
 // even moves a replica from a node that has at least level, to one that has at least two fewer.
 func (p *planner) even(id cluster.GroupID, level int) bool {
 	g := p.t.Group(id)
-	if len(g.Leaving) > 0 || id == cluster.ControlGroup { // every chart would feel its move
+	if len(g.Leaving) > 0 || id == cluster.ControlGroup || CellCount(p.t) > 0 { // every chart would feel the control group's move
 		return false
 	}
 	heaviest := slices.Clone(g.Replicas)

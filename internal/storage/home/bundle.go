@@ -127,7 +127,8 @@ func (s *Service) lookUp(d *delivery) bool {
 	d.replica, d.proposal = r, nil
 	d.lookups, err = r.state.Lookups(d.Part, s.times.files)
 	stats := r.state.Stats()
-	return err == nil && stats.HeadBytes < r.headLimit() && !stats.Misroutes(d.Header.Modulus) && !stats.Bars(d.Header.awaited())
+	return err == nil && stats.HeadBytes < r.headLimit() && !stats.Bars(d.Header.awaited()) &&
+		!r.detains(&d.Header, d.Part) && !r.state.Stats().Misroutes(d.Header.Modulus, d.Header.Generation)
 }
 
 func (s *Service) await(ctx context.Context, d *delivery) {

@@ -22,13 +22,14 @@ const (
 // erasure is a leader's work on one call of a delete.
 type erasure struct {
 	*replica
-	req     *leaders.DeleteRequest
-	target  *state.Target
-	done    state.Deletion
-	listed  bool
-	sealed  bool
-	devices []series.Device // that are left
-	passed  int
+	req      *leaders.DeleteRequest
+	target   *state.Target
+	done     state.Deletion
+	listed   bool
+	sealed   bool
+	devices  []series.Device // that are left
+	passed   int
+	transfer uint64 // the group's LastTransfer, from before done and devices were read
 }
 
 func (s *Service) serveDelete(ctx context.Context, req *leaders.DeleteRequest) (*leaders.DeleteReply, error) {
@@ -73,6 +74,9 @@ func (s *Service) serveDelete(ctx context.Context, req *leaders.DeleteRequest) (
 
 func (e *erasure) run(ctx context.Context) error {
 	for began := e.svc.Runtime.Now(); ; {
+		if err := e.followRounds(ctx); err != nil {
+			return err
+		}
 		if err := e.catchUp(); err != nil {
 			return err
 		}
@@ -116,7 +120,7 @@ func (e *erasure) batch(ctx context.Context) (err error) {
 		if err != nil {
 			return err
 		}
-		e.listed = true
+		e.devices, e.listed = e.state.Unvisited(e.req.ID, e.devices), true
 	}
 	var (
 		entry *state.Delete
@@ -153,7 +157,7 @@ func (e *erasure) batch(ctx context.Context) (err error) {
 		}
 	}
 	entry.Sealed, err = e.svc.countSealed(ctx, views, e.target.Last)
-	if err != nil {
+	if err != nil || e.state.Stats().LastTransfer != e.transfer {
 		return err
 	}
 	if !e.req.DryRun {

@@ -66,8 +66,8 @@ func (r *replica) expire(ctx context.Context) error {
 	if !topology.Has(cluster.Release6) && slices.ContainsFunc(entry.Rules, func(r state.Rule) bool { return r.ClosedNanos > 0 }) {
 		return cluster.Errorf(cluster.Unavailable, "the clocks have gone back, so the cut-offs stand still until the upgrade is complete")
 	}
-	index, _, err := r.propose(ctx, &entry, nil)
-	if err != nil {
+	index, result, err := r.propose(ctx, &entry, nil)
+	if err != nil || result.Stale { // it is still due
 		return err
 	}
 	if len(r.svc.Host.Status(r.group).Voters) == 1 {

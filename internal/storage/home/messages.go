@@ -50,7 +50,8 @@ type WriteHeader struct {
 	Modulus   int            // see batch.Part
 	Gateway   cluster.NodeID // that answers AwaitedMethod; zero for a restore
 	// Arrived, if the sender had left when the part was sent, is one more than an index from before its request arrived.
-	Arrived uint64
+	Arrived    uint64
+	Generation uint64 // see batch.Part
 }
 
 // WriteReceipt is a leader's answer about a part.

@@ -64,8 +64,8 @@ func (z Awaited) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *WriteHeader) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 10
-	o = append(o, 0x9a)
+	// array header, size 11
+	o = append(o, 0x9b)
 	o = msgp.AppendUint32(o, uint32(z.Group))
 	o, err = z.ID.MarshalMsg(o)
 	if err != nil {
@@ -84,6 +84,7 @@ func (z *WriteHeader) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.AppendInt(o, z.Modulus)
 	o = msgp.AppendUint32(o, uint32(z.Gateway))
 	o = msgp.AppendUint64(o, z.Arrived)
+	o = msgp.AppendUint64(o, z.Generation)
 	return
 }
 
@@ -184,6 +185,14 @@ func (z *WriteHeader) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.Generation, bts, err = msgp.ReadUint64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Generation")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -198,7 +207,7 @@ func (z *WriteHeader) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *WriteHeader) Msgsize() (s int) {
-	s = 1 + msgp.Uint32Size + z.ID.Msgsize() + msgp.IntSize + msgp.Int64Size + msgp.Uint64Size + msgp.BoolSize + z.By.Msgsize() + msgp.IntSize + msgp.Uint32Size + msgp.Uint64Size
+	s = 1 + msgp.Uint32Size + z.ID.Msgsize() + msgp.IntSize + msgp.Int64Size + msgp.Uint64Size + msgp.BoolSize + z.By.Msgsize() + msgp.IntSize + msgp.Uint32Size + msgp.Uint64Size + msgp.Uint64Size
 	return
 }
 

@@ -48,6 +48,9 @@ func (s *Service) ReadOnCore(ctx context.Context, group cluster.GroupID, index u
 		return s.fetch(ctx, s.manifests.requests, wanted, offCore)
 	}
 	reading, unsealing, err := r.state.Read(index, &paced)
+	if err == nil && sel.Generation != 0 && !sel.NamesOnly {
+		r.transfers.reads.count(reading.Views, s.Runtime.Now())
+	}
 	if err == nil && reading.KeptSealed {
 		err = unsealing.Hide(reading, probesPerCall, func(files []cluster.FileRef, probes []manifest.Probe) (times [][]int64, err error) {
 			err = offCore(ctx, func() (err error) {

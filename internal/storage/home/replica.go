@@ -28,6 +28,7 @@ type replica struct {
 	sweeper   sweeper
 	auditor   auditor
 	splitter  chore
+	transfers transfers
 	shelver   shelver
 	vetter    chore
 	copier    copier
@@ -73,6 +74,8 @@ func (r *replica) patrol(ctx context.Context) {
 	r.start(ctx, &r.expirer.chore, "expire", r.expiryDue, r.expire)
 	r.start(ctx, &r.auditor.chore, "audit", r.auditDue, r.audit)
 	r.start(ctx, &r.splitter, "split", r.splitDue, r.split)
+	r.start(ctx, &r.transfers.settler, "settle a round", r.settleDue, r.settle)
+	r.start(ctx, &r.transfers.taker, "take devices", r.takeDue, r.take)
 	r.start(ctx, &r.moving, "move files", r.mover.Due, r.mover.Move)
 	r.start(ctx, &r.notifying, "notify holders", r.notifier.Due, r.notify)
 }

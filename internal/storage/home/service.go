@@ -90,6 +90,7 @@ type Service struct {
 	sealing   sched.Semaphore
 	deleting  sched.Semaphore
 	copying   sched.Semaphore
+	taking    sched.Semaphore
 	times     fileTimes
 	manifests manifestCaches
 	wake      sched.Signal // some replica's head wants sealing
@@ -135,6 +136,7 @@ func New(cfg Config) *Service {
 	repair.HoldersMethod.Handle(cfg.Net, s.serveHolders)
 	repair.ReleaseMethod.Handle(cfg.Net, s.serveRelease)
 	repair.WeighMethod.Handle(cfg.Net, s.serveWeights)
+	s.initTransfers()
 	clockMethod.Handle(cfg.Net, s.serveClock)
 	runsMethod.Handle(cfg.Net, s.serveRuns)
 	copiesMethod.Handle(cfg.Net, s.serveCopies)

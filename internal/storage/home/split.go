@@ -48,7 +48,7 @@ func (r *replica) nextSplitStep() func(context.Context, *cluster.Topology) error
 // that they began with, so splitting again before those are rewritten would multiply them.
 func (r *replica) mayGrow(t *cluster.Topology) bool {
 	fullness := float64(r.state.PromisedBytes()) / float64(max(1, r.indexLimit()))
-	return placement.RoomToSplit(t, fullness) && r.checkDisks(space.Tight) == nil && !r.state.KeepsForeignRuns()
+	return placement.RoomToSplit(t, fullness) && r.checkDisks(space.Tight) == nil && (t.Generation() != 0 || !r.state.KeepsForeignRuns())
 }
 
 // nextChild returns the group that the next split makes.
@@ -95,7 +95,9 @@ func (r *replica) fork(ctx context.Context, t *cluster.Topology) error {
 	if int(child) >= len(t.Groups) {
 		return nil
 	}
-	_, result, err := r.propose(ctx, &state.Split{Modulus: 2 * int(child-r.group), Voters: r.svc.Host.Status(r.group).Voters}, nil)
+	placed := t.Homes().Placed
+	entry := &state.Split{Modulus: 2 * int(child-r.group), Voters: r.svc.Host.Status(r.group).Voters, Bare: placed != nil && int(child) >= placed.Hashed}
+	_, result, err := r.propose(ctx, entry, nil)
 	if err == nil && !result.Stale {
 		r.svc.Log.Info("a group has split", "group", r.group, "child", child)
 	}

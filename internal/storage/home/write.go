@@ -107,7 +107,10 @@ func (r *replica) write(ctx context.Context, way *passage, part []byte, mayBulk 
 	if err != nil {
 		return nil, err
 	}
-	if r.state.Stats().Misroutes(header.Modulus) { // a split that comes after this makes the entry stale
+	if r.detains(header, part) { // a split or a halt that comes after this makes the entry stale
+		return &state.Result{Stale: true}, r.awaitRound(ctx, header.Generation)
+	}
+	if r.state.Stats().Misroutes(header.Modulus, header.Generation) {
 		return r.state.Misrouted(header.ID), nil
 	}
 	hits, err := r.svc.find(ctx, lookups)

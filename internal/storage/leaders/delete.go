@@ -90,7 +90,7 @@ func (c *Client) deleteInGroups(ctx context.Context, common DeleteRequest, times
 		counted = map[cluster.GroupID]chart.Deleted{}
 		begun   bool // some group has not refused
 	)
-	err := c.followSplits(ctx, cut, func(cut cluster.Cut, from int) error {
+	err := c.followRounds(ctx, cut, &common, func(cut cluster.Cut, from int) error {
 		requests := c.dueSince(c.divide(common, times, cut), from, len(cut))
 		return sched.Each(c.Runtime, len(requests), len(requests), func(i int) error {
 			group := requests[i].Group

@@ -65,6 +65,9 @@ type DeleteRequest struct {
 	Unused3     uint16
 	// Narrowing limits a dry run to its series, and its cut-off takes the place of Last.
 	Narrowing *retention.Narrowing
+	// Generation is that of a topology that was read after the delete began. Again says that an earlier one has been overtaken.
+	Generation uint64
+	Again      bool
 }
 
 // DeleteReply is how far a group has come.

@@ -207,8 +207,8 @@ func (z *DeleteReply) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *DeleteRequest) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 16
-	o = append(o, 0xdc, 0x0, 0x10)
+	// array header, size 18
+	o = append(o, 0xdc, 0x0, 0x12)
 	o = msgp.AppendUint32(o, uint32(z.Group))
 	o = msgp.AppendUint64(o, z.Index)
 	o, err = z.ID.MarshalMsg(o)
@@ -254,6 +254,8 @@ func (z *DeleteRequest) MarshalMsg(b []byte) (o []byte, err error) {
 			return
 		}
 	}
+	o = msgp.AppendUint64(o, z.Generation)
+	o = msgp.AppendBool(o, z.Again)
 	return
 }
 
@@ -448,6 +450,22 @@ func (z *DeleteRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.Generation, bts, err = msgp.ReadUint64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Generation")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.Again, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Again")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -480,6 +498,7 @@ func (z *DeleteRequest) Msgsize() (s int) {
 	} else {
 		s += z.Narrowing.Msgsize()
 	}
+	s += msgp.Uint64Size + msgp.BoolSize
 	return
 }
 

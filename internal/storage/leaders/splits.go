@@ -25,6 +25,21 @@ func (c *Client) followSplits(ctx context.Context, cut cluster.Cut, do func(cut 
 	return nil
 }
 
+// followRounds repeats followSplits until no device has changed its group meanwhile. It keeps the generation in a request.
+func (c *Client) followRounds(ctx context.Context, cut cluster.Cut, req *DeleteRequest, do func(cut cluster.Cut, from int) error) error {
+	for ; ; req.Again = true {
+		if req.Generation = c.Control.Topology().Generation(); req.Generation != 0 { // each group must have applied its part in that round
+			var err error
+			if cut, err = c.readCut(ctx); err != nil {
+				return err
+			}
+		}
+		if err := c.followSplits(ctx, cut, do); err != nil || c.Control.Topology().Generation() == req.Generation {
+			return err
+		}
+	}
+}
+
 func (c *Client) readCut(ctx context.Context) (cluster.Cut, error) {
 	ctx, cancel := c.Runtime.WithTimeout(ctx, deleteStall)
 	defer cancel()

@@ -67,7 +67,7 @@ func (a *Auditor) Balance(ctx context.Context) {
 			cfg.Log.Info("spreading windows that may no longer share their holders", "error", err)
 			continue
 		}
-		if moving {
+		if moving || t.Gathering() || t.Ended() < t.Version { // devices that are on their way count twice
 			continue
 		}
 		var total float64

@@ -77,7 +77,7 @@ func (b *Bulk) apply(s *State, _ []byte) *Result {
 	if first := s.receipts.find(b.Receipt.ID); first != nil {
 		return &Result{Receipt: first}
 	}
-	if !open || s.LastSplit > b.Checked || s.fencedOff(b.By) || s.Bars(b.Awaited) ||
+	if !open || s.regroupedSince(b.Checked) || s.fencedOff(b.By) || s.Bars(b.Awaited) ||
 		s.MayUndoErasure(b.Sent) || s.LastErasure > b.Checked && b.Receipt.Replays+len(b.Receipt.Conflicts) > 0 {
 		return &Result{Stale: true}
 	}

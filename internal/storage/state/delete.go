@@ -56,6 +56,7 @@ func (e *Delete) apply(s *State, _ []byte) *Result {
 	done.Index, done.Next, done.Done = s.Applied, e.Next, e.Done
 	if done.Done {
 		done.Next = ""
+		delete(s.transfers.visited, e.ID)
 	}
 	s.remember(done, e.Keep)
 	return &Result{}
@@ -78,7 +79,7 @@ func (e *Delete) stillHolds(s *State) bool {
 		}
 		previous = r.device
 	}
-	return s.Floor <= e.Checked
+	return max(s.Floor, s.LastTransfer) <= e.Checked && !s.Halted
 }
 
 // deletions are the deletes that the group remembers.
@@ -104,10 +105,16 @@ func (s *State) remember(d *Deletion, keep int) {
 		ds.order = append(slices.Delete(ds.order, at, at+1), d)
 	}
 	for len(ds.order) > cmp.Or(keep, MaxDeletions) {
-		s.LostDeletes = max(s.LostDeletes, ds.order[0].Began)
-		delete(ds.byID, ds.order[0].ID)
-		ds.order[0], ds.order = nil, ds.order[1:]
+		s.forgetOldestDelete()
 	}
+}
+
+func (s *State) forgetOldestDelete() {
+	ds := &s.deletions
+	s.LostDeletes = max(s.LostDeletes, ds.order[0].Began)
+	delete(ds.byID, ds.order[0].ID)
+	delete(s.transfers.visited, ds.order[0].ID)
+	ds.order[0], ds.order = nil, ds.order[1:]
 }
 
 func (s *State) mayHaveLost(began uint64) bool { return began != 0 && began <= s.LostDeletes }

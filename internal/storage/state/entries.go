@@ -172,6 +172,7 @@ type Compare struct{ Index, Hash uint64 }
 type Split struct {
 	Modulus int
 	Voters  []cluster.NodeID // the child's
+	Bare    bool             // it gets no devices; this needs cluster.Release6
 
 	child []byte // its first state
 }
@@ -267,6 +268,8 @@ const (
 	kindSplit byte = 25
 	kindWean  byte = 26
 
+	// 30 to 34 are those of transfers.
+
 	kindShelve byte = 40
 	kindVet    byte = 41
 	kindCopy   byte = 42
@@ -342,6 +345,16 @@ func decodeEntry(data []byte) (e Entry, rest []byte, err error) {
 		e = new(Move)
 	case kindForget:
 		e = new(Forget)
+	case kindExpect:
+		e = new(Expect)
+	case kindAlign:
+		e = new(Align)
+	case kindReady:
+		e = new(Ready)
+	case kindHalt:
+		e = new(Halt)
+	case kindSettle:
+		e = new(Settle)
 	case kindShelve:
 		e = new(Shelve)
 	case kindVet:

@@ -2004,13 +2004,14 @@ func (z *Shelve) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Split) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 2
-	o = append(o, 0x92)
+	// array header, size 3
+	o = append(o, 0x93)
 	o = msgp.AppendInt(o, z.Modulus)
 	o = msgp.AppendArrayHeader(o, uint32(len(z.Voters)))
 	for za0001 := range z.Voters {
 		o = msgp.AppendUint32(o, uint32(z.Voters[za0001]))
 	}
+	o = msgp.AppendBool(o, z.Bare)
 	return
 }
 
@@ -2056,6 +2057,14 @@ func (z *Split) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.Bare, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Bare")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -2070,7 +2079,7 @@ func (z *Split) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Split) Msgsize() (s int) {
-	s = 1 + msgp.IntSize + msgp.ArrayHeaderSize + (len(z.Voters) * (msgp.Uint32Size))
+	s = 1 + msgp.IntSize + msgp.ArrayHeaderSize + (len(z.Voters) * (msgp.Uint32Size)) + msgp.BoolSize
 	return
 }
 

@@ -46,6 +46,9 @@ func (s *State) fencedOff(w Writer) bool {
 	if w.Epoch == 0 {
 		return false
 	}
+	if w.Copies() {
+		return !s.takesCopy(w.Epoch)
+	}
 	r := s.restoreOf(w)
 	return r == nil || !r.Open
 }
@@ -66,7 +69,7 @@ func (s *State) Restores() []Restoring {
 
 // credit counts new points for their restore. Only the group can: a step that is done again finds its own points.
 func (s *State) credit(w Writer, points int64) {
-	if w.Epoch != 0 {
+	if w.Epoch != 0 && !w.Copies() {
 		s.restoreOf(w).Points += points
 	}
 }

@@ -75,6 +75,9 @@ func (e *Expire) apply(s *State, _ []byte) *Result { return s.retain(e.Rules, fa
 
 // retain moves each series' cut-off to its rule's. Where that is earlier, a tombstone keeps the expired points gone.
 func (s *State) retain(plain []Rule, mayRelax bool) *Result {
+	if s.Halted { // the copies of its devices would not follow
+		return &Result{Stale: true}
+	}
 	old, before := s.rules, era{Era{Until: s.Applied, Rules: s.rules.plain()}, s.rules}
 	s.rules = parseRules(plain, old)
 	var (

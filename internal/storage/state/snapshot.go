@@ -45,7 +45,7 @@ func (s *State) encode(data []byte, take func([]byte) []byte) []byte {
 			header.Files = append(header.Files, storedFile{manifest.Built{Ref: *f.ref, Window: f.window}, f.Lifetime, *f.runs})
 		}
 	}
-	header.Spans = s.storedSpans()
+	header.Spans, header.Transfers = s.storedSpans(), s.storedTransfers()
 	if take == nil {
 		take = func(data []byte) []byte { return data }
 		data = slices.Grow(data, header.Msgsize()+int(s.HeadBytes)+header.Series*48)
@@ -170,6 +170,9 @@ func (s *State) decode(data []byte) error {
 	s.restoring, s.splits, s.origin = header.Restoring, header.Splits, header.Origin
 	s.Counters, s.jobs, s.lasting, s.pins = header.Counters, header.Jobs, header.Lasting, header.Pins
 	s.HeadBytes = int64(headBytes)
+	if !s.restoreTransfers(header.Transfers) {
+		return errors.New("a round is open, and has no transit")
+	}
 	s.restoreRules(header.Rules, header.Eras)
 	s.countRetired()
 	return nil

@@ -20,8 +20,10 @@ import (
 // The parent keeps the child's first state until the child runs, so a replica that skips the entry for a checkpoint
 // has it too, and no single disk is ever its only place.
 
-// Misroutes reports whether a part that was made with a modulus may have devices that the group has given away.
-func (c Counters) Misroutes(modulus int) bool { return modulus < c.Modulus }
+// Misroutes reports whether a part that was made with a modulus, or in a generation, may have devices that the group has given away.
+func (c Counters) Misroutes(modulus int, generation uint64) bool {
+	return generation < c.GaveIn || generation == 0 && modulus < c.Modulus
+}
 
 // Misrouted returns what has become of such a part. If the group has no receipt by now, it will never store the part.
 func (s *State) Misrouted(id WriteID) *Result {
@@ -40,12 +42,14 @@ func (e *Split) prepare(s *State, index, term uint64) {
 	}
 	child := New(s.group + cluster.GroupID(e.Modulus/2))
 	child.progress = s.progress // however long this takes, the parent is not stuck
-	if err := child.Restore(index, s.Snapshot()); err != nil {
+	if e.Bare {
+		child = s.bareChild(child.group, index)
+	} else if err := child.Restore(index, s.Snapshot()); err != nil {
 		panic(fmt.Sprintf("group %d cannot read its own state: %v", s.group, err))
 	}
 	child.Term, child.LastChange = term, index
 	child.dropParentsPast()
-	child.disown(e.Modulus, cluster.Split{Parent: s.group, Child: child.group, Index: index})
+	child.disown(e, cluster.Split{Parent: s.group, Child: child.group, Index: index})
 	(&Tidy{Floor: index}).apply(child, nil) // no snapshot reads it at an earlier index
 	for _, f := range child.manifest.files {
 		f.ref.ID.Group = child.group
@@ -71,14 +75,17 @@ func (e *Split) apply(s *State, _ []byte) *Result {
 		return &Result{Stale: true}
 	}
 	child := s.group + cluster.GroupID(e.Modulus/2)
-	s.disown(e.Modulus, cluster.Split{Parent: s.group, Child: child, Index: s.Applied})
+	s.disown(e, cluster.Split{Parent: s.group, Child: child, Index: s.Applied})
 	s.origin = &Origin{Child: child, Term: s.Term, Index: s.Applied, Voters: e.Voters, State: e.child}
 	return &Result{}
 }
 
-// disown erases the devices that a modulus gives to other groups. No job survives that.
-func (s *State) disown(modulus int, split cluster.Split) {
-	s.Modulus, s.LastSplit, s.splits = modulus, s.Applied, append(slices.Clip(s.splits), split)
+// disown erases the devices that a split gives to other groups. No job survives that.
+func (s *State) disown(e *Split, split cluster.Split) {
+	s.Modulus, s.LastSplit, s.splits = e.Modulus, s.Applied, append(slices.Clip(s.splits), split)
+	if e.Bare {
+		return
+	}
 	s.closeJobs(func(uint64) bool { return true })
 	eraser := s.newEraser(math.MinInt64, math.MaxInt64)
 	for r := range s.eachSeries {

@@ -43,6 +43,7 @@ type State struct {
 	restoring    []Restoring     // by epoch, latest first
 	splits       []cluster.Split // its birth, if it is a child, and then its own children
 	origin       *Origin
+	transfers    transfers
 	labeled      uint64              // no later entry brought a new label; a restored replica may know less than the others
 	restores     int                 // counts the times that all of the above was replaced
 	claims       map[uint64][]uint32 // the series that open jobs have defined; a restored replica knows none
@@ -83,6 +84,7 @@ func (s *State) reset() {
 	s.eras, s.entombed, s.deletions = nil, nil, deletions{}
 	s.deleteIDs, s.restoring = deleteIDs{}, nil
 	s.splits, s.origin, s.retypings = nil, nil, nil
+	s.transfers = transfers{}
 	s.claims = map[uint64][]uint32{}
 	s.sealPlan.Store(nil)
 	s.audited.Forget()

@@ -35,6 +35,12 @@ type Counters struct {
 	LastSplit     uint64 // the last entry that gave devices away, or that the group was born at
 	Modulus       int    // of its devices, since then: see cluster.Homes
 
+	Round        uint64 `msg:",omitempty"` // that of the open Transit
+	Halted       bool   `msg:",omitempty"` // by that
+	RoundsEnded  uint64 `msg:",omitempty"` // that of the last Settle
+	GaveIn       uint64 `msg:",omitempty"` // the last generation that took devices from the group
+	LastTransfer uint64 `msg:",omitempty"` // the last entry that halted devices, or settled their transfer
+
 	LastBar uint64 `msg:",omitempty"` // the last Bar; a state without one has the hash that earlier releases give it
 
 	NestedTables bool `msg:",omitempty"` // a Begin has allowed them
@@ -162,8 +168,9 @@ type storedState struct {
 	Lasting    []LastingJob
 	Splits     []cluster.Split
 	Origin     *Origin
-	SpentIDs   []uint64   `msg:",omitempty"` // ascending
-	Retypings  []Retyping `msg:",omitempty"`
+	Transfers  *storedTransfers `msg:",omitempty"`
+	SpentIDs   []uint64         `msg:",omitempty"` // ascending
+	Retypings  []Retyping       `msg:",omitempty"`
 
 	Others  []storedOther   `msg:",omitempty"`
 	Shelved []storedShelved `msg:",omitempty"`

@@ -295,36 +295,56 @@ func (z *Buried) Msgsize() (s int) {
 func (z *Counters) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// check for omitted fields
-	zb0001Len := uint32(29)
-	var zb0001Mask uint32 /* 29 bits */
+	zb0001Len := uint32(34)
+	var zb0001Mask uint64 /* 34 bits */
 	_ = zb0001Mask
-	if z.LastBar == 0 {
+	if z.Round == 0 {
 		zb0001Len--
 		zb0001Mask |= 0x400000
 	}
-	if z.NestedTables == false {
+	if z.Halted == false {
 		zb0001Len--
 		zb0001Mask |= 0x800000
 	}
-	if z.LastShelve == 0 {
+	if z.RoundsEnded == 0 {
 		zb0001Len--
 		zb0001Mask |= 0x1000000
 	}
-	if z.ShelvedAdded == 0 {
+	if z.GaveIn == 0 {
 		zb0001Len--
 		zb0001Mask |= 0x2000000
 	}
-	if z.ShelvedSeal == 0 {
+	if z.LastTransfer == 0 {
 		zb0001Len--
 		zb0001Mask |= 0x4000000
 	}
-	if z.Copied == 0 {
+	if z.LastBar == 0 {
 		zb0001Len--
 		zb0001Mask |= 0x8000000
 	}
-	if z.Dropped == 0 {
+	if z.NestedTables == false {
 		zb0001Len--
 		zb0001Mask |= 0x10000000
+	}
+	if z.LastShelve == 0 {
+		zb0001Len--
+		zb0001Mask |= 0x20000000
+	}
+	if z.ShelvedAdded == 0 {
+		zb0001Len--
+		zb0001Mask |= 0x40000000
+	}
+	if z.ShelvedSeal == 0 {
+		zb0001Len--
+		zb0001Mask |= 0x80000000
+	}
+	if z.Copied == 0 {
+		zb0001Len--
+		zb0001Mask |= 0x100000000
+	}
+	if z.Dropped == 0 {
+		zb0001Len--
+		zb0001Mask |= 0x200000000
 	}
 	// variable map header, size zb0001Len
 	o = msgp.AppendMapHeader(o, zb0001Len)
@@ -402,36 +422,61 @@ func (z *Counters) MarshalMsg(b []byte) (o []byte, err error) {
 		o = append(o, 0xa7, 0x4d, 0x6f, 0x64, 0x75, 0x6c, 0x75, 0x73)
 		o = msgp.AppendInt(o, z.Modulus)
 		if (zb0001Mask & 0x400000) == 0 { // if not omitted
+			// string "Round"
+			o = append(o, 0xa5, 0x52, 0x6f, 0x75, 0x6e, 0x64)
+			o = msgp.AppendUint64(o, z.Round)
+		}
+		if (zb0001Mask & 0x800000) == 0 { // if not omitted
+			// string "Halted"
+			o = append(o, 0xa6, 0x48, 0x61, 0x6c, 0x74, 0x65, 0x64)
+			o = msgp.AppendBool(o, z.Halted)
+		}
+		if (zb0001Mask & 0x1000000) == 0 { // if not omitted
+			// string "RoundsEnded"
+			o = append(o, 0xab, 0x52, 0x6f, 0x75, 0x6e, 0x64, 0x73, 0x45, 0x6e, 0x64, 0x65, 0x64)
+			o = msgp.AppendUint64(o, z.RoundsEnded)
+		}
+		if (zb0001Mask & 0x2000000) == 0 { // if not omitted
+			// string "GaveIn"
+			o = append(o, 0xa6, 0x47, 0x61, 0x76, 0x65, 0x49, 0x6e)
+			o = msgp.AppendUint64(o, z.GaveIn)
+		}
+		if (zb0001Mask & 0x4000000) == 0 { // if not omitted
+			// string "LastTransfer"
+			o = append(o, 0xac, 0x4c, 0x61, 0x73, 0x74, 0x54, 0x72, 0x61, 0x6e, 0x73, 0x66, 0x65, 0x72)
+			o = msgp.AppendUint64(o, z.LastTransfer)
+		}
+		if (zb0001Mask & 0x8000000) == 0 { // if not omitted
 			// string "LastBar"
 			o = append(o, 0xa7, 0x4c, 0x61, 0x73, 0x74, 0x42, 0x61, 0x72)
 			o = msgp.AppendUint64(o, z.LastBar)
 		}
-		if (zb0001Mask & 0x800000) == 0 { // if not omitted
+		if (zb0001Mask & 0x10000000) == 0 { // if not omitted
 			// string "NestedTables"
 			o = append(o, 0xac, 0x4e, 0x65, 0x73, 0x74, 0x65, 0x64, 0x54, 0x61, 0x62, 0x6c, 0x65, 0x73)
 			o = msgp.AppendBool(o, z.NestedTables)
 		}
-		if (zb0001Mask & 0x1000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x20000000) == 0 { // if not omitted
 			// string "LastShelve"
 			o = append(o, 0xaa, 0x4c, 0x61, 0x73, 0x74, 0x53, 0x68, 0x65, 0x6c, 0x76, 0x65)
 			o = msgp.AppendUint64(o, z.LastShelve)
 		}
-		if (zb0001Mask & 0x2000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x40000000) == 0 { // if not omitted
 			// string "ShelvedAdded"
 			o = append(o, 0xac, 0x53, 0x68, 0x65, 0x6c, 0x76, 0x65, 0x64, 0x41, 0x64, 0x64, 0x65, 0x64)
 			o = msgp.AppendUint64(o, z.ShelvedAdded)
 		}
-		if (zb0001Mask & 0x4000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x80000000) == 0 { // if not omitted
 			// string "ShelvedSeal"
 			o = append(o, 0xab, 0x53, 0x68, 0x65, 0x6c, 0x76, 0x65, 0x64, 0x53, 0x65, 0x61, 0x6c)
 			o = msgp.AppendUint64(o, z.ShelvedSeal)
 		}
-		if (zb0001Mask & 0x8000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x100000000) == 0 { // if not omitted
 			// string "Copied"
 			o = append(o, 0xa6, 0x43, 0x6f, 0x70, 0x69, 0x65, 0x64)
 			o = msgp.AppendUint64(o, z.Copied)
 		}
-		if (zb0001Mask & 0x10000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x200000000) == 0 { // if not omitted
 			// string "Dropped"
 			o = append(o, 0xa7, 0x44, 0x72, 0x6f, 0x70, 0x70, 0x65, 0x64)
 			o = msgp.AppendUint64(o, z.Dropped)
@@ -624,6 +669,36 @@ func (z *Counters) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				err = msgp.WrapError(err, "Modulus")
 				return
 			}
+		case "Round":
+			z.Round, bts, err = msgp.ReadUint64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Round")
+				return
+			}
+		case "Halted":
+			z.Halted, bts, err = msgp.ReadBoolBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Halted")
+				return
+			}
+		case "RoundsEnded":
+			z.RoundsEnded, bts, err = msgp.ReadUint64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "RoundsEnded")
+				return
+			}
+		case "GaveIn":
+			z.GaveIn, bts, err = msgp.ReadUint64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "GaveIn")
+				return
+			}
+		case "LastTransfer":
+			z.LastTransfer, bts, err = msgp.ReadUint64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "LastTransfer")
+				return
+			}
 		case "LastBar":
 			z.LastBar, bts, err = msgp.ReadUint64Bytes(bts)
 			if err != nil {
@@ -680,7 +755,7 @@ func (z *Counters) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Counters) Msgsize() (s int) {
-	s = 3 + 8 + msgp.Uint64Size + 5 + msgp.Uint64Size + 6 + msgp.Uint64Size + 11 + msgp.Uint64Size + 10 + msgp.Uint64Size + 9 + msgp.Uint64Size + 11 + msgp.Uint64Size + 12 + msgp.Uint64Size + 11 + msgp.Uint64Size + 11 + msgp.Uint64Size + 8 + msgp.Int64Size + 11 + msgp.Uint64Size + 13 + msgp.Uint64Size + 14 + msgp.Uint64Size + 11 + msgp.Int64Size + 11 + msgp.Int64Size + 10 + msgp.Int64Size + 11 + msgp.Int64Size + 9 + 1 + msgp.Uint64Size + msgp.Uint32Size + msgp.Uint32Size + 12 + msgp.Uint64Size + 10 + msgp.Uint64Size + 8 + msgp.IntSize + 8 + msgp.Uint64Size + 13 + msgp.BoolSize + 11 + msgp.Uint64Size + 13 + msgp.Uint64Size + 12 + msgp.Uint64Size + 7 + msgp.Uint64Size + 8 + msgp.Uint64Size
+	s = 3 + 8 + msgp.Uint64Size + 5 + msgp.Uint64Size + 6 + msgp.Uint64Size + 11 + msgp.Uint64Size + 10 + msgp.Uint64Size + 9 + msgp.Uint64Size + 11 + msgp.Uint64Size + 12 + msgp.Uint64Size + 11 + msgp.Uint64Size + 11 + msgp.Uint64Size + 8 + msgp.Int64Size + 11 + msgp.Uint64Size + 13 + msgp.Uint64Size + 14 + msgp.Uint64Size + 11 + msgp.Int64Size + 11 + msgp.Int64Size + 10 + msgp.Int64Size + 11 + msgp.Int64Size + 9 + 1 + msgp.Uint64Size + msgp.Uint32Size + msgp.Uint32Size + 12 + msgp.Uint64Size + 10 + msgp.Uint64Size + 8 + msgp.IntSize + 6 + msgp.Uint64Size + 7 + msgp.BoolSize + 12 + msgp.Uint64Size + 7 + msgp.Uint64Size + 13 + msgp.Uint64Size + 8 + msgp.Uint64Size + 13 + msgp.BoolSize + 11 + msgp.Uint64Size + 13 + msgp.Uint64Size + 12 + msgp.Uint64Size + 7 + msgp.Uint64Size + 8 + msgp.Uint64Size
 	return
 }
 
@@ -2664,28 +2739,32 @@ func (z storedSpan) Msgsize() (s int) {
 func (z *storedState) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// check for omitted fields
-	zb0001Len := uint32(23)
-	var zb0001Mask uint32 /* 23 bits */
+	zb0001Len := uint32(24)
+	var zb0001Mask uint32 /* 24 bits */
 	_ = zb0001Mask
-	if z.SpentIDs == nil {
+	if z.Transfers == nil {
 		zb0001Len--
 		zb0001Mask |= 0x40000
 	}
-	if z.Retypings == nil {
+	if z.SpentIDs == nil {
 		zb0001Len--
 		zb0001Mask |= 0x80000
 	}
-	if z.Others == nil {
+	if z.Retypings == nil {
 		zb0001Len--
 		zb0001Mask |= 0x100000
 	}
-	if z.Shelved == nil {
+	if z.Others == nil {
 		zb0001Len--
 		zb0001Mask |= 0x200000
 	}
-	if z.Spans == nil {
+	if z.Shelved == nil {
 		zb0001Len--
 		zb0001Mask |= 0x400000
+	}
+	if z.Spans == nil {
+		zb0001Len--
+		zb0001Mask |= 0x800000
 	}
 	// variable map header, size zb0001Len
 	o = msgp.AppendMapHeader(o, zb0001Len)
@@ -2884,6 +2963,19 @@ func (z *storedState) MarshalMsg(b []byte) (o []byte, err error) {
 			}
 		}
 		if (zb0001Mask & 0x40000) == 0 { // if not omitted
+			// string "Transfers"
+			o = append(o, 0xa9, 0x54, 0x72, 0x61, 0x6e, 0x73, 0x66, 0x65, 0x72, 0x73)
+			if z.Transfers == nil {
+				o = msgp.AppendNil(o)
+			} else {
+				o, err = z.Transfers.MarshalMsg(o)
+				if err != nil {
+					err = msgp.WrapError(err, "Transfers")
+					return
+				}
+			}
+		}
+		if (zb0001Mask & 0x80000) == 0 { // if not omitted
 			// string "SpentIDs"
 			o = append(o, 0xa8, 0x53, 0x70, 0x65, 0x6e, 0x74, 0x49, 0x44, 0x73)
 			o = msgp.AppendArrayHeader(o, uint32(len(z.SpentIDs)))
@@ -2891,7 +2983,7 @@ func (z *storedState) MarshalMsg(b []byte) (o []byte, err error) {
 				o = msgp.AppendUint64(o, z.SpentIDs[za0017])
 			}
 		}
-		if (zb0001Mask & 0x80000) == 0 { // if not omitted
+		if (zb0001Mask & 0x100000) == 0 { // if not omitted
 			// string "Retypings"
 			o = append(o, 0xa9, 0x52, 0x65, 0x74, 0x79, 0x70, 0x69, 0x6e, 0x67, 0x73)
 			o = msgp.AppendArrayHeader(o, uint32(len(z.Retypings)))
@@ -2903,7 +2995,7 @@ func (z *storedState) MarshalMsg(b []byte) (o []byte, err error) {
 				o = msgp.AppendUint8(o, z.Retypings[za0018].From)
 			}
 		}
-		if (zb0001Mask & 0x100000) == 0 { // if not omitted
+		if (zb0001Mask & 0x200000) == 0 { // if not omitted
 			// string "Others"
 			o = append(o, 0xa6, 0x4f, 0x74, 0x68, 0x65, 0x72, 0x73)
 			o = msgp.AppendArrayHeader(o, uint32(len(z.Others)))
@@ -2915,7 +3007,7 @@ func (z *storedState) MarshalMsg(b []byte) (o []byte, err error) {
 				}
 			}
 		}
-		if (zb0001Mask & 0x200000) == 0 { // if not omitted
+		if (zb0001Mask & 0x400000) == 0 { // if not omitted
 			// string "Shelved"
 			o = append(o, 0xa7, 0x53, 0x68, 0x65, 0x6c, 0x76, 0x65, 0x64)
 			o = msgp.AppendArrayHeader(o, uint32(len(z.Shelved)))
@@ -2927,7 +3019,7 @@ func (z *storedState) MarshalMsg(b []byte) (o []byte, err error) {
 				}
 			}
 		}
-		if (zb0001Mask & 0x400000) == 0 { // if not omitted
+		if (zb0001Mask & 0x800000) == 0 { // if not omitted
 			// string "Spans"
 			o = append(o, 0xa5, 0x53, 0x70, 0x61, 0x6e, 0x73)
 			o = msgp.AppendArrayHeader(o, uint32(len(z.Spans)))
@@ -3433,6 +3525,23 @@ func (z *storedState) UnmarshalMsg(bts []byte) (o []byte, err error) {
 					return
 				}
 			}
+		case "Transfers":
+			if msgp.IsNil(bts) {
+				bts, err = msgp.ReadNilBytes(bts)
+				if err != nil {
+					return
+				}
+				z.Transfers = nil
+			} else {
+				if z.Transfers == nil {
+					z.Transfers = new(storedTransfers)
+				}
+				bts, err = z.Transfers.UnmarshalMsg(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Transfers")
+					return
+				}
+			}
 		case "SpentIDs":
 			var zb0022 uint32
 			zb0022, bts, err = msgp.ReadArrayHeaderBytes(bts)
@@ -3674,6 +3783,12 @@ func (z *storedState) Msgsize() (s int) {
 		s += msgp.NilSize
 	} else {
 		s += z.Origin.Msgsize()
+	}
+	s += 10
+	if z.Transfers == nil {
+		s += msgp.NilSize
+	} else {
+		s += z.Transfers.Msgsize()
 	}
 	s += 9 + msgp.ArrayHeaderSize + (len(z.SpentIDs) * (msgp.Uint64Size)) + 10 + msgp.ArrayHeaderSize + (len(z.Retypings) * (19 + msgp.Uint32Size + msgp.Uint64Size + msgp.Uint8Size)) + 7 + msgp.ArrayHeaderSize
 	for za0019 := range z.Others {

@@ -86,7 +86,7 @@ func (w *Write) apply(s *State, part []byte) *Result {
 	if s.LastErasure > w.Checked && len(w.Replays)+len(w.Conflicts) > 0 { // the points that it found may be gone
 		return &Result{Stale: true}
 	}
-	if s.Bars(w.Awaited) || s.LastSplit > w.Checked || s.fencedOff(w.By) || s.MayUndoErasure(w.Sent) || s.LastForget > w.Checked && s.namesForgotten(part) {
+	if s.Bars(w.Awaited) || s.regroupedSince(w.Checked) || s.fencedOff(w.By) || s.MayUndoErasure(w.Sent) || s.LastForget > w.Checked && s.namesForgotten(part) {
 		return &Result{Stale: true}
 	}
 	warmPart(part)

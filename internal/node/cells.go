@@ -1,0 +1,57 @@
+package node
+
+import (
+	"context"
+
+	"github.com/shardline/shardline/internal/api/admin"
+	"github.com/shardline/shardline/internal/model/cluster"
+	"github.com/shardline/shardline/internal/replication/placement"
+	"github.com/shardline/shardline/internal/storage/regroup"
+)
+
+func (n *Node) regroup(ctx context.Context) {
+	r := regroup.Regrouper{
+		Runtime: n.cfg.Runtime, Control: n.Control, Leaders: n.Leaders, Log: n.cfg.Log, LeastBytes: n.Home.Tuning.SealPoints,
+		Leading: func() bool { return n.Host.Status(cluster.ControlGroup).Leading },
+	}
+	r.Run(ctx)
+}
+
+// PlaceBy names the label by which devices are placed. They then move in the background.
+func (n *Node) PlaceBy(ctx context.Context, change admin.PlacementChange) (admin.Placement, error) {
+	if err := placement.CheckLabel(change.Label); err != nil {
+		return admin.Placement{}, err
+	}
+	err := n.Control.Decide(ctx, func(t *cluster.Topology) error {
+		switch {
+		case !t.Has(cluster.Release6):
+			return cluster.Errorf(cluster.BadRequest, "devices cannot be placed by a label until the upgrade is complete")
+		case t.Generation() != 0:
+			t.Cells.PlaceBy = change.Label
+		case change.Label != "":
+			t.Cells = &cluster.Cells{PlaceBy: change.Label}
+		default:
+			t.Cells = nil
+		}
+		return nil
+	})
+	return placementOf(n.Control.Topology()), err
+}
+
+// Placement says by which label devices are placed.
+func (n *Node) Placement(ctx context.Context) (admin.Placement, error) {
+	_, err := n.Control.ReadCut(ctx)
+	return placementOf(n.Control.Topology()), err
+}
+
+func placementOf(t *cluster.Topology) admin.Placement {
+	cells := t.Cells
+	if cells == nil {
+		return admin.Placement{}
+	}
+	p := admin.Placement{Label: cells.PlaceBy, Cells: placement.CellCount(t), Transferring: cells.Round != 0}
+	if p.WaitingGroups = len(t.Groups); cells.Placement != nil && cells.Placement.Map.Label == cells.PlaceBy {
+		p.WaitingGroups = cells.Placement.Waiting
+	}
+	return p
+}

@@ -1,0 +1,304 @@
+package placement
+
+import (
+	"cmp"
+	"math"
+	"slices"
+	"sort"
+
+	"github.com/shardline/shardline/internal/model/cluster"
+)
+
+// The measures of a Load, the most urgent first.
+const (
+	Index = iota // the share of a group's memory for series
+	Reads        // how many nodes its queries keep busy
+	Bytes        // of one copy of the slices
+	measures
+)
+
+// Load is what some devices cost.
+type Load [measures]float64
+
+func (l *Load) add(other Load, times float64) {
+	for m := range l {
+		l[m] += float64(times * other[m])
+	}
+}
+
+// Chunk is the devices of a group that have the keys in [First, Last]. They move together.
+type Chunk struct {
+	First, Last uint64
+	Group       cluster.GroupID
+	Load        Load
+}
+
+func sum(chunks []Chunk) (total Load) {
+	for _, c := range chunks {
+		total.add(c.Load, 1)
+	}
+	return total
+}
+
+func inKeyOrder(lists ...[]Chunk) []Chunk {
+	all := slices.Concat(lists...)
+	slices.SortStableFunc(all, func(a, b Chunk) int { return cmp.Compare(a.First, b.First) })
+	return all
+}
+
+func sameValue(a, b uint64) bool { return a^b <= cluster.DeviceBits }
+
+// A cell or a group is overloaded if it has more than so many times the mean, and each of its groups more than the least.
+var (
+	cellSlack, cellLeast   = Load{Index: 1.5, Reads: 2, Bytes: evenEnough}, Load{Index: 0.3, Reads: 0.125}
+	groupSlack, groupLeast = Load{Index: 1.5, Reads: 4, Bytes: 2}, Load{Index: 0.4, Reads: 0.75}
+)
+
+const (
+	// cellsPerShare is how many cells a label's value may take for each that it would fill. A value that takes more than
+	// gatherPerShare is gathered, and the gap lets it rest.
+	cellsPerShare, gatherPerShare = 2, 2.5
+	// cutPrice is what is left of a transfer's worth for each value that it divides.
+	cutPrice = 0.6
+	// maxRegions bounds the topology. A transfer adds two at most.
+	maxRegions = 16 << 10
+)
+
+// Regroup plans a round that relieves overloaded cells and groups, and gathers values that lie in more cells than they
+// need. byGroup has each group's chunks. Disks are not evened out while the groups have fewer than leastBytes each.
+func Regroup(t *cluster.Topology, byGroup [][]Chunk, leastBytes float64) Plan {
+	r := newRegrouper(t, byGroup, leastBytes)
+	if len(r.plan.Placement.Map.Regions) > maxRegions {
+		return r.plan
+	}
+	for m := range measures {
+		if m == Bytes {
+			r.gather()
+		}
+		r.relieve(r.cells, m)
+	}
+	for _, cell := range r.cells {
+		for m := range measures {
+			r.relieve(cell.groups, m)
+		}
+	}
+	return r.plan
+}
+
+// bin is a cell or a group.
+type bin struct {
+	id          cluster.GroupID // of a group
+	groups      []*bin          // of a cell
+	chunks      []Chunk         // in the order of their keys
+	load, limit Load
+	size        float64 // its share of the nodes, in groups
+	taken       bool    // it has a part in the plan
+}
+
+// value is the devices that share the label's value.
+type value struct {
+	load  Load
+	cells []*bin
+}
+
+type regrouper struct {
+	plan          Plan
+	groups, cells []*bin
+	values        map[uint64]*value
+	fair          Load // what a value takes to fill a cell
+}
+
+func newRegrouper(t *cluster.Topology, byGroup [][]Chunk, leastBytes float64) *regrouper {
+	r := &regrouper{plan: Plan{Placement: *t.Cells.Placement}, values: map[uint64]*value{}}
+	var mean Load
+	for range max(1, CellCount(t)) {
+		r.cells = append(r.cells, new(bin))
+	}
+	for trio := range t.Cells.Trios {
+		r.cells[cellOf(trio, len(t.Cells.Trios))].size += float64(len(byGroup)) / float64(len(t.Cells.Trios))
+	}
+	for g, chunks := range byGroup {
+		group, cell := &bin{id: cluster.GroupID(g), chunks: chunks, load: sum(chunks), size: 1}, r.cells[CellOf(t, cluster.GroupID(g))]
+		r.groups, cell.groups, cell.chunks = append(r.groups, group), append(cell.groups, group), append(cell.chunks, chunks...)
+		mean.add(group.load, 1/float64(len(byGroup)))
+	}
+	limit := func(slack, least Load) (most Load) {
+		least[Bytes] = leastBytes
+		for m := range most {
+			most[m] = max(slack[m]*mean[m], least[m])
+		}
+		return most
+	}
+	for _, group := range r.groups {
+		group.limit = limit(groupSlack, groupLeast)
+	}
+	r.fair.add(limit(cellSlack, cellLeast), float64(len(byGroup))/float64(len(r.cells)))
+	for _, cell := range r.cells {
+		cell.chunks = inKeyOrder(cell.chunks)
+		cell.load = sum(cell.chunks)
+		cell.limit.add(limit(cellSlack, cellLeast), cell.size)
+		for _, c := range cell.chunks {
+			v := r.valueOf(c)
+			if v.load.add(c.Load, 1); !slices.Contains(v.cells, cell) {
+				v.cells = append(v.cells, cell)
+			}
+		}
+	}
+	return r
+}
+
+func (r *regrouper) valueOf(c Chunk) *value {
+	key := c.First &^ cluster.DeviceBits
+	if r.values[key] == nil {
+		r.values[key] = new(value)
+	}
+	return r.values[key]
+}
+
+// cellsFor returns how many cells a value may take.
+func (r *regrouper) cellsFor(v *value, perShare float64) int {
+	most := 1.0
+	for m, load := range v.load {
+		if load > 0 {
+			most = max(most, math.Ceil(perShare*load/r.fair[m]))
+		}
+	}
+	return int(most)
+}
+
+// relieve has each overloaded bin give to one of the lightest, of those that are left.
+func (r *regrouper) relieve(bins []*bin, m int) {
+	bins = slices.Clone(bins)
+	slices.SortStableFunc(bins, func(a, b *bin) int { return cmp.Compare(a.load[m]/a.size, b.load[m]/b.size) })
+	for i, from := range slices.Backward(bins) {
+		tried := 0
+		for _, to := range bins[:i] {
+			if from.taken || from.load[m] <= from.limit[m] || tried == takersTried {
+				break
+			}
+			if to.taken {
+				continue
+			}
+			tried++
+			if first, end := r.bestStretch(from, to, m); first < end {
+				r.transfer(from, to, first, end)
+			}
+		}
+	}
+}
+
+// cut is a place between two of a bin's chunks.
+type cut struct {
+	at     int
+	before Load
+	worth  float64
+}
+
+// cuts returns the places where a bin's chunks may be divided, to give some to another.
+func (r *regrouper) cuts(from, to *bin) (cuts []cut) {
+	var before Load
+	for i, c := range from.chunks {
+		if i == 0 || !sameValue(from.chunks[i-1].Last, c.First) {
+			cuts = append(cuts, cut{i, before, 1})
+		} else if v := r.valueOf(c); from.groups == nil || slices.Contains(v.cells, to) || len(v.cells) < r.cellsFor(v, cellsPerShare) {
+			cuts = append(cuts, cut{i, before, cutPrice})
+		}
+		before.add(c.Load, 1)
+	}
+	return append(cuts, cut{len(from.chunks), before, 1})
+}
+
+// bestStretch returns the chunks in a row that best even out a measure between two bins, and overload the taker in no more urgent one.
+func (r *regrouper) bestStretch(from, to *bin, m int) (first, end int) {
+	const leastWorth = 0.2
+	wanted := (from.load[m]/from.size - to.load[m]/to.size) / (1/from.size + 1/to.size)
+	if wanted < from.load[m]/32 {
+		return 0, 0
+	}
+	cuts, best := r.cuts(from, to), leastWorth
+	for i, a := range cuts {
+		rest := cuts[i+1:]
+		near := sort.Search(len(rest), func(k int) bool { return rest[k].before[m]-a.before[m] >= wanted })
+		for _, b := range rest[max(near-1, 0):min(near+1, len(rest))] {
+			load := b.before
+			load.add(a.before, -1)
+			part := load[m] / wanted // the sum of the squared loads falls by part × (2 - part)
+			if worth := part * (2 - part) * a.worth * b.worth; worth > best && to.bears(load, m) {
+				first, end, best = a.at, b.at, worth
+			}
+		}
+	}
+	return first, end
+}
+
+// bears reports whether a load leaves the bin within its limits, in the measures before one.
+func (b *bin) bears(load Load, before int) bool {
+	for m := range before {
+		if b.load[m]+load[m] > b.limit[m] {
+			return false
+		}
+	}
+	return true
+}
+
+// gather gives the least part of each scattered value to the cell that has the most of it.
+func (r *regrouper) gather() {
+	for _, cell := range r.cells {
+		for i, c := range cell.chunks {
+			v := r.valueOf(c)
+			if i > 0 && sameValue(cell.chunks[i-1].First, c.First) || v.cells[0] != cell || len(v.cells) <= r.cellsFor(v, gatherPerShare) {
+				continue
+			}
+			part := func(b *bin) Load { first, end := b.find(c.First); return sum(b.chunks[first:end]) }
+			cells := slices.SortedStableFunc(slices.Values(v.cells), func(a, b *bin) int { return cmp.Compare(part(a)[Index], part(b)[Index]) })
+			for _, to := range slices.Backward(cells[1:]) {
+				if from := cells[0]; !from.taken && !to.taken && to.bears(part(from), Bytes) {
+					first, end := from.find(c.First)
+					r.transfer(from, to, first, end)
+				}
+			}
+		}
+	}
+}
+
+// find returns the bin's chunks that begin with a key's value.
+func (b *bin) find(key uint64) (first, end int) {
+	first = sort.Search(len(b.chunks), func(i int) bool { return b.chunks[i].First >= key&^cluster.DeviceBits })
+	return first, sort.Search(len(b.chunks), func(i int) bool { return b.chunks[i].First > key|cluster.DeviceBits })
+}
+
+// transfer plans to give some chunks to another bin, with the keys that further devices of their values may get.
+func (r *regrouper) transfer(from, to *bin, first, end int) {
+	chunks := from.chunks[first:end]
+	low, high := chunks[0].First, slices.MaxFunc(chunks, func(a, b Chunk) int { return cmp.Compare(a.Last, b.Last) }).Last
+	if first == 0 || !sameValue(from.chunks[first-1].Last, low) {
+		low &^= cluster.DeviceBits
+	}
+	if end == len(from.chunks) || !sameValue(high, from.chunks[end].First) {
+		high |= cluster.DeviceBits
+	}
+	from.taken, to.taken = true, true
+	for _, giver := range r.groups {
+		if !slices.ContainsFunc(chunks, func(c Chunk) bool { return c.Group == giver.id }) {
+			continue
+		}
+		taker := to
+		if to.groups != nil {
+			taker = slices.MinFunc(to.groups, func(a, b *bin) int { return cmp.Compare(a.strain(), b.strain()) })
+		}
+		taker.load.add(sum(slices.DeleteFunc(slices.Clone(chunks), func(c Chunk) bool { return c.Group != giver.id })), 1)
+		giver.taken, taker.taken = true, true
+		r.plan.Placement.Map = r.plan.Placement.Map.Give(giver.id, taker.id, low, high)
+		r.plan.Transfers = append(r.plan.Transfers, Transfer{giver.id, taker.id})
+	}
+}
+
+// strain is how near the bin is to any of its limits.
+func (b *bin) strain() (most float64) {
+	for m, load := range b.load {
+		if load > 0 {
+			most = max(most, load/b.limit[m])
+		}
+	}
+	return most
+}

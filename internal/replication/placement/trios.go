@@ -1,0 +1,293 @@
+package placement
+
+import (
+	"cmp"
+	"reflect"
+	"slices"
+
+	"github.com/shardline/shardline/internal/model/cluster"
+)
+
+// Where devices are placed by a label, the nodes form trios that span the failure domains. Two trios in a row are a cell,
+// and an odd one joins the last cell. A group has its replicas and half its windows on its own trio, and the other
+// windows on the next of its cell.
+//
+// A dead node keeps its place, and its copies go to stand-ins all over the cluster. Handing them to one node would
+// make that the only taker of a repair. Nodes in no trio are stand-ins too, and take exceptions.
+
+// leastTrios make two cells. With one, a cell would be the cluster.
+const leastTrios = 4
+
+// cellOf returns the cell of one of so many trios.
+func cellOf(trio, trios int) int { return min(trio/2, trios/2-1) }
+
+// nextTrio returns the next of the same cell.
+func nextTrio(trio, trios int) int {
+	if cell := cellOf(trio, trios); trio+1 == trios || cellOf(trio+1, trios) != cell {
+		return 2 * cell
+	}
+	return trio + 1
+}
+
+// CellCount returns how many cells a cluster has, or zero.
+func CellCount(t *cluster.Topology) int {
+	if t.Cells == nil {
+		return 0
+	}
+	return len(t.Cells.Trios) / 2
+}
+
+// CellOf returns a group's cell, or zero if there are none.
+func CellOf(t *cluster.Topology, group cluster.GroupID) int {
+	if CellCount(t) == 0 {
+		return 0
+	}
+	return cellOf(int(t.Cells.TrioOf[group]), len(t.Cells.Trios))
+}
+
+// CellOfNode returns a node's cell, or -1.
+func CellOfNode(t *cluster.Topology, node cluster.NodeID) int {
+	if t.Cells != nil {
+		for i, trio := range t.Cells.Trios {
+			if slices.Contains(trio, node) {
+				return cellOf(i, len(t.Cells.Trios))
+			}
+		}
+	}
+	return -1
+}
+
+// trioOf returns nil for a group that may be anywhere.
+func trioOf(t *cluster.Topology, group cluster.GroupID) []cluster.NodeID {
+	if CellCount(t) == 0 || group == cluster.ControlGroup {
+		return nil
+	}
+	return t.Cells.Trios[t.Cells.TrioOf[group]]
+}
+
+// FormCells makes the trios of an unpublished topology follow its nodes, with few changes, and reports whether there were any.
+func FormCells(t *cluster.Topology) bool {
+	if t.Cells == nil {
+		return false
+	}
+	old := *t.Cells
+	trios := formTrios(t)
+	// The last trios take the places of those that have ended, so that the other cells stay as they are.
+	places := make([]int, len(trios))
+	for i := range places {
+		places[i] = i
+	}
+	for i := len(trios) - 1; i >= 0; i-- {
+		if last := len(trios) - 1; trios[i] == nil {
+			trios[i], places[i] = trios[last], places[last]
+			trios, places = trios[:last], places[:last]
+		}
+	}
+	t.Cells.Trios, t.Cells.TrioOf = nil, nil
+	if len(trios) >= leastTrios && len(trios) <= len(t.Groups) && t.Cells.PlaceBy != "" {
+		t.Cells.Trios, t.Cells.TrioOf = trios, seatGroups(old.TrioOf, places, len(t.Groups))
+	}
+	return len(old.Trios)+len(t.Cells.Trios) > 0 && !reflect.DeepEqual(old, *t.Cells)
+}
+
+// former forms trios.
+type former struct {
+	domain domains
+	spread int
+	free   []cluster.NodeID
+}
+
+// formTrios returns the old trios in their places, or nil for those that have ended, and then the new ones.
+func formTrios(t *cluster.Topology) (trios [][]cluster.NodeID) {
+	f := former{domain: domainsOf(t), free: activeNodes(t)}
+	for _, trio := range t.Cells.Trios {
+		f.free = slices.DeleteFunc(f.free, func(n cluster.NodeID) bool { return slices.Contains(trio, n) })
+		trios = append(trios, slices.DeleteFunc(slices.Clone(trio), func(n cluster.NodeID) bool {
+			return !t.Node(n).Stores() && t.Node(n).State != cluster.Dead
+		}))
+	}
+	f.spread = f.domain.span(append(slices.Concat(trios...), f.free...))
+	for i, trio := range trios {
+		for !f.canSpan(trio) { // the cluster has gained a domain
+			at := slices.IndexFunc(trio, func(n cluster.NodeID) bool { return f.domain.count(trio, n) > 1 })
+			f.free = append(f.free, trio[at])
+			trio = slices.Delete(trio, at, at+1)
+		}
+		trios[i] = trio
+	}
+	short := func(trio []cluster.NodeID) bool { return trio != nil && len(trio) < cluster.Copies }
+	for {
+		for i, trio := range trios {
+			if short(trio) {
+				trios[i] = f.fill(trio, trios)
+			}
+		}
+		at := slices.IndexFunc(trios, short)
+		if at < 0 {
+			break
+		}
+		f.free, trios[at] = append(f.free, trios[at]...), nil // its nodes may complete the others
+	}
+	for len(f.free) >= cluster.Copies {
+		tried := make([][]cluster.NodeID, len(trios))
+		for i := range trios {
+			tried[i] = slices.Clone(trios[i])
+		}
+		trio := f.fill(nil, tried)
+		if len(trio) < cluster.Copies {
+			break
+		}
+		trios = append(tried, trio)
+	}
+	return trios
+}
+
+// canSpan reports whether further nodes could give a trio all the domains that it needs.
+func (f *former) canSpan(trio []cluster.NodeID) bool {
+	return f.domain.span(trio)+cluster.Copies-len(trio) >= f.spread
+}
+
+// fill adds free nodes to a trio, from the domains that have the most of them. If none fits, it takes a node from
+// another trio in which one does.
+func (f *former) fill(trio []cluster.NodeID, others [][]cluster.NodeID) []cluster.NodeID {
+	fits := func(n cluster.NodeID) bool { return f.canSpan(append(slices.Clip(trio), n)) }
+	for len(trio) < cluster.Copies {
+		plenty := make([]int, len(f.domain))
+		for _, n := range f.free {
+			plenty[f.domain[n]]++
+		}
+		slices.SortFunc(f.free, func(m, n cluster.NodeID) int {
+			return cmp.Or(cmp.Compare(plenty[f.domain[n]], plenty[f.domain[m]]), cmp.Compare(m, n))
+		})
+		at := slices.IndexFunc(f.free, fits)
+		if at < 0 {
+			if at = f.exchange(others, fits); at < 0 {
+				break
+			}
+		}
+		trio = append(trio, f.free[at])
+		f.free = slices.Delete(f.free, at, at+1)
+	}
+	return trio
+}
+
+// exchange frees a wanted node of a whole trio, and returns its place in free, or -1.
+func (f *former) exchange(trios [][]cluster.NodeID, wanted func(cluster.NodeID) bool) int {
+	for _, trio := range trios {
+		for i, n := range trio {
+			if len(trio) < cluster.Copies || !wanted(n) {
+				continue
+			}
+			if at := slices.IndexFunc(f.free, func(m cluster.NodeID) bool { return f.canSpan(append(without(trio, n), m)) }); at >= 0 {
+				trio[i], f.free[at] = f.free[at], n
+				return at
+			}
+		}
+	}
+	return -1
+}
+
+// seatGroups gives each trio as many groups as any other, give or take one. places has each trio's former number.
+// Groups that follow each other stay together where they can, as they tend to have the same label's values.
+func seatGroups(old []uint16, places []int, groups int) []uint16 {
+	seats, counts := make([]uint16, groups), make([]int, len(places))
+	least, spare := groups/len(places), groups%len(places)
+	var unseated []int
+	for g := range seats {
+		trio := -1
+		if g < len(old) {
+			trio = slices.Index(places, int(old[g]))
+		}
+		if trio < 0 || counts[trio] > least || counts[trio] == least && spare == 0 {
+			unseated = append(unseated, g)
+			continue
+		}
+		if counts[trio] == least {
+			spare--
+		}
+		seats[g] = uint16(trio)
+		counts[trio]++
+	}
+	for trio, count := range counts {
+		wanted := least
+		if count <= least && spare > 0 {
+			wanted, spare = least+1, spare-1
+		}
+		for ; count < wanted; count++ {
+			seats[unseated[0]], unseated = uint16(trio), unseated[1:]
+		}
+	}
+	return seats
+}
+
+// inCell returns the holders of a group's window. The stand-ins of a trio are never those of the next.
+func (h *Holders) inCell(group cluster.GroupID, window int64) []cluster.NodeID {
+	own := int(h.cells.TrioOf[group])
+	side := (uint64(window) ^ uint64(group)) & 1
+	pair := [2][]cluster.NodeID{h.cells.Trios[own], h.cells.Trios[nextTrio(own, len(h.cells.Trios))]}
+	chosen := make([]cluster.NodeID, 0, h.copies)
+	take := func(nodes []cluster.NodeID) (enough bool) {
+		for len(chosen) < h.copies {
+			at := slices.IndexFunc(nodes, func(n cluster.NodeID) bool { return h.active[n] && h.fits(chosen, n) })
+			if at < 0 {
+				return false
+			}
+			chosen = append(chosen, nodes[at])
+		}
+		return true
+	}
+	wanted := slices.Concat(h.exceptions[place{group, window}], pair[side])
+	if h.onReturn != nil {
+		wanted = h.onReturn.Of(group, window)
+	}
+	if take(wanted) {
+		return chosen
+	}
+	h.split.Do(h.drawSides)
+	seed := hash(uint64(group), uint64(window))
+	outside := slices.DeleteFunc(rank(h.sides[group][side], seed, len(h.nodes)), func(n cluster.NodeID) bool { return slices.Contains(pair[1-side], n) })
+	if !take(append(wanted, outside...)) {
+		take(append(wanted, rank(h.nodes, seed, len(h.nodes))...))
+	}
+	return chosen
+}
+
+// gather moves a replica to its group's trio.
+func (p *planner) gather(id cluster.GroupID) bool {
+	g, trio := p.t.Group(id), trioOf(p.t, id)
+	if len(g.Leaving) > 0 || trio == nil {
+		return false
+	}
+	for _, old := range slices.Backward(g.Replicas) {
+		if slices.Contains(trio, old) {
+			continue
+		}
+		keep := without(g.Replicas, old)
+		if n := p.best(id, keep); slices.Contains(trio, n) && p.domain.span(append(keep, n)) >= p.domain.span(g.Replicas) {
+			return p.replace(id, old, n)
+		}
+	}
+	return false
+}
+
+// recall ends the exceptions that the disks no longer need, so that their files return to their cells.
+func (b *balancer) recall() {
+	for _, s := range b.shares {
+		exception, ok := b.exceptions[s.place]
+		if !ok {
+			continue
+		}
+		now := b.Of(s.group, s.window)
+		delete(b.exceptions, s.place)
+		usual := b.Of(s.group, s.window)
+		b.exceptions[s.place] = exception
+		takers := slices.DeleteFunc(slices.Clone(usual), func(n cluster.NodeID) bool { return slices.Contains(now, n) })
+		if slices.ContainsFunc(takers, func(n cluster.NodeID) bool { return b.load[n]+s.bytes > evenEnough*b.mean }) {
+			continue
+		}
+		for i, from := range slices.DeleteFunc(now, func(n cluster.NodeID) bool { return slices.Contains(usual, n) }) {
+			b.move(s, from, takers[i])
+		}
+		delete(b.exceptions, s.place)
+	}
+}

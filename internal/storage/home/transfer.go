@@ -1,0 +1,122 @@
+package home
+
+import (
+	"context"
+	"sync/atomic"
+	"time"
+
+	"github.com/shardline/shardline/internal/base/sched"
+	"github.com/shardline/shardline/internal/model/cluster"
+	"github.com/shardline/shardline/internal/net/rpc"
+	"github.com/shardline/shardline/internal/storage/leaders"
+	"github.com/shardline/shardline/internal/storage/regroup"
+	"github.com/shardline/shardline/internal/storage/state"
+)
+
+// roundPoll is how often a request looks whether the round that it waits for has gone on.
+const roundPoll = 5 * time.Millisecond
+
+// transfers is a replica's part in the rounds of package regroup.
+type transfers struct {
+	settler, taker chore
+	order          order
+	reads          reads
+	deletingUntil  atomic.Int64 // a time of the Runtime: see regroup.SettleReply
+}
+
+func (s *Service) initTransfers() {
+	s.taking = sched.NewSemaphore(max(1, s.Tuning.BulkJobs/2))
+	regroup.TakeMethod.Handle(s.Net, s.serveTake)
+	regroup.ChangesMethod.Handle(s.Net, s.serveChanges)
+	regroup.HaltMethod.Handle(s.Net, s.serveHalt)
+	regroup.SettleMethod.Handle(s.Net, s.serveSettle)
+	regroup.WeighMethod.Handle(s.Net, s.serveDeviceWeights)
+	regroup.ReadsMethod.Handle(s.Net, s.serveDeviceReads)
+}
+
+func errRoundOver(group cluster.GroupID) error {
+	return cluster.Errorf(cluster.BadRequest, "group %d is past that step of the round", group)
+}
+
+func (s *Service) serveHalt(ctx context.Context, req *regroup.HaltRequest) (*rpc.Empty, error) {
+	r, err := s.leader(req.Group)
+	if err != nil {
+		return nil, err
+	}
+	index, result, err := r.propose(ctx, &req.Halt, nil)
+	if err != nil {
+		return nil, err
+	}
+	if result.Stale {
+		return nil, errRoundOver(r.group)
+	}
+	return &rpc.Empty{}, r.makeFinal(ctx, index)
+}
+
+// settleDue also holds in a group that had no part in the last round, as the heir of an override may not know its part.
+func (r *replica) settleDue() bool {
+	t, stats := r.svc.Control.Topology(), r.state.Stats()
+	return stats.Round <= t.Ended() && (stats.Round != 0 || stats.RoundsEnded < t.Generation())
+}
+
+func (r *replica) settle(ctx context.Context) error {
+	t := r.svc.Control.Topology()
+	_, _, err := r.propose(ctx, &state.Settle{Ended: t.Ended(), Homes: t.Homes().Only(r.group)}, nil)
+	return err
+}
+
+func (s *Service) serveSettle(ctx context.Context, req *leaders.Question) (*regroup.SettleReply, error) {
+	r, err := s.leader(req.Group)
+	if err != nil {
+		return nil, err
+	}
+	began := r.state.Stats().Applied
+	cut, err := s.Control.ReadCut(ctx)
+	if err == nil && int(r.group) < len(cut) {
+		err = s.Host.WaitApplied(ctx, r.group, cut[r.group])
+	}
+	if err == nil && r.settleDue() {
+		err = r.settle(ctx)
+	}
+	if err != nil {
+		return nil, err
+	}
+	return &regroup.SettleReply{Deleting: int64(s.Runtime.Now()) < r.transfers.deletingUntil.Load()}, r.makeFinal(ctx, began)
+}
+
+func (r *replica) detains(header *WriteHeader, part []byte) bool {
+	return !header.By.Copies() && r.state.Detains(part, header.Generation)
+}
+
+// awaitRound returns once no request of a generation need wait for a round.
+func (r *replica) awaitRound(ctx context.Context, generation uint64) error {
+	for end := r.svc.Runtime.Now() + 2*regroup.LongestHalt; r.state.Stats().MayDetain(generation); {
+		if _, err := r.svc.leader(r.group); err != nil {
+			return err
+		}
+		if r.svc.Runtime.Now() > end {
+			return cluster.Errorf(cluster.Overloaded, "group %d is still transferring devices", r.group)
+		}
+		if err := sched.Sleep(ctx, r.svc.Runtime, roundPoll); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// followRounds has a delete list its devices anew after a transfer, which may have changed both them and its progress.
+func (e *erasure) followRounds(ctx context.Context) error {
+	if e.req.Again && e.req.DryRun { // it starts from nothing each time
+		e.transfers.deletingUntil.Store(int64(e.svc.Runtime.Now() + deleteCallTime))
+	}
+	for {
+		stats := e.state.Stats()
+		if !stats.MayDetain(e.req.Generation) {
+			e.listed, e.transfer = e.listed && e.transfer == stats.LastTransfer, stats.LastTransfer
+			return nil
+		}
+		if err := e.awaitRound(ctx, e.req.Generation); err != nil {
+			return err
+		}
+	}
+}

@@ -1,0 +1,177 @@
+package home
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"math"
+	"slices"
+	"time"
+
+	"github.com/shardline/shardline/internal/admission/pace"
+	"github.com/shardline/shardline/internal/base/sched"
+	"github.com/shardline/shardline/internal/format/batch"
+	"github.com/shardline/shardline/internal/format/manifest"
+	"github.com/shardline/shardline/internal/model/cluster"
+	"github.com/shardline/shardline/internal/model/series"
+	"github.com/shardline/shardline/internal/storage/head"
+	"github.com/shardline/shardline/internal/storage/regroup"
+	"github.com/shardline/shardline/internal/storage/state"
+)
+
+// A step of copying is repeated every copyRetry for up to copyPatience, as its failure wastes all earlier ones.
+const copyRetry, copyPatience = 250 * time.Millisecond, time.Minute
+
+// pageCopy brings a page of changes to the hidden copies. It writes their points as a client would, so those that
+// a copy has already are replays.
+type pageCopy struct {
+	*copies
+	page    *regroup.Changes
+	last    bool // its giver has halted
+	paced   bool
+	builder batch.Builder
+}
+
+type pageRun struct {
+	regroup.ChangedRun
+	of *regroup.Changed
+}
+
+func (p *pageCopy) run(ctx context.Context) error {
+	if err := p.align(ctx, false); err != nil {
+		return err
+	}
+	var runs []pageRun
+	for i := range p.page.Series {
+		one := &p.page.Series[i]
+		for _, run := range one.Runs {
+			runs = append(runs, pageRun{run, one})
+		}
+	}
+	// A write then has few windows, and so makes few files.
+	sliceNanos := p.svc.currentLayout().SliceNanos
+	slices.SortStableFunc(runs, func(a, b pageRun) int {
+		return cmp.Compare(cluster.WindowOf(a.First, sliceNanos), cluster.WindowOf(b.First, sliceNanos))
+	})
+	for len(runs) > 0 {
+		n := 0
+		for points := 0; n < len(runs) && points < p.writePoints(); n++ {
+			points += int(runs[n].Count)
+		}
+		if err := p.copyRuns(ctx, runs[:n]); err != nil {
+			return err
+		}
+		runs = runs[n:]
+	}
+	for i := range p.page.Series {
+		one := &p.page.Series[i]
+		if err := p.add(ctx, one, one.Head.T, one.Head.V); err != nil {
+			return err
+		}
+	}
+	if err := p.flush(ctx); err != nil || !p.last {
+		return err
+	}
+	return p.align(ctx, true)
+}
+
+func (p *pageCopy) writePoints() int { return 16 * p.svc.Tuning.BulkPoints }
+
+// align logs the erasures, which must come before the points, or else the types and cut-offs.
+func (p *pageCopy) align(ctx context.Context, whole bool) error {
+	all := make([]state.Aligned, len(p.page.Series))
+	for i := range all {
+		if all[i] = p.page.Series[i].Aligned; whole {
+			all[i].Erased, all[i].Whole = nil, true
+		}
+	}
+	if all = p.state.Unaligned(all); len(all) == 0 {
+		return nil
+	}
+	_, err := p.log(ctx, &state.Align{Copy: p.index, Series: all})
+	return err
+}
+
+func (p *pageCopy) copyRuns(ctx context.Context, runs []pageRun) error {
+	if p.paced {
+		if err := p.svc.taking.Acquire(ctx, p.svc.Runtime); err != nil {
+			return err
+		}
+		defer p.svc.taking.Release()
+	}
+	began := p.svc.Runtime.Now()
+	for some := range slices.Chunk(runs, probesPerCall) {
+		points, err := p.read(ctx, some)
+		if err != nil {
+			return err
+		}
+		for i, run := range some {
+			for first, last := range run.of.Hidden.In(p.page.Files[run.File].ID).Around(run.of.First, math.MaxInt64) {
+				from, to := head.Span(points[i].T, first, last)
+				if err := p.add(ctx, run.of, points[i].T[from:to], points[i].V[from:to]); err != nil {
+					return err
+				}
+			}
+		}
+	}
+	if err := p.flush(ctx); err != nil || !p.paced {
+		return err
+	}
+	return p.svc.Background.Spend(ctx, pace.Repair, pace.Step{Core: p.svc.Runtime.Now() - began})
+}
+
+func (p *pageCopy) read(ctx context.Context, runs []pageRun) (points []manifest.Points, _ error) {
+	probes := make([]manifest.Probe, len(runs))
+	for i, run := range runs {
+		probes[i] = manifest.Probe{File: run.File, Series: run.of.ID}
+	}
+	err := p.persist(ctx, func(ctx context.Context) (err error) {
+		points, err = p.svc.Store.Points(ctx, p.page.Files, probes)
+		return err
+	})
+	return points, err
+}
+
+func (p *pageCopy) add(ctx context.Context, of *regroup.Changed, t []int64, v []float64) error {
+	for len(t) > 0 {
+		n := min(len(t), p.writePoints())
+		p.builder.AddTyped(of.Aligned.Name, series.Type(of.Aligned.Type), t[:n], v[:n], 0)
+		if t, v = t[n:], v[n:]; p.builder.Points() >= p.writePoints() {
+			if err := p.flush(ctx); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
+}
+
+func (p *pageCopy) flush(ctx context.Context) error {
+	if p.builder.Points() == 0 {
+		return nil
+	}
+	part := p.builder.Split(1)[0]
+	defer p.builder.Reset()
+	return p.persist(ctx, func(ctx context.Context) error {
+		id := state.WriteID{High: p.svc.Runtime.Rand(), Low: p.svc.Runtime.Rand()}
+		header := &WriteHeader{Group: p.group, ID: id, Points: part.Points, By: state.CopyWriter(p.index), Generation: math.MaxUint64}
+		receipt, err := p.svc.writeAsLeader(ctx, header, part.Data)
+		if err != nil {
+			return err
+		}
+		if o := receipt.Outcome; len(o.Conflicts)+len(o.NoRoom) > 0 {
+			return fmt.Errorf("of the points for group %d, %d found no room in its index, and %d conflict", p.group, len(o.NoRoom), len(o.Conflicts))
+		}
+		return nil
+	})
+}
+
+func (p *pageCopy) persist(ctx context.Context, step func(context.Context) error) error {
+	ctx, cancel := p.svc.Runtime.WithTimeout(ctx, copyPatience)
+	defer cancel()
+	for {
+		err := step(ctx)
+		if !cluster.Is(err, cluster.Overloaded) && !cluster.Is(err, cluster.Unavailable) || sched.Sleep(ctx, p.svc.Runtime, copyRetry) != nil {
+			return err
+		}
+	}
+}

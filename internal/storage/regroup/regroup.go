@@ -1,0 +1,130 @@
+// Package regroup is the control leader's part in placing devices by a label. It weighs them, has package placement
+// choose better homes, and takes the groups through the rounds that transfer them. Package state says why that is safe.
+package regroup
+
+import (
+	"context"
+	"log/slog"
+	"sync/atomic"
+	"time"
+
+	"github.com/shardline/shardline/internal/base/sched"
+	"github.com/shardline/shardline/internal/model/cluster"
+	"github.com/shardline/shardline/internal/replication/control"
+	"github.com/shardline/shardline/internal/replication/placement"
+	"github.com/shardline/shardline/internal/replication/route"
+	"github.com/shardline/shardline/internal/storage/leaders"
+)
+
+const (
+	// lookEvery bounds how long a new control leader leaves the devices of its predecessor's round halted.
+	lookEvery = 500 * time.Millisecond
+	// Devices are weighed every weighEvery, or once weighRest for each of them has passed if that is later.
+	weighEvery, weighRest = 5 * time.Second, 200 * time.Microsecond
+	mostBackoff           = 5 * time.Minute
+	callTimeout           = 10 * time.Second
+	callWidth             = 64
+)
+
+// Regrouper works while its node leads the control group.
+type Regrouper struct {
+	Runtime sched.Runtime
+	Control *control.Client
+	Leaders *leaders.Client
+	Log     *slog.Logger
+	Leading func() bool
+	// LeastBytes is the size of a group below which no device moves to even out the disks.
+	LeastBytes int64
+
+	groups int // at the last weighing
+}
+
+// Run returns when ctx ends.
+func (r *Regrouper) Run(ctx context.Context) {
+	var dueAt, backoff time.Duration
+	for ctx.Err() == nil {
+		t, changed := r.Control.Watch()
+		if t.Cells == nil {
+			_ = r.Runtime.Wait(ctx, changed, time.Hour)
+			continue
+		}
+		if !r.Leading() || t.Cells.Round == 0 && r.Runtime.Now() < dueAt {
+			_ = sched.Sleep(ctx, r.Runtime, sched.Beat(r.Runtime, lookEvery))
+			continue
+		}
+		rest, err := r.step(ctx, t)
+		if backoff = min(max(2*backoff, time.Second), mostBackoff); err == nil {
+			backoff = 0
+		} else if ctx.Err() == nil {
+			r.Log.Warn("devices could not be placed, and that will be tried again", "error", err)
+			_ = sched.Sleep(ctx, r.Runtime, lookEvery)
+		}
+		dueAt = r.Runtime.Now() + max(rest, backoff)
+	}
+}
+
+// step returns how long to rest after it.
+func (r *Regrouper) step(ctx context.Context, t *cluster.Topology) (rest time.Duration, _ error) {
+	cells := t.Cells
+	switch growing := r.groups != len(t.Groups); {
+	case cells.Round != 0: // nobody else knows what it was to do
+		return 0, r.end(ctx, cells.Round, nil)
+	case cells.Placement != nil && cells.Placement.Waiting > 0:
+		return 0, r.transfer(ctx, t, placement.NextGathering(t))
+	case growing || t.Splitting || t.Restore.Unfinished && (t.Gathering() || cells.KeptFor == t.Restore.Run):
+		r.groups = len(t.Groups)
+		return weighEvery, nil
+	}
+	chunks, devices, err := r.weigh(ctx, t)
+	rest = max(weighEvery, weighRest*time.Duration(devices))
+	switch {
+	case err != nil:
+		return rest, nil // a group without a leader shows elsewhere
+	case t.Gathering():
+		return 0, r.beginGathering(ctx, t, chunks)
+	}
+	if plan := placement.Regroup(t, chunks, float64(r.LeastBytes)); len(plan.Transfers) > 0 {
+		return rest / 4, r.transfer(ctx, t, plan)
+	}
+	return rest, nil
+}
+
+func (r *Regrouper) weigh(ctx context.Context, t *cluster.Topology) (chunks [][]placement.Chunk, devices int64, _ error) {
+	ctx, cancel := r.Runtime.WithTimeout(ctx, callTimeout)
+	defer cancel()
+	chunks = make([][]placement.Chunk, len(t.Groups))
+	var count atomic.Int64
+	err := sched.Each(r.Runtime, len(chunks), callWidth, func(g int) error {
+		group := cluster.GroupID(g)
+		weights, err := route.Call(ctx, r.Control.Router(), group, WeighMethod, &WeighRequest{group, t.Cells.PlaceBy})
+		if err != nil {
+			return err
+		}
+		count.Add(int64(weights.Devices))
+		for _, w := range weights.List {
+			load := placement.Load{placement.Index: w.Index, placement.Reads: w.Reads, placement.Bytes: w.Bytes}
+			chunks[g] = append(chunks[g], placement.Chunk{First: w.First, Last: w.Last, Group: group, Load: load})
+		}
+		return nil
+	})
+	return chunks, count.Load(), err
+}
+
+func (r *Regrouper) beginGathering(ctx context.Context, t *cluster.Topology, chunks [][]placement.Chunk) error {
+	r.Log.Info("placing the devices by a label", "label", t.Cells.PlaceBy)
+	return r.edit(ctx, func(next *cluster.Topology) {
+		if next.Version == t.Version+1 {
+			placement.FormCells(next)
+			placement.BeginGathering(next, placement.DrawMap(next, chunks))
+		}
+	})
+}
+
+func (r *Regrouper) edit(ctx context.Context, change func(next *cluster.Topology)) error {
+	ctx, cancel := r.Runtime.WithTimeout(ctx, callTimeout)
+	defer cancel()
+	return r.Control.Edit(ctx, func(next *cluster.Topology) error {
+		change(next)
+		return nil
+	})
+}

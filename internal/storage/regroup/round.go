@@ -1,0 +1,208 @@
+package regroup
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"sync/atomic"
+	"time"
+
+	"github.com/shardline/shardline/internal/base/sched"
+	"github.com/shardline/shardline/internal/model/cluster"
+	"github.com/shardline/shardline/internal/model/retention"
+	"github.com/shardline/shardline/internal/replication/placement"
+	"github.com/shardline/shardline/internal/replication/route"
+	"github.com/shardline/shardline/internal/storage/leaders"
+	"github.com/shardline/shardline/internal/storage/state"
+)
+
+const (
+	// A halt that lasts longer than haltStep times the number of its try is lifted, and the copies catch up again.
+	haltStep = time.Second
+	tries    = 5
+	// LongestHalt is how long a write may have to wait for its device, unless a node fails.
+	LongestHalt = tries * haltStep
+)
+
+var errOvertaken = errors.New("the topology has changed meanwhile")
+
+// round is the transfers of one plan, which succeed or fail together.
+type round struct {
+	*Regrouper
+	planned       *cluster.Topology
+	number        uint64
+	before, after cluster.Homes
+	givers        []cluster.GroupID
+	takers        []TakeRequest
+}
+
+// transfer runs a round. If it fails, every device stays where it was.
+func (r *Regrouper) transfer(ctx context.Context, t *cluster.Topology, plan placement.Plan) error {
+	groups := t.GroupIDs()[1:]
+	deleting, err := r.settle(ctx, groups)
+	if err != nil {
+		return err
+	}
+	if deleting {
+		return sched.Sleep(ctx, r.Runtime, lookEvery)
+	}
+	runner := r.Runtime.Rand()
+	err = r.edit(ctx, func(next *cluster.Topology) {
+		if next.Cells.Round == 0 && next.Cells.Runner == t.Cells.Runner && next.Cells.KeptFor == t.Cells.KeptFor && next.ReadsAs(t) {
+			next.Cells.Round, next.Cells.Runner = next.Version, runner
+		}
+	})
+	if t = r.Control.Topology(); err != nil || t.Cells.Runner != runner || t.Cells.Round == 0 {
+		return err
+	}
+	began, rd := r.Runtime.Now(), r.newRound(t, plan)
+	if err := rd.run(ctx); err != nil {
+		return errors.Join(err, r.end(ctx, rd.number, nil), rd.release(ctx))
+	}
+	r.Log.Info("devices have changed their groups", "generation", rd.number, "givers", len(rd.givers), "takers", len(rd.takers),
+		"waiting", plan.Placement.Waiting, "took", r.Runtime.Now()-began)
+	return nil
+}
+
+func (r *Regrouper) newRound(t *cluster.Topology, plan placement.Plan) *round {
+	rd := &round{Regrouper: r, planned: t, number: t.Cells.Round, before: t.Homes(), after: t.Homes()}
+	plan.Placement.Generation, rd.after.Placed = rd.number, &plan.Placement
+	places, before := map[cluster.GroupID]int{}, map[cluster.GroupID]cluster.Homes{}
+	for _, one := range plan.Transfers {
+		if _, known := before[one.From]; !known {
+			before[one.From], rd.givers = rd.before.Only(one.From), append(rd.givers, one.From)
+		}
+		if _, known := places[one.To]; !known {
+			places[one.To], rd.takers = len(rd.takers), append(rd.takers, TakeRequest{Group: one.To, Round: rd.of(one.To)})
+		}
+		taker := &rd.takers[places[one.To]]
+		taker.Givers, taker.Before = append(taker.Givers, one.From), append(taker.Before, before[one.From])
+	}
+	return rd
+}
+
+func (rd *round) of(group cluster.GroupID) state.Round {
+	return state.Round{Number: rd.number, Before: rd.before.Only(group), After: rd.after.Only(group)}
+}
+
+func (rd *round) run(ctx context.Context) error {
+	limited, cancel := rd.Runtime.WithTimeout(ctx, callTimeout)
+	defer cancel()
+	if err := rd.Leaders.AwaitRetention(limited); err != nil { // a taker with stricter rules would drop points
+		return err
+	}
+	for try := uint32(1); ; try++ {
+		if err := rd.awaitTakers(ctx, try, false); err != nil {
+			return fmt.Errorf("copy the devices: %w", err)
+		}
+		began := rd.Runtime.Now()
+		err := rd.finishCopies(ctx, try)
+		if err == nil {
+			defer func() { rd.Log.Debug("devices were halted", "for", rd.Runtime.Now()-began) }()
+			return rd.commit(ctx)
+		}
+		if try == tries {
+			return fmt.Errorf("finish the copies: %w", err)
+		}
+		if err := rd.halt(ctx, try, true); err != nil {
+			return err
+		}
+	}
+}
+
+func (rd *round) finishCopies(ctx context.Context, try uint32) error {
+	ctx, cancel := rd.Runtime.WithTimeout(ctx, haltStep*time.Duration(try))
+	defer cancel()
+	if err := rd.halt(ctx, try, false); err != nil {
+		return err
+	}
+	return rd.awaitTakers(ctx, try, true)
+}
+
+// commit may take effect though it fails, so no halt is lifted after it.
+func (rd *round) commit(ctx context.Context) error {
+	err := rd.end(ctx, rd.number, func(next *cluster.Topology) {
+		if next.ReadsAs(rd.planned) && retention.SpellAlike(next, rd.planned) {
+			next.Cells.Placement = rd.after.Placed
+		}
+	})
+	if err != nil {
+		return err
+	}
+	if rd.Control.Topology().Generation() != rd.number {
+		return errOvertaken
+	}
+	return rd.release(ctx)
+}
+
+// release only saves time: each group also follows the topology by itself.
+func (rd *round) release(ctx context.Context) error {
+	groups := slices.Clone(rd.givers)
+	for _, taker := range rd.takers {
+		groups = append(groups, taker.Group)
+	}
+	slices.Sort(groups)
+	_, err := rd.settle(ctx, slices.Compact(groups))
+	return err
+}
+
+func (rd *round) awaitTakers(ctx context.Context, try uint32, halted bool) error {
+	for {
+		var behind atomic.Bool
+		err := sched.Each(rd.Runtime, len(rd.takers), len(rd.takers), func(i int) error {
+			ctx, cancel := rd.Runtime.WithTimeout(ctx, 3*callTimeout)
+			defer cancel()
+			req := rd.takers[i]
+			req.Try, req.Halted = try, halted
+			reply, err := route.Call(ctx, rd.Control.Router(), req.Group, TakeMethod, &req)
+			if err == nil && !reply.Done {
+				behind.Store(true)
+			}
+			return err
+		})
+		if t := rd.Control.Topology(); t.Cells.Round != rd.number || !retention.SpellAlike(t, rd.planned) {
+			return errOvertaken
+		}
+		if err != nil || !behind.Load() {
+			return err
+		}
+	}
+}
+
+func (rd *round) halt(ctx context.Context, try uint32, lift bool) error {
+	ctx, cancel := rd.Runtime.WithTimeout(ctx, haltStep*time.Duration(try))
+	defer cancel()
+	return sched.Each(rd.Runtime, len(rd.givers), len(rd.givers), func(i int) error {
+		group := rd.givers[i]
+		_, err := route.Call(ctx, rd.Control.Router(), group, HaltMethod, &HaltRequest{group, state.Halt{Round: rd.of(group), Try: try, Lift: lift}})
+		return err
+	})
+}
+
+// end ends a round, if it is still under way, together with a change. That may be nil.
+func (r *Regrouper) end(ctx context.Context, number uint64, change func(next *cluster.Topology)) error {
+	return r.edit(ctx, func(next *cluster.Topology) {
+		if next.Cells.Round != number {
+			return
+		}
+		if next.Cells.Round = 0; change != nil {
+			change(next)
+		}
+	})
+}
+
+// settle returns once a cut covers the end of all rounds so far, in some groups.
+func (r *Regrouper) settle(ctx context.Context, groups []cluster.GroupID) (deleting bool, _ error) {
+	ctx, cancel := r.Runtime.WithTimeout(ctx, callTimeout)
+	defer cancel()
+	var some atomic.Bool
+	err := sched.Each(r.Runtime, len(groups), len(groups), func(i int) error {
+		reply, err := route.Call(ctx, r.Control.Router(), groups[i], SettleMethod, &leaders.Question{Group: groups[i]})
+		if err == nil && reply.Deleting {
+			some.Store(true)
+		}
+		return err
+	})
+	return some.Load(), err
+}
