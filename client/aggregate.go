@@ -38,12 +38,24 @@ type AggregateRequest struct {
 	Timezone string
 	// By, unless nil, merges the series that share their name and these labels. An empty list merges all of a name.
 	By []string
+	// Previous has each point's value hold until the next, and needs a Start and an End. TimeWeightedMean is then that of the held
+	// value, and a window comes if a value holds in it. Where its Count is zero, so are its other functions.
+	Previous bool
+	Hold     time.Duration // the longest that a value holds, with Previous or Bins; 0 is no limit
+	Bins     Bins          // in place of windows
+}
+
+// Bins groups each series' points by floor(value / Width) of a field of their device, as it holds at their times.
+type Bins struct {
+	Of    string  `json:"of"`
+	Width float64 `json:"width"`
 }
 
 // Windows is the windows of one series that have points. A function that was not asked for is nil.
 type Windows struct {
 	Series
-	T      []int64   `json:"t"` // each window's start, or the range's if that is later
+	T      []int64   `json:"t"`             // each window's start, or the range's if that is later
+	Bin    []int64   `json:"bin,omitempty"` // in place of T
 	Count  []int64   `json:"count,omitempty"`
 	Sum    Sums      `json:"sum,omitempty"`
 	Mean   []float64 `json:"mean,omitempty"`
@@ -115,15 +127,21 @@ func (c *Client) CopyAggregates(ctx context.Context, w io.Writer, req *Aggregate
 
 func (c *Client) aggregate(ctx context.Context, req *AggregateRequest, accept string) (*reply, error) {
 	body := (&ChartRequest{Scope: req.Scope}).body()
-	body.Functions, body.Timezone, body.By = req.Functions, req.Timezone, req.By
-	if req.Period != "" {
-		body.Every = req.Period
-	} else if req.Every != 0 {
-		body.Every = int64(req.Every)
+	body.Functions, body.By, body.Hold, body.Bins = req.Functions, req.By, req.Hold, req.Bins
+	if body.setWindows(req.Every, req.Period, req.Timezone); req.Previous {
+		body.Interpolate = "previous"
 	}
 	call, err := body.call("/api/v1/aggregate", accept)
 	if err != nil {
 		return nil, err
 	}
 	return c.do(ctx, call)
+}
+
+func (b *requestBody) setWindows(every time.Duration, period, timezone string) {
+	if b.Timezone = timezone; period != "" {
+		b.Every = period
+	} else if every != 0 {
+		b.Every = int64(every)
+	}
 }

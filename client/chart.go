@@ -33,6 +33,7 @@ const (
 type Scope struct {
 	Selectors  []string      // bring the matches that have points in the range
 	Series     []Series      // always come, empty if need be
+	Derived    []Derived     // bring those of their series that have points in the range
 	Start, End Time          // the range is [Start, End)
 	Snapshot   string        // an earlier answer's, or "" for a fresh one
 	Timeout    time.Duration // how long the cluster may try to reach the data; 0 for its default
@@ -73,6 +74,11 @@ type requestBody struct {
 	Timezone   string     `json:"timezone,omitempty"`
 	By         []string   `json:"by,omitzero"`
 	Functions  []Function `json:"functions,omitempty"`
+
+	Interpolate string        `json:"interpolate,omitempty"`
+	Hold        time.Duration `json:"hold,omitempty"`
+	MinLength   time.Duration `json:"min_length,omitempty"`
+	Bins        Bins          `json:"bins,omitzero"`
 }
 
 func seriesItems(selectors []string, exact []Series) []any {
@@ -109,6 +115,9 @@ func (r *ChartRequest) body() *requestBody {
 		Series: seriesItems(r.Selectors, r.Series),
 		Start:  r.Start, End: r.End, Snapshot: r.Snapshot, Method: r.Method, Points: r.Points, Gaps: int64(r.Gaps), Align: r.Align,
 		Grid: r.Grid, Neighbours: r.Neighbours,
+	}
+	for _, d := range r.Derived {
+		body.Series = append(body.Series, unlessBadText(d, slices.AppendSeq([]string{d.Name, d.Expr, d.Devices, d.Where}, maps.Values(d.With))...))
 	}
 	if r.Timeout != 0 {
 		body.Timeout = r.Timeout.String()

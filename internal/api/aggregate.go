@@ -23,14 +23,29 @@ import (
 type aggregateJSON struct {
 	scopeJSON
 
-	Every     scalar   `json:"every"`
-	Timezone  string   `json:"timezone"`
-	By        []string `json:"by"`
-	Functions []string `json:"functions"`
+	windowsJSON
+	By          []string `json:"by"`
+	Functions   []string `json:"functions"`
+	Interpolate string   `json:"interpolate"`
+	Hold        scalar   `json:"hold"`
+	Bins        *struct {
+		Of    string  `json:"of"`
+		Width float64 `json:"width"`
+	} `json:"bins"`
+}
+
+// windowsJSON is the fields of a request that divide its range.
+type windowsJSON struct {
+	Every    scalar `json:"every"`
+	Timezone string `json:"timezone"`
 }
 
 func (in *aggregateJSON) parse(now time.Time) (*chart.AggregateRequest, error) {
-	scope, err := in.scopeJSON.parse(now)
+	parse := in.scopeJSON.parse
+	if in.Interpolate == "previous" {
+		parse = in.parseBounded
+	}
+	scope, err := parse(now)
 	if err != nil {
 		return nil, err
 	}
@@ -49,11 +64,34 @@ func (in *aggregateJSON) parse(now time.Time) (*chart.AggregateRequest, error) {
 		}
 		req.Functions |= chart.SetOf(f)
 	}
-	return req, nil
+	return req, in.parseHolding(req)
+}
+
+// parseHolding reads the fields that are about held values.
+func (in *aggregateJSON) parseHolding(req *chart.AggregateRequest) (err error) {
+	if req.Hold, err = parseLength(in.Hold, "hold"); err != nil {
+		return err
+	}
+	switch req.Previous = in.Interpolate == "previous"; {
+	case !req.Previous && in.Interpolate != "":
+		return badField("interpolate", "%.32q is not \"previous\"; leave it out for straight lines between the points", in.Interpolate)
+	case in.Bins == nil && !req.Previous && req.Hold > 0:
+		return badField("hold", "it needs \"interpolate\": \"previous\", or bins")
+	case in.Bins == nil:
+		return nil
+	case in.Every != "":
+		return badField("bins", "they take the place of windows, so leave out every")
+	case req.Functions.Has(chart.TimeWeightedMean):
+		return badField("bins", "they group single points, so they have no time_weighted_mean")
+	case in.Bins.Width <= 0:
+		return badField("bins.width", "it must be a positive number")
+	}
+	req.Bins, req.Previous = chart.Bins(*in.Bins), false // their field's value holds anyway
+	return orBadRequest(series.CheckName([]byte(in.Bins.Of)), "bins.of")
 }
 
 // calendar reads every and timezone. Without a zone, only months go by the calendar, which is then that of UTC.
-func (in *aggregateJSON) calendar() (c chart.Calendar, err error) {
+func (in *windowsJSON) calendar() (c chart.Calendar, err error) {
 	zone := time.UTC
 	if in.Timezone != "" {
 		if zone, err = zones.Parse(in.Timezone); err != nil {
@@ -74,18 +112,37 @@ func (in *aggregateJSON) calendar() (c chart.Calendar, err error) {
 	return c, nil
 }
 
-// divide gives a request its windows. A calendar's must be listed, so where the range is open it first finds the points' ends,
-// and pins the request to that snapshot. release gives back the list's memory.
-func (s *server) divide(ctx context.Context, querier Querier, req *chart.AggregateRequest, c chart.Calendar) (release func(), err error) {
-	start, end := req.Start, req.End
+// beginWindowed lists a query as running, and returns its windows. release gives back their memory.
+func (s *server) beginWindowed(ctx context.Context, w *response, scope *chart.Scope, in *windowsJSON, held bool) (querier Querier, windows chart.Windows, release func(), err error) {
+	calendar, err := in.calendar()
+	if err == nil && held && !calendar.Even() && (scope.Start == math.MinInt64 || scope.End == math.MaxInt64) {
+		err = badField("every", "held values by a calendar need a range between 1730 and 2210")
+	}
+	if err == nil {
+		querier, err = s.querier(scope)
+	}
+	if err != nil {
+		return nil, windows, nil, err
+	}
+	scope.Client = w.client
+	s.showQuery(w, describe(scope))
+	if windows, release, err = s.divide(ctx, querier, scope, calendar); err != nil {
+		err = withUnreachable(err, scope)
+	}
+	return querier, windows, release, err
+}
+
+// divide lists a calendar's windows. Where the range is open it first finds the points' ends, and pins the scope to that snapshot.
+func (s *server) divide(ctx context.Context, querier Querier, scope *chart.Scope, c chart.Calendar) (windows chart.Windows, release func(), err error) {
+	start, end := scope.Start, scope.End
 	if !c.Even() && (start == math.MinInt64 || end == math.MaxInt64) {
-		ends, err := querier.Fold(ctx, &fold.Request{Scope: req.Scope, Spec: fold.Spec{Reducers: fold.ReducersOf(chart.SetOf(chart.First, chart.Last))}})
+		ends, err := querier.Fold(ctx, &fold.Request{Scope: *scope, Spec: fold.Spec{Reducers: fold.ReducersOf(chart.SetOf(chart.First, chart.Last))}})
 		if err != nil {
-			return nil, err
+			return windows, nil, err
 		}
 		ends.Release()
-		if req.Snapshot = ends.Snapshot; len(ends.Rows) == 0 {
-			return func() {}, nil
+		if scope.Snapshot = ends.Snapshot; len(ends.Rows) == 0 {
+			return windows, func() {}, nil
 		}
 		start, end = end, start
 		for _, row := range ends.Rows {
@@ -93,12 +150,12 @@ func (s *server) divide(ctx context.Context, querier Querier, req *chart.Aggrega
 		}
 	}
 	var wrong error
-	release, err = s.prepare(ctx, req.Client, c.Bytes(start, end), func() { req.Windows, wrong = c.Windows(start, end) })
+	release, err = s.prepare(ctx, scope.Client, c.Bytes(start, end), func() { windows, wrong = c.Windows(start, end) })
 	if wrong != nil {
 		release()
-		return nil, badField("every", "%v", wrong)
+		return windows, nil, badField("every", "%v", wrong)
 	}
-	return release, err
+	return windows, release, err
 }
 
 // parseNanos reads a positive duration, or a positive integer of nanoseconds.
@@ -121,39 +178,34 @@ func (s *server) aggregate(w *response, r *http.Request) error {
 	if err != nil {
 		return err
 	}
-	calendar, err := body.calendar()
-	if err != nil {
+	querier, windows, release, err := s.beginWindowed(r.Context(), w, &req.Scope, &body.windowsJSON, req.Previous)
+	if req.Windows = windows; err != nil {
 		return err
-	}
-	querier, err := s.querier(&req.Scope)
-	if err != nil {
-		return err
-	}
-	req.Client = w.client
-	s.showQuery(w, describe(&req.Scope))
-	release, err := s.divide(r.Context(), querier, req, calendar)
-	if err != nil {
-		return withUnreachable(err, &req.Scope)
 	}
 	answer, err := querier.Aggregate(r.Context(), req)
 	release()
 	if err != nil {
 		return withUnreachable(err, &req.Scope)
 	}
-	format, write := "application/json", chartjson.WriteAggregates
-	if goautoneg.Negotiate(r.Header.Get("Accept"), []string{format, arrowio.ContentType}) == arrowio.ContentType {
-		format, write = arrowio.ContentType, arrowio.WriteAggregates
-	}
 	setSpentHeaders(w.Header(), answer.Snapshot, answer.Cost, time.Since(start))
-	w.Header().Set("X-Shardline-Points", strconv.Itoa(len(answer.T)))
+	sendTable(s, w, answer, len(answer.T), chartjson.WriteAggregates, arrowio.WriteAggregates, answer.Release)
+	return nil
+}
+
+// sendTable sends an answer of so many rows, as JSON or as Arrow.
+func sendTable[Answer any](s *server, w *response, answer Answer, rows int, asJSON, asArrow func(io.Writer, Answer) error, release func()) {
+	format, write := "application/json", asJSON
+	if goautoneg.Negotiate(w.request.Header.Get("Accept"), []string{format, arrowio.ContentType}) == arrowio.ContentType {
+		format, write = arrowio.ContentType, asArrow
+	}
+	w.Header().Set("X-Shardline-Points", strconv.Itoa(rows))
 	w.Header().Set("Vary", "Accept, Accept-Encoding")
 	w.Header().Set("Content-Type", format)
 	var chunks source = newStreamSource(func(out io.Writer) { _ = write(out, answer) }) // it fails only if the reader has left
-	if len(answer.T) > smallestCompressed {
-		if c := s.compressorFor(w, r); c != nil {
+	if rows > smallestCompressed {
+		if c := s.compressorFor(w, w.request); c != nil {
 			chunks = &compressedSource{from: chunks, compressor: c}
 		}
 	}
-	s.send(w, chunks, answer.Release)
-	return nil
+	s.send(w, chunks, release)
 }

@@ -15,3 +15,7 @@ func (s *store) Aggregate(context.Context, *chart.AggregateRequest) (*chart.Aggr
 func (s *store) Fold(context.Context, *fold.Request) (*fold.Answer, error) {
 	return nil, errors.New("folds are tested on real nodes, in package e2e")
 }
+
+func (*store) States(context.Context, *chart.StatesRequest) (*chart.States, error) {
+	return nil, errors.New("states are tested on real nodes, in package e2e")
+}

@@ -30,6 +30,7 @@ import (
 type Querier interface {
 	Chart(ctx context.Context, req *chart.Request) (*chart.Answer, error)
 	Aggregate(ctx context.Context, req *chart.AggregateRequest) (*chart.Aggregates, error)
+	States(ctx context.Context, req *chart.StatesRequest) (*chart.States, error)
 	Fold(ctx context.Context, req *fold.Request) (*fold.Answer, error)
 	List(ctx context.Context, scope *chart.Scope, limit int) (*chart.Listing, error)
 	Renew(ctx context.Context, scope *chart.Scope) error
@@ -136,6 +137,7 @@ func New(cfg Config) http.Handler {
 
 	s.route("/api/v1/chart", "POST", reader, s.chart)
 	s.route("/api/v1/aggregate", "POST", reader, s.aggregate)
+	s.route("/api/v1/states", "POST", reader, s.states)
 	s.route("/api/v1/export", "POST", reader, s.export)
 	s.route("/api/v1/series", "GET", reader, s.listSeries)
 	s.route("/api/v1/labels", "GET", reader, s.listLabels)

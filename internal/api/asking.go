@@ -59,8 +59,10 @@ func describe(scope *chart.Scope) string {
 		text = cut(scope.Selectors[0], maxAsksBytes/2)
 	} else if len(scope.Exact) > 0 {
 		text = cut(scope.Exact[0].String(), maxAsksBytes/2)
+	} else if len(scope.Derived) > 0 {
+		text = cut("the formula "+scope.Derived[0].Name+scope.Derived[0].Devices, maxAsksBytes/2)
 	}
-	if more := len(scope.Selectors) + len(scope.Exact) - 1; more > 0 {
+	if more := len(scope.Selectors) + len(scope.Exact) + len(scope.Derived) - 1; more > 0 {
 		text += fmt.Sprintf(" and %d more", more)
 	}
 	if span := scope.End - scope.Start; span > 0 && span < int64(200*365*24*time.Hour) { // a longer one has an open end

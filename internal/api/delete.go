@@ -49,6 +49,9 @@ func (in *deleteJSON) parse(now time.Time) (*chart.Deletion, error) {
 	if err != nil {
 		return nil, err
 	}
+	if len(scope.Derived) > 0 {
+		return nil, badField("series", "a formula has no stored points to delete")
+	}
 	// An unset variable in a script must not delete everything.
 	for _, text := range scope.Selectors {
 		if sel, _ := selector.Parse(text); !slices.ContainsFunc(sel, hasValue) {

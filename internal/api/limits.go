@@ -14,6 +14,7 @@ const (
 	maxSelectors     = 2_000
 	maxSelectorBytes = 1 << 20 // of all of a request's selectors
 	maxExactSeries   = 20_000
+	maxDerived       = 256
 	maxExports       = 16
 	spareExports     = 8
 

@@ -5,7 +5,6 @@ import (
 	"cmp"
 	"encoding/json"
 	"errors"
-	"fmt"
 	"io"
 	"math"
 	"net/http"
@@ -16,7 +15,6 @@ import (
 
 	"github.com/shardline/shardline/internal/model/chart"
 	"github.com/shardline/shardline/internal/model/selector"
-	"github.com/shardline/shardline/internal/model/series"
 )
 
 // scopeJSON is the body of an export.
@@ -84,7 +82,7 @@ func decodeStrictly(text []byte, dst any, where string) error {
 	decoder.DisallowUnknownFields()
 	err := decoder.Decode(dst)
 	if wrong, ok := errors.AsType[*json.UnmarshalTypeError](err); ok {
-		field := strings.TrimPrefix(wrong.Field, "scopeJSON.")
+		field := strings.TrimPrefix(strings.TrimPrefix(wrong.Field, "scopeJSON."), "windowsJSON.")
 		if where != "body" || field == "" {
 			field = strings.TrimSuffix(where+"."+field, ".")
 		}
@@ -108,14 +106,9 @@ const (
 )
 
 func (in *chartJSON) parse(now time.Time) (*chart.Request, error) {
-	scope, err := in.scopeJSON.parse(now)
-	switch {
-	case err != nil:
+	scope, err := in.parseBounded(now)
+	if err != nil {
 		return nil, err
-	case in.Start == "":
-		return nil, badField("start", "it is missing")
-	case in.End == "":
-		return nil, badField("end", "it is missing")
 	}
 	req := &chart.Request{
 		Scope: *scope, Method: cmp.Or(chart.Method(in.Method), chart.LTTB), Points: chart.DefaultPoints, Grid: in.Grid, Neighbours: in.Neighbours,
@@ -149,6 +142,20 @@ func (in *chartJSON) parse(now time.Time) (*chart.Request, error) {
 	return req, nil
 }
 
+// parseBounded is parse for a request that needs both ends of its range.
+func (in *scopeJSON) parseBounded(now time.Time) (*chart.Scope, error) {
+	scope, err := in.parse(now)
+	switch {
+	case err != nil:
+		return nil, err
+	case in.Start == "":
+		return nil, badField("start", "it is missing")
+	case in.End == "":
+		return nil, badField("end", "it is missing")
+	}
+	return scope, nil
+}
+
 func (in *scopeJSON) parse(now time.Time) (*chart.Scope, error) {
 	scope, err := parseSettings(string(in.Start), string(in.End), in.Snapshot, in.Timeout, now)
 	if err != nil {
@@ -166,9 +173,9 @@ func (in *scopeJSON) parse(now time.Time) (*chart.Scope, error) {
 			_ = json.Unmarshal(item, &text) // the whole body has been checked
 			err = selectors.add(text, where)
 		case '{':
-			err = addExact(scope, item, where)
+			err = selectors.addObject(item, where)
 		default:
-			err = errors.New("it must be a selector, or an object with name and labels")
+			err = errors.New("it must be a selector, an object with name and labels, or a formula")
 		}
 		if err != nil {
 			return nil, orBadRequest(err, where)
@@ -177,45 +184,35 @@ func (in *scopeJSON) parse(now time.Time) (*chart.Scope, error) {
 	return scope, selectors.compile()
 }
 
-func addExact(scope *chart.Scope, item []byte, where string) error {
-	var exact struct {
-		Name   string            `json:"name"`
-		Labels map[string]string `json:"labels"`
-	}
-	if len(scope.Exact) == maxExactSeries {
-		return fmt.Errorf("a request may name at most %d series", maxExactSeries)
-	}
-	if err := decodeStrictly(item, &exact, where); err != nil {
-		return err
-	}
-	s, err := series.New(exact.Name, exact.Labels)
-	scope.Exact = append(scope.Exact, s)
-	return err
-}
-
 // selectorList prices selectors as it adds them to a scope, so that a request is refused before any is compiled.
 type selectorList struct {
 	scope  *chart.Scope
+	texts  []string // those of formulas too
 	fields []string // where each came from
 	bytes  int
 	budget selector.Budget
 }
 
 func (l *selectorList) add(text, field string) error {
+	l.scope.Selectors = append(l.scope.Selectors, text)
+	return l.price(text, field)
+}
+
+func (l *selectorList) price(text, field string) error {
 	l.bytes += len(text)
-	if l.bytes > maxSelectorBytes || len(l.scope.Selectors) == maxSelectors {
+	if l.bytes > maxSelectorBytes || len(l.texts) == maxSelectors {
 		return badField(field, "a request may have at most %d selectors, of %d bytes in all", maxSelectors, maxSelectorBytes)
 	}
 	if err := l.budget.AddSelectors(text); err != nil {
 		return badField(field, "%.100q is refused: %v", text, err)
 	}
-	l.scope.Selectors, l.fields = append(l.scope.Selectors, text), append(l.fields, field)
+	l.texts, l.fields = append(l.texts, text), append(l.fields, field)
 	return nil
 }
 
 // compile checks the syntax of all that were added.
 func (l *selectorList) compile() error {
-	for i, text := range l.scope.Selectors {
+	for i, text := range l.texts {
 		if _, err := selector.Parse(text); err != nil {
 			return badField(l.fields[i], "%.100q is not a valid selector: %.300s", text, err.Error())
 		}

@@ -19,7 +19,7 @@ const aggregateClass class = "aggregate"
 
 // Aggregate returns the whole answer or an error.
 func (gw *Gateway) Aggregate(ctx context.Context, req *chart.AggregateRequest) (*chart.Aggregates, error) {
-	if req.Grouped || req.Functions.Has(chart.TimeWeightedMean) {
+	if req.Grouped || req.Functions.Has(chart.TimeWeightedMean) || req.Previous || req.Bins.Of != "" || len(req.Derived) > 0 {
 		return gw.aggregateByFold(ctx, req)
 	}
 	if err := checkAggregate(req); err != nil {
@@ -37,7 +37,7 @@ func checkAggregate(req *chart.AggregateRequest) error {
 		return cluster.Errorf(cluster.BadRequest, "functions: name at least one")
 	case req.Every < 0 || req.Offset < 0 || req.Offset >= max(req.Every, 1) || !slices.IsSorted(req.Edges):
 		return cluster.Errorf(cluster.BadRequest, "every: must be positive")
-	case len(req.Selectors)+len(req.Exact) == 0:
+	case req.Empty():
 		return cluster.Errorf(cluster.BadRequest, "series: name at least one")
 	}
 	return nil

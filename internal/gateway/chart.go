@@ -43,7 +43,7 @@ func check(req *chart.Request) error {
 		return cluster.Errorf(cluster.BadRequest, "grid: needs the method lttb-time or m4")
 	case req.GapNanos < 0:
 		return cluster.Errorf(cluster.BadRequest, "gaps: must be positive")
-	case len(req.Selectors)+len(req.Exact) == 0:
+	case req.Empty():
 		return cluster.Errorf(cluster.BadRequest, "series: name at least one")
 	case len(req.Exact) > wire.MaxSeries:
 		return wire.TooManySeries(wire.MaxSeries)
@@ -69,6 +69,10 @@ func (q *query) chart(ctx context.Context) (*chart.Answer, error) {
 	q.room = rooms.Get().(*room)
 	defer func() { q.room.release() }()
 	groups, bill, err := q.plan(ctx)
+	var derived *derivedChart
+	if err == nil && len(q.scope.Derived) > 0 {
+		derived, err = q.planDerived(ctx, &bill)
+	}
 	if err != nil {
 		if cluster.Is(err, cluster.OverBudget) {
 			q.learnOverBudget() // even its plan may be costly
@@ -82,6 +86,9 @@ func (q *query) chart(ctx context.Context) (*chart.Answer, error) {
 		cost = q.refreshCost(cost, bill)
 	} else {
 		q.class = classOf(bill, q.spec.Points)
+	}
+	if derived != nil {
+		cost.Cores += derived.cost.Cores
 	}
 	// A query that must wait long drops its plan and asks again later, so that a long queue takes no memory.
 	waited := false
@@ -100,6 +107,9 @@ func (q *query) chart(ctx context.Context) (*chart.Answer, error) {
 	held, err := q.sample(ctx, q.plansOf(groups), spare)
 	if err == nil {
 		err = q.addNeighbours(ctx, held)
+	}
+	if err == nil && derived != nil {
+		err = derived.addLines(ctx, held)
 	}
 	if err != nil {
 		return nil, alsoNaming(err, q.sidesOutOfReach)

@@ -1,6 +1,7 @@
 package gateway
 
 import (
+	"fmt"
 	"math/bits"
 	"slices"
 	"time"
@@ -62,6 +63,9 @@ func kindOf(q *query) uint64 {
 	}
 	for _, text := range slices.Concat(q.scope.Selectors, q.scope.Reduce.Keep) {
 		h = h*31 + xxhash.Sum64String(text)
+	}
+	if len(q.scope.Derived) > 0 {
+		h = h*31 + xxhash.Sum64String(fmt.Sprint(q.scope.Derived))
 	}
 	if len(q.scope.Exact) > 0 {
 		h = h*31 + xxhash.Sum64String(q.scope.Exact[0].Device)

@@ -67,9 +67,27 @@ func (gw *Gateway) Export(ctx context.Context, scope *chart.Scope, begin func(sn
 }
 
 func (x *exporter) run(ctx context.Context, begin func(snapshot string) error) error {
-	q, after := x.q, series.Series{}
+	q := x.q
 	begin = beginOnce(begin)
-	if from := q.scope.After; from != nil {
+	err := x.listDerived(ctx)
+	if err == nil && (len(q.scope.Derived) == 0 || len(q.scope.Selectors)+len(q.scope.Exact) > 0) {
+		err = x.exportListed(ctx, begin)
+	}
+	if err == nil {
+		err = begin(q.token())
+	}
+	if err != nil {
+		return err
+	}
+	return x.exportDerived(ctx, len(x.derived.left))
+}
+
+// exportListed emits the stored series, and the derived ones among them.
+func (x *exporter) exportListed(ctx context.Context, begin func(snapshot string) error) error {
+	q, after := x.q, series.Series{}
+	if from := q.scope.After; x.derived.resumes {
+		after = from.Series
+	} else if from != nil {
 		x.lastSeries, x.lastTime, after = from.Series, from.T, from.Series
 		if err := begin(q.token()); err != nil {
 			return err
@@ -95,6 +113,9 @@ func (x *exporter) run(ctx context.Context, begin func(snapshot string) error) e
 		last := l.ended && len(l.found) <= x.batchNames
 		q.permit.Release()
 		if err == nil {
+			err = x.derived.refuseNamesakes(names)
+		}
+		if err == nil {
 			err = begin(q.token())
 		}
 		if err != nil {
@@ -102,7 +123,7 @@ func (x *exporter) run(ctx context.Context, begin func(snapshot string) error) e
 		}
 		for from := 0; from < len(names); from += exportSeries {
 			to := min(from+exportSeries, len(names))
-			if err := x.exportSeries(ctx, names[from:to]); err != nil {
+			if err := x.exportAmong(ctx, names[from:to]); err != nil {
 				return x.withUnplanned(err, !last || to < len(names))
 			}
 		}
@@ -151,6 +172,8 @@ type exporter struct {
 	planned    time.Duration // when the pages' plans were made
 	lastSeries series.Series // of the last point emitted
 	lastTime   int64
+
+	derived derivedExport
 
 	batchNames  int
 	batchPoints int64

@@ -22,12 +22,12 @@ func (gw *Gateway) Fold(ctx context.Context, req *fold.Request) (*fold.Answer, e
 	switch {
 	case err != nil:
 		return nil, gw.metrics.failed(ctx, cluster.Errorf(cluster.BadRequest, "functions: %v", err))
-	case len(req.Selectors)+len(req.Exact) == 0:
+	case req.Empty():
 		return nil, gw.metrics.failed(ctx, cluster.Errorf(cluster.BadRequest, "series: name at least one"))
 	}
 	return serve(ctx, gw, &req.Scope, func(ctx context.Context, q *query) (*fold.Answer, error) {
 		q.class, q.spec.Aggregation = foldClass, &chart.Aggregation{Windows: req.Windows, Functions: plan.Functions}
-		q.detail = fmt.Sprint(req.Reducers, req.By, req.Apart, req.Where)
+		q.detail = fmt.Sprint(req.Reducers, req.By, req.Apart, req.Where, req.Previous, req.Bins)
 		return q.fold(ctx, plan)
 	})
 }
@@ -35,6 +35,11 @@ func (gw *Gateway) Fold(ctx context.Context, req *fold.Request) (*fold.Answer, e
 func (q *query) fold(ctx context.Context, plan *fold.Plan) (*fold.Answer, error) {
 	if err := q.admit(ctx); err != nil {
 		return nil, err
+	}
+	if plan.Where.HasBitwise() {
+		if err := q.checkScan(); err != nil {
+			return nil, err
+		}
 	}
 	f := &folding{q: q, plan: plan, collector: fold.NewCollector(plan)}
 	f.keepSealed = q.scope.Snapshot != ""
@@ -57,6 +62,9 @@ func (q *query) fold(ctx context.Context, plan *fold.Plan) (*fold.Answer, error)
 	}
 	if err := f.passAgain(ctx, &cost); err != nil {
 		return nil, err
+	}
+	if plan.Binned() && f.collector.TooManyBins() {
+		return nil, wire.TooManyValues(fold.OpenBytes)
 	}
 	rows, err := f.collector.Rows()
 	if err != nil {
@@ -82,14 +90,23 @@ func (f *folding) passAgain(ctx context.Context, cost *admission.Cost) error {
 	if err := f.q.reserve(ctx, *cost, func() {}); err != nil {
 		return err
 	}
-	f.tellPauses(pauses)
+	if f.tellPauses(pauses); f.scan != nil {
+		f.scan.pauses = pauses
+	}
 	return f.pass(ctx)
 }
 
 // quote returns the fold's cost, and how many values its answer may have.
 func (f *folding) quote(ctx context.Context) (cost admission.Cost, values int, err error) {
 	all := &quotes{groups: map[uint64]quotedGroup{}}
-	if err := f.askQuotes(ctx, all); err != nil {
+	if f.scan, err = f.q.planScanFold(ctx, f.plan); err == nil && !f.plan.Carries() {
+		err = f.askQuotes(ctx, all)
+	}
+	if err == nil && f.scan != nil {
+		err = all.add(f.scan.quote())
+		f.scan.noteLone(all)
+	}
+	if err != nil {
 		return cost, 0, err
 	}
 	f.series = all.series
@@ -152,12 +169,7 @@ func (f *folding) price(all *quotes) (cost admission.Cost, values int, err error
 		return cost, 0, wire.OverBudget(cost.Bytes, "%s need %.1f MiB, and a request may use %d MiB; about %s of the range would fit, or %s",
 			what, float64(cost.Bytes)/(1<<20), chart.BudgetBytes>>20, share(chart.BudgetBytes, cost.Bytes), less)
 	}
-	cores := max(2, f.q.gw.cfg.Cores/2) * len(f.q.topo.Nodes) // half the cluster, if the other nodes are like this one
-	if most := f.q.timeout() * time.Duration(cores); cost.Cores > most {
-		return cost, 0, wire.OverBudget(cost.Bytes, "%s need about %v of a core, and with its timeout a request may take %v on this cluster; about %s of the range or of the series would fit",
-			what, cost.Cores.Round(time.Millisecond), most, share(int64(most), int64(cost.Cores)))
-	}
-	return cost, values, nil
+	return cost, values, f.q.checkTime(what, cost)
 }
 
 // share spells a fraction below one, erring low.

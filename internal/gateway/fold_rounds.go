@@ -5,7 +5,6 @@ import (
 	"maps"
 	"slices"
 
-	"github.com/shardline/shardline/internal/model/chart"
 	"github.com/shardline/shardline/internal/model/cluster"
 	"github.com/shardline/shardline/internal/model/series"
 	"github.com/shardline/shardline/internal/net/scatter"
@@ -21,6 +20,7 @@ type folding struct {
 	q          *query
 	plan       *fold.Plan
 	homes      []*foldHome
+	scan       *scanFold // nil if the homes have all
 	collector  *fold.Collector
 	keepSealed bool // see wire.FoldRequest
 	series     int64
@@ -138,7 +138,10 @@ func (f *folding) pass(ctx context.Context) error {
 	if err := f.askHomes(ctx); err != nil {
 		return err
 	}
-	return f.askHolders(ctx)
+	if err := f.askHolders(ctx); err != nil || f.scan == nil {
+		return err
+	}
+	return f.scanPass(ctx)
 }
 
 // tellPauses prepares a second pass.
@@ -196,19 +199,30 @@ func (f *folding) askHolders(ctx context.Context) error {
 
 func (f *folding) collect(h *foldHome, folded *wire.Folded) error {
 	for _, sheet := range folded.Sheets {
-		f.collector.Add(h.groups[sheet.Group], sheet.Data)
-		f.received += int64(len(sheet.Data))
+		f.addSheet(h.groups[sheet.Group], sheet.Data)
 	}
-	f.received += int64(len(folded.Ends)) * fold.EndsBytes
-	for _, e := range folded.Ends {
-		ends := fold.Ends{First: chart.Point{T: e.FirstT, V: e.FirstV}, Last: chart.Point{T: e.LastT, V: e.LastV}, Steps: e.Steps}
-		f.received += int64(len(e.Steps))
-		f.collector.AddEnds(h.groups[e.Group], h.number(e.ID), ends)
+	for i := range folded.Ends {
+		e := &folded.Ends[i]
+		f.addEnds(h.groups[e.Group], h.number(e.ID), e)
 	}
 	for _, m := range folded.Members {
 		f.collector.AddDevice(h.number(m.ID), m.Device)
 		f.received += int64(len(m.Device))
 	}
+	return f.checkAllowance()
+}
+
+func (f *folding) addSheet(group series.Series, sheet []byte) {
+	f.collector.Add(group, sheet)
+	f.received += int64(len(sheet))
+}
+
+func (f *folding) addEnds(group series.Series, number uint64, e *wire.StretchEnds) {
+	f.collector.AddEnds(group, number, e.Fold())
+	f.received += fold.EndsBytes + int64(len(e.Steps))
+}
+
+func (f *folding) checkAllowance() error {
 	if f.received > f.allowance {
 		return wire.TooManyValues(f.allowance)
 	}

@@ -131,8 +131,7 @@ func (q *query) collect(out *lineBuffers, plans []plan) error {
 				ok = len(line.Gaps) <= q.spec.MaxGaps
 			}
 			if !ok {
-				return wire.OverBudget(chart.BudgetBytes+1, "gaps: %v has more than %d gaps longer than %v; ask for longer gaps, or fewer series",
-					p.Series, q.spec.MaxGaps, time.Duration(q.spec.GapNanos))
+				return tooManyGaps(p.Series, &q.spec)
 			}
 		}
 		out.add(&line)
@@ -165,3 +164,8 @@ type bySeries []chart.Line
 func (l bySeries) Len() int           { return len(l) }
 func (l bySeries) Less(i, j int) bool { return series.Compare(l[i].Series, l[j].Series) < 0 }
 func (l bySeries) Swap(i, j int)      { l[i], l[j] = l[j], l[i] }
+
+func tooManyGaps(s series.Series, spec *stitch.Spec) error {
+	return wire.OverBudget(chart.BudgetBytes+1, "gaps: %v has more than %d gaps longer than %v; ask for longer gaps, or fewer series",
+		s, spec.MaxGaps, time.Duration(spec.GapNanos))
+}

@@ -15,16 +15,24 @@ import (
 
 // WriteAggregates writes a row for each series: its name, its labels, and a list for each member of the JSON answer.
 func WriteAggregates(w io.Writer, a *chart.Aggregates) error {
-	metadata := Header{Snapshot: a.Snapshot, Start: a.Start, End: a.End}.schema().Metadata()
-	described, _ := aggregateColumns(a, nil)
+	header := Header{Snapshot: a.Snapshot, Start: a.Start, End: a.End}
+	return writeRows(w, header, a.Rows, func(rows []chart.Row, add func(string, arrow.ArrayData)) { addAggregates(a, rows, add) })
+}
+
+// listColumns adds the columns of some rows that follow their names and labels.
+type listColumns func(rows []chart.Row, add func(name string, data arrow.ArrayData))
+
+func writeRows(w io.Writer, header Header, rows []chart.Row, others listColumns) error {
+	metadata := header.schema().Metadata()
+	described, _ := rowColumns(nil, others)
 	schema := arrow.NewSchema(described, &metadata)
 	out := ipc.NewWriter(w, ipc.WithSchema(schema))
-	for rest := a.Rows; len(rest) > 0; {
+	for rest := rows; len(rest) > 0; {
 		n := 0
 		for windows := int32(0); n < min(len(rest), batchRows) && windows < batchPoints; n++ {
 			windows += rest[n].To - rest[n].From
 		}
-		_, columns := aggregateColumns(a, rest[:n])
+		_, columns := rowColumns(rest[:n], others)
 		if err := out.Write(array.NewRecordBatch(schema, columns, int64(n))); err != nil {
 			return err
 		}
@@ -33,7 +41,7 @@ func WriteAggregates(w io.Writer, a *chart.Aggregates) error {
 	return out.Close()
 }
 
-func aggregateColumns(a *chart.Aggregates, rows []chart.Row) (described []arrow.Field, columns []arrow.Array) {
+func rowColumns(rows []chart.Row, others listColumns) (described []arrow.Field, columns []arrow.Array) {
 	add := func(name string, data arrow.ArrayData) {
 		described, columns = append(described, arrow.Field{Name: name, Type: data.DataType()}), append(columns, array.MakeFromData(data))
 	}
@@ -44,20 +52,29 @@ func aggregateColumns(a *chart.Aggregates, rows []chart.Row) (described []arrow.
 	}
 	add(fields[colName].Name, text(&names.names))
 	add(fields[colLabels].Name, names.labels())
-	add("t", list(timeList, gather(a.T, rows)))
+	others(rows, add)
+	return described, columns
+}
+
+func addAggregates(a *chart.Aggregates, rows []chart.Row, add func(string, arrow.ArrayData)) {
+	integers := arrow.ListOf(arrow.PrimitiveTypes.Int64)
+	if a.Binned {
+		add("bin", list(integers, gather(a.T, rows)))
+	} else {
+		add("t", list(timeList, gather(a.T, rows)))
+	}
 	for f := range a.Functions.All() {
 		if f == chart.Count {
-			add(f.String(), list(arrow.ListOf(arrow.PrimitiveTypes.Int64), gather(a.Count, rows)))
+			add(f.String(), list(integers, gather(a.Count, rows)))
 			continue
 		}
 		values := gather(a.Values[f], rows)
-		finite := withNulls(valueList.Elem(), values.items, func(i int) bool { return !math.IsInf(values.items[i], 0) })
-		add(f.String(), newData(valueList, len(rows), [][]byte{arrow.GetBytes(values.offsets)}, finite))
+		finite, offsets := func(i int) bool { return !math.IsInf(values.items[i], 0) }, [][]byte{arrow.GetBytes(values.offsets)}
+		add(f.String(), newData(valueList, len(rows), offsets, withNulls(valueList.Elem(), values.items, finite)))
 		if f.Selects() {
-			add(f.String()+"_t", list(timeList, gather(a.Times[f], rows)))
+			add(f.String()+"_t", newData(timeList, len(rows), offsets, withNulls(timeList.Elem(), gather(a.Times[f], rows).items, finite)))
 		}
 	}
-	return described, columns
 }
 
 func gather[T int64 | float64](column []T, rows []chart.Row) *lists[T] {

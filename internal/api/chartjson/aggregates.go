@@ -22,29 +22,43 @@ type aggregateWriter struct {
 func WriteAggregates(w io.Writer, a *chart.Aggregates) error {
 	out := &aggregateWriter{to: w, text: appendHeader(nil, a.Snapshot, a.Start, a.End, 0)}
 	functions := slices.Collect(a.Functions.All())
-	for i := 0; i < len(a.Rows) && out.err == nil; i++ {
-		row := &a.Rows[i]
-		if i > 0 {
-			out.text = append(out.text, ',')
-		}
-		out.text = AppendSeries(append(out.text, '{'), row.Series)
-		writeColumn(out, "t", "", a.T[row.From:row.To], appendTimes)
+	key := "t"
+	if a.Binned {
+		key = "bin"
+	}
+	return out.writeRows(a.Rows, func(row *chart.Row) {
+		writeColumn(out, key, "", a.T[row.From:row.To], appendTimes)
 		for _, f := range functions {
 			if f == chart.Count {
 				writeColumn(out, f.String(), "", a.Count[row.From:row.To], appendTimes)
 				continue
 			}
-			writeColumn(out, f.String(), "", a.Values[f][row.From:row.To], appendValuesOrNull)
-			if f.Selects() {
-				writeColumn(out, f.String(), "_t", a.Times[f][row.From:row.To], appendTimes)
+			values := a.Values[f][row.From:row.To]
+			if writeColumn(out, f.String(), "", values, appendValuesOrNull); !f.Selects() {
+				continue
 			}
+			writeColumn(out, f.String(), "_t", a.Times[f][row.From:row.To], func(dst []byte, times []int64) []byte {
+				dst, values = appendOrNull(dst, times, values[:len(times)], appendTimes), values[len(times):]
+				return dst
+			})
 		}
-		out.text = append(out.text, '}')
-		out.flush(flushBytes)
+	})
+}
+
+// writeRows ends an answer with an object for each row, which has its series and some columns.
+func (w *aggregateWriter) writeRows(rows []chart.Row, columns func(*chart.Row)) error {
+	for i := 0; i < len(rows) && w.err == nil; i++ {
+		if i > 0 {
+			w.text = append(w.text, ',')
+		}
+		w.text = AppendSeries(append(w.text, '{'), rows[i].Series)
+		columns(&rows[i])
+		w.text = append(w.text, '}')
+		w.flush(flushBytes)
 	}
-	out.text = append(out.text, "]}\n"...)
-	out.flush(0)
-	return out.err
+	w.text = append(w.text, "]}\n"...)
+	w.flush(0)
+	return w.err
 }
 
 func (w *aggregateWriter) flush(least int) {
@@ -68,12 +82,17 @@ func writeColumn[T any](w *aggregateWriter, name, suffix string, items []T, each
 }
 
 func appendValuesOrNull(dst []byte, values []float64) []byte {
+	return appendOrNull(dst, values, values, appendValues)
+}
+
+// appendOrNull appends null for the items whose values are infinite.
+func appendOrNull[T any](dst []byte, items []T, values []float64, each func([]byte, []T) []byte) []byte {
 	for {
 		i := slices.IndexFunc(values, func(v float64) bool { return math.IsInf(v, 0) })
 		if i < 0 {
-			return appendValues(dst, values)
+			return each(dst, items)
 		}
-		dst, values = append(appendValues(dst, values[:i]), "null,"...), values[i+1:]
+		dst, items, values = append(each(dst, items[:i]), "null,"...), items[i+1:], values[i+1:]
 	}
 }
 

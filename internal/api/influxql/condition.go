@@ -92,17 +92,32 @@ func (c *condition) value(e ql.Expr) (term, error) {
 		}
 		return numberTerm(0, true), nil
 	case *ql.VarRef:
-		if e.Val == "" || !slices.Contains([]ql.DataType{ql.Unknown, ql.AnyField, ql.Float, ql.Boolean, ql.Integer}, e.Type) {
+		return c.field(e, false)
+	case *ql.Call:
+		if e.Name != "previous" {
 			break
 		}
-		t := c.operand(fold.Operand{Field: e.Val})
-		if e.Type == ql.Integer {
-			return truncated(t), nil
+		if len(e.Args) == 1 {
+			if ref, ok := e.Args[0].(*ql.VarRef); ok {
+				return c.field(ref, true)
+			}
 		}
-		t.whole = c.integers[e.Val] && e.Type != ql.Float
-		return t, nil
+		return term{}, refuse("%.200s is not supported: previous takes the name of one field", e.String())
 	}
 	return term{}, unsupportedCondition(e)
+}
+
+// field stands for a field's point at the same time or, if previous is set, for its latest up to that time.
+func (c *condition) field(e *ql.VarRef, previous bool) (term, error) {
+	if e.Val == "" || !slices.Contains([]ql.DataType{ql.Unknown, ql.AnyField, ql.Float, ql.Boolean, ql.Integer}, e.Type) {
+		return term{}, unsupportedCondition(e)
+	}
+	t := c.operand(fold.Operand{Field: e.Val, Previous: previous})
+	if e.Type == ql.Integer {
+		return truncated(t), nil
+	}
+	t.whole = c.integers[e.Val] && e.Type != ql.Float
+	return t, nil
 }
 
 // truncated cuts off a term's fraction.

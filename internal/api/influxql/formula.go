@@ -25,7 +25,7 @@ func numberTerm(x float64, whole bool) term {
 
 // apply returns an operator or a function of some terms.
 func apply(op string, args ...term) term {
-	out := term{whole: slices.Contains([]string{"+", "-", "*", "%", "abs", "floor", "ceil", "round"}, op)}
+	out := term{whole: slices.Contains([]string{"+", "-", "*", "%", "&", "|", "^", "abs", "floor", "ceil", "round"}, op)}
 	for _, arg := range args {
 		out.Formula, out.whole = append(out.Formula, arg.Formula...), out.whole && arg.whole
 	}
@@ -57,8 +57,8 @@ func compileBy(apply func(string, ...term) term, e ql.Expr, leaf func(ql.Expr) (
 	case *ql.ParenExpr:
 		return compileBy(apply, e.Expr, leaf)
 	case *ql.BinaryExpr:
-		if !slices.Contains([]ql.Token{ql.ADD, ql.SUB, ql.MUL, ql.DIV, ql.MOD}, e.Op) {
-			return term{}, refuse("the operator %s is not supported in %.200s: use +, -, *, / or %%", e.Op, e.String())
+		if !slices.Contains([]ql.Token{ql.ADD, ql.SUB, ql.MUL, ql.DIV, ql.MOD, ql.BITWISE_AND, ql.BITWISE_OR, ql.BITWISE_XOR}, e.Op) {
+			return term{}, refuse("the operator %s is not supported in %.200s: use +, -, *, /, %%, &, | or ^", e.Op, e.String())
 		}
 		op, args = e.Op.String(), []ql.Expr{e.LHS, e.RHS}
 	case *ql.Call:

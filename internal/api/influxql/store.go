@@ -109,6 +109,9 @@ func (s *session) fold(ctx context.Context, sel selection, names []string, spec 
 	if err != nil {
 		return nil, refuse("%v", err)
 	}
+	if plan.Carries() {
+		return nil, refuse("previous() takes a stored field: move the condition into the subquery")
+	}
 	for _, one := range found {
 		_, work := plan.Stretch(one.T[0], one.T[len(one.T)-1], int64(len(one.T)))
 		if err := s.spendWork(int(work), fold.WorkNanos); err != nil {

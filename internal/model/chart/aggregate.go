@@ -151,6 +151,8 @@ type AggregateRequest struct {
 	// Grouped merges the series that share their name and the labels By.
 	Grouped bool
 	By      []string
+	Holding
+	Bins Bins // in place of Windows
 }
 
 // Point is a stored point.
@@ -252,6 +254,7 @@ type Aggregates struct {
 	Snapshot   string
 	Start, End int64
 	Functions  Functions
+	Binned     bool  // T has the numbers of bins
 	Rows       []Row // sorted by series.Compare
 	Table
 	Cost Cost

@@ -46,6 +46,7 @@ const (
 type Scope struct {
 	Selectors  []string        // bring the matches that have points in the range
 	Exact      []series.Series // always come, empty if need be
+	Derived    []Derived       // bring those of their series that have points in the range
 	Start, End int64           // half-open, in Unix nanoseconds
 	Snapshot   string          // a token, or "" for a fresh snapshot
 	Timeout    time.Duration
@@ -64,11 +65,17 @@ type Place struct {
 // EverySeries is the selector of a scope that names no series.
 const EverySeries = `{__name__!=""}`
 
+// Empty reports whether the scope names no series.
+func (s *Scope) Empty() bool { return len(s.Selectors)+len(s.Exact)+len(s.Derived) == 0 }
+
 // Whole returns all of the scope, as an error lists it when nothing narrower is known to be unreachable.
 func (s *Scope) Whole() []cluster.Gap {
 	names := slices.Clone(s.Selectors)
 	for _, exact := range s.Exact {
 		names = append(names, exact.String())
+	}
+	for i := range s.Derived {
+		names = append(names, s.Derived[i].Devices)
 	}
 	if len(names) == 0 {
 		names = []string{EverySeries}

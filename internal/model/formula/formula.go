@@ -3,10 +3,7 @@
 package formula
 
 import (
-	"math"
 	"slices"
-
-	"github.com/shardline/shardline/internal/base/portable"
 )
 
 // Formula is a program for a stack of columns, in postfix order.
@@ -25,57 +22,18 @@ const (
 	WholeRemainder = "whole %" // of integers, where x % 0 is 0
 )
 
-var unary = map[string]func(float64) float64{
-	"abs": math.Abs, "floor": math.Floor, "ceil": math.Ceil, "round": math.Round, "sqrt": math.Sqrt,
-	"exp": portable.Exp, "ln": portable.Log, "log2": portable.Log2, "log10": portable.Log10,
-	"sin": portable.Sin, "cos": portable.Cos, "tan": portable.Tan, "asin": portable.Asin, "acos": portable.Acos, "atan": portable.Atan,
-}
+// MaxSteps bounds the formulas that users may write.
+const MaxSteps = 256
 
-var binary = map[string]func(a, b float64) float64{
-	"+": func(a, b float64) float64 { return a + b },
-	"-": func(a, b float64) float64 { return a - b },
-	"*": func(a, b float64) float64 { return a * b },
-	"/": orZero(func(a, b float64) float64 { return a / b }),
-	"%": math.Mod, WholeRemainder: orZero(func(a, b float64) float64 { return math.Mod(a, b) + 0 }),
+// OfInput returns the formula that is one input and nothing else.
+func OfInput(place int) Formula { return Formula{{Op: Input, Number: float64(place)}} }
 
-	"pow": portable.Pow, "atan2": portable.Atan2, "log": portable.LogBase,
+// Names reports whether the formula uses an input.
+func (f Formula) Names(input int) bool { return slices.Contains(f, OfInput(input)[0]) }
 
-	"=":   func(a, b float64) float64 { return truth(a == b) },
-	"!=":  func(a, b float64) float64 { return truth(a < b || a > b) },
-	"<":   func(a, b float64) float64 { return truth(a < b) },
-	"<=":  func(a, b float64) float64 { return truth(a <= b) },
-	">":   func(a, b float64) float64 { return truth(a > b) },
-	">=":  func(a, b float64) float64 { return truth(a >= b) },
-	"AND": func(a, b float64) float64 { return truth(a == 1 && b == 1) },
-	"OR":  func(a, b float64) float64 { return truth(a == 1 || b == 1) },
-}
-
-// orZero makes a division by zero give zero, as in InfluxQL.
-func orZero(divide func(a, b float64) float64) func(a, b float64) float64 {
-	return func(a, b float64) float64 {
-		if b == 0 && !math.IsNaN(a) {
-			return 0
-		}
-		return divide(a, b)
-	}
-}
-
-func truth(holds bool) float64 {
-	if holds {
-		return 1
-	}
-	return 0
-}
-
-// Arity returns how many arguments an operator or a function takes, or 0 if there is no such thing.
-func Arity(op string) int {
-	switch {
-	case unary[op] != nil:
-		return 1
-	case binary[op] != nil:
-		return 2
-	}
-	return 0
+// HasBitwise reports whether the formula uses &, | or ^.
+func (f Formula) HasBitwise() bool {
+	return slices.ContainsFunc(f, func(s Step) bool { return s.Op == "&" || s.Op == "|" || s.Op == "^" })
 }
 
 // Valid reports whether the formula makes one column from so many inputs.
@@ -95,57 +53,7 @@ func (f Formula) Valid(inputs int) bool {
 // Nanos returns about how long a row takes.
 func (f Formula) Nanos() (total int64) {
 	for _, s := range f {
-		switch s.Op {
-		case "exp", "ln", "log2", "log10", "log", "pow", "sin", "cos", "tan", "asin", "acos", "atan", "atan2", "%", WholeRemainder:
-			total += 300
-		default:
-			total += 2
-		}
+		total += max(operators[s.Op].nanos, 1)
 	}
 	return total
-}
-
-// blockRows keeps the stack in the processor's cache.
-const blockRows = 512
-
-// Evaluator is the memory that formulas are worked out in. Its zero value is ready.
-type Evaluator struct{ stack []float64 }
-
-// Append appends so many rows of a Valid formula to dst. An input that is shorter repeats its last value.
-func (e *Evaluator) Append(dst []float64, f Formula, inputs [][]float64, rows int) []float64 {
-	for from := 0; from < rows; from += blockRows {
-		n := min(blockRows, rows-from)
-		stack := e.stack[:0]
-		for _, s := range f {
-			top := len(stack)
-			switch one, two := unary[s.Op], binary[s.Op]; {
-			case one != nil:
-				for i := top - n; i < top; i++ {
-					stack[i] = one(stack[i])
-				}
-			case two != nil:
-				left := stack[top-2*n : top-n]
-				for i, right := range stack[top-n:] {
-					left[i] = two(left[i], right)
-				}
-				stack = stack[:top-n]
-			case s.Op == Number:
-				stack = pad(stack, s.Number, top+n)
-			default:
-				in := inputs[int(s.Number)]
-				stack = pad(append(stack, in[min(from, len(in)):min(from+n, len(in))]...), in[len(in)-1], top+n)
-			}
-		}
-		dst, e.stack = append(dst, stack...), stack
-	}
-	return dst
-}
-
-func pad(column []float64, with float64, length int) []float64 {
-	from := len(column)
-	column = slices.Grow(column, length-from)[:length]
-	for i := from; i < length; i++ {
-		column[i] = with
-	}
-	return column
 }

@@ -61,6 +61,10 @@ func (a absent) Fold(_ context.Context, req *fold.Request) (*fold.Answer, error)
 	return nil, a.failure(&req.Scope)
 }
 
+func (a absent) States(_ context.Context, req *chart.StatesRequest) (*chart.States, error) {
+	return nil, a.failure(&req.Scope)
+}
+
 func (a absent) Aggregate(_ context.Context, req *chart.AggregateRequest) (*chart.Aggregates, error) {
 	return nil, a.failure(&req.Scope)
 }

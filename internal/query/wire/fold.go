@@ -8,7 +8,6 @@ import (
 	"github.com/shardline/shardline/internal/format/manifest"
 	"github.com/shardline/shardline/internal/model/chart"
 	"github.com/shardline/shardline/internal/model/cluster"
-	"github.com/shardline/shardline/internal/model/formula"
 	"github.com/shardline/shardline/internal/model/series"
 	"github.com/shardline/shardline/internal/sampling/fold"
 )
@@ -43,7 +42,9 @@ type FoldSpec struct {
 	Reducers, Where []foldTerm
 	Operands        []foldOperand
 	By, Fields      []string
-	Apart           bool
+	Apart, Previous bool
+	BinsOf          string
+	BinWidth        float64
 }
 
 type foldTerm struct {
@@ -166,15 +167,13 @@ func GroupHash(group series.Series) uint64 {
 
 // FoldSpecOf is the form in which a fold.Spec travels.
 func FoldSpecOf(s *fold.Spec) FoldSpec {
-	out := FoldSpec{Every: s.Every, Offset: s.Offset, Edges: s.Edges, By: s.By, Fields: s.Fields, Apart: s.Apart}
+	out := FoldSpec{Every: s.Every, Offset: s.Offset, Edges: s.Edges, By: s.By, Fields: s.Fields, Apart: s.Apart, Where: termsOf(s.Where)}
+	out.Previous, out.BinsOf, out.BinWidth = s.Previous, s.Bins.Of, s.Bins.Width
 	for _, r := range s.Reducers {
 		out.Reducers = append(out.Reducers, foldTerm{string(r.Op), r.Arg})
 	}
-	for _, step := range s.Where {
-		out.Where = append(out.Where, foldTerm(step))
-	}
 	for _, o := range s.Operands {
-		out.Operands = append(out.Operands, foldOperand(o))
+		out.Operands = append(out.Operands, foldOperand{o.Field, o.Selector})
 	}
 	return out
 }
@@ -182,14 +181,12 @@ func FoldSpecOf(s *fold.Spec) FoldSpec {
 // Plan undoes FoldSpecOf.
 func (s *FoldSpec) Plan() (*fold.Plan, error) {
 	out := &fold.Spec{Windows: chart.Windows{Every: s.Every, Offset: s.Offset, Edges: s.Edges}, By: s.By, Fields: s.Fields, Apart: s.Apart}
+	out.Where, out.Previous, out.Bins = formulaOf(s.Where), s.Previous, chart.Bins{Of: s.BinsOf, Width: s.BinWidth}
 	for _, r := range s.Reducers {
 		out.Reducers = append(out.Reducers, fold.Reducer{Op: fold.Op(r.Op), Arg: r.Number})
 	}
-	for _, step := range s.Where {
-		out.Where = append(out.Where, formula.Step(step))
-	}
 	for _, o := range s.Operands {
-		out.Operands = append(out.Operands, fold.Operand(o))
+		out.Operands = append(out.Operands, fold.Operand{Field: o.Field, Selector: o.Selector})
 	}
 	return fold.NewPlan(out)
 }

@@ -652,8 +652,8 @@ func (z *FoldSize) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *FoldSpec) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 9
-	o = append(o, 0x99)
+	// array header, size 12
+	o = append(o, 0x9c)
 	o = msgp.AppendInt64(o, z.Every)
 	o = msgp.AppendInt64(o, z.Offset)
 	o = msgp.AppendArrayHeader(o, uint32(len(z.Edges)))
@@ -690,6 +690,9 @@ func (z *FoldSpec) MarshalMsg(b []byte) (o []byte, err error) {
 		o = msgp.AppendString(o, z.Fields[za0006])
 	}
 	o = msgp.AppendBool(o, z.Apart)
+	o = msgp.AppendBool(o, z.Previous)
+	o = msgp.AppendString(o, z.BinsOf)
+	o = msgp.AppendFloat64(o, z.BinWidth)
 	return
 }
 
@@ -930,6 +933,30 @@ func (z *FoldSpec) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.Previous, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Previous")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.BinsOf, bts, err = msgp.ReadStringBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "BinsOf")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.BinWidth, bts, err = msgp.ReadFloat64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "BinWidth")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -964,7 +991,7 @@ func (z *FoldSpec) Msgsize() (s int) {
 	for za0006 := range z.Fields {
 		s += msgp.StringPrefixSize + len(z.Fields[za0006])
 	}
-	s += msgp.BoolSize
+	s += msgp.BoolSize + msgp.BoolSize + msgp.StringPrefixSize + len(z.BinsOf) + msgp.Float64Size
 	return
 }
 

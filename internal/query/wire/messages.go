@@ -90,6 +90,7 @@ type ResolveRequest struct {
 	KeepSealed bool
 	// Timeout, if not zero, is the query's. Selectors that cannot be matched within it are refused.
 	Timeout time.Duration
+	Scan    *ScanAsk
 }
 
 type Reduction struct {

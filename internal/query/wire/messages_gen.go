@@ -1254,8 +1254,8 @@ func (z *Reduction) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *ResolveRequest) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 12
-	o = append(o, 0x9c)
+	// array header, size 13
+	o = append(o, 0x9d)
 	// array header, size 3
 	o = append(o, 0x93)
 	o = msgp.AppendString(o, z.Ticket.Client)
@@ -1294,6 +1294,15 @@ func (z *ResolveRequest) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.AppendInt(o, z.Draw)
 	o = msgp.AppendBool(o, z.KeepSealed)
 	o = msgp.AppendDuration(o, z.Timeout)
+	if z.Scan == nil {
+		o = msgp.AppendNil(o)
+	} else {
+		o, err = z.Scan.MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Scan")
+			return
+		}
+	}
 	return
 }
 
@@ -1462,6 +1471,25 @@ func (z *ResolveRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		if msgp.IsNil(bts) {
+			bts, err = msgp.ReadNilBytes(bts)
+			if err != nil {
+				return
+			}
+			z.Scan = nil
+		} else {
+			if z.Scan == nil {
+				z.Scan = new(ScanAsk)
+			}
+			bts, err = z.Scan.UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Scan")
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -1485,6 +1513,11 @@ func (z *ResolveRequest) Msgsize() (s int) {
 		s += z.Groups[za0002].Msgsize()
 	}
 	s += msgp.IntSize + msgp.IntSize + z.After.Msgsize() + z.Reduce.Msgsize() + msgp.IntSize + msgp.BoolSize + msgp.DurationSize
+	if z.Scan == nil {
+		s += msgp.NilSize
+	} else {
+		s += z.Scan.Msgsize()
+	}
 	return
 }
 

@@ -43,6 +43,9 @@ func (w *Worker) serveResolve(ctx context.Context, data []byte) (*wire.Reply, er
 	if of := d.spec.Aggregation; of != nil {
 		sel.MaxSeries, sel.OnlyLast = wire.MaxAggregateSeries, of.Single() && of.Functions == chart.SetOf(chart.Last)
 	}
+	if req.Scan != nil {
+		sel.MaxSeries, sel.OnlyLast = wire.MaxAggregateSeries, req.Scan.OnlyLast
+	}
 	var err error
 	if sel.Selectors, err = parseSelectors(req.Selectors); err != nil {
 		return nil, fmt.Errorf("decode %s: %w", wire.ResolveMethod, err)
@@ -212,6 +215,7 @@ func (d *describer) add(view *home.View) {
 		switch n := len(times); {
 		case n <= d.travel && (s.Runs > 0 || n <= shortHead):
 			d.travel -= n
+		case d.req.Scan != nil && len(view.T) <= wire.MostShared && slices.Contains(d.req.Scan.Shared, view.Series):
 		case beforeRun && n <= wire.StrayPoints:
 		case d.wanted.take(view.ID, n, d.spec.Points):
 		case len(view.T) <= loneHead && d.sealedApart(view):
@@ -266,6 +270,9 @@ func (d *describer) add(view *home.View) {
 	p := wire.SeriesPlan{ID: view.ID, Series: view.Series, Segments: d.segments[firstSegment:], Runs: d.runs[firstRun:], Loose: loose, Holes: view.Hidden}
 	p.UnchangedBefore, p.Integer = view.UnchangedBefore, view.Type == series.Integer
 	b := wire.BillFor(d.spec, &p)
+	if d.req.Scan != nil {
+		b = wire.ScanBill(&p)
+	}
 	d.wanted.omit(&p)
 	d.plan.Series = append(d.plan.Series, p)
 	d.plan.Bill.Add(b)

@@ -6,9 +6,7 @@ import (
 	"fmt"
 	"sync"
 	"sync/atomic"
-	"time"
 
-	"github.com/shardline/shardline/internal/admission"
 	"github.com/shardline/shardline/internal/base/exact"
 	"github.com/shardline/shardline/internal/base/sched"
 	"github.com/shardline/shardline/internal/format/manifest"
@@ -25,7 +23,6 @@ import (
 // foldCall is one wire.FoldRequest at a worker.
 type foldCall struct {
 	wire.FoldRequest
-	worker    *Worker
 	plan      *fold.Plan
 	spec      stitch.Spec // asks for what the plan needs of stored summaries
 	turn      *turn
@@ -36,7 +33,7 @@ type foldCall struct {
 
 // serveFold answers each home group or batch by itself, on as many cores as are free.
 func (w *Worker) serveFold(ctx context.Context, data []byte) (*wire.Reply, error) {
-	call := &foldCall{worker: w}
+	call := new(foldCall)
 	_, err := call.UnmarshalMsg(data)
 	if err == nil {
 		call.plan, err = call.Spec.Plan()
@@ -50,14 +47,11 @@ func (w *Worker) serveFold(ctx context.Context, data []byte) (*wire.Reply, error
 	call.turn = w.turnOf(call.Ticket)
 	call.spec = stitch.Spec{Start: call.Start, End: call.End, Aggregation: &chart.Aggregation{Windows: call.plan.Windows, Functions: call.plan.Functions}}
 	results := make([]wire.Result, len(call.Homes)+len(call.Batches))
-	width := min(len(results), w.cfg.Cores)
-	if w.cfg.Store.Cold() { // most will be waiting for the disk
-		width = min(len(results), w.cfg.Tasks/2)
-	}
+	width := w.widthFor(len(results))
 	call.matching = w.newMatching(call.turn, call.selectors, call.Timeout, len(call.Homes), min(width, w.cfg.Cores))
 	call.matching.scans = 2
 	_ = sched.Each(w.rt, len(results), width, func(i int) (err error) { // each fails alone
-		task := &foldTask{foldCall: call, ctx: ctx, core: core{turn: call.turn, late: time.Duration(i)}}
+		task := &foldTask{foldCall: call, longTask: w.newLongTask(ctx, call.turn, i)}
 		if i < len(call.Homes) {
 			results[i].Data, err = task.answerHome(&call.Homes[i])
 		} else {
@@ -74,13 +68,12 @@ func (w *Worker) serveFold(ctx context.Context, data []byte) (*wire.Reply, error
 	return call.turn.reply(results, width), nil
 }
 
-// foldTask is the work on one home group or batch, and its paged.Task.
+// foldTask is the work on one home group or batch.
 type foldTask struct {
 	*foldCall
 	*foldScratch
-	ctx  context.Context
-	core core
-	out  wire.Folded
+	longTask
+	out wire.Folded
 }
 
 type foldScratch struct {
@@ -100,21 +93,9 @@ type operand struct {
 
 var foldScratchPool = sync.Pool{New: func() any { return new(foldScratch) }}
 
-func (t *foldTask) Place() (admission.Flow, time.Duration) {
-	return t.turn.flow, t.turn.born + t.core.late
-}
-func (t *foldTask) Bill(disk time.Duration)      { t.turn.disk.Add(int64(disk)) }
-func (t *foldTask) Park(wait func() error) error { return t.core.without(t.ctx, wait) }
-
-// run calls f on a core, as one of the node's open tasks.
+// run is onCore with scratch memory.
 func (t *foldTask) run(f func() error) error {
-	w := t.worker
-	if err := w.open.Acquire(t.ctx, t.turn.flow, t.turn.born, 1); err != nil {
-		return err
-	}
-	defer w.open.Release(t.turn.flow, 1)
-	return t.core.run(t.ctx, func() (err error) {
-		defer w.contain(&err)
+	return t.onCore(func() (err error) {
 		s := foldScratchPool.Get().(*foldScratch)
 		t.foldScratch, t.out = s, wire.Folded{}
 		s.folder.Reset(t.plan)
@@ -133,10 +114,7 @@ func (t *foldTask) pause() error {
 	if !t.Quote && t.bytes.Load()+t.folder.Bytes() > t.Allowance {
 		return wire.TooManyValues(t.Allowance)
 	}
-	if t.worker.rt.Now()-t.core.on.Began < wire.WorkTime(wire.ChunkWork) {
-		return nil
-	}
-	return t.core.without(t.ctx, t.ctx.Err)
+	return t.giveWay()
 }
 
 // closeGroup adds the folder's sheet to the answer.
@@ -190,9 +168,7 @@ func (t *foldTask) foldPatch(b *wire.Batch, files []*slice.File, p *wire.Patch) 
 	}
 	for _, ends := range t.folder.End() {
 		t.bytes.Add(fold.EndsBytes)
-		t.out.Ends = append(t.out.Ends, wire.StretchEnds{
-			Group: p.Group, ID: p.ID, FirstT: ends.First.T, LastT: ends.Last.T, FirstV: ends.First.V, LastV: ends.Last.V, Steps: ends.Steps,
-		})
+		t.out.Ends = append(t.out.Ends, wire.StretchEndsOf(p.Group, p.ID, ends))
 	}
 	return t.pause()
 }

@@ -85,6 +85,7 @@ func New(cfg Config) *Worker {
 	cfg.Endpoint.Handle(wire.ResolveMethod, w.serveResolve)
 	cfg.Endpoint.Handle(wire.WorkMethod, w.serveWork)
 	cfg.Endpoint.Handle(wire.FoldMethod, w.serveFold)
+	cfg.Endpoint.Handle(wire.ScanMethod, w.serveScan)
 	wire.CopyMethod.Handle(cfg.Net, w.serveCopy)
 	wire.HasMethod.Handle(cfg.Net, w.serveHas)
 	return w

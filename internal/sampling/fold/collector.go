@@ -75,7 +75,7 @@ func (c *Collector) Rows() ([]Row, error) {
 		}
 		lines := g.drawLines(p, &m.cell)
 		err := m.each(p, g.sheets, func(whole *cell) {
-			if whole.Count == 0 {
+			if whole.Count == 0 && !p.Previous {
 				return
 			}
 			points = true

@@ -114,7 +114,7 @@ func (f *Folder) Points(t []int64, v []float64, tests uint32, column Column) {
 				n = i
 			}
 		}
-		f.add(t[:n], v[:n])
+		f.addTo(&f.cell, t[:n], v[:n])
 		t, v = t[n:], v[n:]
 	}
 }
@@ -165,9 +165,9 @@ func (f *Folder) reach(next chart.Point, mayBeLast bool) {
 	}
 }
 
-// add takes points of the cell's window.
-func (f *Folder) add(t []int64, v []float64) {
-	p, c := f.plan, &f.cell
+// addTo takes points of a cell's window.
+func (f *Folder) addTo(c *cell, t []int64, v []float64) {
+	p := f.plan
 	at := func(i int) chart.Point { return chart.Point{T: t[i], V: v[i]} }
 	w := chart.Window{Count: int64(len(t))}
 	w.Results[chart.First], w.Results[chart.Last], f.ends.Last = at(0), at(len(t)-1), at(len(t)-1)

@@ -88,7 +88,7 @@ func (p *Plan) CellBytes() int64 {
 			size += itemBytes - 2
 		}
 	}
-	for _, has := range []bool{p.Functions.Adds(), p.squares, p.squares, p.area != "", p.area != ""} {
+	for _, has := range []bool{p.Functions.Adds(), p.squares, p.squares, p.hasArea(), p.hasArea()} {
 		if has {
 			size += totalBytes
 		}
@@ -118,6 +118,8 @@ func (b *Price) Add(p *Plan, s Size, lone bool) {
 		b.Bytes += s.Stretches * EndsBytes
 	}
 	switch {
+	case p.Binned():
+		b.ItemBytes += s.Points * (p.CellBytes() + valueBytes*int64(len(p.Reducers)))
 	case !p.histogram:
 		b.ItemBytes += s.Kept*itemBytes + p.keeps(windows, s.Points)*valueBytes
 	case !p.settles:

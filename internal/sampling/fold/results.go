@@ -8,7 +8,7 @@ import (
 	"github.com/shardline/shardline/internal/model/chart"
 )
 
-// appendResults appends what reducer i gives for a whole window that has points.
+// appendResults appends what reducer i gives for a whole window that has points, or in which a value holds.
 func (c *cell) appendResults(dst []Value, p *Plan, i int) []Value {
 	r, one := p.Reducers[i], chart.Point{}
 	c.tidy(p)
@@ -33,6 +33,11 @@ func (c *cell) appendResults(dst []Value, p *Plan, i int) []Value {
 			dst = append(dst, Value{c.T, it.T, it.V})
 		}
 		return dst
+	case Durations:
+		for _, it := range c.items {
+			dst = append(dst, Value{c.T, it.n, it.V})
+		}
+		return dst
 	default:
 		one = c.stored(r.Op)
 	}
@@ -43,12 +48,14 @@ func (c *cell) appendResults(dst []Value, p *Plan, i int) []Value {
 }
 
 func (c *cell) stored(op Op) chart.Point {
-	switch f, _ := chart.ParseFunction(string(op)); f {
-	case chart.Count:
+	switch f, _ := chart.ParseFunction(string(op)); {
+	case f == chart.Count:
 		return chart.Point{V: float64(c.Count)}
-	case chart.Sum:
+	case f == chart.Sum:
 		return chart.Point{V: c.total.Quotient(1)}
-	case chart.Mean:
+	case c.Count == 0:
+		return chart.Point{V: math.Inf(1)}
+	case f == chart.Mean:
 		return chart.Point{V: c.total.Quotient(c.Count)}
 	default:
 		return c.Results[f]

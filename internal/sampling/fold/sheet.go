@@ -58,7 +58,7 @@ func (w *sheetWriter) cell(p *Plan, c *cell) {
 			w.data[len(w.data)-1] = 2 // the varint 1
 		}
 	}
-	if p.area != "" {
+	if p.hasArea() {
 		w.data = c.area.Append(w.data)
 		w.int(c.span.Hi)
 		w.int(int64(c.span.Lo))
@@ -122,7 +122,7 @@ func (r *sheetReader) mergeInto(p *Plan, c *cell) {
 		r.addTo(&c.squares)
 		c.beyond = r.Varint() != 0 || c.beyond
 	}
-	if p.area != "" {
+	if p.hasArea() {
 		r.addTo(&c.area)
 		c.span = c.span.Add(exact.Int128{Hi: r.Varint(), Lo: uint64(r.Varint())})
 	}

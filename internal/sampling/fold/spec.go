@@ -36,6 +36,8 @@ const (
 	Bottom   Op = "bottom"
 	Earliest Op = "earliest"
 	Latest   Op = "latest"
+	// Durations gives each value that holds in a window, with how long it does in place of its time. It needs Previous, and stands alone.
+	Durations Op = "durations"
 )
 
 // Reducer is an Op with its argument.
@@ -54,7 +56,10 @@ func ReducersOf(functions chart.Functions) (all []Reducer) {
 
 // Operand is an input of a condition: the value of a field of the same device at the same time, or whether a selector
 // matches the device.
-type Operand struct{ Field, Selector string }
+type Operand struct {
+	Field, Selector string
+	Previous        bool // it is the field's value that holds at that time
+}
 
 // MaxOperands bounds those of one condition.
 const MaxOperands = 32
@@ -70,6 +75,9 @@ type Spec struct {
 	Where    formula.Formula
 	Operands []Operand
 	Fields   []string
+	// With Previous, a window comes if a value holds in it, and means over time are those of the held values.
+	chart.Holding
+	Bins chart.Bins // in place of Windows
 }
 
 // Request asks for the folds of a Scope.
@@ -125,14 +133,15 @@ func NewPlan(s *Spec) (*Plan, error) {
 	p := &Plan{Spec: s}
 	valid := len(s.Reducers) > 0 && len(s.Operands) <= MaxOperands && (len(s.Where) == 0 || s.Where.Valid(len(s.Operands))) &&
 		s.Every >= 0 && s.Offset >= 0 && s.Offset < max(s.Every, 1) && slices.IsSorted(s.Edges)
+	valid = valid && s.Hold >= 0 && (!p.Binned() || s.Bins.Width > 0 && s.Single() && !s.Previous)
 	for _, r := range s.Reducers {
 		valid = valid && p.need(r)
 	}
-	if !valid || p.histogram && p.kept.Op != "" {
+	if !valid || p.histogram && p.kept.Op != "" || p.Binned() && p.area != "" {
 		return nil, errSpec
 	}
-	p.settles = p.histogram && !slices.Contains(s.Reducers, Reducer{Op: Distinct})
-	p.open = p.kept.Op != "" && len(s.Where) > 0 ||
+	p.settles = p.histogram && !slices.Contains(s.Reducers, Reducer{Op: Distinct}) && !s.Previous
+	p.open = p.Binned() || p.kept.Op != "" && len(s.Where) > 0 ||
 		p.histogram && !slices.ContainsFunc(s.Reducers, func(r Reducer) bool { return r.Op == Median || r.Op == Percentile })
 	p.tests = make([]selector.Selector, len(s.Operands))
 	for i, o := range s.Operands {
@@ -153,7 +162,13 @@ func (p *Plan) need(r Reducer) (ok bool) {
 		p.Functions |= chart.SetOf(chart.Min, chart.Max)
 	case Stddev:
 		p.Functions, p.squares = p.Functions|chart.SetOf(chart.Sum), true
+	case Durations:
+		p.histogram = true
+		return p.Previous && len(p.Reducers) == 1
 	case Integral, weightedMean:
+		if p.Previous {
+			return r.Op == weightedMean
+		}
 		ok = (p.area == "" || p.area == r.Op) && (r.Op != Integral || r.Arg >= 1 && r.Arg < math.MaxInt64)
 		p.Functions, p.area = p.Functions|chart.SetOf(chart.Sum, chart.Last), r.Op
 		return ok
@@ -172,8 +187,22 @@ func (p *Plan) need(r Reducer) (ok bool) {
 
 // Stored reports whether stored summaries have all that is needed, so that few raw points must be read.
 func (p *Plan) Stored() bool {
-	return len(p.Where) == 0 && !p.squares && p.area == "" && !p.histogram && p.kept.Op == ""
+	return len(p.Where) == 0 && !p.squares && p.area == "" && !p.histogram && p.kept.Op == "" && !p.Carries()
 }
+
+// Carries reports whether a stretch depends on the points before it, as values hold from there.
+func (p *Plan) Carries() bool {
+	return p.Previous || p.Binned() || slices.ContainsFunc(p.Operands, func(o Operand) bool { return o.Previous })
+}
+
+// Binned reports whether the plan has Bins.
+func (p *Plan) Binned() bool { return p.Bins.Of != "" }
+
+// TakesPoints reports whether any result is about points, and not only about the values that hold.
+func (p *Plan) TakesPoints() bool { return p.Reducers[0].Op != Durations }
+
+// hasArea reports whether a cell has an area and a span.
+func (p *Plan) hasArea() bool { return p.area != "" || p.Previous && p.TakesPoints() }
 
 // Ordered reports whether the parts of a series must not interleave in time.
 func (p *Plan) Ordered() bool { return p.area != "" || p.settles }

@@ -1,0 +1,93 @@
+package api
+
+import (
+	"fmt"
+	"maps"
+	"slices"
+
+	"github.com/shardline/shardline/internal/api/influxql"
+	"github.com/shardline/shardline/internal/model/chart"
+	"github.com/shardline/shardline/internal/model/series"
+)
+
+// itemJSON is an object in a request's series: one exact series, or a formula.
+type itemJSON struct {
+	Name   string            `json:"name"`
+	Labels map[string]string `json:"labels"`
+
+	Expr    *string           `json:"expr"`
+	Devices string            `json:"devices"`
+	Where   string            `json:"where"`
+	With    map[string]string `json:"with"`
+	Hold    scalar            `json:"hold"`
+}
+
+// addObject adds an item, which is at some place in the request.
+func (l *selectorList) addObject(text []byte, place string) error {
+	var item itemJSON
+	if err := decodeStrictly(text, &item, place); err != nil {
+		return err
+	}
+	switch {
+	case item.Expr != nil:
+		return l.addDerived(&item, place)
+	case item.Devices != "" || item.Where != "" || item.With != nil || item.Hold != "":
+		return badField(place+".expr", "it is missing, and devices, where, with and hold belong to a formula")
+	case len(l.scope.Exact) == maxExactSeries:
+		return fmt.Errorf("a request may name at most %d series", maxExactSeries)
+	}
+	s, err := series.New(item.Name, item.Labels)
+	l.scope.Exact = append(l.scope.Exact, s)
+	return err
+}
+
+func (l *selectorList) addDerived(item *itemJSON, place string) (err error) {
+	switch err := series.CheckName([]byte(item.Name)); {
+	case err != nil:
+		return badField(place+".name", "%v", err)
+	case item.Labels != nil:
+		return badField(place+".labels", "a formula's series have the labels of their devices, which devices chooses")
+	case item.Devices == "":
+		return badField(place+".devices", `it is missing; give a selector of labels, such as {site="north"}`)
+	case len(l.scope.Derived) == maxDerived:
+		return badField(place, "a request may have at most %d formulas", maxDerived)
+	}
+	d, formulas := chart.Derived{Name: item.Name, Devices: item.Devices}, influxql.Formulas{With: item.With}
+	if d.Expr, err = formulas.Compile(*item.Expr); err != nil {
+		return badField(place+".expr", "%v", err)
+	}
+	if len(formulas.Inputs) == 0 {
+		return badField(place+".expr", "it names no series, so it would have no points")
+	}
+	if item.Where != "" {
+		if d.Where, err = formulas.Compile(item.Where); err != nil {
+			return badField(place+".where", "%v", err)
+		}
+	}
+	if d.Hold, err = parseLength(item.Hold, place+".hold"); err != nil {
+		return err
+	}
+	for _, name := range slices.Sorted(maps.Keys(item.With)) {
+		if !formulas.Names(name) { // it is probably misspelt, and the formula would quietly take a field in its place
+			return badField(place+".with", "neither expr nor where names %.64q", name)
+		}
+		if err := l.price(item.With[name], fmt.Sprintf("%s.with.%.64s", place, name)); err != nil {
+			return err
+		}
+	}
+	d.Inputs = formulas.Inputs
+	l.scope.Derived = append(l.scope.Derived, d)
+	return l.price(item.Devices, place+".devices")
+}
+
+// parseLength reads a field that is a positive duration. It returns zero for one that was left out.
+func parseLength(text scalar, field string) (int64, error) {
+	if text == "" {
+		return 0, nil
+	}
+	nanos, err := parseNanos(text)
+	if err != nil {
+		return 0, badField(field, "%.32q is not a positive duration such as \"10m\", or a positive integer of nanoseconds", text)
+	}
+	return nanos, nil
+}

@@ -1,0 +1,96 @@
+package scan
+
+import (
+	"math"
+	"sort"
+
+	"github.com/shardline/shardline/internal/model/chart"
+	"github.com/shardline/shardline/internal/model/formula"
+	"github.com/shardline/shardline/internal/sampling/derive"
+	"github.com/shardline/shardline/internal/sampling/stitch"
+)
+
+// Lasts finds the last point that an input has before a time. Only a file or a head can tell its value, or whether it has been
+// deleted, so Lasts collects questions, and must be asked again once those are answered.
+type Lasts struct {
+	known map[lastOf]*Question
+	open  []*Question
+}
+
+type lastOf struct {
+	*Source
+	upTo int64
+}
+
+// Question asks for the last point of a Span that has one source. Its Line is that source's series.
+type Question struct {
+	Span
+	Answer   derive.Carry
+	Answered bool
+}
+
+var itself = &Item{Program: derive.Program{Inputs: make([]derive.Input, 1), Expr: formula.OfInput(0)}}
+
+// Questions returns those that have come up since the last call.
+func (l *Lasts) Questions() []*Question {
+	open := l.open
+	l.open = nil
+	return open
+}
+
+// Carried returns what each input of a line carries into a time, or nil if that takes more answers. Unless every is set, it
+// leaves out those that make no difference to a span that begins there.
+func (l *Lasts) Carried(all Sources, line *Line, t int64, every bool) []derive.Carry {
+	carried, whole := make([]derive.Carry, len(line.Inputs)), true
+	for i, name := range line.Inputs {
+		switch it := line.Item; {
+		case it.origins[i].test != nil:
+			if carried[i] = (derive.Carry{Point: chart.Point{T: math.MinInt64}, Has: true}); it.origins[i].test.Matches(line.Series) {
+				carried[i].V = 1
+			}
+		case every:
+			whole = l.before(&carried[i], all[name], t, 0) && whole
+		case it.NeedsCarry(i):
+			whole = l.before(&carried[i], all[name], t, it.Inputs[i].Hold) && whole
+		}
+	}
+	if !whole {
+		return nil
+	}
+	return carried
+}
+
+// before reports whether it knows the last point before t. It may leave out one that holds no longer.
+func (l *Lasts) before(last *derive.Carry, sources []*Source, t, hold int64) bool {
+	n := sort.Search(len(sources), func(i int) bool { return sources[i].First >= t })
+	for ; n > 0 && !last.Has && derive.HeldUntil(sources[n-1].Last, hold) >= t; n-- {
+		q := l.ask(sources[n-1], min(sources[n-1].Last, t-1))
+		if !q.Answered {
+			return false
+		}
+		*last = q.Answer
+	}
+	return true
+}
+
+func (l *Lasts) ask(s *Source, upTo int64) *Question {
+	q := l.known[lastOf{s, upTo}]
+	if q != nil {
+		return q
+	}
+	if q = new(Question); l.known == nil {
+		l.known = map[lastOf]*Question{}
+	}
+	if l.known[lastOf{s, upTo}] = q; !s.anywhere() {
+		sources := [][]*Source{{s}}
+		q.Span = Span{Sites: sitesOf(sources), Line: &Line{Series: s.Plan.Series, Item: itself}, First: s.First, Last: upTo, sources: sources}
+		l.open = append(l.open, q)
+		return q
+	}
+	if n := sort.Search(s.loose.Len(), func(i int) bool { return s.loose.Time(i) > upTo }); n > 0 {
+		t, v := s.loose[(n-1)*stitch.PointBytes:n*stitch.PointBytes].AppendTo(nil, nil)
+		q.Answer = derive.Carry{Point: chart.Point{T: t[0], V: v[0]}, Has: true}
+	}
+	q.Answered = true
+	return q
+}

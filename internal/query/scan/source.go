@@ -1,0 +1,93 @@
+package scan
+
+import (
+	"cmp"
+	"slices"
+	"sort"
+
+	"github.com/shardline/shardline/internal/model/cluster"
+	"github.com/shardline/shardline/internal/model/series"
+	"github.com/shardline/shardline/internal/net/scatter"
+	"github.com/shardline/shardline/internal/query/wire"
+	"github.com/shardline/shardline/internal/sampling/stitch"
+)
+
+// Group is a home group, as one plan of it has it.
+type Group struct {
+	At       wire.GroupAt
+	Files    []cluster.FileRef
+	Replicas []cluster.NodeID
+}
+
+// Source is a segment of a stored series.
+type Source struct {
+	*wire.Segment
+	Plan  *wire.SeriesPlan
+	group *Group
+	runs  []uint32
+	loose stitch.Points
+}
+
+// anywhere reports whether all its points have come with the plan.
+func (s *Source) anywhere() bool { return len(s.runs) == 0 && !s.AtHome }
+
+// likely returns about how many points it has in [first, last], which it overlaps.
+func (s *Source) likely(first, last int64) int64 {
+	share := (float64(uint64(min(s.Last, last)-max(s.First, first))) + 1) / (float64(uint64(s.Last-s.First)) + 1)
+	return min(s.Count, int64(float64(s.Count-s.Excess)*share)+2)
+}
+
+// Sources has those of each series, in time order.
+type Sources map[series.Series][]*Source
+
+// Add takes a group's plans, which must be for a later range than any added before.
+func (all Sources) Add(g *Group, plans []wire.SeriesPlan) {
+	for i := range plans {
+		p := &plans[i]
+		runs, loose := p.Runs, p.Loose
+		for k := range p.Segments {
+			s := &p.Segments[k]
+			size := int(s.Loose) * stitch.PointBytes
+			all[p.Series] = append(all[p.Series], &Source{s, p, g, runs[:s.Runs], loose[:size]})
+			runs, loose = runs[s.Runs:], loose[size:]
+		}
+	}
+}
+
+// within returns those of a series' sources that overlap [first, last].
+func within(sources []*Source, first, last int64) []*Source {
+	sources = sources[sort.Search(len(sources), func(i int) bool { return sources[i].Last >= first }):]
+	return sources[:sort.Search(len(sources), func(i int) bool { return sources[i].First > last })]
+}
+
+// sitesOf returns where some sources can be read together. The near nodes are those that have most of the points. No nodes
+// means anywhere.
+func sitesOf(inputs [][]*Source) (at scatter.Sites) {
+	const mostNodes = 64
+	held := map[cluster.NodeID]int64{}
+	var home []cluster.NodeID
+	for _, sources := range inputs {
+		for _, s := range sources {
+			if s.AtHome {
+				home = s.group.Replicas
+			}
+			for _, run := range s.runs {
+				for _, id := range s.group.Files[run].Holders {
+					if held[id] == 0 {
+						at.Nodes = append(at.Nodes, id)
+					}
+					held[id] += 1 + s.Count/int64(len(s.runs))
+				}
+			}
+		}
+	}
+	if home != nil {
+		at.Nodes = slices.Clone(home)
+	}
+	slices.SortFunc(at.Nodes, func(a, b cluster.NodeID) int { return cmp.Or(cmp.Compare(held[b], held[a]), cmp.Compare(a, b)) })
+	// Borrowing a short run costs less than leaving the work to fewer nodes.
+	for at.Nodes = at.Nodes[:min(len(at.Nodes), mostNodes)]; at.Near < len(at.Nodes) && 8*held[at.Nodes[at.Near]] >= 7*held[at.Nodes[0]]; {
+		at.Near++
+	}
+	return at
+}

@@ -1,0 +1,168 @@
+package worker
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"iter"
+	"slices"
+	"time"
+
+	"github.com/shardline/shardline/internal/base/locks"
+	"github.com/shardline/shardline/internal/base/sched"
+	"github.com/shardline/shardline/internal/format/slice"
+	"github.com/shardline/shardline/internal/model/cluster"
+	"github.com/shardline/shardline/internal/query/cache"
+	"github.com/shardline/shardline/internal/query/wire"
+)
+
+// The inputs of a span may lie on different nodes, as a turbine's and a mast's do. The worker then borrows just the runs that it
+// lacks, where the store would fetch their whole files.
+const (
+	mostBorrowedBytes = 16 << 20 // of one run
+	borrowTimeout     = time.Second
+)
+
+// runAt names a run by its series, and by an index in wire.ScanRequest.Files.
+type runAt struct{ file, id uint32 }
+
+// borrowedRuns lets a call's tasks share the runs that lie elsewhere.
+type borrowedRuns struct {
+	mu    locks.Mutex[borrowedRuns]
+	loans map[runAt]*loan
+}
+
+type loan struct {
+	uses int           // by tasks that have not ended
+	done chan struct{} // nil until a task has begun to fetch it
+	run  *slice.Run    // nil if that failed
+	kept *cache.Copy   // if it is one
+}
+
+// expect counts the uses of each run that this node does not hold.
+func (b *borrowedRuns) expect(call *scanCall) {
+	b.loans = map[runAt]*loan{}
+	for i := range call.Tasks {
+		for at := range call.runsOf(&call.Tasks[i]) {
+			if !slices.Contains(call.Files[at.file].Holders, call.worker.cfg.Net.Self()) {
+				b.loans[at] = cmp.Or(b.loans[at], new(loan))
+				b.loans[at].uses++
+			}
+		}
+	}
+}
+
+func (call *scanCall) runsOf(t *wire.ScanTask) iter.Seq[runAt] {
+	return func(yield func(runAt) bool) {
+		for source := range call.sourcesOf(t) {
+			for _, file := range source.Runs {
+				if !yield(runAt{file, source.ID}) {
+					return
+				}
+			}
+		}
+	}
+}
+
+// take returns the loan of a run, or nil if this node holds it. first says that the caller is to fetch it.
+func (b *borrowedRuns) take(at runAt) (l *loan, first bool) {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	if l = b.loans[at]; l == nil {
+		return nil, false
+	}
+	if l.uses--; l.uses == 0 {
+		delete(b.loans, at)
+	}
+	if first = l.done == nil; first {
+		l.done = make(chan struct{})
+	}
+	return l, first
+}
+
+// withRuns calls f, perhaps more than once, while t.runs has all that the task reads.
+func (t *scanTask) withRuns(f func() error) error {
+	w := t.worker
+	if at, ids := t.atHome(); len(ids) > 0 {
+		patience, cancel := w.rt.WithTimeout(t.ctx, catchUpTime)
+		defer cancel()
+		if err := w.awaitIndex(patience, at); err != nil {
+			return err
+		}
+	}
+	var stored []runAt
+	var refs []cluster.FileRef
+	var kept []*cache.Copy
+	places := map[uint32]int{}
+	t.runs = map[runAt]slice.Run{}
+	for at := range t.call.runsOf(t.ScanTask) {
+		l, err := t.borrow(at)
+		if err != nil {
+			return err
+		}
+		if l != nil && l.run != nil {
+			t.runs[at], kept = *l.run, append(kept, l.kept)
+			continue
+		}
+		if _, known := places[at.file]; !known {
+			places[at.file], refs = len(refs), append(refs, t.call.Files[at.file])
+		}
+		stored = append(stored, at)
+	}
+	err := w.cfg.Store.ReadFor(t.ctx, t, refs, func(files []*slice.File) (err error) {
+		for _, at := range stored {
+			if t.runs[at], err = files[places[at.file]].Run(at.id); err != nil {
+				return fmt.Errorf("file %v: %w", t.call.Files[at.file].ID, err)
+			}
+		}
+		return f()
+	})
+	if errors.Is(err, slice.ErrDamaged) {
+		w.cfg.Caches.Runs.Drop(kept)
+	}
+	return err
+}
+
+// borrow returns the settled loan of a run, or nil if this node holds it.
+func (t *scanTask) borrow(at runAt) (*loan, error) {
+	l, first := t.call.borrowed.take(at)
+	if l == nil {
+		return nil, t.ctx.Err()
+	}
+	if !first {
+		return l, t.worker.rt.Wait(t.ctx, l.done, sched.Forever)
+	}
+	defer close(l.done)
+	ref := &t.call.Files[at.file]
+	if l.kept = t.worker.cfg.Caches.Runs.Find(ref, at.id); l.kept != nil {
+		l.run = &l.kept.Run
+	}
+	for _, holder := range t.worker.cfg.Peers.Rank(ref.Holders) {
+		if l.run == nil {
+			l.run = t.copyRun(holder, ref, at.id)
+		}
+	}
+	return l, t.ctx.Err()
+}
+
+// copyRun returns nil if the holder fails, or the run is too long. The next round will want it again, so it is cached.
+func (t *scanTask) copyRun(holder cluster.NodeID, ref *cluster.FileRef, id uint32) *slice.Run {
+	w := t.worker
+	ctx, cancel := w.rt.WithTimeout(t.ctx, borrowTimeout)
+	defer cancel()
+	reply, err := wire.CopyMethod.Call(ctx, w.cfg.Net, holder, &wire.CopyRequest{File: *ref, Series: []uint32{id}, MaxBytes: mostBorrowedBytes})
+	if err != nil || len(reply.Runs) != 1 {
+		return nil
+	}
+	t.out.Copied += int64(len(reply.Runs[0]))
+	file, err := slice.Open(reply.Runs[0])
+	if err != nil {
+		return nil
+	}
+	run, err := file.Run(id)
+	if err != nil {
+		return nil
+	}
+	w.cfg.Caches.Runs.Keep(ref, id, reply.Runs[0])
+	return &run
+}

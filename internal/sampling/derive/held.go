@@ -1,0 +1,111 @@
+package derive
+
+// Held is spans of time, in order, each with the value that holds in it. They include their last times.
+type Held struct {
+	First, Last []int64
+	V           []float64
+}
+
+func (h *Held) reset() { h.First, h.Last, h.V = h.First[:0], h.Last[:0], h.V[:0] }
+
+func (h *Held) add(first, last int64, v float64) {
+	h.First = append(h.First, first)
+	h.Last = append(h.Last, last)
+	h.V = append(h.V, v)
+}
+
+// Trace is how a span bears on the held values of others.
+type Trace struct {
+	// Breaks says that no value from before the span holds from the time At on, as there is a point there or none may hold.
+	Breaks bool
+	At     int64
+	Tail   Carry // its last point, if nothing but the Program's Hold has ended that
+}
+
+// holder follows the result's value through a span.
+type holder struct {
+	Trace
+	hold  int64
+	until int64 // the last time at which the inputs of the latest row all hold
+}
+
+// stop ends the value that holds, before a time.
+func (h *holder) stop(out *Held, at int64) {
+	if h.Tail.Has {
+		out.add(h.Tail.T, min(at-1, HeldUntil(h.Tail.T, h.hold)), h.Tail.V)
+		h.Tail.Has = false
+	} else if !h.Breaks {
+		h.Breaks, h.At = true, at
+	}
+}
+
+func (h *holder) end(out *Held, last int64) {
+	if h.until < last {
+		h.stop(out, h.until+1)
+	}
+	if h.Tail.Has {
+		out.add(h.Tail.T, min(last, HeldUntil(h.Tail.T, h.hold)), h.Tail.V)
+	}
+}
+
+// Chain carries a series' held value from each of its spans into the next. The spans must leave no time out.
+type Chain struct {
+	Hold int64 // the Program's
+	Tail Carry // that of the last span that Breaks
+	held Held
+}
+
+// Enter returns what holds in the next span because of earlier ones. It lasts until the next call.
+func (c *Chain) Enter(first, last int64, trace Trace) *Held {
+	c.held.reset()
+	last = min(last, HeldUntil(c.Tail.T, c.Hold))
+	if c.Tail.Has && first <= last && (!trace.Breaks || trace.At > first) {
+		if trace.Breaks {
+			last = min(last, trace.At-1)
+		}
+		c.held.add(first, last, c.Tail.V)
+	}
+	if trace.Breaks {
+		c.Tail = trace.Tail
+	}
+	return &c.held
+}
+
+// States joins held values into the longest spans in which one value holds, and drops the short ones.
+type States struct {
+	Held
+	MinLength int64
+	// Open keeps the first and the last span however short they are, as they may go on elsewhere.
+	Open bool
+}
+
+// Add takes the next held values.
+func (s *States) Add(h *Held) {
+	for i := 0; i < len(h.V); {
+		first, v := h.First[i], h.V[i]
+		for i++; i < len(h.V) && h.V[i] == v && h.First[i] == h.Last[i-1]+1; {
+			i++
+		}
+		if n := len(s.V) - 1; n >= 0 && s.V[n] == v && s.Last[n]+1 == first {
+			s.Last[n] = h.Last[i-1]
+			continue
+		}
+		if !s.Open || len(s.V) > 1 {
+			s.dropShort()
+		}
+		s.add(first, h.Last[i-1], v+0) // which makes 0 of -0
+	}
+}
+
+// End is called after the last Add.
+func (s *States) End() {
+	if !s.Open {
+		s.dropShort()
+	}
+}
+
+func (s *States) dropShort() {
+	if n := len(s.V) - 1; n >= 0 && s.MinLength > 0 && uint64(s.Last[n]-s.First[n]) < uint64(s.MinLength-1) {
+		s.First, s.Last, s.V = s.First[:n], s.Last[:n], s.V[:n]
+	}
+}

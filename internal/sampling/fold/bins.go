@@ -1,0 +1,97 @@
+package fold
+
+import (
+	"cmp"
+	"math"
+	"slices"
+
+	"github.com/shardline/shardline/internal/model/cluster"
+)
+
+const (
+	binPoints = 256 // that wait in a bin, so that they are added as a column
+	mostBins  = 512 // that are open at once
+)
+
+// Binner folds points by the bins of other values, for a plan that has Bins. A bin's number stands for a window's start.
+// Its zero value is ready.
+type Binner struct {
+	byNumber map[int64]*bin
+	recent   [mostBins]*bin // by the low bits of the number
+	bins     []*bin         // those past its length are for reuse
+}
+
+type bin struct {
+	cell
+	t []int64
+	v []float64
+}
+
+// Add takes points, and for each the value that it goes by. It may add stretches to the Folder, which must not have begun one.
+func (b *Binner) Add(f *Folder, t []int64, v, by []float64) error {
+	width := f.plan.Bins.Width
+	for i, x := range by {
+		floor := math.Floor(x / width)
+		if !(floor >= -0x1p63 && floor < 0x1p63) {
+			return cluster.Errorf(cluster.BadRequest, "bins.width: %q has the value %g, whose bin would be beyond 64 bits", f.plan.Bins.Of, x)
+		}
+		number := int64(floor)
+		to := b.recent[number&(mostBins-1)]
+		if to == nil || to.T != number {
+			to = b.find(f, number)
+		}
+		to.t = append(to.t, t[i])
+		if to.v = append(to.v, v[i]); len(to.v) == binPoints {
+			to.settle(f)
+		}
+	}
+	return nil
+}
+
+func (b *Binner) find(f *Folder, number int64) *bin {
+	found := b.byNumber[number]
+	if found == nil {
+		if len(b.bins) == mostBins {
+			b.Flush(f)
+		}
+		b.bins = slices.Grow(b.bins, 1)[:len(b.bins)+1]
+		if found = b.bins[len(b.bins)-1]; found == nil {
+			found = new(bin)
+		}
+		if found.reset(number); b.byNumber == nil {
+			b.byNumber = map[int64]*bin{}
+		}
+		b.bins[len(b.bins)-1], b.byNumber[number] = found, found
+	}
+	b.recent[number&(mostBins-1)] = found
+	return found
+}
+
+func (b *bin) settle(f *Folder) {
+	if len(b.t) > 0 {
+		f.addTo(&b.cell, b.t, b.v)
+	}
+	b.t, b.v = b.t[:0], b.v[:0]
+}
+
+// Flush adds the open bins to the Folder as a stretch.
+func (b *Binner) Flush(f *Folder) {
+	f.Begin(false)
+	slices.SortFunc(b.bins, func(x, y *bin) int { return cmp.Compare(x.T, y.T) })
+	for _, one := range b.bins {
+		one.settle(f)
+		f.out.cell(f.plan, &one.cell)
+	}
+	f.End()
+	clear(b.byNumber)
+	b.recent, b.bins = [mostBins]*bin{}, b.bins[:0]
+}
+
+// TooManyBins reports whether the rows of a plan that has Bins would pass what its Price has set aside for them.
+func (c *Collector) TooManyBins() bool {
+	m, rows := new(merger), 0
+	for _, g := range c.groups {
+		_ = m.each(c.plan, g.sheets, func(*cell) { rows++ }) // Rows reports it
+	}
+	return rows*len(c.plan.Reducers) > OpenBytes/itemBytes
+}

@@ -1,0 +1,154 @@
+package reference
+
+import (
+	"maps"
+	"math"
+	"math/big"
+	"slices"
+	"sort"
+
+	"github.com/shardline/shardline/internal/model/chart"
+)
+
+// Signal is a series whose values hold.
+type Signal struct {
+	T []int64
+	V []float64
+	// Stops has the ascending times at which no value may hold. A stored series has none.
+	Stops []int64
+}
+
+// At returns the value that holds at a time. A hold of zero is no limit.
+func (s Signal) At(t, hold int64) (v float64, holds bool) {
+	i := sort.Search(len(s.T), func(i int) bool { return s.T[i] > t }) - 1
+	if i < 0 || hold > 0 && uint64(t-s.T[i]) >= uint64(hold) {
+		return 0, false
+	}
+	k, _ := slices.BinarySearch(s.Stops, s.T[i])
+	return s.V[i], k == len(s.Stops) || s.Stops[k] > t
+}
+
+// changes returns, in no order, the times at which At may give something else than just before.
+func (s Signal) changes(hold int64) []int64 {
+	times := slices.Concat(s.T, s.Stops)
+	for _, t := range s.T {
+		if t+hold > t {
+			times = append(times, t+hold)
+		}
+	}
+	return times
+}
+
+// Formula defines a derived series by plain functions of its inputs' values.
+type Formula struct {
+	Named int // the first so many inputs are those that Expr names
+	Expr  func(in []float64) float64
+	Where func(in []float64) bool // may be nil
+	Hold  int64
+}
+
+// Derive returns the series.
+func (f Formula) Derive(inputs ...Signal) (out Signal) {
+	var times []int64
+	for _, in := range inputs {
+		times = append(times, in.changes(f.Hold)...)
+	}
+	slices.Sort(times)
+	values := make([]float64, len(inputs))
+	for _, t := range slices.Compact(times) {
+		allHold, named := true, false
+		for i, in := range inputs {
+			v, holds := in.At(t, f.Hold)
+			_, has := slices.BinarySearch(in.T, t)
+			values[i], allHold, named = v, allHold && holds, named || has && i < f.Named
+		}
+		if !allHold || f.Where != nil && !f.Where(values) {
+			out.Stops = append(out.Stops, t)
+		} else if v := f.Expr(values); named && !math.IsNaN(v) && !math.IsInf(v, 0) {
+			out.T, out.V = append(out.T, t), append(out.V, v)
+		}
+	}
+	return out
+}
+
+// State is a value that holds in [Start, End).
+type State struct {
+	Start, End int64
+	V          float64
+}
+
+// States returns the longest spans of [start, end) in which one value holds, without those shorter than minLength.
+func (s Signal) States(start, end, hold, minLength int64) (states []State) {
+	times := slices.DeleteFunc(append(s.changes(hold), start, end), func(t int64) bool { return t < start || t > end })
+	slices.Sort(times)
+	times = slices.Compact(times)
+	for i, t := range times[:len(times)-1] {
+		v, holds := s.At(t, hold)
+		if n := len(states) - 1; holds && n >= 0 && states[n].End == t && states[n].V == v {
+			states[n].End = times[i+1]
+		} else if holds {
+			states = append(states, State{t, times[i+1], v})
+		}
+	}
+	return slices.DeleteFunc(states, func(s State) bool { return uint64(s.End-s.Start) < uint64(minLength) })
+}
+
+// HeldWindow is a window in which some value holds.
+type HeldWindow struct {
+	chart.Window                   // if it has no points, the results that need one are infinite
+	Durations    map[float64]int64 // of each value
+}
+
+// HeldWindows is Aggregate for held values.
+func (s Signal) HeldWindows(start, end, every, hold int64) (windows []HeldWindow) {
+	var area, span *big.Rat
+	points := Aggregate(s.T, s.V, start, end, every)
+	for _, state := range s.States(start, end, hold, 0) {
+		for from := state.Start; from < state.End; {
+			first, to := start, state.End
+			if every > 0 {
+				past := new(big.Int).Mod(big.NewInt(from), big.NewInt(every)).Uint64()
+				first, to = from-int64(min(past, uint64(from-start))), from+int64(min(uint64(every)-past, uint64(to-from)))
+			}
+			if len(windows) == 0 || windows[len(windows)-1].T != first {
+				w := emptyWindow(first)
+				if len(points) > 0 && points[0].T == first {
+					w, points = points[0], points[1:]
+				}
+				windows, area, span = append(windows, HeldWindow{w, map[float64]int64{}}), new(big.Rat), new(big.Rat)
+			}
+			w, nanos := &windows[len(windows)-1], new(big.Rat).SetInt(difference(to, from))
+			span.Add(span, nanos)
+			area.Add(area, nanos.Mul(nanos, new(big.Rat).SetFloat64(state.V)))
+			w.Results[chart.TimeWeightedMean].V, _ = new(big.Rat).Quo(area, span).Float64()
+			w.Durations[state.V] += to - from
+			from = to
+		}
+	}
+	return windows
+}
+
+func emptyWindow(start int64) chart.Window {
+	w := chart.Window{T: start}
+	for f := chart.Mean; f <= chart.Last; f++ {
+		w.Results[f].V = math.Inf(1)
+	}
+	return w
+}
+
+// Bins is Aggregate for the bins of another series' held values. Each window's T is its bin.
+func (s Signal) Bins(of Signal, width float64, start, end, hold int64) (windows []chart.Window) {
+	bins := map[int64]Signal{}
+	for i, t := range s.T {
+		if x, holds := of.At(t, hold); holds && start <= t && t < end {
+			number := int64(math.Floor(x / width))
+			bins[number] = Signal{T: append(bins[number].T, t), V: append(bins[number].V, s.V[i])}
+		}
+	}
+	for _, number := range slices.Sorted(maps.Keys(bins)) {
+		w := Aggregate(bins[number].T, bins[number].V, start, end, 0)[0]
+		w.T = number
+		windows = append(windows, w)
+	}
+	return windows
+}
