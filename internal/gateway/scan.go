@@ -199,7 +199,7 @@ func (s *scanning) locate(ctx context.Context, items []*scan.Item, selectors []s
 	return s.resolve(ctx, selectors, exact, first, last, false)
 }
 
-// reach returns the earliest time of a point that an item may carry into another.
+// reach returns the earliest time of a point that may hold until just before another.
 func (s *scanning) reach(items []*scan.Item, into int64) int64 {
 	from := into
 	for _, it := range items {
@@ -207,7 +207,7 @@ func (s *scanning) reach(items []*scan.Item, into int64) int64 {
 			if s.endless || in.Hold == 0 || into-in.Hold > into {
 				return math.MinInt64
 			}
-			from = min(from, into-in.Hold+1)
+			from = min(from, into-in.Hold)
 		}
 	}
 	return from

@@ -60,10 +60,11 @@ func (l *Lasts) Carried(all Sources, line *Line, t int64, every bool) []derive.C
 	return carried
 }
 
-// before reports whether it knows the last point before t. It may leave out one that holds no longer.
+// before reports whether it knows the last point before t. It may leave out one that has stopped holding by t-1. One that stops
+// at t still counts: a new point there may give no result, and so let the earlier result hold on.
 func (l *Lasts) before(last *derive.Carry, sources []*Source, t, hold int64) bool {
 	n := sort.Search(len(sources), func(i int) bool { return sources[i].First >= t })
-	for ; n > 0 && !last.Has && derive.HeldUntil(sources[n-1].Last, hold) >= t; n-- {
+	for ; n > 0 && !last.Has && derive.HeldUntil(sources[n-1].Last, hold) >= t-1; n-- {
 		q := l.ask(sources[n-1], min(sources[n-1].Last, t-1))
 		if !q.Answered {
 			return false
