@@ -16,7 +16,7 @@ func Overdraft(ceiling int64) int64 { return ceiling / 4 * 3 }
 // Shares divides a node's --memory.
 type Shares struct {
 	Heads   int64 // unsealed points. Together with the index of series they may take twice this
-	Copies  int64 // a gateway's copies of popular runs and heads
+	Copies  int64 // copies of popular runs and heads, and kept lines
 	Queries int64 // at most: plans and answers
 	Writes  int64 // at most: bodies of requests, and what they are parsed into
 	Buffers int64 // free ones, kept for reuse

@@ -49,28 +49,34 @@ func (c Cuts) AppendLine(dst []byte, origin int64, t []int64, v []float64) Point
 	return w.End()
 }
 
-// Parts writes a line that has Cuts. A cut must lie between the points of any two calls.
+// Parts writes a line. A cut must lie between the points of any two calls, or if it has no Cuts, the end of a block.
 type Parts struct {
-	cuts          Cuts
-	origin        int64
-	dst           []byte
-	head          int
+	cuts   Cuts
+	origin int64
+	dst    []byte
+	head   int
+	progress
+}
+
+type progress struct {
 	parts, points int
+	from          int64 // what the next block's times count from, if there are no cuts
 }
 
 // Begin starts a line at the end of dst.
 func (c Cuts) Begin(dst []byte, origin int64) Parts {
-	return Parts{cuts: c, origin: origin, head: len(dst), dst: append(dst, make([]byte, partsHead)...)}
+	return Parts{cuts: c, origin: origin, head: len(dst), dst: append(dst, make([]byte, partsHead)...), progress: progress{from: origin}}
 }
 
 // Add encodes the next points.
 func (w *Parts) Add(t []int64, v []float64) {
+	if w.cuts == 0 && len(t) > 0 {
+		w.dst, w.points, w.from = appendBlocks(w.dst, w.from, t, v), w.points+len(t), t[len(t)-1]
+		return
+	}
 	for len(t) > 0 {
-		n := len(t)
-		if w.cuts != 0 {
-			left := w.cuts.left(t[0])
-			n = max(1, sort.Search(n, func(i int) bool { return uint64(t[i]-t[0]) >= left }))
-		}
+		left := w.cuts.left(t[0])
+		n := max(1, sort.Search(len(t), func(i int) bool { return uint64(t[i]-t[0]) >= left }))
 		w.dst, w.parts, w.points = AppendPoints(w.dst, w.origin, t[:n], v[:n]), w.parts+1, w.points+n
 		t, v = t[n:], v[n:]
 	}
@@ -89,7 +95,7 @@ func (w *Parts) Pass(p Points, origin int64) {
 func (w *Parts) End() Points {
 	switch w.parts {
 	case 0:
-		return appendCount(w.dst[:w.head], 0)
+		return slices.Replace(w.dst, w.head, w.head+partsHead, appendCount(make([]byte, 0, partsHead), w.points)...)
 	case 1:
 		return slices.Delete(w.dst, w.head, w.head+partsHead)
 	}

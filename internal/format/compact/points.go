@@ -22,7 +22,10 @@ type Points []byte
 
 // AppendPoints encodes points, in any order and with any bits.
 func AppendPoints(dst []byte, origin int64, t []int64, v []float64) Points {
-	dst = appendCount(dst, len(t))
+	return appendBlocks(appendCount(dst, len(t)), origin, t, v)
+}
+
+func appendBlocks(dst []byte, origin int64, t []int64, v []float64) []byte {
 	b := blocks.Get().(*block)
 	for len(t) > 0 {
 		n := min(len(t), blockLen)

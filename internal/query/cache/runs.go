@@ -18,7 +18,6 @@ import (
 )
 
 const (
-	// runBytes guesses a run's size from its points, before it is fetched.
 	runBytesPerPoint, leastRunBytes = 2, 512
 	// What a chart pays for a run that lies elsewhere, in bytes that the same CPU time would copy. A pick is packed, moved and
 	// unpacked, and a piece is opened for up to three questions, and walked twice at its start.
@@ -99,8 +98,11 @@ func newRuns(rt sched.Runtime, net rpc.Network, budget *pace.Budget, limit int64
 	return c
 }
 
+// RunBytes guesses the size of each of a segment's runs.
+func RunBytes(s *wire.Segment) int64 { return leastRunBytes + runBytesPerPoint*s.Count/int64(s.Runs) }
+
 // Visit notes a chart of a series, whose answer has so many picks. It appends to here whether each
-// segment's runs are all on this node, or have levels that stand in for them.
+// segment's runs are all on this node.
 //
 // The runs that are not share what their absence costs by their sizes, and each is wished for once its credit would
 // have paid for it. So copying costs at most about as much again as not copying.
@@ -116,11 +118,11 @@ func (c *Runs) Visit(here []bool, p *wire.SeriesPlan, files []cluster.FileRef, p
 	for i := range p.Segments {
 		s, before := &p.Segments[i], len(absent)
 		for _, run := range runs[:s.Runs] {
-			if ref := &files[run]; !s.Stored && !slices.Contains(ref.Holders, c.self) {
+			if ref := &files[run]; !slices.Contains(ref.Holders, c.self) {
 				if kept, ok := c.kept.Get(keyOf(ref, p.ID)); ok {
 					kept.used, kept.at = c.visits, now
 				} else {
-					bytes := leastRunBytes + runBytesPerPoint*s.Count/int64(s.Runs)
+					bytes := RunBytes(s)
 					absent, absentBytes = append(absent, wish{*ref, p.ID, bytes}), absentBytes+bytes
 				}
 			}
@@ -179,8 +181,9 @@ func (c *Runs) Find(ref *cluster.FileRef, series uint32) *Copy {
 	return run
 }
 
-// Keep ends a wish. data is a slice file with the run, or nil if it could not be fetched.
-func (c *Runs) Keep(ref *cluster.FileRef, series uint32, data []byte) {
+// Keep ends a wish. data is a slice file with the run, or nil if it could not be fetched. It returns the copy,
+// even if there is no room for it, or nil.
+func (c *Runs) Keep(ref *cluster.FileRef, series uint32, data []byte) *Copy {
 	const overhead = 384 // for the key, the Run and the lists that hold them
 	run := &Copy{key: keyOf(ref, series), bytes: int64(cap(data)) + overhead}
 	file, err := slice.Open(data)
@@ -190,13 +193,15 @@ func (c *Runs) Keep(ref *cluster.FileRef, series uint32, data []byte) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	c.credit.Remove(run.key)
-	if err != nil || c.kept.Contains(run.key) {
-		return
+	if err != nil {
+		return nil
 	}
+	c.kept.Remove(run.key)
 	run.used, run.at = c.visits, c.rt.Now()
 	c.kept.Add(run.key, run)
 	c.bytes += run.bytes
 	c.trim(run.at)
+	return run
 }
 
 // trim drops what is idle or over the limit.

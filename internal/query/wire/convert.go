@@ -73,14 +73,14 @@ func (p *SeriesPlan) AppendSegments(dst []stitch.Segment) []stitch.Segment {
 	return dst
 }
 
-// RunsOf yields the runs of the segments that are Stored, or of the others.
-func (p *SeriesPlan) RunsOf(stored bool) iter.Seq[uint32] {
-	return func(yield func(uint32) bool) {
+// RunsOf yields the runs of the segments that are Stored, or of the others, each with its segment.
+func (p *SeriesPlan) RunsOf(stored bool) iter.Seq2[*Segment, uint32] {
+	return func(yield func(*Segment, uint32) bool) {
 		runs := p.Runs
 		for i := range p.Segments {
 			s := &p.Segments[i]
 			for k := 0; k < int(s.Runs) && s.Stored == stored; k++ {
-				if !yield(runs[k]) {
+				if !yield(s, runs[k]) {
 					return
 				}
 			}

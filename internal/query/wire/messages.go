@@ -18,6 +18,7 @@ import (
 const (
 	ResolveMethod = "query.Resolve" // ResolveRequest; each result is a GroupPlan
 	WorkMethod    = "query.Work"    // WorkRequest; each result is a stitch.Worker's answer
+	LendMethod    = "query.Lend"    // WorkRequest, whose tasks each name one run; each result is a slice file with that run
 	ScoutMethod   = "query.Scout"   // ScoutRequest; the one result is for labels.DecodeChoices
 )
 

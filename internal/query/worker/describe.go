@@ -33,7 +33,8 @@ func (w *Worker) serveResolve(ctx context.Context, data []byte) (*wire.Reply, er
 		return nil, fmt.Errorf("decode %s: %w", wire.ResolveMethod, err)
 	}
 	d := describers.Get().(*describer)
-	defer d.release()
+	defer func() { d.release() }()
+	var lines drawings
 	d.spec, d.req, d.bytes = req.Spec.Stitch(), &req, 0
 	d.stored.begin(d.spec, w.cfg.Sides)
 	sel := home.Selection{First: d.spec.Start, Last: d.spec.Last(), NamesOnly: req.Names > 0}
@@ -65,8 +66,6 @@ func (w *Worker) serveResolve(ctx context.Context, data []byte) (*wire.Reply, er
 	width := 1 // plans share a describer; a listing may go through millions of series
 	if req.Names > 0 {
 		width = w.cfg.Cores
-	} else {
-		sel.Room, sel.MaxRuns = &d.room, runsPerRead
 	}
 	widest, matching := min(width, len(results)), w.newMatching(turn, sel.Selectors, req.Timeout, len(req.Groups), width)
 	err = sched.Each(w.rt, len(req.Groups), width, func(i int) (err error) {
@@ -81,6 +80,7 @@ func (w *Worker) serveResolve(ctx context.Context, data []byte) (*wire.Reply, er
 			return err
 		}
 		core := core{turn: turn}
+		sel.Room, sel.MaxRuns = &d.room, runsPerRead
 		d.replicas, d.carryLate = w.cfg.Topology().Group(ask.Group).Replicas, ask.CarryLate
 		return core.run(ctx, func() error {
 			reading, err := matching.read(ctx, w.cfg.Home, ask, &sel, &core, nil)
@@ -99,15 +99,13 @@ func (w *Worker) serveResolve(ctx context.Context, data []byte) (*wire.Reply, er
 				results[i].Data = d.describePacked(&found)
 			default:
 				d.describe(&found, ask.Heads)
-				var lines [][]byte
-				if req.Draw > 0 && found.whole() && ask.Since == 0 && d.spec.MayDraw() {
-					drawing := w.newDrawing(turn, d.spec, &d.plan, reading.Views, req.Draw)
-					core.leave() // the lines take turns of their own
-					lines = drawing.run(ctx, &d.plan, req.Draw)
-					widest = max(widest, drawing.crew.widest)
+				if req.Draw == 0 || !found.whole() || ask.Since != 0 || !d.spec.MayDraw() {
+					results[i].Data = d.encode()
+					break
 				}
-				results[i].Data = d.encode()
-				wire.Recycle(lines)
+				drawing := w.newDrawing(turn, d, ask.Group, reading.Views, &results[i])
+				core.leave() // the lines take turns of their own
+				d = lines.add(ctx, drawing)
 			}
 			if found.err != nil {
 				results[i] = wire.Result{Err: cluster.AsError(found.err)}
@@ -118,8 +116,9 @@ func (w *Worker) serveResolve(ctx context.Context, data []byte) (*wire.Reply, er
 	if err != nil {
 		return nil, err
 	}
-	reply := turn.reply(results, widest)
-	reply.Buffers = d.encoded
+	lines.finish(ctx)
+	reply := turn.reply(results, max(widest, lines.widest))
+	reply.Buffers = slices.Concat(d.encoded, lines.encoded)
 	return reply, nil
 }
 
@@ -153,9 +152,21 @@ type describer struct {
 
 var describers = sync.Pool{New: func() any { return &describer{files: map[cluster.FileID]uint32{}} }}
 
-func (d *describer) release() {
+func (d *describer) heldBytes() int {
 	const seriesBytes, segmentBytes = 200, 50
-	if d.room.Bytes()+seriesBytes*cap(d.plan.Series)+segmentBytes*cap(d.segments) <= keptScratchBytes {
+	return d.room.Bytes() + seriesBytes*cap(d.plan.Series) + segmentBytes*cap(d.segments)
+}
+
+// handOver returns a describer that goes on with the call, so that this one can keep its plan.
+func (d *describer) handOver(sides Sides) *describer {
+	next := describers.Get().(*describer)
+	next.spec, next.req, next.bytes, next.encoded = d.spec, d.req, d.bytes, d.encoded
+	next.stored.begin(d.spec, sides)
+	return next
+}
+
+func (d *describer) release() {
+	if d.heldBytes() <= keptScratchBytes {
 		d.req, d.encoded, d.wanted = nil, nil, wantedHeads{}
 		clear(d.plan.Series[:cap(d.plan.Series)])
 		describers.Put(d)

@@ -2,8 +2,6 @@ package worker
 
 import (
 	"context"
-	"iter"
-	"slices"
 
 	"github.com/shardline/shardline/internal/model/cluster"
 	"github.com/shardline/shardline/internal/query/wire"
@@ -57,17 +55,16 @@ func isStored(t wire.WorkTask) bool { return t.Stored }
 
 // answerStored answers a task from the side files that are here. It needs nothing of the replica, which may be behind.
 func (call *workCall) answerStored(dst []byte, sh *shift, s *scratch) ([]byte, error) {
-	runs := call.Runs[call.runsAt[sh.task]:call.runsAt[sh.task+1]]
-	defer func() { clear(s.refs) }()
-	return s.AnswerStored(dst, call.spec, call.Tasks[sh.task].Question, call.pagesOf(sh, s, slices.Values(runs)))
-}
-
-// pagesOf reads the levels of some runs of a task's series. It lists their files in s.refs.
-func (call *workCall) pagesOf(sh *shift, s *scratch, runs iter.Seq[uint32]) stitch.PageSource {
 	s.refs = s.refs[:0]
-	for file := range runs {
+	for _, file := range call.Runs[call.runsAt[sh.task]:call.runsAt[sh.task+1]] {
 		s.refs = append(s.refs, &call.Files[file])
 	}
+	defer func() { clear(s.refs) }()
+	return s.AnswerStored(dst, call.spec, call.Tasks[sh.task].Question, call.pagesOf(sh, s))
+}
+
+// pagesOf reads the levels of a task's series in the files s.refs.
+func (call *workCall) pagesOf(sh *shift, s *scratch) stitch.PageSource {
 	return func(level levels.Level, first, last int64, visit func(int, int64, []byte)) {
 		if sides := call.worker.cfg.Sides; sides != nil {
 			sides.Read(sh.ctx, sh, &s.sides, s.refs, call.Tasks[sh.task].ID, level, first, last, visit)

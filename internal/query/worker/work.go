@@ -44,6 +44,7 @@ type workCall struct {
 	runsAt  []int // where each task's runs begin, and where the last one's end
 	results []wire.Result
 	drawing *drawing // that it is part of, if any
+	lends   bool     // its tasks ask for their runs
 }
 
 // chunk is the tasks [from, to), which are of one group.
@@ -85,7 +86,15 @@ var (
 
 // serveWork answers steps, on as many cores as are free.
 func (w *Worker) serveWork(ctx context.Context, data []byte) (*wire.Reply, error) {
-	call, tasks := &workCall{worker: w}, tasksPool.Get().(*[]wire.WorkTask)
+	return w.serve(ctx, &workCall{worker: w}, data)
+}
+
+func (w *Worker) serveLend(ctx context.Context, data []byte) (*wire.Reply, error) {
+	return w.serve(ctx, &workCall{worker: w, lends: true}, data)
+}
+
+func (w *Worker) serve(ctx context.Context, call *workCall, data []byte) (*wire.Reply, error) {
+	tasks := tasksPool.Get().(*[]wire.WorkTask)
 	call.Tasks = *tasks
 	defer func() {
 		if cap(call.Tasks) <= keptTasks {
@@ -187,12 +196,17 @@ func (call *workCall) answer(ctx context.Context, c *chunk) error {
 func (call *workCall) findSources(c *chunk, src *sources) {
 	src.index, src.kept, src.refs = src.index[:0], src.kept[:0], src.refs[:0]
 	for i := c.from; i < c.to; i++ {
-		for _, file := range call.Runs[call.runsAt[i]:call.runsAt[i+1]] {
+		for n, file := range call.Runs[call.runsAt[i]:call.runsAt[i+1]] {
 			if call.Tasks[i].Stored {
 				src.kept = append(src.kept, nil)
 				continue
 			}
-			kept := call.worker.cfg.Caches.Runs.Find(&call.Files[file], call.Tasks[i].ID)
+			var kept *cache.Copy
+			if call.drawing != nil {
+				kept = call.drawing.copies[call.runsAt[i]+n]
+			} else {
+				kept = call.worker.cfg.Caches.Runs.Find(&call.Files[file], call.Tasks[i].ID)
+			}
 			src.kept = append(src.kept, kept)
 			if kept == nil {
 				src.index = append(src.index, file)
@@ -242,6 +256,8 @@ func (call *workCall) answerTask(sh *shift, s *scratch, load func() error) (err 
 	switch {
 	case call.drawing != nil:
 		data, err = call.drawing.answer(data, sh, s, load)
+	case call.lends:
+		data, err = lend(data, t, s, load)
 	case t.Stored:
 		data, err = call.answerStored(data, sh, s)
 	default:
@@ -260,6 +276,9 @@ func (call *workCall) answerTask(sh *shift, s *scratch, load func() error) (err 
 func (call *workCall) readHeads(ctx context.Context, sh *shift, s *scratch) ([]home.View, error) {
 	if call.drawing != nil {
 		return call.drawing.views, nil
+	}
+	if call.lends {
+		return nil, nil
 	}
 	c := sh.chunk
 	at := call.Groups[call.Tasks[c.from].Group]
@@ -300,6 +319,9 @@ func (call *workCall) load(i int, s *scratch, src *sources, kept []*cache.Copy, 
 			return fmt.Errorf("file %v: %w", src.refs[k].ID, err)
 		}
 		s.runs = append(s.runs, run)
+	}
+	if call.lends {
+		return nil
 	}
 	if !t.AtHome {
 		s.times, s.values = stitch.Points(t.Loose).AppendTo(s.times[:0], s.values[:0])

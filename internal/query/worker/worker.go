@@ -16,6 +16,7 @@ import (
 	"github.com/shardline/shardline/internal/model/cluster"
 	"github.com/shardline/shardline/internal/net/liveness"
 	"github.com/shardline/shardline/internal/net/rpc"
+	"github.com/shardline/shardline/internal/net/scatter"
 	"github.com/shardline/shardline/internal/query/cache"
 	"github.com/shardline/shardline/internal/query/wire"
 	"github.com/shardline/shardline/internal/storage/home"
@@ -66,6 +67,9 @@ type Worker struct {
 	cores *gate.Cores
 	open  *gate.Gate // of tasks
 	scans *gate.Gate
+
+	lenders              *scatter.Dispatcher // so that loans take no hedges from the gateway
+	resumed, borrowCalls prometheus.Counter
 }
 
 // New returns a Worker that answers all nodes.
@@ -80,10 +84,18 @@ func New(cfg Config) *Worker {
 		_, unopened := w.open.State()
 		return float64(w.cores.Waiters() + unopened)
 	})
+	w.lenders = scatter.New(cfg.Runtime, cfg.Peers)
+	w.resumed = promauto.With(cfg.Metrics).NewCounter(prometheus.CounterOpts{
+		Name: "shardline_query_lines_resumed_total", Help: "Lines of the grid that this replica drew on from one that it had kept.",
+	})
+	w.borrowCalls = promauto.With(cfg.Metrics).NewCounter(prometheus.CounterOpts{
+		Name: "shardline_query_borrowing_calls_total", Help: "Calls in which this replica asked holders for runs that have no levels.",
+	})
 	cfg.Endpoint.Measure(w.queues)
 	cfg.Caches.Runs.Cold = cfg.Store.Cold
 	cfg.Endpoint.Handle(wire.ResolveMethod, w.serveResolve)
 	cfg.Endpoint.Handle(wire.WorkMethod, w.serveWork)
+	cfg.Endpoint.Handle(wire.LendMethod, w.serveLend)
 	cfg.Endpoint.Handle(wire.FoldMethod, w.serveFold)
 	cfg.Endpoint.Handle(wire.ScanMethod, w.serveScan)
 	wire.CopyMethod.Handle(cfg.Net, w.serveCopy)

@@ -38,10 +38,15 @@ func (c *cell) keep(indexes []int32, offset int) {
 	c.t, c.v = c.t[:n+1], c.v[:n+1]
 }
 
-func (c *cell) outline(h *slice.Huller) {
+// corners drops all points but the outline, however large that is.
+func (c *cell) corners(h *slice.Huller) {
 	if last := len(c.t) - 1; last > 3 {
 		c.keep(h.Corners(c.t[1:last], c.v[1:last]), 1)
 	}
+}
+
+func (c *cell) outline(h *slice.Huller) {
+	c.corners(h)
 	if len(c.t) > mostOutline {
 		low, high := vector.Extremes(c.v)
 		c.keep(slices.Compact([]int32{int32(min(low, high)), int32(max(low, high))}), 0)

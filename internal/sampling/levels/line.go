@@ -16,28 +16,36 @@ type Line struct {
 	level Level
 	step  int64
 
-	points columns // at least one of each cell that has any, and the ends of each unknown span
-	links  []int32 // for each of them, how many points later the next pick is if it is the anchor; or zero
-	spots  []spot
-	sums   []sample.Sum
-	closed []closedEnd
-
+	ahead
 	entry struct {
 		known  bool
 		first  sample.Point
 		anchor int
-	}
-	exit struct {
-		from int     // the first candidate of the third last cell
-		ends columns // as a page has them; empty if there is no exit
 	}
 	gaps   []chart.Gap
 	seam   sample.Point // the latest raw point, if joined
 	joined bool
 
 	picker  sample.Picker
+	huller  slice.Huller
 	scratch columns
 	rest    sample.Sum
+}
+
+// ahead is the cells that a walk goes through.
+type ahead struct {
+	points columns // at least one of each cell that has any, and the ends of each unknown span
+	links  []int32 // for each of them, how many points later the next pick is if it is the anchor; or zero
+	spots  []spot
+	sums   []sample.Sum
+	closed []closedEnd
+	exit   exit
+}
+
+// exit is the stored end of a chart.
+type exit struct {
+	from int     // the first candidate of the third last cell
+	ends columns // as a page has them; empty if there is no exit
 }
 
 // spot is a cell that no link leads into.

@@ -1,6 +1,8 @@
 package stitch
 
 import (
+	"sort"
+
 	"github.com/shardline/shardline/internal/model/chart"
 	"github.com/shardline/shardline/internal/sampling/levels"
 	"github.com/shardline/shardline/internal/sampling/sample"
@@ -18,13 +20,24 @@ func (s *Spec) MayDraw() bool {
 	return leveled && s.Aggregation == nil && chart.Past(s.Start, s.Step) == 0 && chart.Past(s.End, s.Step) == 0 && (s.GapNanos == 0 || s.gapsInLevels())
 }
 
-// DrawWork returns the Work of drawing a series of a request that MayDraw, and how many of its points are read raw. The
-// work is zero if that is not worth trying.
-func (s *Spec) DrawWork(segments []Segment) (work int, raw int64) {
+// Drawing is a series of a request that MayDraw.
+type Drawing struct {
+	From     *Kept     // may be nil
+	Segments []Segment // those after it
+	// Keep is how many of those are to join the kept line. They must end with a point, and the range must not cut the last.
+	Keep int
+}
+
+// DrawWork returns the Work of a drawing. It is zero if that is not worth trying.
+func (s *Spec) DrawWork(d *Drawing) int {
+	segments, from, work, raw := d.Segments, s.Start, 0, int64(0)
+	if d.From != nil {
+		from, work = d.From.last, 100
+	}
 	for i := range segments {
 		switch g := &segments[i]; {
 		case g.Expired:
-			return 0, 0
+			return 0
 		case g.Stored:
 			work += 16
 		default:
@@ -32,19 +45,47 @@ func (s *Spec) DrawWork(segments []Segment) (work int, raw int64) {
 		}
 	}
 	if work == 0 || raw/drawnAllowance > int64(s.Points) {
-		return 0, 0
+		return 0
 	}
-	return work + int(min(uint64(s.End-s.Start)/s.Step, 1<<30))/2 + rawWork(raw), raw
+	return work + int(min(uint64(s.End-from)/s.Step, 1<<30))/2 + rawWork(raw)
 }
 
-// Draw appends the line of a series that has DrawWork, or nothing if its levels fall short. The source's runs are the
-// Stored segments, and load must Reset w.Part to a span of the others.
-func (w *Worker) Draw(dst []byte, spec *Spec, segments []Segment, source PageSource, load func(first, last int64) error) ([]byte, error) {
+// Draw appends the line of a drawing that has DrawWork, or nothing if its levels fall short. It also returns a longer line
+// to keep, or nil. The source's runs are the Stored segments, and load must Reset w.Part to a span of the others.
+func (w *Worker) Draw(dst []byte, spec *Spec, d *Drawing, source PageSource, load func(first, last int64) error) (_ []byte, longer *Kept, _ error) {
+	if found, err := w.readSpans(spec, d, source, load); !found {
+		return dst, nil, err
+	}
+	s := spareLeveled.Get().(*leveledScratch)
+	defer spareLeveled.Put(s)
+	c := &w.leveled
+	all, from, spans := c.spans, d.From, c.spans
+	if n := sort.Search(len(all), func(i int) bool { return all[i].In > 0 }); n > 0 {
+		c.resume(from, all[:n])
+		if longer = c.keep(s); longer != nil {
+			from, spans = longer, all[n:]
+		}
+	}
+	c.resume(from, spans)
+	line, raw, done := c.draw(dst, s)
+	if c.spans, c.kept = all, nil; !done {
+		return dst, longer, nil // a Leveled will meet any error again, and report it
+	}
+	dst = appendInts(line, raw, int64(len(c.gaps)))
+	for _, gap := range c.gaps {
+		dst = appendPoints(dst, sample.Point{T: gap.BeforeT, V: gap.BeforeV}, sample.Point{T: gap.AfterT, V: gap.AfterV})
+	}
+	return dst, longer, nil
+}
+
+// readSpans gives w.leveled a drawing's spans, with their pages or points. Those to keep lie in piece 0, and the others in 1.
+func (w *Worker) readSpans(spec *Spec, d *Drawing, source PageSource, load func(first, last int64) error) (found bool, _ error) {
 	c, stored := &w.leveled, &w.stored
-	*c = Leveled{Chart: Chart{spec: spec}, spans: c.spans[:0], gaps: c.gaps[:0]}
+	*c = Leveled{Chart: Chart{spec: spec}, spans: c.spans[:0], gaps: c.gaps, detours: detours{picks: c.picks}}
 	c.level, _ = spec.Level()
 	stored.runs = stored.runs[:0]
-	for _, s := range segments {
+	for i, s := range d.Segments {
+		s.In = min(1, max(0, i+1-d.Keep))
 		if s.Stored {
 			c.addStored(s)
 			stored.add(s.First, s.Last)
@@ -52,41 +93,33 @@ func (w *Worker) Draw(dst []byte, spec *Spec, segments []Segment, source PageSou
 			c.addPlain(s)
 		}
 	}
-	stored.collect(c.level, 0, source)
+	if len(stored.runs) > 0 {
+		stored.collect(c.level, 0, source)
+	}
 	w.times, w.values = w.times[:0], w.values[:0]
 	for i, runs := 0, stored.runs; i < len(c.spans); i++ {
 		s := &c.spans[i]
 		if s.Stored {
 			if !runs[0].found() {
-				return dst, nil
+				return false, nil
 			}
 			s.answer, runs = runs[0].pages[0], runs[1:]
 			continue
 		}
 		if err := load(s.First, s.Last); err != nil {
-			return dst, err
+			return false, err
 		}
 		from := len(w.times)
 		w.times, w.values = w.Part.AppendPoints(w.times, w.values, 0, w.Part.Len())
 		if err := w.Part.Err(); err != nil {
-			return dst, err
+			return false, err
 		}
 		s.Count, s.counted, s.known, s.points = int64(len(w.times)-from), true, true, columns{w.times[from:], w.values[from:]}
 		if spec.Method == chart.M4 {
 			s.points.t, s.points.v = levels.Columns(s.points.t, s.points.v, spec.Step)
 		}
 	}
-	s := spareLeveled.Get().(*leveledScratch)
-	defer spareLeveled.Put(s)
-	line, raw, done := c.draw(dst, s)
-	if !done {
-		return dst, nil // a Leveled will meet any error again, and report it
-	}
-	dst = appendInts(line, raw, int64(len(c.gaps)))
-	for _, gap := range c.gaps {
-		dst = appendPoints(dst, sample.Point{T: gap.BeforeT, V: gap.BeforeV}, sample.Point{T: gap.AfterT, V: gap.AfterV})
-	}
-	return dst, nil
+	return true, nil
 }
 
 // draw appends the chart's points, if that takes no detour.
@@ -99,7 +132,9 @@ func (c *Leveled) draw(dst []byte, s *leveledScratch) (line []byte, raw int64, d
 	if c.err != nil || raw <= int64(c.spec.Points) || !c.walkOn(s) {
 		return dst, raw, false
 	}
-	return c.spec.appendLine(dst, s.points.t, s.points.v), raw, true
+	out := c.beginLine(dst)
+	out.Add(s.points.t, s.points.v)
+	return out.End(), raw, true
 }
 
 // Drawn is a line that Worker.Draw has made, as a Job that is done.

@@ -54,6 +54,7 @@ type Leveled struct {
 	gaps   []chart.Gap
 	err    error
 	detours
+	kept *Kept // what a drawing goes on from, before its spans; picks then has the open points
 
 	prepared bool
 	ahead    Round // the steps that Prepare has found

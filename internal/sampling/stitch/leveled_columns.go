@@ -10,8 +10,19 @@ import (
 
 // appendColumns appends the points of an m4 chart, and returns the number of raw points.
 func (c *Leveled) appendColumns(dst []byte, s *leveledScratch) (_ []byte, raw int64) {
+	out := c.beginLine(dst)
+	t, v, raw := c.addColumns(&out, s, false)
+	out.Add(t, v)
+	return out.End(), raw
+}
+
+// addColumns adds the spans' columns up to the last page that passes, and returns the others. goesOn says that more may follow.
+func (c *Leveled) addColumns(out *compact.Parts, s *leveledScratch, goesOn bool) (t []int64, v []float64, raw int64) {
 	cuts, g := compact.CutsOf(c.spec.Method, c.spec.Step), timeGrid(c.spec)
-	out, t, v := cuts.Begin(dst, c.spec.origin()), s.points.t[:0], s.points.v[:0]
+	t, v = append(s.points.t[:0], c.picks.t...), append(s.points.v[:0], c.picks.v...)
+	if c.kept != nil {
+		raw = c.kept.raw
+	}
 	written := 0 // of t and v
 	join := func(seam int) {
 		if seam > written && seam < len(t) {
@@ -23,7 +34,7 @@ func (c *Leveled) appendColumns(dst []byte, s *leveledScratch) (_ []byte, raw in
 		if span.Stored {
 			n, c.err = levels.EachExtremes(c.level, span.answer, span.First, span.Last, func(page levels.ExtremesPage) {
 				seam := len(t)
-				if !c.isPart(i, &page, cuts) {
+				if !c.isPart(i, &page, cuts) || goesOn && i == len(c.spans)-1 && page.Last >= span.Last {
 					t, v = page.AppendTo(t, v, span.First, span.Last)
 					join(seam)
 					return
@@ -49,11 +60,10 @@ func (c *Leveled) appendColumns(dst []byte, s *leveledScratch) (_ []byte, raw in
 		t, v = levels.Columns(t, v, c.spec.Step)
 	}
 	if c.spec.GapsInPicks() {
-		c.gaps = c.spec.GapsBetween(t, v)
+		c.gaps = append(c.gaps, c.spec.GapsBetween(t, v)...)
 	}
-	out.Add(t[written:], v[written:])
 	s.points = columns{t, v}
-	return out.End(), raw
+	return t[written:], v[written:], raw
 }
 
 // isPart reports whether a page of span i has just the points that the chart has between two cuts.
@@ -64,5 +74,6 @@ func (c *Leveled) isPart(i int, page *levels.ExtremesPage, cuts compact.Cuts) bo
 	}
 	first, last := max(span.First, page.Origin), min(span.Last, page.Last)
 	return uint64(c.level.Step()) == c.spec.Step && page.Within(from, c.spec.Last()) && cuts.Together(first, last) &&
+		(c.kept == nil || !cuts.Together(c.kept.last, first)) &&
 		(i == 0 || !cuts.Together(c.spans[i-1].Last, first)) && (i == len(c.spans)-1 || !cuts.Together(last, c.spans[i+1].First))
 }

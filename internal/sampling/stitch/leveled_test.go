@@ -125,23 +125,26 @@ func pagesOf(stored []*leveledRun, lost func() bool) PageSource {
 // draw returns the line that a home replica makes by itself, if it can. It has lost the pages that lost accepts.
 func (s *shelf) draw(tb testing.TB, spec *Spec, expiry int64, lost func() bool) *Drawn {
 	_, _, segments, runs := s.plan(spec, expiry, never)
-	if !spec.MayDraw() {
-		return nil
-	}
-	if work, _ := spec.DrawWork(segments); work == 0 {
-		return nil
+	line, _ := s.drawOn(tb, spec, &Drawing{Segments: segments}, runs, lost)
+	return line
+}
+
+// drawOn is draw for a Drawing, whose segments are those runs.
+func (s *shelf) drawOn(tb testing.TB, spec *Spec, d *Drawing, runs []*leveledRun, lost func() bool) (*Drawn, *Kept) {
+	if !spec.MayDraw() || spec.DrawWork(d) == 0 {
+		return nil, nil
 	}
 	var stored []*leveledRun
 	var rest shard
 	for i, run := range runs {
-		if segments[i].Stored {
+		if d.Segments[i].Stored {
 			stored = append(stored, run)
 			continue
 		}
 		rest.holes = append(append(rest.holes, run.holes...), make([]manifest.Holes, len(run.runs)-len(run.holes))...)
 		rest.runs, rest.t, rest.v = append(rest.runs, run.runs...), append(rest.t, run.t...), append(rest.v, run.v...)
 	}
-	line, err := s.worker.Draw(s.line[:0], spec, segments, pagesOf(stored, lost), func(first, last int64) error {
+	line, longer, err := s.worker.Draw(s.line[:0], spec, d, pagesOf(stored, lost), func(first, last int64) error {
 		s.worker.Part.ResetCut(rest.runs, rest.holes, rest.t, rest.v, first, last)
 		return nil
 	})
@@ -149,9 +152,9 @@ func (s *shelf) draw(tb testing.TB, spec *Spec, expiry int64, lost func() bool) 
 		tb.Fatal(err)
 	}
 	if s.line = line; len(line) == 0 {
-		return nil
+		return nil, longer
 	}
-	return noError(NewDrawn(spec, line))
+	return noError(NewDrawn(spec, line)), longer
 }
 
 type finished interface {

@@ -93,12 +93,18 @@ func (c *Leveled) walkOn(s *leveledScratch) bool {
 	if !done {
 		s.points.t, s.points.v, done = s.line.Walk(s.points.t, s.points.v)
 	}
-	for _, gap := range s.line.Gaps() {
-		if done && c.spec.gapsInLevels() && uint64(gap.AfterT-gap.BeforeT) > uint64(c.spec.GapNanos) {
+	if done {
+		c.addGaps(&s.line)
+	}
+	return done
+}
+
+func (c *Leveled) addGaps(line *levels.Line) {
+	for _, gap := range line.Gaps() {
+		if c.spec.gapsInLevels() && uint64(gap.AfterT-gap.BeforeT) > uint64(c.spec.GapNanos) {
 			c.gaps = append(c.gaps, gap)
 		}
 	}
-	return done
 }
 
 // readLine fills s.line. It returns the number of raw points, and whether none is left to a detour.
@@ -106,8 +112,12 @@ func (c *Leveled) readLine(s *leveledScratch) (raw int64, whole bool) {
 	s.line.Reset(c.level)
 	whole = true
 	final := len(c.spans) - 1
-	for final > 0 && c.spans[final].Count == 0 {
+	for final >= 0 && c.spans[final].Count == 0 {
 		final--
+	}
+	if c.kept != nil {
+		raw = c.kept.raw
+		s.line.Resume(c.kept.rest, final < 0)
 	}
 	for i := 0; i < len(c.spans) && c.err == nil; i++ {
 		span, n := &c.spans[i], int64(0)
