@@ -21,6 +21,7 @@ import (
 	"github.com/shardline/shardline/check/load"
 	"github.com/shardline/shardline/internal/base/child"
 	"github.com/shardline/shardline/internal/node/local"
+	"github.com/shardline/shardline/internal/storage/store/s3test"
 )
 
 // recovery is how long a node may take to be ready after its fault has ended.
@@ -40,6 +41,7 @@ type Options struct {
 	Long     bool          `help:"Add series that are long enough for tiers, with deletes, expiry and restores. They need a --slice of 24h or more."`
 	Cold     bool          `help:"Give the nodes next to no cache for their slice files."`
 	Wide     bool          `help:"Make writes cover dozens of devices. From 32 nodes on, those go by way of hubs."`
+	Offload  bool          `help:"Offload all past windows to a MinIO server, which the check starts, behind a proxy that can fail."`
 	CoreEach bool          `help:"In overloads, give each node a core of its own, in place of two for all."`
 	// Direct leaves out the relay that cuts need. It runs in this process, where a flood would delay heartbeats.
 	Direct bool   `kong:"-"`
@@ -61,6 +63,9 @@ type Cluster struct {
 	members  []int
 	spent    int         // triples of ports, for nodes that have moved
 	plant    *load.Plant // made by the first overload
+
+	store     *s3test.Proxy // nil unless the cluster offloads
+	stopStore func()
 }
 
 type node struct {
@@ -91,6 +96,11 @@ func (c *Cluster) Start(ctx context.Context, opts Options, record *history.Recor
 			return err
 		}
 	}
+	if opts.Offload {
+		if err := c.startStore(ctx); err != nil {
+			return err
+		}
+	}
 	var seeds []string
 	var ports []int
 	for i := range opts.Nodes {
@@ -109,7 +119,10 @@ func (c *Cluster) Start(ctx context.Context, opts Options, record *history.Recor
 	if err := c.create(ctx); err != nil {
 		return err
 	}
-	return c.await(ctx, c.members...)
+	if err := c.await(ctx, c.members...); err != nil || !opts.Offload {
+		return err
+	}
+	return c.offload(ctx, 0)
 }
 
 func loopback(port int) string { return "127.0.0.1:" + strconv.Itoa(port) }
@@ -196,6 +209,9 @@ func (c *Cluster) add(port int) error {
 	if c.opts.Cold {
 		n.argv = append(n.argv, "--cache", "64KiB")
 	}
+	if c.opts.Offload {
+		n.argv = append(n.argv, "--offload-cache", "256KiB")
+	}
 	if err := os.MkdirAll(n.disk, 0o700); err != nil {
 		return err
 	}
@@ -278,5 +294,8 @@ func (c *Cluster) Stop() error {
 		}
 	}
 	c.network.cut.Store(nil)
+	if c.stopStore != nil {
+		c.stopStore()
+	}
 	return err
 }

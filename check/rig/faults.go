@@ -17,6 +17,7 @@ import (
 	"github.com/shardline/shardline/check/history"
 	"github.com/shardline/shardline/check/load"
 	"github.com/shardline/shardline/internal/api/admin"
+	"github.com/shardline/shardline/internal/storage/store/s3test"
 )
 
 const (
@@ -99,6 +100,13 @@ var faults = []fault{
 	{"full-disks", everyNode, (*strike).fullDisk, withDisks},
 	{"missing-slices", everyNode, (*strike).hideSlices, always},
 	{"failed-fsyncs", everyNode, (*strike).failFsync, withDisks},
+	{"slow-store", 0, harmStore(s3test.Slow), offloads},
+	{"store-down", 0, harmStore(s3test.Down), offloads},
+	{"hanging-store", 0, harmStore(s3test.Hanging), offloads},
+	{"throttling-store", 0, harmStore(s3test.Throttling), offloads},
+	{"lying-store", 0, harmStore(s3test.Lying), offloads},
+	{"offload-crashes", 0, (*strike).crashWhileOffloading, offloads},
+	{"recall", 0, (*strike).recall, offloads},
 	{"join", 0, (*strike).join, always},
 	{"rebalance", 0, (*strike).rebalance, always},
 	{"remove", 0, (*strike).remove, always},

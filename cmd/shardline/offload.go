@@ -86,7 +86,7 @@ func awaitOffload(ctx context.Context, node *admin.Client) (*admin.Offload, erro
 		}
 		before := left
 		if trouble == nil {
-			left = fmt.Sprintf("%s to move, %d local copies to remove", size(o.DueBytes+o.RecalledBytes), o.Leftovers)
+			left = fmt.Sprintf("%s to move, %d old copies to let go", size(o.DueBytes+o.RecalledBytes), o.Leftovers)
 			if len(o.Problems) > 0 {
 				trouble = errors.New(o.Problems[0])
 			}

@@ -86,8 +86,8 @@ func (n *Node) Offload(ctx context.Context) (*admin.Offload, error) {
 	if len(o.Problems) > 0 || o.DueFiles+o.RecalledFiles > 0 {
 		return o, nil
 	}
-	var err error
-	o.Leftovers, err = n.offload.Leftovers(ctx)
+	copies, err := n.offload.Leftovers(ctx)
+	o.Leftovers += copies
 	if o.Done = err == nil && o.Leftovers == 0; err != nil {
 		o.Problems = append(o.Problems, err.Error())
 	}
@@ -117,7 +117,7 @@ func (n *Node) surveyOffload(ctx context.Context, limit time.Duration) *admin.Of
 	}
 	_ = sched.Each(n.cfg.Runtime, len(asks), len(asks), func(i int) error { asks[i](); return nil })
 	o.Files, o.Bytes, o.DueFiles, o.DueBytes, o.RecalledFiles, o.RecalledBytes = p.Files, p.Bytes, p.DueFiles, p.DueBytes, p.RecalledFiles, p.RecalledBytes
-	o.CacheBytes, o.CacheHits, o.CacheMisses = caches.CacheBytes, caches.CacheHits, caches.CacheMisses
+	o.Leftovers, o.CacheBytes, o.CacheHits, o.CacheMisses = p.Leftovers, caches.CacheBytes, caches.CacheHits, caches.CacheMisses
 	if unowned != nil { // which is the cause of the rest
 		o.Problems = append(o.Problems, unowned.Error())
 	} else {

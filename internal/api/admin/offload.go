@@ -36,9 +36,9 @@ type Offload struct {
 	DueBytes      int64 `json:"due_bytes"`
 	RecalledFiles int64 `json:"returning_files"`
 	RecalledBytes int64 `json:"returning_bytes"`
-	// Leftovers counts the copies that nodes have yet to remove, once nothing is due. Done says that there are none either.
-	// A Status has neither.
-	Leftovers int64 `json:"leftover_copies,omitempty"`
+	// Leftovers counts the files that have yet to go from their former places. Done says that there are none, and that nothing is due.
+	// A Status does not ask the nodes for theirs, and is never Done.
+	Leftovers int64 `json:"leftover_files,omitempty"`
 	Done      bool  `json:"done,omitempty"`
 
 	CacheBytes  int64 `json:"cache_bytes"`

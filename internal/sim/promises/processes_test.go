@@ -97,6 +97,7 @@ func (r *rig) runProcess(ctx context.Context, m *sim.Machine, cfg node.Config) (
 		network := sockets.Open(place.Topology.ClusterID, place.ID, place.Address, place.Roster)
 		cfg.Net, cfg.Metrics, cfg.Self = network, prometheus.NewRegistry(), self
 		cfg.Topology, cfg.Create, cfg.SilentSeeds = place.Topology, place.Create, place.SilentSeeds
+		cfg.Site, cfg.Seeds = place.Site, l.running
 		n, err := node.Open(cfg)
 		if err != nil {
 			network.Close()

@@ -21,6 +21,7 @@ import (
 	"github.com/shardline/shardline/internal/sampling/levels"
 	"github.com/shardline/shardline/internal/sim"
 	"github.com/shardline/shardline/internal/storage/home"
+	"github.com/shardline/shardline/internal/storage/store"
 )
 
 // rig is a simulated cluster and its clients.
@@ -34,6 +35,7 @@ type rig struct {
 	homeTuning home.Tuning
 	deadAfter  time.Duration
 	backups    *sim.Disk              // all machines share it
+	stores     sim.Stores             // that points are offloaded to, on that disk
 	registries []*prometheus.Registry // of every process so far
 	stopping   bool
 	clients    int
@@ -128,7 +130,8 @@ func (r *rig) Run(ctx context.Context, m *sim.Machine) error {
 		Topology: topology, Create: topology == r.topologies[0] && !r.created[m.ID], Self: cluster.Node{Newest: r.releases[m.ID]},
 		Memory: tuning.Shares{Heads: 64 << 20, Queries: 160 << 20, Copies: 96 << 20}, Cores: 2, DeadAfter: r.deadAfter,
 		LogTuning: logTuning, HomeTuning: r.homeTuning, Levels: levels.Rule{RunPoints: 48, CellPoints: 1}, SurplusDelay: requestLimit,
-		Uptime: func() (string, time.Duration) { return r.boot, r.World.Now() },
+		Uptime:           func() (string, time.Duration) { return r.boot, r.World.Now() },
+		WrapOffloadStore: func(s store.Store) store.Store { return r.stores.Wrap(m, s) },
 	}
 	if r.launches != nil {
 		return r.runProcess(ctx, m, cfg)

@@ -42,7 +42,7 @@ type Progress struct {
 	Files, Bytes                       int64 // that are offloaded
 	DueFiles, DueBytes                 int64 // that are to go to the store
 	RecalledFiles, RecalledBytes       int64 // that are to come back
-	Leftovers                          int64 // copies on the nodes that offloading has made needless
+	Leftovers                          int64 // files that have yet to go from their former places
 	CacheBytes, CacheHits, CacheMisses int64
 	Stores                             []uint64
 	Troubles                           []string

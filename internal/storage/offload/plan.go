@@ -59,6 +59,9 @@ func (p *Progress) count(t *cluster.Topology, files []state.FileInfo, now int64)
 			p.Stores = append(p.Stores, f.Ref.StoreID())
 		}
 		if !f.Live {
+			if f.Ref.Offloaded() && f.Ref.StoreID() != t.Offload.Without(0).To { // old snapshots still need a store that is being left
+				p.Leftovers++
+			}
 			continue
 		}
 		if f.Ref.Offloaded() {

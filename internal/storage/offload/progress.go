@@ -32,7 +32,7 @@ func (s *Service) sum(n int, ask func(i int) (*Progress, error)) (*Progress, err
 	return total, err
 }
 
-// Progress asks all groups. Beside an error, it returns the sum of those that have answered. It counts no leftovers.
+// Progress asks all groups. Beside an error, it returns the sum of those that have answered. It counts no leftovers on the nodes.
 func (s *Service) Progress(ctx context.Context) (*Progress, error) {
 	version := s.Control.Topology().Version
 	return s.sum(s.Control.Homes().Count, func(i int) (*Progress, error) {

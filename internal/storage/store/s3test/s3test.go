@@ -3,6 +3,7 @@ package s3test
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"net"
 	"os"
@@ -61,41 +62,67 @@ func (s Server) StartLocked(t *testing.T) backups.Location {
 
 func (s Server) start(t *testing.T, opts minio.MakeBucketOptions) backups.Location {
 	t.Helper()
-	program, err := exec.LookPath(s.Program)
-	if err != nil {
+	if !s.Installed() {
 		t.Skip(s.Program, "is not installed")
 	}
-	check := func(err error) {
-		t.Helper()
-		if err != nil {
-			t.Fatal(err)
-		}
+	at, stop, err := s.run(t.Context(), t.TempDir(), opts)
+	if err != nil {
+		t.Fatal(err)
 	}
+	t.Cleanup(stop)
+	return at
+}
+
+// Installed reports whether the program is on the PATH.
+func (s Server) Installed() bool {
+	_, err := exec.LookPath(s.Program)
+	return err == nil
+}
+
+// Run is Start outside a test. The server keeps its files in dir, and runs until ctx ends or stop is called.
+func (s Server) Run(ctx context.Context, dir string) (at backups.Location, stop func(), _ error) {
+	return s.run(ctx, dir, minio.MakeBucketOptions{})
+}
+
+func (s Server) run(ctx context.Context, dir string, opts minio.MakeBucketOptions) (at backups.Location, stop func(), _ error) {
 	first, err := child.FreePorts(s.ports)
-	check(err)
-	address, dir := fmt.Sprint("127.0.0.1:", first), t.TempDir()
-	at := backups.Location{URL: "s3://bucket/some/prefix", Endpoint: "http://" + address, KeyID: keyID, Secret: secret}
+	if err = errors.Join(err, os.MkdirAll(dir, 0o700)); err != nil {
+		return at, nil, err
+	}
+	address := fmt.Sprint("127.0.0.1:", first)
+	at = backups.Location{URL: "s3://bucket/some/prefix", Endpoint: "http://" + address, KeyID: keyID, Secret: secret}
 	args, env, err := s.setUp(dir, first)
-	check(err)
+	if err != nil {
+		return at, nil, err
+	}
 	log, err := os.Create(filepath.Join(dir, "log"))
-	check(err)
+	if err != nil {
+		return at, nil, err
+	}
 	defer log.Close()
-	server := exec.CommandContext(t.Context(), program, args...)
+	running, kill := context.WithCancel(ctx)
+	server := exec.CommandContext(running, s.Program, args...)
 	server.Dir, server.Env, server.Stderr = dir, append(env, "HOME="+dir), log
 	server.SysProcAttr = child.DieWithParent()
-	check(server.Start())
-	t.Cleanup(func() { _ = server.Wait() }) // the end of the test kills it
-
-	ctx, cancel := context.WithTimeout(t.Context(), 2*time.Minute)
+	stop = func() {
+		kill()
+		_ = server.Wait() // it was killed
+	}
+	if err := server.Start(); err != nil {
+		kill()
+		return at, nil, err
+	}
+	ctx, cancel := context.WithTimeout(ctx, 2*time.Minute)
 	defer cancel()
 	for err = makeBucket(ctx, address, at, opts); err != nil && ctx.Err() == nil; err = makeBucket(ctx, address, at, opts) {
 		time.Sleep(100 * time.Millisecond)
 	}
 	if err != nil {
+		stop()
 		said, _ := os.ReadFile(log.Name())
-		t.Fatalf("%s did not start: %v\n%s", s.Program, err, said)
+		return at, nil, fmt.Errorf("%s did not start: %w\n%s", s.Program, err, said)
 	}
-	return at
+	return at, stop, nil
 }
 
 func makeBucket(ctx context.Context, address string, at backups.Location, opts minio.MakeBucketOptions) error {

@@ -1,0 +1,209 @@
+package promises
+
+import (
+	"context"
+	"fmt"
+	"maps"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/shardline/shardline/internal/api/admin"
+	"github.com/shardline/shardline/internal/model/cluster"
+	"github.com/shardline/shardline/internal/node"
+	"github.com/shardline/shardline/internal/sim"
+	"github.com/shardline/shardline/internal/storage/offload"
+	"github.com/shardline/shardline/internal/storage/remote"
+)
+
+const coldStore, otherStore = "file:///cold", "file:///other"
+
+// sweepLimit allows for the delay of objects, and for two stores that are left one after the other.
+const sweepLimit = 8 * offload.LeastDeleteAfter
+
+var offloadMoments = []string{
+	"offload.Upload", "offload.Judge", "store.Put", "store.ReadAt", "store.Create", "store.Delete", "repair.Inventory", "holder.Pull", "holder.Merge", ".checkpoint",
+}
+
+// The other tests' clients and checks, while windows go to two faulty stores and come back, and nodes fail.
+func TestOffloadingUnderFaults(t *testing.T) {
+	for _, c := range []struct {
+		name  string
+		quick int
+		run   func(uint64) sim.Result
+	}{
+		{"ledger", 10, offloadWithLedger},
+		{"deletes", 8, offloadWithDeletes},
+		{"grid", 2, offloadWithGrid},
+		{"splits", 5, func(seed uint64) sim.Result { return untilOneCanGrow(seed, offloadWithLedger) }},
+	} {
+		t.Run(c.name, func(t *testing.T) {
+			totals := sim.Seeds(t, c.quick, c.run)
+			for _, name := range []string{"store.Put under faults", "store.ReadAt under faults", "store.Delete"} {
+				if totals["seeds"] >= c.quick && totals[name] == 0 {
+					t.Errorf("the simulation no longer reaches any %s", name)
+				}
+			}
+		})
+	}
+}
+
+func TestOffloadSeedsRepeat(t *testing.T) { sim.Repeats(t, 1, offloadWithLedger) }
+
+func offloadWithLedger(seed uint64) sim.Result {
+	return simulate(seed, []int{1, 2, 3, 3, 4, 5}, func(r *rig) {
+		w, op := r.World, operator{rig: r}
+		for range 2 {
+			r.every(w.Between(300*time.Millisecond, 3*time.Second), r.writeSome)
+			r.every(w.Between(time.Second, 4*time.Second), r.readSome)
+		}
+		r.every(w.Between(5*time.Second, time.Minute), op.act)
+		r.every(10*time.Second, r.exportSlowly)
+		r.tormentOffloading()
+		op.awaitRecovery()
+		r.inTheStoreAndBack(r.requireService)
+	})
+}
+
+func offloadWithDeletes(seed uint64) sim.Result {
+	return simulate(seed, []int{1, 3, 3, 4}, func(r *rig) {
+		w, op, e := r.World, operator{rig: r}, &editors{rig: r}
+		r.every(w.Between(500*time.Millisecond, 6*time.Second), e.burst)
+		r.every(w.Between(5*time.Second, time.Minute), op.act)
+		r.tormentOffloading()
+		r.Await(recoveryLimit, op.finish)
+		r.Await(recoveryLimit, r.settled)
+		r.inTheStoreAndBack(func() {
+			for _, s := range e.sheets {
+				r.Must(e.look(s, 0))
+				r.Must(s.Judge(s.ops))
+			}
+			r.Await(recoveryLimit, e.purged)
+		})
+	})
+}
+
+func offloadWithGrid(seed uint64) sim.Result {
+	return simulate(seed, []int{1, 3, 4}, func(r *rig) {
+		w, op := r.World, operator{rig: r}
+		r.storeHistory()
+		r.every(w.Between(10*time.Second, time.Minute), op.disturb)
+		r.every(4*time.Second, func() { _ = r.checkGrid(r.Any()) })
+		r.tormentOffloading()
+		op.awaitRecovery()
+		r.inTheStoreAndBack(func() {
+			r.Await(recoveryLimit, r.hasSideFiles)
+			for _, m := range r.InService() {
+				r.Must(r.checkGrid(m))
+			}
+		})
+	})
+}
+
+func (r *rig) storeHistory() {
+	for _, s := range r.ledger.series {
+		r.Await(time.Minute, func() error { return r.store(s, -gridHistory, r.World.Between(10*time.Second, 40*time.Second), 0) })
+	}
+}
+
+func offloadTo(url string) admin.OffloadChange {
+	return admin.OffloadChange{To: url, After: new(time.Duration(0)), DeleteAfter: new(offload.LeastDeleteAfter)}
+}
+
+func (r *rig) changeOffload(m *sim.Machine, change admin.OffloadChange) error {
+	err := r.on(m, 10*time.Second, func(ctx context.Context, n *node.Node) error {
+		_, err := n.ChangeOffload(ctx, change)
+		return err
+	})
+	r.Logf("offload %+v: %v", change, err)
+	return err
+}
+
+// tormentOffloading lasts long enough for objects to die and be deleted. It then stops the clients.
+func (r *rig) tormentOffloading() {
+	w := r.World
+	r.stores.Around = func(_ *sim.Machine, call string) {
+		if r.Counts["store."+call]++; !r.stopping {
+			r.Counts["store."+call+" under faults"]++
+		}
+	}
+	r.Must(r.changeOffload(r.Any(), offloadTo(coldStore)))
+	r.every(w.Between(10*time.Second, 2*time.Minute), func() {
+		changes := []admin.OffloadChange{offloadTo(coldStore), offloadTo(coldStore), offloadTo(otherStore), {Off: true}}
+		_ = r.changeOffload(r.Any(), changes[w.Rand.IntN(len(changes))])
+	})
+	r.every(w.Between(5*time.Second, time.Minute), func() {
+		r.stores.Fault = sim.StoreFaults[w.Rand.IntN(len(sim.StoreFaults))]
+		r.Logf("%s", r.stores.Fault)
+		r.Counts[string(r.stores.Fault)]++
+		r.Sleep(w.Between(0, 15*time.Second))
+		r.stores.Fault = sim.StoreWell
+	})
+	r.Sleep(w.Between(0, 3*offload.LeastDeleteAfter/2)) // so that some delays end under faults
+	r.Torment(sim.Plan{For: 40 * time.Second, LoseData: len(r.Machines) > 1, Moments: offloadMoments})
+	r.stopClients()
+}
+
+// inTheStoreAndBack calls check once all old windows are offloaded, and again once they have come back and the stores are empty.
+func (r *rig) inTheStoreAndBack(check func()) {
+	for _, change := range []admin.OffloadChange{offloadTo(coldStore), {Off: true}} {
+		r.Await(recoveryLimit, func() error { return r.changeOffload(r.Any(), change) })
+		r.awaitOffload(r.Any())
+		r.Await(sweepLimit, r.swept)
+		r.Await(recoveryLimit, r.settled)
+		check()
+	}
+}
+
+// awaitOffload waits as the command does.
+func (r *rig) awaitOffload(m *sim.Machine) (o *admin.Offload) {
+	r.Await(recoveryLimit, func() error {
+		r.Sleep(time.Second)
+		return r.on(m, time.Minute, func(ctx context.Context, n *node.Node) (err error) {
+			if err = n.Leaders.Seal(ctx); err == nil {
+				o, err = n.Offload(ctx)
+			}
+			if err == nil && !o.Done {
+				err = fmt.Errorf("offloading stands at %+v", *o)
+			}
+			return err
+		})
+	})
+	return o
+}
+
+// objects returns the paths of those in all stores.
+func (r *rig) objects() []string {
+	return slices.DeleteFunc(r.backups.Files(), func(path string) bool { return !strings.HasSuffix(path, ".blocks") })
+}
+
+// swept returns nil once the stores have no object but those that the groups name. It fails the run if they lack one of those.
+func (r *rig) swept() error {
+	r.Sleep(2 * time.Second)
+	t, named, led := r.topology(), map[string]bool{}, 0
+	for _, m := range r.InService() {
+		n := r.nodes[m.Process]
+		if n == nil {
+			continue
+		}
+		for _, g := range n.Home.Led() {
+			led++
+			for _, f := range g.State().FilesOf(cluster.SliceFile) {
+				if at, _ := t.Offload.Store(f.Ref.StoreID()); f.Ref.Offloaded() {
+					named[strings.TrimPrefix(at.URL, "file://")+"/"+remote.Key(t.ClusterID, *f.Ref.Object, f.Ref.Checksum)] = true
+				}
+			}
+		}
+	}
+	objects := r.objects()
+	for _, path := range slices.Sorted(maps.Keys(named)) {
+		if !slices.Contains(objects, path) {
+			r.World.Failf("a group names %s, which is gone", path)
+		}
+	}
+	if led != len(t.Groups) || len(objects) != len(named) {
+		return fmt.Errorf("%d groups name %d objects, and the stores have %q", led, len(named), objects)
+	}
+	return nil
+}
