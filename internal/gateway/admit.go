@@ -32,26 +32,30 @@ func (gw *Gateway) queue(class admission.Class) time.Duration {
 // up there, its wait for a turn begins afterwards.
 func (q *query) admit(ctx context.Context) error {
 	q.kind = kindOf(q)
+	if q.mayBeFar() {
+		q.kind = ^q.kind
+		q.far = q.gw.costs.far(q.kind)
+	}
 	q.cost = q.gw.costs.recall(q.kind)
 	if q.cost.Bytes == 0 && q.draws() {
 		q.cost.Bytes = q.drawnBytes()
 	}
 	req := q.asking()
-	if err := q.gw.limiter.Check(req); err != nil {
+	if err := q.limiter().Check(req); err != nil {
 		return q.refusal(err)
 	}
 	if err := q.openSnapshot(ctx); err != nil {
 		return err
 	}
 	if now := q.gw.rt.Now(); now-q.began > q.timeout()/tuning.WaitShare/2 {
-		q.gw.limiter.HeldUp(q.began)
+		q.limiter().HeldUp(q.began)
 		req.Began = now
 	}
 	return q.enter(ctx, req)
 }
 
 func (q *query) enter(ctx context.Context, req limiter.Request) (err error) {
-	q.permit, err = q.gw.limiter.Enter(ctx, req)
+	q.permit, err = q.limiter().Enter(ctx, req)
 	return q.refusal(err)
 }
 
@@ -70,6 +74,13 @@ func (q *query) reserve(ctx context.Context, cost admission.Cost, beforeWait fun
 		q.cost = entered
 	}
 	q.nodes.Hardness = float64(q.cost.Cores) / float64(max(cost.Cores, 1))
+	if far := q.isFar(); far != q.far {
+		q.gw.costs.noteFar(q.kind, far)
+		q.permit.Release()
+		q.far = far
+		q.permit = q.limiter().Pending(q.asking())
+	}
+	q.nodes.Far = q.far
 	return q.refusal(q.permit.Change(ctx, q.cost, beforeWait))
 }
 

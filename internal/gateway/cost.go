@@ -84,7 +84,8 @@ type costs struct {
 
 type kindCost struct {
 	planned    admission.Cost
-	runs       int // in its plan's files
+	runs       int  // in its plan's files
+	far        bool // it had offloaded ones
 	measured   bool
 	used, disk time.Duration // of the workers' cores and disks
 }

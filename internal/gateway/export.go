@@ -50,7 +50,9 @@ func (gw *Gateway) Export(ctx context.Context, scope *chart.Scope, begin func(sn
 	q.class, q.client = exportClass, q.client+" exports" // what slow readers hold must not count against their charts
 	x := &exporter{q: q, emit: emit}
 	x.batchNames, x.batchPoints = exportSizes(gw.cfg.MemoryBytes)
-	if err := gw.limiter.CheckStream(scope.Client, q.client); err != nil {
+	q.far = q.mayBeFar()
+	q.nodes.Far = q.far
+	if err := q.limiter().CheckStream(scope.Client, q.client); err != nil {
 		return gw.metrics.failed(ctx, q.refusal(err))
 	}
 	if err := x.step(ctx, q.openSnapshot); err != nil {

@@ -66,19 +66,20 @@ type Config struct {
 	Cores       int
 	Turns       *gate.Cores // on this node's cores, which its worker takes too; may be nil
 	Scatter     *scatter.Dispatcher
+	StoreFails  func() bool // this node's reads of offloaded slices fail or hang; may be nil
 }
 
 // Gateway answers charts, listings and exports. Its errors are *cluster.Error.
 type Gateway struct {
-	cfg     Config
-	rt      sched.Runtime
-	metrics *metrics
-	peers   *liveness.Table
-	labels  *labels.Directory
-	costs   *costs
-	limiter *limiter.Limiter
-	queries atomic.Int64                    // open at this gateway
-	rounds  [admission.Classes]atomic.Int64 // of the latest query of each class
+	cfg                 Config
+	rt                  sched.Runtime
+	metrics             *metrics
+	peers               *liveness.Table
+	labels              *labels.Directory
+	costs               *costs
+	limiter, farLimiter *limiter.Limiter
+	queries             atomic.Int64                    // open at this gateway
+	rounds              [admission.Classes]atomic.Int64 // of the latest query of each class
 
 	scoutings atomic.Int64 // since it last fetched lists of its own
 }
@@ -99,6 +100,8 @@ func New(cfg Config) *Gateway {
 		limiter: limiter.New(cfg.Runtime, time.Duration(cfg.Cores)*tuning.OpeningLimit, memory.Share{Most: cfg.MemoryBytes, Spare: cfg.Spare}),
 	}
 	gw.limiter.Queue, gw.limiter.Faltering = gw.queue, gw.peers.Faltering
+	gw.farLimiter = limiter.New(cfg.Runtime, time.Duration(cfg.Cores)*tuning.OpeningLimit, memory.Share{Most: cfg.MemoryBytes / farShare, Spare: cfg.Spare})
+	gw.farLimiter.Queue, gw.farLimiter.Faltering = gw.queue, func() bool { return gw.peers.Faltering() || cfg.StoreFails != nil && cfg.StoreFails() }
 	gw.metrics = newMetrics(cfg.Metrics, gw)
 	gw.labels = labels.New(labels.Config{
 		Runtime: cfg.Runtime, Net: cfg.Net, Endpoint: cfg.Endpoint, Topology: cfg.Control.Topology,
@@ -129,6 +132,7 @@ type query struct {
 	kind   uint64
 	cost   admission.Cost // as far as it is known
 	permit *limiter.Permit
+	far    bool // that is of the limiter for offloaded slices
 	// What it has taken so far.
 	used, diskUsed time.Duration
 	movedBytes     int64
@@ -138,6 +142,7 @@ type query struct {
 	unchecked []cluster.Gap    // see noteUnchecked
 	itemized  bool             // that has all, as the query failed in its jobs
 	resolved  []*groupPlan     // those with series, in the latest resolve
+	storeLost bool             // a round has waited in vain for offloaded slices, so all count as out of reach
 	report    *holderReport    // of their files; nil until the query is in trouble
 	replies   [][]byte         // which its jobs refer to
 	room      *room            // nil unless it is a chart

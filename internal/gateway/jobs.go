@@ -83,6 +83,7 @@ func (q *query) runJobs(ctx context.Context, plans []plan, restart func(*plan)) 
 		err := q.runRound(ctx, s, tasks)
 		if isTimeout(err) {
 			unanswered := s.unanswered(tasks)
+			q.storeLost = s.awaitsStore(tasks)
 			s.noteFinished(plans, tasks)
 			return unavailable(q.explain(err), append(unanswered, q.outOfReach(plans)...))
 		}

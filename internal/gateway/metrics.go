@@ -25,9 +25,10 @@ func newMetrics(reg prometheus.Registerer, gw *Gateway) *metrics {
 	gauge := func(name, help string, value func() int64) {
 		with.NewGaugeFunc(prometheus.GaugeOpts{Name: "shardline_query_" + name, Help: help}, func() float64 { return float64(value()) })
 	}
-	gauge("reserved_bytes", "Memory that queries have reserved at this gateway.", func() int64 { return gw.limiter.State().Bytes })
+	gauge("reserved_bytes", "Memory that queries have reserved at this gateway.", func() int64 { return gw.limiter.State().Bytes + gw.farLimiter.State().Bytes })
 	gauge("nodes_down", "Nodes that this node avoids because they do not answer.", func() int64 { return int64(gw.peers.CountDown()) })
 	gw.limiter.Register(reg, "queries")
+	gw.farLimiter.Register(reg, "offloaded")
 	gauge("copy_bytes", "Memory that holds this gateway's copies of popular runs.", func() int64 { return gw.cfg.Caches.Runs.Size() + gw.cfg.Caches.Heads.Size() })
 	with.NewCounterFunc(counter("copied_bytes", "Bytes of popular runs that this gateway has fetched."), func() float64 { return float64(gw.cfg.Caches.Runs.Fetched()) })
 	m := &metrics{

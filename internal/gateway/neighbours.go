@@ -28,6 +28,7 @@ func (q *query) aside(s *side, f func(*query) error) error {
 	sub.spec = stitch.Spec{Start: s.start, End: s.end, Aggregation: &chart.Aggregation{Functions: chart.SetOf(s.nearest)}}
 	err := f(&sub)
 	q.used, q.diskUsed, q.movedBytes = sub.used, sub.diskUsed, sub.movedBytes
+	q.permit, q.far, q.storeLost = sub.permit, sub.far, sub.storeLost
 	q.unchecked, q.itemized = sub.unchecked, sub.itemized
 	if err != nil {
 		q.report = sub.report

@@ -24,7 +24,8 @@ type exchange interface {
 // runRound has workers do the tasks. After an error that isTimeout, those that are not done were out of reach.
 func (q *query) runRound(ctx context.Context, e exchange, tasks []scatter.Task) error {
 	err := q.nodes.Run(ctx, workerCalls{q, e}, tasks)
-	if late, ok := errors.AsType[*scatter.TimeoutError](err); ok && (late.Queued > q.timeout()/4 || q.permit.Crowded()) &&
+	q.storeLost = q.far && isTimeout(err)
+	if late, ok := errors.AsType[*scatter.TimeoutError](err); ok && !q.far && (late.Queued > q.timeout()/4 || q.permit.Crowded()) &&
 		late.LastFailure == nil && len(q.gw.peers.Silent(late.Needed)) == 0 && !q.gw.peers.Woken() {
 		return cluster.Errorf(cluster.Overloaded, "the nodes that have the data were too busy to finish within the timeout; try again shortly")
 	}

@@ -113,7 +113,7 @@ func (q *query) outOfReach(plans []plan) (gaps []cluster.Gap) {
 		runs := p.Runs
 		for _, s := range p.Segments {
 			lost := s.AtHome && allDown(p.group.replicas.Nodes) ||
-				slices.ContainsFunc(runs[:s.Runs], func(run uint32) bool { return allDown(q.report.holders(&p.group.Files[run])) })
+				slices.ContainsFunc(runs[:s.Runs], func(run uint32) bool { return allDown(q.suppliers(&p.group.Files[run])) })
 			runs = runs[s.Runs:]
 			switch {
 			case lost && joined:

@@ -14,6 +14,11 @@ type Object struct {
 // Offloaded reports whether the file lies in a store. Its holders then only read it from there.
 func (r *FileRef) Offloaded() bool { return r.Object != nil }
 
+// AnyOffloaded reports whether reading some files may need a store.
+func AnyOffloaded(files []FileRef) bool {
+	return slices.ContainsFunc(files, func(ref FileRef) bool { return ref.Object != nil })
+}
+
 // StoreID returns the store that has the file, or zero if its holders have it.
 func (r *FileRef) StoreID() uint64 {
 	if r.Object == nil {

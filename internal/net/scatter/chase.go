@@ -24,6 +24,9 @@ func (r *round) chase(now time.Duration) {
 		if c.reads && r.s.view(c.node).Cold { // another copy would come from disk
 			late += tuning.CacheCost
 		}
+		if r.s.Far { // the node hedges its own requests, and another would only repeat them all
+			late += time.Second
+		}
 		stuck := max(tuning.StuckAfter, 4*(c.late+2*lag))
 		if crowded {
 			stuck = max(stuck, tuning.LongestRetry)
@@ -39,7 +42,7 @@ func (r *round) chase(now time.Duration) {
 		case health == liveness.Down || (health == liveness.Quiet || wedged) && d.takeHedge(0):
 			r.s.LastFailure = fmt.Errorf("%s: %w", d.Peers.Name(c.node), errSilent)
 			r.giveUp(c, liveness.Shunned, "silent")
-		case age > stuck && r.s.standsOut(age) && d.takeHedge(forSilence/2):
+		case age > stuck && !r.s.Far && r.s.standsOut(age) && d.takeHedge(forSilence/2):
 			d.Peers.Shun(c.node)
 			r.giveUp(c, liveness.Healthy, "stuck")
 		case age > late && !c.hedged && !crowded:

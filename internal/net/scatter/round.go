@@ -284,12 +284,18 @@ func (r *round) receive(c *call) error {
 	if failure != nil {
 		r.s.LastFailure = fmt.Errorf("%s: %w", r.s.d.Peers.Name(c.node), failure)
 		if c.err == nil {
-			r.s.d.Peers.Shun(c.node)
+			r.s.shun(c.node)
 			r.refusedBy(c.node)
 		}
 		r.giveUp(c, liveness.Down, "failed")
 	} else if first := c.hedgeFor; first != nil && !first.over && r.s.standsOut(c.sent-first.sent) && 2*(r.s.d.rt.Now()-c.sent) < c.sent-first.sent {
-		r.s.d.Peers.Shun(first.node)
+		r.s.shun(first.node)
 	}
 	return nil
+}
+
+func (s *Session) shun(node cluster.NodeID) {
+	if !s.Far {
+		s.d.Peers.Shun(node)
+	}
 }

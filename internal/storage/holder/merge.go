@@ -38,7 +38,7 @@ func (s *Store) Merge(ctx context.Context, m *manifest.Merge) ([]manifest.Built,
 
 func (s *Store) serveMerge(ctx context.Context, m *manifest.Merge) (*mergeReply, error) {
 	merging := s.merging
-	if AnyOffloaded(m.Inputs) {
+	if cluster.AnyOffloaded(m.Inputs) {
 		merging = s.mergingRemote
 	} else if m.Long {
 		if err := s.mergingLong.Acquire(ctx, s.cfg.Runtime); err != nil {

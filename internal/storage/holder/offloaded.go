@@ -3,7 +3,6 @@ package holder
 import (
 	"context"
 	"io"
-	"slices"
 
 	"github.com/hashicorp/golang-lru/v2/simplelru"
 
@@ -36,11 +35,6 @@ func (s *Store) retainRemote(ref *cluster.FileRef) *cached {
 	}
 	c.pages.Retain()
 	return c
-}
-
-// AnyOffloaded reports whether reading some files may need a store.
-func AnyOffloaded(files []cluster.FileRef) bool {
-	return slices.ContainsFunc(files, func(ref cluster.FileRef) bool { return ref.Offloaded() })
 }
 
 // recall stores a copy of an offloaded slice. The caller has claimed the ID.

@@ -52,6 +52,7 @@ func probe[Reply any, PReply rpc.Message[Reply]](ctx context.Context, s *Store, 
 	ctx, cancel := s.cfg.Runtime.WithTimeout(ctx, probeTimeout)
 	defer cancel()
 	session := s.cfg.Scatter.NewSession(nil)
+	session.Far = cluster.AnyOffloaded(p.files)
 	if err := session.Run(ctx, p, p.tasks); err != nil {
 		return err
 	}

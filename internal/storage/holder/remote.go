@@ -21,7 +21,7 @@ func (s *Store) Find(ctx context.Context, files []cluster.FileRef, probes []mani
 	left := countTimes(probes)
 	if left > findTimes {
 		finding := s.finding
-		if AnyOffloaded(files) {
+		if cluster.AnyOffloaded(files) {
 			finding = s.findingRemote
 		}
 		if err := finding.Acquire(ctx, s.cfg.Runtime); err != nil {

@@ -7,14 +7,13 @@ import (
 
 	"github.com/shardline/shardline/internal/format/manifest"
 	"github.com/shardline/shardline/internal/model/cluster"
-	"github.com/shardline/shardline/internal/storage/holder"
 	"github.com/shardline/shardline/internal/storage/state"
 )
 
 // find has the holders look for the points of some parts, all in one round, and returns the hits of each.
 func (s *Service) find(ctx context.Context, parts ...*state.Lookups) (hits [][]manifest.Hit, err error) {
 	for _, part := range parts {
-		if holder.AnyOffloaded(part.Files) && ctx.Value(sharedCall{}) != nil {
+		if cluster.AnyOffloaded(part.Files) && ctx.Value(sharedCall{}) != nil {
 			return nil, errNeedsStore
 		}
 		s.times.learn(ctx, s.Runtime, s.Store, part)

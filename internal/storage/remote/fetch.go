@@ -28,7 +28,7 @@ const (
 	hedgeShare, mostHedges = 0.1, 100
 )
 
-var errSilent = fmt.Errorf("no answer in %v", readTimeout)
+var errSilent = errors.New("it does not answer")
 
 // record is how the stores have done lately.
 type record struct {
@@ -38,13 +38,27 @@ type record struct {
 	// A read has failed at failedAt, and no request has been answered since.
 	failure  error
 	failedAt time.Duration
+	// So many reads are under way, and none has been answered since heardAt.
+	reading int
+	heardAt time.Duration
 }
 
-func (r *record) answered(took time.Duration) {
+func (r *record) count(change int, now time.Duration) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	if r.reading == 0 {
+		r.heardAt = now
+	}
+	r.reading += change
+}
+
+func (r *record) answered(began, now time.Duration) {
 	const step = 16
+	took := now - began
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	r.failure, r.hedged, r.median = nil, max(0, r.hedged-hedgeShare), cmp.Or(r.median, took)
+	r.heardAt = now
 	if took > r.median {
 		r.median += r.median/step + 1
 	} else {
@@ -70,14 +84,17 @@ func (r *record) mayHedge() bool {
 	return true
 }
 
-// Trouble returns why a read has failed in the last minute, unless a store has answered since.
+// Trouble returns why a read has failed in the last minute, or says that reads hang, unless a store has answered since.
 func (c *Client) Trouble() error {
 	c.record.mu.Lock()
 	defer c.record.mu.Unlock()
-	if c.cfg.Runtime.Now()-c.record.failedAt > time.Minute {
-		return nil
+	switch r, now := &c.record, c.cfg.Runtime.Now(); {
+	case r.failure != nil && now-r.failedAt < time.Minute:
+		return r.failure
+	case r.reading > 0 && now-r.heardAt > time.Second:
+		return errSilent
 	}
-	return c.record.failure
+	return nil
 }
 
 type answer struct {
@@ -89,7 +106,9 @@ type answer struct {
 func (c *Client) fetch(ctx context.Context, b blocks) ([]byte, error) {
 	limited, cancel := c.cfg.Runtime.WithTimeout(ctx, readTimeout)
 	defer cancel()
+	c.record.count(1, c.cfg.Runtime.Now())
 	got := c.race(limited, b)
+	c.record.count(-1, c.cfg.Runtime.Now())
 	if got.err == nil {
 		return got.frames, nil
 	}
@@ -165,6 +184,6 @@ func (c *Client) request(ctx context.Context, b blocks) answer {
 		buffers.Put(frames)
 		return answer{err: err}
 	}
-	c.record.answered(c.cfg.Runtime.Now() - began)
+	c.record.answered(began, c.cfg.Runtime.Now())
 	return answer{frames: frames}
 }
