@@ -34,7 +34,7 @@ func TestPromisesHoldUnderFaults(t *testing.T) {
 		"deletes", "refused deletes", "snapshots put in order with deletes",
 		"points acknowledged", "conflicts", "replays", "seals", "fresh snapshots put in order", "exports compared",
 		"charts compared, lttb", "charts compared, lttb-time", "charts compared, m4", "bodies compared after 15 s or more",
-		"remote writes", "reads in InfluxQL", "look-ups compared", "gaps compared", "aggregates compared", "neighbours compared",
+		"remote writes", "reads in InfluxQL", "look-ups compared", "gaps compared", "aggregates compared", "neighbours compared", "derived charts compared",
 		"patched lines compared, lttb-time", "patched lines compared, m4",
 		"charts compared, lttb-time on the grid", "charts compared, m4 on the grid",
 		"patched lines compared, lttb-time on the grid", "patched lines compared, m4 on the grid")

@@ -68,6 +68,7 @@ const (
 	Seal     Kind = "seal"
 
 	Aggregate Kind = "aggregate"
+	Derived   Kind = "derived" // a question of package derived, about a board or a sheet. Method is its kind
 
 	// These are about a sheet, not a board.
 	SheetWrite Kind = "sheet-write"
@@ -173,7 +174,7 @@ type Op struct {
 
 	Sheet     *sheet.Sheet `json:",omitempty"`
 	Edit      *sheet.Op    `json:",omitempty"` // a read has the times of the chart that took its snapshot
-	Disagrees string       `json:",omitempty"` // how answers about a sheet or the long device are wrong
+	Disagrees string       `json:",omitempty"` // how answers about a sheet, the long device or derived series are wrong
 
 	Status       int       // zero if no whole answer came
 	Error        string    `json:",omitempty"`

@@ -34,7 +34,7 @@ type Client struct {
 	TLS    *tls.Config
 	// Earlier is set while the nodes run a release from before deletes, refreshes, aggregates and neighbours.
 	Earlier atomic.Bool
-	// Grid is set once the cluster's version has the grid.
+	// Grid is set once the cluster has this release's version, and so the grid and formulas.
 	Grid atomic.Bool
 	// Upgraded is set if the run begins on another release, which need not refuse what this one does.
 	Upgraded bool

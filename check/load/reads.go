@@ -53,7 +53,10 @@ func (l *Load) look(ctx context.Context, b *board) {
 		return l.ask(l.client.pick(), b, &history.Op{Question: q, At: first.Snapshot})
 	}
 	for range 3 {
-		if again(b.whole()).Status == http.StatusOK {
+		if whole := again(b.whole()); whole.Status == http.StatusOK {
+			if whole.Whole() && rand.IntN(4) == 0 {
+				l.askDerived(b.selector(), first.Snapshot, b.rawLines(whole))
+			}
 			break
 		}
 	}

@@ -230,9 +230,10 @@ func (l *Load) lookAtSheet(ctx context.Context, s *edited, pause time.Duration) 
 		return false
 	}
 	body = map[string]any{"series": req.Selectors, "start": int64(math.MinInt64), "snapshot": drawn.Snapshot}
-	return l.askSheet(s, export, "/api/v1/export", body, func(op *history.Op, _ reply, body []byte) error {
-		raw, err := exportedLines(body)
-		if err != nil {
+	var raw []chart.Line
+	defer func() { l.askDerived(s.Selector(), drawn.Snapshot, raw) }()
+	return l.askSheet(s, export, "/api/v1/export", body, func(op *history.Op, _ reply, body []byte) (err error) {
+		if raw, err = exportedLines(body); err != nil {
 			return err
 		}
 		tags, err := s.Decode(raw)

@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
-	"regexp"
 	"slices"
 	"strings"
 	"unicode/utf8"
@@ -26,13 +25,17 @@ type Formulas struct {
 	named  map[string]bool
 }
 
-// mistake is what is wrong with a formula, and some text by which to find the place.
-type mistake struct{ near, why string }
+// mistake is what is wrong with a formula. The parser's tree has no positions, so it says which token to look for.
+type mistake struct {
+	token   ql.Token
+	literal string // or "" for any
+	why     string
+}
 
 func (m *mistake) Error() string { return m.why }
 
-func wrong(near any, format string, args ...any) (formula.Formula, error) {
-	return nil, &mistake{fmt.Sprint(near), fmt.Sprintf(format, args...)}
+func wrong(token ql.Token, literal, format string, args ...any) (formula.Formula, error) {
+	return nil, &mistake{token, literal, fmt.Sprintf(format, args...)}
 }
 
 // Compile reads an expression. Its error points at the mistake.
@@ -59,12 +62,15 @@ func (c *Formulas) Compile(text string) (formula.Formula, error) {
 	if err != nil {
 		return nil, pointAt(text, offsetOf(text, place), err.Error())
 	}
+	f, err := c.compile(e)
+	if m, ok := errors.AsType[*mistake](err); ok {
+		return nil, pointAt(text, find(text, m.token, m.literal), m.why)
+	}
 	if next != ql.EOF {
 		return nil, pointAt(text, offsetOf(text, place), fmt.Sprintf("found %.64s, expected an operator", cmp.Or(literal, next.String())))
 	}
-	f, err := c.compile(e)
-	if m, ok := errors.AsType[*mistake](err); ok {
-		return nil, pointAt(text, find(text, m.near), m.why)
+	if at := find(text, ql.COMMENT, ""); at >= 0 && !strings.Contains(text[:at], "~") { // a pattern may have anything in it
+		return nil, pointAt(text, at, "the rest would be a comment, and a formula takes none; write - -x for two minus signs")
 	}
 	if len(f) > formula.MaxSteps || len(c.Inputs) > chart.MaxInputs {
 		return nil, fmt.Errorf("a formula may have %d terms and operators, and a series' formulas may name %d series", formula.MaxSteps, chart.MaxInputs)
@@ -92,17 +98,19 @@ func (c *Formulas) compile(e ql.Expr) (formula.Formula, error) {
 	case *ql.Call:
 		switch {
 		case !isMath(e):
-			return wrong(e.Name+"(", "%.64s() is no mathematical function, such as abs, sqrt or pow", e.Name)
+			return wrong(ql.IDENT, e.Name, "%.64s() is no mathematical function, such as abs, sqrt or pow", e.Name)
 		case len(e.Args) != formula.Arity(e.Name):
-			return wrong(e.Name+"(", "%s() takes %d arguments, and has %d", e.Name, formula.Arity(e.Name), len(e.Args))
+			return wrong(ql.IDENT, e.Name, "%s() takes %d arguments, and has %d", e.Name, formula.Arity(e.Name), len(e.Args))
 		}
 		return c.apply(e.Name, e.Args...)
 	case *ql.StringLiteral:
-		return wrong(e, "a text can only be compared with a name; write a name in double quotes")
+		return wrong(ql.STRING, e.Val, "a text can only be compared with a name; write a name in double quotes")
 	case *ql.DurationLiteral:
-		return wrong(e, "a duration is no number")
+		return wrong(ql.DURATIONVAL, "", "a duration is no number")
+	case *ql.RegexLiteral:
+		return wrong(ql.DIV, "", "a pattern can only follow =~ or !~")
 	}
-	return wrong(e, "expected a name, a number or a function")
+	return wrong(ql.MUL, "", "expected a name, a number or a function")
 }
 
 func numberOf(e ql.Expr) (x float64, ok bool) {
@@ -138,7 +146,7 @@ func (c *Formulas) apply(op string, args ...ql.Expr) (f formula.Formula, _ error
 		}
 	}
 	if formula.Arity(op) != len(args) {
-		return wrong(op, "%s takes a name and a /pattern/", op)
+		return wrong(ql.EQREGEX, "", "%s takes a name and a /pattern/", op)
 	}
 	return append(f, formula.Step{Op: formula.Strict(op)}), nil
 }
@@ -148,10 +156,10 @@ func (c *Formulas) name(ref *ql.VarRef, test chart.TextTest) (formula.Formula, e
 	if bound, ok := c.With[ref.Val]; ok {
 		in.Field, in.Selector = "", bound
 	} else if err := series.CheckName([]byte(ref.Val)); err != nil {
-		return wrong(ref, "%v", err)
+		return wrong(ql.IDENT, ref.Val, "%v", err)
 	}
 	if ref.Type != ql.Unknown && ref.Type != ql.AnyField && ref.Type != ql.Float {
-		return wrong("::"+ref.Type.String(), "a name is a field, and takes no ::%s; choose by tags in devices", ref.Type)
+		return wrong(ql.DOUBLECOLON, "", "a name is a field, and takes no ::%s; choose by tags in devices", ref.Type)
 	}
 	at := slices.Index(c.Inputs, in)
 	if at < 0 {
@@ -175,7 +183,11 @@ func (c *Formulas) textTest(e *ql.BinaryExpr) (formula.Formula, error) {
 	}
 	ref, ok := e.LHS.(*ql.VarRef)
 	if !ok || test.Op == "" {
-		return wrong(e.Op, "a 'text' is compared with a name by = or !=, and a /pattern/ by =~ or !~; write a name in double quotes")
+		token := ql.STRING
+		if test.Op != "" {
+			token = e.Op
+		}
+		return wrong(token, "", "a 'text' is compared with a name by = or !=, and a /pattern/ by =~ or !~; write a name in double quotes")
 	}
 	f, err := c.name(ref, test)
 	if e.Op == ql.NEQ || e.Op == ql.NEQREGEX {
@@ -198,15 +210,22 @@ func offsetOf(text string, place ql.Pos) int {
 	return len(text)
 }
 
-// find returns where a text first has a part, in either case and at the start of a word, or -1. The parser's tree has no positions.
-func find(text, part string) int {
-	pattern := strings.ReplaceAll(regexp.QuoteMeta(strings.ToValidUTF8(part, "")), `\(`, `\s*\(`)
-	for _, before := range []string{`(?i)\b`, `(?i)`} {
-		if found := regexp.MustCompile(before + pattern).FindStringIndex(text); found != nil {
-			return found[0]
+// find returns where a text first has a token, or -1. It passes over a * or / that follows an operand, as that is no mistake.
+func find(text string, token ql.Token, literal string) int {
+	for scanner, afterOperand := ql.NewScanner(strings.NewReader(text)), false; ; {
+		switch next, place, spelt := scanner.Scan(); {
+		case next == ql.EOF:
+			return -1
+		case next == token && (literal == "" || strings.EqualFold(spelt, literal)) && (!afterOperand || next != ql.MUL && next != ql.DIV):
+			at := offsetOf(text, place)
+			if next == ql.STRING { // which the scanner places at the character before
+				at += max(0, strings.IndexByte(text[at:], '\''))
+			}
+			return at
+		case next != ql.WS:
+			afterOperand = next.Precedence() == 0 && next != ql.LPAREN && next != ql.COMMA
 		}
 	}
-	return -1
 }
 
 func pointAt(text string, offset int, why string) error {

@@ -1,0 +1,68 @@
+package promises
+
+import (
+	"context"
+	"math"
+	"testing"
+	"time"
+
+	"github.com/shardline/shardline/internal/model/chart"
+	"github.com/shardline/shardline/internal/model/cluster"
+	"github.com/shardline/shardline/internal/node"
+	"github.com/shardline/shardline/internal/sim"
+	"github.com/shardline/shardline/internal/sim/derived"
+)
+
+// Formulas, held values and bins are those of their snapshot's raw points, whatever is sealed, merged, split or lost meanwhile.
+func TestDerivedSeriesUnderFaults(t *testing.T) {
+	const quick = 8
+	totals := sim.Seeds(t, quick, func(seed uint64) sim.Result {
+		return simulate(seed|seed%2*growing, []int{1, 3, 4, 6}, func(r *rig) {
+			w, op := r.World, operator{rig: r}
+			r.every(300*time.Millisecond, func() { _ = r.store(r.someSeries(), -w.Between(0, history), w.Between(10*time.Second, time.Minute), 0) })
+			r.every(3*time.Second, op.disturb)
+			for range 3 {
+				r.every(300*time.Millisecond, func() { _ = r.deriveFromSnapshot(w.Between(0, 2*time.Second)) })
+			}
+			r.Torment(sim.Plan{For: 12 * time.Second, Moments: moments})
+			r.stopClients()
+			op.awaitRecovery()
+			if err := r.deriveFromSnapshot(0); err != nil {
+				w.Failf("a healthy cluster gave no derived series: %v", err)
+			}
+		})
+	})
+	for _, kind := range derived.Kinds {
+		if totals["seeds"] >= quick && totals[string(kind)+" checked"] == 0 {
+			t.Errorf("the simulation no longer reaches any %s", kind)
+		}
+	}
+}
+
+// deriveFromSnapshot reads the raw points of a fresh snapshot, and after a pause checks some answers about it on any nodes.
+func (r *rig) deriveFromSnapshot(pause time.Duration) error {
+	scope := chart.Scope{Selectors: []string{allSeries}, Start: math.MinInt64, End: math.MaxInt64, Timeout: requestLimit}
+	raw, token, err := r.chart(r.Any(), chart.Request{Scope: scope, Method: chart.LTTB, Points: 1 << 16})
+	r.Sleep(pause)
+	for i := 0; i < 3 && err == nil; i++ {
+		q, ok := derived.New(r.World.Rand, allSeries, raw)
+		if !ok {
+			break
+		}
+		err = r.on(r.Any(), 2*requestLimit, func(ctx context.Context, n *node.Node) error {
+			got, err := q.Ask(ctx, n.Query, token, requestLimit)
+			if cluster.Is(err, cluster.BadRequest) || cluster.Is(err, cluster.OverBudget) {
+				r.World.Failf("%+v was refused: %v", q, err)
+			}
+			if err != nil {
+				return err
+			}
+			if err := q.Judge(got, raw); err != nil {
+				r.World.Failf("%v", err)
+			}
+			r.Counts[string(q.Kind)+" checked"]++
+			return nil
+		})
+	}
+	return err
+}
