@@ -29,10 +29,10 @@ type runAt struct{ file, id uint32 }
 // borrowedRuns lets a call's tasks share the runs that lie elsewhere.
 type borrowedRuns struct {
 	mu    locks.Mutex[borrowedRuns]
-	loans map[runAt]*loan
+	loans map[runAt]*sharedRun
 }
 
-type loan struct {
+type sharedRun struct {
 	uses int           // by tasks that have not ended
 	done chan struct{} // nil until a task has begun to fetch it
 	run  *slice.Run    // nil if that failed
@@ -41,11 +41,11 @@ type loan struct {
 
 // expect counts the uses of each run that this node does not hold.
 func (b *borrowedRuns) expect(call *scanCall) {
-	b.loans = map[runAt]*loan{}
+	b.loans = map[runAt]*sharedRun{}
 	for i := range call.Tasks {
 		for at := range call.runsOf(&call.Tasks[i]) {
 			if !slices.Contains(call.Files[at.file].Holders, call.worker.cfg.Net.Self()) {
-				b.loans[at] = cmp.Or(b.loans[at], new(loan))
+				b.loans[at] = cmp.Or(b.loans[at], new(sharedRun))
 				b.loans[at].uses++
 			}
 		}
@@ -65,7 +65,7 @@ func (call *scanCall) runsOf(t *wire.ScanTask) iter.Seq[runAt] {
 }
 
 // take returns the loan of a run, or nil if this node holds it. first says that the caller is to fetch it.
-func (b *borrowedRuns) take(at runAt) (l *loan, first bool) {
+func (b *borrowedRuns) take(at runAt) (l *sharedRun, first bool) {
 	b.mu.Lock()
 	defer b.mu.Unlock()
 	if l = b.loans[at]; l == nil {
@@ -124,7 +124,7 @@ func (t *scanTask) withRuns(f func() error) error {
 }
 
 // borrow returns the settled loan of a run, or nil if this node holds it.
-func (t *scanTask) borrow(at runAt) (*loan, error) {
+func (t *scanTask) borrow(at runAt) (*sharedRun, error) {
 	l, first := t.call.borrowed.take(at)
 	if l == nil {
 		return nil, t.ctx.Err()
