@@ -74,7 +74,7 @@ func (c *hostCommand) Run(ctx context.Context) error {
 	return report.Run()
 }
 
-// divide deals out the cores that this program may use: first to the nodes, and what is left to two generators.
+// divide deals out the cores that this program may use: first to the nodes, and what is left to the generators.
 func (c *hostCommand) divide() (machines []*Machine, err error) {
 	var allowed unix.CPUSet
 	if err := unix.SchedGetaffinity(0, &allowed); err != nil {
@@ -98,9 +98,9 @@ func (c *hostCommand) divide() (machines []*Machine, err error) {
 		return nil, fmt.Errorf("the nodes and two generators need %d cores, and there are %d", c.Nodes*c.Cores+2, len(cores))
 	}
 	c.Secret = cmp.Or(c.Secret, rand.Text()+rand.Text())
-	viewing := max(1, left/4)
-	for index, n := range append(slices.Repeat([]int{c.Cores}, c.Nodes), viewing, left-viewing) {
-		m := &Machine{Job: c.Job, Setup: c.Setup, Machines: slices.Repeat([]string{"127.0.0.1"}, c.Nodes+2), Index: index, cores: strings.Join(cores[:n], ",")}
+	generators := max(2, left/2)
+	for index, n := range append(slices.Repeat([]int{c.Cores}, c.Nodes), slices.Repeat([]int{left / generators}, generators)...) {
+		m := &Machine{Job: c.Job, Setup: c.Setup, Machines: slices.Repeat([]string{"127.0.0.1"}, c.Nodes+generators), Index: index, cores: strings.Join(cores[:n], ",")}
 		if err := m.prepare(); err != nil {
 			return nil, err
 		}

@@ -51,8 +51,8 @@ func (j *Job) complete(auto string) error {
 	j.Nodes, j.Cores = cmp.Or(j.Nodes, size.Nodes), cmp.Or(j.Cores, size.Cores)
 	j.Turbines, j.History = cmp.Or(j.Turbines, size.Turbines), cmp.Or(j.History, size.History)
 	j.Share = cmp.Or(j.Share, float64(j.Nodes*j.Cores)/fullCores)
-	if j.Nodes < 3 || j.Cores < 1 || j.Share <= 0 || j.Turbines < 4 || j.History < day || j.Period < 8*time.Second || j.Period%(4*time.Second) != 0 {
-		return errors.New("the job needs at least 3 nodes of a core, some load, 4 turbines with a day of history, and a period of 8s, 12s, 16s or so on")
+	if j.Nodes < 2 || j.Cores < 1 || j.Share <= 0 || j.Turbines < 4 || j.History < day || j.Period < 8*time.Second || j.Period%(4*time.Second) != 0 {
+		return errors.New("the job needs at least 2 nodes of a core, some load, 4 turbines with a day of history, and a period of 8s, 12s, 16s or so on")
 	}
 	return nil
 }
@@ -69,6 +69,8 @@ func (j *Job) script(start time.Time) *bench.Script {
 	for _, name := range append([]string{"warm-up"}, j.Periods...) {
 		p := bench.Period{Name: name, Length: j.Period, PostEvery: 4 * time.Second, PauseAfter: time.Second, Grid: name == "grid" || name == "grid-one-paused"}
 		switch name {
+		case "warm-up":
+			p.Length = max(j.Period, 24*time.Second)
 		case "one-paused", "grid-one-paused":
 			p.Paused, p.PauseFor = []int{len(s.Periods) % j.Nodes}, min(20*time.Second, j.Period*5/8)
 		case "every-second":

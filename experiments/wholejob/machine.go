@@ -216,6 +216,10 @@ func (m *Machine) generate(ctx context.Context, script *bench.Script) error {
 	if index >= viewers {
 		o, err = m.posting(bench.Part{Index: index - viewers, Of: generators - viewers})
 	}
+	var files syscall.Rlimit
+	if err == nil && syscall.Getrlimit(syscall.RLIMIT_NOFILE, &files) == nil && files.Cur < uint64(o.Fleet.Devices()/o.Part.Of*5/4) {
+		return fmt.Errorf("a generator may open only %d files, and has a connection for each turbine: use more generators", files.Cur)
+	}
 	starting, cancel := context.WithDeadline(ctx, script.Start)
 	defer cancel()
 	if err = errors.Join(err, m.awaitReady(starting)); err != nil {

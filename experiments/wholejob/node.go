@@ -57,7 +57,7 @@ func (m *Machine) withNode(ctx context.Context, dir string, do func(context.Cont
 	defer logFile.Close()
 	cmd := m.command(context.WithoutCancel(ctx), append([]string{
 		m.Binary, "node", "--dir", dir, "--name", name, "--failure-domain", name, "--http", m.address(m.Index, 0), "--listen", m.address(m.Index, 1),
-		"--seed", m.address(0, 1) + "," + m.address(1, 1) + "," + m.address(2, 1),
+		"--seed", m.address(0, 1) + "," + m.address(1, 1),
 		fmt.Sprint("--cores=", m.Cores), fmt.Sprintf("--memory=%dGiB", 2*m.Cores), fmt.Sprintf("--cache=%dMiB", 16*m.Cores),
 	}, m.NodeFlag...)...)
 	cmd.Stdout, cmd.Stderr = logFile, logFile

@@ -53,6 +53,7 @@ func (w *feedWriter) post(ctx context.Context, t *Target, o FeedOptions, first t
 	defer p.others.Wait()
 	if o.script != nil {
 		p.markHeld(link)
+		first = first.Add(p.upTo(o.script.Periods[0].Length / 2)) // no fleet is built in one interval
 	}
 	spread := o.Every
 	if p.random.IntN(onTickOneIn) == 0 {
