@@ -65,6 +65,7 @@ func (f *Fleet) Torment(plan Plan) {
 	if plan.Absences {
 		mix = f.withAbsences(mix)
 	}
+	plan.Moments = slices.Concat(plan.Moments, f.Moments)
 	gap := w.Between(300*time.Millisecond, 4*time.Second)
 	for end := w.now + plan.For; w.now < end; w.main.Sleep(w.Between(0, gap)) {
 		if m := f.Any(); len(m.backups) < 3 || w.Chance(0.3) {

@@ -21,6 +21,8 @@ type Fleet struct {
 	Machines []*Machine
 	// Counts says how often each fault, and each fault at each moment, has struck.
 	Counts map[string]int
+	// Moments are added to those of each Plan.
+	Moments []string
 
 	program  Program
 	out      io.Writer

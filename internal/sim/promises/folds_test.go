@@ -12,27 +12,29 @@ import (
 // A fold counts each series once: at a snapshot that a split has since passed, and at one that has a child and its parent.
 func TestFoldsAcrossSplits(t *testing.T) {
 	const quick = 6
-	totals := sim.Seeds(t, quick, func(seed uint64) sim.Result {
-		return simulate(seed|growing, []int{1, 3, 4}, func(r *rig) {
-			w, op := r.World, operator{rig: r}
-			r.every(300*time.Millisecond, func() { _ = r.store(r.someSeries(), -w.Between(0, history), w.Between(10*time.Second, time.Minute), 0) })
-			r.every(3*time.Second, op.disturb)
-			for range 3 {
-				r.every(300*time.Millisecond, func() { _, _ = r.foldSnapshot(w.Between(0, 2*time.Second)) })
-			}
-			r.Torment(sim.Plan{For: 12 * time.Second, Moments: moments})
-			r.stopClients()
-			op.awaitRecovery()
-			if folded, err := r.foldSnapshot(0); !folded {
-				w.Failf("a healthy cluster gave no fold: %v", err)
-			}
-		})
-	})
+	totals := sim.Seeds(t, quick, func(seed uint64) sim.Result { return foldUnderFaults(seed | growing) })
 	for _, name := range []string{"folds from before a split", "folds with a child"} {
 		if totals["seeds"] >= quick && totals[name] == 0 {
 			t.Errorf("the simulation no longer reaches any %s", name)
 		}
 	}
+}
+
+func foldUnderFaults(seed uint64) sim.Result {
+	return simulate(seed, []int{1, 3, 4}, func(r *rig) {
+		w, op := r.World, operator{rig: r}
+		r.every(300*time.Millisecond, func() { _ = r.store(r.someSeries(), -w.Between(0, history), w.Between(10*time.Second, time.Minute), 0) })
+		r.every(3*time.Second, op.disturb)
+		for range 3 {
+			r.every(300*time.Millisecond, func() { _, _ = r.foldSnapshot(w.Between(0, 2*time.Second)) })
+		}
+		r.Torment(sim.Plan{For: 12 * time.Second, Moments: moments})
+		r.stopClients()
+		op.awaitRecovery()
+		if folded, err := r.foldSnapshot(0); !folded {
+			w.Failf("a healthy cluster gave no fold: %v", err)
+		}
+	})
 }
 
 // foldSnapshot reads the raw points of a fresh snapshot, and after a pause checks a fold of it on any node.

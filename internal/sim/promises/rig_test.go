@@ -52,6 +52,7 @@ type shape struct {
 	domains                                      int             // zero gives each node its own
 	release                                      cluster.Version // that all machines run; zero is this one
 	addresses                                    bool            // see launch
+	placeBy                                      string
 }
 
 // simulate creates a cluster of one of the sizes, with a few groups and windows.
@@ -77,6 +78,9 @@ func simulateShape(seed uint64, draw func(*sim.World) shape, main func(*rig)) si
 			r.homeTuning.RecentSpan, r.homeTuning.ManifestBytes = 1, 256<<(seed/2%4)
 		}
 		size := draw(w)
+		if seed&shuffling != 0 {
+			size.groups, size.placeBy, f.Moments = 2*size.groups, []string{"", "turbine"}[rand.IntN(2)], roundMoments
+		}
 		r.homeTuning.FilePoints = max(r.homeTuning.FilePoints, size.filePoints)
 		r.homeTuning.HubParts = size.hubParts
 		r.backups = w.NewDisk()
@@ -89,7 +93,7 @@ func simulateShape(seed uint64, draw func(*sim.World) shape, main func(*rig)) si
 			}
 			r.releases[cluster.NodeID(i+1)] = size.release
 		}
-		topology := placement.NewTopology(seed, members, size.groups, history/time.Duration(size.windows))
+		topology := placement.NewPlacedTopology(seed, members, size.groups, history/time.Duration(size.windows), size.placeBy)
 		topology.ClusterVersion = cmp.Or(size.release, topology.ClusterVersion)
 		if free := *topology; seed&growing != 0 {
 			if free.FixedGroups = false; placement.WantedGroups(&free) > size.groups {
@@ -107,6 +111,9 @@ func simulateShape(seed uint64, draw func(*sim.World) shape, main func(*rig)) si
 		r.Await(5*time.Second, r.ready)
 		if seed&growing != 0 {
 			w.Main().Go(r.growInSpurts)
+		}
+		if seed&shuffling != 0 {
+			w.Main().Go(r.shuffleDevices)
 		}
 		main(r)
 		r.Counts["splits"] = len(r.topology().Groups) - size.groups

@@ -1,0 +1,80 @@
+package promises
+
+import (
+	"context"
+	"math"
+	"testing"
+	"time"
+
+	"github.com/shardline/shardline/internal/model/cluster"
+	"github.com/shardline/shardline/internal/node"
+	"github.com/shardline/shardline/internal/replication/placement"
+	"github.com/shardline/shardline/internal/sim"
+)
+
+// shuffling, in a seed, makes the devices of its cluster change their groups all through the run.
+const shuffling = 1 << 33
+
+// roundMoments are the steps of a round of transfers.
+var roundMoments = []string{"home.Settle", "home.Retention", "home.Take", "home.Changes", "holder.Points", "home.Halt", "topology"}
+
+// The other tests' clients, faults and checks, while devices change their groups. In every other run groups split too.
+func TestTransfersUnderFaults(t *testing.T) {
+	for _, c := range []struct {
+		name  string
+		quick int
+		run   func(uint64) sim.Result
+	}{
+		{"ledger", 12, torment},
+		{"deletes", 12, tormentDeletes},
+		{"recovery", 6, tormentRecovery},
+		{"refreshes", 4, refreshUnderFaults},
+		{"grid", 2, gridUnderFaults},
+		{"folds", 4, foldUnderFaults},
+		{"backups", 6, backUpAndRestore},
+	} {
+		t.Run(c.name, func(t *testing.T) {
+			totals := sim.Seeds(t, c.quick, func(seed uint64) sim.Result { return c.run(seed | shuffling | seed/2%2*growing) })
+			if totals["seeds"] >= c.quick && totals["generations"] < 4*totals["seeds"] {
+				t.Errorf("%d runs had only %d generations", totals["seeds"], totals["generations"])
+			}
+		})
+	}
+}
+
+func TestTransfersRepeat(t *testing.T) {
+	sim.Repeats(t, 2, func(seed uint64) sim.Result { return tormentDeletes(seed | shuffling) })
+}
+
+// shuffleDevices draws a random map whenever the cluster has reached the last.
+func (r *rig) shuffleDevices() {
+	w := r.World
+	for generation := uint64(0); !r.stopping; {
+		r.Sleep(w.Between(0, 2*time.Second))
+		if now := r.topology().Generation(); now != generation {
+			generation = now
+			r.Counts["generations"]++
+		}
+		_ = r.shuffle(r.Any()) // the next try may work
+	}
+}
+
+func (r *rig) shuffle(m *sim.Machine) error {
+	const regions = 32
+	return r.on(m, requestLimit, func(ctx context.Context, n *node.Node) error {
+		return n.Control.Edit(ctx, func(t *cluster.Topology) error {
+			if t.Splitting || t.Restore.Unfinished || t.Gathering() || t.Ended() < t.Version {
+				return nil
+			}
+			if t.Cells == nil {
+				t.Cells = &cluster.Cells{PlaceBy: "turbine"}
+			}
+			goal := cluster.Map{Label: t.Cells.PlaceBy}
+			for i := range uint64(regions) {
+				goal.Append(math.MaxUint64/regions*i, cluster.GroupID(r.World.Rand.IntN(len(t.Groups))))
+			}
+			placement.BeginGathering(t, goal)
+			return nil
+		})
+	})
+}
