@@ -29,7 +29,7 @@ type Cells struct {
 
 // Placement says which group is each device's home. It never changes.
 type Placement struct {
-	Generation uint64 // never zero, and higher in each later Placement
+	Generation uint64 // never zero; it rises whenever devices change their homes
 	Map        Map
 	// While the label changes, the groups below Waiting keep the devices that Former gave them.
 	Former  Map

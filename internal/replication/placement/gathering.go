@@ -103,7 +103,7 @@ func DrawMap(t *cluster.Topology, byGroup [][]Chunk) cluster.Map {
 func BeginGathering(t *cluster.Topology, goal cluster.Map) {
 	next := &cluster.Placement{Generation: t.Version, Map: goal, Waiting: len(t.Groups), FirstHashed: t.Homes().First, Hashed: len(t.Groups)}
 	if old := t.Cells.Placement; old != nil {
-		next.Former, next.Hashed = old.Map, old.Hashed
+		next.Generation, next.Former, next.Hashed = old.Generation, old.Map, old.Hashed // groups may still know the last round by it
 	}
 	t.Cells.Placement = next
 }

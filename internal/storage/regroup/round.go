@@ -49,7 +49,8 @@ func (r *Regrouper) transfer(ctx context.Context, t *cluster.Topology, plan plac
 	}
 	runner := r.Runtime.Rand()
 	err = r.edit(ctx, func(next *cluster.Topology) {
-		if next.Cells.Round == 0 && next.Cells.Runner == t.Cells.Runner && next.Cells.KeptFor == t.Cells.KeptFor && next.ReadsAs(t) {
+		now, then := next.Cells, t.Cells
+		if now.Runner == then.Runner && now.KeptFor == then.KeptFor && now.Placement.Waiting == then.Placement.Waiting && next.ReadsAs(t) {
 			next.Cells.Round, next.Cells.Runner = next.Version, runner
 		}
 	})
