@@ -107,6 +107,7 @@ var faults = []fault{
 	{"lying-store", 0, harmStore(s3test.Lying), offloads},
 	{"offload-crashes", 0, (*strike).crashWhileOffloading, offloads},
 	{"recall", 0, (*strike).recall, offloads},
+	{"place-by", 0, (*strike).placeBy, func(o Options) bool { return o.From == "" && o.Previous == "" }},
 	{"join", 0, (*strike).join, always},
 	{"rebalance", 0, (*strike).rebalance, always},
 	{"remove", 0, (*strike).remove, always},

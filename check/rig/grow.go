@@ -12,20 +12,22 @@ import (
 // At growthNodes a cluster that was born small doubles its groups, to grownGroups.
 const growthNodes, grownGroups = 12, 32
 
+// harms are done to single nodes in the middle of a long change.
+var harms = []struct {
+	name    string
+	inflict func(*strike) error
+}{
+	{"kill", func(s *strike) error { return s.down(time.Second, nil) }},
+	{"pause", func(s *strike) error { s.freeze(time.Second); return nil }},
+	{"empty disk", (*strike).emptyDisk},
+}
+
 // grow adds nodes until the groups split. After every few splits it harms one of the nodes that have just had one.
 func (s *strike) grow() error {
 	for len(s.members) < growthNodes {
 		if err := s.aside("grow, join", nil, (*strike).join); err != nil {
 			return err
 		}
-	}
-	harms := []struct {
-		name    string
-		inflict func(*strike) error
-	}{
-		{"grow, kill", func(s *strike) error { return s.down(time.Second, nil) }},
-		{"grow, pause", func(s *strike) error { s.freeze(time.Second); return nil }},
-		{"grow, empty disk", (*strike).emptyDisk},
 	}
 	for groups, turn := grownGroups/2, s.random.IntN(len(harms)); groups < grownGroups; turn++ {
 		var replicas []string
@@ -37,13 +39,18 @@ func (s *strike) grow() error {
 		if err != nil {
 			return err
 		}
-		name, harm := replicas[s.random.IntN(len(replicas))], harms[turn%len(harms)]
-		victim := slices.IndexFunc(s.nodes, func(n *node) bool { return n.name == name })
-		if err := s.aside(harm.name, []int{victim}, harm.inflict); err != nil {
+		if err := s.harmOne("grow", replicas, turn); err != nil {
 			return err
 		}
 	}
 	return s.awaitStatus(settled)
+}
+
+// harmOne does the harm whose turn it is to one of the named nodes.
+func (s *strike) harmOne(during string, names []string, turn int) error {
+	name, harm := names[s.random.IntN(len(names))], harms[turn%len(harms)]
+	victim := slices.IndexFunc(s.nodes, func(n *node) bool { return n.name == name })
+	return s.aside(during+", "+harm.name, []int{victim}, harm.inflict)
 }
 
 // aside causes a fault of its own in the middle of this one, and returns once its nodes are ready.
