@@ -108,7 +108,7 @@ func (c *choice) addMatches(family selector.Family) {
 // add reports whether the read can go on. Selectors may overlap, so repeats never get to be most of a long list.
 func (c *choice) add(r *record) bool {
 	if c.elsewhere(r.device) {
-		return true
+		return c.err == nil
 	}
 	if unsealing := c.s.ShelvedSeal > c.index; unsealing || !c.mayHavePoints(r) {
 		if unsealing || r.device.shelved.meets(c.first(r), c.sel.Last) {

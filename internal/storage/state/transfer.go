@@ -63,6 +63,7 @@ func (s *State) transitOf(round Round) *Transit {
 }
 
 // elsewhere reports whether the snapshot of a read has a device in another group, though this one has its points too.
+// It ends a read whose generation cannot go with its index.
 func (rd *reading) elsewhere(d *device) bool {
 	for i := range rd.s.transfers.transits {
 		t := &rd.s.transfers.transits[i]
@@ -72,7 +73,10 @@ func (rd *reading) elsewhere(d *device) bool {
 		if rd.sel.Generation == t.Round.Number {
 			return t.Round.After.Of(d.key) != rd.s.group
 		}
-		return t.Round.Before.Of(d.key) != rd.s.group
+		if rd.sel.Generation < t.Round.Before.Generation() {
+			rd.err = cluster.Errorf(cluster.BadRequest, "snapshot: group %d was past generation %d at its index", rd.s.group, rd.sel.Generation)
+		}
+		return rd.err != nil || t.Round.Before.Of(d.key) != rd.s.group
 	}
 	return false
 }
