@@ -198,7 +198,8 @@ func regroupFully(t *testing.T, top *cluster.Topology, devices []testDevice) (mo
 	}
 }
 
-// fullestDisk returns its bytes over the mean, once exceptions have been made, and the share of the copies that those take from their cells.
+// fullestDisk returns its bytes over the mean, or its domain's if that is more, once exceptions have been made, and the share of the copies
+// that those take from their cells.
 func fullestDisk(top *cluster.Topology, devices []testDevice) (fullest, excepted float64) {
 	var shares []Share
 	for g, chunks := range weigh(top, devices) {
@@ -215,7 +216,10 @@ func fullestDisk(top *cluster.Topology, devices []testDevice) (fullest, excepted
 			}
 		}
 	}
-	return slices.Max(b.load) / b.mean, excepted
+	for _, n := range b.nodes { // each of the three domains has a third of the copies
+		fullest = max(fullest, b.load[n]/b.mean*min(1, float64(3*b.domain.count(b.nodes, n))/float64(len(b.nodes))))
+	}
+	return fullest, excepted
 }
 
 func cellsByFarm(top *cluster.Topology, devices []testDevice) map[int][]int {
