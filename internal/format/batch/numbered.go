@@ -4,6 +4,7 @@ import (
 	"encoding/binary"
 
 	"github.com/shardline/shardline/internal/base/vector"
+	"github.com/shardline/shardline/internal/format/packed"
 	"github.com/shardline/shardline/internal/model/series"
 )
 
@@ -13,6 +14,7 @@ type Numberer struct {
 	Data []byte
 
 	previous uint32
+	first    int64 // the previous column's first time
 }
 
 // NewNumberer returns one whose Data begins in room.
@@ -20,16 +22,26 @@ func NewNumberer(room []byte) Numberer {
 	return Numberer{Data: append(append(room[:0], magic...), numberedVersion, 0)} // and no names
 }
 
-// Add appends the reader's column. It returns false if the column's points are in an older format.
-func (n *Numberer) Add(r *Reader, id uint32) bool {
-	step := int64(id) - int64(n.previous)
-	tag := vector.Zigzag(step) << flagBits
-	if r.NewTimes {
+// Empty reports whether it has no column.
+func (n *Numberer) Empty() bool { return len(n.Data) == len(magic)+2 }
+
+// Add appends the reader's column, which has PackedTimes. The last that was added must be the reader's previous one.
+func (n *Numberer) Add(r *Reader, id uint32) {
+	n.Data, n.first = append(n.appendTag(id, r.Type, r.NewTimes), r.points[:len(r.points)-len(r.rest)]...), r.T[0]
+}
+
+// AddPacked appends any column that is a block of times, whose first is given, and one of values. They are not full.
+func (n *Numberer) AddPacked(id uint32, as series.Type, first int64, times, values []byte) {
+	n.Data, n.first = append(packed.AppendRebased(n.appendTag(id, as, true), times, first, n.first), values...), first
+}
+
+func (n *Numberer) appendTag(id uint32, as series.Type, newTimes bool) []byte {
+	tag := vector.Zigzag(int64(id)-int64(n.previous)) << flagBits
+	if n.previous = id; newTimes {
 		tag |= flagTimes
 	}
-	if r.Type == series.Integer {
+	if as == series.Integer {
 		tag, n.Data[len(magic)] = tag|flagInteger, typedNumberedVersion
 	}
-	n.Data, n.previous = append(binary.AppendUvarint(n.Data, tag), r.points[:len(r.points)-len(r.rest)]...), id
-	return !r.plain
+	return binary.AppendUvarint(n.Data, tag)
 }

@@ -1,6 +1,10 @@
 package head
 
-import "math"
+import (
+	"math"
+
+	"github.com/shardline/shardline/internal/format/packed"
+)
 
 // Place is where some of a head's fragments end. The zero Place is its start.
 type Place struct{ walkState }
@@ -11,7 +15,7 @@ type Cutter struct {
 	selected *Selection
 
 	// These are of the last head that was walked.
-	shape     uint64
+	shape     Shape
 	end       walkState
 	known     layout
 	fragments sorter[arrival] // by their first times
@@ -33,10 +37,10 @@ func NewCutter(upTo uint64) *Cutter {
 
 // Cut takes a head that is not empty. It also reports whether that has such points, and another shape than the last.
 func (c *Cutter) Cut(h *Head) (_ Place, novel bool) {
-	if h.shape == c.shape {
+	if h.HasShape(c.shape) {
 		return Place{walkState{c.known.endIn(h), c.end.index, c.end.latest}}, false
 	}
-	c.shape, c.end = h.shape, walkState{}
+	c.shape, c.end = h.Shape(), walkState{}
 	c.known.reset()
 	c.fragments.reset()
 	for w := h.walk(math.MinInt64, math.MaxInt64); w.next() && w.index <= c.upTo; {
@@ -44,15 +48,23 @@ func (c *Cutter) Cut(h *Head) (_ Place, novel bool) {
 		c.known.note(&w)
 		c.fragments.add(w.times.First, arrival{w.lastTime, w.index, w.times.N})
 	}
-	return Place{c.end}, c.end.at > 0
+	return Place{c.end}, c.end.at > 0 || h.Holds(math.MinInt64, math.MaxInt64, 0, c.upTo)
 }
 
 // EachIndex tells note the indexes that wrote the points of the head that was just cut, in time order, each with how
 // many in a row it wrote.
 func (c *Cutter) EachIndex(h *Head, note func(index uint64, count int)) {
+	rows := h.rows.near(math.MinInt64, math.MaxInt64)
+	warm(rows, h.place())
+	for i := range rows { // Cut has added the head's own
+		if r := &rows[i]; r.index <= c.upTo && r.entry(h.place()) != 0 {
+			times, _ := r.blocks(r.entry(h.place()))
+			c.fragments.add(r.first, arrival{r.last, r.index, packed.Len(times)})
+		}
+	}
 	fragments := c.fragments.sorted()
 	for i := 1; i < len(fragments); i++ {
-		if fragments[i].T < fragments[i-1].V.last { // they interleave, so the points must be read
+		if fragments[i].T <= fragments[i-1].V.last { // they may interleave, so the points must be read
 			for _, index := range c.selected.Of(h).Index {
 				note(index, 1)
 			}
@@ -71,7 +83,10 @@ func (hw *Writer) DropBefore(h *Head, at Place) {
 	hw.rewrite(h, w, 1, 0)
 }
 
-// Erase takes the points in [first, last] out of a head.
-func (hw *Writer) Erase(h *Head, first, last int64) {
+// Erase takes the points in [first, last] out of a head, and returns by how many bytes the device's heads grew.
+func (hw *Writer) Erase(h *Head, first, last int64) (bytes int) {
+	bytes = hw.gather(h)
+	before := len(h.data)
 	hw.rewrite(h, h.walk(math.MinInt64, math.MaxInt64), first, last)
+	return bytes + len(h.data) - before
 }

@@ -108,23 +108,24 @@ func (h *Head) walkPage(page int, first, last int64) walk {
 // AppendStored is Head.AppendStored for the one who writes the head, and may give it a finder.
 func (*Writer) AppendStored(found []Point, h *Head, times []int64) []Point {
 	first, last := times[0], times[len(times)-1]
-	if h.EndsBefore(first) {
+	if h.endsBefore(first) {
 		return found
 	}
-	g := h.guide
-	if g == nil || g.finder == nil || len(times) > packed.BlockLen || len(h.data) < finderPointBytes*g.finder.points {
-		w := h.walk(first, last)
+	g, w := h.guide, h.tour(first, last, math.MaxUint64)
+	if g == nil || h.last < first || g.finder == nil || len(times) > packed.BlockLen || len(h.data) < finderPointBytes*g.finder.points {
 		found = w.search(found, times)
 		if w.lates >= shuffledAfter && len(h.data) >= finderPointBytes*h.lastMark().total && h.guided().finder == nil {
 			h.guide.finder = new(finder)
 		}
 		return inOrder(found)
 	}
+	w.data = nil // which leaves the rows
+	found = w.search(found, times)
 	g.finder.catchUp(h)
 	var room [8]uint8
 	for _, start := range g.finder.pagesOf(room[:0], times) {
 		for page := int(start); page*pageBytes < len(h.data); page += 256 {
-			w := h.walkPage(page, first, last)
+			w.walk = h.walkPage(page, first, last)
 			found = w.search(found, times)
 		}
 	}

@@ -15,38 +15,95 @@ import (
 //	fragment   | log index, less the previous fragment's | block of times | block of values |
 //
 // The times count from the latest before them. The values are the bytes that came in the write.
+// More fragments may lie in the Rows of its device. The fields are about the head's own, and the methods about all.
 type Head struct {
 	data  []byte
 	last  int64  // no point is later; zero if there is none
 	index uint64 // of the last fragment
-	// Heads of one shape have the same fragments but for their values, so what is worked out for one series of a
-	// device holds for the next. An empty head has the shape zero, and no other shape is given out twice.
-	shape uint64
+	// tag is its shape, above its place in rows. Heads of one shape have the same fragments but for their values, so what is
+	// worked out for one series holds for the next. An empty head has the shape zero, and no other shape is given out twice.
+	tag   uint64
 	guide *guide // only in a long or shuffled head
+	rows  *Rows
 }
 
+const (
+	placeBits = 12
+	placeMask = 1<<placeBits - 1
+)
+
+// Shape is for HasShape, and cannot be compared otherwise.
+type Shape struct {
+	_      [0]func()
+	number uint64
+}
+
+// noShape is one that no head has.
+var noShape = Shape{number: math.MaxUint64}
+
+func (h *Head) place() int            { return int(h.tag & placeMask) }
+func (h *Head) ownShape() uint64      { return h.tag >> placeBits }
+func (h *Head) setShape(shape uint64) { h.tag = shape<<placeBits | h.tag&placeMask }
+
 // Empty reports whether it has no point.
-func (h *Head) Empty() bool { return len(h.data) == 0 }
+func (h *Head) Empty() bool {
+	return len(h.data) == 0 && (h.rows == nil || !slices.ContainsFunc(h.rows.list, func(r Row) bool { return r.entry(h.place()) != 0 }))
+}
 
-// Data returns the fragments, which are valid until the head changes.
-func (h *Head) Data() []byte { return h.data }
+// Own returns the fragments that are not in rows, which are valid until the head changes.
+func (h *Head) Own() []byte { return h.data }
 
-// Last returns a time that no point is after.
-func (h *Head) Last() int64 { return h.last }
+// Last returns the time of the latest point, or the least time if there is none.
+func (h *Head) Last() int64 {
+	last := int64(math.MinInt64)
+	if len(h.data) > 0 {
+		last = h.last
+	}
+	if h.rows == nil {
+		return last
+	}
+	var times packed.Times
+	for i := len(h.rows.list) - 1; i >= 0; i-- {
+		r := &h.rows.list[i]
+		if r.first < last && uint64(last-r.first) >= h.rows.widest {
+			break
+		}
+		if entry := r.entry(h.place()); entry != 0 {
+			r.open(entry, &times)
+			last = max(last, times.Last())
+		}
+	}
+	return last
+}
 
-// Shape is the same for two heads only if they have the same fragments, but for their values.
-func (h *Head) Shape() uint64 { return h.shape }
+// Shape returns the head's, or one that no head has if its device has rows.
+func (h *Head) Shape() Shape {
+	if h.inRows() {
+		return noShape
+	}
+	return Shape{number: h.ownShape()}
+}
+
+// HasShape is true only if the head of that shape had the same fragments, but for their values.
+func (h *Head) HasShape(shape Shape) bool { return h.ownShape() == shape.number && !h.inRows() }
 
 // EachTimes gives f the times of each fragment, in the memory of room.
 func (h *Head) EachTimes(room *[]int64, f func(t []int64)) {
-	for w := h.walk(math.MinInt64, math.MaxInt64); w.next(); {
+	for w := h.tour(math.MinInt64, math.MaxInt64, math.MaxUint64); w.next(); {
 		*room = w.times.Append((*room)[:0])
 		f(*room)
 	}
 }
 
-// EndsBefore reports whether all points are earlier than t.
-func (h *Head) EndsBefore(t int64) bool { return h.last < t || h.Empty() }
+// endsBefore is a quick test that all points are earlier than t.
+func (h *Head) endsBefore(t int64) bool { return (h.last < t || len(h.data) == 0) && !h.inRows() }
+
+// noteLoose tells the device's rows of points that the head itself gets.
+func (h *Head) noteLoose(first, last int64) {
+	if h.rows != nil {
+		h.rows.loose.widen(first, last)
+	}
+}
 
 // appendStart appends a fragment of ascending times, up to its values.
 func (h *Head) appendStart(dst []byte, t []int64, index uint64) []byte {
@@ -59,24 +116,11 @@ func (h *Head) extend(start, values []byte, last int64, index uint64) (bytes int
 	if n+bytes > cap(h.data) {
 		h.data = withRoom(h.data, n+bytes+n/2)
 	}
-	h.data = h.data[:n+bytes]
-	put(h.data[n:], start)
-	put(h.data[n+len(start):], values)
-	h.index = index
+	h.data, h.index = packed.AppendShort(packed.AppendShort(h.data, start), values), index
 	if n == 0 || last > h.last {
 		h.last = last
 	}
 	return bytes
-}
-
-// put copies src, and may go on into the spare room of both. That saves a call for the few bytes of a usual fragment.
-func put(dst, src []byte) {
-	const short = 16
-	if len(src) <= short && cap(src) >= short && cap(dst) >= short {
-		*(*[short]byte)(dst[:short]) = [short]byte(src[:short])
-		return
-	}
-	copy(dst, src)
 }
 
 func withRoom(data []byte, room int) []byte { return append(slices.Grow([]byte(nil), room), data...) }
@@ -149,15 +193,18 @@ func (w *walk) next() bool {
 
 // Holds reports whether a point in [first, last] was written after index after, and no later than upTo.
 func (h *Head) Holds(first, last int64, after, upTo uint64) bool {
-	if h.EndsBefore(first) || h.index <= after {
+	if h.endsBefore(first) || h.index <= after && !h.inRows() {
 		return false
 	}
-	if h.last <= last && after == 0 && h.index <= upTo {
+	if len(h.data) > 0 && first <= h.last && h.last <= last && after == 0 && h.index <= upTo {
 		return true
 	}
-	for w := h.walk(first, last); w.next() && w.index <= upTo; {
+	for w := h.tour(first, last, upTo); w.next(); {
 		if w.index <= after {
 			continue
+		}
+		if w.times.First >= first {
+			return true
 		}
 		var block [packed.BlockLen]int64
 		t := w.times.Append(block[:0])
@@ -170,15 +217,15 @@ func (h *Head) Holds(first, last int64, after, upTo uint64) bool {
 
 // AppendStored appends the head's points at any of the ascending times, in time order.
 func (h *Head) AppendStored(found []Point, times []int64) []Point {
-	if h.EndsBefore(times[0]) {
+	if h.endsBefore(times[0]) {
 		return found
 	}
-	w := h.walk(times[0], times[len(times)-1])
+	w := h.tour(times[0], times[len(times)-1], math.MaxUint64)
 	return inOrder(w.search(found, times))
 }
 
-// search appends the points of the walk's fragments at any of the ascending times.
-func (w *walk) search(found []Point, times []int64) []Point {
+// search appends the points of the tour's fragments at any of the ascending times.
+func (w *tour) search(found []Point, times []int64) []Point {
 	var (
 		tBlock [packed.BlockLen]int64
 		vBlock [packed.BlockLen]float64
@@ -209,6 +256,8 @@ type Writer struct {
 	spare  []byte
 	t      []int64
 	v      []float64
+
+	gathered []fragment
 }
 
 // Shed lets go of the memory that a large write has left.
@@ -223,7 +272,8 @@ func (hw *Writer) Add(h *Head, t []int64, v []float64, index uint64) (bytes int)
 // AddPacked is add for values that are packed already. block has the times, unless it is nil.
 func (hw *Writer) AddPacked(h *Head, t []int64, block, values []byte, index uint64) (bytes int) {
 	hw.shapes++
-	h.shape = hw.shapes
+	h.setShape(hw.shapes)
+	h.noteLoose(t[0], t[len(t)-1])
 	if block != nil {
 		hw.start = packed.AppendRebased(binary.AppendUvarint(hw.start[:0], index-h.index), block, t[0], h.last)
 		return hw.lead(h, values, t[len(t)-1], index)
@@ -262,7 +312,8 @@ func (hw *Writer) Follow(h *Head, t []int64, values []byte, index uint64) (bytes
 	} else {
 		h.extend(start, values, last, index)
 	}
-	h.shape = hw.shapes
+	h.setShape(hw.shapes)
+	h.noteLoose(t[0], last)
 	switch {
 	case hw.marks != nil:
 		h.markLike(hw.marks)
@@ -278,7 +329,7 @@ func (hw *Writer) rewrite(h *Head, w walk, first, last int64) {
 	used := len(h.data)
 	hw.spare = append(append(hw.spare[:0], 0), h.data[w.at:]...)
 	w.data, w.marks, w.at = hw.spare[1-min(w.at, 1):], nil, min(w.at, 1)
-	*h = Head{data: h.data[:0]}
+	*h = Head{data: h.data[:0], rows: h.rows, tag: h.tag & placeMask}
 	if room := min(used+used/8, maxSpareRoom); cap(h.data) > room+used/8+16 {
 		h.data = withRoom(nil, room)
 	}
@@ -299,7 +350,7 @@ const maxSpareRoom = 16 << 10
 
 // AdoptShape gives h the shape of its neighbour, if it has that.
 func (h *Head) AdoptShape(neighbour *Head) {
-	if h.Empty() || h.last != neighbour.last || h.index != neighbour.index {
+	if len(h.data) == 0 || h.last != neighbour.last || h.index != neighbour.index {
 		return
 	}
 	a, b := h.walk(math.MinInt64, math.MaxInt64), neighbour.walk(math.MinInt64, math.MaxInt64)
@@ -309,7 +360,7 @@ func (h *Head) AdoptShape(neighbour *Head) {
 		}
 	}
 	if !b.next() {
-		h.shape = neighbour.shape
+		h.setShape(neighbour.ownShape())
 	}
 }
 
@@ -319,6 +370,7 @@ func (hw *Writer) Restore(h *Head, data []byte) error {
 	w := walk{data: data, first: math.MinInt64, last: math.MaxInt64}
 	for from := 0; w.next(); from = w.at {
 		h.extend(data[from:w.at], nil, w.lastTime, w.index)
+		h.noteLoose(w.times.First, w.lastTime)
 	}
 	if len(h.data) >= longHead {
 		h.addMarks()
@@ -327,6 +379,6 @@ func (hw *Writer) Restore(h *Head, data []byte) error {
 		return errors.New("the head is damaged")
 	}
 	hw.shapes++
-	h.shape = hw.shapes
+	h.setShape(hw.shapes)
 	return nil
 }

@@ -19,13 +19,13 @@ func (o *Outline) add(first, last int64, count int) {
 // Outline is of the points in [first, last] that were written by index upTo. earliestNew is the first time among
 // those written after index since, which is no later than upTo.
 func (h *Head) Outline(first, last int64, since, upTo uint64) (o Outline, earliestNew int64) {
-	w := h.walk(first, last)
+	w := h.tour(first, last, upTo)
 	for len(w.marks) > 0 && w.marks[0].index <= since && w.marks[0].first >= first && w.marks[0].latest <= last {
 		m := &w.marks[0]
 		o.add(m.first, m.latest, m.points)
 		w.walkState, w.marks = m.walkState, w.marks[1:]
 	}
-	for earliestNew = math.MaxInt64; w.next() && w.index <= upTo; {
+	for earliestNew = math.MaxInt64; w.next(); {
 		from, to, count := w.times.First, w.lastTime, w.times.N
 		if from < first || to > last {
 			var block [packed.BlockLen]int64

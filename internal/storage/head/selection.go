@@ -2,6 +2,7 @@ package head
 
 import (
 	"math"
+	"slices"
 
 	"github.com/shardline/shardline/internal/base/buffers"
 	"github.com/shardline/shardline/internal/format/packed"
@@ -20,7 +21,7 @@ type Selection struct {
 	Index     []uint64
 	SameTimes bool // t and index are those of the head before
 
-	shape  uint64
+	shape  Shape
 	layout layout
 	// The points of the fragments that reach into the span, as they came.
 	cameT     []int64
@@ -50,7 +51,7 @@ func Between(first, last int64) *Selection {
 }
 
 // Reset forgets the last head, which may be of another state than the next.
-func (s *Selection) Reset() { s.shape = math.MaxUint64 }
+func (s *Selection) Reset() { s.shape = noShape }
 
 // Bytes returns about how much memory it holds.
 func (s *Selection) Bytes() int { return 16 * cap(s.cameT) }
@@ -58,13 +59,13 @@ func (s *Selection) Bytes() int { return 16 * cap(s.cameT) }
 // Aim chooses other points, and keeps the selection's memory.
 func (s *Selection) Aim(first, last int64, upTo uint64) {
 	if first != s.first || last != s.last || upTo != s.upTo {
-		s.first, s.last, s.upTo, s.shape = first, last, upTo, math.MaxUint64
+		s.first, s.last, s.upTo, s.shape = first, last, upTo, noShape
 	}
 }
 
 // Of selects the points of a head.
 func (s *Selection) Of(h *Head) *Selection {
-	s.SameTimes, s.shape, s.cameV = h.shape == s.shape, h.shape, s.cameV[:0]
+	s.SameTimes, s.shape, s.cameV = h.HasShape(s.shape), h.Shape(), s.cameV[:0]
 	if s.SameTimes && s.layout.end >= 0 {
 		s.cameV = s.layout.appendValues(s.cameV, h, len(s.cameT))
 		s.V = pick(s, s.cameV, &s.sortedV)
@@ -88,7 +89,7 @@ func (s *Selection) Of(h *Head) *Selection {
 		}
 	}
 	if !s.SameTimes {
-		s.arrange(late)
+		s.arrange(s.addRows(h) || late)
 		s.T = pick(s, s.cameT, &s.sortedT)
 		if s.indexed {
 			s.Index = pick(s, s.cameIndex, &s.sortedIndex)
@@ -96,6 +97,38 @@ func (s *Selection) Of(h *Head) *Selection {
 	}
 	s.V = pick(s, s.cameV, &s.sortedV)
 	return s
+}
+
+// addRows adds the head's fragments in rows to those that came, and reports whether any is out of order.
+func (s *Selection) addRows(h *Head) (late bool) {
+	rows, place := h.rows.near(s.first, s.last), h.place()
+	warm(rows, place)
+	t, v, ends := s.cameT, s.cameV, slices.Grow(s.cameEnds, len(rows))
+	for i := range rows {
+		r := &rows[i]
+		entry := r.entry(place)
+		if entry == 0 || r.index > s.upTo {
+			continue
+		}
+		from := len(t)
+		if from+packed.BlockLen > min(cap(t), cap(v)) {
+			t, v = slices.Grow(t, packed.BlockLen+len(rows)), slices.Grow(v, packed.BlockLen+len(rows))
+		}
+		times, values := r.blocks(entry)
+		to := from + 1
+		if values != nil && r.first == r.last { // a line of many fields
+			t[:to][from], v[:to][from] = r.first, packed.LoneValue(values)
+		} else {
+			to = from + packed.ReadPoints(t[from:cap(t)], v[from:cap(v)], times, values, r.base)
+		}
+		t, v, ends = t[:to], v[:to], append(ends, int32(to))
+		late = late || from > 0 && t[from] < t[from-1]
+		for s.indexed && len(s.cameIndex) < to {
+			s.cameIndex = append(s.cameIndex, r.index)
+		}
+	}
+	s.cameT, s.cameV, s.cameEnds = t, v, ends
+	return late
 }
 
 // arrange works out which of the points that came are selected, and in what order. Requests that overtake each other

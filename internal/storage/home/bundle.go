@@ -125,7 +125,7 @@ func (s *Service) lookUp(d *delivery) bool {
 	}
 	sched.Spend(s.Runtime, time.Duration(d.Header.Points)*PointTime)
 	d.replica, d.proposal = r, nil
-	d.lookups, err = r.state.Lookups(d.Part, s.times.files)
+	d.lookups, err = r.lookups(d.Part)
 	stats := r.state.Stats()
 	return err == nil && stats.HeadBytes < r.headLimit() && !stats.Bars(d.Header.awaited()) &&
 		!r.detains(&d.Header, d.Part) && !r.state.Stats().Misroutes(d.Header.Modulus, d.Header.Generation)

@@ -103,7 +103,7 @@ func (r *replica) receiptOf(header *WriteHeader, receipt *state.Receipt, began u
 // write checks a part against the sealed points, and logs it.
 func (r *replica) write(ctx context.Context, way *passage, part []byte, mayBulk bool) (*state.Result, error) {
 	header := way.header
-	lookups, err := r.state.Lookups(part, r.svc.times.files)
+	lookups, err := r.lookups(part)
 	if err != nil {
 		return nil, err
 	}
@@ -144,6 +144,13 @@ func (r *replica) write(ctx context.Context, way *passage, part []byte, mayBulk 
 	_, result, err := r.proposeWithin(ctx, r.gatherTime(header), lookups.Encode(entry, part))
 	r.noteWrite()
 	return result, err
+}
+
+func (r *replica) lookups(part []byte) (*state.Lookups, error) {
+	if !r.state.LogsRows.Load() && r.svc.Control.Topology().Has(cluster.Release6) {
+		r.state.LogsRows.Store(true)
+	}
+	return r.state.Lookups(part, r.svc.times.files)
 }
 
 func (r *replica) entryFor(header *WriteHeader, lookups *state.Lookups, hits []manifest.Hit, room *roomFound) *state.Write {

@@ -10,7 +10,7 @@ import (
 func TestAnAuditFindsAReplicaThatDiffers(t *testing.T) {
 	for name, harm := range map[string]func(*State){
 		"":           func(s *State) { _ = s.Restore(s.Applied, s.Snapshot()) },
-		"a value":    func(s *State) { data := s.index.series[3].head.Data(); data[len(data)-1]++ },
+		"a value":    func(s *State) { data := s.index.series[3].head.Own(); data[len(data)-1]++ },
 		"a cut-off":  func(s *State) { s.index.series[0].keepFrom = 0 },
 		"a counter":  func(s *State) { s.Floor++ },
 		"an old job": func(s *State) { s.jobs = append(s.jobs, 1) },

@@ -10,7 +10,7 @@ import (
 type outlined struct {
 	head.Outline
 	known              bool
-	shape              uint64
+	shape              head.Shape
 	first, earliestNew int64
 }
 
@@ -31,7 +31,7 @@ func (rd *reading) compare(view *View, r *record, runs []run) (sufficient bool) 
 		view.UnchangedBefore = math.MinInt64
 		return false
 	}
-	if last := &rd.outlined; !last.known || last.shape != r.head.Shape() || last.first != first {
+	if last := &rd.outlined; !last.known || !r.head.HasShape(last.shape) || last.first != first {
 		last.known, last.shape, last.first = true, r.head.Shape(), first
 		last.Outline, last.earliestNew = r.head.Outline(first, rd.sel.Last, since, rd.index)
 	}

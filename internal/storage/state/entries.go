@@ -64,6 +64,8 @@ type Write struct {
 	By   Writer
 	// Awaited is one more than an index that was committed before the part's gateway gave up, if it has. Zero is unknown.
 	Awaited uint64
+	// Rows says that stretches follow in place of the part. It needs cluster.Release6.
+	Rows bool
 }
 
 // Writer is the run of a restore that an entry's points come from. It is zero for a client's.

@@ -2415,8 +2415,8 @@ func (z Wean) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Write) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 10
-	o = append(o, 0x9a)
+	// array header, size 11
+	o = append(o, 0x9b)
 	// array header, size 2
 	o = append(o, 0x92)
 	o = msgp.AppendUint64(o, z.ID.High)
@@ -2442,6 +2442,7 @@ func (z *Write) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.AppendUint64(o, z.By.Key)
 	o = msgp.AppendUint64(o, z.By.Epoch)
 	o = msgp.AppendUint64(o, z.Awaited)
+	o = msgp.AppendBool(o, z.Rows)
 	return
 }
 
@@ -2625,6 +2626,14 @@ func (z *Write) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.Rows, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Rows")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -2639,7 +2648,7 @@ func (z *Write) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Write) Msgsize() (s int) {
-	s = 1 + 1 + msgp.Uint64Size + msgp.Uint64Size + msgp.Uint64Size + msgp.ArrayHeaderSize + (len(z.Replays) * (msgp.Uint32Size)) + msgp.ArrayHeaderSize + (len(z.Conflicts) * (msgp.Uint32Size)) + msgp.IntSize + msgp.BoolSize + msgp.ArrayHeaderSize + (len(z.NoRoom) * (msgp.Uint32Size)) + msgp.Uint64Size + 1 + msgp.Uint64Size + msgp.Uint64Size + msgp.Uint64Size
+	s = 1 + 1 + msgp.Uint64Size + msgp.Uint64Size + msgp.Uint64Size + msgp.ArrayHeaderSize + (len(z.Replays) * (msgp.Uint32Size)) + msgp.ArrayHeaderSize + (len(z.Conflicts) * (msgp.Uint32Size)) + msgp.IntSize + msgp.BoolSize + msgp.ArrayHeaderSize + (len(z.NoRoom) * (msgp.Uint32Size)) + msgp.Uint64Size + 1 + msgp.Uint64Size + msgp.Uint64Size + msgp.Uint64Size + msgp.BoolSize
 	return
 }
 

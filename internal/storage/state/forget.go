@@ -100,6 +100,7 @@ func (f *Forget) apply(s *State, _ []byte) *Result {
 	for _, id := range f.Series {
 		if r := s.index.byID(id); r != nil && r.vacant() && (r.device.shelved == noSpan || f.Checked >= s.LastShelve) {
 			gone[r] = true
+			s.dissolveRows(r.device)
 		}
 	}
 	if len(gone) > 0 {
@@ -120,7 +121,7 @@ func (s *State) namesForgotten(part []byte) bool {
 	return false
 }
 
-// remove takes out series, and the names, devices and labels that only they had.
+// remove takes out series, and the names, devices and labels that only they had. Their devices' rows must have been dissolved.
 func (x *index) remove(gone map[*record]bool) {
 	without := func(records []*record) []*record {
 		return slices.Clone(slices.DeleteFunc(slices.Clone(records), func(r *record) bool { return gone[r] }))
@@ -132,16 +133,16 @@ func (x *index) remove(gone map[*record]bool) {
 	x.series = without(x.series)
 	x.bytes -= seriesBytes * int64(len(gone))
 	for name := range names {
-		x.byName[name] = without(x.byName[name])
-		if len(x.byName[name]) == 0 {
+		x.byName[name] = namesakes{without(x.byName[name].series), x.byName[name].number}
+		if len(x.byName[name].series) == 0 {
 			delete(x.byName, name)
 			x.bytes -= nameCost(len(name))
 		}
 	}
 	before := len(x.devices)
 	for d := range devices {
-		d.series, d.byName = without(d.series), nil
-		d.listNames(0)
+		d.series = without(d.series)
+		x.enrol(d, 0)
 		if len(d.series) == 0 {
 			delete(x.devices, d.key)
 			x.bytes -= deviceCost(len(d.key), 0)

@@ -69,7 +69,7 @@ func TestEntriesThatNameAForgottenSeriesAreStale(t *testing.T) {
 	s, part := script{New(0)}, fleetPart(20, 1, 5)
 	ids := s.apply(&Begin{Define: namesOf(part)}, nil).Series
 	l, _ := s.Lookups(part.Data, nil)
-	write, short := l.Write(WriteID{Low: 1}, nil), l.numbered.Data
+	write, short := l.Write(WriteID{Low: 1}, nil), l.short
 	columns, bulk := s.Sift(write, part.Data, ids)
 	w := world{files: map[cluster.FileID]map[uint32]manifest.Points{}}
 	bulk.Job, bulk.Files = 1, w.build(1, columns)

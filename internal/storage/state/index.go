@@ -2,15 +2,10 @@ package state
 
 import (
 	"cmp"
-	"hash/maphash"
 	"math"
-	"math/bits"
-	"slices"
 	"sort"
 	"sync/atomic"
-	"unsafe"
 
-	"github.com/shardline/shardline/internal/format/batch"
 	"github.com/shardline/shardline/internal/model/series"
 	"github.com/shardline/shardline/internal/storage/head"
 )
@@ -21,9 +16,9 @@ type record struct {
 	name       string
 	keepFrom   int64 // earlier points have expired
 	id         uint32
-	rule       uint16 // the place of its retention rule
-	late       uint8  // of its head's points, up to freeLatePoints
-	kind       series.Type
+	rule       uint16      // the place of its retention rule
+	late       uint8       // of its head's points, up to freeLatePoints
+	kind       series.Type // see setKind
 	device     *device
 	tombstones []Tombstone // sorted by First
 	head       head.Head
@@ -32,38 +27,14 @@ type record struct {
 func (r *record) series() series.Series { return series.Series{Name: r.name, Device: r.device.key} }
 
 type device struct {
-	key    series.Device
-	series []*record
-	// byName finds places in series, once there are too many to scan. It is a table with open addressing, at most
-	// half full, of places plus one.
-	byName     []uint32
+	key        series.Device
+	series     []*record
+	roster     *roster                // nil while it has few series
 	files      []*file                // that have any of its series and are not shelved, by their first times
 	sealedLast int64                  // no file has had a later point of it
 	shelved    span                   // has all its points in shelved files
 	next       atomic.Pointer[device] // the one that followed it in its last write; writers repeat their order of devices
 }
-
-const scanLimit = 8
-
-// place returns where the named series is in d.series, or -1.
-func (d *device) place(name string) int {
-	if d.byName == nil {
-		return slices.IndexFunc(d.series, func(r *record) bool { return r.name == name })
-	}
-	return int(*d.slot(name)) - 1
-}
-
-// slot returns the name's slot in byName, or the empty one where it belongs.
-func (d *device) slot(name string) *uint32 {
-	for i := maphash.String(nameSeed, name); ; i++ {
-		slot := &d.byName[i&uint64(len(d.byName)-1)]
-		if *slot == 0 || d.series[*slot-1].name == name {
-			return slot
-		}
-	}
-}
-
-var nameSeed = maphash.MakeSeed()
 
 // index finds series by ID, by name and device, and by label. No ID is used twice.
 //
@@ -72,13 +43,19 @@ type index struct {
 	series  []*record // by ID
 	nextID  uint32
 	devices map[series.Device]*device
-	byName  map[string][]*record
+	byName  map[string]namesakes
 	bytes   int64 // of memory
 
 	// Most labels of a large fleet belong to one device, so the lists are chained through one array, and
 	// found by the label's hash. Labels whose hashes collide share a list.
 	byLabel  map[uint32]postingList
 	postings []posting
+}
+
+// namesakes are the series of one name. No two names ever get the same number, and none gets zero.
+type namesakes struct {
+	series []*record
+	number uint32
 }
 
 type postingList struct{ last, count uint32 }
@@ -96,7 +73,7 @@ func newIndex() index {
 	return index{
 		devices: map[series.Device]*device{},
 		byLabel: map[uint32]postingList{},
-		byName:  map[string][]*record{},
+		byName:  map[string]namesakes{},
 	}
 }
 
@@ -122,7 +99,7 @@ func (x *index) byID(id uint32) *record {
 
 func (x *index) find(s series.Series) *record {
 	if d := x.devices[s.Device]; d != nil {
-		if i := d.place(s.Name); i >= 0 {
+		if i := x.place(d, s.Name); i >= 0 {
 			return d.series[i]
 		}
 	}
@@ -146,85 +123,21 @@ func (x *index) add(s series.Series) *record {
 		}
 		x.bytes += deviceCost(len(d.key), 0)
 	}
-	namesakes := x.byName[s.Name]
-	if len(namesakes) > 0 {
-		s.Name = namesakes[0].name // share the bytes
+	named := x.byName[s.Name]
+	if len(named.series) > 0 {
+		s.Name = named.series[0].name // share the bytes
 	} else {
+		named.number = x.nextID + 1
 		x.bytes += nameCost(len(s.Name))
 	}
 	x.bytes += seriesBytes
 	r := &record{name: s.Name, device: d, id: x.nextID, keepFrom: math.MinInt64}
 	x.nextID++
 	x.series = append(x.series, r)
-	x.byName[r.name] = append(namesakes, r)
+	x.byName[r.name] = namesakes{append(named.series, r), named.number}
 	d.series = append(d.series, r)
-	d.listNames(len(d.series) - 1)
+	x.enrol(d, len(d.series)-1)
 	return r
-}
-
-// listNames adds the series from a place on to byName.
-func (d *device) listNames(from int) {
-	if len(d.series) <= scanLimit {
-		return
-	}
-	if 2*len(d.series) > len(d.byName) {
-		d.byName, from = make([]uint32, 2<<bits.Len(uint(len(d.series)-1))), 0
-	}
-	for i := from; i < len(d.series); i++ {
-		*d.slot(d.series[i].name) = uint32(i + 1)
-	}
-}
-
-// cursor finds the series of a part's columns, in turn.
-type cursor struct {
-	device    *device
-	devices   int // of the part, up to that one
-	next      int
-	unordered bool
-
-	warmer
-}
-
-// guessedMany reports whether the device at hand has had many series, all in the order of the index.
-func (c *cursor) guessedMany() bool { return c.next > 2*scanLimit && !c.unordered }
-
-// find returns nil for an unknown series.
-func (c *cursor) find(x *index, col *batch.Column) *record {
-	if col.Numbered {
-		return x.byID(col.Series)
-	}
-	if c.device == nil || c.devices != col.Devices {
-		c.devices = col.Devices
-		c.move(x, col.Device)
-		if c.device == nil {
-			return nil
-		}
-	}
-	// Most writers repeat their order of fields. A wrong guess costs a cache miss, so the first ends the guessing.
-	i, name := c.next, unsafe.String(unsafe.SliceData(col.Name), len(col.Name)) // only compared
-	if c.unordered || i >= len(c.device.series) || c.device.series[i].name != name {
-		i, c.unordered = c.device.place(name), true
-	}
-	if i < 0 {
-		return nil
-	}
-	c.next = i + 1
-	return c.device.series[i]
-}
-
-func (c *cursor) move(x *index, key []byte) {
-	from := c.device
-	c.next, c.unordered = 0, false
-	if from != nil {
-		c.device = from.next.Load()
-		if c.device != nil && c.device.key == string(key) {
-			return
-		}
-	}
-	c.device = x.devices[string(key)]
-	if from != nil {
-		from.next.Store(c.device)
-	}
 }
 
 func compareRecords(a, b *record) int { return cmp.Compare(a.id, b.id) }

@@ -11,7 +11,6 @@ import (
 	"github.com/shardline/shardline/internal/base/cache"
 	"github.com/shardline/shardline/internal/format/batch"
 	"github.com/shardline/shardline/internal/format/manifest"
-	"github.com/shardline/shardline/internal/format/packed"
 	"github.com/shardline/shardline/internal/model/cluster"
 	"github.com/shardline/shardline/internal/storage/head"
 )
@@ -26,7 +25,8 @@ type Lookups struct {
 	Columns       int
 	First, Last   int64
 	maxSeriesCost int64
-	numbered      batch.Numberer // has no Data if the part is to be logged as it came
+	short         []byte // nil if the part is to be logged as it came
+	rows          bool   // short has some
 
 	index  uint64
 	places map[*file]int
@@ -71,25 +71,30 @@ type lookedUp struct {
 func (s *State) Lookups(part []byte, known *ProbedFiles) (*Lookups, error) {
 	s.mu.RLock()
 	defer s.mu.RUnlock()
-	l, err := s.lateLookups(part, 0, known, true)
+	short := newShortener(len(part), s.LogsRows.Load())
+	l, err := s.lateLookups(part, 0, known, short)
+	failed := short.failed || err != nil
+	if l.short, l.rows = short.finish(); failed {
+		l.dropShort()
+	}
 	if err != nil {
 		return nil, cluster.Errorf(cluster.BadRequest, "group %d: %v", s.group, err)
 	}
 	if err := l.addShelved(s); err != nil {
-		l.dropNumbered()
+		l.dropShort()
 		return nil, cluster.Errorf(cluster.Unavailable, "%v", err) // a write has no snapshot that could expire
 	}
 	return l, nil
 }
 
 // lateLookups considers only the files with points that were sealed or imported after index since.
-// It leaves out shelved ones. With leading, the same pass prepares for addShelved and Encode.
-func (s *State) lateLookups(part []byte, since uint64, known *ProbedFiles, leading bool) (*Lookups, error) {
+// It leaves out shelved ones. With a shortener, the same pass prepares for addShelved and Encode.
+func (s *State) lateLookups(part []byte, since uint64, known *ProbedFiles, short *shortener) (*Lookups, error) {
 	l := &Lookups{index: s.Applied, known: known, First: math.MaxInt64, Last: math.MinInt64}
 	warmPart(part)
 	reader, at := batch.Scan(part), cursor{}
 	defer reader.Close()
-	dearestDevice, numbering := int64(0), leading
+	dearestDevice, leading := int64(0), short != nil
 	for ; reader.Next(); l.Columns++ {
 		col := &reader.Column
 		if col.NewTimes {
@@ -97,52 +102,42 @@ func (s *State) lateLookups(part []byte, since uint64, known *ProbedFiles, leadi
 			l.First, l.Last = min(l.First, col.T[0]), max(l.Last, col.T[len(col.T)-1])
 		}
 		if col.NewDevice {
-			numbering = numbering && !at.guessedMany() // replicas find such series by name as quickly
 			dearestDevice = max(dearestDevice, deviceCost(len(col.Device), bytes.Count(col.Device, []byte{0xff})/2))
 		}
-		numbering = numbering && len(col.T) < packed.BlockLen // beside so many points, labels are few bytes
-		late := col.T[0] <= s.SealedLast
-		if !numbering && !late {
+		shortening, late := leading && !short.failed, col.T[0] <= s.SealedLast
+		if !shortening && !late {
 			l.Columns += reader.SkipFields()
 			continue
 		}
 		r := at.find(&s.index, col)
-		numbering = numbering && r != nil && l.number(reader, r.id, len(part))
-		if numbering {
+		if shortening {
+			short.add(reader, &at, r)
+		}
+		if shortening && r != nil && at.roster == nil {
 			at.warm(&s.index, r, use{byName: true})
 		}
-		if late && r != nil && col.T[0] <= r.device.sealedLast && !l.isVacant(r.device, col.T, since) {
+		if late && r != nil && col.T[0] <= at.device.sealedLast && !l.isVacant(at.device, col.T, since) {
 			l.addColumn(r, reader, since)
 		}
-		if leading && late && r != nil && r.device.shelved.meets(col.T[0], col.T[len(col.T)-1]) {
+		if leading && late && r != nil && at.device.shelved.meets(col.T[0], col.T[len(col.T)-1]) {
 			l.noteCold(r, reader)
 		}
-	}
-	if !numbering {
-		l.dropNumbered()
 	}
 	l.maxSeriesCost = seriesBytes + runReserve + dearestDevice + nameCost(reader.LongestName())
 	return l, reader.Err()
 }
 
-func (l *Lookups) number(col *batch.Reader, id uint32, partBytes int) bool {
-	if l.numbered.Data == nil {
-		l.numbered = batch.NewNumberer(buffers.Get(max(partBytes, buffers.Smallest)))
-	}
-	return l.numbered.Add(col, id)
+func (l *Lookups) dropShort() {
+	buffers.Put(l.short)
+	l.short, l.rows = nil, false
 }
 
-func (l *Lookups) dropNumbered() {
-	buffers.Put(l.numbered.Data)
-	l.numbered.Data = nil
-}
-
-// Encode returns what to log for the part. That has its series' IDs in place of their labels, if its columns are
-// short and the group has all its series. IDs are committed and never reused, so every replica reads them alike.
+// Encode returns what to log for the part, and sets w.Rows. That has its series' IDs in place of their labels, if its columns
+// are short and the group has all its series. IDs are committed and never reused, so every replica reads them alike.
 func (l *Lookups) Encode(w *Write, part []byte) []byte {
-	defer l.dropNumbered()
-	if short := l.numbered.Data; short != nil && len(short) < len(part) {
-		part = short
+	defer l.dropShort()
+	if w.Rows = l.rows; l.rows || l.short != nil && len(l.short) < len(part) {
+		part = l.short
 	}
 	return Encode(w, part)
 }

@@ -7,9 +7,9 @@ import (
 // latestKnown returns the latest time in the span at which the state can tell that a series has a point, or first if
 // it knows of none. A read that wants only the last point need not look at anything before it.
 func (rd *reading) latestKnown(r *record, first int64, unsealed *head.Selection) int64 {
-	last := rd.sel.Last
-	for _, from := range [...]int64{max(first, r.head.Last()), first} { // as a rule the head's newest point will do
-		if from > last || r.head.EndsBefore(from) {
+	last, newest := rd.sel.Last, r.head.Last()
+	for _, from := range [...]int64{max(first, newest), first} { // as a rule the head's newest point will do
+		if from > last || from > newest {
 			continue
 		}
 		unsealed.Aim(from, last, rd.index)

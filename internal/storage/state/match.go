@@ -17,7 +17,7 @@ func (x *index) match(sel selector.Selector, pause func() bool, found func(*reco
 		for _, value := range byLabel.OneOf {
 			for list, postings := x.labelled(byLabel.Label, value), x.postings; list.count > 0; list.count-- {
 				p := postings[list.last]
-				if !pause() || matchesLabels(sel, p.device) && !matchDevice(sel, p.device, byName, pause, found) {
+				if !pause() || matchesLabels(sel, p.device) && !x.matchDevice(sel, p.device, byName, pause, found) {
 					return
 				}
 				list.last = p.previous
@@ -25,7 +25,7 @@ func (x *index) match(sel selector.Selector, pause func() bool, found func(*reco
 		}
 	case byName != nil:
 		for _, name := range byName.OneOf {
-			if !matchEach(sel, x.byName[name], pause, found) {
+			if !matchEach(sel, x.byName[name].series, pause, found) {
 				return
 			}
 		}
@@ -45,7 +45,7 @@ func (x *index) narrowest(sel selector.Selector) (byName, byLabel *selector.Matc
 		}
 		if m.Label == series.NameLabel {
 			for _, name := range m.OneOf {
-				count += len(x.byName[name])
+				count += len(x.byName[name].series)
 			}
 			if count <= nameCount {
 				byName, nameCount = m, count
@@ -69,13 +69,13 @@ func (x *index) narrowest(sel selector.Selector) (byName, byLabel *selector.Matc
 }
 
 // matchDevice tries the series of a device whose labels match: those that byName lists, or all.
-func matchDevice(sel selector.Selector, d *device, byName *selector.Matcher, pause func() bool, found func(*record) bool) (more bool) {
+func (x *index) matchDevice(sel selector.Selector, d *device, byName *selector.Matcher, pause func() bool, found func(*record) bool) (more bool) {
 	stops := func(r *record) bool { return !pause() || matchesName(sel, r) && !found(r) }
 	if byName == nil {
 		return !slices.ContainsFunc(d.series, stops)
 	}
 	return !slices.ContainsFunc(byName.OneOf, func(name string) bool {
-		i := d.place(name)
+		i := x.place(d, name)
 		return i >= 0 && stops(d.series[i])
 	})
 }

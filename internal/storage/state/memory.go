@@ -44,7 +44,13 @@ func (f *file) bytes() int64 {
 	return tableBytes + f.runs.bytes() + listingBytes*int64(f.devices)
 }
 
-func (a *Arrivals) bytes() int64 { return int64(cap(a.Data) + 4*cap(a.Series) + 4*cap(a.Ends)) }
+func (a *Arrivals) bytes() int64 {
+	bytes := cap(a.Data) + 4*cap(a.Series) + 4*cap(a.Ends) + 48*cap(a.Tallies)
+	for _, t := range a.Tallies {
+		bytes += 4*cap(t.Series) + cap(t.Tally)
+	}
+	return int64(bytes)
+}
 
 // PassingBytes is the part of IndexBytes that goes once the floor has passed.
 func (s *State) PassingBytes() int64 {
@@ -129,4 +135,4 @@ func (s *State) Fits(names []series.Series, w *Write) bool {
 }
 
 // AllKnown reports whether the part surely has no new series.
-func (l *Lookups) AllKnown() bool { return l.numbered.Data != nil }
+func (l *Lookups) AllKnown() bool { return l.short != nil }

@@ -54,8 +54,8 @@ func (w *world) expire() {
 	if w.oldRelease {
 		from := someTime()
 		w.apply(&Expire{Rules: []Rule{{Selector: `power`, KeepFrom: math.MinInt64}, {Selector: "", KeepFrom: from}}}, nil)
-		for _, s := range testSeries {
-			if s.Name == "wind" {
+		for _, s := range w.series() {
+			if s.Name != "power" {
 				w.expires[s] = append(w.expires[s], expiry{w.index, max(from, w.keepFrom(s, w.index))})
 			}
 		}
@@ -68,7 +68,7 @@ func (w *world) expire() {
 		}
 	}
 	w.apply(&entry, nil)
-	for _, s := range testSeries {
+	for _, s := range w.series() {
 		old, from := w.keepFrom(s, w.index), int64(math.MinInt64)
 		for _, r := range slices.Backward(entry.Rules) {
 			if sel, _ := selector.Parse(r.Selector); r.Selector == "" || sel.Matches(s) {
@@ -104,7 +104,7 @@ func (w *world) deleteSome(id WriteID, target *Target, visited map[series.Series
 	if err != nil {
 		w.t.Fatal(err)
 	}
-	for _, s := range testSeries {
+	for _, s := range w.series() {
 		passedOver := s.Device >= from.Next && !slices.Contains(devices, s.Device)
 		if passedOver && target.Selectors[0].Matches(s) && len(w.visible(s, w.index, target.First, target.Last)) > 0 {
 			w.t.Fatalf("the delete passes over %v, which has points", s)
@@ -125,7 +125,7 @@ func (w *world) deleteSome(id WriteID, target *Target, visited map[series.Series
 			return
 		}
 		exact := true // points that expire meanwhile may be counted
-		for _, s := range testSeries {
+		for _, s := range w.series() {
 			if len(devices) == 0 || s.Device != devices[0] || !target.Selectors[0].Matches(s) {
 				continue
 			}

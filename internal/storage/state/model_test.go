@@ -32,6 +32,22 @@ var testSeries = func() (all []series.Series) {
 	return all
 }()
 
+// wideSeries give the first device enough for rows.
+var wideSeries = func() []series.Series {
+	all := slices.Clone(testSeries)
+	for i := range 10 {
+		all = append(all, series.Series{Name: fmt.Sprint("temp", i), Device: all[0].Device})
+	}
+	return all
+}()
+
+func (w *world) series() []series.Series {
+	if w.wide {
+		return wideSeries
+	}
+	return testSeries
+}
+
 type stored struct {
 	v     float64
 	index uint64
@@ -63,6 +79,7 @@ type world struct {
 	points     map[series.Series]map[int64]stored
 	erased     map[series.Series][]erased
 	expires    map[series.Series][]expiry
+	wide       bool
 	oldRelease bool // it logs Expire, and no Delete
 	pins       []uint64
 	room       Room
@@ -103,7 +120,7 @@ func (w *world) strays() int {
 func (w *world) newPart() batch.Part {
 	var b batch.Builder
 	for range w.strays() {
-		s := testSeries[w.rng.IntN(len(testSeries))]
+		s := w.series()[w.rng.IntN(len(w.series()))]
 		at := w.rng.Int64N(testSpan) - testSpan/4
 		var r manifest.Points
 		for range 1 + w.rng.IntN(8) {
@@ -116,7 +133,7 @@ func (w *world) newPart() batch.Part {
 	for range 1 + w.rng.IntN(3) {
 		w.now += 2
 		at := w.now - w.rng.Int64N(2)*w.rng.Int64N(12)
-		for _, s := range testSeries {
+		for _, s := range w.series() {
 			if b.Points() == 0 || w.rng.IntN(12) > 0 {
 				b.AddColumn(s.Device, s.Name, []int64{at}, []float64{w.rng.Float64()}, 1)
 			}
@@ -238,8 +255,9 @@ func (w *world) later(f func()) { w.steps = append(w.steps, f) }
 func (w *world) write() {
 	part := w.newPart()
 	entry, logged := w.check(part), part.Data
-	if l, _ := w.s.Lookups(logged, nil); w.rng.IntN(2) == 0 && l.numbered.Data != nil {
-		logged = l.numbered.Data
+	w.s.LogsRows.Store(!w.oldRelease)
+	if l, _ := w.s.Lookups(logged, nil); (w.rng.IntN(2) == 0 || l.rows) && l.short != nil {
+		logged, entry.Rows = l.short, l.rows
 	}
 	w.later(func() {
 		result := w.apply(entry, logged)
@@ -366,7 +384,7 @@ func (w *world) read() {
 		index = w.pins[w.rng.IntN(len(w.pins))]
 	}
 	first := w.rng.Int64N(testSpan) - testSpan/2
-	sel := &Selection{Exact: testSeries, First: first, Last: first + w.rng.Int64N(3*testSpan)>>w.rng.IntN(2)>>(6*w.rng.IntN(2)), Layout: w.layouts[index]}
+	sel := &Selection{Exact: w.series(), First: first, Last: first + w.rng.Int64N(3*testSpan)>>w.rng.IntN(2)>>(6*w.rng.IntN(2)), Layout: w.layouts[index]}
 	if index%2 == 0 {
 		sel.Room = &w.room
 	}
@@ -388,12 +406,12 @@ func (w *world) read() {
 	w.checkKept(index, *sel)
 	sealed := w.count(reading.Views, sel.Last)
 	w.busy = true
-	names, _, err := w.s.Read(index, &Selection{Exact: testSeries, First: first, Last: sel.Last, NamesOnly: true})
+	names, _, err := w.s.Read(index, &Selection{Exact: w.series(), First: first, Last: sel.Last, NamesOnly: true})
 	w.busy = false
 	if err != nil {
 		w.t.Fatal(err)
 	}
-	for _, s := range testSeries {
+	for _, s := range w.series() {
 		var got []head.Point
 		want, count := w.visible(s, index, first, sel.Last), 0
 		for i, view := range reading.Views {
@@ -446,20 +464,20 @@ func (w *world) step() {
 }
 
 func TestEveryReadableIndexAgreesWithAPlainModel(t *testing.T) {
-	for seed := range uint64(300) {
+	for seed := range uint64(400) {
 		t.Run(fmt.Sprint("seed ", seed), func(t *testing.T) {
 			w := &world{
 				t: t, rng: rand.New(rand.NewPCG(seed, 0)), s: New(0), term: 1, now: testSpan * 3 / 4,
 				files:  map[cluster.FileID]map[uint32]manifest.Points{},
 				points: map[series.Series]map[int64]stored{}, layouts: map[uint64]uint64{},
 				erased: map[series.Series][]erased{}, expires: map[series.Series][]expiry{}, oldRelease: seed%4 == 0,
-				twin: New(0), manifests: map[cluster.FileID][]byte{},
+				wide: seed >= 300, twin: New(0), manifests: map[cluster.FileID][]byte{},
 			}
 			w.s.Fetch = w.fetch
 			var begin Begin
-			for _, s := range testSeries {
+			for _, s := range w.series() {
 				w.points[s] = map[int64]stored{}
-				if s.Name == "wind" { // the model of Expire assumes that these exist from the start
+				if s.Name == "wind" || w.oldRelease && s.Name != "power" { // the model of Expire assumes that these exist from the start
 					begin.Define = append(begin.Define, s)
 				}
 			}
@@ -473,7 +491,11 @@ func TestEveryReadableIndexAgreesWithAPlainModel(t *testing.T) {
 				actions = append(actions, w.shelve, w.review, w.step, w.step)
 			}
 			rare := []func(){w.restart, w.expire, func() { w.term++ }}
+			hadRows := false
 			for step := range 1000 {
+				if d := w.s.index.devices[testSeries[0].Device]; d != nil && d.roster != nil && d.roster.rows.Bytes() > 0 {
+					hadRows = true
+				}
 				w.oldRelease = w.oldRelease && step < 500
 				if seed%2 == 0 && !w.oldRelease && w.rng.IntN(12) == 0 {
 					w.delete()
@@ -485,6 +507,9 @@ func TestEveryReadableIndexAgreesWithAPlainModel(t *testing.T) {
 			}
 			if stats := w.s.Stats(); !shelves && stats.LastSeal == 0 || stats.Floor == 0 || shelves && w.fetches == 0 {
 				t.Fatalf("the run never sealed, tidied or read a manifest: %+v", stats)
+			}
+			if hadRows != w.wide {
+				t.Errorf("the device had rows: %v", hadRows)
 			}
 			w.purge()
 			w.apply(&Tidy{Floor: w.index, Unpin: w.pins}, nil)

@@ -64,7 +64,7 @@ func (p *seriesPrices) add(reader *batch.Reader, newDevice bool) int64 {
 		p.names, p.labels = make([]bool, reader.Names()), map[uint32]bool{}
 	}
 	cost := int64(seriesBytes + runReserve)
-	if !p.names[reader.NameIndex] && len(p.index.byName[string(reader.Name)]) == 0 {
+	if !p.names[reader.NameIndex] && p.index.byName[string(reader.Name)].number == 0 {
 		cost += nameCost(len(reader.Name))
 	}
 	p.names[reader.NameIndex] = true

@@ -238,7 +238,7 @@ func (rd *reading) visible(r *record, of run) []bool {
 		return false
 	})
 	sortRuns(runs)
-	rest := arrivals.visible(r.id, rd.index)
+	rest := arrivals.visible(r, rd.index, rd.s.LastForget)
 	for _, run := range runs {
 		rd.masks[run.file], rest = rest[:run.Count], rest[run.Count:]
 	}
@@ -291,7 +291,7 @@ func (rd *reading) fill(views []View, records []*record) {
 			continue
 		}
 		unsealed.Aim(view.First, last, rd.index)
-		if !unsealed.Of(&r.head).SameTimes {
+		if !unsealed.Of(&r.head).SameTimes && !slices.Equal(t, unsealed.T) {
 			t = append(spare(&room.t, len(unsealed.T)), unsealed.T...)
 		}
 		if len(unsealed.T) > 0 {

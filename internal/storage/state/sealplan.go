@@ -3,6 +3,7 @@ package state
 import (
 	"encoding/binary"
 	"slices"
+	"sort"
 
 	"github.com/shardline/shardline/internal/base/locks"
 	"github.com/shardline/shardline/internal/storage/head"
@@ -23,6 +24,8 @@ type sealPlan struct {
 	next     uint32    // the first series that has not been walked
 	done     bool
 	cutter   *head.Cutter
+	tallied  map[*device]bool
+	tally    []byte
 }
 
 // headCut is where the fragments that came after the job begin.
@@ -32,7 +35,7 @@ type headCut struct {
 }
 
 func newSealPlan(job uint64) *sealPlan {
-	return &sealPlan{job: job, arrivals: &Arrivals{Job: job}, cutter: head.NewCutter(job)}
+	return &sealPlan{job: job, arrivals: &Arrivals{Job: job}, cutter: head.NewCutter(job), tallied: map[*device]bool{}}
 }
 
 // SealUnplanned reports whether PlanSeal has work.
@@ -71,8 +74,23 @@ func (s *State) PlanSeal() (more bool) {
 	return !p.done
 }
 
+// addTally lists a device at once, if all its points are in rows that share no times.
+func (p *sealPlan) addTally(d *device) {
+	rows := &d.roster.rows
+	if rows.PlacesBy(p.job) == 0 || slices.ContainsFunc(d.series, func(r *record) bool { return r.head.OwnsBy(p.job) }) {
+		return
+	}
+	if p.tally = rows.AppendTally(p.tally[:0], p.job); len(p.tally) > 0 {
+		p.tallied[d] = true
+		p.arrivals.Tallies = append(p.arrivals.Tallies, Tallied{slices.Clone(d.roster.ids[:rows.PlacesBy(p.job)]), slices.Clone(p.tally)})
+	}
+}
+
 func (p *sealPlan) add(r *record) {
-	if r.head.Empty() {
+	if r.head.Joined() && r.device.series[0] == r {
+		p.addTally(r.device)
+	}
+	if r.head.Joined() && p.tallied[r.device] || r.head.Empty() {
 		return
 	}
 	at, novel := p.cutter.Cut(&r.head)
@@ -138,8 +156,17 @@ func (l *arrivalList) end(series uint32) {
 }
 
 // visible returns, for each of the series' points that the seal took, whether it had arrived by index.
-func (a *Arrivals) visible(series uint32, index uint64) []bool {
-	i, own := slices.BinarySearch(a.Series, series)
+func (a *Arrivals) visible(r *record, index, lastForget uint64) (mask []bool) {
+	add := func(at uint64, count int) {
+		for range count {
+			mask = append(mask, at <= index)
+		}
+	}
+	if tally, place := a.tallyOf(r, lastForget); tally != nil {
+		head.EachTallied(tally, a.Job, place, add)
+		return mask
+	}
+	i, own := slices.BinarySearch(a.Series, r.id)
 	if !own {
 		i--
 	}
@@ -147,7 +174,6 @@ func (a *Arrivals) visible(series uint32, index uint64) []bool {
 	if i > 0 {
 		data = data[a.Ends[i-1]:]
 	}
-	var mask []bool
 	for at := a.Job; len(data) > 0; {
 		change, n := binary.Varint(data)
 		data, at = data[n:], at+uint64(change>>1)
@@ -156,9 +182,22 @@ func (a *Arrivals) visible(series uint32, index uint64) []bool {
 			count, n = binary.Uvarint(data)
 			data = data[n:]
 		}
-		for range count {
-			mask = append(mask, at <= index)
-		}
+		add(at, int(count))
 	}
 	return mask
+}
+
+// tallyOf returns nil if the series has a list.
+func (a *Arrivals) tallyOf(r *record, lastForget uint64) (tally []byte, place int) {
+	first := r.device.series[0].id
+	// It is the last of these, unless the device's first series has since been forgotten.
+	for _, t := range slices.Backward(a.Tallies[:sort.Search(len(a.Tallies), func(i int) bool { return a.Tallies[i].Series[0] > first })]) {
+		if place, found := slices.BinarySearch(t.Series, r.id); found {
+			return t.Tally, place
+		}
+		if lastForget < a.Job {
+			break
+		}
+	}
+	return nil, 0
 }

@@ -54,11 +54,18 @@ func (s *State) encode(data []byte, take func([]byte) []byte) []byte {
 	}
 	data, _ = header.MarshalMsg(data)
 	data = take(data)
-	var lastDevice *device
+	var (
+		lastDevice *device
+		rows       []byte
+	)
 	for r := range s.eachSeries {
-		stored := storedSeries{Name: r.name, SameDevice: r.device == lastDevice, KeepFrom: r.keepFrom, Head: r.head.Data(), Type: uint8(r.kind)}
+		stored := storedSeries{Name: r.name, SameDevice: r.device == lastDevice, KeepFrom: r.keepFrom, Head: r.head.Own(), Type: uint8(r.kind)}
 		if !stored.SameDevice {
 			lastDevice, stored.Device = r.device, r.device.key
+		}
+		if ro := r.endsRoster(); ro != nil {
+			rows = ro.rows.Append(rows[:0])
+			stored.Rows = rows
 		}
 		data, _ = stored.MarshalMsg(data)
 		data = take(data)
@@ -117,17 +124,22 @@ func (s *State) decode(data []byte) error {
 		}
 		header.Gaps = s.index.skipGap(header.Gaps)
 		r := s.index.add(name)
-		r.keepFrom, r.kind = stored.KeepFrom, series.Type(stored.Type)
+		r.keepFrom = stored.KeepFrom
+		r.setKind(series.Type(stored.Type))
 		if len(stored.Head) > 0 {
 			err = s.heads.Restore(&r.head, stored.Head)
 		} else {
 			data, err = restorePlain(&s.heads, &r.head, &stored, &axes, data)
 		}
+		if ro := r.device.roster; err == nil && ro != nil && len(stored.Rows) > 0 {
+			err = ro.rows.Restore(stored.Rows, len(ro.ids))
+			headBytes += ro.rows.Bytes()
+		}
 		if err != nil {
 			return fmt.Errorf("series %d: %w", r.id, err)
 		}
 		r.head.AdoptShape(previous)
-		previous, headBytes = &r.head, headBytes+len(r.head.Data())
+		previous, headBytes = &r.head, headBytes+len(r.head.Own())
 	}
 	if len(s.index.skipGap(header.Gaps)) > 0 {
 		return errors.New("the removed series do not fit between the others")

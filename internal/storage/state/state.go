@@ -56,6 +56,9 @@ type State struct {
 	// FetchForWrite, if set, stands in for it in Lookups.
 	Fetch, FetchForWrite Fetch
 
+	// LogsRows lets Lookups make rows, which need cluster.Release6.
+	LogsRows atomic.Bool
+
 	// SealBegun, if set before the first entry, is notified when PlanSeal has work.
 	SealBegun sched.Signal
 	sealPlan  atomic.Pointer[sealPlan] // of an open job; not replicated

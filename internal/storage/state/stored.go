@@ -6,7 +6,7 @@ import (
 )
 
 //go:generate go tool msgp -file stored.go -o stored_gen.go -io=false -tests=false -unexported
-//msgp:vartuple LastingJob Lifetime Cutoff Era OwnCutoff Tombstone Buried storedTombstones Deletion Arrivals packedReceipt storedSeries storedFile idGap runTable Adoption DeleteID Restoring Origin Retyping
+//msgp:vartuple LastingJob Lifetime Cutoff Era OwnCutoff Tombstone Buried storedTombstones Deletion Arrivals Tallied packedReceipt storedSeries storedFile idGap runTable Adoption DeleteID Restoring Origin Retyping
 //msgp:vartuple storedShelved storedOther storedSpan storedManifest listedSlice
 //msgp:replace cluster.GroupID with:uint32
 //msgp:replace cluster.NodeID with:uint32
@@ -146,6 +146,13 @@ type Arrivals struct {
 	Series      []uint32 // ascending; a series that is left out has the list of the one before it
 	Ends        []uint32 // where each series' part of Data ends
 	Data        []byte
+	Tallies     []Tallied // by their first series; they stand in for the lists of those that they name
+}
+
+// Tallied is a device all of whose points in a seal were in rows.
+type Tallied struct {
+	Series []uint32 // by place
+	Tally  []byte   // see head.Rows.AppendTally
 }
 
 // storedState begins a snapshot. Series storedSeries follow it.
@@ -222,7 +229,8 @@ type storedSeries struct {
 	Late   int
 
 	Head []byte
-	Type uint8 // a series.Type
+	Type uint8  // a series.Type
+	Rows []byte // of its device, if it is the last series there
 }
 
 type storedFile struct {

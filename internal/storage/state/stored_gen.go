@@ -72,8 +72,8 @@ func (z Adoption) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Arrivals) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 5
-	o = append(o, 0x95)
+	// array header, size 6
+	o = append(o, 0x96)
 	o = msgp.AppendUint64(o, z.Job)
 	o = msgp.AppendUint64(o, z.Sealed)
 	o = msgp.AppendArrayHeader(o, uint32(len(z.Series)))
@@ -85,6 +85,16 @@ func (z *Arrivals) MarshalMsg(b []byte) (o []byte, err error) {
 		o = msgp.AppendUint32(o, z.Ends[za0002])
 	}
 	o = msgp.AppendBytes(o, z.Data)
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Tallies)))
+	for za0003 := range z.Tallies {
+		// array header, size 2
+		o = append(o, 0x92)
+		o = msgp.AppendArrayHeader(o, uint32(len(z.Tallies[za0003].Series)))
+		for za0004 := range z.Tallies[za0003].Series {
+			o = msgp.AppendUint32(o, z.Tallies[za0003].Series[za0004])
+		}
+		o = msgp.AppendBytes(o, z.Tallies[za0003].Tally)
+	}
 	return
 }
 
@@ -163,6 +173,66 @@ func (z *Arrivals) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		var zb0004 uint32
+		zb0004, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Tallies")
+			return
+		}
+		if cap(z.Tallies) >= int(zb0004) {
+			z.Tallies = (z.Tallies)[:zb0004]
+		} else {
+			z.Tallies = make([]Tallied, zb0004)
+		}
+		for za0003 := range z.Tallies {
+			var zb0005 uint32
+			zb0005, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Tallies", za0003)
+				return
+			}
+			for zb0005 > 0 {
+				var zb0006 uint32
+				zb0006, bts, err = msgp.ReadArrayHeaderBytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Tallies", za0003, "Series")
+					return
+				}
+				if cap(z.Tallies[za0003].Series) >= int(zb0006) {
+					z.Tallies[za0003].Series = (z.Tallies[za0003].Series)[:zb0006]
+				} else {
+					z.Tallies[za0003].Series = make([]uint32, zb0006)
+				}
+				for za0004 := range z.Tallies[za0003].Series {
+					z.Tallies[za0003].Series[za0004], bts, err = msgp.ReadUint32Bytes(bts)
+					if err != nil {
+						err = msgp.WrapError(err, "Tallies", za0003, "Series", za0004)
+						return
+					}
+				}
+				if zb0005--; zb0005 == 0 {
+					break
+				}
+				z.Tallies[za0003].Tally, bts, err = msgp.ReadBytesBytes(bts, z.Tallies[za0003].Tally)
+				if err != nil {
+					err = msgp.WrapError(err, "Tallies", za0003, "Tally")
+					return
+				}
+				if zb0005--; zb0005 == 0 {
+					break
+				}
+				for ; zb0005 > 0; zb0005-- {
+					bts, err = msgp.Skip(bts)
+					if err != nil {
+						err = msgp.WrapError(err)
+						return
+					}
+				}
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -177,7 +247,10 @@ func (z *Arrivals) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Arrivals) Msgsize() (s int) {
-	s = 1 + msgp.Uint64Size + msgp.Uint64Size + msgp.ArrayHeaderSize + (len(z.Series) * (msgp.Uint32Size)) + msgp.ArrayHeaderSize + (len(z.Ends) * (msgp.Uint32Size)) + msgp.BytesPrefixSize + len(z.Data)
+	s = 1 + msgp.Uint64Size + msgp.Uint64Size + msgp.ArrayHeaderSize + (len(z.Series) * (msgp.Uint32Size)) + msgp.ArrayHeaderSize + (len(z.Ends) * (msgp.Uint32Size)) + msgp.BytesPrefixSize + len(z.Data) + msgp.ArrayHeaderSize
+	for za0003 := range z.Tallies {
+		s += 1 + msgp.ArrayHeaderSize + (len(z.Tallies[za0003].Series) * (msgp.Uint32Size)) + msgp.BytesPrefixSize + len(z.Tallies[za0003].Tally)
+	}
 	return
 }
 
@@ -1645,6 +1718,75 @@ func (z Retyping) Msgsize() (s int) {
 }
 
 // MarshalMsg implements msgp.Marshaler
+func (z *Tallied) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 2
+	o = append(o, 0x92)
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Series)))
+	for za0001 := range z.Series {
+		o = msgp.AppendUint32(o, z.Series[za0001])
+	}
+	o = msgp.AppendBytes(o, z.Tally)
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *Tallied) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		var zb0002 uint32
+		zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Series")
+			return
+		}
+		if cap(z.Series) >= int(zb0002) {
+			z.Series = (z.Series)[:zb0002]
+		} else {
+			z.Series = make([]uint32, zb0002)
+		}
+		for za0001 := range z.Series {
+			z.Series[za0001], bts, err = msgp.ReadUint32Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Series", za0001)
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.Tally, bts, err = msgp.ReadBytesBytes(bts, z.Tally)
+		if err != nil {
+			err = msgp.WrapError(err, "Tally")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		for ; zb0001 > 0; zb0001-- {
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *Tallied) Msgsize() (s int) {
+	s = 1 + msgp.ArrayHeaderSize + (len(z.Series) * (msgp.Uint32Size)) + msgp.BytesPrefixSize + len(z.Tally)
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
 func (z *Tombstone) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// array header, size 4
@@ -2333,8 +2475,8 @@ func (z *storedOther) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *storedSeries) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 11
-	o = append(o, 0x9b)
+	// array header, size 12
+	o = append(o, 0x9c)
 	o = msgp.AppendString(o, z.Name)
 	o = msgp.AppendString(o, z.Device)
 	o = msgp.AppendBool(o, z.SameDevice)
@@ -2352,6 +2494,7 @@ func (z *storedSeries) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.AppendInt(o, z.Late)
 	o = msgp.AppendBytes(o, z.Head)
 	o = msgp.AppendUint8(o, z.Type)
+	o = msgp.AppendBytes(o, z.Rows)
 	return
 }
 
@@ -2491,6 +2634,14 @@ func (z *storedSeries) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.Rows, bts, err = msgp.ReadBytesBytes(bts, z.Rows)
+		if err != nil {
+			err = msgp.WrapError(err, "Rows")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -2505,7 +2656,7 @@ func (z *storedSeries) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *storedSeries) Msgsize() (s int) {
-	s = 1 + msgp.StringPrefixSize + len(z.Name) + msgp.StringPrefixSize + len(z.Device) + msgp.BoolSize + msgp.Int64Size + msgp.ArrayHeaderSize + (len(z.Cutoffs) * (16 + msgp.Uint64Size + msgp.Int64Size)) + msgp.IntSize + msgp.IntSize + msgp.IntSize + msgp.IntSize + msgp.BytesPrefixSize + len(z.Head) + msgp.Uint8Size
+	s = 1 + msgp.StringPrefixSize + len(z.Name) + msgp.StringPrefixSize + len(z.Device) + msgp.BoolSize + msgp.Int64Size + msgp.ArrayHeaderSize + (len(z.Cutoffs) * (16 + msgp.Uint64Size + msgp.Int64Size)) + msgp.IntSize + msgp.IntSize + msgp.IntSize + msgp.IntSize + msgp.BytesPrefixSize + len(z.Head) + msgp.Uint8Size + msgp.BytesPrefixSize + len(z.Rows)
 	return
 }
 

@@ -158,18 +158,17 @@ func (e *eraser) bury(h *head.Head) *Buried {
 	if len(taken.T) == 0 {
 		return nil
 	}
-	if !taken.SameTimes {
+	if !slices.Equal(taken.T, e.buried.T) || !slices.Equal(taken.Index, e.buried.Index) {
 		e.buried = Buried{T: slices.Clone(taken.T), Index: slices.Clone(taken.Index)}
 		s.manifest.entomb(len(taken.T) * tickBytes)
 	}
 	buried := &Buried{T: e.buried.T, Index: e.buried.Index, V: slices.Clone(taken.V)}
 	s.manifest.entomb(buriedBytes + len(buried.V)*valueBytes)
 
-	before := len(h.Data())
-	s.heads.Erase(h, e.first, e.last)
+	s.HeadBytes += int64(s.heads.Erase(h, e.first, e.last))
 	h.AdoptShape(e.previous)
 	e.previous = h
-	s.LastBurial, s.HeadPoints, s.HeadBytes = s.Applied, s.HeadPoints-int64(len(buried.V)), s.HeadBytes-int64(before-len(h.Data()))
+	s.LastBurial, s.HeadPoints = s.Applied, s.HeadPoints-int64(len(buried.V))
 	s.LatePoints = min(s.LatePoints, s.HeadPoints)
 	return buried
 }

@@ -32,7 +32,7 @@ func (s *State) retype(r *record, to series.Type, wasVacant bool) {
 	if !wasVacant {
 		s.retypings.add(Retyping{Series: r.id, Index: s.Applied, From: uint8(r.kind)})
 	}
-	r.kind = to
+	r.setKind(to)
 }
 
 func (all *retypings) add(changes ...Retyping) {

@@ -19,7 +19,6 @@ type use struct{ byName, writing bool }
 
 // warm is told of each record in turn.
 func (w *warmer) warm(x *index, r *record, u use) {
-	const mostSeries = 256 // a part is unlikely to have all of a larger device's
 	inOrder := r.id == w.lastID+1
 	w.lastID = r.id
 	switch {
@@ -36,8 +35,58 @@ func (w *warmer) warm(x *index, r *record, u use) {
 	}
 }
 
-func warmList(records []*record) {
-	vector.Prefetch(unsafe.Slice((*byte)(unsafe.Pointer(unsafe.SliceData(records))), len(records)*int(unsafe.Sizeof(records[0]))))
+func warmList[T any](list []T) {
+	vector.Prefetch(unsafe.Slice((*byte)(unsafe.Pointer(unsafe.SliceData(list))), len(list)*int(unsafe.Sizeof(list[0]))))
+}
+
+// mostSeries is how many a device may have for a part to be likely to have them all.
+const mostSeries = 256
+
+func warmRoster(d *device, byName bool) {
+	ro := d.roster
+	if len(ro.ids) > mostSeries {
+		return
+	}
+	warmList(ro.ids)
+	warmList(d.series)
+	if byName {
+		warmList(ro.slots)
+		warmList(ro.names)
+	}
+}
+
+// warmRows loads what a write's first rows are added to. Each loop goes one pointer further.
+func (s *State) warmRows(w *Write, part []byte) {
+	const most, line = 32, 64
+	var (
+		lists  [most][]*record
+		places [6 * most]uintptr
+		n      int
+	)
+	for st := range w.stretches(part) {
+		if st.points > 0 {
+			lists[n], n = s.index.from(st.first), n+1
+		}
+		if n == most {
+			break
+		}
+	}
+	touch := func(address func(*record) uintptr) {
+		for i, list := range lists[:n] {
+			places[i] = address(list[0])
+			places[n+i], places[2*n+i] = places[i]+line, places[i]+2*line
+		}
+		vector.Touch(places[:3*n])
+	}
+	touch(addressOf[record])
+	touch(func(r *record) uintptr { return addressOf(r.device) })
+	touch(func(r *record) uintptr { return addressOf(r.device.roster) })
+	for i, list := range lists[:n] {
+		ro := list[0].device.roster
+		rows, slab := ro.rows.Ends()
+		*(*[6]uintptr)(places[6*i:]) = [6]uintptr{addressOf(&ro.kinds[0]), rows - line, rows, rows + line, slab, slab + line}
+	}
+	vector.Claim(places[:6*n])
 }
 
 // warmPart loads a small part, or the start of a large one, which another core has received.
@@ -112,7 +161,7 @@ const lonePointBytes, fewPointsBytes = 10, 24
 // claimEnds claims the places of the heads' next fragments.
 func claimEnds(room []uintptr, records []*record, fragmentBytes uintptr) {
 	for i, r := range records {
-		end := addressOf(unsafe.SliceData(r.head.Data())) + uintptr(len(r.head.Data()))
+		end := addressOf(unsafe.SliceData(r.head.Own())) + uintptr(len(r.head.Own()))
 		room[2*i], room[2*i+1] = end, end+fragmentBytes
 	}
 	vector.Claim(room[:2*len(records)])

@@ -44,6 +44,16 @@ func (w *Write) sieve(receipt *Receipt) sieve {
 // idle reports whether the leader has judged none of the points that are left.
 func (sv *sieve) idle() bool { return len(sv.replays)+len(sv.conflicts)+len(sv.noRoom) == 0 }
 
+// judgesAny reports whether it has judged any of the points in [from, to).
+func (sv *sieve) judgesAny(from, to uint32) bool {
+	for _, list := range [...]*ordinals{&sv.replays, &sv.conflicts, &sv.noRoom} {
+		if list.has(from) || len(*list) > 0 && (*list)[0] < to {
+			return true
+		}
+	}
+	return false
+}
+
 // sift appends the column's new points to fresh, and puts the others on the receipt. stored is what the series'
 // head has at its times.
 func (sv *sieve) sift(fresh []head.Point, r *record, col *batch.Column, stored []head.Point) []head.Point {
@@ -72,33 +82,68 @@ func (sv *sieve) sift(fresh []head.Point, r *record, col *batch.Column, stored [
 	return fresh
 }
 
-// apply adds a part's new points to the heads. Series that report together have the same times, so once one
-// column has been sifted and added, the next ones follow it and skip the duplicate check.
+// apply adds a part's new points to the heads.
 func (w *Write) apply(s *State, part []byte) *Result {
 	if first := s.receipts.find(w.ID); first != nil {
 		return &Result{Receipt: first}
 	}
-	if s.LastAdded > w.Checked {
-		if late, _ := s.lateLookups(part, w.Checked, nil, false); len(late.Probes) > 0 || s.shelvedSince(late.First, late.Last, w.Checked) {
-			return &Result{Stale: true}
-		}
+	if s.LastForget > w.Checked && (w.Rows || s.namesForgotten(part)) || s.LastAdded > w.Checked && s.meetsAdded(w, part) {
+		return &Result{Stale: true}
 	}
 	if s.LastErasure > w.Checked && len(w.Replays)+len(w.Conflicts) > 0 { // the points that it found may be gone
 		return &Result{Stale: true}
 	}
-	if s.Bars(w.Awaited) || s.regroupedSince(w.Checked) || s.fencedOff(w.By) || s.MayUndoErasure(w.Sent) || s.LastForget > w.Checked && s.namesForgotten(part) {
+	if s.Bars(w.Awaited) || s.regroupedSince(w.Checked) || s.fencedOff(w.By) || s.MayUndoErasure(w.Sent) {
 		return &Result{Stale: true}
 	}
 	warmPart(part)
+	s.warmRows(w, part)
 	sv := w.sieve(&Receipt{ID: w.ID, Index: s.Applied})
-	unjudged, before := sv.idle(), s.HeadPoints
+	before, ordinal := s.HeadPoints, uint32(0)
+	for st := range w.stretches(part) {
+		if st.points > 0 && s.addRow(&st, &sv, ordinal) {
+			ordinal += uint32(st.points)
+		} else {
+			ordinal = s.addColumns(w, s.columnsOf(&st), &sv, ordinal)
+		}
+	}
+	s.reader.Reset(nil)
+	clear(s.fragments)
+	s.fragments = s.fragments[:0]
+	if len(part) > 1<<20 {
+		s.scratch = scratch{}
+		s.heads.Shed()
+	}
+	s.credit(w.By, s.HeadPoints-before)
+	s.receipts.add(sv.receipt)
+	return &Result{Receipt: sv.receipt}
+}
+
+// meetsAdded reports whether a write may have points in files that its leader did not look at.
+func (s *State) meetsAdded(w *Write, part []byte) bool {
+	for st := range w.stretches(part) {
+		if st.earliest() > s.SealedLast {
+			continue
+		}
+		if late, _ := s.lateLookups(s.columnsOf(&st), w.Checked, nil, nil); len(late.Probes) > 0 || s.shelvedSince(late.First, late.Last, w.Checked) {
+			return true
+		}
+	}
+	return false
+}
+
+// addColumns takes a part whose ordinals go on from one, and returns the next. Series that report together have the same
+// times, so once one column has been sifted and added, the next ones follow it and skip the duplicate check.
+func (s *State) addColumns(w *Write, part []byte, sv *sieve, ordinal uint32) uint32 {
+	unjudged := sv.idle()
 	var (
 		at    cursor
-		shape uint64 // that the last head had before its column went through the sieve
-		whole bool   // the column before this one was taken whole, as one fragment
+		shape head.Shape // that the last head had before its column went through the sieve
+		whole bool       // the column before this one was taken whole, as one fragment
 	)
 	s.reader.SkipValues = true
-	for s.reader.Reset(part); s.reader.Next(); {
+	s.reader.Reset(part)
+	for s.reader.Ordinal = ordinal; s.reader.Next(); {
 		col := &s.reader.Column
 		r := at.find(&s.index, col)
 		if r == nil && (!w.hasRoom(&s.index, at.device) || sv.refusesAll(col)) {
@@ -110,31 +155,24 @@ func (w *Write) apply(s *State, part []byte) *Result {
 		}
 		if r == nil {
 			r = s.define(series.Series{Name: string(col.Name), Device: string(col.Device)})
-			at.device = r.device
+			at.moveTo(r)
 		}
 		at.warm(&s.index, r, use{byName: !col.Numbered, writing: true})
 		retypes := s.changesType(r, col.Type, false)
-		if whole && !retypes && !col.NewTimes && r.head.Shape() == shape && col.T[0] >= r.keepFrom {
+		if whole && !retypes && !col.NewTimes && r.head.HasShape(shape) && col.T[0] >= r.keepFrom {
 			s.HeadBytes += int64(s.heads.Follow(&r.head, col.T, s.reader.PackedValues(), s.Applied))
 			s.countInHead(r, col.T)
 			continue
 		}
 		shape = r.head.Shape()
 		if retypes {
-			whole = s.addRetyping(r, &sv)
+			whole = s.addRetyping(r, sv)
 		} else {
-			whole = s.addColumn(r, &sv)
+			whole = s.addColumn(r, sv)
 		}
 		whole = whole && unjudged && len(col.T) <= packed.BlockLen
 	}
-	s.reader.Reset(nil)
-	if len(part) > 1<<20 {
-		s.scratch = scratch{}
-		s.heads.Shed()
-	}
-	s.credit(w.By, s.HeadPoints-before)
-	s.receipts.add(sv.receipt)
-	return &Result{Receipt: sv.receipt}
+	return s.reader.Ordinal + uint32(len(s.reader.T))
 }
 
 // addColumn adds the new points of the reader's column to a head, and reports whether that is all of them.
@@ -159,6 +197,8 @@ func (s *State) addColumn(r *record, sv *sieve) (whole bool) {
 // scratch is memory that Apply reuses.
 type scratch struct {
 	reader        batch.Reader
+	fragments     []head.Fragment
+	columns       []byte
 	fresh, stored []head.Point
 	t             []int64
 	v             []float64
@@ -176,23 +216,26 @@ func (s *State) countInHead(r *record, t []int64) {
 	}
 }
 
-func (s *State) countLate(r *record, t []int64) {
+// sealedSpan returns the times at which a point of the series counts as late. It is right within [first, last].
+func (s *State) sealedSpan(r *record, first, last int64) span {
 	sealed := r.device.shelved
 	if s.isAhead(sealed.last) {
 		sealed = noSpan
 	}
-	r.hasRun(t[0], math.MaxInt64, func(run run) bool {
+	r.hasRun(first, math.MaxInt64, func(run run) bool {
 		if !s.isAhead(run.First) {
 			sealed.last = max(sealed.last, run.Last)
 		}
-		return sealed.last >= t[len(t)-1]
+		return sealed.last >= last
 	})
-	if sealed.last < t[0] {
-		return
-	}
 	if len(r.device.files) > 0 {
 		sealed.first = min(sealed.first, r.device.files[0].first)
 	}
+	return sealed
+}
+
+func (s *State) countLate(r *record, t []int64) {
+	sealed := s.sealedSpan(r, t[0], t[len(t)-1])
 	from, to := head.Span(t, sealed.first, sealed.last)
 	late := max(to-from, 0)
 	free := min(late, freeLatePoints-int(r.late))

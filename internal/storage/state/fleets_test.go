@@ -1,0 +1,128 @@
+package state
+
+import (
+	"fmt"
+	"math"
+	"math/rand/v2"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/shardline/shardline/internal/api/lineproto"
+	"github.com/shardline/shardline/internal/format/batch"
+	"github.com/shardline/shardline/internal/tools/fleet"
+)
+
+// BenchmarkFleets times each step of 128 seconds' posts from 1,500 devices, with rows and without. The figures are
+// nanoseconds a point. A chart reads one series of each of 200 devices, or all series of three.
+func BenchmarkFleets(b *testing.B) {
+	for _, kind := range []string{"mixed", "scada", "wide"} {
+		for _, rows := range []bool{false, true} {
+			b.Run(fmt.Sprintf("%s/rows=%v", kind, rows), func(b *testing.B) {
+				f, err := fleet.New(kind, 1500, 1)
+				if err != nil {
+					b.Fatal(err)
+				}
+				for b.Loop() {
+					run := fleetRun{s: New(0), took: map[string]time.Duration{}, points: map[string]int{}}
+					run.write(f, rows)
+					b.ReportMetric(float64(run.s.HeadBytes)/float64(run.s.HeadPoints), "B/point")
+					run.chart(b, f)
+					run.seal()
+					for step, took := range run.took {
+						b.ReportMetric(float64(took)/float64(run.points[step]), step)
+					}
+				}
+			})
+		}
+	}
+}
+
+type fleetRun struct {
+	s      *State
+	took   map[string]time.Duration
+	points map[string]int
+}
+
+func (r *fleetRun) time(step string, points int, do func()) {
+	began := time.Now()
+	do()
+	r.took[step], r.points[step] = r.took[step]+time.Since(began), r.points[step]+points
+}
+
+func (r *fleetRun) apply(entry []byte) { r.s.Apply(r.s.Applied+1, 1, entry) }
+
+func (r *fleetRun) write(f *fleet.Fleet, rows bool) {
+	const start, devicesInPart = 1.8e18, 10
+	r.s.LogsRows.Store(rows)
+	var (
+		lines   fleet.LineWriter
+		parser  lineproto.Parser
+		builder batch.Builder
+		text    []byte
+		part    batch.Part
+		entry   []byte
+	)
+	for at, step := int64(start-70e9), int64(70e9); at < start+128e9; at, step = at+step, 1e9 {
+		if at == start { // by now all series are known
+			r.seal()
+			clear(r.took)
+			clear(r.points)
+		}
+		for first := 0; first < 1500; first += devicesInPart {
+			text = text[:0]
+			for d := range devicesInPart {
+				text, _ = lines.Append(text, f, first+d, at, at+step)
+			}
+			builder.Reset()
+			parser.Reset(&builder, new(batch.Report), lineproto.Options{})
+			parser.Parse(text, true)
+			r.time("split", builder.Points(), func() { part = builder.Split(1)[0] })
+			r.time("check", part.Points, func() {
+				l, _ := r.s.Lookups(part.Data, nil)
+				entry = l.Encode(&Write{ID: WriteID{Low: r.s.Applied}}, part.Data)
+			})
+			r.time("apply", part.Points, func() { r.apply(entry) })
+		}
+	}
+}
+
+func (r *fleetRun) chart(b *testing.B, f *fleet.Fleet) {
+	var room Room
+	rng := rand.New(rand.NewPCG(1, 1))
+	read := func(step string, ids []uint32) {
+		slices.Sort(ids)
+		var reading *Reading
+		r.time(step, 0, func() {
+			var err error
+			if reading, _, err = r.s.Read(r.s.Applied, &Selection{IDs: slices.Compact(ids), Last: math.MaxInt64, Room: &room}); err != nil {
+				b.Fatal(err)
+			}
+		})
+		for _, view := range reading.Views {
+			r.points[step] += len(view.T)
+		}
+	}
+	all := r.s.index.series
+	for range 200 {
+		var across, along []uint32
+		for range 200 {
+			across = append(across, all[rng.IntN(len(all))].id)
+		}
+		for len(along) < 2*f.Fields()+1 {
+			for _, of := range all[rng.IntN(len(all))].device.series {
+				along = append(along, of.id)
+			}
+		}
+		read("chart-across", across)
+		read("chart-along", along)
+	}
+}
+
+func (r *fleetRun) seal() {
+	points := int(r.s.HeadPoints)
+	r.apply(Encode(&Begin{Seal: true}, nil))
+	job := r.s.Applied
+	r.time("columns", points, func() { _ = r.s.EachUnsealed(job, func(Column) error { return nil }) })
+	r.time("drop", points, func() { r.apply(Encode(&Seal{Job: job}, nil)) })
+}

@@ -1,0 +1,93 @@
+package state
+
+import (
+	"math"
+
+	"github.com/shardline/shardline/internal/format/batch"
+)
+
+// addRow stores a logged row as it is, if all its points are new and change no type. It reports whether it did.
+func (s *State) addRow(st *stretch, sv *sieve, ordinal uint32) bool {
+	d := s.index.byID(st.first).device
+	ro := d.roster
+	first, last := st.row.Span()
+	if sv.judgesAny(ordinal, ordinal+uint32(st.points)) || !ro.rows.Admits(&st.row) {
+		return false
+	}
+	plain := first >= s.latestCutoff && ro.rows.Vacant(first, last) && string(st.kinds) == string(ro.kinds[:len(st.kinds)])
+	if !plain && !s.isAllNew(st, d) {
+		return false
+	}
+	s.HeadBytes += int64(ro.rows.Add(st.row, s.Applied))
+	s.HeadPoints += int64(st.points)
+	if first <= s.SealedLast && first <= d.sealedLast {
+		s.countLateRow(d, first, last, st.points)
+	}
+	return true
+}
+
+// isAllNew looks at each series of a row.
+func (s *State) isAllNew(st *stretch, d *device) bool {
+	s.fragments = st.row.Fragments(s.fragments)
+	for i := range s.fragments {
+		f := &s.fragments[i]
+		r := d.series[f.Place]
+		s.t = f.Append(s.t[:0])
+		s.stored = s.heads.AppendStored(s.stored[:0], &r.head, s.t)
+		if len(s.stored) > 0 || f.First < r.keepFrom || s.changesType(r, st.kinds.at(f.Place), false) {
+			return false
+		}
+	}
+	return true
+}
+
+// countLateRow lets a device's first series stand for the others, and a row's middle for all its times.
+func (s *State) countLateRow(d *device, first, last int64, points int) {
+	if middle := first>>1 + last>>1; s.sealedSpan(d.series[0], middle, middle).meets(middle, middle) {
+		free := min(points, freeLatePoints*len(d.series)-d.roster.late)
+		d.roster.late += free
+		s.LatePoints += int64(points - free)
+	}
+}
+
+// columnsOf returns a stretch as a part, which lasts until the next call.
+func (s *State) columnsOf(st *stretch) []byte {
+	if st.points == 0 {
+		return st.part
+	}
+	numbered := batch.NewNumberer(s.columns)
+	s.fragments = st.row.Fragments(s.fragments)
+	numberFragments(&numbered, s.fragments, s.index.byID(st.first).device.roster, st.kinds)
+	s.columns = numbered.Data
+	return s.columns
+}
+
+// earliest returns a time that no point of the stretch is before.
+func (st *stretch) earliest() int64 {
+	if first, _ := st.row.Span(); st.points > 0 {
+		return first
+	}
+	return math.MinInt64
+}
+
+// dissolveRows must come before the places of a device's series change. A seal's plan does not survive it.
+func (s *State) dissolveRows(d *device) {
+	if d.roster == nil {
+		return
+	}
+	if d.roster.rows.Bytes() > 0 {
+		s.LastBurial = s.Applied
+	}
+	for _, r := range d.series {
+		s.HeadBytes += int64(s.heads.Leave(&r.head))
+	}
+	d.roster = nil
+}
+
+// endsRoster returns the device's roster if this is its last series, with which a snapshot has the rows.
+func (r *record) endsRoster() *roster {
+	if d := r.device; d.roster != nil && d.series[len(d.series)-1] == r {
+		return d.roster
+	}
+	return nil
+}
