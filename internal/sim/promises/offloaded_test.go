@@ -416,3 +416,61 @@ func TestAStoreThatIsNotMountedTakesNoSlice(t *testing.T) {
 		r.requireHistory()
 	})
 }
+
+func TestTheStatusNamesALostObjectThatNobodyHasRead(t *testing.T) {
+	withOffloadedHistory(t, func(r *rig) {
+		r.Await(sweepLimit, r.swept)
+		path := r.objects()[0]
+		data := r.storedFiles()[path]
+		r.Must(r.backups.Mount(r.World.Main()).Remove(path))
+		r.Sleep(offload.LeastDeleteAfter)
+		if err := r.settled(); err == nil || !strings.Contains(err.Error(), strings.TrimPrefix(path, "/cold/")) {
+			r.World.Failf("the status is %v", err)
+		}
+		r.storeFile(path, data)
+		r.Await(sweepLimit, r.settled)
+	})
+}
+
+func TestANodeBecomesReadyWhileUploadsHang(t *testing.T) {
+	onThreeNodes(t, func(r *rig) {
+		r.Must(r.changeOffload(r.Any(), offloadTo(coldStore)))
+		r.stores.Fault = sim.StoreHangs
+		r.writeHistory()
+		r.Sleep(time.Minute)
+		for _, m := range r.Machines {
+			r.restartCold(m)
+			r.Must(r.ready())
+		}
+	})
+}
+
+// The leader has told a holder to drop its copies, and the slices come back before the holder acts on that.
+func TestSlicesThatComeBackAtOnceKeepTheirCopies(t *testing.T) {
+	sim.Seeds(t, 6, func(seed uint64) sim.Result {
+		return simulate(seed, []int{1, 3}, func(r *rig) {
+			r.writeHistory()
+			r.Sleep(time.Minute)
+			for range 10 {
+				r.Must(r.changeOffload(r.Any(), offloadTo(coldStore)))
+				r.Sleep(r.World.Between(0, 3*requestLimit))
+				r.Must(r.changeOffload(r.Any(), admin.OffloadChange{Off: true}))
+				r.Sleep(r.World.Between(0, requestLimit))
+			}
+			r.awaitOffload(r.Any())
+			r.Await(recoveryLimit, r.settled)
+			r.stores.Fault = sim.StoreDown
+			r.requireHistory()
+		})
+	})
+}
+
+func TestAStoreThatSomeNodeDoesNotShareIsRefused(t *testing.T) {
+	onThreeNodes(t, func(r *rig) {
+		r.backups = r.World.NewDisk()
+		r.restartCold(r.Any())
+		if err := r.changeOffload(r.Any(), offloadTo(coldStore)); !cluster.Is(err, cluster.BadRequest) || r.topology().Offload != nil {
+			r.World.Failf("got %v", err)
+		}
+	})
+}

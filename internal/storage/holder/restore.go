@@ -33,7 +33,11 @@ func (s *Store) RestoreSoon(ctx, patience context.Context, ref *cluster.FileRef,
 			defer release()
 			defer stream.End()
 			g := gait{chunk: chunkBytes, stream: stream, patience: chunkTimeout}
-			return s.ifStillAbsent(ctx, ref, space.Copy, func() error { return s.pull(ctx, ref, g) })
+			use := space.Copy
+			if ref.Offloaded() { // the store may have more than the disks can take, and writes must go on
+				use = space.Backfill
+			}
+			return s.ifStillAbsent(ctx, ref, use, func() error { return s.pull(ctx, ref, g) })
 		}
 		stream.End() // whoever has the claim may need its place
 		release, err := s.claim(ctx, ref.ID)

@@ -92,7 +92,8 @@ func (r *replica) liveJobs() []uint64 {
 	}
 	r.jobsMu.Lock()
 	defer r.jobsMu.Unlock()
-	return append(others, r.running...)
+	// An upload makes none, and a node that starts must not wait for a store.
+	return slices.DeleteFunc(append(others, r.running...), func(job uint64) bool { return job == r.upload.Load() })
 }
 
 // abandonedJobs returns the open jobs, up to an index, that no goroutine is working on.

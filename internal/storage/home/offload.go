@@ -44,6 +44,8 @@ func (g Led) Transfer(ctx context.Context, recall bool, work func(ctx context.Co
 	result, err := r.runJob(ctx, "offload", new(state.Begin), func(job uint64, _ []uint32) (state.Entry, error) {
 		if recall {
 			r.recall.Store(job)
+		} else {
+			r.upload.Store(job)
 		}
 		ctx, cancel := context.WithCancel(ctx)
 		defer cancel()

@@ -16,6 +16,7 @@ type repairs struct {
 	mover             repair.Mover
 	notifier          repair.Notifier
 	lacking           repair.Lacking
+	upload            atomic.Uint64 // the latest job that takes slices to a store
 	recall            atomic.Uint64 // the latest job that brings offloaded slices back
 }
 

@@ -1,6 +1,7 @@
 package offload
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"slices"
@@ -10,6 +11,7 @@ import (
 	"github.com/shardline/shardline/internal/model/cluster"
 	"github.com/shardline/shardline/internal/replication/route"
 	"github.com/shardline/shardline/internal/storage/holder"
+	"github.com/shardline/shardline/internal/storage/remote"
 )
 
 const (
@@ -18,34 +20,55 @@ const (
 	judgeObjects = 32 << 10
 )
 
-// judgeInAll fails if a group is born meanwhile, which may have taken over a slice that its parent has dropped.
-func (s *Service) judgeInAll(ctx context.Context, objects []object) ([]object, error) {
-	groups := s.Control.Homes().Count
-	dead, err := s.judge(ctx, objects, 0, groups)
+// named returns the keys of the objects that a group has uploaded to a store, and still names.
+func (s *Service) named(ctx context.Context, group cluster.GroupID, store uint64) (map[string]bool, error) {
+	ctx, cancel := s.Runtime.WithTimeout(ctx, briefly)
+	defer cancel()
+	reply, err := route.Call(ctx, s.Control.Router(), group, namedMethod, &namedRequest{group, store})
 	if err != nil {
 		return nil, err
 	}
-	ctx, cancel := s.Runtime.WithTimeout(ctx, briefly)
-	defer cancel()
-	cut, err := s.Control.ReadCut(ctx)
-	if err == nil && len(cut) != groups {
-		err = errors.New("a group has split meanwhile")
+	keys := make(map[string]bool, len(reply.Needed))
+	for _, o := range reply.Needed {
+		keys[remote.Key(s.Control.Topology().ClusterID, o.Upload, o.Checksum)] = true
 	}
-	return dead, err
+	return keys, nil
 }
 
-// judge returns the objects that are dead in all of the groups [from, to).
-func (s *Service) judge(ctx context.Context, objects []object, from, to int) ([]object, error) {
+func (s *Service) serveNamed(ctx context.Context, req *namedRequest) (*judgeReply, error) {
+	g, err := s.Home.LedNow(ctx, req.Group)
+	if err != nil {
+		return nil, err
+	}
+	var reply judgeReply
+	for _, f := range g.State().FilesOf(cluster.SliceFile) {
+		if f.Ref.Offloaded() && f.Ref.StoreID() == req.Store && f.Ref.Object.Group == req.Group {
+			reply.Needed = append(reply.Needed, objectOf(f.Ref))
+		}
+	}
+	return &reply, nil
+}
+
+func objectOf(ref *cluster.FileRef) object {
+	return object{cluster.Object{Group: ref.Object.Group, Job: ref.Object.Job}, ref.Checksum}
+}
+
+// judge returns those of some objects that are dead in all groups. It fails if a group is born meanwhile, which may
+// have taken over a slice that its parent has dropped.
+func (s *Service) judge(ctx context.Context, objects []object) ([]object, error) {
 	ctx, cancel := s.Runtime.WithTimeout(ctx, judgeTimeout)
 	defer cancel()
-	replies := make([]*judgeReply, to-from)
+	replies := make([]*judgeReply, s.Control.Homes().Count)
 	err := sched.Each(s.Runtime, len(replies), len(replies), func(i int) (err error) {
-		group := cluster.GroupID(from + i)
+		group := cluster.GroupID(i)
 		replies[i], err = route.Call(ctx, s.Control.Router(), group, judgeMethod, &judgeRequest{group, objects})
 		return err
 	})
 	if err != nil {
 		return nil, err
+	}
+	if cut, err := s.Control.ReadCut(ctx); err != nil || len(cut) != len(replies) {
+		return nil, cmp.Or(err, errors.New("a group has been born meanwhile"))
 	}
 	needed := map[object]bool{}
 	for _, reply := range replies {
@@ -67,8 +90,8 @@ func (s *Service) serveJudge(ctx context.Context, req *judgeRequest) (*judgeRepl
 	open := g.State().OpenJobs()
 	named, local := map[object]bool{}, map[uint64]*cluster.FileRef{}
 	for _, f := range g.State().FilesOf(cluster.SliceFile) {
-		if o := f.Ref.Object; o != nil {
-			named[object{cluster.Object{Group: o.Group, Job: o.Job}, f.Ref.Checksum}] = true
+		if f.Ref.Offloaded() {
+			named[objectOf(f.Ref)] = true
 		} else if f.Live {
 			local[f.Ref.Checksum] = f.Ref
 		}

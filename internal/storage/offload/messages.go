@@ -6,7 +6,7 @@ import (
 )
 
 //go:generate go tool msgp -file messages.go -o messages_gen.go -io=false -tests=false -unexported
-//msgp:vartuple uploadRequest probeRequest progressRequest Progress filesRequest object judgeRequest judgeReply
+//msgp:vartuple uploadRequest probeRequest progressRequest Progress filesRequest object judgeRequest judgeReply namedRequest
 //msgp:replace cluster.GroupID with:uint32
 
 // Any node answers the first four, and a group's leader the others.
@@ -17,6 +17,7 @@ var (
 	cacheMethod     = rpc.NewMethod[rpc.Empty, Progress]("offload.Cache")
 	progressMethod  = rpc.NewMethod[progressRequest, Progress]("offload.Progress")
 	unneededMethod  = rpc.NewMethod[filesRequest, Progress]("offload.Unneeded")
+	namedMethod     = rpc.NewMethod[namedRequest, judgeReply]("offload.Named")
 	judgeMethod     = rpc.NewMethod[judgeRequest, judgeReply]("offload.Judge")
 )
 
@@ -57,6 +58,12 @@ type filesRequest struct {
 type object struct {
 	Upload   cluster.Object
 	Checksum uint64
+}
+
+// namedRequest asks for the objects that a group has uploaded to a store, and still names.
+type namedRequest struct {
+	Group cluster.GroupID
+	Store uint64
 }
 
 type judgeRequest struct {

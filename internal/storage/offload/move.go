@@ -80,8 +80,13 @@ func (m *mover) move(ctx context.Context, g home.Led, files []state.FileInfo, to
 	var failure error
 	err := g.Transfer(ctx, to == 0, func(ctx context.Context, job uint64) []cluster.FileRef {
 		moved := make([]cluster.FileRef, len(files))
+		// It gives up soon on a store that fails, so it begins anywhere: a few bad slices then hold up no others.
+		first, failures := int(m.Runtime.Rand()%uint64(len(files))), new(atomic.Int32)
 		failure = sched.Each(m.Runtime, len(files), moveWidth, func(i int) (err error) {
-			ref := *files[i].Ref
+			if failures.Load() >= moveWidth {
+				return nil
+			}
+			ref := *files[(first+i)%len(files)].Ref
 			ctx, cancel := m.Runtime.WithTimeout(ctx, queueTime+timeLimit(&ref))
 			defer cancel()
 			if to == 0 {
@@ -91,6 +96,8 @@ func (m *mover) move(ctx context.Context, g home.Led, files []state.FileInfo, to
 			}
 			if err == nil {
 				moved[i] = ref
+			} else {
+				failures.Add(1)
 			}
 			return err
 		})
@@ -123,9 +130,12 @@ func (m *mover) recall(ctx context.Context, g home.Led, ref *cluster.FileRef) er
 		if !l.Serves(node) {
 			continue
 		}
-		if err := m.Files.CopyTo(ctx, node, ref, cluster.Copies); err != nil {
+		switch err := m.Files.CopyTo(ctx, node, ref, cluster.Copies); {
+		case cluster.Is(err, cluster.Overloaded): // repair would fill that disk to the brim
+			return err
+		case err != nil:
 			failure = err
-		} else {
+		default:
 			copies++
 		}
 	}

@@ -63,7 +63,8 @@ const (
 type Service struct {
 	Config
 	uploading sched.Semaphore
-	disowned  atomic.Bool // the sweeper here has found that the cluster does not own a store
+	disowned  atomic.Bool              // the sweeper here has found that the cluster does not own a store
+	lost      atomic.Pointer[[]string] // the keys that it has found missing
 
 	mu     locks.Mutex[Service]
 	movers map[cluster.GroupID]*mover
@@ -78,6 +79,7 @@ func New(cfg Config) *Service {
 	cacheMethod.Handle(cfg.Net, s.serveCache)
 	progressMethod.Handle(cfg.Net, s.serveProgress)
 	unneededMethod.Handle(cfg.Net, s.serveUnneeded)
+	namedMethod.Handle(cfg.Net, s.serveNamed)
 	judgeMethod.Handle(cfg.Net, s.serveJudge)
 	s.registerMetrics()
 	return s

@@ -70,8 +70,13 @@ func (s *Service) serveCache(context.Context, *rpc.Empty) (*Progress, error) {
 	if err := s.Remote.Trouble(); err != nil {
 		p.Troubles = []string{fmt.Sprintf("%s could not read offloaded slices lately: %v", s.Control.Topology().Name(s.Net.Self()), err)}
 	}
+	if lost := s.lostKeys(); len(lost) > 0 {
+		p.Troubles = append(p.Troubles, fmt.Sprintf("the offload store has lost or archived %d objects, such as %s", len(lost), lost[0]))
+	}
 	return p, nil
 }
+
+func (s *Service) lostKeys() []string { return *cmp.Or(s.lost.Load(), new([]string)) }
 
 // Leftovers counts the copies that live nodes have yet to remove of offloaded windows.
 func (s *Service) Leftovers(ctx context.Context) (int64, error) {
@@ -166,6 +171,7 @@ func (s *Service) registerMetrics() {
 	gauge("stored_bytes", "Bytes of offloaded slices, in the groups that this node leads.", led(func(p *Progress) int64 { return p.Bytes }))
 	gauge("due_bytes", "Bytes of their slices that have yet to go to the store, or to come back from it.",
 		led(func(p *Progress) int64 { return p.DueBytes + p.RecalledBytes }))
+	gauge("lost_objects", "On one node, the objects that the store lacked at its last listing.", func() float64 { return float64(len(s.lostKeys())) })
 	gauge("disowned", "1 on one node while the cluster may only read its offload store.", func() float64 {
 		if s.disowned.Load() {
 			return 1

@@ -2,6 +2,9 @@ package offload
 
 import (
 	"context"
+	"errors"
+	"io/fs"
+	"maps"
 	"slices"
 	"time"
 
@@ -27,6 +30,7 @@ type sweeper struct {
 	sweptAt    time.Duration
 	failed     bool
 	listed     int                      // objects, in that sweep
+	lost       []string                 // keys
 	dead       map[string]time.Duration // since when
 	emptySince time.Duration            // or zero
 }
@@ -34,7 +38,7 @@ type sweeper struct {
 // Sweep deletes dead objects while this node leads the first group, until ctx ends.
 func (s *Service) Sweep(ctx context.Context) {
 	sweepers := map[uint64]*sweeper{}
-	s.whileFirst(ctx, func() { clear(sweepers) }, func(at cluster.OffloadStore, delay time.Duration) error {
+	s.whileFirst(ctx, func() { clear(sweepers); s.lost.Store(nil) }, func(at cluster.OffloadStore, delay time.Duration) error {
 		if sweepers[at.ID] == nil {
 			sweepers[at.ID] = &sweeper{Service: s, store: at.ID}
 		}
@@ -48,6 +52,11 @@ func (s *Service) Sweep(ctx context.Context) {
 		}
 		err := w.sweep(ctx, delay)
 		w.sweptAt, w.failed = s.Runtime.Now(), err != nil
+		var lost []string
+		for _, id := range slices.Sorted(maps.Keys(sweepers)) {
+			lost = append(lost, sweepers[id].lost...)
+		}
+		s.lost.Store(&lost)
 		return err
 	})
 }
@@ -185,29 +194,35 @@ func (w *sweeper) findDead(ctx context.Context, in store.Store) (keys []string, 
 		defer cancel()
 		return in.List(ctx, dir)
 	}
-	var suspects []object
+	var (
+		suspects []object
+		lost     []string
+	)
 	for group := range cluster.GroupID(w.Control.Homes().Count) {
+		named, err := w.named(ctx, group, w.store)
+		if err != nil {
+			return nil, err
+		}
 		listing, err := list(remote.Dir(t.ClusterID, group))
 		if err != nil {
 			return nil, err
 		}
-		var objects []object
 		for _, o := range listing {
-			if upload, checksum, ok := remote.ParseKey(t.ClusterID, group, o.Key); ok {
-				objects = append(objects, object{upload, checksum})
+			upload, checksum, ours := remote.ParseKey(t.ClusterID, group, o.Key)
+			if !ours {
+				continue
+			}
+			if w.listed++; !named[o.Key] {
+				suspects = append(suspects, object{upload, checksum})
+			} else if !o.Archived {
+				delete(named, o.Key)
 			}
 		}
-		w.listed += len(objects)
-		for some := range slices.Chunk(objects, judgeObjects) { // as a rule their own group names them
-			dead, err := w.judge(ctx, some, int(group), int(group)+1)
-			if err != nil {
-				return nil, err
-			}
-			suspects = append(suspects, dead...)
-		}
+		lost = append(lost, w.confirmLost(ctx, in, slices.Sorted(maps.Keys(named)))...)
 	}
+	w.lost = lost
 	for some := range slices.Chunk(suspects, judgeObjects) {
-		dead, err := w.judgeInAll(ctx, some)
+		dead, err := w.judge(ctx, some)
 		if err != nil {
 			return nil, err
 		}
@@ -222,4 +237,17 @@ func (w *sweeper) findDead(ctx context.Context, in store.Store) (keys []string, 
 		}
 	}
 	return keys, nil
+}
+
+// confirmLost returns the keys that a listing has lacked, unless the first can be read after all.
+func (w *sweeper) confirmLost(ctx context.Context, in store.Store, keys []string) []string {
+	if len(keys) == 0 {
+		return nil
+	}
+	ctx, cancel := w.Runtime.WithTimeout(ctx, briefly)
+	defer cancel()
+	if _, err := store.ReadSmall(ctx, in, keys[0], 0); errors.Is(err, fs.ErrNotExist) || errors.Is(err, store.ErrArchived) {
+		return keys
+	}
+	return nil
 }

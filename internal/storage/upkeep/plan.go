@@ -67,7 +67,10 @@ func (p policy) plan(files []*file) (*task, *longMerge) {
 	return p.planFinish(slices.Concat(sides...)), nil
 }
 
-func wasteful(f *file) bool { return f.Holed || 4*f.Expired >= f.Points || 4*f.DeadSeries >= f.Series }
+// wasteful leaves an offloaded file to expire whole. Its room for one more window costs less than bringing it back, time after time.
+func wasteful(f *file) bool {
+	return f.Holed || 4*f.Expired >= f.Points && !f.Ref.Offloaded() || 4*f.DeadSeries >= f.Series
+}
 
 func (p policy) planMerge(layers []*layer, mayCut bool) (*task, *longMerge) {
 	if len(layers) < 2 || len(layers) <= MaxRuns && !p.quiet {
