@@ -89,8 +89,8 @@ func TestHistoryInARealS3Server(t *testing.T) {
 	s.wantText(s.shardline("status"), "Offloaded: ", "caches hold")
 	rival := historyColumn(0, historyStart.Add(time.Hour).UnixNano())
 	rival.V[0]++
-	if result, _ := s.client.WriteBulk(t.Context(), []client.Points{rival}); result == nil || len(result.Refused) != 1 {
-		t.Errorf("a point at an offloaded time got %+v", result)
+	if _, err := s.client.WriteBulk(t.Context(), []client.Points{rival}); !strings.Contains(fmt.Sprint(err), "conflict") {
+		t.Errorf("a point at an offloaded time got %v", err)
 	}
 	s.wantPoints(s.export(s.client, nil), want)
 
