@@ -68,7 +68,7 @@ func (c *command) Run(ctx context.Context) error {
 	if err := rig.WaitFinished(ctx, s.Target); err != nil {
 		return err
 	}
-	fmt.Print("Median (lowest-highest) of the turns.\n\n| Boards | CPU ms | Wall ms | Rounds | Calls |\n|---|---|---|---|---|\n")
+	fmt.Print("Median (lowest-highest) of the turns.\n\n| Boards | CPU ms | Wall ms | Rounds | Calls | Calls to borrow |\n|---|---|---|---|---|---|\n")
 	for _, p := range c.phases(s) {
 		if err := s.measure(ctx, p); err != nil {
 			return fmt.Errorf("%s: %w", p.name, err)
@@ -96,6 +96,7 @@ type phase struct {
 	turns, boards int
 	writes        time.Duration
 	seals         bool
+	unkept        bool          // each board asks for gaps of another length, so that no kept line serves it
 	rest          time.Duration // before the boards
 	turbines      func() []int
 	span          func() (start, end int64)
@@ -115,11 +116,12 @@ func (c *command) phases(s *site) []phase {
 		return end - length*3/4, end
 	}
 	return []phase{
-		{name: "Never charted", turns: len(unseen), boards: 1, writes: 10 * time.Second, turbines: next, span: live},
+		{name: "Never charted, from disk", turns: len(unseen), boards: 1, writes: 10 * time.Second, turbines: next, span: live},
 		{name: "Charted before", turns: c.Turns, boards: 5, writes: 10 * time.Second, turbines: some, span: live},
 		{name: "Panned in the past", turns: c.Turns, boards: 5, writes: time.Second, turbines: some, span: panned},
 		{name: "First after a seal, at once", turns: 6, boards: 1, writes: 5 * time.Minute, seals: true, turbines: some, span: live},
 		{name: "First after a seal, 2 s later", turns: 6, boards: 1, writes: 5 * time.Minute, seals: true, rest: 2 * time.Second, turbines: some, span: live},
 		{name: "Charted before, with young runs", turns: c.Turns, boards: 5, writes: 10 * time.Second, turbines: some, span: live},
+		{name: "No line kept, files cached", turns: c.Turns, boards: 5, writes: time.Second, unkept: true, turbines: some, span: live},
 	}
 }

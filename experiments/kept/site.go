@@ -7,6 +7,9 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
+	"io"
+	"math"
+	"net/http"
 	"strings"
 	"time"
 
@@ -32,10 +35,10 @@ const (
 type site struct {
 	*bench.Target
 	*command
-	sparse, dense *fleet.Fleet
-	now           int64
-	digest        *xxhash.Digest
-	checked       int
+	sparse, dense   *fleet.Fleet
+	now             int64
+	digest          *xxhash.Digest
+	boards, checked int
 }
 
 func newSite(c *command, target *bench.Target) (*site, error) {
@@ -96,6 +99,7 @@ func (s *site) prepare(ctx context.Context, p phase) (err error) {
 func (s *site) measure(ctx context.Context, p phase) error {
 	var cpu, wall rig.Rounds
 	var rounds, calls int64
+	borrowed := s.borrowingCalls(ctx)
 	for range p.turns {
 		err := s.prepare(ctx, p)
 		before, failed := rig.CPUTime(s.Target)
@@ -118,7 +122,8 @@ func (s *site) measure(ctx context.Context, p phase) error {
 		}
 	}
 	boards := float64(p.turns * p.boards)
-	fmt.Printf("| %s | %s | %.1f | %.2f | %.1f |\n", p.name, cpu, wall.Median(), float64(rounds)/boards, float64(calls)/boards)
+	fmt.Printf("| %s | %s | %.1f | %.2f | %.1f | %.1f |\n", p.name, cpu, wall.Median(), float64(rounds)/boards, float64(calls)/boards,
+		(s.borrowingCalls(ctx)-borrowed)/boards)
 	return nil
 }
 
@@ -128,9 +133,13 @@ func (s *site) request(p phase) *client.ChartRequest {
 		names = append(names, fleet.Turbine(i))
 	}
 	start, end := p.span()
+	gaps := s.Gaps
+	if s.boards++; p.unkept {
+		gaps = 24*time.Hour + time.Duration(s.boards)
+	}
 	return &client.ChartRequest{
 		Scope:  client.Scope{Selectors: []string{fmt.Sprintf("{turbine=~%q}", strings.Join(names, "|"))}, Start: client.Nanos(start), End: client.Nanos(end)},
-		Method: s.Method, Points: 1500, Grid: true, Gaps: s.Gaps,
+		Method: s.Method, Points: 1500, Grid: true, Gaps: gaps,
 	}
 }
 
@@ -159,4 +168,24 @@ func (s *site) check(got *client.Chart) error {
 	}
 	s.checked++
 	return nil
+}
+
+// borrowingCalls returns how many calls the replicas have made, which an answer's Cost leaves out.
+func (s *site) borrowingCalls(ctx context.Context) (calls float64) {
+	for _, url := range s.Local.URLs() {
+		req, _ := http.NewRequestWithContext(ctx, http.MethodGet, url+"/metrics", nil)
+		resp, err := http.DefaultClient.Do(req)
+		if err != nil {
+			return math.NaN()
+		}
+		text, err := io.ReadAll(resp.Body)
+		if errors.Join(err, resp.Body.Close()) != nil {
+			return math.NaN()
+		}
+		var own float64
+		_, value, _ := strings.Cut(string(text), "\nshardline_query_borrowing_calls_total ")
+		_, _ = fmt.Sscan(value, &own) // older programs make none
+		calls += own
+	}
+	return calls
 }
