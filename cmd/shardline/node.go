@@ -11,6 +11,7 @@ import (
 	"github.com/alecthomas/kong"
 
 	"github.com/shardline/shardline/internal/api"
+	"github.com/shardline/shardline/internal/api/accounts"
 	"github.com/shardline/shardline/internal/base/lossy"
 	"github.com/shardline/shardline/internal/membership"
 	"github.com/shardline/shardline/internal/node"
@@ -29,6 +30,7 @@ type nodeCommand struct {
 	Strings       string   `default:"refuse" enum:"refuse,skip" help:"What becomes of string fields in a write that does not say: refuse or skip. Give every node the same."`
 
 	securityFlags
+	OIDC providerFlags `embed:"" prefix:"oidc-" group:"Single sign-on"`
 
 	Memory       byteSize      `group:"Tuning" placeholder:"SIZE" help:"Memory limit, such as 8GiB (default: half of the machine, and idle memory as cache). A lower GOMEMLIMIT replaces it."`
 	Cache        byteSize      `group:"Tuning" placeholder:"SIZE" help:"Cache at most this much of the history (default: what the memory limit leaves)."`
@@ -50,6 +52,17 @@ type securityFlags struct {
 	TLSCert    string   `group:"Security" name:"tls-cert" type:"path" help:"Certificate for HTTPS, in PEM. The node follows its changes."`
 	TLSKey     string   `group:"Security" name:"tls-key" type:"path" help:"Its private key."`
 	AllowHost  []string `group:"Security" placeholder:"NAME" help:"With no tokens, answer to these names as well as to localhost."`
+}
+
+// providerFlags are an accounts.ProviderConfig.
+type providerFlags struct {
+	Issuer       string   `placeholder:"URL" help:"The OpenID Connect provider whose tokens to take. Give every node the same of these flags."`
+	ClientID     string   `name:"client-id" help:"The cluster's client ID there."`
+	ClientSecret string   `help:"Its secret, unless the client is public."`
+	Audiences    []string `name:"audience" sep:"none" help:"Take bearer tokens for this audience too."`
+	Scopes       []string `name:"scope" default:"profile,email" help:"What to ask for beside openid. Some providers need groups here."`
+	GroupsClaim  string   `default:"groups" help:"The claim that lists a user's groups."`
+	NameClaim    string   `help:"The claim that names a user, who must not be able to choose it (default: a verified e-mail address, or else the subject)."`
 }
 
 // tokens leaves out empty ones, which an unset variable in a script gives.
@@ -90,7 +103,7 @@ func (c *nodeCommand) Run(ctx context.Context, cli *kong.Context) error {
 	err := server.Run(ctx, server.Config{
 		Dir: c.Dir, HTTP: c.HTTP, Listen: c.Listen, Advertise: c.Advertise, Seeds: c.Seed, Name: c.Name, Domain: c.FailureDomain,
 		VoterOnly: c.VoterOnly, Secret: c.Secret, Tokens: c.tokens(), TokenFile: c.TokenFile, AllowedHosts: c.AllowHost,
-		CertFile: c.TLSCert, KeyFile: c.TLSKey,
+		CertFile: c.TLSCert, KeyFile: c.TLSKey, Provider: accounts.ProviderConfig(c.OIDC),
 		Memory: int64(c.Memory), Cache: int64(c.Cache), DiskReserve: int64(c.DiskReserve), Cores: int(c.Cores), DeadAfter: c.DeadAfter, SlowQuery: c.SlowQuery,
 		OffloadCache: int64(c.OffloadCache), Strings: c.Strings, Version: buildVersion(), Log: log,
 	})

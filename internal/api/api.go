@@ -15,11 +15,13 @@ import (
 
 	"github.com/shardline/shardline/internal/admission/gate"
 	"github.com/shardline/shardline/internal/admission/limiter"
+	"github.com/shardline/shardline/internal/api/accounts"
 	"github.com/shardline/shardline/internal/api/activity"
 	"github.com/shardline/shardline/internal/base/sched"
 	"github.com/shardline/shardline/internal/base/tuning"
 	"github.com/shardline/shardline/internal/format/batch"
 	"github.com/shardline/shardline/internal/gateway/write"
+	"github.com/shardline/shardline/internal/model/access"
 	"github.com/shardline/shardline/internal/model/chart"
 	"github.com/shardline/shardline/internal/model/cluster"
 	"github.com/shardline/shardline/internal/model/series"
@@ -71,6 +73,10 @@ type Config struct {
 	Backend
 	// Guard decides who may make a request. The default has no tokens.
 	Guard *Guard
+	// Provider, Boards and Trail may each be nil.
+	Provider *accounts.Provider
+	Boards   *accounts.Boards
+	Trail    *accounts.Trail
 	// MemoryBytes is what the write requests in progress may hold together. The default is 512 MiB.
 	MemoryBytes int64
 	// Outbox takes the writes that fail after their senders have left. The default holds a quarter of MemoryBytes.
@@ -106,7 +112,15 @@ type Config struct {
 
 // New returns the handler of all HTTP requests. It sets deadlines on bodies and answers itself, so the
 // http.Server needs only ReadHeaderTimeout and IdleTimeout, and must have no ReadTimeout or WriteTimeout.
-func New(cfg Config) http.Handler {
+func New(cfg Config) http.Handler { return newServer(cfg).mux }
+
+// Route is a path, a method that it takes, and the scope that it needs: no, read, write or admin.
+type Route struct{ Path, Method, Needs string }
+
+// Routes lists all that New serves.
+func Routes() []Route { return newServer(Config{}).routes }
+
+func newServer(cfg Config) *server {
 	cfg.MemoryBytes = cmp.Or(cfg.MemoryBytes, 512<<20)
 	cfg.Runtime = cmp.Or(cfg.Runtime, sched.Real)
 	cfg.SlowQuery = cmp.Or(cfg.SlowQuery, time.Second)
@@ -127,7 +141,7 @@ func New(cfg Config) http.Handler {
 	s.route("/health", "GET", probe, s.status(cfg.Health, "pass"))
 	s.route("/ready", "GET", probe, s.status(cfg.Ready, "ready"))
 	s.route("/ping", "GET", probe, s.ping)
-	s.route("/metrics", "GET", reader, s.mount(promhttp.HandlerFor(cfg.Metrics, promhttp.HandlerOpts{})))
+	s.route("/metrics", "GET", reader, aboutAll(s.mount(promhttp.HandlerFor(cfg.Metrics, promhttp.HandlerOpts{}))))
 
 	s.route("/write", "POST", writer, forInflux(s.writing(s.writeLines)))
 	s.route("/api/v2/write", "POST", writer, forInflux(s.writing(s.writeLines)))
@@ -145,18 +159,23 @@ func New(cfg Config) http.Handler {
 	s.route("/api/v1/values", "GET", reader, s.listValues)
 	s.route("/query", "", reader, s.joined(s.mount(cfg.InfluxQL)))
 
+	s.route("/api/v1/sign-in", "", anyone, inJSON(s.signIn))
+	s.route("/api/v1/boards", "GET", reader, inJSON(s.listBoards))
+	s.route("/api/v1/boards/{id}", "", reader, inJSON(s.board))
+
 	s.route("/api/v1/admin/seal", "POST", admin, s.joined(s.seal))
 	s.route("/api/v1/admin/delete", "POST", admin, s.joined(s.delete))
 	s.route("/api/v1/admin/", "", admin, s.mount(cfg.Admin))
 	s.route("/api/", "", anyone, s.mount(nil))
 	s.route("/", "GET", anyone, s.mount(cfg.Page))
-	return s.mux
+	return s
 }
 
 type server struct {
 	Config
 
 	mux        *http.ServeMux
+	routes     []Route
 	intake     *limiter.Limiter
 	bodies     sync.Map // the *body of each open input
 	metrics    *metrics
@@ -178,6 +197,7 @@ type handler func(w *response, r *http.Request) error
 
 // route serves a path to those who have the role. An empty method is any.
 func (s *server) route(path, method string, needs role, serve handler) {
+	s.routes = append(s.routes, Route{path, cmp.Or(method, "GET"), needs.String()})
 	observe := s.metrics.forRoute(path)
 	if needs == reader {
 		serve = s.reading(serve)
@@ -194,7 +214,11 @@ func (s *server) route(path, method string, needs role, serve handler) {
 			s.measure(w)
 			defer w.held.close()
 		}
-		err := s.Guard.check(r, needs)
+		caller, err := s.Guard.admit(r, needs)
+		if err == nil && caller != access.Unlimited {
+			r = r.WithContext(access.With(r.Context(), caller)) // queries and writes take their scopes from there
+			w.request, w.client = r, clientOf(r)
+		}
 		if err == nil && method != "" && r.Method != method && (method != "GET" || r.Method != "HEAD") {
 			w.Header().Set("Allow", method)
 			err = failf(http.StatusMethodNotAllowed, "%.100s takes %s", r.URL.Path, method)
@@ -209,6 +233,16 @@ func (s *server) route(path, method string, needs role, serve handler) {
 			w.fail(s.withSilentNodes(err))
 		}
 	})
+}
+
+// aboutAll keeps a route that tells of all series from those who may read only some.
+func aboutAll(serve handler) handler {
+	return func(w *response, r *http.Request) error {
+		if access.From(r.Context()).Readable != nil {
+			return failf(http.StatusForbidden, "%.100s tells of all series, so it needs a token that may read them all", r.URL.Path)
+		}
+		return serve(w, r)
+	}
 }
 
 // withSilentNodes adds the likely cause to an error that lists unreachable data.

@@ -13,6 +13,7 @@ import (
 	"time"
 
 	"github.com/shardline/shardline/internal/api/activity"
+	"github.com/shardline/shardline/internal/model/access"
 	"github.com/shardline/shardline/internal/model/chart"
 )
 
@@ -21,9 +22,12 @@ const (
 	maxAsksBytes  = 300
 )
 
-// clientOf names the sender, for fair queueing and for operators. Users behind one proxy are told apart by a header.
+// clientOf names the sender by its token or else its address, for fair queueing and for operators. Users behind one proxy are told apart by a header.
 func clientOf(r *http.Request) string {
 	host, _, _ := net.SplitHostPort(r.RemoteAddr)
+	if caller := access.From(r.Context()); caller.Named {
+		host = caller.Name
+	}
 	if name := cmp.Or(r.Header.Get("X-Shardline-Client"), r.Header.Get("X-Grafana-User")); name != "" {
 		return host + "/" + cut(name, maxClientName)
 	}

@@ -11,6 +11,7 @@ import (
 
 	"github.com/cespare/xxhash/v2"
 
+	"github.com/shardline/shardline/internal/model/access"
 	"github.com/shardline/shardline/internal/model/chart"
 	"github.com/shardline/shardline/internal/model/cluster"
 	"github.com/shardline/shardline/internal/model/selector"
@@ -89,10 +90,12 @@ func (s *server) delete(w *response, r *http.Request) error {
 		if d.DryRun {
 			return s.Delete(r.Context(), d, progress)
 		}
-		log := s.Log.With("what", "delete", "from", r.RemoteAddr, "id", d.ID, "selectors", d.Selectors,
+		log := s.Log.With("what", "delete", "who", access.From(r.Context()).Name, "from", r.RemoteAddr, "id", d.ID, "selectors", d.Selectors,
 			"exact", len(d.Exact), "first_exact", d.Exact[:min(len(d.Exact), 3)], "start", d.Start, "end", d.End)
 		log.Info("administrative change asked for")
+		end := s.Trail.Begin(r.Context(), r.RemoteAddr, "delete", spellOut(&chart.Scope{Selectors: d.Selectors, Exact: d.Exact, Start: d.Start, End: d.End}))
 		done, err := s.Delete(r.Context(), d, progress)
+		end(err)
 		if err != nil {
 			log.Warn("administrative change failed", "series", done.Series, "points", done.Points, "error", err)
 		} else {
@@ -108,6 +111,15 @@ func (s *server) delete(w *response, r *http.Request) error {
 		w.json(http.StatusOK, deletedJSON{done.Series, done.Points, done.Range, nil})
 	}
 	return err
+}
+
+// spellOut describes a scope for the audit trail.
+func spellOut(scope *chart.Scope) string {
+	var names []string
+	for _, gap := range scope.Whole() {
+		names = append(names, gap.Series)
+	}
+	return fmt.Sprintf("%v: %s", &chart.Range{Start: scope.Start, End: scope.End}, strings.Join(names, " "))
 }
 
 // reportProgress writes a line now and then while run works. The last line is the result, or an error.

@@ -111,6 +111,7 @@ func (s *server) export(w *response, r *http.Request) error {
 		return err
 	}
 	defer s.exports.remove(scope.Client)
+	s.Trail.Note(r.Context(), r.RemoteAddr, "export", spellOut(scope))
 
 	buffered := bufio.NewWriterSize(w, 64<<10)
 	out, finish := io.Writer(buffered), func() error { return nil }

@@ -1,17 +1,22 @@
 package api
 
 import (
+	"context"
 	"crypto/sha256"
 	"crypto/subtle"
+	"errors"
 	"net/http"
 	"net/netip"
 	"net/url"
 	"slices"
 	"strings"
 	"sync/atomic"
+
+	"github.com/shardline/shardline/internal/api/accounts"
+	"github.com/shardline/shardline/internal/model/access"
 )
 
-// role is what a request may do. Each includes those before it.
+// role is what a route needs. A token of the node's own has one, and those before it.
 type role int
 
 const (
@@ -33,7 +38,8 @@ type Tokens struct {
 
 // Guard decides who may make a request. With no tokens, that is every program on this machine, but no foreign web page.
 type Guard struct {
-	keys    atomic.Pointer[[]key] // in rising order of role
+	keys    atomic.Pointer[[]key]            // in rising order of role
+	keyring atomic.Pointer[accounts.Keyring] // nil until a node runs
 	hosts   []string
 	origins *http.CrossOriginProtection
 }
@@ -65,37 +71,83 @@ func (g *Guard) SetTokens(tokens Tokens) {
 	g.keys.Store(&keys)
 }
 
-func (g *Guard) check(r *http.Request, needs role) error {
+// HasTokens reports whether requests need any.
+func (g *Guard) HasTokens() bool { return len(*g.keys.Load()) > 0 }
+
+// UseKeyring adds the cluster's named tokens, while the node has any of its own.
+func (g *Guard) UseKeyring(k *accounts.Keyring) { g.keyring.Store(k) }
+
+// ownCallers are those of the node's own tokens. A route that needs none gets one that may do nothing.
+var ownCallers = [...]*access.Caller{
+	anyone: access.Nobody,
+	reader: {Name: "(read token)", Reads: true},
+	writer: {Name: "(write token)", Reads: true, Writes: true},
+	admin:  {Name: "(admin token)", Reads: true, Writes: true, IsAdmin: true},
+}
+
+// check returns a request's caller, if that has the role. It never waits: see admit.
+func (g *Guard) check(r *http.Request, needs role) (*access.Caller, error) {
+	return g.decide(r, needs, (*accounts.Keyring).Find)
+}
+
+// admit is check, but asks the cluster about a token where that would fail with accounts.ErrUnsure.
+func (g *Guard) admit(r *http.Request, needs role) (*access.Caller, error) {
+	return g.decide(r, needs, func(k *accounts.Keyring, token string) (*access.Caller, error) {
+		if caller, err := k.Find(token); !errors.Is(err, accounts.ErrUnsure) {
+			return caller, err
+		}
+		return k.Await(context.WithoutCancel(r.Context()), token) // a sender may leave without waiting
+	})
+}
+
+type finder func(k *accounts.Keyring, token string) (*access.Caller, error)
+
+func (g *Guard) decide(r *http.Request, needs role, find finder) (*access.Caller, error) {
 	keys := *g.keys.Load()
 	switch {
 	case needs == probe:
-		return nil
+		return access.Nobody, nil
 	case len(keys) == 0 && !g.answersTo(r.Host):
 		// A page can point its own name at this node, and so share its origin.
-		return failf(http.StatusForbidden,
+		return nil, failf(http.StatusForbidden,
 			"this node has no tokens, so it answers only to localhost, a loopback address or an --allow-host, and not to %.100q", r.Host)
 	case needs == anyone:
-		return nil
+		return access.Nobody, nil
 	case g.origins.Check(r) != nil:
-		return failf(http.StatusForbidden, "a page from another origin may not make this request")
+		return nil, failf(http.StatusForbidden, "a page from another origin may not make this request")
 	case len(keys) == 0:
-		return nil
+		return access.Unlimited, nil
 	}
+	switch c, err := g.identify(tokensOf(r), keys, find); {
+	case err != nil:
+		return nil, err
+	case c == access.Nobody:
+		return nil, failf(http.StatusUnauthorized, "this request needs a valid %s token: send Authorization: Bearer TOKEN", needs)
+	case [...]bool{reader: c.Reads, writer: c.Writes, admin: c.IsAdmin}[needs]:
+		return c, nil
+	case c.Named:
+		return nil, failf(http.StatusForbidden, "%s has no %s scope", c.Name, needs)
+	default:
+		return nil, failf(http.StatusForbidden, "this request needs the %s token, and has the %s", needs, strings.Trim(c.Name, "()"))
+	}
+}
+
+func (g *Guard) identify(tokens []string, keys []key, find finder) (*access.Caller, error) {
 	has := anyone
-	for _, token := range tokensOf(r) {
+	for _, token := range tokens {
 		hash := sha256.Sum256([]byte(token))
 		for _, k := range keys {
 			has = role(subtle.ConstantTimeSelect(subtle.ConstantTimeCompare(hash[:], k.hash[:]), int(k.role), int(has)))
 		}
 	}
-	switch {
-	case has == anyone:
-		return failf(http.StatusUnauthorized, "this request needs a valid %s token: send Authorization: Bearer TOKEN", needs)
-	case has < needs:
-		return failf(http.StatusForbidden, "this request needs the %s token, and has the %s token", needs, has)
-	default:
-		return nil
+	switch keyring, token := g.keyring.Load(), tokens[0]; {
+	case has != anyone:
+	case keyring == nil && (accounts.IsNamed(token) || accounts.IsSigned(token)):
+		return nil, errNotJoined // a 401 would have a sender drop its points
+	case keyring != nil && keyring.Knows(token):
+		return find(keyring, token)
 	}
+	return ownCallers[has], nil
 }
 
 // tokensOf finds what may be the token, in any of the places where Influx's and Prometheus' clients put it.

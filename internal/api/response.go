@@ -11,6 +11,7 @@ import (
 	"strconv"
 	"time"
 
+	"github.com/shardline/shardline/internal/api/accounts"
 	"github.com/shardline/shardline/internal/format/batch"
 	"github.com/shardline/shardline/internal/model/cluster"
 	"github.com/shardline/shardline/internal/net/socket"
@@ -123,6 +124,7 @@ var codeOfStatus = map[int]string{
 	http.StatusBadRequest:            string(cluster.BadRequest),
 	http.StatusUnauthorized:          "unauthorized",
 	http.StatusForbidden:             "forbidden",
+	http.StatusConflict:              "conflict",
 	http.StatusNotFound:              "not_found",
 	http.StatusMethodNotAllowed:      "method_not_allowed",
 	http.StatusRequestEntityTooLarge: "too_large",
@@ -150,6 +152,9 @@ func orBadRequest(err error, field string) error {
 func asFailure(err error) *failure {
 	if f, ok := errors.AsType[*failure](err); ok {
 		return f
+	}
+	if status := accounts.StatusOf(err); status != 0 {
+		return failf(status, "%v", err)
 	}
 	e := cluster.AsError(err)
 	f := &failure{status: http.StatusServiceUnavailable, Code: string(e.Code), Message: influxPhrases.Replace(e.Message)}

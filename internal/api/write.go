@@ -15,6 +15,7 @@ import (
 	"github.com/shardline/shardline/internal/base/sched"
 	"github.com/shardline/shardline/internal/format/batch"
 	"github.com/shardline/shardline/internal/gateway/write"
+	"github.com/shardline/shardline/internal/model/access"
 	"github.com/shardline/shardline/internal/model/cluster"
 	"github.com/shardline/shardline/internal/model/series"
 	"github.com/shardline/shardline/internal/net/socket"
@@ -95,8 +96,8 @@ func (s *server) parseLines(ctx context.Context, ws *workspace, in *input, from 
 	}
 }
 
-// scopeOf returns the series that a request may write. Every token that may write at all may write any.
-func (s *server) scopeOf(*http.Request) series.Scope { return nil }
+// scopeOf returns the series that a request may write.
+func (s *server) scopeOf(r *http.Request) series.Scope { return access.From(r.Context()).Writable }
 
 // senderOf must come before the body is read, which may let in more of it and so hide how long the request has waited.
 func (s *server) senderOf(r *http.Request) write.Sender {

@@ -49,7 +49,7 @@ func (s *Service) serveDescribe(ctx context.Context, req *describeRequest) (*des
 	if err := d.listFiles(ctx); err != nil {
 		return nil, err
 	}
-	if err := d.listDeleteIDs(); err != nil {
+	if err := cmp.Or(d.listDeleteIDs(), d.listRegistry()); err != nil {
 		return nil, err
 	}
 	return &d.reply, d.putImage(ctx)

@@ -55,6 +55,9 @@ func (a *action) selection() (steps stepRequest, _ error) {
 	if len(req.Selectors) == 0 && (req.Start.Given || req.End.Given) {
 		return steps, cluster.Errorf(cluster.BadRequest, "a range needs a selector")
 	}
+	if len(req.Selectors) > 0 && req.Tokens {
+		return steps, cluster.Errorf(cluster.BadRequest, "only a whole restore brings back tokens")
+	}
 	if _, err := parseSelectors(req.Selectors); err != nil {
 		return steps, err
 	}
@@ -142,6 +145,9 @@ func (a *action) restoreAll(ctx context.Context, c *archive.Backup, steps stepRe
 	}
 	return a.inEpoch(ctx, fence, func(by state.Writer) error {
 		steps.By = by
+		if err := a.restoreRegistry(ctx, c); err != nil {
+			return err
+		}
 		if err := a.restorePoints(ctx, c, steps); err != nil || a.result.ProblemCount > 0 {
 			return err
 		}

@@ -251,7 +251,7 @@ func TestBudget(t *testing.T) {
 	}
 	priced := func(req *chart.Request) (err error) {
 		w.nodes[0].do(func() {
-			q, _ := w.nodes[0].gateway.begin(&req.Scope)
+			q, _ := w.nodes[0].gateway.begin(t.Context(), &req.Scope)
 			defer q.end()
 			q.cut, q.spec.Method, q.spec.Points = w.cut, req.Method, req.Points
 			_, _, err = q.plan(context.Background())

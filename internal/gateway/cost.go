@@ -61,7 +61,7 @@ func kindOf(q *query) uint64 {
 	if of := q.spec.Aggregation; of != nil {
 		h = h*31 + uint64(of.Functions) + uint64(bits.Len64(uint64(of.Every)+uint64(len(of.Edges))))<<8
 	}
-	for _, text := range slices.Concat(q.scope.Selectors, q.scope.Reduce.Keep) {
+	for _, text := range slices.Concat(q.scope.Selectors, q.scope.Reduce.Keep, q.readable.Texts()) {
 		h = h*31 + xxhash.Sum64String(text)
 	}
 	if len(q.scope.Derived) > 0 {

@@ -42,7 +42,7 @@ func exportSizes(memory int64) (names int, points int64) {
 func (gw *Gateway) Export(ctx context.Context, scope *chart.Scope, begin func(snapshot string) error,
 	emit func(s series.Series, t []int64, v []float64) error,
 ) error {
-	q, err := gw.begin(scope)
+	q, err := gw.begin(ctx, scope)
 	if err != nil {
 		return gw.metrics.failed(ctx, err)
 	}
@@ -149,7 +149,7 @@ func beginOnce(begin func(snapshot string) error) func(string) error {
 
 // Renew keeps the snapshot of an export for another chart.SnapshotLife.
 func (gw *Gateway) Renew(ctx context.Context, scope *chart.Scope) error {
-	q, err := gw.begin(scope)
+	q, err := gw.begin(ctx, scope)
 	if err != nil {
 		return err
 	}

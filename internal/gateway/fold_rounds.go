@@ -19,6 +19,7 @@ const quoteWork = 50 * resolveWork
 type folding struct {
 	q          *query
 	plan       *fold.Plan
+	selectors  []string // narrowed
 	homes      []*foldHome
 	scan       *scanFold // nil if the homes have all
 	collector  *fold.Collector
@@ -92,17 +93,20 @@ func (f *folding) homeRound(ctx context.Context, quote bool, take func(h *foldHo
 	}
 	r := &foldRound{folding: f, ctx: ctx}
 	r.ask = func(req *wire.FoldRequest, task int32) {
-		req.Quote, req.Selectors, req.Homes = quote, f.q.scope.Selectors, append(req.Homes, f.homes[task].ask)
+		req.Quote, req.Selectors, req.Homes = quote, f.selectors, append(req.Homes, f.homes[task].ask)
 	}
 	r.take = func(task int32, data []byte) error { return take(f.homes[task], data) }
 	return tasks, r.run(tasks, func(int) (int64, int64) { return f.q.scope.Start, f.q.scope.End })
 }
 
 // askQuotes leaves the homes that have something to fold.
-func (f *folding) askQuotes(ctx context.Context, sum *quotes) error {
+func (f *folding) askQuotes(ctx context.Context, sum *quotes) (err error) {
 	q := f.q
 	exact := q.byHome(q.scope.Exact)
-	choices, stale := q.selectGroups(ctx, q.scope.Selectors)
+	if f.selectors, err = q.narrow(q.scope.Selectors); err != nil {
+		return err
+	}
+	choices, stale := q.selectGroups(ctx, f.selectors)
 	var asks []wire.GroupAsk
 	for g := range exact {
 		if choices[g] != nil || len(exact[g]) > 0 {

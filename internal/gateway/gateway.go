@@ -21,6 +21,7 @@ import (
 	"github.com/shardline/shardline/internal/admission/memory"
 	"github.com/shardline/shardline/internal/base/sched"
 	"github.com/shardline/shardline/internal/base/tuning"
+	"github.com/shardline/shardline/internal/model/access"
 	"github.com/shardline/shardline/internal/model/chart"
 	"github.com/shardline/shardline/internal/model/cluster"
 	"github.com/shardline/shardline/internal/model/selector"
@@ -129,6 +130,8 @@ type query struct {
 	began   time.Duration
 	nodes   *scatter.Session
 
+	readable *selector.Set // nil for all; see narrow
+
 	kind   uint64
 	cost   admission.Cost // as far as it is known
 	permit *limiter.Permit
@@ -160,7 +163,7 @@ type query struct {
 
 // serve runs a query that has one answer, within its timeout, and counts the outcome.
 func serve[Answer any](ctx context.Context, gw *Gateway, scope *chart.Scope, run func(context.Context, *query) (*Answer, error)) (*Answer, error) {
-	q, err := gw.begin(scope)
+	q, err := gw.begin(ctx, scope)
 	if err != nil {
 		return nil, gw.metrics.failed(ctx, err)
 	}
@@ -176,7 +179,7 @@ func serve[Answer any](ctx context.Context, gw *Gateway, scope *chart.Scope, run
 }
 
 // begin checks a scope and counts the query as open. The caller must call end.
-func (gw *Gateway) begin(scope *chart.Scope) (*query, error) {
+func (gw *Gateway) begin(ctx context.Context, scope *chart.Scope) (*query, error) {
 	if scope.Start >= scope.End {
 		return nil, cluster.Errorf(cluster.BadRequest, "start: must be before end")
 	}
@@ -189,7 +192,7 @@ func (gw *Gateway) begin(scope *chart.Scope) (*query, error) {
 		}
 	}
 	q := &query{
-		gw: gw, scope: scope, spec: stitch.Spec{Start: scope.Start, End: scope.End},
+		gw: gw, scope: scope, readable: access.From(ctx).Readable, spec: stitch.Spec{Start: scope.Start, End: scope.End},
 		topo: gw.cfg.Control.Topology(), client: scope.Client, began: gw.rt.Now(),
 	}
 	q.nodes = gw.cfg.Scatter.NewSession(observer{q})
@@ -224,8 +227,11 @@ func (q *query) ticket() wire.Ticket {
 	return wire.Ticket{Client: q.client, Class: uint8(q.cost.Class()), Age: q.gw.rt.Now() - q.began}
 }
 
-// spent returns the figures that an answer carries.
+// spent returns the figures that an answer carries. They depend on which labels each group has, so a reader with a scope gets none.
 func (q *query) spent() chart.Cost {
+	if q.readable != nil {
+		return chart.Cost{}
+	}
 	return chart.Cost{
 		Rounds: q.nodes.Rounds, Requests: q.nodes.Calls, Nodes: q.nodes.Nodes, Hedges: q.nodes.Hedges,
 		MovedBytes: q.movedBytes, ReservedBytes: q.cost.Bytes,

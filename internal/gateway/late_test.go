@@ -85,7 +85,7 @@ func TestWhatARefusalProposesFits(t *testing.T) {
 			req.Exact = append(req.Exact, s.view.Series)
 		}
 		w.nodes[0].do(func() {
-			q, _ := w.nodes[0].gateway.begin(&req.Scope)
+			q, _ := w.nodes[0].gateway.begin(t.Context(), &req.Scope)
 			defer q.end()
 			q.cut, q.spec.Method, q.spec.Points, q.spec.GapNanos = w.cut, method, points, gap
 			_, _, err = q.plan(context.Background())

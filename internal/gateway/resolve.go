@@ -60,13 +60,19 @@ func (q *query) resolve(ctx context.Context, req wire.ResolveRequest, exact []se
 	return q.carryLate(ctx, req, exact, groups)
 }
 
-// byHome returns, for each group of the query's cut, those of the series that may be at home in it.
+// byHome returns, for each group of the query's cut, those of the readable series that may be at home in it.
 func (q *query) byHome(names []series.Series) [][]series.Series {
+	if q.readable != nil {
+		names = slices.DeleteFunc(slices.Clone(names), func(s series.Series) bool { return !q.readable.Has(s) })
+	}
 	lists, homes := make([][]series.Series, len(q.cut)), q.topo.HomesAt(len(q.cut))
 	if homes.Generation() != q.generation { // the snapshot's map is gone
 		return slices.Repeat([][]series.Series{names}, len(lists))
 	}
 	for _, s := range names {
+		if q.readable != nil && !q.readable.Has(s) {
+			continue
+		}
 		g := homes.Of(s.Device)
 		lists[g] = append(lists[g], s)
 	}
@@ -102,6 +108,13 @@ func (q *query) askOnce(ctx context.Context, req wire.ResolveRequest, exact []se
 	if req.Names > 0 {
 		work = listWork
 	}
+	if q.readable != nil && req.All {
+		req.All, req.Selectors = false, []string{"{}"}
+	}
+	var err error
+	if req.Selectors, err = q.narrow(req.Selectors); err != nil {
+		return nil, err
+	}
 	choices, stale := q.selectGroups(ctx, req.Selectors)
 	for g, names := range q.byHome(exact) {
 		if req.All || choices[g] != nil || len(names) > 0 {
@@ -127,7 +140,7 @@ func (q *query) askOnce(ctx context.Context, req wire.ResolveRequest, exact []se
 	}
 	q.resolved, q.report = nil, nil
 	r := &resolution{q: q, ctx: ctx, req: req, groups: make([]*groupPlan, len(tasks)), choices: choices}
-	err := q.runRound(ctx, r, tasks)
+	err = q.runRound(ctx, r, tasks)
 	if err == nil && stale {
 		q.refreshFrom(req.Groups, tasks)
 	}

@@ -3,6 +3,7 @@ package archive
 import (
 	"github.com/shardline/shardline/internal/format/manifest"
 	"github.com/shardline/shardline/internal/model/cluster"
+	"github.com/shardline/shardline/internal/model/registry"
 	"github.com/shardline/shardline/internal/model/series"
 )
 
@@ -12,10 +13,11 @@ import (
 // Image is one group at one log index. Its points are those of its files' runs, less each series' expired and
 // deleted ones. An image says nothing of indexes or holders, so that of a group that has not changed is stored once.
 type Image struct {
-	Series    []Series   // by ID
-	Files     []File     // by window, and then by ID
-	DeleteIDs []DeleteID // that the group owned, oldest first
-	SpentIDs  []uint64   // the High of still older ones
+	Series    []Series          // by ID
+	Files     []File            // by window, and then by ID
+	DeleteIDs []DeleteID        // that the group owned, oldest first
+	SpentIDs  []uint64          // the High of still older ones
+	Registry  [][]registry.Item // by registry.Space
 }
 
 // DeleteID is a delete that a repeat must not apply again.

@@ -4,6 +4,7 @@ package archive
 
 import (
 	"github.com/shardline/shardline/internal/format/manifest"
+	"github.com/shardline/shardline/internal/model/registry"
 	"github.com/tinylib/msgp/msgp"
 )
 
@@ -322,8 +323,8 @@ func (z *Group) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Image) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 4
-	o = append(o, 0x94)
+	// array header, size 5
+	o = append(o, 0x95)
 	o = msgp.AppendArrayHeader(o, uint32(len(z.Series)))
 	for za0001 := range z.Series {
 		o, err = z.Series[za0001].MarshalMsg(o)
@@ -351,6 +352,17 @@ func (z *Image) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.AppendArrayHeader(o, uint32(len(z.SpentIDs)))
 	for za0004 := range z.SpentIDs {
 		o = msgp.AppendUint64(o, z.SpentIDs[za0004])
+	}
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Registry)))
+	for za0005 := range z.Registry {
+		o = msgp.AppendArrayHeader(o, uint32(len(z.Registry[za0005])))
+		for za0006 := range z.Registry[za0005] {
+			o, err = z.Registry[za0005][za0006].MarshalMsg(o)
+			if err != nil {
+				err = msgp.WrapError(err, "Registry", za0005, za0006)
+				return
+			}
+		}
 	}
 	return
 }
@@ -448,6 +460,40 @@ func (z *Image) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		var zb0006 uint32
+		zb0006, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Registry")
+			return
+		}
+		if cap(z.Registry) >= int(zb0006) {
+			z.Registry = (z.Registry)[:zb0006]
+		} else {
+			z.Registry = make([][]registry.Item, zb0006)
+		}
+		for za0005 := range z.Registry {
+			var zb0007 uint32
+			zb0007, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Registry", za0005)
+				return
+			}
+			if cap(z.Registry[za0005]) >= int(zb0007) {
+				z.Registry[za0005] = (z.Registry[za0005])[:zb0007]
+			} else {
+				z.Registry[za0005] = make([]registry.Item, zb0007)
+			}
+			for za0006 := range z.Registry[za0005] {
+				bts, err = z.Registry[za0005][za0006].UnmarshalMsg(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Registry", za0005, za0006)
+					return
+				}
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -474,7 +520,13 @@ func (z *Image) Msgsize() (s int) {
 	for za0003 := range z.DeleteIDs {
 		s += z.DeleteIDs[za0003].Msgsize()
 	}
-	s += msgp.ArrayHeaderSize + (len(z.SpentIDs) * (msgp.Uint64Size))
+	s += msgp.ArrayHeaderSize + (len(z.SpentIDs) * (msgp.Uint64Size)) + msgp.ArrayHeaderSize
+	for za0005 := range z.Registry {
+		s += msgp.ArrayHeaderSize
+		for za0006 := range z.Registry[za0005] {
+			s += z.Registry[za0005][za0006].Msgsize()
+		}
+	}
 	return
 }
 

@@ -42,6 +42,7 @@ type Request struct {
 	Selectors []string    `json:"series,omitempty"` // Restore: only these, into a live cluster
 	Start     chart.Bound `json:"start,omitzero"`
 	End       chart.Bound `json:"end,omitzero"`
+	Tokens    bool        `json:"tokens,omitempty"`  // Restore: named tokens and groups too
 	Abandon   bool        `json:"abandon,omitempty"` // Restore: only give up the one that is unfinished
 }
 

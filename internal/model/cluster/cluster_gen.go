@@ -2414,8 +2414,8 @@ func (z *StoreToken) Msgsize() (s int) {
 func (z *Topology) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// check for omitted fields
-	zb0001Len := uint32(26)
-	var zb0001Mask uint32 /* 26 bits */
+	zb0001Len := uint32(27)
+	var zb0001Mask uint32 /* 27 bits */
 	_ = zb0001Mask
 	if z.Cells == nil {
 		zb0001Len--
@@ -2425,29 +2425,33 @@ func (z *Topology) MarshalMsg(b []byte) (o []byte, err error) {
 		zb0001Len--
 		zb0001Mask |= 0x80000
 	}
-	if z.OwnBackups == nil {
+	if z.Revocations == 0 {
 		zb0001Len--
 		zb0001Mask |= 0x100000
 	}
-	if z.BackupLine == 0 {
+	if z.OwnBackups == nil {
 		zb0001Len--
 		zb0001Mask |= 0x200000
 	}
-	if z.BackupAddrs == nil {
+	if z.BackupLine == 0 {
 		zb0001Len--
 		zb0001Mask |= 0x400000
 	}
-	if z.StoreTokens == nil {
+	if z.BackupAddrs == nil {
 		zb0001Len--
 		zb0001Mask |= 0x800000
 	}
-	if z.Offload == nil {
+	if z.StoreTokens == nil {
 		zb0001Len--
 		zb0001Mask |= 0x1000000
 	}
-	if z.Reigns == nil {
+	if z.Offload == nil {
 		zb0001Len--
 		zb0001Mask |= 0x2000000
+	}
+	if z.Reigns == nil {
+		zb0001Len--
+		zb0001Mask |= 0x4000000
 	}
 	// variable map header, size zb0001Len
 	o = msgp.AppendMapHeader(o, zb0001Len)
@@ -2582,6 +2586,11 @@ func (z *Topology) MarshalMsg(b []byte) (o []byte, err error) {
 			o = msgp.AppendUint64(o, z.RetentionResets)
 		}
 		if (zb0001Mask & 0x100000) == 0 { // if not omitted
+			// string "Revocations"
+			o = append(o, 0xab, 0x52, 0x65, 0x76, 0x6f, 0x63, 0x61, 0x74, 0x69, 0x6f, 0x6e, 0x73)
+			o = msgp.AppendUint64(o, z.Revocations)
+		}
+		if (zb0001Mask & 0x200000) == 0 { // if not omitted
 			// string "OwnBackups"
 			o = append(o, 0xaa, 0x4f, 0x77, 0x6e, 0x42, 0x61, 0x63, 0x6b, 0x75, 0x70, 0x73)
 			o = msgp.AppendArrayHeader(o, uint32(len(z.OwnBackups)))
@@ -2589,12 +2598,12 @@ func (z *Topology) MarshalMsg(b []byte) (o []byte, err error) {
 				o = msgp.AppendString(o, z.OwnBackups[za0007])
 			}
 		}
-		if (zb0001Mask & 0x200000) == 0 { // if not omitted
+		if (zb0001Mask & 0x400000) == 0 { // if not omitted
 			// string "BackupLine"
 			o = append(o, 0xaa, 0x42, 0x61, 0x63, 0x6b, 0x75, 0x70, 0x4c, 0x69, 0x6e, 0x65)
 			o = msgp.AppendUint32(o, z.BackupLine)
 		}
-		if (zb0001Mask & 0x400000) == 0 { // if not omitted
+		if (zb0001Mask & 0x800000) == 0 { // if not omitted
 			// string "BackupAddrs"
 			o = append(o, 0xab, 0x42, 0x61, 0x63, 0x6b, 0x75, 0x70, 0x41, 0x64, 0x64, 0x72, 0x73)
 			o = msgp.AppendArrayHeader(o, uint32(len(z.BackupAddrs)))
@@ -2602,7 +2611,7 @@ func (z *Topology) MarshalMsg(b []byte) (o []byte, err error) {
 				o = msgp.AppendString(o, z.BackupAddrs[za0008])
 			}
 		}
-		if (zb0001Mask & 0x800000) == 0 { // if not omitted
+		if (zb0001Mask & 0x1000000) == 0 { // if not omitted
 			// string "StoreTokens"
 			o = append(o, 0xab, 0x53, 0x74, 0x6f, 0x72, 0x65, 0x54, 0x6f, 0x6b, 0x65, 0x6e, 0x73)
 			o = msgp.AppendArrayHeader(o, uint32(len(z.StoreTokens)))
@@ -2614,7 +2623,7 @@ func (z *Topology) MarshalMsg(b []byte) (o []byte, err error) {
 				}
 			}
 		}
-		if (zb0001Mask & 0x1000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x2000000) == 0 { // if not omitted
 			// string "Offload"
 			o = append(o, 0xa7, 0x4f, 0x66, 0x66, 0x6c, 0x6f, 0x61, 0x64)
 			if z.Offload == nil {
@@ -2627,7 +2636,7 @@ func (z *Topology) MarshalMsg(b []byte) (o []byte, err error) {
 				}
 			}
 		}
-		if (zb0001Mask & 0x2000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x4000000) == 0 { // if not omitted
 			// string "Reigns"
 			o = append(o, 0xa6, 0x52, 0x65, 0x69, 0x67, 0x6e, 0x73)
 			o = msgp.AppendArrayHeader(o, uint32(len(z.Reigns)))
@@ -2971,6 +2980,12 @@ func (z *Topology) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				err = msgp.WrapError(err, "RetentionResets")
 				return
 			}
+		case "Revocations":
+			z.Revocations, bts, err = msgp.ReadUint64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Revocations")
+				return
+			}
 		case "OwnBackups":
 			var zb0013 uint32
 			zb0013, bts, err = msgp.ReadArrayHeaderBytes(bts)
@@ -3110,7 +3125,7 @@ func (z *Topology) Msgsize() (s int) {
 	} else {
 		s += z.Cells.Msgsize()
 	}
-	s += 16 + msgp.Uint16Size + 16 + msgp.Uint64Size + 11 + msgp.ArrayHeaderSize
+	s += 16 + msgp.Uint16Size + 16 + msgp.Uint64Size + 12 + msgp.Uint64Size + 11 + msgp.ArrayHeaderSize
 	for za0007 := range z.OwnBackups {
 		s += msgp.StringPrefixSize + len(z.OwnBackups[za0007])
 	}

@@ -98,6 +98,9 @@ type Topology struct {
 	// RetentionResets is how often an operator has had the cut-offs count from the clocks anew.
 	RetentionResets uint64 `msg:",omitempty"`
 
+	// Revocations changes whenever a grant is taken back, and each node then brings its copy of them up to date.
+	Revocations uint64 `msg:",omitempty"`
+
 	// A copy of a cluster's directories has its ID. These tell the backups of the two apart.
 	OwnBackups  []string `msg:",omitempty"` // the latest that release 0.5.0 made, sorted
 	BackupLine  uint32   `msg:",omitempty"` // stores take clusters that differ in this for different ones

@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"github.com/shardline/shardline/internal/api/admin"
+	"github.com/shardline/shardline/internal/model/access"
 	"github.com/shardline/shardline/internal/model/backups"
 	"github.com/shardline/shardline/internal/model/cluster"
 	"github.com/shardline/shardline/internal/node"
@@ -33,8 +34,10 @@ func (s *server) serveBackups(n *node.Node) http.HandlerFunc {
 		progress.Store(&backups.Progress{Phase: "starting", Backup: req.Backup, Attempt: req.Attempt})
 		ended := make(chan admin.BackupNews, 1)
 		go func() {
+			end := s.auditBackups(r, req)
 			result, err := n.Backups.Do(r.Context(), req, func(p backups.Progress) { progress.Store(&p) })
-			s.logBackups(r.RemoteAddr, req, result, err)
+			end(err)
+			s.logBackups(r, req, result, err)
 			last := admin.BackupNews{Result: result}
 			if err != nil {
 				last.Error = &admin.Error{Code: string(cluster.AsError(err).Code), Message: err.Error()}
@@ -73,9 +76,22 @@ func readBackupRequest(w http.ResponseWriter, r *http.Request) (*backups.Request
 	return req, err
 }
 
+// auditBackups is accounts.Trail.Begin for the actions that change anything. It names no store, as its URL may hold a password.
+func (s *server) auditBackups(r *http.Request, req *backups.Request) (end func(error)) {
+	what := map[backups.Action]string{backups.Create: "backup", backups.Restore: "restore", backups.Prune: "backup prune"}[req.Action]
+	if what == "" || req.DryRun {
+		return func(error) {}
+	}
+	detail, _ := json.Marshal(struct {
+		*backups.Request
+		Store string `json:"store,omitempty"`
+	}{Request: req})
+	return s.trail.Begin(r.Context(), r.RemoteAddr, what, string(detail))
+}
+
 // logBackups leaves out the store of a request that was refused, as its URL may hold a password.
-func (s *server) logBackups(from string, req *backups.Request, result *backups.Result, err error) {
-	log := s.cfg.Log.With("what", "backups", "action", req.Action, "from", from)
+func (s *server) logBackups(r *http.Request, req *backups.Request, result *backups.Result, err error) {
+	log := s.cfg.Log.With("what", "backups", "action", req.Action, "who", access.From(r.Context()).Name, "from", r.RemoteAddr)
 	switch {
 	case err != nil:
 		log.Warn("administrative change failed", "error", err)

@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"github.com/shardline/shardline/internal/api"
+	"github.com/shardline/shardline/internal/api/accounts"
 	"github.com/shardline/shardline/internal/model/cluster"
 	"github.com/shardline/shardline/internal/node/machine"
 )
@@ -33,6 +34,7 @@ type Config struct {
 	TokenFile         string   // replaces Tokens, and is followed as it changes
 	AllowedHosts      []string // names by which clients may reach a node that has no tokens
 	CertFile, KeyFile string
+	Provider          accounts.ProviderConfig
 
 	Memory       int64
 	Cache        int64 // zero leaves it to Memory
@@ -102,7 +104,10 @@ func (c *Config) checkExposure() error {
 	if (c.CertFile == "") != (c.KeyFile == "") {
 		return errors.New("--tls-cert and --tls-key go together")
 	}
-	return checkTokens(c.Tokens)
+	if c.Provider.Issuer != "" && len(c.Tokens.Write) == 0 && c.TokenFile == "" {
+		return errors.New("--oidc-issuer needs --write-token, as a node with no tokens lets everyone do everything" + secureHelp)
+	}
+	return cmp.Or(c.Provider.Check(), checkTokens(c.Tokens))
 }
 
 // reachable puts host in an address that names none, such as 0.0.0.0:8400.

@@ -6,20 +6,22 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
-	"log/slog"
 	"net/http"
 	"net/http/pprof"
 	"strings"
+	"sync"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
 
 	"github.com/shardline/shardline/internal/api"
+	"github.com/shardline/shardline/internal/api/accounts"
 	"github.com/shardline/shardline/internal/api/admin"
 	"github.com/shardline/shardline/internal/api/influxql"
 	"github.com/shardline/shardline/internal/api/web"
 	"github.com/shardline/shardline/internal/base/sched"
 	"github.com/shardline/shardline/internal/membership"
+	"github.com/shardline/shardline/internal/model/access"
 	"github.com/shardline/shardline/internal/model/cluster"
 	"github.com/shardline/shardline/internal/net/socket"
 	"github.com/shardline/shardline/internal/node"
@@ -59,9 +61,10 @@ func (s *server) refuse(reason string) {
 	})
 }
 
-// serve answers as a running node.
-func (s *server) serve(n *node.Node, metrics *prometheus.Registry) {
+// serve answers as a node that runs until ctx ends.
+func (s *server) serve(ctx context.Context, n *node.Node, metrics *prometheus.Registry) {
 	mux := s.adminMux()
+	s.serveAccounts(ctx, n.Leaders, mux)
 	mux.Handle("GET "+admin.StatusPath, answer(func(ctx context.Context, _ struct{}) (*admin.Status, error) {
 		status := n.Status(ctx)
 		s.credentials.report(status)
@@ -72,17 +75,17 @@ func (s *server) serve(n *node.Node, metrics *prometheus.Registry) {
 	mux.Handle("GET "+admin.CaughtUpPath, answer(func(_ context.Context, none struct{}) (any, error) { return none, n.CaughtUp() }))
 	mux.Handle("GET "+admin.RetentionPath, answer(func(ctx context.Context, _ struct{}) (any, error) { return n.Retention(ctx) }))
 	mux.Handle("GET "+admin.VersionPath, answer(func(ctx context.Context, _ struct{}) (any, error) { return n.ClusterVersion(ctx) }))
-	mux.Handle("POST "+admin.VersionPath, change(s.cfg.Log, "upgrade", n.HoldVersion))
+	mux.Handle("POST "+admin.VersionPath, change(s, "upgrade", n.HoldVersion))
 	mux.Handle("GET "+admin.PlacementPath, answer(func(ctx context.Context, _ struct{}) (any, error) { return n.Placement(ctx) }))
-	mux.Handle("POST "+admin.PlacementPath, change(s.cfg.Log, "placement", n.PlaceBy))
-	mux.Handle("POST "+admin.RetentionPath, change(s.cfg.Log, "retention", n.ChangeRetention))
+	mux.Handle("POST "+admin.PlacementPath, change(s, "placement", n.PlaceBy))
+	mux.Handle("POST "+admin.RetentionPath, change(s, "retention", n.ChangeRetention))
 	mux.Handle("POST "+admin.RetentionPreviewPath, answer(n.PreviewRetention))
-	mux.Handle("POST "+admin.NodePath, change(s.cfg.Log, "node", func(ctx context.Context, c admin.NodeChange) (any, error) {
+	mux.Handle("POST "+admin.NodePath, change(s, "node", func(ctx context.Context, c admin.NodeChange) (any, error) {
 		return c, n.ChangeNode(ctx, c)
 	}))
-	mux.Handle("POST "+admin.OverridePath, change(s.cfg.Log, "override", n.Override))
 	mux.Handle("GET "+admin.OffloadPath, answer(func(ctx context.Context, _ struct{}) (any, error) { return n.Offload(ctx) }))
-	mux.Handle("POST "+admin.OffloadPath, answer(s.changeOffload(n)))
+	mux.Handle("POST "+admin.OffloadPath, s.changeOffload(n))
+	mux.Handle("POST "+admin.OverridePath, change(s, "override", n.Override))
 	mux.Handle("POST "+admin.BackupPath, s.serveBackups(n))
 	s.install(api.Config{
 		Backend: api.Backend{
@@ -100,13 +103,15 @@ func (s *server) serve(n *node.Node, metrics *prometheus.Registry) {
 			usage := n.Space.Disk().Usage()
 			return usage.Spare() - usage.Reserve
 		},
-		Turns: n.Turns, Activity: n.Activity, Metrics: metrics, Admin: mux, InfluxQL: influxql.NewHandler(n.Query),
+		Boards: accounts.NewBoards(sched.Real, n.Leaders),
+		Turns:  n.Turns, Activity: n.Activity, Metrics: metrics, Admin: mux, InfluxQL: influxql.NewHandler(n.Query),
 	})
 }
 
 func (s *server) install(cfg api.Config) {
 	cfg.Guard, cfg.MemoryBytes, cfg.SlowQuery = s.credentials.guard, s.shares.Writes, s.cfg.SlowQuery
 	cfg.Spare, cfg.Strings, cfg.Outbox = s.shares.Spare, s.cfg.Strings, s.outbox
+	cfg.Provider, cfg.Trail = s.provider, s.trail
 	cfg.SpoolDir = s.cfg.Dir // the temporary directory may be memory
 	cfg.Version, cfg.Log, cfg.Page = s.cfg.Version, s.cfg.Log, web.Handler()
 	inner := api.New(cfg)
@@ -123,7 +128,7 @@ func (s *server) install(cfg api.Config) {
 // adminMux has the endpoints that need no running node.
 func (s *server) adminMux() *http.ServeMux {
 	mux := http.NewServeMux()
-	mux.Handle("POST "+admin.CreatePath, change(s.cfg.Log, "create", func(ctx context.Context, c admin.Creation) (admin.Creation, error) {
+	mux.Handle("POST "+admin.CreatePath, change(s, "create", func(ctx context.Context, c admin.Creation) (admin.Creation, error) {
 		made, err := s.member.Create(ctx, membership.Creation(c))
 		return admin.Creation(made), err
 	}))
@@ -134,17 +139,24 @@ func (s *server) adminMux() *http.ServeMux {
 	return mux
 }
 
-// change is answer for a request that changes the cluster. It logs the request, which must hold no secret.
-func change[In, Out any](log *slog.Logger, what string, f func(context.Context, In) (Out, error)) http.HandlerFunc {
+// change is answer for a request that changes the cluster. The log and the trail get the request, which must hold no secret.
+func change[In, Out any](s *server, what string, f func(context.Context, In) (Out, error)) http.HandlerFunc {
 	return func(w http.ResponseWriter, r *http.Request) {
 		answer(func(ctx context.Context, in In) (Out, error) {
-			out, err := f(control.OnBehalf(ctx, func() bool { return socket.PeerHasLeft(r.Context()) }), in)
 			request, _ := json.Marshal(in) // it came as JSON
-			log := log.With("what", what, "from", r.RemoteAddr, "request", string(request))
-			switch {
-			case err == nil:
+			begin := sync.OnceValue(func() func(error) { return s.trail.Begin(ctx, r.RemoteAddr, what, string(request)) })
+			if c, _ := any(in).(admin.NodeChange); c.Action != admin.Remove { // that is asked for until it passes, and follows a drain
+				begin()
+			}
+			out, err := f(control.OnBehalf(ctx, func() bool { return socket.PeerHasLeft(r.Context()) }), in)
+			if errors.Is(err, node.ErrNotDrained) {
+				return out, err
+			}
+			begin()(err)
+			log := s.cfg.Log.With("what", what, "who", access.From(ctx).Name, "from", r.RemoteAddr, "request", string(request))
+			if err == nil {
 				log.Info("administrative change", "result", fmt.Sprintf("%+v", out))
-			case !errors.Is(err, node.ErrNotDrained): // that is asked about until it passes
+			} else {
 				log.Warn("administrative change failed", "error", err)
 			}
 			return out, err
@@ -181,8 +193,10 @@ func fail(w http.ResponseWriter, err error) {
 	status, code := http.StatusServiceUnavailable, string(cluster.AsError(err).Code)
 	if cluster.Is(err, cluster.BadRequest) {
 		status = http.StatusBadRequest
-	} else if errors.Is(err, node.ErrNotDrained) || errors.Is(err, node.ErrRulesChanged) || errors.Is(err, membership.ErrExists) {
+	} else if errors.Is(err, node.ErrNotDrained) || errors.Is(err, node.ErrRulesChanged) || errors.Is(err, membership.ErrExists) || errors.Is(err, accounts.ErrConflict) {
 		status, code = http.StatusConflict, "conflict"
+	} else if errors.Is(err, accounts.ErrMissing) {
+		status, code = http.StatusNotFound, "not_found"
 	}
 	writeJSON(w, status, admin.Error{Code: code, Message: err.Error()})
 }

@@ -14,6 +14,9 @@ func (s *server) newMetrics() *prometheus.Registry {
 	with := promauto.With(impatient{registry})
 	s.credentials.measure(with)
 	with.NewGaugeFunc(prometheus.GaugeOpts{
+		Name: "shardline_audit_waiting", Help: "Records of the audit trail that this node could not store yet.",
+	}, func() float64 { return float64(s.trail.Waiting()) })
+	with.NewGaugeFunc(prometheus.GaugeOpts{
 		Name: "shardline_peer_connections", Help: "Connections that other nodes hold to this one.",
 	}, func() float64 { return float64(s.transport.Connections()) })
 	with.NewCounterFunc(prometheus.CounterOpts{

@@ -16,6 +16,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"github.com/shardline/shardline/internal/api/accounts"
 	"github.com/shardline/shardline/internal/base/buffers"
 	"github.com/shardline/shardline/internal/base/durable"
 	"github.com/shardline/shardline/internal/base/sched"
@@ -37,6 +38,8 @@ type server struct {
 	transport   *transport.Transport
 	member      *membership.Process
 	credentials *credentials
+	provider    *accounts.Provider
+	trail       *accounts.Trail
 	web         *http.Server
 	farewell    farewell
 	listener    net.Listener // of web
@@ -67,6 +70,7 @@ func Run(ctx context.Context, cfg Config) error {
 
 	s := &server{cfg: cfg, shares: shares, braked: braked, self: self}
 	s.outbox = write.NewOutbox(sched.Real, shares.Writes/4, cfg.Log)
+	s.provider, s.trail = accounts.NewProvider(sched.Real, cfg.Provider), accounts.NewTrail(sched.Real)
 	s.credentials, err = loadCredentials(&cfg)
 	if err != nil {
 		return err
@@ -220,7 +224,9 @@ func (s *server) open(place membership.Place) (membership.Node, error) {
 		defer network.Close()
 		s.node.Store(n)
 		defer s.node.Store(nil)
-		s.serve(n, metrics)
+		ctx, cancel := context.WithCancel(ctx)
+		defer cancel()
+		s.serve(ctx, n, metrics)
 		s.started()
 		s.cfg.Log.Info("opened", "cluster", fmt.Sprintf("%x", place.Topology.ClusterID), "id", place.ID)
 		go s.keepBallast(ctx, n)

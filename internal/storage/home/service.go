@@ -129,6 +129,8 @@ func New(cfg Config) *Service {
 	leaders.RetentionMethod.Handle(cfg.Net, s.serveRetention)
 	leaders.DeleteMethod.Handle(cfg.Net, s.serveDelete)
 	leaders.ClaimMethod.Handle(cfg.Net, s.serveClaim)
+	leaders.PutMethod.Handle(cfg.Net, s.servePut)
+	leaders.ScanMethod.Handle(cfg.Net, s.serveScan)
 	leaders.FenceMethod.Handle(cfg.Net, s.serveFence)
 	leaders.PositionMethod.Handle(cfg.Net, s.servePosition)
 	leaders.SummaryMethod.Handle(cfg.Net, s.serveSummary)

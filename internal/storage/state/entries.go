@@ -272,6 +272,8 @@ const (
 
 	// 30 to 34 are those of transfers.
 
+	kindPut byte = 60
+
 	kindShelve byte = 40
 	kindVet    byte = 41
 	kindCopy   byte = 42
@@ -339,6 +341,8 @@ func decodeEntry(data []byte) (e Entry, rest []byte, err error) {
 		e = new(Audit)
 	case kindCompare:
 		e = new(Compare)
+	case kindPut:
+		e = new(Put)
 	case kindSplit:
 		e = new(Split)
 	case kindWean:

@@ -46,6 +46,7 @@ func (s *State) encode(data []byte, take func([]byte) []byte) []byte {
 		}
 	}
 	header.Spans, header.Transfers = s.storedSpans(), s.storedTransfers()
+	header.Registry = s.registry.stored()
 	if take == nil {
 		take = func(data []byte) []byte { return data }
 		data = slices.Grow(data, header.Msgsize()+int(s.HeadBytes)+header.Series*48)
@@ -176,6 +177,9 @@ func (s *State) decode(data []byte) error {
 	}
 	for _, d := range header.DeleteIDs {
 		s.deleteIDs.add(d)
+	}
+	if err := s.registry.restore(header.Registry); err != nil {
+		return err
 	}
 	s.spend(header.SpentIDs)
 	s.retypings.add(header.Retypings...)

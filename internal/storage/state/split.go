@@ -61,6 +61,7 @@ func (e *Split) prepare(s *State, index, term uint64) {
 func (s *State) dropParentsPast() {
 	s.splits, s.origin, s.deleteIDs, s.pins = nil, nil, deleteIDs{}, nil
 	s.dropCopies()
+	s.registry = tables{}
 	s.Adoption, s.LatePoints = Adoption{}, 0 // replicas may differ in the latter
 	for _, d := range s.deletions.order {
 		d.Series, d.Points = 0, 0

@@ -17,6 +17,7 @@ import (
 	"github.com/shardline/shardline/internal/base/locks"
 	"github.com/shardline/shardline/internal/base/sched"
 	"github.com/shardline/shardline/internal/model/cluster"
+	"github.com/shardline/shardline/internal/model/registry"
 	"github.com/shardline/shardline/internal/replication/audit"
 	"github.com/shardline/shardline/internal/storage/head"
 )
@@ -40,6 +41,7 @@ type State struct {
 	retypings    retypings
 	deletions    deletions
 	deleteIDs    deleteIDs
+	registry     tables
 	restoring    []Restoring     // by epoch, latest first
 	splits       []cluster.Split // its birth, if it is a child, and then its own children
 	origin       *Origin
@@ -85,7 +87,7 @@ func (s *State) reset() {
 	s.manifest = newFileList()
 	s.jobs, s.lasting, s.pins, s.receipts, s.rules = nil, nil, nil, receipts{}, nil
 	s.eras, s.entombed, s.deletions = nil, nil, deletions{}
-	s.deleteIDs, s.restoring = deleteIDs{}, nil
+	s.deleteIDs, s.restoring, s.registry = deleteIDs{}, nil, tables{}
 	s.splits, s.origin, s.retypings = nil, nil, nil
 	s.transfers = transfers{}
 	s.claims = map[uint64][]uint32{}
@@ -190,6 +192,8 @@ type Result struct {
 	Series []uint32
 	// Held is what the group has for the last ID of a Claim.
 	Held DeleteID
+	// Put is the outcome of one.
+	Put registry.Outcome
 	// Restored is the points of the attempt that a Fence is about.
 	Restored int64
 }

@@ -3,6 +3,7 @@ package state
 import (
 	"github.com/shardline/shardline/internal/format/manifest"
 	"github.com/shardline/shardline/internal/model/cluster"
+	"github.com/shardline/shardline/internal/model/registry"
 )
 
 //go:generate go tool msgp -file stored.go -o stored_gen.go -io=false -tests=false -unexported
@@ -175,9 +176,10 @@ type storedState struct {
 	Lasting    []LastingJob
 	Splits     []cluster.Split
 	Origin     *Origin
-	Transfers  *storedTransfers `msg:",omitempty"`
-	SpentIDs   []uint64         `msg:",omitempty"` // ascending
-	Retypings  []Retyping       `msg:",omitempty"`
+	Registry   [][]registry.Item `msg:",omitempty"` // by registry.Space
+	Transfers  *storedTransfers  `msg:",omitempty"`
+	SpentIDs   []uint64          `msg:",omitempty"` // ascending
+	Retypings  []Retyping        `msg:",omitempty"`
 
 	Others  []storedOther   `msg:",omitempty"`
 	Shelved []storedShelved `msg:",omitempty"`

@@ -4,6 +4,7 @@ package state
 
 import (
 	"github.com/shardline/shardline/internal/model/cluster"
+	"github.com/shardline/shardline/internal/model/registry"
 	"github.com/tinylib/msgp/msgp"
 )
 
@@ -2890,32 +2891,36 @@ func (z storedSpan) Msgsize() (s int) {
 func (z *storedState) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// check for omitted fields
-	zb0001Len := uint32(24)
-	var zb0001Mask uint32 /* 24 bits */
+	zb0001Len := uint32(25)
+	var zb0001Mask uint32 /* 25 bits */
 	_ = zb0001Mask
-	if z.Transfers == nil {
+	if z.Registry == nil {
 		zb0001Len--
 		zb0001Mask |= 0x40000
 	}
-	if z.SpentIDs == nil {
+	if z.Transfers == nil {
 		zb0001Len--
 		zb0001Mask |= 0x80000
 	}
-	if z.Retypings == nil {
+	if z.SpentIDs == nil {
 		zb0001Len--
 		zb0001Mask |= 0x100000
 	}
-	if z.Others == nil {
+	if z.Retypings == nil {
 		zb0001Len--
 		zb0001Mask |= 0x200000
 	}
-	if z.Shelved == nil {
+	if z.Others == nil {
 		zb0001Len--
 		zb0001Mask |= 0x400000
 	}
-	if z.Spans == nil {
+	if z.Shelved == nil {
 		zb0001Len--
 		zb0001Mask |= 0x800000
+	}
+	if z.Spans == nil {
+		zb0001Len--
+		zb0001Mask |= 0x1000000
 	}
 	// variable map header, size zb0001Len
 	o = msgp.AppendMapHeader(o, zb0001Len)
@@ -3114,6 +3119,21 @@ func (z *storedState) MarshalMsg(b []byte) (o []byte, err error) {
 			}
 		}
 		if (zb0001Mask & 0x40000) == 0 { // if not omitted
+			// string "Registry"
+			o = append(o, 0xa8, 0x52, 0x65, 0x67, 0x69, 0x73, 0x74, 0x72, 0x79)
+			o = msgp.AppendArrayHeader(o, uint32(len(z.Registry)))
+			for za0017 := range z.Registry {
+				o = msgp.AppendArrayHeader(o, uint32(len(z.Registry[za0017])))
+				for za0018 := range z.Registry[za0017] {
+					o, err = z.Registry[za0017][za0018].MarshalMsg(o)
+					if err != nil {
+						err = msgp.WrapError(err, "Registry", za0017, za0018)
+						return
+					}
+				}
+			}
+		}
+		if (zb0001Mask & 0x80000) == 0 { // if not omitted
 			// string "Transfers"
 			o = append(o, 0xa9, 0x54, 0x72, 0x61, 0x6e, 0x73, 0x66, 0x65, 0x72, 0x73)
 			if z.Transfers == nil {
@@ -3126,60 +3146,60 @@ func (z *storedState) MarshalMsg(b []byte) (o []byte, err error) {
 				}
 			}
 		}
-		if (zb0001Mask & 0x80000) == 0 { // if not omitted
+		if (zb0001Mask & 0x100000) == 0 { // if not omitted
 			// string "SpentIDs"
 			o = append(o, 0xa8, 0x53, 0x70, 0x65, 0x6e, 0x74, 0x49, 0x44, 0x73)
 			o = msgp.AppendArrayHeader(o, uint32(len(z.SpentIDs)))
-			for za0017 := range z.SpentIDs {
-				o = msgp.AppendUint64(o, z.SpentIDs[za0017])
-			}
-		}
-		if (zb0001Mask & 0x100000) == 0 { // if not omitted
-			// string "Retypings"
-			o = append(o, 0xa9, 0x52, 0x65, 0x74, 0x79, 0x70, 0x69, 0x6e, 0x67, 0x73)
-			o = msgp.AppendArrayHeader(o, uint32(len(z.Retypings)))
-			for za0018 := range z.Retypings {
-				// array header, size 3
-				o = append(o, 0x93)
-				o = msgp.AppendUint32(o, z.Retypings[za0018].Series)
-				o = msgp.AppendUint64(o, z.Retypings[za0018].Index)
-				o = msgp.AppendUint8(o, z.Retypings[za0018].From)
+			for za0019 := range z.SpentIDs {
+				o = msgp.AppendUint64(o, z.SpentIDs[za0019])
 			}
 		}
 		if (zb0001Mask & 0x200000) == 0 { // if not omitted
-			// string "Others"
-			o = append(o, 0xa6, 0x4f, 0x74, 0x68, 0x65, 0x72, 0x73)
-			o = msgp.AppendArrayHeader(o, uint32(len(z.Others)))
-			for za0019 := range z.Others {
-				o, err = z.Others[za0019].MarshalMsg(o)
-				if err != nil {
-					err = msgp.WrapError(err, "Others", za0019)
-					return
-				}
+			// string "Retypings"
+			o = append(o, 0xa9, 0x52, 0x65, 0x74, 0x79, 0x70, 0x69, 0x6e, 0x67, 0x73)
+			o = msgp.AppendArrayHeader(o, uint32(len(z.Retypings)))
+			for za0020 := range z.Retypings {
+				// array header, size 3
+				o = append(o, 0x93)
+				o = msgp.AppendUint32(o, z.Retypings[za0020].Series)
+				o = msgp.AppendUint64(o, z.Retypings[za0020].Index)
+				o = msgp.AppendUint8(o, z.Retypings[za0020].From)
 			}
 		}
 		if (zb0001Mask & 0x400000) == 0 { // if not omitted
-			// string "Shelved"
-			o = append(o, 0xa7, 0x53, 0x68, 0x65, 0x6c, 0x76, 0x65, 0x64)
-			o = msgp.AppendArrayHeader(o, uint32(len(z.Shelved)))
-			for za0020 := range z.Shelved {
-				o, err = z.Shelved[za0020].MarshalMsg(o)
+			// string "Others"
+			o = append(o, 0xa6, 0x4f, 0x74, 0x68, 0x65, 0x72, 0x73)
+			o = msgp.AppendArrayHeader(o, uint32(len(z.Others)))
+			for za0021 := range z.Others {
+				o, err = z.Others[za0021].MarshalMsg(o)
 				if err != nil {
-					err = msgp.WrapError(err, "Shelved", za0020)
+					err = msgp.WrapError(err, "Others", za0021)
 					return
 				}
 			}
 		}
 		if (zb0001Mask & 0x800000) == 0 { // if not omitted
+			// string "Shelved"
+			o = append(o, 0xa7, 0x53, 0x68, 0x65, 0x6c, 0x76, 0x65, 0x64)
+			o = msgp.AppendArrayHeader(o, uint32(len(z.Shelved)))
+			for za0022 := range z.Shelved {
+				o, err = z.Shelved[za0022].MarshalMsg(o)
+				if err != nil {
+					err = msgp.WrapError(err, "Shelved", za0022)
+					return
+				}
+			}
+		}
+		if (zb0001Mask & 0x1000000) == 0 { // if not omitted
 			// string "Spans"
 			o = append(o, 0xa5, 0x53, 0x70, 0x61, 0x6e, 0x73)
 			o = msgp.AppendArrayHeader(o, uint32(len(z.Spans)))
-			for za0021 := range z.Spans {
+			for za0023 := range z.Spans {
 				// array header, size 3
 				o = append(o, 0x93)
-				o = msgp.AppendUint32(o, z.Spans[za0021].Series)
-				o = msgp.AppendInt64(o, z.Spans[za0021].First)
-				o = msgp.AppendInt64(o, z.Spans[za0021].Last)
+				o = msgp.AppendUint32(o, z.Spans[za0023].Series)
+				o = msgp.AppendInt64(o, z.Spans[za0023].First)
+				o = msgp.AppendInt64(o, z.Spans[za0023].Last)
 			}
 		}
 	}
@@ -3676,6 +3696,38 @@ func (z *storedState) UnmarshalMsg(bts []byte) (o []byte, err error) {
 					return
 				}
 			}
+		case "Registry":
+			var zb0022 uint32
+			zb0022, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Registry")
+				return
+			}
+			if cap(z.Registry) >= int(zb0022) {
+				z.Registry = (z.Registry)[:zb0022]
+			} else {
+				z.Registry = make([][]registry.Item, zb0022)
+			}
+			for za0017 := range z.Registry {
+				var zb0023 uint32
+				zb0023, bts, err = msgp.ReadArrayHeaderBytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Registry", za0017)
+					return
+				}
+				if cap(z.Registry[za0017]) >= int(zb0023) {
+					z.Registry[za0017] = (z.Registry[za0017])[:zb0023]
+				} else {
+					z.Registry[za0017] = make([]registry.Item, zb0023)
+				}
+				for za0018 := range z.Registry[za0017] {
+					bts, err = z.Registry[za0017][za0018].UnmarshalMsg(bts)
+					if err != nil {
+						err = msgp.WrapError(err, "Registry", za0017, za0018)
+						return
+					}
+				}
+			}
 		case "Transfers":
 			if msgp.IsNil(bts) {
 				bts, err = msgp.ReadNilBytes(bts)
@@ -3694,69 +3746,69 @@ func (z *storedState) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				}
 			}
 		case "SpentIDs":
-			var zb0022 uint32
-			zb0022, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			var zb0024 uint32
+			zb0024, bts, err = msgp.ReadArrayHeaderBytes(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "SpentIDs")
 				return
 			}
-			if cap(z.SpentIDs) >= int(zb0022) {
-				z.SpentIDs = (z.SpentIDs)[:zb0022]
+			if cap(z.SpentIDs) >= int(zb0024) {
+				z.SpentIDs = (z.SpentIDs)[:zb0024]
 			} else {
-				z.SpentIDs = make([]uint64, zb0022)
+				z.SpentIDs = make([]uint64, zb0024)
 			}
-			for za0017 := range z.SpentIDs {
-				z.SpentIDs[za0017], bts, err = msgp.ReadUint64Bytes(bts)
+			for za0019 := range z.SpentIDs {
+				z.SpentIDs[za0019], bts, err = msgp.ReadUint64Bytes(bts)
 				if err != nil {
-					err = msgp.WrapError(err, "SpentIDs", za0017)
+					err = msgp.WrapError(err, "SpentIDs", za0019)
 					return
 				}
 			}
 		case "Retypings":
-			var zb0023 uint32
-			zb0023, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			var zb0025 uint32
+			zb0025, bts, err = msgp.ReadArrayHeaderBytes(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "Retypings")
 				return
 			}
-			if cap(z.Retypings) >= int(zb0023) {
-				z.Retypings = (z.Retypings)[:zb0023]
+			if cap(z.Retypings) >= int(zb0025) {
+				z.Retypings = (z.Retypings)[:zb0025]
 			} else {
-				z.Retypings = make([]Retyping, zb0023)
+				z.Retypings = make([]Retyping, zb0025)
 			}
-			for za0018 := range z.Retypings {
-				var zb0024 uint32
-				zb0024, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			for za0020 := range z.Retypings {
+				var zb0026 uint32
+				zb0026, bts, err = msgp.ReadArrayHeaderBytes(bts)
 				if err != nil {
-					err = msgp.WrapError(err, "Retypings", za0018)
+					err = msgp.WrapError(err, "Retypings", za0020)
 					return
 				}
-				for zb0024 > 0 {
-					z.Retypings[za0018].Series, bts, err = msgp.ReadUint32Bytes(bts)
+				for zb0026 > 0 {
+					z.Retypings[za0020].Series, bts, err = msgp.ReadUint32Bytes(bts)
 					if err != nil {
-						err = msgp.WrapError(err, "Retypings", za0018, "Series")
+						err = msgp.WrapError(err, "Retypings", za0020, "Series")
 						return
 					}
-					if zb0024--; zb0024 == 0 {
+					if zb0026--; zb0026 == 0 {
 						break
 					}
-					z.Retypings[za0018].Index, bts, err = msgp.ReadUint64Bytes(bts)
+					z.Retypings[za0020].Index, bts, err = msgp.ReadUint64Bytes(bts)
 					if err != nil {
-						err = msgp.WrapError(err, "Retypings", za0018, "Index")
+						err = msgp.WrapError(err, "Retypings", za0020, "Index")
 						return
 					}
-					if zb0024--; zb0024 == 0 {
+					if zb0026--; zb0026 == 0 {
 						break
 					}
-					z.Retypings[za0018].From, bts, err = msgp.ReadUint8Bytes(bts)
+					z.Retypings[za0020].From, bts, err = msgp.ReadUint8Bytes(bts)
 					if err != nil {
-						err = msgp.WrapError(err, "Retypings", za0018, "From")
+						err = msgp.WrapError(err, "Retypings", za0020, "From")
 						return
 					}
-					if zb0024--; zb0024 == 0 {
+					if zb0026--; zb0026 == 0 {
 						break
 					}
-					for ; zb0024 > 0; zb0024-- {
+					for ; zb0026 > 0; zb0026-- {
 						bts, err = msgp.Skip(bts)
 						if err != nil {
 							err = msgp.WrapError(err)
@@ -3766,88 +3818,88 @@ func (z *storedState) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				}
 			}
 		case "Others":
-			var zb0025 uint32
-			zb0025, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			var zb0027 uint32
+			zb0027, bts, err = msgp.ReadArrayHeaderBytes(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "Others")
 				return
 			}
-			if cap(z.Others) >= int(zb0025) {
-				z.Others = (z.Others)[:zb0025]
+			if cap(z.Others) >= int(zb0027) {
+				z.Others = (z.Others)[:zb0027]
 			} else {
-				z.Others = make([]storedOther, zb0025)
+				z.Others = make([]storedOther, zb0027)
 			}
-			for za0019 := range z.Others {
-				bts, err = z.Others[za0019].UnmarshalMsg(bts)
+			for za0021 := range z.Others {
+				bts, err = z.Others[za0021].UnmarshalMsg(bts)
 				if err != nil {
-					err = msgp.WrapError(err, "Others", za0019)
+					err = msgp.WrapError(err, "Others", za0021)
 					return
 				}
 			}
 		case "Shelved":
-			var zb0026 uint32
-			zb0026, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			var zb0028 uint32
+			zb0028, bts, err = msgp.ReadArrayHeaderBytes(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "Shelved")
 				return
 			}
-			if cap(z.Shelved) >= int(zb0026) {
-				z.Shelved = (z.Shelved)[:zb0026]
+			if cap(z.Shelved) >= int(zb0028) {
+				z.Shelved = (z.Shelved)[:zb0028]
 			} else {
-				z.Shelved = make([]storedShelved, zb0026)
+				z.Shelved = make([]storedShelved, zb0028)
 			}
-			for za0020 := range z.Shelved {
-				bts, err = z.Shelved[za0020].UnmarshalMsg(bts)
+			for za0022 := range z.Shelved {
+				bts, err = z.Shelved[za0022].UnmarshalMsg(bts)
 				if err != nil {
-					err = msgp.WrapError(err, "Shelved", za0020)
+					err = msgp.WrapError(err, "Shelved", za0022)
 					return
 				}
 			}
 		case "Spans":
-			var zb0027 uint32
-			zb0027, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			var zb0029 uint32
+			zb0029, bts, err = msgp.ReadArrayHeaderBytes(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "Spans")
 				return
 			}
-			if cap(z.Spans) >= int(zb0027) {
-				z.Spans = (z.Spans)[:zb0027]
+			if cap(z.Spans) >= int(zb0029) {
+				z.Spans = (z.Spans)[:zb0029]
 			} else {
-				z.Spans = make([]storedSpan, zb0027)
+				z.Spans = make([]storedSpan, zb0029)
 			}
-			for za0021 := range z.Spans {
-				var zb0028 uint32
-				zb0028, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			for za0023 := range z.Spans {
+				var zb0030 uint32
+				zb0030, bts, err = msgp.ReadArrayHeaderBytes(bts)
 				if err != nil {
-					err = msgp.WrapError(err, "Spans", za0021)
+					err = msgp.WrapError(err, "Spans", za0023)
 					return
 				}
-				for zb0028 > 0 {
-					z.Spans[za0021].Series, bts, err = msgp.ReadUint32Bytes(bts)
+				for zb0030 > 0 {
+					z.Spans[za0023].Series, bts, err = msgp.ReadUint32Bytes(bts)
 					if err != nil {
-						err = msgp.WrapError(err, "Spans", za0021, "Series")
+						err = msgp.WrapError(err, "Spans", za0023, "Series")
 						return
 					}
-					if zb0028--; zb0028 == 0 {
+					if zb0030--; zb0030 == 0 {
 						break
 					}
-					z.Spans[za0021].First, bts, err = msgp.ReadInt64Bytes(bts)
+					z.Spans[za0023].First, bts, err = msgp.ReadInt64Bytes(bts)
 					if err != nil {
-						err = msgp.WrapError(err, "Spans", za0021, "First")
+						err = msgp.WrapError(err, "Spans", za0023, "First")
 						return
 					}
-					if zb0028--; zb0028 == 0 {
+					if zb0030--; zb0030 == 0 {
 						break
 					}
-					z.Spans[za0021].Last, bts, err = msgp.ReadInt64Bytes(bts)
+					z.Spans[za0023].Last, bts, err = msgp.ReadInt64Bytes(bts)
 					if err != nil {
-						err = msgp.WrapError(err, "Spans", za0021, "Last")
+						err = msgp.WrapError(err, "Spans", za0023, "Last")
 						return
 					}
-					if zb0028--; zb0028 == 0 {
+					if zb0030--; zb0030 == 0 {
 						break
 					}
-					for ; zb0028 > 0; zb0028-- {
+					for ; zb0030 > 0; zb0030-- {
 						bts, err = msgp.Skip(bts)
 						if err != nil {
 							err = msgp.WrapError(err)
@@ -3935,6 +3987,13 @@ func (z *storedState) Msgsize() (s int) {
 	} else {
 		s += z.Origin.Msgsize()
 	}
+	s += 9 + msgp.ArrayHeaderSize
+	for za0017 := range z.Registry {
+		s += msgp.ArrayHeaderSize
+		for za0018 := range z.Registry[za0017] {
+			s += z.Registry[za0017][za0018].Msgsize()
+		}
+	}
 	s += 10
 	if z.Transfers == nil {
 		s += msgp.NilSize
@@ -3942,12 +4001,12 @@ func (z *storedState) Msgsize() (s int) {
 		s += z.Transfers.Msgsize()
 	}
 	s += 9 + msgp.ArrayHeaderSize + (len(z.SpentIDs) * (msgp.Uint64Size)) + 10 + msgp.ArrayHeaderSize + (len(z.Retypings) * (19 + msgp.Uint32Size + msgp.Uint64Size + msgp.Uint8Size)) + 7 + msgp.ArrayHeaderSize
-	for za0019 := range z.Others {
-		s += z.Others[za0019].Msgsize()
+	for za0021 := range z.Others {
+		s += z.Others[za0021].Msgsize()
 	}
 	s += 8 + msgp.ArrayHeaderSize
-	for za0020 := range z.Shelved {
-		s += z.Shelved[za0020].Msgsize()
+	for za0022 := range z.Shelved {
+		s += z.Shelved[za0022].Msgsize()
 	}
 	s += 6 + msgp.ArrayHeaderSize + (len(z.Spans) * (19 + msgp.Uint32Size + msgp.Int64Size + msgp.Int64Size))
 	return

@@ -1,0 +1,113 @@
+package accounts
+
+import (
+	"cmp"
+	"context"
+	"crypto/rand"
+	"crypto/sha256"
+	"encoding/json"
+	"fmt"
+	"slices"
+	"strings"
+	"unicode"
+
+	"github.com/shardline/shardline/internal/base/sched"
+	"github.com/shardline/shardline/internal/model/access"
+	"github.com/shardline/shardline/internal/model/cluster"
+	"github.com/shardline/shardline/internal/model/registry"
+)
+
+const maxGroupName = 256
+
+func encodeGrant(token hash, g *access.Grant) ([]byte, error) {
+	if err := g.Check(); err != nil {
+		return nil, err
+	}
+	text, err := json.Marshal(g)
+	return append(token[:], text...), err
+}
+
+// Create makes a token. Only its hash is kept.
+func (k *Keyring) Create(ctx context.Context, g *access.Grant) (string, error) {
+	token := tokenPrefix + rand.Text()
+	value, err := encodeGrant(sha256.Sum256([]byte(token)), g)
+	if err = cmp.Or(access.CheckName(g.Name), err); err != nil {
+		return "", err
+	}
+	out, err := put(ctx, k.registry, registry.Grants, "tokens", registry.Change{Key: tokenKey + g.Name, Value: value, Checked: true})
+	if err == nil && out.Clash {
+		err = fmt.Errorf("%w: a token is named %q already: revoke it first, or choose another name", ErrConflict, g.Name)
+	}
+	if err != nil {
+		return "", err
+	}
+	return token, nil
+}
+
+// Revoke returns once no node takes the token. It can be repeated.
+func (k *Keyring) Revoke(ctx context.Context, name string) error {
+	return k.remove(ctx, tokenKey+name)
+}
+
+// SetGroup gives the members of an identity provider's group a scope, in place of any that it had.
+func (k *Keyring) SetGroup(ctx context.Context, g *access.Grant) error {
+	if g.Name == "" || len(g.Name) > maxGroupName || strings.ContainsFunc(g.Name, unicode.IsControl) || !g.Expires.IsZero() {
+		return cluster.Errorf(cluster.BadRequest, "a group needs a name of at most %d bytes with no control character, and cannot expire", maxGroupName)
+	}
+	value, err := encodeGrant(hash{}, g)
+	if err != nil {
+		return err
+	}
+	return k.replace(ctx, registry.Change{Key: groupKey + g.Name, Value: value})
+}
+
+// RemoveGroup is Revoke for a group's scope.
+func (k *Keyring) RemoveGroup(ctx context.Context, name string) error {
+	return k.remove(ctx, groupKey+name)
+}
+
+func (k *Keyring) remove(ctx context.Context, key string) error {
+	if err := k.read(ctx); err != nil {
+		return err
+	}
+	k.mu.RLock()
+	trace := k.table.Get(key)
+	k.mu.RUnlock()
+	if kind, name, _ := strings.Cut(key, "/"); trace.Version == 0 {
+		return fmt.Errorf("%w: no %s is named %.100q", ErrMissing, kind, name)
+	}
+	return k.replace(ctx, registry.Change{Key: key})
+}
+
+// replace waits a little longer than a lease, as clocks do not run quite alike.
+func (k *Keyring) replace(ctx context.Context, c registry.Change) error {
+	if _, err := put(ctx, k.registry, registry.Grants, "tokens", c); err != nil {
+		return err
+	}
+	if err := k.registry.AnnounceRevocation(ctx); err != nil {
+		return err
+	}
+	return sched.Sleep(ctx, k.rt, lease+lease/10)
+}
+
+// List has the tokens that have expired too.
+func (k *Keyring) List(ctx context.Context) (*access.Grants, error) {
+	if err := k.read(ctx); err != nil {
+		return nil, err
+	}
+	k.mu.RLock()
+	items := k.table.Items()
+	k.mu.RUnlock()
+	slices.SortFunc(items, func(a, b registry.Item) int { return cmp.Compare(a.Key, b.Key) })
+	all := &access.Grants{Tokens: []access.Grant{}, Groups: []access.Grant{}}
+	for _, it := range items {
+		switch {
+		case len(it.Value) == 0:
+		case strings.HasPrefix(it.Key, tokenKey):
+			all.Tokens = append(all.Tokens, grantOf(it.Value))
+		default:
+			all.Groups = append(all.Groups, grantOf(it.Value))
+		}
+	}
+	return all, nil
+}

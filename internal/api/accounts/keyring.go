@@ -1,0 +1,242 @@
+package accounts
+
+import (
+	"context"
+	"crypto/sha256"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/shardline/shardline/internal/base/sched"
+	"github.com/shardline/shardline/internal/model/access"
+	"github.com/shardline/shardline/internal/model/cluster"
+	"github.com/shardline/shardline/internal/model/registry"
+)
+
+// A node trusts its copy of the grants for one lease from when it last asked the control group whether any had been revoked.
+// A revocation waits out that lease. So checking a token takes no call, and a node that is cut off or was paused takes none that is gone.
+const (
+	lease      = 2 * time.Second
+	renewEvery = lease / 4
+	// A node renews only while it has lately been asked. It also reads the grants now and then, for a revocation that was cut short.
+	renewFor, readEvery = time.Hour, time.Minute
+	refreshLimit        = 4 * time.Second
+)
+
+const (
+	tokenPrefix = "slt_"
+	tokenKey    = "token/"
+	groupKey    = "group/"
+)
+
+// ErrUnsure says that only Keyring.Await can tell.
+var ErrUnsure = errors.New("the node must ask about the token")
+
+type hash = [sha256.Size]byte
+
+// Keyring is a node's copy of the grants. A stored grant is its token's hash, which is zero for a group, and then its JSON.
+type Keyring struct {
+	rt       sched.Runtime
+	registry Registry
+	provider *Provider // or nil
+	asked    atomic.Bool
+
+	// They are apart so that unknown tokens, which wait for the registry's group, hold up no lease.
+	confirming, reading shared
+	revocations         *uint64 // that the copy has, once it has been read; for confirming
+
+	mu        sync.RWMutex
+	table     registry.Table
+	byHash    map[hash]*holder
+	confirmed time.Duration // when the latest lease began
+	wall      time.Time     // the same, as the other clock may stand still in a machine that is suspended
+}
+
+// holder is a token that is compiled at its first use.
+type holder struct {
+	value []byte
+
+	once    sync.Once
+	caller  *access.Caller
+	expires time.Time
+	err     error
+}
+
+// NewKeyring returns one that stays current while Run runs. The provider may be nil.
+func NewKeyring(rt sched.Runtime, r Registry, provider *Provider) *Keyring {
+	return &Keyring{rt: rt, registry: r, provider: provider, confirming: newShared(), reading: newShared(), byHash: map[hash]*holder{}}
+}
+
+// Knows reports whether a text has the form of a token that the Keyring checks.
+func (k *Keyring) Knows(token string) bool {
+	return IsNamed(token) || k.provider != nil && IsSigned(token)
+}
+
+// IsNamed reports whether a text has the form of a named token.
+func IsNamed(token string) bool { return strings.HasPrefix(token, tokenPrefix) }
+
+// Find returns a token's caller. It never waits.
+func (k *Keyring) Find(token string) (*access.Caller, error) {
+	if !k.asked.Load() {
+		k.asked.Store(true)
+	}
+	k.mu.RLock()
+	defer k.mu.RUnlock()
+	if k.rt.Now()-k.confirmed >= lease || k.rt.Wall().Sub(k.wall) >= lease {
+		return nil, ErrUnsure
+	}
+	return k.lookUp(token)
+}
+
+// Await is Find for a token about which that is unsure.
+func (k *Keyring) Await(ctx context.Context, token string) (*access.Caller, error) {
+	ctx, cancel := k.rt.WithTimeout(ctx, refreshLimit)
+	defer cancel()
+	k.mu.RLock()
+	_, err := k.lookUp(token)
+	k.mu.RUnlock()
+	unknown := errors.Is(err, ErrUnsure)
+	if unknown && !IsNamed(token) {
+		if _, err := k.provider.verify(ctx, token); err != nil {
+			return nil, err
+		}
+	}
+	if err = k.confirm(ctx); err == nil && unknown {
+		err = k.read(ctx)
+	}
+	if err != nil {
+		return nil, cluster.Errorf(cluster.Unavailable, "the token could not be checked: %v", err)
+	}
+	k.mu.RLock()
+	defer k.mu.RUnlock()
+	switch caller, err := k.lookUp(token); {
+	case !errors.Is(err, ErrUnsure):
+		return caller, err
+	case IsNamed(token):
+		return nil, ErrUnknown
+	default:
+		return nil, fmt.Errorf("%w: none of your groups has a scope in this cluster", ErrForbidden)
+	}
+}
+
+func (k *Keyring) lookUp(token string) (*access.Caller, error) {
+	sum := sha256.Sum256([]byte(token))
+	if !IsNamed(token) {
+		return k.member(sum)
+	}
+	h := k.byHash[sum]
+	if h == nil {
+		return nil, ErrUnsure
+	}
+	h.once.Do(func() {
+		grant := grantOf(h.value)
+		h.expires = grant.Expires
+		h.caller, h.err = grant.Caller()
+	})
+	return h.caller, errors.Join(h.err, k.checkExpiry(h.expires))
+}
+
+func (k *Keyring) checkExpiry(expires time.Time) error {
+	if !expires.IsZero() && !k.rt.Wall().Before(expires) {
+		return fmt.Errorf("%w: it expired at %s", ErrUnknown, expires.UTC().Format(time.RFC3339))
+	}
+	return nil
+}
+
+// member gives someone whom the provider has identified the scopes of all their groups.
+func (k *Keyring) member(token hash) (*access.Caller, error) {
+	who := k.provider.verified(token)
+	if who == nil {
+		return nil, ErrUnsure
+	}
+	if known := who.scoped.Load(); known != nil && known.digest == k.table.Digest() {
+		return known.caller, k.checkExpiry(who.expires)
+	}
+	all := access.Grant{Name: who.name}
+	for _, name := range who.groups {
+		g := grantOf(k.table.Get(groupKey + name).Value)
+		all.Read, all.Write, all.Admin = append(all.Read, g.Read...), append(all.Write, g.Write...), all.Admin || g.Admin
+	}
+	if len(all.Read)+len(all.Write) == 0 && !all.Admin {
+		return nil, ErrUnsure
+	}
+	caller, err := all.Caller()
+	if err != nil {
+		return nil, fmt.Errorf("%w: the scopes of your groups are too large together: %w", ErrForbidden, err)
+	}
+	who.scoped.Store(&scoped{caller, k.table.Digest()})
+	return caller, k.checkExpiry(who.expires)
+}
+
+// grantOf allows nothing for an empty value.
+func grantOf(value []byte) (g access.Grant) {
+	_ = json.Unmarshal(value[min(len(value), sha256.Size):], &g)
+	return g
+}
+
+// confirm returns once the copy has every revocation that had been announced before the call.
+func (k *Keyring) confirm(ctx context.Context) error {
+	return k.confirming.do(ctx, k.rt, func() error {
+		began, wall := k.rt.Now(), k.rt.Wall().Round(0)
+		revocations, err := k.registry.Revocations(ctx)
+		if err == nil && (k.revocations == nil || revocations != *k.revocations) {
+			err = k.read(ctx)
+		}
+		if err == nil {
+			k.mu.Lock()
+			defer k.mu.Unlock()
+			k.revocations, k.confirmed, k.wall = &revocations, began, wall
+		}
+		return err
+	})
+}
+
+// read returns once the copy has every change that had ended before the call.
+func (k *Keyring) read(ctx context.Context) error {
+	return k.reading.do(ctx, k.rt, func() error { return follow(ctx, k.registry, registry.Grants, k) })
+}
+
+// Run renews the lease until ctx ends.
+func (k *Keyring) Run(ctx context.Context) {
+	attempt := func(step func(context.Context) error) {
+		ctx, cancel := k.rt.WithTimeout(ctx, readEvery)
+		defer cancel()
+		_ = step(ctx) // requests then ask for themselves, and report it
+	}
+	var until, readAt time.Duration
+	for sched.Sleep(ctx, k.rt, sched.Beat(k.rt, renewEvery)) == nil {
+		now := k.rt.Now()
+		if k.asked.Swap(false) {
+			until = now + renewFor
+		}
+		if now >= until {
+			continue
+		}
+		if attempt(k.confirm); now >= readAt+readEvery {
+			readAt = now
+			k.rt.Go(func() { attempt(k.read) })
+		}
+	}
+}
+
+func (k *Keyring) position() (latest, digest uint64) { return k.table.Latest(), k.table.Digest() }
+
+func (k *Keyring) take(items []registry.Item, anew bool) {
+	k.mu.Lock()
+	defer k.mu.Unlock()
+	if anew {
+		k.table, k.byHash = registry.Table{}, map[hash]*holder{}
+	}
+	for _, it := range items {
+		if old := k.table.Get(it.Key).Value; len(old) > sha256.Size {
+			delete(k.byHash, hash(old))
+		}
+		if k.table.Set(it); len(it.Value) > sha256.Size && strings.HasPrefix(it.Key, tokenKey) {
+			k.byHash[hash(it.Value)] = &holder{value: it.Value}
+		}
+	}
+}

@@ -1,0 +1,137 @@
+// Package access says who a request comes from, and what they may do.
+package access
+
+import (
+	"context"
+	"regexp"
+	"slices"
+	"time"
+	"unsafe"
+
+	"github.com/shardline/shardline/internal/model/cluster"
+	"github.com/shardline/shardline/internal/model/selector"
+	"github.com/shardline/shardline/internal/model/series"
+)
+
+// Limits of one grant's selectors.
+const (
+	MaxSelectors     = 100
+	MaxSelectorBytes = 32 << 10
+)
+
+// Grant is what a named token, or a group of an identity provider, allows.
+type Grant struct {
+	Name    string    `json:"name"`
+	Read    []string  `json:"read,omitempty"`
+	Write   []string  `json:"write,omitempty"`
+	Admin   bool      `json:"admin,omitempty"`
+	Expires time.Time `json:"expires,omitzero"`
+}
+
+// Grants is all that have been given, by name.
+type Grants struct {
+	Tokens []Grant `json:"tokens"`
+	Groups []Grant `json:"groups"`
+}
+
+// Event is something that someone did, in the audit trail.
+type Event struct {
+	At      time.Time `json:"at"`
+	Who     string    `json:"who"`
+	From    string    `json:"from"`
+	What    string    `json:"what"`
+	Detail  string    `json:"detail"`
+	Outcome string    `json:"outcome"` // begun, done, or failed with the reason
+}
+
+var tokenName = regexp.MustCompile(`^[\pL\pN][\pL\pN\pM._@+-]{0,63}$`)
+
+// CheckName fails unless a token may have the name.
+func CheckName(name string) error {
+	if !tokenName.MatchString(name) {
+		return cluster.Errorf(cluster.BadRequest, "name: %.100q must begin with a letter or a digit, and have at most 64 of those or of . _ @ + -", name)
+	}
+	return nil
+}
+
+// Check fails unless the grant allows something, within the limits.
+func (g *Grant) Check() error {
+	texts, bytes := slices.Concat(g.Read, g.Write), 0
+	for _, text := range texts {
+		bytes += len(text)
+	}
+	switch {
+	case len(texts) == 0 && !g.Admin:
+		return cluster.Errorf(cluster.BadRequest, "it has no scope: give --read SELECTOR, --write SELECTOR or --admin")
+	case len(texts) > MaxSelectors || bytes > MaxSelectorBytes:
+		return cluster.Errorf(cluster.BadRequest, "it has %d selectors of %d bytes, and the limits are %d and %d", len(texts), bytes, MaxSelectors, MaxSelectorBytes)
+	}
+	if _, err := selector.NewSet(texts); err != nil {
+		return cluster.Errorf(cluster.BadRequest, "scope: %v", err)
+	}
+	return nil
+}
+
+// Caller is who a request comes from. It never changes.
+type Caller struct {
+	Name string
+	// Named is false for the tokens of a node's own, which many clients share.
+	Named                  bool
+	Reads, Writes, IsAdmin bool
+	Readable               *selector.Set // nil for all
+	Writable               series.Scope  // likewise
+}
+
+// Caller compiles the grant.
+func (g *Grant) Caller() (*Caller, error) {
+	c := &Caller{Name: g.Name, Named: true, IsAdmin: g.Admin, Reads: g.Admin || len(g.Read) > 0, Writes: g.Admin || len(g.Write) > 0}
+	if g.Admin {
+		return c, nil
+	}
+	readable, err := selector.NewSet(g.Read)
+	if err != nil {
+		return nil, err
+	}
+	writable, err := selector.NewSet(g.Write)
+	if err != nil {
+		return nil, err
+	}
+	if !readable.HasAll() {
+		c.Readable = readable
+	}
+	if !writable.HasAll() {
+		c.Writable = scopeOf(writable)
+	}
+	return c, nil
+}
+
+func scopeOf(set *selector.Set) series.Scope {
+	return func(key []byte) series.Names {
+		if set.HasDevice(unsafe.String(unsafe.SliceData(key), len(key))) { // it keeps none of it
+			return nil
+		}
+		device := string(key)
+		return func(name []byte) bool { return set.Has(series.Series{Name: string(name), Device: device}) }
+	}
+}
+
+type callerKey struct{}
+
+// With returns a context for a caller's request.
+func With(ctx context.Context, c *Caller) context.Context {
+	return context.WithValue(ctx, callerKey{}, c)
+}
+
+// Unlimited may do anything. It stands for all clients of a node with no tokens, and for a node's own work.
+var Unlimited = &Caller{Name: "(no token)", Reads: true, Writes: true, IsAdmin: true}
+
+// Nobody is the caller of a route that needs no token. It can read and write no series.
+var Nobody = &Caller{Readable: new(selector.Set), Writable: scopeOf(new(selector.Set))}
+
+// From returns the caller of a request, or else Unlimited.
+func From(ctx context.Context) *Caller {
+	if c, ok := ctx.Value(callerKey{}).(*Caller); ok {
+		return c
+	}
+	return Unlimited
+}

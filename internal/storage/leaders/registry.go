@@ -1,0 +1,52 @@
+package leaders
+
+import (
+	"context"
+
+	"github.com/shardline/shardline/internal/model/cluster"
+	"github.com/shardline/shardline/internal/model/registry"
+	"github.com/shardline/shardline/internal/net/rpc"
+	"github.com/shardline/shardline/internal/replication/route"
+)
+
+// Package home serves these.
+var (
+	PutMethod  = rpc.NewMethod[registry.Put, registry.Outcome]("home.Put")
+	ScanMethod = rpc.NewMethod[registry.Scan, registry.Page]("home.Scan")
+)
+
+// Put changes the registry, and returns once a cut covers that.
+func (c *Client) Put(ctx context.Context, put *registry.Put) (*registry.Outcome, error) {
+	if !c.Control.Topology().Has(cluster.Release6) {
+		if _, err := c.Control.ReadCut(ctx); err != nil {
+			return nil, err
+		}
+	}
+	if !c.Control.Topology().Has(cluster.Release6) {
+		return nil, cluster.Errorf(cluster.BadRequest, "the cluster keeps tokens, boards and its trail once every node has been upgraded: see `shardline admin upgrade`")
+	}
+	return route.Call(ctx, c.Router, registry.Group, PutMethod, put)
+}
+
+// Scan returns the next items of a table. With the last page they include every Put that had ended before this call.
+func (c *Client) Scan(ctx context.Context, space registry.Space, after uint64) (*registry.Page, error) {
+	cut, err := c.Control.ReadCut(ctx)
+	if err != nil || !c.Control.Topology().Has(cluster.Release6) {
+		return new(registry.Page), err
+	}
+	return route.Call(ctx, c.Router, registry.Group, ScanMethod, &registry.Scan{Space: space, After: after, Index: cut[registry.Group]})
+}
+
+// Revocations returns cluster.Topology.Revocations, as of the call or later.
+func (c *Client) Revocations(ctx context.Context) (uint64, error) {
+	_, err := c.Control.ReadCut(ctx)
+	return c.Control.Topology().Revocations, err
+}
+
+// AnnounceRevocation gives that a value which it has never had.
+func (c *Client) AnnounceRevocation(ctx context.Context) error {
+	return c.Control.Edit(ctx, func(t *cluster.Topology) error {
+		t.Revocations = t.Version
+		return nil
+	})
+}
