@@ -25,14 +25,16 @@ type secureCommand struct {
 	Out  string   `required:"" type:"path" help:"Directory for the files. Copy it to the same path on every machine."`
 	Host []string `env:"-" help:"Names and IP addresses by which clients reach the nodes. Without any, no certificate is made, and a renewal keeps the names."`
 
-	Renew         bool `env:"-" help:"Make a new certificate for the same key. cert.pem then starts with it, and keeps the older ones that are valid."`
-	AddTokens     bool `env:"-" xor:"tokens" help:"Give each role one more token."`
-	DropOldTokens bool `env:"-" xor:"tokens" help:"Leave each role only its newest token."`
+	Renew          bool `env:"-" help:"Make a new certificate for the same key. cert.pem then starts with it, and keeps the older ones that are valid."`
+	AddTokens      bool `env:"-" xor:"tokens" help:"Give each role one more token."`
+	DropOldTokens  bool `env:"-" xor:"tokens" help:"Leave each role only its newest token."`
+	AddSecret      bool `env:"-" xor:"secret" help:"Add a cluster secret."`
+	DropOldSecrets bool `env:"-" xor:"secret" help:"Leave only the newest secret. Every node must have that by then."`
 }
 
 func (*secureCommand) Help() string {
 	return `Writes shardline.env, with a cluster secret and read, write and admin tokens, and a self-signed certificate.
-Running nodes follow later changes to the tokens and the certificate.
+Running nodes follow later changes to the secret, the tokens and the certificate.
 
 Examples:
 
@@ -45,14 +47,15 @@ Examples:
 func (c *secureCommand) path(name string) string { return filepath.Join(c.Out, name) }
 
 func (c *secureCommand) Run(context.Context) error {
-	if !c.Renew && !c.AddTokens && !c.DropOldTokens {
+	rotates := c.AddTokens || c.DropOldTokens || c.AddSecret || c.DropOldSecrets
+	if !c.Renew && !rotates {
 		return c.create()
 	}
 	var renewal, rotation error
 	if c.Renew {
 		renewal = c.renew()
 	}
-	if c.AddTokens || c.DropOldTokens {
+	if rotates {
 		rotation = c.rotate()
 	}
 	return errors.Join(renewal, rotation)
@@ -65,7 +68,7 @@ func (c *secureCommand) create() error {
 	if err := os.MkdirAll(c.Out, 0o755); err != nil {
 		return err
 	}
-	env := fmt.Sprintf("SHARDLINE_SECRET=%s\n%sSHARDLINE_TOKEN_FILE=%q\n", rand.Text()+rand.Text(), newTokens(), c.path(envFile))
+	env := fmt.Sprintf("%s%sSHARDLINE_TOKEN_FILE=%q\n", newSecret(), newTokens(), c.path(envFile))
 	if len(c.Host) > 0 {
 		key, keyPEM, err := newKey()
 		if err != nil {
@@ -94,6 +97,8 @@ func (c *secureCommand) announceCertificate() {
 	fmt.Println("clients must trust", c.path(certFile), "which expires on", time.Now().Add(certificateLife).Format(time.DateOnly))
 }
 
+func newSecret() string { return server.SecretVariable + "=" + rand.Text() + rand.Text() + "\n" }
+
 func newTokens() (lines string) {
 	for _, name := range server.TokenVariables {
 		lines += name + "=" + rand.Text() + "\n"
@@ -111,17 +116,21 @@ func (c *secureCommand) rotate() error {
 	for i, line := range lines {
 		role := server.TokenVariable(line)
 		replaced := role != "" && slices.ContainsFunc(lines[i+1:], func(later string) bool { return server.TokenVariable(later) == role })
-		if !c.DropOldTokens || !replaced {
+		isSecret := role == server.SecretVariable
+		if drops := isSecret && c.DropOldSecrets || !isSecret && c.DropOldTokens; !drops || !replaced {
 			kept += line + "\n"
 		}
 	}
 	if c.AddTokens {
 		kept += newTokens()
 	}
+	if c.AddSecret {
+		kept += newSecret()
+	}
 	if err := replaceFile(c.path(envFile), []byte(kept)); err != nil {
 		return err
 	}
-	fmt.Println("changed the tokens in", c.path(envFile)+": copy it to every machine")
+	fmt.Println("changed", c.path(envFile)+": copy it to every machine")
 	return nil
 }
 

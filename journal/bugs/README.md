@@ -7,7 +7,6 @@ K1 to K39 number the faults that the project's own records showed in release 0.4
 
 | Bug | State | Also covers |
 |---|---|---|
-| [k14_removed_node_not_revoked](k14_removed_node_not_revoked.md): A removed or stolen node's secret cannot be revoked | open | K14 |
 | [k15_restarted_node_ends](k15_restarted_node_ends.md): A killed node once ended by itself when it was started again | open | K15 |
 | [k16_k37_flood_ends_in_timeouts](k16_k37_flood_ends_in_timeouts.md): Through many gateways, a flood ends in timeouts and not in early refusals | open | K16, K37 |
 | [k20_k23_k27_shared_cores](k20_k23_k27_shared_cores.md): On shared cores, growth and the soak fail requests, and load causes elections | open | K20, K23, K27 |
@@ -134,6 +133,7 @@ K1 to K39 number the faults that the project's own records showed in release 0.4
 | [integral_of_subquery](integral_of_subquery.md): Subqueries lost rows, devices and windows | fixed | subquery_null_rows_dropped, subquery_tags_only_empty, subquery_tz_drops_first_window, top_by_tag_of_subquery |
 | [interleaved_series_underpriced](interleaved_series_underpriced.md): History of series with interleaved IDs took the index to twice its limit | fixed |  |
 | [interval_in_minutes_taken_for_minimum](interval_in_minutes_taken_for_minimum.md): Import took "15 min" for a minimum, and gave values another column's times | fixed | new (also in 0.4.0) |
+| [k14_removed_node_not_revoked](k14_removed_node_not_revoked.md): A removed or stolen node's secret cannot be revoked | fixed | K14 |
 | [k19_endless_loop_never_exits](k19_endless_loop_never_exits.md): A node in an endless loop never exited | fixed | K19 |
 | [k22_parquet_memory](k22_parquet_memory.md): A damaged Parquet file could exhaust import's memory | fixed | K22 |
 | [k28_export_beside_lookups](k28_export_beside_lookups.md): Large exports were broken off beside a flood of look-ups | fixed | K28 |

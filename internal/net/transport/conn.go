@@ -49,14 +49,14 @@ func (s *spool) swap(room []byte) (records []byte) {
 	return records
 }
 
-func (t *Transport) newConn(plain net.Conn, secure func(net.Conn, *tls.Config) *tls.Conn) *conn {
+func (t *Transport) newConn(plain net.Conn, secure func(secrets, net.Conn, *conn) *tls.Conn) *conn {
 	plain = socket.Wrap(plain)
 	c := &conn{socket: plain, spool: spool{Conn: plain}, sent: &t.sent}
 	c.life, c.end = context.WithCancel(context.Background())
-	if t.tls == nil {
+	if all := t.secrets.Load(); all == nil {
 		c.r = bufio.NewReader(plain)
 	} else {
-		c.secure = secure(&c.spool, t.tls)
+		c.secure = secure(*all, &c.spool, c)
 		c.r = bufio.NewReader(c.secure)
 	}
 	return c

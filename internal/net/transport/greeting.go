@@ -3,7 +3,6 @@ package transport
 import (
 	"bufio"
 	"context"
-	"crypto/tls"
 	"encoding/binary"
 	"errors"
 	"fmt"
@@ -84,7 +83,7 @@ func (t *Transport) dial(ctx context.Context, to endpoint, lane string) (*conn, 
 	if err != nil {
 		return nil, fmt.Errorf("connect to %s: %v", to.addr, err) // a timeout here is not the caller's
 	}
-	c := t.newConn(socket, tls.Client)
+	c := t.newConn(socket, secrets.client)
 	defer context.AfterFunc(ctx, c.close)()
 	said, err := c.greet(greeting{to.route, t.versions(), lane})
 	if err == nil && to.caller != nil {

@@ -7,7 +7,6 @@ package transport
 
 import (
 	"context"
-	"crypto/tls"
 	"errors"
 	"log/slog"
 	"net"
@@ -35,7 +34,7 @@ const (
 type Transport struct {
 	listener net.Listener
 	dialer   net.Dialer
-	tls      *tls.Config // nil with no secret
+	secrets  atomic.Pointer[secrets] // nil with no secret
 	log      *slog.Logger
 	ctx      context.Context // ends with Close
 	cancel   context.CancelFunc
@@ -60,8 +59,7 @@ func Listen(addr, secret string, log *slog.Logger) (t *Transport, err error) {
 		Control:         tune,
 	}}
 	if secret != "" {
-		t.tls, err = mutualTLS(secret)
-		if err != nil {
+		if err := t.SetSecrets([]string{secret}); err != nil {
 			return nil, err
 		}
 	}
@@ -133,7 +131,7 @@ func (t *Transport) accept() {
 }
 
 func (t *Transport) serve(conn net.Conn, ungreeted *socket.Place) {
-	c := t.newConn(conn, tls.Server)
+	c := t.newConn(conn, secrets.server)
 	ctx, read, err := t.welcome(c)
 	ungreeted.Free()
 	if err != nil {

@@ -17,6 +17,7 @@ import (
 	"github.com/shardline/shardline/internal/api"
 	"github.com/shardline/shardline/internal/api/admin"
 	"github.com/shardline/shardline/internal/base/sched"
+	"github.com/shardline/shardline/internal/net/transport"
 )
 
 const (
@@ -25,12 +26,16 @@ const (
 	expiryNotice = 30 * 24 * time.Hour
 )
 
-// credentials are the node's tokens and certificate. They follow their files, and outlast a change that is unusable.
+// credentials are the node's secrets, tokens and certificate. They follow their files, and outlast a change that is unusable.
 type credentials struct {
 	log         *slog.Logger
 	guard       *api.Guard
 	certificate atomic.Pointer[tls.Certificate] // nil without HTTPS
 	sources     []*source
+
+	transport   *transport.Transport
+	firstSecret string
+	fileSecrets atomic.Int64 // how many are in use from the token file, which it follows once that has had the first
 }
 
 // source is files that are loaded together.
@@ -43,8 +48,8 @@ type source struct {
 	failing      atomic.Bool
 }
 
-func loadCredentials(cfg *Config) (*credentials, error) {
-	c := &credentials{log: cfg.Log, guard: api.NewGuard(cfg.Tokens, cfg.AllowedHosts)}
+func loadCredentials(cfg *Config, t *transport.Transport) (*credentials, error) {
+	c := &credentials{log: cfg.Log, guard: api.NewGuard(cfg.Tokens, cfg.AllowedHosts), transport: t, firstSecret: cfg.Secret}
 	if cfg.TokenFile != "" {
 		tokens := &source{flag: "--token-file", paths: []string{cfg.TokenFile}, use: c.useTokens}
 		c.sources = append(c.sources, tokens)
@@ -70,6 +75,18 @@ func (c *credentials) useTokens(files [][]byte) error {
 	}
 	c.guard.SetTokens(t)
 	c.log.Info("using only the tokens of the token file", "read", len(t.Read), "write", len(t.Write), "admin", len(t.Admin))
+	return c.useSecrets(secretsIn(files[0]))
+}
+
+func (c *credentials) useSecrets(secrets []string) error {
+	if c.firstSecret == "" || c.fileSecrets.Load() == 0 && !slices.Contains(secrets, c.firstSecret) {
+		return nil
+	}
+	if err := c.transport.SetSecrets(secrets); err != nil {
+		return err
+	}
+	c.fileSecrets.Store(int64(len(secrets)))
+	c.log.Info("using only the secrets of the token file", "count", len(secrets))
 	return nil
 }
 
@@ -164,6 +181,9 @@ func (c *credentials) report(status *admin.Status) {
 }
 
 func (c *credentials) measure(with promauto.Factory) {
+	with.NewGaugeFunc(prometheus.GaugeOpts{
+		Name: "shardline_secrets", Help: "Cluster secrets that this node has from its token file.",
+	}, func() float64 { return float64(c.fileSecrets.Load()) })
 	with.NewGaugeFunc(prometheus.GaugeOpts{
 		Name: "shardline_credentials_unusable", Help: "1 while the token file or the certificate on disk cannot be used.",
 	}, func() float64 {

@@ -71,10 +71,6 @@ func Run(ctx context.Context, cfg Config) error {
 	s := &server{cfg: cfg, shares: shares, braked: braked, self: self}
 	s.outbox = write.NewOutbox(sched.Real, shares.Writes/4, cfg.Log)
 	s.provider, s.trail = accounts.NewProvider(sched.Real, cfg.Provider), accounts.NewTrail(sched.Real)
-	s.credentials, err = loadCredentials(&cfg)
-	if err != nil {
-		return err
-	}
 	s.starting, s.started = context.WithTimeout(ctx, startHold)
 	defer s.started()
 	s.transport, err = transport.Listen(cfg.Listen, cfg.Secret, cfg.Log)
@@ -82,6 +78,10 @@ func Run(ctx context.Context, cfg Config) error {
 		return fmt.Errorf("--listen: %w", err)
 	}
 	defer s.transport.Close()
+	s.credentials, err = loadCredentials(&cfg, s.transport)
+	if err != nil {
+		return err
+	}
 	s.member, err = membership.Start(membership.Config{
 		Runtime: sched.Real, Lobby: s.transport, FS: vfs.Default, Log: cfg.Log, Dir: cfg.Dir, LogDir: node.LogDir, SliceDir: node.SliceDir,
 		Self: self, Name: cfg.Name, Seeds: cfg.Seeds, Waiting: s.refuse,

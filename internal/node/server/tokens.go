@@ -3,6 +3,7 @@ package server
 import (
 	"errors"
 	"fmt"
+	"iter"
 	"slices"
 	"strings"
 
@@ -15,11 +16,14 @@ const minTokenLength = 16
 // TokenVariables name the read, write and admin tokens, in the environment and in a token file.
 var TokenVariables = [...]string{"SHARDLINE_READ_TOKEN", "SHARDLINE_WRITE_TOKEN", "SHARDLINE_ADMIN_TOKEN"}
 
-// TokenVariable returns the one of TokenVariables that a line of a token file sets, or "".
+// SecretVariable names the cluster's secret there.
+const SecretVariable = "SHARDLINE_SECRET"
+
+// TokenVariable returns the one of those variables that a line of a token file sets, or "".
 func TokenVariable(line string) string {
 	name, _, _ := strings.Cut(strings.TrimPrefix(strings.TrimSpace(line), "export "), "=")
 	name = strings.TrimSpace(name)
-	if slices.Contains(TokenVariables[:], name) {
+	if slices.Contains(TokenVariables[:], name) || name == SecretVariable {
 		return name
 	}
 	return ""
@@ -30,15 +34,12 @@ func TokenVariable(line string) string {
 func ParseTokens(file []byte) (api.Tokens, error) {
 	var t api.Tokens
 	lists := [...]*[]string{&t.Read, &t.Write, &t.Admin}
-	for line := range strings.Lines(strings.TrimPrefix(string(file), "\ufeff")) {
+	for line := range linesOf(file) {
 		role := slices.Index(TokenVariables[:], TokenVariable(line))
 		if role < 0 {
 			continue
 		}
-		_, value, _ := strings.Cut(strings.TrimSpace(line), "=")
-		if n := len(value); n >= 2 && value[0] == value[n-1] && strings.ContainsAny(value[:1], `"'`) {
-			value = value[1 : n-1]
-		}
+		value := valueOf(line)
 		if strings.ContainsAny(value, " \t\"'") {
 			return t, fmt.Errorf("a line of %s holds a blank or a quote: write NAME=TOKEN and nothing else", TokenVariables[role])
 		}
@@ -48,6 +49,28 @@ func ParseTokens(file []byte) (api.Tokens, error) {
 		return t, fmt.Errorf("it has no line %s=TOKEN", TokenVariables[1])
 	}
 	return t, checkTokens(t)
+}
+
+// secretsIn returns those of a token file, in its order.
+func secretsIn(file []byte) (secrets []string) {
+	for line := range linesOf(file) {
+		if TokenVariable(line) == SecretVariable {
+			secrets = append(secrets, valueOf(line))
+		}
+	}
+	return secrets
+}
+
+func linesOf(file []byte) iter.Seq[string] {
+	return strings.Lines(strings.TrimPrefix(string(file), "\ufeff"))
+}
+
+func valueOf(line string) string {
+	_, value, _ := strings.Cut(strings.TrimSpace(line), "=")
+	if n := len(value); n >= 2 && value[0] == value[n-1] && strings.ContainsAny(value[:1], `"'`) {
+		return value[1 : n-1]
+	}
+	return value
 }
 
 func checkTokens(t api.Tokens) error {
