@@ -96,6 +96,20 @@ groups:
         for: 1d
         labels: {severity: warning}
         annotations: {summary: "Nothing has expired since a restore. Run shardline admin retention --resume."}
+      - alert: ShardlineOffloadedObjectsLost
+        expr: max by (job) (shardline_offload_lost_objects) > 0
+        labels: {severity: critical}
+        annotations: {summary: "The offload store has lost or archived objects. shardline status names one."}
+      - alert: ShardlineOffloadReadsFail
+        expr: sum by (job) (rate(shardline_offload_failed_reads_total[5m])) > 0.2 * sum by (job) (rate(shardline_offload_reads_total[5m]))
+        for: 10m
+        labels: {severity: warning}
+        annotations: {summary: "Many reads of the offload store fail, so old points may be out of reach."}
+      - alert: ShardlineOffloadStuck
+        expr: sum by (job) (shardline_offload_due_bytes + shardline_offload_disowned) > 0
+        for: 1d
+        labels: {severity: warning}
+        annotations: {summary: "Slices have been due for the offload store for a day, or the cluster does not own it. See shardline status."}
       - alert: ShardlineCertificateExpiring
         expr: shardline_certificate_expiry_timestamp_seconds - time() < 30 * 86400
         labels: {severity: warning}

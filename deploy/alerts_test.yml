@@ -203,6 +203,21 @@ tests:
       - expr: count by (alertname) (ALERTS{alertstate="firing"})
         eval_time: 25h
         exp_samples: [{labels: '{alertname="ShardlineRetentionSuspended"}', value: 1}]
+  - name: the offload store fails
+    interval: 1m
+    input_series:
+      - {series: 'shardline_offload_lost_objects{job="shardline",instance="a"}', values: 1x1500}
+      - {series: 'shardline_offload_due_bytes{job="shardline",instance="a"}', values: 9x1500}
+      - {series: 'shardline_offload_disowned{job="shardline",instance="a"}', values: 0x1500}
+      - {series: 'shardline_offload_reads_total{job="shardline",instance="a"}', values: 0+10x1500}
+      - {series: 'shardline_offload_failed_reads_total{job="shardline",instance="a"}', values: 0+5x1500}
+    promql_expr_test:
+      - expr: count by (alertname) (ALERTS{alertstate="firing"})
+        eval_time: 25h
+        exp_samples:
+          - {labels: '{alertname="ShardlineOffloadedObjectsLost"}', value: 1}
+          - {labels: '{alertname="ShardlineOffloadReadsFail"}', value: 1}
+          - {labels: '{alertname="ShardlineOffloadStuck"}', value: 1}
   - name: credentials need care
     interval: 1m
     input_series:

@@ -474,3 +474,48 @@ func TestAStoreThatSomeNodeDoesNotShareIsRefused(t *testing.T) {
 		}
 	})
 }
+
+func TestAStoreThatSpoilsUploadsIsNotBelieved(t *testing.T) {
+	onThreeNodes(t, func(r *rig) {
+		r.Must(r.changeOffload(r.Any(), offloadTo(coldStore)))
+		r.stores.Fault = sim.StoreSpoils
+		r.offloadHistory()
+		r.requireHistory()
+	})
+}
+
+// The job's first objects lie in the store for longer than the delay, while no group names them yet.
+func TestTheObjectsOfALongUploadStay(t *testing.T) {
+	sim.Seeds(t, 2, func(seed uint64) sim.Result {
+		return simulateShape(seed, func(*sim.World) shape { return shape{nodes: 3, groups: 1, windows: 30} }, func(r *rig) {
+			r.writeHistory()
+			r.Sleep(time.Minute)
+			r.Must(r.changeOffload(r.Any(), offloadTo(coldStore)))
+			r.stores.Around = func(m *sim.Machine, call string) {
+				if call == "Put" {
+					m.Process.Sleep(12 * time.Second)
+				}
+			}
+			r.Sleep(4 * time.Minute)
+			r.awaitOffload(r.Any())
+			r.requireHistory()
+		})
+	})
+}
+
+// The only device moves, so the child has nothing to rewrite.
+func TestAChildKeepsTheObjectsThatItsParentHasDropped(t *testing.T) {
+	sim.Seeds(t, 1, func(seed uint64) sim.Result {
+		return simulateShape(seed, func(*sim.World) shape { return shape{nodes: 3, groups: 1, windows: 2} }, func(r *rig) {
+			moving := slices.IndexFunc(r.ledger.series, func(s series.Series) bool { return cluster.HomeOf(s.Device, 2) == 1 })
+			r.Must(r.write(r.Any(), []point{{key{r.ledger.series[moving], sim.Epoch.Add(-history).UnixNano()}, 1}}))
+			r.Must(r.changeOffload(r.Any(), offloadTo(coldStore)))
+			r.awaitOffload(r.Any())
+			r.Must(r.fixGroups(false))
+			r.awaitSplit()
+			r.Must(r.fixGroups(true))
+			r.Sleep(sweepLimit)
+			r.requireHistory()
+		})
+	})
+}

@@ -1,0 +1,21 @@
+# shellcheck shell=bash
+# What keeps offloaded points exact, and from being lost.
+mutant offload-block-sum storage/remote/fetch.go '!b.seed(block).matches(b.frame(frames, block))' 'false' ./internal/storage/remote
+mutant offload-block-place storage/remote/object.go 'd.ResetWithSeed(uint64(s))' 'd.Reset()' ./internal/storage/remote
+mutant offload-cache-sum storage/remote/cache.go ' || !b.seed(block).matches(frame)' '' ./internal/storage/remote
+mutant offload-bad-source storage/remote/object.go 'f.whole.Sum64() != f.ref.Checksum' 'false' ./internal/storage/remote
+mutant offload-hedge storage/remote/fetch.go 'r.hedged >= mostHedges' 'false' ./internal/storage/remote
+mutant offload-read-back storage/remote/remote.go 'whole := xxhash.New()' 'whole := xxhash.New(); if whole != nil { return nil }' ./internal/sim/promises -run SpoilsUploads
+mutant offload-mounted storage/offload/owner.go 'func (s *Service) mustOwn(ctx context.Context, id uint64) error {' 'func (s *Service) mustOwn(ctx context.Context, id uint64) error { if id != 0 { return nil }' ./internal/sim/promises -run NotMounted
+mutant offload-shared-store storage/offload/change.go 'err != nil || req.Entry == 0' 'true' ./internal/sim/promises -run DoesNotShare
+mutant offload-delay storage/offload/sweep.go 'w.Runtime.Now()-since >= delay' 'true' ./internal/sim/promises -run ByTheDelay
+mutant offload-site storage/offload/owner.go ' && tt.samePlace(s.here())' '' ./internal/sim/promises -run NeitherACopy
+mutant offload-yield storage/offload/owner.go 'tt.Shared = true' '' ./internal/sim/promises -run NeitherACopy
+mutant offload-open-job storage/offload/judge.go 'slices.Contains(open, o.Upload.Job)' 'len(open) < 0' ./internal/sim/promises -run LongUpload
+mutant offload-other-groups storage/offload/judge.go 'if named[o] ||' 'if named[o] && o.Upload.Group == req.Group ||' ./internal/sim/promises -run ParentHasDropped
+mutant offload-heir storage/state/offload.go 's.Copied != 0' 'false' ./internal/sim/promises -run OlderThanTheOffload
+mutant offload-backup backup/describe.go 'f.Ref.Object = nil' '' ./internal/sim/promises -run BackupOfOffloaded
+mutant offload-no-repair storage/state/manifest.go '!ok && !f.ref.Offloaded()' '!ok' ./internal/sim/promises -run CopiesNoOffloaded
+mutant offload-own-limiter gateway/offloaded.go 'return q.gw.farLimiter' 'return q.gw.limiter' ./internal/sim/promises -run StoreInTrouble
+mutant offload-ready storage/home/job.go 'job == r.upload.Load()' 'false' ./internal/sim/promises -run WhileUploadsHang
+mutant offload-promised storage/holder/offloaded.go 'c.promises == promises' 'c.promises >= promises' ./internal/storage/holder -run Offloaded
