@@ -67,7 +67,11 @@ func (s *Total) addShifted(m int64, e int) {
 // AddTimes adds n*v.
 func (s *Total) AddTimes(v float64, n int64) {
 	m, e := Split(v)
-	x := Mul64(m, n)
+	s.addWide(Mul64(m, n), e)
+}
+
+// addWide adds x * 2^(e-1074).
+func (s *Total) addWide(x Int128, e int) {
 	s.addShifted(int64(x.Lo&limbMask), e)
 	s.addShifted(int64(uint64(x.Hi)<<(64-limbBits)|x.Lo>>limbBits)&limbMask, e+limbBits)
 	s.addShifted(x.Hi>>(2*limbBits-64), e+2*limbBits)

@@ -61,3 +61,9 @@ func heightsAsm(_, _ *float64, _ int, _, _ float64) (_, _, _, _ float64) { panic
 func tallyAsm(_, _ *float64, _ int, _ float64) (_, _, _, _ float64)      { panic("unreachable") }
 func shiftAsm(_, _ *float64, _ int, _, _ float64) (_, _, _ float64)      { panic("unreachable") }
 func missAsm(*Parabola, *float64, int, float64) float64                  { panic("unreachable") }
+
+func addAsm(_, _, _ *float64, _ int)                  { panic("unreachable") }
+func subtractAsm(_, _, _ *float64, _ int)             { panic("unreachable") }
+func multiplyAsm(_, _, _ *float64, _ int)             { panic("unreachable") }
+func orderAsm(_, _, _ *float64, _ int, _ *[4]float64) { panic("unreachable") }
+func leadingAsm(_, _ *float64, _, _ int) int          { panic("unreachable") }

@@ -5,6 +5,7 @@ import (
 	"math/big"
 
 	"github.com/shardline/shardline/internal/base/portable"
+	"github.com/shardline/shardline/internal/base/vector"
 )
 
 // operator works on whole columns of one length. dst may be a. One that takes a single argument ignores b.
@@ -27,7 +28,7 @@ var operators = map[string]operator{
 	"sin": unary(portable.Sin, slowNanos), "cos": unary(portable.Cos, slowNanos), "tan": unary(portable.Tan, slowNanos),
 	"asin": unary(portable.Asin, slowNanos), "acos": unary(portable.Acos, slowNanos), "atan": unary(portable.Atan, slowNanos),
 
-	"+": {2, 1, add}, "-": {2, 1, subtract}, "*": {2, 1, multiply},
+	"+": {2, 1, vector.Add}, "-": {2, 1, vector.Subtract}, "*": {2, 1, vector.Multiply},
 	"/": binary(orZero(func(a, b float64) float64 { return a / b }), callNanos), strictPrefix + "/": {2, 1, divide},
 	"%":            binary(math.Mod, slowNanos),
 	WholeRemainder: binary(orZero(func(a, b float64) float64 { return math.Mod(a, b) + 0 }), slowNanos),
@@ -81,27 +82,6 @@ func binary(f func(a, b float64) float64, nanos int64) operator {
 	}}
 }
 
-func add(dst, a, b []float64) {
-	a, b = a[:len(dst)], b[:len(dst)]
-	for i := range dst {
-		dst[i] = a[i] + b[i]
-	}
-}
-
-func subtract(dst, a, b []float64) {
-	a, b = a[:len(dst)], b[:len(dst)]
-	for i := range dst {
-		dst[i] = a[i] - b[i]
-	}
-}
-
-func multiply(dst, a, b []float64) {
-	a, b = a[:len(dst)], b[:len(dst)]
-	for i := range dst {
-		dst[i] = a[i] * b[i]
-	}
-}
-
 func divide(dst, a, b []float64) {
 	a, b = a[:len(dst)], b[:len(dst)]
 	for i := range dst {
@@ -135,15 +115,10 @@ func bit(holds bool) uint8 {
 	return 0
 }
 
-// comparison takes the result for each way in which a may stand to b. A table spares a branch that noisy values would mispredict.
+// comparison takes the result for each way in which a may stand to b.
 func comparison(less, equal, greater, unordered float64) operator {
 	results := [4]float64{unordered, less, greater, equal}
-	return operator{2, 1, func(dst, a, b []float64) {
-		a, b = a[:len(dst)], b[:len(dst)]
-		for i := range dst {
-			dst[i] = results[(bit(a[i] <= b[i])+2*bit(a[i] >= b[i]))&3]
-		}
-	}}
+	return operator{2, 1, func(dst, a, b []float64) { vector.Order(dst, a, b, &results) }}
 }
 
 // logic takes the result for a and b each being false, true or null.

@@ -62,7 +62,7 @@ func OfStored(scope *chart.Scope, spec *fold.Spec) *Item {
 
 // AddBeside gives each point the value that a field of its device holds then, and leaves out the points that get none.
 func (it *Item) AddBeside(field string, hold int64) {
-	it.Beside = it.addInput(origin{field: field}, derive.Input{Hold: hold, Optional: true})
+	it.Beside = it.addInput(origin{field: field}, derive.Input{Hold: hold})
 }
 
 func (it *Item) addInput(from origin, in derive.Input) formula.Formula {

@@ -107,16 +107,8 @@ func (c *cursor) follow(column []float64, at, until []int64) (whole bool) {
 	switch t := c.t[:n]; {
 	case len(until) == 0 && sameTimes(at, t):
 		copy(column, c.v)
-	case len(until) == 0 && inStep(at, t, c.Hold):
-		copy(column, c.v)
-	case 16*n < len(at):
-		for c.pass(1); n > 1; n-- {
-			held, _ := slices.BinarySearch(at, c.t[0])
-			whole = c.repeat(column[:held], at[:held], until) && whole
-			column, at, until = column[held:], at[held:], until[min(held, len(until)):]
-			c.pass(1)
-		}
-		return c.repeat(column, at, until) && whole
+	case len(until) == 0 && holdsOn(t, at[len(at)-1], c.Hold):
+		spread(column, at, t, c.v)
 	default:
 		whole = c.weave(column, at, until, t) && whole
 	}
@@ -124,17 +116,27 @@ func (c *cursor) follow(column []float64, at, until []int64) (whole bool) {
 	return whole
 }
 
-// inStep reports whether each point holds at the time of the same index, as on two clocks of one rate.
-func inStep(at, t []int64, hold int64) bool {
-	if len(at) != len(t) {
-		return false
-	}
-	for i, x := range at {
-		if t[i] > x || uint64(x-t[i]) > uint64(hold-1) || i+1 < len(t) && t[i+1] <= x {
+// holdsOn reports whether each of some points holds until the next, and the last of them until a time.
+func holdsOn(t []int64, last, hold int64) bool {
+	for i := 1; i < len(t) && hold > 0; i++ {
+		if uint64(t[i]-t[i-1]) > uint64(hold) {
 			return false
 		}
 	}
-	return true
+	return HeldUntil(t[len(t)-1], hold) >= last
+}
+
+// spread gives each time the value of the latest point up to it. The first time has one, and the last is not before any.
+func spread(column []float64, at, t []int64, v []float64) {
+	i, value := 0, v[0]
+	column, v = column[:len(at)], v[:len(t)]
+	for k, next := range t {
+		for ; at[i] < next; i++ {
+			column[i] = value
+		}
+		value = v[k]
+	}
+	formula.Fill(column[i:], value)
 }
 
 // repeat is follow for times before the next point.

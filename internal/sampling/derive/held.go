@@ -1,12 +1,23 @@
 package derive
 
+import (
+	"math"
+	"slices"
+
+	"github.com/shardline/shardline/internal/base/vector"
+	"github.com/shardline/shardline/internal/model/chart"
+)
+
 // Held is spans of time, in order, each with the value that holds in it. They include their last times.
 type Held struct {
 	First, Last []int64
 	V           []float64
 }
 
-func (h *Held) reset() { h.First, h.Last, h.V = h.First[:0], h.Last[:0], h.V[:0] }
+func (h *Held) resize(n int) {
+	more := max(0, n-len(h.V))
+	h.First, h.Last, h.V = slices.Grow(h.First, more)[:n], slices.Grow(h.Last, more)[:n], slices.Grow(h.V, more)[:n]
+}
 
 func (h *Held) add(first, last int64, v float64) {
 	h.First = append(h.First, first)
@@ -26,13 +37,71 @@ type Trace struct {
 type holder struct {
 	Trace
 	hold  int64
+	since int64 // from when the Tail's value has held without a break
 	until int64 // the last time at which the inputs of the latest row all hold
+}
+
+// follow takes a block's rows, with the last time at which the inputs of each all hold, unless that is for ever.
+func (h *holder) follow(out *Held, rows []int64, values, truth []float64, until []int64) {
+	for i, points := 0, 0; i < len(rows); i++ { // the rows [i, points) are known to have points
+		at := rows[i]
+		if h.until < at && h.until+1 < at {
+			h.stop(out, h.until+1)
+		}
+		if h.until = math.MaxInt64; !vector.Passes(0, truth[i]) {
+			h.stop(out, at)
+			continue
+		}
+		if vector.Passes(values[i], 1) {
+			if i >= points {
+				points = i + vector.Leading(values[i:], truth[i:], true)
+			}
+			n := points - i
+			if len(until) > 0 {
+				n = unbroken(rows[i:i+n], until[i:])
+			}
+			h.stop(out, at)
+			h.addPoints(out, rows[i:i+n], values[i:i+n])
+			i += n - 1
+		}
+		if len(until) > 0 {
+			h.until = until[i]
+		}
+	}
+}
+
+// unbroken returns how many rows come before the inputs first stop holding.
+func unbroken(rows, until []int64) int {
+	for i, at := range rows[1:] {
+		if until[i] < at-1 {
+			return i + 1
+		}
+	}
+	return len(rows)
+}
+
+// addPoints takes some that have no other rows between them.
+func (h *holder) addPoints(out *Held, t []int64, v []float64) {
+	n := len(out.V)
+	out.resize(n + len(t))
+	first, last, held := out.First, out.Last[:len(out.First)], out.V[:len(out.First)]
+	since, before, value, longest := t[0], t[0], v[0], uint64(h.hold-1)
+	v = v[1:len(t)]
+	for i, at := range t[1:] {
+		if step := uint64(at - before - 1); v[i] != value || step > longest {
+			first[n], last[n], held[n] = since, before+int64(min(step, longest)), value
+			since, value, n = at, v[i], n+1
+		}
+		before = at
+	}
+	out.resize(n)
+	h.since, h.Tail = since, Carry{chart.Point{T: before, V: value}, true}
 }
 
 // stop ends the value that holds, before a time.
 func (h *holder) stop(out *Held, at int64) {
 	if h.Tail.Has {
-		out.add(h.Tail.T, min(at-1, HeldUntil(h.Tail.T, h.hold)), h.Tail.V)
+		out.add(h.since, min(at-1, HeldUntil(h.Tail.T, h.hold)), h.Tail.V)
 		h.Tail.Has = false
 	} else if !h.Breaks {
 		h.Breaks, h.At = true, at
@@ -44,7 +113,7 @@ func (h *holder) end(out *Held, last int64) {
 		h.stop(out, h.until+1)
 	}
 	if h.Tail.Has {
-		out.add(h.Tail.T, min(last, HeldUntil(h.Tail.T, h.hold)), h.Tail.V)
+		out.add(h.since, min(last, HeldUntil(h.Tail.T, h.hold)), h.Tail.V)
 	}
 }
 
@@ -57,7 +126,7 @@ type Chain struct {
 
 // Enter returns what holds in the next span because of earlier ones. It lasts until the next call.
 func (c *Chain) Enter(first, last int64, trace Trace) *Held {
-	c.held.reset()
+	c.held.resize(0)
 	last = min(last, HeldUntil(c.Tail.T, c.Hold))
 	if c.Tail.Has && first <= last && (!trace.Breaks || trace.At > first) {
 		if trace.Breaks {

@@ -18,7 +18,7 @@ type Program struct {
 	// There is a point at each time at which an input of Expr has one, unless an input that is not Optional holds no value, Where
 	// is zero or null, or Expr is not finite. Where may be empty.
 	Expr, Where formula.Formula
-	// Beside, if not empty, gives each point a second value. A point at which that is null is left out.
+	// Beside, if not empty, gives each point a second value.
 	Beside formula.Formula
 	// Holds asks for the spans of time in which the result holds a value, which is for at most Hold unless that is zero.
 	Holds bool

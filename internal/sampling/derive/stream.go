@@ -5,7 +5,7 @@ import (
 	"math/bits"
 	"slices"
 
-	"github.com/shardline/shardline/internal/model/chart"
+	"github.com/shardline/shardline/internal/base/vector"
 	"github.com/shardline/shardline/internal/model/formula"
 )
 
@@ -23,11 +23,11 @@ type Stream struct {
 	cursors     []cursor
 	holder      holder
 
-	evaluator             formula.Evaluator
-	columns               [][]float64
-	unions                [4][]int64
-	until, keptT          []int64
-	values, truth, beside []float64
+	evaluator                   formula.Evaluator
+	columns                     [][]float64
+	unions                      [4][]int64
+	until, keptT                []int64
+	values, truth, ones, beside []float64
 }
 
 // Reset starts on the span [first, last] of a Valid program. Each input has its last earlier point, and a source that may be nil.
@@ -44,7 +44,7 @@ func (s *Stream) Reset(p *Program, first, last int64, carried []Carry, sources [
 // Next works out the next block, and reports whether there was one.
 func (s *Stream) Next() bool {
 	s.T, s.V, s.Beside = nil, nil, nil
-	s.Held.reset()
+	s.Held.resize(0)
 	if s.done {
 		return false
 	}
@@ -55,14 +55,11 @@ func (s *Stream) Next() bool {
 		return len(s.Held.V) > 0
 	}
 	values, truth := s.evaluate(rows)
-	switch {
-	case s.program.Holds:
-		s.keepHeld(rows, driving, values, truth)
-	case len(s.program.Beside) > 0:
-		s.keepBeside(rows, values, truth)
-	default:
-		s.keep(rows, values, truth)
+	if s.program.Holds {
+		leaveOutOthers(values, rows, driving)
+		s.holder.follow(&s.Held, rows, values, truth, s.until)
 	}
+	s.keep(rows, values, truth)
 	return true
 }
 
@@ -134,7 +131,7 @@ func unite(buffers [][]int64, a, b []int64) []int64 {
 	return out
 }
 
-// evaluate returns Expr for each row, and a column that is zero or null where Where is not true or an input is missing. That is nil if it would not matter.
+// evaluate returns Expr for each row, and a column that is zero or null where Where is not true or an input is missing.
 func (s *Stream) evaluate(rows []int64) (values, truth []float64) {
 	p, n := s.program, len(rows)
 	s.until, s.columns = s.until[:0], s.columns[:0]
@@ -149,13 +146,15 @@ func (s *Stream) evaluate(rows []int64) (values, truth []float64) {
 			lacking |= 1 << i
 		}
 	}
-	if len(p.Where) > 0 {
+	if len(s.ones) < n {
+		s.ones = slices.Repeat([]float64{1}, max(n, 2*len(s.ones)))
+	}
+	if truth = s.ones[:n]; len(p.Where) > 0 {
 		s.truth = s.evaluator.Append(s.truth[:0], p.Where, s.columns, n)
 		truth = s.truth
 	} else if lacking != 0 {
-		s.truth = slices.Grow(s.truth[:0], n)[:n]
+		s.truth = append(s.truth[:0], truth...)
 		truth = s.truth
-		formula.Fill(truth, 1)
 	}
 	for ; lacking != 0; lacking &= lacking - 1 {
 		clearWhereNull(truth, s.columns[bits.TrailingZeros64(lacking)])
@@ -172,71 +171,35 @@ func clearWhereNull(truth, column []float64) {
 	}
 }
 
-// These two go by the bits, which takes one comparison.
-
-func isTrue(x float64) bool   { return math.Float64bits(x)<<1-1 < 0x7ff<<53 }
-func isFinite(x float64) bool { return math.Float64bits(x)<<1 < 0x7ff<<53 }
-
-// keep makes the block of the rows that have a point.
-func (s *Stream) keep(rows []int64, values, truth []float64) {
-	n := 0
-	if truth == nil {
-		for n < len(values) && isFinite(values[n]) {
-			n++
-		}
-	} else {
-		for truth = truth[:len(values)]; n < len(values) && isFinite(values[n]) && isTrue(truth[n]); {
-			n++
+// leaveOutOthers makes the values null at those rows that are not among some of them.
+func leaveOutOthers(values []float64, rows, some []int64) {
+	for i := 0; len(some) < len(rows)-i; i++ {
+		if len(some) > 0 && some[0] == rows[i] {
+			some = some[1:]
+		} else {
+			values[i] = math.NaN()
 		}
 	}
+}
+
+// keep makes the block of the rows that have a point. Those mostly come in long stretches.
+func (s *Stream) keep(rows []int64, values, truth []float64) {
+	if len(s.program.Beside) > 0 {
+		s.beside = s.evaluator.Append(s.beside[:0], s.program.Beside, s.columns, len(rows))
+		s.Beside = s.beside
+	}
+	n := vector.Leading(values, truth, true)
 	if s.T, s.V = rows, values; n == len(rows) {
 		return
 	}
-	t := append(s.keptT[:0], rows...)
-	for i := n; i < len(values); i++ {
-		if isFinite(values[i]) && (truth == nil || isTrue(truth[i])) {
-			t[n], values[n] = rows[i], values[i]
-			n++
+	t := append(s.keptT[:0], rows[:n]...)
+	for from := n; from < len(rows); from += n {
+		from += vector.Leading(values[from:], truth[from:], false)
+		n = vector.Leading(values[from:], truth[from:], true)
+		if copy(values[len(t):], values[from:from+n]); s.Beside != nil {
+			copy(s.Beside[len(t):], s.Beside[from:from+n])
 		}
+		t = append(t, rows[from:from+n]...)
 	}
-	s.T, s.V, s.keptT = t[:n], values[:n], t
-}
-
-func (s *Stream) keepBeside(rows []int64, values, truth []float64) {
-	beside := s.evaluator.Append(s.beside[:0], s.program.Beside, s.columns, len(rows))
-	t, n := slices.Grow(s.keptT[:0], len(rows))[:len(rows)], 0
-	for i, x := range values {
-		if isFinite(x) && !math.IsNaN(beside[i]) && (truth == nil || isTrue(truth[i])) {
-			t[n], values[n], beside[n] = rows[i], x, beside[i]
-			n++
-		}
-	}
-	s.T, s.V, s.Beside, s.keptT, s.beside = t[:n], values[:n], beside[:n], t, beside
-}
-
-func (s *Stream) keepHeld(rows, driving []int64, values, truth []float64) {
-	h, t := &s.holder, s.keptT[:0]
-	for i, at := range rows {
-		if h.until < at && h.until+1 < at {
-			h.stop(&s.Held, h.until+1)
-		}
-		drives := len(driving) > 0 && driving[0] == at
-		if drives {
-			driving = driving[1:]
-		}
-		if h.until = math.MaxInt64; truth != nil && !isTrue(truth[i]) {
-			h.stop(&s.Held, at)
-			continue
-		}
-		if x := values[i]; drives && isFinite(x) {
-			h.stop(&s.Held, at)
-			h.Tail = Carry{chart.Point{T: at, V: x}, true}
-			values[len(t)] = x
-			t = append(t, at)
-		}
-		if i < len(s.until) {
-			h.until = s.until[i]
-		}
-	}
-	s.T, s.V, s.keptT = t, values[:len(t)], t
+	s.T, s.V, s.Beside, s.keptT = t, values[:len(t)], s.Beside[:min(len(t), len(s.Beside))], t
 }

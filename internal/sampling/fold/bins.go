@@ -23,13 +23,15 @@ type Binner struct {
 
 type bin struct {
 	cell
-	t []int64
-	v []float64
+	waiting int
+	t       [binPoints]int64
+	v       [binPoints]float64
 }
 
 // Add takes points, and for each the value that it goes by. It may add stretches to the Folder, which must not have begun one.
 func (b *Binner) Add(f *Folder, t []int64, v, by []float64) error {
 	width := f.plan.Bins.Width
+	t, v = t[:len(by)], v[:len(by)]
 	for i, x := range by {
 		floor := math.Floor(x / width)
 		if !(floor >= -0x1p63 && floor < 0x1p63) {
@@ -40,8 +42,8 @@ func (b *Binner) Add(f *Folder, t []int64, v, by []float64) error {
 		if to == nil || to.T != number {
 			to = b.find(f, number)
 		}
-		to.t = append(to.t, t[i])
-		if to.v = append(to.v, v[i]); len(to.v) == binPoints {
+		to.t[to.waiting], to.v[to.waiting] = t[i], v[i]
+		if to.waiting++; to.waiting == binPoints {
 			to.settle(f)
 		}
 	}
@@ -68,10 +70,10 @@ func (b *Binner) find(f *Folder, number int64) *bin {
 }
 
 func (b *bin) settle(f *Folder) {
-	if len(b.t) > 0 {
-		f.addTo(&b.cell, b.t, b.v)
+	if b.waiting > 0 {
+		f.addTo(&b.cell, b.t[:b.waiting], b.v[:b.waiting])
 	}
-	b.t, b.v = b.t[:0], b.v[:0]
+	b.waiting = 0
 }
 
 // Flush adds the open bins to the Folder as a stretch.

@@ -1,6 +1,8 @@
 package fold
 
 import (
+	"sort"
+
 	"github.com/shardline/shardline/internal/base/exact"
 	"github.com/shardline/shardline/internal/model/chart"
 )
@@ -19,18 +21,15 @@ func (f *Folder) Held(first, last []int64, v []float64) {
 			}
 		}
 		i++
-		// A regular series has many more of one length in the window, whose values can be added first.
-		n := i
-		for n < len(v) && last[n] <= f.last && last[n]-first[n] == last[i]-first[i] {
-			n++
-		}
-		if n > i+2 && !p.histogram {
+		n := i + sort.Search(len(v)-i, func(k int) bool { return last[i+k] > f.last })
+		if n > i && !p.histogram { // these lie wholly in the window
 			f.sum.Reset()
-			f.sum.AddAll(v[i:n])
-			f.sum.Merge(&f.sum)
-			nanos := last[i] - first[i] + 1
-			c.area.MergeTimes(&f.sum, nanos)
-			c.span, i = c.span.Add(exact.Mul64(nanos, int64(n-i))), n
+			c.span = c.span.Add(exact.Int128{Lo: f.sum.AddHeld(v[i:n], first[i:], last[i:])})
+			c.area.MergeTimes(&f.sum, 2)
+			i = n
+		}
+		for ; i < n; i++ {
+			c.hold(p, first[i], last[i], v[i])
 		}
 	}
 }
