@@ -34,9 +34,32 @@ func TestTimeSetLacksExactlyTheAbsentTimes(t *testing.T) {
 	}
 }
 
+func TestAnyTicksOfManySeriesAreKnownExactly(t *testing.T) {
+	const series, ticks, step = 1000, 9000, 800
+	rng := rand.New(rand.NewPCG(1, 2))
+	var have []int64
+	for tick := range int64(ticks) {
+		if rng.IntN(2) == 0 {
+			have = append(have, tick*step)
+		}
+	}
+	b := NewTimeSetBuilder(have[0], have[len(have)-1], series*len(have))
+	for range series {
+		b.Add(have)
+	}
+	set := b.Set()
+	for at := int64(-step); at <= ticks*step; at += step / 2 {
+		first, last, vacant := set.Gap(at)
+		i, held := slices.BinarySearch(have, at)
+		if vacant == held || vacant && (i > 0 && first != have[i-1]+1 || i < len(have) && last != have[i]-1) {
+			t.Fatalf("the gap at %d is [%d, %d], %v", at, first, last, vacant)
+		}
+	}
+}
+
 func TestTimesThatTakeTooManyGridsAreAllHeld(t *testing.T) {
 	var squares []int64
-	for k := range int64(3 * spanPoints * maxGrids) {
+	for k := range int64(3 * maxGrids) {
 		squares = append(squares, k*k)
 	}
 	set := NewTimeSet(squares)

@@ -99,9 +99,9 @@ func (h *Head) EachTimes(room *[]int64, f func(t []int64)) {
 func (h *Head) endsBefore(t int64) bool { return (h.last < t || len(h.data) == 0) && !h.inRows() }
 
 // noteLoose tells the device's rows of points that the head itself gets.
-func (h *Head) noteLoose(first, last int64) {
+func (h *Head) noteLoose(first, last int64, index uint64) {
 	if h.rows != nil {
-		h.rows.loose.widen(first, last)
+		h.rows.loose.add(first, last, index)
 	}
 }
 
@@ -273,7 +273,7 @@ func (hw *Writer) Add(h *Head, t []int64, v []float64, index uint64) (bytes int)
 func (hw *Writer) AddPacked(h *Head, t []int64, block, values []byte, index uint64) (bytes int) {
 	hw.shapes++
 	h.setShape(hw.shapes)
-	h.noteLoose(t[0], t[len(t)-1])
+	h.noteLoose(t[0], t[len(t)-1], index)
 	if block != nil {
 		hw.start = packed.AppendRebased(binary.AppendUvarint(hw.start[:0], index-h.index), block, t[0], h.last)
 		return hw.lead(h, values, t[len(t)-1], index)
@@ -313,7 +313,7 @@ func (hw *Writer) Follow(h *Head, t []int64, values []byte, index uint64) (bytes
 		h.extend(start, values, last, index)
 	}
 	h.setShape(hw.shapes)
-	h.noteLoose(t[0], last)
+	h.noteLoose(t[0], last, index)
 	switch {
 	case hw.marks != nil:
 		h.markLike(hw.marks)
@@ -370,7 +370,7 @@ func (hw *Writer) Restore(h *Head, data []byte) error {
 	w := walk{data: data, first: math.MinInt64, last: math.MaxInt64}
 	for from := 0; w.next(); from = w.at {
 		h.extend(data[from:w.at], nil, w.lastTime, w.index)
-		h.noteLoose(w.times.First, w.lastTime)
+		h.noteLoose(w.times.First, w.lastTime, w.index)
 	}
 	if len(h.data) >= longHead {
 		h.addMarks()

@@ -3,7 +3,6 @@ package head
 import (
 	"cmp"
 	"encoding/binary"
-	"math"
 	"slices"
 	"unsafe"
 
@@ -36,7 +35,7 @@ const (
 
 type span struct{ first, last int64 }
 
-var noSpan = span{math.MaxInt64, math.MinInt64}
+func (s span) meets(other span) bool { return s.first <= other.last && other.first <= s.last }
 
 func (s *span) widen(first, last int64) { s.first, s.last = min(s.first, first), max(s.last, last) }
 

@@ -14,17 +14,14 @@ import (
 // Rows has the fragments that a device's series got together, a row for each write.
 //
 // Adding a fragment to each of 60 heads touches some 200 cache lines all over the memory, and a row about ten in one
-// place. A row also has a span of time, so that one look shows a whole write to have no duplicate.
+// place. A row also has a span of time, so that one look shows a whole write to have no duplicate. The zero value has none.
 type Rows struct {
 	list     []Row  // by first
 	widest   uint64 // no row spans more
 	overlaps bool   // some rows may share times
-	loose    span   // has the points that the heads hold themselves
+	loose    loose
 	slab     []byte // has the latest rows
 }
-
-// NewRows returns those of a device that has none yet.
-func NewRows() Rows { return Rows{loose: noSpan} }
 
 // Join makes the head that of a place in its device's rows. It must have no fragment in any others.
 func (h *Head) Join(rs *Rows, place int) {
@@ -33,7 +30,7 @@ func (h *Head) Join(rs *Rows, place int) {
 	}
 	h.rows, h.tag = rs, h.tag&^placeMask|uint64(place)
 	for w := h.walk(math.MinInt64, math.MaxInt64); w.next(); {
-		rs.loose.widen(w.times.First, w.lastTime)
+		rs.loose.add(w.times.First, w.lastTime, w.index)
 	}
 }
 
@@ -66,7 +63,7 @@ func (rs *Rows) near(first, last int64) []Row {
 
 // Vacant is a quick test that no series of the device has a point in [first, last].
 func (rs *Rows) Vacant(first, last int64) bool {
-	return (rs.loose.last < first || last < rs.loose.first) && rs.sharing(span{first, last}, 1) == 0
+	return !rs.loose.mayHave(span{first, last}) && rs.sharing(span{first, last}, 1) == 0
 }
 
 // These decide what a logged write does, so they never change.
@@ -149,7 +146,7 @@ func (rs *Rows) Bytes() (bytes int) {
 // DropThrough takes out the rows that were written by an index. Writer.DropBefore must follow for each head.
 func (rs *Rows) DropThrough(index uint64) {
 	old := rs.list
-	*rs = NewRows()
+	*rs = Rows{}
 	for _, r := range old {
 		if r.index > index {
 			rs.Add(r, r.index)

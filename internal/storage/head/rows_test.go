@@ -23,7 +23,7 @@ type testDevice struct {
 }
 
 func newTestDevice(t *testing.T, seed uint64) *testDevice {
-	d := &testDevice{t: t, rng: rand.New(rand.NewPCG(seed, 2)), rows: NewRows()}
+	d := &testDevice{t: t, rng: rand.New(rand.NewPCG(seed, 2))}
 	for i := range d.heads {
 		d.heads[i].Join(&d.rows, i)
 		d.model[i] = map[int64]stored{}
@@ -113,7 +113,7 @@ func (d *testDevice) seal(upTo uint64) {
 
 func (d *testDevice) restart() {
 	rows := d.rows.Append(nil)
-	d.rows = NewRows()
+	d.rows = Rows{}
 	for i := range d.heads {
 		h := &d.heads[i]
 		own := slices.Clone(h.Own())

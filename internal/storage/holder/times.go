@@ -3,18 +3,15 @@ package holder
 import (
 	"cmp"
 	"context"
-	"errors"
-	"slices"
+	"math"
 
 	"github.com/shardline/shardline/internal/format/manifest"
 	"github.com/shardline/shardline/internal/format/slice"
 	"github.com/shardline/shardline/internal/model/cluster"
 )
 
-// maxUnion bounds the times that are sorted for a file whose series differ in their times.
-const maxUnion = 1 << 20
-
-var errIrregular = errors.New("the file's times are too irregular to list")
+// timesAtOnce bounds the points of a run that are decoded together.
+const timesAtOnce = 256 << 10
 
 // Times returns the TimeSet of a file, given all its runs. It reads the whole file, where it lies.
 func (s *Store) Times(ctx context.Context, file cluster.FileRef, runs []manifest.RunInfo) (*manifest.TimeSet, error) {
@@ -30,34 +27,28 @@ func (s *Store) Times(ctx context.Context, file cluster.FileRef, runs []manifest
 }
 
 func (s *Store) serveTimes(ctx context.Context, req *findRequest) (*manifest.TimeSet, error) {
-	var (
-		union, more, t []int64 // more is unsorted
-		v              []float64
-	)
-	unite := func() {
-		union, more = append(union, more...), more[:0]
-		slices.Sort(union)
-		union = slices.Compact(union)
-	}
-	err := s.eachRun(ctx, req, func(_ int, run *slice.Run) (err error) {
-		if run.Len() > maxUnion {
-			return errIrregular
-		}
-		t, v, err = run.AppendPoints(t[:0], v[:0], 0, run.Len())
-		if err != nil || manifest.Includes(union, t) {
-			return cmp.Or(err, ctx.Err())
-		}
-		if len(union)+len(more)+len(t) > maxUnion {
-			return errIrregular
-		}
-		if more = append(more, t...); len(more) > 8*len(union) {
-			unite()
+	first, last, points := int64(math.MaxInt64), int64(math.MinInt64), 0
+	err := s.eachRun(ctx, req, func(_ int, run *slice.Run) error {
+		if from, to := run.Span(); run.Len() > 0 {
+			first, last, points = min(first, from), max(last, to), points+run.Len()
 		}
 		return nil
 	})
-	if errors.Is(err, errIrregular) {
-		return new(manifest.TimeSet), nil
+	if err != nil || points == 0 {
+		return new(manifest.TimeSet), err
 	}
-	unite()
-	return manifest.NewTimeSet(union), err
+	var (
+		set = manifest.NewTimeSetBuilder(first, last, points)
+		t   []int64
+		v   []float64
+	)
+	err = s.eachRun(ctx, req, func(_ int, run *slice.Run) (err error) {
+		for from := 0; from < run.Len() && err == nil; from += timesAtOnce {
+			if t, v, err = run.AppendPoints(t[:0], v[:0], from, min(from+timesAtOnce, run.Len())); err == nil {
+				set.Add(t)
+			}
+		}
+		return cmp.Or(err, ctx.Err())
+	})
+	return set.Set(), err
 }

@@ -14,8 +14,8 @@ import (
 const (
 	// The sets take so many bytes, or such a share of the heads' memory if that is more.
 	fileTimesBytes, fileTimesShare = 8 << 20, 16
-	// pointsPerProbe is about how many points can be decoded and sorted for the cost of one probe.
-	pointsPerProbe = 32
+	// pointsPerProbe is about how many points can be decoded for the cost of one probe.
+	pointsPerProbe = 256
 	// maxFetches bounds the sets that are on their way. One part may pay for thousands, and each takes goroutines.
 	maxFetches = 32
 )

@@ -33,7 +33,8 @@ type Lookups struct {
 	points []lookedUp // for each probe
 
 	known  *ProbedFiles
-	absent []*file // by the place of a file in a device's list: that file, if it lacks all times of the column at hand
+	times  map[*file]*manifest.TimeSet // what it has answered
+	absent []*file                     // by the place of a file in a device's list: that file, if it lacks all times of the column at hand
 	vacant vacancy
 	cold   []lateColumn // those that may have times in shelved slices
 }
@@ -173,13 +174,18 @@ func (l *Lookups) vacancyAt(d *device, t int64, since uint64) vacancy {
 
 // timesOf returns nil if they are unknown.
 func (l *Lookups) timesOf(f *file) *manifest.TimeSet {
-	if l.known == nil {
-		return nil
+	times, asked := l.times[f]
+	if asked || l.known == nil {
+		return times
 	}
 	if probed, ok := l.known.Get(f.ref.ID); ok {
-		return probed.Times.Load()
+		times = probed.Times.Load()
 	}
-	return nil
+	if l.times == nil {
+		l.times = map[*file]*manifest.TimeSet{}
+	}
+	l.times[f] = times
+	return times
 }
 
 // lateColumn is a copy of a part's column.

@@ -47,7 +47,7 @@ func (x *index) enrol(d *device, from int) {
 		return
 	}
 	if d.roster == nil {
-		d.roster, from = &roster{rows: head.NewRows()}, 0
+		d.roster, from = new(roster), 0
 	}
 	ro := d.roster
 	for _, r := range d.series[from:] {
