@@ -247,7 +247,7 @@ choose() {
     ;;
   waits-for-itself)
     tests=(./internal/api/influxql -run OneAnswerAtATime)
-    set -- api/influxql/store.go $'r.giveBack()\n\tscope' 'scope'
+    set -- query/plan/store.go $'r.giveBack()\n\tscope' 'scope'
     ;;
   held-up)
     tests=(./internal/gateway -run FailOver)

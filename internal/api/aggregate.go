@@ -16,7 +16,7 @@ import (
 	"github.com/shardline/shardline/internal/model/chart"
 	"github.com/shardline/shardline/internal/model/series"
 	"github.com/shardline/shardline/internal/model/zones"
-	"github.com/shardline/shardline/internal/sampling/fold"
+	"github.com/shardline/shardline/internal/query/plan"
 )
 
 // aggregateJSON is the body of a request for aggregates.
@@ -126,36 +126,10 @@ func (s *server) beginWindowed(ctx context.Context, w *response, scope *chart.Sc
 	}
 	scope.Client = w.client
 	s.showQuery(w, describe(scope))
-	if windows, release, err = s.divide(ctx, querier, scope, calendar); err != nil {
+	if windows, release, err = plan.Windows(ctx, querier, mounted{w, s}.Prepare, scope, calendar); err != nil {
 		err = withUnreachable(err, scope)
 	}
 	return querier, windows, release, err
-}
-
-// divide lists a calendar's windows. Where the range is open it first finds the points' ends, and pins the scope to that snapshot.
-func (s *server) divide(ctx context.Context, querier Querier, scope *chart.Scope, c chart.Calendar) (windows chart.Windows, release func(), err error) {
-	start, end := scope.Start, scope.End
-	if !c.Even() && (start == math.MinInt64 || end == math.MaxInt64) {
-		ends, err := querier.Fold(ctx, &fold.Request{Scope: *scope, Spec: fold.Spec{Reducers: fold.ReducersOf(chart.SetOf(chart.First, chart.Last))}})
-		if err != nil {
-			return windows, nil, err
-		}
-		ends.Release()
-		if scope.Snapshot = ends.Snapshot; len(ends.Rows) == 0 {
-			return windows, func() {}, nil
-		}
-		start, end = end, start
-		for _, row := range ends.Rows {
-			start, end = min(start, row.Columns[0][0].T), max(end, min(row.Columns[1][0].T, math.MaxInt64-1)+1)
-		}
-	}
-	var wrong error
-	release, err = s.prepare(ctx, scope.Client, c.Bytes(start, end), func() { windows, wrong = c.Windows(start, end) })
-	if wrong != nil {
-		release()
-		return windows, nil, badField("every", "%v", wrong)
-	}
-	return windows, release, err
 }
 
 // parseNanos reads a positive duration, or a positive integer of nanoseconds.

@@ -2,41 +2,25 @@ package influxql
 
 import (
 	"bufio"
+	"cmp"
 	"encoding/json"
+	"fmt"
 	"io"
 	"math"
 	"net/http"
+	"slices"
 	"strconv"
 	"time"
 
-	"github.com/shardline/shardline/internal/model/series"
+	"github.com/shardline/shardline/internal/model/chart"
+	"github.com/shardline/shardline/internal/model/cluster"
+	"github.com/shardline/shardline/internal/query/plan"
 )
 
 // result is the outcome of one statement.
 type result struct {
-	tables []table
+	tables []plan.Table
 	err    error
-}
-
-// table is what InfluxDB calls a series. It holds rows, or else points.
-type table struct {
-	Name    string            `json:"name,omitempty"`
-	Tags    map[string]string `json:"tags,omitempty"`
-	Columns []string          `json:"columns"`
-	Rows    [][]any           `json:"values,omitempty"`
-
-	t     []int64
-	cells []cells // of the other columns
-	zone  *time.Location
-	// These are as in frame, for a subquery.
-	devices []int
-	origins []series.Device
-}
-
-// cells is a column of numbers or of tags. NaN and "" stand for null.
-type cells struct {
-	v    []float64
-	text []string
 }
 
 func writeError(w http.ResponseWriter, status int, message string) {
@@ -68,7 +52,7 @@ func writeResults(w io.Writer, results []result, unit time.Duration) {
 			b = append(b, `,"series":[`...)
 			for j := range r.tables {
 				var err error
-				b, err = r.tables[j].writeJSON(out, appendComma(b, j), unit)
+				b, err = writeTable(out, &r.tables[j], appendComma(b, j), unit)
 				if err != nil {
 					return
 				}
@@ -88,23 +72,28 @@ func appendComma(b []byte, index int) []byte {
 	return b
 }
 
-// writeJSON writes b and then the table, but for its end, which it returns in b's memory.
-func (tb *table) writeJSON(out io.Writer, b []byte, unit time.Duration) ([]byte, error) {
-	b = append(b, marshal(tb)...)
-	if len(tb.t) == 0 {
+// writeTable writes b and then the table, but for its end, which it returns in b's memory.
+func writeTable(out io.Writer, tb *plan.Table, b []byte, unit time.Duration) ([]byte, error) {
+	b = append(b, marshal(struct {
+		Name    string            `json:"name,omitempty"`
+		Tags    map[string]string `json:"tags,omitempty"`
+		Columns []string          `json:"columns"`
+		Rows    [][]any           `json:"values,omitempty"`
+	}{tb.Name, tb.Tags, tb.Columns, tb.Rows})...)
+	if len(tb.T) == 0 {
 		_, err := out.Write(b)
 		return b[:0], err
 	}
 	b = append(b[:len(b)-1], `,"values":[`...)
-	for i, t := range tb.t {
+	for i, t := range tb.T {
 		b = append(appendComma(b, i), '[')
 		if unit > 0 {
 			b = strconv.AppendInt(b, t/int64(unit), 10)
 		} else {
-			b = append(time.Unix(0, t).In(tb.zone).AppendFormat(append(b, '"'), time.RFC3339Nano), '"')
+			b = append(time.Unix(0, t).In(tb.Zone).AppendFormat(append(b, '"'), time.RFC3339Nano), '"')
 		}
-		for _, c := range tb.cells {
-			b = c.appendCell(append(b, ','), i)
+		for _, c := range tb.Cells {
+			b = appendCell(append(b, ','), c, i)
 		}
 		b = append(b, ']')
 		if _, err := out.Write(b); err != nil {
@@ -115,14 +104,14 @@ func (tb *table) writeJSON(out io.Writer, b []byte, unit time.Duration) ([]byte,
 	return append(b, "]}"...), nil
 }
 
-func (c cells) appendCell(b []byte, row int) []byte {
+func appendCell(b []byte, c plan.Cells, row int) []byte {
 	switch {
-	case c.text == nil:
-		return appendValue(b, c.v[row])
-	case c.text[row] == "":
+	case c.Text == nil:
+		return appendValue(b, c.V[row])
+	case c.Text[row] == "":
 		return append(b, "null"...)
 	}
-	return append(b, marshal(c.text[row])...)
+	return append(b, marshal(c.Text[row])...)
 }
 
 func appendValue(b []byte, v float64) []byte {
@@ -135,4 +124,36 @@ func appendValue(b []byte, v float64) []byte {
 		return strconv.AppendFloat(b, v, 'e', -1, 64)
 	}
 	return strconv.AppendFloat(b, v, 'f', -1, 64)
+}
+
+// writeRetry answers 503. The first unreachable ranges go into the message too, since InfluxDB's clients show nothing else.
+func writeRetry(w http.ResponseWriter, e *cluster.Error) {
+	type unreachable struct {
+		Series string `json:"series"`
+		Start  int64  `json:"start"`
+		End    int64  `json:"end"`
+	}
+	const shown = 5
+	gaps := slices.Compact(slices.SortedFunc(slices.Values(e.Unreachable), func(a, b cluster.Gap) int {
+		return cmp.Or(cmp.Compare(a.Series, b.Series), cmp.Compare(a.Start, b.Start), cmp.Compare(a.End, b.End))
+	}))
+	body := struct {
+		Error       string        `json:"error"`
+		Unreachable []unreachable `json:"unreachable,omitempty"`
+		Unchecked   []unreachable `json:"unchecked,omitempty"`
+	}{Error: string(e.Code) + ": " + e.Message}
+	for _, gap := range chart.JoinGaps(e.Unchecked) {
+		body.Unchecked = append(body.Unchecked, unreachable(gap))
+	}
+	for i, gap := range gaps {
+		if body.Unreachable = append(body.Unreachable, unreachable(gap)); i < shown {
+			body.Error += fmt.Sprintf("; %s from %s to %s", gap.Series,
+				time.Unix(0, gap.Start).UTC().Format(time.RFC3339), time.Unix(0, gap.End).UTC().Format(time.RFC3339))
+		}
+	}
+	if len(gaps) > shown {
+		body.Error += fmt.Sprintf("; and %d more ranges", len(gaps)-shown)
+	}
+	w.Header().Set("Retry-After", "1")
+	writeJSON(w, http.StatusServiceUnavailable, body)
 }

@@ -5,15 +5,14 @@ import (
 
 	ql "github.com/influxdata/influxql"
 
-	"github.com/shardline/shardline/internal/model/formula"
+	"github.com/shardline/shardline/internal/query/plan"
 	"github.com/shardline/shardline/internal/sampling/fold"
 )
 
-// condition is the part of WHERE that the choice of series does not settle, since it is about values.
-type condition struct {
-	formula  formula.Formula
-	operands []fold.Operand
-	integers map[string]bool // among its fields
+// conditions compiles those on values.
+type conditions struct {
+	plan.Condition
+	integers map[string]bool // among their fields
 }
 
 // comparesValues reports whether an expression compares numbers, and not a tag with text.
@@ -36,7 +35,7 @@ func hasValues(e ql.Expr) (found bool) {
 }
 
 // require adds what an expression that tagFilter has taken says about values.
-func (c *condition) require(e ql.Expr) error {
+func (c *conditions) require(e ql.Expr) error {
 	if !hasValues(e) {
 		return nil
 	}
@@ -50,16 +49,16 @@ func (c *condition) require(e ql.Expr) error {
 		return c.require(both.RHS)
 	}
 	t, err := c.test(e)
-	if len(c.formula) > 0 {
-		t = apply("AND", term{Formula: c.formula}, t)
+	if len(c.Formula) > 0 {
+		t = apply("AND", term{Formula: c.Formula}, t)
 	}
-	if c.formula = t.Formula; err == nil && (len(c.operands) > fold.MaxOperands || len(c.formula) > maxTerms) {
+	if c.Formula = t.Formula; err == nil && (len(c.Operands) > fold.MaxOperands || len(c.Formula) > maxTerms) {
 		return refuse("the conditions on values have over %d terms and operators, or over %d fields and tag comparisons", maxTerms, fold.MaxOperands)
 	}
 	return err
 }
 
-func (c *condition) test(e ql.Expr) (term, error) {
+func (c *conditions) test(e ql.Expr) (term, error) {
 	switch e := e.(type) {
 	case *ql.ParenExpr:
 		return c.test(e.Expr)
@@ -84,7 +83,7 @@ func (c *condition) test(e ql.Expr) (term, error) {
 	return c.value(e)
 }
 
-func (c *condition) value(e ql.Expr) (term, error) {
+func (c *conditions) value(e ql.Expr) (term, error) {
 	switch e := e.(type) {
 	case *ql.BooleanLiteral: // as they are stored
 		if e.Val {
@@ -108,7 +107,7 @@ func (c *condition) value(e ql.Expr) (term, error) {
 }
 
 // field stands for a field's point at the same time or, if previous is set, for its latest up to that time.
-func (c *condition) field(e *ql.VarRef, previous bool) (term, error) {
+func (c *conditions) field(e *ql.VarRef, previous bool) (term, error) {
 	if e.Val == "" || !slices.Contains([]ql.DataType{ql.Unknown, ql.AnyField, ql.Float, ql.Boolean, ql.Integer}, e.Type) {
 		return term{}, unsupportedCondition(e)
 	}
@@ -134,19 +133,10 @@ func applyInWhere(op string, args ...term) term {
 	return truncated(apply(op, args...))
 }
 
-func (c *condition) operand(o fold.Operand) term {
-	at := slices.Index(c.operands, o)
+func (c *conditions) operand(o fold.Operand) term {
+	at := slices.Index(c.Operands, o)
 	if at < 0 {
-		at, c.operands = len(c.operands), append(c.operands, o)
+		at, c.Operands = len(c.Operands), append(c.Operands, o)
 	}
 	return inputTerm(at, false)
-}
-
-func (c *condition) fields() (names []string) {
-	for _, o := range c.operands {
-		if o.Field != "" {
-			names = append(names, o.Field)
-		}
-	}
-	return names
 }

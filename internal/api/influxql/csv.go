@@ -13,6 +13,8 @@ import (
 	"time"
 
 	"github.com/munnerz/goautoneg"
+
+	"github.com/shardline/shardline/internal/query/plan"
 )
 
 const csvType = "text/csv"
@@ -38,14 +40,14 @@ func writeCSV(w io.Writer, results []result, unit time.Duration) {
 				}
 				_, begun = out.Write(headings), true
 			}
-			if tb.writeCSV(out, max(unit, time.Nanosecond)) != nil {
+			if writeTableCSV(out, tb, max(unit, time.Nanosecond)) != nil {
 				return
 			}
 		}
 	}
 }
 
-func (tb *table) writeCSV(out *csv.Writer, unit time.Duration) (err error) {
+func writeTableCSV(out *csv.Writer, tb *plan.Table, unit time.Duration) (err error) {
 	var tags []string
 	for _, key := range slices.Sorted(maps.Keys(tb.Tags)) {
 		if value := tb.Tags[key]; value != "" {
@@ -60,24 +62,24 @@ func (tb *table) writeCSV(out *csv.Writer, unit time.Duration) (err error) {
 		}
 		err = out.Write(record)
 	}
-	for i := 0; i < len(tb.t) && err == nil; i++ {
-		record = append(record[:2], strconv.FormatInt(tb.t[i]/int64(unit), 10))
-		for _, c := range tb.cells {
-			record = append(record, c.csvCell(i))
+	for i := 0; i < len(tb.T) && err == nil; i++ {
+		record = append(record[:2], strconv.FormatInt(tb.T[i]/int64(unit), 10))
+		for _, c := range tb.Cells {
+			record = append(record, csvCell(c, i))
 		}
 		err = out.Write(record)
 	}
 	return err
 }
 
-func (c cells) csvCell(row int) string {
+func csvCell(c plan.Cells, row int) string {
 	switch {
-	case c.text != nil:
-		return asText(c.text[row])
-	case math.IsNaN(c.v[row]) || math.IsInf(c.v[row], 0):
+	case c.Text != nil:
+		return asText(c.Text[row])
+	case math.IsNaN(c.V[row]) || math.IsInf(c.V[row], 0):
 		return ""
 	}
-	return strconv.FormatFloat(c.v[row], 'f', -1, 64)
+	return strconv.FormatFloat(c.V[row], 'f', -1, 64)
 }
 
 // asText puts an apostrophe before what a spreadsheet would take for a formula.

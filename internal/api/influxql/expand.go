@@ -3,14 +3,11 @@ package influxql
 import (
 	"context"
 	"math"
-	"regexp"
-	"slices"
-	"strings"
 
 	ql "github.com/influxdata/influxql"
 
 	"github.com/shardline/shardline/internal/model/chart"
-	"github.com/shardline/shardline/internal/model/series"
+	"github.com/shardline/shardline/internal/query/plan"
 )
 
 // maxColumns bounds a table once * and patterns are expanded.
@@ -37,16 +34,16 @@ func (s schema) MapType(_ *ql.Measurement, name string) ql.DataType {
 func (sel selection) lookingBack(st *ql.SelectStatement, every int64) selection {
 	looks := false
 	ql.WalkFunc(st.Fields, func(n ql.Node) {
-		if call, ok := n.(*ql.Call); ok && transforms[call.Name].looksBack {
+		if call, ok := n.(*ql.Call); ok && plan.Transforms[call.Name].LooksBack {
 			looks = true
 		}
 	})
 	switch {
-	case !looks || sel.start >= sel.end:
+	case !looks || sel.Start >= sel.End:
 	case st.TimeAscending():
-		sel.start = max(sel.start, math.MinInt64+every) - every
+		sel.Start = max(sel.Start, math.MinInt64+every) - every
 	default:
-		sel.end = min(sel.end, math.MaxInt64-every) + every
+		sel.End = min(sel.End, math.MaxInt64-every) + every
 	}
 	return sel
 }
@@ -60,18 +57,18 @@ func (s *session) expand(ctx context.Context, st *ql.SelectStatement, sel select
 	if sel.from != nil {
 		known = sel.from.schema()
 	} else if st.HasWildcard() || isRaw(st) && len(st.Fields) > 1 {
-		found, err := s.list(ctx, selection{labels: sel.sources, start: math.MinInt64, end: math.MaxInt64}, chart.Reduction{Others: chart.BlankOthers})
+		found, err := s.List(ctx, plan.Selection{Labels: sel.Sources, Start: math.MinInt64, End: math.MaxInt64}, chart.Reduction{Others: chart.BlankOthers})
 		if err != nil {
 			return nil, err
 		}
 		for _, one := range found {
-			for key := range tags(one.Device) {
+			for key := range plan.Tags(one.Device) {
 				known.tags[key] = struct{}{}
 			}
 		}
-		if weeks := sel.wholeWeeks(); weeks.start > math.MinInt64 || weeks.end < math.MaxInt64 {
-			weeks.labels = sel.sources
-			if found, err = s.list(ctx, weeks, chart.Reduction{Others: chart.DropOthers}); err != nil {
+		if weeks := sel.WholeWeeks(); weeks.Start > math.MinInt64 || weeks.End < math.MaxInt64 {
+			weeks.Labels = sel.Sources
+			if found, err = s.List(ctx, weeks, chart.Reduction{Others: chart.DropOthers}); err != nil {
 				return nil, err
 			}
 		}
@@ -90,13 +87,4 @@ func (s *session) expand(ctx context.Context, st *ql.SelectStatement, sel select
 		return nil, refuse("SELECT expands to %d columns, and the limit is %d", len(st.Fields), maxColumns)
 	}
 	return st, nil
-}
-
-// oneOf selects the series that have any of some names.
-func oneOf(names []string) filter {
-	quoted := slices.Clone(names)
-	for i, name := range names {
-		quoted[i] = regexp.QuoteMeta(name)
-	}
-	return matcher(series.NameLabel, "=~", strings.Join(quoted, "|"))
 }

@@ -1,7 +1,6 @@
 package influxql
 
 import (
-	"math"
 	"slices"
 
 	ql "github.com/influxdata/influxql"
@@ -84,27 +83,3 @@ func compileBy(apply func(string, ...term) term, e ql.Expr, leaf func(ql.Expr) (
 func isMath(c *ql.Call) bool {
 	return formula.Arity(c.Name) > 0 && c.Name[0] >= 'a' && c.Name[0] <= 'z' && c.Name != formula.WholeRemainder
 }
-
-// evaluate returns a formula's column. Tags and values beyond float64 count as null.
-func evaluate(f formula.Formula, inputs []cells, rows int) cells {
-	if len(f) == 1 {
-		return inputs[int(f[0].Number)]
-	}
-	columns := make([][]float64, len(inputs))
-	for _, step := range f {
-		if at := int(step.Number); step.Op == formula.Input && columns[at] == nil {
-			columns[at] = inputs[at].v
-			for i, v := range columns[at] {
-				if math.IsInf(v, 0) {
-					columns[at][i] = math.NaN()
-				}
-			}
-			if columns[at] == nil {
-				columns[at] = nulls(1)
-			}
-		}
-	}
-	return cells{v: new(formula.Evaluator).Append(make([]float64, 0, rows), f, columns, rows)}
-}
-
-func nulls(n int) []float64 { return slices.Repeat([]float64{math.NaN()}, n) }

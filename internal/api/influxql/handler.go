@@ -1,5 +1,5 @@
 // Package influxql serves /query: the part of InfluxQL that Grafana, Telegraf and the influx shell need.
-// Whatever it does not implement exactly, it refuses.
+// It translates statements for package plan. Whatever it does not implement exactly, it refuses.
 package influxql
 
 import (
@@ -13,6 +13,7 @@ import (
 	ql "github.com/influxdata/influxql"
 
 	"github.com/shardline/shardline/internal/model/cluster"
+	"github.com/shardline/shardline/internal/query/plan"
 )
 
 // Limits of one request.
@@ -30,8 +31,7 @@ type Front interface {
 	Client() string
 	// Show tells operators what the request asks for.
 	Show(asks string)
-	// Prepare runs a step that comes before any question to the store, and takes about so much memory until release.
-	// It fails if the node is overloaded.
+	// Prepare is a plan.Prepare.
 	Prepare(ctx context.Context, bytes int64, step func()) (release func(), err error)
 	// Stream sends what encode writes, and calls release as soon as that is done, however slow the reader is.
 	Stream(encode func(io.Writer), release func())
@@ -54,22 +54,17 @@ func (p plainFront) Stream(encode func(io.Writer), release func()) {
 }
 
 // NewHandler returns the handler of GET and POST /query. No statement changes any data.
-func NewHandler(store Store) http.Handler { return handler{store} }
+func NewHandler(store plan.Store) http.Handler { return handler{store} }
 
-type handler struct{ store Store }
+type handler struct{ store plan.Store }
 
-// session runs the statements of one request, all at one snapshot and one value of now().
+// session translates the statements of one request.
 type session struct {
-	store    reader
+	*plan.Session
 	front    Front
 	database string
 	policy   string
-	now      time.Time
-	cells    int           // in its tables
-	picks    int           // of its samples
-	tags     int           // of their groups
-	listed   int           // rows of SHOW statements
-	work     time.Duration // of its formulas and stages
+	listed   int // rows of SHOW statements
 }
 
 func (h handler) ServeHTTP(w http.ResponseWriter, r *http.Request) {
@@ -96,14 +91,14 @@ func (h handler) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 		return
 	}
 	front.Show(password.ReplaceAllString(r.FormValue("q"), "$1"))
-	s := &session{store: reader{store: h.store}, front: front, database: r.FormValue("db"), policy: r.FormValue("rp"), now: time.Now()}
-	defer s.store.giveBack()
+	s := &session{Session: plan.NewSession(h.store, front.Client(), front.Prepare, time.Now()), front: front, database: r.FormValue("db"), policy: r.FormValue("rp")}
+	defer s.Release()
 
 	var results []result
 	asCSV := wantsCSV(r)
 	for _, statement := range query.Statements {
 		tables, err := s.run(r.Context(), statement)
-		if s.store.outage.err != nil {
+		if s.Unreached() != nil {
 			continue
 		}
 		if cluster.Is(err, cluster.Overloaded) {
@@ -122,8 +117,8 @@ func (h handler) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 		}
 		results = append(results, result{tables: tables, err: err})
 	}
-	if s.store.outage.err != nil {
-		writeRetry(w, s.store.outage.err)
+	if s.Unreached() != nil {
+		writeRetry(w, s.Unreached())
 		return
 	}
 	release()
@@ -135,11 +130,11 @@ func (h handler) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	w.Header().Add("Vary", "Accept")
 	front.Stream(func(out io.Writer) { write(out, results, req.unit) }, func() {
 		results = nil
-		s.store.giveBack()
+		s.Release()
 	})
 }
 
-func (s *session) run(ctx context.Context, statement ql.Statement) ([]table, error) {
+func (s *session) run(ctx context.Context, statement ql.Statement) ([]plan.Table, error) {
 	switch st := statement.(type) {
 	case *ql.SelectStatement:
 		return s.selectPoints(ctx, st)

@@ -16,6 +16,7 @@ import (
 	"github.com/shardline/shardline/internal/model/cluster"
 	"github.com/shardline/shardline/internal/model/selector"
 	"github.com/shardline/shardline/internal/model/series"
+	"github.com/shardline/shardline/internal/query/plan"
 	"github.com/shardline/shardline/internal/sampling/fold"
 	"github.com/shardline/shardline/internal/sampling/reference"
 )
@@ -154,7 +155,11 @@ func brief(t *testing.T, body string) string {
 		Error   string
 		Results []struct {
 			Error  string
-			Series []table
+			Series []struct {
+				Name string
+				Tags map[string]string
+				Rows [][]any `json:"values"`
+			}
 		}
 	}
 	if err := json.Unmarshal([]byte(body), &answer); err != nil {
@@ -354,8 +359,8 @@ func TestTimeBesideOr(t *testing.T) {
 }
 
 func TestShowIsNeverSilentlyPartial(t *testing.T) {
-	defer func(n int) { maxListed = n }(maxListed)
-	maxListed = 2
+	defer func(n int) { plan.MaxListed = n }(plan.MaxListed)
+	plan.MaxListed = 2
 	for q, want := range map[string]string{
 		`SHOW FIELD KEYS FROM scada`: `scada [[power float] [wind float]]`,
 		`SHOW SERIES`:                `over 2 rows match: narrow the statement with FROM or WHERE`,
@@ -380,7 +385,7 @@ func TestPatternsKeepTheirMeaning(t *testing.T) {
 		`^(a|b)$`: true, `^a$|^ab$`: true, `(^a$)`: true, `^$`: true, `^a|b$`: false, `a`: false, `^a`: false, `(?m)^a$`: false, `^a*$`: false, ``: false,
 	} {
 		re := regexp.MustCompile(pattern)
-		sel, err := selector.Parse("{" + matcher("x", "=~", unanchored(re))[0][0] + "}")
+		sel, err := selector.Parse("{" + plan.Match("x", "=~", unanchored(re))[0][0] + "}")
 		if err != nil || (sel[0].OneOf != nil) != listed {
 			t.Fatalf("/%s/ gave %v, %v", pattern, sel, err)
 		}

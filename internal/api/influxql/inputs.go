@@ -1,6 +1,7 @@
 package influxql
 
 import (
+	"cmp"
 	"math"
 	"slices"
 	"time"
@@ -8,63 +9,16 @@ import (
 	ql "github.com/influxdata/influxql"
 
 	"github.com/shardline/shardline/internal/model/formula"
+	"github.com/shardline/shardline/internal/query/plan"
 	"github.com/shardline/shardline/internal/sampling/fold"
 )
 
-// input is a column that formulas draw on. It is a tag, or a field that goes through a pipeline: a reducer of each window, which the
-// store applies, then fill(), and then the stages. A raw field has none of those.
-type input struct {
-	text    string // as it was written
-	name    string
-	tag     bool
-	reducer fold.Reducer
-	per     []string // tags of top and bottom: each of their combinations gives one point at most
-	untyped []string // those that are not written as tags
-	stages  []stage
-	// InfluxDB would have integers: from the reducer, and in the end.
-	wholeWindows, whole bool
-}
-
-// allPoints is the reducer of stages that are applied to a raw field.
-var allPoints = fold.Reducer{Op: fold.Earliest, Arg: math.MaxInt32}
-
-// trait is how InfluxDB treats a reducer.
-type trait struct {
-	selects  bool // its value is a point, whose time it shows if it stands alone with no windows
-	unfilled bool
-	floats   bool // whatever its field's type
-	alone    bool // it has several rows for a window, so no other function may stand beside it
-	argument string
-}
-
-var reducers = map[fold.Op]trait{
-	"count": {}, "sum": {}, fold.Spread: {}, fold.Mode: {}, fold.CountDistinct: {},
-	"mean": {floats: true}, fold.Stddev: {floats: true}, fold.Median: {floats: true},
-	"min": {selects: true}, "max": {selects: true}, "first": {selects: true}, "last": {selects: true},
-	fold.Percentile: {selects: true, argument: ", and a percentage"},
-	fold.Integral:   {unfilled: true, floats: true, argument: ", and optionally a unit such as 1h"},
-	fold.Distinct:   {unfilled: true, alone: true},
-	fold.Top:        {unfilled: true, alone: true, argument: ", any tags, and a number of points"},
-	fold.Bottom:     {unfilled: true, alone: true, argument: ", any tags, and a number of points"},
-}
-
-func (in *input) counts() bool {
-	return in.reducer.Op == "count" || in.reducer.Op == fold.CountDistinct
-}
-
-// hasOwnType reports whether InfluxDB knows the input's type even if it knows no such field.
-func (in *input) hasOwnType() bool {
-	return in.counts() || reducers[in.reducer.Op].floats || slices.ContainsFunc(in.stages, func(s stage) bool { return !s.keepsWhole })
-}
-
-// selectList is a SELECT list as formulas of its inputs.
+// selectList is a SELECT list that is being compiled.
 type selectList struct {
-	inputs    []input
-	formulas  []formula.Formula
-	functions int // how many inputs have one
-	interval  interval
-	integers  map[string]bool // among a subquery's columns
-	whole     []bool          // of each formula
+	plan.Outputs
+	interval plan.Interval
+	integers map[string]bool // among a subquery's columns
+	whole    []bool          // of each formula
 }
 
 // isRaw reports whether a statement has no functions but mathematical ones.
@@ -78,7 +32,7 @@ func isRaw(st *ql.SelectStatement) bool {
 	return raw
 }
 
-func parseSelectList(st *ql.SelectStatement, windows interval, integers map[string]bool) (*selectList, error) {
+func parseSelectList(st *ql.SelectStatement, windows plan.Interval, integers map[string]bool) (*selectList, error) {
 	l, raw := &selectList{interval: windows, integers: integers}, isRaw(st)
 	for _, f := range st.Fields {
 		t, err := compile(f.Expr, func(e ql.Expr) (term, error) { return l.leaf(e, raw) })
@@ -88,20 +42,20 @@ func parseSelectList(st *ql.SelectStatement, windows interval, integers map[stri
 		if !slices.ContainsFunc(t.Formula, func(s formula.Step) bool { return s.Op == formula.Input }) {
 			return nil, refuse("SELECT %.200s names no field", f.Expr.String())
 		}
-		l.formulas, l.whole = append(l.formulas, t.Formula), append(l.whole, t.whole)
+		l.Formulas, l.whole = append(l.Formulas, t.Formula), append(l.whole, t.whole)
 		if _, bare := f.Expr.(*ql.Call); bare && len(t.Formula) == 1 {
-			for _, tag := range l.inputs[int(t.Formula[0].Number)].per {
-				l.formulas = append(l.formulas, l.add(input{text: tag + "::tag", name: tag, tag: true}).Formula)
+			for _, tag := range l.Inputs[int(t.Formula[0].Number)].Per {
+				l.Formulas = append(l.Formulas, l.add(plan.Input{Text: tag + "::tag", Name: tag, Tag: true}).Formula)
 				l.whole = append(l.whole, false)
 			}
 		}
 	}
-	for _, in := range l.inputs {
-		if reducers[in.reducer.Op].alone && l.functions > 1 {
-			return nil, refuse("%s() gives several rows for a window, so it cannot stand beside another function", in.reducer.Op)
+	for _, in := range l.Inputs {
+		if plan.Reducers[in.Reducer.Op].Alone && l.Functions > 1 {
+			return nil, refuse("%s() gives several rows for a window, so it cannot stand beside another function", in.Reducer.Op)
 		}
 	}
-	if len(st.ColumnNames()) != 1+len(l.formulas) {
+	if l.Columns = st.ColumnNames(); len(l.Columns) != 1+len(l.Formulas) {
 		return nil, refuse("top() and bottom() with tags cannot be inside another function")
 	}
 	return l, nil
@@ -114,28 +68,28 @@ func (l *selectList) leaf(e ql.Expr, raw bool) (term, error) {
 			return term{}, refuse("%s has no function, so it cannot stand beside one that has; a tag belongs in GROUP BY", e)
 		}
 		if e.Type == ql.Float || e.Type == ql.Tag {
-			return l.add(input{text: e.String(), name: e.Val, tag: e.Type == ql.Tag, whole: l.integers[e.Val]}), nil
+			return l.add(plan.Input{Text: e.String(), Name: e.Val, Tag: e.Type == ql.Tag, Whole: l.integers[e.Val]}), nil
 		}
 	case *ql.Call:
 		in, err := l.parseCall(e)
 		if err != nil {
 			return term{}, err
 		}
-		in.text = e.String()
+		in.Text = e.String()
 		return l.add(in), nil
 	}
 	return term{}, refuse("SELECT %.200s is not supported", e.String())
 }
 
-func (l *selectList) add(in input) term {
-	at := slices.IndexFunc(l.inputs, func(other input) bool { return other.text == in.text })
+func (l *selectList) add(in plan.Input) term {
+	at := slices.IndexFunc(l.Inputs, func(other plan.Input) bool { return other.Text == in.Text })
 	if at < 0 {
-		at, l.inputs = len(l.inputs), append(l.inputs, in)
-		if in.reducer.Op != "" {
-			l.functions++
+		at, l.Inputs = len(l.Inputs), append(l.Inputs, in)
+		if in.Reducer.Op != "" {
+			l.Functions++
 		}
 	}
-	return inputTerm(at, in.whole)
+	return inputTerm(at, in.Whole)
 }
 
 func fieldOf(args []ql.Expr) (name string, ok bool) {
@@ -147,8 +101,8 @@ func fieldOf(args []ql.Expr) (name string, ok bool) {
 	return "", false
 }
 
-func (l *selectList) parseCall(c *ql.Call) (in input, err error) {
-	if _, isStage := transforms[c.Name]; !isStage {
+func (l *selectList) parseCall(c *ql.Call) (in plan.Input, err error) {
+	if _, isStage := plan.Transforms[c.Name]; !isStage {
 		return l.parseReducer(c)
 	}
 	name, ofField := fieldOf(c.Args)
@@ -157,51 +111,51 @@ func (l *selectList) parseCall(c *ql.Call) (in input, err error) {
 		inner, _ = c.Args[0].(*ql.Call)
 	}
 	switch {
-	case ofField && (l.interval.every == 0 || l.interval.inherited):
-		in = input{name: name, reducer: allPoints, whole: l.integers[name]}
-	case inner != nil && !isMath(inner) && l.interval.every > 0:
+	case ofField && (l.interval.Every == 0 || l.interval.Inherited):
+		in = plan.Input{Name: name, Reducer: plan.AllPoints, Whole: l.integers[name]}
+	case inner != nil && !isMath(inner) && l.interval.Every > 0:
 		if in, err = l.parseCall(inner); err != nil {
 			return in, err
 		}
 	default:
 		return in, refuse(`%.200s is not supported: %s takes a field, or with GROUP BY time() an aggregate such as mean("field")`, c.String(), c.Name)
 	}
-	next, err := parseStage(c, l.interval.every)
-	in.stages, in.whole = append(in.stages, next), c.Name == "elapsed" || in.whole && next.keepsWhole
+	next, err := parseStage(c, l.interval.Every)
+	in.Stages, in.Whole = append(in.Stages, next), c.Name == "elapsed" || in.Whole && next.KeepsWhole
 	return in, err
 }
 
-func (l *selectList) parseReducer(c *ql.Call) (input, error) {
+func (l *selectList) parseReducer(c *ql.Call) (plan.Input, error) {
 	op, args := fold.Op(c.Name), c.Args
-	how, known := reducers[op]
+	how, known := plan.Reducers[op]
 	if !known || op == fold.CountDistinct {
-		return input{}, refuse("%.64s() is not supported here; for a sample, %s, with no aggregate beside it", c.Name, usage)
+		return plan.Input{}, refuse("%.64s() is not supported here; for a sample, %s, with no aggregate beside it", c.Name, plan.Usage)
 	}
 	if op == "count" && len(args) == 1 {
 		if inner, ok := args[0].(*ql.Call); ok && inner.Name == string(fold.Distinct) {
 			op, args = fold.CountDistinct, inner.Args
 		}
 	}
-	in := input{reducer: fold.Reducer{Op: op}}
+	in := plan.Input{Reducer: fold.Reducer{Op: op}}
 	var ok bool
-	if in.name, ok = fieldOf(args); ok {
-		ok = in.takeArguments(args[1:])
+	if in.Name, ok = fieldOf(args); ok {
+		ok = takeArguments(&in, args[1:])
 	}
 	if !ok {
-		return in, refuse("%.200s is not supported: %s takes the name of one field%s", c.String(), c.Name, how.argument)
+		return in, refuse("%.200s is not supported: %s takes the name of one field%s", c.String(), c.Name, how.Argument)
 	}
-	in.whole = in.counts() || l.integers[in.name] && !how.floats
-	in.wholeWindows = in.whole
+	in.Whole = in.Counts() || l.integers[in.Name] && !how.Floats
+	in.WholeWindows = in.Whole
 	return in, nil
 }
 
 // takeArguments reports whether those after the field suit the reducer.
-func (in *input) takeArguments(args []ql.Expr) bool {
+func takeArguments(in *plan.Input, args []ql.Expr) bool {
 	var last ql.Expr
 	if len(args) > 0 {
 		last = args[len(args)-1]
 	}
-	switch r := &in.reducer; r.Op {
+	switch r := &in.Reducer; r.Op {
 	case fold.Integral:
 		unit, ok := unitOf(args, time.Second)
 		r.Arg = float64(unit)
@@ -221,10 +175,10 @@ func (in *input) takeArguments(args []ql.Expr) bool {
 		for i := 0; ok && i < len(args)-1; i++ {
 			var tag *ql.VarRef
 			if tag, ok = args[i].(*ql.VarRef); ok {
-				in.per = append(in.per, tag.Val)
+				in.Per = append(in.Per, tag.Val)
 			}
 			if ok && tag.Type != ql.Tag {
-				in.untyped = append(in.untyped, tag.Val)
+				in.Untyped = append(in.Untyped, tag.Val)
 			}
 		}
 		if ok {
@@ -247,11 +201,27 @@ func unitOf(args []ql.Expr, usual time.Duration) (time.Duration, bool) {
 	return unit.Val, len(args) == 1 && unit.Val > 0
 }
 
-// evaluate returns the list's columns, given those of its inputs.
-func (l *selectList) evaluate(inputs []cells, rows int) []cells {
-	columns := make([]cells, len(l.formulas))
-	for i, f := range l.formulas {
-		columns[i] = evaluate(f, inputs, rows)
+func parseStage(c *ql.Call, every time.Duration) (plan.Stage, error) {
+	s, args := plan.Stage{Transform: plan.Transforms[c.Name]}, c.Args[1:]
+	ok, want := len(args) == 0, "no second argument"
+	switch s.Takes {
+	case plan.PerWindow, plan.PerNano:
+		unit := time.Nanosecond
+		if s.Takes == plan.PerWindow {
+			unit = cmp.Or(every, time.Second)
+		}
+		unit, ok = unitOf(args, unit)
+		s.Argument, want = int64(unit), "a unit such as 1s for its second argument, or none"
+	case plan.SomeValues:
+		if len(args) == 1 {
+			if n, isNumber := args[0].(*ql.IntegerLiteral); isNumber {
+				s.Argument = n.Val
+			}
+		}
+		ok, want = s.Argument > 1, "a number of values, of at least 2, for its second argument"
 	}
-	return columns
+	if !ok {
+		return s, refuse("%.200s is not supported: %s takes %s", c.String(), c.Name, want)
+	}
+	return s, nil
 }

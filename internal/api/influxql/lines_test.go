@@ -1,12 +1,9 @@
 package influxql
 
 import (
-	"slices"
+	"fmt"
 	"strings"
 	"testing"
-
-	"github.com/shardline/shardline/internal/model/chart"
-	"github.com/shardline/shardline/internal/sampling/reference"
 )
 
 func TestFunctionsOfOneLineRefuseRowsThatShareATime(t *testing.T) {
@@ -23,13 +20,13 @@ func TestFunctionsOfOneLineRefuseRowsThatShareATime(t *testing.T) {
 func TestACutColumnHasItsOwnExtremes(t *testing.T) {
 	store := newFakeStore()
 	store.v = []float64{9, 1, 5, 2, 0.5, -3, 1, -9} // the range leaves out the highest and the lowest
-	s := &session{store: reader{store: store}}
-	req := &chart.Request{Scope: chart.Scope{Selectors: []string{`wind{site="north"}`}, Start: 2e9, End: 104e9}, Method: chart.M4, Points: 4, Grid: true}
-	lines := []chart.Line{{}}
-	_, found, _ := store.Series(t.Context(), &req.Scope, 1)
-	lines[0].Series = found[0]
-	lines[0].T, lines[0].V = reference.OnGrid(chart.M4, store.t, store.v, req.Drawn(), req.Points)
-	if err := s.fitToRange(t.Context(), req, lines); err != nil || !slices.Equal(lines[0].V, []float64{1, 5, 2, 0.5, -3, 1}) {
-		t.Errorf("got %v, %v", lines[0].V, err)
+	const q = `SELECT m4_grid(wind, 4) FROM scada WHERE site = 'north' AND time >= 2s AND time < 104s GROUP BY * fill(none)`
+	_, body := ask(store, "db=farm&epoch=s", q)
+	var want [][]any
+	for i := 1; i < len(store.v)-1; i++ {
+		want = append(want, []any{store.t[i] / 1e9, store.v[i]})
+	}
+	if !strings.Contains(brief(t, body), fmt.Sprint(want)) {
+		t.Errorf("got %s, want %v", body, want)
 	}
 }

@@ -7,6 +7,7 @@ import (
 
 	ql "github.com/influxdata/influxql"
 
+	"github.com/shardline/shardline/internal/model/formula"
 	"github.com/shardline/shardline/internal/model/selector"
 	"github.com/shardline/shardline/internal/model/series"
 )
@@ -14,8 +15,8 @@ import (
 const (
 	maxFields     = 64
 	maxDimensions = series.MaxLabels
-	maxTerms      = 256 // of one field
-	maxDepth      = 512 // of an expression's tree, where each operator of a chain is a level
+	maxTerms      = formula.MaxSteps // of one field
+	maxDepth      = 512              // of an expression's tree, where each operator of a chain is a level
 	maxBrackets   = 8192
 	// The parser takes about so much for a byte of text, and so much stack for a bracket.
 	textBytes, bracketBytes = 128, 2048

@@ -8,8 +8,8 @@ import (
 	"testing"
 	"time"
 
-	"github.com/shardline/shardline/internal/model/chart"
 	"github.com/shardline/shardline/internal/model/series"
+	"github.com/shardline/shardline/internal/query/plan"
 )
 
 func allocated(f func()) uint64 {
@@ -54,8 +54,8 @@ func TestShortQueriesCannotTakeMuchMemory(t *testing.T) {
 }
 
 func TestShowStatementsShareOneLimit(t *testing.T) {
-	defer func(n int) { maxListed = n }(maxListed)
-	maxListed = 3
+	defer func(n int) { plan.MaxListed = n }(plan.MaxListed)
+	plan.MaxListed = 3
 	for statements, fits := range map[int]bool{4: true, 5: false} {
 		_, body := ask(newFakeStore(), "db=farm", strings.Repeat("SHOW SERIES;", statements))
 		if strings.Contains(body, "rows in all") == fits {
@@ -64,20 +64,11 @@ func TestShowStatementsShareOneLimit(t *testing.T) {
 	}
 }
 
-func TestSamplesShareOneLimit(t *testing.T) {
-	s, half := new(session), []chart.Line{{T: make([]int64, maxPicks/2-linePicks)}}
-	for i, lines := range [][]chart.Line{half, half, {{}}} {
-		if err := s.spendPicks(lines); (err == nil) != (i < 2) {
-			t.Errorf("sample %d gave %v", i, err)
-		}
-	}
-}
-
 func TestATableIsNotEncodedWhole(t *testing.T) {
 	const rows = 100_000
-	long := table{t: make([]int64, rows), cells: []cells{{text: slices.Repeat([]string{strings.Repeat("x", 200)}, rows)}}}
+	long := plan.Table{T: make([]int64, rows), Cells: []plan.Cells{{Text: slices.Repeat([]string{strings.Repeat("x", 200)}, rows)}}}
 	var longest longestWrite
-	writeResults(&longest, []result{{tables: []table{long}}}, time.Second)
+	writeResults(&longest, []result{{tables: []plan.Table{long}}}, time.Second)
 	if longest > 1<<20 {
 		t.Errorf("%d bytes were in memory at once", longest)
 	}

@@ -12,39 +12,20 @@ import (
 
 	"github.com/shardline/shardline/internal/model/chart"
 	"github.com/shardline/shardline/internal/model/series"
+	"github.com/shardline/shardline/internal/query/plan"
 )
 
-// maxListed bounds the rows that a SHOW statement finds, before its OFFSET and LIMIT.
-var maxListed = 100_000
-
 // spendListed bounds the rows of all of a request's SHOW statements, which wait in memory until the last has run.
-func (s *session) spendListed(tables []table) error {
+func (s *session) spendListed(tables []plan.Table) error {
 	rows := s.listed
 	for i := range tables {
 		rows += len(tables[i].Rows)
 	}
-	if most := 4 * maxListed; rows > most {
+	if most := 4 * plan.MaxListed; rows > most {
 		return refuse("the request's SHOW statements would list over %d rows in all: narrow them, or send them apart", most)
 	}
 	s.listed = rows
 	return nil
-}
-
-// list returns the reductions of all the selected series, or an error if they are too many.
-func (s *session) list(ctx context.Context, sel selection, reduce chart.Reduction) ([]series.Series, error) {
-	scope, err := s.scope(sel)
-	if scope == nil {
-		return nil, err
-	}
-	if sel.from != nil {
-		return sel.from.list(ctx, scope, reduce)
-	}
-	scope.Reduce = reduce
-	found, err := s.store.names(ctx, scope, maxListed+1)
-	if len(found) > maxListed {
-		return nil, refuse("over %d rows match: narrow the statement with FROM or WHERE", maxListed)
-	}
-	return found, err
 }
 
 // show is list for the clauses of a SHOW statement.
@@ -54,93 +35,80 @@ func (s *session) show(ctx context.Context, c clauses, order ql.SortFields, redu
 	}
 	c.policy.all = true
 	sel, err := s.choose(ctx, c)
-	if err == nil && len(sel.where.formula) > 0 {
+	if err == nil && len(sel.Where.Formula) > 0 {
 		err = refuse("conditions on values are not supported in SHOW statements; compare a tag with a 'string' in single quotes")
 	}
 	if err != nil {
 		return nil, err
 	}
-	return s.list(ctx, sel, reduce)
-}
-
-func onlyLabels(labels ...string) chart.Reduction {
-	return chart.Reduction{DropName: true, Keep: labels, Others: chart.DropOthers}
+	return s.List(ctx, sel.Selection, reduce)
 }
 
 // names returns the sorted databases or measurements of some series.
 func names(found []series.Series, label string) []string {
 	all := make([]string, len(found))
 	for i, one := range found {
-		all[i] = nameOf(one, label)
+		all[i] = plan.NameOf(one, label)
 	}
 	slices.Sort(all)
 	return slices.Compact(all)
 }
 
-// page applies OFFSET and LIMIT, where a limit of 0 is none.
-func page[T any](items []T, offset, limit int) []T {
-	items = items[min(offset, len(items)):]
-	if limit > 0 {
-		items = items[:min(limit, len(items))]
-	}
-	return items
-}
-
-func column(name, heading string, values []string) []table {
+func column(name, heading string, values []string) []plan.Table {
 	if len(values) == 0 {
 		return nil
 	}
-	t := table{Name: name, Columns: []string{heading}}
+	t := plan.Table{Name: name, Columns: []string{heading}}
 	for _, v := range values {
 		t.Rows = append(t.Rows, []any{v})
 	}
-	return []table{t}
+	return []plan.Table{t}
 }
 
-func (s *session) showDatabases(ctx context.Context) ([]table, error) {
-	all := selection{labels: matcher(series.NameLabel, "!=", ""), start: math.MinInt64, end: math.MaxInt64}
-	found, err := s.list(ctx, all, onlyLabels(databaseLabel))
-	return column("databases", "name", names(found, databaseLabel)), err
+func (s *session) showDatabases(ctx context.Context) ([]plan.Table, error) {
+	all := plan.Selection{Labels: plan.Match(series.NameLabel, "!=", ""), Start: math.MinInt64, End: math.MaxInt64}
+	found, err := s.List(ctx, all, plan.OnlyLabels(series.DatabaseLabel))
+	return column("databases", "name", names(found, series.DatabaseLabel)), err
 }
 
-func (s *session) showRetentionPolicies(ctx context.Context, st *ql.ShowRetentionPoliciesStatement) ([]table, error) {
-	found, err := s.show(ctx, clauses{database: st.Database}, nil, onlyLabels(series.PolicyLabel))
+func (s *session) showRetentionPolicies(ctx context.Context, st *ql.ShowRetentionPoliciesStatement) ([]plan.Table, error) {
+	found, err := s.show(ctx, clauses{database: st.Database}, nil, plan.OnlyLabels(series.PolicyLabel))
 	database, _ := series.ParseDatabase(cmp.Or(st.Database, s.database), "") // show has checked it
-	t := table{Columns: []string{"name", "default"}, Rows: [][]any{{cmp.Or(database.Policy, series.DefaultPolicy), true}}}
+	t := plan.Table{Columns: []string{"name", "default"}, Rows: [][]any{{cmp.Or(database.Policy, series.DefaultPolicy), true}}}
 	for _, one := range found {
 		if name := series.Value(one.Device, series.PolicyLabel); name != "" && database.Policy == "" {
 			t.Rows = append(t.Rows, []any{name, false})
 		}
 	}
-	return []table{t}, err
+	return []plan.Table{t}, err
 }
 
-func (s *session) showMeasurements(ctx context.Context, st *ql.ShowMeasurementsStatement) ([]table, error) {
+func (s *session) showMeasurements(ctx context.Context, st *ql.ShowMeasurementsStatement) ([]plan.Table, error) {
 	c := clauses{database: st.Database, where: st.Condition}
 	if st.Source != nil {
 		c.from = ql.Sources{st.Source}
 	}
-	found, err := s.show(ctx, c, st.SortFields, onlyLabels(measurementLabel))
-	return column("measurements", "name", page(names(found, measurementLabel), st.Offset, st.Limit)), err
+	found, err := s.show(ctx, c, st.SortFields, plan.OnlyLabels(series.MeasurementLabel))
+	return column("measurements", "name", plan.Page(names(found, series.MeasurementLabel), st.Offset, st.Limit)), err
 }
 
 // byMeasurement collects distinct rows of one or two cells under each measurement.
 type byMeasurement map[string]map[[2]string]bool
 
 func (m byMeasurement) add(s series.Series, first, second string) {
-	name := nameOf(s, measurementLabel)
+	name := plan.NameOf(s, series.MeasurementLabel)
 	if m[name] == nil {
 		m[name] = map[[2]string]bool{}
 	}
 	m[name][[2]string{first, second}] = true
 }
 
-func (m byMeasurement) tables(offset, limit int, columns ...string) []table {
-	var tables []table
+func (m byMeasurement) tables(offset, limit int, columns ...string) []plan.Table {
+	var tables []plan.Table
 	for _, name := range slices.Sorted(maps.Keys(m)) {
-		t := table{Name: name, Columns: columns}
+		t := plan.Table{Name: name, Columns: columns}
 		rows := slices.SortedFunc(maps.Keys(m[name]), func(a, b [2]string) int { return slices.Compare(a[:], b[:]) })
-		for _, row := range page(rows, offset, limit) {
+		for _, row := range plan.Page(rows, offset, limit) {
 			t.Rows = append(t.Rows, []any{row[0], row[1]}[:len(columns)])
 		}
 		if len(t.Rows) > 0 {
@@ -150,12 +118,12 @@ func (m byMeasurement) tables(offset, limit int, columns ...string) []table {
 	return tables
 }
 
-func (s *session) showFieldKeys(ctx context.Context, st *ql.ShowFieldKeysStatement) ([]table, error) {
+func (s *session) showFieldKeys(ctx context.Context, st *ql.ShowFieldKeysStatement) ([]plan.Table, error) {
 	found, err := s.show(ctx, clauses{database: st.Database, from: st.Sources}, st.SortFields,
-		chart.Reduction{Keep: []string{measurementLabel}, Others: chart.DropOthers, Types: true})
+		chart.Reduction{Keep: []string{series.MeasurementLabel}, Others: chart.DropOthers, Types: true})
 	types, fields := map[string]fieldTypes{}, byMeasurement{}
 	for _, one := range found {
-		measurement := nameOf(one, measurementLabel)
+		measurement := plan.NameOf(one, series.MeasurementLabel)
 		if types[measurement] == nil {
 			types[measurement] = fieldTypes{}
 		}
@@ -163,35 +131,35 @@ func (s *session) showFieldKeys(ctx context.Context, st *ql.ShowFieldKeysStateme
 	}
 	for _, one := range found {
 		name, _ := series.CutMark(one.Name)
-		fields.add(one, name, types[nameOf(one, measurementLabel)][name].String())
+		fields.add(one, name, types[plan.NameOf(one, series.MeasurementLabel)][name].String())
 	}
 	return fields.tables(st.Offset, st.Limit, "fieldKey", "fieldType"), err
 }
 
-func (s *session) showTagKeys(ctx context.Context, st *ql.ShowTagKeysStatement) ([]table, error) {
+func (s *session) showTagKeys(ctx context.Context, st *ql.ShowTagKeysStatement) ([]plan.Table, error) {
 	found, err := s.show(ctx, clauses{database: st.Database, from: st.Sources, where: st.Condition}, st.SortFields,
-		chart.Reduction{DropName: true, Keep: []string{measurementLabel}, Others: chart.BlankOthers})
+		chart.Reduction{DropName: true, Keep: []string{series.MeasurementLabel}, Others: chart.BlankOthers})
 	keys := byMeasurement{}
 	for _, one := range found {
-		for key := range tags(one.Device) {
+		for key := range plan.Tags(one.Device) {
 			keys.add(one, key, "")
 		}
 	}
-	return page(keys.tables(st.Offset, st.Limit, "tagKey"), st.SOffset, st.SLimit), err
+	return plan.Page(keys.tables(st.Offset, st.Limit, "tagKey"), st.SOffset, st.SLimit), err
 }
 
-func (s *session) showTagValues(ctx context.Context, st *ql.ShowTagValuesStatement) ([]table, error) {
+func (s *session) showTagValues(ctx context.Context, st *ql.ShowTagValuesStatement) ([]plan.Table, error) {
 	reduce := chart.Reduction{DropName: true}
 	var matches func(key string) bool
 	switch with := st.TagKeyExpr.(type) {
 	case *ql.StringLiteral:
 		matches = func(key string) bool { return key == with.Val }
 		if st.Op == ql.EQ {
-			reduce = onlyLabels(measurementLabel, with.Val)
+			reduce = plan.OnlyLabels(series.MeasurementLabel, with.Val)
 		}
 	case *ql.ListLiteral:
 		matches = func(key string) bool { return slices.Contains(with.Vals, key) }
-		reduce = onlyLabels(append([]string{measurementLabel}, with.Vals...)...)
+		reduce = plan.OnlyLabels(append([]string{series.MeasurementLabel}, with.Vals...)...)
 	case *ql.RegexLiteral:
 		if with != nil {
 			matches = with.Val.MatchString
@@ -204,7 +172,7 @@ func (s *session) showTagValues(ctx context.Context, st *ql.ShowTagValuesStateme
 	found, err := s.show(ctx, clauses{database: st.Database, from: st.Sources, where: st.Condition}, st.SortFields, reduce)
 	values := byMeasurement{}
 	for _, one := range found {
-		for key, value := range tags(one.Device) {
+		for key, value := range plan.Tags(one.Device) {
 			if matches(key) != negated {
 				values.add(one, key, value)
 			}
@@ -218,15 +186,15 @@ var (
 	escapeTag         = strings.NewReplacer(",", `\,`, " ", `\ `, "=", `\=`)
 )
 
-func (s *session) showSeries(ctx context.Context, st *ql.ShowSeriesStatement) ([]table, error) {
+func (s *session) showSeries(ctx context.Context, st *ql.ShowSeriesStatement) ([]plan.Table, error) {
 	found, err := s.show(ctx, clauses{database: st.Database, from: st.Sources, where: st.Condition}, st.SortFields, chart.Reduction{DropName: true})
 	keys := map[string]bool{}
 	for _, one := range found {
-		text := escapeMeasurement.Replace(nameOf(one, measurementLabel))
-		for key, value := range tags(one.Device) {
+		text := escapeMeasurement.Replace(plan.NameOf(one, series.MeasurementLabel))
+		for key, value := range plan.Tags(one.Device) {
 			text += "," + escapeTag.Replace(key) + "=" + escapeTag.Replace(value)
 		}
 		keys[text] = true
 	}
-	return column("", "key", page(slices.Sorted(maps.Keys(keys)), st.Offset, st.Limit)), err
+	return column("", "key", plan.Page(slices.Sorted(maps.Keys(keys)), st.Offset, st.Limit)), err
 }

@@ -6,20 +6,15 @@ import (
 
 	ql "github.com/influxdata/influxql"
 
-	"github.com/shardline/shardline/internal/model/chart"
-	"github.com/shardline/shardline/internal/model/selector"
-	"github.com/shardline/shardline/internal/model/series"
+	"github.com/shardline/shardline/internal/query/plan"
 	"github.com/shardline/shardline/internal/sampling/fold"
 )
 
-// subquery is a statement whose tables are another's series. Each column is a field, and their tags and columns of text are labels.
+// subquery is a statement whose tables are another's series.
 type subquery struct {
+	*plan.Subquery
 	inner *tableSelect
-	keys  []string                   // of its GROUP BY, without those that top and bottom hand down
-	mark  string                     // if not empty, a field that every row has
-	found map[[2]int64][]fold.Series // by the outer range
-	// tangled says that some rows share a time, and are of no one device.
-	tangled bool
+	keys  []string // of its GROUP BY, without those that top and bottom hand down
 }
 
 // takeSubquery replaces a statement's subquery, if it has one, with a measurement that stands for it.
@@ -48,7 +43,7 @@ func (s *session) planSubquery(ctx context.Context, inner, outer *ql.SelectState
 		return nil, err
 	}
 	outer = outer.Clone()
-	windows, err := takeInterval(outer, s.now)
+	windows, err := takeInterval(outer, s.Now)
 	if err != nil {
 		return nil, err
 	}
@@ -68,16 +63,16 @@ func (s *session) planSubquery(ctx context.Context, inner, outer *ql.SelectState
 		return nil, err
 	}
 	read := sel // the outer range decides which fields a wildcard means
-	if _, read.start, read.end, err = s.takeTime(ctx, outer.Condition, outer.Location); err != nil {
+	if _, read.Start, read.End, err = s.takeTime(ctx, outer.Condition, outer.Location); err != nil {
 		return nil, err
 	}
-	windows.inherited = true
+	windows.Inherited = true
 	q, err := s.planTables(ctx, inner, read, windows)
 	if err != nil {
 		return nil, err
 	}
-	sub := &subquery{inner: q, keys: q.keys, found: map[[2]int64][]fold.Series{}}
-	q.sel, q.keys = sel, slices.Compact(slices.Sorted(slices.Values(slices.Concat(q.keys, tagsOfTop(outer)))))
+	sub := &subquery{s.NewSubquery(&q.Statement), q, q.Keys}
+	q.chosen, q.Sel, q.Keys = sel, sel.Selection, slices.Compact(slices.Sorted(slices.Values(slices.Concat(q.Keys, tagsOfTop(outer)))))
 	return sub, nil
 }
 
@@ -100,7 +95,7 @@ func (sub *subquery) integers() map[string]bool {
 	if sub == nil {
 		return nil
 	}
-	return sub.inner.list.integerColumns(sub.inner.st)
+	return sub.inner.compiled.integerColumns(sub.inner.st)
 }
 
 func (l *selectList) integerColumns(st *ql.SelectStatement) map[string]bool {
@@ -114,23 +109,22 @@ func (l *selectList) integerColumns(st *ql.SelectStatement) map[string]bool {
 // markRowsFor gives every row a mark, if a list has no function and names some column or tag of the subquery.
 func (sub *subquery) markRowsFor(list *selectList) {
 	known := sub.schema()
-	if list.functions > 0 || !slices.ContainsFunc(list.inputs, func(in input) bool {
-		_, isTag := known.tags[in.name]
-		return isTag || known.fields[in.name] != ql.Unknown
+	if list.Functions > 0 || !slices.ContainsFunc(list.Inputs, func(in plan.Input) bool {
+		_, isTag := known.tags[in.Name]
+		return isTag || known.fields[in.Name] != ql.Unknown
 	}) {
 		return
 	}
-	sub.mark = "__row__"
-	for known.fields[sub.mark] != ql.Unknown {
-		sub.mark += "_"
+	sub.Mark = "__row__"
+	for known.fields[sub.Mark] != ql.Unknown {
+		sub.Mark += "_"
 	}
 }
 
 func (sub *subquery) schema() schema {
-	known, list := schema{fields: map[string]ql.DataType{}, tags: map[string]struct{}{}}, sub.inner.list
-	for i, name := range sub.inner.st.ColumnNames()[1:] {
-		known.fields[name] = ql.Float
-		if f := list.formulas[i]; len(f) == 1 && list.inputs[int(f[0].Number)].tag {
+	known := schema{fields: map[string]ql.DataType{}, tags: map[string]struct{}{}}
+	for name, isNumber := range sub.Numbers() {
+		if known.fields[name] = ql.Float; !isNumber {
 			known.fields[name] = ql.Tag
 		}
 	}
@@ -138,41 +132,4 @@ func (sub *subquery) schema() schema {
 		known.tags[key] = struct{}{}
 	}
 	return known
-}
-
-// choose returns the series that a scope's selectors match. The subquery reads only its range, but as in InfluxDB all its
-// rows count, even one for a window that begins earlier.
-func (sub *subquery) choose(ctx context.Context, texts []string, start, end int64) ([]fold.Series, error) {
-	all, known := sub.found[[2]int64{start, end}]
-	if !known {
-		q := *sub.inner
-		q.sel.start, q.sel.end, q.outer = max(q.sel.start, start), min(q.sel.end, end), &[2]int64{start, end}
-		tables, err := q.run(ctx)
-		if err != nil {
-			return nil, err
-		}
-		for i := range tables {
-			found, tangled := tables[i].series(q.descending, sub.mark)
-			all, sub.tangled = append(all, found...), sub.tangled || tangled
-		}
-		sub.found[[2]int64{start, end}] = all
-	}
-	selectors := make([]selector.Selector, len(texts))
-	for i, text := range texts {
-		var err error
-		if selectors[i], err = selector.Parse(text); err != nil {
-			return nil, refuse("WHERE: %v", err)
-		}
-	}
-	return slices.DeleteFunc(slices.Clone(all), func(s fold.Series) bool {
-		return !slices.ContainsFunc(selectors, func(sel selector.Selector) bool { return sel.Matches(s.Series) })
-	}), nil
-}
-
-func (sub *subquery) list(ctx context.Context, scope *chart.Scope, reduce chart.Reduction) (names []series.Series, err error) {
-	found, err := sub.choose(ctx, scope.Selectors, scope.Start, scope.End)
-	for _, s := range found {
-		names = append(names, s.Series)
-	}
-	return reduce.Apply(nil, names), err
 }

@@ -11,6 +11,7 @@ import (
 
 	"github.com/shardline/shardline/internal/model/chart"
 	"github.com/shardline/shardline/internal/model/series"
+	"github.com/shardline/shardline/internal/query/plan"
 )
 
 // A name that WHERE compares with text is taken for a tag, which is empty where a series lacks it. But it may be a string
@@ -79,12 +80,12 @@ func requires(e ql.Expr, tag string) bool {
 
 // checkTexts fails unless the names that a statement and its subquery compare with text are tags. It comes after the statement has
 // run, as in the usual case its rows prove that at no cost.
-func (s *session) checkTexts(ctx context.Context, st *ql.SelectStatement, sel selection, tables []table) error {
+func (s *session) checkTexts(ctx context.Context, st *ql.SelectStatement, sel selection, tables []plan.Table) error {
 	texts := sel.texts
 	if sub := sel.from; sub != nil {
 		columns := sub.schema().fields
 		texts = slices.DeleteFunc(slices.Clone(texts), func(t textName) bool { return columns[t.name] == ql.Tag })
-		st, sel = sub.inner.st, sub.inner.sel
+		st, sel = sub.inner.st, sub.inner.chosen
 		texts = append(texts, sel.texts...)
 	}
 	answered := map[string]bool{}
@@ -95,8 +96,8 @@ func (s *session) checkTexts(ctx context.Context, st *ql.SelectStatement, sel se
 	if len(texts) == 0 {
 		return nil
 	}
-	fields, someSeries := oneOf(namesIn(st.Fields)), false
-	for _, labels := range []filter{sel.labels.and(fields), sel.sources.and(fields), sel.sources} { // the cheapest first
+	fields, someSeries := plan.OneOf(namesIn(st.Fields)), false
+	for _, labels := range []plan.Filter{sel.Labels.And(fields), sel.Sources.And(fields), sel.Sources} { // the cheapest first
 		keys, err := s.tagKeys(ctx, labels)
 		if err != nil {
 			return err
@@ -124,12 +125,12 @@ func (t textName) isTag(keys map[string]map[string]bool, answered map[string]boo
 }
 
 // tagKeys returns the labels that each measurement has in some series, at any time.
-func (s *session) tagKeys(ctx context.Context, labels filter) (map[string]map[string]bool, error) {
-	found, err := s.list(ctx, selection{labels: labels, start: math.MinInt64, end: math.MaxInt64},
-		chart.Reduction{DropName: true, Keep: []string{measurementLabel}, Others: chart.BlankOthers})
+func (s *session) tagKeys(ctx context.Context, labels plan.Filter) (map[string]map[string]bool, error) {
+	found, err := s.List(ctx, plan.Selection{Labels: labels, Start: math.MinInt64, End: math.MaxInt64},
+		chart.Reduction{DropName: true, Keep: []string{series.MeasurementLabel}, Others: chart.BlankOthers})
 	keys := map[string]map[string]bool{}
 	for _, one := range found {
-		measurement := nameOf(one, measurementLabel)
+		measurement := plan.NameOf(one, series.MeasurementLabel)
 		if keys[measurement] == nil {
 			keys[measurement] = map[string]bool{}
 		}

@@ -8,6 +8,8 @@ import (
 	"time"
 
 	ql "github.com/influxdata/influxql"
+
+	"github.com/shardline/shardline/internal/query/plan"
 )
 
 var errTimeUnderOr = refuse("a condition on time holds for the whole statement, so it must be joined by AND, not OR: put the tag conditions in parentheses")
@@ -19,7 +21,7 @@ func (s *session) takeTime(ctx context.Context, where ql.Expr, zone *time.Locati
 		return nil, 0, 0, refuse("WHERE joins over %d conditions by AND or OR, or nests as deeply: use a regular expression", maxDepth)
 	}
 	var wrong error
-	release, err := s.front.Prepare(ctx, int64(depth*depth*termBytes/2), func() { rest, start, end, wrong = splitTime(where, s.now, zone) })
+	release, err := s.front.Prepare(ctx, int64(depth*depth*termBytes/2), func() { rest, start, end, wrong = splitTime(where, s.Now, zone) })
 	if err != nil {
 		return nil, 0, 0, err
 	}
@@ -38,10 +40,10 @@ func splitTime(where ql.Expr, now time.Time, zone *time.Location) (rest ql.Expr,
 	}
 	start, end = math.MinInt64, math.MaxInt64
 	if !span.Min.IsZero() {
-		start = nanos(span.Min)
+		start = plan.Nanos(span.Min)
 	}
 	if !span.Max.IsZero() {
-		end = nanos(span.Max.Add(time.Nanosecond)) // InfluxQL's ranges include their end
+		end = plan.Nanos(span.Max.Add(time.Nanosecond)) // InfluxQL's ranges include their end
 	}
 	return rest, start, end, nil
 }

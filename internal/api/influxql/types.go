@@ -8,6 +8,7 @@ import (
 
 	"github.com/shardline/shardline/internal/model/chart"
 	"github.com/shardline/shardline/internal/model/series"
+	"github.com/shardline/shardline/internal/query/plan"
 )
 
 // fieldTypes has the type of each field. As in InfluxDB, one series of floats makes a field of floats.
@@ -33,14 +34,14 @@ func (s *session) integersIn(ctx context.Context, sel selection, where ql.Expr) 
 		return nil, nil
 	}
 	if sel.from == nil {
-		return s.storedIntegers(ctx, sel, sel.where.fields())
+		return s.storedIntegers(ctx, sel, sel.Where.Fields())
 	}
 	inner := sel.from.inner
-	stored, err := s.storedIntegers(ctx, inner.sel.within(sel), namesIn(inner.st.Fields))
+	stored, err := s.storedIntegers(ctx, inner.chosen.within(sel), namesIn(inner.st.Fields))
 	if err != nil {
 		return nil, err
 	}
-	list, err := parseSelectList(inner.st, inner.interval, stored)
+	list, err := parseSelectList(inner.st, inner.Interval, stored)
 	if err != nil {
 		return nil, err
 	}
@@ -52,9 +53,9 @@ func (s *session) storedIntegers(ctx context.Context, sel selection, names []str
 	if len(names) == 0 {
 		return nil, nil
 	}
-	sel = sel.wholeWeeks()
-	sel.labels = sel.sources.and(oneOf(names))
-	found, err := s.list(ctx, sel, chart.Reduction{Others: chart.DropOthers, Types: true})
+	weeks := sel.WholeWeeks()
+	weeks.Labels = sel.Sources.And(plan.OneOf(names))
+	found, err := s.List(ctx, weeks, chart.Reduction{Others: chart.DropOthers, Types: true})
 	types, integers := fieldTypes{}, map[string]bool{}
 	for _, one := range found {
 		types.add(one.Name)
@@ -77,6 +78,6 @@ func namesIn(node ql.Node) (names []string) {
 
 // within returns a subquery's selection, cut to the range of its statement's.
 func (sel selection) within(outer selection) selection {
-	sel.start, sel.end = max(sel.start, outer.start), min(sel.end, outer.end)
+	sel.Start, sel.End = max(sel.Start, outer.Start), min(sel.End, outer.End)
 	return sel
 }

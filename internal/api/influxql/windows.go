@@ -1,24 +1,17 @@
 package influxql
 
 import (
-	"context"
 	"time"
 	_ "time/tzdata" // the parser must know every zone, whatever its machine has
 
 	ql "github.com/influxdata/influxql"
 
-	"github.com/shardline/shardline/internal/model/chart"
 	"github.com/shardline/shardline/internal/model/zones"
+	"github.com/shardline/shardline/internal/query/plan"
 )
 
-// interval is GROUP BY time(every, offset). Its zero value is no such clause.
-type interval struct {
-	every, offset time.Duration
-	inherited     bool // by a subquery
-}
-
 // takeInterval removes time() from a statement's GROUP BY.
-func takeInterval(st *ql.SelectStatement, now time.Time) (in interval, err error) {
+func takeInterval(st *ql.SelectStatement, now time.Time) (in plan.Interval, err error) {
 	var rest ql.Dimensions
 	for _, d := range st.Dimensions {
 		call, ok := ql.Reduce(d.Expr, &ql.NowValuer{Now: now, Location: st.Location}).(*ql.Call)
@@ -26,22 +19,22 @@ func takeInterval(st *ql.SelectStatement, now time.Time) (in interval, err error
 			rest = append(rest, d)
 			continue
 		}
-		if in.every != 0 || len(call.Args) < 1 || len(call.Args) > 2 {
+		if in.Every != 0 || len(call.Args) < 1 || len(call.Args) > 2 {
 			return in, refuse("GROUP BY takes one time(), with a duration and optionally an offset")
 		}
 		every, ok := call.Args[0].(*ql.DurationLiteral)
 		if !ok || every.Val <= 0 {
 			return in, refuse("GROUP BY time() needs a positive duration, such as 10m")
 		}
-		in.every = every.Val
+		in.Every = every.Val
 		if len(call.Args) == 1 {
 			continue
 		}
 		switch offset := call.Args[1].(type) {
 		case *ql.DurationLiteral:
-			in.offset = offset.Val % in.every
+			in.Offset = offset.Val % in.Every
 		case *ql.TimeLiteral:
-			in.offset = offset.Val.Sub(offset.Val.Truncate(in.every))
+			in.Offset = offset.Val.Sub(offset.Val.Truncate(in.Every))
 		default:
 			return in, refuse("the offset of GROUP BY time() must be a duration or now()")
 		}
@@ -64,16 +57,4 @@ func useOwnZones(st *ql.SelectStatement) (err error) {
 		}
 	}
 	return err
-}
-
-// windows returns the division of [start, end). With a zone, the windows go by its clocks. release gives back their memory.
-func (s *session) windows(ctx context.Context, in interval, start, end int64, zone *time.Location) (w chart.Windows, release func(), err error) {
-	var wrong error
-	c := chart.Calendar{Every: in.every, Offset: in.offset, Zone: zone}
-	release, err = s.front.Prepare(ctx, c.Bytes(start, end), func() { w, wrong = c.Windows(start, end) })
-	if wrong != nil {
-		release()
-		return w, nil, refuse("GROUP BY time() with tz(): %v", wrong)
-	}
-	return w, release, err
 }

@@ -1,97 +1,70 @@
-package influxql
+package plan
 
 import (
-	"cmp"
 	"math"
 	"time"
-
-	ql "github.com/influxdata/influxql"
 
 	"github.com/shardline/shardline/internal/base/exact"
 	"github.com/shardline/shardline/internal/model/chart"
 )
 
-// transform is a function that goes along a group's values, in the statement's order.
-type transform struct {
+// Transform is a function that goes along a group's values, in the statement's order.
+type Transform struct {
 	// start returns what is called for each point in turn, and says whether that gets a row.
 	start      func(argument int64) func(chart.Point) (v float64, ok bool)
-	takes      argumentKind
-	keepsWhole bool
+	Takes      ArgumentKind
+	KeepsWhole bool
 	anyOrder   bool // the last row of each time does not depend on the order of its points
-	looksBack  bool // it reads one window before the range, as in InfluxDB
+	LooksBack  bool // it reads one window before the range, as in InfluxDB
 }
 
-type argumentKind uint8
+type ArgumentKind uint8
 
 const (
-	nothing    argumentKind = iota
-	perWindow               // a unit, by default the windows' length or else a second
-	perNano                 // a unit, by default a nanosecond
-	someValues              // how many
+	Nothing    ArgumentKind = iota
+	PerWindow               // a unit, by default the windows' length or else a second
+	PerNano                 // a unit, by default a nanosecond
+	SomeValues              // how many
 )
 
-var transforms = map[string]transform{
-	"difference":              {start: changes(false), keepsWhole: true, looksBack: true},
-	"non_negative_difference": {start: changes(true), keepsWhole: true, looksBack: true},
-	"derivative":              {start: changes(false), takes: perWindow, looksBack: true},
-	"non_negative_derivative": {start: changes(true), takes: perWindow, looksBack: true},
-	"elapsed":                 {start: elapsed, takes: perNano, looksBack: true, anyOrder: true},
-	"moving_average":          {start: running, takes: someValues, looksBack: true},
-	"cumulative_sum":          {start: running, keepsWhole: true, anyOrder: true},
+// Transforms has them by name.
+var Transforms = map[string]Transform{
+	"difference":              {start: changes(false), KeepsWhole: true, LooksBack: true},
+	"non_negative_difference": {start: changes(true), KeepsWhole: true, LooksBack: true},
+	"derivative":              {start: changes(false), Takes: PerWindow, LooksBack: true},
+	"non_negative_derivative": {start: changes(true), Takes: PerWindow, LooksBack: true},
+	"elapsed":                 {start: elapsed, Takes: PerNano, LooksBack: true, anyOrder: true},
+	"moving_average":          {start: running, Takes: SomeValues, LooksBack: true},
+	"cumulative_sum":          {start: running, KeepsWhole: true, anyOrder: true},
 }
 
 // stageNanos is about the most that a stage takes for a value.
 const stageNanos = 60
 
-// stage is a transform with its argument.
-type stage struct {
-	transform
-	argument int64
-}
-
-func parseStage(c *ql.Call, every time.Duration) (stage, error) {
-	s, args := stage{transform: transforms[c.Name]}, c.Args[1:]
-	ok, want := len(args) == 0, "no second argument"
-	switch s.takes {
-	case perWindow, perNano:
-		unit := time.Nanosecond
-		if s.takes == perWindow {
-			unit = cmp.Or(every, time.Second)
-		}
-		unit, ok = unitOf(args, unit)
-		s.argument, want = int64(unit), "a unit such as 1s for its second argument, or none"
-	case someValues:
-		if len(args) == 1 {
-			if n, isNumber := args[0].(*ql.IntegerLiteral); isNumber {
-				s.argument = n.Val
-			}
-		}
-		ok, want = s.argument > 1, "a number of values, of at least 2, for its second argument"
-	}
-	if !ok {
-		return s, refuse("%.200s is not supported: %s takes %s", c.String(), c.Name, want)
-	}
-	return s, nil
+// Stage is a transform with its argument.
+type Stage struct {
+	Transform
+	Argument int64
 }
 
 // refuseSharedTimes fails if a raw field's first stage would depend on which of two series comes first at some time.
 // InfluxDB takes any, and so gives the changes of no series.
-func (in *input) refuseSharedTimes(p points) error {
-	if in.reducer != allPoints || in.stages[0].anyOrder {
+func (in *Input) refuseSharedTimes(p points) error {
+	if in.Reducer != AllPoints || in.Stages[0].anyOrder {
 		return nil
 	}
 	for i := 1; i < len(p.t); i++ {
 		if p.t[i] == p.t[i-1] && p.v[i] != p.v[i-1] {
 			return refuse("%.200s goes along one line, and its group has several values at %s: add GROUP BY *, or take an aggregate with GROUP BY time()",
-				in.text, time.Unix(0, p.t[i]).UTC().Format(time.RFC3339Nano))
+				in.Text, time.Unix(0, p.t[i]).UTC().Format(time.RFC3339Nano))
 		}
 	}
 	return nil
 }
 
 // apply passes over nulls, and works in place.
-func (s stage) apply(p points) points {
-	next, out := s.start(s.argument), points{p.t[:0], p.v[:0]}
+func (s Stage) apply(p points) points {
+	next, out := s.start(s.Argument), points{p.t[:0], p.v[:0]}
 	for i, x := range p.v {
 		if math.IsNaN(x) {
 			continue

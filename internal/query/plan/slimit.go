@@ -1,4 +1,4 @@
-package influxql
+package plan
 
 import (
 	"context"
@@ -7,8 +7,6 @@ import (
 	"strings"
 	"time"
 
-	ql "github.com/influxdata/influxql"
-
 	"github.com/shardline/shardline/internal/model/series"
 )
 
@@ -16,28 +14,30 @@ import (
 //
 // As in InfluxDB, they count within a measurement, and a group takes a place if it has any field in the weeks that
 // the range touches. So the panels of a board agree on their groups, whatever they select.
-func (s *session) limitGroups(ctx context.Context, st *ql.SelectStatement, sel selection, keys []string) (leftOut func(series.Series) bool, err error) {
-	if st.SLimit == 0 && st.SOffset == 0 {
+func (s *Session) limitGroups(ctx context.Context, p Paging, sel Selection, keys []string) (leftOut func(series.Series) bool, err error) {
+	if p.GroupLimit == 0 && p.GroupOffset == 0 {
 		return func(series.Series) bool { return false }, nil
 	}
-	found, err := s.list(ctx, sel.wholeWeeks(), onlyLabels(append([]string{measurementLabel}, keys...)...))
+	found, err := s.List(ctx, sel.WholeWeeks(), OnlyLabels(append([]string{series.MeasurementLabel}, keys...)...))
 	if err != nil {
 		return nil, err
 	}
 	all := map[string]map[string]bool{} // by measurement and rank
 	for _, one := range found {
-		name := nameOf(one, measurementLabel)
+		name := NameOf(one, series.MeasurementLabel)
 		if all[name] == nil {
 			all[name] = map[string]bool{}
 		}
 		all[name][rank(one.Device, keys)] = false
 	}
 	for _, chosen := range all {
-		for _, group := range page(slices.Sorted(maps.Keys(chosen)), st.SOffset, st.SLimit) {
+		for _, group := range Page(slices.Sorted(maps.Keys(chosen)), p.GroupOffset, p.GroupLimit) {
 			chosen[group] = true
 		}
 	}
-	return func(one series.Series) bool { return !all[nameOf(one, measurementLabel)][rank(one.Device, keys)] }, nil
+	return func(one series.Series) bool {
+		return !all[NameOf(one, series.MeasurementLabel)][rank(one.Device, keys)]
+	}, nil
 }
 
 // rank returns the text by which InfluxDB orders groups for SLIMIT: the keys that a group has, and then their values.
@@ -52,11 +52,11 @@ func rank(d series.Device, keys []string) string {
 	return strings.Join(append(present, values...), "|")
 }
 
-// wholeWeeks widens the range to Mondays in UTC, where InfluxDB's shards begin by default.
-func (sel selection) wholeWeeks() selection {
+// WholeWeeks widens the range to Mondays in UTC, where InfluxDB's shards begin by default.
+func (sel Selection) WholeWeeks() Selection {
 	const week = 7 * 24 * time.Hour
-	if sel.start < sel.end && sel.from == nil {
-		sel.start, sel.end = nanos(time.Unix(0, sel.start).Truncate(week)), nanos(time.Unix(0, sel.end-1).Truncate(week).Add(week))
+	if sel.Start < sel.End && sel.Over == nil {
+		sel.Start, sel.End = Nanos(time.Unix(0, sel.Start).Truncate(week)), Nanos(time.Unix(0, sel.End-1).Truncate(week).Add(week))
 	}
 	return sel
 }

@@ -1,4 +1,4 @@
-package influxql
+package plan
 
 import (
 	"context"
@@ -11,7 +11,7 @@ import (
 
 // fitToRange turns lines that the grid drew for a wider range into lines of the range that was asked for. It drops the picks
 // outside it, and adds those that the wider range passed over: the first and last point, and by M4 those of the two columns that it cuts.
-func (s *session) fitToRange(ctx context.Context, req *chart.Request, lines []chart.Line) error {
+func (s *Session) fitToRange(ctx context.Context, req *chart.Request, lines []chart.Line) error {
 	drawn := req.Drawn()
 	if len(lines) == 0 || drawn.Start == req.Start && drawn.End == req.End {
 		return nil

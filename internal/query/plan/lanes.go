@@ -1,4 +1,4 @@
-package influxql
+package plan
 
 import (
 	"fmt"
@@ -16,7 +16,7 @@ const laneLabel = "__lane__"
 
 // series returns a table's values that are not null, and a series named mark, unless that is empty, which has every row.
 // It reports whether rows had to be parted that are of no one device.
-func (tb *table) series(descending bool, mark string) (all []fold.Series, tangled bool) {
+func (tb *Table) series(descending bool, mark string) (all []fold.Series, tangled bool) {
 	type lane struct {
 		text   string
 		number int
@@ -26,12 +26,12 @@ func (tb *table) series(descending bool, mark string) (all []fold.Series, tangle
 		names = append(slices.Clone(names), mark)
 	}
 	first, used := map[lane]int{}, map[string]int{} // the place of each lane in all, and how many rows a text has had at this time
-	for k, before := 0, int64(0); k < len(tb.t); k++ {
+	for k, before := 0, int64(0); k < len(tb.T); k++ {
 		row := k
 		if descending {
-			row = len(tb.t) - 1 - k
+			row = len(tb.T) - 1 - k
 		}
-		t, l := tb.t[row], lane{text: tb.text(row)}
+		t, l := tb.T[row], lane{text: tb.text(row)}
 		if tb.devices != nil {
 			l.number = tb.devices[row]
 		} else {
@@ -49,9 +49,9 @@ func (tb *table) series(descending bool, mark string) (all []fold.Series, tangle
 				all = append(all, fold.Series{Series: series.Series{Name: name, Device: device}})
 			}
 		}
-		for i, c := range tb.cells {
-			if s := &all[at+i]; c.text == nil && !math.IsNaN(c.v[row]-c.v[row]) {
-				s.T, s.V = append(s.T, t), append(s.V, c.v[row])
+		for i, c := range tb.Cells {
+			if s := &all[at+i]; c.Text == nil && !math.IsNaN(c.V[row]-c.V[row]) {
+				s.T, s.V = append(s.T, t), append(s.V, c.V[row])
 			}
 		}
 		if s := &all[at+len(names)-1]; mark != "" {
@@ -62,27 +62,27 @@ func (tb *table) series(descending bool, mark string) (all []fold.Series, tangle
 }
 
 // text joins a row's columns of text.
-func (tb *table) text(row int) string {
+func (tb *Table) text(row int) string {
 	var text strings.Builder
-	for _, c := range tb.cells {
-		if c.text != nil {
-			text.WriteString(c.text[row] + "\xff")
+	for _, c := range tb.Cells {
+		if c.Text != nil {
+			text.WriteString(c.Text[row] + "\xff")
 		}
 	}
 	return text.String()
 }
 
-func (tb *table) device(row, lane int) series.Device {
+func (tb *Table) device(row, lane int) series.Device {
 	labels := maps.Clone(tb.Tags)
-	labels[measurementLabel], labels[laneLabel] = tb.Name, fmt.Sprintf("%08d", lane) // so that lanes sort in order
-	if tb.origins != nil {                                                           // the statement cannot see these, but a fold needs them to find series that take turns
-		for name, value := range tags(tb.origins[lane]) {
+	labels[series.MeasurementLabel], labels[laneLabel] = tb.Name, fmt.Sprintf("%08d", lane) // so that lanes sort in order
+	if tb.origins != nil {                                                                  // the statement cannot see these, but a fold needs them to find series that take turns
+		for name, value := range Tags(tb.origins[lane]) {
 			labels[laneLabel+name] = value
 		}
 	}
-	for i, c := range tb.cells {
-		if c.text != nil {
-			labels[tb.Columns[1+i]] = c.text[row]
+	for i, c := range tb.Cells {
+		if c.Text != nil {
+			labels[tb.Columns[1+i]] = c.Text[row]
 		}
 	}
 	maps.DeleteFunc(labels, func(_, value string) bool { return value == "" })

@@ -1,4 +1,4 @@
-package influxql
+package plan
 
 import (
 	"cmp"
@@ -8,18 +8,16 @@ import (
 	"math"
 	"slices"
 
-	ql "github.com/influxdata/influxql"
-
 	"github.com/shardline/shardline/internal/model/chart"
+	"github.com/shardline/shardline/internal/model/formula"
 	"github.com/shardline/shardline/internal/model/series"
 	"github.com/shardline/shardline/internal/sampling/fold"
 )
 
 // aggregation is a SELECT of functions in progress.
 type aggregation struct {
-	*tableSelect
+	*Statement
 	windows chart.Windows
-	fill    filling
 	groups  groups[reduced]
 	held    int             // values in those
 	fields  map[string]bool // that exist, which fill(number) must know
@@ -33,30 +31,31 @@ type reduced struct {
 	values []fold.Value
 }
 
-func (s *session) selectAggregates(ctx context.Context, q *tableSelect) ([]table, error) {
-	a := &aggregation{tableSelect: q, fill: fillingOf(q.st), groups: groups[reduced]{}, fields: map[string]bool{}}
-	if q.interval.every > 0 && q.sel.end == math.MaxInt64 {
-		q.sel.end = s.now.UnixNano() + 1
+func (s *Session) selectAggregates(ctx context.Context, q *Statement) ([]Table, error) {
+	a := &aggregation{Statement: q, groups: groups[reduced]{}, fields: map[string]bool{}}
+	if q.Interval.Every > 0 && q.Sel.End == math.MaxInt64 {
+		q.Sel.End = s.Now.UnixNano() + 1
 	}
-	if q.sel.start >= q.sel.end {
+	if q.Sel.Start >= q.Sel.End {
 		return nil, nil
 	}
 	var names []string
-	widest := q.sel
-	for _, in := range q.list.inputs {
-		if start, end := a.rangeOf(&in, len(in.stages)); !in.tag {
-			names, widest.start, widest.end = append(names, in.name), min(widest.start, start), max(widest.end, end)
+	widest := q.Sel
+	for _, in := range q.List.Inputs {
+		if start, end := a.rangeOf(&in, len(in.Stages)); !in.Tag {
+			names, widest.Start, widest.End = append(names, in.Name), min(widest.Start, start), max(widest.End, end)
 		}
 	}
 	if err := a.refuseTopByField(ctx); err != nil {
 		return nil, err
 	}
 	start, err := a.zonedStart(ctx, widest, names)
-	if err != nil || start >= widest.end {
+	if err != nil || start >= widest.End {
 		return nil, err
 	}
 	var release func()
-	a.windows, release, err = s.windows(ctx, q.interval, start, widest.end, q.st.Location)
+	calendar := chart.Calendar{Every: q.Interval.Every, Offset: q.Interval.Offset, Zone: q.Zone}
+	a.windows, release, err = divide(ctx, s.prepare, calendar, start, widest.End, "GROUP BY time() with tz()")
 	if err != nil {
 		return nil, err
 	}
@@ -74,10 +73,10 @@ func (s *session) selectAggregates(ctx context.Context, q *tableSelect) ([]table
 
 // refuseTopByField fails for top(a, b, 3) if b is a field, which would be taken for a tag that no series has.
 func (a *aggregation) refuseTopByField(ctx context.Context) error {
-	in := &a.list.inputs[0]
-	fields, err := a.session.fieldsAmong(ctx, a.sel.wholeWeeks(), in.untyped)
+	in := &a.List.Inputs[0]
+	fields, err := a.session.FieldsAmong(ctx, a.Sel.WholeWeeks(), in.Untyped)
 	if len(fields) > 0 {
-		return refuse("%s() takes tags after its field, and %q is a field; for a tag of that name write %[2]q::tag", in.reducer.Op, fields[0])
+		return refuse("%s() takes tags after its field, and %q is a field; for a tag of that name write %[2]q::tag", in.Reducer.Op, fields[0])
 	}
 	return err
 }
@@ -85,10 +84,10 @@ func (a *aggregation) refuseTopByField(ctx context.Context) error {
 // reach returns the most windows before its range whose points InfluxDB reads for a statement: one, or as many as a moving average has.
 func (a *aggregation) reach() int {
 	most := int64(1)
-	for _, in := range a.list.inputs {
-		for _, s := range in.stages {
-			if s.takes == someValues {
-				most = max(most, min(s.argument, maxTerms))
+	for _, in := range a.List.Inputs {
+		for _, s := range in.Stages {
+			if s.Takes == SomeValues {
+				most = max(most, min(s.Argument, formula.MaxSteps))
 			}
 		}
 	}
@@ -97,12 +96,12 @@ func (a *aggregation) reach() int {
 
 // rangeOf returns the statement's range, with a window more for each stage that looks back, up to so many. A subquery stays within
 // the outer range.
-func (a *aggregation) rangeOf(in *input, most int) (start, end int64) {
-	start, end = a.sel.start, a.sel.end
-	for _, s := range in.stages {
-		switch every := int64(a.interval.every); {
-		case !s.looksBack || in.reducer == allPoints || most == 0:
-		case a.descending:
+func (a *aggregation) rangeOf(in *Input, most int) (start, end int64) {
+	start, end = a.Sel.Start, a.Sel.End
+	for _, s := range in.Stages {
+		switch every := int64(a.Interval.Every); {
+		case !s.LooksBack || in.Reducer == AllPoints || most == 0:
+		case a.Descending:
 			end, most = min(end, math.MaxInt64-every)+every, most-1
 		default:
 			start, most = max(start, math.MinInt64+every)-every, most-1
@@ -116,11 +115,11 @@ func (a *aggregation) rangeOf(in *input, most int) (start, end int64) {
 
 // findFields completes a.fields. Under fill(number), a function whose type is its field's stays null if the sources lack that field.
 func (a *aggregation) findFields(ctx context.Context, names []string) error {
-	if a.fill.option != ql.NumberFill || len(a.groups) == 0 {
+	if a.Fill.Option != FillNumber || len(a.groups) == 0 {
 		return nil
 	}
 	unseen := slices.DeleteFunc(names, func(name string) bool { return a.fields[name] })
-	found, err := a.session.fieldsAmong(ctx, a.sel.wholeWeeks(), unseen)
+	found, err := a.session.FieldsAmong(ctx, a.Sel.WholeWeeks(), unseen)
 	for _, name := range found {
 		a.fields[name] = true
 	}
@@ -129,15 +128,15 @@ func (a *aggregation) findFields(ctx context.Context, names []string) error {
 
 // zonedStart returns where windows must be worked out from. A zone's cannot reach back to the start of time, and a subquery's
 // first row may lie before the range.
-func (a *aggregation) zonedStart(ctx context.Context, sel selection, names []string) (int64, error) {
-	if sel.start > math.MinInt64 && sel.from == nil || a.interval.every == 0 || a.st.Location == nil {
-		return sel.start, nil
+func (a *aggregation) zonedStart(ctx context.Context, sel Selection, names []string) (int64, error) {
+	if sel.Start > math.MinInt64 && sel.Over == nil || a.Interval.Every == 0 || a.Zone == nil {
+		return sel.Start, nil
 	}
-	sel.where = condition{}
+	sel.Where = Condition{}
 	rows, err := a.session.fold(ctx, sel, names, fold.Spec{Reducers: fold.ReducersOf(chart.SetOf(chart.First))})
-	start := sel.start
+	start := sel.Start
 	if start == math.MinInt64 {
-		start = sel.end
+		start = sel.End
 	}
 	for _, row := range rows {
 		start = min(start, row.Columns[0][0].T)
@@ -160,9 +159,9 @@ func (a *aggregation) questions() []*question {
 	}
 	var passes []pass
 	inputs, reach := map[pass][]int{}, a.reach()
-	for i := range a.list.inputs {
-		if in := &a.list.inputs[i]; !in.tag {
-			p := pass{name: in.name, raw: in.reducer == allPoints}
+	for i := range a.List.Inputs {
+		if in := &a.List.Inputs[i]; !in.Tag {
+			p := pass{name: in.Name, raw: in.Reducer == AllPoints}
 			if p.start, p.end = a.rangeOf(in, reach); inputs[p] == nil {
 				passes = append(passes, p)
 			}
@@ -172,13 +171,13 @@ func (a *aggregation) questions() []*question {
 	var all []*question
 	known := map[string]*question{}
 	for _, p := range passes {
-		spec := fold.Spec{By: a.sel.groupLabels(a.keys)}
+		spec := fold.Spec{By: a.Sel.groupLabels(a.Keys)}
 		var columns [][]int
 		for _, i := range inputs[p] {
-			in := &a.list.inputs[i]
-			r := in.reducer
-			if len(in.per) > 0 {
-				r, spec.By = fold.Reducer{Op: map[fold.Op]fold.Op{fold.Top: "max", fold.Bottom: "min"}[r.Op]}, append(spec.By, in.per...)
+			in := &a.List.Inputs[i]
+			r := in.Reducer
+			if len(in.Per) > 0 {
+				r, spec.By = fold.Reducer{Op: map[fold.Op]fold.Op{fold.Top: "max", fold.Bottom: "min"}[r.Op]}, append(spec.By, in.Per...)
 			}
 			at := slices.Index(spec.Reducers, r)
 			if at < 0 {
@@ -200,8 +199,8 @@ func (a *aggregation) questions() []*question {
 }
 
 func (a *aggregation) ask(ctx context.Context, q *question) error {
-	sel := a.sel
-	sel.start, sel.end = q.start, q.end
+	sel := a.Sel
+	sel.Start, sel.End = q.start, q.end
 	rows, err := a.session.fold(ctx, sel, slices.Sorted(maps.Keys(q.inputs)), q.spec)
 	if err != nil {
 		return err
@@ -211,7 +210,7 @@ func (a *aggregation) ask(ctx context.Context, q *question) error {
 	}
 	for _, row := range rows {
 		a.fields[row.Series.Name] = true
-		g, err := a.groups.of(a.tableSelect, row.Series)
+		g, err := a.groups.of(a.Statement, row.Series)
 		if err != nil {
 			return err
 		}
@@ -229,37 +228,37 @@ func (a *aggregation) ask(ctx context.Context, q *question) error {
 
 // columns returns the times and the inputs of one group.
 func (a *aggregation) columns(members []reduced) (f frame, err error) {
-	all := make([]points, len(a.list.inputs))
-	if op := a.list.inputs[0].reducer.Op; op == fold.Top || op == fold.Bottom {
+	all := make([]points, len(a.List.Inputs))
+	if op := a.List.Inputs[0].Reducer.Op; op == fold.Top || op == fold.Bottom {
 		a.best(all, members)
 	} else {
 		for _, m := range members {
-			all[m.input] = a.points(&a.list.inputs[m.input], m.values)
+			all[m.input] = a.points(&a.List.Inputs[m.input], m.values)
 		}
 	}
 	for i := range all {
-		if all[i], err = a.rows(all[i], &a.list.inputs[i]); err != nil {
+		if all[i], err = a.rows(all[i], &a.List.Inputs[i]); err != nil {
 			return f, err
 		}
 	}
-	t := unite(all, a.descending)
+	t := unite(all, a.Descending)
 	if err := a.session.spend(len(t), len(all)); err != nil {
 		return f, err
 	}
 	for i, p := range all {
-		in, absent := &a.list.inputs[i], math.NaN()
-		if in.hasOwnType() || a.fields[in.name] {
-			absent = whole(a.fill.number, in.whole)
+		in, absent := &a.List.Inputs[i], math.NaN()
+		if in.hasOwnType() || a.fields[in.Name] {
+			absent = whole(a.Fill.Number, in.Whole)
 		}
-		c := cells{v: p.at(t, a.descending, absent)}
-		if a.fill.option == ql.PreviousFill && len(p.t) < len(t) { // the rows that only other inputs have
-			a.fill.apply(c.v, false, false)
+		c := Cells{V: p.at(t, a.Descending, absent)}
+		if a.Fill.Option == FillPrevious && len(p.t) < len(t) { // the rows that only other inputs have
+			a.Fill.apply(c.V, false, false)
 		}
-		if in.tag {
-			for _, place := range c.v {
-				c.text = append(c.text, series.Value(a.devices[int(place)], in.name))
+		if in.Tag {
+			for _, place := range c.V {
+				c.Text = append(c.Text, series.Value(a.devices[int(place)], in.Name))
 			}
-			c.v = nil
+			c.V = nil
 		}
 		f.inputs = append(f.inputs, c)
 	}
@@ -268,12 +267,12 @@ func (a *aggregation) columns(members []reduced) (f frame, err error) {
 }
 
 // points gives an input's values the times that InfluxDB shows for them.
-func (a *aggregation) points(in *input, values []fold.Value) (p points) {
-	op, single := in.reducer.Op, a.windows.Single()
+func (a *aggregation) points(in *Input, values []fold.Value) (p points) {
+	op, single := in.Reducer.Op, a.windows.Single()
 	if op == fold.Distinct {
 		values = slices.Clone(values)
 		within := 1
-		if a.descending { // the windows will be reversed, and their values are to stay in order
+		if a.Descending { // the windows will be reversed, and their values are to stay in order
 			within = -1
 		}
 		slices.SortStableFunc(values, func(a, b fold.Value) int {
@@ -283,12 +282,12 @@ func (a *aggregation) points(in *input, values []fold.Value) (p points) {
 	for _, v := range values {
 		t := v.Window
 		switch {
-		case in.reducer == allPoints, single && reducers[op].selects && a.list.functions == 1:
+		case in.Reducer == AllPoints, single && Reducers[op].selects && a.List.Functions == 1:
 			t = v.T
-		case single && (op == fold.Integral || a.sel.start == math.MinInt64):
+		case single && (op == fold.Integral || a.Sel.Start == math.MinInt64):
 			t = 0
 		case single:
-			t = a.sel.start
+			t = a.Sel.Start
 		}
 		if op != fold.Integral || !single || v.T != t { // InfluxDB drops a window that ends the points at its start
 			p.t, p.v = append(p.t, t), append(p.v, v.V)
@@ -311,7 +310,7 @@ func (a *aggregation) best(all []points, members []reduced) {
 			found = append(found, candidate{v, i})
 		}
 	}
-	r, sign := a.list.inputs[0].reducer, 1
+	r, sign := a.List.Inputs[0].Reducer, 1
 	if r.Op == fold.Top {
 		sign = -1
 	}
@@ -334,7 +333,7 @@ func (a *aggregation) best(all []points, members []reduced) {
 
 // rows puts an input in the statement's order, fills it, takes it through its stages, and applies LIMIT and OFFSET, which
 // count for each input.
-func (a *aggregation) rows(p points, in *input) (points, error) {
+func (a *aggregation) rows(p points, in *Input) (points, error) {
 	if len(p.t) == 0 {
 		return p, nil
 	}
@@ -346,31 +345,31 @@ func (a *aggregation) rows(p points, in *input) (points, error) {
 	if first == math.MinInt64 || p.t[0] < first {
 		first = p.t[0]
 	}
-	if a.descending {
+	if a.Descending {
 		slices.Reverse(p.t)
 		slices.Reverse(p.v)
 	}
-	if how, known := reducers[in.reducer.Op]; known && !how.unfilled && !a.windows.Single() && a.fill.option != ql.NoFill {
+	if how, known := Reducers[in.Reducer.Op]; known && !how.unfilled && !a.windows.Single() && a.Fill.Option != FillNone {
 		if n := a.windows.Touched(first, end-1, maxCells+1); n > int64(maxCells-a.session.cells) {
 			return p, errTooManyCells
 		}
 		t := windowStarts(&a.windows, first, end-1)
-		if a.descending {
+		if a.Descending {
 			slices.Reverse(t)
 		}
-		filled := points{t, p.at(t, a.descending, math.NaN())}
-		a.fill.apply(filled.v, in.counts(), in.wholeWindows)
+		filled := points{t, p.at(t, a.Descending, math.NaN())}
+		a.Fill.apply(filled.v, in.Counts(), in.WholeWindows)
 		start, _ = a.windows.Of(start)
-		p = filled.from(start, p, a.descending)
+		p = filled.from(start, p, a.Descending)
 	}
 	made := len(p.t)
-	if err := a.session.spendWork(made, stageNanos*int64(len(in.stages))); err != nil {
+	if err := a.session.spendWork(made, stageNanos*int64(len(in.Stages))); err != nil {
 		return p, err
 	}
-	for _, s := range in.stages {
+	for _, s := range in.Stages {
 		p = s.apply(p)
 	}
-	kept := points{page(p.t, a.st.Offset, a.st.Limit), page(p.v, a.st.Offset, a.st.Limit)}
+	kept := points{Page(p.t, a.Paging.Offset, a.Paging.Limit), Page(p.v, a.Paging.Offset, a.Paging.Limit)}
 	if dropped := made - len(kept.t); dropped > 0 { // they were work too
 		return points{slices.Clone(kept.t), slices.Clone(kept.v)}, a.session.spend(dropped, 1)
 	}

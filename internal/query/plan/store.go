@@ -1,4 +1,4 @@
-package influxql
+package plan
 
 import (
 	"context"
@@ -85,38 +85,38 @@ func (r *reader) names(ctx context.Context, scope *chart.Scope, limit int) ([]se
 }
 
 // fold reduces some fields of a selection, in the store or in its subquery's rows.
-func (s *session) fold(ctx context.Context, sel selection, names []string, spec fold.Spec) ([]fold.Row, error) {
-	spec.Where, spec.Operands = sel.where.formula, sel.where.operands
+func (s *Session) fold(ctx context.Context, sel Selection, names []string, spec fold.Spec) ([]fold.Row, error) {
+	spec.Where, spec.Operands = sel.Where.Formula, sel.Where.Operands
 	if len(spec.Operands) > 0 {
 		spec.Fields = names
 	}
-	sel.labels = sel.labels.and(oneOf(append(sel.where.fields(), names...)))
+	sel.Labels = sel.Labels.And(OneOf(append(sel.Where.Fields(), names...)))
 	scope, err := s.scope(sel)
 	if scope == nil {
 		return nil, err
 	}
-	if sel.from == nil {
+	if sel.Over == nil {
 		return s.store.fold(ctx, &fold.Request{Scope: *scope, Spec: spec})
 	}
-	found, err := sel.from.choose(ctx, scope.Selectors, sel.start, sel.end)
+	found, err := sel.Over.choose(ctx, scope.Selectors, sel.Start, sel.End)
 	if err != nil {
 		return nil, err
 	}
-	if sel.from.tangled && slices.ContainsFunc(spec.Reducers, func(r fold.Reducer) bool { return r.Op == fold.Integral }) {
+	if sel.Over.tangled && slices.ContainsFunc(spec.Reducers, func(r fold.Reducer) bool { return r.Op == fold.Integral }) {
 		return nil, refuse("integral() goes along one line, and the subquery has several rows at one time: add GROUP BY * to the subquery")
 	}
-	plan, err := fold.NewPlan(&spec)
+	folding, err := fold.NewPlan(&spec)
 	if err != nil {
 		return nil, refuse("%v", err)
 	}
-	if plan.Carries() {
+	if folding.Carries() {
 		return nil, refuse("previous() takes a stored field: move the condition into the subquery")
 	}
 	for _, one := range found {
-		_, work := plan.Stretch(one.T[0], one.T[len(one.T)-1], int64(len(one.T)))
+		_, work := folding.Stretch(one.T[0], one.T[len(one.T)-1], int64(len(one.T)))
 		if err := s.spendWork(int(work), fold.WorkNanos); err != nil {
 			return nil, err
 		}
 	}
-	return fold.Local(plan, found)
+	return fold.Local(folding, found)
 }

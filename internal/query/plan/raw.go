@@ -1,11 +1,9 @@
-package influxql
+package plan
 
 import (
 	"cmp"
 	"context"
 	"slices"
-
-	ql "github.com/influxdata/influxql"
 
 	"github.com/shardline/shardline/internal/model/chart"
 	"github.com/shardline/shardline/internal/model/series"
@@ -19,27 +17,27 @@ const (
 	maxRawLimit = maxRawPoints / 4
 )
 
-func (s *session) selectRaw(ctx context.Context, q *tableSelect) ([]table, error) {
-	if q.interval.every > 0 && !q.interval.inherited {
+func (s *Session) selectRaw(ctx context.Context, q *Statement) ([]Table, error) {
+	if q.Interval.Every > 0 && !q.Interval.Inherited {
 		return nil, refuse(`GROUP BY time() needs an aggregate, such as mean("field")`)
 	}
-	if q.st.Fill != ql.NullFill && q.st.Fill != ql.NoFill {
+	if q.Fill.Option != FillNull && q.Fill.Option != FillNone {
 		return nil, refuse(`fill() needs an aggregate, such as mean("field")`)
 	}
 	var names []string
-	for _, in := range q.list.inputs {
-		if !in.tag {
-			names = append(names, in.name)
+	for _, in := range q.List.Inputs {
+		if !in.Tag {
+			names = append(names, in.Name)
 		}
 	}
-	if sub := q.sel.from; sub != nil && sub.mark != "" { // its rows exist whichever columns are chosen
-		names = append(names, sub.mark)
+	if sub := q.Sel.Over; sub != nil && sub.Mark != "" { // its rows exist whichever columns are chosen
+		names = append(names, sub.Mark)
 	}
 	if len(names) == 0 {
 		return nil, nil
 	}
 	read := s.rawLines
-	if q.st.Limit == 1 && q.st.Offset == 0 || q.outer != nil || q.sel.from != nil || len(q.sel.where.formula) > 0 {
+	if q.Paging.Limit == 1 && q.Paging.Offset == 0 || q.outer != nil || q.Sel.Over != nil || len(q.Sel.Where.Formula) > 0 {
 		read = s.foldedLines
 	}
 	lines, err := read(ctx, q, names)
@@ -60,18 +58,18 @@ func (s *session) selectRaw(ctx context.Context, q *tableSelect) ([]table, error
 }
 
 // foldedLines returns the points of each series that meet the condition, as far as LIMIT can reach.
-func (s *session) foldedLines(ctx context.Context, q *tableSelect, names []string) ([]chart.Line, error) {
-	r, end := allPoints, chart.First
-	if q.descending {
+func (s *Session) foldedLines(ctx context.Context, q *Statement, names []string) ([]chart.Line, error) {
+	r, end := AllPoints, chart.First
+	if q.Descending {
 		r.Op, end = fold.Latest, chart.Last
 	}
-	if q.st.Limit > 0 {
-		r.Arg = min(r.Arg, float64(q.st.Limit)+float64(q.st.Offset))
+	if q.Paging.Limit > 0 {
+		r.Arg = min(r.Arg, float64(q.Paging.Limit)+float64(q.Paging.Offset))
 	}
 	if r.Arg == 1 {
 		r = fold.ReducersOf(chart.SetOf(end))[0]
 	}
-	rows, err := s.fold(ctx, q.sel, names, fold.Spec{Reducers: []fold.Reducer{r}, Apart: true})
+	rows, err := s.fold(ctx, q.Sel, names, fold.Spec{Reducers: []fold.Reducer{r}, Apart: true})
 	lines := make([]chart.Line, len(rows))
 	for i, row := range rows {
 		l := &lines[i]
@@ -84,16 +82,16 @@ func (s *session) foldedLines(ctx context.Context, q *tableSelect, names []strin
 }
 
 // rawLines returns at least the points of each series that LIMIT can reach.
-func (s *session) rawLines(ctx context.Context, q *tableSelect, names []string) ([]chart.Line, error) {
-	sel := q.sel
-	sel.labels = sel.labels.and(oneOf(names))
+func (s *Session) rawLines(ctx context.Context, q *Statement, names []string) ([]chart.Line, error) {
+	sel := q.Sel
+	sel.Labels = sel.Labels.And(OneOf(names))
 	scope, err := s.scope(sel)
 	if scope == nil {
 		return nil, err
 	}
 	reach, points := 0, maxRawPoints
-	if q.st.Limit > 0 && q.st.Limit <= maxRawLimit && q.st.Offset <= maxRawLimit-q.st.Limit {
-		reach = q.st.Limit + q.st.Offset
+	if q.Paging.Limit > 0 && q.Paging.Limit <= maxRawLimit && q.Paging.Offset <= maxRawLimit-q.Paging.Limit {
+		reach = q.Paging.Limit + q.Paging.Offset
 		points = min(max(64*reach, 512), maxRawPoints)
 	}
 	lines, err := s.store.lines(ctx, &chart.Request{Scope: *scope, Method: chart.LTTB, Points: points})
@@ -105,12 +103,12 @@ func (s *session) rawLines(ctx context.Context, q *tableSelect, names []string) 
 		line, narrow := &lines[i], *scope
 		if line.RawPoints > int64(points) && reach == 0 {
 			return nil, refuse("%s has %d points in this range, and the limit without a function is %d: add a LIMIT of up to %d, use an aggregate, or %s",
-				line.Series, line.RawPoints, maxRawPoints, maxRawLimit, usage)
+				line.Series, line.RawPoints, maxRawPoints, maxRawLimit, Usage)
 		}
 		// A sample's picks are stored points, so the range can close in on the last or first of them.
 		narrow.Selectors, narrow.Exact = nil, []series.Series{line.Series}
 		for line.RawPoints > int64(points) {
-			if q.descending {
+			if q.Descending {
 				narrow.Start = line.T[len(line.T)-reach]
 			} else {
 				narrow.End = line.T[reach-1] + 1
@@ -129,7 +127,7 @@ func (s *session) rawLines(ctx context.Context, q *tableSelect, names []string) 
 }
 
 // join returns a row for each time at which a device of the group has a point.
-func (q *tableSelect) join(group []chart.Line) (f frame, err error) {
+func (q *Statement) join(group []chart.Line) (f frame, err error) {
 	type row struct {
 		t      int64
 		device int // the first of its lines
@@ -138,7 +136,7 @@ func (q *tableSelect) join(group []chart.Line) (f frame, err error) {
 		return series.Compare(series.Series{Device: a.Series.Device}, series.Series{Device: b.Series.Device})
 	})
 	order := func(a, b row) int {
-		if q.descending {
+		if q.Descending {
 			a, b = b, a
 		}
 		return cmp.Or(cmp.Compare(a.t, b.t), cmp.Compare(a.device, b.device))
@@ -155,25 +153,25 @@ func (q *tableSelect) join(group []chart.Line) (f frame, err error) {
 		}
 	}
 	slices.SortFunc(rows, order)
-	rows = page(slices.Compact(rows), q.st.Offset, q.st.Limit)
-	if err := q.session.spend(len(rows), len(q.list.inputs)); err != nil {
+	rows = Page(slices.Compact(rows), q.Paging.Offset, q.Paging.Limit)
+	if err := q.session.spend(len(rows), len(q.List.Inputs)); err != nil {
 		return f, err
 	}
-	inputs, places := make([]cells, len(q.list.inputs)), map[string]int{}
-	for i, in := range q.list.inputs {
-		if !in.tag {
-			inputs[i].v, places[in.name] = nulls(len(rows)), i
+	inputs, places := make([]Cells, len(q.List.Inputs)), map[string]int{}
+	for i, in := range q.List.Inputs {
+		if !in.Tag {
+			inputs[i].V, places[in.Name] = nulls(len(rows)), i
 			continue
 		}
 		for _, r := range rows {
-			inputs[i].text = append(inputs[i].text, series.Value(group[r.device].Series.Device, in.name))
+			inputs[i].Text = append(inputs[i].Text, series.Value(group[r.device].Series.Device, in.Name))
 		}
 	}
 	for i, line := range group {
 		place, selected := places[line.Series.Name]
 		for k := 0; selected && k < len(line.T); k++ {
 			if r, ok := slices.BinarySearchFunc(rows, row{line.T[k], devices[i]}, order); ok {
-				inputs[place].v[r] = line.V[k]
+				inputs[place].V[r] = line.V[k]
 			}
 		}
 	}

@@ -1,10 +1,6 @@
-package influxql
+package plan
 
 import (
-	"cmp"
-	"fmt"
-	"net/http"
-	"slices"
 	"time"
 
 	"github.com/shardline/shardline/internal/model/chart"
@@ -51,36 +47,4 @@ func (o *outage) allows(scope *chart.Scope) bool {
 	}
 	o.err.Unreachable = append(o.err.Unreachable, scope.Whole()...)
 	return false
-}
-
-// writeRetry answers 503. The first unreachable ranges go into the message too, since InfluxDB's clients show nothing else.
-func writeRetry(w http.ResponseWriter, e *cluster.Error) {
-	type unreachable struct {
-		Series string `json:"series"`
-		Start  int64  `json:"start"`
-		End    int64  `json:"end"`
-	}
-	const shown = 5
-	gaps := slices.Compact(slices.SortedFunc(slices.Values(e.Unreachable), func(a, b cluster.Gap) int {
-		return cmp.Or(cmp.Compare(a.Series, b.Series), cmp.Compare(a.Start, b.Start), cmp.Compare(a.End, b.End))
-	}))
-	body := struct {
-		Error       string        `json:"error"`
-		Unreachable []unreachable `json:"unreachable,omitempty"`
-		Unchecked   []unreachable `json:"unchecked,omitempty"`
-	}{Error: string(e.Code) + ": " + e.Message}
-	for _, gap := range chart.JoinGaps(e.Unchecked) {
-		body.Unchecked = append(body.Unchecked, unreachable(gap))
-	}
-	for i, gap := range gaps {
-		if body.Unreachable = append(body.Unreachable, unreachable(gap)); i < shown {
-			body.Error += fmt.Sprintf("; %s from %s to %s", gap.Series,
-				time.Unix(0, gap.Start).UTC().Format(time.RFC3339), time.Unix(0, gap.End).UTC().Format(time.RFC3339))
-		}
-	}
-	if len(gaps) > shown {
-		body.Error += fmt.Sprintf("; and %d more ranges", len(gaps)-shown)
-	}
-	w.Header().Set("Retry-After", "1")
-	writeJSON(w, http.StatusServiceUnavailable, body)
 }

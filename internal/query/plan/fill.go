@@ -1,10 +1,8 @@
-package influxql
+package plan
 
 import (
 	"math"
 	"slices"
-
-	ql "github.com/influxdata/influxql"
 
 	"github.com/shardline/shardline/internal/model/chart"
 )
@@ -15,21 +13,22 @@ type points struct {
 	v []float64
 }
 
-// filling is what a statement puts where a window has no points.
-type filling struct {
-	option ql.FillOption
-	number float64 // NaN but for fill(number)
-}
+// FillOption is a way to fill.
+type FillOption uint8
 
-func fillingOf(st *ql.SelectStatement) filling {
-	f := filling{st.Fill, math.NaN()}
-	switch v := st.FillValue.(type) {
-	case int64:
-		f.number = float64(v)
-	case float64:
-		f.number = v
-	}
-	return f
+// The ways. FillNone leaves the window out.
+const (
+	FillNull FillOption = iota
+	FillNone
+	FillNumber
+	FillPrevious
+	FillLinear
+)
+
+// Filling is what a statement puts where a window has no points.
+type Filling struct {
+	Option FillOption
+	Number float64 // NaN but for fill(number)
 }
 
 // windowStarts returns the start of each window that [first, last] reaches into.
@@ -96,22 +95,22 @@ func unite(all []points, descending bool) (times []int64) {
 }
 
 // apply fills the nulls of an input, which has a value for each window. A count is 0 there, and integers stay whole numbers.
-func (f filling) apply(v []float64, counts, integers bool) {
+func (f Filling) apply(v []float64, counts, integers bool) {
 	before := -1
 	for i := range v {
 		switch {
 		case !math.IsNaN(v[i]):
-			for k := before + 1; k < i && before >= 0 && f.option == ql.LinearFill; k++ {
+			for k := before + 1; k < i && before >= 0 && f.Option == FillLinear; k++ {
 				slope := (v[i] - v[before]) / float64(i-before)
 				v[k] = whole(float64(slope*float64(k-before))+v[before], integers) // the conversion forbids a fused multiply-add
 			}
 			before = i
-		case f.option == ql.PreviousFill && before >= 0:
+		case f.Option == FillPrevious && before >= 0:
 			v[i] = v[before]
-		case f.option == ql.NullFill && counts:
+		case f.Option == FillNull && counts:
 			v[i] = 0
 		default:
-			v[i] = whole(f.number, integers)
+			v[i] = whole(f.Number, integers)
 		}
 	}
 }

@@ -1,4 +1,4 @@
-package influxql
+package plan
 
 import (
 	"cmp"
@@ -6,38 +6,14 @@ import (
 	"regexp"
 	"slices"
 
-	ql "github.com/influxdata/influxql"
-
 	"github.com/shardline/shardline/internal/model/chart"
 	"github.com/shardline/shardline/internal/model/series"
 )
 
-// grouping is a GROUP BY clause.
-type grouping struct {
-	keys     []string
-	patterns []*regexp.Regexp
-}
-
-var anyKey = regexp.MustCompile("")
-
-func parseGrouping(dimensions ql.Dimensions) (grouping, error) {
-	var g grouping
-	for _, d := range dimensions {
-		switch e := d.Expr.(type) {
-		case *ql.VarRef:
-			if e.Val == "time" || (e.Type != ql.Unknown && e.Type != ql.Tag) {
-				return g, refuse("GROUP BY takes tags, and %s is not one", e)
-			}
-			g.keys = append(g.keys, e.Val)
-		case *ql.Wildcard:
-			g.patterns = append(g.patterns, anyKey)
-		case *ql.RegexLiteral:
-			g.patterns = append(g.patterns, e.Val)
-		default:
-			return g, refuse("GROUP BY %.200s is not supported: a sample takes only tags, and an aggregate also time()", e.String())
-		}
-	}
-	return g, nil
+// Grouping is a GROUP BY clause.
+type Grouping struct {
+	Keys     []string
+	Patterns []*regexp.Regexp
 }
 
 // grouped is one chart and the group that it falls in.
@@ -54,7 +30,7 @@ type grouped struct {
 func split(charts []grouped, keys []string) ([][]grouped, error) {
 	for i := range charts {
 		c := &charts[i]
-		c.measurement, c.tags = nameOf(c.Series, measurementLabel), map[string]string{}
+		c.measurement, c.tags = NameOf(c.Series, series.MeasurementLabel), map[string]string{}
 		c.key = []string{c.measurement}
 		for _, key := range keys {
 			c.tags[key] = series.Value(c.Series.Device, key)
@@ -80,14 +56,14 @@ func split(charts []grouped, keys []string) ([][]grouped, error) {
 }
 
 // expand returns the sorted tag keys that the grouping names or matches.
-func (g grouping) expand(charts []grouped) []string {
+func (g Grouping) expand(charts []grouped) []string {
 	keys := map[string]bool{}
-	for _, key := range g.keys {
+	for _, key := range g.Keys {
 		keys[key] = true
 	}
 	for _, c := range charts {
-		for key := range tags(c.Series.Device) {
-			if !keys[key] && slices.ContainsFunc(g.patterns, func(re *regexp.Regexp) bool { return re.MatchString(key) }) {
+		for key := range Tags(c.Series.Device) {
+			if !keys[key] && slices.ContainsFunc(g.Patterns, func(re *regexp.Regexp) bool { return re.MatchString(key) }) {
 				keys[key] = true
 			}
 		}

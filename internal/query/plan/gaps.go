@@ -1,4 +1,4 @@
-package influxql
+package plan
 
 import (
 	"math"
