@@ -70,9 +70,6 @@ func (q *query) byHome(names []series.Series) [][]series.Series {
 		return slices.Repeat([][]series.Series{names}, len(lists))
 	}
 	for _, s := range names {
-		if q.readable != nil && !q.readable.Has(s) {
-			continue
-		}
 		g := homes.Of(s.Device)
 		lists[g] = append(lists[g], s)
 	}

@@ -3,5 +3,5 @@
 mutant scope-selectors gateway/narrow.go 'return narrowed, nil' 'return append(narrowed, selectors...), nil' ./internal/e2e -run OutsideAScope
 mutant scope-exact gateway/resolve.go 'return !q.readable.Has(s)' 'return false' ./internal/e2e -run OutsideAScope
 mutant revoke-lease api/accounts/grants.go 'lease+lease/10' 'lease/2' ./internal/api/accounts -run CutOff
-mutant copy-digest api/accounts/mirror.go 'got == want' 'got == want || true' ./internal/api/accounts -run LostHistory
+mutant copy-digest api/accounts/mirror.go 'got == want' 'got|want != 1' ./internal/api/accounts -run LostHistory
 mutant token-audience api/accounts/provider.go 'return a == p.cfg.ClientID ||' 'return true ||' ./internal/api/accounts -run CurrentTokens
