@@ -331,16 +331,16 @@ choose() {
     ;;
   paged-*)
     tests=(./internal/storage/paged)
-    local reads=storage/paged/read.go
+    local reads=storage/paged/trip.go
     case $1 in
     paged-loading) set -- storage/paged/file.go 'if e.loading != nil {' 'if false {' ;;
     paged-short) set -- storage/paged/disk.go 'if n >= size {' 'if n > 0 || size == 0 {' ;;
     paged-error) set -- storage/paged/view.go 'return nil, r.err' 'return nil, ErrStalled' ;;
-    paged-failed) set -- $reads 'f.forget(s)' '' ;;
-    paged-stall) set -- $reads 's.pager.Stalled() ||' '' ;;
+    paged-failed) set -- storage/paged/read.go 'r.file.forget(r.claimed())' '' ;;
+    paged-stall) set -- $reads 'o.pager.Stalled() ||' '' ;;
     paged-pin) set -- storage/paged/cache.go 'return !e.used.Swap(false) && c.evict(e)' 'e.pins.Store(0); return !e.used.Swap(false) && c.evict(e)' ;;
     paged-summary) set -- storage/paged/cache.go 'c.laps%summaryLaps != 0' 'false' ;;
-    paged-turns) set -- $reads 'flow, born := s.task.Place()' 'flow, born := Chore{Born: p.rt.Now()}.Place()' ;;
+    paged-turns) set -- $reads 'flow, born := o.task.Place()' 'flow, born := Chore{Born: p.rt.Now()}.Place()' ;;
     esac
     ;;
   leaderless-reminder)

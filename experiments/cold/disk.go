@@ -7,38 +7,42 @@ import (
 	"github.com/shardline/shardline/internal/format/slice"
 )
 
+// streams follows package paged, as do the sizes of reads below.
+const streams = 4
+
+type tally struct{ reads, bytes, waits, chain, edge, mean, whole int }
+
+// A page's states.
 const (
-	pageBytes = 4096
-	// These follow package paged: its longest read, and how it reads on where misses are close together.
-	longestRead = 512 << 10 / pageBytes
-	near        = 16 << 10 / pageBytes
-	streams     = 4
+	absent = iota
+	coming
+	cached
 )
 
-type tally struct{ reads, bytes, edge, mean, whole int }
-
-// disk is a slice.Source that counts what one file reads.
+// disk is a slice.Source that counts what one file reads, and how often it is waited for.
 type disk struct {
 	*tally
 	data   []byte
-	cached []bool
+	page   int
+	states []byte
 	missed [][2]int
 }
 
 func (d *disk) pages(from, to int) (a, b int) {
-	return from / pageBytes, min((to-1)/pageBytes+1, len(d.cached))
+	return from / d.page, min((to-1)/d.page+1, len(d.states))
 }
 
 func newDisk(data []byte, cost *tally) *disk {
-	return &disk{tally: cost, data: slices.Grow(data, vector.Overread), cached: make([]bool, len(data)/pageBytes+1)}
+	page := min(max(*price<<10/16, 4<<10), 16<<10)
+	return &disk{tally: cost, data: slices.Grow(data, vector.Overread), page: page, states: make([]byte, len(data)/page+1)}
 }
 
 func (d *disk) Peek(from int) []byte {
-	end := from / pageBytes
-	for end < len(d.cached) && d.cached[end] {
+	end := from / d.page
+	for end < len(d.states) && d.states[end] == cached {
 		end++
 	}
-	return d.data[from:max(from, min(end*pageBytes, len(d.data)))]
+	return d.data[from:max(from, min(end*d.page, len(d.data)))]
 }
 
 func (d *disk) Ahead(from, to int, _ slice.Kind) { d.read(d.pages(from, to)) }
@@ -49,29 +53,42 @@ func (*disk) Lasts() bool { return !*churn }
 
 func (d *disk) Read(from, to, limit int, _ slice.Kind) ([]byte, error) {
 	a, b := d.pages(from, to)
-	if !slices.Contains(d.cached[a:b], false) {
+	if slices.Min(d.states[a:max(b, a+1)]) == cached {
 		return d.data[from:to], nil
 	}
-	if i := slices.IndexFunc(d.missed, func(m [2]int) bool { return m[1] < b && a <= m[1]+near }); i >= 0 {
-		_, end := d.pages(from, max(to, limit))
-		b = max(b, min(a+2*(d.missed[i][1]-d.missed[i][0]), a+longestRead, end))
-		d.missed = slices.Delete(d.missed, i, i+1)
+	if slices.Contains(d.states[a:b], absent) {
+		if i := slices.IndexFunc(d.missed, func(m [2]int) bool { return m[1] < b && a <= m[1]+d.Price()/2/d.page }); i >= 0 {
+			_, end := d.pages(from, max(to, limit))
+			b = max(b, min(a+2*(d.missed[i][1]-d.missed[i][0]), a+d.longest(), end))
+			d.missed = slices.Delete(d.missed, i, i+1)
+		}
+		d.missed = append(d.missed[max(0, len(d.missed)+1-streams):], [2]int{a, b})
+		d.read(a, b)
 	}
-	d.missed = append(d.missed[max(0, len(d.missed)+1-streams):], [2]int{a, b})
-	d.read(a, b)
+	d.waits++
+	d.arrive()
 	return d.data[from:to], nil
 }
 
+func (d *disk) arrive() {
+	for k, state := range d.states {
+		if state == coming {
+			d.states[k] = cached
+		}
+	}
+}
+
+func (d *disk) longest() int { return 16 * d.Price() / d.page }
+
 func (d *disk) read(a, b int) {
-	for ; a < b; a += longestRead {
-		part := d.cached[a:min(b, a+longestRead)]
-		if first := slices.Index(part, false); first >= 0 {
+	for ; a < b; a += d.longest() {
+		part := d.states[a:min(b, a+d.longest())]
+		if slices.Contains(part, absent) {
 			d.reads++
 		}
-		for k, cached := range part {
-			part[k] = true
-			if !cached {
-				d.bytes += pageBytes
+		for k, state := range part {
+			if state == absent {
+				part[k], d.bytes = coming, d.bytes+d.page
 			}
 		}
 	}

@@ -62,15 +62,22 @@ func (h *history) draw(spec *stitch.Spec, cold bool) (cost tally) {
 	for len(jobs) > 0 {
 		var round stitch.Round
 		jobs[0].Ask(&round)
+		longest := 0
 		for _, step := range round.Steps {
+			cost.waits = 0
 			p, w := pieces[step.Piece], &h.worker
 			if cold && *churn {
-				clear(disks[step.Piece].cached)
+				clear(disks[step.Piece].states)
 			}
 			w.Part.Reset(runs[step.Piece:step.Piece+1], nil, nil, p.First, p.Last)
 			must(0, jobs[0].Accept(step.Piece, must(w.Answer(nil, spec, step.Question))))
+			longest = max(longest, cost.waits)
 			m := w.Part.Misses()
 			cost.edge, cost.mean, cost.whole = cost.edge+m.Edge, cost.mean+m.Mean, cost.whole+m.Whole
+		}
+		cost.chain += longest
+		for _, d := range disks {
+			d.arrive()
 		}
 		if len(round.Steps) == 0 {
 			jobs = jobs[1:]

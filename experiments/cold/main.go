@@ -1,7 +1,7 @@
 // Command cold counts what charts read from a disk when nothing is cached, and times them when everything is.
 //
 // It runs the whole protocol, survey included, on weekly slice files in memory. Figures are for one series, and
-// leave out the files' directories, which many series share.
+// count the reads that a chart waits for in turn if all its pieces go side by side. They leave out the files' directories, which many series share.
 package main
 
 import (
@@ -24,7 +24,6 @@ import (
 const (
 	day    = int64(24 * time.Hour)
 	origin = 2811 * 7 * day
-	weeks  = 14
 )
 
 var (
@@ -37,6 +36,7 @@ var (
 	plain   = flag.Bool("plain", false, "build no tiers")
 	churn   = flag.Bool("churn", false, "the cache keeps nothing from one question to the next")
 	price   = flag.Int("price", 32, "the KiB that cost as much as one more read; 256 for an object store")
+	weeks   = flag.Int64("weeks", 14, "of history")
 	retime  = flag.Bool("retime", false, "speed a CSV file up to about 1 Hz, and repeat it")
 	workers = flag.Int("workers", 8, "series at a time")
 	each    = flag.Bool("each", true, "print a row for each series, and not only the mean")
@@ -68,7 +68,7 @@ func main() {
 	out := tabwriter.NewWriter(os.Stdout, 0, 0, 2, ' ', tabwriter.AlignRight)
 	fmt.Fprint(out, "series\tMpoints\tMB\ttier MB\tbuild ms\t")
 	for d := range strings.SplitSeq(*days, ",") {
-		fmt.Fprintf(out, "| %sd KB\treads\tedge\tmean\twhole\tns/bucket\t", d)
+		fmt.Fprintf(out, "| %sd KB\treads\tin turn\tedge\tmean\twhole\tns/bucket\t", d)
 	}
 	mean := make(row, len(rows[0]))
 	for i, r := range rows {
@@ -99,7 +99,7 @@ func measure(s source) row {
 	r := row{float64(h.points) / 1e6, float64(h.bytes) / 1e6, float64(h.tierBytes) / 1e6, float64(h.sifting.Milliseconds())}
 	for d := range strings.SplitSeq(*days, ",") {
 		length := int64(must(strconv.ParseFloat(d, 64)) * float64(day))
-		random, sum := rand.New(rand.NewPCG(1, 2)), make(row, 6)
+		random, sum := rand.New(rand.NewPCG(1, 2)), make(row, 7)
 		var took []time.Duration
 		for range *charts {
 			start := h.first + random.Int64N(h.last-h.first-length)
@@ -108,7 +108,7 @@ func measure(s source) row {
 				spec.GapNanos = length / int64(*points)
 			}
 			cold := h.draw(spec, true)
-			for k, x := range []int{cold.bytes / 1000, cold.reads, cold.edge, cold.mean, cold.whole} {
+			for k, x := range []int{cold.bytes / 1000, cold.reads, cold.chain, cold.edge, cold.mean, cold.whole} {
 				sum[k] += float64(x) / float64(*charts)
 			}
 			least := time.Hour // of a few tries, as the machine may be busy
@@ -120,7 +120,7 @@ func measure(s source) row {
 			took = append(took, least)
 		}
 		slices.Sort(took)
-		sum[5] = float64(took[len(took)/2]) / float64(*points)
+		sum[6] = float64(took[len(took)/2]) / float64(*points)
 		r = append(r, sum...)
 	}
 	return r

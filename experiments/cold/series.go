@@ -30,7 +30,7 @@ func list(names []string) (all []source) {
 		for i := range f.Len() {
 			if own := f.Series(i).Name; sensor == "" || own == sensor {
 				all = append(all, source{kind + "/" + own, func() ([]int64, []float64) {
-					return f.Append(nil, nil, i, origin, origin+weeks*7*day)
+					return f.Append(nil, nil, i, origin, origin+*weeks*7*day)
 				}})
 			}
 		}
@@ -55,7 +55,7 @@ func readCSV(path string) (t []int64, v []float64) {
 	faster := max(1, usual/int64(time.Second))
 	var fastT []int64
 	var fastV []float64
-	for i, at := 0, origin; at < origin+weeks*7*day; i = (i + 1) % len(steps) {
+	for i, at := 0, origin; at < origin+*weeks*7*day; i = (i + 1) % len(steps) {
 		fastT, fastV = append(fastT, at), append(fastV, v[i])
 		at += max(1, min(steps[i]/faster, int64(10*time.Minute))/1000) * 1000
 	}

@@ -139,6 +139,9 @@ func (c *Runs) Visit(here []bool, p *wire.SeriesPlan, files []cluster.FileRef, p
 
 func (c *Runs) earn(w wish, share float64, now time.Duration) {
 	const mostWishes = 8 << 10
+	if w.file.Offloaded() { // a copy would fetch the whole run, where charts need little of it
+		return
+	}
 	key := keyOf(&w.file, w.series)
 	earned, ok := c.credit.Peek(key)
 	if !ok || earned.share < 1 && c.displacesUsed(w.bytes, earned.since) {

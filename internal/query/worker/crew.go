@@ -9,11 +9,17 @@ import (
 	"github.com/shardline/shardline/internal/base/locks"
 	"github.com/shardline/shardline/internal/base/sched"
 	"github.com/shardline/shardline/internal/base/tuning"
+	"github.com/shardline/shardline/internal/format/slice"
 	"github.com/shardline/shardline/internal/query/wire"
+	"github.com/shardline/shardline/internal/storage/paged"
 )
 
-// readersPerCore bounds a crew. That keeps a disk busy, and each further task would only take a stack and scratch memory.
-const readersPerCore = 4
+const (
+	// readersPerCore bounds a crew that reads from the disk. That keeps it busy, and each further one would only take memory.
+	readersPerCore = 4
+	// youngFor is about what it costs to park a task for the disk, and to read for it alone.
+	youngFor = 60 * time.Microsecond
+)
 
 // crew is the goroutines that run a call's chunks. It starts with no more than the cores can use. A chunk
 // that has to wait for the disk gives its later tasks back, and adds a goroutine. So a call in memory pays for no
@@ -69,30 +75,35 @@ func (c *crew) take() *chunk {
 	return nil
 }
 
-// relieve takes a chunk's tasks from one on as chunks of their own, and adds a goroutine if there is work for it.
-func (c *crew) relieve(ctx context.Context, slow *chunk, from int) {
+// relieve takes a chunk's tasks from one on as a chunk of their own, and adds a goroutine if there is work for it.
+func (c *crew) relieve(ctx context.Context, slow *chunk, from, most int) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	for i := from; i < slow.to; i++ {
-		one := &chunk{from: i, to: i + 1, work: int64(c.call.Tasks[i].Work)}
-		c.chunks, slow.work = append(c.chunks, one), slow.work-one.work
+	if slow.from < from && from < slow.to {
+		rest := &chunk{from: from, to: slow.to}
+		for i := from; i < slow.to; i++ {
+			rest.work += int64(c.call.Tasks[i].Work)
+		}
+		c.chunks, slow.to, slow.work = append(c.chunks, rest), from, slow.work-rest.work
 	}
-	slow.to = from
-	if w := c.call.worker; c.taken < len(c.chunks) && c.running < min(w.cfg.Tasks, readersPerCore*max(w.cfg.Cores, 4)) {
+	if w := c.call.worker; c.taken < len(c.chunks) && c.running < most {
 		c.running++
 		c.widest = max(c.widest, c.running)
 		w.rt.Go(func() { c.join(ctx) })
 	}
 }
 
-// shift is the paged.Task of a chunk.
+// shift is the paged.Batcher of a chunk, whose steps are its tasks.
 type shift struct {
-	call   *workCall
-	ctx    context.Context
-	chunk  *chunk
-	task   int // the one at work
-	core   core
-	parked bool // ever
+	call  *workCall
+	ctx   context.Context
+	chunk *chunk
+	far   bool          // it reads offloaded slices
+	task  int           // the one at work
+	next  int           // the first that has not been tried
+	began time.Duration // this try
+	core  core
+	batch paged.Batch
 }
 
 // Place puts a task that has begun before those of its call that began later. Taking turns, each would wait for the disk
@@ -104,11 +115,52 @@ func (s *shift) Place() (admission.Flow, time.Duration) {
 func (s *shift) Bill(disk time.Duration) { s.call.turn.disk.Add(int64(disk)) }
 
 func (s *shift) Park(wait func() error) error {
-	if !s.parked {
-		s.parked = true
-		s.call.crew.relieve(s.ctx, s.chunk, s.task+1)
+	cfg := &s.call.worker.cfg
+	most := cfg.Tasks
+	if !s.far {
+		most = min(most, readersPerCore*max(cfg.Cores, 4))
 	}
+	s.call.crew.relieve(s.ctx, s.chunk, s.next, most)
 	return s.core.without(s.ctx, wait)
+}
+
+func (s *shift) Batch() *paged.Batch { return &s.batch }
+
+func (s *shift) Young(price int) bool {
+	return s.next > s.chunk.from && s.call.worker.rt.Now()-s.began < youngFor*time.Duration(price/slice.DiskPrice)
+}
+
+// each calls try with each of the chunk's tasks at work until it is not put off, and pause before each wait for those that were.
+func (s *shift) each(try func() error, pause func()) error {
+	var later []int
+	attempt := func(task int) error {
+		s.task, s.began = task, s.call.worker.rt.Now()
+		putOff, err := s.batch.Try(try)
+		if putOff {
+			later = append(later, task)
+		} else {
+			sched.Spend(s.call.worker.rt, wire.WorkTime(int64(s.call.Tasks[task].Work)))
+		}
+		return err
+	}
+	for s.next < s.chunk.to && !s.batch.Full() { // the chunk shrinks if it is parked
+		s.next++
+		if err := attempt(s.next - 1); err != nil {
+			return err
+		}
+	}
+	for len(later) > 0 {
+		pause()
+		err, again := s.batch.Wait(), later
+		later = later[:0]
+		for k := 0; k < len(again) && err == nil; k++ {
+			err = attempt(again[k])
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 // run calls f on a core. It may be parked only in f, so a place among the node's open tasks comes first.
@@ -118,12 +170,15 @@ func (s *shift) run(readsFiles bool, f func() error) error {
 		return s.core.run(s.ctx, f)
 	}
 	t, w := s.call.turn, s.call.worker
-	asked := t.rt.Now()
-	if err := w.open.Acquire(s.ctx, t.flow, t.born, 1); err != nil {
+	asked, places := t.rt.Now(), w.open
+	if s.far {
+		places = w.far
+	}
+	if err := places.Acquire(s.ctx, t.flow, t.born, 1); err != nil {
 		return err
 	}
-	defer w.open.Release(t.flow, 1)
-	if waited := t.rt.Now() - asked; waited > tuning.LongTurn && !w.diskBound() {
+	defer places.Release(t.flow, 1)
+	if waited := t.rt.Now() - asked; waited > tuning.LongTurn && !s.far && !w.diskBound() {
 		t.waited.Add(int64(waited))
 	}
 	return s.core.run(s.ctx, f)

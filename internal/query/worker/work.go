@@ -12,7 +12,6 @@ import (
 	"time"
 
 	"github.com/shardline/shardline/internal/base/buffers"
-	"github.com/shardline/shardline/internal/base/sched"
 	"github.com/shardline/shardline/internal/format/manifest"
 	"github.com/shardline/shardline/internal/format/slice"
 	"github.com/shardline/shardline/internal/model/cluster"
@@ -81,7 +80,7 @@ var (
 	sourcesPool = sync.Pool{New: func() any { return new(sources) }}
 	tasksPool   = sync.Pool{New: func() any { return new([]wire.WorkTask) }}
 	// The scratch memory that was used last is the likeliest to be in a cache of the processor.
-	scratchPool = buffers.NewPool[*scratch](1, 2*runtime.GOMAXPROCS(0)*TaskBytes, keptScratchFor)
+	scratchPool = buffers.NewPool[*scratch](1, readersPerCore*runtime.GOMAXPROCS(0)*TaskBytes, keptScratchFor)
 )
 
 // serveWork answers steps, on as many cores as are free.
@@ -179,7 +178,10 @@ func (call *workCall) answer(ctx context.Context, c *chunk) error {
 	src := sourcesPool.Get().(*sources)
 	defer sourcesPool.Put(src)
 	call.findSources(c, src)
-	sh := &shift{call: call, ctx: ctx, chunk: c, task: c.from, core: core{turn: call.turn, late: time.Duration(call.crew.shifts.Add(1))}}
+	sh := &shift{call: call, ctx: ctx, chunk: c, task: c.from, next: c.from, core: core{turn: call.turn, late: time.Duration(call.crew.shifts.Add(1))}}
+	sh.far = slices.ContainsFunc(src.refs, func(ref cluster.FileRef) bool { return ref.Offloaded() })
+	sh.batch.Begin(ctx, sh)
+	defer sh.batch.End()
 	// Files are opened before a core is taken, as they may have to be fetched.
 	err := call.worker.cfg.Store.ReadFor(ctx, sh, src.refs, func(files []*slice.File) error {
 		src.files = files
@@ -221,22 +223,42 @@ func (call *workCall) findSources(c *chunk, src *sources) {
 }
 
 func (call *workCall) answerTasks(ctx context.Context, sh *shift, src *sources) (err error) {
-	s, c := scratchPool.Take(0), sh.chunk
-	if s == nil {
-		s = new(scratch)
-	}
+	s, c := takeScratch(), sh.chunk
 	heads, err := call.readHeads(ctx, sh, s)
-	defer call.worker.contain(&err)
-	for ; sh.task < c.to && err == nil; sh.task++ { // the chunk shrinks if it is parked
-		kept := src.kept[call.runsAt[sh.task]-call.runsAt[c.from]:]
-		err = call.answerTask(sh, s, func() error { return call.load(sh.task, s, src, kept, heads) })
-		sched.Spend(call.worker.rt, wire.WorkTime(int64(call.Tasks[sh.task].Work)))
+	if err != nil {
+		return err
 	}
-	if err == nil && s.ScratchBytes()+s.room.Bytes()+s.sides.Bytes() <= keptScratchBytes {
+	defer call.worker.contain(&err)
+	err = sh.each(func() error {
+		if s == nil {
+			s = takeScratch()
+		}
+		kept := src.kept[call.runsAt[sh.task]-call.runsAt[c.from]:]
+		return call.answerTask(sh, s, func() error { return call.load(sh.task, s, src, kept, heads) })
+	}, func() {
+		if len(heads) == 0 { // else they lie in it
+			s.release()
+			s = nil
+		}
+	})
+	if err == nil && s != nil {
+		s.release()
+	}
+	return err
+}
+
+func takeScratch() *scratch {
+	if s := scratchPool.Take(0); s != nil {
+		return s
+	}
+	return new(scratch)
+}
+
+func (s *scratch) release() {
+	if s.ScratchBytes()+s.room.Bytes()+s.sides.Bytes() <= keptScratchBytes {
 		s.Part.Reset(nil, nil, nil, 0, 0)
 		scratchPool.Keep(0, s, TaskBytes)
 	}
-	return err
 }
 
 // answerTask writes a task's result at the end of the chunk's buffers.

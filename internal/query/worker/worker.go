@@ -66,6 +66,7 @@ type Worker struct {
 	rt    sched.Runtime
 	cores *gate.Cores
 	open  *gate.Gate // of tasks
+	far   *gate.Gate // of those that read offloaded slices, so that a slow store holds up no others
 	scans *gate.Gate
 
 	lenders              *scatter.Dispatcher // so that loans take no hedges from the gateway
@@ -77,6 +78,7 @@ func New(cfg Config) *Worker {
 	cfg.Cores = cmp.Or(cfg.Cores, runtime.GOMAXPROCS(0))
 	cfg.Tasks = min(max(cfg.Tasks, 4*cfg.Cores), 32*cfg.Cores)
 	w := &Worker{cfg: cfg, rt: cfg.Runtime, cores: cmp.Or(cfg.Turns, gate.NewCores(cfg.Runtime, cfg.Cores)), open: gate.New(cfg.Runtime, int64(cfg.Tasks))}
+	w.far = gate.New(cfg.Runtime, int64(cfg.Tasks))
 	w.scans = gate.New(cfg.Runtime, int64(cmp.Or(cfg.Scans, cfg.Cores)))
 	promauto.With(cfg.Metrics).NewGaugeFunc(prometheus.GaugeOpts{
 		Name: "shardline_query_waiting_for_cores", Help: "Parts of queries that wait for a core on this node.",
@@ -119,5 +121,5 @@ func (w *Worker) diskBound() bool { return w.cfg.Store.Backlog() > w.cores.Wait(
 
 // Idle reports whether the worker holds nothing for any query.
 func (w *Worker) Idle() bool {
-	return w.cores.Idle() && w.open.Idle() && w.cfg.Endpoint.Backlog.Load() == 0
+	return w.cores.Idle() && w.open.Idle() && w.far.Idle() && w.cfg.Endpoint.Backlog.Load() == 0
 }

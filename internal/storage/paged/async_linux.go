@@ -3,27 +3,36 @@ package paged
 import (
 	"os"
 	"sync"
+	"sync/atomic"
 	"unsafe"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
 	"golang.org/x/sys/unix"
 )
 
-// asyncDepth is more than the reads that a Pager has in flight.
-const asyncDepth = 2 * inFlight / leastCost
+const (
+	// asyncDepth is more than the reads that a Pager has in flight.
+	asyncDepth = 4 * inFlight / leastCost
+	tripReads  = longestRead / leastCost
+)
 
 // async reads by Linux's asynchronous I/O. A thread that waits in a read costs several context switches, which are
 // more CPU than the read itself. Here a goroutine waits instead, and Go's poller learns of many ends at once.
 type async struct {
 	context uintptr
 	ended   int // an eventfd
-	idle    chan *asyncRead
-	reads   [asyncDepth]asyncRead
+	idle    chan *asyncTrip
+	trips   [asyncDepth / 2]asyncTrip
 }
 
-type asyncRead struct {
-	request iocb
+type asyncTrip struct {
+	number  int
+	blocks  [tripReads]iocb
+	list    [tripReads]*iocb
+	got     [tripReads]atomic.Int64
 	vectors []unix.Iovec
-	result  chan int64
+	left    atomic.Int32
+	ended   chan struct{}
 }
 
 // iocb and ioEvent are those of <linux/aio_abi.h>, on a little-endian processor.
@@ -46,7 +55,7 @@ const iocbPreadv, iocbSignals = 7, 1
 
 // processAsync returns nil where the system does not allow such reads.
 var processAsync = sync.OnceValue(func() *async {
-	a := &async{idle: make(chan *asyncRead, asyncDepth)}
+	a := &async{idle: make(chan *asyncTrip, asyncDepth/2)}
 	if _, _, errno := unix.Syscall(unix.SYS_IO_SETUP, asyncDepth, uintptr(unsafe.Pointer(&a.context)), 0); errno != 0 {
 		return nil
 	}
@@ -58,9 +67,9 @@ var processAsync = sync.OnceValue(func() *async {
 	if err != nil {
 		return nil
 	}
-	for k := range a.reads {
-		a.reads[k].request.data, a.reads[k].result = uint64(k), make(chan int64, 1)
-		a.idle <- &a.reads[k]
+	for k := range a.trips {
+		a.trips[k].number, a.trips[k].ended = k, make(chan struct{}, 1)
+		a.idle <- &a.trips[k]
 	}
 	go func() { _ = poller.Read(func(uintptr) bool { a.reap(); return false }) }() // for as long as the process lives
 	return a
@@ -72,27 +81,72 @@ func (a *async) reap() {
 	n, _, errno := unix.RawSyscall6(unix.SYS_IO_GETEVENTS, a.context, 0, asyncDepth,
 		uintptr(unsafe.Pointer(&events)), uintptr(unsafe.Pointer(new(unix.Timespec))), 0)
 	for k := 0; errno == 0 && k < int(n); k++ {
-		a.reads[events[k].data].result <- events[k].result
+		t := &a.trips[events[k].data/tripReads]
+		t.got[events[k].data%tripReads].Store(events[k].result)
+		if t.left.Add(-1) == 0 {
+			t.ended <- struct{}{}
+		}
 	}
 }
 
-// read returns how many bytes it got. That may be few or none, since it declines whatever would make the thread wait.
-func (a *async) read(fd uintptr, pieces [][]byte, offset int) int {
-	r := <-a.idle
-	defer func() { a.idle <- r }()
-	r.vectors = r.vectors[:0]
-	for k, piece := range pieces {
-		r.vectors = append(r.vectors, unix.Iovec{Base: &piece[0]})
-		r.vectors[k].SetLen(len(piece))
+// readTogether does what it can of a trip's requests in one system call, and marks those as done. It declines
+// whatever would make the thread wait.
+func (d *disk) readTogether(requests []request) {
+	var handles [tripReads]*handle
+	var taken [tripReads]*request
+	n := 0
+	for k := range requests {
+		q := &requests[k]
+		if q.read.file.remote != nil {
+			continue
+		}
+		h, err := d.open(handleKey{q.read.file, q.direct && !d.refuses.Load()})
+		switch {
+		case err != nil: // it is met again
+		case h.fd == vfs.InvalidFd || processAsync() == nil:
+			h.release()
+		default:
+			handles[n], taken[n] = h, q
+			n++
+		}
 	}
-	defer clear(r.vectors)
-	request := &r.request
-	*request = iocb{
-		data: request.data, readFlags: unix.RWF_NOWAIT, opcode: iocbPreadv, fd: uint32(fd), offset: int64(offset),
-		vectors: uint64(uintptr(unsafe.Pointer(&r.vectors[0]))), count: uint64(len(pieces)), flags: iocbSignals, eventFD: uint32(a.ended),
+	if n > 0 {
+		processAsync().read(handles[:n], taken[:n])
 	}
-	if _, _, errno := unix.Syscall(unix.SYS_IO_SUBMIT, a.context, 1, uintptr(unsafe.Pointer(&request))); errno != 0 {
-		return 0
+	for _, h := range handles[:n] {
+		h.release()
 	}
-	return int(max(<-r.result, 0))
+}
+
+func (a *async) read(handles []*handle, requests []*request) {
+	t := <-a.idle
+	defer func() { a.idle <- t }()
+	t.vectors = t.vectors[:0]
+	for _, q := range requests {
+		for _, room := range q.rooms {
+			t.vectors = append(t.vectors, unix.Iovec{Base: &room[0]})
+			t.vectors[len(t.vectors)-1].SetLen(len(room))
+		}
+	}
+	defer clear(t.vectors)
+	vectors := t.vectors
+	for k, q := range requests {
+		t.list[k] = &t.blocks[k]
+		t.blocks[k] = iocb{
+			data: uint64(t.number*tripReads + k), readFlags: unix.RWF_NOWAIT, opcode: iocbPreadv, fd: uint32(handles[k].fd), offset: int64(q.from),
+			vectors: uint64(uintptr(unsafe.Pointer(&vectors[0]))), count: uint64(len(q.rooms)), flags: iocbSignals, eventFD: uint32(a.ended),
+		}
+		vectors = vectors[len(q.rooms):]
+	}
+	// Telling Go of this call would wake its monitor, and hand the processor to another thread.
+	taken, _, errno := unix.RawSyscall(unix.SYS_IO_SUBMIT, a.context, uintptr(len(requests)), uintptr(unsafe.Pointer(&t.list)))
+	if errno != 0 {
+		return
+	}
+	if t.left.Add(int32(taken)) > 0 { // those that have ended already took it below zero
+		<-t.ended
+	}
+	for k, q := range requests[:taken] {
+		q.done = t.got[k].Load() >= int64(q.size)
+	}
 }

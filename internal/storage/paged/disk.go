@@ -37,6 +37,7 @@ type handle struct {
 	opened sync.Once
 	ready  atomic.Bool // file is set
 	file   vfs.File
+	fd     uintptr
 	err    error
 }
 
@@ -55,8 +56,18 @@ func (h *handle) release() {
 	}
 }
 
-// use calls f with the file's descriptor, which is opened once however many readers come.
+// use calls f with the file's descriptor.
 func (d *disk) use(key handleKey, f func(vfs.File) error) error {
+	h, err := d.open(key)
+	if err != nil {
+		return err
+	}
+	defer h.release()
+	return f(h.file)
+}
+
+// open returns a descriptor, which the caller must release. It is opened once however many readers come.
+func (d *disk) open(key handleKey) (*handle, error) {
 	d.mu.Lock()
 	h, ok := d.handles.Get(key)
 	if !ok {
@@ -66,21 +77,21 @@ func (d *disk) use(key handleKey, f func(vfs.File) error) error {
 	}
 	h.users.Add(1)
 	d.mu.Unlock()
-	defer h.release()
 	h.opened.Do(func() {
 		file, err := d.fs.Open(key.file.path)
 		if h.err = err; err == nil {
-			h.file = file
+			h.file, h.fd = file, file.Fd()
 			readOnlyWhatIsAsked(file)
 			uncached.Bypass(file, key.direct)
 			h.ready.Store(true)
 		}
 	})
 	if h.err != nil {
+		h.release()
 		d.close(key.file)
-		return h.err
+		return nil, h.err
 	}
-	return f(h.file)
+	return h, nil
 }
 
 func (d *disk) close(f *File) {
@@ -105,7 +116,7 @@ func (d *disk) find(key handleKey) *handle {
 // read puts size bytes from an offset into rooms, past the page cache if it may and can.
 func (d *disk) read(f *File, rooms [][]byte, from, size int, direct bool) error {
 	read := func(file vfs.File) error {
-		n, err := readAt(file, rooms, from, size)
+		n, err := readAt(file, rooms, from)
 		if n >= size {
 			return nil
 		}

@@ -51,9 +51,10 @@ type Pager struct {
 	cache   cache
 	evicter evicter // usually nil
 
-	pageCache    atomic.Int32 // a tuning.PageCache
-	paidAt       atomic.Int64 // when the misses so far would have ended at coldRate
-	turnedAt     atomic.Int64 // likewise, at a rate that replaces the cache's bytes in shortestStay
+	pageCache    atomic.Int32    // a tuning.PageCache
+	paidAt       atomic.Int64    // when the misses so far would have ended at coldRate
+	turnedAt     atomic.Int64    // likewise, at a rate that replaces the cache's bytes in shortestStay
+	parcelled    [2]atomic.Int64 // the bytes of all batches, by medium
 	reads, bytes prometheus.Counter
 
 	mu         locks.Mutex[Pager]
@@ -158,24 +159,24 @@ func (p *Pager) enqueue(cost int64) time.Duration {
 	return time.Duration(float64(cost) * p.busy / max(p.done, 1))
 }
 
-// timed runs a read that has its turn, and learns the disk's speed from it.
-func (p *Pager) timed(cost int64, read func() error) error {
+// began notes reads that have their turn.
+func (p *Pager) began(reads int) {
 	p.mu.Lock()
-	p.running++
-	if p.running == 1 {
+	defer p.mu.Unlock()
+	if p.running == 0 {
 		p.progressAt = p.rt.Now()
 	}
-	p.mu.Unlock()
+	p.running += reads
+}
 
-	err := read()
-
-	const memory = 0.998 // about the last 500 reads
+// ended learns the disk's speed from some of those.
+func (p *Pager) ended(reads int, cost int64) {
+	memory := 1 - float64(reads)/500 // about the last so many count
 	now := p.rt.Now()
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	p.busy, p.done = p.busy*memory+float64(now-p.progressAt), p.done*memory+float64(cost)
-	p.running, p.progressAt = p.running-1, now
+	p.running, p.progressAt = p.running-reads, now
 	p.paidAt.Store(min(max(p.paidAt.Load(), int64(now))+cost*int64(time.Second)/coldRate, int64(now+coldFor)))
 	p.turnedAt.Store(min(max(p.turnedAt.Load(), int64(now))+cost*int64(shortestStay)/max(p.cache.limit.Load(), 1), int64(now+shortestStay)))
-	return err
 }

@@ -2,10 +2,8 @@ package paged
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"sync/atomic"
-	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
@@ -16,11 +14,11 @@ import (
 // read is a request to the disk or a store. It takes memory only once it has its turn, and then serves every task that needs its pages.
 type read struct {
 	span
-	kind  slice.Kind
-	far   bool         // it goes to a store
-	began atomic.Int64 // one more than when the disk was given it
-	done  chan struct{}
-	err   error
+	*trip
+	file *File
+	kind slice.Kind
+	by   *orders
+	err  error
 
 	// The pieces stay pinned until the tasks that wait for them have woken, however small the cache is.
 	pieces  []*extent
@@ -45,48 +43,6 @@ func (r *read) letGo() {
 	}
 }
 
-func (r *read) ended() bool {
-	select {
-	case <-r.done:
-		return true
-	default:
-		return false
-	}
-}
-
-func (s *Session) queue(f *File, pages span, kind slice.Kind) *read {
-	p, r := s.pager, &read{span: pages, kind: kind, far: f.far(pages), done: make(chan struct{})}
-	if s.cancel == nil {
-		s.ctx, s.cancel = p.rt.WithTimeout(s.ctx, 1000*time.Hour)
-	}
-	ctx, line, cost := s.ctx, p.gate, int64(max(leastCost, pages.len()))
-	var busy time.Duration
-	if r.far {
-		line = p.store.gate
-		cost, busy = p.store.cost(pages, p.cache.limit.Load())
-	} else {
-		busy = p.enqueue(cost)
-	}
-	flow, born := s.task.Place()
-	s.task.Bill(busy)
-	f.Retain()
-	r.holders.Store(1)
-	p.rt.Go(func() {
-		defer f.Release()
-		r.err = line.Acquire(ctx, flow, born, cost)
-		if r.err == nil {
-			defer line.Release(flow, cost)
-			r.err = f.load(ctx, r)
-		}
-		if !r.far {
-			p.enqueue(-cost)
-		}
-		close(r.done)
-		r.letGo()
-	})
-	return r
-}
-
 // atOnce calls read if the page cache probably has some bytes, which then need no turn. It reports whether that had them.
 func (f *File) atOnce(s span, read func(vfs.File) bool) bool {
 	if f.pager.bypasses() || f.remote != nil {
@@ -106,87 +62,117 @@ func (f *File) loadAtOnce(pages span, kind slice.Kind) bool {
 }
 
 func (f *File) copyIn(file vfs.File, pages span, kind slice.Kind) (ok bool) {
-	r := &read{span: pages, kind: kind, done: make(chan struct{})}
+	r := &read{span: pages, file: f, kind: kind, trip: &trip{done: make(chan struct{})}}
 	r.holders.Store(1)
 	defer r.letGo()
 	defer close(r.done)
-	r.pieces = f.claim(r)
+	defer r.publish()
+	if q, some := r.claim(); some && readIfCached(file, q.rooms, q.from) < q.size {
+		r.err = ErrUnreadable
+	}
+	return r.err == nil
+}
+
+// request is what is left of a read once it has its turn: size bytes from an offset, and the memory for them.
+type request struct {
+	read       *read
+	rooms      [][]byte
+	from, size int
+	direct     bool // past the page cache
+	done       bool
+}
+
+// claim takes memory for the pages that no other task has read meanwhile, and reports whether there are any.
+func (r *read) claim() (q request, some bool) {
+	r.pieces = r.file.claim(r)
 	if len(r.pieces) == 0 {
-		return true
+		return q, false
 	}
-	defer f.publish(r.pieces)
-	s, rooms, size := f.roomsOf(r.pieces)
-	if readIfCached(file, rooms, s.from) < size {
-		f.forget(s)
-		return false
+	s := r.claimed()
+	q = request{read: r, rooms: make([][]byte, len(r.pieces)), from: s.from, size: min(s.to, r.file.size) - s.from}
+	for k, e := range r.pieces {
+		q.rooms[k] = e.data
 	}
-	return true
+	return q, true
 }
 
-// roomsOf returns the pages of some claimed extents, their memory, and how many bytes the file has for that.
-func (f *File) roomsOf(pieces []*extent) (s span, rooms [][]byte, size int) {
-	s, rooms = span{pieces[0].from, pieces[len(pieces)-1].span().to}, make([][]byte, len(pieces))
-	for k, e := range pieces {
-		rooms[k] = e.data
+func (r *read) claimed() span { return span{r.pieces[0].from, r.pieces[len(r.pieces)-1].span().to} }
+
+// publish lets tasks see the bytes, unless the read has failed.
+func (r *read) publish() {
+	if len(r.pieces) == 0 {
+		return
 	}
-	return s, rooms, min(s.to, f.size) - s.from
+	if r.err != nil {
+		r.file.forget(r.claimed())
+	}
+	r.file.publish(r.pieces)
 }
 
-// load reads the pages that no other task has read meanwhile.
-func (f *File) load(ctx context.Context, r *read) error {
-	p, pieces := f.pager, f.claim(r)
-	if len(pieces) == 0 {
+// load does the reads of a trip that has its turn.
+func (p *Pager) load(ctx context.Context, t *trip) {
+	requests, bytes := make([]request, 0, len(t.reads)), 0
+	for _, r := range t.reads {
+		if q, some := r.claim(); some {
+			requests, bytes = append(requests, q), bytes+r.claimed().len()
+		}
+	}
+	if len(requests) == 0 {
+		return
+	}
+	if q := &requests[0]; t.far {
+		q.read.err = p.store.timed(p.rt, q.size, func() error { return q.fetch(ctx) })
+		return
+	}
+	t.began.Store(int64(p.rt.Now()) + 1)
+	p.reads.Add(float64(len(requests)))
+	p.bytes.Add(float64(bytes))
+	p.began(len(requests))
+	for k := range requests {
+		requests[k].direct = p.goesDirect(&requests[k])
+	}
+	p.disk.readTogether(requests)
+	left, cost := requests[:0], int64(0)
+	for _, q := range requests {
+		if q.done {
+			cost += diskCost(q.size)
+		} else {
+			left = append(left, q)
+		}
+	}
+	if cost > 0 {
+		p.ended(len(requests)-len(left), cost)
+	}
+	if len(left) > 0 {
+		p.loadApart(ctx, left)
+	}
+}
+
+func (p *Pager) goesDirect(q *request) bool {
+	f, direct := q.read.file, true
+	if !p.bypasses() && f.remote == nil {
+		_ = p.disk.use(handleKey{f, false}, func(file vfs.File) error { // the read meets an error again
+			direct = !p.throughPageCache(file, q.read.claimed(), f.size)
+			return nil
+		})
+	}
+	return direct
+}
+
+// loadApart gives each request a goroutine to wait in.
+func (p *Pager) loadApart(ctx context.Context, requests []request) {
+	_ = sched.Each(p.rt, len(requests), len(requests), func(k int) error { // each has its own error
+		q, r := &requests[k], requests[k].read
+		if r.file.remote != nil {
+			r.err = q.fetch(ctx)
+		} else if err := p.disk.read(r.file, q.rooms, q.from, q.size, q.direct); err != nil {
+			r.err = r.file.unreadable(q.from, err)
+		}
+		p.ended(1, diskCost(q.size))
 		return nil
-	}
-	r.pieces = pieces
-	defer f.publish(pieces)
-	s, rooms, size := f.roomsOf(pieces)
-	if r.far {
-		err := p.store.timed(p.rt, size, func() error { return f.fetch(ctx, rooms, s.from, size) })
-		if err != nil {
-			f.forget(s)
-		}
-		return err
-	}
-	r.began.Store(int64(p.rt.Now()) + 1)
-	p.reads.Inc()
-	p.bytes.Add(float64(s.len()))
-	err := p.timed(int64(max(leastCost, s.len())), func() error {
-		if f.remote != nil {
-			return f.fetch(ctx, rooms, s.from, size)
-		}
-		direct := true
-		if !p.bypasses() {
-			_ = p.disk.use(handleKey{f, false}, func(file vfs.File) error { // the read meets an error again
-				direct = !p.throughPageCache(file, s, f.size)
-				return nil
-			})
-		}
-		return p.disk.read(f, rooms, s.from, size, direct)
 	})
-	if err != nil {
-		f.forget(s)
-	}
-	if err != nil && f.remote == nil {
-		return f.unreadable(s.from, err)
-	}
-	return err
 }
 
 func (f *File) unreadable(offset int, err error) error {
 	return fmt.Errorf("%w of %s at offset %d: %w", ErrUnreadable, f.path, offset, err)
-}
-
-func (s *Session) wait(r *read) error {
-	rt := s.pager.rt
-	for !r.ended() {
-		began := time.Duration(r.began.Load())
-		if !r.far && s.pager.Stalled() || began > 0 && rt.Now()-began >= s.pager.patience() {
-			return ErrStalled
-		}
-		if err := rt.Wait(s.ctx, r.done, stallLimit/4); !errors.Is(err, sched.ErrTimeout) {
-			return err
-		}
-	}
-	return nil
 }

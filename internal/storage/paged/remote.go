@@ -69,9 +69,19 @@ func (q *storeQueue) cost(s span, cache int64) (share int64, busy time.Duration)
 	return share, time.Duration(float64(q.latency.Load()) * float64(share) / storeInFlight)
 }
 
-// fetch puts size bytes of a remote file into rooms.
-func (f *File) fetch(ctx context.Context, rooms [][]byte, from, size int) error {
-	_, err := readJoined(rooms, func(whole []byte) (int, error) { return size, f.remote.ReadAt(ctx, whole[:size], int64(from)) })
+// medium is 0 for a file on the disk, and 1 for a remote one.
+func (f *File) medium() int {
+	if f.remote != nil {
+		return 1
+	}
+	return 0
+}
+
+// fetch serves a request for a remote file.
+func (q *request) fetch(ctx context.Context) error {
+	_, err := readJoined(q.rooms, func(whole []byte) (int, error) {
+		return q.size, q.read.file.remote.ReadAt(ctx, whole[:q.size], int64(q.from))
+	})
 	return err
 }
 

@@ -34,12 +34,10 @@ const pinnedExtents = 8
 
 // Session is one task's reads. It is for one goroutine.
 type Session struct {
-	pager  *Pager
-	task   Task
-	ctx    context.Context
-	cancel context.CancelFunc // nil until the first read
-	slots  [pinnedExtents]slot
-	turn   int
+	own     orders
+	batcher Batcher // if the task is one, its orders stand in for those
+	slots   [pinnedExtents]slot
+	turn    int
 }
 
 // slot is a pinned extent, without what it has past its file's end, or else borrowed bytes.
@@ -65,15 +63,40 @@ func (s *slot) unpin() {
 
 // Begin starts a session, which the caller must End.
 func (p *Pager) Begin(ctx context.Context, task Task) *Session {
-	return &Session{pager: p, task: task, ctx: ctx}
+	return &Session{own: orders{pager: p, task: task, ctx: ctx}, batcher: p.adopt(task)}
 }
+
+func (p *Pager) adopt(task Task) Batcher {
+	b, ok := task.(Batcher)
+	if ok {
+		b.Batch().pager = p
+	}
+	return b
+}
+
+func (s *Session) orders() *orders {
+	if s.batcher != nil {
+		return &s.batcher.Batch().orders
+	}
+	return &s.own
+}
+
+func (s *Session) queue(f *File, pages span, kind slice.Kind) *read {
+	r := s.orders().add(f, pages, kind)
+	if s.batcher != nil {
+		b := s.batcher.Batch()
+		b.asked = append(b.asked, r)
+	}
+	return r
+}
+
+// putOff reports whether the step at hand has been. It then goes on with wrong bytes, so it must start no read.
+func (s *Session) putOff() bool { return s.batcher != nil && s.batcher.Batch().putOff }
 
 // End drops the reads that have not begun.
 func (s *Session) End() {
 	s.unpin()
-	if s.cancel != nil {
-		s.cancel()
-	}
+	s.own.end()
 }
 
 // View returns a view of a file, which the caller must retain while it uses the view.

@@ -8,13 +8,10 @@ import (
 	"golang.org/x/sys/unix"
 )
 
-// readAt fills buffers in one request. The file should have size bytes for them.
-func readAt(file vfs.File, buffers [][]byte, offset, size int) (int, error) {
+// readAt fills buffers in one request.
+func readAt(file vfs.File, buffers [][]byte, offset int) (int, error) {
 	if file.Fd() == vfs.InvalidFd {
 		return readAndCopy(file, buffers, offset)
-	}
-	if a := processAsync(); a != nil && a.read(file.Fd(), buffers, offset) >= size {
-		return size, nil
 	}
 	for {
 		if n, err := unix.Preadv(int(file.Fd()), buffers, int64(offset)); !errors.Is(err, unix.EINTR) {

@@ -6,9 +6,11 @@ import "github.com/cockroachdb/pebble/v2/vfs"
 
 // Elsewhere all reads pass through the system's cache.
 
-func readAt(file vfs.File, buffers [][]byte, offset, _ int) (int, error) {
+func readAt(file vfs.File, buffers [][]byte, offset int) (int, error) {
 	return readAndCopy(file, buffers, offset)
 }
+
+func (*disk) readTogether([]request) {}
 
 func readIfCached(vfs.File, [][]byte, int) int { return 0 }
 func inPageCache(vfs.File, int, int) bool      { return false }

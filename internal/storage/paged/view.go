@@ -108,14 +108,36 @@ func (v *View) Read(from, to, limit int, kind slice.Kind) ([]byte, error) {
 	if b = v.Peek(from); len(b) > 0 {
 		return b, nil
 	}
+	if v.putsOff(from) {
+		return nil, ErrPutOff
+	}
 	return v.park(from, kind)
+}
+
+// putsOff reports whether the step that lacks a byte is to be tried again.
+func (v *View) putsOff(from int) bool {
+	task := v.session.batcher
+	if task == nil || v.session.putOff() || !task.Young(v.Price()) {
+		return v.session.putOff()
+	}
+	_, r := v.find(from)
+	if own := v.own(r, from); own >= 0 {
+		r = v.pending[own]
+	}
+	return r != nil && task.Batch().offer(r)
+}
+
+// own returns the place among the pending reads of the one that is bringing a byte or, if that is nil, of one that will. It may be -1.
+func (v *View) own(r *read, from int) int {
+	return slices.IndexFunc(v.pending, func(p *read) bool { return p == r || r == nil && p.has(from) })
 }
 
 // park is apart from Read because its results go to the heap.
 func (v *View) park(from int, kind slice.Kind) (b []byte, err error) {
 	v.session.unpin()
+	v.session.orders().flush()
 	// The bytes are pinned before the task waits for a core, in which time they could be evicted.
-	err = v.session.task.Park(func() (err error) {
+	err = v.session.own.task.Park(func() (err error) {
 		b, err = v.await(from, kind)
 		return err
 	})
@@ -128,7 +150,7 @@ func (v *View) await(from int, kind slice.Kind) ([]byte, error) {
 		if len(b) > 0 {
 			return b, nil
 		}
-		own := slices.IndexFunc(v.pending, func(p *read) bool { return p == r || r == nil && p.has(from) })
+		own := v.own(r, from)
 		switch {
 		case own >= 0:
 			r = v.pending[own]
@@ -140,7 +162,7 @@ func (v *View) await(from int, kind slice.Kind) ([]byte, error) {
 		if r.hold() {
 			defer r.letGo()
 		}
-		if err := v.session.wait(r); err != nil {
+		if err := v.session.orders().wait(r.trip); err != nil {
 			return nil, err
 		}
 		if own >= 0 && r.err != nil {
@@ -189,6 +211,9 @@ func (v *View) longest() int { return v.Price() * (longestRead / leastCost) }
 
 // start queues reads for the pages that are missing.
 func (v *View) start(s span, kind slice.Kind) {
+	if v.session.putOff() {
+		return
+	}
 	if v.file.remote != nil {
 		s = v.file.spanOf(s.from&^(remoteBlock-1), (s.to+remoteBlock-1)&^(remoteBlock-1))
 	}

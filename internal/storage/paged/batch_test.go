@@ -1,0 +1,94 @@
+package paged
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"path/filepath"
+	"testing"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/shardline/shardline/internal/base/sched"
+	"github.com/shardline/shardline/internal/base/tuning"
+	"github.com/shardline/shardline/internal/sim"
+)
+
+type batcher struct {
+	task
+	batch Batch
+}
+
+func (b *batcher) Batch() *Batch { return &b.batch }
+func (*batcher) Young(int) bool  { return true }
+
+// readInSteps has each of some steps read two places of a file, one after the other.
+func readInSteps(f *File, steps int) (parks int, err error) {
+	b := new(batcher)
+	b.batch.Begin(context.Background(), b)
+	defer b.batch.End()
+	v := f.viewFor(b)
+	defer v.session.End()
+	var left []int
+	for k := range steps {
+		left = append(left, k*(len(content)/steps))
+	}
+	for len(left) > 0 && err == nil {
+		at := left[0]
+		var putOff bool
+		putOff, err = b.batch.Try(func() error {
+			for _, from := range []int{at + 1, at + 70_000} {
+				got := make([]byte, 5000)
+				if err := v.session.ReadSummary(f, got, int64(from)); err != nil {
+					return err
+				}
+				if !bytes.HasPrefix(content[from:], got) {
+					return errors.New("wrong bytes")
+				}
+			}
+			return nil
+		})
+		if left = left[1:]; putOff {
+			left = append(left, at)
+		}
+		if putOff && (b.batch.Full() || left[0] <= at) {
+			err = b.batch.Wait()
+		}
+	}
+	return b.parks, err
+}
+
+func TestStepsThatArePutOffWaitTogether(t *testing.T) {
+	check := func(f *File) {
+		if parks, err := readInSteps(f, 40); err != nil || parks > 4 {
+			t.Errorf("40 steps of two reads were parked %d times, and ended with %v", parks, err)
+		}
+	}
+	simulate(t, func(_ *sim.Process, _ *sim.Disk, f *File) { check(f) })
+	simulateStore(t, func(_ *sim.Process, _ *slowStore, f, _ *File) { check(f) })
+}
+
+func TestBatchesStayWithinASmallCache(t *testing.T) {
+	f := open(t, sched.Real, vfs.Default, filepath.Join(t.TempDir(), "f"))
+	defer f.Release()
+	f.pager.Fit(smallCache, tuning.Bypass)
+	err := sched.Each(sched.Real, 8, 8, func(k int) error {
+		var err error
+		for steps := 10; steps < 300 && err == nil; steps *= 2 {
+			_, err = readInSteps(f, steps+k)
+		}
+		return err
+	})
+	if p := f.pager; err != nil || p.Size() > 2*smallCache || p.parcelled[0].Load() != 0 {
+		t.Errorf("the cache has %d bytes, %d are still awaited, and the error is %v", p.Size(), p.parcelled[0].Load(), err)
+	}
+}
+
+func TestABatchFailsWithItsRead(t *testing.T) {
+	simulateStore(t, func(_ *sim.Process, store *slowStore, f, _ *File) {
+		store.err = errors.New("no answer")
+		if parks, err := readInSteps(f, 40); !errors.Is(err, store.err) || parks != 1 {
+			t.Errorf("it was parked %d times, and ended with %v", parks, err)
+		}
+	})
+}
