@@ -67,7 +67,7 @@ type partner struct {
 	trial       trial
 	disk        time.Duration
 	slowSync    time.Duration // see Pulse
-	share       int64
+	share, loan int64
 
 	// A peer that failed is not handed a lead until steadyAt. Each relapse doubles its probation.
 	steadyAt, probation time.Duration
@@ -130,7 +130,7 @@ func (ps *Pulses) Hear(from cluster.NodeID, m Pulse, now time.Duration) bool {
 	if !p.urgent {
 		p.deadline = now + idleLimit
 	}
-	p.eager, p.deaf, p.disk, p.share = m.Eager, m.Deaf, time.Duration(m.DiskNanos), m.Share
+	p.eager, p.deaf, p.disk, p.share, p.loan = m.Eager, m.Deaf, time.Duration(m.DiskNanos), m.Share, m.Loan
 	p.halted, p.stopping, p.slowSync = m.Halted, m.Stopping, time.Duration(m.SlowSync)
 	if m.Braced {
 		ps.bracedTill = now + bracedLife
@@ -239,7 +239,7 @@ type Partner struct {
 	Silent, Halted, Stopping bool
 	Steady                   bool // it may be handed a lead
 	Disk                     time.Duration
-	Share                    int64
+	Share, Loan              int64
 }
 
 // Of returns no bad news of a node that sends no pulses.
@@ -247,7 +247,7 @@ func (ps *Pulses) Of(id cluster.NodeID, now time.Duration) Partner {
 	p := ps.get(id)
 	return Partner{
 		Silent: p.silent(), Halted: p.watched && p.halted, Stopping: p.stopping,
-		Steady: now >= p.steadyAt && !p.trial.open && !p.stopping, Disk: p.disk, Share: p.share,
+		Steady: now >= p.steadyAt && !p.trial.open && !p.stopping, Disk: p.disk, Share: p.share, Loan: p.loan,
 	}
 }
 

@@ -14,4 +14,5 @@ type Pulse struct {
 	Halted    bool  // one of its replicas stands still
 	SlowSync  int64 // how many nanoseconds even its smallest writes to the log take, if that is unusually long
 	Stopping  bool  // it is about to stop, and wants no lead
+	Loan      int64 // the percentage by which each replica may pass what Share leaves for its recent points
 }

@@ -110,7 +110,7 @@ type Host struct {
 	bracedTill     atomic.Int64  // likewise
 	regroup        atomic.Bool   // the set of peers may have changed
 	segment        atomic.Uint64 // the log's newest
-	share          atomic.Int64
+	share, loan    atomic.Int64
 	checkpointJobs atomic.Int32
 	trimming       atomic.Bool
 	transfers      sched.Semaphore

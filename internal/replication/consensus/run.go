@@ -48,7 +48,7 @@ func (h *Host) Run(ctx context.Context) error {
 			}
 			h.peers.Pulses.Due(now, liveness.Pulse{
 				Deaf: deaf, DiskNanos: int64(lag), Share: h.share.Load(), Braced: braced, Halted: h.halted.Load(),
-				SlowSync: int64(h.writer.syncs.slow(now)), Stopping: h.stopping.Load(),
+				SlowSync: int64(h.writer.syncs.slow(now)), Stopping: h.stopping.Load(), Loan: h.loan.Load(),
 			}, func(to cluster.NodeID, m liveness.Pulse) { h.send(to, kindPulse, 0, &m) })
 		}
 		wakeAt = min(verdictAt, pulsedAt-pulsedAt%interval+interval, h.tickReplicas(elapsed))
@@ -124,6 +124,25 @@ func (h *Host) watchPeers() {
 
 // SetShare says how many bytes of memory this node has for each state machine. Pulses carry that to its peers.
 func (h *Host) SetShare(bytes int64) { h.share.Store(bytes) }
+
+// SetLoan sets the liveness.Pulse.Loan of this node.
+func (h *Host) SetLoan(percent int64) { h.loan.Store(percent) }
+
+// Loan returns the least loan of this node and of the group's members that are not silent.
+func (h *Host) Loan(group cluster.GroupID) (percent int64) {
+	percent, status := h.loan.Load(), h.Status(group)
+	for _, nodes := range [][]cluster.NodeID{status.Voters, status.Learners} {
+		for _, node := range nodes {
+			if node == h.self {
+				continue
+			}
+			if peer := h.peers.Pulses.Of(node, h.rt.Now()); !peer.Silent {
+				percent = min(percent, peer.Loan)
+			}
+		}
+	}
+	return percent
+}
 
 // Share returns the least share of this node and of the group's members that it has heard from.
 func (h *Host) Share(group cluster.GroupID) int64 {

@@ -47,7 +47,7 @@ func (rs *Rows) vacate(place int) (bytes int) {
 		if r := &rs.list[i]; r.entry(place) != 0 {
 			clear(r.data()[entryBytes*place:][:entryBytes])
 			if r.fragments--; r.fragments == 0 {
-				bytes += r.bytes()
+				bytes += r.Bytes()
 			}
 		}
 	}

@@ -87,9 +87,12 @@ func (h *Head) Shape() Shape {
 // HasShape is true only if the head of that shape had the same fragments, but for their values.
 func (h *Head) HasShape(shape Shape) bool { return h.ownShape() == shape.number && !h.inRows() }
 
-// EachTimes gives f the times of each fragment, in the memory of room.
-func (h *Head) EachTimes(room *[]int64, f func(t []int64)) {
-	for w := h.tour(math.MinInt64, math.MaxInt64, math.MaxUint64); w.next(); {
+// Bare reports whether the head itself holds no memory.
+func (h *Head) Bare() bool { return cap(h.data) == 0 }
+
+// EachOwnTimes gives f the times of each fragment that is not in a row, in the memory of room.
+func (h *Head) EachOwnTimes(room *[]int64, f func(t []int64)) {
+	for w := h.walk(math.MinInt64, math.MaxInt64); w.next(); {
 		*room = w.times.Append((*room)[:0])
 		f(*room)
 	}

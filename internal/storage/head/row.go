@@ -45,7 +45,9 @@ func (r *Row) Span() (first, last int64) { return r.first, r.last }
 // Places returns one more than the highest that may have a fragment.
 func (r *Row) Places() int { return int(r.places) }
 
-func (r *Row) bytes() int   { return rowRecordBytes + int(r.size) }
+// Bytes returns the memory that it counts as.
+func (r *Row) Bytes() int { return rowRecordBytes + int(r.size) }
+
 func (r *Row) data() []byte { return unsafe.Slice(r.start, r.size) }
 
 func (r *Row) entry(place int) int {
@@ -149,6 +151,15 @@ func (r *Row) sound() bool {
 		count++
 	}
 	return count > 0 && count == r.fragments
+}
+
+// Points counts them.
+func (r *Row) Points() (points int) {
+	var room [128]byte
+	for _, n := range r.appendCounts(room[:0]) {
+		points += int(n)
+	}
+	return points
 }
 
 // appendCounts appends how many points each place has.

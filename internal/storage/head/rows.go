@@ -37,6 +37,9 @@ func (h *Head) Join(rs *Rows, place int) {
 // Joined reports whether the head has a place in rows.
 func (h *Head) Joined() bool { return h.rows != nil }
 
+// LeadsRows reports whether that is the first place.
+func (h *Head) LeadsRows() bool { return h.rows != nil && h.place() == 0 }
+
 // inRows reports whether the head's device has any.
 func (h *Head) inRows() bool { return h.rows != nil && len(h.rows.list) > 0 }
 
@@ -79,8 +82,8 @@ func (rs *Rows) Admits(r *Row) bool {
 	return len(rs.list) < maxRows && rs.sharing(r.span, maxSharing+1) <= maxSharing
 }
 
-// Add adds a copy of a row, and returns the bytes that it takes.
-func (rs *Rows) Add(r Row, index uint64) (bytes int) {
+// Add adds a copy of a row.
+func (rs *Rows) Add(r Row, index uint64) {
 	at, size := len(rs.slab), int(r.size)
 	if at+size > cap(rs.slab) { // a chart reads neighbouring rows sooner, but room for more of them lies idle
 		at, rs.slab = 0, slices.Grow([]byte(nil), size*min(1+len(rs.list)/8, 8)+size/8)
@@ -88,7 +91,6 @@ func (rs *Rows) Add(r Row, index uint64) (bytes int) {
 	rs.slab = append(rs.slab, r.data()...)
 	r.start, r.index = &rs.slab[at], index
 	rs.insert(r)
-	return r.bytes()
 }
 
 // sharing counts the rows that have times of a span, up to a limit.
@@ -138,13 +140,14 @@ func warm(rows []Row, place int) {
 // Bytes returns the memory that the rows count as.
 func (rs *Rows) Bytes() (bytes int) {
 	for i := range rs.list {
-		bytes += rs.list[i].bytes()
+		bytes += rs.list[i].Bytes()
 	}
 	return bytes
 }
 
-// DropThrough takes out the rows that were written by an index. Writer.DropBefore must follow for each head.
-func (rs *Rows) DropThrough(index uint64) {
+// DropThrough takes out the rows that were written by an index, and returns the others.
+// Writer.DropBefore must follow for each head that is not bare.
+func (rs *Rows) DropThrough(index uint64) []Row {
 	old := rs.list
 	*rs = Rows{}
 	for _, r := range old {
@@ -152,6 +155,7 @@ func (rs *Rows) DropThrough(index uint64) {
 			rs.Add(r, r.index)
 		}
 	}
+	return rs.list
 }
 
 // Append appends each row after its index, as Restore takes them.

@@ -69,7 +69,8 @@ func (d *testDevice) write(index uint64, from, length int64) {
 	}
 	row, dense := d.draft.Finish()
 	if dense && d.rows.Admits(&row) {
-		d.bytes += d.rows.Add(row, index)
+		d.rows.Add(row, index)
+		d.bytes += row.Bytes()
 		return
 	}
 	for _, f := range row.Fragments(nil) {

@@ -2,15 +2,17 @@ package head
 
 import (
 	"encoding/binary"
+	"math/bits"
+	"slices"
 
 	"github.com/shardline/shardline/internal/base/vector"
 )
 
 // A tally says which index wrote each point of a device's rows, once they are sealed. It has the rows in time order:
 //
-//	| change of index, varint | places, uvarint | the points of each, u8 |
+//	| change of index, varint | bytes uvarint, times four, plus w | the points of each place, in 2^w bits |
 //
-// Zero places stand for the counts of the row before.
+// Zero bytes stand for the counts of the row before.
 
 // AppendTally appends that of the rows that were written by an index. It appends nothing if some of them share times,
 // as the order of a series' points may then not be theirs.
@@ -37,8 +39,20 @@ func (rs *Rows) AppendTally(dst []byte, upTo uint64) []byte {
 			dst = append(dst, 0)
 			continue
 		}
-		dst = append(binary.AppendUvarint(dst, uint64(len(counts))), counts...)
+		dst = appendNarrowed(dst, counts)
 		counts, repeated = repeated, counts
+	}
+	return dst
+}
+
+// appendNarrowed fills bytes from their lowest bit.
+func appendNarrowed(dst, counts []byte) []byte {
+	w := bits.Len(uint(bits.Len8(slices.Max(counts)) - 1))
+	size := (len(counts)<<w + 7) / 8
+	dst = append(binary.AppendUvarint(dst, uint64(size<<2|w)), make([]byte, size)...)
+	narrow := dst[len(dst)-size:]
+	for place, n := range counts {
+		narrow[place<<w>>3] |= n << (place << w & 7)
 	}
 	return dst
 }
@@ -47,13 +61,14 @@ func (rs *Rows) AppendTally(dst []byte, upTo uint64) []byte {
 func EachTallied(tally []byte, upTo uint64, place int, note func(index uint64, count int)) {
 	for index, count := upTo, 0; len(tally) > 0; {
 		change, n := binary.Varint(tally)
-		places, m := binary.Uvarint(tally[n:])
-		if counts := tally[n+m:][:places]; place < len(counts) {
-			count = int(counts[place])
-		} else if places > 0 {
+		tag, m := binary.Uvarint(tally[n:])
+		narrow, w := tally[n+m:][:tag>>2], tag&3
+		if bit := place << w; bit/8 < len(narrow) {
+			count = int(narrow[bit/8]) >> (bit % 8) & (1<<(1<<w) - 1)
+		} else if tag > 0 {
 			count = 0
 		}
-		index, tally = index+uint64(change), tally[n+m+int(places):]
+		index, tally = index+uint64(change), tally[n+m+len(narrow):]
 		note(index, count)
 	}
 }

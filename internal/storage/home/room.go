@@ -29,8 +29,8 @@ func (r *replica) indexBytes() int64 {
 	return r.state.IndexBytes() + state.FileBytes*int64(r.state.FileCount())
 }
 
-// headLimit is the bytes at which a head takes no more points. A sixth of its memory is left for spare room.
-func (r *replica) headLimit() int64 {
+// ownHeadLimit is the bytes that a head may have with no loan. A sixth of its memory is left for spare room.
+func (r *replica) ownHeadLimit() int64 {
 	share := r.svc.Host.Share(r.group)
 	memory := min(max(2*share-r.indexBytes(), share/2), share*3/2)
 	return max(memory*5/6, min(2*r.svc.Tuning.SealPoints, minHeadBytes))
@@ -75,7 +75,7 @@ func (q *roomQueue) waited(lastSeal uint64, now time.Duration) time.Duration {
 func (r *replica) waitForRoom(ctx context.Context, far *spread) error {
 	return r.waitFor(ctx, func() error {
 		stats := r.state.Stats()
-		if stats.HeadBytes < r.headLimit() {
+		if r.headHasRoom(stats.HeadBytes) {
 			return r.admitFar(far)
 		}
 		if !r.sealer.busy() && !r.floorBehind() {

@@ -36,14 +36,16 @@ type sealer struct {
 	failure   atomic.Pointer[error] // of the last seal
 }
 
-// headIsLarge leaves room under the limit for the points that come during the seal.
-//
-// All groups fill at one rate, so each seals up to a quarter early, by a measure of its own. Otherwise they
-// would all seal, and later all compact, in the same few seconds.
+// sooner takes up to a quarter off a size, by a measure of the group's own. All groups fill at one rate, and
+// would otherwise all seal, and later all compact, in the same few seconds.
+func sooner(size int64, group cluster.GroupID) int64 {
+	return size - size*int64(bits.Reverse8(uint8(group)))/1024
+}
+
 func (r *replica) headIsLarge(stats state.Counters) bool {
 	wanted := max(r.svc.Tuning.SealPoints, min(runPoints, r.svc.Tuning.SealPoints>>10)*int64(r.state.SeriesCount()))
-	sooner := func(size int64) int64 { return size - size*int64(bits.Reverse8(uint8(r.group)))/1024 }
-	return stats.HeadPoints >= sooner(wanted) || stats.HeadBytes >= sooner(r.headLimit()*4/5)
+	percent, alone := 100*stats.HeadBytes/r.ownHeadLimit(), sooner(usualSealPercent, r.group)
+	return stats.HeadPoints >= sooner(wanted, r.group) || percent >= alone && percent >= sealPercent(alone, r.svc.Host.Loan(r.group))
 }
 
 func (r *replica) sealDue() bool {

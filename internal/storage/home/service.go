@@ -153,6 +153,7 @@ func (s *Service) Run(ctx context.Context) {
 	for ctx.Err() == nil {
 		replicas := s.allReplicas()
 		s.promiseRoom(replicas)
+		s.announceLoan(replicas)
 		s.manifests.tidy(s.Runtime.Now())
 		for _, r := range replicas {
 			r.patrol(ctx)

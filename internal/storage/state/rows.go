@@ -4,6 +4,7 @@ import (
 	"math"
 
 	"github.com/shardline/shardline/internal/format/batch"
+	"github.com/shardline/shardline/internal/storage/head"
 )
 
 // addRow stores a logged row as it is, if all its points are new and change no type. It reports whether it did.
@@ -18,11 +19,8 @@ func (s *State) addRow(st *stretch, sv *sieve, ordinal uint32) bool {
 	if !plain && !s.isAllNew(st, d) {
 		return false
 	}
-	s.HeadBytes += int64(ro.rows.Add(st.row, s.Applied))
-	s.HeadPoints += int64(st.points)
-	if first <= s.SealedLast && first <= d.sealedLast {
-		s.countLateRow(d, first, last, st.points)
-	}
+	ro.rows.Add(st.row, s.Applied)
+	s.countRow(d, &st.row, st.points)
 	return true
 }
 
@@ -41,12 +39,25 @@ func (s *State) isAllNew(st *stretch, d *device) bool {
 	return true
 }
 
-// countLateRow lets a device's first series stand for the others, and a row's middle for all its times.
-func (s *State) countLateRow(d *device, first, last int64, points int) {
+// countRow is countInHead for a row. It is late if its middle is for the device's first series.
+func (s *State) countRow(d *device, row *head.Row, points int) {
+	s.HeadBytes, s.HeadPoints = s.HeadBytes+int64(row.Bytes()), s.HeadPoints+int64(points)
+	first, last := row.Span()
+	if first > s.SealedLast || first > d.sealedLast {
+		return
+	}
 	if middle := first>>1 + last>>1; s.sealedSpan(d.series[0], middle, middle).meets(middle, middle) {
 		free := min(points, freeLatePoints*len(d.series)-d.roster.late)
 		d.roster.late += free
 		s.LatePoints += int64(points - free)
+	}
+}
+
+// dropRows takes out those that a job has sealed, and counts the others.
+func (s *State) dropRows(d *device, job uint64) {
+	d.roster.late = 0
+	for _, row := range d.roster.rows.DropThrough(job) {
+		s.countRow(d, &row, row.Points())
 	}
 }
 

@@ -62,16 +62,18 @@ func (e *Seal) apply(s *State, _ []byte) *Result {
 	previous := new(head.Head)
 	for r := range s.eachSeries {
 		h := &r.head
-		if h.Joined() && r.device.series[0] == r {
-			ro := r.device.roster
-			ro.rows.DropThrough(e.Job)
-			ro.late, s.HeadBytes = 0, s.HeadBytes+int64(ro.rows.Bytes())
+		if h.LeadsRows() {
+			s.dropRows(r.device, e.Job)
+		}
+		if h.Bare() {
+			r.late = 0
+			continue
 		}
 		s.heads.DropBefore(h, plan.takeCut(r.id))
 		h.AdoptShape(previous)
 		previous, r.late = h, 0
 		s.HeadBytes += int64(len(h.Own()))
-		h.EachTimes(&s.t, func(t []int64) { s.countInHead(r, t) })
+		h.EachOwnTimes(&s.t, func(t []int64) { s.countInHead(r, t) })
 	}
 	plan.arrivals.Sealed = s.Applied
 	s.manifest.addArrivals(plan.arrivals)

@@ -87,7 +87,7 @@ func (p *sealPlan) addTally(d *device) {
 }
 
 func (p *sealPlan) add(r *record) {
-	if r.head.Joined() && r.device.series[0] == r {
+	if r.head.LeadsRows() {
 		p.addTally(r.device)
 	}
 	if r.head.Joined() && p.tallied[r.device] || r.head.Empty() {

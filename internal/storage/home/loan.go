@@ -1,0 +1,43 @@
+package home
+
+// Heads that fill at one rate and seal in turn are half full on average. So a node lends the memory of its emptier heads
+// to the fuller ones, which makes the runs of a seal half as long again where memory is short. It lends each head as much
+// as the fullest is above the mean. That one then reaches its limit when all together do, and the seals spread by themselves.
+
+// fullness is the bytes of a head, and what it may have of its own.
+type fullness struct{ bytes, limit int64 }
+
+// loanFor returns the percentage that each head may have above its own limit.
+func loanFor(heads []fullness) (percent int64) {
+	var (
+		all     fullness
+		fullest int64
+	)
+	for _, h := range heads {
+		all, fullest = fullness{all.bytes + h.bytes, all.limit + h.limit}, max(fullest, 100*h.bytes/h.limit)
+	}
+	if all.bytes >= all.limit {
+		return 0
+	}
+	return min(fullest-100*all.bytes/all.limit, 100)
+}
+
+func (s *Service) announceLoan(replicas []*replica) {
+	heads := make([]fullness, len(replicas))
+	for i, r := range replicas {
+		heads[i] = fullness{r.state.Stats().HeadBytes, r.ownHeadLimit()}
+	}
+	s.Host.SetLoan(loanFor(heads))
+}
+
+// headHasRoom reports whether a head of so many bytes takes more points.
+func (r *replica) headHasRoom(bytes int64) bool {
+	own := r.ownHeadLimit()
+	return bytes < own || bytes < own+own*r.svc.Host.Loan(r.group)/100
+}
+
+// sealPercent is the percentage of its own limit at which a head is sealed, given the one that it has with no loan.
+func sealPercent(alone, loan int64) int64 { return min(alone+loan, usualSealPercent) + loan }
+
+// usualSealPercent leaves room under the limit for the points that come during a seal.
+const usualSealPercent = 80
