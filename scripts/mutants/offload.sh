@@ -13,7 +13,7 @@ mutant offload-site storage/offload/owner.go ' && tt.samePlace(s.here())' '' ./i
 mutant offload-yield storage/offload/owner.go 'tt.Shared = true' '' ./internal/sim/promises -run NeitherACopy
 mutant offload-open-job storage/offload/judge.go 'slices.Contains(open, o.Upload.Job)' 'len(open) < 0' ./internal/sim/promises -run LongUpload
 mutant offload-other-groups storage/offload/judge.go 'if named[o] ||' 'if named[o] && o.Upload.Group == req.Group ||' ./internal/sim/promises -run ParentHasDropped
-mutant offload-heir storage/state/offload.go 's.Copied != 0' 'false' ./internal/sim/promises -run OlderThanTheOffload
+mutant offload-heir storage/home/offload.go 'upTo = r.state.Stats().Copied' '' ./internal/sim/promises -run OlderThanTheOffload
 mutant offload-backup backup/describe.go 'f.Ref.Object = nil' '' ./internal/sim/promises -run BackupOfOffloaded
 mutant offload-no-repair storage/state/manifest.go '!ok && !f.ref.Offloaded()' '!ok' ./internal/sim/promises -run CopiesNoOffloaded
 mutant offload-own-limiter gateway/offloaded.go 'return q.gw.farLimiter' 'return q.gw.limiter' ./internal/sim/promises -run StoreInTrouble

@@ -6,9 +6,10 @@ import "slices"
 
 // Object says where an offloaded slice lies. It stays the same when the slice passes to another group.
 type Object struct {
-	Store uint64  // the ID of an OffloadStore
-	Group GroupID // that uploaded it
-	Job   uint64  // in which it did
+	Store  uint64  // the ID of an OffloadStore
+	Group  GroupID // that uploaded it
+	Job    uint64  // in which it did
+	Logged uint64  // the index of the entry that ended that job
 }
 
 // Offloaded reports whether the file lies in a store. Its holders then only read it from there.

@@ -519,3 +519,21 @@ func TestAChildKeepsTheObjectsThatItsParentHasDropped(t *testing.T) {
 		})
 	})
 }
+
+func TestCopiesGoWhileMoreSlicesKeepBeingOffloaded(t *testing.T) {
+	sim.Seeds(t, 2, func(seed uint64) sim.Result {
+		return simulateShape(seed, func(*sim.World) shape { return shape{nodes: 3, groups: 1, windows: 400} }, func(r *rig) {
+			r.homeTuning.FloorDelay = time.Minute
+			r.restartCold(r.Machines...)
+			r.Must(r.changeOffload(r.Any(), offloadTo(coldStore)))
+			for window := range time.Duration(400) {
+				r.Must(r.write(r.Any(), []point{{key{r.someSeries(), sim.Epoch.Add(window*history/400 - history).UnixNano()}, 1}}))
+				r.Must(r.on(r.Any(), time.Minute, func(ctx context.Context, n *node.Node) error { return n.Leaders.Seal(ctx) }))
+				r.Sleep(500 * time.Millisecond)
+				if kept := strings.Count(strings.Join(r.Any().Disk.Files(), " "), ".slice"); kept > 150 {
+					r.World.Failf("a node has %d slices", kept)
+				}
+			}
+		})
+	})
+}

@@ -45,7 +45,7 @@ func copiesState(l *placement.Layout) bool { return l.Has(cluster.Release6) && l
 func (r *replica) keepsForHeir(holder cluster.NodeID) bool {
 	l := r.svc.currentLayout()
 	switch {
-	case slices.ContainsFunc(r.svc.Space.Short(), func(disk space.Report) bool { return disk.Node == holder }):
+	case r.svc.isShort(holder):
 		return false
 	case !l.Has(cluster.Release6):
 		return r.hasLaggard(l, holder)
@@ -56,6 +56,10 @@ func (r *replica) keepsForHeir(holder cluster.NodeID) bool {
 		return true
 	}
 	return false
+}
+
+func (s *Service) isShort(node cluster.NodeID) bool {
+	return slices.ContainsFunc(s.Space.Short(), func(disk space.Report) bool { return disk.Node == node })
 }
 
 // hasLaggard reports whether an override could make a voter the heir whose state may still name dead files.

@@ -44,10 +44,10 @@ func (s *Service) serveInventory(ctx context.Context, req *repair.InventoryReque
 	var elsewhere []state.FileInfo
 	reply.Missing, elsewhere, reply.Dead = r.state.Inventory(req.Node, has)
 	if offloads {
-		reply.Offloaded = r.state.Offloaded(slices.Concat(has.Sound, has.Damaged), r.recall.Load())
+		reply.Offloaded, reply.Kept = r.needlessCopies(req.Node, slices.Concat(has.Sound, has.Damaged))
 	}
-	if len(reply.Dead)+len(reply.Offloaded) > 0 && r.keepsForHeir(req.Node) {
-		reply.Dead, reply.Offloaded, reply.Kept = nil, nil, true
+	if len(reply.Dead) > 0 && r.keepsForHeir(req.Node) {
+		reply.Dead, reply.Kept = nil, true
 	}
 	for _, f := range elsewhere {
 		// A move copies files first and logs them later, so a copy that is where it belongs must stay.

@@ -3,6 +3,7 @@ package home
 import (
 	"context"
 	"errors"
+	"math"
 
 	"github.com/shardline/shardline/internal/base/sched"
 	"github.com/shardline/shardline/internal/model/cluster"
@@ -61,13 +62,27 @@ func (g Led) Transfer(ctx context.Context, recall bool, work func(ctx context.Co
 // Settle returns once nothing can take the group back to before what its state has shown since it had applied an index:
 // no restart, no override, and no loss of the end of its log.
 func (g Led) Settle(ctx context.Context, since uint64) error {
-	r, applied := g.r, g.r.state.Stats().Applied
-	for r.keepsForHeir(0) || !r.svc.Host.Secure(r.group, applied) {
+	r, shown := g.r, g.r.state.Stats()
+	uncopied := func() bool {
+		return copiesState(g.Layout()) && r.state.Stats().Copied < max(shown.Dropped, shown.LastOffload)
+	}
+	for uncopied() || !r.svc.Host.Secure(r.group, shown.Applied) {
 		if err := sched.Sleep(ctx, r.svc.Runtime, patrolEvery); err != nil {
 			return err
 		}
 	}
 	return r.makeFinal(ctx, since)
+}
+
+// needlessCopies returns those of a node's slices that an heir too would look for in a store, and reports whether
+// more will follow. As with dead files, a disk that is short of room keeps nothing for an heir.
+func (r *replica) needlessCopies(node cluster.NodeID, has []cluster.FileID) (needless []cluster.FileID, more bool) {
+	upTo := uint64(math.MaxUint64)
+	if copiesState(r.svc.currentLayout()) && !r.svc.isShort(node) {
+		upTo = r.state.Stats().Copied
+	}
+	needless = r.state.Offloaded(has, upTo, r.recall.Load())
+	return needless, len(r.state.Offloaded(has, math.MaxUint64, 0)) > len(needless)
 }
 
 // A call that has parts of several requests must not wait for a store. Its gateway sends a part that fails so alone.

@@ -43,10 +43,10 @@ type Inventory struct {
 	Applied          uint64
 	OldestJob        uint64           // of those whose files may yet be logged, or zero
 	Heirs            []cluster.Split  // the group's children, which may need its earlier files
-	Kept             bool             // Dead is left out, for a replica that lags
+	Kept             bool             // files are left out of Dead or Offloaded for now
 	Overridden       bool             // an override has restarted the group at some time
 	Copies           []int            // that each of Missing has now, in rising order. Releases before 0.6.0 leave it empty
-	Offloaded        []cluster.FileID // lie in a store, and need no copy; left out if Kept
+	Offloaded        []cluster.FileID // lie in a store, and need no copy
 }
 
 // Holders is the nodes that a group counts on.

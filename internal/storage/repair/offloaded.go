@@ -24,9 +24,7 @@ func (a *Auditor) dropOffloaded(ctx context.Context, group cluster.GroupID, inve
 	for _, id := range inventory.Offloaded {
 		known[id] = cmp.Or(a.offloaded[group][id], fresh)
 	}
-	if !inventory.Kept {
-		a.offloaded[group] = known
-	}
+	a.offloaded[group] = known
 	a.mu.Unlock()
 	for _, id := range inventory.Offloaded {
 		wait := known[id].at + a.cfg.SurplusDelay - now

@@ -62,7 +62,7 @@ func (m *fileList) latestCopy() *file {
 func (s *State) CopyOutdated() bool {
 	s.mu.RLock()
 	defer s.mu.RUnlock()
-	return max(s.manifest.lastRetired, s.Dropped, s.LastAdded, s.LastDelete) > s.Copied
+	return max(s.manifest.lastRetired, s.Dropped, s.LastOffload, s.LastAdded, s.LastDelete) > s.Copied
 }
 
 // CopyAllowsDeletes reports whether there is a copy, which counts on no slice that the state has forgotten.

@@ -25,10 +25,10 @@ func (e *Offload) apply(s *State, _ []byte) *Result {
 		if f == nil || !f.isSlice() {
 			continue
 		}
-		s.manifest.place(f, ref.Holders, ref.Object)
-		if s.Copied != 0 { // which counts on the slice's former place
-			s.Dropped = s.Applied
+		if s.LastOffload = s.Applied; ref.Offloaded() {
+			ref.Object.Logged = s.Applied
 		}
+		s.manifest.place(f, ref.Holders, ref.Object)
 	}
 	return &Result{}
 }
@@ -43,16 +43,16 @@ func (m *fileList) place(f *file, holders []cluster.NodeID, object *cluster.Obje
 	m.touch(f)
 }
 
-// Offloaded returns those of some files that lie in a store. It returns none while a job up to an index is open, as that
-// may be bringing them back.
-func (s *State) Offloaded(ids []cluster.FileID, recall uint64) (offloaded []cluster.FileID) {
+// Offloaded returns those of some files that lie in a store, less those that the group has offloaded after index upTo.
+// It returns none while a job up to recall is open, as that may be bringing them back.
+func (s *State) Offloaded(ids []cluster.FileID, upTo, recall uint64) (offloaded []cluster.FileID) {
 	s.mu.RLock()
 	defer s.mu.RUnlock()
 	if len(s.jobs) > 0 && s.jobs[0] <= recall {
 		return nil
 	}
 	for _, id := range ids {
-		if f := s.manifest.find(id); f != nil && f.ref.Offloaded() {
+		if f := s.manifest.find(id); f != nil && f.ref.Offloaded() && (f.ref.Object.Group != s.group || f.ref.Object.Logged <= upTo) {
 			offloaded = append(offloaded, id)
 		}
 	}

@@ -52,6 +52,8 @@ type Counters struct {
 
 	Copied  uint64 `msg:",omitempty"` // the index of the latest copy of the state
 	Dropped uint64 `msg:",omitempty"` // the highest Until of the slices that have been forgotten since the first copy
+
+	LastOffload uint64 `msg:",omitempty"` // the last entry that moved a slice to a store, or from one
 }
 
 // Adoption is how far the latest restore has come.
