@@ -88,7 +88,7 @@ func (q *query) splitPieces(p *plan, merge bool, here []bool) {
 		if len(here) > 0 && here[i] && (!s.AtHome || slices.Contains(p.group.replicas.Nodes, q.gw.cfg.Net.Self())) {
 			at = q.withSelf(at)
 		}
-		if n := len(p.pieces); n == 0 || !merge || p.startsEnd(i) || !q.absorb(&p.pieces[n-1].Sites, at) {
+		if n := len(p.pieces); n == 0 || !merge || p.startsEnd(i) || p.waitsTooOften(open.run, run) || !q.absorb(&p.pieces[n-1].Sites, at) {
 			p.pieces = append(p.pieces, piece{Sites: at, first: s.First})
 			open.segment, open.run, open.loose = i, run, loose
 		}
@@ -107,6 +107,13 @@ func (q *query) splitPieces(p *plan, merge bool, here []bool) {
 			pc.holes = append(pc.holes, p.Holes.In(p.group.Files[pc.runs[k]].ID)...)
 		}
 	}
+}
+
+// waitsTooOften reports whether a piece with the runs [from, to) should take no more. A piece's reads that depend on each
+// other go in turn, and a store is slow, while pieces go side by side.
+func (p *plan) waitsTooOften(from, to int) bool {
+	const mostOffloaded = 2
+	return to-from >= mostOffloaded && p.group.Files[p.Runs[to-1]].Offloaded()
 }
 
 // startsEnd reports whether a refresh's front ends before segment i, or its tail begins in it. Neither should have to

@@ -52,7 +52,7 @@ type workerCalls struct {
 func (w workerCalls) Withdraw(task int32) bool { return w.exchange.withdraw(task) }
 
 func (w workerCalls) Request(node cluster.NodeID, tasks []int32) func(context.Context) (*scatter.Reply, error) {
-	q := w.q
+	q, far := w.q, w.q.far
 	method, body := w.exchange.request(tasks)
 	if node != q.gw.peers.Self() {
 		q.movedBytes += int64(len(body))
@@ -66,7 +66,7 @@ func (w workerCalls) Request(node cluster.NodeID, tasks []int32) func(context.Co
 			return nil, fmt.Errorf("got %d results, want %d", len(reply.Results), len(tasks))
 		}
 		return &scatter.Reply{
-			Report: &scatter.Report{Took: reply.Took, Waited: q.gw.waitOf(reply), Load: reply.Load},
+			Report: &scatter.Report{Took: reply.Took, Waited: q.gw.waitOf(reply, far), Load: reply.Load},
 			Arrived: func() {
 				q.replies, q.movedBytes = append(q.replies, reply.Buffers...), q.movedBytes+int64(moved)
 				q.used, q.diskUsed = q.used+reply.Used, q.diskUsed+reply.DiskUsed
@@ -88,8 +88,9 @@ func (w workerCalls) Request(node cluster.NodeID, tasks []int32) func(context.Co
 }
 
 // waitOf returns how long a call waited behind others. For one that read from disk, that is all but its own work.
-func (gw *Gateway) waitOf(r *wire.Reply) time.Duration {
-	if r.DiskUsed == 0 {
+// A store's latency is no queue.
+func (gw *Gateway) waitOf(r *wire.Reply, far bool) time.Duration {
+	if r.DiskUsed == 0 || far {
 		return r.Waited
 	}
 	return max(r.Waited, r.Took-r.DiskUsed-gw.peers.PerCore(r.Used))

@@ -178,7 +178,7 @@ func (s *shift) run(readsFiles bool, f func() error) error {
 		return err
 	}
 	defer places.Release(t.flow, 1)
-	if waited := t.rt.Now() - asked; waited > tuning.LongTurn && !s.far && !w.diskBound() {
+	if waited := t.rt.Now() - asked; waited > tuning.LongTurn && (s.far || !w.diskBound()) {
 		t.waited.Add(int64(waited))
 	}
 	return s.core.run(s.ctx, f)
