@@ -125,6 +125,24 @@ paths:
             application/vnd.apache.arrow.stream: *binary
         "503": {$ref: "#/components/responses/TryAgain"}
         default: {$ref: "#/components/responses/Error"}
+  /api/v1/states:
+    post:
+      operationId: states
+      summary: Find when each value held, or for how long in each window
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema: {$ref: "#/components/schemas/StatesRequest"}
+            example: {series: [mode], start: now-1d, end: now, min_length: 10s}
+      responses:
+        "200":
+          description: The whole answer.
+          content:
+            application/json: {schema: {$ref: "#/components/schemas/States"}}
+            application/vnd.apache.arrow.stream: *binary
+        "503": {$ref: "#/components/responses/TryAgain"}
+        default: {$ref: "#/components/responses/Error"}
   /api/v1/export:
     post:
       operationId: export
@@ -356,6 +374,20 @@ components:
       properties:
         name: {type: string}
         labels: {type: object, additionalProperties: {type: string}}
+    Length:
+      description: A positive duration such as 10m, or nanoseconds.
+      oneOf: [{type: string}, {type: integer, format: int64}]
+    Derived:
+      description: A series for each device, worked out from the values that others hold. See formulas.md.
+      type: object
+      required: [name, expr, devices]
+      properties:
+        name: {type: string}
+        expr: {type: string, maxLength: 4096, description: In InfluxQL's syntax. A name is a field of the device.}
+        devices: {type: string, description: A Prometheus selector.}
+        where: {type: string, maxLength: 4096}
+        with: {type: object, additionalProperties: {type: string}, description: Binds names to selectors that each match one series.}
+        hold: {$ref: "#/components/schemas/Length"}
     Listing:
       type: object
       required: [snapshot, truncated]
@@ -367,7 +399,7 @@ components:
         series:
           type: array
           minItems: 1
-          items: {oneOf: [{type: string, description: A Prometheus selector.}, {$ref: "#/components/schemas/Series"}]}
+          items: {anyOf: [{type: string, description: A Prometheus selector.}, {$ref: "#/components/schemas/Series"}, {$ref: "#/components/schemas/Derived"}]}
         start: {$ref: "#/components/schemas/Time"}
         end: {$ref: "#/components/schemas/Time"}
         snapshot: {type: string, description: "From an earlier answer, within 30 s."}
@@ -448,6 +480,13 @@ components:
               oneOf: [{type: string}, {type: integer, format: int64}]
             timezone: {description: A zone such as Europe/Vienna or an offset such as +01:00. The windows follow its clocks and calendar., type: string}
             by: {description: Merges the series that share their name and these labels. The list may be empty., type: array, items: {type: string}}
+            interpolate: {type: string, enum: [previous], description: "Each value holds until the next point. It needs start and end."}
+            hold: {$ref: "#/components/schemas/Length"}
+            bins:
+              description: In place of every, group points by floor(value / width) of a field of their device.
+              type: object
+              required: [of, width]
+              properties: {of: {type: string}, width: {type: number, format: double}}
     Aggregates:
       type: object
       required: [snapshot, start, end, series]
@@ -461,21 +500,49 @@ components:
             allOf:
               - $ref: "#/components/schemas/Series"
               - type: object
-                required: [t]
                 properties:
+                  bin: {type: array, items: {type: integer, format: int64}, description: "With bins, in place of t."}
                   t: &times {type: array, items: {$ref: "#/components/schemas/Nanos"}}
                   count: {type: array, items: {type: integer, format: int64}}
-                  sum: {type: array, items: {type: number, nullable: true, format: double}}
-                  mean: &values {type: array, items: {type: number, format: double}}
-                  time_weighted_mean: *values
-                  min: *values
-                  min_t: *times
-                  max: *values
-                  max_t: *times
-                  first: *values
-                  first_t: *times
-                  last: *values
-                  last_t: *times
+                  sum: &results {type: array, items: {type: number, nullable: true, format: double}}
+                  mean: *results
+                  time_weighted_mean: &numbers {type: array, items: {type: number, format: double}}
+                  min: *results
+                  min_t: &found {type: array, items: {type: integer, nullable: true, format: int64}}
+                  max: *results
+                  max_t: *found
+                  first: *results
+                  first_t: *found
+                  last: *results
+                  last_t: *found
+    StatesRequest:
+      allOf:
+        - $ref: "#/components/schemas/ExportRequest"
+        - type: object
+          required: [start, end]
+          properties:
+            hold: {$ref: "#/components/schemas/Length"}
+            min_length: {$ref: "#/components/schemas/Length"}
+            every:
+              description: As in an aggregate. The answer then has the time in each state for each window.
+              oneOf: [{type: string}, {type: integer, format: int64}]
+            timezone: {type: string}
+    States:
+      type: object
+      required: [snapshot, start, end, series]
+      properties:
+        snapshot: {type: string}
+        start: {$ref: "#/components/schemas/Nanos"}
+        end: {$ref: "#/components/schemas/Nanos"}
+        series:
+          type: array
+          items:
+            allOf:
+              - $ref: "#/components/schemas/Series"
+              - type: object
+                description: It has start and end, or with every, t and duration.
+                required: [v]
+                properties: {start: *times, end: *times, t: *times, duration: {type: array, items: {type: integer, format: int64}}, v: *numbers}
     Error:
       type: object
       required: [code, message]

@@ -3,6 +3,7 @@ package api
 import (
 	"fmt"
 	"maps"
+	"reflect"
 	"slices"
 
 	"github.com/shardline/shardline/internal/api/influxql"
@@ -68,15 +69,13 @@ func (l *selectorList) addDerived(item *itemJSON, place string) (err error) {
 		return err
 	}
 	for _, name := range slices.Sorted(maps.Keys(item.With)) {
-		if !formulas.Names(name) { // it is probably misspelt, and the formula would quietly take a field in its place
-			return badField(place+".with", "neither expr nor where names %.64q", name)
-		}
 		if err := l.price(item.With[name], fmt.Sprintf("%s.with.%.64s", place, name)); err != nil {
 			return err
 		}
 	}
-	d.Inputs = formulas.Inputs
-	l.scope.Derived = append(l.scope.Derived, d)
+	if d.Inputs = formulas.Inputs; !slices.ContainsFunc(l.scope.Derived, func(other chart.Derived) bool { return reflect.DeepEqual(d, other) }) {
+		l.scope.Derived = append(l.scope.Derived, d)
+	}
 	return l.price(item.Devices, place+".devices")
 }
 

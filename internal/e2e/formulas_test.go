@@ -76,8 +76,6 @@ func TestTheManualsFormulas(t *testing.T) {
 		{"chart", `{` + rise + `"where": "a"}]`, "series[0].expr: it is missing"},
 		{"chart", `{"name": "x", "expr": "a"}]`, "series[0].devices: it is missing"},
 		{"chart", `{"name": "x", "expr": "a", "devices": "{id="}]`, "series[0].devices: "},
-		{"chart", `{"name": "x", "expr": "a", "devices": "power"}]`, "devices takes only labels"},
-		{"chart", `{` + rise + `"expr": "a", "with": {"b": "temp"}}]`, `neither expr nor where names \"b\"`},
 		{"chart", `{` + rise + `"expr": "a", "with": {"a": "tmep"}}]`, "tmep must match one series, and matches none"},
 		{"export", `{` + rise + `"expr": "a", "with": {"a": "{id=\"T1\"}"}}]`, "must match one series, and matches bearing"},
 		{"chart", `{` + rise + `"expr": "power"}, {` + rise + `"expr": "wind"}]`, "two items give rise{"},
@@ -98,6 +96,10 @@ func TestTheManualsFormulas(t *testing.T) {
 			t.Errorf("%s: got %d %s, want a 400 with %s", c[1], status, body, c[2])
 		}
 	}
+	// A repeated item comes once, devices may be chosen by a series that they have, and a device needs no input of its own.
+	const twice = `{"name": "x", "expr": "a", "devices": "state", "with": {"a": "temp", "unused": "power"}}`
+	_, body := s.postTo(0, "/api/v1/aggregate", `{"functions": ["sum"], "series": [`+twice+`,`+twice+`]}`)
+	s.wantText(string(body), `"series":[{"name":"x","labels":{"_measurement":"t","id":"T1"},"t":[-9223372036854775808],"sum":[22]}]`)
 	s.wantRows("_none", map[string]string{
 		"SELECT state & 4, state | 2, state ^ 1 FROM t WHERE state & 1 = 1":               "[[0 0 3 0] [0 4 7 4]]",
 		"SELECT bearing FROM t WHERE previous(state) & 4 = 4 AND time > 30":               "[[0 73]]",

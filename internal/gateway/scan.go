@@ -66,13 +66,10 @@ func checkDerived(d *chart.Derived) error {
 	if len(d.Inputs) > chart.MaxInputs || d.Hold < 0 || !scan.OfDerived(d).Valid() {
 		return errors.New("its formulas are malformed")
 	}
-	devices, err := selector.Parse(d.Devices)
-	if devices.HasName() {
-		return errors.New(`devices takes only labels, as in {site="north"}, since the formula names the fields`)
-	}
+	_, err := selector.Parse(d.Devices)
 	for _, in := range d.Inputs {
 		if in.Text != (chart.TextTest{}) {
-			return fmt.Errorf("%.100q is compared with text, and text is not stored: send it as a number", in.Field+in.Selector)
+			return fmt.Errorf("%.100q is compared with text, and text is not stored: send it as a number, or if it is a label, choose by it in devices", in.Field+in.Selector)
 		}
 		if in.Selector != "" && err == nil {
 			_, err = selector.Parse(in.Selector)

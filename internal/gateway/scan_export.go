@@ -7,6 +7,7 @@ import (
 
 	"github.com/shardline/shardline/internal/admission"
 	"github.com/shardline/shardline/internal/format/compact"
+	"github.com/shardline/shardline/internal/model/cluster"
 	"github.com/shardline/shardline/internal/model/series"
 	"github.com/shardline/shardline/internal/query/scan"
 	"github.com/shardline/shardline/internal/query/wire"
@@ -127,7 +128,11 @@ func (x *exporter) exportDerived(ctx context.Context, count int) error {
 func (x *exporter) exportPlanned(ctx context.Context, plan *scanning, later []*scan.Line) (err error) {
 	spans, planned := plan.spans(), x.q.gw.rt.Now()
 	for len(spans) > 0 {
-		if spans, err = x.exportPages(ctx, plan, spans); err != nil || len(spans) > 0 && x.q.gw.rt.Now()-planned > freshPlan {
+		spans, err = x.exportPages(ctx, plan, spans)
+		if cluster.Is(err, cluster.Unavailable) && x.q.began-planned > freshPlan && ctx.Err() == nil { // it grew old in the queue
+			return nil
+		}
+		if err != nil || len(spans) > 0 && x.q.gw.rt.Now()-planned > freshPlan {
 			return err
 		}
 	}

@@ -4,6 +4,7 @@ import (
 	"context"
 
 	"github.com/shardline/shardline/internal/model/cluster"
+	"github.com/shardline/shardline/internal/net/liveness"
 	"github.com/shardline/shardline/internal/net/scatter"
 	"github.com/shardline/shardline/internal/query/scan"
 	"github.com/shardline/shardline/internal/query/wire"
@@ -65,10 +66,17 @@ func (s *scanning) run(ctx context.Context, head *wire.ScanRequest, steps []scan
 	if !isTimeout(err) {
 		return err
 	}
+	q.nodes.Refresh()
+	allDown := func(nodes []cluster.NodeID) bool { return q.nodes.BestHealth(nodes) >= liveness.Quiet }
+	lost := func(file *cluster.FileRef) bool { return allDown(q.report.holders(file)) }
 	var gaps []cluster.Gap
+	for _, span := range s.spans() {
+		gaps = append(gaps, span.Lost(lost, allDown)...)
+	}
 	for i := range tasks {
-		if span := steps[i].span; !tasks[i].Done() {
-			gaps = append(gaps, span.Gap())
+		known := steps[i].span.Lost(lost, allDown)
+		if gaps = append(gaps, known...); !tasks[i].Done() && len(known) == 0 {
+			gaps = append(gaps, steps[i].span.Gap())
 		}
 	}
 	return unavailable(q.explain(err), gaps)

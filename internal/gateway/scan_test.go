@@ -3,12 +3,16 @@ package gateway
 import (
 	"context"
 	"math"
+	"slices"
 	"strconv"
+	"strings"
 	"testing"
+	"time"
 
 	"github.com/shardline/shardline/internal/model/chart"
 	"github.com/shardline/shardline/internal/model/cluster"
 	"github.com/shardline/shardline/internal/model/series"
+	"github.com/shardline/shardline/internal/query/cache"
 	"github.com/shardline/shardline/internal/sampling/reference/awkward"
 	"github.com/shardline/shardline/internal/sim"
 	"github.com/shardline/shardline/internal/sim/derived"
@@ -114,5 +118,95 @@ func TestLongScansEqualReference(t *testing.T) {
 			}
 			w.checkIdle()
 		})}
+	})
+}
+
+// addClock stores a field of device 0 or 1 at the times 0, 10, ..., in a few files on the given nodes.
+func (w *world) addClock(name string, device, points int, holders ...cluster.NodeID) *stored {
+	t, v := make([]int64, points), make([]float64, points)
+	for i := range t {
+		t[i], v[i] = int64(10*i), float64(i)
+	}
+	return w.addField(name, device, t, v, func(i int) int { return i / max(1000, points/4) }, func(int) []cluster.NodeID { return holders })
+}
+
+func (n *testNode) wantRefusal(q derived.Question, timeout time.Duration, code cluster.Code, says string) (unreachable []cluster.Gap) {
+	n.do(func() {
+		_, err := q.Ask(context.Background(), n.gateway, "", timeout)
+		if !cluster.Is(err, code) || !strings.Contains(err.Error(), says) {
+			n.w.Failf("%+v: got %v, want %s with %q", q, err, code, says)
+		} else {
+			unreachable = cluster.AsError(err).Unreachable
+		}
+	})
+	return unreachable
+}
+
+// difference asks about a - b, in bins of b.
+func difference(kind derived.Kind) derived.Question {
+	return derived.Question{Kind: kind, End: 1 << 40, Devices: everyDevice, Recipe: 4, Fields: [3]string{"a", "b", "b"}, Method: chart.LTTB, Points: 100, Width: 1}
+}
+
+func TestScansArePricedBeforeTheyRead(t *testing.T) {
+	w := newWorld(1, 1, 1)
+	w.addClock("a", 0, 1_200_000, 1)
+	w.addClock("b", 0, 1_200_000, 1)
+	w.run(t, func() {
+		n, wide, fine, states := w.nodes[0], difference(derived.Chart), difference(derived.Held), difference(derived.States)
+		wide.Points, fine.Every, states.Stored = 1<<30, 1, true
+		n.wantRefusal(wide, 0, cluster.OverBudget, "fewer points")
+		n.wantRefusal(fine, 0, cluster.OverBudget, "longer windows")
+		for _, kind := range []derived.Kind{derived.Chart, derived.Bins, derived.States} {
+			n.wantRefusal(difference(kind), 2*time.Millisecond, cluster.OverBudget, "of a core")
+		}
+		if w.sliceReads > 0 {
+			w.Failf("the refusals took %d reads", w.sliceReads)
+		}
+		n.wantRefusal(states, 0, cluster.OverBudget, "min_length")
+		n.wantRefusal(difference(derived.Bins), 0, cluster.OverBudget, "the values found")
+		states.MinLength = 11
+		n.checkDerived(&states)
+		w.topo.ClusterVersion = cluster.Release6 - 1
+		n.wantRefusal(states, 0, cluster.BadRequest, "finish the upgrade")
+		w.checkIdle()
+	})
+}
+
+func TestAScanBorrowsRunsAndNamesWhatIsLost(t *testing.T) {
+	w := newWorld(1, 6, 2)
+	a, mast := w.addClock("a", 0, 3000, 1, 2, 3), w.addClock("b", 1, 3000, 4, 5, 6)
+	w.run(t, func() {
+		q := difference(derived.Chart)
+		q.With = mast.view.Series
+		if w.nodes[0].checkDerived(&q); w.fetches > 0 {
+			w.Failf("%d whole files were fetched", w.fetches)
+		}
+		lost := a.view.Runs[2]
+		w.lost[lost.File.ID] = true
+		for _, n := range w.nodes {
+			runs := n.gateway.cfg.Caches.Runs
+			runs.Drop([]*cache.Copy{runs.Find(lost.File, a.view.ID)})
+		}
+		for _, q.Kind = range derived.Kinds {
+			q.Every = 1 << 38
+			want := []cluster.Gap{{Series: `made{id="0"}`, Start: lost.First, End: q.End}}
+			if got := w.nodes[0].wantRefusal(q, 0, cluster.Unavailable, ""); !slices.Equal(got, want) {
+				w.Failf("%s: got %v, want %v", q.Kind, got, want)
+			}
+		}
+		w.checkIdle()
+	})
+}
+
+// Each input is renewed just as it would stop holding, but 0 / 0 gives no point. So the value from before the range goes on.
+func TestAValueHoldsOnWhereNewInputsGiveNoResult(t *testing.T) {
+	w := newWorld(1, 1, 1)
+	w.addField("a", 0, []int64{0, 10, 20}, []float64{5, 0, 0}, func(i int) int { return i }, func(int) []cluster.NodeID { return w.someNodes() })
+	w.run(t, func() {
+		for start := range int64(32) {
+			w.nodes[0].checkDerived(&derived.Question{
+				Kind: derived.States, Start: start, End: 40, Devices: everyDevice, Recipe: 5, Fields: [3]string{"a", "a"}, InputHold: 10,
+			})
+		}
 	})
 }

@@ -22,7 +22,6 @@ const maxFormulaBytes = 4 << 10
 type Formulas struct {
 	With   map[string]string // binds names to selectors
 	Inputs []chart.Input
-	named  map[string]bool
 }
 
 // mistake is what is wrong with a formula. The parser's tree has no positions, so it says which token to look for.
@@ -77,9 +76,6 @@ func (c *Formulas) Compile(text string) (formula.Formula, error) {
 	}
 	return f, nil
 }
-
-// Names reports whether any formula has used a name.
-func (c *Formulas) Names(name string) bool { return c.named[name] }
 
 func (c *Formulas) compile(e ql.Expr) (formula.Formula, error) {
 	if x, ok := numberOf(e); ok {
@@ -165,10 +161,6 @@ func (c *Formulas) name(ref *ql.VarRef, test chart.TextTest) (formula.Formula, e
 	if at < 0 {
 		at, c.Inputs = len(c.Inputs), append(c.Inputs, in)
 	}
-	if c.named == nil {
-		c.named = map[string]bool{}
-	}
-	c.named[ref.Val] = true
 	return formula.OfInput(at), nil
 }
 

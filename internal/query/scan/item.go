@@ -71,9 +71,9 @@ func (it *Item) addInput(from origin, in derive.Input) formula.Formula {
 }
 
 // ownFields returns the inputs that are fields of a line's device.
-func (it *Item) ownFields(optional bool) (names []string) {
-	for i, o := range it.origins {
-		if o.field != "" && (optional || !it.Inputs[i].Optional) {
+func (it *Item) ownFields() (names []string) {
+	for _, o := range it.origins {
+		if o.field != "" {
 			names = append(names, o.field)
 		}
 	}
@@ -93,7 +93,7 @@ func (it *Item) With() (selectors []string) {
 // Wants returns the stored series that the item reads, but for those of With.
 func (it *Item) Wants() (selectors []string, exact []series.Series) {
 	selectors, exact = slices.Clone(it.selectors), slices.Clone(it.exact)
-	fields, devices := it.ownFields(true), it.selectors
+	fields, devices := it.ownFields(), it.selectors
 	if it.derived != nil {
 		devices = []string{it.derived.Devices}
 	}
@@ -119,7 +119,10 @@ func (it *Item) Devices() (text string, implied bool) {
 	if it.derived == nil {
 		return "", true
 	}
-	fields := it.ownFields(false)
+	if sel, _ := selector.Parse(it.derived.Devices); sel.HasName() {
+		return it.derived.Devices, false
+	}
+	fields := it.ownFields()
 	return fieldsOf(it.derived.Devices, fields[:min(1, len(fields))]), len(fields) > 0
 }
 
@@ -156,7 +159,7 @@ func Matcher(selectors []string, exact []series.Series) func(series.Series) bool
 func (it *Item) Lines(stored []series.Series, with map[string]series.Series) (lines []*Line) {
 	matches, seen := Matcher(it.selectors, it.exact), map[series.Series]bool{}
 	if it.derived != nil {
-		matches = Matcher([]string{it.derived.Devices}, nil)
+		matches = Matcher([]string{fieldsOf(it.derived.Devices, nil)}, nil)
 	}
 	for _, s := range stored {
 		if it.derived != nil {

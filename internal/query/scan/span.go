@@ -194,3 +194,19 @@ func (s *Span) Reach() (first, last int64) {
 	}
 	return min(first, last), last
 }
+
+// Lost names the parts of the span that depend on a source which is out of reach: from its start until the input's next source.
+func (s *Span) Lost(file func(*cluster.FileRef) bool, home func(replicas []cluster.NodeID) bool) (gaps []cluster.Gap) {
+	for _, sources := range s.sources {
+		for k, source := range sources {
+			if source.AtHome && home(source.group.Replicas) || slices.ContainsFunc(source.runs, func(run uint32) bool { return file(&source.group.Files[run]) }) {
+				gap := s.Gap()
+				if gap.Start = max(gap.Start, source.First); k+1 < len(sources) {
+					gap.End = sources[k+1].First
+				}
+				gaps = append(gaps, gap)
+			}
+		}
+	}
+	return slices.DeleteFunc(gaps, func(g cluster.Gap) bool { return g.Start >= g.End }) // an export has passed those
+}

@@ -60,7 +60,7 @@ func (p *Program) NeedsCarry(input int) bool {
 func (p *Program) Nanos(points int64) int64 {
 	each := 2 + (p.Expr.Nanos()+p.Where.Nanos()+p.Beside.Nanos())/int64(min(2, len(p.Inputs)))
 	if p.Holds {
-		each += 4
+		each += 2
 	}
 	return points * each
 }

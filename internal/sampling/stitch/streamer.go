@@ -74,12 +74,12 @@ func (s *Streamer) columns(dst []byte) []byte {
 	end := s.spec.Start
 	s.picks = s.picks[:0]
 	for t, v := stream.Next(); len(t) > 0; t, v = stream.Next() {
-		for n := 0; len(t) > 0; t, v, count = t[n:], v[n:], count+n {
+		for len(t) > 0 {
 			if first := (sample.Point{T: t[0], V: v[0]}); first.T >= end {
 				s.closeColumn(column, count)
 				column, end = [4]sample.Point{first, first, first}, s.spec.cellStart(g, g.cell(s.spec.clamp(first.T))+1)
 			}
-			n, _ = slices.BinarySearch(t[1:], end)
+			n, _ := slices.BinarySearch(t[1:], end)
 			n++
 			low, high := vector.Extremes(v[:n])
 			if v[low] < column[1].V {
@@ -89,6 +89,7 @@ func (s *Streamer) columns(dst []byte) []byte {
 				column[2] = sample.Point{T: t[high], V: v[high]}
 			}
 			column[3] = sample.Point{T: t[n-1], V: v[n-1]}
+			t, v, count = t[n:], v[n:], count+n
 		}
 	}
 	s.closeColumn(column, count)
