@@ -68,7 +68,7 @@ func (s *scanning) run(ctx context.Context, head *wire.ScanRequest, steps []scan
 	}
 	q.nodes.Refresh()
 	allDown := func(nodes []cluster.NodeID) bool { return q.nodes.BestHealth(nodes) >= liveness.Quiet }
-	lost := func(file *cluster.FileRef) bool { return allDown(q.report.holders(file)) }
+	lost := func(file *cluster.FileRef) bool { return allDown(q.suppliers(file)) }
 	var gaps []cluster.Gap
 	for _, span := range s.spans() {
 		gaps = append(gaps, span.Lost(lost, allDown)...)

@@ -142,9 +142,9 @@ func (n *testNode) wantRefusal(q derived.Question, timeout time.Duration, code c
 	return unreachable
 }
 
-// difference asks about a - b, in bins of b.
+// difference asks about a - b, in bins of a.
 func difference(kind derived.Kind) derived.Question {
-	return derived.Question{Kind: kind, End: 1 << 40, Devices: everyDevice, Recipe: 4, Fields: [3]string{"a", "b", "b"}, Method: chart.LTTB, Points: 100, Width: 1}
+	return derived.Question{Kind: kind, End: 1 << 40, Devices: everyDevice, Recipe: 4, Fields: [3]string{"a", "b", "a"}, Method: chart.LTTB, Points: 100, Width: 1}
 }
 
 func TestScansArePricedBeforeTheyRead(t *testing.T) {
