@@ -17,11 +17,11 @@ import (
 type Cells struct {
 	PlaceBy   string     // the label that an operator has asked for
 	Placement *Placement // nil until the control leader has drawn the first map
-	// Round is the version of the topology that began the transfers which are under way, or zero. If they succeed,
-	// it becomes the Placement's Generation.
+	// Round is the version of the topology that began the transfers which are under way, or zero.
 	Round   uint64
-	Runner  uint64 // drawn by the node that began the last round, as two may choose one version
-	KeptFor uint64 // the Restore.Run that needs the map to stay as it is
+	Next    *Placement // what holds if they succeed; its Generation is the Round
+	Runner  uint64     // drawn by the node that began the last round, as two may choose one version
+	KeptFor uint64     // the Restore.Run that needs the map to stay as it is
 
 	Trios  [][]NodeID // each can hold all copies of a file; two in a row make a cell
 	TrioOf []uint16   // by group; empty if there are no Trios

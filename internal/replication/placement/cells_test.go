@@ -313,3 +313,14 @@ func TestFilesReturnToTheirCells(t *testing.T) {
 		t.Errorf("%.3f of the copies were outside their cells, and %.3f are once the devices are balanced", before, after)
 	}
 }
+
+// A group that has yet to settle the last round would take a later generation for its failure.
+func TestANewMapChangesNoHomeAndNoGeneration(t *testing.T) {
+	top, devices := placedLayout(12, 3).Next(), someFarms(10, 200, 0)
+	before := top.Homes()
+	BeginGathering(top, DrawMap(top, weigh(top, devices)))
+	moved := slices.ContainsFunc(devices, func(d testDevice) bool { return before.Of(d.key) != top.Homes().Of(d.key) })
+	if moved || top.Generation() != before.Generation() {
+		t.Errorf("generation %d became %d; devices moved: %v", before.Generation(), top.Generation(), moved)
+	}
+}

@@ -79,7 +79,7 @@ func simulateShape(seed uint64, draw func(*sim.World) shape, main func(*rig)) si
 		}
 		size := draw(w)
 		if seed&shuffling != 0 {
-			size.groups, size.placeBy, f.Moments = 2*size.groups, []string{"", "turbine"}[rand.IntN(2)], roundMoments
+			size.groups, size.placeBy, f.Moments = max(size.groups, 2+int(seed%5)), []string{"", "turbine"}[rand.IntN(2)], roundMoments
 		}
 		r.homeTuning.FilePoints = max(r.homeTuning.FilePoints, size.filePoints)
 		r.homeTuning.HubParts = size.hubParts

@@ -5,6 +5,7 @@ import (
 	"maps"
 	"math"
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"github.com/shardline/shardline/internal/base/locks"
@@ -110,4 +111,33 @@ func (s *Service) serveDeviceWeights(ctx context.Context, req *regroup.WeighRequ
 		w.Index, w.Reads, w.Bytes = w.Index+float64(perSeries*float64(d.Series)), w.Reads+reads[d.Key], w.Bytes+d.Bytes
 	}
 	return weights, nil
+}
+
+// reliefTime is how long the control leader may take to find a full index, and begin a round.
+const reliefTime = 30 * time.Second
+
+// relief is what a leader knows of help for its index. All new devices of a label's value come to one group at first,
+// which may be full long before the cluster is.
+type relief struct {
+	round atomic.Uint64 // the last that has copied its devices
+
+	mu            locks.Mutex[relief]
+	since, lastAt time.Duration // of the requests that have found it full, with no long pause between them
+	gaveIn        uint64        // at those
+}
+
+// reliefIsComing is asked when the index is full.
+func (r *replica) reliefIsComing() bool {
+	t, f, now := r.svc.Control.Topology(), &r.transfers.relief, r.svc.Runtime.Now()
+	if t.Generation() == 0 {
+		return false
+	}
+	gaveIn := r.state.Stats().GaveIn
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	if f.lastAt == 0 || now-f.lastAt > 20*reliefTime || gaveIn != f.gaveIn {
+		f.since = now
+	}
+	f.lastAt, f.gaveIn = now, gaveIn
+	return now-f.since < reliefTime || f.round.Load() > t.Ended()
 }

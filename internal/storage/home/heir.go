@@ -32,6 +32,7 @@ const (
 type copier struct {
 	chore
 	wanted     atomic.Bool   // a holder has dead files
+	needed     atomic.Uint64 // an index that a transfer waits for a copy of
 	outdatedAt time.Duration // when that was first seen
 	nextAt     time.Duration
 	lookAt     time.Duration // whether the latest copy still lies well
@@ -76,8 +77,8 @@ func (r *replica) hasLaggard(l *placement.Layout, holder cluster.NodeID) bool {
 // copyDue lets a seal and its merges share a copy, which as a rule is still stored before the floor passes the first of them.
 func (r *replica) copyDue() bool {
 	c, l, now := &r.copier, r.svc.currentLayout(), r.svc.Runtime.Now()
-	if !copiesState(l) || now < c.nextAt {
-		return false
+	if needed := c.needed.Load() > r.state.Stats().Copied; needed || !copiesState(l) || now < c.nextAt {
+		return needed && copiesState(l)
 	}
 	if c.wanted.Swap(false) && !r.state.Stats().CopyAllowsDeletes() {
 		return true

@@ -32,11 +32,17 @@ type roomFound struct {
 // passingShortage returns an error if a repeat of a part may find the room that it lacks. Senders drop the points that
 // are refused, and repeat a write that fails. The part must not be logged then: it would be seen in pieces.
 func (r *replica) passingShortage(room *roomFound) error {
-	if !room.noSeries || !r.roomIsComing() {
+	var until string
+	switch {
+	case room.noSeries && r.roomIsComing():
+		until = "its expired series have left it"
+	case room.noSeries && r.reliefIsComing():
+		until = "other groups have taken some of its devices"
+	default:
 		return nil
 	}
 	r.svc.metrics.fullIndexes.Inc()
-	return cluster.Errorf(cluster.Overloaded, "the index of group %d is full until its expired series have left it", r.group)
+	return cluster.Errorf(cluster.Overloaded, "the index of group %d is full until %s", r.group, until)
 }
 
 // findRoom judges a part. Unless it fails, the caller releases the result from r.arriving once the part is applied or

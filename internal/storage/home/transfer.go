@@ -21,6 +21,7 @@ type transfers struct {
 	settler, taker chore
 	order          order
 	reads          reads
+	relief         relief
 	deletingUntil  atomic.Int64 // a time of the Runtime: see regroup.SettleReply
 }
 
@@ -81,7 +82,8 @@ func (s *Service) serveSettle(ctx context.Context, req *leaders.Question) (*regr
 	if err != nil {
 		return nil, err
 	}
-	return &regroup.SettleReply{Deleting: int64(s.Runtime.Now()) < r.transfers.deletingUntil.Load()}, r.makeFinal(ctx, began)
+	deleting := int64(s.Runtime.Now()) < r.transfers.deletingUntil.Load()
+	return &regroup.SettleReply{Generation: r.state.Stats().Generation, Deleting: deleting}, r.makeFinal(ctx, began)
 }
 
 func (r *replica) detains(header *WriteHeader, part []byte) bool {

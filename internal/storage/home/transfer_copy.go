@@ -28,7 +28,7 @@ type pageCopy struct {
 	*copies
 	page    *regroup.Changes
 	last    bool // its giver has halted
-	paced   bool
+	first   bool // pass, which brings all of history
 	builder batch.Builder
 }
 
@@ -93,7 +93,7 @@ func (p *pageCopy) align(ctx context.Context, whole bool) error {
 }
 
 func (p *pageCopy) copyRuns(ctx context.Context, runs []pageRun) error {
-	if p.paced {
+	if p.first {
 		if err := p.svc.taking.Acquire(ctx, p.svc.Runtime); err != nil {
 			return err
 		}
@@ -114,7 +114,7 @@ func (p *pageCopy) copyRuns(ctx context.Context, runs []pageRun) error {
 			}
 		}
 	}
-	if err := p.flush(ctx); err != nil || !p.paced {
+	if err := p.flush(ctx); err != nil || !p.first {
 		return err
 	}
 	return p.svc.Background.Spend(ctx, pace.Repair, pace.Step{Core: p.svc.Runtime.Now() - began})
@@ -148,6 +148,9 @@ func (p *pageCopy) add(ctx context.Context, of *regroup.Changed, t []int64, v []
 func (p *pageCopy) flush(ctx context.Context) error {
 	if p.builder.Points() == 0 {
 		return nil
+	}
+	if p.first {
+		p.hasHistory.Store(true)
 	}
 	part := p.builder.Split(1)[0]
 	defer p.builder.Reset()

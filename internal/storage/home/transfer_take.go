@@ -2,6 +2,7 @@ package home
 
 import (
 	"context"
+	"fmt"
 	"slices"
 	"sync/atomic"
 	"time"
@@ -145,6 +146,8 @@ type copies struct {
 	*replica
 	index  uint64 // of its first state.Expect
 	givers []giver
+
+	hasHistory atomic.Bool // a first pass has brought points that no copy of the state has
 }
 
 // giver has the indexes of the last pass over a group, and of the one under way. Both must stay readable.
@@ -199,6 +202,20 @@ func (c *copies) follow(ctx context.Context, round uint64) error {
 	}
 }
 
+// awaitStateCopy keeps an override from losing more of the devices than their latest writes, once their givers have erased them.
+func (c *copies) awaitStateCopy(ctx context.Context) error {
+	ctx, cancel := c.svc.Runtime.WithTimeout(ctx, copyPatience)
+	defer cancel()
+	index := c.state.Stats().Applied
+	c.copier.needed.Store(index)
+	for c.svc.wake.Notify(); copiesState(c.svc.currentLayout()) && c.state.Stats().Copied < index; {
+		if err := sched.Sleep(ctx, c.svc.Runtime, 4*roundPoll); err != nil {
+			return fmt.Errorf("store a copy of the state: %w", err)
+		}
+	}
+	return nil
+}
+
 func (c *copies) log(ctx context.Context, entry state.Entry) (index uint64, _ error) {
 	index, result, err := c.propose(ctx, entry, nil)
 	if err == nil && result.Stale {
@@ -217,6 +234,9 @@ func (c *copies) pass(ctx context.Context, req *regroup.TakeRequest) error {
 		ready.Deletes[i], err = c.passOver(ctx, req, i)
 		return err
 	})
+	if err == nil && c.hasHistory.Swap(false) {
+		err = c.awaitStateCopy(ctx)
+	}
 	if err == nil && !slices.ContainsFunc(ready.Deletes, func(list []state.Progress) bool { return len(list) == 0 }) {
 		_, err = c.log(ctx, ready)
 	}
@@ -242,7 +262,7 @@ func (c *copies) passOver(ctx context.Context, req *regroup.TakeRequest, i int) 
 		if ask.Index == 0 {
 			deletes = page.Deletes
 		}
-		if err := (&pageCopy{copies: c, page: page, last: len(deletes) > 0, paced: ask.Since == 0}).run(ctx); err != nil {
+		if err := (&pageCopy{copies: c, page: page, last: len(deletes) > 0, first: ask.Since == 0}).run(ctx); err != nil {
 			return nil, err
 		}
 		if ask.Index, ask.From = page.Index, page.Next; page.Next == 0 {

@@ -41,8 +41,11 @@ type HaltRequest struct {
 	Halt  state.Halt
 }
 
-// SettleReply says whether a delete is making up for the last round, and should not be overtaken again.
-type SettleReply struct{ Deleting bool }
+// SettleReply comes once a cut covers the end of all rounds that have ended.
+type SettleReply struct {
+	Generation uint64 // the latest that the group has acted on
+	Deleting   bool   // a count is making up for the last round, and should not be overtaken again
+}
 
 // ChangesRequest asks a giver for a page of what has happened to a taker's devices.
 type ChangesRequest struct {

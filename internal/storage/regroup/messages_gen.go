@@ -572,8 +572,9 @@ func (z *HaltRequest) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z SettleReply) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 1
-	o = append(o, 0x91)
+	// array header, size 2
+	o = append(o, 0x92)
+	o = msgp.AppendUint64(o, z.Generation)
 	o = msgp.AppendBool(o, z.Deleting)
 	return
 }
@@ -587,6 +588,14 @@ func (z *SettleReply) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		return
 	}
 	for zb0001 > 0 {
+		z.Generation, bts, err = msgp.ReadUint64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Generation")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		z.Deleting, bts, err = msgp.ReadBoolBytes(bts)
 		if err != nil {
 			err = msgp.WrapError(err, "Deleting")
@@ -609,7 +618,7 @@ func (z *SettleReply) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z SettleReply) Msgsize() (s int) {
-	s = 1 + msgp.BoolSize
+	s = 1 + msgp.Uint64Size + msgp.BoolSize
 	return
 }
 

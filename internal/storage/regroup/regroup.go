@@ -67,8 +67,8 @@ func (r *Regrouper) Run(ctx context.Context) {
 func (r *Regrouper) step(ctx context.Context, t *cluster.Topology) (rest time.Duration, _ error) {
 	cells := t.Cells
 	switch growing := r.groups != len(t.Groups); {
-	case cells.Round != 0: // nobody else knows what it was to do
-		return 0, r.end(ctx, cells.Round, nil)
+	case cells.Round != 0:
+		return 0, r.endOrphan(ctx, t)
 	case cells.Placement != nil && cells.Placement.Waiting > 0:
 		return 0, r.transfer(ctx, t, placement.NextGathering(t))
 	case growing || t.Splitting || t.Restore.Unfinished && (t.Gathering() || cells.KeptFor == t.Restore.Run):

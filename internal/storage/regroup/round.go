@@ -39,19 +39,19 @@ type round struct {
 
 // transfer runs a round. If it fails, every device stays where it was.
 func (r *Regrouper) transfer(ctx context.Context, t *cluster.Topology, plan placement.Plan) error {
-	groups := t.GroupIDs()[1:]
-	deleting, err := r.settle(ctx, groups)
+	settled, err := r.settle(ctx, t.GroupIDs()[1:])
 	if err != nil {
 		return err
 	}
-	if deleting {
+	if settled.Deleting {
 		return sched.Sleep(ctx, r.Runtime, lookEvery)
 	}
 	runner := r.Runtime.Rand()
 	err = r.edit(ctx, func(next *cluster.Topology) {
 		now, then := next.Cells, t.Cells
 		if now.Runner == then.Runner && now.KeptFor == then.KeptFor && now.Placement.Waiting == then.Placement.Waiting && next.ReadsAs(t) {
-			next.Cells.Round, next.Cells.Runner = next.Version, runner
+			now.Round, now.Runner, now.Next = next.Version, runner, new(plan.Placement)
+			now.Next.Generation = now.Round
 		}
 	})
 	if t = r.Control.Topology(); err != nil || t.Cells.Runner != runner || t.Cells.Round == 0 {
@@ -59,7 +59,7 @@ func (r *Regrouper) transfer(ctx context.Context, t *cluster.Topology, plan plac
 	}
 	began, rd := r.Runtime.Now(), r.newRound(t, plan)
 	if err := rd.run(ctx); err != nil {
-		return errors.Join(err, r.end(ctx, rd.number, nil), rd.release(ctx))
+		return errors.Join(err, r.end(ctx, rd.number, never), rd.release(ctx))
 	}
 	r.Log.Info("devices have changed their groups", "generation", rd.number, "givers", len(rd.givers), "takers", len(rd.takers),
 		"waiting", plan.Placement.Waiting, "took", r.Runtime.Now()-began)
@@ -68,7 +68,7 @@ func (r *Regrouper) transfer(ctx context.Context, t *cluster.Topology, plan plac
 
 func (r *Regrouper) newRound(t *cluster.Topology, plan placement.Plan) *round {
 	rd := &round{Regrouper: r, planned: t, number: t.Cells.Round, before: t.Homes(), after: t.Homes()}
-	plan.Placement.Generation, rd.after.Placed = rd.number, &plan.Placement
+	rd.after.Placed = t.Cells.Next
 	places, before := map[cluster.GroupID]int{}, map[cluster.GroupID]cluster.Homes{}
 	for _, one := range plan.Transfers {
 		if _, known := before[one.From]; !known {
@@ -123,10 +123,8 @@ func (rd *round) finishCopies(ctx context.Context, try uint32) error {
 
 // commit may take effect though it fails, so no halt is lifted after it.
 func (rd *round) commit(ctx context.Context) error {
-	err := rd.end(ctx, rd.number, func(next *cluster.Topology) {
-		if next.ReadsAs(rd.planned) && retention.SpellAlike(next, rd.planned) {
-			next.Cells.Placement = rd.after.Placed
-		}
+	err := rd.end(ctx, rd.number, func(next *cluster.Topology) bool {
+		return next.ReadsAs(rd.planned) && retention.SpellAlike(next, rd.planned) && !cluster.Leapt(rd.number, next.Version)
 	})
 	if err != nil {
 		return err
@@ -181,29 +179,48 @@ func (rd *round) halt(ctx context.Context, try uint32, lift bool) error {
 	})
 }
 
-// end ends a round, if it is still under way, together with a change. That may be nil.
-func (r *Regrouper) end(ctx context.Context, number uint64, change func(next *cluster.Topology)) error {
+func never(*cluster.Topology) bool { return false }
+
+// endOrphan ends a round whose runner is gone. It has failed, unless an override has lost an end that some group has acted on.
+func (r *Regrouper) endOrphan(ctx context.Context, t *cluster.Topology) error {
+	number := t.Cells.Round
+	if !cluster.Leapt(number, t.Version) {
+		return r.end(ctx, number, never)
+	}
+	settled, err := r.settle(ctx, t.GroupIDs()[1:])
+	if err != nil {
+		return err
+	}
+	return r.end(ctx, number, func(*cluster.Topology) bool { return settled.Generation == number })
+}
+
+// end ends a round, if it is still under way.
+func (r *Regrouper) end(ctx context.Context, number uint64, succeeds func(next *cluster.Topology) bool) error {
 	return r.edit(ctx, func(next *cluster.Topology) {
 		if next.Cells.Round != number {
 			return
 		}
-		if next.Cells.Round = 0; change != nil {
-			change(next)
+		if succeeds(next) {
+			next.Cells.Placement = next.Cells.Next
 		}
+		next.Cells.Round, next.Cells.Next = 0, nil
 	})
 }
 
 // settle returns once a cut covers the end of all rounds so far, in some groups.
-func (r *Regrouper) settle(ctx context.Context, groups []cluster.GroupID) (deleting bool, _ error) {
+func (r *Regrouper) settle(ctx context.Context, groups []cluster.GroupID) (all SettleReply, _ error) {
 	ctx, cancel := r.Runtime.WithTimeout(ctx, callTimeout)
 	defer cancel()
-	var some atomic.Bool
+	replies := make([]SettleReply, len(groups))
 	err := sched.Each(r.Runtime, len(groups), len(groups), func(i int) error {
 		reply, err := route.Call(ctx, r.Control.Router(), groups[i], SettleMethod, &leaders.Question{Group: groups[i]})
-		if err == nil && reply.Deleting {
-			some.Store(true)
+		if err == nil {
+			replies[i] = *reply
 		}
 		return err
 	})
-	return some.Load(), err
+	for _, reply := range replies {
+		all = SettleReply{max(all.Generation, reply.Generation), all.Deleting || reply.Deleting}
+	}
+	return all, err
 }

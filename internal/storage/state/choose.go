@@ -57,6 +57,9 @@ type choice struct {
 
 // choose returns the selected series, sorted by ID.
 func (rd *reading) choose() ([]*record, error) {
+	if err := rd.checkGeneration(); err != nil {
+		return nil, err
+	}
 	x, c := &rd.s.index, choice{reading: rd}
 	for _, family := range selector.Families(rd.sel.Selectors) {
 		if c.addMatches(family); rd.err != nil {
@@ -108,7 +111,7 @@ func (c *choice) addMatches(family selector.Family) {
 // add reports whether the read can go on. Selectors may overlap, so repeats never get to be most of a long list.
 func (c *choice) add(r *record) bool {
 	if c.elsewhere(r.device) {
-		return c.err == nil
+		return true
 	}
 	if unsealing := c.s.ShelvedSeal > c.index; unsealing || !c.mayHavePoints(r) {
 		if unsealing || r.device.shelved.meets(c.first(r), c.sel.Last) {

@@ -126,10 +126,10 @@ func (s *State) KeepsForeignRuns() bool {
 	s.mu.RLock()
 	defer s.mu.RUnlock()
 	for _, f := range s.manifest.files {
-		if !f.live() || !f.isSlice() || max(f.asOf(), f.vetted) >= s.LastSplit {
+		if !f.live() || !f.isSlice() || max(f.asOf(), f.vetted) >= max(s.LastSplit, s.LastTransfer) {
 			continue
 		}
-		if f.shelf != nil {
+		if f.shelf != nil || s.RoundsEnded != 0 {
 			if len(s.entombed) > 0 {
 				return true
 			}

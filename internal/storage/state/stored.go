@@ -39,6 +39,7 @@ type Counters struct {
 	Round        uint64 `msg:",omitempty"` // that of the open Transit
 	Halted       bool   `msg:",omitempty"` // by that
 	RoundsEnded  uint64 `msg:",omitempty"` // that of the last Settle
+	Generation   uint64 `msg:",omitempty"` // likewise
 	GaveIn       uint64 `msg:",omitempty"` // the last generation that took devices from the group
 	LastTransfer uint64 `msg:",omitempty"` // the last entry that halted devices, or settled their transfer
 

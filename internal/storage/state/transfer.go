@@ -63,7 +63,6 @@ func (s *State) transitOf(round Round) *Transit {
 }
 
 // elsewhere reports whether the snapshot of a read has a device in another group, though this one has its points too.
-// It ends a read whose generation cannot go with its index.
 func (rd *reading) elsewhere(d *device) bool {
 	for i := range rd.s.transfers.transits {
 		t := &rd.s.transfers.transits[i]
@@ -73,12 +72,18 @@ func (rd *reading) elsewhere(d *device) bool {
 		if rd.sel.Generation == t.Round.Number {
 			return t.Round.After.Of(d.key) != rd.s.group
 		}
-		if rd.sel.Generation < t.Round.Before.Generation() {
-			rd.err = cluster.Errorf(cluster.BadRequest, "snapshot: group %d was past generation %d at its index", rd.s.group, rd.sel.Generation)
-		}
-		return rd.err != nil || t.Round.Before.Of(d.key) != rd.s.group
+		return t.Round.Before.Of(d.key) != rd.s.group
 	}
 	return false
+}
+
+// checkGeneration fails if the group had given devices away by the index of a read, which its generation still has here.
+// No cut that was read with that generation has such an index, unless an override has lost the end of a round.
+func (rd *reading) checkGeneration() error {
+	if s, sel := rd.s, rd.sel; sel.Generation < s.GaveIn && rd.index >= s.LastTransfer && len(sel.Selectors)+len(sel.Exact) > 0 {
+		return cluster.Errorf(cluster.Unavailable, "group %d is past generation %d", s.group, sel.Generation)
+	}
+	return nil
 }
 
 func (s *State) forgetTransits() {
@@ -178,7 +183,7 @@ func (e *Settle) apply(s *State, _ []byte) *Result {
 	if t != nil {
 		t.Until, t.Deletes = s.Applied, nil
 	}
-	s.Round, s.Halted, s.RoundsEnded = 0, false, e.Ended
+	s.Round, s.Halted, s.RoundsEnded, s.Generation = 0, false, e.Ended, e.Homes.Generation()
 	s.forgetTransits()
 	return &Result{}
 }

@@ -1,0 +1,18 @@
+# shellcheck shell=bash
+# What keeps a device whole, and in one group, while it changes its home.
+transfers=(./internal/sim/promises -run 'Transfer|Taker|BackupsMap|FullIndexOfACell')
+mutant transfer-hidden storage/state/choose.go 'if c.elsewhere(r.device) {' 'if false {' "${transfers[@]}"
+mutant transfer-pinned storage/state/transfer.go '!s.readable(t.From, t.Until)' 't.Until <= s.Floor' "${transfers[@]}"
+mutant transfer-detains storage/home/transfer.go 'return !header.By.Copies() &&' 'return false &&' "${transfers[@]}"
+mutant transfer-stale storage/state/transfer.go 'max(c.LastSplit, c.LastTransfer) > checked' 'c.LastSplit > checked' ./internal/storage/state -run Halt
+mutant transfer-late-halt storage/state/transfer.go ' || e.Try == t.HaltTry && !s.Halted && !e.Lift' '' ./internal/storage/state -run Halt
+mutant transfer-late-order storage/state/transfer.go ' || e.Try == t.Try && t.Ready' '' ./internal/storage/state -run Halt
+mutant transfer-misroutes storage/state/split.go 'generation < c.GaveIn || ' '' "${transfers[@]}"
+mutant transfer-erasures storage/home/transfer_give.go 'Erased: leaving[i].Erased,' 'Erased: leaving[i].Erased[:0],' "${transfers[@]}"
+mutant transfer-types storage/state/transfer.go 'if a.Whole && r.kind != series.Type(a.Type) {' 'if false {' "${transfers[@]}"
+mutant transfer-rewind storage/state/transfer.go 'if succeeded && t.Copy != 0 {' 'if false {' "${transfers[@]}"
+mutant transfer-delete-again storage/leaders/splits.go 'c.Control.Topology().Generation() == req.Generation' 'true' "${transfers[@]}"
+mutant transfer-old-map gateway/resolve.go 'homes.Generation() != q.generation' 'false' "${transfers[@]}"
+mutant transfer-new-map replication/placement/gathering.go '= old.Generation, old.Map' '= t.Version, old.Map' ./internal/replication/placement -run NewMap
+mutant transfer-heir storage/home/transfer_take.go 'c.hasHistory.Swap(false)' 'false' "${transfers[@]}"
+mutant transfer-relief storage/home/newseries.go 'r.reliefIsComing()' 'false' "${transfers[@]}"
