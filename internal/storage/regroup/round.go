@@ -59,7 +59,7 @@ func (r *Regrouper) transfer(ctx context.Context, t *cluster.Topology, plan plac
 	}
 	began, rd := r.Runtime.Now(), r.newRound(t, plan)
 	if err := rd.run(ctx); err != nil {
-		return errors.Join(err, r.end(ctx, rd.number, never), rd.release(ctx))
+		return errors.Join(err, r.end(ctx, t, never), rd.release(ctx))
 	}
 	r.Log.Info("devices have changed their groups", "generation", rd.number, "givers", len(rd.givers), "takers", len(rd.takers),
 		"waiting", plan.Placement.Waiting, "took", r.Runtime.Now()-began)
@@ -123,8 +123,8 @@ func (rd *round) finishCopies(ctx context.Context, try uint32) error {
 
 // commit may take effect though it fails, so no halt is lifted after it.
 func (rd *round) commit(ctx context.Context) error {
-	err := rd.end(ctx, rd.number, func(next *cluster.Topology) bool {
-		return next.ReadsAs(rd.planned) && retention.SpellAlike(next, rd.planned) && !cluster.Leapt(rd.number, next.Version)
+	err := rd.end(ctx, rd.planned, func(next *cluster.Topology) bool {
+		return next.ReadsAs(rd.planned) && retention.SpellAlike(next, rd.planned)
 	})
 	if err != nil {
 		return err
@@ -185,19 +185,19 @@ func never(*cluster.Topology) bool { return false }
 func (r *Regrouper) endOrphan(ctx context.Context, t *cluster.Topology) error {
 	number := t.Cells.Round
 	if !cluster.Leapt(number, t.Version) {
-		return r.end(ctx, number, never)
+		return r.end(ctx, t, never)
 	}
 	settled, err := r.settle(ctx, t.GroupIDs()[1:])
 	if err != nil {
 		return err
 	}
-	return r.end(ctx, number, func(*cluster.Topology) bool { return settled.Generation == number })
+	return r.end(ctx, t, func(*cluster.Topology) bool { return settled.Generation == number })
 }
 
-// end ends a round, if it is still under way.
-func (r *Regrouper) end(ctx context.Context, number uint64, succeeds func(next *cluster.Topology) bool) error {
+// end ends the round of a topology, if it is still under way and no override has come since.
+func (r *Regrouper) end(ctx context.Context, t *cluster.Topology, succeeds func(next *cluster.Topology) bool) error {
 	return r.edit(ctx, func(next *cluster.Topology) {
-		if next.Cells.Round != number {
+		if next.Cells.Round != t.Cells.Round || cluster.Leapt(t.Version, next.Version) {
 			return
 		}
 		if succeeds(next) {
