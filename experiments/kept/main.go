@@ -104,9 +104,9 @@ type phase struct {
 
 func (c *command) phases(s *site) []phase {
 	random, length := rand.New(rand.NewPCG(1, 1)), int64(c.Range)
-	unseen := slices.Collect(slices.Chunk(random.Perm(c.Turbines), boardTurbines))
+	inTurn := slices.Collect(slices.Chunk(random.Perm(c.Turbines), boardTurbines))
 	next := func() (some []int) {
-		some, unseen = unseen[0], unseen[1:]
+		some, inTurn = inTurn[0], append(inTurn[1:], inTurn[0])
 		return some
 	}
 	some := func() []int { return random.Perm(c.Turbines)[:boardTurbines] }
@@ -116,7 +116,8 @@ func (c *command) phases(s *site) []phase {
 		return end - length*3/4, end
 	}
 	return []phase{
-		{name: "Never charted, from disk", turns: len(unseen), boards: 1, writes: 10 * time.Second, turbines: next, span: live},
+		{name: "Never charted, from disk", turns: len(inTurn), boards: 1, writes: 10 * time.Second, turbines: next, span: live},
+		{name: "Charted once", turns: len(inTurn), boards: 1, writes: 10 * time.Second, turbines: next, span: live},
 		{name: "Charted before", turns: c.Turns, boards: 5, writes: 10 * time.Second, turbines: some, span: live},
 		{name: "Panned in the past", turns: c.Turns, boards: 5, writes: time.Second, turbines: some, span: panned},
 		{name: "First after a seal, at once", turns: 6, boards: 1, writes: 5 * time.Minute, seals: true, turbines: some, span: live},

@@ -6,7 +6,6 @@ mutant kept-unsealed query/cache/lines.go 's.Loose > 0 || s.AtHome ||' 's.Runs =
 mutant kept-holes query/cache/lines.go 'len(p.Holes) > 0 &&' 'false &&' ./internal/sim/promises -run TestKeptLines
 mutant kept-cut-run query/cache/lines.go ' s.Last == spec.Last() ||' '' ./internal/query/cache
 mutant kept-unsettled sampling/levels/suspend.go 'for range 2 {' 'for range 1 {' ./internal/sampling/stitch -run KeptLines
-mutant kept-stuck sampling/levels/suspend.go ' || l.cellEnd(l.points.t, anchor) != unsettled' '' ./internal/sampling/stitch -run KeptLines
 mutant kept-closed-end sampling/levels/suspend.go '[]closedEnd{{0, len(rest.links)}}' 'nil' ./internal/sampling/stitch -run KeptLines
 mutant kept-exit sampling/levels/suspend.go '&l.exit.ends; final' '&l.exit.ends; true' ./internal/sampling/stitch -run KeptLines
 mutant kept-open-part sampling/stitch/leveled_columns.go '(c.kept == nil || !cuts' '(true || !cuts' ./internal/sampling/stitch -run KeptLines

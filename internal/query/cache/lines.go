@@ -27,6 +27,9 @@ type lineKey struct {
 	m4              bool
 }
 
+// keyBytes is what an entry takes beyond what its cache allows for.
+const keyBytes = 64
+
 type keptLine struct {
 	*stitch.Kept
 	basis
@@ -51,7 +54,10 @@ type Line struct {
 // Find looks for the line of a plan.
 func (c Lines) Find(spec *stitch.Spec, group cluster.GroupID, p *wire.SeriesPlan, files []cluster.FileRef) Line {
 	line := Line{key: lineKey{group, p.ID, spec.Start, spec.GapNanos, spec.Step, spec.Method == chart.M4}}
-	kept, _ := c.Get(line.key)
+	kept, asked := c.Get(line.key)
+	if !asked && !c.note(line.key) {
+		return line
+	}
 	text, runs, order := make([]byte, 0, 1024), p.Runs, binary.LittleEndian
 	for i := range p.Segments {
 		s := &p.Segments[i]
@@ -74,7 +80,20 @@ func (c Lines) Find(spec *stitch.Spec, group cluster.GroupID, p *wire.SeriesPlan
 	return line
 }
 
+// note remembers a line that is asked for the first time, and reports whether it is worth keeping all the same: it follows
+// one that began a tile earlier, as on a live board. Keeping makes a drawing a fifth dearer, and most lines are seen only once.
+func (c Lines) note(key lineKey) (slides bool) {
+	c.Put(key, keptLine{}, keyBytes)
+	tile := int64(key.step) * chart.TileSteps
+	key.start -= tile
+	if _, slides = c.Get(key); slides {
+		key.start -= tile
+		c.Remove(key)
+	}
+	return slides
+}
+
 // Extend replaces a line by one that has been drawn through its More segments.
 func (c Lines) Extend(line *Line, longer *stitch.Kept) {
-	c.Put(line.key, keptLine{longer, line.longer}, int64(longer.Bytes()))
+	c.Put(line.key, keptLine{longer, line.longer}, keyBytes+int64(longer.Bytes()))
 }

@@ -26,7 +26,28 @@ func newCharted(series uint32) *charted {
 	}
 }
 
-func (c *charted) in(lines Lines) *Line { return new(lines.Find(&c.Spec, 0, &c.SeriesPlan, c.files)) }
+func (c *charted) once(lines Lines) *Line { return new(lines.Find(&c.Spec, 0, &c.SeriesPlan, c.files)) }
+
+// in returns the line of a second look.
+func (c *charted) in(lines Lines) *Line {
+	c.once(lines)
+	return c.once(lines)
+}
+
+func TestOneLookKeepsNothingUnlessItsBoardSlides(t *testing.T) {
+	lines, c := Lines{lru.New[lineKey, keptLine](1 << 20)}, newCharted(1)
+	first, second := c.once(lines), c.once(lines)
+	lines.Extend(second, new(stitch.Kept))
+	for range 2 {
+		c.Start += chart.TileSteps
+		if slid := c.once(lines); first.More != 0 || second.More != 2 || slid.More != 2 {
+			t.Errorf("the looks would keep %d, %d and %d segments", first.More, second.More, slid.More)
+		}
+	}
+	if newCharted(1).once(lines).Kept != nil {
+		t.Error("a line that its board has left behind is still kept")
+	}
+}
 
 func TestALineServesOnlyPlansThatBeginWithItsRuns(t *testing.T) {
 	lines := Lines{lru.New[lineKey, keptLine](1 << 20)}
@@ -68,7 +89,7 @@ func TestLinesKeepToTheirMemory(t *testing.T) {
 		lines.Extend(newCharted(id).in(lines), new(stitch.Kept))
 	}
 	for id := range uint32(series) {
-		if kept := newCharted(id).in(lines).Kept; kept != nil {
+		if kept, _ := lines.Get(lineKey{series: id, step: 1}); kept.Kept != nil {
 			bytes += kept.Bytes()
 		}
 	}

@@ -34,7 +34,7 @@ type loan struct {
 
 func (w *Worker) mayBorrow(l *loan) bool {
 	return l.bytes <= longestLoan && w.cfg.Topology().Has(cluster.Release6) && !slices.Contains(l.file.Holders, w.cfg.Net.Self()) &&
-		len(l.file.Holders) > 0
+		!l.file.Offloaded()
 }
 
 // borrow gives the drawings of one call those of their runs that come in time.
