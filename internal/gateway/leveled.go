@@ -24,6 +24,16 @@ func (q *query) drawnBytes() int64 {
 // draws reports whether replicas are to draw the query's lines where they can. A refresh has cheaper ways.
 func (q *query) draws() bool { return q.holding == nil && !q.onlyPriced && q.spec.MayDraw() }
 
+// drawWork returns about how long all replicas will draw. A plan's price would spread the round for nothing if its lines are kept.
+func (q *query) drawWork() time.Duration {
+	const least = 4 * time.Millisecond
+	c := q.gw.costs
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	last, _ := c.kinds.Peek(q.kind)
+	return max(last.used, least)
+}
+
 // allDrawn reports whether the replicas have left nothing to do.
 func allDrawn(groups []*groupPlan) bool {
 	return len(groups) > 0 && !slices.ContainsFunc(groups, func(g *groupPlan) bool { return len(g.drawn) < len(g.Series) })

@@ -18,7 +18,6 @@ const (
 	travelPoints      = 128 << 10             // unsealed points that a query's plans may carry
 	leastTravelPoints = 4 << 10               // for one group
 	resolveWork       = 10 * time.Microsecond // for one group
-	drawWork          = 4 * time.Millisecond  // for all groups, unless the chart is known to take more
 	listWork          = 10 * time.Millisecond
 )
 
@@ -131,8 +130,9 @@ func (q *query) askOnce(ctx context.Context, req wire.ResolveRequest, exact []se
 	}
 	if q.draws() && len(tasks) > 0 {
 		req.Draw = int(q.cost.Bytes) / len(tasks)
+		each := q.drawWork() / time.Duration(len(tasks))
 		for i := range tasks {
-			tasks[i].Work = max(q.cost.Cores, drawWork) / time.Duration(len(tasks))
+			tasks[i].Work = each
 		}
 	}
 	q.resolved, q.report = nil, nil
