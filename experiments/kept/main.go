@@ -59,7 +59,7 @@ func (c *command) Run(ctx context.Context) error {
 	if err := errors.Join(err, c.end.UnmarshalText(end), os.CopyFS(dir, os.DirFS(c.Dir))); err != nil {
 		return err
 	}
-	defer os.RemoveAll(dir)
+	defer func() { _ = os.RemoveAll(dir) }() // the next run would name what is left
 	s, err := c.start(ctx, dir)
 	if err != nil {
 		return err

@@ -64,8 +64,8 @@ func (l *Line) restFrom(anchor int) *Rest {
 		r.sums = append(slices.Grow(r.sums, max(0, 2-len(r.sums))), l.sums[i])
 		return len(r.sums) - 1
 	}
-	for from, to := anchor, 0; from < len(l.links); from = to {
-		to = l.cellEnd(l.points.t, from)
+	for from := anchor; from < len(l.links); {
+		to := l.cellEnd(l.points.t, from)
 		c := cell{t: l.points.t[from:to], v: l.points.v[from:to]}
 		spots := l.spots[max(0, len(l.spots)-2):]
 		switch k := slices.IndexFunc(spots, func(s spot) bool { return s.from == from }); {
@@ -79,7 +79,7 @@ func (l *Line) restFrom(anchor int) *Rest {
 			s.from, s.to, s.sum, s.next = len(kept.t), len(kept.t)+len(c.t), sumOf(s.sum), sumOf(s.next)
 			r.spots = append(r.spots, s)
 		}
-		kept.t, kept.v = append(kept.t, c.t...), append(kept.v, c.v...)
+		kept.t, kept.v, from = append(kept.t, c.t...), append(kept.v, c.v...), to
 	}
 	r.points, r.links = kept.clone(), make([]int32, len(kept.t))
 	copy(r.links, l.links[anchor:])

@@ -25,9 +25,9 @@ func TestKeptLines(t *testing.T) {
 }
 
 // board returns a chart on the grid with a step of so many minutes, whose range ends no sooner than at some time.
-func board(method chart.Method, minutes, end time.Duration) chart.Request {
+func board(method chart.Method, minutes int64, end time.Duration) chart.Request {
 	scope := chart.Scope{Selectors: []string{allSeries}, Timeout: requestLimit, End: sim.Epoch.Add(end).UnixNano()}
-	scope.Start = scope.End - int64(150*minutes*time.Minute)
+	scope.Start = scope.End - 150*minutes*int64(time.Minute)
 	return chart.Request{Scope: scope, Method: method, Points: chart.TiledPoints, Grid: true}
 }
 
@@ -37,7 +37,7 @@ func keptLinesUnderFaults(seed uint64) sim.Result {
 		for _, s := range r.ledger.series {
 			r.Await(time.Minute, func() error { return r.store(s, -gridHistory, w.Between(10*time.Second, 40*time.Second), 0) })
 		}
-		boards := []chart.Request{board(chart.LTTBTime, 1, 30*time.Minute), board(chart.LTTBTime, 7, time.Hour), board(chart.M4, 1+time.Duration(seed/2%2), 30*time.Minute)}
+		boards := []chart.Request{board(chart.LTTBTime, 1, 30*time.Minute), board(chart.LTTBTime, 7, time.Hour), board(chart.M4, 1+int64(seed/2%2), 30*time.Minute)}
 		for i := range boards {
 			boards[i].GapNanos = int64(boards[i].Drawn().Step) * w.Rand.Int64N(2)
 		}
