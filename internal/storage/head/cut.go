@@ -1,10 +1,6 @@
 package head
 
-import (
-	"math"
-
-	"github.com/shardline/shardline/internal/format/packed"
-)
+import "math"
 
 // Place is where some of a head's fragments end. The zero Place is its start.
 type Place struct{ walkState }
@@ -58,8 +54,7 @@ func (c *Cutter) EachIndex(h *Head, note func(index uint64, count int)) {
 	warm(rows, h.place())
 	for i := range rows { // Cut has added the head's own
 		if r := &rows[i]; r.index <= c.upTo && r.entry(h.place()) != 0 {
-			times, _ := r.blocks(r.entry(h.place()))
-			c.fragments.add(r.first, arrival{r.last, r.index, packed.Len(times)})
+			c.fragments.add(r.first, arrival{r.last, r.index, r.count(r.entry(h.place()))})
 		}
 	}
 	fragments := c.fragments.sorted()

@@ -14,7 +14,8 @@ type Draft struct {
 	row       Row
 	directory [entryBytes * MaxPlaces]byte
 	body      []byte
-	shared    bool // all fragments so far have the same times
+	shared    bool // the last fragment has the times of the first
+	lone      bool // which is only one
 	whole     []byte
 }
 
@@ -29,10 +30,10 @@ func (d *Draft) Add(place int, first, last int64, times, values []byte, sameTime
 	entry := (len(body) + 1) << 1
 	switch {
 	case r.fragments == 0:
-		r.span, r.base, d.shared = span{first, last}, first, true
+		r.span, r.base, d.shared, d.lone = span{first, last}, first, true, first == last
 		body = packed.AppendRebased(body, times, first, first)
-	case d.shared && sameTimes:
-		entry |= 1
+	case d.shared && sameTimes, d.lone && first == r.base && last == r.base:
+		entry, d.shared = entry|1, true
 	default:
 		r.widen(first, last)
 		body, d.shared = packed.AppendRebased(body, times, first, r.base), false

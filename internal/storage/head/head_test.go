@@ -83,6 +83,15 @@ func checkSelection(t *testing.T, h *Head, model map[int64]stored, s *Selection,
 			t.Fatalf("[%d, %d] up to %d: got %v, want %v", s.first, s.last, s.upTo, s.T, want.T)
 		}
 	}
+	since, outline, earliest := min(after, s.upTo), Outline{}, int64(math.MaxInt64)
+	for i, at := range want.T {
+		if outline.add(at, at, 1); want.Index[i] > since {
+			earliest = min(earliest, at)
+		}
+	}
+	if got, gotEarliest := h.Outline(s.first, s.last, since, s.upTo); got != outline || gotEarliest != earliest {
+		t.Fatalf("[%d, %d] up to %d: the outline is %v and new from %d, want %v and %d", s.first, s.last, s.upTo, got, gotEarliest, outline, earliest)
+	}
 	for _, after := range []uint64{0, after} {
 		if got := h.Holds(s.first, s.last, after, s.upTo); got != slices.ContainsFunc(want.Index, func(i uint64) bool { return i > after }) {
 			t.Fatalf("[%d, %d] after %d and up to %d: holds is %v", s.first, s.last, after, s.upTo, got)

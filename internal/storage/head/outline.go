@@ -19,7 +19,7 @@ func (o *Outline) add(first, last int64, count int) {
 // Outline is of the points in [first, last] that were written by index upTo. earliestNew is the first time among
 // those written after index since, which is no later than upTo.
 func (h *Head) Outline(first, last int64, since, upTo uint64) (o Outline, earliestNew int64) {
-	w := h.tour(first, last, upTo)
+	w, counted := h.tour(first, last, upTo), false
 	for len(w.marks) > 0 && w.marks[0].index <= since && w.marks[0].first >= first && w.marks[0].latest <= last {
 		m := &w.marks[0]
 		o.add(m.first, m.latest, m.points)
@@ -40,6 +40,26 @@ func (h *Head) Outline(first, last int64, since, upTo uint64) (o Outline, earlie
 		if w.index > since {
 			earliestNew = min(earliestNew, from)
 		}
+		if w.data == nil && !h.rows.overlaps && !counted { // this was the first of the rows
+			o.Count, counted = o.Count+w.countMiddle(since), true
+		}
 	}
 	return o, earliestNew
+}
+
+// countMiddle passes over the next rows that lie inside the span and were written by an index, but for the last of them
+// that has a fragment. It returns their points, and decodes no time.
+func (w *tour) countMiddle(upTo uint64) (points int64) {
+	warm(w.rows, w.place)
+	rows, last := w.rows, 0
+	for i := range rows {
+		r := &rows[i]
+		if r.index > upTo || r.last > w.last {
+			break
+		}
+		if entry := r.entry(w.place); entry != 0 {
+			points, last, w.rows = points+int64(last), r.count(entry), rows[i:]
+		}
+	}
+	return points
 }

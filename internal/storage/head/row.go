@@ -21,6 +21,7 @@ type Row struct {
 	index                   uint64
 	start                   *byte // a slice would make the struct a third larger
 	size, places, fragments uint16
+	shared                  uint8 // how many times the first fragment has, once the row is in a list
 }
 
 const (
@@ -65,6 +66,15 @@ func (r *Row) blocks(entry int) (times, values []byte) {
 		return own, nil
 	}
 	return body, own
+}
+
+// count returns how many points an entry's fragment has.
+func (r *Row) count(entry int) int {
+	if entry&1 != 0 {
+		return int(r.shared)
+	}
+	times, _ := r.blocks(entry)
+	return packed.Len(times)
 }
 
 // open reads the times of an entry's fragment, and returns the row from its values on.

@@ -9,6 +9,7 @@ import (
 	"unsafe"
 
 	"github.com/shardline/shardline/internal/base/vector"
+	"github.com/shardline/shardline/internal/format/packed"
 )
 
 // Rows has the fragments that a device's series got together, a row for each write.
@@ -106,6 +107,7 @@ func (rs *Rows) sharing(s span, limit int) (n int) {
 }
 
 func (rs *Rows) insert(r Row) {
+	r.shared = uint8(packed.Len(r.data()[entryBytes*int(r.places):]))
 	if n := len(rs.list); n == cap(rs.list) {
 		rs.list = append(slices.Grow([]Row(nil), n+n/4+2), rs.list...)
 	}

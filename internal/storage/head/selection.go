@@ -99,36 +99,44 @@ func (s *Selection) Of(h *Head) *Selection {
 	return s
 }
 
-// addRows adds the head's fragments in rows to those that came, and reports whether any is out of order.
+// addRows adds the head's fragments in rows to those that came, and reports whether any may be out of order.
 func (s *Selection) addRows(h *Head) (late bool) {
 	rows, place := h.rows.near(s.first, s.last), h.place()
+	if len(rows) == 0 {
+		return false
+	}
 	warm(rows, place)
-	t, v, ends := s.cameT, s.cameV, slices.Grow(s.cameEnds, len(rows))
+	// There is always room for a point of each row to come.
+	own, n := len(s.cameT), len(s.cameT)
+	t, v, ends := lengthened(s.cameT, len(rows)), lengthened(s.cameV, len(rows)), slices.Grow(s.cameEnds, len(rows))
 	for i := range rows {
 		r := &rows[i]
 		entry := r.entry(place)
 		if entry == 0 || r.index > s.upTo {
 			continue
 		}
-		from := len(t)
-		if from+packed.BlockLen > min(cap(t), cap(v)) {
-			t, v = slices.Grow(t, packed.BlockLen+len(rows)), slices.Grow(v, packed.BlockLen+len(rows))
-		}
-		times, values := r.blocks(entry)
-		to := from + 1
-		if values != nil && r.first == r.last { // a line of many fields
-			t[:to][from], v[:to][from] = r.first, packed.LoneValue(values)
+		if times, values := r.blocks(entry); entry&1 != 0 && r.shared == 1 { // a field of the row's first line
+			t[n], v[n] = r.base, packed.LoneValue(values)
+			n++
 		} else {
-			to = from + packed.ReadPoints(t[from:cap(t)], v[from:cap(v)], times, values, r.base)
+			if room := len(rows) - i + packed.BlockLen; n+room > min(len(t), len(v)) {
+				t, v = lengthened(t[:n], room), lengthened(v[:n], room)
+			}
+			n += packed.ReadPoints(t[n:], v[n:], times, values, r.base)
 		}
-		t, v, ends = t[:to], v[:to], append(ends, int32(to))
-		late = late || from > 0 && t[from] < t[from-1]
-		for s.indexed && len(s.cameIndex) < to {
+		ends = append(ends, int32(n))
+		for s.indexed && len(s.cameIndex) < n {
 			s.cameIndex = append(s.cameIndex, r.index)
 		}
 	}
-	s.cameT, s.cameV, s.cameEnds = t, v, ends
-	return late
+	s.cameT, s.cameV, s.cameEnds = t[:n], v[:n], ends
+	return (h.rows.overlaps || own > 0) && !slices.IsSorted(s.cameT)
+}
+
+// lengthened returns a list with at least so many more items.
+func lengthened[T any](list []T, more int) []T {
+	list = slices.Grow(list, more)
+	return list[:cap(list)]
 }
 
 // arrange works out which of the points that came are selected, and in what order. Requests that overtake each other
