@@ -15,11 +15,11 @@ import (
 
 	"github.com/shardline/shardline/internal/admission/gate"
 	"github.com/shardline/shardline/internal/admission/limiter"
+	"github.com/shardline/shardline/internal/admission/memory"
 	"github.com/shardline/shardline/internal/api/accounts"
 	"github.com/shardline/shardline/internal/api/activity"
 	"github.com/shardline/shardline/internal/base/sched"
 	"github.com/shardline/shardline/internal/base/tuning"
-	"github.com/shardline/shardline/internal/format/batch"
 	"github.com/shardline/shardline/internal/gateway/write"
 	"github.com/shardline/shardline/internal/model/access"
 	"github.com/shardline/shardline/internal/model/chart"
@@ -40,17 +40,10 @@ type Querier interface {
 		emit func(s series.Series, t []int64, v []float64) error) error
 }
 
-// Writer stores points. *write.Door is one.
-type Writer interface {
-	Check(from write.Sender) error
-	Enter(ctx context.Context, from *write.Sender) error
-	Write(ctx context.Context, from write.Sender, parts []batch.Part) ([]batch.Outcome, error)
-}
-
 // Backend is the node behind the API.
 type Backend struct {
 	Querier Querier
-	Writer  Writer
+	Writer  write.Cluster
 	// Seal returns once every point acknowledged before the call is in slice files.
 	Seal func(ctx context.Context) error
 	// Leaderless, if set, returns an error that names a group which has no leader, or nil.
@@ -58,7 +51,7 @@ type Backend struct {
 	// Delete deletes or counts points. It calls progress, if that is not nil.
 	Delete func(ctx context.Context, d *chart.Deletion, progress func(chart.Deleted)) (chart.Deleted, error)
 	// Groups returns the number of home groups, or zero while the node does not know its cluster.
-	// Until then neither Querier nor Writer is called.
+	// Until then no query or write is sent.
 	Groups func() int
 	// Homes, if set, says where writes go. Otherwise they go by the hash of their devices.
 	Homes func() cluster.Homes
@@ -79,8 +72,8 @@ type Config struct {
 	Trail    *accounts.Trail
 	// MemoryBytes is what the write requests in progress may hold together. The default is 512 MiB.
 	MemoryBytes int64
-	// Outbox takes the writes that fail after their senders have left. The default holds a quarter of MemoryBytes.
-	Outbox *write.Outbox
+	// Line is where writes wait for Writer. The default is for two cores, and holds half of MemoryBytes.
+	Line *write.Line
 	// Spare lowers that while the heap is short: see memory.Share.
 	Spare tuning.Spare
 	// Runtime is the clock on which requests wait for memory. The default is sched.Real.
@@ -129,14 +122,13 @@ func newServer(cfg Config) *server {
 	cfg.Metrics = cmp.Or(cfg.Metrics, prometheus.NewRegistry())
 	cfg.Guard = cmp.Or(cfg.Guard, NewGuard(Tokens{}, nil))
 	cfg.Activity = cmp.Or(cfg.Activity, activity.NewTracker(cfg.Runtime))
-	if cfg.Outbox == nil {
-		cfg.Outbox = write.NewOutbox(cfg.Runtime, cfg.MemoryBytes/4, cfg.Log)
+	if cfg.Line == nil {
+		cfg.Line = write.NewLine(cfg.Runtime, 2, memory.Share{Most: cfg.MemoryBytes / 2, Spare: cfg.Spare}, cfg.Log)
 	}
 	s := &server{Config: cfg, mux: http.NewServeMux(), refusals: refusalLog{log: cfg.Log, period: cmp.Or(cfg.RefusalsEvery, 10*time.Second)}}
 	s.intake = newIntake(&s.Config)
 	s.metrics = newMetrics(s)
-	s.Outbox.Use(s.storeAgain)
-	s.workspaces = newWorkspaces(cfg.MemoryBytes / 8)
+	s.Line.Use(write.Way{Cluster: cfg.Writer, Homes: s.knownHomes, Turns: cfg.Turns, Count: s.count, Contain: s.contain})
 
 	s.route("/health", "GET", probe, s.status(cfg.Health, "pass"))
 	s.route("/ready", "GET", probe, s.status(cfg.Ready, "ready"))
@@ -174,21 +166,18 @@ func newServer(cfg Config) *server {
 type server struct {
 	Config
 
-	mux        *http.ServeMux
-	routes     []Route
-	intake     *limiter.Limiter
-	bodies     sync.Map // the *body of each open input
-	metrics    *metrics
-	workspaces workspaces
-	exports    exports
-	refusals   refusalLog
-	waves      waves
+	mux      *http.ServeMux
+	routes   []Route
+	intake   *limiter.Limiter
+	bodies   sync.Map // the *body of each open input
+	metrics  *metrics
+	exports  exports
+	refusals refusalLog
 
 	charts, compressing atomic.Int64 // in progress
 
 	streams                streams
 	spoolDisk, spoolMemory allowance
-	refusedBodies          allowance
 	spoolWarnings          atomic.Int64 // when the next may be logged
 }
 
@@ -254,7 +243,7 @@ func (s *server) withSilentNodes(err error) error {
 	return &f
 }
 
-var errNotJoined = cluster.Errorf(cluster.Unavailable, "this node has not joined its cluster yet")
+var errNotJoined = write.ErrNotJoined
 
 // querier returns the Querier, once the node knows its cluster. Until then all of a scope is unreachable.
 func (s *server) querier(scope *chart.Scope) (Querier, error) {

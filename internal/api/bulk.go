@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"github.com/shardline/shardline/internal/api/arrowio"
+	"github.com/shardline/shardline/internal/base/sched"
 	"github.com/shardline/shardline/internal/format/batch"
 	"github.com/shardline/shardline/internal/gateway/write"
 	"github.com/shardline/shardline/internal/model/chart"
@@ -26,6 +27,8 @@ const (
 	bulkAtomicPoints = 100_000
 	// bulkStint is how long a stream is read before it lets those go first that wait for the cores.
 	bulkStint = 10 * time.Millisecond
+	// sealLook is how long a part waits before it asks a full head again.
+	sealLook = 500 * time.Millisecond
 )
 
 // loader stores an Arrow stream of any length in bounded memory.
@@ -61,7 +64,6 @@ type load struct {
 	builder batch.Builder
 	group   cluster.GroupID
 	report  batch.Report
-	post    post
 	err     error
 }
 
@@ -75,7 +77,7 @@ func (s *server) writeBulk(_ context.Context, w *response, r *http.Request, p *p
 	if s.Groups() == 0 {
 		return errNotJoined
 	}
-	p.Bytes, p.Patient = 0, true // its parts are not the size of its body
+	p.Patient = true
 	in, err := s.open(w, r, noLimit)
 	if err != nil {
 		return err
@@ -100,12 +102,12 @@ func (s *server) writeBulk(_ context.Context, w *response, r *http.Request, p *p
 	}
 	err = cmp.Or(l.err, err)
 	if err != nil {
-		if short {
-			p.unstored = l.unstoredParts()
+		if short && !p.Withdraws {
+			l.keepIfLeft(p)
 		}
 		return orBadRequest(err, "body")
 	}
-	return s.answerWrite(w, &l.report)
+	return answerWrite(w, &l.report)
 }
 
 // attend ends the work for a sender that has left, and now and then waits for a turn. A few bytes of a stream can
@@ -156,6 +158,7 @@ func (l *loader) read() error {
 // refuse counts the next n points, and lists them as one.
 func (l *loader) refuse(n int, refusal func() batch.Refusal) {
 	l.report.Refused += n
+	l.server.metrics.refused.Add(float64(n))
 	if len(l.report.First) < batch.ListedRefusals && n > 0 {
 		l.report.First = append(l.report.First, refusal())
 	}
@@ -284,19 +287,34 @@ func (l *loader) send(next *load) {
 	go func() {
 		defer func() { l.landed <- next }()
 		defer l.server.contain(&next.err)
-		next.post = post{Sender: l.sender}
-		_, next.err = l.server.store(l.ctx, &next.post, &next.builder, &next.report)
+		for next.err = l.store(next); write.AwaitsSeal(next.err) && sched.Sleep(l.ctx, l.server.Runtime, sealLook) == nil; {
+			next.err = l.store(next)
+		}
 	}()
 }
 
-// unstoredParts returns the parts that have failed, and those that were not sent for that reason.
-func (l *loader) unstoredParts() []batch.Part {
+func (l *loader) store(next *load) error {
+	p := &write.Post{Sender: l.sender, Builder: &next.builder, Points: next.builder.Points()}
+	err := l.server.Line.Write(p)
+	if err == nil {
+		next.report = p.Report
+	}
+	return err
+}
+
+// keepIfLeft gives the line the parts that have failed, and those that were not sent for that reason, if their sender has left.
+func (l *loader) keepIfLeft(p *post) {
+	rt := l.server.Runtime
+	if _ = sched.Sleep(l.ctx, rt, p.Arrived+2*write.CloseGrace-rt.Now()); !p.Departed() {
+		return
+	}
 	for _, next := range l.waiting {
 		if next != nil {
 			l.unstored = append(l.unstored, next.builder.SplitBy(l.homes)...)
 		}
 	}
-	return l.unstored
+	p.inLine = true
+	l.server.Line.Keep(p.Sender, l.unstored)
 }
 
 // land waits for a load in flight.
@@ -307,8 +325,10 @@ func (l *loader) land() {
 	l.server.streams.settle(l.lease)
 	l.err = cmp.Or(l.err, done.err)
 	l.report.Merge(&done.report)
+	if done.err != nil && l.points <= bulkAtomicPoints {
+		l.unstored = append(l.unstored, done.builder.SplitBy(l.homes)...)
+	}
 	done.builder.Reset()
-	l.unstored = append(l.unstored, done.post.unstored...)
-	done.report, done.post = batch.Report{}, post{}
+	done.report = batch.Report{}
 	loads.Put(done)
 }

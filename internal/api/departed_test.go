@@ -5,6 +5,7 @@ import (
 	"context"
 	"fmt"
 	"io"
+	"log/slog"
 	"net"
 	"net/http"
 	"strings"
@@ -12,44 +13,35 @@ import (
 	"testing"
 	"time"
 
+	"github.com/shardline/shardline/internal/admission/memory"
+	"github.com/shardline/shardline/internal/base/sched"
 	"github.com/shardline/shardline/internal/format/batch"
 	"github.com/shardline/shardline/internal/gateway/write"
+	"github.com/shardline/shardline/internal/gateway/write/writetest"
 	"github.com/shardline/shardline/internal/model/chart"
 	"github.com/shardline/shardline/internal/model/cluster"
 )
 
-// faulty is a Writer that fails at one step, once the sender has left, until it is mended.
-type faulty struct {
-	Writer
-	step   string
-	mended *atomic.Bool
+// failing makes a backend's writes fail until it is mended. With no error, the node has not joined until then.
+func failing(err error, mended *atomic.Bool) func(*Backend) {
+	return func(b *Backend) {
+		store := b.Writer.(writetest.Store)
+		b.Writer = writetest.Store(func(parts []batch.Part) ([]batch.Outcome, error) {
+			if !mended.Load() {
+				return nil, err
+			}
+			return store(parts)
+		})
+		b.Groups = func() int {
+			if err == nil && !mended.Load() {
+				return 0
+			}
+			return 3
+		}
+	}
 }
 
-func (f faulty) fail(step string, from write.Sender, err error) error {
-	if step != f.step || f.mended.Load() {
-		return nil
-	}
-	for step != "check" && !from.Left() { // a close comes only after the body
-		time.Sleep(time.Millisecond)
-	}
-	return err
-}
-
-func (f faulty) Check(from write.Sender) error { return f.fail("check", from, write.ErrOverloaded) }
-
-func (f faulty) Enter(_ context.Context, from *write.Sender) error {
-	return f.fail("enter", *from, write.ErrOverloaded)
-}
-
-func (f faulty) Write(ctx context.Context, from write.Sender, parts []batch.Part) ([]batch.Outcome, error) {
-	if err := f.fail("write", from, cluster.Errorf(cluster.Unavailable, "no leader")); err != nil {
-		return nil, err
-	}
-	if err := f.fail("seal", from, errFullHead); err != nil {
-		return nil, err
-	}
-	return f.Writer.Write(ctx, from, parts)
-}
+var errNoLeader = cluster.Errorf(cluster.Unavailable, "no leader")
 
 // sendAndClose closes only its sending half, so that it can tell when the node is done with the request.
 func (h *harness) sendAndClose(request, header, body string) reply {
@@ -94,28 +86,21 @@ func linesOf(points int) string {
 
 func TestAWriteWhoseSenderLeftIsStoredWhateverRefusedIt(t *testing.T) {
 	for _, c := range []struct {
-		step, path, body string
-		points           int
+		fault      error
+		path, body string
+		points     int
 	}{
-		{"check", "/write", linesOf(1), 1},
-		{"check", "/write", linesOf(100_000), 100_000}, // its close is behind more than a socket holds
-		{"enter", "/write", linesOf(5000), 5000},
-		{"write", "/write", linesOf(10), 10},
-		{"join", "/write", linesOf(10), 10},
-		{"write", "/api/v1/bulk", streamOf(10, 1), 10},
-		{"seal", "/api/v1/bulk", streamOf(10, 1), 10},
+		{write.ErrOverloaded, "/write", linesOf(1), 1},
+		{write.ErrOverloaded, "/write", linesOf(200_000), 200_000}, // it is parsed as it comes
+		{write.ErrOverloaded, "/write", linesOf(5000), 5000},
+		{errNoLeader, "/write", linesOf(10), 10},
+		{nil, "/write", linesOf(10), 10},
+		{errNoLeader, "/api/v1/bulk", streamOf(10, 1), 10},
+		{errFullHead, "/api/v1/bulk", streamOf(10, 1), 10},
 	} {
-		t.Run(fmt.Sprint(c.step, c.path, c.points), func(t *testing.T) {
+		t.Run(fmt.Sprint(c.fault, c.path, c.points), func(t *testing.T) {
 			var mended atomic.Bool
-			h := startAsNode(t, Config{}, func(b *Backend) {
-				b.Writer = faulty{b.Writer, c.step, &mended}
-				b.Groups = func() int {
-					if c.step == "join" && !mended.Load() {
-						return 0
-					}
-					return 3
-				}
-			})
+			h := startAsNode(t, Config{}, failing(c.fault, &mended))
 			h.want(h.sendAndClose("POST "+c.path, "", c.body), 503)
 			mended.Store(true)
 			eventually(t, "it is counted as stored", func() bool {
@@ -128,15 +113,15 @@ func TestAWriteWhoseSenderLeftIsStoredWhateverRefusedIt(t *testing.T) {
 	}
 }
 
-func TestOnlyWritesThatNobodyWillRepeatGoToTheOutbox(t *testing.T) {
-	h := startAsNode(t, Config{}, func(b *Backend) { b.Writer = faulty{b.Writer, "check", new(atomic.Bool)} })
+func TestOnlyWritesThatNobodyWillRepeatAreKept(t *testing.T) {
+	h := startAsNode(t, Config{}, failing(errNoLeader, new(atomic.Bool)))
 	h.want(h.do("POST /write", linesOf(1)), 503)
 	h.want(h.sendAndClose("POST /write", "X-Shardline-Awaited: 1\r\n", linesOf(1)), 503)
 	h.want(h.do("GET /metrics", ""), 200, "shardline_outbox_bytes 0", `{outcome="dropped"} 0`, `writes_total{outcome="stored"} 0`)
 }
 
 func TestAWriteThatCannotBeKeptIsCounted(t *testing.T) {
-	h := startAsNode(t, Config{MemoryBytes: 1 << 20}, func(b *Backend) { b.Writer = faulty{b.Writer, "check", new(atomic.Bool)} })
+	h := startAsNode(t, Config{Line: write.NewLine(sched.Real, 2, memory.Share{Most: 1 << 10}, slog.New(slog.DiscardHandler))}, failing(errNoLeader, new(atomic.Bool)))
 	h.want(h.sendAndClose("POST /write", "", linesOf(10_000)), 503)
 	h.want(h.do("GET /metrics", ""), 200, `shardline_outbox_writes_total{outcome="dropped"} 1`)
 }

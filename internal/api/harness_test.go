@@ -17,7 +17,7 @@ import (
 	"time"
 
 	"github.com/shardline/shardline/internal/format/batch"
-	"github.com/shardline/shardline/internal/gateway/write"
+	"github.com/shardline/shardline/internal/gateway/write/writetest"
 	"github.com/shardline/shardline/internal/model/chart"
 	"github.com/shardline/shardline/internal/model/selector"
 	"github.com/shardline/shardline/internal/model/series"
@@ -34,11 +34,7 @@ type store struct {
 	answers atomic.Int64 // not yet released
 }
 
-func (s *store) Check(write.Sender) error { return nil }
-
-func (s *store) Enter(context.Context, *write.Sender) error { return nil }
-
-func (s *store) Write(_ context.Context, _ write.Sender, parts []batch.Part) ([]batch.Outcome, error) {
+func (s *store) write(parts []batch.Part) ([]batch.Outcome, error) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	s.writes++
@@ -145,7 +141,7 @@ func start(t *testing.T, cfg Config) *harness {
 	s := &store{points: map[series.Series]map[int64]float64{}}
 	s.groups.Store(4)
 	check := func(context.Context) error { return s.err }
-	cfg.Backend = Backend{Querier: s, Writer: s, Seal: s.Seal, Groups: func() int { return int(s.groups.Load()) }, Health: check, Ready: check}
+	cfg.Backend = Backend{Querier: s, Writer: writetest.Store(s.write), Seal: s.Seal, Groups: func() int { return int(s.groups.Load()) }, Health: check, Ready: check}
 	server := httptest.NewServer(New(cfg))
 	t.Cleanup(server.Close)
 	return &harness{s, t, server.URL}

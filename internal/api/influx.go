@@ -6,7 +6,6 @@ import (
 	"net/http"
 	"net/url"
 	"strings"
-	"time"
 
 	"github.com/shardline/shardline/internal/api/lineproto"
 	"github.com/shardline/shardline/internal/model/series"
@@ -35,12 +34,13 @@ type lineOptions struct {
 	allOrNone bool // store nothing if the parser refuses anything
 }
 
+// lineOptionsOf leaves out the scope and the time.
 func (s *server) lineOptionsOf(r *http.Request) (lineOptions, error) {
 	params, database, err := writeParams(r)
 	if err != nil {
 		return lineOptions{}, err
 	}
-	opts := lineOptions{Options: lineproto.Options{Database: database, Scope: s.scopeOf(r), Now: time.Now().UnixNano()}}
+	opts := lineOptions{Options: lineproto.Options{Database: database}}
 	precision := params.Get("precision")
 	if r.URL.Path == writePathV3 {
 		precision, opts.allOrNone = cmp.Or(precision, "auto"), params.Get("accept_partial") == "false"

@@ -10,6 +10,7 @@ import (
 	"github.com/shardline/shardline/internal/admission/limiter"
 	"github.com/shardline/shardline/internal/admission/memory"
 	"github.com/shardline/shardline/internal/base/sched"
+	"github.com/shardline/shardline/internal/gateway/write"
 	"github.com/shardline/shardline/internal/model/chart"
 	"github.com/shardline/shardline/internal/model/cluster"
 )
@@ -71,10 +72,10 @@ func (l *lease) grow(ctx context.Context, bytes int64) error {
 	rt := l.server.Runtime
 	for began := rt.Now(); ; l.waited = 0 {
 		err := l.queue(ctx, bytes, func() { l.evictFor(l.wanted) })
-		if err == nil || l.post == nil || !l.post.departed() || rt.Now()-began > departedMemoryWait {
+		if err == nil || l.post == nil || !l.post.Departed() || rt.Now()-began > departedMemoryWait {
 			return err
 		}
-		_ = sched.Sleep(ctx, rt, closeGrace) // an overloaded queue refuses at once
+		_ = sched.Sleep(ctx, rt, write.CloseGrace) // an overloaded queue refuses at once
 	}
 }
 

@@ -31,16 +31,17 @@ func newMetrics(s *server) *metrics {
 	gauge("shardline_http_request_memory_bytes", "Memory held by request bodies in progress.", func() int64 { return s.intake.State().Bytes })
 	gauge("shardline_http_spooled_bytes", "Answers on disk, waiting for slow readers.", s.spoolDisk.held)
 	gauge("shardline_http_exports", "Exports in progress.", s.exports.count)
-	gauge("shardline_outbox_bytes", "Writes that wait to be stored for senders that have left.", func() int64 { return s.Outbox.Stats().Bytes })
-	for outcome, read := range map[string]func(write.OutboxStats) int64{
-		"stored":  func(o write.OutboxStats) int64 { return o.Stored },
-		"deleted": func(o write.OutboxStats) int64 { return o.Deleted },
-		"dropped": func(o write.OutboxStats) int64 { return o.Dropped },
+	gauge("shardline_writes_waiting", "Writes that wait in line for the cluster.", func() int64 { return int64(s.Line.Stats().Waiting) })
+	gauge("shardline_outbox_bytes", "Writes that wait to be stored for senders that have left.", func() int64 { return s.Line.Stats().KeptBytes })
+	for outcome, read := range map[string]func(write.Stats) int64{
+		"stored":  func(o write.Stats) int64 { return o.Stored },
+		"deleted": func(o write.Stats) int64 { return o.Deleted },
+		"dropped": func(o write.Stats) int64 { return o.Dropped },
 	} {
 		with.NewCounterFunc(prometheus.CounterOpts{
 			Name: "shardline_outbox_writes_total", Help: "Writes that failed after their senders had left, by what became of them.",
 			ConstLabels: prometheus.Labels{"outcome": outcome},
-		}, func() float64 { return float64(read(s.Outbox.Stats())) })
+		}, func() float64 { return float64(read(s.Line.Stats())) })
 	}
 	points := with.NewCounterVec(prometheus.CounterOpts{
 		Name: "shardline_http_points_total", Help: "Points sent to this node, by what became of them.",

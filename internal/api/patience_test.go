@@ -17,7 +17,7 @@ import (
 
 	"github.com/shardline/shardline/internal/api/arrowio"
 	"github.com/shardline/shardline/internal/format/batch"
-	"github.com/shardline/shardline/internal/gateway/write"
+	"github.com/shardline/shardline/internal/gateway/write/writetest"
 	"github.com/shardline/shardline/internal/model/cluster"
 	"github.com/shardline/shardline/internal/model/series"
 	"github.com/shardline/shardline/internal/net/socket"
@@ -27,7 +27,7 @@ import (
 // startAsNode is start behind a node's listener, and with a backend that change may alter.
 func startAsNode(t *testing.T, cfg Config, change func(*Backend)) *harness {
 	s := &store{points: map[series.Series]map[int64]float64{}}
-	cfg.Backend = Backend{Querier: s, Writer: s, Seal: s.Seal, Groups: func() int { return 1 }}
+	cfg.Backend = Backend{Querier: s, Writer: writetest.Store(s.write), Seal: s.Seal, Groups: func() int { return 1 }}
 	if change != nil {
 		change(&cfg.Backend)
 	}
@@ -38,18 +38,11 @@ func startAsNode(t *testing.T, cfg Config, change func(*Backend)) *harness {
 	return &harness{s, t, server.URL}
 }
 
-// vetted is a Writer that stores nothing, and fails as a function says.
-type vetted struct {
-	Writer
-	vet func() error
-}
-
-func (v vetted) Write(_ context.Context, _ write.Sender, parts []batch.Part) ([]batch.Outcome, error) {
-	return make([]batch.Outcome, len(parts)), v.vet()
-}
-
+// vetting makes a backend store nothing, and fail as a function says.
 func vetting(vet func() error) func(*Backend) {
-	return func(b *Backend) { b.Writer = vetted{b.Writer, vet} }
+	return func(b *Backend) {
+		b.Writer = writetest.Store(func([]batch.Part) ([]batch.Outcome, error) { return nil, vet() })
+	}
 }
 
 // begin sends a request's header, and returns the connection for its body.

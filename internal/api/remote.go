@@ -2,6 +2,7 @@ package api
 
 import (
 	"context"
+	"errors"
 	"net/http"
 	"strconv"
 	"strings"
@@ -11,23 +12,60 @@ import (
 	"github.com/shardline/shardline/internal/api/remotewrite"
 	recycled "github.com/shardline/shardline/internal/base/buffers"
 	"github.com/shardline/shardline/internal/format/batch"
+	"github.com/shardline/shardline/internal/gateway/write"
+	"github.com/shardline/shardline/internal/model/series"
 )
 
+// message is the body of a remote write, decompressed.
+type message struct {
+	data     []byte
+	version  remotewrite.Version
+	database series.Database
+	scope    series.Scope
+	points   int // at a glance
+}
+
+// errSprawls ends a message that needs far more memory than a glance had shown.
+var errSprawls = errors.New("the message is too large to be joined with others")
+
+var decoders pool[remotewrite.Decoder]
+
+// Fill implements write.Source.
+func (m *message) Fill(b *batch.Builder, report *batch.Report) error {
+	const mostPerPoint = 640
+	most := b.Bytes() + int64(mostPerPoint*m.points+2*len(m.data))
+	return m.decode(b, report, func() error {
+		if b.Bytes() > most {
+			return errSprawls
+		}
+		return nil
+	})
+}
+
+func (m *message) decode(b *batch.Builder, report *batch.Report, grown func() error) error {
+	d := decoders.get()
+	d.Version, d.Database, d.Scope, d.Builder, d.Report, d.Grown = m.version, m.database, m.scope, b, report, grown
+	err := d.Decode(m.data)
+	if len(m.data) <= wholeBytes {
+		decoders.Put(d)
+	}
+	if errors.Is(err, errSprawls) {
+		return err
+	}
+	return orBadRequest(err, "body")
+}
+
 // writeRemote takes Prometheus remote write.
-func (s *server) writeRemote(ctx context.Context, w *response, r *http.Request, p *post) error {
-	version, err := remotewrite.VersionOf(r.Header.Get("Content-Type"))
-	if err != nil {
+func (s *server) writeRemote(ctx context.Context, w *response, r *http.Request, p *post) (err error) {
+	m := &message{scope: s.scopeOf(r)}
+	if m.version, err = remotewrite.VersionOf(r.Header.Get("Content-Type")); err != nil {
 		return failf(http.StatusUnsupportedMediaType, "Content-Type: %v", err)
 	}
 	if encoding := r.Header.Get("Content-Encoding"); encoding != "" && !strings.EqualFold(encoding, "snappy") {
 		return failf(http.StatusUnsupportedMediaType, "Content-Encoding: %.32q is not supported: use snappy", encoding)
 	}
-	setWritten(w, version, 0)
-	_, database, err := writeParams(r)
-	if err != nil {
-		return err
-	}
-	if err := s.shed(w, r, p); err != nil {
+	setWritten(w, m.version, 0)
+	if _, m.database, err = writeParams(r); err != nil {
 		return err
 	}
 	in, err := s.openRaw(w, r, remotewrite.MaxMessageBytes)
@@ -36,59 +74,84 @@ func (s *server) writeRemote(ctx context.Context, w *response, r *http.Request, 
 	}
 	defer in.close()
 	in.req.Cost, in.post = writeCost(r), p
-	ws := s.workspaces.get()
-	defer s.workspaces.put(ws)
-
-	ws.buffer, err = in.readAll(ctx, ws.buffer[:0], 2)
-	if err != nil {
+	if m.data, err = s.readSnappy(ctx, in, r.ContentLength); err != nil {
 		return err
 	}
-	sent := len(ws.buffer)
-	size, err := snappy.DecodedLen(ws.buffer)
-	if err != nil {
-		return badField("snappy body", "%v", err)
-	}
-	if size > remotewrite.MaxMessageBytes {
-		return tooLarge(remotewrite.MaxMessageBytes)
-	}
-	held := int64(sent + 3*size) // the message, and an index of its symbols
-	if err := in.atLeast(ctx, held); err != nil {
-		return err
-	}
-	turns := stint{server: s, client: w.client}
-	if size >= largeText {
-		turns.begin()
-	}
-	defer turns.end()
-	ws.buffer = recycled.Grow(ws.buffer, size)
-	message, err := snappy.Decode(ws.buffer[sent:sent+size], ws.buffer[:sent])
-	if err != nil {
-		return badField("snappy body", "%v", err)
-	}
+	defer recycled.Put(m.data)
 
-	var report batch.Report
-	decoder := remotewrite.Decoder{
-		Version: version, Database: database, Scope: s.scopeOf(r), Builder: &ws.builder, Report: &report,
-		Grown: func() error {
-			need := held + ws.builder.Bytes()
-			if need <= in.held && !turns.isLong() {
-				return nil
-			}
-			return turns.without(func() error { return in.atLeast(ctx, need) })
-		},
+	err = errSprawls
+	if len(m.data) <= wholeBytes {
+		if m.points, p.First, p.Last = remotewrite.Glance(m.data, m.version); m.points <= wholeBytes/bytesPerPoint {
+			p.Source, p.Points = m, m.points
+			err = s.await(p)
+		}
 	}
-	if err := decoder.Decode(message); err != nil {
-		return orBadRequest(err, "body")
+	if errors.Is(err, errSprawls) {
+		p.inLine = false
+		alone := &write.Post{Sender: p.Sender, Builder: s.Line.Borrow()}
+		defer s.Line.Return(alone.Builder)
+		if err := s.decodeLarge(ctx, in, m, alone); err != nil {
+			return err
+		}
+		p.inLine, err = true, s.Line.Write(alone)
+		p.Report, p.Stored = alone.Report, alone.Stored
 	}
-	turns.end()
-	p.Waited = in.waited
-	stored, err := s.store(ctx, p, &ws.builder, &report)
 	if err != nil {
 		return err
 	}
 	// A sender takes a count that falls short for lost data, so NaNs count as written.
-	setWritten(w, version, stored+report.Skipped)
-	return s.answerWrite(w, &report)
+	setWritten(w, m.version, p.Stored+p.Report.Skipped)
+	return answerWrite(w, &p.Report)
+}
+
+// readSnappy returns a body's message in a recycled buffer.
+func (s *server) readSnappy(ctx context.Context, in *input, length int64) (data []byte, err error) {
+	sent := chunks{in: in}
+	defer sent.free()
+	for size := firstChunk(length); !sent.ended; size += size / 2 {
+		if err := sent.fill(ctx, size, 0); err != nil {
+			return nil, err
+		}
+	}
+	size, err := snappy.DecodedLen(sent.data)
+	if err != nil {
+		return nil, badField("snappy body", "%v", err)
+	}
+	if size > remotewrite.MaxMessageBytes {
+		return nil, tooLarge(remotewrite.MaxMessageBytes)
+	}
+	if size > wholeBytes {
+		if err := s.shed(in, in.post, size/bytesPerPoint); err != nil {
+			return nil, err
+		}
+	}
+	if err := in.atLeast(ctx, int64(cap(sent.data))+messageMemory(size)); err != nil {
+		return nil, err
+	}
+	s.Turns.Parse(in.post.Client, size >= largeText, func() { data, err = snappy.Decode(recycled.Get(size), sent.data) })
+	if err != nil {
+		return nil, badField("snappy body", "%v", err)
+	}
+	return data, nil
+}
+
+// messageMemory is that of a message, and an index of its symbols.
+func messageMemory(size int) int64 { return 3 * int64(size) }
+
+// decodeLarge fills a post's Builder before its turn, and leases the memory as it goes.
+func (s *server) decodeLarge(ctx context.Context, in *input, m *message, p *write.Post) error {
+	turns := stint{server: s, client: p.Client}
+	turns.begin()
+	defer turns.end()
+	err := m.decode(p.Builder, &p.Report, func() error {
+		need := messageMemory(len(m.data)) + p.Builder.Bytes()
+		if need <= in.held && !turns.isLong() {
+			return nil
+		}
+		return turns.without(func() error { return in.atLeast(ctx, need) })
+	})
+	p.Points = p.Builder.Points()
+	return err
 }
 
 func setWritten(w *response, version remotewrite.Version, samples int) {

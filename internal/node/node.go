@@ -120,7 +120,6 @@ type Node struct {
 	Leaders    *leaders.Client
 	Sides      *sides.Store
 	Writer     *write.Client
-	Door       *write.Door // Writer, for clients
 	Repair     *repair.Auditor
 	Query      *gateway.Gateway
 	Activity   *activity.Tracker
@@ -247,9 +246,6 @@ func Open(cfg Config) (*Node, error) {
 		Runtime: cfg.Runtime, Net: router.Network(), Host: n.Host, Control: n.Control, Store: n.Store,
 		Log: cfg.Log, Metrics: cfg.Metrics, SurplusDelay: cfg.SurplusDelay,
 	})
-	n.Door = write.NewDoor(cfg.Runtime, cfg.Cores, cfg.Metrics, n.Writer.Write)
-	n.Door.AllowFor(liveness.NewDistance(peers), n.Host.SlowSync)
-	router.OnOutage(n.Door.Outage)
 	router.ReportTroubles(func(g cluster.GroupID) []string { return append(n.troubles(g), n.historyTroubles(g)...) })
 	promauto.With(cfg.Metrics).NewGaugeFunc(prometheus.GaugeOpts{
 		Name: "shardline_replicas_differing", Help: "Replicas on this node whose state was not their leader's at the last audit, or whose history contradicts their group's.",

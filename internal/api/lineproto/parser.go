@@ -68,7 +68,7 @@ type Parser struct {
 
 	devices deviceCache
 	clock   clock
-	request uint64   // no other body has this number
+	request uint64   // see batch.Builder.Filling
 	scanner *scanner // during Parse
 
 	// The fields of the line at hand wait here for its timestamp.
@@ -103,7 +103,7 @@ func (p *Parser) Reset(b *batch.Builder, report *batch.Report, opts Options) {
 	p.builder, p.report, p.scope, p.skipStrings = b, report, opts.Scope, opts.SkipStrings
 	p.line, p.skipping, p.continued = 1, false, false
 	p.devices.reset(opts.Database)
-	p.request = requests.Add(1)
+	p.request = b.Filling()
 	p.clock.reset(opts.Precision, opts.Now)
 }
 

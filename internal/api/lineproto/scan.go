@@ -3,7 +3,6 @@ package lineproto
 import (
 	"slices"
 	"sync"
-	"sync/atomic"
 
 	"github.com/shardline/shardline/internal/format/batch"
 	"github.com/shardline/shardline/internal/model/series"
@@ -38,10 +37,7 @@ const (
 	scanBefore, scanAfter = 32, 128
 )
 
-var (
-	scanners = sync.Pool{New: func() any { return new(scanner) }}
-	requests atomic.Uint64
-)
+var scanners = sync.Pool{New: func() any { return new(scanner) }}
 
 // scan adds the device's plain lines, of which the first has its fields so many bytes before the end of the scanner's
 // text. It returns how many bytes are then left, and how many lines it has read.

@@ -62,7 +62,7 @@ var (
 	errTooManyLabels = fmt.Errorf("the series' labels have more than %d bytes in all", MaxLabelBytes)
 )
 
-// Decoder reads one message. A refusal's line is the number of its time series, counting from one.
+// Decoder reads one message at a time. A refusal's line is the number of its time series, counting from one.
 type Decoder struct {
 	Version  Version
 	Database series.Database
@@ -84,7 +84,8 @@ type Decoder struct {
 
 // Decode reads a decompressed message. After an error nothing in the Builder may be stored.
 func (d *Decoder) Decode(message []byte) error {
-	d.message, d.database = message, d.Database.AppendLabels(nil)
+	d.message, d.database = message, d.Database.AppendLabels(d.database[:0])
+	d.symbols, d.line, d.labelBytes = d.symbols[:0], 0, 0
 	seriesField, otherField := protowire.Number(requestSeriesV1), protowire.Number(requestSeriesV2)
 	if d.Version == V2 {
 		seriesField, otherField = otherField, seriesField

@@ -30,6 +30,7 @@ type Builder struct {
 	t              []int64
 	v              []float64
 
+	filling  uint64 // see Filling
 	splitter splitter
 }
 
@@ -48,6 +49,7 @@ type strip struct {
 
 // Reset empties the Builder. Parts that it returned stay valid.
 func (b *Builder) Reset() {
+	b.filling = 0
 	b.devices.reset()
 	b.names.reset()
 	b.rows, b.strips, b.t, b.v = b.rows[:0], b.strips[:0], b.t[:0], b.v[:0]

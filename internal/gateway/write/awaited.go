@@ -2,58 +2,57 @@ package write
 
 import (
 	"context"
+	"time"
 
 	"github.com/shardline/shardline/internal/base/locks"
-	"github.com/shardline/shardline/internal/base/sched"
 	"github.com/shardline/shardline/internal/model/cluster"
 	"github.com/shardline/shardline/internal/storage/home"
 	"github.com/shardline/shardline/internal/storage/state"
 )
 
-// senderKey is for a context's *Sender.
-type senderKey struct{}
-
-// leftSender returns the sender of a write, if that has closed its connection or its answer is overdue.
-func leftSender(write context.Context) *Sender {
-	if from, ok := write.Value(senderKey{}).(*Sender); ok && (from.Left != nil && from.Left() || from.overdue != nil && from.overdue()) {
-		return from
-	}
-	return nil
+// Standing is what a leader must know of a part's senders, if a delete has overtaken it. Its zero is for ones that still wait.
+type Standing struct {
+	Left      bool          // one may have given up, so the part must undo no delete that began after it arrived
+	Age       time.Duration // of that one's request
+	Withdrawn bool          // the part must not be stored
 }
 
-// awaited are the writes that this node has not yet answered, by the first half of their parts' IDs.
+// awaited are the parts that have not yet landed.
 type awaited struct {
-	rt     sched.Runtime
-	mu     locks.Mutex[awaited]
-	writes map[uint64]context.Context
+	mu    locks.Mutex[awaited]
+	parts map[state.WriteID]*parcel
 }
 
-func (a *awaited) add(ctx context.Context, write uint64) {
+func (a *awaited) add(parcels []*parcel) {
 	a.mu.Lock()
 	defer a.mu.Unlock()
-	a.writes[write] = ctx
+	for _, p := range parcels {
+		a.parts[p.Header.ID] = p
+	}
 }
 
-func (a *awaited) remove(write uint64) {
+func (a *awaited) remove(parcels []*parcel) {
 	a.mu.Lock()
 	defer a.mu.Unlock()
-	delete(a.writes, write)
+	for _, p := range parcels {
+		delete(a.parts, p.Header.ID)
+	}
 }
 
 // serve answers home.AwaitedMethod.
-func (a *awaited) serve(_ context.Context, part *state.WriteID) (*home.Awaited, error) {
+func (a *awaited) serve(_ context.Context, id *state.WriteID) (*home.Awaited, error) {
 	a.mu.Lock()
-	write := a.writes[part.High]
+	p := a.parts[*id]
 	a.mu.Unlock()
-	if write == nil || write.Err() != nil {
+	if p == nil {
 		return nil, cluster.Errorf(cluster.Overloaded, "its node has given it up")
 	}
-	from := leftSender(write)
-	if from == nil {
-		return &home.Awaited{}, nil
+	var s Standing
+	if p.trip.Standing != nil {
+		s = p.trip.Standing(p.number)
 	}
-	if from.Withdraws && from.Left() {
+	if s.Withdrawn {
 		return nil, errWithdrawn
 	}
-	return &home.Awaited{Left: true, AgeNanos: int64(a.rt.Now() - from.Arrived)}, nil
+	return &home.Awaited{Left: s.Left, AgeNanos: int64(s.Age)}, nil
 }

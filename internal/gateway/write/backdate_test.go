@@ -7,8 +7,9 @@ import (
 )
 
 func TestAPartForANewGroupIsDatedByItsAncestor(t *testing.T) {
-	parcels := make([]parcel, 8)
+	parcels := make([]*parcel, 8)
 	for g := range parcels {
+		parcels[g] = new(parcel)
 		parcels[g].Header.Group = cluster.GroupID(g)
 	}
 	backdate(parcels, cluster.Cut{10, 20, 30}, cluster.Homes{First: 2, Count: 8})

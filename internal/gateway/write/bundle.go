@@ -4,6 +4,7 @@ import (
 	"context"
 	"slices"
 	"sync/atomic"
+	"time"
 
 	"github.com/shardline/shardline/internal/base/buffers"
 	"github.com/shardline/shardline/internal/base/sched"
@@ -15,14 +16,16 @@ import (
 // parcel is a part on its way to its group's leader.
 type parcel struct {
 	home.Parcel
+	trip    *Trip              // nil at a hub
+	number  int                // of its part in the trip
 	bundle  *bundle            // nil if it travels alone
 	place   int                // in the bundle
 	receipt *home.WriteReceipt // once it is stored
 	covered bool               // a cut is known to cover the receipt
 }
 
-// bundle is one call that carries small parts to a hub, or for the groups that a node seems to lead. They are of one
-// request, or of all that leave on a tick. It is only a first try: a part that it fails to store goes again alone,
+// bundle is one call that carries small parts to a hub, or for the groups that a node seems to lead.
+// It is only a first try: a part that it fails to store goes again alone,
 // under the same ID, and so learns why.
 type bundle struct {
 	to      cluster.NodeID
@@ -42,27 +45,6 @@ func newBundle(to cluster.NodeID) *bundle {
 	b := &bundle{to: to, done: make(chan struct{})}
 	b.ctx, b.cancel = context.WithCancel(context.Background())
 	return b
-}
-
-// post sends off the parcels that can travel together, now or on the next tick.
-func (c *Client) post(parcels []parcel, pace pace, at *platform) {
-	if pace == unhurried || pace == behind {
-		c.board(at, parcels)
-		return
-	}
-	var bundles []*bundle
-	for i := range parcels {
-		p := &parcels[i]
-		if pace == straggling {
-			p.Header.TickNanos = int64(tick)
-		}
-		if len(parcels) > 1 && p.bundle == nil && p.Header.Points < c.cfg.BulkPoints {
-			c.bundleFor(&bundles, p.Header.Group).add(p)
-		}
-	}
-	for _, b := range bundles {
-		c.cfg.Runtime.Go(func() { c.sendBundle(b, b.done) })
-	}
 }
 
 // bundleBytes is the size from which a bundle takes no more parts.
@@ -108,32 +90,6 @@ func (c *Client) sendBundle(b *bundle, replied chan<- struct{}) {
 	}
 }
 
-// collect gets a receipt for each parcel that has been posted. After an error some may have one.
-func (c *Client) collect(ctx context.Context, parcels []parcel) error {
-	if len(parcels) == 1 { // a device's own post, which needs no lists
-		if p := &parcels[0]; p.bundle == nil || !c.awaitBundle(ctx, p) {
-			return c.deliver(ctx, p)
-		}
-		return nil
-	}
-	var alone, bundled []*parcel
-	for i := range parcels {
-		if p := &parcels[i]; p.bundle == nil {
-			alone = append(alone, p)
-		} else {
-			bundled = append(bundled, p)
-		}
-	}
-	ways := len(alone) + min(len(bundled), 1)
-	return sched.Each(c.cfg.Runtime, ways, ways, func(i int) error {
-		if i < len(alone) {
-			return c.deliver(ctx, alone[i])
-		}
-		failed := slices.DeleteFunc(bundled, func(p *parcel) bool { return c.awaitBundle(ctx, p) })
-		return sched.Each(c.cfg.Runtime, len(failed), len(failed), func(i int) error { return c.deliver(ctx, failed[i]) })
-	})
-}
-
 // awaitBundle reports whether a parcel's bundle has stored it.
 func (c *Client) awaitBundle(ctx context.Context, p *parcel) bool {
 	b := p.bundle
@@ -158,11 +114,22 @@ func (b *bundle) isDone() bool {
 	}
 }
 
+// joinedPatience is longer than a take-over. A joined part that still fails after it is given up, so that its requests can go apart.
+const joinedPatience = 1500 * time.Millisecond
+
+func (p *parcel) isJoined() bool {
+	return p.trip != nil && p.trip.IsJoined != nil && p.trip.IsJoined(p.number)
+}
+
 // deliver sends a parcel alone, following its group's leader through any change.
 func (c *Client) deliver(ctx context.Context, p *parcel) (err error) {
+	began := c.cfg.Runtime.Now()
 	p.receipt, err = route.ToLeader(ctx, c.cfg.Router, p.Header.Group, func(ctx context.Context, leader cluster.NodeID) (*home.WriteReceipt, error) {
 		request, _ := p.Header.MarshalMsg(nil)
 		reply, err := c.cfg.Net.Call(ctx, leader, home.WriteMethod, append(request, p.Part...))
+		if cluster.Is(err, cluster.Unavailable) && ctx.Err() == nil && c.cfg.Runtime.Now()-began > joinedPatience && p.isJoined() {
+			return nil, cluster.Errorf(cluster.Overloaded, "%v", err) // which is not tried again
+		}
 		if err != nil {
 			return nil, err
 		}
@@ -176,7 +143,7 @@ func (c *Client) deliver(ctx context.Context, p *parcel) (err error) {
 }
 
 // cover returns once a cut covers the receipts that the parcels have.
-func (c *Client) cover(ctx context.Context, parcels []parcel) error {
+func (c *Client) cover(ctx context.Context, parcels []*parcel) error {
 	positions := uncovered(parcels)
 	if len(positions) == 0 {
 		return nil
@@ -187,9 +154,9 @@ func (c *Client) cover(ctx context.Context, parcels []parcel) error {
 	return checkShown(c.cfg.Control.KnownCut(), parcels)
 }
 
-func uncovered(parcels []parcel) (positions []cluster.Position) {
-	for i := range parcels {
-		if p := &parcels[i]; p.receipt != nil && !p.covered {
+func uncovered(parcels []*parcel) (positions []cluster.Position) {
+	for _, p := range parcels {
+		if p.receipt != nil && !p.covered {
 			positions = append(positions, p.receipt.Position)
 		}
 	}

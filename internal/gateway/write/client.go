@@ -1,10 +1,11 @@
-// Package write takes the parts of a write request to their groups' leaders.
+// Package write has a node's writes wait their turns, joins them, and takes their parts to the groups' leaders.
 package write
 
 import (
+	"cmp"
 	"context"
-	"slices"
 	"sync/atomic"
+	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
@@ -33,22 +34,15 @@ type Config struct {
 
 // Client is a node's way to write to any group.
 type Client struct {
-	cfg                 Config
-	live, backfill, hub platform
-	took                atomic.Int64 // by the last write that ended, for each of its parts
-	awaited             awaited
-	hubParts            prometheus.Counter
+	cfg      Config
+	hub      hub
+	awaited  awaited
+	hubParts prometheus.Counter
 }
 
 // New returns a Client, which also serves other nodes as a hub.
 func New(cfg Config) *Client {
-	c := &Client{
-		cfg:      cfg,
-		awaited:  awaited{rt: cfg.Runtime, writes: map[uint64]context.Context{}},
-		live:     platform{crowd: liveCrowd, shortest: tick, longest: tick, patience: tick / 2},
-		backfill: platform{crowd: backfillCrowd, shortest: shortestTick, longest: tick, patience: tick / 2},
-		hub:      platform{crowd: liveCrowd, shortest: shortestTick, longest: hubTick, patience: hubTick},
-	}
+	c := &Client{cfg: cfg, awaited: awaited{parts: map[state.WriteID]*parcel{}}}
 	c.hubParts = promauto.With(cfg.Metrics).NewCounter(prometheus.CounterOpts{
 		Name: "shardline_hub_parts_total", Help: "Parts of writes that this node has stored as a hub.",
 	})
@@ -57,7 +51,22 @@ func New(cfg Config) *Client {
 	return c
 }
 
-// Write stores the parts and returns their outcomes once a cut covers them. After an error any part
+// UntilTick implements Cluster.
+func (c *Client) UntilTick() time.Duration { return c.cfg.Control.UntilTick(tick, 0) }
+
+// Joins implements Cluster. Leaders of earlier releases do not say which points were replays.
+func (c *Client) Joins() bool { return c.cfg.Control.Topology().Has(cluster.Release6) }
+
+// IsSlow implements Cluster.
+func (c *Client) IsSlow(t int64) bool {
+	offload := c.cfg.Control.Topology().Offload
+	return offload != nil && offload.Reaches(t, c.cfg.Runtime.Wall().UnixNano())
+}
+
+// OnOutage implements Cluster.
+func (c *Client) OnOutage(f func()) { c.cfg.Router.OnOutage(f) }
+
+// Write stores the parts at once, and returns their outcomes when a cut covers them. After an error any part
 // may have been stored. Large parts go straight into slice files.
 func (c *Client) Write(ctx context.Context, parts []batch.Part) ([]batch.Outcome, error) {
 	return c.WriteAs(ctx, state.Writer{}, parts)
@@ -68,78 +77,47 @@ func (c *Client) WriteAs(ctx context.Context, by state.Writer, parts []batch.Par
 	// A group keeps receipts for longer than this, or knows that it has not, so a part that is sent again never counts as its own replay.
 	ctx, cancel := c.cfg.Runtime.WithTimeout(ctx, chart.MaxTimeout)
 	defer cancel()
-	known, err := c.recentCut(ctx)
-	if err == nil && slices.ContainsFunc(parts, func(p batch.Part) bool { return int(p.Group) >= len(known) }) {
-		known, err = c.cfg.Control.ReadCut(ctx) // the map is newer than the cut
-	}
-	if err != nil {
-		return nil, cluster.AsError(err)
-	}
-	homes := c.cfg.Control.Topology().Homes()
-	if slices.ContainsFunc(parts, func(p batch.Part) bool { return isOutdated(p, known, homes) }) {
-		return c.writeHalved(ctx, by, parts, known, homes)
-	}
-	began := c.cfg.Runtime.Now()
-	defer func() { c.took.Store(int64(c.cfg.Runtime.Now()-began) / int64(max(1, len(parts)))) }()
-	pace, at := c.inCompany(c.paceOf(parts), began)
-	if at != nil {
-		defer at.leave()
-	}
-	write := c.cfg.Runtime.Rand()
-	c.awaited.add(ctx, write)
-	defer c.awaited.remove(write)
-	parcels := c.wrap(write, by, parts, known)
-	// A sender that is still there has outlasted the deletes in the known cut. Any other may have given up before them.
-	if from := leftSender(ctx); from != nil {
-		backdate(parcels, c.cfg.Control.CutBefore(from.Arrived), c.cfg.Control.Homes())
-	}
-	c.postToHubs(ctx, parcels)
-	c.post(parcels, pace, at)
-	err = c.collect(ctx, parcels)
-	if err == nil && pace == straggling { // it was logged with a tick's writes, and can share their cut
-		c.coverTick(uncovered(parcels))
-	}
-	if err == nil {
-		err = c.cover(ctx, parcels)
-	}
-	if err != nil {
-		return nil, cluster.AsError(err)
-	}
-	outcomes := make([]batch.Outcome, len(parts))
-	for i := range parcels {
-		receipt := parcels[i].receipt
-		o := &receipt.Outcome
-		outcomes[i] = batch.Outcome{Replays: o.Replays, Replayed: receipt.Replayed, Conflicts: o.Conflicts, TooOld: o.TooOld, NoRoom: o.NoRoom}
-		if receipt.Moved {
-			if outcomes[i], err = c.followSplit(ctx, by, parts[i], receipt.Position); err != nil {
-				return nil, cluster.AsError(err)
-			}
+	return c.sendAndWait(ctx, &Trip{Parts: parts, by: by})
+}
+
+func (c *Client) sendAndWait(ctx context.Context, trip *Trip) ([]batch.Outcome, error) {
+	outcomes, errs, ended := make([]batch.Outcome, len(trip.Parts)), make([]error, len(trip.Parts)), sched.NewSignal()
+	var landed atomic.Int64
+	trip.Landed = func(landings []Landing) {
+		for _, at := range landings {
+			outcomes[at.Part], errs[at.Part] = at.Outcome, at.Err
 		}
+		if int(landed.Add(int64(len(landings)))) == len(outcomes) {
+			ended.Notify()
+		}
+	}
+	if len(trip.Parts) > 0 {
+		c.Send(ctx, trip)
+		_ = c.cfg.Runtime.Wait(context.Background(), ended, sched.Forever) // ctx ends the parts
+	}
+	if err := cmp.Or(errs...); err != nil {
+		return nil, err
 	}
 	return outcomes, nil
 }
 
-func (c *Client) wrap(write uint64, by state.Writer, parts []batch.Part, known cluster.Cut) []parcel {
-	var gateway cluster.NodeID
-	if by.Epoch == 0 { // a restore is fenced by its epoch
-		gateway = c.cfg.Net.Self()
+func (c *Client) wrap(trip *Trip, number int, known cluster.Cut) *parcel {
+	p, part := &parcel{trip: trip, number: number}, trip.Parts[number]
+	p.Header = home.WriteHeader{
+		Group: part.Group, ID: state.WriteID{High: c.cfg.Runtime.Rand(), Low: c.cfg.Runtime.Rand()},
+		Points: part.Points, Sent: known[part.Group] + 1, By: trip.by, Modulus: part.Modulus, Generation: part.Generation,
 	}
-	parcels, typed := make([]parcel, len(parts)), c.cfg.Control.Topology().Has(cluster.Release6)
-	for i, part := range parts {
-		id := state.WriteID{High: write, Low: c.cfg.Runtime.Rand()}
-		parcels[i].Header = home.WriteHeader{
-			Group: part.Group, ID: id, Points: part.Points, Sent: known[part.Group] + 1, By: by, Modulus: part.Modulus, Gateway: gateway,
-			Generation: part.Generation,
-		}
-		if parcels[i].Part = part.Data; !typed {
-			parcels[i].Part = batch.Untyped(part.Data)
-		}
+	if trip.by.Epoch == 0 { // a restore is fenced by its epoch
+		p.Header.Gateway = c.cfg.Net.Self()
 	}
-	return parcels
+	if p.Part = part.Data; !c.cfg.Control.Topology().Has(cluster.Release6) {
+		p.Part = batch.Untyped(part.Data)
+	}
+	return p
 }
 
 // backdate has the leaders ask about the parts, if a delete has begun since a cut.
-func backdate(parcels []parcel, since cluster.Cut, homes cluster.Homes) {
+func backdate(parcels []*parcel, since cluster.Cut, homes cluster.Homes) {
 	for i := range parcels {
 		h := &parcels[i].Header
 		group := h.Group

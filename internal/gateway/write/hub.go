@@ -7,6 +7,7 @@ import (
 
 	"github.com/tinylib/msgp/msgp"
 
+	"github.com/shardline/shardline/internal/base/locks"
 	"github.com/shardline/shardline/internal/base/sched"
 	"github.com/shardline/shardline/internal/model/cluster"
 	"github.com/shardline/shardline/internal/net/liveness"
@@ -29,29 +30,22 @@ const (
 	// hubTick is the longest tick of a hub. A round of a log costs a small node as much as a hundred parts, so busy leaders
 	// should get fewer and fuller bundles.
 	hubTick = 4 * tick
+	// It has ticks while it serves hubCrowd calls at once. They are as short as leaves time for a trip, down to shortestHubTick.
+	hubCrowd, shortestHubTick = 8, tick / 8
 	// A hub answers with the receipts that it has after hubTime, or once a group seems to have no leader. Meanwhile the
 	// gateway asks every hubCheck whether it is alive. Neither gives up soon, as parts that go alone cost many times more.
 	hubTime, hubCheck = 2500 * time.Millisecond, 100 * time.Millisecond
 )
 
-// viaHubsKey is for a context's func(), which is told that its write goes by way of hubs.
-type viaHubsKey struct{}
-
-func tellViaHubs(ctx context.Context) {
-	if f, ok := ctx.Value(viaHubsKey{}).(func()); ok {
-		f()
-	}
-}
-
 // postToHubs sends off the parcels that go by way of hubs.
-func (c *Client) postToHubs(ctx context.Context, parcels []parcel) {
+func (c *Client) postToHubs(parcels []*parcel) {
 	t := c.cfg.Control.Topology()
 	if len(parcels) < c.cfg.HubParts || len(t.Nodes) < hubNodes*c.cfg.HubParts {
 		return
 	}
 	blocks := make([][]*parcel, (len(t.Groups)+blockGroups-1)/blockGroups)
-	for i := range parcels {
-		if p := &parcels[i]; p.Header.Points <= min(hubPartPoints, c.cfg.BulkPoints-1) {
+	for _, p := range parcels {
+		if p.Header.Points <= min(hubPartPoints, c.cfg.BulkPoints-1) {
 			blocks[p.Header.Group/blockGroups] = append(blocks[p.Header.Group/blockGroups], p)
 		}
 	}
@@ -59,7 +53,6 @@ func (c *Client) postToHubs(ctx context.Context, parcels []parcel) {
 		if len(small) < c.cfg.HubParts {
 			continue
 		}
-		tellViaHubs(ctx)
 		b := newBundle(0)
 		for _, p := range small {
 			b.add(p)
@@ -109,25 +102,21 @@ func (c *Client) serveHub(ctx context.Context, _ cluster.NodeID, request []byte)
 	if err != nil {
 		return nil, err
 	}
-	parcels, groups := make([]parcel, len(sent)), len(c.cfg.Control.Topology().Groups)
+	parcels, groups := make([]*parcel, len(sent)), len(c.cfg.Control.Topology().Groups)
 	for i, p := range sent {
 		if int(p.Header.Group) >= groups {
 			return nil, cluster.Errorf(cluster.Unavailable, "this node has not yet heard of group %d", p.Header.Group)
 		}
-		parcels[i].Parcel = p
+		parcels[i] = &parcel{Parcel: p}
 	}
 	ctx, cancel := c.cfg.Runtime.WithTimeout(ctx, hubTime)
 	defer cancel()
-	now, pace := c.cfg.Runtime.Now(), hurried
-	c.hub.enter(now)
-	defer c.hub.leave()
-	if c.hub.crowded(now) {
-		pace = unhurried
-	}
-	c.post(parcels, pace, &c.hub)
+	defer c.boardAtHub(parcels)()
 	collecting, stop := context.WithCancel(ctx)
 	defer stop()
-	_ = c.collect(route.WhenLeaderless(collecting, stop), parcels) // the gateway sends the rest alone
+	collecting = route.WhenLeaderless(collecting, stop)
+	failed := slices.DeleteFunc(slices.Clone(parcels), func(p *parcel) bool { return c.awaitBundle(collecting, p) })
+	_ = sched.Each(c.cfg.Runtime, len(failed), len(failed), func(i int) error { return c.deliver(collecting, failed[i]) }) // the gateway sends the rest alone
 	reply := msgp.AppendBool(nil, c.cover(ctx, parcels) == nil)
 	for i := range parcels {
 		reply = home.AppendReceipt(reply, parcels[i].receipt)
@@ -136,4 +125,64 @@ func (c *Client) serveHub(ctx context.Context, _ cluster.NodeID, request []byte)
 		}
 	}
 	return reply, nil
+}
+
+// hub is where the bundles of many gateways wait for the next tick.
+type hub struct {
+	mu           locks.Mutex[hub]
+	calls        int
+	crowdedUntil time.Duration
+	bundles      []*bundle
+	trip         time.Duration // from a tick to its cut, of late
+}
+
+// boardAtHub sends off a call's parcels, now or on the next tick.
+func (c *Client) boardAtHub(parcels []*parcel) (leave func()) {
+	h, rt := &c.hub, c.cfg.Runtime
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	if h.calls++; h.calls >= hubCrowd {
+		h.crowdedUntil = rt.Now() + companyTime
+	}
+	var now []*bundle
+	bundles, idle := &now, len(h.bundles) == 0
+	if rt.Now() < h.crowdedUntil {
+		bundles = &h.bundles
+	}
+	for _, p := range parcels {
+		c.bundleFor(bundles, p.Header.Group).add(p)
+	}
+	for _, b := range now {
+		rt.Go(func() { c.sendBundle(b, b.done) })
+	}
+	if idle && len(h.bundles) > 0 {
+		every := shortestHubTick
+		for every < min(h.trip, hubTick) {
+			every *= 2
+		}
+		rt.Go(func() { c.leaveHub(every) })
+	}
+	return func() {
+		h.mu.Lock()
+		defer h.mu.Unlock()
+		h.calls--
+	}
+}
+
+func (c *Client) leaveHub(every time.Duration) {
+	h, rt := &c.hub, c.cfg.Runtime
+	_ = sched.Sleep(context.Background(), rt, c.cfg.Control.UntilTick(every, 0))
+	h.mu.Lock()
+	bundles := h.bundles
+	h.bundles = nil
+	h.mu.Unlock()
+
+	left := rt.Now()
+	positions, release := c.convoy(context.Background(), bundles, hubTick)
+	c.coverTick(positions)
+	release()
+
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	h.trip += (min(rt.Now()-left, hubTick) - h.trip) / 8
 }

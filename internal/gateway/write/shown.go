@@ -7,9 +7,8 @@ import (
 
 // checkShown fails if a cut that covers the receipts' indexes may have other entries there. That is so if a cut had
 // the index before the part was sent, or if the group has been overridden since it logged the part.
-func checkShown(cut cluster.Cut, parcels []parcel) error {
-	for i := range parcels {
-		p := &parcels[i]
+func checkShown(cut cluster.Cut, parcels []*parcel) error {
+	for _, p := range parcels {
 		if p.receipt == nil || p.receipt.Moved {
 			continue
 		}

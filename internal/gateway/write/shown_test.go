@@ -21,7 +21,7 @@ func TestWriteThatACutCannotShowIsNotAcknowledged(t *testing.T) {
 	} {
 		p := parcel{receipt: &home.WriteReceipt{Position: cluster.Position{Index: c.logged}}}
 		p.Header.Sent = known + 1
-		if err := checkShown(cluster.Cut{c.cut}, []parcel{p}); (err == nil) != c.shown {
+		if err := checkShown(cluster.Cut{c.cut}, []*parcel{&p}); (err == nil) != c.shown {
 			t.Errorf("%s: got %v", name, err)
 		}
 	}

@@ -5,7 +5,6 @@ import (
 
 	"github.com/shardline/shardline/internal/format/batch"
 	"github.com/shardline/shardline/internal/model/cluster"
-	"github.com/shardline/shardline/internal/storage/state"
 )
 
 // isOutdated reports whether a part's group has split since the modulus that the part was made with, or devices have moved.
@@ -16,50 +15,39 @@ func isOutdated(part batch.Part, known cluster.Cut, homes cluster.Homes) bool {
 	return int(part.Group)+part.Modulus < len(known)
 }
 
-// writeHalved is WriteAs for parts of which some are outdated.
-func (c *Client) writeHalved(ctx context.Context, by state.Writer, parts []batch.Part, known cluster.Cut, homes cluster.Homes) ([]batch.Outcome, error) {
-	var (
-		halves = make([]batch.Halves, len(parts))
-		all    []batch.Part
-		err    error
-	)
-	for i, part := range parts {
-		if !isOutdated(part, known, homes) {
-			all = append(all, part)
-			continue
-		}
-		if homes.Placed != nil {
-			halves[i], err = batch.Divide(part, homes)
-		} else {
-			halves[i], err = batch.Halve(part)
-		}
-		if err != nil {
-			return nil, cluster.Errorf(cluster.BadRequest, "group %d: %v", part.Group, err)
-		}
-		all = append(all, halves[i].Parts...)
+// resend stores parts in place of one of a trip's, for the same senders.
+func (c *Client) resend(ctx context.Context, trip *Trip, number int, parts []batch.Part) ([]batch.Outcome, error) {
+	again := &Trip{Parts: parts, Arrived: trip.Arrived, by: trip.by}
+	if trip.Standing != nil {
+		again.Standing = func(int) Standing { return trip.Standing(number) }
 	}
-	rest, err := c.WriteAs(ctx, by, all)
+	return c.sendAndWait(ctx, again)
+}
+
+// sendHalved stores a part that is outdated.
+func (c *Client) sendHalved(ctx context.Context, trip *Trip, number int, homes cluster.Homes) (batch.Outcome, error) {
+	part := trip.Parts[number]
+	if homes.Placed == nil {
+		homes = cluster.ByHash(2 * part.Modulus)
+	}
+	halves, err := batch.Divide(part, homes)
 	if err != nil {
-		return nil, err
+		return batch.Outcome{}, cluster.Errorf(cluster.BadRequest, "group %d: %v", part.Group, err)
 	}
-	outcomes := make([]batch.Outcome, len(parts))
-	for i, h := range halves {
-		if h.Parts == nil {
-			outcomes[i], rest = rest[0], rest[1:]
-		} else {
-			outcomes[i], rest = h.Join(rest), rest[len(h.Parts):]
-		}
+	outcomes, err := c.resend(ctx, trip, number, halves.Parts)
+	if err != nil {
+		return batch.Outcome{}, err
 	}
-	return outcomes, nil
+	return halves.Join(outcomes), nil
 }
 
 // followSplit stores a part that its group has refused for good. Covering the split gives the cut its child, and
 // covering a transfer brings the topology that ended it.
-func (c *Client) followSplit(ctx context.Context, by state.Writer, part batch.Part, split cluster.Position) (batch.Outcome, error) {
-	if err := c.cfg.Control.Cover(ctx, []cluster.Position{split}); err != nil {
+func (c *Client) followSplit(ctx context.Context, p *parcel) (batch.Outcome, error) {
+	if err := c.cfg.Control.Cover(ctx, []cluster.Position{p.receipt.Position}); err != nil {
 		return batch.Outcome{}, err
 	}
-	outcomes, err := c.WriteAs(ctx, by, []batch.Part{part})
+	outcomes, err := c.resend(ctx, p.trip, p.number, p.trip.Parts[p.number:p.number+1])
 	if err != nil {
 		return batch.Outcome{}, err
 	}

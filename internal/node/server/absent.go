@@ -2,8 +2,8 @@ package server
 
 import (
 	"context"
+	"time"
 
-	"github.com/shardline/shardline/internal/format/batch"
 	"github.com/shardline/shardline/internal/gateway/write"
 	"github.com/shardline/shardline/internal/model/chart"
 	"github.com/shardline/shardline/internal/model/cluster"
@@ -41,9 +41,16 @@ func (a absent) Export(_ context.Context, scope *chart.Scope, _ func(string) err
 	return a.failure(scope)
 }
 
-func (a absent) Write(ctx context.Context, _ write.Sender, _ []batch.Part) ([]batch.Outcome, error) {
-	return nil, a.check(ctx)
+func (a absent) Send(ctx context.Context, trip *write.Trip) {
+	for i := range trip.Parts {
+		trip.Landed([]write.Landing{{Part: i, Err: a.check(ctx)}})
+	}
 }
+
+func (absent) UntilTick() time.Duration { return 0 }
+func (absent) Joins() bool              { return false }
+func (absent) IsSlow(int64) bool        { return false }
+func (absent) OnOutage(func())          {}
 
 func (a absent) Seal(ctx context.Context) error { return a.check(ctx) }
 
@@ -52,10 +59,6 @@ func (a absent) Delete(ctx context.Context, _ *chart.Deletion, _ func(chart.Dele
 }
 
 func (a absent) check(context.Context) error { return a.failure(&chart.Scope{}) }
-
-func (a absent) Check(write.Sender) error { return nil }
-
-func (a absent) Enter(context.Context, *write.Sender) error { return nil }
 
 func (a absent) Fold(_ context.Context, req *fold.Request) (*fold.Answer, error) {
 	return nil, a.failure(&req.Scope)

@@ -89,7 +89,7 @@ func (s *server) serve(ctx context.Context, n *node.Node, metrics *prometheus.Re
 	mux.Handle("POST "+admin.BackupPath, s.serveBackups(n))
 	s.install(api.Config{
 		Backend: api.Backend{
-			Querier: n.Query, Writer: n.Door, Seal: n.Leaders.Seal, Delete: n.Leaders.Delete, Groups: func() int { return n.Control.Homes().Modulus() },
+			Querier: n.Query, Writer: n.Writer, Seal: n.Leaders.Seal, Delete: n.Leaders.Delete, Groups: func() int { return n.Control.Homes().Modulus() },
 			Homes: n.Control.WriteHomes,
 			Leaderless: func(ctx context.Context) error {
 				_, err := n.Writable(ctx)
@@ -110,7 +110,7 @@ func (s *server) serve(ctx context.Context, n *node.Node, metrics *prometheus.Re
 
 func (s *server) install(cfg api.Config) {
 	cfg.Guard, cfg.MemoryBytes, cfg.SlowQuery = s.credentials.guard, s.shares.Writes, s.cfg.SlowQuery
-	cfg.Spare, cfg.Strings, cfg.Outbox = s.shares.Spare, s.cfg.Strings, s.outbox
+	cfg.Spare, cfg.Strings, cfg.Line = s.shares.Spare, s.cfg.Strings, s.line
 	cfg.Provider, cfg.Trail = s.provider, s.trail
 	cfg.SpoolDir = s.cfg.Dir // the temporary directory may be memory
 	cfg.Version, cfg.Log, cfg.Page = s.cfg.Version, s.cfg.Log, web.Handler()

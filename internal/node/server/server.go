@@ -16,6 +16,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"github.com/shardline/shardline/internal/admission/memory"
 	"github.com/shardline/shardline/internal/api/accounts"
 	"github.com/shardline/shardline/internal/base/buffers"
 	"github.com/shardline/shardline/internal/base/durable"
@@ -43,7 +44,7 @@ type server struct {
 	web         *http.Server
 	farewell    farewell
 	listener    net.Listener // of web
-	outbox      *write.Outbox
+	line        *write.Line
 	node        atomic.Pointer[node.Node] // nil while none runs
 	handler     atomic.Pointer[http.Handler]
 	starting    context.Context // ends when the node first opens, or after startHold
@@ -69,7 +70,7 @@ func Run(ctx context.Context, cfg Config) error {
 	defer lock.Close()
 
 	s := &server{cfg: cfg, shares: shares, braked: braked, self: self}
-	s.outbox = write.NewOutbox(sched.Real, shares.Writes/4, cfg.Log)
+	s.line = write.NewLine(sched.Real, cfg.Cores, memory.Share{Most: shares.Writes / 2, Spare: shares.Spare}, cfg.Log)
 	s.provider, s.trail = accounts.NewProvider(sched.Real, cfg.Provider), accounts.NewTrail(sched.Real)
 	s.starting, s.started = context.WithTimeout(ctx, startHold)
 	defer s.started()
@@ -151,7 +152,7 @@ func (s *server) shutDown() {
 			_ = s.web.Close()
 		}
 	})
-	within(node.StopGrace, s.outbox.Close) // it gets its last writes only now
+	within(node.StopGrace, s.line.Close) // it gets its last writes only now
 }
 
 // follow keeps out the releases that the cluster has left behind. Once the node is removed, it turns new

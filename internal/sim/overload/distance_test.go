@@ -49,12 +49,20 @@ func TestWritesBeginOverSlowLinks(t *testing.T) {
 
 // A delay that varies as much as it lasts looks like a queue on the way.
 func TestUnevenSlowLinksAreNoOverload(t *testing.T) {
-	expectBug(t, "known_k25_slow_links_get_overloaded", 3, 16, func(r *rig) error {
+	onSeeds(t, 3, 16, func(r *rig) error {
 		r.gateways = r.gateways[:1]
 		for delay := time.Duration(0); delay <= 500*time.Millisecond; delay += 5 * time.Millisecond {
 			r.Network.MinDelay, r.Network.MaxDelay = 0, delay+time.Millisecond
 			r.Sleep(200 * time.Millisecond)
 		}
 		return r.send(20*time.Second, 16, agentWrites(1000)).wantNone("were refused as overloaded", outcome.overloaded)
+	})
+}
+
+// onSeeds runs a case that returns what has gone wrong.
+func onSeeds(t *testing.T, machines, groups int, run func(*rig) error) {
+	t.Parallel()
+	sim.Seeds(t, 2, func(seed uint64) sim.Result {
+		return simulateOn(seed, machines, groups, func(r *rig) { r.Must(run(r)) })
 	})
 }

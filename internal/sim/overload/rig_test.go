@@ -75,7 +75,7 @@ func (r *rig) Run(ctx context.Context, m *sim.Machine) error {
 		return err
 	}
 	r.running[p] = &server{n, api.New(api.Config{
-		Backend: api.Backend{Querier: n.Query, Writer: n.Door, Seal: n.Leaders.Seal, Groups: func() int { return len(r.topology.Groups) }},
+		Backend: api.Backend{Querier: n.Query, Writer: n.Writer, Seal: n.Leaders.Seal, Groups: func() int { return len(r.topology.Groups) }},
 		Runtime: p, Turns: n.Turns, MemoryBytes: shares.Writes,
 	})}
 	return n.Run(ctx)

@@ -43,10 +43,10 @@ func TestAFloodOnSlowSyncsIsStillRefused(t *testing.T) {
 	t.Parallel()
 	sim.Seeds(t, 1, func(seed uint64) sim.Result {
 		return simulateOn(seed, 3, 3, func(r *rig) {
-			next := agentWrites(40)
+			next := agentWrites(200)
 			slowSyncs(r.Machines, 200*time.Millisecond)
 			for _, c := range r.cores {
-				c.Message = 8 * time.Millisecond
+				c.Message, c.Slowness = 8*time.Millisecond, 25
 			}
 			r.Must(r.send(5*time.Second, 2, next).failures())
 			got := r.send(15*time.Second, 600, next)
@@ -71,9 +71,8 @@ func TestSlowSyncsElsewhereAreNoOverload(t *testing.T) {
 	})
 }
 
-// Only pulses tell of slow syncs, and only replicas exchange those.
 func TestSlowSyncsAreNoOverloadAtAGatewayWithNoReplica(t *testing.T) {
-	expectBug(t, "known_k25_slow_links_get_overloaded", 9, 1, func(r *rig) error {
+	onSeeds(t, 9, 1, func(r *rig) error {
 		replicas := slices.Concat(r.topology.Control.Replicas, r.topology.Groups[0].Replicas)
 		r.gateways = slices.DeleteFunc(r.gateways, func(m *sim.Machine) bool { return slices.Contains(replicas, m.ID) })[:1]
 		next := agentWrites(1000)

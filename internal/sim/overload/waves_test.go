@@ -81,12 +81,13 @@ func (r *rig) keepPosting(behind time.Duration, retry func(outcome) time.Duratio
 	return nil
 }
 
-func TestACrowdOfRefusalsLetsWritesThrough(t *testing.T) {
-	eachSecond := func(outcome) time.Duration { return time.Second }
-	if err := simulateOn(1, 3, 3, func(r *rig) { r.Must(r.keepPosting(0, eachSecond)) }).Err; err != nil {
-		t.Fatal("with no pause: ", err)
-	}
-	expectBug(t, "known_k17_posts_never_catch_up", 3, 3, func(r *rig) error { return r.keepPosting(5*time.Second, eachSecond) })
+func TestACrowdThatIgnoresRetryAfterCatchesUp(t *testing.T) {
+	t.Parallel()
+	sim.Seeds(t, 2, func(seed uint64) sim.Result {
+		return simulateOn(seed, 3, 3, func(r *rig) {
+			r.Must(r.keepPosting(5*time.Second, func(outcome) time.Duration { return time.Second }))
+		})
+	})
 }
 
 func TestACrowdThatObeysRetryAfterGetsThrough(t *testing.T) {

@@ -24,8 +24,8 @@ func TestAWriteWhoseSenderLeftUndoesNoDeleteOfAnEarlierLeader(t *testing.T) {
 				for d := range devices {
 					var builder batch.Builder
 					builder.AddColumn(device(d), "power", []int64{sim.Epoch.UnixNano()}, []float64{1}, 0)
-					_ = r.on(gateway, time.Minute, func(ctx context.Context, n *node.Node) error { // the count tells
-						_, err := n.Door.Write(ctx, door.Sender{Arrived: arrived, Left: func() bool { return true }}, builder.Split(r.modulus(gateway)))
+					_ = r.on(gateway, time.Minute, func(_ context.Context, n *node.Node) error { // the count tells
+						_, err := r.writeInLine(gateway, n, door.Sender{Arrived: arrived, Left: func() bool { return true }}, builder.Split(r.modulus(gateway)))
 						return err
 					})
 				}
@@ -64,8 +64,8 @@ func TestAWriteWhoseSenderLeftOutlivesAnEarlierLeadersDeleteOfOtherPoints(t *tes
 				for d := range devices {
 					var builder batch.Builder
 					builder.AddColumn(device(d), name, []int64{sim.Epoch.UnixNano()}, []float64{1}, 0)
-					r.Must(r.on(gateway, time.Minute, func(ctx context.Context, n *node.Node) error {
-						_, err := n.Door.Write(ctx, from, builder.Split(r.modulus(gateway)))
+					r.Must(r.on(gateway, time.Minute, func(_ context.Context, n *node.Node) error {
+						_, err := r.writeInLine(gateway, n, from, builder.Split(r.modulus(gateway)))
 						if name == "power" {
 							return err
 						} else if !door.IsOvertaken(err) {
@@ -95,8 +95,8 @@ func TestAnOldDeleteDropsNoWriteWhoseSenderLeft(t *testing.T) {
 			r.Sleep(5 * time.Minute)
 			var builder batch.Builder
 			builder.AddColumn(device(0), "power", []int64{sim.Epoch.UnixNano()}, []float64{1}, 0)
-			r.Must(r.on(gateway, time.Minute, func(ctx context.Context, n *node.Node) error {
-				_, err := n.Door.Write(ctx, from, builder.Split(r.modulus(gateway)))
+			r.Must(r.on(gateway, time.Minute, func(_ context.Context, n *node.Node) error {
+				_, err := r.writeInLine(gateway, n, from, builder.Split(r.modulus(gateway)))
 				return err
 			}))
 		})

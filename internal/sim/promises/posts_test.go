@@ -8,21 +8,42 @@ import (
 	"testing"
 	"time"
 
+	"github.com/shardline/shardline/internal/admission/memory"
 	"github.com/shardline/shardline/internal/format/batch"
+	door "github.com/shardline/shardline/internal/gateway/write"
 	"github.com/shardline/shardline/internal/model/chart"
 	"github.com/shardline/shardline/internal/model/series"
 	"github.com/shardline/shardline/internal/node"
 	"github.com/shardline/shardline/internal/sim"
 )
 
+// writeLines are those of the nodes that have taken a request.
+type writeLines map[*node.Node]*door.Line
+
+// writeInLine writes parts as a sender's request.
+func (r *rig) writeInLine(m *sim.Machine, n *node.Node, from door.Sender, parts door.Parts) (batch.Report, error) {
+	line := r.lines[n]
+	if line == nil {
+		line = door.NewLine(m.Process, 2, memory.Share{Most: 1 << 30}, m.Log)
+		line.Use(door.Way{Cluster: n.Writer, Homes: n.Control.WriteHomes})
+		if r.lines == nil {
+			r.lines = writeLines{}
+		}
+		r.lines[n] = line
+	}
+	p := parts.Post(from)
+	err := line.Write(p)
+	return p.Report, err
+}
+
 // post writes one point of a device's own, which its sender has kept for some time, and returns how long that took.
 func (r *rig) post(m *sim.Machine, device int, kept time.Duration) time.Duration {
 	var b batch.Builder
 	began := r.World.Now()
 	b.AddColumn(series.NewDevice(map[string]string{"poster": fmt.Sprint(device)}), "posted", []int64{m.Process.Wall().Add(-kept).UnixNano()}, []float64{1}, 1)
-	r.Must(r.on(m, requestLimit, func(ctx context.Context, n *node.Node) error {
-		outcomes, err := n.Writer.Write(ctx, b.Split(len(r.topologies[0].Groups)))
-		if err == nil && outcomes[0].Replays > 0 {
+	r.Must(r.on(m, requestLimit, func(_ context.Context, n *node.Node) error {
+		report, err := r.writeInLine(m, n, door.Sender{Arrived: m.Process.Now()}, b.Split(len(r.topologies[0].Groups)))
+		if err == nil && report.Replays > 0 {
 			err = errors.New("a post counts as its own replay")
 		}
 		return err

@@ -43,7 +43,8 @@ type rig struct {
 	boot       string                             // of all machines; while it is empty they know no uptime
 	lag        time.Duration                      // see watchClock
 	ruled      bool                               // a retention rule is known to hold
-	launches   map[cluster.NodeID]*launch         // nil unless the shape has addresses
+	lines      writeLines
+	launches   map[cluster.NodeID]*launch // nil unless the shape has addresses
 }
 
 // shape is a cluster's size. The history takes so many windows. Files are tiny, unless it gives their points.

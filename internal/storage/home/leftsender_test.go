@@ -3,14 +3,23 @@ package home_test
 import (
 	"context"
 	"fmt"
+	"log/slog"
 	"strings"
 	"testing"
 	"time"
 
+	"github.com/shardline/shardline/internal/admission/memory"
 	"github.com/shardline/shardline/internal/gateway/write"
 	"github.com/shardline/shardline/internal/model/chart"
 	"github.com/shardline/shardline/internal/model/series"
 )
+
+// post writes parts as a sender's request.
+func (r *rig) post(from write.Sender, parts write.Parts) error {
+	line := write.NewLine(r.process, 2, memory.Share{Most: 1 << 30}, slog.New(slog.DiscardHandler))
+	line.Use(write.Way{Cluster: r.Writer, Homes: r.Control.WriteHomes})
+	return line.Write(parts.Post(from))
+}
 
 // overtake has the deletes run after a write has arrived and its sender has left. They come while the write waits at its
 // gateway, or while it is on its way to the leader.
@@ -31,8 +40,7 @@ func (r *rig) overtake(points int, onItsWay bool, deletes ...chart.Deletion) err
 		_ = meanwhile(context.Background(), nil)
 		r.process.Sleep(3 * time.Second)
 	}
-	_, err := r.Door.Write(context.Background(), from, parts)
-	return err
+	return r.post(from, parts)
 }
 
 func eachOvertaking(t *testing.T, script func(r *rig, points int, onItsWay bool)) {
@@ -72,7 +80,7 @@ func TestACorrectionWhoseSenderLeftIsStored(t *testing.T) {
 			r.delete(chart.Deletion{Selectors: []string{"f0"}})
 			from := write.Sender{Arrived: r.process.Now() - 20*time.Millisecond, Left: func() bool { return true }}
 			r.process.Sleep(held)
-			_, err := r.Door.Write(context.Background(), from, r.partOf(1))
+			err := r.post(from, r.partOf(1))
 			r.require(err == nil && r.pointsLeft() == 1, "held for %v, it got %v, and %d points are stored", held, err, r.pointsLeft())
 		}
 	})
@@ -87,8 +95,7 @@ func (r *rig) writeAfterDelete(selector string, later time.Duration, from write.
 	}
 	r.delete(chart.Deletion{Selectors: []string{selector}})
 	r.process.Sleep(later)
-	_, err := r.Door.Write(context.Background(), from, r.partOf(1))
-	return err
+	return r.post(from, r.partOf(1))
 }
 
 func TestAnOverdueWriteUndoesNoDelete(t *testing.T) {

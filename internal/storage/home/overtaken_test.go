@@ -67,7 +67,7 @@ func TestAWriteWithdrawnOnItsWayUndoesNoDelete(t *testing.T) {
 				r.delete(chart.Deletion{Selectors: []string{deleted}})
 				return nil
 			}
-			_, err := r.Door.Write(context.Background(), write.Sender{Withdraws: true, Left: func() bool { return left }}, r.partOf(1))
+			err := r.post(write.Sender{Withdraws: true, Left: func() bool { return left }}, r.partOf(1))
 			r.require(err != nil && r.pointsLeft() == 0, "it got %v, and %d points are stored", err, r.pointsLeft())
 		})
 	}
@@ -85,7 +85,7 @@ func TestSteadyDeletesFailNoWrite(t *testing.T) {
 				}
 				defer func() { done = true }()
 				for n := 0; i == deleters && n < writes; n++ {
-					if _, err := r.Door.Write(context.Background(), write.Sender{}, r.partOf(points)); err != nil {
+					if err := r.post(write.Sender{}, r.partOf(points)); err != nil {
 						return err
 					}
 				}

@@ -1,0 +1,219 @@
+package write
+
+import (
+	"errors"
+	"log/slog"
+	"time"
+
+	"github.com/shardline/shardline/internal/format/batch"
+)
+
+const (
+	// keptClient is the name under which all kept posts share one client's turns.
+	keptClient = "senders-that-left"
+	// keptPause follows a try that has failed.
+	keptPause = 500 * time.Millisecond
+	// dropsLoggedEvery is the time that one line of the log sums dropped writes for.
+	dropsLoggedEvery = 10 * time.Second
+)
+
+var (
+	errTooManyKept = errors.New("too many such writes are waiting")
+	errTooLarge    = errors.New("it is too large to keep")
+	errStopping    = errors.New("the node is stopping")
+)
+
+// KeptStats count the writes that failed after their senders had left.
+type KeptStats struct {
+	Kept, KeptBytes int64 // now
+	// A write that a delete divides counts once for each device.
+	Stored, Deleted, Dropped int64
+}
+
+// keeper has a Line do for a sender that has left what a 503 asks of one that stays: its write joins the line again until it is stored.
+//
+// Only memory bounds that. When it is full the oldest write goes, so a group that stays down cannot keep the others'
+// writes out. Every write that is lost is counted and logged, since nobody else can be told.
+type keeper struct {
+	most int64
+	log  *slog.Logger
+
+	resting []*Post // in the order of their next tries
+	trying  int64   // the work of the others
+	closed  bool
+	stats   KeptStats
+
+	unlogged int64 // lost since the last line
+	example  []any // of those; nil if the next may be logged at once
+	loggedAt time.Duration
+}
+
+// answerFailure tells a post's sender, or keeps the post if that has left.
+func (l *Line) answerFailure(p *Post, err error) {
+	var parts Parts
+	switch {
+	case p.kept:
+		l.retry(p, err)
+		return
+	case p.Patient || !p.Departed():
+	case p.Builder != nil:
+		parts = p.Builder.Split(1)
+	default:
+		if b := new(batch.Builder); p.Source.Fill(b, new(batch.Report)) == nil {
+			parts = b.Split(1)
+		}
+	}
+	l.Keep(p.Sender, parts)
+	l.mu.Lock()
+	l.posts--
+	l.mu.Unlock()
+	p.Answer(err)
+}
+
+// Keep takes a write whose sender has left, and of which any part may be stored already.
+func (l *Line) Keep(from Sender, parts Parts) {
+	if len(parts) == 0 {
+		return
+	}
+	// It keeps its time of arrival, by which leaders judge it against deletes, and nothing that holds on to its request.
+	p := parts.Post(Sender{Client: keptClient + "/" + from.Client, Arrived: from.Arrived, Left: func() bool { return true }})
+	p.Bytes, p.kept = p.Bytes+postBytes, true
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	k, now := &l.keeper, l.rt.Now()
+	l.keepSweeping()
+	switch {
+	case k.closed:
+		k.lose(&k.stats.Dropped, from.Client, errStopping, now)
+	case p.Bytes > k.most:
+		k.lose(&k.stats.Dropped, from.Client, errTooLarge, now)
+	default:
+		l.posts, l.bytes = l.posts+1, l.bytes+p.Bytes
+		k.stats.Kept, k.stats.KeptBytes = k.stats.Kept+1, k.stats.KeptBytes+p.Bytes
+		k.rest(p, now)
+	}
+	for k.stats.KeptBytes > k.most {
+		oldest := k.pop()
+		l.posts, l.bytes = l.posts-1, l.bytes-oldest.Bytes
+		k.end(oldest, errTooManyKept, now)
+	}
+}
+
+// Drop counts a write whose sender has left, and that could not be kept.
+func (l *Line) Drop(client string, why error) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	l.keeper.lose(&l.keeper.stats.Dropped, client, why, l.rt.Now())
+	l.keepSweeping()
+}
+
+// retry is for a kept post that has failed again. A delete spoils only the writes of the devices that it names.
+func (l *Line) retry(p *Post, err error) {
+	var devices []Parts
+	if IsOvertaken(err) {
+		devices = p.Source.(Parts).byDevice()
+	}
+	l.mu.Lock()
+	k, now := &l.keeper, l.rt.Now()
+	l.keepSweeping()
+	switch len(devices) {
+	case 0:
+		k.trying -= p.work()
+		k.rest(new(*p), now) // its lane may still list it
+	case 1:
+		l.posts, l.bytes, devices = l.posts-1, l.bytes-p.Bytes, nil
+		k.end(p, err, now)
+	default:
+		l.posts, l.bytes = l.posts-1, l.bytes-p.Bytes
+		k.forget(p)
+	}
+	l.mu.Unlock()
+	for _, parts := range devices {
+		l.Keep(Sender{Client: senderOfKept(p), Arrived: p.Arrived}, parts)
+	}
+}
+
+func senderOfKept(p *Post) string { return p.Client[len(keptClient)+1:] }
+
+// byDevice returns a write for each device.
+func (parts Parts) byDevice() (writes []Parts) {
+	var b batch.Builder
+	end := func() {
+		if b.Points() > 0 {
+			writes = append(writes, b.Split(1))
+			b.Reset()
+		}
+	}
+	parts.fill(&b, end)
+	end()
+	return writes
+}
+
+func (k *keeper) rest(p *Post, now time.Duration) { p.since, k.resting = now, append(k.resting, p) }
+
+func (k *keeper) pop() *Post {
+	p := k.resting[0]
+	k.resting[0], k.resting, k.trying = nil, k.resting[1:], k.trying+p.work()
+	return p
+}
+
+// next returns a post that is to be tried now, or nil.
+func (k *keeper) next(now time.Duration) *Post {
+	if len(k.resting) == 0 || now-k.resting[0].since < keptPause || k.trying > 2*openingPoints {
+		return nil
+	}
+	return k.pop()
+}
+
+func (k *keeper) forget(p *Post) {
+	if k.trying -= p.work(); !k.closed {
+		k.stats.Kept, k.stats.KeptBytes = k.stats.Kept-1, k.stats.KeptBytes-p.Bytes
+	}
+}
+
+// end counts what has become of a post.
+func (k *keeper) end(p *Post, err error, now time.Duration) {
+	switch k.forget(p); {
+	case k.closed: // it has been counted
+	case err == nil:
+		k.stats.Stored++
+	case IsOvertaken(err):
+		k.lose(&k.stats.Deleted, senderOfKept(p), err, now)
+	default:
+		k.lose(&k.stats.Dropped, senderOfKept(p), err, now)
+	}
+}
+
+// lose logs the first loss at once, and the later ones in sums.
+func (k *keeper) lose(count *int64, client string, why error, now time.Duration) {
+	first := k.example == nil
+	*count, k.unlogged, k.example = *count+1, k.unlogged+1, []any{"client", client, "reason", why}
+	if first {
+		k.flushLog(now)
+	}
+}
+
+func (k *keeper) flushLog(now time.Duration) {
+	if k.unlogged == 0 {
+		k.example = nil
+		return
+	}
+	k.log.Warn("dropped writes whose senders had left", append([]any{"count", k.unlogged}, k.example...)...)
+	k.unlogged, k.loggedAt = 0, now
+}
+
+// attend logs what is due, and reports whether there will be more to do.
+func (k *keeper) attend(now time.Duration) bool {
+	if now-k.loggedAt >= dropsLoggedEvery {
+		k.flushLog(now)
+	}
+	return k.example != nil || len(k.resting) > 0
+}
+
+func (k *keeper) close(now time.Duration) {
+	if left := k.stats.Kept; left > 0 {
+		k.stats.Dropped, k.unlogged, k.example = k.stats.Dropped+left, k.unlogged+left, []any{"reason", errStopping}
+	}
+	k.closed, k.resting, k.stats.Kept, k.stats.KeptBytes = true, nil, 0, 0
+	k.flushLog(now)
+}

@@ -1,0 +1,311 @@
+package write
+
+import (
+	"errors"
+	"math"
+	"slices"
+	"sort"
+	"time"
+
+	"github.com/shardline/shardline/internal/admission"
+)
+
+const (
+	// A lane stands once a post has waited in it for standTime, as until then that may be a burst. It also does while it turns some away.
+	standTime = 600 * time.Millisecond
+	// A lane that stands keeps promptTime of work in the cluster, which keeps that busy and its queues short.
+	promptTime = 250 * time.Millisecond
+	// Any other lets posts go at usualPace times its usual rate, also while they take as long as usualDelay.
+	usualPace, usualDelay = 1.35, 1250 * time.Millisecond
+	// A light load, which is up to lightLoad openings in the cluster, may take any time. But not for waryTime after it has timed out.
+	lightLoad, waryTime = 8, 10 * time.Minute
+	// longestWait is the work that may wait in a lane that stands. A post that has waited for lateVerdict is not refused any more.
+	longestWait, lateVerdict = 1500 * time.Millisecond, 900 * time.Millisecond
+	// While the waiting clients have floodPosts each, one that has none is modest, and passes the limit.
+	floodPosts = 4
+	// fewPosts may wait whatever their size.
+	fewPosts = 4
+	// The usual rate is that of about usualSpan, and the present one that of presentSpan, or of a write's time if that is longer.
+	usualSpan, recentSpan, presentSpan = 10 * time.Second, 3 * time.Second, 400 * time.Millisecond
+	// postPoints is what a post costs beyond its points.
+	postPoints = 16
+)
+
+// place is where a post is in its lane.
+type place struct {
+	lane   *lane
+	since  time.Duration // when it joined, and then when it went
+	turn   int64         // see lane.add
+	step   int64         // from its client's turn before
+	modest bool          // see floodPosts
+	away   bool          // it counts as in the cluster
+}
+
+func (p *Post) work() int64 { return int64(p.Points) + postPoints }
+
+// lane decides which posts of one size go, wait or are refused. It counts work in points.
+//
+// It goes by how much the cluster stores. How long writes take would not do: a queue, a slow link and a slow disk all look alike there.
+type lane struct {
+	opening int64 // work that may be in the cluster before any rate is known
+
+	waiting      []*Post // by turn
+	waitingWork  int64
+	standing     bool          // until it is next empty
+	excusedAt    time.Duration // see excuse
+	turnedAwayAt time.Duration
+	served       int64 // the turn of the post that went last
+	clients      map[string]client
+	names        map[string]int64 // with waiting posts, by address
+
+	away       []*Post // oldest first; some but the first have ended
+	awayWork   int64
+	modestWork int64 // of that
+
+	// quickest is the time of a write that meets no queue. It rises only if holding back nearly all has not made them quick.
+	quickest time.Duration
+	present  meter // what is being stored
+	usual    meter // what has gone with no long wait
+
+	stored, timedOut meter
+	storedAt, took   time.Duration // of the last post that was
+	promptAt         time.Duration // when one was last stored within promptTime
+	inVainAt         time.Duration // when most of what was sent had last timed out
+}
+
+// client is one that has waiting posts.
+type client struct {
+	posts int
+	turn  int64 // of its last
+}
+
+func newLane(opening int64) lane {
+	return lane{
+		opening: opening, turnedAwayAt: longAgo, inVainAt: longAgo, quickest: timeout, clients: map[string]client{}, names: map[string]int64{},
+		present: meter{span: presentSpan}, usual: meter{span: usualSpan},
+		stored: meter{span: recentSpan}, timedOut: meter{span: recentSpan},
+	}
+}
+
+// meter is a rate that fades.
+type meter struct {
+	perSecond float64
+	at, span  time.Duration
+}
+
+func (m *meter) fade(now time.Duration) {
+	if now-m.at > time.Millisecond {
+		m.perSecond, m.at = m.perSecond*math.Exp(float64(m.at-now)/float64(m.span)), now
+	}
+}
+
+func (m *meter) add(work int64, now time.Duration) {
+	m.fade(now)
+	m.perSecond += float64(work) / m.span.Seconds()
+}
+
+// within returns the work of so much time.
+func (m *meter) within(d, now time.Duration) int64 {
+	m.fade(now)
+	return int64(m.perSecond * d.Seconds())
+}
+
+func (l *lane) stands(now time.Duration) bool {
+	return len(l.waiting) > 0 && l.standing || now-l.turnedAwayAt < longestWait
+}
+
+// excuse says that something other than an overload explains the waits so far.
+func (l *lane) excuse(now time.Duration) { l.standing, l.excusedAt = false, now }
+
+func (l *lane) meetsNoQueue() bool { return l.took < min(l.quickest*9/8, time.Second) }
+
+// least is the work that may always be in the cluster.
+func (l *lane) least() int64 { return l.opening / 8 }
+
+// limit returns the work that may be in the cluster before a post that itself takes some time.
+func (l *lane) limit(own, now time.Duration) int64 {
+	age := promptTime
+	if len(l.away) > 0 {
+		age = max(age, now-l.away[0].since)
+	}
+	if l.stands(now) || age > usualDelay && now-l.inVainAt < waryTime {
+		// The work gathers at the busiest group, so there must be less of it while the oldest is far behind the others.
+		target := min(promptTime+l.quickest*5/4, timeout*7/8) + own
+		if l.meetsNoQueue() {
+			target *= 2
+		}
+		return int64(float64(l.present.within(target, now)) * min(1, 4*float64(target)/float64(age)))
+	}
+	usual := int64(usualPace * float64(l.usual.within(min(age, usualDelay)+own, now)))
+	if age > promptTime && now-l.promptAt < promptTime { // one group is behind, and would gather the whole opening
+		return max(l.opening/2, usual)
+	}
+	return l.opening + max(usual, min(lightLoad*l.opening, l.usual.within(3*(age-usualDelay/2), now)))
+}
+
+func (l *lane) hasRoom(p *Post, now time.Duration) bool {
+	return l.awayWork < l.least() || l.awayWork < l.limit(time.Duration(p.Points)*pointTime, now)
+}
+
+// pointTime is about how long a large write takes for each point, with no queue.
+const pointTime = 500 * time.Nanosecond
+
+// add reports whether a post goes at once. If not, its turn comes when all others have had as much work done as its client
+// has waiting. Addresses get equal shares, and the names at an address divide its share.
+func (l *lane) add(p *Post, now time.Duration) bool {
+	p.place = place{lane: l, since: now}
+	if len(l.waiting) == 0 {
+		if l.standing = false; l.hasRoom(p, now) {
+			l.send(p, now)
+			return true
+		}
+	}
+	c, address := l.clients[p.Client], admission.Address(p.Client)
+	if c.posts == 0 && len(l.waiting) >= floodPosts*max(1, len(l.clients)) && l.modestWork < l.opening/2 {
+		p.modest, l.modestWork = true, l.modestWork+p.work()
+		l.send(p, now)
+		return true
+	}
+	if c.posts == 0 {
+		l.names[address]++
+	}
+	p.step = p.work() * l.names[address]
+	p.turn = max(l.served, c.turn) + p.step
+	l.clients[p.Client] = client{c.posts + 1, p.turn}
+	at := sort.Search(len(l.waiting), func(i int) bool { return l.waiting[i].turn > p.turn })
+	l.waiting, l.waitingWork = slices.Insert(l.waiting, at, p), l.waitingWork+p.work()
+	return false
+}
+
+// unlist is for a post that the caller takes out of l.waiting.
+func (l *lane) unlist(p *Post, refused bool) {
+	c, address := l.clients[p.Client], admission.Address(p.Client)
+	if l.waitingWork -= p.work(); refused {
+		c.turn -= p.step
+	}
+	if c.posts--; c.posts > 0 {
+		l.clients[p.Client] = c
+		return
+	}
+	delete(l.clients, p.Client)
+	if l.names[address]--; l.names[address] == 0 {
+		delete(l.names, address)
+	}
+}
+
+func (l *lane) send(p *Post, now time.Duration) {
+	if now-p.since < promptTime/2 {
+		l.usual.add(p.work(), now)
+	}
+	p.since, p.away = now, true
+	l.away, l.awayWork = append(l.away, p), l.awayWork+p.work()
+}
+
+// next returns a waiting post that goes now, or nil.
+func (l *lane) next(now time.Duration) *Post {
+	if len(l.waiting) == 0 || !l.hasRoom(l.waiting[0], now) {
+		return nil
+	}
+	p := l.waiting[0]
+	l.waiting[0], l.waiting, l.served = nil, l.waiting[1:], p.turn
+	l.unlist(p, false)
+	l.send(p, now)
+	return p
+}
+
+// release stops counting a post as in the cluster. It may be called again.
+func (l *lane) release(p *Post) {
+	if p.away {
+		p.away, l.awayWork = false, l.awayWork-p.work()
+	}
+	if p.modest {
+		p.modest, l.modestWork = false, l.modestWork-p.work()
+	}
+	for len(l.away) > 0 && !l.away[0].away {
+		l.away[0], l.away = nil, l.away[1:]
+	}
+}
+
+// releaseStuck is for an outage.
+func (l *lane) releaseStuck(now time.Duration) {
+	if l.stands(now) && now-l.storedAt < time.Second { // they may as well be in a queue
+		return
+	}
+	for len(l.away) > 0 && now-l.away[0].since > stuckAfter {
+		l.excuse(now)
+		l.release(l.away[0])
+	}
+}
+
+// finish is release for a post that has ended.
+func (l *lane) finish(p *Post, stored bool, now time.Duration) {
+	switch took := now - p.since; {
+	case stored:
+		if l.storedAt, l.took = now, took; took < promptTime {
+			l.promptAt = now
+		}
+		l.present.fade(now)
+		l.present.span = max(presentSpan, took)
+		l.present.add(p.work(), now)
+		if l.stored.add(p.work(), now); took < l.quickest || took > time.Second && p.away && l.awayWork < 2*l.least() && l.limit(0, now) < l.least() {
+			l.quickest = took
+		}
+	case p.away && took >= timeout:
+		if l.timedOut.add(p.work(), now); l.timedOut.within(time.Second, now) > l.stored.within(16*time.Second, now) {
+			l.inVainAt = now
+		}
+	}
+	l.release(p)
+}
+
+// takeLast takes out the post whose turn is furthest off.
+func (l *lane) takeLast() *Post {
+	p := l.waiting[len(l.waiting)-1]
+	l.waiting = slices.Delete(l.waiting, len(l.waiting)-1, len(l.waiting))
+	l.unlist(p, true)
+	return p
+}
+
+// bound returns the work that may wait.
+func (l *lane) bound(now time.Duration) int64 {
+	if !l.stands(now) {
+		return math.MaxInt64
+	}
+	if l.meetsNoQueue() { // the rate is about to grow
+		return l.present.within(3*longestWait, now)
+	}
+	return max(l.present.within(longestWait, now), l.stored.within(longestWait, now))
+}
+
+// isFullFor reports whether one more post of a client would probably be refused.
+func (l *lane) isFullFor(name string, now time.Duration) bool {
+	return l.clients[name].posts >= fewPosts && l.waitingWork > l.bound(now)
+}
+
+// sweep takes out the posts that must not wait any longer, and calls turnAway with each.
+func (l *lane) sweep(now time.Duration, turnAway func(*Post, error)) {
+	var before, posts int64
+	l.standing = l.standing || slices.ContainsFunc(l.waiting, func(p *Post) bool { return now-max(p.since, l.excusedAt) >= standTime })
+	bound := l.bound(now)
+	l.waiting = slices.DeleteFunc(l.waiting, func(p *Post) bool {
+		var err error
+		switch waited := now - p.since; {
+		case p.Patient && p.hasLeft():
+			err = errWithdrawn
+		case p.Patient || p.kept:
+			return false // nor does it keep others out
+		case waited > timeFor(p.Points) && now-l.storedAt > time.Second || waited > 2*timeFor(p.Points):
+			err = errStalled
+		case waited < lateVerdict && before > bound && posts >= fewPosts:
+			err = ErrOverloaded
+		default:
+			before, posts = before+p.work(), posts+1
+			return false
+		}
+		l.unlist(p, errors.Is(err, ErrOverloaded))
+		if turnAway(p, err); !p.Patient {
+			l.turnedAwayAt = now
+		}
+		return true
+	})
+}

@@ -1,0 +1,75 @@
+package write
+
+import (
+	"math"
+	"time"
+)
+
+// A small write costs far less than the messages, wake-ups and syncs that carry it, and those can be shared. So
+// writes that are in no hurry leave all gateways together, on a tick of the control leader's clock, and the leaders
+// log them together a moment later. The whole cluster then syncs a few times a tick.
+const (
+	tick = 64 * time.Millisecond
+	// A write is live if its sender has itself kept a point for buffered, and is not behind by more than onTime.
+	// One that sends as fast as it is answered is soon behind, and from then on is not slowed.
+	buffered, onTime = 400 * time.Millisecond, 2 * time.Second
+	// A live write is in no hurry if another has come within companyTime.
+	companyTime = 4 * tick
+	// But if loneRun of them have each come within loneGap of the answer to the one before, they have one sender, who
+	// would wait for nobody.
+	loneRun, loneGap = 3, tick / 8
+	// While writes take as long as slow anyway, none is in a hurry. Otherwise a cluster that had fallen behind would
+	// lose the saving just when it needs it.
+	slow = 250 * time.Millisecond
+	// Beside a crowd of live writes, a small one that is late or repeated waits too. It would otherwise cost as many
+	// syncs as a whole tick.
+	liveCrowd, smallPoints = 8, 1024
+)
+
+const longAgo = time.Duration(math.MinInt64 / 2)
+
+// pacer chooses which posts wait for a tick, by how they arrive.
+type pacer struct {
+	live               int // under way
+	cameAt, answeredAt time.Duration
+	crowdedAt          time.Duration
+	run                int           // see loneRun
+	took               time.Duration // by the last post that was stored
+
+	// Modest posts share no part and no call with a flood.
+	usual, modest platforms
+}
+
+type platforms struct{ onTick, soon platform }
+
+func newPacer() pacer {
+	both := platforms{onTick: platform{ticks: true}}
+	return pacer{cameAt: longAgo, answeredAt: longAgo, crowdedAt: longAgo, usual: both, modest: both}
+}
+
+// begin reports whether a post waits for the next tick.
+func (c *pacer) begin(p *Post, now time.Duration, wall int64) bool {
+	switch {
+	case p.Rested || p.First <= wall-int64(buffered) && p.Last >= wall-int64(onTime):
+		company := now-c.cameAt < companyTime
+		if c.run++; c.live > 0 || now-c.answeredAt > loneGap {
+			c.run = 0
+		}
+		if p.live, c.live, c.cameAt = true, c.live+1, now; c.live >= liveCrowd {
+			c.crowdedAt = now
+		}
+		return company && c.run < loneRun || c.took >= slow
+	case p.Last < wall-int64(onTime) && p.Points <= smallPoints && now-c.crowdedAt < companyTime:
+		return true
+	}
+	return c.took >= slow
+}
+
+func (c *pacer) end(p *Post, stored bool, now time.Duration) {
+	if p.live {
+		p.live, c.live, c.answeredAt = false, c.live-1, now
+	}
+	if stored && !p.alone {
+		c.took = now - p.since
+	}
+}

@@ -1,0 +1,107 @@
+package write
+
+import (
+	"context"
+	"slices"
+	"time"
+
+	"github.com/shardline/shardline/internal/base/sched"
+)
+
+const (
+	// With fewTrips under way, the next leaves once the last has had its share of the first one's time, or longestGap.
+	// So the slower the cluster, the fewer and fuller the trips.
+	fewTrips, longestGap = 3, 500 * time.Millisecond
+	// Hurried posts that come in a crowd wait until none has come for quietTime, but for no more than a tick.
+	hurriedCrowd, quietTime = 4, time.Millisecond
+)
+
+// platform is where posts wait for each other. Its Line's mutex guards it.
+type platform struct {
+	ticks bool // else its posts leave as soon as they have all come
+
+	posts    []*Post
+	points   int
+	tended   bool            // see Line.tend
+	trips    []time.Duration // when those left of which no part has landed
+	lastTrip int             // its posts
+	building time.Duration   // what that has lately taken
+}
+
+// board sends a post on its way. It needs l.mu.
+func (l *Line) board(p *Post, now time.Duration) {
+	if p.alone = p.Builder != nil || p.Points > loadPoints || l.way.Load().IsSlow(p.First); p.alone {
+		l.sendAlone(p)
+		return
+	}
+	both := &l.pacer.usual
+	if p.modest {
+		both = &l.pacer.modest
+	}
+	at := &both.soon
+	if p.Unhurried = l.pacer.begin(p, now, l.rt.Wall().UnixNano()); p.Unhurried {
+		at = &both.onTick
+	}
+	at.posts, at.points = append(at.posts, p), at.points+p.Points
+	if !at.tended {
+		at.tended = true
+		l.rt.Go(func() { l.tend(at) })
+	}
+}
+
+// tend sends off a platform's posts until none is left.
+func (l *Line) tend(at *platform) {
+	sleep := func(d time.Duration) {
+		if d > 0 {
+			_ = sched.Sleep(context.Background(), l.rt, d)
+		}
+	}
+	for began, seen := l.rt.Now(), 0; ; {
+		l.mu.Lock()
+		at.tended = len(at.posts) > 0
+		tended, lead := at.tended, min(at.building*5/4, tick/2)
+		l.mu.Unlock()
+		if !tended {
+			return
+		}
+		leaves := l.rt.Now()
+		if at.ticks {
+			leaves += l.way.Load().UntilTick()
+			sleep(leaves - lead - l.rt.Now())
+		}
+		l.mu.Lock()
+		now, count := l.rt.Now(), len(at.posts)
+		coming := !at.ticks && count > seen && now-began < tick && at.points < loadPoints && (len(at.trips) > 0 || at.lastTrip >= hurriedCrowd)
+		var posts []*Post
+		if !coming && at.isFree(now) {
+			posts, at.posts, at.points = at.posts, make([]*Post, 0, count+count/4), 0
+			at.trips, at.lastTrip = append(at.trips, leaves), count
+		}
+		l.mu.Unlock()
+		if seen = count; posts != nil {
+			began, seen = now, 0
+			l.rt.Go(func() { l.depart(posts, at, leaves) })
+		}
+		if at.ticks || posts == nil {
+			sleep(leaves + quietTime - l.rt.Now())
+		}
+	}
+}
+
+func (at *platform) isFree(now time.Duration) bool {
+	n := len(at.trips)
+	return n < fewTrips || at.points >= loadPoints || now-at.trips[n-1] >= min((now-at.trips[0])/fewTrips, longestGap)
+}
+
+func (l *Line) noteBuilt(at *platform, took time.Duration) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	at.building += (min(took, tick) - at.building) / 4
+}
+
+func (l *Line) noteAnswered(at *platform, left time.Duration) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	i := slices.Index(at.trips, left)
+	at.trips = slices.Delete(at.trips, i, i+1)
+}

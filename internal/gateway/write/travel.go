@@ -1,0 +1,256 @@
+package write
+
+import (
+	"context"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/shardline/shardline/internal/base/sched"
+	"github.com/shardline/shardline/internal/format/batch"
+	"github.com/shardline/shardline/internal/model/cluster"
+	"github.com/shardline/shardline/internal/replication/route"
+)
+
+// ErrNotJoined is the failure of a node that does not know its cluster.
+var ErrNotJoined = cluster.Errorf(cluster.Unavailable, "this node has not joined its cluster yet")
+
+const (
+	// loadPoints is the most that are joined. Their Builder then stays in a core's cache, and no part of it goes into files.
+	loadPoints = 30_000
+	// recentTime is the age from which points are not joined with newer ones, as their check may have to read files.
+	recentTime = 30 * time.Second
+)
+
+// journey is the loads that leave together, from their parsing to their answers.
+type journey struct {
+	line   *Line
+	way    *Way
+	homes  cluster.Homes
+	loads  []*load
+	firsts []int // the number that each load's first part has in the Trip
+
+	landed []atomic.Bool // by part
+	open   atomic.Int64  // parts and shares that have not landed
+	end    func()
+}
+
+// depart sends off the posts from a platform, no sooner than at some time.
+//
+// A journey has about what the cluster stores in a tick or two. A busy leader shares its cores among calls, so a far larger one
+// would be left behind.
+func (l *Line) depart(posts []*Post, from *platform, leaves time.Duration) {
+	l.mu.Lock()
+	began := l.rt.Now()
+	size := int(min(max(l.lanes[0].present.within(3*tick/2, began), loadPoints/4), loadPoints))
+	l.mu.Unlock()
+	parties := divide(posts, size, l.rt.Wall().UnixNano())
+	answered := sync.OnceFunc(func() { l.noteAnswered(from, leaves) })
+	_ = sched.Each(l.rt, len(parties), l.cores, func(i int) error {
+		j := l.prepare(parties[i])
+		send := func() {
+			if wait := leaves - l.rt.Now(); wait > 0 {
+				_ = sched.Sleep(context.Background(), l.rt, wait)
+			}
+			j.send(from.ticks, answered)
+		}
+		if from.ticks || len(parties) > 1 {
+			l.rt.Go(send)
+		} else {
+			send()
+		}
+		return nil
+	})
+	if from.ticks {
+		l.noteBuilt(from, l.rt.Now()-began)
+	}
+}
+
+// divide returns parties of up to so many points, or of one post.
+func divide(posts []*Post, size int, wall int64) (parties [][]*Post) {
+	var recent, late struct{ party, points int }
+	recent.points, late.points = size, size
+	for _, p := range posts {
+		to := &recent
+		if p.First < wall-int64(recentTime) {
+			to = &late
+		}
+		if to.points += p.Points; to.points >= size {
+			to.party, to.points, parties = len(parties), p.Points, append(parties, nil)
+		}
+		parties[to.party] = append(parties[to.party], p)
+	}
+	return parties
+}
+
+func (l *Line) sendAlone(p *Post) {
+	p.alone = true
+	l.rt.Go(func() { l.prepare([]*Post{p}).send(false, func() {}) })
+}
+
+// send takes the loads to the cluster and answers their posts. It calls answered whenever parts land.
+func (j *journey) send(onTick bool, answered func()) {
+	l := j.line
+	trip, points := &Trip{OnTick: onTick, Arrived: l.rt.Now(), Standing: j.standing, IsJoined: j.isJoined}, 0
+	var posts []*Post
+	for _, ld := range j.loads {
+		j.firsts, trip.Parts, posts = append(j.firsts, len(trip.Parts)), append(trip.Parts, ld.parts...), append(posts, ld.posts...)
+		trip.Wide = trip.Wide || len(ld.parts) > 2*len(ld.posts)
+	}
+	for _, p := range posts {
+		trip.Arrived, points = min(trip.Arrived, p.Arrived), max(points, p.Stored)
+	}
+	ctx, cancel := l.rt.WithTimeout(context.Background(), timeFor(points))
+	ctx = route.WhenLeaderless(ctx, func() { l.stall(posts) })
+	j.end, trip.Landed = cancel, func(landings []Landing) {
+		answered()
+		j.land(ctx, landings)
+	}
+	if j.open.Store(int64(len(trip.Parts))); len(trip.Parts) == 0 {
+		answered()
+		j.count(0)
+		return
+	}
+	j.landed = make([]atomic.Bool, len(trip.Parts))
+	if bug := j.way.safely(func() { j.way.Send(ctx, trip) }); bug != nil {
+		for part := range trip.Parts {
+			trip.land(part, batch.Outcome{}, bug)
+		}
+	}
+}
+
+// prepare parses some posts, and answers or sends on those that cannot be in the journey.
+func (l *Line) prepare(posts []*Post) *journey {
+	j := &journey{line: l, way: l.way.Load()}
+	if j.homes = j.way.Homes(); j.homes.Count == 0 {
+		for _, p := range posts {
+			l.settle(j.way, []failure{{p, ErrNotJoined}})
+		}
+		return j
+	}
+	together := len(posts)
+	if !j.way.Joins() {
+		together = 1
+	}
+	for joined := range slices.Chunk(posts, together) {
+		ld := &load{posts: joined, builder: joined[0].Builder}
+		if ld.builder == nil {
+			ld.builder, ld.borrowed = l.Borrow(), true
+		}
+		ended, slow := ld.build(j.way, j.homes)
+		if j.loads = append(j.loads, ld); len(ended) > 0 {
+			l.settle(j.way, ended)
+		}
+		for _, p := range slow {
+			l.sendAlone(p)
+		}
+	}
+	return j
+}
+
+// count notes that so many parts or shares have landed, and ends the journey after the last.
+func (j *journey) count(landed int) {
+	if j.open.Add(int64(-landed)) > 0 {
+		return
+	}
+	j.end()
+	for _, ld := range j.loads {
+		if ld.borrowed {
+			j.line.Return(ld.builder)
+		}
+	}
+}
+
+// loadOf returns the load that has a part of the Trip.
+func (j *journey) loadOf(part int) int {
+	after, _ := slices.BinarySearch(j.firsts, part+1)
+	return after - 1
+}
+
+func (j *journey) standing(part int) Standing {
+	i := j.loadOf(part)
+	return j.loads[i].standing(part-j.firsts[i], j.line.rt.Now())
+}
+
+func (j *journey) isJoined(part int) bool {
+	i := j.loadOf(part)
+	ld := j.loads[i]
+	ld.mu.Lock()
+	defer ld.mu.Unlock()
+	return len(ld.ridersOf(part-j.firsts[i])) > 1
+}
+
+func (j *journey) land(ctx context.Context, landings []Landing) {
+	if landings = slices.DeleteFunc(landings, func(at Landing) bool { return j.landed[at.Part].Swap(true) }); len(landings) == 0 {
+		return
+	}
+	var ended []failure
+	for rest := landings; len(rest) > 0; {
+		i, n := j.loadOf(rest[0].Part), 0
+		ld := j.loads[i]
+		for ; n < len(rest) && rest[n].Part < j.firsts[i]+len(ld.parts); n++ {
+			rest[n].Part, rest[n].Err = rest[n].Part-j.firsts[i], mayBeStored(rest[n].Err)
+		}
+		posts, apart := ld.land(rest[:n], ctx.Err() == nil)
+		if ended, rest = append(ended, posts...), rest[n:]; len(apart) > 0 {
+			j.open.Add(int64(len(apart)))
+			j.line.rt.Go(func() { j.sendApart(ctx, ld, apart) })
+		}
+	}
+	j.count(len(landings))
+	j.line.settle(j.way, ended)
+}
+
+// mayBeStored words the failure of a part. Whatever the cause, some of a write may be stored, and only a 503 says so.
+func mayBeStored(err error) error {
+	if err == nil {
+		return nil
+	}
+	code := cluster.Unavailable
+	if cluster.Is(err, cluster.Overloaded) {
+		code = cluster.Overloaded
+	}
+	return cluster.Errorf(code, "some points may not be stored, so send the request again: %v", err)
+}
+
+// sendApart sends the shares of joined parts that have failed, each as a part of its own, since one post may be the cause.
+//
+// The joined part may have been stored all the same. So a share undoes no delete that began after its post came, and fails
+// if it meets replays, which may be its own points.
+func (j *journey) sendApart(ctx context.Context, ld *load, shares []share) {
+	rt, b := j.line.rt, new(batch.Builder)
+	// rebuild leaves a share's post in b.
+	rebuild := func(s share) batch.Part {
+		b.Reset()
+		_ = ld.posts[s.post].Source.Fill(b, new(batch.Report)) // it has succeeded before
+		parts := b.SplitBy(j.homes)
+		return parts[slices.IndexFunc(parts, func(p batch.Part) bool { return p.Group == ld.parts[s.part].Group })]
+	}
+	trip := &Trip{Arrived: rt.Now()}
+	for _, s := range shares {
+		trip.Parts, trip.Arrived = append(trip.Parts, rebuild(s)), min(trip.Arrived, ld.posts[s.post].Arrived)
+	}
+	trip.Standing = func(part int) Standing {
+		p := ld.posts[shares[part].post]
+		return Standing{Left: true, Age: rt.Now() - p.Arrived, Withdrawn: p.withdrawn()}
+	}
+	trip.Landed = func(landings []Landing) {
+		var ended []failure
+		ld.mu.Lock()
+		for _, at := range landings {
+			s, err := shares[at.Part], mayBeStored(at.Err)
+			if at.Outcome.Replays > 0 {
+				err = errUntraced
+			} else if at.Outcome.Refused() > 0 {
+				part := rebuild(s)
+				b.Share(part, &at.Outcome, []uint32{uint32(b.Points())}, func(_ int, r *batch.Report) { ld.credit(s.post, r) })
+			}
+			ended = ld.close(ended, s.post, err)
+		}
+		ld.mu.Unlock()
+		j.count(len(landings))
+		j.line.settle(j.way, ended)
+	}
+	j.way.Send(ctx, trip)
+}

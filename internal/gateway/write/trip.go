@@ -1,0 +1,208 @@
+package write
+
+import (
+	"context"
+	"slices"
+	"time"
+
+	"github.com/shardline/shardline/internal/base/sched"
+	"github.com/shardline/shardline/internal/format/batch"
+	"github.com/shardline/shardline/internal/model/cluster"
+	"github.com/shardline/shardline/internal/storage/state"
+)
+
+// Trip is parts that leave together. Each ends by itself, so a group in trouble holds up no other.
+type Trip struct {
+	Parts  []batch.Part
+	OnTick bool // other gateways send theirs now too
+	Wide   bool // it has requests for many groups each, which may go by way of hubs
+
+	// Standing, if set, is asked about a part that a delete may have overtaken since Arrived.
+	Standing func(part int) Standing
+	Arrived  time.Duration
+	// IsJoined, if set, reports whether a part has several requests, of which one may be what keeps it from being stored.
+	IsJoined func(part int) bool
+	// Landed is told once of each part, in ascending order within a call. Calls may overlap.
+	Landed func([]Landing)
+
+	by state.Writer
+}
+
+// Landing is what became of a part. Without an error a cut covers it, and after one it may have been stored.
+type Landing struct {
+	Part    int
+	Outcome batch.Outcome
+	Err     error
+}
+
+func (t *Trip) land(part int, outcome batch.Outcome, err error) {
+	if err != nil {
+		err = cluster.AsError(err)
+	}
+	t.Landed([]Landing{{part, outcome, err}})
+}
+
+// Send takes a trip's parts to their leaders. They may land after it has returned, and all do soon after ctx ends.
+func (c *Client) Send(ctx context.Context, trip *Trip) {
+	rt := c.cfg.Runtime
+	known, err := c.recentCut(ctx)
+	if err == nil && slices.ContainsFunc(trip.Parts, func(p batch.Part) bool { return int(p.Group) >= len(known) }) {
+		known, err = c.cfg.Control.ReadCut(ctx) // the map is newer than the cut
+	}
+	var parcels []*parcel
+	homes := c.cfg.Control.Topology().Homes()
+	for i, part := range trip.Parts {
+		switch {
+		case err != nil:
+			trip.land(i, batch.Outcome{}, err)
+		case isOutdated(part, known, homes):
+			rt.Go(func() {
+				outcome, err := c.sendHalved(ctx, trip, i, homes)
+				trip.land(i, outcome, err)
+			})
+		default:
+			parcels = append(parcels, c.wrap(trip, i, known))
+		}
+	}
+	if len(parcels) == 0 {
+		return
+	}
+	if trip.Standing != nil {
+		backdate(parcels, c.cfg.Control.CutBefore(trip.Arrived), c.cfg.Control.Homes())
+	}
+	c.awaited.add(parcels)
+	if trip.Wide {
+		c.postToHubs(parcels)
+	}
+	var bundles []*bundle
+	for _, p := range parcels {
+		if p.bundle == nil && (trip.OnTick || len(parcels) > 1) && p.Header.Points < c.cfg.BulkPoints {
+			if trip.OnTick {
+				p.Header.TickNanos = int64(tick / 4) // one that comes too late does not wait for the whole next tick
+			}
+			c.bundleFor(&bundles, p.Header.Group).add(p)
+		}
+	}
+	parcels = c.finishApart(ctx, parcels, func(b *bundle) bool { return b.groups == nil }) // a hub's
+	positions, release := c.convoy(ctx, bundles, tick/2)
+	if trip.OnTick {
+		c.coverTick(positions)
+	}
+	release()
+	c.finish(ctx, c.finishApart(ctx, parcels, func(b *bundle) bool { return !b.isDone() }))
+}
+
+// finishApart gives a goroutine to each parcel that travels alone, and to each of some bundles. It returns the other parcels.
+func (c *Client) finishApart(ctx context.Context, parcels []*parcel, isApart func(*bundle) bool) []*parcel {
+	var apart [][]*parcel
+	parcels = slices.DeleteFunc(parcels, func(p *parcel) bool {
+		if p.bundle != nil && !isApart(p.bundle) {
+			return false
+		}
+		i := slices.IndexFunc(apart, func(others []*parcel) bool { return p.bundle != nil && others[0].bundle == p.bundle })
+		if i < 0 {
+			i, apart = len(apart), append(apart, nil)
+		}
+		apart[i] = append(apart[i], p)
+		return true
+	})
+	for _, together := range apart {
+		c.cfg.Runtime.Go(func() { c.finish(ctx, together) })
+	}
+	return parcels
+}
+
+// finish lands parcels of one trip. Those that no bundle stores go alone.
+func (c *Client) finish(ctx context.Context, parcels []*parcel) {
+	alone := func(p *parcel) {
+		if err := c.deliver(ctx, p); err != nil {
+			c.awaited.remove([]*parcel{p})
+			p.trip.land(p.number, batch.Outcome{}, err)
+			return
+		}
+		c.confirm(ctx, []*parcel{p})
+	}
+	if len(parcels) == 1 && parcels[0].bundle == nil {
+		alone(parcels[0])
+		return
+	}
+	c.confirm(ctx, slices.DeleteFunc(parcels, func(p *parcel) bool {
+		if c.awaitBundle(ctx, p) {
+			return false
+		}
+		c.cfg.Runtime.Go(func() { alone(p) })
+		return true
+	}))
+}
+
+// confirm lands parcels that have receipts, once a cut covers those.
+func (c *Client) confirm(ctx context.Context, parcels []*parcel) {
+	c.awaited.remove(parcels)
+	err := c.cover(ctx, parcels)
+	if err != nil {
+		err = cluster.AsError(err)
+	}
+	landings := make([]Landing, 0, len(parcels))
+	for _, p := range parcels {
+		switch r, o := p.receipt, &p.receipt.Outcome; {
+		case err != nil:
+			landings = append(landings, Landing{Part: p.number, Err: err})
+		case r.Moved:
+			c.cfg.Runtime.Go(func() {
+				outcome, err := c.followSplit(ctx, p)
+				p.trip.land(p.number, outcome, err)
+			})
+		default:
+			outcome := batch.Outcome{Replays: o.Replays, Replayed: r.Replayed, Conflicts: o.Conflicts, TooOld: o.TooOld, NoRoom: o.NoRoom}
+			landings = append(landings, Landing{Part: p.number, Outcome: outcome})
+		}
+	}
+	if len(landings) > 0 {
+		parcels[0].trip.Landed(landings)
+	}
+}
+
+// convoy sends bundles, and returns the positions of those that are back within some time of the first, so that one cut can
+// cover them. Those are done at release, and each other one when it is back.
+func (c *Client) convoy(ctx context.Context, bundles []*bundle, patience time.Duration) (positions []cluster.Position, release func()) {
+	rt, replies, first := c.cfg.Runtime, make([]chan struct{}, len(bundles)), sched.NewSignal()
+	for i, b := range bundles {
+		replies[i] = make(chan struct{})
+		rt.Go(func() {
+			c.sendBundle(b, replies[i])
+			first.Notify()
+		})
+	}
+	if len(bundles) > 0 {
+		_ = rt.Wait(ctx, first, timeout)
+	}
+	var back []*bundle
+	by := rt.Now() + patience
+	for i, b := range bundles {
+		if rt.Wait(ctx, replies[i], max(by-rt.Now(), 0)) != nil {
+			rt.Go(func() {
+				_ = rt.Wait(context.Background(), replies[i], sched.Forever) // its parcels end the call
+				close(b.done)
+			})
+			continue
+		}
+		back = append(back, b)
+		for _, receipt := range b.receipts {
+			if receipt != nil {
+				positions = append(positions, receipt.Position)
+			}
+		}
+	}
+	return positions, func() {
+		for _, b := range back {
+			close(b.done)
+		}
+	}
+}
+
+// coverTick is only a first try.
+func (c *Client) coverTick(positions []cluster.Position) {
+	ctx, cancel := c.cfg.Runtime.WithTimeout(context.Background(), 2*tick)
+	defer cancel()
+	c.cfg.Control.CoverTick(ctx, positions)
+}
