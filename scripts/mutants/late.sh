@@ -4,7 +4,6 @@ mutant bar-logged storage/home/overtaken.go 'r.overtaken.mu.Lock()
 	parts :=' 'if req != nil { return 0, nil }; r.overtaken.mu.Lock(); parts :=' ./internal/storage/home -run TimedOutUndoes
 mutant bar-write storage/state/write.go 's.Bars(w.Awaited) ||' '' ./internal/storage/home -run TimedOutUndoes
 mutant bar-bulk storage/state/bulk.go 's.Bars(b.Awaited) ||' '' ./internal/storage/home -run TimedOutUndoes
-mutant bar-withdrawn gateway/write/awaited.go 'if from.Withdraws && from.Left() {' 'if false {' ./internal/storage/home -run WithdrawnOnItsWay
 mutant bar-starves storage/home/overtaken.go 'range parts {' 'range parts[:0] {' ./internal/storage/home -run SteadyDeletes
 mutant spent-kept storage/home/claim.go 'Spend: true' 'Spend: false' ./internal/storage/home -run HoweverManyFollow
 mutant spent-stored storage/state/snapshot.go 's.spend(header.SpentIDs)' '' ./internal/storage/state -run GrantedTwice

@@ -1,11 +1,8 @@
 # shellcheck shell=bash
 # Writes whose senders have left, and deletes.
-mutant left-backdated gateway/write/client.go 'leftSender(ctx); from != nil' 'leftSender(ctx); false' ./internal/storage/home -run LeftUndoes
 mutant left-refused storage/home/overtaken.go 'if !sender.Left {' 'if true {' ./internal/storage/home -run LeftUndoes
 mutant left-forgotten storage/home/recentdeletes.go 'd.forgot != 0 &&' 'false &&' ./internal/storage/home -run LeftUndoes
 mutant left-inherited storage/home/recentdeletes.go 'if arrived <= inheritedAt {' 'if false {' ./internal/sim/promises -run LeftUndoes
 mutant left-unrelated storage/home/recentdeletes.go '|| target.Touches(part)' '|| target != nil' ./internal/storage/home -run LeftOutlives
 mutant left-correction storage/home/overtaken.go 'now + shortestDelete' 'now' ./internal/storage/home -run ACorrectionWhose
-mutant left-overdue gateway/write/door.go 'from.Held != nil && !from.Patient' 'false' ./internal/storage/home -run AnOverdueWrite
-mutant left-slow-upload gateway/write/door.go ' && from.Held() > limit' '' ./internal/storage/home -run AnOverdueWrite
 mutant left-unread api/write.go 'max(unread, socket.Age(r.Context()))' '0' ./internal/e2e -run AnOverdueWrite

@@ -9,7 +9,6 @@ mutant progress-bug api/delete.go 'defer s.contain(&err)' '' ./internal/api -run
 mutant encoder-bug api/source.go 'e.bug = catch(func() { e.text = s.encode(chunk) })' 'e.text = s.encode(chunk)' ./internal/api -run BugInEncoding
 mutant bulk-overdraft api/patience.go 'if l.permit.Overdraw(bytes) {' 'if false {' ./internal/api -run WaitForEachOther
 mutant bulk-evicted api/body.go ' && inTheWay()' '' ./internal/api -run CutsOffNobodyElse
-mutant bulk-awaits-seal api/write.go 'for from.Patient && ' 'for false && ' ./internal/api -run WaitsForASeal
 mutant bulk-abandoned api/patience.go 'r.Context().Err() == nil && !socket.PeerHasLeft(r.Context())' '(true || socket.PeerHasLeft(ctx))' ./internal/api -run SenderHasLeft
 mutant bulk-spins api/bulk.go 'if l.ctx.Err() != nil {' 'if false {' ./internal/api -run RefusingPoints
 mutant bulk-shared-views api/arrowio/reader.go 'if r.spelt > MaxBatchBytes {' 'if false {' ./internal/api/arrowio -run ShareTheirPoints

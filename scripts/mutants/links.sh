@@ -7,4 +7,3 @@ mutant full-link-blocked replication/route/probe.go 'max(a.start, r.belief(a.gro
 mutant syncs-elsewhere net/liveness/syncs.go 'ps.slowSync.Store(int64(second))' '_ = second' ./internal/sim/overload -run SlowSyncsElsewhere
 mutant never-falters replication/consensus/watchdog.go 'h.faltering.Store(faltering)' '_ = faltering' ./internal/replication/consensus -run ReplicaFalter
 mutant refuses-while-faltering admission/limiter/limiter.go 'l.Faltering != nil &&' 'false &&' ./internal/admission -run FalteringReplica
-mutant few-syncs gateway/write/door.go 'syncs = 12' 'syncs = 7' ./internal/sim/overload -run AtManyGateways

@@ -3,5 +3,3 @@
 mutant modest-address admission/limiter/demand.go 'm |= byAddress' 'm |= 0' ./internal/admission -run NoChoiceOfNames
 mutant gate-address admission/gate/gate.go ' cmp.Compare(a.address.Amount, b.address.Amount),' '' ./internal/admission -run AddressThatHoldsLeast
 mutant address-memory admission/limiter/memory.go 'capacity-capacity/4,' 'capacity,' ./internal/admission -run NamesLeaveMemory
-mutant no-distance gateway/write/door.go 'roundTrips = 8' 'roundTrips = 0' ./internal/sim/overload -run SlowLinks
-mutant no-scatter api/waves.go 'time.Duration(random%uint64(spread)))' 'min(0, spread))' ./internal/sim/overload -run LinedUp

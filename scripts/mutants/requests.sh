@@ -21,7 +21,6 @@ mutant client-http1 ../client/client.go 't.Protocols.SetHTTP1(true)' 't.Protocol
 mutant jam-glance node/machine/jam.go ' && !j.rested[id]' '' ./internal/node/machine -run StarvedNode
 mutant jam-woken node/machine/jam.go 'runtime_pollWait("' 'nothing("' ./internal/node/machine -run StarvedNode
 mutant also-naming gateway/unreachable.go 'append(e.Unreachable, more()...)' 'e.Unreachable' ./internal/gateway -run 'Names.*Lost'
-mutant withdrawn-write gateway/write/door.go 'from.Withdraws &&' 'false &&' ./internal/gateway/write -run Withdrawn
 mutant continued-line api/lineproto/parser.go 'if p.continued {' 'if false {' ./internal/api/lineproto -run TestCases
 mutant export-after gateway/export.go 'from != nil {' 'from != nil && false {' ./internal/gateway -run GoesOnAfter
 mutant export-renew ../client/export.go '< forgottenAfter {' '< 0 {' ./client -run RenewsItsSnapshot

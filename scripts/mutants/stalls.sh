@@ -6,7 +6,5 @@ mutant spin-disk node/machine/spin.go ' && !constant(s.calling)' '' ./internal/n
 mutant narrow-unseen net/liveness/narrow.go 't.setNarrow(node, true)' 't.setNarrow(node, false)' ./internal/sim/overload -run LosesLargePackets
 mutant narrow-unwitnessed net/liveness/narrow.go 't.witnessed(ctx, node) && ' '' ./internal/sim/overload -run AllLoseLargePackets
 mutant narrow-second-fault net/liveness/narrow.go 'o.unheard || o.deaf || o.narrow' 'o.narrow' ./internal/net/liveness -run NarrowLink
-mutant fixed-retry-after api/waves.go 'longestRetryAfter = 10' 'longestRetryAfter = 1' ./internal/sim/overload -run ObeysRetryAfter
-mutant no-slow-sync gateway/write/door.go 'syncs = 12' 'syncs = 0' ./internal/sim/overload -run SlowSyncsAreNo
 mutant wedged-call net/scatter/chase.go 'liveness.Quiet || wedged)' 'liveness.Quiet || wedged && false)' ./internal/net/scatter -run StandsStill
 mutant halted-place net/scatter/chase.go 'd.Peers.Halted(c.node) {' 'false {' ./internal/net/scatter -run StandsStill

@@ -96,7 +96,7 @@ func (j *journey) send(onTick bool, answered func()) {
 	var posts []*Post
 	for _, ld := range j.loads {
 		j.firsts, trip.Parts, posts = append(j.firsts, len(trip.Parts)), append(trip.Parts, ld.parts...), append(posts, ld.posts...)
-		trip.Wide = trip.Wide || len(ld.parts) > 2*len(ld.posts)
+		trip.Requests += len(ld.posts)
 	}
 	for _, p := range posts {
 		trip.Arrived, points = min(trip.Arrived, p.Arrived), max(points, p.Stored)

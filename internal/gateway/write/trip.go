@@ -13,9 +13,9 @@ import (
 
 // Trip is parts that leave together. Each ends by itself, so a group in trouble holds up no other.
 type Trip struct {
-	Parts  []batch.Part
-	OnTick bool // other gateways send theirs now too
-	Wide   bool // it has requests for many groups each, which may go by way of hubs
+	Parts    []batch.Part
+	OnTick   bool // other gateways send theirs now too
+	Requests int  // that the parts are of; only those for several groups each gain by hubs
 
 	// Standing, if set, is asked about a part that a delete may have overtaken since Arrived.
 	Standing func(part int) Standing
@@ -71,7 +71,7 @@ func (c *Client) Send(ctx context.Context, trip *Trip) {
 		backdate(parcels, c.cfg.Control.CutBefore(trip.Arrived), c.cfg.Control.Homes())
 	}
 	c.awaited.add(parcels)
-	if trip.Wide {
+	if len(parcels) >= trip.Requests*c.cfg.HubParts/4 {
 		c.postToHubs(parcels)
 	}
 	var bundles []*bundle
