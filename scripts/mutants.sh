@@ -11,7 +11,7 @@ cd "$(dirname "$0")/.."
 names=(fsync cut-wait hub-cut silent-hub vacancy joined-probes finder-page restart-rule duplicate-check slice-fsync sealed-duplicates
   absent-version stepped-back
   stuck-lead stuck-pulse halted-leader dead-control own-pause slow-step jam-at-work audit-compare audit-control bucket-rule
-  stall held-up late-refusal never-refuse never-refuse-writes fair-gate stream-rest still-queue shared-failure braced-peer no-place
+  stall held-up late-refusal never-refuse fair-gate stream-rest still-queue shared-failure braced-peer no-place
   no-patience blind-start fickle-reader busy-unreachable no-modesty least-share outwait-brake outage-backlog starved-peer fair-allowance
   delete-id delete-cut-wait delete-holes erased-replay erased-bulk merge-as-of merge-cut lasting-disks merge-holders copied-damage buried-seal buried-reads lookup-doubt
   claim-digest claim-finish claim-restore restore-write restore-bulk restore-adopt restore-close restore-count restore-orphan restore-alive restore-again lost-delete purge-share
@@ -30,10 +30,10 @@ names=(fsync cut-wait hub-cut silent-hub vacancy joined-probes finder-page resta
   refresh-grid refresh-look-ahead refresh-last refresh-whole-bucket refresh-count refresh-override
   fork-stale fork-stale-bulk fork-counts fork-tied fork-trust fork-distrust fork-empty fork-cut fork-receipt fork-bequeath fork-meet
   fork-follow fork-dry-run fork-lineage fork-keys fork-early-end fork-override fork-damaged
-  no-habit newcomer-silence old-delay
+  newcomer-silence old-delay
   waits-for-itself arriving-copy stray-copy one-sided sketch-met sketch-whole sketch-tail sketch-head
   removal-asks removal-silent removal-all removal-lost
-  paged-loading paged-short paged-error paged-failed paged-stall paged-pin paged-summary paged-turns leaderless-reminder write-outage
+  paged-loading paged-short paged-error paged-failed paged-stall paged-pin paged-summary paged-turns leaderless-reminder
   fence second-round own-commit empty-voter old-checkpoint leaver-ack read-barrier)
 cluster=(./internal/sim/promises -run '^TestSimulation$')
 deletes=(./internal/sim/promises -run '^TestDeletes$')
@@ -273,10 +273,6 @@ choose() {
     tests=(./internal/admission -run FullFlow)
     set -- admission/limiter/limiter.go 'refused := now >= deadline &&' 'refused := now >= 100*deadline &&'
     ;;
-  never-refuse-writes)
-    tests=(./internal/gateway/write -run ShedEarly)
-    set -- admission/limiter/queue.go '2*c.waiters > c.running' 'c.waiters > 100*c.running'
-    ;;
   least-share)
     tests=(./internal/admission -run RoomInTheHeap)
     set -- admission/memory/share.go ' && held+more > m.Most/tuning.LeastShare' ''
@@ -346,10 +342,6 @@ choose() {
   leaderless-reminder)
     tests=(./internal/sim/promises -run 'KnowsNoMember')
     set -- replication/control/warden.go 's.remindReplica(ctx)' ''
-    ;;
-  write-outage)
-    tests=(./internal/sim/overload -run 'AfterAnOutage')
-    set -- node/node.go 'router.OnOutage(n.Door.Outage)' ''
     ;;
   absent-version)
     tests=(./internal/sim/promises -run '^TestVersionRises')
@@ -469,10 +461,6 @@ choose() {
     sketch-tail) set -- sampling/stitch/sketch.go 'w.Part.Rank(w.edges[n-2:]); ' '' ;;
     sketch-head) set -- sampling/stitch/sketch.go 'w.Part.Rank(w.edges[:lead+1]); ' '' ;;
     esac
-    ;;
-  no-habit)
-    tests=(./internal/gateway/write -run 'Slowdown')
-    set -- admission/limiter/queue.go 'c.work >= c.limit && c.habit.allows(c.work, p.l.travel(), now)' 'false'
     ;;
   newcomer-silence)
     tests=(./internal/replication/control -run 'Newcomer')

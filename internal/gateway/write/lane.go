@@ -18,7 +18,7 @@ const (
 	// Any other lets posts go at usualPace times its usual rate, also while they take as long as usualDelay.
 	usualPace, usualDelay = 1.35, 1250 * time.Millisecond
 	// A light load, which is up to lightLoad openings in the cluster, may take any time. But not for waryTime after it has timed out.
-	lightLoad, waryTime = 8, 10 * time.Minute
+	lightLoad, waryTime = 12, 10 * time.Minute
 	// longestWait is the work that may wait in a lane that stands. A post that has waited for lateVerdict is not refused any more.
 	longestWait, lateVerdict = 1500 * time.Millisecond, 900 * time.Millisecond
 	// While the waiting clients have floodPosts each, one that has none is modest, and passes the limit.
@@ -140,7 +140,7 @@ func (l *lane) limit(own, now time.Duration) int64 {
 	if age > promptTime && now-l.promptAt < promptTime { // one group is behind, and would gather the whole opening
 		return max(l.opening/2, usual)
 	}
-	return l.opening + max(usual, min(lightLoad*l.opening, l.usual.within(3*(age-usualDelay/2), now)))
+	return l.opening + max(usual, min(lightLoad*l.opening, l.usual.within(4*(age-usualDelay/2), now)))
 }
 
 func (l *lane) hasRoom(p *Post, now time.Duration) bool {
@@ -272,7 +272,7 @@ func (l *lane) bound(now time.Duration) int64 {
 		return math.MaxInt64
 	}
 	if l.meetsNoQueue() { // the rate is about to grow
-		return l.present.within(3*longestWait, now)
+		return 3*l.opening + l.present.within(2*longestWait, now)
 	}
 	return max(l.present.within(longestWait, now), l.stored.within(longestWait, now))
 }
