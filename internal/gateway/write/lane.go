@@ -117,7 +117,7 @@ func (l *lane) stands(now time.Duration) bool {
 // excuse says that something other than an overload explains the waits so far.
 func (l *lane) excuse(now time.Duration) { l.standing, l.excusedAt = false, now }
 
-func (l *lane) meetsNoQueue() bool { return l.took < min(l.quickest*9/8, time.Second) }
+func (l *lane) meetsNoQueue() bool { return l.took < min(l.quickest*3/2, time.Second) }
 
 // least is the work that may always be in the cluster.
 func (l *lane) least() int64 { return l.opening / 8 }
@@ -294,7 +294,7 @@ func (l *lane) sweep(now time.Duration, turnAway func(*Post, error)) {
 			err = errWithdrawn
 		case p.Patient || p.kept:
 			return false // nor does it keep others out
-		case waited > timeFor(p.Points) && now-l.storedAt > time.Second || waited > 2*timeFor(p.Points):
+		case waited > timeFor(p.Points) && now-l.storedAt > timeout*3/4 || waited > 2*timeFor(p.Points):
 			err = errStalled
 		case waited < lateVerdict && before > bound && posts >= fewPosts:
 			err = ErrOverloaded
