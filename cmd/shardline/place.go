@@ -61,10 +61,12 @@ func describePlacement(p *admin.Placement) string {
 		text = fmt.Sprintf("Devices are placed by %q.", p.Label)
 	}
 	if p.WaitingGroups > 0 {
-		return text + fmt.Sprintf(" Those of %d groups have yet to move.", p.WaitingGroups)
+		text += fmt.Sprintf(" Those of %d groups have yet to move.", p.WaitingGroups)
+	} else if p.Transferring {
+		text += " Some are moving, to even out the load."
 	}
-	if p.Transferring {
-		return text + " Some are moving, to even out the load."
+	if p.Failure != "" {
+		text += " The last move failed, and will be tried again: " + p.Failure
 	}
 	return text
 }

@@ -49,7 +49,7 @@ func placementOf(t *cluster.Topology) admin.Placement {
 	if cells == nil {
 		return admin.Placement{}
 	}
-	p := admin.Placement{Label: cells.PlaceBy, Cells: placement.CellCount(t), Transferring: cells.Round != 0}
+	p := admin.Placement{Label: cells.PlaceBy, Cells: placement.CellCount(t), Transferring: cells.Round != 0, Failure: cells.Failure}
 	if p.WaitingGroups = len(t.Groups); cells.Placement != nil && cells.Placement.Map.Label == cells.PlaceBy {
 		p.WaitingGroups = cells.Placement.Waiting
 	}

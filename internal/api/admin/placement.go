@@ -11,9 +11,10 @@ const PlacementPath = "/api/v1/admin/placement"
 // Placement is how far the devices that share a label's value have been brought together.
 type Placement struct {
 	Label         string `json:"label"`
-	Cells         int    `json:"cells"`          // zero in a cluster that is too small for two
-	WaitingGroups int    `json:"waiting_groups"` // whose devices are yet to be placed by the label
-	Transferring  bool   `json:"transferring"`   // devices are being copied to other groups
+	Cells         int    `json:"cells"`             // zero in a cluster that is too small for two
+	WaitingGroups int    `json:"waiting_groups"`    // whose devices are yet to be placed by the label
+	Transferring  bool   `json:"transferring"`      // devices are being copied to other groups
+	Failure       string `json:"failure,omitempty"` // of the last try at that
 }
 
 // PlacementChange names a label, or none.

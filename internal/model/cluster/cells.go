@@ -21,6 +21,7 @@ type Cells struct {
 	Round   uint64
 	Next    *Placement // what holds if they succeed; its Generation is the Round
 	Runner  uint64     // drawn by the node that began the last round, as two may choose one version
+	Failure string     // why the last round failed, or none can begin
 	KeptFor uint64     // the Restore.Run that needs the map to stay as it is
 
 	Trios  [][]NodeID // each can hold all copies of a file; two in a row make a cell

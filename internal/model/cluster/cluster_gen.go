@@ -9,9 +9,9 @@ import (
 // MarshalMsg implements msgp.Marshaler
 func (z *Cells) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// map header, size 8
+	// map header, size 9
 	// string "PlaceBy"
-	o = append(o, 0x88, 0xa7, 0x50, 0x6c, 0x61, 0x63, 0x65, 0x42, 0x79)
+	o = append(o, 0x89, 0xa7, 0x50, 0x6c, 0x61, 0x63, 0x65, 0x42, 0x79)
 	o = msgp.AppendString(o, z.PlaceBy)
 	// string "Placement"
 	o = append(o, 0xa9, 0x50, 0x6c, 0x61, 0x63, 0x65, 0x6d, 0x65, 0x6e, 0x74)
@@ -41,6 +41,9 @@ func (z *Cells) MarshalMsg(b []byte) (o []byte, err error) {
 	// string "Runner"
 	o = append(o, 0xa6, 0x52, 0x75, 0x6e, 0x6e, 0x65, 0x72)
 	o = msgp.AppendUint64(o, z.Runner)
+	// string "Failure"
+	o = append(o, 0xa7, 0x46, 0x61, 0x69, 0x6c, 0x75, 0x72, 0x65)
+	o = msgp.AppendString(o, z.Failure)
 	// string "KeptFor"
 	o = append(o, 0xa7, 0x4b, 0x65, 0x70, 0x74, 0x46, 0x6f, 0x72)
 	o = msgp.AppendUint64(o, z.KeptFor)
@@ -132,6 +135,12 @@ func (z *Cells) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				err = msgp.WrapError(err, "Runner")
 				return
 			}
+		case "Failure":
+			z.Failure, bts, err = msgp.ReadStringBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Failure")
+				return
+			}
 		case "KeptFor":
 			z.KeptFor, bts, err = msgp.ReadUint64Bytes(bts)
 			if err != nil {
@@ -219,7 +228,7 @@ func (z *Cells) Msgsize() (s int) {
 	} else {
 		s += z.Next.Msgsize()
 	}
-	s += 7 + msgp.Uint64Size + 8 + msgp.Uint64Size + 6 + msgp.ArrayHeaderSize
+	s += 7 + msgp.Uint64Size + 8 + msgp.StringPrefixSize + len(z.Failure) + 8 + msgp.Uint64Size + 6 + msgp.ArrayHeaderSize
 	for za0001 := range z.Trios {
 		s += msgp.ArrayHeaderSize + (len(z.Trios[za0001]) * (msgp.Uint32Size))
 	}

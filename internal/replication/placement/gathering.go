@@ -98,6 +98,16 @@ func DrawMap(t *cluster.Topology, byGroup [][]Chunk) cluster.Map {
 	return m
 }
 
+// RoomToGather reports whether each group's index can take a share of all devices beside those that it has.
+func RoomToGather(byGroup [][]Chunk) bool {
+	var fullest, mean float64
+	for _, chunks := range byGroup {
+		load := sum(chunks)[Index]
+		fullest, mean = max(fullest, load), mean+load/float64(len(byGroup))
+	}
+	return fullest+mean < 0.9
+}
+
 // BeginGathering makes a map the goal of an unpublished topology, in which no group is splitting, no round is under way
 // and no group is waiting. No device changes its home yet: see NextGathering.
 func BeginGathering(t *cluster.Topology, goal cluster.Map) {
@@ -105,7 +115,7 @@ func BeginGathering(t *cluster.Topology, goal cluster.Map) {
 	if old := t.Cells.Placement; old != nil {
 		next.Generation, next.Former, next.Hashed = old.Generation, old.Map, old.Hashed // groups may still know the last round by it
 	}
-	t.Cells.Placement = next
+	t.Cells.Placement, t.Cells.Failure = next, ""
 }
 
 // NextGathering plans the round in which the next few groups give up their former devices.

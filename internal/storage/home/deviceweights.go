@@ -5,7 +5,6 @@ import (
 	"maps"
 	"math"
 	"slices"
-	"sync/atomic"
 	"time"
 
 	"github.com/shardline/shardline/internal/base/locks"
@@ -119,11 +118,9 @@ const reliefTime = 30 * time.Second
 // relief is what a leader knows of help for its index. All new devices of a label's value come to one group at first,
 // which may be full long before the cluster is.
 type relief struct {
-	round atomic.Uint64 // the last that has copied its devices
-
 	mu            locks.Mutex[relief]
 	since, lastAt time.Duration // of the requests that have found it full, with no long pause between them
-	gaveIn        uint64        // at those
+	generation    uint64        // at those
 }
 
 // reliefIsComing is asked when the index is full.
@@ -132,12 +129,11 @@ func (r *replica) reliefIsComing() bool {
 	if t.Generation() == 0 {
 		return false
 	}
-	gaveIn := r.state.Stats().GaveIn
 	f.mu.Lock()
 	defer f.mu.Unlock()
-	if f.lastAt == 0 || now-f.lastAt > 20*reliefTime || gaveIn != f.gaveIn {
+	if f.lastAt == 0 || now-f.lastAt > 20*reliefTime || t.Generation() != f.generation {
 		f.since = now
 	}
-	f.lastAt, f.gaveIn = now, gaveIn
-	return now-f.since < reliefTime || f.round.Load() > t.Ended()
+	f.lastAt, f.generation = now, t.Generation()
+	return now-f.since < reliefTime || t.Cells.Round != 0
 }

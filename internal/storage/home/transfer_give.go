@@ -23,7 +23,6 @@ func (s *Service) serveChanges(ctx context.Context, req *regroup.ChangesRequest)
 	if err != nil {
 		return nil, err
 	}
-	r.transfers.relief.round.Store(req.Round)
 	leaving, next, err := r.state.Leavers(req.Before, req.After, req.Taker, req.Since, page.Index, req.From)
 	if page.Next = next; err == nil && len(leaving) > 0 {
 		err = r.describeChanges(ctx, leaving, req.Since, page)

@@ -19,7 +19,7 @@ import (
 const (
 	// lookEvery bounds how long a new control leader leaves the devices of its predecessor's round halted.
 	lookEvery = 500 * time.Millisecond
-	// Devices are weighed every weighEvery, or once weighRest for each of them has passed if that is later.
+	// Devices are weighed every weighEvery, or once weighRest for each of them has passed if that is later. A group counts as a hundred.
 	weighEvery, weighRest = 5 * time.Second, 200 * time.Microsecond
 	mostBackoff           = 5 * time.Minute
 	callTimeout           = 10 * time.Second
@@ -76,17 +76,31 @@ func (r *Regrouper) step(ctx context.Context, t *cluster.Topology) (rest time.Du
 		return weighEvery, nil
 	}
 	chunks, devices, err := r.weigh(ctx, t)
-	rest = max(weighEvery, weighRest*time.Duration(devices))
+	rest = max(weighEvery, weighRest*time.Duration(devices+100*int64(len(t.Groups))))
 	switch {
 	case err != nil:
 		return rest, nil // a group without a leader shows elsewhere
 	case t.Gathering():
-		return 0, r.beginGathering(ctx, t, chunks)
+		if placement.RoomToGather(chunks) {
+			return 0, r.beginGathering(ctx, t, chunks)
+		}
+		return rest, r.noteFailure(ctx, t, "a group needs memory for its old series and its new ones at once: raise --memory or add nodes")
 	}
 	if plan := placement.Regroup(t, chunks, float64(r.LeastBytes)); len(plan.Transfers) > 0 {
 		return rest / 4, r.transfer(ctx, t, plan)
 	}
-	return rest, nil
+	return rest, r.noteFailure(ctx, t, "")
+}
+
+func (r *Regrouper) noteFailure(ctx context.Context, t *cluster.Topology, why string) error {
+	if t.Cells.Failure == why {
+		return nil
+	}
+	return r.edit(ctx, func(next *cluster.Topology) {
+		if next.Version == t.Version+1 {
+			next.Cells.Failure = why
+		}
+	})
 }
 
 func (r *Regrouper) weigh(ctx context.Context, t *cluster.Topology) (chunks [][]placement.Chunk, devices int64, _ error) {

@@ -1,6 +1,7 @@
 package regroup
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -25,7 +26,7 @@ const (
 	LongestHalt = tries * haltStep
 )
 
-var errOvertaken = errors.New("the topology has changed meanwhile")
+var errOrphaned = errors.New("the control group changed its leader meanwhile")
 
 // round is the transfers of one plan, which succeed or fail together.
 type round struct {
@@ -59,7 +60,7 @@ func (r *Regrouper) transfer(ctx context.Context, t *cluster.Topology, plan plac
 	}
 	began, rd := r.Runtime.Now(), r.newRound(t, plan)
 	if err := rd.run(ctx); err != nil {
-		return errors.Join(err, r.end(ctx, t, never), rd.release(ctx))
+		return errors.Join(err, r.fail(ctx, t, err), rd.release(ctx))
 	}
 	r.Log.Info("devices have changed their groups", "generation", rd.number, "givers", len(rd.givers), "takers", len(rd.takers),
 		"waiting", plan.Placement.Waiting, "took", r.Runtime.Now()-began)
@@ -123,14 +124,12 @@ func (rd *round) finishCopies(ctx context.Context, try uint32) error {
 
 // commit may take effect though it fails, so no halt is lifted after it.
 func (rd *round) commit(ctx context.Context) error {
-	err := rd.end(ctx, rd.planned, func(next *cluster.Topology) bool {
-		return next.ReadsAs(rd.planned) && retention.SpellAlike(next, rd.planned)
-	})
+	err := rd.end(ctx, rd.planned, rd.checkTopology)
 	if err != nil {
 		return err
 	}
 	if rd.Control.Topology().Generation() != rd.number {
-		return errOvertaken
+		return errors.New("the round has failed at its end")
 	}
 	return rd.release(ctx)
 }
@@ -160,10 +159,7 @@ func (rd *round) awaitTakers(ctx context.Context, try uint32, halted bool) error
 			}
 			return err
 		})
-		if t := rd.Control.Topology(); t.Cells.Round != rd.number || !retention.SpellAlike(t, rd.planned) {
-			return errOvertaken
-		}
-		if err != nil || !behind.Load() {
+		if err = cmp.Or(rd.checkTopology(rd.Control.Topology()), err); err != nil || !behind.Load() {
 			return err
 		}
 	}
@@ -179,29 +175,46 @@ func (rd *round) halt(ctx context.Context, try uint32, lift bool) error {
 	})
 }
 
-func never(*cluster.Topology) bool { return false }
+func (rd *round) checkTopology(t *cluster.Topology) error {
+	switch {
+	case t.Cells.Round != rd.number:
+		return errOrphaned
+	case !retention.SpellAlike(t, rd.planned):
+		return errors.New("the retention rules changed meanwhile")
+	}
+	return nil
+}
+
+func (r *Regrouper) fail(ctx context.Context, t *cluster.Topology, why error) error {
+	return r.end(ctx, t, func(*cluster.Topology) error { return why })
+}
 
 // endOrphan ends a round whose runner is gone. It has failed, unless an override has lost an end that some group has acted on.
 func (r *Regrouper) endOrphan(ctx context.Context, t *cluster.Topology) error {
 	number := t.Cells.Round
 	if !cluster.Leapt(number, t.Version) {
-		return r.end(ctx, t, never)
+		return r.fail(ctx, t, errOrphaned)
 	}
 	settled, err := r.settle(ctx, t.GroupIDs()[1:])
 	if err != nil {
 		return err
 	}
-	return r.end(ctx, t, func(*cluster.Topology) bool { return settled.Generation == number })
+	if settled.Generation == number {
+		return r.end(ctx, t, func(*cluster.Topology) error { return nil })
+	}
+	return r.fail(ctx, t, errOrphaned)
 }
 
 // end ends the round of a topology, if it is still under way and no override has come since.
-func (r *Regrouper) end(ctx context.Context, t *cluster.Topology, succeeds func(next *cluster.Topology) bool) error {
+func (r *Regrouper) end(ctx context.Context, t *cluster.Topology, failure func(next *cluster.Topology) error) error {
 	return r.edit(ctx, func(next *cluster.Topology) {
 		if next.Cells.Round != t.Cells.Round || cluster.Leapt(t.Version, next.Version) {
 			return
 		}
-		if succeeds(next) {
-			next.Cells.Placement = next.Cells.Next
+		if err := failure(next); err != nil {
+			next.Cells.Failure = fmt.Sprintf("%.400s", err)
+		} else {
+			next.Cells.Placement, next.Cells.Failure = next.Cells.Next, ""
 		}
 		next.Cells.Round, next.Cells.Next = 0, nil
 	})
