@@ -10,8 +10,9 @@ import (
 	"github.com/shardline/shardline/internal/model/chart"
 )
 
-// compactChunkBytes is where a chunk of a compact answer ends. A refresh is one chunk.
-const compactChunkBytes = 256 << 10
+// compactChunkBytes is where a chunk of a compact answer ends. A dashboard of 200 series is one chunk, and so states its
+// length. A client then takes it in a few reads, where HTTP's chunks cost it several for each piece.
+const compactChunkBytes = 1536 << 10
 
 // parseCompact completes a request that will be answered in a format.
 func (in *chartJSON) parseCompact(req *chart.Request, format string) error {
@@ -47,7 +48,7 @@ type compactSource struct {
 	answer  *chart.Answer
 }
 
-// newCompactSource sets the length of an answer that is one chunk, which saves a write.
+// newCompactSource sets the length of an answer that is one chunk.
 func newCompactSource(h http.Header, in *chartJSON, req *chart.Request, answer *chart.Answer) *compactSource {
 	basis := chart.Basis{
 		Snapshot: answer.Snapshot, Start: answer.Start, End: answer.End, Step: answer.Step,
