@@ -15,8 +15,8 @@ import (
 	"github.com/shardline/shardline/internal/base/tuning"
 )
 
-// Gate shares out a resource in short turns. Of the classes that wait, the one that holds least goes next, and equals
-// take turns. Within a class it is the address and then the flow that holds least, and then the oldest query. So a flood
+// Gate shares out a resource in short turns. Of the classes that wait, the one that has lately used least goes next: see
+// usage. Within a class it is the address and then the flow that holds least, and then the oldest query. So a flood
 // delays only its own kind, and a query that has begun is finished before newer ones are started.
 //
 // A turn cannot be interrupted. So while all turns are long ones, a class that has none may take one beyond the capacity.
@@ -33,13 +33,12 @@ type Gate struct {
 	waiting   []*flow                    // those with waiters
 	waiters   int
 	classes   [admission.Classes]share
-	turns     int           // ever
+	usage usage
 	filledAt  time.Duration // when the latest turn within the capacity began
 }
 
 type share struct {
 	held     int64
-	lastTurn int
 	askers   int // that hold or wait
 }
 
@@ -147,8 +146,8 @@ func (g *Gate) Release(key admission.Flow, size int64) {
 
 func (g *Gate) take(f *flow, size int64, now time.Duration) {
 	s := g.shareOf(f)
-	g.turns++
-	f.held, s.held, s.lastTurn, g.free = f.held+size, s.held+size, g.turns, g.free-size
+	g.account(now)
+	f.held, s.held, g.free = f.held+size, s.held+size, g.free-size
 	f.address.Amount += size
 	if g.free >= 0 {
 		g.filledAt = now
@@ -157,6 +156,7 @@ func (g *Gate) take(f *flow, size int64, now time.Duration) {
 
 func (g *Gate) giveBack(f *flow, size int64) {
 	s := g.shareOf(f)
+	g.account(g.rt.Now())
 	s.held, s.askers = s.held-size, s.askers-1
 	f.held, g.free = f.held-size, g.free+size
 	f.address.Amount -= size
@@ -197,13 +197,14 @@ func (g *Gate) grant() {
 }
 
 func (g *Gate) compare(a, b *flow) int {
-	x, y := g.shareOf(a), g.shareOf(b)
-	return cmp.Or(cmp.Compare(x.held, y.held), cmp.Compare(x.lastTurn, y.lastTurn), cmp.Compare(a.address.Amount, b.address.Amount),
+	return cmp.Or(cmp.Compare(g.usage.rank(a.class()), g.usage.rank(b.class())), cmp.Compare(a.address.Amount, b.address.Amount),
 		cmp.Compare(a.held, b.held), cmp.Compare(a.waiters[0].born, b.waiters[0].born))
 }
 
-// shareOf takes any class, as it is another node that names it.
-func (g *Gate) shareOf(f *flow) *share { return &g.classes[min(f.key.Class, admission.Classes-1)] }
+// class takes any, as it is another node that names it.
+func (f *flow) class() admission.Class { return min(f.key.Class, admission.Classes-1) }
+
+func (g *Gate) shareOf(f *flow) *share { return &g.classes[f.class()] }
 
 // Wait returns how long the latest waiters have waited, or zero if some is free. It takes no lock.
 func (g *Gate) Wait() time.Duration { return time.Duration(g.wait.Load()) }
