@@ -53,3 +53,24 @@ func TestAGateKnowsWhoseItsQueueIs(t *testing.T) {
 		}
 	})
 }
+
+func TestNoSizeStarvesAnother(t *testing.T) {
+	simulate(t, func(p *sim.Process) {
+		g, turns := gate.New(p, 2), map[admission.Class]int{}
+		for i := range 20 {
+			flow := admission.Flow{Class: admission.Class(i % 2 * (admission.Sizes - 1))}
+			p.Go(func() {
+				for p.Now() < 5*time.Second {
+					_ = g.Acquire(context.Background(), flow, p.Now(), 1)
+					p.Sleep(time.Millisecond)
+					turns[flow.Class]++
+					g.Release(flow, 1)
+				}
+			})
+		}
+		p.Sleep(6 * time.Second)
+		if small, large := turns[0], turns[admission.Sizes-1]; 2*small < 3*large || small > 3*large {
+			t.Errorf("the smallest class had %d turns, and the largest %d", small, large)
+		}
+	})
+}

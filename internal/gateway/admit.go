@@ -25,11 +25,10 @@ func (gw *Gateway) queue(class admission.Class) time.Duration {
 	return gw.peers.Queue(uint8(class), int(cmp.Or(gw.rounds[class].Load(), usualRounds)))
 }
 
-// admit opens the snapshot and waits for the query's turn, or refuses it.
+// admit waits for the query's turn and opens its snapshot, or refuses it.
 //
-// A flood would spend the cluster on planning queries only to refuse them. So a query queues before it is planned,
-// at the cost that requests like it have had. It holds nothing while it reads its cut, and if a fail-over holds it
-// up there, its wait for a turn begins afterwards.
+// A flood would spend the cluster on planning queries only to refuse them. So a query queues before it sends any
+// message, at the cost that requests like it have had.
 func (q *query) admit(ctx context.Context) error {
 	q.kind = kindOf(q)
 	if q.mayBeFar() {
@@ -40,18 +39,15 @@ func (q *query) admit(ctx context.Context) error {
 	if q.cost.Bytes == 0 && q.draws() {
 		q.cost.Bytes = q.drawnBytes()
 	}
-	req := q.asking()
-	if err := q.limiter().Check(req); err != nil {
-		return q.refusal(err)
-	}
-	if err := q.openSnapshot(ctx); err != nil {
+	if err := q.enter(ctx, q.asking()); err != nil {
 		return err
 	}
-	if now := q.gw.rt.Now(); now-q.began > q.timeout()/tuning.WaitShare/2 {
-		q.limiter().HeldUp(q.began)
-		req.Began = now
+	began := q.gw.cutReads.begin()
+	err := q.openSnapshot(ctx)
+	if q.gw.cutReads.end() {
+		q.limiter().HeldUp(began)
 	}
-	return q.enter(ctx, req)
+	return err
 }
 
 func (q *query) enter(ctx context.Context, req limiter.Request) (err error) {

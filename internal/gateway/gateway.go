@@ -82,6 +82,7 @@ type Gateway struct {
 	queries             atomic.Int64                    // open at this gateway
 	rounds              [admission.Classes]atomic.Int64 // of the latest query of each class
 
+	cutReads  cutReads
 	scoutings atomic.Int64 // since it last fetched lists of its own
 }
 
@@ -100,9 +101,11 @@ func New(cfg Config) *Gateway {
 		costs:   newCosts(),
 		limiter: limiter.New(cfg.Runtime, time.Duration(cfg.Cores)*tuning.OpeningLimit, memory.Share{Most: cfg.MemoryBytes, Spare: cfg.Spare}),
 	}
-	gw.limiter.Queue, gw.limiter.Faltering = gw.queue, gw.peers.Faltering
+	gw.cutReads.rt, gw.cutReads.peers = gw.rt, gw.peers
+	gw.limiter.Blind = func() bool { return gw.peers.Lag() > tuning.PingAfter }
+	gw.limiter.Queue, gw.limiter.Faltering = gw.queue, func() bool { return gw.peers.Faltering() || gw.cutReads.stuck() }
 	gw.farLimiter = limiter.New(cfg.Runtime, time.Duration(cfg.Cores)*tuning.OpeningLimit, memory.Share{Most: cfg.MemoryBytes / farShare, Spare: cfg.Spare})
-	gw.farLimiter.Queue, gw.farLimiter.Faltering = gw.queue, func() bool { return gw.peers.Faltering() || cfg.StoreFails != nil && cfg.StoreFails() }
+	gw.farLimiter.Queue, gw.farLimiter.Faltering = gw.queue, func() bool { return gw.limiter.Faltering() || cfg.StoreFails != nil && cfg.StoreFails() }
 	gw.metrics = newMetrics(cfg.Metrics, gw)
 	gw.labels = labels.New(labels.Config{
 		Runtime: cfg.Runtime, Net: cfg.Net, Endpoint: cfg.Endpoint, Topology: cfg.Control.Topology,

@@ -80,7 +80,9 @@ type testNode struct {
 	unsealed bool          // it has yet to apply the seal that stored.kept comes of
 }
 
-func newWorld(seed uint64, nodes, groups int) *world {
+func newWorld(seed uint64, nodes, groups int) *world { return newWorldOfCores(seed, nodes, groups, 2) }
+
+func newWorldOfCores(seed uint64, nodes, groups, cores int) *world {
 	w := &world{
 		World: sim.NewWorld(seed), rng: rand.New(rand.NewPCG(seed, 1)), topo: &cluster.Topology{ClusterID: 77, ClusterVersion: cluster.NewestVersion},
 		files: map[cluster.FileID]*slice.File{}, lost: map[cluster.FileID]bool{},
@@ -91,9 +93,9 @@ func newWorld(seed uint64, nodes, groups int) *world {
 		n := &testNode{w: w, id: cluster.NodeID(i + 1), process: w.NewProcess()}
 		n.endpoint = w.net.Attach(n.id, n.process)
 		endpoint, caches := wire.NewEndpoint(n.process, n.endpoint), cache.New(n.process, n.endpoint, pace.New(n.process, nil, nil), 96<<20)
-		peers := liveness.New(liveness.Config{Runtime: n.process, Net: n.endpoint, Cores: 2, Load: endpoint.Load})
+		peers := liveness.New(liveness.Config{Runtime: n.process, Net: n.endpoint, Cores: cores, Load: endpoint.Load})
 		n.worker = worker.New(worker.Config{
-			Runtime: n.process, Net: n.endpoint, Endpoint: endpoint, Topology: n.Topology, Home: n, Store: testStore{n}, Sides: lostSides{w}, Caches: caches, Peers: peers, Cores: 2,
+			Runtime: n.process, Net: n.endpoint, Endpoint: endpoint, Topology: n.Topology, Home: n, Store: testStore{n}, Sides: lostSides{w}, Caches: caches, Peers: peers, Cores: cores,
 			Bug: func(err error, stack []byte) {
 				if !n.buggy {
 					w.Failf("%v\n%s", err, stack)
@@ -101,7 +103,7 @@ func newWorld(seed uint64, nodes, groups int) *world {
 			},
 		})
 		n.gateway = New(Config{
-			Runtime: n.process, Net: n.endpoint, Endpoint: endpoint, Control: n, Home: n, Caches: caches, MemoryBytes: 160 << 20, Cores: 2,
+			Runtime: n.process, Net: n.endpoint, Endpoint: endpoint, Control: n, Home: n, Caches: caches, MemoryBytes: 160 << 20, Cores: cores,
 			Scatter: scatter.New(n.process, peers),
 		})
 		w.nodes, w.topo.Nodes = append(w.nodes, n), append(w.topo.Nodes, cluster.Node{ID: n.id})

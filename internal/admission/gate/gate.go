@@ -33,13 +33,13 @@ type Gate struct {
 	waiting   []*flow                    // those with waiters
 	waiters   int
 	classes   [admission.Classes]share
-	usage usage
+	usage     usage
 	filledAt  time.Duration // when the latest turn within the capacity began
 }
 
 type share struct {
-	held     int64
-	askers   int // that hold or wait
+	held   int64
+	askers int // that hold or wait
 }
 
 type flow struct {

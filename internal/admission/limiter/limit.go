@@ -13,6 +13,23 @@ import (
 // nodes and fail-overs make a request long without making it queue. A limit lets at least one request run. Where one
 // at each gateway is too many, Limiter.Queue holds them back.
 
+// firstWave is how many requests of a class start before any has shown what they cost: see Limiter.Blind.
+const firstWave = few + 1
+
+// open is for a request that comes. A calm class lets a burst in at once, if it would hear of a queue in time.
+func (c *class) open(p *Permit, now time.Duration) {
+	opening := c.opening
+	if p.l.Blind != nil && p.l.Blind() {
+		opening = min(opening, firstWave*p.req.Cost.Work())
+	}
+	if c.limit == c.opening { // no request has earned that
+		c.limit = opening
+	}
+	if c.waiters == 0 && now-c.lateAt > tuning.Calm && !c.overloaded(now) {
+		c.limit, c.met = max(c.limit, opening), 0
+	}
+}
+
 // target returns how long a request may wait behind others.
 func (c *class) target(cost admission.Cost) time.Duration {
 	together := max(1, float64(c.limit)/float64(cost.Work()))

@@ -63,6 +63,9 @@ type Limiter struct {
 	// Faltering, if set, reports whether running requests may hang on a fault that they have not noticed. It must not wait.
 	// Set it before the first request.
 	Faltering func() bool
+	// Blind, if set, reports whether messages are so slow that a whole flood could start before any queue is heard of.
+	// It must not wait. Set it before the first request.
+	Blind func() bool
 
 	rt sched.Runtime
 

@@ -1,10 +1,12 @@
 package limiter
 
 import (
+	"cmp"
 	"context"
 	"time"
 
 	"github.com/shardline/shardline/internal/admission"
+	"github.com/shardline/shardline/internal/base/tuning"
 )
 
 // Permit is a running request's place and memory. Its methods are safe for concurrent use, and those that give
@@ -74,10 +76,14 @@ func (p *Permit) update(f func()) {
 
 // Change is for a request that has found out what it costs. If it has become of another class or its memory does not
 // fit, it queues again, keeping its age, and calls beforeLongWait if many are before it. After an error it holds nothing.
+// Once its time to wait is up it stays in its class, as a refusal would come late, and waste what it has cost.
 func (p *Permit) Change(ctx context.Context, cost admission.Cost, beforeLongWait func()) error {
 	kept := false
 	p.update(func() {
 		p.setBytes(0)
+		if now := p.l.rt.Now(); p.running && now > p.req.Began+p.req.Timeout/tuning.WaitShare && !p.l.outage(now) {
+			cost.Size = cmp.Or(p.req.Cost.Size, p.req.Cost.Work())
+		}
 		kept = p.running && cost.Class() == p.Class() && p.fits(cost.Bytes) && p.fitsClient(cost.Bytes)
 		p.setRunning(false)
 		if p.stalled {

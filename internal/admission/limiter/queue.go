@@ -106,9 +106,7 @@ func (c *class) bearable(age time.Duration) time.Duration {
 }
 
 func (c *class) enqueue(p *Permit, now time.Duration) {
-	if c.waiters == 0 && now-c.lateAt > tuning.Calm && !c.overloaded(now) {
-		c.limit, c.met = max(c.limit, c.opening), 0
-	}
+	c.open(p, now)
 	f := p.line
 	if !f.waits() {
 		c.lines = append(c.lines, f)

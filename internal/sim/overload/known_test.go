@@ -50,20 +50,6 @@ func (o outcome) failed() bool     { return o.status >= 300 }
 func (o outcome) late() bool       { return o.took > time.Second }
 func (o outcome) overloaded() bool { return strings.Contains(o.text, `"code":"overloaded"`) }
 
-// Messages are most of the work, and each gateway sees little of the flood.
-func TestAFloodThroughManyGatewaysIsRefusedEarly(t *testing.T) {
-	expectBug(t, "k16_k37_flood_ends_in_timeouts", 12, 12, func(r *rig) error {
-		r.loadHistory()
-		for _, c := range r.cores {
-			c.Message = 20 * time.Millisecond
-		}
-		r.Must(r.send(3*time.Second, 5, r.dashboard).failures())
-		return r.send(8*time.Second, 300, r.dashboard).wantNone("failed, and not by an early refusal", func(o outcome) bool {
-			return o.failed() && (o.late() || !o.overloaded())
-		})
-	})
-}
-
 func TestAFloodsFirstWaveHoldsUpNoBystander(t *testing.T) {
 	expectBug(t, "k24_k26_first_wave", 12, 24, firstWave(agentWrites(40)))
 }

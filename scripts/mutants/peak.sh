@@ -1,0 +1,6 @@
+# shellcheck shell=bash
+# Short charts in a burst, and the first wave of a flood.
+mutant equal-turns admission/gate/gate.go 'cmp.Compare(g.usage.rank(a.class()), g.usage.rank(b.class()))' 'cmp.Compare(g.shareOf(a).held, g.shareOf(b).held)' ./internal/gateway -run ShortChartsPass
+mutant small-starves-large admission/gate/usage.go 'return u.shares[c] + handicap' 'return handicap' ./internal/admission -run NoSizeStarves
+mutant blind-opening admission/limiter/limit.go 'firstWave = few + 1' 'firstWave = 1000' ./internal/sim/overload -run LittleOfAFlood
+mutant stuck-cut-is-overload gateway/cutreads.go 'c.open.Load() > 0 &&' 'c.open.Load() < 0 &&' ./internal/gateway -run HeldUpByAFailOver
