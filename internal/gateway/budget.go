@@ -10,6 +10,7 @@ import (
 const (
 	scratchBytes = 32        // for each chart point of the series that a core is working on
 	gapAllowance = 256 << 10 // gaps in one answer, though each series may have as many as it has points
+	everyGap     = math.MaxInt32
 )
 
 // class names a kind of query in the metrics.
@@ -47,7 +48,7 @@ type chartBill struct {
 // price completes the groups' bills and the spec's gap limit.
 func (q *query) price(groups []*groupPlan) chartBill {
 	total := sumBills(groups)
-	if q.spec.GapNanos > 0 {
+	if q.spec.GapNanos > 0 && q.spec.MaxGaps != everyGap {
 		q.spec.MaxGaps = mostGaps(total.Series, q.spec.Points)
 	}
 	var gaps, longest int64
@@ -66,7 +67,23 @@ func (q *query) price(groups []*groupPlan) chartBill {
 	return b
 }
 
-// mostGaps returns how many gaps each series of a chart may have.
+// allowEveryGap lifts the limit on gaps, which only reading can check, if the budget has room for as many as there can be.
+// It adds them to the chart's final bill.
+func (q *query) allowEveryGap(groups []*groupPlan, bill *wire.Bill) {
+	if q.spec.GapNanos == 0 {
+		return
+	}
+	limited := q.price(groups).Bytes
+	limit := q.spec.MaxGaps
+	q.spec.MaxGaps = everyGap
+	if more := q.price(groups).Bytes - limited; bill.Bytes+more <= chart.BudgetBytes {
+		bill.Bytes += more
+	} else {
+		q.spec.MaxGaps = limit
+	}
+}
+
+// mostGaps returns how many gaps each series of any chart may have.
 func mostGaps(series int64, points int) int {
 	return max(min(points, math.MaxInt32), gapAllowance/int(max(1, series)))
 }

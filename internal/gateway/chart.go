@@ -79,6 +79,7 @@ func (q *query) chart(ctx context.Context) (*chart.Answer, error) {
 		}
 		return nil, err
 	}
+	q.allowEveryGap(groups, &bill)
 	spare := spareBytes(bill, q.spec.Method)
 	margins := q.chooseSketches(groups, min(mostMarginBytes, chart.BudgetBytes-bill.Bytes-spare))
 	cost := chartCost(likely(bill, groups), q.spec.Points, max(bill.Bytes+spare+margins, wire.SeriesBytes))

@@ -115,18 +115,34 @@ func TestWhatARefusalProposesFits(t *testing.T) {
 	})
 }
 
-func TestGapsAreRefusedBeforeReading(t *testing.T) {
-	w := newWorld(1, 3, 1)
-	times := make([]int64, gapAllowance+10)
+// chartAllGaps charts a series that has so many gaps.
+func chartAllGaps(t *testing.T, gaps int) (w *world, refusal error) {
+	t.Helper()
+	w = newWorld(1, 3, 1)
+	times := make([]int64, gaps+1)
 	for i := range times {
 		times[i] = int64(2*i + 1)
 	}
 	w.add("a", times, make([]float64, len(times)), func(int) int { return 0 }, func(int) []cluster.NodeID { return w.someNodes() })
-	req, refusal := request("a", 100), error(nil)
+	req := request("a", 100)
 	req.GapNanos = 1
 	w.run(t, func() { _, _, refusal = w.nodes[0].chart(req) })
+	return w, refusal
+}
+
+func TestGapsThatFitTheBudgetAreNeverRefused(t *testing.T) {
+	if _, err := chartAllGaps(t, 1_000_000); err != nil {
+		t.Error(err)
+	}
+}
+
+func TestGapsAreRefusedBeforeReading(t *testing.T) {
+	w, refusal := chartAllGaps(t, 1<<20)
+	if !cluster.Is(refusal, cluster.OverBudget) {
+		t.Fatalf("got %v", refusal)
+	}
 	var broken error
-	if refusal != nil && w.sliceReads > 0 {
+	if w.sliceReads > 0 {
 		broken = fmt.Errorf("after %d reads: %w", w.sliceReads, refusal)
 	}
 	knownbug.Expect(t, "known_k29_budget_not_kept", broken)
