@@ -1,0 +1,123 @@
+package state
+
+import (
+	"fmt"
+	"math"
+	"slices"
+	"testing"
+
+	"github.com/shardline/shardline/internal/format/batch"
+	"github.com/shardline/shardline/internal/format/manifest"
+	"github.com/shardline/shardline/internal/model/cluster"
+	"github.com/shardline/shardline/internal/model/selector"
+	"github.com/shardline/shardline/internal/model/series"
+)
+
+const rowDevices, rowFields = 3, 12
+
+// rowPart has a point of each field from one on. Its value is the field's number.
+func rowPart(from int, as series.Type, t int64) batch.Part {
+	var b batch.Builder
+	for d := range rowDevices {
+		for field := from; field < rowFields; field++ {
+			name := series.Series{Name: fmt.Sprint(field), Device: series.NewDevice(map[string]string{"id": fmt.Sprint(d)})}
+			b.AddTyped(name, as, []int64{t}, []float64{float64(field)}, 1)
+		}
+	}
+	return b.Split(1)[0]
+}
+
+// withRows returns a state whose devices' fields 0 have the lowest IDs.
+func withRows() script {
+	s := script{New(0)}
+	s.LogsRows.Store(true)
+	names := namesOf(rowPart(0, series.Float, 0))
+	s.apply(&Begin{Define: slices.Concat([]series.Series{names[0], names[rowFields], names[2*rowFields]}, names)}, nil)
+	return s
+}
+
+// logged returns what a leader would log for a part.
+func (s script) logged(t *testing.T, part batch.Part) []byte {
+	t.Helper()
+	l, err := s.Lookups(part.Data, nil)
+	if err != nil || l.rows != s.LogsRows.Load() {
+		t.Fatalf("the entry has rows: %v, %v", l != nil && l.rows, err)
+	}
+	return l.Encode(l.Write(WriteID{Low: s.Applied}, nil), part.Data)
+}
+
+func (s script) commit(entry []byte) *Result { return s.Apply(s.Applied+1, 1, entry).(*Result) }
+
+func (s script) views(t *testing.T, index uint64) ([]View, *Unsealing) {
+	t.Helper()
+	reading, unsealing, err := s.Read(index, &Selection{Selectors: []selector.Selector{{}}, Last: math.MaxInt64})
+	if err != nil || len(reading.Views) == 0 {
+		t.Fatalf("no series were read: %v", err)
+	}
+	return reading.Views, unsealing
+}
+
+func TestNoRowIsLoggedUntilThatIsAllowed(t *testing.T) {
+	s := withRows()
+	s.LogsRows.Store(false)
+	s.commit(s.logged(t, rowPart(0, series.Float, 1)))
+	if s.index.series[0].device.roster.rows.Bytes() > 0 || s.HeadPoints != rowDevices*rowFields {
+		t.Errorf("%d points are stored, or some in rows", s.HeadPoints)
+	}
+}
+
+func TestRowsKeepTheirSeriesWhenAnotherIsForgotten(t *testing.T) {
+	s := withRows()
+	s.commit(s.logged(t, rowPart(1, series.Float, 1)))
+	underWay := s.logged(t, rowPart(1, series.Float, 2))
+	s.apply(&Begin{Seal: true}, nil)
+	job := s.Applied
+	s.PlanSeal()
+	s.apply(&Forget{Series: []uint32{0}}, nil)
+	if !s.commit(underWay).Stale || !s.apply(&Seal{Job: job}, nil).Stale {
+		t.Fatal("an entry went by the former places")
+	}
+	s.commit(s.logged(t, rowPart(1, series.Float, 3)))
+	views, _ := s.views(t, s.Applied)
+	for _, view := range views {
+		if !slices.Equal(view.T, []int64{1, 3}) || fmt.Sprint(view.V[0]) != view.Series.Name || view.V[1] != view.V[0] {
+			t.Errorf("%v has %v at %v", view.Series, view.V, view.T)
+		}
+	}
+}
+
+func TestSealedRowsKeepTheirIndexesWhenASeriesIsForgotten(t *testing.T) {
+	s := withRows()
+	s.commit(s.logged(t, rowPart(1, series.Float, 2)))
+	between := s.Applied
+	s.commit(s.logged(t, rowPart(1, series.Float, 1)))
+	s.apply(&Begin{Seal: true}, nil)
+	var columns []Column
+	_ = s.EachUnsealed(s.Applied, func(c Column) error {
+		columns = append(columns, Column{c.Series, slices.Clone(c.T), slices.Clone(c.V)})
+		return nil
+	})
+	w := world{files: map[cluster.FileID]map[uint32]manifest.Points{}}
+	s.apply(&Seal{Job: s.Applied, Files: w.build(s.Applied, columns)}, nil)
+	s.apply(&Forget{Series: []uint32{0}}, nil)
+	_, unsealing := s.views(t, between)
+	wrong := func(m mask) bool { return !slices.Equal(m.visible, []bool{false, true}) }
+	if len(unsealing.masks) != rowDevices*(rowFields-1) || slices.ContainsFunc(unsealing.masks, wrong) {
+		t.Errorf("the earlier snapshot sees %v", unsealing.masks)
+	}
+}
+
+func TestRowsChangeTypesAsColumnsDo(t *testing.T) {
+	s := withRows()
+	for at, step := range []struct{ written, want series.Type }{
+		{series.Integer, series.Integer}, {series.Integer, series.Integer}, {series.Float, series.Float}, {series.Integer, series.Float},
+	} {
+		s.commit(s.logged(t, rowPart(0, step.written, int64(at))))
+		views, _ := s.views(t, s.Applied)
+		for _, view := range views {
+			if view.Type != step.want || len(view.T) != at+1 {
+				t.Fatalf("after write %d, %v is a %v with %d points", at, view.Series, view.Type, len(view.T))
+			}
+		}
+	}
+}

@@ -1,0 +1,16 @@
+# shellcheck shell=bash
+# Rows of devices, the sets of a file's times, and loans between heads.
+rows=(./internal/storage/state -run 'Row|PlainModel')
+lists=(./internal/storage/head -run Rows)
+mutant rows-version storage/state/rowlog.go '!sh.makesRows || ' '' "${rows[@]}"
+mutant rows-repeats storage/state/rowlog.go 'col.Repeats || ' '' "${rows[@]}"
+mutant rows-sealed storage/state/rows.go 'sv.judgesAny(ordinal, ordinal+uint32(st.points)) ||' '' "${rows[@]}"
+mutant rows-stored storage/state/rows.go 'len(s.stored) > 0 ||' '' "${rows[@]}"
+mutant rows-expired storage/state/rows.go 'first >= s.latestCutoff &&' '' "${rows[@]}"
+mutant rows-types storage/state/rows.go '&& string(st.kinds) == string(ro.kinds[:len(st.kinds)])' '' "${rows[@]}"
+mutant rows-places storage/state/write.go 'w.Rows || ' '!w.Rows && ' "${rows[@]}"
+mutant rows-dissolved storage/state/rows.go 'd.roster.rows.Bytes() > 0' 'false' "${rows[@]}"
+mutant rows-tally-forgotten storage/state/sealplan.go 'lastForget < a.Job' 'true' "${rows[@]}"
+mutant rows-tally-order storage/head/tally.go 'r.first <= previous.last' 'false' "${lists[@]}"
+mutant rows-loose storage/head/rows.go '!rs.loose.mayHave(span{first, last}) &&' '' "${lists[@]}"
+mutant loan-when-full storage/home/loan.go 'all.bytes >= all.limit' 'all.limit == 0' ./internal/storage/home -run Loans
