@@ -247,7 +247,7 @@ func (l *lane) finish(p *Post, stored bool, now time.Duration) {
 		l.present.fade(now)
 		l.present.span = max(presentSpan, took)
 		l.present.add(p.work(), now)
-		if l.stored.add(p.work(), now); took < l.quickest || took > time.Second && p.away && l.awayWork < 2*l.least() && l.limit(0, now) < l.least() {
+		if l.stored.add(p.work(), now); took < l.quickest || p.away && l.heldBackInVain(now) {
 			l.quickest = took
 		}
 	case p.away && took >= timeout:
@@ -308,4 +308,9 @@ func (l *lane) sweep(now time.Duration, turnAway func(*Post, error)) {
 		}
 		return true
 	})
+}
+
+// heldBackInVain reports whether all writes are slow, although little is in the cluster.
+func (l *lane) heldBackInVain(now time.Duration) bool {
+	return l.took > time.Second && now-l.promptAt > timeout && max(l.awayWork, l.limit(0, now)) < l.opening/2
 }
