@@ -48,6 +48,16 @@ func (r *Reader) ReadTimesAhead(first, last int64) bool {
 	return true
 }
 
+// ReadRanksAhead starts reading the leaves that probably hold some times, in a run with a tier.
+func (r *Reader) ReadRanksAhead(times []int64) {
+	for _, t := range times {
+		if r.run.file.src != nil && len(times) > 1 && t > r.run.first && t <= r.run.last {
+			leaf := r.guessLeaf(t)
+			r.ReadAhead(0, max(leaf-1, 0)*LeafLen, min((leaf+2)*LeafLen, r.run.n))
+		}
+	}
+}
+
 // ReadSieveAhead starts reading the pages of a sieve for the points [i, j), the rest of the tier, and the leaves of
 // the run's first lead points. Those are one read if little lies between them.
 func (r *Run) ReadSieveAhead(s *Sieve, i, j, lead int) {

@@ -67,6 +67,23 @@ func (p *Part) readAhead(edges []int, misses float64) {
 	}
 }
 
+// edgesAhead is how many edges have their leaves read together.
+const edgesAhead = 64
+
+// readEdgesAhead starts reading the leaves at some edges that are ranks, where those are not streamed.
+func (p *Part) readEdgesAhead(edges []int) {
+	for _, edge := range edges {
+		if edge <= 0 || edge >= p.n {
+			continue
+		}
+		g := p.groupOf(edge)
+		if s := &g.sources[0]; len(g.sources) == 1 && s.tall && !s.streamed {
+			i := s.from + edge - g.start
+			s.open().ReadAhead(0, max(i-1, 0), i+1)
+		}
+	}
+}
+
 // pacer notices that a walk opens so many leaves that streaming the rest is cheaper.
 type pacer struct {
 	begun  bool

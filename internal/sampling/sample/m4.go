@@ -24,7 +24,7 @@ func (p *Part) AppendM4(dst []Point, edges []int) (all []Point) {
 	if len(edges) < 3 || !suitsSkim(edges, minSkimM4, maxScan) {
 		skimAt = 0
 	}
-	for len(edges) > 1 {
+	for unread := edges; len(edges) > 1; {
 		if len(edges) <= skimAt {
 			var n int
 			all, n = p.skimM4(all, edges)
@@ -33,6 +33,11 @@ func (p *Part) AppendM4(dst []Point, edges []int) (all []Point) {
 		}
 		n := smallBuckets(edges[:min(len(edges), len(edges)-skimAt+1)])
 		if n == 0 {
+			if unread = unread[max(0, len(unread)-len(edges)):]; len(edges)-len(unread) < edgesAhead/2 {
+				some := min(edgesAhead, len(unread))
+				p.readEdgesAhead(unread[:some])
+				unread = unread[some:]
+			}
 			p.prefetchLater(edges[min(3, len(edges)-1)] - 1)
 			e := p.extremes(edges[0], edges[1])
 			if e.low.T > e.high.T {

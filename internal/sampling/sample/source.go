@@ -86,8 +86,14 @@ func (s *source) addRanks(ranks []int, times []int64, scratch []int) {
 		for k, t := range times {
 			scratch[k] = s.rank(t)
 		}
-	} else if len(times) > 0 {
+	} else if len(times) > 0 && (s.streamed || s.run.Even() || !s.run.HasTier()) {
 		must(s.open().Ranks(scratch, times))
+	} else {
+		for k := 0; k < len(times); k += edgesAhead {
+			end := min(k+edgesAhead, len(times))
+			s.open().ReadRanksAhead(times[k:end])
+			must(s.open().Ranks(scratch[k:end], times[k:end]))
+		}
 	}
 	for k, rank := range scratch {
 		ranks[k] += min(max(rank, s.from), s.to) - s.from
@@ -148,9 +154,11 @@ func (s *source) readLeaves(i, j int) bool {
 	if i > s.missedTo+slice.LeafLen {
 		s.missed++
 	}
-	// The writer's trial charts may have been unlike this one.
+	// The writer's trial charts may have been unlike this one. So the rest is read whole once the misses come too thick, or
+	// have cost as much as that would.
 	s.missedTo = j
-	if float64(s.missed-patientMisses)*s.missBytes() > float64(j-s.from)*s.run.LeafBytesPerPoint() {
+	worth := s.missBytes() / s.run.LeafBytesPerPoint() // of a miss, in points
+	if float64(s.missed-patientMisses)*worth > float64(j-s.from) || float64(s.missed-1)*worth > float64(s.to-j) {
 		s.open().ReadAhead(0, i, max(j, s.to))
 	} else {
 		s.open().ReadStrayAhead(i, j)

@@ -17,7 +17,7 @@ const (
 )
 
 // async reads by Linux's asynchronous I/O. A thread that waits in a read costs several context switches, which are
-// more CPU than the read itself. Here a goroutine waits instead, and Go's poller learns of many ends at once.
+// more CPU than the read itself. Here none waits, and Go's poller learns of many ends at once.
 type async struct {
 	context uintptr
 	ended   int // an eventfd
@@ -26,13 +26,15 @@ type async struct {
 }
 
 type asyncTrip struct {
-	number  int
-	blocks  [tripReads]iocb
-	list    [tripReads]*iocb
-	got     [tripReads]atomic.Int64
-	vectors []unix.Iovec
-	left    atomic.Int32
-	ended   chan struct{}
+	number   int
+	blocks   [tripReads]iocb
+	list     [tripReads]*iocb
+	got      [tripReads]atomic.Int64
+	vectors  []unix.Iovec
+	left     atomic.Int32
+	handles  []*handle
+	requests []*request
+	then     func()
 }
 
 // iocb and ioEvent are those of <linux/aio_abi.h>, on a little-endian processor.
@@ -68,59 +70,94 @@ var processAsync = sync.OnceValue(func() *async {
 		return nil
 	}
 	for k := range a.trips {
-		a.trips[k].number, a.trips[k].ended = k, make(chan struct{}, 1)
+		a.trips[k].number = k
 		a.idle <- &a.trips[k]
 	}
 	go func() { _ = poller.Read(func(uintptr) bool { a.reap(); return false }) }() // for as long as the process lives
 	return a
 })
 
-// reap wakes the goroutines whose reads have ended. It never waits.
-func (a *async) reap() {
-	var events [asyncDepth]ioEvent
-	n, _, errno := unix.RawSyscall6(unix.SYS_IO_GETEVENTS, a.context, 0, asyncDepth,
-		uintptr(unsafe.Pointer(&events)), uintptr(unsafe.Pointer(new(unix.Timespec))), 0)
-	for k := 0; errno == 0 && k < int(n); k++ {
-		t := &a.trips[events[k].data/tripReads]
-		t.got[events[k].data%tripReads].Store(events[k].result)
-		if t.left.Add(-1) == 0 {
-			t.ended <- struct{}{}
-		}
+// poll lets a busy node notice the reads that have ended. Go asks its poller only when a processor is idle, or every 10 ms.
+func poll() {
+	if a := processAsync(); a != nil && len(a.idle) < len(a.trips) {
+		a.reap()
 	}
 }
 
-// readTogether does what it can of a trip's requests in one system call, and marks those as done. It declines
-// whatever would make the thread wait.
-func (d *disk) readTogether(requests []request) {
-	var handles [tripReads]*handle
-	var taken [tripReads]*request
-	n := 0
+// reap ends the trips whose reads have. It never waits.
+func (a *async) reap() {
+	var events [tripReads]ioEvent
+	for more := true; more; {
+		n, _, errno := unix.RawSyscall6(unix.SYS_IO_GETEVENTS, a.context, 0, tripReads,
+			uintptr(unsafe.Pointer(&events)), uintptr(unsafe.Pointer(new(unix.Timespec))), 0)
+		for k := 0; errno == 0 && k < int(n); k++ {
+			t := &a.trips[events[k].data/tripReads]
+			t.got[events[k].data%tripReads].Store(events[k].result)
+			a.countDown(t, 1)
+		}
+		more = errno == 0 && n == tripReads
+	}
+}
+
+func (a *async) countDown(t *asyncTrip, by int) {
+	if t.left.Add(int32(-by)) > 0 {
+		return
+	}
+	for k, q := range t.requests {
+		q.done = t.got[k].Swap(0) >= int64(q.size)
+		t.handles[k].release()
+	}
+	clear(t.vectors)
+	clear(t.requests)
+	then := t.then
+	t.handles, t.requests, t.then = t.handles[:0], t.requests[:0], nil
+	a.idle <- t
+	then()
+}
+
+// readTogether starts what it can of a trip's requests in one system call, and declines whatever would make the thread
+// wait. Once those have ended it marks the ones that are done, and calls then, which must not wait.
+func (d *disk) readTogether(requests []request, then func()) {
+	var t *asyncTrip
 	for k := range requests {
 		q := &requests[k]
 		if q.read.file.remote != nil {
 			continue
 		}
 		h, err := d.open(handleKey{q.read.file, q.direct && !d.refuses.Load()})
-		switch {
-		case err != nil: // it is met again
-		case h.fd == vfs.InvalidFd || processAsync() == nil:
-			h.release()
-		default:
-			handles[n], taken[n] = h, q
-			n++
+		if err != nil { // it is met again
+			continue
 		}
+		if t == nil && h.fd != vfs.InvalidFd {
+			t = processAsync().take()
+		}
+		if t == nil {
+			h.release()
+			break
+		}
+		t.handles, t.requests = append(t.handles, h), append(t.requests, q)
 	}
-	if n > 0 {
-		processAsync().read(handles[:n], taken[:n])
+	if t == nil {
+		then()
+		return
 	}
-	for _, h := range handles[:n] {
-		h.release()
-	}
+	t.then = then
+	processAsync().submit(t)
 }
 
-func (a *async) read(handles []*handle, requests []*request) {
-	t := <-a.idle
-	defer func() { a.idle <- t }()
+// take returns an idle trip, or nil.
+func (a *async) take() (t *asyncTrip) {
+	if a != nil {
+		select {
+		case t = <-a.idle:
+		default:
+		}
+	}
+	return t
+}
+
+func (a *async) submit(t *asyncTrip) {
+	handles, requests := t.handles, t.requests
 	t.vectors = t.vectors[:0]
 	for _, q := range requests {
 		for _, room := range q.rooms {
@@ -128,7 +165,6 @@ func (a *async) read(handles []*handle, requests []*request) {
 			t.vectors[len(t.vectors)-1].SetLen(len(room))
 		}
 	}
-	defer clear(t.vectors)
 	vectors := t.vectors
 	for k, q := range requests {
 		t.list[k] = &t.blocks[k]
@@ -138,15 +174,11 @@ func (a *async) read(handles []*handle, requests []*request) {
 		}
 		vectors = vectors[len(q.rooms):]
 	}
+	t.left.Store(int32(len(requests)) + 1)
 	// Telling Go of this call would wake its monitor, and hand the processor to another thread.
 	taken, _, errno := unix.RawSyscall(unix.SYS_IO_SUBMIT, a.context, uintptr(len(requests)), uintptr(unsafe.Pointer(&t.list)))
 	if errno != 0 {
-		return
+		taken = 0
 	}
-	if t.left.Add(int32(taken)) > 0 { // those that have ended already took it below zero
-		<-t.ended
-	}
-	for k, q := range requests[:taken] {
-		q.done = t.got[k].Load() >= int64(q.size)
-	}
+	a.countDown(t, 1+len(requests)-int(taken))
 }

@@ -52,6 +52,7 @@ func (b *Batch) Begin(ctx context.Context, task Batcher) { b.task, b.ctx = task,
 // Try runs a step, and reports whether it was put off. Whatever it has made is then of no use.
 func (b *Batch) Try(step func() error) (putOff bool, err error) {
 	err = step()
+	poll()
 	putOff, b.putOff, b.asked = b.putOff, false, b.asked[:0]
 	if putOff {
 		return true, nil

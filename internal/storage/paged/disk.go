@@ -113,6 +113,14 @@ func (d *disk) find(key handleKey) *handle {
 	return h
 }
 
+func (d *disk) isOpen(key handleKey) bool {
+	h := d.find(key)
+	if h != nil {
+		h.release()
+	}
+	return h != nil
+}
+
 // read puts size bytes from an offset into rooms, past the page cache if it may and can.
 func (d *disk) read(f *File, rooms [][]byte, from, size int, direct bool) error {
 	read := func(file vfs.File) error {

@@ -109,8 +109,8 @@ func (r *read) publish() {
 	r.file.publish(r.pieces)
 }
 
-// load does the reads of a trip that has its turn.
-func (p *Pager) load(ctx context.Context, t *trip) {
+// load does the reads of a trip that has its turn, and ends it. It may return before that.
+func (p *Pager) load(t *trip) {
 	requests, bytes := make([]request, 0, len(t.reads)), 0
 	for _, r := range t.reads {
 		if q, some := r.claim(); some {
@@ -118,10 +118,12 @@ func (p *Pager) load(ctx context.Context, t *trip) {
 		}
 	}
 	if len(requests) == 0 {
+		p.leave(t)
 		return
 	}
 	if q := &requests[0]; t.far {
-		q.read.err = p.store.timed(p.rt, q.size, func() error { return q.fetch(ctx) })
+		q.read.err = p.store.timed(p.rt, q.size, func() error { return q.fetch(t.ctx) })
+		p.leave(t)
 		return
 	}
 	t.began.Store(int64(p.rt.Now()) + 1)
@@ -131,7 +133,11 @@ func (p *Pager) load(ctx context.Context, t *trip) {
 	for k := range requests {
 		requests[k].direct = p.goesDirect(&requests[k])
 	}
-	p.disk.readTogether(requests)
+	p.disk.readTogether(requests, func() { p.loadRest(t, requests) })
+}
+
+// loadRest does the requests that could not go together, and ends the trip. It does not wait for that.
+func (p *Pager) loadRest(t *trip, requests []request) {
 	left, cost := requests[:0], int64(0)
 	for _, q := range requests {
 		if q.done {
@@ -143,9 +149,14 @@ func (p *Pager) load(ctx context.Context, t *trip) {
 	if cost > 0 {
 		p.ended(len(requests)-len(left), cost)
 	}
-	if len(left) > 0 {
-		p.loadApart(ctx, left)
+	if len(left) == 0 {
+		p.leave(t)
+		return
 	}
+	p.rt.Go(func() {
+		p.loadApart(t.ctx, left)
+		p.leave(t)
+	})
 }
 
 func (p *Pager) goesDirect(q *request) bool {

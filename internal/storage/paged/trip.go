@@ -3,9 +3,12 @@ package paged
 import (
 	"context"
 	"errors"
+	"slices"
 	"sync/atomic"
 	"time"
 
+	"github.com/shardline/shardline/internal/admission"
+	"github.com/shardline/shardline/internal/admission/gate"
 	"github.com/shardline/shardline/internal/base/sched"
 	"github.com/shardline/shardline/internal/format/slice"
 )
@@ -13,9 +16,11 @@ import (
 // longestTrip bounds a trip on a slow disk, as longestRead does on a quick one.
 const longestTrip = 10 * time.Millisecond
 
-// trip is reads that share a turn, a goroutine, a system call and a wake-up. Those cost several times what a read itself does.
+// trip is reads that share a turn, a system call and a wake-up. Those cost several times what a read itself does.
 type trip struct {
 	reads []*read
+	ctx   context.Context
+	flow  admission.Flow
 	far   bool // its one read goes to a store
 	cost  int64
 	busy  time.Duration
@@ -82,20 +87,41 @@ func (o *orders) send(t *trip) {
 	if o.cancel == nil {
 		o.ctx, o.cancel = p.rt.WithTimeout(o.ctx, 1000*time.Hour)
 	}
-	ctx, line := o.ctx, p.gate
-	if t.far {
-		line = p.store.gate
-	}
-	flow, born := o.task.Place()
+	var born time.Duration
+	t.flow, born = o.task.Place()
+	t.ctx = o.ctx
 	o.task.Bill(t.busy)
+	if p.needsNoThread(t) && p.gate.TryAcquire(t.flow, t.cost) {
+		p.load(t)
+		return
+	}
 	p.rt.Go(func() {
-		err := line.Acquire(ctx, flow, born, t.cost)
-		if err == nil {
-			p.load(ctx, t)
-			line.Release(flow, t.cost)
+		if err := p.lineOf(t).Acquire(t.ctx, t.flow, born, t.cost); err != nil {
+			p.finish(t, err)
+			return
 		}
-		p.finish(t, err)
+		p.load(t)
 	})
+}
+
+func (p *Pager) lineOf(t *trip) *gate.Gate {
+	if t.far {
+		return p.store.gate
+	}
+	return p.gate
+}
+
+// needsNoThread reports whether load would return at once, since all the files are open.
+func (p *Pager) needsNoThread(t *trip) bool {
+	return !slices.ContainsFunc(t.reads, func(r *read) bool {
+		return !p.disk.isOpen(handleKey{r.file, true}) || !p.bypasses() && !p.disk.isOpen(handleKey{r.file, false})
+	})
+}
+
+// leave ends a trip that has had its turn.
+func (p *Pager) leave(t *trip) {
+	p.lineOf(t).Release(t.flow, t.cost)
+	p.finish(t, nil)
 }
 
 // finish wakes the tasks that wait for a trip. dropped is why it had no turn, if so.
