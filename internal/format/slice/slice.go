@@ -134,7 +134,7 @@ func (f *File) Run(id uint32) (Run, error) {
 	if end := f.size - vector.Overread; end-f.directory <= f.Price() && len(f.peek(f.directory, end)) < end-f.directory {
 		f.ahead(f.directory, end, Summary)
 	}
-	k, err := f.search(f.directory, f.runs, idSize, id)
+	k, err := f.search(f.directory, f.runs, idSize, id, int(id))
 	if err != nil {
 		return Run{}, err
 	}
@@ -150,10 +150,18 @@ func (f *File) Run(id uint32) (Run, error) {
 }
 
 // search returns the place of the first ID that is not below id, among count records of some size that begin with theirs.
-func (f *File) search(at, count, size int, id uint32) (int, error) {
-	low, high := 0, count
-	for (high-low)*size > DiskPrice {
+// In a large directory each step may be a read, so it first tries around a guess.
+func (f *File) search(at, count, size int, id uint32, guess int) (int, error) {
+	low, high, near := 0, count, DiskPrice/4/size
+	around := [2]int{max(min(guess, count)-near, 0), min(guess+near, count-1)}
+	if count*size > DiskPrice {
+		f.ahead(at+around[0]*size, at+(around[1]+1)*size, Summary)
+	}
+	for step := 0; (high-low)*size > DiskPrice; step++ {
 		middle := (low + high) / 2
+		if step < len(around) && low <= around[step] && around[step] < high {
+			middle = around[step]
+		}
 		b, err := f.bytes(at+middle*size, at+middle*size+idSize, 0, Summary)
 		if err != nil {
 			return 0, err
@@ -199,7 +207,7 @@ func (f *File) entry(k int) (Run, error) {
 		return Run{}, damaged("directory entry", at)
 	}
 	if b[26]&flagTier != 0 {
-		err = f.findTier(&r)
+		err = f.findTier(&r, k)
 		r.from = r.tier.leaves
 	} else if k > 0 {
 		r.from = max(0, r.table-usualPointSize*r.n)
@@ -211,9 +219,9 @@ func (f *File) entry(k int) (Run, error) {
 	return r, err
 }
 
-func (f *File) findTier(r *Run) error {
+func (f *File) findTier(r *Run, place int) error {
 	at := f.directory + f.runs*(idSize+entrySize)
-	k, err := f.search(at, f.tiers, tierSize, r.id)
+	k, err := f.search(at, f.tiers, tierSize, r.id, int(float64(place)*float64(f.tiers)/float64(f.runs)))
 	if err != nil {
 		return err
 	}

@@ -30,7 +30,7 @@ const (
 	// keptScratchBytes is the most scratch memory that is worth reusing.
 	keptScratchBytes = 1 << 20
 	keptScratchFor   = 2 * time.Second
-	keptTasks        = 1024
+	keptTasks        = 2048
 )
 
 // workCall is one request at a worker.
@@ -106,11 +106,12 @@ func (w *Worker) serve(ctx context.Context, call *workCall, data []byte) (*wire.
 		return nil, fmt.Errorf("decode %s: %w", wire.WorkMethod, err)
 	}
 	call.spec, call.turn = call.Spec.Stitch(), w.turnOf(call.Ticket)
+	order := sortByFile(&call.WorkRequest)
 	buffers := call.run(ctx)
 	if err := ctx.Err(); err != nil {
 		return nil, err
 	}
-	r := call.turn.reply(call.results, call.crew.widest)
+	r := call.turn.reply(asAsked(call.results, order), call.crew.widest)
 	r.Buffers = buffers
 	return r, nil
 }

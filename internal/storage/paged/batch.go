@@ -3,6 +3,7 @@ package paged
 import (
 	"context"
 	"errors"
+	"slices"
 )
 
 // ErrPutOff is the error of a read whose step is to be tried again. See Batch.
@@ -32,11 +33,12 @@ type Batcher interface {
 // that waits holds no goroutine and no scratch memory. A Batch is for one goroutine.
 type Batch struct {
 	orders
-	putOff  bool // the step at hand
-	waits   int
-	asked   []*read // by that step
-	awaited parcel  // by the steps that were put off since the last Wait
-	arrived parcel  // by that Wait
+	putOff     bool // the step at hand
+	waits      int
+	asked      []*read // by that step
+	askedBytes [2]int
+	awaited    parcel // by the steps that were put off since the last Wait
+	arrived    parcel // by that Wait
 }
 
 // parcel is reads that stay in the cache until their steps have been tried again.
@@ -53,7 +55,7 @@ func (b *Batch) Begin(ctx context.Context, task Batcher) { b.task, b.ctx = task,
 func (b *Batch) Try(step func() error) (putOff bool, err error) {
 	err = step()
 	poll()
-	putOff, b.putOff, b.asked = b.putOff, false, b.asked[:0]
+	putOff, b.putOff, b.asked, b.askedBytes = b.putOff, false, b.asked[:0], [2]int{}
 	if putOff {
 		return true, nil
 	}
@@ -67,7 +69,7 @@ func (b *Batch) Full() bool { return len(b.awaited.reads) > 0 && !b.fits(b.await
 // those that wait for a store take nothing from the others.
 func (b *Batch) fits(more [2]int) bool {
 	limit := b.pager.cache.limit.Load()
-	for medium, price := range [2]int{leastCost, StorePrice} {
+	for medium, price := range prices {
 		if more[medium] > 0 && (b.awaited.bytes[medium]+more[medium] > 2*batchReads*price ||
 			b.pager.parcelled[medium].Load()+int64(more[medium]) > limit/int64(4-2*medium)) {
 			return false
@@ -78,20 +80,10 @@ func (b *Batch) fits(more [2]int) bool {
 
 // offer puts off the step at hand, which needs a read, if that and the step's others fit.
 func (b *Batch) offer(needed *read) bool {
-	reads, more := b.asked[:0], [2]int{}
-	for _, r := range b.asked {
-		if r != needed && !r.ended() {
-			reads = append(reads, r)
-		}
-	}
-	reads = append(reads, needed)
-	b.asked = reads
-	for _, r := range reads {
-		more[r.file.medium()] += r.len()
-	}
-	b.putOff = b.waits < mostWaits && b.fits(more)
+	b.putOff = b.waits < mostWaits && b.fits(b.askedBytes)
 	if b.putOff {
-		b.awaited.add(b.pager, reads, more)
+		b.asked = append(slices.DeleteFunc(b.asked, func(r *read) bool { return r == needed || r.ended() }), needed)
+		b.awaited.add(b.pager, b.asked, b.askedBytes)
 	}
 	return b.putOff
 }

@@ -13,6 +13,9 @@ type span struct{ from, to int }
 func (s span) len() int        { return s.to - s.from }
 func (s span) has(at int) bool { return s.from <= at && at < s.to }
 
+// with returns the least span that has both.
+func (s span) with(o span) span { return span{min(s.from, o.from), max(s.to, o.to)} }
+
 // File is what the cache has of one file. It is safe for concurrent use.
 type File struct {
 	pager  *Pager

@@ -10,6 +10,7 @@ import (
 
 	"github.com/shardline/shardline/internal/admission/gate"
 	"github.com/shardline/shardline/internal/base/sched"
+	"github.com/shardline/shardline/internal/format/slice"
 )
 
 // Remote is a file that lies in an object store.
@@ -76,6 +77,13 @@ func (f *File) medium() int {
 	}
 	return 0
 }
+
+var prices = [2]int{slice.DiskPrice, StorePrice}
+
+func (f *File) price() int { return prices[f.medium()] }
+
+// longest returns the size of read beyond which its price no longer matters.
+func (f *File) longest() int { return f.price() * (longestRead / leastCost) }
 
 // fetch serves a request for a remote file.
 func (q *request) fetch(ctx context.Context) error {

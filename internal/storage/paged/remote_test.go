@@ -57,16 +57,32 @@ func TestAnyMixOfRequestsGivesARemoteFile(t *testing.T) {
 
 func TestRequestsToAStoreGoSideBySideWithinHalfTheCache(t *testing.T) {
 	simulateStore(t, func(p *sim.Process, store *slowStore, f, _ *File) {
-		const cache, reads = 8 << 20, 500
+		const cache, reads = 4 << 20, 200
 		f.pager.Fit(cache, tuning.Bypass)
 		v := f.viewFor(new(task))
 		defer v.session.End()
 		for k := range reads {
-			v.Ahead(2*k*remoteBlock, 2*k*remoteBlock+1, slice.Points)
+			v.Ahead(10*k*remoteBlock, 10*k*remoteBlock+1, slice.Points)
 		}
+		v.session.own.flush()
 		p.Sleep(5 * usualLatency)
 		if store.requests != reads || store.mostOpen > cache/2+remoteBlock {
 			t.Errorf("%d requests were made, with up to %d bytes in flight", store.requests, store.mostOpen)
+		}
+	})
+}
+
+func TestNeighbouringReadsAreJoined(t *testing.T) {
+	simulateStore(t, func(_ *sim.Process, store *slowStore, f, _ *File) {
+		const runs, apart = 30, 50_000
+		v := f.viewFor(new(task))
+		defer v.session.End()
+		for k := range runs {
+			v.Ahead(k*apart, k*apart+100, slice.Points)
+		}
+		need(t, v, 0, (runs-1)*apart, 0)
+		if store.requests != 1 {
+			t.Errorf("they took %d requests", store.requests)
 		}
 	})
 }

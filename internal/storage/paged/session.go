@@ -82,10 +82,11 @@ func (s *Session) orders() *orders {
 }
 
 func (s *Session) queue(f *File, pages span, kind slice.Kind) *read {
-	r := s.orders().add(f, pages, kind)
+	r, bytes := s.orders().add(f, pages, kind)
 	if s.batcher != nil {
 		b := s.batcher.Batch()
 		b.asked = append(b.asked, r)
+		b.askedBytes[f.medium()] += bytes
 	}
 	return r
 }

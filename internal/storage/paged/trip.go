@@ -35,19 +35,62 @@ type orders struct {
 	ctx    context.Context
 	cancel context.CancelFunc // nil until the first trip
 	next   *trip              // leaves when it is full, or the task waits
+	far    []*trip            // likewise
 }
 
-func (o *orders) add(f *File, pages span, kind slice.Kind) *read {
-	p, r := o.pager, &read{span: pages, file: f, kind: kind, by: o}
+// add returns the read that will bring some pages, and how many more bytes that takes.
+func (o *orders) add(f *File, pages span, kind slice.Kind) (r *read, bytes int) {
+	far := f.far(pages)
+	if r = o.neighbour(f, pages, kind, far); r != nil {
+		return r, o.extend(r, pages)
+	}
+	r = &read{span: pages, file: f, kind: kind, by: o}
 	f.Retain()
 	r.holders.Store(1)
-	if f.far(pages) {
+	if far {
 		r.trip = &trip{reads: []*read{r}, far: true, done: make(chan struct{})}
-		r.cost, r.busy = p.store.cost(pages, p.cache.limit.Load())
-		o.send(r.trip)
-		return r
+		o.far = append(o.far, r.trip)
+		if len(o.far) == storeRequests/4 || pages.len() > f.longest()/2 {
+			o.flush()
+		}
+	} else {
+		o.board(r)
 	}
-	cost := diskCost(pages.len())
+	return r, pages.len()
+}
+
+// neighbour returns a read that has not left, and for which some more pages cost less than a read of their own.
+func (o *orders) neighbour(f *File, pages span, kind slice.Kind, far bool) *read {
+	suits := func(r *read) bool {
+		both := r.with(pages).len()
+		return r.file == f && r.kind == kind && both-r.len()-pages.len() <= f.price()/2 &&
+			(far && both <= f.longest()/2 || !far && r.cost+diskCost(both)-diskCost(r.len()) <= longestRead)
+	}
+	for k := len(o.far) - 1; far && k >= 0; k-- {
+		if r := o.far[k].reads[0]; suits(r) {
+			return r
+		}
+	}
+	if !far && o.next != nil && f.remote == nil { // the disk may lack what lies between those of a remote file
+		if k := slices.IndexFunc(o.next.reads, suits); k >= 0 {
+			return o.next.reads[k]
+		}
+	}
+	return nil
+}
+
+func (o *orders) extend(r *read, pages span) (bytes int) {
+	before := r.len()
+	r.span = r.with(pages)
+	if cost := diskCost(r.len()) - diskCost(before); !r.far && cost > 0 {
+		r.cost, r.busy = r.cost+cost, r.busy+o.pager.enqueue(cost)
+	}
+	return r.len() - before
+}
+
+// board adds a read to the next trip to the disk.
+func (o *orders) board(r *read) {
+	cost := diskCost(r.len())
 	if o.next != nil && o.next.cost+cost > longestRead {
 		o.flush()
 	}
@@ -55,11 +98,10 @@ func (o *orders) add(f *File, pages span, kind slice.Kind) *read {
 		o.next = &trip{reads: make([]*read, 0, longestRead/cost), done: make(chan struct{})}
 	}
 	t := o.next
-	r.trip, t.reads, t.cost, t.busy = t, append(t.reads, r), t.cost+cost, t.busy+p.enqueue(cost)
+	r.trip, t.reads, t.cost, t.busy = t, append(t.reads, r), t.cost+cost, t.busy+o.pager.enqueue(cost)
 	if t.cost+leastCost > longestRead || t.busy >= longestTrip {
 		o.flush()
 	}
-	return r
 }
 
 func diskCost(bytes int) int64 { return int64(max(leastCost, bytes)) }
@@ -69,6 +111,11 @@ func (o *orders) flush() {
 		o.next = nil
 		o.send(t)
 	}
+	for _, t := range o.far {
+		t.cost, t.busy = o.pager.store.cost(t.reads[0].span, o.pager.cache.limit.Load())
+		o.send(t)
+	}
+	o.far = o.far[:0]
 }
 
 // end drops the reads that have not begun.
@@ -77,6 +124,10 @@ func (o *orders) end() {
 		o.next = nil
 		o.pager.finish(t, context.Canceled)
 	}
+	for _, t := range o.far {
+		o.pager.finish(t, context.Canceled)
+	}
+	o.far = nil
 	if o.cancel != nil {
 		o.cancel()
 	}

@@ -85,12 +85,7 @@ func (v *View) borrow(from, to int) (ok bool) {
 func (v *View) Lasts() bool { return v.file.remote != nil || v.file.pager.lasts() }
 
 // Price implements slice.Source.
-func (v *View) Price() int {
-	if v.file.remote != nil {
-		return StorePrice
-	}
-	return slice.DiskPrice
-}
+func (v *View) Price() int { return v.file.price() }
 
 // Read implements slice.Source. Where misses follow each other closely, each reads twice as much as the last.
 func (v *View) Read(from, to, limit int, kind slice.Kind) ([]byte, error) {
@@ -197,7 +192,7 @@ func (v *View) widen(s span, limit int) span {
 	near := v.Price() / 2
 	i := slices.IndexFunc(v.missed, func(last span) bool { return last.to < s.to && s.from <= last.to+near })
 	if i >= 0 {
-		s.to = max(s.to, min(s.from+2*v.missed[i].len(), s.from+v.longest(), limit))
+		s.to = max(s.to, min(s.from+2*v.missed[i].len(), s.from+v.file.longest(), limit))
 	}
 	if i >= 0 || len(v.missed) == streams {
 		v.missed = slices.Delete(v.missed, max(i, 0), max(i, 0)+1)
@@ -205,9 +200,6 @@ func (v *View) widen(s span, limit int) span {
 	v.missed = append(v.missed, s)
 	return s
 }
-
-// longest returns the size of read beyond which its price no longer matters.
-func (v *View) longest() int { return v.Price() * (longestRead / leastCost) }
 
 // start queues reads for the pages that are missing.
 func (v *View) start(s span, kind slice.Kind) {
@@ -218,12 +210,14 @@ func (v *View) start(s span, kind slice.Kind) {
 		s = v.file.spanOf(s.from&^(remoteBlock-1), (s.to+remoteBlock-1)&^(remoteBlock-1))
 	}
 	for s = v.missing(s); s.len() > 0; s = v.missing(s) {
-		part := span{s.from, min(s.from+v.longest(), s.to)}
+		part := span{s.from, min(s.from+v.file.longest(), s.to)}
 		if part.len() > longestRead && !v.file.far(part) {
 			part.to = part.from + longestRead
 		}
 		if !v.file.loadAtOnce(part, kind) {
-			v.pending = append(v.pending, v.session.queue(v.file, part, kind))
+			if r := v.session.queue(v.file, part, kind); !slices.Contains(v.pending, r) {
+				v.pending = append(v.pending, r)
+			}
 		}
 		s.from = part.to
 	}
