@@ -125,11 +125,15 @@ func (c *command) round(ctx context.Context, builds []*build, length bench.Lengt
 func (c *command) request(length bench.Length) (req client.ChartRequest) {
 	var names, turbines []string
 	devices := min(c.fleet.Devices(), c.Series)
-	for device := range devices {
+	if c.Cache != "" { // whole devices, so that dashboards differ
+		devices = min(devices, max(1, c.Series/c.fleet.Fields()))
+	}
+	for _, device := range rand.Perm(c.fleet.Devices())[:devices] {
 		turbines = append(turbines, fleet.Turbine(device))
 	}
-	for field := range min(c.fleet.Fields(), c.Series/devices) {
-		names = append(names, c.fleet.Series(field*c.fleet.Fields()/min(c.fleet.Fields(), c.Series/devices)).Name)
+	fields := min(c.fleet.Fields(), c.Series/devices)
+	for field := range fields {
+		names = append(names, c.fleet.Series(field*c.fleet.Fields()/fields).Name)
 	}
 	req.Selectors = []string{fmt.Sprintf(`{__name__=~%q,turbine=~%q}`, strings.Join(names, "|"), strings.Join(turbines, "|"))}
 	start, end := bench.Class{Range: length}.DrawRange(rig.End.Add(-time.Duration(c.History)).UnixNano(), rig.End.UnixNano())

@@ -45,6 +45,10 @@ func (r *Reader) guideRecord(index int) ([]byte, error) {
 
 // locateLeaves returns the offsets of the leaves [a, b).
 func (r *Reader) locateLeaves(a, b int) (from, to int, err error) {
+	if t := &r.run.tier; b-a > PageLen { // the records between will be needed too
+		from, to = r.run.place(t.guide+max(a-1, 0)/PageLen*t.guideRecord(), t.guide+((b-1)/PageLen+1)*t.guideRecord())
+		r.run.file.ahead(from, to, Summary)
+	}
 	from, err = r.leafEnd(a - 1)
 	if err == nil {
 		to, err = r.leafEnd(b - 1)

@@ -29,7 +29,8 @@ type Source interface {
 	Peek(from int) []byte
 	// Ahead starts reading bytes that will be needed.
 	Ahead(from, to int, kind Kind)
-	// Lasts reports whether bytes that are read now will probably still be at hand for a query's later rounds.
+	// Lasts reports whether bytes that are read now will probably still be at hand for a query's later rounds. If so,
+	// the caller is taken to read for those.
 	Lasts() bool
 	// Price returns how many bytes cost as much as one more read does. Every choice of what to read ahead goes by it.
 	Price() int

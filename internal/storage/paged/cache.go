@@ -24,8 +24,9 @@ const (
 
 // extent is some pages of the cache: a part of a file, or a hole.
 type extent struct {
-	pins atomic.Int32 // rises only under file.mu
-	used atomic.Bool  // since the hand last passed
+	pins  atomic.Int32  // rises only under file.mu
+	used  atomic.Bool   // since the hand last passed
+	early atomic.Uint32 // the session that read it for later, until another uses it
 
 	// These change under both cache.mu and file.mu, and only file does while the extent is pinned.
 	file *File // nil for a hole
@@ -52,6 +53,7 @@ type cache struct {
 	size, limit atomic.Int64 // of the blocks
 	short       atomic.Bool  // it has been full, and may be so again whenever the heap grows
 	held        [2]atomic.Int64
+	stays       stays
 
 	mu     locks.Mutex[cache] // before any file's
 	blocks []*block

@@ -124,6 +124,7 @@ func (f *File) claim(r *read) (pieces []*extent) {
 		e.from, e.kind, e.loading = at, r.kind, r
 		e.pins.Store(1)
 		e.used.Store(false)
+		e.early.Store(r.early)
 		pieces, entries, at = append(pieces, e), append(entries, indexed{e.span(), e}), at+len(e.data)
 		c.held[r.kind].Add(int64(len(e.data)))
 	}
@@ -164,6 +165,7 @@ func (f *File) remove(s span) int {
 	for ; end < len(f.index) && f.index[end].from < s.to; end++ {
 		e := f.index[end].extent
 		e.file = nil
+		f.pager.cache.stays.drop(e)
 		f.pager.cache.held[e.kind].Add(-int64(len(e.data)))
 	}
 	f.index = slices.Delete(f.index, first, end)

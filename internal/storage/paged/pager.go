@@ -38,8 +38,6 @@ const (
 	// disk. It takes coldAfter of that to begin, so one old chart changes nothing, and at most coldFor to end.
 	coldRate           = 4 << 20
 	coldAfter, coldFor = 4 * time.Second, time.Minute
-	// shortestStay is about how long a wide dashboard takes on a busy disk.
-	shortestStay = time.Second
 )
 
 // Pager is one node's queue for its disk.
@@ -53,7 +51,6 @@ type Pager struct {
 
 	pageCache    atomic.Int32    // a tuning.PageCache
 	paidAt       atomic.Int64    // when the misses so far would have ended at coldRate
-	turnedAt     atomic.Int64    // likewise, at a rate that replaces the cache's bytes in shortestStay
 	parcelled    [2]atomic.Int64 // the bytes of all batches, by medium
 	reads, bytes prometheus.Counter
 
@@ -129,11 +126,6 @@ func (p *Pager) Backlog() time.Duration {
 // Cold reports whether the node is short of cache. It takes no lock.
 func (p *Pager) Cold() bool { return time.Duration(p.paidAt.Load())-p.rt.Now() > coldAfter }
 
-// lasts reports whether new bytes stay long enough for a query's later rounds. It takes no lock.
-func (p *Pager) lasts() bool {
-	return time.Duration(p.turnedAt.Load())-p.rt.Now() < shortestStay/2
-}
-
 // Keeps reports whether a file that stays open may serve a later reader. It is false only in a simulation.
 func (p *Pager) Keeps() bool { return p.evicter == nil || !p.evicter.Evicting() }
 
@@ -178,5 +170,4 @@ func (p *Pager) ended(reads int, cost int64) {
 	p.busy, p.done = p.busy*memory+float64(now-p.progressAt), p.done*memory+float64(cost)
 	p.running, p.progressAt = p.running-reads, now
 	p.paidAt.Store(min(max(p.paidAt.Load(), int64(now))+cost*int64(time.Second)/coldRate, int64(now+coldFor)))
-	p.turnedAt.Store(min(max(p.turnedAt.Load(), int64(now))+cost*int64(shortestStay)/max(p.cache.limit.Load(), 1), int64(now+shortestStay)))
 }

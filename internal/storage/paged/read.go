@@ -15,10 +15,11 @@ import (
 type read struct {
 	span
 	*trip
-	file *File
-	kind slice.Kind
-	by   *orders
-	err  error
+	file  *File
+	kind  slice.Kind
+	by    *orders
+	early uint32 // see extent
+	err   error
 
 	// The pieces stay pinned until the tasks that wait for them have woken, however small the cache is.
 	pieces  []*extent

@@ -38,6 +38,7 @@ type Session struct {
 	batcher Batcher // if the task is one, its orders stand in for those
 	slots   [pinnedExtents]slot
 	turn    int
+	early   uint32 // its number, once it reads for later
 }
 
 // slot is a pinned extent, without what it has past its file's end, or else borrowed bytes.
@@ -83,6 +84,9 @@ func (s *Session) orders() *orders {
 
 func (s *Session) queue(f *File, pages span, kind slice.Kind) *read {
 	r, bytes := s.orders().add(f, pages, kind)
+	if pages.len() > f.price()/2 { // smaller ones are for the session itself
+		r.early = s.early
+	}
 	if s.batcher != nil {
 		b := s.batcher.Batch()
 		b.asked = append(b.asked, r)

@@ -44,6 +44,7 @@ func (v *View) find(from int) ([]byte, *read) {
 	if e == nil {
 		return nil, loading
 	}
+	v.file.pager.cache.stays.touch(e, s.early)
 	v.last = s.keep(slot{v.file, e.from, e.data[:min(len(e.data), v.file.size-e.from)], e})
 	return s.slots[v.last].data[from-e.from:], nil
 }
@@ -82,7 +83,16 @@ func (v *View) borrow(from, to int) (ok bool) {
 }
 
 // Lasts implements slice.Source. What comes from a store stays on the disk.
-func (v *View) Lasts() bool { return v.file.remote != nil || v.file.pager.lasts() }
+func (v *View) Lasts() bool {
+	s, p := v.session, v.file.pager
+	if v.file.remote != nil || !p.lasts() {
+		return v.file.remote != nil
+	}
+	if s.early == 0 {
+		s.early = p.cache.stays.sessions.Add(1)
+	}
+	return true
+}
 
 // Price implements slice.Source.
 func (v *View) Price() int { return v.file.price() }
