@@ -102,6 +102,7 @@ func New(cfg Config) *Gateway {
 		limiter: limiter.New(cfg.Runtime, time.Duration(cfg.Cores)*tuning.OpeningLimit, memory.Share{Most: cfg.MemoryBytes, Spare: cfg.Spare}),
 	}
 	gw.cutReads.rt, gw.cutReads.peers = gw.rt, gw.peers
+	gw.limiter.RefusalGap = 10 * requestTime / time.Duration(cfg.Cores)
 	gw.limiter.Blind = func() bool { return gw.peers.Lag() > tuning.PingAfter }
 	gw.limiter.Queue, gw.limiter.Faltering = gw.queue, func() bool { return gw.peers.Faltering() || gw.cutReads.stuck() }
 	gw.farLimiter = limiter.New(cfg.Runtime, time.Duration(cfg.Cores)*tuning.OpeningLimit, memory.Share{Most: cfg.MemoryBytes / farShare, Spare: cfg.Spare})

@@ -4,3 +4,4 @@ mutant equal-turns admission/gate/gate.go 'cmp.Compare(g.usage.rank(a.class()), 
 mutant small-starves-large admission/gate/usage.go 'return u.shares[c] + handicap' 'return handicap' ./internal/admission -run NoSizeStarves
 mutant blind-opening admission/limiter/limit.go 'firstWave = few + 1' 'firstWave = 1000' ./internal/sim/overload -run LittleOfAFlood
 mutant stuck-cut-is-overload gateway/cutreads.go 'c.open.Load() > 0 &&' 'c.open.Load() < 0 &&' ./internal/gateway -run HeldUpByAFailOver
+mutant unpaced-refusals admission/limiter/pacing.go 'mostHushed = 1024' 'mostHushed = 0' ./internal/admission -run AskAgainAtOnce

@@ -66,6 +66,8 @@ type Limiter struct {
 	// Blind, if set, reports whether messages are so slow that a whole flood could start before any queue is heard of.
 	// It must not wait. Set it before the first request.
 	Blind func() bool
+	// RefusalGap, if set, is the time between refusals from which they are held back a little. Set it before the first request.
+	RefusalGap time.Duration
 
 	rt sched.Runtime
 
@@ -84,12 +86,14 @@ type Limiter struct {
 	outageAt  time.Duration // see HeldUp
 
 	refusedAt time.Duration
+	pacing    pacing
 }
 
 // New returns a Limiter that lets in so much work while it is calm, and whose requests may hold so much memory.
 func New(rt sched.Runtime, opening time.Duration, share memory.Share) *Limiter {
 	l := &Limiter{rt: rt, memory: share, flows: map[admission.Flow]*line{}, holders: map[string]int64{}, outageAt: longAgo, refusedAt: longAgo}
 	l.addresses, l.heldAt = admission.Addresses[time.Duration]{}, map[string]int64{}
+	l.pacing.due = longAgo
 	for c := range l.classes {
 		l.classes[c] = class{limit: opening, opening: opening, lateAt: longAgo, piledAt: longAgo}
 	}
@@ -139,6 +143,7 @@ func (l *Limiter) refuse(c *class, now time.Duration) error {
 func (l *Limiter) Enter(ctx context.Context, r Request) (*Permit, error) {
 	p := &Permit{l: l, req: r}
 	if err := p.wait(ctx, nil); err != nil {
+		l.pace(ctx, r.Began)
 		return nil, err
 	}
 	return p, nil
