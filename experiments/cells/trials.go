@@ -112,11 +112,11 @@ func (s *site) metric(name string) func(node int) float64 {
 	}
 }
 
-// cold opens each large farm's board for the first time. The nodes share one disk here, so what counts is the busiest one's reads.
+// cold opens four large farms' boards for the first time. The nodes share one disk here, so what counts is the busiest one's reads.
 func (s *site) cold() {
 	c := s.connect(1)
 	var all, busiest, took []float64
-	for farm := 0; farm < *farms; farm += 16 {
+	for farm := 0; farm < min(*farms, 64); farm += 16 {
 		reads := gain(s.metric("shardline_slice_reads_total"), func() {
 			began := time.Now()
 			get(c.Chart(ctx, s.request(s.turbines[farm], false, 0)))
