@@ -70,6 +70,9 @@ func (b *bench) series(i int) client.Series {
 }
 
 func (b *bench) measure(ctx context.Context) error {
+	if b.Boards == 0 {
+		return nil
+	}
 	fmt.Printf("| %d series, %d times | Median | p99 | Target | Requests | MB |\n|---|---|---|---|---|---|\n", b.Series, b.Boards)
 	random := rand.New(rand.NewPCG(b.Seed, 0))
 	for _, c := range b.classes() {

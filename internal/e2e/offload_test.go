@@ -87,6 +87,9 @@ func TestHistoryInARealS3Server(t *testing.T) {
 		t.Error("the charts have changed")
 	}
 	s.wantText(s.shardline("status"), "Offloaded: ", "caches hold")
+	if o := must(s.Admin(0).Status(t.Context())).Offload; o.CacheMisses == 0 || o.CacheBytes == 0 {
+		t.Errorf("the status has %+v", o)
+	}
 	rival := historyColumn(0, historyStart.Add(time.Hour).UnixNano())
 	rival.V[0]++
 	if _, err := s.client.WriteBulk(t.Context(), []client.Points{rival}); !strings.Contains(fmt.Sprint(err), "conflict") {

@@ -39,17 +39,18 @@ func (r *rig) offloadHistory() {
 	if o := r.awaitOffload(r.Any()); o.Files == 0 {
 		r.World.Failf("nothing was offloaded")
 	}
-	r.requireNoSlices()
+	r.Must(r.hasNoSlices())
 }
 
-func (r *rig) requireNoSlices() {
+func (r *rig) hasNoSlices() error {
 	for _, m := range r.InService() {
 		for _, path := range m.Disk.Files() {
 			if strings.HasSuffix(path, ".slice") {
-				r.World.Failf("node %d has %s", m.ID, path)
+				return fmt.Errorf("node %d has %s", m.ID, path)
 			}
 		}
 	}
+	return nil
 }
 
 // restartCold empties the caches of some machines.
@@ -163,7 +164,7 @@ func TestALostOrNewNodeCopiesNoOffloadedPoint(t *testing.T) {
 		r.Await(recoveryLimit, r.hasSideFiles)
 		r.Any().Retire()
 		r.Await(recoveryLimit, r.settled)
-		r.requireNoSlices()
+		r.Must(r.hasNoSlices())
 		r.stores.Around = nil
 		r.requireService()
 	})
@@ -187,7 +188,7 @@ func TestAnExportOutlastsTheOffloadingOfItsPoints(t *testing.T) {
 		r.Sleep(time.Second)
 		r.Must(r.changeOffload(r.Any(), offloadTo(coldStore)))
 		wait()
-		r.requireNoSlices()
+		r.Must(r.hasNoSlices())
 		r.ledger.snapshot(lines, began, began+time.Second)
 	})
 }
@@ -241,9 +242,10 @@ func TestABackupOfOffloadedPointsNeedsNoOtherStoreAndItsClusterTouchesNone(t *te
 
 func TestAnObjectOutlastsItsPointsByTheDelayWhateverTheClocksSay(t *testing.T) {
 	withOffloadedHistory(t, func(r *rig) {
-		const delay = 3 * time.Minute
+		const delay = 4 * time.Minute
 		r.Must(r.changeOffload(r.Any(), admin.OffloadChange{DeleteAfter: new(delay)}))
 		r.Await(sweepLimit, r.swept)
+		r.Sleep(r.World.Between(delay/8, delay/3)) // into the rest between two sweeps
 		before := r.objects()
 		r.deleteAllVia(r.Any())
 		for range 6 {
@@ -374,14 +376,17 @@ func TestAnOldCopyAtTheSameAddressesDeletesNothing(t *testing.T) {
 func TestAnOverrideFromADiskOlderThanTheOffloadLosesNoOffloadedPoint(t *testing.T) {
 	sim.Seeds(t, 3, func(seed uint64) sim.Result {
 		return simulateShape(seed, func(*sim.World) shape { return shape{nodes: 6, groups: 1, windows: 3} }, func(r *rig) {
+			r.homeTuning.FloorDelay = 2 * time.Minute // so that copies of the state are rare
+			r.restartCold(r.Machines...)
 			r.writeHistory()
-			r.Sleep(time.Minute)
+			r.Sleep(4 * time.Minute)
 			var replicas []*sim.Machine
 			for _, id := range r.topology().Groups[0].Replicas {
 				replicas = append(replicas, r.Machines[id-1])
 			}
 			heir, old := replicas[0], replicas[0].Disk.Copy()
-			r.offloadHistory()
+			r.Must(r.changeOffload(r.Any(), offloadTo(coldStore)))
+			r.Await(recoveryLimit, r.hasNoSlices)
 			replicas[1].Retire()
 			replicas[2].Retire()
 			heir.Kill()

@@ -82,6 +82,7 @@ func (p *Progress) add(more *Progress) {
 	p.DueFiles, p.DueBytes = p.DueFiles+more.DueFiles, p.DueBytes+more.DueBytes
 	p.RecalledFiles, p.RecalledBytes = p.RecalledFiles+more.RecalledFiles, p.RecalledBytes+more.RecalledBytes
 	p.Leftovers += more.Leftovers
+	p.CacheBytes, p.CacheHits, p.CacheMisses = p.CacheBytes+more.CacheBytes, p.CacheHits+more.CacheHits, p.CacheMisses+more.CacheMisses
 	p.Stores = slices.Compact(slices.Sorted(slices.Values(append(p.Stores, more.Stores...))))
 	p.Troubles = append(p.Troubles, more.Troubles...)
 }
