@@ -59,7 +59,7 @@ func (b *bench) classes() (all []class) {
 		}
 	}
 	return slices.DeleteFunc(all, func(c class) bool {
-		named := slices.ContainsFunc(b.Class, func(part string) bool { return strings.Contains(c.String(), part) })
+		named := slices.ContainsFunc(b.Class, func(part string) bool { return strings.HasPrefix(c.String(), part) })
 		return c.span >= time.Duration(b.Days)*day || b.Class != nil && !named
 	})
 }
@@ -73,16 +73,22 @@ func (b *bench) measure(ctx context.Context) error {
 	if b.Boards == 0 {
 		return nil
 	}
-	fmt.Printf("| %d series, %d times | Median | p99 | Target | Requests | MB |\n|---|---|---|---|---|---|\n", b.Series, b.Boards)
+	fmt.Printf("| %d series | Times | Median | p99 | Target | Requests | MB |\n|---|---|---|---|---|---|---|\n", b.Series)
 	random := rand.New(rand.NewPCG(b.Seed, 0))
 	for _, c := range b.classes() {
 		var times []time.Duration
 		reads, bytes := b.store.Reads.Load(), b.store.ReadBytes.Load()
-		for range b.Boards {
-			if err := b.restart(ctx); err != nil {
-				return err
+		history := time.Duration(b.Days) * day
+		stride := min((c.span+2*day)/week*week+week, history) // whole windows, which no other dashboard meets until the next restart
+		for i, began := 0, time.Now(); i < b.Boards && (i < 3 || time.Since(began) < b.For); i++ {
+			place := time.Duration(i) % (history / stride)
+			if place == 0 {
+				if err := b.restart(ctx); err != nil {
+					return err
+				}
 			}
-			end := historyEnd.Add(-time.Duration(random.Int64N(int64(time.Duration(b.Days)*day - c.span))))
+			play := stride - c.span // the grid widens a range a little
+			end := historyEnd.Add(-place*stride - play/4 - time.Duration(random.Int64N(int64(play/2))))
 			answer, took, err := b.draw(ctx, c, end)
 			if err == nil {
 				err = b.check(c, answer, random, b.historyStart(), historyEnd)
@@ -93,8 +99,8 @@ func (b *bench) measure(ctx context.Context) error {
 			times = append(times, took)
 		}
 		median, p99 := spread(times)
-		fmt.Printf("| %v | %v | %v | %v | %d | %.1f |\n", c, median, p99, c.target(),
-			(b.store.Reads.Load()-reads)/int64(b.Boards), float64(b.store.ReadBytes.Load()-bytes)/1e6/float64(b.Boards))
+		fmt.Printf("| %v | %d | %v | %v | %v | %d | %.1f |\n", c, len(times), median, p99, c.target(),
+			(b.store.Reads.Load()-reads)/int64(len(times)), float64(b.store.ReadBytes.Load()-bytes)/1e6/float64(len(times)))
 	}
 	return nil
 }
@@ -124,6 +130,9 @@ func (b *bench) restart(ctx context.Context) error {
 
 // recent returns the times of warm dashboards of the last day, on the grid and off it.
 func (b *bench) recent(ctx context.Context, end time.Time) (string, error) {
+	if !b.Recent {
+		return "not measured", nil
+	}
 	var times []time.Duration
 	random := rand.New(rand.NewPCG(b.Seed, 1))
 	for i := range 220 {

@@ -1,6 +1,6 @@
 // Offload measures dashboards of history that lies in an object store. It loads a fleet, offloads all of it to a MinIO
 // server behind a proxy with the latency of S3, and prints each class of dashboard with its requests and bytes.
-// The nodes are restarted before each dashboard, so nothing is cached, and no connection to the store is open.
+// No dashboard meets a window that was read since the nodes were last restarted, so nothing of the store is cached.
 //
 //	go run -C experiments ./offload --binary PROGRAM --dir DIR
 package main
@@ -26,18 +26,20 @@ import (
 )
 
 type flags struct {
-	Binary string   `required:"" type:"existingfile"`
-	Dir    string   `required:"" type:"path" help:"Holds the cluster and the store. If it has them from a run with the same fleet, only the dashboards are measured."`
-	Fleet  string   `default:"scada"`
-	Series int      `default:"200"`
-	Days   int      `default:"91"`
-	Thin   int      `default:"1" help:"Keep one point in so many, so that years fit."`
-	Seed   uint64   `default:"1"`
-	Nodes  int      `default:"3"`
-	Memory int64    `default:"4096" help:"MiB for each node."`
-	Boards int      `default:"20" help:"Dashboards of each class."`
-	Check  int      `default:"200" help:"How many series of each dashboard to hold to the reference."`
-	Class  []string `help:"Measure only the classes whose names have one of these in them."`
+	Binary string        `required:"" type:"existingfile"`
+	Dir    string        `required:"" type:"path" help:"Holds the cluster and the store. If it has them from a run with the same fleet, only the dashboards are measured."`
+	Fleet  string        `default:"scada"`
+	Series int           `default:"200"`
+	Days   int           `default:"91"`
+	Thin   int           `default:"1" help:"Keep one point in so many, so that years fit."`
+	Seed   uint64        `default:"1"`
+	Nodes  int           `default:"3"`
+	Memory int64         `default:"4096" help:"MiB for each node."`
+	Boards int           `default:"100" help:"Dashboards of each class."`
+	For    time.Duration `default:"1m" help:"Or as many as fit in this time, and at least three."`
+	Recent bool          `help:"Also load the last day, and time its dashboards before and after offloading."`
+	Check  int           `default:"200" help:"How many series of each dashboard to hold to the reference."`
+	Class  []string      `help:"Measure only the classes whose names begin with one of these."`
 }
 
 const (
@@ -158,8 +160,10 @@ func (b *bench) prepare(ctx context.Context) error {
 	}
 	before := b.sizes()
 	now := time.Now()
-	if err := errors.Join(b.load(ctx, now.Add(-day), now), b.settle(ctx)); err != nil {
-		return err
+	if b.Recent {
+		if err := errors.Join(b.load(ctx, now.Add(-day), now), b.settle(ctx)); err != nil {
+			return err
+		}
 	}
 	withRecent := b.sizes()
 	recentBefore, err := b.recent(ctx, now)
