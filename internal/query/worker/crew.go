@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/shardline/shardline/internal/admission"
+	"github.com/shardline/shardline/internal/admission/gate"
 	"github.com/shardline/shardline/internal/base/locks"
 	"github.com/shardline/shardline/internal/base/sched"
 	"github.com/shardline/shardline/internal/base/tuning"
@@ -130,37 +131,30 @@ func (s *shift) Young(price int) bool {
 	return s.next > s.chunk.from && s.call.worker.rt.Now()-s.began < youngFor*time.Duration(price/slice.DiskPrice)
 }
 
-// each calls try with each of the chunk's tasks at work until it is not put off, and pause before each wait for those that were.
+// each calls try with each of the chunk's tasks at work, as paged.Batch.Run does. The chunk shrinks if it is parked.
 func (s *shift) each(try func() error, pause func()) error {
-	var later []int
-	attempt := func(task int) error {
+	return s.batch.Run(func() (int, bool) {
+		if s.next == s.chunk.to {
+			return 0, false
+		}
+		s.next++
+		return s.next - 1, true
+	}, func(task int) error {
 		s.task, s.began = task, s.call.worker.rt.Now()
-		putOff, err := s.batch.Try(try)
-		if putOff {
-			later = append(later, task)
-		} else {
+		err := try()
+		if !s.batch.PutOff() {
 			sched.Spend(s.call.worker.rt, wire.WorkTime(int64(s.call.Tasks[task].Work)))
 		}
 		return err
+	}, pause)
+}
+
+// placesFor returns the gate of the open tasks that wait for a store, or of the others.
+func (w *Worker) placesFor(far bool) *gate.Gate {
+	if far {
+		return w.far
 	}
-	for s.next < s.chunk.to && !s.batch.Full() { // the chunk shrinks if it is parked
-		s.next++
-		if err := attempt(s.next - 1); err != nil {
-			return err
-		}
-	}
-	for len(later) > 0 {
-		pause()
-		err, again := s.batch.Wait(), later
-		later = later[:0]
-		for k := 0; k < len(again) && err == nil; k++ {
-			err = attempt(again[k])
-		}
-		if err != nil {
-			return err
-		}
-	}
-	return nil
+	return w.open
 }
 
 // run calls f on a core. It may be parked only in f, so a place among the node's open tasks comes first.
@@ -170,10 +164,7 @@ func (s *shift) run(readsFiles bool, f func() error) error {
 		return s.core.run(s.ctx, f)
 	}
 	t, w := s.call.turn, s.call.worker
-	asked, places := t.rt.Now(), w.open
-	if s.far {
-		places = w.far
-	}
+	asked, places := t.rt.Now(), w.placesFor(s.far)
 	if err := places.Acquire(s.ctx, t.flow, t.born, 1); err != nil {
 		return err
 	}

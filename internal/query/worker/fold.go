@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"sync"
 	"sync/atomic"
 
@@ -47,7 +48,7 @@ func (w *Worker) serveFold(ctx context.Context, data []byte) (*wire.Reply, error
 	call.turn = w.turnOf(call.Ticket)
 	call.spec = stitch.Spec{Start: call.Start, End: call.End, Aggregation: &chart.Aggregation{Windows: call.plan.Windows, Functions: call.plan.Functions}}
 	results := make([]wire.Result, len(call.Homes)+len(call.Batches))
-	width := w.widthFor(len(results))
+	width := w.widthFor(len(results), slices.ContainsFunc(call.Batches, func(b wire.Batch) bool { return cluster.AnyOffloaded(b.Files) }))
 	call.matching = w.newMatching(call.turn, call.selectors, call.Timeout, len(call.Homes), min(width, w.cfg.Cores))
 	call.matching.scans = 2
 	_ = sched.Each(w.rt, len(results), width, func(i int) (err error) { // each fails alone
@@ -128,8 +129,11 @@ func (t *foldTask) closeGroup(group uint32) {
 func (t *foldTask) answerBatch(b *wire.Batch) ([]byte, error) {
 	t.worker.cfg.Endpoint.Backlog.Add(b.Work)
 	defer t.worker.cfg.Endpoint.Backlog.Add(-b.Work)
-	err := t.worker.cfg.Store.ReadFor(t.ctx, t, b.Files, func(files []*slice.File) error {
+	err := t.readFiles(b.Files, func(files []*slice.File, r *rehearser) error {
 		return t.run(func() (err error) {
+			if r != nil {
+				err = t.rehearse(r, b, files)
+			}
 			var p wire.Patch
 			for rest := b.Patches; len(rest) > 0 && err == nil; {
 				before := p.Group
@@ -149,12 +153,16 @@ func (t *foldTask) answerBatch(b *wire.Batch) ([]byte, error) {
 	return wire.Encode(&t.out), err
 }
 
+func partsOf(b *wire.Batch, p *wire.Patch) []wire.PatchPart {
+	if len(p.Parts) > 0 {
+		return p.Parts
+	}
+	return []wire.PatchPart{{ID: p.ID, First: b.First, Runs: []uint32{p.File}}}
+}
+
 // foldPatch adds a stretch to the folder's group.
 func (t *foldTask) foldPatch(b *wire.Batch, files []*slice.File, p *wire.Patch) error {
-	parts := p.Parts
-	if len(parts) == 0 {
-		parts = []wire.PatchPart{{ID: p.ID, First: b.First, Runs: []uint32{p.File}}}
-	}
+	parts := partsOf(b, p)
 	err := t.load(&t.Part, b, files, &parts[0])
 	t.folder.Begin(b.Lone)
 	t.folder.CutAt(fold.Pause(p.Pause))

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/shardline/shardline/internal/admission"
+	"github.com/shardline/shardline/internal/admission/gate"
 	"github.com/shardline/shardline/internal/query/wire"
 )
 
@@ -13,16 +14,18 @@ type longTask struct {
 	worker *Worker
 	ctx    context.Context
 	core   core
+	far    bool       // it reads offloaded slices
+	place  *gate.Gate // that it has passed, if any
 }
 
 // newLongTask takes its place among the tasks of its call.
 func (w *Worker) newLongTask(ctx context.Context, t *turn, place int) longTask {
-	return longTask{w, ctx, core{turn: t, late: time.Duration(place)}}
+	return longTask{worker: w, ctx: ctx, core: core{turn: t, late: time.Duration(place)}}
 }
 
 // widthFor returns how many of a call's long tasks should run at once.
-func (w *Worker) widthFor(tasks int) int {
-	if w.cfg.Store.Cold() { // most will be waiting for the disk
+func (w *Worker) widthFor(tasks int, far bool) int {
+	if w.cfg.Store.Cold() || far { // most will be waiting for their reads
 		return min(tasks, w.cfg.Tasks/2)
 	}
 	return min(tasks, w.cfg.Cores)
@@ -37,15 +40,30 @@ func (t *longTask) Park(wait func() error) error { return t.core.without(t.ctx, 
 
 // onCore calls f on a core, as one of the node's open tasks.
 func (t *longTask) onCore(f func() error) error {
-	w, turn := t.worker, t.core.turn
-	if err := w.open.Acquire(t.ctx, turn.flow, turn.born, 1); err != nil {
+	if err := t.takePlace(); err != nil {
 		return err
 	}
-	defer w.open.Release(turn.flow, 1)
+	defer t.leavePlace()
 	return t.core.run(t.ctx, func() (err error) {
-		defer w.contain(&err)
+		defer t.worker.contain(&err)
 		return f()
 	})
+}
+
+func (t *longTask) takePlace() error {
+	places, turn := t.worker.placesFor(t.far), t.core.turn
+	err := places.Acquire(t.ctx, turn.flow, turn.born, 1)
+	if err == nil {
+		t.place = places
+	}
+	return err
+}
+
+func (t *longTask) leavePlace() {
+	if t.place != nil {
+		t.place.Release(t.core.turn.flow, 1)
+		t.place = nil
+	}
 }
 
 // giveWay lets other queries have the core, once the task has had a turn.

@@ -47,7 +47,7 @@ func (w *Worker) serveScan(ctx context.Context, data []byte) (*wire.Reply, error
 	}
 	// Tasks of one time share what they borrow, and can then let it go.
 	slices.SortStableFunc(order, func(a, b int) int { return cmp.Compare(call.Tasks[a].First, call.Tasks[b].First) })
-	width := w.widthFor(len(results))
+	width := w.widthFor(len(results), cluster.AnyOffloaded(call.Files))
 	_ = sched.Each(w.rt, len(results), width, func(k int) error { // each fails alone
 		i := order[k]
 		task := &scanTask{longTask: w.newLongTask(ctx, call.turn, k), ScanTask: &call.Tasks[i], call: call}

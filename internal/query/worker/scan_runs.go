@@ -109,7 +109,7 @@ func (t *scanTask) withRuns(f func() error) error {
 		}
 		stored = append(stored, at)
 	}
-	err := w.cfg.Store.ReadFor(t.ctx, t, refs, func(files []*slice.File) (err error) {
+	err := t.readFiles(refs, func(files []*slice.File, _ *rehearser) (err error) {
 		for _, at := range stored {
 			if t.runs[at], err = files[places[at.file]].Run(at.id); err != nil {
 				return fmt.Errorf("file %v: %w", t.call.Files[at.file].ID, err)

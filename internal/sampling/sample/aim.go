@@ -79,6 +79,18 @@ func (p *Part) AimColumns(nanos int64) {
 	}
 }
 
+// ReadAll starts to read all the leaves, and waits for each run's first.
+func (p *Part) ReadAll() {
+	if p.err != nil {
+		return
+	}
+	defer p.catch()
+	p.AimColumns(0)
+	for k := range p.sources {
+		p.sources[k].point(p.sources[k].from)
+	}
+}
+
 // Aim chooses a sieve for each run that has a suitable one, and starts to read what a walk is sure to need.
 func (p *Part) Aim(a Aim) {
 	p.sifting.aim = a

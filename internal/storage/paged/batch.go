@@ -37,8 +37,8 @@ type Batch struct {
 	waits      int
 	asked      []*read // by that step
 	askedBytes [2]int
-	awaited    parcel // by the steps that were put off since the last Wait
-	arrived    parcel // by that Wait
+	awaited    parcel // by the steps that were put off since the last wait
+	arrived    parcel // by that wait
 }
 
 // parcel is reads that stay in the cache until their steps have been tried again.
@@ -51,19 +51,39 @@ type parcel struct {
 // Begin prepares the Batch of a task, which must End it.
 func (b *Batch) Begin(ctx context.Context, task Batcher) { b.task, b.ctx = task, ctx }
 
-// Try runs a step, and reports whether it was put off. Whatever it has made is then of no use.
-func (b *Batch) Try(step func() error) (putOff bool, err error) {
-	err = step()
-	poll()
-	putOff, b.putOff, b.asked, b.askedBytes = b.putOff, false, b.asked[:0], [2]int{}
-	if putOff {
-		return true, nil
+// Run tries the steps that next gives, until it has no more or the Batch is full. It then waits for those that were put
+// off, and tries them again until all have ended. It calls pause before each wait.
+func (b *Batch) Run(next func() (step int, ok bool), try func(step int) error, pause func()) (err error) {
+	var later []int
+	attempt := func(step int) {
+		err = try(step)
+		if b.putOff {
+			later, err = append(later, step), nil
+		}
+		b.putOff, b.asked, b.askedBytes = false, b.asked[:0], [2]int{}
+		poll()
 	}
-	return false, err
+	b.waits, b.asked, b.askedBytes = 0, b.asked[:0], [2]int{}
+	for err == nil && (len(later) == 0 || b.fits(b.awaited.bytes)) {
+		step, ok := next()
+		if !ok {
+			break
+		}
+		attempt(step)
+	}
+	for len(later) > 0 && err == nil {
+		pause()
+		again := later
+		later, err = later[:0], b.await()
+		for k := 0; k < len(again) && err == nil; k++ {
+			attempt(again[k])
+		}
+	}
+	return err
 }
 
-// Full reports whether it is time to Wait.
-func (b *Batch) Full() bool { return len(b.awaited.reads) > 0 && !b.fits(b.awaited.bytes) }
+// PutOff reports whether the step at hand has been. Whatever it has made is then of no use.
+func (b *Batch) PutOff() bool { return b.putOff }
 
 // fits reports whether so many more bytes may be awaited. What all batches pin leaves most of the cache to the clock, and
 // those that wait for a store take nothing from the others.
@@ -115,8 +135,8 @@ func (c *parcel) drop(p *Pager) {
 	*c = parcel{reads: c.reads[:0]}
 }
 
-// Wait parks the task until the steps that were put off have their bytes. It returns the first error of a read of theirs.
-func (b *Batch) Wait() error {
+// await parks the task until the steps that were put off have their bytes. It returns the first error of a read of theirs.
+func (b *Batch) await() error {
 	b.arrived.drop(b.pager)
 	b.arrived, b.awaited, b.waits = b.awaited, b.arrived, b.waits+1
 	b.flush()

@@ -29,14 +29,9 @@ func readInSteps(f *File, steps int) (parks int, err error) {
 	defer b.batch.End()
 	v := f.viewFor(b)
 	defer v.session.End()
-	var left []int
-	for k := range steps {
-		left = append(left, k*(len(content)/steps))
-	}
-	for len(left) > 0 && err == nil {
-		at := left[0]
-		var putOff bool
-		putOff, err = b.batch.Try(func() error {
+	for next := 0; next < steps && err == nil; {
+		err = b.batch.Run(func() (int, bool) { next++; return next - 1, next <= steps }, func(step int) error {
+			at := step * (len(content) / steps)
 			for _, from := range []int{at + 1, at + 70_000} {
 				got := make([]byte, 5000)
 				if err := v.session.ReadSummary(f, got, int64(from)); err != nil {
@@ -47,13 +42,7 @@ func readInSteps(f *File, steps int) (parks int, err error) {
 				}
 			}
 			return nil
-		})
-		if left = left[1:]; putOff {
-			left = append(left, at)
-		}
-		if putOff && (b.batch.Full() || left[0] <= at) {
-			err = b.batch.Wait()
-		}
+		}, func() {})
 	}
 	return b.parks, err
 }
@@ -91,4 +80,32 @@ func TestABatchFailsWithItsRead(t *testing.T) {
 			t.Errorf("it was parked %d times, and ended with %v", parks, err)
 		}
 	})
+}
+
+func TestReadingForLaterEndsOnlyWhenSuchBytesAreLost(t *testing.T) {
+	for apart, want := range map[int]bool{1: true, 100: false} {
+		simulate(t, func(p *sim.Process, _ *sim.Disk, f *File) {
+			const run = 64 << 10
+			f.pager.Fit(2<<20, tuning.Bypass)
+			visit := func(k int, early bool) {
+				v := f.viewFor(new(task))
+				defer v.session.End()
+				if !early || v.Lasts() {
+					need(t, v, k*run, (k+1)*run, 0)
+				}
+			}
+			for k := range 400 {
+				visit(k, true)
+				visit(max(k-apart, 0), false)
+			}
+			lasts := f.pager.lasts()
+			for range 2 {
+				p.Sleep(waryFor)
+				f.pager.lasts()
+			}
+			if lasts != want || !f.pager.lasts() {
+				t.Errorf("with rounds %d runs apart, lasts is %v, and later %v", apart, lasts, f.pager.lasts())
+			}
+		})
+	}
 }
