@@ -1,3 +1,9 @@
 # shellcheck shell=bash
 mutant sides-trimmed-is-whole storage/sides/store.go 'f.omitted&^spare == 0' 'f.omitted&^(spare|coarse) == 0' ./internal/sim/promises -run CoarseLevelsAreKeptOnce
 mutant sides-no-reassembly storage/sides/build.go 's.named(nameOf(ref)) == nil && s.hasAll(ref)' 'false' ./internal/sim/promises -run CoarseLevelsAreKeptOnce
+mutant reads-never-put-off storage/paged/batch.go 'b.waits < mostWaits && b.fits(b.askedBytes)' 'false' ./internal/storage/paged -run PutOffWaitTogether
+mutant reads-batch-error storage/paged/batch.go 'r.err != nil && r.by == &b.orders' 'false' ./internal/storage/paged -run FailsWithItsRead
+mutant reads-not-joined storage/paged/trip.go 'r.file == f && r.kind == kind &&' 'false &&' ./internal/sim/promises -run ShareTheirRequests
+mutant reads-short-together storage/paged/async_linux.go '>= int64(q.size)' '>= 0' ./internal/storage/paged -run FaultsAreErrors
+mutant reads-always-last storage/paged/stay.go 's.lost.Add(int64(len(e.data)))' '' ./internal/storage/paged -run ReadingForLater
+mutant reads-results-unsorted query/worker/order.go 'asked[p.task] = results[i]' 'asked[i], _ = results[i], p' ./internal/gateway -run Chart
