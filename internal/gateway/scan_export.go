@@ -110,15 +110,16 @@ func (x *exporter) exportDerived(ctx context.Context, count int) error {
 			lines = lines[:1]
 		}
 		var plan *scanning
+		unplanned := d.left[len(lines):]
 		err := x.step(ctx, func(ctx context.Context) (err error) {
 			plan, err = d.again(ctx, lines, d.from, x.q.spec.Last())
 			return err
 		})
 		if err == nil {
-			err = x.exportPlanned(ctx, plan, d.left[len(lines):])
+			err = x.exportPlanned(ctx, plan, unplanned)
 		}
 		if err != nil {
-			return x.withUnplanned(err, true)
+			return x.withUnplanned(err, len(unplanned)+len(x.q.scope.Selectors)+len(x.q.scope.Exact) > 0)
 		}
 	}
 	return nil
