@@ -131,6 +131,9 @@ func (m *Machine) takeHistory(ctx context.Context) error {
 			if m.Index == 0 && own.Check(ctx, "/health") != nil {
 				return errors.Join(errors.New("no cluster yet"), own.Create(ctx, admin.Creation{Nodes: m.Nodes}))
 			}
+			if err := m.backgroundWork(ctx); err != nil { // first, as a node that serves queries is slow over that
+				return err
+			}
 			if m.Index == 0 {
 				return m.markFinished(ctx, target)
 			}
@@ -158,15 +161,20 @@ func (m *Machine) markFinished(ctx context.Context, target *bench.Target) error 
 	}
 	for range 3 { // the leaders' reports lag
 		time.Sleep(time.Second)
-		status, err := m.operator(m.Index).Status(ctx)
-		if err != nil {
+		if err := m.backgroundWork(ctx); err != nil {
 			return err
-		}
-		if status.UnfinishedBytes+status.UnsummedFiles+status.Moving > 0 {
-			return fmt.Errorf("%d MB lack tiers, %d files lack levels, and %d are moving", status.UnfinishedBytes/1e6, status.UnsummedFiles, status.Moving)
 		}
 	}
 	_, err := target.Write(ctx, []byte("wholejob finished=1 1"), client.WriteOptions{})
+	return err
+}
+
+// backgroundWork returns an error while some is left.
+func (m *Machine) backgroundWork(ctx context.Context) error {
+	status, err := m.operator(m.Index).Status(ctx)
+	if err == nil && status.UnfinishedBytes+status.UnsummedFiles+status.Moving > 0 {
+		return fmt.Errorf("%d MB lack tiers, %d files lack levels, and %d are moving", status.UnfinishedBytes/1e6, status.UnsummedFiles, status.Moving)
+	}
 	return err
 }
 

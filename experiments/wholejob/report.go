@@ -182,8 +182,11 @@ func (r *report) printTargets(out io.Writer) {
 			row("Backlog after a pause", map[bool]string{true: took.Round(time.Second / 10).String(), false: "not cleared"}[cleared], backlogTarget.String(), cleared && took <= backlogTarget)
 		}
 	}
-	fmt.Fprintf(out, "Bytes between failure domains for each point: %.1f with posts alone, %.1f in all\n",
-		r.crossing(is("posts-alone")), r.crossing(func(name string) bool { return name != "warm-up" }))
+	fmt.Fprintf(out, "Bytes between failure domains for each point: %.1f in all", r.crossing(func(name string) bool { return name != "warm-up" }))
+	if slices.Contains(r.Periods, "posts-alone") {
+		fmt.Fprintf(out, ", %.1f with posts alone", r.crossing(is("posts-alone")))
+	}
+	fmt.Fprintln(out)
 }
 
 // backlog returns how long after a period's pause the last post was stored that was due in a second with a p99 of over a second.

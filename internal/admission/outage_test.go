@@ -28,12 +28,9 @@ func TestRequestsThatAnOutageHeldUpAreNoFlood(t *testing.T) {
 		{outage: 3 * time.Second, since: 3 * time.Second, refuses: true},
 		{outage: 300 * time.Millisecond, refuses: true}, // one node's failure holds up too little
 	} {
-		for _, kind := range []string{"write", "query", "query that awaited its snapshot"} {
+		for _, kind := range []string{"query", "query that awaited its snapshot"} {
 			simulateWorld(t, func(w *sim.World, main *sim.Process) {
 				l := limiter.New(main, 100*time.Millisecond, memory.Share{})
-				if kind == "write" {
-					l.RunTime = 150 * time.Millisecond
-				}
 				request := func() limiter.Request {
 					return limiter.Request{Cost: admission.Cost{Cores: 200 * time.Millisecond}, Began: main.Now(), Timeout: 2500 * time.Millisecond}
 				}

@@ -49,23 +49,14 @@ func (c *class) trim(work, queued, now time.Duration) (least time.Duration) {
 
 // adapt is for a request that has ended, and still counts as in flight. One that met no queue adds its own work to the
 // limit, and one that was a Jam over its target takes as much off.
-func (c *class) adapt(cost admission.Cost, queued, runTime, now time.Duration) {
+func (c *class) adapt(cost admission.Cost, queued, now time.Duration) {
 	work, target := cost.Work(), c.target(cost)
 	c.met = queued
 	if queued > target {
 		least, step := c.trim(work, queued, now), min(float64(queued-target)/float64(tuning.Jam), 2)
 		c.limit = max(c.limit-time.Duration(step*float64(work)), min(c.limit, max(work, least)))
 	} else if 2*c.work >= c.limit { // a limit that is not used has proved nothing
-		room := min(float64(target-queued)/float64(target+runTime), 1)
+		room := min(float64(target-queued)/float64(target), 1)
 		c.limit = max(c.limit, work) + time.Duration(room*room*float64(work))
 	}
-}
-
-// reconsider reopens a class once syncs turn out to be slow. That takes a while to measure, and meanwhile the limit has
-// shrunk for a queue that was none.
-func (c *class) reconsider(syncing time.Duration) {
-	if syncing > 2*c.syncing {
-		c.limit, c.met = max(c.limit, c.opening), 0
-	}
-	c.syncing = syncing
 }

@@ -47,26 +47,17 @@ type Request struct {
 // as they come. Modest clients, whose address or name has lately asked for far less than another, go first, may pass
 // the limit, and always get the whole wait.
 //
-// The limits follow the queues that running requests meet: see class.adapt.
+// The limits follow the queues that running requests meet: see class.adapt. Set the exported fields before the first request.
 type Limiter struct {
-	// RunTime is for requests that get no report of the queues that they meet. Whatever they take beyond it and their
-	// cost counts as queueing. Set it before the first request.
-	RunTime time.Duration
-	// Travel, if set, returns how much longer than RunTime a request takes because nodes are far apart or slow to sync.
-	// It must not wait. Set it before the first request.
-	Travel func() time.Duration
-	// Syncing, if set, returns the part of Travel that is for syncs. It too must not wait.
-	Syncing func() time.Duration
 	// Queue, if set, returns how long a request of some class would wait behind others of its size if it started now. The
-	// smallest class is never held back by it. Set it before the first request.
+	// smallest class is never held back by it.
 	Queue func(admission.Class) time.Duration
 	// Faltering, if set, reports whether running requests may hang on a fault that they have not noticed. It must not wait.
-	// Set it before the first request.
 	Faltering func() bool
 	// Blind, if set, reports whether messages are so slow that a whole flood could start before any queue is heard of.
-	// It must not wait. Set it before the first request.
+	// It must not wait.
 	Blind func() bool
-	// RefusalGap, if set, is the time between refusals from which they are held back a little. Set it before the first request.
+	// RefusalGap, if set, is the time between refusals from which they are held back a little.
 	RefusalGap time.Duration
 
 	rt sched.Runtime
@@ -95,28 +86,9 @@ func New(rt sched.Runtime, opening time.Duration, share memory.Share) *Limiter {
 	l.addresses, l.heldAt = admission.Addresses[time.Duration]{}, map[string]int64{}
 	l.pacing.due = longAgo
 	for c := range l.classes {
-		l.classes[c] = class{limit: opening, opening: opening, lateAt: longAgo, piledAt: longAgo}
+		l.classes[c] = class{limit: opening, opening: opening, lateAt: longAgo}
 	}
 	return l
-}
-
-func (l *Limiter) travel() time.Duration {
-	if l.Travel == nil {
-		return 0
-	}
-	return l.Travel()
-}
-
-// Check returns ErrOverloaded if Enter would at once, so that a request can be refused before anything is spent on it.
-func (l *Limiter) Check(r Request) error {
-	l.mu.Lock()
-	defer l.mu.Unlock()
-	c, now := &l.classes[r.Cost.Class()], l.rt.Now()
-	if r.Patient || !c.full(now) || l.demand.modest(r.Client, r.Cost.Work(), now) {
-		return nil
-	}
-	l.demand.add(r.Client, r.Cost.Work(), now)
-	return l.refuse(c, now)
 }
 
 // CheckStream returns ErrOverloaded if a client may not begin another stream: requests are being refused, the client is
@@ -280,9 +252,6 @@ func (l *Limiter) next() (next *Permit) {
 			continue
 		}
 		now := l.rt.Now()
-		if l.Syncing != nil {
-			c.reconsider(l.Syncing())
-		}
 		if l.Queue != nil && i > 0 && now-c.askedAt > tuning.PingAfter/2 {
 			c.queue, c.askedAt = l.Queue(admission.Class(i)), now
 		}

@@ -24,7 +24,6 @@ type Permit struct {
 	since   time.Duration // when it started, or stalled
 	bytes   int64
 	waited  time.Duration // see Queued
-	allowed time.Duration // see Allow
 }
 
 // Class returns the class that the request runs in.
@@ -33,14 +32,10 @@ func (p *Permit) Class() admission.Class { return p.req.Cost.Class() }
 func (p *Permit) class() *class { return &p.l.classes[p.Class()] }
 
 func (p *Permit) start() {
-	p.since, p.waited, p.allowed = p.l.rt.Now(), 0, 0
+	p.since, p.waited = p.l.rt.Now(), 0
 	p.class().started++
-	if p.l.RunTime > 0 {
-		p.class().habit.note(p, p.since)
-	}
 	p.setRunning(true)
 	p.setBytes(p.req.Cost.Bytes)
-	p.heed(p.queued()) // with a RunTime, those that run may be late before any has ended
 }
 
 func (p *Permit) setRunning(running bool) {
@@ -57,7 +52,7 @@ func (p *Permit) setRunning(running bool) {
 	if p.modesty != 0 {
 		*c.asModest(p) += n
 	}
-	c.running, c.work, c.starts = c.running+n, c.work+work, c.starts+time.Duration(n)*p.since
+	c.running, c.work = c.running+n, c.work+work
 }
 
 // update runs f if the Permit holds anything, and then starts those who can use what it gave back.
@@ -107,40 +102,13 @@ func (p *Permit) Change(ctx context.Context, cost admission.Cost, beforeLongWait
 func (p *Permit) Queued(wait time.Duration) {
 	p.update(func() {
 		p.waited += wait
-		p.heed(p.queued())
-	})
-}
-
-// Allow lets a running request take so much longer than the Limiter's RunTime. It counts as if it had started later.
-func (p *Permit) Allow(more time.Duration) {
-	p.update(func() {
-		if p.running {
-			p.setRunning(false)
-			p.since, p.allowed = p.since+more-p.allowed, more
-			p.setRunning(true)
-		}
+		p.heed(p.waited)
 	})
 }
 
 // Meets says that the nodes which the request is waiting for have so long a queue. A small request passes most of that.
 func (p *Permit) Meets(wait time.Duration) {
 	p.update(func() { p.heed(p.waited + min(wait, p.req.Cost.Work()+p.l.rt.Now()-p.since)) })
-}
-
-// queued returns how long the request has waited behind others. With a RunTime it may be negative, and goes by what
-// those in flight will take if that is more, or quick requests would go on making room for ones that pile up at the busiest
-// node. On average they are half way.
-func (p *Permit) queued() time.Duration {
-	if p.l.RunTime == 0 || !p.running {
-		return p.waited
-	}
-	c, now := p.class(), p.l.rt.Now()
-	meanAge := (now*time.Duration(c.running) - c.starts) / time.Duration(c.running)
-	travel, bunched := p.l.travel(), time.Duration(0)
-	if travel > p.l.RunTime { // those that share slow steps move in bunches, so that part of their age is not doubled
-		bunched = travel
-	}
-	return max(now-p.since, 2*meanAge-bunched) - p.l.RunTime - travel - p.req.Cost.Cores
 }
 
 // yields reports whether the request's class is the one to back off from a queue: no larger one has as much in flight.
@@ -208,12 +176,11 @@ func (p *Permit) settle(finished bool) {
 	if !p.running {
 		return
 	}
-	c, queued, now := p.class(), p.queued(), p.l.rt.Now()
-	c.notePile(p, now)
-	if p.req.Cost.Stream { // one step meets one queue, where a chart or a write meets many
+	c, queued, now := p.class(), p.waited, p.l.rt.Now()
+	if p.req.Cost.Stream { // one step meets one queue, where a chart meets many
 		c.met, c.lateAt = queued, now
 	} else if late := queued > c.target(p.req.Cost); late && p.yields() || !late && finished {
-		c.adapt(p.req.Cost, queued, p.l.RunTime, now)
+		c.adapt(p.req.Cost, queued, now)
 	}
 	p.setRunning(false)
 }

@@ -21,15 +21,11 @@ type class struct {
 	modestNames, modestAddresses int           // of those
 	work                         time.Duration // in flight
 	bytes                        int64
-	starts                       time.Duration // the sum of when the running requests started; only differences matter, so it may wrap
 
 	limit, opening time.Duration // of work
 	met            time.Duration // the queue that a request has last met
 	lateAt         time.Duration // when one was last over its target
-	piledAt        time.Duration // see notePile
 	queue, askedAt time.Duration // see Limiter.Queue
-	syncing        time.Duration // as of the last look: see Limiter.Syncing
-	habit          habit
 
 	overloadEnds     time.Duration // zero if there is none
 	started, refused int           // since that was set
@@ -64,7 +60,7 @@ func (c *class) refuse(now time.Duration) {
 	if !c.overloaded(now) {
 		c.overloadEnds, c.started = now+tuning.Calm, 0
 	}
-	c.refused, c.habit = c.refused+1, habit{}
+	c.refused++
 }
 
 // full reports whether an overloaded class has as many waiters as it needs to keep its places taken.
@@ -75,8 +71,6 @@ func (c *class) hasRoom(p *Permit, now time.Duration) bool {
 	switch {
 	case p.req.Cost.Stream: // it takes only what others leave
 		return c.work < c.limit && now-p.req.Began >= tuning.RestFactor*min(c.met-tuning.StreamTarget, tuning.Jam)
-	case c.work >= c.limit && c.habit.allows(c.work, p.l.travel(), now), c.work >= c.limit && c.trickles(p, now):
-		return true
 	case p.modesty != 0:
 		return c.work < 2*c.limit || *c.asModest(p) <= few
 	}

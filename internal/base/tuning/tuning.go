@@ -84,12 +84,4 @@ const (
 	Calm = 2 * time.Second
 	// LongTurn is how long all of a worker's cores may be on one step each before a small query gets a spare thread.
 	LongTurn = 2 * time.Millisecond
-	// WriteTime is how long a small write may take before the rest counts as queueing. It covers slow syncs and
-	// distant replicas, and makes reads give way before writes do.
-	WriteTime = 150 * time.Millisecond
-	// HabitLife is how long a gateway remembers its usual rate of writes. They may pass the limit at HabitPace times that
-	// rate, which lets them catch up, until HabitDelay of it is in flight. That is half of a write's timeout.
-	HabitLife, HabitPace, HabitDelay = 10 * time.Second, 1.5, 2 * time.Second
-	// Trickle is the work of some thirty small writes. They may pass the limit at any rate, until they meet a TrickleQueue.
-	Trickle, TrickleQueue = 3 * time.Millisecond, time.Second
 )
