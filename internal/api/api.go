@@ -105,7 +105,7 @@ type Config struct {
 
 // New returns the handler of all HTTP requests. It sets deadlines on bodies and answers itself, so the
 // http.Server needs only ReadHeaderTimeout and IdleTimeout, and must have no ReadTimeout or WriteTimeout.
-func New(cfg Config) http.Handler { return newServer(cfg).mux }
+func New(cfg Config) Handler { return Handler{newServer(cfg)} }
 
 // Route is a path, a method that it takes, and the scope that it needs: no, read, write or admin.
 type Route struct{ Path, Method, Needs string }
@@ -135,9 +135,9 @@ func newServer(cfg Config) *server {
 	s.route("/ping", "GET", probe, s.ping)
 	s.route("/metrics", "GET", reader, aboutAll(s.mount(promhttp.HandlerFor(cfg.Metrics, promhttp.HandlerOpts{}))))
 
-	s.route("/write", "POST", writer, forInflux(s.writing(s.writeLines)))
-	s.route("/api/v2/write", "POST", writer, forInflux(s.writing(s.writeLines)))
-	s.route(writePathV3, "POST", writer, forInflux(s.writing(s.writeLines)))
+	for _, path := range linePaths {
+		s.route(path, "POST", writer, forInflux(s.writing(s.writeLines)))
+	}
 	s.route("/api/v1/write", "POST", writer, s.writing(s.writeRemote))
 	s.route("/api/v1/bulk", "POST", writer, s.writing(s.writeBulk))
 
@@ -178,6 +178,7 @@ type server struct {
 
 	streams                streams
 	spoolDisk, spoolMemory allowance
+	slowWriteWarnings      atomic.Int64 // when the next may be logged
 	spoolWarnings          atomic.Int64 // when the next may be logged
 }
 

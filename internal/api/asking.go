@@ -79,7 +79,7 @@ func describe(scope *chart.Scope) string {
 // account logs a request that was slow, and counts one that needs a token.
 func (s *server) account(w *response, needs role, took time.Duration) {
 	w.running.End()
-	if took >= s.SlowQuery {
+	if took >= s.SlowQuery && (needs != writer || s.mayLogSlowWrite()) {
 		s.logSlow(w, took)
 	}
 	if needs < reader {
@@ -98,6 +98,12 @@ func (s *server) account(w *response, needs role, took time.Duration) {
 		s.refusals.add(w)
 	}
 	s.Activity.Count(w.client, used)
+}
+
+// mayLogSlowWrite allows one a second, as a stall makes thousands slow at once.
+func (s *server) mayLogSlowWrite() bool {
+	now, next := s.Runtime.Now(), s.slowWriteWarnings.Load()
+	return int64(now) >= next && s.slowWriteWarnings.CompareAndSwap(next, int64(now+time.Second))
 }
 
 // logSlow leaves out the query string, which may hold a token.

@@ -13,6 +13,9 @@ import (
 
 const writePathV3 = "/api/v3/write_lp"
 
+// linePaths take line protocol.
+var linePaths = []string{"/write", "/api/v2/write", writePathV3}
+
 // writeParams parses the query string. A pair that cannot be read is an error, since it may be the database.
 func writeParams(r *http.Request) (params url.Values, database series.Database, err error) {
 	params, err = url.ParseQuery(r.URL.RawQuery)

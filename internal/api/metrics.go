@@ -1,7 +1,9 @@
 package api
 
 import (
+	"net/http"
 	"strconv"
+	"sync"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
@@ -12,6 +14,7 @@ import (
 )
 
 type metrics struct {
+	routes                              sync.Map // the result of forRoute for each
 	requests                            *prometheus.CounterVec
 	requestWait, chartWait              *prometheus.HistogramVec
 	written, replayed, refused, skipped prometheus.Counter
@@ -64,10 +67,16 @@ func newMetrics(s *server) *metrics {
 }
 
 func (m *metrics) forRoute(route string) func(status int, took time.Duration) {
-	return func(status int, took time.Duration) {
-		m.requests.WithLabelValues(route, strconv.Itoa(status)).Inc()
-		m.requestWait.WithLabelValues(route).Observe(took.Seconds())
-	}
+	stored := sync.OnceValue(func() prometheus.Counter { return m.requests.WithLabelValues(route, "204") })
+	wait := sync.OnceValue(func() prometheus.Observer { return m.requestWait.WithLabelValues(route) })
+	observe, _ := m.routes.LoadOrStore(route, func(status int, took time.Duration) {
+		if wait().Observe(took.Seconds()); status == http.StatusNoContent {
+			stored().Inc()
+		} else {
+			m.requests.WithLabelValues(route, strconv.Itoa(status)).Inc()
+		}
+	})
+	return observe.(func(int, time.Duration))
 }
 
 // rangeClass names the nearest usual length of a range.

@@ -42,9 +42,12 @@ func (s *server) senderOf(r *http.Request) write.Sender {
 		Client: clientOf(r), Arrived: s.Runtime.Now() - unread,
 		Held:      func() time.Duration { return max(unread, socket.Age(r.Context())) }, // a slow upload is not held
 		Left:      func() bool { return r.Context().Err() != nil || socket.PeerHasLeft(r.Context()) },
-		Withdraws: r.Header.Get("X-Shardline-Awaited") != "", // others may send and leave, and mean their points to be stored
+		Withdraws: isAwaited(r),
 	}
 }
+
+// isAwaited reports whether a sender withdraws its write by leaving. Others may send and leave, and mean their points to be stored.
+func isAwaited(r *http.Request) bool { return r.Header.Get("X-Shardline-Awaited") != "" }
 
 // store has a post wait in line, and answers it.
 func (s *server) store(w *response, p *post) error {

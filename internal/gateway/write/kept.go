@@ -64,6 +64,7 @@ func (l *Line) answerFailure(p *Post, err error) {
 		}
 	}
 	l.Keep(p.Sender, parts)
+	l.failing.Add(-p.Bytes)
 	l.mu.Lock()
 	l.posts--
 	l.mu.Unlock()

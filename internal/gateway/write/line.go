@@ -71,6 +71,7 @@ type Line struct {
 	rt       sched.Runtime
 	cores    int
 	way      atomic.Pointer[Way]
+	failing  atomic.Int64 // the Bytes of the posts that have failed
 	builders *buffers.Pool[*batch.Builder]
 
 	mu       locks.Mutex[Line]
@@ -129,6 +130,9 @@ func (l *Line) Check(client string, points int) error {
 	}
 	return nil
 }
+
+// Brims reports whether so many posts are being refused that their memory must be accounted for elsewhere.
+func (l *Line) Brims() bool { return l.failing.Load() > l.keeper.most }
 
 // Add takes a post, and does not wait.
 func (l *Line) Add(p *Post) {
@@ -193,10 +197,11 @@ func (l *Line) advance(now time.Duration) {
 	}
 }
 
-// fail leaves a post's answer to a sweep. The little time for which it then holds its memory is not counted.
+// fail leaves a post's answer to a sweep. Its memory meanwhile counts only for Brims.
 func (l *Line) fail(p *Post, err error) {
 	if !p.kept {
 		l.bytes -= p.memory()
+		l.failing.Add(p.Bytes)
 	}
 	l.failed = append(l.failed, failure{p, err})
 	l.keepSweeping()

@@ -15,13 +15,14 @@ func PeerHasLeft(request context.Context) (left bool) {
 	if tcp == nil {
 		return false
 	}
-	err := tcp.raw.Control(func(fd uintptr) {
-		asked := []unix.PollFd{{Fd: int32(fd), Events: pollPeerClosed}}
-		for _, err := unix.Poll(asked, 0); errors.Is(err, unix.EINTR); _, err = unix.Poll(asked, 0) {
-		}
-		left = asked[0].Revents&(pollPeerClosed|unix.POLLHUP|unix.POLLERR) != 0
-	})
-	return left || err != nil
+	return tcp.raw.Control(func(fd uintptr) { left = hasLeft(int(fd)) }) != nil || left
+}
+
+func hasLeft(fd int) bool {
+	asked := []unix.PollFd{{Fd: int32(fd), Events: pollPeerClosed}}
+	for _, err := unix.Poll(asked, 0); errors.Is(err, unix.EINTR); _, err = unix.Poll(asked, 0) {
+	}
+	return asked[0].Revents&(pollPeerClosed|unix.POLLHUP|unix.POLLERR) != 0
 }
 
 // Age returns how long ago the latest bytes of a request that came through Limit reached this machine. That counts the
@@ -29,6 +30,7 @@ func PeerHasLeft(request context.Context) (left bool) {
 func Age(request context.Context) (age time.Duration) {
 	if tcp := connOf(request); tcp != nil {
 		_ = tcp.raw.Control(func(fd uintptr) { age = sinceLastData(int(fd)) }) // fails only on a closed connection
+		age = max(age, time.Duration(request.Value(connKey{}).(*counted).waited.Load()))
 	}
 	return age
 }

@@ -4,6 +4,7 @@ import (
 	"context"
 	"crypto/tls"
 	"errors"
+	"io"
 	"net"
 	"net/http"
 	"os"
@@ -18,6 +19,11 @@ type Limits struct {
 	Kept        int           // past this many, each is closed after its answer, so any number of clients can take turns
 	Grace       time.Duration // see NewPlaces
 	HeaderBytes int64         // of all requests together
+
+	// With an Express, the listener itself speaks TLS if that is set, and reads sockets on up to so many Cores.
+	Express Express
+	TLS     *tls.Config
+	Cores   int
 }
 
 // limited is a listener that keeps its connections within Limits.
@@ -30,6 +36,7 @@ type limited struct {
 	unread  atomic.Int64 // connections that have not begun a request
 	closed  chan struct{}
 	close   sync.Once
+	front   *front // nil without an Express
 }
 
 // headerStep is how many bytes of a request that has not begun count as progress. A trickle of fewer keeps no place.
@@ -47,7 +54,9 @@ func Limit(web *http.Server, l net.Listener, limits Limits) net.Listener {
 	web.Protocols.SetHTTP1(true)
 	web.ConnContext = func(ctx context.Context, c net.Conn) context.Context {
 		own := countedOf(c)
-		_, own.secure = c.(*tls.Conn)
+		if _, ok := c.(*tls.Conn); ok {
+			own.secure = true
+		}
 		return context.WithValue(ctx, connKey{}, own)
 	}
 	web.ConnState = func(c net.Conn, state http.ConnState) {
@@ -77,16 +86,36 @@ func Limit(web *http.Server, l net.Listener, limits Limits) net.Listener {
 			u.finish()
 		}
 	})
+	if limits.Express != nil {
+		limit.front = &front{
+			limited: limit, Limits: limits, firstTimeout: web.ReadHeaderTimeout, idleTimeout: web.IdleTimeout,
+			handed: make(chan accepted), conns: map[*direct]struct{}{},
+		}
+		go limit.front.run()
+	}
 	return limit
 }
 
 func (l *limited) Accept() (net.Conn, error) {
+	if l.front != nil {
+		select {
+		case a := <-l.front.handed:
+			return a.conn, a.err
+		case <-l.closed:
+			return nil, net.ErrClosed
+		}
+	}
 	conn, err := l.Listener.Accept()
 	if err != nil {
 		return nil, err
 	}
-	c := &counted{Conn: Wrap(conn), listener: l}
-	if c.place = l.places.Take(conn, l.closed); c.place == nil {
+	return l.count(conn, conn)
+}
+
+// count waits for a connection's place.
+func (l *limited) count(conn net.Conn, evict io.Closer) (*counted, error) {
+	c := &counted{Conn: Wrap(conn), listener: l, remote: conn.RemoteAddr()}
+	if c.place = l.places.Take(evict, l.closed); c.place == nil {
 		_ = conn.Close()
 		return nil, net.ErrClosed
 	}
@@ -113,7 +142,13 @@ type counted struct {
 	progress progress
 	secure   bool
 	records  records // if secure
+	remote   net.Addr
+	express  bool         // net/http does not have it
+	waited   atomic.Int64 // the Age of the request with which net/http got it, when that began to be read
 }
+
+// RemoteAddr is known also of a socket that was reset while it was parked.
+func (c *counted) RemoteAddr() net.Addr { return c.remote }
 
 func countedOf(c net.Conn) *counted {
 	if secured, ok := c.(interface{ NetConn() net.Conn }); ok {
@@ -133,6 +168,7 @@ func (c *counted) serve(r *http.Request) {
 
 func (c *counted) awaitRequest() {
 	c.releaseHeader()
+	c.waited.Store(0)
 	c.pace.Store(nil)
 	c.serving.Store(false)
 	c.place.Wait()
@@ -146,6 +182,9 @@ func (c *counted) releaseHeader() {
 }
 
 func (c *counted) Read(p []byte) (int, error) {
+	if _, ok := c.Conn.(*parked); ok {
+		return c.receive(p)
+	}
 	if c.serving.Load() {
 		n, err := c.receive(p)
 		if n > 0 {
@@ -154,7 +193,7 @@ func (c *counted) Read(p []byte) (int, error) {
 		return n, err
 	}
 	// Only a further read shows that the earlier bytes were all header.
-	if header := c.header.Load() - int64(c.records.partial); header > freeHeaderBytes {
+	if header := c.header.Load() - int64(c.records.partial); header > freeHeaderBytes && !c.express {
 		c.charged.Store(true)
 		c.listener.headers.hold(c, header)
 	}
@@ -162,7 +201,7 @@ func (c *counted) Read(p []byte) (int, error) {
 	if read := c.header.Add(int64(n)); read/headerStep != (read-int64(n))/headerStep {
 		c.place.Renew() // a header's TLS record may hold much of the body too
 	}
-	if errors.Is(err, os.ErrDeadlineExceeded) && !c.serving.Load() {
+	if errors.Is(err, os.ErrDeadlineExceeded) && !c.serving.Load() && !c.express {
 		// net/http would take half a line for a malformed one, and senders drop a batch that gets its 400.
 		_ = c.Close()
 	}

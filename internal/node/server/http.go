@@ -42,6 +42,7 @@ func (s *server) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 		return
 	}
 	if s.starting.Err() == nil && r.URL.Path != "/health" && r.URL.Path != "/ready" && r.URL.Path != admin.CreatePath {
+		w.Header().Set("Connection", "close") // so that a device's next one goes by express
 		_ = sched.Real.Wait(r.Context(), s.starting.Done(), sched.Forever)
 	}
 	(*s.handler.Load()).ServeHTTP(w, r)
@@ -123,6 +124,7 @@ func (s *server) install(cfg api.Config) {
 		inner.ServeHTTP(w, r)
 	})
 	s.handler.Store(&handler)
+	s.api.Store(&inner)
 }
 
 // adminMux has the endpoints that need no running node.

@@ -17,6 +17,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/shardline/shardline/internal/admission/memory"
+	"github.com/shardline/shardline/internal/api"
 	"github.com/shardline/shardline/internal/api/accounts"
 	"github.com/shardline/shardline/internal/base/buffers"
 	"github.com/shardline/shardline/internal/base/durable"
@@ -47,7 +48,8 @@ type server struct {
 	line        *write.Line
 	node        atomic.Pointer[node.Node] // nil while none runs
 	handler     atomic.Pointer[http.Handler]
-	starting    context.Context // ends when the node first opens, or after startHold
+	api         atomic.Pointer[api.Handler] // within handler
+	starting    context.Context             // ends when the node first opens, or after startHold
 	started     context.CancelFunc
 }
 
@@ -119,20 +121,16 @@ func (s *server) serveHTTP() (*http.Server, error) {
 		IdleTimeout:       5 * time.Minute,
 		ErrorLog:          slog.NewLogLogger(s.cfg.Log.Handler(), slog.LevelWarn),
 	}
-	if s.cfg.CertFile != "" {
-		web.TLSConfig = &tls.Config{GetCertificate: s.credentials.present, MinVersion: tls.VersionTLS12}
+	limits := clientLimits(s.cfg.Memory, socket.Descriptors())
+	if limits.Express, limits.Cores = s.express, s.cfg.Cores; s.cfg.CertFile != "" {
+		limits.TLS = &tls.Config{GetCertificate: s.credentials.present, MinVersion: tls.VersionTLS12, NextProtos: []string{"http/1.1"}}
 	}
 	l, err := net.Listen("tcp", s.cfg.HTTP)
 	if err != nil {
 		return nil, fmt.Errorf("--http: %w", err)
 	}
-	l = socket.Limit(web, l, clientLimits(s.cfg.Memory, socket.Descriptors()))
-	s.listener = l
-	if web.TLSConfig != nil {
-		go func() { _ = web.ServeTLS(l, "", "") }() // ends with shutDown
-	} else {
-		go func() { _ = web.Serve(l) }()
-	}
+	s.listener = socket.Limit(web, l, limits)
+	go func() { _ = web.Serve(s.listener) }() // ends with shutDown
 	return web, nil
 }
 

@@ -1,0 +1,197 @@
+package api
+
+import (
+	"bytes"
+	"encoding/binary"
+	"errors"
+	"io"
+	"net/http"
+	"slices"
+	"strconv"
+	"strings"
+	"sync/atomic"
+	"time"
+
+	"github.com/shardline/shardline/internal/api/accounts"
+	recycled "github.com/shardline/shardline/internal/base/buffers"
+	"github.com/shardline/shardline/internal/gateway/write"
+	"github.com/shardline/shardline/internal/model/access"
+	"github.com/shardline/shardline/internal/net/socket"
+)
+
+const (
+	// restTime is the silence between an answer and the next request which shows that a sender is in no hurry.
+	restTime = 250 * time.Millisecond
+	// expressText is the most that a body may inflate to without net/http's care for memory.
+	expressText = 256 << 10
+)
+
+// Handler serves all of a node's HTTP requests.
+type Handler struct{ server *server }
+
+func (h Handler) ServeHTTP(w http.ResponseWriter, r *http.Request) { h.server.mux.ServeHTTP(w, r) }
+
+// Express is a socket.Express for writes in line protocol. It answers them as ServeHTTP would, and leaves to that any which
+// is refused before it is parsed.
+func (h Handler) Express(r *http.Request) socket.Service {
+	s := h.server
+	if !slices.Contains(linePaths, r.URL.Path) || r.URL.RawPath != "" {
+		return nil
+	}
+	opts, err := s.lineOptionsOf(r)
+	encoding := strings.ToLower(r.Header.Get("Content-Encoding"))
+	if err != nil || encoding != "" && encoding != "gzip" {
+		return nil
+	}
+	return (&poster{server: s, request: r, observe: s.metrics.forRoute(r.URL.Path), opts: opts, gzip: encoding != "", withdraws: isAwaited(r)}).serve
+}
+
+// poster is a connection that repeats one write, with new lines.
+type poster struct {
+	server          *server
+	request         *http.Request
+	observe         func(status int, took time.Duration)
+	opts            lineOptions
+	gzip, withdraws bool
+
+	// These are made once, at its first request.
+	peer   socket.Peer
+	left   func() bool
+	held   func() time.Duration
+	answer func(error)
+
+	// These are of its latest.
+	caller *access.Caller
+	visit  visit
+	unread atomic.Int64 // a time.Duration
+	post   *post
+}
+
+func (c *poster) serve(x socket.Exchange) (taken bool) {
+	s := c.server
+	caller, err := s.Guard.check(c.request, writer)
+	unsure := errors.Is(err, accounts.ErrUnsure)
+	if err != nil && !unsure || s.Line.Brims() {
+		return false
+	}
+	text, ok := x.Body, true
+	if c.gzip {
+		if text, ok = inflate(text); !ok {
+			return false
+		}
+	}
+	if c.peer == nil {
+		c.peer, c.left, c.answer = x.Peer, x.HasLeft, c.end
+		c.held = func() time.Duration { return max(time.Duration(c.unread.Load()), c.peer.Age()) }
+		c.visit = visit{route: c.request.URL.Path, client: clientOf(c.request)}
+	}
+	c.unread.Store(int64(x.Waited))
+	c.visit.began, c.visit.received, c.post = time.Now(), int64(len(x.Body)), new(post)
+	p, opts := c.post, c.opts
+	p.Sender = write.Sender{Arrived: s.Runtime.Now() - x.Waited, Left: c.left, Held: c.held, Rested: x.Rested >= restTime, Withdraws: c.withdraws}
+	p.Answer, p.Bytes, opts.Now = c.answer, int64(cap(text)), c.visit.began.UnixNano()
+	p.setLines(lines{text, opts})
+	if unsure {
+		go func() { c.admit(s.Guard.admit(c.request, writer)) }()
+	} else {
+		c.admit(caller, nil)
+	}
+	return true
+}
+
+func (c *poster) admit(caller *access.Caller, err error) {
+	p := c.post
+	if err != nil {
+		if asFailure(err).status == http.StatusServiceUnavailable && p.Departed() {
+			c.server.Line.Drop(c.visit.client, err)
+		}
+		c.answerWith(func(*response, *http.Request) error { return err })
+		return
+	}
+	if caller != c.caller {
+		c.caller, c.visit.client = caller, clientOf(c.request.WithContext(access.With(c.request.Context(), caller)))
+	}
+	p.Client, p.lines.Scope = c.visit.client, caller.Writable
+	c.server.Line.Add(&p.Post)
+}
+
+// end answers the post that has been in line.
+func (c *poster) end(err error) {
+	report := &c.post.Report
+	if err != nil || report.Refused > 0 {
+		c.answerWith(forInflux(func(w *response, _ *http.Request) error {
+			if err != nil {
+				return err
+			}
+			return answerWrite(w, report)
+		}))
+		return
+	}
+	header := allNew
+	if report.Replays+report.Skipped > 0 {
+		header = storedHeader(report.Replays, report.Skipped)
+	}
+	c.send(&response{visit: c.visit, status: http.StatusNoContent, request: c.request}, http.StatusNoContent, header, nil)
+}
+
+var allNew = storedHeader(0, 0)
+
+func storedHeader(replays, skipped int) []byte {
+	return []byte("X-Content-Type-Options: nosniff\r\nX-Shardline-Replays: " + strconv.Itoa(replays) + "\r\nX-Shardline-Skipped: " + strconv.Itoa(skipped) + "\r\n")
+}
+
+// answerWith sends the failure of a handler.
+func (c *poster) answerWith(fail handler) {
+	out := &heldAnswer{header: http.Header{}}
+	w := newResponse(out, c.request)
+	w.visit, w.unread = c.visit, nil
+	w.fail(c.server.withSilentNodes(fail(w, c.request)))
+	if w.status == http.StatusServiceUnavailable && c.left() {
+		w.status = statusAbandoned
+	}
+	var header bytes.Buffer
+	must(out.header.Write(&header))
+	c.send(w, out.status, header.Bytes(), out.Bytes())
+}
+
+func (c *poster) send(w *response, status int, header, body []byte) {
+	p, took := c.post, time.Since(w.began)
+	if c.post = nil; c.gzip {
+		recycled.Put(p.lines.text)
+	}
+	c.observe(w.status, took)
+	c.server.account(w, writer, took)
+	c.peer.Answer(status, header, body, p.Unhurried || p.Rested)
+}
+
+// heldAnswer is an http.ResponseWriter in memory.
+type heldAnswer struct {
+	bytes.Buffer
+
+	header http.Header
+	status int
+}
+
+func (a *heldAnswer) Header() http.Header    { return a.header }
+func (a *heldAnswer) WriteHeader(status int) { a.status = status }
+
+// inflate returns a gzipped body's text in a recycled buffer, unless it is damaged or long.
+func inflate(body []byte) (text []byte, ok bool) {
+	const trailer = 4 // the length of the last member
+	if len(body) < trailer {
+		return nil, false
+	}
+	size := int(binary.LittleEndian.Uint32(body[len(body)-trailer:]))
+	r := gzipReaders.get()
+	defer gzipReaders.Put(r)
+	if size > expressText || r.Reset(bytes.NewReader(body)) != nil {
+		return nil, false
+	}
+	text = recycled.Get(size + 1)
+	_, err := io.ReadFull(r, text[:size])
+	if n, end := r.Read(text[size:]); err != nil || n > 0 || !errors.Is(end, io.EOF) {
+		recycled.Put(text)
+		return nil, false
+	}
+	return text[:size], true
+}

@@ -1,0 +1,14 @@
+//go:build !linux
+
+package socket
+
+import "sync/atomic"
+
+// rounds need epoll. Elsewhere each connection keeps its goroutine.
+type rounds struct{ count atomic.Int64 }
+
+func startRounds(*atomic.Bool) *rounds { return nil }
+
+func (*rounds) add(int, *direct) bool { return false }
+
+func (*rounds) remove(int) {}
