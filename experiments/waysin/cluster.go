@@ -1,0 +1,168 @@
+package main
+
+import (
+	"bytes"
+	"context"
+	"crypto/tls"
+	"crypto/x509"
+	"encoding/json"
+	"fmt"
+	"io"
+	"net"
+	"net/http"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"strconv"
+	"strings"
+	"syscall"
+	"time"
+)
+
+const nodes, sharedToken = 3, "a-token-for-this-measurement"
+
+// cluster is nodes on this machine's loopback.
+type cluster struct {
+	dir       string
+	addresses [2 * nodes]string // for clients, and then for each other
+	processes []*exec.Cmd
+	tls       *tls.Config // or nil
+	url       string
+	client    http.Client
+}
+
+// findAddresses asks the system for free ports.
+func (c *cluster) findAddresses(ctx context.Context) error {
+	for i := range c.addresses {
+		l, err := new(net.ListenConfig).Listen(ctx, "tcp", "127.0.0.1:0")
+		if err != nil {
+			return err
+		}
+		defer l.Close()
+		c.addresses[i] = l.Addr().String()
+	}
+	c.url = "http://" + c.addresses[0]
+	return nil
+}
+
+// startCluster returns one that must be stopped, also after an error.
+func startCluster(ctx context.Context) (c *cluster, err error) {
+	c = new(cluster)
+	if err := c.findAddresses(ctx); err != nil {
+		return c, err
+	}
+	if c.dir, err = os.MkdirTemp("", "waysin"); err != nil {
+		return c, err
+	}
+	common := []string{
+		*binary, "node", "--seed", strings.Join(c.addresses[nodes:], ","), "--memory", *memory, "--cores", strconv.Itoa(*cores), "--write-token", sharedToken,
+	}
+	if *cpus != "" {
+		common = append([]string{"taskset", "-c", *cpus}, common...)
+	}
+	if *secure {
+		flags, err := c.makeCertificate(ctx)
+		if common = append(common, flags...); err != nil {
+			return c, err
+		}
+	}
+	for i := range nodes {
+		name := fmt.Sprint("n", i)
+		node := exec.CommandContext(ctx, common[0], common[1:]...)
+		node.Args = append(node.Args, "--dir", filepath.Join(c.dir, name), "--http", c.addresses[i], "--listen", c.addresses[nodes+i], "--failure-domain", name)
+		if err := node.Start(); err != nil {
+			return c, err
+		}
+		c.processes = append(c.processes, node)
+	}
+	time.Sleep(time.Second)
+	if out, err := exec.CommandContext(ctx, *binary, "create", "--nodes", strconv.Itoa(nodes), "--url", c.url, "--token", sharedToken).CombinedOutput(); err != nil {
+		return c, fmt.Errorf("create: %w: %s", err, out)
+	}
+	time.Sleep(2 * time.Second)
+	return c, nil
+}
+
+func (c *cluster) makeCertificate(ctx context.Context) (flags []string, err error) {
+	cert, key := filepath.Join(c.dir, "cert.pem"), filepath.Join(c.dir, "key.pem")
+	if err := exec.CommandContext(ctx, "openssl", "req", "-x509", "-newkey", "ec", "-pkeyopt", "ec_paramgen_curve:P-256", "-nodes", "-subj", "/CN=node",
+		"-addext", "subjectAltName=IP:127.0.0.1", "-keyout", key, "-out", cert).Run(); err != nil {
+		return nil, err
+	}
+	pem, err := os.ReadFile(cert)
+	if err != nil {
+		return nil, err
+	}
+	c.tls, c.url = &tls.Config{RootCAs: x509.NewCertPool(), MinVersion: tls.VersionTLS13}, "https://"+c.addresses[0]
+	c.tls.RootCAs.AppendCertsFromPEM(pem)
+	c.client.Transport = &http.Transport{TLSClientConfig: c.tls}
+	return []string{"--tls-cert", cert, "--tls-key", key, "--secret", sharedToken + "-and-its-nodes"}, os.Setenv("SHARDLINE_CA_CERT", cert)
+}
+
+func (c *cluster) signal(s syscall.Signal) {
+	for _, node := range c.processes {
+		_ = node.Process.Signal(s) // one that has ended fails the requests
+	}
+}
+
+func (c *cluster) stop() {
+	c.signal(syscall.SIGKILL)
+	for _, node := range c.processes {
+		_ = node.Wait() // it says that the node was killed
+	}
+	_ = os.RemoveAll(c.dir)
+}
+
+// figures returns the numbers after some text, in a file of each node under /proc.
+func (c *cluster) figures(file, after string) (all [][]int64) {
+	for _, node := range c.processes {
+		text, _ := os.ReadFile(fmt.Sprintf("/proc/%d/%s", node.Process.Pid, file))
+		_, rest, _ := strings.Cut(string(text), after)
+		var numbers []int64
+		for field := range strings.FieldsSeq(rest) {
+			n, _ := strconv.ParseInt(field, 10, 64)
+			numbers = append(numbers, n)
+		}
+		all = append(all, numbers)
+	}
+	return all
+}
+
+func (c *cluster) cpu() (sum time.Duration) {
+	const user, system, tick = 11, 12, 10 * time.Millisecond
+	for _, stat := range c.figures("stat", ") ") {
+		sum += time.Duration(stat[user]+stat[system]) * tick
+	}
+	return sum
+}
+
+func (c *cluster) peakMemory() (bytes int64) {
+	for _, status := range c.figures("status", "VmHWM:") {
+		bytes = max(bytes, status[0]<<10)
+	}
+	return bytes
+}
+
+// call posts JSON to the first node. out may be nil.
+func (c *cluster) call(ctx context.Context, path string, in, out any) error {
+	text, err := json.Marshal(in)
+	if err != nil {
+		return err
+	}
+	request, err := http.NewRequestWithContext(ctx, http.MethodPost, c.url+path, bytes.NewReader(text))
+	if err != nil {
+		return err
+	}
+	request.Header.Set("Authorization", "Bearer "+sharedToken)
+	answer, err := c.client.Do(request)
+	if err != nil {
+		return err
+	}
+	defer answer.Body.Close()
+	if text, err = io.ReadAll(answer.Body); answer.StatusCode >= http.StatusBadRequest {
+		return fmt.Errorf("%s: %s", path, text)
+	} else if err != nil || out == nil {
+		return err
+	}
+	return json.Unmarshal(text, out)
+}

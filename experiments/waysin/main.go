@@ -1,0 +1,129 @@
+// Command waysin measures what a live fleet costs three nodes, by each way in. It works with any release's program.
+//
+// Each sender has one connection and some devices, and sends their points once a period. The cost is the CPU time of all nodes
+// from the end of the warm-up until a last seal has ended. Some series are then read back and compared bit for bit.
+package main
+
+import (
+	"context"
+	"flag"
+	"fmt"
+	"log"
+	"slices"
+	"strings"
+	"sync"
+	"syscall"
+	"time"
+
+	"github.com/shardline/shardline/internal/tools/fleet"
+)
+
+var (
+	binary   = flag.String("binary", "shardline", "the nodes' program")
+	cpus     = flag.String("cpus", "", "run the nodes on these, as for taskset")
+	cores    = flag.Int("cores", 2, "of each node")
+	memory   = flag.String("memory", "4GiB", "of each node")
+	kind     = flag.String("fleet", "mixed", "as for shardline bench")
+	seed     = flag.Uint64("seed", 1, "of the fleet")
+	devices  = flag.Int("devices", 3000, "in the fleet")
+	each     = flag.Int("each", 1, "devices of one sender")
+	format   = flag.String("format", "lines", "lines, gzip, remote1, remote2 or arrow")
+	every    = flag.Duration("every", time.Second, "a sender's period")
+	secure   = flag.Bool("tls", false, "use HTTPS")
+	named    = flag.Bool("named", false, "give each sender a named token for its own devices, in place of the shared one")
+	warmUp   = flag.Duration("warm-up", 10*time.Second, "time before measuring")
+	duration = flag.Duration("duration", 30*time.Second, "time to measure")
+	pause    = flag.Duration("pause", 0, "stop all nodes for so long after the warm-up")
+)
+
+func main() {
+	flag.Parse()
+	if err := run(context.Background()); err != nil {
+		log.Fatal(err)
+	}
+}
+
+func run(ctx context.Context) error {
+	turbines, err := fleet.New(*kind, *devices, *seed)
+	if err != nil {
+		return err
+	}
+	c, err := startCluster(ctx)
+	defer c.stop()
+	if err != nil {
+		return err
+	}
+	senders, err := newSenders(ctx, c, turbines)
+	if err != nil {
+		return err
+	}
+	began := time.Now().Truncate(time.Second).Add(time.Second)
+	from, until := began.Add(*warmUp), began.Add(*warmUp+*duration)
+	var all sync.WaitGroup
+	for _, s := range senders {
+		all.Go(func() { s.run(ctx, began, from, until) })
+	}
+	time.Sleep(time.Until(from))
+	before := c.cpu()
+	if *pause > 0 {
+		c.signal(syscall.SIGSTOP)
+		time.Sleep(*pause)
+		c.signal(syscall.SIGCONT)
+	}
+	all.Wait()
+	unsealed := c.cpu() - before
+	if err := c.call(ctx, "/api/v1/admin/seal", nil, nil); err != nil {
+		return err
+	}
+	report(senders, unsealed, c.cpu()-before, from.Add(*pause))
+	fmt.Printf("the largest node had %d MiB\n", c.peakMemory()>>20)
+	return check(ctx, c, senders)
+}
+
+func report(senders []*sender, unsealed, cpu time.Duration, resumed time.Time) {
+	var (
+		waits            []time.Duration
+		points, failures int
+		behind           time.Duration
+	)
+	for _, s := range senders {
+		waits, points, failures = append(waits, s.waits...), points+s.points, failures+s.failures
+		behind = max(behind, s.behindAt.Sub(resumed))
+	}
+	slices.Sort(waits)
+	fmt.Printf("%s of %d points: %.3f million points a CPU-second, %d ns a point (%d before the last seal); p50 %d ms, p99 %d ms; %d tries failed; %.0f stored a second\n",
+		*format, points/len(waits), float64(points)/cpu.Seconds()/1e6, int(cpu)/points, int(unsealed)/points,
+		waits[len(waits)/2].Milliseconds(), waits[len(waits)*99/100].Milliseconds(), failures, float64(len(waits))/duration.Seconds())
+	if *pause > 0 {
+		fmt.Printf("a sender was last behind %.1f s after the pause\n", behind.Seconds())
+	}
+}
+
+// check reads back one series of each of some senders.
+func check(ctx context.Context, c *cluster, senders []*sender) error {
+	for i := 0; i < len(senders); i += 1 + len(senders)/200 {
+		s := senders[i]
+		number := s.first*s.fleet.Fields() + i%s.fleet.Fields()
+		t, v := s.fleet.Append(nil, nil, number, s.start, s.stored)
+		var answer struct {
+			Series []struct {
+				T []int64   `json:"t"`
+				V []float64 `json:"v"`
+			} `json:"series"`
+		}
+		if len(t) == 0 {
+			continue
+		}
+		for k := 0; k < len(t) && strings.HasPrefix(*format, "remote"); k++ {
+			t[k] -= t[k] % 1e6
+		}
+		name := s.fleet.Series(number).String()
+		if err := c.call(ctx, "/api/v1/chart", map[string]any{"series": []string{name}, "start": s.start - 1e6, "end": s.stored, "points": len(t) + 3}, &answer); err != nil {
+			return err
+		}
+		if len(answer.Series) != 1 || !slices.Equal(answer.Series[0].T, t) || !slices.Equal(answer.Series[0].V, v) {
+			return fmt.Errorf("%s is wrong", name)
+		}
+	}
+	return nil
+}
