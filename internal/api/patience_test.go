@@ -31,8 +31,9 @@ func startAsNode(t *testing.T, cfg Config, change func(*Backend)) *harness {
 	if change != nil {
 		change(&cfg.Backend)
 	}
-	server := httptest.NewUnstartedServer(New(cfg))
-	server.Listener = socket.Limit(server.Config, server.Listener, socket.Limits{Open: 100, Kept: 100, HeaderBytes: 1 << 20})
+	handler := New(cfg)
+	server := httptest.NewUnstartedServer(handler)
+	server.Listener = socket.Limit(server.Config, server.Listener, socket.Limits{Open: 100, Kept: 100, HeaderBytes: 1 << 20, Express: handler.Express})
 	server.Start()
 	t.Cleanup(server.Close)
 	return &harness{s, t, server.URL}

@@ -20,3 +20,7 @@ mutant join-spoilt gateway/write/load.go 'spoilt = spoilt || p.Stored > 0' '' ./
 mutant join-slow gateway/write/load.go '!p.alone && way.IsSlow' 'false && way.IsSlow' ./internal/gateway/write -run SlowToCheck
 mutant join-apart gateway/write/load.go 'inTime && len(riders) > 1' 'false' ./internal/gateway/write -run OnlyThePostOf
 mutant join-own-replays gateway/write/travel.go 'if at.Outcome.Replays > 0 {' 'if false {' ./internal/gateway/write -run OnlyThePostOf
+mutant express-strays net/socket/direct.go 'strayBreaks = 4' 'strayBreaks = 0' ./internal/net/socket -run AnswersAsNetHTTP
+mutant express-expect net/socket/head.go ' || r.Header["Expect"] != nil' '' ./internal/net/socket -run AnswersAsNetHTTP
+mutant express-unguarded api/express.go 'caller, err := s.Guard.check(c.request, writer)' 'caller, err := access.Unlimited, error(nil)' ./internal/api -run ExpressAnswers
+mutant express-unread net/socket/express.go 'f.ended.Wait()' '' ./internal/net/socket -run ParkedSendersLeft
