@@ -16,10 +16,12 @@ import (
 // firstWave is how many requests of a class start before any has shown what they cost: see Limiter.Blind.
 const firstWave = few + 1
 
+func (l *Limiter) blind() bool { return l.Blind != nil && l.Blind() }
+
 // open is for a request that comes. A calm class lets a burst in at once, if it would hear of a queue in time.
 func (c *class) open(p *Permit, now time.Duration) {
 	opening := c.opening
-	if p.l.Blind != nil && p.l.Blind() {
+	if p.l.blind() {
 		opening = min(opening, firstWave*p.req.Cost.Work())
 	}
 	if c.limit == c.opening { // no request has earned that

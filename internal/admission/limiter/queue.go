@@ -74,8 +74,8 @@ func (c *class) hasRoom(p *Permit, now time.Duration) bool {
 	case p.modesty != 0:
 		return c.work < 2*c.limit || *c.asModest(p) <= few
 	}
-	if c.queue > c.bearable(now-p.req.Began) {
-		return false
+	if c.queue > c.bearable(now-p.req.Began) { // slow messages can pass for such a queue, and one request alone is no flood
+		return c.running+c.waiters == 1 && now-p.req.Began > 2*tuning.Jam && !c.overloaded(now) && p.l.blind()
 	}
 	// A few large requests may meet by chance. By the time that one has waited a little, a flood has shown itself.
 	byChance := !c.overloaded(now) && c.running+c.waiters <= few && now-p.req.Began >= tuning.Jam/2 && c.met < 2*tuning.Jam
