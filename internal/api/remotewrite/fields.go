@@ -23,6 +23,12 @@ func (f *fields) next() bool {
 	if len(f.rest) == 0 {
 		return false
 	}
+	if tag := f.rest[0]; tag >= 8 && tag < 0x80 && protowire.Type(tag&7) == protowire.BytesType {
+		if content, rest := cutField(f.rest, tag); rest != nil {
+			f.number, f.kind, f.size, f.bytes, f.rest = protowire.Number(tag>>3), protowire.BytesType, len(f.rest)-1-len(rest), content, rest
+			return true
+		}
+	}
 	var n int
 	f.size, f.bytes = -1, nil
 	f.number, f.kind, n = protowire.ConsumeTag(f.rest)

@@ -80,12 +80,27 @@ type Decoder struct {
 	refs       []uint64
 	labels     []series.RawLabel
 	device     []byte
+	deviceID   batch.DeviceID
+	nameID     batch.NameID
+
+	messages       uint32 // counts those that it has read
+	names, devices sightings
+	lastDevice     *sighting
+	nameRef        uint64 // one more than a symbol that is the name's label, if one is known
+	plainly        bool   // it uses no sightings
 }
 
 // Decode reads a decompressed message. After an error nothing in the Builder may be stored.
 func (d *Decoder) Decode(message []byte) error {
 	d.message, d.database = message, d.Database.AppendLabels(d.database[:0])
-	d.symbols, d.line, d.labelBytes = d.symbols[:0], 0, 0
+	d.symbols, d.line, d.labelBytes, d.nameRef = d.symbols[:0], 0, 0, 0
+	if d.messages++; d.messages == 0 {
+		d.messages, d.names, d.devices = 1, sightings{}, sightings{}
+	}
+	read := d.usualSeries
+	if d.plainly {
+		read = d.timeSeries
+	}
 	seriesField, otherField := protowire.Number(requestSeriesV1), protowire.Number(requestSeriesV2)
 	if d.Version == V2 {
 		seriesField, otherField = otherField, seriesField
@@ -103,7 +118,7 @@ func (d *Decoder) Decode(message []byte) error {
 		}
 		if f.is(seriesField, protowire.BytesType) {
 			d.line++
-			if err := d.timeSeries(f.bytes); err != nil {
+			if err := read(f.bytes); err != nil {
 				return err
 			}
 		}
@@ -116,6 +131,7 @@ func (d *Decoder) timeSeries(message []byte) error {
 		return err
 	}
 	device, name, mistake := d.beginSeries()
+	d.deviceID, d.nameID = device, name
 	if d.labelBytes > MaxLabelBytes {
 		return errTooManyLabels
 	}

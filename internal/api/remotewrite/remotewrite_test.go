@@ -1,8 +1,11 @@
 package remotewrite
 
 import (
+	"bytes"
 	"fmt"
 	"math"
+	"reflect"
+	"slices"
 	"strings"
 	"testing"
 
@@ -11,10 +14,11 @@ import (
 	writev2 "github.com/prometheus/prometheus/prompb/io/prometheus/write/v2"
 
 	"github.com/shardline/shardline/internal/format/batch"
+	"github.com/shardline/shardline/internal/model/series"
 )
 
-// messages returns the same series in each version, as Prometheus' own types encode them.
-func messages(t testing.TB) map[Version][]byte {
+// messages returns the same series in each version, as Prometheus' own types encode them. Any more have a sample each.
+func messages(t testing.TB, more ...string) map[Version][]byte {
 	v1 := prompb.WriteRequest{Metadata: []prompb.MetricMetadata{{Help: "ignored"}}}
 	var v2 writev2.Request
 	symbols := writev2.NewSymbolTable()
@@ -37,6 +41,10 @@ func messages(t testing.TB) map[Version][]byte {
 	add("job=nameless", 0, prompb.Sample{Value: 1})
 	add("__name__=h", 1, prompb.Sample{Timestamp: math.MaxInt64})
 	add("__name__=a __name__=b", 0, prompb.Sample{Value: 1})
+	for i, labels := range more {
+		add(labels, 0, prompb.Sample{Value: float64(i % 3), Timestamp: int64(i + 1)})
+		v2.Timeseries[len(v2.Timeseries)-1].Samples[0].StartTimestamp = 0
+	}
 	v2.Symbols = symbols.Symbols()
 	one, err1 := v1.Marshal()
 	two, err2 := v2.Marshal()
@@ -102,6 +110,30 @@ func FuzzDecode(f *testing.F) {
 					t.Fatalf("stored %+v", r.Column)
 				}
 			}
+		}
+	})
+}
+
+func FuzzRememberedLabelsChangeNothing(f *testing.F) {
+	for version, message := range messages(f, slices.Repeat([]string{"__name__=a id=1", "__name__=b id=1", "__name__=a id=2", "__name__=b id=2", "__name__=a"}, 3)...) {
+		f.Add(version == V2, message)
+	}
+	scope := func(device []byte) series.Names {
+		if !bytes.Contains(device, []byte("2")) {
+			return nil
+		}
+		return func(name []byte) bool { return name[0] == 'a' }
+	}
+	decoders := [2]*Decoder{{plainly: true}, {}}
+	f.Fuzz(func(t *testing.T, second bool, message []byte) {
+		var got [2][]any
+		for i, d := range decoders {
+			d.Version, d.Scope, d.Grown = map[bool]Version{false: V1, true: V2}[second], scope, func() error { return nil }
+			d.Builder, d.Report = new(batch.Builder), new(batch.Report)
+			got[i] = []any{fmt.Sprint(d.Decode(message)), d.Builder.Split(1), d.Report}
+		}
+		if !reflect.DeepEqual(got[0], got[1]) {
+			t.Errorf("got %+v, want %+v", got[1], got[0])
 		}
 	})
 }

@@ -5,6 +5,7 @@ import (
 	"context"
 	"crypto/tls"
 	"errors"
+	"io"
 	"net"
 	"net/http"
 	"os"
@@ -45,6 +46,7 @@ type direct struct {
 	data     []byte // read, and not yet served; recycled
 	charged  int64
 	strays   int // that may still be skipped
+	skipped  int
 	lastSize int
 	since    time.Duration // when the request began to come, or else the last was answered
 	waited   time.Duration // see Exchange
@@ -101,7 +103,7 @@ func (d *direct) attend() {
 			d.handOver()
 			return
 		case incomplete:
-			if err := d.await(); err != nil && len(d.data) > 0 {
+			if err := d.await(); err != nil && len(d.data) > 0 && !(errors.Is(err, io.EOF) && d.hasOnlyScraps()) {
 				d.handOver()
 				return
 			} else if err != nil {
@@ -204,13 +206,16 @@ func (d *direct) skipStrays() {
 		d.strays = 0
 	}
 	if n > 0 {
-		d.data = d.data[:copy(d.data, d.data[n:])]
+		d.data, d.skipped = d.data[:copy(d.data, d.data[n:])], d.skipped+n
 	}
 }
 
+// hasOnlyScraps reports whether too little has followed a request for net/http to take it for the start of another.
+func (d *direct) hasOnlyScraps() bool { return d.lastSize > 0 && d.skipped+len(d.data) < strayBreaks }
+
 // offer gives the request in d.data to serve, if it is whole. Once that has taken it, its answer may come at any moment.
 func (d *direct) offer(serve Service) stage {
-	if len(d.data) == 0 {
+	if len(d.data) == 0 || d.hasOnlyScraps() {
 		return incomplete
 	}
 	header, body := d.head.match(d.data)
@@ -227,6 +232,7 @@ func (d *direct) offer(serve Service) stage {
 	d.base.begin()
 	d.base.place.Work()
 	d.serving, d.data, d.strays, d.lastSize = all, bytes.Clone(all[size:]), strayBreaks, size
+	d.skipped = 0
 	d.skipStrays()
 	d.charge(len(d.data))
 	if !serve(Exchange{Peer: d, Body: all[header:size], Waited: d.waited, Rested: d.rested}) {

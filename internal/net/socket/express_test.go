@@ -222,7 +222,6 @@ func FuzzExpress(f *testing.F) {
 		if len(stream) > most {
 			return
 		}
-		stream += "\x00end\r\n" // net/http ignores fewer than four last bytes, but not on a new connection
 		if want, got := plain.dial().converse(0, stream), express.dial().converse(0, stream); !slices.Equal(got, want) {
 			t.Errorf("got %q\nwant %q", got, want)
 		}
