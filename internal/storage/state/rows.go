@@ -81,13 +81,13 @@ func (st *stretch) earliest() int64 {
 	return math.MinInt64
 }
 
-// dissolveRows must come before the places of a device's series change. A seal's plan does not survive it.
+// dissolveRows must come before the places of a device's series change. A seal must then be planned anew.
 func (s *State) dissolveRows(d *device) {
 	if d.roster == nil {
 		return
 	}
-	if d.roster.rows.Bytes() > 0 {
-		s.LastBurial = s.Applied
+	if plan := s.sealPlan.Load(); plan != nil && d.roster.rows.Bytes() > 0 {
+		s.sealPlan.Store(newSealPlan(plan.job))
 	}
 	for _, r := range d.series {
 		s.HeadBytes += int64(s.heads.Leave(&r.head))

@@ -74,7 +74,7 @@ func TestRowsKeepTheirSeriesWhenAnotherIsForgotten(t *testing.T) {
 	job := s.Applied
 	s.PlanSeal()
 	s.apply(&Forget{Series: []uint32{0}}, nil)
-	if !s.commit(underWay).Stale || !s.apply(&Seal{Job: job}, nil).Stale {
+	if !s.commit(underWay).Stale {
 		t.Fatal("an entry went by the former places")
 	}
 	s.commit(s.logged(t, rowPart(1, series.Float, 3)))
@@ -83,6 +83,9 @@ func TestRowsKeepTheirSeriesWhenAnotherIsForgotten(t *testing.T) {
 		if !slices.Equal(view.T, []int64{1, 3}) || fmt.Sprint(view.V[0]) != view.Series.Name || view.V[1] != view.V[0] {
 			t.Errorf("%v has %v at %v", view.Series, view.V, view.T)
 		}
+	}
+	if s.apply(&Seal{Job: job}, nil).Stale || s.HeadPoints != int64(len(views)) {
+		t.Errorf("the seal left %d points in %d series", s.HeadPoints, len(views))
 	}
 }
 
