@@ -26,8 +26,11 @@ func BenchmarkFormulas(b *testing.B) {
 		f := benchedFarm{urls: cluster.URLs(), client: c, turbines: size[0], name: fmt.Sprintf("%dx%dd", size[0], size[1])}
 		f.end = time.Now().Truncate(time.Hour).UnixNano()
 		f.start = f.end - int64(size[1])*86400e9
-		f.write(b)
-		b.Run(f.name, f.measureAll)
+
+		b.Run(f.name, func(b *testing.B) {
+			f.write(b)
+			f.measureAll(b)
+		})
 	}
 }
 

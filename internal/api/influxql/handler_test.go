@@ -111,7 +111,7 @@ func (s *fakeStore) Chart(ctx context.Context, req *chart.Request) (*chart.Answe
 	raw, _ := reference.Clip(s.t, s.v, req.Start, req.End)
 	for _, one := range found {
 		line := chart.Line{Series: one, RawPoints: int64(len(raw))}
-		line.T, line.V = reference.Chart(req.Method, s.t, s.v, req.Start, req.End, req.Points)
+		line.T, line.V = reference.OnGrid(req.Method, s.t, s.v, req.Drawn(), req.Points)
 		line.T, line.V = slices.Clone(line.T), slices.Clone(line.V)
 		if req.GapNanos > 0 {
 			line.Gaps = reference.Gaps(s.t, s.v, req.Start, req.End, req.GapNanos)

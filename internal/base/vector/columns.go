@@ -2,7 +2,7 @@ package vector
 
 import "math"
 
-// These loops are for formulas. Each row is one operation, so every tier gives the same bits. dst may be a, and a and b have its length.
+// These loops are for formulas. Each row of floats is one operation, so every tier gives the same bits. For those, dst may be a.
 
 // inFours returns how many of n rows the vector instructions take.
 func inFours(n int) int {
@@ -83,4 +83,27 @@ func Leading(values, truth []float64, passing bool) (n int) {
 func Passes(value, truth float64) bool {
 	const infinity = 0x7ff << 53 // without the sign
 	return math.Float64bits(value)<<1 < infinity && math.Float64bits(truth)<<1-1 < infinity
+}
+
+// Alternating returns for how many of the first i it holds that a[i] < b[i] < a[i+1].
+func Alternating(a, b []int64) (n int) {
+	most := max(0, min(len(a)-1, len(b)))
+	if inFours(most) > 0 {
+		n = alternatingAsm(&a[0], &b[0], inFours(most))
+	}
+	for n < most && a[n] < b[n] && b[n] < a[n+1] {
+		n++
+	}
+	return n
+}
+
+// Interleave sets dst[2*i] to a[i], and dst[2*i+1] to b[i].
+func Interleave(dst, a, b []int64) {
+	n := inFours(len(a))
+	if dst, b = dst[:2*len(a)], b[:len(a)]; n > 0 {
+		interleaveAsm(&dst[0], &a[0], &b[0], n)
+	}
+	for i := n; i < len(a); i++ {
+		dst[2*i], dst[2*i+1] = a[i], b[i]
+	}
 }

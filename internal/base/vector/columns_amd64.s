@@ -90,3 +90,49 @@ done:
 	MOVQ AX, ret+32(FP)
 	VZEROUPPER
 	RET
+
+// alternatingAsm returns the start of the first four rows that do not all alternate, or n. a has one row more.
+TEXT ·alternatingAsm(SB), NOSPLIT, $0-32
+	MOVQ a+0(FP), SI
+	MOVQ b+8(FP), DX
+	MOVQ n+16(FP), CX
+	XORQ AX, AX
+
+loop:
+	VMOVDQU   (DX)(AX*8), Y0
+	VMOVDQU   8(SI)(AX*8), Y1
+	VPCMPGTQ  Y0, Y1, Y1
+	VPCMPGTQ  (SI)(AX*8), Y0, Y0
+	VPAND     Y1, Y0, Y0
+	VMOVMSKPD Y0, BX
+	CMPQ      BX, $15
+	JNE       done
+	ADDQ      $4, AX
+	CMPQ      AX, CX
+	JLT       loop
+
+done:
+	MOVQ AX, ret+24(FP)
+	VZEROUPPER
+	RET
+
+TEXT ·interleaveAsm(SB), NOSPLIT, $0-32
+	MOVQ dst+0(FP), DI
+	MOVQ a+8(FP), SI
+	MOVQ b+16(FP), DX
+	MOVQ n+24(FP), CX
+	XORQ AX, AX
+
+loop:
+	VPERMQ      $0xd8, (SI)(AX*8), Y0 // rows 0, 2, 1 and 3
+	VPERMQ      $0xd8, (DX)(AX*8), Y1
+	VPUNPCKLQDQ Y1, Y0, Y2
+	VPUNPCKHQDQ Y1, Y0, Y3
+	VMOVDQU     Y2, (DI)
+	VMOVDQU     Y3, 32(DI)
+	ADDQ        $64, DI
+	ADDQ        $4, AX
+	CMPQ        AX, CX
+	JLT         loop
+	VZEROUPPER
+	RET

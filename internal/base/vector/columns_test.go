@@ -50,3 +50,23 @@ func TestColumnsEqualTheirRows(t *testing.T) {
 		}
 	})
 }
+
+func TestAlternatingTimesInterleaveInOrder(t *testing.T) {
+	eachTier(t, func(t *testing.T, r *rand.Rand, n int) {
+		a, b, want := make([]int64, n+1), make([]int64, n), r.IntN(n+1)
+		for i := range b {
+			b[i] = a[i] + 1 + r.Int64N(3)
+			a[i+1] = b[i] + 1 + r.Int64N(3)
+		}
+		got := make([]int64, 2*n)
+		if Interleave(got, a[:n], b); !slices.Equal(got, slices.Sorted(slices.Values(slices.Concat(a[:n], b)))) {
+			t.Fatalf("%v and %v give %v", a, b, got)
+		}
+		if want < n {
+			b[want] = []int64{a[want], a[want+1], math.MinInt64, math.MaxInt64}[r.IntN(4)]
+		}
+		if got := Alternating(a, b); got != want {
+			t.Fatalf("%d alternate, want %d", got, want)
+		}
+	})
+}

@@ -67,3 +67,5 @@ func subtractAsm(_, _, _ *float64, _ int)             { panic("unreachable") }
 func multiplyAsm(_, _, _ *float64, _ int)             { panic("unreachable") }
 func orderAsm(_, _, _ *float64, _ int, _ *[4]float64) { panic("unreachable") }
 func leadingAsm(_, _ *float64, _, _ int) int          { panic("unreachable") }
+func alternatingAsm(_, _ *int64, _ int) int           { panic("unreachable") }
+func interleaveAsm(_, _, _ *int64, _ int)             { panic("unreachable") }

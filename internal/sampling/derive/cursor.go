@@ -1,10 +1,8 @@
 package derive
 
 import (
-	"bytes"
 	"math"
 	"slices"
-	"unsafe"
 
 	"github.com/shardline/shardline/internal/model/chart"
 	"github.com/shardline/shardline/internal/model/formula"
@@ -45,21 +43,6 @@ func (c *cursor) pass(n int) {
 		c.passed = Carry{chart.Point{T: c.t[n-1], V: c.v[n-1]}, true}
 		c.t, c.v = c.t[n:], c.v[n:]
 	}
-}
-
-// upTo returns how many of some ascending times are not after a limit.
-func upTo(t []int64, limit int64) int {
-	if len(t) == 0 || t[len(t)-1] <= limit {
-		return len(t)
-	}
-	n, _ := slices.BinarySearch(t, limit+1)
-	return n
-}
-
-// sameTimes is slices.Equal, in the vector instructions that bytes get.
-func sameTimes(a, b []int64) bool {
-	asBytes := func(t []int64) []byte { return unsafe.Slice((*byte)(unsafe.Pointer(unsafe.SliceData(t))), 8*len(t)) }
-	return bytes.Equal(asBytes(a), asBytes(b))
 }
 
 // valuesAt passes all points up to the last of some times. It returns the value that holds at each, or null, and reports whether
@@ -124,19 +107,6 @@ func holdsOn(t []int64, last, hold int64) bool {
 		}
 	}
 	return HeldUntil(t[len(t)-1], hold) >= last
-}
-
-// spread gives each time the value of the latest point up to it. The first time has one, and the last is not before any.
-func spread(column []float64, at, t []int64, v []float64) {
-	i, value := 0, v[0]
-	column, v = column[:len(at)], v[:len(t)]
-	for k, next := range t {
-		for ; at[i] < next; i++ {
-			column[i] = value
-		}
-		value = v[k]
-	}
-	formula.Fill(column[i:], value)
 }
 
 // repeat is follow for times before the next point.

@@ -107,30 +107,6 @@ func (s *Stream) nextTimes() (driving, rows []int64) {
 	return driving, rows
 }
 
-// unite returns the times that a or b has. a may be the result of the last call with these two buffers.
-func unite(buffers [][]int64, a, b []int64) []int64 {
-	if len(a) == 0 {
-		return b
-	}
-	if len(b) == 0 || sameTimes(a, b) {
-		return a
-	}
-	out, n, i, k := slices.Grow(buffers[0][:0], len(a)+len(b))[:len(a)+len(b)], 0, 0, 0
-	for ; i < len(a) && k < len(b); n++ {
-		switch x, y := a[i], b[k]; {
-		case x < y:
-			out[n], i = x, i+1
-		case x > y:
-			out[n], k = y, k+1
-		default:
-			out[n], i, k = x, i+1, k+1
-		}
-	}
-	out = append(append(out[:n], a[i:]...), b[k:]...)
-	buffers[0], buffers[1] = buffers[1], out
-	return out
-}
-
 // evaluate returns Expr for each row, and a column that is zero or null where Where is not true or an input is missing.
 func (s *Stream) evaluate(rows []int64) (values, truth []float64) {
 	p, n := s.program, len(rows)
