@@ -2,6 +2,7 @@ package activity
 
 import (
 	"cmp"
+	"maps"
 	"slices"
 )
 
@@ -49,7 +50,7 @@ func (l *ledger) add(client string, more Usage) {
 	u := l.named[client]
 	if u == nil {
 		if len(l.named) >= mostClients {
-			l.keepLeaders()
+			l.thin()
 		} else if l.named == nil {
 			l.named = map[string]*Usage{}
 		}
@@ -72,6 +73,30 @@ func (l *ledger) clients() []Client {
 		all = append(all, Client{name, *u})
 	}
 	return all
+}
+
+// thin is keepLeaders, but forgets all who are tied for the last places. A fleet has it run every few hundred posts.
+func (l *ledger) thin() {
+	type bar struct {
+		by    func(*Usage) int64
+		value int64
+	}
+	var bars []bar
+	used, values := slices.Collect(maps.Values(l.named)), make([]int64, len(l.named))
+	for _, by := range Orders {
+		for i, u := range used {
+			values[i] = by(u)
+		}
+		slices.Sort(values)
+		bars = append(bars, bar{by, values[len(values)-1-leaders]})
+	}
+	maps.DeleteFunc(l.named, func(_ string, u *Usage) bool {
+		if slices.ContainsFunc(bars, func(b bar) bool { return b.by(u) > b.value }) {
+			return false
+		}
+		l.others.Add(*u)
+		return true
+	})
 }
 
 func (l *ledger) keepLeaders() {
