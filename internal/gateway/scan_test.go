@@ -2,6 +2,7 @@ package gateway
 
 import (
 	"context"
+	"fmt"
 	"math"
 	"slices"
 	"strconv"
@@ -11,8 +12,11 @@ import (
 
 	"github.com/shardline/shardline/internal/model/chart"
 	"github.com/shardline/shardline/internal/model/cluster"
+	"github.com/shardline/shardline/internal/model/formula"
 	"github.com/shardline/shardline/internal/model/series"
 	"github.com/shardline/shardline/internal/query/cache"
+	"github.com/shardline/shardline/internal/sampling/fold"
+	"github.com/shardline/shardline/internal/sampling/reference"
 	"github.com/shardline/shardline/internal/sampling/reference/awkward"
 	"github.com/shardline/shardline/internal/sim"
 	"github.com/shardline/shardline/internal/sim/derived"
@@ -208,5 +212,53 @@ func TestAValueHoldsOnWhereNewInputsGiveNoResult(t *testing.T) {
 				Kind: derived.States, Start: start, End: 40, Devices: everyDevice, Recipe: 5, Fields: [3]string{"a", "a"}, InputHold: 10,
 			})
 		}
+	})
+}
+
+// whereHeld returns the points of the field a in a scope's range at which b holds less than k, or whose device has the id 1.
+func (w *world) whereHeld(scope *chart.Scope, k float64) (kept []fold.Series) {
+	held := map[series.Device]reference.Signal{}
+	for _, s := range w.stored {
+		if s.view.Series.Name == "b" {
+			held[s.view.Series.Device] = reference.Signal{T: s.t, V: s.v}
+		}
+	}
+	for _, s := range w.stored {
+		out := fold.Series{Series: s.view.Series}
+		t, v := reference.Clip(s.t, s.v, scope.Start, scope.End)
+		for i := 0; i < len(t) && out.Name == "a"; i++ {
+			if b, holds := held[out.Device].At(t[i], 0); holds && b < k || series.Value(out.Device, "id") == "1" {
+				out.T, out.V = append(out.T, t[i]), append(out.V, v[i])
+			}
+		}
+		kept = append(kept, out)
+	}
+	return slices.DeleteFunc(kept, func(s fold.Series) bool { return len(s.T) == 0 })
+}
+
+func TestEveryFoldTakesAConditionOnAHeldValue(t *testing.T) {
+	sim.Seeds(t, 300, func(seed uint64) sim.Result {
+		w := newWorld(seed, 1+int(seed%9), 1+int(seed%5))
+		w.addDevices(1 + w.rng.IntN(1<<(3+w.rng.IntN(9))))
+		q, ok := derived.New(w.rng, everyDevice, w.raw())
+		if !ok {
+			return sim.Result{}
+		}
+		req := &fold.Request{Scope: chart.Scope{Selectors: []string{"a", "b"}, Start: q.Start, End: q.End}}
+		req.Spec = awkward.Fold(w.rng, chart.Windows{Every: q.Every}, []string{"id"}, []string{"a"}, 0)
+		req.Fields, req.Where, req.Operands = []string{"a"}, nil, nil
+		plan, _ := fold.NewPlan(&req.Spec)
+		want, refusal := fold.Local(plan, w.whereHeld(&req.Scope, q.K))
+		req.Operands = []fold.Operand{{Field: "b", Previous: true}, {Selector: `{id="1"}`}}
+		req.Where = formula.Formula{{Op: formula.Input}, {Op: formula.Number, Number: q.K}, {Op: "<"}, {Op: formula.Input, Number: 1}, {Op: "OR"}}
+		return sim.Result{Err: w.Run(func() {
+			w.nodes[0].do(func() {
+				if got, err := w.nodes[0].gateway.Fold(context.Background(), req); (err == nil) != (refusal == nil) {
+					w.Failf("%+v: got %v, want %v", req, err, refusal)
+				} else if err == nil && !awkward.SameRows(got.Rows, want) {
+					w.Failf("%+v is\n%.2000v, but in one place\n%.2000v", req, fmt.Sprint(got.Rows), fmt.Sprint(want))
+				}
+			})
+		})}
 	})
 }

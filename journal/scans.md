@@ -1,0 +1,79 @@
+# Formulas, held values and bins
+Status: current. [queries.md](../docs/queries.md#scans) describes the result.
+
+## Problem
+
+Tried as a wind operator would, the store could do almost nothing that needs a state or two signals. A turbine that ran 23 hours of 24 had an availability of 0.5, the LTTB of bearing less ambient was refused, and a power curve took 11 s for one turbine.
+The aims were 5 ns of CPU for each input point, and under 1 s and 64 MiB for a day of 200 turbines or 90 days of four, at 1 Hz.
+
+## One stream for all
+
+A stored series with held values is the formula `a`. Bins add an input beside each point. `previous(field)` is an input that may be null, and InfluxQL's usual "at the same time" is a hold of 1 ns.
+So there is one `derive.Stream`. Charts put the existing stitching protocol on top of it, and aggregates the fold's sheets. Only the chosen options were built; the others lost on paper.
+
+| Question | Chosen | What lost, and why |
+|---|---|---|
+| Who cuts the spans? | The gateway, from ordinary plans | The home replica, as in folds. That scales to a whole fleet, but a mast is at another home, and LTTB's rounds are driven by the gateway. The price is a limit of about 20,000 input series |
+| How does a span learn its inputs' earlier values? | One round for each source's last point | Opening the run before: it lies on other nodes, and a sparse input's may be months back |
+| How does LTTB walk points that exist nowhere? | Count, then walk with 32,768 points at hand | Storing each span as loose points: no bound on memory for bursts, and four passes. One pass that sends each bucket's hull: a smooth signal's hull is all its points, and `lttb` needs the count first anyway |
+| An input on other nodes? | Copy that run, and cache it | The store's fetch of the whole file has every series of the group. Pages of points take 16 bytes each, in each pass |
+| Refreshes? | The line comes whole | A patch still needs `raw_points`, and only a pass over the whole range counts those. The client's description would have to carry the old count |
+| `x / 0 > 1`? | No value | True, as in IEEE 754. `x / 0` gives no point, so nothing made from it should |
+
+A derived value's own hold can begin any time back, since a result that is not finite gives no point and ends nothing. We first thought that inputs whose hold has run out at a range's start could be left out of the plan.
+One that runs out exactly there may be renewed there without a result. 6 of 3,000 random worlds showed that, and none of the first 300.
+
+## Speed
+
+Decoding takes about 0.8 ns a point, so the floor is 0.8 for one pass and 1.6 for LTTB's two. We had guessed that decoding would dominate. It was a tenth, and the rest was Go's loops over single rows.
+`BenchmarkScan`, in ns for each input point, the least of four runs on one core of a busy machine. Each column has the earlier changes too. A dash is a case that the change does not touch, and those moved by up to 20% from noise.
+
+| Case | First version | Vector arithmetic and filters; equal held values joined | A tighter loop for other clocks; integer sums of held values; fixed buffers in bins | Alternating clocks by stretches |
+|---|---|---|---|---|
+| `lttb` of `a - b` | 4.4 | 4.1 | - | - |
+| `m4` | 3.7 | 3.3 | - | - |
+| With `where` | 7.8 | 3.7 | - | - |
+| Two clocks | 15.1 | 13.0 | 9.3 | 5.6 to 8.3, beside 7.4 to 8.7 in the same four trials |
+| Bins | 6.2 | 5.4 | 4.9 | - |
+| Episodes | 12.4 | 3.2 | - | - |
+| Availability | 21.3 | 3.4 | - | - |
+| Held mean of a varying signal | 31.5 | 25.8 | 7.9 | - |
+
+Two clocks have twice the rows of one, and each pass merges them. `m4` takes one pass, but on a day its 6,000 picks are 7% of the points, and packing them costs as much as the second pass of LTTB.
+[performance.md](../docs/performance.md) has the figures of real clusters. They are higher: with all 32 hardware threads at work, each is slower.
+
+A chart of 200 stored series took 12.4 to 14.1 ms before, and 11.8 to 13.2 after, with the same allocations.
+
+## One engine for aggregates
+
+Every new kind of aggregate is a fold. We also meant to send the plain ones there, and delete the path that has a plan for each series, if last values stayed as fast. They did not.
+`Gateway.Aggregate` was made to call `aggregateByFold` always, on four nodes that shared three cores. Two runs each:
+
+| Request | By each series' plan | By a fold |
+|---|---|---|
+| Last values of 60 series | 2.4, 2.5 ms | 2.6, 5.3 ms, and one more round |
+| Of 12,000 | 26, 29 ms | 61, 68 ms |
+| Of 120,000 | 307, 351 ms | 803, 1,422 ms |
+| Of 240,000 | 703, 754 ms, in 35 MiB | Refused: 68 MiB |
+| 200 series, 144 means | 11, 13 ms | 15, 18 ms |
+| 200 series, 1,440 windows, every function | 180, 219 ms, in 26 MiB | Refused: 70 MiB |
+
+A fold's 503 also names selectors where the other names series, and a chart's neighbours would take two more rounds. So both paths stay. To retire the older one, a fold of single series would need four things: results in
+the first round where no slice is read, each device named once, inner windows rounded at the holder, and a collector that writes one table without a map of groups. That is most of the older path again.
+
+## Planning apart from InfluxQL
+
+`query/plan` has what was independent of syntax: selections, the choice of folds, fills, stages, subqueries, limits and the one snapshot. The JSON API shares only its division by calendars, as its requests are already questions to the store.
+Its refusals still give advice in InfluxQL's words, which a second language would have to pass in.
+
+## Where text goes
+
+`mode = 'RUN'` and `mode =~ /x/` compile to an input of their own, a `chart.Input` with a `TextTest`, whose value is 1 or 0. So the stream and the evaluator need only numbers. `checkDerived` refuses such inputs for now.
+To store text, give `scan.origin` and `wire.scanInput` the test, resolve the marked name in `Item.line`, and have `worker.feed` test each string of a dictionary once.
+The states of text can use the same feed, with codes for values and their strings in `wire.Scanned`.
+
+## Left open
+
+- A fleet's availability takes two requests, and its curves four. Homes could cut and batch the spans of folds that have no `with`.
+- The walk's second pass could be saved where a line is one short span.
+- The search for a derived neighbour or a carried value is priced round by round, and not beforehand.
