@@ -1,5 +1,5 @@
 # Reading posts in rounds
-Status: removed. Its last commit is `c4c6424`, and the last section says why it went.
+Status: removed. Its last commit is `c4c6424`, and the last section says why it went. [express.md](express.md) is the second try.
 
 ## The problem
 

@@ -1,4 +1,5 @@
 # Writes whose senders have left
+Status: the outbox is now part of [the line](line.md). The details about closes and deletes still hold.
 
 **Problem.** Of 3,000 meters that post on one tick and close, up to 2,600 were not stored, with no count and no line in the log. The same burst from senders that wait was stored whole.
 A close ended the request's context, and so every wait. Reading on, we found more ways to the same loss, since each 503 assumes a sender that repeats: a refusal before the body is read, one for memory, one at the door, a leader

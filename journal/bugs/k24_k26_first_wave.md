@@ -7,13 +7,13 @@ Covers: K24, K26
 
 **How it showed.** With five nodes on two cores, 3 seeds of 10 failed: another client's request took up to 1.43 s in `write-flood`, and a dashboard was refused in `slow-readers` (K24). A flood's first refusals took as long (K26).
 
-**Cause.** A write is priced by its points alone (`request` in internal/gateway/write/door.go), and the door learns of a queue only from writes that are late. So a calm door lets in hundreds of small writes that each go to every group. Leaders take no turns over writes, and messages none at all, so a bystander waits behind them.
+**Cause.** A write is priced by its points alone, and the door learns of a queue only from writes that are late. So a calm door lets in hundreds of small writes that each go to every group. Leaders take no turns over writes, and messages none at all, so a bystander waits behind them.
 
 A build that logged each write of `write-flood` showed two more causes. As the flood began, each gateway had 8 to 11 writes in flight under a limit of 3, which the usual rate allows until the first refusal. Then a seal cut the rate of stored writes to a fifth, and even the least limit, three at each of five gateways, was a queue of 0.6 s.
 
 The refusal in `slow-readers` showed again, 0.5 s into the flood and after 41 ms. Only a client that is not modest is refused so soon. The likely cause is that modesty counts the last 2 to 4 s, in which the bystander had sent its full load and the flood almost nothing.
 
-**Fix.** None works yet. A least limit of one large write for an overloaded door shortened a modelled queue from 1.03 s to under 0.8 s. The real test still failed with it, so it was left out. A price for each group would narrow the first wave, but bundles make a group cheap where writes are many, so it needs measuring.
+**Fix.** None works yet. With the [line](../line.md) in place of that door, the simulated bystander still waits up to 1.8 s, on 4 seeds of 4. With two trips under way at a gateway in place of three, it did on 2 of 4. A least limit of one large write for an overloaded door shortened a modelled queue from 1.03 s to under 0.8 s. The real test still failed with it, so it was left out. A price for each group would narrow the first wave, but bundles make a group cheap where writes are many, so it needs measuring.
 
 **Tests.** `TestAFloodsFirstWaveHoldsUpNoBystander` is expected to fail, and was seen to. Two other simulated floods held up no bystander: writes whose points were 400 times as costly as they seemed, and a load that crept past the capacity. That points at messages, and not at points.
 `TestLargeOverloadsHoldUpNoBystander`, behind the tag `large` (docs/history-check.md), repeats the real overloads. All its runs were on a busy host, the last two on four cores.

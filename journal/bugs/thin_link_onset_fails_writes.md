@@ -1,6 +1,6 @@
 # Writes fail until a leader with a thin link has lost its leads
 
-State: open
+State: fixed
 Covers: thin_link_onset_fails_writes
 
 **Found by** a fixer, a model, whose part was links. It is what remains of [thin_link_keeps_regaining_leads](thin_link_keeps_regaining_leads.md), in that script.
@@ -9,8 +9,8 @@ Covers: thin_link_onset_fails_writes
 
 **Cause.** By the code: a policer drops at random, so an echo of 9,000 bytes may pass where a write does not. That puts the verdict off past a write's 4 s. A witness's lucky echo likewise has the thin node blame another.
 
-**Fix.** None was built. Larger echoes would see it sooner, but would add to every real overload, where soundings run too.
+**Fix.** An echo of 64 KiB follows one that has passed, and is judged in the same way. It is sent once, and to each node at most every 30 s, since soundings run in every overload too.
 
-**Tests.** `TestNoWriteFailsAsALinkThins` is expected to fail, and was seen to. Its link lets every echo pass.
+**Tests.** `TestNoWriteFailsAsALinkThins`, whose link lets every small echo pass, was the expected failure and now passes 12 seeds of 12. It has not been run with a real policer.
 
-**Cost.** None.
+**Cost.** 2 kB a second from each peer of a leader whose calls are late.

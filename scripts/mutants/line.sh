@@ -24,3 +24,4 @@ mutant express-strays net/socket/direct.go 'strayBreaks = 4' 'strayBreaks = 0' .
 mutant express-expect net/socket/head.go ' || r.Header["Expect"] != nil' '' ./internal/net/socket -run AnswersAsNetHTTP
 mutant express-unguarded api/express.go 'caller, err := s.Guard.check(c.request, writer)' 'caller, err := access.Unlimited, error(nil)' ./internal/api -run ExpressAnswers
 mutant express-unread net/socket/express.go 'f.ended.Wait()' '' ./internal/net/socket -run ParkedSendersLeft
+mutant no-heavy-echo net/liveness/narrow.go 't.sound(node, heavyEcho)' '' ./internal/sim/overload -run AsALinkThins

@@ -29,9 +29,9 @@ const (
 	hubNodes = 4
 	// hubTick is the longest tick of a hub. A round of a log costs a small node as much as a hundred parts, so busy leaders
 	// should get fewer and fuller bundles.
-	hubTick = 4 * tick
+	hubTick = 256 * time.Millisecond
 	// It has ticks while it serves hubCrowd calls at once. They are as short as leaves time for a trip, down to shortestHubTick.
-	hubCrowd, shortestHubTick = 3, tick / 8
+	hubCrowd, shortestHubTick = 3, hubTick / 32
 	// A hub answers with the receipts that it has after hubTime, or once a group seems to have no leader. Meanwhile the
 	// gateway asks every hubCheck whether it is alive. Neither gives up soon, as parts that go alone cost many times more.
 	hubTime, hubCheck = 2500 * time.Millisecond, 100 * time.Millisecond

@@ -9,7 +9,7 @@ import (
 // writes that are in no hurry leave all gateways together, on a tick of the control leader's clock, and the leaders
 // log them together a moment later. The whole cluster then syncs a few times a tick.
 const (
-	tick = 64 * time.Millisecond
+	tick = 96 * time.Millisecond
 	// A write is live if its sender has itself kept a point for buffered, and is not behind by more than onTime.
 	// One that sends as fast as it is answered is soon behind, and from then on is not slowed.
 	buffered, onTime = 400 * time.Millisecond, 2 * time.Second

@@ -43,7 +43,7 @@ func (t *Table) lookInto(node cluster.NodeID) {
 	})
 	for sched.Sleep(ctx, t.rt, overdueAfter) == nil {
 		asked := t.rt.Now()
-		if t.witnessed(ctx, node) && sched.Sleep(ctx, t.rt, (overdueFactor-1)*(t.rt.Now()-asked)) == nil {
+		if t.witnessed(ctx, node, echoBytes) && sched.Sleep(ctx, t.rt, (overdueFactor-1)*(t.rt.Now()-asked)) == nil {
 			t.doubts.mu.Lock()
 			t.doubts.blocked = node
 			t.doubts.mu.Unlock()

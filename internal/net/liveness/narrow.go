@@ -22,13 +22,16 @@ const (
 	echoPause = 200 * time.Millisecond
 	// doubtPause separates doubts of one node, which under load are nearly all in vain.
 	doubtPause = time.Second
+	// A policer may let an echo pass where a write does not. So one of heavyEcho bytes follows it, once in each heavyPause.
+	heavyEcho, heavyPause = 64 << 10, 30 * time.Second
 )
 
 // doubts is what a node is doing about links that may be narrow.
 type doubts struct {
-	mu       locks.Mutex[doubts]
-	next     map[cluster.NodeID]time.Duration // when each node may be doubted again
-	sounding map[cluster.NodeID]bool
+	mu        locks.Mutex[doubts]
+	next      map[cluster.NodeID]time.Duration // when each node may be doubted again
+	sounding  map[cluster.NodeID]bool
+	nextHeavy map[cluster.NodeID]time.Duration
 
 	blocked  cluster.NodeID // see Table.Blocked
 	nextLook time.Duration
@@ -61,19 +64,35 @@ func (t *Table) Sound(node cluster.NodeID) {
 	}
 	if !mark(true) {
 		t.replicas.Go(func() {
-			t.sound(node)
+			if t.sound(node, echoBytes); t.heavyIsDue(node) {
+				t.sound(node, heavyEcho)
+			}
 			mark(false)
 		})
 	}
 }
 
-// sound returns once an echo has come from a node, or its pulses have stopped too.
-func (t *Table) sound(node cluster.NodeID) {
+func (t *Table) heavyIsDue(node cluster.NodeID) bool {
+	d, now := &t.doubts, t.rt.Now()
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	if now < d.nextHeavy[node] {
+		return false
+	}
+	if d.nextHeavy == nil {
+		d.nextHeavy = map[cluster.NodeID]time.Duration{}
+	}
+	d.nextHeavy[node] = now + heavyPause
+	return true
+}
+
+// sound returns once an echo has come from a node, or its pulses have stopped too. A heavy one is not sent again.
+func (t *Table) sound(node cluster.NodeID, bytes int) {
 	ctx, stop := context.WithCancel(t.replicas.Ctx)
 	defer stop()
 	t.replicas.Go(func() {
 		defer stop()
-		for !t.Echoes(ctx, node, echoLimit) && sched.Sleep(ctx, t.rt, echoPause) == nil {
+		for !t.echoesTo(ctx, node, bytes, echoLimit) && bytes < heavyEcho && sched.Sleep(ctx, t.rt, echoPause) == nil {
 		}
 	})
 	missingAfter := func(d time.Duration) bool {
@@ -84,7 +103,7 @@ func (t *Table) sound(node cluster.NodeID) {
 		return p.watched && !p.unheard
 	}
 	for missingAfter(echoPatience + t.Pulses.Leniency()) {
-		if t.witnessed(ctx, node) && missingAfter(witnessLimit) && !t.Woken() {
+		if t.witnessed(ctx, node, bytes) && missingAfter(witnessLimit) && !t.Woken() {
 			t.cfg.Log.Warn("the link to a node carries only small messages; check the MTU and the bandwidth at both ends", "node", node)
 			t.setNarrow(node, true)
 			t.putOnTrial(node)
@@ -92,13 +111,16 @@ func (t *Table) sound(node cluster.NodeID) {
 			}
 			t.setNarrow(node, false)
 		}
+		if bytes >= heavyEcho {
+			return
+		}
 	}
 }
 
 // witnessed reports whether another node's echo comes promptly. If not, the fault may be this node's, or every link's.
-func (t *Table) witnessed(ctx context.Context, suspect cluster.NodeID) bool {
+func (t *Table) witnessed(ctx context.Context, suspect cluster.NodeID, bytes int) bool {
 	witness := t.witness(suspect)
-	return witness != 0 && t.Echoes(ctx, witness, witnessLimit)
+	return witness != 0 && t.echoesTo(ctx, witness, bytes, witnessLimit)
 }
 
 // witness returns any other peer that is heard, or zero.

@@ -25,9 +25,14 @@ func serveEcho(context.Context, cluster.NodeID, []byte) ([]byte, error) {
 
 // Echoes reports whether the largest packets pass to a node and back in time.
 func (t *Table) Echoes(ctx context.Context, node cluster.NodeID, within time.Duration) bool {
+	return t.echoesTo(ctx, node, echoBytes, within)
+}
+
+// echoesTo is Echoes for a request of so many bytes.
+func (t *Table) echoesTo(ctx context.Context, node cluster.NodeID, bytes int, within time.Duration) bool {
 	ctx, cancel := t.rt.WithTimeout(ctx, within)
 	defer cancel()
-	_, err := t.cfg.Net.Call(ctx, node, echoMethod, make([]byte, echoBytes))
+	_, err := t.cfg.Net.Call(ctx, node, echoMethod, make([]byte, bytes))
 	return err == nil
 }
 

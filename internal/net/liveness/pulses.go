@@ -3,7 +3,6 @@ package liveness
 import (
 	"cmp"
 	"slices"
-	"sync/atomic"
 	"time"
 
 	"github.com/shardline/shardline/internal/base/locks"
@@ -44,7 +43,6 @@ type Pulses struct {
 
 	eager bool // this node has work
 
-	slowSync atomic.Int64 // a time.Duration: see compareSyncs
 }
 
 type partner struct {
@@ -66,7 +64,6 @@ type partner struct {
 	shutOut     bool // for that
 	trial       trial
 	disk        time.Duration
-	slowSync    time.Duration // see Pulse
 	share, loan int64
 
 	// A peer that failed is not handed a lead until steadyAt. Each relapse doubles its probation.
@@ -131,7 +128,7 @@ func (ps *Pulses) Hear(from cluster.NodeID, m Pulse, now time.Duration) bool {
 		p.deadline = now + idleLimit
 	}
 	p.eager, p.deaf, p.disk, p.share, p.loan = m.Eager, m.Deaf, time.Duration(m.DiskNanos), m.Share, m.Loan
-	p.halted, p.stopping, p.slowSync = m.Halted, m.Stopping, time.Duration(m.SlowSync)
+	p.halted, p.stopping = m.Halted, m.Stopping
 	if m.Braced {
 		ps.bracedTill = now + bracedLife
 	}
@@ -177,7 +174,6 @@ func (ps *Pulses) Judge(now, late, ownDisk time.Duration, eager bool) (next time
 		}
 	}
 	ps.shutOutNarrow()
-	ps.compareSyncs()
 	return next
 }
 

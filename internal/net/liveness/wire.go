@@ -12,7 +12,7 @@ type Pulse struct {
 	Share     int64 // the bytes of memory that it has for each replica
 	Braced    bool  // work is coming that may stop a healthy node for a moment
 	Halted    bool  // one of its replicas stands still
-	SlowSync  int64 // how many nanoseconds even its smallest writes to the log take, if that is unusually long
+	Unused    int64 // keeps the places of the later fields
 	Stopping  bool  // it is about to stop, and wants no lead
 	Loan      int64 // the percentage by which each replica may pass what Share leaves for its recent points
 }

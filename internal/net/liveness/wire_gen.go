@@ -18,7 +18,7 @@ func (z *Pulse) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.AppendInt64(o, z.Share)
 	o = msgp.AppendBool(o, z.Braced)
 	o = msgp.AppendBool(o, z.Halted)
-	o = msgp.AppendInt64(o, z.SlowSync)
+	o = msgp.AppendInt64(o, z.Unused)
 	o = msgp.AppendBool(o, z.Stopping)
 	o = msgp.AppendInt64(o, z.Loan)
 	return
@@ -89,9 +89,9 @@ func (z *Pulse) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
-		z.SlowSync, bts, err = msgp.ReadInt64Bytes(bts)
+		z.Unused, bts, err = msgp.ReadInt64Bytes(bts)
 		if err != nil {
-			err = msgp.WrapError(err, "SlowSync")
+			err = msgp.WrapError(err, "Unused")
 			return
 		}
 		if zb0001--; zb0001 == 0 {

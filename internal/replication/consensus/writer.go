@@ -15,7 +15,6 @@ import (
 // share the next.
 type writer struct {
 	writing activity
-	syncs   syncs
 	// holdUntil is a time.Duration before which no write begins, as more updates are on their way.
 	holdUntil atomic.Int64
 
@@ -100,7 +99,6 @@ func (h *Host) writeBatch(batch []write) error {
 		}
 		now := h.rt.Now()
 		h.writer.end(now)
-		h.writer.syncs.note(now-began, bytes, now)
 		h.metrics.syncSeconds.Observe((now - began).Seconds())
 		h.metrics.logBytes.Add(float64(bytes))
 		h.segment.Store(h.disk.LastSegment())

@@ -151,9 +151,9 @@ func TestANodeWithAThinLinkDoesNotLeadAgain(t *testing.T) {
 	})
 }
 
-// A policer may let an echo pass where a write does not. The verdict then comes too late.
+// A policer may let an echo pass where a write does not.
 func TestNoWriteFailsAsALinkThins(t *testing.T) {
-	expectBug(t, "thin_link_onset_fails_writes", nodes, nodes, func(r *rig) error {
+	onSeeds(t, nodes, nodes, func(r *rig) error {
 		next := r.writesOf(5000)
 		r.gateways = r.gateways[1:]
 		r.Must(r.send(2*time.Second, 4, next).failures())
