@@ -130,7 +130,7 @@ func (l *lane) limit(own, now time.Duration) int64 {
 	}
 	if l.stands(now) || age > usualDelay && now-l.inVainAt < waryTime {
 		// The work gathers at the busiest group, so there must be less of it while the oldest is far behind the others.
-		target := min(promptTime+l.quickest*5/4, timeout*7/8) + own
+		target := min(promptTime+l.quickest+min(l.quickest, longestGap), timeout*7/8) + own
 		if l.meetsNoQueue() {
 			target *= 2
 		}
