@@ -134,7 +134,7 @@ func (s *site) connect(gateways int) *client.Client {
 }
 
 func (s *site) load() {
-	const writers = 4
+	const writers = 12
 	c, began := s.connect(16), time.Now()
 	must(sched.Each(sched.Real, writers, writers, func(i int) error {
 		w := c.NewBulkWriter(ctx, client.BulkOptions{InFlight: 2})

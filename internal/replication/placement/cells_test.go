@@ -107,7 +107,7 @@ func TestADeadNodesCopiesGoAllOverTheCluster(t *testing.T) {
 	top.Nodes[20].State = cluster.Dead
 	reform(t, top)
 	checkCells(t, top, false)
-	after, takers := NewHolders(top), map[cluster.NodeID]bool{}
+	after, takers, senders := NewHolders(top), map[cluster.NodeID]bool{}, map[cluster.NodeID]bool{}
 	for _, g := range top.GroupIDs()[1:] {
 		for w := range int64(testWindows) {
 			gained := slices.DeleteFunc(after.Of(g, w), func(n cluster.NodeID) bool { return slices.Contains(before.Of(g, w), n) })
@@ -116,11 +116,14 @@ func TestADeadNodesCopiesGoAllOverTheCluster(t *testing.T) {
 			}
 			for _, n := range gained {
 				takers[n] = true
+				for _, holder := range without(before.Of(g, w), 21) {
+					senders[holder] = true
+				}
 			}
 		}
 	}
-	if len(takers) < 20 {
-		t.Errorf("only %d nodes take copies", len(takers))
+	if len(takers) < 20 || len(senders) < 4 {
+		t.Errorf("only %d nodes take copies, from %d", len(takers), len(senders))
 	}
 	top.Nodes[20].State = cluster.Active
 	reform(t, top)

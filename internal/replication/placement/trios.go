@@ -9,8 +9,8 @@ import (
 )
 
 // Where devices are placed by a label, the nodes form trios that span the failure domains. Two trios in a row are a cell,
-// and an odd one joins the last cell. A group has its replicas and half its windows on its own trio, and the other
-// windows on the next of its cell.
+// and an odd one joins the last cell. A group has its replicas on its own trio, and its windows on that and the
+// next of its cell.
 //
 // A dead node keeps its place, and its copies go to stand-ins all over the cluster. Handing them to one node would
 // make that the only taker of a repair. Nodes in no trio are stand-ins too, and take exceptions.
@@ -220,11 +220,29 @@ func seatGroups(old []uint16, places []int, groups int) []uint16 {
 	return seats
 }
 
-// inCell returns the holders of a group's window. The stand-ins of a trio are never those of the next.
+// sidesInCell returns a group's trio and the next, with some nodes exchanged. So four nodes share files with each, and
+// can send them after its loss, while two nodes still have all files of the cell.
+func (h *Holders) sidesInCell(group cluster.GroupID) [2][]cluster.NodeID {
+	trio := int(h.cells.TrioOf[group])
+	own, next := slices.Clone(h.cells.Trios[trio]), slices.Clone(h.cells.Trios[nextTrio(trio, len(h.cells.Trios))])
+	for i, n := range own { // nodes of one domain face each other
+		if j := slices.IndexFunc(next, func(m cluster.NodeID) bool { return h.domain[m] == h.domain[n] }); j >= 0 && h.domain[next[i]] != h.domain[n] {
+			next[i], next[j] = next[j], next[i]
+		}
+	}
+	for i := 1; i < len(own); i++ {
+		if spans := h.domain.span(own) + h.domain.span(next); group>>i&1 != 0 {
+			if own[i], next[i] = next[i], own[i]; h.domain.span(own)+h.domain.span(next) < spans {
+				own[i], next[i] = next[i], own[i]
+			}
+		}
+	}
+	return [2][]cluster.NodeID{own, next}
+}
+
+// inCell returns the holders of a group's window. The stand-ins of one side are never those of the other.
 func (h *Holders) inCell(group cluster.GroupID, window int64) []cluster.NodeID {
-	own := int(h.cells.TrioOf[group])
-	side := (uint64(window) ^ uint64(group)) & 1
-	pair := [2][]cluster.NodeID{h.cells.Trios[own], h.cells.Trios[nextTrio(own, len(h.cells.Trios))]}
+	pair, side := h.sidesInCell(group), (uint64(window)^uint64(group))&1
 	chosen := make([]cluster.NodeID, 0, h.copies)
 	take := func(nodes []cluster.NodeID) (enough bool) {
 		for len(chosen) < h.copies {
