@@ -5,6 +5,7 @@ package regroup
 import (
 	"context"
 	"log/slog"
+	"slices"
 	"sync/atomic"
 	"time"
 
@@ -36,7 +37,8 @@ type Regrouper struct {
 	// LeastBytes is the size of a group below which no device moves to even out the disks.
 	LeastBytes int64
 
-	groups int // at the last weighing
+	groups int                // at the last weighing
+	passed [][]cluster.Region // the maps since the last that was in balance
 }
 
 // Run returns when ctx ends.
@@ -86,10 +88,26 @@ func (r *Regrouper) step(ctx context.Context, t *cluster.Topology) (rest time.Du
 		}
 		return rest, r.noteFailure(ctx, t, "a group needs memory for its old series and its new ones at once: raise --memory or add nodes")
 	}
-	if plan := placement.Regroup(t, chunks, float64(r.LeastBytes)); len(plan.Transfers) > 0 {
+	plan := placement.Regroup(t, chunks, float64(r.LeastBytes))
+	if len(plan.Transfers) == 0 {
+		r.passed = nil
+	} else if r.leadsOn(cells.Placement.Map.Regions, plan.Placement.Map.Regions) {
 		return rest / 4, r.transfer(ctx, t, plan)
 	}
 	return rest, r.noteFailure(ctx, t, "")
+}
+
+// leadsOn reports whether a change of the map is no step back. A device's weight is an estimate that depends on
+// the others of its group, so it could go to and fro for ever.
+func (r *Regrouper) leadsOn(from, to []cluster.Region) bool {
+	const remembered = 64
+	has := func(regions []cluster.Region) bool {
+		return slices.ContainsFunc(r.passed, func(old []cluster.Region) bool { return slices.Equal(old, regions) })
+	}
+	if !has(from) {
+		r.passed = append(r.passed[max(0, len(r.passed)-remembered):], from)
+	}
+	return !has(to)
 }
 
 func (r *Regrouper) noteFailure(ctx context.Context, t *cluster.Topology, why string) error {

@@ -63,7 +63,7 @@ func (s *State) NewerRuns(runs []Run, index uint64) []Run {
 type DeviceSize struct {
 	Key    uint64
 	Series int
-	Bytes  float64 // of one copy of the slices
+	Bytes  float64 // of one copy of the slices that are on disks
 }
 
 // DeviceSizes returns the devices that are at home in the group, by their keys in a map. It judges each by a few of
@@ -98,7 +98,7 @@ func (s *State) DeviceSizes(homes cluster.Homes, by *cluster.Map) (sizes []Devic
 		s.mu.RUnlock()
 	}
 	for _, f := range s.Files() {
-		if f.Live && f.Ref.ID.Kind() == cluster.SliceFile {
+		if f.Live && f.Ref.ID.Kind() == cluster.SliceFile && !f.Ref.Offloaded() {
 			bytes += float64(f.Ref.Size)
 		}
 	}
