@@ -79,16 +79,16 @@ func (b *bench) measure(ctx context.Context) error {
 		var times []time.Duration
 		reads, bytes := b.store.Reads.Load(), b.store.ReadBytes.Load()
 		history := time.Duration(b.Days) * day
-		stride := min((c.span+2*day)/week*week+week, history) // whole windows, which no other dashboard meets until the next restart
+		stride := min((c.span+2*day).Truncate(week)+week, history) // whole windows, which no other dashboard meets until the next restart
 		for i, began := 0, time.Now(); i < b.Boards && (i < 3 || time.Since(began) < b.For); i++ {
-			place := time.Duration(i) % (history / stride)
+			place := i % int(history/stride)
 			if place == 0 {
 				if err := b.restart(ctx); err != nil {
 					return err
 				}
 			}
 			play := stride - c.span // the grid widens a range a little
-			end := historyEnd.Add(-place*stride - play/4 - time.Duration(random.Int64N(int64(play/2))))
+			end := historyEnd.Add(-time.Duration(place)*stride - play/4 - time.Duration(random.Int64N(int64(play/2))))
 			answer, took, err := b.draw(ctx, c, end)
 			if err == nil {
 				err = b.check(c, answer, random, b.historyStart(), historyEnd)

@@ -46,8 +46,14 @@ func (n *Node) newRemote(disk *space.Disk) *remote.Client {
 	cfg := &n.cfg
 	// The cache's index takes a 500th of its size in memory.
 	usual := min(disk.Usage().Total/20, max(1<<30, 64*cfg.Memory.Heads))
+	topology := func() *cluster.Topology {
+		if !n.opened.Load() { // a holder answers calls before that
+			return cfg.Topology
+		}
+		return n.Control.Topology()
+	}
 	return remote.New(remote.Config{
-		Runtime: cfg.Runtime, Metrics: cfg.Metrics, Topology: func() *cluster.Topology { return n.Control.Topology() }, Open: cfg.openOffloadStore,
+		Runtime: cfg.Runtime, Metrics: cfg.Metrics, Topology: topology, Open: cfg.openOffloadStore,
 		FS: cfg.FS, CachePath: cfg.path(CacheFile), CacheBytes: cmp.Or(cfg.OffloadCache, usual), Disk: disk,
 	})
 }

@@ -12,6 +12,7 @@ import (
 
 	"github.com/shardline/shardline/internal/api/admin"
 	"github.com/shardline/shardline/internal/base/sched"
+	"github.com/shardline/shardline/internal/format/manifest"
 	"github.com/shardline/shardline/internal/model/backups"
 	"github.com/shardline/shardline/internal/model/chart"
 	"github.com/shardline/shardline/internal/model/cluster"
@@ -531,8 +532,8 @@ func TestCopiesGoWhileMoreSlicesKeepBeingOffloaded(t *testing.T) {
 			r.homeTuning.FloorDelay = time.Minute
 			r.restartCold(r.Machines...)
 			r.Must(r.changeOffload(r.Any(), offloadTo(coldStore)))
-			for window := range time.Duration(400) {
-				r.Must(r.write(r.Any(), []point{{key{r.someSeries(), sim.Epoch.Add(window*history/400 - history).UnixNano()}, 1}}))
+			for at := -history; at < 0; at += history / 400 {
+				r.Must(r.write(r.Any(), []point{{key{r.someSeries(), sim.Epoch.Add(at).UnixNano()}, 1}}))
 				r.Must(r.on(r.Any(), time.Minute, func(ctx context.Context, n *node.Node) error { return n.Leaders.Seal(ctx) }))
 				r.Sleep(500 * time.Millisecond)
 				if kept := strings.Count(strings.Join(r.Any().Disk.Files(), " "), ".slice"); kept > 150 {
@@ -540,5 +541,25 @@ func TestCopiesGoWhileMoreSlicesKeepBeingOffloaded(t *testing.T) {
 				}
 			}
 		})
+	})
+}
+
+func TestANodeThatIsStartingMayBeAskedForOffloadedPoints(t *testing.T) {
+	withOffloadedHistory(t, func(r *rig) {
+		asker := r.Machines[r.topology().Groups[0].Replicas[0]-1]
+		starter := r.Machines[int(asker.ID)%len(r.Machines)]
+		ref := cluster.FileRef{Size: 1, Holders: []cluster.NodeID{starter.ID}, Object: &cluster.Object{Store: r.topology().Offload.To}}
+		r.every(5*time.Millisecond, func() {
+			_ = r.on(asker, 20*time.Millisecond, func(ctx context.Context, n *node.Node) error {
+				_, err := n.Store.Points(ctx, []cluster.FileRef{ref}, []manifest.Probe{{}})
+				return err
+			})
+		})
+		starter.Disk.MaxSync = 200 * time.Millisecond
+		r.restartCold(starter)
+		starter.Disk.MaxSync = time.Millisecond
+		r.stopClients()
+		r.Await(recoveryLimit, r.ready)
+		r.requireService()
 	})
 }

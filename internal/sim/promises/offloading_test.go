@@ -122,13 +122,13 @@ func (r *rig) changeOffload(m *sim.Machine, change admin.OffloadChange) error {
 
 // tormentOffloading lasts long enough for objects to die and be deleted. It then stops the clients.
 func (r *rig) tormentOffloading() {
-	w := r.World
+	w, bornAlone := r.World, len(r.Machines) == 1 // with no seeds here, a disk from that time would be a cluster by itself
 	r.stores.Around = func(_ *sim.Machine, call string) {
 		if r.Counts["store."+call]++; !r.stopping {
 			r.Counts["store."+call+" under faults"]++
 		}
 	}
-	r.Must(r.changeOffload(r.Any(), offloadTo(coldStore)))
+	r.Await(time.Minute, func() error { return r.changeOffload(r.Any(), offloadTo(coldStore)) }) // a node may be joining
 	r.every(w.Between(10*time.Second, 2*time.Minute), func() {
 		changes := []admin.OffloadChange{offloadTo(coldStore), offloadTo(coldStore), offloadTo(otherStore), {Off: true}}
 		_ = r.changeOffload(r.Any(), changes[w.Rand.IntN(len(changes))])
@@ -141,7 +141,7 @@ func (r *rig) tormentOffloading() {
 		r.stores.Fault = sim.StoreWell
 	})
 	r.Sleep(w.Between(0, 3*offload.LeastDeleteAfter/2)) // so that some delays end under faults
-	r.Torment(sim.Plan{For: 40 * time.Second, LoseData: len(r.Machines) > 1, Moments: offloadMoments})
+	r.Torment(sim.Plan{For: 40 * time.Second, LoseData: !bornAlone, Moments: offloadMoments})
 	r.stopClients()
 }
 
