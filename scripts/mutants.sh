@@ -336,7 +336,7 @@ choose() {
     paged-stall) set -- $reads 'o.pager.Stalled() ||' '' ;;
     paged-pin) set -- storage/paged/cache.go 'return !e.used.Swap(false) && c.evict(e)' 'e.pins.Store(0); return !e.used.Swap(false) && c.evict(e)' ;;
     paged-summary) set -- storage/paged/cache.go 'c.laps%summaryLaps != 0' 'false' ;;
-    paged-turns) set -- $reads 'flow, born := o.task.Place()' 'flow, born := Chore{Born: p.rt.Now()}.Place()' ;;
+    paged-turns) set -- $reads 'o.task.Place()' 'Chore{Born: p.rt.Now()}.Place()' ;;
     esac
     ;;
   leaderless-reminder)

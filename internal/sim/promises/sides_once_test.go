@@ -45,10 +45,10 @@ func TestCoarseLevelsAreKeptOnceAndStillCopied(t *testing.T) {
 				r.World.Failf("%d side files were built from points again", r.Counts["files_built"]-built)
 			}
 
-			// With no sound overview anywhere, the points bring the levels back.
+			// With no overview anywhere, the points bring the levels back.
 			r.restartAll(func(m *sim.Machine) {
 				for _, path := range sideFiles(m, ".overview") {
-					m.Disk.Damage(path)
+					r.Must(m.Disk.Mount(r.World.Main()).Remove(path))
 				}
 			})
 			r.Await(time.Minute, r.wantLevels)
