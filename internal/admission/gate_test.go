@@ -74,3 +74,25 @@ func TestNoSizeStarvesAnother(t *testing.T) {
 		}
 	})
 }
+
+func TestAShortChartPassesATickOfPosts(t *testing.T) {
+	simulate(t, func(p *sim.Process) {
+		g, step := gate.NewCores(p, 4), func() { p.Sleep(time.Millisecond) }
+		for range 600 {
+			p.Go(func() {
+				g.Parse("turbine", true, step)
+				g.Apply(true, step)
+			})
+		}
+		p.Sleep(5 * time.Millisecond)
+		for range 20 {
+			turn, _ := g.Take(context.Background(), admission.Flow{Class: admission.Cost{Cores: 40 * time.Millisecond}.Class()}, 0)
+			step()
+			turn.Leave()
+		}
+		if p.Now() > 50*time.Millisecond {
+			t.Errorf("20 steps had ended after %v", p.Now())
+		}
+		p.Sleep(time.Second)
+	})
+}

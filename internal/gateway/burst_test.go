@@ -88,9 +88,9 @@ func TestShortChartsPassLongOnesInABurst(t *testing.T) {
 			t.Parallel()
 			for i, s := range burstOfAllSizes(t, 1, load) {
 				slices.Sort(s.waits)
-				short, p90 := i < 2, percentile.Of(s.waits, 90)
-				t.Logf("%s, of %v: p90 %v, p99 %v, %d failed", s.name, s.cpu, p90, percentile.Of(s.waits, 99), s.failed)
-				if s.failed > 0 && (short || load < 1) || short && p90 > 150*time.Millisecond {
+				short, p75 := i < 2, percentile.Of(s.waits, 75)
+				t.Logf("%s, of %v: p75 %v, p99 %v, %d failed", s.name, s.cpu, p75, percentile.Of(s.waits, 99), s.failed)
+				if s.failed > 0 && (short || load < 1) || short && p75 > 110*time.Millisecond {
 					t.Fail()
 				}
 			}

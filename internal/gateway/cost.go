@@ -106,7 +106,11 @@ func (c *costs) expected(k kindCost) admission.Cost {
 	}
 	if k.runs > 0 { // never in the smallest class, so that plans and unsealed points do not queue behind the disks
 		// What is measured grows with the load, so it sets the class only where the plan is far off.
-		cost.Size = max(k.planned.Cores+time.Duration(k.runs)*runTime, k.used/4, admission.Smallest)
+		reads := time.Duration(k.runs) * runTime
+		if c.planned > 0 { // or a wide chart of one hour would share the class of long ones, however quick the disks are
+			reads = min(reads, cost.Disk)
+		}
+		cost.Size = max(k.planned.Cores+reads, k.used/4, admission.Smallest)
 	}
 	return cost
 }

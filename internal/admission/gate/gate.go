@@ -197,7 +197,7 @@ func (g *Gate) grant() {
 }
 
 func (g *Gate) compare(a, b *flow) int {
-	return cmp.Or(cmp.Compare(g.usage.rank(a.class()), g.usage.rank(b.class())), cmp.Compare(a.address.Amount, b.address.Amount),
+	return cmp.Or(cmp.Compare(g.rank(a.class()), g.rank(b.class())), cmp.Compare(a.address.Amount, b.address.Amount),
 		cmp.Compare(a.held, b.held), cmp.Compare(a.waiters[0].born, b.waiters[0].born))
 }
 

@@ -13,6 +13,8 @@ const (
 	// handicap is what a class counts as having used, for each doubling of its size. The largest class still gets a third
 	// beside a flood of the smallest.
 	handicap = whole / 25
+	// writeSize puts the steps of writes among the short charts, before the long ones.
+	writeSize = 3
 )
 
 // usage is the share of a Gate's capacity that each class has lately held.
@@ -38,10 +40,12 @@ func (g *Gate) account(now time.Duration) {
 	}
 }
 
-// rank is least for the class that goes first.
-func (u *usage) rank(c admission.Class) int64 {
-	if c > admission.Streams { // the steps of writes are short
-		return u.shares[c]
+// rank is least for the class that goes first. What it holds now counts too, so that one which comes all at once after
+// a rest, as a tick of posts does, never has all of the capacity while short charts wait.
+func (g *Gate) rank(c admission.Class) int64 {
+	size := c
+	if c > admission.Streams {
+		size = writeSize
 	}
-	return u.shares[c] + handicap*int64(c)
+	return g.usage.shares[c] + g.classes[c].held*(whole/g.capacity)/4 + handicap*int64(size)
 }

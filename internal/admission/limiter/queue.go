@@ -78,7 +78,9 @@ func (c *class) hasRoom(p *Permit, now time.Duration) bool {
 		return c.running+c.waiters == 1 && now-p.req.Began > 2*tuning.Jam && !c.overloaded(now) && p.l.blind()
 	}
 	// A few large requests may meet by chance. By the time that one has waited a little, a flood has shown itself.
-	byChance := !c.overloaded(now) && c.running+c.waiters <= few && now-p.req.Began >= tuning.Jam/2 && c.met < 2*tuning.Jam
+	// Short ones could do little harm, and need not wait for that.
+	waited := now-p.req.Began >= tuning.Jam/2 || 2*few*p.req.Cost.Work() <= c.opening && c.met < tuning.Jam
+	byChance := !c.overloaded(now) && c.running+c.waiters <= few && waited && c.met < 2*tuning.Jam
 	return c.work < c.limit || byChance
 }
 
