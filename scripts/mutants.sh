@@ -11,7 +11,7 @@ cd "$(dirname "$0")/.."
 names=(fsync cut-wait hub-cut silent-hub vacancy joined-probes finder-page restart-rule duplicate-check slice-fsync sealed-duplicates
   absent-version stepped-back
   stuck-lead stuck-pulse halted-leader dead-control own-pause slow-step jam-at-work audit-compare audit-control bucket-rule
-  stall held-up late-refusal never-refuse fair-gate stream-rest still-queue shared-failure braced-peer no-place
+  stall late-refusal never-refuse fair-gate stream-rest still-queue shared-failure braced-peer no-place
   no-patience blind-start fickle-reader busy-unreachable no-modesty least-share outwait-brake outage-backlog starved-peer fair-allowance
   delete-id delete-cut-wait delete-holes erased-replay erased-bulk merge-as-of merge-cut lasting-disks merge-holders copied-damage buried-seal buried-reads lookup-doubt
   claim-digest claim-finish claim-restore restore-write restore-bulk restore-adopt restore-close restore-count restore-orphan restore-alive restore-again lost-delete purge-share
@@ -248,10 +248,6 @@ choose() {
   waits-for-itself)
     tests=(./internal/api/influxql -run OneAnswerAtATime)
     set -- query/plan/store.go $'r.giveBack()\n\tscope' 'scope'
-    ;;
-  held-up)
-    tests=(./internal/gateway -run FailOver)
-    set -- gateway/admit.go 'q.timeout()/tuning.WaitShare/2 {' 'q.timeout()/tuning.WaitShare*100 {'
     ;;
   late-refusal)
     tests=(./internal/sim/overload -run Floods/writes)

@@ -97,3 +97,20 @@ func TestShortChartsPassLongOnesInABurst(t *testing.T) {
 		})
 	}
 }
+
+// These are known to be costly, so most wait for their turns, and not for the cut.
+func TestQueriesBehindAFailOverAreNotRefused(t *testing.T) {
+	w := busyWorld(5)
+	w.addWalks("a", 4, 0, 0, 200) // 300 charts a second
+	users := &crowd{req: request("a", 10), count: 900, every: 7 * time.Millisecond}
+	w.run(t, func() {
+		w.Main().Go(func() {
+			w.Main().Sleep(time.Second)
+			w.leaderlessTil = w.Now() + 3*time.Second
+		})
+		w.release(users)
+	})
+	if users.answered != users.count {
+		t.Fatalf("%+v", users)
+	}
+}
