@@ -76,6 +76,20 @@ func (h *Head) Last() int64 {
 	return last
 }
 
+// HasFrom reports whether it has a point at t or later. As a rule one row's directory tells.
+func (h *Head) HasFrom(t int64) bool {
+	if len(h.data) > 0 && h.last >= t {
+		return true
+	}
+	rows := h.rows.near(math.MinInt64, math.MaxInt64)
+	for i := len(rows) - 1; i >= 0 && rows[i].first >= t; i-- {
+		if rows[i].Has(h.place()) {
+			return true
+		}
+	}
+	return len(rows) > 0 && rows[0].first < t && h.Holds(t, math.MaxInt64, 0, math.MaxUint64)
+}
+
 // Shape returns the head's, or one that no head has if its device has rows.
 func (h *Head) Shape() Shape {
 	if h.inRows() {

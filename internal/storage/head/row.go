@@ -46,6 +46,9 @@ func (r *Row) Span() (first, last int64) { return r.first, r.last }
 // Places returns one more than the highest that may have a fragment.
 func (r *Row) Places() int { return int(r.places) }
 
+// Has reports whether a place has a fragment.
+func (r *Row) Has(place int) bool { return r.entry(place) != 0 }
+
 // Bytes returns the memory that it counts as.
 func (r *Row) Bytes() int { return rowRecordBytes + int(r.size) }
 

@@ -109,7 +109,7 @@ func (rs *Rows) sharing(s span, limit int) (n int) {
 func (rs *Rows) insert(r Row) {
 	r.shared = uint8(packed.Len(r.data()[entryBytes*int(r.places):]))
 	if n := len(rs.list); n == cap(rs.list) {
-		rs.list = append(slices.Grow([]Row(nil), n+n/4+2), rs.list...)
+		rs.list = append(slices.Grow([]Row(nil), n+n/2+2), rs.list...)
 	}
 	rs.overlaps, rs.widest = rs.overlaps || rs.sharing(r.span, 1) > 0, max(rs.widest, uint64(r.last-r.first))
 	rs.list = slices.Insert(rs.list, rs.after(r.first), r)

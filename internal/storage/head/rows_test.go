@@ -162,7 +162,8 @@ func TestRowsAgreeWithAMap(t *testing.T) {
 			checkSelection(t, h, model, &Selection{first: first, last: last, upTo: 1 + d.rng.Uint64N(2*index), indexed: true}, d.rng.Uint64N(index))
 			latest := slices.Max(append(slices.Collect(maps.Keys(model)), math.MinInt64))
 			o, _ := h.Outline(math.MinInt64, math.MaxInt64, index, index)
-			if h.Last() != latest || h.Empty() != (len(model) == 0) || o.Count != int64(len(model)) || d.bytes != d.countBytes() {
+			if h.Last() != latest || h.HasFrom(last) != (latest >= last) ||
+				h.Empty() != (len(model) == 0) || o.Count != int64(len(model)) || d.bytes != d.countBytes() {
 				t.Fatalf("seed %d: %d points up to %d have the outline %v and end at %d; %d bytes count as %d",
 					seed, len(model), latest, o, h.Last(), d.countBytes(), d.bytes)
 			}

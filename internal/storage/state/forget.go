@@ -17,7 +17,7 @@ func (r *record) vacant() bool {
 
 // leaving reports whether the series will be vacant once its expired and erased points and replaced files have gone.
 func (r *record) leaving() bool {
-	return (r.head.Empty() || r.head.Last() < r.keepFrom) &&
+	return !r.head.HasFrom(r.keepFrom) &&
 		!r.hasRun(r.keepFrom, math.MaxInt64, func(run run) bool {
 			return run.file.live() && r.shows(run, r.keepFrom, math.MaxInt64, math.MaxUint64)
 		})

@@ -2,6 +2,7 @@ package state
 
 import (
 	"math"
+	"math/bits"
 
 	"github.com/shardline/shardline/internal/format/batch"
 	"github.com/shardline/shardline/internal/storage/head"
@@ -15,13 +16,24 @@ func (s *State) addRow(st *stretch, sv *sieve, ordinal uint32) bool {
 	if sv.judgesAny(ordinal, ordinal+uint32(st.points)) || !ro.rows.Admits(&st.row) {
 		return false
 	}
-	plain := first >= s.latestCutoff && ro.rows.Vacant(first, last) && string(st.kinds) == string(ro.kinds[:len(st.kinds)])
-	if !plain && !s.isAllNew(st, d) {
+	if vacant := first >= s.latestCutoff && ro.rows.Vacant(first, last); !vacant && !s.isAllNew(st, d) || s.rowRetypes(st, d) {
 		return false
 	}
 	ro.rows.Add(st.row, s.Applied)
 	s.countRow(d, &st.row, st.points)
 	return true
+}
+
+// rowRetypes looks only at the series whose types are not the row's. Floats may get integers for good.
+func (s *State) rowRetypes(st *stretch, d *device) bool {
+	for i, kinds := range st.kinds {
+		for differ := kinds ^ d.roster.kinds[i]; differ != 0; differ &= differ - 1 {
+			if place := 8*i + bits.TrailingZeros8(differ); st.row.Has(place) && s.changesType(d.series[place], st.kinds.at(place), false) {
+				return true
+			}
+		}
+	}
+	return false
 }
 
 // isAllNew looks at each series of a row.
@@ -32,7 +44,7 @@ func (s *State) isAllNew(st *stretch, d *device) bool {
 		r := d.series[f.Place]
 		s.t = f.Append(s.t[:0])
 		s.stored = s.heads.AppendStored(s.stored[:0], &r.head, s.t)
-		if len(s.stored) > 0 || f.First < r.keepFrom || s.changesType(r, st.kinds.at(f.Place), false) {
+		if len(s.stored) > 0 || f.First < r.keepFrom {
 			return false
 		}
 	}
