@@ -90,7 +90,8 @@ func (d *testDevice) seal(upTo uint64) {
 				delete(d.model[i], at)
 			}
 		}
-		if h, novel := &d.heads[i], false; !h.Empty() {
+		if h := &d.heads[i]; !h.Empty() {
+			var novel bool
 			if cuts[i], novel = cutter.Cut(h); novel {
 				got = nil
 				cutter.EachIndex(h, func(index uint64, count int) { got = append(got, slices.Repeat([]uint64{index}, count)...) })

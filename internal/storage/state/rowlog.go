@@ -34,7 +34,8 @@ func (w *Write) stretches(data []byte) func(yield func(stretch) bool) {
 			yield(stretch{part: data})
 			return
 		}
-		for rest, st := data, (stretch{}); len(rest) > 0; {
+		for rest := data; len(rest) > 0; {
+			var st stretch
 			if st, rest = readStretch(rest); !yield(st) {
 				return
 			}
