@@ -51,7 +51,11 @@ func TestCoarseLevelsAreKeptOnceAndStillCopied(t *testing.T) {
 					r.Must(m.Disk.Mount(r.World.Main()).Remove(path))
 				}
 			})
-			r.Await(time.Minute, r.wantLevels)
+			r.Sleep(2 * time.Minute)
+			wantTrimmed()
+			if got, want := r.Counts["files_built"]-built, sliceFiles(r.Machines[0])/2; got < want { // some node may have a few whole
+				r.World.Failf("%d side files were built again, want %d", got, want)
+			}
 		})
 	}, 1, 2, 3)
 }
