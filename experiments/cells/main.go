@@ -169,7 +169,7 @@ func (s *site) settle() string {
 		}
 		if !atRest(status) || float64(surplus) > sum(sizes)/50 || series > len(s.farmOf) {
 			busy = time.Now()
-		} else if busy == began || time.Since(busy) > 30*time.Second {
+		} else if busy.Equal(began) || time.Since(busy) > 30*time.Second {
 			return fmt.Sprintf("%.0f MiB, fullest %.2f of the mean, at rest after %.0f s", sum(sizes)/(1<<20), slices.Max(sizes)*float64(*nodes)/sum(sizes), busy.Sub(began).Seconds())
 		}
 	}

@@ -101,7 +101,8 @@ func (s *site) cpu(node int) float64 {
 
 func (s *site) metric(name string) func(node int) float64 {
 	return func(node int) (total float64) {
-		reply := get(http.Get(s.URLs()[node] + "/metrics"))
+		reply, err := http.Get(s.URLs()[node] + "/metrics")
+		must(err)
 		defer reply.Body.Close()
 		for line := range strings.Lines(string(get(io.ReadAll(reply.Body)))) {
 			if fields := strings.Fields(line); strings.HasPrefix(line, name) {

@@ -40,7 +40,7 @@ func checkCells(t *testing.T, top *cluster.Topology, faultless bool) {
 
 func reform(t *testing.T, top *cluster.Topology) (moves int) {
 	t.Helper()
-	if FormCells(top) && FormCells(top) {
+	if FormCells(top); FormCells(top) {
 		t.Fatalf("the trios keep changing: %v", top.Cells.Trios)
 	}
 	return settle(t, top)

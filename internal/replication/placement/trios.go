@@ -129,7 +129,7 @@ func formTrios(t *cluster.Topology) (trios [][]cluster.NodeID) {
 		f.free, trios[at] = append(f.free, trios[at]...), nil // its nodes may complete the others
 	}
 	for len(f.free) >= cluster.Copies {
-		tried := make([][]cluster.NodeID, len(trios))
+		tried := slices.Clone(trios)
 		for i := range trios {
 			tried[i] = slices.Clone(trios[i])
 		}
