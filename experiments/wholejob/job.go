@@ -17,8 +17,8 @@ import (
 const fullCores, fullTurbines, fullRate, fullBurst = 32, 40_000, 70, 700
 
 const (
-	day        = bench.Length(24 * time.Hour)
-	allPeriods = "healthy,one-paused,grid,grid-one-paused,every-second,posts-alone,all-paused"
+	day          = bench.Length(24 * time.Hour)
+	usualPeriods = "healthy,one-paused,grid,grid-one-paused,every-second,posts-alone,all-paused"
 	// postedClass is of the few charts that check the posted points.
 	postedClass = "2m"
 )
@@ -32,7 +32,7 @@ type Job struct {
 	Turbines int           `help:"Turbines that have a history, which the dashboards chart."`
 	History  bench.Length  `help:"Length of that history."`
 	Period   time.Duration `default:"32s" help:"Length of a period, which is a multiple of 4 s. Each begins with a burst."`
-	Periods  []string      `default:"${periods}" enum:"${periods}" help:"The periods after the warm-up, which may repeat."`
+	Periods  []string      `default:"${periods}" enum:"${periods},seal" help:"The periods after the warm-up, which may repeat."`
 	Checks   int           `default:"1" help:"Dashboards that each generator checks, for each class and period."`
 }
 
@@ -73,6 +73,8 @@ func (j *Job) script(start time.Time) *bench.Script {
 			p.Length = max(j.Period, 24*time.Second)
 		case "one-paused", "grid-one-paused":
 			p.Paused, p.PauseFor = []int{len(s.Periods) % j.Nodes}, min(20*time.Second, j.Period*5/8)
+		case "seal":
+			p.Seal = true
 		case "every-second":
 			p.PostEvery = time.Second
 		case "posts-alone":

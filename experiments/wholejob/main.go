@@ -21,7 +21,7 @@ func main() {
 		Report reportCommand `cmd:"" help:"Print the table from the files that the generators of one run wrote."`
 	}
 	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
-	parsed := kong.Parse(&commands, kong.BindTo(ctx, (*context.Context)(nil)), kong.Vars{"periods": allPeriods})
+	parsed := kong.Parse(&commands, kong.BindTo(ctx, (*context.Context)(nil)), kong.Vars{"periods": usualPeriods})
 	err := parsed.Run()
 	stop()
 	parsed.FatalIfErrorf(err)

@@ -2,6 +2,7 @@ package bench
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"slices"
 	"sync"
@@ -23,6 +24,8 @@ type Period struct {
 	PostEvery time.Duration
 	// Dashboards are opened unless the period is quiet, with a burst at its start.
 	Quiet, Grid bool
+	// Seal has every group seal as the period begins.
+	Seal bool
 	// Paused nodes stand still from PauseAfter into the period, for PauseFor.
 	Paused               []int
 	PauseAfter, PauseFor time.Duration
@@ -98,6 +101,7 @@ func (s *Script) Play(ctx context.Context, t *Target, o Options) (*Tally, error)
 
 	var viewers sync.WaitGroup
 	var counters []usage
+	sealing := make([]error, len(s.Periods))
 	err := s.Follow(ctx, func(i int) {
 		if r := map[bool]*run{false: classic, true: grid}[s.Periods[i].Grid]; !s.Periods[i].Quiet {
 			r.checker.newPhase()
@@ -108,13 +112,16 @@ func (s *Script) Play(ctx context.Context, t *Target, o Options) (*Tally, error)
 				r.arrive(arrivals, ctx, r.Rate)
 			})
 		}
+		if s.Periods[i].Seal && o.Part.Index == 0 && o.Traffic == Collectors {
+			viewers.Go(func() { sealing[i] = t.Seal(ctx) })
+		}
 		counters = append(counters, t.usage(ctx))
 	})
 	classic.feed.stop()
 	counters = append(counters, t.usage(ctx))
 	classic.feed.Stop()
 	viewers.Wait()
-	if err != nil {
+	if err := errors.Join(append(sealing, err)...); err != nil {
 		return nil, err
 	}
 	for i := range s.Periods {
