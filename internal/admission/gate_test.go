@@ -96,3 +96,28 @@ func TestAShortChartPassesATickOfPosts(t *testing.T) {
 		p.Sleep(time.Second)
 	})
 }
+
+func TestAChoreGivesWayToChartsAndStillEnds(t *testing.T) {
+	simulate(t, func(p *sim.Process) {
+		g, ended := gate.NewCores(p, 2), time.Duration(0)
+		for range 10 {
+			p.Go(func() {
+				for p.Now() < 5*time.Second {
+					turn, _ := g.Take(context.Background(), admission.Flow{Class: 1}, p.Now())
+					p.Sleep(time.Millisecond)
+					turn.Leave()
+				}
+			})
+		}
+		var since time.Duration
+		for range 100 {
+			p.Sleep(2 * time.Millisecond)
+			g.GiveWay(&since)
+			ended = p.Now()
+		}
+		if ended < 230*time.Millisecond || ended > time.Second {
+			t.Errorf("200 ms of work ended after %v", ended)
+		}
+		p.Sleep(6 * time.Second)
+	})
+}

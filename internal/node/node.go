@@ -233,7 +233,7 @@ func Open(cfg Config) (*Node, error) {
 	n.service = control.NewService(n.Control)
 	router := n.Control.Router()
 	n.Home = home.New(home.Config{
-		Runtime: cfg.Runtime, Net: router.Network(), Host: n.Host, Control: n.Control, Router: router, Store: n.Store, Space: n.Space,
+		Turns: n.Turns, Runtime: cfg.Runtime, Net: router.Network(), Host: n.Host, Control: n.Control, Router: router, Store: n.Store, Space: n.Space,
 		Log: cfg.Log, Metrics: cfg.Metrics, HeadBytes: cfg.Memory.Heads, Cores: cfg.Cores, Tuning: cfg.HomeTuning, Background: n.Background,
 		Uptimes: home.Uptimes{Read: cfg.Uptime, FS: cfg.FS, Dir: cfg.path(uptimeDir)},
 	})

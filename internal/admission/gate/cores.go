@@ -6,6 +6,7 @@ import (
 
 	"github.com/shardline/shardline/internal/admission"
 	"github.com/shardline/shardline/internal/base/sched"
+	"github.com/shardline/shardline/internal/base/tuning"
 )
 
 // Cores shares out a node's cores in turns. It runs no more steps than there are cores, so that the process's spare
@@ -63,6 +64,18 @@ func (c *Cores) Parse(client string, large bool, step func()) {
 // Apply is Parse for a write that is in the log. Others wait behind it there, so it does not wait behind those being parsed.
 func (c *Cores) Apply(large bool, step func()) {
 	c.run(admission.Flow{Class: admission.Applies}, large, step)
+}
+
+// Chore runs a short step of work that no request waits for, in a turn that others leave.
+func (c *Cores) Chore(step func()) { c.run(admission.Flow{Class: admission.Streams}, true, step) }
+
+// GiveWay is called often by a chore that cannot hold a turn, as it may wait for the disk at any time. Now and then it
+// lets the steps that wait go first. since is the chore's own, and begins at zero. c may be nil.
+func (c *Cores) GiveWay(since *time.Duration) {
+	if c.AwaitBrake(); c != nil && c.rt.Now()-*since > tuning.LongTurn/2 {
+		c.Chore(func() {})
+		*since = c.rt.Now()
+	}
 }
 
 func (c *Cores) run(flow admission.Flow, large bool, step func()) {

@@ -42,6 +42,8 @@ type Job struct {
 
 // Writer builds the files of one job and stores them on their holders.
 type Writer struct {
+	gaveWay time.Duration
+
 	store *Store
 	job   Job
 	open  map[shelf]*draft
@@ -166,7 +168,7 @@ func (w *Writer) Copy(ctx context.Context, window int64, series uint32, run *sli
 
 // draftFor returns the file that takes a series' next points.
 func (w *Writer) draftFor(ctx context.Context, to shelf, series uint32) (*draft, error) {
-	w.store.cfg.Turns.AwaitBrake()
+	w.store.cfg.Turns.GiveWay(&w.gaveWay)
 	d, window := w.open[to], to.window
 	if d != nil {
 		// Files end between series, unless one series alone is too long.

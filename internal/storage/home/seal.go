@@ -153,7 +153,8 @@ const BehindOnSeals = "is taking points faster than it can seal them"
 
 // planSeal runs on every replica.
 func (r *replica) planSeal(ctx context.Context) error {
-	for ctx.Err() == nil && r.state.PlanSeal() {
+	for more := true; more && ctx.Err() == nil; {
+		r.svc.Turns.Chore(func() { more = r.state.PlanSeal() })
 	}
 	return nil
 }

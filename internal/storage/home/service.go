@@ -13,6 +13,7 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus"
 
+	"github.com/shardline/shardline/internal/admission/gate"
 	"github.com/shardline/shardline/internal/admission/pace"
 	"github.com/shardline/shardline/internal/base/locks"
 	"github.com/shardline/shardline/internal/base/sched"
@@ -43,6 +44,7 @@ type Config struct {
 	Metrics   prometheus.Registerer
 	HeadBytes int64 // for unsealed points, over all replicas; with their indexes, twice that
 	Cores     int
+	Turns     *gate.Cores // on those; may be nil
 	Tuning    Tuning
 	Uptimes   Uptimes
 
