@@ -1,6 +1,6 @@
 # Through many gateways, a flood ends in timeouts and not in early refusals
 
-State: open
+State: partly fixed
 Covers: K16, K37
 
 **Found by** the project's records.
@@ -8,10 +8,22 @@ Covers: K16, K37
 **How it showed.** 1,000 nodes on eight cores stayed down after a pause (K16). On 174 machines, an overload failed 46% and 73% of the dashboards at once (K37).
 
 **Cause.** Both arise where messages, and not sampling, are what fills the cores. Messages wait in the kernel, and no gate sees them.
-A query reads its snapshot before it queues (`admit` in internal/gateway/admit.go), so nothing limits those reads, and a long one counts as an outage, which stops refusals for 2 s. And each class of each gateway may always run one query, which is too much where there are hundreds. Why the control group stayed slow in K16 is not known.
+A query read its snapshot before it queued, and a long read counted as an outage, which stopped refusals for 2 s. A calm class let in hundreds, at a guessed cost of 1 ms each. And each class of each gateway may always run one query, which is too much where there are hundreds. Why the control group stayed slow in K16 is not known.
 
-**Fix.** None was tried in this round. The next step is to let a slow read count as an outage only if the router has seen one.
+**Fix.** Each row adds to those above it. The flood is 2,400 charts on 12 simulated nodes whose messages cost 20 ms.
 
-**Tests.** `TestAFloodThroughManyGatewaysIsRefusedEarly` is expected to fail, and was seen to. On 12 simulated nodes with costly messages, four charts of five failed, and not by a refusal within a second. It shows the late failures of both. It does not show that a cluster stays down, and neither large run was repeated.
+| Change | Seeds | Answered | Failed, and not by an early refusal |
+|---|---|---|---|
+| None | 3 | 129 to 148 | 919 to 1,671 |
+| A query queues before it reads its cut. A read is an outage only if it takes far longer than other calls. Where messages are slow, a class opens with four | 12 | 128 to 193 | 89 to 160 |
+| A query whose plan has outlasted its time to wait does not queue again | 12 | 192 to 255 | 0 to 56 |
+| A least limit of one query, not three: **lost** | 12 | 162 to 213 | 0 to 35 |
 
-**Cost.** None.
+Opening every class with a few, and not only where messages are slow, made reads that hang look like an overload.
+In 7 seeds of 300 a gateway with nothing in flight also refused one chart of a light load, as slow messages passed for a queue. A lone query now starts after 600 ms there, and none of 300 did.
+
+**Still open.** About 1% of such a flood still ends late, nearly all from its first two seconds. Neither large run was repeated.
+
+**Tests.** `TestLittleOfAFloodThroughManyGatewaysFailsLate` allows 3%. `TestAFloodThroughManyGatewaysIsRefusedEarly` allows none, and is expected to fail.
+
+**Cost.** Over slow links, a burst's first queries wait while their class's limit doubles.

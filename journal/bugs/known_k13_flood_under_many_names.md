@@ -18,3 +18,7 @@ Covers: known_k13_flood_under_many_names, K13
 **Cost.** Users behind one proxy then have only that much. A bystander's first request may have to wait until some of a flood's have ended. Each request looks up its address in a few more maps.
 
 **Limits.** A flooder with many names behind the same proxy as its victims is still a crowd among them, as nothing tells them apart. The allowances for slow readers were not changed.
+
+**Why dashboards were late.** The node answered the bystander in 25 to 100 ms. The rest was in the script, whose 400 threads share one interpreter: a chunked answer took it dozens of reads, each behind the others, which were busy with 1,000 refusals a second.
+Those refusals also took a third of the node. A dashboard's compact answer now states its length, and very many refusals are held back for up to half a second (`TestSendersThatAskAgainAtOnceAreSlowedDown`).
+With the first alone 1 dashboard of 21 was late, and with both none of 34. What is left is a flood of writes.

@@ -1,0 +1,47 @@
+# Why a short chart waited at the peak
+
+Status: current. [load.md](../docs/load.md) has the rules, and [benchmarks.md](../docs/benchmarks.md#the-whole-job) the job.
+
+## The problem
+
+On eight machines that were 40% busy, a chart of 20 ms of CPU had a p99 of 210 ms. With a burst of 700 dashboards it was over a second, and 1 to 2% failed.
+
+We ran `wholejob --nodes 2 --cores 2` at up to 2.6 times the full load for each core, on a busy host, and read Go's execution traces: for each kind of goroutine, how long it was runnable, and where it was blocked.
+Each figure from there is of one run, and runs of one build differ by a factor of two. The simulated figures repeat.
+
+## The causes
+
+| Cause | How it showed | Cure |
+|---|---|---|
+| A tick of posts | 300 to 1,000 goroutines were runnable at once. Go has no priorities, so each hop of a chart, and each of its reads, waited up to 230 ms | Posts are read in rounds, by [few goroutines](../docs/writes.md). The longest such wait fell to 17 ms |
+| Equal turns between classes | A short chart got one core, or one place for reading, among as many as there were classes. It waited up to 1.4 s for a place | The class that has lately used least goes first |
+| Wrong classes | A run counted as 200 µs of disk. So 200 series of one hour, 8 ms of CPU, stood in the queue of charts of 130 ms | A run counts for no more than the disks are measured to take |
+| The gateway | After one slow chart, its class ran one at a time. The next waited 150 ms to see if a flood would follow | Three short charts may meet with no such wait |
+| A seal | Every replica planned it at once, outside the turns, and so on the spare threads. Messages waited up to 190 and 250 ms | It is planned in turns, and writing files gives way each millisecond. They then waited up to 29 ms |
+
+## The order of turns
+
+`burstOfAllSizes` in the gateway's tests, over three seeds: p50 and p99 in ms, at 0.9 and 1.15 times the cores' capacity.
+
+| | A day, 0.9 | A day, 1.15 | Widest, 0.9 | Widest, 1.15 | Failed at 1.15 |
+|---|---|---|---|---|---|
+| The class that holds least | 63, 250 | 144, 427 | 512, 1,806 | 787, 1,890 | 20 of 2,100 |
+| The class that has lately used least | 41, 192 | 44, 162 | 577, 1,904 | 833, 2,092 | 13, all of them widest |
+
+We did not build strict priority by size, or deadlines. The first lets a flood of small charts starve a bystander's large one, and with the second a flood's old requests pass new small ones.
+
+Usage alone was wrong for the tick. Parsing has rested for a second when it comes, so it went before every chart for 100 ms. It now counts as a class of middling size, and what a class holds at the moment counts too.
+With that, the right classes and the gateway's change, the real p99 of an hour's chart was 81 ms, where three runs had given 110 to 240. That of a day stayed at 170, against 180 to 260.
+
+## What gained nothing
+
+| Tried | Result |
+|---|---|
+| Spare a waiter once half of those before it have ended, and not only if the queue has shrunk | 2 failures fewer in the simulated burst at 0.9. But a flood from disk had a p99 of 3.9 s in place of 1.4, and 300 gateways refused after 5 s. One gateway cannot tell a burst from a flood |
+| One spare thread, or none, in place of two | A day's p90 was 42, 42 and 62 ms with two, one and none |
+| A heap that grows fourfold between collections | A day's p99 was 110 ms in place of 180 to 260, for 3.8 GB in place of 2.4. That memory is the cache's, so it was left out |
+
+## Not solved
+
+- A tick allocates, so it often starts a collection, which then lasts 0.1 to 0.5 s. The slowest short charts are those that meet both. Each series is still two or three objects to mark.
+- A burst that is over the capacity for seconds still gets some of its widest boards refused.
