@@ -94,7 +94,9 @@ func (s *server) writeBulk(_ context.Context, w *response, r *http.Request, p *p
 	}
 	err = l.read()
 	short := err == nil && l.points <= bulkAtomicPoints // so each group has one part, and their order does not matter
-	if err == nil {
+	if err == nil && l.points <= write.JoinedPoints {
+		err = l.storeWhole()
+	} else if err == nil {
 		l.sendAll()
 	}
 	for l.inFlight > 0 {
@@ -287,19 +289,54 @@ func (l *loader) send(next *load) {
 	go func() {
 		defer func() { l.landed <- next }()
 		defer l.server.contain(&next.err)
-		for next.err = l.store(next); write.AwaitsSeal(next.err) && sched.Sleep(l.ctx, l.server.Runtime, sealLook) == nil; {
-			next.err = l.store(next)
-		}
+		next.err = l.store(write.Post{Builder: &next.builder, Points: next.builder.Points()}, &next.report)
 	}()
 }
 
-func (l *loader) store(next *load) error {
-	p := &write.Post{Sender: l.sender, Builder: &next.builder, Points: next.builder.Points()}
-	err := l.server.Line.Write(p)
-	if err == nil {
-		next.report = p.Report
+// store has a post wait in line, and then for any seal that must make room. It adds what became of its points to a report.
+func (l *loader) store(model write.Post, report *batch.Report) error {
+	model.Sender = l.sender
+	for {
+		p := new(model)
+		err := l.server.Line.Write(p)
+		if err == nil {
+			report.Merge(&p.Report)
+		}
+		if !write.AwaitsSeal(err) || sched.Sleep(l.ctx, l.server.Runtime, sealLook) != nil {
+			return err
+		}
 	}
-	return err
+}
+
+// storeWhole stores a short stream as one post, which can be joined with others.
+func (l *loader) storeWhole() error {
+	p := write.Post{Source: l, First: math.MaxInt64, Last: math.MinInt64}
+	for _, next := range l.waiting {
+		if next != nil {
+			b := &next.builder
+			p.Points, p.First, p.Last = p.Points+b.Points(), min(p.First, b.Earliest(0)), max(p.Last, b.Latest())
+		}
+	}
+	if err := l.store(p, &l.report); err != nil {
+		return err
+	}
+	for _, done := range l.waiting {
+		if done != nil {
+			done.builder.Reset()
+			loads.Put(done)
+		}
+	}
+	return nil
+}
+
+// Fill implements write.Source.
+func (l *loader) Fill(b *batch.Builder, _ *batch.Report) error {
+	for _, next := range l.waiting {
+		if next != nil {
+			b.AddAll(&next.builder)
+		}
+	}
+	return nil
 }
 
 // keepIfLeft gives the line the parts that have failed, and those that were not sent for that reason, if their sender has left.

@@ -2,6 +2,7 @@ package api
 
 import (
 	"bytes"
+	"context"
 	"encoding/binary"
 	"errors"
 	"io"
@@ -12,7 +13,11 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/klauspost/compress/snappy"
+
+	"github.com/shardline/shardline/internal/admission/limiter"
 	"github.com/shardline/shardline/internal/api/accounts"
+	"github.com/shardline/shardline/internal/api/remotewrite"
 	recycled "github.com/shardline/shardline/internal/base/buffers"
 	"github.com/shardline/shardline/internal/gateway/write"
 	"github.com/shardline/shardline/internal/model/access"
@@ -31,28 +36,39 @@ type Handler struct{ server *server }
 
 func (h Handler) ServeHTTP(w http.ResponseWriter, r *http.Request) { h.server.mux.ServeHTTP(w, r) }
 
-// Express is a socket.Express for writes in line protocol. It answers them as ServeHTTP would, and leaves to that any which
-// is refused before it is parsed.
+// Express is a socket.Express for line protocol and remote write. It answers them as ServeHTTP would, and leaves to that any
+// write which is refused before it is parsed.
 func (h Handler) Express(r *http.Request) socket.Service {
-	s := h.server
-	if !slices.Contains(linePaths, r.URL.Path) || r.URL.RawPath != "" {
+	c := &poster{server: h.server, request: r, withdraws: isAwaited(r)}
+	err := errors.ErrUnsupported
+	switch encoding := strings.ToLower(r.Header.Get("Content-Encoding")); {
+	case r.URL.RawPath != "":
+	case r.URL.Path == "/api/v1/write":
+		c.decompress = unsnap
+		c.remote, err = messageOf(r)
+	case !slices.Contains(linePaths, r.URL.Path):
+	case encoding == "gzip":
+		c.decompress = inflate
+		fallthrough
+	case encoding == "":
+		c.opts, err = h.server.lineOptionsOf(r)
+	}
+	if err != nil {
 		return nil
 	}
-	opts, err := s.lineOptionsOf(r)
-	encoding := strings.ToLower(r.Header.Get("Content-Encoding"))
-	if err != nil || encoding != "" && encoding != "gzip" {
-		return nil
-	}
-	return (&poster{server: s, request: r, observe: s.metrics.forRoute(r.URL.Path), opts: opts, gzip: encoding != "", withdraws: isAwaited(r)}).serve
+	c.observe = h.server.metrics.forRoute(r.URL.Path)
+	return c.serve
 }
 
-// poster is a connection that repeats one write, with new lines.
+// poster is a connection that repeats one write, with new points.
 type poster struct {
-	server          *server
-	request         *http.Request
-	observe         func(status int, took time.Duration)
-	opts            lineOptions
-	gzip, withdraws bool
+	server     *server
+	request    *http.Request
+	observe    func(status int, took time.Duration)
+	opts       lineOptions
+	remote     message                                  // has no version unless it is a remote write
+	decompress func(body []byte) (text []byte, ok bool) // or nil
+	withdraws  bool
 
 	// These are made once, at its first request.
 	peer   socket.Peer
@@ -65,6 +81,7 @@ type poster struct {
 	visit  visit
 	unread atomic.Int64 // a time.Duration
 	post   *post
+	text   []byte
 }
 
 func (c *poster) serve(x socket.Exchange) (taken bool) {
@@ -75,8 +92,8 @@ func (c *poster) serve(x socket.Exchange) (taken bool) {
 		return false
 	}
 	text, ok := x.Body, true
-	if c.gzip {
-		if text, ok = inflate(text); !ok {
+	if c.decompress != nil {
+		if text, ok = c.decompress(text); !ok {
 			return false
 		}
 	}
@@ -90,7 +107,12 @@ func (c *poster) serve(x socket.Exchange) (taken bool) {
 	p, opts := c.post, c.opts
 	p.Sender = write.Sender{Arrived: s.Runtime.Now() - x.Waited, Left: c.left, Held: c.held, Rested: x.Rested >= restTime, Withdraws: c.withdraws}
 	p.Answer, p.Bytes, opts.Now = c.answer, int64(cap(text)), c.visit.began.UnixNano()
-	p.setLines(lines{text, opts})
+	if c.text = text; c.remote.version == 0 {
+		p.setLines(lines{text, opts})
+	} else {
+		c.remote.data = text
+		p.setMessage(&c.remote)
+	}
 	if unsure {
 		go func() { c.admit(s.Guard.admit(c.request, writer)) }()
 	} else {
@@ -102,22 +124,28 @@ func (c *poster) serve(x socket.Exchange) (taken bool) {
 func (c *poster) admit(caller *access.Caller, err error) {
 	p := c.post
 	if err != nil {
-		if asFailure(err).status == http.StatusServiceUnavailable && p.Departed() {
-			c.server.Line.Drop(c.visit.client, err)
-		}
+		c.noteLoss(err)
 		c.answerWith(func(*response, *http.Request) error { return err })
 		return
 	}
 	if caller != c.caller {
 		c.caller, c.visit.client = caller, clientOf(c.request.WithContext(access.With(c.request.Context(), caller)))
 	}
-	p.Client, p.lines.Scope = c.visit.client, caller.Writable
+	p.Client, p.lines.Scope, c.remote.scope = c.visit.client, caller.Writable, caller.Writable
 	c.server.Line.Add(&p.Post)
 }
 
 // end answers the post that has been in line.
 func (c *poster) end(err error) {
 	report := &c.post.Report
+	if errors.Is(err, errSprawls) {
+		go func() { c.end(c.storeLarge()) }()
+		return
+	}
+	if c.remote.version != 0 && (c.remote.version != remotewrite.V1 || err != nil || report.Refused > 0) {
+		c.answerWith(func(w *response, _ *http.Request) error { return c.remote.answer(w, c.post, err) })
+		return
+	}
 	if err != nil || report.Refused > 0 {
 		c.answerWith(forInflux(func(w *response, _ *http.Request) error {
 			if err != nil {
@@ -134,18 +162,37 @@ func (c *poster) end(err error) {
 	c.send(&response{visit: c.visit, status: http.StatusNoContent, request: c.request}, http.StatusNoContent, header, nil)
 }
 
+func (c *poster) storeLarge() (err error) {
+	defer c.server.contain(&err)
+	memory := &lease{server: c.server, req: limiter.Request{Client: c.post.Client}}
+	defer func() { memory.permit.Release() }()
+	if err = c.server.storeLarge(context.Background(), memory, &c.remote, c.post); err != nil && !c.post.inLine {
+		c.noteLoss(err)
+	}
+	return err
+}
+
+// noteLoss is for a post that fails before it is in line.
+func (c *poster) noteLoss(err error) {
+	if asFailure(err).status == http.StatusServiceUnavailable && c.post.Departed() {
+		c.server.Line.Drop(c.visit.client, err)
+	}
+}
+
 var allNew = storedHeader(0, 0)
 
 func storedHeader(replays, skipped int) []byte {
 	return []byte("X-Content-Type-Options: nosniff\r\nX-Shardline-Replays: " + strconv.Itoa(replays) + "\r\nX-Shardline-Skipped: " + strconv.Itoa(skipped) + "\r\n")
 }
 
-// answerWith sends the failure of a handler.
-func (c *poster) answerWith(fail handler) {
+// answerWith sends what a handler answers.
+func (c *poster) answerWith(serve handler) {
 	out := &heldAnswer{header: http.Header{}}
 	w := newResponse(out, c.request)
 	w.visit, w.unread = c.visit, nil
-	w.fail(c.server.withSilentNodes(fail(w, c.request)))
+	if err := serve(w, c.request); err != nil {
+		w.fail(c.server.withSilentNodes(err))
+	}
 	if w.status == http.StatusServiceUnavailable && c.left() {
 		w.status = statusAbandoned
 	}
@@ -156,9 +203,10 @@ func (c *poster) answerWith(fail handler) {
 
 func (c *poster) send(w *response, status int, header, body []byte) {
 	p, took := c.post, time.Since(w.began)
-	if c.post = nil; c.gzip {
-		recycled.Put(p.lines.text)
+	if c.decompress != nil {
+		recycled.Put(c.text)
 	}
+	c.post, c.text, c.remote.data = nil, nil, nil
 	c.observe(w.status, took)
 	c.server.account(w, writer, took)
 	c.peer.Answer(status, header, body, p.Unhurried || p.Rested)
@@ -194,4 +242,14 @@ func inflate(body []byte) (text []byte, ok bool) {
 		return nil, false
 	}
 	return text[:size], true
+}
+
+// unsnap is inflate for snappy.
+func unsnap(body []byte) (text []byte, ok bool) {
+	size, err := snappy.DecodedLen(body)
+	if err != nil || size > expressText {
+		return nil, false
+	}
+	text, err = snappy.Decode(recycled.Get(size), body)
+	return text, err == nil
 }

@@ -5,10 +5,12 @@ import (
 	"fmt"
 	"net/http"
 	"net/http/httptest"
+	"strings"
 	"sync/atomic"
 	"testing"
 
 	"github.com/klauspost/compress/gzip"
+	"github.com/klauspost/compress/snappy"
 
 	"github.com/shardline/shardline/internal/gateway/write/writetest"
 	"github.com/shardline/shardline/internal/model/series"
@@ -61,13 +63,19 @@ func TestExpressAnswersWritesAsTheHandlerDoes(t *testing.T) {
 	compare(204, "/api/v2/write?strings=skip", zip(`m v=1,s="a" 1`), "Content-Encoding", "gzip")
 	compare(400, writePathV3+"?accept_partial=false", "m a=1 1\nbad")
 	compare(204, "/write", "")
+	const v2, symbols = "application/x-protobuf;proto=io.prometheus.write.v2.Request", "\x22\x00\x22\x08__name__\x22\x02up"
+	const sample = "\x2a\x08\x0a\x02\x01\x02\x12\x02\x10\x05" // up=0 at 5 ms
+	snap := func(text string) string { return string(snappy.Encode(nil, []byte(text))) }
+	compare(204, "/api/v1/write", snap(symbols+sample), "Content-Type", v2)
+	compare(204, "/api/v1/write", snap(symbols+sample+"\x2a\x84\x40\x0a\x02\x01\x02"+strings.Repeat("\x12\x00", 4096)+sample), "Content-Type", v2) // a glance misses those
+	compare(400, "/api/v1/write", snap(symbols+sample))
 	for _, h := range ways {
 		h.mu.Lock()
 		h.err = errNoLeader
 		h.mu.Unlock()
 	}
 	compare(503, "/write", "m v=1 2")
-	eventually(t, "all of those went by express", func() bool { return taken.Load() == 7 })
+	eventually(t, "all of those went by express", func() bool { return taken.Load() == 10 })
 
 	guard.SetTokens(Tokens{Write: []string{"other"}})
 	compare(401, "/write", "m v=1 3") // on the same connection, with the same head

@@ -55,17 +55,30 @@ func (m *message) decode(b *batch.Builder, report *batch.Report, grown func() er
 	return orBadRequest(err, "body")
 }
 
-// writeRemote takes Prometheus remote write.
-func (s *server) writeRemote(ctx context.Context, w *response, r *http.Request, p *post) (err error) {
-	m := &message{scope: s.scopeOf(r)}
-	if m.version, err = remotewrite.VersionOf(r.Header.Get("Content-Type")); err != nil {
-		return failf(http.StatusUnsupportedMediaType, "Content-Type: %v", err)
+// messageOf returns what a request's header says of its message. After an error the version may be known.
+func messageOf(r *http.Request) (m message, err error) {
+	version, err := remotewrite.VersionOf(r.Header.Get("Content-Type"))
+	if err != nil {
+		return m, failf(http.StatusUnsupportedMediaType, "Content-Type: %v", err)
 	}
 	if encoding := r.Header.Get("Content-Encoding"); encoding != "" && !strings.EqualFold(encoding, "snappy") {
-		return failf(http.StatusUnsupportedMediaType, "Content-Encoding: %.32q is not supported: use snappy", encoding)
+		return m, failf(http.StatusUnsupportedMediaType, "Content-Encoding: %.32q is not supported: use snappy", encoding)
 	}
-	setWritten(w, m.version, 0)
-	if _, m.database, err = writeParams(r); err != nil {
+	m.version = version
+	_, m.database, err = writeParams(r)
+	return m, err
+}
+
+// setMessage makes a message the post's source.
+func (p *post) setMessage(m *message) {
+	m.points, p.First, p.Last = remotewrite.Glance(m.data, m.version)
+	p.Source, p.Points = m, m.points
+}
+
+// writeRemote takes Prometheus remote write.
+func (s *server) writeRemote(ctx context.Context, w *response, r *http.Request, p *post) error {
+	m, err := messageOf(r)
+	if setWritten(w, m.version, 0); err != nil {
 		return err
 	}
 	in, err := s.openRaw(w, r, remotewrite.MaxMessageBytes)
@@ -73,7 +86,7 @@ func (s *server) writeRemote(ctx context.Context, w *response, r *http.Request, 
 		return err
 	}
 	defer in.close()
-	in.req.Cost, in.post = writeCost(r), p
+	in.req.Cost, in.post, m.scope = writeCost(r), p, s.scopeOf(r)
 	if m.data, err = s.readSnappy(ctx, in, r.ContentLength); err != nil {
 		return err
 	}
@@ -81,27 +94,37 @@ func (s *server) writeRemote(ctx context.Context, w *response, r *http.Request, 
 
 	err = errSprawls
 	if len(m.data) <= wholeBytes {
-		if m.points, p.First, p.Last = remotewrite.Glance(m.data, m.version); m.points <= wholeBytes/bytesPerPoint {
-			p.Source, p.Points = m, m.points
+		if p.setMessage(&m); m.points <= write.JoinedPoints {
 			err = s.await(p)
 		}
 	}
 	if errors.Is(err, errSprawls) {
-		p.inLine = false
-		alone := &write.Post{Sender: p.Sender, Builder: s.Line.Borrow()}
-		defer s.Line.Return(alone.Builder)
-		if err := s.decodeLarge(ctx, in, m, alone); err != nil {
-			return err
-		}
-		p.inLine, err = true, s.Line.Write(alone)
-		p.Report, p.Stored = alone.Report, alone.Stored
+		err = s.storeLarge(ctx, &in.lease, &m, p)
 	}
+	return m.answer(w, p, err)
+}
+
+// answer is for a post that has ended.
+func (m *message) answer(w *response, p *post, err error) error {
 	if err != nil {
+		setWritten(w, m.version, 0)
 		return err
 	}
 	// A sender takes a count that falls short for lost data, so NaNs count as written.
 	setWritten(w, m.version, p.Stored+p.Report.Skipped)
 	return answerWrite(w, &p.Report)
+}
+
+func (s *server) storeLarge(ctx context.Context, memory *lease, m *message, p *post) error {
+	p.inLine = false
+	alone := &write.Post{Sender: p.Sender, Builder: s.Line.Borrow()}
+	defer s.Line.Return(alone.Builder)
+	if err := s.decodeLarge(ctx, memory, m, alone); err != nil {
+		return err
+	}
+	err := s.Line.Write(alone)
+	p.inLine, p.Report, p.Stored = true, alone.Report, alone.Stored
+	return err
 }
 
 // readSnappy returns a body's message in a recycled buffer.
@@ -139,7 +162,7 @@ func (s *server) readSnappy(ctx context.Context, in *input, length int64) (data 
 func messageMemory(size int) int64 { return 3 * int64(size) }
 
 // decodeLarge fills a post's Builder before its turn, and leases the memory as it goes.
-func (s *server) decodeLarge(ctx context.Context, in *input, m *message, p *write.Post) error {
+func (s *server) decodeLarge(ctx context.Context, in *lease, m *message, p *write.Post) error {
 	turns := stint{server: s, client: p.Client}
 	turns.begin()
 	defer turns.end()

@@ -7,7 +7,7 @@ mutant withdrawn-write gateway/write/load.go 'case p.withdrawn():' 'case false:'
 mutant left-backdated gateway/write/trip.go 'if trip.Standing != nil {' 'if false {' ./internal/storage/home -run LeftUndoes
 mutant left-overdue gateway/write/post.go 'p.Held != nil && !p.Patient' 'false' ./internal/storage/home -run AnOverdueWrite
 mutant left-slow-upload gateway/write/post.go ' && p.Held() > due' '' ./internal/storage/home -run AnOverdueWrite
-mutant bulk-awaits-seal api/bulk.go 'write.AwaitsSeal(next.err) && ' 'false && ' ./internal/api -run WaitsForASeal
+mutant bulk-awaits-seal api/bulk.go '!write.AwaitsSeal(err) ||' 'true ||' ./internal/api -run WaitsForASeal
 mutant line-keeps gateway/write/kept.go 'case p.Patient || !p.Departed():' 'case true:' ./internal/api -run WhateverRefusedIt
 mutant line-keeps-withdrawn gateway/write/post.go '!s.Withdraws && s.hasLeft()' 's.hasLeft()' ./internal/api -run NobodyWillRepeat
 mutant line-keeps-all gateway/write/kept.go 'for k.stats.KeptBytes > k.most {' 'for false {' ./internal/gateway/write -run KeepsTooMany

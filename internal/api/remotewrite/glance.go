@@ -27,5 +27,5 @@ func Glance(message []byte, version Version) (points int, first, last int64) {
 			}
 		}
 	}
-	return count * max(2, samples) / 2, min(first, last), max(first, last)
+	return min(count*max(2, samples)/2, len(message)/2), min(first, last), max(first, last)
 }

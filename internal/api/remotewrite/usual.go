@@ -91,6 +91,17 @@ func (d *Decoder) cutLabels(data []byte) (name, others, rest []byte) {
 	return first[n : n+size], first[n+size:], rest
 }
 
+// nameOf returns the text of a name from cutLabels, or nil.
+func (d *Decoder) nameOf(name []byte) []byte {
+	if d.Version == V1 {
+		return name
+	}
+	if ref, _ := binary.Uvarint(name); ref < uint64(len(d.symbols)) {
+		return d.symbol(ref)
+	}
+	return nil
+}
+
 // cutSample reads what follows the labels, if that is one sample which can be stored.
 func (d *Decoder) cutSample(data []byte) (t int64, v float64, ok bool) {
 	sample, rest := cutField(data, sampleTag)
@@ -118,6 +129,9 @@ func (d *Decoder) usualSeries(data []byte) error {
 	knownDevice := d.lastDevice != nil && d.is(d.lastDevice, deviceKey)
 	if !knownDevice {
 		d.lastDevice, knownDevice = d.find(&d.devices, deviceKey)
+	}
+	if knownDevice && !knownName && series.CheckName(d.nameOf(nameKey)) == nil {
+		*name, knownName = d.sight(nameKey, uint32(d.Builder.Name(d.nameOf(nameKey)))), true
 	}
 	if !knownName || !knownDevice {
 		before := d.Builder.Points()

@@ -87,6 +87,24 @@ func (o *Outcome) Refused() int { return len(o.Conflicts) + len(o.TooOld) + len(
 // Earliest returns the earliest time of the points after so many, of which there must be one.
 func (b *Builder) Earliest(after int) int64 { return slices.Min(b.t[after:]) }
 
+// Latest returns the latest time of a Builder that has points.
+func (b *Builder) Latest() int64 { return slices.Max(b.t) }
+
+// AddAll adds the points of another Builder, on the same lines.
+func (b *Builder) AddAll(other *Builder) {
+	var device DeviceID
+	for r, row := range other.rows {
+		if r == 0 || row.device != other.rows[r-1].device {
+			device = b.Device(other.devices.at(uint32(row.device)))
+		}
+		b.BeginLine(device, row.line)
+		for p, end := other.stripsOf(uint32(r)); p < end; p++ {
+			s := other.strips[p]
+			b.AddPoints(b.Name(other.NameText(s.name)).As(s.name.kind()), other.t[s.start:s.end], other.v[s.start:s.end])
+		}
+	}
+}
+
 var fillings atomic.Uint64
 
 // Filling returns a number that no other Builder has, and that changes at Reset. IDs hold for as long as it does.

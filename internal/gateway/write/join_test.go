@@ -232,3 +232,18 @@ func TestLiveWritesThatNeverOverlapStillShareTicks(t *testing.T) {
 		all.Wait()
 	})
 }
+
+func TestABurstOfManyOpeningsTakesNoMoreTicksThanASmallOne(t *testing.T) {
+	runLine(t, 2, 50*time.Microsecond, func(r *lineRun) {
+		var all sync.WaitGroup
+		began := time.Now()
+		for range 1000 {
+			p := r.post("agent", 300)
+			p.Rested = true
+			all.Go(func() { _ = r.line.Write(p) })
+		}
+		if all.Wait(); time.Since(began) > tick {
+			t.Errorf("it took %v", time.Since(began))
+		}
+	})
+}

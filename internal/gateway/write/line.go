@@ -113,9 +113,9 @@ func (l *Line) Use(way Way) {
 
 func (l *Line) laneOf(points int) *lane {
 	switch {
-	case points <= loadPoints:
+	case points <= JoinedPoints:
 		return &l.lanes[0]
-	case points <= 8*loadPoints:
+	case points <= 8*JoinedPoints:
 		return &l.lanes[1]
 	}
 	return &l.lanes[2]
@@ -184,6 +184,7 @@ func (l *Line) enter(p *Post, now time.Duration) {
 	if l.laneOf(p.Points).add(p, now) {
 		l.board(p, now)
 	} else {
+		l.notePressure(p, now)
 		l.keepSweeping()
 	}
 }
@@ -192,6 +193,7 @@ func (l *Line) enter(p *Post, now time.Duration) {
 func (l *Line) advance(now time.Duration) {
 	for i := range l.lanes {
 		for p := l.lanes[i].next(now); p != nil; p = l.lanes[i].next(now) {
+			l.notePressure(p, now)
 			l.board(p, now)
 		}
 	}

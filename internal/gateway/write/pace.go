@@ -32,6 +32,7 @@ const longAgo = time.Duration(math.MinInt64 / 2)
 type pacer struct {
 	live               int // under way
 	cameAt, answeredAt time.Duration
+	waitedAt           time.Duration // see Line.isPressed
 	crowdedAt          time.Duration
 	run                int           // see loneRun
 	took               time.Duration // by the last post that was stored
@@ -44,7 +45,7 @@ type platforms struct{ onTick, soon platform }
 
 func newPacer() pacer {
 	both := platforms{onTick: platform{ticks: true}}
-	return pacer{cameAt: longAgo, answeredAt: longAgo, crowdedAt: longAgo, usual: both, modest: both}
+	return pacer{cameAt: longAgo, answeredAt: longAgo, crowdedAt: longAgo, waitedAt: longAgo, usual: both, modest: both}
 }
 
 // begin reports whether a post waits for the next tick.

@@ -30,7 +30,7 @@ type platform struct {
 
 // board sends a post on its way. It needs l.mu.
 func (l *Line) board(p *Post, now time.Duration) {
-	if p.alone = p.Builder != nil || p.Points > loadPoints || l.way.Load().IsSlow(p.First); p.alone {
+	if p.alone = p.Builder != nil || p.Points > JoinedPoints || l.way.Load().IsSlow(p.First); p.alone {
 		l.sendAlone(p)
 		return
 	}
@@ -39,10 +39,32 @@ func (l *Line) board(p *Post, now time.Duration) {
 		both = &l.pacer.modest
 	}
 	at := &both.soon
-	if p.Unhurried = l.pacer.begin(p, now, l.rt.Wall().UnixNano()); p.Unhurried {
+	if p.Unhurried = l.pacer.begin(p, now, l.rt.Wall().UnixNano()); p.Unhurried && !l.isPressed(now) {
 		at = &both.onTick
 	}
-	at.posts, at.points = append(at.posts, p), at.points+p.Points
+	l.gather(at, p.Points, p)
+}
+
+// isPressed reports whether posts have just had to wait for a cluster that is quick. To hold their places until a tick would
+// spread a burst over several.
+func (l *Line) isPressed(now time.Duration) bool {
+	return now-l.pacer.waitedAt < tick/2 && l.pacer.took < slow
+}
+
+// notePressure is for a post that must wait, or has waited. It needs l.mu.
+func (l *Line) notePressure(p *Post, now time.Duration) {
+	if p.lane != &l.lanes[0] {
+		return
+	}
+	both := &l.pacer.usual
+	if l.pacer.waitedAt = now; len(both.onTick.posts) > 0 && l.isPressed(now) {
+		l.gather(&both.soon, both.onTick.points, both.onTick.posts...)
+		both.onTick.posts, both.onTick.points = nil, 0
+	}
+}
+
+func (l *Line) gather(at *platform, points int, posts ...*Post) {
+	at.posts, at.points = append(at.posts, posts...), at.points+points
 	if !at.tended {
 		at.tended = true
 		l.rt.Go(func() { l.tend(at) })
@@ -71,9 +93,9 @@ func (l *Line) tend(at *platform) {
 		}
 		l.mu.Lock()
 		now, count := l.rt.Now(), len(at.posts)
-		coming := !at.ticks && count > seen && now-began < tick && at.points < loadPoints && (len(at.trips) > 0 || at.lastTrip >= hurriedCrowd)
+		coming := !at.ticks && count > seen && now-began < tick && at.points < JoinedPoints && (len(at.trips) > 0 || at.lastTrip >= hurriedCrowd)
 		var posts []*Post
-		if !coming && at.isFree(now) {
+		if count > 0 && !coming && at.isFree(now) {
 			posts, at.posts, at.points = at.posts, make([]*Post, 0, count+count/4), 0
 			at.trips, at.lastTrip = append(at.trips, leaves), count
 		}
@@ -90,7 +112,7 @@ func (l *Line) tend(at *platform) {
 
 func (at *platform) isFree(now time.Duration) bool {
 	n := len(at.trips)
-	return n < fewTrips || at.points >= loadPoints || now-at.trips[n-1] >= min((now-at.trips[0])/fewTrips, longestGap)
+	return n < fewTrips || at.points >= JoinedPoints || now-at.trips[n-1] >= min((now-at.trips[0])/fewTrips, longestGap)
 }
 
 func (l *Line) noteBuilt(at *platform, took time.Duration) {

@@ -17,8 +17,8 @@ import (
 var ErrNotJoined = cluster.Errorf(cluster.Unavailable, "this node has not joined its cluster yet")
 
 const (
-	// loadPoints is the most that are joined. Their Builder then stays in a core's cache, and no part of it goes into files.
-	loadPoints = 30_000
+	// JoinedPoints is the most that are joined. Their Builder then stays in a core's cache, and no part of it goes into files.
+	JoinedPoints = 30_000
 	// recentTime is the age from which points are not joined with newer ones, as their check may have to read files.
 	recentTime = 30 * time.Second
 )
@@ -43,7 +43,7 @@ type journey struct {
 func (l *Line) depart(posts []*Post, from *platform, leaves time.Duration) {
 	l.mu.Lock()
 	began := l.rt.Now()
-	size := int(min(max(l.lanes[0].present.within(3*tick/2, began), loadPoints/4), loadPoints))
+	size := int(min(max(l.lanes[0].present.within(3*tick/2, began), JoinedPoints/4), JoinedPoints))
 	l.mu.Unlock()
 	parties := divide(posts, size, l.rt.Wall().UnixNano())
 	answered := sync.OnceFunc(func() { l.noteAnswered(from, leaves) })

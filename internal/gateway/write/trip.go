@@ -74,15 +74,7 @@ func (c *Client) Send(ctx context.Context, trip *Trip) {
 	if len(parcels) >= trip.Requests*c.cfg.HubParts/4 {
 		c.postToHubs(parcels)
 	}
-	var bundles []*bundle
-	for _, p := range parcels {
-		if p.bundle == nil && (trip.OnTick || len(parcels) > 1) && p.Header.Points < c.cfg.BulkPoints {
-			if trip.OnTick {
-				p.Header.TickNanos = int64(tick / 4) // one that comes too late does not wait for the whole next tick
-			}
-			c.bundleFor(&bundles, p.Header.Group).add(p)
-		}
-	}
+	bundles := c.pack(parcels, trip.OnTick)
 	parcels = c.finishApart(ctx, parcels, func(b *bundle) bool { return b.groups == nil }) // a hub's
 	positions, release := c.convoy(ctx, bundles, tick/2)
 	if trip.OnTick {
@@ -90,6 +82,27 @@ func (c *Client) Send(ctx context.Context, trip *Trip) {
 	}
 	release()
 	c.finish(ctx, c.finishApart(ctx, parcels, func(b *bundle) bool { return !b.isDone() }))
+}
+
+// pack makes the bundles of the parcels that can travel together.
+func (c *Client) pack(parcels []*parcel, onTick bool) (bundles []*bundle) {
+	into, sizes := make([]*bundle, len(parcels)), map[*bundle]int{}
+	for i, p := range parcels {
+		if p.bundle == nil && (onTick || len(parcels) > 1) && p.Header.Points < c.cfg.BulkPoints {
+			if onTick {
+				p.Header.TickNanos = int64(tick / 4) // one that comes too late does not wait for the whole next tick
+			}
+			b := c.bundleFor(&bundles, p.Header.Group)
+			into[i], sizes[b] = b, sizes[b]+p.Size()
+		}
+	}
+	for i, b := range into {
+		if b != nil {
+			b.request = slices.Grow(b.request, sizes[b]-len(b.request))
+			b.add(parcels[i])
+		}
+	}
+	return bundles
 }
 
 // finishApart gives a goroutine to each parcel that travels alone, and to each of some bundles. It returns the other parcels.
