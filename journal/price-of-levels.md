@@ -27,4 +27,4 @@ Percentages are of the slices without tiers, with the overviews' after the plus 
 No rule brings sparse series under 35% with their overviews. Each takes the 90-day level from series of 5 minutes, whose chart then reads 13 slices.
 Young runs are soon merged: three hours at 100% would be 2% of a week's disk, and 0.14% of 90 days'. So the rule stays, and **both cases miss the 35%**.
 
-Not tried: dropping the coarse levels from a side file once an overview has them. That would save the 24%, but replicas copy side files from each other and not overviews.
+[levels-kept-once](levels-kept-once.md) has since removed the 24%.

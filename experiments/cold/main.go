@@ -35,7 +35,7 @@ var (
 	charts  = flag.Int("charts", 8, "of each range")
 	plain   = flag.Bool("plain", false, "build no tiers")
 	churn   = flag.Bool("churn", false, "the cache keeps nothing from one question to the next")
-	price   = flag.Int("price", 32, "the KiB that cost as much as one more read; 256 for an object store")
+	price   = flag.Int("price", 32, "the KiB that cost as much as one more read; 128 for an object store")
 	weeks   = flag.Int64("weeks", 14, "of history")
 	retime  = flag.Bool("retime", false, "speed a CSV file up to about 1 Hz, and repeat it")
 	workers = flag.Int("workers", 8, "series at a time")

@@ -23,7 +23,7 @@ type Remote interface {
 
 const (
 	// StorePrice is slice.Source.Price for a remote file. journal/reading-a-store.md has the trials of others.
-	StorePrice = 256 << 10
+	StorePrice = 128 << 10
 	// remoteBlock is the unit in which a Remote fetches and checks its bytes.
 	remoteBlock = 16 << 10
 	// storeInFlight is a gigabyte a second at a usual latency.

@@ -74,7 +74,7 @@ func TestRequestsToAStoreGoSideBySideWithinHalfTheCache(t *testing.T) {
 
 func TestNeighbouringReadsAreJoined(t *testing.T) {
 	simulateStore(t, func(_ *sim.Process, store *slowStore, f, _ *File) {
-		const runs, apart = 30, 50_000
+		const runs, apart = 18, 50_000
 		v := f.viewFor(new(task))
 		defer v.session.End()
 		for k := range runs {

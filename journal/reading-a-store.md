@@ -1,0 +1,57 @@
+# A store is a disk with a higher price
+Status: current. [put-off-tasks](put-off-tasks.md) has the mechanism that both share.
+
+## The problem
+
+A request to an object store takes 30 ms, and one in a hundred takes 300. Read as a disk, a week by `lttb` waited for up to 37 reads in turn, and 90 days by `m4` for over 120.
+A call also had only 16 tasks open, so an hour of 200 series went in 25 waves.
+
+## Options
+
+| Design | Verdict |
+|---|---|
+| A planner that lists each method's reads in advance | It would repeat the sampler's choices for each kind of question, and cannot know where a sieve will miss. Not built |
+| Hundreds of parked tasks | Each holds 100 to 500 KiB of scratch memory. Kept only for tasks that are far into their work |
+| Fetch each run's stretch whole | Two waits, but a year is 30 MB or more for each series. Not built |
+| **The disk's rules with another price, and tasks that are put off** | Chosen. Every choice of what to read asks the file what one more read costs, in bytes |
+
+Four smaller rules came with it.
+
+- Once a sieve's misses have cost as much as the rest of the run, that is read whole. For the three worst series of `mixed` a week's waits fell from 18 to 20 to 13 or 14, for twice the bytes.
+- Reads of one file that are within half a price of each other are joined. A week on the grid fell from 43 requests to 16, and 600 short series take 6.
+- A piece has at most two offloaded runs, since its misses go in turn while pieces go side by side. We did not time this alone.
+- A fold adds to one result, so it cannot begin again. It rehearses its reads first, which repeats some of its work. We did not time this either. Derived series are not rehearsed.
+
+## The price
+
+`experiments/cold -price N -weeks 54`, for twelve `scada` sensors. Cells are KB, requests and waits in turn for one series, without the directory.
+
+| KiB | 7 days | 30 days | 90 days | A year |
+|---|---|---|---|---|
+| 32 | 429, 8.4, 5.6 | 794, 14, 5.0 | 1,268, 22, 4.8 | 3,640, 130, 6.2 |
+| 64 | 451, 8.2, 5.4 | 853, 13, 4.9 | 1,288, 22, 4.7 | 4,096, 122, 6.0 |
+| **128** | 523, 7.6, 4.8 | 961, 12, 4.8 | 1,378, 21, 4.5 | 6,602, 94, 5.8 |
+| 256 | 838, 6.5, 4.1 | 1,173, 12, 4.6 | 1,562, 21, 4.4 | 9,351, 78, 5.7 |
+| 1,024 | 1,210, 3.2, 1.8 | 2,871, 9.2, 2.9 | 6,535, 25, 3.1 | 33,935, 95, 3.4 |
+
+We guessed that the price should be what one request moves in its latency, which is over a megabyte. But hundreds are in flight, so the node's own rate counts. With MinIO and its proxy on the nodes' three cores, a request
+took about as long as 100 KB. So we moved from 256 to 128. At that price the worst weeks of `mixed` wait 15 times, and 90 days by `m4` 4 times, reading all their leaves.
+
+## The result
+
+`experiments/offload`, 200 `scada` series with nothing cached, on three cores that the nodes shared with MinIO and the proxy. Those two took two thirds of the CPU, which was the limit. The price was still 256.
+Cells have the worst of three dashboards, and three series of each were checked.
+
+| | With the price alone | Now | Requests, MB | Target |
+|---|---|---|---|---|
+| An hour, any method | 0.95 s | 0.57 to 0.81 s | 440 to 490, 12 | 1 s |
+| A day, any method | 1.05 to 2.2 s | 0.61 to 0.84 s. Two earlier ones took 1.01 and 1.06 s, with 850 requests | 490 to 520, 40 | 1 s |
+| 7 days, `lttb` | 2.8 s | 2.9 s | 2,016, 230 | 3 s |
+| 30 days, `lttb` | 10.5 s | **4.4 s** | 2,619, 290 | 3 s |
+
+**A year was counted and not timed here.** 200 series take about 19,000 requests and 1.3 GB, so 3 s needs a store that gives 6,500 requests and 450 MB a second.
+
+## Leads
+
+- A year's run needs 29 picks, and its survey the leaves at two bucket ends, which lie a price or more into the run. Sums from the sieve would spare those. We reckon that is a third of the requests, and half of the bytes.
+- An hour waits for the directory, the guide and the leaves. Directories and guides on the nodes would leave one wait, and half the requests.
