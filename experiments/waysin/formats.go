@@ -64,7 +64,8 @@ func (e *encoder) request(s *sender, end int64) (request []byte, points int) {
 }
 
 func (e *encoder) addLines(s *sender, end int64) (points int) {
-	for device, n := s.first, 0; device < s.first+*each; device++ {
+	for device := s.first; device < s.first+*each; device++ {
+		var n int
 		e.plain, n = e.lines.Append(e.plain, s.fleet, device, s.stored, end)
 		points += n
 	}

@@ -91,8 +91,9 @@ func (c *poster) serve(x socket.Exchange) (taken bool) {
 	if err != nil && !unsure || s.Line.Brims() {
 		return false
 	}
-	text, ok := x.Body, true
+	text := x.Body
 	if c.decompress != nil {
+		var ok bool
 		if text, ok = c.decompress(text); !ok {
 			return false
 		}

@@ -103,7 +103,7 @@ func (d *direct) attend() {
 			d.handOver()
 			return
 		case incomplete:
-			if err := d.await(); err != nil && len(d.data) > 0 && !(errors.Is(err, io.EOF) && d.hasOnlyScraps()) {
+			if err := d.await(); err != nil && len(d.data) > 0 && (!errors.Is(err, io.EOF) || !d.hasOnlyScraps()) {
 				d.handOver()
 				return
 			} else if err != nil {

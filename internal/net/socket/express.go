@@ -70,7 +70,7 @@ func (f *front) run() {
 				continue
 			}
 		}
-		passing, ok := err.(interface{ Temporary() bool }) //nolint:errorlint // as net/http does
+		passing, ok := err.(interface{ Temporary() bool })
 		if final := !ok || !passing.Temporary(); final {
 			f.stop()
 			f.ended.Wait()
