@@ -40,7 +40,7 @@ Decoding takes about 0.8 ns a point, so the floor is 0.8 for one pass and 1.6 fo
 | Held mean of a varying signal | 31.5 | 25.8 | 7.9 | - |
 
 Two clocks have twice the rows of one, and each pass merges them. `m4` takes one pass, but on a day its 6,000 picks are 7% of the points, and packing them costs as much as the second pass of LTTB.
-[performance.md](../docs/performance.md) has the figures of real clusters. They are higher: with all 32 hardware threads at work, each is slower.
+[performance.md](../docs/performance.md) has the figures of real clusters. They are up to twice as high, and include the page cache, the calls and the encoding. We did not apportion the difference.
 
 A chart of 200 stored series took 12.4 to 14.1 ms before, and 11.8 to 13.2 after, with the same allocations.
 
