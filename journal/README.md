@@ -41,6 +41,8 @@ Its figures are from the day of the decision, often on a busy machine. Today's f
 | [aggregates](aggregates.md) | Exact aggregates and last values from the same pyramid |
 | [folds](folds.md) | One mergeable summary for fleet totals, ranks, integrals and conditions |
 | [series-that-take-turns](series-that-take-turns.md) | Series that fill each other's pauses are one line |
+| [kept-lines](kept-lines.md) | Keep the grid's lines, and borrow young runs |
+| [scans](scans.md) | Formulas, held values and bins |
 
 ## Storage
 
@@ -63,6 +65,10 @@ Its figures are from the day of the decision, often on a busy machine. Today's f
 | [closed-times](closed-times.md) | Expired times stay closed, and a sender is told to wait |
 | [outbox](outbox.md) | A node sends again the writes whose senders have left |
 | [disk-reserve](disk-reserve.md) | Each disk keeps the room that it needs to recover |
+| [levels-kept-once](levels-kept-once.md) | Keep each level once |
+| [offloading](offloading.md) | Offloading windows to an object store |
+| [put-off-tasks](put-off-tasks.md) | Put a task off, and send its reads with the others' |
+| [reading-a-store](reading-a-store.md) | A store is a disk with a higher price |
 
 ## Writes
 
@@ -120,6 +126,7 @@ Its figures are from the day of the decision, often on a busy machine. Today's f
 | [shared-connections](shared-connections.md) | One connection for all calls to a node, so that giving up costs no handshake |
 | [slow-links-and-nodes](slow-links-and-nodes.md) | Send lost packets again after 50 ms; shun a node whose answers are held up far longer than the others' |
 | [libraries](libraries.md) | What we took, and what we wrote |
+| [fewest-nodes](fewest-nodes.md) | Cover a round with the fewest nodes |
 
 ## Load and memory
 
@@ -134,6 +141,7 @@ Its figures are from the day of the decision, often on a busy machine. Today's f
 | [who-is-asking](who-is-asking.md) | Show who is asking, and retry refusals on a budget |
 | [memory-limit](memory-limit.md) | A brake where Go's limit gives way, and a share for all that is live |
 | [garbage-collection](garbage-collection.md) | Pace the collector by the rate of allocation |
+| [short-charts-at-the-peak](short-charts-at-the-peak.md) | Why a short chart waited at the peak |
 
 ## Interfaces
 
@@ -153,6 +161,7 @@ Its figures are from the day of the decision, often on a busy machine. Today's f
 | [influxql-faults](influxql-faults.md) | InfluxQL's wrong answers, and a request that waited for itself |
 | [page-times-and-drawing](page-times-and-drawing.md) | How the page reads and draws 200 series |
 | [page-on-the-grid](page-on-the-grid.md) | How the page clips the grid's answers and holds still |
+| [registry](registry.md) | Where tokens, boards and the trail are kept, and how a scope applies |
 
 ## Testing and measuring
 
