@@ -39,11 +39,35 @@ We did not store credentials in the topology, which every node saves and sends. 
 - **A slow store refused recent charts.** Queries that waited for it kept their places in the gateway's limiter. They now have one of their own.
 - **Failed reads made healthy nodes look bad**, since the scatter shuns a node that refuses a task. Ending that showed that an error named all offloaded ranges only by the luck of timing.
 - **No copy went while offloading went on.** We first had an upload count as a dropped slice, which holds back all deletes until the heir's copy is renewed. A steady stream of uploads starved those. Each slice now waits only for a copy that has its own entry.
+- **A node crashed if it was asked for an offloaded slice while it opened.** Four of about a thousand seeds showed that.
 - An open upload kept a restarted node from being ready, as any job does, and `--off` could fill the disks until writes were refused. We found those two by reading.
 
 ## Measured
 
-`experiments/offload` prints the table of dashboards.
+`experiments/offload`, with 200 series, and MinIO behind a proxy that adds 30 ms to each request and 300 ms to one in a hundred. Three nodes, MinIO, the proxy and the client shared **three cores** of a busy host, so the times are mostly CPU.
+Nothing of the store was cached. Each class ran 3 to 10 times, so "slowest" stands in for the p99. A few lines of each dashboard were held to the reference, and all were exact.
+
+| `scada`, 35 days | Median | Slowest | Target | Requests | MB |
+|---|---|---|---|---|---|
+| An hour, by any method | 470 to 600 ms | 680 ms | 1 s | 440 to 460 | 12 |
+| A day, by any method | 580 to 720 ms | 760 ms | 1 s | 480 to 490 | 40 |
+| 7 days on the grid | 150 to 180 ms | 220 ms | 300 ms | 17 | 2 |
+| 30 days on the grid, `lttb-time` | 45 ms | 50 ms | 300 ms | 0 | 0 |
+| 30 days on the grid, `m4` | 210 ms | **400 ms** | 300 ms | 45 | 6 |
+| 7 days by `lttb` | 1.9 s | 2.0 s | 3 s | 1,400 | 185 |
+| 30 days by `lttb` | 3.0 s | **3.4 s** | 3 s | 2,400 | 259 |
+
+The nodes' files went from 4,685 MB to 239, which is 5%, and the store took 1,345. Warm dashboards of the last day had a median of 13.9 ms before and 14.5 after, and a p99 of 25 and 26 ms, in one run.
+
+| `uneven` thinned to a point every 100 s to 10 hours, 10 years | Median | Slowest | Target | Requests | MB |
+|---|---|---|---|---|---|
+| 7 days on the grid | 130 ms | 130 ms | 300 ms | 24 | 1 |
+| 90 days on the grid | 230 to 360 ms | **410 ms** | 300 ms | 145 | 7 |
+| A year on the grid | 610 to 640 ms | **840 ms** | 300 ms | 640 | 26 |
+| 10 years on the grid | **Over the budget**, at 76 MiB | | 300 ms | | |
+| A year by `lttb` | 960 ms | 1.0 s | 3 s | 670 | 27 |
+
+Series so sparse miss both aims. The sparsest have no levels, so the grid reads their slices, and the levels of the others are large beside their points: the nodes kept **28%**.
 
 ## Next steps
 
