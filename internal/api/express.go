@@ -86,6 +86,7 @@ type poster struct {
 
 func (c *poster) serve(x socket.Exchange) (taken bool) {
 	s := c.server
+	defer s.contain(new(error)) // net/http then meets the same bug
 	caller, err := s.Guard.check(c.request, writer)
 	unsure := errors.Is(err, accounts.ErrUnsure)
 	if err != nil && !unsure || s.Line.Brims() {

@@ -8,7 +8,7 @@ mutant left-backdated gateway/write/trip.go 'if trip.Standing != nil {' 'if fals
 mutant left-overdue gateway/write/post.go 'p.Held != nil && !p.Patient' 'false' ./internal/storage/home -run AnOverdueWrite
 mutant left-slow-upload gateway/write/post.go ' && p.Held() > due' '' ./internal/storage/home -run AnOverdueWrite
 mutant bulk-awaits-seal api/bulk.go '!write.AwaitsSeal(err) ||' 'true ||' ./internal/api -run WaitsForASeal
-mutant line-keeps gateway/write/kept.go 'case p.Patient || !p.Departed():' 'case true:' ./internal/api -run WhateverRefusedIt
+mutant line-keeps gateway/write/kept.go 'if !p.Patient && p.Departed() {' 'if false {' ./internal/api -run WhateverRefusedIt
 mutant line-keeps-withdrawn gateway/write/post.go '!s.Withdraws && s.hasLeft()' 's.hasLeft()' ./internal/api -run NobodyWillRepeat
 mutant line-keeps-all gateway/write/kept.go 'for k.stats.KeptBytes > k.most {' 'for false {' ./internal/gateway/write -run KeepsTooMany
 mutant line-keeps-devices gateway/write/kept.go 'devices = p.Source.(Parts).byDevice()' 'devices = make([]Parts, 1)' ./internal/gateway/write -run OnlyTheDevices
@@ -25,3 +25,4 @@ mutant express-expect net/socket/head.go ' || r.Header["Expect"] != nil' '' ./in
 mutant express-unguarded api/express.go 'caller, err := s.Guard.check(c.request, writer)' 'caller, err := access.Unlimited, error(nil)' ./internal/api -run ExpressAnswers
 mutant express-unread net/socket/express.go 'f.ended.Wait()' '' ./internal/net/socket -run ParkedSendersLeft
 mutant no-heavy-echo net/liveness/narrow.go 't.sound(node, heavyEcho)' '' ./internal/sim/overload -run AsALinkThins
+mutant join-patience gateway/write/bundle.go ' && p.isJoined()' ' && false' ./internal/storage/home -run FailsNoOther

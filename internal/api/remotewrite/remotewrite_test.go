@@ -126,6 +126,9 @@ func FuzzRememberedLabelsChangeNothing(f *testing.F) {
 	}
 	decoders := [2]*Decoder{{plainly: true}, {}}
 	f.Fuzz(func(t *testing.T, second bool, message []byte) {
+		if _, first, last := Glance(message, V1); first > last {
+			t.Errorf("a glance saw times from %d to %d", first, last)
+		}
 		var got [2][]any
 		for i, d := range decoders {
 			d.Version, d.Scope, d.Grown = map[bool]Version{false: V1, true: V2}[second], scope, func() error { return nil }

@@ -1,6 +1,7 @@
 package write
 
 import (
+	"cmp"
 	"errors"
 	"log/slog"
 	"time"
@@ -50,20 +51,18 @@ type keeper struct {
 
 // answerFailure tells a post's sender, or keeps the post if that has left.
 func (l *Line) answerFailure(p *Post, err error) {
-	var parts Parts
-	switch {
-	case p.kept:
+	if p.kept {
 		l.retry(p, err)
 		return
-	case p.Patient || !p.Departed():
-	case p.Builder != nil:
-		parts = p.Builder.Split(1)
-	default:
-		if b := new(batch.Builder); p.Source.Fill(b, new(batch.Report)) == nil {
-			parts = b.Split(1)
+	}
+	if !p.Patient && p.Departed() {
+		b := cmp.Or(p.Builder, new(batch.Builder))
+		if _, unusable := p.fill(l.way.Load(), b); unusable != nil {
+			l.Drop(p.Client, unusable)
+		} else {
+			l.Keep(p.Sender, b.Split(1))
 		}
 	}
-	l.Keep(p.Sender, parts)
 	l.failing.Add(-p.Bytes)
 	l.mu.Lock()
 	l.posts--

@@ -1,0 +1,54 @@
+# One line for writes, and the tick as their unit
+
+This decision stands. [docs/writes.md](../docs/writes.md) has the result, and [express.md](express.md) the sockets' side and the costs.
+
+## The problem
+
+After a 10 s pause of all nodes, ingest never caught up ([K17](bugs/known_k17_posts_never_catch_up.md)). A refusal costs as much as storing a post, and its sender comes back.
+The door judged by how long writes took, so each other cause of slowness had its own excuse: a habit, a trickle, pings for distance, a measure of syncs, an allowance for hubs. Refusals were spread out, `Retry-After` grew, and an [outbox](outbox.md) stood beside it all.
+Each post also had its own builder, ID, log entry and receipt.
+
+## What replaced that
+
+`write.Line` holds unparsed posts, sorted by a fair turn. It refuses from the far end of that order, and only posts that have waited under 0.9 s. Kept posts are the outbox: they join the same line again.
+The hard part was how much to let into the cluster. Each row below is what the simulated floods and slow links said of one more rule. `TestFloods` offers three times the capacity of a cluster that is 25 times slower than it seems.
+
+| Rule | Outcome |
+|---|---|
+| An opening of 50,000 points a core, which also is the least in an overload | With a node paused, posts ran out of time. All gateways' work gathers at the busiest group, so six openings are one queue |
+| Take a write's time while little else is in flight for the distance | Worse: a bystander waited 4.4 s. Each gateway took the others' queue for distance, and they outbid each other |
+| Add the quickest write's time, which rises only if all writes stay slow with almost nothing in flight | Kept. A light load over slow links gets through again after a flood |
+| The usual rate counts all that was sent, over 3 s | A flood raised its own limit in its first second. It now counts only what did not wait, over 10 s |
+| Shrink the limit while the oldest write is far behind | Alone it starved the bystander for 2.9 s, as no room came free. Kept, with modest posts that pass the limit |
+| Modest posts share no part with the flood | The bystander's slowest write went from 1.5 to 2.7 s to 0.3 to 0.6 s, on four seeds of six |
+| No opening while one group is behind and others are prompt | Ended the timeouts when the busiest node takes over a paused one's groups: 10 seeds of 10, from 3 |
+
+We had wanted one formula. A gateway cannot tell a queue from distance without probing, and with many gateways a probe shows nothing. So `lane.limit` has three cases, though it takes no measure but the posts' own ends.
+In that flood the line stores 99 to 122% of what 30 waiting senders get, where the door stored 88 to 117%. The flooder's slowest stored write takes 3 to 6 s, where it took 1.5 to 3.
+
+The limit at first counted posts that waited for a tick, and a burst of 1,000 then took four ticks on an idle cluster. While the limit binds and the cluster is quick, posts now leave at once.
+
+## Joining
+
+- **Replays.** We had believed that a receipt names them. It only counts them. They now travel in the leader's answer, and each replica remembers the latest outside its checkpoints, so no stored format changed. Older leaders do not send them, so joining waits for the version.
+- **Parsing late.** A post is parsed when it leaves, so a refused one costs no parsing, and a spoilt load is simply parsed again. The parser's table of names now lasts for a builder, and not for one post.
+- **One post must not fail the others.** A delete that overtakes a sender who left, or a closed time, fails a whole part. Its posts then go apart under new IDs. The joined part may have been stored all the same, so they count as senders that left, and fail on any replay.
+- **A call for each load.** With one call for a whole burst, a busy leader's share of its cores left the large calls behind for seconds.
+
+## The tick
+
+Three builds at once on four cores, 3,000 `mixed` devices each second under TLS, one run. CPU ns a point, before any seal:
+
+| Tick | Posts | Collectors | Their p50 and p99, ms |
+|---|---|---|---|
+| 64 ms | 3,082 | 2,299 | 61, 168 |
+| **96 ms** | 2,820 | 1,939 | 83, 165 |
+| 128 ms | 2,601 | 1,761 | 104, 196 |
+
+The longest leaves too little of the 250 ms that a post may take.
+
+## Left to do
+
+- A flood's [first wave](bugs/k24_k26_first_wave.md) still holds up a bystander where messages are most of the work. Start with one trip while calls are slow.
+- `TestUnevenSlowLinksAreNoOverload` starts cold with writes of 2 to 4 s, and 1 seed of 12 still has refusals.
+- A cluster that stores under about 100,000 points a second for each gateway, and is only a little overloaded, times out for some ten seconds before the line stops trusting a light load.
