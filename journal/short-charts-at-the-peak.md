@@ -41,6 +41,23 @@ With that, the right classes and the gateway's change, the real p99 of an hour's
 | One spare thread, or none, in place of two | A day's p90 was 42, 42 and 62 ms with two, one and none |
 | A heap that grows fourfold between collections | A day's p99 was 110 ms in place of 180 to 260, for 3.8 GB in place of 2.4. That memory is the cache's, so it was left out |
 
+## Where it stands
+
+`wholejob --nodes 2 --cores 2 --share 0.25 --period 8s --history 8d --periods healthy,healthy,healthy,grid,posts-alone,all-paused`, in three alternating runs on six cores of a busy host.
+That is twice the full load for each core, with two copies, a short history and no single paused node. The new build has the faster writes and reads too.
+
+| | 0.5.0 | `8df6e9f6` | Target |
+|---|---|---|---|
+| p99 of 200 series of 8 days, ms | 920, 700, 800 | 620, 400, 690 | 1,000 for 90 days |
+| p99 of an hour or a day | 530, 500, 440 | 120, 150, 150 | 200 |
+| p99 on the grid | 170, 230, 140 | 71, 180, 180 | 200 |
+| Failed dashboards, outside the pause | None | None | None |
+| p99 of posts | 740, 430, 620 | **310, 440, 450** | 250 |
+| Backlog after all pause for 10 s | Not cleared | 7.5, 10.4, 10 s | 20 s |
+| Bytes between failure domains for a point, with posts alone | 8.3 to 8.5 | 7.9 | |
+
+All 2,105 checked series were exact.
+
 ## Not solved
 
 - A tick allocates, so it often starts a collection, which then lasts 0.1 to 0.5 s. The slowest short charts are those that meet both. Each series is still two or three objects to mark.
