@@ -8,6 +8,12 @@ We wanted a cold classic chart of 90 days at half its CPU. **We got about a fift
 Figures are from `experiments/compare/builds`, with 60 `scada` series on six nodes that shared three cores of a busy virtual machine. Builds took turns, and only their ratios repeat.
 For an *empty* cache, both were patched to drop it before each chart. A *small* one is 8 MiB, under a chart's share.
 
+**The chart of 240 series has not been timed on a quiet host.** Our one try ran out of time while loading, for which eight turbines need over three minutes:
+
+```sh
+go run -C experiments ./compare/builds --dir DIR --devices 8 --history 91d --series 240 --cache 64MiB --ranges 90d --warm-up 6 --count 8 --turn 4 OLD NEW
+```
+
 ## The roofline
 
 | Release 0.5.0, CPU ms for 60 series | |

@@ -49,6 +49,8 @@ Cells have the worst of three dashboards, and three series of each were checked.
 | 7 days, `lttb` | 2.8 s | 2.9 s | 2,016, 230 | 3 s |
 | 30 days, `lttb` | 10.5 s | **4.4 s** | 2,619, 290 | 3 s |
 
+Another run on three cores, at `0816d4e8`, gave 0.61, 0.76, 2.0 and 3.4 s for those rows by `lttb`.
+
 **A year was counted and not timed here.** 200 series take about 19,000 requests and 1.3 GB, so 3 s needs a store that gives 6,500 requests and 450 MB a second.
 
 ## Leads
