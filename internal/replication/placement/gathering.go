@@ -79,9 +79,9 @@ func DrawMap(t *cluster.Topology, byGroup [][]Chunk) cluster.Map {
 		for to++; to < len(chunks) && sameValue(chunks[to-1].First, chunks[to].First); to++ {
 		}
 		size := width(sum(chunks[from:to]))
-		middle := at(position + size/2)
+		middle := at(position + float64(size/2))
 		for i, c := range chunks[from:to] {
-			group, key := at(position+width(c.Load)/2), c.First
+			group, key := at(position+float64(width(c.Load)/2)), c.First
 			if size <= 1 || size*cellsPerShare*float64(CellCount(t)) <= float64(len(order)) && CellOf(t, group) != CellOf(t, middle) {
 				group = middle
 			}
