@@ -121,7 +121,7 @@ func (s *Script) Play(ctx context.Context, t *Target, o Options) (*Tally, error)
 	counters = append(counters, t.usage(ctx))
 	classic.feed.Stop()
 	viewers.Wait()
-	if err := errors.Join(append(sealing, err)...); err != nil {
+	if err := errors.Join(err, errors.Join(sealing...)); err != nil {
 		return nil, err
 	}
 	for i := range s.Periods {
