@@ -266,6 +266,7 @@ func TestTokensBoardsAndTheTrailOutlastANodeAndAreInBackups(t *testing.T) {
 	ann := s.asRoot("token", "create", "ann", "--admin")
 	s.wantAnswer(0, ann, "POST /write m v=1,w=2 1", "204")
 	s.wantAnswer(0, ann, `PUT /api/v1/boards/b {"title": "Gears", "view": {}}`, "200")
+	s.wantAnswer(0, ann, `PUT /api/v1/boards/c {"title": "Older", "view": {}}`, "200")
 	s.wantAnswer(0, ann, `POST /api/v1/export {"series": ["v"]}`, "200")
 	s.wantAnswer(0, ann, `POST /api/v1/admin/delete {"series": ["w"]}`, "200")
 	s.wantAnswer(0, ann, `POST /api/v1/admin/retention {"selector": "x{", "keep_ns": 1}`, "400")
@@ -285,9 +286,11 @@ func TestTokensBoardsAndTheTrailOutlastANodeAndAreInBackups(t *testing.T) {
 	wantKept(s, 2)
 	for status, flags := range map[string][]string{"401": nil, "200": {"--tokens"}} {
 		fresh := newGuardedSite(t, 1)
+		fresh.wantAnswer(0, rootToken, `PUT /api/v1/boards/c {"title": "Newer", "view": {}}`, "200")
 		fresh.asRoot(append([]string{"restore", "--from", store}, flags...)...)
 		fresh.wantAnswer(0, ann, "GET /api/v1/series", status)
 		wantKept(fresh, 0)
+		fresh.wantAnswer(0, rootToken, "GET /api/v1/boards/c", "200", "Newer")
 		fresh.wantText(fresh.asRoot("audit", "--who", "(admin token)"), "restore")
 	}
 }

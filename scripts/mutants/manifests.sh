@@ -23,4 +23,4 @@ mutant far-windows storage/home/far.go 'all <= most' 'all <= most || true' ./int
 mutant heir-takes-copy replication/consensus/override.go 'heir.Found != nil &&' 'false &&' ./internal/sim/promises -run OnAnOldDiskFinds
 mutant heir-waits-for-copy storage/home/heir.go 'len(silent) > 0' 'len(silent) < 0' ./internal/sim/promises -run OnAnOldDiskWaits
 mutant copy-before-delete storage/state/copy.go 'c.Dropped <= c.Copied' 'true' ./internal/sim/promises -run BeforeTheStateIsCopied
-mutant copy-after-seal storage/state/copy.go 's.Dropped, s.LastAdded,' 's.Dropped,' ./internal/sim/promises -run OnAnOldDiskFinds
+mutant copy-after-seal storage/state/copy.go 's.LastAdded, s.LastDelete' 's.LastDelete' ./internal/sim/promises -run OnAnOldDiskFinds

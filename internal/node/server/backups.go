@@ -76,9 +76,10 @@ func readBackupRequest(w http.ResponseWriter, r *http.Request) (*backups.Request
 	return req, err
 }
 
-// auditBackups is accounts.Trail.Begin for the actions that change anything. It names no store, as its URL may hold a password.
+// auditBackups is accounts.Trail.Begin for restores and prunes. A backup holds the trail, so its own record would make each differ
+// from the last. It names no store, as its URL may hold a password.
 func (s *server) auditBackups(r *http.Request, req *backups.Request) (end func(error)) {
-	what := map[backups.Action]string{backups.Create: "backup", backups.Restore: "restore", backups.Prune: "backup prune"}[req.Action]
+	what := map[backups.Action]string{backups.Restore: "restore", backups.Prune: "backup prune"}[req.Action]
 	if what == "" || req.DryRun {
 		return func(error) {}
 	}
