@@ -58,7 +58,11 @@ That is twice the full load for each core, with two copies, a short history and 
 
 All 2,105 checked series were exact.
 
+One run of the size `small` at `f11280a7`, with every period, missed more. Its p99 were 360 ms for the widest, **240** for a day, **210** on the grid with a node paused, **430** for posts with a node paused, and **260** for posts of every second.
+No dashboard failed outside the pause of all nodes, and the backlog was gone in 5.9 s. Its three copies sent 34 bytes for each point in all. "Posts alone" showed 64, where an earlier run had 18, probably from a seal, so that period now comes first.
+
 ## Not solved
 
+- Posts miss their target in the seconds of the tick. The generator had one core, and may be part of that.
 - A tick allocates, so it often starts a collection, which then lasts 0.1 to 0.5 s. The slowest short charts are those that meet both. Each series is still two or three objects to mark.
 - A burst that is over the capacity for seconds still gets some of its widest boards refused.

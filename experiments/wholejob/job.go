@@ -18,7 +18,7 @@ const fullCores, fullTurbines, fullRate, fullBurst = 32, 40_000, 70, 700
 
 const (
 	day          = bench.Length(24 * time.Hour)
-	usualPeriods = "healthy,one-paused,grid,grid-one-paused,every-second,posts-alone,all-paused"
+	usualPeriods = "posts-alone,healthy,one-paused,grid,grid-one-paused,every-second,all-paused"
 	// postedClass is of the few charts that check the posted points.
 	postedClass = "2m"
 )
