@@ -67,9 +67,19 @@ The nodes' files went from 4,685 MB to 239, which is 5%, and the store took 1,34
 | 10 years on the grid | **Over the budget**, at 76 MiB | | 300 ms | | |
 | A year by `lttb` | 960 ms | 1.0 s | 3 s | 670 | 27 |
 
-Series so sparse miss both aims. The sparsest have no levels, so the grid reads their slices, and the levels of the others are large beside their points: the nodes kept **28%**.
+| `scada` thinned to one point in 40, 378 days | Median | Slowest | Target | Requests | MB |
+|---|---|---|---|---|---|
+| 90 days on the grid | 290 to 340 ms | **1.1 s** | 300 ms | 160 to 240 | 42 |
+| A year on the grid | 1.7 to 3.4 s | **4.3 s** | 300 ms | 1,400 to 2,100 | 550 to 600 |
+| 90 days by `lttb` | 530 ms | 560 ms | 3 s | 140 | 109 |
+| A year by `lttb` | 4.5 s | **4.8 s** | 3 s | 3,800 | 995 |
+
+Sparse series miss both aims: the nodes kept **28%** and **25%**, since their levels are large beside their points. We take it that the sparsest have no levels, so that the grid reads their slices.
+The year's dashboards read more than the 418 MB that the store has, so some bytes came more than once. We did not find out why. Dense history of over 35 days, and a quiet machine, are not measured.
 
 ## Next steps
+
+First, the grid of sparse series should need no store. Keeping the raw points of runs that have no levels on the nodes would cost little. Then:
 
 1. **A split rewrites offloaded history**, once in each half, by way of the nodes' disks. At petabytes that is weeks. The halves could share objects for good, if foreign series could leave the index while slices still have them.
 2. **Coarse levels have three copies**, and are over a third of the bill for ten years. One copy would do, since they can be built again.
