@@ -5,3 +5,5 @@ mutant scope-exact gateway/resolve.go 'return !q.readable.Has(s)' 'return false'
 mutant revoke-lease api/accounts/grants.go 'lease+lease/10' 'lease/2' ./internal/api/accounts -run CutOff
 mutant copy-digest api/accounts/mirror.go 'got == want' 'got|want != 1' ./internal/api/accounts -run LostHistory
 mutant token-audience api/accounts/provider.go 'return a == p.cfg.ClientID ||' 'return true ||' ./internal/api/accounts -run CurrentTokens
+mutant registry-full-disk storage/home/registry.go 'err == nil && put.IsByReader()' 'false' ./internal/storage/home -run UseUpTheReserve
+mutant registry-reserve storage/home/disk.go ' + r.state.RegistryBytes()' '' ./internal/storage/home -run CheckpointOfTheRegistry

@@ -2,7 +2,11 @@
 // They are part of one home group's state, so they are as safe as its points.
 package registry
 
-import "github.com/shardline/shardline/internal/model/cluster"
+import (
+	"slices"
+
+	"github.com/shardline/shardline/internal/model/cluster"
+)
 
 //go:generate go tool msgp -file messages.go -o messages_gen.go -io=false -tests=false
 //msgp:vartuple Item Change Put Outcome Scan Page
@@ -52,6 +56,11 @@ type Put struct {
 func NewPut(space Space, changes ...Change) *Put {
 	limits := [Spaces]int64{Grants: 32 << 20, Boards: 16 << 20, Changes: 8 << 20, Exports: 8 << 20}
 	return &Put{Space: space, Changes: changes, Limit: limits[space], Rolls: space == Changes || space == Exports}
+}
+
+// IsByReader reports whether the Put adds what any reader may.
+func (p *Put) IsByReader() bool {
+	return (p.Space == Boards || p.Space == Exports) && slices.ContainsFunc(p.Changes, func(c Change) bool { return len(c.Value) > 0 })
 }
 
 // Outcome is what came of a Put.

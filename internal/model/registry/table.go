@@ -28,6 +28,9 @@ type Table struct {
 // Digest is the same in tables that have the same values at the same versions.
 func (t *Table) Digest() uint64 { return t.digest }
 
+// Bytes returns what counts towards the table's limit.
+func (t *Table) Bytes() int64 { return t.bytes }
+
 // Get returns the zero Item for a key of which there is no trace.
 func (t *Table) Get(key string) Item {
 	if it := t.byKey[key]; it != nil {

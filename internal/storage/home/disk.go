@@ -10,7 +10,7 @@ func (s *Service) promiseRoom(replicas []*replica) {
 	var largest, second int64
 	for _, r := range replicas {
 		head := r.state.Stats().HeadBytes
-		checkpoint := head + r.indexBytes()/2
+		checkpoint := head + r.indexBytes()/2 + r.state.RegistryBytes()
 		p.SealBytes += head
 		largest, second = max(largest, checkpoint), max(second, min(largest, checkpoint))
 	}

@@ -5,18 +5,22 @@ import (
 
 	"github.com/shardline/shardline/internal/model/cluster"
 	"github.com/shardline/shardline/internal/model/registry"
+	"github.com/shardline/shardline/internal/storage/space"
 	"github.com/shardline/shardline/internal/storage/state"
 )
 
-func (s *Service) registrar(space registry.Space) (*replica, error) {
-	if space >= registry.Spaces {
-		return nil, cluster.Errorf(cluster.BadRequest, "the registry has no table %d", space)
+func (s *Service) registrar(table registry.Space) (*replica, error) {
+	if table >= registry.Spaces {
+		return nil, cluster.Errorf(cluster.BadRequest, "the registry has no table %d", table)
 	}
 	return s.leader(registry.Group)
 }
 
 func (s *Service) servePut(ctx context.Context, put *registry.Put) (*registry.Outcome, error) {
 	r, err := s.registrar(put.Space)
+	if err == nil && put.IsByReader() {
+		err = r.checkDisks(space.Full)
+	}
 	if err != nil {
 		return nil, err
 	}

@@ -49,6 +49,16 @@ func (s *State) Registry() [][]registry.Item {
 	return s.registry.stored()
 }
 
+// RegistryBytes returns a little more than the tables take in a checkpoint.
+func (s *State) RegistryBytes() (bytes int64) {
+	s.mu.RLock()
+	defer s.mu.RUnlock()
+	for i := range s.registry {
+		bytes += s.registry[i].Bytes()
+	}
+	return bytes
+}
+
 // RegistryPage is registry.Table.Page.
 func (s *State) RegistryPage(space registry.Space, after uint64) *registry.Page {
 	s.mu.RLock()
