@@ -61,9 +61,11 @@ func (s *server) board(ctx context.Context, w *response, r *http.Request) (any, 
 		if err != nil {
 			return nil, badField("version", "give that of the board which you mean to delete")
 		}
-		was, err := s.Boards.Delete(ctx, id, version)
+		was, err := s.Boards.Get(ctx, id)
 		if err == nil {
-			s.Trail.Note(ctx, r.RemoteAddr, "board delete", strconv.Quote(was.Title))(nil)
+			end := s.Trail.Note(ctx, r.RemoteAddr, "board delete", strconv.Quote(was.Title))
+			was, err = s.Boards.Delete(ctx, id, version)
+			end(err)
 		}
 		return was, err
 	default:

@@ -1,10 +1,12 @@
 package api
 
 import (
+	"cmp"
 	"encoding/json"
 	"fmt"
 	"net/http"
 	"slices"
+	"strconv"
 	"strings"
 	"sync/atomic"
 	"time"
@@ -118,6 +120,14 @@ func spellOut(scope *chart.Scope) string {
 	var names []string
 	for _, gap := range scope.Whole() {
 		names = append(names, gap.Series)
+	}
+	if len(scope.Derived) > 0 {
+		names = append(names, "by formulas of")
+	}
+	for i := range scope.Derived {
+		for _, in := range scope.Derived[i].Inputs {
+			names = append(names, cmp.Or(in.Selector, strconv.Quote(in.Field)))
+		}
 	}
 	return fmt.Sprintf("%v: %s", &chart.Range{Start: scope.Start, End: scope.End}, strings.Join(names, " "))
 }

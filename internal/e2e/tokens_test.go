@@ -255,6 +255,7 @@ func TestBoardsLoseNoChangeUnnoticed(t *testing.T) {
 	s.wantAnswer(0, ann, "GET /api/v1/boards/e", "200", `"editable":false`)
 	s.wantAnswer(0, ann, save("e", "Mine", wide, true), "403")
 	s.wantAnswer(0, ann, save("big", strings.Repeat("x", 200<<10), 0, false), "413")
+	s.wantAnswer(0, ann, save("blanks", "x"+strings.Repeat(" ", 200), 0, false), "400")
 
 	s.wantAnswer(2, ann, fmt.Sprint("DELETE /api/v1/boards/n?version=", second), "200")
 	s.wantAnswer(1, bob, save("n", "North", second, false), "404")
@@ -268,6 +269,7 @@ func TestTokensBoardsAndTheTrailOutlastANodeAndAreInBackups(t *testing.T) {
 	s.wantAnswer(0, ann, `PUT /api/v1/boards/b {"title": "Gears", "view": {}}`, "200")
 	s.wantAnswer(0, ann, `PUT /api/v1/boards/c {"title": "Older", "view": {}}`, "200")
 	s.wantAnswer(0, ann, `POST /api/v1/export {"series": ["v"]}`, "200")
+	s.wantAnswer(0, ann, `POST /api/v1/export {"series": [{"name": "f", "expr": "x + 0 * v", "devices": "{}", "with": {"x": "w"}}]}`, "200")
 	s.wantAnswer(0, ann, `POST /api/v1/admin/delete {"series": ["w"]}`, "200")
 	s.wantAnswer(0, ann, `POST /api/v1/admin/retention {"selector": "x{", "keep_ns": 1}`, "400")
 	s.asRoot("backup", "--to", store)
@@ -275,7 +277,9 @@ func TestTokensBoardsAndTheTrailOutlastANodeAndAreInBackups(t *testing.T) {
 		t.Helper()
 		s.wantAnswer(node, rootToken, "GET /api/v1/boards", "200", "Gears")
 		trail := s.asRoot("audit")
-		for _, line := range []string{`\(admin token\) .* token create .*ann.*: done`, `ann .* export .*: v`, `ann .* delete .*: w: done`, `ann .* retention .*failed`} {
+		for _, line := range []string{
+			`\(admin token\) .* token create .*ann.*: done`, `ann .* export .*: v`, `ann .* export .*formulas of w "v"`, `ann .* delete .*: w: done`, `ann .* retention .*failed`,
+		} {
 			if !regexp.MustCompile(line).MatchString(trail) || strings.Contains(trail, ann) {
 				t.Errorf("the trail lacks %s, or has a token:\n%s", line, trail)
 			}

@@ -149,7 +149,7 @@ func (all *Boards) Get(ctx context.Context, id string) (b *Board, err error) {
 
 // Save fails with ErrConflict if the board no longer has the draft's version.
 func (all *Boards) Save(ctx context.Context, id string, d *Draft) (*Board, error) {
-	if length := utf8.RuneCountInString(strings.TrimSpace(d.Title)); !boardID.MatchString(id) || length == 0 || length > maxTitle || len(d.View) == 0 {
+	if !boardID.MatchString(id) || strings.TrimSpace(d.Title) == "" || utf8.RuneCountInString(d.Title) > maxTitle || len(d.View) == 0 {
 		return nil, cluster.Errorf(cluster.BadRequest, "a board needs an ID of at most 64 letters, digits, - and _, a title of at most %d characters, and a view", maxTitle)
 	}
 	caller := access.From(ctx)
