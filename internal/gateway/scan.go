@@ -104,11 +104,15 @@ func (q *query) planScan(ctx context.Context, items []*scan.Item, last int64) (*
 	}
 	stored := slices.SortedFunc(maps.Keys(s.sources), series.Compare)
 	var lines []*scan.Line
-	for _, it := range items {
+	for i, it := range items {
+		among := names
 		if _, implied := it.Devices(); implied {
-			lines = append(lines, it.Lines(stored, with)...)
-		} else {
-			lines = append(lines, it.Lines(names, with)...)
+			among = stored
+		}
+		lines = append(lines, slices.DeleteFunc(it.Lines(among, with), func(l *scan.Line) bool { return !s.sources.Feeds(l) })...)
+		if len(lines) > scan.MostSpans {
+			return nil, wire.OverBudget(chart.BudgetBytes*int64(len(lines))/scan.MostSpans,
+				"the plan of %d items passes %d MiB after %d of them, with %d series; fewer formulas or fewer devices would fit", len(items), chart.BudgetBytes>>20, i+1, len(lines))
 		}
 	}
 	s.cut(lines, q.spec.Start, last)

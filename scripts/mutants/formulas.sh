@@ -13,3 +13,4 @@ mutant scan-search gateway/scan_search.go 'slices.Reverse(l.spans)' '_ = l' "${s
 mutant scan-time gateway/scan.go 'if cost.Cores <= most {' 'if most > 0 {' ./internal/gateway -run ScansArePriced
 mutant scan-version gateway/scan.go '!q.topo.Has(cluster.Release6)' 'false' ./internal/gateway -run ScansArePriced
 mutant scan-borrow query/worker/scan_runs.go 'if l.run == nil {' 'if false {' ./internal/gateway -run AScanBorrows
+mutant scan-line-count gateway/scan.go 'len(lines) > scan.MostSpans' 'false' ./internal/gateway -run ManyFormulas

@@ -166,9 +166,8 @@ func (it *Item) Lines(stored []series.Series, with map[string]series.Series) (li
 			s.Name = it.derived.Name
 		}
 		if !seen[s] && (len(it.fields) == 0 || slices.Contains(it.fields, s.Name)) && matches(s) {
-			lines = append(lines, it.line(s, with))
+			lines, seen[s] = append(lines, it.line(s, with)), true
 		}
-		seen[s] = true
 	}
 	return lines
 }

@@ -29,7 +29,7 @@ type scanCall struct {
 	spec     *stitch.Spec
 	plan     *fold.Plan
 	borrowed borrowedRuns
-	bytes    atomic.Int64 // of its finished sheets or states
+	bytes    atomic.Int64 // of its sheets or states so far
 }
 
 // serveScan answers each task by itself, on as many cores as are free.
@@ -178,17 +178,8 @@ func (t *scanTask) fold() error {
 	t.folder.CutAt(fold.Pause(t.Pause))
 	t.held.Reset(plan)
 	t.held.Begin(false)
-	for s.Next() {
-		if t.held.Held(s.Held.First, s.Held.Last, s.Held.V); plan.Binned() {
-			if err := t.binner.Add(&t.folder, s.T, s.V, s.Beside); err != nil {
-				return err
-			}
-		} else if plan.TakesPoints() {
-			t.folder.Points(s.T, s.V, 0, nil)
-		}
-		if t.call.bytes.Load()+t.folder.Bytes()+t.held.Bytes() > t.call.Allowance {
-			return wire.TooManyValues(t.call.Allowance)
-		}
+	if err := t.foldPoints(s, plan); err != nil {
+		return err
 	}
 	if plan.Binned() {
 		t.binner.Flush(&t.folder)
@@ -203,6 +194,27 @@ func (t *scanTask) fold() error {
 		}
 	}
 	t.out.SetTrace(s.Trace())
+	return nil
+}
+
+// foldPoints counts its sheets as they grow, as the tasks on other cores share the allowance.
+func (t *scanTask) foldPoints(s *derive.Stream, plan *fold.Plan) error {
+	var counted int64
+	defer func() { t.call.bytes.Add(-counted) }()
+	for s.Next() {
+		if t.held.Held(s.Held.First, s.Held.Last, s.Held.V); plan.Binned() {
+			if err := t.binner.Add(&t.folder, s.T, s.V, s.Beside); err != nil {
+				return err
+			}
+		} else if plan.TakesPoints() {
+			t.folder.Points(s.T, s.V, 0, nil)
+		}
+		growth := t.folder.Bytes() + t.held.Bytes() - counted
+		if counted += growth; t.call.bytes.Add(growth) > t.call.Allowance {
+			counted = 0 // it stays, so that the call's other tasks end too
+			return wire.TooManyValues(t.call.Allowance)
+		}
+	}
 	return nil
 }
 
