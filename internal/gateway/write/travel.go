@@ -75,6 +75,10 @@ func divide(posts []*Post, size int, wall int64) (parties [][]*Post) {
 		to := &recent
 		if p.First < wall-int64(recentTime) {
 			to = &late
+			if p.Points > smallPoints { // joined, a backfill's requests would make rows that span each other's times
+				parties = append(parties, []*Post{p})
+				continue
+			}
 		}
 		if to.points += p.Points; to.points >= size {
 			to.party, to.points, parties = len(parties), p.Points, append(parties, nil)
