@@ -1,5 +1,5 @@
 # Checking a backfill for duplicates
-Status: current. Files of jittered clocks are now ruled out by their gaps: see [hubs](hubs.md#files).
+Status: current. Files of jittered clocks are now ruled out by their gaps: see [hubs](hubs.md#files). [rows-of-devices](rows-of-devices.md#backfills) has the sets' present sizes.
 
 ## The problem
 

@@ -1,5 +1,5 @@
 # The head: rows or shared columns
-Status: current.
+Status: current for small devices. Those of many fields now have [rows](rows-of-devices.md).
 
 ## The problem
 
