@@ -44,7 +44,7 @@ Three nodes on four cores, 200 devices, in CPU-seconds until the nodes were idle
 |---|---|---|---|
 | 0.5.0, on a disk, beside three other clusters on a quiet host | 111, 93, 89 | 62, 64, 59 | 381, 354, 342 |
 | `f03b5f3f`, likewise | 60, 66, 60 | 59, 62, 58 | 150, 176, 162 |
-| 0.5.0, in memory, on cores shared with the generator | 85, 94, 80 | 53, 56 | |
+| 0.5.0, in memory, on cores shared with the generator | 85, 94, 80 | 53, 56, 53 | |
 | With large late requests no longer joined, likewise | 56, 57, 58 | 46, 42, 46 | 58, 63, 66 |
 
 The target for a backfill in order was half of 0.5.0's, and is missed. Applying is now 7% of `scada`, the check 8%, splitting 7%, parsing 5%, seals 11%, and merges and levels 8%. The rest is mostly messages, Raft and the scheduler, as each request makes an entry in each of 12 groups.
