@@ -19,3 +19,4 @@ mutant offload-no-repair storage/state/manifest.go '!ok && !f.ref.Offloaded()' '
 mutant offload-own-limiter gateway/offloaded.go 'return q.gw.farLimiter' 'return q.gw.limiter' ./internal/sim/promises -run StoreInTrouble
 mutant offload-ready storage/home/job.go 'job == r.upload.Load()' 'false' ./internal/sim/promises -run WhileUploadsHang
 mutant offload-promised storage/holder/offloaded.go 'c.promises == promises' 'c.promises >= promises' ./internal/storage/holder -run Offloaded
+mutant offload-copied-store storage/offload/change.go 'err == nil && !same' 'err == nil && !same && false' ./internal/sim/promises -run MovingToACopy

@@ -182,7 +182,7 @@ func TestARestoredClusterKnowsItsDeletes(t *testing.T) {
 func (r *rig) storedFiles() map[string]string {
 	files := map[string]string{}
 	for _, name := range r.backups.Files() {
-		if strings.Contains(name, "backups/backups/") || strings.Contains(name, "backups/data/") {
+		if strings.Contains(name, "backups/backups/") || strings.Contains(name, "backups/data/") || strings.Contains(name, "/offload/") {
 			file, _ := r.backups.Mount(r.World.Main()).Open(name)
 			data, _ := io.ReadAll(file)
 			files[name] = string(data)

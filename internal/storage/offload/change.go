@@ -3,7 +3,9 @@ package offload
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
+	"io/fs"
 	"slices"
 	"time"
 
@@ -20,6 +22,9 @@ const (
 	DefaultDeleteAfter = time.Hour
 	longest            = 100 * 365 * 24 * time.Hour
 )
+
+// originalPatience leaves a request the time to turn to the copy of a store that hangs.
+const originalPatience = 5 * time.Second
 
 // Change is what an operator asks for. What it leaves out stays as it is.
 type Change struct {
@@ -117,6 +122,16 @@ func (s *Service) claim(ctx context.Context, at *cluster.OffloadStore, takeOver 
 	case tt.head.Claimed(ownerName) && !tt.owned:
 		return errNotOwner(*at)
 	}
+	if original, listed := s.Control.Topology().Offload.Store(tt.head.ID); listed && original.ID != known {
+		// A copy of a store may lack objects, so it becomes a store of its own, to which they all move.
+		switch same, err := s.isSameStore(ctx, tt, original.ID); {
+		case err == nil && !same:
+			tt.head.ID, tt.Shared, takeOver = 0, false, true
+		case err != nil && !takeOver:
+			return cluster.Errorf(cluster.BadRequest, "%s is a copy of %s, whose objects cannot be moved there now. If that store is gone for good, "+
+				"add --take-over to read them from the copy, and lose any that it lacks. The cause: %v", at.URL, original.URL, err)
+		}
+	}
 	d := s.here()
 	d.Shared = tt.Shared
 	head, err := s.append(ctx, tt, ownerName, takeOver, d)
@@ -125,6 +140,26 @@ func (s *Service) claim(ctx context.Context, at *cluster.OffloadStore, takeOver 
 	}
 	at.ID, at.Yielded = head.ID, false
 	return s.probeAll(ctx, &probeRequest{*at, head.Number, uint64(head.Owners[ownerName])})
+}
+
+// isSameStore reports whether a ledger is that of one of the topology's stores under another name, and no copy of it.
+func (s *Service) isSameStore(ctx context.Context, tt *title, id uint64) (bool, error) {
+	brief, cancel := s.Runtime.WithTimeout(ctx, originalPatience)
+	defer cancel()
+	original, err := s.titleOf(brief, id)
+	if err != nil {
+		return false, err
+	}
+	trial := fmt.Sprintf("%s/%016x.trial", tt.Dir, s.Runtime.Rand())
+	if err := tt.Store.Put(ctx, trial, 0, store.InMemory(nil)); err != nil {
+		return false, err
+	}
+	_, err = store.ReadSmall(ctx, original.Store, trial, 0)
+	same := err == nil
+	if errors.Is(err, fs.ErrNotExist) {
+		err = nil
+	}
+	return same, cmp.Or(err, tt.Store.Delete(ctx, trial))
 }
 
 // knownAs returns the ID of the topology's store in the same place, or zero.

@@ -27,6 +27,7 @@ const (
 type sweeper struct {
 	*Service
 	store      uint64
+	url        string
 	sweptAt    time.Duration
 	failed     bool
 	listed     int                      // objects, in that sweep
@@ -39,8 +40,8 @@ type sweeper struct {
 func (s *Service) Sweep(ctx context.Context) {
 	sweepers := map[uint64]*sweeper{}
 	s.whileFirst(ctx, func() { clear(sweepers); s.lost.Store(nil) }, func(at cluster.OffloadStore, delay time.Duration) error {
-		if sweepers[at.ID] == nil {
-			sweepers[at.ID] = &sweeper{Service: s, store: at.ID}
+		if w := sweepers[at.ID]; w == nil || w.url != at.URL { // a copy that stands in for a store is listed at once
+			sweepers[at.ID] = &sweeper{Service: s, store: at.ID, url: at.URL}
 		}
 		w := sweepers[at.ID]
 		rest := time.Duration(w.listed) * restPerObject
