@@ -35,8 +35,9 @@ func (h *head) match(data []byte) (header, body int) {
 	return len(h.text) + digits, body
 }
 
+// leadingNumber stops once that is more than expressBody.
 func leadingNumber(text []byte) (number, digits int) {
-	for ; digits < min(len(text), 6) && text[digits]-'0' <= 9; digits++ {
+	for ; digits < min(len(text), expressHead) && number <= expressBody && text[digits]-'0' <= 9; digits++ {
 		number = 10*number + int(text[digits]-'0')
 	}
 	return number, digits
