@@ -32,6 +32,7 @@ func (s *server) writing(serve writeHandler) handler {
 		p, ctx, began := &post{Post: write.Post{Sender: s.senderOf(r)}}, r.Context(), s.Runtime.Now()
 		if !p.Withdraws {
 			ctx = context.WithoutCancel(ctx)
+			socket.ExpectNoReader(ctx)
 		}
 		err := serve(ctx, w, r, p)
 		if err == nil || p.inLine || p.Withdraws || asFailure(err).status != http.StatusServiceUnavailable || errors.Is(err, errBrokenBody) {

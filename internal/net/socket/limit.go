@@ -144,6 +144,7 @@ type counted struct {
 	records  records // if secure
 	remote   net.Addr
 	express  bool         // net/http does not have it
+	posting  atomic.Bool  // see ExpectNoReader
 	waited   atomic.Int64 // the Age of the request with which net/http got it, when that began to be read
 }
 
@@ -169,6 +170,7 @@ func (c *counted) serve(r *http.Request) {
 func (c *counted) awaitRequest() {
 	c.releaseHeader()
 	c.waited.Store(0)
+	c.posting.Store(false)
 	c.pace.Store(nil)
 	c.serving.Store(false)
 	c.place.Wait()

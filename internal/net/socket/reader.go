@@ -36,7 +36,7 @@ func (c *counted) SetWriteDeadline(t time.Time) error {
 	return c.Conn.SetWriteDeadline(t)
 }
 
-func (c *counted) Write(p []byte) (int, error) {
+func (c *counted) writeAtPace(p []byte) (int, error) {
 	pace := c.pace.Load()
 	if pace == nil {
 		return c.Conn.Write(p)
