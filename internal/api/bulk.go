@@ -314,7 +314,7 @@ func (l *loader) storeWhole() error {
 	for _, next := range l.waiting {
 		if next != nil {
 			b := &next.builder
-			p.Points, p.First, p.Last = p.Points+b.Points(), min(p.First, b.Earliest(0)), max(p.Last, b.Latest())
+			p.Points, p.First, p.Last = p.Points+b.Points(), min(p.First, b.Earliest(0)), max(p.Last, b.Latest(0))
 		}
 	}
 	if err := l.store(p, &l.report); err != nil {

@@ -17,7 +17,7 @@ mutant line-memory gateway/write/line.go 'if l.makeRoom(p) {' 'if true {' ./inte
 mutant line-names gateway/write/lane.go 'p.work() * l.names[address]' 'p.work()' ./internal/gateway/write -run UnderAnyNames
 mutant line-in-vain gateway/write/lane.go 'l.inVainAt = now' '_ = now' ./internal/gateway/write -run FarSlower
 mutant join-spoilt gateway/write/load.go 'spoilt = spoilt || p.Stored > 0' '' ./internal/gateway/write -run WouldAlone
-mutant join-slow gateway/write/load.go '!p.alone && way.IsSlow' 'false && way.IsSlow' ./internal/gateway/write -run SlowToCheck
+mutant join-slow gateway/write/load.go 'way.IsSlow(first) || ' '' ./internal/gateway/write -run SlowToCheck
 mutant join-apart gateway/write/load.go 'inTime && len(riders) > 1' 'false' ./internal/gateway/write -run OnlyThePostOf
 mutant join-own-replays gateway/write/travel.go 'if at.Outcome.Replays > 0 {' 'if false {' ./internal/gateway/write -run OnlyThePostOf
 mutant express-strays net/socket/direct.go 'strayBreaks = 4' 'strayBreaks = 0' ./internal/net/socket -run AnswersAsNetHTTP

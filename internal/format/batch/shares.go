@@ -87,8 +87,8 @@ func (o *Outcome) Refused() int { return len(o.Conflicts) + len(o.TooOld) + len(
 // Earliest returns the earliest time of the points after so many, of which there must be one.
 func (b *Builder) Earliest(after int) int64 { return slices.Min(b.t[after:]) }
 
-// Latest returns the latest time of a Builder that has points.
-func (b *Builder) Latest() int64 { return slices.Max(b.t) }
+// Latest is Earliest for the latest time.
+func (b *Builder) Latest(after int) int64 { return slices.Max(b.t[after:]) }
 
 // AddAll adds the points of another Builder, on the same lines.
 func (b *Builder) AddAll(other *Builder) {

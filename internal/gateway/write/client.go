@@ -63,6 +63,11 @@ func (c *Client) IsSlow(t int64) bool {
 	return offload != nil && offload.Reaches(t, c.cfg.Runtime.Wall().UnixNano())
 }
 
+// NearPresent implements Cluster.
+func (c *Client) NearPresent() (first, last int64) {
+	return c.cfg.Control.Topology().NearPresent(c.cfg.Runtime.Wall().UnixNano())
+}
+
 // OnOutage implements Cluster.
 func (c *Client) OnOutage(f func()) { c.cfg.Router.OnOutage(f) }
 

@@ -10,7 +10,7 @@ func TestOnlySmallLatePostsAreJoined(t *testing.T) {
 	now := int64(time.Hour)
 	posts := []*Post{{Points: 75}, {Points: 5000}, {Points: 75}, {Points: 5000}, {Points: 5000, First: now}, {Points: 5000, First: now}}
 	want := [][]*Post{{posts[0], posts[2]}, {posts[1]}, {posts[3]}, {posts[4], posts[5]}}
-	if got := divide(posts, 30_000, now); !slices.EqualFunc(got, want, slices.Equal) {
+	if got := (&Way{Cluster: leaders(nil)}).divide(posts, 30_000, now); !slices.EqualFunc(got, want, slices.Equal) {
 		t.Errorf("got the parties %v, want %v", got, want)
 	}
 }

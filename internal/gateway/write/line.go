@@ -37,6 +37,8 @@ type Cluster interface {
 	Joins() bool
 	// IsSlow reports whether the check of a point at some time may take seconds.
 	IsSlow(t int64) bool
+	// NearPresent returns the times outside which a point may have its whole part held back, or refused.
+	NearPresent() (first, last int64)
 	// OnOutage sets what is called while calls hang because nodes are out of reach, or a leader has halted.
 	OnOutage(f func())
 }

@@ -31,6 +31,10 @@ func (ld *load) build(way *Way, homes cluster.Homes) (ended []failure, slow []*P
 	if slices.ContainsFunc(ld.posts, func(p *Post) bool { return p.Client != client }) {
 		client = ""
 	}
+	isFar := way.farTest()
+	misjudged := func(p *Post, first, last int64) bool {
+		return way.IsSlow(first) || isFar(first, last) && !isFar(p.First, p.Last)
+	}
 	for spoilt := true; spoilt; {
 		rest := ld.posts
 		spoilt, ld.posts, ld.ends = false, ld.posts[:0], make([]uint32, 0, len(rest))
@@ -45,7 +49,7 @@ func (ld *load) build(way *Way, homes cluster.Homes) (ended []failure, slow []*P
 					switch {
 					case err != nil || p.Stored == 0:
 						ended = append(ended, failure{p, err})
-					case !p.alone && way.IsSlow(b.Earliest(before)):
+					case !p.alone && misjudged(p, b.Earliest(before), b.Latest(before)):
 						slow = append(slow, p)
 					default:
 						ld.posts, ld.ends = append(ld.posts, p), append(ld.ends, uint32(b.Points()))

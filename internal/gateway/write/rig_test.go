@@ -37,6 +37,10 @@ func (leaders) Joins() bool              { return true }
 func (leaders) IsSlow(t int64) bool      { return t < 0 }
 func (leaders) OnOutage(func())          {}
 
+const lastNear = 1 << 62
+
+func (leaders) NearPresent() (first, last int64) { return -lastNear, lastNear }
+
 // lineTo must be called in a bubble, as must the function that it returns, at the end.
 func lineTo(store leaders, cores, groups int, most int64, log slog.Handler) (_ *Line, end func()) {
 	l := NewLine(bubble{sched.Real, time.Now()}, cores, memory.Share{Most: most}, slog.New(log))

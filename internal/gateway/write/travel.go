@@ -45,7 +45,7 @@ func (l *Line) depart(posts []*Post, from *platform, leaves time.Duration) {
 	began := l.rt.Now()
 	size := int(min(max(l.lanes[0].present.within(3*tick/2, began), JoinedPoints/4), JoinedPoints))
 	l.mu.Unlock()
-	parties := divide(posts, size, l.rt.Wall().UnixNano())
+	parties := l.way.Load().divide(posts, size, l.rt.Wall().UnixNano())
 	answered := sync.OnceFunc(func() { l.noteAnswered(from, leaves) })
 	_ = sched.Each(l.rt, len(parties), l.cores, func(i int) error {
 		j := l.prepare(parties[i])
@@ -68,17 +68,20 @@ func (l *Line) depart(posts []*Post, from *platform, leaves time.Duration) {
 }
 
 // divide returns parties of up to so many points, or of one post.
-func divide(posts []*Post, size int, wall int64) (parties [][]*Post) {
-	var recent, late struct{ party, points int }
-	recent.points, late.points = size, size
+func (w *Way) divide(posts []*Post, size int, wall int64) (parties [][]*Post) {
+	var recent, late, far struct{ party, points int }
+	recent.points, late.points, far.points = size, size, size
+	isFar := w.farTest()
 	for _, p := range posts {
 		to := &recent
-		if p.First < wall-int64(recentTime) {
+		if isFar(p.First, p.Last) {
+			to = &far
+		} else if p.First < wall-int64(recentTime) {
 			to = &late
-			if p.Points > smallPoints { // joined, a backfill's requests would make rows that span each other's times
-				parties = append(parties, []*Post{p})
-				continue
-			}
+		}
+		if to != &recent && p.Points > smallPoints { // joined, a backfill's requests would make rows that span each other's times
+			parties = append(parties, []*Post{p})
+			continue
 		}
 		if to.points += p.Points; to.points >= size {
 			to.party, to.points, parties = len(parties), p.Points, append(parties, nil)
@@ -86,6 +89,12 @@ func divide(posts []*Post, size int, wall int64) (parties [][]*Post) {
 		parties[to.party] = append(parties[to.party], p)
 	}
 	return parties
+}
+
+// farTest returns a function that reports whether a span of time is not all near the present.
+func (w *Way) farTest() func(first, last int64) bool {
+	from, to := w.NearPresent()
+	return func(first, last int64) bool { return first < from || last > to }
 }
 
 func (l *Line) sendAlone(p *Post) {

@@ -52,6 +52,8 @@ func (absent) Joins() bool              { return false }
 func (absent) IsSlow(int64) bool        { return false }
 func (absent) OnOutage(func())          {}
 
+func (absent) NearPresent() (first, last int64) { return 0, 0 }
+
 func (a absent) Seal(ctx context.Context) error { return a.check(ctx) }
 
 func (a absent) Delete(ctx context.Context, _ *chart.Deletion, _ func(chart.Deleted)) (chart.Deleted, error) {

@@ -28,13 +28,8 @@ type spread struct {
 	runs    int // pairs of a series and one of those windows
 }
 
-// nearPresent returns the times of live points: a window either side of now, or if windows are short, as many of them
-// as fit in a day, up to 32.
 func (s *Service) nearPresent() (first, last int64) {
-	const day, century = int64(24 * time.Hour), int64(100 * 365 * 24 * time.Hour)
-	now, sliceNanos := s.Runtime.Wall().UnixNano(), s.currentLayout().SliceNanos
-	reach := max(min(sliceNanos, century), 32*min(sliceNanos, day/32))
-	return now - reach, now + reach
+	return s.Control.Topology().NearPresent(s.Runtime.Wall().UnixNano())
 }
 
 // spreadOf returns nil for a part that has only live points.

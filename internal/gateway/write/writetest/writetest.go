@@ -3,6 +3,7 @@ package writetest
 
 import (
 	"context"
+	"math"
 	"time"
 
 	"github.com/shardline/shardline/internal/format/batch"
@@ -32,6 +33,9 @@ func (Store) Joins() bool { return true }
 
 // IsSlow implements write.Cluster.
 func (Store) IsSlow(int64) bool { return false }
+
+// NearPresent implements write.Cluster.
+func (Store) NearPresent() (first, last int64) { return math.MinInt64, math.MaxInt64 }
 
 // OnOutage implements write.Cluster.
 func (Store) OnOutage(func()) {}
