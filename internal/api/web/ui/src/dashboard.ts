@@ -13,7 +13,7 @@ import { Search } from "./search";
 import type { Series } from "./series";
 import { type Progress, statusLine } from "./status";
 import { HOUR, type Range } from "./time";
-import { offerSignIn } from "./token";
+import { finishSignIn, offerSignIn } from "./token";
 import { Toolbar } from "./toolbar";
 import { formatView, parseView, pinned, resolve, type View } from "./view";
 
@@ -68,6 +68,7 @@ export class Dashboard {
       else if (this.view.live && !document.hidden) this.load("loading");
     });
     byId("skip").onclick = () => (document.querySelector<HTMLElement>(".title input") ?? byId("search")).focus();
+    await finishSignIn();
     offerSignIn(() => this.begin());
     await this.begin();
   }

@@ -1,8 +1,10 @@
 // The API token. It is kept for the life of the tab, and never put in the URL.
 import { byId } from "./dom";
+import { hasProvider, returnFromProvider, visitProvider } from "./provider";
 
 const KEY = "shardline-token";
 let asking: Promise<boolean> | undefined;
+let failedVisit: string | undefined;
 
 export function currentToken(): string | null {
   return sessionStorage.getItem(KEY);
@@ -14,6 +16,22 @@ function settle(token: string | undefined): void {
   else sessionStorage.removeItem(KEY);
   byId("ask-token").hidden = Boolean(token);
   byId("sign-out").hidden = !token;
+}
+
+/** Takes the token of a visit to the identity provider. If that has failed, the next dialog says why. */
+export async function finishSignIn(): Promise<void> {
+  try {
+    const token = await returnFromProvider();
+    if (token) settle(token);
+  } catch (error) {
+    failedVisit = (error as Error).message;
+  }
+}
+
+async function offerProvider(): Promise<void> {
+  const button = byId("single-sign-on");
+  button.onclick = () => visitProvider().catch((error: Error) => byId("token-hint").replaceChildren(error.message));
+  button.hidden = !(await hasProvider());
 }
 
 /** Sets up the buttons that sign in and out, which then call changed. */
@@ -37,7 +55,10 @@ export function replaceToken(refused: string | null): Promise<boolean> {
     const dialog = byId<HTMLDialogElement>("sign-in");
     const input = byId<HTMLInputElement>("token");
     let given: string | undefined;
-    byId("token-hint").textContent = refused ? "That token was refused." : "Enter its read token.";
+    byId("token-hint").textContent =
+      failedVisit ?? (refused ? "That token was refused." : "Enter a token that may read.");
+    failedVisit = undefined;
+    offerProvider();
     byId("token-form").onsubmit = (event) => {
       event.preventDefault();
       given = input.value.trim();

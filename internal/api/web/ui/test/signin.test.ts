@@ -1,0 +1,80 @@
+// Single sign-on, from the page's dialog through a provider and back.
+import assert from "node:assert/strict";
+import { after, before } from "node:test";
+import type { Browser, Page } from "playwright-core";
+import { pageTests, settled } from "./driver";
+import { Provider } from "./provider";
+import { type Cluster, startBrowser, startCluster, write } from "./rig";
+
+const [provider, admin] = [new Provider(), "w".repeat(32)];
+const VIEW = "#panel=heat&from=2010-01-01&to=2010-01-02";
+let cluster: Cluster;
+let browser: Browser;
+const pageTest = pageTests(() => ({ browser, cluster }));
+
+before(async () => {
+  browser = await startBrowser();
+  await provider.start();
+  const oidc = { SHARDLINE_OIDC_ISSUER: provider.url, SHARDLINE_OIDC_CLIENT_ID: "shardline" };
+  cluster = await startCluster(1, { SHARDLINE_WRITE_TOKEN: admin, ...oidc });
+  const [headers, at] = [{ Authorization: `Bearer ${admin}` }, "1262350000000000000"];
+  await write(cluster, [`m,site=north heat=1 ${at}`, `m,site=south heat=2 ${at}`], headers);
+  const body = JSON.stringify({ name: "north", read: ['{site="north"}'] });
+  assert.ok((await fetch(`${cluster.url}/api/v1/admin/groups`, { method: "POST", headers, body })).ok);
+});
+
+after(async () => {
+  provider.stop();
+  await browser.close();
+  await cluster.stop();
+});
+
+async function signIn(page: Page): Promise<void> {
+  await page.getByRole("button", { name: "Use single sign-on" }).click();
+  await page.getByText("Let me in").click();
+}
+
+pageTest(
+  "a user signs in, returns to the same view, and sees a group's scope, also after a change of keys",
+  async (page) => {
+    await page.goto(`${cluster.url}/${VIEW}`);
+    for (let round = 0; round < 2; round++) {
+      await signIn(page);
+      await settled(page);
+      assert.equal(page.url(), `${cluster.url}/${VIEW}`);
+      assert.deepEqual([/north/.test(await page.content()), /south/.test(await page.content())], [true, false]);
+      provider.rotate();
+      await page.getByRole("button", { name: "Sign out" }).click();
+    }
+  },
+);
+
+pageTest("an expired, foreign or unsigned token signs nobody in, nor does a link from elsewhere", async (page) => {
+  await page.goto(`${cluster.url}/?code=x&state=y${VIEW}`);
+  await page.getByText("did not begin in this tab").waitFor();
+  const flaws: [Provider["flaw"], string][] = [
+    [{ claims: { exp: 1 } }, "expired"],
+    [{ claims: { aud: "grafana" } }, "another audience"],
+    [{ claims: { nonce: "x" } }, "another sign-in"],
+    [{ signature: "foreign" }, "signature"],
+    [{ signature: "none" }, "none"],
+  ];
+  for (const [flaw, says] of flaws) {
+    provider.flaw = flaw;
+    await signIn(page);
+    await page.getByRole("dialog").getByText(says).waitFor();
+    assert.equal(await page.evaluate(() => sessionStorage.length), 0);
+  }
+});
+
+pageTest("a provider that is down stops no other token", async (page) => {
+  await page.goto(`${cluster.url}/${VIEW}`);
+  await page.getByRole("button", { name: "Use single sign-on" }).click();
+  await page.getByText("Let me in").waitFor();
+  provider.stop();
+  await page.getByText("Let me in").click();
+  await page.getByText("did not answer").waitFor();
+  await page.getByLabel("Token").fill(admin);
+  await page.keyboard.press("Enter");
+  await settled(page);
+});
