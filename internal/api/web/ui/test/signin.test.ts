@@ -45,6 +45,7 @@ pageTest(
       assert.deepEqual([/north/.test(await page.content()), /south/.test(await page.content())], [true, false]);
       provider.rotate();
       await page.getByRole("button", { name: "Sign out" }).click();
+      await page.getByRole("button", { name: "Sign in" }).click();
     }
   },
 );
