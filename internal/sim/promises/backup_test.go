@@ -9,6 +9,7 @@ import (
 	"math"
 	"path"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -120,6 +121,9 @@ func (b *backedUp) make(r *rig) {
 		w.Failf("the last backup differs from the cluster")
 	}
 	for _, name := range r.backups.Files() {
+		if strings.Contains(name, "/offload/") { // a restore must do without that store
+			continue
+		}
 		file, _ := r.backups.Mount(w.Main()).Open(name)
 		b.files[name], _ = io.ReadAll(file)
 	}

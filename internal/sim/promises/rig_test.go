@@ -116,6 +116,9 @@ func simulateShape(seed uint64, draw func(*sim.World) shape, main func(*rig)) si
 		if seed&shuffling != 0 {
 			w.Main().Go(r.shuffleDevices)
 		}
+		if seed&offloading != 0 {
+			w.Main().Go(r.offloadInSpurts)
+		}
 		main(r)
 		r.Counts["splits"] = len(r.topology().Groups) - size.groups
 	})

@@ -7,6 +7,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/shardline/shardline/internal/api/admin"
 	"github.com/shardline/shardline/internal/model/cluster"
 	"github.com/shardline/shardline/internal/sim"
 )
@@ -48,5 +49,38 @@ func TestACopyStandsInForALostStoreOnlyByOrderAndShowsWhatItLacks(t *testing.T) 
 		if err := r.settled(); err == nil || !strings.Contains(err.Error(), "has lost") {
 			r.World.Failf("the status is %v", err)
 		}
+	})
+}
+
+// The heir's own disk, and at first the copy of its group's state, still name the objects.
+func TestAStoreThatWasLeftIsNotNeededByAnHeir(t *testing.T) {
+	sim.Seeds(t, 4, func(seed uint64) sim.Result {
+		return simulateShape(seed, func(*sim.World) shape { return shape{nodes: 6, groups: 1, windows: 3} }, func(r *rig) {
+			r.homeTuning.FloorDelay = time.Minute // so that copies of the state are rare
+			r.restartCold(r.Machines...)
+			r.writeHistory()
+			r.Sleep(4 * time.Minute)
+			r.Must(r.changeOffload(r.Any(), offloadTo(coldStore)))
+			r.awaitOffload(r.Any())
+			var replicas []*sim.Machine
+			for _, id := range r.topology().Groups[0].Replicas {
+				replicas = append(replicas, r.Machines[id-1])
+			}
+			heir, old := replicas[0], replicas[0].Disk.Copy()
+			r.Must(r.changeOffload(r.Any(), []admin.OffloadChange{{Off: true}, offloadTo(otherStore)}[seed%2]))
+			r.awaitOffload(r.Any())
+			r.discardColdStore()
+			replicas[1].Retire()
+			replicas[2].Retire()
+			heir.Kill()
+			heir.Disk = old
+			heir.Start()
+			r.Await(recoveryLimit, func() error {
+				_, err := r.override(heir, replicas[1:]...)
+				return err
+			})
+			r.Sleep(time.Minute)
+			r.requireHistory()
+		})
 	})
 }

@@ -74,6 +74,18 @@ func (g Led) Settle(ctx context.Context, since uint64) error {
 	return r.makeFinal(ctx, since)
 }
 
+// MovesLast reports whether neither an override nor the loss of the log's end can take slices back to their former
+// places. If one can, it hastens the copy of the state.
+func (g Led) MovesLast() bool {
+	r, stats := g.r, g.r.state.Stats()
+	if copiesState(g.Layout()) && stats.Copied < stats.LastOffload {
+		r.copier.needed.Store(stats.Applied)
+		r.svc.wake.Notify()
+		return false
+	}
+	return r.svc.Host.Secure(r.group, stats.LastOffload)
+}
+
 // needlessCopies returns those of a node's slices that an heir too would look for in a store, and reports whether
 // more will follow. As with dead files, a disk that is short of room keeps nothing for an heir.
 func (r *replica) needlessCopies(node cluster.NodeID, has []cluster.FileID) (needless []cluster.FileID, more bool) {

@@ -51,6 +51,10 @@ func (s *Service) serveProgress(ctx context.Context, req *progressRequest) (*Pro
 	}
 	p := new(Progress)
 	p.count(s.Control.Topology(), g.State().FilesOf(cluster.SliceFile), s.Runtime.Wall().UnixNano())
+	o := s.Control.Topology().Offload.Without(0)
+	if leaving := len(o.Without(o.To).Stores) > 0; leaving && p.DueFiles+p.RecalledFiles == 0 && !g.MovesLast() {
+		p.Leftovers++ // an heir would still look in the store that is being left
+	}
 	if trouble := s.moverOf(req.Group).trouble.Load(); trouble != nil && p.DueFiles+p.RecalledFiles > 0 {
 		p.Troubles = []string{fmt.Sprintf("group %d cannot move its slices: %s", req.Group, *trouble)}
 	}
