@@ -136,6 +136,21 @@ func TestQueriesHeldUpByAFailOverAreNotRefused(t *testing.T) {
 	}
 }
 
+func TestQueriesHeldUpByAShortOutageAreNotRefused(t *testing.T) {
+	for outage := 100 * time.Millisecond; outage < 1500*time.Millisecond; outage += 170 * time.Millisecond {
+		w := busyWorld(5)
+		w.addWalks("a", 2, 0, 0, 200)
+		w.leaderlessTil = outage
+		users := &crowd{req: request("a", 10), count: 600, every: 3 * time.Millisecond, gateways: w.nodes[:1]}
+		users.req.Timeout = 5 * time.Second
+		w.nodes[0].gateway.limiter.Blind = func() bool { return true } // as after a start on busy cores
+		w.run(t, func() { w.release(users) })
+		if users.answered != users.count {
+			t.Errorf("after %v: %+v", outage, users)
+		}
+	}
+}
+
 func TestQueriesForLostDataHoldUpNoOthers(t *testing.T) {
 	w := newWorld(6, 3, 4)
 	w.addWalks("a", 1, 2, 100, 0)

@@ -121,14 +121,16 @@ func (l *Limiter) Enter(ctx context.Context, r Request) (*Permit, error) {
 	return p, nil
 }
 
-// HeldUp notes that a fault has held a request since some time. After a wait longer than one node's fail-over, all that
-// has piled up comes at once, and that is no overload.
+// HeldUp notes that a fault has held every request since some time. All that has piled up then comes at once, and is no overload.
 func (l *Limiter) HeldUp(since time.Duration) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	l.heldUp(since)
+	if now := l.rt.Now(); now-since > tuning.Jam {
+		l.outageAt = now
+	}
 }
 
+// heldUp is HeldUp for a fault that may have held only one, which takes a wait longer than a node's fail-over.
 func (l *Limiter) heldUp(since time.Duration) {
 	if now := l.rt.Now(); now-since > tuning.LongestRetry {
 		l.outageAt = now
