@@ -6,10 +6,13 @@ import (
 	"time"
 )
 
-func TestOnlySmallLatePostsAreJoined(t *testing.T) {
+func TestLargeLatePostsAreJoinedOnlyWithThoseOfTheirTime(t *testing.T) {
 	now := int64(time.Hour)
-	posts := []*Post{{Points: 75}, {Points: 5000}, {Points: 75}, {Points: 5000}, {Points: 5000, First: now}, {Points: 5000, First: now}}
-	want := [][]*Post{{posts[0], posts[2]}, {posts[1]}, {posts[3]}, {posts[4], posts[5]}}
+	posts := []*Post{
+		{Points: 75}, {Points: 5000, First: now / 2}, {Points: 75, First: now / 2}, {Points: 5000, First: now / 4},
+		{Points: 5000, First: now}, {Points: 5000, First: now}, {Points: 5000, First: now/2 + int64(time.Second)},
+	}
+	want := [][]*Post{{posts[0], posts[2]}, {posts[1], posts[6]}, {posts[3]}, {posts[4], posts[5]}}
 	if got := (&Way{Cluster: leaders(nil)}).divide(posts, 30_000, now); !slices.EqualFunc(got, want, slices.Equal) {
 		t.Errorf("got the parties %v, want %v", got, want)
 	}

@@ -67,26 +67,28 @@ func (l *Line) depart(posts []*Post, from *platform, leaves time.Duration) {
 	}
 }
 
+// kin is what the posts of a party have in common.
+type kin struct {
+	late, far bool
+	// period is when a large late post begins. Joined at random, a backfill's requests would make rows that span each other's times.
+	period int64
+}
+
 // divide returns parties of up to so many points, or of one post.
 func (w *Way) divide(posts []*Post, size int, wall int64) (parties [][]*Post) {
-	var recent, late, far struct{ party, points int }
-	recent.points, late.points, far.points = size, size, size
-	isFar := w.farTest()
+	type filling struct{ party, points int }
+	open, isFar := map[kin]*filling{}, w.farTest()
 	for _, p := range posts {
-		to := &recent
-		if isFar(p.First, p.Last) {
-			to = &far
-		} else if p.First < wall-int64(recentTime) {
-			to = &late
+		k := kin{late: p.First < wall-int64(recentTime), far: isFar(p.First, p.Last)}
+		if k.late && p.Points > smallPoints {
+			k.period = p.First / int64(recentTime)
 		}
-		if to != &recent && p.Points > smallPoints { // joined, a backfill's requests would make rows that span each other's times
-			parties = append(parties, []*Post{p})
-			continue
+		to := open[k]
+		if to == nil || to.points+p.Points >= size {
+			to = &filling{party: len(parties)}
+			open[k], parties = to, append(parties, nil)
 		}
-		if to.points += p.Points; to.points >= size {
-			to.party, to.points, parties = len(parties), p.Points, append(parties, nil)
-		}
-		parties[to.party] = append(parties[to.party], p)
+		to.points, parties[to.party] = to.points+p.Points, append(parties[to.party], p)
 	}
 	return parties
 }

@@ -58,6 +58,19 @@ func TestAFloodOnSlowSyncsIsStillRefused(t *testing.T) {
 	})
 }
 
+// Messages are most of its work, so once its writes are joined it is about what the cluster can store.
+func TestAFloodOfSmallWritesOnSlowSyncsIsStoredOrRefused(t *testing.T) {
+	onSeeds(t, 3, 3, func(r *rig) error {
+		next := agentWrites(40)
+		slowSyncs(r.Machines, 200*time.Millisecond)
+		for _, c := range r.cores {
+			c.Message = 8 * time.Millisecond
+		}
+		r.Must(r.send(5*time.Second, 2, next).failures())
+		return r.send(15*time.Second, 600, next).wantNone("failed, and not by an early refusal", outcome.failedLate)
+	})
+}
+
 func TestSlowSyncsElsewhereAreNoOverload(t *testing.T) {
 	t.Parallel()
 	sim.Seeds(t, 2, func(seed uint64) sim.Result {
