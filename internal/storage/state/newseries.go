@@ -1,6 +1,8 @@
 package state
 
 import (
+	"bytes"
+
 	"github.com/shardline/shardline/internal/format/batch"
 	"github.com/shardline/shardline/internal/model/series"
 )
@@ -27,12 +29,16 @@ func (s *State) NewSeries(part []byte, lookups *Lookups, limit int64) NewSeries 
 		prices = seriesPrices{index: &s.index}
 		reader = batch.Scan(part)
 		at     cursor
-		own    int // the series of the device at hand
+		own    int   // the series of the device at hand
+		worst  int64 // the price of one of them, as a new device and without its name
+		left   = room
+		allFit = true // each by its own device's price, as the dearest may be that of another request
 	)
 	defer reader.Close()
 	for reader.Next() {
 		known := at.find(&s.index, &reader.Column) != nil
 		if reader.NewDevice {
+			worst = seriesBytes + runReserve + deviceCost(len(reader.Device), bytes.Count(reader.Device, []byte{0xff})/2)
 			if own = 0; at.device != nil {
 				own = len(at.device.series)
 			}
@@ -41,13 +47,18 @@ func (s *State) NewSeries(part []byte, lookups *Lookups, limit int64) NewSeries 
 			continue
 		}
 		found.Ahead = max(found.Ahead, found.Count+own)
+		if allFit = allFit && int64(own) < left/(worst+nameCost(len(reader.Name))); allFit {
+			left -= prices.add(reader, own == 0)
+		}
 		if found.Fitting == found.Count && own < lookups.seriesIn(room) {
-			room -= prices.add(reader, own == 0)
-			found.Fitting, found.FittingAhead = found.Fitting+1, found.Ahead
+			room, found.Fitting, found.FittingAhead = left, found.Fitting+1, found.Ahead
 		}
 		found.Count, own = found.Count+1, own+1
 	}
 	found.MaxSeries = max(1, len(s.index.series)+found.Fitting+lookups.seriesIn(room))
+	if allFit && found.Fitting < found.Count {
+		found.Fitting, found.FittingAhead, found.MaxSeries = found.Count, found.Ahead, len(s.index.series)+found.Ahead+1+lookups.seriesIn(left)
+	}
 	return found
 }
 
