@@ -266,6 +266,145 @@ paths:
       responses:
         "200": {description: The cluster's activity., content: {application/json: {schema: {$ref: "#/components/schemas/Top"}}}}
         default: {$ref: "#/components/responses/Error"}
+  /api/v1/admin/tokens:
+    get:
+      operationId: listGrants
+      summary: List the named tokens and the groups
+      responses:
+        "200":
+          description: Their names and scopes.
+          content: {application/json: {schema: {$ref: "#/components/schemas/Grants"}}}
+        default: {$ref: "#/components/responses/Error"}
+    post:
+      operationId: createToken
+      summary: Create a named token
+      requestBody:
+        required: true
+        content: {application/json: {schema: {$ref: "#/components/schemas/NewToken"}}}
+      responses:
+        "200":
+          description: The token, which cannot be read again.
+          content: {application/json: {schema: {type: object, required: [token], properties: {token: {type: string}}}}}
+        "409":
+          description: The name is taken.
+          content: {application/json: {schema: {$ref: "#/components/schemas/Error"}}}
+        default: {$ref: "#/components/responses/Error"}
+  /api/v1/admin/groups:
+    post:
+      operationId: setGroup
+      summary: Give a scope to a group of the identity provider
+      requestBody:
+        required: true
+        content: {application/json: {schema: {$ref: "#/components/schemas/Grant"}}}
+      responses:
+        "200":
+          description: The request again.
+          content: {application/json: {schema: {$ref: "#/components/schemas/Grant"}}}
+        default: {$ref: "#/components/responses/Error"}
+  /api/v1/admin/revoke:
+    post:
+      operationId: revoke
+      summary: Take back a token, or a group's scope
+      requestBody:
+        required: true
+        content: {application/json: {schema: {$ref: "#/components/schemas/Revocation"}}}
+      responses:
+        "200":
+          description: No node takes it any more.
+          content: {application/json: {schema: {$ref: "#/components/schemas/Revocation"}}}
+        default: {$ref: "#/components/responses/Error"}
+  /api/v1/admin/audit:
+    get:
+      operationId: audit
+      summary: Read the audit trail
+      responses:
+        "200":
+          description: Its events, oldest first.
+          content: {application/json: {schema: {type: array, items: {$ref: "#/components/schemas/Event"}}}}
+        default: {$ref: "#/components/responses/Error"}
+  /api/v1/sign-in:
+    get:
+      operationId: hasSingleSignOn
+      summary: Ask whether there is single sign-on
+      security: []
+      responses:
+        "200":
+          description: Whether this node has an identity provider.
+          content: {application/json: {schema: {type: object, required: [single_sign_on], properties: {single_sign_on: {type: boolean}}}}}
+        default: {$ref: "#/components/responses/Error"}
+    post:
+      operationId: signIn
+      summary: Begin a sign-in, or finish it with its code
+      security: []
+      requestBody:
+        required: true
+        content: {application/json: {schema: {$ref: "#/components/schemas/SignIn"}}}
+      responses:
+        "200":
+          description: With no code, the sign-in to keep while the user visits its url. With one, the user's token.
+          content: {application/json: {schema: {oneOf: [{$ref: "#/components/schemas/SignIn"}, {type: object, required: [token], properties: {token: {type: string}}}]}}}
+        "404":
+          description: This node has no identity provider.
+          content: {application/json: {schema: {$ref: "#/components/schemas/Error"}}}
+        default: {$ref: "#/components/responses/Error"}
+  /api/v1/boards:
+    get:
+      operationId: listBoards
+      summary: List the saved boards that the caller may see
+      parameters:
+        - {name: search, in: query, description: Words that must all be in the title or the owner., schema: {type: string}}
+      responses:
+        "200":
+          description: The boards by title, without their views.
+          content: {application/json: {schema: {type: object, required: [boards], properties: {boards: {type: array, items: {$ref: "#/components/schemas/Board"}}}}}}
+        default: {$ref: "#/components/responses/Error"}
+  /api/v1/boards/{id}:
+    parameters:
+      - {name: id, in: path, required: true, schema: {type: string, pattern: "^[A-Za-z0-9_-]{1,64}$"}}
+    get:
+      operationId: getBoard
+      summary: Read a board
+      responses:
+        "200":
+          description: The board.
+          content: {application/json: {schema: {$ref: "#/components/schemas/Board"}}}
+        "404":
+          description: There is no such board, or it is not shown to the caller.
+          content: {application/json: {schema: {$ref: "#/components/schemas/Error"}}}
+        default: {$ref: "#/components/responses/Error"}
+    put:
+      operationId: saveBoard
+      summary: Save a board of at most 128 KiB
+      requestBody:
+        required: true
+        content: {application/json: {schema: {$ref: "#/components/schemas/Draft"}}}
+      responses:
+        "200":
+          description: The board, with its new version.
+          content: {application/json: {schema: {$ref: "#/components/schemas/Board"}}}
+        "404":
+          description: There is no such board, or it is not shown to the caller.
+          content: {application/json: {schema: {$ref: "#/components/schemas/Error"}}}
+        "409":
+          description: The board has another version. Get it to see who changed it.
+          content: {application/json: {schema: {$ref: "#/components/schemas/Error"}}}
+        default: {$ref: "#/components/responses/Error"}
+    delete:
+      operationId: deleteBoard
+      summary: Delete a board
+      parameters:
+        - {name: version, in: query, required: true, schema: {type: integer, format: int64}}
+      responses:
+        "200":
+          description: What it was.
+          content: {application/json: {schema: {$ref: "#/components/schemas/Board"}}}
+        "404":
+          description: There is no such board, or it is not shown to the caller.
+          content: {application/json: {schema: {$ref: "#/components/schemas/Error"}}}
+        "409":
+          description: The board has another version. Get it to see who changed it.
+          content: {application/json: {schema: {$ref: "#/components/schemas/Error"}}}
+        default: {$ref: "#/components/responses/Error"}
   /health:
     get:
       operationId: health
@@ -363,6 +502,75 @@ components:
         cores_ns: {type: integer, format: int64, description: Time that queries took on the cores of all nodes.}
         disk_ns: {type: integer, format: int64, description: Time that they took on the disks.}
         written_bytes: {type: integer, format: int64}
+    Grant:
+      description: A name and its scope. See access.md.
+      type: object
+      required: [name]
+      properties:
+        name: {type: string}
+        read: {type: array, items: {type: string}, description: "Selectors. {} is every series."}
+        write: {type: array, items: {type: string}}
+        admin: {type: boolean}
+        expires: {type: string, format: date-time}
+    Grants:
+      type: object
+      required: [tokens, groups]
+      properties:
+        tokens: {type: array, items: {$ref: "#/components/schemas/Grant"}}
+        groups: {type: array, items: {$ref: "#/components/schemas/Grant"}}
+    NewToken:
+      allOf:
+        - $ref: "#/components/schemas/Grant"
+        - {type: object, properties: {expires_in_ns: {type: integer, format: int64, description: In place of expires.}}}
+    Revocation:
+      type: object
+      required: [name]
+      properties: {name: {type: string}, group: {type: boolean}}
+    Event:
+      type: object
+      required: [at, who, from, what, detail, outcome]
+      properties:
+        at: {type: string, format: date-time}
+        who: {type: string}
+        from: {type: string}
+        what: {type: string}
+        detail: {type: string}
+        outcome: {type: string, description: "begun, done, or failed with the reason."}
+    SignIn:
+      type: object
+      required: [redirect_uri]
+      properties:
+        redirect_uri: {type: string}
+        url: {type: string}
+        state: {type: string}
+        nonce: {type: string}
+        verifier: {type: string}
+        code: {type: string}
+    Draft:
+      type: object
+      required: [title, view]
+      properties:
+        title: {type: string, minLength: 1, maxLength: 200}
+        view: {$ref: "#/components/schemas/View"}
+        public: {type: boolean, default: false}
+        version: {type: integer, format: int64, default: 0, description: "The one that was edited, or 0 for a new board."}
+    View:
+      description: Any JSON. The page keeps the fragment of a link in its field link. See page.md.
+      example: {link: "#panel=power&from=now-1d"}
+    Board:
+      type: object
+      required: [id, title, public, version, owner, changed_by, changed_at, editable]
+      properties:
+        id: {type: string}
+        title: {type: string}
+        view: {$ref: "#/components/schemas/View"}
+        public: {type: boolean}
+        version: {type: integer, format: int64}
+        owner: {type: string}
+        scope: {type: array, items: {type: string}, description: "What its owner could read, unless that was everything."}
+        changed_by: {type: string}
+        changed_at: {type: string, format: date-time}
+        editable: {type: boolean, description: "Whether the caller may change it. If not, owner, scope and changed_by are empty."}
     Nanos: {type: integer, format: int64, description: Unix time in nanoseconds.}
     Time:
       oneOf:
@@ -549,7 +757,7 @@ components:
       properties:
         code:
           type: string
-          enum: [bad_request, refused_points, unauthorized, forbidden, not_found, method_not_allowed, snapshot_expired,
+          enum: [bad_request, refused_points, unauthorized, forbidden, not_found, method_not_allowed, conflict, snapshot_expired,
                  too_large, unsupported_media_type, over_budget, overloaded, unavailable]
         message: {type: string}
         error: {type: string, description: The message again.}
@@ -575,7 +783,7 @@ components:
             required: [line, reason]
             properties:
               line: {type: integer, format: int64}
-              reason: {type: string, enum: [conflict, too_old, no_room, syntax, string, non_finite, inexact_integer, bad_series, unsupported]}
+              reason: {type: string, enum: [conflict, too_old, no_room, syntax, string, non_finite, inexact_integer, bad_series, unsupported, forbidden]}
               series: {type: string}
               t: {$ref: "#/components/schemas/Nanos"}
               message: {type: string}
