@@ -125,10 +125,19 @@ export async function fetchClock(): Promise<void> {
 
 async function lookUp<T>(path: string, selectors: string[], signal: AbortSignal, more: string[][] = []): Promise<T> {
   const query = new URLSearchParams([...selectors.map((selector) => ["match", selector]), ...more]);
-  return JSON.parse(new TextDecoder().decode((await send(`${path}?${query}`, signal)).body));
+  return callJSON("GET", `${path}?${query}`, undefined, signal);
 }
 
-async function send(path: string, signal: AbortSignal, question?: string) {
+export async function callJSON<T>(
+  method: string,
+  path: string,
+  body?: object,
+  signal = new AbortController().signal,
+): Promise<T> {
+  return JSON.parse(new TextDecoder().decode((await send(path, signal, body && JSON.stringify(body), method)).body));
+}
+
+async function send(path: string, signal: AbortSignal, question?: string, method = "POST") {
   for (;;) {
     const token = currentToken();
     const headers = new Headers(token ? { Authorization: `Bearer ${token}` } : {});
@@ -141,7 +150,7 @@ async function send(path: string, signal: AbortSignal, question?: string) {
     let body: ArrayBuffer;
     try {
       response = await fetch(`api/v1/${path}`, {
-        method: question ? "POST" : "GET",
+        method,
         body: question,
         headers,
         signal: AbortSignal.any([signal, AbortSignal.timeout(PATIENCE_MS)]),

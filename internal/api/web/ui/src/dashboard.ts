@@ -1,20 +1,28 @@
 // Keeps the panels in step with the view in the URL. Every change goes through the URL, so Back undoes it.
 import { fetchClock, mayPass, RETRY_SECONDS } from "./api";
+import { BoardBar, GONE } from "./board";
+import { bindToLabels, goTo, setVariables } from "./choosing";
 import { dateOf, now } from "./clock";
 import { exactSelector, extentOf, suggestPanels } from "./discover";
 import { byId } from "./dom";
 import { fetchEdges } from "./edges";
 import { plainly } from "./explain";
+import { openLibrary } from "./library";
 import { learnPaces } from "./pace";
 import { Panel, type PanelActions } from "./panel";
+import { Pickers } from "./pickers";
 import { fetchBest, questionFor } from "./questions";
 import { askTogether } from "./refresh";
+import { fetchBoard, viewOf } from "./saved";
 import { Search } from "./search";
 import type { Series } from "./series";
+import { openSettings } from "./settings";
 import { type Progress, statusLine } from "./status";
 import { HOUR, type Range } from "./time";
 import { finishSignIn, offerSignIn } from "./token";
 import { Toolbar } from "./toolbar";
+import { Tree } from "./tree";
+import { fill } from "./variables";
 import { formatView, parseView, pinned, resolve, type View } from "./view";
 
 /** Marks an entry of the history that has become the same as the one before it. The next step takes its place. */
@@ -35,9 +43,9 @@ export class Dashboard {
     {
       change: (settings) => this.change(settings),
       move: (start, end) => this.move(start, end),
-      fit: () => this.fit(this.panels.map((panel) => panel.text)),
+      fit: () => this.fit(this.panels.map((panel) => panel.filled)),
       refresh: () => {
-        this.search.run();
+        this.refreshLists();
         this.change({});
       },
     },
@@ -45,9 +53,24 @@ export class Dashboard {
   );
 
   private readonly search = new Search({
-    open: (what) => withSelector(what, (text) => this.open(text)),
-    addToLast: (what) => withSelector(what, (text) => this.addToLast(text)),
+    open: (what) => this.withSelector(what, (text) => this.open(text)),
+    addToLast: (what) => this.withSelector(what, (text) => this.addToLast(text)),
   });
+
+  private readonly tree = new Tree((place) => this.choose((view) => goTo(view, place)));
+  private readonly pickers = new Pickers((label, value) =>
+    this.choose((view) => setVariables(view, new Map([[label, value]]))),
+  );
+  /** The last choice of a variable's value. The next waits for it. */
+  private choosing = Promise.resolve();
+
+  private readonly board = new BoardBar(
+    () => this.view,
+    (settings) => {
+      history.replaceState(null, "", formatView(Object.assign(this.view, settings)));
+      this.board.show();
+    },
+  );
 
   private readonly panelActions: PanelActions = {
     edit: (panel, text) => this.edit(panel, text),
@@ -55,8 +78,8 @@ export class Dashboard {
       if (how === "step") visit(formatView(this.view));
       else history.replaceState(how === "undo" ? UNDONE : history.state, "", formatView(this.view));
     },
-    open: (series) => withSelector(series, (text) => this.open(text)),
-    fit: (panel) => this.fit([panel.text]),
+    open: (series) => this.withSelector(series, (text) => this.open(text)),
+    fit: (panel) => this.fit([panel.filled]),
     zoom: (range) => this.change(pinned(range)),
     zoomOut: () => this.move(-1n, 1n),
   };
@@ -64,17 +87,26 @@ export class Dashboard {
   async start(): Promise<void> {
     addEventListener("popstate", () => this.follow());
     document.addEventListener("visibilitychange", () => {
+      if (!document.hidden) this.board.refresh();
       if (this.overdue && !document.hidden) this.overdue();
       else if (this.view.live && !document.hidden) this.load("loading");
     });
     byId("skip").onclick = () => (document.querySelector<HTMLElement>(".title input") ?? byId("search")).focus();
+    byId("library").onclick = () => openLibrary(() => this.board.refresh());
+    byId("settings").onclick = () => openSettings(this.view, (settings) => this.change(settings));
     await finishSignIn();
     offerSignIn(() => this.begin());
     await this.begin();
   }
 
-  private async begin(): Promise<void> {
+  private refreshLists(): void {
     this.search.run();
+    this.tree.refresh();
+    this.board.refresh();
+  }
+
+  private async begin(): Promise<void> {
+    this.refreshLists();
     await fetchClock();
     if (location.hash.length > 1) return this.follow();
     this.toolbar.show(this.view);
@@ -128,6 +160,29 @@ export class Dashboard {
     this.follow();
   }
 
+  /** Makes a change that needs look-ups, unless the user has gone on to another view meanwhile. */
+  private choose(settingsFor: (view: View) => Promise<Partial<View>>): void {
+    this.choosing = this.choosing.then(async () => {
+      const { view } = this;
+      try {
+        const settings = await settingsFor(view);
+        if (view === this.view) this.change(settings);
+      } catch (error) {
+        this.pickers.show(this.view.variables);
+        notify(plainly(error));
+      }
+    });
+  }
+
+  /** Passes on selectors so that they follow the variables, and a series as the selector of it alone. */
+  private withSelector(what: string | Series, use: (text: string) => void): void {
+    const text =
+      typeof what === "string"
+        ? bindToLabels(what, [...this.view.variables.keys()])
+        : exactSelector(what, new AbortController().signal);
+    text.then(use, (error) => notify(plainly(error)));
+  }
+
   private open(text: string): void {
     this.change({ panels: [...this.view.panels, { text }] });
     this.panels.at(-1)?.root.scrollIntoView({ block: "nearest" });
@@ -174,11 +229,38 @@ export class Dashboard {
 
   /** Shows the view that is in the URL. */
   private follow(): void {
-    this.view = parseView(location.hash);
+    const view = parseView(location.hash);
+    if (view.board && !view.version) {
+      this.show(parseView(""));
+      byId("welcome").hidden = true;
+      this.openBoard(view.board);
+    } else this.show(view);
+  }
+
+  /** Puts a saved board's view in place of the link to it. */
+  private async openBoard(id: string): Promise<void> {
+    const signal = this.restart();
+    try {
+      const board = await fetchBoard(id, signal);
+      if (signal.aborted) return;
+      if (!board) return notify(GONE);
+      history.replaceState(null, "", formatView(viewOf(board, location.hash)));
+      this.board.opened(board);
+      this.follow();
+    } catch (error) {
+      if (signal.aborted) return;
+      notify(plainly(error));
+      if (mayPass(error)) this.later(RETRY_SECONDS, () => this.openBoard(id));
+    }
+  }
+
+  private show(view: View): void {
+    this.view = view;
     const spare = [...this.panels];
     this.panels = this.view.panels.map((own) => {
-      const kept = spare.findIndex((panel) => panel.text === own.text);
-      const panel = kept >= 0 ? spare.splice(kept, 1)[0]! : new Panel(own.text, this.panelActions);
+      const filled = fill(own.text, view.variables);
+      const kept = spare.findIndex((panel) => panel.text === own.text && panel.filled === filled);
+      const panel = kept >= 0 ? spare.splice(kept, 1)[0]! : new Panel(own.text, filled, this.panelActions);
       panel.adopt(own);
       return panel;
     });
@@ -191,6 +273,9 @@ export class Dashboard {
     grid.style.setProperty("--columns", String(this.view.cols));
     byId("welcome").hidden = this.panels.length > 0;
     this.toolbar.show(this.view);
+    this.pickers.show(view.variables);
+    this.tree.show(view.variables);
+    this.board.show();
     this.load("loading");
   }
 
@@ -209,7 +294,7 @@ export class Dashboard {
       return notify(plainly(error));
     }
     for (const panel of panels) panel.wait(state);
-    const questions = panels.map((panel) => questionFor(panel.text, view, range));
+    const questions = panels.map((panel) => questionFor(panel.filled, view, range));
     const answers = askTogether(questions, (question, i) =>
       fetchBest(question, range, signal, view.live ? panels[i]!.held : undefined),
     );
@@ -255,12 +340,6 @@ export class Dashboard {
 function visit(fragment: string): void {
   if (history.state === UNDONE) history.replaceState(null, "", fragment);
   else history.pushState(null, "", fragment);
-}
-
-/** Passes on selectors as they are, and a series as the selector of it alone. */
-function withSelector(what: string | Series, use: (text: string) => void): void {
-  if (typeof what === "string") use(what);
-  else exactSelector(what, new AbortController().signal).then(use, (error) => notify(plainly(error)));
 }
 
 function notify(text: string): void {

@@ -1,8 +1,9 @@
 // Finds something to show when the user has not said what, or when.
-import { fetchLabels, fetchSeries } from "./api";
+import { fetchLabels, fetchSeries, fetchValues } from "./api";
 import { fetchWholeChart } from "./parts";
 import { labelMatchers, matcher, type Series, selector, selectorOf, splitSelectors } from "./series";
 import { ALL_TIME, type Range } from "./time";
+import { NAME } from "./words";
 
 const SUGGESTED_PANELS = 6;
 const SUGGESTED_LINES = 12;
@@ -15,7 +16,15 @@ export async function suggestPanels(signal: AbortSignal): Promise<string[]> {
     fetchSeries(first.labels.size > 0 ? [`{${labelMatchers(first).join(",")}}`] : [], 200, signal),
     fetchSeries([selector(first.name, [])], SUGGESTED_LINES, signal),
   ]);
-  const all = [...new Set(device.series.map((s) => (peers.truncated ? selectorOf(s) : selector(s.name, []))))];
+  return spread([...new Set(device.series.map((s) => (peers.truncated ? selectorOf(s) : selector(s.name, []))))]);
+}
+
+/** Panels for some of the names that a selector matches. */
+export async function suggestNames(within: string, signal: AbortSignal): Promise<string[]> {
+  return spread((await fetchValues(NAME, [within], 200, signal)).values).map((name) => selector(name, []));
+}
+
+function spread(all: string[]): string[] {
   const count = Math.min(all.length, SUGGESTED_PANELS);
   return Array.from({ length: count }, (_, i) => all[Math.floor((i * all.length) / count)]!);
 }

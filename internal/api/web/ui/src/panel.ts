@@ -43,6 +43,7 @@ export class Panel {
   readonly root = element("section", { className: "panel" });
   /** The last answer, which a refresh builds on. */
   held?: Answer;
+  private readonly heading = element("h2");
   private readonly cost = element("span", { className: "cost" });
   private readonly legend = new Legend({
     open: (series) => this.actions.open(series),
@@ -74,6 +75,8 @@ export class Panel {
 
   constructor(
     readonly text: string,
+    /** The text with the variables' values. */
+    readonly filled: string,
     private readonly actions: PanelActions,
   ) {
     const input = element("input", { value: text, title: text, ariaLabel: "Selectors", spellcheck: false });
@@ -86,7 +89,7 @@ export class Panel {
     close.onmousedown = (event) => event.preventDefault();
     const host = element("div", { className: "plot" });
     // The box lies over the heading, and shows while it has the focus.
-    const name = element("div", { className: "name" }, element("h2", {}, ...wrappable(titleOf(text))), input);
+    const name = element("div", { className: "name" }, this.heading, input);
     Object.assign(this.showAll, { className: "only", hidden: true });
     this.root.append(
       element("div", { className: "title" }, name, this.showAll, this.csv, close),
@@ -116,6 +119,8 @@ export class Panel {
   /** Takes its part of a new view, which it keeps up to date. */
   adopt(own: PanelView): void {
     this.own = own;
+    this.heading.replaceChildren(...wrappable(own.name || titleOf(this.filled)));
+    if (own.unit) this.heading.append(" ", element("span", { className: "unit" }, `(${own.unit})`));
     this.legend.setOrder(own.sort);
   }
 
@@ -125,7 +130,7 @@ export class Panel {
     this.root.dataset.state = state;
     if (state === "loading") {
       this.legend.setFigures(new Map());
-      this.doubted = splitSelectors(this.text);
+      this.doubted = splitSelectors(this.filled);
     }
     this.csv.disabled = state === "loading" || this.shown.length === 0;
   }
@@ -153,7 +158,7 @@ export class Panel {
 
   /** Adds what the chart need not wait for: the figures, the cost, and word of selectors that match nothing. */
   async annotate(answer: Answer, view: View, signal: AbortSignal): Promise<void> {
-    const selectors = splitSelectors(this.text);
+    const selectors = splitSelectors(this.filled);
     if (selectors.length === 1 && answer.lines.length > 0) this.doubted = [];
     try {
       const [figures, ...listings] = await Promise.all([
@@ -277,7 +282,7 @@ export class Panel {
     const { t, v, color } = this.traces[trace]!;
     const parts = [
       this.legend.names[trace]!,
-      element("b", {}, formatValue(v[i]!)),
+      element("b", {}, formatValue(v[i]!), this.own.unit ? ` ${this.own.unit}` : ""),
       element("time", {}, formatTime(t[i]!, this.zone)),
     ];
     this.tip.replaceChildren(element("div", {}, ...parts));
@@ -288,7 +293,7 @@ export class Panel {
 
   private async download(): Promise<void> {
     const name =
-      titleOf(this.own.only || this.text)
+      titleOf(this.own.only || this.filled)
         .match(/\w+/g)
         ?.join("-")
         .slice(0, 60) ?? "chart";

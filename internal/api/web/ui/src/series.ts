@@ -38,6 +38,7 @@ export function upTo(points: Points, t: bigint): number {
   return count;
 }
 
+export const QUOTED = /"(?:\\.|[^"\\])*"|'(?:\\.|[^'\\])*'|`[^`]*`/.source;
 const PLAIN = /^[a-zA-Z_]\w*$/;
 /** Words that a selector's parser may take for a number or an operator. */
 const RESERVED =
@@ -47,8 +48,10 @@ const RESERVED =
 const escapeOdd = (quoted: string) => quoted.replaceAll("\ufffd", "\\ufffd");
 const quote = (text: string) => escapeOdd(JSON.stringify(text));
 
-export function matcher(label: string, operator: "=" | "=~", value: string): string {
-  return `${PLAIN.test(label) ? label : quote(label)}${operator}${quote(value)}`;
+export const labelText = (label: string) => (PLAIN.test(label) ? label : quote(label));
+
+export function matcher(label: string, operator: string, value: string): string {
+  return `${labelText(label)}${operator}${quote(value)}`;
 }
 
 export function labelMatchers(series: Series): string[] {

@@ -1,7 +1,6 @@
 // Words a panel's selectors as a title.
-import { splitSelectors } from "./series";
+import { QUOTED, splitSelectors } from "./series";
 
-const QUOTED = /"(?:\\.|[^"\\])*"|'(?:\\.|[^'\\])*'|`[^`]*`/.source;
 const PART = new RegExp(`(${QUOTED}|[\\w:]+)(?:\\s*(=~|!~|!=|=)\\s*(${QUOTED}))?`, "gs");
 const SIGNS: Record<string, string> = { "=~": "~", "!~": "≁", "!=": "≠" };
 
@@ -13,7 +12,7 @@ function unescaped(text: string): string {
   );
 }
 
-const unquoted = (text: string) =>
+export const unquoted = (text: string) =>
   text.startsWith("`") ? text.slice(1, -1) : /^["']/.test(text) ? unescaped(text.slice(1, -1)) : text;
 
 function wordsFor(label: string, operator: string, value: string): string {

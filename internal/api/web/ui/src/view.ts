@@ -1,6 +1,7 @@
 // A view is everything that the page shows. It lives in the URL's fragment.
 import { gapsFor } from "./gaps";
 import { clamp, DAY, formatUTC, HOUR, MINUTE, parseRelative, parseTyped, type Range, SECOND, zoneOffset } from "./time";
+import type { Variables } from "./variables";
 
 /** The ways to sample, with their names on the page. All but classic LTTB are on the grid. */
 export const METHODS = new Map([
@@ -12,6 +13,9 @@ export const METHODS = new Map([
 export interface PanelView {
   /** A selector, or several joined by ";". */
   text: string;
+  /** Its title, in place of one that is made from the selectors. */
+  name?: string;
+  unit?: string;
   /** The selector of the series that is singled out. */
   only?: string;
   /** The legend's column, after "-" if it descends. */
@@ -21,9 +25,18 @@ export interface PanelView {
 }
 
 /** In a link, these follow their panel. */
-const PANEL_KEYS = ["only", "sort", "colors"] as const;
+const PANEL_KEYS = ["name", "unit", "only", "sort", "colors"] as const;
+
+/** In a link, this comes before a variable's label. */
+const VARIABLE = "var.";
 
 export interface View {
+  /** The ID of the saved board that it began as. */
+  board: string;
+  /** That board's version then. With 0, the view is still to be fetched. */
+  version: number;
+  title: string;
+  variables: Variables;
   panels: PanelView[];
   from: string;
   to: string;
@@ -37,19 +50,37 @@ export interface View {
   cols: number;
 }
 
-const DEFAULTS = { from: "now-1h", to: "now", tz: "local", method: "lttb-time", gaps: "auto", live: 0, cols: 0 };
+const DEFAULTS = {
+  from: "now-1h",
+  to: "now",
+  tz: "local",
+  method: "lttb-time",
+  gaps: "auto",
+  live: 0,
+  cols: 0,
+  title: "",
+  board: "",
+  version: 0,
+};
 
 export function parseView(fragment: string): View {
   const pairs = new URLSearchParams(fragment.replace(/^#/, ""));
-  const text = (key: "from" | "to" | "tz" | "method" | "gaps") => pairs.get(key)?.trim() || DEFAULTS[key];
+  const text = (key: "from" | "to" | "tz" | "method" | "gaps" | "title" | "board") =>
+    pairs.get(key)?.trim() || DEFAULTS[key];
   const count = (key: string, most: number) => Math.min(most, Math.max(0, Math.ceil(Number(pairs.get(key)) || 0)));
   const panels: PanelView[] = [];
+  const variables: Variables = new Map();
   for (const [key, value] of pairs) {
+    if (key.startsWith(VARIABLE) && key !== VARIABLE) variables.set(key.slice(VARIABLE.length), value);
     if (key === "panel") panels.push({ text: value });
     const own = PANEL_KEYS.find((known) => known === key);
     if (own && panels.length > 0) panels.at(-1)![own] = value;
   }
   return {
+    board: text("board"),
+    version: count("version", Number.MAX_SAFE_INTEGER),
+    title: text("title"),
+    variables,
     panels: panels.filter(({ text }) => text.trim() !== ""),
     from: text("from"),
     to: text("to"),
@@ -67,10 +98,16 @@ export function formatView(view: View): string {
     pairs.append("panel", panel.text);
     for (const key of PANEL_KEYS) if (panel[key]) pairs.append(key, panel[key]);
   }
+  for (const [label, value] of view.variables) pairs.set(VARIABLE + label, value);
   for (const key of Object.keys(DEFAULTS) as (keyof typeof DEFAULTS)[]) {
     if (view[key] !== DEFAULTS[key] || key === "from") pairs.set(key, String(view[key]));
   }
   return `#${pairs}`.replaceAll("%3A", ":");
+}
+
+/** The fragment that opens a board as it was last saved, with these values of its variables. */
+export function boardLink(board: string, variables: Variables = new Map()): string {
+  return `#${new URLSearchParams([["board", board], ...[...variables].map(([label, value]) => [VARIABLE + label, value])])}`;
 }
 
 /** The view's range at the time now. It throws if any setting is invalid. */

@@ -16,7 +16,13 @@ export type Probe = (label: string, selector: string) => Promise<string[]>;
 
 const wordsOf = (text: string) => text.match(/(?:"(?:\\.|[^"\\])*"?|\S)+/g) ?? [];
 const unquoted = (text: string) => /^"(.+?)"?$/s.exec(text)?.[1]?.replace(/\\(["\\])/g, "$1") ?? text;
-const literal = (word: string) => word.replace(/[\\.+*?()|[\]{}^$]/g, "\\$&");
+export const literal = (word: string) => word.replace(/[\\.+*?()|[\]{}^$]/g, "\\$&");
+
+/** A matcher of the values that hold some text, in any case. */
+export const containing = (label: string, text: string) => matcher(label, "=~", `(?is).*${literal(text)}.*`);
+
+/** The selector of all series that pass some matchers. */
+export const allWith = (matchers: string[]) => `{${matchers.join(",") || `${NAME}!=""`}}`;
 
 /** The readings that can match. A word may be label=value, and have spaces in quotes. */
 export async function readingsOf(text: string, labels: string[], probe: Probe): Promise<Reading[]> {
@@ -39,7 +45,7 @@ async function placesOf(typed: string, labels: string[], probe: Probe): Promise<
     label === NAME ? { onName: [test], onLabels: [] } : { onName: [], onLabels: [test] };
   if (labels.includes(named)) return [on(named, matcher(named, "=", value))];
   const places = labels.map(async (label) => {
-    const contains = matcher(label, "=~", `(?is).*${literal(word)}.*`);
+    const contains = containing(label, word);
     const found = await probe(label, `{${contains}}`);
     return found.length === 0 ? [] : [on(label, found.length > 1 ? contains : matcher(label, "=", found[0]!))];
   });
@@ -48,7 +54,7 @@ async function placesOf(typed: string, labels: string[], probe: Probe): Promise<
 
 /** The selector of all that a reading picks, or of that which passes more matchers too. */
 export function scopeOf({ onName, onLabels }: Reading, ...more: string[]): string {
-  return `{${[...onName, ...onLabels, ...more].join(",") || `${NAME}!=""`}}`;
+  return allWith([...onName, ...onLabels, ...more]);
 }
 
 /** The selector with which a reading picks series of one of its names. */

@@ -1,0 +1,68 @@
+// What becomes of a view when a variable is added, set or removed.
+import { fetchLabels, fetchValues, mayPass } from "./api";
+import { suggestNames } from "./discover";
+import { bind, chosen, fill, loosen, namedValue, type Variables } from "./variables";
+import type { View } from "./view";
+import { allWith } from "./words";
+
+const { signal } = new AbortController();
+
+/** Makes a panel's text follow variables. A selector that cannot be looked up stays, and its panel says why. */
+export function bindToLabels(text: string, labels: string[]): Promise<string> {
+  return bind(text, labels, (selector) => fetchLabels([selector], signal).catch(unlessPassing));
+}
+
+function unlessPassing(error: unknown): string[] {
+  if (mayPass(error)) throw error;
+  return [];
+}
+
+const firstNamed = (view: View, label: string) =>
+  view.panels.map(({ text }) => namedValue(text, label)).find(Boolean) ?? "";
+
+/** Sets some variables. The panels follow those that are new. */
+async function withVariables(view: View, variables: Variables): Promise<Partial<View>> {
+  const added = [...variables.keys()].filter((label) => !view.variables.has(label));
+  const named = new Map(added.map((label) => [label, firstNamed(view, label)]));
+  const labels = added.length > 0 ? [...variables.keys()] : [];
+  const panels = view.panels.map(async (panel) => ({
+    ...panel,
+    text: await bindToLabels(loosen(panel.text, named), labels),
+    only: "",
+  }));
+  return { variables, panels: await Promise.all(panels) };
+}
+
+/** A new variable begins with the value that a panel names, or else with all. */
+export function addVariable(view: View, label: string): Promise<Partial<View>> {
+  return withVariables(view, new Map([...view.variables, [label, firstNamed(view, label)]]));
+}
+
+/** The panels keep the value that it had. */
+export function removeVariable(view: View, label: string): Partial<View> {
+  const last = new Map([[label, view.variables.get(label)!]]);
+  return {
+    variables: new Map([...view.variables].filter(([other]) => other !== label)),
+    panels: view.panels.map((panel) => ({ ...panel, text: fill(panel.text, last) })),
+  };
+}
+
+/** Sets some variables. Another whose value does not go with them, such as a turbine of another site, takes the first that does. */
+export async function setVariables(view: View, given: Variables): Promise<Partial<View>> {
+  const agreed = new Map(given);
+  for (const [label, old] of view.variables) {
+    if (given.has(label) || !old) continue;
+    const first = async (within: Iterable<[string, string]>) =>
+      (await fetchValues(label, [allWith(chosen(within))], 1, signal)).values[0];
+    agreed.set(label, (await first([...agreed, [label, old]])) ?? (await first(agreed)) ?? old);
+  }
+  const isNew = [...given.keys()].some((label) => !view.variables.has(label));
+  return withVariables(view, new Map([...(isNew ? given : []), ...view.variables, ...agreed]));
+}
+
+/** Turns a view to a place in the tree. One with no panels gets some. */
+export async function goTo(view: View, place: Variables): Promise<Partial<View>> {
+  if (view.panels.length > 0) return setVariables(view, place);
+  const texts = await suggestNames(allWith(chosen(place)), signal);
+  return withVariables({ ...view, variables: new Map(), panels: texts.map((text) => ({ text })) }, place);
+}

@@ -1,0 +1,52 @@
+// A box for each variable. It suggests the label's values that hold what is typed, within the variables before it.
+import { fetchValues } from "./api";
+import { byId, element } from "./dom";
+import { naturally } from "./series";
+import { chosen, type Variables } from "./variables";
+import { allWith, containing } from "./words";
+
+const MAX_SUGGESTED = 500;
+
+export class Pickers {
+  private variables: Variables = new Map();
+  private inputs = new Map<string, HTMLInputElement>();
+  private running = new AbortController();
+
+  constructor(private readonly choose: (label: string, value: string) => void) {}
+
+  show(variables: Variables): void {
+    this.variables = variables;
+    const labels = [...variables.keys()];
+    if (JSON.stringify(labels) !== JSON.stringify([...this.inputs.keys()])) {
+      this.inputs = new Map();
+      byId("variables").replaceChildren(...labels.map((label, i) => this.picker(label, i)));
+    }
+    for (const [label, input] of this.inputs) input.value = variables.get(label)!;
+  }
+
+  private picker(label: string, index: number): HTMLElement {
+    const list = element("datalist", { id: `values-${index}` });
+    const input = element("input", { placeholder: "Any", spellcheck: false, autocapitalize: "off" });
+    input.setAttribute("list", list.id);
+    const suggest = async (typed: string) => {
+      this.running.abort();
+      this.running = new AbortController();
+      const within = allWith([...chosen([...this.variables].slice(0, index)), containing(label, typed)]);
+      const found = await fetchValues(label, [within], MAX_SUGGESTED, this.running.signal).catch(() => undefined);
+      if (found) list.replaceChildren(...found.values.sort(naturally).map((value) => element("option", { value })));
+    };
+    const current = () => this.variables.get(label) ?? "";
+    // A browser lists only what fits the box's text, so the value steps back while one chooses.
+    input.onfocus = () => {
+      Object.assign(input, { value: "", placeholder: current() || "Any" });
+      suggest("");
+    };
+    input.onblur = () => Object.assign(input, { value: current(), placeholder: "Any" });
+    input.oninput = () => suggest(input.value);
+    input.onchange = () => input.value && this.choose(label, input.value);
+    const all = element("button", { type: "button", ariaLabel: `Any ${label}` }, "Any");
+    all.onclick = () => this.choose(label, "");
+    this.inputs.set(label, input);
+    return element("div", { className: "picker" }, element("label", {}, element("span", {}, label), input), all, list);
+  }
+}
