@@ -119,6 +119,8 @@ func (c *secureCommand) rotate() error {
 		isSecret := role == server.SecretVariable
 		if drops := isSecret && c.DropOldSecrets || !isSecret && c.DropOldTokens; !drops || !replaced {
 			kept += line + "\n"
+		} else if isSecret {
+			kept += server.SecretTrace(line) + "\n"
 		}
 	}
 	if c.AddTokens {

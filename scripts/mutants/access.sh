@@ -7,3 +7,4 @@ mutant copy-digest api/accounts/mirror.go 'got == want' 'got|want != 1' ./intern
 mutant token-audience api/accounts/provider.go 'return a == p.cfg.ClientID ||' 'return true ||' ./internal/api/accounts -run CurrentTokens
 mutant registry-full-disk storage/home/registry.go 'err == nil && put.IsByReader()' 'false' ./internal/storage/home -run UseUpTheReserve
 mutant registry-reserve storage/home/disk.go ' + r.state.RegistryBytes()' '' ./internal/storage/home -run CheckpointOfTheRegistry
+mutant dropped-secret node/server/tokens.go 'strings.Contains(string(file), traceOf(secret))' 'false' ./internal/node/server -run SecretIsRevoked

@@ -75,13 +75,14 @@ func (c *credentials) useTokens(files [][]byte) error {
 	}
 	c.guard.SetTokens(t)
 	c.log.Info("using only the tokens of the token file", "read", len(t.Read), "write", len(t.Write), "admin", len(t.Admin))
-	return c.useSecrets(secretsIn(files[0]))
+	return c.useSecrets(files[0])
 }
 
-func (c *credentials) useSecrets(secrets []string) error {
-	if c.firstSecret == "" || c.fileSecrets.Load() == 0 && !slices.Contains(secrets, c.firstSecret) {
+func (c *credentials) useSecrets(file []byte) error {
+	if c.firstSecret == "" || c.fileSecrets.Load() == 0 && !hasHadSecret(file, c.firstSecret) {
 		return nil
 	}
+	secrets := secretsIn(file)
 	if err := c.transport.SetSecrets(secrets); err != nil {
 		return err
 	}

@@ -17,7 +17,7 @@ import (
 func TestARemovedNodesSecretIsRevoked(t *testing.T) {
 	t.Parallel()
 	const token = "a-token-for-all-of-the-nodes"
-	first, port, master := "SHARDLINE_SECRET="+strings.Repeat("s", 32), freePorts(t, 10), t.TempDir()
+	first, port, master := "SHARDLINE_SECRET="+strings.Repeat("s", 32), freePorts(t, 12), t.TempDir()
 	addr := func(i int) string { return fmt.Sprint("127.0.0.1:", port+i) }
 	fileOf := func(i int) string { return filepath.Join(master, fmt.Sprint(i)) }
 	copyTo := func(i int) {
@@ -29,7 +29,7 @@ func TestARemovedNodesSecretIsRevoked(t *testing.T) {
 	node := func(i int) {
 		name := fmt.Sprint("node-", i)
 		spawn(t, []string{first}, "node", "--dir", t.TempDir(), "--name", name, "--failure-domain", name,
-			"--http", addr(i), "--listen", addr(5+i), "--seed", addr(5), "--token-file", fileOf(i))
+			"--http", addr(i), "--listen", addr(6+i), "--seed", addr(6), "--token-file", fileOf(i))
 	}
 	var urls []string
 	for i := range 5 {
@@ -62,7 +62,11 @@ func TestARemovedNodesSecretIsRevoked(t *testing.T) {
 		}
 	}
 	copyTo(4)
-	eventually(t, func() error { return (&admin.Client{URL: "http://" + addr(4)}).Check(t.Context(), "/ready") })
+	copyTo(5)
+	node(5) // its environment still has the dropped secret
+	for _, i := range []int{4, 5} {
+		eventually(t, func() error { return (&admin.Client{URL: "http://" + addr(i)}).Check(t.Context(), "/ready") })
+	}
 }
 
 func wantMetric(url, line string) error {

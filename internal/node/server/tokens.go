@@ -1,6 +1,7 @@
 package server
 
 import (
+	"crypto/sha256"
 	"errors"
 	"fmt"
 	"iter"
@@ -59,6 +60,17 @@ func secretsIn(file []byte) (secrets []string) {
 		}
 	}
 	return secrets
+}
+
+// SecretTrace returns the comment that replaces the line of a dropped secret. A node that is started with that secret knows its file by it.
+func SecretTrace(line string) string { return traceOf(valueOf(line)) }
+
+func traceOf(secret string) string {
+	return fmt.Sprintf("# dropped secret %.8x", sha256.Sum256([]byte(secret)))
+}
+
+func hasHadSecret(file []byte, secret string) bool {
+	return slices.Contains(secretsIn(file), secret) || strings.Contains(string(file), traceOf(secret))
 }
 
 func linesOf(file []byte) iter.Seq[string] {
