@@ -205,6 +205,9 @@ func (s *server) route(path, method string, needs role, serve handler) {
 			defer w.held.close()
 		}
 		caller, err := s.Guard.admit(r, needs)
+		if refusal := err; refusal != nil && needs == writer { // its sender may have left
+			err = s.writing(func(context.Context, *response, *http.Request, *post) error { return refusal })(w, r)
+		}
 		if err == nil && caller != access.Unlimited {
 			r = r.WithContext(access.With(r.Context(), caller)) // queries and writes take their scopes from there
 			w.request, w.client = r, clientOf(r)
