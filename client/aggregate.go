@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"io"
 	"math"
+	"slices"
 	"time"
 
 	"github.com/shardline/shardline/internal/api/arrowio"
@@ -69,6 +70,10 @@ type Windows struct {
 	LastT  []int64   `json:"last_t,omitempty"`
 
 	TimeWeightedMean []float64 `json:"time_weighted_mean,omitempty"`
+
+	// Text has these in place of First and Last.
+	FirstText []string `json:"first_text,omitempty"`
+	LastText  []string `json:"last_text,omitempty"`
 }
 
 // Sums has a NaN for each sum that lies beyond float64.
@@ -108,6 +113,7 @@ func (c *Client) Aggregate(ctx context.Context, req *AggregateRequest) (*Aggrega
 	if err := json.Unmarshal(r.body.Bytes(), result); err != nil {
 		return nil, fmt.Errorf("decode the aggregates from %s: %w", r.node.url, err)
 	}
+	result.Series = slices.DeleteFunc(result.Series, func(w Windows) bool { return req.leavesOut(w.Series) })
 	return result, nil
 }
 

@@ -32,11 +32,13 @@ type Points struct {
 	V []float64
 	// Integer says that the values were written as integers, which InfluxQL divides as such. They must be whole.
 	Integer bool
+	// Text, in place of V, makes them points of the field's text.
+	Text []string
 }
 
 // WriteBulk stores points in one request, as Arrow, and returns once they are durable. Its errors are Write's.
 func (c *Client) WriteBulk(ctx context.Context, batch []Points) (WriteResult, error) {
-	b := newBulk(pointCount(batch), hasIntegers(batch))
+	b := newBulk(pointCount(batch), headerOf(batch))
 	if err := b.addAll(batch); err != nil {
 		return WriteResult{}, err
 	}
@@ -57,8 +59,11 @@ func pointCount(batch []Points) (n int) {
 	return n
 }
 
-func hasIntegers(batch []Points) bool {
-	return slices.ContainsFunc(batch, func(p Points) bool { return p.Integer })
+func headerOf(batch []Points) (h arrowio.Header) {
+	for _, p := range batch {
+		h.Types, h.Text = h.Types || p.Integer, h.Text || p.Text != nil
+	}
+	return h
 }
 
 // bulk is the body of one request.
@@ -71,16 +76,21 @@ type bulk struct {
 
 type span struct{ first, last int64 }
 
-func newBulk(expectedPoints int, types bool) *bulk {
+func newBulk(expectedPoints int, h arrowio.Header) *bulk {
 	const pointBytes = 17 // with room for framing
 	body := bytes.NewBuffer(make([]byte, 0, expectedPoints*pointBytes))
-	return &bulk{body: body, out: arrowio.NewWriter(body, arrowio.Header{Types: types}), spans: map[series.Series]span{}}
+	return &bulk{body: body, out: arrowio.NewWriter(body, h), spans: map[series.Series]span{}}
 }
 
 func (b *bulk) addAll(batch []Points) error {
 	for _, p := range batch {
-		if len(p.T) != len(p.V) {
-			return fmt.Errorf("%s has %d times and %d values", p.Series, len(p.T), len(p.V))
+		if p.Text != nil {
+			p.Type = Text
+		}
+		if len(p.T) != len(p.V)+len(p.Text) {
+			return fmt.Errorf("%s has %d times and %d values", p.Series, len(p.T), len(p.V)+len(p.Text))
+		} else if p.Type == Text && len(p.V) > 0 {
+			return fmt.Errorf("%s is of text, and has numbers", p.Series)
 		}
 		if len(p.T) == 0 {
 			continue
@@ -91,11 +101,16 @@ func (b *bulk) addAll(batch []Points) error {
 		}
 		b.spans[key] = covered
 		b.points, b.columns = b.points+len(p.T), b.columns+1
-		as := series.Float
-		if p.Integer {
-			as = series.Integer
+		var err error
+		switch {
+		case p.Text != nil:
+			err = b.out.WriteText(key, p.T, p.Text)
+		case p.Integer:
+			err = b.out.WriteTyped(key, series.Integer, p.T, p.V)
+		default:
+			err = b.out.WritePoints(key, p.T, p.V)
 		}
-		if err := b.out.WriteTyped(key, as, p.T, p.V); err != nil {
+		if err != nil {
 			return err
 		}
 	}
@@ -152,7 +167,7 @@ func (w *BulkWriter) Add(s Series, t []int64, v []float64) error {
 	}
 	for len(t) > 0 {
 		if w.filling == nil {
-			w.filling = newBulk(w.opts.BatchPoints, false)
+			w.filling = newBulk(w.opts.BatchPoints, arrowio.Header{})
 		}
 		n := min(len(t), w.opts.BatchPoints-w.filling.points)
 		if err := w.filling.addAll([]Points{{Series: s, T: t[:n], V: v[:n]}}); err != nil {
@@ -171,7 +186,7 @@ func (w *BulkWriter) Add(s Series, t []int64, v []float64) error {
 // Send copies a batch into a request of its own. If the cluster answers it, answered is called with the points
 // that were refused, or nil. Those calls come from other goroutines, one at a time.
 func (w *BulkWriter) Send(batch []Points, answered func(WriteResult, *Error)) error {
-	b := newBulk(pointCount(batch), hasIntegers(batch))
+	b := newBulk(pointCount(batch), headerOf(batch))
 	if err := errors.Join(w.flush(), b.addAll(batch)); err != nil {
 		return err
 	}

@@ -37,6 +37,7 @@ type Scope struct {
 	Start, End Time          // the range is [Start, End)
 	Snapshot   string        // an earlier answer's, or "" for a fresh one
 	Timeout    time.Duration // how long the cluster may try to reach the data; 0 for its default
+	Type       Type          // not in a chart
 }
 
 // ChartRequest asks for a chart of each series in a Scope.
@@ -79,6 +80,7 @@ type requestBody struct {
 	Hold        time.Duration `json:"hold,omitempty"`
 	MinLength   time.Duration `json:"min_length,omitempty"`
 	Bins        Bins          `json:"bins,omitzero"`
+	Type        Type          `json:"type,omitempty"`
 }
 
 func seriesItems(selectors []string, exact []Series) []any {
@@ -114,7 +116,7 @@ func (r *ChartRequest) body() *requestBody {
 	body := &requestBody{
 		Series: seriesItems(r.Selectors, r.Series),
 		Start:  r.Start, End: r.End, Snapshot: r.Snapshot, Method: r.Method, Points: r.Points, Gaps: int64(r.Gaps), Align: r.Align,
-		Grid: r.Grid, Neighbours: r.Neighbours,
+		Grid: r.Grid, Neighbours: r.Neighbours, Type: r.Type,
 	}
 	for _, d := range r.Derived {
 		body.Series = append(body.Series, unlessBadText(d, slices.AppendSeq([]string{d.Name, d.Expr, d.Devices, d.Where}, maps.Values(d.With))...))

@@ -2,6 +2,7 @@ package client
 
 import (
 	"bufio"
+	"cmp"
 	"context"
 	"encoding/json"
 	"errors"
@@ -9,6 +10,7 @@ import (
 	"io"
 	"net/url"
 	"sort"
+	"strings"
 	"sync/atomic"
 	"time"
 
@@ -33,6 +35,8 @@ const (
 type Export struct {
 	Snapshot   string
 	Start, End int64
+	// These say whether it has any such series.
+	HasText, HasIntegers bool
 
 	client *Client
 	ctx    context.Context
@@ -57,6 +61,7 @@ func (c *Client) Export(ctx context.Context, scope Scope) (*Export, error) {
 		return nil, err
 	}
 	e.Snapshot, e.Start, e.End = e.in.Header.Snapshot, e.in.Header.Start, e.in.Header.End
+	e.HasText, e.HasIntegers = e.in.Header.Text, e.in.Header.Integers
 	e.scope.Snapshot, e.scope.Start, e.scope.End = e.Snapshot, Nanos(e.Start), Nanos(e.End)
 	e.usedAt.Store(time.Now().UnixNano())
 	ctx, e.release = context.WithCancel(ctx)
@@ -91,7 +96,8 @@ func (e *Export) renew(ctx context.Context, every time.Duration) {
 }
 
 func (e *Export) open() error {
-	path := exportPath + "?types=true"
+	path, scope := exportPath+"?types=true&type="+url.QueryEscape(string(cmp.Or(e.scope.Type, numbers))), e.scope
+	scope.Type = "" // an older node refuses it in the body
 	if e.delivered > 0 {
 		last, err := json.Marshal(struct {
 			Series
@@ -104,7 +110,7 @@ func (e *Export) open() error {
 			path += "&after=" + after
 		}
 	}
-	call, err := (&ChartRequest{Scope: e.scope}).body().call(path, arrowio.ContentType)
+	call, err := (&ChartRequest{Scope: scope}).body().call(path, arrowio.ContentType)
 	if err != nil {
 		return err
 	}
@@ -141,6 +147,9 @@ func (e *Export) Next() (Points, error) {
 			e.release()
 			return Points{}, err
 		}
+		if row.Text != nil {
+			row = &chart.Line{Series: row.Series.Text(), T: row.T, Text: row.Text}
+		}
 		repeated := e.repeated(row)
 		if repeated == len(row.T) {
 			continue
@@ -149,6 +158,12 @@ func (e *Export) Next() (Points, error) {
 			e.current, e.public = row.Series, publicSeries(row.Series)
 		}
 		e.delivered, e.lastTime, e.breaks = e.delivered+int64(len(row.T)-repeated), row.T[len(row.T)-1], 0
+		if row.Text != nil {
+			for i, s := range row.Text {
+				row.Text[i] = strings.Clone(s) // a string that the caller keeps must not change
+			}
+			return Points{Series: e.public, T: row.T[repeated:], Text: row.Text[repeated:]}, nil
+		}
 		return Points{Series: e.public, T: row.T[repeated:], V: row.V[repeated:], Integer: e.in.Type == series.Integer}, nil
 	}
 }

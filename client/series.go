@@ -1,6 +1,7 @@
 package client
 
 import (
+	"cmp"
 	"context"
 	"encoding/json"
 	"maps"
@@ -16,13 +17,32 @@ import (
 type Series struct {
 	Name   string            `json:"name"`
 	Labels map[string]string `json:"labels,omitempty"`
+	Type   Type              `json:"type,omitempty"` // Text, or empty for numbers
 }
 
+// Type chooses between a field's numbers and its text, which are two series. Left empty, it means the numbers.
+type Type string
+
+// The other choices.
+const (
+	Text Type = "text"
+	All  Type = "all"
+)
+
+const numbers Type = "number"
+
 func publicSeries(s series.Series) Series {
-	return Series{Name: s.Name, Labels: maps.Collect(series.Labels(s.Device))}
+	public := Series{Name: series.Field(s.Name), Labels: maps.Collect(series.Labels(s.Device))}
+	if series.IsText(s.Name) {
+		public.Type = Text
+	}
+	return public
 }
 
 func (s Series) canonical() series.Series {
+	if s.Type == Text {
+		s.Name += series.TextMark
+	}
 	return series.Series{Name: s.Name, Device: series.NewDevice(s.Labels)}
 }
 
@@ -47,15 +67,16 @@ func (t Time) MarshalJSON() ([]byte, error) {
 	return json.Marshal(string(t))
 }
 
-// Filter picks series for a look-up. Its zero value picks them all.
+// Filter picks series for a look-up. Its zero value picks all those of numbers.
 type Filter struct {
 	Selectors  []string
 	Start, End Time // only series with points in [Start, End)
 	Limit      int  // 0 for the node's default
+	Type       Type
 }
 
 func (f Filter) query() url.Values {
-	q := url.Values{"match": f.Selectors}
+	q := url.Values{"match": f.Selectors, "type": {string(cmp.Or(f.Type, numbers))}}
 	if f.Start != "" {
 		q.Set("start", string(f.Start))
 	}

@@ -4,6 +4,7 @@ import (
 	"context"
 	"encoding/json"
 	"fmt"
+	"slices"
 	"time"
 )
 
@@ -31,7 +32,8 @@ type StatesRequest struct {
 // Timeline is the states of one series.
 type Timeline struct {
 	Series
-	V []float64 `json:"v"`
+	V    []float64 `json:"v"`
+	Text []string  `json:"text,omitempty"` // in place of V
 	// V[i] held in [Start[i], End[i]).
 	Start []int64 `json:"start,omitempty"`
 	End   []int64 `json:"end,omitempty"`
@@ -67,5 +69,6 @@ func (c *Client) States(ctx context.Context, req *StatesRequest) (*States, error
 	if err := json.Unmarshal(r.body.Bytes(), result); err != nil {
 		return nil, fmt.Errorf("decode the states from %s: %w", r.node.url, err)
 	}
+	result.Series = slices.DeleteFunc(result.Series, func(t Timeline) bool { return req.leavesOut(t.Series) })
 	return result, nil
 }

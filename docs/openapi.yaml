@@ -172,6 +172,7 @@ paths:
         - {name: end, in: query, schema: {type: string}}
         - {name: snapshot, in: query, schema: {type: string}}
         - {name: timeout, in: query, schema: {type: string, default: 5s}}
+        - {name: type, in: query, schema: {type: string, enum: [number, text, all], default: all}}
         - {name: limit, in: query, schema: {type: integer, minimum: 1, maximum: 100000, default: 10000}}
       responses:
         "200":
@@ -450,7 +451,7 @@ components:
   parameters:
     db: {name: db, in: query, description: Becomes the label _db., schema: {type: string}}
     rp: {name: rp, in: query, description: "Becomes the label _rp, unless it is autogen.", schema: {type: string}}
-    strings: {name: strings, in: query, description: Also as the header X-Shardline-Strings. The node's --strings sets the default., schema: {type: string, enum: [refuse, skip], default: refuse}}
+    strings: {name: strings, in: query, description: Also as the header X-Shardline-Strings. The node's --strings sets the default., schema: {type: string, enum: [store, skip, refuse], default: store}}
     precision: {name: precision, in: query, schema: {type: string, enum: [ns, "n", us, u, ms, s, m, h, auto], default: ns}}
     gzip: {name: Content-Encoding, in: header, schema: {type: string, enum: [gzip, identity]}}
   requestBodies:
@@ -582,6 +583,7 @@ components:
       properties:
         name: {type: string}
         labels: {type: object, additionalProperties: {type: string}}
+        type: {type: string, enum: [text], description: Absent for numbers. See text.md.}
     Length:
       description: A positive duration such as 10m, or nanoseconds.
       oneOf: [{type: string}, {type: integer, format: int64}]
@@ -612,6 +614,7 @@ components:
         end: {$ref: "#/components/schemas/Time"}
         snapshot: {type: string, description: "From an earlier answer, within 30 s."}
         timeout: {type: string, default: 5s}
+        type: {type: string, enum: [number, text, all], description: Which series of a field. See text.md.}
     DeleteRequest:
       type: object
       required: [series]
@@ -714,14 +717,14 @@ components:
                   count: {type: array, items: {type: integer, format: int64}}
                   sum: &results {type: array, items: {type: number, nullable: true, format: double}}
                   mean: *results
-                  time_weighted_mean: &numbers {type: array, items: {type: number, format: double}}
+                  time_weighted_mean: {type: array, items: {type: number, format: double}}
                   min: *results
                   min_t: &found {type: array, items: {type: integer, nullable: true, format: int64}}
                   max: *results
                   max_t: *found
-                  first: *results
+                  first: &values {type: array, items: {nullable: true, anyOf: [{type: number, nullable: true, format: double}, {type: string}]}}
                   first_t: *found
-                  last: *results
+                  last: *values
                   last_t: *found
     StatesRequest:
       allOf:
@@ -750,7 +753,7 @@ components:
               - type: object
                 description: It has start and end, or with every, t and duration.
                 required: [v]
-                properties: {start: *times, end: *times, t: *times, duration: {type: array, items: {type: integer, format: int64}}, v: *numbers}
+                properties: {start: *times, end: *times, t: *times, duration: {type: array, items: {type: integer, format: int64}}, v: *values}
     Error:
       type: object
       required: [code, message]
@@ -783,7 +786,7 @@ components:
             required: [line, reason]
             properties:
               line: {type: integer, format: int64}
-              reason: {type: string, enum: [conflict, too_old, no_room, syntax, string, non_finite, inexact_integer, bad_series, unsupported, forbidden]}
+              reason: {type: string, enum: [conflict, too_old, no_room, syntax, string, bad_string, non_finite, inexact_integer, bad_series, unsupported, forbidden]}
               series: {type: string}
               t: {$ref: "#/components/schemas/Nanos"}
               message: {type: string}

@@ -68,9 +68,9 @@ Its refusals still give advice in InfluxQL's words, which a second language woul
 
 ## Where text goes
 
-`mode = 'RUN'` and `mode =~ /x/` compile to an input of their own, a `chart.Input` with a `TextTest`, whose value is 1 or 0. So the stream and the evaluator need only numbers. `checkDerived` refuses such inputs for now.
-To store text, give `scan.origin` and `wire.scanInput` the test, resolve the marked name in `Item.line`, and have `worker.feed` test each string of a dictionary once.
-The states of text can use the same feed, with codes for values and their strings in `wire.Scanned`.
+`mode = 'RUN'` and `mode =~ /x/` compile to an input of their own, a `chart.Input` with a `TextTest`, whose value is 1 or 0. So the stream and the evaluator need only numbers.
+A `derive.TextTest` turns codes into those values, in a worker's feed and in the carries that the gateway finds. Testing carries only at the worker was wrong, as the gateway itself works out the value that a state carries in.
+A short string is its own code, so a worker can match it. The gateway first has the long strings matched where they lie, and sends the codes that pass. See [series-types.md](series-types.md).
 
 ## Left open
 

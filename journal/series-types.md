@@ -6,29 +6,32 @@ The write path is the hottest code there is, so a type may cost a post next to n
 **Two kinds of type.** A field's text and its numbers are two series, so text is part of a series' *identity*. Integers mix with floats in one series, so being an integer is a *property*, which a later write can end.
 Both are stated by a **mark** after the name: one byte that UTF-8 never holds, as labels already use `0xff`. `0xf9` is integer. `0xfa` is kept for text. The index takes the integer mark off and keeps the text mark on.
 
-| Where | Integer: built | Text: designed, not built |
+| Where | Integer | Text |
 |---|---|---|
-| Builder | The low bit of a `NameID` | The marked name is another name. Values are codes into a dictionary of the request |
-| Write batch | Version 5: the mark, once for each name | The same version and table. The top bit of a block of values, so far zero, announces a block of text |
-| Log | The part as it came, or version 6: a numbered column's spare bit. `Bulk` and `Adopt` list their integer series | Numbered columns need no bit, as the ID says it and the block describes itself. `Begin.Define` has the marked name |
+| Builder | The low bit of a `NameID` | The marked name is another name, and its values are codes |
+| Write batch | Version 5: the mark, once for each name | The marked name. Long strings follow the names |
+| Log | The part as it came, or version 6: a numbered column's spare bit. `Bulk` and `Adopt` list their integer series | Rows and numbered columns as for numbers, with the long strings in `Write.Strings` |
 | Index, checkpoint | A spare byte of the record, and a list of changes for as long as a snapshot needs them | The marked name, and no value. Selectors match the name without its mark |
-| Head | Nothing | The batch's blocks, as for numbers |
-| Slice | Nothing: the file is the same | A run of text, below |
+| Head | Nothing | Codes. The group keeps their long strings, which count as bytes of the heads |
+| Slice | Nothing: the file is the same | A run of text |
 | Backup | `Series.Type` in the image | The marked name. Files are copied as they are |
 | Listing | The mark, on request | The mark |
 | Arrow | `v` of integers, or the column `type` | `type` is `text`, with a column of strings |
 
-## Text in blocks and runs
+## What stands for a string
 
-```
-block   0x80 u8 | size uvarint | strings uvarint | text × strings | (string uvarint, points uvarint) × spans
-run     leaf × n | dictionary page × m | (first time i64, offset u40) × n | offset u40 × (m + 1) | m u32 | checksum u32
-leaf    column: times | spans u16 | column: their ends | column: their codes | checksum u32
-page    strings u16 | column: their ends | their bytes, as one zstd frame if that is shorter | checksum u32
-```
+| Code | What it takes | Outcome |
+|---|---|---|
+| A number in each block's or run's own dictionary, which was the first design | Renumbering wherever two sources meet: the duplicate check, heads, rows, tombstones, merges, and every reply of a query | Not built. It is exact without a condition, but touches each hot loop that handles values |
+| A number in a dictionary of the series | Nothing more in queries | Not built: a flood of distinct strings would grow the index |
+| The string's bytes as points of companion series | No new format | Not built: up to 586 series for a field, each at the floor below |
+| The string itself up to 7 bytes, and otherwise 63 bits of its SHA-256 | Long strings must go wherever their codes go for good: a seal, a merge, a transfer, a backup and a restore. A query fetches them last | Chosen. Package `head`, the folds and the stitching did not change |
 
-A block has its own strings, so heads, numbering and halving copy it without looking inside. Flag 4 of a slice's directory entry, in a file of version 3, says that a run is text. Its leaves have 4,096 points, and it has no pyramid, since text has only `count`, `first` and `last`.
-Its dictionary is numbered in order of first use, in pages of 256 strings, so `last` reads one leaf and one page, and a flood of distinct strings grows files and never the index. A merge renumbers.
+The price is an assumption: two long strings with one code count as equal. That is once in 9 × 10^18 pairs, or on purpose after about 2^32 hashes. So nothing that keeps strings may rest on codes being unique.
+A block names its strings by place, a merge and a restore find them by time, and an export and a transfer halve a range in which two clash. A part has one string for each code, so a transfer and a restore end it before a clash.
+We first had a group refuse a string whose code another had in its heads. Then we made such a pair, in 12 minutes of a core, and a restore that writes its points kept 3 of 33. A group now keeps those strings by their points.
+
+## What a run of text costs
 
 The obvious design was a run of numbers whose values are codes. It needs no new run, but misses the target of 0.1 byte a point. We built slices of 50 such series at 1 Hz, with today's writer:
 
@@ -38,8 +41,15 @@ The obvious design was a run of numbers whose values are codes. It needs no new 
 | A change in 100 points | 0.32 | 0.26 |
 | One string, times off by up to 20 ms | 0.92 | 0.86 |
 
-The pyramid and leaves of 256 points are that floor. By arithmetic, not yet by measurement, a leaf above takes about 45 bytes with its line in the table, and a span 2 to 3. That is 0.01 for one string and 0.04 with a change in 100 points.
-Uneven times cost their 0.65 in any design that gives each run its own. A run of under 1,000 points pays more than 0.1 for its directory entry and dictionary, until it is merged.
+The pyramid and leaves of 256 points are that floor. So a run of text has blocks of 4,096 points and no pyramid, and a `Reader` makes a leaf from its block when one is asked for. `TestARepeatedStringCostsUnderATenthOfAByte` measures whole files, with strings of up to 20 bytes:
+
+| Bytes a point | An hour | A day |
+|---|---|---|
+| One string | 0.051 | 0.033 |
+| A change in 100 points | 0.073 | 0.055 |
+
+Uneven times cost their 0.65 in any design that gives each run its own. A run of under 1,500 points pays more than 0.1 for its directory entry and strings, until it is merged.
+The first design had a dictionary for each run. Strings in each block cost little more, and a merge then never holds more than a block's of each input.
 
 ## When a series is an integer
 
@@ -69,3 +79,17 @@ and `BenchmarkHead` showed no difference beyond its noise. A record is as large 
 We meant to note each skipped string field in the index, so that only conditions on those would be refused. That cannot be right for what earlier releases skipped, for columns that an import left out, or once a series with no points is forgotten,
 and it charges every post that has a string. So the rule is turned round: a name that is compared with text must be seen to be a tag, or be written as one. It needs no format, and stays right when text is stored, as `strings=skip` remains.
 Its price is an error for a tag that no series of the measurement has, where InfluxDB takes it as empty. The check runs after the statement, because the rows of the usual `turbine = 'T7'` already prove the tag.
+
+## How InfluxQL learns that a name is text
+
+A listing before each statement would charge every dashboard of numbers. So a statement first runs with its bare names as numbers and tags. Only if it is refused, has a column with no value but zero, or has several sources, are its names listed, and it runs again if one is text.
+A statement about text thus costs a round or two more. In `FROM a, b`, a comparison becomes one on the field for the measurements that have such text and no such tag, and stays one on the tag for the others.
+
+## Left open
+
+- Long strings are not priced before they are read. A request that passes their limits gets its 422 afterwards, and their memory is not reserved.
+- A page of a transfer carries all the long strings of its series' heads, and a backup those of one series.
+- Only a writer counts strings towards the size of a file. The planner of merges sees points, so a job on a flood of long strings takes longer than it expects. No flood has been run on a cluster with little memory.
+- A subquery's column of text cannot be compared, and ties of `first`, `last` and `mode` go by code where InfluxDB goes by the alphabet. Text has not been compared with a real InfluxDB.
+- `import` leaves out the words in a column that also has numbers, such as InfluxDB 2's `_value`.
+- The page lists only numbers. The history check writes text and reads its states, but only the simulation deletes it.

@@ -43,6 +43,7 @@ func Run(ctx context.Context, client *Client, rate int) *Load {
 	l.every(ctx, 20*gap, 50, func(ctx context.Context) { l.sideDoors(ctx, l.someBoard()) })
 	l.every(ctx, 800*gap, 1, l.backfill)
 	l.every(ctx, 10*gap, 4, l.ifCurrent(l.editSheet))
+	l.every(ctx, 40*gap, 4, (&logbook{Load: l}).act)
 	l.every(ctx, 2*time.Second, 1, l.seal)
 	if client.Command != nil {
 		l.long = l.newLongDevice()

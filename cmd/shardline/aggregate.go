@@ -27,6 +27,7 @@ type aggregateCommand struct {
 	Snapshot  string            `placeholder:"TOKEN" help:"Read the snapshot of an answer from the last 30 seconds."`
 	Timeout   time.Duration     `placeholder:"5s" help:"How long the cluster may try to reach the data."`
 	Timezone  zoneFlag          `placeholder:"ZONE" help:"The zone whose clocks and calendar the windows follow, and in which to show times (default: UTC)."`
+	Type      client.Type       `enum:",text,all" default:"" env:"-" help:"Take the text of the fields, or all, and not only their numbers. Text has count, first and last."`
 }
 
 func (*aggregateCommand) Help() string {
@@ -51,7 +52,7 @@ func (c *aggregateCommand) aggregate(ctx context.Context, cluster *client.Client
 		return err
 	}
 	req := &client.AggregateRequest{
-		Scope:     client.Scope{Selectors: c.Selectors, Start: c.Start.Time, End: c.End.Time, Snapshot: c.Snapshot, Timeout: c.Timeout},
+		Scope:     client.Scope{Selectors: c.Selectors, Start: c.Start.Time, End: c.End.Time, Snapshot: c.Snapshot, Timeout: c.Timeout, Type: c.Type},
 		Functions: c.Functions,
 	}
 	if c.Merge || len(c.By) > 0 {

@@ -20,9 +20,10 @@ type exportCommand struct {
 	Selectors []string `arg:"" optional:"" name:"selector" help:"Which series (default: all)."`
 	connectFlags
 	rangeFlags
-	Output   string `short:"o" placeholder:"FILE" help:"Where to write (default: standard output). The file appears only once it is whole."`
-	Format   string `short:"f" enum:",arrow-zstd,arrow,csv,parquet" default:"" env:"-" help:"arrow-zstd, arrow, csv or parquet (default: what the end of FILE says, or else arrow-zstd)."`
-	Snapshot string `placeholder:"TOKEN" help:"Read the snapshot of an answer from the last 30 seconds, to check that answer."`
+	Output   string      `short:"o" placeholder:"FILE" help:"Where to write (default: standard output). The file appears only once it is whole."`
+	Format   string      `short:"f" enum:",arrow-zstd,arrow,csv,parquet" default:"" env:"-" help:"arrow-zstd, arrow, csv or parquet (default: what the end of FILE says, or else arrow-zstd)."`
+	Snapshot string      `placeholder:"TOKEN" help:"Read the snapshot of an answer from the last 30 seconds, to check that answer."`
+	Type     client.Type `enum:"all,number,text" default:"all" env:"-" help:"Which series of a field: all, number or text."`
 }
 
 func (*exportCommand) Help() string {
@@ -71,7 +72,7 @@ func (c *exportCommand) Run(ctx context.Context) error {
 		return explain(err)
 	}
 	defer cluster.Close()
-	scope := client.Scope{Selectors: c.Selectors, Start: c.Start.Time, End: c.End.Time, Snapshot: c.Snapshot}
+	scope := client.Scope{Selectors: c.Selectors, Start: c.Start.Time, End: c.End.Time, Snapshot: c.Snapshot, Type: c.Type}
 	if len(scope.Selectors) == 0 {
 		scope.Selectors = []string{`{__name__!=""}`}
 	}

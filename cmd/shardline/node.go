@@ -27,7 +27,7 @@ type nodeCommand struct {
 	Name          string   `help:"Name by which the node is known again after losing its disk (default: its first advertised address)."`
 	FailureDomain string   `help:"Copies go to different domains (default: the host's name)."`
 	VoterOnly     bool     `help:"Join as a small control voter that holds no points. Two of them let three nodes come back from a power cut without one machine. It counts only at the first start."`
-	Strings       string   `default:"refuse" enum:"refuse,skip" help:"What becomes of string fields in a write that does not say: refuse or skip. Give every node the same."`
+	Strings       string   `default:"store" enum:"store,skip,refuse" help:"What becomes of string fields in a write that does not say: store, skip or refuse. Give every node the same."`
 
 	securityFlags
 	OIDC providerFlags `embed:"" prefix:"oidc-" group:"Single sign-on"`

@@ -54,7 +54,7 @@ func (c *seriesCommand) Run(ctx context.Context) error {
 }
 
 func (c *seriesCommand) look(ctx context.Context, cluster *client.Client) (found *client.Names, asJSON any, err error) {
-	filter := client.Filter{Selectors: c.Selectors, Start: c.Start.Time, End: c.End.Time, Limit: c.Limit}
+	filter := client.Filter{Selectors: c.Selectors, Start: c.Start.Time, End: c.End.Time, Limit: c.Limit, Type: client.All}
 	switch {
 	case c.Labels:
 		found, err = cluster.Labels(ctx, filter)
@@ -69,7 +69,11 @@ func (c *seriesCommand) look(ctx context.Context, cluster *client.Client) (found
 	}
 	found = &client.Names{Truncated: list.Truncated}
 	for _, s := range list.Series {
-		found.Names = append(found.Names, s.String())
+		line := s.String()
+		if s.Type == client.Text {
+			line += " # text"
+		}
+		found.Names = append(found.Names, line)
 	}
 	return found, list, nil
 }

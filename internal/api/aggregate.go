@@ -64,6 +64,11 @@ func (in *aggregateJSON) parse(now time.Time) (*chart.AggregateRequest, error) {
 		}
 		req.Functions |= chart.SetOf(f)
 	}
+	if !req.Functions.SuitText() {
+		if req.Kinds = series.OnlyNumbers; namesText(scope) {
+			return nil, badField("functions", "text has only count, first and last")
+		}
+	}
 	return req, in.parseHolding(req)
 }
 

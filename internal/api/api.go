@@ -55,6 +55,8 @@ type Backend struct {
 	Groups func() int
 	// Homes, if set, says where writes go. Otherwise they go by the hash of their devices.
 	Homes func() cluster.Homes
+	// StoresText, if set, reports whether the cluster's version allows text. Otherwise strings are refused.
+	StoresText func() bool
 	// Health and Ready return nil, or the reason for a 503.
 	Health, Ready func(ctx context.Context) error
 	// Silent, if set, names the nodes that this one cannot reach.
@@ -86,7 +88,7 @@ type Config struct {
 	RefusalsEvery time.Duration
 	// Activity is told of every request that needs a token.
 	Activity *activity.Tracker
-	// Strings is what becomes of string fields in a write that does not say: "skip", or by default "refuse".
+	// Strings is what becomes of string fields in a write that does not say: "skip", "refuse", or by default "store".
 	Strings string
 	// SpoolDir takes the answers of slow readers, in files that have no name. The default is os.TempDir.
 	SpoolDir string

@@ -31,6 +31,8 @@ const (
 	sealLook = 500 * time.Millisecond
 )
 
+const pastLastTime = "the time is past the last that can be stored"
+
 // loader stores an Arrow stream of any length in bounded memory.
 //
 // It gathers points for each group apart, so that parts are large enough to go straight into files whatever
@@ -187,6 +189,9 @@ func (l *loader) addRow(row *chart.Line, as series.Type) (err error) {
 		return nil
 	}
 	group := l.homes.Of(s.Device)
+	if row.Text != nil {
+		return l.addText(group, s, row.T, row.Text)
+	}
 	for t, v := row.T, row.V; len(t) > 0; {
 		n := storablePrefix(t, v[:min(len(v), 64<<10)])
 		if n == 0 {
@@ -194,11 +199,11 @@ func (l *loader) addRow(row *chart.Line, as series.Type) (err error) {
 			l.refuse(n, func() batch.Refusal {
 				refusal := batch.Refusal{Line: l.points + 1, Reason: batch.NonFinite, Series: s.String(), T: new(t[0])}
 				if t[0] > batch.MaxTime {
-					refusal.Reason, refusal.Message = batch.Syntax, "the time is past the last that can be stored"
+					refusal.Reason, refusal.Message = batch.Syntax, pastLastTime
 				}
 				return refusal
 			})
-		} else if err := l.add(group, s, as, t[:n], v[:n]); err != nil {
+		} else if err := l.add(group, n, 0, func(b *batch.Builder) { b.AddTyped(s, as, t[:n], v[:n], l.points+1) }); err != nil {
 			return err
 		}
 		t, v = t[n:], v[n:]
@@ -216,11 +221,13 @@ func storablePrefix(times []int64, values []float64) int {
 	return len(values)
 }
 
-func (l *loader) add(group cluster.GroupID, s series.Series, as series.Type, t []int64, v []float64) error {
-	if next := l.waiting[group]; next != nil && next.builder.Points()+len(t) > bulkPartPoints {
+// add has fill add some points, with so many bytes of strings.
+func (l *loader) add(group cluster.GroupID, points int, textBytes int64, fill func(*batch.Builder)) error {
+	if next := l.waiting[group]; next != nil && (next.builder.Points()+points > bulkPartPoints ||
+		textBytes > 0 && l.points > bulkAtomicPoints && next.builder.Bytes() > bulkPartPoints*batch.BytesPerPoint) {
 		l.send(next)
 	}
-	if err := l.makeRoom(batch.BytesPerPoint * int64(len(t))); err != nil {
+	if err := l.makeRoom(batch.BytesPerPoint*int64(points) + 3*textBytes); err != nil {
 		return err
 	}
 	if l.waiting[group] == nil {
@@ -229,9 +236,9 @@ func (l *loader) add(group cluster.GroupID, s series.Series, as series.Type, t [
 	}
 	b := &l.waiting[group].builder
 	l.waitingBytes -= b.Bytes()
-	b.AddTyped(s, as, t, v, l.points+1)
+	fill(b)
 	l.waitingBytes += b.Bytes()
-	l.points += len(t)
+	l.points += points
 	return nil
 }
 

@@ -15,6 +15,7 @@ import (
 type itemJSON struct {
 	Name   string            `json:"name"`
 	Labels map[string]string `json:"labels"`
+	Type   string            `json:"type"`
 
 	Expr    *string           `json:"expr"`
 	Devices string            `json:"devices"`
@@ -30,6 +31,8 @@ func (l *selectorList) addObject(text []byte, place string) error {
 		return err
 	}
 	switch {
+	case item.Type != "" && (item.Type != "text" || item.Expr != nil):
+		return badField(place+".type", `it can only be "text", and only for a stored series`)
 	case item.Expr != nil:
 		return l.addDerived(&item, place)
 	case item.Devices != "" || item.Where != "" || item.With != nil || item.Hold != "":
@@ -38,6 +41,9 @@ func (l *selectorList) addObject(text []byte, place string) error {
 		return fmt.Errorf("a request may name at most %d series", maxExactSeries)
 	}
 	s, err := series.New(item.Name, item.Labels)
+	if item.Type != "" {
+		s = s.Text()
+	}
 	l.scope.Exact = append(l.scope.Exact, s)
 	return err
 }

@@ -73,6 +73,7 @@ func placeOf(text string, scope *chart.Scope) (*chart.Place, error) {
 		Name   string            `json:"name"`
 		Labels map[string]string `json:"labels"`
 		T      int64             `json:"t"`
+		Type   string            `json:"type"`
 	}
 	if err := decodeStrictly([]byte(text), &last, "after"); err != nil {
 		return nil, err
@@ -80,13 +81,16 @@ func placeOf(text string, scope *chart.Scope) (*chart.Place, error) {
 	if last.Name == "" || scope.Snapshot == "" || last.T < scope.Start || last.T >= scope.End {
 		return nil, badField("after", "it needs a name, a time within the range, and the export's snapshot")
 	}
+	if last.Type == "text" {
+		last.Name += series.TextMark
+	}
 	return &chart.Place{Series: series.Series{Name: last.Name, Device: series.NewDevice(last.Labels)}, T: last.T}, nil
 }
 
 // export streams raw points. Unlike a chart it cannot be complete before its status is sent, so a later failure
 // breaks the connection, and leaves the Arrow stream without its end marker.
 func (s *server) export(w *response, r *http.Request) error {
-	var body scopeJSON
+	body := scopeJSON{Type: r.URL.Query().Get("type")} // where an older node ignores it
 	scope, _, err := readQuery(s, w, r, &body, body.parse)
 	if err != nil {
 		return err
@@ -120,11 +124,14 @@ func (s *server) export(w *response, r *http.Request) error {
 		c.Reset(buffered)
 		out, finish = c, c.Close
 	}
-	var rows *arrowio.Writer
+	var rows textRows
+	if scope.Kinds != series.OnlyNumbers || namesText(scope) {
+		scope.Text = &rows
+	}
 	err = querier.Export(r.Context(), scope, func(snapshot string) error {
 		w.Header().Set("Content-Type", arrowio.ContentType)
 		w.Header().Set("X-Shardline-Snapshot", snapshot)
-		rows = arrowio.NewAnswerWriter(out, arrowio.Header{Snapshot: snapshot, Start: scope.Start, End: scope.End, Types: scope.Types})
+		rows.Writer = arrowio.NewAnswerWriter(out, arrowio.Header{Snapshot: snapshot, Start: scope.Start, End: scope.End, Types: scope.Types, Text: rows.text, Integers: rows.integers && scope.Types})
 		return nil
 	}, func(one series.Series, t []int64, v []float64) error {
 		name, as := series.CutMark(one.Name)

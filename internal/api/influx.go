@@ -53,12 +53,15 @@ func (s *server) lineOptionsOf(r *http.Request) (lineOptions, error) {
 		return opts, badField("precision", "%v", err)
 	}
 	// Telegraf's v1 output can add only a header, its v3 output only a parameter, and Home Assistant neither.
-	switch choice := cmp.Or(params.Get("strings"), r.Header.Get("X-Shardline-Strings"), s.Strings, "refuse"); choice {
+	switch choice := cmp.Or(params.Get("strings"), r.Header.Get("X-Shardline-Strings"), s.Strings, "store"); choice {
+	case "store":
+		opts.StoresStrings = s.StoresText
+		return opts, nil
 	case "skip", "refuse":
 		opts.SkipStrings = choice == "skip"
 		return opts, nil
 	default:
-		return opts, badField("strings", "%.32q is neither skip nor refuse", choice)
+		return opts, badField("strings", "%.32q is not one of store, skip and refuse", choice)
 	}
 }
 

@@ -49,6 +49,9 @@ func parseLookup(r *http.Request) (scope *chart.Scope, limit int, err error) {
 	if len(scope.Selectors) == 0 {
 		scope.Selectors = []string{chart.EverySeries}
 	}
+	if err := setKinds(scope, params.Get("type"), series.NumbersAndText); err != nil {
+		return nil, 0, err
+	}
 	limit = defaultListed
 	if params.Has("limit") {
 		limit, err = strconv.Atoi(params.Get("limit"))
@@ -133,7 +136,7 @@ func (s *server) listValues(w *response, r *http.Request) error {
 	reduce := chart.Reduction{DropName: label != series.NameLabel, Keep: []string{label}, Others: chart.DropOthers}
 	return s.listDistinct(w, r, "values", reduce, func(one series.Series, seen map[string]bool) {
 		if label == series.NameLabel {
-			seen[one.Name] = true
+			seen[series.Field(one.Name)] = true
 		} else if value := series.Value(one.Device, label); value != "" {
 			seen[value] = true
 		}

@@ -15,6 +15,7 @@ import (
 
 	"github.com/shardline/shardline/internal/model/chart"
 	"github.com/shardline/shardline/internal/model/selector"
+	"github.com/shardline/shardline/internal/model/series"
 )
 
 // scopeJSON is the body of an export.
@@ -24,6 +25,7 @@ type scopeJSON struct {
 	End      scalar            `json:"end"`
 	Snapshot string            `json:"snapshot"`
 	Timeout  string            `json:"timeout"`
+	Type     string            `json:"type"`
 }
 
 // chartJSON is the body of a chart request.
@@ -110,6 +112,9 @@ func (in *chartJSON) parse(now time.Time) (*chart.Request, error) {
 	if err != nil {
 		return nil, err
 	}
+	if scope.Kinds != series.OnlyText {
+		scope.Kinds = series.OnlyNumbers
+	}
 	req := &chart.Request{
 		Scope: *scope, Method: cmp.Or(chart.Method(in.Method), chart.LTTB), Points: chart.DefaultPoints, Grid: in.Grid, Neighbours: in.Neighbours,
 	}
@@ -181,7 +186,7 @@ func (in *scopeJSON) parse(now time.Time) (*chart.Scope, error) {
 			return nil, orBadRequest(err, where)
 		}
 	}
-	return scope, selectors.compile()
+	return scope, cmp.Or(selectors.compile(), setKinds(scope, in.Type, series.NumbersElseText))
 }
 
 // selectorList prices selectors as it adds them to a scope, so that a request is refused before any is compiled.

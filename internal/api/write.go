@@ -94,7 +94,7 @@ func adviceOn(refusals []batch.Refusal) (advice string) {
 		advice += ". A timestamp keeps its first value: to correct it, remove it with `shardline admin delete` and write it again"
 	}
 	if has(batch.String) {
-		advice += ". To have strings skipped, send strings=skip or start the nodes with --strings skip"
+		advice += ". Strings are stored with strings=store, once any upgrade is complete. To have them skipped, send strings=skip or start the nodes with --strings skip"
 	}
 	return advice
 }

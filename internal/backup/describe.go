@@ -14,6 +14,7 @@ import (
 	"github.com/shardline/shardline/internal/format/slice"
 	"github.com/shardline/shardline/internal/model/cluster"
 	"github.com/shardline/shardline/internal/model/selector"
+	"github.com/shardline/shardline/internal/model/series"
 	"github.com/shardline/shardline/internal/storage/home"
 	"github.com/shardline/shardline/internal/storage/store"
 )
@@ -149,6 +150,9 @@ func (d *describer) readSeries(ctx context.Context) error {
 		}
 		for i := range reading.Views {
 			d.add(&reading.Views[i])
+			if err := d.addLoose(ctx, &reading.Views[i]); err != nil {
+				return err
+			}
 		}
 		if err := d.yield(ctx, &d.req.Ticket, 0, d.Runtime.Now()-began); err != nil {
 			return err
@@ -176,15 +180,31 @@ func (d *describer) add(view *home.View) {
 			kept.KeepFrom = view.First
 		}
 	}
-	if n := len(view.T); n > 0 {
-		if d.loose == nil {
-			d.loose = new(slice.Builder)
-		}
-		d.loose.Add(view.ID, view.T, view.V)
-		d.looseRuns = append(d.looseRuns, manifest.RunInfo{Series: view.ID, Count: uint32(n), First: view.T[0], Last: view.T[n-1]})
-		d.loosePoints += n
-	}
 	d.image.Series = append(d.image.Series, kept)
+}
+
+func (d *describer) addLoose(ctx context.Context, view *home.View) error {
+	n := len(view.T)
+	if n == 0 {
+		return nil
+	}
+	if d.loose == nil {
+		d.loose = new(slice.Builder)
+	}
+	if series.IsText(view.Series.Name) {
+		all, err := d.Home.Spell(ctx, d.req.Group, d.req.Index, view.ID, view.T, view.V)
+		if err != nil {
+			return err
+		}
+		before := d.loose.Size()
+		d.loose.AddText(view.ID, view.T, all)
+		d.loosePoints += (d.loose.Size() - before) / 8
+	} else {
+		d.loose.Add(view.ID, view.T, view.V)
+	}
+	d.looseRuns = append(d.looseRuns, manifest.RunInfo{Series: view.ID, Count: uint32(n), First: view.T[0], Last: view.T[n-1]})
+	d.loosePoints += n
+	return nil
 }
 
 // flushLoose stores the unsealed points so far as a slice file that belongs to no job and no window.

@@ -14,6 +14,7 @@ import (
 	"github.com/shardline/shardline/internal/format/slice"
 	"github.com/shardline/shardline/internal/model/backups"
 	"github.com/shardline/shardline/internal/model/series"
+	"github.com/shardline/shardline/internal/model/spell"
 	"github.com/shardline/shardline/internal/sampling/sample"
 	"github.com/shardline/shardline/internal/storage/holder"
 )
@@ -79,16 +80,19 @@ func (w *rewriter) add(ctx context.Context, one *archive.Series) error {
 		return w.unreadable(err)
 	}
 	w.part.ResetCut([]slice.Run{run}, []manifest.Holes{one.Hidden.In(w.source.Ref.ID)}, nil, nil, first, w.req.Last)
-	for i := 0; i < w.part.Len(); i += decodePoints {
-		w.t, w.v = w.part.AppendPoints(w.t[:0], w.v[:0], i, min(i+decodePoints, w.part.Len()))
+	stride := decodePoints
+	if run.IsText() {
+		stride = spell.CodesPerFetch
+	}
+	for i := 0; i < w.part.Len(); i += stride {
+		w.t, w.v = w.part.AppendPoints(w.t[:0], w.v[:0], i, min(i+stride, w.part.Len()))
 		if w.part.Err() != nil {
 			break
 		}
-		if n := len(w.pending); n == 0 || w.pending[n-1].ID != one.ID {
-			w.pending = append(w.pending, *one)
+		if err := w.addDecoded(ctx, one, run); err != nil {
+			return err
 		}
-		w.builder.AddTyped(one.Name, series.Type(one.Type), w.t, w.v, 0)
-		if w.builder.Points() < writePoints {
+		if w.builder.Points() < writePoints && (!run.IsText() || w.builder.Bytes() < writePoints*batch.BytesPerPoint) {
 			continue
 		}
 		if err := w.flush(ctx); err != nil {
@@ -99,6 +103,29 @@ func (w *rewriter) add(ctx context.Context, one *archive.Series) error {
 		return w.unreadable(err)
 	}
 	return nil
+}
+
+// addDecoded adds the points of a run that w.t and w.v have.
+func (w *rewriter) addDecoded(ctx context.Context, one *archive.Series, run slice.Run) error {
+	w.notePending(one)
+	if !run.IsText() {
+		w.builder.AddTyped(one.Name, series.Type(one.Type), w.t, w.v, 0)
+		return nil
+	}
+	all, err := slice.AppendStrings(nil, []slice.Run{run}, w.t, w.v)
+	if err != nil {
+		return w.unreadable(err)
+	}
+	return w.builder.CopyText(one.Name, w.t, all, func() error {
+		defer w.notePending(one)
+		return w.flush(ctx)
+	})
+}
+
+func (w *rewriter) notePending(one *archive.Series) {
+	if n := len(w.pending); n == 0 || w.pending[n-1].ID != one.ID {
+		w.pending = append(w.pending, *one)
+	}
 }
 
 func (w *rewriter) flush(ctx context.Context) error {

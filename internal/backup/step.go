@@ -11,6 +11,7 @@ import (
 	"github.com/shardline/shardline/internal/base/locks"
 	"github.com/shardline/shardline/internal/base/sched"
 	"github.com/shardline/shardline/internal/format/manifest"
+	"github.com/shardline/shardline/internal/model/cluster"
 	"github.com/shardline/shardline/internal/model/selector"
 	"github.com/shardline/shardline/internal/model/series"
 	"github.com/shardline/shardline/internal/storage/state"
@@ -103,6 +104,9 @@ func (s *Service) planOf(ctx context.Context, req *stepRequest) (*plan, error) {
 	image, err := archive.ReadImage(limited, from, blob, shape)
 	if err != nil {
 		return nil, s.blame(ctx, &req.Ticket, blob, err)
+	}
+	if !s.Control.Topology().Has(cluster.Release6) && slices.ContainsFunc(image.Series, func(one archive.Series) bool { return series.IsText(one.Name.Name) }) {
+		return nil, cluster.Errorf(cluster.BadRequest, "the backup has text, which needs cluster version %d: finish the upgrade first", cluster.Release6)
 	}
 	p, err = newPlan(image, req)
 	if err != nil {

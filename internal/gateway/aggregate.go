@@ -69,6 +69,9 @@ func (q *query) aggregate(ctx context.Context) (*chart.Aggregates, error) {
 	if err != nil {
 		return nil, err
 	}
+	if answer.Strings, err = q.spellAggregates(ctx, answer); err != nil {
+		return nil, err
+	}
 	answer.Rows = withExactRows(answer.Rows, q.scope.Exact)
 	answer.Release = sync.OnceFunc(q.handOver(bill.Bytes, encodingTime(encodedPoints(bill, q.spec.Aggregation))))
 	answer.Snapshot, answer.Cost = q.token(), q.spent()
@@ -108,8 +111,21 @@ func (q *query) aggregateBill(groups []*groupPlan) wire.Bill {
 
 // withExactRows sorts rows, and adds an empty one for each exact series that has none.
 func withExactRows(rows []chart.Row, exact []series.Series) []chart.Row {
+	byText := map[series.Series]bool{} // the fields that have come as text, though it was not named
+	for i := 0; i < len(rows) && len(exact) > 0; i++ {
+		if s := rows[i].Series; series.IsText(s.Name) {
+			byText[s.Numbers()] = true
+		}
+	}
 	for _, s := range exact {
-		rows = append(rows, chart.Row{Series: s})
+		if series.IsText(s.Name) {
+			delete(byText, s.Numbers())
+		}
+	}
+	for _, s := range exact {
+		if !byText[s] {
+			rows = append(rows, chart.Row{Series: s})
+		}
 	}
 	slices.SortFunc(rows, func(a, b chart.Row) int {
 		if order := series.Compare(a.Series, b.Series); order != 0 {

@@ -2,10 +2,12 @@ package gateway
 
 import (
 	"context"
+	"slices"
 	"sync"
 
 	"github.com/shardline/shardline/internal/model/chart"
 	"github.com/shardline/shardline/internal/model/cluster"
+	"github.com/shardline/shardline/internal/model/series"
 	"github.com/shardline/shardline/internal/query/wire"
 )
 
@@ -43,6 +45,8 @@ func check(req *chart.Request) error {
 		return cluster.Errorf(cluster.BadRequest, "grid: needs the method lttb-time or m4")
 	case req.GapNanos < 0:
 		return cluster.Errorf(cluster.BadRequest, "gaps: must be positive")
+	case req.Kinds != series.OnlyNumbers || slices.ContainsFunc(req.Exact, func(s series.Series) bool { return series.IsText(s.Name) }):
+		return cluster.Errorf(cluster.BadRequest, "type: a chart shows only numbers; ask for the states of text")
 	case req.Empty():
 		return cluster.Errorf(cluster.BadRequest, "series: name at least one")
 	case len(req.Exact) > wire.MaxSeries:

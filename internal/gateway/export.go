@@ -72,6 +72,9 @@ func (x *exporter) run(ctx context.Context, begin func(snapshot string) error) e
 	q := x.q
 	begin = beginOnce(begin)
 	err := x.listDerived(ctx)
+	if err == nil {
+		err = x.lookForText(ctx)
+	}
 	if err == nil && (len(q.scope.Derived) == 0 || len(q.scope.Selectors)+len(q.scope.Exact) > 0) {
 		err = x.exportListed(ctx, begin)
 	}
@@ -264,8 +267,9 @@ func (x *exporter) exportFrom(ctx context.Context, names []series.Series, start 
 	if start >= x.q.spec.End {
 		return nil
 	}
-	x.q.spec.Start = start
-	defer func() { x.q.spec.Start = x.q.scope.Start }()
+	kinds := x.q.scope.Kinds
+	x.q.spec.Start, x.q.scope.Kinds = start, series.OnlyNumbers // text has been listed by its own names
+	defer func() { x.q.spec.Start, x.q.scope.Kinds = x.q.scope.Start, kinds }()
 	var groups []*groupPlan
 	err := x.step(ctx, func(ctx context.Context) (err error) {
 		groups, err = x.q.resolve(ctx, wire.ResolveRequest{}, names)
@@ -338,7 +342,9 @@ func (x *exporter) flush(ctx context.Context) error {
 		}
 	}
 	for i := 0; i < len(x.pages) && err == nil; i++ {
-		if page := x.pages[i]; len(page.T) > 0 {
+		if page := x.pages[i]; series.IsText(x.owners[i].Series.Name) {
+			err = x.emitText(ctx, x.owners[i].Series, page.T, page.V)
+		} else if len(page.T) > 0 {
 			x.lastSeries, x.lastTime = x.owners[i].Series, page.T[len(page.T)-1]
 			marked := x.lastSeries
 			if x.q.scope.Types && x.owners[i].Integer {

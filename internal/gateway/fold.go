@@ -70,8 +70,12 @@ func (q *query) fold(ctx context.Context, plan *fold.Plan) (*fold.Answer, error)
 	if err != nil {
 		return nil, err
 	}
+	book, err := q.spellFold(ctx, plan, rows)
+	if err != nil {
+		return nil, err
+	}
 	release := sync.OnceFunc(q.handOver(cost.Bytes, encodingTime(values)))
-	return &fold.Answer{Snapshot: q.token(), Rows: rows, Cost: q.spent(), Release: release}, nil
+	return &fold.Answer{Snapshot: q.token(), Rows: rows, Strings: book, Cost: q.spent(), Release: release}, nil
 }
 
 // passAgain is for series that may take turns. Only the first pass tells what their pauses cost. An older node counts no steps.

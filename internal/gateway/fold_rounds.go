@@ -52,7 +52,7 @@ type foldRound struct {
 func (r *foldRound) request(tasks []int32) (string, []byte) {
 	q := r.q
 	req := &wire.FoldRequest{Ticket: q.ticket(), Spec: wire.FoldSpecOf(r.plan.Spec), Start: q.spec.Start, End: q.spec.End, Allowance: r.allowance}
-	req.Timeout, req.KeepSealed = q.timeout(), r.keepSealed
+	req.Timeout, req.KeepSealed, req.Kinds = q.timeout(), r.keepSealed, uint8(q.scope.Kinds)
 	for _, task := range tasks {
 		r.ask(req, task)
 	}

@@ -15,7 +15,7 @@ func (gw *Gateway) aggregateByFold(ctx context.Context, req *chart.AggregateRequ
 	if err != nil {
 		return nil, err
 	}
-	out := &chart.Aggregates{Snapshot: answer.Snapshot, Start: req.Start, End: req.End, Functions: req.Functions, Cost: answer.Cost, Release: answer.Release}
+	out := &chart.Aggregates{Snapshot: answer.Snapshot, Start: req.Start, End: req.End, Functions: req.Functions, Strings: answer.Strings, Cost: answer.Cost, Release: answer.Release}
 	start := req.Start
 	if out.Binned = req.Bins.Of != ""; out.Binned {
 		start = math.MinInt64

@@ -4,9 +4,9 @@ import (
 	"cmp"
 	"context"
 	"errors"
-	"fmt"
 	"maps"
 	"math"
+	"regexp"
 	"slices"
 	"time"
 
@@ -68,8 +68,8 @@ func checkDerived(d *chart.Derived) error {
 	}
 	_, err := selector.Parse(d.Devices)
 	for _, in := range d.Inputs {
-		if in.Text != (chart.TextTest{}) {
-			return fmt.Errorf("%.100q is compared with text, and text is not stored: send it as a number, or if it is a label, choose by it in devices", in.Field+in.Selector)
+		if in.Text.Op == "=~" && err == nil {
+			_, err = regexp.Compile(in.Text.Operand)
 		}
 		if in.Selector != "" && err == nil {
 			_, err = selector.Parse(in.Selector)
@@ -124,34 +124,48 @@ func (q *query) newScanning(ctx context.Context, items []*scan.Item) (*scanning,
 	if err := q.checkScan(); err != nil {
 		return nil, nil, err
 	}
+	s, with := &scanning{q: q, endless: q.neighbours}, map[string]series.Series{}
+	err := s.bind(ctx, items, series.OnlyNumbers, "", with)
+	if err == nil {
+		err = s.bind(ctx, items, series.OnlyText, series.TextMark, with)
+	}
+	return s, with, err
+}
+
+// bind finds the series of one kind for the selectors of the items' With that have its mark.
+func (s *scanning) bind(ctx context.Context, items []*scan.Item, kinds series.Kinds, mark string, with map[string]series.Series) error {
 	var selectors []string
 	for _, it := range items {
-		selectors = append(selectors, it.With()...)
+		for _, marked := range it.With() {
+			if text := series.Field(marked); text+mark == marked {
+				selectors = append(selectors, text)
+			}
+		}
 	}
 	slices.Sort(selectors)
-	selectors = slices.Compact(selectors)
-	s, with := &scanning{q: q, endless: q.neighbours}, map[string]series.Series{}
-	var err, unmatched error
-	if len(selectors) > 0 { // if there is one series more, some selector matches two
-		s.shared, err = q.listAside(ctx, selectors, chart.Reduction{}, len(selectors)+1)
+	if selectors = slices.Compact(selectors); len(selectors) == 0 {
+		return nil
 	}
+	var unmatched error
+	listed, err := s.q.listAside(ctx, selectors, kinds, chart.Reduction{}, len(selectors)+1) // with one series more, some selector matches two
+	s.shared = append(s.shared, listed...)
 	for i := 0; i < len(selectors) && err == nil; i++ {
 		matches := scan.Matcher(selectors[i:i+1], nil)
-		switch found := slices.DeleteFunc(slices.Clone(s.shared), func(s series.Series) bool { return !matches(s) }); len(found) {
+		switch found := slices.DeleteFunc(slices.Clone(listed), func(s series.Series) bool { return !matches(s) }); len(found) {
 		case 0:
 			unmatched = cluster.Errorf(cluster.BadRequest, "with: %.200s must match one series, and matches none", selectors[i])
 		case 1:
-			with[selectors[i]] = found[0]
+			with[selectors[i]+mark] = found[0]
 		default:
 			err = cluster.Errorf(cluster.BadRequest, "with: %.200s must match one series, and matches %.300v as well as %.300v", selectors[i], found[0], found[1])
 		}
 	}
-	return s, with, cmp.Or(err, unmatched)
+	return cmp.Or(err, unmatched)
 }
 
 // listDevices returns a series with no name for each device that a selector has a series of.
 func (q *query) listDevices(ctx context.Context, text string) ([]series.Series, error) {
-	devices, err := q.listAside(ctx, []string{text}, chart.Reduction{DropName: true}, wire.MaxSeries+1)
+	devices, err := q.listAside(ctx, []string{text}, series.NumbersAndText, chart.Reduction{DropName: true}, wire.MaxSeries+1)
 	if len(devices) > wire.MaxSeries {
 		return nil, wire.TooManySeries(wire.MaxSeries)
 	}
@@ -159,9 +173,9 @@ func (q *query) listDevices(ctx context.Context, text string) ([]series.Series, 
 }
 
 // listAside returns the first series that some selectors match, at any time.
-func (q *query) listAside(ctx context.Context, selectors []string, reduce chart.Reduction, limit int) (names []series.Series, err error) {
+func (q *query) listAside(ctx context.Context, selectors []string, kinds series.Kinds, reduce chart.Reduction, limit int) (names []series.Series, err error) {
 	err = q.about(selectors, nil, math.MinInt64, math.MaxInt64, func(sub *query) (err error) {
-		sub.scope.Reduce = reduce
+		sub.scope.Kinds, sub.scope.Reduce = kinds, reduce
 		l := sub.newLister(series.Series{}, limit)
 		for err == nil && l.lacksNames() {
 			if err = l.round(ctx); l.kept > chart.BudgetBytes/2 {
@@ -193,11 +207,11 @@ func (q *query) about(selectors []string, exact []series.Series, first, last int
 func (s *scanning) locate(ctx context.Context, items []*scan.Item, selectors []string, exact []series.Series, first, last int64) error {
 	s.sources, exact = scan.Sources{}, wire.SortedSet(append(exact, s.shared...))
 	if from := s.reach(items, first); from < first {
-		if err := s.resolve(ctx, selectors, exact, from, first-1, true); err != nil {
+		if err := s.resolve(ctx, items, selectors, exact, from, first-1, true); err != nil {
 			return err
 		}
 	}
-	return s.resolve(ctx, selectors, exact, first, last, false)
+	return s.resolve(ctx, items, selectors, exact, first, last, false)
 }
 
 // reach returns the earliest time of a point that may hold until just before another.
@@ -214,8 +228,9 @@ func (s *scanning) reach(items []*scan.Item, into int64) int64 {
 	return from
 }
 
-func (s *scanning) resolve(ctx context.Context, selectors []string, exact []series.Series, first, last int64, onlyLast bool) error {
+func (s *scanning) resolve(ctx context.Context, items []*scan.Item, selectors []string, exact []series.Series, first, last int64, onlyLast bool) error {
 	return s.q.about(selectors, exact, first, last, func(sub *query) error {
+		sub.scope.Kinds = scan.KindsOf(items)
 		groups, err := sub.resolve(ctx, wire.ResolveRequest{Selectors: selectors, Scan: &wire.ScanAsk{OnlyLast: onlyLast, Shared: s.shared}}, exact)
 		if s.bytes += sumBills(groups).Bytes; err == nil && s.bytes > chart.BudgetBytes {
 			return wire.OverBudget(s.bytes, "the list of the %d series to be read and of their files needs %.1f MiB, and a request may use %d MiB; about %s of the range or of the series would fit",
@@ -230,7 +245,10 @@ func (s *scanning) resolve(ctx context.Context, selectors []string, exact []seri
 			}
 		}
 		s.groups = append(s.groups, groups...)
-		return err
+		if err != nil {
+			return err
+		}
+		return sub.matchLongStrings(ctx, items, groups, onlyLast)
 	})
 }
 

@@ -53,6 +53,9 @@ func (q *query) states(ctx context.Context, req *chart.StatesRequest) (*chart.St
 	if err != nil {
 		return nil, err
 	}
+	if answer.Strings, err = q.spellStates(ctx, answer); err != nil {
+		return nil, err
+	}
 	answer.Rows = withExactRows(answer.Rows, q.scope.Exact)
 	answer.Release = sync.OnceFunc(q.handOver(int64(len(answer.V)+len(answer.Rows)+1)*wire.StateBytes, encodingTime(2*len(answer.V))))
 	answer.Snapshot, answer.Cost = q.token(), q.spent()
@@ -129,7 +132,7 @@ func (gw *Gateway) durations(ctx context.Context, req *chart.StatesRequest) (*ch
 	if err != nil {
 		return nil, err
 	}
-	out := &chart.States{Snapshot: answer.Snapshot, Start: req.Start, End: req.End, Windowed: true, Cost: answer.Cost, Release: answer.Release}
+	out := &chart.States{Snapshot: answer.Snapshot, Start: req.Start, End: req.End, Windowed: true, Strings: answer.Strings, Cost: answer.Cost, Release: answer.Release}
 	for k, row := range answer.Rows {
 		for _, state := range row.Columns[0] {
 			out.From, out.To, out.V = append(out.From, max(state.Window, req.Start)), append(out.To, state.T), append(out.V, state.V)

@@ -8,6 +8,7 @@ import (
 	"github.com/shardline/shardline/internal/backup"
 	"github.com/shardline/shardline/internal/model/backups"
 	"github.com/shardline/shardline/internal/model/chart"
+	"github.com/shardline/shardline/internal/model/series"
 	"github.com/shardline/shardline/internal/net/liveness"
 	"github.com/shardline/shardline/internal/storage/space"
 	"github.com/shardline/shardline/internal/storage/store"
@@ -26,7 +27,7 @@ func (n *Node) newBackups(peers *liveness.Table, disk *space.Disk) *backup.Servi
 		Stalled:   func() bool { return n.Stuck() != nil || n.Store.ReadsStalled() },
 		Site:      cfg.Site, Seeds: cfg.Seeds,
 		HasPoints: func(ctx context.Context) (bool, error) {
-			_, found, err := n.Query.Series(ctx, &chart.Scope{Start: math.MinInt64, End: math.MaxInt64}, 1)
+			_, found, err := n.Query.Series(ctx, &chart.Scope{Start: math.MinInt64, End: math.MaxInt64, Kinds: series.NumbersAndText}, 1)
 			return len(found) > 0, err
 		},
 	})

@@ -9,7 +9,7 @@ mutant import-empty-tag tools/importer/loader/tags.go 'w.Columns[c].Empty == ""'
 mutant import-last-cell tools/importer/loader/shape.go 'length < w.length' 'false' ./internal/tools/importer -run LastCell
 mutant import-mapping-headings tools/importer/loader/check.go 'return t.checkHeadings(r)' 'return nil' ./internal/tools/importer -run FitItsMapping
 mutant import-mapping-data-line tools/importer/loader/check.go 'timed && t.countValues(r) > 0' 'timed && false' ./internal/tools/importer -run FitItsMapping
-mutant import-mapping-text tools/importer/loader/check.go 'range c.texts' 'range c.texts[:0]' ./internal/tools/importer -run FitItsMapping
+mutant import-mapping-text tools/importer/loader/text.go '{t.texts, t.asides}' '{t.asides}' ./internal/tools/importer -run FitItsMapping
 mutant import-mapping-draft tools/importer/mapping/mapping.go 'm.Unsettled != ""' 'false' ./internal/tools/importer -run EditedMapping
 mutant import-export-sum tools/importer/loader/check.go 'c.sum != nil && c.sum.String() != t.file.Checksum' 'false' ./internal/tools/importer -run DamagedParquetExport
 mutant import-zone-words tools/importer/guess/zonetext.go 'return !harmlessWord.MatchString(word) })' 'return false })' ./internal/tools/importer -run OfTheZone

@@ -3,6 +3,7 @@ package arrowio
 import (
 	"io"
 	"math"
+	"slices"
 
 	"github.com/apache/arrow-go/v18/arrow"
 	"github.com/apache/arrow-go/v18/arrow/array"
@@ -16,7 +17,8 @@ import (
 // WriteAggregates writes a row for each series: its name, its labels, and a list for each member of the JSON answer.
 func WriteAggregates(w io.Writer, a *chart.Aggregates) error {
 	header := Header{Snapshot: a.Snapshot, Start: a.Start, End: a.End}
-	return writeRows(w, header, a.Rows, func(rows []chart.Row, add func(string, arrow.ArrayData)) { addAggregates(a, rows, add) })
+	hasText := slices.ContainsFunc(a.Rows, isTextRow)
+	return writeRows(w, header, a.Rows, func(rows []chart.Row, add func(string, arrow.ArrayData)) { addAggregates(a, hasText, rows, add) })
 }
 
 // listColumns adds the columns of some rows that follow their names and labels.
@@ -56,7 +58,7 @@ func rowColumns(rows []chart.Row, others listColumns) (described []arrow.Field, 
 	return described, columns
 }
 
-func addAggregates(a *chart.Aggregates, rows []chart.Row, add func(string, arrow.ArrayData)) {
+func addAggregates(a *chart.Aggregates, hasText bool, rows []chart.Row, add func(string, arrow.ArrayData)) {
 	integers := arrow.ListOf(arrow.PrimitiveTypes.Int64)
 	if a.Binned {
 		add("bin", list(integers, gather(a.T, rows)))
@@ -68,13 +70,21 @@ func addAggregates(a *chart.Aggregates, rows []chart.Row, add func(string, arrow
 			add(f.String(), list(integers, gather(a.Count, rows)))
 			continue
 		}
-		values := gather(a.Values[f], rows)
-		finite, offsets := func(i int) bool { return !math.IsInf(values.items[i], 0) }, [][]byte{arrow.GetBytes(values.offsets)}
-		add(f.String(), newData(valueList, len(rows), offsets, withNulls(valueList.Elem(), values.items, finite)))
+		numbers := gather(a.Values[f], numberRows(rows))
+		add(f.String(), whereFinite(valueList, numbers, numbers))
 		if f.Selects() {
-			add(f.String()+"_t", newData(timeList, len(rows), offsets, withNulls(timeList.Elem(), gather(a.Times[f], rows).items, finite)))
+			add(f.String()+"_t", whereFinite(timeList, gather(a.Times[f], rows), gather(a.Values[f], rows)))
+		}
+		if hasText {
+			add(f.String()+"_text", spelt(a.Values[f], rows, a.Strings))
 		}
 	}
+}
+
+// whereFinite returns lists that have null in the place of each infinite value.
+func whereFinite[T int64 | float64](typ *arrow.ListType, l *lists[T], values *lists[float64]) arrow.ArrayData {
+	items := withNulls(typ.Elem(), l.items, func(i int) bool { return !math.IsInf(values.items[i], 0) })
+	return newData(typ, l.len(), [][]byte{arrow.GetBytes(l.offsets)}, items)
 }
 
 func gather[T int64 | float64](column []T, rows []chart.Row) *lists[T] {

@@ -114,8 +114,8 @@ func TestOtherWritersStreams(t *testing.T) {
 		times      arrow.DataType
 		rows, want string
 	}{
-		{arrow.PrimitiveTypes.Int64, `[{"name":"a","t":[1,2],"v":[3,4]}]`, "[{a 0 [1 2] [3 4] [] <nil> <nil> 0 [] <nil>}] <nil>"},
-		{arrow.FixedWidthTypes.Timestamp_s, `[{"name":"a","t":[-2],"v":[3]}]`, "[{a 0 [-2000000000] [3] [] <nil> <nil> 0 [] <nil>}] <nil>"},
+		{arrow.PrimitiveTypes.Int64, `[{"name":"a","t":[1,2],"v":[3,4]}]`, "[{a 0 [1 2] [3 4] [] <nil> <nil> 0 [] <nil> []}] <nil>"},
+		{arrow.FixedWidthTypes.Timestamp_s, `[{"name":"a","t":[-2],"v":[3]}]`, "[{a 0 [-2000000000] [3] [] <nil> <nil> 0 [] <nil> []}] <nil>"},
 		{arrow.FixedWidthTypes.Timestamp_s, `[{"name":"a","t":[9223372037],"v":[3]}]`, "outside 1677 to 2262"},
 		{arrow.PrimitiveTypes.Float64, `[]`, `column "t" is`},
 		{arrow.PrimitiveTypes.Int64, `[{"name":"a","t":[1],"v":[null]}]`, "has nulls"},

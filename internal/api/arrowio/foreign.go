@@ -60,8 +60,10 @@ func compatible(got arrow.DataType, column int) bool {
 		return holdsLabels(got)
 	case colT, colGapT:
 		return item != nil && (item.ID() == arrow.TIMESTAMP || item.ID() == arrow.INT64)
+	case colText:
+		return item != nil && isText(item)
 	case colV, colGapV:
-		return item != nil && (item.ID() == arrow.FLOAT64 || item.ID() == arrow.FLOAT32 || item.ID() == arrow.INT64 || item.ID() == arrow.INT32)
+		return item != nil && (column == colV && isText(item) || item.ID() == arrow.FLOAT64 || item.ID() == arrow.FLOAT32 || item.ID() == arrow.INT64 || item.ID() == arrow.INT32)
 	}
 	return got.ID() == fields[column].Type.ID()
 }
@@ -137,7 +139,7 @@ func typeOf(stated string, column arrow.DataType, v []float64) (series.Type, err
 	case stated == "" || stated == series.Float.String():
 		return series.Float, nil
 	case stated != series.Integer.String():
-		return 0, fmt.Errorf("the type %.32q of an Arrow row is neither integer nor float", stated)
+		return 0, fmt.Errorf("the type %.32q of an Arrow row is not one of integer, float and text", stated)
 	}
 	if i := slices.IndexFunc(v, func(x float64) bool { return math.Abs(x-math.Trunc(x)) > 0 }); i >= 0 {
 		return 0, fmt.Errorf("an Arrow row of the type integer has the value %v", v[i])

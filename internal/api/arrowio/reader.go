@@ -39,6 +39,7 @@ type Reader struct {
 	line     chart.Line
 	labels   []series.RawLabel
 	device   []byte
+	texts    []string
 }
 
 // NewReader reads the stream's schema.
@@ -68,12 +69,19 @@ func NewBoundedReader(r io.Reader, reserve func(bytes int64) error) (*Reader, er
 			return nil, err
 		}
 	}
+	if at := in.index[colV]; at >= 0 && isText(itemType(columns[at].Type)) {
+		if in.index[colText] >= 0 {
+			return nil, errors.New("the Arrow columns v and text both have strings")
+		}
+		in.index[colV], in.index[colText] = -1, at
+	}
 	for _, c := range []int{colName, colT, colV} {
-		if in.index[c] < 0 {
+		if in.index[c] < 0 && (c != colV || in.index[colText] < 0) {
 			return nil, fmt.Errorf("the Arrow schema has no column %q", fields[c].Name)
 		}
 	}
 	in.Header = Header{Chart: in.index[colRawPoints] >= 0, Gaps: in.index[colGapT] >= 0 && in.index[colGapV] >= 0, Neighbours: neighbours}
+	in.Header.Text, in.Header.Integers = in.index[colText] >= 0, metadataInt(schema, "integers") == 1
 	in.Header.Snapshot, _ = schema.Metadata().GetValue("snapshot")
 	in.Header.Start, in.Header.End = metadataInt(schema, "start"), metadataInt(schema, "end")
 	step, _ := schema.Metadata().GetValue("step")
@@ -99,7 +107,7 @@ func (r *Reader) placeField(at int, field arrow.Field) error {
 		r.index[c] = at
 		return nil
 	}
-	return fmt.Errorf("the Arrow column %.64q is unknown or repeated: the columns are name, labels, t, v and type", field.Name)
+	return fmt.Errorf("the Arrow column %.64q is unknown or repeated: the columns are name, labels, t, v, type and text", field.Name)
 }
 
 // Next returns the next row, whose slices are valid until the next call, or io.EOF after the last.
@@ -123,15 +131,7 @@ func (r *Reader) Next() (line *chart.Line, err error) {
 	}
 	defer func() { r.row++ }()
 	line = &r.line
-	line.T, line.V = items(r, &r.times, colT), items(r, &r.values, colV)
-	if len(line.T) != len(line.V) {
-		return nil, fmt.Errorf("an Arrow row has %d times and %d values", len(line.T), len(line.V))
-	}
-	var stated string
-	if r.index[colType] >= 0 {
-		stated = textAt(r.column(colType), r.row)
-	}
-	if r.Type, err = typeOf(stated, r.column(colV).DataType(), line.V); err != nil {
+	if err := r.readPoints(); err != nil {
 		return nil, err
 	}
 	if r.Header.Chart {
@@ -159,6 +159,31 @@ func (r *Reader) Next() (line *chart.Line, err error) {
 	return line, nil
 }
 
+// readPoints reads the row's times, its numbers or strings, and its type.
+func (r *Reader) readPoints() (err error) {
+	line := &r.line
+	line.T, line.V, r.Type = items(r, &r.times, colT), nil, series.Float
+	if r.index[colV] >= 0 && r.column(colV).IsValid(r.row) {
+		line.V = items(r, &r.values, colV)
+	}
+	if line.Text, err = r.strings(); err != nil {
+		return err
+	}
+	var stated string
+	if r.index[colType] >= 0 {
+		stated = textAt(r.column(colType), r.row)
+	}
+	switch {
+	case len(line.V) > 0 && (len(line.Text) > 0 || stated == textType), len(line.Text) > 0 && stated != "" && stated != textType:
+		return fmt.Errorf("an Arrow row of the type %.32q has %d numbers and %d strings: a row has one or the other", stated, len(line.V), len(line.Text))
+	case len(line.T) != len(line.V)+len(line.Text):
+		return fmt.Errorf("an Arrow row has %d times and %d values", len(line.T), len(line.V)+len(line.Text))
+	case r.index[colV] >= 0 && line.Text == nil && stated != textType:
+		r.Type, err = typeOf(stated, r.column(colV).DataType(), line.V)
+	}
+	return err
+}
+
 func (r *Reader) column(c int) arrow.Array { return r.batch.Column(r.index[c]) }
 
 // setBatch checks a record batch, and converts its times and values if they have other types.
@@ -169,7 +194,7 @@ func (r *Reader) setBatch(batch arrow.RecordBatch) (err error) {
 		}
 		lists := batch.Column(r.index[c]).(array.ListLike)
 		switch items := lists.ListValues(); {
-		case lists.NullN() > 0 || items.NullN() > 0:
+		case lists.NullN() > 0 && (c != colV || !r.Header.Text) || items.NullN() > 0:
 			return fmt.Errorf("the Arrow column %q has nulls: leave those points out", fields[c].Name)
 		case c == colT || c == colGapT:
 			r.times[c], err = nanoseconds(&r.messages, items)

@@ -2,6 +2,7 @@ package arrowio
 
 import (
 	"io"
+	"slices"
 
 	"github.com/apache/arrow-go/v18/arrow"
 
@@ -10,6 +11,7 @@ import (
 
 // WriteStates writes a row for each series: its name, its labels, and a list for each member of the JSON answer.
 func WriteStates(w io.Writer, a *chart.States) error {
+	hasText := slices.ContainsFunc(a.Rows, isTextRow)
 	return writeRows(w, Header{Snapshot: a.Snapshot, Start: a.Start, End: a.End}, a.Rows, func(rows []chart.Row, add func(string, arrow.ArrayData)) {
 		if a.Windowed {
 			add("t", list(timeList, gather(a.From, rows)))
@@ -18,6 +20,9 @@ func WriteStates(w io.Writer, a *chart.States) error {
 			add("start", list(timeList, gather(a.From, rows)))
 			add("end", list(timeList, gather(a.To, rows)))
 		}
-		add("v", list(valueList, gather(a.V, rows)))
+		add("v", list(valueList, gather(a.V, numberRows(rows))))
+		if hasText {
+			add("text", spelt(a.V, rows, a.Strings))
+		}
 	})
 }

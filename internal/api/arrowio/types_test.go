@@ -25,7 +25,7 @@ func TestARowHasTheTypeThatItStatesOrElseThatOfItsValues(t *testing.T) {
 		{integers, `"v":[8],"type":"float"`, "float <nil>"},
 		{floats, `"v":[8],"type":"integer"`, "integer <nil>"},
 		{floats, `"v":[8.5],"type":"integer"`, "has the value 8.5"},
-		{floats, `"v":[8],"type":"int"`, "neither integer nor float"},
+		{floats, `"v":[8],"type":"int"`, "not one of integer, float and text"},
 	} {
 		schema := arrow.NewSchema([]arrow.Field{fields[colName], fields[colT], {Name: "v", Type: arrow.ListOf(c.values)}, fields[colType]}, nil)
 		record, _, err := array.RecordFromJSON(memory.DefaultAllocator, schema, strings.NewReader(`[{"name":"a","t":[1],`+c.row+`}]`))

@@ -38,6 +38,7 @@ type pending struct {
 	t, gapT                               lists[int64]
 	v, gapV                               lists[float64]
 	rawPoints                             []int64
+	texts                                 textLists
 	before, after                         []*chart.Point
 }
 
@@ -82,7 +83,11 @@ func (w *Writer) WriteTyped(s series.Series, as series.Type, t []int64, v []floa
 func (w *Writer) WriteLine(line *chart.Line) error { return w.writeRow(line, series.Float) }
 
 func (w *Writer) writeRow(line *chart.Line, as series.Type) error {
-	w.types.add([]byte(as.String()))
+	if w.texts.add(line.Text); line.Text != nil {
+		w.types.add([]byte(textType))
+	} else {
+		w.types.add([]byte(as.String()))
+	}
 	w.addSeries(line.Series)
 	w.before, w.after = append(w.before, line.Before), append(w.after, line.After)
 	w.t.add(line.T)
@@ -94,7 +99,7 @@ func (w *Writer) writeRow(line *chart.Line, as series.Type) error {
 	}
 	w.gapT.add(nil)
 	w.gapV.add(nil)
-	if len(w.t.items)+len(w.gapT.items) >= batchPoints || w.names.len() >= batchRows {
+	if len(w.t.items)+len(w.gapT.items) >= batchPoints || w.names.len() >= batchRows || len(w.texts.strings.items) >= batchTextBytes {
 		return w.Flush()
 	}
 	return nil
@@ -115,6 +120,7 @@ func (w *Writer) Flush() error {
 		colGapT:      list(timeList, &w.gapT),
 		colGapV:      list(valueList, &w.gapV),
 		colType:      text(&w.types),
+		colText:      w.texts.data(),
 	}
 	var columns []arrow.Array
 	for _, one := range columnsOf(w.header, &data) {
@@ -145,7 +151,7 @@ func (w *Writer) Close() error {
 }
 
 func (p *pending) reset() {
-	for _, l := range []interface{ reset() }{&p.names, &p.types, &p.labelNames, &p.labelValues, &p.t, &p.v, &p.gapT, &p.gapV} {
+	for _, l := range []interface{ reset() }{&p.names, &p.types, &p.labelNames, &p.labelValues, &p.t, &p.v, &p.gapT, &p.gapV, &p.texts} {
 		l.reset()
 	}
 	p.labelOffsets, p.rawPoints = append(p.labelOffsets[:0], 0), p.rawPoints[:0]
@@ -153,7 +159,7 @@ func (p *pending) reset() {
 }
 
 func (p *pending) addSeries(s series.Series) {
-	p.names.add([]byte(s.Name))
+	p.names.add([]byte(series.Field(s.Name)))
 	for name, value := range series.Labels(s.Device) {
 		p.labelNames.add([]byte(name))
 		p.labelValues.add([]byte(value))

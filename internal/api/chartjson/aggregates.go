@@ -7,6 +7,8 @@ import (
 	"strconv"
 
 	"github.com/shardline/shardline/internal/model/chart"
+	"github.com/shardline/shardline/internal/model/series"
+	"github.com/shardline/shardline/internal/model/spell"
 )
 
 // flushBytes is about how much text is written at a time.
@@ -34,7 +36,7 @@ func WriteAggregates(w io.Writer, a *chart.Aggregates) error {
 				continue
 			}
 			values := a.Values[f][row.From:row.To]
-			if writeColumn(out, f.String(), "", values, appendValuesOrNull); !f.Selects() {
+			if writeColumn(out, f.String(), "", values, valuesOf(row, a.Strings)); !f.Selects() {
 				continue
 			}
 			writeColumn(out, f.String(), "_t", a.Times[f][row.From:row.To], func(dst []byte, times []int64) []byte {
@@ -81,8 +83,19 @@ func writeColumn[T any](w *aggregateWriter, name, suffix string, items []T, each
 	w.text = append(w.text, ']')
 }
 
-func appendValuesOrNull(dst []byte, values []float64) []byte {
-	return appendOrNull(dst, values, values, appendValues)
+// valuesOf returns what appends a row's numbers or strings.
+func valuesOf(row *chart.Row, book *spell.Book) func([]byte, []float64) []byte {
+	each := appendValues
+	if series.IsText(row.Series.Name) {
+		each = func(dst []byte, codes []float64) []byte {
+			for _, code := range codes {
+				s, _ := book.String(code) // the gateway has checked
+				dst = append(appendString(dst, s), ',')
+			}
+			return dst
+		}
+	}
+	return func(dst []byte, values []float64) []byte { return appendOrNull(dst, values, values, each) }
 }
 
 // appendOrNull appends null for the items whose values are infinite.

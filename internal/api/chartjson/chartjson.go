@@ -122,14 +122,17 @@ func appendGaps(dst []byte, gaps []chart.Gap) []byte {
 	return dst
 }
 
-// AppendSeries appends the members "name" and "labels" of an object.
+// AppendSeries appends the members "name" and "labels" of an object, and "type" for text.
 func AppendSeries(dst []byte, s series.Series) []byte {
-	dst = append(appendString(append(dst, `"name":`...), s.Name), `,"labels":{`...)
+	dst = append(appendString(append(dst, `"name":`...), series.Field(s.Name)), `,"labels":{`...)
 	for name, value := range series.Labels(s.Device) {
 		if dst[len(dst)-1] != '{' {
 			dst = append(dst, ',')
 		}
 		dst = appendString(append(appendString(dst, name), ':'), value)
+	}
+	if series.IsText(s.Name) {
+		return append(dst, `},"type":"text"`...)
 	}
 	return append(dst, '}')
 }

@@ -16,6 +16,6 @@ func WriteStates(w io.Writer, a *chart.States) error {
 	return out.writeRows(a.Rows, func(row *chart.Row) {
 		writeColumn(out, from, "", a.From[row.From:row.To], appendTimes)
 		writeColumn(out, to, "", a.To[row.From:row.To], appendTimes)
-		writeColumn(out, "v", "", a.V[row.From:row.To], appendValues)
+		writeColumn(out, "v", "", a.V[row.From:row.To], valuesOf(row, a.Strings))
 	})
 }

@@ -106,6 +106,11 @@ func writeTable(out io.Writer, tb *plan.Table, b []byte, unit time.Duration) ([]
 
 func appendCell(b []byte, c plan.Cells, row int) []byte {
 	switch {
+	case c.Strings != nil:
+		if s, ok := c.String(row); ok {
+			return append(b, marshal(s)...)
+		}
+		return append(b, "null"...)
 	case c.Text == nil:
 		return appendValue(b, c.V[row])
 	case c.Text[row] == "":

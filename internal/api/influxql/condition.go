@@ -15,8 +15,11 @@ type conditions struct {
 	integers map[string]bool // among their fields
 }
 
-// comparesValues reports whether an expression compares numbers, and not a tag with text.
+// comparesValues reports whether an expression compares numbers or a field's text, and not a tag.
 func comparesValues(e *ql.BinaryExpr) bool {
+	if _, ok := textOperand(e); ok {
+		return true
+	}
 	isText := func(e ql.Expr) bool {
 		ref, isRef := e.(*ql.VarRef)
 		_, isString := e.(*ql.StringLiteral)
@@ -63,6 +66,13 @@ func (c *conditions) test(e ql.Expr) (term, error) {
 	case *ql.ParenExpr:
 		return c.test(e.Expr)
 	case *ql.BinaryExpr:
+		if o, ok := textOperand(e); ok {
+			passes := 0.0
+			if e.Op == ql.EQ || e.Op == ql.EQREGEX {
+				passes = 1
+			}
+			return apply("=", c.operand(o), numberTerm(passes, false)), nil
+		}
 		side := c.test
 		if comparesValues(e) {
 			side = func(e ql.Expr) (term, error) { return compileBy(applyInWhere, e, c.value) }

@@ -74,6 +74,9 @@ func writeTableCSV(out *csv.Writer, tb *plan.Table, unit time.Duration) (err err
 
 func csvCell(c plan.Cells, row int) string {
 	switch {
+	case c.Strings != nil:
+		s, _ := c.String(row)
+		return asText(s)
 	case c.Text != nil:
 		return asText(c.Text[row])
 	case math.IsNaN(c.V[row]) || math.IsInf(c.V[row], 0):

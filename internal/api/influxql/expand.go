@@ -7,6 +7,7 @@ import (
 	ql "github.com/influxdata/influxql"
 
 	"github.com/shardline/shardline/internal/model/chart"
+	"github.com/shardline/shardline/internal/model/series"
 	"github.com/shardline/shardline/internal/query/plan"
 )
 
@@ -26,6 +27,9 @@ func (s schema) FieldDimensions(*ql.Measurement) (map[string]ql.DataType, map[st
 func (s schema) MapType(_ *ql.Measurement, name string) ql.DataType {
 	if _, isTag := s.tags[name]; isTag && s.fields[name] == ql.Unknown || s.fields[name] == ql.Tag {
 		return ql.Tag
+	}
+	if s.fields[name] == ql.String {
+		return ql.String
 	}
 	return ql.Float
 }
@@ -73,7 +77,11 @@ func (s *session) expand(ctx context.Context, st *ql.SelectStatement, sel select
 			}
 		}
 		for _, one := range found {
-			known.fields[one.Name] = ql.Float
+			if name := series.Field(one.Name); name == one.Name {
+				known.fields[name] = ql.Float
+			} else if known.fields[name] == ql.Unknown {
+				known.fields[name] = ql.String
+			}
 		}
 	}
 	if err := checkExpansion(st, known); err != nil {

@@ -104,6 +104,9 @@ func (s *session) choose(ctx context.Context, c clauses) (selection, error) {
 	if err := s.refuseQuotedTags(ctx, sel, rest); err != nil {
 		return selection{}, err
 	}
+	if err := s.refuseAbsentText(ctx, sel); err != nil {
+		return selection{}, err
+	}
 	return sel, s.refuseFields(ctx, sel, rest)
 }
 

@@ -61,10 +61,11 @@ type handler struct{ store plan.Store }
 // session translates the statements of one request.
 type session struct {
 	*plan.Session
-	front    Front
-	database string
-	policy   string
-	listed   int // rows of SHOW statements
+	front      Front
+	database   string
+	policy     string
+	listed     int                 // rows of SHOW statements
+	textFields map[string][]string // of the statement at hand: the measurements in which a name of WHERE is one
 }
 
 func (h handler) ServeHTTP(w http.ResponseWriter, r *http.Request) {

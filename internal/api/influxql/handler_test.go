@@ -260,7 +260,7 @@ func TestOutsideTheSubset(t *testing.T) {
 		`SELECT lttb(wind) FROM scada WHERE wind > 5`:                                    "conditions on values",
 		`SHOW SERIES WHERE wind = 5`:                                                     "conditions on values",
 		`SELECT lttb(wind) FROM scada WHERE site = "north"`:                              "single quotes",
-		`SELECT lttb(wind) FROM scada WHERE wind::field = '5'`:                           "is not supported",
+		`SELECT lttb(wind) FROM scada WHERE wind::field = '5'`:                           "has no text",
 		`SELECT lttb(wind) FROM scada WHERE site = 'x' OR time > 5s`:                     "joined by AND",
 		`SELECT wind FROM scada WHERE "power" != '1'`:                                    `"power" is a field`,
 		`SELECT wind FROM scada WHERE site = 'x' OR power =~ /.*/`:                       `"power" is a field`,

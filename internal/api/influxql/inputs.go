@@ -9,6 +9,7 @@ import (
 	ql "github.com/influxdata/influxql"
 
 	"github.com/shardline/shardline/internal/model/formula"
+	"github.com/shardline/shardline/internal/model/series"
 	"github.com/shardline/shardline/internal/query/plan"
 	"github.com/shardline/shardline/internal/sampling/fold"
 )
@@ -42,6 +43,9 @@ func parseSelectList(st *ql.SelectStatement, windows plan.Interval, integers map
 		if !slices.ContainsFunc(t.Formula, func(s formula.Step) bool { return s.Op == formula.Input }) {
 			return nil, refuse("SELECT %.200s names no field", f.Expr.String())
 		}
+		if len(t.Formula) > 1 && slices.ContainsFunc(t.Formula, func(s formula.Step) bool { return s.Op == formula.Input && l.Inputs[int(s.Number)].GivesText() }) {
+			return nil, refuse("SELECT %.200s is not supported: text has no arithmetic", f.Expr.String())
+		}
 		l.Formulas, l.whole = append(l.Formulas, t.Formula), append(l.whole, t.whole)
 		if _, bare := f.Expr.(*ql.Call); bare && len(t.Formula) == 1 {
 			for _, tag := range l.Inputs[int(t.Formula[0].Number)].Per {
@@ -67,6 +71,9 @@ func (l *selectList) leaf(e ql.Expr, raw bool) (term, error) {
 		if !raw {
 			return term{}, refuse("%s has no function, so it cannot stand beside one that has; a tag belongs in GROUP BY", e)
 		}
+		if e.Type == ql.String {
+			return l.add(plan.Input{Text: e.String(), Name: e.Val + series.TextMark}), nil
+		}
 		if e.Type == ql.Float || e.Type == ql.Tag {
 			return l.add(plan.Input{Text: e.String(), Name: e.Val, Tag: e.Type == ql.Tag, Whole: l.integers[e.Val]}), nil
 		}
@@ -74,6 +81,9 @@ func (l *selectList) leaf(e ql.Expr, raw bool) (term, error) {
 		in, err := l.parseCall(e)
 		if err != nil {
 			return term{}, err
+		}
+		if series.IsText(in.Name) && !suitsText(e) {
+			return term{}, refuse("%.200s is not supported: text has only count, first, last, mode, distinct and elapsed", e.String())
 		}
 		in.Text = e.String()
 		return l.add(in), nil
@@ -96,6 +106,8 @@ func fieldOf(args []ql.Expr) (name string, ok bool) {
 	if len(args) > 0 {
 		if ref, isRef := args[0].(*ql.VarRef); isRef && ref.Type == ql.Float {
 			return ref.Val, true
+		} else if isRef && ref.Type == ql.String {
+			return ref.Val + series.TextMark, true
 		}
 	}
 	return "", false

@@ -88,10 +88,24 @@ func parseSelect(st *ql.SelectStatement) ([]plan.Sample, plan.Grouping, error) {
 	return fields, groups, err
 }
 
+// selectPoints first takes bare names for numbers and tags, which they usually are. Only if the answer leaves a doubt does it
+// look for text by those names.
 func (s *session) selectPoints(ctx context.Context, st *ql.SelectStatement) ([]plan.Table, error) {
 	if err := useOwnZones(st); err != nil {
 		return nil, err
 	}
+	tables, err := s.selectTyped(ctx, st.Clone())
+	if !mayMeanText(st, tables, err) {
+		return tables, err
+	}
+	if marked, failure := s.markText(ctx, st); failure != nil || !marked {
+		return tables, cmp.Or(err, failure)
+	}
+	defer clear(s.textFields)
+	return s.selectTyped(ctx, st)
+}
+
+func (s *session) selectTyped(ctx context.Context, st *ql.SelectStatement) ([]plan.Table, error) {
 	var from *subquery
 	inner, err := takeSubquery(st)
 	if inner != nil {

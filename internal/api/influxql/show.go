@@ -130,6 +130,10 @@ func (s *session) showFieldKeys(ctx context.Context, st *ql.ShowFieldKeysStateme
 		types[measurement].add(one.Name)
 	}
 	for _, one := range found {
+		if series.IsText(one.Name) {
+			fields.add(one, series.Field(one.Name), "string")
+			continue
+		}
 		name, _ := series.CutMark(one.Name)
 		fields.add(one, name, types[plan.NameOf(one, series.MeasurementLabel)][name].String())
 	}

@@ -128,6 +128,11 @@ func (sub *subquery) schema() schema {
 			known.fields[name] = ql.Tag
 		}
 	}
+	for i, name := range sub.inner.compiled.Columns[1:] {
+		if sub.inner.compiled.GivesText(i) {
+			known.fields[name] = ql.String
+		}
+	}
 	for _, key := range sub.keys {
 		known.tags[key] = struct{}{}
 	}

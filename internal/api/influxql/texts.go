@@ -14,7 +14,7 @@ import (
 	"github.com/shardline/shardline/internal/query/plan"
 )
 
-// A name that WHERE compares with text is taken for a tag, which is empty where a series lacks it. But it may be a string
+// A name that WHERE compares with text is taken for a tag, unless markText finds it a field. A tag is empty where a series lacks it. But it may be a string
 // field that was skipped or refused, of which nothing is stored. So it must be seen to be a tag, or be written as one.
 
 // textName is a name that is compared with text, and not written as a tag.
@@ -103,6 +103,13 @@ func (s *session) checkTexts(ctx context.Context, st *ql.SelectStatement, sel se
 			return err
 		}
 		someSeries = len(keys) > 0
+		for name, measurements := range s.textFields { // there the condition is not on a tag
+			for _, measurement := range measurements {
+				if keys[measurement] != nil {
+					keys[measurement][name] = true
+				}
+			}
+		}
 		if texts = slices.DeleteFunc(texts, func(t textName) bool { return t.isTag(keys, answered) }); len(texts) == 0 {
 			return nil
 		}
@@ -110,8 +117,8 @@ func (s *session) checkTexts(ctx context.Context, st *ql.SelectStatement, sel se
 	if !someSeries {
 		return nil
 	}
-	return refuse("WHERE compares %q with text, but the measurement has no such tag, and string fields are not stored: send it as a tag "+
-		"or a number, or for a tag that is absent write %[1]q::tag", texts[0].name)
+	return refuse("WHERE compares %q with text, but the measurement has no such tag, and no such text: string fields are not stored "+
+		"with strings=skip or refuse. For a tag that is absent write %[1]q::tag", texts[0].name)
 }
 
 // isTag asks that some measurement has the tag. If the condition holds without it, each measurement that gave rows must.

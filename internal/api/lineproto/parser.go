@@ -13,6 +13,7 @@ import (
 
 	"github.com/shardline/shardline/internal/format/batch"
 	"github.com/shardline/shardline/internal/model/series"
+	"github.com/shardline/shardline/internal/model/spell"
 )
 
 // MaxLineBytes is the length of the longest line, with its line break.
@@ -24,7 +25,9 @@ type Options struct {
 	Precision   time.Duration // the unit of timestamps, or AutoPrecision; zero is nanoseconds
 	Now         int64         // the time of lines that have none
 	SkipStrings bool          // count string fields as skipped, and not as refused
-	Scope       series.Scope
+	// StoresStrings, if set, is asked at each string field whether it is to be stored.
+	StoresStrings func() bool
+	Scope         series.Scope
 }
 
 // AutoPrecision takes each timestamp's unit from its size, as InfluxDB 3 does by default.
@@ -54,12 +57,14 @@ func ParsePrecision(text string) (time.Duration, error) {
 
 // Parser reads one body, in any number of chunks. Its zero value is ready for Reset, and reuse avoids allocation.
 type Parser struct {
-	builder     *batch.Builder
-	report      *batch.Report
-	scope       series.Scope
-	allowed     series.Names // on the device at hand
-	skipStrings bool
-	singly      bool // parseLine reads only one line
+	builder       *batch.Builder
+	report        *batch.Report
+	scope         series.Scope
+	allowed       series.Names // on the device at hand
+	skipStrings   bool
+	storesStrings func() bool
+	unescaped     []byte
+	singly        bool // parseLine reads only one line
 
 	line      int  // the number of the line at hand
 	continued bool // the line before ended in a backslash, among its labels
@@ -101,6 +106,7 @@ type badSeries struct{ error }
 // Reset starts a body whose points go to b, and whose refusals go to report.
 func (p *Parser) Reset(b *batch.Builder, report *batch.Report, opts Options) {
 	p.builder, p.report, p.scope, p.skipStrings = b, report, opts.Scope, opts.SkipStrings
+	p.storesStrings = opts.StoresStrings
 	p.line, p.skipping, p.continued = 1, false, false
 	p.devices.reset(opts.Database)
 	p.request = b.Filling()
@@ -232,6 +238,9 @@ func (p *Parser) parseLine(data []byte) (next, breaks int, err error) {
 					return 0, 0, errNeedMore
 				}
 			}
+			if err == nil && p.storesStrings != nil && p.storesStrings() {
+				reason = p.addString(name, data[at+1:closed-1])
+			}
 			at = closed
 		} else {
 			var v float64
@@ -330,6 +339,9 @@ func (p *Parser) commit(device batch.DeviceID, t int64) {
 				refusal.Message = fmt.Sprintf("a field key is not UTF-8, or is longer than %d bytes", series.MaxNameBytes)
 			} else {
 				refusal.Series = p.builder.Series(device, field.name).String()
+			}
+			if field.reason == batch.BadString {
+				refusal.Message = fmt.Sprintf("a string of %.300s is not UTF-8, or is longer than %d bytes", refusal.Series, spell.MaxBytes)
 			}
 			return refusal
 		})

@@ -5,6 +5,7 @@ import (
 
 	"github.com/shardline/shardline/internal/base/buffers"
 	"github.com/shardline/shardline/internal/model/series"
+	"github.com/shardline/shardline/internal/model/spell"
 )
 
 // DeviceID and NameID stand for a device and a series name in one Builder, until its Reset.
@@ -29,6 +30,7 @@ type Builder struct {
 	strips         []strip
 	t              []int64
 	v              []float64
+	strings        spell.Book
 
 	filling  uint64 // see Filling
 	splitter splitter
@@ -50,6 +52,7 @@ type strip struct {
 // Reset empties the Builder. Parts that it returned stay valid.
 func (b *Builder) Reset() {
 	b.filling = 0
+	b.strings = spell.Book{}
 	b.devices.reset()
 	b.names.reset()
 	b.rows, b.strips, b.t, b.v = b.rows[:0], b.strips[:0], b.t[:0], b.v[:0]
@@ -64,8 +67,8 @@ const BytesPerPoint = 32
 // Bytes estimates the memory that the Builder and its Parts will need for what was added.
 func (b *Builder) Bytes() int64 {
 	const perStrip, perRow, perText = 24, 24, 48
-	return int64(BytesPerPoint*len(b.t) + perStrip*len(b.strips) + perRow*len(b.rows) +
-		perText*(b.devices.len()+b.names.len()) + 2*(len(b.devices.text)+len(b.names.text)))
+	return 3*b.strings.Bytes() + int64(BytesPerPoint*len(b.t)+perStrip*len(b.strips)+perRow*len(b.rows)+
+		perText*(b.devices.len()+b.names.len())+2*(len(b.devices.text)+len(b.names.text)))
 }
 
 // Device returns the ID of a series.Device.

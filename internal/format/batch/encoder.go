@@ -8,6 +8,7 @@ import (
 
 	"github.com/shardline/shardline/internal/base/buffers"
 	"github.com/shardline/shardline/internal/format/packed"
+	"github.com/shardline/shardline/internal/model/spell"
 )
 
 // encoder writes one Part's Data.
@@ -18,6 +19,7 @@ type encoder struct {
 	first, last int64
 	names       []NameID
 	nameIndex   []uint32 // by NameID: its place in names
+	strings     spell.Book
 
 	// Those of the previous column.
 	device  []byte

@@ -25,6 +25,7 @@ func Divide(whole Part, homes cluster.Homes) (Halves, error) {
 	for r.Reset(whole.Data); r.Next(); {
 		b.AddTyped(series.Series{Name: string(r.Name), Device: string(r.Device)}, r.Type, r.T, r.V, 0)
 	}
+	b.strings.AddAll(r.Strings())
 	h := Halves{Parts: b.SplitBy(homes)}
 	for _, half := range h.Parts {
 		h.ordinals = append(h.ordinals, b.Indexes(half))

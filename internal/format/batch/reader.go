@@ -40,14 +40,15 @@ type Reader struct {
 	// SkipValues leaves V empty, for a caller that seldom needs AppendValues. Reset keeps it.
 	SkipValues bool
 
-	rest   []byte
-	points []byte // from the column's times on
-	times  []byte // the column's, encoded, if they are one block
-	values []byte // the column's, encoded
-	keptT  bool
-	plain  bool
-	names  []typedName
-	err    error
+	rest    []byte
+	points  []byte // from the column's times on
+	times   []byte // the column's, encoded, if they are one block
+	values  []byte // the column's, encoded
+	keptT   bool
+	plain   bool
+	names   []typedName
+	strings [][]byte
+	err     error
 }
 
 type typedName struct {
@@ -106,6 +107,10 @@ func (r *Reader) Reset(data []byte) {
 	for n := r.uvarint(); n > 0 && r.err == nil; n-- {
 		name := typedName{text: r.text()}
 		if got == typedVersion {
+			if s, ok := cutStringMark(name.text); ok {
+				r.strings = append(r.strings, s)
+				continue
+			}
 			name.text, name.as = series.CutMark(name.text)
 		}
 		r.names = append(r.names, name)

@@ -17,6 +17,7 @@ const (
 	NoRoom         Reason = "no_room"
 	Syntax         Reason = "syntax"
 	String         Reason = "string"
+	BadString      Reason = "bad_string"
 	NonFinite      Reason = "non_finite"
 	InexactInteger Reason = "inexact_integer"
 	BadSeries      Reason = "bad_series"

@@ -92,6 +92,7 @@ func (b *Builder) Latest(after int) int64 { return slices.Max(b.t[after:]) }
 
 // AddAll adds the points of another Builder, on the same lines.
 func (b *Builder) AddAll(other *Builder) {
+	b.strings.AddAll(other.strings.All())
 	var device DeviceID
 	for r, row := range other.rows {
 		if r == 0 || row.device != other.rows[r-1].device {

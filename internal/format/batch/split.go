@@ -100,6 +100,9 @@ func (b *Builder) encode(parts []Part, first uint32, partCount int) {
 				t, v, scratch = b.column(head)
 			}
 			e.column(device, i == 0, p.name, t, v)
+			if b.strings.Bytes() > 0 && series.IsText(b.NameText(p.name)) {
+				e.takeStrings(&b.strings, v)
+			}
 			if scratch {
 				e.copyTimes()
 			}
@@ -107,7 +110,7 @@ func (b *Builder) encode(parts []Part, first uint32, partCount int) {
 	}
 	for i := range encoders {
 		e := &encoders[i]
-		parts[i].Points, parts[i].First, parts[i].Last, parts[i].Data = e.points, e.first, e.last, e.finish(&b.names)
+		parts[i].Points, parts[i].First, parts[i].Last, parts[i].Data = e.points, e.first, e.last, e.addStrings(e.finish(&b.names))
 	}
 }
 

@@ -21,6 +21,9 @@ type Builder struct {
 
 	encoder encoder
 	huller  Huller
+
+	strings []string // with t, the points of the unfinished block of text
+	hasText bool
 }
 
 // level is one level of the pyramid being built. Its units wait here until the run's leaves are written.
@@ -60,7 +63,11 @@ func (b *Builder) Add(id uint32, t []int64, v []float64) {
 // Finish returns the file, which the caller then owns, and empties the Builder.
 func (b *Builder) Finish() []byte {
 	b.endRun()
-	label := le.AppendUint16([]byte(magic), Version)
+	version := uint16(Version)
+	if b.hasText {
+		version, b.hasText = textVersion, false
+	}
+	label := le.AppendUint16([]byte(magic), version)
 	label = appendUint40(appendUint40(label, len(b.ids)/idSize), len(b.data))
 	data := buffers.Grow(b.data, len(b.ids)+len(b.entries)+len(b.tiers)+vector.Overread)
 	data = append(append(append(append(data, b.ids...), b.entries...), b.tiers...), make([]byte, vector.Overread)...)
@@ -144,7 +151,10 @@ func (b *Builder) endRun() {
 	if b.run.n == 0 {
 		return
 	}
-	top := LevelsFor(b.run.n)
+	top := b.run.Levels()
+	if len(b.strings) > 0 {
+		b.endBlock()
+	}
 	if len(b.t) > 0 {
 		b.endLeaf(top > 0)
 	}
@@ -183,6 +193,9 @@ func (b *Builder) addEntry(table int) {
 	var flags byte
 	if b.run.even {
 		flags = flagEven
+	}
+	if b.run.text {
+		flags, b.hasText = flags|flagText, true
 	}
 	if b.run.HasTier() {
 		flags, b.tiers = flags|flagTier, b.run.tier.append(b.tiers, b.run.id)

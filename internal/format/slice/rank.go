@@ -97,6 +97,9 @@ func (r *Reader) Rank(t int64) (int, error) {
 	if first, held := r.lastTimes(); spans(held, t) {
 		return first + Search(held, t), nil
 	}
+	if r.run.text {
+		return r.rankInBlocks(t)
+	}
 	if r.run.HasTier() {
 		return r.rankByGuide(t)
 	}

@@ -35,6 +35,8 @@ type Reader struct {
 	timesKey   int             // one more than their leaf
 	guide      guideCache
 	sieve      *sieveCache
+	block      *textBlock
+	blockKey   int // one more than its index
 }
 
 type pageCache struct {
@@ -48,7 +50,8 @@ type pageCache struct {
 
 // Reset points the Reader at a run, and forgets all that it decoded.
 func (r *Reader) Reset(run *Run) {
-	r.run, r.top, r.step = *run, LevelsFor(run.n), max(run.Step(), 1)
+	r.run, r.top, r.step = *run, run.Levels(), max(run.Step(), 1)
+	r.blockKey = 0
 	r.leafKeys, r.lastRanked, r.streamed, r.later = [leafSlots]int{}, -1, -2, nil
 	r.guide.keys, r.timesKey = [guideSlots]uint{}, 0
 	if r.sieve != nil {
@@ -81,6 +84,8 @@ func (r *Reader) entry(u unitID) int {
 // locate returns the offsets of count units from u on. Nothing vouches for them yet.
 func (r *Reader) locate(u unitID, count int) (from, to int, err error) {
 	switch {
+	case r.run.text: // its leaves are not in the file
+		return 0, 0, nil
 	case u.level == 0 && r.run.HasTier():
 		return r.locateLeaves(u.index, u.index+count)
 	case u.sums && u.level == 1 && u.index < r.run.tier.headPages:
@@ -100,6 +105,10 @@ var noUnit [2 * vector.Overread]byte
 // open sets c to a unit, or to nothing if the unit is out of bounds or unreadable.
 func (r *Reader) open(c *cursor, u unitID) {
 	c.b = noUnit[:]
+	if r.run.text {
+		r.openText(c, u)
+		return
+	}
 	from, to, err := r.locate(u, 1)
 	r.err = err
 	if from+crcSize >= to || to > min(r.run.table, from+maxUnitSize) {
@@ -150,6 +159,9 @@ func (r *Reader) PrefetchLater(index int) {
 
 // toPrefetch returns some bytes of the file, which are the unit's unless it is damaged, or none if it is not in memory.
 func (r *Reader) toPrefetch(u unitID) []byte {
+	if r.run.text {
+		return nil
+	}
 	var from, to int
 	if t := &r.run.tier; r.run.HasTier() && (u.level == 0 || u.sums && u.level == 1 && u.index < t.headPages) {
 		if r.guide.held(u.index) == nil || u.level > 0 {
@@ -266,6 +278,9 @@ func (r *Reader) AppendPoints(t []int64, v []float64, i, j int) ([]int64, []floa
 
 // Read fills v with the values from point i on, and t with their times unless it is nil.
 func (r *Reader) Read(t []int64, v []float64, i int) error {
+	if r.run.text {
+		return r.readText(t, v, i)
+	}
 	var whole leafStream
 	var c cursor
 	if first, end := (i+LeafLen-1)/LeafLen, (i+len(v))/LeafLen; first < end {

@@ -65,7 +65,7 @@ type Run struct {
 	n           int
 	first, last int64
 	id          uint32
-	even        bool
+	even, text  bool
 	tier        tier
 }
 
@@ -90,6 +90,9 @@ func (r *Run) Step() uint64 {
 }
 
 func (r *Run) units() int {
+	if r.text {
+		return 2 * r.blocks()
+	}
 	units := unitsAt(0, r.n)
 	for level := LevelsFor(r.n); level > 0; level-- {
 		units += 2 * unitsAt(level, r.n)

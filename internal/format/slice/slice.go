@@ -21,6 +21,8 @@ const (
 	magic = "SHSL"
 	// Version is the format that is written. Version 1 is only read. It has no tiers, and a header in place of the footer.
 	Version = 2
+	// textVersion is that of a file with a run of text, and is otherwise the same.
+	textVersion = 3
 
 	headerSize = 20 // magic, version, run count, directory offset, checksum
 	footerSize = 24 // the same with a count of tiers
@@ -34,6 +36,7 @@ const (
 
 	flagEven = 1 // the run's times are evenly spaced
 	flagTier = 2 // the run has a record of its tier
+	flagText = 4 // the run is of text
 )
 
 var le = binary.LittleEndian
@@ -83,8 +86,8 @@ func open(f *File) (*File, error) {
 		return nil, err
 	}
 	f.version, f.runs, f.directory = int(le.Uint16(label[4:])), uint40(label[6:]), uint40(label[11:])
-	if f.version > Version || (f.version > 1) != (len(label) == footerSize) {
-		return nil, fmt.Errorf("slice file has format version %d, and this program reads up to version %d", f.version, Version)
+	if f.version > textVersion || (f.version > 1) != (len(label) == footerSize) {
+		return nil, fmt.Errorf("slice file has format version %d, and this program reads up to version %d", f.version, textVersion)
 	}
 	if f.version > 1 {
 		f.tiers = int(le.Uint32(label[16:]))
@@ -201,6 +204,7 @@ func (f *File) entry(k int) (Run, error) {
 		first: int64(le.Uint64(b[10:])),
 		last:  int64(le.Uint64(b[18:])),
 		even:  b[26]&flagEven != 0,
+		text:  b[26]&flagText != 0,
 	}
 	if !checksumOK(b, r.id) || r.n == 0 || r.first > r.last || uint64(r.last-r.first) < uint64(r.n-1) ||
 		r.table+(r.units()+1)*offsetSize > f.directory {
@@ -212,7 +216,7 @@ func (f *File) entry(k int) (Run, error) {
 	} else if k > 0 {
 		r.from = max(0, r.table-usualPointSize*r.n)
 		if b := f.peek(at-entrySize, at); len(b) == entrySize { // it begins where the run before it ends
-			before := Run{table: uint40(b), n: uint40(b[offsetSize:])}
+			before := Run{table: uint40(b), n: uint40(b[offsetSize:]), text: b[26]&flagText != 0}
 			r.from = min(before.table+(before.units()+1)*offsetSize, r.table)
 		}
 	}

@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"github.com/shardline/shardline/internal/model/series"
+	"github.com/shardline/shardline/internal/model/spell"
 )
 
 // Function is something to know about the points of a window.
@@ -254,10 +255,14 @@ type Aggregates struct {
 	Snapshot   string
 	Start, End int64
 	Functions  Functions
-	Binned     bool  // T has the numbers of bins
-	Rows       []Row // sorted by series.Compare
+	Binned     bool        // T has the numbers of bins
+	Rows       []Row       // sorted by series.Compare
+	Strings    *spell.Book // of the values of the rows of text
 	Table
 	Cost Cost
 	// Release must be called once the answer is sent. It frees its budget.
 	Release func()
 }
+
+// SuitText reports whether a series of text has them all.
+func (s Functions) SuitText() bool { return s&^SetOf(Count, First, Last) == 0 }

@@ -50,10 +50,12 @@ type Scope struct {
 	Start, End int64           // half-open, in Unix nanoseconds
 	Snapshot   string          // a token, or "" for a fresh snapshot
 	Timeout    time.Duration
-	Reduce     Reduction // of the selectors' matches, in a listing only
-	Client     string    // groups requests for fair queueing
-	After      *Place    // of an export: the last point of one that broke off
-	Types      bool      // an export ends each name with its series.Type.Mark
+	Reduce     Reduction    // of the selectors' matches, in a listing only
+	Client     string       // groups requests for fair queueing
+	After      *Place       // of an export: the last point of one that broke off
+	Types      bool         // an export ends each name with its series.Type.Mark
+	Kinds      series.Kinds // of the stored series
+	Text       TextSink     // of an export that may have some
 }
 
 // Place is one point's in an export.
@@ -139,6 +141,7 @@ type Line struct {
 	Key    uint64 // names the series in Held, for as long as the cluster has it; zero if the line is empty
 	Packed []byte // if not nil, the points in the compact encoding, in place of T and V
 	Patch  *Patch
+	Text   []string // in place of V, in a row of text from a stream
 }
 
 // Len returns how many points the line carries.
@@ -176,4 +179,12 @@ type Answer struct {
 	OnCore func(step func())
 	// Release must be called once the answer is sent. It frees its budget and its buffers.
 	Release func()
+}
+
+// TextSink takes the text of an export.
+type TextSink interface {
+	// Expect is told, before the export begins, whether it has any, and whether it has integers.
+	Expect(text, integers bool)
+	// Emit takes some points, in their turn among those of numbers.
+	Emit(s series.Series, t []int64, all []string) error
 }

@@ -3,6 +3,7 @@ package chart
 import (
 	"github.com/shardline/shardline/internal/model/formula"
 	"github.com/shardline/shardline/internal/model/series"
+	"github.com/shardline/shardline/internal/model/spell"
 )
 
 // MaxInputs bounds those of one derived series.
@@ -63,6 +64,7 @@ type States struct {
 	// A span is [From, To). If the answer is Windowed, From is a window's start, and To how long V held in it.
 	From, To []int64
 	V        []float64
+	Strings  *spell.Book // of the values of the rows of text
 	Cost     Cost
 	// Release must be called once the answer is sent. It frees its budget.
 	Release func()

@@ -14,7 +14,7 @@ func Fields(text string, names []string) (string, error) {
 	all, err := parseMatchers(text)
 	var terms, patterns []string
 	for _, name := range names {
-		patterns = append(patterns, regexp.QuoteMeta(name))
+		patterns = append(patterns, regexp.QuoteMeta(series.Field(name)))
 	}
 	if len(names) > 0 {
 		terms = append(terms, series.NameLabel+"=~"+series.Quote(strings.Join(patterns, "|")))

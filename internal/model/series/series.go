@@ -77,7 +77,7 @@ func Value(d Device, name string) string {
 // ValueOf is Value, but also knows NameLabel.
 func (s Series) ValueOf(label string) string {
 	if label == NameLabel {
-		return s.Name
+		return Field(s.Name)
 	}
 	return Value(s.Device, label)
 }
@@ -85,7 +85,7 @@ func (s Series) ValueOf(label string) string {
 // String returns the selector that spells out the series, such as power{turbine="T7"}.
 func (s Series) String() string {
 	var terms []string
-	name := s.Name
+	name := Field(s.Name)
 	if !isBareName(name) {
 		terms, name = append(terms, Quote(name)), ""
 	}
@@ -127,9 +127,12 @@ func isWord(text, marks string) bool {
 	return text != ""
 }
 
-// Compare orders series by name, and then label by label.
+// Compare orders series by name, and then label by label. A field's text follows its numbers.
 func Compare(a, b Series) int {
 	if c := strings.Compare(a.Name, b.Name); c != 0 {
+		if IsText(a.Name) || IsText(b.Name) {
+			return cmp.Or(Compare(a.Numbers(), b.Numbers()), c)
+		}
 		return c
 	}
 	i, shorter := 0, min(len(a.Device), len(b.Device))

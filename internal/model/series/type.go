@@ -1,5 +1,7 @@
 package series
 
+import "strings"
+
 // Type is how a series' values were written. Integers are stored as floats, and one series may get both. It is an
 // Integer only while it has got no other.
 type Type uint8
@@ -18,7 +20,7 @@ func (t Type) String() string {
 	return "float"
 }
 
-// integerMark is a byte that UTF-8 never holds. journal/series-types.md keeps 0xfa for text.
+// integerMark is a byte that UTF-8 never holds.
 const integerMark = "\xf9"
 
 // Mark returns what follows a name to state its type, in a write batch or a listing.
@@ -36,3 +38,31 @@ func CutMark[Text string | []byte](marked Text) (name Text, t Type) {
 	}
 	return marked, Float
 }
+
+// TextMark ends the name of a series of text, everywhere but in front of users. So a field's text and its numbers are two series.
+const TextMark = "\xfa"
+
+// IsText reports whether a name has the TextMark.
+func IsText[Text string | []byte](name Text) bool {
+	return len(name) > 0 && name[len(name)-1] == TextMark[0]
+}
+
+// Field returns a name as users know it.
+func Field(name string) string { return strings.TrimSuffix(name, TextMark) }
+
+// Text returns the series of the same field's text.
+func (s Series) Text() Series { return Series{Field(s.Name) + TextMark, s.Device} }
+
+// Numbers returns that of its numbers.
+func (s Series) Numbers() Series { return Series{Field(s.Name), s.Device} }
+
+// Kinds says which of a field's two series a selector, or a name without the TextMark, stands for.
+type Kinds uint8
+
+// The choices.
+const (
+	OnlyNumbers Kinds = iota
+	OnlyText
+	NumbersElseText // text only of a field that has no numbers
+	NumbersAndText
+)

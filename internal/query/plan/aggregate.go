@@ -248,7 +248,7 @@ func (a *aggregation) columns(members []reduced) (f frame, err error) {
 	for i, p := range all {
 		in, absent := &a.List.Inputs[i], math.NaN()
 		if in.hasOwnType() || a.fields[in.Name] {
-			absent = whole(a.Fill.Number, in.Whole)
+			absent = whole(a.Fill.of(in).Number, in.Whole)
 		}
 		c := Cells{V: p.at(t, a.Descending, absent)}
 		if a.Fill.Option == FillPrevious && len(p.t) < len(t) { // the rows that only other inputs have
@@ -358,7 +358,7 @@ func (a *aggregation) rows(p points, in *Input) (points, error) {
 			slices.Reverse(t)
 		}
 		filled := points{t, p.at(t, a.Descending, math.NaN())}
-		a.Fill.apply(filled.v, in.Counts(), in.WholeWindows)
+		a.Fill.of(in).apply(filled.v, in.Counts(), in.WholeWindows)
 		start, _ = a.windows.Of(start)
 		p = filled.from(start, p, a.Descending)
 	}

@@ -121,3 +121,11 @@ func whole(v float64, integer bool) float64 {
 	}
 	return v
 }
+
+// of returns the filling of an input. Text takes no number, and has nothing between two values.
+func (f Filling) of(in *Input) Filling {
+	if in.GivesText() && (f.Option == FillNumber || f.Option == FillLinear) {
+		return Filling{FillNull, math.NaN()}
+	}
+	return f
+}

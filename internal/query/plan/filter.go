@@ -69,7 +69,7 @@ func Nanos(t time.Time) int64 { return int64(t.Sub(time.Unix(0, 0))) } // Sub sa
 func OneOf(names []string) Filter {
 	quoted := slices.Clone(names)
 	for i, name := range names {
-		quoted[i] = regexp.QuoteMeta(name)
+		quoted[i] = regexp.QuoteMeta(series.Field(name))
 	}
 	return Match(series.NameLabel, "=~", strings.Join(quoted, "|"))
 }

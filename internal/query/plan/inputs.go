@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"github.com/shardline/shardline/internal/model/formula"
+	"github.com/shardline/shardline/internal/model/series"
 	"github.com/shardline/shardline/internal/sampling/fold"
 )
 
@@ -96,3 +97,14 @@ func evaluate(f formula.Formula, inputs []Cells, rows int) Cells {
 }
 
 func nulls(n int) []float64 { return slices.Repeat([]float64{math.NaN()}, n) }
+
+// GivesText reports whether its values are those of a field's text.
+func (in *Input) GivesText() bool {
+	return series.IsText(in.Name) && !in.Counts() && len(in.Stages) == 0
+}
+
+// GivesText reports whether those of a formula are.
+func (l *Outputs) GivesText(column int) bool {
+	f := l.Formulas[column]
+	return len(f) == 1 && l.Inputs[int(f[0].Number)].GivesText()
+}

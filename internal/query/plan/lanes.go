@@ -21,9 +21,14 @@ func (tb *Table) series(descending bool, mark string) (all []fold.Series, tangle
 		text   string
 		number int
 	}
-	names := tb.Columns[1:]
+	names := slices.Clone(tb.Columns[1:])
+	for i, c := range tb.Cells {
+		if c.Strings != nil {
+			names[i] += series.TextMark
+		}
+	}
 	if mark != "" {
-		names = append(slices.Clone(names), mark)
+		names = append(names, mark)
 	}
 	first, used := map[lane]int{}, map[string]int{} // the place of each lane in all, and how many rows a text has had at this time
 	for k, before := 0, int64(0); k < len(tb.T); k++ {

@@ -37,7 +37,8 @@ func (s *Session) selectRaw(ctx context.Context, q *Statement) ([]Table, error) 
 		return nil, nil
 	}
 	read := s.rawLines
-	if q.Paging.Limit == 1 && q.Paging.Offset == 0 || q.outer != nil || q.Sel.Over != nil || len(q.Sel.Where.Formula) > 0 {
+	if q.Paging.Limit == 1 && q.Paging.Offset == 0 || q.outer != nil || q.Sel.Over != nil || len(q.Sel.Where.Formula) > 0 ||
+		slices.ContainsFunc(names, series.IsText[string]) {
 		read = s.foldedLines
 	}
 	lines, err := read(ctx, q, names)

@@ -113,6 +113,11 @@ func (all groups[M]) tables(q *Statement, frameOf func([]M) (frame, error)) ([]T
 			tb.Tags[tag] = g.key[1+i]
 		}
 		tb.T, tb.Cells = t, q.List.evaluate(inputs, len(t))
+		for i := range tb.Cells {
+			if q.List.GivesText(i) {
+				tb.Cells[i].Strings = &q.session.store.strings
+			}
+		}
 		if q.outer != nil {
 			tb.devices, tb.origins = rows.devices, rows.origins
 		}

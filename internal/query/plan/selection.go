@@ -33,7 +33,9 @@ func (s *Session) FieldsAmong(ctx context.Context, sel Selection, names []string
 	sel.Labels = sel.Sources.And(OneOf(names))
 	found, err := s.List(ctx, sel, chart.Reduction{Others: chart.DropOthers})
 	for _, one := range found {
-		fields = append(fields, one.Name)
+		if slices.Contains(names, one.Name) {
+			fields = append(fields, one.Name)
+		}
 	}
 	return fields, err
 }
@@ -86,7 +88,7 @@ func (s *Session) List(ctx context.Context, sel Selection, reduce chart.Reductio
 	if sel.Over != nil {
 		return sel.Over.list(ctx, scope, reduce)
 	}
-	scope.Reduce = reduce
+	scope.Reduce, scope.Kinds = reduce, series.NumbersAndText
 	found, err := s.store.names(ctx, scope, MaxListed+1)
 	if len(found) > MaxListed {
 		return nil, refuse("over %d rows match: narrow the statement with FROM or WHERE", MaxListed)

@@ -4,8 +4,10 @@ import (
 	"context"
 	"slices"
 
+	"github.com/shardline/shardline/internal/format/manifest"
 	"github.com/shardline/shardline/internal/model/chart"
 	"github.com/shardline/shardline/internal/model/series"
+	"github.com/shardline/shardline/internal/model/spell"
 	"github.com/shardline/shardline/internal/sampling/fold"
 )
 
@@ -26,6 +28,7 @@ type reader struct {
 	snapshot string
 	release  func() // of the latest answer
 	outage   outage
+	strings  spell.Book // of all its answers
 }
 
 func (r *reader) giveBack() {
@@ -69,7 +72,10 @@ func (r *reader) fold(ctx context.Context, req *fold.Request) ([]fold.Row, error
 		return nil, r.outage.absorb(err, &req.Scope)
 	}
 	r.snapshot, r.release = answer.Snapshot, answer.Release
-	return answer.Rows, nil
+	if answer.Strings != nil {
+		r.strings.AddAll(answer.Strings.All())
+	}
+	return answer.Rows, manifest.CheckWanted(&r.strings)
 }
 
 func (r *reader) names(ctx context.Context, scope *chart.Scope, limit int) ([]series.Series, error) {
@@ -87,13 +93,18 @@ func (r *reader) names(ctx context.Context, scope *chart.Scope, limit int) ([]se
 // fold reduces some fields of a selection, in the store or in its subquery's rows.
 func (s *Session) fold(ctx context.Context, sel Selection, names []string, spec fold.Spec) ([]fold.Row, error) {
 	spec.Where, spec.Operands = sel.Where.Formula, sel.Where.Operands
-	if len(spec.Operands) > 0 {
+	all := append(sel.Where.Fields(), names...)
+	hasText := slices.ContainsFunc(all, series.IsText[string])
+	if len(spec.Operands) > 0 || hasText {
 		spec.Fields = names
 	}
-	sel.Labels = sel.Labels.And(OneOf(append(sel.Where.Fields(), names...)))
+	sel.Labels = sel.Labels.And(OneOf(all))
 	scope, err := s.scope(sel)
 	if scope == nil {
 		return nil, err
+	}
+	if hasText {
+		scope.Kinds = series.NumbersAndText
 	}
 	if sel.Over == nil {
 		return s.store.fold(ctx, &fold.Request{Scope: *scope, Spec: spec})
@@ -102,6 +113,7 @@ func (s *Session) fold(ctx context.Context, sel Selection, names []string, spec 
 	if err != nil {
 		return nil, err
 	}
+	found = slices.DeleteFunc(found, func(one fold.Series) bool { return !slices.Contains(all, one.Name) })
 	if sel.Over.tangled && slices.ContainsFunc(spec.Reducers, func(r fold.Reducer) bool { return r.Op == fold.Integral }) {
 		return nil, refuse("integral() goes along one line, and the subquery has several rows at one time: add GROUP BY * to the subquery")
 	}
@@ -110,7 +122,7 @@ func (s *Session) fold(ctx context.Context, sel Selection, names []string, spec 
 		return nil, refuse("%v", err)
 	}
 	if folding.Carries() {
-		return nil, refuse("previous() takes a stored field: move the condition into the subquery")
+		return nil, refuse("previous() takes a stored field, as does a comparison with text: move the condition into the subquery")
 	}
 	for _, one := range found {
 		_, work := folding.Stretch(one.T[0], one.T[len(one.T)-1], int64(len(one.T)))

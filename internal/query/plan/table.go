@@ -1,9 +1,11 @@
 package plan
 
 import (
+	"math"
 	"time"
 
 	"github.com/shardline/shardline/internal/model/series"
+	"github.com/shardline/shardline/internal/model/spell"
 )
 
 // Table is what InfluxDB calls a series. It holds rows, or else points.
@@ -23,6 +25,16 @@ type Table struct {
 
 // Cells is a column of numbers or of tags. NaN and "" stand for null.
 type Cells struct {
-	V    []float64
-	Text []string
+	V       []float64
+	Text    []string
+	Strings *spell.Book // if not nil, V has the codes of a field's text
+}
+
+// String returns a cell of a column that has Strings, unless it is null.
+func (c *Cells) String(row int) (s string, ok bool) {
+	if code := c.V[row]; !math.IsNaN(code - code) {
+		s, err := c.Strings.String(code)
+		return s, err == nil
+	}
+	return "", false
 }

@@ -26,13 +26,16 @@ type Item struct {
 	selectors []string
 	exact     []series.Series
 	fields    []string
+	kinds     series.Kinds
 }
 
 // origin says where an input's points come from. If it is zero, they are the line's own.
 type origin struct {
 	field string            // of the line's device
-	with  string            // a selector of one series
+	with  string            // a selector of one series, and then series.TextMark if that is of text
 	test  selector.Selector // or it is 1 for ever if this matches the line, and otherwise 0
+
+	text *derive.TextTest // of an input of text
 }
 
 // OfDerived returns the item of a derived series.
@@ -40,13 +43,14 @@ func OfDerived(d *chart.Derived) *Item {
 	it := &Item{Program: derive.Program{Expr: d.Expr, Where: d.Where}, derived: d}
 	for _, in := range d.Inputs {
 		it.addInput(origin{field: in.Field, with: in.Selector}, derive.Input{Hold: d.Hold})
+		it.testLastInput(in.Text)
 	}
 	return it
 }
 
 // OfStored returns the item of a scope's stored series, with their points for which a fold's condition holds.
 func OfStored(scope *chart.Scope, spec *fold.Spec) *Item {
-	it := &Item{selectors: scope.Selectors, exact: scope.Exact, fields: spec.Fields}
+	it := &Item{selectors: scope.Selectors, exact: scope.Exact, fields: spec.Fields, kinds: scope.Kinds}
 	for _, o := range spec.Operands {
 		from, in := origin{field: o.Field}, derive.Input{Optional: true}
 		if o.Field == "" {
@@ -55,6 +59,7 @@ func OfStored(scope *chart.Scope, spec *fold.Spec) *Item {
 			in.Hold = 1
 		}
 		it.addInput(from, in)
+		it.testLastInput(o.Text)
 	}
 	it.Where, it.Expr = spec.Where, it.addInput(origin{}, derive.Input{})
 	return it
@@ -155,7 +160,7 @@ func Matcher(selectors []string, exact []series.Series) func(series.Series) bool
 	}
 }
 
-// Lines returns those that the item has among some stored series, or on their devices. with has the series of With.
+// Lines returns those that the item has among some sorted stored series, or on their devices. with has the series of With.
 func (it *Item) Lines(stored []series.Series, with map[string]series.Series) (lines []*Line) {
 	matches, seen := Matcher(it.selectors, it.exact), map[series.Series]bool{}
 	if it.derived != nil {
@@ -165,7 +170,7 @@ func (it *Item) Lines(stored []series.Series, with map[string]series.Series) (li
 		if it.derived != nil {
 			s.Name = it.derived.Name
 		}
-		if !seen[s] && (len(it.fields) == 0 || slices.Contains(it.fields, s.Name)) && matches(s) {
+		if !seen[s] && (len(it.fields) == 0 || slices.Contains(it.fields, s.Name)) && matches(s) && it.takesKind(s, stored) {
 			lines, seen[s] = append(lines, it.line(s, with)), true
 		}
 	}

@@ -53,6 +53,9 @@ func (l *Lasts) Carried(all Sources, line *Line, t int64, every bool) []derive.C
 		case it.NeedsCarry(i):
 			whole = l.before(&carried[i], all[name], t, it.Inputs[i].Hold) && whole
 		}
+		if test := line.Item.origins[i].text; test != nil && carried[i].Has {
+			carried[i].V = test.Of(carried[i].V)
+		}
 	}
 	if !whole {
 		return nil

@@ -23,7 +23,11 @@ func NewRequest(head *wire.ScanRequest) *Request {
 func (r *Request) Add(task wire.ScanTask, s *Span) {
 	item := s.Line.Item
 	task.First, task.Last, task.Feeds = s.First, s.Last, make([]wire.ScanFeed, len(s.sources))
-	task.Program = mention(&r.Programs, r.programs, item, func() wire.ScanProgram { return wire.ScanProgramOf(&item.Program) })
+	task.Program = mention(&r.Programs, r.programs, item, func() wire.ScanProgram {
+		program := wire.ScanProgramOf(&item.Program)
+		program.Tests = item.wireTests()
+		return program
+	})
 	for i, sources := range s.sources {
 		if s.Carried != nil {
 			task.Feeds[i].Carry = wire.ScanCarryOf(s.Carried[i])

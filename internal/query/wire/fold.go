@@ -33,6 +33,7 @@ type FoldRequest struct {
 	// Timeout and KeepSealed are as in a ResolveRequest.
 	Timeout    time.Duration
 	KeepSealed bool
+	Kinds      uint8 // a series.Kinds
 }
 
 // FoldSpec is a fold.Spec.

@@ -335,8 +335,8 @@ func (z *FoldAsk) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *FoldRequest) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 11
-	o = append(o, 0x9b)
+	// array header, size 12
+	o = append(o, 0x9c)
 	o, err = z.Ticket.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Ticket")
@@ -373,6 +373,7 @@ func (z *FoldRequest) MarshalMsg(b []byte) (o []byte, err error) {
 	}
 	o = msgp.AppendDuration(o, z.Timeout)
 	o = msgp.AppendBool(o, z.KeepSealed)
+	o = msgp.AppendUint8(o, z.Kinds)
 	return
 }
 
@@ -512,6 +513,14 @@ func (z *FoldRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.Kinds, bts, err = msgp.ReadUint8Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Kinds")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -538,7 +547,7 @@ func (z *FoldRequest) Msgsize() (s int) {
 	for za0003 := range z.Batches {
 		s += z.Batches[za0003].Msgsize()
 	}
-	s += msgp.DurationSize + msgp.BoolSize
+	s += msgp.DurationSize + msgp.BoolSize + msgp.Uint8Size
 	return
 }
 

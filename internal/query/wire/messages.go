@@ -92,6 +92,9 @@ type ResolveRequest struct {
 	// Timeout, if not zero, is the query's. Selectors that cannot be matched within it are refused.
 	Timeout time.Duration
 	Scan    *ScanAsk
+	Kinds   uint8 // a series.Kinds
+	// Strings, if not nil, asks for GroupPlan.Strings in place of plans. It needs cluster.Release6.
+	Strings *manifest.Wanted
 }
 
 type Reduction struct {
@@ -129,6 +132,7 @@ type GroupPlan struct {
 	// Late counts the unsealed points that do not travel, and lie in runs that some replica would have to fetch.
 	Late       int64
 	KeptSealed bool // that of the home.Reading
+	Strings    []string
 }
 
 // Bill is what some series are charged.

@@ -3,6 +3,7 @@
 package wire
 
 import (
+	"github.com/shardline/shardline/internal/format/manifest"
 	"github.com/shardline/shardline/internal/model/cluster"
 	"github.com/shardline/shardline/internal/model/series"
 	"github.com/tinylib/msgp/msgp"
@@ -649,8 +650,8 @@ func (z *GroupAt) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *GroupPlan) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 8
-	o = append(o, 0x98)
+	// array header, size 9
+	o = append(o, 0x99)
 	o = msgp.AppendUint64(o, z.Layout)
 	o, err = z.Bill.MarshalMsg(o)
 	if err != nil {
@@ -684,6 +685,10 @@ func (z *GroupPlan) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.AppendBytes(o, z.Packed)
 	o = msgp.AppendInt64(o, z.Late)
 	o = msgp.AppendBool(o, z.KeptSealed)
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Strings)))
+	for za0004 := range z.Strings {
+		o = msgp.AppendString(o, z.Strings[za0004])
+	}
 	return
 }
 
@@ -799,6 +804,27 @@ func (z *GroupPlan) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		var zb0005 uint32
+		zb0005, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Strings")
+			return
+		}
+		if cap(z.Strings) >= int(zb0005) {
+			z.Strings = (z.Strings)[:zb0005]
+		} else {
+			z.Strings = make([]string, zb0005)
+		}
+		for za0004 := range z.Strings {
+			z.Strings[za0004], bts, err = msgp.ReadStringBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Strings", za0004)
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -825,7 +851,10 @@ func (z *GroupPlan) Msgsize() (s int) {
 	for za0003 := range z.Names {
 		s += z.Names[za0003].Msgsize()
 	}
-	s += msgp.BytesPrefixSize + len(z.Packed) + msgp.Int64Size + msgp.BoolSize
+	s += msgp.BytesPrefixSize + len(z.Packed) + msgp.Int64Size + msgp.BoolSize + msgp.ArrayHeaderSize
+	for za0004 := range z.Strings {
+		s += msgp.StringPrefixSize + len(z.Strings[za0004])
+	}
 	return
 }
 
@@ -1254,8 +1283,8 @@ func (z *Reduction) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *ResolveRequest) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 13
-	o = append(o, 0x9d)
+	// array header, size 15
+	o = append(o, 0x9f)
 	// array header, size 3
 	o = append(o, 0x93)
 	o = msgp.AppendString(o, z.Ticket.Client)
@@ -1300,6 +1329,16 @@ func (z *ResolveRequest) MarshalMsg(b []byte) (o []byte, err error) {
 		o, err = z.Scan.MarshalMsg(o)
 		if err != nil {
 			err = msgp.WrapError(err, "Scan")
+			return
+		}
+	}
+	o = msgp.AppendUint8(o, z.Kinds)
+	if z.Strings == nil {
+		o = msgp.AppendNil(o)
+	} else {
+		o, err = z.Strings.MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Strings")
 			return
 		}
 	}
@@ -1490,6 +1529,33 @@ func (z *ResolveRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.Kinds, bts, err = msgp.ReadUint8Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Kinds")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		if msgp.IsNil(bts) {
+			bts, err = msgp.ReadNilBytes(bts)
+			if err != nil {
+				return
+			}
+			z.Strings = nil
+		} else {
+			if z.Strings == nil {
+				z.Strings = new(manifest.Wanted)
+			}
+			bts, err = z.Strings.UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Strings")
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -1517,6 +1583,12 @@ func (z *ResolveRequest) Msgsize() (s int) {
 		s += msgp.NilSize
 	} else {
 		s += z.Scan.Msgsize()
+	}
+	s += msgp.Uint8Size
+	if z.Strings == nil {
+		s += msgp.NilSize
+	} else {
+		s += z.Strings.Msgsize()
 	}
 	return
 }

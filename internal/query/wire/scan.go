@@ -8,7 +8,7 @@ import (
 
 //go:generate go tool msgp -file scan.go -o scan_gen.go -io=false -tests=false -unexported
 
-//msgp:vartuple ScanAsk ScanRequest ScanProgram scanInput ScanSource ScanTask ScanFeed ScanCarry Scanned
+//msgp:vartuple ScanAsk ScanRequest ScanProgram ScanTest scanInput ScanSource ScanTask ScanFeed ScanCarry Scanned
 
 // ScanMethod takes a ScanRequest, and has a Scanned for each task. Nodes have it from cluster.Release6 on.
 const ScanMethod = "query.Scan"
@@ -53,6 +53,14 @@ type ScanProgram struct {
 	Expr, Where, Beside []foldTerm
 	Holds               bool
 	Hold                int64
+	Tests               []ScanTest
+}
+
+// ScanTest makes an input of text 1 where it has one of some codes, or a short string that matches a pattern, and otherwise 0.
+type ScanTest struct {
+	Input   int
+	Codes   []float64 // sorted
+	Pattern *string
 }
 
 type scanInput struct {

@@ -1,6 +1,8 @@
 package wire
 
 import (
+	"regexp"
+
 	"github.com/shardline/shardline/internal/model/chart"
 	"github.com/shardline/shardline/internal/model/formula"
 	"github.com/shardline/shardline/internal/sampling/derive"
@@ -86,4 +88,16 @@ func (e *StretchEnds) Fold() fold.Ends {
 // TooManyStates refuses a request whose states have turned out to pass their allowance.
 func TooManyStates(allowance int64) error {
 	return OverBudget(chart.BudgetBytes+allowance, "the series have over %d states in all; a min_length, a shorter range or fewer series would fit", allowance/StateBytes)
+}
+
+// TextTests compiles the program's Tests, by input.
+func (p *ScanProgram) TextTests() (byInput map[int]*derive.TextTest, err error) {
+	byInput = map[int]*derive.TextTest{}
+	for _, one := range p.Tests {
+		test := &derive.TextTest{Codes: one.Codes}
+		if byInput[one.Input] = test; one.Pattern != nil && err == nil {
+			test.Pattern, err = regexp.Compile(*one.Pattern)
+		}
+	}
+	return byInput, err
 }

@@ -284,8 +284,8 @@ func (z ScanOp) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *ScanProgram) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 6
-	o = append(o, 0x96)
+	// array header, size 7
+	o = append(o, 0x97)
 	o = msgp.AppendArrayHeader(o, uint32(len(z.Inputs)))
 	for za0001 := range z.Inputs {
 		// array header, size 2
@@ -319,6 +319,14 @@ func (z *ScanProgram) MarshalMsg(b []byte) (o []byte, err error) {
 	}
 	o = msgp.AppendBool(o, z.Holds)
 	o = msgp.AppendInt64(o, z.Hold)
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Tests)))
+	for za0005 := range z.Tests {
+		o, err = z.Tests[za0005].MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Tests", za0005)
+			return
+		}
+	}
 	return
 }
 
@@ -457,6 +465,27 @@ func (z *ScanProgram) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		var zb0007 uint32
+		zb0007, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Tests")
+			return
+		}
+		if cap(z.Tests) >= int(zb0007) {
+			z.Tests = (z.Tests)[:zb0007]
+		} else {
+			z.Tests = make([]ScanTest, zb0007)
+		}
+		for za0005 := range z.Tests {
+			bts, err = z.Tests[za0005].UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Tests", za0005)
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -483,7 +512,10 @@ func (z *ScanProgram) Msgsize() (s int) {
 	for za0004 := range z.Beside {
 		s += z.Beside[za0004].Msgsize()
 	}
-	s += msgp.BoolSize + msgp.Int64Size
+	s += msgp.BoolSize + msgp.Int64Size + msgp.ArrayHeaderSize
+	for za0005 := range z.Tests {
+		s += z.Tests[za0005].Msgsize()
+	}
 	return
 }
 
@@ -1033,6 +1065,104 @@ func (z *ScanTask) Msgsize() (s int) {
 		s += z.Feeds[za0001].Msgsize()
 	}
 	s += msgp.Int64Size + msgp.BytesPrefixSize + len(z.Question) + msgp.Int64Size + msgp.Int64Size + msgp.BoolSize + z.Pause.Msgsize()
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z *ScanTest) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 3
+	o = append(o, 0x93)
+	o = msgp.AppendInt(o, z.Input)
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Codes)))
+	for za0001 := range z.Codes {
+		o = msgp.AppendFloat64(o, z.Codes[za0001])
+	}
+	if z.Pattern == nil {
+		o = msgp.AppendNil(o)
+	} else {
+		o = msgp.AppendString(o, *z.Pattern)
+	}
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *ScanTest) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		z.Input, bts, err = msgp.ReadIntBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Input")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		var zb0002 uint32
+		zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Codes")
+			return
+		}
+		if cap(z.Codes) >= int(zb0002) {
+			z.Codes = (z.Codes)[:zb0002]
+		} else {
+			z.Codes = make([]float64, zb0002)
+		}
+		for za0001 := range z.Codes {
+			z.Codes[za0001], bts, err = msgp.ReadFloat64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Codes", za0001)
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		if msgp.IsNil(bts) {
+			bts, err = msgp.ReadNilBytes(bts)
+			if err != nil {
+				return
+			}
+			z.Pattern = nil
+		} else {
+			if z.Pattern == nil {
+				z.Pattern = new(string)
+			}
+			*z.Pattern, bts, err = msgp.ReadStringBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Pattern")
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		for ; zb0001 > 0; zb0001-- {
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *ScanTest) Msgsize() (s int) {
+	s = 1 + msgp.IntSize + msgp.ArrayHeaderSize + (len(z.Codes) * (msgp.Float64Size))
+	if z.Pattern == nil {
+		s += msgp.NilSize
+	} else {
+		s += msgp.StringPrefixSize + len(*z.Pattern)
+	}
 	return
 }
 

@@ -38,6 +38,7 @@ func (w *Worker) serveResolve(ctx context.Context, data []byte) (*wire.Reply, er
 	d.spec, d.req, d.bytes = req.Spec.Stitch(), &req, 0
 	d.stored.begin(d.spec, w.cfg.Sides)
 	sel := home.Selection{First: d.spec.Start, Last: d.spec.Last(), NamesOnly: req.Names > 0}
+	sel.Kinds, sel.Strings = (*series.Kinds)(&req.Kinds), req.Strings
 	if d.spec.Method != "" {
 		sel.MaxSeries = wire.MaxSeries
 	}
@@ -91,10 +92,12 @@ func (w *Worker) serveResolve(ctx context.Context, data []byte) (*wire.Reply, er
 				})
 			}
 			switch {
-			case tooManyMatches(err):
+			case req.Strings == nil && tooManyMatches(err):
 				results[i].Err = cluster.AsError(wire.TooManySeries(sel.MaxSeries))
 			case err != nil:
 				results[i].Err = cluster.AsError(err)
+			case req.Strings != nil:
+				results[i].Data = wire.Encode(&wire.GroupPlan{Strings: reading.Strings, Bill: wire.Bill{Series: int64(min(1, len(reading.Strings)))}})
 			case d.spec.Aggregation != nil:
 				results[i].Data = d.describePacked(&found)
 			default:

@@ -39,7 +39,7 @@ func (t *foldTask) answerHome(ask *wire.FoldAsk) ([]byte, error) {
 	w, h := t.worker, &homeFold{foldTask: t, at: wire.GroupAsk{Group: ask.Group, Index: ask.Index}, batches: batcher{plan: t.plan}, pauses: ask.Pauses}
 	sel := home.Selection{
 		Selectors: t.selectors, First: t.spec.Start, Last: t.spec.Last(), Exact: ask.Exact, Layout: ask.Layout, MaxSeries: wire.MaxAggregateSeries,
-		Generation: ask.Generation,
+		Generation: ask.Generation, Kinds: (*series.Kinds)(&t.Kinds),
 	}
 	if t.plan.Stored() {
 		h.stored.begin(&t.spec, w.cfg.Sides)

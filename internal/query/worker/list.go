@@ -79,6 +79,9 @@ func (l *listing) add(views []home.View) {
 		name := l.reduce(views[i].Series)
 		if l.types {
 			name.Name += views[i].Type.Mark()
+			if series.IsText(views[i].Series.Name) {
+				name = name.Text() // even if its name was dropped
+			}
 		}
 		switch {
 		case !wire.IsAfter(name, l.after) || l.full && wire.IsAfter(name, l.names[l.limit-1]):

@@ -26,6 +26,7 @@ type scanCall struct {
 	worker   *Worker
 	turn     *turn
 	programs []*derive.Program
+	tests    []map[int]*derive.TextTest // of each program, by input
 	spec     *stitch.Spec
 	plan     *fold.Plan
 	borrowed borrowedRuns
@@ -72,6 +73,10 @@ func (call *scanCall) decode(data []byte) (err error) {
 	for i := range call.Programs {
 		if call.programs = append(call.programs, call.Programs[i].Derive()); !call.programs[i].Valid() {
 			return errors.New("malformed formula")
+		}
+		tests, err := call.Programs[i].TextTests()
+		if call.tests = append(call.tests, tests); err != nil {
+			return err
 		}
 	}
 	if call.spec = call.Spec.Stitch(); call.Op == wire.ScanFold {

@@ -30,6 +30,9 @@ func (t *scanTask) open(which int) *pointStream {
 	s.sources, s.carried = s.sources[:0], s.carried[:0]
 	for i := range t.Feeds {
 		s.sources, s.carried = append(s.sources, s.feed(t, i)), append(s.carried, t.Feeds[i].Carry.Derive())
+		if test := t.call.tests[t.Program][i]; test != nil {
+			s.sources[i] = derive.Tested{Source: s.feeds[i], Test: test}
+		}
 	}
 	s.Reset(t.call.programs[t.Program], t.First, t.Last, s.carried, s.sources)
 	return s

@@ -15,6 +15,7 @@ import (
 	"github.com/shardline/shardline/internal/model/formula"
 	"github.com/shardline/shardline/internal/model/selector"
 	"github.com/shardline/shardline/internal/model/series"
+	"github.com/shardline/shardline/internal/model/spell"
 )
 
 // Op is something to know about the points of a window. The name of each chart.Function is one too.
@@ -58,7 +59,8 @@ func ReducersOf(functions chart.Functions) (all []Reducer) {
 // matches the device.
 type Operand struct {
 	Field, Selector string
-	Previous        bool // it is the field's value that holds at that time
+	Previous        bool           // it is the field's value that holds at that time
+	Text            chart.TextTest // if not zero, Field is of text, and the operand is 1 where the test passes and otherwise 0
 }
 
 // MaxOperands bounds those of one condition.
@@ -102,7 +104,8 @@ type Row struct {
 // Answer answers a Request.
 type Answer struct {
 	Snapshot string
-	Rows     []Row // sorted by series.Compare
+	Rows     []Row       // sorted by series.Compare
+	Strings  *spell.Book // of the values of the rows of text
 	Cost     chart.Cost
 	// Release must be called once the rows are no longer needed. It frees their budget.
 	Release func()
@@ -190,9 +193,9 @@ func (p *Plan) Stored() bool {
 	return len(p.Where) == 0 && !p.squares && p.area == "" && !p.histogram && p.kept.Op == "" && !p.Carries()
 }
 
-// Carries reports whether a stretch depends on the points before it, as values hold from there.
+// Carries reports whether a stretch depends on the points before it, as values hold from there. Tests of text go the same way.
 func (p *Plan) Carries() bool {
-	return p.Previous || p.Binned() || slices.ContainsFunc(p.Operands, func(o Operand) bool { return o.Previous })
+	return p.Previous || p.Binned() || slices.ContainsFunc(p.Operands, func(o Operand) bool { return o.Previous || o.Text.Op != "" })
 }
 
 // Binned reports whether the plan has Bins.

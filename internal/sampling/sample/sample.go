@@ -96,7 +96,7 @@ func (p *Part) ResetCut(runs []slice.Run, holes []manifest.Holes, t []int64, v [
 		p.farthest = new(vector.Farthest)
 	}
 	for k := range runs {
-		s := source{run: runs[k], size: runs[k].Len(), tall: slice.LevelsFor(runs[k].Len()) > 0}
+		s := source{run: runs[k], size: runs[k].Len(), tall: runs[k].Levels() > 0}
 		s.first, s.last = s.run.Span()
 		var own, others manifest.Holes
 		if len(holes) > 0 {

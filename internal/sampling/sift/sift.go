@@ -45,7 +45,7 @@ func FileOn(ctx context.Context, rt sched.Runtime, cores int, data []byte) ([]by
 	tiers, size := make([]*slice.Tier, f.Len()), len(data)
 	err = sched.Each(rt, f.Len(), cores, func(k int) error {
 		run, err := f.RunAt(k)
-		if err != nil || run.Len() < MinPoints || run.HasTier() {
+		if err != nil || run.Len() < MinPoints || run.HasTier() || run.IsText() {
 			return err
 		}
 		s := sifters.Get().(*sifter)

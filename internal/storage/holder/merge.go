@@ -122,7 +122,7 @@ func (m *merger) filesToCopyFrom() []bool {
 	}
 	marks := make([]bool, len(m.files))
 	for i, f := range m.files {
-		marks[i] = 2*alone[i] >= f.Len() && f.Version() == slice.Version
+		marks[i] = 2*alone[i] >= f.Len() && f.Version() >= slice.Version
 	}
 	return marks
 }
@@ -154,6 +154,9 @@ func (m *merger) copy(ctx context.Context, series *manifest.MergeSeries) error {
 
 func (m *merger) recode(ctx context.Context, series *manifest.MergeSeries) error {
 	m.part.ResetCut(m.runs, m.holes, nil, nil, series.KeepFrom, math.MaxInt64)
+	if len(m.runs) > 0 && m.runs[0].IsText() {
+		return m.recodeText(ctx, series.Series)
+	}
 	for i := 0; i < m.part.Len(); i += mergeStepPoints {
 		m.t, m.v = m.part.AppendPoints(m.t[:0], m.v[:0], i, min(i+mergeStepPoints, m.part.Len()))
 		if err := cmp.Or(m.part.Err(), ctx.Err()); err != nil {

@@ -11,7 +11,7 @@ import (
 
 //go:generate go tool msgp -file messages.go -o messages_gen.go -io=false -tests=false -unexported
 //msgp:vartuple chunkRequest pullRequest Question checkRequest checkReply
-//msgp:vartuple findRequest findReply pointsReply ranksReply timesAtReply mergeReply
+//msgp:vartuple findRequest findReply pointsReply ranksReply timesAtReply mergeReply stringsReply
 //msgp:replace space.Use with:uint8
 //msgp:replace cluster.NodeID with:uint32
 //msgp:replace cluster.GroupID with:uint32
@@ -28,6 +28,7 @@ var (
 	ranksMethod   = rpc.NewMethod[findRequest, ranksReply]("holder.Ranks")
 	timesAtMethod = rpc.NewMethod[findRequest, timesAtReply]("holder.TimesAt")
 	timesMethod   = rpc.NewMethod[findRequest, manifest.TimeSet]("holder.Times")
+	stringsMethod = rpc.NewMethod[findRequest, stringsReply]("holder.Strings") // needs cluster.Release6
 	mergeMethod   = rpc.NewMethod[manifest.Merge, mergeReply]("holder.Merge")
 )
 
@@ -57,6 +58,7 @@ type checkReply struct{ Sound, Damaged, Unread []cluster.FileID }
 type findRequest struct {
 	Files  []cluster.FileRef
 	Probes []manifest.Probe
+	Wanted *manifest.Wanted // for stringsMethod
 }
 
 type findReply struct{ Hits []manifest.Hit }
@@ -68,3 +70,5 @@ type ranksReply struct{ Ranks [][]int }
 type timesAtReply struct{ Times [][]int64 }
 
 type mergeReply struct{ Files []manifest.Built }
+
+type stringsReply struct{ Strings []string }

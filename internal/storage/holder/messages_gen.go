@@ -431,8 +431,8 @@ func (z *findReply) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *findRequest) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 2
-	o = append(o, 0x92)
+	// array header, size 3
+	o = append(o, 0x93)
 	o = msgp.AppendArrayHeader(o, uint32(len(z.Files)))
 	for za0001 := range z.Files {
 		o, err = z.Files[za0001].MarshalMsg(o)
@@ -446,6 +446,15 @@ func (z *findRequest) MarshalMsg(b []byte) (o []byte, err error) {
 		o, err = z.Probes[za0002].MarshalMsg(o)
 		if err != nil {
 			err = msgp.WrapError(err, "Probes", za0002)
+			return
+		}
+	}
+	if z.Wanted == nil {
+		o = msgp.AppendNil(o)
+	} else {
+		o, err = z.Wanted.MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Wanted")
 			return
 		}
 	}
@@ -503,6 +512,25 @@ func (z *findRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		if msgp.IsNil(bts) {
+			bts, err = msgp.ReadNilBytes(bts)
+			if err != nil {
+				return
+			}
+			z.Wanted = nil
+		} else {
+			if z.Wanted == nil {
+				z.Wanted = new(manifest.Wanted)
+			}
+			bts, err = z.Wanted.UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Wanted")
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -524,6 +552,11 @@ func (z *findRequest) Msgsize() (s int) {
 	s += msgp.ArrayHeaderSize
 	for za0002 := range z.Probes {
 		s += z.Probes[za0002].Msgsize()
+	}
+	if z.Wanted == nil {
+		s += msgp.NilSize
+	} else {
+		s += z.Wanted.Msgsize()
 	}
 	return
 }
@@ -807,6 +840,69 @@ func (z *ranksReply) Msgsize() (s int) {
 	s = 1 + msgp.ArrayHeaderSize
 	for za0001 := range z.Ranks {
 		s += msgp.ArrayHeaderSize + (len(z.Ranks[za0001]) * (msgp.IntSize))
+	}
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z *stringsReply) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 1
+	o = append(o, 0x91)
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Strings)))
+	for za0001 := range z.Strings {
+		o = msgp.AppendString(o, z.Strings[za0001])
+	}
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *stringsReply) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		var zb0002 uint32
+		zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Strings")
+			return
+		}
+		if cap(z.Strings) >= int(zb0002) {
+			z.Strings = (z.Strings)[:zb0002]
+		} else {
+			z.Strings = make([]string, zb0002)
+		}
+		for za0001 := range z.Strings {
+			z.Strings[za0001], bts, err = msgp.ReadStringBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Strings", za0001)
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		for ; zb0001 > 0; zb0001-- {
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *stringsReply) Msgsize() (s int) {
+	s = 1 + msgp.ArrayHeaderSize
+	for za0001 := range z.Strings {
+		s += msgp.StringPrefixSize + len(z.Strings[za0001])
 	}
 	return
 }

@@ -24,6 +24,7 @@ type probing[Reply any, PReply rpc.Message[Reply]] struct {
 	net    rpc.Caller
 	method rpc.Method[findRequest, Reply, *findRequest, PReply]
 	probes []manifest.Probe
+	wanted *manifest.Wanted
 	take   func(reply *Reply, origin []int, from, to int)
 
 	tasks   []scatter.Task
@@ -38,8 +39,12 @@ func probe[Reply any, PReply rpc.Message[Reply]](ctx context.Context, s *Store, 
 	files []cluster.FileRef, probes []manifest.Probe, take func(reply *Reply, origin []int, from, to int),
 ) error {
 	p := &probing[Reply, PReply]{net: s.cfg.Net, method: method, probes: probes, take: take}
+	return p.run(ctx, s, files)
+}
+
+func (p *probing[Reply, PReply]) run(ctx context.Context, s *Store, files []cluster.FileRef) error {
 	taskOf := make([]int, len(files)) // plus one
-	for i, one := range probes {
+	for i, one := range p.probes {
 		if taskOf[one.File] == 0 {
 			p.tasks = append(p.tasks, scatter.Task{Sites: scatter.AnyOf(files[one.File].Holders)})
 			p.files, p.indexes = append(p.files, files[one.File]), append(p.indexes, nil)
@@ -63,7 +68,7 @@ func probe[Reply any, PReply rpc.Message[Reply]](ctx context.Context, s *Store, 
 }
 
 func (p *probing[Reply, PReply]) Request(node cluster.NodeID, tasks []int32) func(context.Context) (*scatter.Reply, error) {
-	var req findRequest
+	req := findRequest{Wanted: p.wanted}
 	var origin []int
 	bounds := []int{0}
 	for k, t := range tasks {

@@ -158,6 +158,7 @@ func Open(cfg Config) (*Store, error) {
 	timesAtMethod.Handle(cfg.Net, s.serveTimesAt)
 	pointsMethod.Handle(cfg.Net, s.servePoints)
 	timesMethod.Handle(cfg.Net, s.serveTimes)
+	stringsMethod.Handle(cfg.Net, s.serveStrings)
 	mergeMethod.Handle(cfg.Net, s.serveMerge)
 	return s, nil
 }

@@ -64,7 +64,8 @@ type draft struct {
 	t       []int64
 	v       []float64
 	points  int
-	tiers   int // of the runs that were copied
+	tiers   int      // of the runs that were copied
+	texts   []uint32 // the series whose runs are of text, and get no tier
 	manifest.Built
 }
 
@@ -79,6 +80,10 @@ func (d *draft) add(series uint32, t []int64, v []float64) {
 	} else {
 		d.build().Add(series, t, v)
 	}
+	d.count(series, t)
+}
+
+func (d *draft) count(series uint32, t []int64) {
 	if n := len(d.Runs); n == 0 || d.Runs[n-1].Series != series {
 		d.Runs = append(d.Runs, manifest.RunInfo{Series: series, First: t[0]})
 	}
@@ -105,7 +110,7 @@ func (d *draft) finish(ctx context.Context, w *Writer) (data []byte, err error) 
 	data = d.build().Finish()
 	long := 0
 	for _, run := range d.Runs {
-		if run.Count >= sift.MinPoints {
+		if _, isText := slices.BinarySearch(d.texts, run.Series); run.Count >= sift.MinPoints && !isText {
 			long++
 		}
 	}
@@ -160,6 +165,9 @@ func (w *Writer) Copy(ctx context.Context, window int64, series uint32, run *sli
 	}
 	first, last := run.Span()
 	d.Runs, d.points = append(d.Runs, manifest.RunInfo{Series: series, Count: uint32(run.Len()), First: first, Last: last}), d.points+run.Len()
+	if run.IsText() {
+		d.texts = append(d.texts, series)
+	}
 	if run.HasTier() {
 		d.tiers++
 	}

@@ -1,6 +1,7 @@
 package home
 
 import (
+	"cmp"
 	"context"
 	"slices"
 	"time"
@@ -68,13 +69,17 @@ func (r *replica) newFiles(ctx context.Context, job uint64, present int64, use s
 	add = func(col state.Column) error {
 		for t, v := col.T, col.V; len(t) > 0; {
 			window, n := state.FirstWindow(t, l.SliceNanos)
-			add := w.Add
-			if before, _ := slices.BinarySearch(t[:n], present); before > 0 {
-				n = before
-			} else {
-				add = w.AddApart
+			before, _ := slices.BinarySearch(t[:n], present)
+			var err error
+			switch n = cmp.Or(before, n); {
+			case col.Strings != nil:
+				err = w.AddText(ctx, window, before == 0, col.Series, t[:n], col.Strings[len(col.T)-len(t):])
+			case before > 0:
+				err = w.Add(ctx, window, col.Series, t[:n], v[:n])
+			default:
+				err = w.AddApart(ctx, window, col.Series, t[:n], v[:n])
 			}
-			if err := add(ctx, window, col.Series, t[:n], v[:n]); err != nil {
+			if err != nil {
 				return err
 			}
 			t, v = t[n:], v[n:]

@@ -48,6 +48,9 @@ func (s *Service) ReadOnCore(ctx context.Context, group cluster.GroupID, index u
 		return s.fetch(ctx, s.manifests.requests, wanted, offCore)
 	}
 	reading, unsealing, err := r.state.Read(index, &paced)
+	if err == nil && sel.Strings != nil {
+		return reading, offCore(ctx, func() error { return s.finishStrings(ctx, reading, unsealing, sel.Strings) })
+	}
 	if err == nil && sel.Generation != 0 && !sel.NamesOnly {
 		r.transfers.reads.count(reading.Views, s.Runtime.Now())
 	}

@@ -14,6 +14,7 @@ import (
 	"github.com/shardline/shardline/internal/format/manifest"
 	"github.com/shardline/shardline/internal/model/cluster"
 	"github.com/shardline/shardline/internal/model/series"
+	"github.com/shardline/shardline/internal/model/spell"
 	"github.com/shardline/shardline/internal/storage/head"
 	"github.com/shardline/shardline/internal/storage/regroup"
 	"github.com/shardline/shardline/internal/storage/state"
@@ -65,7 +66,7 @@ func (p *pageCopy) run(ctx context.Context) error {
 	}
 	for i := range p.page.Series {
 		one := &p.page.Series[i]
-		if err := p.add(ctx, one, one.Head.T, one.Head.V); err != nil {
+		if err := p.addHead(ctx, one); err != nil {
 			return err
 		}
 	}
@@ -108,7 +109,7 @@ func (p *pageCopy) copyRuns(ctx context.Context, runs []pageRun) error {
 		for i, run := range some {
 			for first, last := range run.of.Hidden.In(p.page.Files[run.File].ID).Around(run.of.First, math.MaxInt64) {
 				from, to := head.Span(points[i].T, first, last)
-				if err := p.add(ctx, run.of, points[i].T[from:to], points[i].V[from:to]); err != nil {
+				if err := p.addRun(ctx, run, points[i].T[from:to], points[i].V[from:to]); err != nil {
 					return err
 				}
 			}
@@ -130,6 +131,20 @@ func (p *pageCopy) read(ctx context.Context, runs []pageRun) (points []manifest.
 		return err
 	})
 	return points, err
+}
+
+func (p *pageCopy) addHead(ctx context.Context, of *regroup.Changed) error {
+	if !series.IsText(of.Aligned.Name.Name) {
+		return p.add(ctx, of, of.Head.T, of.Head.V)
+	}
+	if of.Spelt {
+		return p.addText(ctx, of.Aligned.Name, of.Head.T, of.Strings)
+	}
+	all, err := spell.Of(of.Strings).Append(nil, of.Head.V)
+	if err != nil {
+		return err
+	}
+	return p.addText(ctx, of.Aligned.Name, of.Head.T, all)
 }
 
 func (p *pageCopy) add(ctx context.Context, of *regroup.Changed, t []int64, v []float64) error {

@@ -5,6 +5,8 @@ import (
 	"math"
 
 	"github.com/shardline/shardline/internal/model/cluster"
+	"github.com/shardline/shardline/internal/model/series"
+	"github.com/shardline/shardline/internal/model/spell"
 	"github.com/shardline/shardline/internal/storage/head"
 	"github.com/shardline/shardline/internal/storage/regroup"
 	"github.com/shardline/shardline/internal/storage/state"
@@ -75,6 +77,16 @@ func (r *replica) describeChanges(ctx context.Context, leaving []state.Leaving, 
 		one := &page.Series[i]
 		from, to := head.Span(view.T, one.First, math.MaxInt64)
 		one.Head.T, one.Head.V, one.Hidden = view.T[from:to], view.V[from:to], view.Hidden
+		if series.IsText(view.Series.Name) {
+			all, err := r.svc.Spell(ctx, r.group, page.Index, view.ID, one.Head.T, one.Head.V)
+			if err != nil {
+				return err
+			}
+			book := spell.Of(all)
+			if one.Strings, one.Spelt = all, book.Clashes(); !one.Spelt {
+				one.Strings = book.All()
+			}
+		}
 		for _, run := range r.state.NewerRuns(view.Runs, since) {
 			if run.Last < one.First {
 				continue

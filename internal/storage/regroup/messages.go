@@ -75,6 +75,8 @@ type Changed struct {
 	Runs    []ChangedRun
 	Hidden  manifest.Holes
 	Head    manifest.Points
+	Strings []string // the long ones of Head
+	Spelt   bool     // Strings has that of each point instead, as some have one code
 }
 
 // ChangedRun is a run in one of the page's files.

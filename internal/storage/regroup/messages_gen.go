@@ -11,8 +11,8 @@ import (
 // MarshalMsg implements msgp.Marshaler
 func (z *Changed) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 6
-	o = append(o, 0x96)
+	// array header, size 8
+	o = append(o, 0x98)
 	o, err = z.Aligned.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Aligned")
@@ -38,6 +38,11 @@ func (z *Changed) MarshalMsg(b []byte) (o []byte, err error) {
 		err = msgp.WrapError(err, "Head")
 		return
 	}
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Strings)))
+	for za0002 := range z.Strings {
+		o = msgp.AppendString(o, z.Strings[za0002])
+	}
+	o = msgp.AppendBool(o, z.Spelt)
 	return
 }
 
@@ -145,6 +150,35 @@ func (z *Changed) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		var zb0004 uint32
+		zb0004, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Strings")
+			return
+		}
+		if cap(z.Strings) >= int(zb0004) {
+			z.Strings = (z.Strings)[:zb0004]
+		} else {
+			z.Strings = make([]string, zb0004)
+		}
+		for za0002 := range z.Strings {
+			z.Strings[za0002], bts, err = msgp.ReadStringBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Strings", za0002)
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.Spelt, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Spelt")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -159,7 +193,11 @@ func (z *Changed) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Changed) Msgsize() (s int) {
-	s = 1 + z.Aligned.Msgsize() + msgp.Uint32Size + msgp.Int64Size + msgp.ArrayHeaderSize + (len(z.Runs) * (18 + msgp.IntSize + msgp.Int64Size + msgp.Int64Size)) + z.Hidden.Msgsize() + z.Head.Msgsize()
+	s = 1 + z.Aligned.Msgsize() + msgp.Uint32Size + msgp.Int64Size + msgp.ArrayHeaderSize + (len(z.Runs) * (18 + msgp.IntSize + msgp.Int64Size + msgp.Int64Size)) + z.Hidden.Msgsize() + z.Head.Msgsize() + msgp.ArrayHeaderSize
+	for za0002 := range z.Strings {
+		s += msgp.StringPrefixSize + len(z.Strings[za0002])
+	}
+	s += msgp.BoolSize
 	return
 }
 

@@ -114,7 +114,7 @@ func Build(f *slice.File, ref *cluster.FileRef, builder *levels.Builder, step fu
 			return nil, err
 		}
 		series = run.ID()
-		if first, last := run.Span(); !builder.Start(int64(run.Len()), first, last, emit) {
+		if first, last := run.Span(); run.IsText() || !builder.Start(int64(run.Len()), first, last, emit) {
 			continue
 		}
 		reader.Reset(&run)

@@ -33,7 +33,7 @@ func (t *Target) Touches(part []byte) bool {
 			continue
 		}
 		name := series.Series{Name: string(reader.Name), Device: string(reader.Device)}
-		if (exact[name] || slices.ContainsFunc(t.Selectors, func(sel selector.Selector) bool { return sel.Matches(name) })) && t.allows(name) {
+		if (exact[name] || exact[name.Numbers()] || slices.ContainsFunc(t.Selectors, func(sel selector.Selector) bool { return sel.Matches(name) })) && t.allows(name) {
 			return true
 		}
 	}

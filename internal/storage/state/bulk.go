@@ -7,6 +7,7 @@ import (
 
 	"github.com/shardline/shardline/internal/format/batch"
 	"github.com/shardline/shardline/internal/model/series"
+	"github.com/shardline/shardline/internal/model/spell"
 	"github.com/shardline/shardline/internal/storage/head"
 )
 
@@ -30,9 +31,10 @@ func (b *Begin) apply(s *State, _ []byte) *Result {
 
 // Column is new points of one series.
 type Column struct {
-	Series uint32
-	T      []int64
-	V      []float64
+	Series  uint32
+	T       []int64
+	V       []float64
+	Strings []string // of each point, if the series is of text
 }
 
 // Sift does for a bulk job what applying w would do, but returns the new points, sorted by series, and
@@ -45,7 +47,8 @@ func (s *State) Sift(w *Write, part []byte, ids []uint32) ([]Column, *Bulk) {
 		reader batch.Reader
 		fresh  []head.Point
 	)
-	for reader.Reset(part); reader.Next(); ids = ids[1:] {
+	reader.Reset(part)
+	for book := spell.Of(reader.Strings()); reader.Next(); ids = ids[1:] {
 		col, kept := &reader.Column, Column{Series: ids[0]}
 		s.mu.RLock()
 		r := s.index.byID(ids[0])
@@ -60,6 +63,9 @@ func (s *State) Sift(w *Write, part []byte, ids []uint32) ([]Column, *Bulk) {
 			kept.T, kept.V = head.AppendColumns(nil, nil, fresh)
 		}
 		s.mu.RUnlock()
+		if kept.spell(r, book) != nil { // two of its strings clash, which only a Write can settle
+			return nil, nil
+		}
 		if len(kept.T) > 0 {
 			columns = append(columns, kept)
 			if col.Type == series.Integer {

@@ -67,7 +67,7 @@ func (rd *reading) choose() ([]*record, error) {
 		}
 	}
 	for _, name := range rd.sel.Exact {
-		if r := x.find(name); r != nil && !c.add(r) {
+		if !c.addExact(name) {
 			return nil, rd.err
 		}
 	}
@@ -108,8 +108,8 @@ func (c *choice) addMatches(family selector.Family) {
 	}
 }
 
-// add reports whether the read can go on. Selectors may overlap, so repeats never get to be most of a long list.
-func (c *choice) add(r *record) bool {
+// addAnyKind reports whether the read can go on. Selectors may overlap, so repeats never get to be most of a long list.
+func (c *choice) addAnyKind(r *record) bool {
 	if c.elsewhere(r.device) {
 		return true
 	}

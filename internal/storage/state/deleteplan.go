@@ -97,7 +97,7 @@ func newPicker(target *Target, pause Pause) picker {
 }
 
 func (p picker) picks(name series.Series) (bool, error) {
-	named := p.exact[name]
+	named := p.exact[name] || p.exact[name.Numbers()] // a field stands for its text too
 	for i := 0; i < len(p.target.Selectors) && !named; i++ {
 		if err := p.pause.call(); err != nil {
 			return false, err

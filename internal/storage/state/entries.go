@@ -66,6 +66,8 @@ type Write struct {
 	Awaited uint64
 	// Rows says that stretches follow in place of the part. It needs cluster.Release6.
 	Rows bool
+	// Strings are the long ones of a part that has been shortened.
+	Strings []string
 }
 
 // Writer is the run of a restore that an entry's points come from. It is zero for a client's.

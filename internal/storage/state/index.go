@@ -45,6 +45,7 @@ type index struct {
 	devices map[series.Device]*device
 	byName  map[string]namesakes
 	bytes   int64 // of memory
+	hasText bool  // or has had
 
 	// Most labels of a large fleet belong to one device, so the lists are chained through one array, and
 	// found by the label's hash. Labels whose hashes collide share a list.
@@ -131,6 +132,7 @@ func (x *index) add(s series.Series) *record {
 		x.bytes += nameCost(len(s.Name))
 	}
 	x.bytes += seriesBytes
+	x.hasText = x.hasText || series.IsText(s.Name)
 	r := &record{name: s.Name, device: d, id: x.nextID, keepFrom: math.MinInt64}
 	x.nextID++
 	x.series = append(x.series, r)

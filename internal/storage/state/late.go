@@ -25,8 +25,9 @@ type Lookups struct {
 	Columns       int
 	First, Last   int64
 	maxSeriesCost int64
-	short         []byte // nil if the part is to be logged as it came
-	rows          bool   // short has some
+	short         []byte   // nil if the part is to be logged as it came
+	rows          bool     // short has some
+	strings       []string // which short leaves out
 
 	index  uint64
 	places map[*file]int
@@ -124,6 +125,9 @@ func (s *State) lateLookups(part []byte, since uint64, known *ProbedFiles, short
 			l.noteCold(r, reader)
 		}
 	}
+	if leading && !short.failed {
+		l.strings = reader.Strings()
+	}
 	l.maxSeriesCost = seriesBytes + runReserve + dearestDevice + nameCost(reader.LongestName())
 	return l, reader.Err()
 }
@@ -138,7 +142,7 @@ func (l *Lookups) dropShort() {
 func (l *Lookups) Encode(w *Write, part []byte) []byte {
 	defer l.dropShort()
 	if w.Rows = l.rows; l.rows || l.short != nil && len(l.short) < len(part) {
-		part = l.short
+		part, w.Strings = l.short, l.strings
 	}
 	return Encode(w, part)
 }

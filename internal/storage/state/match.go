@@ -25,7 +25,7 @@ func (x *index) match(sel selector.Selector, pause func() bool, found func(*reco
 		}
 	case byName != nil:
 		for _, name := range byName.OneOf {
-			if !matchEach(sel, x.byName[name].series, pause, found) {
+			if !matchEach(sel, x.byName[name].series, pause, found) || x.hasText && !matchEach(sel, x.byName[name+series.TextMark].series, pause, found) {
 				return
 			}
 		}
@@ -74,10 +74,11 @@ func (x *index) matchDevice(sel selector.Selector, d *device, byName *selector.M
 	if byName == nil {
 		return !slices.ContainsFunc(d.series, stops)
 	}
-	return !slices.ContainsFunc(byName.OneOf, func(name string) bool {
+	stopsAt := func(name string) bool {
 		i := x.place(d, name)
 		return i >= 0 && stops(d.series[i])
-	})
+	}
+	return !slices.ContainsFunc(byName.OneOf, func(name string) bool { return stopsAt(name) || x.hasText && stopsAt(name+series.TextMark) })
 }
 
 func matchEach(sel selector.Selector, records []*record, pause func() bool, found func(*record) bool) (more bool) {
@@ -110,7 +111,7 @@ func matchesLabels(sel selector.Selector, d *device) bool {
 
 func matchesName(sel selector.Selector, r *record) bool {
 	for i := range sel {
-		if m := &sel[i]; m.Label == series.NameLabel && !m.Matches(r.name) {
+		if m := &sel[i]; m.Label == series.NameLabel && !m.Matches(series.Field(r.name)) {
 			return false
 		}
 	}

@@ -299,7 +299,7 @@ func (w *world) seal() {
 		w.s.PlanSeal()
 		var columns []Column
 		_ = w.s.EachUnsealed(job, func(c Column) error {
-			columns = append(columns, Column{c.Series, slices.Clone(c.T), slices.Clone(c.V)})
+			columns = append(columns, Column{Series: c.Series, T: slices.Clone(c.T), V: slices.Clone(c.V)})
 			return nil
 		})
 		files := w.build(job, columns)
@@ -336,7 +336,7 @@ func (w *world) merge(files []*LiveFile) {
 				all = head.MergeInto(all, around(w.files[merge.Inputs[i].ID][s.Series], s.Hidden.In(merge.Inputs[i].ID)))
 			}
 			t, v := head.AppendColumns(nil, nil, head.Within(all, s.KeepFrom, math.MaxInt64))
-			columns = append(columns, Column{s.Series, t, v})
+			columns = append(columns, Column{Series: s.Series, T: t, V: v})
 		}
 		entry.Files = w.build(entry.Job, columns)
 		w.later(func() { w.apply(entry, nil) })

@@ -35,6 +35,10 @@ type Selection struct {
 	perEdge    int // lets tests keep short runs
 	// Visit, with NamesOnly, is given the views a few at a time, and the Reading has none. They last until it returns.
 	Visit func([]View)
+	// Kinds, if not nil, narrows Selectors and Exact, which otherwise bring both the numbers and the text of a field.
+	Kinds *series.Kinds
+	// Strings, if not nil, asks for Reading.Strings in place of views.
+	Strings *manifest.Wanted
 }
 
 // ErrTooManyRuns says that a Read has passed Selection.MaxRuns.
@@ -77,6 +81,8 @@ type Reading struct {
 	Layout uint64
 	// KeptSealed says that Selection.KeepSealed had an effect.
 	KeptSealed bool
+	// Strings are long ones that the series have in the span. Those of files are left to the Unsealing's probes.
+	Strings []string
 }
 
 // Read returns series as of an index. It fails unless the replica has applied that index, and sel.Layout-1.
@@ -110,6 +116,9 @@ func (s *State) Read(index uint64, sel *Selection) (*Reading, *Unsealing, error)
 	}
 	if !sel.NamesOnly && !rd.recall(records, rd.needs) {
 		return nil, nil, rd.err
+	}
+	if sel.Strings != nil {
+		return &Reading{Strings: rd.findStrings(records)}, &rd.unsealing, rd.err
 	}
 	views := new([]View)
 	if sel.Room != nil {

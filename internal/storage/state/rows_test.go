@@ -97,7 +97,7 @@ func TestSealedRowsKeepTheirIndexesWhenASeriesIsForgotten(t *testing.T) {
 	s.apply(&Begin{Seal: true}, nil)
 	var columns []Column
 	_ = s.EachUnsealed(s.Applied, func(c Column) error {
-		columns = append(columns, Column{c.Series, slices.Clone(c.T), slices.Clone(c.V)})
+		columns = append(columns, Column{Series: c.Series, T: slices.Clone(c.T), V: slices.Clone(c.V)})
 		return nil
 	})
 	w := world{files: map[cluster.FileID]map[uint32]manifest.Points{}}

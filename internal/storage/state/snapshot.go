@@ -47,6 +47,7 @@ func (s *State) encode(data []byte, take func([]byte) []byte) []byte {
 	}
 	header.Spans, header.Transfers = s.storedSpans(), s.storedTransfers()
 	header.Registry = s.registry.stored()
+	s.strings.storeIn(&header)
 	if take == nil {
 		take = func(data []byte) []byte { return data }
 		data = slices.Grow(data, header.Msgsize()+int(s.HeadBytes)+header.Series*48)
@@ -185,7 +186,8 @@ func (s *State) decode(data []byte) error {
 	s.retypings.add(header.Retypings...)
 	s.restoring, s.splits, s.origin = header.Restoring, header.Splits, header.Origin
 	s.Counters, s.jobs, s.lasting, s.pins = header.Counters, header.Jobs, header.Lasting, header.Pins
-	s.HeadBytes = int64(headBytes)
+	s.strings = stringsIn(&header)
+	s.HeadBytes = int64(headBytes) + s.strings.headBytes()
 	if !s.restoreTransfers(header.Transfers) {
 		return errors.New("a round is open, and has no transit")
 	}

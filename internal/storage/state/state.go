@@ -39,6 +39,7 @@ type State struct {
 	eras         []era     // oldest first
 	entombed     []*record // the series that have tombstones
 	retypings    retypings
+	strings      unsealedStrings
 	deletions    deletions
 	deleteIDs    deleteIDs
 	registry     tables
@@ -89,7 +90,7 @@ func (s *State) reset() {
 	s.eras, s.entombed, s.deletions = nil, nil, deletions{}
 	s.deleteIDs, s.restoring, s.registry = deleteIDs{}, nil, tables{}
 	s.splits, s.origin, s.retypings = nil, nil, nil
-	s.transfers = transfers{}
+	s.transfers, s.strings = transfers{}, unsealedStrings{}
 	s.claims = map[uint64][]uint32{}
 	s.sealPlan.Store(nil)
 	s.audited.Forget()
@@ -149,6 +150,9 @@ func (s *State) Apply(index, term uint64, data []byte) any {
 	}
 	labels := len(s.index.byLabel)
 	result := entry.apply(s, rest)
+	if s.LastBurial == index {
+		s.sortStrings()
+	}
 	if len(s.index.byLabel) > labels || len(s.index.byLabel) < labels && s.LastSplit != 0 { // lists should lose what has moved
 		s.labeled = index
 	}

@@ -161,28 +161,31 @@ type Tallied struct {
 
 // storedState begins a snapshot. Series storedSeries follow it.
 type storedState struct {
-	Counters   Counters
-	Series     int
-	Files      []storedFile
-	Arrivals   []*Arrivals
-	Jobs       []uint64
-	Receipts   []*Receipt // only in version 1
-	Packed     []*packedReceipt
-	Rules      []Rule
-	Pins       []uint64
-	Eras       []Era
-	Tombstones []storedTombstones
-	Deletions  []Deletion
-	DeleteIDs  []DeleteID
-	Restoring  []Restoring
-	Gaps       []idGap // ascending
-	Lasting    []LastingJob
-	Splits     []cluster.Split
-	Origin     *Origin
-	Registry   [][]registry.Item `msg:",omitempty"` // by registry.Space
-	Transfers  *storedTransfers  `msg:",omitempty"`
-	SpentIDs   []uint64          `msg:",omitempty"` // ascending
-	Retypings  []Retyping        `msg:",omitempty"`
+	Counters      Counters
+	Series        int
+	Files         []storedFile
+	Arrivals      []*Arrivals
+	Jobs          []uint64
+	Receipts      []*Receipt // only in version 1
+	Packed        []*packedReceipt
+	Rules         []Rule
+	Pins          []uint64
+	Eras          []Era
+	Tombstones    []storedTombstones
+	Deletions     []Deletion
+	DeleteIDs     []DeleteID
+	Restoring     []Restoring
+	Gaps          []idGap // ascending
+	Lasting       []LastingJob
+	Splits        []cluster.Split
+	Origin        *Origin
+	Registry      [][]registry.Item `msg:",omitempty"` // by registry.Space
+	Transfers     *storedTransfers  `msg:",omitempty"`
+	SpentIDs      []uint64          `msg:",omitempty"` // ascending
+	Retypings     []Retyping        `msg:",omitempty"`
+	Strings       []string          `msg:",omitempty"`
+	Twins         []storedTwin      `msg:",omitempty"`
+	BuriedStrings []string          `msg:",omitempty"`
 
 	Others  []storedOther   `msg:",omitempty"`
 	Shelved []storedShelved `msg:",omitempty"`
@@ -292,4 +295,11 @@ type listedSlice struct {
 	Size     int64
 	Window   int64
 	Runs     runTable
+}
+
+// storedTwin is an unsealed point whose string has the code of another.
+type storedTwin struct {
+	Series uint32
+	T      int64
+	String string
 }

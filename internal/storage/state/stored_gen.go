@@ -2921,8 +2921,8 @@ func (z storedSpan) Msgsize() (s int) {
 func (z *storedState) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// check for omitted fields
-	zb0001Len := uint32(25)
-	var zb0001Mask uint32 /* 25 bits */
+	zb0001Len := uint32(28)
+	var zb0001Mask uint32 /* 28 bits */
 	_ = zb0001Mask
 	if z.Registry == nil {
 		zb0001Len--
@@ -2940,17 +2940,29 @@ func (z *storedState) MarshalMsg(b []byte) (o []byte, err error) {
 		zb0001Len--
 		zb0001Mask |= 0x200000
 	}
-	if z.Others == nil {
+	if z.Strings == nil {
 		zb0001Len--
 		zb0001Mask |= 0x400000
 	}
-	if z.Shelved == nil {
+	if z.Twins == nil {
 		zb0001Len--
 		zb0001Mask |= 0x800000
 	}
-	if z.Spans == nil {
+	if z.BuriedStrings == nil {
 		zb0001Len--
 		zb0001Mask |= 0x1000000
+	}
+	if z.Others == nil {
+		zb0001Len--
+		zb0001Mask |= 0x2000000
+	}
+	if z.Shelved == nil {
+		zb0001Len--
+		zb0001Mask |= 0x4000000
+	}
+	if z.Spans == nil {
+		zb0001Len--
+		zb0001Mask |= 0x8000000
 	}
 	// variable map header, size zb0001Len
 	o = msgp.AppendMapHeader(o, zb0001Len)
@@ -3197,39 +3209,72 @@ func (z *storedState) MarshalMsg(b []byte) (o []byte, err error) {
 			}
 		}
 		if (zb0001Mask & 0x400000) == 0 { // if not omitted
-			// string "Others"
-			o = append(o, 0xa6, 0x4f, 0x74, 0x68, 0x65, 0x72, 0x73)
-			o = msgp.AppendArrayHeader(o, uint32(len(z.Others)))
-			for za0021 := range z.Others {
-				o, err = z.Others[za0021].MarshalMsg(o)
-				if err != nil {
-					err = msgp.WrapError(err, "Others", za0021)
-					return
-				}
+			// string "Strings"
+			o = append(o, 0xa7, 0x53, 0x74, 0x72, 0x69, 0x6e, 0x67, 0x73)
+			o = msgp.AppendArrayHeader(o, uint32(len(z.Strings)))
+			for za0021 := range z.Strings {
+				o = msgp.AppendString(o, z.Strings[za0021])
 			}
 		}
 		if (zb0001Mask & 0x800000) == 0 { // if not omitted
-			// string "Shelved"
-			o = append(o, 0xa7, 0x53, 0x68, 0x65, 0x6c, 0x76, 0x65, 0x64)
-			o = msgp.AppendArrayHeader(o, uint32(len(z.Shelved)))
-			for za0022 := range z.Shelved {
-				o, err = z.Shelved[za0022].MarshalMsg(o)
+			// string "Twins"
+			o = append(o, 0xa5, 0x54, 0x77, 0x69, 0x6e, 0x73)
+			o = msgp.AppendArrayHeader(o, uint32(len(z.Twins)))
+			for za0022 := range z.Twins {
+				// map header, size 3
+				// string "Series"
+				o = append(o, 0x83, 0xa6, 0x53, 0x65, 0x72, 0x69, 0x65, 0x73)
+				o = msgp.AppendUint32(o, z.Twins[za0022].Series)
+				// string "T"
+				o = append(o, 0xa1, 0x54)
+				o = msgp.AppendInt64(o, z.Twins[za0022].T)
+				// string "String"
+				o = append(o, 0xa6, 0x53, 0x74, 0x72, 0x69, 0x6e, 0x67)
+				o = msgp.AppendString(o, z.Twins[za0022].String)
+			}
+		}
+		if (zb0001Mask & 0x1000000) == 0 { // if not omitted
+			// string "BuriedStrings"
+			o = append(o, 0xad, 0x42, 0x75, 0x72, 0x69, 0x65, 0x64, 0x53, 0x74, 0x72, 0x69, 0x6e, 0x67, 0x73)
+			o = msgp.AppendArrayHeader(o, uint32(len(z.BuriedStrings)))
+			for za0023 := range z.BuriedStrings {
+				o = msgp.AppendString(o, z.BuriedStrings[za0023])
+			}
+		}
+		if (zb0001Mask & 0x2000000) == 0 { // if not omitted
+			// string "Others"
+			o = append(o, 0xa6, 0x4f, 0x74, 0x68, 0x65, 0x72, 0x73)
+			o = msgp.AppendArrayHeader(o, uint32(len(z.Others)))
+			for za0024 := range z.Others {
+				o, err = z.Others[za0024].MarshalMsg(o)
 				if err != nil {
-					err = msgp.WrapError(err, "Shelved", za0022)
+					err = msgp.WrapError(err, "Others", za0024)
 					return
 				}
 			}
 		}
-		if (zb0001Mask & 0x1000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x4000000) == 0 { // if not omitted
+			// string "Shelved"
+			o = append(o, 0xa7, 0x53, 0x68, 0x65, 0x6c, 0x76, 0x65, 0x64)
+			o = msgp.AppendArrayHeader(o, uint32(len(z.Shelved)))
+			for za0025 := range z.Shelved {
+				o, err = z.Shelved[za0025].MarshalMsg(o)
+				if err != nil {
+					err = msgp.WrapError(err, "Shelved", za0025)
+					return
+				}
+			}
+		}
+		if (zb0001Mask & 0x8000000) == 0 { // if not omitted
 			// string "Spans"
 			o = append(o, 0xa5, 0x53, 0x70, 0x61, 0x6e, 0x73)
 			o = msgp.AppendArrayHeader(o, uint32(len(z.Spans)))
-			for za0023 := range z.Spans {
+			for za0026 := range z.Spans {
 				// array header, size 3
 				o = append(o, 0x93)
-				o = msgp.AppendUint32(o, z.Spans[za0023].Series)
-				o = msgp.AppendInt64(o, z.Spans[za0023].First)
-				o = msgp.AppendInt64(o, z.Spans[za0023].Last)
+				o = msgp.AppendUint32(o, z.Spans[za0026].Series)
+				o = msgp.AppendInt64(o, z.Spans[za0026].First)
+				o = msgp.AppendInt64(o, z.Spans[za0026].Last)
 			}
 		}
 	}
@@ -3847,89 +3892,181 @@ func (z *storedState) UnmarshalMsg(bts []byte) (o []byte, err error) {
 					}
 				}
 			}
-		case "Others":
+		case "Strings":
 			var zb0027 uint32
 			zb0027, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Strings")
+				return
+			}
+			if cap(z.Strings) >= int(zb0027) {
+				z.Strings = (z.Strings)[:zb0027]
+			} else {
+				z.Strings = make([]string, zb0027)
+			}
+			for za0021 := range z.Strings {
+				z.Strings[za0021], bts, err = msgp.ReadStringBytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Strings", za0021)
+					return
+				}
+			}
+		case "Twins":
+			var zb0028 uint32
+			zb0028, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Twins")
+				return
+			}
+			if cap(z.Twins) >= int(zb0028) {
+				z.Twins = (z.Twins)[:zb0028]
+			} else {
+				z.Twins = make([]storedTwin, zb0028)
+			}
+			for za0022 := range z.Twins {
+				var zb0029 uint32
+				zb0029, bts, err = msgp.ReadMapHeaderBytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Twins", za0022)
+					return
+				}
+				for zb0029 > 0 {
+					zb0029--
+					field, bts, err = msgp.ReadMapKeyZC(bts)
+					if err != nil {
+						err = msgp.WrapError(err, "Twins", za0022)
+						return
+					}
+					switch msgp.UnsafeString(field) {
+					case "Series":
+						z.Twins[za0022].Series, bts, err = msgp.ReadUint32Bytes(bts)
+						if err != nil {
+							err = msgp.WrapError(err, "Twins", za0022, "Series")
+							return
+						}
+					case "T":
+						z.Twins[za0022].T, bts, err = msgp.ReadInt64Bytes(bts)
+						if err != nil {
+							err = msgp.WrapError(err, "Twins", za0022, "T")
+							return
+						}
+					case "String":
+						z.Twins[za0022].String, bts, err = msgp.ReadStringBytes(bts)
+						if err != nil {
+							err = msgp.WrapError(err, "Twins", za0022, "String")
+							return
+						}
+					default:
+						bts, err = msgp.Skip(bts)
+						if err != nil {
+							err = msgp.WrapError(err, "Twins", za0022)
+							return
+						}
+					}
+				}
+			}
+		case "BuriedStrings":
+			var zb0030 uint32
+			zb0030, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "BuriedStrings")
+				return
+			}
+			if cap(z.BuriedStrings) >= int(zb0030) {
+				z.BuriedStrings = (z.BuriedStrings)[:zb0030]
+			} else {
+				z.BuriedStrings = make([]string, zb0030)
+			}
+			for za0023 := range z.BuriedStrings {
+				z.BuriedStrings[za0023], bts, err = msgp.ReadStringBytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "BuriedStrings", za0023)
+					return
+				}
+			}
+		case "Others":
+			var zb0031 uint32
+			zb0031, bts, err = msgp.ReadArrayHeaderBytes(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "Others")
 				return
 			}
-			if cap(z.Others) >= int(zb0027) {
-				z.Others = (z.Others)[:zb0027]
+			if cap(z.Others) >= int(zb0031) {
+				z.Others = (z.Others)[:zb0031]
 			} else {
-				z.Others = make([]storedOther, zb0027)
+				z.Others = make([]storedOther, zb0031)
 			}
-			for za0021 := range z.Others {
-				bts, err = z.Others[za0021].UnmarshalMsg(bts)
+			for za0024 := range z.Others {
+				bts, err = z.Others[za0024].UnmarshalMsg(bts)
 				if err != nil {
-					err = msgp.WrapError(err, "Others", za0021)
+					err = msgp.WrapError(err, "Others", za0024)
 					return
 				}
 			}
 		case "Shelved":
-			var zb0028 uint32
-			zb0028, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			var zb0032 uint32
+			zb0032, bts, err = msgp.ReadArrayHeaderBytes(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "Shelved")
 				return
 			}
-			if cap(z.Shelved) >= int(zb0028) {
-				z.Shelved = (z.Shelved)[:zb0028]
+			if cap(z.Shelved) >= int(zb0032) {
+				z.Shelved = (z.Shelved)[:zb0032]
 			} else {
-				z.Shelved = make([]storedShelved, zb0028)
+				z.Shelved = make([]storedShelved, zb0032)
 			}
-			for za0022 := range z.Shelved {
-				bts, err = z.Shelved[za0022].UnmarshalMsg(bts)
+			for za0025 := range z.Shelved {
+				bts, err = z.Shelved[za0025].UnmarshalMsg(bts)
 				if err != nil {
-					err = msgp.WrapError(err, "Shelved", za0022)
+					err = msgp.WrapError(err, "Shelved", za0025)
 					return
 				}
 			}
 		case "Spans":
-			var zb0029 uint32
-			zb0029, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			var zb0033 uint32
+			zb0033, bts, err = msgp.ReadArrayHeaderBytes(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "Spans")
 				return
 			}
-			if cap(z.Spans) >= int(zb0029) {
-				z.Spans = (z.Spans)[:zb0029]
+			if cap(z.Spans) >= int(zb0033) {
+				z.Spans = (z.Spans)[:zb0033]
 			} else {
-				z.Spans = make([]storedSpan, zb0029)
+				z.Spans = make([]storedSpan, zb0033)
 			}
-			for za0023 := range z.Spans {
-				var zb0030 uint32
-				zb0030, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			for za0026 := range z.Spans {
+				var zb0034 uint32
+				zb0034, bts, err = msgp.ReadArrayHeaderBytes(bts)
 				if err != nil {
-					err = msgp.WrapError(err, "Spans", za0023)
+					err = msgp.WrapError(err, "Spans", za0026)
 					return
 				}
-				for zb0030 > 0 {
-					z.Spans[za0023].Series, bts, err = msgp.ReadUint32Bytes(bts)
+				for zb0034 > 0 {
+					z.Spans[za0026].Series, bts, err = msgp.ReadUint32Bytes(bts)
 					if err != nil {
-						err = msgp.WrapError(err, "Spans", za0023, "Series")
+						err = msgp.WrapError(err, "Spans", za0026, "Series")
 						return
 					}
-					if zb0030--; zb0030 == 0 {
+					if zb0034--; zb0034 == 0 {
 						break
 					}
-					z.Spans[za0023].First, bts, err = msgp.ReadInt64Bytes(bts)
+					z.Spans[za0026].First, bts, err = msgp.ReadInt64Bytes(bts)
 					if err != nil {
-						err = msgp.WrapError(err, "Spans", za0023, "First")
+						err = msgp.WrapError(err, "Spans", za0026, "First")
 						return
 					}
-					if zb0030--; zb0030 == 0 {
+					if zb0034--; zb0034 == 0 {
 						break
 					}
-					z.Spans[za0023].Last, bts, err = msgp.ReadInt64Bytes(bts)
+					z.Spans[za0026].Last, bts, err = msgp.ReadInt64Bytes(bts)
 					if err != nil {
-						err = msgp.WrapError(err, "Spans", za0023, "Last")
+						err = msgp.WrapError(err, "Spans", za0026, "Last")
 						return
 					}
-					if zb0030--; zb0030 == 0 {
+					if zb0034--; zb0034 == 0 {
 						break
 					}
-					for ; zb0030 > 0; zb0030-- {
+					for ; zb0034 > 0; zb0034-- {
 						bts, err = msgp.Skip(bts)
 						if err != nil {
 							err = msgp.WrapError(err)
@@ -4030,13 +4167,25 @@ func (z *storedState) Msgsize() (s int) {
 	} else {
 		s += z.Transfers.Msgsize()
 	}
-	s += 9 + msgp.ArrayHeaderSize + (len(z.SpentIDs) * (msgp.Uint64Size)) + 10 + msgp.ArrayHeaderSize + (len(z.Retypings) * (19 + msgp.Uint32Size + msgp.Uint64Size + msgp.Uint8Size)) + 7 + msgp.ArrayHeaderSize
-	for za0021 := range z.Others {
-		s += z.Others[za0021].Msgsize()
+	s += 9 + msgp.ArrayHeaderSize + (len(z.SpentIDs) * (msgp.Uint64Size)) + 10 + msgp.ArrayHeaderSize + (len(z.Retypings) * (19 + msgp.Uint32Size + msgp.Uint64Size + msgp.Uint8Size)) + 8 + msgp.ArrayHeaderSize
+	for za0021 := range z.Strings {
+		s += msgp.StringPrefixSize + len(z.Strings[za0021])
+	}
+	s += 6 + msgp.ArrayHeaderSize
+	for za0022 := range z.Twins {
+		s += 1 + 7 + msgp.Uint32Size + 2 + msgp.Int64Size + 7 + msgp.StringPrefixSize + len(z.Twins[za0022].String)
+	}
+	s += 14 + msgp.ArrayHeaderSize
+	for za0023 := range z.BuriedStrings {
+		s += msgp.StringPrefixSize + len(z.BuriedStrings[za0023])
+	}
+	s += 7 + msgp.ArrayHeaderSize
+	for za0024 := range z.Others {
+		s += z.Others[za0024].Msgsize()
 	}
 	s += 8 + msgp.ArrayHeaderSize
-	for za0022 := range z.Shelved {
-		s += z.Shelved[za0022].Msgsize()
+	for za0025 := range z.Shelved {
+		s += z.Shelved[za0025].Msgsize()
 	}
 	s += 6 + msgp.ArrayHeaderSize + (len(z.Spans) * (19 + msgp.Uint32Size + msgp.Int64Size + msgp.Int64Size))
 	return
@@ -4115,5 +4264,75 @@ func (z *storedTombstones) Msgsize() (s int) {
 	for za0001 := range z.List {
 		s += z.List[za0001].Msgsize()
 	}
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z storedTwin) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// map header, size 3
+	// string "Series"
+	o = append(o, 0x83, 0xa6, 0x53, 0x65, 0x72, 0x69, 0x65, 0x73)
+	o = msgp.AppendUint32(o, z.Series)
+	// string "T"
+	o = append(o, 0xa1, 0x54)
+	o = msgp.AppendInt64(o, z.T)
+	// string "String"
+	o = append(o, 0xa6, 0x53, 0x74, 0x72, 0x69, 0x6e, 0x67)
+	o = msgp.AppendString(o, z.String)
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *storedTwin) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var field []byte
+	_ = field
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadMapHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		zb0001--
+		field, bts, err = msgp.ReadMapKeyZC(bts)
+		if err != nil {
+			err = msgp.WrapError(err)
+			return
+		}
+		switch msgp.UnsafeString(field) {
+		case "Series":
+			z.Series, bts, err = msgp.ReadUint32Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Series")
+				return
+			}
+		case "T":
+			z.T, bts, err = msgp.ReadInt64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "T")
+				return
+			}
+		case "String":
+			z.String, bts, err = msgp.ReadStringBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "String")
+				return
+			}
+		default:
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z storedTwin) Msgsize() (s int) {
+	s = 1 + 7 + msgp.Uint32Size + 2 + msgp.Int64Size + 7 + msgp.StringPrefixSize + len(z.String)
 	return
 }

@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"github.com/shardline/shardline/internal/format/manifest"
+	"github.com/shardline/shardline/internal/model/series"
 	"github.com/shardline/shardline/internal/storage/head"
 )
 
@@ -176,11 +177,12 @@ func (e *eraser) bury(h *head.Head) *Buried {
 // forgetTombstones drops those that no readable index needs. One stays at least until the floor has passed it, so
 // that it can be told whether a span has changed since any index above the floor.
 func (s *State) forgetTombstones() {
+	freesText := false
 	s.entombed = slices.DeleteFunc(s.entombed, func(r *record) bool {
 		for i := range r.tombstones {
 			t := &r.tombstones[i]
 			if t.Unsealed != nil && t.Index <= s.Floor && !s.readable(slices.Min(t.Unsealed.Index), t.Index) {
-				t.Unsealed = nil
+				t.Unsealed, freesText = nil, freesText || series.IsText(r.name)
 			}
 			if f := t.witness; f == nil || !f.live() && !s.readable(f.From, f.Until) || !t.mayHide(f) {
 				t.witness = s.newestHiddenBy(r, t)
@@ -194,6 +196,9 @@ func (s *State) forgetTombstones() {
 		}
 		return r.tombstones == nil
 	})
+	if freesText {
+		s.sortStrings()
+	}
 }
 
 // newestHiddenBy returns the file with the latest points that a tombstone hides, which is the last to be rewritten.

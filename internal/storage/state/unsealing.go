@@ -27,6 +27,12 @@ func (u *Unsealing) add(view int, series uint32, f *file, visible []bool) {
 	if !slices.Contains(visible, true) {
 		return
 	}
+	u.Probes = append(u.Probes, manifest.Probe{File: u.place(f), Series: series})
+	u.masks = append(u.masks, mask{view, visible})
+}
+
+// place returns a file's in Files, to which it adds the file if need be.
+func (u *Unsealing) place(f *file) int {
 	if u.places == nil {
 		u.places = map[cluster.FileID]int{}
 	}
@@ -35,8 +41,7 @@ func (u *Unsealing) add(view int, series uint32, f *file, visible []bool) {
 		at, u.Files = len(u.Files), append(u.Files, *f.ref)
 		u.places[f.ref.ID] = at
 	}
-	u.Probes = append(u.Probes, manifest.Probe{File: at, Series: series})
-	u.masks = append(u.masks, mask{view, visible})
+	return at
 }
 
 // Parts cuts it into ones of about so many points, which can be finished one after another.

@@ -98,6 +98,7 @@ func (w *Write) apply(s *State, part []byte) *Result {
 	}
 	warmPart(part)
 	s.warmRows(w, part)
+	brought := s.stringsOf(w, part)
 	sv := w.sieve(&Receipt{ID: w.ID, Index: s.Applied})
 	before, ordinal := s.HeadPoints, uint32(0)
 	for st := range w.stretches(part) {
@@ -106,6 +107,9 @@ func (w *Write) apply(s *State, part []byte) *Result {
 		} else {
 			ordinal = s.addColumns(w, s.columnsOf(&st), &sv, ordinal)
 		}
+	}
+	if brought != nil {
+		s.keepStrings(w, part, brought, sv.receipt)
 	}
 	s.reader.Reset(nil)
 	clear(s.fragments)

@@ -74,7 +74,9 @@ func write(ctx context.Context, c *client.Client, scope client.Scope, format For
 	var sink pointWriter
 	switch format {
 	case CSV:
-		sink = render.NewExportCSV(out)
+		table := render.NewExportCSV(out)
+		table.AddColumns(in.HasIntegers, in.HasText)
+		sink = table
 	case Parquet:
 		table, err := newParquetWriter(ctx, out, in)
 		if err != nil {
@@ -110,6 +112,9 @@ func write(ctx context.Context, c *client.Client, scope client.Scope, format For
 }
 
 func canonical(s client.Series) series.Series {
+	if s.Type == client.Text {
+		s.Name += series.TextMark
+	}
 	return series.Series{Name: s.Name, Device: series.NewDevice(s.Labels)}
 }
 
@@ -133,11 +138,14 @@ func newArrowWriter(w io.Writer, format Format, in *client.Export) (*arrowWriter
 		}
 		w = a.frame
 	}
-	a.stream = arrowio.NewWriter(w, arrowio.Header{Snapshot: in.Snapshot, Start: in.Start, End: in.End, Types: true})
+	a.stream = arrowio.NewWriter(w, arrowio.Header{Snapshot: in.Snapshot, Start: in.Start, End: in.End, Types: true, Text: in.HasText})
 	return a, nil
 }
 
 func (a *arrowWriter) Write(p client.Points) error {
+	if p.Text != nil {
+		return a.stream.WriteText(canonical(p.Series), p.T, p.Text)
+	}
 	as := series.Float
 	if p.Integer {
 		as = series.Integer

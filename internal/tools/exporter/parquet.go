@@ -25,6 +25,9 @@ import (
 // The columns of a Parquet export. Those of the labels come after the name.
 const nameColumn, timeColumn, valueColumn = "name", "time", "value"
 
+// These follow, if some series is of integers or of text.
+const typeColumn, textColumn = "type", "text"
+
 const (
 	// groupRows bounds a row group, which the library holds in memory.
 	groupRows = 1 << 20
@@ -36,10 +39,11 @@ const (
 // the last series may bring a new label, so the points wait in a temporary file.
 type parquetWriter struct {
 	*arrowWriter
-	ctx    context.Context
-	out    io.Writer
-	spool  *os.File
-	labels map[string]bool
+	ctx      context.Context
+	out      io.Writer
+	spool    *os.File
+	labels   map[string]bool
+	integers bool
 }
 
 func newParquetWriter(ctx context.Context, out io.Writer, in *client.Export) (*parquetWriter, error) {
@@ -60,6 +64,7 @@ func (p *parquetWriter) Write(points client.Points) error {
 	for name := range points.Labels {
 		p.labels[name] = true
 	}
+	p.integers = p.integers || points.Integer
 	return p.arrowWriter.Write(points)
 }
 
@@ -84,6 +89,7 @@ func (p *parquetWriter) Close() error {
 	if err != nil {
 		return err
 	}
+	in.Header.Types = p.integers || in.Header.Text
 	table := newFlatTable(p.out, slices.Sorted(maps.Keys(p.labels)), in.Header)
 	for p.ctx.Err() == nil {
 		line, err := in.Next()
@@ -93,7 +99,7 @@ func (p *parquetWriter) Close() error {
 		} else if err != nil {
 			return fmt.Errorf("the temporary file: %w", err)
 		}
-		if err := table.add(line); err != nil {
+		if err := table.add(line, in.Type.String()); err != nil {
 			return err
 		}
 	}
@@ -102,11 +108,12 @@ func (p *parquetWriter) Close() error {
 
 // flatTable is a Parquet file being written.
 type flatTable struct {
-	file   *parquet.GenericWriter[any]
-	labels []string
-	rows   int // in the open row group
-	run    []parquet.Value
-	sum    *checksum.Points
+	file        *parquet.GenericWriter[any]
+	labels      []string
+	types, text bool // whether it has those columns
+	rows        int  // in the open row group
+	run         []parquet.Value
+	sum         *checksum.Points
 }
 
 // ordered is a group whose columns keep their order. The library's own sorts them by name.
@@ -122,8 +129,8 @@ func (o *ordered) add(name string, node parquet.Node) {
 }
 
 // columnNames returns the column of each label. SQL ignores case, so one that would pass for another gets a prefix.
-func columnNames(labels []string) []string {
-	taken := map[string]bool{nameColumn: true, timeColumn: true, valueColumn: true}
+func columnNames(labels []string, typed bool) []string {
+	taken := map[string]bool{nameColumn: true, timeColumn: true, valueColumn: true, typeColumn: typed, textColumn: typed}
 	names := make([]string, len(labels))
 	for i, name := range labels {
 		for taken[strings.ToLower(name)] || name != labels[i] && slices.Contains(labels, name) {
@@ -138,7 +145,7 @@ func newFlatTable(out io.Writer, labels []string, h arrowio.Header) *flatTable {
 	columns, words := &ordered{Group: parquet.Group{}}, parquet.Encoded(parquet.String(), &parquet.RLEDictionary)
 	columns.add(nameColumn, words)
 	renamed := map[string]string{}
-	for i, name := range columnNames(labels) {
+	for i, name := range columnNames(labels, h.Types) {
 		columns.add(name, parquet.Optional(words))
 		if name != labels[i] {
 			renamed[name] = labels[i]
@@ -146,15 +153,40 @@ func newFlatTable(out io.Writer, labels []string, h arrowio.Header) *flatTable {
 	}
 	originals, _ := json.Marshal(renamed) // strings cannot fail
 	columns.add(timeColumn, parquet.Encoded(parquet.Timestamp(parquet.Nanosecond), &parquet.DeltaBinaryPacked))
-	columns.add(valueColumn, parquet.Leaf(parquet.DoubleType))
-	return &flatTable{labels: labels, sum: checksum.New(), run: make([]parquet.Value, runRows), file: parquet.NewGenericWriter[any](out,
+	value := parquet.Leaf(parquet.DoubleType)
+	if h.Text {
+		value = parquet.Optional(value)
+	}
+	if columns.add(valueColumn, value); h.Types {
+		columns.add(typeColumn, words)
+	}
+	if h.Text {
+		columns.add(textColumn, parquet.Optional(parquet.Encoded(parquet.String(), &parquet.Plain)))
+	}
+	return &flatTable{labels: labels, types: h.Types, text: h.Text, sum: checksum.New(), run: make([]parquet.Value, runRows), file: parquet.NewGenericWriter[any](out,
 		parquet.NewSchema("points", columns), parquet.Compression(&parquet.Zstd), parquet.KeyValueMetadata("snapshot", h.Snapshot),
 		parquet.KeyValueMetadata("renamed_labels", string(originals)), parquet.CreatedBy(checksum.Writer, "1", "parquet-go"),
 		parquet.KeyValueMetadata("start", strconv.FormatInt(h.Start, 10)), parquet.KeyValueMetadata("end", strconv.FormatInt(h.End, 10)))}
 }
 
-func (f *flatTable) add(line *chart.Line) error {
-	f.sum.Add(line.Series, line.T, line.V)
+func (f *flatTable) addToSum(line *chart.Line, typ string) {
+	if !f.types {
+		f.sum.Add(line.Series, line.T, line.V)
+		return
+	}
+	for i, v := range line.V {
+		f.sum.AddTyped(line.Series, line.T[i], v, typ, "")
+	}
+	for i, s := range line.Text {
+		f.sum.AddTyped(line.Series, line.T[i], 0, typ, s)
+	}
+}
+
+func (f *flatTable) add(line *chart.Line, typ string) error {
+	if line.Text != nil {
+		typ = textColumn
+	}
+	f.addToSum(line, typ)
 	words := make([]parquet.Value, 1+len(f.labels)) // null unless set
 	words[0] = parquet.ByteArrayValue([]byte(line.Series.Name))
 	for name, value := range series.Labels(line.Series.Device) {
@@ -163,22 +195,29 @@ func (f *flatTable) add(line *chart.Line) error {
 	}
 	for from := 0; from < len(line.T); from += runRows {
 		to := min(from+runRows, len(line.T))
-		if err := f.addRun(words, line.T[from:to], line.V[from:to]); err != nil {
+		if err := f.addRun(words, parquet.ByteArrayValue([]byte(typ)), line, from, to); err != nil {
 			return err
 		}
 	}
 	return nil
 }
 
-func (f *flatTable) addRun(words []parquet.Value, t []int64, v []float64) error {
-	run := f.run[:len(t)]
+func (f *flatTable) addRun(words []parquet.Value, typ parquet.Value, line *chart.Line, from, to int) error {
+	const rowBytes = 16 // strings count towards a row group by their length
+	t, run := line.T[from:to], f.run[:to-from]
 	for c, column := range f.file.ColumnWriters() {
 		for i := range run {
 			switch c {
 			case len(words):
 				run[i] = parquet.Int64Value(t[i])
 			case len(words) + 1:
-				run[i] = parquet.DoubleValue(v[i])
+				run[i] = f.value(line, from+i, c)
+			case len(words) + 2:
+				run[i] = typ
+			case len(words) + 3:
+				if run[i] = (parquet.Value{}); line.Text != nil {
+					run[i], f.rows = parquet.ByteArrayValue([]byte(line.Text[from+i])).Level(0, 1, c), f.rows+len(line.Text[from+i])/rowBytes
+				}
 			default:
 				run[i] = words[c]
 			}
@@ -193,4 +232,14 @@ func (f *flatTable) addRun(words []parquet.Value, t []int64, v []float64) error 
 	}
 	f.rows = 0
 	return f.file.Flush()
+}
+
+func (f *flatTable) value(line *chart.Line, i, column int) parquet.Value {
+	switch {
+	case line.Text != nil:
+		return parquet.Value{}
+	case f.text:
+		return parquet.DoubleValue(line.V[i]).Level(0, 1, column)
+	}
+	return parquet.DoubleValue(line.V[i])
 }

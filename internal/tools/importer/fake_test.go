@@ -35,6 +35,7 @@ type fakeCluster struct {
 	measurements map[string]string            // of each series
 	integers     map[string]bool              // the series that were sent as such
 	lines        []string                     // of line protocol, each after its request's query
+	texts        []string                     // each after its series and its time
 }
 
 func newFakeCluster(t testing.TB) *fakeCluster {
@@ -91,6 +92,12 @@ func (f *fakeCluster) bulk(body io.Reader) (refused []client.Refusal, replays in
 		labels := maps.Collect(series.Labels(line.Series.Device))
 		delete(labels, "_measurement")
 		name := client.Series{Name: line.Series.Name, Labels: labels}.String()
+		for i, s := range line.Text {
+			place, f.texts = place+1, append(f.texts, fmt.Sprintf("%s %s=%s", name, formatTime(line.T[i]), s))
+		}
+		if line.Text != nil {
+			continue
+		}
 		f.integers[name] = in.Type == series.Integer
 		f.measurements[name] = series.Value(line.Series.Device, "_measurement")
 		if f.points[name] == nil {

@@ -159,7 +159,8 @@ func TestNoColumnThatMayNameSeriesIsDropped(t *testing.T) {
 		rows("Pumpe", nowAndThen), rows("Quality", inTurn), rows("brake_endvalue", handingOver), rows("StringValue", inTurn),
 		rows("Notes", onceEach), rows("Ort", func(i int) (int, string) { return i, "Dach" }),
 	} {
-		if report, err := newFakeCluster(t).load(t, content, Options{}); err != nil || report.Points != 40 {
+		f := newFakeCluster(t)
+		if report, err := f.load(t, content, Options{}); err != nil || report.Points != 80 || len(f.texts) != 40 {
 			t.Errorf("%.60q: error %v", content, err)
 		}
 	}

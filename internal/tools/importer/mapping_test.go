@@ -50,7 +50,7 @@ func TestAFileThatDoesNotFitItsMappingStoresNothing(t *testing.T) {
 	if must(f.load(t, top+row, Options{})); f.String() != "a 2024-02-01T00:00:00=1; b 2024-02-01T00:00:00=2" {
 		t.Errorf("a file that is ambiguous by itself stored %s", f)
 	}
-	if report := must(f.load(t, top+"02/02/2024,1.234,1.5,ok\n", Options{})); report.Refused != 1 || report.Points != 1 {
+	if report := must(f.load(t, top+"02/02/2024,1.234,1.5,ok\n", Options{})); report.Refused != 1 || report.Points != 2 {
 		t.Errorf("with no mark stated, the problems are %v", report.Problems)
 	}
 }

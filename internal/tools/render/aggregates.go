@@ -79,6 +79,13 @@ func appendCells(cells []string, s *client.Windows, f client.Function, k int, zo
 	case client.Last:
 		values, times = s.Last, s.LastT
 	}
+	if s.Type == client.Text {
+		all := s.FirstText
+		if f == client.Last {
+			all = s.LastText
+		}
+		return append(cells, TextCell(all[k]), string(appendTime(nil, times[k], zone)))
+	}
 	if math.IsNaN(values[k]) {
 		return append(cells, "")
 	}

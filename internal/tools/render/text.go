@@ -9,6 +9,8 @@ import (
 	"strconv"
 	"strings"
 	"time"
+	"unicode"
+	"unicode/utf8"
 
 	"github.com/shardline/shardline/client"
 )
@@ -40,6 +42,16 @@ func Plain(text string) string {
 	return text
 }
 
+// TextCell returns a stored string as a cell that no reader trims, or takes for a number or a formula. One that starts with a
+// letter, ends with no space and can be printed stays as it is. Any other is quoted as in Go.
+func TextCell(s string) string {
+	first, _ := utf8.DecodeRuneInString(s)
+	if unicode.IsLetter(first) && !strings.HasSuffix(s, " ") && !strings.ContainsFunc(s, func(r rune) bool { return !strconv.IsPrint(r) }) {
+		return s
+	}
+	return strconv.Quote(s)
+}
+
 // CSV writes the columns series, time and value.
 //
 // A series is written as its selector, which starts with a letter, an underscore, a colon or a brace.
@@ -62,7 +74,7 @@ func NewCSV(w io.Writer, zone *time.Location) *CSV {
 func (c *CSV) Write(p client.Points) error {
 	name := seriesCell(p.Series)
 	for i, t := range p.T {
-		if err := c.writeRow(name, "", t, p.V[i]); err != nil {
+		if err := c.writeRow(name, "", t, p.V[i], ""); err != nil {
 			return err
 		}
 	}
@@ -73,10 +85,13 @@ func seriesCell(s client.Series) string {
 	return `"` + strings.ReplaceAll(s.String(), `"`, `""`) + `",`
 }
 
-// writeRow puts quote on both sides of the time.
-func (c *CSV) writeRow(name, quote string, t int64, v float64) error {
+// writeRow puts quote on both sides of the time, and more after the value. NaN is no value.
+func (c *CSV) writeRow(name, quote string, t int64, v float64, more string) error {
 	b := append(appendTime(append(append(c.out.AvailableBuffer(), name...), quote...), t, c.zone), quote...)
-	_, err := c.out.Write(append(appendValue(append(b, ','), v), '\n'))
+	if b = append(b, ','); !math.IsNaN(v) {
+		b = appendValue(b, v)
+	}
+	_, err := c.out.Write(append(append(b, more...), '\n'))
 	return err
 }
 

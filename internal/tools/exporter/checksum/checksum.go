@@ -40,4 +40,14 @@ func (p *Points) Add(s series.Series, t []int64, v []float64) {
 	p.scratch = b
 }
 
+// AddTyped is Add for one point of a file that states types. A number has no text, and text no number.
+func (p *Points) AddTyped(s series.Series, t int64, v float64, typ, text string) {
+	if math.IsNaN(v) {
+		v = 0
+	}
+	p.Add(s, []int64{t}, []float64{v})
+	p.scratch = append(binary.AppendUvarint(append(p.scratch[:0], typ...), uint64(len(text))), text...)
+	_, _ = p.hash.Write(p.scratch) // it cannot fail
+}
+
 func (p *Points) String() string { return fmt.Sprintf("%016x", p.hash.Sum64()) }

@@ -100,7 +100,7 @@ func (g *guesser) checkInfluxText(when int) error {
 	if words == nil || g.SkipTagCheck {
 		return nil
 	}
-	return fmt.Errorf("InfluxDB's CSV does not say whether %q is a tag or a field of text: pass --tag-column %[1]q or --skip-column %[1]q", g.name(words[0]))
+	return fmt.Errorf("InfluxDB's CSV does not say whether %q is a tag or a field of text: pass --tag-column %[1]q or --skip-column %[1]q, or --skip-tag-check to store it as text", g.name(words[0]))
 }
 
 func isWord(cell string) bool {
@@ -137,6 +137,7 @@ func (g *guesser) recognizeExport(series, name, when, value int) (settled bool, 
 			`the series, or --tag-column %[1]q if it names devices, or --skip-tag-check to store all rows as "value"`, g.name(own))
 	}
 	g.columns[own].Role = role
+	g.recognizeTypes(value + 1)
 	for _, c := range g.free(func(c int) bool { return c != when && c != value }) {
 		switch {
 		case isRowNumber.MatchString(g.headings[c]) && (c < own || c > value) && g.sample.count(c, parse.IsPlain) == len(g.sample):
@@ -158,6 +159,17 @@ func (g *guesser) recognizeExport(series, name, when, value int) (settled bool, 
 	}
 	g.time, g.columns[value].Decimal = mapping.Parts{mapping.PartIn(when, mapping.Written)}, cmp.Or(g.Decimal, mapping.Point)
 	return true, nil
+}
+
+// recognizeTypes gives their roles to the columns that may follow an export's values.
+func (g *guesser) recognizeTypes(c int) {
+	isType := func(cell string) bool { return cell == "float" || cell == "integer" || cell == "text" }
+	if !g.isFree(c) || g.headings[c] != "type" || g.sample.count(c, isType) < len(g.sample) {
+		return
+	}
+	if g.give(c, mapping.Type, ""); g.isFree(c+1) && g.headings[c+1] == "text" {
+		g.give(c+1, mapping.Text, "")
+	}
 }
 
 // ErrOwnSeries keeps flags from being silently ignored.

@@ -3,6 +3,7 @@ package guess
 import (
 	"cmp"
 	"fmt"
+	"regexp"
 	"slices"
 	"strings"
 
@@ -108,8 +109,8 @@ func (s *surveyor) settleTime() error {
 
 // assignColumns makes a series of each column that has a number, or that may have one in the next file.
 func (s *surveyor) assignColumns() error {
-	var texts []string
-	names, anyNumber := map[string]bool{}, false
+	var texts, stored, left []string
+	names, anyData := map[string]bool{}, false
 	for _, c := range s.all {
 		column, word := &s.columns[c.index], c.examples[parse.Text]
 		switch {
@@ -117,8 +118,14 @@ func (s *surveyor) assignColumns() error {
 			column.Role = mapping.Skip
 			continue
 		case c.numbers() == 0 && (word.Line > 0 || s.headings[c.index] == "" || noteHeading.MatchString(c.name)):
-			if column.Role = mapping.Text; word.Line > 0 {
-				texts = append(texts, fmt.Sprintf("%q (%.20q)", c.name, word.Text))
+			if column.Role = s.roleOfText(c); word.Line == 0 {
+				continue
+			}
+			example := fmt.Sprintf("%q (%.20q)", c.name, word.Text)
+			if texts = append(texts, example); column.Role == mapping.Aside {
+				left = append(left, example)
+			} else {
+				stored, anyData = append(stored, example), anyData || logHeading.MatchString(c.name)
 			}
 			continue
 		case word.Line > 0:
@@ -133,17 +140,33 @@ func (s *surveyor) assignColumns() error {
 			s.note("the heading %q comes again, and is stored as %q (--skip-column %s%d leaves it out)", c.name, name, mapping.Unnamed, c.index+1)
 		}
 		if column.Role = mapping.Value; c.numbers() == 0 && cmp.Or(parse.CheckText(name), series.CheckName([]byte(name))) != nil {
-			column.Role = mapping.Text
+			column.Role = mapping.Aside
 		}
-		names[name], anyNumber = true, anyNumber || c.numbers() > 0
+		names[name], anyData = true, anyData || c.numbers() > 0
 	}
-	if !anyNumber {
+	if !anyData {
 		return fmt.Errorf("no column holds numbers; the columns of text are: %s", strings.Join(texts, ", "))
 	}
-	if len(texts) > 0 {
-		s.note("columns of text are left out: %s", strings.Join(texts, ", "))
+	if len(stored) > 0 {
+		s.note("columns are stored as text: %s", strings.Join(stored, ", "))
+	}
+	if len(left) > 0 {
+		s.note("columns of text are left out: %s", strings.Join(left, ", "))
 	}
 	return nil
+}
+
+// logHeading matches the text that makes a table worth storing even if it has no numbers.
+var logHeading = regexp.MustCompile(`(?i)status|state|mode$|alarm|fault|event|message|quality`)
+
+// roleOfText leaves aside a column of times or zones, and one that has no name of its own.
+func (s *surveyor) roleOfText(c *column) mapping.Role {
+	taken := slices.ContainsFunc(s.Mapping.With(mapping.Text), func(other int) bool { return s.name(other) == c.name })
+	if taken || s.headings[c.index] == "" || c.holdsTimes() || slices.Contains(s.zoneColumns, c.index) || len(s.Mapping.With(mapping.Type)) > 0 ||
+		cmp.Or(parse.CheckText(c.name), series.CheckName([]byte(c.name))) != nil {
+		return mapping.Aside
+	}
+	return mapping.Text
 }
 
 func (s *surveyor) checkColumns() error {

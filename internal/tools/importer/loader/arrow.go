@@ -20,13 +20,19 @@ func (j *Job) Arrow(ctx context.Context, source *reader.Source) error {
 	var p *piece
 	return s.close(source.Points(reader.Loading, func(line *chart.Line, as series.Type) error {
 		of, t, v := line.Series, line.T, line.V
+		if line.Text != nil {
+			of = of.Text()
+		}
 		for i := range t {
 			if p == nil || i == 0 && (of != last || p.Integer != (as == series.Integer)) {
-				p, last = s.newPiece(of.Name, maps.Collect(series.Labels(of.Device)), len(t)), of
+				p, last = s.newPiece(line.Series.Name, maps.Collect(series.Labels(of.Device)), len(t)), of
 				p.Integer = as == series.Integer
 			}
-			place++
-			s.add(p, t[i], v[i], place)
+			if place++; line.Text != nil {
+				s.addText(p, t[i], line.Text[i], place)
+			} else {
+				s.add(p, t[i], v[i], place)
+			}
 		}
 		if !s.full() {
 			return nil

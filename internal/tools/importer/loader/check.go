@@ -155,17 +155,19 @@ func (c *checker) observeData(r *timed) error {
 		c.shape.observe(r.Row)
 	}
 	c.report.Rows++
-	for _, column := range c.texts {
-		if parse.IsNumeric(r.Cell(column)) {
-			return fmt.Errorf(`%q has the number %.40s, but the role "text": give it the role "value" or "skip"`, c.NameOf(column), r.Cell(column))
-		}
+	if err := c.checkTexts(r.Row); err != nil {
+		return err
 	}
 	if c.sum != nil {
 		if string(r.key) != c.key {
 			name, labels, _ := c.identify(r.Row) // a failure spoils the sum
 			c.key, c.series = string(r.key), series.Series{Name: name, Device: series.NewDevice(labels)}
 		}
-		c.sum.Add(c.series, []int64{r.at}, []float64{r.Float(c.values[0])})
+		if len(c.typed) == 0 {
+			c.sum.Add(c.series, []int64{r.at}, []float64{r.Float(c.values[0])})
+		} else {
+			c.sum.AddTyped(c.series, r.at, r.Float(c.values[0]), c.typeOf(r.Row), r.Cell(c.typed[0]+1))
+		}
 	}
 	return c.tags.observe(r.Row)
 }

@@ -30,11 +30,11 @@ type table struct {
 	file   *reader.Table
 	labels map[string]string // of every series
 
-	values, naming, texts []int           // the columns in those roles
-	above                 []reader.Row    // the rows before the data
-	gists                 map[string]bool // of those
-	types                 []string        // that InfluxDB's CSV gives the columns of its current table
-	lastCellCut           bool            // the file ends inside a cell
+	values, naming, texts, asides, typed []int           // the columns in those roles
+	above                                []reader.Row    // the rows before the data
+	gists                                map[string]bool // of those
+	types                                []string        // that InfluxDB's CSV gives the columns of its current table
+	lastCellCut                          bool            // the file ends inside a cell
 }
 
 // Table checks a whole table against a mapping that has passed its Check, and then stores it.
@@ -42,7 +42,7 @@ type table struct {
 func (j *Job) Table(ctx context.Context, file *reader.Table, m *mapping.Mapping, labels map[string]string) error {
 	t := &table{
 		Mapping: m, file: file, labels: labels, gists: map[string]bool{},
-		values: m.With(mapping.Value), naming: m.With(mapping.Naming...), texts: m.With(mapping.Text),
+		values: m.With(mapping.Value), naming: m.With(mapping.Naming...), texts: m.With(mapping.Text), asides: m.With(mapping.Aside), typed: m.With(mapping.Type),
 	}
 	if err := t.check(j.Report); err != nil {
 		return err
@@ -116,7 +116,7 @@ func (p *pass) add(r *timed) (err error) {
 	case r.err != nil:
 		err = fmt.Errorf("the time %.60q %w", r.when, r.err)
 	case d == nil:
-		d = &device{key: string(r.key), pieces: make([]*piece, len(p.values))}
+		d = &device{key: string(r.key), pieces: make([]*piece, len(p.values)+len(p.texts))}
 		d.name, d.labels, err = p.identify(r.Row)
 		if err == nil {
 			p.devices[d.key] = d
@@ -130,19 +130,20 @@ func (p *pass) add(r *timed) (err error) {
 	}
 	for i, c := range p.values {
 		v, ok, err := p.value(r.Row, c)
-		if ok && v != math.Floor(v) && (p.isInteger(c) || d.pieces[i] != nil && d.pieces[i].Integer) {
+		if ok && v != math.Floor(v) && (p.isInteger(r.Row, c) || d.pieces[i] != nil && d.pieces[i].Integer) {
 			ok, err = false, errors.New("is not the integer that its column is stated to hold")
 		}
 		if ok {
 			if d.pieces[i] == nil {
 				d.pieces[i] = p.sender.newPiece(cmp.Or(d.name, p.NameOf(c)), d.labels, p.sender.usualPiece)
-				d.pieces[i].Integer = p.isInteger(c)
+				d.pieces[i].Integer = p.isInteger(r.Row, c)
 			}
 			p.sender.add(d.pieces[i], r.at, v, r.Line)
 		} else if err != nil {
 			p.report.refuse(r.Line, 1, "%.60q in %q %v", r.Cell(c), p.NameOf(c), err)
 		}
 	}
+	p.addTexts(d, r)
 	if p.last = d; !p.sender.full() {
 		return nil
 	}
@@ -151,8 +152,8 @@ func (p *pass) add(r *timed) (err error) {
 	return p.sender.flush()
 }
 
-func (t *table) isInteger(column int) bool {
-	return t.Columns[column].Integer || column < len(t.types) && strings.HasSuffix(strings.ToLower(t.types[column]), "long")
+func (t *table) isInteger(r *reader.Row, column int) bool {
+	return t.typeOf(r) == "integer" || t.Columns[column].Integer || column < len(t.types) && strings.HasSuffix(strings.ToLower(t.types[column]), "long")
 }
 
 var (

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"strings"
 
 	"github.com/cespare/xxhash/v2"
 
@@ -24,9 +25,10 @@ type sender struct {
 	batchPoints int
 	series      map[uint64]struct{} // hashes of those seen
 
-	pieces []*piece
-	points int
-	room   int // points that the pieces were made for
+	pieces    []*piece
+	points    int
+	textBytes int
+	room      int // points that the pieces were made for
 
 	usualPiece int // a little over the mean length of the last batch's pieces
 }
@@ -55,8 +57,20 @@ func (s *sender) add(p *piece, t int64, v float64, line int) {
 	s.points++
 }
 
+// addText keeps a copy of the string.
+func (s *sender) addText(p *piece, t int64, text string, line int) {
+	if n := len(p.Text); n > 0 && p.Text[n-1] == text {
+		text = p.Text[n-1]
+	} else {
+		text = strings.Clone(text)
+	}
+	p.Type, p.T, p.Text, p.lines = client.Text, append(p.T, t), append(p.Text, text), append(p.lines, line)
+	s.points, s.textBytes = s.points+1, s.textBytes+len(text)
+}
+
 func (s *sender) full() bool {
-	return s.points >= s.batchPoints || len(s.pieces) >= client.MaxBatchColumns
+	const pointBytes = 16
+	return s.points+s.textBytes/pointBytes >= s.batchPoints || len(s.pieces) >= client.MaxBatchColumns
 }
 
 // flush sends the batch. Its pieces must not be added to again.
@@ -65,10 +79,10 @@ func (s *sender) flush() error {
 	for i, p := range s.pieces {
 		batch[i], lines[i] = p.Points, p.lines
 		s.report.cover(p.T)
-		s.series[xxhash.Sum64String(p.Name+"\xff"+series.NewDevice(p.Labels))] = struct{}{}
+		s.series[xxhash.Sum64String(p.Name+"\xff"+series.NewDevice(p.Labels)+string(p.Type))] = struct{}{}
 		s.report.Series = len(s.series)
 	}
-	s.pieces, s.points, s.room, s.usualPiece = nil, 0, 0, points/max(len(batch), 1)*9/8
+	s.pieces, s.points, s.textBytes, s.room, s.usualPiece = nil, 0, 0, 0, points/max(len(batch), 1)*9/8
 	if s.writer == nil || points == 0 {
 		s.report.answered(points, client.WriteResult{}, nil, nil)
 		return nil

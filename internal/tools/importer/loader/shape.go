@@ -66,7 +66,7 @@ func (w *shapeWatch) endsInsideCell(r *reader.Row) bool {
 	const fewestRows = 8
 	last := len(w.Columns) - 1
 	cell, role := r.Cell(last), w.Columns[last].Role
-	if len(r.Cells) != len(w.Columns) || role == mapping.Text || role == mapping.Skip {
+	if len(r.Cells) != len(w.Columns) || role == mapping.Text || role == mapping.Aside || role == mapping.Type || role == mapping.Skip {
 		return false
 	}
 	length := len(cell)
@@ -116,7 +116,9 @@ func (w *shapeWatch) mayBeShifted(width int, rows *rowsOfWidth) bool {
 		return width > len(w.Columns) && w.overfull.Line > 0
 	}
 	return w.file.Delimiter == ' ' || rows.shifted ||
-		slices.ContainsFunc(w.Columns[width:], func(c mapping.Column) bool { return c.Role != mapping.Text && c.Role != mapping.Skip })
+		slices.ContainsFunc(w.Columns[width:], func(c mapping.Column) bool {
+			return c.Role != mapping.Text && c.Role != mapping.Aside && c.Role != mapping.Skip
+		})
 }
 
 // checkQuotes finds a stray quote that has swallowed the cells or the rows after it.

@@ -57,7 +57,9 @@ const (
 	Labels Role = "labels" // a list such as site=north,turbine=T1
 	Name   Role = "name"   // the name of the series in the one column of values
 	Series Role = "series" // that name with its labels, as in power{turbine="T1"}
-	Text   Role = "text"   // words, which are not stored; a number among them stops the import
+	Text   Role = "text"   // words, which are a series of text; a number among them stops the import
+	Aside  Role = "aside"  // the same, but not stored
+	Type   Role = "type"   // of each row of an export: float or integer for its value, or text for its one column of that
 	Skip   Role = "skip"   // anything, which is not stored
 )
 
@@ -113,7 +115,9 @@ func (m *Mapping) Check() error {
 		return errors.New(`the mapping's "delimiter" must be one character`)
 	case m.HeadingLine < 0 || m.HeadingLine > 0 && (m.DataLine <= m.HeadingLine || m.Format == reader.Parquet):
 		return errors.New(`the mapping's "heading_line" must come before its "data_line", and Parquet has none`)
-	case len(values) == 0:
+	case len(m.With(Type)) > 0 && (len(m.With(Type)) > 1 || len(names) == 0 || len(values) == 0 || len(m.With(Text)) > 1):
+		return errors.New(`the role "type" needs a column of names, one of values and at most one of text, and comes once`)
+	case len(values)+len(m.With(Text)) == 0:
 		return errors.New(`no column of the mapping has the role "value"`)
 	case len(names) > 1 || len(names) == 1 && len(values) > 1:
 		return fmt.Errorf("%q names each row's series, so the file may have no other such column, and only one of values: "+
@@ -123,18 +127,18 @@ func (m *Mapping) Check() error {
 }
 
 func (m *Mapping) checkColumns() error {
-	taken := map[Role]map[string]bool{Value: {}, Label: {}}
+	taken := map[Role]map[string]bool{Value: {}, Text: {}, Label: {}}
 	for name := range m.Labels {
 		taken[Label][name] = true
 	}
 	for c, column := range m.Columns {
 		name := m.NameOf(c)
-		err := cmp.Or(oneOf("role", column.Role, When, Value, Label, Labels, Name, Series, Text, Skip),
+		err := cmp.Or(oneOf("role", column.Role, When, Value, Label, Labels, Name, Series, Text, Aside, Type, Skip),
 			oneOf("decimal", column.Decimal, "", Point, Comma), oneOf("empty", column.Empty, "", TagAbove, NoTag))
 		if names := taken[column.Role]; err == nil && names != nil {
 			if err = parse.CheckText(name); names[name] {
 				err = fmt.Errorf("%q is already the name of another %s", name, column.Role)
-			} else if err == nil && column.Role == Value {
+			} else if err == nil && column.Role != Label {
 				err = series.CheckName([]byte(name))
 			}
 			names[name] = true

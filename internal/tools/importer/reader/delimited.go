@@ -59,7 +59,7 @@ func Records(text io.Reader, delimiter rune, visit func(*Row) error) error {
 		} else if err != nil {
 			return fmt.Errorf("after line %d: %w", r.Line, err)
 		}
-		if r.secondQuoted = len(cells) == 3; r.secondQuoted {
+		if r.secondQuoted = len(cells) >= 3 && len(cells) <= 5; r.secondQuoted {
 			_, second := in.FieldPos(1)
 			_, third := in.FieldPos(2)
 			r.secondQuoted = third-second == len(cells[1])+len(`"",`)
@@ -123,7 +123,7 @@ func (s *Source) openDelimited(how Settings) (*Table, error) {
 }
 
 // exportStart matches an export's headings, and then a series in quotes.
-var exportStart = regexp.MustCompile(`^series,time,value\r?\n"([\w:]+|[\w:]*\{.*""\})",`)
+var exportStart = regexp.MustCompile(`^series,time,value(?:,type(?:,text)?)?\r?\n"([\w:]+|[\w:]*\{.*""\})",`)
 
 // wholeExports returns a reading that fails if a CSV export, or one of several in a file, lacks its end.
 // An export has the times of its first and last rows in quotes. See render.NewExportCSV.

@@ -124,7 +124,7 @@ export async function fetchClock(): Promise<void> {
 }
 
 async function lookUp<T>(path: string, selectors: string[], signal: AbortSignal, more: string[][] = []): Promise<T> {
-  const query = new URLSearchParams([...selectors.map((selector) => ["match", selector]), ...more]);
+  const query = new URLSearchParams([...selectors.map((selector) => ["match", selector]), ["type", "number"], ...more]);
   return callJSON("GET", `${path}?${query}`, undefined, signal);
 }
 

@@ -1,0 +1,45 @@
+package client
+
+import (
+	"bytes"
+	"encoding/json"
+	"slices"
+)
+
+// leavesOut reports whether a series is text that a node has sent only because its field has no numbers.
+func (s *Scope) leavesOut(found Series) bool {
+	return found.Type == Text && s.Type == "" && !slices.ContainsFunc(s.Series, func(named Series) bool { return named.Name == found.Name })
+}
+
+// textType is in the JSON of a series only if that is of text, or has such a label.
+var textType = []byte(`"type":"text"`)
+
+func isTextJSON(object []byte) bool {
+	var s Series
+	return bytes.Contains(object, textType) && json.Unmarshal(object, &s) == nil && s.Type == Text
+}
+
+// UnmarshalJSON puts strings in FirstText and LastText.
+func (w *Windows) UnmarshalJSON(object []byte) error {
+	type plain Windows
+	if !isTextJSON(object) {
+		return json.Unmarshal(object, (*plain)(w))
+	}
+	return json.Unmarshal(object, &struct {
+		*plain
+		First *[]string `json:"first"`
+		Last  *[]string `json:"last"`
+	}{(*plain)(w), &w.FirstText, &w.LastText})
+}
+
+// UnmarshalJSON puts strings in Text.
+func (t *Timeline) UnmarshalJSON(object []byte) error {
+	type plain Timeline
+	if !isTextJSON(object) {
+		return json.Unmarshal(object, (*plain)(t))
+	}
+	return json.Unmarshal(object, &struct {
+		*plain
+		V *[]string `json:"v"`
+	}{(*plain)(t), &t.Text})
+}

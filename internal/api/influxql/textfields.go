@@ -1,0 +1,197 @@
+package influxql
+
+import (
+	"context"
+	"maps"
+	"math"
+	"regexp"
+	"slices"
+	"strings"
+
+	ql "github.com/influxdata/influxql"
+
+	"github.com/shardline/shardline/internal/model/chart"
+	"github.com/shardline/shardline/internal/model/cluster"
+	"github.com/shardline/shardline/internal/model/series"
+	"github.com/shardline/shardline/internal/query/plan"
+	"github.com/shardline/shardline/internal/sampling/fold"
+)
+
+// textFunctions take a field's text.
+var textFunctions = []string{"count", "first", "last", "mode", "distinct", "elapsed"}
+
+// suitsText reports whether no function in a call would compute with the strings of its field.
+func suitsText(c *ql.Call) bool {
+	inner, nested := c.Args[0].(*ql.Call)
+	counted := false
+	ql.WalkFunc(c, func(n ql.Node) {
+		if call, ok := n.(*ql.Call); ok && call.Name == "count" {
+			counted = true
+		}
+	})
+	return counted || slices.Contains(textFunctions, c.Name) && (!nested || suitsText(inner))
+}
+
+// textOperand returns that of a comparison of a field's text, or of previous(field), with a string or a pattern.
+func textOperand(e *ql.BinaryExpr) (o fold.Operand, ok bool) {
+	ref, isRef := e.LHS.(*ql.VarRef)
+	if call, isCall := e.LHS.(*ql.Call); isCall && call.Name == "previous" && len(call.Args) == 1 {
+		ref, isRef = call.Args[0].(*ql.VarRef)
+		o.Previous = true
+	}
+	if !isRef || ref.Val == "" || ref.Type != ql.String && ref.Type != ql.AnyField && (!o.Previous || ref.Type != ql.Unknown) {
+		return o, false
+	}
+	o.Field = ref.Val + series.TextMark
+	if text, isText := e.RHS.(*ql.StringLiteral); isText && (e.Op == ql.EQ || e.Op == ql.NEQ) {
+		o.Text = chart.TextTest{Op: "=", Operand: text.Val}
+	} else if pattern, _ := e.RHS.(*ql.RegexLiteral); pattern != nil {
+		o.Text = chart.TextTest{Op: "=~", Operand: pattern.Val.String()}
+	}
+	return o, o.Text.Op != ""
+}
+
+// readsStore returns the statement, or its subquery.
+func readsStore(st *ql.SelectStatement) *ql.SelectStatement {
+	if sub, ok := st.Sources[0].(*ql.SubQuery); ok {
+		return sub.Statement
+	}
+	return st
+}
+
+func oneMeasurement(st *ql.SelectStatement) bool {
+	m, ok := st.Sources[0].(*ql.Measurement)
+	return ok && len(st.Sources) == 1 && m.Regex == nil
+}
+
+// mayMeanText reports whether an outcome leaves it open that some bare name is of text.
+func mayMeanText(st *ql.SelectStatement, tables []plan.Table, err error) bool {
+	if err != nil {
+		return cluster.Is(err, cluster.BadRequest) || cluster.Is(err, cluster.OverBudget)
+	}
+	if len(tables) == 0 || !oneMeasurement(st) {
+		return true
+	}
+	if slices.ContainsFunc(st.Fields, isSample) {
+		return false
+	}
+	if st.Fill == ql.NumberFill || slices.ContainsFunc(st.Fields, func(f *ql.Field) bool { _, computes := f.Expr.(*ql.BinaryExpr); return computes }) {
+		return len(selectedNames(st)) > 0 // a column may have values though its field has none
+	}
+	for column := range tables[0].Cells {
+		if !slices.ContainsFunc(tables, func(tb plan.Table) bool {
+			c := tb.Cells[column]
+			return c.Text != nil || slices.ContainsFunc(c.V, func(v float64) bool { return v != 0 && !math.IsNaN(v) })
+		}) {
+			return len(selectedNames(st)) > 0
+		}
+	}
+	return false
+}
+
+// selectedNames returns the names in a SELECT list that have no type, and stand where text could.
+func selectedNames(st *ql.SelectStatement) (refs []*ql.VarRef) {
+	add := func(e ql.Expr) {
+		if ref, ok := e.(*ql.VarRef); ok && ref.Val != "time" && (ref.Type == ql.Unknown || ref.Type == ql.AnyField) {
+			refs = append(refs, ref)
+		}
+	}
+	st.RewriteDistinct()
+	ql.WalkFunc(st.Fields, func(n ql.Node) {
+		switch n := n.(type) {
+		case *ql.Field:
+			add(n.Expr)
+		case *ql.Call:
+			if len(n.Args) > 0 && slices.Contains(textFunctions, n.Name) {
+				add(n.Args[0])
+			}
+		}
+	})
+	return refs
+}
+
+// markText gives the type string to the bare names that mean text, and reports whether there are any. One in SELECT does if its
+// field has no numbers. One that WHERE compares with text does in each measurement that has such text, and no such tag.
+func (s *session) markText(ctx context.Context, st *ql.SelectStatement) (marked bool, err error) {
+	st = readsStore(st)
+	if checkShape(st) != nil {
+		return false, nil
+	}
+	ql.WalkFunc(st.Condition, putTagFirst)
+	refs, compared := selectedNames(st), map[string]bool{}
+	ql.WalkFunc(st.Condition, func(n ql.Node) {
+		e, _ := n.(*ql.BinaryExpr)
+		if name, ok := comparedWithText(e); ok && !strings.EqualFold(name, "time") {
+			compared[name] = true
+		}
+	})
+	names := slices.Sorted(maps.Keys(compared))
+	for _, ref := range refs {
+		names = append(names, ref.Val)
+	}
+	sources, err := s.sourceFilter(clauses{policy: policyChoice{name: s.policy}, from: st.Sources})
+	if err != nil || len(names) == 0 {
+		return false, err
+	}
+	found, err := s.List(ctx, plan.Selection{Labels: sources.And(plan.OneOf(names)), Start: math.MinInt64, End: math.MaxInt64},
+		chart.Reduction{Keep: []string{series.MeasurementLabel}, Others: chart.DropOthers})
+	stored := map[string]bool{}
+	for _, one := range found {
+		stored[one.Name] = true
+	}
+	for _, ref := range refs {
+		if stored[ref.Val+series.TextMark] && !stored[ref.Val] {
+			ref.Type, marked = ql.String, true
+		}
+	}
+	found = slices.DeleteFunc(slices.Clone(found), func(one series.Series) bool { return !series.IsText(one.Name) || !compared[series.Field(one.Name)] })
+	if err != nil || len(found) == 0 {
+		return marked, err
+	}
+	tags, err := s.tagKeys(ctx, sources)
+	s.textFields = map[string][]string{}
+	for _, one := range found {
+		if name, measurement := series.Field(one.Name), plan.NameOf(one, series.MeasurementLabel); !tags[measurement][name] {
+			s.textFields[name], marked = append(s.textFields[name], measurement), true
+		}
+	}
+	st.Condition = ql.RewriteExpr(st.Condition, func(e ql.Expr) ql.Expr { return s.onTextField(e, oneMeasurement(st)) })
+	return marked, err
+}
+
+// onTextField has a comparison test the field in those measurements where its name is one, and the tag in any others.
+func (s *session) onTextField(e ql.Expr, alone bool) ql.Expr {
+	onTag, _ := e.(*ql.BinaryExpr)
+	name, ok := comparedWithText(onTag)
+	if !ok || len(s.textFields[name]) == 0 {
+		return e
+	}
+	onField := &ql.BinaryExpr{Op: onTag.Op, LHS: &ql.VarRef{Val: name, Type: ql.String}, RHS: onTag.RHS}
+	if alone {
+		return onField
+	}
+	var quoted []string
+	for _, measurement := range s.textFields[name] {
+		if quoted = append(quoted, regexp.QuoteMeta(measurement)); measurement == plan.Unnamed {
+			quoted = append(quoted, "")
+		}
+	}
+	those := &ql.RegexLiteral{Val: regexp.MustCompile("^(" + strings.Join(quoted, "|") + ")$")}
+	in := func(op ql.Token, test ql.Expr) ql.Expr {
+		return &ql.BinaryExpr{Op: ql.AND, LHS: &ql.BinaryExpr{Op: op, LHS: &ql.VarRef{Val: series.MeasurementLabel, Type: ql.Tag}, RHS: those}, RHS: test}
+	}
+	return &ql.ParenExpr{Expr: &ql.BinaryExpr{Op: ql.OR, LHS: in(ql.EQREGEX, onField), RHS: in(ql.NEQREGEX, onTag)}}
+}
+
+// refuseAbsentText fails for a condition on a field's text if the sources have none, as it may have been skipped.
+func (s *session) refuseAbsentText(ctx context.Context, sel selection) error {
+	names := slices.DeleteFunc(sel.Where.Fields(), func(name string) bool { return !series.IsText(name) || s.textFields[series.Field(name)] != nil })
+	sel.Start, sel.End = math.MinInt64, math.MaxInt64
+	stored, err := s.FieldsAmong(ctx, sel.Selection, names)
+	for _, name := range names {
+		if err == nil && sel.from == nil && !slices.Contains(stored, name) {
+			err = refuse("WHERE compares the field %q with text, but it has no text that is stored", series.Field(name))
+		}
+	}
+	return err
+}

@@ -1,0 +1,86 @@
+package batch
+
+import (
+	"encoding/binary"
+
+	"github.com/shardline/shardline/internal/model/series"
+	"github.com/shardline/shardline/internal/model/spell"
+)
+
+// A column of text has codes for values. The Part lists their long strings after its names, each followed by stringMark.
+const stringMark = 0xfb
+
+func cutStringMark(item []byte) ([]byte, bool) {
+	if n := len(item) - 1; n >= 0 && item[n] == stringMark {
+		return item[:n], true
+	}
+	return nil, false
+}
+
+// Code returns the value that stands for a string in a series of text.
+func (b *Builder) Code(s string) float64 { return b.strings.Add(s) }
+
+// TextName returns the ID of the series of a field's text.
+func (b *Builder) TextName(field NameID) NameID {
+	var room [64]byte
+	return b.Name(append(append(room[:0], b.NameText(field)...), series.TextMark...))
+}
+
+// AddText is AddTyped for a field's text.
+func (b *Builder) AddText(field series.Series, t []int64, all []string, line int) {
+	codes := make([]float64, len(all))
+	for i, s := range all {
+		codes[i] = b.Code(s)
+	}
+	b.AddTyped(field.Text(), series.Float, t, codes, line)
+}
+
+// CopyText is AddText for points that must not be refused. A part cannot have two strings of one code, so before the
+// second it calls flush, which must store and Reset the Builder.
+func (b *Builder) CopyText(field series.Series, t []int64, all []string, flush func() error) error {
+	var codes []float64
+	for _, s := range all {
+		if !b.strings.Admits(s) {
+			b.AddTyped(field.Text(), series.Float, t[:len(codes)], codes, 0)
+			if err := flush(); err != nil {
+				return err
+			}
+			t, codes = t[len(codes):], codes[:0]
+		}
+		codes = append(codes, b.Code(s))
+	}
+	b.AddTyped(field.Text(), series.Float, t, codes, 0)
+	return nil
+}
+
+func (e *encoder) takeStrings(from *spell.Book, codes []float64) {
+	for _, code := range codes {
+		e.strings.Take(from, code)
+	}
+}
+
+// addStrings completes what finish has returned.
+func (e *encoder) addStrings(data []byte) []byte {
+	if e.strings.Bytes() == 0 {
+		return data
+	}
+	var r Reader
+	r.Reset(data)
+	all, names := e.strings.All(), data[len(magic)+1:len(data)-len(r.rest)]
+	count, size := binary.Uvarint(names)
+	out := append(append(make([]byte, 0, len(data)+int(e.strings.Bytes())), magic...), typedVersion)
+	out = append(binary.AppendUvarint(out, count+uint64(len(all))), names[size:]...)
+	for _, s := range all {
+		out = append(append(binary.AppendUvarint(out, uint64(len(s)+1)), s...), stringMark)
+	}
+	e.strings = spell.Book{}
+	return append(out, r.rest...)
+}
+
+// Strings returns copies of the Part's long strings.
+func (r *Reader) Strings() (all []string) {
+	for _, s := range r.strings {
+		all = append(all, string(s))
+	}
+	return all
+}

@@ -1,0 +1,54 @@
+package gateway
+
+import (
+	"context"
+	"math"
+	"slices"
+
+	"github.com/shardline/shardline/internal/format/manifest"
+	"github.com/shardline/shardline/internal/model/chart"
+	"github.com/shardline/shardline/internal/model/series"
+	"github.com/shardline/shardline/internal/model/spell"
+	"github.com/shardline/shardline/internal/query/wire"
+)
+
+// lookForText tells the scope's sink if there is any, and adds that which exact series stand for to those.
+func (x *exporter) lookForText(ctx context.Context) error {
+	q, scope := x.q, *x.q.scope
+	if scope.Text == nil || len(scope.Derived) > 0 && len(scope.Selectors)+len(scope.Exact) == 0 {
+		return nil
+	}
+	q.scope, scope.Exact = &scope, slices.Clip(scope.Exact)
+	return x.step(ctx, func(ctx context.Context) error {
+		const allMarks = 3
+		onlyMarks := wire.Reduction{DropName: true, Others: uint8(chart.DropOthers), Types: true}
+		groups, err := q.resolve(ctx, wire.ResolveRequest{All: scope.Empty(), Selectors: scope.Selectors, Names: allMarks, Reduce: onlyMarks}, scope.Exact)
+		has := func(mark string) bool {
+			return slices.ContainsFunc(groups, func(g *groupPlan) bool { return slices.Contains(g.Names, series.Series{Name: mark}) })
+		}
+		if scope.Text.Expect(has(series.TextMark), has(series.Integer.Mark())); err != nil || !has(series.TextMark) {
+			return err
+		}
+		groups, err = q.resolve(ctx, wire.ResolveRequest{Names: math.MaxInt32}, scope.Exact)
+		for _, g := range groups {
+			scope.Exact = append(scope.Exact, g.Names...)
+		}
+		return err
+	})
+}
+
+// emitText fetches the strings of a page as it goes, so few are held at a time.
+func (x *exporter) emitText(ctx context.Context, name series.Series, t []int64, codes []float64) error {
+	return spell.Each(t, codes, func(first, last int64, long []float64) ([]string, error) {
+		var book spell.Book
+		err := x.step(ctx, func(ctx context.Context) error {
+			return x.q.about(nil, []series.Series{name}, first, last, func(sub *query) error {
+				return sub.fetchStrings(ctx, &book, &manifest.Wanted{Codes: long}, false)
+			})
+		})
+		return book.All(), err
+	}, func(t []int64, _ []float64, all []string) error {
+		x.lastSeries, x.lastTime = name, t[len(t)-1]
+		return x.q.scope.Text.Emit(name, t, all)
+	})
+}

@@ -1,0 +1,77 @@
+package holder
+
+import (
+	"cmp"
+	"context"
+
+	"github.com/shardline/shardline/internal/format/manifest"
+	"github.com/shardline/shardline/internal/format/slice"
+	"github.com/shardline/shardline/internal/model/cluster"
+	"github.com/shardline/shardline/internal/model/spell"
+)
+
+const (
+	// textStepPoints have at most 16 MiB of strings.
+	textStepPoints = 4 << 10
+	// So many bytes of strings count as a point towards the size of a file.
+	stringBytesPerPoint = 8
+)
+
+// AddText is Add, or AddApart, for a series of text.
+func (w *Writer) AddText(ctx context.Context, window int64, apart bool, series uint32, t []int64, all []string) error {
+	for from := 0; from < len(t) && ctx.Err() == nil; from += textStepPoints {
+		d, err := w.draftFor(ctx, shelf{window, apart}, series)
+		if err != nil {
+			return err
+		}
+		to, before := min(from+textStepPoints, len(t)), d.build().Size()
+		d.builder.AddText(series, t[from:to], all[from:to])
+		d.count(series, t[from:to])
+		d.texts, d.points = append(d.texts, series), d.points+(d.builder.Size()-before)/stringBytesPerPoint
+	}
+	return ctx.Err()
+}
+
+// recodeText writes the points of m.part.
+func (m *merger) recodeText(ctx context.Context, series uint32) (err error) {
+	var all []string
+	for i := 0; i < m.part.Len(); i += textStepPoints {
+		m.t, m.v = m.part.AppendPoints(m.t[:0], m.v[:0], i, min(i+textStepPoints, m.part.Len()))
+		if err := m.part.Err(); err != nil {
+			return err
+		}
+		if all, err = slice.AppendStrings(all[:0], m.runs, m.t, m.v); err != nil {
+			return err
+		}
+		if err := m.out.AddText(ctx, m.Window, false, series, m.t, all); err != nil {
+			return err
+		}
+	}
+	return m.part.Err()
+}
+
+// Strings adds to a book the wanted strings that each probe's run has from its first time to its second.
+func (s *Store) Strings(ctx context.Context, book *spell.Book, wanted *manifest.Wanted, files []cluster.FileRef, probes []manifest.Probe) error {
+	p := &probing[stringsReply, *stringsReply]{net: s.cfg.Net, method: stringsMethod, probes: probes, wanted: wanted}
+	p.take = func(reply *stringsReply, _ []int, _, _ int) {
+		book.AddAll(reply.Strings)
+		reply.Strings = nil // they are of all its files
+	}
+	if err := p.run(ctx, s, files); err != nil {
+		return err
+	}
+	return manifest.CheckWanted(book)
+}
+
+func (s *Store) serveStrings(ctx context.Context, req *findRequest) (*stringsReply, error) {
+	var book spell.Book
+	collect, err := req.Wanted.Collector(&book)
+	if err != nil {
+		return nil, err
+	}
+	err = s.eachRun(ctx, req, func(i int, run *slice.Run) error {
+		span := req.Probes[i].Times
+		return cmp.Or(run.EachText(span[0], span[1], req.Wanted.Times, func(_ int64, code float64, s string) { collect(code, s) }), ctx.Err())
+	})
+	return &stringsReply{book.All()}, err
+}

@@ -1,0 +1,77 @@
+package home
+
+import (
+	"context"
+	"slices"
+
+	"github.com/shardline/shardline/internal/format/batch"
+	"github.com/shardline/shardline/internal/format/manifest"
+	"github.com/shardline/shardline/internal/model/cluster"
+	"github.com/shardline/shardline/internal/model/series"
+	"github.com/shardline/shardline/internal/model/spell"
+	"github.com/shardline/shardline/internal/storage/state"
+)
+
+// finishStrings leaves a reading with the wanted strings of both its unsealed points and its runs.
+func (s *Service) finishStrings(ctx context.Context, reading *Reading, runs *state.Unsealing, wanted *manifest.Wanted) error {
+	var book spell.Book
+	collect, err := wanted.Collector(&book)
+	if err != nil {
+		return err
+	}
+	for _, one := range reading.Strings {
+		collect(spell.Code(one), one)
+	}
+	for probes := range slices.Chunk(runs.Probes, probesPerCall) {
+		if err := s.Store.Strings(ctx, &book, wanted, runs.Files, probes); err != nil {
+			return err
+		}
+	}
+	reading.Strings = book.All()
+	return manifest.CheckWanted(&book)
+}
+
+// Spell returns the string of each of some points that a series of text has at an index.
+func (s *Service) Spell(ctx context.Context, group cluster.GroupID, index uint64, id uint32, t []int64, codes []float64) (all []string, _ error) {
+	err := spell.Each(t, codes, func(first, last int64, long []float64) ([]string, error) {
+		reading, err := s.Read(ctx, group, index, &Selection{IDs: []uint32{id}, First: first, Last: last, Strings: &manifest.Wanted{Codes: long}})
+		if err != nil {
+			return nil, err
+		}
+		return reading.Strings, nil
+	}, func(_ []int64, _ []float64, some []string) error {
+		all = append(all, some...)
+		return nil
+	})
+	return all, err
+}
+
+// addRun is add for points of a run.
+func (p *pageCopy) addRun(ctx context.Context, run pageRun, t []int64, v []float64) error {
+	if !series.IsText(run.of.Aligned.Name.Name) {
+		return p.add(ctx, run.of, t, v)
+	}
+	return spell.Each(t, v, func(first, last int64, long []float64) ([]string, error) {
+		var book spell.Book
+		probes := []manifest.Probe{{File: run.File, Series: run.of.ID, Times: []int64{first, last}}}
+		err := p.persist(ctx, func(ctx context.Context) error {
+			return p.svc.Store.Strings(ctx, &book, &manifest.Wanted{Codes: long}, p.page.Files, probes)
+		})
+		return book.All(), err
+	}, func(t []int64, _ []float64, all []string) error { return p.addText(ctx, run.of.Aligned.Name, t, all) })
+}
+
+func (p *pageCopy) addText(ctx context.Context, name series.Series, t []int64, all []string) error {
+	for len(t) > 0 {
+		n := min(len(t), spell.CodesPerFetch)
+		if err := p.builder.CopyText(name, t[:n], all[:n], func() error { return p.flush(ctx) }); err != nil {
+			return err
+		}
+		if t, all = t[n:], all[n:]; p.builder.Bytes() >= int64(p.writePoints())*batch.BytesPerPoint {
+			if err := p.flush(ctx); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
+}
