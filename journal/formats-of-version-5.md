@@ -1,6 +1,7 @@
 # The log, manifest and placement formats of cluster version 5
 
-This is a design. The first table is built. The rest is worked out on paper only, has no measurements, and may change until 0.6.0 is released.
+This is the design from before any of it was built. The first table was built as designed. [Cells](cells.md), [offloading](offloading.md), [rows](rows-of-devices.md) and the [registry](registry.md), which replaces the ledger, came out differently, and their entries say how.
+Differences and corrections are still on paper only.
 
 ## The problem
 

@@ -21,3 +21,19 @@ These were made while the losses and recovery were being mended, on one busy hos
 - By the code, a float series may stay a float when a ranged delete has removed its shelved points and integers follow.
 - With `FROM a, b`, a name that is a tag in one and a skipped string in the other is taken for a tag in both.
 - On the page, like series whose names differ by letters can still get two axes, of which the second is marked.
+
+## Against release 0.5.0, before the write path was redesigned
+
+On one host of 32 cores, three runs each of `1cfeeaa3` and `ce35416`, in turn. The machine was short of its host's cores during the first pair, whose figures come first.
+
+```sh
+shardline bench --devices 4 --history 30d --duration 10s --warm-up 4s
+shardline bench --fleet mixed --devices 6000 --traffic posts --write-every 1s --history 0 --rate 0 --warm-up 4s --duration 10s
+```
+
+| | 0.5.0 | 0.6.0 |
+|---|---|---|
+| 70 dashboards a second: p99, ms | 281, 74, 67 | 75, 73, 72 |
+| CPU ms a dashboard, with background work | 109, 95, 83 | 96, 87, 95 |
+| Posts of every second: p99, ms | 94, 91, 91 | 125, 96, 93 |
+| Thousand points a CPU-second | 125, 128, 125 | 105, 126, 119 |
