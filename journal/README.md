@@ -80,6 +80,9 @@ Its figures are from the day of the decision, often on a busy machine. Today's f
 | [collectors](collectors.md) | Ask for each head ahead of its point, and read a part once |
 | [backfill-checks](backfill-checks.md) | Rule out absent times before reading files |
 | [backfill](backfill.md) | A short tick for small writes that are behind, and no side files for passing slices |
+| [line](line.md) | One line for writes, and the tick as their unit |
+| [express](express.md) | Posts without net/http, read in rounds |
+| [rows-of-devices](rows-of-devices.md) | Heads of device rows |
 
 ## Backups
 
@@ -127,6 +130,7 @@ Its figures are from the day of the decision, often on a busy machine. Today's f
 | [slow-links-and-nodes](slow-links-and-nodes.md) | Send lost packets again after 50 ms; shun a node whose answers are held up far longer than the others' |
 | [libraries](libraries.md) | What we took, and what we wrote |
 | [fewest-nodes](fewest-nodes.md) | Cover a round with the fewest nodes |
+| [cells](cells.md) | Cells: placing devices by a label |
 
 ## Load and memory
 
@@ -162,6 +166,7 @@ Its figures are from the day of the decision, often on a busy machine. Today's f
 | [page-times-and-drawing](page-times-and-drawing.md) | How the page reads and draws 200 series |
 | [page-on-the-grid](page-on-the-grid.md) | How the page clips the grid's answers and holds still |
 | [registry](registry.md) | Where tokens, boards and the trail are kept, and how a scope applies |
+| [boards-on-the-page](boards-on-the-page.md) | Boards on the page |
 
 ## Testing and measuring
 
