@@ -89,7 +89,7 @@ A statement about text thus costs a round or two more. In `FROM a, b`, a compari
 
 - Long strings are not priced before they are read. A request that passes their limits gets its 422 afterwards, and their memory is not reserved.
 - A page of a transfer carries all the long strings of its series' heads, and a backup those of one series.
-- Only a writer counts strings towards the size of a file. The planner of merges sees points, so a job on a flood of long strings takes longer than it expects. No flood has been run on a cluster with little memory.
+- Only a writer counts strings towards the size of a file. The planner of merges sees points, so a job on a flood of long strings takes longer than it expects. One node took 50,000 distinct strings of 4,000 bytes and exported them exactly, and its index did not grow. With no tight `--memory` it peaked at 1.1 GB, and no flood has been run with one.
 - A subquery's column of text cannot be compared, and ties of `first`, `last` and `mode` go by code where InfluxDB goes by the alphabet. Text has not been compared with a real InfluxDB.
 - `import` leaves out the words in a column that also has numbers, such as InfluxDB 2's `_value`.
 - The page lists only numbers. The history check writes text and reads its states, but only the simulation deletes it.

@@ -11,6 +11,7 @@ import (
 	"slices"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/shardline/shardline/client"
 	"github.com/shardline/shardline/internal/node/local"
@@ -176,4 +177,24 @@ lab,mode=OFF power=64 10`
 		s.wantText(s.shardline("aggregate", "mode", "--type", "text", "--functions", "last"), "MAINTENANCE")
 		s.check(s.client.Seal(t.Context()))
 	}
+}
+
+func TestTextInADevicesRowsExpiresByTheRuleOfItsField(t *testing.T) {
+	t.Parallel()
+	s, now := newSite(t, 1), time.Now()
+	const mode, note = `mode{_measurement="m"}`, `note{_measurement="m"}`
+	want := texts{mode: {}, note: {}}
+	for age := range 6 {
+		at := now.Add(-time.Duration(age) * time.Hour).UnixNano()
+		want[mode][at], want[note][at] = fmt.Sprint("mode number ", age), fmt.Sprint(age)
+		s.wantText(s.answerTo("/write", fmt.Sprintf("m a=1,b=2,c=3,d=4,mode=%q,e=5,f=6,g=7,note=%q %d", want[mode][at], want[note][at], at)), "204")
+	}
+	s.wantTexts(want, "")
+	s.shardline("admin", "retention", "--match", "mode", "--keep", "150m", "--yes")
+	for !strings.Contains(s.answerTo("/api/v1/aggregate", `{"series":["mode"],"functions":["count"]}`), `"count":[3]`) && time.Since(now) < 2*time.Minute {
+		time.Sleep(100 * time.Millisecond)
+	}
+	maps.DeleteFunc(want[mode], func(at int64, _ string) bool { return at < now.Add(-150*time.Minute).UnixNano() })
+	s.check(s.client.Seal(t.Context()))
+	s.wantTexts(want, "")
 }
