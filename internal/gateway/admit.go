@@ -25,6 +25,14 @@ func (gw *Gateway) queue(class admission.Class) time.Duration {
 	return gw.peers.Queue(uint8(class), int(cmp.Or(gw.rounds[class].Load(), usualRounds)))
 }
 
+// blind is limiter.Limiter.Blind. One of a few gateways sees enough of a flood by itself, and would otherwise refuse an ordinary
+// load whenever its cores were busy.
+func (gw *Gateway) blind() bool {
+	const fewGateways = 8
+	t := gw.cfg.Control.Topology()
+	return t != nil && gw.peers.Lag() > tuning.PingAfter && len(t.Nodes) > fewGateways
+}
+
 // admit waits for the query's turn and opens its snapshot, or refuses it.
 //
 // A flood would spend the cluster on planning queries only to refuse them. So a query queues before it sends any

@@ -103,8 +103,7 @@ func New(cfg Config) *Gateway {
 	}
 	gw.cutReads.rt, gw.cutReads.peers = gw.rt, gw.peers
 	gw.limiter.RefusalGap = 10 * requestTime / time.Duration(cfg.Cores)
-	settled := gw.rt.Now() + chart.DefaultTimeout // until then calls are slow because nodes and connections are starting
-	gw.limiter.Blind = func() bool { return gw.peers.Lag() > tuning.PingAfter && gw.rt.Now() > settled }
+	gw.limiter.Blind = gw.blind
 	gw.limiter.Queue, gw.limiter.Faltering = gw.queue, func() bool { return gw.peers.Faltering() || gw.cutReads.stuck() }
 	gw.farLimiter = limiter.New(cfg.Runtime, time.Duration(cfg.Cores)*tuning.OpeningLimit, memory.Share{Most: cfg.MemoryBytes / farShare, Spare: cfg.Spare})
 	gw.farLimiter.Queue, gw.farLimiter.Faltering = gw.queue, func() bool { return gw.limiter.Faltering() || cfg.StoreFails != nil && cfg.StoreFails() }
