@@ -6,6 +6,7 @@ import (
 	"errors"
 	"io"
 	"math"
+	"net"
 	"net/http"
 	"os"
 	"strings"
@@ -111,6 +112,7 @@ type input struct {
 	lease
 
 	body *body
+	raw  *capped // the body as it was sent
 	gzip *gzip.Reader
 }
 
@@ -125,7 +127,8 @@ func (s *server) openRaw(w *response, r *http.Request, limit int64) (*input, err
 	}
 	b := &body{w: w, r: r.Body, chunked: r.ContentLength < 0}
 	s.bodies.Store(b, nil)
-	return &input{Reader: &capped{r: b, limit: limit}, lease: lease{server: s, req: limiter.Request{Client: w.client}}, body: b}, nil
+	raw := &capped{r: b, limit: limit}
+	return &input{Reader: raw, raw: raw, lease: lease{server: s, req: limiter.Request{Client: w.client}}, body: b}, nil
 }
 
 // open is openRaw for a body that may be gzipped. The limit applies before and after.
@@ -179,6 +182,39 @@ func (in *input) readAll(ctx context.Context, dst []byte, weight int64) ([]byte,
 			return dst, tooMuch
 		}
 	}
+}
+
+// holdRest takes all that the sender has yet to send into leased memory, from which later reads come.
+func (in *input) holdRest(ctx context.Context) error {
+	var rest net.Buffers
+	for before := in.held; !errors.Is(in.body.err, io.EOF); {
+		if in.raw.read+in.ahead > in.raw.limit {
+			return tooLarge(in.raw.limit)
+		}
+		if err := in.atLeast(ctx, before+chunkBytes); err != nil {
+			return err
+		}
+		chunk := make([]byte, chunkBytes)
+		n, err := io.ReadFull(in.body, chunk)
+		if err != nil && !errors.Is(in.body.err, io.EOF) {
+			return err
+		}
+		rest, in.ahead = append(rest, chunk[:n]), in.ahead+int64(n)
+	}
+	in.raw.r = &heldBody{rest, &in.lease}
+	return nil
+}
+
+// heldBody lets go of its bytes as they are read.
+type heldBody struct {
+	rest net.Buffers
+	of   *lease
+}
+
+func (h *heldBody) Read(p []byte) (int, error) {
+	n, err := h.rest.Read(p)
+	h.of.ahead -= int64(n)
+	return n, err
 }
 
 // finish reads to the end of a body whose content has ended, which checks gzip's checksum.

@@ -45,15 +45,23 @@ func (s *server) writing(serve writeHandler) handler {
 	}
 }
 
-// shed refuses a write of about so many points before it is parsed, if it would wait too long. It reads the rest of the
-// body all the same, as that costs less than the sender's next connection, and a close comes only after it.
-func (s *server) shed(in *input, p *post, points int) error {
+// shed refuses a write of about so many points before it is parsed, if it would wait too long and its sender is there to be told.
+// A close comes only after the body, so it holds the rest of that, and in reads on from there if the sender has left.
+func (s *server) shed(ctx context.Context, in *input, points int) error {
+	p := in.post
 	refusal := s.Line.Check(p.Client, points)
-	if refusal == nil {
+	if refusal == nil || p.Departed() {
 		return nil
 	}
-	if _, err := io.Copy(io.Discard, &capped{r: in.body, limit: maxWriteBytes}); errors.Is(err, errBrokenBody) {
-		return err
+	if p.Withdraws || in.holdRest(ctx) != nil {
+		// Reading the body costs less than the sender's next connection.
+		if _, err := io.Copy(io.Discard, in.raw); errors.Is(err, errBrokenBody) {
+			return err
+		}
+		return refusal
+	}
+	if _ = sched.Sleep(ctx, s.Runtime, write.CloseGrace); p.Departed() {
+		return nil
 	}
 	return refusal
 }

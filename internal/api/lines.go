@@ -85,7 +85,7 @@ func (s *server) writeLines(ctx context.Context, w *response, r *http.Request, p
 		p.setLines(lines{text.data, opts})
 		return s.store(w, p)
 	}
-	if err := s.shed(in, p, int(max(r.ContentLength, wholeBytes)/bytesPerPoint)); err != nil {
+	if err := s.shed(ctx, in, int(max(r.ContentLength, wholeBytes)/bytesPerPoint)); err != nil {
 		return err
 	}
 	b := s.Line.Borrow()

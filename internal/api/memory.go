@@ -42,13 +42,14 @@ type lease struct {
 	post   *post // nil unless it is a write that comes in one piece
 	permit *limiter.Permit
 	held   int64
+	ahead  int64         // of that, for bytes that holdRest has taken and its caller has not
 	wanted int64         // by the latest call of grow
 	waited time.Duration // in all, since a request has one deadline however often it queues
 }
 
 // atLeast grows the lease in steps, so that it is cheap to call often.
 func (l *lease) atLeast(ctx context.Context, bytes int64) error {
-	if bytes <= l.held {
+	if bytes += l.ahead; bytes <= l.held {
 		return nil
 	}
 	return l.grow(ctx, bytes+bytes/8)

@@ -144,7 +144,7 @@ func (s *server) readSnappy(ctx context.Context, in *input, length int64) (data 
 		return nil, tooLarge(remotewrite.MaxMessageBytes)
 	}
 	if size > wholeBytes {
-		if err := s.shed(in, in.post, size/bytesPerPoint); err != nil {
+		if err := s.shed(ctx, in, size/bytesPerPoint); err != nil {
 			return nil, err
 		}
 	}
