@@ -63,9 +63,10 @@ type lane struct {
 	modestWork int64 // of that
 
 	// quickest is the time of a write that meets no queue. It rises only if holding back nearly all has not made them quick.
-	quickest time.Duration
-	present  meter // what is being stored
-	usual    meter // what has gone with no long wait
+	quickest          time.Duration
+	present           meter         // what is being stored
+	usual             meter         // what has gone with no long wait
+	usualFrom, sentAt time.Duration // of the first post since a silence, and of the last
 
 	stored, timedOut meter
 	storedAt, took   time.Duration // of the last post that was
@@ -81,7 +82,8 @@ type client struct {
 
 func newLane(opening int64) lane {
 	return lane{
-		opening: opening, turnedAwayAt: longAgo, inVainAt: longAgo, quickest: timeout, clients: map[string]client{}, names: map[string]int64{},
+		opening: opening, turnedAwayAt: longAgo, inVainAt: longAgo, storedAt: longAgo, sentAt: longAgo,
+		quickest: timeout, clients: map[string]client{}, names: map[string]int64{},
 		present: meter{span: presentSpan}, usual: meter{span: usualSpan},
 		stored: meter{span: recentSpan}, timedOut: meter{span: recentSpan},
 	}
@@ -119,6 +121,8 @@ func (l *lane) excuse(now time.Duration) { l.standing, l.excusedAt = false, now 
 
 func (l *lane) meetsNoQueue() bool { return l.took < min(l.quickest*3/2, time.Second) }
 
+func (l *lane) storesNothing(now time.Duration) bool { return now-l.storedAt > timeout*3/4 }
+
 // least is the work that may always be in the cluster.
 func (l *lane) least() int64 { return l.opening / 8 }
 
@@ -140,7 +144,9 @@ func (l *lane) limit(own, now time.Duration) int64 {
 	if age > promptTime && now-l.promptAt < promptTime { // one group is behind, and would gather the whole opening
 		return max(l.opening/2, usual)
 	}
-	return l.opening + max(usual, min(lightLoad*l.opening, l.usual.within(4*(age-usualDelay/2), now)))
+	seen := -math.Expm1(-float64(max(now-l.usualFrom, age)) / float64(usualSpan)) // a meter that has just begun shows only this much of a rate
+	light := int64(float64(l.usual.within(4*(age-usualDelay/2), now)) / seen)
+	return l.opening + max(usual, min(lightLoad*l.opening, light))
 }
 
 func (l *lane) hasRoom(p *Post, now time.Duration) bool {
@@ -194,7 +200,10 @@ func (l *lane) unlist(p *Post, refused bool) {
 }
 
 func (l *lane) send(p *Post, now time.Duration) {
-	if now-p.since < promptTime/2 {
+	if now-l.sentAt > usualSpan {
+		l.usualFrom = now
+	}
+	if l.sentAt = now; now-p.since < promptTime/2 {
 		l.usual.add(p.work(), now)
 	}
 	p.since, p.away = now, true
@@ -271,6 +280,9 @@ func (l *lane) bound(now time.Duration) int64 {
 	if !l.stands(now) {
 		return math.MaxInt64
 	}
+	if l.storesNothing(now) { // no rate says what is too much
+		return lightLoad * l.opening
+	}
 	if l.meetsNoQueue() { // the rate is about to grow
 		return 3*l.opening + l.present.within(2*longestWait, now)
 	}
@@ -294,7 +306,7 @@ func (l *lane) sweep(now time.Duration, turnAway func(*Post, error)) {
 			err = errWithdrawn
 		case p.Patient || p.kept:
 			return false // nor does it keep others out
-		case waited > timeFor(p.Points) && now-l.storedAt > timeout*3/4 || waited > 2*timeFor(p.Points):
+		case waited > timeFor(p.Points) && l.storesNothing(now) || waited > 2*timeFor(p.Points):
 			err = errStalled
 		case waited < lateVerdict && before > bound && posts >= fewPosts:
 			err = ErrOverloaded

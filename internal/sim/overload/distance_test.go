@@ -48,15 +48,24 @@ func TestWritesBeginOverSlowLinks(t *testing.T) {
 }
 
 // A delay that varies as much as it lasts looks like a queue on the way.
+// These links are so slow that hardly a write ends in time.
 func TestUnevenSlowLinksAreNoOverload(t *testing.T) {
-	onSeeds(t, 3, 16, func(r *rig) error {
+	onSeeds(t, 3, 16, overUnevenLinks(500*time.Millisecond))
+}
+
+func TestWritesBeginOverUnevenLinks(t *testing.T) {
+	onSeeds(t, 3, 16, overUnevenLinks(250*time.Millisecond))
+}
+
+func overUnevenLinks(longest time.Duration) func(*rig) error {
+	return func(r *rig) error {
 		r.gateways = r.gateways[:1]
-		for delay := time.Duration(0); delay <= 500*time.Millisecond; delay += 5 * time.Millisecond {
+		for delay := time.Duration(0); delay <= longest; delay += 5 * time.Millisecond {
 			r.Network.MinDelay, r.Network.MaxDelay = 0, delay+time.Millisecond
 			r.Sleep(200 * time.Millisecond)
 		}
 		return r.send(20*time.Second, 16, agentWrites(1000)).wantNone("were refused as overloaded", outcome.overloaded)
-	})
+	}
 }
 
 // onSeeds runs a case that returns what has gone wrong.
