@@ -22,6 +22,7 @@ The hard part was how much to let into the cluster. Each row below is what the s
 | Shrink the limit while the oldest write is far behind | Alone it starved the bystander for 2.9 s, as no room came free. Kept, with modest posts that pass the limit |
 | Modest posts share no part with the flood | The bystander's slowest write went from 1.5 to 2.7 s to 0.3 to 0.6 s, on four seeds of six |
 | No opening while one group is behind and others are prompt | Ended the timeouts when the busiest node takes over a paused one's groups: 10 seeds of 10, from 3 |
+| A light load's rate is scaled up while its meter is new, and a lane that stores nothing lets a light load wait | Together they ended the [refusals after a cold start](bugs/known_k25_slow_links_get_overloaded.md) |
 
 We had wanted one formula. A gateway cannot tell a queue from distance without probing, and with many gateways a probe shows nothing. So `lane.limit` has three cases, though it takes no measure but the posts' own ends.
 In that flood the line stores 99 to 122% of what 30 waiting senders get, where the door stored 88 to 117%. The flooder's slowest stored write takes 3 to 6 s, where it took 1.5 to 3.
@@ -50,5 +51,4 @@ The longest leaves too little of the 250 ms that a post may take.
 ## Left to do
 
 - A flood's [first wave](bugs/k24_k26_first_wave.md) still holds up a bystander where messages are most of the work. Start with one trip while calls are slow.
-- `TestUnevenSlowLinksAreNoOverload` starts cold with writes of 2 to 4 s, and 1 seed of 12 still has refusals.
 - A cluster that stores under about 100,000 points a second for each gateway, and is only a little overloaded, times out for some ten seconds before the line stops trusting a light load.

@@ -1,11 +1,13 @@
 package api
 
 import (
+	"compress/gzip"
 	"fmt"
 	"log/slog"
 	"net"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/shardline/shardline/internal/admission/memory"
 	"github.com/shardline/shardline/internal/base/sched"
@@ -14,9 +16,17 @@ import (
 	"github.com/shardline/shardline/internal/gateway/write/writetest"
 )
 
-// Its close is behind more than a socket holds.
 func TestALargeWriteWhoseSenderLeftOutlastsAFullLine(t *testing.T) {
 	const points = 200_000
+	var packed strings.Builder
+	w := gzip.NewWriter(&packed)
+	fmt.Fprint(w, linesOf(points))
+	_ = w.Close()
+	t.Run("plain", func(t *testing.T) { outlastFullLine(t, "identity", linesOf(points), points) })
+	t.Run("gzip", func(t *testing.T) { outlastFullLine(t, "gzip", packed.String(), points) })
+}
+
+func outlastFullLine(t *testing.T, encoding, body string, points int) {
 	line, mended := write.NewLine(sched.Real, 2, memory.Share{Most: 1 << 30}, slog.New(slog.DiscardHandler)), make(chan struct{})
 	h := startAsNode(t, Config{Line: line}, func(b *Backend) {
 		store := b.Writer.(writetest.Store)
@@ -40,7 +50,9 @@ func TestALargeWriteWhoseSenderLeftOutlastsAFullLine(t *testing.T) {
 	if err != nil {
 		t.Fatal(err)
 	}
-	fmt.Fprintf(conn, "POST /write HTTP/1.1\r\nHost: localhost\r\nContent-Length: %d\r\n\r\n%s", len(linesOf(points)), linesOf(points))
+	fmt.Fprintf(conn, "POST /write HTTP/1.1\r\nHost: localhost\r\nContent-Encoding: %s\r\nContent-Length: %d\r\n\r\n%s", encoding, len(body), body[:len(body)-1])
+	time.Sleep(3 * write.CloseGrace) // the line judges it before its close can come
+	fmt.Fprint(conn, body[len(body)-1:])
 	_ = conn.Close()
 	eventually(t, "it has met the line", func() bool { return line.Stats().Bytes > before || line.Stats().Dropped > 0 })
 	if close(mended); line.Stats().Dropped > 0 {
