@@ -9,8 +9,10 @@ Covers: new
 
 **Cause.** For the sake of shuffled backfills, no late write of over 1,024 points was joined. So collectors that were 30 s behind lost the saving just when they needed it.
 
-**Fix.** Such writes are joined if they begin in the same half minute. A shuffled backfill's seldom do.
+**Fix.** Such writes are joined if they begin in the same 5 s. A shuffled backfill's seldom do.
 
 **Tests.** That test, and `TestLargeLatePostsAreJoinedOnlyWithThoseOfTheirTime`. The flood that 0.5.0 was tested with is back as `TestAFloodOfSmallWritesOnSlowSyncsIsStoredOrRefused`. It is still an overload on 2 seeds of 8.
 
-**Cost.** None known. The line's own part is not mended: with writes that cannot be joined, on a cluster as slow as this one, its opening alone takes nearly 4 s. `heldBackInVain` then raises `quickest` on a write that had queued behind the opening, so the line aims at 2.7 s.
+**Cost.** None found. Loading a shuffled hour of `wide` on three shared cores took 69, 63 and 70 CPU-seconds before, 72, 71 and 74 with periods of 30 s, and 58, 65 and 67 with 5 s.
+
+The line's own part is not mended: with writes that cannot be joined, on a cluster as slow as this one, its opening alone takes nearly 4 s. `heldBackInVain` then raises `quickest` on a write that had queued behind the opening, so the line aims at 2.7 s.

@@ -21,6 +21,8 @@ const (
 	JoinedPoints = 30_000
 	// recentTime is the age from which points are not joined with newer ones, as their check may have to read files.
 	recentTime = 30 * time.Second
+	// kinTime is the length of a kin's period.
+	kinTime = 5 * time.Second
 )
 
 // journey is the loads that leave together, from their parsing to their answers.
@@ -81,7 +83,7 @@ func (w *Way) divide(posts []*Post, size int, wall int64) (parties [][]*Post) {
 	for _, p := range posts {
 		k := kin{late: p.First < wall-int64(recentTime), far: isFar(p.First, p.Last)}
 		if k.late && p.Points > smallPoints {
-			k.period = p.First / int64(recentTime)
+			k.period = p.First / int64(kinTime)
 		}
 		to := open[k]
 		if to == nil || to.points+p.Points >= size {
