@@ -170,7 +170,7 @@ func (it *Item) Lines(stored []series.Series, with map[string]series.Series) (li
 		if it.derived != nil {
 			s.Name = it.derived.Name
 		}
-		if !seen[s] && (len(it.fields) == 0 || slices.Contains(it.fields, s.Name)) && matches(s) && it.takesKind(s, stored) {
+		if !seen[s] && (len(it.fields) == 0 || slices.Contains(it.fields, s.Name)) && (matches(s) || series.IsText(s.Name) && matches(s.Numbers())) && it.takesKind(s, stored) {
 			lines, seen[s] = append(lines, it.line(s, with)), true
 		}
 	}
