@@ -31,6 +31,7 @@ import (
 var (
 	dir     = flag.String("dir", "", "where the cluster lies; it is loaded if that does not exist")
 	nodes   = flag.Int("nodes", 6, "nodes")
+	groups  = flag.Int("groups", 0, "groups, if not as many as suit the nodes")
 	port    = flag.Int("port", 27400, "their first port")
 	placeBy = flag.String("place-by", "", "the label")
 	farms   = flag.Int("farms", 200, "farms, of which every 16th has 200 turbines and the others 10 to 70")
@@ -87,7 +88,8 @@ func main() {
 	}
 	s.signals = get(fleet.New("sparse", len(s.farmOf), 7))
 	options := local.Options{
-		Binary: flag.Arg(0), Nodes: *nodes, Dir: *dir, Port: *port, Memory: 1 << 30, Args: []string{"--cores", "1", "--dead-after", deadAfter.String()},
+		Binary: flag.Arg(0), Nodes: *nodes, Groups: *groups, Dir: *dir, Port: *port, Memory: 1 << 30,
+		Args: []string{"--cores", "1", "--dead-after", deadAfter.String()},
 	}
 	_, absent := os.Stat(*dir)
 	if absent != nil {

@@ -4,8 +4,11 @@ import (
 	"context"
 
 	"github.com/shardline/shardline/internal/api/admin"
+	"github.com/shardline/shardline/internal/base/sched"
 	"github.com/shardline/shardline/internal/model/cluster"
 	"github.com/shardline/shardline/internal/replication/placement"
+	"github.com/shardline/shardline/internal/replication/route"
+	"github.com/shardline/shardline/internal/storage/leaders"
 	"github.com/shardline/shardline/internal/storage/regroup"
 )
 
@@ -15,6 +18,22 @@ func (n *Node) regroup(ctx context.Context) {
 		Leading: func() bool { return n.Host.Status(cluster.ControlGroup).Leading },
 	}
 	r.Run(ctx)
+}
+
+// settleHeirs has restarted groups learn which devices they have, so that they answer as soon as an override returns.
+// Each would also do so by itself.
+func (n *Node) settleHeirs(ctx context.Context, groups []cluster.GroupID) {
+	if n.Control.Topology().Generation() == 0 {
+		return
+	}
+	ctx, cancel := n.cfg.Runtime.WithTimeout(ctx, leaderLimit)
+	defer cancel()
+	_ = sched.Each(n.cfg.Runtime, len(groups), surveyWidth, func(i int) error {
+		if g := groups[i]; g != cluster.ControlGroup {
+			_, _ = route.Call(ctx, n.Control.Router(), g, regroup.SettleMethod, &leaders.Question{Group: g})
+		}
+		return nil
+	})
 }
 
 // PlaceBy names the label by which devices are placed. They then move in the background.

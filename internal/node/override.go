@@ -133,6 +133,7 @@ func (n *Node) override(ctx context.Context, lost []cluster.NodeID, cut cluster.
 		err = cluster.Errorf(cluster.BadRequest, "%v\nthe other groups work; start a lost node on a copy of its directory, and override the rest", p.noHeirs)
 	} else if err == nil {
 		err = n.abandon(ctx, lost)
+		n.settleHeirs(ctx, p.restarts)
 	}
 	return p.restarts, err
 }

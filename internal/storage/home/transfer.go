@@ -16,6 +16,9 @@ import (
 // roundPoll is how often a request looks whether the round that it waits for has gone on.
 const roundPoll = 5 * time.Millisecond
 
+// inStepEvery is after how many entries a group renews its InStep, long before they could be taken for an override's leap.
+const inStepEvery = cluster.OverrideLeap / 16
+
 // transfers is a replica's part in the rounds of package regroup.
 type transfers struct {
 	settler, taker chore
@@ -54,16 +57,45 @@ func (s *Service) serveHalt(ctx context.Context, req *regroup.HaltRequest) (*rpc
 	return &rpc.Empty{}, r.makeFinal(ctx, index)
 }
 
-// settleDue also holds in a group that had no part in the last round, as the heir of an override may not know its part.
-func (r *replica) settleDue() bool {
-	t, stats := r.svc.Control.Topology(), r.state.Stats()
-	return stats.Round <= t.Ended() && (stats.Round != 0 || stats.RoundsEnded < t.Generation())
+// nextSettle returns the entry that a topology calls for, or nil. A group that had no part in the last round needs one
+// too, as the heir of an override may not know its part. The topology was read after an index had been applied.
+func (r *replica) nextSettle(t *cluster.Topology, applied uint64) *state.Settle {
+	stats := r.state.Stats()
+	ends := stats.Round <= t.Ended() && (stats.Round != 0 || stats.RoundsEnded < t.Generation())
+	idle := t.Cells != nil && t.Cells.Round == 0
+	if !ends && (!idle || stats.Generation != t.Generation() || stats.Applied-stats.InStep < inStepEvery) {
+		return nil
+	}
+	e := &state.Settle{Homes: t.Homes().Only(r.group)}
+	if ends {
+		e.Ended = t.Ended()
+	}
+	if idle {
+		e.InStep = applied
+	}
+	return e
 }
 
+func (r *replica) settleDue() bool { return r.nextSettle(r.svc.Control.Topology(), 0) != nil }
+
+// settle asks the control group, since the topology on an heir's node may be as old as its log.
 func (r *replica) settle(ctx context.Context) error {
-	t := r.svc.Control.Topology()
-	_, _, err := r.propose(ctx, &state.Settle{Ended: t.Ended(), Homes: t.Homes().Only(r.group)}, nil)
-	return err
+	s := r.svc
+	ctx, cancel := s.Runtime.WithTimeout(ctx, stepTimeout)
+	defer cancel()
+	applied := r.state.Stats().Applied
+	cut, err := s.Control.ReadCut(ctx)
+	if err == nil && int(r.group) < len(cut) {
+		err = s.Host.WaitApplied(ctx, r.group, cut[r.group])
+	}
+	e, refuses := r.nextSettle(s.Control.Topology(), applied), r.mayHaveMissed(0)
+	if err != nil || e == nil {
+		return err
+	}
+	if _, _, err = r.propose(ctx, e, nil); err != nil || !refuses {
+		return err
+	}
+	return r.makeFinal(ctx, applied) // until then, fresh snapshots are refused too
 }
 
 func (s *Service) serveSettle(ctx context.Context, req *leaders.Question) (*regroup.SettleReply, error) {
@@ -72,14 +104,7 @@ func (s *Service) serveSettle(ctx context.Context, req *leaders.Question) (*regr
 		return nil, err
 	}
 	began := r.state.Stats().Applied
-	cut, err := s.Control.ReadCut(ctx)
-	if err == nil && int(r.group) < len(cut) {
-		err = s.Host.WaitApplied(ctx, r.group, cut[r.group])
-	}
-	if err == nil && r.settleDue() {
-		err = r.settle(ctx)
-	}
-	if err != nil {
+	if err := r.settle(ctx); err != nil {
 		return nil, err
 	}
 	deleting := int64(s.Runtime.Now()) < r.transfers.deletingUntil.Load()
@@ -87,12 +112,18 @@ func (s *Service) serveSettle(ctx context.Context, req *leaders.Question) (*regr
 }
 
 func (r *replica) detains(header *WriteHeader, part []byte) bool {
-	return !header.By.Copies() && r.state.Detains(part, header.Generation)
+	return !header.By.Copies() && (r.mayHaveMissed(header.Generation) || r.state.Detains(part, header.Generation))
+}
+
+// mayHaveMissed reports whether the group may still have devices that it gave away, by a request's generation or by the node's.
+func (r *replica) mayHaveMissed(generation uint64) bool {
+	generation = max(generation, r.svc.Control.Topology().Generation())
+	return generation != 0 && r.state.Stats().MayHaveMissed(generation)
 }
 
 // awaitRound returns once no request of a generation need wait for a round.
 func (r *replica) awaitRound(ctx context.Context, generation uint64) error {
-	for end := r.svc.Runtime.Now() + 2*regroup.LongestHalt; r.state.Stats().MayDetain(generation); {
+	for end := r.svc.Runtime.Now() + 2*regroup.LongestHalt; r.mayHaveMissed(generation) || r.state.Stats().MayDetain(generation); {
 		if _, err := r.svc.leader(r.group); err != nil {
 			return err
 		}
@@ -112,8 +143,8 @@ func (e *erasure) followRounds(ctx context.Context) error {
 		e.transfers.deletingUntil.Store(int64(e.svc.Runtime.Now() + deleteCallTime))
 	}
 	for {
-		stats := e.state.Stats()
-		if !stats.MayDetain(e.req.Generation) {
+		missed := e.mayHaveMissed(e.req.Generation)
+		if stats := e.state.Stats(); !missed && !stats.MayDetain(e.req.Generation) {
 			e.listed, e.transfer = e.listed && e.transfer == stats.LastTransfer, stats.LastTransfer
 			return nil
 		}

@@ -143,6 +143,9 @@ func (r *Regrouper) weigh(ctx context.Context, t *cluster.Topology) (chunks [][]
 }
 
 func (r *Regrouper) beginGathering(ctx context.Context, t *cluster.Topology, chunks [][]placement.Chunk) error {
+	if _, err := r.settle(ctx, t.GroupIDs()[1:]); err != nil { // or a group with a long log would refuse the first generation
+		return err
+	}
 	r.Log.Info("placing the devices by a label", "label", t.Cells.PlaceBy)
 	return r.edit(ctx, func(next *cluster.Topology) {
 		if next.Version == t.Version+1 {

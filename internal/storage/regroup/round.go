@@ -55,7 +55,7 @@ func (r *Regrouper) transfer(ctx context.Context, t *cluster.Topology, plan plac
 			now.Next.Generation = now.Round
 		}
 	})
-	if t = r.Control.Topology(); err != nil || t.Cells.Runner != runner || t.Cells.Round == 0 {
+	if t = r.Control.Topology(); err != nil || t.Cells.Runner != runner || t.Cells.Round == 0 || cluster.Leapt(t.Cells.Round, t.Version) {
 		return err
 	}
 	began, rd := r.Runtime.Now(), r.newRound(t, plan)
@@ -179,6 +179,8 @@ func (rd *round) checkTopology(t *cluster.Topology) error {
 	switch {
 	case t.Cells.Round != rd.number:
 		return errOrphaned
+	case slices.ContainsFunc(t.GroupIDs()[1:], func(g cluster.GroupID) bool { return t.Reign(g).Term != rd.planned.Reign(g).Term }):
+		return errors.New("a group was restarted meanwhile") // it may have lost its part, and would refuse the new generation
 	case !retention.SpellAlike(t, rd.planned):
 		return errors.New("the retention rules changed meanwhile")
 	}

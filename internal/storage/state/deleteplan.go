@@ -1,7 +1,6 @@
 package state
 
 import (
-	"math"
 	"slices"
 
 	"github.com/shardline/shardline/internal/model/series"
@@ -11,7 +10,7 @@ import (
 func (s *State) Devices(target *Target, from series.Device, pause Pause) ([]series.Device, error) {
 	s.mu.RLock()
 	rd := s.newReading(s.Applied, &Selection{Selectors: target.Selectors, Exact: target.Exact, First: target.First, Last: target.Last, Pause: pause})
-	rd.sel.Generation = math.MaxUint64 // devices count where they were, until their round is settled
+	rd.sel.Generation = anyGeneration // devices count where they were, until their round is settled
 	records, err := rd.choose()
 	s.mu.RUnlock() // a record's name never changes
 	if err != nil {

@@ -40,6 +40,7 @@ type Counters struct {
 	Halted       bool   `msg:",omitempty"` // by that
 	RoundsEnded  uint64 `msg:",omitempty"` // that of the last Settle
 	Generation   uint64 `msg:",omitempty"` // likewise
+	InStep       uint64 `msg:",omitempty"` // the highest of any Settle
 	GaveIn       uint64 `msg:",omitempty"` // the last generation that took devices from the group
 	LastTransfer uint64 `msg:",omitempty"` // the last entry that halted devices, or settled their transfer
 

@@ -369,8 +369,8 @@ func (z *Buried) Msgsize() (s int) {
 func (z *Counters) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// check for omitted fields
-	zb0001Len := uint32(36)
-	var zb0001Mask uint64 /* 36 bits */
+	zb0001Len := uint32(37)
+	var zb0001Mask uint64 /* 37 bits */
 	_ = zb0001Mask
 	if z.Round == 0 {
 		zb0001Len--
@@ -388,45 +388,49 @@ func (z *Counters) MarshalMsg(b []byte) (o []byte, err error) {
 		zb0001Len--
 		zb0001Mask |= 0x2000000
 	}
-	if z.GaveIn == 0 {
+	if z.InStep == 0 {
 		zb0001Len--
 		zb0001Mask |= 0x4000000
 	}
-	if z.LastTransfer == 0 {
+	if z.GaveIn == 0 {
 		zb0001Len--
 		zb0001Mask |= 0x8000000
 	}
-	if z.LastBar == 0 {
+	if z.LastTransfer == 0 {
 		zb0001Len--
 		zb0001Mask |= 0x10000000
 	}
-	if z.NestedTables == false {
+	if z.LastBar == 0 {
 		zb0001Len--
 		zb0001Mask |= 0x20000000
 	}
-	if z.LastShelve == 0 {
+	if z.NestedTables == false {
 		zb0001Len--
 		zb0001Mask |= 0x40000000
 	}
-	if z.ShelvedAdded == 0 {
+	if z.LastShelve == 0 {
 		zb0001Len--
 		zb0001Mask |= 0x80000000
 	}
-	if z.ShelvedSeal == 0 {
+	if z.ShelvedAdded == 0 {
 		zb0001Len--
 		zb0001Mask |= 0x100000000
 	}
-	if z.Copied == 0 {
+	if z.ShelvedSeal == 0 {
 		zb0001Len--
 		zb0001Mask |= 0x200000000
 	}
-	if z.Dropped == 0 {
+	if z.Copied == 0 {
 		zb0001Len--
 		zb0001Mask |= 0x400000000
 	}
-	if z.LastOffload == 0 {
+	if z.Dropped == 0 {
 		zb0001Len--
 		zb0001Mask |= 0x800000000
+	}
+	if z.LastOffload == 0 {
+		zb0001Len--
+		zb0001Mask |= 0x1000000000
 	}
 	// variable map header, size zb0001Len
 	o = msgp.AppendMapHeader(o, zb0001Len)
@@ -524,51 +528,56 @@ func (z *Counters) MarshalMsg(b []byte) (o []byte, err error) {
 			o = msgp.AppendUint64(o, z.Generation)
 		}
 		if (zb0001Mask & 0x4000000) == 0 { // if not omitted
+			// string "InStep"
+			o = append(o, 0xa6, 0x49, 0x6e, 0x53, 0x74, 0x65, 0x70)
+			o = msgp.AppendUint64(o, z.InStep)
+		}
+		if (zb0001Mask & 0x8000000) == 0 { // if not omitted
 			// string "GaveIn"
 			o = append(o, 0xa6, 0x47, 0x61, 0x76, 0x65, 0x49, 0x6e)
 			o = msgp.AppendUint64(o, z.GaveIn)
 		}
-		if (zb0001Mask & 0x8000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x10000000) == 0 { // if not omitted
 			// string "LastTransfer"
 			o = append(o, 0xac, 0x4c, 0x61, 0x73, 0x74, 0x54, 0x72, 0x61, 0x6e, 0x73, 0x66, 0x65, 0x72)
 			o = msgp.AppendUint64(o, z.LastTransfer)
 		}
-		if (zb0001Mask & 0x10000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x20000000) == 0 { // if not omitted
 			// string "LastBar"
 			o = append(o, 0xa7, 0x4c, 0x61, 0x73, 0x74, 0x42, 0x61, 0x72)
 			o = msgp.AppendUint64(o, z.LastBar)
 		}
-		if (zb0001Mask & 0x20000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x40000000) == 0 { // if not omitted
 			// string "NestedTables"
 			o = append(o, 0xac, 0x4e, 0x65, 0x73, 0x74, 0x65, 0x64, 0x54, 0x61, 0x62, 0x6c, 0x65, 0x73)
 			o = msgp.AppendBool(o, z.NestedTables)
 		}
-		if (zb0001Mask & 0x40000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x80000000) == 0 { // if not omitted
 			// string "LastShelve"
 			o = append(o, 0xaa, 0x4c, 0x61, 0x73, 0x74, 0x53, 0x68, 0x65, 0x6c, 0x76, 0x65)
 			o = msgp.AppendUint64(o, z.LastShelve)
 		}
-		if (zb0001Mask & 0x80000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x100000000) == 0 { // if not omitted
 			// string "ShelvedAdded"
 			o = append(o, 0xac, 0x53, 0x68, 0x65, 0x6c, 0x76, 0x65, 0x64, 0x41, 0x64, 0x64, 0x65, 0x64)
 			o = msgp.AppendUint64(o, z.ShelvedAdded)
 		}
-		if (zb0001Mask & 0x100000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x200000000) == 0 { // if not omitted
 			// string "ShelvedSeal"
 			o = append(o, 0xab, 0x53, 0x68, 0x65, 0x6c, 0x76, 0x65, 0x64, 0x53, 0x65, 0x61, 0x6c)
 			o = msgp.AppendUint64(o, z.ShelvedSeal)
 		}
-		if (zb0001Mask & 0x200000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x400000000) == 0 { // if not omitted
 			// string "Copied"
 			o = append(o, 0xa6, 0x43, 0x6f, 0x70, 0x69, 0x65, 0x64)
 			o = msgp.AppendUint64(o, z.Copied)
 		}
-		if (zb0001Mask & 0x400000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x800000000) == 0 { // if not omitted
 			// string "Dropped"
 			o = append(o, 0xa7, 0x44, 0x72, 0x6f, 0x70, 0x70, 0x65, 0x64)
 			o = msgp.AppendUint64(o, z.Dropped)
 		}
-		if (zb0001Mask & 0x800000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x1000000000) == 0 { // if not omitted
 			// string "LastOffload"
 			o = append(o, 0xab, 0x4c, 0x61, 0x73, 0x74, 0x4f, 0x66, 0x66, 0x6c, 0x6f, 0x61, 0x64)
 			o = msgp.AppendUint64(o, z.LastOffload)
@@ -785,6 +794,12 @@ func (z *Counters) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				err = msgp.WrapError(err, "Generation")
 				return
 			}
+		case "InStep":
+			z.InStep, bts, err = msgp.ReadUint64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "InStep")
+				return
+			}
 		case "GaveIn":
 			z.GaveIn, bts, err = msgp.ReadUint64Bytes(bts)
 			if err != nil {
@@ -859,7 +874,7 @@ func (z *Counters) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Counters) Msgsize() (s int) {
-	s = 3 + 8 + msgp.Uint64Size + 5 + msgp.Uint64Size + 6 + msgp.Uint64Size + 11 + msgp.Uint64Size + 10 + msgp.Uint64Size + 9 + msgp.Uint64Size + 11 + msgp.Uint64Size + 12 + msgp.Uint64Size + 11 + msgp.Uint64Size + 11 + msgp.Uint64Size + 8 + msgp.Int64Size + 11 + msgp.Uint64Size + 13 + msgp.Uint64Size + 14 + msgp.Uint64Size + 11 + msgp.Int64Size + 11 + msgp.Int64Size + 10 + msgp.Int64Size + 11 + msgp.Int64Size + 9 + 1 + msgp.Uint64Size + msgp.Uint32Size + msgp.Uint32Size + 12 + msgp.Uint64Size + 10 + msgp.Uint64Size + 8 + msgp.IntSize + 6 + msgp.Uint64Size + 7 + msgp.BoolSize + 12 + msgp.Uint64Size + 11 + msgp.Uint64Size + 7 + msgp.Uint64Size + 13 + msgp.Uint64Size + 8 + msgp.Uint64Size + 13 + msgp.BoolSize + 11 + msgp.Uint64Size + 13 + msgp.Uint64Size + 12 + msgp.Uint64Size + 7 + msgp.Uint64Size + 8 + msgp.Uint64Size + 12 + msgp.Uint64Size
+	s = 3 + 8 + msgp.Uint64Size + 5 + msgp.Uint64Size + 6 + msgp.Uint64Size + 11 + msgp.Uint64Size + 10 + msgp.Uint64Size + 9 + msgp.Uint64Size + 11 + msgp.Uint64Size + 12 + msgp.Uint64Size + 11 + msgp.Uint64Size + 11 + msgp.Uint64Size + 8 + msgp.Int64Size + 11 + msgp.Uint64Size + 13 + msgp.Uint64Size + 14 + msgp.Uint64Size + 11 + msgp.Int64Size + 11 + msgp.Int64Size + 10 + msgp.Int64Size + 11 + msgp.Int64Size + 9 + 1 + msgp.Uint64Size + msgp.Uint32Size + msgp.Uint32Size + 12 + msgp.Uint64Size + 10 + msgp.Uint64Size + 8 + msgp.IntSize + 6 + msgp.Uint64Size + 7 + msgp.BoolSize + 12 + msgp.Uint64Size + 11 + msgp.Uint64Size + 7 + msgp.Uint64Size + 7 + msgp.Uint64Size + 13 + msgp.Uint64Size + 8 + msgp.Uint64Size + 13 + msgp.BoolSize + 11 + msgp.Uint64Size + 13 + msgp.Uint64Size + 12 + msgp.Uint64Size + 7 + msgp.Uint64Size + 8 + msgp.Uint64Size + 12 + msgp.Uint64Size
 	return
 }
 

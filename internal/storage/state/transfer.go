@@ -30,7 +30,8 @@ func (w Writer) Copies() bool { return w.Key == copyKey }
 
 // transfers is what a group remembers of rounds.
 type transfers struct {
-	transits []Transit // oldest first; all but the last have ended
+	transits []Transit     // oldest first; all but the last have ended
+	former   []FormerHomes // oldest first
 	visited  map[WriteID][]Visited
 }
 
@@ -62,32 +63,28 @@ func (s *State) transitOf(round Round) *Transit {
 	return s.openTransit()
 }
 
-// elsewhere reports whether the snapshot of a read has a device in another group, though this one has its points too.
-func (rd *reading) elsewhere(d *device) bool {
+// transit returns the one that was open at the index of a read, or nil.
+func (rd *reading) transit() *Transit {
 	for i := range rd.s.transfers.transits {
-		t := &rd.s.transfers.transits[i]
-		if rd.index < t.From || t.Until != 0 && rd.index >= t.Until {
-			continue
+		if t := &rd.s.transfers.transits[i]; t.From <= rd.index && (t.Until == 0 || rd.index < t.Until) {
+			return t
 		}
-		if rd.sel.Generation == t.Round.Number {
-			return t.Round.After.Of(d.key) != rd.s.group
-		}
-		return t.Round.Before.Of(d.key) != rd.s.group
-	}
-	return false
-}
-
-// checkGeneration fails if the group had given devices away by the index of a read, which its generation still has here.
-// No cut that was read with that generation has such an index, unless an override has lost the end of a round.
-func (rd *reading) checkGeneration() error {
-	if s, sel := rd.s, rd.sel; sel.Generation < s.GaveIn && rd.index >= s.LastTransfer && len(sel.Selectors)+len(sel.Exact) > 0 {
-		return cluster.Errorf(cluster.Unavailable, "group %d is past generation %d", s.group, sel.Generation)
 	}
 	return nil
 }
 
+// elsewhere reports whether the snapshot of a read has a device in another group, though this one has its points too.
+func (rd *reading) elsewhere(d *device) bool {
+	t := rd.transit()
+	if t != nil && rd.sel.Generation == t.Round.Number {
+		return t.Round.After.Of(d.key) != rd.s.group
+	}
+	return t != nil && t.Round.Before.Of(d.key) != rd.s.group
+}
+
 func (s *State) forgetTransits() {
 	s.transfers.transits = slices.DeleteFunc(s.transfers.transits, func(t Transit) bool { return t.Until != 0 && !s.readable(t.From, t.Until) })
+	s.transfers.former = slices.DeleteFunc(s.transfers.former, func(f FormerHomes) bool { return !s.readable(f.From, f.Until) })
 }
 
 func (e *Halt) apply(s *State, _ []byte) *Result {
@@ -165,6 +162,7 @@ func (e *Ready) apply(s *State, _ []byte) *Result {
 }
 
 func (e *Settle) apply(s *State, _ []byte) *Result {
+	defer s.noteInStep(e)
 	if e.Ended <= s.RoundsEnded || e.Ended < s.Round {
 		return &Result{Stale: true}
 	}
@@ -183,7 +181,8 @@ func (e *Settle) apply(s *State, _ []byte) *Result {
 	if t != nil {
 		t.Until, t.Deletes = s.Applied, nil
 	}
-	s.Round, s.Halted, s.RoundsEnded, s.Generation = 0, false, e.Ended, e.Homes.Generation()
+	s.Round, s.Halted, s.RoundsEnded = 0, false, e.Ended
+	s.enterGeneration(e.Homes.Generation())
 	s.forgetTransits()
 	return &Result{}
 }
@@ -252,19 +251,20 @@ func (s *State) bareChild(group cluster.GroupID, index uint64) *State {
 	child := New(group)
 	child.Applied, child.Floor, child.Present, child.NestedTables = index, index, s.Present, s.NestedTables
 	child.LastBar, child.LostDeletes, child.RoundsEnded = s.LastBar, s.LostDeletes, s.RoundsEnded
+	child.Generation, child.InStep = s.Generation, index
 	child.restoring = slices.Clone(s.restoring)
 	child.restoreRules(s.rules.plain(), nil)
 	return child
 }
 
 func (s *State) storedTransfers() *storedTransfers {
-	stored := &storedTransfers{Transits: s.transfers.transits}
+	stored := &storedTransfers{Transits: s.transfers.transits, Former: s.transfers.former}
 	for _, d := range s.deletions.order {
 		if visited := s.transfers.visited[d.ID]; len(visited) > 0 {
 			stored.Deletes = append(stored.Deletes, Progress{ID: d.ID, Visited: visited})
 		}
 	}
-	if len(stored.Transits)+len(stored.Deletes) == 0 {
+	if len(stored.Transits)+len(stored.Deletes)+len(stored.Former) == 0 {
 		return nil
 	}
 	return stored
@@ -273,7 +273,7 @@ func (s *State) storedTransfers() *storedTransfers {
 // restoreTransfers follows the counters, and reports whether they fit.
 func (s *State) restoreTransfers(stored *storedTransfers) bool {
 	if stored != nil {
-		s.transfers = transfers{stored.Transits, map[WriteID][]Visited{}}
+		s.transfers = transfers{stored.Transits, stored.Former, map[WriteID][]Visited{}}
 		for _, p := range stored.Deletes {
 			s.transfers.visited[p.ID] = p.Visited
 		}

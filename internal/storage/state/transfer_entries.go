@@ -6,7 +6,7 @@ import (
 )
 
 //go:generate go tool msgp -file transfer_entries.go -o transfer_entries_gen.go -io=false -tests=false -unexported
-//msgp:vartuple Round Expect Align Aligned Erasure Ready Halt Settle Transit Progress Visited storedTransfers
+//msgp:vartuple Round Expect Align Aligned Erasure Ready Halt Settle Transit FormerHomes Progress Visited storedTransfers
 //msgp:replace cluster.GroupID with:uint32
 
 // Round is a change of homes, as one group knows it. All entries of this file need cluster.Release6.
@@ -59,6 +59,15 @@ type Halt struct {
 type Settle struct {
 	Ended uint64
 	Homes cluster.Homes
+	// InStep is zero, or an index after which the control group still had those Homes, and no round under way.
+	InStep uint64
+}
+
+// FormerHomes says which generation the group had last settled, between two of its log indexes.
+type FormerHomes struct {
+	From, Until uint64
+	Generation  uint64
+	Gap         bool // the log may lack the group's part in later rounds
 }
 
 // Transit is a group's part in a round, between two of its log indexes.
@@ -90,6 +99,7 @@ type Visited struct {
 type storedTransfers struct {
 	Transits []Transit
 	Deletes  []Progress // only ID and Visited
+	Former   []FormerHomes
 }
 
 const (

@@ -374,6 +374,77 @@ func (z *Expect) Msgsize() (s int) {
 }
 
 // MarshalMsg implements msgp.Marshaler
+func (z *FormerHomes) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 4
+	o = append(o, 0x94)
+	o = msgp.AppendUint64(o, z.From)
+	o = msgp.AppendUint64(o, z.Until)
+	o = msgp.AppendUint64(o, z.Generation)
+	o = msgp.AppendBool(o, z.Gap)
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *FormerHomes) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		z.From, bts, err = msgp.ReadUint64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "From")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.Until, bts, err = msgp.ReadUint64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Until")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.Generation, bts, err = msgp.ReadUint64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Generation")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.Gap, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Gap")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		for ; zb0001 > 0; zb0001-- {
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *FormerHomes) Msgsize() (s int) {
+	s = 1 + msgp.Uint64Size + msgp.Uint64Size + msgp.Uint64Size + msgp.BoolSize
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
 func (z *Halt) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// array header, size 3
@@ -807,14 +878,15 @@ func (z *Round) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Settle) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 2
-	o = append(o, 0x92)
+	// array header, size 3
+	o = append(o, 0x93)
 	o = msgp.AppendUint64(o, z.Ended)
 	o, err = z.Homes.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Homes")
 		return
 	}
+	o = msgp.AppendUint64(o, z.InStep)
 	return
 }
 
@@ -843,6 +915,14 @@ func (z *Settle) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.InStep, bts, err = msgp.ReadUint64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "InStep")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -857,7 +937,7 @@ func (z *Settle) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Settle) Msgsize() (s int) {
-	s = 1 + msgp.Uint64Size + z.Homes.Msgsize()
+	s = 1 + msgp.Uint64Size + z.Homes.Msgsize() + msgp.Uint64Size
 	return
 }
 
@@ -1129,8 +1209,8 @@ func (z *Visited) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *storedTransfers) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 2
-	o = append(o, 0x92)
+	// array header, size 3
+	o = append(o, 0x93)
 	o = msgp.AppendArrayHeader(o, uint32(len(z.Transits)))
 	for za0001 := range z.Transits {
 		o, err = z.Transits[za0001].MarshalMsg(o)
@@ -1144,6 +1224,14 @@ func (z *storedTransfers) MarshalMsg(b []byte) (o []byte, err error) {
 		o, err = z.Deletes[za0002].MarshalMsg(o)
 		if err != nil {
 			err = msgp.WrapError(err, "Deletes", za0002)
+			return
+		}
+	}
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Former)))
+	for za0003 := range z.Former {
+		o, err = z.Former[za0003].MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Former", za0003)
 			return
 		}
 	}
@@ -1201,6 +1289,27 @@ func (z *storedTransfers) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		var zb0004 uint32
+		zb0004, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Former")
+			return
+		}
+		if cap(z.Former) >= int(zb0004) {
+			z.Former = (z.Former)[:zb0004]
+		} else {
+			z.Former = make([]FormerHomes, zb0004)
+		}
+		for za0003 := range z.Former {
+			bts, err = z.Former[za0003].UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Former", za0003)
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -1222,6 +1331,10 @@ func (z *storedTransfers) Msgsize() (s int) {
 	s += msgp.ArrayHeaderSize
 	for za0002 := range z.Deletes {
 		s += z.Deletes[za0002].Msgsize()
+	}
+	s += msgp.ArrayHeaderSize
+	for za0003 := range z.Former {
+		s += z.Former[za0003].Msgsize()
 	}
 	return
 }

@@ -1,0 +1,86 @@
+package promises
+
+import (
+	"math"
+	"testing"
+	"time"
+
+	"github.com/shardline/shardline/internal/model/chart"
+	"github.com/shardline/shardline/internal/sim"
+)
+
+// eachOnce reads the other series at a token, or afresh, and requires so many points. The read may fail.
+func (r *rig) eachOnce(token string, want int) (string, error) {
+	scope := chart.Scope{Selectors: []string{"other"}, End: math.MaxInt64, Snapshot: token, Timeout: 100 * time.Millisecond}
+	lines, token, err := r.chart(r.Any(), chart.Request{Scope: scope, Method: chart.LTTB, Points: 9})
+	points := 0
+	for _, line := range lines {
+		points += len(line.T)
+	}
+	if err == nil && points != want {
+		r.World.Failf("the snapshot %q has %d points, want %d", scope.Snapshot, points, want)
+	}
+	r.tally("charts", err)
+	return token, err
+}
+
+// The giver's only surviving replica has a disk from before the transfer, and no copy of its state is later.
+func TestAnOldHeirOfAGiverShowsNoDeviceAfterItsTransfer(t *testing.T) {
+	const devices = 8
+	readers := map[string]func(r *rig, earlier string){
+		"afresh":           func(r *rig, _ string) { _, _ = r.eachOnce("", devices) },
+		"an earlier token": func(r *rig, earlier string) { _, _ = r.eachOnce(earlier, devices) },
+		"a dry run": func(r *rig, _ string) {
+			if done, err := r.deleteVia(r.Any(), chart.Deletion{Selectors: []string{"other"}, DryRun: true}); err == nil && done.Points != devices {
+				r.World.Failf("a dry run counted %+v", done)
+			}
+		},
+	}
+	for name, read := range readers {
+		t.Run(name, func(t *testing.T) {
+			placed(t, 2, shape{nodes: 6, groups: 2, placeBy: "turbine"}, func(r *rig) {
+				r.moveAllTo(1)
+				r.Must(r.writeAll(r.Any(), otherSeries(devices), 1))
+				r.Sleep(time.Minute)
+				replicas := r.topology().Groups[1].Replicas
+				heir, lost := r.Machines[replicas[0]-1], []*sim.Machine{r.Machines[replicas[1]-1], r.Machines[replicas[2]-1]}
+				old := heir.Disk.Copy()
+				r.moveAllTo(0)
+				r.Sleep(200 * time.Millisecond)
+				earlier, err := r.eachOnce("", devices)
+				r.Must(err)
+				heir.Kill()
+				for _, m := range lost {
+					m.Retire()
+				}
+				heir.Disk = old
+				heir.Start()
+				r.Sleep(2 * time.Second)
+				for range 4 {
+					r.every(20*time.Millisecond, func() { read(r, earlier) })
+				}
+				r.Await(recoveryLimit, func() error { _, err := r.override(r.other(heir), lost...); return err })
+				r.Sleep(3 * time.Second)
+				r.stopClients()
+				r.Await(recoveryLimit, func() error { _, err := r.eachOnce("", devices); return err })
+			})
+		})
+	}
+}
+
+// The first map moves nothing, and so has no round in which the groups could hear of it.
+func TestAnEarlierOverrideFailsNoReadWhenTransfersBegin(t *testing.T) {
+	placed(t, 2, shape{nodes: 3, groups: 4}, func(r *rig) {
+		r.Must(r.writeAll(r.Any(), otherSeries(8), 1))
+		r.Sleep(5 * time.Second)
+		r.overrideTwoLost()
+		r.Await(recoveryLimit, r.settled)
+		r.placeBy("farm")
+		r.awaitCall("home.WeighDevices", always)
+		for range 4 {
+			r.every(time.Millisecond, func() { _, err := r.eachOnce("", 8); r.Must(err) })
+		}
+		r.Await(recoveryLimit, r.gathered)
+		r.stopClients()
+	})
+}
