@@ -17,3 +17,4 @@ mutant transfer-new-map replication/placement/gathering.go '= old.Generation, ol
 mutant transfer-heir storage/home/transfer_take.go 'c.hasHistory.Swap(false)' 'false' "${transfers[@]}"
 mutant transfer-relief storage/home/newseries.go 'r.reliefIsComing()' 'false' "${transfers[@]}"
 mutant transfer-lost-end storage/regroup/round.go 'settled.Generation == number' 'settled.Generation == 0' "${transfers[@]}"
+mutant cells-disks storage/regroup/disks.go 'spare < 0 {' 'false {' ./internal/sim/promises -run DisksCanTake

@@ -188,7 +188,7 @@ func carryOut(t *testing.T, top *cluster.Topology, plan Plan, devices []testDevi
 
 func regroupFully(t *testing.T, top *cluster.Topology, devices []testDevice) (moved float64, rounds int) {
 	t.Helper()
-	for ; top.Cells.Placement.Waiting > 0; moved += carryOut(t, top, NextGathering(top), devices) {
+	for ; top.Cells.Placement.Waiting > 0; moved += carryOut(t, top, NextGathering(top, 4), devices) {
 	}
 	for ; ; rounds++ {
 		plan := Regroup(top, weigh(top, devices), 1<<20)

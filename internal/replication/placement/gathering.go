@@ -11,9 +11,6 @@ import (
 	"github.com/shardline/shardline/internal/model/series"
 )
 
-// giversPerRound is how many groups give up their former devices at once. Each group may take from all of them.
-const giversPerRound = 4
-
 // Plan is a next placement, without its generation, and the transfers that lead to it.
 type Plan struct {
 	Placement cluster.Placement
@@ -118,11 +115,11 @@ func BeginGathering(t *cluster.Topology, goal cluster.Map) {
 	t.Cells.Placement, t.Cells.Failure = next, ""
 }
 
-// NextGathering plans the round in which the next few groups give up their former devices.
-func NextGathering(t *cluster.Topology) Plan {
+// NextGathering plans the round in which so many more groups give up their former devices.
+func NextGathering(t *cluster.Topology, givers int) Plan {
 	old := t.Cells.Placement
 	plan, takes := Plan{Placement: *old}, make([]bool, len(t.Groups))
-	if plan.Placement.Waiting = max(0, old.Waiting-giversPerRound); plan.Placement.Waiting == 0 {
+	if plan.Placement.Waiting = max(0, old.Waiting-givers); plan.Placement.Waiting == 0 {
 		plan.Placement.Former = cluster.Map{}
 	}
 	for _, r := range old.Map.Regions {

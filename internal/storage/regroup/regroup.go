@@ -72,7 +72,7 @@ func (r *Regrouper) step(ctx context.Context, t *cluster.Topology) (rest time.Du
 	case cells.Round != 0:
 		return 0, r.endOrphan(ctx, t)
 	case cells.Placement != nil && cells.Placement.Waiting > 0:
-		return 0, r.transfer(ctx, t, placement.NextGathering(t))
+		return r.gather(ctx, t)
 	case growing || t.Splitting || t.Restore.Unfinished && (t.Gathering() || cells.KeptFor == t.Restore.Run):
 		r.groups = len(t.Groups)
 		return weighEvery, nil

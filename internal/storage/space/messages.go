@@ -12,6 +12,9 @@ import (
 
 var reportMethod = rpc.NewMethod[Report, rpc.Empty]("space.Report")
 
+// AskMethod returns a node's Report.
+var AskMethod = rpc.NewMethod[rpc.Empty, Report]("space.Ask")
+
 // Report is what a node says of its disk.
 type Report struct {
 	Node        cluster.NodeID

@@ -56,6 +56,10 @@ func NewWatch(cfg Config) *Watch {
 		w.hear(*r)
 		return &rpc.Empty{}, nil
 	})
+	AskMethod.Handle(cfg.Net, func(context.Context, *rpc.Empty) (*Report, error) {
+		u := cfg.Disk.Usage()
+		return &Report{cfg.Net.Self(), u.Level(), u.Free, u.Spare()}, nil
+	})
 	return w
 }
 
