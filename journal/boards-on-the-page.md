@@ -24,6 +24,14 @@ At first only later variables followed an earlier one. Writing the test showed t
 
 It asks for label values, a branch at a time, and nothing until it is shown. The cluster does the searching. Rows come 200 at a time, which keeps them reachable by keyboard, unlike a virtual list.
 
+With 40,000 turbines of 10 series each in 400 sites of uneven size, and three nodes and Chromium sharing four cores, three runs took these milliseconds from the action to the rows:
+
+| Action | Runs |
+|---|---|
+| Show the tree | 276, 234, 216 |
+| Unfold a site of 100 | 97, 78, 74 |
+| Find one turbine, with the pause of 150 ms after typing | 220, 222, 228 |
+
 ## Left to do
 
 - The tree has two levels, and its labels are remembered by the browser, not the board.

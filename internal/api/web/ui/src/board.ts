@@ -113,11 +113,15 @@ export class BoardBar {
 
   private offerSharing(): void {
     const { saved } = this;
-    const value = saved ? new URL(boardLink(saved.id, this.current().variables), location.href).href : location.href;
+    const kept = saved && viewOf(saved).variables;
+    const set = new Map(
+      [...this.current().variables].filter(([label, value]) => (kept?.get(label) ?? value) !== value),
+    );
+    const value = saved ? new URL(boardLink(saved.id, set), location.href).href : location.href;
     const link = element("input", { value, readOnly: true, onfocus: () => link.select() });
     const hint = !saved
       ? "This link holds the whole view. Save the board for a short one that follows its changes."
-      : `This link opens the board as it was last saved${this.edited ? ", with the variables as you have set them" : ""}.`;
+      : `This link opens the board as it was last saved${set.size > 0 ? ", with the variables as you have set them" : ""}.`;
     const copied = element("p", { role: "status" });
     const content = [field("Link", link), element("p", {}, hint)];
     if (saved) {

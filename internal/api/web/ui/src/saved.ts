@@ -1,6 +1,6 @@
 // Boards as the cluster keeps them.
 import { callJSON, Refusal } from "./api";
-import { formatView, parseView, type View } from "./view";
+import { formatView, parseView, VARIABLE, type View } from "./view";
 
 export interface Draft {
   title: string;
@@ -63,11 +63,14 @@ export function linkOf(view: View): string {
 export function viewOf(board: Board, fragment = ""): View {
   const link = board.view?.link;
   const pairs = new URLSearchParams(typeof link === "string" ? link.replace(/^#/, "") : "");
-  for (const [key, value] of new URLSearchParams(fragment.slice(1))) pairs.set(key, value);
+  for (const [key, value] of new URLSearchParams(fragment.slice(1))) {
+    // No panel follows a variable that the board lacks, so its box would mislead.
+    if (pairs.has(key) || !key.startsWith(VARIABLE)) pairs.set(key, value);
+  }
   return { ...parseView(String(pairs)), board: board.id, version: board.version, title: board.title.trim() };
 }
 
 export function lastChange({ changed_by, changed_at }: Board): string {
-  const at = new Date(changed_at).toLocaleString("en-GB", { dateStyle: "medium", timeStyle: "short" });
+  const at = new Date(changed_at).toLocaleString("en-GB", { dateStyle: "medium", timeStyle: "medium" });
   return changed_by ? `by ${changed_by} on ${at}` : `on ${at}`;
 }

@@ -28,7 +28,7 @@ export interface PanelView {
 const PANEL_KEYS = ["name", "unit", "only", "sort", "colors"] as const;
 
 /** In a link, this comes before a variable's label. */
-const VARIABLE = "var.";
+export const VARIABLE = "var.";
 
 export interface View {
   /** The ID of the saved board that it began as. */

@@ -164,6 +164,19 @@ pageTest("a second editor is told who was first, and loses nothing, even after a
   await asUser("bob", link, (other) => heading(other, "Contested"));
 });
 
+pageTest("a shared link sets the saved board's variables, and no others", async (page) => {
+  const plain = await create(page, "Shared", `${panel("power{turbine=$turbine}")}&var.turbine=T1&${HOUR_2010}`);
+  await page.getByRole("combobox", { name: "turbine" }).fill("T2");
+  await page.keyboard.press("Enter");
+  await heading(page, "power · T2");
+  const link = await linkOf(page);
+  assert.equal(link, `${plain}&var.turbine=T2`);
+  await asUser("bob", `${link}&var.site=south`, async (other) => {
+    await heading(other, "power · T2");
+    assert.equal(await other.locator(".picker").count(), 1);
+  });
+});
+
 pageTest("a save whose answer was lost can be repeated", async (page) => {
   await create(page, "Lost");
   await page.route("**/boards/*", async (route) => {
