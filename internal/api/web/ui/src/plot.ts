@@ -39,6 +39,8 @@ export class Plot {
   private readonly resizing: ResizeObserver;
   private layer = element("canvas", { className: "traces" });
   private readonly spotlight = element("canvas");
+  /** Where the button went down, until the mouse moves from there. */
+  private pressedAt?: number;
   frame?: Frame;
   private traces: Trace[] = [];
   /** Of the left axis and of the right. */
@@ -96,6 +98,15 @@ export class Plot {
       if (clicks < 2) events.choose(this.nearest?.trace);
       else if (began) events.unchoose();
     };
+    // If a chart passes under a pressed, still mouse, uPlot takes that for a drag to the left edge.
+    this.area.addEventListener("mousedown", ({ clientX }) => {
+      this.pressedAt = clientX;
+    });
+    for (const type of ["mousemove", "mouseleave"] as const) {
+      this.area.addEventListener(type, ({ clientX }) => {
+        if (clientX !== this.pressedAt) this.pressedAt = undefined;
+      });
+    }
     watchTouches(this.area, {
       preview: (from, to) => {
         const { clientWidth: width, clientHeight: height } = this.area;
@@ -206,7 +217,8 @@ export class Plot {
 
   private selected(): void {
     const { left, width } = this.plot.select;
-    if (width > 0) this.zoom(this.plot.posToVal(left, "x"), this.plot.posToVal(left + width, "x"));
+    const dragged = width > 0 && this.pressedAt === undefined;
+    if (dragged) this.zoom(this.plot.posToVal(left, "x"), this.plot.posToVal(left + width, "x"));
     this.plot.setSelect({ left: 0, top: 0, width: 0, height: 0 }, false);
   }
 

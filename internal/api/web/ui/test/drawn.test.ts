@@ -248,3 +248,13 @@ pageTest("a click does its work once, and also while a title is being edited", a
   assert.equal((await titles()).length, 3);
   assert.match(page.url(), /from=2010-01-01T00:00:00Z/);
 });
+
+pageTest("a chart that passes under a pressed, still mouse does not zoom", async (page) => {
+  await visit(page, `panel=power&${HOUR_2010}`);
+  const area = page.locator(".u-over");
+  const { x, y } = (await area.boundingBox())!;
+  for (const type of ["mousedown", "mouseleave", "mouseup"]) {
+    await area.dispatchEvent(type, { clientX: x + 200, clientY: y + 40 });
+  }
+  assert.ok(page.url().endsWith(HOUR_2010), page.url());
+});
