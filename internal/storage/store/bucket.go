@@ -21,7 +21,6 @@ import (
 	"github.com/minio/minio-go/v7/pkg/credentials"
 	"github.com/minio/minio-go/v7/pkg/s3utils"
 
-	"github.com/shardline/shardline/internal/base/locks"
 	"github.com/shardline/shardline/internal/base/sched"
 	"github.com/shardline/shardline/internal/base/tuning"
 	"github.com/shardline/shardline/internal/model/backups"
@@ -146,7 +145,8 @@ func (b *bucket) put(ctx context.Context, key string, size int64, body Body, opt
 		return err
 	}
 	defer contents.Close()
-	lent := &loan{body: contents}
+	lent := make(loan, 1)
+	lent <- contents
 	defer lent.end()
 	opts.DisableContentSha256 = true
 	_, err = b.client.PutObject(ctx, b.name, path.Join(b.prefix, key), lent, size, sum, "", opts)
@@ -166,25 +166,21 @@ func contentMD5(body Body) (string, error) {
 
 // loan is a body that its owner can take back. When a store answers early, net/http may go on reading after the call has
 // returned, and so fill a buffer that another transfer has by then.
-type loan struct {
-	mu   locks.Mutex[loan]
-	body io.Reader // nil once it has ended
-}
+type loan chan io.Reader // has the body between reads, which may wait and so can hold no lock
 
-func (l *loan) Read(p []byte) (int, error) {
-	l.mu.Lock()
-	defer l.mu.Unlock()
-	if l.body == nil {
+func (l loan) Read(p []byte) (int, error) {
+	body, lent := <-l
+	if !lent {
 		return 0, fs.ErrClosed
 	}
-	return l.body.Read(p)
+	defer func() { l <- body }()
+	return body.Read(p)
 }
 
 // end waits for the read in progress.
-func (l *loan) end() {
-	l.mu.Lock()
-	defer l.mu.Unlock()
-	l.body = nil
+func (l loan) end() {
+	<-l
+	close(l)
 }
 
 func (b *bucket) Get(ctx context.Context, key string) (io.ReadCloser, error) {
