@@ -17,11 +17,12 @@ import (
 
 type localCmd struct {
 	rig.Options
-	Fault  []string      `help:"The faults to cause, in turn (default: all that are possible here)."`
-	Rounds int           `default:"1" help:"Times to go through the faults. Later rounds shuffle them."`
-	Calm   time.Duration `default:"2s" help:"Time between faults."`
-	Seed   uint64        `default:"1" help:"Chooses the nodes to harm. The requests and their timing differ from run to run."`
-	Rate   int           `default:"100" help:"Writes a second."`
+	Fault   []string      `help:"The faults to cause, in turn (default: all that are possible here)."`
+	Rounds  int           `default:"1" help:"Times to go through the faults. Later rounds shuffle them."`
+	Calm    time.Duration `default:"2s" help:"Time between faults."`
+	Seed    uint64        `default:"1" help:"Chooses the nodes to harm. The requests and their timing differ from run to run."`
+	Rate    int           `default:"100" help:"Writes a second."`
+	RowRate int           `default:"10" help:"Further writes a second, to devices of many fields."`
 }
 
 func (c *localCmd) path() string { return filepath.Join(c.Dir, "history.jsonl.zst") }
@@ -46,7 +47,7 @@ func (c *localCmd) Run(ctx context.Context) error {
 	others.Dir, others.Fault = filepath.Join(c.Dir, "faults"), c.Faults()
 	others.CoreEach = false
 	overloads.Dir, overloads.From, overloads.Direct = filepath.Join(c.Dir, "overloads"), "", true
-	overloads.Long, overloads.Cold, overloads.Wide = false, false, false
+	overloads.Long, overloads.Cold, overloads.Wide, overloads.RowRate = false, false, false, 0
 	overloads.Fault = slices.DeleteFunc(overloads.Faults(), func(name string) bool { return !rig.IsOverload(name) })
 	if len(overloads.Fault) == 0 {
 		return others.Run(ctx)
@@ -80,6 +81,7 @@ func (c *localCmd) record(ctx context.Context) (err error) {
 		defer stop()
 		harmed <- c.harm(ctx, &cluster)
 	}()
+	cluster.Client.RowRate = c.RowRate
 	l := load.Run(loading, cluster.Client, c.Rate)
 	if err := <-harmed; err != nil {
 		return err

@@ -40,6 +40,12 @@ func TestPromisesHoldUnderFaults(t *testing.T) {
 		"patched lines compared, lttb-time on the grid", "patched lines compared, m4 on the grid")
 }
 
+func TestPromisesHoldForDevicesOfManyFields(t *testing.T) {
+	run := localCmd{Options: rig.Options{Nodes: 4, Slice: time.Minute}, Calm: 500 * time.Millisecond, Rate: 5, RowRate: 15}
+	run.Fault = []string{"kill", "old-disk", "kill-all"}
+	wantKept(t, run, "writes of many fields", "points deleted, of many fields")
+}
+
 func TestServiceReturnsWithoutOneMachine(t *testing.T) {
 	run := localCmd{Options: rig.Options{Nodes: 5, Voters: 2, Slice: time.Minute}, Calm: 500 * time.Millisecond, Rate: 20}
 	run.Fault = []string{"power-cut", "old-disk-in-power-cut"}

@@ -71,6 +71,10 @@ On four cores that the generator shared, p99 of writes was 0.7 s in the run with
 
 900,000 one-field devices on three nodes of 2.5 GiB were stored with no refusal for 70 s, also by 0.5.0, and 300,000 on 1,365 MiB for 220 s. They have no rows.
 
+## Checks
+
+The history check has boards of 10 fields and sheets of 18 beside those of two, and the simulation of deletes runs such sheets too. A sheet's further series are twins, which every request treats alike, so its judge still searches sixteen tags.
+
 ## Wrong guesses
 
 - That a replica could make a row for 15 ns a column. It took over 100.

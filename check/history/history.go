@@ -17,6 +17,8 @@ const (
 	Devices = 6
 	// Fields is the number of series on a device.
 	Fields = 2
+	// ManyFields is the same on the boards whose points a node keeps as rows.
+	ManyFields = 10
 	// Horizon is the time before which a retention rule may delete the points of an aging board.
 	Horizon int64 = 946_684_800e9
 )
@@ -88,7 +90,7 @@ func (k Kind) Long() bool { return k == LongChange || k == LongRead }
 type Question struct {
 	Kind       Kind
 	Board      int
-	Objects    uint16        `json:",omitempty"` // a bit for each series named as an object; zero selects the board
+	Objects    uint64        `json:",omitempty"` // a bit for each series named as an object; zero selects the board
 	Start, End int64         `json:",omitempty"`
 	Method     string        `json:",omitempty"`
 	Points     int           `json:",omitempty"`

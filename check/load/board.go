@@ -57,7 +57,7 @@ func (b *board) times(n int, late bool) []int64 {
 func (b *board) readings(device int, times []int64) []history.Point {
 	var points []history.Point
 	for _, t := range times {
-		for field := range history.Fields {
+		for field := range b.fields() {
 			s, x := history.SeriesOf(device, field), float64((t-b.base)/b.tick)
 			shapes := [...]float64{
 				math.Round(rand.NormFloat64()*500) / 100,
@@ -92,7 +92,7 @@ func (b *board) sample(batches *[]*history.Batch) []history.Point {
 	}
 	points := (*batches)[min(rand.IntN(2*len(*batches)), len(*batches)-1)].Points
 	from := rand.IntN(len(points))
-	return slices.Clone(points[from:min(from+3, len(points))])
+	return slices.Clone(points[from:min(from+b.fields()*3/2, len(points))])
 }
 
 func (b *board) remember(batches *[]*history.Batch, batch *history.Batch) {
@@ -137,7 +137,7 @@ func (b *board) question() history.Question {
 		q.Start, q.End = math.MinInt64, math.MaxInt64
 	}
 	if rand.IntN(2) == 0 {
-		q.Objects = uint16(rand.IntN(1 << seriesPerBoard))
+		q.Objects = rand.Uint64N(1 << b.series())
 	}
 	return q
 }

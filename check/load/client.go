@@ -40,6 +40,8 @@ type Client struct {
 	Upgraded bool
 	// Wide makes each write in line protocol cover dozens of devices.
 	Wide bool
+	// RowRate is how many further writes a second go to devices of many fields.
+	RowRate int
 	// Command runs the shardline program, and Backups is a store for it. With both, the load has long series.
 	Command func(ctx context.Context, args ...string) error
 	Backups string

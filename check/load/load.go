@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"net/http"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -25,24 +26,29 @@ type Load struct {
 	tasks     sync.WaitGroup
 	long      *longDevice // or nil
 
-	mu     sync.Mutex
-	boards []*board
+	mu        sync.Mutex
+	boards    []*board
+	few, many family
+}
+
+// family is the boards and sheets whose devices have two fields, or those with so many that nodes keep their points as rows.
+type family struct {
+	many   bool
+	life   time.Duration // of a board
 	sheets []*edited
 	light  []*board // those that are cheap to read whole; the last is live
 }
 
 // Run sends about rate writes a second, and reads beside them, until ctx ends. It waits for its requests.
 func Run(ctx context.Context, client *Client, rate int) *Load {
-	l := &Load{client: client, run: fmt.Sprintf("%08x", rand.Uint32())}
-	l.nextBoard(ctx)
+	l := &Load{client: client, run: fmt.Sprintf("%08x", rand.Uint32()), few: family{life: boardLife}, many: family{many: true, life: 3 * boardLife}}
 	gap := time.Second / time.Duration(rate)
-	l.every(ctx, boardLife, 1, l.nextBoard)
-	l.every(ctx, gap, 200, l.someWrite)
-	l.every(ctx, 4*gap, 100, func(ctx context.Context) { l.look(ctx, l.someBoard()) })
-	l.every(ctx, 80*gap, 20, l.ifCurrent(func(ctx context.Context) { l.follow(ctx, l.someBoard()) }))
-	l.every(ctx, 20*gap, 50, func(ctx context.Context) { l.sideDoors(ctx, l.someBoard()) })
+	l.drive(ctx, &l.few, gap, 10*gap)
+	if client.RowRate > 0 {
+		rowGap := time.Second / time.Duration(client.RowRate)
+		l.drive(ctx, &l.many, rowGap, 10*rowGap/3)
+	}
 	l.every(ctx, 800*gap, 1, l.backfill)
-	l.every(ctx, 10*gap, 4, l.ifCurrent(l.editSheet))
 	l.every(ctx, 40*gap, 4, (&logbook{Load: l}).act)
 	l.every(ctx, 2*time.Second, 1, l.seal)
 	if client.Command != nil {
@@ -53,6 +59,17 @@ func Run(ctx context.Context, client *Client, rate int) *Load {
 	}
 	l.tasks.Wait()
 	return l
+}
+
+// drive starts a family's writes and reads.
+func (l *Load) drive(ctx context.Context, of *family, gap, editGap time.Duration) {
+	l.nextBoard(of)
+	l.every(ctx, of.life, 1, func(context.Context) { l.nextBoard(of) })
+	l.every(ctx, gap, 200, func(ctx context.Context) { l.writeTo(ctx, l.someBoard(of)) })
+	l.every(ctx, 4*gap, 100, func(ctx context.Context) { l.look(ctx, l.someBoard(of)) })
+	l.every(ctx, 80*gap, 20, l.ifCurrent(func(ctx context.Context) { l.follow(ctx, l.someBoard(of)) }))
+	l.every(ctx, 20*gap, 50, func(ctx context.Context) { l.sideDoors(ctx, l.someBoard(of)) })
+	l.every(ctx, editGap, 4, l.ifCurrent(func(ctx context.Context) { l.editSheet(ctx, of) }))
 }
 
 // ifCurrent leaves out a task that an earlier release does not offer.
@@ -90,28 +107,29 @@ func sleep(ctx context.Context, d time.Duration) bool {
 	}
 }
 
-func (l *Load) addBoard(tick time.Duration) *board {
+func (l *Load) addBoard(tick time.Duration, of *family) *board {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	b := newBoard(l.run, len(l.boards), tick)
+	b.many = of.many
 	l.boards = append(l.boards, b)
 	return b
 }
 
-func (l *Load) nextBoard(context.Context) {
-	b := l.addBoard(500 * time.Millisecond)
+func (l *Load) nextBoard(of *family) {
+	b := l.addBoard(500*time.Millisecond, of)
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	l.light = append(l.light, b)
+	of.light = append(of.light, b)
 }
 
-func (l *Load) someBoard() *board {
+func (l *Load) someBoard(of *family) *board {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	if rand.IntN(5) == 0 {
-		return l.light[rand.IntN(len(l.light))]
+		return of.light[rand.IntN(len(of.light))]
 	}
-	return l.light[len(l.light)-1]
+	return of.light[len(of.light)-1]
 }
 
 func (l *Load) seal(context.Context) {
@@ -133,7 +151,7 @@ func (l *Load) Finish(ctx context.Context) error {
 			return errors.New("the long series could not be read")
 		}
 	}
-	for _, s := range l.sheets {
+	for _, s := range slices.Concat(l.few.sheets, l.many.sheets) {
 		for !l.lookAtSheet(ctx, s, 0) {
 			if !sleep(ctx, 200*time.Millisecond) {
 				return fmt.Errorf("sheet %s could not be read", s.Name)

@@ -76,7 +76,7 @@ func (l *Load) look(ctx context.Context, b *board) {
 func (l *Load) probe(n *node, b *board, failed *history.Op) {
 	var probes sync.WaitGroup
 	defer probes.Wait()
-	for s := range seriesPerBoard {
+	for s := range b.series() {
 		q := failed.Question
 		if !q.Asks(s) {
 			continue

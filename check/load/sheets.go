@@ -41,11 +41,11 @@ type edited struct {
 func newRand() *rand.Rand { return rand.New(rand.NewPCG(rand.Uint64(), 0)) }
 
 // nextEdit returns the sheet for one more request, and that request's number on it.
-func (l *Load) nextEdit() (*edited, int) {
+func (l *Load) nextEdit(of *family) (*edited, int) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	if n := len(l.sheets); n > 0 {
-		s := l.sheets[n-1]
+	if n := len(of.sheets); n > 0 {
+		s := of.sheets[n-1]
 		s.mu.Lock()
 		defer s.mu.Unlock()
 		if !sheet.Full(s.begun, s.unanswered) {
@@ -53,26 +53,30 @@ func (l *Load) nextEdit() (*edited, int) {
 			return s, s.begun
 		}
 	}
-	width := []int{3, bulkWidth, 1, 200}[len(l.sheets)%4]
+	name, widths, twins := "-", [...]int{3, bulkWidth, 1, 200}, 0
+	if of.many {
+		name, widths, twins = "-many-", [...]int{3, 1, 12, 1}, sheet.RowTwins
+	}
+	width := widths[len(of.sheets)%len(widths)]
 	span := 10*time.Second + rand.N(3*time.Minute)
 	s := &edited{begun: 1, Sheet: sheet.Sheet{
-		Name: fmt.Sprint(l.run, "-", len(l.sheets)), Width: width,
+		Name: fmt.Sprint(l.run, name, len(of.sheets)), Width: width, Twins: twins,
 		Base: time.Now().Add(-rand.N(48 * time.Hour)).UnixNano(), Step: int64(span) / int64(sheet.Blocks*width),
 	}}
-	l.sheets = append(l.sheets, s)
+	of.sheets = append(of.sheets, s)
 	return s, 1
 }
 
 // editSheet sends a few writes, deletes and reads within some milliseconds.
-func (l *Load) editSheet(ctx context.Context) {
+func (l *Load) editSheet(ctx context.Context, of *family) {
 	var burst sync.WaitGroup
 	for range 1 + rand.IntN(4) {
 		burst.Go(func() {
 			sleep(ctx, rand.N(10*time.Millisecond))
-			s, number := l.nextEdit()
+			s, number := l.nextEdit(of)
 			switch choice := rand.IntN(6); {
 			case choice < 3:
-				l.writeSheet(s, newOrOld(s, &s.writes, sheet.NewWrite(newRand(), uint8(number))))
+				l.writeSheet(s, newOrOld(s, &s.writes, s.NewWrite(newRand(), uint8(number))))
 			case choice < 5:
 				l.deleteFromSheet(s, newOrOld(s, &s.deletes, sheet.NewDelete(newRand(), fmt.Sprint(s.Name, "-", number))))
 			}
@@ -141,8 +145,10 @@ func (l *Load) writeSheet(s *edited, write sheet.Write) {
 	var body bytes.Buffer
 	w := arrowio.NewWriter(&body, arrowio.Header{})
 	for field := range sheet.Fields {
-		if t, v := s.Column(write.Tags(), field); len(t) > 0 {
-			must(w.WritePoints(s.Series(write.Device, field), t, v))
+		for twin, name := range s.Series(write.Device, field) {
+			if t, v := s.Column(write.Tags(), field, twin); len(t) > 0 {
+				must(w.WritePoints(name, t, v))
+			}
 		}
 	}
 	must(w.Close())

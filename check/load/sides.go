@@ -76,7 +76,7 @@ func (n naming) remoteWrite(points []history.Point) []byte {
 // selectAll reads a whole board, with a statement for each field. They must share one fresh snapshot.
 func (l *Load) selectAll(b *board) {
 	var statements []string
-	for field := range history.Fields {
+	for field := range b.fields() {
 		statements = append(statements, fmt.Sprintf(`SELECT lttb(f%d, 10000) AS f%[1]d FROM %q WHERE board = '%s' GROUP BY device fill(none)`,
 			field, b.measurement, b.board))
 	}

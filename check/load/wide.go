@@ -15,7 +15,7 @@ const escortBoards = 6
 // and is sent only once. So all the replays and refusals in the answer belong to the batch that they go with.
 func (l *Load) escorts() (escorts []request) {
 	l.mu.Lock()
-	boards := slices.Clone(l.light[max(len(l.light)-escortBoards, 0):])
+	boards := slices.Clone(l.few.light[max(len(l.few.light)-escortBoards, 0):])
 	l.mu.Unlock()
 	for _, b := range boards {
 		var points []history.Point

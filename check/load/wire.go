@@ -21,11 +21,10 @@ import (
 // AgingSelector selects the series for which a retention rule of some years may be set.
 const AgingSelector = `{_measurement="aging"}`
 
-const seriesPerBoard = history.Series(history.Devices * history.Fields)
-
 // naming spells the series of one board. Its label is unique to the run, so runs can share a cluster.
 type naming struct {
 	measurement, board string
+	many               bool    // its devices have history.ManyFields
 	viewer             *viewer // if the requests are refreshes
 }
 
@@ -36,6 +35,15 @@ func namingOf(run string, board int) naming {
 	}
 	return n
 }
+
+func (n naming) fields() int {
+	if n.many {
+		return history.ManyFields
+	}
+	return history.Fields
+}
+
+func (n naming) series() history.Series { return history.Series(history.Devices * n.fields()) }
 
 type object struct {
 	Name   string            `json:"name"`
@@ -50,7 +58,7 @@ func (n naming) selector() string { return fmt.Sprintf("{board=%q}", n.board) }
 
 // parse returns the series that a text in an error names, or -1.
 func (n naming) parse(text string) history.Series {
-	for s := range seriesPerBoard {
+	for s := range n.series() {
 		if text == fmt.Sprintf(`f%d{_measurement=%q,board=%q,device="%d"}`, s.Field(), n.measurement, n.board, s.Device()) {
 			return s
 		}
@@ -59,7 +67,7 @@ func (n naming) parse(text string) history.Series {
 }
 
 func (n naming) find(o object) history.Series {
-	for s := range seriesPerBoard {
+	for s := range n.series() {
 		if want := n.object(s); o.Name == want.Name && maps.Equal(o.Labels, want.Labels) {
 			return s
 		}
@@ -109,7 +117,7 @@ func must(err error) {
 
 func (n naming) readBody(op *history.Op) []byte {
 	var asked []any
-	for s := range seriesPerBoard {
+	for s := range n.series() {
 		if op.Objects != 0 && op.Asks(s) {
 			asked = append(asked, n.object(s))
 		}

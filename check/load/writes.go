@@ -99,8 +99,6 @@ func (l *Load) race(ctx context.Context, requests ...request) {
 	racers.Wait()
 }
 
-func (l *Load) someWrite(ctx context.Context) { l.writeTo(ctx, l.someBoard()) }
-
 func (l *Load) writeTo(ctx context.Context, b *board) {
 	device, kind := rand.IntN(history.Devices), history.Write
 	if rand.IntN(10) == 0 {
@@ -141,7 +139,7 @@ func (l *Load) writeTo(ctx context.Context, b *board) {
 // backfill loads a board with large writes: one in time order, then two that race to thread points between
 // those, with small writes and reads going on.
 func (l *Load) backfill(ctx context.Context) {
-	b, device := l.addBoard(10*time.Millisecond), rand.IntN(history.Devices)
+	b, device := l.addBoard(10*time.Millisecond, &l.few), rand.IntN(history.Devices)
 	large := func(late bool, contested []history.Point) request {
 		kind := []history.Kind{history.Write, history.Bulk}[rand.IntN(2)]
 		return l.prepare(b, kind, b.readings(device, b.times(backfillTicks, late)), contested)

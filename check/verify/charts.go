@@ -44,7 +44,7 @@ func (b *board) checkCharts() {
 
 func expected(q history.Question, raw []history.Line) []history.Line {
 	var lines []history.Line
-	for s := range history.Series(history.Devices * history.Fields) {
+	for s := range history.Series(history.Devices * history.ManyFields) {
 		line := history.Line{S: s}
 		if i := slices.IndexFunc(raw, func(l history.Line) bool { return l.S == s }); i >= 0 {
 			line.T, line.V = reference.Clip(raw[i].T, raw[i].V, q.Start, q.End)

@@ -75,7 +75,7 @@ func (b *board) shown(op *history.Op) map[*write]int {
 // checkCounts bounds the raw points of an answer whose snapshot could not be read whole.
 func (b *board) checkCounts(op *history.Op) {
 	b.Checked["fresh snapshots checked by counts only"]++
-	var least, most, got [history.Devices * history.Fields]int64
+	var least, most, got [history.Devices * history.ManyFields]int64
 	for at, v := range b.stored {
 		if v.writer == nil || !op.Asks(at.s) || at.t < op.Start || at.t >= op.End {
 			continue

@@ -33,6 +33,9 @@ func checkSheets(r *Report, ops []*history.Op) {
 		case edit.Delete != nil && edit.Answered:
 			r.Checked["deletes"]++
 			r.Checked["points deleted"] += edit.Deleted[1]
+			if op.Sheet.Twins > 0 {
+				r.Checked["points deleted, of many fields"] += edit.Deleted[1]
+			}
 		}
 		sheets[op.Sheet.Name], edits[op.Sheet.Name] = op.Sheet, append(edits[op.Sheet.Name], edit)
 	}

@@ -125,6 +125,9 @@ func (b *board) checkBatch(batch *history.Batch, parts [history.Devices]*write) 
 	default:
 		b.Checked["points acknowledged"] += len(batch.Points) - len(conflicts)
 		b.Checked["conflicts"] += len(conflicts)
+		if slices.ContainsFunc(batch.Points, func(p history.Point) bool { return p.S.Field() >= history.Fields }) {
+			b.Checked["writes of many fields"]++
+		}
 		b.checkRefusals(batch, conflicts)
 		b.checkReplays(batch, parts, len(batch.Points)-len(conflicts))
 	}

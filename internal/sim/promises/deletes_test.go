@@ -29,9 +29,11 @@ func TestDeletes(t *testing.T) {
 
 func TestDeletesRepeat(t *testing.T) { sim.Repeats(t, 2, tormentDeletes) }
 
-func tormentDeletes(seed uint64) sim.Result {
+func tormentDeletes(seed uint64) sim.Result { return tormentSheets(seed, 0) }
+
+func tormentSheets(seed uint64, twins int) sim.Result {
 	return simulate(seed, []int{1, 3, 3, 3, 4, 5}, func(r *rig) {
-		w, op, e := r.World, operator{rig: r}, &editors{rig: r}
+		w, op, e := r.World, operator{rig: r}, &editors{rig: r, twins: twins}
 		for range 3 {
 			r.every(w.Between(200*time.Millisecond, 2*time.Second), e.burst)
 		}
@@ -54,6 +56,7 @@ func tormentDeletes(seed uint64) sim.Result {
 // editors are clients that write, delete and read the newest sheet.
 type editors struct {
 	*rig
+	twins  int
 	sheets []*edited
 }
 
@@ -79,8 +82,11 @@ func (e *editors) act() {
 	w := e.World
 	if n := len(e.sheets); n == 0 || sheet.Full(e.sheets[n-1].begun, e.sheets[n-1].unanswered) {
 		width := []int{1, 3, 8, 20}[w.Rand.IntN(4)] // the wider ones make bulk writes
+		if e.twins > 0 {
+			width = 1 + width/8
+		}
 		step := w.Between(time.Second, history/time.Duration(sheet.Blocks*width))
-		e.sheets = append(e.sheets, &edited{Sheet: sheet.Sheet{Name: fmt.Sprint(n), Base: sim.Epoch.Add(-history).UnixNano(), Step: int64(step), Width: width}})
+		e.sheets = append(e.sheets, &edited{Sheet: sheet.Sheet{Name: fmt.Sprint(n), Base: sim.Epoch.Add(-history).UnixNano(), Step: int64(step), Width: width, Twins: e.twins}})
 	}
 	s := e.sheets[len(e.sheets)-1]
 	s.begun++
@@ -91,7 +97,7 @@ func (e *editors) act() {
 		e.Counts["repeated deletes"]++
 		e.delete(s, s.deletes[w.Rand.IntN(len(s.deletes))])
 	case choice < 6:
-		s.writes = append(s.writes, sheet.NewWrite(w.Rand, uint8(s.begun)))
+		s.writes = append(s.writes, s.NewWrite(w.Rand, uint8(s.begun)))
 		e.store(s, s.writes[len(s.writes)-1])
 	case choice < 8:
 		s.deletes = append(s.deletes, sheet.NewDelete(w.Rand, fmt.Sprint(s.Name, "-", s.begun)))
@@ -119,9 +125,10 @@ func (e *editors) try(s *edited, name string, op sheet.Op, send func(context.Con
 func (e *editors) store(s *edited, write sheet.Write) {
 	var builder batch.Builder
 	for field := range sheet.Fields {
-		if t, v := s.Column(write.Tags(), field); len(t) > 0 {
-			name := s.Series(write.Device, field)
-			builder.AddColumn(name.Device, name.Name, t, v, 0)
+		for twin, name := range s.Series(write.Device, field) {
+			if t, v := s.Column(write.Tags(), field, twin); len(t) > 0 {
+				builder.AddColumn(name.Device, name.Name, t, v, 0)
+			}
 		}
 	}
 	e.try(s, "writes", sheet.Op{Write: &write}, func(ctx context.Context, n *node.Node, op *sheet.Op) error {

@@ -8,6 +8,7 @@ import (
 
 	"github.com/shardline/shardline/internal/model/series"
 	"github.com/shardline/shardline/internal/sim"
+	"github.com/shardline/shardline/internal/sim/sheet"
 )
 
 // The devices of the other runs have too few fields for rows.
@@ -32,6 +33,12 @@ func TestDevicesOfManyFieldsKeepEveryPromise(t *testing.T) {
 			op.awaitRecovery()
 			r.requireService()
 		})
+	})
+}
+
+func TestDevicesOfManyFieldsKeepEveryPromiseOfDeletes(t *testing.T) {
+	sim.Seeds(t, 12, func(seed uint64) sim.Result {
+		return tormentSheets(seed|[]uint64{0, growing, shuffling}[seed%3], sheet.RowTwins)
 	})
 }
 

@@ -95,9 +95,9 @@ func (s *Sheet) step(device int, tags Tags, op *Op) (bool, Tags) {
 			case old == 0:
 				tags[cell] = op.Write.Tag
 			case old == op.Write.Tag:
-				replays += s.Width
+				replays += s.cellPoints()
 			default:
-				conflicts += s.Width
+				conflicts += s.cellPoints()
 			}
 		}
 		return !op.Answered || replays == op.Replays && conflicts == op.Conflicts, tags
@@ -108,7 +108,7 @@ func (s *Sheet) step(device int, tags Tags, op *Op) (bool, Tags) {
 		)
 		for cell, old := range tags {
 			if op.Delete.Cells(device).Has(cell) && old != 0 {
-				tags[cell], lost[cell/Blocks], points = 0, 1, points+s.Width
+				tags[cell], lost[cell/Blocks], points = 0, 1+s.Twins, points+s.cellPoints()
 			}
 		}
 		if op.Answered && op.Delete.Device == All { // the other devices have a share in the counts
@@ -141,19 +141,21 @@ func (s *Sheet) CheckAnswers(tags *[Devices]Tags, req *chart.Request, lines []ch
 	var want []series.Series
 	for field := range Fields {
 		for device := range Devices {
-			name := s.Series(device, field)
-			t, v := s.Column(tags[device], field)
-			raw, _ := reference.Clip(t, v, req.Start, req.End)
-			if len(raw) == 0 {
-				continue
-			}
-			want = append(want, name)
-			t, v = reference.Chart(req.Method, t, v, req.Start, req.End, req.Points)
-			if line := find(lines, name); line == nil || line.RawPoints != int64(len(raw)) || !same(line, t, v) {
-				return fmt.Errorf("the chart %+v of %v, which holds %v, is %+v, but the reference gives %v and %v", *req, name, tags[device], line, t, v)
+			for twin, name := range s.Series(device, field) {
+				t, v := s.Column(tags[device], field, twin)
+				raw, _ := reference.Clip(t, v, req.Start, req.End)
+				if len(raw) == 0 {
+					continue
+				}
+				want = append(want, name)
+				t, v = reference.Chart(req.Method, t, v, req.Start, req.End, req.Points)
+				if line := find(lines, name); line == nil || line.RawPoints != int64(len(raw)) || !same(line, t, v) {
+					return fmt.Errorf("the chart %+v of %v, which holds %v, is %+v, but the reference gives %v and %v", *req, name, tags[device], line, t, v)
+				}
 			}
 		}
 	}
+	slices.SortFunc(want, series.Compare)
 	if len(lines) != len(want) || !slices.Equal(listed, want) {
 		return fmt.Errorf("%v have points in [%d, %d), but a chart has %d series and a look-up lists %v", want, req.Start, req.End, len(lines), listed)
 	}

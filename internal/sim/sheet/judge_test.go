@@ -42,8 +42,8 @@ func TestJudge(t *testing.T) {
 func TestDecodeWantsWholeCells(t *testing.T) {
 	s := &Sheet{Name: "a", Base: -50, Step: 3, Width: 10}
 	want := Tags{Blocks + 1: 7, Blocks + 5: 9}
-	line := chart.Line{Series: s.Series(2, 1)}
-	line.T, line.V = s.Column(want, 1)
+	line := chart.Line{Series: s.Series(2, 1)[0]}
+	line.T, line.V = s.Column(want, 1, 0)
 	if got, err := s.Decode([]chart.Line{line}); err != nil || got[2] != want {
 		t.Errorf("got %v, %v", got, err)
 	}

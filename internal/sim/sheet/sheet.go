@@ -3,6 +3,7 @@
 //
 // A sheet is a few devices. Each has two series of eight blocks of points, and one block of one series is a cell.
 // Requests cover whole cells, and a write tags its values, so all that a device holds is sixteen tags.
+// On a wide sheet each of the two has twins, which every request treats alike.
 package sheet
 
 import (
@@ -27,8 +28,12 @@ const (
 type Sheet struct {
 	Name       string // the value of the label "sheet"
 	Base, Step int64  // the first time, and the distance between two
-	Width      int    // the points of a cell
+	Width      int    // the points of a cell, in each series
+	Twins      int    `json:",omitempty"` // further series of each field
 }
+
+// RowTwins are enough for a write of one field to be kept as a row.
+const RowTwins = 8
 
 // Cells is a bit for each cell of a device, field by field.
 type Cells uint16
@@ -39,11 +44,17 @@ type Tags [Fields * Blocks]uint8
 // Has reports whether a cell is in the set.
 func (c Cells) Has(cell int) bool { return c>>cell&1 == 1 }
 
-// Series returns the series of one field.
-func (s *Sheet) Series(device, field int) series.Series {
+// Series returns the series of one field and its twins, in the order of answers.
+func (s *Sheet) Series(device, field int) []series.Series {
 	labels := map[string]string{"_measurement": "sheet", "sheet": s.Name, "device": strconv.Itoa(device)}
-	return series.Series{Name: "f" + strconv.Itoa(field), Device: series.NewDevice(labels)}
+	all := []series.Series{{Name: "f" + strconv.Itoa(field), Device: series.NewDevice(labels)}}
+	for twin := range s.Twins {
+		all = append(all, series.Series{Name: fmt.Sprintf("f%d_%02d", field, twin), Device: all[0].Device})
+	}
+	return all
 }
+
+func (s *Sheet) cellPoints() int { return s.Width * (1 + s.Twins) }
 
 // Selector picks the whole sheet.
 func (s *Sheet) Selector() string { return fmt.Sprintf("{sheet=%q}", s.Name) }
@@ -54,11 +65,11 @@ func (s *Sheet) Time(i int) int64 { return s.Base + int64(i)*s.Step }
 // value zigzags, so that charts have something to pick.
 func value(tag uint8, i int) float64 { return float64(tag) + float64(i*i%251)/256 }
 
-// Column returns the points of one field.
-func (s *Sheet) Column(tags Tags, field int) (t []int64, v []float64) {
+// Column returns the points of one of a field's Series. Twins differ in their values.
+func (s *Sheet) Column(tags Tags, field, twin int) (t []int64, v []float64) {
 	for i := range Blocks * s.Width {
 		if tag := tags[field*Blocks+i/s.Width]; tag != 0 {
-			t, v = append(t, s.Time(i)), append(v, value(tag, i))
+			t, v = append(t, s.Time(i)), append(v, value(tag, i+twin))
 		}
 	}
 	return t, v
@@ -69,17 +80,19 @@ func (s *Sheet) Decode(lines []chart.Line) (tags [Devices]Tags, _ error) {
 	known := 0
 	for device := range Devices {
 		for field := range Fields {
-			line := find(lines, s.Series(device, field))
-			if line == nil {
-				continue
-			}
-			known++
-			for i := 0; i < len(line.T); i += s.Width {
-				block := min(max((line.T[i]-s.Base)/s.Step/int64(s.Width), 0), Blocks-1)
-				tags[device][field*Blocks+int(block)] = uint8(line.V[i])
-			}
-			if t, v := s.Column(tags[device], field); len(t) == 0 || !same(line, t, v) {
-				return tags, fmt.Errorf("%v has %d points, which are not whole cells of single writes", line.Series, len(line.T))
+			for twin, name := range s.Series(device, field) {
+				line := find(lines, name)
+				if line == nil {
+					continue
+				}
+				known++
+				for i := 0; i < len(line.T); i += s.Width {
+					block := min(max((line.T[i]-s.Base)/s.Step/int64(s.Width), 0), Blocks-1)
+					tags[device][field*Blocks+int(block)] = uint8(line.V[i])
+				}
+				if t, v := s.Column(tags[device], field, twin); len(t) == 0 || !same(line, t, v) {
+					return tags, fmt.Errorf("%v has %d points, which are not whole cells of single writes", line.Series, len(line.T))
+				}
 			}
 		}
 	}
@@ -130,7 +143,9 @@ func (d Delete) Cells(device int) (cells Cells) {
 // Request spells out a delete.
 func (s *Sheet) Request(d Delete) *chart.Deletion {
 	selector := fmt.Sprintf("{sheet=%q", s.Name)
-	if d.Field != All {
+	if d.Field != All && s.Twins > 0 {
+		selector += fmt.Sprintf(`,__name__=~"f%d.*"`, d.Field)
+	} else if d.Field != All {
 		selector = "f" + strconv.Itoa(d.Field) + selector
 	}
 	if d.Device != All {
@@ -144,7 +159,7 @@ func (s *Sheet) Request(d Delete) *chart.Deletion {
 	for device := range Devices {
 		for field := range Fields {
 			if d.Cells(device).Has(field*Blocks + d.From) {
-				req.Exact = append(req.Exact, s.Series(device, field))
+				req.Exact = append(req.Exact, s.Series(device, field)...)
 			}
 		}
 	}
@@ -157,8 +172,13 @@ func (d Delete) Reuse() Delete {
 	return Delete{ID: d.ID, Device: All, Field: All, To: Blocks, Exact: !d.Exact}
 }
 
-// NewWrite makes up a write: of a few cells, or of most.
-func NewWrite(rng *rand.Rand, tag uint8) Write {
+// NewWrite makes up a write: of a few cells, or of most. On a wide sheet, half are of one block, as only a row that
+// meets no other is copied unread.
+func (s *Sheet) NewWrite(rng *rand.Rand, tag uint8) Write {
+	if s.Twins > 0 && rng.IntN(2) == 0 {
+		fields := []Cells{1, 1 << Blocks, 1 | 1<<Blocks}[rng.IntN(3)]
+		return Write{Device: rng.IntN(Devices), Cells: fields << rng.IntN(Blocks), Tag: tag}
+	}
 	cells := Cells(rng.Uint32())
 	if rng.IntN(2) == 0 {
 		cells |= Cells(rng.Uint32())
