@@ -34,3 +34,6 @@ Both have limits that a run of two hours does not reach. Left to try: drop the c
 In one, beside a compiler, a write got `unavailable` after 5 s while a node restarted. In the other two, 63 and 4 requests were counted as failed, and those that the report lists got `overloaded`. The causes were not traced.
 
 **Cost.** None.
+
+**Also seen with devices of many fields in the history check.** With `--row-rate 33`, five nodes and the check left a tenth of four cores idle. The rolling upgrade's `empty-disk` then had queries refused as `overloaded` in both of two runs: 97 requests failed, and 383 beside other work.
+Without those devices, a quarter was idle and none failed. On two cores, with `--nodes 4 --rate 40 --row-rate 13`, one run refused 24 queries from the first second of `old-majority` on, where `unavailable` was due. We did not find the cause of that one.
