@@ -19,8 +19,10 @@ K1 to K39 number the faults that the project's own records showed in release 0.4
 | [lone_expiry_late_after_outage](lone_expiry_late_after_outage.md): After a long outage, a lone node expires points late | partly fixed | lone_clock_dip_stalls_retention |
 | [many_patterns_get_unavailable](many_patterns_get_unavailable.md): A healthy cluster called many patterns unavailable | partly fixed |  |
 | [quota_blocks_prune](quota_blocks_prune.md): A MinIO bucket that is over its quota cannot be pruned | open |  |
+| [scans_swell_before_refusal](scans_swell_before_refusal.md): A scan took hundreds of MiB before it was refused | partly fixed | new |
 | [token_after_seal_moves_raw_points](token_after_seal_moves_raw_points.md): A token from before a seal moved all the sealed points | partly fixed | token_after_seal_short_runs_move |
 | [turns_refused_by_chance](turns_refused_by_chance.md): Separate devices can be taken for series that take turns | partly fixed | new |
+| [unjoined_flood_times_out](unjoined_flood_times_out.md): On a very slow cluster, some of a flood of backfill gets `unavailable` in place of an early refusal | open | new |
 | [whole_series_uneven_domains](whole_series_uneven_domains.md): One node can store a whole series | open | K30 |
 
 ## Beyond any system
@@ -84,6 +86,7 @@ K1 to K39 number the faults that the project's own records showed in release 0.4
 | [export_loses_integers](export_loses_integers.md): Moving points by an export changed what `/` selects | fixed |  |
 | [export_restarts_from_zero](export_restarts_from_zero.md): The Go client could not always resume an export | fixed | export_slow_consumer |
 | [false_deadlock](false_deadlock.md): A node that made progress exited as deadlocked | fixed |  |
+| [far_times_fail_joined_writes](far_times_fail_joined_writes.md): Senders with wild clocks delay and fail the writes that are joined with theirs | fixed | new |
 | [fill_zero_silent_field](fill_zero_silent_field.md): Statements that differed from InfluxDB's without a word | fixed | where_cast_ignored, nested_transformations_look_back, top_by_field_shows_null, distinct_desc_other_values, difference_of_lowest_values |
 | [first_node_cut_log_refused](first_node_cut_log_refused.md): The first node of a grown cluster never started if its log was cut short | fixed |  |
 | [first_node_damage_refused](first_node_damage_refused.md): The first node of a cluster that grew refused to start over a damaged log | fixed | new (also in 0.4.0) |
@@ -153,6 +156,7 @@ K1 to K39 number the faults that the project's own records showed in release 0.4
 | [known_k6_delete_id_from_old_release](known_k6_delete_id_from_old_release.md): A repeated delete erased corrections | fixed |  |
 | [lagging_heir_deletes_rewritten_slices](lagging_heir_deletes_rewritten_slices.md): An heir that had been down lost old, sealed points | fixed |  |
 | [large_packets_lost](large_packets_lost.md): A leader whose link lost large packets kept its leads | fixed |  |
+| [late_flood_is_not_joined](late_flood_is_not_joined.md): A flood of late writes on slow syncs ends in timeouts | fixed | new |
 | [late_points_widen_rows](late_points_widen_rows.md): Late points at times of their own could take the index past its limit | fixed |  |
 | [layout_of_a_lost_seal](layout_of_a_lost_seal.md): A query across a reign could count points twice, or miss them | fixed |  |
 | [leftover_slices_count_as_copies](leftover_slices_count_as_copies.md): A file of another cluster was confirmed in place of a new slice | fixed |  |
@@ -180,10 +184,14 @@ K1 to K39 number the faults that the project's own records showed in release 0.4
 | [nested_difference_invents_zero](nested_difference_invents_zero.md): Two of this round's InfluxQL fixes gave wrong first rows | fixed | wildcard_misses_look_back |
 | [new_rule_opens_expired_times](new_rule_opens_expired_times.md): A change of retention beside a slow clock opened expired times | fixed |  |
 | [new_series_refused_with_room](new_series_refused_with_room.md): One request of many new series gets `no_room` from a half empty index | fixed |  |
+| [no_room_by_anothers_labels](no_room_by_anothers_labels.md): A new device gets `no_room` because of another sender's long labels | fixed | new |
 | [no_room_on_empty_index](no_room_on_empty_index.md): One wide request of history got `no_room` from an empty index | fixed |  |
 | [numbers_dropped_as_text](numbers_dropped_as_text.md): Import left out cells with digits, and exited with 0 | fixed | unsplit_rows_dropped, open_quote_hides_rows, quoted_word_swallows_cells |
+| [offload_to_a_copy_of_the_store](offload_to_a_copy_of_the_store.md): Moving to a copy of the offload store lost the objects that the copy lacked | fixed | new |
+| [offload_wait_before_heirs_copy](offload_wait_before_heirs_copy.md): `offload --wait` gave up a store that an heir still needed | fixed | new |
 | [old_delete_drops_unawaited_writes](old_delete_drops_unawaited_writes.md): After any delete, splits and restarts dropped writes of devices that send and close | fixed |  |
 | [old_disk_of_first_node](old_disk_of_first_node.md): A disk from when the cluster had one node overruled the other two | fixed |  |
+| [old_heir_shows_moved_device](old_heir_shows_moved_device.md): An old heir shows a device that it had given away | fixed |  |
 | [old_lone_disk_cut_off](old_lone_disk_cut_off.md): An old disk that is a whole cluster by itself was believed while no other node reached it | fixed |  |
 | [old_lone_disk_not_reminded](old_lone_disk_not_reminded.md): An old lone disk was believed on a sound network, if other members were dead | fixed |  |
 | [older_nodes_misread_patterns](older_nodes_misread_patterns.md): During an upgrade, a pattern deleted or expired series that it did not name | fixed | mixed_delete_erases_other_series, held_rule_expires_other_series |
@@ -196,6 +204,7 @@ K1 to K39 number the faults that the project's own records showed in release 0.4
 | [override_picks_false_history](override_picks_false_history.md): An override chose a false history over the replica that had every write | fixed | new |
 | [override_shuns_returned_nodes](override_shuns_returned_nodes.md): Running an interrupted override again left groups on one replica for a minute | fixed |  |
 | [override_unknown_joiner_stops_heir](override_unknown_joiner_stops_heir.md): A lost node that the heir never knew stopped the recovered cluster | fixed |  |
+| [padded_length_cuts_body](padded_length_cuts_body.md): A write whose length is padded with zeros gets 204 for a part of its body | fixed | new |
 | [page_1_edges](page_1_edges.md): The page hid a spike at the edge of its range, and drew one from outside it | fixed | page_1, page_2 |
 | [page_3_outages](page_3_outages.md): The page joined an outage among dropouts, and broke a line beside a burst | fixed | page_3, page_7, page_9 |
 | [page_4_singling_out](page_4_singling_out.md): The page lost track of the series that was singled out | fixed | page_4, page_5, page_6 |
@@ -209,6 +218,7 @@ K1 to K39 number the faults that the project's own records showed in release 0.4
 | [paired_times_under_extreme_word](paired_times_under_extreme_word.md): Two words in headings still let a doubtful file in | fixed | slot_devices_merged |
 | [paired_times_with_unit](paired_times_with_unit.md): A sensor with a unit in its heading still got its neighbour's times | fixed | new (a gap in the fix of paired_times_under_extreme_word) |
 | [pattern_stops_writes](pattern_stops_writes.md): One chart request stopped all writes | fixed | lookup_overlap |
+| [place_by_fills_the_disks](place_by_fills_the_disks.md): Turning on a label could fill disks that were half full | fixed | new |
 | [port_probe_inherited](port_probe_inherited.md): Tests failed now and then with "address already in use" | fixed | new (made likely by the fix of up_on_busy_port_says_ready) |
 | [ports_handed_out_twice](ports_handed_out_twice.md): Two tests were given the same ports | fixed | new |
 | [preview_slow_clock_node_down](preview_slow_clock_node_down.md): The new count of a retention change could be too low | fixed | lone_clock_preview_counts_nothing |
@@ -235,6 +245,7 @@ K1 to K39 number the faults that the project's own records showed in release 0.4
 | [replaced_node_returns](replaced_node_returns.md): Two processes ran as one member | fixed | replaced_node_wakes, cloned_node_runs_twice, replacement_of_hung_node |
 | [rerun_restore_skips_deleted](rerun_restore_skips_deleted.md): A restore that was run again skipped what had been deleted since | fixed |  |
 | [restart_reads_every_slice](restart_reads_every_slice.md): A restart read the whole disk | fixed |  |
+| [restart_revives_dropped_secret](restart_revives_dropped_secret.md): A node that restarted went back to a dropped secret | fixed | new |
 | [restore_skips_neighbours_of_lost_slice](restore_skips_neighbours_of_lost_slice.md): `restore --match` left out series that were in no lost slice | fixed |  |
 | [restore_stops_at_lost_slice](restore_stops_at_lost_slice.md): One lost slice stopped `restore --match` | fixed |  |
 | [restore_trusts_lost_ids](restore_trusts_lost_ids.md): A restore could trust series IDs that a reign had lost | fixed |  |
@@ -284,6 +295,7 @@ K1 to K39 number the faults that the project's own records showed in release 0.4
 | [turns_weighed_by_bursts](turns_weighed_by_bursts.md): Untidy changes of a tag counted time twice, and lossy fleets were refused | fixed |  |
 | [typed_numbers_settle_text_commas](typed_numbers_settle_text_commas.md): Import took a decimal mark from numbers that have none | fixed | decimal_comma_refuses_true_numbers, thousands_dot_in_comma_csv |
 | [unavailable_omits_ranges](unavailable_omits_ranges.md): Some errors left out ranges that were known to be missing | fixed |  |
+| [unchecked_token_drops_silently](unchecked_token_drops_silently.md): A write whose named token could not be checked was dropped without a trace | fixed | new |
 | [unread_bodies_take_all_places](unread_bodies_take_all_places.md): Stalled bodies that no handler read took all connections | fixed | slow_first_tls_record |
 | [unvouched_first_node_never_told](unvouched_first_node_never_told.md): A first node with a damaged log waited for good, though the cluster called it | fixed |  |
 | [up_after_remove](up_after_remove.md): `up` could not reopen a cluster after `admin remove` | fixed |  |
@@ -296,6 +308,7 @@ K1 to K39 number the faults that the project's own records showed in release 0.4
 | [wide_history_stalls_import](wide_history_stalls_import.md): Wide history gets 503 for minutes, and `import` gives up | fixed |  |
 | [work_outside_admission](work_outside_admission.md): Some routes had no turn, no deadline or no guard against a panic | fixed |  |
 | [write_visible_in_pieces](write_visible_in_pieces.md): A write that got 503 for want of room was seen in pieces | fixed |  |
+| [writes_behind_an_unheard_answer](writes_behind_an_unheard_answer.md): Writes are dropped uncounted when an earlier answer meets their closed connection | fixed | new |
 | [zone_in_heading_ignored](zone_in_heading_ignored.md): Import read words about the zone as UTC | fixed | zone_in_title_with_clock_ignored, offset_from_utc_read_as_utc, summer_time_remark_ignored, later_zone_ignored, time_format_zone_name, timezone_flag_shifts_utc_column, utc_time_shifted_by_offset_column |
 | [zone_ready_before_copies_spread](zone_ready_before_copies_spread.md): A returning zone was ready before it had its share | fixed |  |
 | [zones_differ_by_machine](zones_differ_by_machine.md): Nodes took time zones from their machines | fixed |  |
