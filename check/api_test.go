@@ -109,7 +109,7 @@ func testRefusals(t *testing.T, c *cluster) {
 	}
 	replays(c.write("r held=0 1\nr held=2 2").expect(t, 204), "0")
 	replays(c.write("r held=0 1\nr held=2 2\nr held=3 3\nr held=3 3").expect(t, 204), "3")
-	d := c.write(strings.Join([]string{
+	d := c.try(0, "POST /api/v2/write?strings=refuse", strings.Join([]string{
 		"r held=-0 1", "", "nonsense", `r text="a",held=4 4`, "r held=1e999 5", "r held=9007199254740993i 6", "r held=7 7", "r held=8 7",
 	}, "\n")).expect(t, 400, `"code":"refused_points"`, `"refused_count":6`,
 		`{"line":1,"reason":"conflict","series":"held{_measurement=\"r\"}","t":1`, `"line":3,"reason":"syntax"`, `"line":4,"reason":"string"`,
@@ -126,7 +126,7 @@ func testRefusals(t *testing.T, c *cluster) {
 		fmt.Fprintf(&second, "r,n=%d many=%s 1\n", i, []string{"2", "2", `"text"`}[i%3])
 	}
 	c.write(first.String()).expect(t, 204)
-	d = c.write(second.String()).expect(t, 400, `"refused_count":150`).decode(t)
+	d = c.try(0, "POST /api/v2/write?strings=refuse", second.String()).expect(t, 400, `"refused_count":150`).decode(t)
 	for i, r := range d.Refused {
 		if len(d.Refused) != 100 || r.Line != i+1 {
 			t.Fatalf("refused lines: %v", d.Refused)
