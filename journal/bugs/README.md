@@ -280,6 +280,7 @@ K1 to K39 number the faults that the project's own records showed in release 0.4
 | [status_hides_dead_nodes](status_hides_dead_nodes.md): Status showed dead nodes as active while the control group was down | fixed |  |
 | [steady_chunked_uploads_cut](steady_chunked_uploads_cut.md): Chunked uploads that were never silent were disconnected on a full node | fixed | new (caused by the fix of stalled_senders_take_all_places) |
 | [steady_reader_cut_off](steady_reader_cut_off.md): A steady reader at 10 kB/s was cut off | fixed |  |
+| [still_mouse_zooms](still_mouse_zooms.md): A chart that passed under a still mouse zoomed | fixed | new |
 | [stop_drops_unread_writes](stop_drops_unread_writes.md): A stopping node dropped writes that it had not read | fixed |  |
 | [stop_during_leap_strands_group](stop_during_leap_strands_group.md): A lone node that is stopped as it goes on from a cut log left a group without a leader | fixed |  |
 | [store_unmounted_midway](store_unmounted_midway.md): A backup was listed as whole though the store lacked files | fixed |  |
@@ -302,6 +303,7 @@ K1 to K39 number the faults that the project's own records showed in release 0.4
 | [up_grows_ready_with_one_copy](up_grows_ready_with_one_copy.md): `up` said `ready` for a grown cluster that had one copy | fixed | up_growth_blocked_by_damaged_slice, up_interrupted_growth_keeps_old_size |
 | [up_on_busy_port_says_ready](up_on_busy_port_says_ready.md): A second `up` said ready for the first cluster's nodes | fixed |  |
 | [upgrade_after_failed_restore_stops_queries](upgrade_after_failed_restore_stops_queries.md): An upgrade stops the queries of a cluster whose restore once failed | fixed |  |
+| [upload_waits_under_a_lock](upload_waits_under_a_lock.md): An upload to S3 waited for the disk under a lock | fixed | new |
 | [verbose_ping_gets_204](verbose_ping_gets_204.md): `/ping?verbose=true` answered 204 | fixed |  |
 | [version_column_settles_decimal_commas](version_column_settles_decimal_commas.md): A version number made `49,987` into 49987 | fixed |  |
 | [where_integer_division](where_integer_division.md): In WHERE, / did not truncate a field that was written as an integer | fixed |  |

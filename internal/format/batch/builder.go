@@ -31,6 +31,7 @@ type Builder struct {
 	t              []int64
 	v              []float64
 	strings        spell.Book
+	mixed          bool
 
 	filling  uint64 // see Filling
 	splitter splitter
@@ -51,7 +52,7 @@ type strip struct {
 
 // Reset empties the Builder. Parts that it returned stay valid.
 func (b *Builder) Reset() {
-	b.filling = 0
+	b.filling, b.mixed = 0, false
 	b.strings = spell.Book{}
 	b.devices.reset()
 	b.names.reset()

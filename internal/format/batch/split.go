@@ -156,11 +156,15 @@ func (b *Builder) linkColumns(device uint32) []uint32 {
 	}
 	s.heads = heads
 	if mixed {
+		b.mixed = true
 		b.mixTypes(heads)
 		return b.linkColumns(device)
 	}
 	return heads
 }
+
+// MixedTypes reports whether Split has made floats of integers.
+func (b *Builder) MixedTypes() bool { return b.mixed }
 
 // mixTypes makes floats of the chains of integers whose names also have a chain of floats.
 func (b *Builder) mixTypes(heads []uint32) {

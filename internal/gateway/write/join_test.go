@@ -247,3 +247,32 @@ func TestABurstOfManyOpeningsTakesNoMoreTicksThanASmallOne(t *testing.T) {
 		}
 	})
 }
+
+// integer is one such point of device "a".
+type integer int64
+
+func (at integer) Fill(b *batch.Builder, _ *batch.Report) error {
+	b.AddTyped(series.Series{Name: "v", Device: series.NewDevice(map[string]string{"id": "a"})}, series.Integer, []int64{int64(at)}, []float64{asNew}, 1)
+	return nil
+}
+
+func TestAJoinedPostsFloatChangesNoOthersType(t *testing.T) {
+	var integers atomic.Int64
+	store := func(_ context.Context, part batch.Part, _ func() Standing) (batch.Outcome, error) {
+		var r batch.Reader
+		for r.Reset(part.Data); r.Next(); {
+			if r.Type == series.Integer {
+				integers.Add(int64(len(r.V)))
+			}
+		}
+		return judge(part), nil
+	}
+	got := postTogether(t, store, 1, []rows{{{"a", 1, asReplay}}, {{"a", 2, asNew}}}, func(i int, p *Post) {
+		if i == 1 {
+			p.Source = integer(2)
+		}
+	})
+	if integers.Load() != 1 || got[0].err != nil || got[1].err != nil {
+		t.Errorf("%d integers arrived, and the answers are %v and %v", integers.Load(), got[0].err, got[1].err)
+	}
+}

@@ -68,6 +68,9 @@ func (ld *load) build(way *Way, homes cluster.Homes) (ended []failure, slow []*P
 	if len(ld.posts) > 0 {
 		way.Turns.Parse(client, b.Points() >= turnPoints, func() { bug = way.safely(func() { ld.parts = b.SplitBy(homes) }) })
 	}
+	if len(ld.posts) > 1 && b.MixedTypes() { // one post's float may be refused, and must then not change another's type
+		slow, ld.posts, ld.parts = append(slow, ld.posts...), nil, nil
+	}
 	if ld.landed = make([]bool, len(ld.parts)); bug != nil {
 		for _, p := range ld.posts {
 			ended = append(ended, failure{p, bug})
