@@ -225,10 +225,10 @@ func TestSensorFiles(t *testing.T) {
 		first                     string
 	}{
 		{"nrel_turbine_scada_10min_2010", Options{}, 3, 144_000, 0, "2010-02-17T19:30:00Z"},
-		{"hill_of_towie_tblSCTurFlag_2024_07", Options{TagColumns: []string{"StationId"}}, 21 * 38, 2000 * 38, 0, "2024-07-01T00:00:00Z"},
+		{"hill_of_towie_tblSCTurFlag_2024_07", Options{TagColumns: []string{"StationId"}}, 21 * 42, 2000 * 42, 0, "2024-07-01T00:00:00Z"},
 		{"nab_machine_temperature", Options{}, 1, 22_695 - 12, 12, "2013-12-02T21:15:00Z"},
 		{"mhkit_three_phase_50khz", Options{}, 6, 24_000, 0, "2020-02-24T18:15:21.499998208Z"},
-		{"brightwind_met_mast_toa5", Options{DateOrder: mapping.DayFirst}, 31, 188 * 31, 0, "2016-01-09T15:30:00Z"},
+		{"brightwind_met_mast_toa5", Options{DateOrder: mapping.DayFirst}, 32, 188 * 32, 0, "2016-01-09T15:30:00Z"},
 		{"brightwind_floating_lidar", Options{}, 4, 4*1634 - 183, 0, "2012-10-23T13:10:00Z"},
 	} {
 		t.Run(tc.file, func(t *testing.T) {
