@@ -207,8 +207,10 @@ func (s *server) route(path, method string, needs role, serve handler) {
 			defer w.held.close()
 		}
 		caller, err := s.Guard.admit(r, needs)
-		if refusal := err; refusal != nil && needs == writer { // its sender may have left
-			err = s.writing(func(context.Context, *response, *http.Request, *post) error { return refusal })(w, r)
+		if needs == writer && !isAwaited(r) { // its sender may have left, which shows only after the body
+			if w.unchecked = s.Guard.postpone(r, w.began, err); w.unchecked != nil {
+				caller, err = uncheckedCaller, nil
+			}
 		}
 		if err == nil && caller != access.Unlimited {
 			r = r.WithContext(access.With(r.Context(), caller)) // queries and writes take their scopes from there

@@ -34,6 +34,7 @@ func (s *server) writing(serve writeHandler) handler {
 			ctx = context.WithoutCancel(ctx)
 			socket.ExpectNoReader(ctx)
 		}
+		p.Unchecked = w.unchecked
 		err := serve(ctx, w, r, p)
 		if err == nil || p.inLine || p.Withdraws || asFailure(err).status != http.StatusServiceUnavailable || errors.Is(err, errBrokenBody) {
 			return err

@@ -125,8 +125,9 @@ func (c *poster) serve(x socket.Exchange) (taken bool) {
 
 func (c *poster) admit(caller *access.Caller, err error) {
 	p := c.post
-	if err != nil {
-		c.noteLoss(err)
+	if p.Unchecked = c.server.Guard.postpone(c.request, c.visit.began, err); p.Unchecked != nil {
+		caller, p.Unchecked.AllOrNone = uncheckedCaller, c.opts.allOrNone
+	} else if err != nil {
 		c.answerWith(func(*response, *http.Request) error { return err })
 		return
 	}

@@ -4,7 +4,6 @@ import (
 	"context"
 	"crypto/sha256"
 	"crypto/subtle"
-	"errors"
 	"net/http"
 	"net/netip"
 	"net/url"
@@ -93,10 +92,7 @@ func (g *Guard) check(r *http.Request, needs role) (*access.Caller, error) {
 // admit is check, but asks the cluster about a token where that would fail with accounts.ErrUnsure.
 func (g *Guard) admit(r *http.Request, needs role) (*access.Caller, error) {
 	return g.decide(r, needs, func(k *accounts.Keyring, token string) (*access.Caller, error) {
-		if caller, err := k.Find(token); !errors.Is(err, accounts.ErrUnsure) {
-			return caller, err
-		}
-		return k.Await(context.WithoutCancel(r.Context()), token) // a sender may leave without waiting
+		return k.Admit(context.WithoutCancel(r.Context()), token) // a sender may leave without waiting
 	})
 }
 
@@ -118,17 +114,26 @@ func (g *Guard) decide(r *http.Request, needs role, find finder) (*access.Caller
 	case len(keys) == 0:
 		return access.Unlimited, nil
 	}
-	switch c, err := g.identify(tokensOf(r), keys, find); {
-	case err != nil:
+	c, err := g.identify(tokensOf(r), keys, find)
+	if err == nil {
+		err = checkRole(c, needs)
+	}
+	if err != nil {
 		return nil, err
+	}
+	return c, nil
+}
+
+func checkRole(c *access.Caller, needs role) error {
+	switch {
 	case c == access.Nobody:
-		return nil, failf(http.StatusUnauthorized, "this request needs a valid %s token: send Authorization: Bearer TOKEN", needs)
+		return failf(http.StatusUnauthorized, "this request needs a valid %s token: send Authorization: Bearer TOKEN", needs)
 	case [...]bool{reader: c.Reads, writer: c.Writes, admin: c.IsAdmin}[needs]:
-		return c, nil
+		return nil
 	case c.Named:
-		return nil, failf(http.StatusForbidden, "%s has no %s scope", c.Name, needs)
+		return failf(http.StatusForbidden, "%s has no %s scope", c.Name, needs)
 	default:
-		return nil, failf(http.StatusForbidden, "this request needs the %s token, and has the %s", needs, strings.Trim(c.Name, "()"))
+		return failf(http.StatusForbidden, "this request needs the %s token, and has the %s", needs, strings.Trim(c.Name, "()"))
 	}
 }
 

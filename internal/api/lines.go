@@ -60,6 +60,9 @@ func (s *server) writeLines(ctx context.Context, w *response, r *http.Request, p
 		return err
 	}
 	opts.Scope, opts.Now = s.scopeOf(r), s.Runtime.Wall().UnixNano()
+	if p.Unchecked != nil {
+		p.Unchecked.AllOrNone = opts.allOrNone
+	}
 	in, err := s.open(w, r, maxWriteBytes)
 	if err != nil {
 		return err

@@ -13,6 +13,7 @@ import (
 
 	"github.com/shardline/shardline/internal/api/accounts"
 	"github.com/shardline/shardline/internal/format/batch"
+	"github.com/shardline/shardline/internal/gateway/write"
 	"github.com/shardline/shardline/internal/model/cluster"
 	"github.com/shardline/shardline/internal/net/socket"
 )
@@ -31,6 +32,8 @@ type response struct {
 	held    *measured // nil unless the answer must state its length
 	// unread is the request's body, while some of it may be on its way.
 	unread io.Reader
+	// unchecked is set for a write whose token could not be checked.
+	unchecked *write.Unchecked
 }
 
 func newResponse(out http.ResponseWriter, r *http.Request) *response {

@@ -144,6 +144,7 @@ K1 to K39 number the faults that the project's own records showed in release 0.4
 | [k39_late_points_get_no_room](k39_late_points_get_no_room.md): Late points could be refused for good when the index is full | fixed | K39 |
 | [k7_lone_clock_jumps](k7_lone_clock_jumps.md): A lone node's clock that jumped ahead expired live points | fixed | K7 (the clock) |
 | [k8a_cut_csv_export](k8a_cut_csv_export.md): Exports that were cut or damaged imported, and sound ones did not | fixed | parquet_export_many_labels |
+| [kept_write_loses_strings](kept_write_loses_strings.md): A write that was kept for a sender that had left lost its long strings | fixed | new |
 | [known_k11_influxql_grid_drops_ends](known_k11_influxql_grid_drops_ends.md): InfluxQL's grid samples left out the first and last points | fixed |  |
 | [known_k17_posts_never_catch_up](known_k17_posts_never_catch_up.md): After a pause, a crowd of posting devices may never catch up | fixed | K17 |
 | [known_k18_restart_beside_dead_node](known_k18_restart_beside_dead_node.md): With one node down, the restart of another stopped their groups | fixed | restart_beside_dead_node, majority_returns_after_power_cut |
@@ -296,7 +297,7 @@ K1 to K39 number the faults that the project's own records showed in release 0.4
 | [turns_weighed_by_bursts](turns_weighed_by_bursts.md): Untidy changes of a tag counted time twice, and lossy fleets were refused | fixed |  |
 | [typed_numbers_settle_text_commas](typed_numbers_settle_text_commas.md): Import took a decimal mark from numbers that have none | fixed | decimal_comma_refuses_true_numbers, thousands_dot_in_comma_csv |
 | [unavailable_omits_ranges](unavailable_omits_ranges.md): Some errors left out ranges that were known to be missing | fixed |  |
-| [unchecked_token_drops_silently](unchecked_token_drops_silently.md): A write whose named token could not be checked was dropped without a trace | fixed | new |
+| [unchecked_token_drops_silently](unchecked_token_drops_silently.md): A write whose named token could not be checked was dropped if its sender had left | fixed | new |
 | [unread_bodies_take_all_places](unread_bodies_take_all_places.md): Stalled bodies that no handler read took all connections | fixed | slow_first_tls_record |
 | [unvouched_first_node_never_told](unvouched_first_node_never_told.md): A first node with a damaged log waited for good, though the cluster called it | fixed |  |
 | [up_after_remove](up_after_remove.md): `up` could not reopen a cluster after `admin remove` | fixed |  |

@@ -8,4 +8,3 @@ mutant token-audience api/accounts/provider.go 'return a == p.cfg.ClientID ||' '
 mutant registry-full-disk storage/home/registry.go 'err == nil && put.IsByReader()' 'false' ./internal/storage/home -run UseUpTheReserve
 mutant registry-reserve storage/home/disk.go ' + r.state.RegistryBytes()' '' ./internal/storage/home -run CheckpointOfTheRegistry
 mutant dropped-secret node/server/tokens.go 'strings.Contains(string(file), traceOf(secret))' 'false' ./internal/node/server -run SecretIsRevoked
-mutant unchecked-loss api/api.go 'refusal != nil && needs == writer' 'refusal != nil && false' ./internal/api -run CannotBeChecked

@@ -92,6 +92,25 @@ func (k *Keyring) Find(token string) (*access.Caller, error) {
 	return k.lookUp(token)
 }
 
+// Admit is Find, and then Await if need be.
+func (k *Keyring) Admit(ctx context.Context, token string) (*access.Caller, error) {
+	if caller, err := k.Find(token); !errors.Is(err, ErrUnsure) {
+		return caller, err
+	}
+	return k.Await(ctx, token)
+}
+
+// WasValid reports whether the copy has a token, however old that copy is.
+func (k *Keyring) WasValid(token string) bool {
+	if !k.Knows(token) {
+		return false
+	}
+	k.mu.RLock()
+	defer k.mu.RUnlock()
+	_, err := k.lookUp(token)
+	return err == nil
+}
+
 // Await is Find for a token about which that is unsure.
 func (k *Keyring) Await(ctx context.Context, token string) (*access.Caller, error) {
 	ctx, cancel := k.rt.WithTimeout(ctx, refreshLimit)
@@ -140,9 +159,18 @@ func (k *Keyring) lookUp(token string) (*access.Caller, error) {
 	return h.caller, errors.Join(h.err, k.checkExpiry(h.expires))
 }
 
+// ExpiredError comes with the caller that a token had.
+type ExpiredError struct{ At time.Time }
+
+func (e ExpiredError) Error() string {
+	return fmt.Sprintf("%v: it expired at %s", ErrUnknown, e.At.UTC().Format(time.RFC3339))
+}
+
+func (ExpiredError) Unwrap() error { return ErrUnknown }
+
 func (k *Keyring) checkExpiry(expires time.Time) error {
 	if !expires.IsZero() && !k.rt.Wall().Before(expires) {
-		return fmt.Errorf("%w: it expired at %s", ErrUnknown, expires.UTC().Format(time.RFC3339))
+		return ExpiredError{expires}
 	}
 	return nil
 }

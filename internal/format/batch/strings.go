@@ -53,6 +53,24 @@ func (b *Builder) CopyText(field series.Series, t []int64, all []string, flush f
 	return nil
 }
 
+// AddPart adds the wanted columns of a Part that this process has made, with their strings. The test may Reset the Builder.
+func (b *Builder) AddPart(part Part, wanted func(*Reader) bool) {
+	var r Reader
+	r.Reset(part.Data)
+	book := spell.Of(r.Strings())
+	for r.Next() {
+		if !wanted(&r) {
+			continue
+		}
+		b.AddTyped(series.Series{Name: string(r.Name), Device: string(r.Device)}, r.Type, r.T, r.V, 1)
+		if series.IsText(r.Name) {
+			for _, code := range r.V {
+				b.strings.Take(book, code)
+			}
+		}
+	}
+}
+
 func (e *encoder) takeStrings(from *spell.Book, codes []float64) {
 	for _, code := range codes {
 		e.strings.Take(from, code)

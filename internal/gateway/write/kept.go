@@ -44,6 +44,8 @@ type keeper struct {
 	closed  bool
 	stats   KeptStats
 
+	familiar, unfamiliar tokenQueue
+
 	unlogged int64 // lost since the last line
 	example  []any // of those; nil if the next may be logged at once
 	loggedAt time.Duration
@@ -77,7 +79,9 @@ func (l *Line) Keep(from Sender, parts Parts) {
 	}
 	// It keeps its time of arrival, by which leaders judge it against deletes, and nothing that holds on to its request.
 	p := parts.Post(Sender{Client: keptClient + "/" + from.Client, Arrived: from.Arrived, Left: func() bool { return true }})
-	p.Bytes, p.kept = p.Bytes+postBytes, true
+	if p.Bytes, p.kept, p.Unchecked = p.Bytes+postBytes, true, from.Unchecked; p.Unchecked != nil {
+		p.Bytes += p.Unchecked.Bytes
+	}
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	k, now := &l.keeper, l.rt.Now()
@@ -90,13 +94,33 @@ func (l *Line) Keep(from Sender, parts Parts) {
 	default:
 		l.posts, l.bytes = l.posts+1, l.bytes+p.Bytes
 		k.stats.Kept, k.stats.KeptBytes = k.stats.Kept+1, k.stats.KeptBytes+p.Bytes
-		k.rest(p, now)
+		if p.Unchecked != nil {
+			l.detain(p)
+		} else {
+			k.rest(p, now)
+		}
 	}
 	for k.stats.KeptBytes > k.most {
-		oldest := k.pop()
-		l.posts, l.bytes = l.posts-1, l.bytes-oldest.Bytes
-		k.end(oldest, errTooManyKept, now)
+		l.discard(takeFirst(k.firstToGo()), errTooManyKept, now)
 	}
+}
+
+// firstToGo returns the list whose first post makes way.
+func (k *keeper) firstToGo() *[]*Post {
+	switch waiting := k.familiar.posts; {
+	case len(k.unfamiliar.posts) > 0:
+		return &k.unfamiliar.posts
+	case len(waiting) > 0 && (len(k.resting) == 0 || waiting[0].Arrived < k.resting[0].Arrived):
+		return &k.familiar.posts
+	}
+	return &k.resting
+}
+
+// discard ends a kept post that is in no list, and is not being tried. It needs l.mu.
+func (l *Line) discard(p *Post, why error, now time.Duration) {
+	l.posts, l.bytes = l.posts-1, l.bytes-p.Bytes
+	l.keeper.trying += p.work()
+	l.keeper.end(p, why, now)
 }
 
 // Drop counts a write whose sender has left, and that could not be kept.
@@ -144,16 +168,21 @@ func (parts Parts) byDevice() (writes []Parts) {
 			b.Reset()
 		}
 	}
-	parts.fill(&b, end)
+	parts.fill(&b, func(r *batch.Reader) bool {
+		if r.NewDevice {
+			end()
+		}
+		return true
+	})
 	end()
 	return writes
 }
 
 func (k *keeper) rest(p *Post, now time.Duration) { p.since, k.resting = now, append(k.resting, p) }
 
-func (k *keeper) pop() *Post {
-	p := k.resting[0]
-	k.resting[0], k.resting, k.trying = nil, k.resting[1:], k.trying+p.work()
+func takeFirst(posts *[]*Post) *Post {
+	p := (*posts)[0]
+	(*posts)[0], *posts = nil, (*posts)[1:]
 	return p
 }
 
@@ -162,7 +191,8 @@ func (k *keeper) next(now time.Duration) *Post {
 	if len(k.resting) == 0 || now-k.resting[0].since < keptPause || k.trying > 2*openingPoints {
 		return nil
 	}
-	return k.pop()
+	k.trying += k.resting[0].work()
+	return takeFirst(&k.resting)
 }
 
 func (k *keeper) forget(p *Post) {
@@ -215,5 +245,6 @@ func (k *keeper) close(now time.Duration) {
 		k.stats.Dropped, k.unlogged, k.example = k.stats.Dropped+left, k.unlogged+left, []any{"reason", errStopping}
 	}
 	k.closed, k.resting, k.stats.Kept, k.stats.KeptBytes = true, nil, 0, 0
+	k.familiar.posts, k.unfamiliar.posts = nil, nil
 	k.flushLog(now)
 }

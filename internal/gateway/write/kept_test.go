@@ -15,6 +15,7 @@ import (
 
 	"github.com/shardline/shardline/internal/format/batch"
 	"github.com/shardline/shardline/internal/model/cluster"
+	"github.com/shardline/shardline/internal/model/series"
 	"github.com/shardline/shardline/internal/storage/home"
 )
 
@@ -97,5 +98,26 @@ func TestAStoppingNodeLogsWhatItStillKeeps(t *testing.T) {
 	})
 	if !strings.Contains(log, `count=2 reason="the node is stopping"`) {
 		t.Errorf("the log has %q", log)
+	}
+}
+
+func TestAKeptWriteKeepsItsLongStrings(t *testing.T) {
+	want := []string{"a gearbox that runs hot", "the brake is worn through"}
+	var b batch.Builder
+	for i, text := range want {
+		b.AddText(series.Series{Name: "alarm", Device: devicesOf(postOf(fmt.Sprint(i))[0])[0]}, []int64{1}, []string{text}, 1)
+	}
+	kept, got := Parts(b.Split(1)), []string(nil)
+	for _, parts := range append(kept.byDevice(), kept, kept.within(func([]byte) series.Names {
+		return func(name []byte) bool { return string(name) == "alarm" }
+	})) {
+		var again batch.Builder
+		var r batch.Reader
+		_ = parts.Fill(&again, nil)
+		r.Reset(again.Split(1)[0].Data)
+		got = append(got, r.Strings()...)
+	}
+	if !slices.Equal(got, slices.Repeat(want, 3)) {
+		t.Errorf("by device, whole and within a scope it has %q", got)
 	}
 }

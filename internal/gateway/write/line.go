@@ -141,9 +141,12 @@ func (l *Line) Add(p *Post) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	l.posts, l.bytes = l.posts+1, l.bytes+p.memory()
-	if l.makeRoom(p) {
+	switch {
+	case p.Unchecked != nil:
+		l.fail(p, p.Unchecked.Err)
+	case l.makeRoom(p):
 		l.enter(p, l.rt.Now())
-	} else {
+	default:
 		l.fail(p, ErrOverloaded)
 	}
 }

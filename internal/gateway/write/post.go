@@ -6,7 +6,6 @@ import (
 
 	"github.com/shardline/shardline/internal/format/batch"
 	"github.com/shardline/shardline/internal/model/cluster"
-	"github.com/shardline/shardline/internal/model/series"
 )
 
 // timeout is just below Telegraf's, so that it hears the 503. Large writes get longer.
@@ -38,6 +37,8 @@ type Sender struct {
 	Patient bool
 	// Withdraws says that it leaves once it has had its answer from another node. Its write must then not be stored here.
 	Withdraws bool
+	// Unchecked is set if nobody knows yet what it may write.
+	Unchecked *Unchecked
 }
 
 func (s *Sender) hasLeft() bool { return s.Left != nil && s.Left() }
@@ -58,7 +59,7 @@ type Parts []batch.Part
 
 // Fill implements Source.
 func (parts Parts) Fill(b *batch.Builder, _ *batch.Report) error {
-	parts.fill(b, func() {})
+	parts.fill(b, func(*batch.Reader) bool { return true })
 	return nil
 }
 
@@ -72,15 +73,9 @@ func (parts Parts) Post(from Sender) *Post {
 	return p
 }
 
-func (parts Parts) fill(b *batch.Builder, beforeDevice func()) {
-	var r batch.Reader
+func (parts Parts) fill(b *batch.Builder, wanted func(*batch.Reader) bool) {
 	for _, part := range parts {
-		for r.Reset(part.Data); r.Next(); {
-			if r.NewDevice {
-				beforeDevice()
-			}
-			b.AddTyped(series.Series{Name: string(r.Name), Device: string(r.Device)}, r.Type, r.T, r.V, 1)
-		}
+		b.AddPart(part, wanted)
 	}
 }
 
