@@ -85,7 +85,9 @@ func (s *site) run(program string, args ...string) (string, error) {
 func (s *site) shardline(args ...string) string {
 	s.t.Helper()
 	out, err := s.run(binary, args...)
-	s.check(err)
+	if err != nil {
+		s.t.Fatalf("%v\nIt printed: %.2000s", err, out)
+	}
 	return out
 }
 

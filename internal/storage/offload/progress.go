@@ -68,10 +68,10 @@ func (s *Service) Caches(ctx context.Context) *Progress {
 	return p
 }
 
-func (s *Service) serveCache(context.Context, *rpc.Empty) (*Progress, error) {
+func (s *Service) serveCache(ctx context.Context, _ *rpc.Empty) (*Progress, error) {
 	p := new(Progress)
 	p.CacheBytes, p.CacheHits, p.CacheMisses = s.Remote.Cache()
-	if err := s.Remote.Trouble(); err != nil {
+	if err := s.Remote.Check(ctx); err != nil {
 		p.Troubles = []string{fmt.Sprintf("%s could not read offloaded slices lately: %v", s.Control.Topology().Name(s.Net.Self()), err)}
 	}
 	if lost := s.lostKeys(); len(lost) > 0 {

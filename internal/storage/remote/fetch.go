@@ -41,15 +41,16 @@ type record struct {
 	// So many reads are under way, and none has been answered since heardAt.
 	reading int
 	heardAt time.Duration
+	latest  blocks // of the read that last began or ended
 }
 
-func (r *record) count(change int, now time.Duration) {
+func (r *record) count(b blocks, change int, now time.Duration) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	if r.reading == 0 {
 		r.heardAt = now
 	}
-	r.reading += change
+	r.reading, r.latest = r.reading+change, b
 }
 
 func (r *record) answered(began, now time.Duration) {
@@ -97,6 +98,23 @@ func (c *Client) Trouble() error {
 	return nil
 }
 
+// Check is Trouble, but first asks the store again. A node that has had nothing to read since an outage cannot know that it is over.
+func (c *Client) Check(ctx context.Context) error {
+	if c.Trouble() == nil {
+		return nil
+	}
+	ctx, cancel := c.cfg.Runtime.WithTimeout(ctx, time.Second)
+	defer cancel()
+	c.record.mu.Lock()
+	b := c.record.latest
+	c.record.mu.Unlock()
+	b.end = b.first + 1
+	if got := c.race(ctx, b); got.err == nil {
+		buffers.Put(got.frames)
+	}
+	return c.Trouble()
+}
+
 type answer struct {
 	frames []byte
 	err    error
@@ -106,9 +124,9 @@ type answer struct {
 func (c *Client) fetch(ctx context.Context, b blocks) ([]byte, error) {
 	limited, cancel := c.cfg.Runtime.WithTimeout(ctx, readTimeout)
 	defer cancel()
-	c.record.count(1, c.cfg.Runtime.Now())
+	c.record.count(b, 1, c.cfg.Runtime.Now())
 	got := c.race(limited, b)
-	c.record.count(-1, c.cfg.Runtime.Now())
+	c.record.count(b, -1, c.cfg.Runtime.Now())
 	if got.err == nil {
 		return got.frames, nil
 	}

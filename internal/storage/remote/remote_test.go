@@ -33,6 +33,7 @@ type rig struct {
 	client *remote.Client
 	disk   *sim.Disk
 	reads  int
+	down   bool
 	bend   func(ctx context.Context, key *string, offset *int64) // if set, comes before each read
 }
 
@@ -41,6 +42,9 @@ func (r *rig) ReadAt(ctx context.Context, key string, p []byte, offset int64) er
 		r.bend(ctx, &key, &offset)
 	}
 	r.Main().Sleep(latency)
+	if r.down {
+		return io.ErrClosedPipe
+	}
 	return r.Store.ReadAt(ctx, key, p, offset)
 }
 
@@ -161,6 +165,19 @@ func TestARareSlowRequestIsHedgedButASlowStoreIsNotFlooded(t *testing.T) {
 		_ = sched.Each(r.Main(), 400, 400, func(i int) error { r.mustRead(f, data, i<<14, i<<14+1); return nil })
 		if r.reads > 550 {
 			r.Failf("400 reads took %d requests", r.reads)
+		}
+	})
+}
+
+func TestAnOutageIsNotReportedOnceItIsOver(t *testing.T) {
+	simulate(t, func(r *rig) {
+		f, _, data := r.upload(100_000)
+		if r.down = true; f.ReadAt(ctx, data, 0) == nil || r.client.Check(ctx) == nil {
+			r.Failf("a store that is down passes for well")
+		}
+		r.down = false
+		if err := r.client.Check(ctx); err != nil {
+			r.Failf("the store is back, and the check says: %v", err)
 		}
 	})
 }
