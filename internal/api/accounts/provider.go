@@ -17,6 +17,7 @@ import (
 
 	"github.com/coreos/go-oidc/v3/oidc"
 	"golang.org/x/oauth2"
+	"golang.org/x/time/rate"
 
 	"github.com/shardline/shardline/internal/base/cache"
 	"github.com/shardline/shardline/internal/base/sched"
@@ -29,6 +30,8 @@ const (
 	keyLife       = 10 * time.Minute
 	providerLimit = 3 * time.Second
 	identityBytes = 8 << 20
+	// Any token that no known key has signed makes a node fetch the keys, so it spaces its fetches. Tokens that wait share one.
+	fetchEvery, fetchBurst = 100 * time.Millisecond, 5
 )
 
 // ProviderConfig says whose word a node takes for who a user is, by OpenID Connect.
@@ -92,7 +95,19 @@ func NewProvider(rt sched.Runtime, cfg ProviderConfig) *Provider {
 	if cfg.Issuer == "" {
 		return nil
 	}
-	return &Provider{cfg: cfg, rt: rt, http: &http.Client{Timeout: providerLimit}, discovering: newShared()}
+	client := &http.Client{Timeout: providerLimit, Transport: spacedFetches{rate.NewLimiter(rate.Every(fetchEvery), fetchBurst)}}
+	return &Provider{cfg: cfg, rt: rt, http: client, discovering: newShared()}
+}
+
+type spacedFetches struct{ *rate.Limiter }
+
+func (s spacedFetches) RoundTrip(r *http.Request) (*http.Response, error) {
+	if r.Method == http.MethodGet {
+		if err := s.Wait(r.Context()); err != nil {
+			return nil, err
+		}
+	}
+	return http.DefaultTransport.RoundTrip(r)
 }
 
 // IsSigned reports whether a text has the form of a provider's token.

@@ -34,6 +34,7 @@ type issuer struct {
 	mu               sync.Mutex
 	key              *rsa.PrivateKey
 	keyID            string
+	calls            int
 	challenge, token string // of the one code that it takes
 }
 
@@ -55,6 +56,7 @@ func (p *issuer) rotate() {
 func (p *issuer) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
+	p.calls++
 	w.Header().Set("Content-Type", "application/json")
 	switch {
 	case r.URL.Path != "/token":
@@ -163,6 +165,22 @@ func TestOnlyTheProvidersCurrentTokensPass(t *testing.T) {
 	rt.by.Add(int64(time.Hour))
 	if _, err := admit(t.Context(), k, fresh); !errors.Is(err, ErrUnknown) {
 		t.Errorf("a known token that has expired gave %v", err)
+	}
+}
+
+func TestForgedTokensDoNotFloodTheProvider(t *testing.T) {
+	p, forger := newIssuer(t), newIssuer(t)
+	k, _ := keyringOf(t, p)
+	forged, began := forger.sign(claims{"iss": p.URL}), time.Now()
+	for range 3 * fetchBurst {
+		if _, err := k.Admit(t.Context(), forged); !errors.Is(err, ErrUnknown) {
+			t.Fatalf("a forged token got %v", err)
+		}
+	}
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	if took := time.Since(began); p.calls > fetchBurst+1+int(took/fetchEvery) {
+		t.Errorf("the provider got %d calls in %v", p.calls, took)
 	}
 }
 
