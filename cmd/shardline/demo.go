@@ -1,32 +1,35 @@
 package main
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"os"
-	"runtime"
 	"time"
 
 	"github.com/shardline/shardline/internal/api/web"
 	"github.com/shardline/shardline/internal/node/local"
 	"github.com/shardline/shardline/internal/tools/bench"
-	"github.com/shardline/shardline/internal/tools/fleet"
+	"github.com/shardline/shardline/internal/tools/demo"
 )
 
 // demoSlice is short, so that even a day of a series lies on several nodes.
 const demoSlice = 12 * time.Hour
 
-var demoView = web.View{
-	Panels: []string{"power", `vibration_1{turbine="T0"}`, "winding_temp_1", "bearing_temp_1"},
-	From:   "now-3h", To: "now", Live: 5 * time.Second,
+var demoPanels = []web.Panel{
+	{Text: `power{turbine="T3"}`, Name: "Power of T3, with its modes and alarms", Unit: "kW", States: `mode{turbine="T3"}; alarm{turbine="T3"}`},
+	{Text: "power", Name: "Power curves in normal running", Unit: "kW", Formula: "power", Where: "mode = 'RUN'", Against: "wind_speed"},
+	{Text: `bearing_temp{turbine="T3"}`, Name: "Bearing of T3 against the fleet", Unit: "°C", Band: "bearing_temp"},
+	{Text: `{site="north"}`, Unit: "K", Formula: "bearing_temp - ambient_temp", Where: "running = 1", States: `mode{site="north"}`},
 }
 
 type demoCommand struct {
 	Port     int          `help:"The first node's HTTP port (default: any that is free)."`
 	Nodes    int          `default:"4" help:"Nodes to start."`
-	Turbines int          `default:"4" help:"Turbines, of 60 sensors each."`
+	Turbines int          `default:"8" help:"Turbines, on two sites that each have a mast."`
 	History  bench.Length `default:"2d" help:"How much of their past to load."`
+	Until    time.Time    `format:"2006-01-02" env:"-" placeholder:"DATE" help:"End the history as this day begins in UTC, and write no live points. The data is then the same in every run."`
 }
 
 func (*demoCommand) Help() string {
@@ -41,9 +44,10 @@ func (c *demoCommand) Run(ctx context.Context) (err error) {
 	if c.Turbines < 1 || c.History == 0 {
 		return errors.New("the demo needs at least one turbine and some history")
 	}
-	turbines, err := fleet.New("scada", c.Turbines, 1)
-	if err != nil {
-		return err
+	end := cmp.Or(c.Until, time.Now())
+	start := end.Add(-time.Duration(c.History))
+	if start.Year() < 1970 || end.Year() > 2200 {
+		return errors.New("the demo's history must lie between 1970 and 2200")
 	}
 	dir, err := os.MkdirTemp("", "shardline-demo-")
 	if err != nil {
@@ -62,23 +66,41 @@ func (c *demoCommand) Run(ctx context.Context) (err error) {
 	}
 	defer target.Close()
 
-	loader := bench.Loader{
-		Target: target, Fleet: turbines, Window: demoSlice, Workers: min(runtime.GOMAXPROCS(0)+1, 8),
-		Progress: bench.ProgressBar(fmt.Sprintf("Loading %s of %d turbines", c.History, c.Turbines)),
+	farms, points := demo.New(c.Turbines, start), int64(0)
+	progress := bench.ProgressBar(fmt.Sprintf("Loading %s of %d turbines", c.History, c.Turbines))
+	for at := start; at.Before(end); {
+		if at = at.Truncate(demoSlice).Add(demoSlice); at.After(end) {
+			at = end
+		}
+		stored, err := farms.Advance(ctx, at, target.WriteBulk)
+		if err != nil {
+			return fmt.Errorf("load history: %w", err)
+		}
+		points += stored
+		progress(float64(at.Sub(start)) / float64(c.History))
 	}
-	loadedUntil, points, err := loader.CatchUp(ctx, time.Now().Add(-time.Duration(c.History)).UnixNano())
-	if err != nil {
-		return err
+	view := web.View{Panels: demoPanels, Columns: 2, From: end.Add(-6 * time.Hour).Format(time.RFC3339), To: end.Format(time.RFC3339)}
+	if c.Until.IsZero() {
+		view.From, view.To, view.Live = "now-6h", "now", 5*time.Second
 	}
-	defaults := bench.DefaultOptions()
-	feed := bench.StartFeed(ctx, target, bench.FeedOptions{
-		Fleet: turbines, Start: loadedUntil, Every: time.Second, BatchPoints: defaults.BatchPoints,
-		Failed: func(err error) { fmt.Fprintln(os.Stderr, "A live write failed:", err) },
-	})
-	defer feed.Stop()
-
-	fmt.Printf("Loaded %.1f million points in %d series; %.0f more arrive each second.\n\nOpen %s\n\nPress Ctrl-C to stop.\n",
-		float64(points)/1e6, turbines.Len(), turbines.DeviceRate()*float64(c.Turbines), web.Link(target.Local.URLs()[0], demoView))
+	fmt.Printf("Loaded %.1f million points.\n\nOpen %s\n\nPress Ctrl-C to stop.\n", float64(points)/1e6, web.Link(target.Local.URLs()[0], view))
+	if c.Until.IsZero() {
+		keepUp(ctx, farms, end, target.WriteBulk)
+	}
 	<-ctx.Done()
 	return nil
+}
+
+// keepUp writes each second's points until ctx ends. After the machine has slept, it catches up an hour at a time.
+func keepUp(ctx context.Context, farms *demo.Farms, at time.Time, store demo.Store) {
+	for tick := time.Tick(time.Second); ctx.Err() == nil; {
+		at = time.Unix(min(time.Now().Unix(), at.Add(time.Hour).Unix()), 0)
+		if _, err := farms.Advance(ctx, at, store); err != nil && ctx.Err() == nil {
+			fmt.Fprintln(os.Stderr, "A live write failed:", err)
+		}
+		select {
+		case <-tick:
+		case <-ctx.Done():
+		}
+	}
 }

@@ -9,22 +9,45 @@ import (
 
 // View is a dashboard that a link can open.
 type View struct {
-	Panels   []string      // each a selector, or several joined by ";"
+	Panels   []Panel
+	Columns  int           // panels in a row; 0 means as many as fit
 	From, To string        // integer ns, RFC 3339 or now-1h; empty means the last hour
 	Live     time.Duration // how often to refresh, in whole seconds; 0 means never
 }
 
+// Panel has the settings of one chart, which docs/page.md describes. All but Text are optional.
+type Panel struct {
+	Text                  string // a selector, or several joined by ";"
+	Name, Unit            string
+	Formula, Where        string
+	States, Band, Against string
+}
+
 // Link returns the address at which the node at baseURL shows v.
 func Link(baseURL string, v View) string {
-	pairs := url.Values{"panel": v.Panels}
-	if v.From != "" {
-		pairs.Set("from", v.From)
+	var pairs []string // in order, since a panel's settings follow it
+	add := func(key, value string) {
+		if value != "" {
+			pairs = append(pairs, key+"="+url.QueryEscape(value))
+		}
 	}
-	if v.To != "" {
-		pairs.Set("to", v.To)
+	for _, p := range v.Panels {
+		add("panel", p.Text)
+		add("name", p.Name)
+		add("unit", p.Unit)
+		add("formula", p.Formula)
+		add("where", p.Where)
+		add("states", p.States)
+		add("band", p.Band)
+		add("against", p.Against)
 	}
+	add("from", v.From)
+	add("to", v.To)
 	if v.Live >= time.Second {
-		pairs.Set("live", strconv.Itoa(int(v.Live/time.Second)))
+		add("live", strconv.Itoa(int(v.Live/time.Second)))
 	}
-	return strings.TrimRight(baseURL, "/") + "/#" + pairs.Encode()
+	if v.Columns > 0 {
+		add("cols", strconv.Itoa(v.Columns))
+	}
+	return strings.TrimRight(baseURL, "/") + "/#" + strings.Join(pairs, "&")
 }

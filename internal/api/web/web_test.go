@@ -56,8 +56,8 @@ func TestTheScriptIsCompressedAndRevalidated(t *testing.T) {
 }
 
 func TestLink(t *testing.T) {
-	got := Link("http://127.0.0.1:8400/", View{Panels: []string{`a{b="c&d"}`, "e"}, From: "now-1d", Live: 5 * time.Second})
-	want := "http://127.0.0.1:8400/#from=now-1d&live=5&panel=a%7Bb%3D%22c%26d%22%7D&panel=e"
+	got := Link("http://127.0.0.1:8400/", View{Panels: []Panel{{Text: `a{b="c&d"}`, Formula: "a + 1"}, {Text: "e"}}, From: "now-1d", Live: 5 * time.Second})
+	want := "http://127.0.0.1:8400/#panel=a%7Bb%3D%22c%26d%22%7D&formula=a+%2B+1&panel=e&from=now-1d&live=5"
 	if got != want {
 		t.Errorf("got  %s\nwant %s", got, want)
 	}

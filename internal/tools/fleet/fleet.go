@@ -1,4 +1,4 @@
-// Package fleet makes up sensor data for demos, benchmarks and tests.
+// Package fleet makes up sensor data for benchmarks and tests.
 //
 // A series is a pure function of the seed, its index and the time, so any range can be made again
 // to check an answer. The bits are equal on every machine: a product that feeds a sum is wrapped in
