@@ -183,6 +183,7 @@ K1 to K39 number the faults that the project's own records showed in release 0.4
 | [narrow_links_give_up_sound_nodes](narrow_links_give_up_sound_nodes.md): The control leader gave up sound nodes when its link, or every link, lost large packets | fixed |  |
 | [narrow_node_never_given_up](narrow_node_never_given_up.md): A node whose link lost large packets was never given up | fixed |  |
 | [nested_difference_invents_zero](nested_difference_invents_zero.md): Two of this round's InfluxQL fixes gave wrong first rows | fixed | wildcard_misses_look_back |
+| [new_rule_counts_from_before_it](new_rule_counts_from_before_it.md): A new retention rule counted from a moment before it was set | fixed | new |
 | [new_rule_opens_expired_times](new_rule_opens_expired_times.md): A change of retention beside a slow clock opened expired times | fixed |  |
 | [new_series_refused_with_room](new_series_refused_with_room.md): One request of many new series gets `no_room` from a half empty index | fixed |  |
 | [no_room_by_anothers_labels](no_room_by_anothers_labels.md): A new device gets `no_room` because of another sender's long labels | fixed | new |

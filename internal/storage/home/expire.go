@@ -51,15 +51,20 @@ func (r *replica) rulesDue(t *cluster.Topology) bool {
 func (r *replica) expire(ctx context.Context) error {
 	ctx, cancel := r.svc.Runtime.WithTimeout(ctx, stepTimeout)
 	defer cancel()
+	// The clocks are read while the rules are known to hold. A later time would expire points that an operator has
+	// since chosen to keep, and an earlier one would leave points that were due when a rule was set.
+	rules := r.svc.Control.Topology()
 	now, err := r.askClocks(ctx)
 	if err != nil {
 		return err
 	}
-	// Expiry cannot be undone, so it must not rest on rules that an operator has since relaxed.
 	if _, err := r.svc.Control.ReadCut(ctx); err != nil {
 		return err
 	}
 	topology := r.svc.Control.Topology()
+	if !retention.SpellAlike(rules, topology) {
+		return nil // it is still due
+	}
 	logged := retention.SinceReset(r.state.Rules(), topology.RetentionResets)
 	at := r.expiryTime(now, logged)
 	entry := state.Retain{Rules: retention.Cutoffs(retention.Spell(topology), at, logged)}
