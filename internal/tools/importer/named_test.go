@@ -168,3 +168,19 @@ func TestALabelThatPartitionsAnExportIsAskedFor(t *testing.T) {
 		}
 	}
 }
+
+func TestAnExportWithItsColumnsInAnotherOrderKeepsItsSeries(t *testing.T) {
+	expect(t, "_measurement,name,text,time,type,value\nm,v,,2024-01-01,float,1\nm,mode,RUN,2024-01-01,text,\n", Options{}, `!"type" may be a label`)
+	expect(t, "name,_measurement,text,time,value,type\nv,m,,2024-01-01,1,float\nmode,m,RUN,2024-01-01,,text\n", Options{}, `!"text" may be a label`)
+	// Nothing but their columns shows that these are exports.
+	expect(t, "name,job,time,value,type\nup,node,2024-01-01,1,integer\n", Options{}, `!--name-column "name"`)
+	type indexed struct {
+		Name  string    `parquet:"name"`
+		Job   string    `parquet:"job"`
+		Value float64   `parquet:"value"`
+		Time  time.Time `parquet:"time,timestamp(microsecond)"`
+	}
+	content := parquetOf(t, 1, func(int) indexed { return indexed{"up", "node", 1, time.Date(2024, 1, 1, 0, 0, 0, 0, time.UTC)} })
+	expect(t, content, Options{}, `!--name-column "name"`)
+	expect(t, content, Options{NameColumn: "name"}, `up{job="node"}`+day1+"1")
+}

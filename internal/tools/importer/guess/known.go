@@ -129,8 +129,10 @@ func (g *guesser) recognizeExport(series, name, when, value int) (settled bool, 
 	case min(when, value) < 0:
 		return false, nil
 	case certain, g.file.Export, stated == mapping.Name:
-	case g.SkipTagCheck || value != when+1 || value != len(g.headings)-1 || g.headings[value] != "value" || g.mostly(own, parse.IsNumeric) ||
-		slices.ContainsFunc(g.headings[:own], func(heading string) bool { return !isRowNumber.MatchString(heading) }):
+	case g.SkipTagCheck || g.headings[value] != "value" || g.mostly(own, parse.IsNumeric):
+		return false, nil
+	case g.file.Delimiter != 0 && len(g.where(g.listsTypes)) == 0 && (value != when+1 || value != len(g.headings)-1 ||
+		slices.ContainsFunc(g.headings[:own], func(heading string) bool { return !isRowNumber.MatchString(heading) })): // as loggers write them
 		return false, nil
 	default:
 		return false, fmt.Errorf("the file has the columns of an export, but none of its marks: pass --name-column %q if that column names "+
@@ -163,13 +165,17 @@ func (g *guesser) recognizeExport(series, name, when, value int) (settled bool, 
 
 // recognizeTypes gives their roles to the columns that may follow an export's values.
 func (g *guesser) recognizeTypes(c int) {
-	isType := func(cell string) bool { return cell == "float" || cell == "integer" || cell == "text" }
-	if !g.isFree(c) || g.headings[c] != "type" || g.sample.count(c, isType) < len(g.sample) {
+	if !g.isFree(c) || !g.listsTypes(c) {
 		return
 	}
 	if g.give(c, mapping.Type, ""); g.isFree(c+1) && g.headings[c+1] == "text" {
 		g.give(c+1, mapping.Text, "")
 	}
+}
+
+func (g *guesser) listsTypes(c int) bool {
+	isType := func(cell string) bool { return cell == "float" || cell == "integer" || cell == "text" }
+	return g.headings[c] == "type" && g.sample.count(c, isType) == len(g.sample)
 }
 
 // ErrOwnSeries keeps flags from being silently ignored.
@@ -190,6 +196,8 @@ func (g *guesser) takeExportLabel(c int, afterValue bool) error {
 	case g.file.Checksum != "":
 	case prefixed && g.file.Renamed == nil && slices.ContainsFunc(g.headings, func(other string) bool { return strings.EqualFold(other, bare) }):
 		return fmt.Errorf("the export's column %q may be that label, or %q: %s", heading, bare, mappingAdvice)
+	case g.listsTypes(c), heading == "text" && len(g.where(g.listsTypes)) > 0 && len(g.free(g.listsTypes)) == 0:
+		return fmt.Errorf(`the export's column %q may be a label, or belong to its values: put "type" and any "text" right after "value", or %s`, heading, mappingAdvice)
 	case afterValue && !slices.Contains(g.file.Index, heading):
 		return fmt.Errorf("%q follows the export's values, so it may be no label: pass --skip-column %[1]q, or %s", heading, mappingAdvice)
 	case g.file.Delimiter != 0:
