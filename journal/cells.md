@@ -81,6 +81,5 @@ More givers in a round, by their bytes, would divide both. A seal before the cop
 2. **Turning it on needs indexes under about 45% full**, since the last groups to give have taken nearly everything by then. Going by ranges of keys would need no slack, but halts all groups in each round. It also moves the slices to their cells before it rewrites them.
 3. **Offloaded points are read back, written to disks and uploaded again.** Nothing checks beforehand that the disks can take a round's worth; a round that finds them short fails.
 4. **Growth takes groups from a trio by their numbers**, and so cuts farms that are then gathered: up to 15% of the devices move when a cluster grows by half. Choosing by the farms would save that.
-5. **An override after which no survivor's topology has even the start of a round** that groups have settled. Those groups answer `unavailable` until the next generation, whose `Settle` erases by the older map. The control leader could instead rebuild the map from the groups. This is by argument, and has no test.
-6. **The thresholds for reads** rest on 1,000 series a second for each core. Only the planner's test has reached them.
-7. **Not measured:** 1,000 processes, separate machines, and disks of their own.
+5. **The thresholds for reads** rest on 1,000 series a second for each core. Only the planner's test has reached them.
+6. **Not measured:** 1,000 processes, separate machines, and disks of their own.

@@ -2,6 +2,8 @@ package node
 
 import (
 	"context"
+	"fmt"
+	"slices"
 
 	"github.com/shardline/shardline/internal/api/admin"
 	"github.com/shardline/shardline/internal/base/sched"
@@ -20,6 +22,23 @@ func (n *Node) regroup(ctx context.Context) {
 	r.Run(ctx)
 }
 
+// recallPlacement has the control group restart with the latest placement that any group has acted on.
+func (n *Node) recallPlacement(ctx context.Context, p *overridePlan) error {
+	t := p.topology
+	if !t.Has(cluster.Release6) {
+		return nil
+	}
+	groups := slices.DeleteFunc(t.GroupIDs()[1:], func(g cluster.GroupID) bool { return slices.Contains(p.unborn, g) || slices.Contains(p.heirless, g) })
+	latest, err := regroup.Recall(ctx, n.cfg.Runtime, n.Control.Router(), t, p.cut, groups)
+	if err != nil {
+		return fmt.Errorf("%w; run the override again", err)
+	}
+	p.topology = t.Next()
+	p.topology.Version = t.Version // the heir's own may be newer in all else
+	p.topology.Adopt(latest)
+	return nil
+}
+
 // settleHeirs has restarted groups learn which devices they have, so that they answer as soon as an override returns.
 // Each would also do so by itself.
 func (n *Node) settleHeirs(ctx context.Context, groups []cluster.GroupID) {
@@ -28,6 +47,9 @@ func (n *Node) settleHeirs(ctx context.Context, groups []cluster.GroupID) {
 	}
 	ctx, cancel := n.cfg.Runtime.WithTimeout(ctx, leaderLimit)
 	defer cancel()
+	for t, changed := n.Control.Watch(); t.RoundsInDoubt() && ctx.Err() == nil; t, changed = n.Control.Watch() {
+		_ = n.cfg.Runtime.Wait(ctx, changed, leaderLimit)
+	}
 	_ = sched.Each(n.cfg.Runtime, len(groups), surveyWidth, func(i int) error {
 		if g := groups[i]; g != cluster.ControlGroup {
 			_, _ = route.Call(ctx, n.Control.Router(), g, regroup.SettleMethod, &leaders.Question{Group: g})
@@ -45,7 +67,7 @@ func (n *Node) PlaceBy(ctx context.Context, change admin.PlacementChange) (admin
 		switch {
 		case !t.Has(cluster.Release6):
 			return cluster.Errorf(cluster.BadRequest, "devices cannot be placed by a label until the upgrade is complete")
-		case t.Generation() != 0:
+		case t.Generation() != 0 || t.RoundsInDoubt():
 			t.Cells.PlaceBy = change.Label
 		case change.Label != "":
 			t.Cells = &cluster.Cells{PlaceBy: change.Label}

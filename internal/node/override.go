@@ -240,6 +240,11 @@ func (n *Node) restartGroups(ctx context.Context, p *overridePlan) error {
 			p.cut[child], positions[parent].Split = max(p.cut[child], at.Split.Index), at.Split
 		}
 	}
+	if heir.node != 0 {
+		if err := n.recallPlacement(ctx, p); err != nil {
+			return err
+		}
+	}
 	if err := n.crown(ctx, p, heir); err != nil {
 		return err
 	}

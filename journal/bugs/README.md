@@ -201,6 +201,7 @@ K1 to K39 number the faults that the project's own records showed in release 0.4
 | [over_budget_advice_does_not_fit](over_budget_advice_does_not_fit.md): What a 422 said would fit did not | fixed | advice_misses_on_grid_or_late_rows |
 | [overridden_majority_runs_on](overridden_majority_runs_on.md): Two overridden nodes went on as a second cluster | fixed |  |
 | [override_follows_one_fast_clock](override_follows_one_fast_clock.md): An override or a disk error let one fast clock expire live points | fixed | lone_clock_followed_after_disk_error, override_follows_fast_clock, lone_clock_after_full_disk |
+| [override_forgets_a_transfer](override_forgets_a_transfer.md): An override forgets a transfer, and its devices are erased | fixed |  |
 | [override_keeps_old_cut](override_keeps_old_cut.md): An override kept the old cut of a group that missed its last survey | fixed |  |
 | [override_lost_node_wakes](override_lost_node_wakes.md): An override left the old membership able to commit beside its heir | fixed | two_overrides, override_restarts_healthy_group, override_restarts_sound_group |
 | [override_picks_false_history](override_picks_false_history.md): An override chose a false history over the replica that had every write | fixed | new |

@@ -16,5 +16,5 @@ mutant transfer-old-map gateway/resolve.go 'homes.Generation() != q.generation' 
 mutant transfer-new-map replication/placement/gathering.go '= old.Generation, old.Map' '= t.Version, old.Map' ./internal/replication/placement -run NewMap
 mutant transfer-heir storage/home/transfer_take.go 'c.hasHistory.Swap(false)' 'false' "${transfers[@]}"
 mutant transfer-relief storage/home/newseries.go 'r.reliefIsComing()' 'false' "${transfers[@]}"
-mutant transfer-lost-end storage/regroup/round.go 'settled.Generation == number' 'settled.Generation == 0' "${transfers[@]}"
+mutant transfer-lost-end storage/regroup/round.go 'next.Adopt(latest)' '_ = latest' "${transfers[@]}"
 mutant cells-disks storage/regroup/disks.go 'spare < 0 {' 'false {' ./internal/sim/promises -run DisksCanTake

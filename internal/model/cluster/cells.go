@@ -17,12 +17,11 @@ import (
 type Cells struct {
 	PlaceBy   string     // the label that an operator has asked for
 	Placement *Placement // nil until the control leader has drawn the first map
-	// Round is the version of the topology that began the transfers which are under way, or zero.
+	// Round is the version of the topology that began the transfers which are under way, or zero. If they succeed, it is the next Generation.
 	Round   uint64
-	Next    *Placement // what holds if they succeed; its Generation is the Round
-	Runner  uint64     // drawn by the node that began the last round, as two may choose one version
-	Failure string     // why the last round failed, or none can begin
-	KeptFor uint64     // the Restore.Run that needs the map to stay as it is
+	Runner  uint64 // drawn by the node that began the last round, as two may choose one version
+	Failure string // why the last round failed, or none can begin
+	KeptFor uint64 // the Restore.Run that needs the map to stay as it is
 
 	Trios  [][]NodeID // each can hold all copies of a file; two in a row make a cell
 	TrioOf []uint16   // by group; empty if there are no Trios
@@ -166,6 +165,31 @@ func (t *Topology) Ended() uint64 {
 	}
 	return t.Version
 }
+
+// Adopt gives an unpublished topology a placement, which may be nil, if that is later than its own.
+func (t *Topology) Adopt(p *Placement) {
+	if p == nil || p.Generation <= t.Generation() {
+		return
+	}
+	if t.Cells == nil {
+		t.Cells = &Cells{}
+	}
+	if old := t.Cells.Placement; old == nil || old.Map.Label != p.Map.Label {
+		t.Cells.PlaceBy = p.Map.Label
+	}
+	t.Cells.Placement = p
+}
+
+// DoubtRounds readies an unpublished topology for the leap of an override. Every round that it does not know to have ended
+// then counts as under way, so that no group takes one for failed before all have said what they settled.
+func (t *Topology) DoubtRounds() {
+	if t.Cells != nil {
+		t.Cells.Round = max(cmp.Or(t.Cells.Round, t.Version), t.Generation()+1)
+	}
+}
+
+// RoundsInDoubt reports whether that still lasts.
+func (t *Topology) RoundsInDoubt() bool { return Leapt(t.Ended(), t.Version) }
 
 // Gathering reports whether devices are yet to be placed by the label that an operator has asked for.
 func (t *Topology) Gathering() bool {

@@ -9,9 +9,9 @@ import (
 // MarshalMsg implements msgp.Marshaler
 func (z *Cells) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// map header, size 9
+	// map header, size 8
 	// string "PlaceBy"
-	o = append(o, 0x89, 0xa7, 0x50, 0x6c, 0x61, 0x63, 0x65, 0x42, 0x79)
+	o = append(o, 0x88, 0xa7, 0x50, 0x6c, 0x61, 0x63, 0x65, 0x42, 0x79)
 	o = msgp.AppendString(o, z.PlaceBy)
 	// string "Placement"
 	o = append(o, 0xa9, 0x50, 0x6c, 0x61, 0x63, 0x65, 0x6d, 0x65, 0x6e, 0x74)
@@ -27,17 +27,6 @@ func (z *Cells) MarshalMsg(b []byte) (o []byte, err error) {
 	// string "Round"
 	o = append(o, 0xa5, 0x52, 0x6f, 0x75, 0x6e, 0x64)
 	o = msgp.AppendUint64(o, z.Round)
-	// string "Next"
-	o = append(o, 0xa4, 0x4e, 0x65, 0x78, 0x74)
-	if z.Next == nil {
-		o = msgp.AppendNil(o)
-	} else {
-		o, err = z.Next.MarshalMsg(o)
-		if err != nil {
-			err = msgp.WrapError(err, "Next")
-			return
-		}
-	}
 	// string "Runner"
 	o = append(o, 0xa6, 0x52, 0x75, 0x6e, 0x6e, 0x65, 0x72)
 	o = msgp.AppendUint64(o, z.Runner)
@@ -111,23 +100,6 @@ func (z *Cells) UnmarshalMsg(bts []byte) (o []byte, err error) {
 			if err != nil {
 				err = msgp.WrapError(err, "Round")
 				return
-			}
-		case "Next":
-			if msgp.IsNil(bts) {
-				bts, err = msgp.ReadNilBytes(bts)
-				if err != nil {
-					return
-				}
-				z.Next = nil
-			} else {
-				if z.Next == nil {
-					z.Next = new(Placement)
-				}
-				bts, err = z.Next.UnmarshalMsg(bts)
-				if err != nil {
-					err = msgp.WrapError(err, "Next")
-					return
-				}
 			}
 		case "Runner":
 			z.Runner, bts, err = msgp.ReadUint64Bytes(bts)
@@ -222,13 +194,7 @@ func (z *Cells) Msgsize() (s int) {
 	} else {
 		s += z.Placement.Msgsize()
 	}
-	s += 6 + msgp.Uint64Size + 5
-	if z.Next == nil {
-		s += msgp.NilSize
-	} else {
-		s += z.Next.Msgsize()
-	}
-	s += 7 + msgp.Uint64Size + 8 + msgp.StringPrefixSize + len(z.Failure) + 8 + msgp.Uint64Size + 6 + msgp.ArrayHeaderSize
+	s += 6 + msgp.Uint64Size + 7 + msgp.Uint64Size + 8 + msgp.StringPrefixSize + len(z.Failure) + 8 + msgp.Uint64Size + 6 + msgp.ArrayHeaderSize
 	for za0001 := range z.Trios {
 		s += msgp.ArrayHeaderSize + (len(z.Trios[za0001]) * (msgp.Uint32Size))
 	}

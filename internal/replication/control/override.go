@@ -45,6 +45,8 @@ func (s *state) recovered() *news {
 		t = r.Topology
 	}
 	t = t.Next()
+	t.Adopt(r.Topology.Homes().Placed)
+	t.DoubtRounds()
 	t.Version += versionLeap
 	Abandon(t, r.Lost)
 	return &news{Cut: r.Cut.Union(s.cut), Topology: t.Encode()}

@@ -2,10 +2,15 @@ package promises
 
 import (
 	"math"
+	"slices"
+	"strings"
 	"testing"
 	"time"
 
 	"github.com/shardline/shardline/internal/model/chart"
+	"github.com/shardline/shardline/internal/model/cluster"
+	"github.com/shardline/shardline/internal/model/series"
+	"github.com/shardline/shardline/internal/replication/control"
 	"github.com/shardline/shardline/internal/sim"
 )
 
@@ -83,4 +88,80 @@ func TestAnEarlierOverrideFailsNoReadWhenTransfersBegin(t *testing.T) {
 		r.Await(recoveryLimit, r.gathered)
 		r.stopClients()
 	})
+}
+
+// The control group's heir has a disk from before a transfer, and so has its replica of one group. The other group's last
+// replica has settled the transfer, on a node that crashed before it saved the topology. That node may return only later.
+func TestAnOverrideKeepsATransferThatNoTopologyHas(t *testing.T) {
+	for _, c := range []struct {
+		name, placeBy string
+		gave, late    bool
+	}{
+		{"the giver knows", "farm", true, false},
+		{"the taker knows", "farm", false, false},
+		{"the giver knows of the label", "", true, false},
+		{"the giver returns", "farm", true, true},
+		{"the taker returns", "farm", false, true},
+	} {
+		t.Run(c.name, func(t *testing.T) {
+			placed(t, 2, shape{nodes: 6, groups: 2, placeBy: c.placeBy}, func(r *rig) { r.forgetATransfer(c.gave, c.late) })
+		})
+	}
+}
+
+func (r *rig) forgetATransfer(gave, late bool) {
+	const devices = 8
+	r.homeTuning.SealAge = time.Hour // the four lost nodes could have all copies of a slice
+	r.cutPower(nil)
+	r.Sleep(5 * time.Second)
+	top := r.topology()
+	fresh := r.Machines[slices.IndexFunc(r.Machines, func(m *sim.Machine) bool { return !slices.Contains(top.Control.Replicas, m.ID) })]
+	knows := slices.IndexFunc(top.Groups, func(g cluster.Group) bool { return slices.Contains(g.Replicas, fresh.ID) })
+	stale, taker := r.Machines[top.Groups[1-knows].Replicas[0]-1], cluster.GroupID(knows)
+	if gave {
+		taker = 1 - taker
+	}
+	r.Must(r.writeAll(r.Any(), otherSeries(devices), 1))
+	r.Sleep(200 * time.Millisecond)
+	old, want := stale.Disk.Copy(), devices
+	r.sendAllTo(taker)
+	if gave && late { // no copy of the taker's state will be within reach
+		r.awaitCall("home.Halt", always)
+		old = stale.Disk.Copy()
+	}
+	r.Await(recoveryLimit, r.gathered)
+	if !gave {
+		r.Must(r.writeAll(r.Any(), otherSeries(devices), 2))
+		want += devices
+	}
+	r.Sleep(time.Second)
+
+	var lost []*sim.Machine
+	for _, m := range r.Machines {
+		if m.Retire(); m != stale && m != fresh {
+			lost = append(lost, m)
+		}
+	}
+	stale.Disk = old
+	r.Must(control.SaveTopology(fresh.Disk.Mount(r.World.Main()), "/data/"+control.TopologyFile, fresh.ID, top))
+	start := func(m *sim.Machine) { m.Reinstate(); m.Start(); r.Sleep(2 * time.Second) }
+	start(stale)
+	if late {
+		if _, err := r.override(stale, append(slices.Clone(lost), fresh)...); err == nil || !strings.Contains(err.Error(), "the other groups work") {
+			r.World.Failf("an override without one group: %v", err)
+		}
+	}
+	if late && !gave { // the old heir would erase these once it hears of the transfer
+		own := slices.DeleteFunc(otherSeries(devices), func(s series.Series) bool { return top.Homes().Of(s.Device) == taker })
+		if r.writeAll(stale, own, 3) == nil {
+			want += len(own)
+		}
+	}
+	start(fresh)
+	r.Await(recoveryLimit, func() error { _, err := r.override(stale, lost...); return err })
+	whole := func() error { _, err := r.eachOnce("", want); return err }
+	_ = whole()
+	r.placeBy("id")
+	r.Await(recoveryLimit, r.gathered)
+	r.Await(recoveryLimit, whole)
 }

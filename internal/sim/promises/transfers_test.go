@@ -55,10 +55,12 @@ func (r *rig) sendAllTo(group cluster.GroupID) {
 	r.Await(recoveryLimit, func() error {
 		return r.on(r.Any(), requestLimit, func(ctx context.Context, n *node.Node) error {
 			return n.Control.Edit(ctx, func(t *cluster.Topology) error {
-				if slices.Equal(t.Cells.Placement.Map.Regions, goal) {
+				switch {
+				case t.Cells == nil:
+					t.Cells = &cluster.Cells{PlaceBy: "farm"}
+				case slices.Equal(t.Cells.Placement.Map.Regions, goal):
 					return nil
-				}
-				if t.Gathering() || t.Ended() < t.Version {
+				case t.Gathering() || t.Ended() < t.Version:
 					return errors.New("devices are still moving")
 				}
 				placement.BeginGathering(t, cluster.Map{Label: t.Cells.PlaceBy, Regions: goal})

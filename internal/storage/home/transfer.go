@@ -34,6 +34,7 @@ func (s *Service) initTransfers() {
 	regroup.ChangesMethod.Handle(s.Net, s.serveChanges)
 	regroup.HaltMethod.Handle(s.Net, s.serveHalt)
 	regroup.SettleMethod.Handle(s.Net, s.serveSettle)
+	regroup.RecallMethod.Handle(s.Net, s.serveRecalled)
 	regroup.WeighMethod.Handle(s.Net, s.serveDeviceWeights)
 	regroup.ReadsMethod.Handle(s.Net, s.serveDeviceReads)
 }
@@ -66,7 +67,7 @@ func (r *replica) nextSettle(t *cluster.Topology, applied uint64) *state.Settle 
 	if !ends && (!idle || stats.Generation != t.Generation() || stats.Applied-stats.InStep < inStepEvery) {
 		return nil
 	}
-	e := &state.Settle{Homes: t.Homes().Only(r.group)}
+	e := &state.Settle{Homes: t.Homes()}
 	if ends {
 		e.Ended = t.Ended()
 	}
@@ -111,14 +112,31 @@ func (s *Service) serveSettle(ctx context.Context, req *leaders.Question) (*regr
 	return &regroup.SettleReply{Generation: r.state.Stats().Generation, Deleting: deleting}, r.makeFinal(ctx, began)
 }
 
+func (s *Service) serveRecalled(ctx context.Context, req *regroup.RecallRequest) (*regroup.Recalled, error) {
+	r, err := s.leader(req.Group)
+	if err == nil {
+		err = s.Host.WaitApplied(ctx, req.Group, req.Index)
+	}
+	if err != nil {
+		return nil, err
+	}
+	reply, generation := &regroup.Recalled{}, req.Generation
+	for _, p := range []*cluster.Placement{r.state.Placement(), s.Control.Topology().Homes().Placed} { // a Settle of the second may be on its way
+		if p != nil && p.Generation > generation {
+			reply.Later, generation = p, p.Generation
+		}
+	}
+	return reply, nil
+}
+
 func (r *replica) detains(header *WriteHeader, part []byte) bool {
 	return !header.By.Copies() && (r.mayHaveMissed(header.Generation) || r.state.Detains(part, header.Generation))
 }
 
-// mayHaveMissed reports whether the group may still have devices that it gave away, by a request's generation or by the node's.
+// mayHaveMissed reports whether the group may still have devices that it gave away. The generations of a request and of
+// the node tell only that devices move at all, as both may be as old as the group's.
 func (r *replica) mayHaveMissed(generation uint64) bool {
-	generation = max(generation, r.svc.Control.Topology().Generation())
-	return generation != 0 && r.state.Stats().MayHaveMissed(generation)
+	return max(generation, r.svc.Control.Topology().Generation()) != 0 && r.state.Stats().MayHaveGap()
 }
 
 // awaitRound returns once no request of a generation need wait for a round.

@@ -9,7 +9,7 @@ import (
 )
 
 //go:generate go tool msgp -file messages.go -o messages_gen.go -io=false -tests=false
-//msgp:vartuple TakeRequest TakeReply HaltRequest SettleReply ChangesRequest Changes Changed ChangedRun WeighRequest Weights Weight
+//msgp:vartuple TakeRequest TakeReply HaltRequest SettleReply RecallRequest Recalled ChangesRequest Changes Changed ChangedRun WeighRequest Weights Weight
 //msgp:replace cluster.GroupID with:uint32
 
 // Package home serves these, which all need cluster.Release6. Any replica answers ReadsMethod, and only a leader the others.
@@ -18,6 +18,7 @@ var (
 	ChangesMethod = rpc.NewMethod[ChangesRequest, Changes]("home.Changes")
 	HaltMethod    = rpc.NewMethod[HaltRequest, rpc.Empty]("home.Halt")
 	SettleMethod  = rpc.NewMethod[leaders.Question, SettleReply]("home.Settle")
+	RecallMethod  = rpc.NewMethod[RecallRequest, Recalled]("home.RecallPlacement")
 	WeighMethod   = rpc.NewMethod[WeighRequest, Weights]("home.WeighDevices")
 	ReadsMethod   = rpc.NewMethod[WeighRequest, Weights]("home.DeviceReads")
 )
@@ -46,6 +47,15 @@ type SettleReply struct {
 	Generation uint64 // the latest that the group has acted on
 	Deleting   bool   // a count is making up for the last round, and should not be overtaken again
 }
+
+// RecallRequest asks for the placement that a group has last settled, once it has applied an index.
+type RecallRequest struct {
+	Group             cluster.GroupID
+	Index, Generation uint64
+}
+
+// Recalled has nil unless that is later than the Generation.
+type Recalled struct{ Later *cluster.Placement }
 
 // ChangesRequest asks a giver for a page of what has happened to a taker's devices.
 type ChangesRequest struct {

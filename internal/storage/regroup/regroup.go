@@ -159,7 +159,9 @@ func (r *Regrouper) edit(ctx context.Context, change func(next *cluster.Topology
 	ctx, cancel := r.Runtime.WithTimeout(ctx, callTimeout)
 	defer cancel()
 	return r.Control.Edit(ctx, func(next *cluster.Topology) error {
-		change(next)
+		if next.Cells != nil {
+			change(next)
+		}
 		return nil
 	})
 }

@@ -50,9 +50,9 @@ func (r *Regrouper) transfer(ctx context.Context, t *cluster.Topology, plan plac
 	runner := r.Runtime.Rand()
 	err = r.edit(ctx, func(next *cluster.Topology) {
 		now, then := next.Cells, t.Cells
-		if now.Runner == then.Runner && now.KeptFor == then.KeptFor && now.Placement.Waiting == then.Placement.Waiting && next.ReadsAs(t) {
-			now.Round, now.Runner, now.Next = next.Version, runner, new(plan.Placement)
-			now.Next.Generation = now.Round
+		if now.Runner == then.Runner && now.KeptFor == then.KeptFor && now.Placement.Waiting == then.Placement.Waiting && next.ReadsAs(t) &&
+			now.Round == 0 && !restarted(t, next) {
+			now.Round, now.Runner = next.Version, runner
 		}
 	})
 	if t = r.Control.Topology(); err != nil || t.Cells.Runner != runner || t.Cells.Round == 0 || cluster.Leapt(t.Cells.Round, t.Version) {
@@ -69,7 +69,7 @@ func (r *Regrouper) transfer(ctx context.Context, t *cluster.Topology, plan plac
 
 func (r *Regrouper) newRound(t *cluster.Topology, plan placement.Plan) *round {
 	rd := &round{Regrouper: r, planned: t, number: t.Cells.Round, before: t.Homes(), after: t.Homes()}
-	rd.after.Placed = t.Cells.Next
+	plan.Placement.Generation, rd.after.Placed = rd.number, &plan.Placement
 	places, before := map[cluster.GroupID]int{}, map[cluster.GroupID]cluster.Homes{}
 	for _, one := range plan.Transfers {
 		if _, known := before[one.From]; !known {
@@ -124,7 +124,13 @@ func (rd *round) finishCopies(ctx context.Context, try uint32) error {
 
 // commit may take effect though it fails, so no halt is lifted after it.
 func (rd *round) commit(ctx context.Context) error {
-	err := rd.end(ctx, rd.planned, rd.checkTopology)
+	err := rd.end(ctx, rd.planned, func(next *cluster.Topology) error {
+		err := rd.checkTopology(next)
+		if err == nil {
+			next.Cells.Placement = rd.after.Placed
+		}
+		return err
+	})
 	if err != nil {
 		return err
 	}
@@ -179,12 +185,16 @@ func (rd *round) checkTopology(t *cluster.Topology) error {
 	switch {
 	case t.Cells.Round != rd.number:
 		return errOrphaned
-	case slices.ContainsFunc(t.GroupIDs()[1:], func(g cluster.GroupID) bool { return t.Reign(g).Term != rd.planned.Reign(g).Term }):
+	case restarted(rd.planned, t):
 		return errors.New("a group was restarted meanwhile") // it may have lost its part, and would refuse the new generation
 	case !retention.SpellAlike(t, rd.planned):
 		return errors.New("the retention rules changed meanwhile")
 	}
 	return nil
+}
+
+func restarted(before, after *cluster.Topology) bool {
+	return slices.ContainsFunc(after.GroupIDs()[1:], func(g cluster.GroupID) bool { return after.Reign(g).Term != before.Reign(g).Term })
 }
 
 func (r *Regrouper) fail(ctx context.Context, t *cluster.Topology, why error) error {
@@ -193,32 +203,31 @@ func (r *Regrouper) fail(ctx context.Context, t *cluster.Topology, why error) er
 
 // endOrphan ends a round whose runner is gone. It has failed, unless an override has lost an end that some group has acted on.
 func (r *Regrouper) endOrphan(ctx context.Context, t *cluster.Topology) error {
-	number := t.Cells.Round
-	if !cluster.Leapt(number, t.Version) {
+	if !t.RoundsInDoubt() {
 		return r.fail(ctx, t, errOrphaned)
 	}
-	settled, err := r.settle(ctx, t.GroupIDs()[1:])
+	cut := r.Control.KnownCut()
+	latest, err := Recall(ctx, r.Runtime, r.Control.Router(), t, cut, t.GroupIDs()[1:])
 	if err != nil {
 		return err
 	}
-	if settled.Generation == number {
-		return r.end(ctx, t, func(*cluster.Topology) error { return nil })
-	}
-	return r.fail(ctx, t, errOrphaned)
+	return r.end(ctx, t, func(next *cluster.Topology) error {
+		next.Adopt(latest)
+		return nil
+	})
 }
 
 // end ends the round of a topology, if it is still under way and no override has come since.
-func (r *Regrouper) end(ctx context.Context, t *cluster.Topology, failure func(next *cluster.Topology) error) error {
+func (r *Regrouper) end(ctx context.Context, t *cluster.Topology, conclude func(next *cluster.Topology) error) error {
 	return r.edit(ctx, func(next *cluster.Topology) {
 		if next.Cells.Round != t.Cells.Round || cluster.Leapt(t.Version, next.Version) {
 			return
 		}
-		if err := failure(next); err != nil {
+		next.Cells.Failure = ""
+		if err := conclude(next); err != nil {
 			next.Cells.Failure = fmt.Sprintf("%.400s", err)
-		} else {
-			next.Cells.Placement, next.Cells.Failure = next.Cells.Next, ""
 		}
-		next.Cells.Round, next.Cells.Next = 0, nil
+		next.Cells.Round = 0
 	})
 }
 
@@ -236,6 +245,9 @@ func (r *Regrouper) settle(ctx context.Context, groups []cluster.GroupID) (all S
 	})
 	for _, reply := range replies {
 		all = SettleReply{max(all.Generation, reply.Generation), all.Deleting || reply.Deleting}
+	}
+	if err == nil && all.Generation > r.Control.Topology().Generation() { // the next generation would erase by an older map
+		err = errors.New("a group has settled a later map than the control group knows")
 	}
 	return all, err
 }

@@ -14,11 +14,14 @@ import (
 // anyGeneration is that of a read which takes the group's devices as it has last settled them.
 const anyGeneration = math.MaxUint64
 
-func (c *Counters) mayHaveGap() bool { return cluster.Leapt(c.InStep, c.Applied) }
+// MayHaveGap reports whether the group must settle before it can tell which devices it has now.
+func (c Counters) MayHaveGap() bool { return cluster.Leapt(c.InStep, c.Applied) }
 
-// MayHaveMissed reports whether the group must settle before it can tell which devices a generation gives it.
-func (c Counters) MayHaveMissed(generation uint64) bool {
-	return generation > c.Generation && c.mayHaveGap()
+// Placement returns that of the generation which the group has last settled, or nil.
+func (s *State) Placement() *cluster.Placement {
+	s.mu.RLock()
+	defer s.mu.RUnlock()
+	return s.transfers.placed
 }
 
 func (s *State) noteInStep(e *Settle) {
@@ -31,7 +34,7 @@ func (s *State) enterGeneration(generation uint64) {
 	if generation == s.Generation {
 		return
 	}
-	ended := FormerHomes{Until: s.Applied, Generation: s.Generation, Gap: s.mayHaveGap()}
+	ended := FormerHomes{Until: s.Applied, Generation: s.Generation, Gap: s.MayHaveGap()}
 	if n := len(s.transfers.former); n > 0 { // no index of those that were forgotten can be read
 		ended.From = s.transfers.former[n-1].Until
 	}
@@ -44,7 +47,7 @@ func (rd *reading) checkGeneration() error {
 	if asked == anyGeneration || len(rd.sel.Selectors)+len(rd.sel.Exact) == 0 {
 		return nil
 	}
-	then := FormerHomes{Generation: s.Generation, Gap: s.mayHaveGap()}
+	then := FormerHomes{Generation: s.Generation, Gap: s.MayHaveGap()}
 	if i := slices.IndexFunc(s.transfers.former, func(f FormerHomes) bool { return rd.index < f.Until }); i >= 0 {
 		then = s.transfers.former[i]
 	}

@@ -26,11 +26,11 @@ func TestAGroupAnswersOnlyForGenerationsThatItKnows(t *testing.T) {
 	restore(before + cluster.OverrideLeap)
 	r.want("an heir for no later one, even at an index that it has lost", answers(r.Applied, 3) && answers(before+1, 3))
 	r.do(&Settle{Ended: 4, Homes: allIn(0, 3), InStep: before}, nil)
-	r.want("what was read before the override says nothing", answers(r.Applied, 3) && r.MayHaveMissed(5))
+	r.want("what was read before the override says nothing", answers(r.Applied, 3) && r.MayHaveGap())
 	r.do(&Halt{Round: zeroToOne, Try: 1}, nil)
 	r.want("it knows the round that it takes part in", answers(r.Applied, 3, 5))
 
 	r.do(&Settle{Ended: 6, Homes: zeroToOne.After, InStep: r.Applied}, nil)
 	restore(r.Applied)
-	r.want("settling mends only the indexes from then on", answers(r.Applied, 5, 7) && answers(before+1, 3) && !r.MayHaveMissed(7))
+	r.want("settling mends only the indexes from then on", answers(r.Applied, 5, 7) && answers(before+1, 3) && !r.MayHaveGap())
 }

@@ -33,6 +33,7 @@ type transfers struct {
 	transits []Transit     // oldest first; all but the last have ended
 	former   []FormerHomes // oldest first
 	visited  map[WriteID][]Visited
+	placed   *cluster.Placement // of the last Settle
 }
 
 func (s *State) openTransit() *Transit {
@@ -182,6 +183,7 @@ func (e *Settle) apply(s *State, _ []byte) *Result {
 		t.Until, t.Deletes = s.Applied, nil
 	}
 	s.Round, s.Halted, s.RoundsEnded = 0, false, e.Ended
+	s.transfers.placed = e.Homes.Placed
 	s.enterGeneration(e.Homes.Generation())
 	s.forgetTransits()
 	return &Result{}
@@ -251,20 +253,20 @@ func (s *State) bareChild(group cluster.GroupID, index uint64) *State {
 	child := New(group)
 	child.Applied, child.Floor, child.Present, child.NestedTables = index, index, s.Present, s.NestedTables
 	child.LastBar, child.LostDeletes, child.RoundsEnded = s.LastBar, s.LostDeletes, s.RoundsEnded
-	child.Generation, child.InStep = s.Generation, index
+	child.Generation, child.InStep, child.transfers.placed = s.Generation, index, s.transfers.placed
 	child.restoring = slices.Clone(s.restoring)
 	child.restoreRules(s.rules.plain(), nil)
 	return child
 }
 
 func (s *State) storedTransfers() *storedTransfers {
-	stored := &storedTransfers{Transits: s.transfers.transits, Former: s.transfers.former}
+	stored := &storedTransfers{Transits: s.transfers.transits, Former: s.transfers.former, Placed: s.transfers.placed}
 	for _, d := range s.deletions.order {
 		if visited := s.transfers.visited[d.ID]; len(visited) > 0 {
 			stored.Deletes = append(stored.Deletes, Progress{ID: d.ID, Visited: visited})
 		}
 	}
-	if len(stored.Transits)+len(stored.Deletes)+len(stored.Former) == 0 {
+	if len(stored.Transits)+len(stored.Deletes)+len(stored.Former) == 0 && stored.Placed == nil {
 		return nil
 	}
 	return stored
@@ -273,7 +275,7 @@ func (s *State) storedTransfers() *storedTransfers {
 // restoreTransfers follows the counters, and reports whether they fit.
 func (s *State) restoreTransfers(stored *storedTransfers) bool {
 	if stored != nil {
-		s.transfers = transfers{stored.Transits, stored.Former, map[WriteID][]Visited{}}
+		s.transfers = transfers{stored.Transits, stored.Former, map[WriteID][]Visited{}, stored.Placed}
 		for _, p := range stored.Deletes {
 			s.transfers.visited[p.ID] = p.Visited
 		}

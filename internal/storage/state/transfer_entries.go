@@ -58,7 +58,7 @@ type Halt struct {
 // Settle ends the rounds up to Ended, whether they succeeded or not. The group erases the devices that are not at home in it.
 type Settle struct {
 	Ended uint64
-	Homes cluster.Homes
+	Homes cluster.Homes // of all groups, as an override may take them from here
 	// InStep is zero, or an index after which the control group still had those Homes, and no round under way.
 	InStep uint64
 }
@@ -100,6 +100,7 @@ type storedTransfers struct {
 	Transits []Transit
 	Deletes  []Progress // only ID and Visited
 	Former   []FormerHomes
+	Placed   *cluster.Placement
 }
 
 const (

@@ -1209,8 +1209,8 @@ func (z *Visited) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *storedTransfers) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 3
-	o = append(o, 0x93)
+	// array header, size 4
+	o = append(o, 0x94)
 	o = msgp.AppendArrayHeader(o, uint32(len(z.Transits)))
 	for za0001 := range z.Transits {
 		o, err = z.Transits[za0001].MarshalMsg(o)
@@ -1232,6 +1232,15 @@ func (z *storedTransfers) MarshalMsg(b []byte) (o []byte, err error) {
 		o, err = z.Former[za0003].MarshalMsg(o)
 		if err != nil {
 			err = msgp.WrapError(err, "Former", za0003)
+			return
+		}
+	}
+	if z.Placed == nil {
+		o = msgp.AppendNil(o)
+	} else {
+		o, err = z.Placed.MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Placed")
 			return
 		}
 	}
@@ -1310,6 +1319,25 @@ func (z *storedTransfers) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		if msgp.IsNil(bts) {
+			bts, err = msgp.ReadNilBytes(bts)
+			if err != nil {
+				return
+			}
+			z.Placed = nil
+		} else {
+			if z.Placed == nil {
+				z.Placed = new(cluster.Placement)
+			}
+			bts, err = z.Placed.UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Placed")
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -1335,6 +1363,11 @@ func (z *storedTransfers) Msgsize() (s int) {
 	s += msgp.ArrayHeaderSize
 	for za0003 := range z.Former {
 		s += z.Former[za0003].Msgsize()
+	}
+	if z.Placed == nil {
+		s += msgp.NilSize
+	} else {
+		s += z.Placed.Msgsize()
 	}
 	return
 }
