@@ -34,11 +34,13 @@ type cluster struct {
 	cores       int // of all nodes
 	loaded      bench.Options
 	stopEvict   func()
+	roles       []role // to trace
 }
 
 func (c *command) start(ctx context.Context) (*cluster, error) {
 	s := setups[c.Setup]
 	s.nodes, s.devices, s.writers, s.cacheMiB = cmp.Or(c.Nodes, s.nodes), cmp.Or(c.Devices, s.devices), cmp.Or(c.Writers, s.writers), cmp.Or(c.Cache, s.cacheMiB)
+	s.gateways = min(s.nodes, cmp.Or(c.Gateways, s.gateways))
 	cores := affinity.Cores()
 	shared := len(cores) - c.OwnCores
 	if shared < 1 || s.pinned && shared < s.nodes {
@@ -49,18 +51,20 @@ func (c *command) start(ctx context.Context) (*cluster, error) {
 		flags = append(flags, "--cache", fmt.Sprint(s.cacheMiB, "MiB"))
 	}
 	nodes, err := local.Start(ctx, local.Options{
-		Binary: c.Binary, Nodes: s.nodes, Dir: filepath.Join(c.Dir, "nodes"), Port: c.Port, Groups: s.groups, Memory: s.memoryMiB << 20, Args: flags,
+		Binary: c.Binary, Nodes: s.nodes, Dir: filepath.Join(c.Dir, "nodes"), Port: c.Port, Groups: c.Groups, Memory: s.memoryMiB << 20, Args: flags,
 	})
 	if err != nil {
 		return nil, err
 	}
-	cl := &cluster{setup: s, gatewayURLs: nodes.URLs()[max(0, s.nodes-s.gateways):], backlog: c.Backlog, dir: c.Dir, cores: shared, stopEvict: func() {}}
+	cl := &cluster{setup: s, gatewayURLs: nodes.URLs()[s.nodes-s.gateways:], backlog: c.Backlog, dir: c.Dir, cores: shared, stopEvict: func() {}}
 	if cl.Target, err = bench.Connect(client.Config{URLs: cl.gatewayURLs}); err != nil {
 		nodes.Stop()
 		return nil, err
 	}
 	cl.Local = nodes
-	err = cl.load(ctx)
+	if err = cl.load(ctx); err == nil && c.Trace {
+		cl.roles, err = cl.findRoles(ctx)
+	}
 	for i, n := range nodes.Nodes() {
 		cl.pids = append(cl.pids, n.PID)
 		if s.pinned {

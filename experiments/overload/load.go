@@ -60,6 +60,7 @@ type outcome struct {
 	// These have an entry for each second.
 	nodes, own []use
 	late       []time.Duration // the most that the generator overslept
+	readings   []reading       // one for each tracePeriod
 }
 
 // offer opens large dashboards in steps, beside the small ones and the writes. It calls meanwhile, unless that is nil, at the start.
@@ -95,6 +96,7 @@ func (c *cluster) offer(ctx context.Context, name string, steps []bench.Step, re
 	if meanwhile != nil {
 		all.Go(meanwhile)
 	}
+	all.Go(func() error { o.readings = c.trace(ctx, large.StartAt, total); return nil })
 	o.late = make([]time.Duration, total/time.Second+1)
 	all.Go(func() error { watchDelay(ctx, large.StartAt, o.late); return nil })
 	for second := time.Duration(0); second <= total && ctx.Err() == nil; second += time.Second {

@@ -17,16 +17,16 @@ import (
 
 // setup is a cluster and its load.
 type setup struct {
-	nodes, gateways, groups int
-	pinned                  bool // each node has a core of its own
-	memoryMiB, cacheMiB     int64
-	fleet                   string
-	devices                 int
-	history                 string
-	large, small            string  // the class that floods, and the one beside it
-	smallRate               float64 // dashboards a second
-	writers                 int     // of 60 fields each
-	rows                    []string
+	nodes, gateways     int
+	pinned              bool // each node has a core of its own
+	memoryMiB, cacheMiB int64
+	fleet               string
+	devices             int
+	history             string
+	large, small        string  // the class that floods, and the one beside it
+	smallRate           float64 // dashboards a second
+	writers             int     // of 60 fields each
+	rows                []string
 }
 
 var setups = map[string]setup{
@@ -39,8 +39,8 @@ var setups = map[string]setup{
 		large: "7dx200u", small: "1h:35,1d:45", smallRate: 28, writers: 40, rows: []string{"burst", "floods", "client", "pause"},
 	},
 	"thousand": {
-		nodes: 1000, gateways: 50, groups: 256, memoryMiB: 256, fleet: "scada", devices: 40, history: "1d",
-		large: "1hx200,1dx200", small: "1hx12", smallRate: 10, writers: 2000, rows: []string{"pause"},
+		nodes: 1000, gateways: 50, memoryMiB: 256, fleet: "scada", devices: 40, history: "1d",
+		large: "1hx200,1dx200", small: "1hx12", smallRate: 10, writers: 2000, rows: []string{"pause", "floods"},
 	},
 }
 
@@ -58,9 +58,12 @@ type command struct {
 	Flood    time.Duration `default:"1m" help:"Length of each flood."`
 	Factors  []float64     `default:"1.5,3,10" help:"The floods, in times the capacity."`
 
+	Trace   bool `help:"After a flood or a pause, say what the control leader, the gateways and the other nodes were doing."`
 	Backlog bool `help:"Have each writer wait for its answers, and send all that it has missed, a second at a time."`
 
 	Nodes     int   `help:"Have so many nodes instead."`
+	Gateways  int   `help:"Use so many of them as gateways instead."`
+	Groups    int   `help:"Have so many groups, and not as many as suit the nodes."`
 	Devices   int   `help:"Load so many devices instead."`
 	Writers   int   `help:"Have so many devices write instead."`
 	Cache     int64 `placeholder:"MIB" help:"Give each node this much cache instead."`

@@ -152,6 +152,7 @@ func (t *trial) floods(ctx context.Context) error {
 		t.judgeFlood(o, factor, from, from+t.Flood)
 		t.judgeRecovery(o, fmt.Sprintf("%gx back", factor), from+t.Flood, deadline)
 	}
+	t.printTrace(o)
 	return nil
 }
 
@@ -201,7 +202,7 @@ func (t *trial) client(ctx context.Context) error {
 }
 
 func (t *trial) pause(ctx context.Context) error {
-	const length, deadline = 20 * time.Second, 15 * time.Second
+	const length, deadline = 20 * time.Second, 10 * time.Second
 	o, err := t.offer(ctx, "pause", []bench.Step{t.step(0.7, calm+length+deadline+calm)}, false, func() error {
 		time.Sleep(calm)
 		err := t.signal(syscall.SIGSTOP)
@@ -216,5 +217,6 @@ func (t *trial) pause(ctx context.Context) error {
 		*kind = kind.where(func(r request) bool { return r.due >= calm || r.due+r.wait < calm })
 	}
 	t.judgeRecovery(o, "pause", calm+length, deadline)
+	t.printTrace(o)
 	return nil
 }

@@ -188,6 +188,7 @@ func (n *Network) serveLane(c *conn, from cluster.NodeID, name string) {
 
 func (n *Network) receive(from cluster.NodeID, name string, message []byte) {
 	if f, ok := n.receivers.get(name); ok {
+		n.t.Received.WithLabelValues(name).Inc()
 		f(from, message)
 	}
 }

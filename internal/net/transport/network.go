@@ -49,7 +49,12 @@ func (n *Network) Close() {
 func (n *Network) Self() cluster.NodeID { return n.self }
 
 // Handle implements rpc.Network.
-func (n *Network) Handle(method string, h rpc.Handler) { n.methods.set(method, h) }
+func (n *Network) Handle(method string, h rpc.Handler) {
+	n.methods.set(method, func(ctx context.Context, from cluster.NodeID, request []byte) ([]byte, error) {
+		n.t.Received.WithLabelValues(method).Inc()
+		return h(ctx, from, request)
+	})
+}
 
 // Call implements rpc.Network.
 func (n *Network) Call(ctx context.Context, to cluster.NodeID, method string, request []byte) ([]byte, error) {

@@ -14,6 +14,8 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/prometheus/client_golang/prometheus"
+
 	"github.com/shardline/shardline/internal/base/tuning"
 	"github.com/shardline/shardline/internal/model/cluster"
 	"github.com/shardline/shardline/internal/net/rpc"
@@ -32,6 +34,9 @@ const (
 
 // Transport is a process's listener and its connections. It outlives the Networks that are opened on it.
 type Transport struct {
+	// Received counts calls by their method, messages by their lane, and new connections.
+	Received *prometheus.CounterVec
+
 	listener net.Listener
 	dialer   net.Dialer
 	secrets  atomic.Pointer[secrets] // nil with no secret
@@ -58,6 +63,9 @@ func Listen(addr, secret string, log *slog.Logger) (t *Transport, err error) {
 		KeepAliveConfig: net.KeepAliveConfig{Enable: true, Idle: keepAlive, Interval: time.Second, Count: 3},
 		Control:         tune,
 	}}
+	t.Received = prometheus.NewCounterVec(prometheus.CounterOpts{
+		Name: "shardline_peer_received_total", Help: "Calls, messages and connections that nodes have sent to this one.",
+	}, []string{"kind"})
 	if secret != "" {
 		if err := t.SetSecrets([]string{secret}); err != nil {
 			return nil, err
@@ -131,6 +139,7 @@ func (t *Transport) accept() {
 }
 
 func (t *Transport) serve(conn net.Conn, ungreeted *socket.Place) {
+	t.Received.WithLabelValues("connection").Inc()
 	c := t.newConn(conn, secrets.server)
 	ctx, read, err := t.welcome(c)
 	ungreeted.Free()

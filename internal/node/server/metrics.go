@@ -13,6 +13,7 @@ func (s *server) newMetrics() *prometheus.Registry {
 	registry := prometheus.NewRegistry()
 	with := promauto.With(impatient{registry})
 	s.credentials.measure(with)
+	registry.MustRegister(s.transport.Received)
 	with.NewGaugeFunc(prometheus.GaugeOpts{
 		Name: "shardline_audit_waiting", Help: "Records of the audit trail that this node could not store yet.",
 	}, func() float64 { return float64(s.trail.Waiting()) })
