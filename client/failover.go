@@ -38,10 +38,11 @@ type call struct {
 	method, path        string
 	contentType, accept string
 	body                []byte
-	writes              bool // keep trying while the cluster is unavailable; a read reports it
-	awaited             bool // a person is likely to be waiting, so retries come out of Client.budget
-	streams             bool // return at the headers, and leave the body in reply.stream
-	discards            bool // read the body, but keep only its size
+	file                *io.SectionReader // in place of body
+	writes              bool              // keep trying while the cluster is unavailable; a read reports it
+	awaited             bool              // a person is likely to be waiting, so retries come out of Client.budget
+	streams             bool              // return at the headers, and leave the body in reply.stream
+	discards            bool              // read the body, but keep only its size
 }
 
 // reply is one node's answer to a call.
@@ -70,6 +71,11 @@ func (c *Client) send(ctx context.Context, n *node, call *call) (*http.Response,
 	req, err := http.NewRequestWithContext(ctx, call.method, n.url+call.path, bytes.NewReader(call.body))
 	if err != nil {
 		return nil, err
+	}
+	if call.file != nil {
+		req.GetBody = func() (io.ReadCloser, error) { return io.NopCloser(io.NewSectionReader(call.file.Outer())), nil }
+		req.Body, _ = req.GetBody()
+		req.ContentLength = call.file.Size()
 	}
 	if call.contentType != "" {
 		req.Header.Set("Content-Type", call.contentType)

@@ -260,6 +260,33 @@ paths:
             application/json: {schema: {$ref: "#/components/schemas/Deleted"}}
             application/x-ndjson: {schema: {$ref: "#/components/schemas/Deleted"}}
         default: {$ref: "#/components/responses/Error"}
+  /api/v1/admin/replace:
+    post:
+      operationId: replace
+      summary: Put the series of an Arrow stream in place of stored points, all at once for each device
+      parameters:
+        - {name: dry_run, in: query, description: Only count what would go., schema: {type: boolean}}
+        - {name: start, in: query, description: "With end, the range that each series loses. The default is from its first new point to its last.", schema: {type: string}}
+        - {name: end, in: query, schema: {type: string}}
+        - {name: unchanged_since, in: query, description: A snapshot. No point that was stored after it is erased., schema: {type: string}}
+        - {name: reason, in: query, description: For the audit trail., schema: {type: string}}
+        - $ref: "#/components/parameters/gzip"
+      requestBody:
+        required: true
+        content: {application/vnd.apache.arrow.stream: *binary}
+      responses:
+        "200":
+          description: The counts of the new points, and in a dry run of the old.
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [series, points, too_old]
+                properties: {series: &total {type: integer, format: int64}, points: *total, too_old: *total, old_series: *total, old_points: *total}
+        "409":
+          description: Some devices were left alone because of unchanged_since.
+          content: {application/json: {schema: {$ref: "#/components/schemas/Error"}}}
+        default: {$ref: "#/components/responses/Error"}
   /api/v1/admin/top:
     get:
       operationId: top

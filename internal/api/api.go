@@ -50,6 +50,8 @@ type Backend struct {
 	Leaderless func(ctx context.Context) error
 	// Delete deletes or counts points. It calls progress, if that is not nil.
 	Delete func(ctx context.Context, d *chart.Deletion, progress func(chart.Deleted)) (chart.Deleted, error)
+	// Replace, if set, replaces or counts points. It holds about so many bytes of them at a time.
+	Replace func(ctx context.Context, r *chart.Replacement, stepBytes int64) (chart.Replaced, error)
 	// Groups returns the number of home groups, or zero while the node does not know its cluster.
 	// Until then no query or write is sent.
 	Groups func() int
@@ -100,7 +102,7 @@ type Config struct {
 	Metrics *prometheus.Registry
 
 	// These are given the whole path, after the token is checked.
-	Admin    http.Handler // /api/v1/admin/, except seal and delete
+	Admin    http.Handler // /api/v1/admin/, except seal, delete and replace
 	InfluxQL http.Handler // /query; a read token is enough
 	Page     http.Handler // every other GET outside /api/; needs no token
 }
@@ -159,6 +161,7 @@ func newServer(cfg Config) *server {
 
 	s.route("/api/v1/admin/seal", "POST", admin, s.joined(s.seal))
 	s.route("/api/v1/admin/delete", "POST", admin, s.joined(s.delete))
+	s.route("/api/v1/admin/replace", "POST", admin, s.joined(s.replace))
 	s.route("/api/v1/admin/", "", admin, s.mount(cfg.Admin))
 	s.route("/api/", "", anyone, s.mount(nil))
 	s.route("/", "GET", anyone, s.mount(cfg.Page))

@@ -91,7 +91,7 @@ func adviceOn(refusals []batch.Refusal) (advice string) {
 		return slices.ContainsFunc(refusals, func(r batch.Refusal) bool { return r.Reason == reason })
 	}
 	if has(batch.Conflict) {
-		advice += ". A timestamp keeps its first value: to correct it, remove it with `shardline admin delete` and write it again"
+		advice += ". A timestamp keeps its first value: to correct it, use `shardline import --replace`, or remove it with `shardline admin delete` and write it again"
 	}
 	if has(batch.String) {
 		advice += ". Strings are stored with strings=store, once any upgrade is complete. To have them skipped, send strings=skip or start the nodes with --strings skip"

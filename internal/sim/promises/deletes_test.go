@@ -32,15 +32,20 @@ func TestDeletesRepeat(t *testing.T) { sim.Repeats(t, 2, tormentDeletes) }
 func tormentDeletes(seed uint64) sim.Result { return tormentSheets(seed, 0) }
 
 func tormentSheets(seed uint64, twins int) sim.Result {
+	return tormentEditors(seed, &editors{twins: twins})
+}
+
+func tormentEditors(seed uint64, e *editors, moments ...string) sim.Result {
 	return simulate(seed, []int{1, 3, 3, 3, 4, 5}, func(r *rig) {
-		w, op, e := r.World, operator{rig: r}, &editors{rig: r, twins: twins}
+		w, op := r.World, operator{rig: r}
+		e.rig = r
 		for range 3 {
 			r.every(w.Between(200*time.Millisecond, 2*time.Second), e.burst)
 		}
 		r.every(w.Between(time.Second, 10*time.Second), op.act)
 		r.Torment(sim.Plan{
 			For: 25 * time.Second, LoseData: len(r.Machines) > 1,
-			Moments: []string{"home.Delete", "holder.Ranks", "home.Write", "holder.Pull", ".slice", "holder.Merge", ".checkpoint", "control.Propose"},
+			Moments: append(moments, "home.Delete", "holder.Ranks", "home.Write", "holder.Pull", ".slice", "holder.Merge", ".checkpoint", "control.Propose"),
 		})
 		r.stopClients()
 		r.Await(recoveryLimit, op.finish)
@@ -56,8 +61,9 @@ func tormentSheets(seed uint64, twins int) sim.Result {
 // editors are clients that write, delete and read the newest sheet.
 type editors struct {
 	*rig
-	twins  int
-	sheets []*edited
+	twins    int
+	replaces bool
+	sheets   []*edited
 }
 
 type edited struct {
@@ -91,6 +97,8 @@ func (e *editors) act() {
 	s := e.sheets[len(e.sheets)-1]
 	s.begun++
 	switch choice := w.Rand.IntN(12); {
+	case e.replaces && w.Chance(0.35):
+		e.replaceSome(s)
 	case choice == 0 && len(s.writes) > 0:
 		e.store(s, s.writes[w.Rand.IntN(len(s.writes))])
 	case choice == 1 && len(s.deletes) > 0:

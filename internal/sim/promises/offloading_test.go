@@ -66,9 +66,12 @@ func offloadWithLedger(seed uint64) sim.Result {
 	})
 }
 
-func offloadWithDeletes(seed uint64) sim.Result {
+func offloadWithDeletes(seed uint64) sim.Result { return offloadWithEditors(seed, new(editors)) }
+
+func offloadWithEditors(seed uint64, e *editors) sim.Result {
 	return simulate(seed, []int{1, 3, 3, 4}, func(r *rig) {
-		w, op, e := r.World, operator{rig: r}, &editors{rig: r}
+		w, op := r.World, operator{rig: r}
+		e.rig = r
 		r.every(w.Between(500*time.Millisecond, 6*time.Second), e.burst)
 		r.every(w.Between(5*time.Second, time.Minute), op.act)
 		r.tormentOffloading()

@@ -14,15 +14,16 @@ import (
 	"github.com/shardline/shardline/internal/sampling/reference"
 )
 
-// Op is one try of a request, and its answer. One of Write, Delete and Read is set.
+// Op is one try of a request, and its answer. One of Write, Delete, Replace and Read is set.
 type Op struct {
 	Call, Return int64
-	Answered     bool // if not, a write or a delete may take effect at any later time, or never
+	Answered     bool // if not, a change may take effect at any later time, or never
 
-	Write              *Write  `json:",omitempty"`
-	Replays, Conflicts int     `json:",omitempty"` // in points
-	Delete             *Delete `json:",omitempty"`
-	Deleted            [2]int  `json:",omitzero"` // series and points
+	Write              *Write   `json:",omitempty"`
+	Replays, Conflicts int      `json:",omitempty"` // in points
+	Delete             *Delete  `json:",omitempty"`
+	Deleted            [2]int   `json:",omitzero"` // series and points
+	Replace            *Replace `json:",omitempty"`
 	// Read is the raw points of a snapshot that was taken between Call and Return, though perhaps read much later.
 	Read *[Devices]Tags `json:",omitempty"`
 }
@@ -42,7 +43,7 @@ func (s *Sheet) Judge(ops []Op) error {
 		var history []porcupine.Operation
 		for i := range ops {
 			op := &ops[i]
-			if op.Write != nil && op.Write.Device != device || op.Delete != nil && op.Delete.Cells(device) == 0 {
+			if op.Write != nil && op.Write.Device != device || op.Delete != nil && op.Delete.Cells(device) == 0 || op.Replace != nil && op.Replace.Device != device {
 				continue
 			}
 			entry := porcupine.Operation{Input: op, Call: op.Call, Return: op.Return}
@@ -101,6 +102,9 @@ func (s *Sheet) step(device int, tags Tags, op *Op) (bool, Tags) {
 			}
 		}
 		return !op.Answered || replays == op.Replays && conflicts == op.Conflicts, tags
+	case op.Replace != nil:
+		after, allowed := op.Replace.apply(tags)
+		return allowed || !op.Answered, after
 	case op.Delete != nil:
 		var (
 			lost   [Fields]int
@@ -129,6 +133,8 @@ func describe(device int, history []porcupine.Operation) string {
 			fmt.Fprintf(&out, "write %v: %d replays, %d conflicts", op.Write.Tags(), op.Replays, op.Conflicts)
 		case op.Delete != nil:
 			fmt.Fprintf(&out, "delete %+v: %v", *op.Delete, op.Deleted)
+		case op.Replace != nil:
+			fmt.Fprintf(&out, "replace %016b by %v, if within %v", op.Replace.erased(), op.Replace.Tags(), op.Replace.Seen)
 		default:
 			fmt.Fprintf(&out, "read %v", op.Read[device])
 		}

@@ -19,25 +19,13 @@ import (
 func (r *replica) runJob(ctx context.Context, kind string, begin *state.Begin,
 	work func(job uint64, series []uint32) (state.Entry, error),
 ) (*state.Result, error) {
-	if r.svc.currentLayout().DurableCopies() == 1 {
-		r.loneJobs.Add(1)
-		defer r.loneJobs.Add(-1)
-	}
-	begin.Present, begin.NestedTables = r.svc.present(), true
-	job, begun, err := r.propose(ctx, begin, nil)
+	job, ids, end, err := r.openJob(ctx, begin)
 	if err != nil {
 		return nil, err
 	}
-	r.jobsMu.Lock()
-	r.running = append(r.running, job)
-	r.jobsMu.Unlock()
-	defer func() {
-		r.jobsMu.Lock()
-		defer r.jobsMu.Unlock()
-		r.running = slices.DeleteFunc(r.running, func(j uint64) bool { return j == job })
-	}()
+	defer end()
 	began := r.svc.Runtime.Now()
-	entry, err := work(job, begun.Series)
+	entry, err := work(job, ids)
 	if err != nil {
 		return nil, err
 	}
@@ -50,6 +38,30 @@ func (r *replica) runJob(ctx context.Context, kind string, begin *state.Begin,
 		r.svc.metrics.jobSeconds.WithLabelValues(kind).Observe((r.svc.Runtime.Now() - began).Seconds())
 	}
 	return result, err
+}
+
+// openJob logs the start of a job, which counts as running until end is called. It returns the IDs of the series that it defines.
+func (r *replica) openJob(ctx context.Context, begin *state.Begin) (job uint64, ids []uint32, end func(), _ error) {
+	var lone int32
+	if r.svc.currentLayout().DurableCopies() == 1 {
+		lone = 1
+	}
+	r.loneJobs.Add(lone)
+	begin.Present, begin.NestedTables = r.svc.present(), true
+	job, begun, err := r.propose(ctx, begin, nil)
+	if err != nil {
+		r.loneJobs.Add(-lone)
+		return 0, nil, nil, err
+	}
+	r.jobsMu.Lock()
+	defer r.jobsMu.Unlock()
+	r.running = append(r.running, job)
+	return job, begun.Series, func() {
+		r.jobsMu.Lock()
+		defer r.jobsMu.Unlock()
+		r.running = slices.DeleteFunc(r.running, func(j uint64) bool { return j == job })
+		r.loneJobs.Add(-lone)
+	}, nil
 }
 
 // clockSlack is how far ahead of the leader's a sender's clock may be before its points are kept apart.

@@ -36,6 +36,7 @@ type replica struct {
 	scatter   scatter
 	arriving  arriving
 	overtaken overtaken
+	staging   staging
 	repairs
 
 	claimedAll atomic.Bool // see claimBeforeForgetting
@@ -58,6 +59,7 @@ func newReplica(s *Service, group cluster.GroupID) *replica {
 // patrol starts the chores that are due. It does not block.
 func (r *replica) patrol(ctx context.Context) {
 	r.start(ctx, &r.planner, "plan a seal", r.state.SealUnplanned, r.planSeal)
+	r.staging.drop(state.WriteID{}, r.svc.Runtime.Now())
 	status := r.svc.Host.Status(r.group)
 	if !status.Leading {
 		r.scatter.forget()

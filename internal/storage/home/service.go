@@ -130,6 +130,8 @@ func New(cfg Config) *Service {
 	leaders.HoldMethod.Handle(cfg.Net, s.serveHold)
 	leaders.RetentionMethod.Handle(cfg.Net, s.serveRetention)
 	leaders.DeleteMethod.Handle(cfg.Net, s.serveDelete)
+	StageMethod.Handle(cfg.Net, s.serveStage)
+	ReplaceMethod.Handle(cfg.Net, s.serveReplace)
 	leaders.ClaimMethod.Handle(cfg.Net, s.serveClaim)
 	leaders.PutMethod.Handle(cfg.Net, s.servePut)
 	leaders.ScanMethod.Handle(cfg.Net, s.serveScan)

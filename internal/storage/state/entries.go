@@ -272,7 +272,7 @@ const (
 	kindSplit byte = 25
 	kindWean  byte = 26
 
-	// 30 to 34 are those of transfers.
+	// 30 to 34 are those of transfers, and 50 is kindReplace.
 
 	kindPut byte = 60
 
@@ -369,6 +369,8 @@ func decodeEntry(data []byte) (e Entry, rest []byte, err error) {
 		e = new(Vet)
 	case kindOffload:
 		e = new(Offload)
+	case kindReplace:
+		e = new(Replace)
 	case kindCopy:
 		e = new(Copy)
 	default:

@@ -186,7 +186,7 @@ type Result struct {
 	Stale bool
 	// Moved means that a part is stale for good, and must be divided: the group has split.
 	Moved bool
-	// Clash means that an Adopt did not fit what the group has.
+	// Clash means that an Adopt or a Replace did not fit what the group has.
 	Clash bool
 	// Receipt is the outcome of a write.
 	Receipt *Receipt

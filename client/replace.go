@@ -1,0 +1,82 @@
+package client
+
+import (
+	"context"
+	"encoding/json"
+	"fmt"
+	"io"
+	"net/http"
+	"net/url"
+
+	"github.com/shardline/shardline/internal/api/arrowio"
+)
+
+// Conflict is the code of a Replacement that has left devices alone because of its UnchangedSince.
+const Conflict Code = "conflict"
+
+// Replacement is new points for some series. Each series loses the stored ones from its first new time to its last, both included.
+type Replacement struct {
+	// Points may have a series several times. Its times must ascend throughout.
+	Points []Points
+	// Arrow, in place of Points, is a stream of any length, with the columns of a bulk write.
+	Arrow *io.SectionReader
+	// Start and End, if both are set, have each series lose all its points in [Start, End). It then needs no new ones.
+	Start, End Time
+	// UnchangedSince is the snapshot from which the new points were worked out. A device is then left alone if it may have
+	// gained points since that it would lose.
+	UnchangedSince string
+	Reason         string // for the audit trail
+	DryRun         bool   // only count what would go
+}
+
+// Replaced counts the new points.
+type Replaced struct {
+	Series int64 `json:"series"`
+	Points int64 `json:"points"`
+	TooOld int64 `json:"too_old"` // those that retention has left out
+	// A dry run also counts what would go.
+	OldSeries int64 `json:"old_series"`
+	OldPoints int64 `json:"old_points"`
+}
+
+// Replace puts new points in place of stored ones, so that a query sees either the old points of a device or the new. It takes
+// up to 20,000 series, and needs the admin token. After BadRequest nothing has changed, and after another error some devices may have.
+func (c *Client) Replace(ctx context.Context, r *Replacement) (done Replaced, err error) {
+	query := url.Values{"dry_run": {fmt.Sprint(r.DryRun)}}
+	for name, value := range map[string]string{"start": string(r.Start), "end": string(r.End), "unchanged_since": r.UnchangedSince, "reason": r.Reason} {
+		if value != "" {
+			query.Set(name, value)
+		}
+	}
+	call := &call{method: http.MethodPost, path: "/api/v1/admin/replace?" + query.Encode(), contentType: arrowio.ContentType, file: r.Arrow, writes: true}
+	if r.Arrow == nil {
+		if call.body, err = r.encode(); err != nil {
+			return done, err
+		}
+	}
+	answer, err := c.do(ctx, call)
+	if err != nil {
+		return done, err
+	}
+	defer answer.release()
+	if err := json.Unmarshal(answer.body.Bytes(), &done); err != nil {
+		return done, fmt.Errorf("decode the answer from %s: %w", answer.node.url, err)
+	}
+	return done, nil
+}
+
+func (r *Replacement) encode() (_ []byte, err error) {
+	b := newBulk(pointCount(r.Points), arrowio.Header{Types: true, Text: true})
+	for i, p := range r.Points {
+		if len(p.T)+len(p.V)+len(p.Text) == 0 {
+			err = b.out.WriteEmpty(p.canonical())
+		} else {
+			err = b.addAll(r.Points[i : i+1])
+		}
+		if err != nil {
+			return nil, err
+		}
+	}
+	err = b.out.Close()
+	return b.body.Bytes(), err
+}

@@ -1,0 +1,313 @@
+package write
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"io"
+	"math"
+	"slices"
+	"time"
+
+	"github.com/shardline/shardline/internal/base/sched"
+	"github.com/shardline/shardline/internal/format/batch"
+	"github.com/shardline/shardline/internal/model/chart"
+	"github.com/shardline/shardline/internal/model/cluster"
+	"github.com/shardline/shardline/internal/model/series"
+	"github.com/shardline/shardline/internal/model/spell"
+	"github.com/shardline/shardline/internal/replication/route"
+	"github.com/shardline/shardline/internal/storage/home"
+	"github.com/shardline/shardline/internal/storage/state"
+)
+
+// The limits of one replacement, which keep its log entries small.
+const (
+	maxReplacedSeries    = 20_000
+	maxReplacedNameBytes = 4 << 20
+)
+
+const (
+	// replaceCallTime bounds one call to a leader.
+	replaceCallTime = time.Minute
+	// replaceStride is how many points of a row are added at a time.
+	replaceStride = 1 << 10
+)
+
+// ReplaceOptions is what a replacement needs of the node.
+type ReplaceOptions struct {
+	// StepBytes is about the most memory that its points take.
+	StepBytes int64
+	// ReadToken decodes the replacement's snapshot, if it has one.
+	ReadToken func(token string) (cut cluster.Cut, generation uint64, err error)
+}
+
+// replacement gathers points, and stages them at their groups' leaders whenever they fill its memory.
+type replacement struct {
+	*Client
+	*chart.Replacement
+	ReplaceOptions
+	homes cluster.Homes
+	id    state.WriteID
+	cut   cluster.Cut // from after it began
+	seen  cluster.Cut // of UnchangedSince
+
+	builder   batch.Builder
+	steps     []int // by group
+	spans     []state.Replaced
+	progress  map[series.Series]*progress
+	nameBytes int
+	result    chart.Replaced
+}
+
+// progress is what a replacement has had of one series.
+type progress struct {
+	span int
+	next int64 // the earliest time that may follow
+	as   series.Type
+}
+
+// Replace returns once a cut covers the whole replacement. After a cluster.BadRequest it has changed nothing. After
+// another error each device has its old points or its new ones.
+func (c *Client) Replace(ctx context.Context, asked *chart.Replacement, opts ReplaceOptions) (chart.Replaced, error) {
+	r := &replacement{
+		Client: c, Replacement: asked, ReplaceOptions: opts, progress: map[series.Series]*progress{},
+		id: state.WriteID{High: c.cfg.Runtime.Rand(), Low: c.cfg.Runtime.Rand()},
+	}
+	err := r.begin(ctx)
+	if err == nil {
+		err = r.read(ctx)
+	}
+	if err != nil || len(r.spans) == 0 {
+		return r.result, err
+	}
+	end := func(error) {}
+	if r.Record != nil && !r.DryRun {
+		end = r.Record(r.describe())
+	}
+	err = r.commit(ctx)
+	end(err)
+	return r.result, err
+}
+
+// describe returns a scope that has all the spans.
+func (r *replacement) describe() *chart.Scope {
+	scope := &chart.Scope{Start: math.MaxInt64, End: math.MinInt64}
+	for _, span := range r.spans {
+		scope.Exact, scope.Start, scope.End = append(scope.Exact, span.Series), min(scope.Start, span.First), max(scope.End, min(span.Last, batch.MaxTime)+1)
+	}
+	return scope
+}
+
+func (r *replacement) begin(ctx context.Context) (err error) {
+	ctx, cancel := r.cfg.Runtime.WithTimeout(ctx, replaceCallTime)
+	defer cancel()
+	if r.cut, err = r.cfg.Control.ReadCut(ctx); err != nil {
+		return err
+	}
+	if !r.cfg.Control.Topology().Has(cluster.Release6) {
+		return cluster.Errorf(cluster.BadRequest, "points can be replaced once the upgrade is complete: see `shardline admin upgrade`")
+	}
+	topology := r.cfg.Control.Topology()
+	if r.homes = topology.HomesAt(len(r.cut)); r.homes.Placed != nil {
+		r.homes = topology.Homes()
+	}
+	if r.steps = make([]int, r.homes.Count); r.UnchangedSince == "" {
+		return nil
+	}
+	var generation uint64
+	r.seen, generation, err = r.ReadToken(r.UnchangedSince)
+	if err == nil && (len(r.seen) != len(r.cut) || generation != r.homes.Generation()) { // its indexes may be those of other groups
+		return chart.ErrChanged
+	}
+	return err
+}
+
+func (r *replacement) read(ctx context.Context) error {
+	for {
+		row, as, err := r.Next()
+		if errors.Is(err, io.EOF) {
+			return r.stageLast(ctx)
+		}
+		if err == nil {
+			err = r.note(row, as)
+		}
+		for from := 0; err == nil && from < len(row.T) && !r.DryRun; from += replaceStride {
+			err = r.add(ctx, row, as, from, min(from+replaceStride, len(row.T)))
+		}
+		if err != nil {
+			return err
+		}
+	}
+}
+
+// note checks a row, and widens the span of its series.
+func (r *replacement) note(row *chart.Line, as series.Type) error {
+	name := row.Series
+	if len(row.T) == 0 && r.Range == nil {
+		return nil
+	}
+	refuse := func(why any) error { return cluster.Errorf(cluster.BadRequest, "%.300s: %v", name, why) }
+	p := r.progress[name]
+	if p == nil {
+		if r.nameBytes += len(name.Name) + len(name.Device); len(r.spans) == maxReplacedSeries || r.nameBytes > maxReplacedNameBytes {
+			return cluster.Errorf(cluster.BadRequest, "a replacement may have %d series, with %d bytes of names and labels", maxReplacedSeries, maxReplacedNameBytes)
+		}
+		span := state.Replaced{Series: name}
+		if r.Range != nil {
+			span.First, span.Last = r.Range.Start, r.Range.Last()
+		} else {
+			span.First = row.T[0]
+		}
+		p = &progress{span: len(r.spans), next: math.MinInt64, as: as}
+		r.progress[name], r.spans = p, append(r.spans, span)
+	}
+	span := &r.spans[p.span]
+	for i, t := range row.T {
+		switch {
+		case t < p.next:
+			return refuse("its times must ascend, with none twice")
+		case t < span.First || t > batch.MaxTime || r.Range != nil && t > span.Last:
+			return refuse("it has a point outside the range")
+		case as != p.as:
+			return refuse("it has rows of integers and rows of floats")
+		case row.Text != nil && spell.Check(row.Text[i]) != nil:
+			return refuse(spell.Check(row.Text[i]))
+		case row.Text == nil && math.IsNaN(row.V[i]-row.V[i]):
+			return refuse("it has a value that is not finite")
+		}
+		if p.next = t + 1; r.Range == nil {
+			span.Last = t
+		}
+	}
+	r.result.Series, r.result.Points = int64(len(r.spans)), r.result.Points+int64(len(row.T))
+	return nil
+}
+
+func (r *replacement) add(ctx context.Context, row *chart.Line, as series.Type, from, to int) (err error) {
+	if row.Text != nil {
+		err = r.builder.CopyText(row.Series.Numbers(), row.T[from:to], row.Text[from:to], func() error { return r.stage(ctx) })
+	} else {
+		r.builder.AddTyped(row.Series, as, row.T[from:to], row.V[from:to], 0)
+	}
+	if err == nil && r.Reserve != nil {
+		err = r.Reserve(r.builder.Bytes() + 4*int64(r.nameBytes))
+	}
+	if err == nil && r.builder.Bytes() >= r.StepBytes {
+		err = r.stage(ctx)
+	}
+	return err
+}
+
+func (r *replacement) header(group cluster.GroupID) home.WriteHeader {
+	h := home.WriteHeader{Group: group, ID: r.id, Sent: 1, Gateway: r.cfg.Net.Self(), Modulus: r.homes.OfParts().Count, Generation: r.homes.Generation()}
+	if int(group) < len(r.cut) {
+		h.Sent += r.cut[group]
+	}
+	if int(group) >= h.Modulus || int(group)+h.Modulus < len(r.cut) { // it has come of a split
+		h.Modulus *= 2
+	}
+	return h
+}
+
+// stage empties the builder.
+func (r *replacement) stage(ctx context.Context) error {
+	if r.builder.Points() == 0 {
+		return nil
+	}
+	var parts []batch.Part
+	for _, part := range r.builder.SplitBy(r.homes) {
+		if !isOutdated(part, r.cut, r.homes) {
+			parts = append(parts, part)
+			continue
+		}
+		halves, err := batch.Halve(part)
+		if err != nil {
+			return err
+		}
+		parts = append(parts, halves.Parts...)
+	}
+	r.builder.Reset()
+	return r.send(ctx, parts)
+}
+
+// stageLast also gives a step to each group that gets no points. Its entry closes that job, and so applies only once.
+func (r *replacement) stageLast(ctx context.Context) error {
+	if err := r.stage(ctx); err != nil || r.DryRun {
+		return err
+	}
+	var empty []batch.Part
+	for _, req := range r.requests() {
+		if req.Steps == 0 {
+			empty = append(empty, batch.Part{Group: req.Header.Group})
+		}
+	}
+	return r.send(ctx, empty)
+}
+
+// send stages parts for different groups.
+func (r *replacement) send(ctx context.Context, parts []batch.Part) error {
+	ctx, cancel := r.cfg.Runtime.WithTimeout(ctx, replaceCallTime)
+	defer cancel()
+	tooOld := make([]int, len(parts))
+	err := sched.Each(r.cfg.Runtime, len(parts), len(parts), func(i int) error {
+		group := parts[i].Group
+		req := &home.StageRequest{Header: r.header(group), Step: r.steps[group], Part: parts[i].Data}
+		req.Header.Points = parts[i].Points
+		reply, err := route.Call(ctx, r.cfg.Router, group, home.StageMethod, req)
+		if r.steps[group]++; err == nil {
+			tooOld[i] = reply.TooOld
+		}
+		return err
+	})
+	for _, n := range tooOld {
+		r.result.TooOld += int64(n)
+	}
+	return err
+}
+
+func (r *replacement) commit(ctx context.Context) error {
+	ctx, cancel := r.cfg.Runtime.WithTimeout(ctx, replaceCallTime)
+	defer cancel()
+	waiting := []*parcel{{trip: &Trip{Standing: func(int) Standing { return Standing{Withdrawn: ctx.Err() != nil || r.Left != nil && r.Left()} }}}}
+	waiting[0].Header.ID = r.id
+	r.awaited.add(waiting)
+	defer r.awaited.remove(waiting)
+
+	requests := r.requests()
+	replies := make([]*home.ReplaceReply, len(requests))
+	err := sched.Each(r.cfg.Runtime, len(requests), len(requests), func(i int) (err error) {
+		replies[i], err = route.Call(ctx, r.cfg.Router, requests[i].Header.Group, home.ReplaceMethod, requests[i])
+		return err
+	})
+	if cluster.Is(err, cluster.BadRequest) { // it is too late to refuse
+		err = cluster.Errorf(cluster.Unavailable, "%v", err)
+	}
+	if err != nil {
+		return err
+	}
+	positions := make([]cluster.Position, len(replies))
+	for i, reply := range replies {
+		if positions[i] = reply.Position; reply.Changed {
+			err = chart.ErrChanged
+		}
+		r.result.OldSeries, r.result.OldPoints = r.result.OldSeries+reply.Series, r.result.OldPoints+reply.Points
+	}
+	return cmp.Or(r.cfg.Control.Cover(ctx, positions), err)
+}
+
+// requests returns one for each group that has spans. In each, those with the same times are neighbours.
+func (r *replacement) requests() []*home.ReplaceRequest {
+	slices.SortStableFunc(r.spans, func(a, b state.Replaced) int { return cmp.Or(cmp.Compare(a.First, b.First), cmp.Compare(a.Last, b.Last)) })
+	requests := make([]*home.ReplaceRequest, len(r.steps))
+	for _, span := range r.spans {
+		group := r.homes.Of(span.Series.Device)
+		if requests[group] == nil {
+			requests[group] = &home.ReplaceRequest{Header: r.header(group), Steps: r.steps[group], DryRun: r.DryRun, Seen: uint64(min(len(r.seen), 1))}
+			if int(group) < len(r.seen) {
+				requests[group].Seen += r.seen[group]
+			}
+		}
+		requests[group].Spans = append(requests[group].Spans, span)
+	}
+	return slices.DeleteFunc(requests, func(req *home.ReplaceRequest) bool { return req == nil })
+}

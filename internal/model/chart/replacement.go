@@ -1,0 +1,39 @@
+package chart
+
+import (
+	"errors"
+
+	"github.com/shardline/shardline/internal/model/series"
+)
+
+// ErrChanged ends a Replacement that has left some devices alone, because of its UnchangedSince.
+var ErrChanged = errors.New("some series may have gained points since the snapshot, and were left alone: read them again")
+
+// Replacement puts new points in place of stored ones, all at once for each device.
+type Replacement struct {
+	// Next returns more points, which last until the next call, or io.EOF. Those of a series must ascend, from row to row too.
+	// The name of a series of text has its mark.
+	Next func() (row *Line, as series.Type, err error)
+	// Range, if not nil, is replaced in each series that a row names, even if that has no points. Otherwise each series
+	// is replaced from its first new point to its last.
+	Range *Range
+	// UnchangedSince, if not empty, is a snapshot. Points that were stored after it are then never lost: see ErrChanged.
+	UnchangedSince string
+	DryRun         bool
+	// Reserve, if set, is called before the replacement holds so many bytes in all.
+	Reserve func(bytes int64) error
+	// Left, if set, reports whether the sender has gone, which withdraws the replacement.
+	Left func() bool
+	// Record, if set, is called before any point is erased. Its result is told how that ended.
+	Record func(*Scope) (end func(error))
+}
+
+// Replaced is the outcome of a Replacement.
+type Replaced struct {
+	Series int64 `json:"series"`
+	Points int64 `json:"points"`  // that were sent
+	TooOld int64 `json:"too_old"` // of those, the ones that had expired
+	// Only a dry run counts what would go.
+	OldSeries int64 `json:"old_series,omitempty"`
+	OldPoints int64 `json:"old_points,omitempty"`
+}

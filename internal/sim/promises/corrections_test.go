@@ -1,0 +1,82 @@
+package promises
+
+import (
+	"context"
+	"errors"
+	"io"
+	"testing"
+	"time"
+
+	"github.com/shardline/shardline/internal/model/chart"
+	"github.com/shardline/shardline/internal/model/series"
+	"github.com/shardline/shardline/internal/node"
+	"github.com/shardline/shardline/internal/sim"
+	"github.com/shardline/shardline/internal/sim/sheet"
+)
+
+func TestReplacementsUnderFaults(t *testing.T) {
+	torment := func(bits uint64, twins int) func(uint64) sim.Result {
+		return func(seed uint64) sim.Result {
+			return tormentEditors(seed|bits, &editors{replaces: true, twins: twins}, "home.Stage", "home.Replace", "write.Awaited")
+		}
+	}
+	for _, c := range []struct {
+		name  string
+		quick int
+		run   func(uint64) sim.Result
+	}{
+		{"in place", 12, torment(0, 0)},
+		{"rows", 4, torment(0, sheet.RowTwins)},
+		{"splits", 8, torment(growing, 0)},
+		{"transfers", 8, torment(shuffling, 0)},
+		{"offloading", 3, func(seed uint64) sim.Result { return offloadWithEditors(seed, &editors{replaces: true}) }},
+	} {
+		t.Run(c.name, func(t *testing.T) {
+			totals := sim.Seeds(t, c.quick, c.run)
+			for _, name := range []string{"replacements", "conditional replacements", "sheets read"} {
+				if totals["seeds"] >= c.quick && totals[name] == 0 {
+					t.Errorf("the simulation no longer reaches any %s", name)
+				}
+			}
+		})
+	}
+}
+
+// replaceSome makes some of its replacements depend on a snapshot, which others may overtake.
+func (e *editors) replaceSome(s *edited) {
+	w := e.World
+	r, asked, name := s.NewReplace(w.Rand, uint8(s.begun)), new(chart.Replacement), "replacements"
+	if w.Chance(0.4) {
+		whole := chart.Request{Scope: chart.Scope{Selectors: []string{s.Selector()}, Start: s.Base, End: s.Time(sheet.Blocks * s.Width), Timeout: requestLimit}}
+		whole.Method, whole.Points = chart.LTTB, sheet.Blocks*s.Width
+		raw, token, err := e.chart(e.Any(), whole)
+		if err != nil {
+			return
+		}
+		tags, err := s.Decode(raw)
+		e.Must(err)
+		r.Seen, asked.UnchangedSince, name = &tags[r.Device], token, "conditional replacements"
+		e.Sleep(w.Between(0, 2*time.Second))
+	}
+	var rows []chart.Line
+	rows, asked.Range = s.Rows(r)
+	asked.Next = func() (row *chart.Line, _ series.Type, _ error) {
+		if len(rows) == 0 {
+			return nil, series.Float, io.EOF
+		}
+		row, rows = &rows[0], rows[1:]
+		return row, series.Float, nil
+	}
+	stepBytes, changed := int64(s.Width*(1+s.Twins)*128)<<w.Rand.IntN(6), false
+	e.try(s, name, sheet.Op{Replace: &r}, func(ctx context.Context, n *node.Node, _ *sheet.Op) error {
+		_, err := n.Replace(ctx, asked, stepBytes)
+		if changed = errors.Is(err, chart.ErrChanged); changed {
+			return nil
+		}
+		return err
+	})
+	if last := len(s.ops) - 1; changed && s.ops[last].Answered { // the judge does not hear of it, and so finds any point that it took
+		s.ops = s.ops[:last]
+		e.Counts["replacements that were overtaken"]++
+	}
+}

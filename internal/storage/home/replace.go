@@ -1,0 +1,146 @@
+package home
+
+import (
+	"context"
+	"math"
+	"slices"
+
+	"github.com/shardline/shardline/internal/base/sched"
+	"github.com/shardline/shardline/internal/format/batch"
+	"github.com/shardline/shardline/internal/model/cluster"
+	"github.com/shardline/shardline/internal/model/series"
+	"github.com/shardline/shardline/internal/storage/leaders"
+	"github.com/shardline/shardline/internal/storage/state"
+)
+
+// serveReplace begins as a delete does, which keeps out the writes that were given up before it. It then passes later
+// deletes as a write does. Its own bar is one of those, so its gateway is always asked whether it still waits.
+func (s *Service) serveReplace(ctx context.Context, req *ReplaceRequest) (*ReplaceReply, error) {
+	header := &req.Header
+	r, err := s.leader(header.Group)
+	if err == nil {
+		err = s.Host.WaitApplied(ctx, header.Group, header.Sent-1)
+	}
+	if err != nil {
+		return nil, err
+	}
+	if req.DryRun {
+		return r.countReplaced(ctx, req)
+	}
+	if err := r.closeOrphans(ctx); err != nil {
+		return nil, err
+	}
+	answerAt, err := r.bar(ctx, deleteAround(req.Spans))
+	if err != nil {
+		return nil, err
+	}
+	defer func() { _ = sched.Sleep(ctx, s.Runtime, max(0, answerAt-s.Runtime.Now())) }() // cut short only if nobody waits
+	unsealed := r.state.UnsealedIn(req.Spans)
+	if _, err := (&erasure{replica: r}).makeRoom(ctx, append(unsealed, View{})); err != nil { // any span may take a tombstone
+		return nil, err
+	}
+	if len(unsealed) > 0 { // it would make a seal stale
+		if err := r.sealer.turn.Acquire(ctx, s.Runtime); err != nil {
+			return nil, err
+		}
+		defer r.sealer.turn.Release()
+	}
+	return r.logReplace(ctx, req)
+}
+
+func (r *replica) logReplace(ctx context.Context, req *ReplaceRequest) (*ReplaceReply, error) {
+	way := passage{replica: r, header: &req.Header, part: partOfDevices(req.Spans), awaited: req.Header.awaited()}
+	defer way.end()
+	for {
+		entry, err := r.stagedEntry(req.Header.ID, req.Steps)
+		if err == nil {
+			entry.Checked, err = r.checkHome(ctx, &req.Header, way.part)
+		}
+		if err == nil {
+			entry.Awaited, err = way.vouch(ctx)
+		}
+		if err != nil {
+			return nil, err
+		}
+		entry.Spans, entry.Seen = req.Spans, req.Seen
+		_, result, err := r.propose(ctx, entry, nil)
+		if err != nil {
+			return nil, err
+		}
+		if !result.Stale {
+			r.staging.drop(req.Header.ID, r.svc.Runtime.Now())
+			return &ReplaceReply{Position: r.positionSince(entry.Checked), Changed: result.Clash}, nil
+		}
+	}
+}
+
+// checkHome returns an index at which the group took the writes of a part's devices.
+func (r *replica) checkHome(ctx context.Context, header *WriteHeader, part []byte) (uint64, error) {
+	for {
+		checked := r.state.Stats().Applied
+		if r.detains(header, part) {
+			if err := r.awaitRound(ctx, header.Generation); err != nil {
+				return 0, err
+			}
+			continue
+		}
+		if r.state.Stats().Misroutes(header.Modulus, header.Generation) {
+			r.staging.drop(header.ID, r.svc.Runtime.Now())
+			if err := r.makeFinal(ctx, checked); err != nil { // so that the next try knows of it
+				return 0, err
+			}
+			return 0, cluster.Errorf(cluster.Overloaded, "devices left group %d during the replacement: send it again", r.group)
+		}
+		return checked, nil
+	}
+}
+
+// partOfDevices has a point for the device of each span.
+func partOfDevices(spans []state.Replaced) []byte {
+	var b batch.Builder
+	for _, span := range spans {
+		b.AddColumn(span.Series.Device, "_", []int64{0}, []float64{0}, 0)
+	}
+	return b.Split(1)[0].Data
+}
+
+// deleteAround returns a delete that names all the points of the spans.
+func deleteAround(spans []state.Replaced) *leaders.DeleteRequest {
+	req := &leaders.DeleteRequest{First: math.MaxInt64, Last: math.MinInt64}
+	for _, span := range spans {
+		req.Exact, req.First, req.Last = append(req.Exact, span.Series), min(req.First, span.First), max(req.Last, span.Last)
+	}
+	return req
+}
+
+// countReplaced counts the neighbours together that have the same times.
+func (r *replica) countReplaced(ctx context.Context, req *ReplaceRequest) (*ReplaceReply, error) {
+	const atOnce = 8
+	index, err := r.checkHome(ctx, &req.Header, partOfDevices(req.Spans))
+	if err != nil {
+		return nil, err
+	}
+	var all []*Selection
+	for _, span := range req.Spans {
+		if n := len(all); n == 0 || all[n-1].First != span.First || all[n-1].Last != span.Last || len(all[n-1].Exact) == r.svc.Tuning.DeleteSeries {
+			all = append(all, &Selection{First: span.First, Last: span.Last, Generation: r.state.Stats().Generation, Kinds: new(series.OnlyNumbers)})
+		}
+		all[len(all)-1].Exact = append(all[len(all)-1].Exact, span.Series)
+	}
+	counts := make([][]int64, len(all))
+	err = sched.Each(r.svc.Runtime, len(all), atOnce, func(i int) error {
+		reading, err := r.svc.Read(ctx, r.group, index, all[i])
+		if err == nil {
+			counts[i], err = r.svc.countSealed(ctx, reading.Views, all[i].Last)
+		}
+		for k := range counts[i] {
+			counts[i][k] += int64(len(reading.Views[k].T))
+		}
+		return err
+	})
+	var total state.Deletion
+	for _, points := range slices.Concat(counts...) {
+		total.Add(points)
+	}
+	return &ReplaceReply{Position: r.positionSince(index), Series: total.Series, Points: total.Points}, err
+}

@@ -1,0 +1,43 @@
+package home
+
+import (
+	"github.com/shardline/shardline/internal/model/cluster"
+	"github.com/shardline/shardline/internal/net/rpc"
+	"github.com/shardline/shardline/internal/storage/state"
+)
+
+//go:generate go tool msgp -file replace_messages.go -o replace_messages_gen.go -io=false -tests=false
+//msgp:vartuple StageRequest StageReply ReplaceRequest ReplaceReply
+
+// These need cluster.Release6. All calls of one replacement have the same ID in their headers.
+var (
+	StageMethod   = rpc.NewMethod[StageRequest, StageReply]("home.Stage")
+	ReplaceMethod = rpc.NewMethod[ReplaceRequest, ReplaceReply]("home.Replace")
+)
+
+// StageRequest brings points of a replacement. Those of a series are later than in any earlier step.
+type StageRequest struct {
+	Header WriteHeader
+	Step   int // from zero
+	Part   []byte
+}
+
+// StageReply counts the points that had expired.
+type StageReply struct{ TooOld int }
+
+// ReplaceRequest puts the points of so many steps in place of some spans.
+type ReplaceRequest struct {
+	Header WriteHeader
+	Steps  int
+	Spans  []state.Replaced
+	Seen   uint64 // see state.Replace
+	DryRun bool
+}
+
+// ReplaceReply is the outcome of a replacement in one group.
+type ReplaceReply struct {
+	Position cluster.Position
+	Changed  bool // since Seen, so nothing was replaced
+	// In a dry run, so many of the spans have so many points.
+	Series, Points int64
+}

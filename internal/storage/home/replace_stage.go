@@ -1,0 +1,196 @@
+package home
+
+import (
+	"context"
+	"math"
+	"slices"
+	"time"
+
+	"github.com/shardline/shardline/internal/base/locks"
+	"github.com/shardline/shardline/internal/format/manifest"
+	"github.com/shardline/shardline/internal/model/cluster"
+	"github.com/shardline/shardline/internal/storage/space"
+	"github.com/shardline/shardline/internal/storage/state"
+)
+
+// A replacement may be too long for any node's memory, so it comes in steps. The leader builds the files of each as a job,
+// and keeps that open until one entry adds them all. Only the leader knows of the steps. If it changes, their
+// files are dead like those of any unfinished job, nothing has been erased, and the sender begins again.
+
+const (
+	// stagedLife is how long steps are kept after their replacement's last call.
+	stagedLife = 2 * time.Minute
+	// maxStagedBytes bounds the lists of files in one entry.
+	maxStagedBytes = 16 << 20
+)
+
+// stagedStep is files that no entry has added yet.
+type stagedStep struct {
+	of       state.WriteID
+	number   int
+	job      uint64
+	files    []manifest.Built
+	integers []uint32
+	until    time.Duration
+	end      func() // lets the job be abandoned
+}
+
+// staging is a leader's steps.
+type staging struct {
+	mu    locks.Mutex[staging]
+	steps []*stagedStep
+}
+
+// keep ends a step that has been done twice.
+func (s *staging) keep(step *stagedStep) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if slices.ContainsFunc(s.steps, func(other *stagedStep) bool { return other.of == step.of && other.number == step.number }) {
+		step.end()
+	} else {
+		s.steps = append(s.steps, step)
+	}
+}
+
+// renew returns an entry with the files of a replacement's first steps, or nil if one is missing.
+func (s *staging) renew(id state.WriteID, steps int, until time.Duration) *state.Replace {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	entry := new(state.Replace)
+	for _, step := range s.steps {
+		if step.of == id && step.number < steps {
+			step.until, entry.Jobs = until, append(entry.Jobs, step.job)
+			entry.Files, entry.Integers = append(entry.Files, step.files...), append(entry.Integers, step.integers...)
+		}
+	}
+	if len(entry.Jobs) < steps {
+		return nil
+	}
+	slices.Sort(entry.Integers)
+	entry.Integers = slices.Compact(entry.Integers)
+	return entry
+}
+
+// drop ends the steps of a replacement, and any that have not been renewed in time.
+func (s *staging) drop(id state.WriteID, now time.Duration) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.steps = slices.DeleteFunc(s.steps, func(step *stagedStep) bool {
+		over := step.of == id || step.until < now
+		if over {
+			step.end()
+		}
+		return over
+	})
+}
+
+// stagedEntry fails unless the group can still add the files of a replacement's first steps.
+func (r *replica) stagedEntry(id state.WriteID, steps int) (*state.Replace, error) {
+	now := r.svc.Runtime.Now()
+	entry := r.staging.renew(id, steps, now+stagedLife)
+	var err error
+	switch {
+	case entry == nil || !r.state.KeepsStaged(entry):
+		err = cluster.Errorf(cluster.Overloaded, "group %d changed its leader during the replacement, or waited too long for the rest: send it again", r.group)
+	case entry.Msgsize() > maxStagedBytes:
+		err = cluster.Errorf(cluster.BadRequest, "the points lie in too many slices for one replacement: send fewer series, or a shorter time")
+	default:
+		return entry, nil
+	}
+	r.staging.drop(id, now)
+	return nil, err
+}
+
+func (s *Service) serveStage(ctx context.Context, req *StageRequest) (*StageReply, error) {
+	r, err := s.leader(req.Header.Group)
+	if err == nil {
+		_, err = r.stagedEntry(req.Header.ID, req.Step)
+	}
+	if err != nil {
+		return nil, err
+	}
+	step, tooOld := &stagedStep{of: req.Header.ID, number: req.Step}, 0
+	if len(req.Part) == 0 {
+		step.job, _, step.end, err = r.openJob(ctx, new(state.Begin))
+	} else {
+		tooOld, err = r.stagePart(ctx, step, req)
+	}
+	if err != nil {
+		return nil, err
+	}
+	step.until = s.Runtime.Now() + stagedLife
+	r.staging.keep(step)
+	_, err = r.stagedEntry(step.of, step.number+1)
+	return &StageReply{TooOld: tooOld}, err
+}
+
+func (r *replica) stagePart(ctx context.Context, step *stagedStep, req *StageRequest) (tooOld int, _ error) {
+	if err := r.admitToDisks(space.Tight); err != nil {
+		return 0, err
+	}
+	if _, err := r.checkHome(ctx, &req.Header, req.Part); err != nil {
+		return 0, err
+	}
+	if req.Header.Points >= stallPoints {
+		r.svc.Host.Brace()
+	}
+	begin := beginBulk(req.Part, r.svc.currentLayout().SliceNanos, math.MaxInt)
+	ids, err := r.beginStep(ctx, step, begin, req.Part)
+	if err != nil {
+		return 0, err
+	}
+	if tooOld, err = r.buildStep(ctx, step, begin.Present, req.Part, ids); err != nil {
+		step.end()
+	}
+	return tooOld, err
+}
+
+// beginStep opens the step's job, if the group has the memory for its series and windows.
+func (r *replica) beginStep(ctx context.Context, step *stagedStep, begin *state.Begin, part []byte) (ids []uint32, _ error) {
+	lookups, err := r.lookups(part)
+	if err != nil {
+		return nil, err
+	}
+	room, err := r.findRoom(ctx, part, lookups)
+	if err != nil {
+		return nil, err
+	}
+	defer r.arriving.release(room)
+	if err := r.passingShortage(room); err != nil {
+		return nil, err
+	}
+	if !r.state.Fits(begin.Define, &state.Write{MaxSeries: room.maxSeries}) {
+		return nil, cluster.Errorf(cluster.BadRequest, "the index of group %d has no room for the new series", r.group)
+	}
+	far := r.spreadOf(part, lookups)
+	if err := r.waitFor(ctx, func() error { return r.checkBacklog(far) }); err != nil {
+		return nil, err
+	}
+	step.job, ids, step.end, err = r.openJob(ctx, begin)
+	return ids, err
+}
+
+func (r *replica) buildStep(ctx context.Context, step *stagedStep, present int64, part []byte, ids []uint32) (tooOld int, _ error) {
+	if err := r.svc.building.Acquire(ctx, r.svc.Runtime); err != nil {
+		return 0, err
+	}
+	defer r.svc.building.Release()
+	defer r.svc.upkeep.NoteLoad()
+	staged, err := r.state.Stage(part, ids)
+	if err == nil {
+		err = r.checkTooOld(ctx, part, staged.TooOld)
+	}
+	if err != nil {
+		return 0, err
+	}
+	add, finish := r.newFiles(ctx, step.job, present, space.Backfill)
+	for _, col := range staged.Columns {
+		if err := add(col); err != nil {
+			return 0, err
+		}
+	}
+	step.integers = staged.Integers
+	step.files, err = finish()
+	r.lacking.Built(step.job, r.svc.Runtime.Now())
+	return len(staged.TooOld), err
+}

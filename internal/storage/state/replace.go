@@ -1,0 +1,156 @@
+package state
+
+import (
+	"cmp"
+	"math"
+	"slices"
+
+	"github.com/shardline/shardline/internal/format/batch"
+	"github.com/shardline/shardline/internal/format/manifest"
+	"github.com/shardline/shardline/internal/model/series"
+	"github.com/shardline/shardline/internal/model/spell"
+	"github.com/shardline/shardline/internal/storage/head"
+)
+
+//go:generate go tool msgp -file replace.go -o replace_gen.go -io=false -tests=false
+//msgp:vartuple Replace Replaced
+//msgp:ignore Staged
+
+const kindReplace byte = 50
+
+// Replace erases spans of series, and adds files that have points only in those. Both happen at its index, so no snapshot
+// has one without the other. Whatever the spans held goes, so the files need no duplicate check. It needs cluster.Release6.
+type Replace struct {
+	Spans    []Replaced
+	Jobs     []uint64 // that built the files
+	Files    []manifest.Built
+	Integers []uint32 // as in Bulk
+	Checked  uint64   // an index at which the group had all the devices
+	Awaited  uint64   // as in Write
+	// Seen, if not zero, is one more than an index. The entry clashes if a span may have gained points since.
+	Seen uint64
+}
+
+// Replaced is a span of one series.
+type Replaced struct {
+	Series      series.Series
+	First, Last int64 // inclusive
+}
+
+func (*Replace) kind() byte { return kindReplace }
+
+func (e *Replace) apply(s *State, _ []byte) *Result {
+	if !s.keepsStaged(e) || s.regroupedSince(e.Checked) || s.Bars(e.Awaited) {
+		return &Result{Stale: true}
+	}
+	s.closeJobs(func(job uint64) bool { return slices.Contains(e.Jobs, job) })
+	if e.Seen != 0 && slices.ContainsFunc(e.Spans, func(span Replaced) bool { return s.mayHaveGained(span, e.Seen-1) }) {
+		return &Result{Clash: true}
+	}
+	var eraser *eraser
+	for _, span := range e.Spans {
+		if r := s.index.find(span.Series); r != nil {
+			if eraser == nil || eraser.first != span.First || eraser.last != span.Last {
+				eraser, s.LastDelete = s.newEraser(span.First, span.Last), s.Applied
+			}
+			eraser.erase(r)
+		}
+	}
+	s.typeFiles(e.Files, e.Integers, false)
+	s.addFiles(e.Files, Lifetime{From: s.Applied, Added: s.Applied}) // which the tombstones of this index do not hide
+	return &Result{}
+}
+
+// mayHaveGained also holds if older points of the span have been sealed since, or merged with newer ones.
+func (s *State) mayHaveGained(span Replaced, since uint64) bool {
+	r := s.index.find(span.Series)
+	return r != nil && (r.head.Holds(span.First, span.Last, since, math.MaxUint64) || s.overlapsAdded(r, span.First, span.Last, since))
+}
+
+// KeepsStaged reports whether the entry's files can still be added.
+func (s *State) KeepsStaged(e *Replace) bool {
+	s.mu.RLock()
+	defer s.mu.RUnlock()
+	return s.keepsStaged(e)
+}
+
+func (s *State) keepsStaged(e *Replace) bool {
+	for _, built := range e.Files {
+		for i := range built.Runs {
+			if !s.index.hasAll(&built.Runs[i]) {
+				return false
+			}
+		}
+	}
+	return !slices.ContainsFunc(e.Jobs, func(job uint64) bool { return !slices.Contains(s.jobs, job) })
+}
+
+// UnsealedIn returns the spans that have unsealed points, as views with only their times.
+func (s *State) UnsealedIn(spans []Replaced) (views []View) {
+	var (
+		unsealed head.Selection
+		times    []int64
+	)
+	for _, span := range spans {
+		s.mu.RLock()
+		if r := s.index.find(span.Series); r != nil {
+			unsealed.Reset()
+			unsealed.Aim(span.First, span.Last, math.MaxUint64)
+			if t := unsealed.Of(&r.head).T; !slices.Equal(t, times) {
+				times = slices.Clone(t)
+			}
+			if len(times) > 0 {
+				views = append(views, View{T: times})
+			}
+		}
+		s.mu.RUnlock()
+	}
+	return views
+}
+
+// Staged is a part of a replacement, as it goes into files.
+type Staged struct {
+	Columns  []Column // sorted by series
+	Integers []uint32 // the series that were written as such
+	TooOld   []uint32 // the ordinals of the points that are left out
+}
+
+// Stage decodes a part in which no time repeats. ids are the series of its columns.
+func (s *State) Stage(part []byte, ids []uint32) (*Staged, error) {
+	var (
+		staged Staged
+		reader batch.Reader
+	)
+	reader.Reset(part)
+	for book := spell.Of(reader.Strings()); reader.Next(); ids = ids[1:] {
+		expired, _ := slices.BinarySearch(reader.T, s.keepFrom(ids[0]))
+		for i := range uint32(expired) {
+			staged.TooOld = append(staged.TooOld, reader.Ordinal+i)
+		}
+		if expired == len(reader.T) {
+			continue
+		}
+		t, v := reader.Keep()
+		col := Column{Series: ids[0], T: t[expired:], V: v[expired:]}
+		if series.IsText(reader.Name) {
+			var err error
+			if col.Strings, err = book.Append(nil, col.V); err != nil {
+				return nil, err
+			}
+		}
+		if staged.Columns = append(staged.Columns, col); reader.Type == series.Integer {
+			staged.Integers = append(staged.Integers, col.Series)
+		}
+	}
+	slices.SortFunc(staged.Columns, func(a, b Column) int { return cmp.Compare(a.Series, b.Series) })
+	return &staged, reader.Err()
+}
+
+func (s *State) keepFrom(id uint32) int64 {
+	s.mu.RLock()
+	defer s.mu.RUnlock()
+	if r := s.index.byID(id); r != nil {
+		return r.keepFrom
+	}
+	return math.MinInt64 // its files will be stale
+}
