@@ -176,6 +176,7 @@ K1 to K39 number the faults that the project's own records showed in release 0.4
 | [member_that_cannot_be_called](member_that_cannot_be_called.md): A member that could no longer be called was never given up | fixed |  |
 | [merged_blocks_outgrow_index](merged_blocks_outgrow_index.md): Merges took the index to three times its limit, with fields in small blocks | fixed |  |
 | [merged_history_outgrows_index](merged_history_outgrows_index.md): Merges took the index to six times its limit | fixed |  |
+| [merges_fill_the_disks](merges_fill_the_disks.md): Merges after a backfill fill the disks, and live writes get 503 | fixed | new |
 | [name_taken_for_zone](name_taken_for_zone.md): A station named WET was taken for a zone | fixed |  |
 | [named_files_merge_series](named_files_merge_series.md): Files that name their own series put points in the wrong ones | fixed |  |
 | [narrow_control_leader_gives_up_all](narrow_control_leader_gives_up_all.md): A control leader whose link lost large packets gave up the healthy nodes | fixed | narrow_control_leader_gives_up_all (a regression of the fix of narrow_node_never_given_up, never released) |

@@ -9,8 +9,8 @@ Covers: new
 
 **Cause.** A device's share of the free index was counted in series at the price of the part's dearest device, and a part now has many requests.
 
-**Fix.** If every new series of a part fits at its own device's price, all are let in.
+**Fix.** A part that may not fit has the index to itself. The leader judges each of its new series at its own device's price, and logs the points of those that have no room. A count of series cannot say that: our first fix kept the count, and so worked only if all of them fitted.
 
 **Tests.** `TestOneDevicesLongLabelsCostAnotherNoRoom` got 25 series of 101 without the fix.
 
-**Cost.** None. Where a series of the part really has no room, the others are still judged at the dearest price, whoever sent them.
+**Cost.** A few bytes of log for each refused point of such a part.

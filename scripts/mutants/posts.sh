@@ -5,4 +5,5 @@ mutant unheard-express net/socket/unheard.go 'c.express || ' '' ./internal/api -
 mutant unheard-http net/socket/unheard.go 'c.posting.Store(true)' 'c.posting.Store(false)' ./internal/api -run LeftOnAConnection
 mutant join-far gateway/write/travel.go 'far: isFar(' 'far: false && isFar(' ./internal/gateway/write -run FarFromThePresent
 mutant join-far-unseen gateway/write/load.go 'isFar(first, last) && ' 'false && ' ./internal/gateway/write -run FarFromThePresent
-mutant room-own-price storage/state/newseries.go 'if allFit && found.Fitting' 'if false && found.Fitting' ./internal/storage/state -run LongLabelsCost
+mutant room-own-price storage/state/newseries.go 'worst = seriesBytes' 'worst += seriesBytes' ./internal/storage/state -run LongLabelsCost
+mutant merges-fill-disk storage/holder/merge.go 'if m.Gainless {' 'if false {' ./internal/storage/home -run LeaveRoomForLiveWrites

@@ -223,8 +223,8 @@ func (z Hit) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Merge) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 13
-	o = append(o, 0x9d)
+	// array header, size 14
+	o = append(o, 0x9e)
 	o = msgp.AppendUint32(o, uint32(z.Group))
 	o = msgp.AppendUint64(o, z.Job)
 	o = msgp.AppendInt64(o, z.Window)
@@ -255,6 +255,7 @@ func (z *Merge) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.AppendBool(o, z.Long)
 	o = msgp.AppendInt(o, z.Cores)
 	o = msgp.AppendUint32(o, z.Cut)
+	o = msgp.AppendBool(o, z.Gainless)
 	return
 }
 
@@ -418,6 +419,14 @@ func (z *Merge) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.Gainless, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Gainless")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -440,7 +449,7 @@ func (z *Merge) Msgsize() (s int) {
 	for za0003 := range z.Series {
 		s += z.Series[za0003].Msgsize()
 	}
-	s += msgp.IntSize + msgp.BoolSize + msgp.BoolSize + msgp.IntSize + msgp.Uint32Size
+	s += msgp.IntSize + msgp.BoolSize + msgp.BoolSize + msgp.IntSize + msgp.Uint32Size + msgp.BoolSize
 	return
 }
 

@@ -136,6 +136,9 @@ func (s *Store) ifStillAbsent(ctx context.Context, ref *cluster.FileRef, use spa
 		return err
 	}
 	defer giveBack()
+	if use == space.Merge {
+		s.noteMerged(ref.Size)
+	}
 	return store()
 }
 

@@ -50,8 +50,15 @@ func (s *Store) serveMerge(ctx context.Context, m *manifest.Merge) (*mergeReply,
 		return nil, err
 	}
 	defer merging.Release()
+	use := space.Purge
+	if m.Gainless {
+		if err := s.checkMergeRoom(m.Inputs); err != nil {
+			return nil, err
+		}
+		use = space.Merge
+	}
 	w := s.NewWriter(Job{
-		Group: m.Group, Index: m.Job, Use: space.Merge, Copies: m.Copies, MaxPoints: m.MaxPoints, Sift: m.Sift,
+		Group: m.Group, Index: m.Job, Use: use, Copies: m.Copies, MaxPoints: m.MaxPoints, Sift: m.Sift,
 		Cores:   m.Cores,
 		Holders: func(int64) []cluster.NodeID { return m.Holders },
 	})

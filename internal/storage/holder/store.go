@@ -75,7 +75,8 @@ type Store struct {
 	byGroup map[cluster.GroupID]map[*localCopy]struct{} // the same
 	busy    map[cluster.FileID]chan struct{}            // being fetched or deleted; closed when that ends
 	offers  map[cluster.FileID][]byte                   // built here, and not yet pulled by their holders
-	syncing map[cluster.FileID]time.Duration            // since when
+	merged  []merged
+	syncing map[cluster.FileID]time.Duration // since when
 	remotes *simplelru.LRU[remoteName, *cached]
 	sources map[cluster.NodeID]int // how many files are being pulled from each
 

@@ -149,6 +149,24 @@ func TestBackfillSlowsNearAFullDisk(t *testing.T) {
 	})
 }
 
+func TestMergesAfterABackfillLeaveRoomForLiveWrites(t *testing.T) {
+	onOneNode(t, func(r *rig) {
+		const windows, parts = 20, 3
+		for i := range int64(windows * parts) {
+			r.must(r.noise(r.now()-(2+i%windows)*int64(week), 40_000))
+		}
+		r.disk.Capacity = r.disk.Used() * 8 / 5
+		fullest := int64(0)
+		for range 1800 {
+			r.store(line{"live", 1, r.now()})
+			r.process.Sleep(time.Second)
+			fullest = max(fullest, r.disk.Used())
+		}
+		files := r.metric("shardline_slice_files")
+		r.require(files < windows+10 && fullest < r.disk.Capacity*9/10, "%v files are left, and the disk had %d bytes of %d", files, fullest, r.disk.Capacity)
+	})
+}
+
 func TestExportReturnsTheLastNanosecond(t *testing.T) {
 	onOneNode(t, func(r *rig) {
 		r.must(r.noise(math.MaxInt64-1, 2)) // as an earlier release let a client do

@@ -24,9 +24,10 @@ type arriving struct {
 type roomFound struct {
 	limit     int64 // of the index
 	maxSeries int
-	noSeries  bool  // one of them may have no room
-	expected  int64 // see arriving
-	alone     bool  // the same
+	refused   []uint32 // points
+	noSeries  bool     // one of them may have no room
+	expected  int64    // see arriving
+	alone     bool     // the same
 }
 
 // passingShortage returns an error if a repeat of a part may find the room that it lacks. Senders drop the points that
@@ -88,22 +89,22 @@ func (r *replica) goesWithOthers(part []byte, lookups *state.Lookups, room *room
 		return true
 	}
 	a.release(room)
-	fresh := r.state.NewSeries(part, lookups, room.limit)
+	fresh := r.state.NewSeries(part, room.limit)
 	if room.expected = int64(fresh.Count); fresh.Count == 0 {
 		return true
 	}
 	others := int(a.series.Add(room.expected)) - fresh.Count
 	places := room.maxSeries - r.state.SeriesCount() - 2*others
 	room.noSeries = fresh.Ahead >= places
-	return !a.alone.Load() && (fresh.Fitting == 0 || fresh.FittingAhead < places)
+	return !a.alone.Load() && (fresh.Fitting == 0 || !room.noSeries)
 }
 
 // judgeAlone judges a part while no other adds series.
 func (r *replica) judgeAlone(part []byte, lookups *state.Lookups) *roomFound {
 	room := r.judgeRoom(lookups)
-	fresh := r.state.NewSeries(part, lookups, room.limit)
-	room.alone, room.maxSeries = true, max(room.maxSeries, fresh.MaxSeries)
-	room.noSeries = fresh.Count > 0 && r.state.SeriesCount()+fresh.Ahead >= room.maxSeries
+	fresh := r.state.NewSeries(part, room.limit)
+	room.alone, room.maxSeries = true, max(room.maxSeries, r.state.SeriesCount()+fresh.Ahead+1)
+	room.refused, room.noSeries = fresh.NoRoom, fresh.Fitting < fresh.Count
 	return room
 }
 

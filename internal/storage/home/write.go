@@ -156,7 +156,7 @@ func (r *replica) lookups(part []byte) (*state.Lookups, error) {
 func (r *replica) entryFor(header *WriteHeader, lookups *state.Lookups, hits []manifest.Hit, room *roomFound) *state.Write {
 	entry := lookups.Write(header.ID, hits)
 	entry.Sent, entry.Awaited, entry.Fair = header.Sent, header.awaited(), true
-	entry.By, entry.MaxSeries = header.By, room.maxSeries
+	entry.By, entry.MaxSeries, entry.NoRoom = header.By, room.maxSeries, room.refused
 	return entry
 }
 

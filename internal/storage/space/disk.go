@@ -4,8 +4,8 @@
 //
 //	free space   Plenty
 //	  ^         ---------- backfill stops; checkpoints come early
-//	  |          Tight      one reserve
-//	  |         ---------- writes are refused; merges and new copies stop
+//	  |          Tight      one reserve, in the middle of which merges stop
+//	  |         ---------- writes are refused; purges and new copies stop
 //	  |          Full       half a reserve, and room to seal what was acknowledged
 //	  |         ---------- seals stop
 //	  0                     half a reserve for the log, and room for checkpoints
@@ -37,9 +37,10 @@ type Use uint8
 // The uses.
 const (
 	Seal     Use = iota // points that were acknowledged
-	Merge               // it takes room now, and gives some back when the floor has passed
+	Purge               // it takes room now, and gives more back when the floor has passed
 	Copy                // of a file that other nodes have
 	Backfill            // points that can still be refused
+	Merge               // it gives back only about what it takes
 )
 
 // The default reserve is a twentieth of the disk, within these bounds.
@@ -78,8 +79,10 @@ func (u Usage) line(use Use) int64 {
 	switch {
 	case use == Backfill:
 		return u.fullLine() + u.Reserve
-	// Once writes are refused anyway, a merge may dig deeper, as that is how deleted points leave the disk.
-	case use == Seal, use == Merge && u.Level() == Full:
+	case use == Merge:
+		return u.fullLine() + u.Reserve/2
+	// Once writes are refused anyway, a purge may dig deeper, as that is how deleted points leave the disk.
+	case use == Seal, use == Purge && u.Level() == Full:
 		return u.Reserve/2 + u.CheckpointBytes
 	}
 	return u.fullLine()
@@ -137,6 +140,17 @@ func (d *Disk) look() Usage {
 		u.Reserve = min(max(u.Total/20, minReserve), maxReserve)
 	}
 	return u
+}
+
+// Check fails if Take would.
+func (d *Disk) Check(bytes int64, use Use) error {
+	if d == nil {
+		return nil
+	}
+	if u := d.Usage(); u.Free-bytes < u.line(use) {
+		return noRoom(d.name, u.Free)
+	}
+	return nil
 }
 
 // Take sets room aside for a file, until release is called after the file is written or given up.

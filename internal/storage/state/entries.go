@@ -57,7 +57,7 @@ type Write struct {
 	MaxSeries int
 	// Fair makes a device's own series count twice towards MaxSeries, so that it leaves as much room as it takes.
 	Fair bool
-	// NoRoom are points that the leader refused. Only releases up to 0.5.0 name any.
+	// NoRoom are points that the leader refused.
 	NoRoom []uint32
 	// Sent is one more than an index that was committed before the part was first sent. Zero is unknown.
 	Sent uint64

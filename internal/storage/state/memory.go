@@ -131,7 +131,7 @@ func (s *State) Fits(names []series.Series, w *Write) bool {
 		}
 		count, own = count+1, own+1
 	}
-	return true
+	return len(w.NoRoom) == 0
 }
 
 // AllKnown reports whether the part surely has no new series.

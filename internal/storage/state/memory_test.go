@@ -196,11 +196,11 @@ func TestNewSeriesArePricedByWhatTheyTake(t *testing.T) {
 			part := b.Split(1)[0].Data
 			l, _ := s.Lookups(part, nil)
 			entry, before := l.Write(WriteID{Low: index}, nil), s.SeriesCount()
-			fresh := s.NewSeries(part, l, limit)
-			entry.MaxSeries, entry.Fair = fresh.MaxSeries, true
+			fresh := s.NewSeries(part, limit)
+			entry.MaxSeries, entry.Fair, entry.NoRoom = before+fresh.Ahead+1, true, fresh.NoRoom
 			s.Apply(index, 1, l.Encode(entry, part))
 			bytes, added := s.PromisedBytes(), s.SeriesCount()-before
-			if bytes > limit || added < fresh.Fitting || added < fresh.Count && limit-bytes > 50*l.maxSeriesCost {
+			if bytes > limit || added != fresh.Fitting || added < fresh.Count && limit-bytes > 50*l.maxSeriesCost {
 				t.Fatalf("seed %d: %d series of %+v were added, and the index takes %d bytes of %d", seed, added, fresh, bytes, limit)
 			}
 		}

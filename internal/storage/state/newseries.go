@@ -12,52 +12,47 @@ type NewSeries struct {
 	Count int
 	// Under Write.Fair they all have room if the index has more than Ahead places left.
 	Ahead int
-	// The first Fitting of them have room by what they really take, and FittingAhead is the same as Ahead for those.
-	Fitting, FittingAhead int
-	// MaxSeries is a Write.MaxSeries that lets those in, and prices the rest at their worst. It keeps the index within
-	// its limit only if no other part adds a series meanwhile.
-	MaxSeries int
+	// Fitting of them have room by what they really take, and NoRoom is the Write.NoRoom that refuses the others. That keeps
+	// the index within its limit only if no other part adds a series meanwhile.
+	Fitting int
+	NoRoom  []uint32
 }
 
 // NewSeries prices those of a part for an index of limit bytes, as if each came in a part of its own.
-func (s *State) NewSeries(part []byte, lookups *Lookups, limit int64) NewSeries {
+func (s *State) NewSeries(part []byte, limit int64) NewSeries {
 	s.mu.RLock()
 	defer s.mu.RUnlock()
 	var (
-		found  NewSeries
-		room   = limit - s.promisedBytes()
-		prices = seriesPrices{index: &s.index}
-		reader = batch.Scan(part)
-		at     cursor
-		own    int   // the series of the device at hand
-		worst  int64 // the price of one of them, as a new device and without its name
-		left   = room
-		allFit = true // each by its own device's price, as the dearest may be that of another request
+		found        NewSeries
+		left         = limit - s.promisedBytes()
+		prices       = seriesPrices{index: &s.index}
+		reader       = batch.Scan(part)
+		at           cursor
+		own, refused int   // the series of the device at hand
+		worst        int64 // the price of one of them, as a new device and without its name
 	)
 	defer reader.Close()
 	for reader.Next() {
 		known := at.find(&s.index, &reader.Column) != nil
 		if reader.NewDevice {
 			worst = seriesBytes + runReserve + deviceCost(len(reader.Device), bytes.Count(reader.Device, []byte{0xff})/2)
-			if own = 0; at.device != nil {
+			if own, refused = 0, 0; at.device != nil {
 				own = len(at.device.series)
 			}
 		}
 		if known {
 			continue
 		}
-		found.Ahead = max(found.Ahead, found.Count+own)
-		if allFit = allFit && int64(own) < left/(worst+nameCost(len(reader.Name))); allFit {
+		found.Ahead = max(found.Ahead, found.Count+own+refused)
+		if found.Count++; int64(own) < left/(worst+nameCost(len(reader.Name))) {
 			left -= prices.add(reader, own == 0)
+			found.Fitting, own = found.Fitting+1, own+1
+			continue
 		}
-		if found.Fitting == found.Count && own < lookups.seriesIn(room) {
-			room, found.Fitting, found.FittingAhead = left, found.Fitting+1, found.Ahead
+		refused++
+		for i := range reader.T {
+			found.NoRoom = append(found.NoRoom, reader.Ordinal+uint32(i))
 		}
-		found.Count, own = found.Count+1, own+1
-	}
-	found.MaxSeries = max(1, len(s.index.series)+found.Fitting+lookups.seriesIn(room))
-	if allFit && found.Fitting < found.Count {
-		found.Fitting, found.FittingAhead, found.MaxSeries = found.Count, found.Ahead, len(s.index.series)+found.Ahead+1+lookups.seriesIn(left)
 	}
 	return found
 }

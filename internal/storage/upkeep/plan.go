@@ -24,6 +24,7 @@ type task struct {
 	kind  kind
 	files []*file
 	tiers bool
+	frees bool // its window has points to purge
 	// These are of a longMerge.
 	cut   uint32
 	names []uint64

@@ -182,7 +182,7 @@ func (s *Scheduler) run(ctx context.Context, t *task, unhurried bool) error {
 	if err != nil {
 		return err
 	}
-	m.Sift, m.Long = t.tiers, unhurried
+	m.Sift, m.Long, m.Gainless = t.tiers, unhurried, !t.frees
 	if t.kind == split {
 		m.Cut = t.cut
 	}

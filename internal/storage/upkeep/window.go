@@ -93,6 +93,9 @@ func (s *Scheduler) plan(w *window) {
 		tierSpan: uint64(s.Layout().SliceNanos / 4), aged: s.aged,
 	}
 	w.plan(files, p)
+	for _, t := range w.waiting {
+		t.frees = slices.ContainsFunc(files, wasteful)
+	}
 	if w.quiet && !w.lacking && len(w.waiting)+len(w.running) == 0 {
 		s.state.Settle(w.id, w.version)
 	}
