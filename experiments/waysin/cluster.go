@@ -19,12 +19,12 @@ import (
 	"time"
 )
 
-const nodes, sharedToken = 3, "a-token-for-this-measurement"
+const sharedToken = "a-token-for-this-measurement"
 
 // cluster is nodes on this machine's loopback.
 type cluster struct {
 	dir       string
-	addresses [2 * nodes]string // for clients, and then for each other
+	addresses []string // for clients, and then for each other
 	processes []*exec.Cmd
 	tls       *tls.Config // or nil
 	url       string
@@ -47,7 +47,7 @@ func (c *cluster) findAddresses(ctx context.Context) error {
 
 // startCluster returns one that must be stopped, also after an error.
 func startCluster(ctx context.Context) (c *cluster, err error) {
-	c = new(cluster)
+	c = &cluster{addresses: make([]string, 2**nodes)}
 	if err := c.findAddresses(ctx); err != nil {
 		return c, err
 	}
@@ -55,7 +55,7 @@ func startCluster(ctx context.Context) (c *cluster, err error) {
 		return c, err
 	}
 	common := []string{
-		*binary, "node", "--seed", strings.Join(c.addresses[nodes:], ","), "--memory", *memory, "--cores", strconv.Itoa(*cores), "--write-token", sharedToken,
+		*binary, "node", "--seed", strings.Join(c.addresses[*nodes:], ","), "--memory", *memory, "--cores", strconv.Itoa(*cores), "--write-token", sharedToken,
 	}
 	if *cpus != "" {
 		common = append([]string{"taskset", "-c", *cpus}, common...)
@@ -66,17 +66,17 @@ func startCluster(ctx context.Context) (c *cluster, err error) {
 			return c, err
 		}
 	}
-	for i := range nodes {
+	for i := range *nodes {
 		name := fmt.Sprint("n", i)
 		node := exec.CommandContext(ctx, common[0], common[1:]...)
-		node.Args = append(node.Args, "--dir", filepath.Join(c.dir, name), "--http", c.addresses[i], "--listen", c.addresses[nodes+i], "--failure-domain", name)
+		node.Args = append(node.Args, "--dir", filepath.Join(c.dir, name), "--http", c.addresses[i], "--listen", c.addresses[*nodes+i], "--failure-domain", name)
 		if err := node.Start(); err != nil {
 			return c, err
 		}
 		c.processes = append(c.processes, node)
 	}
 	time.Sleep(time.Second)
-	if out, err := exec.CommandContext(ctx, *binary, "create", "--nodes", strconv.Itoa(nodes), "--url", c.url, "--token", sharedToken).CombinedOutput(); err != nil {
+	if out, err := exec.CommandContext(ctx, *binary, "create", "--nodes", strconv.Itoa(*nodes), "--url", c.url, "--token", sharedToken).CombinedOutput(); err != nil {
 		return c, fmt.Errorf("create: %w: %s", err, out)
 	}
 	time.Sleep(2 * time.Second)
@@ -134,6 +134,13 @@ func (c *cluster) cpu() (sum time.Duration) {
 		sum += time.Duration(stat[user]+stat[system]) * tick
 	}
 	return sum
+}
+
+func (c *cluster) written() (bytes int64) {
+	for _, io := range c.figures("io", "write_bytes:") {
+		bytes += io[0]
+	}
+	return bytes
 }
 
 func (c *cluster) peakMemory() (bytes int64) {

@@ -1,4 +1,4 @@
-// Command waysin measures what a live fleet costs three nodes, by each way in. It works with any release's program.
+// Command waysin measures what a fleet costs a cluster, by each way in. It works with any release's program.
 //
 // Each sender has one connection and some devices, and sends their points once a period. The cost is the CPU time of all nodes
 // from the end of the warm-up until a last seal has ended. Some series are then read back and compared bit for bit.
@@ -21,6 +21,9 @@ import (
 var (
 	binary   = flag.String("binary", "shardline", "the nodes' program")
 	cpus     = flag.String("cpus", "", "run the nodes on these, as for taskset")
+	nodes    = flag.Int("nodes", 3, "in the cluster")
+	history  = flag.Duration("backfill", 0, "load so much history as fast as it is taken, in place of live points")
+	order    = flag.String("order", "oldest", "of a backfill, as for shardline bench --lines")
 	cores    = flag.Int("cores", 2, "of each node")
 	memory   = flag.String("memory", "4GiB", "of each node")
 	kind     = flag.String("fleet", "mixed", "as for shardline bench")
@@ -53,6 +56,9 @@ func run(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
+	if *history > 0 {
+		return backfill(ctx, c)
+	}
 	senders, err := newSenders(ctx, c, turbines)
 	if err != nil {
 		return err
@@ -64,7 +70,7 @@ func run(ctx context.Context) error {
 		all.Go(func() { s.run(ctx, began, from, until) })
 	}
 	time.Sleep(time.Until(from))
-	before := c.cpu()
+	before, written := c.cpu(), c.written()
 	if *pause > 0 {
 		c.signal(syscall.SIGSTOP)
 		time.Sleep(*pause)
@@ -76,7 +82,7 @@ func run(ctx context.Context) error {
 		return err
 	}
 	report(senders, unsealed, c.cpu()-before, from.Add(*pause))
-	fmt.Printf("the largest node had %d MiB\n", c.peakMemory()>>20)
+	fmt.Printf("the largest node had %d MiB; all wrote %d MB\n", c.peakMemory()>>20, (c.written()-written)/1e6)
 	return check(ctx, c, senders)
 }
 
