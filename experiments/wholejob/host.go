@@ -59,7 +59,7 @@ func (c *hostCommand) Run(ctx context.Context) error {
 		all.Go(func() error {
 			cmd := m.command(ctx, self, "run", "--binary", m.Binary, "--dir", m.Dir, "--out", m.Out, "--machines", strings.Join(m.Machines, ","))
 			for flag, value := range map[string]any{
-				"at": script().Start.Unix(), "index": m.Index, "port": m.Port, "nodes": m.Nodes, "cores": m.Cores, "share": m.Share,
+				"at": script().Start.Unix(), "size": m.Size, "index": m.Index, "port": m.Port, "nodes": m.Nodes, "cores": m.Cores, "share": m.Share,
 				"turbines": m.Turbines, "history": m.History, "period": m.Period, "periods": strings.Join(m.Periods, ","), "checks": m.Checks,
 			} {
 				cmd.Args = append(cmd.Args, fmt.Sprintf("--%s=%v", flag, value))

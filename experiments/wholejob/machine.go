@@ -129,7 +129,7 @@ func (m *Machine) takeHistory(ctx context.Context) error {
 		own := m.operator(m.Index)
 		err := until(ctx, func() error {
 			if m.Index == 0 && own.Check(ctx, "/health") != nil {
-				return errors.Join(errors.New("no cluster yet"), own.Create(ctx, admin.Creation{Nodes: m.Nodes}))
+				return errors.Join(errors.New("no cluster yet"), own.Create(ctx, admin.Creation{Nodes: m.Nodes, PlaceBy: m.full().placeBy}))
 			}
 			if err := m.backgroundWork(ctx); err != nil { // first, as a node that serves queries is slow over that
 				return err
@@ -207,6 +207,9 @@ func (m *Machine) serve(ctx context.Context, awaitScript func() *bench.Script) e
 				from, to := script.Pause(i)
 				time.Sleep(time.Until(from))
 				failed = errors.Join(failed, node.Signal(syscall.SIGSTOP))
+				if script.Periods[i].PauseFor == forGood {
+					return
+				}
 				time.Sleep(time.Until(to))
 				failed = errors.Join(failed, node.Signal(syscall.SIGCONT))
 			}

@@ -50,13 +50,17 @@ func (m *Machine) command(ctx context.Context, argv ...string) *exec.Cmd {
 // withNode runs this machine's node during do. Memory and cache are in proportion to its cores.
 func (m *Machine) withNode(ctx context.Context, dir string, do func(context.Context, *os.Process) error) error {
 	name := fmt.Sprint("node-", m.Index)
+	domain := name
+	if zones := m.full().zones; zones > 0 {
+		domain = fmt.Sprint("zone-", m.Index%zones)
+	}
 	logFile, err := os.Create(filepath.Join(m.Out, name+".log"))
 	if err != nil {
 		return err
 	}
 	defer logFile.Close()
 	cmd := m.command(context.WithoutCancel(ctx), append([]string{
-		m.Binary, "node", "--dir", dir, "--name", name, "--failure-domain", name, "--http", m.address(m.Index, 0), "--listen", m.address(m.Index, 1),
+		m.Binary, "node", "--dir", dir, "--name", name, "--failure-domain", domain, "--http", m.address(m.Index, 0), "--listen", m.address(m.Index, 1),
 		"--seed", m.address(0, 1) + "," + m.address(1, 1),
 		fmt.Sprint("--cores=", m.Cores), fmt.Sprintf("--memory=%dGiB", 2*m.Cores), fmt.Sprintf("--cache=%dMiB", 16*m.Cores),
 	}, m.NodeFlag...)...)

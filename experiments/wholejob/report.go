@@ -169,9 +169,15 @@ func (r *report) printTargets(out io.Writer) {
 		classes = append(classes, c.String())
 	}
 	fmt.Fprint(out, "\n\tFigure\tTarget\t\n")
-	p99(r.widest().String()+", classic", 1000, []string{r.widest().String()}, "healthy", "one-paused")
-	p99("1h or 1d, classic", 200, []string{"1h", "1d"}, "healthy", "one-paused")
-	p99("any class, grid", 200, classes, "grid", "grid-one-paused")
+	if r.Size == "next" {
+		for _, period := range r.Periods {
+			p99("any class, "+period, 1000, classes, period)
+		}
+	} else {
+		p99(r.widest().String()+", classic", 1000, []string{r.widest().String()}, "healthy", "one-paused")
+		p99("1h or 1d, classic", 200, []string{"1h", "1d"}, "healthy", "one-paused")
+		p99("any class, grid", 200, classes, "grid", "grid-one-paused")
+	}
 	served := r.during(func(name string) bool { return name != "warm-up" && name != "all-paused" }, isDashboard)
 	row("Failed dashboards", fmt.Sprint(served.Failed, " of ", served.Count()), "none", served.Failed == 0)
 	p99("posts, every 4 s", 250, []string{posts}, "healthy", "one-paused", "grid", "grid-one-paused")
@@ -182,7 +188,7 @@ func (r *report) printTargets(out io.Writer) {
 			row("Backlog after a pause", map[bool]string{true: took.Round(time.Second / 10).String(), false: "not cleared"}[cleared], backlogTarget.String(), cleared && took <= backlogTarget)
 		}
 	}
-	fmt.Fprintf(out, "Bytes between failure domains for each point: %.1f in all", r.crossing(func(name string) bool { return name != "warm-up" }))
+	fmt.Fprintf(out, "Bytes between nodes for each point: %.1f in all", r.crossing(func(name string) bool { return name != "warm-up" }))
 	if slices.Contains(r.Periods, "posts-alone") {
 		fmt.Fprintf(out, ", %.1f with posts alone", r.crossing(is("posts-alone")))
 	}
@@ -201,7 +207,7 @@ func (r *report) backlog(period int) (took time.Duration, cleared bool) {
 	return took, took < end.Sub(to)-time.Second
 }
 
-// crossing returns the bytes that nodes sent each other for each point stored. Each node is a failure domain.
+// crossing returns the bytes that nodes sent each other for each point stored.
 func (r *report) crossing(period func(string) bool) float64 {
 	var sent float64
 	for i, p := range r.script.Periods {

@@ -49,6 +49,7 @@ type Options struct {
 	PanelSeries int           `group:"Dashboards" help:"Send it as requests of at most this many series instead."`
 	Burst       int           `group:"Dashboards" help:"Open this many more dashboards at the start of each healthy or faulty window."`
 	BurstWithin time.Duration `group:"Dashboards" default:"5s" help:"How long a burst lasts."`
+	BurstAtSite float64       `group:"Dashboards" placeholder:"SHARE" help:"This share of a burst shows only the first site."`
 	Clients     int           `group:"Dashboards" help:"Send each dashboard in the name of one of this many clients (default: one, known by its address)."`
 	NoRetry     bool          `group:"Dashboards" help:"Send each dashboard and live write once, to a random node, so that every refusal counts as an error."`
 	Checks      int           `group:"Dashboards" default:"2" help:"Dashboards to check for each class and window."`

@@ -52,8 +52,13 @@ func (r *run) arrive(ctx, outer context.Context, perSecond float64) {
 func (r *run) burst(ctx context.Context) {
 	var open sync.WaitGroup
 	w, began := newWorkload(r.Fleet, r.Classes, r.Uniform), time.Now()
+	site := newWorkload(r.Fleet.FirstSite(), r.Classes, r.Uniform)
 	for range r.Burst {
-		d := r.draw(w, w.drawClass(), began.Add(rand.N(r.BurstWithin+1)))
+		from := w
+		if w.Float64() < r.BurstAtSite {
+			from = site
+		}
+		d := r.draw(from, w.drawClass(), began.Add(rand.N(r.BurstWithin+1)))
 		d.burst = true
 		open.Go(func() {
 			if sleepUntil(ctx, d.due) {

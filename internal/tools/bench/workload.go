@@ -177,7 +177,7 @@ func (w *workload) drawClass() int {
 func (w *workload) board(class int, rank uint64) board {
 	if c := w.classes[class]; c.Unrelated {
 		var b board
-		for len(b.unrelated) < c.Series {
+		for len(b.unrelated) < min(c.Series, w.fleet.Len()) {
 			if i := w.IntN(w.fleet.Len()); !slices.Contains(b.unrelated, i) {
 				b.unrelated = append(b.unrelated, i)
 			}

@@ -39,6 +39,24 @@ func New(name string, devices int, seed uint64) (*Fleet, error) {
 	return &Fleet{kind: kinds[i], devices: devices, seed: seed}, nil
 }
 
+// Widened returns a fleet whose devices have so many sensors like these, which report once a second on average.
+func (f *Fleet) Widened(fields int) *Fleet {
+	wide := *f
+	wide.sensors = make([]sensor, fields)
+	for i := range wide.sensors {
+		wide.sensors[i] = *f.sensor(i)
+		wide.sensors[i].name += "_" + string(rune('a'+i/f.Fields()))
+	}
+	slower := wide.DeviceRate() / float64(fields)
+	for i := range wide.sensors {
+		wide.sensors[i].period = int64(float64(wide.sensors[i].period)*slower) / millisecond * millisecond
+	}
+	return &wide
+}
+
+// FirstSite returns those of the fleet's devices. Their series keep their numbers.
+func (f *Fleet) FirstSite() *Fleet { return &Fleet{f.kind, min(f.devices, devicesPerSite), f.seed} }
+
 // Name returns the fleet's kind, which is also the _measurement of its series.
 func (f *Fleet) Name() string { return f.name }
 
