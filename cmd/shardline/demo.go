@@ -18,10 +18,13 @@ import (
 const demoSlice = 12 * time.Hour
 
 var demoPanels = []web.Panel{
-	{Text: `power{turbine="T3"}`, Name: "Power of T3, with its modes and alarms", Unit: "kW", States: `mode{turbine="T3"}; alarm{turbine="T3"}`},
+	{Text: "power{turbine=$turbine}", Unit: "kW", States: "mode{turbine=$turbine}; alarm{turbine=$turbine}"},
 	{Text: "power", Name: "Power curves in normal running", Unit: "kW", Formula: "power", Where: "mode = 'RUN'", Against: "wind_speed"},
-	{Text: `bearing_temp{turbine="T3"}`, Name: "Bearing of T3 against the fleet", Unit: "°C", Band: "bearing_temp"},
-	{Text: `{site="north"}`, Unit: "K", Formula: "bearing_temp - ambient_temp", Where: "running = 1", States: `mode{site="north"}`},
+	{
+		Text: "{turbine=$turbine}", Name: "The bearing's rise, against the fleet", Unit: "K",
+		Formula: "bearing_temp - ambient_temp", Where: "running = 1", Band: `{turbine!=""}`,
+	},
+	{Text: `vibration{site="north"}`, Unit: "g", States: `mode{site="north"}`},
 }
 
 type demoCommand struct {
@@ -79,7 +82,10 @@ func (c *demoCommand) Run(ctx context.Context) (err error) {
 		points += stored
 		progress(float64(at.Sub(start)) / float64(c.History))
 	}
-	view := web.View{Panels: demoPanels, Columns: 2, From: end.Add(-6 * time.Hour).Format(time.RFC3339), To: end.Format(time.RFC3339)}
+	view := web.View{
+		Panels: demoPanels, Variables: map[string]string{"turbine": "T3"}, Columns: 2,
+		From: end.Add(-6 * time.Hour).Format(time.RFC3339), To: end.Format(time.RFC3339),
+	}
 	if c.Until.IsZero() {
 		view.From, view.To, view.Live = "now-6h", "now", 5*time.Second
 	}

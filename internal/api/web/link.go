@@ -1,7 +1,9 @@
 package web
 
 import (
+	"maps"
 	"net/url"
+	"slices"
 	"strconv"
 	"strings"
 	"time"
@@ -9,10 +11,11 @@ import (
 
 // View is a dashboard that a link can open.
 type View struct {
-	Panels   []Panel
-	Columns  int           // panels in a row; 0 means as many as fit
-	From, To string        // integer ns, RFC 3339 or now-1h; empty means the last hour
-	Live     time.Duration // how often to refresh, in whole seconds; 0 means never
+	Panels    []Panel
+	Variables map[string]string // values by label
+	Columns   int               // panels in a row; 0 means as many as fit
+	From, To  string            // integer ns, RFC 3339 or now-1h; empty means the last hour
+	Live      time.Duration     // how often to refresh, in whole seconds; 0 means never
 }
 
 // Panel has the settings of one chart, which docs/page.md describes. All but Text are optional.
@@ -28,7 +31,7 @@ func Link(baseURL string, v View) string {
 	var pairs []string // in order, since a panel's settings follow it
 	add := func(key, value string) {
 		if value != "" {
-			pairs = append(pairs, key+"="+url.QueryEscape(value))
+			pairs = append(pairs, url.QueryEscape(key)+"="+url.QueryEscape(value))
 		}
 	}
 	for _, p := range v.Panels {
@@ -40,6 +43,9 @@ func Link(baseURL string, v View) string {
 		add("states", p.States)
 		add("band", p.Band)
 		add("against", p.Against)
+	}
+	for _, label := range slices.Sorted(maps.Keys(v.Variables)) {
+		add("var."+label, v.Variables[label])
 	}
 	add("from", v.From)
 	add("to", v.To)

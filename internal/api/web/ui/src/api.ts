@@ -8,9 +8,24 @@ import { currentToken, replaceToken } from "./token";
 /** A node answers within its own timeout of 5 s unless it is paused or cut off. */
 const PATIENCE_MS = 20_000;
 
+/** A formula, which gives a series for each device. */
+export interface Derived {
+  name: string;
+  expr: string;
+  devices: string;
+  where?: string;
+  with?: Record<string, string>;
+  hold?: string;
+}
+
+export interface Bins {
+  of: string;
+  width: number;
+}
+
 export interface Question {
-  /** Selectors, or exact series. */
-  series: (string | { name: string; labels: Record<string, string> })[];
+  /** Selectors, exact series or formulas. */
+  series: (string | { name: string; labels: Record<string, string> } | Derived)[];
   /** Nanoseconds, or a time that the node works out, such as now-1h. */
   start: bigint | string;
   end: bigint | string;
@@ -20,7 +35,13 @@ export interface Question {
   grid?: boolean;
   neighbours?: boolean;
   snapshot?: string;
+  /** These two ask for curves in place of a chart. */
+  bins?: Bins;
+  hold?: string;
 }
+
+export const formulasOf = (series: Question["series"]) =>
+  series.filter((item) => typeof item !== "string" && "expr" in item);
 
 export interface Answer extends Chart {
   /** The range that was asked for. On the grid, the chart's own is wider. */
@@ -28,6 +49,10 @@ export interface Answer extends Chart {
   /** From the request to the last byte. */
   millis: number;
   headers: Headers;
+  /** What its lines were worked out by. They cannot be asked for by name. */
+  formulas?: Derived[];
+  /** Set if its lines are curves. */
+  bins?: Bins;
 }
 
 export interface Unreachable extends Range {
@@ -58,7 +83,13 @@ export const mayPass = (error: unknown) => error instanceof Refusal && error.pas
 /** With a chart that it held before, the node may send only the difference. */
 export async function fetchChart(question: Question, signal: AbortSignal, held?: Chart): Promise<Answer> {
   const { body, headers, millis } = await send("chart", signal, encode({ ...question, held: held && describe(held) }));
-  return { ...readChart(new Uint8Array(body), held), asked: rangeAsked(question, headers), millis, headers };
+  return {
+    ...readChart(new Uint8Array(body), held),
+    asked: rangeAsked(question, headers),
+    formulas: formulasOf(question.series),
+    millis,
+    headers,
+  };
 }
 
 /** A question's range, at the time of an answer. */
@@ -72,21 +103,33 @@ export type Figures = Record<(typeof FIGURES)[number] | "count", number>;
 
 /** The figures of all raw points in the range that was asked for, by selector. */
 export async function fetchFigures(series: Question["series"], { asked, snapshot }: Answer, signal: AbortSignal) {
-  type Row = { name: string; labels: Record<string, string> } & Record<keyof Figures, [number]>;
-  const functions = [...FIGURES, "count"];
-  const { body } = await send("aggregate", signal, encode({ series, ...asked, snapshot, functions }));
-  const rows: Row[] = JSON.parse(new TextDecoder().decode(body)).series;
+  const request = { series, ...asked, snapshot, functions: [...FIGURES, "count"] };
+  const { rows } = await fetchTable<Record<keyof Figures, [number]>>("aggregate", request, signal);
   // An exact series comes even if it has no points.
   return new Map(
     rows
       .filter(({ count }) => count[0] > 0)
       .map(
         ({ name, labels, last: [last], min: [min], max: [max], mean: [mean], count: [count] }): [string, Figures] => [
-          selectorOf({ name, labels: new Map(Object.entries(labels)) }),
+          selectorOf({ name, labels }),
           { last, min, max, mean, count },
         ],
       ),
   );
+}
+
+/** An answer that has lists for each series. Those of times, durations and bins are of bigints. */
+export async function fetchTable<Lists>(path: "aggregate" | "states", request: object, signal: AbortSignal) {
+  const { body, headers, millis } = await send(path, signal, encode(request));
+  const wide = ["t", "start", "end", "duration", "bin", "first_t", "last_t"];
+  // Quote what JSON.parse would round. Inside a string, this pattern's quotes would be escaped.
+  const lists = new RegExp(`("(?:${wide.join("|")})":\\s*)\\[([^\\]]*)\\]`, "g");
+  const { snapshot, series } = JSON.parse(new TextDecoder().decode(body).replace(lists, '$1"$2"'));
+  for (const row of series) {
+    row.labels = new Map(Object.entries(row.labels ?? {}));
+    for (const key of wide) row[key] = row[key] ? row[key].split(",").map(BigInt) : [];
+  }
+  return { snapshot: snapshot as string, rows: series as (Series & Lists)[], headers, millis };
 }
 
 /** JSON, with bigints as numbers. */
@@ -97,21 +140,30 @@ function encode(question: object): string {
   return `{${fields.join(",")}}`;
 }
 
+/** Which of a field's two series a look-up is about. */
+export type Kind = "number" | "text" | "all";
+
 /** The series that match any selector, or all series if there is none. */
-export async function fetchSeries(selectors: string[], limit: number, signal: AbortSignal) {
+export async function fetchSeries(selectors: string[], limit: number, signal: AbortSignal, kind: Kind = "number") {
   type Listing = { series: { name: string; labels: Record<string, string> }[]; truncated: boolean };
-  const listing = await lookUp<Listing>("series", selectors, signal, [["limit", String(limit)]]);
+  const listing = await lookUp<Listing>("series", selectors, kind, signal, [["limit", String(limit)]]);
   const series = listing.series.map((s): Series => ({ name: s.name, labels: new Map(Object.entries(s.labels)) }));
   return { series, truncated: listing.truncated };
 }
 
-export async function fetchLabels(selectors: string[], signal: AbortSignal): Promise<string[]> {
-  return (await lookUp<{ labels: string[] }>("labels", selectors, signal)).labels;
+export async function fetchLabels(selectors: string[], signal: AbortSignal, kind: Kind = "number"): Promise<string[]> {
+  return (await lookUp<{ labels: string[] }>("labels", selectors, kind, signal)).labels;
 }
 
 /** The first values of a label. */
-export function fetchValues(label: string, selectors: string[], limit: number, signal: AbortSignal) {
-  return lookUp<{ values: string[]; truncated: boolean }>("values", selectors, signal, [
+export function fetchValues(
+  label: string,
+  selectors: string[],
+  limit: number,
+  signal: AbortSignal,
+  kind: Kind = "number",
+) {
+  return lookUp<{ values: string[]; truncated: boolean }>("values", selectors, kind, signal, [
     ["label", label],
     ["limit", String(limit)],
   ]);
@@ -123,8 +175,14 @@ export async function fetchClock(): Promise<void> {
   if (response) setClock(response.headers);
 }
 
-async function lookUp<T>(path: string, selectors: string[], signal: AbortSignal, more: string[][] = []): Promise<T> {
-  const query = new URLSearchParams([...selectors.map((selector) => ["match", selector]), ["type", "number"], ...more]);
+async function lookUp<T>(
+  path: string,
+  selectors: string[],
+  kind: Kind,
+  signal: AbortSignal,
+  more: string[][] = [],
+): Promise<T> {
+  const query = new URLSearchParams([...selectors.map((selector) => ["match", selector]), ["type", kind], ...more]);
   return callJSON("GET", `${path}?${query}`, undefined, signal);
 }
 

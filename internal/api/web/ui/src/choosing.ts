@@ -1,7 +1,7 @@
 // What becomes of a view when a variable is added, set or removed.
 import { fetchLabels, fetchValues, mayPass } from "./api";
 import { suggestNames } from "./discover";
-import { bind, chosen, fill, loosen, namedValue, type Variables } from "./variables";
+import { bind, chosen, fill, loosen, namedValue, type Variables, withSelectors } from "./variables";
 import type { View } from "./view";
 import { allWith } from "./words";
 
@@ -9,7 +9,7 @@ const { signal } = new AbortController();
 
 /** Makes a panel's text follow variables. A selector that cannot be looked up stays, and its panel says why. */
 export function bindToLabels(text: string, labels: string[]): Promise<string> {
-  return bind(text, labels, (selector) => fetchLabels([selector], signal).catch(unlessPassing));
+  return bind(text, labels, (selector) => fetchLabels([selector], signal, "all").catch(unlessPassing));
 }
 
 function unlessPassing(error: unknown): string[] {
@@ -26,8 +26,10 @@ async function withVariables(view: View, variables: Variables): Promise<Partial<
   const named = new Map(added.map((label) => [label, firstNamed(view, label)]));
   const labels = added.length > 0 ? [...variables.keys()] : [];
   const panels = view.panels.map(async (panel) => ({
-    ...panel,
+    // A band or a mast is not narrowed to the turbine.
+    ...withSelectors(panel, (text) => loosen(text, named)),
     text: await bindToLabels(loosen(panel.text, named), labels),
+    states: panel.states && (await bindToLabels(loosen(panel.states, named), labels)),
     only: "",
   }));
   return { variables, panels: await Promise.all(panels) };
@@ -43,7 +45,10 @@ export function removeVariable(view: View, label: string): Partial<View> {
   const last = new Map([[label, view.variables.get(label)!]]);
   return {
     variables: new Map([...view.variables].filter(([other]) => other !== label)),
-    panels: view.panels.map((panel) => ({ ...panel, text: fill(panel.text, last) })),
+    panels: view.panels.map((panel) => ({
+      ...withSelectors(panel, (text) => fill(text, last)),
+      text: fill(panel.text, last),
+    })),
   };
 }
 

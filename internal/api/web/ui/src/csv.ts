@@ -8,24 +8,32 @@ export function formatValue(value: number): string {
   return Object.is(value, -0) ? "-0.0" : String(value);
 }
 
+/** The columns that follow the series. */
+export interface Layout {
+  headings: string;
+  cells(line: Line, point: number): string;
+}
+
+const BY_TIME: Layout = { headings: "time,value", cells: ({ t, v }, i) => `${formatUTC(t[i]!)},${formatValue(v[i]!)}` };
+
 /**
  * One row for each point, in pieces. A selector starts with a letter, "_" or "{", and has its line breaks escaped,
  * so no label can start a spreadsheet formula.
  */
-export function* toCSV(lines: Line[]): Generator<string> {
-  yield "series,time,value\r\n";
+export function* toCSV(lines: Line[], layout = BY_TIME): Generator<string> {
+  yield `series,${layout.headings}\r\n`;
   for (const line of lines) {
     const series = `"${selectorOf(line).replaceAll('"', '""')}"`;
-    yield Array.from(line.t, (t, i) => `${series},${formatUTC(t)},${formatValue(line.v[i]!)}\r\n`).join("");
+    yield Array.from(line.t, (_, i) => `${series},${layout.cells(line, i)}\r\n`).join("");
   }
 }
 
 /** The file, made in slices so that the page stays responsive. */
-export async function csvFile(lines: Line[]): Promise<Blob> {
+export async function csvFile(lines: Line[], layout?: Layout): Promise<Blob> {
   const parts: Blob[] = [];
   let pieces: string[] = [];
   let due = performance.now() + SLICE_MS;
-  for (const piece of toCSV(lines)) {
+  for (const piece of toCSV(lines, layout)) {
     pieces.push(piece);
     if (performance.now() < due) continue;
     parts.push(new Blob(pieces));

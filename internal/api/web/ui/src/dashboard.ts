@@ -5,25 +5,25 @@ import { bindToLabels, goTo, setVariables } from "./choosing";
 import { dateOf, now } from "./clock";
 import { exactSelector, extentOf, suggestPanels } from "./discover";
 import { byId } from "./dom";
-import { fetchEdges } from "./edges";
 import { plainly } from "./explain";
 import { openLibrary } from "./library";
-import { learnPaces } from "./pace";
+import { openOptions } from "./options";
 import { Panel, type PanelActions } from "./panel";
 import { Pickers } from "./pickers";
-import { fetchBest, questionFor } from "./questions";
+import { about, fetchBest, questionFor } from "./questions";
 import { askTogether } from "./refresh";
 import { fetchBoard, viewOf } from "./saved";
 import { Search } from "./search";
 import type { Series } from "./series";
 import { openSettings } from "./settings";
 import { type Progress, statusLine } from "./status";
+import { fetchSurroundings } from "./surroundings";
 import { HOUR, type Range } from "./time";
 import { finishSignIn, offerSignIn } from "./token";
 import { Toolbar } from "./toolbar";
 import { Tree } from "./tree";
-import { fill } from "./variables";
-import { formatView, parseView, pinned, resolve, type View } from "./view";
+import { fill, filledOptions } from "./variables";
+import { formatView, type PanelView, parseView, pinned, resolve, type View } from "./view";
 
 /** Marks an entry of the history that has become the same as the one before it. The next step takes its place. */
 const UNDONE = "undone";
@@ -73,7 +73,8 @@ export class Dashboard {
   );
 
   private readonly panelActions: PanelActions = {
-    edit: (panel, text) => this.edit(panel, text),
+    edit: (panel, text) => this.edit(panel, { text }),
+    openOptions: (panel) => this.openOptions(panel),
     remember: (how) => {
       if (how === "step") visit(formatView(this.view));
       else history.replaceState(how === "undo" ? UNDONE : history.state, "", formatView(this.view));
@@ -190,16 +191,25 @@ export class Dashboard {
 
   private addToLast(text: string): void {
     const last = this.panels.at(-1);
-    if (last) this.edit(last, `${last.text}; ${text}`);
+    if (last && !last.options.formula) this.edit(last, { text: `${last.text}; ${text}` });
     else this.open(text);
   }
 
+  private openOptions(panel: Panel): void {
+    const place = this.panels.indexOf(panel);
+    openOptions(this.view.panels[place]!, this.view.variables, (settings) => {
+      if (!this.panels.includes(panel)) return;
+      this.edit(panel, settings);
+      this.panels[place]?.optionsButton.focus();
+    });
+  }
+
   /** A panel with other selectors shows all of them, and keeps its order. */
-  private edit(panel: Panel, text: string): void {
+  private edit(panel: Panel, settings: PanelView): void {
     const { panels } = this.view;
-    const edited = panels.map((own, i) => (this.panels[i] === panel ? { ...own, text, only: "" } : own));
+    const edited = panels.map((own, i) => (this.panels[i] === panel ? { ...own, ...settings, only: "" } : own));
     // It goes last, so that it does not take the place of another panel with its old selectors.
-    if (text !== panel.text) this.panels = [...this.panels.filter((other) => other !== panel), panel];
+    if (settings.text !== panel.text) this.panels = [...this.panels.filter((other) => other !== panel), panel];
     this.change({ panels: edited });
   }
 
@@ -258,9 +268,10 @@ export class Dashboard {
     this.view = view;
     const spare = [...this.panels];
     this.panels = this.view.panels.map((own) => {
-      const filled = fill(own.text, view.variables);
-      const kept = spare.findIndex((panel) => panel.text === own.text && panel.filled === filled);
-      const panel = kept >= 0 ? spare.splice(kept, 1)[0]! : new Panel(own.text, filled, this.panelActions);
+      const [filled, options] = [fill(own.text, view.variables), filledOptions(own, view.variables)];
+      const subject = JSON.stringify([own.text, filled, options]);
+      const kept = spare.findIndex((panel) => JSON.stringify([panel.text, panel.filled, panel.options]) === subject);
+      const panel = kept >= 0 ? spare.splice(kept, 1)[0]! : new Panel(own.text, filled, options, this.panelActions);
       panel.adopt(own);
       return panel;
     });
@@ -294,10 +305,12 @@ export class Dashboard {
       return notify(plainly(error));
     }
     for (const panel of panels) panel.wait(state);
-    const questions = panels.map((panel) => questionFor(panel.filled, view, range));
-    const answers = askTogether(questions, (question, i) =>
-      fetchBest(question, range, signal, view.live ? panels[i]!.held : undefined),
-    );
+    const questions = panels.map(() => questionFor(view, range));
+    // A mistake in one panel's options must fail only that panel.
+    const answers = askTogether(questions, async (question, i) => {
+      const { filled, options, held } = panels[i]!;
+      return fetchBest(about(filled, options, question), range, signal, view.live ? held : undefined);
+    });
     const progress: Progress = { shown: 0, failed: 0, retries: false };
     const noteRetry = (error: unknown): undefined => {
       progress.retries ||= mayPass(error);
@@ -306,18 +319,11 @@ export class Dashboard {
       let annotated: Promise<void> | undefined;
       try {
         const answer = await answers[i]!;
-        let paceError: unknown;
-        const noPaces = (error: unknown) => {
-          paceError = error;
-          return noteRetry(error);
-        };
-        const [edges, paces] = await Promise.all([
-          fetchEdges(answer, signal),
-          view.gaps === "auto" ? learnPaces(answer, signal).catch(noPaces) : undefined,
-        ]);
+        const around = await fetchSurroundings(answer, panel.filled, panel.options, view, signal);
+        for (const { error } of around.lacks) noteRetry(error);
         if (signal.aborted) return;
         this.range = answer.asked;
-        panel.show(answer, view, { edges, paces, paceError });
+        panel.show(answer, view, around);
         annotated = panel.annotate(answer, view, signal).catch(noteRetry);
         progress.shown++;
         progress.readAt ??= dateOf(answer.headers);

@@ -1,5 +1,5 @@
 // Finds something to show when the user has not said what, or when.
-import { fetchLabels, fetchSeries, fetchValues } from "./api";
+import { fetchLabels, fetchSeries, fetchTable, fetchValues } from "./api";
 import { fetchWholeChart } from "./parts";
 import { labelMatchers, matcher, type Series, selector, selectorOf, splitSelectors } from "./series";
 import { ALL_TIME, type Range } from "./time";
@@ -38,12 +38,18 @@ export async function exactSelector(series: Series, signal: AbortSignal): Promis
 
 /** The range that holds every point of the panels, if they have any. */
 export async function extentOf(panels: string[], signal: AbortSignal): Promise<Range | undefined> {
-  // One M4 column keeps each series' first and last point.
-  const answers = await Promise.all(
-    panels.map((panel) =>
-      fetchWholeChart({ series: splitSelectors(panel), ...ALL_TIME, method: "m4", points: 1 }, signal),
-    ),
-  );
-  const times = BigInt64Array.from(answers.flatMap((answer) => answer.lines.flatMap((line) => [...line.t]))).sort();
+  const times = BigInt64Array.from(
+    (await Promise.all(panels.map((panel) => endsOf(splitSelectors(panel), signal)))).flat(),
+  ).sort();
   return times.length > 0 ? { start: times[0]!, end: times.at(-1)! + 1n } : undefined;
+}
+
+/** Some times of the series, with each one's first and last. */
+async function endsOf(series: string[], signal: AbortSignal): Promise<bigint[]> {
+  const { lines } = await fetchWholeChart({ series, ...ALL_TIME, method: "m4", points: 1 }, signal);
+  if (lines.length > 0) return lines.flatMap((line) => [...line.t]);
+  // A chart has no text.
+  const request = { series, functions: ["first", "last"] };
+  const { rows } = await fetchTable<{ first_t: bigint[]; last_t: bigint[] }>("aggregate", request, signal);
+  return rows.flatMap((row) => [...row.first_t, ...row.last_t]);
 }

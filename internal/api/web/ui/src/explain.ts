@@ -1,6 +1,7 @@
 // Words a failure for someone who reads charts. The node's own message is written for a program's author.
 import { Refusal } from "./api";
 import { element } from "./dom";
+import { Mistake } from "./formulas";
 
 const MOST_NAMED = 5;
 const listOf = (items: string[]) => new Intl.ListFormat("en-GB").format(items);
@@ -32,15 +33,22 @@ export function plainly(error: unknown): string {
     // Its message begins with the name of a field, which the user never saw.
     return error.message
       .replace(/^(series(\[\d+\])?|match): /, "")
+      .replace(/^series\[\d+\]\./, "")
       .replace(/ is not a valid selector: .*/s, ' cannot be read. Write a name such as power, or power{turbine="T7"}.');
   }
   return BY_CODE[error.code] ?? error.message;
 }
 
-/** The same with more room: a command to run, and the node's own words. */
+/** An option's text, with the mistake marked. */
+export function marked({ text, from, to }: Mistake): HTMLElement {
+  const mark = element("mark", {}, text.slice(from, to) || "\u00a0");
+  return element("code", { className: "mistake" }, text.slice(0, from), mark, text.slice(to));
+}
+
+/** What went wrong at more length: a command to run, and the node's own words. */
 export function explain(error: unknown): HTMLElement[] {
   const text = plainly(error);
-  const parts: HTMLElement[] = [element("p", {}, text)];
+  const parts: HTMLElement[] = [...(error instanceof Mistake ? [marked(error)] : []), element("p", {}, text)];
   if (error instanceof Refusal && error.code === "unavailable") {
     parts.push(element("p", {}, "To see more, run ", element("code", {}, `shardline status --url ${location.origin}`)));
   }

@@ -3,10 +3,9 @@ import { FIGURES, type Figures } from "./api";
 import { formatValue } from "./csv";
 import { button, element, singleButton, wrappable } from "./dom";
 import type { Trace } from "./gaps";
-import { briefTime, briefValue } from "./hover";
+import { briefValue } from "./hover";
 import { Roving } from "./roving";
 import { naturally, type Series, selectorOf, shortNames } from "./series";
-import type { Range } from "./time";
 
 /** Larger legends do not follow the mouse. */
 const MOST_POINTED = 24;
@@ -106,13 +105,13 @@ export class Legend {
   }
 
   /** Shows a point of each trace in place of its figures. Each has its own picks, so each value comes with its time. */
-  point(points: (number | undefined)[], range: Range | undefined, zone: string): void {
-    const pointing = range && points.length > 0 && points.length <= MOST_POINTED;
-    this.root.classList.toggle("pointing", Boolean(pointing));
+  point(points: (number | undefined)[], wordsFor: (t: bigint) => string): void {
+    const pointing = points.length > 0 && points.length <= MOST_POINTED;
+    this.root.classList.toggle("pointing", pointing);
     for (const [trace, row] of pointing ? this.rows.entries() : []) {
       const [{ t, v, scale }, i] = [this.traces[trace]!, points[trace]];
       row.querySelector("b")!.textContent = i === undefined ? "" : briefValue(v[i]!, scale!);
-      row.querySelector("time")!.textContent = i === undefined ? "" : briefTime(t[i]!, range!, zone);
+      row.querySelector("time")!.textContent = i === undefined ? "" : wordsFor(t[i]!);
     }
   }
 

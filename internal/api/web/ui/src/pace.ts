@@ -3,9 +3,9 @@
 import type { Answer } from "./api";
 import { withNeighbours } from "./gaps";
 import { FEWEST_FOR_PACE, findOutages, gapLengths, longestUsual, OUTAGE_INTERVALS, stepsOf } from "./outages";
-import { fetchWholeChart } from "./parts";
+import { fetchAgain } from "./parts";
 import { type Rhythm, rhythmOf, steady } from "./rhythm";
-import { exactly, type Line, selectorOf } from "./series";
+import { type Line, selectorOf } from "./series";
 import { clamp, type Range } from "./time";
 
 const ENOUGH_POINTS = 40;
@@ -99,8 +99,8 @@ async function lookPastEdge(answer: Answer, atStart: boolean, paces: Paces, sign
   await forGroups(byLength, async (lines, length) => {
     const [edge, reach] = [atStart ? answer.start : answer.end, 2n * BigInt(FEWEST_FOR_PACE) * length];
     const range = { start: clamp(edge - reach), end: clamp(edge + reach) };
-    const question = { ...range, method: "lttb", points: PICKS, gaps: length / 8n + 1n, snapshot: answer.snapshot };
-    for (const line of (await fetchWholeChart({ ...question, series: lines.map(exactly) }, signal)).lines) {
+    const question = { ...range, method: "lttb", points: PICKS, gaps: length / 8n + 1n };
+    for (const line of await fetchAgain(answer, lines, question, signal)) {
       const pace = paces.get(selectorOf(line)) ?? { usual: 0, slow: new Set(), silent: new Set() };
       const [{ slow, silent }, outages] = [rhythmOf(line), findOutages(line, 0)];
       for (const [i, outage] of outages.entries()) {
@@ -117,10 +117,9 @@ export async function learnPaces(answer: Answer, signal: AbortSignal): Promise<P
   const paces: Paces = new Map();
   const look = async (lines: Line[], reach: bigint, looks: number): Promise<void> => {
     const range = { start: clamp(answer.start - reach), end: clamp(answer.end + reach) };
-    const series = lines.map(exactly);
     const gaps = (range.end - range.start) / GAP_SHARE + 1n;
-    const question = { series, ...range, method: "lttb", points: PICKS, gaps, snapshot: answer.snapshot };
-    const wider = (await fetchWholeChart(question, signal)).lines;
+    const question = { ...range, method: "lttb", points: PICKS, gaps };
+    const wider = await fetchAgain(answer, lines, question, signal);
     for (const line of wider) {
       // A wider look may list fewer of the gaps.
       const [key, { slow, silent }] = [selectorOf(line), rhythmOf(line)];

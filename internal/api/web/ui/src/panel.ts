@@ -1,21 +1,26 @@
 // A panel: its selectors, its chart or the reason that it has none, its legend and its cost.
-import { type Answer, type Figures, fetchSeries } from "./api";
+import { type Answer, type Bins, type Figures, fetchSeries } from "./api";
+import { type Band, outlineOf } from "./band";
 import { Colors } from "./colors";
 import { csvFile, formatValue } from "./csv";
+import { binName, type CurveLine, curveLayout } from "./curve";
 import { button, download, element, singleButton, wrappable } from "./dom";
-import type { Edges } from "./edges";
-import { plainly } from "./explain";
+import { curvesToDraw, linesToDraw } from "./drawing";
+import { explain, plainly } from "./explain";
 import { bands, missingParts, report } from "./failure";
-import { clipped, isBlank, type Trace, traceOf, within, withNeighbours, withPoints } from "./gaps";
+import { itemsFor, located, Mistake, misspelt } from "./formulas";
+import { isBlank, type Trace } from "./gaps";
+import { briefTime, briefValue } from "./hover";
 import { Legend } from "./legend";
-import { outagesOf, type Paces } from "./pace";
 import { fetchAllFigures } from "./parts";
 import { Plot, type Pointing } from "./plot";
 import { assignScales } from "./scales";
 import { type Line, type Series, selectorOf, splitSelectors } from "./series";
-import { formatTime, type Range } from "./time";
-import { titleOf } from "./titles";
-import { METHODS, type PanelView, type View } from "./view";
+import type { Surroundings } from "./surroundings";
+import { formatLength, formatTime, type Range } from "./time";
+import { Timelines } from "./timelines";
+import { titleOf, titleWith } from "./titles";
+import { METHODS, type Options, type PanelView, type View } from "./view";
 
 const NOTHING = { t: new BigInt64Array(), v: new Float64Array(), enters: undefined, leaves: undefined };
 
@@ -23,6 +28,7 @@ export type Remembering = "step" | "amend" | "undo";
 
 export interface PanelActions {
   edit(panel: Panel, text: string): void;
+  openOptions(panel: Panel): void;
   /** Writes the panels' settings to the link: as a step that Back undoes, as a part of the last step, or to undo that. */
   remember(how: Remembering): void;
   open(series: Series): void;
@@ -31,13 +37,8 @@ export interface PanelActions {
   zoomOut(): void;
 }
 
-/** What was asked for after a chart, to draw it rightly. */
-export interface Surroundings {
-  edges: Edges;
-  paces?: Paces;
-  /** Why there are no paces, if they were needed. */
-  paceError?: unknown;
-}
+/** What a panel draws beside its lines. */
+type Extras = Pick<Surroundings, "band" | "timelines"> & { bins?: Bins };
 
 export class Panel {
   readonly root = element("section", { className: "panel" });
@@ -54,7 +55,14 @@ export class Panel {
     },
   });
   private readonly warning = element("p", { className: "warning" });
-  private readonly gapWarning = element("p", { className: "warning", hidden: true });
+  private readonly lacking = element("p", { className: "warning", hidden: true });
+  private readonly bandKey = element("p", { className: "band", hidden: true });
+  private readonly timelines = new Timelines((range) => this.actions.zoom(range));
+  readonly optionsButton = singleButton("Options", "Add states, a formula, a band or a curve", () =>
+    this.actions.openOptions(this),
+  );
+  private band?: Band;
+  private bins?: Bins;
   private readonly colors = new Colors();
   private readonly message = element("div", { className: "message" });
   private readonly missing = element("div", { className: "missing" });
@@ -77,6 +85,8 @@ export class Panel {
     readonly text: string,
     /** The text with the variables' values. */
     readonly filled: string,
+    /** These have the variables' values too. */
+    readonly options: Options,
     private readonly actions: PanelActions,
   ) {
     const input = element("input", { value: text, title: text, ariaLabel: "Selectors", spellcheck: false });
@@ -92,10 +102,12 @@ export class Panel {
     const name = element("div", { className: "name" }, this.heading, input);
     Object.assign(this.showAll, { className: "only", hidden: true });
     this.root.append(
-      element("div", { className: "title" }, name, this.showAll, this.csv, close),
+      element("div", { className: "title" }, name, this.showAll, this.optionsButton, this.csv, close),
       element("div", { className: "body" }, host, this.message),
+      this.timelines.root,
+      this.bandKey,
       this.legend.root,
-      this.gapWarning,
+      this.lacking,
       this.warning,
       this.cost,
     );
@@ -108,6 +120,7 @@ export class Panel {
       },
       unchoose: () => this.showOnly(this.onlyBeforeClick, "undo"),
       point: (at) => this.point(at),
+      laidOut: (area) => this.timelines.align(area),
     });
     this.plot.area.append(this.missing, this.tip);
   }
@@ -119,7 +132,7 @@ export class Panel {
   /** Takes its part of a new view, which it keeps up to date. */
   adopt(own: PanelView): void {
     this.own = own;
-    this.heading.replaceChildren(...wrappable(own.name || titleOf(this.filled)));
+    this.heading.replaceChildren(...wrappable(own.name || titleWith(this.filled, this.options)));
     if (own.unit) this.heading.append(" ", element("span", { className: "unit" }, `(${own.unit})`));
     this.legend.setOrder(own.sort);
   }
@@ -135,25 +148,15 @@ export class Panel {
     this.csv.disabled = state === "loading" || this.shown.length === 0;
   }
 
-  show(answer: Answer, view: View, { edges, paces, paceError }: Surroundings): void {
+  show(answer: Answer, view: View, around: Surroundings): void {
     this.held = answer;
-    const traces = answer.lines.map((own) => {
-      const [key, line] = [selectorOf(own), withNeighbours(own)];
-      const outages = view.gaps === "auto" ? outagesOf(line, own, paces?.get(key)) : undefined;
-      return clipped(traceOf(withPoints(line, edges.get(key)), outages), answer.asked);
-    });
-    const lines = answer.lines.map((line) => ({
-      ...line,
-      ...within(withPoints(line, edges.get(selectorOf(line))), answer.asked),
-    }));
+    const { range, lines, traces } = answer.bins ? curvesToDraw(answer) : linesToDraw(answer, view, around);
     if (this.root.dataset.state !== "refreshing") this.cost.textContent = "";
-    this.replace("ready", answer.asked, lines, traces, view);
+    this.replace("ready", range, lines, traces, view, { ...around, bins: answer.bins });
     this.root.classList.add("old-figures");
     this.sayIfEmpty();
-    if (paceError) {
-      const text = `Lines may break where there is no outage, as the sensors' pace could not be read. ${plainly(paceError)}`;
-      Object.assign(this.gapWarning, { textContent: text, hidden: false });
-    }
+    const text = around.lacks.map(({ what, error }) => `${what} ${plainly(error)}`).join(" ");
+    Object.assign(this.lacking, { textContent: text, hidden: text === "" });
   }
 
   /** Adds what the chart need not wait for: the figures, the cost, and word of selectors that match nothing. */
@@ -161,9 +164,10 @@ export class Panel {
     const selectors = splitSelectors(this.filled);
     if (selectors.length === 1 && answer.lines.length > 0) this.doubted = [];
     try {
-      const [figures, ...listings] = await Promise.all([
-        this.lines.length > 0 ? fetchAllFigures(selectors, answer, signal) : new Map(),
-        ...this.doubted.map((text) => fetchSeries([text], 1, signal)),
+      const [figures, mistake, ...listings] = await Promise.all([
+        this.lines.length > 0 ? fetchAllFigures(itemsFor(this.filled, this.options), answer, signal) : new Map(),
+        this.lines.length > 0 ? undefined : misspelt(this.filled, this.options, signal),
+        ...this.doubted.map((text) => fetchSeries([text], 1, signal, "all")),
       ]);
       if (signal.aborted) return;
       this.legend.setFigures(figures);
@@ -173,6 +177,7 @@ export class Panel {
       const none = unknown.length === selectors.length;
       this.doubted = unknown;
       if (none) this.message.replaceChildren(element("p", {}, text));
+      else if (mistake) this.message.replaceChildren(...explain(mistake), this.mendButton());
       this.warning.textContent = none ? "" : text;
     } catch (error) {
       if (signal.aborted) return;
@@ -186,12 +191,14 @@ export class Panel {
   }
 
   /** Removes the chart, and says why. */
-  fail(error: unknown, view: View, range: Range | undefined): void {
+  fail(cause: unknown, view: View, range: Range | undefined): void {
+    const error = located(cause, this.options);
     const opened = this.message.querySelector("details")?.open ?? false;
     const missing = missingParts(error, range);
     this.replace("failed", range, [], [], view);
     this.warning.textContent = this.cost.textContent = "";
     this.message.append(...report(error, missing, view.tz));
+    if (error instanceof Mistake) this.message.append(this.mendButton());
     this.message.querySelector("details")?.toggleAttribute("open", opened);
     if (range) this.missing.append(...bands(missing, range));
   }
@@ -202,13 +209,21 @@ export class Panel {
     this.root.remove();
   }
 
+  private mendButton(): HTMLElement {
+    return button("Correct it", "Open the panel's options", () => this.actions.openOptions(this));
+  }
+
   private showCost(answer: Answer, figures: Map<string, Figures>, view: View): void {
     const raw = [...figures.values()].reduce((sum, { count }) => sum + count, 0);
     const shown = this.lines.reduce((sum, line) => sum + line.t.length, 0);
     this.cost.textContent = [
       `${this.lines.length.toLocaleString("en")} series`,
       `${raw.toLocaleString("en")} raw points`,
-      raw === shown ? "all shown" : `${shown.toLocaleString("en")} shown by ${METHODS.get(view.method)}`,
+      this.bins
+        ? `means in bins of ${this.bins.width}`
+        : raw === shown
+          ? "all shown"
+          : `${shown.toLocaleString("en")} shown by ${METHODS.get(view.method)}`,
       `${Math.ceil(answer.millis).toLocaleString("en")} ms`,
     ].join(" · ");
     this.cost.title = [...answer.headers]
@@ -217,20 +232,39 @@ export class Panel {
       .join("\n");
   }
 
-  private replace(state: string, range: Range | undefined, lines: Line[], traces: Trace[], view: View): void {
+  private replace(
+    state: string,
+    range: Range | undefined,
+    lines: Line[],
+    traces: Trace[],
+    view: View,
+    { band, bins, timelines = [] }: Extras = {},
+  ): void {
     this.root.dataset.state = state;
+    this.root.classList.remove("states-only");
     this.lines = lines.filter((_, i) => !isBlank(traces[i]!));
     this.traces = traces.filter((trace) => !isBlank(trace));
     this.range = range;
     this.zone = view.tz;
-    for (const part of [this.message, this.missing, this.gapWarning]) part.replaceChildren();
-    this.gapWarning.hidden = true;
+    [this.band, this.bins] = [band, bins];
+    this.bandKey.hidden = !band;
+    if (band) {
+      const what = `${formatLength(band.every)} means ${this.options.formula ? "for" : "of"} ${titleOf(this.options.band!)}`;
+      this.bandKey.textContent = `Median, quartiles and 10th to 90th percentile of the ${what}`;
+    }
+    this.timelines.show(timelines, this.lines, range, view.tz);
+    for (const part of [this.message, this.missing, this.lacking]) part.replaceChildren();
+    this.lacking.hidden = true;
     this.draw();
   }
 
   private sayIfEmpty(): void {
     const fit = button("Show all data", "Go to the range that holds this panel's points", () => this.actions.fit(this));
-    this.message.replaceChildren(...(this.shown.length > 0 ? [] : [element("p", {}, "No points in this range."), fit]));
+    const statesOnly = this.lines.length === 0 && !this.options.states && !this.timelines.root.hidden;
+    this.root.classList.toggle("states-only", statesOnly);
+    this.message.replaceChildren(
+      ...(this.shown.length > 0 || statesOnly ? [] : [element("p", {}, "No points in this range."), fit]),
+    );
   }
 
   /** All lines, or the one that is singled out if it is among them. */
@@ -245,10 +279,16 @@ export class Panel {
     if (keys.length > 0) this.adjust({ colors: pins }, "amend");
     for (const [i, trace] of this.traces.entries()) trace.color = colors[i];
     const traces = this.traces.map((trace, i): Trace => ({ ...trace, ...(only && keys[i] !== only && NOTHING) }));
-    const scales = assignScales(traces, this.lines);
+    const { band, bins } = this;
+    const outlines = band ? [outlineOf(band)] : [];
+    // A band is there to be compared with, so it counts as the quantity of a line.
+    const peer = this.lines.find(({ name }) => name === band?.name) ?? this.lines[0] ?? band;
+    const scales = assignScales([...traces, ...outlines], [...this.lines, ...outlines.map(() => peer!)]);
+    for (const [i, trace] of this.traces.entries()) trace.scale = traces[i]!.scale;
+    if (band) band.scale = outlines[0]!.scale;
     const axes = traces.map((trace) => scales.indexOf(trace.scale!));
     this.legend.show(this.lines, traces, axes, only);
-    this.plot.show(this.range, traces, scales, this.zone);
+    this.plot.show(this.range, traces, scales, this.zone, { band, bins, gutter: this.timelines.gutter });
     this.plot.highlight(this.legend.pointedAt);
     this.showAll.hidden = !only;
     if (only) this.showAll.textContent = `Only ${this.legend.names[keys.indexOf(only)] ?? titleOf(only)} ×`;
@@ -274,17 +314,23 @@ export class Panel {
     if (this.lines.length > 0) this.sayIfEmpty();
   }
 
-  private point({ points, nearest }: Pointing): void {
-    this.legend.point(points, this.range, this.zone);
+  private point({ points, nearest, time }: Pointing): void {
+    const { bins, band } = this;
+    this.legend.point(points, (t) => (bins ? binName(t, bins) : briefTime(t, this.range!, this.zone)));
+    this.timelines.point(time);
     this.tip.hidden = !nearest;
     if (!nearest) return;
     const { trace, index: i, left, top } = nearest;
-    const { t, v, color } = this.traces[trace]!;
+    const { t, v, color, scale } = this.traces[trace]!;
+    const brief = (value: number) => briefValue(value, scale!);
     const parts = [
       this.legend.names[trace]!,
-      element("b", {}, formatValue(v[i]!), this.own.unit ? ` ${this.own.unit}` : ""),
-      element("time", {}, formatTime(t[i]!, this.zone)),
+      element("b", {}, bins ? brief(v[i]!) : formatValue(v[i]!), this.own.unit ? ` ${this.own.unit}` : ""),
+      element("time", {}, bins ? `${bins.of} ${binName(t[i]!, bins)}` : formatTime(t[i]!, this.zone)),
     ];
+    const fleet = band?.windows.find(({ start, end }) => start <= t[i]! && t[i]! < end);
+    if (fleet) parts.push(`Fleet: ${brief(fleet.median)} (${brief(fleet.p10)} to ${brief(fleet.p90)})`);
+    if (bins) parts.push(`Raw points: ${(this.lines[trace] as CurveLine).counts[i]!.toLocaleString("en")}`);
     this.tip.replaceChildren(element("div", {}, ...parts));
     this.tip.classList.toggle("flipped", left > this.plot.area.clientWidth / 2);
     this.tip.style.translate = `${left}px ${top}px`;
@@ -299,7 +345,7 @@ export class Panel {
         .slice(0, 60) ?? "chart";
     if (this.csv.ariaBusy === "true") return;
     this.csv.ariaBusy = "true";
-    const file = await csvFile(this.shown);
+    const file = await csvFile(this.shown, this.bins && curveLayout(this.bins));
     this.csv.ariaBusy = "false";
     download(`${name}.csv`, file);
   }

@@ -1,7 +1,7 @@
 // A panel's series over a long history may be more than one request can hold. They are then read in parts, on one snapshot.
-import { type Answer, fetchChart, fetchFigures, type Question, Refusal, rangeAsked } from "./api";
+import { type Answer, fetchChart, fetchFigures, formulasOf, type Question, Refusal, rangeAsked } from "./api";
 import type { Chart } from "./compact";
-import { exactly, type Line } from "./series";
+import { exactly, type Line, selectorOf } from "./series";
 import { ALL_TIME } from "./time";
 
 /** More series than this are too many to draw, so the cluster's refusal stands. */
@@ -36,7 +36,7 @@ async function inParts<T>(scope: Scope, signal: AbortSignal, ask: Ask<T>): Promi
     try {
       return [await ask(some, listing)];
     } catch (error) {
-      if (!isTooMuch(error)) throw error;
+      if (!isTooMuch(error) || formulasOf(series).length > 0) throw error;
       let all = some;
       if (!listing) {
         listing = await listSeries(scope, signal);
@@ -69,7 +69,21 @@ export async function fetchWholeChart(question: Question, signal: AbortSignal, h
   };
 }
 
-export async function fetchAllFigures(series: string[], answer: Answer, signal: AbortSignal) {
+/** Another chart of some of an answer's lines, at its snapshot. */
+export async function fetchAgain(
+  { formulas, snapshot }: Answer,
+  lines: Line[],
+  question: Omit<Question, "series">,
+  signal: AbortSignal,
+): Promise<Line[]> {
+  // By name, since the selectors may match any number of series that have ended.
+  const series = formulas?.length ? formulas : lines.map(exactly);
+  const wanted = new Set(lines.map(selectorOf));
+  const answer = await fetchWholeChart({ ...question, series, snapshot }, signal);
+  return answer.lines.filter((line) => wanted.has(selectorOf(line)));
+}
+
+export async function fetchAllFigures(series: Question["series"], answer: Answer, signal: AbortSignal) {
   const scope = { series, snapshot: answer.snapshot, ...answer.asked };
   const parts = await inParts(scope, signal, (some) => fetchFigures(some, answer, signal));
   return new Map(parts.flatMap((part) => [...part]));

@@ -1,5 +1,8 @@
 // One chart. uPlot supplies the axes, the shared cursor and the drag; the traces are painted on layers above it.
 import uPlot from "uplot";
+import type { Bins } from "./api";
+import { type Band, paintBand } from "./band";
+import { binTicks } from "./curve";
 import { element } from "./dom";
 import type { Trace } from "./gaps";
 import { pointNear, type Spot, spotNear } from "./hover";
@@ -22,6 +25,15 @@ export interface Pointing {
   points: (number | undefined)[];
   /** The point nearest the mouse, if the mouse is over this chart. */
   nearest?: Spot;
+  time?: bigint;
+}
+
+export interface Backdrop {
+  band?: Band;
+  /** Set if the bottom axis is of bins. Such a chart does not zoom, and has a cursor of its own. */
+  bins?: Bins;
+  /** The least width of the left axis, in pixels. */
+  gutter?: number;
 }
 
 export interface PlotEvents {
@@ -32,6 +44,8 @@ export interface PlotEvents {
   /** That click was the first half of a double-click. */
   unchoose(): void;
   point(pointing: Pointing): void;
+  /** The area inside the axes may have moved. */
+  laidOut(area: HTMLElement): void;
 }
 
 export class Plot {
@@ -47,6 +61,7 @@ export class Plot {
   private scales: ValueScale[] = [];
   private nearest?: Spot;
   private zone = "UTC";
+  private backdrop: Backdrop = {};
   private lit?: number;
   /** The time pointed at. */
   private time?: bigint;
@@ -67,7 +82,7 @@ export class Plot {
         scales: { x: unit, y: unit },
         series: [{}, { paths: () => null, points: { show: false } }],
         axes: [
-          { ...this.axis((f, plot) => timeTicks(f.range, this.zone, plot.width / 100)), size: 34, lineGap: 1.2 },
+          { ...this.axis((f, plot) => this.bottomTicks(f.range, plot.width)), size: 34, lineGap: 1.2 },
           this.valueAxis(0),
           { ...this.valueAxis(1), side: 1, grid: { show: false } },
         ],
@@ -75,7 +90,13 @@ export class Plot {
           y: false,
           points: { show: false },
           drag: { setScale: false, dist: 4 },
-          sync: { key: "page", filters: { pub: (type) => type === "mousemove" || type === "mouseleave" } },
+          sync: {
+            key: "page",
+            filters: {
+              pub: (type) => !this.backdrop.bins && (type === "mousemove" || type === "mouseleave"),
+              sub: () => !this.backdrop.bins,
+            },
+          },
           bind: { dblclick: () => null },
         },
         hooks: { setSelect: [() => this.selected()], setCursor: [() => this.pointed()], draw: [() => this.repaint()] },
@@ -92,7 +113,7 @@ export class Plot {
     this.area.addEventListener("mouseleave", () => {
       began = false;
     });
-    this.plot.over.ondblclick = () => began && events.zoomOut();
+    this.plot.over.ondblclick = () => began && !this.backdrop.bins && events.zoomOut();
     this.plot.over.onclick = ({ detail: clicks }) => {
       began ||= clicks < 2;
       if (clicks < 2) events.choose(this.nearest?.trace);
@@ -122,7 +143,9 @@ export class Plot {
   }
 
   /** Replaces the chart. With no range, it is left blank. */
-  show(range: Range | undefined, traces: Trace[], scales: ValueScale[], zone: string): void {
+  show(range: Range | undefined, traces: Trace[], scales: ValueScale[], zone: string, backdrop: Backdrop): void {
+    this.backdrop = backdrop;
+    this.host.classList.toggle("curves", backdrop.bins !== undefined);
     const shift = range && this.frame ? timePosition(range.start, this.frame.range) : 1;
     const reach = range && this.frame ? timePosition(range.end, this.frame.range) : 0;
     this.host.classList.toggle("moved", Math.abs(shift) + Math.abs(reach - 1) > 0.05);
@@ -173,10 +196,19 @@ export class Plot {
     };
   }
 
+  private bottomTicks(range: Range, width: number): Tick[] {
+    const { bins } = this.backdrop;
+    return bins ? binTicks(range, bins, width / 60) : timeTicks(range, this.zone, width / 100);
+  }
+
   private valueAxis(place: number): uPlot.Axis {
     return {
       ...this.axis((_, plot) => this.scales[place]?.ticks(plot.height / 34) ?? []),
-      size: (_, labels) => Math.max(place === 0 ? 48 : 0, ...(labels ?? []).map((label) => 12 + 7 * label.length)),
+      size: (_, labels) =>
+        Math.max(
+          place === 0 ? Math.max(48, this.backdrop.gutter ?? 0) : 0,
+          ...(labels ?? []).map((label) => 12 + 7 * label.length),
+        ),
     };
   }
 
@@ -200,6 +232,8 @@ export class Plot {
     };
     // Old traces must not show against new axes. If these have barely moved, keeping them avoids a flicker.
     if (this.host.classList.contains("moved")) swap();
+    this.events.laidOut(this.area);
+    if (frame && this.backdrop.band) paintBand(layer, this.backdrop.band, frame.range);
     let due = performance.now() + SLICE_MS;
     for (const trace of traces) {
       paint(layer, trace, frame!, pen);
@@ -224,7 +258,7 @@ export class Plot {
 
   /** Takes shares of the width. */
   private zoom(from: number, to: number): void {
-    if (!this.frame) return;
+    if (!this.frame || this.backdrop.bins) return;
     const [start, end] = [timeAt(from, this.frame.range), timeAt(to, this.frame.range)];
     // A hand is not precise to more than three digits of the range's length.
     const step = 10n ** BigInt(Math.max(0, String(end - start).length - 3));
@@ -241,7 +275,8 @@ export class Plot {
       const size = { width: this.area.clientWidth, height: this.area.clientHeight };
       const spot = spotNear(traces, frame, { left, top }, size);
       const t = spot ? traces[spot.trace]!.t[spot.index]! : timeAt(left / size.width, frame.range);
-      for (const plot of plots) plot.showTime(t, plot === this ? spot : undefined);
+      const linked = this.backdrop.bins ? [this] : [...plots].filter((plot) => !plot.backdrop.bins);
+      for (const plot of linked) plot.showTime(t, plot === this ? spot : undefined);
     } else {
       this.showTime(this.time);
     }
@@ -253,6 +288,6 @@ export class Plot {
     this.nearest = nearest;
     this.highlight(nearest?.trace);
     const points = frame && t !== undefined ? traces.map((trace) => pointNear(trace, t, frame.range)) : [];
-    this.events.point({ points, nearest });
+    this.events.point({ points, nearest, time: t });
   }
 }

@@ -67,9 +67,9 @@ export class Search {
     if (this.holdsSelector()) {
       return [note("Press Enter to chart them all."), ...(await this.seriesRows(splitSelectors(text), signal))];
     }
-    const probe: Probe = async (label, selector) => (await fetchValues(label, [selector], 2, signal)).values;
+    const probe: Probe = async (label, selector) => (await fetchValues(label, [selector], 2, signal, "all")).values;
     // Each search asks anew, so that it finds what was written a moment ago.
-    const readings = await readingsOf(text, text ? await fetchLabels([], signal) : [], probe);
+    const readings = await readingsOf(text, text ? await fetchLabels([], signal, "all") : [], probe);
     const found = await Promise.all(readings.map((reading) => namesOf(reading, text, signal)));
     const selectors = new Map<string, string[]>();
     for (const [i, reading] of readings.entries()) {
@@ -100,14 +100,12 @@ export class Search {
 
   private async count(place: Element): Promise<void> {
     this.viewport.unobserve(place);
-    const found = await fetchSeries(this.uncounted.get(place)!, MAX_COUNTED, this.running.signal).catch(
-      () => undefined,
-    );
+    const found = await listSeries(this.uncounted.get(place)!, MAX_COUNTED, this.running.signal).catch(() => undefined);
     if (found) place.textContent = `${found.series.length.toLocaleString("en")}${found.truncated ? "+" : ""}`;
   }
 
   private async seriesRows(selectors: string[], signal: AbortSignal): Promise<HTMLElement[]> {
-    const { series, truncated } = await fetchSeries(selectors, MAX_ROWS, signal);
+    const { series, truncated } = await listSeries(selectors, MAX_ROWS, signal);
     const names = shortNames(series);
     return withEnding(
       [...series.keys()].sort((a, b) => naturally(names[a]!, names[b]!)).map((i) => this.row(names[i]!, series[i]!)),
@@ -128,9 +126,15 @@ export class Search {
 
 /** The first names that a reading picks. Those that were typed in full are among them, however many there are. */
 async function namesOf(reading: Reading, text: string, signal: AbortSignal): Promise<Set<string>> {
-  const list = (...more: string[]) => fetchValues(NAME, [scopeOf(reading, ...more)], MAX_RANKED, signal);
+  const list = (...more: string[]) => fetchValues(NAME, [scopeOf(reading, ...more)], MAX_RANKED, signal, "all");
   const { values, truncated } = await list();
   return new Set([...values, ...(truncated && text ? (await list(typedNames(text))).values : [])]);
+}
+
+/** The series of numbers that match, or if there is none, those of text. */
+async function listSeries(selectors: string[], limit: number, signal: AbortSignal) {
+  const numbers = await fetchSeries(selectors, limit, signal);
+  return numbers.series.length > 0 ? numbers : fetchSeries(selectors, limit, signal, "text");
 }
 
 function note(text: string): HTMLElement {

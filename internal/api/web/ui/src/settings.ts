@@ -3,15 +3,13 @@ import { fetchLabels } from "./api";
 import { addVariable, removeVariable } from "./choosing";
 import { element } from "./dom";
 import { plainly } from "./explain";
-import { field, Sheet } from "./sheet";
+import { field, group, Sheet } from "./sheet";
 import type { View } from "./view";
 
 const MAX_TITLE = 200;
 const MAX_UNIT = 20;
 
 export const titleBox = (value = "") => element("input", { value, maxLength: MAX_TITLE });
-
-const group = (name: string) => element("fieldset", {}, element("legend", {}, name));
 
 export function openSettings(view: View, change: (settings: Partial<View>) => void): void {
   const title = titleBox(view.title);

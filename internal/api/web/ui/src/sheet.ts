@@ -46,8 +46,9 @@ export class Sheet {
     this.form.ariaBusy = "false";
   }
 
-  say(text: string): void {
-    this.problem.textContent = text;
+  say(...parts: (Node | string)[]): void {
+    this.problem.replaceChildren(...parts.filter(Boolean));
+    if (this.problem.hasChildNodes()) this.problem.scrollIntoView({ block: "nearest" });
   }
 
   close(): void {
@@ -60,4 +61,8 @@ export type Actions = Record<string, () => unknown>;
 
 export function field(name: string, control: HTMLElement): HTMLElement {
   return element("label", { className: "field" }, element("span", {}, name), control);
+}
+
+export function group(name: string, ...content: HTMLElement[]): HTMLElement {
+  return element("fieldset", {}, element("legend", {}, name), ...content);
 }

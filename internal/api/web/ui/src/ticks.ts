@@ -1,5 +1,6 @@
 // Axis ticks. Both axes run from 0 to 1 on screen, so that no int64 time or float64 value is too large to draw.
 import {
+  clamp,
   DAY,
   floorTo,
   formatUTC,
@@ -28,6 +29,11 @@ const STEPS = [
   ...times(DAY, [1, 2, 4, 7, 14]),
 ];
 const MONTH_STEPS = [1, 2, 3, 6, 12, 24, 60, 120, 240, 600, 1200, 2400];
+
+/** A round length of time, no shorter than least. */
+export function roundStep(least: bigint): bigint {
+  return STEPS.find((step) => step >= least) ?? clamp(floorTo(least + DAY - 1n, DAY));
+}
 
 export function timePosition(t: bigint, range: Range): number {
   return Number(t - range.start) / Number(range.end - range.start);

@@ -52,6 +52,14 @@ export function parseDuration(text: string): bigint {
   return sum;
 }
 
+/** A length of time in its two largest units, such as 2h 5m. What is smaller is dropped. */
+export function formatLength(length: bigint): string {
+  const names = ["d", "h", "m", "s", "ms", "us", "ns"];
+  const [large = "ns", small = "ns"] = names.filter((name) => UNITS.get(name)! <= length);
+  const rest = (length % UNITS.get(large)!) / UNITS.get(small)!;
+  return `${length / UNITS.get(large)!}${large}${rest > 0n ? ` ${rest}${small}` : ""}`;
+}
+
 /** Reads now, now-1h or now+5m as a distance from now. Any other form gives undefined. */
 export function parseRelative(text: string): bigint | undefined {
   const match = /^now(?:([+-])(.+))?$/.exec(text);

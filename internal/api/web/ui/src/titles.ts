@@ -1,5 +1,6 @@
 // Words a panel's selectors as a title.
 import { QUOTED, splitSelectors } from "./series";
+import type { Options } from "./view";
 
 const PART = new RegExp(`(${QUOTED}|[\\w:]+)(?:\\s*(=~|!~|!=|=)\\s*(${QUOTED}))?`, "gs");
 const SIGNS: Record<string, string> = { "=~": "~", "!~": "≁", "!=": "≠" };
@@ -37,4 +38,11 @@ function titleOfOne(selector: string): string {
 
 export function titleOf(text: string): string {
   return splitSelectors(text).map(titleOfOne).join(", ");
+}
+
+export function titleWith(text: string, { formula, where, against }: Options): string {
+  const clauses = `${against ? ` against ${against}` : ""}${where ? ` where ${where}` : ""}`;
+  if (!formula) return titleOf(text) + clauses;
+  const devices = titleOf(text).split(" · ");
+  return [formula + clauses, ...devices.filter((words) => words !== formula && words !== "{}")].join(" · ");
 }

@@ -2,7 +2,8 @@
 // so text between quotes is never taken for one.
 import { labelText, matcher, QUOTED, splitSelectors } from "./series";
 import { unquoted } from "./titles";
-import { literal } from "./words";
+import { OPTIONS, type Options } from "./view";
+import { literal, NAME } from "./words";
 
 /** Values by label, from the widest to the narrowest. An empty value stands for all. */
 export type Variables = Map<string, string>;
@@ -45,6 +46,25 @@ export function fill(text: string, variables: Variables): string {
     const value = variable === undefined ? undefined : variables.get(variable);
     return value && matcher(label, operator, operator.endsWith("~") ? literal(value) : value);
   });
+}
+
+/** Changes those of a panel's options that hold selectors. */
+export function withSelectors<T extends Options>(options: T, change: (text: string) => string): T {
+  const keys = (["states", "band", "with"] as const).filter((key) => options[key]);
+  return { ...options, ...Object.fromEntries(keys.map((key) => [key, change(options[key]!)])) };
+}
+
+/** Just a panel's options, with the variables' values. */
+export function filledOptions(panel: Options, variables: Variables): Options {
+  const given = OPTIONS.map((key) => [key, panel[key]?.trim()]).filter(([, text]) => text);
+  return withSelectors(Object.fromEntries(given), (text) => fill(text, variables));
+}
+
+/** A selector's matchers as they are written, but for those of its name. */
+export function matchersOnLabels(selector: string): string[] {
+  return [...selector.matchAll(MATCHER)]
+    .filter(([, label, operator]) => operator && unquoted(label!) !== NAME)
+    .map(([whole]) => whole.replace(/\s*,$/, ""));
 }
 
 /** The one value of a label that a panel names, if it does not compare several. */

@@ -10,7 +10,11 @@ export const METHODS = new Map([
   ["lttb", "classic LTTB"],
 ]);
 
-export interface PanelView {
+/** What a panel shows besides, or in place of, the plain lines of its selectors. docs/page.md describes each. */
+export const OPTIONS = ["formula", "where", "with", "hold", "states", "band", "against", "bin"] as const;
+export type Options = Partial<Record<(typeof OPTIONS)[number], string>>;
+
+export interface PanelView extends Options {
   /** A selector, or several joined by ";". */
   text: string;
   /** Its title, in place of one that is made from the selectors. */
@@ -25,7 +29,7 @@ export interface PanelView {
 }
 
 /** In a link, these follow their panel. */
-const PANEL_KEYS = ["name", "unit", "only", "sort", "colors"] as const;
+const PANEL_KEYS = ["name", "unit", ...OPTIONS, "only", "sort", "colors"] as const;
 
 /** In a link, this comes before a variable's label. */
 export const VARIABLE = "var.";

@@ -197,7 +197,7 @@ pageTest("the keyboard reaches a panel in a few presses, however long the lists"
     return focused(page);
   };
   assert.equal(await press("Tab", "Enter"), "Selectors");
-  assert.match(await press("Tab", "Tab", "Tab", "ArrowDown", "ArrowDown"), /"T0"/);
+  assert.match(await press("Tab", "Tab", "Tab", "Tab", "ArrowDown", "ArrowDown"), /"T0"/);
   assert.equal(await press("Tab"), "Selectors");
   await page.getByRole("searchbox").focus();
   assert.equal(await press("Tab", "End"), "Open value");

@@ -1,0 +1,95 @@
+// A fleet's band: how the means of its series are spread in each window of time.
+import { type Answer, fetchTable, type Question } from "./api";
+import type { Trace } from "./gaps";
+import type { Series } from "./series";
+import { roundStep, timePosition, type ValueScale } from "./ticks";
+import { clamp, floorTo, type Range } from "./time";
+
+const MOST_WINDOWS = 200;
+const RANKS = ["p10", "p25", "median", "p75", "p90"] as const;
+const GREY = "#8490a5";
+
+type Rank = (typeof RANKS)[number];
+type Spread = Range & Record<Rank, number>;
+
+export interface Band extends Series {
+  every: bigint;
+  /** In time order. Those with no points are left out. */
+  windows: Spread[];
+  scale?: ValueScale;
+}
+
+/** Windows shorter than the sensors' period would each have only some of the fleet. The chart's lines tell that period. */
+function windowFor({ lines, asked, start, end }: Answer): bigint {
+  const points = lines.reduce((most, line) => Math.max(most, line.rawPoints), 0);
+  const [share, period] = [
+    (asked.end - asked.start) / BigInt(MOST_WINDOWS - 1),
+    lines.length > 0 ? (end - start) / BigInt(Math.max(1, points - 1)) : 0n,
+  ];
+  return roundStep(share > period ? share : period);
+}
+
+export async function fetchBand(series: Question["series"], answer: Answer, signal: AbortSignal): Promise<Band> {
+  const { asked, snapshot } = answer;
+  const every = windowFor(answer);
+  const request = { series, ...asked, snapshot, every: `${every}ns`, functions: ["mean"] };
+  const { rows } = await fetchTable<{ t: bigint[]; mean: number[] }>("aggregate", request, signal);
+  if (rows.length === 0) throw new Error("Its selector matches no points in this range.");
+  const { name } = rows[0]!;
+  if (rows.some((row) => row.name !== name)) throw new Error("Its selector must pick series of one name.");
+  const means = new Map<bigint, number[]>();
+  for (const { t, mean } of rows) {
+    for (const [i, start] of t.entries()) (means.get(start) ?? means.set(start, []).get(start)!).push(mean[i]!);
+  }
+  const windows = Array.from(BigInt64Array.from(means.keys()).sort(), (start) => {
+    const sorted = Float64Array.from(means.get(start)!).sort();
+    const rank = (percent: number) => sorted[Math.max(0, Math.round((sorted.length * percent) / 100) - 1)]!;
+    const median = sorted[sorted.length >> 1]! / 2 + sorted[(sorted.length - 1) >> 1]! / 2;
+    return {
+      start,
+      end: clamp(floorTo(start, every) + every, asked),
+      p10: rank(10),
+      p25: rank(25),
+      median,
+      p75: rank(75),
+      p90: rank(90),
+    };
+  });
+  return { name, labels: rows[0]!.labels, every, windows };
+}
+
+/** Stands for the band where scales are chosen. */
+export function outlineOf({ windows }: Band): Trace {
+  const v = Float64Array.from(windows.flatMap(({ p10, p90 }) => [p10, p90]));
+  return { t: new BigInt64Array(v.length), v, breaks: new Set() };
+}
+
+export function paintBand(canvas: HTMLCanvasElement, { windows, scale }: Band, range: Range): void {
+  const runs: Spread[][] = [];
+  for (const [i, window] of windows.entries()) {
+    if (windows[i - 1]?.end !== window.start) runs.push([]);
+    runs.at(-1)!.push(window);
+  }
+  // Through the middle of each window, and level to the ends of the run.
+  const along = (run: Spread[], rank: Rank) =>
+    [
+      { t: run[0]!.start, v: run[0]![rank] },
+      ...run.map((window) => ({ t: (window.start + window.end) / 2n, v: window[rank] })),
+      { t: run.at(-1)!.end, v: run.at(-1)![rank] },
+    ].map(({ t, v }) => [timePosition(t, range) * canvas.width, (1 - scale!.position(v)) * canvas.height] as const);
+  const pathOf = (corners: ReturnType<typeof along>) => {
+    const path = new Path2D();
+    for (const corner of corners) path.lineTo(...corner);
+    return path;
+  };
+  const context = canvas.getContext("2d")!;
+  context.save();
+  Object.assign(context, { fillStyle: `${GREY}30`, strokeStyle: GREY, lineWidth: 1.25 * devicePixelRatio });
+  context.setLineDash([4 * devicePixelRatio, 3 * devicePixelRatio]);
+  for (const run of runs) {
+    context.fill(pathOf([...along(run, "p10"), ...along(run, "p90").reverse()]));
+    context.fill(pathOf([...along(run, "p25"), ...along(run, "p75").reverse()]));
+    context.stroke(pathOf(along(run, "median")));
+  }
+  context.restore();
+}

@@ -1,0 +1,100 @@
+// A panel's formula as the items of a request, and where a mistake in it lies.
+import { type Derived, fetchValues, type Kind, Refusal } from "./api";
+import { QUOTED, splitSelectors } from "./series";
+import { parseDuration } from "./time";
+import { unquoted } from "./titles";
+import { matchersOnLabels } from "./variables";
+import type { Options } from "./view";
+import { allWith, NAME } from "./words";
+
+const MOST_FIELDS = 10_000;
+
+/** What is wrong with one of a panel's options. from and to are indexes in its text. */
+export class Mistake extends Error {
+  constructor(
+    readonly option: keyof Options,
+    readonly text: string,
+    why: string,
+    readonly from = 0,
+    readonly to = text.length,
+  ) {
+    super(why);
+  }
+}
+
+export function holdOf({ hold }: Options): string | undefined {
+  if (!hold) return undefined;
+  try {
+    parseDuration(hold);
+  } catch (error) {
+    throw new Mistake("hold", hold, (error as Error).message);
+  }
+  return hold;
+}
+
+function bindingsOf(text: string): Record<string, string> {
+  const pairs = splitSelectors(text).map((part) => {
+    const [, name, selector] = /^(\w+)\s*=\s*(\S.*)$/s.exec(part) ?? [];
+    if (!selector) throw new Mistake("with", text, 'Write a name and its series, such as air = air_temp{mast="M1"}.');
+    return [name, splitSelectors(selector)[0]];
+  });
+  return Object.fromEntries(pairs);
+}
+
+/** What to ask for: the selectors, or the formula for the devices of each. */
+export function itemsFor(text: string, options: Options): (string | Derived)[] {
+  const { formula: expr, where } = options;
+  if (!expr) {
+    if (where) throw new Mistake("where", where, "A condition needs a formula, which may be just a field's name.");
+    return splitSelectors(text);
+  }
+  const shared = { expr, where: where || undefined, with: bindingsOf(options.with ?? ""), hold: holdOf(options) };
+  const name = [...expr].slice(0, 200).join("");
+  return splitSelectors(text).map((devices) => ({
+    name,
+    devices: /^{\s*}$/.test(devices) ? allWith([]) : devices,
+    ...shared,
+  }));
+}
+
+const POINTED = /^series\[\d+\]\.(expr|where): (?:at character (\d+), "(?:\\.|[^"\\])*": |(at its end): )?(.*)$/s;
+
+/** Turns the node's refusal of a formula into a Mistake. Other errors stay. */
+export function located(error: unknown, options: Options): unknown {
+  const [, member, character, atEnd, reason] = (error instanceof Refusal && POINTED.exec(error.message)) || [];
+  if (!reason) return error;
+  const why = reason.replace(/^found EOF/, "found the end");
+  const option = member === "expr" ? "formula" : "where";
+  const text = options[option] ?? "";
+  if (!character) return new Mistake(option, text, why, atEnd ? text.length : 0);
+  // The node counts code points, from 1.
+  const from = [...text].slice(0, Number(character) - 1).join("").length;
+  const token = new RegExp(`^(?:${QUOTED}|[\\w.]+|.?)`, "su").exec(text.slice(from))![0];
+  return new Mistake(option, text, why, from, from + token.length);
+}
+
+/** The names of the fields of the devices that some selectors pick. */
+export function fetchFields(text: string, kind: Kind, signal: AbortSignal) {
+  const devices = splitSelectors(text).map((selector) => allWith(matchersOnLabels(selector)));
+  return fetchValues(NAME, devices, MOST_FIELDS, signal, kind);
+}
+
+/** Texts, patterns, numbers, functions and keywords, which are passed over, and then names. */
+const TERM =
+  /'(?:\\.|[^'\\])*'|~\s*\/(?:\\.|[^/\\])*\/|\d[\w.]*|\w+\s*\(|::\w+|(?:and|or|true|false)\b|("(?:\\.|[^"\\])*"|\w+)/gi;
+
+/** To the node, a field that no device has is no error: it just gives no points. */
+export async function misspelt(text: string, options: Options, signal: AbortSignal): Promise<Mistake | undefined> {
+  if (!options.formula && !options.against) return undefined;
+  const { values, truncated } = await fetchFields(text, "all", signal);
+  if (truncated || values.length === 0) return undefined;
+  const why = (name: string) => `None of these devices has a field ${name}. Check the spelling.`;
+  const known = new Set([...values, ...Object.keys(bindingsOf(options.with ?? ""))]);
+  for (const option of ["formula", "where"] as const) {
+    for (const { 1: name, index, input } of options[option]?.matchAll(TERM) ?? []) {
+      if (name && !known.has(unquoted(name))) return new Mistake(option, input, why(name), index, index + name.length);
+    }
+  }
+  const { against } = options;
+  return against && !values.includes(against) ? new Mistake("against", against, why(against)) : undefined;
+}

@@ -1,0 +1,54 @@
+// What is asked for after a chart, at its snapshot, and shown together with it.
+import { type Answer, fetchSeries, type Kind } from "./api";
+import { type Band, fetchBand } from "./band";
+import { type Edges, fetchEdges } from "./edges";
+import { itemsFor } from "./formulas";
+import { learnPaces, type Paces } from "./pace";
+import { splitSelectors } from "./series";
+import { fetchTimelines, type Timeline } from "./states";
+import type { Options, View } from "./view";
+
+export interface Surroundings {
+  edges: Edges;
+  paces?: Paces;
+  timelines?: Timeline[];
+  band?: Band;
+  /** What the chart must do without, and why. */
+  lacks: { what: string; error: unknown }[];
+}
+
+const NO_PACES = "Lines may break where there is no outage, as the sensors' pace could not be read.";
+
+export async function fetchSurroundings(
+  answer: Answer,
+  text: string,
+  options: Options,
+  view: View,
+  signal: AbortSignal,
+): Promise<Surroundings> {
+  const lacks: Surroundings["lacks"] = [];
+  if (answer.bins) return { edges: new Map(), lacks };
+  const without = (what: string) => (error: unknown) => void lacks.push({ what, error });
+  const [edges, paces, timelines, band] = await Promise.all([
+    fetchEdges(answer, signal),
+    view.gaps === "auto" ? learnPaces(answer, signal).catch(without(NO_PACES)) : undefined,
+    timelinesFor(answer, text, options, signal).catch(without("No states.")),
+    options.band ? fetchBand(itemsFor(options.band, options), answer, signal).catch(without("No band.")) : undefined,
+  ]);
+  if (options.states && timelines?.length === 0)
+    without("No states.")(`Nothing that ${options.states} matches has begun by then.`);
+  return { edges, paces, timelines, band, lacks };
+}
+
+/** The states that the options name, and those of the panel's selectors that pick only text. */
+async function timelinesFor(answer: Answer, text: string, options: Options, signal: AbortSignal) {
+  const own = options.formula ? [] : splitSelectors(text);
+  const has = async (one: string, kind: Kind) => (await fetchSeries([one], 1, signal, kind)).series.length > 0;
+  // The usual selector has plainly given a line, and costs no look-up.
+  const drawn = (one: string) => answer.lines.some(({ name }) => own.length === 1 || /^\w+/.exec(one)?.[0] === name);
+  const isText = await Promise.all(
+    own.map(async (one) => !drawn(one) && (await has(one, "text")) && !(await has(one, "number"))),
+  );
+  const selectors = [...splitSelectors(options.states ?? ""), ...own.filter((_, i) => isText[i])];
+  return selectors.length > 0 ? fetchTimelines(selectors, answer, signal) : [];
+}

@@ -1,0 +1,45 @@
+// How states are laid out in columns of pixels.
+import assert from "node:assert/strict";
+import { test } from "node:test";
+import { StateColors } from "../src/colors";
+import { columnsOf, type Span } from "../src/states";
+import { formatLength, HOUR, SECOND } from "../src/time";
+
+test("every span's state has three columns at its place, and no column shows a state from afar", () => {
+  let seed = 1;
+  const random = (below: number) => {
+    seed = (seed * 48_271) % 2_147_483_647;
+    return seed % below;
+  };
+  for (let round = 0; round < 500; round++) {
+    const [width, digits, start] = [3 + random(900), 1 + random(15), -(2n ** 62n)];
+    let end = start;
+    const spans = Array.from({ length: 1 + random(120) }, (): Span => {
+      const held = BigInt(1 + random(9)) * 10n ** BigInt(random(digits));
+      end += held;
+      return { start: end - held, end, held, state: String(random(40)) };
+    });
+    const columns = columnsOf(spans, { start, end }, width);
+    const place = (t: bigint) => (Number(t - start) / Number(end - start)) * width;
+    const near = (span: Span, x: number) => x >= place(span.start) - 3 && x < place(span.end) + 3;
+    for (const span of spans) {
+      const showing = columns.filter((column, x) => near(span, x) && column.some(({ state }) => state === span.state));
+      assert.ok(showing.length >= 3, `round ${round}`);
+    }
+    assert.ok(
+      columns.every((column, x) => column.length > 0 && column.every((span) => near(span, x))),
+      `round ${round}`,
+    );
+  }
+});
+
+test("no two states of a panel share a colour", () => {
+  const colors = new StateColors();
+  const states = ["RUN", "run", "", "none", "FAULT", "error", ...Array.from({ length: 100 }, (_, i) => String(i))];
+  assert.equal(new Set(states.map((state) => colors.of(state))).size, states.length);
+});
+
+test("a length has its two largest units", () => {
+  const lengths = [1n, 1001n, SECOND, HOUR + SECOND, 49n * HOUR + SECOND];
+  assert.deepEqual(lengths.map(formatLength), ["1ns", "1us 1ns", "1s", "1h", "2d 1h"]);
+});
