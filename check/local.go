@@ -22,7 +22,7 @@ type localCmd struct {
 	Calm    time.Duration `default:"2s" help:"Time between faults."`
 	Seed    uint64        `default:"1" help:"Chooses the nodes to harm. The requests and their timing differ from run to run."`
 	Rate    int           `default:"100" help:"Writes a second."`
-	RowRate int           `default:"10" help:"Further writes a second, to devices of many fields."`
+	RowRate int           `default:"33" help:"Further writes a second, to devices of many fields."`
 }
 
 func (c *localCmd) path() string { return filepath.Join(c.Dir, "history.jsonl.zst") }

@@ -18,6 +18,8 @@ type Cost struct {
 	Cores time.Duration // of one core
 	Disk  time.Duration // of one disk
 	Bytes int64         // of the gateway's memory
+	// Transit is how long its messages take on their way. A gateway cannot tell how much of that is work.
+	Transit time.Duration
 	// Size, if not zero, decides the class in place of those times, which grow with the load.
 	Size time.Duration
 	// Stream marks one step of a request that goes on and on. However small its steps, such a request is no small one:
@@ -32,6 +34,9 @@ func (c Cost) Work() time.Duration {
 	}
 	return max(c.Cores, c.Disk, 1)
 }
+
+// Weight returns what the request counts for in flight.
+func (c Cost) Weight() time.Duration { return max(c.Work(), c.Transit) }
 
 // Class is a size of request. Each is twice the one before, and waits in queues of its own.
 type Class uint8

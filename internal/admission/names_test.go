@@ -96,29 +96,3 @@ func TestManyNamesLeaveMemoryForOtherAddresses(t *testing.T) {
 		}
 	})
 }
-
-func TestSendersThatAskAgainAtOnceAreSlowedDown(t *testing.T) {
-	for senders, hushed := range map[int]bool{5: false, 400: true} {
-		simulate(t, func(p *sim.Process) {
-			l, refused := limiter.New(p, opening, memory.Share{}), 0
-			l.RefusalGap = 10 * time.Millisecond
-			l.Queue = func(admission.Class) time.Duration { return time.Minute }
-			p.Sleep(time.Second / 10)
-			for range senders {
-				p.Go(func() {
-					for ; p.Now() < 10*time.Second; p.Sleep(100 * time.Millisecond) {
-						began := p.Now()
-						if _, err := enter(p, l, "a", admission.Cost{Cores: time.Second}); err == nil || p.Now()-began > time.Second {
-							t.Errorf("got %v after %v", err, p.Now()-began)
-						}
-						refused++
-					}
-				})
-			}
-			p.Sleep(12 * time.Second)
-			if each := refused / senders; each < 25 != hushed {
-				t.Errorf("each of %d senders was refused %d times", senders, each)
-			}
-		})
-	}
-}

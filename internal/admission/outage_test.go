@@ -35,15 +35,14 @@ func TestRequestsThatAnOutageHeldUpAreNoFlood(t *testing.T) {
 					return limiter.Request{Cost: admission.Cost{Cores: 200 * time.Millisecond}, Began: main.Now(), Timeout: 2500 * time.Millisecond}
 				}
 				r := request()
-				if kind == "query that awaited its snapshot" {
-					main.Sleep(tc.outage)
-					l.HeldUp(r.Began)
-				}
 				held, _ := l.Enter(context.Background(), r)
-				if r.Began == main.Now() {
+				if kind == "query" {
 					held.Stall()
-					main.Sleep(tc.outage)
+				} else {
+					l.Patience = func(admission.Cost) time.Duration { return 0 }
 				}
+				main.Sleep(tc.outage)
+				held.Moves()
 				held.Release()
 				main.Sleep(tc.since)
 				refused := 0

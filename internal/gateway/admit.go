@@ -9,28 +9,35 @@ import (
 
 	"github.com/shardline/shardline/internal/admission"
 	"github.com/shardline/shardline/internal/admission/limiter"
+	"github.com/shardline/shardline/internal/admission/memory"
 	"github.com/shardline/shardline/internal/base/sched"
 	"github.com/shardline/shardline/internal/base/tuning"
 	"github.com/shardline/shardline/internal/model/chart"
 	"github.com/shardline/shardline/internal/model/cluster"
 )
 
+const usualRounds = 4
+
 func (q *query) asking() limiter.Request {
+	q.cost.Transit = usualRounds * q.gw.peers.Transit()
 	return limiter.Request{Client: q.client, Cost: q.cost, Began: q.began, Timeout: q.timeout()}
 }
 
 // queue returns how long a query of some class would now wait at the nodes, in all its rounds.
 func (gw *Gateway) queue(class admission.Class) time.Duration {
-	const usualRounds = 4
 	return gw.peers.Queue(uint8(class), int(cmp.Or(gw.rounds[class].Load(), usualRounds)))
 }
 
-// blind is limiter.Limiter.Blind. One of a few gateways sees enough of a flood by itself, and would otherwise refuse an ordinary
-// load whenever its cores were busy.
-func (gw *Gateway) blind() bool {
-	const fewGateways = 8
-	t := gw.cfg.Control.Topology()
-	return t != nil && gw.peers.Lag() > tuning.PingAfter && len(t.Nodes) > fewGateways
+// patience is limiter.Limiter.Patience: what its work, and the nodes' links and queues, explain.
+func (gw *Gateway) patience(cost admission.Cost) time.Duration {
+	return gw.peers.PerCore(cost.Cores) + cost.Disk + 4*gw.peers.Lag() + 16*gw.peers.Backlog() + gw.queue(cost.Class())
+}
+
+// newLimiter returns one whose queries may hold so much memory.
+func (gw *Gateway) newLimiter(bytes int64) *limiter.Limiter {
+	l := limiter.New(gw.rt, time.Duration(gw.cfg.Cores)*tuning.OpeningLimit, memory.Share{Most: bytes, Spare: gw.cfg.Spare})
+	l.Queue, l.Patience, l.Woken = gw.queue, gw.patience, gw.peers.Woken
+	return l
 }
 
 // admit waits for the query's turn and opens its snapshot, or refuses it.
@@ -50,12 +57,8 @@ func (q *query) admit(ctx context.Context) error {
 	if err := q.enter(ctx, q.asking()); err != nil {
 		return err
 	}
-	began := q.gw.cutReads.begin()
-	err := q.openSnapshot(ctx)
-	if q.gw.cutReads.end() {
-		q.limiter().HeldUp(began)
-	}
-	return err
+	defer q.permit.Moves()
+	return q.openSnapshot(ctx)
 }
 
 func (q *query) enter(ctx context.Context, req limiter.Request) (err error) {
@@ -85,7 +88,7 @@ func (q *query) reserve(ctx context.Context, cost admission.Cost, beforeWait fun
 		q.permit = q.limiter().Pending(q.asking())
 	}
 	q.nodes.Far = q.far
-	return q.refusal(q.permit.Change(ctx, q.cost, beforeWait))
+	return q.refusal(q.permit.Change(ctx, q.asking().Cost, beforeWait))
 }
 
 func (q *query) refusal(err error) error {

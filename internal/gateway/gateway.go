@@ -18,7 +18,6 @@ import (
 	"github.com/shardline/shardline/internal/admission"
 	"github.com/shardline/shardline/internal/admission/gate"
 	"github.com/shardline/shardline/internal/admission/limiter"
-	"github.com/shardline/shardline/internal/admission/memory"
 	"github.com/shardline/shardline/internal/base/sched"
 	"github.com/shardline/shardline/internal/base/tuning"
 	"github.com/shardline/shardline/internal/model/access"
@@ -82,7 +81,6 @@ type Gateway struct {
 	queries             atomic.Int64                    // open at this gateway
 	rounds              [admission.Classes]atomic.Int64 // of the latest query of each class
 
-	cutReads  cutReads
 	scoutings atomic.Int64 // since it last fetched lists of its own
 }
 
@@ -94,19 +92,8 @@ const (
 // New returns a Gateway.
 func New(cfg Config) *Gateway {
 	cfg.Cores = cmp.Or(cfg.Cores, runtime.GOMAXPROCS(0))
-	gw := &Gateway{
-		cfg:     cfg,
-		rt:      cfg.Runtime,
-		peers:   cfg.Scatter.Peers,
-		costs:   newCosts(),
-		limiter: limiter.New(cfg.Runtime, time.Duration(cfg.Cores)*tuning.OpeningLimit, memory.Share{Most: cfg.MemoryBytes, Spare: cfg.Spare}),
-	}
-	gw.cutReads.rt, gw.cutReads.peers = gw.rt, gw.peers
-	gw.limiter.RefusalGap = 10 * requestTime / time.Duration(cfg.Cores)
-	gw.limiter.Blind = gw.blind
-	gw.limiter.Queue, gw.limiter.Faltering = gw.queue, func() bool { return gw.peers.Faltering() || gw.cutReads.stuck() }
-	gw.farLimiter = limiter.New(cfg.Runtime, time.Duration(cfg.Cores)*tuning.OpeningLimit, memory.Share{Most: cfg.MemoryBytes / farShare, Spare: cfg.Spare})
-	gw.farLimiter.Queue, gw.farLimiter.Faltering = gw.queue, func() bool { return gw.limiter.Faltering() || cfg.StoreFails != nil && cfg.StoreFails() }
+	gw := &Gateway{cfg: cfg, rt: cfg.Runtime, peers: cfg.Scatter.Peers, costs: newCosts()}
+	gw.limiter, gw.farLimiter = gw.newLimiter(cfg.MemoryBytes), gw.newLimiter(cfg.MemoryBytes/farShare)
 	gw.metrics = newMetrics(cfg.Metrics, gw)
 	gw.labels = labels.New(labels.Config{
 		Runtime: cfg.Runtime, Net: cfg.Net, Endpoint: cfg.Endpoint, Topology: cfg.Control.Topology,

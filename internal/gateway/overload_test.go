@@ -6,9 +6,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/shardline/shardline/internal/admission/limiter"
-	"github.com/shardline/shardline/internal/admission/memory"
-	"github.com/shardline/shardline/internal/base/tuning"
 	"github.com/shardline/shardline/internal/model/chart"
 	"github.com/shardline/shardline/internal/model/cluster"
 )
@@ -117,7 +114,7 @@ func TestDistanceIsNotOverload(t *testing.T) {
 	w := newWorld(4, 6, 4)
 	w.net.MinDelay, w.net.MaxDelay = 70*time.Millisecond, 72*time.Millisecond
 	w.addWalks("b", 60, 2, 500, 0)
-	w.nodes[0].gateway.limiter = limiter.New(w.nodes[0].process, 2*tuning.OpeningLimit, memory.Share{Most: 1 << 30}) // so that memory does not limit it
+	w.nodes[0].gateway.limiter = w.nodes[0].gateway.newLimiter(1 << 30) // so that memory does not limit it
 	users := &crowd{req: request("b", 900), count: 300, every: 25 * time.Millisecond, gateways: w.nodes[:1]}
 	w.run(t, func() { w.release(users) })
 	if users.answered != users.count {
@@ -143,7 +140,6 @@ func TestQueriesHeldUpByAShortOutageAreNotRefused(t *testing.T) {
 		w.leaderlessTil = outage
 		users := &crowd{req: request("a", 10), count: 600, every: 3 * time.Millisecond, gateways: w.nodes[:1]}
 		users.req.Timeout = 5 * time.Second
-		w.nodes[0].gateway.limiter.Blind = func() bool { return true } // as after a start on busy cores
 		w.run(t, func() { w.release(users) })
 		if users.answered != users.count {
 			t.Errorf("after %v: %+v", outage, users)

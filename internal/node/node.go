@@ -181,9 +181,8 @@ func Open(cfg Config) (*Node, error) {
 			}
 			return n.Host.DiskLag()
 		},
-		Halted:    func(id cluster.NodeID) bool { return id == cfg.Net.Self() && n.opened.Load() && n.Host.Halted(id) },
-		Woken:     func() bool { return n.opened.Load() && n.Host.Woken() },
-		Faltering: func() bool { return n.opened.Load() && n.Host.Faltering() },
+		Halted: func(id cluster.NodeID) bool { return id == cfg.Net.Self() && n.opened.Load() && n.Host.Halted(id) },
+		Woken:  func() bool { return n.opened.Load() && n.Host.Woken() },
 		Topology: func() *cluster.Topology {
 			if !n.opened.Load() {
 				return nil

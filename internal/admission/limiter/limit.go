@@ -13,28 +13,19 @@ import (
 // nodes and fail-overs make a request long without making it queue. A limit lets at least one request run. Where one
 // at each gateway is too many, Limiter.Queue holds them back.
 
-// firstWave is how many requests of a class start before any has shown what they cost: see Limiter.Blind.
-const firstWave = few + 1
-
-func (l *Limiter) blind() bool { return l.Blind != nil && l.Blind() }
-
-// open is for a request that comes. A calm class lets a burst in at once, if it would hear of a queue in time.
-func (c *class) open(p *Permit, now time.Duration) {
-	opening := c.opening
-	if p.l.blind() {
-		opening = min(opening, firstWave*p.req.Cost.Work())
-	}
-	if c.limit == c.opening { // no request has earned that
-		c.limit = opening
-	}
+// open is for a request that comes. A calm class lets a burst in at once.
+func (c *class) open(now time.Duration) {
 	if c.waiters == 0 && now-c.lateAt > tuning.Calm && !c.overloaded(now) {
-		c.limit, c.met = max(c.limit, opening), 0
+		c.limit, c.met = max(c.limit, c.opening), 0
 	}
 }
 
 // target returns how long a request may wait behind others.
-func (c *class) target(cost admission.Cost) time.Duration {
-	together := max(1, float64(c.limit)/float64(cost.Work()))
+func (c *class) target(cost admission.Cost, now time.Duration) time.Duration {
+	if !c.overloaded(now) {
+		return tuning.BurstTarget
+	}
+	together := max(1, float64(c.limit)/float64(cost.Weight()))
 	return tuning.QueueTarget + time.Duration(float64(tuning.LoneTarget)/math.Sqrt(together))
 }
 
@@ -52,7 +43,7 @@ func (c *class) trim(work, queued, now time.Duration) (least time.Duration) {
 // adapt is for a request that has ended, and still counts as in flight. One that met no queue adds its own work to the
 // limit, and one that was a Jam over its target takes as much off.
 func (c *class) adapt(cost admission.Cost, queued, now time.Duration) {
-	work, target := cost.Work(), c.target(cost)
+	work, target := cost.Weight(), c.target(cost, now)
 	c.met = queued
 	if queued > target {
 		least, step := c.trim(work, queued, now), min(float64(queued-target)/float64(tuning.Jam), 2)

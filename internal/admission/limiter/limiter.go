@@ -41,24 +41,20 @@ type Request struct {
 // Limiter lets requests into the cluster, by one rule.
 //
 // A request starts when its class has less work in flight than its limit, its memory is free, and the queues that it
-// would join are short. It waits for that a sixth of its timeout, and is then refused, unless the queue has shrunk since
-// it came, or an outage or a collection explains it.
-// A refusal makes the class overloaded: until refusals become rare, its queue is kept short, and the rest are refused
-// as they come. Modest clients, whose address or name has lately asked for far less than another, go first, may pass
-// the limit, and always get the whole wait.
+// would join are short. Otherwise it waits, and it is refused only if its class is asked for more work than gets done: see
+// account. That is judged once, after a sixth of its timeout. From the first refusal until the debt is repaid the class
+// is overloaded: its queues are kept short, and the rest are refused as they come. Modest clients, whose address or name has
+// lately asked for far less than another, go first, may pass the limit, and always get the whole wait.
 //
 // The limits follow the queues that running requests meet: see class.adapt. Set the exported fields before the first request.
 type Limiter struct {
 	// Queue, if set, returns how long a request of some class would wait behind others of its size if it started now. The
 	// smallest class is never held back by it.
 	Queue func(admission.Class) time.Duration
-	// Faltering, if set, reports whether running requests may hang on a fault that they have not noticed. It must not wait.
-	Faltering func() bool
-	// Blind, if set, reports whether messages are so slow that a whole flood could start before any queue is heard of.
-	// It must not wait.
-	Blind func() bool
-	// RefusalGap, if set, is the time between refusals from which they are held back a little.
-	RefusalGap time.Duration
+	// Patience, if set, returns how long a step of a request may now take. One that takes StuckAfter longer hangs. It must not wait.
+	Patience func(admission.Cost) time.Duration
+	// Woken, if set, reports whether this node has just been paused, which is an outage for its clients. It must not wait.
+	Woken func() bool
 
 	rt sched.Runtime
 
@@ -73,18 +69,15 @@ type Limiter struct {
 	heldAt    map[string]int64 // the same by address
 	top       string           // a client that holds most, or did
 	running   int
-	stalls    int           // requests that wait for a lost node or file
-	outageAt  time.Duration // see HeldUp
+	stalls    int // requests that wait for a lost node or file
 
-	refusedAt time.Duration
-	pacing    pacing
+	outageEnds, sweptAt, refusedAt time.Duration
 }
 
 // New returns a Limiter that lets in so much work while it is calm, and whose requests may hold so much memory.
 func New(rt sched.Runtime, opening time.Duration, share memory.Share) *Limiter {
-	l := &Limiter{rt: rt, memory: share, flows: map[admission.Flow]*line{}, holders: map[string]int64{}, outageAt: longAgo, refusedAt: longAgo}
+	l := &Limiter{rt: rt, memory: share, flows: map[admission.Flow]*line{}, holders: map[string]int64{}, outageEnds: longAgo, refusedAt: longAgo}
 	l.addresses, l.heldAt = admission.Addresses[time.Duration]{}, map[string]int64{}
-	l.pacing.due = longAgo
 	for c := range l.classes {
 		l.classes[c] = class{limit: opening, opening: opening, lateAt: longAgo}
 	}
@@ -105,42 +98,17 @@ func (l *Limiter) CheckStream(client, streams string) error {
 	return nil
 }
 
-func (l *Limiter) refuse(c *class, now time.Duration) error {
-	c.refuse(now)
-	l.refusedAt = now
-	return ErrOverloaded
-}
-
 // Enter waits for the request's turn. The caller must release the Permit.
 func (l *Limiter) Enter(ctx context.Context, r Request) (*Permit, error) {
 	p := &Permit{l: l, req: r}
 	if err := p.wait(ctx, nil); err != nil {
-		l.pace(ctx, r.Began)
 		return nil, err
 	}
 	return p, nil
 }
 
-// HeldUp notes that a fault has held every request since some time. All that has piled up then comes at once, and is no overload.
-func (l *Limiter) HeldUp(since time.Duration) {
-	l.mu.Lock()
-	defer l.mu.Unlock()
-	if now := l.rt.Now(); now-since > tuning.Jam {
-		l.outageAt = now
-	}
-}
-
-// heldUp is HeldUp for a fault that may have held only one, which takes a wait longer than a node's fail-over.
-func (l *Limiter) heldUp(since time.Duration) {
-	if now := l.rt.Now(); now-since > tuning.LongestRetry {
-		l.outageAt = now
-	}
-}
-
-// outage reports whether a fault explains the queues: most requests wait for what is lost, may do so, or have just done so.
-func (l *Limiter) outage(now time.Duration) bool {
-	return l.stalls > l.running || now-l.outageAt < tuning.Calm || l.Faltering != nil && l.Faltering()
-}
+// Pending returns a Permit that holds nothing, for a request that comes from another Limiter. Change waits for its turn.
+func (l *Limiter) Pending(r Request) *Permit { return &Permit{l: l, req: r} }
 
 // deadline returns until when a request that comes now may wait.
 func (p *Permit) deadline(now time.Duration) time.Duration {
@@ -163,21 +131,27 @@ func (p *Permit) wait(ctx context.Context, beforeLongWait func()) error {
 	now := l.rt.Now()
 	l.demand.add(p.req.Client, p.req.Cost.Work(), now)
 	p.modesty = l.demand.modesty(p.req.Client, p.req.Cost.Work(), now)
-	deadline, before, spared := p.deadline(now), c.waiters, false
+	deadline, spared := p.deadline(now), p.spared || p.req.Patient
 	l.join(p)
-	for l.grant(); !p.running; l.grant() {
-		l.heldUp(now) // a waiter that oversleeps was paused with its node
-		now = l.rt.Now()
-		// One that is spared stays so, since a refusal would now come late.
-		spared = spared || now >= deadline && !c.overloaded(now) && c.waiters < before
-		passing := spared && now < p.req.Began+p.req.Timeout || !c.overloaded(now) && (l.outage(now) || l.memory.Halted())
-		if refused := now >= deadline && !passing && !p.req.Patient; refused || ctx.Err() != nil {
+	if l.grant(); p.running() {
+		return nil
+	}
+	held := l.outage(now)
+	if !held {
+		c.owe(p.req.Cost.Work(), now)
+	}
+	for l.grant(); !p.running(); l.grant() {
+		judged := now >= deadline && !spared && (c.overloaded(now) || !l.memory.Halted())
+		spared = spared || judged
+		if refused := judged && p.isExcess(now); refused || ctx.Err() != nil || p.expired(now) {
 			c.dequeue(p)
 			l.tidy(p)
-			if !refused && (now < deadline || l.outage(now)) {
+			if !refused && (now < deadline || held) {
 				return ErrStalled
 			}
-			return l.refuse(c, now)
+			c.refuse(p.req.Cost.Work(), now)
+			l.refusedAt = now
+			return ErrOverloaded
 		}
 		sleep := look
 		if now < deadline {
@@ -197,8 +171,18 @@ func (p *Permit) wait(ctx context.Context, beforeLongWait func()) error {
 			}
 			_ = l.rt.Wait(ctx, granted, sleep)
 		})
+		now = l.rt.Now()
+		if l.outage(now) {
+			held = true
+		} else {
+			c.owe(0, now) // a debt does not lapse while requests wait
+		}
 	}
 	return nil
+}
+
+func (p *Permit) expired(now time.Duration) bool {
+	return !p.req.Patient && now >= p.req.Began+p.req.Timeout && !p.l.memory.Halted()
 }
 
 // unlocked takes l.mu afterwards, also when a simulated process is killed meanwhile.
@@ -224,7 +208,7 @@ func (l *Limiter) join(p *Permit) {
 
 // tidy forgets a Permit if it holds nothing any more, and starts those who can use what it gave back.
 func (l *Limiter) tidy(p *Permit) {
-	if !p.running && !p.stalled && p.bytes == 0 {
+	if !p.running() && !p.stalled && p.bytes == 0 {
 		p.line.permits--
 		if p.line.permits == 0 {
 			delete(l.flows, p.line.key)

@@ -27,7 +27,7 @@ func (p *Permit) Grow(ctx context.Context, bytes int64, began time.Duration) err
 	if p.TryGrow(bytes) {
 		return nil
 	}
-	p.update(func() { p.setRunning(false) })
+	p.update(func() { p.leave(false) })
 	p.req.Cost.Bytes, p.req.Began = bytes, began
 	return p.wait(ctx, nil)
 }

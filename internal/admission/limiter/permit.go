@@ -2,6 +2,7 @@ package limiter
 
 import (
 	"cmp"
+	"container/list"
 	"context"
 	"time"
 
@@ -19,9 +20,11 @@ type Permit struct {
 	granted chan struct{}
 	modesty modesty // of its client, when it came
 
-	running bool // it has a place
+	place   *list.Element // among those of its class that run, or nil
 	stalled bool
-	since   time.Duration // when it started, or stalled
+	spared  bool          // it is too late to refuse it
+	since   time.Duration // when it started
+	movedAt time.Duration // see Moves
 	bytes   int64
 	waited  time.Duration // see Queued
 }
@@ -31,28 +34,45 @@ func (p *Permit) Class() admission.Class { return p.req.Cost.Class() }
 
 func (p *Permit) class() *class { return &p.l.classes[p.Class()] }
 
+func (p *Permit) running() bool { return p.place != nil }
+
 func (p *Permit) start() {
 	p.since, p.waited = p.l.rt.Now(), 0
-	p.class().started++
+	p.movedAt = p.since
 	p.setRunning(true)
 	p.setBytes(p.req.Cost.Bytes)
 }
 
 func (p *Permit) setRunning(running bool) {
-	if p.running == running {
+	if p.running() == running {
 		return
 	}
 	c, n := p.class(), 1
-	if !running {
-		n = -1
+	if running {
+		p.place = c.running.PushBack(p)
+	} else {
+		c.running.Remove(p.place)
+		p.place, n = nil, -1
 	}
-	work := time.Duration(n) * p.req.Cost.Work()
-	p.running, p.l.running, p.line.work = running, p.l.running+n, p.line.work+work
+	work := time.Duration(n) * p.req.Cost.Weight()
+	p.l.running, p.line.work = p.l.running+n, p.line.work+work
 	p.line.address.Amount += work
 	if p.modesty != 0 {
 		*c.asModest(p) += n
 	}
-	c.running, c.work = c.running+n, c.work+work
+	c.work += work
+}
+
+// leave gives back the place of a request that needs it no more.
+func (p *Permit) leave(finished bool) {
+	if !p.running() {
+		return
+	}
+	c, work, now := p.class(), p.req.Cost.Work(), p.l.rt.Now()
+	if c.pay(work, now); finished {
+		c.finished.add(work, now)
+	}
+	p.setRunning(false)
 }
 
 // update runs f if the Permit holds anything, and then starts those who can use what it gave back.
@@ -76,19 +96,19 @@ func (p *Permit) Change(ctx context.Context, cost admission.Cost, beforeLongWait
 	kept := false
 	p.update(func() {
 		p.setBytes(0)
-		if now := p.l.rt.Now(); p.running && now > p.req.Began+p.req.Timeout/tuning.WaitShare && !p.l.outage(now) {
+		p.spared = p.l.rt.Now() > p.req.Began+p.req.Timeout/tuning.WaitShare
+		if p.spared && !p.l.outage(p.l.rt.Now()) {
 			cost.Size = cmp.Or(p.req.Cost.Size, p.req.Cost.Work())
 		}
-		kept = p.running && cost.Class() == p.Class() && p.fits(cost.Bytes) && p.fitsClient(cost.Bytes)
-		p.setRunning(false)
-		if p.stalled {
-			p.req.Began = p.l.rt.Now()
-			p.unstall()
-		}
+		kept = p.running() && cost.Class() == p.Class() && p.fits(cost.Bytes) && p.fitsClient(cost.Bytes)
+		p.unstall()
 		if kept {
+			p.setRunning(false)
 			p.req.Cost = cost
 			p.setRunning(true)
 			p.setBytes(cost.Bytes)
+		} else {
+			p.leave(true)
 		}
 	})
 	if kept {
@@ -98,10 +118,14 @@ func (p *Permit) Change(ctx context.Context, cost admission.Cost, beforeLongWait
 	return p.wait(ctx, beforeLongWait)
 }
 
-// Queued adds to the time that the request has waited behind others.
+// Queued is for a step of the request that has ended, and has waited so long behind others.
 func (p *Permit) Queued(wait time.Duration) {
 	p.update(func() {
-		p.waited += wait
+		if p.l.stallHung(p.l.rt.Now()); p.stalled {
+			p.unstall()
+			p.setRunning(true)
+		}
+		p.waited, p.movedAt = p.waited+wait, p.l.rt.Now()
 		p.heed(p.waited)
 	})
 }
@@ -123,9 +147,9 @@ func (p *Permit) yields() bool {
 
 // heed stops the growth of what is in flight. A flood's first requests take long to end, and the limit cannot wait for that.
 func (p *Permit) heed(wait time.Duration) {
-	if c := p.class(); p.running && !p.req.Cost.Stream && wait > c.target(p.req.Cost) && p.yields() {
+	if c := p.class(); p.running() && !p.req.Cost.Stream && wait > c.target(p.req.Cost, p.l.rt.Now()) && p.yields() {
 		c.met = max(c.met, wait)
-		c.trim(p.req.Cost.Work(), wait, p.l.rt.Now())
+		c.trim(p.req.Cost.Weight(), wait, p.l.rt.Now())
 	}
 }
 
@@ -137,26 +161,6 @@ func (p *Permit) Crowded() bool {
 	p.l.mu.Lock()
 	defer p.l.mu.Unlock()
 	return p.class().waiters > 0 || p.class().overloaded(p.l.rt.Now())
-}
-
-// Stall gives back the place of a request that waits for a lost node or file. That costs the cluster nothing and says
-// nothing of its queues, so an outage never looks like an overload.
-func (p *Permit) Stall() {
-	p.update(func() {
-		if p.running {
-			p.setRunning(false)
-			p.stalled, p.since = true, p.l.rt.Now()
-			p.l.stalls++
-		}
-	})
-}
-
-func (p *Permit) unstall() {
-	if p.stalled {
-		p.stalled = false
-		p.l.stalls--
-		p.l.heldUp(p.since)
-	}
 }
 
 // Finish gives back the place of a request that has done all its work.
@@ -173,14 +177,14 @@ func (p *Permit) Release() {
 // settle adapts the limit to a request that has ended. One that did not finish might have queued for longer.
 func (p *Permit) settle(finished bool) {
 	p.unstall()
-	if !p.running {
+	if !p.running() {
 		return
 	}
 	c, queued, now := p.class(), p.waited, p.l.rt.Now()
 	if p.req.Cost.Stream { // one step meets one queue, where a chart meets many
 		c.met, c.lateAt = queued, now
-	} else if late := queued > c.target(p.req.Cost); late && p.yields() || !late && finished {
+	} else if late := queued > c.target(p.req.Cost, p.l.rt.Now()); late && p.yields() || !late && finished {
 		c.adapt(p.req.Cost, queued, now)
 	}
-	p.setRunning(false)
+	p.leave(finished)
 }

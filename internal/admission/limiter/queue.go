@@ -1,6 +1,7 @@
 package limiter
 
 import (
+	"container/list"
 	"math"
 	"slices"
 	"time"
@@ -17,7 +18,7 @@ type class struct {
 	lines   []*line // those with waiters
 	waiters int
 
-	running                      int
+	running                      list.List     // of *Permit, in the order in which they started
 	modestNames, modestAddresses int           // of those
 	work                         time.Duration // in flight
 	bytes                        int64
@@ -27,8 +28,7 @@ type class struct {
 	lateAt         time.Duration // when one was last over its target
 	queue, askedAt time.Duration // see Limiter.Queue
 
-	overloadEnds     time.Duration // zero if there is none
-	started, refused int           // since that was set
+	account
 }
 
 // line is a flow's requests.
@@ -42,29 +42,10 @@ type line struct {
 
 func (f *line) waits() bool { return f != nil && len(f.waiters) > 0 }
 
-// overloaded holds from a refusal on, for a while at a time, as long as over a tenth are refused or the cluster is jammed.
-// A short queue refuses some requests by chance, and that must not keep it short.
-func (c *class) overloaded(now time.Duration) bool {
-	for c.overloadEnds != 0 && now >= c.overloadEnds {
-		if 10*c.refused > c.started || c.started > 0 && c.met > tuning.Jam {
-			c.overloadEnds += tuning.Calm
-		} else {
-			c.overloadEnds = 0
-		}
-		c.started, c.refused = 0, 0
-	}
-	return c.overloadEnds != 0
-}
-
-func (c *class) refuse(now time.Duration) {
-	if !c.overloaded(now) {
-		c.overloadEnds, c.started = now+tuning.Calm, 0
-	}
-	c.refused++
-}
-
 // full reports whether an overloaded class has as many waiters as it needs to keep its places taken.
-func (c *class) full(now time.Duration) bool { return c.overloaded(now) && 2*c.waiters > c.running }
+func (c *class) full(now time.Duration) bool {
+	return c.overloaded(now) && 2*c.waiters > c.running.Len()
+}
 
 // hasRoom reports whether the work in flight and the queues let a request start.
 func (c *class) hasRoom(p *Permit, now time.Duration) bool {
@@ -73,15 +54,13 @@ func (c *class) hasRoom(p *Permit, now time.Duration) bool {
 		return c.work < c.limit && now-p.req.Began >= tuning.RestFactor*min(c.met-tuning.StreamTarget, tuning.Jam)
 	case p.modesty != 0:
 		return c.work < 2*c.limit || *c.asModest(p) <= few
+	case !c.overloaded(now) && time.Duration(c.running.Len()+1)*p.req.Cost.Work() < p.doable(finished, tuning.BurstTarget, now):
+		return true // so little is not what fills the queues, and holding it back would only make a debt
+	case c.queue > c.bearable(now-p.req.Began):
+		return false
 	}
-	if c.queue > c.bearable(now-p.req.Began) { // slow messages can pass for such a queue, and one request alone is no flood
-		return c.running+c.waiters == 1 && now-p.req.Began > 2*tuning.Jam && !c.overloaded(now) && p.l.blind()
-	}
-	// A few large requests may meet by chance. By the time that one has waited a little, a flood has shown itself.
-	// Short ones could do little harm, and need not wait for that.
-	waited := now-p.req.Began >= tuning.Jam/2 || 2*few*p.req.Cost.Work() <= c.opening && c.met < tuning.Jam
-	byChance := !c.overloaded(now) && c.running+c.waiters <= few && waited && c.met < 2*tuning.Jam
-	return c.work < c.limit || byChance
+	// A few large requests may meet by chance.
+	return c.work < c.limit || c.running.Len()+c.waiters <= few && !c.overloaded(now) && c.met < tuning.BurstTarget
 }
 
 // asModest returns the count of running requests that are modest as this one is. A flood can make names look modest,
@@ -102,7 +81,7 @@ func (c *class) bearable(age time.Duration) time.Duration {
 }
 
 func (c *class) enqueue(p *Permit, now time.Duration) {
-	c.open(p, now)
+	c.open(now)
 	f := p.line
 	if !f.waits() {
 		c.lines = append(c.lines, f)

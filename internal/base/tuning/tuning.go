@@ -57,7 +57,9 @@ const (
 
 // Admission.
 const (
-	// QueueTarget is how long a running request may wait behind others, in all, where very many run at once. Less
+	// BurstTarget is how long a running request may wait behind others, in all. Waiting at the gateway would not end it sooner.
+	BurstTarget = 800 * time.Millisecond
+	// QueueTarget is the same in an overload, where very many run at once and the excess can be refused. Less
 	// would leave cores idle between rounds. LoneTarget is added for a request that runs alone. Gateways meet the same
 	// queues, and their limits would drift apart if the small ones were not more patient.
 	QueueTarget, LoneTarget = 50 * time.Millisecond, 200 * time.Millisecond
@@ -80,6 +82,8 @@ const (
 	// leaves time to send the refusal within one. In an overload OverloadShare divides that again, since a standing queue
 	// delays every answer and adds none.
 	WaitShare, OverloadShare = 6, 3
+	// DebtShare divides a request's timeout into how far its class may fall behind before it is refused. That leaves time to run.
+	DebtShare = 3
 	// Calm is how long a gateway remembers congestion and refusals.
 	Calm = 2 * time.Second
 	// LongTurn is how long all of a worker's cores may be on one step each before a small query gets a spare thread.

@@ -40,6 +40,13 @@ func (t *Table) Queue(class uint8, rounds int) time.Duration {
 	return t.queue(busy[busiest-1]) * time.Duration(rounds)
 }
 
+// Transit returns the mean time that calls now spend on their way.
+func (t *Table) Transit() time.Duration {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	return t.transit.mean
+}
+
 func (t *Table) queue(p *peer) time.Duration {
 	return t.PerCore(p.load.Work) + p.load.Disk + tuning.TransitWeight*p.delay
 }

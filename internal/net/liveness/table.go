@@ -57,8 +57,6 @@ type Config struct {
 	Woken func() bool
 	// Halted reports whether one of a node's replicas stands still, where no pulse tells, as for this node.
 	Halted func(cluster.NodeID) bool
-	// Faltering reports whether one of this node's replicas may be about to halt.
-	Faltering func() bool
 	// Topology has the nodes' names and failure domains. It may return nil.
 	Topology func() *cluster.Topology
 }
@@ -155,9 +153,6 @@ func (t *Table) Halted(id cluster.NodeID) bool {
 	p := t.Pulses.get(id)
 	return p.watched && p.halted || t.cfg.Halted != nil && t.cfg.Halted(id)
 }
-
-// Faltering reports whether this node's requests may hang on one of its replicas, which it is too soon to call halted.
-func (t *Table) Faltering() bool { return t.cfg.Faltering != nil && t.cfg.Faltering() }
 
 // Missed reports whether a node's heartbeats are missing or say that it is stuck. It may answer pings all the same.
 func (t *Table) Missed(id cluster.NodeID) bool {

@@ -155,7 +155,7 @@ func (s *Session) Run(ctx context.Context, e Exchange, tasks []Task) error {
 func (r *round) timeOut() error {
 	s := r.s
 	met := r.met()
-	s.observer.Queued(s.waits.add(met))
+	s.observer.Meets(s.waits.add(met))
 	err := &TimeoutError{LastFailure: s.LastFailure, Queued: s.waits.longest}
 	if len(met) > 0 && slices.Max(met) > tuning.QueueTarget/10 { // nodes serve the oldest first, so the newest may wait far longer than is reported
 		err.Queued += s.d.rt.Now() - r.began

@@ -120,7 +120,6 @@ type Host struct {
 	stall          atomic.Pointer[Stall]
 	halted         atomic.Bool  // see Halted
 	stopping       atomic.Bool  // see HandOver
-	faltering      atomic.Bool  // see Faltering
 	lookedAt       atomic.Int64 // by the watchdog: a time.Duration, or zero
 	drowsyTill     atomic.Int64 // likewise; see Woken
 

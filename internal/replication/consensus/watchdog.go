@@ -45,11 +45,6 @@ type activity struct {
 	still time.Duration
 }
 
-// falters reports whether the work may be halting. Leniency could put that off until the requests behind it are refused.
-func (a *activity) falters() bool {
-	return a.still > 0 && a.still >= time.Duration(a.patience.Load())/10
-}
-
 // expect notes a move, and that the next is due within a time.
 func (a *activity) expect(within time.Duration) {
 	a.moves.Add(1)
@@ -91,10 +86,6 @@ func (h *Host) Halted(node cluster.NodeID) bool {
 	return h.peers.Pulses.Of(node, h.rt.Now()).Halted
 }
 
-// Faltering reports whether a replica on this node has stood still for a tenth of the time that makes it stuck, however
-// short of cores the node is. It never waits.
-func (h *Host) Faltering() bool { return h.faltering.Load() }
-
 // DiskStuck reports whether this node's disk does not finish a write. It never waits.
 func (h *Host) DiskStuck() bool { return h.writer.writing.stuck.Load() || h.storing.stuck.Load() }
 
@@ -121,7 +112,7 @@ func (h *Host) watch() {
 
 // look returns the stall that has lasted longest, as that is likely to be the cause of any others.
 func (h *Host) look() (oldest *Stall) {
-	now, leniency, deaf, halted, faltering := h.rt.Now(), h.peers.Pulses.Leniency(), false, false, false
+	now, leniency, deaf, halted := h.rt.Now(), h.peers.Pulses.Leniency(), false, false
 	note := func(a *activity, reason string) {
 		if oldest == nil || now-a.still < oldest.since {
 			oldest = &Stall{Reason: reason, since: now - a.still}
@@ -149,9 +140,7 @@ func (h *Host) look() (oldest *Stall) {
 			deaf = true
 		}
 		halted = halted || r.applying.halted.Load() || r.stepping.halted.Load()
-		faltering = faltering || r.applying.falters() || r.stepping.falters()
 	}
-	h.faltering.Store(faltering)
 	if !h.halted.Swap(halted) && halted {
 		h.Rouse() // so that its pulses tell soon
 	}

@@ -1,0 +1,85 @@
+package admission_test
+
+import (
+	"testing"
+	"time"
+
+	"github.com/shardline/shardline/internal/admission"
+	"github.com/shardline/shardline/internal/admission/limiter"
+	"github.com/shardline/shardline/internal/admission/memory"
+	"github.com/shardline/shardline/internal/sim"
+)
+
+// A starved node takes longer to call a deadlocked replica halted than a chart waits for its turn.
+func TestRequestsBehindThoseThatHangAreNoOverload(t *testing.T) {
+	for _, hang := range []bool{true, false} {
+		simulate(t, func(p *sim.Process) {
+			l, cost := limiter.New(p, opening, memory.Share{}), admission.Cost{Cores: time.Second}
+			l.Patience = func(c admission.Cost) time.Duration { return c.Cores / 2 }
+			for range 3 {
+				first, _ := enter(p, l, "a", cost)
+				p.Go(func() {
+					for range 4 {
+						if p.Sleep(500 * time.Millisecond); !hang {
+							first.Moves()
+						}
+					}
+					first.Stall()
+				})
+			}
+			if _, err := enter(p, l, "a", cost); (err == nil) != hang {
+				t.Errorf("that they hang is %t, and the next request got %v", hang, err)
+			}
+		})
+	}
+}
+
+// For five seconds a repair or another program takes the cores, and every message is late.
+func TestOthersQueuesGetNoUsualLoadRefused(t *testing.T) {
+	simulate(t, func(p *sim.Process) {
+		l, queue, refused := limiter.New(p, opening, memory.Share{}), time.Duration(0), 0
+		l.Queue = func(admission.Class) time.Duration { return queue }
+		for i := range 500 {
+			if queue = 0; 150 <= i && i < 400 {
+				queue = 1200 * time.Millisecond
+			}
+			p.Go(func() {
+				permit, err := enter(p, l, "a", admission.Cost{Cores: 5 * time.Millisecond})
+				if err != nil {
+					refused++
+				}
+				p.Sleep(10*time.Millisecond + queue/4)
+				permit.Queued(queue)
+				permit.Finish()
+			})
+			p.Sleep(20 * time.Millisecond)
+		}
+		if p.Sleep(5 * time.Second); refused > 0 {
+			t.Errorf("%d were refused", refused)
+		}
+	})
+}
+
+func TestAFloodIsRefusedAsItComes(t *testing.T) {
+	simulate(t, func(p *sim.Process) {
+		l, refused, atOnce := limiter.New(p, opening, memory.Share{}), 0, 0
+		l.Queue = func(admission.Class) time.Duration { return time.Minute }
+		p.Sleep(time.Second / 10)
+		for range 400 {
+			p.Go(func() {
+				for ; p.Now() < 10*time.Second; p.Sleep(100 * time.Millisecond) {
+					began := p.Now()
+					if _, err := enter(p, l, "a", admission.Cost{Cores: time.Second}); err == nil || p.Now()-began > time.Second {
+						t.Errorf("got %v after %v", err, p.Now()-began)
+					}
+					if refused++; p.Now() == began {
+						atOnce++
+					}
+				}
+			})
+		}
+		if p.Sleep(12 * time.Second); atOnce < refused*98/100 {
+			t.Errorf("%d of %d were refused at once", atOnce, refused)
+		}
+	})
+}

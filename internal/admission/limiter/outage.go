@@ -1,0 +1,77 @@
+package limiter
+
+import (
+	"time"
+
+	"github.com/shardline/shardline/internal/base/tuning"
+)
+
+// Stall gives back the place of a request that waits for a lost node or file. That costs the cluster nothing and says
+// nothing of its queues.
+func (p *Permit) Stall() { p.update(p.stall) }
+
+func (p *Permit) stall() {
+	if p.running() {
+		p.setRunning(false)
+		p.stalled = true
+		p.l.stalls++
+	}
+}
+
+// unstall lets an outage count for as long again as it has held the request, since its senders have been held too.
+func (p *Permit) unstall() {
+	if !p.stalled {
+		return
+	}
+	l, now := p.l, p.l.rt.Now()
+	if l.stalls > l.running {
+		l.outageEnds = max(l.outageEnds, now+min(now-p.movedAt-tuning.StuckAfter, tuning.Calm))
+	}
+	p.stalled = false
+	l.stalls--
+}
+
+// Moves says that the cluster has just worked for the request, or is doing so.
+func (p *Permit) Moves() { p.Queued(0) }
+
+// Stalled reports whether the request waits for something other than the work of others.
+func (p *Permit) Stalled() (stalled bool) {
+	p.update(func() {
+		p.l.stallHung(p.l.rt.Now())
+		stalled = p.stalled
+	})
+	return stalled
+}
+
+// stallHung stalls the requests that hang, whatever the cause. Nodes serve a class in order, so one that stands in a queue
+// either moves, or sees older ones move.
+func (l *Limiter) stallHung(now time.Duration) {
+	if l.Patience == nil || now-l.sweptAt < look/2 {
+		return
+	}
+	l.sweptAt = now
+	for i := range l.classes {
+		movedAt := longAgo
+		for e := l.classes[i].running.Front(); e != nil; {
+			p := e.Value.(*Permit)
+			e, movedAt = e.Next(), max(movedAt, p.movedAt)
+			if still := now - movedAt; still > tuning.StuckAfter && still > tuning.StuckAfter+l.Patience(p.req.Cost) {
+				p.stall()
+			}
+		}
+	}
+}
+
+// outage reports whether a fault keeps the cluster from working, or has just done so. That ends all debts but an overload's.
+func (l *Limiter) outage(now time.Duration) bool {
+	l.stallHung(now)
+	if l.stalls <= l.running && now >= l.outageEnds && (l.Woken == nil || !l.Woken()) {
+		return false
+	}
+	for i := range l.classes {
+		if c := &l.classes[i]; !c.overloaded(now) {
+			c.debt = 0
+		}
+	}
+	return true
+}
