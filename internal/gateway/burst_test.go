@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/shardline/shardline/internal/base/percentile"
+	"github.com/shardline/shardline/internal/model/cluster"
 	"github.com/shardline/shardline/internal/sim"
 )
 
@@ -111,6 +112,23 @@ func TestQueriesBehindAFailOverAreNotRefused(t *testing.T) {
 		w.release(users)
 	})
 	if users.answered != users.count {
+		t.Fatalf("%+v", users)
+	}
+}
+
+// The oldest have a moment left when it ends, and run out of time among all the others.
+func TestQueriesThatAnOutageLeftNoTimeAreUnavailable(t *testing.T) {
+	w := busyWorld(5)
+	w.addWalks("a", 10, 0, 0, 200) // 120 charts a second
+	users := &crowd{req: request("a", 10), count: 500, every: 14 * time.Millisecond}
+	w.run(t, func() {
+		w.Main().Go(func() {
+			w.Main().Sleep(time.Second)
+			w.leaderlessTil = w.Now() + 5*time.Second
+		})
+		w.release(users)
+	})
+	if users.failures[cluster.Unavailable] == 0 || users.answered+users.failures[cluster.Unavailable] != users.count {
 		t.Fatalf("%+v", users)
 	}
 }

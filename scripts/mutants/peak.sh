@@ -7,3 +7,4 @@ mutant transit-weighs-nothing admission/class.go 'max(c.Work(), c.Transit)' 'c.W
 mutant hung-keep-places admission/limiter/outage.go 'l.Patience == nil ||' 'true ||' ./internal/gateway -run BehindAFailOver
 mutant pause-is-debt admission/limiter/outage.go 'l.Woken == nil ||' 'true ||' ./internal/sim/overload -run ChartsThatPiledUp
 mutant light-load-held-back admission/limiter/queue.go 'p.doable(finished, tuning.BurstTarget, now)' '0' ./internal/admission -run OthersQueues
+mutant outage-blames-load gateway/round.go ' && !q.permit.Hindered()' '' ./internal/gateway -run OutageLeftNoTime

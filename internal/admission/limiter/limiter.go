@@ -136,17 +136,14 @@ func (p *Permit) wait(ctx context.Context, beforeLongWait func()) error {
 	if l.grant(); p.running() {
 		return nil
 	}
-	held := l.outage(now)
-	if !held {
-		c.owe(p.req.Cost.Work(), now)
-	}
+	p.owe(p.req.Cost.Work(), now)
 	for l.grant(); !p.running(); l.grant() {
 		judged := now >= deadline && !spared && (c.overloaded(now) || !l.memory.Halted())
 		spared = spared || judged
 		if refused := judged && p.isExcess(now); refused || ctx.Err() != nil || p.expired(now) {
 			c.dequeue(p)
 			l.tidy(p)
-			if !refused && (now < deadline || held) {
+			if !refused && (now < deadline || p.hindered) {
 				return ErrStalled
 			}
 			c.refuse(p.req.Cost.Work(), now)
@@ -172,13 +169,18 @@ func (p *Permit) wait(ctx context.Context, beforeLongWait func()) error {
 			_ = l.rt.Wait(ctx, granted, sleep)
 		})
 		now = l.rt.Now()
-		if l.outage(now) {
-			held = true
-		} else {
-			c.owe(0, now) // a debt does not lapse while requests wait
-		}
+		p.owe(0, now) // a debt does not lapse while requests wait
 	}
 	return nil
+}
+
+// owe is for a request that has to wait.
+func (p *Permit) owe(work, now time.Duration) {
+	if p.l.outage(now) {
+		p.hindered = true
+	} else {
+		p.class().owe(work, now)
+	}
 }
 
 func (p *Permit) expired(now time.Duration) bool {

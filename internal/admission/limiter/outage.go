@@ -13,7 +13,7 @@ func (p *Permit) Stall() { p.update(p.stall) }
 func (p *Permit) stall() {
 	if p.running() {
 		p.setRunning(false)
-		p.stalled = true
+		p.stalled, p.hindered = true, true
 		p.l.stalls++
 	}
 }
@@ -34,13 +34,13 @@ func (p *Permit) unstall() {
 // Moves says that the cluster has just worked for the request, or is doing so.
 func (p *Permit) Moves() { p.Queued(0) }
 
-// Stalled reports whether the request waits for something other than the work of others.
-func (p *Permit) Stalled() (stalled bool) {
+// Hindered reports whether the request has lost time to a fault, and not only to the work of others.
+func (p *Permit) Hindered() (hindered bool) {
 	p.update(func() {
 		p.l.stallHung(p.l.rt.Now())
-		stalled = p.stalled
+		hindered = p.hindered
 	})
-	return stalled
+	return hindered
 }
 
 // stallHung stalls the requests that hang, whatever the cause. Nodes serve a class in order, so one that stands in a queue

@@ -20,13 +20,14 @@ type Permit struct {
 	granted chan struct{}
 	modesty modesty // of its client, when it came
 
-	place   *list.Element // among those of its class that run, or nil
-	stalled bool
-	spared  bool          // it is too late to refuse it
-	since   time.Duration // when it started
-	movedAt time.Duration // see Moves
-	bytes   int64
-	waited  time.Duration // see Queued
+	place    *list.Element // among those of its class that run, or nil
+	stalled  bool
+	hindered bool          // see Hindered
+	spared   bool          // it is too late to refuse it
+	since    time.Duration // when it started
+	movedAt  time.Duration // see Moves
+	bytes    int64
+	waited   time.Duration // see Queued
 }
 
 // Class returns the class that the request runs in.
