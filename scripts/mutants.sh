@@ -243,7 +243,7 @@ choose() {
     ;;
   stall)
     tests=(./internal/admission -run Outage)
-    set -- admission/limiter/permit.go 'p.stalled, p.since = true, p.l.rt.Now()' 'p.setRunning(true); p.stalled = true'
+    set -- admission/limiter/outage.go 'p.update(p.stall)' ''
     ;;
   waits-for-itself)
     tests=(./internal/api/influxql -run OneAnswerAtATime)
@@ -255,7 +255,7 @@ choose() {
     ;;
   outage-backlog)
     tests=(./internal/admission -run OutageHeldUp)
-    set -- admission/limiter/limiter.go 'now-l.outageAt < tuning.Calm' 'now-l.outageAt < 0'
+    set -- admission/limiter/outage.go ' && now >= l.outageEnds' ''
     ;;
   starved-peer)
     tests=(./internal/net/scatter -run KeptFromItsCores)
@@ -267,7 +267,7 @@ choose() {
     ;;
   never-refuse)
     tests=(./internal/admission -run FullFlow)
-    set -- admission/limiter/limiter.go 'refused := now >= deadline &&' 'refused := now >= 100*deadline &&'
+    set -- admission/limiter/limiter.go 'judged := now >= deadline &&' 'judged := now >= 100*deadline &&'
     ;;
   least-share)
     tests=(./internal/admission -run RoomInTheHeap)
@@ -275,7 +275,7 @@ choose() {
     ;;
   outwait-brake)
     tests=(./internal/admission -run Outwait)
-    set -- admission/limiter/limiter.go ' || l.memory.Halted())' ')'
+    set -- admission/limiter/limiter.go '|| !l.memory.Halted())' '|| true)'
     ;;
   stream-rest)
     tests=(./internal/admission -run Streams)
@@ -303,7 +303,7 @@ choose() {
     ;;
   still-queue)
     tests=(./internal/admission -run NotShrunk)
-    set -- admission/limiter/limiter.go 'c.waiters < before' 'c.waiters < 0*before'
+    set -- admission/limiter/debt.go 'c.debt > p.doable' 'c.debt > 0*p.doable'
     ;;
   shared-failure)
     tests=(./internal/storage/holder -run ShareOneFailure)
