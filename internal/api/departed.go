@@ -9,6 +9,7 @@ import (
 
 	"github.com/shardline/shardline/internal/base/sched"
 	"github.com/shardline/shardline/internal/gateway/write"
+	"github.com/shardline/shardline/internal/model/cluster"
 	"github.com/shardline/shardline/internal/net/socket"
 )
 
@@ -86,6 +87,11 @@ func (s *server) reading(serve handler) handler {
 		w.request = r
 		if err != nil && ctx.Err() != nil && asFailure(err).status == http.StatusServiceUnavailable {
 			return errAbandoned
+		}
+		// Whoever closes first keeps the port for a minute. A sender that connects for each try would use up its host's.
+		// With TLS, a handshake for each refusal would cost the node too much.
+		if err != nil && r.TLS == nil && asFailure(err).Code == string(cluster.Overloaded) {
+			w.Header().Set("Connection", "close")
 		}
 		return err
 	}
