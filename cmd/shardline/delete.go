@@ -87,5 +87,7 @@ func describeLoss(series, points int64) string {
 
 func notConfirmed(loss string) error {
 	fmt.Println("This would delete", loss)
-	return errors.New("nothing was changed: add --yes to go ahead")
+	return errNotConfirmed
 }
+
+var errNotConfirmed = errors.New("nothing was changed: add --yes to go ahead")

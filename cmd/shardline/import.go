@@ -26,6 +26,8 @@ type importCommand struct {
 	Files []string `arg:"" name:"file" help:"CSV, TSV, Excel, line protocol, Parquet or an export, plain or compressed. A dash is standard input."`
 	connectFlags
 	DryRun       bool   `help:"Check the file and say what would be stored, without a cluster."`
+	Replace      bool   `env:"-" help:"Put each series in place of the stored points from its first time in the file to its last. It needs the admin token."`
+	Yes          bool   `env:"-" help:"With --replace: go ahead. Without this the stored points are only counted."`
 	Mapping      string `type:"existingfile" env:"-" placeholder:"FILE" help:"Read the files as this mapping says, and guess nothing."`
 	PrintMapping bool   `env:"-" help:"Check one file without a cluster, and print its mapping as JSON, to edit and pass to --mapping."`
 	Format       string `enum:",csv,xlsx,line-protocol,parquet,arrow" default:"" env:"-" help:"csv, xlsx, line-protocol, parquet or arrow (default: from the content)."`
@@ -68,6 +70,7 @@ Examples:
 
   shardline import scada.csv
   shardline import farm.csv.gz --tag-column StationId --timezone Europe/London --day-first
+  shardline import corrected.parquet --replace --yes
   shardline import may.csv --print-mapping > logger.json; shardline import *.csv --mapping logger.json
   shardline import backup.arrows.zst --url http://10.0.0.1:8400 --url http://10.0.0.2:8400`
 }
@@ -99,7 +102,10 @@ func (c *importCommand) options() (guess.Options, error) {
 
 // stated returns all that the flags say about each file.
 func (c *importCommand) stated() (f importer.File, err error) {
-	f = importer.File{Stdin: os.Stdin, Database: c.DB}
+	f = importer.File{Stdin: os.Stdin, Database: c.DB, Replace: c.Replace, Confirmed: c.Yes}
+	if c.Yes && !c.Replace {
+		return f, errors.New("--yes confirms --replace, which is missing")
+	}
 	if f.Options, err = c.options(); err != nil {
 		return f, err
 	}
@@ -166,7 +172,14 @@ func (c *importCommand) Run(ctx context.Context) error {
 			}
 		}
 	}
+	if c.onlyCounts() && failures == nil {
+		return errNotConfirmed
+	}
 	return errors.Join(failures...)
+}
+
+func (c *importCommand) onlyCounts() bool {
+	return c.Replace && !c.Yes && !c.DryRun
 }
 
 func (c *importCommand) importFile(ctx context.Context, cluster *client.Client, path string, f importer.File) error {
@@ -180,16 +193,25 @@ func (c *importCommand) importFile(ctx context.Context, cluster *client.Client, 
 		return fmt.Errorf("%w (nothing was stored)", explain(err))
 	case err != nil:
 		return fmt.Errorf("%w\nPart of the file may be stored. Run the same command again to finish it", explain(err))
+	case c.Replace && report.Refused > 0:
+		return c.listRefused(report)
 	}
 	c.summarize(os.Stdout, path, report, time.Since(began))
+	if report.TooOld > 0 {
+		return fmt.Errorf("%s refused as older than retention; the rest is stored", quantity(report.TooOld, "value"))
+	}
+	return c.listRefused(report)
+}
+
+func (c *importCommand) listRefused(report *loader.Report) error {
 	if report.Refused == 0 {
 		return nil
 	}
 	for _, p := range report.Problems {
 		fmt.Fprintf(os.Stderr, "%s %d: %s\n", report.Unit, p.Line, render.Plain(p.Text))
 	}
-	if report.Conflicts > 0 {
-		fmt.Fprintln(os.Stderr, "A timestamp keeps its first value. To correct stored points, remove them with `shardline admin delete` and import again.")
+	if report.Conflicts > 0 && !c.Replace {
+		fmt.Fprintln(os.Stderr, "A timestamp keeps its first value. To correct stored points, import with --replace, or first remove them with `shardline admin delete`.")
 	}
 	if report.Conflicts > 0 && (report.Format == reader.Delimited || report.Format == reader.Workbook) {
 		fmt.Fprintln(os.Stderr, "If times repeat because the file holds several devices, see --tag-column;\n"+
@@ -197,18 +219,25 @@ func (c *importCommand) importFile(ctx context.Context, cluster *client.Client, 
 	}
 	if c.DryRun {
 		return fmt.Errorf("%s cannot be stored", quantity(report.Refused, "value"))
+	} else if c.Replace {
+		return fmt.Errorf("%s cannot be stored (%d listed above), so nothing was replaced", quantity(report.Refused, "value"), len(report.Problems))
 	}
 	return fmt.Errorf("%s refused (%d listed above); the rest is stored", quantity(report.Refused, "value"), len(report.Problems))
 }
 
 func (c *importCommand) summarize(out io.Writer, path string, r *loader.Report, took time.Duration) {
 	what := quantity(r.Rows, "line")
-	if r.Format != reader.LineProtocol {
+	if r.Format != reader.LineProtocol || c.Replace {
 		what = fmt.Sprintf("%s in %s series", quantity(r.Points, "point"), humanize.Comma(int64(r.Series)))
 	}
-	if c.DryRun {
+	switch {
+	case c.DryRun:
 		fmt.Fprintf(out, "%s: would store %s\n", path, what)
-	} else {
+	case c.onlyCounts():
+		fmt.Fprintf(out, "%s: would delete %s, and store %s\n", path, describeLoss(r.OldSeries, r.OldPoints), what)
+	case c.Replace:
+		fmt.Fprintf(out, "%s: replaced the stored points with %s in %v\n", path, what, took.Round(time.Millisecond))
+	default:
 		fmt.Fprintf(out, "%s: imported %s in %v\n", path, what, took.Round(time.Millisecond))
 	}
 	if r.Series > 0 {

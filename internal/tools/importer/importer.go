@@ -1,6 +1,6 @@
 // Package importer loads files into a cluster.
 //
-// A stored point can never be changed, so a wrong guess about a file would be permanent. Package reader decodes a file, guess drafts
+// A write never changes a stored point, so a wrong guess about a file would be hard to undo. Package reader decodes a file, guess drafts
 // its mapping unless the user gives one, and loader holds every row against that mapping before it sends any.
 package importer
 
@@ -35,6 +35,9 @@ type File struct {
 	Database string // DB or DB/POLICY, for tables and line protocol
 	Namesake string // another file of the same command that gives the same _measurement
 
+	// Replace puts each series in place of the stored points from its first time to its last. Unless Confirmed, it only counts those.
+	Replace, Confirmed bool
+
 	// Progress, if set, is told how many of the file's bytes each reading has passed.
 	Progress func(phase string, done, total int64)
 
@@ -51,6 +54,9 @@ func Run(ctx context.Context, c *client.Client, f File) (*loader.Report, error) 
 		return job.Report, err
 	}
 	defer source.Close()
+	if f.Replace {
+		return job.Report, job.Replace(ctx, f.Confirmed, func() error { return f.load(ctx, job, source) }, f.Progress)
+	}
 	return job.Report, f.load(ctx, job, source)
 }
 

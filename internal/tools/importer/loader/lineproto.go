@@ -53,7 +53,7 @@ func (c lineContext) bucket(stated string) (string, error) {
 	return d.Name + "/" + d.Policy, nil
 }
 
-// Lines loads line protocol. It leaves parsing to the cluster, and sends one request at a time so that the earlier line wins.
+// Lines loads line protocol. Unless it replaces, it leaves parsing to the cluster, and sends one request at a time so that the earlier line wins.
 // An empty database or epoch is taken from the file.
 func (j *Job) Lines(ctx context.Context, source *reader.Source, encoding, database, epoch string) error {
 	read := func(phase string, visit func(int, []byte) error) error { return source.Lines(phase, encoding, visit) }
@@ -64,8 +64,13 @@ func (j *Job) Lines(ctx context.Context, source *reader.Source, encoding, databa
 	opts := client.WriteOptions{Database: database, Precision: time.Duration(math.Pow10(parse.EpochDigits[unit]))}
 	var body []byte
 	linesBefore := 0 // those of the file before the body's first
-	send := func(nextLine int) error {
-		err := j.sendLines(ctx, body, opts, linesBefore)
+	parsed := j.newSender(ctx)
+	send := func(nextLine int) (err error) {
+		if j.spool != nil {
+			err = parsed.parseLines(body, opts, linesBefore)
+		} else {
+			err = j.sendLines(ctx, body, opts, linesBefore)
+		}
 		body, linesBefore = body[:0], nextLine-1
 		return err
 	}

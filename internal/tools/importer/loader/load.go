@@ -22,6 +22,8 @@ type Job struct {
 	Report *Report
 	// RequestSize is the points of a request, or the bytes of one of line protocol. Tests lower it.
 	RequestSize int
+
+	spool *spool // if not nil, it takes the points in place of Client
 }
 
 // table is an open file under its mapping.

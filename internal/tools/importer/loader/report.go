@@ -39,6 +39,10 @@ type Report struct {
 	Refused   int       // all the values that were not stored, conflicts included
 	Problems  []Problem // the earliest that are known, in order
 
+	// Of a replacement.
+	OldSeries, OldPoints int64 // that would go, if it only counts
+	TooOld               int64 // new points that retention has left out
+
 	mu sync.Mutex
 }
 

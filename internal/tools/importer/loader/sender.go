@@ -21,6 +21,7 @@ type piece struct {
 // sender gathers points into batches, and reports the cluster's refusals by their lines in the file.
 type sender struct {
 	writer      *client.BulkWriter // nil when only checking
+	spool       *spool             // in place of writer
 	report      *Report
 	batchPoints int
 	series      map[uint64]struct{} // hashes of those seen
@@ -34,8 +35,8 @@ type sender struct {
 }
 
 func (j *Job) newSender(ctx context.Context) *sender {
-	s := &sender{report: j.Report, batchPoints: cmp.Or(j.RequestSize, client.DefaultBatchPoints), series: map[uint64]struct{}{}}
-	if j.Client != nil {
+	s := &sender{report: j.Report, spool: j.spool, batchPoints: cmp.Or(j.RequestSize, client.DefaultBatchPoints), series: map[uint64]struct{}{}}
+	if j.Client != nil && j.spool == nil {
 		s.writer = j.Client.NewBulkWriter(ctx, client.BulkOptions{})
 	}
 	return s
@@ -80,7 +81,11 @@ func (s *sender) flush() error {
 		batch[i], lines[i] = p.Points, p.lines
 		s.report.cover(p.T)
 		s.series[xxhash.Sum64String(p.Name+"\xff"+series.NewDevice(p.Labels)+string(p.Type))] = struct{}{}
-		s.report.Series = len(s.series)
+		if s.report.Series = len(s.series); s.spool != nil {
+			if err := s.spool.add(p); err != nil {
+				return err
+			}
+		}
 	}
 	s.pieces, s.points, s.textBytes, s.room, s.usualPiece = nil, 0, 0, 0, points/max(len(batch), 1)*9/8
 	if s.writer == nil || points == 0 {

@@ -1,0 +1,153 @@
+package loader
+
+import (
+	"cmp"
+	"context"
+	"io"
+	"maps"
+	"math"
+	"slices"
+
+	"github.com/shardline/shardline/client"
+	"github.com/shardline/shardline/internal/api/arrowio"
+	"github.com/shardline/shardline/internal/model/series"
+)
+
+const (
+	// A request ends with a device, unless it has reached one of these. It always ends with a series.
+	mostSeries, mostNameBytes, mostPoints = 10_000, 2 << 20, 1 << 30
+	// rowBytes is about the most that one row of a request has.
+	rowBytes = 1 << 20
+)
+
+// Replacing is the phase in which the points are sent.
+const Replacing = "replacing"
+
+// Replace gathers the points that load gives the job, and puts each series in place of the stored points from its first time
+// to its last. Unless it is confirmed, it only counts those. It sends nothing if the file has a value that cannot be
+// stored, since the old point would go with none in its place. progress may be nil.
+func (j *Job) Replace(ctx context.Context, confirmed bool, load func() error, progress func(phase string, done, total int64)) error {
+	bodies, err := newScratchFile()
+	if err != nil {
+		return err
+	}
+	defer bodies.close()
+	requests, err := j.gather(ctx, load, bodies)
+	if err != nil || j.Client == nil {
+		return err
+	}
+	var sent int64
+	for _, r := range requests {
+		asked := &client.Replacement{Points: r.ends, DryRun: true}
+		if confirmed {
+			asked, j.Report.Sent = &client.Replacement{Arrow: r.body}, true
+		}
+		done, err := j.Client.Replace(ctx, asked)
+		if err != nil {
+			return err
+		}
+		j.Report.OldSeries, j.Report.OldPoints = j.Report.OldSeries+done.OldSeries, j.Report.OldPoints+done.OldPoints
+		if j.Report.TooOld, sent = j.Report.TooOld+done.TooOld, sent+r.body.Size(); progress != nil {
+			progress(Replacing, sent, bodies.size)
+		}
+	}
+	return nil
+}
+
+// gather returns no requests if some of the file is refused.
+func (j *Job) gather(ctx context.Context, load func() error, bodies *scratchFile) (requests []*request, _ error) {
+	file, err := newScratchFile()
+	if err != nil {
+		return nil, err
+	}
+	defer file.close()
+	j.spool = &spool{file, map[series.Series]*spooled{}}
+	if err := cmp.Or(load(), file.out.Flush()); err != nil {
+		return nil, err
+	}
+	names := slices.SortedFunc(maps.Keys(j.spool.series), func(a, b series.Series) int {
+		return cmp.Or(cmp.Compare(a.Device, b.Device), cmp.Compare(a.Name, b.Name))
+	})
+	for j.Report.Points = 0; len(names) > 0; {
+		r, offset := &request{out: arrowio.NewWriter(bodies, arrowio.Header{Types: true, Text: true})}, bodies.size
+		for full := false; !full; {
+			name := names[0]
+			if err := cmp.Or(r.add(j, name), ctx.Err()); err != nil {
+				return nil, err
+			}
+			names = names[1:]
+			full = len(names) == 0 || len(r.ends) == mostSeries || r.nameBytes >= mostNameBytes || r.points >= mostPoints ||
+				names[0].Device != name.Device && (r.points >= cmp.Or(j.RequestSize, 4*client.DefaultBatchPoints) || len(r.ends) >= mostSeries/2)
+		}
+		if err := r.out.Close(); err != nil {
+			return nil, err
+		}
+		r.body, requests, j.Report.Points = bodies.since(offset), append(requests, r), j.Report.Points+r.points
+	}
+	if j.Report.Refused > 0 {
+		return nil, nil
+	}
+	return requests, bodies.out.Flush()
+}
+
+// request is some whole series.
+type request struct {
+	out               *arrowio.Writer
+	body              *io.SectionReader
+	ends              []client.Points // the first and last time of each series, which are all that a count needs
+	points, nameBytes int
+}
+
+// add writes a spooled series. A time that comes again is left out, and refused if it has another value.
+func (r *request) add(j *Job, name series.Series) error {
+	var (
+		row        client.Points
+		last       spooledPoint
+		ends, size = client.Points{Series: client.Series{Name: series.Field(name.Name), Labels: maps.Collect(series.Labels(name.Device))}}, 0
+		isText, as = series.IsText(name.Name), series.Integer
+	)
+	if j.spool.series[name].hasFloat {
+		as = series.Float
+	}
+	flush := func() (err error) {
+		if isText {
+			err = r.out.WriteText(name, row.T, row.Text)
+		} else {
+			err = r.out.WriteTyped(name, as, row.T, row.V)
+		}
+		r.points, size, row = r.points+len(row.T), 0, client.Points{T: row.T[:0], V: row.V[:0], Text: row.Text[:0]}
+		return err
+	}
+	err := j.spool.each(name, func(p *spooledPoint) error {
+		if ends.T == nil {
+			ends.T = []int64{p.t}
+		} else if p.t == last.t {
+			j.Report.repeated(name, &last, p)
+			return nil
+		}
+		if last, row.T = *p, append(row.T, p.t); isText {
+			row.Text = append(row.Text, p.text)
+		} else {
+			row.V = append(row.V, math.Float64frombits(p.bits))
+		}
+		if size += spooledBytes + len(p.text); size >= rowBytes {
+			return flush()
+		}
+		return nil
+	})
+	if ends.T = slices.Compact(append(ends.T, last.t)); isText {
+		ends.Text = make([]string, len(ends.T))
+	} else {
+		ends.V = make([]float64, len(ends.T))
+	}
+	r.ends, r.nameBytes = append(r.ends, ends), r.nameBytes+len(name.Name)+len(name.Device)
+	return cmp.Or(err, flush())
+}
+
+// repeated refuses the later line of two points at one time, unless they agree.
+func (r *Report) repeated(name series.Series, a, b *spooledPoint) {
+	if a.bits != b.bits || a.text != b.text {
+		r.Conflicts++
+		r.refuse(max(a.line, b.line), 1, "conflict: %s %d has another value for %s at %s", r.Unit, min(a.line, b.line), name, formatTime(a.t))
+	}
+}
