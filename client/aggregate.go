@@ -132,11 +132,7 @@ func (c *Client) CopyAggregates(ctx context.Context, w io.Writer, req *Aggregate
 }
 
 func (c *Client) aggregate(ctx context.Context, req *AggregateRequest, accept string) (*reply, error) {
-	body := (&ChartRequest{Scope: req.Scope}).body()
-	body.Functions, body.By, body.Hold, body.Bins = req.Functions, req.By, req.Hold, req.Bins
-	if body.setWindows(req.Every, req.Period, req.Timezone); req.Previous {
-		body.Interpolate = "previous"
-	}
+	_, body := req.bodyFor(req.Scope)
 	call, err := body.call("/api/v1/aggregate", accept)
 	if err != nil {
 		return nil, err
@@ -150,4 +146,13 @@ func (b *requestBody) setWindows(every time.Duration, period, timezone string) {
 	} else if every != 0 {
 		b.Every = int64(every)
 	}
+}
+
+func (r *AggregateRequest) bodyFor(scope Scope) (string, *requestBody) {
+	body := (&ChartRequest{Scope: scope}).body()
+	body.Functions, body.By, body.Hold, body.Bins = r.Functions, r.By, r.Hold, r.Bins
+	if body.setWindows(r.Every, r.Period, r.Timezone); r.Previous {
+		body.Interpolate = "previous"
+	}
+	return "aggregate", body
 }

@@ -38,6 +38,7 @@ type Scope struct {
 	Snapshot   string        // an earlier answer's, or "" for a fresh one
 	Timeout    time.Duration // how long the cluster may try to reach the data; 0 for its default
 	Type       Type          // not in a chart
+	Within     string        // if not empty, a selector that every series of the answer must match
 }
 
 // ChartRequest asks for a chart of each series in a Scope.
@@ -62,6 +63,7 @@ type requestBody struct {
 	Start    Time   `json:"start,omitempty"`
 	End      Time   `json:"end,omitempty"`
 	Snapshot string `json:"snapshot,omitempty"`
+	Within   string `json:"within,omitempty"`
 	Timeout  string `json:"timeout,omitempty"`
 	Method   Method `json:"method,omitempty"`
 	Points   int    `json:"points,omitempty"`
@@ -116,7 +118,7 @@ func (r *ChartRequest) body() *requestBody {
 	body := &requestBody{
 		Series: seriesItems(r.Selectors, r.Series),
 		Start:  r.Start, End: r.End, Snapshot: r.Snapshot, Method: r.Method, Points: r.Points, Gaps: int64(r.Gaps), Align: r.Align,
-		Grid: r.Grid, Neighbours: r.Neighbours, Type: r.Type,
+		Grid: r.Grid, Neighbours: r.Neighbours, Type: r.Type, Within: r.Within,
 	}
 	for _, d := range r.Derived {
 		body.Series = append(body.Series, unlessBadText(d, slices.AppendSeq([]string{d.Name, d.Expr, d.Devices, d.Where}, maps.Values(d.With))...))

@@ -65,21 +65,21 @@ func (c *Client) Export(ctx context.Context, scope Scope) (*Export, error) {
 	e.scope.Snapshot, e.scope.Start, e.scope.End = e.Snapshot, Nanos(e.Start), Nanos(e.End)
 	e.usedAt.Store(time.Now().UnixNano())
 	ctx, e.release = context.WithCancel(ctx)
-	go e.renew(ctx, c.renewEvery)
+	// The node keeps the snapshot only until its last byte is in a socket, which a slow consumer reaches minutes later.
+	go c.keepSnapshot(ctx, e.Snapshot, func() bool { return time.Since(time.Unix(0, e.usedAt.Load())) < forgottenAfter })
 	return e, nil
 }
 
-// renew keeps the snapshot for a resume. The node does so only until its last byte is in a socket, which a slow
-// consumer reaches minutes later.
-func (e *Export) renew(ctx context.Context, every time.Duration) {
+// keepSnapshot renews a snapshot now and then, if it is still wanted, until ctx ends.
+func (c *Client) keepSnapshot(ctx context.Context, snapshot string, wanted func() bool) {
 	// An older node takes this for an export of nothing.
-	nothing := Scope{Series: []Series{{Name: "_"}}, Start: Nanos(0), End: Nanos(1), Snapshot: e.Snapshot}
+	nothing := Scope{Series: []Series{{Name: "_"}}, Start: Nanos(0), End: Nanos(1), Snapshot: snapshot}
 	call, err := (&ChartRequest{Scope: nothing}).body().call(exportPath+"?renew=true", "")
 	if err != nil {
 		return
 	}
 	call.awaited, call.discards = false, true
-	tick := time.NewTicker(every)
+	tick := time.NewTicker(c.renewEvery)
 	defer tick.Stop()
 	for {
 		select {
@@ -87,9 +87,9 @@ func (e *Export) renew(ctx context.Context, every time.Duration) {
 			return
 		case <-tick.C:
 		}
-		if time.Since(time.Unix(0, e.usedAt.Load())) < forgottenAfter {
+		if wanted() {
 			limited, cancel := context.WithTimeout(ctx, defaultRenewEvery)
-			_, _ = e.client.do(limited, call) // a loss shows if the export must resume
+			_, _ = c.do(limited, call) // a loss shows in the next request
 			cancel()
 		}
 	}

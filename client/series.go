@@ -69,19 +69,20 @@ func (t Time) MarshalJSON() ([]byte, error) {
 
 // Filter picks series for a look-up. Its zero value picks all those of numbers.
 type Filter struct {
-	Selectors  []string
-	Start, End Time // only series with points in [Start, End)
-	Limit      int  // 0 for the node's default
-	Type       Type
+	Selectors        []string
+	Start, End       Time // only series with points in [Start, End)
+	Limit            int  // 0 for the node's default
+	Type             Type
+	Snapshot, Within string // as in a Scope
+	After            string // in LabelValues, to go on from the last value of a truncated list
 }
 
 func (f Filter) query() url.Values {
 	q := url.Values{"match": f.Selectors, "type": {string(cmp.Or(f.Type, numbers))}}
-	if f.Start != "" {
-		q.Set("start", string(f.Start))
-	}
-	if f.End != "" {
-		q.Set("end", string(f.End))
+	for name, value := range map[string]string{"start": string(f.Start), "end": string(f.End), "snapshot": f.Snapshot, "within": f.Within, "after": f.After} {
+		if value != "" {
+			q.Set(name, value)
+		}
 	}
 	if f.Limit != 0 {
 		q.Set("limit", strconv.Itoa(f.Limit))

@@ -53,9 +53,7 @@ type States struct {
 
 // States returns the whole answer or an error, never a part.
 func (c *Client) States(ctx context.Context, req *StatesRequest) (*States, error) {
-	body := (&ChartRequest{Scope: req.Scope}).body()
-	body.Hold, body.MinLength = req.Hold, req.MinLength
-	body.setWindows(req.Every, req.Period, req.Timezone)
+	_, body := req.bodyFor(req.Scope)
 	call, err := body.call("/api/v1/states", "application/json")
 	if err != nil {
 		return nil, err
@@ -71,4 +69,11 @@ func (c *Client) States(ctx context.Context, req *StatesRequest) (*States, error
 	}
 	result.Series = slices.DeleteFunc(result.Series, func(t Timeline) bool { return req.leavesOut(t.Series) })
 	return result, nil
+}
+
+func (r *StatesRequest) bodyFor(scope Scope) (string, *requestBody) {
+	body := (&ChartRequest{Scope: scope}).body()
+	body.Hold, body.MinLength = r.Hold, r.MinLength
+	body.setWindows(r.Every, r.Period, r.Timezone)
+	return "states", body
 }

@@ -162,6 +162,32 @@ paths:
         "204": {description: The snapshot is renewed.}
         default: {$ref: "#/components/responses/Error"}
 
+  /api/v1/table/{name}:
+    parameters:
+      - name: name
+        in: path
+        required: true
+        schema: {type: string, enum: [chart.csv, chart.arrows, aggregate.csv, aggregate.arrows, states.csv, states.arrows, export.csv, export.arrows]}
+      - {name: wide, in: query, description: Give an aggregate a row for each device and window., schema: {type: boolean}}
+      - {name: zone, in: query, description: That of the times in CSV., schema: {type: string, default: UTC}}
+      - {name: label, in: query, description: These get columns even if no series has them., schema: {type: array, items: {type: string}}}
+      - {name: field, in: query, description: "So do these, in a wide table.", schema: {type: array, items: {type: string}}}
+    get:
+      operationId: getTable
+      summary: Get an answer as a plain table
+      parameters:
+        - {name: members, in: query, description: "Those of the request's body, such as series and start.", schema: {type: object, additionalProperties: true}}
+      responses: &table
+        "200":
+          description: A row for each point, window or span, and a column for each label.
+          content: {text/csv: *binary, application/vnd.apache.arrow.stream: *binary}
+        "503": {$ref: "#/components/responses/TryAgain"}
+        default: {$ref: "#/components/responses/Error"}
+    post:
+      operationId: postTable
+      summary: The same, with the request's usual body
+      requestBody: {required: true, content: {application/json: {schema: {type: object}}}}
+      responses: *table
   /api/v1/series:
     get:
       operationId: listSeries
@@ -172,6 +198,8 @@ paths:
         - {name: end, in: query, schema: {type: string}}
         - {name: snapshot, in: query, schema: {type: string}}
         - {name: timeout, in: query, schema: {type: string, default: 5s}}
+        - {name: within, in: query, description: A selector that the series must match too., schema: {type: string}}
+        - {name: after, in: query, description: "For a label's values, the last of a truncated list.", schema: {type: string}}
         - {name: type, in: query, schema: {type: string, enum: [number, text, all], default: all}}
         - {name: limit, in: query, schema: {type: integer, minimum: 1, maximum: 100000, default: 10000}}
       responses:
@@ -641,6 +669,7 @@ components:
         end: {$ref: "#/components/schemas/Time"}
         snapshot: {type: string, description: "From an earlier answer, within 30 s."}
         timeout: {type: string, default: 5s}
+        within: {type: string, description: A selector that every series of the answer must match.}
         type: {type: string, enum: [number, text, all], description: Which series of a field. See text.md.}
     DeleteRequest:
       type: object

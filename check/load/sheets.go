@@ -67,14 +67,16 @@ func (l *Load) nextEdit(of *family) (*edited, int) {
 	return s, 1
 }
 
-// editSheet sends a few writes, deletes and reads within some milliseconds.
+// editSheet sends a few writes, deletes, replacements and reads within some milliseconds.
 func (l *Load) editSheet(ctx context.Context, of *family) {
 	var burst sync.WaitGroup
 	for range 1 + rand.IntN(4) {
 		burst.Go(func() {
 			sleep(ctx, rand.N(10*time.Millisecond))
 			s, number := l.nextEdit(of)
-			switch choice := rand.IntN(6); {
+			switch choice := rand.IntN(7); {
+			case choice == 6 && !l.client.Upgraded:
+				l.replaceInSheet(s, s.NewReplace(newRand(), uint8(number)))
 			case choice < 3:
 				l.writeSheet(s, newOrOld(s, &s.writes, s.NewWrite(newRand(), uint8(number))))
 			case choice < 5:

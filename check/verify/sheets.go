@@ -30,6 +30,8 @@ func checkSheets(r *Report, ops []*history.Op) {
 		switch {
 		case edit.Read != nil:
 			r.Checked["snapshots put in order with deletes"]++
+		case edit.Replace != nil && edit.Answered:
+			r.Checked["replacements"]++
 		case edit.Delete != nil && edit.Answered:
 			r.Checked["deletes"]++
 			r.Checked["points deleted"] += edit.Deleted[1]

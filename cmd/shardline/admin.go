@@ -18,6 +18,7 @@ type adminCommand struct {
 	Upgrade   upgradeCommand   `cmd:"" help:"Show where an upgrade stands, or keep the way back open."`
 	PlaceBy   placeCommand     `cmd:"" help:"Show or change the label by which devices are kept together."`
 	Delete    deleteCommand    `cmd:"" help:"Delete the points of some series in a range of time."`
+	Rename    renameCommand    `cmd:"" help:"Give stored series another name or other labels."`
 	Override  overrideCommand  `cmd:"" help:"Go on without nodes that are lost for good, accepting that writes may be lost."`
 }
 

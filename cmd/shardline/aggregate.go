@@ -24,10 +24,12 @@ type aggregateCommand struct {
 	Merge     bool              `env:"-" help:"Merge all series that share their name."`
 	Functions []client.Function `enum:"count,sum,mean,min,max,first,last,time_weighted_mean" default:"count,mean,min,max,last" help:"Any of ${enum}."`
 	Format    string            `short:"f" enum:"table,csv,json,arrow" default:"table" env:"-" help:"table, csv, json or arrow."`
-	Snapshot  string            `placeholder:"TOKEN" help:"Read the snapshot of an answer from the last 30 seconds."`
-	Timeout   time.Duration     `placeholder:"5s" help:"How long the cluster may try to reach the data."`
-	Timezone  zoneFlag          `placeholder:"ZONE" help:"The zone whose clocks and calendar the windows follow, and in which to show times (default: UTC)."`
-	Type      client.Type       `enum:",text,all" default:"" env:"-" help:"Take the text of the fields, or all, and not only their numbers. Text has count, first and last."`
+	flatFlags
+	Wide     bool          `env:"-" help:"As --flat, with a row for each device and window, and columns for each of its series."`
+	Snapshot string        `placeholder:"TOKEN" help:"Read the snapshot of an answer from the last 30 seconds."`
+	Timeout  time.Duration `placeholder:"5s" help:"How long the cluster may try to reach the data."`
+	Timezone zoneFlag      `placeholder:"ZONE" help:"The zone whose clocks and calendar the windows follow, and in which to show times (default: UTC)."`
+	Type     client.Type   `enum:",text,all" default:"" env:"-" help:"Take the text of the fields, or all, and not only their numbers. Text has count, first and last."`
 }
 
 func (*aggregateCommand) Help() string {
@@ -35,6 +37,7 @@ func (*aggregateCommand) Help() string {
 
   shardline aggregate '{site="north"}' --functions last
   shardline aggregate power --start now-1d --every 10m --functions mean,max -f csv > day.csv
+  shardline aggregate '{site="north"}' --start now-1d --every 10m --functions mean --wide > report.csv
   shardline aggregate power --every 1mo --timezone Europe/Vienna --by site --functions time_weighted_mean`
 }
 
@@ -48,7 +51,8 @@ func (c *aggregateCommand) Run(ctx context.Context) error {
 }
 
 func (c *aggregateCommand) aggregate(ctx context.Context, cluster *client.Client) error {
-	if err := checkArrowOutput(c.Format); err != nil {
+	copying, err := c.copyOptions(c.Format, c.Wide, c.Timezone.zone)
+	if err != nil {
 		return err
 	}
 	req := &client.AggregateRequest{
@@ -61,22 +65,21 @@ func (c *aggregateCommand) aggregate(ctx context.Context, cluster *client.Client
 	if err := c.setWindows(req); err != nil {
 		return err
 	}
-	if c.Format == "json" || c.Format == "arrow" {
-		_, err := cluster.CopyAggregates(ctx, os.Stdout, req, c.Format == "arrow")
-		return err
+	if copying != nil {
+		return cluster.Copy(ctx, os.Stdout, req, *copying)
 	}
-	answer, err := cluster.Aggregate(ctx, req)
-	if err != nil {
-		return err
+	out := render.Report{To: os.Stdout, CSV: c.Format == "csv", Functions: c.Functions, Zone: cmp.Or(c.Timezone.zone, time.UTC)}
+	for page, err := range cluster.AggregatePages(ctx, req) {
+		if err != nil {
+			return errors.Join(err, out.Break())
+		} else if len(page.Series) == 0 {
+			fmt.Fprintln(os.Stderr, noMatches)
+		}
+		if err := out.Write(page); err != nil {
+			return err
+		}
 	}
-	if len(answer.Series) == 0 {
-		fmt.Fprintln(os.Stderr, noMatches)
-	}
-	write := render.AggregateTable
-	if c.Format == "csv" {
-		write = render.AggregateCSV
-	}
-	return write(os.Stdout, answer, c.Functions, cmp.Or(c.Timezone.zone, time.UTC))
+	return nil
 }
 
 func (c *aggregateCommand) setWindows(req *client.AggregateRequest) error {
@@ -88,10 +91,7 @@ func (c *aggregateCommand) setWindows(req *client.AggregateRequest) error {
 	case err != nil:
 		return fmt.Errorf("--every: %w", err)
 	case zone != nil:
-		req.Period, req.Timezone = c.Every, zone.String()
-		if _, err := time.LoadLocation(req.Timezone); err != nil { // an offset, which the flag takes in more spellings than a node
-			req.Timezone = time.Now().In(zone).Format("-07:00")
-		}
+		req.Period, req.Timezone = c.Every, zoneName(zone)
 	case calendar.Months > 0:
 		req.Period, req.Timezone = c.Every, "UTC"
 	default:

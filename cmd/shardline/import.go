@@ -1,6 +1,7 @@
 package main
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -156,6 +157,9 @@ func (c *importCommand) Run(ctx context.Context) error {
 		return c.printMapping(ctx, file)
 	}
 	var cluster *client.Client
+	if admin := os.Getenv("SHARDLINE_ADMIN_TOKEN"); c.Replace && admin != "" && c.Token == cmp.Or(os.Getenv("SHARDLINE_WRITE_TOKEN"), os.Getenv("SHARDLINE_READ_TOKEN")) {
+		c.Token = admin
+	}
 	if !c.DryRun {
 		cluster, err = c.dialChecked(ctx)
 		if err != nil {

@@ -3,6 +3,7 @@ package main
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"math"
 	"os"
@@ -19,10 +20,11 @@ type queryCommand struct {
 	Selectors []string `arg:"" name:"selector" help:"Which series, such as 'power{turbine=\"T7\"}'."`
 	connectFlags
 	rangeFlags
-	Points     int           `short:"n" placeholder:"N" help:"Points a series, or columns for m4 (default: 1500, or a chart's width)."`
-	Method     string        `enum:",lttb,lttb-time,m4" default:"" placeholder:"METHOD" help:"lttb, lttb-time or m4 (default: lttb, or lttb-time with --grid)."`
-	Grid       bool          `help:"Draw on steps that are fixed to the epoch, which is fastest for a long range. The range is widened a little."`
-	Format     string        `short:"f" enum:"table,csv,json,arrow,chart" default:"table" env:"-" help:"table, csv, json, arrow or chart."`
+	Points int    `short:"n" placeholder:"N" help:"Points a series, or columns for m4 (default: 1500, or a chart's width)."`
+	Method string `enum:",lttb,lttb-time,m4" default:"" placeholder:"METHOD" help:"lttb, lttb-time or m4 (default: lttb, or lttb-time with --grid)."`
+	Grid   bool   `help:"Draw on steps that are fixed to the epoch, which is fastest for a long range. The range is widened a little."`
+	Format string `short:"f" enum:"table,csv,json,arrow,chart" default:"table" env:"-" help:"table, csv, json, arrow or chart."`
+	flatFlags
 	Gaps       longDuration  `placeholder:"DURATION" help:"Also find silences longer than this. A chart is not drawn across them."`
 	Neighbours bool          `help:"Also give the nearest point on each side of the range, except in CSV or a chart."`
 	Snapshot   string        `placeholder:"TOKEN" help:"Read the snapshot of an answer from the last 30 seconds."`
@@ -48,7 +50,8 @@ func (c *queryCommand) Run(ctx context.Context) error {
 }
 
 func (c *queryCommand) query(ctx context.Context, cluster *client.Client) error {
-	if err := checkArrowOutput(c.Format); err != nil {
+	copying, err := c.copyOptions(c.Format, false, c.Timezone.zone)
+	if err != nil {
 		return err
 	}
 	method := client.LTTB
@@ -70,43 +73,57 @@ func (c *queryCommand) query(ctx context.Context, cluster *client.Client) error 
 			return err
 		}
 	}
-	if c.Format == "json" || c.Format == "arrow" {
-		_, err := cluster.CopyChart(ctx, os.Stdout, req)
-		return err
+	if copying != nil {
+		return cluster.Copy(ctx, os.Stdout, req, *copying)
 	}
-	began := time.Now()
-	answer, err := cluster.Chart(ctx, req)
-	if err != nil {
-		return err
+	return c.printPages(ctx, cluster, req, width)
+}
+
+func (c *queryCommand) printPages(ctx context.Context, cluster *client.Client, req *client.ChartRequest, width int) error {
+	var total client.Chart
+	began, table := time.Now(), render.NewCSV(os.Stdout, cmp.Or(c.Timezone.zone, time.UTC))
+	for page, err := range cluster.ChartPages(ctx, req) {
+		if err == nil {
+			err = c.print(page, table, width)
+		}
+		if err != nil && c.Format == "csv" && total.Lines != nil {
+			return errors.Join(err, table.Break())
+		} else if err != nil {
+			return err
+		}
+		page.Cost.Points, page.Cost.RawPoints = page.Cost.Points+total.Cost.Points, page.Cost.RawPoints+total.Cost.RawPoints
+		total = *page
 	}
-	took := time.Since(began).Round(100 * time.Microsecond)
-	if err := c.print(answer, width); err != nil {
-		return err
-	}
-	if len(answer.Lines) == 0 {
+	if len(total.Lines) == 0 {
 		fmt.Fprintln(os.Stderr, noMatches)
 	} else if c.Format != "csv" {
 		var steps string
 		if c.Grid {
-			steps = fmt.Sprint(" on steps of ", time.Duration(min(answer.Step, math.MaxInt64)))
+			steps = fmt.Sprint(" on steps of ", time.Duration(min(total.Step, math.MaxInt64)))
 		}
-		fmt.Fprintf(os.Stderr, "%s of %s%s in %v, at snapshot %s\n", humanize.Comma(answer.Cost.Points),
-			quantity(answer.Cost.RawPoints, "point"), steps, took, answer.Snapshot)
+		fmt.Fprintf(os.Stderr, "%s of %s%s in %v, at snapshot %s\n", humanize.Comma(total.Cost.Points),
+			quantity(total.Cost.RawPoints, "point"), steps, time.Since(began).Round(100*time.Microsecond), total.Snapshot)
+	}
+	if c.Format == "csv" {
+		return table.Close()
 	}
 	return nil
 }
 
 // fit closes the open ends of a request's range on the data, and suits a terminal chart to its width.
 func (c *queryCommand) fit(ctx context.Context, cluster *client.Client, req *client.ChartRequest, dots int) error {
-	ends, err := cluster.Chart(ctx, &client.ChartRequest{Scope: req.Scope, Points: 3})
-	if err != nil || len(ends.Lines) == 0 {
-		return err
-	}
+	var ends *client.Chart
 	start, end, slowest := int64(math.MaxInt64), int64(math.MinInt64), uint64(0)
-	for _, line := range ends.Lines {
-		first, last := line.T[0], line.T[len(line.T)-1]
-		start, end = min(start, first), max(end, last+1)
-		slowest = max(slowest, uint64(last-first)/uint64(line.RawPoints))
+	for page, err := range cluster.ChartPages(ctx, &client.ChartRequest{Scope: req.Scope, Points: 3}) {
+		if err != nil || len(page.Lines) == 0 {
+			return err
+		}
+		ends = page
+		for _, line := range ends.Lines {
+			first, last := line.T[0], line.T[len(line.T)-1]
+			start, end = min(start, first), max(end, last+1)
+			slowest = max(slowest, uint64(last-first)/uint64(line.RawPoints))
+		}
 	}
 	if c.Start.Time != "" {
 		start = ends.Start
@@ -123,7 +140,7 @@ func (c *queryCommand) fit(ctx context.Context, cluster *client.Client, req *cli
 	return nil
 }
 
-func (c *queryCommand) print(answer *client.Chart, width int) error {
+func (c *queryCommand) print(answer *client.Chart, out *render.CSV, width int) error {
 	zone := cmp.Or(c.Timezone.zone, time.UTC)
 	switch c.Format {
 	case "chart":
@@ -131,13 +148,12 @@ func (c *queryCommand) print(answer *client.Chart, width int) error {
 	case "table":
 		return render.Table(os.Stdout, answer.Lines, zone)
 	}
-	out := render.NewCSV(os.Stdout, zone)
 	for _, line := range answer.Lines {
 		if err := out.Write(client.Points{Series: line.Series, T: line.T, V: line.V}); err != nil {
 			return err
 		}
 	}
-	return out.Close()
+	return nil
 }
 
 func terminalWidth() int {

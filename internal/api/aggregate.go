@@ -13,6 +13,7 @@ import (
 
 	"github.com/shardline/shardline/internal/api/arrowio"
 	"github.com/shardline/shardline/internal/api/chartjson"
+	"github.com/shardline/shardline/internal/api/flat"
 	"github.com/shardline/shardline/internal/model/chart"
 	"github.com/shardline/shardline/internal/model/series"
 	"github.com/shardline/shardline/internal/model/zones"
@@ -167,6 +168,9 @@ func (s *server) aggregate(w *response, r *http.Request) error {
 		return withUnreachable(err, &req.Scope)
 	}
 	setSpentHeaders(w.Header(), answer.Snapshot, answer.Cost, time.Since(start))
+	if opts := tableOf(r); opts != nil {
+		return s.sendFlat(w, opts, flat.OfAggregates(answer, wantsText(&req.Scope)), answer.Release)
+	}
 	sendTable(s, w, answer, len(answer.T), chartjson.WriteAggregates, arrowio.WriteAggregates, answer.Release)
 	return nil
 }
@@ -178,9 +182,13 @@ func sendTable[Answer any](s *server, w *response, answer Answer, rows int, asJS
 		format, write = arrowio.ContentType, asArrow
 	}
 	w.Header().Set("X-Shardline-Points", strconv.Itoa(rows))
+	s.sendEncoded(w, format, rows, func(out io.Writer) error { return write(out, answer) }, release)
+}
+
+func (s *server) sendEncoded(w *response, format string, rows int, write func(io.Writer) error, release func()) {
 	w.Header().Set("Vary", "Accept, Accept-Encoding")
 	w.Header().Set("Content-Type", format)
-	var chunks source = newStreamSource(func(out io.Writer) { _ = write(out, answer) }) // it fails only if the reader has left
+	var chunks source = newStreamSource(func(out io.Writer) { _ = write(out) }) // it fails only if the reader has left
 	if rows > smallestCompressed {
 		if c := s.compressorFor(w, w.request); c != nil {
 			chunks = &compressedSource{from: chunks, compressor: c}

@@ -149,6 +149,7 @@ func newServer(cfg Config) *server {
 	s.route("/api/v1/aggregate", "POST", reader, s.aggregate)
 	s.route("/api/v1/states", "POST", reader, s.states)
 	s.route("/api/v1/export", "POST", reader, s.export)
+	s.route("/api/v1/table/{name}", "", reader, s.table)
 	s.route("/api/v1/series", "GET", reader, s.listSeries)
 	s.route("/api/v1/labels", "GET", reader, s.listLabels)
 	s.route("/api/v1/labels/{name}/values", "GET", reader, s.listValues)

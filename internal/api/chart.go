@@ -12,6 +12,7 @@ import (
 
 	"github.com/shardline/shardline/internal/api/arrowio"
 	"github.com/shardline/shardline/internal/api/chartjson"
+	"github.com/shardline/shardline/internal/api/flat"
 	"github.com/shardline/shardline/internal/format/compact"
 	"github.com/shardline/shardline/internal/model/chart"
 	"github.com/shardline/shardline/internal/model/cluster"
@@ -26,6 +27,12 @@ func (s *server) chart(w *response, r *http.Request) error {
 		return err
 	}
 	format := cmp.Or(goautoneg.Negotiate(r.Header.Get("Accept"), chartFormats), chartFormats[0])
+	table := tableOf(r)
+	if table != nil {
+		if format = flat.CSVType; req.Neighbours || req.GapNanos > 0 {
+			return badField("body", "a table has no place for gaps or neighbours")
+		}
+	}
 	if err := body.parseCompact(req, format); err != nil {
 		return err
 	}
@@ -50,6 +57,9 @@ func (s *server) chart(w *response, r *http.Request) error {
 
 	w.Header().Set("X-Shardline-Time", strconv.FormatInt(start.UnixNano(), 10))
 	points := setCostHeaders(w.Header(), answer, time.Since(start))
+	if table != nil {
+		return s.sendFlat(w, table, flat.OfChart(answer), answer.Release)
+	}
 	w.Header().Set("Vary", "Accept, Accept-Encoding")
 	w.Header().Set("Content-Type", format)
 	var chunks source

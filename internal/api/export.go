@@ -9,6 +9,7 @@ import (
 	"sync"
 
 	"github.com/shardline/shardline/internal/api/arrowio"
+	"github.com/shardline/shardline/internal/api/flat"
 	"github.com/shardline/shardline/internal/base/sched"
 	"github.com/shardline/shardline/internal/base/tuning"
 	"github.com/shardline/shardline/internal/model/chart"
@@ -116,7 +117,17 @@ func (s *server) export(w *response, r *http.Request) error {
 	}
 	defer s.exports.remove(scope.Client)
 	s.Trail.Note(r.Context(), r.RemoteAddr, "export", spellOut(scope))
+	return s.streamExport(w, r, querier, scope)
+}
 
+func (s *server) streamExport(w *response, r *http.Request, querier Querier, scope *chart.Scope) (err error) {
+	var layout *flat.Layout
+	table := tableOf(r)
+	if table != nil {
+		if layout, err = table.exportLayout(r, querier, scope); err != nil {
+			return err
+		}
+	}
 	buffered := bufio.NewWriterSize(w, 64<<10)
 	out, finish := io.Writer(buffered), func() error { return nil }
 	if c := s.compressorFor(w, r); c != nil {
@@ -129,9 +140,14 @@ func (s *server) export(w *response, r *http.Request) error {
 		scope.Text = &rows
 	}
 	err = querier.Export(r.Context(), scope, func(snapshot string) error {
+		if w.Header().Set("X-Shardline-Snapshot", snapshot); table != nil {
+			w.Header().Set("Content-Type", table.contentType())
+			layout.Snapshot = snapshot
+			rows.rowWriter = table.newExportRows(out, layout, rows.integers, rows.text)
+			return nil
+		}
 		w.Header().Set("Content-Type", arrowio.ContentType)
-		w.Header().Set("X-Shardline-Snapshot", snapshot)
-		rows.Writer = arrowio.NewAnswerWriter(out, arrowio.Header{Snapshot: snapshot, Start: scope.Start, End: scope.End, Types: scope.Types, Text: rows.text, Integers: rows.integers && scope.Types})
+		rows.rowWriter = arrowio.NewAnswerWriter(out, arrowio.Header{Snapshot: snapshot, Start: scope.Start, End: scope.End, Types: scope.Types, Text: rows.text, Integers: rows.integers && scope.Types})
 		return nil
 	}, func(one series.Series, t []int64, v []float64) error {
 		name, as := series.CutMark(one.Name)
@@ -147,6 +163,10 @@ func (s *server) export(w *response, r *http.Request) error {
 		w.Header().Del("Content-Encoding")
 		return withUnreachable(err, scope)
 	default:
+		if table != nil && !table.Arrow { // a proxy may hide that the connection broke
+			_, _ = io.WriteString(buffered, table.BrokenEnd())
+			_ = errors.Join(buffered.Flush(), w.control.Flush())
+		}
 		s.Log.Warn("export broken off", "client", scope.Client, "error", err)
 		panic(http.ErrAbortHandler)
 	}

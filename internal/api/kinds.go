@@ -3,7 +3,6 @@ package api
 import (
 	"slices"
 
-	"github.com/shardline/shardline/internal/api/arrowio"
 	"github.com/shardline/shardline/internal/model/chart"
 	"github.com/shardline/shardline/internal/model/series"
 )
@@ -36,11 +35,18 @@ func namesText(scope *chart.Scope) bool {
 // textRows is the chart.TextSink of an export.
 type textRows struct {
 	text, integers bool
-	*arrowio.Writer
+	rowWriter
 }
 
 func (r *textRows) Expect(text, integers bool) { r.text, r.integers = text, integers }
 
 func (r *textRows) Emit(s series.Series, t []int64, all []string) error {
 	return r.WriteText(s, t, all)
+}
+
+// rowWriter encodes an export.
+type rowWriter interface {
+	WriteTyped(s series.Series, as series.Type, t []int64, v []float64) error
+	WriteText(s series.Series, t []int64, all []string) error
+	Close() error
 }

@@ -43,11 +43,11 @@ func parseLookup(r *http.Request) (scope *chart.Scope, limit int, err error) {
 			return nil, 0, err
 		}
 	}
-	if err := selectors.compile(); err != nil {
-		return nil, 0, err
-	}
 	if len(scope.Selectors) == 0 {
 		scope.Selectors = []string{chart.EverySeries}
+	}
+	if err := selectors.narrow(params.Get("within")); err != nil {
+		return nil, 0, err
 	}
 	if err := setKinds(scope, params.Get("type"), series.NumbersAndText); err != nil {
 		return nil, 0, err
@@ -152,6 +152,11 @@ func (s *server) listDistinct(w *response, r *http.Request, key string, reduce c
 		return err
 	}
 	scope.Reduce = reduce
+	if after := r.URL.Query().Get("after"); after != "" && !reduce.DropName {
+		scope.After = &chart.Place{Series: series.Series{Name: after}.Text()}
+	} else if after != "" && len(reduce.Keep) > 0 {
+		scope.After = &chart.Place{Series: series.Series{Device: series.NewDevice(map[string]string{reduce.Keep[0]: after})}}
+	}
 	found, more, err := s.find(w, r, scope, maxListed)
 	if err != nil {
 		return err

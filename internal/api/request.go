@@ -26,6 +26,7 @@ type scopeJSON struct {
 	Snapshot string            `json:"snapshot"`
 	Timeout  string            `json:"timeout"`
 	Type     string            `json:"type"`
+	Within   string            `json:"within"`
 }
 
 // chartJSON is the body of a chart request.
@@ -186,7 +187,7 @@ func (in *scopeJSON) parse(now time.Time) (*chart.Scope, error) {
 			return nil, orBadRequest(err, where)
 		}
 	}
-	return scope, cmp.Or(selectors.compile(), setKinds(scope, in.Type, series.NumbersElseText))
+	return scope, cmp.Or(selectors.narrow(in.Within), setKinds(scope, in.Type, series.NumbersElseText))
 }
 
 // selectorList prices selectors as it adds them to a scope, so that a request is refused before any is compiled.

@@ -6,6 +6,7 @@ import (
 
 	"github.com/shardline/shardline/internal/api/arrowio"
 	"github.com/shardline/shardline/internal/api/chartjson"
+	"github.com/shardline/shardline/internal/api/flat"
 	"github.com/shardline/shardline/internal/model/chart"
 )
 
@@ -54,6 +55,9 @@ func (s *server) states(w *response, r *http.Request) error {
 		return withUnreachable(err, &req.Scope)
 	}
 	setSpentHeaders(w.Header(), answer.Snapshot, answer.Cost, time.Since(start))
+	if opts := tableOf(r); opts != nil {
+		return s.sendFlat(w, opts, flat.OfStates(answer, wantsText(&req.Scope)), answer.Release)
+	}
 	sendTable(s, w, answer, len(answer.V), chartjson.WriteStates, arrowio.WriteStates, answer.Release)
 	return nil
 }

@@ -100,6 +100,10 @@ func readsOf(route string) (requests []string) {
 		each("GET "+route+"%s", "", "?search=south")
 	case "/api/v1/boards/{id}":
 		each("%s /api/v1/boards/south?version=1", "GET", "DELETE")
+	case "/api/v1/table/{name}":
+		for _, table := range []string{"export.csv?", "chart.csv?", "states.csv?", "aggregate.csv?functions=sum&wide=true&", "export.csv?within=price&", "export.csv?within=power&"} {
+			each("GET /api/v1/table/"+table+"start=0&end=2020-01-01&series=%s", url.QueryEscape(`{__name__!=""}`))
+		}
 	case "/metrics":
 		each("GET %s", route)
 	case "/query":

@@ -1,6 +1,7 @@
 package gateway
 
 import (
+	"cmp"
 	"context"
 	"slices"
 
@@ -11,7 +12,7 @@ import (
 	"github.com/shardline/shardline/internal/query/wire"
 )
 
-// List returns the first limit series of the scope. A scope that names no series has all.
+// List returns the first limit series of the scope, past its After. A scope that names no series has all.
 func (gw *Gateway) List(ctx context.Context, scope *chart.Scope, limit int) (*chart.Listing, error) {
 	if limit <= 0 {
 		return nil, cluster.Errorf(cluster.BadRequest, "limit: must be positive")
@@ -21,7 +22,7 @@ func (gw *Gateway) List(ctx context.Context, scope *chart.Scope, limit int) (*ch
 		if err := q.admit(ctx); err != nil {
 			return nil, err
 		}
-		l := q.newLister(series.Series{}, limit)
+		l := q.newLister(cmp.Or(scope.After, new(chart.Place)).Series, limit)
 		if err := l.run(ctx); err != nil {
 			return nil, err
 		}

@@ -32,3 +32,9 @@ func (h *holdback) release() error {
 	h.held = h.held[:0]
 	return err
 }
+
+// HoldBack returns a writer whose stream is never between two batches until release is called.
+func HoldBack(w io.Writer) (_ io.Writer, release func() error) {
+	held := &holdback{to: w}
+	return held, held.release
+}

@@ -172,7 +172,7 @@ func (r *replacement) note(row *chart.Line, as series.Type) error {
 			return refuse("it has rows of integers and rows of floats")
 		case row.Text != nil && spell.Check(row.Text[i]) != nil:
 			return refuse(spell.Check(row.Text[i]))
-		case row.Text == nil && math.IsNaN(row.V[i]-row.V[i]):
+		case row.Text == nil && (math.IsNaN(row.V[i]) || math.IsInf(row.V[i], 0)):
 			return refuse("it has a value that is not finite")
 		}
 		if p.next = t + 1; r.Range == nil {

@@ -11,9 +11,9 @@ import (
 )
 
 const (
-	// maxRawPoints is the most points of one series that a SELECT without a function reads.
+	// maxRawPoints is the most points of one series that a SELECT without a function reads as a chart.
 	maxRawPoints = 10_000
-	// maxRawLimit is the most rows that LIMIT and OFFSET may reach on a longer series.
+	// maxRawLimit is the most rows that LIMIT and OFFSET may reach by charts of a longer series.
 	maxRawLimit = maxRawPoints / 4
 )
 
@@ -103,8 +103,7 @@ func (s *Session) rawLines(ctx context.Context, q *Statement, names []string) ([
 	for i := range lines {
 		line, narrow := &lines[i], *scope
 		if line.RawPoints > int64(points) && reach == 0 {
-			return nil, refuse("%s has %d points in this range, and the limit without a function is %d: add a LIMIT of up to %d, use an aggregate, or %s",
-				line.Series, line.RawPoints, maxRawPoints, maxRawLimit, Usage)
+			return s.longLines(ctx, q, names, lines)
 		}
 		// A sample's picks are stored points, so the range can close in on the last or first of them.
 		narrow.Selectors, narrow.Exact = nil, []series.Series{line.Series}
@@ -125,6 +124,19 @@ func (s *Session) rawLines(ctx context.Context, q *Statement, names []string) ([
 		}
 	}
 	return lines, nil
+}
+
+// longLines is rawLines for series that have more points than their samples.
+func (s *Session) longLines(ctx context.Context, q *Statement, names []string, samples []chart.Line) ([]chart.Line, error) {
+	var points int64
+	for i := range samples {
+		points += samples[i].RawPoints
+	}
+	if q.Paging.Limit == 0 && points > maxCells {
+		return nil, refuse("the series have %d points in this range, and the limit without a function is %d: add a LIMIT, "+
+			"read /api/v1/table/export.csv, use an aggregate, or %s", points, maxCells, Usage)
+	}
+	return s.foldedLines(ctx, q, names)
 }
 
 // join returns a row for each time at which a device of the group has a point.

@@ -15,6 +15,7 @@ import (
 
 	"github.com/shardline/shardline/client"
 	"github.com/shardline/shardline/internal/api/arrowio"
+	"github.com/shardline/shardline/internal/api/flat"
 	"github.com/shardline/shardline/internal/model/series"
 	"github.com/shardline/shardline/internal/tools/render"
 )
@@ -35,9 +36,8 @@ const (
 // compressors is how many goroutines it takes to keep up with a cluster.
 const compressors = 4
 
-// brokenEnds holds what to append after a failure, so that a reader fails too: the start of an Arrow message,
-// and a quote that never closes.
-var brokenEnds = map[Format]string{Arrow: "\xff\xff\xff\xff\xff\x00\x00\x00cut short", CSV: "\n\"the export failed here, and is not complete"}
+// brokenEnds holds what to append after a failure, so that a reader fails too.
+var brokenEnds = map[Format]string{Arrow: flat.Format{Arrow: true}.BrokenEnd(), CSV: flat.Format{}.BrokenEnd()}
 
 // Totals is how much an export has written.
 type Totals struct{ Series, Points, Bytes int64 }

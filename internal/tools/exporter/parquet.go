@@ -10,13 +10,13 @@ import (
 	"os"
 	"slices"
 	"strconv"
-	"strings"
 
 	"github.com/klauspost/compress/zstd"
 	"github.com/parquet-go/parquet-go"
 
 	"github.com/shardline/shardline/client"
 	"github.com/shardline/shardline/internal/api/arrowio"
+	"github.com/shardline/shardline/internal/api/flat"
 	"github.com/shardline/shardline/internal/model/chart"
 	"github.com/shardline/shardline/internal/model/series"
 	"github.com/shardline/shardline/internal/tools/exporter/checksum"
@@ -130,15 +130,11 @@ func (o *ordered) add(name string, node parquet.Node) {
 
 // columnNames returns the column of each label. SQL ignores case, so one that would pass for another gets a prefix.
 func columnNames(labels []string, typed bool) []string {
-	taken := map[string]bool{nameColumn: true, timeColumn: true, valueColumn: true, typeColumn: typed, textColumn: typed}
-	names := make([]string, len(labels))
-	for i, name := range labels {
-		for taken[strings.ToLower(name)] || name != labels[i] && slices.Contains(labels, name) {
-			name = "label_" + name
-		}
-		names[i], taken[strings.ToLower(name)] = name, true
+	others := []string{nameColumn, timeColumn, valueColumn}
+	if typed {
+		others = append(others, typeColumn, textColumn)
 	}
-	return names
+	return flat.LabelHeadings(labels, others)
 }
 
 func newFlatTable(out io.Writer, labels []string, h arrowio.Header) *flatTable {

@@ -140,6 +140,12 @@ func TestAnotherProgramAddsNoSeriesAndNoLabel(t *testing.T) {
 	expect(t, "name,_measurement,site,time,value\nv,m,,2024-01-01,1\nv,m,NA,2024-01-02,2\n", Options{}, "v"+day1+`1; v{site="NA"}`+day2+"2")
 }
 
+func TestQuotesThatMayBeForASpreadsheetAreAskedAbout(t *testing.T) {
+	for _, content := range []string{"name,_db,id,time,value\nv,d,\"\"\"007\"\"\"", "name,_db,id,time,value\n\"\"\"=v\"\"\",d,a", "name,_db,\"\"\"+id\"\"\",time,value\nv,d,a"} {
+		expect(t, content+",2024-01-01,1\n", Options{}, "!the quotes in")
+	}
+}
+
 func TestAStatedLabelIsNeverIgnored(t *testing.T) {
 	north := Options{Labels: map[string]string{"site": "north"}}
 	const want = `v{site="north"}` + day1 + "1"

@@ -12,28 +12,46 @@ import (
 	"time"
 
 	"github.com/shardline/shardline/client"
+	"github.com/shardline/shardline/internal/api/flat"
 )
 
-// AggregateCSV writes a row for each window of each series. As in a CSV of points, no name can become a formula.
-func AggregateCSV(w io.Writer, a *client.Aggregates, functions []client.Function, zone *time.Location) error {
-	out := csv.NewWriter(w)
-	eachAggregateRow(a, functions, zone, func(cells []string) { _ = out.Write(cells) }) // Error reports it
-	out.Flush()
-	return out.Error()
+// Report writes the pages of an aggregate, with a row for each window of each series.
+type Report struct {
+	To        io.Writer
+	CSV       bool // or else aligned columns. As in a CSV of points, no name can become a formula
+	Functions []client.Function
+	Zone      *time.Location
+
+	begun bool
 }
 
-// AggregateTable writes the same rows in aligned columns.
-func AggregateTable(w io.Writer, a *client.Aggregates, functions []client.Function, zone *time.Location) error {
-	buffered := bufio.NewWriter(w)
+// Write writes a page.
+func (r *Report) Write(page *client.Aggregates) error {
+	buffered := bufio.NewWriterSize(r.To, 64<<10)
+	if r.CSV {
+		out := csv.NewWriter(buffered)
+		r.eachRow(page, func(cells []string) { _ = out.Write(cells) }) // Error reports it
+		out.Flush()
+		return out.Error()
+	}
 	out := tabwriter.NewWriter(buffered, 0, 0, 2, ' ', 0)
-	eachAggregateRow(a, functions, zone, func(cells []string) { fmt.Fprintln(out, strings.Join(cells, "\t")) })
+	r.eachRow(page, func(cells []string) { fmt.Fprintln(out, strings.Join(cells, "\t")) })
 	if err := out.Flush(); err != nil {
 		return err
 	}
 	return buffered.Flush()
 }
 
-func eachAggregateRow(a *client.Aggregates, functions []client.Function, zone *time.Location, write func(cells []string)) {
+// Break ends a CSV that lacks some pages, so that a reader fails.
+func (r *Report) Break() (err error) {
+	if r.CSV && r.begun {
+		_, err = io.WriteString(r.To, flat.Format{}.BrokenEnd())
+	}
+	return err
+}
+
+func (r *Report) eachRow(a *client.Aggregates, write func(cells []string)) {
+	functions, zone := r.Functions, r.Zone
 	cells := []string{"series", "time"}
 	for _, f := range functions {
 		cells = append(cells, string(f))
@@ -41,7 +59,10 @@ func eachAggregateRow(a *client.Aggregates, functions []client.Function, zone *t
 			cells = append(cells, string(f)+"_time")
 		}
 	}
-	write(cells)
+	if !r.begun {
+		r.begun = true
+		write(cells)
+	}
 	for i := range a.Series {
 		s := &a.Series[i]
 		name := s.String()
@@ -84,12 +105,12 @@ func appendCells(cells []string, s *client.Windows, f client.Function, k int, zo
 		if f == client.Last {
 			all = s.LastText
 		}
-		return append(cells, TextCell(all[k]), string(appendTime(nil, times[k], zone)))
+		return append(cells, flat.TextCell(all[k]), string(appendTime(nil, times[k], zone)))
 	}
 	if math.IsNaN(values[k]) {
 		return append(cells, "")
 	}
-	cells = append(cells, string(appendValue(nil, values[k])))
+	cells = append(cells, string(flat.AppendValue(nil, values[k])))
 	if times != nil {
 		cells = append(cells, string(appendTime(nil, times[k], zone)))
 	}

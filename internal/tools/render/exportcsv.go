@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/shardline/shardline/client"
+	"github.com/shardline/shardline/internal/api/flat"
 )
 
 // EmptyExport is the CSV of no points. Its quotes tell it from an export that was cut after the headings.
@@ -63,7 +64,7 @@ func (e *ExportCSV) Write(p client.Points) error {
 		if e.rows, e.name, e.t = e.rows+1, name, t; p.Text == nil {
 			e.v, e.more = p.V[i], more
 		} else {
-			e.v, e.more = math.NaN(), e.moreCells("text", `"`+strings.ReplaceAll(TextCell(p.Text[i]), `"`, `""`)+`"`)
+			e.v, e.more = math.NaN(), e.moreCells("text", `"`+strings.ReplaceAll(flat.TextCell(p.Text[i]), `"`, `""`)+`"`)
 		}
 	}
 	return nil

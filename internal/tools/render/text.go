@@ -9,29 +9,13 @@ import (
 	"strconv"
 	"strings"
 	"time"
-	"unicode"
-	"unicode/utf8"
 
 	"github.com/shardline/shardline/client"
+	"github.com/shardline/shardline/internal/api/flat"
 )
 
-// appendValue writes the shortest text that reads back as the same float64.
-func appendValue(b []byte, v float64) []byte {
-	if size := math.Abs(v); v != 0 && (size < 1e-6 || size >= 1e15) {
-		return strconv.AppendFloat(b, v, 'e', -1, 64)
-	}
-	if v == 0 && math.Signbit(v) {
-		return append(b, "-0.0"...)
-	}
-	return strconv.AppendFloat(b, v, 'f', -1, 64)
-}
-
 func appendTime(b []byte, t int64, zone *time.Location) []byte {
-	local := time.Unix(0, t).In(zone)
-	if _, offset := local.Zone(); offset%60 != 0 { // RFC 3339 cannot spell the offsets of old local mean times
-		local = local.UTC()
-	}
-	return local.AppendFormat(b, time.RFC3339Nano)
+	return flat.InZone(t, zone).AppendFormat(b, time.RFC3339Nano)
 }
 
 // Plain returns text with control characters escaped, so that a label cannot drive the terminal.
@@ -40,16 +24,6 @@ func Plain(text string) string {
 		return strconv.QuoteToGraphic(text)
 	}
 	return text
-}
-
-// TextCell returns a stored string as a cell that no reader trims, or takes for a number or a formula. One that starts with a
-// letter, ends with no space and can be printed stays as it is. Any other is quoted as in Go.
-func TextCell(s string) string {
-	first, _ := utf8.DecodeRuneInString(s)
-	if unicode.IsLetter(first) && !strings.HasSuffix(s, " ") && !strings.ContainsFunc(s, func(r rune) bool { return !strconv.IsPrint(r) }) {
-		return s
-	}
-	return strconv.Quote(s)
 }
 
 // CSV writes the columns series, time and value.
@@ -89,10 +63,16 @@ func seriesCell(s client.Series) string {
 func (c *CSV) writeRow(name, quote string, t int64, v float64, more string) error {
 	b := append(appendTime(append(append(c.out.AvailableBuffer(), name...), quote...), t, c.zone), quote...)
 	if b = append(b, ','); !math.IsNaN(v) {
-		b = appendValue(b, v)
+		b = flat.AppendValue(b, v)
 	}
 	_, err := c.out.Write(append(append(b, more...), '\n'))
 	return err
+}
+
+// Break ends a table that is not whole, so that a reader fails.
+func (c *CSV) Break() error {
+	fmt.Fprint(c.out, flat.Format{}.BrokenEnd())
+	return c.Close()
 }
 
 // Close writes what is buffered.
@@ -117,11 +97,11 @@ func Table(w io.Writer, lines []client.Line, zone *time.Location) error {
 			width = max(width, len(times[k]))
 		}
 		for k, v := range line.V {
-			fmt.Fprintf(out, "  %-*s  %s\n", width, times[k], appendValue(nil, v))
+			fmt.Fprintf(out, "  %-*s  %s\n", width, times[k], flat.AppendValue(nil, v))
 		}
 		for side, p := range []*client.Point{line.Before, line.After} {
 			if p != nil {
-				fmt.Fprintf(out, "  %s the range: %s  %s\n", []string{"before", "after"}[side], appendTime(nil, p.T, zone), appendValue(nil, p.V))
+				fmt.Fprintf(out, "  %s the range: %s  %s\n", []string{"before", "after"}[side], appendTime(nil, p.T, zone), flat.AppendValue(nil, p.V))
 			}
 		}
 		for _, gap := range line.Gaps {

@@ -138,7 +138,9 @@ func (g *guesser) recognizeExport(series, name, when, value int) (settled bool, 
 		return false, fmt.Errorf("the file has the columns of an export, but none of its marks: pass --name-column %q if that column names "+
 			`the series, or --tag-column %[1]q if it names devices, or --skip-tag-check to store all rows as "value"`, g.name(own))
 	}
-	g.columns[own].Role = role
+	if g.columns[own].Role = role; role == mapping.Name && g.file.Delimiter != 0 {
+		g.saved = append(g.saved, &savedLabel{column: own})
+	}
 	g.recognizeTypes(value + 1)
 	for _, c := range g.free(func(c int) bool { return c != when && c != value }) {
 		switch {
@@ -213,7 +215,7 @@ const mappingAdvice = "correct the file, or pass --print-mapping, state the colu
 type savedLabel struct {
 	column             int
 	gap, float, others bool
-	null               string
+	null, quoted       string
 }
 
 var nulls = []string{"NA", "<NA>", "NULL", "null", "NaN", "nan", "None", `\N`}
@@ -224,11 +226,19 @@ func (l *savedLabel) observe(r *reader.Row) {
 	l.gap, l.float, l.others = l.gap || cell == "", l.float || float, l.others || cell != "" && !float
 	if slices.Contains(nulls, cell) {
 		l.null = cell
+	} else if len(cell) > 1 && cell[0] == '"' && cell[len(cell)-1] == '"' {
+		l.quoted = strings.Clone(cell)
 	}
 }
 
 func (g *guesser) checkSavedLabels() error {
 	for _, l := range g.saved {
+		if name := g.name(l.column); l.quoted != "" || strings.HasPrefix(name, `"`) {
+			return fmt.Errorf("the quotes in %.60s may be part of it, or may keep a spreadsheet from changing it: import an export in place of a plain table, or %s",
+				cmp.Or(l.quoted, name), mappingAdvice)
+		} else if g.columns[l.column].Role == mapping.Name {
+			continue
+		}
 		if l.gap && l.float && !l.others {
 			return fmt.Errorf("the label %q has only values like 7.0, as pandas writes 7 in a column with gaps: %s", g.name(l.column), mappingAdvice)
 		} else if l.null != "" && !l.gap {

@@ -1,0 +1,289 @@
+package e2e
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"maps"
+	"math/rand/v2"
+	"net/http"
+	"slices"
+	"strings"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/shardline/shardline/client"
+	"github.com/shardline/shardline/internal/tools/rename"
+)
+
+// plainStore is the reference of corrections: each series' values by their times, in line protocol's spelling.
+type plainStore map[string]map[int64]string
+
+func (p plainStore) put(key string, t int64, value string) (line string) {
+	if p[key] == nil {
+		p[key] = map[int64]string{}
+	}
+	p[key][t] = value
+	return fmt.Sprintf("%s=%s %d\n", strings.TrimSuffix(key, "#text"), value, t)
+}
+
+func (p plainStore) replace(file plainStore) (erased int) {
+	for key, fresh := range file {
+		times := slices.Sorted(maps.Keys(fresh))
+		for t := range p[key] {
+			if times[0] <= t && t <= times[len(times)-1] {
+				delete(p[key], t)
+				erased++
+			}
+		}
+		for t, value := range fresh {
+			p.put(key, t, value)
+		}
+	}
+	return erased
+}
+
+func (p plainStore) rename(from, to string) {
+	for key, old := range maps.Clone(p) {
+		delete(p, key)
+		for t, value := range old {
+			defer p.put(strings.Replace(key, from, to, 1), t, value)
+		}
+	}
+}
+
+// A day in 2023, and steps that make 2,000 cross several windows.
+const correctedFrom, correctedStep = int64(1.7e18), int64(1e12)
+
+// somePoints returns lines in any order, for each type of series on two devices.
+func somePoints(rng *rand.Rand, perSeries int) (plainStore, string) {
+	all, lines := plainStore{}, []string{}
+	for _, device := range []string{"m,site=north,turbine=T1 ", "m,site=north,turbine=T2 "} {
+		for _, field := range [][2]string{{"power", "%d.5"}, {"starts", "%di"}, {"mode#text", `"a long mode, number %d"`}, {"power#text", `"x%d"`}} {
+			from := rng.IntN(1000)
+			for _, step := range rng.Perm(2 * perSeries)[:perSeries] {
+				lines = append(lines, all.put(device+field[0], correctedFrom+int64(from+step)*correctedStep, fmt.Sprintf(field[1], rng.IntN(50))))
+			}
+		}
+	}
+	return all, strings.Join(lines, "")
+}
+
+// wantStored returns the snapshot that it has read.
+func (s *site) wantStored(snapshot string, want plainStore) string {
+	s.t.Helper()
+	e, got := must(s.client.Export(s.t.Context(), client.Scope{Selectors: []string{`{_measurement="m"}`}, Type: client.All, Snapshot: snapshot})), plainStore{}
+	defer e.Close()
+	for p, err := e.Next(); !errors.Is(err, io.EOF); p, err = e.Next() {
+		s.check(err)
+		key := fmt.Sprintf("m,site=%s,turbine=%s %s", p.Labels["site"], p.Labels["turbine"], p.Name)
+		for i, t := range p.T {
+			switch {
+			case p.Text != nil:
+				got.put(key+"#text", t, `"`+p.Text[i]+`"`)
+			case p.Integer:
+				got.put(key, t, fmt.Sprint(p.V[i], "i"))
+			default:
+				got.put(key, t, fmt.Sprint(p.V[i]))
+			}
+		}
+	}
+	for _, key := range slices.AppendSeq(slices.Collect(maps.Keys(want)), maps.Keys(got)) {
+		if !maps.Equal(got[key], want[key]) {
+			s.t.Fatalf("%s differs: it has %d points, and should have %d", key, len(got[key]), len(want[key]))
+		}
+	}
+	return e.Snapshot
+}
+
+func (s *site) storeSomePoints(rng *rand.Rand, perSeries int) plainStore {
+	stored, lines := somePoints(rng, perSeries)
+	must(s.client.Write(s.t.Context(), []byte(lines), client.WriteOptions{}))
+	return stored
+}
+
+func TestImportReplacesEachSeriesFromItsFirstTimeToItsLast(t *testing.T) {
+	t.Parallel()
+	s, rng := newSite(t, 3), rand.New(rand.NewPCG(1, 2))
+	stored := s.storeSomePoints(rng, 900)
+	for round := range 3 {
+		file, lines := somePoints(rng, 1+20*round)
+		path, before := s.save("fix.lp", lines+lines), plainStore{}
+		before.replace(stored)
+		out, err := s.run(binary, "import", path, "--replace")
+		s.wantText(fmt.Sprint(out, err), fmt.Sprintf("would delete %d point", stored.replace(file)), "add --yes")
+		snapshot := s.wantStored("", before)
+		s.shardline("import", path, "--replace", "--yes")
+		s.wantStored("", stored)
+		s.wantStored(snapshot, before)
+		s.check(s.client.Seal(t.Context()))
+	}
+
+	_, lines := somePoints(rng, 5)
+	for bad, why := range map[string]string{"m,site=north,turbine=T1 power=x 1700000000000000000": "line 41: syntax", strings.Replace(lines, ".5 ", ".25 ", 1): "line 41: conflict: line 1 has"} {
+		_, err := s.run(binary, "import", s.save("bad.lp", lines+bad), "--replace", "--yes")
+		s.wantText(fmt.Sprint(err), why, "nothing was replaced")
+	}
+	store, other := "file://"+t.TempDir(), newSite(t, 1)
+	s.shardline("backup", "--to", store)
+	other.shardline("restore", "--from", store)
+	other.wantStored("", stored)
+}
+
+func TestAReplacementThatIsRefusedChangesNothing(t *testing.T) {
+	t.Parallel()
+	s := newSite(t, 1)
+	stored := s.storeSomePoints(rand.New(rand.NewPCG(3, 4)), 10)
+	power := client.Series{Name: "power", Labels: map[string]string{"_measurement": "m", "site": "north", "turbine": "T1"}}
+	wide := client.Points{Series: power, T: []int64{1e18, 2e18}, V: []float64{1, 2}}
+	for why, r := range map[string]client.Replacement{
+		"must ascend":       {Points: []client.Points{wide, {Series: power, T: []int64{2e18}, V: []float64{2}}}},
+		"rows of integers":  {Points: []client.Points{wide, {Series: power, T: []int64{3e18}, V: []float64{2}, Integer: true}}},
+		"outside the range": {Points: []client.Points{wide}, Start: "2000-01-01", End: "2024-01-01"},
+		"both start and":    {Points: []client.Points{wide}, Start: "2000-01-01"},
+		"start":             {Points: []client.Points{wide}, Start: "20230101", End: "2040-01-01"},
+		"not a token":       {Points: []client.Points{wide}, UnchangedSince: "x"},
+	} {
+		if _, err := s.client.Replace(t.Context(), &r); !errors.Is(err, client.BadRequest) || !strings.Contains(err.Error(), why) {
+			t.Errorf("got %v, want a refusal with %q", err, why)
+		}
+	}
+	s.wantAnswer(0, "", "POST /api/v1/admin/replace?dryrun=true", "400", "dryrun")
+	s.wantStored("", stored)
+}
+
+// meddler is a transport that calls a function before each request that changes points.
+type meddler func(*http.Request)
+
+func (m meddler) RoundTrip(r *http.Request) (*http.Response, error) {
+	if r.URL.Path == "/api/v1/bulk" || r.URL.Path == "/api/v1/admin/replace" {
+		m(r)
+	}
+	return http.DefaultTransport.RoundTrip(r)
+}
+
+func (s *site) moveT1(ctx context.Context, from, to string, before meddler) error {
+	change := rename.Change{Selectors: []string{fmt.Sprintf(`{turbine="T1",site=%q}`, from)}, Labels: map[string]string{"site": to}}
+	moves, err := change.Plan(ctx, s.client)
+	if err != nil {
+		return err
+	}
+	return (&rename.Job{Cluster: must(client.New(client.Config{URLs: s.URLs(), Transport: before})), StepPoints: 70}).Run(ctx, moves)
+}
+
+func TestARenameThatIsCutShortAtAnyStepLosesNothing(t *testing.T) {
+	t.Parallel()
+	s := newSite(t, 1)
+	stored := s.storeSomePoints(rand.New(rand.NewPCG(5, 6)), 100)
+	runs := int64(0)
+	for err := context.Canceled; err != nil; runs++ {
+		if !errors.Is(err, context.Canceled) {
+			t.Fatal(err)
+		}
+		ctx, cancel := context.WithCancel(t.Context())
+		var requests atomic.Int64
+		err = s.moveT1(ctx, "north", "south", func(*http.Request) {
+			if requests.Add(1) > runs%5 {
+				cancel()
+			}
+		})
+		cancel()
+	}
+	if stored.rename("north,turbine=T1", "south,turbine=T1"); runs < 8 {
+		t.Errorf("it took only %d runs", runs)
+	}
+	s.wantStored("", stored)
+}
+
+func TestARenameKeepsWhatIsWrittenMeanwhile(t *testing.T) {
+	t.Parallel()
+	s, erasures := newSite(t, 1), 0
+	stored := s.storeSomePoints(rand.New(rand.NewPCG(7, 8)), 10)
+	const key = "m,site=north,turbine=T1 power"
+	s.check(s.moveT1(t.Context(), "north", "south", func(r *http.Request) {
+		if !r.URL.Query().Has("start") {
+			return
+		}
+		if erasures++; erasures <= 2 {
+			late := stored.put(key, slices.Min(slices.Collect(maps.Keys(stored[key])))+int64(erasures), "7.5")
+			must(s.client.Write(t.Context(), []byte(late), client.WriteOptions{}))
+		}
+		if erasures == 2 {
+			must(0, s.client.Seal(t.Context()))
+		}
+	}))
+	stored.rename("north,turbine=T1", "south,turbine=T1")
+	s.wantStored("", stored)
+}
+
+func TestOppositeRenamesAtOnceLoseNothing(t *testing.T) {
+	t.Parallel()
+	s := newSite(t, 1)
+	stored := s.storeSomePoints(rand.New(rand.NewPCG(9, 10)), 10)
+	// Each has copied its points before either erases.
+	copiedBack, ended, back := make(chan struct{}), make(chan struct{}), make(chan error, 1)
+	beforeFirstErasure := func(f func()) meddler {
+		var done atomic.Bool
+		return func(r *http.Request) {
+			if r.URL.Query().Has("start") && !done.Swap(true) {
+				f()
+			}
+		}
+	}
+	err := s.moveT1(t.Context(), "north", "south", beforeFirstErasure(func() {
+		go func() {
+			defer close(copiedBack)
+			back <- s.moveT1(t.Context(), "south", "north", beforeFirstErasure(func() { copiedBack <- struct{}{}; <-ended }))
+		}()
+		<-copiedBack
+	}))
+	close(ended)
+	s.check(errors.Join(err, <-back))
+	s.wantStored("", stored)
+}
+
+func TestRenameCountsFirstAndMixesNoHistories(t *testing.T) {
+	t.Parallel()
+	s := newSite(t, 1)
+	stored := plainStore{}
+	for i, key := range []string{"temp", "heat", "temp", "wrong"} {
+		line := stored.put("m,site=north,turbine=T1 "+key, correctedFrom+int64(min(i, 2)), fmt.Sprint(i))
+		must(s.client.Write(t.Context(), []byte(line), client.WriteOptions{}))
+	}
+	for want, args := range map[string][]string{
+		"would move 2 points of 1 series": {"temp", "--name", "bearing"},
+		"pass --merge":                    {"temp", "--name", "heat", "--yes"},
+		"already has another value":       {"temp", "--name", "wrong", "--merge", "--yes"},
+		"would both become":               {"temp", "heat", "--name", "bearing", "--yes"},
+		"not blank":                       {"temp", "--name", "", "--label", "a=b", "--yes"},
+		"either a value":                  {"temp", "--label", "site=", "--yes"},
+		"no name and no value":            {`{turbine=""}`, "--label", "a=b", "--yes"},
+	} {
+		out, err := s.run(binary, append([]string{"admin", "rename"}, args...)...)
+		if err == nil || !strings.Contains(out+err.Error(), want) {
+			t.Errorf("%q printed %q and %v, want a failure with %q", args, out, err, want)
+		}
+	}
+	s.wantStored("", stored)
+	s.wantText(s.shardline("admin", "rename", "temp", "--name", "heat", "--merge", "--yes"), "Moved 2 points of 1 series")
+	stored.rename("temp", "heat")
+	s.wantStored("", stored)
+}
+
+func TestCorrectionsNeedAnAdminAndAreInTheTrail(t *testing.T) {
+	t.Parallel()
+	s := newGuardedSite(t, 1)
+	both, path := s.asRoot("token", "create", "engineer", "--read", "{}", "--write", "{}"), s.save("fix.lp", "m temp=1 1700000000000000000\n")
+	s.asRoot("import", path, "--replace", "--yes")
+	for _, args := range [][]string{{"import", path, "--replace"}, {"admin", "rename", "temp", "--name", "stray"}} {
+		_, err := s.run(binary, append(args, "--yes", "--token", both)...)
+		s.wantText(fmt.Sprint(err), "forbidden")
+	}
+	s.asRoot("admin", "rename", "temp", "--name", "heat", "--yes")
+	if got := s.asRoot("series"); got != `heat{_measurement="m"}` {
+		t.Errorf("the series are %s", got)
+	}
+	s.await("the trail has the rename", time.Minute, func() bool { return strings.Contains(s.asRoot("audit", "--json"), "renamed, the first to heat") })
+}

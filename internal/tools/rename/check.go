@@ -1,0 +1,100 @@
+package rename
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"math"
+	"time"
+
+	"github.com/shardline/shardline/client"
+	"github.com/shardline/shardline/internal/model/series"
+)
+
+// checkTargets compares the points of a move with those that its new series has in the same span. After an interruption they are the same.
+func (c *Change) checkTargets(ctx context.Context, cluster *client.Client, moves []*Move) error {
+	var targets []client.Series
+	byTarget := map[series.Series]*Move{}
+	for _, m := range moves {
+		targets, byTarget[keyOf(m.To)] = append(targets, m.To), m
+	}
+	first, last := extent(moves)
+	return eachExtent(ctx, cluster, exactly(targets, first, last), func(has *Move) error {
+		m := byTarget[keyOf(has.From)]
+		if m == nil || has.First > m.Last || has.Last < m.First {
+			return nil
+		}
+		return c.compare(ctx, cluster, m, max(m.First, has.First), min(m.Last, has.Last))
+	})
+}
+
+func extent(moves []*Move) (first, last int64) {
+	first, last = math.MaxInt64, math.MinInt64
+	for _, m := range moves {
+		first, last = min(first, m.First), max(last, m.Last)
+	}
+	return first, last
+}
+
+func (c *Change) compare(ctx context.Context, cluster *client.Client, m *Move, first, last int64) error {
+	var old, present cursor
+	var err error
+	if present.from, err = cluster.Export(ctx, exactly([]client.Series{m.To}, first, last)); err != nil {
+		return err
+	}
+	defer present.from.Close()
+	scope := exactly([]client.Series{m.From}, first, last)
+	scope.Snapshot = present.from.Snapshot
+	if old.from, err = cluster.Export(ctx, scope); err != nil {
+		return err
+	}
+	defer old.from.Close()
+	for t := first; ; t++ {
+		var has, gets point
+		if has, err = present.seek(t); err == nil && has.t != math.MaxInt64 {
+			gets, err = old.seek(has.t)
+		}
+		switch t = has.t; {
+		case err != nil || t == math.MaxInt64:
+			return err
+		case gets.t == t && gets != has:
+			return fmt.Errorf("%s already has another value at %s: delete the points that are wrong from it, or from %s", m.To, client.At(time.Unix(0, t)), m.From)
+		case gets.t != t && !c.Merge:
+			return fmt.Errorf("%s already has other points among those of %s, the first at %s: pass --merge if they are one history",
+				m.To, m.From, client.At(time.Unix(0, t)))
+		}
+	}
+}
+
+type point struct {
+	t    int64
+	bits uint64
+	text string
+}
+
+// cursor goes through the export of one series.
+type cursor struct {
+	from *client.Export
+	row  client.Points
+	at   int
+}
+
+// seek returns the first point from a time on. After the last, its time is math.MaxInt64.
+func (c *cursor) seek(t int64) (p point, err error) {
+	for ; c.at == len(c.row.T) || c.row.T[c.at] < t; c.at++ {
+		if c.at < len(c.row.T) {
+			continue
+		}
+		if c.row, err = c.from.Next(); errors.Is(err, io.EOF) {
+			c.row = client.Points{T: []int64{math.MaxInt64}, V: []float64{0}}
+		} else if err != nil {
+			return p, err
+		}
+		c.at = -1
+	}
+	if c.row.Text != nil {
+		return point{t: c.row.T[c.at], text: c.row.Text[c.at]}, nil
+	}
+	return point{t: c.row.T[c.at], bits: math.Float64bits(c.row.V[c.at])}, nil
+}

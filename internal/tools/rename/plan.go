@@ -1,0 +1,109 @@
+// Package rename gives stored series another name or other labels.
+//
+// It copies some points from one snapshot, and then erases them at their old name unless that has gained others since. So
+// each point is under at least one name at every moment. All its progress is in what is left under the old names, and running
+// it again goes on from there.
+package rename
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"maps"
+	"slices"
+
+	"github.com/shardline/shardline/client"
+	"github.com/shardline/shardline/internal/model/chart"
+	"github.com/shardline/shardline/internal/model/series"
+)
+
+// Change says which points get which name.
+type Change struct {
+	Selectors  []string
+	Start, End client.Time
+	Name       string            // empty keeps each series' own
+	Labels     map[string]string // an empty value removes the label
+	// Merge allows a new series to have other points among those that it gets.
+	Merge bool
+}
+
+// Move is the points of one series.
+type Move struct {
+	From, To    client.Series
+	First, Last int64
+	Points      int64
+}
+
+// Plan counts what is left to do, and checks that no two histories would be mixed. A device's moves are neighbours.
+func (c *Change) Plan(ctx context.Context, cluster *client.Client) (moves []*Move, _ error) {
+	sources := map[series.Series]client.Series{}
+	err := eachExtent(ctx, cluster, client.Scope{Selectors: c.Selectors, Start: c.Start, End: c.End, Type: client.All}, func(m *Move) (err error) {
+		if m.To, err = c.apply(m.From); err != nil || keyOf(m.To) == keyOf(m.From) {
+			return err
+		}
+		if other, taken := sources[keyOf(m.To)]; taken {
+			return fmt.Errorf("%s and %s would both become %s: rename one, and then the other with --merge", other, m.From, m.To)
+		}
+		sources[keyOf(m.To)], moves = m.From, append(moves, m)
+		return nil
+	})
+	if err != nil {
+		return nil, err
+	}
+	keys := make(map[*Move]series.Device, len(moves))
+	for _, m := range moves {
+		keys[m] = keyOf(m.From).Device
+	}
+	slices.SortStableFunc(moves, func(a, b *Move) int { return cmp.Compare(keys[a], keys[b]) })
+	for some := range slices.Chunk(moves, stepSeries) {
+		if err := c.checkTargets(ctx, cluster, some); err != nil {
+			return nil, err
+		}
+	}
+	return moves, nil
+}
+
+func (c *Change) apply(from client.Series) (client.Series, error) {
+	to := client.Series{Name: cmp.Or(c.Name, from.Name), Labels: map[string]string{}, Type: from.Type}
+	maps.Copy(to.Labels, from.Labels)
+	maps.Copy(to.Labels, c.Labels)
+	maps.DeleteFunc(to.Labels, func(_, value string) bool { return value == "" })
+	var raw []series.RawLabel
+	for name, value := range to.Labels {
+		raw = append(raw, series.RawLabel{Name: []byte(name), Value: []byte(value)})
+	}
+	_, err := series.AppendDevice(nil, raw)
+	return to, errors.Join(err, series.CheckName([]byte(to.Name)))
+}
+
+func keyOf(s client.Series) series.Series {
+	key := series.Series{Name: s.Name, Device: series.NewDevice(s.Labels)}
+	if s.Type == client.Text {
+		return key.Text()
+	}
+	return key
+}
+
+// exactly returns a scope in which a series of numbers does not stand for its field's text too.
+func exactly(all []client.Series, first, last int64) client.Scope {
+	return client.Scope{Series: all, Start: client.Nanos(first), End: client.Nanos(last + 1), Type: "number", Timeout: chart.MaxTimeout}
+}
+
+// eachExtent gives visit a Move with no To for each series that has points.
+func eachExtent(ctx context.Context, cluster *client.Client, scope client.Scope, visit func(*Move) error) error {
+	scope.Timeout = chart.MaxTimeout
+	for page, err := range cluster.AggregatePages(ctx, &client.AggregateRequest{Scope: scope, Functions: []client.Function{client.Count, client.First, client.Last}}) {
+		if err != nil {
+			return err
+		}
+		for i := range page.Series {
+			if s := &page.Series[i]; len(s.Count) > 0 {
+				if err := visit(&Move{From: s.Series, First: s.FirstT[0], Last: s.LastT[0], Points: s.Count[0]}); err != nil {
+					return err
+				}
+			}
+		}
+	}
+	return nil
+}

@@ -1,0 +1,145 @@
+package rename
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"math"
+	"slices"
+	"time"
+
+	"github.com/shardline/shardline/client"
+	"github.com/shardline/shardline/internal/base/sched"
+	"github.com/shardline/shardline/internal/model/series"
+)
+
+const (
+	// A step is copied and then erased, so its points are under both names for a moment.
+	stepPoints, stepSeries = 16 << 20, 200
+	// tries bounds the attempts at a step of one series, while points keep coming between its own.
+	tries = 8
+)
+
+// Job carries out a plan.
+type Job struct {
+	Cluster *client.Client
+	// Progress, if set, is told how many points have moved.
+	Progress func(points int64)
+	// StepPoints lets tests take small steps.
+	StepPoints int64
+
+	Moved int64
+}
+
+// Run uses up the moves. After an error it has lost nothing.
+func (j *Job) Run(ctx context.Context, moves []*Move) error {
+	limit, failures := cmp.Or(j.StepPoints, stepPoints), 0
+	for len(moves) > 0 {
+		most := max(1, limit>>min(failures, 4))
+		step := firstStep(moves, most)
+		if failures > 1 {
+			step = step[:1]
+		}
+		last, points, err := j.move(ctx, step, most)
+		if failures++; isPassing(err) && failures < tries && sched.Sleep(ctx, sched.Real, time.Duration(failures-1)*100*time.Millisecond) == nil {
+			continue
+		} else if errors.Is(err, client.Conflict) {
+			return fmt.Errorf("points keep coming between those of %s: have their sender use the new name first", step[0].From)
+		} else if err != nil {
+			return err
+		}
+		if j.Moved, failures = j.Moved+points, 0; last < step[0].Last {
+			step[0].First, step[0].Points = last+1, step[0].Points-points
+		} else {
+			moves = moves[len(step):]
+		}
+		if j.Progress != nil {
+			j.Progress(j.Moved)
+		}
+	}
+	return nil
+}
+
+// firstStep returns whole series, or one that may be too long. It divides a device only if that is too large.
+func firstStep(moves []*Move, limit int64) []*Move {
+	n, devices := 1, 0
+	for points := moves[0].Points; n < len(moves); n++ {
+		if keyOf(moves[n].From).Device != keyOf(moves[n-1].From).Device {
+			devices = n
+		}
+		if points += moves[n].Points; points > limit || n == stepSeries {
+			return moves[:cmp.Or(devices, n)]
+		}
+	}
+	return moves
+}
+
+// isPassing reports whether a step may succeed from a newer snapshot. Its oldest points may have expired meanwhile.
+func isPassing(err error) bool {
+	refusal, _ := errors.AsType[*client.Error](err)
+	return errors.Is(err, client.Conflict) ||
+		errors.Is(err, client.RefusedPoints) && !slices.ContainsFunc(refusal.Refused, func(r client.Refusal) bool { return r.Reason != "too_old" })
+}
+
+// move moves the points of some series up to a time. That is all of them, unless there is one series with more than limit.
+func (j *Job) move(ctx context.Context, step []*Move, limit int64) (last, points int64, _ error) {
+	first, last := extent(step)
+	var sources, targets []client.Series
+	erase, targetOf := &client.Replacement{Reason: "renamed, the first to " + step[0].To.String()}, map[series.Series]client.Series{}
+	for _, m := range step {
+		sources, targets, targetOf[keyOf(m.From)] = append(sources, m.From), append(targets, m.To), m.To
+		erase.Points = append(erase.Points, client.Points{Series: m.From})
+	}
+	in, err := j.Cluster.Export(ctx, exactly(sources, first, last))
+	if err != nil {
+		return 0, 0, err
+	}
+	defer in.Close()
+	if err := j.rewrite(ctx, exactly(targets, first, last)); err != nil {
+		return 0, 0, err
+	}
+	writer := j.Cluster.NewBulkWriter(ctx, client.BulkOptions{})
+	out := copier{send: func(batch []client.Points) error {
+		for i := range batch {
+			batch[i].Series = targetOf[keyOf(batch[i].Series)]
+		}
+		return writer.Send(batch, nil)
+	}}
+	if len(step) > 1 {
+		limit = math.MaxInt64
+	}
+	if err = out.copy(in, limit); out.points == limit {
+		last = out.last
+	}
+	in.Close()
+	if _, failure := writer.Close(); err != nil || failure != nil {
+		return 0, 0, cmp.Or(err, explainRefusal(failure))
+	}
+	erase.Start, erase.End, erase.UnchangedSince = client.At(time.Unix(0, first)), client.At(time.Unix(0, last+1)), in.Snapshot
+	_, err = j.Cluster.Replace(ctx, erase)
+	return last, out.points, err
+}
+
+// rewrite replaces any points that the targets already have with themselves, so that they count as newly stored. The copies
+// of those would be mere replays, and a rename in the other direction could then erase them while this one erases the originals.
+func (j *Job) rewrite(ctx context.Context, targets client.Scope) error {
+	in, err := j.Cluster.Export(ctx, targets)
+	if err != nil {
+		return err
+	}
+	defer in.Close()
+	out := copier{send: func(batch []client.Points) error {
+		_, err := j.Cluster.Replace(ctx, &client.Replacement{Points: batch, UnchangedSince: in.Snapshot, Reason: "stored again unchanged, for a rename"})
+		return err
+	}}
+	return out.copy(in, math.MaxInt64)
+}
+
+func explainRefusal(err error) error {
+	if refusal, ok := errors.AsType[*client.Error](err); ok && len(refusal.Refused) > 0 {
+		r := refusal.Refused[0]
+		refusal.Message = fmt.Sprintf("%s refuses the point at %s as %s", r.Series, client.At(time.Unix(0, r.T)), r.Reason)
+	}
+	return err
+}
