@@ -119,6 +119,9 @@ func TextCell(s string) string {
 var (
 	// showsAsItIs matches other text that a spreadsheet shows unchanged, such as a turbine's number.
 	showsAsItIs = regexp.MustCompile(`^(_\w*|0|[1-9]\d{0,10})$`)
+	// misread matches words that a reader would take for no value, a boolean, a number or a date.
+	misread = regexp.MustCompile(`^(None|(?i:n/?a|nan|null|inf(inity)?|true|false|` +
+		`(jan(uary)?|feb(ruary)?|mar(ch)?|apr(il)?|may|june?|july?|aug(ust)?|sep(t|tember)?|oct(ober)?|(nov|dec)(ember)?)[-/., ]*\d[-/., \d]*))$`)
 	// A spreadsheet that expects semicolons between cells sees one begin here, whatever the quotes.
 	formulaAfterSemicolon = regexp.MustCompile(`;[\s"\\]*[-=+@]`)
 )
@@ -127,6 +130,8 @@ var (
 func appendText(b []byte, s string) []byte {
 	if strings.Contains(s, ";") && formulaAfterSemicolon.MatchString(s) {
 		s = strings.ReplaceAll(strconv.Quote(s), ";", `\x3b`)
+	} else if misread.MatchString(s) {
+		s = strconv.Quote(s)
 	} else if cell := TextCell(s); cell != s && !showsAsItIs.MatchString(s) {
 		s = cell
 	}

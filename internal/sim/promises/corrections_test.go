@@ -60,13 +60,7 @@ func (e *editors) replaceSome(s *edited) {
 	}
 	var rows []chart.Line
 	rows, asked.Range = s.Rows(r)
-	asked.Next = func() (row *chart.Line, _ series.Type, _ error) {
-		if len(rows) == 0 {
-			return nil, series.Float, io.EOF
-		}
-		row, rows = &rows[0], rows[1:]
-		return row, series.Float, nil
-	}
+	asked.Next = eachRow(rows)
 	stepBytes, changed := int64(s.Width*(1+s.Twins)*128)<<w.Rand.IntN(6), false
 	e.try(s, name, sheet.Op{Replace: &r}, func(ctx context.Context, n *node.Node, _ *sheet.Op) error {
 		_, err := n.Replace(ctx, asked, stepBytes)
@@ -79,4 +73,64 @@ func (e *editors) replaceSome(s *edited) {
 		s.ops = s.ops[:last]
 		e.Counts["replacements that were overtaken"]++
 	}
+}
+
+func eachRow(rows []chart.Line) func() (*chart.Line, series.Type, error) {
+	return func() (row *chart.Line, _ series.Type, _ error) {
+		if len(rows) == 0 {
+			return nil, series.Float, io.EOF
+		}
+		row, rows = &rows[0], rows[1:]
+		return row, series.Float, nil
+	}
+}
+
+func TestLevelsAndRefreshesFollowReplacements(t *testing.T) {
+	for name, run := range map[string]func(uint64, func(*operator)) sim.Result{"grid": gridWhile, "refreshes": refreshWhile} {
+		t.Run(name, func(t *testing.T) {
+			const quick = 3
+			totals := sim.Seeds(t, quick, func(seed uint64) sim.Result { return run(seed, (*operator).correct) })
+			if totals["seeds"] >= quick && totals["replacements"] == 0 {
+				t.Error("the simulation no longer reaches any replacements")
+			}
+		})
+	}
+}
+
+// correct is disturb, but mostly replaces a stretch of one series.
+func (op *operator) correct() {
+	w, row := op.World, chart.Line{Series: op.someSeries()}
+	if w.Chance(0.3) {
+		op.disturb()
+		return
+	}
+	at, step := op.present()-w.Between(0, history>>w.Rand.IntN(6)), w.Between(time.Second, 30*time.Second)
+	for range 1 + w.Rand.IntN(300) {
+		row.T, row.V, at = append(row.T, sim.Epoch.Add(at).UnixNano()), append(row.V, float64(w.Rand.IntN(80)-40)), at+step
+	}
+	_ = op.do("replacements", func(ctx context.Context, n *node.Node) error {
+		_, err := n.Replace(ctx, &chart.Replacement{Next: eachRow([]chart.Line{row})}, 1<<20)
+		return err
+	})
+}
+
+func TestAReplacementWhoseSenderHasLeftErasesNothing(t *testing.T) {
+	sim.Seeds(t, 2, func(seed uint64) sim.Result {
+		return simulate(seed, []int{1, 3}, func(r *rig) {
+			s := r.someSeries()
+			r.Must(r.store(s, -time.Minute, time.Second, 0))
+			for _, dryRun := range []bool{false, true} {
+				var done chart.Replaced
+				err := r.on(r.Any(), requestLimit, func(ctx context.Context, n *node.Node) (err error) {
+					done, err = n.Replace(ctx, &chart.Replacement{
+						Next: eachRow([]chart.Line{{Series: s}}), Range: &chart.Range{End: sim.Epoch.UnixNano()}, DryRun: dryRun, Left: func() bool { return true },
+					}, 1<<20)
+					return err
+				})
+				if dryRun != (err == nil) || dryRun && done.OldPoints != 60 {
+					r.World.Failf("with a dry run %t, got %+v and %v", dryRun, done, err)
+				}
+			}
+		})
+	})
 }

@@ -32,14 +32,16 @@ func TestGridSeedsRepeat(t *testing.T) { sim.Repeats(t, 1, gridUnderFaults) }
 
 const gridHistory = 2 * history
 
-func gridUnderFaults(seed uint64) sim.Result {
+func gridUnderFaults(seed uint64) sim.Result { return gridWhile(seed, (*operator).disturb) }
+
+func gridWhile(seed uint64, disturb func(*operator)) sim.Result {
 	return simulate(seed, []int{1, 3, 4, 6}, func(r *rig) {
 		w, op := r.World, operator{rig: r}
 		for _, s := range r.ledger.series {
 			r.Await(time.Minute, func() error { return r.store(s, -gridHistory, w.Between(10*time.Second, 40*time.Second), 0) })
 		}
 		r.every(400*time.Millisecond, func() { _ = r.store(r.someSeries(), r.present(), 2*time.Second, r.present()+8*time.Second) })
-		r.every(w.Between(2*time.Second, 10*time.Second), op.disturb)
+		r.every(w.Between(2*time.Second, 10*time.Second), func() { disturb(&op) })
 		for range 2 {
 			r.every(2*time.Second, func() { _ = r.checkGrid(r.Any()) })
 		}

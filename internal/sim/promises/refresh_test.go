@@ -31,14 +31,16 @@ func TestRefreshes(t *testing.T) {
 // pace is how much faster than the simulation's clock the data's goes, so that charts slide by whole buckets.
 const pace = 30
 
-func refreshUnderFaults(seed uint64) sim.Result {
+func refreshUnderFaults(seed uint64) sim.Result { return refreshWhile(seed, (*operator).disturb) }
+
+func refreshWhile(seed uint64, disturb func(*operator)) sim.Result {
 	return simulate(seed, []int{1, 3, 4, 6}, func(r *rig) {
 		w, op := r.World, operator{rig: r}
 		for _, s := range r.ledger.series {
 			r.Await(time.Minute, func() error { return r.store(s, -history, w.Between(15*time.Second, 2*time.Minute), 0) })
 		}
 		r.every(200*time.Millisecond, func() { _ = r.store(r.someSeries(), r.present(), 2*time.Second, r.present()+8*time.Second) })
-		r.every(w.Between(2*time.Second, 10*time.Second), op.disturb)
+		r.every(w.Between(2*time.Second, 10*time.Second), func() { disturb(&op) })
 		for range 4 {
 			gap := []time.Duration{time.Second, time.Second, 2 * r.homeTuning.FloorDelay}[w.Rand.IntN(3)]
 			r.every(gap, r.newViewer().refresh)
