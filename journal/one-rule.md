@@ -1,6 +1,6 @@
 # One rule of admission
 
-Status: current.
+Status: current, but [debt](debt.md) replaced who is refused, and how outages are told.
 
 ## The problem
 

@@ -109,7 +109,7 @@ choose() {
     ;;
   own-pause)
     tests=(./internal/sim/overload -run 'OwnPause')
-    set -- gateway/round.go '!q.gw.peers.Woken()' 'true'
+    set -- gateway/round.go '!q.permit.Hindered()' 'true'
     ;;
   slow-step)
     tests=("${consensus[@]}" -run 'SlowIsNotStuck')

@@ -35,5 +35,6 @@ In one, beside a compiler, a write got `unavailable` after 5 s while a node rest
 
 **Cost.** None.
 
-**Also seen with devices of many fields in the history check.** With `--row-rate 33`, five nodes and the check left a tenth of four cores idle. The rolling upgrade's `empty-disk` then had queries refused as `overloaded` in both of two runs: 97 requests failed, and 383 beside other work.
-Without those devices, a quarter was idle and none failed. On two cores, with `--nodes 4 --rate 40 --row-rate 13`, one run refused 24 queries from the first second of `old-majority` on, where `unavailable` was due. We did not find the cause of that one.
+**Fixed: queries that were refused on shared cores.** With `--row-rate 33`, five nodes and the check leave a tenth of four cores idle. The rolling upgrade's `empty-disk` then had queries refused as `overloaded`, and on two cores so had `old-majority`, where `unavailable` was due.
+Late messages passed for queues of queries, so gateways held back a load that the cluster was answering, and then refused it for having waited. The check's rate was lowered to 10 for a while, which was wrong. It is 33 again, and [debt](../debt.md) has the fix and the runs.
+The tests are `TestOthersQueuesGetNoUsualLoadRefused` and `TestQueriesThatAnOutageLeftNoTimeAreUnavailable`.

@@ -20,5 +20,8 @@ Covers: known_k13_flood_under_many_names, K13
 **Limits.** A flooder with many names behind the same proxy as its victims is still a crowd among them, as nothing tells them apart. The allowances for slow readers were not changed.
 
 **Why dashboards were late.** The node answered the bystander in 25 to 100 ms. The rest was in the script, whose 400 threads share one interpreter: a chunked answer took it dozens of reads, each behind the others, which were busy with 1,000 refusals a second.
-Those refusals also took a third of the node. A dashboard's compact answer now states its length, and very many refusals are held back for up to half a second (`TestSendersThatAskAgainAtOnceAreSlowedDown`).
-With the first alone 1 dashboard of 21 was late, and with both none of 34. What is left is a flood of writes.
+A dashboard's compact answer now states its length. With that alone 1 dashboard of 21 was late, and in another run 3 of 18.
+
+The rest was the script's ports. It connects for each try and closes first, so each try keeps a port for a minute. Its runs stuck near 14,116 requests, which is the half of the ports that Linux tries first, and the script then took 1.7 of its two cores.
+A bystander in a process of its own was answered in 20 to 100 ms all the while. Without TLS a query's refusal now closes the connection, so the node keeps that state and no port is used up (`TestOnlyAQueryThatIsExcessLosesItsConnection`).
+The flood then made 33,000 requests, and the slowest of 31 dashboards took 0.3 s. Holding refusals back for up to half a second had hidden this, but broke the promise that they come at once. What is left is a flood of writes.

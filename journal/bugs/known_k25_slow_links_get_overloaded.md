@@ -23,8 +23,9 @@ Both pass 12 seeds of 12. The first is `TestWritesBeginOverUnevenLinks`.
 **Fix, for charts on a starved host.** A deadlocked node refused charts in 4 of 88 runs of `deadlock-and-stop`, three of them in its first second. A chart waits 0.83 s for its turn, and a node that is short of cores takes up to 2 s longer to call a replica halted.
 A replica that has stood still for one look of the watchdog *falters*, however starved the node is. Meanwhile its gateway begins to refuse no class of queries. This cause was read from the code: a simulated deadlock on a starved node refused no chart, with or without the fix.
 An entry's bytes add a little to its patience, so halting takes three looks and not two, even on a quick host. With the fix, 20 deadlocks on two cores beside 8 busy loops broke no promise. At the old rate, that happens by chance two times in five.
+Since [debt](../debt.md), a gateway sees by itself that its queries hang, and replicas no longer tell it that they falter.
 
 **Tests.** `TestUnevenSlowLinksAreNoOverload` and `TestSlowSyncsAreNoOverloadAtAGatewayWithNoReplica` were the expected failures. The others are `TestSlowLinksAreNoOverload`, `TestWritesBeginOverSlowLinks`, `TestSlowSyncsAreNoOverload`,
-`TestSlowSyncsAreNoOverloadAtManyGateways`, `TestSlowSyncsElsewhereAreNoOverload`, `TestAFloodOnSlowSyncsIsStillRefused`, `TestAStarvedNodeSoonSeesAReplicaFalter` and `TestRequestsBehindAFalteringReplicaAreNoOverload`.
+`TestSlowSyncsAreNoOverloadAtManyGateways`, `TestSlowSyncsElsewhereAreNoOverload`, `TestAFloodOnSlowSyncsIsStillRefused` and `TestRequestsBehindThoseThatHangAreNoOverload`.
 
 **Cost.** Where every write takes seconds, a gateway needs up to a minute to reach its rate after a flood or a steep rise of its load. A flood of queries at a node whose replica stands still is refused later, or times out.

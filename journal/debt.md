@@ -1,0 +1,58 @@
+# Refuse by the debt of work, not by the wait
+
+Status: current. [load.md](../docs/load.md#admission) has the rule. It goes on from [one-rule](one-rule.md).
+
+## The problem
+
+A query was refused if it had waited 833 ms in a queue that had not shrunk. But much besides an overload makes queries wait, and each cause had been given an excuse of its own: reads of the cut that were stuck, a replica that faltered, a store that failed, a waiter that overslept, and slow messages among more than eight nodes.
+These were still left:
+
+| Case | What happened |
+|---|---|
+| The rolling upgrade under the history check, on three cores | 22 charts were refused while a node refilled its disk, though the slowest answer took 1.04 s |
+| Six rounds of `old-majority` on two cores | 142 charts got `overloaded` |
+| The whole job | The widest charts queued for seconds at gateways whose nodes were under half busy. After all nodes were paused, hundreds were refused |
+
+The limiter mostly made those waits itself. One query that met 250 ms of queues cut its class's limit, and a late message counts four times. But those queues were of posts, repairs or shorter charts, so running fewer queries did not shorten them.
+
+## The rule
+
+An overload is more work asked for than done. So each class keeps that difference, and the rate at which its work gets done. Three things follow from those two numbers.
+
+- A waiter is refused only if the debt would take over a third of its timeout to repay.
+- Queues at the nodes are kept short only from then on. Before, a query may meet 800 ms.
+- What a class has lately done in 800 ms may always be in flight.
+
+An outage is no work being done. A query that stands still for longer than its work and the reported queues explain gives back its place, whatever it waits for. That replaced four of the excuses.
+A gateway must still be told that it was paused itself, as it often has no query open to notice that. And it is told whether a store works, since one round from a store may take seconds.
+
+## Each step, in the simulation
+
+Each row has those above it. The columns are `TestFloodFromDiskMakesNoWorkDearer`, which allows 2 s, the 300 gateways of `TestThreeTimesCapacity`, and one seed of `TestLittleOfAFloodThroughManyGatewaysFailsLate`, which allows about 70.
+
+| | From disk: p99 of answers | 300 gateways: p99 | Late failures of 2,400 |
+|---|---|---|---|
+| The old rule | 1.46 s | 1.80 s | 0 to 56, on 12 seeds |
+| Debts, and no bound under 800 ms until one is too large | **4.58** | **Timeouts** | **535** |
+| The rate counts less its standard deviation; a query weighs at least its messages' time | **2.31** | **Timeouts** | 67 |
+| A query joins queues of 300 ms plus its age; long queues are no outage; only three that are alone meet by chance | **2.16** | 2.28 | 27 |
+| That bound ends at 600 ms, as before, but the usual load passes it | 1.56 | 1.92 | 25 |
+
+We guessed that a calm class needs no bounds at all. But one of 48 gateways sees two queries of a flood in a second, and by the time that its debt shows, all have filled the nodes.
+
+**The price** is in a flood's first two seconds. On six gateways the p99 of a short flood's answers went from 1.0 to 1.2 s to 1.1 to 1.8. The share of the capacity that is answered stayed at 93 to 100%.
+In the simulated burst at 1.15 times the capacity, no widest board is refused, where one was.
+
+## On real processes
+
+| | Before | After |
+|---|---|---|
+| The rolling upgrade, three cores | Failed, one run of one | Passed three of three, the first without the last two rows |
+| `check local --nodes 4 --rate 40 --fault old-majority --rounds 6`, two cores | 142 refused | One `overloaded` at a timeout, and after the next fix none |
+
+That one had waited 4 s for a cut, and ran out of time in the rush after it. A query that has ever hung now ends as `unavailable`.
+
+## Not built
+
+- **Refuse by the nodes' queues alone,** with no line at the gateway. It is the simplest, but what piles up in an outage would fill those queues and get the next queries refused.
+- **A fixed capacity from `--cores`.** A flood on 300 nodes that share 16 cores asks for 8% of that, and so does an ordinary load elsewhere.
