@@ -27,9 +27,18 @@ Both are stated by a **mark** after the name: one byte that UTF-8 never holds, a
 | The string's bytes as points of companion series | No new format | Not built: up to 586 series for a field, each at the floor below |
 | The string itself up to 7 bytes, and otherwise 63 bits of its SHA-256 | Long strings must go wherever their codes go for good: a seal, a merge, a transfer, a backup and a restore. A query fetches them last | Chosen. Package `head`, the folds and the stitching did not change |
 
-The price is an assumption: two long strings with one code count as equal. That is once in 9 × 10^18 pairs, or on purpose after about 2^32 hashes. So nothing that keeps strings may rest on codes being unique.
-A block names its strings by place, a merge and a restore find them by time, and an export and a transfer halve a range in which two clash. A part has one string for each code, so a transfer and a restore end it before a clash.
-We first had a group refuse a string whose code another had in its heads. Then we made such a pair, in 12 minutes of a core, and a restore that writes its points kept 3 of 33. A group now keeps those strings by their points.
+We first took the hash for the string, and called a clash an assumption: once in 9 × 10^18 pairs. Then we made such twins in 12 minutes of a core, and they [counted as equal](bugs/strings_of_one_code.md).
+
+| Telling twins apart | Outcome |
+|---|---|
+| A secret key for the hash | Not built. It stops a sender but not chance, and a restore into another cluster would have to write every slice again |
+| A group refuses the second twin | Built, and lost: a restore that writes its points kept 3 of 33. Twins in two groups would still meet in a query |
+| Every query numbers its strings afresh | Not built: each reader would unpack every block's strings, and a flood would pass any budget |
+| Check the strings behind the codes that matter, and renumber only on meeting twins | Chosen |
+
+So a code means something only within one `spell.Book`, which moves a twin to the next free code. A builder, a part, a query and a statement each have a book, and codes are translated where two meet.
+Heads and slices store the plain hash, and know each point's string: a block by its place, and a group by a list of its twins' points.
+The price with no twins is one more call to the holders for a late replay of a long string, and one more round for a comparison with one.
 
 ## What a run of text costs
 
@@ -87,7 +96,8 @@ A statement about text thus costs a round or two more. In `FROM a, b`, a compari
 
 ## Left open
 
-- Long strings are not priced before they are read. A request that passes their limits gets its 422 afterwards, and their memory is not reserved.
+- The index does not know how long a run's strings are. So `first`, `last` and raw selections reserve the most that they may fetch, and are refused only once they have picked their points.
+- A series with a twin is renumbered in memory at its home, hence a limit. Renumbering in the reader of blocks would lift it.
 - A page of a transfer carries all the long strings of its series' heads, and a backup those of one series.
 - Only a writer counts strings towards the size of a file. The planner of merges sees points, so a job on a flood of long strings takes longer than it expects. One node took 50,000 distinct strings of 4,000 bytes and exported them exactly, and its index did not grow. With no tight `--memory` it peaked at 1.1 GB, and no flood has been run with one.
 - A subquery's column of text cannot be compared, and ties of `first`, `last` and `mode` go by code where InfluxDB goes by the alphabet. Text has not been compared with a real InfluxDB.

@@ -89,7 +89,7 @@ func (w *rewriter) add(ctx context.Context, one *archive.Series) error {
 		if w.part.Err() != nil {
 			break
 		}
-		if err := w.addDecoded(ctx, one, run); err != nil {
+		if err := w.addDecoded(one, run); err != nil {
 			return err
 		}
 		if w.builder.Points() < writePoints && (!run.IsText() || w.builder.Bytes() < writePoints*batch.BytesPerPoint) {
@@ -106,20 +106,18 @@ func (w *rewriter) add(ctx context.Context, one *archive.Series) error {
 }
 
 // addDecoded adds the points of a run that w.t and w.v have.
-func (w *rewriter) addDecoded(ctx context.Context, one *archive.Series, run slice.Run) error {
+func (w *rewriter) addDecoded(one *archive.Series, run slice.Run) error {
 	w.notePending(one)
 	if !run.IsText() {
 		w.builder.AddTyped(one.Name, series.Type(one.Type), w.t, w.v, 0)
 		return nil
 	}
-	all, err := slice.AppendStrings(nil, []slice.Run{run}, w.t, w.v)
+	all, err := slice.AppendStrings(nil, []slice.Run{run}, w.t, nil)
 	if err != nil {
 		return w.unreadable(err)
 	}
-	return w.builder.CopyText(one.Name, w.t, all, func() error {
-		defer w.notePending(one)
-		return w.flush(ctx)
-	})
+	w.builder.AddText(one.Name, w.t, all, 0)
+	return nil
 }
 
 func (w *rewriter) notePending(one *archive.Series) {

@@ -92,7 +92,6 @@ func TestTextSurvivesEveryWayOfKeepingAndMovingPoints(t *testing.T) {
 	to := "file://" + t.TempDir()
 	s.shardline("backup", "--to", to)
 	moves := [][]string{{"restore", "--from", to}, {"restore", "--from", to}} // one adopts the files, and the other writes their points
-	s.shardline("admin", "delete", "twins", "--yes")                          // one request cannot bring both
 	for _, name := range []string{"points.arrows.zst", "points.csv", "points.parquet"} {
 		moves = append(moves, []string{"import", filepath.Join(t.TempDir(), name)})
 		s.shardline("export", "-o", moves[len(moves)-1][1])
@@ -100,9 +99,6 @@ func TestTextSurvivesEveryWayOfKeepingAndMovingPoints(t *testing.T) {
 	for i, move := range moves {
 		fresh := openSite(t, local.Options{Nodes: 1, Groups: 2 + i%2, Dir: t.TempDir()})
 		t.Log(move)
-		if move[0] == "import" {
-			delete(want, `twins{_measurement="m",type="twins"}`)
-		}
 		fresh.shardline(move...)
 		fresh.wantTexts(want, "")
 		fresh.wantTypes("count", "note")
@@ -200,4 +196,70 @@ func TestTextInADevicesRowsExpiresByTheRuleOfItsField(t *testing.T) {
 	maps.DeleteFunc(want[mode], func(at int64, _ string) bool { return at < now.Add(-150*time.Minute).UnixNano() })
 	s.check(s.client.Seal(t.Context()))
 	s.wantTexts(want, "")
+}
+
+func TestTwoStringsOfOneCodeDifferInEveryWriteAndQuery(t *testing.T) {
+	t.Parallel()
+	s, twins := newSite(t, 3), strings.NewReplacer("@a", "4b047ba61b0cca8a", "@b", "1efeae6b4edbcd18")
+	ask := func(path, body string, want string) {
+		t.Helper()
+		s.wantText(s.answerTo(path, twins.Replace(body)), twins.Replace(want))
+	}
+	const lines = `wt,id=A mode="@a",power=1 10
+wt,id=A mode="@b",power=2 20
+wt,id=A mode="@b",power=4 30
+wt,id=A mode="@a",power=8 40
+wt,id=B mode="@b",power=16 10`
+	ask("/write?db=d", lines, "204 0")
+	for range 2 { // from the heads, and from slices
+		ask("/write?db=d", lines, "204 10")
+		ask("/write?db=d", `wt,id=A mode="@b" 20`, "204 1")
+		for _, line := range []string{`wt,id=A mode="@b" 10`, `wt,id=A mode="@a" 20`, `wt,id=B mode="@a" 10`} {
+			ask("/write?db=d", line, `"reason":"conflict"`)
+		}
+		ask("/api/v1/aggregate", `{"series":["mode"],"functions":["last"]}`, `"last":["@b"],"last_t":[10]`)
+		ask("/api/v1/aggregate", `{"series":["mode"],"functions":["first","last"],"end":35}`, `"first":["@a"],"first_t":[10],"last":["@b"]`)
+		ask("/api/v1/states", `{"series":["mode"],"start":15,"end":99}`, `"start":[15,20,40],"end":[20,40,99],"v":["@a","@b","@a"]`)
+		ask("/api/v1/states", `{"series":["mode{id='A'}"],"start":35,"end":50,"every":100}`, `"duration":[10,5],"v":["@a","@b"]`)
+		for _, test := range []string{"mode = '@a'", "mode =~ /^4b/", "mode != '@b'"} {
+			ask("/api/v1/states", `{"series":[{"name":"x","expr":"`+test+`","devices":"{id='A'}"}],"start":35,"end":99}`, `"start":[35,40],"end":[40,99],"v":[0,1]`)
+			formula := client.Derived{Name: "a", Expr: "power", Where: twins.Replace(test), Devices: "{id='A'}"}
+			in := must(s.client.Export(t.Context(), client.Scope{Derived: []client.Derived{formula}, Selectors: []string{"mode"}, Type: client.All}))
+			s.wantText(fmt.Sprint(must(in.Next()).V), "[1 8]")
+			var modes []string
+			for len(modes) < 4 {
+				modes = append(modes, must(in.Next()).Text...)
+			}
+			s.wantText(fmt.Sprint(modes), twins.Replace("[@a @b @b @a]"))
+			in.Close()
+		}
+		for statement, want := range map[string]string{
+			`SELECT mode FROM wt WHERE id = 'A'`:                                                               `[[10,"@a"],[20,"@b"],[30,"@b"],[40,"@a"]]`,
+			`SELECT count(distinct(mode)) FROM wt`:                                                             `[[0,2]]`,
+			`SELECT mode(mode), last(mode) FROM wt`:                                                            `[[0,"@b","@a"]]`,
+			`SELECT sum(power) FROM wt WHERE mode = '@a'`:                                                      `[[0,9]]`,
+			`SELECT sum(power) FROM wt WHERE mode =~ /^1e/`:                                                    `[[0,22]]`,
+			`SELECT sum(power) FROM wt WHERE mode != '@a' AND id = 'B'`:                                        `[[0,16]]`,
+			`SELECT count(distinct(m)) FROM (SELECT last(mode) AS m FROM wt GROUP BY id)`:                      `[[0,2]]`,
+			`SELECT last(mode) FROM wt WHERE id = 'A' AND time = 40; SELECT last(mode) FROM wt WHERE id = 'B'`: `[[10,"@b"]]`,
+		} {
+			ask("/query?db=d&epoch=ns&q="+url.QueryEscape(twins.Replace(statement)), "", want)
+		}
+		s.check(s.client.Seal(t.Context()))
+	}
+
+	const name = `note{_measurement="m"}`
+	s.shardline("admin", "delete", "mode", "--yes")
+	snapshots := map[string]texts{}
+	for i, one := range []string{"@a", "@b", "@a", "@b", "@a"} { // each takes the place of the other, in a head or in a slice
+		ask("/api/v1/admin/delete", fmt.Sprintf(`{"series":["note"],"id":"turn%d"}`, i), "200 ")
+		ask(fmt.Sprint("/write?after_delete=turn", i), `m note="`+one+`" 1700000000000000000`, "204 0")
+		snapshots[must(s.client.Series(t.Context(), client.Filter{})).Snapshot] = texts{name: {17e17: twins.Replace(one)}}
+		if i >= 2 {
+			s.check(s.client.Seal(t.Context()))
+		}
+		for snapshot, want := range snapshots {
+			s.wantTexts(want, snapshot)
+		}
+	}
 }

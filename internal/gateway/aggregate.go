@@ -25,10 +25,15 @@ func (gw *Gateway) Aggregate(ctx context.Context, req *chart.AggregateRequest) (
 	if err := checkAggregate(req); err != nil {
 		return nil, gw.metrics.failed(ctx, err)
 	}
-	return serve(ctx, gw, &req.Scope, func(ctx context.Context, q *query) (*chart.Aggregates, error) {
+	answer, err := serve(ctx, gw, &req.Scope, func(ctx context.Context, q *query) (*chart.Aggregates, error) {
 		q.class, q.spec.Aggregation = aggregateClass, &req.Aggregation
 		return q.aggregate(ctx)
 	})
+	if err == nil && slices.ContainsFunc(answer.Rows, func(r chart.Row) bool { return series.IsText(r.Series.Name) }) {
+		answer.Release()
+		return gw.aggregateByFold(ctx, req)
+	}
+	return answer, err
 }
 
 func checkAggregate(req *chart.AggregateRequest) error {
@@ -67,9 +72,6 @@ func (q *query) aggregate(ctx context.Context) (*chart.Aggregates, error) {
 	}
 	answer, err := q.summarize(ctx, groups, bill)
 	if err != nil {
-		return nil, err
-	}
-	if answer.Strings, err = q.spellAggregates(ctx, answer); err != nil {
 		return nil, err
 	}
 	answer.Rows = withExactRows(answer.Rows, q.scope.Exact)

@@ -39,15 +39,13 @@ func (x *exporter) lookForText(ctx context.Context) error {
 
 // emitText fetches the strings of a page as it goes, so few are held at a time.
 func (x *exporter) emitText(ctx context.Context, name series.Series, t []int64, codes []float64) error {
-	return spell.Each(t, codes, func(first, last int64, long []float64) ([]string, error) {
-		var book spell.Book
-		err := x.step(ctx, func(ctx context.Context) error {
-			return x.q.about(nil, []series.Series{name}, first, last, func(sub *query) error {
-				return sub.fetchStrings(ctx, &book, &manifest.Wanted{Codes: long}, false)
-			})
+	return spell.Each(t, codes, func(first, last int64, long []float64) (all []string, _ error) {
+		err := x.step(ctx, func(ctx context.Context) (err error) {
+			all, err = x.q.fetchStrings(ctx, textRange{exact: []series.Series{name}, first: first, last: last}, &manifest.Wanted{Codes: long})
+			return err
 		})
-		return book.All(), err
-	}, func(t []int64, _ []float64, all []string) error {
+		return all, err
+	}, func(t []int64, all []string) error {
 		x.lastSeries, x.lastTime = name, t[len(t)-1]
 		return x.q.scope.Text.Emit(name, t, all)
 	})

@@ -70,7 +70,7 @@ func (q *query) fold(ctx context.Context, plan *fold.Plan) (*fold.Answer, error)
 	if err != nil {
 		return nil, err
 	}
-	book, err := q.spellFold(ctx, plan, rows)
+	book, err := f.spell(ctx, rows)
 	if err != nil {
 		return nil, err
 	}
@@ -114,13 +114,14 @@ func (f *folding) quote(ctx context.Context) (cost admission.Cost, values int, e
 		return cost, 0, err
 	}
 	f.series = all.series
-	return f.price(all)
+	return f.price(ctx, all)
 }
 
 // quotes is the sum of the home groups' quotes.
 type quotes struct {
 	groups                      map[uint64]quotedGroup // by wire.GroupHash
 	bytes, work, series, sheets int64
+	text                        bool
 }
 
 type quotedGroup struct {
@@ -131,6 +132,7 @@ type quotedGroup struct {
 // add refuses a fold as soon as it is sure to be too large, as no memory has been reserved for it yet.
 func (all *quotes) add(quote *wire.Quote) error {
 	all.bytes, all.work = all.bytes+quote.Bytes, all.work+quote.Work+quote.Away
+	all.text = all.text || quote.Text
 	for _, part := range quote.Groups {
 		g := all.groups[part.Hash]
 		g.size.Add(fold.Size(part.Size))
@@ -145,7 +147,7 @@ func (all *quotes) add(quote *wire.Quote) error {
 }
 
 // price notes the groups that have one series. It refuses a fold that is too large or too long.
-func (f *folding) price(all *quotes) (cost admission.Cost, values int, err error) {
+func (f *folding) price(ctx context.Context, all *quotes) (cost admission.Cost, values int, err error) {
 	price := fold.Price{Bytes: all.bytes}
 	for _, g := range all.groups {
 		price.Add(f.plan, g.size, g.series == 1)
@@ -173,7 +175,10 @@ func (f *folding) price(all *quotes) (cost admission.Cost, values int, err error
 		return cost, 0, wire.OverBudget(cost.Bytes, "%s need %.1f MiB, and a request may use %d MiB; about %s of the range would fit, or %s",
 			what, float64(cost.Bytes)/(1<<20), chart.BudgetBytes>>20, share(chart.BudgetBytes, cost.Bytes), less)
 	}
-	return cost, values, f.q.checkTime(what, cost)
+	if err = f.q.checkTime(what, cost); err == nil && all.text {
+		err = f.priceStrings(ctx, &cost, int64(values)+price.Kept)
+	}
+	return cost, values, err
 }
 
 // share spells a fraction below one, erring low.

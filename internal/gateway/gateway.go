@@ -8,6 +8,7 @@ package gateway
 import (
 	"cmp"
 	"context"
+	"errors"
 	"log/slog"
 	"runtime"
 	"sync/atomic"
@@ -122,6 +123,7 @@ type query struct {
 	nodes   *scatter.Session
 
 	readable *selector.Set // nil for all; see narrow
+	words    *lexicon
 
 	kind   uint64
 	cost   admission.Cost // as far as it is known
@@ -162,6 +164,10 @@ func serve[Answer any](ctx context.Context, gw *Gateway, scope *chart.Scope, run
 	limited, cancel := gw.rt.WithTimeout(ctx, q.timeout())
 	defer cancel()
 	answer, err := run(limited, q)
+	for errors.Is(err, errTwins) {
+		q.permit.Release()
+		answer, err = run(limited, q)
+	}
 	if err != nil {
 		return nil, gw.metrics.failed(ctx, q.withUnchecked(err))
 	}
@@ -184,7 +190,7 @@ func (gw *Gateway) begin(ctx context.Context, scope *chart.Scope) (*query, error
 	}
 	q := &query{
 		gw: gw, scope: scope, readable: access.From(ctx).Readable, spec: stitch.Spec{Start: scope.Start, End: scope.End},
-		topo: gw.cfg.Control.Topology(), client: scope.Client, began: gw.rt.Now(),
+		topo: gw.cfg.Control.Topology(), client: scope.Client, began: gw.rt.Now(), words: new(lexicon),
 	}
 	q.nodes = gw.cfg.Scatter.NewSession(observer{q})
 	if q.topo == nil {
@@ -215,7 +221,7 @@ func (q *query) end() {
 func (q *query) timeout() time.Duration { return cmp.Or(q.scope.Timeout, chart.DefaultTimeout) }
 
 func (q *query) ticket() wire.Ticket {
-	return wire.Ticket{Client: q.client, Class: uint8(q.cost.Class()), Age: q.gw.rt.Now() - q.began}
+	return wire.Ticket{Client: q.client, Class: uint8(q.cost.Class()), Age: q.gw.rt.Now() - q.began, Twins: q.words.book.Twins()}
 }
 
 // spent returns the figures that an answer carries. They depend on which labels each group has, so a reader with a scope gets none.

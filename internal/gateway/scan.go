@@ -197,7 +197,7 @@ func (q *query) about(selectors []string, exact []series.Series, first, last int
 	sub.holding, sub.replies, sub.resolved, sub.report, sub.room, sub.neighbours = nil, nil, nil, nil, nil, false
 	err := f(&sub)
 	q.used, q.diskUsed, q.movedBytes = sub.used, sub.diskUsed, sub.movedBytes
-	if cluster.Is(err, cluster.Unavailable) {
+	if cluster.Is(err, cluster.Unavailable) && !errors.Is(err, errTwins) {
 		return unavailable(cluster.AsError(err).Message, q.wholeScope())
 	}
 	return err
@@ -248,7 +248,7 @@ func (s *scanning) resolve(ctx context.Context, items []*scan.Item, selectors []
 		if err != nil {
 			return err
 		}
-		return sub.matchLongStrings(ctx, items, groups, onlyLast)
+		return sub.learnTests(ctx, items, groups, onlyLast)
 	})
 }
 

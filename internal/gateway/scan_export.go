@@ -2,6 +2,7 @@ package gateway
 
 import (
 	"context"
+	"errors"
 	"slices"
 	"time"
 
@@ -23,6 +24,7 @@ type derivedExport struct {
 	left    []*scan.Line // sorted
 	resumes bool         // the export broke off in one of them
 	from    int64        // where the first goes on
+	words   lexicon      // stored series are read without its twins, as each point is fetched with its string
 }
 
 // listDerived finds the export's derived series, from where it goes on.
@@ -103,7 +105,9 @@ func (x *exporter) exportAmong(ctx context.Context, names []series.Series) error
 
 // exportDerived emits the next so many derived series. A reader may take days over them, so it trusts no plan for long.
 func (x *exporter) exportDerived(ctx context.Context, count int) error {
-	d := &x.derived
+	d, plain := &x.derived, x.q.words
+	x.q.words = &d.words
+	defer func() { x.q.words = plain }()
 	for later := len(d.left) - count; len(d.left) > later; {
 		lines := d.left[:min(len(d.left)-later, exportLines)]
 		if d.from > x.q.scope.Start {
@@ -112,7 +116,10 @@ func (x *exporter) exportDerived(ctx context.Context, count int) error {
 		var plan *scanning
 		unplanned := d.left[len(lines):]
 		err := x.step(ctx, func(ctx context.Context) (err error) {
-			plan, err = d.again(ctx, lines, d.from, x.q.spec.Last())
+			for err = errTwins; errors.Is(err, errTwins); {
+				clear(d.words.tested)
+				plan, err = d.again(ctx, lines, d.from, x.q.spec.Last())
+			}
 			return err
 		})
 		if err == nil {

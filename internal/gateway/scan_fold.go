@@ -72,6 +72,7 @@ func (s *scanFold) quote() *wire.Quote {
 	quote := &wire.Quote{Bytes: s.bytes, Work: s.work}
 	for i, l := range s.lines {
 		part := wire.QuotedGroup{Hash: wire.GroupHash(s.names[i]), Series: 1}
+		quote.Text = quote.Text || series.IsText(l.Series.Name)
 		var all fold.Size
 		for _, span := range l.spans {
 			size, work := s.size(span)

@@ -8,6 +8,7 @@ import (
 	"github.com/shardline/shardline/internal/admission"
 	"github.com/shardline/shardline/internal/model/chart"
 	"github.com/shardline/shardline/internal/model/cluster"
+	"github.com/shardline/shardline/internal/model/series"
 	"github.com/shardline/shardline/internal/query/scan"
 	"github.com/shardline/shardline/internal/query/wire"
 	"github.com/shardline/shardline/internal/sampling/derive"
@@ -53,11 +54,17 @@ func (q *query) states(ctx context.Context, req *chart.StatesRequest) (*chart.St
 	if err != nil {
 		return nil, err
 	}
-	if answer.Strings, err = q.spellStates(ctx, answer); err != nil {
+	var shown [][]float64
+	for _, row := range answer.Rows {
+		if series.IsText(row.Series.Name) {
+			shown = append(shown, answer.V[row.From:row.To])
+		}
+	}
+	if answer.Strings, err = q.words.show(shown...); err != nil {
 		return nil, err
 	}
 	answer.Rows = withExactRows(answer.Rows, q.scope.Exact)
-	answer.Release = sync.OnceFunc(q.handOver(int64(len(answer.V)+len(answer.Rows)+1)*wire.StateBytes, encodingTime(2*len(answer.V))))
+	answer.Release = sync.OnceFunc(q.handOver(int64(len(answer.V)+len(answer.Rows)+1)*wire.StateBytes+q.words.book.Bytes(), encodingTime(2*len(answer.V))))
 	answer.Snapshot, answer.Cost = q.token(), q.spent()
 	return answer, nil
 }
@@ -85,7 +92,11 @@ func (q *query) planStates(ctx context.Context, hold int64) (*scanning, admissio
 		return nil, cost, wire.OverBudget(cost.Bytes, "%s need %.1f MiB, and a request may use %d MiB; about %s of the series would fit",
 			what, float64(cost.Bytes)/(1<<20), chart.BudgetBytes>>20, share(chart.BudgetBytes-mostStateBytes, s.bytes))
 	}
-	return s, cost, q.checkTime(what, cost)
+	err = q.checkTime(what, cost)
+	if text := s.text(); err == nil && len(text.exact) > 0 {
+		err = q.priceStrings(ctx, text, nil, true, &cost)
+	}
+	return s, cost, err
 }
 
 func (s *scanning) findStates(ctx context.Context, req *chart.StatesRequest, allowance int64) (*chart.States, error) {

@@ -7,6 +7,7 @@ import (
 	"math"
 	"slices"
 
+	"github.com/shardline/shardline/internal/admission"
 	"github.com/shardline/shardline/internal/format/manifest"
 	"github.com/shardline/shardline/internal/model/chart"
 	"github.com/shardline/shardline/internal/model/cluster"
@@ -14,155 +15,208 @@ import (
 	"github.com/shardline/shardline/internal/model/spell"
 	"github.com/shardline/shardline/internal/query/scan"
 	"github.com/shardline/shardline/internal/query/wire"
+	"github.com/shardline/shardline/internal/sampling/derive"
 	"github.com/shardline/shardline/internal/sampling/fold"
 )
 
-// A query works on the codes of text. Only its last round fetches the long strings that its answer shows.
+// A query works on the codes of text, and two long strings may be stored with one. So it learns every string behind each
+// code that it compares or shows. If that brings a twin, it starts again, and its reads then give the twin a code of its own.
+
+// errTwins starts a query again.
+var errTwins = errors.New("the query has met two strings of one code")
+
+// lexicon is the long strings that a query has learnt.
+type lexicon struct {
+	book   spell.Book
+	tested map[*derive.TextTest][]textRange // what each test has been planned on
+}
+
+// textRange is the text of some series in [first, last], or only each one's last point there.
+type textRange struct {
+	selectors   []string
+	exact       []series.Series
+	first, last int64
+	onlyLast    bool
+}
+
+// fetchStrings returns the wanted ones of a range, in the order that spell.Each needs.
+func (q *query) fetchStrings(ctx context.Context, in textRange, wanted *manifest.Wanted) (all []string, err error) {
+	err = q.about(in.selectors, in.exact, in.first, in.last, func(sub *query) error {
+		sub.scope.Kinds = series.OnlyText
+		groups, err := sub.resolve(ctx, wire.ResolveRequest{Selectors: in.selectors, Strings: wanted, Scan: &wire.ScanAsk{OnlyLast: in.onlyLast}}, in.exact)
+		for _, g := range groups {
+			all = append(all, g.Strings...)
+		}
+		return err
+	})
+	return all, err
+}
+
+// learnStrings adds those to the lexicon.
+func (q *query) learnStrings(ctx context.Context, in textRange, wanted *manifest.Wanted) ([]string, error) {
+	all, err := q.fetchStrings(ctx, in, wanted)
+	book := &q.words.book
+	twins := len(book.Twins())
+	slices.Sort(all) // so that which is the twin does not depend on the groups
+	if book.AddAll(all); err == nil && len(book.Twins()) > twins {
+		return nil, errTwins
+	}
+	return all, cmp.Or(err, manifest.CheckWanted(book))
+}
+
+// priceStrings learns all that some series have in the query's range, and adds them to its cost. With carried, that
+// includes each one's last before the range. names may narrow the series.
+func (q *query) priceStrings(ctx context.Context, in textRange, names []string, carried bool, cost *admission.Cost) error {
+	in.first, in.last = q.spec.Start, q.spec.Last()
+	_, err := q.learnStrings(ctx, in, &manifest.Wanted{Names: names})
+	if err == nil && carried && in.first > math.MinInt64 {
+		in.first, in.last, in.onlyLast = math.MinInt64, in.first-1, true
+		_, err = q.learnStrings(ctx, in, &manifest.Wanted{Names: names})
+	}
+	if cost.Bytes += q.words.book.Bytes(); err == nil && cost.Bytes > chart.BudgetBytes {
+		return tooMuchText("the request and its strings need", cost.Bytes)
+	}
+	return err
+}
+
+func tooMuchText(what string, bytes int64) error {
+	return wire.OverBudget(bytes, "%s %.1f MiB, and a request may use %d MiB; about %s of the range or of the series would fit, or an export",
+		what, float64(bytes)/(1<<20), chart.BudgetBytes>>20, share(chart.BudgetBytes, bytes))
+}
+
+// text returns the stored series of text among the lines.
+func (s *scanning) text() (in textRange) {
+	for _, l := range s.lines {
+		if series.IsText(l.Series.Name) {
+			in.exact = append(in.exact, l.Series)
+		}
+	}
+	return in
+}
+
+// priceStrings adds those of a fold of text to its cost. One that only picks points will show few of those in its range,
+// so it is charged the most that its values can bring.
+func (f *folding) priceStrings(ctx context.Context, cost *admission.Cost, values int64) error {
+	q, in := f.q, textRange{selectors: f.q.scope.Selectors, exact: f.q.scope.Exact}
+	switch {
+	case !f.plan.ComparesValues():
+		cost.Bytes = min(cost.Bytes+min(values*(spell.MaxBytes+spell.EntryBytes), manifest.MaxWantedBytes), chart.BudgetBytes)
+		return nil
+	case f.plan.Carries():
+		in = f.scan.text()
+	}
+	return q.priceStrings(ctx, in, f.plan.Fields, f.plan.Previous, cost)
+}
 
 // mostHints is how many times a lookup may name. With more, nearly every block has one.
 const mostHints = 16 << 10
 
-// spelling collects what an answer's long strings are to be found by.
-type spelling struct {
-	series  []series.Series
-	codes   []float64 // as often as they are shown
-	times   []int64
-	untimed bool // it is not known where some code is
-}
-
-func (s *spelling) add(of series.Series, t int64, code float64) {
-	if !spell.IsLong(code) || math.IsInf(code, 0) {
-		return
-	}
-	if n := len(s.series); n == 0 || s.series[n-1] != of {
-		s.series = append(s.series, of)
-	}
-	s.codes, s.times = append(s.codes, code), append(s.times, t)
-}
-
-func (q *query) spellAggregates(ctx context.Context, a *chart.Aggregates) (*spell.Book, error) {
-	var s spelling
-	for _, row := range a.Rows {
-		for _, f := range [...]chart.Function{chart.First, chart.Last} {
-			for i := row.From; series.IsText(row.Series.Name) && a.Functions.Has(f) && i < row.To; i++ {
-				s.add(row.Series, a.Times[f][i], a.Values[f][i])
-			}
-		}
-	}
-	return q.spell(ctx, &s, nil, s.series)
-}
-
-func (q *query) spellStates(ctx context.Context, a *chart.States) (*spell.Book, error) {
-	var s spelling
-	for _, row := range a.Rows {
-		for i := row.From; series.IsText(row.Series.Name) && i < row.To; i++ {
-			s.add(row.Series, a.From[i], a.V[i])
-		}
-	}
-	return q.spell(ctx, &s, nil, s.series)
-}
-
-func (q *query) spellFold(ctx context.Context, plan *fold.Plan, rows []fold.Row) (*spell.Book, error) {
-	var s spelling
+// spell returns the strings of a fold's rows, and fetches those of the points that it has picked.
+func (f *folding) spell(ctx context.Context, rows []fold.Row) (*spell.Book, error) {
+	var (
+		in    textRange
+		codes []float64
+		times []int64
+	)
 	for _, row := range rows {
+		before := len(codes)
 		for k := 0; series.IsText(row.Series.Name) && k < len(row.Columns); k++ {
-			switch op := plan.Reducers[k].Op; op {
-			case "count", fold.CountDistinct:
-				continue
-			case fold.Mode, fold.Distinct, fold.Durations:
-				s.untimed = true
-			case "first", "last", fold.Earliest, fold.Latest:
-			default:
+			op := f.plan.Reducers[k].Op
+			if !op.GivesText() && !op.Counts() {
 				return nil, cluster.Errorf(cluster.BadRequest, "functions: %.300v is text, which has no %s", row.Series, op)
 			}
 			for _, v := range row.Columns[k] {
-				s.add(row.Series, v.T, v.V)
+				if op.GivesText() && spell.IsLong(v.V) && !math.IsInf(v.V, 0) {
+					codes, times = append(codes, v.V), append(times, v.T)
+				}
 			}
 		}
+		if len(codes) > before {
+			in.exact = append(in.exact, row.Series)
+		}
 	}
-	if plan.Apart {
-		return q.spell(ctx, &s, nil, s.series)
-	}
-	return q.spell(ctx, &s, q.scope.Selectors, q.scope.Exact)
-}
-
-// spell finds the strings in some series. It returns nil if there are none to find.
-func (q *query) spell(ctx context.Context, s *spelling, selectors []string, exact []series.Series) (*spell.Book, error) {
-	if len(s.codes) == 0 {
-		return nil, nil
-	}
-	book, wanted, first, last := new(spell.Book), &manifest.Wanted{Codes: spell.Long(s.codes)}, q.spec.Start, q.spec.Last()
-	if slices.Sort(s.times); !s.untimed {
-		first, last = s.times[0], s.times[len(s.times)-1]
-		if times := slices.Compact(s.times); len(times) <= mostHints {
+	if len(codes) > 0 && !f.plan.ComparesValues() {
+		if !f.plan.Apart {
+			in.selectors, in.exact = f.q.scope.Selectors, f.q.scope.Exact
+		}
+		slices.Sort(times)
+		in.first, in.last = times[0], times[len(times)-1]
+		wanted := &manifest.Wanted{Codes: spell.Long(codes)}
+		if times = slices.Compact(times); len(times) <= mostHints {
 			wanted.Times = times
 		}
+		if _, err := f.q.learnStrings(ctx, in, wanted); err != nil {
+			return nil, err
+		}
 	}
-	err := q.about(selectors, exact, first, last, func(sub *query) error { return sub.fetchStrings(ctx, book, wanted, false) })
-	if carried := slices.DeleteFunc(slices.Clone(wanted.Codes), book.Has); err == nil && len(carried) > 0 && q.spec.Start > math.MinInt64 {
-		err = q.about(selectors, exact, math.MinInt64, q.spec.Start-1, func(sub *query) error {
-			return sub.fetchStrings(ctx, book, &manifest.Wanted{Codes: carried}, true)
-		})
-	}
-	if err != nil {
-		return nil, err
-	}
-	return book, s.check(book)
+	return f.q.words.show(codes)
 }
 
-// check fails unless the book has one string for each code, and the answer fits the budget with them.
-func (s *spelling) check(book *spell.Book) error {
+// show returns the book of an answer with some codes. It fails if their strings together are over the budget.
+func (l *lexicon) show(codes ...[]float64) (*spell.Book, error) {
 	var bytes int64
-	for _, code := range s.codes {
-		one, err := book.String(code)
-		if errors.Is(err, spell.ErrClash) {
-			return cluster.Errorf(cluster.BadRequest, "%v", err)
-		}
-		if bytes += int64(len(one)); err != nil {
-			return err
+	for _, some := range codes {
+		for _, code := range some {
+			one, err := l.book.String(code)
+			if bytes += int64(len(one)); err != nil {
+				return nil, err
+			}
 		}
 	}
-	if bytes > chart.BudgetBytes {
-		return wire.OverBudget(bytes, "the answer's strings take %.1f MiB, and a request may use %d MiB; about %s of the range or of the series would fit, or an export",
-			float64(bytes)/(1<<20), chart.BudgetBytes>>20, share(chart.BudgetBytes, bytes))
+	switch {
+	case bytes > chart.BudgetBytes:
+		return nil, tooMuchText("the answer's strings take", bytes)
+	case l.book.Bytes() == 0:
+		return nil, nil
 	}
-	return nil
+	return &l.book, nil
 }
 
-// fetchStrings adds those of the query's scope to a book. With onlyLast, those of each series' last point are enough.
-func (q *query) fetchStrings(ctx context.Context, book *spell.Book, wanted *manifest.Wanted, onlyLast bool) error {
-	q.scope.Kinds = series.OnlyText
-	groups, err := q.resolve(ctx, wire.ResolveRequest{Selectors: q.scope.Selectors, Strings: wanted, Scan: &wire.ScanAsk{OnlyLast: onlyLast}}, q.scope.Exact)
-	for _, g := range groups {
-		book.AddAll(g.Strings)
-	}
-	return cmp.Or(err, manifest.CheckWanted(book))
-}
-
-// matchLongStrings gives the items' tests the codes of the long strings that match their patterns, in the text that some plans have.
-func (q *query) matchLongStrings(ctx context.Context, items []*scan.Item, groups []*groupPlan, onlyLast bool) error {
+// learnTests gives the items' tests the codes of the long strings that pass, in the text that some plans have.
+func (q *query) learnTests(ctx context.Context, items []*scan.Item, groups []*groupPlan, onlyLast bool) error {
 	for _, it := range items {
 		for input, test := range it.Tests {
-			if test.Pattern == nil {
-				continue
-			}
-			q.scope.Selectors, q.scope.Exact = nil, nil
+			in := textRange{first: q.spec.Start, last: q.spec.Last(), onlyLast: onlyLast}
 			for _, g := range groups {
 				for k := range g.Series {
 					if it.MayRead(input, g.Series[k].Series) {
-						q.scope.Exact = append(q.scope.Exact, g.Series[k].Series)
+						in.exact = append(in.exact, g.Series[k].Series)
 					}
 				}
 			}
-			var book spell.Book
-			if err := q.fetchStrings(ctx, &book, &manifest.Wanted{Pattern: test.Pattern.String()}, onlyLast); err != nil {
+			if err := q.learnTest(ctx, test, in); err != nil {
 				return err
 			}
-			for _, match := range book.All() {
-				test.Codes = append(test.Codes, spell.Code(match))
-			}
-			test.Codes = spell.Long(test.Codes)
 		}
 	}
 	return nil
+}
+
+func (q *query) learnTest(ctx context.Context, test *derive.TextTest, in textRange) (err error) {
+	l, before := q.words, len(test.Codes)
+	if test.Pattern == nil {
+		twins := len(l.book.Twins())
+		if test.Codes[0] = l.book.Add(test.Equals); len(l.book.Twins()) > twins {
+			return errTwins
+		}
+	} else {
+		var matches []string
+		matches, err = q.learnStrings(ctx, in, &manifest.Wanted{Pattern: test.Pattern.String()})
+		for _, match := range matches {
+			test.Codes = append(test.Codes, l.book.Add(match))
+		}
+		test.Codes = spell.Long(test.Codes)
+	}
+	if l.tested == nil {
+		l.tested = map[*derive.TextTest][]textRange{}
+	}
+	l.tested[test] = append(l.tested[test], in)
+	unchecked, long := l.tested[test], spell.Long(test.Codes)
+	if len(test.Codes) == before {
+		unchecked = []textRange{in}
+	}
+	for i := 0; i < len(unchecked) && len(long) > 0 && err == nil; i++ {
+		_, err = q.learnStrings(ctx, unchecked[i], &manifest.Wanted{Codes: long})
+	}
+	return err
 }

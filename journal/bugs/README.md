@@ -291,6 +291,7 @@ K1 to K39 number the faults that the project's own records showed in release 0.4
 | [store_unmounted_midway](store_unmounted_midway.md): A backup was listed as whole though the store lacked files | fixed |  |
 | [stray_quote_before_line_break](stray_quote_before_line_break.md): A stray quote swallowed lines if the next string began with a line break | fixed | new (a gap in the fix of stray_quote_swallows_lines) |
 | [stray_quote_swallows_lines](stray_quote_swallows_lines.md): A stray quote swallowed sound lines | fixed | escaped_line_break_makes_series, multiline_string_text_stored |
+| [strings_of_one_code](strings_of_one_code.md): Two strings with one hash counted as equal | fixed | new |
 | [stuck_leader_picks_removed_heir](stuck_leader_picks_removed_heir.md): A leader that stuck during a move kept handing its lead to a removed replica | fixed | new |
 | [thin_link_keeps_regaining_leads](thin_link_keeps_regaining_leads.md): A node with a thin link kept getting its leads back | fixed |  |
 | [thin_link_onset_fails_writes](thin_link_onset_fails_writes.md): Writes fail until a leader with a thin link has lost its leads | fixed |  |

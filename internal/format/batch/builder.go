@@ -31,6 +31,7 @@ type Builder struct {
 	t              []int64
 	v              []float64
 	strings        spell.Book
+	codes          []float64 // scratch
 	mixed          bool
 
 	filling  uint64 // see Filling

@@ -92,7 +92,6 @@ func (b *Builder) Latest(after int) int64 { return slices.Max(b.t[after:]) }
 
 // AddAll adds the points of another Builder, on the same lines.
 func (b *Builder) AddAll(other *Builder) {
-	b.strings.AddAll(other.strings.All())
 	var device DeviceID
 	for r, row := range other.rows {
 		if r == 0 || row.device != other.rows[r-1].device {
@@ -101,7 +100,7 @@ func (b *Builder) AddAll(other *Builder) {
 		b.BeginLine(device, row.line)
 		for p, end := other.stripsOf(uint32(r)); p < end; p++ {
 			s := other.strips[p]
-			b.AddPoints(b.Name(other.NameText(s.name)).As(s.name.kind()), other.t[s.start:s.end], other.v[s.start:s.end])
+			b.AddPoints(b.Name(other.NameText(s.name)).As(s.name.kind()), other.t[s.start:s.end], other.valuesFor(&b.strings, s.name, other.v[s.start:s.end]))
 		}
 	}
 }

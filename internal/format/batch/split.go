@@ -99,10 +99,7 @@ func (b *Builder) encode(parts []Part, first uint32, partCount int) {
 			if len(t) > 1 || s.nextStrip[head] != none {
 				t, v, scratch = b.column(head)
 			}
-			e.column(device, i == 0, p.name, t, v)
-			if b.strings.Bytes() > 0 && series.IsText(b.NameText(p.name)) {
-				e.takeStrings(&b.strings, v)
-			}
+			e.column(device, i == 0, p.name, t, b.valuesFor(&e.strings, p.name, v))
 			if scratch {
 				e.copyTimes()
 			}

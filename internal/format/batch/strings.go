@@ -7,7 +7,8 @@ import (
 	"github.com/shardline/shardline/internal/model/spell"
 )
 
-// A column of text has codes for values. The Part lists their long strings after its names, each followed by stringMark.
+// A column of text has codes for values: those of the spell.Book of the Part's long strings, which it lists in order after its
+// names, each followed by stringMark.
 const stringMark = 0xfb
 
 func cutStringMark(item []byte) ([]byte, bool) {
@@ -35,24 +36,6 @@ func (b *Builder) AddText(field series.Series, t []int64, all []string, line int
 	b.AddTyped(field.Text(), series.Float, t, codes, line)
 }
 
-// CopyText is AddText for points that must not be refused. A part cannot have two strings of one code, so before the
-// second it calls flush, which must store and Reset the Builder.
-func (b *Builder) CopyText(field series.Series, t []int64, all []string, flush func() error) error {
-	var codes []float64
-	for _, s := range all {
-		if !b.strings.Admits(s) {
-			b.AddTyped(field.Text(), series.Float, t[:len(codes)], codes, 0)
-			if err := flush(); err != nil {
-				return err
-			}
-			t, codes = t[len(codes):], codes[:0]
-		}
-		codes = append(codes, b.Code(s))
-	}
-	b.AddTyped(field.Text(), series.Float, t, codes, 0)
-	return nil
-}
-
 // AddPart adds the wanted columns of a Part that this process has made, with their strings. The test may Reset the Builder.
 func (b *Builder) AddPart(part Part, wanted func(*Reader) bool) {
 	var r Reader
@@ -71,10 +54,23 @@ func (b *Builder) AddPart(part Part, wanted func(*Reader) bool) {
 	}
 }
 
-func (e *encoder) takeStrings(from *spell.Book, codes []float64) {
-	for _, code := range codes {
-		e.strings.Take(from, code)
+// valuesFor returns some values of a name as they are in another book, which takes their strings.
+func (b *Builder) valuesFor(book *spell.Book, name NameID, v []float64) []float64 {
+	if b.strings.Bytes() == 0 {
+		return v
 	}
+	return b.codesFor(book, name, v)
+}
+
+func (b *Builder) codesFor(book *spell.Book, name NameID, v []float64) []float64 {
+	if !series.IsText(b.NameText(name)) {
+		return v
+	}
+	b.codes = b.codes[:0]
+	for _, code := range v {
+		b.codes = append(b.codes, book.Take(&b.strings, code))
+	}
+	return b.codes
 }
 
 // addStrings completes what finish has returned.

@@ -18,7 +18,8 @@ const MaxWantedBytes = 16 << 20
 type Wanted struct {
 	Codes   []float64 // sorted
 	Pattern string
-	Times   []int64 // if not empty, each of Codes is at one of these, which are sorted
+	Times   []int64  // if not empty, each of Codes is at one of these, which are sorted
+	Names   []string // if not empty, only the series with these count
 }
 
 // Collector returns a function that adds a string to a book if it is wanted, until that has over MaxWantedBytes.

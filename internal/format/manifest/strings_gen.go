@@ -9,8 +9,8 @@ import (
 // MarshalMsg implements msgp.Marshaler
 func (z *Wanted) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 3
-	o = append(o, 0x93)
+	// array header, size 4
+	o = append(o, 0x94)
 	o = msgp.AppendArrayHeader(o, uint32(len(z.Codes)))
 	for za0001 := range z.Codes {
 		o = msgp.AppendFloat64(o, z.Codes[za0001])
@@ -19,6 +19,10 @@ func (z *Wanted) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.AppendArrayHeader(o, uint32(len(z.Times)))
 	for za0002 := range z.Times {
 		o = msgp.AppendInt64(o, z.Times[za0002])
+	}
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Names)))
+	for za0003 := range z.Names {
+		o = msgp.AppendString(o, z.Names[za0003])
 	}
 	return
 }
@@ -82,6 +86,27 @@ func (z *Wanted) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		var zb0004 uint32
+		zb0004, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Names")
+			return
+		}
+		if cap(z.Names) >= int(zb0004) {
+			z.Names = (z.Names)[:zb0004]
+		} else {
+			z.Names = make([]string, zb0004)
+		}
+		for za0003 := range z.Names {
+			z.Names[za0003], bts, err = msgp.ReadStringBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Names", za0003)
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -96,6 +121,9 @@ func (z *Wanted) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Wanted) Msgsize() (s int) {
-	s = 1 + msgp.ArrayHeaderSize + (len(z.Codes) * (msgp.Float64Size)) + msgp.StringPrefixSize + len(z.Pattern) + msgp.ArrayHeaderSize + (len(z.Times) * (msgp.Int64Size))
+	s = 1 + msgp.ArrayHeaderSize + (len(z.Codes) * (msgp.Float64Size)) + msgp.StringPrefixSize + len(z.Pattern) + msgp.ArrayHeaderSize + (len(z.Times) * (msgp.Int64Size)) + msgp.ArrayHeaderSize
+	for za0003 := range z.Names {
+		s += msgp.StringPrefixSize + len(z.Names[za0003])
+	}
 	return
 }

@@ -234,17 +234,17 @@ func (r *Run) EachText(first, last int64, only []int64, f func(t int64, code flo
 	return nil
 }
 
-// AppendStrings appends the string of each of some points, which ascend and come from the runs.
-func AppendStrings(dst []string, runs []Run, t []int64, codes []float64) ([]string, error) {
+// AppendStrings appends the string of each of some points, which ascend and come from the runs. erased may be nil.
+func AppendStrings(dst []string, runs []Run, t []int64, erased func(run int, t int64) bool) ([]string, error) {
 	from := len(dst)
 	dst = append(dst, make([]string, len(t))...)
 	for k := 0; k < len(runs) && len(t) > 0; k++ {
 		i := 0
-		err := runs[k].EachText(t[0], t[len(t)-1], nil, func(at int64, code float64, s string) {
+		err := runs[k].EachText(t[0], t[len(t)-1], nil, func(at int64, _ float64, s string) {
 			for t[i] < at {
 				i++
 			}
-			if t[i] == at && codes[i] == code {
+			if t[i] == at && (erased == nil || !erased(k, at)) {
 				dst[from+i] = s
 			}
 		})

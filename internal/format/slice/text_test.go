@@ -52,11 +52,11 @@ func readText(f *slice.File) (times []int64, all []string, err error) {
 	if err != nil {
 		return nil, nil, err
 	}
-	times, codes, err := run.AppendPoints(nil, nil, 0, run.Len())
+	times, _, err = run.AppendPoints(nil, nil, 0, run.Len())
 	if err != nil {
 		return nil, nil, err
 	}
-	all, err = slice.AppendStrings(nil, []slice.Run{run}, times, codes)
+	all, err = slice.AppendStrings(nil, []slice.Run{run}, times, nil)
 	return times, all, err
 }
 

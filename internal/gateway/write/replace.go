@@ -185,11 +185,11 @@ func (r *replacement) note(row *chart.Line, as series.Type) error {
 
 func (r *replacement) add(ctx context.Context, row *chart.Line, as series.Type, from, to int) (err error) {
 	if row.Text != nil {
-		err = r.builder.CopyText(row.Series.Numbers(), row.T[from:to], row.Text[from:to], func() error { return r.stage(ctx) })
+		r.builder.AddText(row.Series.Numbers(), row.T[from:to], row.Text[from:to], 0)
 	} else {
 		r.builder.AddTyped(row.Series, as, row.T[from:to], row.V[from:to], 0)
 	}
-	if err == nil && r.Reserve != nil {
+	if r.Reserve != nil {
 		err = r.Reserve(r.builder.Bytes() + 4*int64(r.nameBytes))
 	}
 	if err == nil && r.builder.Bytes() >= r.StepBytes {

@@ -2,39 +2,37 @@ package spell
 
 import (
 	"errors"
-	"maps"
+	"math"
 	"slices"
 	"strings"
 )
 
-// The errors of a Book.
-var (
-	ErrMissing = errors.New("a stored string was not found")
-	ErrClash   = errors.New("two strings in the range have the same hash: ask for a shorter range")
-)
+// ErrMissing says that a Book lacks a code.
+var ErrMissing = errors.New("a stored string was not found")
 
-// entryBytes is about the memory of a Book's string, beyond its bytes.
-const entryBytes = 48
+// EntryBytes is about the memory of a Book's string, beyond its bytes.
+const EntryBytes = 64
 
-// Book has long strings by their codes. It keeps both of two that have one code, and then gives neither for it.
-// Its zero value is ready.
+// Book gives each of its long strings a code that no other has in it. That is the string's Code, unless an earlier string
+// has taken it. The later one is then a twin, and gets the next code that is free. Its zero value is ready.
 type Book struct {
-	first   map[float64]string
-	clashes map[float64][]string
-	bytes   int64
+	byCode map[float64]string
+	all    []string
+	twins  map[string]float64
+	bytes  int64
 
 	last     string // with its code, to spare a repeated string its hash
 	lastCode float64
 }
 
-// Of returns the Book of some strings.
+// Of returns the Book of some strings. That of a Book's All has the same codes.
 func Of(all []string) *Book {
 	b := new(Book)
 	b.AddAll(all)
 	return b
 }
 
-// Add returns a string's code, and keeps a copy if it is long.
+// Add returns a string's code in the Book, and keeps a copy if it is long.
 func (b *Book) Add(s string) float64 {
 	if len(s) <= ShortBytes {
 		return Code(s)
@@ -42,17 +40,21 @@ func (b *Book) Add(s string) float64 {
 	if s == b.last {
 		return b.lastCode
 	}
-	code := Code(s)
-	known, taken := b.first[code]
-	switch {
-	case !taken:
-		if b.first == nil {
-			b.first, b.clashes = map[float64]string{}, map[float64][]string{}
+	hash := Code(s)
+	code := hash
+	known, taken := b.byCode[code]
+	for ; taken && known != s; known, taken = b.byCode[code] {
+		code = math.Nextafter(code, 0)
+	}
+	if !taken {
+		if b.byCode == nil {
+			b.byCode, b.twins = map[float64]string{}, map[string]float64{}
 		}
 		known = strings.Clone(s)
-		b.first[code], b.bytes = known, b.bytes+int64(entryBytes+len(s))
-	case known != s && !slices.Contains(b.clashes[code], s):
-		b.clashes[code], b.bytes = append(b.clashes[code], strings.Clone(s)), b.bytes+int64(entryBytes+len(s))
+		b.byCode[code], b.all, b.bytes = known, append(b.all, known), b.bytes+int64(EntryBytes+len(s))
+		if code != hash {
+			b.twins[known] = code
+		}
 	}
 	b.last, b.lastCode = known, code
 	return code
@@ -65,43 +67,34 @@ func (b *Book) AddAll(all []string) {
 	}
 }
 
-// Take adds what another Book has for a code.
-func (b *Book) Take(from *Book, code float64) {
+// Take returns its own code for the string that another Book has for one. If that has none, the code stays as it is.
+func (b *Book) Take(from *Book, code float64) float64 {
 	if !IsLong(code) {
-		return
+		return code
 	}
-	if s, ok := from.first[code]; ok && s != b.first[code] {
-		b.Add(s)
+	if s, ok := from.byCode[code]; ok && s != b.byCode[code] {
+		return b.Add(s)
 	}
-	b.AddAll(from.clashes[code])
+	return code
 }
 
 // Has reports whether it has a string for a code.
 func (b *Book) Has(code float64) bool {
-	_, ok := b.first[code]
+	_, ok := b.byCode[code]
 	return ok
 }
 
-// Clashes reports whether two of its strings have one code.
-func (b *Book) Clashes() bool { return len(b.clashes) > 0 }
+// Twins returns those, with their codes. Do not change it.
+func (b *Book) Twins() map[string]float64 { return b.twins }
 
-// Agrees reports whether the two have the same first string for each code that they share.
+// Agrees reports whether the two have the same string for each code that they share.
 func (b *Book) Agrees(other *Book) bool {
-	for code, s := range other.first {
-		if known, ok := b.first[code]; ok && known != s {
+	for code, s := range other.byCode {
+		if known, ok := b.byCode[code]; ok && known != s {
 			return false
 		}
 	}
 	return true
-}
-
-// Admits reports whether a string would clash with none of its own.
-func (b *Book) Admits(s string) bool {
-	if len(s) <= ShortBytes || s == b.last {
-		return true
-	}
-	known, taken := b.first[Code(s)]
-	return !taken || known == s
 }
 
 // Bytes returns about its memory, which is zero only if it is empty.
@@ -112,14 +105,10 @@ func (b *Book) String(code float64) (string, error) {
 	if !IsLong(code) {
 		return Short(code), nil
 	}
-	s, ok := b.first[code]
-	switch {
-	case !ok:
-		return "", ErrMissing
-	case len(b.clashes[code]) > 0:
-		return "", ErrClash
+	if s, ok := b.byCode[code]; ok {
+		return s, nil
 	}
-	return s, nil
+	return "", ErrMissing
 }
 
 // Append appends the string of each code.
@@ -136,15 +125,8 @@ func (b *Book) Append(dst []string, codes []float64) (_ []string, err error) {
 	return dst, nil
 }
 
-// All returns its strings in order.
-func (b *Book) All() []string {
-	all := slices.Collect(maps.Values(b.first))
-	for _, others := range b.clashes {
-		all = append(all, others...)
-	}
-	slices.Sort(all)
-	return all
-}
+// All returns its long strings in the order in which they came. Do not change them.
+func (b *Book) All() []string { return slices.Clip(b.all) }
 
 // Long returns the long codes among some, sorted and each once.
 func Long(codes []float64) (long []float64) {
@@ -160,9 +142,10 @@ func Long(codes []float64) (long []float64) {
 // CodesPerFetch bounds what one fetch of Each brings to 8 MiB.
 const CodesPerFetch = 2 << 10
 
-// Each gives take the points of one series, in order and a stretch at a time, with their strings. fetch returns those
-// that the series has in [first, last] for some long codes. Where two clash, Each tells them apart by their times.
-func Each(t []int64, codes []float64, fetch func(first, last int64, long []float64) ([]string, error), take func(t []int64, codes []float64, all []string) error) error {
+// Each gives take the stored points of one series, in order and a stretch at a time, with their strings. fetch returns those
+// that the series has in [first, last] for some long codes, and perhaps some that it had at another snapshot. For a single
+// time, the right one must come first. Each tells twins apart by their times.
+func Each(t []int64, codes []float64, fetch func(first, last int64, long []float64) ([]string, error), take func(t []int64, all []string) error) error {
 	if len(t) == 0 {
 		return nil
 	}
@@ -175,11 +158,12 @@ func Each(t []int64, codes []float64, fetch func(first, last int64, long []float
 			}
 			book.AddAll(found)
 		}
-		switch all, err := book.Append(nil, codes); {
-		case err == nil:
-			return take(t, codes, all)
-		case len(t) == 1 || !errors.Is(err, ErrClash):
-			return err
+		if len(book.twins) == 0 || len(t) == 1 {
+			all, err := book.Append(nil, codes)
+			if err != nil {
+				return err
+			}
+			return take(t, all)
 		}
 	}
 	half := len(t) / 2

@@ -25,6 +25,7 @@ const (
 )
 
 // Code returns a string's. It is negative if the string is long, and otherwise at least 2.
+// It is what heads and slices store. Two long strings may have the same, so only the codes of one Book can be compared.
 func Code(s string) float64 {
 	if len(s) > ShortBytes {
 		sum := sha256.Sum256([]byte(s))

@@ -72,9 +72,7 @@ func (r *reader) fold(ctx context.Context, req *fold.Request) ([]fold.Row, error
 		return nil, r.outage.absorb(err, &req.Scope)
 	}
 	r.snapshot, r.release = answer.Snapshot, answer.Release
-	if answer.Strings != nil {
-		r.strings.AddAll(answer.Strings.All())
-	}
+	answer.Recode(req.Reducers, &r.strings)
 	return answer.Rows, manifest.CheckWanted(&r.strings)
 }
 

@@ -23,13 +23,13 @@ func (it *Item) testLastInput(test chart.TextTest) {
 		o.with += series.TextMark
 	}
 	if o.text = new(derive.TextTest); test.Op == "=" {
-		o.text.Codes = []float64{spell.Code(test.Operand)}
+		o.text.Equals, o.text.Codes = test.Operand, []float64{spell.Code(test.Operand)}
 	} else {
 		o.text.Pattern, _ = regexp.Compile(test.Operand) // the gateway refuses one that fails
 	}
 }
 
-// Tests yields those of its inputs of text. The long strings that match their patterns are for the planner to add.
+// Tests yields those of its inputs of text. The codes of their long strings are for the planner to set.
 func (it *Item) Tests(yield func(input int, test *derive.TextTest) bool) {
 	for i, o := range it.origins {
 		if o.text != nil && !yield(i, o.text) {

@@ -84,6 +84,7 @@ type Quote struct {
 	Groups     []QuotedGroup
 	Work, Away int64 // at home, and in batches
 	Bytes      int64 // of names and batches, on their ways
+	Text       bool  // some of the series are
 }
 
 // QuotedGroup is a home group's part of a fold's group.

@@ -1754,8 +1754,8 @@ func (z PauseSteps) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Quote) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 5
-	o = append(o, 0x95)
+	// array header, size 6
+	o = append(o, 0x96)
 	o = msgp.AppendUint64(o, z.Layout)
 	o = msgp.AppendArrayHeader(o, uint32(len(z.Groups)))
 	for za0001 := range z.Groups {
@@ -1772,6 +1772,7 @@ func (z *Quote) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.AppendInt64(o, z.Work)
 	o = msgp.AppendInt64(o, z.Away)
 	o = msgp.AppendInt64(o, z.Bytes)
+	o = msgp.AppendBool(o, z.Text)
 	return
 }
 
@@ -1871,6 +1872,14 @@ func (z *Quote) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.Text, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Text")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -1889,7 +1898,7 @@ func (z *Quote) Msgsize() (s int) {
 	for za0001 := range z.Groups {
 		s += 1 + msgp.Uint64Size + msgp.Int64Size + z.Groups[za0001].Size.Msgsize()
 	}
-	s += msgp.Int64Size + msgp.Int64Size + msgp.Int64Size
+	s += msgp.Int64Size + msgp.Int64Size + msgp.Int64Size + msgp.BoolSize
 	return
 }
 

@@ -36,11 +36,12 @@ type LabelsReply struct {
 	AfterFloor uint64
 }
 
-// Ticket is a query's place in a worker's queue.
+// Ticket is a query's place in a worker's queue, and what all its reads have in common.
 type Ticket struct {
 	Client string
 	Class  uint8
 	Age    time.Duration
+	Twins  map[string]float64 // see state.Selection
 }
 
 // Spec is a stitch.Spec.

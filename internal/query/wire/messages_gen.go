@@ -1285,11 +1285,11 @@ func (z *ResolveRequest) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// array header, size 15
 	o = append(o, 0x9f)
-	// array header, size 3
-	o = append(o, 0x93)
-	o = msgp.AppendString(o, z.Ticket.Client)
-	o = msgp.AppendUint8(o, z.Ticket.Class)
-	o = msgp.AppendDuration(o, z.Ticket.Age)
+	o, err = z.Ticket.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Ticket")
+		return
+	}
 	o, err = z.Spec.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Spec")
@@ -1354,44 +1354,10 @@ func (z *ResolveRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		return
 	}
 	for zb0001 > 0 {
-		var zb0002 uint32
-		zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		bts, err = z.Ticket.UnmarshalMsg(bts)
 		if err != nil {
 			err = msgp.WrapError(err, "Ticket")
 			return
-		}
-		for zb0002 > 0 {
-			z.Ticket.Client, bts, err = msgp.ReadStringBytes(bts)
-			if err != nil {
-				err = msgp.WrapError(err, "Ticket", "Client")
-				return
-			}
-			if zb0002--; zb0002 == 0 {
-				break
-			}
-			z.Ticket.Class, bts, err = msgp.ReadUint8Bytes(bts)
-			if err != nil {
-				err = msgp.WrapError(err, "Ticket", "Class")
-				return
-			}
-			if zb0002--; zb0002 == 0 {
-				break
-			}
-			z.Ticket.Age, bts, err = msgp.ReadDurationBytes(bts)
-			if err != nil {
-				err = msgp.WrapError(err, "Ticket", "Age")
-				return
-			}
-			if zb0002--; zb0002 == 0 {
-				break
-			}
-			for ; zb0002 > 0; zb0002-- {
-				bts, err = msgp.Skip(bts)
-				if err != nil {
-					err = msgp.WrapError(err)
-					return
-				}
-			}
 		}
 		if zb0001--; zb0001 == 0 {
 			break
@@ -1412,16 +1378,16 @@ func (z *ResolveRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
-		var zb0003 uint32
-		zb0003, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		var zb0002 uint32
+		zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
 		if err != nil {
 			err = msgp.WrapError(err, "Selectors")
 			return
 		}
-		if cap(z.Selectors) >= int(zb0003) {
-			z.Selectors = (z.Selectors)[:zb0003]
+		if cap(z.Selectors) >= int(zb0002) {
+			z.Selectors = (z.Selectors)[:zb0002]
 		} else {
-			z.Selectors = make([]string, zb0003)
+			z.Selectors = make([]string, zb0002)
 		}
 		for za0001 := range z.Selectors {
 			z.Selectors[za0001], bts, err = msgp.ReadStringBytes(bts)
@@ -1433,16 +1399,16 @@ func (z *ResolveRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
-		var zb0004 uint32
-		zb0004, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		var zb0003 uint32
+		zb0003, bts, err = msgp.ReadArrayHeaderBytes(bts)
 		if err != nil {
 			err = msgp.WrapError(err, "Groups")
 			return
 		}
-		if cap(z.Groups) >= int(zb0004) {
-			z.Groups = (z.Groups)[:zb0004]
+		if cap(z.Groups) >= int(zb0003) {
+			z.Groups = (z.Groups)[:zb0003]
 		} else {
-			z.Groups = make([]GroupAsk, zb0004)
+			z.Groups = make([]GroupAsk, zb0003)
 		}
 		for za0002 := range z.Groups {
 			bts, err = z.Groups[za0002].UnmarshalMsg(bts)
@@ -1570,7 +1536,7 @@ func (z *ResolveRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *ResolveRequest) Msgsize() (s int) {
-	s = 1 + 1 + msgp.StringPrefixSize + len(z.Ticket.Client) + msgp.Uint8Size + msgp.DurationSize + z.Spec.Msgsize() + msgp.BoolSize + msgp.ArrayHeaderSize
+	s = 1 + z.Ticket.Msgsize() + z.Spec.Msgsize() + msgp.BoolSize + msgp.ArrayHeaderSize
 	for za0001 := range z.Selectors {
 		s += msgp.StringPrefixSize + len(z.Selectors[za0001])
 	}
@@ -2170,13 +2136,18 @@ func (z *Spec) Msgsize() (s int) {
 }
 
 // MarshalMsg implements msgp.Marshaler
-func (z Ticket) MarshalMsg(b []byte) (o []byte, err error) {
+func (z *Ticket) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 3
-	o = append(o, 0x93)
+	// array header, size 4
+	o = append(o, 0x94)
 	o = msgp.AppendString(o, z.Client)
 	o = msgp.AppendUint8(o, z.Class)
 	o = msgp.AppendDuration(o, z.Age)
+	o = msgp.AppendMapHeader(o, uint32(len(z.Twins)))
+	for za0001, za0002 := range z.Twins {
+		o = msgp.AppendString(o, za0001)
+		o = msgp.AppendFloat64(o, za0002)
+	}
 	return
 }
 
@@ -2213,6 +2184,38 @@ func (z *Ticket) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		var zb0002 uint32
+		zb0002, bts, err = msgp.ReadMapHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Twins")
+			return
+		}
+		if z.Twins == nil {
+			z.Twins = make(map[string]float64, zb0002)
+		} else if len(z.Twins) > 0 {
+			clear(z.Twins)
+		}
+		var field []byte
+		_ = field
+		for zb0002 > 0 {
+			var za0002 float64
+			zb0002--
+			var za0001 string
+			za0001, bts, err = msgp.ReadStringBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Twins")
+				return
+			}
+			za0002, bts, err = msgp.ReadFloat64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Twins", za0001)
+				return
+			}
+			z.Twins[za0001] = za0002
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -2226,8 +2229,14 @@ func (z *Ticket) UnmarshalMsg(bts []byte) (o []byte, err error) {
 }
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
-func (z Ticket) Msgsize() (s int) {
-	s = 1 + msgp.StringPrefixSize + len(z.Client) + msgp.Uint8Size + msgp.DurationSize
+func (z *Ticket) Msgsize() (s int) {
+	s = 1 + msgp.StringPrefixSize + len(z.Client) + msgp.Uint8Size + msgp.DurationSize + msgp.MapHeaderSize
+	if z.Twins != nil {
+		for za0001, za0002 := range z.Twins {
+			_ = za0002
+			s += msgp.StringPrefixSize + len(za0001) + msgp.Float64Size
+		}
+	}
 	return
 }
 
@@ -2236,11 +2245,11 @@ func (z *WorkRequest) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// array header, size 6
 	o = append(o, 0x96)
-	// array header, size 3
-	o = append(o, 0x93)
-	o = msgp.AppendString(o, z.Ticket.Client)
-	o = msgp.AppendUint8(o, z.Ticket.Class)
-	o = msgp.AppendDuration(o, z.Ticket.Age)
+	o, err = z.Ticket.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Ticket")
+		return
+	}
 	o, err = z.Spec.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Spec")
@@ -2286,44 +2295,10 @@ func (z *WorkRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		return
 	}
 	for zb0001 > 0 {
-		var zb0002 uint32
-		zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		bts, err = z.Ticket.UnmarshalMsg(bts)
 		if err != nil {
 			err = msgp.WrapError(err, "Ticket")
 			return
-		}
-		for zb0002 > 0 {
-			z.Ticket.Client, bts, err = msgp.ReadStringBytes(bts)
-			if err != nil {
-				err = msgp.WrapError(err, "Ticket", "Client")
-				return
-			}
-			if zb0002--; zb0002 == 0 {
-				break
-			}
-			z.Ticket.Class, bts, err = msgp.ReadUint8Bytes(bts)
-			if err != nil {
-				err = msgp.WrapError(err, "Ticket", "Class")
-				return
-			}
-			if zb0002--; zb0002 == 0 {
-				break
-			}
-			z.Ticket.Age, bts, err = msgp.ReadDurationBytes(bts)
-			if err != nil {
-				err = msgp.WrapError(err, "Ticket", "Age")
-				return
-			}
-			if zb0002--; zb0002 == 0 {
-				break
-			}
-			for ; zb0002 > 0; zb0002-- {
-				bts, err = msgp.Skip(bts)
-				if err != nil {
-					err = msgp.WrapError(err)
-					return
-				}
-			}
 		}
 		if zb0001--; zb0001 == 0 {
 			break
@@ -2336,16 +2311,16 @@ func (z *WorkRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
-		var zb0003 uint32
-		zb0003, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		var zb0002 uint32
+		zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
 		if err != nil {
 			err = msgp.WrapError(err, "Groups")
 			return
 		}
-		if cap(z.Groups) >= int(zb0003) {
-			z.Groups = (z.Groups)[:zb0003]
+		if cap(z.Groups) >= int(zb0002) {
+			z.Groups = (z.Groups)[:zb0002]
 		} else {
-			z.Groups = make([]GroupAt, zb0003)
+			z.Groups = make([]GroupAt, zb0002)
 		}
 		for za0001 := range z.Groups {
 			bts, err = z.Groups[za0001].UnmarshalMsg(bts)
@@ -2357,16 +2332,16 @@ func (z *WorkRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
-		var zb0004 uint32
-		zb0004, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		var zb0003 uint32
+		zb0003, bts, err = msgp.ReadArrayHeaderBytes(bts)
 		if err != nil {
 			err = msgp.WrapError(err, "Files")
 			return
 		}
-		if cap(z.Files) >= int(zb0004) {
-			z.Files = (z.Files)[:zb0004]
+		if cap(z.Files) >= int(zb0003) {
+			z.Files = (z.Files)[:zb0003]
 		} else {
-			z.Files = make([]cluster.FileRef, zb0004)
+			z.Files = make([]cluster.FileRef, zb0003)
 		}
 		for za0002 := range z.Files {
 			bts, err = z.Files[za0002].UnmarshalMsg(bts)
@@ -2378,16 +2353,16 @@ func (z *WorkRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
-		var zb0005 uint32
-		zb0005, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		var zb0004 uint32
+		zb0004, bts, err = msgp.ReadArrayHeaderBytes(bts)
 		if err != nil {
 			err = msgp.WrapError(err, "Runs")
 			return
 		}
-		if cap(z.Runs) >= int(zb0005) {
-			z.Runs = (z.Runs)[:zb0005]
+		if cap(z.Runs) >= int(zb0004) {
+			z.Runs = (z.Runs)[:zb0004]
 		} else {
-			z.Runs = make([]uint32, zb0005)
+			z.Runs = make([]uint32, zb0004)
 		}
 		for za0003 := range z.Runs {
 			z.Runs[za0003], bts, err = msgp.ReadUint32Bytes(bts)
@@ -2399,16 +2374,16 @@ func (z *WorkRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
-		var zb0006 uint32
-		zb0006, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		var zb0005 uint32
+		zb0005, bts, err = msgp.ReadArrayHeaderBytes(bts)
 		if err != nil {
 			err = msgp.WrapError(err, "Tasks")
 			return
 		}
-		if cap(z.Tasks) >= int(zb0006) {
-			z.Tasks = (z.Tasks)[:zb0006]
+		if cap(z.Tasks) >= int(zb0005) {
+			z.Tasks = (z.Tasks)[:zb0005]
 		} else {
-			z.Tasks = make([]WorkTask, zb0006)
+			z.Tasks = make([]WorkTask, zb0005)
 		}
 		for za0004 := range z.Tasks {
 			bts, err = z.Tasks[za0004].UnmarshalMsg(bts)
@@ -2434,7 +2409,7 @@ func (z *WorkRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *WorkRequest) Msgsize() (s int) {
-	s = 1 + 1 + msgp.StringPrefixSize + len(z.Ticket.Client) + msgp.Uint8Size + msgp.DurationSize + z.Spec.Msgsize() + msgp.ArrayHeaderSize
+	s = 1 + z.Ticket.Msgsize() + z.Spec.Msgsize() + msgp.ArrayHeaderSize
 	for za0001 := range z.Groups {
 		s += z.Groups[za0001].Msgsize()
 	}

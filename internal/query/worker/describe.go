@@ -56,6 +56,7 @@ func (w *Worker) serveResolve(ctx context.Context, data []byte) (*wire.Reply, er
 		sel.Selectors = slices.Insert(sel.Selectors, 0, selector.Selector{})
 	}
 	turn := w.turnOf(req.Ticket)
+	sel.Twins = turn.twins
 	patience, cancel := w.rt.WithTimeout(ctx, catchUpTime)
 	defer cancel()
 	results := make([]wire.Result, len(req.Groups))

@@ -92,6 +92,7 @@ func (h *homeFold) list(sel home.Selection) error {
 			if !h.plan.Folds(s.Name) {
 				continue
 			}
+			h.quote.Text = h.quote.Text || series.IsText(s.Name)
 			name := groupOf(s)
 			at, known := places[name]
 			if !known {
@@ -127,7 +128,7 @@ func (h *homeFold) readViews(members []member) error {
 			}
 		}
 	}
-	h.ids = sel.IDs
+	h.ids, sel.Twins = sel.IDs, h.core.turn.twins
 	reading, err := h.worker.cfg.Home.ReadOnCore(h.ctx, h.at.Group, h.at.Index, &sel, h.core.without)
 	clear(h.views)
 	for i := 0; err == nil && i < len(reading.Views); i++ {

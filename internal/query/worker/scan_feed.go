@@ -142,6 +142,7 @@ func (t *scanTask) readHeads() error {
 		return nil
 	}
 	sel := home.Selection{IDs: ids, First: t.First, Last: t.Last, Layout: at.Layout, KeepSealed: at.KeepSealed, Room: &t.room}
+	sel.Twins = t.core.turn.twins
 	reading, err := t.worker.cfg.Home.ReadOnCore(t.ctx, at.Group, at.Index, &sel, t.core.without)
 	if err == nil {
 		t.heads = reading.Views

@@ -16,15 +16,16 @@ type turn struct {
 	rt     sched.Runtime
 	cores  *gate.Cores
 	flow   admission.Flow
-	born   time.Duration // when its query began
-	waited atomic.Int64  // for a core, summed over its goroutines
-	used   atomic.Int64  // on a core, likewise
-	disk   atomic.Int64  // see paged.Task.Bill
+	born   time.Duration      // when its query began
+	twins  map[string]float64 // for each of its reads
+	waited atomic.Int64       // for a core, summed over its goroutines
+	used   atomic.Int64       // on a core, likewise
+	disk   atomic.Int64       // see paged.Task.Bill
 }
 
 func (w *Worker) turnOf(t wire.Ticket) *turn {
 	flow := admission.Flow{Client: t.Client, Class: admission.Class(t.Class)}
-	return &turn{rt: w.rt, cores: w.cores, flow: flow, born: w.rt.Now() - t.Age}
+	return &turn{rt: w.rt, cores: w.cores, flow: flow, born: w.rt.Now() - t.Age, twins: t.Twins}
 }
 
 // core is one goroutine's hold on a core.

@@ -11,6 +11,7 @@ import (
 type TextTest struct {
 	Codes   []float64      // that pass, sorted
 	Pattern *regexp.Regexp // if not nil, short strings that match pass too
+	Equals  string         // otherwise, at the gateway: the one that passes
 }
 
 // Of returns the result for one code.

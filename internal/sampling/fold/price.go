@@ -105,6 +105,7 @@ func LeastBytes(groups, sheets int64) int64 { return groups*groupBytes + sheets*
 // Price is what a request is charged.
 type Price struct {
 	Groups, Windows, Points int64
+	Kept                    int64 // of those points
 	Bytes                   int64 // of the sheets and the rows, but for their items
 	ItemBytes               int64 // at most
 }
@@ -121,6 +122,7 @@ func (b *Price) Add(p *Plan, s Size, lone bool) {
 	case p.Binned():
 		b.ItemBytes += s.Points * (p.CellBytes() + valueBytes*int64(len(p.Reducers)))
 	case !p.histogram:
+		b.Kept += p.keeps(windows, s.Points)
 		b.ItemBytes += s.Kept*itemBytes + p.keeps(windows, s.Points)*valueBytes
 	case !p.settles:
 		b.ItemBytes += s.Points * (itemBytes + valueBytes)

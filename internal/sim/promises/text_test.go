@@ -44,7 +44,7 @@ func (r *rig) tormentText(offload bool) {
 	op := operator{rig: r}
 	var all []*logbook
 	for i := range 4 {
-		l := &logbook{rig: r, name: series.Series{Name: "mode", Device: series.NewDevice(map[string]string{"turbine": fmt.Sprint("text", i)})}, stored: reference.Text{}}
+		l := &logbook{rig: r, name: series.Series{Name: "mode", Device: series.NewDevice(map[string]string{"turbine": fmt.Sprint("text", i)})}, stored: reference.Text{}, twins: i%2 == 1}
 		all = append(all, l)
 		r.every(r.World.Between(300*time.Millisecond, 3*time.Second), l.act)
 	}
@@ -74,8 +74,8 @@ type logbook struct {
 	*rig
 	name    series.Series
 	stored  reference.Text
-	pending func(ctx context.Context, n *node.Node, repeat bool) error
-	tried   bool
+	pending func(ctx context.Context, n *node.Node) error
+	twins   bool // it writes two strings of one code
 }
 
 func (l *logbook) someTime() int64 {
@@ -90,7 +90,7 @@ func (l *logbook) act() {
 	start, end = min(start, end), max(start, end)+1
 	old := maps.Clone(l.stored)
 	token, err := l.check(old, "", start, end)
-	if l.tried = false; l.World.Chance(0.15) {
+	if l.World.Chance(0.15) {
 		l.planDelete(start, start+(end-start)/2+1)
 	} else {
 		l.planWrite()
@@ -107,9 +107,7 @@ func (l *logbook) finish() error {
 	if l.pending == nil {
 		return nil
 	}
-	change, repeat := l.pending, l.tried
-	l.tried = true
-	err := l.on(l.Any(), requestLimit, func(ctx context.Context, n *node.Node) error { return change(ctx, n, repeat) })
+	err := l.on(l.Any(), requestLimit, l.pending)
 	if err == nil {
 		l.pending = nil
 	}
@@ -121,16 +119,21 @@ func (l *logbook) planWrite() {
 	var all []string
 	for range []int{1, 5, 20, 2 * bulkPoints}[l.World.Rand.IntN(4)] {
 		choices := []string{"", "RUN", "STOPPED BY GRID", "STOPPED BY GRID", fmt.Sprint("alarm number ", l.World.Rand.Uint32())}
+		if l.twins {
+			choices[2], choices[3] = "4b047ba61b0cca8a", "1efeae6b4edbcd18"
+		}
 		t, all = append(t, l.someTime()), append(all, choices[l.World.Rand.IntN(len(choices))])
 	}
 	replays, conflicts := l.stored.Write(t, all)
 	l.Counts["text replays"] += replays
 	l.Counts["text conflicts"] += conflicts
-	l.pending = func(ctx context.Context, n *node.Node, repeat bool) error {
+	sent := 0 // a paused node may send the first try after the second
+	l.pending = func(ctx context.Context, n *node.Node) error {
+		sent++
 		var b batch.Builder
 		b.AddText(l.name, t, all, 0)
 		outcomes, err := n.Writer.Write(ctx, b.SplitBy(n.Control.WriteHomes()))
-		if err == nil && (len(outcomes[0].Conflicts) != conflicts || !repeat && outcomes[0].Replays != replays) {
+		if err == nil && (len(outcomes[0].Conflicts) != conflicts || sent == 1 && outcomes[0].Replays != replays) {
 			l.World.Failf("%v: got %+v, want %d replays and %d conflicts", l.name, outcomes[0], replays, conflicts)
 		}
 		return err
@@ -141,7 +144,7 @@ func (l *logbook) planDelete(start, end int64) {
 	maps.DeleteFunc(l.stored, func(t int64, _ string) bool { return start <= t && t < end })
 	l.Counts["text deletes"]++
 	d := chart.Deletion{Exact: []series.Series{l.name}, Start: start, End: end, ID: fmt.Sprint("text ", l.Counts["text deletes"])}
-	l.pending = func(ctx context.Context, n *node.Node, _ bool) error {
+	l.pending = func(ctx context.Context, n *node.Node) error {
 		_, err := n.Leaders.Delete(ctx, new(d), nil)
 		return err
 	}

@@ -40,7 +40,7 @@ func (m *merger) recodeText(ctx context.Context, series uint32) (err error) {
 		if err := m.part.Err(); err != nil {
 			return err
 		}
-		if all, err = slice.AppendStrings(all[:0], m.runs, m.t, m.v); err != nil {
+		if all, err = slice.AppendStrings(all[:0], m.runs, m.t, func(run int, t int64) bool { return m.holes[run].Cover(t, t) }); err != nil {
 			return err
 		}
 		if err := m.out.AddText(ctx, m.Window, false, series, m.t, all); err != nil {

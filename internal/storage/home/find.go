@@ -11,7 +11,15 @@ import (
 )
 
 // find has the holders look for the points of some parts, all in one round, and returns the hits of each.
-func (s *Service) find(ctx context.Context, parts ...*state.Lookups) (hits [][]manifest.Hit, err error) {
+func (s *Service) find(ctx context.Context, parts ...*state.Lookups) ([][]manifest.Hit, error) {
+	hits, err := s.findStored(ctx, parts)
+	for i := 0; i < len(parts) && err == nil; i++ {
+		err = s.spellHits(ctx, parts[i], hits[i])
+	}
+	return hits, err
+}
+
+func (s *Service) findStored(ctx context.Context, parts []*state.Lookups) (hits [][]manifest.Hit, err error) {
 	for _, part := range parts {
 		if cluster.AnyOffloaded(part.Files) && ctx.Value(sharedCall{}) != nil {
 			return nil, errNeedsStore

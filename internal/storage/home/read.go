@@ -49,7 +49,7 @@ func (s *Service) ReadOnCore(ctx context.Context, group cluster.GroupID, index u
 	}
 	reading, unsealing, err := r.state.Read(index, &paced)
 	if err == nil && sel.Strings != nil {
-		return reading, offCore(ctx, func() error { return s.finishStrings(ctx, reading, unsealing, sel.Strings) })
+		return reading, offCore(ctx, func() error { return s.finishStrings(ctx, reading, unsealing, sel) })
 	}
 	if err == nil && sel.Generation != 0 && !sel.NamesOnly {
 		r.transfers.reads.count(reading.Views, s.Runtime.Now())
@@ -63,7 +63,7 @@ func (s *Service) ReadOnCore(ctx context.Context, group cluster.GroupID, index u
 			return times, err
 		})
 	}
-	if err != nil || len(unsealing.Probes) == 0 {
+	if err != nil || len(unsealing.Probes)+len(sel.Twins) == 0 {
 		return reading, err
 	}
 	for part := range unsealing.Parts(unsealedPerCall) {
@@ -77,7 +77,10 @@ func (s *Service) ReadOnCore(ctx context.Context, group cluster.GroupID, index u
 		}
 		part.Finish(reading, runs, sel.Last)
 	}
-	return reading, nil
+	if len(sel.Twins) > 0 && !sel.NamesOnly {
+		err = offCore(ctx, func() error { return s.tellTwinsApart(ctx, group, index, sel, reading.Views) })
+	}
+	return reading, err
 }
 
 // scanTurn is how long a scan keeps its core while others wait for one.

@@ -13,8 +13,12 @@ import (
 )
 
 // finishStrings leaves a reading with the wanted strings of both its unsealed points and its runs.
-func (s *Service) finishStrings(ctx context.Context, reading *Reading, runs *state.Unsealing, wanted *manifest.Wanted) error {
+func (s *Service) finishStrings(ctx context.Context, reading *Reading, runs *state.Unsealing, sel *Selection) error {
 	var book spell.Book
+	wanted, perCall := sel.Strings, probesPerCall
+	if n := len(runs.Probes); sel.First == sel.Last && n > 0 && runs.Probes[0].Series == runs.Probes[n-1].Series {
+		perCall = 1 // their order counts: see spell.Each
+	}
 	collect, err := wanted.Collector(&book)
 	if err != nil {
 		return err
@@ -22,7 +26,7 @@ func (s *Service) finishStrings(ctx context.Context, reading *Reading, runs *sta
 	for _, one := range reading.Strings {
 		collect(spell.Code(one), one)
 	}
-	for probes := range slices.Chunk(runs.Probes, probesPerCall) {
+	for probes := range slices.Chunk(runs.Probes, perCall) {
 		if err := s.Store.Strings(ctx, &book, wanted, runs.Files, probes); err != nil {
 			return err
 		}
@@ -33,17 +37,22 @@ func (s *Service) finishStrings(ctx context.Context, reading *Reading, runs *sta
 
 // Spell returns the string of each of some points that a series of text has at an index.
 func (s *Service) Spell(ctx context.Context, group cluster.GroupID, index uint64, id uint32, t []int64, codes []float64) (all []string, _ error) {
-	err := spell.Each(t, codes, func(first, last int64, long []float64) ([]string, error) {
+	err := s.eachString(ctx, group, index, id, t, codes, func(_ []int64, some []string) error {
+		all = append(all, some...)
+		return nil
+	})
+	return all, err
+}
+
+// eachString is spell.Each for those points.
+func (s *Service) eachString(ctx context.Context, group cluster.GroupID, index uint64, id uint32, t []int64, codes []float64, take func([]int64, []string) error) error {
+	return spell.Each(t, codes, func(first, last int64, long []float64) ([]string, error) {
 		reading, err := s.Read(ctx, group, index, &Selection{IDs: []uint32{id}, First: first, Last: last, Strings: &manifest.Wanted{Codes: long}})
 		if err != nil {
 			return nil, err
 		}
 		return reading.Strings, nil
-	}, func(_ []int64, _ []float64, some []string) error {
-		all = append(all, some...)
-		return nil
-	})
-	return all, err
+	}, take)
 }
 
 // addRun is add for points of a run.
@@ -58,15 +67,13 @@ func (p *pageCopy) addRun(ctx context.Context, run pageRun, t []int64, v []float
 			return p.svc.Store.Strings(ctx, &book, &manifest.Wanted{Codes: long}, p.page.Files, probes)
 		})
 		return book.All(), err
-	}, func(t []int64, _ []float64, all []string) error { return p.addText(ctx, run.of.Aligned.Name, t, all) })
+	}, func(t []int64, all []string) error { return p.addText(ctx, run.of.Aligned.Name, t, all) })
 }
 
 func (p *pageCopy) addText(ctx context.Context, name series.Series, t []int64, all []string) error {
 	for len(t) > 0 {
 		n := min(len(t), spell.CodesPerFetch)
-		if err := p.builder.CopyText(name, t[:n], all[:n], func() error { return p.flush(ctx) }); err != nil {
-			return err
-		}
+		p.builder.AddText(name, t[:n], all[:n], 0)
 		if t, all = t[n:], all[n:]; p.builder.Bytes() >= int64(p.writePoints())*batch.BytesPerPoint {
 			if err := p.flush(ctx); err != nil {
 				return err

@@ -137,9 +137,6 @@ func (p *pageCopy) addHead(ctx context.Context, of *regroup.Changed) error {
 	if !series.IsText(of.Aligned.Name.Name) {
 		return p.add(ctx, of, of.Head.T, of.Head.V)
 	}
-	if of.Spelt {
-		return p.addText(ctx, of.Aligned.Name, of.Head.T, of.Strings)
-	}
 	all, err := spell.Of(of.Strings).Append(nil, of.Head.V)
 	if err != nil {
 		return err

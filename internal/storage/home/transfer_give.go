@@ -82,10 +82,12 @@ func (r *replica) describeChanges(ctx context.Context, leaving []state.Leaving, 
 			if err != nil {
 				return err
 			}
-			book := spell.Of(all)
-			if one.Strings, one.Spelt = all, book.Clashes(); !one.Spelt {
-				one.Strings = book.All()
+			var book spell.Book
+			one.Head.V = make([]float64, len(all))
+			for k, s := range all {
+				one.Head.V[k] = book.Add(s)
 			}
+			one.Strings = book.All()
 		}
 		for _, run := range r.state.NewerRuns(view.Runs, since) {
 			if run.Last < one.First {

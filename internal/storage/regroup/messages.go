@@ -86,7 +86,6 @@ type Changed struct {
 	Hidden  manifest.Holes
 	Head    manifest.Points
 	Strings []string // the long ones of Head
-	Spelt   bool     // Strings has that of each point instead, as some have one code
 }
 
 // ChangedRun is a run in one of the page's files.

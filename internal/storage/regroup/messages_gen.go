@@ -11,8 +11,8 @@ import (
 // MarshalMsg implements msgp.Marshaler
 func (z *Changed) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 8
-	o = append(o, 0x98)
+	// array header, size 7
+	o = append(o, 0x97)
 	o, err = z.Aligned.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Aligned")
@@ -42,7 +42,6 @@ func (z *Changed) MarshalMsg(b []byte) (o []byte, err error) {
 	for za0002 := range z.Strings {
 		o = msgp.AppendString(o, z.Strings[za0002])
 	}
-	o = msgp.AppendBool(o, z.Spelt)
 	return
 }
 
@@ -171,14 +170,6 @@ func (z *Changed) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
-		z.Spelt, bts, err = msgp.ReadBoolBytes(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "Spelt")
-			return
-		}
-		if zb0001--; zb0001 == 0 {
-			break
-		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -197,7 +188,6 @@ func (z *Changed) Msgsize() (s int) {
 	for za0002 := range z.Strings {
 		s += msgp.StringPrefixSize + len(z.Strings[za0002])
 	}
-	s += msgp.BoolSize
 	return
 }
 

@@ -56,14 +56,19 @@ func (s *State) Sift(w *Write, part []byte, ids []uint32) ([]Column, *Bulk) {
 			s.mu.RUnlock()
 			return nil, nil
 		}
-		if sv.passes(r, col) && !r.head.Holds(col.T[0], col.T[len(col.T)-1], 0, math.MaxUint64) {
+		inHead := r.head.Holds(col.T[0], col.T[len(col.T)-1], 0, math.MaxUint64)
+		if inHead && series.IsText(r.name) && s.meetsTwins(book) { // which only a Write tells apart
+			s.mu.RUnlock()
+			return nil, nil
+		}
+		if sv.passes(r, col) && !inHead {
 			kept.T, kept.V = reader.Keep()
 		} else {
 			fresh = sv.sift(fresh[:0], r, col, r.head.AppendStored(nil, col.T))
 			kept.T, kept.V = head.AppendColumns(nil, nil, fresh)
 		}
 		s.mu.RUnlock()
-		if kept.spell(r, book) != nil { // two of its strings clash, which only a Write can settle
+		if kept.spell(r, book) != nil {
 			return nil, nil
 		}
 		if len(kept.T) > 0 {

@@ -12,6 +12,7 @@ import (
 	"github.com/shardline/shardline/internal/format/batch"
 	"github.com/shardline/shardline/internal/format/manifest"
 	"github.com/shardline/shardline/internal/model/cluster"
+	"github.com/shardline/shardline/internal/model/series"
 	"github.com/shardline/shardline/internal/storage/head"
 )
 
@@ -66,6 +67,7 @@ type ProbedFiles = cache.Cache[cluster.FileID, *ProbedFile]
 type lookedUp struct {
 	ordinal uint32
 	values  []float64
+	text    bool
 }
 
 // Lookups returns what must be read for a part. known may be nil.
@@ -125,7 +127,7 @@ func (s *State) lateLookups(part []byte, since uint64, known *ProbedFiles, short
 			l.noteCold(r, reader)
 		}
 	}
-	if leading && !short.failed {
+	if leading {
 		l.strings = reader.Strings()
 	}
 	l.maxSeriesCost = seriesBytes + runReserve + dearestDevice + nameCost(reader.LongestName())
@@ -230,7 +232,7 @@ func (l *Lookups) probe(col *lateColumn, in table, run run) {
 		place := l.place(in)
 		l.Costs[place].Probes++
 		l.Probes = append(l.Probes, manifest.Probe{File: place, Series: col.id, Times: col.t[i:j]})
-		l.points = append(l.points, lookedUp{col.ordinal + uint32(i), col.v[i:j]})
+		l.points = append(l.points, lookedUp{col.ordinal + uint32(i), col.v[i:j], series.IsText(col.name)})
 	}
 }
 

@@ -39,6 +39,8 @@ type Selection struct {
 	Kinds *series.Kinds
 	// Strings, if not nil, asks for Reading.Strings in place of views.
 	Strings *manifest.Wanted
+	// Twins gives some long strings other codes than those that are stored. A series that has one comes with no Runs.
+	Twins map[string]float64
 }
 
 // ErrTooManyRuns says that a Read has passed Selection.MaxRuns.

@@ -23,7 +23,7 @@ func (s *State) EachUnsealed(job uint64, f func(Column) error) error {
 		id = rest[0].id
 		unsealed.Of(&rest[0].head)
 		col := Column{Series: id, T: unsealed.T, V: unsealed.V}
-		err := s.strings.spell(&col, rest[0])
+		err := s.strings.inHeads.spell(&col, rest[0])
 		s.mu.RUnlock()
 		if err != nil {
 			return err
@@ -63,7 +63,7 @@ func (e *Seal) apply(s *State, _ []byte) *Result {
 	// The files hold exactly the points of index e.Job, so they count from there.
 	s.addFiles(e.Files, Lifetime{From: e.Job, Added: s.Applied, Sealed: s.Applied})
 	s.LastSeal, s.SealedThrough = s.Applied, e.Job
-	s.HeadPoints, s.HeadBytes, s.LatePoints = 0, s.strings.headBytes(), 0
+	s.HeadPoints, s.HeadBytes, s.LatePoints = 0, s.strings.inHeads.bytes(), 0
 	previous := new(head.Head)
 	for r := range s.eachSeries {
 		h := &r.head

@@ -186,8 +186,8 @@ func (s *State) decode(data []byte) error {
 	s.retypings.add(header.Retypings...)
 	s.restoring, s.splits, s.origin = header.Restoring, header.Splits, header.Origin
 	s.Counters, s.jobs, s.lasting, s.pins = header.Counters, header.Jobs, header.Lasting, header.Pins
-	s.strings = stringsIn(&header)
-	s.HeadBytes = int64(headBytes) + s.strings.headBytes()
+	s.strings = stringsIn(&header, s.Applied)
+	s.HeadBytes = int64(headBytes) + s.strings.inHeads.bytes()
 	if !s.restoreTransfers(header.Transfers) {
 		return errors.New("a round is open, and has no transit")
 	}

@@ -300,7 +300,8 @@ type listedSlice struct {
 
 // storedTwin is an unsealed point whose string has the code of another.
 type storedTwin struct {
-	Series uint32
-	T      int64
-	String string
+	Series    uint32
+	T         int64
+	String    string
+	Tombstone uint64
 }

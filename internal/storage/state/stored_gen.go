@@ -3236,16 +3236,11 @@ func (z *storedState) MarshalMsg(b []byte) (o []byte, err error) {
 			o = append(o, 0xa5, 0x54, 0x77, 0x69, 0x6e, 0x73)
 			o = msgp.AppendArrayHeader(o, uint32(len(z.Twins)))
 			for za0022 := range z.Twins {
-				// map header, size 3
-				// string "Series"
-				o = append(o, 0x83, 0xa6, 0x53, 0x65, 0x72, 0x69, 0x65, 0x73)
-				o = msgp.AppendUint32(o, z.Twins[za0022].Series)
-				// string "T"
-				o = append(o, 0xa1, 0x54)
-				o = msgp.AppendInt64(o, z.Twins[za0022].T)
-				// string "String"
-				o = append(o, 0xa6, 0x53, 0x74, 0x72, 0x69, 0x6e, 0x67)
-				o = msgp.AppendString(o, z.Twins[za0022].String)
+				o, err = z.Twins[za0022].MarshalMsg(o)
+				if err != nil {
+					err = msgp.WrapError(err, "Twins", za0022)
+					return
+				}
 			}
 		}
 		if (zb0001Mask & 0x1000000) == 0 { // if not omitted
@@ -3939,58 +3934,23 @@ func (z *storedState) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				z.Twins = make([]storedTwin, zb0028)
 			}
 			for za0022 := range z.Twins {
-				var zb0029 uint32
-				zb0029, bts, err = msgp.ReadMapHeaderBytes(bts)
+				bts, err = z.Twins[za0022].UnmarshalMsg(bts)
 				if err != nil {
 					err = msgp.WrapError(err, "Twins", za0022)
 					return
 				}
-				for zb0029 > 0 {
-					zb0029--
-					field, bts, err = msgp.ReadMapKeyZC(bts)
-					if err != nil {
-						err = msgp.WrapError(err, "Twins", za0022)
-						return
-					}
-					switch msgp.UnsafeString(field) {
-					case "Series":
-						z.Twins[za0022].Series, bts, err = msgp.ReadUint32Bytes(bts)
-						if err != nil {
-							err = msgp.WrapError(err, "Twins", za0022, "Series")
-							return
-						}
-					case "T":
-						z.Twins[za0022].T, bts, err = msgp.ReadInt64Bytes(bts)
-						if err != nil {
-							err = msgp.WrapError(err, "Twins", za0022, "T")
-							return
-						}
-					case "String":
-						z.Twins[za0022].String, bts, err = msgp.ReadStringBytes(bts)
-						if err != nil {
-							err = msgp.WrapError(err, "Twins", za0022, "String")
-							return
-						}
-					default:
-						bts, err = msgp.Skip(bts)
-						if err != nil {
-							err = msgp.WrapError(err, "Twins", za0022)
-							return
-						}
-					}
-				}
 			}
 		case "BuriedStrings":
-			var zb0030 uint32
-			zb0030, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			var zb0029 uint32
+			zb0029, bts, err = msgp.ReadArrayHeaderBytes(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "BuriedStrings")
 				return
 			}
-			if cap(z.BuriedStrings) >= int(zb0030) {
-				z.BuriedStrings = (z.BuriedStrings)[:zb0030]
+			if cap(z.BuriedStrings) >= int(zb0029) {
+				z.BuriedStrings = (z.BuriedStrings)[:zb0029]
 			} else {
-				z.BuriedStrings = make([]string, zb0030)
+				z.BuriedStrings = make([]string, zb0029)
 			}
 			for za0023 := range z.BuriedStrings {
 				z.BuriedStrings[za0023], bts, err = msgp.ReadStringBytes(bts)
@@ -4000,16 +3960,16 @@ func (z *storedState) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				}
 			}
 		case "Others":
-			var zb0031 uint32
-			zb0031, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			var zb0030 uint32
+			zb0030, bts, err = msgp.ReadArrayHeaderBytes(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "Others")
 				return
 			}
-			if cap(z.Others) >= int(zb0031) {
-				z.Others = (z.Others)[:zb0031]
+			if cap(z.Others) >= int(zb0030) {
+				z.Others = (z.Others)[:zb0030]
 			} else {
-				z.Others = make([]storedOther, zb0031)
+				z.Others = make([]storedOther, zb0030)
 			}
 			for za0024 := range z.Others {
 				bts, err = z.Others[za0024].UnmarshalMsg(bts)
@@ -4019,16 +3979,16 @@ func (z *storedState) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				}
 			}
 		case "Shelved":
-			var zb0032 uint32
-			zb0032, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			var zb0031 uint32
+			zb0031, bts, err = msgp.ReadArrayHeaderBytes(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "Shelved")
 				return
 			}
-			if cap(z.Shelved) >= int(zb0032) {
-				z.Shelved = (z.Shelved)[:zb0032]
+			if cap(z.Shelved) >= int(zb0031) {
+				z.Shelved = (z.Shelved)[:zb0031]
 			} else {
-				z.Shelved = make([]storedShelved, zb0032)
+				z.Shelved = make([]storedShelved, zb0031)
 			}
 			for za0025 := range z.Shelved {
 				bts, err = z.Shelved[za0025].UnmarshalMsg(bts)
@@ -4038,31 +3998,31 @@ func (z *storedState) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				}
 			}
 		case "Spans":
-			var zb0033 uint32
-			zb0033, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			var zb0032 uint32
+			zb0032, bts, err = msgp.ReadArrayHeaderBytes(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "Spans")
 				return
 			}
-			if cap(z.Spans) >= int(zb0033) {
-				z.Spans = (z.Spans)[:zb0033]
+			if cap(z.Spans) >= int(zb0032) {
+				z.Spans = (z.Spans)[:zb0032]
 			} else {
-				z.Spans = make([]storedSpan, zb0033)
+				z.Spans = make([]storedSpan, zb0032)
 			}
 			for za0026 := range z.Spans {
-				var zb0034 uint32
-				zb0034, bts, err = msgp.ReadArrayHeaderBytes(bts)
+				var zb0033 uint32
+				zb0033, bts, err = msgp.ReadArrayHeaderBytes(bts)
 				if err != nil {
 					err = msgp.WrapError(err, "Spans", za0026)
 					return
 				}
-				for zb0034 > 0 {
+				for zb0033 > 0 {
 					z.Spans[za0026].Series, bts, err = msgp.ReadUint32Bytes(bts)
 					if err != nil {
 						err = msgp.WrapError(err, "Spans", za0026, "Series")
 						return
 					}
-					if zb0034--; zb0034 == 0 {
+					if zb0033--; zb0033 == 0 {
 						break
 					}
 					z.Spans[za0026].First, bts, err = msgp.ReadInt64Bytes(bts)
@@ -4070,7 +4030,7 @@ func (z *storedState) UnmarshalMsg(bts []byte) (o []byte, err error) {
 						err = msgp.WrapError(err, "Spans", za0026, "First")
 						return
 					}
-					if zb0034--; zb0034 == 0 {
+					if zb0033--; zb0033 == 0 {
 						break
 					}
 					z.Spans[za0026].Last, bts, err = msgp.ReadInt64Bytes(bts)
@@ -4078,10 +4038,10 @@ func (z *storedState) UnmarshalMsg(bts []byte) (o []byte, err error) {
 						err = msgp.WrapError(err, "Spans", za0026, "Last")
 						return
 					}
-					if zb0034--; zb0034 == 0 {
+					if zb0033--; zb0033 == 0 {
 						break
 					}
-					for ; zb0034 > 0; zb0034-- {
+					for ; zb0033 > 0; zb0033-- {
 						bts, err = msgp.Skip(bts)
 						if err != nil {
 							err = msgp.WrapError(err)
@@ -4188,7 +4148,7 @@ func (z *storedState) Msgsize() (s int) {
 	}
 	s += 6 + msgp.ArrayHeaderSize
 	for za0022 := range z.Twins {
-		s += 1 + 7 + msgp.Uint32Size + 2 + msgp.Int64Size + 7 + msgp.StringPrefixSize + len(z.Twins[za0022].String)
+		s += z.Twins[za0022].Msgsize()
 	}
 	s += 14 + msgp.ArrayHeaderSize
 	for za0023 := range z.BuriedStrings {
@@ -4283,11 +4243,11 @@ func (z *storedTombstones) Msgsize() (s int) {
 }
 
 // MarshalMsg implements msgp.Marshaler
-func (z storedTwin) MarshalMsg(b []byte) (o []byte, err error) {
+func (z *storedTwin) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// map header, size 3
+	// map header, size 4
 	// string "Series"
-	o = append(o, 0x83, 0xa6, 0x53, 0x65, 0x72, 0x69, 0x65, 0x73)
+	o = append(o, 0x84, 0xa6, 0x53, 0x65, 0x72, 0x69, 0x65, 0x73)
 	o = msgp.AppendUint32(o, z.Series)
 	// string "T"
 	o = append(o, 0xa1, 0x54)
@@ -4295,6 +4255,9 @@ func (z storedTwin) MarshalMsg(b []byte) (o []byte, err error) {
 	// string "String"
 	o = append(o, 0xa6, 0x53, 0x74, 0x72, 0x69, 0x6e, 0x67)
 	o = msgp.AppendString(o, z.String)
+	// string "Tombstone"
+	o = append(o, 0xa9, 0x54, 0x6f, 0x6d, 0x62, 0x73, 0x74, 0x6f, 0x6e, 0x65)
+	o = msgp.AppendUint64(o, z.Tombstone)
 	return
 }
 
@@ -4334,6 +4297,12 @@ func (z *storedTwin) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				err = msgp.WrapError(err, "String")
 				return
 			}
+		case "Tombstone":
+			z.Tombstone, bts, err = msgp.ReadUint64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Tombstone")
+				return
+			}
 		default:
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -4347,7 +4316,7 @@ func (z *storedTwin) UnmarshalMsg(bts []byte) (o []byte, err error) {
 }
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
-func (z storedTwin) Msgsize() (s int) {
-	s = 1 + 7 + msgp.Uint32Size + 2 + msgp.Int64Size + 7 + msgp.StringPrefixSize + len(z.String)
+func (z *storedTwin) Msgsize() (s int) {
+	s = 1 + 7 + msgp.Uint32Size + 2 + msgp.Int64Size + 7 + msgp.StringPrefixSize + len(z.String) + 10 + msgp.Uint64Size
 	return
 }

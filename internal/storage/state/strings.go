@@ -1,7 +1,6 @@
 package state
 
 import (
-	"math"
 	"slices"
 
 	"github.com/shardline/shardline/internal/format/batch"
@@ -11,15 +10,7 @@ import (
 	"github.com/shardline/shardline/internal/storage/head"
 )
 
-// unsealedStrings are the long ones of the points that are in no file.
-type unsealedStrings struct {
-	inHeads spell.Book // one for each code
-	buried  spell.Book
-	// twins are the points in heads whose strings are not those that inHeads has for their codes.
-	twins map[pointAt]string
-}
-
-// stringsOf returns the long strings of a write, or nil. If two of them have one code, it makes their points conflicts.
+// stringsOf returns the long strings of a write, or nil.
 func (s *State) stringsOf(w *Write, part []byte) *spell.Book {
 	all := w.Strings
 	if len(all) == 0 && !w.Rows {
@@ -29,21 +20,38 @@ func (s *State) stringsOf(w *Write, part []byte) *spell.Book {
 	if len(all) == 0 {
 		return nil
 	}
-	brought := spell.Of(all)
-	if brought.Clashes() {
-		s.eachText(w, part, func(_ *record, col *batch.Reader) {
-			for i, code := range col.AppendValues(nil) {
-				if _, err := brought.String(code); err != nil {
-					w.Conflicts = append(w.Conflicts, col.Ordinal+uint32(i))
-				}
-			}
-		})
-		slices.Sort(w.Conflicts)
-	}
-	return brought
+	return spell.Of(all)
 }
 
-// eachText goes through a write's columns of text. The record of a new series is nil.
+// meetsTwins reports whether a code of a write's strings may stand for another string in the heads.
+func (s *State) meetsTwins(brought *spell.Book) bool {
+	kept := &s.strings.inHeads
+	return brought != nil && brought.Bytes() > 0 && (len(brought.Twins())+len(kept.twins) > 0 || !kept.book.Agrees(brought))
+}
+
+// addSpelt is addColumn for the text of a write that meets twins. It compares by the codes of the write's own book.
+func (s *State) addSpelt(r *record, sv *sieve) {
+	col, kept := &s.reader.Column, &s.strings.inHeads
+	s.stored = s.heads.AppendStored(s.stored[:0], &r.head, col.T)
+	for i, p := range s.stored {
+		one, _ := kept.of(pointAt{series: r.id, t: p.T}, p.V) // it has those of all the heads' points
+		s.stored[i].V = sv.spelt.Add(one)
+	}
+	col.V = s.reader.AppendValues(col.V[:0])
+	if s.fresh = sv.sift(s.fresh[:0], r, col, s.stored); len(s.fresh) == 0 {
+		return
+	}
+	s.t, s.v = head.AppendColumns(s.t[:0], s.v[:0], s.fresh)
+	s.HeadBytes -= kept.bytes()
+	for i, code := range s.v {
+		one, _ := sv.spelt.String(code) // a part has those of its points
+		s.v[i] = kept.keep(pointAt{series: r.id, t: s.t[i]}, one)
+	}
+	s.HeadBytes += kept.bytes() + int64(s.heads.Add(&r.head, s.t, s.v, s.Applied))
+	s.countInHead(r, s.t)
+}
+
+// eachText goes through a write's columns of text.
 func (s *State) eachText(w *Write, part []byte, f func(*record, *batch.Reader)) {
 	col, ordinal := &s.reader, uint32(0)
 	for st := range w.stretches(part) {
@@ -51,7 +59,7 @@ func (s *State) eachText(w *Write, part []byte, f func(*record, *batch.Reader)) 
 		col.SkipValues = true
 		col.Reset(s.columnsOf(&st))
 		for col.Ordinal = ordinal; col.Next(); {
-			if r := at.find(&s.index, &col.Column); r == nil && series.IsText(col.Name) || r != nil && series.IsText(r.name) {
+			if r := at.find(&s.index, &col.Column); r != nil && series.IsText(r.name) {
 				f(r, col)
 			}
 		}
@@ -59,77 +67,44 @@ func (s *State) eachText(w *Write, part []byte, f func(*record, *batch.Reader)) 
 	}
 }
 
-// keepStrings keeps those of the points that a write has stored.
+// keepStrings keeps those of the points that a write has stored, if it met no twins.
 func (s *State) keepStrings(w *Write, part []byte, brought *spell.Book, receipt *Receipt) {
-	kept := &s.strings
-	s.HeadBytes -= kept.headBytes()
-	if receipt.Replays+len(receipt.Conflicts)+len(receipt.TooOld)+len(receipt.NoRoom) == 0 && kept.inHeads.Agrees(brought) {
-		kept.inHeads.AddAll(brought.All())
+	kept := &s.strings.inHeads.book
+	s.HeadBytes -= kept.Bytes()
+	if receipt.Replays+len(receipt.Conflicts)+len(receipt.TooOld)+len(receipt.NoRoom) == 0 {
+		kept.AddAll(brought.All())
 	} else {
 		s.eachText(w, part, func(r *record, col *batch.Reader) {
-			if r == nil {
-				return
-			}
 			points := head.Between(col.T[0], col.T[len(col.T)-1])
 			points.Reset()
 			for i, index := range points.Of(&r.head).Index {
 				if index == s.Applied {
-					kept.keep(pointAt{r.id, points.T[i]}, points.V[i], brought)
+					kept.Take(brought, points.V[i])
 				}
 			}
 		})
 	}
-	s.HeadBytes += kept.headBytes()
+	s.HeadBytes += kept.Bytes()
 }
 
-// sortStrings must follow whatever takes points out of heads or tombstones.
-func (s *State) sortStrings() {
-	old := s.strings
-	if old.inHeads.Bytes()+old.buried.Bytes() == 0 {
-		return
-	}
-	s.strings = unsealedStrings{}
-	all := head.WrittenBy(math.MaxUint64)
-	for r := range s.eachSeries {
-		if !series.IsText(r.name) {
-			continue
-		}
-		if !r.head.Empty() {
-			for i, code := range all.Of(&r.head).V {
-				s.strings.inHeads.Take(&old.inHeads, code)
-				if twin, ok := old.twins[pointAt{r.id, all.T[i]}]; ok {
-					s.strings.addTwin(pointAt{r.id, all.T[i]}, twin)
-				}
-			}
-		}
-		for _, t := range r.tombstones {
-			for i := 0; t.Unsealed != nil && i < len(t.Unsealed.V); i++ {
-				s.strings.buried.Take(&old.buried, t.Unsealed.V[i])
-				s.strings.buried.Take(&old.inHeads, t.Unsealed.V[i])
-				s.strings.buried.Add(old.twins[pointAt{r.id, t.Unsealed.T[i]}])
-			}
-		}
-	}
-	s.HeadBytes += s.strings.headBytes() - old.headBytes()
-}
-
-// findStrings returns the long strings of the series' unsealed points, and adds a probe for each of their runs.
-// It leaves a pattern to its caller, as none may run under the lock.
+// findStrings returns the long strings of the series' unsealed points, and adds a probe for each of their runs. A series' runs
+// that also have later points than the index come after its others. It leaves a pattern to its caller, as none may run under the lock.
 func (rd *reading) findStrings(records []*record) []string {
 	var (
 		found            spell.Book
 		unsealed, newest head.Selection
 	)
 	last, wanted := rd.sel.Last, rd.sel.Strings.Codes
-	take := func(from *spell.Book, code float64) {
-		if _, listed := slices.BinarySearch(wanted, code); listed || len(wanted) == 0 {
-			found.Take(from, code)
+	take := func(from *keptStrings, at pointAt, code float64) {
+		if _, listed := slices.BinarySearch(wanted, code); listed || len(wanted) == 0 && spell.IsLong(code) {
+			one, _ := from.of(at, code) // whoever shows it reports its lack
+			found.Add(one)
 		}
 	}
 	unsealed.Reset()
 	for _, r := range records {
 		first := rd.first(r)
-		if !series.IsText(r.name) || first > last {
+		if names := rd.sel.Strings.Names; !series.IsText(r.name) || first > last || len(names) > 0 && !slices.Contains(names, r.name) {
 			continue
 		}
 		if rd.sel.OnlyLast {
@@ -138,28 +113,35 @@ func (rd *reading) findStrings(records []*record) []string {
 			}
 			first = rd.latestKnown(r, first, &newest)
 		}
-		for _, run := range rd.appendRuns(nil, r, first, last) {
-			if i, j := head.Span(rd.sel.Strings.Times, run.First, run.Last); i >= j && len(rd.sel.Strings.Times) > 0 {
-				continue
-			}
-			if r.shows(run, first, last, rd.index) && (rd.inManifest(run.file) || rd.inHead(run.file) && slices.Contains(rd.visible(r, run), true)) {
-				u := &rd.unsealing
-				u.Probes = append(u.Probes, manifest.Probe{File: u.place(run.file), Series: r.id, Times: []int64{first, last}})
-			}
-		}
+		runs := rd.appendRuns(nil, r, first, last)
+		rd.probeStrings(r, runs, first, func(run run) bool { return rd.inManifest(run.file) })
+		rd.probeStrings(r, runs, first, func(run run) bool { return rd.inHead(run.file) && slices.Contains(rd.visible(r, run), true) })
 		unsealed.Aim(first, last, rd.index)
 		for i, code := range unsealed.Of(&r.head).V {
-			if twin, ok := rd.s.strings.twins[pointAt{r.id, unsealed.T[i]}]; ok {
-				found.Add(twin)
-			} else {
-				take(&rd.s.strings.inHeads, code)
-			}
+			take(&rd.s.strings.inHeads, pointAt{series: r.id, t: unsealed.T[i]}, code)
 		}
-		for _, p := range r.buried(first, last, rd.index) {
-			take(&rd.s.strings.buried, p.V)
+		for _, t := range r.tombstones {
+			for i := 0; t.Index > rd.index && t.Unsealed != nil && i < len(t.Unsealed.T); i++ {
+				if at := t.Unsealed.T[i]; t.Unsealed.Index[i] <= rd.index && first <= at && at <= last {
+					take(&rd.s.strings.buried, pointAt{r.id, at, t.Index}, t.Unsealed.V[i])
+				}
+			}
 		}
 	}
 	return found.All()
+}
+
+// probeStrings adds a probe for each stretch between the holes of the chosen runs.
+func (rd *reading) probeStrings(r *record, runs []run, first int64, chosen func(run) bool) {
+	times, u := rd.sel.Strings.Times, &rd.unsealing
+	for _, run := range runs {
+		if i, j := head.Span(times, run.First, run.Last); i >= j && len(times) > 0 || !chosen(run) {
+			continue
+		}
+		for from, to := range r.appendHoles(nil, run, rd.index).Around(max(first, run.First), min(rd.sel.Last, run.Last)) {
+			u.Probes = append(u.Probes, manifest.Probe{File: u.place(run.file), Series: r.id, Times: []int64{from, to}})
+		}
+	}
 }
 
 // spell fills in the Strings of a column of text.

@@ -64,21 +64,25 @@ func TestAFloodOfStringsCountsInTheHeadsAndLeavesWithThem(t *testing.T) {
 	}
 }
 
-func TestTwoStringsOfOneCodeAreToldApartOrRefused(t *testing.T) {
+func TestTwoStringsOfOneCodeAreToldApart(t *testing.T) {
 	const a, b = "4b047ba61b0cca8a", "1efeae6b4edbcd18"
 	if spell.Code(a) != spell.Code(b) {
 		t.Fatal("the codes that are stored have changed")
 	}
 	r := replayed{New(0), t}
-	for i, c := range []struct {
+	for _, c := range []struct {
+		from      int64
 		all       []string
 		conflicts []uint32
-	}{{[]string{a, "RUN", b}, []uint32{0, 2}}, {[]string{a}, nil}, {[]string{"OFF", b}, nil}} {
-		if got := r.writeText(10*int64(i), c.all...).Conflicts; !slices.Equal(got, c.conflicts) {
+	}{
+		{0, []string{a}, nil}, {0, []string{b}, []uint32{0}}, {0, []string{a, "RUN", b}, nil},
+		{2, []string{a, b}, []uint32{0}}, {2, []string{b, a, a}, []uint32{1}}, {3, []string{b}, nil}, {3, []string{a}, []uint32{0}},
+	} {
+		if got := r.writeText(c.from, c.all...).Conflicts; !slices.Equal(got, c.conflicts) {
 			t.Errorf("%q has the conflicts %v, want %v", c.all, got, c.conflicts)
 		}
 	}
-	if got := r.sealText(); !slices.Equal(got, []string{"RUN", a, "OFF", b}) {
+	if got := r.sealText(); !slices.Equal(got, []string{a, "RUN", b, b, a}) {
 		t.Errorf("sealed %q", got)
 	}
 }

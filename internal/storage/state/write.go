@@ -6,6 +6,7 @@ import (
 	"github.com/shardline/shardline/internal/format/batch"
 	"github.com/shardline/shardline/internal/format/packed"
 	"github.com/shardline/shardline/internal/model/series"
+	"github.com/shardline/shardline/internal/model/spell"
 	"github.com/shardline/shardline/internal/storage/head"
 )
 
@@ -35,10 +36,11 @@ type sieve struct {
 	replays, conflicts ordinals // found in files
 	noRoom             ordinals
 	receipt            *Receipt
+	spelt              *spell.Book // the write's strings, if they meet twins
 }
 
 func (w *Write) sieve(receipt *Receipt) sieve {
-	return sieve{w.Replays, w.Conflicts, w.NoRoom, receipt}
+	return sieve{w.Replays, w.Conflicts, w.NoRoom, receipt, nil}
 }
 
 // idle reports whether the leader has judged none of the points that are left.
@@ -100,9 +102,12 @@ func (w *Write) apply(s *State, part []byte) *Result {
 	s.warmRows(w, part)
 	brought := s.stringsOf(w, part)
 	sv := w.sieve(&Receipt{ID: w.ID, Index: s.Applied})
+	if s.meetsTwins(brought) {
+		sv.spelt, brought = brought, nil
+	}
 	before, ordinal := s.HeadPoints, uint32(0)
 	for st := range w.stretches(part) {
-		if st.points > 0 && s.addRow(&st, &sv, ordinal) {
+		if st.points > 0 && sv.spelt == nil && s.addRow(&st, &sv, ordinal) {
 			ordinal += uint32(st.points)
 		} else {
 			ordinal = s.addColumns(w, s.columnsOf(&st), &sv, ordinal)
@@ -139,7 +144,7 @@ func (s *State) meetsAdded(w *Write, part []byte) bool {
 // addColumns takes a part whose ordinals go on from one, and returns the next. Series that report together have the same
 // times, so once one column has been sifted and added, the next ones follow it and skip the duplicate check.
 func (s *State) addColumns(w *Write, part []byte, sv *sieve, ordinal uint32) uint32 {
-	unjudged := sv.idle()
+	unjudged := sv.idle() && sv.spelt == nil
 	var (
 		at    cursor
 		shape head.Shape // that the last head had before its column went through the sieve
@@ -181,6 +186,10 @@ func (s *State) addColumns(w *Write, part []byte, sv *sieve, ordinal uint32) uin
 
 // addColumn adds the new points of the reader's column to a head, and reports whether that is all of them.
 func (s *State) addColumn(r *record, sv *sieve) (whole bool) {
+	if sv.spelt != nil && series.IsText(r.name) {
+		s.addSpelt(r, sv)
+		return false
+	}
 	col := &s.reader.Column
 	s.stored = s.heads.AppendStored(s.stored[:0], &r.head, col.T)
 	if len(s.stored) == 0 && sv.passes(r, col) {
