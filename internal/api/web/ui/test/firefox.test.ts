@@ -73,6 +73,11 @@ test("Firefox charts, sorts, zooms, singles out, searches, exports and follows",
   );
   assert.deepEqual(edges, [true, true]);
 
+  await go(`panel=power&formula=power / 2&band=power&states=level&panel=power&against=wind&${HOUR_2010}`);
+  await until(".states li", "0 20m");
+  await until(".band", "Median");
+  await until(".cost", "means in bins of 0.5");
+
   await go("panel=pulse&from=now-5m&live=1");
   await until(".cost", "1 raw points");
   await write(cluster, [`live pulse=777 ${Date.now()}000000`]);
