@@ -167,6 +167,7 @@ Its figures are from the day of the decision, often on a busy machine. Today's f
 | [page-on-the-grid](page-on-the-grid.md) | How the page clips the grid's answers and holds still |
 | [registry](registry.md) | Where tokens, boards and the trail are kept, and how a scope applies |
 | [boards-on-the-page](boards-on-the-page.md) | Boards on the page |
+| [states-on-the-page](states-on-the-page.md) | Timelines that hide no state; formulas, curves and bands; a simulated demo |
 
 ## Testing and measuring
 
