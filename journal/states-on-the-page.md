@@ -30,6 +30,7 @@ A curve reuses the chart, legend and tooltip, with thousandths of a bin in place
 
 The band was at first only the 10th to 90th percentile. With 8 turbines the 10th is the lowest, so one cold bearing after a service filled half of the chart. The quartiles are now drawn darker.
 Windows shorter than the sensors' period would each hold another part of the fleet. Held values would mend that, but need a scan of all raw points, and keep a dead turbine in the band. The windows instead follow the period of the chart's own lines.
+A fleet that is over the budget gets longer ones. For a day of 40,000 ten-minute series, 15 minutes were refused, and hours took 1.7 s in all, in one run on 3 cores with the browser ranking the means.
 
 ## The demo
 

@@ -78,6 +78,8 @@ export class Refusal extends Error {
 /** How long the page waits before it asks again for what it could not get. */
 export const RETRY_SECONDS = 3;
 
+export const refusedAs = (error: unknown, code: string) => error instanceof Refusal && error.code === code;
+
 export const mayPass = (error: unknown) => error instanceof Refusal && error.passing;
 
 /** With a chart that it held before, the node may send only the difference. */

@@ -1,11 +1,12 @@
 // A fleet's band: how the means of its series are spread in each window of time.
-import { type Answer, fetchTable, type Question } from "./api";
+import { type Answer, fetchTable, type Question, refusedAs } from "./api";
 import type { Trace } from "./gaps";
 import type { Series } from "./series";
 import { roundStep, timePosition, type ValueScale } from "./ticks";
 import { clamp, floorTo, type Range } from "./time";
 
 const MOST_WINDOWS = 200;
+const FEW_WINDOWS = 20n;
 const RANKS = ["p10", "p25", "median", "p75", "p90"] as const;
 const GREY = "#8490a5";
 
@@ -29,9 +30,20 @@ function windowFor({ lines, asked, start, end }: Answer): bigint {
   return roundStep(share > period ? share : period);
 }
 
+/** A fleet that is over the budget gets fewer windows. */
 export async function fetchBand(series: Question["series"], answer: Answer, signal: AbortSignal): Promise<Band> {
+  for (let every = windowFor(answer); ; every = roundStep(3n * every)) {
+    try {
+      return await fetchSpreads(series, answer, every, signal);
+    } catch (error) {
+      const windows = (answer.asked.end - answer.asked.start) / every;
+      if (!refusedAs(error, "over_budget") || windows < FEW_WINDOWS) throw error;
+    }
+  }
+}
+
+async function fetchSpreads(series: Question["series"], answer: Answer, every: bigint, signal: AbortSignal) {
   const { asked, snapshot } = answer;
-  const every = windowFor(answer);
   const request = { series, ...asked, snapshot, every: `${every}ns`, functions: ["mean"] };
   const { rows } = await fetchTable<{ t: bigint[]; mean: number[] }>("aggregate", request, signal);
   if (rows.length === 0) throw new Error("Its selector matches no points in this range.");

@@ -1,7 +1,8 @@
 // The board on screen: whether it is saved, and saving and sharing it.
 // The URL has the edits together with the version that they began from, so a reload or Back never hides a conflict.
+import { refusedAs } from "./api";
 import { byId, element } from "./dom";
-import { type Board, fetchBoard, lastChange, linkOf, newID, refusedAs, saveBoard, viewOf } from "./saved";
+import { type Board, fetchBoard, lastChange, linkOf, newID, saveBoard, viewOf } from "./saved";
 import { titleBox } from "./settings";
 import { type Actions, field, Sheet } from "./sheet";
 import { boardLink, type View } from "./view";

@@ -1,5 +1,5 @@
 // The dialog for a panel's options. It stays open at a mistake, and selects that.
-import { fetchChart, fetchSeries, type Kind, Refusal } from "./api";
+import { fetchChart, fetchSeries, type Kind, refusedAs } from "./api";
 import { binsFor, USUAL_WIDTH } from "./curve";
 import { button, element } from "./dom";
 import { marked, plainly } from "./explain";
@@ -23,7 +23,7 @@ const EXAMPLES: Required<Options> = {
   bin: USUAL_WIDTH,
 };
 
-const isBadRequest = (error: unknown) => error instanceof Refusal && error.code === "bad_request";
+const isBadRequest = (error: unknown) => refusedAs(error, "bad_request");
 
 /** Throws what is wrong with a panel, and reads no points to find out. */
 async function check(text: string, options: Options): Promise<void> {

@@ -1,5 +1,5 @@
 // Boards as the cluster keeps them.
-import { callJSON, Refusal } from "./api";
+import { callJSON, refusedAs } from "./api";
 import { formatView, parseView, VARIABLE, type View } from "./view";
 
 export interface Draft {
@@ -21,8 +21,6 @@ export interface Board extends Draft {
 }
 
 const pathOf = (id: string) => `boards/${encodeURIComponent(id)}`;
-
-export const refusedAs = (error: unknown, code: string) => error instanceof Refusal && error.code === code;
 
 export async function listBoards(search: string, signal: AbortSignal): Promise<Board[]> {
   const path = `boards?${new URLSearchParams({ search })}`;

@@ -1,5 +1,5 @@
 // The states of series over a range, and which of them each column of pixels shows.
-import { type Answer, fetchTable, Refusal } from "./api";
+import { type Answer, fetchTable, refusedAs } from "./api";
 import { dateOf, now } from "./clock";
 import { formatValue } from "./csv";
 import type { Series } from "./series";
@@ -28,7 +28,7 @@ const stateOf = (value: string | number) => (typeof value === "string" ? value :
 /** Reads the states at a chart's snapshot. */
 export async function fetchTimelines(series: string[], answer: Answer, signal: AbortSignal): Promise<Timeline[]> {
   const timelines = await fetchSpans(series, answer, signal).catch((error) => {
-    if (error instanceof Refusal && error.code === "over_budget") return fetchWindows(series, answer, signal);
+    if (refusedAs(error, "over_budget")) return fetchWindows(series, answer, signal);
     throw error;
   });
   if (timelines.length > MOST_TIMELINES) {

@@ -201,6 +201,14 @@ pageTest("a band has the fleet's median and percentiles, on the line's scale", a
   await shows(page, ".tip > div", "Fleet: 5.5 (1 to 9)");
   assert.ok(await inked(page, 0.4, 0.6, 100));
 
+  await page.route("**/aggregate", (route) => {
+    const fine = route.request().postDataJSON().every === "30000000000ns";
+    return fine ? route.fulfill({ status: 422, json: { code: "over_budget" } }) : route.continue();
+  });
+  await shows(page, ".band", "30s means");
+  await page.reload();
+  await shows(page, ".band", "2m means");
+
   await visit(page, link({ panel: 'power{turbine="T1"}', band: "pwr" }));
   await shows(page, ".warning", "No band.");
   assert.ok(await inked(page, 0.4, 0.6));
