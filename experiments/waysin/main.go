@@ -34,6 +34,7 @@ var (
 	every    = flag.Duration("every", time.Second, "a sender's period")
 	secure   = flag.Bool("tls", false, "use HTTPS")
 	named    = flag.Bool("named", false, "give each sender a named token for its own devices, in place of the shared one")
+	spare    = flag.Int("spare-tokens", 0, "make so many more named tokens, which nobody uses")
 	warmUp   = flag.Duration("warm-up", 10*time.Second, "time before measuring")
 	duration = flag.Duration("duration", 30*time.Second, "time to measure")
 	pause    = flag.Duration("pause", 0, "stop all nodes for so long after the warm-up")

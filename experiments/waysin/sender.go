@@ -40,6 +40,9 @@ func newSenders(ctx context.Context, c *cluster, turbines *fleet.Fleet) (senders
 			tokens.Go(func() error { return s.getToken(ctx) })
 		}
 	}
+	for i := range *spare {
+		tokens.Go(func() error { return (&sender{cluster: c, first: *devices + i}).getToken(ctx) })
+	}
 	return senders, tokens.Wait()
 }
 

@@ -77,6 +77,7 @@ type poster struct {
 	answer func(error)
 
 	// These are of its latest.
+	pass   pass
 	caller *access.Caller
 	visit  visit
 	unread atomic.Int64 // a time.Duration
@@ -87,7 +88,7 @@ type poster struct {
 func (c *poster) serve(x socket.Exchange) (taken bool) {
 	s := c.server
 	defer s.contain(new(error)) // net/http then meets the same bug
-	caller, err := s.Guard.check(c.request, writer)
+	caller, err := s.Guard.checkAgain(c.request, writer, &c.pass)
 	unsure := errors.Is(err, accounts.ErrUnsure)
 	if err != nil && !unsure || s.Line.Brims() {
 		return false

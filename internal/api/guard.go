@@ -89,6 +89,34 @@ func (g *Guard) check(r *http.Request, needs role) (*access.Caller, error) {
 	return g.decide(r, needs, (*accounts.Keyring).Find)
 }
 
+// pass spares a connection that repeats one request most of the check.
+type pass struct {
+	keys   *[]key
+	own    *access.Caller // unless the token is the cluster's
+	ticket accounts.Ticket
+}
+
+// checkAgain is check for the request and role that the pass is always used with.
+func (g *Guard) checkAgain(r *http.Request, needs role, p *pass) (*access.Caller, error) {
+	keys, keyring := g.keys.Load(), g.keyring.Load()
+	if p.keys == keys {
+		if p.own != nil {
+			return p.own, nil
+		} else if caller := keyring.Redeem(&p.ticket); caller != nil {
+			return caller, nil
+		}
+	}
+	caller, err := g.check(r, needs)
+	switch {
+	case err != nil:
+	case !caller.Named:
+		*p = pass{keys: keys, own: caller}
+	case keyring != nil:
+		*p = pass{keys: keys, ticket: keyring.Ticket(tokensOf(r)[0])}
+	}
+	return caller, err
+}
+
 // admit is check, but asks the cluster about a token where that would fail with accounts.ErrUnsure.
 func (g *Guard) admit(r *http.Request, needs role) (*access.Caller, error) {
 	return g.decide(r, needs, func(k *accounts.Keyring, token string) (*access.Caller, error) {

@@ -8,3 +8,5 @@ mutant token-audience api/accounts/provider.go 'return a == p.cfg.ClientID ||' '
 mutant registry-full-disk storage/home/registry.go 'err == nil && put.IsByReader()' 'false' ./internal/storage/home -run UseUpTheReserve
 mutant registry-reserve storage/home/disk.go ' + r.state.RegistryBytes()' '' ./internal/storage/home -run CheckpointOfTheRegistry
 mutant dropped-secret node/server/tokens.go 'strings.Contains(string(file), traceOf(secret))' 'false' ./internal/node/server -run SecretIsRevoked
+mutant ticket-digest api/accounts/keyring.go ' || t.digest != k.table.Digest()' '' ./internal/api -run PassEnds
+mutant ticket-lease api/accounts/keyring.go '!k.useLease() || t.digest' 't.digest' ./internal/api -run PassEnds

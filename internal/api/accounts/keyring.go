@@ -66,6 +66,14 @@ type holder struct {
 	err     error
 }
 
+func (h *holder) compile() {
+	h.once.Do(func() {
+		grant := grantOf(h.value)
+		h.expires = grant.Expires
+		h.caller, h.err = grant.Caller()
+	})
+}
+
 // NewKeyring returns one that stays current while Run runs. The provider may be nil.
 func NewKeyring(rt sched.Runtime, r Registry, provider *Provider) *Keyring {
 	return &Keyring{rt: rt, registry: r, provider: provider, confirming: newShared(), reading: newShared(), byHash: map[hash]*holder{}}
@@ -81,15 +89,49 @@ func IsNamed(token string) bool { return strings.HasPrefix(token, tokenPrefix) }
 
 // Find returns a token's caller. It never waits.
 func (k *Keyring) Find(token string) (*access.Caller, error) {
-	if !k.asked.Load() {
-		k.asked.Store(true)
-	}
 	k.mu.RLock()
 	defer k.mu.RUnlock()
-	if k.rt.Now()-k.confirmed >= lease || k.rt.Wall().Sub(k.wall) >= lease {
+	if !k.useLease() {
 		return nil, ErrUnsure
 	}
 	return k.lookUp(token)
+}
+
+// useLease reports whether the lease holds, and has it renewed.
+func (k *Keyring) useLease() bool {
+	if !k.asked.Load() {
+		k.asked.Store(true)
+	}
+	return k.rt.Now()-k.confirmed < lease && k.rt.Wall().Sub(k.wall) < lease
+}
+
+// Ticket stands for a named token, until any grant changes.
+type Ticket struct {
+	caller  *access.Caller
+	digest  uint64
+	expires time.Time
+}
+
+// Ticket returns one that gives nothing, unless the token is a named one that the copy has.
+func (k *Keyring) Ticket(token string) Ticket {
+	k.mu.RLock()
+	defer k.mu.RUnlock()
+	h := k.byHash[sha256.Sum256([]byte(token))]
+	if h == nil {
+		return Ticket{}
+	}
+	h.compile()
+	return Ticket{h.caller, k.table.Digest(), h.expires}
+}
+
+// Redeem returns the caller that Find would, or nil if only Find can tell.
+func (k *Keyring) Redeem(t *Ticket) *access.Caller {
+	k.mu.RLock()
+	defer k.mu.RUnlock()
+	if !k.useLease() || t.digest != k.table.Digest() || k.checkExpiry(t.expires) != nil {
+		return nil
+	}
+	return t.caller
 }
 
 // Admit is Find, and then Await if need be.
@@ -151,11 +193,7 @@ func (k *Keyring) lookUp(token string) (*access.Caller, error) {
 	if h == nil {
 		return nil, ErrUnsure
 	}
-	h.once.Do(func() {
-		grant := grantOf(h.value)
-		h.expires = grant.Expires
-		h.caller, h.err = grant.Caller()
-	})
+	h.compile()
 	return h.caller, errors.Join(h.err, k.checkExpiry(h.expires))
 }
 
