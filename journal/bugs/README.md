@@ -283,6 +283,7 @@ K1 to K39 number the faults that the project's own records showed in release 0.4
 | [starved_host_gets_writes_refused](starved_host_gets_writes_refused.md): On a starved host, healthy nodes refused a trickle of writes as overloaded | fixed |  |
 | [status_code_settles_decimal_commas](status_code_settles_decimal_commas.md): A status code such as `4.3` made `1,101` into 1101 | fixed |  |
 | [status_hides_dead_nodes](status_hides_dead_nodes.md): Status showed dead nodes as active while the control group was down | fixed |  |
+| [status_remembers_an_outage](status_remembers_an_outage.md): `status` reports an outage of the offload store that is over | fixed |  |
 | [steady_chunked_uploads_cut](steady_chunked_uploads_cut.md): Chunked uploads that were never silent were disconnected on a full node | fixed | new (caused by the fix of stalled_senders_take_all_places) |
 | [steady_reader_cut_off](steady_reader_cut_off.md): A steady reader at 10 kB/s was cut off | fixed |  |
 | [still_mouse_zooms](still_mouse_zooms.md): A chart that passed under a still mouse zoomed | fixed | new |
