@@ -57,6 +57,10 @@ The senders' shares are from cells with fixed halves. Four nodes now send in pla
 **Turning it on.** On 24 nodes and three cores, 39 million points took 20 s. None of 59 charts and 74 writes failed, and the slowest took 0.4 s.
 On 96 nodes and the same three cores, with 153 million points, it was stopped unfinished twice: after 33 of 48 rounds in nine minutes, and after 10 in three. About as many tries failed as succeeded, and at least 18 requests got `unavailable`, nearly all as the control group was late. No answer changed. The folders of slices grew from 1.3 GB to 3.9 and 7.1 GB.
 
+## On separate machines
+
+**The question.** One host shows a board's CPU and calls. It cannot show whether throughput grows with the machines, since they share its cores and no byte crosses a network. Do 48 machines answer 85% of what eight clusters of six answer on the same machines? And does a farm that gets half of all dashboards stay under a second with one of its nodes paused, when its cell cannot borrow idle cores?
+
 ## Wrong guesses
 
 - **That any change of the placement should raise the generation.** Drawing a new map did, though it moves nothing. A group that had yet to settle the last round then took that round for failed, and showed a device twice or not at all. The simulation found it in 7 of its first 840 runs.

@@ -18,6 +18,7 @@ type placeCommand struct {
 func (*placeCommand) Help() string {
 	return `Devices that share the label's value are kept on few nodes, so that a dashboard of them calls only those.
 Naming a new label copies nearly all points once, in the background. The cluster serves meanwhile, and no answer changes.
+To call that off, name the former label, or give --none if there was none. The devices that have moved then go back.
 
 Examples:
 

@@ -113,8 +113,8 @@ func onOneHost(empty bool) {
 
 // prepare brings the cluster to rest under its label, and reports whether that was another.
 func (s *site) prepare() (turned bool) {
-	s.settle()
-	if turned = s.status().Placement.Label != *placeBy; turned {
+	turned = s.status().Placement.Label != *placeBy
+	if s.settle(turned); turned {
 		s.turnOn()
 	}
 	return turned

@@ -93,8 +93,8 @@ func (s *site) stored() (bytes float64) {
 	return bytes
 }
 
-// settle waits until nothing has moved for longer than two weighings, and returns the most that the disks held.
-func (s *site) settle() (peak float64) {
+// settle waits until nothing has moved for longer than two weighings, and if tidy until replaced files are gone. It returns the most that the disks held.
+func (s *site) settle(tidy bool) (peak float64) {
 	began := time.Now()
 	for busy, looks := began, 1; ; looks++ {
 		status := s.status()
@@ -105,7 +105,7 @@ func (s *site) settle() (peak float64) {
 		}
 		p := status.Placement
 		peak = max(peak, s.stored())
-		if len(status.Problems) > 0 || status.Moving+status.UnsummedFiles+status.UnfinishedBytes > 0 || p.Transferring || p.WaitingGroups > 0 || surplus > sum(sizes)/50 {
+		if len(status.Problems) > 0 || status.Moving+status.UnsummedFiles+status.UnfinishedBytes > 0 || p.Transferring || p.WaitingGroups > 0 || tidy && surplus > sum(sizes)/50 {
 			busy = time.Now()
 		} else if busy.Equal(began) || time.Since(busy) > 20*time.Second {
 			report("disks", "%.0f MiB, fullest %.2f of the mean, at rest after %.0f s", sum(sizes)/(1<<20), slices.Max(sizes)*float64(*nodes)/sum(sizes), busy.Sub(began).Seconds())

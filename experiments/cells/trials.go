@@ -159,6 +159,6 @@ func (s *site) turnOn() {
 	done.Store(true)
 	clients.Wait()
 	report("turn on", "%.0f s; charts: %s; writes: %s", time.Since(began).Seconds(), results[0], results[1])
-	peak = max(peak, s.settle())
+	peak = max(peak, s.settle(true))
 	report("turn on", "%.0f CPU-s until at rest; the disks held up to %.2f times their data", sum(used()), peak/size)
 }

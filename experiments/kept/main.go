@@ -12,6 +12,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/shardline/shardline/client"
@@ -30,6 +31,7 @@ type command struct {
 	Method   client.Method `default:"lttb-time" enum:"lttb-time,m4" help:"lttb-time or m4."`
 	Gaps     time.Duration `help:"Also ask for gaps of this length."`
 	Turns    int           `default:"40" help:"Turns of five boards in each of the long phases."`
+	Only     string        `help:"Run only the phases whose names have this text."`
 
 	end time.Time // of the history
 }
@@ -69,7 +71,7 @@ func (c *command) Run(ctx context.Context) error {
 		return err
 	}
 	fmt.Print("Median (lowest-highest) of the turns.\n\n| Boards | CPU ms | Wall ms | Rounds | Calls | Calls to borrow |\n|---|---|---|---|---|---|\n")
-	for _, p := range c.phases(s) {
+	for _, p := range slices.DeleteFunc(c.phases(s), func(p phase) bool { return !strings.Contains(p.name, c.Only) }) {
 		if err := s.measure(ctx, p); err != nil {
 			return fmt.Errorf("%s: %w", p.name, err)
 		}

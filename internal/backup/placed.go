@@ -2,7 +2,6 @@ package backup
 
 import (
 	"context"
-	"slices"
 	"time"
 
 	"github.com/shardline/shardline/internal/backup/archive"
@@ -24,11 +23,11 @@ func (a *action) adoptHomes(ctx context.Context, c *archive.Backup, run uint64) 
 		if goal == nil || t.Generation() == 0 {
 			return goal == nil && t.Generation() == 0, nil
 		}
-		if goal.Waiting > 0 || goal.Map.Label != t.Cells.PlaceBy || len(t.Groups) != len(c.Groups) || t.Restore.Run != run || !t.Restore.Unfinished {
+		if goal.Waiting > 0 || goal.Map.ByHash() || goal.Map.Label != t.Cells.PlaceBy || len(t.Groups) != len(c.Groups) || t.Restore.Run != run || !t.Restore.Unfinished {
 			return false, nil
 		}
 		if t.Cells.KeptFor == run && t.Cells.Placement.Waiting == 0 {
-			return true, nil
+			return t.Cells.Placement.Map.Equal(&goal.Map), nil // unless an operator has called that off
 		}
 		err := a.persistBriefly(ctx, func(ctx context.Context) error {
 			return a.Control.Edit(ctx, func(next *cluster.Topology) error {
@@ -37,7 +36,7 @@ func (a *action) adoptHomes(ctx context.Context, c *archive.Backup, run uint64) 
 					return nil
 				}
 				cells.KeptFor = run
-				if now := cells.Placement.Map; now.Label != goal.Map.Label || !slices.Equal(now.Regions, goal.Map.Regions) {
+				if !cells.Placement.Map.Equal(&goal.Map) {
 					placement.BeginGathering(next, goal.Map)
 				}
 				return nil

@@ -93,6 +93,8 @@ func placementOf(t *cluster.Topology) admin.Placement {
 	p := admin.Placement{Label: cells.PlaceBy, Cells: placement.CellCount(t), Transferring: cells.Round != 0, Failure: cells.Failure}
 	if p.WaitingGroups = len(t.Groups); cells.Placement != nil && cells.Placement.Map.Label == cells.PlaceBy {
 		p.WaitingGroups = cells.Placement.Waiting
+	} else if t.CalledOff() {
+		p.WaitingGroups = max(1, len(placement.ToGather(t)))
 	}
 	return p
 }

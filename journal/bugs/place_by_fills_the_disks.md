@@ -12,6 +12,6 @@ An earlier run never finished and refused live writes, and we blamed the move. B
 
 **Fix.** A round of a change of label has only as many givers as the median disk has twice the space for. With none it waits, and `status` says why.
 
-**Not covered.** The check leaves out offloaded points, which pass through the disks, and the rounds that balance cells. A change of label cannot be called off once it has begun: `--none` takes effect after it.
+**Not covered.** The rounds that balance cells make no such check, and fail if they find the disks short.
 
 **Test.** `TestDevicesMoveOnlyOnceTheDisksCanTakeTheirCopies`.

@@ -17,4 +17,8 @@ mutant transfer-new-map replication/placement/gathering.go '= old.Generation, ol
 mutant transfer-heir storage/home/transfer_take.go 'c.hasHistory.Swap(false)' 'false' "${transfers[@]}"
 mutant transfer-relief storage/home/newseries.go 'r.reliefIsComing()' 'false' "${transfers[@]}"
 mutant transfer-lost-end storage/regroup/round.go 'next.Adopt(latest)' '_ = latest' "${transfers[@]}"
-mutant cells-disks storage/regroup/disks.go 'spare < 0 {' 'false {' ./internal/sim/promises -run DisksCanTake
+mutant cells-disks storage/regroup/gather.go 'takenTwice*moved > spare {' 'false {' ./internal/sim/promises -run DisksCanTake
+mutant cells-offloaded storage/home/deviceweights.go 'sizes.Offloaded += float64(share * size)' '' ./internal/sim/promises -run DisksCanTake
+mutant cells-surplus storage/regroup/gather.go 'all.Surplus > (surplusShare-roundShare)*total || ' '' ./internal/storage/regroup
+mutant cells-back replication/placement/gathering.go 'Transfer{other, former}' 'Transfer{former, other}' ./internal/sim/promises -run CanBeCalledOff
+mutant cells-restore backup/placed.go 'return t.Cells.Placement.Map.Equal(&goal.Map), nil' 'return true, nil' ./internal/sim/promises -run CalledOffUnderFaults/backups

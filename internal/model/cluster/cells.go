@@ -34,8 +34,7 @@ type Placement struct {
 	// While the label changes, the groups below Waiting keep the devices that Former gave them.
 	Former  Map
 	Waiting int
-	// Before the first Map there were Hashed groups, of which FirstHashed were there at birth. A Former that has no regions
-	// stands for their hash.
+	// Before the first Map there were Hashed groups, of which FirstHashed were there at birth: see Map.ByHash.
 	FirstHashed, Hashed int
 }
 
@@ -43,6 +42,14 @@ type Placement struct {
 type Map struct {
 	Label   string
 	Regions []Region // by From, which is zero in the first
+}
+
+// ByHash reports whether the map stands for the hash from before the first, to which a cluster returns if that is called off.
+func (m *Map) ByHash() bool { return len(m.Regions) == 0 }
+
+// Equal reports whether two maps are alike.
+func (m *Map) Equal(other *Map) bool {
+	return m.Label == other.Label && slices.Equal(m.Regions, other.Regions)
 }
 
 // Region is the keys up to the next one's.
@@ -110,25 +117,27 @@ func (m *Map) only(group GroupID) Map {
 }
 
 func (p *Placement) homeOf(device string) GroupID {
-	if p.Waiting > 0 {
-		former := Homes{First: p.FirstHashed, Count: p.Hashed}.Of(device)
-		if len(p.Former.Regions) > 0 {
-			former = p.Former.At(p.Former.Key(device))
+	by := func(m *Map) GroupID {
+		if m.ByHash() {
+			return Homes{First: p.FirstHashed, Count: p.Hashed}.Of(device)
 		}
-		if int(former) < p.Waiting {
+		return m.At(m.Key(device))
+	}
+	if p.Waiting > 0 {
+		if former := by(&p.Former); int(former) < p.Waiting {
 			return former
 		}
 	}
-	return p.Map.At(p.Map.Key(device))
+	return by(&p.Map)
 }
 
 // Fits reports whether the placement gives every device one of so many groups.
 func (p *Placement) Fits(groups int) bool {
 	sound := func(regions []Region) bool {
-		return len(regions) > 0 && regions[0].From == 0 && !slices.ContainsFunc(regions, func(r Region) bool { return int(r.Group) >= groups }) &&
+		return len(regions) == 0 || regions[0].From == 0 && !slices.ContainsFunc(regions, func(r Region) bool { return int(r.Group) >= groups }) &&
 			slices.IsSortedFunc(regions, func(a, b Region) int { return cmp.Compare(a.From, b.From) })
 	}
-	return sound(p.Map.Regions) && (len(p.Former.Regions) == 0 || sound(p.Former.Regions)) && 0 < p.FirstHashed && p.FirstHashed <= p.Hashed && p.Hashed <= groups
+	return sound(p.Map.Regions) && sound(p.Former.Regions) && 0 < p.FirstHashed && p.FirstHashed <= p.Hashed && p.Hashed <= groups
 }
 
 // Generation is that of the Placement, or zero if homes go by hash.
@@ -193,12 +202,21 @@ func (t *Topology) RoundsInDoubt() bool { return Leapt(t.Ended(), t.Version) }
 
 // Gathering reports whether devices are yet to be placed by the label that an operator has asked for.
 func (t *Topology) Gathering() bool {
-	c := t.Cells
-	return c != nil && (c.Placement == nil || c.Placement.Waiting > 0 || c.Placement.Map.Label != c.PlaceBy)
+	p := t.Homes().Placed
+	return t.Cells != nil && (p == nil || p.Waiting > 0 || p.Map.Label != t.Cells.PlaceBy || p.Map.ByHash() && p.Hashed < len(t.Groups))
+}
+
+// CalledOff reports whether an operator has asked for the former label again, before its change was over.
+func (t *Topology) CalledOff() bool {
+	p := t.Homes().Placed
+	return p != nil && p.Waiting > 0 && t.Cells.PlaceBy == p.Former.Label && t.Cells.PlaceBy != p.Map.Label
 }
 
 // Lacks reports whether no device can be at home in a group.
 func (h Homes) Lacks(group GroupID) bool {
 	p := h.Placed
-	return p != nil && int(group) >= p.Waiting && !slices.ContainsFunc(p.Map.Regions, func(r Region) bool { return r.Group == group })
+	if p == nil || int(group) < p.Waiting || p.Map.ByHash() && int(group) < p.Hashed {
+		return false
+	}
+	return !slices.ContainsFunc(p.Map.Regions, func(r Region) bool { return r.Group == group })
 }

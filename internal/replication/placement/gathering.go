@@ -115,20 +115,42 @@ func BeginGathering(t *cluster.Topology, goal cluster.Map) {
 	t.Cells.Placement, t.Cells.Failure = next, ""
 }
 
-// NextGathering plans the round in which so many more groups give up their former devices.
-func NextGathering(t *cluster.Topology, givers int) Plan {
-	old := t.Cells.Placement
-	plan, takes := Plan{Placement: *old}, make([]bool, len(t.Groups))
-	if plan.Placement.Waiting = max(0, old.Waiting-givers); plan.Placement.Waiting == 0 {
-		plan.Placement.Former = cluster.Map{}
+// ToGather returns the groups that are yet to give up their former devices, in turn. If the change is called off, it
+// returns those that are yet to get them back.
+func ToGather(t *cluster.Topology) []cluster.GroupID {
+	groups, waiting := t.GroupIDs()[1:], t.Cells.Placement.Waiting
+	if t.CalledOff() {
+		return groups[waiting:]
+	}
+	slices.Reverse(groups[:waiting])
+	return groups[:waiting]
+}
+
+// NextGathering plans the round of so many of those.
+func NextGathering(t *cluster.Topology, width int) Plan {
+	old, groups := t.Cells.Placement, ToGather(t)
+	groups = groups[:min(len(groups), width)]
+	plan, mapped := Plan{Placement: *old}, make([]bool, len(t.Groups))
+	next := &plan.Placement
+	if !t.CalledOff() {
+		next.Waiting -= len(groups)
+	} else if next.Waiting += len(groups); next.Waiting == len(t.Groups) {
+		next.Map, next.Waiting = old.Former, 0
+	}
+	if next.Waiting == 0 {
+		next.Former = cluster.Map{}
 	}
 	for _, r := range old.Map.Regions {
-		takes[r.Group] = true
+		mapped[r.Group] = true
 	}
-	for to := range takes {
-		for from := plan.Placement.Waiting; from < old.Waiting && takes[to]; from++ {
-			if from != to {
-				plan.Transfers = append(plan.Transfers, Transfer{cluster.GroupID(from), cluster.GroupID(to)})
+	for _, other := range t.GroupIDs()[1:] {
+		for _, former := range groups {
+			switch {
+			case former == other || !mapped[other]:
+			case t.CalledOff():
+				plan.Transfers = append(plan.Transfers, Transfer{other, former})
+			default:
+				plan.Transfers = append(plan.Transfers, Transfer{former, other})
 			}
 		}
 	}

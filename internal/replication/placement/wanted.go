@@ -9,9 +9,14 @@ import (
 // Wanted returns where a file of that window should be. All that moves files, or waits for them to move, goes by this.
 //
 // Those are the holders that a new file would get, but that an awaited node keeps its place while the file has enough
-// other copies to outlast one more loss.
+// other copies to outlast one more loss. And a change of label is about to rewrite nearly all files, so those that
+// lie safely stay, unless it is held up.
 func (l *Layout) Wanted(ref *cluster.FileRef, window int64) []cluster.NodeID {
 	h := l.Holders
+	if l.Gathering() && l.Cells.Failure == "" && len(ref.Holders) == h.copies &&
+		!slices.ContainsFunc(ref.Holders, func(n cluster.NodeID) bool { return !l.Node(n).Stores() }) && h.enough(ref.Holders) {
+		return slices.Clone(ref.Holders)
+	}
 	wanted := h.Of(ref.ID.Group, window)
 	if h.onReturn == nil || l.ActiveCopies(ref) < l.DurableCopies() {
 		return wanted

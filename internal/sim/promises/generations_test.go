@@ -152,6 +152,8 @@ func (r *rig) forgetATransfer(gave, late bool) {
 		}
 	}
 	if late && !gave { // the old heir would erase these once it hears of the transfer
+		r.join() // as its second voter
+		r.Sleep(5 * time.Second)
 		own := slices.DeleteFunc(otherSeries(devices), func(s series.Series) bool { return top.Homes().Of(s.Device) == taker })
 		if r.writeAll(stale, own, 3) == nil {
 			want += len(own)

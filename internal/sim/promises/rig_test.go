@@ -116,6 +116,9 @@ func simulateShape(seed uint64, draw func(*sim.World) shape, main func(*rig)) si
 		if seed&shuffling != 0 {
 			w.Main().Go(r.shuffleDevices)
 		}
+		if seed&wavering != 0 {
+			w.Main().Go(r.waver)
+		}
 		if seed&offloading != 0 {
 			w.Main().Go(r.offloadInSpurts)
 		}

@@ -11,6 +11,7 @@ import (
 	"github.com/shardline/shardline/internal/base/sched"
 	"github.com/shardline/shardline/internal/model/cluster"
 	"github.com/shardline/shardline/internal/model/series"
+	"github.com/shardline/shardline/internal/storage/leaders"
 	"github.com/shardline/shardline/internal/storage/regroup"
 )
 
@@ -97,7 +98,8 @@ func (s *Service) serveDeviceWeights(ctx context.Context, req *regroup.WeighRequ
 	if err != nil {
 		return nil, err
 	}
-	reads, sizes := s.readsByKey(ctx, req), r.state.DeviceSizes(s.Control.Topology().Homes(), &cluster.Map{Label: req.Label})
+	reads := s.readsByKey(ctx, req)
+	sizes, _ := r.state.DeviceSizes(s.Control.Topology().Homes(), &cluster.Map{Label: req.Label})
 	perSeries := float64(r.state.PromisedBytes()) / float64(max(1, r.indexLimit())) / float64(max(1, r.state.SeriesCount()))
 	weights, usual, joined := &regroup.Weights{Devices: len(sizes)}, len(sizes)/mostWeights, 0
 	for i, d := range sizes {
@@ -110,6 +112,27 @@ func (s *Service) serveDeviceWeights(ctx context.Context, req *regroup.WeighRequ
 		w.Index, w.Reads, w.Bytes = w.Index+float64(perSeries*float64(d.Series)), w.Reads+reads[d.Key], w.Bytes+d.Bytes
 	}
 	return weights, nil
+}
+
+func (s *Service) serveSizes(_ context.Context, req *leaders.Question) (*regroup.Sizes, error) {
+	r, err := s.leader(req.Group)
+	if err != nil {
+		return nil, err
+	}
+	_, share := r.state.DeviceSizes(s.Control.Topology().Homes(), new(cluster.Map))
+	sizes := new(regroup.Sizes)
+	for _, f := range r.state.Files() {
+		switch size := float64(f.Ref.Size); {
+		case !f.Live && !f.Ref.Offloaded():
+			sizes.Surplus += size
+		case !f.Live || f.Ref.ID.Kind() != cluster.SliceFile:
+		case f.Ref.Offloaded():
+			sizes.Offloaded += float64(share * size)
+		default:
+			sizes.Home, sizes.Surplus = sizes.Home+float64(share*size), sizes.Surplus+float64((1-share)*size)
+		}
+	}
+	return sizes, nil
 }
 
 // reliefTime is how long the control leader may take to find a full index, and begin a round.

@@ -36,6 +36,7 @@ func (s *Service) initTransfers() {
 	regroup.SettleMethod.Handle(s.Net, s.serveSettle)
 	regroup.RecallMethod.Handle(s.Net, s.serveRecalled)
 	regroup.WeighMethod.Handle(s.Net, s.serveDeviceWeights)
+	regroup.SizesMethod.Handle(s.Net, s.serveSizes)
 	regroup.ReadsMethod.Handle(s.Net, s.serveDeviceReads)
 }
 

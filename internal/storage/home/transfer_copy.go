@@ -28,9 +28,9 @@ const copyRetry, copyPatience = 250 * time.Millisecond, time.Minute
 type pageCopy struct {
 	*copies
 	page    *regroup.Changes
-	last    bool // its giver has halted
-	first   bool // pass, which brings all of history
-	builder batch.Builder
+	last    bool           // its giver has halted
+	first   bool           // pass, which brings all of history
+	builder *batch.Builder // may have a few points from earlier pages, and keep some for later ones
 }
 
 type pageRun struct {
@@ -70,10 +70,22 @@ func (p *pageCopy) run(ctx context.Context) error {
 			return err
 		}
 	}
-	if err := p.flush(ctx); err != nil || !p.last {
+	if !p.last {
+		return p.flushMost(ctx)
+	}
+	if err := p.flush(ctx); err != nil {
 		return err
 	}
 	return p.align(ctx, true)
+}
+
+// flushMost lets the points of a first pass wait until they are enough for files. With many givers they would otherwise
+// all go through the log and the heads, and into each copy of the state.
+func (p *pageCopy) flushMost(ctx context.Context) error {
+	if p.first && p.builder.Points() < p.writePoints()/4 {
+		return nil
+	}
+	return p.flush(ctx)
 }
 
 func (p *pageCopy) writePoints() int { return 16 * p.svc.Tuning.BulkPoints }
@@ -115,7 +127,7 @@ func (p *pageCopy) copyRuns(ctx context.Context, runs []pageRun) error {
 			}
 		}
 	}
-	if err := p.flush(ctx); err != nil || !p.first {
+	if err := p.flushMost(ctx); err != nil || !p.first {
 		return err
 	}
 	return p.svc.Background.Spend(ctx, pace.Repair, pace.Step{Core: p.svc.Runtime.Now() - began})

@@ -9,6 +9,7 @@ import (
 
 	"github.com/shardline/shardline/internal/base/locks"
 	"github.com/shardline/shardline/internal/base/sched"
+	"github.com/shardline/shardline/internal/format/batch"
 	"github.com/shardline/shardline/internal/model/cluster"
 	"github.com/shardline/shardline/internal/replication/route"
 	"github.com/shardline/shardline/internal/storage/leaders"
@@ -22,8 +23,8 @@ import (
 const (
 	// Copies keep up once a pass has taken less than quickPass, and are not likely to come closer after mostPasses.
 	quickPass, mostPasses = 300 * time.Millisecond, 6
-	passRest              = 2 * time.Second // between the passes of copies that keep up
-	takePatience          = time.Second     // of a call that asks how far they have come
+	passRest, giverRest   = 2 * time.Second, 250 * time.Millisecond // between the passes of copies that keep up
+	takePatience          = time.Second                             // of a call that asks how far they have come
 	takeAttempts          = 3
 )
 
@@ -196,7 +197,7 @@ func (c *copies) follow(ctx context.Context, round uint64) error {
 				continue
 			}
 			c.transfers.order.note(req, nil)
-			rest = passRest
+			rest = passRest + giverRest*time.Duration(len(c.givers))
 		}
 		_ = rt.Wait(ctx, changed, rest)
 	}
@@ -230,9 +231,15 @@ func (c *copies) pass(ctx context.Context, req *regroup.TakeRequest) error {
 	if req.Halted {
 		width = len(c.givers)
 	}
-	err := sched.Each(c.svc.Runtime, len(c.givers), width, func(i int) (err error) {
-		ready.Deletes[i], err = c.passOver(ctx, req, i)
-		return err
+	err := sched.Each(c.svc.Runtime, width, width, func(lane int) (err error) {
+		points := new(batch.Builder)
+		for turn := lane; turn < len(c.givers); turn += width {
+			i := (turn + int(c.group)) % len(c.givers) // so that the takers do not all ask one giver at once
+			if ready.Deletes[i], err = c.passOver(ctx, req, i, points); err != nil {
+				return err
+			}
+		}
+		return (&pageCopy{copies: c, first: true, builder: points}).flush(ctx)
 	})
 	if err == nil && c.hasHistory.Swap(false) {
 		err = c.awaitStateCopy(ctx)
@@ -243,7 +250,7 @@ func (c *copies) pass(ctx context.Context, req *regroup.TakeRequest) error {
 	return err
 }
 
-func (c *copies) passOver(ctx context.Context, req *regroup.TakeRequest, i int) (deletes []state.Progress, _ error) {
+func (c *copies) passOver(ctx context.Context, req *regroup.TakeRequest, i int, points *batch.Builder) (deletes []state.Progress, _ error) {
 	from := &c.givers[i]
 	ask := &regroup.ChangesRequest{
 		Group: req.Givers[i], Taker: c.group, Round: req.Round.Number, Before: req.Before[i], After: req.Round.After, Since: from.since.Load(),
@@ -262,7 +269,7 @@ func (c *copies) passOver(ctx context.Context, req *regroup.TakeRequest, i int) 
 		if ask.Index == 0 {
 			deletes = page.Deletes
 		}
-		if err := (&pageCopy{copies: c, page: page, last: len(deletes) > 0, first: ask.Since == 0}).run(ctx); err != nil {
+		if err := (&pageCopy{copies: c, page: page, last: len(deletes) > 0, first: ask.Since == 0, builder: points}).run(ctx); err != nil {
 			return nil, err
 		}
 		if ask.Index, ask.From = page.Index, page.Next; page.Next == 0 {

@@ -9,7 +9,7 @@ import (
 )
 
 //go:generate go tool msgp -file messages.go -o messages_gen.go -io=false -tests=false
-//msgp:vartuple TakeRequest TakeReply HaltRequest SettleReply RecallRequest Recalled ChangesRequest Changes Changed ChangedRun WeighRequest Weights Weight
+//msgp:vartuple TakeRequest TakeReply HaltRequest SettleReply RecallRequest Recalled ChangesRequest Changes Changed ChangedRun WeighRequest Weights Weight Sizes
 //msgp:replace cluster.GroupID with:uint32
 
 // Package home serves these, which all need cluster.Release6. Any replica answers ReadsMethod, and only a leader the others.
@@ -20,6 +20,7 @@ var (
 	SettleMethod  = rpc.NewMethod[leaders.Question, SettleReply]("home.Settle")
 	RecallMethod  = rpc.NewMethod[RecallRequest, Recalled]("home.RecallPlacement")
 	WeighMethod   = rpc.NewMethod[WeighRequest, Weights]("home.WeighDevices")
+	SizesMethod   = rpc.NewMethod[leaders.Question, Sizes]("home.Sizes")
 	ReadsMethod   = rpc.NewMethod[WeighRequest, Weights]("home.DeviceReads")
 )
 
@@ -110,4 +111,10 @@ type Weights struct {
 type Weight struct {
 	First, Last         uint64
 	Index, Reads, Bytes float64
+}
+
+// Sizes are the bytes of one copy of a group's files.
+type Sizes struct {
+	Home, Offloaded float64 // of its own devices' slices: on disks, and in a store
+	Surplus         float64 // on disks: replaced files, and the points of devices that it has given away
 }

@@ -37,18 +37,26 @@ type Regrouper struct {
 	// LeastBytes is the size of a group below which no device moves to even out the disks.
 	LeastBytes int64
 
-	groups int                // at the last weighing
-	passed [][]cluster.Region // the maps since the last that was in balance
+	groups  int                // at the last weighing
+	width   int                // of the next round of a change of label
+	version uint64             // of the topology at the last step of one
+	passed  [][]cluster.Region // the maps since the last that was in balance
 }
 
 // Run returns when ctx ends.
 func (r *Regrouper) Run(ctx context.Context) {
-	var dueAt, backoff time.Duration
+	var (
+		dueAt, backoff time.Duration
+		label          string
+	)
 	for ctx.Err() == nil {
 		t, changed := r.Control.Watch()
 		if t.Cells == nil {
 			_ = r.Runtime.Wait(ctx, changed, time.Hour)
 			continue
+		}
+		if label != t.Cells.PlaceBy {
+			label, dueAt, backoff = t.Cells.PlaceBy, 0, 0
 		}
 		if !r.Leading() || t.Cells.Round == 0 && r.Runtime.Now() < dueAt {
 			_ = sched.Sleep(ctx, r.Runtime, sched.Beat(r.Runtime, lookEvery))
@@ -73,6 +81,8 @@ func (r *Regrouper) step(ctx context.Context, t *cluster.Topology) (rest time.Du
 		return 0, r.endOrphan(ctx, t)
 	case cells.Placement != nil && cells.Placement.Waiting > 0:
 		return r.gather(ctx, t)
+	case !t.Gathering() && cells.Placement.Map.ByHash():
+		return weighEvery, r.noteFailure(ctx, t, "")
 	case growing || t.Splitting || t.Restore.Unfinished && (t.Gathering() || cells.KeptFor == t.Restore.Run):
 		r.groups = len(t.Groups)
 		return weighEvery, nil

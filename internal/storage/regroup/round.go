@@ -51,7 +51,7 @@ func (r *Regrouper) transfer(ctx context.Context, t *cluster.Topology, plan plac
 	err = r.edit(ctx, func(next *cluster.Topology) {
 		now, then := next.Cells, t.Cells
 		if now.Runner == then.Runner && now.KeptFor == then.KeptFor && now.Placement.Waiting == then.Placement.Waiting && next.ReadsAs(t) &&
-			now.Round == 0 && !restarted(t, next) {
+			now.Round == 0 && now.PlaceBy == then.PlaceBy && !restarted(t, next) {
 			now.Round, now.Runner = next.Version, runner
 		}
 	})
@@ -187,6 +187,8 @@ func (rd *round) checkTopology(t *cluster.Topology) error {
 		return errOrphaned
 	case restarted(rd.planned, t):
 		return errors.New("a group was restarted meanwhile") // it may have lost its part, and would refuse the new generation
+	case t.CalledOff() != rd.planned.CalledOff():
+		return errors.New("the label was changed meanwhile")
 	case !retention.SpellAlike(t, rd.planned):
 		return errors.New("the retention rules changed meanwhile")
 	}

@@ -66,9 +66,9 @@ type DeviceSize struct {
 	Bytes  float64 // of one copy of the slices that are on disks
 }
 
-// DeviceSizes returns the devices that are at home in the group, by their keys in a map. It judges each by a few of
+// DeviceSizes returns the devices that are at home in the group, by their keys in a map, and their share of its points. It judges each by a few of
 // its series, and takes the shelved slices to be divided as the others are.
-func (s *State) DeviceSizes(homes cluster.Homes, by *cluster.Map) (sizes []DeviceSize) {
+func (s *State) DeviceSizes(homes cluster.Homes, by *cluster.Map) (sizes []DeviceSize, share float64) {
 	const sampled = 4
 	var points, bytes float64
 	for id, more := uint32(0), true; more; {
@@ -103,8 +103,9 @@ func (s *State) DeviceSizes(homes cluster.Homes, by *cluster.Map) (sizes []Devic
 		}
 	}
 	for i := range sizes {
+		share += sizes[i].Bytes / points
 		sizes[i].Bytes *= bytes / points
 	}
 	slices.SortFunc(sizes, func(a, b DeviceSize) int { return cmp.Compare(a.Key, b.Key) })
-	return sizes
+	return sizes, share
 }

@@ -52,11 +52,11 @@ func (n *Node) idle() bool    { return int64(n.Runtime.Now()) >= n.busyUntil.Loa
 func (n *Node) loading() bool { return int64(n.Runtime.Now()) < n.loadingUntil.Load() }
 
 // quietAfter returns how long a window must have had no new points to be merged in full.
-func (n *Node) quietAfter(newest bool) time.Duration {
+func (n *Node) quietAfter(newest, regrouping bool) time.Duration {
 	switch {
 	case newest: // it must have missed its regular seals
 		return n.QuietAfter + 2*n.SealAge
-	case n.loading() && !n.short(): // the load may come back to it, and needs the cores
+	case (n.loading() || regrouping) && !n.short(): // the load may come back to it, and needs the cores
 		return n.QuietAfter + n.SealAge
 	}
 	return n.QuietAfter

@@ -28,13 +28,29 @@ type purged struct {
 // HoldPurges starts none for a while, as a delete is about to touch more. Any goroutine may call it.
 func (s *Scheduler) HoldPurges(until time.Duration) { s.purges.notBefore.Store(int64(until)) }
 
-func (p *purges) allowed(now time.Duration, floor uint64) bool {
-	p.recent = slices.DeleteFunc(p.recent, func(old purged) bool { return old.index <= floor })
+// rationed reports whether a task counts as a purge. So does the last merge of what transfers have brought, as all
+// windows of all groups are ready for that at once.
+func (s *Scheduler) rationed(t *task) bool {
+	transfer := s.state.Stats().LastTransfer
+	return t.kind == purge || t.tiers && transfer != 0 && !s.short() && !slices.ContainsFunc(t.files, func(f *file) bool { return f.Added > transfer })
+}
+
+func (s *Scheduler) mayRewrite(t *task) bool {
+	p, stats := &s.purges, s.state.Stats()
+	if t.kind != purge && stats.Floor < stats.LastTransfer { // the givers still have their files
+		return false
+	}
+	p.recent = slices.DeleteFunc(p.recent, func(old purged) bool { return old.index <= stats.Floor })
 	var kept int64
+	for i := range s.lanes {
+		if running := s.lanes[i].task; running != nil && t.kind != purge && !running.readsStore() && s.rationed(running) {
+			kept += pointsOf(running.files)
+		}
+	}
 	for _, old := range p.recent {
 		kept += old.points
 	}
-	return int64(now) >= p.notBefore.Load() && kept < max(p.limit, purgeAnyway)
+	return int64(s.Runtime.Now()) >= p.notBefore.Load() && kept < max(p.limit, purgeAnyway)
 }
 
 func (p *purges) note(st *state.State, points, filePoints int64) {

@@ -120,6 +120,9 @@ func (s *Scheduler) laneFor(w *window, t *task) *lane {
 	if s.paced(t) && !s.Background.Ready(pace.Rewrite) {
 		return nil
 	}
+	if s.rationed(t) && !s.mayRewrite(t) {
+		return nil
+	}
 	switch t.kind {
 	case merge:
 		if t.tiers && pointsOf(t.files) >= int64(s.FilePoints) && s.idle() { // so that a load's windows get their tiers side by side
@@ -127,9 +130,6 @@ func (s *Scheduler) laneFor(w *window, t *task) *lane {
 		}
 		return s.free(prompt)
 	case purge:
-		if !s.purges.allowed(s.Runtime.Now(), s.state.Stats().Floor) {
-			return nil
-		}
 		return s.free(prompt)
 	case finish:
 		if s.Space.Check(s.Layout().Holders.Of(s.group, w.id), space.Tight) != nil {
@@ -200,12 +200,7 @@ func (s *Scheduler) collect(l *lane) {
 	w, t, err := l.window, l.task, l.err
 	l.window, l.task = nil, nil
 	w.stale, w.running = true, slices.DeleteFunc(w.running, func(other *task) bool { return other == t })
-	switch {
-	case err == nil && t.kind == purge:
-		s.purges.note(s.state, pointsOf(t.files), int64(s.FilePoints))
-	case err == nil:
-		w.done(t)
-	default:
+	if err != nil {
 		l.backoff = min(max(2*l.backoff, 250*time.Millisecond), 5*time.Second)
 		l.retryAt = s.Runtime.Now() + l.backoff
 		if !errors.Is(err, ErrStale) && !errors.Is(err, state.ErrGone) && !cluster.Is(err, cluster.NotLeader) {
@@ -213,6 +208,10 @@ func (s *Scheduler) collect(l *lane) {
 		}
 		return
 	}
+	if s.rationed(t) {
+		s.purges.note(s.state, pointsOf(t.files), int64(s.FilePoints))
+	}
+	w.done(t)
 	l.backoff = 0
 }
 

@@ -58,7 +58,9 @@ func (s *Scheduler) observe() {
 		if stats.Term != s.term { // another leader may have merged its layers
 			w.resumed, w.stale = false, true
 		}
-		quiet := now-w.addedAt >= s.quietAfter(id == s.newest)
+		// Each round of a change of label adds to every window. Only one that is to leave the disks is merged in between.
+		regrouping := s.Layout().Gathering() && !s.Layout().Offloads(id, s.Runtime.Wall().UnixNano())
+		quiet := now-w.addedAt >= s.quietAfter(id == s.newest, regrouping)
 		w.stale = w.stale || w.version != versions[id] || w.quiet != quiet || look && (w.lacking || w.quiet)
 		w.version, w.quiet, windows[i] = versions[id], quiet, w
 		if id == s.newest && !quiet {

@@ -1,0 +1,93 @@
+package promises
+
+import (
+	"context"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/shardline/shardline/internal/api/admin"
+	"github.com/shardline/shardline/internal/node"
+	"github.com/shardline/shardline/internal/sim"
+)
+
+func TestDevicesMoveOnlyOnceTheDisksCanTakeTheirCopies(t *testing.T) {
+	t.Run("on disks", func(t *testing.T) { waitsForSpace(t, (*rig).writeHistory) })
+	t.Run("offloaded", func(t *testing.T) { waitsForSpace(t, (*rig).offloadHistory) })
+}
+
+func waitsForSpace(t *testing.T, load func(*rig)) {
+	placed(t, 2, shape{nodes: 3, groups: 3}, func(r *rig) {
+		r.Must(r.writeAll(r.Any(), otherSeries(24), 1)) // so that every group has points
+		load(r)
+		r.sealVia(r.Any())
+		r.Sleep(time.Minute)
+		for _, m := range r.Machines {
+			m.Disk.Capacity = m.Disk.Used() + 15<<20 // just under the least reserve
+		}
+		r.placeBy("farm")
+		r.Sleep(30 * time.Second)
+		if cells := r.topology().Cells; cells.Round != 0 || !strings.Contains(cells.Failure, "disks lack") {
+			r.World.Failf("round %d is under way, and the failure is %q", cells.Round, cells.Failure)
+		}
+		for _, m := range r.Machines {
+			m.Disk.Capacity = 0
+		}
+		r.Await(recoveryLimit, r.gathered)
+		r.requireService()
+	})
+}
+
+func TestAChangeOfLabelCanBeCalledOff(t *testing.T) {
+	for _, former := range []string{"", "id"} {
+		placed(t, 2, shape{nodes: 3, groups: 32, placeBy: former}, func(r *rig) {
+			names := otherSeries(64)
+			r.Must(r.writeAll(r.Any(), names, 1))
+			r.every(100*time.Millisecond, r.prompt("a write", func() error { return r.write(r.Any(), r.newPoints()) }))
+			r.every(300*time.Millisecond, r.prompt("a read", func() error { return r.read(r.Any(), r.Any(), 0) }))
+			r.placeBy("farm")
+			before := r.topology().Homes()
+			r.awaitCall("home.Take", func() bool { p := r.topology().Cells.Placement; return p.Map.Label == "farm" && p.Waiting < 32 })
+			r.placeBy(former)
+			r.Await(recoveryLimit, r.gathered)
+			for _, s := range names {
+				if now := r.topology().Homes().Of(s.Device); now != before.Of(s.Device) {
+					r.World.Failf("%v was in group %d, and is in %d", s, before.Of(s.Device), now)
+				}
+			}
+			r.Must(r.wantPoints(r.Any(), len(names)))
+			r.announceSplit(r.Any())
+			r.Await(recoveryLimit, r.hasGroups(33))
+			r.Await(recoveryLimit, r.gathered)
+			r.stopClients()
+			r.Must(r.wantPoints(r.Any(), len(names)))
+		})
+	}
+}
+
+// wavering, in a seed that is shuffling, has an operator change the label at any moment.
+const wavering = 1 << 41
+
+func TestChangesOfLabelThatAreCalledOffUnderFaults(t *testing.T) {
+	for name, run := range map[string]func(uint64) sim.Result{"ledger": torment, "deletes": tormentDeletes, "backups": backUpAndRestore} {
+		t.Run(name, func(t *testing.T) {
+			const quick = 6
+			totals := sim.Seeds(t, quick, func(seed uint64) sim.Result { return run(seed | shuffling | wavering | seed/2%2*growing) })
+			if totals["seeds"] >= quick && totals["changes called off"] == 0 {
+				t.Error("no change was called off")
+			}
+		})
+	}
+}
+
+func (r *rig) waver() {
+	for labels := []string{"", "turbine"}; !r.stopping; r.Sleep(r.World.Between(0, time.Second)) {
+		_ = r.on(r.Any(), requestLimit, func(ctx context.Context, n *node.Node) error { // the next try may work
+			_, err := n.PlaceBy(ctx, admin.PlacementChange{Label: labels[r.World.Rand.IntN(2)]})
+			if n.Control.Topology().CalledOff() {
+				r.Counts["changes called off"]++
+			}
+			return err
+		})
+	}
+}
