@@ -10,6 +10,7 @@ import (
 	"iter"
 	"net/http"
 	"net/url"
+	"reflect"
 	"slices"
 	"strconv"
 	"strings"
@@ -18,6 +19,7 @@ import (
 	"time"
 
 	"github.com/apache/arrow-go/v18/arrow/ipc"
+	"github.com/tinylib/msgp/msgp"
 
 	"github.com/shardline/shardline/client"
 )
@@ -224,6 +226,27 @@ func TestASelectWithNoFunctionReadsALongSeries(t *testing.T) {
 		}
 		if got := s.ask(0, "", "GET /query?db=d&epoch=ns&q="+url.QueryEscape("SELECT v FROM m"+rest)); !strings.Contains(got, `"values":[`+strings.Join(rows, ",")+"]") {
 			t.Errorf("%q gives %.300s", rest, got)
+		}
+	}
+}
+
+func TestChunksInMessagePackAreTheAnswerInJSON(t *testing.T) {
+	t.Parallel()
+	s := newSite(t, 1)
+	s.wantAnswer(0, "", "POST /write?db=d m,id=7 v=1.5,mode=\"RUN\" 1\nm,id=7 v=2 2\nm v=1e300 3", "204")
+	for _, epoch := range []string{"", "ns"} {
+		path := "/query?db=d&chunked=true&epoch=" + epoch + "&q=" + url.QueryEscape("SELECT * FROM m; SELECT count(v) FROM m GROUP BY id; SHOW RETENTION POLICIES")
+		req := must(http.NewRequestWithContext(t.Context(), http.MethodGet, s.URLs()[0]+path, nil))
+		req.Header.Set("Accept", "application/x-msgpack")
+		resp := must(http.DefaultClient.Do(req))
+		var (
+			unpacked  bytes.Buffer
+			got, want any
+		)
+		must(msgp.CopyToJSON(&unpacked, resp.Body))
+		s.check(errors.Join(resp.Body.Close(), json.Unmarshal(unpacked.Bytes(), &got), json.Unmarshal([]byte(strings.TrimPrefix(s.ask(0, "", "GET "+path), "200")), &want)))
+		if !reflect.DeepEqual(got, want) {
+			t.Errorf("got\n%v\nwant\n%v", got, want)
 		}
 	}
 }

@@ -126,6 +126,8 @@ func (h handler) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	format, write := "application/json", writeResults
 	if asCSV {
 		format, write = csvType, writeCSV
+	} else if wantsMsgpack(r) {
+		format, write = msgpackType, writeMsgpack
 	}
 	w.Header().Set("Content-Type", format)
 	w.Header().Add("Vary", "Accept")
