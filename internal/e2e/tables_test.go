@@ -25,7 +25,8 @@ import (
 )
 
 func (s *site) getTable(path string) (status int, body string) {
-	resp := must(http.DefaultClient.Do(must(http.NewRequestWithContext(s.t.Context(), http.MethodGet, s.URLs()[0]+"/api/v1/table/"+path, nil))))
+	resp, err := http.DefaultClient.Do(must(http.NewRequestWithContext(s.t.Context(), http.MethodGet, s.URLs()[0]+"/api/v1/table/"+path, nil)))
+	s.check(err)
 	defer resp.Body.Close()
 	return resp.StatusCode, string(must(io.ReadAll(resp.Body)))
 }
@@ -238,7 +239,8 @@ func TestChunksInMessagePackAreTheAnswerInJSON(t *testing.T) {
 		path := "/query?db=d&chunked=true&epoch=" + epoch + "&q=" + url.QueryEscape("SELECT * FROM m; SELECT count(v) FROM m GROUP BY id; SHOW RETENTION POLICIES")
 		req := must(http.NewRequestWithContext(t.Context(), http.MethodGet, s.URLs()[0]+path, nil))
 		req.Header.Set("Accept", "application/x-msgpack")
-		resp := must(http.DefaultClient.Do(req))
+		resp, err := http.DefaultClient.Do(req)
+		s.check(err)
 		var (
 			unpacked  bytes.Buffer
 			got, want any

@@ -52,7 +52,8 @@ type replacement struct {
 	seen  cluster.Cut // of UnchangedSince
 
 	builder   batch.Builder
-	steps     []int // by group
+	steps     []int           // by group
+	stepped   []time.Duration // when each group had its last
 	spans     []state.Replaced
 	progress  map[series.Series]*progress
 	nameBytes int
@@ -111,7 +112,7 @@ func (r *replacement) begin(ctx context.Context) (err error) {
 	if r.homes = topology.HomesAt(len(r.cut)); r.homes.Placed != nil {
 		r.homes = topology.Homes()
 	}
-	if r.steps = make([]int, r.homes.Count); r.UnchangedSince == "" {
+	if r.steps, r.stepped = make([]int, r.homes.Count), make([]time.Duration, r.homes.Count); r.UnchangedSince == "" {
 		return nil
 	}
 	var generation uint64
@@ -244,8 +245,17 @@ func (r *replacement) stageLast(ctx context.Context) error {
 	return r.send(ctx, empty)
 }
 
-// send stages parts for different groups.
+// send stages parts for different groups. Others that have waited long get an empty step, so that they keep their earlier ones.
 func (r *replacement) send(ctx context.Context, parts []batch.Part) error {
+	now := r.cfg.Runtime.Now()
+	for _, part := range parts {
+		r.stepped[part.Group] = now
+	}
+	for group, at := range r.stepped {
+		if r.steps[group] > 0 && now-at > home.StagedLife/4 {
+			parts, r.stepped[group] = append(parts, batch.Part{Group: cluster.GroupID(group)}), now
+		}
+	}
 	ctx, cancel := r.cfg.Runtime.WithTimeout(ctx, replaceCallTime)
 	defer cancel()
 	tooOld := make([]int, len(parts))
@@ -297,7 +307,9 @@ func (r *replacement) commit(ctx context.Context) error {
 
 // requests returns one for each group that has spans. In each, those with the same times are neighbours.
 func (r *replacement) requests() []*home.ReplaceRequest {
-	slices.SortStableFunc(r.spans, func(a, b state.Replaced) int { return cmp.Or(cmp.Compare(a.First, b.First), cmp.Compare(a.Last, b.Last)) })
+	slices.SortStableFunc(r.spans, func(a, b state.Replaced) int {
+		return cmp.Or(cmp.Compare(a.First, b.First), cmp.Compare(a.Last, b.Last))
+	})
 	requests := make([]*home.ReplaceRequest, len(r.steps))
 	for _, span := range r.spans {
 		group := r.homes.Of(span.Series.Device)

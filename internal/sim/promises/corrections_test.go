@@ -3,15 +3,18 @@ package promises
 import (
 	"context"
 	"errors"
+	"fmt"
 	"io"
 	"testing"
 	"time"
 
 	"github.com/shardline/shardline/internal/model/chart"
+	"github.com/shardline/shardline/internal/model/cluster"
 	"github.com/shardline/shardline/internal/model/series"
 	"github.com/shardline/shardline/internal/node"
 	"github.com/shardline/shardline/internal/sim"
 	"github.com/shardline/shardline/internal/sim/sheet"
+	"github.com/shardline/shardline/internal/storage/home"
 )
 
 func TestReplacementsUnderFaults(t *testing.T) {
@@ -131,6 +134,27 @@ func TestAReplacementWhoseSenderHasLeftErasesNothing(t *testing.T) {
 					r.World.Failf("with a dry run %t, got %+v and %v", dryRun, done, err)
 				}
 			}
+		})
+	})
+}
+
+func TestAGroupWaitsForALongReplacementInAnother(t *testing.T) {
+	sim.Seeds(t, 1, func(seed uint64) sim.Result {
+		return simulateShape(seed, func(*sim.World) shape { return shape{nodes: 1, groups: 2, windows: 1} }, func(r *rig) {
+			var rows []chart.Line
+			for i := 0; len(rows) < 12; i++ {
+				if device := series.NewDevice(map[string]string{"id": fmt.Sprint(i)}); int(cluster.HomeOf(device, 2)) == min(len(rows), 1) {
+					rows = append(rows, chart.Line{Series: series.Series{Name: "v", Device: device}, T: []int64{sim.Epoch.UnixNano()}, V: []float64{1}})
+				}
+			}
+			m, next := r.Any(), eachRow(rows)
+			r.Must(r.on(m, time.Hour, func(ctx context.Context, n *node.Node) error {
+				_, err := n.Replace(ctx, &chart.Replacement{Next: func() (*chart.Line, series.Type, error) {
+					m.Process.Sleep(home.StagedLife / 8)
+					return next()
+				}}, 1)
+				return err
+			}))
 		})
 	})
 }

@@ -18,8 +18,8 @@ import (
 // files are dead like those of any unfinished job, nothing has been erased, and the sender begins again.
 
 const (
-	// stagedLife is how long steps are kept after their replacement's last call.
-	stagedLife = 2 * time.Minute
+	// StagedLife is how long steps are kept after their replacement's last call.
+	StagedLife = 2 * time.Minute
 	// maxStagedBytes bounds the lists of files in one entry.
 	maxStagedBytes = 16 << 20
 )
@@ -87,7 +87,7 @@ func (s *staging) drop(id state.WriteID, now time.Duration) {
 // stagedEntry fails unless the group can still add the files of a replacement's first steps.
 func (r *replica) stagedEntry(id state.WriteID, steps int) (*state.Replace, error) {
 	now := r.svc.Runtime.Now()
-	entry := r.staging.renew(id, steps, now+stagedLife)
+	entry := r.staging.renew(id, steps, now+StagedLife)
 	var err error
 	switch {
 	case entry == nil || !r.state.KeepsStaged(entry):
@@ -118,7 +118,7 @@ func (s *Service) serveStage(ctx context.Context, req *StageRequest) (*StageRepl
 	if err != nil {
 		return nil, err
 	}
-	step.until = s.Runtime.Now() + stagedLife
+	step.until = s.Runtime.Now() + StagedLife
 	r.staging.keep(step)
 	_, err = r.stagedEntry(step.of, step.number+1)
 	return &StageReply{TooOld: tooOld}, err
