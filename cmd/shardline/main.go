@@ -32,6 +32,7 @@ type commands struct {
 	Series    seriesCommand    `cmd:"" help:"List series, label names or label values."`
 	Backup    backupCommand    `cmd:"" help:"Add a snapshot of the whole cluster to a directory or an S3 store, or list, verify and prune those."`
 	Restore   restoreCommand   `cmd:"" help:"Fill an empty cluster from a backup, or bring some points back into a live one."`
+	Standby   standbyCommand   `cmd:"" help:"Have a cluster at a second site follow another's backups, or promote it."`
 
 	// Trying and measuring.
 	Demo  demoCommand  `cmd:"" help:"Start a cluster with made-up wind turbines, and serve their charts."`

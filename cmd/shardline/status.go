@@ -84,6 +84,7 @@ func (c *statusCommand) print(out io.Writer, s *admin.Status) error {
 	}
 	noteUnconfirmed(w, s.Retention)
 	describeOffload(w, s.Offload)
+	describeStandby(w, s.Standby)
 	if !s.CertificateExpires.IsZero() {
 		fmt.Fprintln(w, "This node's certificate expires on", s.CertificateExpires.Format(time.DateOnly)+".")
 	}

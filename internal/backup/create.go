@@ -58,10 +58,13 @@ func (a *attempt) run(ctx context.Context) error {
 		t   *cluster.Topology
 	)
 	err := a.persistBriefly(ctx, func(ctx context.Context) (err error) {
-		cut, t, err = cutWithItsRestore(a.Control.Topology, func() (cluster.Cut, error) { return a.Control.ReadCut(ctx) })
+		cut, t, err = a.readSnapshot(ctx)
 		return err
 	})
 	if err != nil {
+		return err
+	}
+	if err := a.checkStandby(t); err != nil {
 		return err
 	}
 	if t.Restore.Unfinished {
@@ -79,7 +82,7 @@ func (a *attempt) run(ctx context.Context) error {
 	if homes := t.HomesAt(len(cut)); !homes.Even() {
 		c.FirstGroups = homes.First
 	}
-	c.Placement = t.Homes().Placed
+	c.Placement, c.Expiring = t.Homes().Placed, len(t.Suspended) == 0 && t.FormerReading() == 0
 	for _, rule := range retention.Resumed(t.Suspended, t.Retention) {
 		c.Retention = append(c.Retention, archive.Rule(rule))
 	}
@@ -90,6 +93,10 @@ func (a *attempt) run(ctx context.Context) error {
 	}
 	c.Version = a.Control.Topology().InUse()
 	return a.publish(ctx, c)
+}
+
+func (s *Service) readSnapshot(ctx context.Context) (cluster.Cut, *cluster.Topology, error) {
+	return cutWithItsRestore(s.Control.Topology, func() (cluster.Cut, error) { return s.Control.ReadCut(ctx) })
 }
 
 // cutWithItsRestore returns a cut, and a topology that has its generation and says whether a restore was unfinished at that cut.

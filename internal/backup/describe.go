@@ -4,8 +4,10 @@ import (
 	"cmp"
 	"context"
 	"fmt"
+	"iter"
 	"math"
 	"slices"
+	"sort"
 
 	"github.com/cespare/xxhash/v2"
 
@@ -84,8 +86,7 @@ type describer struct {
 	image  archive.Image
 	reply  describeReply
 
-	loose       *slice.Builder // nil while it has no points
-	looseRuns   []manifest.RunInfo
+	loose       [8]looseFile
 	loosePoints int
 }
 
@@ -132,15 +133,18 @@ func (d *describer) put(ctx context.Context, blob archive.Blob, data []byte) err
 	return blob.Put(ctx, d.to, store.InMemory(data))
 }
 
+func (s *Service) readNames(ctx context.Context, group cluster.GroupID, index, generation uint64) (*home.Reading, error) {
+	return s.Home.Read(ctx, group, index, &home.Selection{Selectors: []selector.Selector{{}}, First: math.MinInt64, Last: math.MaxInt64, NamesOnly: true, Generation: generation})
+}
+
 func (d *describer) readSeries(ctx context.Context) error {
-	sel := home.Selection{Selectors: []selector.Selector{{}}, First: math.MinInt64, Last: math.MaxInt64, NamesOnly: true, Generation: d.req.Generation}
-	all, err := d.Home.Read(ctx, d.req.Group, d.req.Index, &sel)
+	all, err := d.readNames(ctx, d.req.Group, d.req.Index, d.req.Generation)
 	if err != nil {
 		return err
 	}
 	for some := range slices.Chunk(all.Views, seriesPerRead) {
 		began := d.Runtime.Now()
-		sel = home.Selection{First: sel.First, Last: sel.Last, Layout: all.Layout}
+		sel := home.Selection{First: math.MinInt64, Last: math.MaxInt64, Layout: all.Layout}
 		for i := range some {
 			sel.IDs = append(sel.IDs, some[i].ID)
 		}
@@ -183,43 +187,64 @@ func (d *describer) add(view *home.View) {
 	d.image.Series = append(d.image.Series, kept)
 }
 
-func (d *describer) addLoose(ctx context.Context, view *home.View) error {
-	n := len(view.T)
-	if n == 0 {
-		return nil
-	}
-	if d.loose == nil {
-		d.loose = new(slice.Builder)
-	}
-	if series.IsText(view.Series.Name) {
-		all, err := d.Home.Spell(ctx, d.req.Group, d.req.Index, view.ID, view.T, view.V)
-		if err != nil {
-			return err
+// byWindow yields the bounds of each stretch of some ascending times that lies in one window.
+func byWindow(t []int64, sliceNanos int64) iter.Seq2[int, int] {
+	return func(yield func(i, j int) bool) {
+		for i, j := 0, 0; i < len(t); i = j {
+			window := cluster.WindowOf(t[i], sliceNanos)
+			if j = sort.Search(len(t), func(k int) bool { return cluster.WindowOf(t[k], sliceNanos) > window }); !yield(i, j) {
+				return
+			}
 		}
-		before := d.loose.Size()
-		d.loose.AddText(view.ID, view.T, all)
-		d.loosePoints += (d.loose.Size() - before) / 8
-	} else {
-		d.loose.Add(view.ID, view.T, view.V)
 	}
-	d.looseRuns = append(d.looseRuns, manifest.RunInfo{Series: view.ID, Count: uint32(n), First: view.T[0], Last: view.T[n-1]})
-	d.loosePoints += n
+}
+
+// looseFile is unsealed points that are yet to be stored.
+type looseFile struct {
+	slice.Builder
+	runs []manifest.RunInfo
+}
+
+// addLoose gives each window of a series a run of its own, as far as there are files, or one late point would have a
+// standby compare all the time since.
+func (d *describer) addLoose(ctx context.Context, view *home.View) error {
+	nth := 0
+	for i, j := range byWindow(view.T, d.Control.Topology().SliceNanos) {
+		if nth == len(d.loose)-1 {
+			j = len(view.T)
+		}
+		f, t, v := &d.loose[nth], view.T[i:j], view.V[i:j]
+		if series.IsText(view.Series.Name) {
+			all, err := d.Home.Spell(ctx, d.req.Group, d.req.Index, view.ID, t, v)
+			if err != nil {
+				return err
+			}
+			before := f.Size()
+			f.AddText(view.ID, t, all)
+			d.loosePoints += (f.Size() - before) / 8
+		} else {
+			f.Add(view.ID, t, v)
+		}
+		f.runs = append(f.runs, manifest.RunInfo{Series: view.ID, Count: uint32(len(t)), First: t[0], Last: t[len(t)-1]})
+		if d.loosePoints, nth = d.loosePoints+len(t), nth+1; nth == len(d.loose) {
+			break
+		}
+	}
 	return nil
 }
 
-// flushLoose stores the unsealed points so far as a slice file that belongs to no job and no window.
+// flushLoose stores the unsealed points so far as slice files that belong to no job and no window.
 func (d *describer) flushLoose(ctx context.Context) error {
-	if d.loose == nil {
-		return nil
-	}
-	data := d.loose.Finish()
-	id := cluster.FileID{Group: d.req.Group, Seq: uint32(len(d.image.Files))}
-	f := archive.File{Ref: cluster.FileRef{ID: id, Size: int64(len(data)), Checksum: xxhash.Sum64(data)}, Runs: manifest.JoinRuns(d.looseRuns)}
-	due := d.name(ctx, &f)
-	d.image.Files, d.loose, d.looseRuns, d.loosePoints = append(d.image.Files, f), nil, nil, 0
-	for _, upload := range due {
-		if err := d.put(ctx, archive.SliceBlob(d.req.Ticket.ClusterID, &f.Ref, upload), data); err != nil {
-			return err
+	for i := 0; i < len(d.loose) && d.loose[i].runs != nil; i++ {
+		data := d.loose[i].Finish()
+		id := cluster.FileID{Group: d.req.Group, Seq: uint32(len(d.image.Files))}
+		f := archive.File{Ref: cluster.FileRef{ID: id, Size: int64(len(data)), Checksum: xxhash.Sum64(data)}, Runs: manifest.JoinRuns(d.loose[i].runs)}
+		due := d.name(ctx, &f)
+		d.image.Files, d.loose[i], d.loosePoints = append(d.image.Files, f), looseFile{}, 0
+		for _, upload := range due {
+			if err := d.put(ctx, archive.SliceBlob(d.req.Ticket.ClusterID, &f.Ref, upload), data); err != nil {
+				return err
+			}
 		}
 	}
 	return nil

@@ -8,6 +8,8 @@ import (
 	"github.com/shardline/shardline/internal/model/registry"
 )
 
+const itemsPerPut = 256
+
 // listRegistry takes the tokens, boards and trail as they are now, which may be a little after the snapshot.
 func (d *describer) listRegistry() (err error) {
 	if d.req.Group == registry.Group {
@@ -18,7 +20,9 @@ func (d *describer) listRegistry() (err error) {
 
 // restoreRegistry adds the items of which the cluster has no trace, so it can be repeated and undoes no later change.
 func (a *action) restoreRegistry(ctx context.Context, c *archive.Backup) error {
-	const itemsPerPut = 256
+	if a.seeding {
+		return nil
+	}
 	image, err := archive.ReadImage(ctx, a.store, c.Image(registry.Group), c.Shape(registry.Group))
 	if err != nil {
 		return err

@@ -30,6 +30,9 @@ func (a *action) restore(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
+	if err := a.checkStandby(a.Control.Topology()); err != nil {
+		return err
+	}
 	return a.withBackup(ctx, func(c *archive.Backup) error {
 		if len(steps.Selectors) == 0 {
 			return a.restoreAll(ctx, c, steps, epoch)
@@ -188,13 +191,12 @@ func (a *action) claimCluster(ctx context.Context, c *archive.Backup) (cluster.R
 		return before, err
 	}
 	err = a.Control.Edit(ctx, func(t *cluster.Topology) error {
+		if err := a.checkStandby(t); err != nil {
+			return err
+		}
 		if t.Restore == before {
 			t.Restore = cluster.Restore{Backup: c.ID, Run: t.Version, Unfinished: true}
-			t.SliceNanos, t.Suspended = slice, nil
-			for _, rule := range c.Retention {
-				t.Suspended = append(t.Suspended, cluster.RetentionRule(rule))
-			}
-			t.Suspended, t.Retention = retention.Resumed(t.Suspended, t.Retention), nil
+			t.SliceNanos, t.Suspended, t.Retention = slice, retention.Resumed(c.Rules(), t.Retention), nil
 		}
 		return nil
 	})
@@ -238,6 +240,9 @@ func (a *action) endRestore(ctx context.Context, run uint64) error {
 func (a *action) abandon(ctx context.Context) error {
 	if _, err := a.Control.ReadCut(ctx); err != nil {
 		return err
+	}
+	if a.Control.Topology().Standby != nil && !a.seeding {
+		return cluster.StandbyRefusal(cluster.BadRequest)
 	}
 	run := a.Control.Topology().Restore
 	if !run.Unfinished {

@@ -8,23 +8,20 @@ import (
 	"time"
 
 	"github.com/shardline/shardline/internal/backup/archive"
+	"github.com/shardline/shardline/internal/backup/differ"
 	"github.com/shardline/shardline/internal/base/sched"
 	"github.com/shardline/shardline/internal/format/batch"
 	"github.com/shardline/shardline/internal/format/manifest"
 	"github.com/shardline/shardline/internal/format/slice"
 	"github.com/shardline/shardline/internal/model/backups"
-	"github.com/shardline/shardline/internal/model/series"
-	"github.com/shardline/shardline/internal/model/spell"
-	"github.com/shardline/shardline/internal/sampling/sample"
 	"github.com/shardline/shardline/internal/storage/holder"
 )
 
 const (
 	// writePoints is large enough that the parts of a write go straight into files.
-	writePoints  = 1 << 20
-	decodePoints = 64 << 10
-	apartLimit   = 3 * time.Second
-	apartWidth   = 8
+	writePoints = 1 << 20
+	apartLimit  = 3 * time.Second
+	apartWidth  = 8
 )
 
 // rewrite writes a file's points as a client would, so that it overwrites nothing and suits any cluster.
@@ -58,9 +55,7 @@ type rewriter struct {
 	*step
 	source  *archive.File
 	file    *slice.File
-	part    sample.Part
-	t       []int64
-	v       []float64
+	decoder decoder
 	builder batch.Builder
 	pending []archive.Series // that have points in builder
 	apart   bool             // it writes one series, and tries that once
@@ -79,45 +74,18 @@ func (w *rewriter) add(ctx context.Context, one *archive.Series) error {
 	if err != nil {
 		return w.unreadable(err)
 	}
-	w.part.ResetCut([]slice.Run{run}, []manifest.Holes{one.Hidden.In(w.source.Ref.ID)}, nil, nil, first, w.req.Last)
-	stride := decodePoints
-	if run.IsText() {
-		stride = spell.CodesPerFetch
-	}
-	for i := 0; i < w.part.Len(); i += stride {
-		w.t, w.v = w.part.AppendPoints(w.t[:0], w.v[:0], i, min(i+stride, w.part.Len()))
-		if w.part.Err() != nil {
-			break
+	err = w.decoder.each([]slice.Run{run}, []manifest.Holes{one.Hidden.In(w.source.Ref.ID)}, first, w.req.Last, func(p differ.Points) error {
+		w.notePending(one)
+		addPoints(&w.builder, one, p)
+		if w.builder.Points() < writePoints && (p.Text == nil || w.builder.Bytes() < writePoints*batch.BytesPerPoint) {
+			return nil
 		}
-		if err := w.addDecoded(one, run); err != nil {
-			return err
-		}
-		if w.builder.Points() < writePoints && (!run.IsText() || w.builder.Bytes() < writePoints*batch.BytesPerPoint) {
-			continue
-		}
-		if err := w.flush(ctx); err != nil {
-			return err
-		}
-	}
-	if err := w.part.Err(); err != nil {
+		return w.flush(ctx)
+	})
+	if w.decoder.damage != nil {
 		return w.unreadable(err)
 	}
-	return nil
-}
-
-// addDecoded adds the points of a run that w.t and w.v have.
-func (w *rewriter) addDecoded(one *archive.Series, run slice.Run) error {
-	w.notePending(one)
-	if !run.IsText() {
-		w.builder.AddTyped(one.Name, series.Type(one.Type), w.t, w.v, 0)
-		return nil
-	}
-	all, err := slice.AppendStrings(nil, []slice.Run{run}, w.t, nil)
-	if err != nil {
-		return w.unreadable(err)
-	}
-	w.builder.AddText(one.Name, w.t, all, 0)
-	return nil
+	return err
 }
 
 func (w *rewriter) notePending(one *archive.Series) {

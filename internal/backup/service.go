@@ -22,7 +22,9 @@ import (
 	"github.com/shardline/shardline/internal/base/sched"
 	"github.com/shardline/shardline/internal/format/batch"
 	"github.com/shardline/shardline/internal/model/backups"
+	"github.com/shardline/shardline/internal/model/chart"
 	"github.com/shardline/shardline/internal/model/cluster"
+	"github.com/shardline/shardline/internal/model/series"
 	"github.com/shardline/shardline/internal/net/liveness"
 	"github.com/shardline/shardline/internal/net/rpc"
 	"github.com/shardline/shardline/internal/replication/control"
@@ -53,7 +55,9 @@ type Config struct {
 	Write     func(context.Context, state.Writer, []batch.Part) ([]batch.Outcome, error)
 	Offloaded func(url string) string // returns the offload store that a place lies in, if any
 	HasPoints func(context.Context) (bool, error)
-	Stalled   func() bool // the node is stuck, or its disk ends no read
+	Export    func(context.Context, cluster.Cut, uint64, *chart.Scope, func(series.Series, []int64, []float64) error) error // at a cut and its generation
+	Getenv    func(string) string                                                                                           // has the credentials of a standby
+	Stalled   func() bool                                                                                                   // the node is stuck, or its disk ends no read
 
 	// These tell the cluster from a copy of it elsewhere. Site may be nil.
 	Site  func() uint64
@@ -71,7 +75,7 @@ type Service struct {
 	describing, uploading, accepting, pulling, rewriting sched.Semaphore
 	fromStore, fromPeers                                 *streams
 
-	sentBytes, readBytes prometheus.Counter
+	sentBytes, readBytes, compared, copied prometheus.Counter
 
 	mu      locks.Mutex[Service]
 	stores  map[ticket]store.Store
@@ -93,6 +97,7 @@ func New(cfg Config) *Service {
 	}
 	cfg.Spool.clear()
 	s.registerMetrics()
+	s.serveAsStandby()
 	readersMethod.Handle(cfg.Net, s.serveReaders)
 	checkMethod.Handle(cfg.Net, func(ctx context.Context, t *ticket) (*rpc.Empty, error) {
 		_, err := s.storeOf(ctx, t)
@@ -163,12 +168,16 @@ func (s *Service) storeOf(ctx context.Context, t *ticket) (store.Store, error) {
 // Do runs an action to its end, or until ctx ends, and calls report as it goes, from many goroutines. If it fails with
 // cluster.Unavailable, another node may succeed.
 func (s *Service) Do(ctx context.Context, req *backups.Request, report func(backups.Progress)) (*backups.Result, error) {
+	return s.do(ctx, req, false, report)
+}
+
+func (s *Service) do(ctx context.Context, req *backups.Request, seeding bool, report func(backups.Progress)) (*backups.Result, error) {
 	if req.BusyRate < 0 {
 		return nil, cluster.Errorf(cluster.BadRequest, "busy_rate is negative")
 	}
 	ctx, stop := context.WithCancelCause(ctx)
 	defer stop(nil)
-	a := &action{Service: s, req: req, stop: stop, report: report, result: backups.Result{Backups: []backups.Summary{}}}
+	a := &action{Service: s, req: req, seeding: seeding, stop: stop, report: report, result: backups.Result{Backups: []backups.Summary{}}}
 	a.ticket = ticket{Store: req.Store, BusyRate: cmp.Or(req.BusyRate, backups.DefaultBusyRate)}
 	run := map[backups.Action]func(context.Context) error{
 		backups.Create: a.create, backups.List: a.list, backups.Verify: a.verify, backups.Prune: a.prune, backups.Restore: a.restore,
@@ -209,6 +218,7 @@ type action struct {
 	ticket  ticket
 	stop    context.CancelCauseFunc // fails the action
 	report  func(backups.Progress)
+	seeding bool // it is the first restore of a standby
 	changed bool // it may have changed the cluster or the store
 
 	mu       locks.Mutex[action]

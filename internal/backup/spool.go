@@ -28,28 +28,32 @@ func (s Spool) clear() { _ = s.FS.RemoveAll(s.Dir) }
 
 // hold gives use the size bytes that fill writes. Only use's own goroutine may read them.
 func (s Spool) hold(name uint64, size int64, fill func(io.Writer) error, use func([]byte) error) error {
-	if size <= heapBytes {
-		buffer := bytes.NewBuffer(make([]byte, 0, size))
-		if err := fill(buffer); err != nil {
-			return err
-		}
-		return use(buffer.Bytes())
-	}
-	data, err := s.mapFile(name, size, fill)
+	data, release, err := s.take(name, size, fill)
 	if err != nil {
 		return err
 	}
-	return useMapped(data, use)
+	defer release()
+	return catchFaults(func() error { return use(data) })
+}
+
+// take is hold for bytes that last until release is called. They may be read only inside catchFaults.
+func (s Spool) take(name uint64, size int64, fill func(io.Writer) error) (data []byte, release func(), err error) {
+	if size <= heapBytes {
+		buffer := bytes.NewBuffer(make([]byte, 0, size))
+		err = fill(buffer)
+		return buffer.Bytes(), func() {}, err
+	}
+	data, err = s.mapFile(name, size, fill)
+	return data, func() { _ = unix.Munmap(data) }, err
 }
 
 // errSpoolUnreadable is this node's trouble and not the backup's, so the step is tried again.
 var errSpoolUnreadable = errors.New("this node's disk cannot read back a file that it took from the backup")
 
-// useMapped ends a mapping after use, and turns the signal from a page that the disk cannot supply into an error.
-func useMapped(data []byte, use func([]byte) error) (err error) {
+// catchFaults turns the signal from a page that the disk cannot supply into an error.
+func catchFaults(use func() error) (err error) {
 	defer debug.SetPanicOnFault(debug.SetPanicOnFault(true))
 	defer func() {
-		_ = unix.Munmap(data)
 		switch r := recover().(type) {
 		case nil:
 		case interface{ Addr() uintptr }:
@@ -58,7 +62,7 @@ func useMapped(data []byte, use func([]byte) error) (err error) {
 			panic(r)
 		}
 	}()
-	return use(data)
+	return use()
 }
 
 func (s Spool) mapFile(name uint64, size int64, fill func(io.Writer) error) ([]byte, error) {

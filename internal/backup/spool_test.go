@@ -24,7 +24,8 @@ func TestAnUnreadablePageFailsOnlyItsStep(t *testing.T) {
 	if err != nil {
 		t.Fatal(err)
 	}
-	err = useMapped(data, func(data []byte) error {
+	defer func() { _ = unix.Munmap(data) }()
+	err = catchFaults(func() error {
 		t.Errorf("it read %d", data[len(data)-1])
 		return nil
 	})

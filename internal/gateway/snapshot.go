@@ -76,6 +76,10 @@ func (q *query) openSnapshot(ctx context.Context) (err error) {
 	case q.cut == nil && then.Restore.Unfinished:
 		return unavailable(fmt.Sprintf("the cluster has only part of backup %s: let that restore end, run it again, "+
 			"or accept what is there with `shardline restore --abandon`", then.Restore.Backup), q.wholeScope())
+	case q.cut == nil && then.Standby != nil && then.Standby.Shown.Backup == "":
+		return unavailable("this cluster is a standby that has no whole backup yet", q.wholeScope())
+	case q.cut == nil && then.StandbyRound() != nil:
+		q.cut, q.generation = then.StandbyRound().Cut, then.StandbyRound().Generation
 	case q.cut == nil:
 		q.cut, q.generation = latest, then.Generation()
 	case !covers(latest, q.cut) || q.generation > then.Generation():

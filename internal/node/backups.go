@@ -8,6 +8,7 @@ import (
 	"github.com/shardline/shardline/internal/backup"
 	"github.com/shardline/shardline/internal/model/backups"
 	"github.com/shardline/shardline/internal/model/chart"
+	"github.com/shardline/shardline/internal/model/cluster"
 	"github.com/shardline/shardline/internal/model/series"
 	"github.com/shardline/shardline/internal/net/liveness"
 	"github.com/shardline/shardline/internal/storage/space"
@@ -26,8 +27,17 @@ func (n *Node) newBackups(peers *liveness.Table, disk *space.Disk) *backup.Servi
 		Offloaded: func(url string) string { return n.offload.StoreAround(url) },
 		Stalled:   func() bool { return n.Stuck() != nil || n.Store.ReadsStalled() },
 		Site:      cfg.Site, Seeds: cfg.Seeds,
+		Getenv: cfg.getenv,
+		Export: func(ctx context.Context, cut cluster.Cut, generation uint64, scope *chart.Scope, emit func(series.Series, []int64, []float64) error) error {
+			scope.Snapshot = n.Query.TokenOf(cut, generation)
+			return n.Query.Export(ctx, scope, func(string) error { return nil }, emit)
+		},
 		HasPoints: func(ctx context.Context) (bool, error) {
-			_, found, err := n.Query.Series(ctx, &chart.Scope{Start: math.MinInt64, End: math.MaxInt64, Kinds: series.NumbersAndText}, 1)
+			scope := &chart.Scope{Start: math.MinInt64, End: math.MaxInt64, Kinds: series.NumbersAndText}
+			if t := n.Control.Topology(); t.Standby != nil { // it may show nothing yet
+				scope.Snapshot = n.Query.TokenOf(n.Control.KnownCut(), t.Generation())
+			}
+			_, found, err := n.Query.Series(ctx, scope, 1)
 			return len(found) > 0, err
 		},
 	})

@@ -85,7 +85,7 @@ func (n *Node) Status(ctx context.Context) *admin.Status {
 	_, _ = n.Control.ReadCut(brief) // brings the latest topology; a failure shows in the survey
 	silences, _ := n.Control.Silences(brief)
 	t := n.Control.Topology()
-	return n.withOffload(ctx, report(t, n.hear(ctx, t, silences), n.survey(ctx, t, true)))
+	return n.withOffload(ctx, n.withStandby(t, report(t, n.hear(ctx, t, silences), n.survey(ctx, t, true))))
 }
 
 func report(t *cluster.Topology, heard []hearing, groups []groupSurvey) *admin.Status {

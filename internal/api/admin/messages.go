@@ -27,6 +27,7 @@ type Status struct {
 	Retention []RetentionRule `json:"retention"`
 
 	ClusterVersion ClusterVersion `json:"cluster_version"`
+	Standby        *Standby       `json:"standby,omitempty"`
 	Offload        *Offload       `json:"offload,omitempty"`
 	// Problems is empty when every node answers, every group has a leader and everything has all its copies.
 	Problems []string `json:"problems"`

@@ -35,6 +35,7 @@ type Backup struct {
 	Version   cluster.Version `json:"cluster_version"` // no file has a later format
 	Slice     time.Duration   `json:"slice_ns"`
 	Retention []Rule          `json:"retention"`
+	Expiring  bool            `json:"expiring,omitempty"` // none of those rules was suspended
 	Groups    []Group         `json:"groups"`
 	// FirstGroups is that of cluster.Homes, if the cluster was in the middle of doubling its groups.
 	FirstGroups int `json:"first_groups,omitempty"`
@@ -79,6 +80,17 @@ func NewID(now time.Time, random uint64, earlier []string) string {
 // Image returns the object of a group's image.
 func (b *Backup) Image(group cluster.GroupID) Blob {
 	return ImageBlob(b.ClusterID, group, &b.Groups[group])
+}
+
+// Homes says which of the backup's groups has each device.
+func (b *Backup) Homes() cluster.Homes { return b.Shape(0).homes() }
+
+// Rules returns its retention rules.
+func (b *Backup) Rules() (rules []cluster.RetentionRule) {
+	for _, rule := range b.Retention {
+		rules = append(rules, cluster.RetentionRule(rule))
+	}
+	return rules
 }
 
 // LineName returns a cluster's ID and its line of backups, as a backups.Summary has them.

@@ -42,8 +42,8 @@ type Shape struct {
 	Placement   *cluster.Placement // likewise
 }
 
-func (s Shape) homeOf(device string) cluster.GroupID {
-	return cluster.Homes{First: cmp.Or(s.FirstGroups, s.Groups), Count: s.Groups, Placed: s.Placement}.Of(device)
+func (s Shape) homes() cluster.Homes {
+	return cluster.Homes{First: cmp.Or(s.FirstGroups, s.Groups), Count: s.Groups, Placed: s.Placement}
 }
 
 // Shape returns the shape of one of the backup's images.
@@ -102,7 +102,7 @@ func (s *Series) sound(shape Shape) bool {
 	for name, value := range series.Labels(s.Name.Device) {
 		labels[name] = value
 	}
-	if series.NewDevice(labels) != s.Name.Device || s.Name.Name == "" || series.Type(s.Type) > series.Integer || shape.homeOf(s.Name.Device) != shape.Group {
+	if series.NewDevice(labels) != s.Name.Device || s.Name.Name == "" || series.Type(s.Type) > series.Integer || shape.homes().Of(s.Name.Device) != shape.Group {
 		return false
 	}
 	for i, h := range s.Hidden {

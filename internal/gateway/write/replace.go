@@ -105,6 +105,9 @@ func (r *replacement) begin(ctx context.Context) (err error) {
 	if r.cut, err = r.cfg.Control.ReadCut(ctx); err != nil {
 		return err
 	}
+	if r.cfg.Control.Topology().Standby != nil {
+		return cluster.StandbyRefusal(cluster.BadRequest)
+	}
 	if !r.cfg.Control.Topology().Has(cluster.Release6) {
 		return cluster.Errorf(cluster.BadRequest, "points can be replaced once the upgrade is complete: see `shardline admin upgrade`")
 	}

@@ -164,7 +164,8 @@ func (t *Topology) Generation() uint64 { return t.Homes().Generation() }
 // ReadsAs reports whether a cut that was read between two topologies means the same under both. Otherwise it may be from
 // before the end of a restore or a round.
 func (t *Topology) ReadsAs(before *Topology) bool {
-	return t.Restore == before.Restore && t.Generation() == before.Generation()
+	return t.Restore == before.Restore && t.Generation() == before.Generation() &&
+		t.StandbyEpoch() == before.StandbyEpoch() && (t.StandbyRound() == nil) == (before.StandbyRound() == nil)
 }
 
 // Ended returns the highest number below those of the rounds that are under way or yet to come.

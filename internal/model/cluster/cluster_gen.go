@@ -271,6 +271,203 @@ func (z Cut) Msgsize() (s int) {
 }
 
 // MarshalMsg implements msgp.Marshaler
+func (z *Edition) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// map header, size 5
+	// string "Backup"
+	o = append(o, 0x85, 0xa6, 0x42, 0x61, 0x63, 0x6b, 0x75, 0x70)
+	o = msgp.AppendString(o, z.Backup)
+	// string "Taken"
+	o = append(o, 0xa5, 0x54, 0x61, 0x6b, 0x65, 0x6e)
+	o = msgp.AppendInt64(o, z.Taken)
+	// string "Clock"
+	o = append(o, 0xa5, 0x43, 0x6c, 0x6f, 0x63, 0x6b)
+	o = msgp.AppendInt64(o, z.Clock)
+	// string "Retention"
+	o = append(o, 0xa9, 0x52, 0x65, 0x74, 0x65, 0x6e, 0x74, 0x69, 0x6f, 0x6e)
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Retention)))
+	for za0001 := range z.Retention {
+		// map header, size 2
+		// string "Selector"
+		o = append(o, 0x82, 0xa8, 0x53, 0x65, 0x6c, 0x65, 0x63, 0x74, 0x6f, 0x72)
+		o = msgp.AppendString(o, z.Retention[za0001].Selector)
+		// string "KeepNanos"
+		o = append(o, 0xa9, 0x4b, 0x65, 0x65, 0x70, 0x4e, 0x61, 0x6e, 0x6f, 0x73)
+		o = msgp.AppendInt64(o, z.Retention[za0001].KeepNanos)
+	}
+	// string "Suspended"
+	o = append(o, 0xa9, 0x53, 0x75, 0x73, 0x70, 0x65, 0x6e, 0x64, 0x65, 0x64)
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Suspended)))
+	for za0002 := range z.Suspended {
+		// map header, size 2
+		// string "Selector"
+		o = append(o, 0x82, 0xa8, 0x53, 0x65, 0x6c, 0x65, 0x63, 0x74, 0x6f, 0x72)
+		o = msgp.AppendString(o, z.Suspended[za0002].Selector)
+		// string "KeepNanos"
+		o = append(o, 0xa9, 0x4b, 0x65, 0x65, 0x70, 0x4e, 0x61, 0x6e, 0x6f, 0x73)
+		o = msgp.AppendInt64(o, z.Suspended[za0002].KeepNanos)
+	}
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *Edition) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var field []byte
+	_ = field
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadMapHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		zb0001--
+		field, bts, err = msgp.ReadMapKeyZC(bts)
+		if err != nil {
+			err = msgp.WrapError(err)
+			return
+		}
+		switch msgp.UnsafeString(field) {
+		case "Backup":
+			z.Backup, bts, err = msgp.ReadStringBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Backup")
+				return
+			}
+		case "Taken":
+			z.Taken, bts, err = msgp.ReadInt64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Taken")
+				return
+			}
+		case "Clock":
+			z.Clock, bts, err = msgp.ReadInt64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Clock")
+				return
+			}
+		case "Retention":
+			var zb0002 uint32
+			zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Retention")
+				return
+			}
+			if cap(z.Retention) >= int(zb0002) {
+				z.Retention = (z.Retention)[:zb0002]
+			} else {
+				z.Retention = make([]RetentionRule, zb0002)
+			}
+			for za0001 := range z.Retention {
+				var zb0003 uint32
+				zb0003, bts, err = msgp.ReadMapHeaderBytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Retention", za0001)
+					return
+				}
+				for zb0003 > 0 {
+					zb0003--
+					field, bts, err = msgp.ReadMapKeyZC(bts)
+					if err != nil {
+						err = msgp.WrapError(err, "Retention", za0001)
+						return
+					}
+					switch msgp.UnsafeString(field) {
+					case "Selector":
+						z.Retention[za0001].Selector, bts, err = msgp.ReadStringBytes(bts)
+						if err != nil {
+							err = msgp.WrapError(err, "Retention", za0001, "Selector")
+							return
+						}
+					case "KeepNanos":
+						z.Retention[za0001].KeepNanos, bts, err = msgp.ReadInt64Bytes(bts)
+						if err != nil {
+							err = msgp.WrapError(err, "Retention", za0001, "KeepNanos")
+							return
+						}
+					default:
+						bts, err = msgp.Skip(bts)
+						if err != nil {
+							err = msgp.WrapError(err, "Retention", za0001)
+							return
+						}
+					}
+				}
+			}
+		case "Suspended":
+			var zb0004 uint32
+			zb0004, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Suspended")
+				return
+			}
+			if cap(z.Suspended) >= int(zb0004) {
+				z.Suspended = (z.Suspended)[:zb0004]
+			} else {
+				z.Suspended = make([]RetentionRule, zb0004)
+			}
+			for za0002 := range z.Suspended {
+				var zb0005 uint32
+				zb0005, bts, err = msgp.ReadMapHeaderBytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Suspended", za0002)
+					return
+				}
+				for zb0005 > 0 {
+					zb0005--
+					field, bts, err = msgp.ReadMapKeyZC(bts)
+					if err != nil {
+						err = msgp.WrapError(err, "Suspended", za0002)
+						return
+					}
+					switch msgp.UnsafeString(field) {
+					case "Selector":
+						z.Suspended[za0002].Selector, bts, err = msgp.ReadStringBytes(bts)
+						if err != nil {
+							err = msgp.WrapError(err, "Suspended", za0002, "Selector")
+							return
+						}
+					case "KeepNanos":
+						z.Suspended[za0002].KeepNanos, bts, err = msgp.ReadInt64Bytes(bts)
+						if err != nil {
+							err = msgp.WrapError(err, "Suspended", za0002, "KeepNanos")
+							return
+						}
+					default:
+						bts, err = msgp.Skip(bts)
+						if err != nil {
+							err = msgp.WrapError(err, "Suspended", za0002)
+							return
+						}
+					}
+				}
+			}
+		default:
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *Edition) Msgsize() (s int) {
+	s = 1 + 7 + msgp.StringPrefixSize + len(z.Backup) + 6 + msgp.Int64Size + 6 + msgp.Int64Size + 10 + msgp.ArrayHeaderSize
+	for za0001 := range z.Retention {
+		s += 1 + 9 + msgp.StringPrefixSize + len(z.Retention[za0001].Selector) + 10 + msgp.Int64Size
+	}
+	s += 10 + msgp.ArrayHeaderSize
+	for za0002 := range z.Suspended {
+		s += 1 + 9 + msgp.StringPrefixSize + len(z.Suspended[za0002].Selector) + 10 + msgp.Int64Size
+	}
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
 func (z *Error) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// map header, size 6
@@ -2260,6 +2457,105 @@ func (z RetentionRule) Msgsize() (s int) {
 }
 
 // MarshalMsg implements msgp.Marshaler
+func (z *Round) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// map header, size 4
+	// string "Goal"
+	o = append(o, 0x84, 0xa4, 0x47, 0x6f, 0x61, 0x6c)
+	o, err = z.Goal.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Goal")
+		return
+	}
+	// string "Cut"
+	o = append(o, 0xa3, 0x43, 0x75, 0x74)
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Cut)))
+	for za0001 := range z.Cut {
+		o = msgp.AppendUint64(o, z.Cut[za0001])
+	}
+	// string "Generation"
+	o = append(o, 0xaa, 0x47, 0x65, 0x6e, 0x65, 0x72, 0x61, 0x74, 0x69, 0x6f, 0x6e)
+	o = msgp.AppendUint64(o, z.Generation)
+	// string "Strayed"
+	o = append(o, 0xa7, 0x53, 0x74, 0x72, 0x61, 0x79, 0x65, 0x64)
+	o = msgp.AppendBool(o, z.Strayed)
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *Round) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var field []byte
+	_ = field
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadMapHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		zb0001--
+		field, bts, err = msgp.ReadMapKeyZC(bts)
+		if err != nil {
+			err = msgp.WrapError(err)
+			return
+		}
+		switch msgp.UnsafeString(field) {
+		case "Goal":
+			bts, err = z.Goal.UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Goal")
+				return
+			}
+		case "Cut":
+			var zb0002 uint32
+			zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Cut")
+				return
+			}
+			if cap(z.Cut) >= int(zb0002) {
+				z.Cut = (z.Cut)[:zb0002]
+			} else {
+				z.Cut = make(Cut, zb0002)
+			}
+			for za0001 := range z.Cut {
+				z.Cut[za0001], bts, err = msgp.ReadUint64Bytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Cut", za0001)
+					return
+				}
+			}
+		case "Generation":
+			z.Generation, bts, err = msgp.ReadUint64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Generation")
+				return
+			}
+		case "Strayed":
+			z.Strayed, bts, err = msgp.ReadBoolBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Strayed")
+				return
+			}
+		default:
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *Round) Msgsize() (s int) {
+	s = 1 + 5 + z.Goal.Msgsize() + 4 + msgp.ArrayHeaderSize + (len(z.Cut) * (msgp.Uint64Size)) + 11 + msgp.Uint64Size + 8 + msgp.BoolSize
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
 func (z Split) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// array header, size 3
@@ -2358,6 +2654,218 @@ func (z Stage) Msgsize() (s int) {
 }
 
 // MarshalMsg implements msgp.Marshaler
+func (z *Standby) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// map header, size 12
+	// string "URL"
+	o = append(o, 0x8c, 0xa3, 0x55, 0x52, 0x4c)
+	o = msgp.AppendString(o, z.URL)
+	// string "Region"
+	o = append(o, 0xa6, 0x52, 0x65, 0x67, 0x69, 0x6f, 0x6e)
+	o = msgp.AppendString(o, z.Region)
+	// string "Addressing"
+	o = append(o, 0xaa, 0x41, 0x64, 0x64, 0x72, 0x65, 0x73, 0x73, 0x69, 0x6e, 0x67)
+	o = msgp.AppendString(o, z.Addressing)
+	// string "Source"
+	o = append(o, 0xa6, 0x53, 0x6f, 0x75, 0x72, 0x63, 0x65)
+	o = msgp.AppendString(o, z.Source)
+	// string "Tokens"
+	o = append(o, 0xa6, 0x54, 0x6f, 0x6b, 0x65, 0x6e, 0x73)
+	o = msgp.AppendBool(o, z.Tokens)
+	// string "Stage"
+	o = append(o, 0xa5, 0x53, 0x74, 0x61, 0x67, 0x65)
+	o = msgp.AppendUint8(o, uint8(z.Stage))
+	// string "Shown"
+	o = append(o, 0xa5, 0x53, 0x68, 0x6f, 0x77, 0x6e)
+	o, err = z.Shown.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Shown")
+		return
+	}
+	// string "Settled"
+	o = append(o, 0xa7, 0x53, 0x65, 0x74, 0x74, 0x6c, 0x65, 0x64)
+	o = msgp.AppendBool(o, z.Settled)
+	// string "Round"
+	o = append(o, 0xa5, 0x52, 0x6f, 0x75, 0x6e, 0x64)
+	if z.Round == nil {
+		o = msgp.AppendNil(o)
+	} else {
+		o, err = z.Round.MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Round")
+			return
+		}
+	}
+	// string "Epoch"
+	o = append(o, 0xa5, 0x45, 0x70, 0x6f, 0x63, 0x68)
+	o = msgp.AppendUint64(o, z.Epoch)
+	// string "Clock"
+	o = append(o, 0xa5, 0x43, 0x6c, 0x6f, 0x63, 0x6b)
+	o = msgp.AppendInt64(o, z.Clock)
+	// string "Trouble"
+	o = append(o, 0xa7, 0x54, 0x72, 0x6f, 0x75, 0x62, 0x6c, 0x65)
+	o = msgp.AppendString(o, z.Trouble)
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *Standby) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var field []byte
+	_ = field
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadMapHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		zb0001--
+		field, bts, err = msgp.ReadMapKeyZC(bts)
+		if err != nil {
+			err = msgp.WrapError(err)
+			return
+		}
+		switch msgp.UnsafeString(field) {
+		case "URL":
+			z.URL, bts, err = msgp.ReadStringBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "URL")
+				return
+			}
+		case "Region":
+			z.Region, bts, err = msgp.ReadStringBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Region")
+				return
+			}
+		case "Addressing":
+			z.Addressing, bts, err = msgp.ReadStringBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Addressing")
+				return
+			}
+		case "Source":
+			z.Source, bts, err = msgp.ReadStringBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Source")
+				return
+			}
+		case "Tokens":
+			z.Tokens, bts, err = msgp.ReadBoolBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Tokens")
+				return
+			}
+		case "Stage":
+			{
+				var zb0002 uint8
+				zb0002, bts, err = msgp.ReadUint8Bytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Stage")
+					return
+				}
+				z.Stage = StandbyStage(zb0002)
+			}
+		case "Shown":
+			bts, err = z.Shown.UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Shown")
+				return
+			}
+		case "Settled":
+			z.Settled, bts, err = msgp.ReadBoolBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Settled")
+				return
+			}
+		case "Round":
+			if msgp.IsNil(bts) {
+				bts, err = msgp.ReadNilBytes(bts)
+				if err != nil {
+					return
+				}
+				z.Round = nil
+			} else {
+				if z.Round == nil {
+					z.Round = new(Round)
+				}
+				bts, err = z.Round.UnmarshalMsg(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Round")
+					return
+				}
+			}
+		case "Epoch":
+			z.Epoch, bts, err = msgp.ReadUint64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Epoch")
+				return
+			}
+		case "Clock":
+			z.Clock, bts, err = msgp.ReadInt64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Clock")
+				return
+			}
+		case "Trouble":
+			z.Trouble, bts, err = msgp.ReadStringBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Trouble")
+				return
+			}
+		default:
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *Standby) Msgsize() (s int) {
+	s = 1 + 4 + msgp.StringPrefixSize + len(z.URL) + 7 + msgp.StringPrefixSize + len(z.Region) + 11 + msgp.StringPrefixSize + len(z.Addressing) + 7 + msgp.StringPrefixSize + len(z.Source) + 7 + msgp.BoolSize + 6 + msgp.Uint8Size + 6 + z.Shown.Msgsize() + 8 + msgp.BoolSize + 6
+	if z.Round == nil {
+		s += msgp.NilSize
+	} else {
+		s += z.Round.Msgsize()
+	}
+	s += 6 + msgp.Uint64Size + 6 + msgp.Int64Size + 8 + msgp.StringPrefixSize + len(z.Trouble)
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z StandbyStage) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	o = msgp.AppendUint8(o, uint8(z))
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *StandbyStage) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	{
+		var zb0001 uint8
+		zb0001, bts, err = msgp.ReadUint8Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err)
+			return
+		}
+		(*z) = StandbyStage(zb0001)
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z StandbyStage) Msgsize() (s int) {
+	s = msgp.Uint8Size
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
 func (z *StoreToken) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// array header, size 4
@@ -2432,8 +2940,8 @@ func (z *StoreToken) Msgsize() (s int) {
 func (z *Topology) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// check for omitted fields
-	zb0001Len := uint32(27)
-	var zb0001Mask uint32 /* 27 bits */
+	zb0001Len := uint32(28)
+	var zb0001Mask uint32 /* 28 bits */
 	_ = zb0001Mask
 	if z.Cells == nil {
 		zb0001Len--
@@ -2467,9 +2975,13 @@ func (z *Topology) MarshalMsg(b []byte) (o []byte, err error) {
 		zb0001Len--
 		zb0001Mask |= 0x2000000
 	}
-	if z.Reigns == nil {
+	if z.Standby == nil {
 		zb0001Len--
 		zb0001Mask |= 0x4000000
+	}
+	if z.Reigns == nil {
+		zb0001Len--
+		zb0001Mask |= 0x8000000
 	}
 	// variable map header, size zb0001Len
 	o = msgp.AppendMapHeader(o, zb0001Len)
@@ -2655,6 +3167,19 @@ func (z *Topology) MarshalMsg(b []byte) (o []byte, err error) {
 			}
 		}
 		if (zb0001Mask & 0x4000000) == 0 { // if not omitted
+			// string "Standby"
+			o = append(o, 0xa7, 0x53, 0x74, 0x61, 0x6e, 0x64, 0x62, 0x79)
+			if z.Standby == nil {
+				o = msgp.AppendNil(o)
+			} else {
+				o, err = z.Standby.MarshalMsg(o)
+				if err != nil {
+					err = msgp.WrapError(err, "Standby")
+					return
+				}
+			}
+		}
+		if (zb0001Mask & 0x8000000) == 0 { // if not omitted
 			// string "Reigns"
 			o = append(o, 0xa6, 0x52, 0x65, 0x69, 0x67, 0x6e, 0x73)
 			o = msgp.AppendArrayHeader(o, uint32(len(z.Reigns)))
@@ -3084,6 +3609,23 @@ func (z *Topology) UnmarshalMsg(bts []byte) (o []byte, err error) {
 					return
 				}
 			}
+		case "Standby":
+			if msgp.IsNil(bts) {
+				bts, err = msgp.ReadNilBytes(bts)
+				if err != nil {
+					return
+				}
+				z.Standby = nil
+			} else {
+				if z.Standby == nil {
+					z.Standby = new(Standby)
+				}
+				bts, err = z.Standby.UnmarshalMsg(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Standby")
+					return
+				}
+			}
 		case "Reigns":
 			var zb0016 uint32
 			zb0016, bts, err = msgp.ReadArrayHeaderBytes(bts)
@@ -3160,6 +3702,12 @@ func (z *Topology) Msgsize() (s int) {
 		s += msgp.NilSize
 	} else {
 		s += z.Offload.Msgsize()
+	}
+	s += 8
+	if z.Standby == nil {
+		s += msgp.NilSize
+	} else {
+		s += z.Standby.Msgsize()
 	}
 	s += 7 + msgp.ArrayHeaderSize
 	for za0010 := range z.Reigns {

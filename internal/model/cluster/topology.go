@@ -110,6 +110,8 @@ type Topology struct {
 
 	Offload *Offload `msg:",omitempty"`
 
+	Standby *Standby `msg:",omitempty"`
+
 	Reigns []Reign `msg:",omitempty"` // by group, of those that have had one; see Reign and SetReign
 
 	foreign []byte // the encoding that it came from, if another release wrote that; see Encode
@@ -182,6 +184,9 @@ func (t *Topology) Next() *Topology {
 	next.Nodes, next.Groups, next.Retention = slices.Clone(t.Nodes), slices.Clone(t.Groups), slices.Clone(t.Retention)
 	if t.Cells != nil {
 		next.Cells = new(*t.Cells)
+	}
+	if t.Standby != nil {
+		next.Standby = new(*t.Standby)
 	}
 	return &next
 }

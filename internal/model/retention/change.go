@@ -55,6 +55,8 @@ func (c Change) Apply(t *cluster.Topology) (err error) {
 		next.FormerRetention = 0
 	}
 	switch {
+	case t.Standby != nil:
+		return cluster.StandbyRefusal(cluster.BadRequest)
 	case t.Restore.Unfinished && (!c.Delete || len(Narrowings(t, &next)) > 0): // the points to come cannot be counted
 		return cluster.Errorf(cluster.BadRequest,
 			"the restore of backup %s is unfinished: let it end, or give it up with `shardline restore --abandon`", t.Restore.Backup)

@@ -23,7 +23,7 @@ func Spell(t *cluster.Topology) []Rule {
 
 // SpellAlike reports whether two topologies have the same rules, with the same meaning.
 func SpellAlike(a, b *cluster.Topology) bool {
-	return slices.Equal(a.Retention, b.Retention) && a.FormerReading() == b.FormerReading() && a.RetentionResets == b.RetentionResets
+	return slices.Equal(a.Retention, b.Retention) && a.FormerReading() == b.FormerReading() && a.RetentionResets == b.RetentionResets && a.StandbyClock() == b.StandbyClock()
 }
 
 // Unconfirmed says of each rule in force whether it may have kept more before an upgrade. While one may, the list

@@ -86,6 +86,8 @@ func (s *server) serve(ctx context.Context, n *node.Node, metrics *prometheus.Re
 	}))
 	mux.Handle("GET "+admin.OffloadPath, answer(func(ctx context.Context, _ struct{}) (any, error) { return n.Offload(ctx) }))
 	mux.Handle("POST "+admin.OffloadPath, s.changeOffload(n))
+	mux.Handle("GET "+admin.StandbyPath, answer(func(ctx context.Context, _ struct{}) (any, error) { return n.Standby(ctx) }))
+	mux.Handle("POST "+admin.StandbyPath, s.changeStandby(n))
 	mux.Handle("POST "+admin.OverridePath, change(s, "override", n.Override))
 	mux.Handle("POST "+admin.BackupPath, s.serveBackups(n))
 	s.install(api.Config{

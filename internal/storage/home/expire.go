@@ -66,7 +66,10 @@ func (r *replica) expire(ctx context.Context) error {
 		return nil // it is still due
 	}
 	logged := retention.SinceReset(r.state.Rules(), topology.RetentionResets)
-	at := r.expiryTime(now, logged)
+	at := topology.StandbyClock()
+	if at == 0 {
+		at = r.expiryTime(now, logged)
+	}
 	entry := state.Retain{Rules: retention.Cutoffs(retention.Spell(topology), at, logged)}
 	if !topology.Has(cluster.Release6) && slices.ContainsFunc(entry.Rules, func(r state.Rule) bool { return r.ClosedNanos > 0 }) {
 		return cluster.Errorf(cluster.Unavailable, "the clocks have gone back, so the cut-offs stand still until the upgrade is complete")

@@ -34,7 +34,7 @@ func (s *Service) serveFence(ctx context.Context, req *leaders.FenceRequest) (*l
 
 // checkFence fails if the group refuses a writer.
 func (r *replica) checkFence(w state.Writer) error {
-	if w.Epoch != 0 && r.state.FencedOff(w) {
+	if r.state.FencedOff(w) {
 		return r.refusalOf(w)
 	}
 	return nil
@@ -42,6 +42,9 @@ func (r *replica) checkFence(w state.Writer) error {
 
 // refusalOf is cluster.SnapshotExpired if no other run has taken over, so that the restore may begin another.
 func (r *replica) refusalOf(w state.Writer) error {
+	if w.Epoch == 0 {
+		return cluster.StandbyRefusal(cluster.Overloaded) // so a sender keeps its points
+	}
 	for _, run := range r.state.Restores() {
 		if run.Key == w.Key && run.Epoch == w.Epoch && !run.Open {
 			return cluster.Errorf(cluster.SnapshotExpired, "group %d has ended this run of the restore, as its node did not answer", r.group)
@@ -52,7 +55,11 @@ func (r *replica) refusalOf(w state.Writer) error {
 
 // closeOrphans closes each open epoch, unless its node says that the run is going on. So no delete is undone by a
 // restore that had died before it began. A node that is only slow loses its run, and the restore begins another.
+// It fails on a standby, where no client deletes.
 func (r *replica) closeOrphans(ctx context.Context) error {
+	if err := r.checkFence(state.Writer{}); err != nil {
+		return err
+	}
 	runs := slices.DeleteFunc(r.state.Restores(), func(run state.Restoring) bool { return !run.Open })
 	return sched.Each(r.svc.Runtime, len(runs), len(runs), func(i int) error {
 		run := runs[i]

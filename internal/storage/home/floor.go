@@ -31,6 +31,7 @@ func (r *replica) tidyDue() bool {
 		k.term, k.marks = stats.Term, nil
 		r.inheritPins()
 	}
+	r.holdShownEdition()
 	r.judgePins()
 	_, unpin := r.changePins(0, 0)
 	return len(unpin) > 0 || r.floorUncovered(stats) || r.markDue(stats) || r.nextFloor() > stats.Floor || len(r.abandonedJobs(stats.Floor)) > 0 ||

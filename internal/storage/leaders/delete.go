@@ -33,6 +33,9 @@ func (c *Client) Delete(ctx context.Context, d *chart.Deletion, progress func(ch
 	if err != nil {
 		return chart.Deleted{}, err
 	}
+	if c.Control.Topology().Standby != nil {
+		return chart.Deleted{}, cluster.StandbyRefusal(cluster.BadRequest)
+	}
 	common, times := c.commonRequest(d), chart.Range{Start: d.Start, End: d.End}
 	if _, err := common.Target(); err != nil {
 		return chart.Deleted{}, err

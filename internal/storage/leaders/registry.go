@@ -17,13 +17,16 @@ var (
 
 // Put changes the registry, and returns once a cut covers that.
 func (c *Client) Put(ctx context.Context, put *registry.Put) (*registry.Outcome, error) {
-	if !c.Control.Topology().Has(cluster.Release6) {
+	if t := c.Control.Topology(); !t.Has(cluster.Release6) || t.Standby != nil {
 		if _, err := c.Control.ReadCut(ctx); err != nil {
 			return nil, err
 		}
 	}
 	if !c.Control.Topology().Has(cluster.Release6) {
 		return nil, cluster.Errorf(cluster.BadRequest, "the cluster keeps tokens, boards and its trail once every node has been upgraded: see `shardline admin upgrade`")
+	}
+	if sb := c.Control.Topology().Standby; sb != nil && (put.Space == registry.Boards || put.Space == registry.Grants && sb.Tokens) {
+		return nil, cluster.StandbyRefusal(cluster.BadRequest)
 	}
 	return route.Call(ctx, c.Router, registry.Group, PutMethod, put)
 }

@@ -335,6 +335,8 @@ func decodeEntry(data []byte) (e Entry, rest []byte, err error) {
 		e = new(Adopt)
 	case kindClaim:
 		e = new(Claim)
+	case kindRetract:
+		e = new(Retract)
 	case kindFence:
 		e = new(Fence)
 	case kindBar:

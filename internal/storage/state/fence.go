@@ -41,10 +41,10 @@ func (s *State) restoreOf(w Writer) *Restoring {
 	return nil
 }
 
-// fencedOff reports whether a writer may add no points. Clients always may.
+// fencedOff reports whether a writer may add no points. Clients may, except on a standby.
 func (s *State) fencedOff(w Writer) bool {
 	if w.Epoch == 0 {
-		return false
+		return s.following()
 	}
 	if w.Copies() {
 		return !s.takesCopy(w.Epoch)

@@ -47,8 +47,15 @@ func (e *Replace) apply(s *State, _ []byte) *Result {
 	if e.Seen != 0 && slices.ContainsFunc(e.Spans, func(span Replaced) bool { return s.mayHaveGained(span, e.Seen-1) }) {
 		return &Result{Clash: true}
 	}
+	s.eraseSpans(e.Spans)
+	s.typeFiles(e.Files, e.Integers, false)
+	s.addFiles(e.Files, Lifetime{From: s.Applied, Added: s.Applied}) // which the tombstones of this index do not hide
+	return &Result{}
+}
+
+func (s *State) eraseSpans(spans []Replaced) {
 	var eraser *eraser
-	for _, span := range e.Spans {
+	for _, span := range spans {
 		if r := s.index.find(span.Series); r != nil {
 			if eraser == nil || eraser.first != span.First || eraser.last != span.Last {
 				eraser, s.LastDelete = s.newEraser(span.First, span.Last), s.Applied
@@ -56,9 +63,6 @@ func (e *Replace) apply(s *State, _ []byte) *Result {
 			eraser.erase(r)
 		}
 	}
-	s.typeFiles(e.Files, e.Integers, false)
-	s.addFiles(e.Files, Lifetime{From: s.Applied, Added: s.Applied}) // which the tombstones of this index do not hide
-	return &Result{}
 }
 
 // mayHaveGained also holds if older points of the span have been sealed since, or merged with newer ones.

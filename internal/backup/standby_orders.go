@@ -1,0 +1,143 @@
+package backup
+
+import (
+	"context"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/promauto"
+
+	"github.com/shardline/shardline/internal/backup/archive"
+	"github.com/shardline/shardline/internal/model/cluster"
+	"github.com/shardline/shardline/internal/storage/state"
+)
+
+// BeginFollowing makes the cluster a standby with those orders, or gives one others. Without a Source it takes the
+// store's only cluster. Unless overwrite is set, it refuses if points that no backup there has could be lost.
+func (s *Service) BeginFollowing(ctx context.Context, orders cluster.Standby, overwrite bool) error {
+	cut, t, err := s.readSnapshot(ctx)
+	switch {
+	case err != nil:
+		return err
+	case !t.Has(cluster.Release6):
+		return cluster.Errorf(cluster.BadRequest, "a cluster can follow another once its upgrade is complete: see `shardline admin upgrade`")
+	case t.Standby != nil && orders.Source == "":
+		orders.Source = t.Standby.Source
+	}
+	ctx, stop := context.WithCancelCause(ctx)
+	defer stop(nil)
+	a := &action{Service: s, stop: stop, ticket: ticket{Store: storeOf(&orders).WithEnvironment(s.Getenv)}}
+	if orders.Source, err = a.findSource(ctx, orders.Source); err != nil {
+		return err
+	}
+	if t.Standby == nil && !overwrite {
+		if has, err := s.HasPoints(ctx); err != nil {
+			return err
+		} else if has {
+			return cluster.Errorf(cluster.BadRequest, "the cluster is not empty. --overwrite has it follow all the same, and deletes every point and board that the backups lack")
+		}
+	}
+	var epoch uint64
+	err = s.Control.Edit(ctx, func(t *cluster.Topology) error {
+		switch {
+		case t.Standby == nil && t.Restore.Unfinished:
+			return cluster.Errorf(cluster.BadRequest, "the restore of backup %s is unfinished: let it end, or give it up with `shardline restore --abandon`", t.Restore.Backup)
+		case t.Standby == nil:
+			t.Standby, epoch = &cluster.Standby{Epoch: cut.Clock()}, cut.Clock()
+			t.Retention, t.Suspended, t.FormerRetention, t.RetentionResets = nil, nil, 0, t.RetentionResets+1
+		case t.Standby.Stage == cluster.Releasing:
+			return cluster.Errorf(cluster.BadRequest, "the cluster is being promoted")
+		}
+		sb := t.Standby
+		sb.Settled = sb.Settled && sb.Tokens == orders.Tokens
+		sb.URL, sb.Region, sb.Addressing, sb.Source, sb.Tokens = orders.URL, orders.Region, orders.Addressing, orders.Source, orders.Tokens
+		sb.Stage, sb.Trouble = cluster.Following, ""
+		return nil
+	})
+	if err != nil || epoch == 0 {
+		return err
+	}
+	if _, err = s.Leaders.Fence(ctx, state.StandbyFence(epoch, true)); isFinal(err) { // the first round has done that
+		return nil
+	}
+	return err
+}
+
+// findSource returns the cluster that is named or meant, once all nodes see one of its backups.
+func (a *action) findSource(ctx context.Context, source string) (string, error) {
+	c, err := a.openCatalogue(ctx)
+	if err != nil {
+		return "", err
+	}
+	if len(c.Backups) == 0 {
+		return "", cluster.Errorf(cluster.BadRequest, "%s has no whole backup", a.ticket.Store)
+	}
+	if _, certain := (asker{replacing: true}).choose(c.Backups); certain && source == "" {
+		source = c.Backups[0].Name()
+	}
+	id, _ := newestOf(c, source)
+	if id == "" || source == "" {
+		all, err := c.Summaries(ctx, c.Backups)
+		if err != nil {
+			return "", err
+		}
+		return "", cluster.Errorf(cluster.BadRequest, "say with --cluster which of these to follow. %s has:%s", a.ticket.Store, choices(all))
+	}
+	a.ticket.Witness = archive.BackupKey(id)
+	return source, a.checkNodes(ctx)
+}
+
+// Promote takes a standby at least to a stage, from which its leader goes on. Releasing gives up a round as it is.
+func (s *Service) Promote(ctx context.Context, stage cluster.StandbyStage) error {
+	return s.Control.Edit(ctx, func(t *cluster.Topology) error {
+		sb := t.Standby
+		switch {
+		case sb == nil:
+			return nil
+		case stage == cluster.Releasing:
+			if sb.Round != nil {
+				sb.Shown, sb.Round = cluster.Edition{}, nil
+			}
+		case sb.Shown.Backup == "" && sb.Stage != cluster.Releasing:
+			return cluster.Errorf(cluster.BadRequest, "the standby has no whole backup yet. --as-is promotes it with the points that it has")
+		}
+		if stage > sb.Stage {
+			sb.Stage, sb.Trouble = stage, ""
+		}
+		return nil
+	})
+}
+
+// Lag returns the age of the backup that a standby shows, or zero if there is none.
+func (s *Service) Lag(sb *cluster.Standby) time.Duration {
+	if sb == nil || sb.Shown.Backup == "" {
+		return 0
+	}
+	return max(0, s.Runtime.Wall().Sub(time.Unix(0, sb.Shown.Taken)))
+}
+
+func (s *Service) serveAsStandby() {
+	matchMethod.Handle(s.Net, unlessStalled(s, s.serveMatch))
+	outlineMethod.Handle(s.Net, asLeader(s.serveOutline))
+	retractMethod.Handle(s.Net, s.serveRetract)
+	with := promauto.With(s.Metrics)
+	s.compared = with.NewCounter(prometheus.CounterOpts{
+		Name: "shardline_standby_compared_points_total", Help: "Points of followed backups that this node has compared with the cluster's.",
+	})
+	s.copied = with.NewCounter(prometheus.CounterOpts{
+		Name: "shardline_standby_written_points_total", Help: "Points of followed backups that this node has written.",
+	})
+	with.NewGaugeFunc(prometheus.GaugeOpts{Name: "shardline_standby_lag_seconds", Help: "The age of the backup that this standby shows, or 0."},
+		func() float64 { return s.Lag(s.Control.Topology().Standby).Seconds() })
+}
+
+// checkStandby lets a standby restore only its first backup, by itself, and make none.
+func (a *action) checkStandby(t *cluster.Topology) error {
+	switch sb := t.Standby; {
+	case a.seeding && (sb == nil || sb.Stage != cluster.Following || sb.Shown.Backup != "" || sb.Round != nil):
+		return cluster.Errorf(cluster.BadRequest, "the standby needs no restore any more")
+	case !a.seeding && sb != nil:
+		return cluster.Errorf(cluster.BadRequest, "this cluster is a standby, which makes no backup and takes no restore until `shardline standby promote`")
+	}
+	return nil
+}

@@ -1,0 +1,73 @@
+package cluster
+
+// Standby is how a cluster follows another's backups. It needs Release6.
+type Standby struct {
+	URL, Region, Addressing string // of the store
+	Source                  string // the name of the cluster whose backups count
+	Tokens                  bool   // its named tokens count too
+
+	Stage   StandbyStage
+	Shown   Edition // what queries see; it has no Backup until the first is whole
+	Settled bool    // the cluster also has its boards, tokens, trail and IDs of deletes
+	Round   *Round  // nil while the groups have just that; replace it rather than change it
+	Epoch   uint64  // of the only attempt at a round that may still succeed
+	Clock   int64   // the time that retention counts back from; it never goes back
+	Trouble string  // why the latest attempt failed
+}
+
+// StandbyStage is how far a promotion has come.
+type StandbyStage uint8
+
+// The stages, in their order.
+const (
+	Following  StandbyStage = iota
+	CatchingUp              // with the newest backup, if that can be read
+	Retreating              // to the last whole one
+	Releasing               // the groups for clients' writes
+)
+
+// Edition is a backup as a standby shows it: without the points that its rules had expired at Clock.
+type Edition struct {
+	Backup               string
+	Taken, Clock         int64 // Unix nanoseconds
+	Retention, Suspended []RetentionRule
+}
+
+// Round takes a standby's groups from one edition to the next.
+type Round struct {
+	Goal Edition
+	// Cut and Generation are a snapshot of the edition before, which queries read meanwhile.
+	Cut        Cut
+	Generation uint64
+	// Strayed says that the groups may have points of neither edition.
+	Strayed bool
+}
+
+// StandbyRound returns the round that is under way, if any.
+func (t *Topology) StandbyRound() *Round {
+	if t.Standby == nil {
+		return nil
+	}
+	return t.Standby.Round
+}
+
+// StandbyEpoch changes before a round writes anything. It is zero unless the cluster is a standby.
+func (t *Topology) StandbyEpoch() uint64 {
+	if t.Standby == nil {
+		return 0
+	}
+	return t.Standby.Epoch
+}
+
+// StandbyClock is zero unless retention counts back from it, in place of the nodes' clocks.
+func (t *Topology) StandbyClock() int64 {
+	if t.Standby == nil {
+		return 0
+	}
+	return t.Standby.Clock
+}
+
+// StandbyRefusal is the answer to a change that only the followed cluster may make.
+func StandbyRefusal(code Code) error {
+	return Errorf(code, "this cluster is a standby: send changes to the cluster that it follows, or run `shardline standby promote`")
+}

@@ -1,0 +1,60 @@
+package node
+
+import (
+	"context"
+
+	"github.com/shardline/shardline/internal/api/admin"
+	"github.com/shardline/shardline/internal/model/cluster"
+)
+
+// ChangeStandby commits new orders, and returns where following then stands.
+func (n *Node) ChangeStandby(ctx context.Context, c admin.StandbyChange) (_ *admin.Standby, err error) {
+	stage, promotes := map[admin.Promotion]cluster.StandbyStage{
+		admin.PromoteNewest: cluster.CatchingUp, admin.PromoteShown: cluster.Retreating, admin.PromoteAsIs: cluster.Releasing,
+	}[c.Promote]
+	switch {
+	case promotes && c == admin.StandbyChange{Promote: c.Promote}:
+		err = n.Backups.Promote(ctx, stage)
+	case c.From != "" && c.Promote == "":
+		err = n.Backups.BeginFollowing(ctx, cluster.Standby{URL: c.From, Region: c.Region, Addressing: c.Addressing, Source: c.Cluster, Tokens: c.Tokens}, c.Overwrite)
+	default:
+		err = cluster.Errorf(cluster.BadRequest, `give either "from", or only "promote" as "newest", "shown" or "as_is"`)
+	}
+	if err != nil {
+		return nil, err
+	}
+	return n.standbyOf(n.Control.Topology()), nil
+}
+
+// Standby returns where following stands.
+func (n *Node) Standby(ctx context.Context) (*admin.Standby, error) {
+	if _, err := n.Control.ReadCut(ctx); err != nil { // brings the latest topology
+		return nil, err
+	}
+	return n.standbyOf(n.Control.Topology()), nil
+}
+
+func (n *Node) standbyOf(t *cluster.Topology) *admin.Standby {
+	sb := t.Standby
+	if sb == nil {
+		return &admin.Standby{Backup: t.Restore.Backup}
+	}
+	s := &admin.Standby{
+		From: sb.URL, Cluster: sb.Source, Tokens: sb.Tokens, Backup: sb.Shown.Backup, Lag: n.Backups.Lag(sb),
+		Settled: sb.Settled, Promoting: sb.Stage != cluster.Following, Trouble: sb.Trouble,
+	}
+	if sb.Round != nil {
+		s.Next = sb.Round.Goal.Backup
+	}
+	return s
+}
+
+// withStandby completes a status.
+func (n *Node) withStandby(t *cluster.Topology, s *admin.Status) *admin.Status {
+	if t.Standby != nil {
+		if s.Standby = n.standbyOf(t); s.Standby.Trouble != "" {
+			s.Problems = append(s.Problems, "the standby is held up: "+s.Standby.Trouble)
+		}
+	}
+	return s
+}

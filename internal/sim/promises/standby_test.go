@@ -1,0 +1,347 @@
+package promises
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"maps"
+	"math"
+	"path"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/shardline/shardline/internal/api/admin"
+	"github.com/shardline/shardline/internal/base/durable"
+	"github.com/shardline/shardline/internal/format/batch"
+	"github.com/shardline/shardline/internal/model/backups"
+	"github.com/shardline/shardline/internal/model/chart"
+	"github.com/shardline/shardline/internal/model/cluster"
+	"github.com/shardline/shardline/internal/model/series"
+	"github.com/shardline/shardline/internal/node"
+	"github.com/shardline/shardline/internal/sim"
+)
+
+// A source writes, deletes, corrects, expires and prunes between its backups, and is then restored as another cluster.
+// Its store is played back to a standby under faults, whose every answer must be all of one backup, and none earlier
+// than the last. The standby is promoted at some moment, often in a round and with the store gone.
+func TestAStandbyShowsOneWholeBackup(t *testing.T) {
+	const quick = 12
+	for name, mode := range map[string]uint64{"steady": 0, "splits": growing, "transfers": shuffling, "offloading": offloading} {
+		t.Run(name, func(t *testing.T) {
+			totals := sim.Seeds(t, quick, func(seed uint64) sim.Result { return followUnderFaults(seed | mode) })
+			for _, name := range []string{"answers during a round", "answers between rounds", "promotions in a round", "refused writes"} {
+				if totals["seeds"] >= quick && totals[name] == 0 {
+					t.Errorf("the simulation no longer reaches any %s", name)
+				}
+			}
+		})
+	}
+}
+
+func TestStandbySeedsRepeat(t *testing.T) { sim.Repeats(t, 1, followUnderFaults) }
+
+func followUnderFaults(seed uint64) sim.Result {
+	var past storeHistory
+	for _, own := range []uint64{seed, seed + 1<<20} {
+		made := simulateShape(own, func(w *sim.World) shape {
+			return shape{nodes: 1 + 2*w.Rand.IntN(2), groups: 1 + w.Rand.IntN(3), windows: 1}
+		}, past.extend)
+		if made.Err != nil {
+			return made
+		}
+	}
+	return simulateShape(seed+1<<21, func(w *sim.World) shape {
+		return shape{nodes: []int{1, 3, 3, 4, 5}[w.Rand.IntN(5)], groups: 1 + w.Rand.IntN(3), windows: 1}
+	}, func(r *rig) { (&secondSite{rig: r, past: past}).run() })
+}
+
+// storeHistory is a store after each of its backups.
+type storeHistory []storeState
+
+type storeState struct {
+	files  map[string][]byte
+	made   backups.Summary
+	points map[string]string // as the source exported them
+}
+
+// nearest says how some points differ from the backup that is most like them.
+func (h *storeHistory) nearest(got map[string]string) (best string) {
+	for i, state := range *h {
+		text, both := fmt.Sprint("against backup ", i, " it has"), maps.Clone(got)
+		maps.Copy(both, state.points)
+		for _, key := range slices.Sorted(maps.Keys(both)) {
+			if got[key] != state.points[key] {
+				text += fmt.Sprintf(" %s=%q, want %q;", key, got[key], state.points[key])
+			}
+		}
+		if best == "" || len(text) < len(best) {
+			best = text
+		}
+	}
+	return best
+}
+
+// Points lie on a grid, and cut-offs between its lines, so that no clock decides what has expired.
+const standbyStep, standbySlots = 20 * time.Minute, 24
+
+type pointSink map[string]string
+
+func (pointSink) Expect(_, _ bool) {}
+
+func (p pointSink) Emit(s series.Series, t []int64, all []string) error {
+	for i := range t {
+		p[fmt.Sprintf("%q %q %d", s.Name, s.Device, t[i])] = all[i]
+	}
+	return nil
+}
+
+func (r *rig) everyPoint(m *sim.Machine) (map[string]string, error) {
+	got := pointSink{}
+	scope := &chart.Scope{Start: math.MinInt64, End: math.MaxInt64, Kinds: series.NumbersAndText, Types: true, Text: got, Timeout: requestLimit}
+	return got, r.on(m, 2*requestLimit, func(ctx context.Context, n *node.Node) error {
+		return n.Query.Export(ctx, scope, func(string) error { return nil }, func(s series.Series, t []int64, v []float64) error {
+			return got.Emit(s, t, strings.Fields(strings.Trim(fmt.Sprint(v), "[]")))
+		})
+	})
+}
+
+func (r *rig) surely(f func(context.Context, *node.Node) error) {
+	r.Await(recoveryLimit, func() error { return r.on(r.Any(), 20*time.Second, f) })
+}
+
+// extend adds the backups of a cluster that goes on from one of the earlier ones.
+func (h *storeHistory) extend(r *rig) {
+	w := r.World
+	if n := len(*h); n > 0 {
+		r.putStore((*h)[n-1].files)
+		listed, err := r.act(backups.Request{Action: backups.List}, time.Minute, ignoreProgress)
+		r.Must(err)
+		_, err = r.act(backups.Request{Action: backups.Restore, Backup: listed.Backups[0].ID}, recoveryLimit, ignoreProgress)
+		r.Must(err)
+	}
+	for range 4 {
+		for range 1 + w.Rand.IntN(8) {
+			r.changeTheSource()
+		}
+		r.Sleep(w.Between(0, 4*time.Second))
+		made, err := r.act(backups.Request{Action: backups.Create}, recoveryLimit, ignoreProgress)
+		if r.Must(err); w.Chance(0.3) {
+			_, err = r.act(backups.Request{Action: backups.Prune, Keep: 1}, recoveryLimit, ignoreProgress)
+			r.Must(err)
+		}
+		state := storeState{files: map[string][]byte{}, made: made.Backups[0]}
+		r.Await(recoveryLimit, func() (err error) { state.points, err = r.everyPoint(r.Any()); return err })
+		for _, name := range r.backups.Files() {
+			if strings.HasPrefix(name, "/backups/") {
+				file, _ := r.backups.Mount(w.Main()).Open(name)
+				state.files[name], _ = io.ReadAll(file)
+			}
+		}
+		*h = append(*h, state)
+	}
+	r.stopping = true
+}
+
+func (r *rig) changeTheSource() {
+	w := r.World
+	slot := func(i int) int64 { return sim.Epoch.Add(time.Duration(i-standbySlots) * standbyStep).UnixNano() }
+	field, from := []string{"power", "count", "mode"}[w.Rand.IntN(3)], w.Rand.IntN(standbySlots)
+	switch roll := w.Rand.IntN(10); roll {
+	case 0, 1, 2:
+		d := chart.Deletion{Selectors: []string{field}, Start: slot(from), End: slot(from + 1 + w.Rand.IntN(8))}
+		if roll == 0 {
+			d.Start, d.End = math.MinInt64, math.MaxInt64
+		}
+		_, err := r.deleteVia(r.Any(), d)
+		r.Must(err)
+	case 3:
+		rules := []cluster.RetentionRule{{Selector: field, KeepNanos: int64(time.Duration(from+1)*standbyStep - time.Minute)}}[:min(1, w.Rand.IntN(4))]
+		r.surely(func(ctx context.Context, n *node.Node) error {
+			return cmp.Or(n.Control.Edit(ctx, func(t *cluster.Topology) error { t.Retention = rules; return nil }), n.Leaders.AwaitRetention(ctx))
+		})
+	case 4:
+		r.surely(func(ctx context.Context, n *node.Node) error { return n.Leaders.Seal(ctx) })
+	default:
+		var b batch.Builder
+		for d := w.Rand.IntN(3); d < 6; d += 1 + w.Rand.IntN(2) {
+			var (
+				t        []int64
+				v, codes []float64
+			)
+			for i := from / 2; i < standbySlots; i += 1 + w.Rand.IntN(4) {
+				t, v, codes = append(t, slot(i)), append(v, float64(w.Rand.IntN(3))), append(codes, b.Code(strings.Repeat("stop ", 1+w.Rand.IntN(3))))
+			}
+			b.AddColumn(device(d), "power", t, v, 0)
+			b.AddTyped(series.Series{Name: "count", Device: device(d)}, []series.Type{series.Integer, series.Integer, series.Float}[w.Rand.IntN(3)], t, v, 0)
+			b.AddTyped(series.Series{Name: "mode", Device: device(d)}.Text(), series.Float, t, codes, 0)
+		}
+		r.surely(func(ctx context.Context, n *node.Node) error {
+			_, err := n.Writer.Write(ctx, b.SplitBy(n.Control.WriteHomes()))
+			return err
+		})
+	}
+}
+
+// putStore changes the store in the order of a backup and a prune: objects, then catalogues, then deletes.
+func (r *rig) putStore(files map[string][]byte) {
+	fs, had := r.backups.Mount(r.World.Main()), r.backups.Files()
+	for _, suffix := range []string{".slice", ".image", ".json", ".catalogue"} {
+		for _, name := range slices.Sorted(maps.Keys(files)) {
+			if strings.HasSuffix(name, suffix) && !slices.Contains(had, name) {
+				r.Must(cmp.Or(durable.MkdirAll(fs, path.Dir(name)), durable.WriteFile(fs, name, files[name])))
+			}
+		}
+	}
+	for _, name := range had {
+		if _, stays := files[name]; !stays && strings.HasPrefix(name, "/backups/") {
+			r.Must(fs.Remove(name))
+		}
+	}
+}
+
+// secondSite is a standby and its clients.
+type secondSite struct {
+	*rig
+	past      storeHistory
+	stored    int  // the state that the store has, or is getting
+	seen      int  // the latest that an answer has surely shown
+	playing   bool // the store is changing, or the standby is being told of its new source
+	promoting bool
+}
+
+func (s *secondSite) order(c admin.StandbyChange) {
+	s.surely(func(ctx context.Context, n *node.Node) error {
+		_, err := n.ChangeStandby(ctx, c)
+		return err
+	})
+}
+
+func (s *secondSite) writeOwn() error {
+	var b batch.Builder
+	b.AddColumn(device(0), "own", []int64{7}, []float64{7}, 0)
+	return s.on(s.Any(), requestLimit, func(ctx context.Context, n *node.Node) error {
+		_, err := n.Writer.Write(ctx, b.SplitBy(n.Control.WriteHomes()))
+		return err
+	})
+}
+
+func (s *secondSite) run() {
+	w := s.World
+	s.putStore(s.past[0].files)
+	used := w.Chance(0.25)
+	if used {
+		s.Await(recoveryLimit, s.writeOwn)
+		s.changeTheSource()
+	}
+	s.order(admin.StandbyChange{From: backupPlace.URL, Overwrite: used})
+	s.every(8*time.Second, s.playBack)
+	s.every(300*time.Millisecond, func() { _ = s.read() })
+	s.every(time.Second, func() {
+		if s.promoting {
+			return
+		}
+		if err := s.writeOwn(); err == nil && !s.promoting {
+			w.Failf("a standby took a write")
+		} else if strings.Contains(fmt.Sprint(err), "is a standby") {
+			s.Counts["refused writes"]++
+		}
+	})
+	if from := w.Now() + w.Between(0, 30*time.Second); w.Chance(0.6) {
+		s.every(100*time.Millisecond, func() {
+			if sb := s.topology().Standby; !s.promoting && !s.playing && w.Now() > from && sb != nil && sb.Round != nil && sb.Shown.Backup != "" {
+				s.promoteInARound()
+			}
+		})
+	}
+	s.Torment(sim.Plan{
+		For: 45 * time.Second, LoseData: len(s.Machines) > 1,
+		Moments: []string{"backup.Match", "backup.Retract", "backup.Outline", "backup.Step", "home.Fence", "home.Write", "topology"},
+	})
+	s.stopClients()
+	s.finish()
+}
+
+func (s *secondSite) playBack() {
+	if s.promoting || s.stored == len(s.past)-1 {
+		return
+	}
+	s.stored, s.playing = s.stored+1, true
+	now := s.past[s.stored]
+	s.putStore(now.files)
+	if now.made.Cluster != s.past[s.stored-1].made.Cluster {
+		s.order(admin.StandbyChange{From: backupPlace.URL, Cluster: now.made.Cluster})
+	}
+	s.playing = false
+}
+
+func (s *secondSite) promoteInARound() {
+	s.promoting = true
+	s.Counts["promotions in a round"]++
+	s.Sleep(s.World.Between(0, 300*time.Millisecond))
+	if s.World.Chance(0.7) {
+		s.putStore(nil)
+	}
+	s.order(admin.StandbyChange{Promote: []admin.Promotion{admin.PromoteNewest, admin.PromoteShown}[s.World.Rand.IntN(2)]})
+}
+
+func (s *secondSite) read() error {
+	from, inRound := s.seen, s.topology().StandbyRound() != nil
+	got, err := s.everyPoint(s.Any())
+	if err != nil {
+		return err
+	}
+	if s.promoting {
+		delete(got, s.ownPoint())
+	}
+	at := slices.IndexFunc(s.past[from:s.stored+1], func(state storeState) bool { return maps.Equal(state.points, got) })
+	if at < 0 {
+		s.World.Failf("an answer is that of no backup from %d to %d: %s; the standby is %+v", from, s.stored, s.past.nearest(got), s.topology().Standby)
+	}
+	s.seen = max(s.seen, from+at)
+	s.Counts[map[bool]string{true: "answers during a round", false: "answers between rounds"}[inRound]]++
+	if sb := s.topology().Standby; sb != nil && sb.Round != nil && sb.Stage == cluster.Retreating {
+		s.Counts["answers during a retreat"]++
+	}
+	return nil
+}
+
+func (*secondSite) ownPoint() string { return fmt.Sprintf("%q %q 7", "own", device(0)) }
+
+// finish checks that the promoted cluster has the backup that it names, and keeps what it is sent.
+func (s *secondSite) finish() {
+	if !s.promoting {
+		for s.stored < len(s.past)-1 {
+			s.playBack()
+		}
+		s.Await(recoveryLimit, func() error {
+			if sb := s.topology().Standby; sb == nil || sb.Shown.Backup != s.past[s.stored].made.ID || !sb.Settled {
+				return fmt.Errorf("the standby is %+v", sb)
+			}
+			return nil
+		})
+		s.promoting = true
+		s.order(admin.StandbyChange{Promote: admin.PromoteNewest})
+	}
+	var last *admin.Standby
+	s.surely(func(ctx context.Context, n *node.Node) (err error) {
+		if last, err = n.Standby(ctx); err == nil && last.From != "" {
+			return errors.New("it is still a standby: " + last.Trouble)
+		}
+		return err
+	})
+	s.Await(recoveryLimit, s.writeOwn)
+	s.Sleep(15 * time.Second) // for any node that would go on with a round
+	want := maps.Clone(s.past[slices.IndexFunc(s.past, func(state storeState) bool { return state.made.ID == last.Backup })].points)
+	want[s.ownPoint()] = "7"
+	s.Await(recoveryLimit, func() error {
+		got, err := s.everyPoint(s.Any())
+		if err == nil && !maps.Equal(got, want) {
+			s.World.Failf("the promoted cluster differs from backup %s: %s", last.Backup, s.past.nearest(got))
+		}
+		return err
+	})
+}
