@@ -24,6 +24,7 @@ type sender struct {
 	token       string
 	conn        net.Conn
 	answers     *bufio.Reader
+	request     []byte
 
 	start, stored    int64 // the times of the points that have been confirmed
 	waits            []time.Duration
@@ -65,8 +66,13 @@ func (s *sender) run(ctx context.Context, began, from, until time.Time) {
 	}
 	s.start = due.Add(-*every).UnixNano()
 	for s.stored = s.start; due.Before(until) && time.Now().Before(until); {
+		time.Sleep(time.Until(due) - *every/4 - rand.N(*every/2)) // those that send together must not also encode together
+		e := encoders.Get().(*encoder)
+		request, points := e.request(s, due.UnixNano())
+		s.request = append(s.request[:0], request...)
+		encoders.Put(e)
 		time.Sleep(time.Until(due))
-		points, err := s.send(ctx, due.UnixNano())
+		err := s.send(ctx)
 		now := time.Now()
 		if now.Sub(due) > *every {
 			s.behindAt = now
@@ -83,22 +89,19 @@ func (s *sender) run(ctx context.Context, began, from, until time.Time) {
 	}
 }
 
-func (s *sender) send(ctx context.Context, end int64) (points int, err error) {
+func (s *sender) send(ctx context.Context) (err error) {
 	if s.conn == nil {
 		dial := new(net.Dialer).DialContext
 		if s.cluster.tls != nil {
 			dial = (&tls.Dialer{Config: s.cluster.tls}).DialContext
 		}
 		if s.conn, err = dial(ctx, "tcp", s.cluster.addresses[s.node]); err != nil {
-			return 0, err
+			return err
 		}
 		s.answers = bufio.NewReaderSize(s.conn, 512)
 	}
-	e := encoders.Get().(*encoder)
-	request, points := e.request(s, end)
 	_ = s.conn.SetDeadline(time.Now().Add(5 * time.Second)) // the write reports a closed connection
-	_, err = s.conn.Write(request)
-	encoders.Put(e)
+	_, err = s.conn.Write(s.request)
 	var answer *http.Response
 	if err == nil {
 		answer, err = http.ReadResponse(s.answers, nil)
@@ -114,5 +117,5 @@ func (s *sender) send(ctx context.Context, end int64) (points int, err error) {
 	if err == nil && answer.StatusCode != http.StatusNoContent {
 		err = fmt.Errorf("status %d", answer.StatusCode)
 	}
-	return points, err
+	return err
 }
