@@ -18,7 +18,8 @@ const (
 // Smallest is the size of the smallest buffer that is reused.
 const Smallest = 1 << smallestBits
 
-const trimEvery = 2 * time.Second
+// trimEvery outlasts the pause between a fleet's bursts.
+const trimEvery = 5 * time.Second
 
 var pool = NewPool[[]byte]((largestBits-smallestBits)*steps+1, 64<<20, trimEvery)
 

@@ -85,6 +85,9 @@ func (c *Client) sendBundle(b *bundle, replied chan<- struct{}) {
 	if err == nil {
 		b.receipts = home.ReadReceipts(reply, b.parts)
 	}
+	if err == nil && b.to != c.cfg.Net.Self() { // or the handler has done so
+		buffers.Put(b.request)
+	}
 	for _, end := range ends {
 		end(err == nil && !slices.Contains(b.receipts, nil))
 	}

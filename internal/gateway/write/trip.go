@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/shardline/shardline/internal/base/buffers"
 	"github.com/shardline/shardline/internal/base/sched"
 	"github.com/shardline/shardline/internal/format/batch"
 	"github.com/shardline/shardline/internal/model/cluster"
@@ -97,10 +98,13 @@ func (c *Client) pack(parcels []*parcel, onTick bool) (bundles []*bundle) {
 		}
 	}
 	for i, b := range into {
-		if b != nil {
-			b.request = slices.Grow(b.request, sizes[b]-len(b.request))
-			b.add(parcels[i])
+		if b == nil {
+			continue
 		}
+		if b.request == nil {
+			b.request = buffers.Get(sizes[b])[:0]
+		}
+		b.add(parcels[i])
 	}
 	return bundles
 }

@@ -31,7 +31,7 @@ type Network interface {
 	Caller
 	Registry
 	Self() cluster.NodeID
-	// Send queues a one-way message and never blocks. Messages may be lost, repeated or reordered.
+	// Send queues a one-way message, whose memory is then used again, and never blocks. Messages may be lost, repeated or reordered.
 	// Each lane has its own queue and connection, so a busy lane delays no other.
 	Send(to cluster.NodeID, lane string, message []byte)
 	// Receive registers a lane. f owns message and must not block.

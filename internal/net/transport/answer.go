@@ -43,7 +43,7 @@ func (a *answerer) readRequests(ctx context.Context, r *bufio.Reader, limit int)
 			a.end(fragment.id)
 			a.out.withdraw(fragment.id)
 		case fragment.kind == kindRequest:
-			whole, err := request.fill(r, fragment, size, func(size int) []byte { return make([]byte, size) })
+			whole, err := request.fill(r, fragment, size, buffers.Get)
 			if err != nil {
 				return err
 			}

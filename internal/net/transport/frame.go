@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"io"
 
+	"github.com/shardline/shardline/internal/base/buffers"
 	"github.com/shardline/shardline/internal/model/cluster"
 )
 
@@ -74,7 +75,7 @@ func readFrame(r *bufio.Reader, limit int) (name string, body []byte, err error)
 	if err != nil {
 		return "", nil, err
 	}
-	body = make([]byte, size)
+	body = buffers.Get(size)
 	_, err = io.ReadFull(r, body)
 	return name, body, err
 }

@@ -143,8 +143,8 @@ func (n *Network) awaitMove(peer endpoint, dialled <-chan struct{}, moved func()
 }
 
 // writeMessages joins small messages in one write.
-func (c *conn) writeMessages(messages [][]byte) error {
-	for len(messages) > 0 {
+func (c *conn) writeMessages(all [][]byte) error {
+	for messages := all; len(messages) > 0; {
 		count, size := 0, frameHeaderBytes
 		for ; count < len(messages) && len(messages[count]) <= copyBytes && size < fragmentBytes; count++ {
 			size += frameHeaderBytes + len(messages[count])
@@ -172,6 +172,9 @@ func (c *conn) writeMessages(messages [][]byte) error {
 				return err
 			}
 		}
+	}
+	for _, m := range all {
+		buffers.Put(m)
 	}
 	return nil
 }

@@ -215,7 +215,7 @@ func TestStuckLaneIsBoundedAndDelaysNoOther(t *testing.T) {
 		to.Receive("stuck", func(cluster.NodeID, []byte) { <-t.Context().Done() })
 		big := make([]byte, 1<<20)
 		for range 1000 {
-			from.Send(to.Self(), "stuck", big)
+			from.Send(to.Self(), "stuck", bytes.Clone(big))
 		}
 		await(t, from, to, "quick")
 		from.mu.Lock()
@@ -233,7 +233,7 @@ func TestLaneKeepsMessagesWholeAndInOrder(t *testing.T) {
 		to.Receive("a", func(_ cluster.NodeID, m []byte) { arrived <- m })
 		for i := range sent {
 			sent[i] = bytes.Repeat([]byte{byte(i)}, rng.IntN(1<<rng.IntN(21)))
-			from.Send(to.Self(), "a", sent[i])
+			from.Send(to.Self(), "a", bytes.Clone(sent[i]))
 		}
 		for i, want := range sent {
 			if got := <-arrived; !bytes.Equal(got, want) {

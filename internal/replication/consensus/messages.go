@@ -9,6 +9,7 @@ import (
 	pb "go.etcd.io/raft/v3/raftpb"
 	"google.golang.org/protobuf/proto"
 
+	"github.com/shardline/shardline/internal/base/buffers"
 	"github.com/shardline/shardline/internal/model/cluster"
 	"github.com/shardline/shardline/internal/net/liveness"
 	"github.com/shardline/shardline/internal/replication/raftlog"
@@ -34,7 +35,7 @@ const (
 )
 
 func envelope(kind byte, group cluster.GroupID, bodyBytes int) []byte {
-	return binary.LittleEndian.AppendUint32(append(make([]byte, 0, envelopeBytes+bodyBytes), kind), uint32(group))
+	return binary.LittleEndian.AppendUint32(append(buffers.Get(envelopeBytes + bodyBytes)[:0], kind), uint32(group))
 }
 
 func groupOf(message []byte) cluster.GroupID {
@@ -106,6 +107,7 @@ func (h *Host) receive(from cluster.NodeID, message []byte) {
 	if len(message) < envelopeBytes || h.ctx.Err() != nil {
 		return
 	}
+	defer buffers.Put(message) // the decoders copy what they keep
 	group, body := groupOf(message), message[envelopeBytes:]
 	switch message[0] {
 	case kindPulse:

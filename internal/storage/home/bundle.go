@@ -6,6 +6,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/shardline/shardline/internal/base/buffers"
 	"github.com/shardline/shardline/internal/base/sched"
 	"github.com/shardline/shardline/internal/model/cluster"
 	"github.com/shardline/shardline/internal/replication/consensus"
@@ -63,6 +64,7 @@ func (s *Service) serveBundle(ctx context.Context, _ cluster.NodeID, request []b
 	for i := range all {
 		reply = AppendReceipt(reply, all[i].receipt)
 	}
+	buffers.Put(request)
 	return reply, nil
 }
 
