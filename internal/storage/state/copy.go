@@ -6,6 +6,8 @@ import (
 	"fmt"
 	"slices"
 
+	"github.com/klauspost/compress/s2"
+
 	"github.com/shardline/shardline/internal/model/cluster"
 )
 
@@ -18,7 +20,7 @@ import (
 
 // A copy's file is
 //
-//	"SLST" | version u8 | cluster's ID u64 | group u32 | snapshot
+//	"SLST" | version u8 | cluster's ID u64 | group u32 | snapshot, as one block of S2
 //
 // in little endian. Its name has the checksum of all that.
 const (
@@ -33,8 +35,9 @@ func copyPrefix(clusterID uint64, group cluster.GroupID) []byte {
 // EncodeCopy returns the file for a Copy, and its Index.
 func (s *State) EncodeCopy(clusterID uint64) (data []byte, index uint64) {
 	s.mu.RLock()
-	defer s.mu.RUnlock()
-	return s.encode(append(append(copyPrefix(clusterID, s.group), snapshotMagic...), snapshotVersion), nil), s.Applied
+	data, index = s.encode(append([]byte(snapshotMagic), snapshotVersion), nil), s.Applied
+	s.mu.RUnlock()
+	return append(copyPrefix(clusterID, s.group), s2.Encode(nil, data)...), index
 }
 
 func (e *Copy) apply(s *State, _ []byte) *Result {
@@ -79,6 +82,9 @@ func Inherit(data []byte, clusterID uint64, group cluster.GroupID) (snapshot []b
 	data, ours := bytes.CutPrefix(data, copyPrefix(clusterID, group))
 	if !ours {
 		return nil, 0, 0, fmt.Errorf("not a copy of the state of this cluster's group %d, in version %d", group, copyVersion)
+	}
+	if data, err = s2.Decode(nil, data); err != nil {
+		return nil, 0, 0, err
 	}
 	s := New(group)
 	if err := s.decode(data); err != nil {
