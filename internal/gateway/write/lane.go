@@ -161,6 +161,10 @@ const pointTime = 500 * time.Nanosecond
 func (l *lane) add(p *Post, now time.Duration) bool {
 	p.place = place{lane: l, since: now}
 	if len(l.waiting) == 0 {
+		if l.standing && l.meetsNoQueue() && now-l.turnedAwayAt > usualSpan { // the load has only risen, so the limit must not fall back
+			l.usual.fade(now)
+			l.usual.perSecond = max(l.usual.perSecond, float64(l.awayWork)/max(l.took, promptTime).Seconds()/usualPace)
+		}
 		if l.standing = false; l.hasRoom(p, now) {
 			l.send(p, now)
 			return true
