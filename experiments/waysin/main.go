@@ -37,8 +37,11 @@ var (
 	spare    = flag.Int("spare-tokens", 0, "make so many more named tokens, which nobody uses")
 	warmUp   = flag.Duration("warm-up", 10*time.Second, "time before measuring")
 	duration = flag.Duration("duration", 30*time.Second, "time to measure")
+	steady   = flag.Bool("steady", false, "seal at the end of the warm-up, so that the last seal has no point that defined its series")
 	pause    = flag.Duration("pause", 0, "stop all nodes for so long after the warm-up")
 )
+
+const sealTime = 3 * time.Second
 
 func main() {
 	flag.Parse()
@@ -69,6 +72,12 @@ func run(ctx context.Context) error {
 	var all sync.WaitGroup
 	for _, s := range senders {
 		all.Go(func() { s.run(ctx, began, from, until) })
+	}
+	time.Sleep(time.Until(from) - sealTime)
+	if *steady {
+		if err := c.call(ctx, "/api/v1/admin/seal", nil, nil); err != nil {
+			return err
+		}
 	}
 	time.Sleep(time.Until(from))
 	before, written := c.cpu(), c.written()
