@@ -69,3 +69,5 @@ func orderAsm(_, _, _ *float64, _ int, _ *[4]float64) { panic("unreachable") }
 func leadingAsm(_, _ *float64, _, _ int) int          { panic("unreachable") }
 func alternatingAsm(_, _ *int64, _ int) int           { panic("unreachable") }
 func interleaveAsm(_, _, _ *int64, _ int)             { panic("unreachable") }
+
+func fromDecimalsAsm(*float64, *int64, int, float64) int { panic("unreachable") }

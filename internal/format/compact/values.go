@@ -193,12 +193,11 @@ func (m mode) convert(dst []float64, integers []int64) {
 			dst[i] = float64(math.Float32frombits(uint32(k)))
 		}
 	case modeDecimal:
-		for i, k := range integers {
-			dst[i] = float64(k) / power
-		}
+		vector.FromDecimals(dst, integers, power)
 	case modeNarrow:
-		for i, k := range integers {
-			dst[i] = float64(float32(float64(k) / power))
+		vector.FromDecimals(dst, integers, power)
+		for i, x := range dst {
+			dst[i] = float64(float32(x))
 		}
 	default:
 		copy(vector.Bits(dst), integers)

@@ -68,8 +68,16 @@ func Open(read ReadAt, size int64) (*Table, error) {
 
 // Scanner reads pages. Its zero value is ready, and reuse avoids allocation.
 type Scanner struct {
-	index  [indexPageBytes]byte
+	// The series of a dashboard lie side by side in the same few files, and so share their pages of the index.
+	recent [6]checkedPage
+	turn   int // the oldest of those
 	blocks []byte
+}
+
+type checkedPage struct {
+	table *Table // nil if the bytes are not sound
+	page  int
+	bytes [indexPageBytes]byte
 }
 
 // Visit is given a page, and the index of its source. The bytes are valid only during the call.
@@ -93,7 +101,15 @@ func (s *Scanner) Scan(t *Table, read ReadAt, first, last Key, visit Visit) erro
 
 func (s *Scanner) readIndex(t *Table, read ReadAt, page int) (indexPage, error) {
 	n, at := min(indexLen, t.blocks-page*indexLen), t.blocksEnd+int64(page*indexPageBytes)
-	index := s.index[:n*indexBytes+offsetBytes+sumBytes]
+	size := n*indexBytes + offsetBytes
+	for i := range s.recent {
+		if known := &s.recent[i]; known.table == t && known.page == page {
+			return known.bytes[:size], nil
+		}
+	}
+	kept := &s.recent[s.turn]
+	s.turn, kept.table = (s.turn+1)%len(s.recent), nil
+	index := kept.bytes[:size+sumBytes]
 	if err := read(index, at); err != nil {
 		return nil, err
 	}
@@ -101,6 +117,7 @@ func (s *Scanner) readIndex(t *Table, read ReadAt, page int) (indexPage, error) 
 	if !ok {
 		return nil, damaged("bad page of the index", at)
 	}
+	kept.table, kept.page = t, page
 	return index, nil
 }
 
@@ -188,4 +205,4 @@ func scanBlock(block []byte, key Key, sources int, first, last Key, visit Visit)
 }
 
 // Bytes returns the memory that the Scanner keeps.
-func (s *Scanner) Bytes() int { return len(s.index) + cap(s.blocks) }
+func (s *Scanner) Bytes() int { return len(s.recent)*indexPageBytes + cap(s.blocks) }
