@@ -171,7 +171,7 @@ func reportGroup(s *admin.Status, t *cluster.Topology, g groupSurvey) admin.Grou
 		}
 		return gs
 	}
-	gs.Counted, gs.Series, gs.HeadPoints, gs.SealedPoints = true, sum.Series, sum.HeadPoints, sum.SealedPoints
+	gs.Counted, gs.Series, gs.HeadPoints, gs.SealedPoints = true, sum.Series-sum.ForeignSeries, sum.HeadPoints, sum.SealedPoints-sum.ForeignPoints
 	gs.Files, gs.FileBytes, gs.ShortFiles, gs.MisplacedFiles = sum.Files, sum.FileBytes, sum.ShortFiles, sum.MisplacedFiles
 	s.Moving += sum.MisplacedFiles
 	s.UnfinishedBytes += sum.UnfinishedBytes

@@ -191,7 +191,7 @@ func regroupFully(t *testing.T, top *cluster.Topology, devices []testDevice) (mo
 	for ; top.Cells.Placement.Waiting > 0; moved += carryOut(t, top, NextGathering(top, 4), devices) {
 	}
 	for ; ; rounds++ {
-		plan := Regroup(top, weigh(top, devices), 1<<20)
+		plan := Regroup(top, weigh(top, devices), 1<<20, true)
 		if len(plan.Transfers) == 0 {
 			return moved, rounds
 		}

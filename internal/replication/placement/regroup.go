@@ -50,8 +50,8 @@ func sameValue(a, b uint64) bool { return a^b <= cluster.DeviceBits }
 
 // A cell or a group is overloaded if it has more than so many times the mean, and each of its groups more than the least.
 var (
-	cellSlack, cellLeast   = Load{Index: 1.5, Reads: 2, Bytes: evenEnough}, Load{Index: 0.3, Reads: 0.125}
-	groupSlack, groupLeast = Load{Index: 1.5, Reads: 4, Bytes: 2}, Load{Index: 0.4, Reads: 0.75}
+	cellSlack, cellLeast   = Load{Index: 1.5, Reads: 2, Bytes: 1.12}, Load{Index: 0.3, Reads: 0.125}
+	groupSlack, groupLeast = Load{Index: 1.5, Reads: 4, Bytes: 4}, Load{Index: 0.4, Reads: 0.75}
 )
 
 const (
@@ -65,20 +65,24 @@ const (
 )
 
 // Regroup plans a round that relieves overloaded cells and groups, and gathers values that lie in more cells than they
-// need. byGroup has each group's chunks. Disks are not evened out while the groups have fewer than leastBytes each.
-func Regroup(t *cluster.Topology, byGroup [][]Chunk, leastBytes float64) Plan {
+// need. byGroup has each group's chunks. Nothing moves for its bytes unless those are steady, and over leastBytes for each group.
+func Regroup(t *cluster.Topology, byGroup [][]Chunk, leastBytes float64, steady bool) Plan {
 	r := newRegrouper(t, byGroup, leastBytes)
 	if len(r.plan.Placement.Map.Regions) > maxRegions {
 		return r.plan
 	}
-	for m := range measures {
+	counted := Bytes
+	if steady {
+		counted = measures
+	}
+	for m := range counted {
 		if m == Bytes {
 			r.gather()
 		}
 		r.relieve(r.cells, m)
 	}
 	for _, cell := range r.cells {
-		for m := range measures {
+		for m := range counted {
 			r.relieve(cell.groups, m)
 		}
 	}
@@ -129,8 +133,12 @@ func newRegrouper(t *cluster.Topology, byGroup [][]Chunk, leastBytes float64) *r
 		}
 		return most
 	}
+	// A group's slices lie on all disks of its cell, so its bytes only stand for its leader's work. With few groups, four
+	// times the mean would be nearly all of that.
+	slack := groupSlack
+	slack[Bytes] = min(slack[Bytes], max(2, float64(len(byGroup))/4))
 	for _, group := range r.groups {
-		group.limit = limit(groupSlack, groupLeast)
+		group.limit = limit(slack, groupLeast)
 	}
 	r.fair.add(limit(cellSlack, cellLeast), float64(len(byGroup))/float64(len(r.cells)))
 	for _, cell := range r.cells {

@@ -65,6 +65,26 @@ func TestAChangeOfLabelCanBeCalledOff(t *testing.T) {
 	}
 }
 
+func TestTheStatusCountsAMovedDeviceOnce(t *testing.T) {
+	placed(t, 2, threeGroups, func(r *rig) {
+		const devices = 24
+		r.Must(r.writeAll(r.Any(), otherSeries(devices), 1))
+		r.sealVia(r.Any())
+		r.moveAllTo(0)
+		r.sealVia(r.Any())
+		r.Must(r.on(r.Any(), requestLimit, func(ctx context.Context, n *node.Node) error {
+			var series, points int64
+			for _, g := range n.Status(ctx).Replicas {
+				series, points = series+g.Series, points+g.SealedPoints
+			}
+			if series != devices || points != devices {
+				r.World.Failf("the status has %d series and %d points", series, points)
+			}
+			return nil
+		}))
+	})
+}
+
 // wavering, in a seed that is shuffling, has an operator change the label at any moment.
 const wavering = 1 << 41
 

@@ -101,7 +101,7 @@ func (s *Service) serveDeviceWeights(ctx context.Context, req *regroup.WeighRequ
 	reads := s.readsByKey(ctx, req)
 	sizes, _ := r.state.DeviceSizes(s.Control.Topology().Homes(), &cluster.Map{Label: req.Label})
 	perSeries := float64(r.state.PromisedBytes()) / float64(max(1, r.indexLimit())) / float64(max(1, r.state.SeriesCount()))
-	weights, usual, joined := &regroup.Weights{Devices: len(sizes)}, len(sizes)/mostWeights, 0
+	weights, usual, joined := &regroup.Weights{Devices: len(sizes), UnfinishedBytes: r.upkeep.UnfinishedBytes()}, len(sizes)/mostWeights, 0
 	for i, d := range sizes {
 		// A weight ends with a label's value where it can.
 		if i == 0 || joined > 2*usual || joined > usual/2 && d.Key^sizes[i-1].Key > cluster.DeviceBits {

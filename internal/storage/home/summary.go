@@ -2,6 +2,7 @@ package home
 
 import (
 	"context"
+	"math"
 	"slices"
 
 	"github.com/prometheus/client_golang/prometheus"
@@ -17,7 +18,16 @@ func (s *Service) serveSummary(ctx context.Context, req *leaders.Question) (*lea
 	if err != nil {
 		return nil, err
 	}
-	return r.summary(r.mover.Unconfirmed(ctx, r.state.Files())), nil
+	sum := r.summary(r.mover.Unconfirmed(ctx, r.state.Files()))
+	if stats := r.state.Stats(); stats.Round != 0 || stats.LastTransfer != 0 {
+		own, share := r.state.DeviceSizes(s.Control.Topology().Homes(), new(cluster.Map))
+		sum.ForeignSeries = sum.Series
+		for _, device := range own {
+			sum.ForeignSeries -= int64(device.Series)
+		}
+		sum.ForeignPoints = int64(math.Round((1 - share) * float64(sum.SealedPoints)))
+	}
+	return sum, nil
 }
 
 // summary counts the unconfirmed files as short of copies, besides those that are known to be.

@@ -667,8 +667,8 @@ func (z Question) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Summary) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 11
-	o = append(o, 0x9b)
+	// array header, size 13
+	o = append(o, 0x9d)
 	o = msgp.AppendInt64(o, z.Series)
 	o = msgp.AppendInt64(o, z.HeadPoints)
 	o = msgp.AppendInt64(o, z.SealedPoints)
@@ -686,6 +686,8 @@ func (z *Summary) MarshalMsg(b []byte) (o []byte, err error) {
 	}
 	o = msgp.AppendInt64(o, z.UnfinishedBytes)
 	o = msgp.AppendInt64(o, z.CrowdedFiles)
+	o = msgp.AppendInt64(o, z.ForeignSeries)
+	o = msgp.AppendInt64(o, z.ForeignPoints)
 	return
 }
 
@@ -816,6 +818,22 @@ func (z *Summary) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.ForeignSeries, bts, err = msgp.ReadInt64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "ForeignSeries")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.ForeignPoints, bts, err = msgp.ReadInt64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "ForeignPoints")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -830,6 +848,6 @@ func (z *Summary) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Summary) Msgsize() (s int) {
-	s = 1 + msgp.Int64Size + msgp.Int64Size + msgp.Int64Size + msgp.Int64Size + msgp.Int64Size + msgp.Int64Size + msgp.Int64Size + msgp.ArrayHeaderSize + (len(z.BytesByNode) * (msgp.Int64Size)) + msgp.ArrayHeaderSize + (len(z.ShortDisks) * (msgp.Uint32Size)) + msgp.Int64Size + msgp.Int64Size
+	s = 1 + msgp.Int64Size + msgp.Int64Size + msgp.Int64Size + msgp.Int64Size + msgp.Int64Size + msgp.Int64Size + msgp.Int64Size + msgp.ArrayHeaderSize + (len(z.BytesByNode) * (msgp.Int64Size)) + msgp.ArrayHeaderSize + (len(z.ShortDisks) * (msgp.Uint32Size)) + msgp.Int64Size + msgp.Int64Size + msgp.Int64Size + msgp.Int64Size
 	return
 }

@@ -103,8 +103,9 @@ type WeighRequest struct {
 
 // Weights are in the order of their keys.
 type Weights struct {
-	List    []Weight
-	Devices int
+	List            []Weight
+	Devices         int
+	UnfinishedBytes int64 // see leaders.Summary
 }
 
 // Weight is a placement.Chunk.

@@ -37,9 +37,10 @@ type Regrouper struct {
 	// LeastBytes is the size of a group below which no device moves to even out the disks.
 	LeastBytes int64
 
-	groups  int                // at the last weighing
-	width   int                // of the next round of a change of label
-	version uint64             // of the topology at the last step of one
+	groups  int    // at the last weighing
+	width   int    // of the next round of a change of label
+	version uint64 // of the topology at the last step of one
+	drift   drift
 	passed  [][]cluster.Region // the maps since the last that was in balance
 }
 
@@ -87,8 +88,8 @@ func (r *Regrouper) step(ctx context.Context, t *cluster.Topology) (rest time.Du
 		r.groups = len(t.Groups)
 		return weighEvery, nil
 	}
-	chunks, devices, err := r.weigh(ctx, t)
-	rest = max(weighEvery, weighRest*time.Duration(devices+100*int64(len(t.Groups))))
+	chunks, w, err := r.weigh(ctx, t)
+	rest = max(weighEvery, weighRest*time.Duration(w.devices+100*int64(len(t.Groups))))
 	switch {
 	case err != nil:
 		return rest, nil // a group without a leader shows elsewhere
@@ -98,7 +99,7 @@ func (r *Regrouper) step(ctx context.Context, t *cluster.Topology) (rest time.Du
 		}
 		return rest, r.noteFailure(ctx, t, "a group needs memory for its old series and its new ones at once: raise --memory or add nodes")
 	}
-	plan := placement.Regroup(t, chunks, float64(r.LeastBytes))
+	plan := placement.Regroup(t, chunks, float64(r.LeastBytes), r.drift.steady(r.Runtime.Now(), chunks, w.unfinished))
 	if len(plan.Transfers) == 0 {
 		r.passed = nil
 	} else if r.leadsOn(cells.Placement.Map.Regions, plan.Placement.Map.Regions) {
@@ -131,11 +132,14 @@ func (r *Regrouper) noteFailure(ctx context.Context, t *cluster.Topology, why st
 	})
 }
 
-func (r *Regrouper) weigh(ctx context.Context, t *cluster.Topology) (chunks [][]placement.Chunk, devices int64, _ error) {
+// totals are those of all groups' Weights.
+type totals struct{ devices, unfinished int64 }
+
+func (r *Regrouper) weigh(ctx context.Context, t *cluster.Topology) (chunks [][]placement.Chunk, _ totals, _ error) {
 	ctx, cancel := r.Runtime.WithTimeout(ctx, callTimeout)
 	defer cancel()
 	chunks = make([][]placement.Chunk, len(t.Groups))
-	var count atomic.Int64
+	var count, unfinished atomic.Int64
 	err := sched.Each(r.Runtime, len(chunks), callWidth, func(g int) error {
 		group := cluster.GroupID(g)
 		weights, err := route.Call(ctx, r.Control.Router(), group, WeighMethod, &WeighRequest{group, t.Cells.PlaceBy})
@@ -143,13 +147,14 @@ func (r *Regrouper) weigh(ctx context.Context, t *cluster.Topology) (chunks [][]
 			return err
 		}
 		count.Add(int64(weights.Devices))
+		unfinished.Add(weights.UnfinishedBytes)
 		for _, w := range weights.List {
 			load := placement.Load{placement.Index: w.Index, placement.Reads: w.Reads, placement.Bytes: w.Bytes}
 			chunks[g] = append(chunks[g], placement.Chunk{First: w.First, Last: w.Last, Group: group, Load: load})
 		}
 		return nil
 	})
-	return chunks, count.Load(), err
+	return chunks, totals{count.Load(), unfinished.Load()}, err
 }
 
 func (r *Regrouper) beginGathering(ctx context.Context, t *cluster.Topology, chunks [][]placement.Chunk) error {

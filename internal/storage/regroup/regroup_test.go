@@ -3,8 +3,10 @@ package regroup
 import (
 	"slices"
 	"testing"
+	"time"
 
 	"github.com/shardline/shardline/internal/model/cluster"
+	"github.com/shardline/shardline/internal/replication/placement"
 )
 
 func TestBalancingNeverGoesInCircles(t *testing.T) {
@@ -40,6 +42,27 @@ func TestARoundKeepsTheDisksBounded(t *testing.T) {
 	} {
 		if width, fits := roundWidth(slices.Repeat([]Sizes{c.each}, groups), next, groups, c.spare); width != c.width || fits != c.fits {
 			t.Errorf("%s: %d groups, and the first fits: %v", c.name, width, fits)
+		}
+	}
+}
+
+func TestBytesCountOnlyOnceTheyAreSteady(t *testing.T) {
+	var d drift
+	for i, step := range []struct {
+		name       string
+		a, b       float64
+		unfinished int64
+		want       bool
+	}{
+		{"a first look", 100, 0, 0, false},
+		{"a backfill", 100, 100, 0, false},
+		{"its tiers", 100, 100, 50, false},
+		{"live points", 101, 101, 1, true},
+		{"a transfer", 80, 122, 0, false},
+	} {
+		chunks := [][]placement.Chunk{{{Load: placement.Load{placement.Bytes: step.a}}}, {{Load: placement.Load{placement.Bytes: step.b}}}}
+		if got := d.steady(time.Duration(i)*time.Minute, chunks, step.unfinished); got != step.want {
+			t.Errorf("after %s the bytes are steady: %v", step.name, got)
 		}
 	}
 }

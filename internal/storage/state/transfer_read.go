@@ -103,9 +103,9 @@ func (s *State) DeviceSizes(homes cluster.Homes, by *cluster.Map) (sizes []Devic
 		}
 	}
 	for i := range sizes {
-		share += sizes[i].Bytes / points
+		share += sizes[i].Bytes
 		sizes[i].Bytes *= bytes / points
 	}
 	slices.SortFunc(sizes, func(a, b DeviceSize) int { return cmp.Compare(a.Key, b.Key) })
-	return sizes, share
+	return sizes, share / max(1, points)
 }
