@@ -21,6 +21,8 @@ Tombstones already spared a bulk job's files from its last index on, so reads, l
 
 Reasoning found one gap. A replacement with no points had no job to close, so a repeat of the call could erase twice. Every group now gets a step, if only an empty one.
 
+At first any change of leader gave a 503, where a write would only have waited. A gateway now keeps a replacement of one step, and stages it again.
+
 An import sends nothing if any cell is refused. A plain import stores the rest, but here the old point would go with none in its place.
 
 ## Renaming

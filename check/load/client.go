@@ -196,7 +196,7 @@ func (c *Client) send(n *node, names decoder, op *history.Op, path string, heade
 	ctx, cancel := context.WithTimeout(context.Background(), limit)
 	defer cancel()
 	method := http.MethodPost
-	if strings.Contains(path, "?") {
+	if strings.Contains(path, "?") && body == nil {
 		method = http.MethodGet
 	}
 	op.ID, op.Node = int(c.lastOp.Add(1)), n.id

@@ -135,7 +135,7 @@ func (l *Load) askSheet(s *edited, op *history.Op, path string, body any, accept
 	op.Sheet = &s.Sheet
 	l.client.send(l.client.pick(), accept, op, path, header, data)
 	answered := (op.Status == http.StatusOK || op.Acknowledged()) && op.Malformed == ""
-	if !answered && op.Kind != history.SheetRead && op.Kind != history.BadDelete {
+	if !answered && op.Status != http.StatusConflict && op.Kind != history.SheetRead && op.Kind != history.BadDelete {
 		s.mu.Lock()
 		defer s.mu.Unlock()
 		s.unanswered++

@@ -20,7 +20,7 @@ func checkSheets(r *Report, ops []*history.Op) {
 		} else if op.Kind == history.BadDelete && op.Status == 400 {
 			r.Checked["refused deletes"]++ // the judge does not hear of it, and so finds any point that it took
 		}
-		if op.Edit == nil {
+		if op.Edit == nil || op.Status == 409 { // a replacement that was overtaken must have done nothing
 			continue
 		}
 		edit := *op.Edit

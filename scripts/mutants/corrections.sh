@@ -2,8 +2,8 @@
 mutant replace-erases storage/state/replace.go '			eraser.erase(r)' '' ./internal/sim/promises -run ReplacementsUnderFaults/in_place
 mutant replace-new-in-head storage/state/replace.go 'r.head.Holds(span.First, span.Last, since, math.MaxUint64) || ' '' ./internal/sim/promises -run ReplacementsUnderFaults
 mutant replace-new-in-files storage/state/replace.go ' || s.overlapsAdded(r, span.First, span.Last, since)' '' ./internal/sim/promises -run ReplacementsUnderFaults
-mutant replace-cut-wait gateway/write/replace.go 'r.cfg.Control.Cover(ctx, positions), err)' 'err)' ./internal/sim/promises -run ReplacementsUnderFaults/in_place
+mutant replace-cut-wait gateway/write/replace_steps.go 'r.cfg.Control.Cover(ctx, positions), err)' 'err)' ./internal/sim/promises -run ReplacementsUnderFaults/in_place
 mutant replace-lost-step storage/home/replace_stage.go 'if len(entry.Jobs) < steps {' 'if false {' ./internal/sim/promises -run ReplacementsUnderFaults
 mutant replace-moved storage/home/replace.go 'if r.state.Stats().Misroutes(header.Modulus, header.Generation) {' 'if false {' ./internal/sim/promises -run ReplacementsUnderFaults
-mutant replace-withdrawn gateway/write/replace.go ' || r.Left != nil && r.Left()' '' ./internal/sim/promises -run AReplacementWhoseSender
+mutant replace-withdrawn gateway/write/replace_steps.go ' || r.Left != nil && r.Left()' '' ./internal/sim/promises -run AReplacementWhoseSender
 mutant rename-opposite tools/rename/run.go 'j.rewrite(ctx, exactly(targets, first, last)); err != nil' 'ctx.Err(); err != nil && targets != nil' ./internal/e2e -run OppositeRenames

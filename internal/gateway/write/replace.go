@@ -1,7 +1,6 @@
 package write
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"io"
@@ -9,14 +8,11 @@ import (
 	"slices"
 	"time"
 
-	"github.com/shardline/shardline/internal/base/sched"
 	"github.com/shardline/shardline/internal/format/batch"
 	"github.com/shardline/shardline/internal/model/chart"
 	"github.com/shardline/shardline/internal/model/cluster"
 	"github.com/shardline/shardline/internal/model/series"
 	"github.com/shardline/shardline/internal/model/spell"
-	"github.com/shardline/shardline/internal/replication/route"
-	"github.com/shardline/shardline/internal/storage/home"
 	"github.com/shardline/shardline/internal/storage/state"
 )
 
@@ -52,8 +48,8 @@ type replacement struct {
 	seen  cluster.Cut // of UnchangedSince
 
 	builder   batch.Builder
-	steps     []int           // by group
-	stepped   []time.Duration // when each group had its last
+	groups    []staged
+	short     bool // all its points fit in one step
 	spans     []state.Replaced
 	progress  map[series.Series]*progress
 	nameBytes int
@@ -72,7 +68,6 @@ type progress struct {
 func (c *Client) Replace(ctx context.Context, asked *chart.Replacement, opts ReplaceOptions) (chart.Replaced, error) {
 	r := &replacement{
 		Client: c, Replacement: asked, ReplaceOptions: opts, progress: map[series.Series]*progress{},
-		id: state.WriteID{High: c.cfg.Runtime.Rand(), Low: c.cfg.Runtime.Rand()},
 	}
 	err := r.begin(ctx)
 	if err == nil {
@@ -85,7 +80,9 @@ func (c *Client) Replace(ctx context.Context, asked *chart.Replacement, opts Rep
 	if r.Record != nil && !r.DryRun {
 		end = r.Record(r.describe())
 	}
-	err = r.commit(ctx)
+	if err = r.finish(ctx); cluster.Is(err, cluster.BadRequest) { // it is too late to refuse
+		err = cluster.Errorf(cluster.Unavailable, "%v", err)
+	}
 	end(err)
 	return r.result, err
 }
@@ -102,6 +99,7 @@ func (r *replacement) describe() *chart.Scope {
 func (r *replacement) begin(ctx context.Context) (err error) {
 	ctx, cancel := r.cfg.Runtime.WithTimeout(ctx, replaceCallTime)
 	defer cancel()
+	r.id = state.WriteID{High: r.cfg.Runtime.Rand(), Low: r.cfg.Runtime.Rand()}
 	if r.cut, err = r.cfg.Control.ReadCut(ctx); err != nil {
 		return err
 	}
@@ -115,7 +113,7 @@ func (r *replacement) begin(ctx context.Context) (err error) {
 	if r.homes = topology.HomesAt(len(r.cut)); r.homes.Placed != nil {
 		r.homes = topology.Homes()
 	}
-	if r.steps, r.stepped = make([]int, r.homes.Count), make([]time.Duration, r.homes.Count); r.UnchangedSince == "" {
+	if r.groups = make([]staged, r.homes.Count); r.UnchangedSince == "" {
 		return nil
 	}
 	var generation uint64
@@ -130,7 +128,8 @@ func (r *replacement) read(ctx context.Context) error {
 	for {
 		row, as, err := r.Next()
 		if errors.Is(err, io.EOF) {
-			return r.stageLast(ctx)
+			r.short = !slices.ContainsFunc(r.groups, func(at staged) bool { return at.steps > 0 })
+			return r.stage(ctx)
 		}
 		if err == nil {
 			err = r.note(row, as)
@@ -200,129 +199,4 @@ func (r *replacement) add(ctx context.Context, row *chart.Line, as series.Type, 
 		err = r.stage(ctx)
 	}
 	return err
-}
-
-func (r *replacement) header(group cluster.GroupID) home.WriteHeader {
-	h := home.WriteHeader{Group: group, ID: r.id, Sent: 1, Gateway: r.cfg.Net.Self(), Modulus: r.homes.OfParts().Count, Generation: r.homes.Generation()}
-	if int(group) < len(r.cut) {
-		h.Sent += r.cut[group]
-	}
-	if int(group) >= h.Modulus || int(group)+h.Modulus < len(r.cut) { // it has come of a split
-		h.Modulus *= 2
-	}
-	return h
-}
-
-// stage empties the builder.
-func (r *replacement) stage(ctx context.Context) error {
-	if r.builder.Points() == 0 {
-		return nil
-	}
-	var parts []batch.Part
-	for _, part := range r.builder.SplitBy(r.homes) {
-		if !isOutdated(part, r.cut, r.homes) {
-			parts = append(parts, part)
-			continue
-		}
-		halves, err := batch.Halve(part)
-		if err != nil {
-			return err
-		}
-		parts = append(parts, halves.Parts...)
-	}
-	r.builder.Reset()
-	return r.send(ctx, parts)
-}
-
-// stageLast also gives a step to each group that gets no points. Its entry closes that job, and so applies only once.
-func (r *replacement) stageLast(ctx context.Context) error {
-	if err := r.stage(ctx); err != nil || r.DryRun {
-		return err
-	}
-	var empty []batch.Part
-	for _, req := range r.requests() {
-		if req.Steps == 0 {
-			empty = append(empty, batch.Part{Group: req.Header.Group})
-		}
-	}
-	return r.send(ctx, empty)
-}
-
-// send stages parts for different groups. Others that have waited long get an empty step, so that they keep their earlier ones.
-func (r *replacement) send(ctx context.Context, parts []batch.Part) error {
-	now := r.cfg.Runtime.Now()
-	for _, part := range parts {
-		r.stepped[part.Group] = now
-	}
-	for group, at := range r.stepped {
-		if r.steps[group] > 0 && now-at > home.StagedLife/4 {
-			parts, r.stepped[group] = append(parts, batch.Part{Group: cluster.GroupID(group)}), now
-		}
-	}
-	ctx, cancel := r.cfg.Runtime.WithTimeout(ctx, replaceCallTime)
-	defer cancel()
-	tooOld := make([]int, len(parts))
-	err := sched.Each(r.cfg.Runtime, len(parts), len(parts), func(i int) error {
-		group := parts[i].Group
-		req := &home.StageRequest{Header: r.header(group), Step: r.steps[group], Part: parts[i].Data}
-		req.Header.Points = parts[i].Points
-		reply, err := route.Call(ctx, r.cfg.Router, group, home.StageMethod, req)
-		if r.steps[group]++; err == nil {
-			tooOld[i] = reply.TooOld
-		}
-		return err
-	})
-	for _, n := range tooOld {
-		r.result.TooOld += int64(n)
-	}
-	return err
-}
-
-func (r *replacement) commit(ctx context.Context) error {
-	ctx, cancel := r.cfg.Runtime.WithTimeout(ctx, replaceCallTime)
-	defer cancel()
-	waiting := []*parcel{{trip: &Trip{Standing: func(int) Standing { return Standing{Withdrawn: ctx.Err() != nil || r.Left != nil && r.Left()} }}}}
-	waiting[0].Header.ID = r.id
-	r.awaited.add(waiting)
-	defer r.awaited.remove(waiting)
-
-	requests := r.requests()
-	replies := make([]*home.ReplaceReply, len(requests))
-	err := sched.Each(r.cfg.Runtime, len(requests), len(requests), func(i int) (err error) {
-		replies[i], err = route.Call(ctx, r.cfg.Router, requests[i].Header.Group, home.ReplaceMethod, requests[i])
-		return err
-	})
-	if cluster.Is(err, cluster.BadRequest) { // it is too late to refuse
-		err = cluster.Errorf(cluster.Unavailable, "%v", err)
-	}
-	if err != nil {
-		return err
-	}
-	positions := make([]cluster.Position, len(replies))
-	for i, reply := range replies {
-		if positions[i] = reply.Position; reply.Changed {
-			err = chart.ErrChanged
-		}
-		r.result.OldSeries, r.result.OldPoints = r.result.OldSeries+reply.Series, r.result.OldPoints+reply.Points
-	}
-	return cmp.Or(r.cfg.Control.Cover(ctx, positions), err)
-}
-
-// requests returns one for each group that has spans. In each, those with the same times are neighbours.
-func (r *replacement) requests() []*home.ReplaceRequest {
-	slices.SortStableFunc(r.spans, func(a, b state.Replaced) int {
-		return cmp.Or(cmp.Compare(a.First, b.First), cmp.Compare(a.Last, b.Last))
-	})
-	requests := make([]*home.ReplaceRequest, len(r.steps))
-	for _, span := range r.spans {
-		group := r.homes.Of(span.Series.Device)
-		if requests[group] == nil {
-			requests[group] = &home.ReplaceRequest{Header: r.header(group), Steps: r.steps[group], DryRun: r.DryRun, Seen: uint64(min(len(r.seen), 1))}
-			if int(group) < len(r.seen) {
-				requests[group].Seen += r.seen[group]
-			}
-		}
-		requests[group].Spans = append(requests[group].Spans, span)
-	}
-	return slices.DeleteFunc(requests, func(req *home.ReplaceRequest) bool { return req == nil })
 }

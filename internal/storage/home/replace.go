@@ -2,12 +2,12 @@ package home
 
 import (
 	"context"
+	"errors"
 	"math"
 	"slices"
 
 	"github.com/shardline/shardline/internal/base/sched"
 	"github.com/shardline/shardline/internal/format/batch"
-	"github.com/shardline/shardline/internal/model/cluster"
 	"github.com/shardline/shardline/internal/model/series"
 	"github.com/shardline/shardline/internal/storage/leaders"
 	"github.com/shardline/shardline/internal/storage/state"
@@ -45,7 +45,17 @@ func (s *Service) serveReplace(ctx context.Context, req *ReplaceRequest) (*Repla
 		}
 		defer r.sealer.turn.Release()
 	}
-	return r.logReplace(ctx, req)
+	began := r.state.Stats().Applied
+	reply, err := r.logReplace(ctx, req)
+	if !errors.Is(err, ErrStepsLost) {
+		return reply, err
+	}
+	// An earlier call may have used the steps. If that was to another leader, its entry came before the bar.
+	done := r.state.HasReceipt(header.ID)
+	if !done && r.state.Stats().MayUndoErasure(header.Sent) {
+		return nil, err
+	}
+	return &ReplaceReply{Position: r.positionSince(began), Lost: !done}, nil
 }
 
 func (r *replica) logReplace(ctx context.Context, req *ReplaceRequest) (*ReplaceReply, error) {
@@ -62,7 +72,7 @@ func (r *replica) logReplace(ctx context.Context, req *ReplaceRequest) (*Replace
 		if err != nil {
 			return nil, err
 		}
-		entry.Spans, entry.Seen = req.Spans, req.Seen
+		entry.ID, entry.Spans, entry.Seen = req.Header.ID, req.Spans, req.Seen
 		_, result, err := r.propose(ctx, entry, nil)
 		if err != nil {
 			return nil, err
@@ -89,7 +99,7 @@ func (r *replica) checkHome(ctx context.Context, header *WriteHeader, part []byt
 			if err := r.makeFinal(ctx, checked); err != nil { // so that the next try knows of it
 				return 0, err
 			}
-			return 0, cluster.Errorf(cluster.Overloaded, "devices left group %d during the replacement: send it again", r.group)
+			return 0, ErrStepsLost
 		}
 		return checked, nil
 	}

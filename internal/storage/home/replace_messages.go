@@ -40,4 +40,6 @@ type ReplaceReply struct {
 	Changed  bool // since Seen, so nothing was replaced
 	// In a dry run, so many of the spans have so many points.
 	Series, Points int64
+	// Lost says that nothing was replaced or will be, as the steps are gone or devices have left the group.
+	Lost bool
 }

@@ -10,8 +10,8 @@ import (
 // MarshalMsg implements msgp.Marshaler
 func (z *ReplaceReply) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 4
-	o = append(o, 0x94)
+	// array header, size 5
+	o = append(o, 0x95)
 	o, err = z.Position.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Position")
@@ -20,6 +20,7 @@ func (z *ReplaceReply) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.AppendBool(o, z.Changed)
 	o = msgp.AppendInt64(o, z.Series)
 	o = msgp.AppendInt64(o, z.Points)
+	o = msgp.AppendBool(o, z.Lost)
 	return
 }
 
@@ -64,6 +65,14 @@ func (z *ReplaceReply) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.Lost, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Lost")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -78,7 +87,7 @@ func (z *ReplaceReply) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *ReplaceReply) Msgsize() (s int) {
-	s = 1 + z.Position.Msgsize() + msgp.BoolSize + msgp.Int64Size + msgp.Int64Size
+	s = 1 + z.Position.Msgsize() + msgp.BoolSize + msgp.Int64Size + msgp.Int64Size + msgp.BoolSize
 	return
 }
 

@@ -2,6 +2,7 @@ package home
 
 import (
 	"context"
+	"errors"
 	"math"
 	"slices"
 	"time"
@@ -23,6 +24,9 @@ const (
 	// maxStagedBytes bounds the lists of files in one entry.
 	maxStagedBytes = 16 << 20
 )
+
+// ErrStepsLost ends a replacement that must begin again.
+var ErrStepsLost = cluster.Errorf(cluster.Overloaded, "a group changed its leader or its devices during the replacement, or waited too long for the rest: send it again")
 
 // stagedStep is files that no entry has added yet.
 type stagedStep struct {
@@ -91,7 +95,7 @@ func (r *replica) stagedEntry(id state.WriteID, steps int) (*state.Replace, erro
 	var err error
 	switch {
 	case entry == nil || !r.state.KeepsStaged(entry):
-		err = cluster.Errorf(cluster.Overloaded, "group %d changed its leader during the replacement, or waited too long for the rest: send it again", r.group)
+		err = ErrStepsLost
 	case entry.Msgsize() > maxStagedBytes:
 		err = cluster.Errorf(cluster.BadRequest, "the points lie in too many slices for one replacement: send fewer series, or a shorter time")
 	default:
@@ -115,13 +119,17 @@ func (s *Service) serveStage(ctx context.Context, req *StageRequest) (*StageRepl
 	} else {
 		tooOld, err = r.stagePart(ctx, step, req)
 	}
-	if err != nil {
+	if errors.Is(err, ErrStepsLost) { // the next call says so
+		return new(StageReply), nil
+	} else if err != nil {
 		return nil, err
 	}
 	step.until = s.Runtime.Now() + StagedLife
 	r.staging.keep(step)
-	_, err = r.stagedEntry(step.of, step.number+1)
-	return &StageReply{TooOld: tooOld}, err
+	if _, err := r.stagedEntry(step.of, step.number+1); cluster.Is(err, cluster.BadRequest) {
+		return nil, err
+	}
+	return &StageReply{TooOld: tooOld}, nil
 }
 
 func (r *replica) stagePart(ctx context.Context, step *stagedStep, req *StageRequest) (tooOld int, _ error) {

@@ -29,6 +29,7 @@ type Replace struct {
 	Awaited  uint64   // as in Write
 	// Seen, if not zero, is one more than an index. The entry clashes if a span may have gained points since.
 	Seen uint64
+	ID   WriteID // of its receipt
 }
 
 // Replaced is a span of one series.
@@ -48,6 +49,7 @@ func (e *Replace) apply(s *State, _ []byte) *Result {
 		return &Result{Clash: true}
 	}
 	s.eraseSpans(e.Spans)
+	s.receipts.add(&Receipt{ID: e.ID, Index: s.Applied})
 	s.typeFiles(e.Files, e.Integers, false)
 	s.addFiles(e.Files, Lifetime{From: s.Applied, Added: s.Applied}) // which the tombstones of this index do not hide
 	return &Result{}
@@ -69,6 +71,13 @@ func (s *State) eraseSpans(spans []Replaced) {
 func (s *State) mayHaveGained(span Replaced, since uint64) bool {
 	r := s.index.find(span.Series)
 	return r != nil && (r.head.Holds(span.First, span.Last, since, math.MaxUint64) || s.overlapsAdded(r, span.First, span.Last, since))
+}
+
+// HasReceipt reports whether the group remembers a write or a replacement.
+func (s *State) HasReceipt(id WriteID) bool {
+	s.mu.RLock()
+	defer s.mu.RUnlock()
+	return s.receipts.byID[id] != nil
 }
 
 // KeepsStaged reports whether the entry's files can still be added.

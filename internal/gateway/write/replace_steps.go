@@ -1,0 +1,179 @@
+package write
+
+import (
+	"cmp"
+	"context"
+	"slices"
+	"time"
+
+	"github.com/shardline/shardline/internal/base/sched"
+	"github.com/shardline/shardline/internal/format/batch"
+	"github.com/shardline/shardline/internal/model/chart"
+	"github.com/shardline/shardline/internal/model/cluster"
+	"github.com/shardline/shardline/internal/replication/route"
+	"github.com/shardline/shardline/internal/storage/home"
+	"github.com/shardline/shardline/internal/storage/state"
+)
+
+// staged is what a replacement has sent to one group.
+type staged struct {
+	steps, tooOld int
+	steppedAt     time.Duration
+	parts         []batch.Part // if the replacement is short
+}
+
+func (r *replacement) header(group cluster.GroupID) home.WriteHeader {
+	h := home.WriteHeader{Group: group, ID: r.id, Sent: 1, Gateway: r.cfg.Net.Self(), Modulus: r.homes.OfParts().Count, Generation: r.homes.Generation()}
+	if int(group) < len(r.cut) {
+		h.Sent += r.cut[group]
+	}
+	if int(group) >= h.Modulus || int(group)+h.Modulus < len(r.cut) { // it has come of a split
+		h.Modulus *= 2
+	}
+	return h
+}
+
+// stage empties the builder.
+func (r *replacement) stage(ctx context.Context) error {
+	if r.builder.Points() == 0 {
+		return nil
+	}
+	parts, err := r.divide(r.builder.SplitBy(r.homes))
+	if err != nil {
+		return err
+	}
+	r.builder.Reset()
+	return r.send(ctx, parts)
+}
+
+// divide returns the parts that take the place of some which may have been made for fewer groups, or by an older map.
+func (r *replacement) divide(parts []batch.Part) (current []batch.Part, _ error) {
+	for ; len(parts) > 0; parts = parts[1:] {
+		homes := r.homes
+		if !isOutdated(parts[0], r.cut, homes) {
+			current = append(current, parts[0])
+			continue
+		} else if homes.Placed == nil {
+			homes = cluster.ByHash(2 * parts[0].Modulus)
+		}
+		halves, err := batch.Divide(parts[0], homes)
+		if err != nil {
+			return nil, err
+		}
+		parts = append(slices.Clip(parts), halves.Parts...)
+	}
+	return current, nil
+}
+
+// send stages parts for different groups. Others that have waited long get an empty step, so that they keep their earlier ones.
+func (r *replacement) send(ctx context.Context, parts []batch.Part) error {
+	now := r.cfg.Runtime.Now()
+	for _, part := range parts {
+		r.groups[part.Group].steppedAt = now
+	}
+	for group, at := range r.groups {
+		if at.steps > 0 && now-at.steppedAt > home.StagedLife/4 {
+			parts, r.groups[group].steppedAt = append(parts, batch.Part{Group: cluster.GroupID(group)}), now
+		}
+	}
+	ctx, cancel := r.cfg.Runtime.WithTimeout(ctx, replaceCallTime)
+	defer cancel()
+	return sched.Each(r.cfg.Runtime, len(parts), len(parts), func(i int) error {
+		group, at := parts[i].Group, &r.groups[parts[i].Group]
+		req := &home.StageRequest{Header: r.header(group), Step: at.steps, Part: parts[i].Data}
+		req.Header.Points = parts[i].Points
+		reply, err := route.Call(ctx, r.cfg.Router, group, home.StageMethod, req)
+		if err != nil {
+			return err
+		}
+		if at.steps, at.tooOld = at.steps+1, at.tooOld+reply.TooOld; r.short && parts[i].Points > 0 {
+			at.parts = append(at.parts, parts[i])
+		}
+		return nil
+	})
+}
+
+// finish commits the spans. A short replacement begins again in the groups that have lost its steps.
+func (r *replacement) finish(ctx context.Context) error {
+	ctx, cancel := r.cfg.Runtime.WithTimeout(ctx, replaceCallTime)
+	defer cancel()
+	for {
+		lost, err := r.commit(ctx)
+		switch {
+		case err != nil || len(r.spans) == 0:
+			return err
+		case !r.short:
+			return home.ErrStepsLost
+		}
+		err = r.begin(ctx)
+		for i := 0; i < len(lost) && err == nil; i++ {
+			var parts []batch.Part
+			if parts, err = r.divide(lost[i : i+1]); err == nil {
+				err = r.send(ctx, parts)
+			}
+		}
+		if err != nil {
+			return err
+		}
+	}
+}
+
+// commit leaves the spans of the groups that have lost their steps, and returns their parts.
+func (r *replacement) commit(ctx context.Context) (lost []batch.Part, _ error) {
+	var empty []batch.Part // an entry applies only once because it closes its jobs, so each needs one
+	for _, req := range r.requests() {
+		if req.Steps == 0 && !r.DryRun {
+			empty = append(empty, batch.Part{Group: req.Header.Group})
+		}
+	}
+	if err := r.send(ctx, empty); err != nil {
+		return nil, err
+	}
+	waiting := []*parcel{{trip: &Trip{Standing: func(int) Standing { return Standing{Withdrawn: ctx.Err() != nil || r.Left != nil && r.Left()} }}}}
+	waiting[0].Header.ID = r.id
+	r.awaited.add(waiting)
+	defer r.awaited.remove(waiting)
+
+	requests := r.requests()
+	replies := make([]*home.ReplaceReply, len(requests))
+	err := sched.Each(r.cfg.Runtime, len(requests), len(requests), func(i int) (err error) {
+		replies[i], err = route.Call(ctx, r.cfg.Router, requests[i].Header.Group, home.ReplaceMethod, requests[i])
+		return err
+	})
+	if err != nil {
+		return nil, err
+	}
+	positions := make([]cluster.Position, len(replies))
+	r.spans = nil
+	for i, reply := range replies {
+		positions[i], r.result.OldSeries, r.result.OldPoints = reply.Position, r.result.OldSeries+reply.Series, r.result.OldPoints+reply.Points
+		switch at := &r.groups[requests[i].Header.Group]; {
+		case reply.Changed:
+			err = chart.ErrChanged
+		case reply.Lost:
+			r.spans, lost = append(r.spans, requests[i].Spans...), append(lost, at.parts...)
+		default:
+			r.result.TooOld += int64(at.tooOld)
+		}
+	}
+	return lost, cmp.Or(r.cfg.Control.Cover(ctx, positions), err)
+}
+
+// requests returns one for each group that has spans. In each, those with the same times are neighbours.
+func (r *replacement) requests() []*home.ReplaceRequest {
+	slices.SortStableFunc(r.spans, func(a, b state.Replaced) int {
+		return cmp.Or(cmp.Compare(a.First, b.First), cmp.Compare(a.Last, b.Last))
+	})
+	requests := make([]*home.ReplaceRequest, len(r.groups))
+	for _, span := range r.spans {
+		group := r.homes.Of(span.Series.Device)
+		if requests[group] == nil {
+			requests[group] = &home.ReplaceRequest{Header: r.header(group), Steps: r.groups[group].steps, DryRun: r.DryRun, Seen: uint64(min(len(r.seen), 1))}
+			if int(group) < len(r.seen) {
+				requests[group].Seen += r.seen[group]
+			}
+		}
+		requests[group].Spans = append(requests[group].Spans, span)
+	}
+	return slices.DeleteFunc(requests, func(req *home.ReplaceRequest) bool { return req == nil })
+}
