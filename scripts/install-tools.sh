@@ -16,6 +16,8 @@ need() { command -v "$1" >/dev/null || packages+=("$2"); }
 
 need make make
 need gcc gcc
+need curl curl
+need jq jq
 need "${CHROMIUM:-chromium}" chromium
 need influx influxdb-client
 need influxd influxdb
@@ -39,8 +41,8 @@ golangci=$tools/golangci-lint-$golangci_version/golangci-lint
 ln -sf "$golangci" "$tools/bin/"
 
 if command -v micromamba >/dev/null; then
-  "$tools/python/bin/python" -c 'import pyarrow' 2>/dev/null ||
-    micromamba create -q -y -p "$tools/python" -c conda-forge pyarrow
+  "$tools/python/bin/python" -c 'import duckdb, influxdb, pandas, pyarrow' 2>/dev/null ||
+    micromamba create -q -y -p "$tools/python" -c conda-forge python=3.13 python-duckdb influxdb pandas pyarrow
   [[ -x $tools/seaweedfs/bin/weed ]] || micromamba create -q -y -p "$tools/seaweedfs" -c conda-forge seaweedfs
   [[ -x $tools/minio/bin/minio ]] || micromamba create -q -y -p "$tools/minio" -c conda-forge minio-server
   ln -sf "$tools/seaweedfs/bin/weed" "$tools/minio/bin/minio" "$tools/bin/"
