@@ -57,6 +57,7 @@ Its figures are from the day of the decision, often on a busy machine. Today's f
 | [head-layout](head-layout.md) | Unsealed points are columns with shared times |
 | [snapshots](snapshots.md) | A token is the cut itself, and a seal remembers when its points arrived |
 | [pins](pins.md) | A long reader pins one index by lease, and not the floor |
+| [corrections](corrections.md) | A correction is one entry, and a rename is a copy and a conditional erasure |
 | [tombstones](tombstones.md) | A run with a hole is several clipped runs |
 | [delete-ids](delete-ids.md) | One group owns a delete's ID, and what groups remember of deletes is bounded |
 | [index-memory](index-memory.md) | The leader logs a limit on series, from the smallest member's memory |
@@ -159,6 +160,7 @@ Its figures are from the day of the decision, often on a busy machine. Today's f
 | [import-layouts](import-layouts.md) | Find the data, then the headings, then which columns say when |
 | [import-refuses](import-refuses.md) | A reader of our own for workbooks, and refusals in place of guesses |
 | [import-mapping](import-mapping.md) | Import acts on a stated mapping, which guessing only drafts |
+| [pages-and-tables](pages-and-tables.md) | A page is the same request with one more selector |
 | [export-format](export-format.md) | An Arrow stream in a Zstandard frame |
 | [export-replan](export-replan.md) | An export plans anew when its data has moved |
 | [influxql-subset](influxql-subset.md) | What InfluxQL means here |
