@@ -115,6 +115,7 @@ func onOneHost(empty bool) {
 func (s *site) prepare() (turned bool) {
 	turned = s.status().Placement.Label != *placeBy
 	if s.settle(turned); turned {
+		s.changed = true
 		s.turnOn()
 	}
 	return turned

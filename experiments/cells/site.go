@@ -25,6 +25,7 @@ type site struct {
 	urls                  []string
 	token                 string
 	generator, generators int
+	changed               bool           // by a load or a new label, which merges and balancing follow
 	host                  *local.Cluster // nil on separate machines
 }
 
@@ -54,6 +55,7 @@ func (s *site) load() {
 		return err
 	}))
 	must(c.Seal(ctx))
+	s.changed = true
 	if s.generator == 0 {
 		report("load", "%d series in %.0f s", s.count(), time.Since(began).Seconds())
 	}
@@ -93,7 +95,7 @@ func (s *site) stored() (bytes float64) {
 	return bytes
 }
 
-// settle waits until nothing has moved for longer than two weighings, and if tidy until replaced files are gone. It returns the most that the disks held.
+// settle waits until nothing has moved for longer than the balancer waits, and if tidy until replaced files are gone. It returns the most that the disks held.
 func (s *site) settle(tidy bool) (peak float64) {
 	began := time.Now()
 	for busy, looks := began, 1; ; looks++ {
@@ -107,7 +109,7 @@ func (s *site) settle(tidy bool) (peak float64) {
 		peak = max(peak, s.stored())
 		if len(status.Problems) > 0 || status.Moving+status.UnsummedFiles+status.UnfinishedBytes > 0 || p.Transferring || p.WaitingGroups > 0 || tidy && surplus > sum(sizes)/50 {
 			busy = time.Now()
-		} else if busy.Equal(began) || time.Since(busy) > 20*time.Second {
+		} else if busy.Equal(began) && !s.changed || time.Since(busy) > 40*time.Second {
 			report("disks", "%.0f MiB, fullest %.2f of the mean, at rest after %.0f s", sum(sizes)/(1<<20), slices.Max(sizes)*float64(*nodes)/sum(sizes), busy.Sub(began).Seconds())
 			return peak
 		}

@@ -16,7 +16,7 @@ import (
 
 func (n *Node) regroup(ctx context.Context) {
 	r := regroup.Regrouper{
-		Runtime: n.cfg.Runtime, Control: n.Control, Leaders: n.Leaders, Log: n.cfg.Log, LeastBytes: n.Home.Tuning.SealPoints,
+		Runtime: n.cfg.Runtime, Net: n.cfg.Net, Control: n.Control, Leaders: n.Leaders, Log: n.cfg.Log, LeastBytes: n.Home.Tuning.SealPoints,
 		Leading: func() bool { return n.Host.Status(cluster.ControlGroup).Leading },
 	}
 	r.Run(ctx)

@@ -20,6 +20,7 @@ type Cells struct {
 	// Round is the version of the topology that began the transfers which are under way, or zero. If they succeed, it is the next Generation.
 	Round   uint64
 	Runner  uint64 // drawn by the node that began the last round, as two may choose one version
+	RunBy   NodeID // that node
 	Failure string // why the last round failed, or none can begin
 	KeptFor uint64 // the Restore.Run that needs the map to stay as it is
 

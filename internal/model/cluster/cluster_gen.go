@@ -9,9 +9,9 @@ import (
 // MarshalMsg implements msgp.Marshaler
 func (z *Cells) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// map header, size 8
+	// map header, size 9
 	// string "PlaceBy"
-	o = append(o, 0x88, 0xa7, 0x50, 0x6c, 0x61, 0x63, 0x65, 0x42, 0x79)
+	o = append(o, 0x89, 0xa7, 0x50, 0x6c, 0x61, 0x63, 0x65, 0x42, 0x79)
 	o = msgp.AppendString(o, z.PlaceBy)
 	// string "Placement"
 	o = append(o, 0xa9, 0x50, 0x6c, 0x61, 0x63, 0x65, 0x6d, 0x65, 0x6e, 0x74)
@@ -30,6 +30,9 @@ func (z *Cells) MarshalMsg(b []byte) (o []byte, err error) {
 	// string "Runner"
 	o = append(o, 0xa6, 0x52, 0x75, 0x6e, 0x6e, 0x65, 0x72)
 	o = msgp.AppendUint64(o, z.Runner)
+	// string "RunBy"
+	o = append(o, 0xa5, 0x52, 0x75, 0x6e, 0x42, 0x79)
+	o = msgp.AppendUint32(o, uint32(z.RunBy))
 	// string "Failure"
 	o = append(o, 0xa7, 0x46, 0x61, 0x69, 0x6c, 0x75, 0x72, 0x65)
 	o = msgp.AppendString(o, z.Failure)
@@ -107,6 +110,16 @@ func (z *Cells) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				err = msgp.WrapError(err, "Runner")
 				return
 			}
+		case "RunBy":
+			{
+				var zb0002 uint32
+				zb0002, bts, err = msgp.ReadUint32Bytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "RunBy")
+					return
+				}
+				z.RunBy = NodeID(zb0002)
+			}
 		case "Failure":
 			z.Failure, bts, err = msgp.ReadStringBytes(bts)
 			if err != nil {
@@ -120,52 +133,52 @@ func (z *Cells) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				return
 			}
 		case "Trios":
-			var zb0002 uint32
-			zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			var zb0003 uint32
+			zb0003, bts, err = msgp.ReadArrayHeaderBytes(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "Trios")
 				return
 			}
-			if cap(z.Trios) >= int(zb0002) {
-				z.Trios = (z.Trios)[:zb0002]
+			if cap(z.Trios) >= int(zb0003) {
+				z.Trios = (z.Trios)[:zb0003]
 			} else {
-				z.Trios = make([][]NodeID, zb0002)
+				z.Trios = make([][]NodeID, zb0003)
 			}
 			for za0001 := range z.Trios {
-				var zb0003 uint32
-				zb0003, bts, err = msgp.ReadArrayHeaderBytes(bts)
+				var zb0004 uint32
+				zb0004, bts, err = msgp.ReadArrayHeaderBytes(bts)
 				if err != nil {
 					err = msgp.WrapError(err, "Trios", za0001)
 					return
 				}
-				if cap(z.Trios[za0001]) >= int(zb0003) {
-					z.Trios[za0001] = (z.Trios[za0001])[:zb0003]
+				if cap(z.Trios[za0001]) >= int(zb0004) {
+					z.Trios[za0001] = (z.Trios[za0001])[:zb0004]
 				} else {
-					z.Trios[za0001] = make([]NodeID, zb0003)
+					z.Trios[za0001] = make([]NodeID, zb0004)
 				}
 				for za0002 := range z.Trios[za0001] {
 					{
-						var zb0004 uint32
-						zb0004, bts, err = msgp.ReadUint32Bytes(bts)
+						var zb0005 uint32
+						zb0005, bts, err = msgp.ReadUint32Bytes(bts)
 						if err != nil {
 							err = msgp.WrapError(err, "Trios", za0001, za0002)
 							return
 						}
-						z.Trios[za0001][za0002] = NodeID(zb0004)
+						z.Trios[za0001][za0002] = NodeID(zb0005)
 					}
 				}
 			}
 		case "TrioOf":
-			var zb0005 uint32
-			zb0005, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			var zb0006 uint32
+			zb0006, bts, err = msgp.ReadArrayHeaderBytes(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "TrioOf")
 				return
 			}
-			if cap(z.TrioOf) >= int(zb0005) {
-				z.TrioOf = (z.TrioOf)[:zb0005]
+			if cap(z.TrioOf) >= int(zb0006) {
+				z.TrioOf = (z.TrioOf)[:zb0006]
 			} else {
-				z.TrioOf = make([]uint16, zb0005)
+				z.TrioOf = make([]uint16, zb0006)
 			}
 			for za0003 := range z.TrioOf {
 				z.TrioOf[za0003], bts, err = msgp.ReadUint16Bytes(bts)
@@ -194,7 +207,7 @@ func (z *Cells) Msgsize() (s int) {
 	} else {
 		s += z.Placement.Msgsize()
 	}
-	s += 6 + msgp.Uint64Size + 7 + msgp.Uint64Size + 8 + msgp.StringPrefixSize + len(z.Failure) + 8 + msgp.Uint64Size + 6 + msgp.ArrayHeaderSize
+	s += 6 + msgp.Uint64Size + 7 + msgp.Uint64Size + 6 + msgp.Uint32Size + 8 + msgp.StringPrefixSize + len(z.Failure) + 8 + msgp.Uint64Size + 6 + msgp.ArrayHeaderSize
 	for za0001 := range z.Trios {
 		s += msgp.ArrayHeaderSize + (len(z.Trios[za0001]) * (msgp.Uint32Size))
 	}

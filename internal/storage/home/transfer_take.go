@@ -23,8 +23,9 @@ import (
 const (
 	// Copies keep up once a pass has taken less than quickPass, and are not likely to come closer after mostPasses.
 	quickPass, mostPasses = 300 * time.Millisecond, 6
-	passRest, giverRest   = 2 * time.Second, 250 * time.Millisecond // between the passes of copies that keep up
-	takePatience          = time.Second                             // of a call that asks how far they have come
+	passRest, giverRest   = 2 * time.Second, time.Second / 2 // between the passes of copies that keep up
+	takePatience          = time.Second                      // of a call that asks how far they have come
+	haltedWidth           = 8                                // givers that a last pass asks at once
 	takeAttempts          = 3
 )
 
@@ -229,7 +230,7 @@ func (c *copies) log(ctx context.Context, entry state.Entry) (index uint64, _ er
 func (c *copies) pass(ctx context.Context, req *regroup.TakeRequest) error {
 	ready, width := &state.Ready{Copy: c.index, Try: req.Try, Deletes: make([][]state.Progress, len(c.givers))}, 1
 	if req.Halted {
-		width = len(c.givers)
+		width = min(len(c.givers), haltedWidth)
 	}
 	err := sched.Each(c.svc.Runtime, width, width, func(lane int) (err error) {
 		points := new(batch.Builder)

@@ -9,7 +9,7 @@ import (
 )
 
 //go:generate go tool msgp -file messages.go -o messages_gen.go -io=false -tests=false
-//msgp:vartuple TakeRequest TakeReply HaltRequest SettleReply RecallRequest Recalled ChangesRequest Changes Changed ChangedRun WeighRequest Weights Weight Sizes
+//msgp:vartuple Running TakeRequest TakeReply HaltRequest SettleReply RecallRequest Recalled ChangesRequest Changes Changed ChangedRun WeighRequest Weights Weight Sizes
 //msgp:replace cluster.GroupID with:uint32
 
 // Package home serves these, which all need cluster.Release6. Any replica answers ReadsMethod, and only a leader the others.
@@ -23,6 +23,12 @@ var (
 	SizesMethod   = rpc.NewMethod[leaders.Question, Sizes]("home.Sizes")
 	ReadsMethod   = rpc.NewMethod[WeighRequest, Weights]("home.DeviceReads")
 )
+
+// runningMethod fails unless the node's Regrouper is at work on a round.
+var runningMethod = rpc.NewMethod[Running, rpc.Empty]("regroup.Running")
+
+// Running names a round by its cluster.Cells.Runner.
+type Running struct{ Runner uint64 }
 
 // TakeRequest has a group copy the devices that a round gives it, and asks how far it has come.
 type TakeRequest struct {

@@ -11,6 +11,7 @@ import (
 
 	"github.com/shardline/shardline/internal/base/sched"
 	"github.com/shardline/shardline/internal/model/cluster"
+	"github.com/shardline/shardline/internal/net/rpc"
 	"github.com/shardline/shardline/internal/replication/control"
 	"github.com/shardline/shardline/internal/replication/placement"
 	"github.com/shardline/shardline/internal/replication/route"
@@ -27,9 +28,10 @@ const (
 	callWidth             = 64
 )
 
-// Regrouper works while its node leads the control group.
+// Regrouper begins rounds while its node leads the control group, and finishes them whoever leads it.
 type Regrouper struct {
 	Runtime sched.Runtime
+	Net     rpc.Network
 	Control *control.Client
 	Leaders *leaders.Client
 	Log     *slog.Logger
@@ -41,11 +43,13 @@ type Regrouper struct {
 	width   int    // of the next round of a change of label
 	version uint64 // of the topology at the last step of one
 	drift   drift
+	running atomic.Uint64      // the Runner of its round, or zero
 	passed  [][]cluster.Region // the maps since the last that was in balance
 }
 
 // Run returns when ctx ends.
 func (r *Regrouper) Run(ctx context.Context) {
+	runningMethod.Handle(r.Net, r.serveRunning)
 	var (
 		dueAt, backoff time.Duration
 		label          string
@@ -163,7 +167,7 @@ func (r *Regrouper) beginGathering(ctx context.Context, t *cluster.Topology, chu
 	}
 	r.Log.Info("placing the devices by a label", "label", t.Cells.PlaceBy)
 	return r.edit(ctx, func(next *cluster.Topology) {
-		if next.Version == t.Version+1 {
+		if samePlacing(t, next) && len(next.Groups) == len(t.Groups) {
 			placement.FormCells(next)
 			placement.BeginGathering(next, placement.DrawMap(next, chunks))
 		}

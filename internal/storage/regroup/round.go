@@ -12,6 +12,7 @@ import (
 	"github.com/shardline/shardline/internal/base/sched"
 	"github.com/shardline/shardline/internal/model/cluster"
 	"github.com/shardline/shardline/internal/model/retention"
+	"github.com/shardline/shardline/internal/net/rpc"
 	"github.com/shardline/shardline/internal/replication/placement"
 	"github.com/shardline/shardline/internal/replication/route"
 	"github.com/shardline/shardline/internal/storage/leaders"
@@ -26,7 +27,7 @@ const (
 	LongestHalt = tries * haltStep
 )
 
-var errOrphaned = errors.New("the control group changed its leader meanwhile")
+var errOrphaned = errors.New("the node that ran the round has stopped")
 
 // round is the transfers of one plan, which succeed or fail together.
 type round struct {
@@ -48,11 +49,11 @@ func (r *Regrouper) transfer(ctx context.Context, t *cluster.Topology, plan plac
 		return sched.Sleep(ctx, r.Runtime, lookEvery)
 	}
 	runner := r.Runtime.Rand()
+	r.running.Store(runner)
+	defer r.running.Store(0)
 	err = r.edit(ctx, func(next *cluster.Topology) {
-		now, then := next.Cells, t.Cells
-		if now.Runner == then.Runner && now.KeptFor == then.KeptFor && now.Placement.Waiting == then.Placement.Waiting && next.ReadsAs(t) &&
-			now.Round == 0 && now.PlaceBy == then.PlaceBy && !restarted(t, next) {
-			now.Round, now.Runner = next.Version, runner
+		if samePlacing(t, next) {
+			next.Cells.Round, next.Cells.Runner, next.Cells.RunBy = next.Version, runner, r.Net.Self()
 		}
 	})
 	if t = r.Control.Topology(); err != nil || t.Cells.Runner != runner || t.Cells.Round == 0 || cluster.Leapt(t.Cells.Round, t.Version) {
@@ -65,6 +66,14 @@ func (r *Regrouper) transfer(ctx context.Context, t *cluster.Topology, plan plac
 	r.Log.Info("devices have changed their groups", "generation", rd.number, "givers", len(rd.givers), "takers", len(rd.takers),
 		"waiting", plan.Placement.Waiting, "took", r.Runtime.Now()-began)
 	return nil
+}
+
+// samePlacing reports whether a plan still holds that was made under one topology, after all groups had settled.
+func samePlacing(t, next *cluster.Topology) bool {
+	now, then := next.Cells, t.Cells
+	return now.Round == 0 && now.Runner == then.Runner && now.KeptFor == then.KeptFor && now.PlaceBy == then.PlaceBy &&
+		next.ReadsAs(t) && (now.Placement == nil || now.Placement.Waiting == then.Placement.Waiting) &&
+		!restarted(t, next) && !cluster.Leapt(t.Version, next.Version)
 }
 
 func (r *Regrouper) newRound(t *cluster.Topology, plan placement.Plan) *round {
@@ -93,6 +102,9 @@ func (rd *round) run(ctx context.Context) error {
 	defer cancel()
 	if err := rd.Leaders.AwaitRetention(limited); err != nil { // a taker with stricter rules would drop points
 		return err
+	}
+	if err := rd.startTakers(ctx); err != nil {
+		return fmt.Errorf("begin the copies: %w", err)
 	}
 	for try := uint32(1); ; try++ {
 		if err := rd.awaitTakers(ctx, try, false); err != nil {
@@ -151,16 +163,40 @@ func (rd *round) release(ctx context.Context) error {
 	return err
 }
 
+// startTakers has only some at work at once, unless they take long. A pass begins with a burst that no budget spreads out.
+func (rd *round) startTakers(ctx context.Context) error {
+	const waves, leastWave, waveTime = 16, 8, 3 * time.Second
+	ctx, cancel := context.WithCancelCause(ctx)
+	defer cancel(nil)
+	_ = sched.Each(rd.Runtime, len(rd.takers), max(leastWave, len(rd.takers)/waves), func(i int) (err error) {
+		for done, end := false, rd.Runtime.Now()+waveTime; !done && err == nil && rd.Runtime.Now() < end; {
+			if err = rd.checkTopology(rd.Control.Topology()); err == nil {
+				done, err = rd.order(ctx, i, 1, false)
+			}
+		}
+		if err != nil {
+			cancel(err)
+		}
+		return err
+	})
+	return context.Cause(ctx)
+}
+
+func (rd *round) order(ctx context.Context, taker int, try uint32, halted bool) (done bool, _ error) {
+	ctx, cancel := rd.Runtime.WithTimeout(ctx, 3*callTimeout)
+	defer cancel()
+	req := rd.takers[taker]
+	req.Try, req.Halted = try, halted
+	reply, err := route.Call(ctx, rd.Control.Router(), req.Group, TakeMethod, &req)
+	return err == nil && reply.Done, err
+}
+
 func (rd *round) awaitTakers(ctx context.Context, try uint32, halted bool) error {
 	for {
 		var behind atomic.Bool
 		err := sched.Each(rd.Runtime, len(rd.takers), len(rd.takers), func(i int) error {
-			ctx, cancel := rd.Runtime.WithTimeout(ctx, 3*callTimeout)
-			defer cancel()
-			req := rd.takers[i]
-			req.Try, req.Halted = try, halted
-			reply, err := route.Call(ctx, rd.Control.Router(), req.Group, TakeMethod, &req)
-			if err == nil && !reply.Done {
+			done, err := rd.order(ctx, i, try, halted)
+			if !done {
 				behind.Store(true)
 			}
 			return err
@@ -203,9 +239,26 @@ func (r *Regrouper) fail(ctx context.Context, t *cluster.Topology, why error) er
 	return r.end(ctx, t, func(*cluster.Topology) error { return why })
 }
 
-// endOrphan ends a round whose runner is gone. It has failed, unless an override has lost an end that some group has acted on.
+func (r *Regrouper) serveRunning(_ context.Context, req *Running) (*rpc.Empty, error) {
+	if runner := r.running.Load(); runner == 0 || runner != req.Runner {
+		return nil, cluster.Errorf(cluster.BadRequest, "%v", errOrphaned)
+	}
+	return &rpc.Empty{}, nil
+}
+
+func (r *Regrouper) stillRuns(ctx context.Context, cells *cluster.Cells) bool {
+	ctx, cancel := r.Runtime.WithTimeout(ctx, haltStep)
+	defer cancel()
+	_, err := runningMethod.Call(ctx, r.Net, cells.RunBy, &Running{cells.Runner})
+	return err == nil
+}
+
+// endOrphan ends a round if its runner is gone. It has failed, unless an override has lost an end that some group has acted on.
 func (r *Regrouper) endOrphan(ctx context.Context, t *cluster.Topology) error {
 	if !t.RoundsInDoubt() {
+		if r.stillRuns(ctx, t.Cells) {
+			return sched.Sleep(ctx, r.Runtime, lookEvery)
+		}
 		return r.fail(ctx, t, errOrphaned)
 	}
 	cut := r.Control.KnownCut()
