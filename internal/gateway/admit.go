@@ -62,6 +62,7 @@ func (q *query) admit(ctx context.Context) error {
 }
 
 func (q *query) enter(ctx context.Context, req limiter.Request) (err error) {
+	defer q.admitted(q.gw.rt.Now())
 	q.permit, err = q.limiter().Enter(ctx, req)
 	return q.refusal(err)
 }
@@ -88,8 +89,11 @@ func (q *query) reserve(ctx context.Context, cost admission.Cost, beforeWait fun
 		q.permit = q.limiter().Pending(q.asking())
 	}
 	q.nodes.Far = q.far
+	defer q.admitted(q.gw.rt.Now())
 	return q.refusal(q.permit.Change(ctx, q.asking().Cost, beforeWait))
 }
+
+func (q *query) admitted(asked time.Duration) { q.admitting += q.gw.rt.Now() - asked }
 
 func (q *query) refusal(err error) error {
 	switch {

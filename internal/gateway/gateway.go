@@ -82,7 +82,8 @@ type Gateway struct {
 	queries             atomic.Int64                    // open at this gateway
 	rounds              [admission.Classes]atomic.Int64 // of the latest query of each class
 
-	scoutings atomic.Int64 // since it last fetched lists of its own
+	nextSlowLog atomic.Int64
+	scoutings   atomic.Int64 // since it last fetched lists of its own
 }
 
 const (
@@ -92,7 +93,7 @@ const (
 
 // New returns a Gateway.
 func New(cfg Config) *Gateway {
-	cfg.Cores = cmp.Or(cfg.Cores, runtime.GOMAXPROCS(0))
+	cfg.Cores, cfg.Log = cmp.Or(cfg.Cores, runtime.GOMAXPROCS(0)), cmp.Or(cfg.Log, slog.New(slog.DiscardHandler))
 	gw := &Gateway{cfg: cfg, rt: cfg.Runtime, peers: cfg.Scatter.Peers, costs: newCosts()}
 	gw.limiter, gw.farLimiter = gw.newLimiter(cfg.MemoryBytes), gw.newLimiter(cfg.MemoryBytes/farShare)
 	gw.metrics = newMetrics(cfg.Metrics, gw)
@@ -132,6 +133,8 @@ type query struct {
 	// What it has taken so far.
 	used, diskUsed time.Duration
 	movedBytes     int64
+	admitting      time.Duration // waiting for its permit
+	longestCall    callTimes
 	told           struct{ cores, disk time.Duration } // to Config.Used
 
 	nextDoubt time.Duration    // see askHolders
@@ -172,6 +175,7 @@ func serve[Answer any](ctx context.Context, gw *Gateway, scope *chart.Scope, run
 		return nil, gw.metrics.failed(ctx, q.withUnchecked(err))
 	}
 	gw.metrics.answered(q)
+	q.logIfSlow()
 	return answer, nil
 }
 

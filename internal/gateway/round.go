@@ -70,6 +70,9 @@ func (w workerCalls) Request(node cluster.NodeID, tasks []int32) func(context.Co
 			Arrived: func() {
 				q.replies, q.movedBytes = append(q.replies, reply.Buffers...), q.movedBytes+int64(moved)
 				q.used, q.diskUsed = q.used+reply.Used, q.diskUsed+reply.DiskUsed
+				if reply.Took > q.longestCall.took {
+					q.longestCall = callTimes{node, len(tasks), reply.Took, reply.Waited, reply.Used, reply.DiskUsed}
+				}
 			},
 			Accept: func(k int) error {
 				if err := reply.Results[k].Err; err != nil {
