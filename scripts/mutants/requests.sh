@@ -23,5 +23,5 @@ mutant jam-woken node/machine/jam.go 'runtime_pollWait("' 'nothing("' ./internal
 mutant also-naming gateway/unreachable.go 'append(e.Unreachable, more()...)' 'e.Unreachable' ./internal/gateway -run 'Names.*Lost'
 mutant continued-line api/lineproto/parser.go 'if p.continued {' 'if false {' ./internal/api/lineproto -run TestCases
 mutant export-after gateway/export.go 'from != nil {' 'from != nil && false {' ./internal/gateway -run GoesOnAfter
-mutant export-renew ../client/export.go '< forgottenAfter {' '< 0 {' ./client -run RenewsItsSnapshot
+mutant export-renew ../client/export.go '< forgottenAfter }' '< 0 }' ./client -run RenewsItsSnapshot
 mutant export-hold gateway/export.go 'return gw.cfg.Home.Hold(ctx, q.cut)' 'return nil' ./internal/sim/promises -run RenewedSnapshot
