@@ -26,6 +26,16 @@ const (
 	Last  Function = "last"
 	// TimeWeightedMean is the mean of the straight lines between a series' points, so that a burst of them counts only for its time.
 	TimeWeightedMean Function = "time_weighted_mean"
+	// Increase adds up a counter's rises from one point to the next, and so passes over its resets.
+	Increase Function = "increase"
+	Median   Function = "median"
+	// The percentiles go by the nearest rank.
+	P5  Function = "p5"
+	P10 Function = "p10"
+	P25 Function = "p25"
+	P75 Function = "p75"
+	P90 Function = "p90"
+	P95 Function = "p95"
 )
 
 // AggregateRequest asks for functions of each series in a Scope, whose range is all time by default.
@@ -39,6 +49,8 @@ type AggregateRequest struct {
 	Timezone string
 	// By, unless nil, merges the series that share their name and these labels. An empty list merges all of a name.
 	By []string
+	// Each, with By, first reduces every series to one value for each window. Functions then go across the series of a group.
+	Each Function
 	// Previous has each point's value hold until the next, and needs a Start and an End. TimeWeightedMean is then that of the held
 	// value, and a window comes if a value holds in it. Where its Count is zero, so are its other functions.
 	Previous bool
@@ -70,10 +82,55 @@ type Windows struct {
 	LastT  []int64   `json:"last_t,omitempty"`
 
 	TimeWeightedMean []float64 `json:"time_weighted_mean,omitempty"`
+	Increase         Sums      `json:"increase,omitempty"`
+	Median           []float64 `json:"median,omitempty"`
+	P5               []float64 `json:"p5,omitempty"`
+	P10              []float64 `json:"p10,omitempty"`
+	P25              []float64 `json:"p25,omitempty"`
+	P75              []float64 `json:"p75,omitempty"`
+	P90              []float64 `json:"p90,omitempty"`
+	P95              []float64 `json:"p95,omitempty"`
 
 	// Text has these in place of First and Last.
 	FirstText []string `json:"first_text,omitempty"`
 	LastText  []string `json:"last_text,omitempty"`
+}
+
+// Column returns the values of any function but Count, and their times if they are stored points.
+func (w *Windows) Column(f Function) (values []float64, times []int64) {
+	switch f {
+	case Min:
+		return w.Min, w.MinT
+	case Max:
+		return w.Max, w.MaxT
+	case First:
+		return w.First, w.FirstT
+	case Last:
+		return w.Last, w.LastT
+	case Sum:
+		values = w.Sum
+	case Mean:
+		values = w.Mean
+	case TimeWeightedMean:
+		values = w.TimeWeightedMean
+	case Increase:
+		values = w.Increase
+	case Median:
+		values = w.Median
+	case P5:
+		values = w.P5
+	case P10:
+		values = w.P10
+	case P25:
+		values = w.P25
+	case P75:
+		values = w.P75
+	case P90:
+		values = w.P90
+	case P95:
+		values = w.P95
+	}
+	return values, nil
 }
 
 // Sums has a NaN for each sum that lies beyond float64.
@@ -150,7 +207,7 @@ func (b *requestBody) setWindows(every time.Duration, period, timezone string) {
 
 func (r *AggregateRequest) bodyFor(scope Scope) (string, *requestBody) {
 	body := (&ChartRequest{Scope: scope}).body()
-	body.Functions, body.By, body.Hold, body.Bins = r.Functions, r.By, r.Hold, r.Bins
+	body.Functions, body.By, body.Each, body.Hold, body.Bins = r.Functions, r.By, r.Each, r.Hold, r.Bins
 	if body.setWindows(r.Every, r.Period, r.Timezone); r.Previous {
 		body.Interpolate = "previous"
 	}

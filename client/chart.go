@@ -81,6 +81,7 @@ type requestBody struct {
 	Interpolate string        `json:"interpolate,omitempty"`
 	Hold        time.Duration `json:"hold,omitempty"`
 	MinLength   time.Duration `json:"min_length,omitempty"`
+	Each        Function      `json:"each,omitempty"`
 	Bins        Bins          `json:"bins,omitzero"`
 	Type        Type          `json:"type,omitempty"`
 }

@@ -20,8 +20,8 @@ func (r *StatesRequest) pager() *pager { return &pager{whole: r.Scope} }
 
 func (r *AggregateRequest) pager() *pager {
 	p := &pager{whole: r.Scope, by: r.By, inRange: !r.Previous}
-	needsOtherWindows := func(f Function) bool { return !slices.Contains([]Function{Count, Sum, Mean, Min, Max, First, Last}, f) }
-	if r.Period+r.Timezone == "" && r.Every > 0 && !slices.ContainsFunc(r.Functions, needsOtherWindows) {
+	needsOtherWindows := func(f Function) bool { return f == TimeWeightedMean || f == Increase }
+	if r.Period+r.Timezone == "" && r.Every > 0 && !slices.ContainsFunc(r.Functions, needsOtherWindows) && !needsOtherWindows(r.Each) {
 		p.step = int64(r.Every)
 	}
 	return p

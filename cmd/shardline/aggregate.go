@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"os"
+	"slices"
 	"time"
 
 	"golang.org/x/term"
@@ -19,10 +20,16 @@ type aggregateCommand struct {
 	Selectors []string `arg:"" name:"selector" help:"Which series, such as 'power{turbine=\"T7\"}'."`
 	connectFlags
 	rangeFlags
+	formulaFlags
 	Every     string            `placeholder:"LENGTH" help:"The length of the windows, such as 10m, 1d, 1w, 3mo or 1y (default: one window)."`
 	By        []string          `placeholder:"LABEL" env:"-" help:"Merge the series that share their name and these labels."`
 	Merge     bool              `env:"-" help:"Merge all series that share their name."`
-	Functions []client.Function `enum:"count,sum,mean,min,max,first,last,time_weighted_mean" default:"count,mean,min,max,last" help:"Any of ${enum}."`
+	Functions []client.Function `enum:"count,sum,mean,min,max,first,last,time_weighted_mean,increase,p5,p10,p25,median,p75,p90,p95" default:"count,mean,min,max,last" help:"Any of ${enum}."`
+	Each      client.Function   `placeholder:"FUNCTION" env:"-" help:"First reduce each series to this for every window. The functions then go across the series that are merged."`
+	Held      bool              `env:"-" help:"Have each value hold until the next point, so that time_weighted_mean is that of the held value. Needs --start and --end."`
+	Hold      longDuration      `placeholder:"DURATION" env:"-" help:"The longest that a value holds, with --held or --bins-of."`
+	BinsOf    string            `placeholder:"FIELD" and:"bins" env:"-" help:"Group the points by this field of their device, and not by time."`
+	BinWidth  float64           `placeholder:"WIDTH" and:"bins" env:"-" help:"Bin N has the values of that field from N times this on."`
 	Format    string            `short:"f" enum:"table,csv,json,arrow" default:"table" env:"-" help:"table, csv, json or arrow."`
 	flatFlags
 	Wide     bool          `env:"-" help:"As --flat, with a row for each device and window, and columns for each of its series."`
@@ -38,7 +45,10 @@ func (*aggregateCommand) Help() string {
   shardline aggregate '{site="north"}' --functions last
   shardline aggregate power --start now-1d --every 10m --functions mean,max -f csv > day.csv
   shardline aggregate '{site="north"}' --start now-1d --every 10m --functions mean --wide > report.csv
-  shardline aggregate power --every 1mo --timezone Europe/Vienna --by site --functions time_weighted_mean`
+  shardline aggregate power --every 1mo --timezone Europe/Vienna --by site --functions time_weighted_mean
+  shardline aggregate energy --start now-30d --every 1d --by site --functions increase
+  shardline aggregate power --start now-1d --every 10m --merge --each mean --functions p10,median,p90
+  shardline aggregate '{site="north"}' --expr power --where "mode = 'RUN'" --bins-of wind_speed --bin-width 0.5 --functions mean`
 }
 
 func (c *aggregateCommand) Run(ctx context.Context) error {
@@ -57,18 +67,22 @@ func (c *aggregateCommand) aggregate(ctx context.Context, cluster *client.Client
 	}
 	req := &client.AggregateRequest{
 		Scope:     client.Scope{Selectors: c.Selectors, Start: c.Start.Time, End: c.End.Time, Snapshot: c.Snapshot, Timeout: c.Timeout, Type: c.Type},
-		Functions: c.Functions,
+		Functions: c.Functions, Each: c.Each, Previous: c.Held, Hold: time.Duration(c.Hold), Bins: client.Bins{Of: c.BinsOf, Width: c.BinWidth},
 	}
 	if c.Merge || len(c.By) > 0 {
 		req.By = append([]string{}, c.By...)
 	}
-	if err := c.setWindows(req); err != nil {
+	req.Every, req.Period, req.Timezone, err = windowsOf(c.Every, c.Timezone.zone)
+	if err = cmp.Or(err, c.apply(&req.Scope)); err != nil {
 		return err
 	}
 	if copying != nil {
 		return cluster.Copy(ctx, os.Stdout, req, *copying)
 	}
-	out := render.Report{To: os.Stdout, CSV: c.Format == "csv", Functions: c.Functions, Zone: cmp.Or(c.Timezone.zone, time.UTC)}
+	if c.Held { // which tells the windows that have no point
+		req.Functions = append(slices.Clone(c.Functions), client.Count)
+	}
+	out := render.Report{To: os.Stdout, CSV: c.Format == "csv", Functions: c.Functions, Binned: c.BinsOf != "", Zone: cmp.Or(c.Timezone.zone, time.UTC)}
 	for page, err := range cluster.AggregatePages(ctx, req) {
 		if err != nil {
 			return errors.Join(err, out.Break())
@@ -82,22 +96,19 @@ func (c *aggregateCommand) aggregate(ctx context.Context, cluster *client.Client
 	return nil
 }
 
-func (c *aggregateCommand) setWindows(req *client.AggregateRequest) error {
-	if c.Every == "" {
-		return nil
+// windowsOf gives --every the form that a request has. zone may be nil.
+func windowsOf(length string, zone *time.Location) (every time.Duration, period, timezone string, _ error) {
+	if length == "" {
+		return 0, "", "", nil
 	}
-	calendar, err := chart.ParseCalendar(c.Every, nil)
-	switch zone := c.Timezone.zone; {
+	calendar, err := chart.ParseCalendar(length, nil)
+	switch {
 	case err != nil:
-		return fmt.Errorf("--every: %w", err)
-	case zone != nil:
-		req.Period, req.Timezone = c.Every, zoneName(zone)
-	case calendar.Months > 0:
-		req.Period, req.Timezone = c.Every, "UTC"
-	default:
-		req.Every = calendar.Every
+		return 0, "", "", fmt.Errorf("--every: %w", err)
+	case zone != nil || calendar.Months > 0:
+		return 0, length, zoneName(zone), nil
 	}
-	return nil
+	return calendar.Every, "", "", nil
 }
 
 const noMatches = "No series matches and has points in this range. `shardline series` lists them."

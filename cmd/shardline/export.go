@@ -20,6 +20,7 @@ type exportCommand struct {
 	Selectors []string `arg:"" optional:"" name:"selector" help:"Which series (default: all)."`
 	connectFlags
 	rangeFlags
+	formulaFlags
 	Output   string      `short:"o" placeholder:"FILE" help:"Where to write (default: standard output). The file appears only once it is whole."`
 	Format   string      `short:"f" enum:",arrow-zstd,arrow,csv,parquet" default:"" env:"-" help:"arrow-zstd, arrow, csv or parquet (default: what the end of FILE says, or else arrow-zstd)."`
 	Snapshot string      `placeholder:"TOKEN" help:"Read the snapshot of an answer from the last 30 seconds, to check that answer."`
@@ -75,6 +76,9 @@ func (c *exportCommand) Run(ctx context.Context) error {
 	scope := client.Scope{Selectors: c.Selectors, Start: c.Start.Time, End: c.End.Time, Snapshot: c.Snapshot, Type: c.Type}
 	if len(scope.Selectors) == 0 {
 		scope.Selectors = []string{`{__name__!=""}`}
+	}
+	if err := c.apply(&scope); err != nil {
+		return err
 	}
 	began := time.Now()
 	var totals exporter.Totals

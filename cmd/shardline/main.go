@@ -29,6 +29,7 @@ type commands struct {
 	Export    exportCommand    `cmd:"" help:"Write raw points at one snapshot, for other tools or to check a chart."`
 	Query     queryCommand     `cmd:"" help:"Print charts as a table, CSV, JSON or Arrow, or draw them in the terminal."`
 	Aggregate aggregateCommand `cmd:"" help:"Print exact counts, sums, means, extremes or last values, by window or in all."`
+	States    statesCommand    `cmd:"" help:"Print when each series held which value, or for how long in each window."`
 	Series    seriesCommand    `cmd:"" help:"List series, label names or label values."`
 	Backup    backupCommand    `cmd:"" help:"Add a snapshot of the whole cluster to a directory or an S3 store, or list, verify and prune those."`
 	Restore   restoreCommand   `cmd:"" help:"Fill an empty cluster from a backup, or bring some points back into a live one."`

@@ -20,6 +20,7 @@ type queryCommand struct {
 	Selectors []string `arg:"" name:"selector" help:"Which series, such as 'power{turbine=\"T7\"}'."`
 	connectFlags
 	rangeFlags
+	formulaFlags
 	Points int    `short:"n" placeholder:"N" help:"Points a series, or columns for m4 (default: 1500, or a chart's width)."`
 	Method string `enum:",lttb,lttb-time,m4" default:"" placeholder:"METHOD" help:"lttb, lttb-time or m4 (default: lttb, or lttb-time with --grid)."`
 	Grid   bool   `help:"Draw on steps that are fixed to the epoch, which is fastest for a long range. The range is widened a little."`
@@ -66,6 +67,9 @@ func (c *queryCommand) query(ctx context.Context, cluster *client.Client) error 
 		},
 		Method: cmp.Or(client.Method(c.Method), method), Grid: c.Grid, Points: c.Points, Gaps: time.Duration(c.Gaps), JSON: c.Format == "json",
 		Neighbours: c.Neighbours && c.Format != "csv" && c.Format != "chart",
+	}
+	if err := c.apply(&req.Scope); err != nil {
+		return err
 	}
 	// These need a range that fits the data, since they divide it.
 	if (c.Start.Time == "" || c.End.Time == "") && req.Method != client.LTTB || c.Format == "chart" {

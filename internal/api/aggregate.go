@@ -27,6 +27,7 @@ type aggregateJSON struct {
 	windowsJSON
 	By          []string `json:"by"`
 	Functions   []string `json:"functions"`
+	Each        string   `json:"each"`
 	Interpolate string   `json:"interpolate"`
 	Hold        scalar   `json:"hold"`
 	Bins        *struct {
@@ -54,7 +55,7 @@ func (in *aggregateJSON) parse(now time.Time) (*chart.AggregateRequest, error) {
 	if len(in.By) > series.MaxLabels {
 		return nil, badField("by", "it has %d labels, and the limit is %d", len(in.By), series.MaxLabels)
 	}
-	const known = "count, sum, mean, min, max, first, last and time_weighted_mean"
+	const known = ^chart.Functions(0)
 	if len(in.Functions) == 0 {
 		return nil, badField("functions", "it must list at least one of %s", known)
 	}
@@ -65,12 +66,34 @@ func (in *aggregateJSON) parse(now time.Time) (*chart.AggregateRequest, error) {
 		}
 		req.Functions |= chart.SetOf(f)
 	}
-	if !req.Functions.SuitText() {
+	if err := in.parseEach(req); err != nil {
+		return nil, err
+	}
+	if req.Functions.Has(chart.Increase) && req.Functions.Has(chart.TimeWeightedMean) {
+		return nil, badField("functions", "increase and time_weighted_mean need a request each")
+	}
+	if !req.Functions.SuitText() || req.Each != 0 {
 		if req.Kinds = series.OnlyNumbers; namesText(scope) {
 			return nil, badField("functions", "text has only count, first and last")
 		}
 	}
 	return req, in.parseHolding(req)
+}
+
+func (in *aggregateJSON) parseEach(req *chart.AggregateRequest) error {
+	f, ok := chart.ParseFunction(in.Each)
+	switch {
+	case in.Each == "":
+		return nil
+	case !ok:
+		return badField("each", "%.32q is not one of %s", in.Each, ^chart.Functions(0))
+	case !req.Grouped:
+		return badField("each", "it needs by, which may be []")
+	case req.Functions&^chart.AcrossSeries != 0:
+		return badField("functions", "with each, they must be among %s", chart.AcrossSeries)
+	}
+	req.Each = chart.SetOf(f)
+	return nil
 }
 
 // parseHolding reads the fields that are about held values.
@@ -83,11 +106,13 @@ func (in *aggregateJSON) parseHolding(req *chart.AggregateRequest) (err error) {
 		return badField("interpolate", "%.32q is not \"previous\"; leave it out for straight lines between the points", in.Interpolate)
 	case in.Bins == nil && !req.Previous && req.Hold > 0:
 		return badField("hold", "it needs \"interpolate\": \"previous\", or bins")
+	case (req.Functions | req.Each).Has(chart.Increase) && (req.Previous || in.Bins != nil):
+		return badField("functions", "increase goes from each point to the next, so it takes neither interpolate nor bins")
 	case in.Bins == nil:
 		return nil
 	case in.Every != "":
 		return badField("bins", "they take the place of windows, so leave out every")
-	case req.Functions.Has(chart.TimeWeightedMean):
+	case (req.Functions | req.Each).Has(chart.TimeWeightedMean):
 		return badField("bins", "they group single points, so they have no time_weighted_mean")
 	case in.Bins.Width <= 0:
 		return badField("bins.width", "it must be a positive number")

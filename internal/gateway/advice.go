@@ -92,9 +92,3 @@ func mostSlices(b wire.Bill) int64 {
 	cheapest := stitch.Spec{Method: chart.M4}
 	return (b.FixedBytes - wire.SeriesBytes*b.Series) / cheapest.Bytes(0, 1)
 }
-
-// fewerRows returns about how many series of an aggregate would fit, also if they are named one by one.
-func (q *query) fewerRows(b wire.Bill) int64 {
-	room := chart.BudgetBytes - q.mostTravelBytes(3, b.Bytes)
-	return room / (b.Bytes/max(1, b.Series) + 1 + wire.RowBytes)
-}

@@ -2,113 +2,57 @@ package gateway
 
 import (
 	"context"
-	"fmt"
 	"slices"
-	"sync"
-	"time"
 
-	"github.com/shardline/shardline/internal/admission"
 	"github.com/shardline/shardline/internal/model/chart"
-	"github.com/shardline/shardline/internal/model/cluster"
 	"github.com/shardline/shardline/internal/model/series"
-	"github.com/shardline/shardline/internal/query/wire"
-	"github.com/shardline/shardline/internal/sampling/stitch"
+	"github.com/shardline/shardline/internal/sampling/fold"
 )
 
-const aggregateClass class = "aggregate"
-
-// Aggregate returns the whole answer or an error.
+// Aggregate returns the whole answer or an error. It is a fold whose rows share one table.
 func (gw *Gateway) Aggregate(ctx context.Context, req *chart.AggregateRequest) (*chart.Aggregates, error) {
-	if req.Grouped || req.Functions.Has(chart.TimeWeightedMean) || req.Previous || req.Bins.Of != "" || len(req.Derived) > 0 {
-		return gw.aggregateByFold(ctx, req)
+	first, named := req.Aggregation, req.Exact
+	if req.Each != 0 {
+		first.Functions = req.Each
 	}
-	if err := checkAggregate(req); err != nil {
-		return nil, gw.metrics.failed(ctx, err)
+	if req.Grouped {
+		named = chart.Reduction{Keep: req.By, Others: chart.DropOthers}.Apply(nil, named)
 	}
-	answer, err := serve(ctx, gw, &req.Scope, func(ctx context.Context, q *query) (*chart.Aggregates, error) {
-		q.class, q.spec.Aggregation = aggregateClass, &req.Aggregation
-		return q.aggregate(ctx)
-	})
-	if err == nil && slices.ContainsFunc(answer.Rows, func(r chart.Row) bool { return series.IsText(r.Series.Name) }) {
-		answer.Release()
-		return gw.aggregateByFold(ctx, req)
-	}
-	return answer, err
-}
-
-func checkAggregate(req *chart.AggregateRequest) error {
-	switch {
-	case req.Functions == 0 || req.Functions&^chart.AllFunctions != 0:
-		return cluster.Errorf(cluster.BadRequest, "functions: name at least one")
-	case req.Every < 0 || req.Offset < 0 || req.Offset >= max(req.Every, 1) || !slices.IsSorted(req.Edges):
-		return cluster.Errorf(cluster.BadRequest, "every: must be positive")
-	case req.Empty():
-		return cluster.Errorf(cluster.BadRequest, "series: name at least one")
-	}
-	return nil
-}
-
-func (q *query) aggregate(ctx context.Context) (*chart.Aggregates, error) {
-	if err := q.admit(ctx); err != nil {
-		return nil, err
-	}
-	groups, bill, err := q.planAggregate(ctx)
-	if err != nil {
-		if cluster.Is(err, cluster.OverBudget) {
-			q.learnOverBudget()
+	spec := fold.Spec{Windows: req.Windows, Reducers: fold.ReducersOf(first.Functions), By: req.By, Apart: !req.Grouped || req.Each != 0, Holding: req.Holding, Bins: req.Bins}
+	spec.Untimed = true
+	return serveFold(ctx, gw, &req.Scope, spec, func(ctx context.Context, f *folding) (*chart.Aggregates, error) {
+		if f.windowBytes = first.WindowBytes(); req.Each != 0 {
+			f.windowBytes += fold.AcrossBytes
 		}
-		return nil, err
-	}
-	waited := false
-	dropPlan := func() { groups, waited, q.resolved, q.replies = nil, true, nil, nil }
-	if err := q.reserve(ctx, aggregateCost(bill, q.spec.Aggregation), dropPlan); err != nil {
-		return nil, err
-	}
-	if waited {
-		groups, bill, err = q.planAggregate(ctx)
+		if err := f.run(ctx); err != nil {
+			return nil, err
+		}
+		out, err := f.table(first.Functions)
+		if err == nil && req.Each != 0 {
+			err = fold.Across(out, req.Functions, req.By)
+		}
+		if err == nil {
+			out.Strings, err = f.spellTable(ctx, out)
+		}
 		if err != nil {
 			return nil, err
 		}
-	}
-	answer, err := q.summarize(ctx, groups, bill)
-	if err != nil {
-		return nil, err
-	}
-	answer.Rows = withExactRows(answer.Rows, q.scope.Exact)
-	answer.Release = sync.OnceFunc(q.handOver(bill.Bytes, encodingTime(encodedPoints(bill, q.spec.Aggregation))))
-	answer.Snapshot, answer.Cost = q.token(), q.spent()
-	return answer, nil
+		out.Rows = withExactRows(out.Rows, named)
+		out.Release, out.Snapshot, out.Cost = f.handOver(), f.q.token(), f.q.spent()
+		return out, nil
+	})
 }
 
-// encodedPoints returns how many points of a chart take as long to send as an aggregate.
-func encodedPoints(b wire.Bill, of *chart.Aggregation) int {
-	return int(b.Windows*of.WindowBytes()/stitch.PointBytes + 16*b.Series)
-}
-
-func aggregateCost(b wire.Bill, of *chart.Aggregation) admission.Cost {
-	work := wire.WorkTime(stitch.AggregateWork(b.Windows, b.RawPoints))
-	return admission.Cost{Cores: requestTime + time.Duration(encodedPoints(b, of))*pointTime + work, Bytes: max(b.Bytes, wire.SeriesBytes)}
-}
-
-// planAggregate returns packed plans, or refuses an aggregate that is over budget.
-func (q *query) planAggregate(ctx context.Context) ([]*groupPlan, wire.Bill, error) {
-	groups, err := q.resolve(ctx, wire.ResolveRequest{Selectors: q.scope.Selectors}, q.scope.Exact)
-	total := q.aggregateBill(groups)
-	if err != nil || total.Bytes <= chart.BudgetBytes {
-		return groups, total, err
+// table returns the collector's rows, in no order.
+func (f *folding) table(functions chart.Functions) (*chart.Aggregates, error) {
+	scope := f.q.scope
+	out := &chart.Aggregates{Start: scope.Start, End: scope.End, Functions: functions, Binned: f.plan.Binned()}
+	out.Rows = make([]chart.Row, 0, int(f.price.Groups)+len(scope.Exact))
+	out.Grow(functions, int(f.price.Windows))
+	if f.received > chart.BudgetBytes/8 {
+		f.q.replies = nil // so that each can go once its rows are made
 	}
-	advice := "longer windows or a shorter range"
-	if fit := q.fewerRows(total); fit > 0 {
-		advice = fmt.Sprintf("about %d of the series at a time, or %s,", fit, advice)
-	}
-	return nil, total, wire.OverBudget(total.Bytes, "%d series with up to %d windows in all need %.1f MiB, and a request may use %d MiB; %s would fit",
-		total.Series, total.Windows, float64(total.Bytes)/(1<<20), chart.BudgetBytes>>20, advice)
-}
-
-func (q *query) aggregateBill(groups []*groupPlan) wire.Bill {
-	total := sumBills(groups)
-	total.Bytes += int64(len(q.scope.Exact)) * wire.RowBytes
-	return total
+	return out, f.collector.Table(out)
 }
 
 // withExactRows sorts rows, and adds an empty one for each exact series that has none.

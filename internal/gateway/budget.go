@@ -90,7 +90,7 @@ func mostGaps(series int64, points int) int {
 
 // unspent returns how much of the budget the plans leave.
 func (q *query) unspent(groups []*groupPlan) int64 {
-	total := q.aggregateBill(groups)
+	total := sumBills(groups)
 	if q.spec.Method != "" {
 		total = q.price(groups).Bill
 	}

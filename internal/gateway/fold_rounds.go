@@ -5,6 +5,8 @@ import (
 	"maps"
 	"slices"
 
+	"github.com/shardline/shardline/internal/admission"
+	"github.com/shardline/shardline/internal/model/chart"
 	"github.com/shardline/shardline/internal/model/cluster"
 	"github.com/shardline/shardline/internal/model/series"
 	"github.com/shardline/shardline/internal/net/scatter"
@@ -17,16 +19,19 @@ const quoteWork = 50 * resolveWork
 
 // folding is the three rounds of a fold, which wire.FoldMethod describes.
 type folding struct {
-	q          *query
-	plan       *fold.Plan
-	selectors  []string // narrowed
-	homes      []*foldHome
-	scan       *scanFold // nil if the homes have all
-	collector  *fold.Collector
-	keepSealed bool // see wire.FoldRequest
-	series     int64
-	allowance  int64
-	received   int64 // bytes of sheets and ends
+	q           *query
+	plan        *fold.Plan
+	selectors   []string // narrowed
+	homes       []*foldHome
+	scan        *scanFold // nil if the homes have all
+	collector   *fold.Collector
+	keepSealed  bool  // see wire.FoldRequest
+	windowBytes int64 // in the answer, if that is a table
+	series      int64
+	price       fold.Price
+	cost        admission.Cost
+	allowance   int64
+	received    int64 // bytes of sheets and ends
 }
 
 // foldHome is a home group's part.
@@ -34,8 +39,11 @@ type foldHome struct {
 	ask      wire.FoldAsk
 	replicas *scatter.Sites
 	quote    wire.Quote
-	groups   []series.Series
+	folded   *wire.Folded // until it is collected
+	names    []series.Series
+	groups   []fold.Group // of each name
 	batches  []wire.Batch
+	plan     groupPlan // with the files of those, as far as they are known
 }
 
 // number is how the collector knows a series.
@@ -51,7 +59,7 @@ type foldRound struct {
 
 func (r *foldRound) request(tasks []int32) (string, []byte) {
 	q := r.q
-	req := &wire.FoldRequest{Ticket: q.ticket(), Spec: wire.FoldSpecOf(r.plan.Spec), Start: q.spec.Start, End: q.spec.End, Allowance: r.allowance}
+	req := &wire.FoldRequest{Ticket: q.ticket(), Spec: wire.FoldSpecOf(r.plan.Spec), Start: q.spec.Start, End: q.spec.End, Allowance: r.allowance, Lean: true}
 	req.Timeout, req.KeepSealed, req.Kinds = q.timeout(), r.keepSealed, uint8(q.scope.Kinds)
 	for _, task := range tasks {
 		r.ask(req, task)
@@ -66,8 +74,8 @@ func (r *foldRound) withdraw(int32) bool {
 	return false
 }
 
-// run names by the request's own selectors what it could not reach, as the gateway never learns their matches.
-func (r *foldRound) run(tasks []scatter.Task, span func(task int) (start, end int64)) error {
+// run fails with what missing says of the tasks.
+func (r *foldRound) run(tasks []scatter.Task, missing func(task int) []cluster.Gap) error {
 	if len(tasks) == 0 {
 		return nil
 	}
@@ -76,27 +84,23 @@ func (r *foldRound) run(tasks []scatter.Task, span func(task int) (start, end in
 		return err
 	}
 	var gaps []cluster.Gap
-	missing, named := *r.q.scope, map[[2]int64]bool{}
 	for i := range tasks {
-		missing.Start, missing.End = span(i)
-		if key := [2]int64{missing.Start, missing.End}; !tasks[i].Done() && !named[key] {
-			gaps, named[key] = append(gaps, missing.Whole()...), true
-		}
+		gaps = append(gaps, missing(i)...)
 	}
 	return unavailable(r.q.explain(err), gaps)
 }
 
-func (f *folding) homeRound(ctx context.Context, quote bool, take func(h *foldHome, data []byte) error) ([]scatter.Task, error) {
-	tasks := make([]scatter.Task, len(f.homes))
-	for i, h := range f.homes {
+func (f *folding) homeRound(ctx context.Context, homes []*foldHome, quote bool, take func(h *foldHome, data []byte) error) ([]scatter.Task, error) {
+	tasks := make([]scatter.Task, len(homes))
+	for i, h := range homes {
 		tasks[i] = scatter.Task{Sites: h.replicas, Work: quoteWork + wire.WorkTime(h.quote.Work)}
 	}
 	r := &foldRound{folding: f, ctx: ctx}
 	r.ask = func(req *wire.FoldRequest, task int32) {
-		req.Quote, req.Selectors, req.Homes = quote, f.selectors, append(req.Homes, f.homes[task].ask)
+		req.Quote, req.Selectors, req.Homes = quote, f.selectors, append(req.Homes, homes[task].ask)
 	}
-	r.take = func(task int32, data []byte) error { return take(f.homes[task], data) }
-	return tasks, r.run(tasks, func(int) (int64, int64) { return f.q.scope.Start, f.q.scope.End })
+	r.take = func(task int32, data []byte) error { return take(homes[task], data) }
+	return tasks, r.run(tasks, func(i int) []cluster.Gap { return f.missingOf(homes[i]) })
 }
 
 // askQuotes leaves the homes that have something to fold.
@@ -116,24 +120,59 @@ func (f *folding) askQuotes(ctx context.Context, sum *quotes) (err error) {
 			f.homes, asks = append(f.homes, &foldHome{ask: ask, replicas: replicas}), append(asks, wire.GroupAsk{Group: ask.Group})
 		}
 	}
-	tasks, err := f.homeRound(ctx, true, func(h *foldHome, data []byte) error {
+	tasks, err := f.homeRound(ctx, f.homes, true, func(h *foldHome, data []byte) error {
 		if _, err := h.quote.UnmarshalMsg(data); err != nil {
 			return err
 		}
-		h.ask.Layout = h.quote.Layout
+		h.ask.Layout, h.plan.at.Group, h.plan.Files = h.quote.Layout, h.ask.Group, h.quote.Offloaded
+		if h.hasSeries() {
+			q.resolved = append(q.resolved, &h.plan)
+		}
+		if early := h.quote.Folded; len(early) > 0 {
+			if err := h.take(early); err != nil {
+				return err
+			}
+		}
+		if sum.bytes+sum.apart.Bytes > chart.BudgetBytes { // it will be refused
+			f.dropResults()
+		}
 		return sum.add(&h.quote)
 	})
 	if err == nil && stale {
 		q.refreshFrom(asks, tasks)
 	}
-	all := f.homes
-	f.homes = nil
-	for _, h := range all {
-		if len(h.quote.Groups) > 0 {
-			f.homes = append(f.homes, h)
+	f.homes = slices.DeleteFunc(slices.Clone(f.homes), func(h *foldHome) bool { return !h.hasSeries() })
+	return err
+}
+
+func (h *foldHome) hasSeries() bool { return len(h.quote.Groups) > 0 || h.quote.Apart.Groups > 0 }
+
+// take reads the home's own result.
+func (h *foldHome) take(data []byte) error {
+	folded := new(wire.Folded)
+	if _, err := folded.UnmarshalMsg(data); err != nil {
+		return err
+	}
+	h.folded, h.names, h.batches, h.quote.Folded, h.plan.Files = folded, folded.Groups, folded.Batches, nil, nil
+	for i := 1; i < len(h.names); i++ {
+		if h.names[i].Device == wire.SameDevice {
+			h.names[i].Device = h.names[i-1].Device
 		}
 	}
-	return err
+	for _, b := range h.batches {
+		h.plan.Files = append(h.plan.Files, b.Files...)
+	}
+	return nil
+}
+
+// dropResults forgets those that came with the quotes, so that a long queue takes no memory.
+func (f *folding) dropResults() {
+	for _, h := range f.homes {
+		h.folded, h.names, h.batches = nil, nil, nil
+	}
+	if f.scan == nil { // whose plans lie in the replies
+		f.q.replies = nil
+	}
 }
 
 // pass gives the collector all sheets and ends.
@@ -142,8 +181,13 @@ func (f *folding) pass(ctx context.Context) error {
 	if err := f.askHomes(ctx); err != nil {
 		return err
 	}
-	if err := f.askHolders(ctx); err != nil || f.scan == nil {
+	err := f.askHolders(ctx)
+	switch {
+	case f.scan == nil:
+		f.q.itemized = f.q.itemized || err != nil // every batch was asked for
 		return err
+	case err != nil:
+		return alsoNaming(err, f.q.wholeScope)
 	}
 	return f.scanPass(ctx)
 }
@@ -161,13 +205,27 @@ func (f *folding) tellPauses(pauses map[uint64]fold.Pause) {
 }
 
 func (f *folding) askHomes(ctx context.Context) error {
-	_, err := f.homeRound(ctx, false, func(h *foldHome, data []byte) error {
-		var folded wire.Folded
-		if _, err := folded.UnmarshalMsg(data); err != nil {
+	left := slices.DeleteFunc(slices.Clone(f.homes), func(h *foldHome) bool { return h.folded != nil })
+	collect := func(h *foldHome) error {
+		folded := h.folded
+		h.folded, h.groups = nil, make([]fold.Group, len(h.names))
+		for i, name := range h.names {
+			h.groups[i] = f.collector.Group(name)
+		}
+		return f.collect(h, folded)
+	}
+	for _, h := range f.homes {
+		if h.folded == nil {
+			h.names = nil
+		} else if err := collect(h); err != nil {
 			return err
 		}
-		h.groups, h.batches = folded.Groups, folded.Batches
-		return f.collect(h, &folded)
+	}
+	_, err := f.homeRound(ctx, left, false, func(h *foldHome, data []byte) error {
+		if err := h.take(data); err != nil {
+			return err
+		}
+		return collect(h)
 	})
 	return err
 }
@@ -177,17 +235,16 @@ func (f *folding) askHolders(ctx context.Context) error {
 	var batches []*wire.Batch
 	var homes []*foldHome
 	for _, h := range f.homes {
-		g := &groupPlan{at: wire.GroupAt{Group: h.ask.Group}}
+		next := uint32(0)
 		for i := range h.batches {
 			b := &h.batches[i]
-			var runs []uint32
-			for _, file := range b.Files {
-				runs, g.Files = append(runs, uint32(len(g.Files))), append(g.Files, file)
+			runs := make([]uint32, len(b.Files))
+			for k := range runs {
+				runs[k], next = next, next+1
 			}
-			sites := g.sitesOf(&wire.Segment{}, runs)
+			sites := h.plan.sitesOf(&wire.Segment{}, runs)
 			tasks, batches, homes = append(tasks, scatter.Task{Sites: &sites, Work: wire.WorkTime(b.Work)}), append(batches, b), append(homes, h)
 		}
-		f.q.resolved = append(f.q.resolved, g)
 	}
 	r := &foldRound{folding: f, ctx: ctx}
 	r.ask = func(req *wire.FoldRequest, task int32) { req.Batches = append(req.Batches, *batches[task]) }
@@ -198,7 +255,12 @@ func (f *folding) askHolders(ctx context.Context) error {
 		}
 		return f.collect(homes[task], &folded)
 	}
-	return r.run(tasks, func(i int) (int64, int64) { return batches[i].From, max(batches[i].To, batches[i].To+1) })
+	return r.run(tasks, func(i int) []cluster.Gap {
+		if tasks[i].Done() {
+			return nil
+		}
+		return f.gapsOf(homes[i], batches[i])
+	})
 }
 
 func (f *folding) collect(h *foldHome, folded *wire.Folded) error {
@@ -216,12 +278,12 @@ func (f *folding) collect(h *foldHome, folded *wire.Folded) error {
 	return f.checkAllowance()
 }
 
-func (f *folding) addSheet(group series.Series, sheet []byte) {
+func (f *folding) addSheet(group fold.Group, sheet []byte) {
 	f.collector.Add(group, sheet)
 	f.received += int64(len(sheet))
 }
 
-func (f *folding) addEnds(group series.Series, number uint64, e *wire.StretchEnds) {
+func (f *folding) addEnds(group fold.Group, number uint64, e *wire.StretchEnds) {
 	f.collector.AddEnds(group, number, e.Fold())
 	f.received += fold.EndsBytes + int64(len(e.Steps))
 }

@@ -124,7 +124,7 @@ func (q *query) countSource(p *plan) {
 		m.fromLevels.Inc()
 	case leveled:
 		m.fromBoth.Inc()
-	case q.spec.Step != 0 || q.spec.Aggregation != nil:
+	case q.spec.Step != 0:
 		m.fromSlices.Inc()
 	}
 }

@@ -9,6 +9,7 @@ import (
 	"github.com/shardline/shardline/internal/model/cluster"
 	"github.com/shardline/shardline/internal/model/series"
 	"github.com/shardline/shardline/internal/query/wire"
+	"github.com/shardline/shardline/internal/sampling/fold"
 	"github.com/shardline/shardline/internal/sampling/stitch"
 )
 
@@ -17,7 +18,7 @@ type side struct {
 	nearest    chart.Function
 	start, end int64
 	groups     []*groupPlan
-	bill       wire.Bill
+	fold       *folding // nil until it is planned
 }
 
 // aside runs f on a query about one side, which has this one's snapshot, permit and nodes.
@@ -26,6 +27,10 @@ func (q *query) aside(s *side, f func(*query) error) error {
 	scope.Start, scope.End = s.start, s.end
 	sub.scope, sub.holding, sub.replies, sub.resolved, sub.report = &scope, nil, nil, s.groups, nil
 	sub.spec = stitch.Spec{Start: s.start, End: s.end, Aggregation: &chart.Aggregation{Functions: chart.SetOf(s.nearest)}}
+	scope.Derived = nil
+	if s.fold != nil {
+		s.fold.q = &sub
+	}
 	err := f(&sub)
 	q.used, q.diskUsed, q.movedBytes = sub.used, sub.diskUsed, sub.movedBytes
 	q.permit, q.far, q.storeLost = sub.permit, sub.far, sub.storeLost
@@ -47,7 +52,9 @@ func (q *query) sidesOutOfReach() (gaps []cluster.Gap) {
 	for i := range q.sides {
 		_ = q.aside(&q.sides[i], func(sub *query) error {
 			sub.report = q.report
-			gaps = append(gaps, sub.newSummarizer(q.sides[i].groups).restOutOfReach()...)
+			for _, h := range q.sides[i].fold.homes {
+				gaps = append(gaps, q.sides[i].fold.missingOf(h)...)
+			}
 			return nil
 		})
 	}
@@ -70,16 +77,23 @@ func (q *query) planSides(ctx context.Context, bill *wire.Bill) error {
 	lines := bill.Series
 	for i := range q.sides {
 		s := &q.sides[i]
-		err := q.aside(s, func(sub *query) (err error) {
-			s.groups, s.bill, err = sub.planAggregate(ctx)
+		err := q.aside(s, func(sub *query) error {
+			plan, err := fold.NewPlan(&fold.Spec{Reducers: fold.ReducersOf(sub.spec.Aggregation.Functions), Apart: true})
+			if err != nil {
+				return err
+			}
+			s.fold = newFolding(sub, plan)
+			s.fold.windowBytes = sub.spec.Aggregation.WindowBytes()
+			err = s.fold.quote(ctx)
+			s.groups = sub.resolved
 			return err
 		})
 		if err != nil {
 			return err
 		}
-		bill.Bytes += s.bill.Bytes
+		bill.Bytes += s.fold.price.Bytes
 		if s.nearest == chart.Last {
-			bill.Bytes += wire.SeriesBytes * max(0, s.bill.Series-lines)
+			bill.Bytes += wire.SeriesBytes * max(0, s.fold.series-lines)
 		}
 	}
 	if bill.Bytes > chart.BudgetBytes {
@@ -95,7 +109,9 @@ func (q *query) addNeighbours(ctx context.Context, out *lineBuffers) error {
 		s := &q.sides[i]
 		var found *chart.Aggregates
 		err := q.aside(s, func(sub *query) (err error) {
-			found, err = sub.summarize(ctx, s.groups, s.bill)
+			if err = s.fold.pass(ctx); err == nil {
+				found, err = s.fold.table(chart.SetOf(s.nearest))
+			}
 			return err
 		})
 		if err != nil {

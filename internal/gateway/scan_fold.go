@@ -19,6 +19,7 @@ type scanFold struct {
 	*scanning
 	plan    *fold.Plan
 	names   []series.Series // of each line's group
+	groups  []fold.Group    // the same
 	lone    []bool          // of each line
 	pauses  map[uint64]fold.Pause
 	carried map[*scan.Line]derive.Carry
@@ -97,6 +98,9 @@ func (f *folding) scanPass(ctx context.Context) (err error) {
 	s := f.scan
 	var steps []scanStep
 	var owners []int
+	for _, name := range s.names[len(s.groups):] {
+		s.groups = append(s.groups, f.collector.Group(name))
+	}
 	for i, l := range s.lines {
 		if s.pauses != nil {
 			f.collector.AddDevice(scannedSeries+uint64(i), l.Series.Device)
@@ -119,10 +123,10 @@ func (f *folding) scanPass(ctx context.Context) (err error) {
 	err = s.run(ctx, head, steps, func(k int, result *wire.Scanned) error {
 		traces[k] = result.Trace()
 		for _, sheet := range result.Sheets {
-			f.addSheet(s.names[owners[k]], sheet.Data)
+			f.addSheet(s.groups[owners[k]], sheet.Data)
 		}
 		for i := range result.Ends {
-			f.addEnds(s.names[owners[k]], scannedSeries+uint64(owners[k]), &result.Ends[i])
+			f.addEnds(s.groups[owners[k]], scannedSeries+uint64(owners[k]), &result.Ends[i])
 		}
 		return f.checkAllowance()
 	})
@@ -144,7 +148,7 @@ func (f *folding) addCarried(traces []derive.Trace) {
 			folder.Held(held.First, held.Last, held.V)
 		}
 		folder.End()
-		f.addSheet(f.scan.names[i], folder.Sheet())
+		f.addSheet(f.scan.groups[i], folder.Sheet())
 		traces = traces[len(l.spans):]
 	}
 }

@@ -111,45 +111,68 @@ func (f *folding) priceStrings(ctx context.Context, cost *admission.Cost, values
 // mostHints is how many times a lookup may name. With more, nearly every block has one.
 const mostHints = 16 << 10
 
-// spell returns the strings of a fold's rows, and fetches those of the points that it has picked.
-func (f *folding) spell(ctx context.Context, rows []fold.Row) (*spell.Book, error) {
-	var (
-		in    textRange
-		codes []float64
-		times []int64
-	)
-	for _, row := range rows {
-		before := len(codes)
-		for k := 0; series.IsText(row.Series.Name) && k < len(row.Columns); k++ {
-			op := f.plan.Reducers[k].Op
-			if !op.GivesText() && !op.Counts() {
-				return nil, cluster.Errorf(cluster.BadRequest, "functions: %.300v is text, which has no %s", row.Series, op)
+// picked is the long strings of an answer.
+type picked struct {
+	series []series.Series
+	codes  []float64
+	times  []int64
+}
+
+func (p *picked) add(of series.Series, t int64, code float64) {
+	if !spell.IsLong(code) || math.IsInf(code, 0) {
+		return
+	}
+	if n := len(p.series); n == 0 || p.series[n-1] != of {
+		p.series = append(p.series, of)
+	}
+	p.codes, p.times = append(p.codes, code), append(p.times, t)
+}
+
+func (f *folding) spellTable(ctx context.Context, a *chart.Aggregates) (*spell.Book, error) {
+	var all picked
+	for _, row := range a.Rows {
+		for end := chart.First; end <= chart.Last && series.IsText(row.Series.Name); end++ {
+			for i := row.From; a.Functions.Has(end) && i < row.To; i++ {
+				all.add(row.Series, a.Times[end][i], a.Values[end][i])
 			}
-			for _, v := range row.Columns[k] {
-				if op.GivesText() && spell.IsLong(v.V) && !math.IsInf(v.V, 0) {
-					codes, times = append(codes, v.V), append(times, v.T)
-				}
-			}
-		}
-		if len(codes) > before {
-			in.exact = append(in.exact, row.Series)
 		}
 	}
-	if len(codes) > 0 && !f.plan.ComparesValues() {
+	return f.spell(ctx, &all)
+}
+
+func (f *folding) spellRows(ctx context.Context, rows []fold.Row) (*spell.Book, error) {
+	var all picked
+	for _, row := range rows {
+		for k := 0; series.IsText(row.Series.Name) && k < len(row.Columns); k++ {
+			switch op := f.plan.Reducers[k].Op; {
+			case op.GivesText():
+				for _, v := range row.Columns[k] {
+					all.add(row.Series, v.T, v.V)
+				}
+			case !op.Counts():
+				return nil, cluster.Errorf(cluster.BadRequest, "functions: %.300v is text, which has no %s", row.Series, op)
+			}
+		}
+	}
+	return f.spell(ctx, &all)
+}
+
+// spell returns the strings of a fold's answer, and fetches them if it has not learnt all beforehand.
+func (f *folding) spell(ctx context.Context, all *picked) (*spell.Book, error) {
+	if len(all.codes) > 0 && !f.plan.ComparesValues() {
+		slices.Sort(all.times)
+		in, wanted := textRange{exact: all.series, first: all.times[0], last: all.times[len(all.times)-1]}, &manifest.Wanted{Codes: spell.Long(all.codes)}
 		if !f.plan.Apart {
 			in.selectors, in.exact = f.q.scope.Selectors, f.q.scope.Exact
 		}
-		slices.Sort(times)
-		in.first, in.last = times[0], times[len(times)-1]
-		wanted := &manifest.Wanted{Codes: spell.Long(codes)}
-		if times = slices.Compact(times); len(times) <= mostHints {
+		if times := slices.Compact(all.times); len(times) <= mostHints {
 			wanted.Times = times
 		}
 		if _, err := f.q.learnStrings(ctx, in, wanted); err != nil {
 			return nil, err
 		}
 	}
-	return f.q.words.show(codes)
+	return f.q.words.show(all.codes)
 }
 
 // show returns the book of an answer with some codes. It fails if their strings together are over the budget.

@@ -4,6 +4,7 @@ import (
 	"iter"
 	"math"
 	"slices"
+	"strings"
 
 	"github.com/shardline/shardline/internal/model/series"
 	"github.com/shardline/shardline/internal/model/spell"
@@ -22,10 +23,20 @@ const (
 	First
 	Last
 	TimeWeightedMean
+	Increase
+	P5
+	P10
+	P25
+	Median
+	P75
+	P90
+	P95
 	numFunctions
 )
 
-var functionNames = [numFunctions]string{"count", "sum", "mean", "min", "max", "first", "last", "time_weighted_mean"}
+var functionNames = [numFunctions]string{
+	"count", "sum", "mean", "min", "max", "first", "last", "time_weighted_mean", "increase", "p5", "p10", "p25", "median", "p75", "p90", "p95",
+}
 
 func (f Function) String() string { return functionNames[f] }
 
@@ -39,10 +50,16 @@ func ParseFunction(name string) (Function, bool) {
 }
 
 // Functions is a set.
-type Functions uint8
+type Functions uint16
 
 // AllFunctions has every function that stored summaries answer.
 const AllFunctions Functions = 1<<TimeWeightedMean - 1
+
+// Ranks has those that go by the order of the values.
+const Ranks Functions = 1<<numFunctions - 1<<P5
+
+// AcrossSeries has those that can follow AggregateRequest.Each.
+const AcrossSeries = Ranks | (1<<First - 1)
 
 // SetOf returns the set of some functions.
 func SetOf(some ...Function) (set Functions) {
@@ -67,6 +84,15 @@ func (s Functions) All() iter.Seq[Function] {
 			}
 		}
 	}
+}
+
+// String lists their names.
+func (s Functions) String() string {
+	var names []string
+	for f := range s.All() {
+		names = append(names, f.String())
+	}
+	return strings.Join(names, ", ")
 }
 
 // Windows divides time. Its zero value is one window.
@@ -152,6 +178,8 @@ type AggregateRequest struct {
 	// Grouped merges the series that share their name and the labels By.
 	Grouped bool
 	By      []string
+	// Each, if not empty, is one function that turns each series into a point for each window. The groups are then of those.
+	Each Functions
 	Holding
 	Bins Bins // in place of Windows
 }

@@ -185,6 +185,7 @@ func (a *aggregation) questions() []*question {
 			}
 			columns[at] = append(columns[at], i)
 		}
+		spec.Untimed = !a.windows.Single() || a.List.Functions > 1 || spec.Reducers[0].Op != fold.Percentile // see points
 		id := fmt.Sprint(p.start, p.end, spec.Reducers)
 		if !p.raw {
 			spec.Windows = a.windows

@@ -15,6 +15,7 @@ type Transform struct {
 	Takes      ArgumentKind
 	KeepsWhole bool
 	anyOrder   bool // the last row of each time does not depend on the order of its points
+	rises      bool // its sum is fold.Rises
 	LooksBack  bool // it reads one window before the range, as in InfluxDB
 }
 
@@ -30,7 +31,7 @@ const (
 // Transforms has them by name.
 var Transforms = map[string]Transform{
 	"difference":              {start: changes(false), KeepsWhole: true, LooksBack: true},
-	"non_negative_difference": {start: changes(true), KeepsWhole: true, LooksBack: true},
+	"non_negative_difference": {start: changes(true), KeepsWhole: true, rises: true, LooksBack: true},
 	"derivative":              {start: changes(false), Takes: PerWindow, LooksBack: true},
 	"non_negative_derivative": {start: changes(true), Takes: PerWindow, LooksBack: true},
 	"elapsed":                 {start: elapsed, Takes: PerNano, LooksBack: true, anyOrder: true},

@@ -107,6 +107,9 @@ func (s *Session) fold(ctx context.Context, sel Selection, names []string, spec 
 	if sel.Over == nil {
 		return s.store.fold(ctx, &fold.Request{Scope: *scope, Spec: spec})
 	}
+	if rows, done, err := sel.Over.sumRises(ctx, scope, names, spec); done || err != nil {
+		return rows, err
+	}
 	found, err := sel.Over.choose(ctx, scope.Selectors, sel.Start, sel.End)
 	if err != nil {
 		return nil, err

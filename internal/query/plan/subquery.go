@@ -36,12 +36,9 @@ func (sub *Subquery) choose(ctx context.Context, texts []string, start, end int6
 		}
 		sub.found[[2]int64{start, end}] = all
 	}
-	selectors := make([]selector.Selector, len(texts))
-	for i, text := range texts {
-		var err error
-		if selectors[i], err = selector.Parse(text); err != nil {
-			return nil, refuse("WHERE: %v", err)
-		}
+	selectors, err := parseSelectors(texts)
+	if err != nil {
+		return nil, err
 	}
 	return slices.DeleteFunc(slices.Clone(all), func(s fold.Series) bool {
 		return !slices.ContainsFunc(selectors, func(sel selector.Selector) bool { return sel.Matches(s.Series) })
@@ -70,4 +67,15 @@ func (sub *Subquery) Numbers() map[string]bool {
 		known[name] = len(f) > 1 || !list.Inputs[int(f[0].Number)].Tag
 	}
 	return known
+}
+
+func parseSelectors(texts []string) ([]selector.Selector, error) {
+	selectors := make([]selector.Selector, len(texts))
+	for i, text := range texts {
+		var err error
+		if selectors[i], err = selector.Parse(text); err != nil {
+			return nil, refuse("WHERE: %v", err)
+		}
+	}
+	return selectors, nil
 }

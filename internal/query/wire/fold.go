@@ -13,7 +13,7 @@ import (
 )
 
 //go:generate go tool msgp -file fold.go -o fold_gen.go -io=false -tests=false -unexported
-//msgp:vartuple FoldRequest FoldSpec foldTerm foldOperand FoldAsk Member Pause PauseSteps Quote QuotedGroup FoldSize Folded Sheet StretchEnds Batch Patch PatchPart
+//msgp:vartuple FoldRequest FoldSpec foldTerm foldOperand FoldAsk Member Pause PauseSteps Quote FoldPrice QuotedGroup FoldSize Folded Sheet StretchEnds Batch Patch PatchPart
 //msgp:replace cluster.GroupID with:uint32
 
 // FoldMethod takes a FoldRequest. A fold has three rounds. The home replicas each give a Quote.
@@ -34,6 +34,8 @@ type FoldRequest struct {
 	Timeout    time.Duration
 	KeepSealed bool
 	Kinds      uint8 // a series.Kinds
+	// Lean allows Quote.Apart, Quote.Folded, SameDevice and rounded cells. A gateway of cluster version 4 knows none of them.
+	Lean bool
 }
 
 // FoldSpec is a fold.Spec.
@@ -46,6 +48,7 @@ type FoldSpec struct {
 	Apart, Previous bool
 	BinsOf          string
 	BinWidth        float64
+	Untimed         bool
 }
 
 type foldTerm struct {
@@ -82,9 +85,18 @@ type PauseSteps struct {
 type Quote struct {
 	Layout     uint64
 	Groups     []QuotedGroup
-	Work, Away int64 // at home, and in batches
-	Bytes      int64 // of names and batches, on their ways
-	Text       bool  // some of the series are
+	Work, Away int64             // at home, and in batches
+	Bytes      int64             // of names and batches, on their ways
+	Text       bool              // some of the series are
+	Apart      FoldPrice         // in place of Groups, if each series is one
+	Folded     []byte            `msg:",zerocopy"` // the next round's result, if that cost next to nothing more
+	Offloaded  []cluster.FileRef // one of the batches' files that are, if any
+}
+
+// FoldPrice is a fold.Price.
+type FoldPrice struct {
+	Groups, Sheets, Windows, Points int64
+	Kept, Bytes, ItemBytes          int64
 }
 
 // QuotedGroup is a home group's part of a fold's group.
@@ -101,16 +113,23 @@ type FoldSize struct {
 	Stretches           int64
 	Inner               int64
 	Sheets, Cells, Kept int64
+	Rounded             int64
 }
 
 // Folded is the result of a FoldAsk or of a Batch. All of a home group's refer to the Groups of its first.
 type Folded struct {
 	Sheets  []Sheet
 	Ends    []StretchEnds
-	Groups  []series.Series
+	Groups  []series.Series // see SameDevice
 	Batches []Batch
 	Members []Member // with FoldAsk.Again
 }
+
+// SameDevice stands for that of the series before. No device is spelt so.
+const SameDevice = "="
+
+// MaxAggregateSeries is the most that a fold may have in one home group.
+const MaxAggregateSeries = chart.BudgetBytes / 128
 
 // Member is a series that is folded.
 type Member struct {
@@ -170,7 +189,7 @@ func GroupHash(group series.Series) uint64 {
 // FoldSpecOf is the form in which a fold.Spec travels.
 func FoldSpecOf(s *fold.Spec) FoldSpec {
 	out := FoldSpec{Every: s.Every, Offset: s.Offset, Edges: s.Edges, By: s.By, Fields: s.Fields, Apart: s.Apart, Where: termsOf(s.Where)}
-	out.Previous, out.BinsOf, out.BinWidth = s.Previous, s.Bins.Of, s.Bins.Width
+	out.Previous, out.BinsOf, out.BinWidth, out.Untimed = s.Previous, s.Bins.Of, s.Bins.Width, s.Untimed
 	for _, r := range s.Reducers {
 		out.Reducers = append(out.Reducers, foldTerm{string(r.Op), r.Arg})
 	}
@@ -182,7 +201,7 @@ func FoldSpecOf(s *fold.Spec) FoldSpec {
 
 // Plan undoes FoldSpecOf.
 func (s *FoldSpec) Plan() (*fold.Plan, error) {
-	out := &fold.Spec{Windows: chart.Windows{Every: s.Every, Offset: s.Offset, Edges: s.Edges}, By: s.By, Fields: s.Fields, Apart: s.Apart}
+	out := &fold.Spec{Windows: chart.Windows{Every: s.Every, Offset: s.Offset, Edges: s.Edges}, By: s.By, Fields: s.Fields, Apart: s.Apart, Untimed: s.Untimed}
 	out.Where, out.Previous, out.Bins = formulaOf(s.Where), s.Previous, chart.Bins{Of: s.BinsOf, Width: s.BinWidth}
 	for _, r := range s.Reducers {
 		out.Reducers = append(out.Reducers, fold.Reducer{Op: fold.Op(r.Op), Arg: r.Number})

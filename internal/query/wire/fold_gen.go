@@ -333,10 +333,108 @@ func (z *FoldAsk) Msgsize() (s int) {
 }
 
 // MarshalMsg implements msgp.Marshaler
+func (z *FoldPrice) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 7
+	o = append(o, 0x97)
+	o = msgp.AppendInt64(o, z.Groups)
+	o = msgp.AppendInt64(o, z.Sheets)
+	o = msgp.AppendInt64(o, z.Windows)
+	o = msgp.AppendInt64(o, z.Points)
+	o = msgp.AppendInt64(o, z.Kept)
+	o = msgp.AppendInt64(o, z.Bytes)
+	o = msgp.AppendInt64(o, z.ItemBytes)
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *FoldPrice) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		z.Groups, bts, err = msgp.ReadInt64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Groups")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.Sheets, bts, err = msgp.ReadInt64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Sheets")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.Windows, bts, err = msgp.ReadInt64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Windows")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.Points, bts, err = msgp.ReadInt64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Points")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.Kept, bts, err = msgp.ReadInt64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Kept")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.Bytes, bts, err = msgp.ReadInt64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Bytes")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.ItemBytes, bts, err = msgp.ReadInt64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "ItemBytes")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		for ; zb0001 > 0; zb0001-- {
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *FoldPrice) Msgsize() (s int) {
+	s = 1 + msgp.Int64Size + msgp.Int64Size + msgp.Int64Size + msgp.Int64Size + msgp.Int64Size + msgp.Int64Size + msgp.Int64Size
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
 func (z *FoldRequest) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 12
-	o = append(o, 0x9c)
+	// array header, size 13
+	o = append(o, 0x9d)
 	o, err = z.Ticket.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Ticket")
@@ -374,6 +472,7 @@ func (z *FoldRequest) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.AppendDuration(o, z.Timeout)
 	o = msgp.AppendBool(o, z.KeepSealed)
 	o = msgp.AppendUint8(o, z.Kinds)
+	o = msgp.AppendBool(o, z.Lean)
 	return
 }
 
@@ -521,6 +620,14 @@ func (z *FoldRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.Lean, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Lean")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -547,15 +654,15 @@ func (z *FoldRequest) Msgsize() (s int) {
 	for za0003 := range z.Batches {
 		s += z.Batches[za0003].Msgsize()
 	}
-	s += msgp.DurationSize + msgp.BoolSize + msgp.Uint8Size
+	s += msgp.DurationSize + msgp.BoolSize + msgp.Uint8Size + msgp.BoolSize
 	return
 }
 
 // MarshalMsg implements msgp.Marshaler
 func (z *FoldSize) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 8
-	o = append(o, 0x98)
+	// array header, size 9
+	o = append(o, 0x99)
 	o = msgp.AppendInt64(o, z.First)
 	o = msgp.AppendInt64(o, z.Last)
 	o = msgp.AppendInt64(o, z.Points)
@@ -564,6 +671,7 @@ func (z *FoldSize) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.AppendInt64(o, z.Sheets)
 	o = msgp.AppendInt64(o, z.Cells)
 	o = msgp.AppendInt64(o, z.Kept)
+	o = msgp.AppendInt64(o, z.Rounded)
 	return
 }
 
@@ -640,6 +748,14 @@ func (z *FoldSize) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.Rounded, bts, err = msgp.ReadInt64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Rounded")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -654,15 +770,15 @@ func (z *FoldSize) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *FoldSize) Msgsize() (s int) {
-	s = 1 + msgp.Int64Size + msgp.Int64Size + msgp.Int64Size + msgp.Int64Size + msgp.Int64Size + msgp.Int64Size + msgp.Int64Size + msgp.Int64Size
+	s = 1 + msgp.Int64Size + msgp.Int64Size + msgp.Int64Size + msgp.Int64Size + msgp.Int64Size + msgp.Int64Size + msgp.Int64Size + msgp.Int64Size + msgp.Int64Size
 	return
 }
 
 // MarshalMsg implements msgp.Marshaler
 func (z *FoldSpec) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 12
-	o = append(o, 0x9c)
+	// array header, size 13
+	o = append(o, 0x9d)
 	o = msgp.AppendInt64(o, z.Every)
 	o = msgp.AppendInt64(o, z.Offset)
 	o = msgp.AppendArrayHeader(o, uint32(len(z.Edges)))
@@ -702,6 +818,7 @@ func (z *FoldSpec) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.AppendBool(o, z.Previous)
 	o = msgp.AppendString(o, z.BinsOf)
 	o = msgp.AppendFloat64(o, z.BinWidth)
+	o = msgp.AppendBool(o, z.Untimed)
 	return
 }
 
@@ -966,6 +1083,14 @@ func (z *FoldSpec) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.Untimed, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Untimed")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -1000,7 +1125,7 @@ func (z *FoldSpec) Msgsize() (s int) {
 	for za0006 := range z.Fields {
 		s += msgp.StringPrefixSize + len(z.Fields[za0006])
 	}
-	s += msgp.BoolSize + msgp.BoolSize + msgp.StringPrefixSize + len(z.BinsOf) + msgp.Float64Size
+	s += msgp.BoolSize + msgp.BoolSize + msgp.StringPrefixSize + len(z.BinsOf) + msgp.Float64Size + msgp.BoolSize
 	return
 }
 
@@ -1754,8 +1879,8 @@ func (z PauseSteps) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Quote) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 6
-	o = append(o, 0x96)
+	// array header, size 9
+	o = append(o, 0x99)
 	o = msgp.AppendUint64(o, z.Layout)
 	o = msgp.AppendArrayHeader(o, uint32(len(z.Groups)))
 	for za0001 := range z.Groups {
@@ -1773,6 +1898,20 @@ func (z *Quote) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.AppendInt64(o, z.Away)
 	o = msgp.AppendInt64(o, z.Bytes)
 	o = msgp.AppendBool(o, z.Text)
+	o, err = z.Apart.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Apart")
+		return
+	}
+	o = msgp.AppendBytes(o, z.Folded)
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Offloaded)))
+	for za0002 := range z.Offloaded {
+		o, err = z.Offloaded[za0002].MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Offloaded", za0002)
+			return
+		}
+	}
 	return
 }
 
@@ -1880,6 +2019,43 @@ func (z *Quote) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		bts, err = z.Apart.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Apart")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.Folded, bts, err = msgp.ReadBytesZC(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Folded")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		var zb0004 uint32
+		zb0004, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Offloaded")
+			return
+		}
+		if cap(z.Offloaded) >= int(zb0004) {
+			z.Offloaded = (z.Offloaded)[:zb0004]
+		} else {
+			z.Offloaded = make([]cluster.FileRef, zb0004)
+		}
+		for za0002 := range z.Offloaded {
+			bts, err = z.Offloaded[za0002].UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Offloaded", za0002)
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -1898,7 +2074,10 @@ func (z *Quote) Msgsize() (s int) {
 	for za0001 := range z.Groups {
 		s += 1 + msgp.Uint64Size + msgp.Int64Size + z.Groups[za0001].Size.Msgsize()
 	}
-	s += msgp.Int64Size + msgp.Int64Size + msgp.Int64Size + msgp.BoolSize
+	s += msgp.Int64Size + msgp.Int64Size + msgp.Int64Size + msgp.BoolSize + z.Apart.Msgsize() + msgp.BytesPrefixSize + len(z.Folded) + msgp.ArrayHeaderSize
+	for za0002 := range z.Offloaded {
+		s += z.Offloaded[za0002].Msgsize()
+	}
 	return
 }
 

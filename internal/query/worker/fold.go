@@ -8,7 +8,6 @@ import (
 	"sync"
 	"sync/atomic"
 
-	"github.com/shardline/shardline/internal/base/exact"
 	"github.com/shardline/shardline/internal/base/sched"
 	"github.com/shardline/shardline/internal/format/manifest"
 	"github.com/shardline/shardline/internal/format/slice"
@@ -75,6 +74,7 @@ type foldTask struct {
 	*foldScratch
 	longTask
 	out wire.Folded
+	dry bool // it only prices
 }
 
 type foldScratch struct {
@@ -167,7 +167,7 @@ func (t *foldTask) foldPatch(b *wire.Batch, files []*slice.File, p *wire.Patch) 
 	t.folder.Begin(b.Lone)
 	t.folder.CutAt(fold.Pause(p.Pause))
 	if err == nil && t.plan.Stored() {
-		t.EachWindow(&t.spec, func(w *chart.Window, total *exact.Total, _ bool) { t.folder.Window(w, total) })
+		t.EachWindow(&t.spec, t.folder.Window)
 	} else if err == nil {
 		err = t.scan(b, files, parts[1:])
 	}

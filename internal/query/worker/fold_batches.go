@@ -108,7 +108,7 @@ func (b *batcher) add(kind batchKind, files []*cluster.FileRef, patch *wire.Patc
 		b.touched = append(b.touched, batch)
 	}
 	size, work := b.plan.Stretch(span.First, span.Last, span.Count)
-	batch.size.Add(size)
+	batch.size.Add(b.plan.Lone(size, kind.lone))
 	batch.From, batch.To, batch.Work = min(batch.From, span.First), max(batch.To, span.Last), batch.Work+work
 	before := len(batch.Patches)
 	batch.Patches, _ = patch.MarshalMsg(batch.Patches) // cannot fail

@@ -3,9 +3,11 @@ package worker
 import (
 	"cmp"
 	"slices"
+	"time"
 
 	"github.com/shardline/shardline/internal/base/sched"
 	"github.com/shardline/shardline/internal/model/chart"
+	"github.com/shardline/shardline/internal/model/cluster"
 	"github.com/shardline/shardline/internal/model/series"
 	"github.com/shardline/shardline/internal/query/wire"
 	"github.com/shardline/shardline/internal/sampling/fold"
@@ -49,6 +51,8 @@ func (t *foldTask) answerHome(ask *wire.FoldAsk) ([]byte, error) {
 	if err := w.awaitIndex(patience, wire.GroupAt{Group: ask.Group, Index: ask.Index, Layout: ask.Layout}); err != nil {
 		return nil, err
 	}
+	apart := t.Lean && t.plan.Apart
+	t.dry = t.Quote && !(apart && t.plan.Stored() && t.spec.Aggregation.OnlyEnds()) // those take no longer to fold than to price
 	err := t.run(func() error {
 		if err := h.list(sel); err != nil {
 			return err
@@ -56,12 +60,32 @@ func (t *foldTask) answerHome(ask *wire.FoldAsk) ([]byte, error) {
 		for i := 0; ask.Again && i < len(h.members); i++ {
 			t.out.Members = append(t.out.Members, wire.Member{ID: h.members[i].id, Device: h.members[i].device})
 		}
-		return h.addAll(ask.Lone)
+		if err := h.addAll(ask.Lone); err != nil || !t.dry || !apart || !h.isSlight() {
+			return err
+		}
+		t.bytes.Add(-h.quote.Bytes)
+		t.dry, h.quote, h.batches = false, wire.Quote{Layout: h.quote.Layout, Text: h.quote.Text}, batcher{plan: t.plan}
+		return h.addAll(nil)
 	})
-	if t.Quote {
+	if err != nil || t.dry {
 		return wire.Encode(&h.quote), err
 	}
-	return wire.Encode(&t.out), err
+	for i := len(t.out.Groups) - 1; t.Lean && i > 0; i-- {
+		if t.out.Groups[i].Device == t.out.Groups[i-1].Device {
+			t.out.Groups[i].Device = wire.SameDevice
+		}
+	}
+	if h.quote.Folded = wire.Encode(&t.out); t.Quote {
+		return wire.Encode(&h.quote), nil
+	}
+	return h.quote.Folded, nil
+}
+
+// isSlight reports whether a quote is for so little that folding at once costs less than another round.
+func (h *homeFold) isSlight() bool {
+	const mostBytes, mostTime = 32 << 10, 300 * time.Microsecond
+	q := &h.quote
+	return q.Bytes+q.Apart.Bytes+q.Apart.ItemBytes <= mostBytes && wire.WorkTime(q.Work) <= mostTime
 }
 
 // patchOf begins a stretch of a series of the group at work.
@@ -96,8 +120,9 @@ func (h *homeFold) list(sel home.Selection) error {
 			name := groupOf(s)
 			at, known := places[name]
 			if !known {
-				at = uint32(len(places))
-				places[name], h.out.Groups = at, append(h.out.Groups, name)
+				if at, h.out.Groups = uint32(len(h.out.Groups)), append(h.out.Groups, name); !h.plan.Apart {
+					places[name] = at
+				}
 			}
 			h.members = append(h.members, member{id, at, s.Device})
 		}
@@ -167,8 +192,11 @@ func (h *homeFold) charge(bytes int) error {
 func (h *homeFold) addAll(lone []uint64) error {
 	next := 0
 	for i, name := range h.out.Groups {
-		hash := wire.GroupHash(name)
-		_, h.kind.lone = slices.BinarySearch(lone, hash)
+		var hash uint64
+		if h.kind.lone = h.Lean && h.plan.Apart; !h.kind.lone {
+			hash = wire.GroupHash(name)
+			_, h.kind.lone = slices.BinarySearch(lone, hash)
+		}
 		h.group, h.here = uint32(i), fold.Size{}
 		first := next
 		for ; next < len(h.members) && h.members[next].group == h.group; next++ {
@@ -181,7 +209,9 @@ func (h *homeFold) addAll(lone []uint64) error {
 		if h.here.Stretches > 0 {
 			size.Add(h.plan.Sheet(h.here))
 		}
-		if size.Stretches > 0 {
+		if size.Stretches > 0 && h.Lean && h.plan.Apart {
+			(*fold.Price)(&h.quote.Apart).Add(h.plan, size, true)
+		} else if size.Stretches > 0 {
 			h.quote.Groups = append(h.quote.Groups, wire.QuotedGroup{Hash: hash, Series: int64(next - first), Size: wire.FoldSize(size)})
 		}
 		if err := h.charge(len(name.Name) + len(name.Device)); err != nil {
@@ -191,8 +221,12 @@ func (h *homeFold) addAll(lone []uint64) error {
 	h.out.Batches = h.batches.finish()
 	for i := range h.out.Batches {
 		h.quote.Away += h.out.Batches[i].Work
+		files := h.out.Batches[i].Files
+		if at := slices.IndexFunc(files, func(f cluster.FileRef) bool { return f.Offloaded() }); at >= 0 {
+			h.quote.Offloaded = files[at : at+1]
+		}
 	}
-	if !h.Quote {
+	if !h.dry {
 		sched.Spend(h.worker.rt, wire.WorkTime(h.quote.Work))
 	}
 	return nil

@@ -41,11 +41,22 @@ func (h *homeFold) add(view home.View) error {
 	}
 	// A series' runs and its head share no point, so each is a stretch, however they interleave.
 	h.refs, h.spans = h.refs[:0], h.spans[:0]
+	h.kind.lone = h.kind.lone && !h.plan.Single() && !interleaves(&view)
 	for i := range view.Runs {
 		h.addRun(&view, &view.Runs[i])
 	}
 	h.addStored(&view)
 	return h.addLoose(fields, view.First, h.spec.Last())
+}
+
+// interleaves reports whether any of a series' runs and its head overlap in time.
+func interleaves(view *home.View) bool {
+	for i, run := range view.Runs {
+		if i > 0 && run.First <= view.Runs[i-1].Last || len(view.T) > 0 && view.T[0] <= run.Last && run.First <= view.T[len(view.T)-1] {
+			return true
+		}
+	}
+	return false
 }
 
 // within returns the span of a run in [first, last], and about how many points it has there.
@@ -106,24 +117,24 @@ func (h *homeFold) addStored(view *home.View) {
 	const readWork, cellsPerWork = 100, 4
 	for _, span := range h.spans {
 		size, _ := h.plan.Stretch(span.First, span.Last, span.Count)
-		h.here.Add(size)
+		h.here.Add(h.plan.Lone(size, h.kind.lone))
 		h.quote.Work += readWork + (span.Last-span.First)/h.stored.level.Step()/cellsPerWork + 4*h.plan.Touched(span.First, span.Last, span.Count)
 	}
 	defer clear(h.refs)
-	if h.Quote || len(h.spans) == 0 {
+	if h.dry || len(h.spans) == 0 {
 		return
 	}
 	pages := func(level levels.Level, first, last int64, visit func(int, int64, []byte)) {
 		h.stored.sides.Read(h.ctx, h.foldTask, &h.sides, h.refs, view.ID, level, first, last, visit)
 	}
-	h.folder.Begin(false)
+	h.folder.Begin(h.kind.lone)
 	h.EachStored(h.spec.Aggregation, h.stored.level, h.spans, pages, h.folder.Window, func(i int, whole bool) {
 		if span := h.spans[i]; whole {
 			h.folder.End()
 		} else {
 			h.sendRun(view, &home.Run{File: h.refs[i], First: span.First, Last: span.Last, Count: span.Count}, span.First, span.Last)
 		}
-		h.folder.Begin(false)
+		h.folder.Begin(h.kind.lone)
 	})
 }
 
@@ -149,9 +160,9 @@ func (h *homeFold) addLoose(fields []field, first, last int64) error {
 		return nil
 	}
 	size, work := h.plan.Stretch(t[0], t[len(t)-1], int64(len(t)))
-	h.here.Add(size)
+	h.here.Add(h.plan.Lone(size, h.kind.lone))
 	h.quote.Work += work
-	if h.Quote {
+	if h.dry {
 		return nil
 	}
 	return h.foldPatch(&wire.Batch{First: first, Last: last, Own: h.kind.own, Tests: h.kind.tests, Lone: h.kind.lone}, nil, &patch)

@@ -92,8 +92,8 @@ func (b *Binner) Flush(f *Folder) {
 // TooManyBins reports whether the rows of a plan that has Bins would pass what its Price has set aside for them.
 func (c *Collector) TooManyBins() bool {
 	m, rows := new(merger), 0
-	for _, g := range c.groups {
-		_ = m.each(c.plan, g.sheets, func(*cell) { rows++ }) // Rows reports it
+	for _, sheets := range c.byGroup {
+		_ = m.each(c.plan, sheets, func(*cell) { rows++ }) // Rows reports it
 	}
 	return rows*len(c.plan.Reducers) > OpenBytes/itemBytes
 }

@@ -18,6 +18,8 @@ type cell struct {
 	beyond  bool         // a square does not fit float64
 	area    exact.Total  // twice that under the lines between each series' points, in value times nanoseconds
 	span    exact.Int128 // of those lines
+	rounded bool         // its Results have the sum and the mean, in place of total
+	values  bareValues
 	items   []item
 	tidied  int     // how many items there were when they were last put in order
 	settled []Value // if not empty, what the histogram gave for each reducer; it is then gone
@@ -31,6 +33,8 @@ type item struct {
 
 func (c *cell) reset(start int64) {
 	c.T, c.Count, c.beyond, c.span, c.items, c.tidied, c.settled = start, 0, false, exact.Int128{}, c.items[:0], 0, c.settled[:0]
+	c.rounded = false
+	c.values.reset()
 	c.total.Reset()
 	c.squares.Reset()
 	c.area.Reset()
@@ -131,6 +135,33 @@ func (c *cell) addSquares(v, scratch []float64) []float64 {
 	return scratch
 }
 
+// addStep adds what the plan needs of the step from one point of the window to the next.
+func (c *cell) addStep(p *Plan, a, b chart.Point) {
+	if !p.rises() {
+		c.addLine(a, b)
+	} else if rise := b.V - a.V; a.T != b.T && rise >= 0 && rise <= math.MaxFloat64 {
+		c.area.Add(rise)
+		c.span.Lo++
+	}
+}
+
+// addRises is addStep for each of a series' points.
+func (c *cell) addRises(t []int64, v, scratch []float64, steps *stepCounts) []float64 {
+	scratch = scratch[:0]
+	for i, from := 1, 0; i < len(v); i++ {
+		if rise := v[i] - v[i-1]; rise >= 0 && rise <= math.MaxFloat64 {
+			scratch = append(scratch, rise)
+		}
+		if i+1 == len(t) || t[i+1]-t[i] != t[i]-t[i-1] {
+			steps.add(t[i]-t[i-1], i-from)
+			from = i
+		}
+	}
+	c.area.AddAll(scratch)
+	c.span.Lo += uint64(len(scratch))
+	return scratch
+}
+
 // addLine adds the trapezoid under two points of the window.
 func (c *cell) addLine(a, b chart.Point) {
 	for left := uint64(b.T - a.T); left > 0; {
@@ -165,6 +196,9 @@ func (c *cell) addLines(t []int64, v []float64, scratch *exact.Total, steps *ste
 // cut returns where the line from a to b leaves a's window, and from where on it counts for b's, which is a later one.
 // An Integral loses nothing, so it gives b's window the empty ones before it too, as InfluxDB does.
 func (p *Plan) cut(a, b chart.Point) (leaves, enters chart.Point) {
+	if p.rises() {
+		return a, a
+	}
 	_, last := p.Of(a.T)
 	leaves = between(a, b, last+1)
 	if p.area == Integral {

@@ -2,7 +2,6 @@ package fold
 
 import (
 	"cmp"
-	"maps"
 	"slices"
 
 	"github.com/shardline/shardline/internal/model/chart"
@@ -12,7 +11,10 @@ import (
 // Collector makes rows from the sheets of all groups, which may come in any order.
 type Collector struct {
 	plan   *Plan
-	groups map[series.Series]*collected
+	names  []series.Series // of each Group
+	places map[series.Series]Group
+	sheets []groupSheet
+	groups map[Group]*collected // those that have ends
 
 	// In a second pass, by series. Only suspects have a pace.
 	paces   map[uint64]pace
@@ -20,10 +22,17 @@ type Collector struct {
 	devices map[uint64]series.Device
 }
 
+// Group is how a Collector knows one.
+type Group int32
+
+type groupSheet struct {
+	group Group
+	data  []byte
+}
+
 type collected struct {
-	sheets [][]byte
-	ends   []seriesEnds
-	steps  map[uint64][]byte // by series: the Ends.Steps of all its stretches
+	ends  []seriesEnds
+	steps map[uint64][]byte // by series: the Ends.Steps of all its stretches
 }
 
 type seriesEnds struct {
@@ -33,27 +42,35 @@ type seriesEnds struct {
 
 // NewCollector returns one with no groups.
 func NewCollector(p *Plan) *Collector {
-	return &Collector{plan: p, groups: map[series.Series]*collected{}}
+	return &Collector{plan: p, places: map[series.Series]Group{}, groups: map[Group]*collected{}}
 }
 
-func (c *Collector) of(group series.Series) *collected {
+// Expect makes room for what has been priced.
+func (c *Collector) Expect(price *Price) {
+	c.names, c.sheets = slices.Grow(c.names, int(price.Groups)), slices.Grow(c.sheets, int(price.Sheets))
+}
+
+// Group returns that of a name. A plan that is Apart may have too many to look up, and must ask only once for each.
+func (c *Collector) Group(name series.Series) Group {
+	g, known := c.places[name]
+	if !known {
+		if g, c.names = Group(len(c.names)), append(c.names, name); !c.plan.Apart {
+			c.places[name] = g
+		}
+	}
+	return g
+}
+
+// Add keeps a sheet until its row is made.
+func (c *Collector) Add(g Group, sheet []byte) { c.sheets = append(c.sheets, groupSheet{g, sheet}) }
+
+// AddEnds takes those of a stretch of the series that has some number, which no other has.
+func (c *Collector) AddEnds(group Group, number uint64, ends Ends) {
 	g := c.groups[group]
 	if g == nil {
 		g = new(collected)
 		c.groups[group] = g
 	}
-	return g
-}
-
-// Add keeps a sheet until Rows returns.
-func (c *Collector) Add(group series.Series, sheet []byte) {
-	g := c.of(group)
-	g.sheets = append(g.sheets, sheet)
-}
-
-// AddEnds takes those of a stretch of the series that has some number, which no other has.
-func (c *Collector) AddEnds(group series.Series, number uint64, ends Ends) {
-	g := c.of(group)
 	g.ends = append(g.ends, seriesEnds{ends.First, ends.Last, number})
 	if len(ends.Steps) > 0 {
 		if g.steps == nil {
@@ -63,36 +80,70 @@ func (c *Collector) AddEnds(group series.Series, number uint64, ends Ends) {
 	}
 }
 
-// Rows returns the groups that have points, in order.
-func (c *Collector) Rows() ([]Row, error) {
-	p, rows, m := c.plan, make([]Row, 0, len(c.groups)), new(merger)
-	for _, name := range slices.SortedFunc(maps.Keys(c.groups), series.Compare) {
-		g, columns, points := c.groups[name], make([][]Value, len(p.Reducers)), false
-		if g.sortEnds(); c.paces != nil {
-			if err := cmp.Or(c.probeStarts(g), c.joinTurns(g)); err != nil {
-				return nil, err
-			}
+// byGroup yields each group's sheets, and where they are kept.
+func (c *Collector) byGroup(yield func([]groupSheet, [][]byte) bool) {
+	slices.SortFunc(c.sheets, func(a, b groupSheet) int { return cmp.Compare(a.group, b.group) })
+	var sheets [][]byte
+	for rest := c.sheets; len(rest) > 0; rest = rest[len(sheets):] {
+		for sheets = sheets[:0]; len(sheets) < len(rest) && rest[len(sheets)].group == rest[0].group; {
+			sheets = append(sheets, rest[len(sheets)].data)
 		}
-		lines := g.drawLines(p, &m.cell)
-		err := m.each(p, g.sheets, func(whole *cell) {
-			if whole.Count == 0 && !p.Previous {
-				return
-			}
-			points = true
-			lines.bridge(p, whole)
-			for i, r := range p.Reducers {
-				if r.Op != Integral || whole.Count > lines.ended[whole.T] {
-					columns[i] = whole.appendResults(columns[i], p, i)
+		if !yield(rest[:len(sheets)], sheets) {
+			return
+		}
+	}
+}
+
+// drain visits the whole windows of one group after another, and then ends the group if it had any. ended is for
+// groupLines.ended. It lets go of the sheets as it goes.
+func (c *Collector) drain(visit func(whole *cell, ended int64), end func(series.Series)) error {
+	p, m := c.plan, new(merger)
+	for kept, sheets := range c.byGroup {
+		var lines groupLines
+		if g := c.groups[kept[0].group]; g != nil {
+			if g.sortEnds(); c.paces != nil {
+				if err := cmp.Or(c.probeStarts(g), c.joinTurns(g)); err != nil {
+					return err
 				}
+			}
+			sheets = lines.drawAll(p, &m.cell, g.ends, sheets)
+		}
+		points := false
+		err := m.each(p, sheets, func(whole *cell) {
+			if whole.Count > 0 || p.Previous {
+				points = true
+				lines.bridge(p, whole)
+				visit(whole, lines.ended[whole.T])
 			}
 		})
 		if err != nil {
-			return nil, err
+			return err
 		}
-		if delete(c.groups, name); points {
-			rows = append(rows, Row{name, columns})
+		if points {
+			end(c.names[kept[0].group])
 		}
+		clear(kept)
 	}
+	return nil
+}
+
+// Rows returns the groups that have points, in order.
+func (c *Collector) Rows() ([]Row, error) {
+	p, rows := c.plan, make([]Row, 0, len(c.names))
+	columns := make([][]Value, len(p.Reducers))
+	err := c.drain(func(whole *cell, ended int64) {
+		for i, r := range p.Reducers {
+			if r.Op != Integral || whole.Count > ended {
+				columns[i] = whole.appendResults(columns[i], p, i)
+			}
+		}
+	}, func(name series.Series) {
+		rows, columns = append(rows, Row{name, columns}), make([][]Value, len(columns))
+	})
+	if err != nil {
+		return nil, err
+	}
+	slices.SortFunc(rows, func(a, b Row) int { return series.Compare(a.Series, b.Series) })
 	return rows, nil
 }
 
@@ -133,9 +184,10 @@ func (c *Collector) addLocal(all []Series, byName map[series.Series]*Series, pau
 			other := cmp.Or(byName[series.Series{Name: p.Operands[operand].Field, Device: s.Device}], &Series{})
 			return Align(nil, at, other.T, other.V)
 		})
+		group := c.Group(groupOf(s.Series))
 		for _, ends := range f.End() {
-			c.AddEnds(groupOf(s.Series), uint64(i), ends)
+			c.AddEnds(group, uint64(i), ends)
 		}
-		c.Add(groupOf(s.Series), f.Sheet())
+		c.Add(group, f.Sheet())
 	}
 }

@@ -138,8 +138,8 @@ func FuzzSheets(f *testing.F) {
 	}
 	f.Fuzz(func(_ *testing.T, seed uint64, sheet []byte) {
 		c := fold.NewCollector(spec(seed))
-		c.Add(series.Series{}, sheet)
-		c.Add(series.Series{}, sheet[:len(sheet)/2])
+		c.Add(c.Group(series.Series{}), sheet)
+		c.Add(c.Group(series.Series{}), sheet[:len(sheet)/2])
 		_, _ = c.Rows() // it must not panic
 	})
 }

@@ -74,9 +74,13 @@ func (f *Folder) pauses(from, to int64) bool {
 	return p.Nanos > 0 && step >= p.Nanos || p.Early > 0 && step >= p.Early && from < p.Until
 }
 
-// Window adds the stretch's next window, for a plan that is Stored.
-func (f *Folder) Window(w *chart.Window, total *exact.Total) {
-	f.out.summary(f.plan, w, total)
+// Window adds the stretch's next window, for a plan that is Stored. outer says that it may be the first or the last.
+func (f *Folder) Window(w *chart.Window, total *exact.Total, outer bool) {
+	if f.lone && !outer {
+		f.out.rounded(f.plan, w, total)
+	} else {
+		f.out.summary(f.plan, w, total)
+	}
 }
 
 // Column gives the values of a field at some times, or NaN where it has none. They last until it is asked for that field again.
@@ -146,7 +150,7 @@ func (f *Folder) reach(next chart.Point, mayBeLast bool) {
 	if f.cells > 0 && next.T > f.last {
 		if !cut && p.area != "" {
 			leaves, enters := p.cut(from, next)
-			c.addLine(from, leaves)
+			c.addStep(p, from, leaves)
 			from = enters
 		}
 		if f.lone && p.settles && f.cells > 1 {
@@ -161,7 +165,7 @@ func (f *Folder) reach(next chart.Point, mayBeLast bool) {
 		f.cells++
 	}
 	if p.area != "" {
-		c.addLine(from, next)
+		c.addStep(p, from, next)
 	}
 }
 
@@ -182,8 +186,13 @@ func (f *Folder) addTo(c *cell, t []int64, v []float64) {
 	if p.squares {
 		f.spare = c.addSquares(v, f.spare)
 	}
-	if p.area != "" {
+	if p.rises() {
+		f.spare = c.addRises(t, v, f.spare, &f.steps)
+	} else if p.area != "" {
 		c.addLines(t, v, &f.sum, &f.steps)
+	}
+	if p.ranked {
+		c.values.add(v)
 	}
 	if p.hasItems() {
 		c.addItems(p, t, v)
@@ -195,10 +204,14 @@ func (f *Folder) End() []Ends {
 	if f.cells > 0 {
 		f.out.cell(f.plan, &f.cell)
 	}
-	f.sheets = append(f.sheets, f.out.data...)
+	if len(f.sheets) == 0 {
+		f.sheets, f.out.data = f.out.data, f.sheets
+	} else {
+		f.sheets = append(f.sheets, f.out.data...)
+	}
 	f.bounds = append(f.bounds, len(f.sheets))
-	// Merging once the others are several times the merged sheet keeps both time and memory linear in the result.
-	if len(f.sheets) > 4*f.bounds[0]+32<<10 {
+	// Merging once the others outgrow the merged sheet keeps both time and memory linear in the result.
+	if len(f.sheets) > 2*f.bounds[0]+128<<10 {
 		f.merge()
 	}
 	f.out.data = f.out.data[:0]
@@ -218,7 +231,7 @@ func (f *Folder) merge() {
 	for _, to := range f.bounds {
 		sheets, from = append(sheets, f.sheets[from:to]), to
 	}
-	out := sheetWriter{data: f.out.data[:0]}
+	out := sheetWriter{data: slices.Grow(f.out.data[:0], len(f.sheets))}
 	_ = f.merger.each(f.plan, sheets, func(c *cell) { out.cell(f.plan, c) }) // it wrote them itself
 	f.sheets, f.out.data, f.bounds = out.data, f.sheets[:0], append(f.bounds[:0], len(out.data))
 }
@@ -235,7 +248,7 @@ func (f *Folder) Sheet() []byte {
 
 // Bytes returns about the least that the group's sheet will take.
 func (f *Folder) Bytes() int64 {
-	size := max(len(f.out.data), f.cell.tidied*itemBytes)
+	size := max(len(f.out.data), f.cell.tidied*itemBytes, len(f.cell.values.own))
 	if len(f.bounds) > 0 {
 		size = max(size, f.bounds[0])
 	}
@@ -244,7 +257,7 @@ func (f *Folder) Bytes() int64 {
 
 // ScratchBytes returns about how much memory the Folder keeps.
 func (f *Folder) ScratchBytes() int {
-	return cap(f.sheets) + cap(f.out.data) + EndsBytes*cap(f.parts) + valueBytes*(cap(f.cell.items)+cap(f.merger.cell.items))
+	return cap(f.sheets) + cap(f.cell.values.own) + cap(f.out.data) + EndsBytes*cap(f.parts) + valueBytes*(cap(f.cell.items)+cap(f.merger.cell.items))
 }
 
 // Align appends to dst the values that a series has at some times, or NaN.

@@ -23,21 +23,21 @@ func (g *collected) sortEnds() {
 	})
 }
 
-// drawLines adds a sheet for each series, with the lines between its stretches. Those must be in order.
-func (g *collected) drawLines(p *Plan, c *cell) (lines groupLines) {
+// drawAll appends a sheet for each series, with the lines between its stretches. Those must be in order.
+func (l *groupLines) drawAll(p *Plan, c *cell, ends []seriesEnds, sheets [][]byte) [][]byte {
 	var out sheetWriter
-	for i, e := range g.ends {
-		final := i+1 == len(g.ends) || g.ends[i+1].series != e.series
-		ended := final && lines.noteEnd(p, e.Last.T)
-		if i > 0 && g.ends[i-1].series == e.series {
-			lines.draw(p, c, &out, bridge{g.ends[i-1].Last, e.First}, ended && e.First.T == e.Last.T)
+	for i, e := range ends {
+		final := i+1 == len(ends) || ends[i+1].series != e.series
+		ended := final && l.noteEnd(p, e.Last.T)
+		if i > 0 && ends[i-1].series == e.series {
+			l.draw(p, c, &out, bridge{ends[i-1].Last, e.First}, ended && e.First.T == e.Last.T)
 		}
 		if final {
-			g.sheets, out = append(g.sheets, out.data), sheetWriter{}
+			sheets, out = append(sheets, out.data), sheetWriter{}
 		}
 	}
-	slices.SortFunc(lines.ahead, func(a, b bridge) int { return cmp.Compare(a.from.T, b.from.T) })
-	return lines
+	slices.SortFunc(l.ahead, func(a, b bridge) int { return cmp.Compare(a.from.T, b.from.T) })
+	return sheets
 }
 
 // noteEnd reports whether the window of a series' last point has no Integral of it.
@@ -59,7 +59,7 @@ func (l *groupLines) draw(p *Plan, c *cell, out *sheetWriter, line bridge, onlyF
 	c.reset(start)
 	if line.to.T > last {
 		leaves, enters := p.cut(from, line.to)
-		c.addLine(from, leaves)
+		c.addStep(p, from, leaves)
 		out.cell(p, c)
 		if p.Bridges() && leaves.T < enters.T {
 			l.ahead = append(l.ahead, line)
@@ -69,7 +69,7 @@ func (l *groupLines) draw(p *Plan, c *cell, out *sheetWriter, line bridge, onlyF
 		from = enters
 	}
 	if !onlyFirst {
-		c.addLine(from, line.to)
+		c.addStep(p, from, line.to)
 		out.cell(p, c)
 	}
 }

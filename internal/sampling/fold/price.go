@@ -1,14 +1,19 @@
 package fold
 
-import "github.com/shardline/shardline/internal/model/chart"
+import (
+	"math/bits"
+
+	"github.com/shardline/shardline/internal/model/chart"
+)
 
 // What things take on ordinary data.
 const (
 	totalBytes = 20  // an exact sum, in a sheet
 	itemBytes  = 18  // a point, in a sheet
 	valueBytes = 24  // a result or an item, in memory
-	sheetBytes = 48  // beyond its cells
-	groupBytes = 160 // beyond its name, in plans and in the answer
+	sheetBytes = 40  // beyond its cells
+	groupBytes = 40  // beyond its name, in a Collector
+	rowBytes   = 120 // beyond its values
 
 	// EndsBytes is what one Ends takes.
 	EndsBytes = 48
@@ -32,6 +37,7 @@ type Size struct {
 	Inner       int64 // about how many points lie in neither the first nor the last window of their stretch
 
 	Sheets, Cells, Kept int64
+	Rounded             int64 // of those cells
 }
 
 // Add adds other points of the group.
@@ -44,7 +50,7 @@ func (s *Size) Add(o Size) {
 	}
 	*s = Size{
 		min(s.First, o.First), max(s.Last, o.Last), s.Points + o.Points, s.Stretches + o.Stretches, s.Inner + o.Inner,
-		s.Sheets + o.Sheets, s.Cells + o.Cells, s.Kept + o.Kept,
+		s.Sheets + o.Sheets, s.Cells + o.Cells, s.Kept + o.Kept, s.Rounded + o.Rounded,
 	}
 }
 
@@ -63,10 +69,21 @@ func (p *Plan) Stretch(first, last, points int64) (_ Size, work int64) {
 	if p.squares || p.area != "" {
 		nanos += 6
 	}
+	if p.ranked {
+		nanos += 10 * int64(1+len(p.Reducers))
+	}
 	if p.histogram || p.kept.Arg > BlockPoints {
 		nanos += 100
 	}
 	return size, work + points*nanos/WorkNanos
+}
+
+// Lone adjusts the size of one stretch, for a Folder that is told so.
+func (p *Plan) Lone(s Size, lone bool) Size {
+	if lone && p.Stored() {
+		s.Rounded = max(0, p.Touched(s.First, s.Last, s.Points)-2)
+	}
+	return s
 }
 
 // Sheet completes the size of the stretches that one Folder takes.
@@ -93,34 +110,43 @@ func (p *Plan) CellBytes() int64 {
 			size += totalBytes
 		}
 	}
-	if p.settles {
+	if p.ranked {
+		size += 3
+	} else if p.settles {
 		size += itemBytes * int64(len(p.Reducers))
 	}
 	return size
 }
 
-// LeastBytes returns the least that a Price has for so many groups, with so many sheets in all.
-func LeastBytes(groups, sheets int64) int64 { return groups*groupBytes + sheets*sheetBytes }
+// LeastBytes returns the least that a Price has for so many groups of a plan that is not Apart, with so many sheets in all.
+func LeastBytes(groups, sheets int64) int64 { return groups*(groupBytes+rowBytes) + sheets*sheetBytes }
 
 // Price is what a request is charged.
 type Price struct {
-	Groups, Windows, Points int64
-	Kept                    int64 // of those points
-	Bytes                   int64 // of the sheets and the rows, but for their items
-	ItemBytes               int64 // at most
+	Groups, Sheets, Windows, Points int64
+	Kept                            int64 // of those points
+	Bytes                           int64 // of the sheets, but for their items
+	ItemBytes                       int64 // at most
 }
 
 // Add charges a group, given all its sheets. lone says that it has one series.
 func (b *Price) Add(p *Plan, s Size, lone bool) {
 	windows := p.Touched(s.First, s.Last, s.Cells)
 	b.Groups, b.Windows, b.Points = b.Groups+1, b.Windows+windows, b.Points+s.Points
-	b.Bytes += LeastBytes(1, s.Sheets) + s.Cells*p.CellBytes() + windows*valueBytes*int64(len(p.Reducers))
+	b.Sheets, b.Bytes = b.Sheets+s.Sheets, b.Bytes+groupBytes+s.Sheets*sheetBytes+s.Cells*p.CellBytes()
+	if p.Functions.Adds() {
+		b.Bytes -= min(s.Rounded, s.Cells) * (totalBytes - 8*int64(bits.OnesCount(uint(p.Functions&chart.SetOf(chart.Sum, chart.Mean)))))
+	}
 	if p.area != "" {
 		b.Bytes += s.Stretches * EndsBytes
 	}
 	switch {
 	case p.Binned():
 		b.ItemBytes += s.Points * (p.CellBytes() + valueBytes*int64(len(p.Reducers)))
+	case p.ranked && lone:
+		b.ItemBytes += (s.Points-s.Inner)*keyBytes + min(s.Inner, windows)*itemBytes*int64(len(p.Reducers))
+	case p.ranked:
+		b.ItemBytes += s.Points * keyBytes
 	case !p.histogram:
 		b.Kept += p.keeps(windows, s.Points)
 		b.ItemBytes += s.Kept*itemBytes + p.keeps(windows, s.Points)*valueBytes
@@ -139,6 +165,29 @@ func (p *Plan) BridgeWork(s Size, series int64) int64 {
 		return 0
 	}
 	return series * p.Touched(s.First, s.Last, s.Cells)
+}
+
+// Merge adds the price of other groups.
+func (b *Price) Merge(o Price) {
+	*b = Price{b.Groups + o.Groups, b.Sheets + o.Sheets, b.Windows + o.Windows, b.Points + o.Points, b.Kept + o.Kept, b.Bytes + o.Bytes, b.ItemBytes + o.ItemBytes}
+}
+
+// AddRows charges for Collector.Rows.
+func (b *Price) AddRows(p *Plan) {
+	b.Bytes += b.Groups*rowBytes + b.Windows*valueBytes*int64(len(p.Reducers))
+}
+
+// TableRowBytes is what a series takes in a table, beyond its name and its windows.
+const TableRowBytes = 48
+
+// AddTable charges for Collector.Table. Series that are Apart lie together in the replies, which go as the table grows.
+func (b *Price) AddTable(p *Plan, windowBytes int64) {
+	table, listed := b.Groups*TableRowBytes+b.Windows*windowBytes, b.Groups*groupBytes+b.Sheets*sheetBytes
+	if p.Apart {
+		b.Bytes = max(b.Bytes, listed+table)
+	} else {
+		b.Bytes += table + b.Groups*(rowBytes-TableRowBytes)
+	}
 }
 
 // Total returns the bytes to reserve, and the most that the sheets may then turn out to take.

@@ -10,9 +10,30 @@ import (
 
 // appendResults appends what reducer i gives for a whole window that has points, or in which a value holds.
 func (c *cell) appendResults(dst []Value, p *Plan, i int) []Value {
-	r, one := p.Reducers[i], chart.Point{}
 	c.tidy(p)
-	switch r.Op {
+	switch p.Reducers[i].Op {
+	case Distinct, Top, Bottom, Earliest, Latest:
+		dst = slices.Grow(dst, len(c.items))
+		for _, it := range c.items {
+			dst = append(dst, Value{c.T, it.T, it.V})
+		}
+	case Durations:
+		for _, it := range c.items {
+			dst = append(dst, Value{c.T, it.n, it.V})
+		}
+	default:
+		if one := c.result(p, i); !math.IsNaN(one.V) {
+			dst = append(dst, Value{c.T, one.T, one.V})
+		}
+	}
+	return dst
+}
+
+// result is for a tidy cell, and a reducer that gives one value at most. NaN stands for none.
+func (c *cell) result(p *Plan, i int) (one chart.Point) {
+	switch r := p.Reducers[i]; r.Op {
+	case "count", "sum", "mean", "min", "max", "first", "last":
+		return c.stored(p.functions[i])
 	case Spread:
 		one.V = c.Results[chart.Max].V - c.Results[chart.Min].V
 	case Stddev:
@@ -21,36 +42,25 @@ func (c *cell) appendResults(dst []Value, p *Plan, i int) []Value {
 		one = chart.Point{T: c.Results[chart.Last].T, V: c.area.Quotient(int64(r.Arg)) / 2}
 	case weightedMean:
 		one.V = c.weightedMean()
-	case Median, Percentile, Mode, CountDistinct:
-		if len(c.settled) > 0 {
-			one = chart.Point{T: c.settled[i].T, V: c.settled[i].V}
-		} else {
-			one = c.rank(r)
+	case Increase, Rises:
+		if one.V = c.area.Quotient(1); r.Op == Rises && c.span.Lo == 0 {
+			one.V = math.NaN()
 		}
-	case Distinct, Top, Bottom, Earliest, Latest:
-		dst = slices.Grow(dst, len(c.items))
-		for _, it := range c.items {
-			dst = append(dst, Value{c.T, it.T, it.V})
-		}
-		return dst
-	case Durations:
-		for _, it := range c.items {
-			dst = append(dst, Value{c.T, it.n, it.V})
-		}
-		return dst
 	default:
-		one = c.stored(r.Op)
+		if len(c.settled) > 0 {
+			return chart.Point{T: c.settled[i].T, V: c.settled[i].V}
+		}
+		return c.rank(p, r)
 	}
-	if math.IsNaN(one.V) {
-		return dst
-	}
-	return append(dst, Value{c.T, one.T, one.V})
+	return one
 }
 
-func (c *cell) stored(op Op) chart.Point {
-	switch f, _ := chart.ParseFunction(string(op)); {
+func (c *cell) stored(f chart.Function) chart.Point {
+	switch {
 	case f == chart.Count:
 		return chart.Point{V: float64(c.Count)}
+	case c.rounded:
+		return c.Results[f]
 	case f == chart.Sum:
 		return chart.Point{V: c.total.Quotient(1)}
 	case c.Count == 0:
@@ -66,24 +76,32 @@ func (c *cell) stored(op Op) chart.Point {
 func (c *cell) settle(p *Plan) {
 	c.tidy(p)
 	for _, r := range p.Reducers {
-		one := c.rank(r)
+		one := c.rank(p, r)
 		c.settled = append(c.settled, Value{c.T, one.T, one.V})
 	}
 	c.items, c.tidied = c.items[:0], 0
+	c.values.reset()
 }
 
-// rank returns what a tidy histogram gives, or NaN.
-func (c *cell) rank(r Reducer) chart.Point {
+// rank returns what a tidy histogram gives, or the bare values, or NaN.
+func (c *cell) rank(p *Plan, r Reducer) chart.Point {
+	if c.Count == 0 {
+		return chart.Point{V: math.Inf(1)}
+	}
+	nearest := func(percent float64) float64 { return math.Floor(float64(c.Count)*percent/100 + 0.5) }
+	if percent := percents[r.Op]; percent > 0 {
+		return c.nth(p, max(1, int64(nearest(percent))))
+	}
 	switch r.Op {
 	case Median:
-		low, high := c.nth((c.Count+1)/2).V, c.nth(c.Count/2+1).V
+		low, high := c.nth(p, (c.Count+1)/2).V, c.nth(p, c.Count/2+1).V
 		if math.IsInf(high-low, 0) {
 			return chart.Point{V: (low + high) / 2}
 		}
 		return chart.Point{V: low + float64((high-low)/2)}
 	case Percentile:
-		if n := math.Floor(float64(c.Count)*r.Arg/100 + 0.5); n >= 1 && n <= float64(c.Count) {
-			return c.nth(int64(n))
+		if n := nearest(r.Arg); n >= 1 && n <= float64(c.Count) {
+			return c.nth(p, int64(n))
 		}
 	case CountDistinct:
 		return chart.Point{V: float64(len(c.items))}
@@ -100,7 +118,10 @@ func (c *cell) rank(r Reducer) chart.Point {
 }
 
 // nth counts from one.
-func (c *cell) nth(n int64) chart.Point {
+func (c *cell) nth(p *Plan, n int64) chart.Point {
+	if p.ranked {
+		return chart.Point{V: c.values.nth(n)}
+	}
 	for _, it := range c.items {
 		if n -= it.n; n <= 0 {
 			return it.Point

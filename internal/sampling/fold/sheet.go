@@ -13,8 +13,9 @@ import (
 // A sheet is cells in the order of their windows. Each has, as far as the plan needs them:
 //
 //	start, as the change in the step from the one before | count | total | selected points | squares, beyond | area, span |
-//	items: how many, and each one's point and count | settled: how many, and each one's point
+//	items: how many, and each one's point and count | bare values: their bytes, and each one's key | settled: how many, and each one's point
 //
+// A negative count marks a cell that no other sheet has. The rounded sum and mean then take the place of its total.
 // Integers are signed varints, and a point is the change in time from the one before in the cell, and the value's 8 bytes.
 
 var errSheet = errors.New("malformed sheet")
@@ -37,12 +38,34 @@ func (w *sheetWriter) point(p chart.Point) {
 
 // summary writes the part of a cell that stored summaries have.
 func (w *sheetWriter) summary(p *Plan, c *chart.Window, total *exact.Total) {
-	w.int(c.T - w.start - w.step)
-	w.place, w.time = place{c.T, c.T - w.start}, c.T
-	w.int(c.Count)
+	w.begin(c.T, c.Count)
 	if p.Functions.Adds() {
 		w.data = total.Append(w.data)
 	}
+	w.selected(p, c)
+}
+
+// rounded is summary for a whole window. With no total, its results are rounded already.
+func (w *sheetWriter) rounded(p *Plan, c *chart.Window, total *exact.Total) {
+	w.begin(c.T, -c.Count)
+	for f, divisor := chart.Sum, int64(1); f <= chart.Mean; f, divisor = f+1, c.Count {
+		if v := c.Results[f].V; p.Functions.Has(f) {
+			if total != nil {
+				v = total.Quotient(divisor)
+			}
+			w.data = binary.LittleEndian.AppendUint64(w.data, math.Float64bits(v))
+		}
+	}
+	w.selected(p, c)
+}
+
+func (w *sheetWriter) begin(start, count int64) {
+	w.int(start - w.start - w.step)
+	w.place, w.time = place{start, start - w.start}, start
+	w.int(count)
+}
+
+func (w *sheetWriter) selected(p *Plan, c *chart.Window) {
 	for f := chart.Min; f <= chart.Last; f++ {
 		if p.Functions.Has(f) {
 			w.point(c.Results[f])
@@ -51,6 +74,10 @@ func (w *sheetWriter) summary(p *Plan, c *chart.Window, total *exact.Total) {
 }
 
 func (w *sheetWriter) cell(p *Plan, c *cell) {
+	if c.rounded {
+		w.rounded(p, &c.Window, nil)
+		return
+	}
 	w.summary(p, &c.Window, &c.total)
 	if p.squares {
 		w.data = append(c.squares.Append(w.data), 0)
@@ -70,6 +97,18 @@ func (w *sheetWriter) cell(p *Plan, c *cell) {
 			w.point(it.Point)
 			w.int(it.n)
 		}
+	}
+	if p.ranked {
+		lists, size := c.values.all(), 0
+		for _, list := range lists {
+			size += len(list)
+		}
+		w.int(int64(size))
+		for _, list := range lists {
+			w.data = append(w.data, list...)
+		}
+	}
+	if p.hasItems() || p.ranked {
 		w.int(int64(len(c.settled)))
 		for _, v := range c.settled {
 			w.point(chart.Point{T: v.T, V: v.V})
@@ -107,7 +146,14 @@ func (r *sheetReader) next() bool {
 func (r *sheetReader) mergeInto(p *Plan, c *cell) {
 	count := r.Varint()
 	r.time = r.start
-	if p.Functions.Adds() {
+	if count < 0 {
+		c.rounded, count = true, -count
+		for f := chart.Sum; f <= chart.Mean; f++ {
+			if p.Functions.Has(f) {
+				c.Results[f].V = math.Float64frombits(r.Uint64())
+			}
+		}
+	} else if p.Functions.Adds() {
 		r.addTo(&c.total)
 	}
 	for f := chart.Min; f <= chart.Last; f++ {
@@ -135,6 +181,11 @@ func (r *sheetReader) mergeInto(p *Plan, c *cell) {
 			c.tidied = len(c.items)
 		}
 		c.tidyIfLong(p)
+	}
+	if p.ranked {
+		c.values.lists = append(c.values.lists, r.Take(int(r.Varint())))
+	}
+	if p.hasItems() || p.ranked {
 		for n := r.Varint(); n > 0 && !r.Bad; n-- {
 			point := r.point()
 			c.settled = append(c.settled, Value{c.T, point.T, point.V})

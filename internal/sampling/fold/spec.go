@@ -30,6 +30,10 @@ const (
 	Percentile    Op = "percentile" // by the nearest rank
 	Mode          Op = "mode"
 	CountDistinct Op = "count distinct"
+	// Increase adds up by how much each point is above the one before it in its series, which may lie in an earlier window.
+	Increase Op = "increase"
+	// Rises is the same, but never joins series, and has no value for a window in which every point is below the one before.
+	Rises Op = "rises"
 
 	// These give several values for a window: each distinct one, or up to Arg points.
 	Distinct Op = "distinct"
@@ -80,6 +84,8 @@ type Spec struct {
 	// With Previous, a window comes if a value holds in it, and means over time are those of the held values.
 	chart.Holding
 	Bins chart.Bins // in place of Windows
+	// Untimed says that the time of a Percentile is not needed, so that only bare values travel. It needs cluster.Release6.
+	Untimed bool
 }
 
 // Request asks for the folds of a Scope.
@@ -119,8 +125,10 @@ type Plan struct {
 
 	tests     []selector.Selector // of each operand
 	squares   bool
-	area      Op   // the Op that needs it
-	histogram bool // of the values
+	area      Op               // the Op that needs it
+	histogram bool             // of the values
+	ranked    bool             // bare values take its place
+	functions []chart.Function // of each reducer that is one
 	kept      Reducer
 	open      bool // how many items a cell gets may be far below any bound
 	settles   bool // the histogram of a whole window can give way to its results
@@ -133,19 +141,26 @@ var (
 
 // NewPlan checks a Spec.
 func NewPlan(s *Spec) (*Plan, error) {
-	p := &Plan{Spec: s}
+	p := &Plan{Spec: s, functions: make([]chart.Function, len(s.Reducers))}
 	valid := len(s.Reducers) > 0 && len(s.Operands) <= MaxOperands && (len(s.Where) == 0 || s.Where.Valid(len(s.Operands))) &&
 		s.Every >= 0 && s.Offset >= 0 && s.Offset < max(s.Every, 1) && slices.IsSorted(s.Edges)
 	valid = valid && s.Hold >= 0 && (!p.Binned() || s.Bins.Width > 0 && s.Single() && !s.Previous)
-	for _, r := range s.Reducers {
+	for i, r := range s.Reducers {
 		valid = valid && p.need(r)
+		p.functions[i], _ = chart.ParseFunction(string(r.Op))
 	}
 	if !valid || p.histogram && p.kept.Op != "" || p.Binned() && p.area != "" {
 		return nil, errSpec
 	}
 	p.settles = p.histogram && !slices.Contains(s.Reducers, Reducer{Op: Distinct}) && !s.Previous
 	p.open = p.Binned() || p.kept.Op != "" && len(s.Where) > 0 ||
-		p.histogram && !slices.ContainsFunc(s.Reducers, func(r Reducer) bool { return r.Op == Median || r.Op == Percentile })
+		p.histogram && !slices.ContainsFunc(s.Reducers, func(r Reducer) bool { return r.Op.ranks() })
+	needsItems := func(r Reducer) bool {
+		return r.Op == Mode || r.Op == CountDistinct || r.Op == Distinct || r.Op == Durations
+	}
+	if p.histogram && s.Untimed && !slices.ContainsFunc(s.Reducers, needsItems) {
+		p.histogram, p.ranked = false, true
+	}
 	p.tests = make([]selector.Selector, len(s.Operands))
 	for i, o := range s.Operands {
 		if o.Field == "" {
@@ -160,7 +175,14 @@ func NewPlan(s *Spec) (*Plan, error) {
 
 // need notes what a reducer takes, and reports whether it is sound and suits those before it.
 func (p *Plan) need(r Reducer) (ok bool) {
+	if r.Op.ranks() {
+		p.histogram = true
+		return p.Untimed || !p.Previous
+	}
 	switch r.Op {
+	case Increase, Rises:
+		ok, p.area = (p.area == "" || p.area == r.Op) && !p.Previous, r.Op
+		return ok
 	case Spread:
 		p.Functions |= chart.SetOf(chart.Min, chart.Max)
 	case Stddev:
@@ -175,7 +197,7 @@ func (p *Plan) need(r Reducer) (ok bool) {
 		ok = (p.area == "" || p.area == r.Op) && (r.Op != Integral || r.Arg >= 1 && r.Arg < math.MaxInt64)
 		p.Functions, p.area = p.Functions|chart.SetOf(chart.Sum, chart.Last), r.Op
 		return ok
-	case Median, Percentile, Mode, CountDistinct, Distinct:
+	case Mode, CountDistinct, Distinct:
 		p.histogram = true
 	case Top, Bottom, Earliest, Latest:
 		ok, p.kept = p.kept.Op == "" && r.Arg >= 1 && r.Arg <= math.MaxInt32, r
@@ -190,7 +212,7 @@ func (p *Plan) need(r Reducer) (ok bool) {
 
 // Stored reports whether stored summaries have all that is needed, so that few raw points must be read.
 func (p *Plan) Stored() bool {
-	return len(p.Where) == 0 && !p.squares && p.area == "" && !p.histogram && p.kept.Op == "" && !p.Carries()
+	return len(p.Where) == 0 && !p.squares && p.area == "" && !p.histogram && !p.ranked && p.kept.Op == "" && !p.Carries()
 }
 
 // Carries reports whether a stretch depends on the points before it, as values hold from there. Tests of text go the same way.
@@ -204,6 +226,14 @@ func (p *Plan) Binned() bool { return p.Bins.Of != "" }
 // TakesPoints reports whether any result is about points, and not only about the values that hold.
 func (p *Plan) TakesPoints() bool { return p.Reducers[0].Op != Durations }
 
+// IsNew reports whether the plan needs cluster.Release6, even if nothing is scanned.
+func (p *Plan) IsNew() bool {
+	return p.rises() || p.Where.HasBitwise() || slices.ContainsFunc(p.Reducers, func(r Reducer) bool { return percents[r.Op] > 0 })
+}
+
+// rises reports whether a cell's area is a sum of rises, and its span their number.
+func (p *Plan) rises() bool { return p.area == Increase || p.area == Rises }
+
 // hasArea reports whether a cell has an area and a span.
 func (p *Plan) hasArea() bool { return p.area != "" || p.Previous && p.TakesPoints() }
 
@@ -214,7 +244,7 @@ func (p *Plan) Ordered() bool { return p.area != "" || p.settles }
 func (p *Plan) Bridges() bool { return p.area == weightedMean && !p.Apart && !p.Single() }
 
 // MayTakeTurns reports whether the result depends on whether series of a group do. See Collector.Suspects.
-func (p *Plan) MayTakeTurns() bool { return p.area != "" && !p.Apart }
+func (p *Plan) MayTakeTurns() bool { return p.area != "" && p.area != Rises && !p.Apart }
 
 // Settles reports whether it pays to know which groups have one series.
 func (p *Plan) Settles() bool { return p.settles }

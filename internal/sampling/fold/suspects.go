@@ -58,6 +58,7 @@ func (c *Collector) Suspects() (pauses map[uint64]Pause, moreEnds int64) {
 	if len(pauses) > 0 {
 		c.paces, c.probes, c.devices = paces, probes, map[uint64]series.Device{}
 		clear(c.groups)
+		c.sheets = nil
 	}
 	return pauses, moreEnds
 }

@@ -137,7 +137,7 @@ func TestAnOrdinaryFleetTakesOnePass(t *testing.T) {
 		for i, s := range reporters(rand.New(rand.NewPCG(1, 7)), atRandom) {
 			f.Begin(false)
 			f.Points(s.T, s.V, 0, nil)
-			c.AddEnds(series.Series{}, uint64(i), f.End()[0])
+			c.AddEnds(c.Group(series.Series{}), uint64(i), f.End()[0])
 		}
 		if pauses, _ := c.Suspects(); len(pauses) > 0 {
 			t.Errorf("at random %v: %d suspects", atRandom, len(pauses))

@@ -16,23 +16,6 @@ func zigzag(f *testing.F) shard {
 	return newShard(f, times, values, 1, rand.New(rand.NewPCG(3, 3)))
 }
 
-// FuzzWindows gives the gateway any bytes as a piece's answer to an aggregate.
-func FuzzWindows(f *testing.F) {
-	s := zigzag(f)
-	of := chart.Aggregation{Windows: chart.Windows{Every: 40}, Functions: chart.AllFunctions}
-	var w Worker
-	w.Part.Reset(s.runs, s.t, s.v, s.First, s.Last)
-	answer := w.Aggregate(nil, &Spec{End: 90, Aggregation: &of})
-	f.Add(answer, []byte{})
-	f.Add(answer, answer)
-	f.Fuzz(func(t *testing.T, first, second []byte) {
-		var table chart.Table
-		if AppendWindows(&table, &of, first, second) == nil && len(table.T)*8 > len(first)+len(second) {
-			t.Fatalf("%d bytes made %d windows", len(first)+len(second), len(table.T))
-		}
-	})
-}
-
 // FuzzFront gives a worker any marks, which come from a client. Whatever they are, the answer begins the fresh chart.
 func FuzzFront(f *testing.F) {
 	s := zigzag(f)

@@ -332,23 +332,6 @@ func (h *history) check(t *testing.T, name string, spec *Spec) {
 	if spec.Method != chart.LTTB {
 		h.checkRefresh(t, name, *spec, want)
 	} else if h.rng.IntN(4) == 0 {
-		h.checkAggregates(t, name, spec)
-	}
-}
-
-func (h *history) checkAggregates(t *testing.T, name string, of *Spec) {
-	aggregation := awkward.Aggregation(h.rng, h.t)
-	aggregation.Every = int64(min(1, h.rng.IntN(8))) * (1 + (of.End-of.Start)/int64(of.Points))
-	spec := &Spec{Start: of.Start, End: of.End, Aggregation: &aggregation}
-	want := reference.Aggregate(h.t, h.v, spec.Start, spec.End, aggregation.Every)
-	for try := range 3 {
-		shards, pieces := h.plan(spec, try)
-		job, got := NewAggregate(spec, pieces), chart.Aggregates{Functions: aggregation.Functions}
-		drive(t, &h.worker, job, spec, shards)
-		err := job.Windows(&got.Table)
-		if err != nil || !awkward.SameWindows(&got, chart.Row{To: int32(len(got.T))}, want) {
-			t.Fatalf("%s, try %d: %+v of %+v differs: %v", name, try, aggregation, spec, err)
-		}
 	}
 }
 

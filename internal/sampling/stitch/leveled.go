@@ -168,16 +168,13 @@ func (c *Leveled) askSpans(r *Round) {
 		likely := s.Count - s.Excess
 		switch {
 		case s.Stored || s.passed:
-			if s.counted || c.spec.Aggregation != nil || s.Stored && !s.Expired {
+			if s.counted || s.Stored && !s.Expired {
 				continue
 			}
 			s.asked = opCount
 			r.add(s.In, 0, 0, r.begin(opCount))
 		case s.known:
 			continue
-		case c.spec.Aggregation != nil:
-			s.asked = opAggregate
-			addAggregate(r, c.spec, s.In, &s.Piece)
 		case c.spec.Method == chart.M4:
 			columns := min(float64(uint64(s.Last-s.First))/float64(c.spec.Step)+1, float64(s.Count))
 			s.asked = opChart
@@ -209,9 +206,7 @@ func (c *Leveled) askStored(r *Round) {
 	cells, limit := float64(uint64(c.spec.End-c.spec.Start))/float64(c.level.Step()), c.spec.Bytes(raw, runs+1)
 	cells = min(cells, float64(raw/16))
 	work, points := int(cells/16), int(cells/2)
-	if of := c.spec.Aggregation; of != nil {
-		work, points = int(cells), int(of.Touched(c.spec.Start, c.spec.Last(), int64(cells)+1)*(of.WindowBytes()+4)/PointBytes)
-	} else if c.spec.Method == chart.M4 {
+	if c.spec.Method == chart.M4 {
 		points = int(cells)
 	}
 	question := appendInts(r.buf, int64(c.level), limit)
@@ -238,9 +233,6 @@ func (c *Leveled) Accept(number int, answer []byte) error {
 		return r.end()
 	}
 	switch s := &c.spans[number]; s.asked {
-	case opAggregate:
-		s.known, s.answer = true, answer
-		return nil
 	case opCount:
 		s.Count, s.Excess, s.counted = r.int64(), 0, true
 	default:
@@ -263,10 +255,6 @@ var spareLeveled = sync.Pool{New: func() any { return new(leveledScratch) }}
 
 // advance is called when every step is answered. It ends the Job, or gives it more to ask.
 func (c *Leveled) advance() {
-	if c.spec.Aggregation != nil {
-		c.done = true
-		return
-	}
 	s := spareLeveled.Get().(*leveledScratch)
 	defer spareLeveled.Put(s)
 	if c.spec.Method == chart.M4 {
@@ -314,15 +302,6 @@ func (c *Leveled) Gaps() ([]chart.Gap, bool) {
 		return c.gapJob.Gaps()
 	}
 	return c.gaps, len(c.gaps) <= c.spec.MaxGaps
-}
-
-// Windows implements Windower.
-func (c *Leveled) Windows(table *chart.Table) error {
-	answers := make([][]byte, len(c.spans))
-	for i := range c.spans {
-		answers[i] = c.spans[i].answer
-	}
-	return AppendWindows(table, c.spec.Aggregation, answers...)
 }
 
 // Detoured reports whether the pieces had to stand in for a level, or to sample any of an lttb-time chart.

@@ -165,13 +165,6 @@ type finished interface {
 func (s *shelf) check(tb testing.TB, job finished, spec *Spec, expiry int64) error {
 	tb.Helper()
 	t, v := reference.Clip(s.t, s.v, max(expiry, spec.Start), spec.End)
-	if of := spec.Aggregation; of != nil {
-		got := chart.Aggregates{Functions: of.Functions}
-		if err := job.(Windower).Windows(&got.Table); err != nil || !awkward.SameWindows(&got, chart.Row{To: int32(len(got.T))}, reference.Aggregate(t, v, spec.Start, spec.End, of.Every)) {
-			return fmt.Errorf("the windows of %+v differ: %v", of, err)
-		}
-		return nil
-	}
 	wantT, wantV := reference.OnGrid(spec.Method, t, v, chart.Grid{Start: spec.Start, End: spec.End, Step: spec.Step}, spec.Points)
 	gotT, gotV := job.Result(nil, nil)
 	if job.Err() != nil || !awkward.Same(gotT, gotV, wantT, wantV) || job.RawPoints() != int64(len(t)) {
@@ -242,13 +235,7 @@ func (s *shelf) request(rng *rand.Rand, step int64) *Spec {
 	if rng.IntN(2) == 0 {
 		start -= length
 	}
-	kind := rng.IntN(6)
-	if kind == 0 {
-		of := awkward.Aggregation(rng, s.t)
-		of.Every = step * []int64{0, 1, 2, 5, 30, 360}[rng.IntN(6)]
-		return &Spec{Start: start, End: start + length, Aggregation: &of}
-	}
-	spec := gridSpec([]chart.Method{chart.M4, chart.LTTBTime}[min(1, kind-1)], start, start+length, points)
+	spec := gridSpec([]chart.Method{chart.M4, chart.LTTBTime}[min(1, rng.IntN(5))], start, start+length, points)
 	spec.GapNanos = []int64{0, int64(spec.Step), int64(spec.Step), 3 * int64(spec.Step), int64(spec.Step) - 1}[rng.IntN(5)]
 	return spec
 }

@@ -69,12 +69,6 @@ type GapFinder interface {
 	Gaps() ([]chart.Gap, bool)
 }
 
-// Windower is a Job that works out a series' aggregates.
-type Windower interface {
-	// Windows appends them to a table, once the Job is done.
-	Windows(table *chart.Table) error
-}
-
 // Step is a question for whoever holds a piece.
 type Step struct {
 	Piece    int

@@ -65,7 +65,7 @@ func (w *Worker) AnswerStored(dst []byte, spec *Spec, question []byte, source Pa
 // EachStored yields the windows of some runs from their level of sums. Each run is given by the span to take of it, which
 // cuts no cell. After a run's windows, end says whether they were all there.
 func (w *Worker) EachStored(of *chart.Aggregation, level levels.Level, spans []Piece, source PageSource,
-	yield func(*chart.Window, *exact.Total), end func(run int, whole bool),
+	yield func(w *chart.Window, total *exact.Total, outer bool), end func(run int, whole bool),
 ) {
 	s := &w.stored
 	s.runs = s.runs[:0]
@@ -75,7 +75,7 @@ func (w *Worker) EachStored(of *chart.Aggregation, level levels.Level, spans []P
 	s.collectFor(of, level, source)
 	for i := range s.runs {
 		run := &s.runs[i]
-		end(i, run.found() && s.windows.Each(level, run.pages[0], run.pages[1], run.first, run.last, of, yield) == nil)
+		end(i, run.found() && s.eachWindow(of, level, run, yield) == nil)
 	}
 }
 
@@ -106,15 +106,11 @@ func (s *storedScratch) collect(level levels.Level, list int, source PageSource)
 	}
 }
 
-// aggregate sets s.data to what a piece would answer for a run.
-func (s *storedScratch) aggregate(spec *Spec, level levels.Level, run *storedRun) error {
-	of := spec.Aggregation
+// eachWindow says which windows may be the first and last of a run.
+func (s *storedScratch) eachWindow(of *chart.Aggregation, level levels.Level, run *storedRun, yield func(w *chart.Window, total *exact.Total, outer bool)) error {
 	_, firstEnd := of.Of(run.first)
 	lastStart, _ := of.Of(run.last)
-	s.data = s.data[:0]
 	return s.windows.Each(level, run.pages[0], run.pages[1], run.first, run.last, of, func(w *chart.Window, total *exact.Total) {
-		shared := w.T <= firstEnd || w.T >= lastStart
-		w.T = max(w.T, spec.Start)
-		s.data = appendSummary(s.data, w, total, of, shared)
+		yield(w, total, w.T <= firstEnd || w.T >= lastStart)
 	})
 }

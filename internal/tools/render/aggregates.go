@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"io"
 	"math"
+	"slices"
 	"strconv"
 	"strings"
 	"text/tabwriter"
@@ -20,6 +21,7 @@ type Report struct {
 	To        io.Writer
 	CSV       bool // or else aligned columns. As in a CSV of points, no name can become a formula
 	Functions []client.Function
+	Binned    bool
 	Zone      *time.Location
 
 	begun bool
@@ -53,9 +55,12 @@ func (r *Report) Break() (err error) {
 func (r *Report) eachRow(a *client.Aggregates, write func(cells []string)) {
 	functions, zone := r.Functions, r.Zone
 	cells := []string{"series", "time"}
+	if r.Binned {
+		cells[1] = "bin"
+	}
 	for _, f := range functions {
 		cells = append(cells, string(f))
-		if f != client.Count && f != client.Sum && f != client.Mean && f != client.TimeWeightedMean {
+		if f == client.Min || f == client.Max || f == client.First || f == client.Last {
 			cells = append(cells, string(f)+"_time")
 		}
 	}
@@ -66,9 +71,11 @@ func (r *Report) eachRow(a *client.Aggregates, write func(cells []string)) {
 	for i := range a.Series {
 		s := &a.Series[i]
 		name := s.String()
-		for k, t := range s.T {
+		for k, t := range slices.Concat(s.T, s.Bin) {
 			cells = append(cells[:0], name, "")
-			if t != math.MinInt64 { // the one window of all time has no start
+			if r.Binned {
+				cells[1] = strconv.FormatInt(t, 10)
+			} else if t != math.MinInt64 { // the one window of all time has no start
 				cells[1] = string(appendTime(nil, t, zone))
 			}
 			for _, f := range functions {
@@ -80,25 +87,12 @@ func (r *Report) eachRow(a *client.Aggregates, write func(cells []string)) {
 }
 
 func appendCells(cells []string, s *client.Windows, f client.Function, k int, zone *time.Location) []string {
-	var values []float64
-	var times []int64
-	switch f {
-	case client.Count:
+	if f == client.Count {
 		return append(cells, strconv.FormatInt(s.Count[k], 10))
-	case client.Sum:
-		values = s.Sum
-	case client.Mean:
-		values = s.Mean
-	case client.TimeWeightedMean:
-		values = s.TimeWeightedMean
-	case client.Min:
-		values, times = s.Min, s.MinT
-	case client.Max:
-		values, times = s.Max, s.MaxT
-	case client.First:
-		values, times = s.First, s.FirstT
-	case client.Last:
-		values, times = s.Last, s.LastT
+	}
+	values, times := s.Column(f)
+	if s.Count != nil && s.Count[k] == 0 && f != client.Sum && f != client.TimeWeightedMean {
+		return append(cells, make([]string, 1+min(1, len(times)))...)
 	}
 	if s.Type == client.Text {
 		all := s.FirstText

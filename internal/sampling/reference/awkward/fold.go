@@ -27,9 +27,11 @@ func Fold(rng *rand.Rand, windows chart.Windows, labels, fields []string, value 
 		[]fold.Reducer{{Op: fold.Median}, {Op: fold.Percentile, Arg: 100 * rng.Float64()}},
 		[]fold.Reducer{{Op: fold.Mode}, {Op: fold.CountDistinct}},
 		[]fold.Reducer{{Op: fold.Distinct}},
+		[]fold.Reducer{{Op: fold.Rises}, {Op: "p10"}},
 		[]fold.Reducer{{Op: oneOf(rng, fold.Top, fold.Bottom), Arg: n}},
 		[]fold.Reducer{{Op: oneOf(rng, fold.Earliest, fold.Latest), Arg: oneOf(rng, n, 1e6)}},
 	)...)
+	spec.Untimed = n > 2
 	if rng.IntN(2) == 0 {
 		spec.Fields = fields[rng.IntN(len(fields)):]
 		spec.Operands = []fold.Operand{{Field: oneOf(rng, fields...)}, {Selector: `{` + labels[0] + `=~".*[13]"}`}}

@@ -1,0 +1,68 @@
+package plan
+
+import (
+	"context"
+	"maps"
+	"slices"
+
+	"github.com/shardline/shardline/internal/model/chart"
+	"github.com/shardline/shardline/internal/model/selector"
+	"github.com/shardline/shardline/internal/model/series"
+	"github.com/shardline/shardline/internal/sampling/fold"
+)
+
+// sumRises answers sum() over a subquery of non_negative_difference(field) where the points lie, as a counter has too many
+// for a table. The rows are those that the table would give. It reports false for any other statement.
+func (sub *Subquery) sumRises(ctx context.Context, scope *chart.Scope, names []string, spec fold.Spec) ([]fold.Row, bool, error) {
+	q := sub.inner
+	field, ok := q.risingField(names[0])
+	if !ok || len(names) > 1 || len(spec.Where) > 0 || !slices.Equal(spec.Reducers, []fold.Reducer{{Op: "sum"}}) {
+		return nil, false, nil
+	}
+	sel := q.Sel
+	sel.Start, sel.End = max(sel.Start, scope.Start), min(sel.End, scope.End)
+	if ok, err := q.takesEachSeries(ctx, sel, field, scope.Selectors); !ok {
+		return nil, false, err
+	}
+	tags := slices.DeleteFunc(slices.Clone(q.Keys), func(key string) bool { return !slices.Contains(spec.By, key) })
+	rows, err := q.session.fold(ctx, sel, []string{field}, fold.Spec{Windows: spec.Windows, Reducers: []fold.Reducer{{Op: fold.Rises}}, By: sel.groupLabels(tags)})
+	for i := range rows {
+		rows[i].Series.Name = names[0]
+	}
+	return slices.DeleteFunc(rows, func(row fold.Row) bool { return len(row.Columns[0]) == 0 }), true, err
+}
+
+// risingField returns the stored field of which a column is all the non-negative differences.
+func (q *Statement) risingField(column string) (string, bool) {
+	at := slices.Index(q.List.Columns[1:], column)
+	if at < 0 || len(q.List.Formulas[at]) != 1 || q.Sel.Over != nil || q.Descending || q.Paging != (Paging{}) || q.Fill.Option != FillNull && len(q.List.Inputs) > 1 {
+		return "", false
+	}
+	in := &q.List.Inputs[int(q.List.Formulas[at][0].Number)]
+	return in.Name, in.Reducer == AllPoints && len(in.Stages) == 1 && in.Stages[0].rises && !series.IsText(in.Name)
+}
+
+// takesEachSeries reports whether every group of a subquery has one series of a field, and is matched by one of the outer selectors.
+func (q *Statement) takesEachSeries(ctx context.Context, sel Selection, field string, selectors []string) (bool, error) {
+	outer, err := parseSelectors(selectors)
+	if err != nil {
+		return false, err
+	}
+	sel.Labels = sel.Labels.And(OneOf([]string{field}))
+	all, err := q.session.List(ctx, sel, chart.Reduction{})
+	seen := map[series.Device]bool{}
+	for _, s := range slices.DeleteFunc(all, func(s series.Series) bool { return s.Name != field }) {
+		labels := maps.Collect(series.Labels(s.Device))
+		maps.DeleteFunc(labels, func(key, _ string) bool { return !slices.Contains(q.Keys, key) })
+		labels[series.MeasurementLabel] = NameOf(s, series.MeasurementLabel)
+		group := series.NewDevice(labels)
+		matches := func(sel selector.Selector) bool {
+			return slices.ContainsFunc(q.List.Columns[1:], func(name string) bool { return sel.Matches(series.Series{Name: name, Device: group}) })
+		}
+		if seen[group] || !slices.ContainsFunc(outer, matches) {
+			return false, nil
+		}
+		seen[group] = true
+	}
+	return err == nil, err
+}
