@@ -80,9 +80,9 @@ func (c *Collector) probeStarts(g *collected) error {
 	return nil
 }
 
-// fillsBeats reports whether two of a family's points seldom share a beat. Those of separate devices do so about half as often as they
-// follow one another.
-func (f *family) fillsBeats() bool {
+// beatsFilled counts the bursts of a family that follow another on the next beat, less eight for each that shares a beat.
+// Those of separate devices do so about half as often as they follow one another.
+func (f *family) beatsFilled() int {
 	shared, followed, reached := 0, 0, f.bursts[0]
 	for _, b := range f.bursts[1:] {
 		beat := int64(min(b.of.median, reached.of.median))
@@ -95,5 +95,5 @@ func (f *family) fillsBeats() bool {
 			reached = b
 		}
 	}
-	return followed >= fewestSkips+8*shared
+	return followed - 8*shared
 }

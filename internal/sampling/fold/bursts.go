@@ -88,6 +88,8 @@ func (s *suspect) placesAmong(other *suspect) (n places) {
 // fewestSteps is how many short steps show a series' pace, if nothing else does.
 const fewestSteps = 3
 
+func (s *suspect) showsPace() bool { return s.points > s.pauses+fewestSteps }
+
 func (n *places) addInPause(b *burst, other *suspect, from, to int64) {
 	// A snug burst goes on at the other's pace. One that comes much sooner only interleaves with it.
 	soonest := int64(min(b.of.median, other.median) / 2)
@@ -95,7 +97,7 @@ func (n *places) addInPause(b *burst, other *suspect, from, to int64) {
 	case other.regular && other.near(from, b.first) && other.near(b.last, to) && b.first-from >= soonest && to-b.last >= soonest:
 		steps := uint64(b.last-b.first) / max(b.of.median, other.median, 1)
 		n.paused, n.snugBits = n.paused+1, n.snugBits+min(1+bits.Len64(steps), maxSnugBits)
-	case uint64(to-from)/2 >= other.pause && other.points > other.pauses+fewestSteps:
+	case uint64(to-from)/2 >= other.pause && other.showsPace():
 		n.paused++
 	}
 }
@@ -158,7 +160,7 @@ func shapeOf(bursts []burst) shape {
 			overlaps, twice = true, twice+float64(uint64(min(b.last, reached)-b.first))
 		}
 		reached = max(reached, b.last)
-		if a := bursts[max(i-1, 0)]; a.of != b.of && (a.of.goesOn(a.last, b.first) || b.of.goesOn(a.last, b.first)) {
+		if a := bursts[max(i-1, 0)]; a.of != b.of && a.handsOverTo(&b) {
 			prompt++
 		} else if a.of != b.of {
 			prompt--
@@ -173,4 +175,12 @@ func shapeOf(bursts []burst) shape {
 		return handedOver
 	}
 	return oneAtATime
+}
+
+// handsOverTo reports whether the next burst begins as this one ends: with no pause, and with little of either in common.
+func (b *burst) handsOverTo(next *burst) bool {
+	if next.first <= b.last {
+		return float64(uint64(b.last-next.first)) < (1-idleShare)*float64(min(uint64(b.last-b.first), uint64(next.last-next.first)))
+	}
+	return b.of.showsPace() && b.of.goesOn(b.last, next.first) || next.of.showsPace() && next.of.goesOn(b.last, next.first)
 }

@@ -13,8 +13,9 @@ import (
 type family struct {
 	members []*suspect
 	shape   shape
-	fills   bool    // see fillsBeats
-	bursts  []burst // once it has been asked for
+	filled  int               // see beatsFilled
+	beside  map[*suspect]bool // the members that are mostly at work along with others
+	bursts  []burst           // once it has been asked for
 }
 
 func (t *turns) familyOf(a, b *suspect) *family {
@@ -37,7 +38,7 @@ func (t *turns) familyOf(a, b *suspect) *family {
 	f := t.families[id][rest(a)]
 	if f.bursts == nil {
 		f.bursts = burstsOf(f.members)
-		f.shape, f.fills, t.work = shapeOf(f.bursts), f.fillsBeats(), t.work+20*len(f.bursts)
+		f.shape, f.filled, f.beside, t.work = shapeOf(f.bursts), f.beatsFilled(), mostlyBeside(f.bursts), t.work+20*len(f.bursts)
 	}
 	return f
 }
@@ -48,9 +49,9 @@ const provingPoints = 64
 // provesOneLine reports whether a family that has the shape of one line can hardly be several devices: it has many points,
 // or most of its bursts go on from the last at a steady pace.
 func (f *family) provesOneLine() bool {
-	var points uint64
+	var points, most uint64
 	for _, s := range f.members {
-		points += s.points
+		points, most = points+s.points, max(most, s.points)
 	}
 	steady := 0
 	for i, b := range f.bursts[1:] {
@@ -65,7 +66,7 @@ func (f *family) provesOneLine() bool {
 			steady--
 		}
 	}
-	return points >= provingPoints || steady >= 3
+	return points >= provingPoints && (steady > 0 || points-most > fewestSteps) || steady >= 3
 }
 
 // differingTags returns them in order.
@@ -123,4 +124,19 @@ func byDevice(all []*suspect) (parts [][]*suspect) {
 		}
 	}
 	return parts
+}
+
+// mostlyBeside says of each series of some bursts, which are in order, whether most of its work lies within that of others.
+func mostlyBeside(bursts []burst) map[*suspect]bool {
+	balance, beside, reached := map[*suspect]float64{}, map[*suspect]bool{}, bursts[0].first
+	for i, b := range bursts {
+		if balance[b.of] -= b.weight(); i > 0 && b.first <= reached {
+			balance[b.of] += 2 * (float64(uint64(min(b.last, reached)-b.first)) + float64(b.of.median))
+		}
+		reached = max(reached, b.last)
+	}
+	for s, weight := range balance {
+		beside[s] = weight > 0
+	}
+	return beside
 }

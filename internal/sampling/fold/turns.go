@@ -132,7 +132,7 @@ const pausedPerStray = 9
 
 // try joins the family of two series that take turns, or reports that they do and that it cannot.
 func (t *turns) try(a, b *suspect) (unjoined bool) {
-	if (a.beats || b.beats) && !t.familyOf(a, b).fills {
+	if (a.beats || b.beats) && t.familyOf(a, b).filled < fewestSkips {
 		return false
 	}
 	x, y := a.placesAmong(b), b.placesAmong(a)
@@ -141,7 +141,15 @@ func (t *turns) try(a, b *suspect) (unjoined bool) {
 	if paused == 0 || !x.apart() || !y.apart() || a.borrowed && b.borrowed { // a borrowed pace makes any step a pause
 		return false
 	}
-	switch f := t.familyOf(a, b); f.shape {
+	f := t.familyOf(a, b)
+	shape := f.shape
+	if (a.borrowed || b.borrowed) && f.filled < 0 {
+		return false
+	}
+	if f.beside[a] || f.beside[b] {
+		shape = sideBySide
+	}
+	switch shape {
 	case oneLine:
 		if !f.provesOneLine() {
 			return true
