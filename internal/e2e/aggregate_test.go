@@ -40,7 +40,7 @@ func TestAggregatesAndNeighbours(t *testing.T) {
 	s.wantText(string(must(rows.RecordBatch().MarshalJSON())), `"count":[3,2]`, `"sum":[1,14]`, `"sum":[null]`, `"max_t":[`, `"name":"b"`)
 	s.wantText(s.shardline("aggregate", "a", "--functions", "count,last", "-f", "csv"), "series,time,count,last,last_time\n", ",,5,7,1970-01-01T00:00:00.000013Z\n")
 
-	for _, wrong := range []client.AggregateRequest{{Scope: req.Scope}, {Scope: req.Scope, Functions: []client.Function{"median"}}} {
+	for _, wrong := range []client.AggregateRequest{{Scope: req.Scope}, {Scope: req.Scope, Functions: []client.Function{"middle"}}} {
 		if _, err := s.client.Aggregate(t.Context(), &wrong); err == nil || !strings.Contains(err.Error(), "functions") {
 			t.Errorf("%v gave %v", wrong.Functions, err)
 		}

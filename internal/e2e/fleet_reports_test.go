@@ -48,7 +48,7 @@ func TestADaysMedianOfAWholeFleetFitsOneRequest(t *testing.T) {
 		return v[len(v)/2-1] + (v[len(v)/2]-v[len(v)/2-1])/2
 	}
 	ask := func(req client.AggregateRequest) []client.Windows {
-		req.Selectors, req.Timeout, req.Functions = []string{"power"}, time.Minute, append(req.Functions, client.Median)
+		req.Selectors, req.Timeout, req.Functions = []string{"power"}, 30*time.Second, append(req.Functions, client.Median)
 		began := time.Now()
 		got := must(s.client.Aggregate(t.Context(), &req))
 		t.Logf("by %v, every %v, each %q: %v, %+v", req.By, req.Every, req.Each, time.Since(began), got.Cost)
@@ -92,7 +92,7 @@ func TestACountersRisesAddUpWhereThePointsLie(t *testing.T) {
 		must(s.client.WriteBulk(t.Context(), []client.Points{p}))
 	}
 	req := &client.AggregateRequest{Every: 24 * time.Hour, By: []string{"site"}, Functions: []client.Function{client.Increase}}
-	req.Selectors, req.Timeout = []string{"energy"}, time.Minute
+	req.Selectors, req.Timeout = []string{"energy"}, 30*time.Second
 	if got := must(s.client.Aggregate(t.Context(), req)).Series[0].Increase; !slices.Equal(got, want) {
 		t.Errorf("got %v, want %v", got, want)
 	}
@@ -124,7 +124,7 @@ func TestTheCommandsTakeFormulasStatesAndBins(t *testing.T) {
 		want string
 	}{
 		{append([]string{"query"}, formula...), ".00000004Z,14\n"},
-		{append([]string{"export"}, formula...), ".00000004Z,14\n"},
+		{append([]string{"export"}, formula...), ".00000004Z\",14\n"},
 		{append([]string{"aggregate", "--functions", "sum"}, formula...), ",25\n"},
 		{[]string{"aggregate", "p", "--bins-of", "w", "--bin-width", "0.5", "--functions", "median", "-f", "csv"}, ",6,1.5\n"},
 		{[]string{"aggregate", "p", "--merge", "--each", "sum", "--functions", "count,p10,median", "-f", "csv"}, ",2,7,7.5\n"},
