@@ -37,6 +37,7 @@ type flags struct {
 	Memory int64         `default:"4096" help:"MiB for each node."`
 	Boards int           `default:"100" help:"Dashboards of each class."`
 	For    time.Duration `default:"1m" help:"Or as many as fit in this time, and at least three."`
+	Early  bool          `help:"Offload during the load, so that the nodes never hold all of it. Their disks before are then not measured."`
 	Recent bool          `help:"Also load the last day, and time its dashboards before and after offloading."`
 	Check  int           `default:"200" help:"How many series of each dashboard to hold to the reference."`
 	Class  []string      `help:"Measure only the classes whose names begin with one of these."`
@@ -92,7 +93,7 @@ func (b *bench) run(ctx context.Context) error {
 			return err
 		}
 	}
-	return errors.Join(os.WriteFile(done, nil, 0o600), b.measure(ctx))
+	return errors.Join(os.WriteFile(done, nil, 0o600), b.settle(ctx), b.measure(ctx))
 }
 
 func (b *bench) start(ctx context.Context) error {
@@ -155,6 +156,11 @@ func (b *bench) load(ctx context.Context, start, end time.Time) error {
 
 // prepare loads the history and a recent day, and compares the disks and that day's dashboards before and after offloading.
 func (b *bench) prepare(ctx context.Context) error {
+	if b.Early {
+		if err := b.offload(ctx); err != nil {
+			return err
+		}
+	}
 	if err := errors.Join(b.load(ctx, b.historyStart(), historyEnd), b.settle(ctx)); err != nil {
 		return err
 	}
@@ -171,9 +177,8 @@ func (b *bench) prepare(ctx context.Context) error {
 		return err
 	}
 	began := time.Now()
-	command := exec.CommandContext(ctx, b.Binary, "admin", "offload", "--to", b.store.URL, "--after", "14d", "--wait", "--url", b.nodes.URLs()[0], "--token", adminToken)
-	if out, err := command.CombinedOutput(); err != nil {
-		return fmt.Errorf("%w: %s", err, out)
+	if err := b.offload(ctx, "--wait"); err != nil {
+		return err
 	}
 	took := time.Since(began)
 	if err := b.settle(ctx); err != nil {
@@ -182,11 +187,19 @@ func (b *bench) prepare(ctx context.Context) error {
 	after := b.sizes()
 	recentAfter, err := b.recent(ctx, now)
 	fmt.Printf("Offloading took %v.\n\n| MB of the history, on all nodes | Before | After |\n|---|---|---|\n", took.Round(time.Second))
-	for _, kind := range []string{".slice", ".side", ".overview", ".manifest", ".cache", "all"} {
+	for _, kind := range []string{".slice", ".side", ".overview", ".almanac", ".manifest", ".cache", "all"} {
 		fmt.Printf("| %s | %.1f | %.1f |\n", kind, before[kind], after[kind]-withRecent[kind]+before[kind])
 	}
 	fmt.Printf("| in the store | | %.1f |\n| Recent dashboards, median and p99 | %s | %s |\n\n", after["store"], recentBefore, recentAfter)
 	return err
+}
+
+func (b *bench) offload(ctx context.Context, more ...string) error {
+	args := []string{"admin", "offload", "--to", b.store.URL, "--after", "14d", "--delete-after", "1m", "--url", b.nodes.URLs()[0], "--token", adminToken}
+	if out, err := exec.CommandContext(ctx, b.Binary, append(args, more...)...).CombinedOutput(); err != nil {
+		return fmt.Errorf("%w: %s", err, out)
+	}
+	return nil
 }
 
 // settle waits until all files are finished and summed up, and those that they replaced are gone.

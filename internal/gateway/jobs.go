@@ -7,6 +7,7 @@ import (
 	"github.com/shardline/shardline/internal/net/scatter"
 	"github.com/shardline/shardline/internal/query/wire"
 	"github.com/shardline/shardline/internal/sampling/stitch"
+	"github.com/shardline/shardline/internal/storage/sides"
 )
 
 // mergedSplits is how often a series may be split into long pieces, before each segment goes by itself.
@@ -112,7 +113,11 @@ func (s *steps) request(tasks []int32) (string, []byte) {
 			g.mention = mention{s.q.mentions, len(req.Groups)}
 			req.Groups = append(req.Groups, g.at)
 		}
-		for _, run := range pc.runs {
+		for k, run := range pc.runs {
+			if k < len(pc.joined) && pc.joined[k] != 0 {
+				req.Runs, req.Files = append(req.Runs, uint32(len(req.Files))), append(req.Files, *sides.Joined(&g.Files[run], pc.joined[k]))
+				continue
+			}
 			if g.sent[run].request != s.q.mentions {
 				g.sent[run] = mention{s.q.mentions, len(req.Files)}
 				req.Files = append(req.Files, g.Files[run])

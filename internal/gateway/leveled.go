@@ -66,6 +66,9 @@ func (q *query) startLeveled(p *plan, shapes []stitch.Piece) {
 		for rest[0].Last < first {
 			rest, runs = rest[1:], runs[rest[0].Runs:]
 		}
+		if rest[0].Joined != 0 {
+			p.stored.joined = append(append(p.stored.joined, make([]uint64, len(p.stored.runs)-len(p.stored.joined))...), rest[0].Joined)
+		}
 		p.stored.runs = append(p.stored.runs, runs[0])
 	}
 	p.jobs, p.active = append(p.lists[0][:0], job), append(p.lists[1][:0], job)

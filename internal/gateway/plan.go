@@ -50,6 +50,7 @@ type piece struct {
 	first, last int64
 	segments    []wire.Segment
 	runs        []uint32
+	joined      []uint64 // in plan.stored, Segment.Joined for the first runs
 	loose       []byte
 	holes       manifest.Holes
 	atHome      bool

@@ -62,7 +62,7 @@ func SortedSet(all []series.Series) []series.Series {
 // Stitch returns a segment that lies in a piece.
 func (s *Segment) Stitch(in int) stitch.Segment {
 	shape := stitch.Piece{First: s.First, Last: s.Last, Count: s.Count, Excess: s.Excess, Exact: s.Exact}
-	return stitch.Segment{Piece: shape, In: in, Stored: s.Stored, Expired: s.Expired}
+	return stitch.Segment{Piece: shape, In: in, Stored: s.Stored, Expired: s.Expired, Joined: s.Joined != 0}
 }
 
 // AppendSegments appends the series' segments, as those of one piece.
@@ -73,13 +73,13 @@ func (p *SeriesPlan) AppendSegments(dst []stitch.Segment) []stitch.Segment {
 	return dst
 }
 
-// RunsOf yields the runs of the segments that are Stored, or of the others, each with its segment.
+// RunsOf yields the first run of each segment that is Stored, or all runs of the others, each with its segment.
 func (p *SeriesPlan) RunsOf(stored bool) iter.Seq2[*Segment, uint32] {
 	return func(yield func(*Segment, uint32) bool) {
 		runs := p.Runs
 		for i := range p.Segments {
 			s := &p.Segments[i]
-			for k := 0; k < int(s.Runs) && s.Stored == stored; k++ {
+			for k := 0; k < int(s.Runs) && s.Stored == stored && (k == 0 || !stored); k++ {
 				if !yield(s, runs[k]) {
 					return
 				}

@@ -182,6 +182,8 @@ type Segment struct {
 	// Stored says that it is one run and nothing else, and that the replica has the request's level of it. Expired then
 	// says that the run has lost its start.
 	Stored, Expired bool
+	// Joined, if not zero, says that this one run is a joined one, of which Runs are the parts in the range. See sides.Joined.
+	Joined uint64
 }
 
 type WorkRequest struct {

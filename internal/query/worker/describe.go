@@ -36,7 +36,7 @@ func (w *Worker) serveResolve(ctx context.Context, data []byte) (*wire.Reply, er
 	defer func() { d.release() }()
 	var lines drawings
 	d.spec, d.req, d.bytes = req.Spec.Stitch(), &req, 0
-	d.stored.begin(d.spec, w.cfg.Sides)
+	d.stored.begin(d.spec, w.sidesFor(d.spec))
 	sel := home.Selection{First: d.spec.Start, Last: d.spec.Last(), NamesOnly: req.Names > 0}
 	sel.Kinds, sel.Strings = (*series.Kinds)(&req.Kinds), req.Strings
 	if d.spec.Method != "" {
@@ -80,6 +80,9 @@ func (w *Worker) serveResolve(ctx context.Context, data []byte) (*wire.Reply, er
 		if req.Names > 0 {
 			results[i], err = w.list(ctx, matching, &req, ask, &sel)
 			return err
+		}
+		if d.stored.window = 0; d.spec.Method != "" && req.Scan == nil && ask.Since == 0 {
+			d.stored.widen(&sel, w.cfg.Topology())
 		}
 		core := core{turn: turn}
 		sel.Room, sel.MaxRuns = &d.room, runsPerRead
@@ -162,10 +165,10 @@ func (d *describer) heldBytes() int {
 }
 
 // handOver returns a describer that goes on with the call, so that this one can keep its plan.
-func (d *describer) handOver(sides Sides) *describer {
+func (d *describer) handOver() *describer {
 	next := describers.Get().(*describer)
 	next.spec, next.req, next.bytes, next.encoded = d.spec, d.req, d.bytes, d.encoded
-	next.stored.begin(d.spec, sides)
+	next.stored.begin(d.spec, d.stored.sides)
 	return next
 }
 
@@ -202,7 +205,7 @@ func (d *describer) encode() []byte {
 
 // add splits a series into segments, and bills it.
 func (d *describer) add(view *home.View) {
-	first, last := view.First, d.spec.Last()
+	first, last := max(view.First, d.spec.Start), d.spec.Last()
 	if first > last {
 		return
 	}
@@ -248,7 +251,8 @@ func (d *describer) add(view *home.View) {
 	take(first, false)
 	for runs := view.Runs; len(runs) > 0; {
 		s, only := wire.Segment{Exact: true}, &runs[0]
-		for ; len(runs) > 0 && (s.Runs == 0 || runs[0].First <= s.Last); runs = runs[1:] {
+		joined := d.stored.join(view, len(view.Runs)-len(runs))
+		for after := len(runs) - max(1, joined.runs); len(runs) > after || len(runs) > 0 && s.Runs > 0 && runs[0].First <= s.Last; runs = runs[1:] {
 			run := &runs[0]
 			if run.Last < first || run.First > last {
 				continue
@@ -263,11 +267,16 @@ func (d *describer) add(view *home.View) {
 			s.Excess += int64(float64(run.Count) * (1 - inside))
 			d.runs = append(d.runs, d.file(run.File))
 		}
+		if s.Runs > 0 && joined.runs > 0 { // the range may end between two of its runs
+			s.First, s.Last, s.Joined = max(joined.first, first), min(joined.last, last), joined.name
+			s.Exact = joined.first >= first && joined.last <= last
+			s.Stored, s.Expired = true, joined.first < first && first > d.spec.Start
+		}
 		if s.Runs > 0 {
 			times, values := take(s.First, false)
 			finish(wire.Segment{}, times, values, true)
 			times, values = take(s.Last, true)
-			if s.Runs == 1 && len(times) == 0 && view.Hidden.In(only.File.ID) == nil && d.stored.has(only) {
+			if !s.Stored && s.Runs == 1 && len(times) == 0 && view.Hidden.In(only.File.ID) == nil && d.stored.has(only) {
 				s.Stored, s.Expired = true, only.First < first && first > d.spec.Start
 			}
 			finish(s, times, values, false)

@@ -9,6 +9,7 @@ import (
 	"github.com/shardline/shardline/internal/query/wire"
 	"github.com/shardline/shardline/internal/sampling/stitch"
 	"github.com/shardline/shardline/internal/storage/home"
+	"github.com/shardline/shardline/internal/storage/sides"
 )
 
 // drawing is a call that a replica makes to itself while it plans a chart on the grid. Each task draws the line of a
@@ -127,8 +128,8 @@ func (d *drawing) answer(dst []byte, sh *shift, s *scratch, load func() error) (
 	s.segments = todo.Segments
 	defer func() { clear(s.refs) }()
 	s.refs = s.refs[:0]
-	for _, run := range rest.RunsOf(true) {
-		s.refs = append(s.refs, &d.Files[run])
+	for segment, run := range rest.RunsOf(true) {
+		s.refs = append(s.refs, sides.Joined(&d.Files[run], segment.Joined))
 	}
 	dst, longer, err := s.Draw(dst, d.spec, &todo, d.pagesOf(sh, s), func(first, last int64) error {
 		t.First, t.Last = first, last
@@ -161,7 +162,7 @@ func (all *drawings) add(ctx context.Context, d *drawing) *describer {
 		all.run(ctx, d)
 		return d.of
 	}
-	next := d.of.handOver(d.worker.cfg.Sides)
+	next := d.of.handOver()
 	if all.waiting, all.bytes = append(all.waiting, d), all.bytes+d.of.heldBytes(); all.bytes > mostWaitingBytes {
 		all.finish(ctx)
 	}

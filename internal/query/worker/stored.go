@@ -25,6 +25,9 @@ type storedRuns struct {
 	sides Sides // nil if there is no such level
 	level levels.Level
 	files map[cluster.FileID]bool
+
+	window int64 // the length of one, if runs are to be joined
+	joins  []joinedRun
 }
 
 func (s *storedRuns) begin(spec *stitch.Spec, sides Sides) {
@@ -36,7 +39,15 @@ func (s *storedRuns) begin(spec *stitch.Spec, sides Sides) {
 		s.files = map[cluster.FileID]bool{}
 	}
 	clear(s.files)
-	s.sides, s.level = sides, level
+	s.sides, s.level, s.window = sides, level, 0
+}
+
+// sidesFor returns nil for a level that the gateway may not know.
+func (w *Worker) sidesFor(spec *stitch.Spec) Sides {
+	if level, _ := spec.Level(); level.Wide() && !w.cfg.Topology().Has(cluster.Release6) {
+		return nil
+	}
+	return w.cfg.Sides
 }
 
 func (s *storedRuns) has(run *home.Run) bool {

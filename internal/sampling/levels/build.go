@@ -100,6 +100,7 @@ type Builder struct {
 	picks    [numSteps]pickWriter
 	extremes [numSteps]extremeWriter
 	sums     [numSteps]sumWriter
+	raw      rawWriter
 	huller   slice.Huller
 	picker   sample.Picker
 }
@@ -107,6 +108,11 @@ type Builder struct {
 // Start begins a run of so many points, from the time first to last, and reports whether it gets any level. Each level's
 // pages go to emit in order, which must copy what it keeps.
 func (b *Builder) Start(points, first, last int64, emit func(l Level, page int64, data []byte)) bool {
+	return b.start(points, first, last, func(l Level) bool { return b.Rule.Has(l, points, first, last) }, emit)
+}
+
+func (b *Builder) start(points, first, last int64, wanted func(Level) bool, emit func(l Level, page int64, data []byte)) bool {
+	b.raw.out.emit = nil
 	b.active, b.roots = b.active[:0], b.roots[:0]
 	for i := range b.stages {
 		s := &b.stages[i]
@@ -114,7 +120,7 @@ func (b *Builder) Start(points, first, last int64, emit func(l Level, page int64
 		s.open.t, b.picks[i].picker = s.open.t[:0], &b.picker
 		b.picks[i].closed = b.closedEnds(s.step, points, first, last)
 		for kind, w := range [numKinds]writer{&b.picks[i], &b.extremes[i], &b.sums[i]} {
-			if l := levelOf(Kind(kind), i); l.exists() && b.Rule.Has(l, points, first, last) {
+			if l := levelOf(Kind(kind), i); l.exists() && wanted(l) {
 				w.start(pageOut{l, emit, l.Page(first)})
 				s.writers = append(s.writers, w)
 			}
@@ -152,6 +158,7 @@ func (b *Builder) connect(s *stage) {
 
 // Add takes the run's next points.
 func (b *Builder) Add(times []int64, values []float64) {
+	b.raw.add(times, values)
 	for _, s := range b.roots {
 		for t, v := times, values; len(t) > 0; {
 			b.moveTo(s, t[0])
@@ -174,6 +181,7 @@ func before(t []int64, end int64) int {
 
 // Finish emits the run's last pages.
 func (b *Builder) Finish() {
+	b.raw.finish()
 	for _, s := range b.active {
 		b.close(s)
 		for _, w := range s.writers {

@@ -1,11 +1,8 @@
 package levels
 
 import (
-	"slices"
-
 	"github.com/shardline/shardline/internal/base/vector"
 	"github.com/shardline/shardline/internal/format/compact"
-	"github.com/shardline/shardline/internal/format/slice"
 	"github.com/shardline/shardline/internal/model/chart"
 )
 
@@ -98,8 +95,7 @@ func (p *ExtremesPage) Encoded() compact.Points {
 func (p *ExtremesPage) AppendTo(t []int64, v []float64, first, last int64) ([]int64, []float64) {
 	out := columns{t, v}
 	p.r.rising(&out, p.Origin, p.Last+1-p.Origin)
-	low, high := len(t)+slice.Search(out.t[len(t):], first), len(t)+slice.Search(out.t[len(t):], last+1)
-	return slices.Delete(out.t[:high], len(t), low), slices.Delete(out.v[:high], len(t), low)
+	return out.clip(len(t), first, last)
 }
 
 // AppendExtremes appends the extremes of a run in [first, last], which cuts none of the run's cells.

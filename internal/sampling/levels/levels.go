@@ -37,30 +37,56 @@ const (
 
 var (
 	// steps are in minutes. Each serves the charts of that step.
-	steps = [...]int64{1, 2, 4, 5, 7, 10, 15, 30, 60, 90, 180, 360, 720, 1440}
+	steps = [...]int64{1, 2, 4, 5, 7, 10, 15, 30, 60, 90, 180, 360, 720, day, 2 * day, 4 * day, 8 * day, 16 * day}
 	// Extremes and sums merge, so these few also serve their multiples.
-	mergingSteps = []int64{1, 5, 7, 30, 90, 360}
+	mergingSteps = []int64{1, 5, 7, 30, 90, 360, 2 * day, 8 * day}
 )
 
 // Level names a kind and a step. The numbers are stored and sent, so a new format of pages takes new ones.
 type Level uint8
 
 const (
+	day      = 24 * 60
 	numSteps = len(steps)
-	// NumLevels is more than any Level.
+	// Steps of over a day are wide. Their levels are numbered after all the others.
+	narrowSteps = 14
+	wideSteps   = numSteps - narrowSteps
+	firstWide   = Level(numKinds) * narrowSteps
+	// NumLevels is more than any Level but Raw.
 	NumLevels = Level(numKinds) * Level(numSteps)
+	// Raw has every point, in pages like those of a level with a step of a day. Only a joined run gets it.
+	Raw Level = 255
 )
 
-func levelOf(kind Kind, step int) Level { return Level(int(kind)*numSteps + step) }
+func levelOf(kind Kind, step int) Level {
+	if step >= narrowSteps {
+		return firstWide + Level(int(kind)*wideSteps+step-narrowSteps)
+	}
+	return Level(int(kind)*narrowSteps + step)
+}
+
+// named undoes levelOf.
+var named = func() (all [256]struct{ kind, step uint8 }) {
+	for kind := range numKinds {
+		for step := range steps {
+			all[levelOf(kind, step)].kind, all[levelOf(kind, step)].step = uint8(kind), uint8(step)
+		}
+	}
+	all[Raw].kind, all[Raw].step = uint8(numKinds), narrowSteps-1
+	return all
+}()
 
 // Kind returns what the level has of each cell.
-func (l Level) Kind() Kind { return Kind(int(l) / numSteps) }
+func (l Level) Kind() Kind { return Kind(named[l].kind) }
 
 // Step returns the length of a cell, in nanoseconds.
-func (l Level) Step() int64 { return steps[int(l)%numSteps] * int64(time.Minute) }
+func (l Level) Step() int64 { return steps[named[l].step] * int64(time.Minute) }
 
 // As returns the level of another kind that has the same step.
-func (l Level) As(kind Kind) Level { return levelOf(kind, int(l)%numSteps) }
+func (l Level) As(kind Kind) Level { return levelOf(kind, int(named[l].step)) }
+
+// Wide reports whether the step is over a day. Release 0.5.0 knows no such level.
+func (l Level) Wide() bool { return named[l].step >= narrowSteps }
 
 // Page returns the number of the page that has a time.
 func (l Level) Page(t int64) int64 { return floorDiv(t, l.Step()*PageSteps) }
@@ -72,7 +98,7 @@ func (l Level) exists() bool {
 	if l.Kind() == Picks {
 		return slices.Contains(chart.Ladder, uint64(l.Step()))
 	}
-	return slices.Contains(mergingSteps, steps[int(l)%numSteps])
+	return slices.Contains(mergingSteps, steps[named[l].step]) && (l.Kind() == Extremes || !l.Wide())
 }
 
 // ForChart returns the level that serves a chart on the grid, if there is one.
@@ -118,14 +144,22 @@ type Rule struct {
 // LeastPoints returns the fewest points that a run with levels has.
 func (r Rule) LeastPoints() int64 { return cmp.Or(r.RunPoints, 1024) }
 
+// LeastWidePoints is LeastPoints for wide levels. A window has so few of their cells that all are borders, which are large.
+func (r Rule) LeastWidePoints() int64 { return 8 * r.LeastPoints() }
+
+func (r Rule) cellPoints() int64 { return cmp.Or(r.CellPoints, 16) }
+
 // Has reports whether a run of so many points, from the time first to last, gets a level.
 func (r Rule) Has(l Level, points, first, last int64) bool {
-	if points < r.LeastPoints() || first < -maxTime || last >= maxTime {
+	if points < r.LeastPoints() || l.Wide() && points < r.LeastWidePoints() || !InReach(first, last) {
 		return false
 	}
-	each := cmp.Or(r.CellPoints, 16) * [numKinds]int64{1, 2, 8}[l.Kind()]
+	each := r.cellPoints() * [numKinds]int64{1, 2, 8}[l.Kind()]
 	return points/each > (last-first)/l.Step()
 }
+
+// InReach reports whether a run from the time first to last can have pages.
+func InReach(first, last int64) bool { return first >= -maxTime && last < maxTime }
 
 func floorDiv(t, step int64) int64 {
 	q := t / step

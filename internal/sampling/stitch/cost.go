@@ -1,6 +1,9 @@
 package stitch
 
-import "github.com/shardline/shardline/internal/model/chart"
+import (
+	"github.com/shardline/shardline/internal/model/chart"
+	"github.com/shardline/shardline/internal/sampling/levels"
+)
 
 // stepBytes is about what it takes to name a step's piece, and to frame its answer.
 const stepBytes = 20
@@ -15,11 +18,24 @@ func (s *Spec) Bytes(rawPoints int64, slices int) int64 {
 	switch {
 	case s.Method == chart.M4:
 		// A point is held twice: as it arrived, and in the answer.
-		return 2*PointBytes*min(rawPoints, 4*points) + 320*int64(slices)
+		return 2*PointBytes*min(rawPoints, 4*points) + s.sliceBytes(slices, 320, planBytes)
 	case slices == 1 || rawPoints == points:
-		return 2*PointBytes*points + 320*int64(slices)
+		return 2*PointBytes*points + s.sliceBytes(slices, 320, planBytes)
 	}
-	return 4*PointBytes*points + 560*int64(slices)
+	return 4*PointBytes*points + s.sliceBytes(slices, 560, planBytes)
+}
+
+// planBytes is what a slice takes in a plan, encoded and decoded.
+const planBytes = 112
+
+// sliceBytes charges a series for its slices. A long chart on the grid has none of them sampled by itself, so there all
+// but the first few are cheap.
+func (s *Spec) sliceBytes(slices int, dear, cheap int64) int64 {
+	const few = 32
+	if slices > few && s.Step >= uint64(levels.LeastJoinedStep) {
+		return dear*few + cheap*int64(slices-few)
+	}
+	return dear * int64(slices)
 }
 
 // GapBytes is like Bytes, for the series' gaps.
@@ -32,7 +48,7 @@ func (s *Spec) GapBytes(rawPoints int64, slices int) int64 {
 	if s.GapsInPicks() { // they do not travel
 		return bytes
 	}
-	return 2*bytes + 128*int64(slices)
+	return 2*bytes + s.sliceBytes(slices, 128, 0)
 }
 
 // BytesPerPoint returns the most that one more of s.Points adds to Bytes.

@@ -94,32 +94,39 @@ func (w *Worker) readSpans(spec *Spec, d *Drawing, source PageSource, load func(
 		}
 	}
 	if len(stored.runs) > 0 {
-		stored.collect(c.level, 0, source)
+		stored.collectChart(c.firstChoice(), c.level, source)
 	}
 	w.times, w.values = w.times[:0], w.values[:0]
 	for i, runs := 0, stored.runs; i < len(c.spans); i++ {
-		s := &c.spans[i]
-		if s.Stored {
-			if !runs[0].found() {
-				return false, nil
+		s, from := &c.spans[i], len(w.times)
+		switch {
+		case !s.Stored:
+			if err := load(s.First, s.Last); err != nil {
+				return false, err
 			}
+			w.times, w.values = w.Part.AppendPoints(w.times, w.values, 0, w.Part.Len())
+			if err := w.Part.Err(); err != nil {
+				return false, err
+			}
+		case runs[0].found():
 			s.answer, runs = runs[0].pages[0], runs[1:]
 			continue
+		case runs[0].isRaw() && w.addRaw(&runs[0]):
+			s.Stored, runs = false, runs[1:]
+		default:
+			return false, nil
 		}
-		if err := load(s.First, s.Last); err != nil {
-			return false, err
-		}
-		from := len(w.times)
-		w.times, w.values = w.Part.AppendPoints(w.times, w.values, 0, w.Part.Len())
-		if err := w.Part.Err(); err != nil {
-			return false, err
-		}
-		s.Count, s.counted, s.known, s.points = int64(len(w.times)-from), true, true, columns{w.times[from:], w.values[from:]}
-		if spec.Method == chart.M4 {
-			s.points.t, s.points.v = levels.Columns(s.points.t, s.points.v, spec.Step)
-		}
+		s.Count, s.counted, s.known, s.points = int64(len(w.times)-from), true, true, spec.enough(w.times[from:], w.values[from:])
 	}
 	return true, nil
+}
+
+// enough reduces raw points, in place, to those that a chart on the grid needs.
+func (s *Spec) enough(t []int64, v []float64) columns {
+	if s.Method == chart.M4 {
+		t, v = levels.Columns(t, v, s.Step)
+	}
+	return columns{t, v}
 }
 
 // draw appends the chart's points, if that takes no detour.
@@ -129,7 +136,7 @@ func (c *Leveled) draw(dst []byte, s *leveledScratch) (line []byte, raw int64, d
 		return line, raw, c.err == nil
 	}
 	raw, _ = c.readLine(s)
-	if c.err != nil || raw <= int64(c.spec.Points) || !c.walkOn(s) {
+	if few := raw <= int64(c.spec.Points); c.err != nil || few && !c.takeAll(s) || !few && !c.walkOn(s) {
 		return dst, raw, false
 	}
 	out := c.beginLine(dst)

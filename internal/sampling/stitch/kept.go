@@ -44,7 +44,9 @@ func (c *Leveled) keep(s *leveledScratch) *Kept {
 	var v []float64
 	if c.spec.Method == chart.M4 {
 		t, v, k.raw = c.addColumns(&out, s, true)
-	} else if k.raw, _ = c.readLine(s); c.err == nil {
+	} else if k.raw, _ = c.readLine(s); k.raw <= int64(c.spec.Points) && c.hasAllPoints() {
+		return nil // the chart may have to show them all
+	} else if c.err == nil {
 		t, v, k.rest = s.line.Suspend(c.picks.t, c.picks.v)
 		if c.picks = (columns{t, v}); k.rest == nil {
 			return nil
@@ -56,7 +58,11 @@ func (c *Leveled) keep(s *leveledScratch) *Kept {
 	}
 	stem, open := out.Suspend(t, v)
 	k.stem, k.gaps, s.packed = stem, slices.Clone(c.gaps), out.End()
-	if c.spec.Method == chart.M4 { // the open points will show their gaps again
+	if c.spec.Method == chart.M4 {
+		if g := timeGrid(c.spec); open > 0 && g.cell(t[open-1]) == g.cell(t[open]) {
+			return nil // a line of wide columns has no cuts, so its last block may begin inside one
+		}
+		// The open points will show their gaps again.
 		k.gaps = slices.DeleteFunc(k.gaps, func(g chart.Gap) bool { return g.BeforeT >= t[open] })
 	}
 	return &k

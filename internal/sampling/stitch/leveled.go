@@ -23,6 +23,7 @@ type Segment struct {
 	In      int  // the piece that it lies in
 	Stored  bool // it is one run, which has the Spec's level, and nothing else
 	Expired bool // that run has lost its start
+	Joined  bool // it is a joined run, and may have its points in place of the level
 }
 
 // span is a Segment at work.
@@ -209,7 +210,7 @@ func (c *Leveled) askStored(r *Round) {
 	if c.spec.Method == chart.M4 {
 		points = int(cells)
 	}
-	question := appendInts(r.buf, int64(c.level), limit)
+	question := appendInts(r.buf, int64(c.firstChoice()), limit)
 	for i := range c.spans {
 		if s := &c.spans[i]; s.Stored {
 			question = appendTime(appendTime(question, s.First), s.Last)
@@ -220,14 +221,26 @@ func (c *Leveled) askStored(r *Round) {
 	step.Stored, step.For, step.Number = true, c, storedStep
 }
 
+// firstChoice returns the level to look for first. A series that may be too short to be sampled needs all its points.
+func (c *Leveled) firstChoice() levels.Level {
+	likely, joined := int64(0), false
+	for i := range c.spans {
+		s := &c.spans[i]
+		likely, joined = likely+s.Count-s.Excess, joined || s.Joined
+	}
+	if joined && likely/2 <= int64(c.spec.Points) {
+		return levels.Raw
+	}
+	return c.level
+}
+
 // Accept implements Job.
 func (c *Leveled) Accept(number int, answer []byte) error {
 	r := read(answer)
 	if number == storedStep {
 		for i := range c.spans {
 			if s := &c.spans[i]; s.Stored {
-				s.known = r.flag()
-				s.Stored, s.answer, c.lacked = s.known, r.Take(r.int()), c.lacked || !s.known
+				c.acceptStored(s, r)
 			}
 		}
 		return r.end()
@@ -242,6 +255,18 @@ func (c *Leveled) Accept(number int, answer []byte) error {
 		s.passed = !s.known
 	}
 	return r.end()
+}
+
+func (c *Leveled) acceptStored(s *span, r *reader) {
+	has := r.int()
+	s.Stored, s.known, s.answer, c.lacked = has == hasLevel, has != hasNothing, r.Take(r.int()), c.lacked || has == hasNothing
+	if has == hasPoints {
+		points := read(s.answer)
+		s.Count, s.Excess, s.counted = points.int64(), 0, true
+		if s.answer = points.packed(); points.end() != nil {
+			r.Fail()
+		}
+	}
 }
 
 // leveledScratch is what a Leveled needs only while it works on its answers.

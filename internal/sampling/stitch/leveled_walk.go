@@ -2,6 +2,7 @@ package stitch
 
 import (
 	"math"
+	"slices"
 
 	"github.com/shardline/shardline/internal/sampling/levels"
 )
@@ -66,11 +67,12 @@ func (c *Leveled) walk(s *leveledScratch) {
 	if c.err != nil {
 		return
 	}
-	if raw <= int64(c.spec.Points) {
+	few := raw <= int64(c.spec.Points)
+	if few && !c.takeAll(s) {
 		c.sampleWhole()
 		return
 	}
-	if c.walkOn(s) {
+	if few || c.walkOn(s) {
 		s.packed = c.spec.appendLine(s.packed[:0], s.points.t, s.points.v)
 		c.finish(s, raw, whole && c.spec.gapsInLevels())
 		return
@@ -84,6 +86,23 @@ func (c *Leveled) walk(s *leveledScratch) {
 	if !whole {
 		c.askGaps()
 	}
+}
+
+func (c *Leveled) hasAllPoints() bool {
+	return c.kept == nil && !slices.ContainsFunc(c.spans, func(s span) bool { return s.Stored || !s.known })
+}
+
+// takeAll follows readLine for a series that is too short to be sampled. It puts the raw points in s.points, if all are at hand.
+func (c *Leveled) takeAll(s *leveledScratch) bool {
+	if !c.hasAllPoints() {
+		return false
+	}
+	s.points = columns{s.points.t[:0], s.points.v[:0]}
+	for i := range c.spans {
+		s.points.t, s.points.v = c.appendPoints(s.points.t, s.points.v, &c.spans[i])
+	}
+	c.addGaps(&s.line)
+	return true
 }
 
 // walkOn puts in s.points the picks that are sure, and all that follow from them. It reports whether that is the chart.

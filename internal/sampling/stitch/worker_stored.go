@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"github.com/shardline/shardline/internal/base/exact"
+	"github.com/shardline/shardline/internal/format/compact"
 	"github.com/shardline/shardline/internal/model/chart"
 	"github.com/shardline/shardline/internal/sampling/levels"
 )
@@ -17,9 +18,13 @@ type storedRun struct {
 	first, last int64
 	next        int64 // the page that must come next
 	pages       [2]levels.Pages
+	lacks       [2]bool // some page of that list
 }
 
-func (r *storedRun) found() bool { return r.first <= r.last }
+func (r *storedRun) found() bool { return r.lacks == [2]bool{} }
+
+// isRaw reports whether a chart's run has its points in the second list, in place of the level.
+func (r *storedRun) isRaw() bool { return r.lacks[0] && !r.lacks[1] && len(r.pages[1]) > 0 }
 
 type storedScratch struct {
 	runs    []storedRun
@@ -30,36 +35,66 @@ type storedScratch struct {
 func (s *storedScratch) add(first, last int64) {
 	n := len(s.runs)
 	s.runs = slices.Grow(s.runs, 1)[:n+1] // which keeps their pages' memory
-	s.runs[n].first, s.runs[n].last = first, last
+	run := &s.runs[n]
+	run.first, run.last, run.lacks, run.pages[1] = first, last, [2]bool{}, run.pages[1][:0]
 }
 
+// What the answer to a Stored step has of a run.
+const (
+	hasNothing = iota
+	hasLevel
+	hasPoints
+)
+
 // AnswerStored appends the answer to a Stored step. For each run that says whether its level was found whole, and then
-// has the level's pages, or an aggregate's windows. Runs that would take more than the question allows count as not found.
+// has the level's pages, an aggregate's windows, or the run's few points. Runs that would take more than the question allows count as not found.
 func (w *Worker) AnswerStored(dst []byte, spec *Spec, question []byte, source PageSource) ([]byte, error) {
 	s, r := &w.stored, read(question)
-	level, limit := levels.Level(min(r.int(), int(levels.NumLevels))), r.int()+len(dst)
+	level, limit := levels.Level(min(r.int(), int(levels.Raw))), r.int()+len(dst)
 	s.runs = s.runs[:0]
 	for len(r.Rest) > 0 {
 		s.add(r.time(), r.time())
 	}
-	if r.Bad || len(s.runs) == 0 || level == levels.NumLevels {
+	of, first := spec.Aggregation, level
+	if own, ok := spec.Level(); ok && of == nil && level == levels.Raw {
+		level = own
+	}
+	if r.Bad || len(s.runs) == 0 || level >= levels.NumLevels {
 		return dst, errMalformed
 	}
-	of := spec.Aggregation
-	s.collectFor(of, level, source)
+	if of == nil {
+		s.collectChart(first, level, source)
+	} else {
+		s.collectFor(of, level, source)
+	}
 	for i := range s.runs {
 		run := &s.runs[i]
-		data, found := []byte(run.pages[0]), run.found()
-		if of != nil && found {
+		data, found, has := []byte(run.pages[0]), run.found(), hasLevel
+		switch {
+		case of != nil && found:
 			found = s.aggregate(spec, level, run) == nil
 			data = s.data
+		case of == nil && run.isRaw():
+			w.times, w.values = w.times[:0], w.values[:0]
+			if found, has = w.addRaw(run), hasPoints; found {
+				kept := spec.enough(w.times, w.values)
+				s.data = compact.AppendPoints(appendInts(s.data[:0], len(w.times)), spec.origin(), kept.t, kept.v)
+				data = s.data
+			}
 		}
 		if !found || of == nil && len(dst)+len(data) > limit {
-			found, data = false, nil
+			has, data = hasNothing, nil
 		}
-		dst = append(appendInts(appendFlag(dst, found), len(data)), data...)
+		dst = append(appendInts(dst, has, len(data)), data...)
 	}
 	return dst, nil
+}
+
+// addRaw appends the points of a run that isRaw to w.times and w.values, and reports whether they were sound.
+func (w *Worker) addRaw(run *storedRun) bool {
+	var err error
+	w.times, w.values, err = levels.AppendRaw(w.times, w.values, run.pages[1], run.first, run.last)
+	return err == nil
 }
 
 // EachStored yields the windows of some runs from their level of sums. Each run is given by the span to take of it, which
@@ -81,12 +116,26 @@ func (w *Worker) EachStored(of *chart.Aggregation, level levels.Level, spans []P
 
 func (s *storedScratch) collectFor(of *chart.Aggregation, level levels.Level, source PageSource) {
 	s.collect(level, 0, source)
-	if of != nil && levels.NeedExtremes(of.Functions) {
+	if levels.NeedExtremes(of.Functions) {
 		s.collect(level.As(levels.Extremes), 1, source)
 	}
 }
 
-// collect fills in one of the runs' lists of pages. A run that lacks any of them is left with no span.
+// collectChart finds each run's level or its raw points. If it has both, first says which it takes.
+func (s *storedScratch) collectChart(first, level levels.Level, source PageSource) {
+	s.collect(level, 0, source)
+	if first != levels.Raw && (!level.Joins() || !slices.ContainsFunc(s.runs, func(r storedRun) bool { return r.lacks[0] })) {
+		return
+	}
+	s.collect(levels.Raw, 1, source)
+	for i := range s.runs {
+		if run := &s.runs[i]; !run.lacks[0] {
+			run.lacks = [2]bool{first == levels.Raw && !run.lacks[1], false}
+		}
+	}
+}
+
+// collect fills in one of the runs' lists of pages.
 func (s *storedScratch) collect(level levels.Level, list int, source PageSource) {
 	first, last := s.runs[0].first, s.runs[0].last
 	for i := range s.runs {
@@ -100,9 +149,7 @@ func (s *storedScratch) collect(level levels.Level, list int, source PageSource)
 		}
 	})
 	for i := range s.runs {
-		if run := &s.runs[i]; run.next <= level.Page(run.last) {
-			run.first = run.last + 1
-		}
+		s.runs[i].lacks[list] = s.runs[i].next <= level.Page(s.runs[i].last)
 	}
 }
 

@@ -53,6 +53,7 @@ type shape struct {
 	domains                                      int             // zero gives each node its own
 	release                                      cluster.Version // that all machines run; zero is this one
 	addresses                                    bool            // see launch
+	window                                       time.Duration   // if not zero, it overrides windows
 	placeBy                                      string
 }
 
@@ -94,7 +95,7 @@ func simulateShape(seed uint64, draw func(*sim.World) shape, main func(*rig)) si
 			}
 			r.releases[cluster.NodeID(i+1)] = size.release
 		}
-		topology := placement.NewPlacedTopology(seed, members, size.groups, history/time.Duration(size.windows), size.placeBy)
+		topology := placement.NewPlacedTopology(seed, members, size.groups, cmp.Or(size.window, history/time.Duration(size.windows)), size.placeBy)
 		topology.ClusterVersion = cmp.Or(size.release, topology.ClusterVersion)
 		if free := *topology; seed&growing != 0 {
 			if free.FixedGroups = false; placement.WantedGroups(&free) > size.groups {

@@ -14,12 +14,8 @@ import (
 	"github.com/shardline/shardline/internal/sampling/levels"
 )
 
-const (
-	// stepPoints take under a millisecond.
-	stepPoints = 8 << 10
-	// offerLife is how long a file that was built waits for its last bytes to be fetched.
-	offerLife = 30 * time.Second
-)
+// offerLife is how long a file that was built waits for its last bytes to be fetched.
+const offerLife = 30 * time.Second
 
 // serveBuild builds the side file of a slice, and offers it for a while.
 func (s *Store) serveBuild(ctx context.Context, ref *cluster.FileRef) (*rpc.Empty, error) {
@@ -97,11 +93,9 @@ func (p *pile) moveTo(w *side.Writer) {
 // Build returns the side file of a slice. It calls step between short stretches of work, and stops at its error.
 func Build(f *slice.File, ref *cluster.FileRef, builder *levels.Builder, step func() error) ([]byte, error) {
 	var (
-		reader slice.Reader
+		feeder feeder
 		piles  [levels.NumLevels]pile
 		series uint32
-		t      []int64
-		v      []float64
 	)
 	emit := func(l levels.Level, page int64, data []byte) {
 		if !unwanted(ref).has(l) {
@@ -117,21 +111,9 @@ func Build(f *slice.File, ref *cluster.FileRef, builder *levels.Builder, step fu
 		if first, last := run.Span(); run.IsText() || !builder.Start(int64(run.Len()), first, last, emit) {
 			continue
 		}
-		reader.Reset(&run)
-		for i := 0; i < run.Len(); i += stepPoints {
-			if i%(32*stepPoints) == 0 {
-				reader.ReadAhead(0, i, min(i+32*stepPoints, run.Len()))
-			}
-			t, v, err = reader.AppendPoints(t[:0], v[:0], i, min(i+stepPoints, run.Len()))
-			if err == nil {
-				builder.Add(t, v)
-				err = step()
-			}
-			if err != nil {
-				return nil, err
-			}
+		if _, err := feeder.feed(builder, []slice.Run{run}, step); err != nil {
+			return nil, err
 		}
-		builder.Finish()
 	}
 	size := 1 << 10
 	for l := range piles {

@@ -2,10 +2,12 @@ package sides
 
 import (
 	"bufio"
+	"context"
 	"fmt"
 	"io"
 	"maps"
 	"slices"
+	"strings"
 
 	"github.com/shardline/shardline/internal/base/durable"
 	"github.com/shardline/shardline/internal/format/side"
@@ -13,20 +15,26 @@ import (
 	"github.com/shardline/shardline/internal/storage/space"
 )
 
-// name names the side file of a source, or a version of an era's overview.
+// name names the side file of a source, or a version of an era's overview or of a season's almanac.
 type name struct {
 	group    cluster.GroupID
 	source   side.Source
 	omitted  omitted
 	overview bool
-	era      int64
+	almanac  bool
+	era      int64 // or season
 	version  uint64
 }
 
 // A trimmed file sorts before the whole one, so if a crash leaves both, the whole one is kept.
 const sideName, trimmedName, overviewName = "%d-%d-%x.side", "%d-%d-%x-%d.side", "%d_%d_%d.overview"
 
+const almanacName = "%d+%d+%x.almanac"
+
 func (n name) String() string {
+	if n.almanac {
+		return fmt.Sprintf(almanacName, n.group, n.era, n.version)
+	}
 	if n.overview {
 		return fmt.Sprintf(overviewName, n.group, n.era, n.version)
 	}
@@ -36,12 +44,18 @@ func (n name) String() string {
 	return fmt.Sprintf(sideName, n.group, n.source.Job, n.source.Checksum)
 }
 
-func (n name) whole() name { return name{group: n.group, source: n.source} }
+func (n name) whole() name {
+	return name{group: n.group, source: n.source, almanac: n.almanac, era: n.era}
+}
 
 func parseName(text string) (n name, ok bool) {
 	if found, _ := fmt.Sscanf(text, trimmedName, &n.group, &n.source.Job, &n.source.Checksum, &n.omitted); found < 3 {
-		n = name{overview: true}
-		_, _ = fmt.Sscanf(text, overviewName, &n.group, &n.era, &n.version) // a failure shows below
+		format := overviewName
+		if strings.Contains(text, "+") {
+			format = almanacName
+		}
+		n = name{overview: format == overviewName, almanac: format == almanacName}
+		_, _ = fmt.Sscanf(text, format, &n.group, &n.era, &n.version) // a failure shows below
 	}
 	return n, n.String() == text
 }
@@ -60,13 +74,15 @@ func (s *Store) list() error {
 		if !ok {
 			_ = s.cfg.FS.Remove(s.cfg.FS.PathJoin(s.cfg.Dir, text))
 		} else if info, err := s.cfg.FS.Stat(s.path(n)); err == nil {
-			s.add(n, info.Size())
+			if f := s.add(n, info.Size()); n.almanac {
+				s.found = append(s.found, f)
+			}
 		}
 	}
 	return err
 }
 
-// add begins to use a file, in place of any earlier one of its source or era.
+// add begins to use a file, in place of any earlier one of its source or era. An almanac comes retained.
 func (s *Store) add(n name, size int64) *file {
 	f := &file{name: n, pages: s.cfg.Pager.Open(s.path(n), size)}
 	s.metrics.bytes.Add(float64(size))
@@ -74,10 +90,12 @@ func (s *Store) add(n name, size int64) *file {
 	defer s.mu.Unlock()
 	g := s.groups[n.group]
 	if g == nil {
-		g = &shelf{sides: map[side.Source]*file{}, overviews: map[int64]*file{}, gathered: map[side.Source]*file{}}
+		g = &shelf{sides: map[side.Source]*file{}, overviews: map[int64]*file{}, almanacs: map[int64]*file{}, gathered: map[side.Source]*file{}}
 		s.groups[n.group] = g
 	}
-	if !n.overview {
+	if n.almanac {
+		f.retain()
+	} else if !n.overview {
 		if old := g.sides[n.source]; old != nil {
 			s.drop(old)
 		}
@@ -85,10 +103,10 @@ func (s *Store) add(n name, size int64) *file {
 		delete(s.damaged, n.whole())
 		return f
 	}
-	if old := g.overviews[n.era]; old != nil {
+	if old := g.eras(n)[n.era]; old != nil {
 		s.drop(old)
 	}
-	g.overviews[n.era] = f
+	g.eras(n)[n.era] = f
 	return f
 }
 
@@ -104,8 +122,8 @@ func (s *Store) drop(f *file) bool {
 	switch g := s.groups[f.group]; {
 	case g.sides[f.source] == f:
 		delete(g.sides, f.source)
-	case g.overviews[f.era] == f:
-		delete(g.overviews, f.era)
+	case g.eras(f.name)[f.era] == f:
+		delete(g.eras(f.name), f.era)
 		maps.DeleteFunc(g.gathered, func(_ side.Source, in *file) bool { return in == f })
 	default:
 		return false
@@ -114,25 +132,29 @@ func (s *Store) drop(f *file) bool {
 	return true
 }
 
-// sweep deletes the files that are no longer used. Only the goroutine of Run changes the directory.
+// sweep deletes the files that are no longer used. Only keepSides calls it.
 func (s *Store) sweep() {
 	s.mu.Lock()
 	dropped := s.dropped
-	s.dropped = nil
 	s.mu.Unlock()
 	for _, f := range dropped {
 		s.metrics.bytes.Sub(float64(f.pages.Size()))
 		_ = s.cfg.FS.Remove(s.path(f.name)) // if it stays, the next start finds it again
 		f.pages.Release()
 	}
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.dropped = slices.Delete(s.dropped, 0, len(dropped))
 }
 
 // syncBytes is how much of a file is synced at a time, so that the log never waits behind much of it.
 const syncBytes = 1 << 20
 
 // write stores a file of about some size, unless the disk is short of room.
-func (s *Store) write(n name, size int64, fill func(io.Writer) error) (*file, error) {
-	s.sweep() // a damaged file of this name must go first
+func (s *Store) write(ctx context.Context, n name, size int64, fill func(io.Writer) error) (*file, error) {
+	if !n.almanac {
+		s.sweep() // a damaged file of this name must go first
+	}
 	release, err := s.cfg.Disk.Take(size, space.Backfill)
 	if err != nil {
 		return nil, err
@@ -150,7 +172,12 @@ func (s *Store) write(n name, size int64, fill func(io.Writer) error) (*file, er
 	if err != nil {
 		return nil, err
 	}
-	return s.add(n, out.written), nil
+	f := s.add(n, out.written)
+	if n.almanac {
+		s.use(ctx, f)
+		f.release()
+	}
+	return f, nil
 }
 
 type syncer struct {

@@ -35,6 +35,9 @@ func (s *Store) serveHave(_ context.Context, req *haveRequest) (*haveReply, erro
 // damaged ones finds out when it reads them, as this one would.
 func (s *Store) serveFetch(ctx context.Context, req *fetchRequest) (*fetchReply, error) {
 	n := nameOf(&req.Slice)
+	if req.Almanac != "" {
+		n, _ = parseName(req.Almanac) // no file has a bad name
+	}
 	s.mu.RLock()
 	offer := s.offers[n]
 	s.mu.RUnlock()
@@ -43,7 +46,7 @@ func (s *Store) serveFetch(ctx context.Context, req *fetchRequest) (*fetchReply,
 		size = int64(f.pages.Size())
 	}
 	if req.Offset < 0 || req.Offset >= size {
-		return nil, cluster.Errorf(cluster.Unavailable, "the node has no side file of slice %v", req.Slice.ID)
+		return nil, cluster.Errorf(cluster.Unavailable, "the node has no file %v", n)
 	}
 	end := min(req.Offset+tuning.StreamBytes, size)
 	if offer != nil {
@@ -64,7 +67,10 @@ func (s *Store) serveFetch(ctx context.Context, req *fetchRequest) (*fetchReply,
 
 // fetch copies the side file of a slice from a node.
 func (s *Store) fetch(ctx context.Context, from cluster.NodeID, ref *cluster.FileRef) error {
-	req := &fetchRequest{Slice: *ref}
+	return s.download(ctx, from, &fetchRequest{Slice: *ref}, nameOf(ref))
+}
+
+func (s *Store) download(ctx context.Context, from cluster.NodeID, req *fetchRequest, as name) error {
 	next := func() (*fetchReply, error) {
 		limited, cancel := s.cfg.Runtime.WithTimeout(ctx, callTimeout)
 		defer cancel()
@@ -75,10 +81,10 @@ func (s *Store) fetch(ctx context.Context, from cluster.NodeID, ref *cluster.Fil
 		return err
 	}
 	size := reply.Size
-	_, err = s.write(nameOf(ref), size, func(w io.Writer) error {
+	_, err = s.write(ctx, as, size, func(w io.Writer) error {
 		for {
 			if reply.Size != size || len(reply.Data) == 0 {
-				return fmt.Errorf("the side file of slice %v changed while it was fetched", ref.ID)
+				return fmt.Errorf("%v changed while it was fetched", as)
 			}
 			req.Offset += int64(len(reply.Data))
 			if _, err := w.Write(reply.Data); err != nil || req.Offset >= size {

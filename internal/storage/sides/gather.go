@@ -72,7 +72,7 @@ func (k *keeper) gatherOne(ctx context.Context) (next time.Duration) {
 	return next
 }
 
-// use has charts read an overview, which may be nil, and returns its sources.
+// use has charts read an overview or an almanac, which may be nil, and returns its sources.
 func (s *Store) use(ctx context.Context, f *file) []side.Source {
 	if f == nil {
 		return nil
@@ -85,7 +85,7 @@ func (s *Store) use(ctx context.Context, f *file) []side.Source {
 	}
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	if g := s.groups[f.group]; !f.used && g.overviews[f.era] == f {
+	if g := s.groups[f.group]; !f.used && g.eras(f.name)[f.era] == f {
 		f.used = true
 		for _, source := range table.Sources {
 			g.gathered[source] = f
@@ -110,7 +110,7 @@ func (k *keeper) rewrite(ctx context.Context, era int64, old *file, sources []si
 		}
 	}
 	k.mu.RUnlock()
-	f, err := k.write(name{group: k.group, overview: true, era: era, version: k.cfg.Runtime.Rand()}, size, func(out io.Writer) error {
+	f, err := k.write(ctx, name{group: k.group, overview: true, era: era, version: k.cfg.Runtime.Rand()}, size, func(out io.Writer) error {
 		return k.compose(ctx, out, k.group, sources, func(l levels.Level) bool { return !l.Coarse() })
 	})
 	if err != nil {

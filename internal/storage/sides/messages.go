@@ -25,8 +25,9 @@ type haveReply struct {
 }
 
 type fetchRequest struct {
-	Slice  cluster.FileRef
-	Offset int64
+	Slice   cluster.FileRef
+	Offset  int64
+	Almanac string // its name, in place of Slice
 }
 
 type fetchReply struct {

@@ -63,14 +63,15 @@ func (z *fetchReply) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *fetchRequest) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 2
-	o = append(o, 0x92)
+	// array header, size 3
+	o = append(o, 0x93)
 	o, err = z.Slice.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Slice")
 		return
 	}
 	o = msgp.AppendInt64(o, z.Offset)
+	o = msgp.AppendString(o, z.Almanac)
 	return
 }
 
@@ -99,6 +100,14 @@ func (z *fetchRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.Almanac, bts, err = msgp.ReadStringBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Almanac")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -113,7 +122,7 @@ func (z *fetchRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *fetchRequest) Msgsize() (s int) {
-	s = 1 + z.Slice.Msgsize() + msgp.Int64Size
+	s = 1 + z.Slice.Msgsize() + msgp.Int64Size + msgp.StringPrefixSize + len(z.Almanac)
 	return
 }
 

@@ -26,8 +26,8 @@ const (
 )
 
 type metrics struct {
-	bytes, lacking           prometheus.Gauge
-	built, gathered, damaged prometheus.Counter
+	bytes, lacking                     prometheus.Gauge
+	built, gathered, almanacs, damaged prometheus.Counter
 }
 
 func newMetrics(registry prometheus.Registerer) *metrics {
@@ -42,6 +42,7 @@ func newMetrics(registry prometheus.Registerer) *metrics {
 		lacking:  gauge("files_lacking", "Slice files of this node's groups whose side files it has yet to get."),
 		built:    counter("files_built_total", "Side files that this node has built from its slices."),
 		gathered: counter("overviews_written_total", "Overviews that this node has written."),
+		almanacs: counter("almanacs_built_total", "Almanacs that this node has built from offloaded slices."),
 		damaged:  counter("files_damaged_total", "Side files and overviews that were found damaged."),
 	}
 }
@@ -62,6 +63,14 @@ type keeper struct {
 
 // Run keeps the files up to date with the local replicas' manifests, until ctx ends.
 func (s *Store) Run(ctx context.Context) {
+	loops := []func(context.Context){s.keepSides, s.keepAlmanacs}
+	_ = sched.Each(s.cfg.Runtime, len(loops), len(loops), func(i int) error { // neither fails
+		loops[i](ctx)
+		return nil
+	})
+}
+
+func (s *Store) keepSides(ctx context.Context) {
 	keepers := map[cluster.GroupID]*keeper{}
 	for busy := false; ctx.Err() == nil; {
 		if !busy {
@@ -72,6 +81,9 @@ func (s *Store) Run(ctx context.Context) {
 		for g := range t.Groups {
 			group := cluster.GroupID(g)
 			if !slices.Contains(t.Groups[g].Members(), s.cfg.Net.Self()) {
+				if keepers[group] != nil {
+					s.setSeasons(group, nil)
+				}
 				delete(keepers, group)
 				s.dropIf(group, func(*file) bool { return true })
 				continue
@@ -120,7 +132,7 @@ func (k *keeper) turn(ctx context.Context, members []cluster.NodeID, damage bool
 	return some
 }
 
-// Lacking asks a replica of a group how many side files it has yet to get. One that does not answer counts none.
+// Lacking asks a replica of a group how many side files and almanacs it has yet to get. One that does not answer counts none.
 func (s *Store) Lacking(ctx context.Context, node cluster.NodeID, group cluster.GroupID) int {
 	reply, err := lackingMethod.Call(ctx, s.cfg.Net, node, &lackingRequest{group})
 	if err != nil {
@@ -132,7 +144,13 @@ func (s *Store) Lacking(ctx context.Context, node cluster.NodeID, group cluster.
 func (s *Store) serveLacking(_ context.Context, req *lackingRequest) (*lackingReply, error) {
 	s.mu.RLock()
 	defer s.mu.RUnlock()
-	return &lackingReply{s.lacking[req.Group]}, nil
+	return &lackingReply{s.lacking[req.Group] + len(s.outdated(req.Group))}, nil
+}
+
+func (s *Store) setSeasons(group cluster.GroupID, seasons map[int64]*season) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.seasons[group] = seasons
 }
 
 // dropIf stops using those of a group's files that dead accepts.
@@ -141,9 +159,9 @@ func (s *Store) dropIf(group cluster.GroupID, dead func(*file) bool) {
 	defer s.mu.Unlock()
 	if g := s.groups[group]; g != nil {
 		all := slices.AppendSeq(slices.Collect(maps.Values(g.sides)), maps.Values(g.overviews))
-		all = slices.DeleteFunc(all, func(f *file) bool { return !dead(f) })
+		all = slices.DeleteFunc(slices.AppendSeq(all, maps.Values(g.almanacs)), func(f *file) bool { return !dead(f) })
 		slices.SortFunc(all, func(a, b *file) int {
-			return cmp.Or(side.CompareSources(a.source, b.source), cmp.Compare(a.era, b.era))
+			return cmp.Or(side.CompareSources(a.source, b.source), cmp.Compare(a.era, b.era), cmp.Compare(a.version, b.version))
 		})
 		for _, f := range all {
 			s.drop(f)
@@ -171,8 +189,15 @@ func (k *keeper) follow() (changed bool) {
 		listed[sourceOf(f.Ref)] = true
 	}
 	slices.SortStableFunc(k.wanted, func(a, b state.FileInfo) int { return cmp.Compare(b.Last, a.Last) })
-	// A replica that is catching up knows nothing yet of later jobs.
-	k.dropIf(k.group, func(f *file) bool { return !f.overview && !listed[f.source] && f.source.Job <= manifest.Applied })
+	seasons := seasonsOf(k.group, manifest.Files, k.cfg.Topology(), k.cfg.Runtime.Wall().UnixNano())
+	k.setSeasons(k.group, seasons)
+	k.dropIf(k.group, func(f *file) bool {
+		if f.almanac {
+			return seasons[f.era] == nil
+		}
+		// A replica that is catching up knows nothing yet of later jobs.
+		return !f.overview && !listed[f.source] && f.source.Job <= manifest.Applied
+	})
 	k.manifest.Files = nil
 	return true
 }

@@ -1,13 +1,15 @@
 // Package sides keeps the side files of a node's home replicas, which hold the levels of the grid.
 //
 // Each slice file with long runs gets one, which a holder of the slice builds and every replica of its group keeps. An
-// overview gathers the coarse levels of many. So a chart finds all of a series' levels, and its head, on one node.
+// overview gathers the coarse levels of many, and an almanac has levels that span many offloaded ones. So a chart finds
+// all of a series' levels, and its head, on one node.
 //
 // None of this is replicated state. A slice never changes, so what was built from it cannot be stale; a file that is
 // lost or damaged is made again, and charts meanwhile go to the slices.
 package sides
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -73,20 +75,23 @@ type Store struct {
 	damage       atomic.Bool   // since Run last looked
 	// Only the goroutine of Run uses this.
 	nextGather time.Duration
+	found      []*file // the almanacs that Open found, retained
 
 	mu      locks.RWMutex[Store]
 	groups  map[cluster.GroupID]*shelf
-	lacking map[cluster.GroupID]int // side files, as Run last counted them
-	offers  map[name][]byte         // built here for another node to fetch
-	damaged map[name]bool           // side files, until they are made again
-	dropped []*file                 // no longer used, and still on disk
+	lacking map[cluster.GroupID]int               // side files, as Run last counted them
+	seasons map[cluster.GroupID]map[int64]*season // likewise
+	offers  map[name][]byte                       // built here for another node to fetch
+	damaged map[name]bool                         // side files and almanacs, until they are made again
+	dropped []*file                               // no longer used, and still on disk
 }
 
 // shelf is the files of one group.
 type shelf struct {
 	sides     map[side.Source]*file
 	overviews map[int64]*file       // by era
-	gathered  map[side.Source]*file // the overview that has a source
+	almanacs  map[int64]*file       // by season
+	gathered  map[side.Source]*file // the overview or almanac that has a source
 }
 
 // file is a side file or an overview on disk.
@@ -101,7 +106,7 @@ type file struct {
 // Open lists the directory, and answers other nodes from then on.
 func Open(cfg Config) (*Store, error) {
 	s := &Store{
-		cfg: cfg, building: sched.NewSemaphore(1),
+		cfg: cfg, building: sched.NewSemaphore(1), seasons: map[cluster.GroupID]map[int64]*season{},
 		groups: map[cluster.GroupID]*shelf{}, lacking: map[cluster.GroupID]int{}, offers: map[name][]byte{}, damaged: map[name]bool{}, metrics: newMetrics(cfg.Metrics),
 	}
 	if err := s.list(); err != nil {
@@ -137,11 +142,11 @@ func (s *Store) hasAll(ref *cluster.FileRef) bool {
 	return f != nil && f.omitted&^spare == 0
 }
 
-// named returns the side file of a name, or nil.
+// named returns the side file or almanac of a name, or nil.
 func (s *Store) named(n name) *file {
 	s.mu.RLock()
 	defer s.mu.RUnlock()
-	if f := s.groups[n.group].side(n.source); f != nil && f.name == n {
+	if f := cmp.Or(s.groups[n.group].side(n.source), s.groups[n.group].almanac(n.era)); f != nil && f.name == n {
 		return f
 	}
 	return nil
@@ -155,6 +160,21 @@ func (g *shelf) side(source side.Source) *file {
 		return nil
 	}
 	return g.sides[source]
+}
+
+func (g *shelf) almanac(season int64) *file {
+	if g == nil {
+		return nil
+	}
+	return g.almanacs[season]
+}
+
+// eras returns the overviews or the almanacs, whichever a name belongs to.
+func (g *shelf) eras(n name) map[int64]*file {
+	if n.almanac {
+		return g.almanacs
+	}
+	return g.overviews
 }
 
 // fileOf returns the best file for a level of a source, or nil.
@@ -202,7 +222,6 @@ func (s *Store) Read(ctx context.Context, task paged.Task, r *Reader, refs []*cl
 		}
 		clear(r.files)
 	}()
-	from, to := side.Key{Section: uint8(level), Series: series, Page: first}, side.Key{Section: uint8(level), Series: series, Page: last}
 	slices.SortFunc(r.order, func(a, b int) int { return side.CompareSources(r.sources[a], r.sources[b]) })
 	r.order = slices.CompactFunc(r.order, func(a, b int) bool { return r.sources[a] == r.sources[b] })
 	overviews := make([]*file, 0, 4) // that have been read; any other file has one slice
@@ -214,13 +233,21 @@ func (s *Store) Read(ctx context.Context, task paged.Task, r *Reader, refs []*cl
 		if f.overview {
 			overviews = append(overviews, f)
 		}
+		from, to := f.key(level, series, first), f.key(level, series, last)
 		_ = s.scan(session, &r.scanner, f, from, to, func(key side.Key, source side.Source, data []byte) {
 			at, asked := slices.BinarySearchFunc(r.order, source, func(i int, source side.Source) int { return side.CompareSources(r.sources[i], source) })
 			if asked && r.files[r.order[at]] == f {
-				visit(r.order[at], key.Page, data)
+				visit(r.order[at], first+key.Page-from.Page, data)
 			}
 		})
 	}
+}
+
+func (f *file) key(level levels.Level, series uint32, page int64) side.Key {
+	if f.almanac {
+		return almanacKey(level, series, page)
+	}
+	return side.Key{Section: uint8(level), Series: series, Page: page}
 }
 
 func (f *file) retain() {

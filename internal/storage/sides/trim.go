@@ -74,7 +74,7 @@ func (k *keeper) trim(ctx context.Context, f *file, spare omitted) error {
 		n.omitted |= coarse
 	}
 	if n != f.name {
-		f, err = k.write(n, all+1<<10, func(out io.Writer) error { return k.compose(ctx, out, n.group, []side.Source{n.source}, n.omitted.has) })
+		f, err = k.write(ctx, n, all+1<<10, func(out io.Writer) error { return k.compose(ctx, out, n.group, []side.Source{n.source}, n.omitted.has) })
 	}
 	if err == nil {
 		f.weighed = spare
