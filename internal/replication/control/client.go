@@ -232,13 +232,38 @@ func (c *Client) edit(ctx context.Context, edits []func(*cluster.Topology)) (non
 
 func (c *Client) ask(ctx context.Context, method rpc.Method[request, news, *request, *news], req request) (cluster.Cut, error) {
 	n, err := route.ToLeader(ctx, c.router, cluster.ControlGroup, func(ctx context.Context, leader cluster.NodeID) (*news, error) {
-		req.Version = c.Topology().Version
-		return method.Call(ctx, c.cfg.Net, leader, &req)
+		return c.catchUp(func(version, clock uint64) (*news, error) {
+			req.Version, req.Clock = version, clock
+			return method.Call(ctx, c.cfg.Net, leader, &req)
+		})
 	})
 	if err != nil {
 		return nil, err
 	}
 	return n.Cut, c.hear(n)
+}
+
+// catchUp has call ask for the differences from what this node knows, and applies them. If they do not fit, it has
+// call ask for the whole state.
+func (c *Client) catchUp(call func(version, clock uint64) (*news, error)) (*news, error) {
+	c.mu.Lock()
+	t, known := c.Topology(), cutState{c.cut, c.labeled}
+	c.mu.Unlock()
+	if known.cut == nil || !t.Has(cluster.Release6) {
+		return call(t.Version, 0)
+	}
+	n, err := call(t.Version, known.cut.Clock())
+	if err != nil {
+		return nil, err
+	}
+	if len(n.Moves) > 0 {
+		known, err = known.moved(n.Moves)
+		n.Cut, n.Labeled = known.cut, known.labeled
+	}
+	if err != nil || c.learnPatch(t, n.Patch) != nil {
+		return call(t.Version, 0)
+	}
+	return n, nil
 }
 
 // hear takes in a reply of the control leader.

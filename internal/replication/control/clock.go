@@ -35,8 +35,8 @@ func (c *Client) UntilTick(every, phase time.Duration) time.Duration {
 }
 
 // news is the state's, with this node's clock.
-func (s *Service) news(version uint64) *news {
-	n := s.state.news(version)
+func (s *Service) news(version, clock uint64) *news {
+	n := s.state.news(version, clock)
 	n.ClockNanos = int64(s.cfg.Runtime.Now())
 	return n
 }

@@ -36,7 +36,7 @@ func apply(s *state, c command) any { return s.Apply(2, 1, must(c.MarshalMsg(nil
 func TestCutNeverDecreasesAndIsNotChangedInPlace(t *testing.T) {
 	s := restored(t, FirstSnapshot(threeNodes()))
 	apply(s, command{Cover: []cluster.Position{{Group: 0, Index: 5}, {Group: 2, Index: 7}}})
-	earlier := s.news(0).Cut
+	earlier := s.news(0, 0).Cut
 	apply(s, command{Cover: []cluster.Position{{Group: 0, Index: 3}, {Group: 1, Index: 4}, {Group: 99, Index: 1}}})
 	if got := restored(t, s.Snapshot()).cut; !slices.Equal(got, cluster.Cut{5, 4, 7}) || !slices.Equal(earlier, cluster.Cut{5, 0, 7}) {
 		t.Errorf("got the cuts %v and then %v", earlier, got)
@@ -55,7 +55,7 @@ func TestLabeledRisesUnlessTheNewEntriesAreQuiet(t *testing.T) {
 	} {
 		apply(s, command{Cover: []cluster.Position{{Group: 1, Index: step.index, Quiet: step.quiet}}})
 		s = restored(t, s.Snapshot())
-		if !slices.Equal(s.news(0).Labeled, cluster.Cut{0, step.want, 0}) {
+		if !slices.Equal(s.news(0, 0).Labeled, cluster.Cut{0, step.want, 0}) {
 			t.Fatalf("after %+v, got %v", step, s.labeled)
 		}
 	}

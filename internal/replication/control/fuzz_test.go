@@ -77,7 +77,7 @@ func FuzzSnapshot(f *testing.F) {
 		}
 		again := restored(t, s.Snapshot())
 		if !slices.Equal(again.cut, s.cut) || !slices.Equal(again.labeled, s.labeled) || !sameTopology(again.topology, s.topology) {
-			t.Fatalf("restored %+v from a snapshot of %+v", again.news(0), s.news(0))
+			t.Fatalf("restored %+v from a snapshot of %+v", again.news(0, 0), s.news(0, 0))
 		}
 	})
 }
@@ -94,7 +94,7 @@ func FuzzCommand(f *testing.F) {
 		s := restored(t, FirstSnapshot(threeNodes()))
 		s.Apply(2, 1, data)
 		if again := restored(t, s.Snapshot()); !slices.Equal(again.cut, s.cut) || !sameTopology(again.topology, s.topology) {
-			t.Fatalf("restored %+v from a snapshot of %+v", again.news(0), s.news(0))
+			t.Fatalf("restored %+v from a snapshot of %+v", again.news(0, 0), s.news(0, 0))
 		}
 	})
 }

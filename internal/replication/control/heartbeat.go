@@ -57,14 +57,20 @@ func (c *Client) beat(ctx context.Context, period time.Duration, hold bool) erro
 	ctx, cancel := c.cfg.Runtime.WithTimeout(ctx, period+time.Second)
 	defer cancel()
 	leader := c.router.Leader(cluster.ControlGroup)
-	reply, err := methodHeartbeat.Call(ctx, c.cfg.Net, leader, &heartbeat{c.Topology().Version, c.cfg.Self, hold, c.cfg.Host.DiskStuck()})
+	n, err := c.catchUp(func(version, clock uint64) (*news, error) {
+		reply, err := methodHeartbeat.Call(ctx, c.cfg.Net, leader, &heartbeat{version, c.cfg.Self, hold, c.cfg.Host.DiskStuck(), clock})
+		if hold = false; err != nil {
+			return nil, err
+		}
+		c.cfg.Peers.SetAbsent(reply.Absent)
+		return &reply.News, nil
+	})
 	if err != nil {
 		c.cfg.Peers.SetAbsent(nil)
 		c.router.Failed(cluster.ControlGroup, leader, err)
 		return err
 	}
-	c.cfg.Peers.SetAbsent(reply.Absent)
-	return c.hear(&reply.News)
+	return c.hear(n)
 }
 
 // Absent reports whether the control leader lately said that a node's heartbeats are overdue.

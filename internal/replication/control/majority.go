@@ -99,5 +99,5 @@ func (s *Service) testify(ctx context.Context, req *request) (*testimony, error)
 	if end == 0 || !status.CaughtUp {
 		return nil, cluster.Errorf(cluster.Unavailable, "its replica of the control group has stopped")
 	}
-	return &testimony{Applied: status.Applied, Voters: status.Voters, News: *s.state.news(req.Version)}, nil
+	return &testimony{Applied: status.Applied, Voters: status.Voters, News: *s.state.news(req.Version, 0)}, nil
 }

@@ -25,6 +25,8 @@ type request struct {
 	Version uint64
 	Command command
 	OnTick  bool // other nodes ask for a cover at about this moment
+	// Clock is the cluster.Cut.Clock of the asker's cut. If it is zero, the asker wants no differences.
+	Clock uint64
 }
 
 // news is the committed state, as the control group's every reply and its snapshots carry it.
@@ -36,6 +38,10 @@ type news struct {
 	ClockNanos int64
 	// Terms has the cluster.Position.Term with which each group's index in Cut was covered. Only a snapshot has them.
 	Terms []uint64
+	// Moves stands for Cut and Labeled, as their difference from the asker's.
+	Moves []byte
+	// Patch stands for Topology in the same way.
+	Patch []byte
 }
 
 // testimony is a replica's answer to a read that does without the leader.
@@ -50,6 +56,7 @@ type heartbeat struct {
 	Node      cluster.Node
 	Hold      bool // answer when the topology changes, or after a while
 	DiskStuck bool
+	Clock     uint64 // as in request
 }
 
 // echo answers a heartbeat.

@@ -309,8 +309,8 @@ func (z groupRequest) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *heartbeat) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 4
-	o = append(o, 0x94)
+	// array header, size 5
+	o = append(o, 0x95)
 	o = msgp.AppendUint64(o, z.Version)
 	o, err = z.Node.MarshalMsg(o)
 	if err != nil {
@@ -319,6 +319,7 @@ func (z *heartbeat) MarshalMsg(b []byte) (o []byte, err error) {
 	}
 	o = msgp.AppendBool(o, z.Hold)
 	o = msgp.AppendBool(o, z.DiskStuck)
+	o = msgp.AppendUint64(o, z.Clock)
 	return
 }
 
@@ -363,6 +364,14 @@ func (z *heartbeat) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.Clock, bts, err = msgp.ReadUint64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Clock")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -377,15 +386,15 @@ func (z *heartbeat) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *heartbeat) Msgsize() (s int) {
-	s = 1 + msgp.Uint64Size + z.Node.Msgsize() + msgp.BoolSize + msgp.BoolSize
+	s = 1 + msgp.Uint64Size + z.Node.Msgsize() + msgp.BoolSize + msgp.BoolSize + msgp.Uint64Size
 	return
 }
 
 // MarshalMsg implements msgp.Marshaler
 func (z *news) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 5
-	o = append(o, 0x95)
+	// array header, size 7
+	o = append(o, 0x97)
 	o, err = z.Cut.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Cut")
@@ -402,6 +411,8 @@ func (z *news) MarshalMsg(b []byte) (o []byte, err error) {
 	for za0001 := range z.Terms {
 		o = msgp.AppendUint64(o, z.Terms[za0001])
 	}
+	o = msgp.AppendBytes(o, z.Moves)
+	o = msgp.AppendBytes(o, z.Patch)
 	return
 }
 
@@ -467,6 +478,22 @@ func (z *news) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.Moves, bts, err = msgp.ReadBytesBytes(bts, z.Moves)
+		if err != nil {
+			err = msgp.WrapError(err, "Moves")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.Patch, bts, err = msgp.ReadBytesBytes(bts, z.Patch)
+		if err != nil {
+			err = msgp.WrapError(err, "Patch")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -481,15 +508,15 @@ func (z *news) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *news) Msgsize() (s int) {
-	s = 1 + z.Cut.Msgsize() + msgp.BytesPrefixSize + len(z.Topology) + z.Labeled.Msgsize() + msgp.Int64Size + msgp.ArrayHeaderSize + (len(z.Terms) * (msgp.Uint64Size))
+	s = 1 + z.Cut.Msgsize() + msgp.BytesPrefixSize + len(z.Topology) + z.Labeled.Msgsize() + msgp.Int64Size + msgp.ArrayHeaderSize + (len(z.Terms) * (msgp.Uint64Size)) + msgp.BytesPrefixSize + len(z.Moves) + msgp.BytesPrefixSize + len(z.Patch)
 	return
 }
 
 // MarshalMsg implements msgp.Marshaler
 func (z *request) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 3
-	o = append(o, 0x93)
+	// array header, size 4
+	o = append(o, 0x94)
 	o = msgp.AppendUint64(o, z.Version)
 	o, err = z.Command.MarshalMsg(o)
 	if err != nil {
@@ -497,6 +524,7 @@ func (z *request) MarshalMsg(b []byte) (o []byte, err error) {
 		return
 	}
 	o = msgp.AppendBool(o, z.OnTick)
+	o = msgp.AppendUint64(o, z.Clock)
 	return
 }
 
@@ -533,6 +561,14 @@ func (z *request) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.Clock, bts, err = msgp.ReadUint64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Clock")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -547,7 +583,7 @@ func (z *request) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *request) Msgsize() (s int) {
-	s = 1 + msgp.Uint64Size + z.Command.Msgsize() + msgp.BoolSize
+	s = 1 + msgp.Uint64Size + z.Command.Msgsize() + msgp.BoolSize + msgp.Uint64Size
 	return
 }
 

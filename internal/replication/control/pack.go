@@ -12,8 +12,7 @@ import (
 // maxTopologyBytes is room for about half a million nodes.
 const maxTopologyBytes = 64 << 20
 
-// pack compresses an encoded topology for a reply. The leader sends each new one to every node at once, and
-// cuts wait behind those bytes.
+// pack compresses an encoded topology, for a node that gets no patch.
 func pack(encoded []byte) []byte {
 	var packed bytes.Buffer
 	w, _ := flate.NewWriter(&packed, flate.DefaultCompression) // the level is valid, and a Buffer cannot fail

@@ -76,7 +76,7 @@ func (s *Service) read(ctx context.Context, req *request) (*news, error) {
 	if _, err := s.reads.do(ctx, struct{}{}); err != nil {
 		return nil, err
 	}
-	return s.news(req.Version), nil
+	return s.news(req.Version, req.Clock), nil
 }
 
 func (s *Service) barrier(ctx context.Context, _ []struct{}) (struct{}, error) {
@@ -101,11 +101,11 @@ func (s *Service) propose(ctx context.Context, req *request) (*news, error) {
 	if err != nil && !errors.Is(err, errStaleEdit) {
 		return nil, err
 	}
-	return s.news(req.Version), nil
+	return s.news(req.Version, req.Clock), nil
 }
 
 func (s *Service) cover(ctx context.Context, lists [][]cluster.Position) (struct{}, error) {
-	if positions := uncovered(s.state.news(^uint64(0)).Cut, lists); len(positions) > 0 {
+	if positions := uncovered(s.state.news(^uint64(0), 0).Cut, lists); len(positions) > 0 {
 		if s.cfg.Host.Status(cluster.ControlGroup).AwaitsSecond {
 			return struct{}{}, cluster.Errorf(cluster.Unavailable, "the control group waits for a second voter")
 		}
@@ -147,7 +147,7 @@ func (s *Service) heartbeat(ctx context.Context, h *heartbeat) (*echo, error) {
 	if _, err := s.leading(); err != nil {
 		return nil, err
 	}
-	reply := &echo{News: *s.news(h.Version)}
+	reply := &echo{News: *s.news(h.Version, h.Clock)}
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	reply.Absent = s.absent

@@ -25,6 +25,8 @@ type state struct {
 	changed  chan struct{}     // closed when topology is replaced
 	recovery *Recovery         // set during an override
 	audited  audit.Record
+	moves    moveLog
+	formers  formerTopologies
 }
 
 var errStaleEdit = errors.New("the topology has changed meanwhile")
@@ -112,6 +114,9 @@ func (s *state) raise(positions []cluster.Position) {
 }
 
 func (s *state) setTopology(t *cluster.Topology, encoded []byte) {
+	if s.topology != nil {
+		s.formers.add(s.topology.Version, s.encoded)
+	}
 	s.topology, s.encoded, s.packed = t, encoded, nil
 	close(s.changed)
 	s.changed = make(chan struct{})
@@ -161,7 +166,7 @@ func (s *state) Restore(_ uint64, data []byte) error {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	s.audited.Forget()
-	s.cut, s.labeled = n.Cut, n.Labeled
+	s.cut, s.labeled, s.moves = n.Cut, n.Labeled, moveLog{}
 	s.terms = make([]uint64, len(s.cut))
 	copy(s.terms, n.Terms)
 	if len(s.labeled) == 0 {
@@ -171,12 +176,18 @@ func (s *state) Restore(_ uint64, data []byte) error {
 	return nil
 }
 
-// news returns the state for a node that has the given version of the topology.
-func (s *state) news(version uint64) *news {
+// news returns the state for a node that has a version of the topology, and a cut with a clock: see request.
+func (s *state) news(version, clock uint64) *news {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	n := &news{Cut: s.cut, Labeled: s.labeled}
-	if s.topology != nil && s.topology.Version > version {
+	if clock != 0 {
+		if s.moves.note(cutState{s.cut, s.labeled}); clock <= s.moves.clock {
+			n = &news{Moves: s.moves.since(clock)}
+		}
+		n.Patch = s.formers.patch(version, s.encoded)
+	}
+	if s.topology != nil && s.topology.Version > version && n.Patch == nil {
 		if s.packed == nil {
 			s.packed = pack(s.encoded)
 		}
