@@ -130,7 +130,7 @@ func (n *Node) awaited() error {
 		if slices.Contains(voters, self) {
 			voters = n.Host.Status(id).Voters
 		}
-		if len(voters) < want && !slices.Contains(voters, self) && t.Node(self).Stores() {
+		if len(voters) < want && !slices.Contains(voters, self) && t.Stores(self) {
 			return fmt.Errorf("%s has yet to gain a replica here", consensus.GroupName(id))
 		}
 	}

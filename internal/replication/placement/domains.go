@@ -54,7 +54,7 @@ func (d domains) span(nodes []cluster.NodeID) int {
 func activeNodes(t *cluster.Topology) []cluster.NodeID {
 	var ids []cluster.NodeID
 	for _, n := range t.Nodes {
-		if n.Stores() {
+		if t.Stores(n.ID) {
 			ids = append(ids, n.ID)
 		}
 	}

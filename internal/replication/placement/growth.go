@@ -16,7 +16,7 @@ func WantedGroups(t *cluster.Topology) int {
 	if t.FixedGroups || t.FirstGroups == 0 && homes.Count < leastGroups {
 		return homes.Count
 	}
-	wanted, usual := homes.Modulus(), groupsFor(len(activeNodes(t)))
+	wanted, usual := homes.Modulus(), groupsFor(len(activeNodes(t))+len(t.Spared()))
 	for wanted < homes.Count || 3*wanted <= 2*usual && 2*wanted <= MaxGroups {
 		wanted *= 2
 	}

@@ -34,6 +34,17 @@ const (
 //
 // Nothing is found by this rule: manifests name the holders. Files that lie elsewhere are moved in time.
 type Holders struct {
+	*draw
+
+	active       []bool // by node
+	exceptions   map[place][]cluster.NodeID
+	sharedBefore []int64
+	cells        *cluster.Cells // nil unless it has trios
+	onReturn     *Holders       // as if the awaited nodes were back; nil if there are none
+}
+
+// draw is the part that depends only on the nodes and on the number of groups. It is dear in a large cluster.
+type draw struct {
 	groups  int
 	nodes   []cluster.NodeID // the active ones
 	domain  domains
@@ -45,11 +56,6 @@ type Holders struct {
 		once    sync.Once
 		holders []cluster.NodeID // copies of them for each group
 	}
-	active       []bool // by node
-	exceptions   map[place][]cluster.NodeID
-	sharedBefore []int64
-	cells        *cluster.Cells // nil unless it has trios
-	onReturn     *Holders       // as if the awaited nodes were back; nil if there are none
 }
 
 type place struct {
@@ -58,13 +64,25 @@ type place struct {
 }
 
 // NewHolders prepares the answers for a topology.
-func NewHolders(t *cluster.Topology) *Holders {
-	h := &Holders{groups: len(t.Groups), nodes: activeNodes(t), domain: domainsOf(t), sharedBefore: t.SharedBefore}
+func NewHolders(t *cluster.Topology) *Holders { return holdersAfter(nil, t) }
+
+// drawAfter returns a topology's draw, which may be one that former has made.
+func drawAfter(former *Holders, t *cluster.Topology) *draw {
+	d := &draw{groups: len(t.Groups), nodes: activeNodes(t), domain: domainsOf(t)}
+	for ; former != nil; former = former.onReturn {
+		if former.groups == d.groups && slices.Equal(former.nodes, d.nodes) && slices.Equal(former.domain, d.domain) {
+			return former.draw
+		}
+	}
+	d.copies, d.spread = min(cluster.Copies, len(d.nodes)), d.domain.span(d.nodes)
+	return d
+}
+
+func holdersAfter(former *Holders, t *cluster.Topology) *Holders {
+	h := &Holders{draw: drawAfter(former, t), sharedBefore: t.SharedBefore}
 	if CellCount(t) > 0 {
 		h.cells = t.Cells
 	}
-	h.copies = min(cluster.Copies, len(h.nodes))
-	h.spread = h.domain.span(h.nodes)
 	h.active, h.exceptions = make([]bool, len(h.domain)), make(map[place][]cluster.NodeID, len(t.Exceptions))
 	for _, n := range h.nodes {
 		h.active[n] = true
@@ -79,7 +97,7 @@ func NewHolders(t *cluster.Topology) *Holders {
 				back.Nodes[i].State = cluster.Active
 			}
 		}
-		h.onReturn = NewHolders(back)
+		h.onReturn = holdersAfter(former, back)
 	}
 	return h
 }
@@ -124,12 +142,23 @@ func (h *Holders) drawSides() {
 	}
 }
 
-func (h *Holders) sidesOf(group uint64) (sides [2][]cluster.NodeID) {
-	for _, n := range rank(h.nodes, hash(group, 0), len(h.nodes)) {
+// divide keeps the order of the nodes.
+func divide(nodes []cluster.NodeID, group uint64) (sides [2][]cluster.NodeID) {
+	sides[0], sides[1] = make([]cluster.NodeID, 0, len(nodes)/2+8), make([]cluster.NodeID, 0, len(nodes)/2+8)
+	for _, n := range nodes {
 		// Nodes come in pairs that take opposite sides, and so do groups. That evens out small clusters exactly.
 		side := (hash(group/2, uint64(n+1)/2) ^ group ^ uint64(n)) & 1
 		sides[side] = append(sides[side], n)
 	}
+	return sides
+}
+
+func (h *Holders) sidesOf(group uint64) [2][]cluster.NodeID {
+	// The order counts only where a side must borrow.
+	if sides := divide(h.nodes, group); h.enough(sides[0]) && h.enough(sides[1]) {
+		return sides
+	}
+	sides := divide(rank(h.nodes, hash(group, 0), len(h.nodes)), group)
 	for side := range sides {
 		mine, other := &sides[side], &sides[1-side]
 		for i := len(*other) - 1; i >= 0 && !h.enough(*mine); i-- {

@@ -18,6 +18,14 @@ func NewLayout(t *cluster.Topology) *Layout {
 	return &Layout{Topology: t, Holders: NewHolders(t), Members: Members(t)}
 }
 
+// Following is NewLayout, but keeps what l has worked out and still holds. l may be nil.
+func (l *Layout) Following(t *cluster.Topology) *Layout {
+	if l == nil {
+		return NewLayout(t)
+	}
+	return &Layout{Topology: t, Holders: holdersAfter(l.Holders, t), Members: Members(t)}
+}
+
 // Members counts the nodes that are meant to hold data, whether or not they are up. A cluster that still runs on one node
 // does not count a joiner that died before it had a place.
 func Members(t *cluster.Topology) (count int) {

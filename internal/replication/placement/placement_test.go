@@ -94,6 +94,9 @@ func TestReplicasAndLeadersAreEven(t *testing.T) {
 				replicas[n-1]++
 			}
 		}
+		for _, n := range top.Spared() {
+			replicas[n-1] += slices.Max(replicas) - 1 // so that only one is even
+		}
 		if slices.Max(replicas)-slices.Min(replicas) > 1 || slices.Max(leads)-slices.Min(leads) > 2 {
 			t.Errorf("%v: replicas %v, leads %v", size, replicas, leads)
 		}

@@ -40,6 +40,9 @@ func NewTopology(clusterID uint64, nodes []cluster.Node, groups int, slice time.
 		for range p.places(g) {
 			p.replace(g, 0, p.best(g, t.Group(g).Replicas))
 		}
+		if g == cluster.ControlGroup {
+			p = newPlanner(t) // its voters may be spared
+		}
 	}
 	for moved := true; moved; {
 		moved = false
@@ -190,14 +193,14 @@ func (p *planner) rebuild(id cluster.GroupID) bool {
 	})
 }
 
-// repair adds a missing replica, or replaces one on a draining node. During another move it only takes that one back.
+// repair adds a missing replica, or replaces one on a draining node or a spared voter. During another move it only takes that one back.
 func (p *planner) repair(id cluster.GroupID) bool {
 	g := p.t.Group(id)
 	if len(g.Replicas) < p.places(id) && len(g.Leaving) == 0 && p.replace(id, 0, p.best(id, g.Replicas)) {
 		return true
 	}
 	return slices.ContainsFunc(g.Replicas, func(old cluster.NodeID) bool {
-		if p.t.Node(old).State != cluster.Draining {
+		if p.t.Node(old).State != cluster.Draining && (id == cluster.ControlGroup || !p.isActive(old) || p.t.Stores(old)) {
 			return false
 		}
 		n := p.best(id, without(g.Replicas, old))

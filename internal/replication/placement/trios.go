@@ -103,7 +103,7 @@ func formTrios(t *cluster.Topology) (trios [][]cluster.NodeID) {
 	for _, trio := range t.Cells.Trios {
 		f.free = slices.DeleteFunc(f.free, func(n cluster.NodeID) bool { return slices.Contains(trio, n) })
 		trios = append(trios, slices.DeleteFunc(slices.Clone(trio), func(n cluster.NodeID) bool {
-			return !t.Node(n).Stores() && t.Node(n).State != cluster.Dead
+			return !t.Stores(n) && t.Node(n).State != cluster.Dead
 		}))
 	}
 	f.spread = f.domain.span(append(slices.Concat(trios...), f.free...))

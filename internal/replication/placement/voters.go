@@ -116,7 +116,7 @@ func AddSeconds(t *cluster.Topology) {
 
 // HasCompany reports whether some node but one could be given a replica of the group.
 func HasCompany(t *cluster.Topology, id cluster.GroupID, node cluster.NodeID) bool {
-	return slices.ContainsFunc(t.Nodes, func(n cluster.Node) bool { return n.ID != node && mayHold(n, id) })
+	return slices.ContainsFunc(t.Nodes, func(n cluster.Node) bool { return n.ID != node && mayHold(t, n, id) })
 }
 
 // isTied reports whether a group takes part in a split, and so may not move: each replica of the child starts from one
@@ -141,13 +141,13 @@ func Crowded(t *cluster.Topology, id cluster.GroupID) bool {
 // candidates returns the nodes that may be given a replica of the group.
 func candidates(t *cluster.Topology, id cluster.GroupID) (ids []cluster.NodeID) {
 	for _, n := range t.Nodes {
-		if mayHold(n, id) {
+		if mayHold(t, n, id) {
 			ids = append(ids, n.ID)
 		}
 	}
 	return ids
 }
 
-func mayHold(n cluster.Node, id cluster.GroupID) bool {
-	return n.Stores() || n.State == cluster.Active && id == cluster.ControlGroup
+func mayHold(t *cluster.Topology, n cluster.Node, id cluster.GroupID) bool {
+	return t.Stores(n.ID) || n.State == cluster.Active && id == cluster.ControlGroup
 }

@@ -6,7 +6,7 @@ func (s *Service) currentLayout() *placement.Layout {
 	topology := s.Control.Topology()
 	l := s.layout.Load()
 	if l == nil || l.Topology != topology {
-		l = placement.NewLayout(topology)
+		l = l.Following(topology)
 		s.layout.Store(l)
 	}
 	return l

@@ -1,0 +1,72 @@
+package placement
+
+import (
+	"slices"
+	"testing"
+
+	"github.com/shardline/shardline/internal/model/cluster"
+)
+
+func checkSpared(t *testing.T, top *cluster.Topology, when string) {
+	t.Helper()
+	h, voters := NewHolders(top), top.Control.Replicas
+	if len(top.Spared()) != ControlVoters {
+		t.Fatalf("%s, %v of %v are spared", when, top.Spared(), voters)
+	}
+	for g, group := range top.Groups {
+		checkCopies(t, top, group.Replicas)
+		for _, n := range slices.Concat(group.Members(), h.Of(cluster.GroupID(g), -1), h.Of(cluster.GroupID(g), -2)) {
+			if slices.Contains(voters, n) {
+				t.Fatalf("%s, the voter %d has work of group %d", when, n, g)
+			}
+		}
+	}
+}
+
+func TestTheVotersOfALargeClusterHaveNoOtherWork(t *testing.T) {
+	for _, born := range []func(int, int) *cluster.Topology{newLayout, placedLayout} {
+		top := born(199, 3)
+		top.ClusterVersion = cluster.Release6
+		if top.Spared() != nil {
+			t.Fatal("199 nodes spare their voters")
+		}
+		top = grow(top.Next(), "0")
+		reform(t, top)
+		checkSpared(t, top, "after growing")
+		lost := top.Control.Replicas[0]
+		for _, state := range []cluster.NodeState{cluster.Dead, cluster.Active} {
+			top.Nodes[lost-1].State = state
+			reform(t, top)
+			checkSpared(t, top, "with a former voter "+state.String())
+		}
+		if top.ClusterVersion = cluster.Release6 - 1; top.Spared() != nil {
+			t.Error("an older release would place files otherwise")
+		}
+	}
+	checkSpared(t, newLayout(200, 3), "in a new cluster")
+}
+
+func TestALayoutThatFollowsAnotherIsLikeANewOne(t *testing.T) {
+	top := layout(30, 4)
+	last := NewLayout(top)
+	for i, change := range []func(*cluster.Topology){
+		func(t *cluster.Topology) { t.SharedBefore = nil },
+		func(t *cluster.Topology) { t.Nodes[3].State, t.Nodes[3].Awaited = cluster.Dead, true },
+		func(t *cluster.Topology) { t.Nodes[3].Awaited = false },
+		func(t *cluster.Topology) { t.Nodes[3].State, t.Nodes[4].State = cluster.Active, cluster.Draining },
+		func(t *cluster.Topology) { t.Nodes[7].Domain = t.Nodes[8].Domain },
+		func(t *cluster.Topology) { BeginSplit(t, 0) },
+	} {
+		last.Holders.Of(0, 0)
+		top = top.Next()
+		change(top)
+		last = last.Following(top)
+		for g, fresh := cluster.GroupID(0), NewHolders(top); int(g) < len(top.Groups); g++ {
+			for window := range int64(4) {
+				if got, want := last.Holders.Of(g, window), fresh.Of(g, window); !slices.Equal(got, want) {
+					t.Fatalf("after change %d, window %d of group %d is on %v, want %v", i, window, g, got, want)
+				}
+			}
+		}
+	}
+}
