@@ -38,7 +38,7 @@ func labeledWorld(nodes int) *world {
 }
 
 func TestSelectorSkipsOnlyGroupsKnownToLackItsLabels(t *testing.T) {
-	for _, nodes := range []int{mostNodesUnscouted, mostNodesUnscouted + 1} {
+	for _, nodes := range []int{cluster.MostSmall, cluster.MostSmall + 1} {
 		w := labeledWorld(nodes)
 		ask := w.nodes[0].finds
 		w.run(t, func() {
@@ -69,7 +69,7 @@ func TestSelectorSkipsOnlyGroupsKnownToLackItsLabels(t *testing.T) {
 
 // A list that is fetched after a series was forgotten lacks its labels, although an older snapshot had it.
 func TestAnExpiredTokenIsNotAnsweredFromNewerLabels(t *testing.T) {
-	for _, nodes := range []int{3, mostNodesUnscouted + 1} {
+	for _, nodes := range []int{3, cluster.MostSmall + 1} {
 		w := labeledWorld(nodes)
 		token := encodeToken(w.topo.ClusterID, w.cut, 0)
 		w.stored = slices.Delete(w.stored, 3, 4)
@@ -134,7 +134,7 @@ func TestABusyGatewayNeedsNoScout(t *testing.T) {
 }
 
 func TestAGroupGetsOnlyTheSelectorsThatMayMatchThere(t *testing.T) {
-	for _, nodes := range []int{mostNodesUnscouted, 200} {
+	for _, nodes := range []int{cluster.MostSmall, 200} {
 		w := labeledWorld(nodes)
 		req := &chart.Request{Scope: chart.Scope{End: 10}, Method: chart.LTTB, Points: 5}
 		for id := range 200 {

@@ -15,13 +15,11 @@ import (
 // A gateway can keep label lists only by calling every group. In a large cluster that is hundreds of
 // connections for each gateway, so a few nodes, the scouts, keep the lists for all, and each query asks one.
 // The scouts are the replicas of the first few groups: these lie in different failure domains, and are
-// replaced when they die. A gateway that is busy has those connections anyway, and soon fetches lists of its own.
+// replaced when they die. A gateway that is busy soon copies their lists.
 const (
-	// mostNodesUnscouted is the largest cluster in which each gateway keeps lists of its own.
-	mostNodesUnscouted = 64
 	nodesPerScoutGroup = 512
 	// listsPerScouting is how many lists are as dear as asking a scout, which adds a round to a query.
-	listsPerScouting = 8
+	listsPerScouting = 64
 )
 
 func scoutGroups(t *cluster.Topology) int {
@@ -29,7 +27,7 @@ func scoutGroups(t *cluster.Topology) int {
 }
 
 func isScout(t *cluster.Topology, node cluster.NodeID) bool {
-	return t != nil && len(t.Nodes) > mostNodesUnscouted &&
+	return t != nil && t.IsLarge() &&
 		slices.ContainsFunc(t.Groups[:scoutGroups(t)], func(g cluster.Group) bool { return slices.Contains(g.Replicas, node) })
 }
 
@@ -52,13 +50,21 @@ type scouting struct {
 	choices []labels.Choice
 }
 
+// scouts returns those that this node asks. A scout is among its own.
+func (q *query) scouts() []cluster.NodeID {
+	self, groups := q.gw.cfg.Net.Self(), q.topo.Groups[:min(scoutGroups(q.topo), len(q.cut))]
+	if own := slices.IndexFunc(groups, func(g cluster.Group) bool { return slices.Contains(g.Replicas, self) }); own >= 0 {
+		return groups[own].Replicas
+	}
+	return groups[int(self)%len(groups)].Replicas
+}
+
 // askScout returns nil if no scout answers in half of the query's time.
 func (q *query) askScout(ctx context.Context, req wire.ScoutRequest) []labels.Choice {
 	ctx, cancel := q.gw.rt.WithTimeout(ctx, q.timeout()/2)
 	defer cancel()
-	groups := min(scoutGroups(q.topo), len(q.cut))
-	scouts, s := q.topo.Groups[int(q.gw.cfg.Net.Self())%groups].Replicas, &scouting{req: req}
-	_ = q.runRound(ctx, s, []scatter.Task{{Sites: scatter.AnyOf(scouts), Work: resolveWork}})
+	s := &scouting{req: req}
+	_ = q.runRound(ctx, s, []scatter.Task{{Sites: scatter.AnyOf(q.scouts()), Work: resolveWork}})
 	return s.choices
 }
 
@@ -86,12 +92,12 @@ func (q *query) selectGroups(ctx context.Context, selectors []string) (choices [
 		return slices.Repeat([]labels.Choice{labels.Every(len(selectors))}, len(q.cut)), false
 	}
 	choices, lacking := gw.labels.Match(wanted, q.cut, labeled)
-	if lacking <= 1 || len(q.topo.Nodes) <= mostNodesUnscouted {
+	if lacking <= 1 || !q.topo.IsLarge() {
 		return choices, lacking > 0
 	}
 	if gw.scoutings.Add(1)*listsPerScouting > int64(max(lacking, 4*listsPerScouting)) {
 		gw.scoutings.Store(0)
-		gw.labels.RefreshFromAny(labeled)
+		gw.labels.RefreshFromScouts(labeled, q.scouts())
 	}
 	if scouted := q.askScout(ctx, wire.ScoutRequest{Selectors: selectors, Labeled: labeled, Choices: true, Cut: q.cut}); scouted != nil {
 		return scouted, false

@@ -58,6 +58,7 @@ func New(cfg Config) *Directory {
 	d := &Directory{cfg: cfg}
 	cfg.Endpoint.Handle(wire.ScoutMethod, d.serveScout)
 	wire.LabelsMethod.Handle(cfg.Net, d.serveLabels)
+	listsMethod.Handle(cfg.Net, d.serveLists)
 	return d
 }
 
@@ -155,11 +156,6 @@ func (d *Directory) Refresh(labeled cluster.Cut, sources func(group int) []clust
 	d.refreshLabels(labeled, refreshWidth, sources)
 }
 
-// RefreshFromAny is Refresh from each group's healthiest replica.
-func (d *Directory) RefreshFromAny(labeled cluster.Cut) {
-	d.Refresh(labeled, d.replicas(d.cfg.Topology()))
-}
-
 func (d *Directory) replicas(t *cluster.Topology) func(group int) []cluster.NodeID {
 	return func(g int) []cluster.NodeID { return d.cfg.Rank(t.Groups[g].Replicas) }
 }
@@ -167,6 +163,21 @@ func (d *Directory) replicas(t *cluster.Topology) func(group int) []cluster.Node
 // refreshLabels fetches, in the background, the lists that are out of date, each from the first of its sources
 // that answers. It returns the end and the start of the refresh that is running, or nil if it is too soon for one.
 func (d *Directory) refreshLabels(labeled cluster.Cut, width int, sources func(group int) []cluster.NodeID) (done <-chan struct{}, began time.Duration) {
+	return d.refresh(func(old []*labelList, keep func(int, *labelList)) {
+		_ = sched.Each(d.cfg.Runtime, len(labeled), width, func(g int) error {
+			if current(old, labeled, g) != nil {
+				return nil
+			}
+			if list := d.fetchLabels(sources(g), &wire.LabelsRequest{Group: cluster.GroupID(g), Index: labeled[g], Limit: directoryLabels / len(labeled)}); list != nil {
+				keep(g, list)
+			}
+			return nil
+		})
+	})
+}
+
+// refresh runs fetch in the background, unless one runs or it is too soon for the next.
+func (d *Directory) refresh(fetch func(old []*labelList, keep func(group int, _ *labelList))) (done <-chan struct{}, began time.Duration) {
 	d.mu.Lock()
 	defer d.mu.Unlock()
 	now := d.cfg.Runtime.Now()
@@ -176,19 +187,13 @@ func (d *Directory) refreshLabels(labeled cluster.Cut, width int, sources func(g
 	d.refreshing, d.refreshAt = make(chan struct{}), now
 	old, spacing := d.lists, leastRefreshSpacing
 	d.cfg.Runtime.Go(func() {
-		_ = sched.Each(d.cfg.Runtime, len(labeled), width, func(g int) error {
-			if current(old, labeled, g) != nil {
-				return nil
-			}
-			if list := d.fetchLabels(sources(g), &wire.LabelsRequest{Group: cluster.GroupID(g), Index: labeled[g], Limit: directoryLabels / len(labeled)}); list != nil {
-				d.mu.Lock()
-				defer d.mu.Unlock()
-				lists := make([]*labelList, max(len(labeled), len(d.lists)))
-				copy(lists, d.lists)
-				lists[g], d.lists = list, lists
-				spacing += time.Duration(len(list.hashes)) * spacingPerLabel
-			}
-			return nil
+		fetch(old, func(g int, list *labelList) {
+			d.mu.Lock()
+			defer d.mu.Unlock()
+			lists := make([]*labelList, max(g+1, len(d.lists)))
+			copy(lists, d.lists)
+			lists[g], d.lists = list, lists
+			spacing += time.Duration(len(list.hashes)) * spacingPerLabel
 		})
 		d.mu.Lock()
 		defer d.mu.Unlock()

@@ -27,7 +27,7 @@ func (d *Directory) Unlisted(groups int) bool {
 	return len(d.lists) < groups || slices.Contains(d.lists, nil)
 }
 
-// RefreshAsScout is RefreshFromAny for a node whose lists queries wait for.
+// RefreshAsScout is Refresh from each group's healthiest replica, for a node whose lists queries wait for.
 func (d *Directory) RefreshAsScout(labeled cluster.Cut) {
 	d.refreshLabels(labeled, scoutWidth, d.replicas(d.cfg.Topology()))
 }
