@@ -73,7 +73,11 @@ func (s *Service) serveHolders(ctx context.Context, req *repair.Group) (*repair.
 	}
 	// In this order, a job that ends meanwhile is seen in one or the other.
 	l := s.currentLayout()
-	holders := &repair.Holders{Working: len(r.liveJobs()) > 0, Version: l.Version, Alone: r.loneJobs.Load() > 0 && l.DurableCopies() > 1}
+	holders := &repair.Holders{Applied: r.state.Stats().Applied, Version: l.Version}
+	if jobs := r.liveJobs(); len(jobs) > 0 {
+		holders.Working, holders.OldestJob = true, slices.Min(jobs)
+	}
+	holders.Alone = r.loneJobs.Load() > 0 && l.DurableCopies() > 1
 	files := r.state.Files()
 	var tight []cluster.NodeID
 	for _, disk := range s.Space.Short() {

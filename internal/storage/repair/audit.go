@@ -216,15 +216,36 @@ func (a *Auditor) sortOut(ctx context.Context, unsure []cluster.GroupID) []clust
 	if err != nil {
 		return unsure
 	}
+	sorted := map[cluster.GroupID]bool{} // of the groups that answered
+	for _, w := range reply.Working {
+		if sorted[w.Group] = a.outlasted(w); sorted[w.Group] {
+			a.setRestored(w.Group, true)
+		}
+	}
 	for _, group := range reply.Involved {
-		a.schedule(group, a.stagger())
+		if _, working := sorted[group]; !working {
+			sorted[group] = true
+			a.schedule(group, a.stagger())
+		}
 	}
 	for _, group := range reply.Clear {
+		sorted[group] = true
 		a.setRestored(group, true)
 	}
-	return slices.DeleteFunc(unsure, func(g cluster.GroupID) bool {
-		return slices.Contains(reply.Involved, g) || slices.Contains(reply.Clear, g)
-	})
+	return slices.DeleteFunc(unsure, func(g cluster.GroupID) bool { return sorted[g] })
+}
+
+// outlasted reports whether all of a group's jobs began after it first answered, and so after this node's start. An older one
+// may still count on a copy that the disk has lost. Many groups seal after an outage, and all nodes must not audit them all.
+func (a *Auditor) outlasted(w workingGroup) bool {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	since, restoring := a.unrestored[w.Group]
+	if since = cmp.Or(since, w.Applied); !restoring || w.OldestJob == 0 || w.OldestJob > since {
+		return true
+	}
+	a.unrestored[w.Group] = since
+	return false
 }
 
 func (a *Auditor) auditDue(ctx context.Context) {

@@ -16,7 +16,7 @@ import (
 )
 
 const (
-	// The disks are weighed every weighEvery, or once weighRest for each group and window has passed if that is later.
+	// The disks are weighed every weighEvery, or once weighRest for each window, and six for each group, have passed if that is later.
 	weighEvery, weighRest = 5 * time.Second, 5 * time.Millisecond
 	weighWidth            = 32
 	// settledGrowth is the change between two weighings above which a backfill is under way. It evens out by itself in part.
@@ -58,7 +58,7 @@ func (a *Auditor) Balance(ctx context.Context) {
 			continue
 		}
 		shares, moving, err := weighAll(ctx, cfg, len(t.Groups))
-		rest = max(weighEvery, weighRest*time.Duration(len(shares)+len(t.Groups)))
+		rest = max(weighEvery, weighRest*time.Duration(len(shares)+6*len(t.Groups)))
 		if err != nil {
 			continue
 		}

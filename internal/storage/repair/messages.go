@@ -8,7 +8,7 @@ import (
 )
 
 //go:generate go tool msgp -file messages.go -o messages_gen.go -io=false -tests=false -unexported
-//msgp:vartuple Group InventoryRequest Inventory Holders Weights censusRequest censusReply ReleaseRequest Release presentRequest presentReply
+//msgp:vartuple Group InventoryRequest Inventory Holders Weights censusRequest censusReply workingGroup ReleaseRequest Release presentRequest presentReply
 //msgp:replace cluster.NodeID with:uint32
 //msgp:replace cluster.GroupID with:uint32
 
@@ -58,6 +58,9 @@ type Holders struct {
 	Owed    []cluster.NodeID // see Leader.Owed
 	Version uint64           // of the topology by which they are
 	Alone   bool             // a job from when the cluster had one node is still making its single copies
+
+	// As in Inventory. Releases before 0.6.0 leave them zero.
+	Applied, OldestJob uint64
 }
 
 // Weights is the size of a group's files in each window.
@@ -78,6 +81,13 @@ type censusRequest struct {
 type censusReply struct {
 	Involved, Clear []cluster.GroupID
 	Owing           []cluster.GroupID // those of either that may yet have to give the node or its domain a copy
+	// Working are those of Involved that do not name the node, but whose jobs may.
+	Working []workingGroup
+}
+
+type workingGroup struct {
+	Group              cluster.GroupID
+	Applied, OldestJob uint64
 }
 
 // ReleaseRequest asks whether a group can do without a node's disk.

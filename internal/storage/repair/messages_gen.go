@@ -58,8 +58,8 @@ func (z Group) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Holders) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 5
-	o = append(o, 0x95)
+	// array header, size 7
+	o = append(o, 0x97)
 	o = msgp.AppendArrayHeader(o, uint32(len(z.Nodes)))
 	for za0001 := range z.Nodes {
 		o = msgp.AppendUint32(o, uint32(z.Nodes[za0001]))
@@ -71,6 +71,8 @@ func (z *Holders) MarshalMsg(b []byte) (o []byte, err error) {
 	}
 	o = msgp.AppendUint64(o, z.Version)
 	o = msgp.AppendBool(o, z.Alone)
+	o = msgp.AppendUint64(o, z.Applied)
+	o = msgp.AppendUint64(o, z.OldestJob)
 	return
 }
 
@@ -157,6 +159,22 @@ func (z *Holders) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.Applied, bts, err = msgp.ReadUint64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Applied")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.OldestJob, bts, err = msgp.ReadUint64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "OldestJob")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -171,7 +189,7 @@ func (z *Holders) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Holders) Msgsize() (s int) {
-	s = 1 + msgp.ArrayHeaderSize + (len(z.Nodes) * (msgp.Uint32Size)) + msgp.BoolSize + msgp.ArrayHeaderSize + (len(z.Owed) * (msgp.Uint32Size)) + msgp.Uint64Size + msgp.BoolSize
+	s = 1 + msgp.ArrayHeaderSize + (len(z.Nodes) * (msgp.Uint32Size)) + msgp.BoolSize + msgp.ArrayHeaderSize + (len(z.Owed) * (msgp.Uint32Size)) + msgp.Uint64Size + msgp.BoolSize + msgp.Uint64Size + msgp.Uint64Size
 	return
 }
 
@@ -841,8 +859,8 @@ func (z *Weights) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *censusReply) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 3
-	o = append(o, 0x93)
+	// array header, size 4
+	o = append(o, 0x94)
 	o = msgp.AppendArrayHeader(o, uint32(len(z.Involved)))
 	for za0001 := range z.Involved {
 		o = msgp.AppendUint32(o, uint32(z.Involved[za0001]))
@@ -854,6 +872,14 @@ func (z *censusReply) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.AppendArrayHeader(o, uint32(len(z.Owing)))
 	for za0003 := range z.Owing {
 		o = msgp.AppendUint32(o, uint32(z.Owing[za0003]))
+	}
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Working)))
+	for za0004 := range z.Working {
+		// array header, size 3
+		o = append(o, 0x93)
+		o = msgp.AppendUint32(o, uint32(z.Working[za0004].Group))
+		o = msgp.AppendUint64(o, z.Working[za0004].Applied)
+		o = msgp.AppendUint64(o, z.Working[za0004].OldestJob)
 	}
 	return
 }
@@ -942,6 +968,65 @@ func (z *censusReply) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		var zb0008 uint32
+		zb0008, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Working")
+			return
+		}
+		if cap(z.Working) >= int(zb0008) {
+			z.Working = (z.Working)[:zb0008]
+		} else {
+			z.Working = make([]workingGroup, zb0008)
+		}
+		for za0004 := range z.Working {
+			var zb0009 uint32
+			zb0009, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Working", za0004)
+				return
+			}
+			for zb0009 > 0 {
+				{
+					var zb0010 uint32
+					zb0010, bts, err = msgp.ReadUint32Bytes(bts)
+					if err != nil {
+						err = msgp.WrapError(err, "Working", za0004, "Group")
+						return
+					}
+					z.Working[za0004].Group = cluster.GroupID(zb0010)
+				}
+				if zb0009--; zb0009 == 0 {
+					break
+				}
+				z.Working[za0004].Applied, bts, err = msgp.ReadUint64Bytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Working", za0004, "Applied")
+					return
+				}
+				if zb0009--; zb0009 == 0 {
+					break
+				}
+				z.Working[za0004].OldestJob, bts, err = msgp.ReadUint64Bytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Working", za0004, "OldestJob")
+					return
+				}
+				if zb0009--; zb0009 == 0 {
+					break
+				}
+				for ; zb0009 > 0; zb0009-- {
+					bts, err = msgp.Skip(bts)
+					if err != nil {
+						err = msgp.WrapError(err)
+						return
+					}
+				}
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -956,7 +1041,7 @@ func (z *censusReply) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *censusReply) Msgsize() (s int) {
-	s = 1 + msgp.ArrayHeaderSize + (len(z.Involved) * (msgp.Uint32Size)) + msgp.ArrayHeaderSize + (len(z.Clear) * (msgp.Uint32Size)) + msgp.ArrayHeaderSize + (len(z.Owing) * (msgp.Uint32Size))
+	s = 1 + msgp.ArrayHeaderSize + (len(z.Involved) * (msgp.Uint32Size)) + msgp.ArrayHeaderSize + (len(z.Clear) * (msgp.Uint32Size)) + msgp.ArrayHeaderSize + (len(z.Owing) * (msgp.Uint32Size)) + msgp.ArrayHeaderSize + (len(z.Working) * (25 + msgp.Uint32Size + msgp.Uint64Size + msgp.Uint64Size))
 	return
 }
 
@@ -1210,5 +1295,71 @@ func (z *presentRequest) Msgsize() (s int) {
 	for za0001 := range z.Files {
 		s += z.Files[za0001].Msgsize()
 	}
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z workingGroup) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 3
+	o = append(o, 0x93)
+	o = msgp.AppendUint32(o, uint32(z.Group))
+	o = msgp.AppendUint64(o, z.Applied)
+	o = msgp.AppendUint64(o, z.OldestJob)
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *workingGroup) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		{
+			var zb0002 uint32
+			zb0002, bts, err = msgp.ReadUint32Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Group")
+				return
+			}
+			z.Group = cluster.GroupID(zb0002)
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.Applied, bts, err = msgp.ReadUint64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Applied")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.OldestJob, bts, err = msgp.ReadUint64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "OldestJob")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		for ; zb0001 > 0; zb0001-- {
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z workingGroup) Msgsize() (s int) {
+	s = 1 + msgp.Uint32Size + msgp.Uint64Size + msgp.Uint64Size
 	return
 }
