@@ -73,7 +73,10 @@ func (c *command) start(ctx context.Context) (*cluster, error) {
 			err = errors.Join(err, affinity.Pin(n.PID, cores[:shared]))
 		}
 	}
-	if err = errors.Join(err, affinity.Pin(os.Getpid(), cores[shared:])); err != nil {
+	if c.OwnCores > 0 {
+		err = errors.Join(err, affinity.Pin(os.Getpid(), cores[shared:]))
+	}
+	if err != nil {
 		cl.Close()
 		return nil, err
 	}

@@ -42,7 +42,8 @@ type Pulses struct {
 	bracedTill time.Duration // by this node or a peer
 
 	eager bool // this node has work
-
+	// The cluster is large; and this node is one of its control voters, with no other work.
+	large, spared bool
 }
 
 type partner struct {
@@ -146,10 +147,16 @@ func (ps *Pulses) Judge(now, late, ownDisk time.Duration, eager bool) (next time
 	ps.jitter -= time.Duration(float64(ps.jitter) * min(float64(now-ps.judged)/float64(jitterMemory), 1))
 	// It grows by steps, so that one pause of this process does not make it slow to notice the next failure.
 	ps.jitter, ps.judged = max(ps.jitter, min(late, 2*ps.jitter+starvedAfter/2, maxLeniency/4)), now
+	if ps.large && late >= maxLeniency { // thousands of replicas may be waking with this one
+		ps.jitter = maxLeniency / 4
+	}
 	leniency := ps.leniencyLocked()
 	grace := leniency // for silence, and not for a slow disk
 	if now < ps.bracedTill {
 		grace = max(grace, bracedLeniency)
+	}
+	if ps.spared { // their leader is the busiest node, and all others would have to find the next
+		grace = bracedLeniency + 2*leniency
 	}
 	ps.eager, next = eager, never
 	ps.list = slices.DeleteFunc(ps.list, func(p *partner) bool { return !p.watched && now > p.askedTill })
@@ -175,6 +182,20 @@ func (ps *Pulses) Judge(now, late, ownDisk time.Duration, eager bool) (next time
 	}
 	ps.shutOutNarrow()
 	return next
+}
+
+// Suit adapts the verdicts to the size of the cluster: see cluster.Topology.IsLarge and Spared.
+func (ps *Pulses) Suit(large, spared bool) {
+	ps.mu.Lock()
+	defer ps.mu.Unlock()
+	ps.large, ps.spared = large, spared
+}
+
+// Large reports whether Suit was told of a large cluster.
+func (ps *Pulses) Large() bool {
+	ps.mu.Lock()
+	defer ps.mu.Unlock()
+	return ps.large
 }
 
 // Brace lengthens all nodes' time for a while: see Pulse.

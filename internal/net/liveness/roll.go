@@ -13,9 +13,13 @@ import (
 // RollPeriod is how often the control leader calls CallBack and WatchOwnLink.
 const RollPeriod = 500 * time.Millisecond
 
-// HeartbeatPeriod grows with the cluster, so that the leader gets at most 500 a second.
+// HeartbeatPeriod grows with the cluster, so that the leader gets at most 250 a second. Older releases expect twice as many.
 func HeartbeatPeriod(t *cluster.Topology) time.Duration {
-	return max(time.Second, time.Duration(len(t.Nodes))*2*time.Millisecond)
+	each := 4 * time.Millisecond
+	if !t.Has(cluster.Release6) {
+		each /= 2
+	}
+	return max(time.Second, time.Duration(len(t.Nodes))*each)
 }
 
 // RollConfig is what a Roll runs on.

@@ -25,8 +25,9 @@ const (
 // wait behind them. A spare thread sleeps in the kernel, which runs it as soon as a message arrives.
 //
 // But Go also wakes a spare thread whenever a goroutine becomes ready, which is a quarter of what a quiet node costs.
-// So until ctx ends, a node of one core has its spares only while it is busy.
-func UseCores(ctx context.Context, cores int) {
+// So until ctx ends, a node of one core has its spares only while it is busy, or isNeeded says that the whole cluster
+// waits for it. On a crowded host, one thread may never get enough of a core to count as busy.
+func UseCores(ctx context.Context, cores int, isNeeded func() bool) {
 	threads := cores + max(2, cores/8)
 	runtime.GOMAXPROCS(threads)
 	if cores > 1 {
@@ -36,7 +37,7 @@ func UseCores(ctx context.Context, cores int) {
 		rt := sched.Real
 		w := workload{at: rt.Now(), used: cpuTime(), busyAt: rt.Now()}
 		for sched.Sleep(ctx, rt, sched.Beat(rt, weighEvery)) == nil {
-			if w.busy(rt.Now(), cpuTime()) {
+			if w.busy(rt.Now(), cpuTime()) || isNeeded() {
 				runtime.GOMAXPROCS(threads)
 			} else {
 				runtime.GOMAXPROCS(1)

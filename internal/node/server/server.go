@@ -59,7 +59,6 @@ func Run(ctx context.Context, cfg Config) error {
 	if err != nil {
 		return err
 	}
-	machine.UseCores(ctx, cfg.Cores)
 	shares, braked := machine.LimitMemory(machine.Limits{Memory: cfg.Memory, WithCache: cfg.withCache, Cache: cfg.Cache})
 	buffers.Limit(int(shares.Buffers))
 	if err := durable.MkdirAll(vfs.Default, cfg.Dir); err != nil {
@@ -72,6 +71,7 @@ func Run(ctx context.Context, cfg Config) error {
 	defer lock.Close()
 
 	s := &server{cfg: cfg, shares: shares, braked: braked, self: self}
+	machine.UseCores(ctx, cfg.Cores, func() bool { n := s.node.Load(); return n != nil && n.Control.IsSpared() })
 	s.line = write.NewLine(sched.Real, cfg.Cores, memory.Share{Most: shares.Writes / 2, Spare: shares.Spare}, cfg.Log)
 	s.provider, s.trail = accounts.NewProvider(sched.Real, cfg.Provider), accounts.NewTrail(sched.Real)
 	s.starting, s.started = context.WithTimeout(ctx, startHold)

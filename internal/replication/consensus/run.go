@@ -11,6 +11,8 @@ import (
 
 const (
 	eagerFor = 10 * time.Second // after the last work
+	// brieflyFor is for other causes, in a large cluster. One slow moment rouses all its nodes, whose pulses would prolong it.
+	brieflyFor = 2 * time.Second
 	// Work is rare while it comes less often than each rareWork, give or take a workBurst.
 	rareWork, workBurst = 200 * time.Millisecond, 5
 	bracedFor           = 2 * time.Second // after the last such work
@@ -62,9 +64,17 @@ func (h *Host) Run(ctx context.Context) error {
 
 // Rouse says that somebody is waiting for a group, so that a failed leader should be noticed quickly.
 func (h *Host) Rouse() {
+	if h.peers.Pulses.Large() {
+		h.rouseFor(brieflyFor)
+	} else {
+		h.rouseFor(eagerFor)
+	}
+}
+
+func (h *Host) rouseFor(span time.Duration) {
 	now, till := h.rt.Now(), time.Duration(h.eagerTill.Load())
-	if till < now+eagerFor-time.Second {
-		h.eagerTill.Store(int64(now + eagerFor))
+	if till < now+span-time.Second {
+		h.eagerTill.Store(int64(now + span))
 		h.wake.Notify()
 	}
 }
@@ -76,7 +86,7 @@ func (h *Host) noteWork() {
 	ahead := max(time.Duration(h.workTill.Load())-now, 0) + rareWork
 	h.workTill.Store(int64(now + min(ahead, workBurst*rareWork)))
 	if ahead > workBurst*rareWork {
-		h.Rouse()
+		h.rouseFor(eagerFor)
 	} else if now > time.Duration(h.workedAt.Load())+liveness.PulseInterval { // Run looks once at how the disk takes it
 		h.workedAt.Store(int64(now))
 		h.wake.Notify()

@@ -6,13 +6,15 @@ import (
 
 	"github.com/shardline/shardline/internal/base/locks"
 	"github.com/shardline/shardline/internal/base/sched"
+	"github.com/shardline/shardline/internal/replication/route"
 )
 
 // batcher runs one round at a time, for all who arrived before the round began. A caller never shares a
 // round that is under way: a read sent before it arrived could miss a write acknowledged before it arrived.
 type batcher[In, Out any] struct {
-	rt  sched.Runtime
-	run func(ctx context.Context, in []In) (Out, error)
+	rt        sched.Runtime
+	run       func(ctx context.Context, in []In) (Out, error)
+	unawaited bool // see route.Unawaited
 
 	mu      locks.Mutex[batching]
 	next    *round[In, Out]
@@ -73,7 +75,9 @@ func (b *batcher[In, Out]) drain(after time.Duration) {
 			return
 		}
 		ctx, cancel := context.WithCancel(context.Background())
-		r.cancel = cancel
+		if r.cancel = cancel; b.unawaited {
+			ctx = route.Unawaited(ctx)
+		}
 		b.mu.Unlock()
 		r.out, r.err = b.run(ctx, r.in)
 		cancel()

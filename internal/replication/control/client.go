@@ -39,15 +39,15 @@ type Config struct {
 
 // Client is a node's link to the control group. Its calls retry until ctx ends.
 type Client struct {
-	cfg      Config
-	router   *route.Router
-	topology atomic.Pointer[cluster.Topology]
-	reads    batcher[struct{}, cluster.Cut]
-	covers   batcher[[]cluster.Position, cluster.Cut]
-	edits    batcher[func(*cluster.Topology), struct{}]
+	cfg           Config
+	router        *route.Router
+	topology      atomic.Pointer[cluster.Topology]
+	prompt, crowd rounds // see route.Router.InCrowd
+	edits         batcher[func(*cluster.Topology), struct{}]
 
 	clock         sharedClock
 	majorityReads prometheus.Counter
+	readTime      atomic.Int64 // a moving mean of the nanoseconds in which the leader has answered reads
 
 	mu        locks.Mutex[Client]
 	cut       cluster.Cut
@@ -56,6 +56,19 @@ type Client struct {
 	changed   chan struct{} // closed when the topology is replaced
 	contacted bool
 	contact   time.Duration // when the control leader last answered
+}
+
+// rounds are the calls that a node's reads and covers share.
+type rounds struct {
+	reads  batcher[struct{}, cluster.Cut]
+	covers batcher[[]cluster.Position, cluster.Cut]
+}
+
+func (c *Client) roundsFor(ctx context.Context) *rounds {
+	if c.router.InCrowd(ctx) {
+		return &c.crowd
+	}
+	return &c.prompt
 }
 
 // NewClient returns a Client, which learns of changes while Run runs.
@@ -71,8 +84,10 @@ func NewClient(cfg Config) *Client {
 	promauto.With(cfg.Metrics).NewGaugeFunc(prometheus.GaugeOpts{
 		Name: "shardline_peer_detours", Help: "Nodes that this one reaches only through others.",
 	}, func() float64 { return float64(c.router.Detours()) })
-	c.reads.rt, c.reads.run = cfg.Runtime, c.read
-	c.covers.rt, c.covers.run = cfg.Runtime, c.cover
+	for _, r := range []*rounds{&c.prompt, &c.crowd} {
+		r.reads.rt, r.reads.run, r.reads.unawaited = cfg.Runtime, c.read, r == &c.crowd
+		r.covers.rt, r.covers.run, r.covers.unawaited = cfg.Runtime, c.cover, r == &c.crowd
+	}
 	c.edits.rt, c.edits.run = cfg.Runtime, c.edit
 	c.majorityReads = promauto.With(cfg.Metrics).NewCounter(prometheus.CounterOpts{
 		Name: "shardline_control_majority_reads_total", Help: "Cuts read from a majority because the control leader was slow.",
@@ -114,7 +129,7 @@ func follows(t, old *cluster.Topology) bool {
 // ReadCut returns a cut at least as new as any that was committed before the call. Do not change it.
 // Topology is then at least as new too.
 func (c *Client) ReadCut(ctx context.Context) (cluster.Cut, error) {
-	cut, err := c.reads.do(ctx, struct{}{})
+	cut, err := c.roundsFor(ctx).reads.do(ctx, struct{}{})
 	return cut, c.explain(err)
 }
 
@@ -150,7 +165,7 @@ func (c *Client) Labeled() cluster.Cut {
 // group has been restarted since its position, as the index may then name another entry.
 func (c *Client) Cover(ctx context.Context, positions []cluster.Position) error {
 	if !c.KnownCut().Covers(positions) {
-		if _, err := c.covers.do(ctx, slices.Clone(positions)); err != nil {
+		if _, err := c.roundsFor(ctx).covers.do(ctx, slices.Clone(positions)); err != nil {
 			return c.explain(err)
 		}
 	}

@@ -2,6 +2,8 @@ package control
 
 import (
 	"context"
+	"errors"
+	"slices"
 	"time"
 
 	"github.com/shardline/shardline/internal/base/sched"
@@ -9,12 +11,10 @@ import (
 	"github.com/shardline/shardline/internal/net/liveness"
 )
 
-const (
-	// crowdNodes is the most nodes that may all connect to a new leader at once.
-	crowdNodes = 64
-	// warmEvery is less than the time for which an idle connection stays.
-	warmEvery = 30 * time.Second
-)
+// warmEvery is less than the time for which an idle connection stays.
+const warmEvery = 30 * time.Second
+
+var errOverslept = errors.New("this node stood still during its heartbeat")
 
 // Run tells the control leader that this node lives, until ctx ends. The leader holds each heartbeat for a
 // period, and answers early when the topology changes, so news is prompt and an idle cluster is quiet.
@@ -23,7 +23,8 @@ func (c *Client) Run(ctx context.Context) {
 	var warmAt time.Duration
 	for failures := 0; ctx.Err() == nil; {
 		period := liveness.HeartbeatPeriod(c.Topology())
-		if len(c.Topology().Nodes) > crowdNodes && rt.Now() >= warmAt {
+		c.cfg.Peers.Pulses.Suit(c.Topology().IsLarge(), c.IsSpared())
+		if c.Topology().IsLarge() && rt.Now() >= warmAt {
 			if warmAt > 0 { // the first pause spreads out the nodes that start together
 				c.warmReplicas(ctx)
 				warmAt = rt.Now() + warmEvery
@@ -31,8 +32,11 @@ func (c *Client) Run(ctx context.Context) {
 				warmAt = rt.Now() + 1 + time.Duration(rt.Rand()%uint64(warmEvery))
 			}
 		}
-		if c.beat(ctx, period, failures == 0 && c.InContact()) == nil {
+		if err := c.beat(ctx, period, failures == 0 && c.InContact()); err == nil {
 			failures = 0
+			continue
+		} else if errors.Is(err, errOverslept) { // that says nothing of the leader, and all nodes may be waking
+			_ = sched.Sleep(ctx, rt, time.Duration(rt.Rand()%uint64(period)))
 			continue
 		}
 		failures++
@@ -43,6 +47,12 @@ func (c *Client) Run(ctx context.Context) {
 			_ = sched.Sleep(ctx, rt, min(period, max(crowd, period/200*time.Duration(failures))))
 		}
 	}
+}
+
+// IsSpared reports whether this node is one of cluster.Topology.Spared.
+func (c *Client) IsSpared() bool {
+	t := c.Topology()
+	return t != nil && slices.Contains(t.Control.Replicas, c.cfg.Self.ID) && t.Spared() != nil
 }
 
 // warmReplicas keeps a connection open to each replica. Otherwise a new leader would begin with a handshake
@@ -56,7 +66,7 @@ func (c *Client) warmReplicas(ctx context.Context) {
 func (c *Client) beat(ctx context.Context, period time.Duration, hold bool) error {
 	ctx, cancel := c.cfg.Runtime.WithTimeout(ctx, period+time.Second)
 	defer cancel()
-	leader := c.router.Leader(cluster.ControlGroup)
+	leader, began := c.router.Leader(cluster.ControlGroup), c.cfg.Runtime.Now()
 	n, err := c.catchUp(func(version, clock uint64) (*news, error) {
 		reply, err := methodHeartbeat.Call(ctx, c.cfg.Net, leader, &heartbeat{version, c.cfg.Self, hold, c.cfg.Host.DiskStuck(), clock})
 		if hold = false; err != nil {
@@ -65,9 +75,11 @@ func (c *Client) beat(ctx context.Context, period time.Duration, hold bool) erro
 		c.cfg.Peers.SetAbsent(reply.Absent)
 		return &reply.News, nil
 	})
-	if err != nil {
+	if err != nil && ctx.Err() != nil && c.Topology().IsLarge() && c.cfg.Runtime.Now()-began > 2*period+time.Second {
+		return errOverslept
+	}
+	if c.router.Beat(leader, err); err != nil {
 		c.cfg.Peers.SetAbsent(nil)
-		c.router.Failed(cluster.ControlGroup, leader, err)
 		return err
 	}
 	return c.hear(n)
@@ -91,7 +103,10 @@ func (c *Client) gossip(_ context.Context, req *request) (*news, error) {
 	if err := c.learnEncoded(req.Command.Topology); err != nil {
 		return nil, err
 	}
-	n := &news{Cut: c.KnownCut()}
+	if req.Version == wantsNothing {
+		return new(news), nil
+	}
+	n := &news{Cut: c.KnownCut(), Version: c.Topology().Version}
 	if t := c.Topology(); t.Version > req.Version {
 		n.Topology = pack(t.Encode())
 	}

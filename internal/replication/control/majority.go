@@ -11,17 +11,22 @@ import (
 	"github.com/shardline/shardline/internal/model/cluster"
 )
 
-// leaderPatience is how long a read waits for the leader before it also asks the replicas.
-const leaderPatience = 20 * time.Millisecond
+// leaderPatience is how long a read waits for the leader before it also asks the replicas, beyond twice the usual
+// time. If a busy leader's every read did that, it would have twice the calls.
+const leaderPatience, mostReadTime = 20 * time.Millisecond, 250 * time.Millisecond
 
 // read asks the leader, and a majority if the leader is slow. So a paused leader delays no chart, unless
 // it left an entry half committed, which only its successor can decide.
 func (c *Client) read(ctx context.Context, _ []struct{}) (cluster.Cut, error) {
+	if c.router.InCrowd(ctx) {
+		return c.ask(ctx, methodRead, request{})
+	}
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
+	began, usual := c.cfg.Runtime.Now(), time.Duration(c.readTime.Load())
 	fallback := make(chan *news, 1)
 	c.cfg.Runtime.Go(func() {
-		if sched.Sleep(ctx, c.cfg.Runtime, leaderPatience) == nil {
+		if sched.Sleep(ctx, c.cfg.Runtime, leaderPatience+2*usual) == nil {
 			c.askReplicas(ctx, func(n *news) { fallback <- n; cancel() })
 		}
 	})
@@ -31,6 +36,9 @@ func (c *Client) read(ctx context.Context, _ []struct{}) (cluster.Cut, error) {
 		c.majorityReads.Inc()
 		return n.Cut, c.hear(n)
 	default:
+		if err == nil {
+			c.readTime.Store(int64(usual + (min(c.cfg.Runtime.Now()-began, mostReadTime)-usual)/8))
+		}
 		return cut, err
 	}
 }

@@ -42,6 +42,8 @@ type news struct {
 	Moves []byte
 	// Patch stands for Topology in the same way.
 	Patch []byte
+	// Version is that of a gossiping node's topology. Releases before 0.6.0 leave it zero.
+	Version uint64
 }
 
 // testimony is a replica's answer to a read that does without the leader.

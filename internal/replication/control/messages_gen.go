@@ -393,8 +393,8 @@ func (z *heartbeat) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *news) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 7
-	o = append(o, 0x97)
+	// array header, size 8
+	o = append(o, 0x98)
 	o, err = z.Cut.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Cut")
@@ -413,6 +413,7 @@ func (z *news) MarshalMsg(b []byte) (o []byte, err error) {
 	}
 	o = msgp.AppendBytes(o, z.Moves)
 	o = msgp.AppendBytes(o, z.Patch)
+	o = msgp.AppendUint64(o, z.Version)
 	return
 }
 
@@ -494,6 +495,14 @@ func (z *news) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.Version, bts, err = msgp.ReadUint64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Version")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -508,7 +517,7 @@ func (z *news) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *news) Msgsize() (s int) {
-	s = 1 + z.Cut.Msgsize() + msgp.BytesPrefixSize + len(z.Topology) + z.Labeled.Msgsize() + msgp.Int64Size + msgp.ArrayHeaderSize + (len(z.Terms) * (msgp.Uint64Size)) + msgp.BytesPrefixSize + len(z.Moves) + msgp.BytesPrefixSize + len(z.Patch)
+	s = 1 + z.Cut.Msgsize() + msgp.BytesPrefixSize + len(z.Topology) + z.Labeled.Msgsize() + msgp.Int64Size + msgp.ArrayHeaderSize + (len(z.Terms) * (msgp.Uint64Size)) + msgp.BytesPrefixSize + len(z.Moves) + msgp.BytesPrefixSize + len(z.Patch) + msgp.Uint64Size
 	return
 }
 

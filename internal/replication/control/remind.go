@@ -10,9 +10,12 @@ import (
 
 // A silent member may be alive on a disk so old that it knows none of today's nodes. This file tells it the topology.
 
-// remindAbsent calls every silent member in each period, while this node leads. Nobody else calls a node that has no replicas.
+// remindWidth is for one period. All members may seem silent to a leader that is only slow.
+const remindWidth = 16
+
+// remindAbsent calls the silent members in turn, while this node leads. Nobody else calls a node that has no replicas.
 func (s *Service) remindAbsent(ctx context.Context) {
-	rt := s.cfg.Runtime
+	rt, next := s.cfg.Runtime, -1
 	for sched.Sleep(ctx, rt, sched.Beat(rt, wardenPeriod)) == nil {
 		t, err := s.leading()
 		if err != nil {
@@ -21,9 +24,11 @@ func (s *Service) remindAbsent(ctx context.Context) {
 		s.mu.Lock()
 		absent := s.absent
 		s.mu.Unlock()
-		for _, n := range t.Nodes {
-			if n.State == cluster.Dead || slices.Contains(absent, n.ID) { // a new leader finds none absent at first
+		for looked, reminded := 0, 0; looked < len(t.Nodes) && reminded < remindWidth; looked++ {
+			next = (next + 1) % len(t.Nodes)
+			if n := t.Nodes[next]; n.State == cluster.Dead || slices.Contains(absent, n.ID) { // a new leader finds none absent at first
 				s.remind(ctx, n.ID)
+				reminded++
 			}
 		}
 	}
@@ -59,7 +64,7 @@ func (s *Service) remind(ctx context.Context, member cluster.NodeID) {
 		ctx, cancel := rt.WithTimeout(ctx, 2*wardenPeriod)
 		defer cancel()
 		reply, err := methodGossip.Call(ctx, s.cfg.Net, member, &request{Version: s.client.Topology().Version + versionLeap/2})
-		if err == nil && s.client.learnPacked(reply.Topology) == nil {
+		if err == nil && s.client.learnPacked(reply.Topology) == nil && reply.Version < s.client.Topology().Version {
 			_ = s.client.Tell(ctx, member) // it is reminded again while it is silent
 		}
 	})

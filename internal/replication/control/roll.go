@@ -11,11 +11,14 @@ import (
 	"github.com/shardline/shardline/internal/net/liveness"
 )
 
+// wantsNothing is the version in a request that is only made to see whether it is answered.
+const wantsNothing = math.MaxUint64
+
 func (s *Service) newRoll() *liveness.Roll {
 	return s.cfg.Host.Peers().NewRoll(liveness.RollConfig{
 		DeadAfter: cmp.Or(s.cfg.DeadAfter, DefaultDeadAfter), Revived: s.wake.Notify,
 		Call: func(ctx context.Context, node cluster.NodeID) error {
-			_, err := methodGossip.Call(ctx, s.cfg.Net, node, &request{Version: math.MaxUint64})
+			_, err := methodGossip.Call(ctx, s.cfg.Net, node, &request{Version: wantsNothing})
 			return err
 		},
 	})

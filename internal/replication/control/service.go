@@ -142,7 +142,7 @@ func (s *Service) heartbeat(ctx context.Context, h *heartbeat) (*echo, error) {
 		s.wake.Notify()
 	}
 	if t, changed := s.state.layout(); h.Hold && t != nil && t.Version <= h.Version {
-		_ = s.cfg.Runtime.Wait(ctx, changed, liveness.HeartbeatPeriod(t))
+		_ = s.cfg.Runtime.Wait(ctx, changed, s.holdFor(t, h.Node.ID))
 	}
 	if _, err := s.leading(); err != nil {
 		return nil, err
@@ -152,6 +152,16 @@ func (s *Service) heartbeat(ctx context.Context, h *heartbeat) (*echo, error) {
 	defer s.mu.Unlock()
 	reply.Absent = s.absent
 	return reply, nil
+}
+
+// holdFor gives each node of a large cluster its own moment in the period. Otherwise a change of the topology would leave
+// all their heartbeats in step, and cuts would wait behind each wave.
+func (s *Service) holdFor(t *cluster.Topology, node cluster.NodeID) time.Duration {
+	period := liveness.HeartbeatPeriod(t)
+	if !t.IsLarge() {
+		return period
+	}
+	return period - (s.cfg.Runtime.Now()+period*time.Duration(node)/time.Duration(len(t.Nodes)))%period
 }
 
 func (s *Service) silences(context.Context, *rpc.Empty) (*silences, error) {

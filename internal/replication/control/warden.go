@@ -41,7 +41,7 @@ func (s *Service) ward(ctx context.Context) {
 		_ = rt.Wait(ctx, s.wake, sched.Beat(rt, wardenPeriod))
 		t, err := s.leading()
 		now, current := rt.Now(), s.cfg.Host.Status(cluster.ControlGroup).Term
-		if err != nil || current != term || now-last > s.roll.DeadAfter(t)/2 {
+		if err != nil || current != term || now-last > s.roll.DeadAfter(t)/2 || t.IsLarge() && s.cfg.Host.Woken() {
 			s.roll.Listen()
 			s.mu.Lock()
 			s.absent, term = nil, current

@@ -158,6 +158,9 @@ func (r *Router) findRelay(group cluster.GroupID, target cluster.NodeID) cluster
 		return 0
 	}
 	paths := r.pathsTo(group, target)
+	if len(paths) > 2 && r.cfg.Topology().IsLarge() && group == cluster.ControlGroup { // all nodes may be at it, so each tries one relay
+		paths = []cluster.NodeID{0, paths[1+r.cfg.Runtime.Rand()%uint64(len(paths)-1)]}
+	}
 	works := make([]bool, len(paths))
 	_ = sched.Each(r.cfg.Runtime, len(paths), len(paths), func(i int) error {
 		works[i] = r.reaches(paths[i], target, patientPing)

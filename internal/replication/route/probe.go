@@ -179,7 +179,7 @@ func (r *Router) due(lag time.Duration) (due []*attempt, more bool) {
 		if age < hanging+lag {
 			break
 		}
-		if b := r.belief(a.group); now >= b.nextProbe {
+		if b := r.belief(a.group); now >= b.nextProbe && !a.inCrowd {
 			// A call that outlasts a take-over is most likely just long.
 			b.nextProbe = now + lag + min(age/16, 200*time.Millisecond)
 			due = append(due, a)

@@ -48,6 +48,7 @@ type Router struct {
 	watching bool
 	probing  map[probe]bool                    // in flight
 	paths    map[cluster.NodeID]cluster.NodeID // the nodes whose path is in doubt, each with its relay or zero
+	unbeaten []cluster.NodeID                  // that have failed a heartbeat since one succeeded
 }
 
 // belief is who seems to lead a group. It may be wrong, which costs only time.
@@ -71,6 +72,7 @@ type attempt struct {
 	target  cluster.NodeID
 	start   time.Duration
 	abandon context.CancelFunc
+	inCrowd bool // it is not watched
 }
 
 // New returns a Router that tells other nodes about this node's replicas.
@@ -90,16 +92,19 @@ func ToLeader[T any](ctx context.Context, r *Router, group cluster.GroupID,
 	rt := r.cfg.Runtime
 	start := rt.Now()
 	cause := "" // the last failure that may have been the leader's own
+	inCrowd := group == cluster.ControlGroup && r.InCrowd(ctx)
 	for tries := 1; ; tries++ {
 		callCtx, abandon := context.WithCancel(ctx)
-		a := r.begin(group, abandon)
+		a := r.begin(group, abandon, inCrowd)
 		result, err := call(callCtx, a.target)
 		abandoned := callCtx.Err() != nil
 		r.end(a, err == nil)
 		if err == nil || !abandoned && !cluster.Is(err, cluster.NotLeader) && !cluster.Is(err, cluster.Unavailable) {
 			return result, err
 		}
-		if !abandoned {
+		if !abandoned && inCrowd {
+			r.restInCrowd(ctx, a.target, tries, err)
+		} else if !abandoned {
 			r.Failed(group, a.target, err)
 			if tries == cluster.Copies {
 				r.probe(group, 0)
@@ -202,8 +207,8 @@ func (r *Router) Failed(group cluster.GroupID, target cluster.NodeID, err error)
 	b.leader = members[(slices.Index(members, target)+1)%len(members)]
 }
 
-func (r *Router) begin(group cluster.GroupID, abandon context.CancelFunc) *attempt {
-	a := &attempt{group, r.Leader(group), r.cfg.Runtime.Now(), abandon}
+func (r *Router) begin(group cluster.GroupID, abandon context.CancelFunc, inCrowd bool) *attempt {
+	a := &attempt{group, r.Leader(group), r.cfg.Runtime.Now(), abandon, inCrowd}
 	r.mu.Lock()
 	r.attempts = append(r.attempts, a)
 	watched := r.watching
