@@ -38,6 +38,7 @@ import (
 	"github.com/shardline/shardline/internal/replication/consensus"
 	"github.com/shardline/shardline/internal/replication/control"
 	"github.com/shardline/shardline/internal/replication/raftlog"
+	"github.com/shardline/shardline/internal/replication/route"
 	"github.com/shardline/shardline/internal/sampling/levels"
 	"github.com/shardline/shardline/internal/storage/holder"
 	"github.com/shardline/shardline/internal/storage/home"
@@ -335,7 +336,7 @@ func (n *Node) save(t *cluster.Topology) error {
 
 // Run runs the node until ctx ends, its disk fails or it is removed. The directory may then be opened again.
 func (n *Node) Run(ctx context.Context) error {
-	running, stop := context.WithCancel(ctx)
+	running, stop := context.WithCancel(route.Unawaited(ctx))
 	defer stop()
 	endless := func(run func(context.Context)) func(context.Context) error {
 		return func(ctx context.Context) error { run(ctx); return nil }

@@ -56,7 +56,7 @@ func simulateOn(seed uint64, machines, groups int, main func(*rig)) sim.Result {
 		for range members {
 			r.gateways = append(r.gateways, f.Add())
 		}
-		r.Await(5*time.Second, r.ready)
+		r.Await(max(5*time.Second, time.Duration(machines)*40*time.Millisecond), r.ready)
 		main(r)
 	})
 }
