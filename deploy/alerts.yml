@@ -86,6 +86,11 @@ groups:
         for: 1h
         labels: {severity: warning}
         annotations: {summary: "The cluster has no backup from the last 26 hours."}
+      - alert: ShardlineStandbyLags
+        expr: max by (job) (shardline_standby_lag_seconds) > 15 * 60
+        for: 1m
+        labels: {severity: warning}
+        annotations: {summary: "The standby lacks over 15 minutes. See whether its source makes backups, and what `shardline status` says."}
       - alert: ShardlineRestoreUnfinished
         expr: max by (job) (shardline_restore_unfinished) > 0 unless sum by (job) (rate(shardline_backup_read_bytes_total[10m])) > 0
         for: 10m

@@ -186,6 +186,14 @@ tests:
       - expr: count by (alertname) (ALERTS{alertstate="firing"})
         eval_time: 30m
         exp_samples: []
+  - name: a standby falls behind
+    interval: 1m
+    input_series:
+      - {series: 'shardline_standby_lag_seconds{job="shardline",instance="a"}', values: 0+60x30}
+    promql_expr_test:
+      - expr: count by (alertname) (ALERTS{alertstate="firing"})
+        eval_time: 18m
+        exp_samples: [{labels: '{alertname="ShardlineStandbyLags"}', value: 1}]
   - name: a restore stops
     interval: 1m
     input_series:

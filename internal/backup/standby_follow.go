@@ -13,12 +13,15 @@ import (
 	"github.com/shardline/shardline/internal/model/cluster"
 	"github.com/shardline/shardline/internal/model/registry"
 	"github.com/shardline/shardline/internal/storage/state"
+	"github.com/shardline/shardline/internal/storage/store"
 )
 
 const (
 	// watchEvery is how often a node looks at the topology, and pollEvery how often a standby's leader looks at the store.
 	watchEvery = 500 * time.Millisecond
 	pollEvery  = 5 * time.Second
+	// listEvery is how often it lists a store whose catalogue has not changed. Release 0.5.0 adds backups without one.
+	listEvery = 2 * time.Minute
 	// lastTries is how often a promotion tries to catch up.
 	lastTries = 3
 )
@@ -26,8 +29,11 @@ const (
 // follower is what the leader of a standby's first group remembers. All of it may be forgotten.
 type follower struct {
 	*Service
+	store    store.Store
 	failures int    // in a row
 	damaged  string // a backup that is not worth finishing
+	done     uint64 // the number of a catalogue that had nothing more to copy
+	doneTill time.Duration
 	adopted  map[archive.DeleteID]bool
 }
 
@@ -116,6 +122,17 @@ func (f *follower) report(ctx context.Context, sb *cluster.Standby, err error) {
 
 // catchUp goes on to the source's newest backup. It first finishes a round towards an earlier one, which is less to compare.
 func (f *follower) catchUp(ctx context.Context, a *action, sb *cluster.Standby) error {
+	if f.store == nil {
+		opened, err := f.Open(a.ticket.Store)
+		if err != nil {
+			return err
+		}
+		f.store = opened
+	}
+	if a.store = f.store; sb.Stage == cluster.Following && sb.Round == nil && sb.Settled && f.hasNoNews(ctx) {
+		return nil
+	}
+	f.doneTill = 0
 	c, err := a.openCatalogue(ctx)
 	if err != nil {
 		return err
@@ -142,15 +159,24 @@ func (f *follower) catchUp(ctx context.Context, a *action, sb *cluster.Standby) 
 	if other != "" && sb.Stage == cluster.Following {
 		return fmt.Errorf("cluster %s has made no backup for a while%s", sb.Source, other)
 	}
+	f.done, f.doneTill = c.Head.Number, f.Runtime.Now()+listEvery
 	return nil
+}
+
+// hasNoNews saves a listing, which grows with every backup that the store has ever had.
+func (f *follower) hasNoNews(ctx context.Context) bool {
+	ctx, cancel := f.Runtime.WithTimeout(ctx, briefly)
+	defer cancel()
+	if f.Runtime.Now() >= f.doneTill {
+		return false
+	}
+	head, err := archive.Ledger(f.store).Read(ctx, f.done)
+	return err == nil && head.Number == f.done && head.Damage == ""
 }
 
 func (a *action) openCatalogue(ctx context.Context) (c *archive.Catalogue, err error) {
 	ctx, cancel := a.Runtime.WithTimeout(ctx, briefly)
 	defer cancel()
-	if a.store, err = a.Open(a.ticket.Store); err != nil {
-		return nil, err
-	}
 	if c, err = archive.Open(ctx, a.store); err == nil && c.Head.Damage != "" {
 		err = fmt.Errorf("the latest catalogue of %s is damaged: %s", a.ticket.Store, c.Head.Damage)
 	}

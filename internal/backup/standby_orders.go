@@ -27,6 +27,9 @@ func (s *Service) BeginFollowing(ctx context.Context, orders cluster.Standby, ov
 	ctx, stop := context.WithCancelCause(ctx)
 	defer stop(nil)
 	a := &action{Service: s, stop: stop, ticket: ticket{Store: storeOf(&orders).WithEnvironment(s.Getenv)}}
+	if a.store, err = s.Open(a.ticket.Store); err != nil {
+		return err
+	}
 	if orders.Source, err = a.findSource(ctx, orders.Source); err != nil {
 		return err
 	}

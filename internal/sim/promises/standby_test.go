@@ -128,22 +128,32 @@ func (h *storeHistory) extend(r *rig) {
 			r.changeTheSource()
 		}
 		r.Sleep(w.Between(0, 4*time.Second))
-		made, err := r.act(backups.Request{Action: backups.Create}, recoveryLimit, ignoreProgress)
-		if r.Must(err); w.Chance(0.3) {
-			_, err = r.act(backups.Request{Action: backups.Prune, Keep: 1}, recoveryLimit, ignoreProgress)
-			r.Must(err)
-		}
-		state := storeState{files: map[string][]byte{}, made: made.Backups[0]}
-		r.Await(recoveryLimit, func() (err error) { state.points, err = r.everyPoint(r.Any()); return err })
-		for _, name := range r.backups.Files() {
-			if strings.HasPrefix(name, "/backups/") {
-				file, _ := r.backups.Mount(w.Main()).Open(name)
-				state.files[name], _ = io.ReadAll(file)
-			}
-		}
-		*h = append(*h, state)
+		h.backUp(r, w.Chance(0.3))
 	}
 	r.stopping = true
+}
+
+func (h *storeHistory) backUp(r *rig, prune bool) {
+	made, err := r.act(backups.Request{Action: backups.Create}, recoveryLimit, ignoreProgress)
+	if r.Must(err); prune {
+		_, err = r.act(backups.Request{Action: backups.Prune, Keep: 1}, recoveryLimit, ignoreProgress)
+		r.Must(err)
+	}
+	state := storeState{files: map[string][]byte{}, made: made.Backups[0]}
+	r.Await(recoveryLimit, func() (err error) { state.points, err = r.everyPoint(r.Any()); return err })
+	for _, name := range r.backups.Files() {
+		if strings.HasPrefix(name, "/backups/") {
+			file, _ := r.backups.Mount(r.World.Main()).Open(name)
+			state.files[name], _ = io.ReadAll(file)
+		}
+	}
+	*h = append(*h, state)
+}
+
+func (r *rig) enforce(rules []cluster.RetentionRule) {
+	r.surely(func(ctx context.Context, n *node.Node) error {
+		return cmp.Or(n.Control.Edit(ctx, func(t *cluster.Topology) error { t.Retention = rules; return nil }), n.Leaders.AwaitRetention(ctx))
+	})
 }
 
 func (r *rig) changeTheSource() {
@@ -159,10 +169,7 @@ func (r *rig) changeTheSource() {
 		_, err := r.deleteVia(r.Any(), d)
 		r.Must(err)
 	case 3:
-		rules := []cluster.RetentionRule{{Selector: field, KeepNanos: int64(time.Duration(from+1)*standbyStep - time.Minute)}}[:min(1, w.Rand.IntN(4))]
-		r.surely(func(ctx context.Context, n *node.Node) error {
-			return cmp.Or(n.Control.Edit(ctx, func(t *cluster.Topology) error { t.Retention = rules; return nil }), n.Leaders.AwaitRetention(ctx))
-		})
+		r.enforce([]cluster.RetentionRule{{Selector: field, KeepNanos: int64(time.Duration(from+1)*standbyStep - time.Minute)}}[:min(1, w.Rand.IntN(4))])
 	case 4:
 		r.surely(func(ctx context.Context, n *node.Node) error { return n.Leaders.Seal(ctx) })
 	default:
@@ -311,18 +318,22 @@ func (s *secondSite) read() error {
 
 func (*secondSite) ownPoint() string { return fmt.Sprintf("%q %q 7", "own", device(0)) }
 
+func (s *secondSite) awaitNewest() {
+	s.Await(recoveryLimit, func() error {
+		if sb := s.topology().Standby; sb == nil || sb.Shown.Backup != s.past[s.stored].made.ID || !sb.Settled {
+			return fmt.Errorf("the standby is %+v", sb)
+		}
+		return nil
+	})
+}
+
 // finish checks that the promoted cluster has the backup that it names, and keeps what it is sent.
 func (s *secondSite) finish() {
 	if !s.promoting {
 		for s.stored < len(s.past)-1 {
 			s.playBack()
 		}
-		s.Await(recoveryLimit, func() error {
-			if sb := s.topology().Standby; sb == nil || sb.Shown.Backup != s.past[s.stored].made.ID || !sb.Settled {
-				return fmt.Errorf("the standby is %+v", sb)
-			}
-			return nil
-		})
+		s.awaitNewest()
 		s.promoting = true
 		s.order(admin.StandbyChange{Promote: admin.PromoteNewest})
 	}
@@ -344,4 +355,60 @@ func (s *secondSite) finish() {
 		}
 		return err
 	})
+}
+
+// The second backup lacks a file, so its round stays unfinished for longer than any snapshot lives, and than a point is
+// kept. The third has the very files of the first.
+func TestAStandbyOutlastsARoundThatCannotEnd(t *testing.T) {
+	size := func(*sim.World) shape { return shape{nodes: 3, groups: 3, windows: 1} }
+	sim.Seeds(t, 3, func(seed uint64) sim.Result {
+		var past storeHistory
+		if made := simulateShape(seed, size, past.addAndTakeBack); made.Err != nil {
+			return made
+		}
+		return simulateShape(seed+1<<20, size, func(r *rig) {
+			s := &secondSite{rig: r, past: past}
+			r.putStore(past[0].files)
+			s.order(admin.StandbyChange{From: backupPlace.URL})
+			r.Await(recoveryLimit, s.read)
+			s.playBack()
+			r.Sleep(3 * time.Minute)
+			if r.Must(s.read()); s.seen != 0 || !strings.Contains(r.topology().Standby.Trouble, "is damaged") {
+				r.World.Failf("the standby is %+v", r.topology().Standby)
+			}
+			s.playBack()
+			s.awaitNewest()
+			if r.Must(s.read()); s.seen != 0 {
+				r.World.Failf("the standby shows the damaged backup")
+			}
+		})
+	})
+}
+
+func (h *storeHistory) addAndTakeBack(r *rig) {
+	write := func(field string) {
+		var b batch.Builder
+		for d := range 12 {
+			b.AddColumn(device(d), field, []int64{sim.Epoch.UnixNano()}, []float64{1}, 0)
+		}
+		r.surely(func(ctx context.Context, n *node.Node) error {
+			_, err := n.Writer.Write(ctx, b.SplitBy(n.Control.WriteHomes()))
+			return cmp.Or(err, n.Leaders.Seal(ctx))
+		})
+	}
+	r.enforce([]cluster.RetentionRule{{Selector: "power", KeepNanos: int64(2 * time.Minute)}})
+	write("power")
+	h.backUp(r, false)
+	write("wind")
+	h.backUp(r, false)
+	_, err := r.deleteVia(r.Any(), chart.Deletion{Selectors: []string{"wind"}})
+	r.Must(err)
+	h.backUp(r, false)
+	for _, name := range slices.Sorted(maps.Keys((*h)[1].files)) {
+		if _, old := (*h)[0].files[name]; !old && strings.HasSuffix(name, ".slice") {
+			delete((*h)[1].files, name)
+			delete((*h)[2].files, name)
+			return
+		}
+	}
 }

@@ -1,0 +1,10 @@
+# shellcheck shell=bash
+# What keeps a standby's answers those of one whole backup.
+mutant standby-frozen gateway/snapshot.go 'q.cut == nil && then.StandbyRound() != nil' 'false' ./internal/sim/promises -run AStandbyShows/steady
+mutant standby-first gateway/snapshot.go 'then.Standby.Shown.Backup == ""' 'then.Standby.Shown.Backup == "" && then.Standby.Round != nil' ./internal/sim/promises -run AStandbyShows/steady
+mutant standby-pin storage/home/floor.go 'r.holdShownEdition()' '' ./internal/sim/promises -run StandbyOutlasts
+mutant standby-strayed backup/standby_round.go 'goal, round.Goal.Backup != ""' 'goal, false' ./internal/sim/promises -run StandbyOutlasts
+mutant standby-clock storage/home/expire.go 'at := topology.StandbyClock()' 'at := int64(0)' ./internal/sim/promises -run StandbyOutlasts
+mutant standby-clients storage/state/fence.go 'return s.following()' 'return false' ./internal/storage/state -run ChangesAStandby
+mutant standby-epoch storage/state/retract.go 's.fencedOff(e.By) || ' '' ./internal/storage/state -run ChangesAStandby
+mutant standby-late-copy storage/state/retract.go 'return s.mayHaveGained(span, e.Seen)' 'return false' ./internal/storage/state -run ChangesAStandby
