@@ -29,12 +29,13 @@ const (
 // follower is what the leader of a standby's first group remembers. All of it may be forgotten.
 type follower struct {
 	*Service
-	store    store.Store
-	failures int    // in a row
-	damaged  string // a backup that is not worth finishing
-	done     uint64 // the number of a catalogue that had nothing more to copy
-	doneTill time.Duration
-	adopted  map[archive.DeleteID]bool
+	store     store.Store
+	failures  int    // in a row
+	damaged   string // a backup that is not worth finishing
+	done      uint64 // the number of a catalogue that had nothing more to copy
+	doneTill  time.Duration
+	adopted   map[archive.DeleteID]bool
+	adoptedOf map[cluster.GroupID]uint64 // the last archive.Group.IDsChecksum
 }
 
 // Follow does a standby's work whenever this node leads the first group, until ctx ends.
@@ -51,7 +52,7 @@ func (s *Service) Follow(ctx context.Context) {
 			continue
 		}
 		if !sameOrders(sb, &known) {
-			f, known, due = &follower{Service: s, adopted: map[archive.DeleteID]bool{}}, *sb, 0
+			f, known, due = &follower{Service: s, adopted: map[archive.DeleteID]bool{}, adoptedOf: map[cluster.GroupID]uint64{}}, *sb, 0
 		}
 		if s.Runtime.Now() < due {
 			continue

@@ -82,21 +82,6 @@ func (m *matcher) run(ctx context.Context) error {
 	return m.flush(ctx)
 }
 
-// findSpans goes by the cluster's own files if the store no longer has the backup that it shows.
-func (m *matcher) findSpans(ctx context.Context) (_ []differ.Span, err error) {
-	if m.want, m.clusterID, err = m.outline(ctx, m.req.Want); err != nil {
-		return nil, err
-	}
-	have, _, err := m.outline(ctx, m.req.Have)
-	if archive.IsDamage(err) {
-		have, _, err = m.outline(ctx, side{Cut: m.req.Have.Cut, Generation: m.req.Have.Generation})
-	}
-	if err != nil {
-		return nil, err
-	}
-	return differ.Spans(have, m.want, m.Control.Topology().SliceNanos), nil
-}
-
 func (m *matcher) match(ctx context.Context, spans []differ.Span) (err error) {
 	have, want := newGathered(spans, batchBytes), newGathered(spans, batchBytes)
 	if m.req.Want.Edition.Backup == "" {

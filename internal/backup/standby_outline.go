@@ -35,12 +35,11 @@ func (sh share) earliest(editions ...cluster.Edition) func(series.Series) int64 
 
 func (sh share) has(name series.Series) bool { return sh.Homes.Of(name.Device) == sh.Group }
 
-// outline leaves out what has expired on that side, and what the groups have expired for the wanted one.
-// It also returns the ID of the cluster that made the side's backup.
-func (m *matcher) outline(ctx context.Context, of side) (_ differ.Outline, clusterID uint64, _ error) {
-	o, earliest := differ.Outline{}, m.req.Share.earliest(of.Edition, m.req.Want.Edition)
+// images returns those of a side that have the share's devices, and the ID of the cluster that made its backup.
+func (m *matcher) images(ctx context.Context, of side) (images []*archive.Image, clusterID uint64, err error) {
 	if of.Edition.Backup == "" {
-		return o, 0, m.eachOwnImage(ctx, of, func(image *archive.Image) { o.Add(image, earliest) })
+		images, err = m.ownImages(ctx, of)
+		return images, 0, err
 	}
 	from, err := m.storeOf(ctx, &m.req.Ticket)
 	if err != nil {
@@ -62,24 +61,57 @@ func (m *matcher) outline(ctx context.Context, of side) (_ differ.Outline, clust
 		if cancel(); err != nil {
 			return nil, 0, err
 		}
-		o.Add(image, earliest)
+		if slices.ContainsFunc(image.Series, func(s archive.Series) bool { return m.req.Share.has(s.Name) }) {
+			images = append(images, image)
+		}
 	}
-	return o, b.ClusterID, nil
+	return images, b.ClusterID, nil
 }
 
-func (m *matcher) eachOwnImage(ctx context.Context, of side, use func(*archive.Image)) error {
+// findSpans goes by the cluster's own files if the store no longer has the backup that it shows.
+func (m *matcher) findSpans(ctx context.Context) ([]differ.Span, error) {
+	wanted, clusterID, err := m.images(ctx, m.req.Want)
+	if err != nil {
+		return nil, err
+	}
+	base, goal, sliceNanos := m.req.Have, m.req.Want.Edition, m.Control.Topology().SliceNanos
+	had, _, err := m.images(ctx, base)
+	if archive.IsDamage(err) {
+		base.Edition = cluster.Edition{}
+		had, _, err = m.images(ctx, base)
+	}
+	if err != nil {
+		return nil, err
+	}
+	have, want := differ.Outline{}, differ.Outline{}
+	if len(had) == 1 && len(wanted) == 1 && slices.Equal(base.Edition.Retention, goal.Retention) && base.Edition.Backup != "" {
+		have, want = differ.Pair(had[0], wanted[0], sliceNanos, m.req.Share.earliest(goal))
+	} else {
+		hadFrom, wantedFrom := m.req.Share.earliest(base.Edition, goal), m.req.Share.earliest(goal) // the groups have expired points for both
+		for _, image := range had {
+			have.Add(image, hadFrom)
+		}
+		for _, image := range wanted {
+			want.Add(image, wantedFrom)
+		}
+	}
+	m.want, m.clusterID = want, clusterID
+	return differ.Spans(have, want, sliceNanos), nil
+}
+
+func (m *matcher) ownImages(ctx context.Context, of side) (images []*archive.Image, _ error) {
 	for g, index := range of.Cut {
 		req := outlineRequest{Group: cluster.GroupID(g), Index: index, Generation: of.Generation, Share: m.req.Share}
 		for more := true; more; {
 			reply, err := callLeader(ctx, m.Service, req.Group, outlineMethod, &req)
 			if err != nil {
-				return err
+				return nil, err
 			}
-			use(&reply.Image)
+			images = append(images, &reply.Image)
 			req.From, more = reply.Next, reply.Next != 0
 		}
 	}
-	return nil
+	return images, nil
 }
 
 // serveOutline lists unsealed points as runs of files that are like no other.

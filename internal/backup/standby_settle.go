@@ -16,6 +16,10 @@ import (
 func (f *follower) settle(ctx context.Context, a *action, b *archive.Backup, tokens bool) error {
 	owners := b.Homes().First // no other group has IDs of deletes
 	for g := range cluster.GroupID(owners) {
+		ids := b.Groups[g].IDsChecksum
+		if g != registry.Group && ids != 0 && f.adoptedOf[g] == ids {
+			continue
+		}
 		limited, cancel := f.Runtime.WithTimeout(ctx, briefly+transferLimit(b.Image(g).Size))
 		image, err := archive.ReadImage(limited, a.store, b.Image(g), b.Shape(g))
 		if err == nil {
@@ -27,6 +31,7 @@ func (f *follower) settle(ctx context.Context, a *action, b *archive.Backup, tok
 		if cancel(); err != nil {
 			return err
 		}
+		f.adoptedOf[g] = ids
 	}
 	sb := f.Control.Topology().Standby
 	if sb == nil {

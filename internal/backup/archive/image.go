@@ -27,6 +27,8 @@ const imageMagic = "SLBI\x01"
 func (m *Image) Encode() ([]byte, Group) {
 	data, _ := m.MarshalMsg([]byte(imageMagic)) // no field can fail to encode
 	g := Group{ImageBytes: int64(len(data)), ImageChecksum: xxhash.Sum64(data), Series: int64(len(m.Series)), Files: int64(len(m.Files))}
+	ids, _ := (&Image{DeleteIDs: m.DeleteIDs, SpentIDs: m.SpentIDs}).MarshalMsg(nil)
+	g.IDsChecksum = xxhash.Sum64(ids)
 	for i := range m.Files {
 		g.Bytes += m.Files[i].Ref.Size
 	}

@@ -59,4 +59,5 @@ type Group struct {
 	Files         int64  `json:"files"`
 	Bytes         int64  `json:"bytes"`
 	ImageUpload   Upload `json:"image_upload,string"`
+	IDsChecksum   uint64 `json:"ids_checksum,string,omitempty"` // of its IDs of deletes, or zero if that is unknown
 }

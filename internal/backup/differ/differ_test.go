@@ -37,28 +37,36 @@ func TestSpansHaveJustTheTimesWhoseFilesDiffer(t *testing.T) {
 			first := r.Int64N(5*window) - 2*window
 			all = append(all, fileOf(n, first, min(first+r.Int64N(window), (cluster.WindowOf(first, window)+1)*window-1)))
 		}
-		draw := func() (Outline, map[int64]int) {
+		draw := func() (*archive.Image, map[int64]int) {
 			one, bits := archive.Series{Name: power, KeepFrom: r.Int64N(2*window) - 3*window}, map[int64]int{}
 			files := slices.DeleteFunc(slices.Clone(all), func(archive.File) bool { return r.IntN(5) == 0 })
-			for _, f := range files {
+			for i, f := range files {
 				run := f.Runs[0]
 				if r.IntN(6) == 0 {
 					one.Hidden = append(one.Hidden, manifest.Hole{File: f.Ref.ID, First: run.First + 1, Last: run.First + 1 + r.Int64N(4)})
 				}
+				files[i].Whole = one.KeepFrom <= run.First && one.Hidden.In(f.Ref.ID) == nil
 				for at := max(run.First, one.KeepFrom); at <= run.Last; at++ {
 					if !one.Hidden.In(f.Ref.ID).Cover(at, at) {
 						bits[at] |= 1 << f.Ref.Checksum
 					}
 				}
 			}
-			return outlineOf(one, files...), bits
+			return &archive.Image{Series: []archive.Series{one}, Files: files}, bits
 		}
-		have, had := draw()
-		want, wanted := draw()
+		a, had := draw()
+		b, wanted := draw()
+		have, want := Pair(a, b, window, func(series.Series) int64 { return math.MinInt64 })
 		spans := slices.Concat(Batches(Spans(have, want, window), 3)...)
 		for at := int64(-3 * window); at < 4*window; at++ {
 			in := len(slices.DeleteFunc(slices.Clone(spans), func(s Span) bool { return at < s.First || at > s.Last }))
-			if differs := had[at] != wanted[at]; in > 1 || differs && in == 0 || !differs && had[at] != 0 && in > 0 {
+			var listed int
+			for _, p := range want[power].Pieces {
+				if p.First <= at && at <= p.Last {
+					listed |= 1 << p.File.Ref.Checksum
+				}
+			}
+			if differs := had[at] != wanted[at]; in > 1 || in > 0 && listed != wanted[at] || differs && in == 0 || !differs && had[at] != 0 && in > 0 {
 				t.Fatalf("seed %d: time %d, in files %b and %b, is in %d of %+v", seed, at, had[at], wanted[at], in, spans)
 			}
 		}

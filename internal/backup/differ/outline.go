@@ -15,7 +15,7 @@ import (
 // Outline says which files have the points of each series.
 type Outline map[series.Series]*Series
 
-// Series has at least one piece.
+// Series is one that may have points.
 type Series struct {
 	*archive.Series
 	Pieces []Piece
@@ -132,7 +132,7 @@ func appendSpans(spans []Span, have, want *Series, sliceNanos int64) []Span {
 		count    int64
 		joins    bool
 	)
-	for i, e := range edges[:len(edges)-1] {
+	for i, e := range edges[:max(0, len(edges)-1)] {
 		if pieces, count = pieces+e.step, count+e.count; oneSided[e.of] {
 			delete(oneSided, e.of)
 		} else {
