@@ -58,7 +58,7 @@ func (n *Node) awaitChange(ctx context.Context, t *cluster.Topology, changed <-c
 			return err
 		}
 	}
-	return nil
+	return ctx.Err() // a node that is stopping cannot start the replica, and would try for ever
 }
 
 // firstState returns a child's first state, if the parent's replica here has it and a cut has the child. Until then a

@@ -288,6 +288,7 @@ K1 to K39 number the faults that the project's own records showed in release 0.4
 | [steady_reader_cut_off](steady_reader_cut_off.md): A steady reader at 10 kB/s was cut off | fixed |  |
 | [still_mouse_zooms](still_mouse_zooms.md): A chart that passed under a still mouse zoomed | fixed | new |
 | [stop_drops_unread_writes](stop_drops_unread_writes.md): A stopping node dropped writes that it had not read | fixed |  |
+| [stop_during_a_split](stop_during_a_split.md): A node that was stopped during a split could fail to exit | fixed | new |
 | [stop_during_leap_strands_group](stop_during_leap_strands_group.md): A lone node that is stopped as it goes on from a cut log left a group without a leader | fixed |  |
 | [store_unmounted_midway](store_unmounted_midway.md): A backup was listed as whole though the store lacked files | fixed |  |
 | [stray_quote_before_line_break](stray_quote_before_line_break.md): A stray quote swallowed lines if the next string began with a line break | fixed | new (a gap in the fix of stray_quote_swallows_lines) |
