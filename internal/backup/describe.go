@@ -190,7 +190,8 @@ func (d *describer) add(view *home.View) {
 // byWindow yields the bounds of each stretch of some ascending times that lies in one window.
 func byWindow(t []int64, sliceNanos int64) iter.Seq2[int, int] {
 	return func(yield func(i, j int) bool) {
-		for i, j := 0, 0; i < len(t); i = j {
+		var j int
+		for i := 0; i < len(t); i = j {
 			window := cluster.WindowOf(t[i], sliceNanos)
 			if j = sort.Search(len(t), func(k int) bool { return cluster.WindowOf(t[k], sliceNanos) > window }); !yield(i, j) {
 				return
