@@ -8,6 +8,7 @@ import (
 	"github.com/shardline/shardline/internal/format/slice"
 	"github.com/shardline/shardline/internal/model/chart"
 	"github.com/shardline/shardline/internal/model/cluster"
+	"github.com/shardline/shardline/internal/query/cache"
 	"github.com/shardline/shardline/internal/sampling/reference/awkward"
 )
 
@@ -196,6 +197,32 @@ func TestCopiesThatNoChartUsesAreDropped(t *testing.T) {
 		w.Main().Sleep(11 * time.Minute)
 		if gateway.watch(request("b", 500), 1); c.Size() > 0 {
 			w.Failf("%d bytes of idle copies are left", c.Size())
+		}
+	})
+}
+
+// Without its copy of a run, the gateway would fetch that run's whole file, which can have a thousand times the bytes.
+func TestCopiesOutlastTheChartsThatCountOnThem(t *testing.T) {
+	w, gateway := farFromGateway(10, 2, 8000, 0)
+	c := gateway.gateway.cfg.Caches.Runs
+	w.run(t, func() {
+		gateway.watch(request("a", 500), 5)
+		w.addWalks("b", 1, 2, 8000, 0)
+		w.refs[len(w.refs)-2].Holders, w.refs[len(w.refs)-1].Holders = []cluster.NodeID{5, 6, 7}, []cluster.NodeID{8, 9, 10}
+		c.Drop([]*cache.Copy{c.Find(w.stored[0].view.Runs[0].File, w.stored[0].view.ID)}) // so that this series takes several rounds
+		for _, n := range w.nodes {
+			n.diskWait = 200 * time.Millisecond
+		}
+		both := request("a", 500)
+		both.Selectors = append(both.Selectors, "b")
+		w.Main().Go(func() {
+			w.Main().Sleep(100 * time.Millisecond)
+			c.Limit = 1
+			gateway.mustChart(request("b", 500))
+		})
+		gateway.watch(both, 1)
+		if gateway.watch(request("b", 500), 1); w.fetches > 0 || c.Size() > 0 {
+			w.Failf("%d files were fetched, and %d bytes of copies are left", w.fetches, c.Size())
 		}
 	})
 }

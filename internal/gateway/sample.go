@@ -7,6 +7,7 @@ import (
 	"github.com/shardline/shardline/internal/base/buffers"
 	"github.com/shardline/shardline/internal/model/chart"
 	"github.com/shardline/shardline/internal/model/cluster"
+	"github.com/shardline/shardline/internal/query/cache"
 	"github.com/shardline/shardline/internal/query/wire"
 	"github.com/shardline/shardline/internal/sampling/stitch"
 )
@@ -22,6 +23,7 @@ func (q *query) sample(ctx context.Context, plans []plan, spare int64) (*lineBuf
 	defer q.gw.cfg.Caches.Runs.Fetch(q.gw.peers.Idlest)
 	out := &lineBuffers{lines: make([]chart.Line, 0, len(plans)+len(q.scope.Exact))}
 	s := sampler{q: q, series: len(plans), spare: int(spare), memory: q.borrow}
+	defer q.gw.cfg.Caches.Runs.Unpin(&s.pins)
 	defer q.matchHeld(plans)()
 	for from, to := 0, 0; from < len(plans); from = to {
 		q.nodes.Refresh()
@@ -57,6 +59,7 @@ type sampler struct {
 	series int
 	spare  int // bytes
 	memory func(size int) []byte
+	pins   cache.Pins
 
 	shapes []stitch.Piece // reused, like here
 	here   []bool
@@ -70,7 +73,7 @@ func (s *sampler) start(p *plan) {
 	q := s.q
 	s.here = s.here[:0]
 	if p.splits == 0 && p.held == nil && !p.hasLevels() {
-		s.here = q.visit(s.here, p)
+		s.here = q.visit(s.here, &s.pins, p)
 	}
 	q.splitPieces(p, p.splits < mergedSplits, s.here)
 	s.shapes = p.shapes(s.shapes[:0])
@@ -121,9 +124,9 @@ func (s *sampler) finish(ctx context.Context, out *lineBuffers, plans []plan) er
 }
 
 // visit tells the gateway's copies and heads of a plan, and appends whether each segment's runs are here.
-func (q *query) visit(here []bool, p *plan) []bool {
+func (q *query) visit(here []bool, pins *cache.Pins, p *plan) []bool {
 	raw, _ := p.Size()
-	here = q.gw.cfg.Caches.Runs.Visit(here, p.SeriesPlan, p.group.Files, min(raw, int64(q.spec.Points)))
+	here = q.gw.cfg.Caches.Runs.Visit(here, pins, p.SeriesPlan, p.group.Files, min(raw, int64(q.spec.Points)))
 	if !slices.Contains(p.group.replicas.Nodes, q.gw.cfg.Net.Self()) {
 		q.gw.cfg.Caches.Heads.Note(p.group.at.Group, p.SeriesPlan, here[max(0, len(here)-2)]) // by the runs just before the head
 	}

@@ -8,3 +8,4 @@ mutant hung-keep-places admission/limiter/outage.go 'l.Patience == nil ||' 'true
 mutant pause-is-debt admission/limiter/outage.go 'l.Woken == nil ||' 'true ||' ./internal/sim/overload -run ChartsThatPiledUp
 mutant light-load-held-back admission/limiter/queue.go 'p.doable(finished, tuning.BurstTarget, now)' '0' ./internal/admission -run OthersQueues
 mutant outage-blames-load gateway/round.go ' && !q.permit.Hindered()' '' ./internal/gateway -run OutageLeftNoTime
+mutant unpinned-copies query/cache/runs.go ' || run.pins > 0' '' ./internal/gateway -run CopiesOutlast

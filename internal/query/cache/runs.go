@@ -74,6 +74,25 @@ type Copy struct {
 	// The visit that last used it, and when that was. Guarded by Runs.mu.
 	used uint64
 	at   time.Duration
+	pins int // likewise
+}
+
+// Pins is the copies that one chart has planned to read. Were one dropped before its last round, the node would fetch
+// that run's whole file.
+type Pins struct{ runs []*Copy }
+
+// Unpin is for a chart that has ended.
+func (c *Runs) Unpin(pins *Pins) {
+	if len(pins.runs) == 0 {
+		return
+	}
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	for _, run := range pins.runs {
+		run.pins--
+	}
+	pins.runs = nil
+	c.trim(c.rt.Now())
 }
 
 // credit is the share of its price that a run has earned since some visit. One or more marks a wish.
@@ -102,11 +121,11 @@ func newRuns(rt sched.Runtime, net rpc.Network, budget *pace.Budget, limit int64
 func RunBytes(s *wire.Segment) int64 { return leastRunBytes + runBytesPerPoint*s.Count/int64(s.Runs) }
 
 // Visit notes a chart of a series, whose answer has so many picks. It appends to here whether each
-// segment's runs are all on this node.
+// segment's runs are all on this node, and pins the copies among those.
 //
 // The runs that are not share what their absence costs by their sizes, and each is wished for once its credit would
 // have paid for it. So copying costs at most about as much again as not copying.
-func (c *Runs) Visit(here []bool, p *wire.SeriesPlan, files []cluster.FileRef, picks int64) []bool {
+func (c *Runs) Visit(here []bool, pins *Pins, p *wire.SeriesPlan, files []cluster.FileRef, picks int64) []bool {
 	var buffer [32]wish
 	absent, absentBytes := buffer[:0], int64(0)
 	c.mu.Lock()
@@ -120,7 +139,8 @@ func (c *Runs) Visit(here []bool, p *wire.SeriesPlan, files []cluster.FileRef, p
 		for _, run := range runs[:s.Runs] {
 			if ref := &files[run]; !slices.Contains(ref.Holders, c.self) {
 				if kept, ok := c.kept.Get(keyOf(ref, p.ID)); ok {
-					kept.used, kept.at = c.visits, now
+					kept.used, kept.at, kept.pins = c.visits, now, kept.pins+1
+					pins.runs = append(pins.runs, kept)
 				} else {
 					bytes := RunBytes(s)
 					absent, absentBytes = append(absent, wish{*ref, p.ID, bytes}), absentBytes+bytes
@@ -199,18 +219,23 @@ func (c *Runs) Keep(ref *cluster.FileRef, series uint32, data []byte) *Copy {
 	if err != nil {
 		return nil
 	}
+	if kept, ok := c.kept.Peek(run.key); ok && kept.pins > 0 {
+		return run
+	}
 	c.kept.Remove(run.key)
 	run.used, run.at = c.visits, c.rt.Now()
 	c.kept.Add(run.key, run)
 	c.bytes += run.bytes
-	c.trim(run.at)
+	if c.trim(run.at); c.bytes > c.limit() {
+		c.kept.Remove(run.key)
+	}
 	return run
 }
 
-// trim drops what is idle or over the limit.
+// trim drops what is idle or over the limit, up to the first copy that is pinned.
 func (c *Runs) trim(now time.Duration) {
 	for limit := c.limit(); ; c.kept.RemoveOldest() {
-		if _, run, ok := c.kept.GetOldest(); !ok || c.bytes <= limit && now-run.at < idleAfter {
+		if _, run, ok := c.kept.GetOldest(); !ok || run.pins > 0 || c.bytes <= limit && now-run.at < idleAfter {
 			break
 		}
 	}
