@@ -82,8 +82,7 @@ type Gateway struct {
 	queries             atomic.Int64                    // open at this gateway
 	rounds              [admission.Classes]atomic.Int64 // of the latest query of each class
 
-	nextSlowLog atomic.Int64
-	scoutings   atomic.Int64 // since it last fetched lists of its own
+	scoutings atomic.Int64 // since it last fetched lists of its own
 }
 
 const (
@@ -93,7 +92,7 @@ const (
 
 // New returns a Gateway.
 func New(cfg Config) *Gateway {
-	cfg.Cores, cfg.Log = cmp.Or(cfg.Cores, runtime.GOMAXPROCS(0)), cmp.Or(cfg.Log, slog.New(slog.DiscardHandler))
+	cfg.Cores = cmp.Or(cfg.Cores, runtime.GOMAXPROCS(0))
 	gw := &Gateway{cfg: cfg, rt: cfg.Runtime, peers: cfg.Scatter.Peers, costs: newCosts()}
 	gw.limiter, gw.farLimiter = gw.newLimiter(cfg.MemoryBytes), gw.newLimiter(cfg.MemoryBytes/farShare)
 	gw.metrics = newMetrics(cfg.Metrics, gw)
@@ -134,7 +133,7 @@ type query struct {
 	used, diskUsed time.Duration
 	movedBytes     int64
 	admitting      time.Duration // waiting for its permit
-	longestCall    callTimes
+	longestCall    chart.Call
 	told           struct{ cores, disk time.Duration } // to Config.Used
 
 	nextDoubt time.Duration    // see askHolders
@@ -175,7 +174,6 @@ func serve[Answer any](ctx context.Context, gw *Gateway, scope *chart.Scope, run
 		return nil, gw.metrics.failed(ctx, q.withUnchecked(err))
 	}
 	gw.metrics.answered(q)
-	q.logIfSlow()
 	return answer, nil
 }
 
@@ -235,6 +233,6 @@ func (q *query) spent() chart.Cost {
 	}
 	return chart.Cost{
 		Rounds: q.nodes.Rounds, Requests: q.nodes.Calls, Nodes: q.nodes.Nodes, Hedges: q.nodes.Hedges,
-		MovedBytes: q.movedBytes, ReservedBytes: q.cost.Bytes,
+		MovedBytes: q.movedBytes, ReservedBytes: q.cost.Bytes, Admitting: q.admitting, Longest: q.longestCall,
 	}
 }

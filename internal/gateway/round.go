@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"time"
 
+	"github.com/shardline/shardline/internal/model/chart"
 	"github.com/shardline/shardline/internal/model/cluster"
 	"github.com/shardline/shardline/internal/net/scatter"
 	"github.com/shardline/shardline/internal/query/wire"
@@ -70,8 +71,8 @@ func (w workerCalls) Request(node cluster.NodeID, tasks []int32) func(context.Co
 			Arrived: func() {
 				q.replies, q.movedBytes = append(q.replies, reply.Buffers...), q.movedBytes+int64(moved)
 				q.used, q.diskUsed = q.used+reply.Used, q.diskUsed+reply.DiskUsed
-				if reply.Took > q.longestCall.took {
-					q.longestCall = callTimes{node, len(tasks), reply.Took, reply.Waited, reply.Used, reply.DiskUsed}
+				if reply.Took > q.longestCall.Took {
+					q.longestCall = chart.Call{Node: q.topo.Name(node), Took: reply.Took, Queued: reply.Waited, Cores: reply.Used, Disk: reply.DiskUsed}
 				}
 			},
 			Accept: func(k int) error {

@@ -157,6 +157,14 @@ func (l *Line) Len() int {
 type Cost struct {
 	Rounds, Requests, Nodes, Hedges int
 	MovedBytes, ReservedBytes       int64
+	Admitting                       time.Duration // its wait for that
+	Longest                         Call
+}
+
+// Call is where one of a query's calls spent its time on a node.
+type Call struct {
+	Node                      string
+	Took, Queued, Cores, Disk time.Duration
 }
 
 // Listing is the first series of a scope, sorted by series.Compare.
