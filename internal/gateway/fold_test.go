@@ -193,8 +193,13 @@ func TestAFoldKeepsNoQuotesOfMillionsOfGroups(t *testing.T) {
 // lostSides may claim to have every side file, but can read none.
 type lostSides struct{ w *world }
 
-func (lostSides) Rule() levels.Rule                         { return levels.Rule{} }
-func (s lostSides) Has(*cluster.FileRef, levels.Level) bool { return s.w.claimsLevels }
+func (lostSides) Rule() levels.Rule { return levels.Rule{} }
+func (s lostSides) Fewest(*cluster.FileRef, levels.Level) int64 {
+	if s.w.claimsLevels {
+		return 0
+	}
+	return math.MaxInt64
+}
 
 func (lostSides) Read(context.Context, paged.Task, *sides.Reader, []*cluster.FileRef, uint32, levels.Level, int64, int64, func(int, int64, []byte)) {
 }

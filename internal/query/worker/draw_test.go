@@ -98,8 +98,8 @@ func (*replica) ReadFor(_ context.Context, _ paged.Task, _ []cluster.FileRef, f 
 
 type replicaSides struct{ *replica }
 
-func (replicaSides) Rule() levels.Rule                       { return levels.Rule{} }
-func (replicaSides) Has(*cluster.FileRef, levels.Level) bool { return true }
+func (replicaSides) Rule() levels.Rule                           { return levels.Rule{} }
+func (replicaSides) Fewest(*cluster.FileRef, levels.Level) int64 { return 0 }
 
 // Read waits for the disk, so that the crew grows, and stops halfway if the call has ended.
 func (s replicaSides) Read(ctx context.Context, task paged.Task, _ *sides.Reader, _ []*cluster.FileRef, series uint32, _ levels.Level, first, last int64,

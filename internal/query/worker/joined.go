@@ -54,7 +54,7 @@ func (s *storedRuns) join(view *home.View, i int) joinedRun {
 		}
 	}
 	for _, joined := range slices.Backward(s.joins) {
-		if s.sides.Has(sides.Joined(runs[0].File, joined.name), s.level) {
+		if s.sides.Fewest(sides.Joined(runs[0].File, joined.name), s.level) == 0 {
 			return joined
 		}
 	}

@@ -15,7 +15,7 @@ import (
 // Sides is what a Worker needs of a sides.Store.
 type Sides interface {
 	Rule() levels.Rule
-	Has(ref *cluster.FileRef, level levels.Level) bool
+	Fewest(ref *cluster.FileRef, level levels.Level) int64
 	Read(ctx context.Context, task paged.Task, r *sides.Reader, refs []*cluster.FileRef, series uint32, level levels.Level, first, last int64,
 		visit func(ref int, page int64, data []byte))
 }
@@ -24,7 +24,7 @@ type Sides interface {
 type storedRuns struct {
 	sides Sides // nil if there is no such level
 	level levels.Level
-	files map[cluster.FileID]bool
+	files map[cluster.FileID]int64 // Sides.Fewest
 
 	window int64 // the length of one, if runs are to be joined
 	joins  []joinedRun
@@ -36,7 +36,7 @@ func (s *storedRuns) begin(spec *stitch.Spec, sides Sides) {
 		sides = nil
 	}
 	if s.files == nil {
-		s.files = map[cluster.FileID]bool{}
+		s.files = map[cluster.FileID]int64{}
 	}
 	clear(s.files)
 	s.sides, s.level, s.window = sides, level, 0
@@ -54,12 +54,12 @@ func (s *storedRuns) has(run *home.Run) bool {
 	if s.sides == nil || !s.sides.Rule().Has(s.level, run.Count, run.First, run.Last) {
 		return false
 	}
-	has, known := s.files[run.File.ID]
+	fewest, known := s.files[run.File.ID]
 	if !known {
-		has = s.sides.Has(run.File, s.level)
-		s.files[run.File.ID] = has
+		fewest = s.sides.Fewest(run.File, s.level)
+		s.files[run.File.ID] = fewest
 	}
-	return has
+	return run.Count >= fewest
 }
 
 func isStored(t wire.WorkTask) bool { return t.Stored }

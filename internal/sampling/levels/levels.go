@@ -138,20 +138,19 @@ type Rule struct {
 	RunPoints int64 // the fewest in a run with levels; shorter runs travel as they are
 	// CellPoints is the fewest that a cell of picks has on average. Extremes take twice as many and sums eight times,
 	// since they are larger and save less.
-	CellPoints int64
+	CellPoints  int64
+	DensePoints int64 // see Dense
 }
 
 // LeastPoints returns the fewest points that a run with levels has.
 func (r Rule) LeastPoints() int64 { return cmp.Or(r.RunPoints, 1024) }
 
-// LeastWidePoints is LeastPoints for wide levels. A window has so few of their cells that all are borders, which are large.
-func (r Rule) LeastWidePoints() int64 { return 8 * r.LeastPoints() }
-
 func (r Rule) cellPoints() int64 { return cmp.Or(r.CellPoints, 16) }
 
 // Has reports whether a run of so many points, from the time first to last, gets a level.
 func (r Rule) Has(l Level, points, first, last int64) bool {
-	if points < r.LeastPoints() || l.Wide() && points < r.LeastWidePoints() || !InReach(first, last) {
+	const wideFactor = 8 // a window has so few wide cells that all are borders, which are large
+	if points < r.LeastPoints() || l.Wide() && points < wideFactor*r.LeastPoints() || !InReach(first, last) {
 		return false
 	}
 	each := r.cellPoints() * [numKinds]int64{1, 2, 8}[l.Kind()]

@@ -144,7 +144,7 @@ func (r *rig) Run(ctx context.Context, m *sim.Machine) error {
 		Runtime: m.Process, Net: m.Net, FS: m.FS, Dir: "/data", BackupFS: r.backups.Mount(m.Process), Log: m.Log, Metrics: registry,
 		Topology: topology, Create: topology == r.topologies[0] && !r.created[m.ID], Self: cluster.Node{Newest: r.releases[m.ID]},
 		Memory: tuning.Shares{Heads: 64 << 20, Queries: 160 << 20, Copies: 96 << 20}, Cores: 2, DeadAfter: r.deadAfter,
-		LogTuning: logTuning, HomeTuning: r.homeTuning, Levels: levels.Rule{RunPoints: 48, CellPoints: 1}, SurplusDelay: requestLimit,
+		LogTuning: logTuning, HomeTuning: r.homeTuning, Levels: levels.Rule{RunPoints: 48, CellPoints: 1, DensePoints: 400}, SurplusDelay: requestLimit,
 		Uptime:           func() (string, time.Duration) { return r.boot, r.World.Now() },
 		WrapOffloadStore: func(s store.Store) store.Store { return r.stores.Wrap(m, s) },
 	}

@@ -44,7 +44,7 @@ func (s *Store) make(ctx context.Context, ref *cluster.FileRef) (data []byte, er
 	if s.named(nameOf(ref)) == nil && s.hasAll(ref) {
 		return s.reassemble(ctx, ref)
 	}
-	err = s.cfg.Slices.Read(ctx, []cluster.FileRef{*ref}, func(files []*slice.File) (err error) {
+	err = s.cfg.Slices.Read(ctx, []cluster.FileRef{*unthinned(ref)}, func(files []*slice.File) (err error) {
 		data, err = Build(files[0], ref, &levels.Builder{Rule: s.cfg.Rule, Window: s.cfg.Topology().SliceNanos}, s.cfg.Background.Stepper(ctx, pace.Summary))
 		return err
 	})
@@ -96,9 +96,10 @@ func Build(f *slice.File, ref *cluster.FileRef, builder *levels.Builder, step fu
 		feeder feeder
 		piles  [levels.NumLevels]pile
 		series uint32
+		points int64
 	)
 	emit := func(l levels.Level, page int64, data []byte) {
-		if !unwanted(ref).has(l) {
+		if !unwanted(ref).has(l) && (!isThinned(sourceOf(ref)) || points >= builder.Rule.FewestThinned(l, builder.Window)) {
 			piles[l].add(side.Key{Section: uint8(l), Series: series, Page: page}, 0, data)
 		}
 	}
@@ -107,8 +108,8 @@ func Build(f *slice.File, ref *cluster.FileRef, builder *levels.Builder, step fu
 		if err != nil {
 			return nil, err
 		}
-		series = run.ID()
-		if first, last := run.Span(); run.IsText() || !builder.Start(int64(run.Len()), first, last, emit) {
+		series, points = run.ID(), int64(run.Len())
+		if first, last := run.Span(); run.IsText() || !builder.Start(points, first, last, emit) {
 			continue
 		}
 		if _, err := feeder.feed(builder, []slice.Run{run}, step); err != nil {

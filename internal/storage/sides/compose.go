@@ -23,6 +23,7 @@ var errLevelGone = errors.New("a level of the slice is no longer on this node")
 type composition struct {
 	*Store
 	sources []side.Source
+	thins   bool    // its one source
 	from    []*file // for each source, at the level in hand
 	inputs  []*file // those, each once
 	step    func() error
@@ -33,15 +34,19 @@ type composition struct {
 
 // compose writes a file with the levels of some sorted sources, from whichever of the group's files have them.
 func (s *Store) compose(ctx context.Context, out io.Writer, group cluster.GroupID, sources []side.Source, omit func(levels.Level) bool) error {
-	c := composition{Store: s, sources: sources, step: s.cfg.Background.Stepper(ctx, pace.Summary)}
-	w := side.NewWriter(out, sources)
+	c := composition{Store: s, sources: sources}
+	return c.write(ctx, side.NewWriter(out, sources), group, omit)
+}
+
+func (c *composition) write(ctx context.Context, w *side.Writer, group cluster.GroupID, omit func(levels.Level) bool) error {
+	c.step = c.cfg.Background.Stepper(ctx, pace.Summary)
 	for level := range levels.NumLevels {
 		if omit(level) {
 			continue
 		}
 		err := c.retain(group, level)
 		if err == nil {
-			c.session = s.cfg.Pager.Begin(ctx, paged.Chore{Born: s.cfg.Runtime.Now()})
+			c.session = c.cfg.Pager.Begin(ctx, paged.Chore{Born: c.cfg.Runtime.Now()})
 			err = c.copyLevel(w, level)
 			c.session.End()
 		}
@@ -93,6 +98,9 @@ func (c *composition) copyLevel(w *side.Writer, level levels.Level) error {
 		}
 		first, batch = last+1, max(1, min(2*batch, batch*batchBytes/uint64(len(c.pile.data)+1)))
 		slices.SortStableFunc(c.pile.pages, func(a, b page) int { return side.CompareKeys(a.Key, b.Key) })
+		if c.thins && level.Kind() != levels.Sums { // of which the usual rule leaves few
+			c.pile.keepLong(level, c.cfg.Rule.FewestThinned(level, c.cfg.Topology().SliceNanos))
+		}
 		c.pile.moveTo(w)
 	}
 	return nil

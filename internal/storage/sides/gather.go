@@ -34,11 +34,13 @@ func (k *keeper) gatherOne(ctx context.Context) (next time.Duration) {
 	for era := range overviews {
 		wanted[era] = nil
 	}
+	k.mu.RLock()
 	for _, f := range k.wanted {
-		if k.Has(f.Ref, levels.NumLevels-1) { // which is coarse
-			wanted[eraOf(f.Last)] = append(wanted[eraOf(f.Last)], sourceOf(f.Ref))
+		if source, in := k.groups[f.Ref.ID.Group].find(unthinned(f.Ref), levels.NumLevels-1); in != nil { // that level is coarse
+			wanted[eraOf(f.Last)] = append(wanted[eraOf(f.Last)], source)
 		}
 	}
+	k.mu.RUnlock()
 	maps.DeleteFunc(k.staleSince, func(era int64, _ time.Duration) bool { _, ok := wanted[era]; return !ok })
 	for _, era := range slices.Backward(slices.Sorted(maps.Keys(wanted))) {
 		sources, old := wanted[era], overviews[era]
@@ -48,7 +50,7 @@ func (k *keeper) gatherOne(ctx context.Context) (next time.Duration) {
 		for _, source := range has {
 			if _, kept := slices.BinarySearchFunc(sources, source, side.CompareSources); kept {
 				changes -= 2
-			} else if source.Job > k.manifest.Applied { // the replica is catching up
+			} else if source.Job&^thinBit > k.manifest.Applied { // the replica is catching up
 				return now + lookEvery
 			}
 		}

@@ -38,8 +38,8 @@ func (j *Join) Add(in *cluster.FileRef, points int64) {
 	j.sum, j.runs, j.points = j.sum+in.Checksum, j.runs+1, j.points+points
 }
 
-// dense reports whether the runs have wide levels of their own, as a rule.
-func (j *Join) dense(rule levels.Rule) bool { return j.points >= j.runs*rule.LeastWidePoints() }
+// dense reports whether the runs are, on average. Their slices are then not thinned.
+func (j *Join) dense(rule levels.Rule) bool { return rule.Dense(j.points / max(1, j.runs)) }
 
 // Name is never zero. Dense series have other names than the rest, as an almanac may leave them out.
 func (j *Join) Name(rule levels.Rule) uint64 {
@@ -52,7 +52,7 @@ func (j *Join) Name(rule levels.Rule) uint64 {
 // joinedJob is in the sources of almanacs, and of no slice.
 const joinedJob = math.MaxUint64
 
-// Joined returns what stands for a joined run in Has and Read, given one of its slices and its name. With no name that is the slice.
+// Joined returns what stands for a joined run in Fewest and Read, given one of its slices and its name. With no name that is the slice.
 func Joined(one *cluster.FileRef, name uint64) *cluster.FileRef {
 	if name == 0 {
 		return one

@@ -183,10 +183,13 @@ func (k *keeper) follow() (changed bool) {
 	k.manifest, k.wanted = manifest, k.wanted[:0]
 	listed := make(map[side.Source]bool, len(manifest.Files))
 	for _, f := range manifest.Files {
+		if f.Ref.Offloaded() && !k.cfg.Rule.Dense(f.LongestRun) {
+			f.Ref = thinned(f.Ref)
+		}
 		if !listed[sourceOf(f.Ref)] && f.Live && f.LongestRun >= k.cfg.Rule.LeastPoints() {
 			k.wanted = append(k.wanted, f)
 		}
-		listed[sourceOf(f.Ref)] = true
+		listed[sourceOf(f.Ref)], listed[sourceOf(unthinned(f.Ref))] = true, true
 	}
 	slices.SortStableFunc(k.wanted, func(a, b state.FileInfo) int { return cmp.Compare(b.Last, a.Last) })
 	seasons := seasonsOf(k.group, manifest.Files, k.cfg.Topology(), k.cfg.Runtime.Wall().UnixNano())
@@ -196,7 +199,7 @@ func (k *keeper) follow() (changed bool) {
 			return seasons[f.era] == nil
 		}
 		// A replica that is catching up knows nothing yet of later jobs.
-		return !f.overview && !listed[f.source] && f.source.Job <= manifest.Applied
+		return !f.overview && !listed[f.source] && f.source.Job&^thinBit <= manifest.Applied
 	})
 	k.manifest.Files = nil
 	return true
@@ -231,6 +234,8 @@ func (k *keeper) getSome(ctx context.Context, members []cluster.NodeID) (some bo
 		switch {
 		case left == 0:
 			return some
+		case isThinned(sourceOf(ref)) && k.hasAll(unthinned(ref)):
+			err = k.thin(ctx, ref)
 		case from.node != 0 && !damaged:
 			err = k.copyFrom(ctx, from, ref)
 		case leads || damaged:
@@ -244,6 +249,7 @@ func (k *keeper) getSome(ctx context.Context, members []cluster.NodeID) (some bo
 			k.failed[sourceOf(ref)] = k.cfg.Runtime.Now()
 			continue
 		}
+		k.dropUnthinned(ref)
 		some = true
 	}
 	return some

@@ -14,6 +14,7 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"math"
 	"slices"
 	"sync/atomic"
 	"time"
@@ -123,11 +124,19 @@ func sourceOf(ref *cluster.FileRef) side.Source {
 	return side.Source{Job: ref.ID.Job, Checksum: ref.Checksum}
 }
 
-// Has reports whether this node has a level of those runs of a slice that get it.
-func (s *Store) Has(ref *cluster.FileRef, level levels.Level) bool {
+// Fewest returns how many points a run of a slice needs, besides what the Rule asks, if this node is to have a level of
+// it. If the node lacks the level that is math.MaxInt64.
+func (s *Store) Fewest(ref *cluster.FileRef, level levels.Level) int64 {
 	s.mu.RLock()
-	defer s.mu.RUnlock()
-	return s.groups[ref.ID.Group].fileOf(sourceOf(ref), level) != nil
+	source, f := s.groups[ref.ID.Group].find(ref, level)
+	s.mu.RUnlock()
+	switch {
+	case f == nil:
+		return math.MaxInt64
+	case source != sourceOf(ref):
+		return s.cfg.Rule.FewestThinned(level, s.cfg.Topology().SliceNanos)
+	}
+	return 0
 }
 
 // hasAll reports whether this node has all the levels of a slice that are wanted.
@@ -207,8 +216,8 @@ func (s *Store) Read(ctx context.Context, task paged.Task, r *Reader, refs []*cl
 	r.sources, r.files, r.order = r.sources[:0], r.files[:0], r.order[:0]
 	s.mu.RLock()
 	for i, ref := range refs {
-		r.sources, r.order = append(r.sources, sourceOf(ref)), append(r.order, i)
-		r.files = append(r.files, s.groups[ref.ID.Group].fileOf(sourceOf(ref), level))
+		source, f := s.groups[ref.ID.Group].find(ref, level)
+		r.sources, r.files, r.order = append(r.sources, source), append(r.files, f), append(r.order, i)
 	}
 	for _, f := range r.files {
 		f.retain()

@@ -50,6 +50,9 @@ func (k *keeper) trimSome(ctx context.Context) {
 			spare |= coarse
 		}
 		k.mu.RUnlock()
+		if f != nil {
+			k.dropUnthinned(info.Ref) // a crash may have left both
+		}
 		if f == nil || spare&^(f.omitted|f.weighed) == 0 {
 			continue
 		}
