@@ -18,6 +18,8 @@ import (
 const (
 	// restFactor times as long as an almanac took to build must pass before its season's next.
 	restFactor = 8
+	// copyFor is how long the leader waits for a replica that may have an almanac, before it reads the store.
+	copyFor = 30 * time.Second
 	// An almanac that cannot be replaced goes after outdatedFor, since it may have points that were deleted.
 	outdatedFor = 24 * time.Hour
 )
@@ -109,7 +111,7 @@ func (s *Store) keepAlmanacs(ctx context.Context) {
 			if w.version != season.version {
 				w.version, w.changed = season.version, rt.Now()
 			}
-			if now := rt.Now(); now >= w.next && (!season.moving && now-w.changed >= s.cfg.Lull || now-w.since >= staleFor) {
+			if rt.Now() >= w.next {
 				s.renew(ctx, season, w)
 			}
 		}
@@ -125,7 +127,10 @@ func (s *Store) useAlmanacs(ctx context.Context) {
 	s.found = nil
 }
 
-var errNoAlmanac = errors.New("no other replica has it")
+var (
+	errNoAlmanac = errors.New("no other replica has it")
+	errSilent    = errors.New("a replica does not answer")
+)
 
 // renew copies a season's almanac from another replica. If none has it, the leader builds it.
 func (s *Store) renew(ctx context.Context, of *season, w *wait) {
@@ -140,12 +145,12 @@ func (s *Store) renew(ctx context.Context, of *season, w *wait) {
 		return
 	}
 	began, err := rt.Now(), errNoAlmanac
-	for _, member := range s.cfg.Topology().Group(of.group).Members() {
-		if err != nil && !damaged && member != s.cfg.Net.Self() && s.cfg.Peers.Status(member).Health == liveness.Healthy {
-			err = s.download(ctx, member, &fetchRequest{Almanac: of.String()}, of.name)
-		}
+	if !damaged {
+		err = s.copyAlmanac(ctx, of)
 	}
-	if err != nil && (damaged || s.cfg.Home.Leads(of.group) == nil) {
+	ripe := !of.moving && began-w.changed >= s.cfg.Lull || began-w.since >= staleFor
+	nowhere := errors.Is(err, errNoAlmanac) || err != nil && began-w.changed >= copyFor
+	if ripe && nowhere && (damaged || s.cfg.Home.Leads(of.group) == nil) {
 		size := int64(1 << 10) // about
 		for _, ref := range of.slices {
 			size += min(ref.Size/2, 1<<20)
@@ -159,7 +164,28 @@ func (s *Store) renew(ctx context.Context, of *season, w *wait) {
 		return
 	}
 	s.cfg.Log.Debug("cannot get an almanac yet", "file", of.name, "error", err)
-	if w.next = rt.Now() + retryAfter; old != nil && rt.Now()-w.since > outdatedFor {
+	if w.next = rt.Now() + min(retryAfter, (rt.Now()-w.changed)/2); old != nil && rt.Now()-w.since > outdatedFor {
 		s.forget(old)
 	}
+}
+
+// copyAlmanac fails with errNoAlmanac if each other replica has said that it has none.
+func (s *Store) copyAlmanac(ctx context.Context, of *season) error {
+	failure := errNoAlmanac
+	for _, member := range s.cfg.Topology().Group(of.group).Members() {
+		if member == s.cfg.Net.Self() {
+			continue
+		}
+		err := errSilent
+		if s.cfg.Peers.Status(member).Health == liveness.Healthy {
+			err = s.download(ctx, member, &fetchRequest{Almanac: of.String()}, of.name)
+		}
+		if err == nil {
+			return nil
+		}
+		if !errors.Is(err, errNoAlmanac) {
+			failure = err
+		}
+	}
+	return failure
 }

@@ -45,6 +45,9 @@ func (s *Store) serveFetch(ctx context.Context, req *fetchRequest) (*fetchReply,
 	if offer == nil && f != nil {
 		size = int64(f.pages.Size())
 	}
+	if size == 0 && n.almanac {
+		return &fetchReply{}, nil
+	}
 	if req.Offset < 0 || req.Offset >= size {
 		return nil, cluster.Errorf(cluster.Unavailable, "the node has no file %v", n)
 	}
@@ -81,6 +84,9 @@ func (s *Store) download(ctx context.Context, from cluster.NodeID, req *fetchReq
 		return err
 	}
 	size := reply.Size
+	if size == 0 {
+		return errNoAlmanac
+	}
 	_, err = s.write(ctx, as, size, func(w io.Writer) error {
 		for {
 			if reply.Size != size || len(reply.Data) == 0 {

@@ -31,7 +31,7 @@ type fetchRequest struct {
 }
 
 type fetchReply struct {
-	Size int64 // of the whole file
+	Size int64 // of the whole file; zero for an almanac that the node lacks
 	Data []byte
 }
 
