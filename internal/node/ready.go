@@ -11,6 +11,7 @@ import (
 	"github.com/shardline/shardline/internal/base/locks"
 	"github.com/shardline/shardline/internal/base/sched"
 	"github.com/shardline/shardline/internal/model/cluster"
+	"github.com/shardline/shardline/internal/net/liveness"
 	"github.com/shardline/shardline/internal/replication/consensus"
 	"github.com/shardline/shardline/internal/replication/placement"
 )
@@ -79,7 +80,11 @@ func (s *standing) overslept(now time.Duration) bool { return s.watched && now-s
 
 // learnWhatWasMissed ends an absence, if the control group answers.
 func (n *Node) learnWhatWasMissed(ctx context.Context) {
-	ctx, cancel := n.cfg.Runtime.WithTimeout(ctx, absence/2)
+	limit := absence / 2
+	if t := n.Control.Topology(); t.IsLarge() { // all nodes may be asking, and must not ask again and again
+		limit = 4 * liveness.HeartbeatPeriod(t)
+	}
+	ctx, cancel := n.cfg.Runtime.WithTimeout(ctx, limit)
 	defer cancel()
 	cut, err := n.Control.ReadCut(ctx)
 	if err != nil {

@@ -26,6 +26,11 @@ func (r *Router) InCrowd(ctx context.Context) bool {
 	return ctx.Value(unawaitedKey{}) != nil && r.cfg.Topology().IsLarge()
 }
 
+// isShared reports whether very many nodes may be checking on a group at once. Each then asks one member at a time, and seldom.
+func (r *Router) isShared(group cluster.GroupID) bool {
+	return group == cluster.ControlGroup && r.cfg.Topology().IsLarge()
+}
+
 // restInCrowd follows a failed call. It goes on at once only the first time, and only if it was told where to.
 func (r *Router) restInCrowd(ctx context.Context, target cluster.NodeID, tries int, err error) {
 	if cluster.Is(err, cluster.NotLeader) && cluster.AsError(err).Leader != 0 {

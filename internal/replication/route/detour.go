@@ -158,7 +158,7 @@ func (r *Router) findRelay(group cluster.GroupID, target cluster.NodeID) cluster
 		return 0
 	}
 	paths := r.pathsTo(group, target)
-	if len(paths) > 2 && r.cfg.Topology().IsLarge() && group == cluster.ControlGroup { // all nodes may be at it, so each tries one relay
+	if len(paths) > 2 && r.isShared(group) {
 		paths = []cluster.NodeID{0, paths[1+r.cfg.Runtime.Rand()%uint64(len(paths)-1)]}
 	}
 	works := make([]bool, len(paths))

@@ -2,6 +2,7 @@ package route
 
 import (
 	"context"
+	"slices"
 	"time"
 
 	"github.com/shardline/shardline/internal/base/sched"
@@ -149,7 +150,12 @@ func (r *Router) OnOutage(f func()) { r.onOutage.Store(&f) }
 func (r *Router) probe(group cluster.GroupID, except cluster.NodeID) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	for _, node := range r.cfg.Topology().Group(group).Members() {
+	members := r.cfg.Topology().Group(group).Members()
+	if r.isShared(group) && len(members) > 1 {
+		members = slices.DeleteFunc(slices.Clone(members), func(n cluster.NodeID) bool { return n == except })
+		members = members[r.cfg.Runtime.Rand()%uint64(len(members)):][:1]
+	}
+	for _, node := range members {
 		p := probe{group, node}
 		if node == except || r.probing[p] {
 			continue
@@ -182,6 +188,9 @@ func (r *Router) due(lag time.Duration) (due []*attempt, more bool) {
 		if b := r.belief(a.group); now >= b.nextProbe && !a.inCrowd {
 			// A call that outlasts a take-over is most likely just long.
 			b.nextProbe = now + lag + min(age/16, 200*time.Millisecond)
+			if r.isShared(a.group) {
+				b.nextProbe = now + lag + min(max(age/4, hanging), probeTimeout)
+			}
 			due = append(due, a)
 		}
 	}
