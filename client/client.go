@@ -35,6 +35,9 @@ const mostInOrder = 8
 type Config struct {
 	// URLs are the HTTP addresses of some nodes, such as http://127.0.0.1:8400.
 	URLs []string
+	// OnlyURLs keeps all requests to those, as does a negative RetryFor. Otherwise, in a cluster of over 64 nodes, reads
+	// move to a few gateways that the cluster names, if the client can reach those.
+	OnlyURLs bool
 	// Token is the cluster's read or write token, if it has them.
 	Token string
 	// CAFile names a PEM file of the authorities to trust for https, in place of the system's.
@@ -63,6 +66,7 @@ type Client struct {
 	renewEvery time.Duration // of an export's snapshot
 	budget     *retryBudget  // nil if RetryFor was given
 	nodes      []*node
+	gateways   gateways
 	turn       atomic.Uint64
 	flights    atomic.Int64  // calls in progress
 	retrying   chan struct{} // has a token for each read whose turn it is to try an overloaded cluster again
@@ -92,6 +96,7 @@ func New(cfg Config) (*Client, error) {
 		retryFor:   cmp.Or(cfg.RetryFor, DefaultRetryFor),
 		renewEvery: defaultRenewEvery,
 		retrying:   make(chan struct{}, mostRetrying),
+		gateways:   gateways{off: cfg.OnlyURLs || cfg.RetryFor < 0},
 	}
 	if cfg.RetryFor == 0 {
 		c.budget = new(retryBudget)

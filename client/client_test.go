@@ -498,7 +498,7 @@ func TestNeighboursInALongListDoNotTakeTurnsTogether(t *testing.T) {
 	}
 	machines := map[string]bool{}
 	for range 100 {
-		machines[c.pick(func(*node) bool { return false }).url[:len("http://machine00")]] = true
+		machines[c.pick(c.nodes, func(*node) bool { return false }).url[:len("http://machine00")]] = true
 	}
 	if len(machines) < 15 { // in order it is 6, and shuffled about 44
 		t.Errorf("100 requests went to %d machines", len(machines))

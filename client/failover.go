@@ -102,6 +102,9 @@ func (c *Client) attempt(ctx context.Context, n *node, call *call) *reply {
 		return &reply{node: n, err: err}
 	}
 	c.silence.saw(time.Since(began), false, time.Now())
+	if !c.heed(n, resp) {
+		return &reply{node: n, err: errors.Join(fmt.Errorf("%s: %s", n.url, resp.Status), resp.Body.Close())}
+	}
 	r := &reply{node: n, status: resp.StatusCode, header: resp.Header}
 	if resp.StatusCode == http.StatusOK && call.streams {
 		r.stream = resp.Body
@@ -142,6 +145,7 @@ type flight struct {
 	running map[*node]context.CancelCauseFunc
 	tried   []*node // in this round; a round offers the call to no node twice
 
+	preferred          []*node
 	last               *reply // the failure to report
 	failingFrom        time.Time
 	unavailable        int
@@ -156,9 +160,10 @@ type flight struct {
 
 // do returns the first final answer to a call. If that is a refusal, it returns the reply and the error.
 func (c *Client) do(ctx context.Context, call *call) (*reply, error) {
+	preferred := c.gateways.preferred(call)
 	f := &flight{
-		Client: c, call: call, backoff: firstBackoff, began: time.Now(),
-		replies: make(chan *reply, len(c.nodes)), running: map[*node]context.CancelCauseFunc{},
+		Client: c, call: call, preferred: preferred, backoff: firstBackoff, began: time.Now(),
+		replies: make(chan *reply, len(c.nodes)+len(preferred)), running: map[*node]context.CancelCauseFunc{},
 	}
 	if f.onBudget() {
 		c.budget.earn()
@@ -244,7 +249,7 @@ func (f *flight) retries(r *reply) bool {
 	if refusal.Code == Unavailable && !f.call.writes {
 		// One node may be cut off. When a second agrees, the data is out of reach.
 		f.unavailable++
-		return f.unavailable < min(2, len(f.nodes))
+		return f.unavailable < min(2, len(f.nodes)+len(f.preferred))
 	}
 	if refusal.Code == Overloaded {
 		f.overloaded++
@@ -293,7 +298,7 @@ func (f *flight) advance(ctx context.Context) bool {
 	}
 	// One node may be busy. When a second is too, asking all the others would only add to their load.
 	if f.overloaded < 2 && len(f.tried) < roundNodes && (len(f.running) < quickAttempts || f.allLost()) {
-		if n := f.pick(f.busy); n != nil {
+		if n := f.next(); n != nil {
 			f.spent = f.refused && (time.Since(f.began) > lastRetry || !f.budget.spend())
 			if !f.spent {
 				f.start(ctx, n)

@@ -100,18 +100,21 @@ func (c *Client) healthStatus(n *node) int {
 
 // pick returns the next node in turn that is not busy, preferring those above suspicion, or nil.
 // If a node drawn at random has fewer requests open, it takes the turn, so a slower machine gets less work.
-func (c *Client) pick(busy func(*node) bool) *node {
+func (c *Client) pick(nodes []*node, busy func(*node) bool) *node {
+	if len(nodes) == 0 {
+		return nil
+	}
 	var fallback *node
 	// Passing over a node uses up its turn, so that its share is spread over all the others.
 	first := c.turn.Add(1)
-	for i := range uint64(len(c.nodes)) {
-		n := c.nodes[(first+i)%uint64(len(c.nodes))]
+	for i := range uint64(len(nodes)) {
+		n := nodes[(first+i)%uint64(len(nodes))]
 		if busy(n) {
 			continue
 		}
 		if !c.suspect(n) {
 			c.turn.Add(i)
-			if other := c.nodes[rand.N(len(c.nodes))]; other.open.Load() < n.open.Load() && !busy(other) && !c.suspect(other) {
+			if other := nodes[rand.N(len(nodes))]; other.open.Load() < n.open.Load() && !busy(other) && !c.suspect(other) {
 				return other
 			}
 			return n

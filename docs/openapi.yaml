@@ -212,6 +212,20 @@ paths:
                   - $ref: "#/components/schemas/Listing"
                   - {type: object, required: [series], properties: {series: {type: array, items: {$ref: "#/components/schemas/Series"}}}}
         default: {$ref: "#/components/responses/Error"}
+  /api/v1/gateways:
+    get:
+      operationId: listGateways
+      summary: List the nodes that reads should go to in a large cluster
+      responses:
+        "200":
+          description: This node's address, the gateways' with the best first, and how many to begin with. A cluster of up to 64 nodes lists none.
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [self, gateways, first]
+                properties: {self: {type: string}, gateways: {type: array, items: {type: string}}, first: {type: integer}}
+        default: {$ref: "#/components/responses/Error"}
   /api/v1/labels:
     get:
       operationId: listLabels

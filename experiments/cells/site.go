@@ -39,7 +39,7 @@ func (s *site) connect(first, step int, retryFor time.Duration) *client.Client {
 	for i := first % *nodes; i < *nodes; i += step {
 		urls = append(urls, s.urls[i])
 	}
-	return get(client.New(client.Config{URLs: urls, Token: s.token, RetryFor: retryFor}))
+	return get(client.New(client.Config{URLs: urls, OnlyURLs: true, Token: s.token, RetryFor: retryFor}))
 }
 
 func (s *site) load() {

@@ -57,7 +57,7 @@ func (c *command) start(ctx context.Context) (*cluster, error) {
 		return nil, err
 	}
 	cl := &cluster{setup: s, gatewayURLs: nodes.URLs()[s.nodes-s.gateways:], backlog: c.Backlog, dir: c.Dir, cores: shared, stopEvict: func() {}}
-	if cl.Target, err = bench.Connect(client.Config{URLs: cl.gatewayURLs}); err != nil {
+	if cl.Target, err = bench.Connect(client.Config{URLs: cl.gatewayURLs, OnlyURLs: true}); err != nil {
 		nodes.Stop()
 		return nil, err
 	}

@@ -74,6 +74,8 @@ type Config struct {
 	Provider *accounts.Provider
 	Boards   *accounts.Boards
 	Trail    *accounts.Trail
+	// Gateways is nil while the node has no cluster.
+	Gateways Gateways
 	// MemoryBytes is what the write requests in progress may hold together. The default is 512 MiB.
 	MemoryBytes int64
 	// Line is where writes wait for Writer. The default is for two cores, and holds half of MemoryBytes.
@@ -154,6 +156,7 @@ func newServer(cfg Config) *server {
 	s.route("/api/v1/labels", "GET", reader, s.listLabels)
 	s.route("/api/v1/labels/{name}/values", "GET", reader, s.listValues)
 	s.route("/api/v1/values", "GET", reader, s.listValues)
+	s.route("/api/v1/gateways", "GET", reader, inJSON(s.listGateways))
 	s.route("/query", "", reader, s.joined(s.mount(cfg.InfluxQL)))
 
 	s.route("/api/v1/sign-in", "", anyone, inJSON(s.signIn))

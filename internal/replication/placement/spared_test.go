@@ -70,3 +70,19 @@ func TestALayoutThatFollowsAnotherIsLikeANewOne(t *testing.T) {
 		}
 	}
 }
+
+func TestTheFirstGatewaysSpanTheDomainsAndSeldomChange(t *testing.T) {
+	if order, _ := Gateways(layout(cluster.MostSmall, 3)); order != nil {
+		t.Errorf("a small cluster lists %v", order)
+	}
+	top := layout(96, 4)
+	order, first := Gateways(top)
+	if len(order) != 96-ControlVoters || first != 8 || domainsOf(top).fullest(order[:first]) != 2 || slices.Contains(order, top.Control.Replicas[0]) {
+		t.Fatalf("got %d of %v", first, order)
+	}
+	top.Nodes[order[0]-1].State = cluster.Dead
+	after, _ := Gateways(top)
+	if kept := slices.DeleteFunc(after[:first], func(n cluster.NodeID) bool { return !slices.Contains(order[:first], n) }); len(kept) != first-1 {
+		t.Errorf("of %v, the death of one left %v", order[:first], kept)
+	}
+}

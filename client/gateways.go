@@ -1,0 +1,115 @@
+package client
+
+import (
+	"context"
+	"encoding/json"
+	"io"
+	"net/http"
+	"net/http/httptrace"
+	"net/url"
+	"slices"
+	"sync"
+	"time"
+)
+
+const (
+	// gatewayHeader is on a large cluster's answers to reads.
+	gatewayHeader = "X-Shardline-Gateway"
+	listEvery     = time.Minute
+	// The gateways in use grow by half at a busy answer, and shrink by a quarter at a calm one, but no sooner than this.
+	widenEvery, narrowEvery = 500 * time.Millisecond, 30 * time.Second
+)
+
+// gateways are the nodes that a large cluster has named for reads. A node that is seldom asked must first connect to
+// hundreds of others, so all clients use the same few until those are busy.
+type gateways struct {
+	mu        sync.Mutex
+	off       bool
+	listedAt  time.Time
+	order     []*node // replaced, never changed
+	first     int
+	inUse     int
+	changedAt time.Time
+}
+
+// preferred returns the nodes to try before those that the Client was given.
+func (g *gateways) preferred(call *call) []*node {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	if call.writes || g.off {
+		return nil
+	}
+	return g.order[:min(g.inUse, len(g.order))]
+}
+
+// heed takes note of a node's answer. It returns false if the call should go to another node, because this one was
+// not given to the Client and does not take its token or its name.
+func (c *Client) heed(n *node, resp *http.Response) bool {
+	g, state := &c.gateways, resp.Header.Get(gatewayHeader)
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	if (resp.StatusCode == http.StatusUnauthorized || resp.StatusCode == http.StatusForbidden) && state == "" && !slices.Contains(c.nodes, n) {
+		g.off = true
+		return false
+	}
+	if state == "" || g.off {
+		return true
+	}
+	if time.Since(g.listedAt) >= listEvery {
+		g.listedAt = time.Now()
+		go c.listGateways(n)
+	}
+	if since := time.Since(g.changedAt); state == "busy" && since >= widenEvery {
+		// Gateways do about a third of a chart's work. More of them would only make an overload dearer.
+		g.inUse, g.changedAt = max(g.first, min(g.inUse+(g.inUse+1)/2, max(len(g.order)/3, len(c.nodes)))), time.Now()
+	} else if since >= narrowEvery {
+		g.inUse, g.changedAt = max(g.first, g.inUse*3/4), time.Now()
+	}
+	return true
+}
+
+// listGateways takes a node's list only if it reaches that node at the address that the cluster knows. Otherwise a proxy
+// or a tunnel lies between, and here the list's addresses may be those of strangers.
+func (c *Client) listGateways(from *node) {
+	ctx, cancel := context.WithTimeout(context.Background(), c.patience())
+	defer cancel()
+	var reached string
+	ctx = httptrace.WithClientTrace(ctx, &httptrace.ClientTrace{GotConn: func(got httptrace.GotConnInfo) { reached = got.Conn.RemoteAddr().String() }})
+	resp, err := c.send(ctx, from, &call{method: http.MethodGet, path: "/api/v1/gateways"})
+	if err != nil {
+		return
+	}
+	defer resp.Body.Close()
+	var list struct {
+		Self     string   `json:"self"`
+		Gateways []string `json:"gateways"`
+		First    int      `json:"first"`
+	}
+	given, err := url.Parse(from.url)
+	if err != nil || resp.StatusCode != http.StatusOK || json.NewDecoder(io.LimitReader(resp.Body, maxErrorBytes)).Decode(&list) != nil ||
+		list.Self == "" || list.Self != given.Host && list.Self != reached {
+		return
+	}
+	g, known := &c.gateways, map[string]*node{}
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	for _, n := range slices.Concat(g.order, c.nodes) {
+		known[n.url] = n
+	}
+	g.order, g.first = make([]*node, len(list.Gateways)), max(list.First, 0)
+	g.inUse = max(g.inUse, g.first)
+	for i, host := range list.Gateways {
+		address := given.Scheme + "://" + host
+		if g.order[i] = known[address]; g.order[i] == nil {
+			g.order[i] = &node{url: address, failed: true} // until it passes a health check
+		}
+	}
+}
+
+// next picks a preferred node that is above suspicion, or else one of those that were given.
+func (f *flight) next() *node {
+	if n := f.pick(f.preferred, f.busy); n != nil && !f.suspect(n) {
+		return n
+	}
+	return f.pick(f.nodes, f.busy)
+}

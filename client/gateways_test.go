@@ -1,0 +1,111 @@
+package client
+
+import (
+	"encoding/json"
+	"net/http"
+	"sync/atomic"
+	"testing"
+	"time"
+)
+
+// largeCluster has one node that the client is given, and nine that it lists, of which two are to be used at first.
+type largeCluster struct {
+	given  *fakeNode
+	listed []*fakeNode
+
+	self          atomic.Pointer[string] // what the given node takes for its address
+	busy, foreign atomic.Bool            // the listed nodes are busy; have other tokens
+	lists         atomic.Int64
+}
+
+func newLargeCluster(t *testing.T) *largeCluster {
+	l := new(largeCluster)
+	serve := func(w http.ResponseWriter, r *http.Request) {
+		if l.foreign.Load() && r.Host != l.given.Listener.Addr().String() {
+			w.WriteHeader(http.StatusUnauthorized)
+			return
+		}
+		w.Header().Set(gatewayHeader, map[bool]string{true: "busy", false: "calm"}[l.busy.Load()])
+		var hosts []string
+		for _, n := range l.listed {
+			hosts = append(hosts, n.Listener.Addr().String())
+		}
+		if r.URL.Path == "/api/v1/gateways" {
+			l.lists.Add(1)
+		}
+		_ = json.NewEncoder(w).Encode(map[string]any{"self": *l.self.Load(), "gateways": hosts, "first": 2})
+	}
+	l.given = newFakeNode(t, serve)
+	for range 9 {
+		l.listed = append(l.listed, newFakeNode(t, serve))
+	}
+	l.self.Store(new(l.given.Listener.Addr().String()))
+	return l
+}
+
+// used returns how far down the list the client has gone.
+func (l *largeCluster) used() (count int) {
+	for i, n := range l.listed {
+		if n.requests.Load() > 0 {
+			count = i + 1
+		}
+	}
+	return count
+}
+
+func readUntil(t *testing.T, c *Client, done func() bool) {
+	t.Helper()
+	for deadline, more := time.Now().Add(time.Minute), 20; more > 0; time.Sleep(time.Millisecond) {
+		if err := c.getJSON(t.Context(), "/api/v1/labels", nil, new(any)); err != nil || time.Now().After(deadline) {
+			t.Fatalf("the client did not get there: %v", err)
+		}
+		if done() {
+			more--
+		}
+	}
+}
+
+func TestReadsGoToAFewListedGatewaysUntilThoseAreBusy(t *testing.T) {
+	l := newLargeCluster(t)
+	c := connect(t, Config{Silence: time.Minute}, l.given)
+	readUntil(t, c, func() bool { return l.used() >= 2 })
+	before := l.given.requests.Load()
+	if readUntil(t, c, func() bool { return true }); l.used() != 2 || l.given.requests.Load() != before {
+		t.Errorf("%d gateways were used, and the given node %d times", l.used(), l.given.requests.Load()-before)
+	}
+	if err := c.Seal(t.Context()); err != nil || l.given.requests.Load() != before+1 {
+		t.Errorf("a write did not go to the given node: %v", err)
+	}
+	l.busy.Store(true)
+	if readUntil(t, c, func() bool { return l.used() > 2 }); l.used() != 3 {
+		t.Errorf("%d busy gateways were used, want a third", l.used())
+	}
+	for _, n := range l.listed {
+		n.Close()
+	}
+	readUntil(t, c, func() bool { return l.given.requests.Load() > before+1 })
+}
+
+func TestGatewaysThatRefuseTheTokenFailNoRead(t *testing.T) {
+	l := newLargeCluster(t)
+	l.foreign.Store(true)
+	readUntil(t, connect(t, Config{}, l.given), func() bool { return l.used() > 0 })
+}
+
+func TestNoGatewayIsTakenFromBehindAProxy(t *testing.T) {
+	l := newLargeCluster(t)
+	l.self.Store(new(l.listed[8].Listener.Addr().String()))
+	c := connect(t, Config{}, l.given)
+	if c.listGateways(c.nodes[0]); l.lists.Load() != 1 || len(c.gateways.preferred(&call{})) > 0 {
+		t.Errorf("after %d lists, it prefers %v", l.lists.Load(), c.gateways.order)
+	}
+}
+
+func TestAClientCanBeKeptToItsURLs(t *testing.T) {
+	for _, cfg := range []Config{{OnlyURLs: true}, {RetryFor: -1}} {
+		l := newLargeCluster(t)
+		if readUntil(t, connect(t, cfg, l.given), func() bool { return true }); l.lists.Load() > 0 || l.used() > 0 {
+			t.Errorf("with %+v it looked for gateways", cfg)
+		}
+	}
+}
