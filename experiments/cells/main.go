@@ -42,6 +42,7 @@ var (
 	rate     = flag.Float64("rate", 2, "dashboards a second for each core, while one farm is popular")
 	period   = flag.Duration("period", 20*time.Second, "of each load")
 	warmUp   = flag.Duration("warm-up", time.Minute, "before the first")
+	patience = flag.Duration("patience", 24*time.Hour, "after which the trials begin, though the cluster is not at rest")
 	trials   = flag.String("trials", "cold,boards,capacity,popular,repair", "which to run; boards needs one host")
 )
 

@@ -113,6 +113,10 @@ func (s *site) settle(tidy bool) (peak float64) {
 			report("disks", "%.0f MiB, fullest %.2f of the mean, at rest after %.0f s", sum(sizes)/(1<<20), slices.Max(sizes)*float64(*nodes)/sum(sizes), busy.Sub(began).Seconds())
 			return peak
 		}
+		if time.Since(began) > *patience {
+			report("disks", "not at rest after %v: %d files move, %d lack levels; %+v", *patience, status.Moving, status.UnsummedFiles, p)
+			return peak
+		}
 		if time.Sleep(time.Second); looks%30 == 0 {
 			log.Printf("not at rest: %d files move, %d lack levels, %.0f of %.0f MB are surplus; %+v %v", status.Moving, status.UnsummedFiles, surplus/1e6, sum(sizes)/1e6, p, status.Problems)
 		}

@@ -46,14 +46,16 @@ func (s *site) cold() {
 
 // boards gives the CPU of all nodes less what they use when idle, with three dashboards at a time through six gateways.
 func (s *site) boards() {
-	const inFlight, idleTime = 3, 3 * time.Second
+	const inFlight, idleTime = 3, 8 * time.Second
 	c, random := s.connect(0, max(1, *nodes/6), time.Minute), rand.New(rand.NewPCG(*seed, 2))
 	for _, grid := range []bool{false, true} {
 		count := *boards * map[bool]int{false: 1, true: 10}[grid]
 		for pass := range map[bool]int{false: 1, true: 4}[grid] { // lines are kept from the second look, for each start
-			for some := range slices.Chunk(random.Perm(s.count()), boardLines) {
-				get(c.Chart(ctx, s.request(some, grid, time.Duration(pass%2)*1439*time.Minute))).Release()
-			}
+			all := slices.Collect(slices.Chunk(random.Perm(s.count()), boardLines))
+			must(sched.Each(sched.Real, len(all), 2*inFlight, func(i int) error {
+				get(c.Chart(ctx, s.request(all[i], grid, time.Duration(pass%2)*1439*time.Minute))).Release()
+				return nil
+			}))
 		}
 		idled := figure(s.cpu).watch()
 		time.Sleep(idleTime)
