@@ -5,6 +5,7 @@ import (
 	"sync"
 	"sync/atomic"
 	"time"
+	"unsafe"
 
 	"golang.org/x/sys/unix"
 )
@@ -59,8 +60,7 @@ func (r *rounds) remove(fd int) {
 func (r *rounds) run(stopping *atomic.Bool) {
 	events, ready := make([]unix.EpollEvent, 512), make([]*direct, 512)
 	for wait, checked := 0, clock(); !stopping.Load() || !r.end(); {
-		n, _ := unix.EpollWait(r.epoll, events, wait) // only a signal fails it
-		n = max(n, 0)
+		n := r.poll(events, wait)
 		r.mu.Lock()
 		for i, event := range events[:n] {
 			ready[i] = r.conns[event.Fd]
@@ -85,6 +85,16 @@ func (r *rounds) run(stopping *atomic.Bool) {
 			time.Sleep(roundTime)
 		}
 	}
+}
+
+// poll waits up to so many milliseconds for events, and counts them. Only a signal fails it.
+func (r *rounds) poll(events []unix.EpollEvent, wait int) int {
+	if wait > 0 {
+		n, _ := unix.EpollWait(r.epoll, events, wait)
+		return max(n, 0)
+	}
+	n, _, _ := unix.RawSyscall6(unix.SYS_EPOLL_PWAIT, uintptr(r.epoll), uintptr(unsafe.Pointer(&events[0])), uintptr(len(events)), 0, 0, 0) // see sinceLastData
+	return max(int(n), 0)
 }
 
 func (r *rounds) check(now time.Duration) {
