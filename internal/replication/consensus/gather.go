@@ -48,11 +48,13 @@ func (h *Host) endGathering(g *gathering) {
 	all.list = slices.DeleteFunc(all.list, func(other *gathering) bool { return other == g })
 	all.mu.Unlock()
 	h.writer.holdUntil.Store(int64(h.rt.Now() + gatherSpread))
-	for _, r := range g.replicas {
-		r.do(func() {
-			if r.gatherUntil == g.at {
-				r.gatherUntil = 0
-			}
-		})
-	}
+	h.together(func() {
+		for _, r := range g.replicas {
+			r.do(func() {
+				if r.gatherUntil == g.at {
+					r.gatherUntil = 0
+				}
+			})
+		}
+	})
 }

@@ -103,11 +103,13 @@ func (h *Host) writeBatch(batch []write) error {
 		h.metrics.logBytes.Add(float64(bytes))
 		h.segment.Store(h.disk.LastSegment())
 	}
-	for _, b := range batch {
-		if b.done != nil {
-			b.done()
+	h.together(func() {
+		for _, b := range batch {
+			if b.done != nil {
+				b.done()
+			}
 		}
-	}
+	})
 	return nil
 }
 
