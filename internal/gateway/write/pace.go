@@ -10,6 +10,10 @@ import (
 // log them together a moment later. The whole cluster then syncs a few times a tick.
 const (
 	tick = 96 * time.Millisecond
+	// Leaders log in steps, so a part that comes late does not wait for the whole next tick.
+	shortestStep, longestStep = tick / 16, tick / 4
+	// pointCost is about all the CPU time that a point takes.
+	pointCost = time.Microsecond
 	// A write is live if its sender has itself kept a point for buffered, and is not behind by more than onTime.
 	// One that sends as fast as it is answered is soon behind, and from then on is not slowed.
 	buffered, onTime = 400 * time.Millisecond, 2 * time.Second
@@ -73,4 +77,19 @@ func (c *pacer) end(p *Post, stored bool, now time.Duration) {
 	if stored && !p.alone {
 		c.took = now - p.since
 	}
+}
+
+// stepFor returns a Trip's Step. It needs l.mu.
+//
+// A round of the logs costs as much as some ten thousand points. So hurried posts share rounds too, if the cores have enough
+// other work for that long.
+func (l *Line) stepFor(from *platform) (step time.Duration) {
+	if from.ticks {
+		return longestStep
+	}
+	work := time.Duration(l.lanes[0].awayWork) * pointCost / time.Duration(l.cores)
+	for next := shortestStep; next <= min(work, longestStep); next *= 2 {
+		step = next
+	}
+	return step
 }

@@ -46,6 +46,7 @@ func (l *Line) depart(posts []*Post, from *platform, leaves time.Duration) {
 	l.mu.Lock()
 	began := l.rt.Now()
 	size := int(min(max(l.lanes[0].present.within(3*tick/2, began), JoinedPoints/4), JoinedPoints))
+	step := l.stepFor(from)
 	l.mu.Unlock()
 	parties := l.way.Load().divide(posts, size, l.rt.Wall().UnixNano())
 	answered := sync.OnceFunc(func() { l.noteAnswered(from, leaves) })
@@ -55,7 +56,7 @@ func (l *Line) depart(posts []*Post, from *platform, leaves time.Duration) {
 			if wait := leaves - l.rt.Now(); wait > 0 {
 				_ = sched.Sleep(context.Background(), l.rt, wait)
 			}
-			j.send(from.ticks, answered)
+			j.send(step, answered)
 		}
 		if from.ticks || len(parties) > 1 {
 			l.rt.Go(send)
@@ -103,13 +104,13 @@ func (w *Way) farTest() func(first, last int64) bool {
 
 func (l *Line) sendAlone(p *Post) {
 	p.alone = true
-	l.rt.Go(func() { l.prepare([]*Post{p}).send(false, func() {}) })
+	l.rt.Go(func() { l.prepare([]*Post{p}).send(0, func() {}) })
 }
 
 // send takes the loads to the cluster and answers their posts. It calls answered whenever parts land.
-func (j *journey) send(onTick bool, answered func()) {
+func (j *journey) send(step time.Duration, answered func()) {
 	l := j.line
-	trip, points := &Trip{OnTick: onTick, Arrived: l.rt.Now(), Standing: j.standing, IsJoined: j.isJoined}, 0
+	trip, points := &Trip{Step: step, Arrived: l.rt.Now(), Standing: j.standing, IsJoined: j.isJoined}, 0
 	var posts []*Post
 	for _, ld := range j.loads {
 		j.firsts, trip.Parts, posts = append(j.firsts, len(trip.Parts)), append(trip.Parts, ld.parts...), append(posts, ld.posts...)

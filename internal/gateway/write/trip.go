@@ -15,8 +15,8 @@ import (
 // Trip is parts that leave together. Each ends by itself, so a group in trouble holds up no other.
 type Trip struct {
 	Parts    []batch.Part
-	OnTick   bool // other gateways send theirs now too
-	Requests int  // that the parts are of; only those for several groups each gain by hubs
+	Step     time.Duration // if not zero, leaders log them on the next multiple of this, with those of other trips
+	Requests int           // that the parts are of; only those for several groups each gain by hubs
 
 	// Standing, if set, is asked about a part that a delete may have overtaken since Arrived.
 	Standing func(part int) Standing
@@ -75,10 +75,10 @@ func (c *Client) Send(ctx context.Context, trip *Trip) {
 	if len(parcels) >= trip.Requests*c.cfg.HubParts/4 {
 		c.postToHubs(parcels)
 	}
-	bundles := c.pack(parcels, trip.OnTick)
+	bundles := c.pack(parcels, trip.Step)
 	parcels = c.finishApart(ctx, parcels, func(b *bundle) bool { return b.groups == nil }) // a hub's
 	positions, release := c.convoy(ctx, bundles, tick/2)
-	if trip.OnTick {
+	if trip.Step > 0 {
 		c.coverTick(positions)
 	}
 	release()
@@ -86,13 +86,11 @@ func (c *Client) Send(ctx context.Context, trip *Trip) {
 }
 
 // pack makes the bundles of the parcels that can travel together.
-func (c *Client) pack(parcels []*parcel, onTick bool) (bundles []*bundle) {
+func (c *Client) pack(parcels []*parcel, step time.Duration) (bundles []*bundle) {
 	into, sizes := make([]*bundle, len(parcels)), map[*bundle]int{}
 	for i, p := range parcels {
-		if p.bundle == nil && (onTick || len(parcels) > 1) && p.Header.Points < c.cfg.BulkPoints {
-			if onTick {
-				p.Header.TickNanos = int64(tick / 4) // one that comes too late does not wait for the whole next tick
-			}
+		if p.bundle == nil && (step > 0 || len(parcels) > 1) && p.Header.Points < c.cfg.BulkPoints {
+			p.Header.TickNanos = int64(step)
 			b := c.bundleFor(&bundles, p.Header.Group)
 			into[i], sizes[b] = b, sizes[b]+p.Size()
 		}

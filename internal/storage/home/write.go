@@ -166,7 +166,7 @@ func (r *replica) gatherTime(header *WriteHeader) time.Duration {
 		return 0
 	}
 	every := time.Duration(header.TickNanos)
-	return r.svc.Control.UntilTick(every, min(travelTime, every/2))
+	return r.svc.Control.UntilTick(every, travelTime)
 }
 
 // noteWrite starts a seal if one is due.
