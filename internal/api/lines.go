@@ -1,10 +1,13 @@
 package api
 
 import (
+	"bytes"
 	"context"
 	"errors"
 	"io"
 	"net/http"
+
+	"github.com/cespare/xxhash/v2"
 
 	"github.com/shardline/shardline/internal/api/lineproto"
 	recycled "github.com/shardline/shardline/internal/base/buffers"
@@ -51,6 +54,8 @@ func (o *lineOptions) check(parsed *batch.Report) error {
 func (p *post) setLines(l lines) {
 	p.lines, p.Source = l, &p.lines
 	p.Points, p.First, p.Last = lineproto.Glance(l.text, &l.Options)
+	device, _, _ := bytes.Cut(l.text, []byte(" "))
+	p.Device = xxhash.Sum64(device)
 }
 
 // writeLines takes line protocol. It stores nothing until it has all of the body, because a device's points become visible together.

@@ -17,3 +17,10 @@ func TestLargeLatePostsAreJoinedOnlyWithThoseOfTheirTime(t *testing.T) {
 		t.Errorf("got the parties %v, want %v", got, want)
 	}
 }
+
+func TestABackfillsRequestsForTheSameDevicesAreNotJoined(t *testing.T) {
+	posts := []*Post{{Points: 5000, Device: 1}, {Points: 5000, Device: 2}, {Points: 5000, Device: 1}}
+	if got := (&Way{Cluster: leaders(nil)}).divide(posts, 30_000, int64(time.Hour)); !slices.EqualFunc(got, [][]*Post{posts[:2], posts[2:]}, slices.Equal) {
+		t.Errorf("got the parties %v of %v", got, posts)
+	}
+}

@@ -87,9 +87,10 @@ type Post struct {
 	// Builder is set in place of Source for a request that was parsed as it came. It is joined with no other.
 	Builder *batch.Builder
 
-	Points      int   // about
-	First, Last int64 // their earliest and latest times, at a glance
-	Bytes       int64 // that the Source holds, unless the caller accounts for those
+	Points      int    // about
+	First, Last int64  // their earliest and latest times, at a glance
+	Device      uint64 // a hash of the first, or zero
+	Bytes       int64  // that the Source holds, unless the caller accounts for those
 
 	// Answer is called once, on any goroutine, and must not wait. Report is then complete if err is nil. After any error but
 	// ErrOverloaded and those of the Source, some of the points may be stored.

@@ -74,6 +74,7 @@ func (l *Line) depart(posts []*Post, from *platform, leaves time.Duration) {
 type kin struct {
 	late, far bool
 	// period is when a large late post begins. Joined at random, a backfill's requests would make rows that span each other's times.
+	// So would those of one period that have the same devices.
 	period int64
 }
 
@@ -83,11 +84,12 @@ func (w *Way) divide(posts []*Post, size int, wall int64) (parties [][]*Post) {
 	open, isFar := map[kin]*filling{}, w.farTest()
 	for _, p := range posts {
 		k := kin{late: p.First < wall-int64(recentTime), far: isFar(p.First, p.Last)}
-		if k.late && p.Points > smallPoints {
+		backfills := k.late && p.Points > smallPoints
+		if backfills {
 			k.period = p.First / int64(kinTime)
 		}
 		to := open[k]
-		if to == nil || to.points+p.Points >= size {
+		if to == nil || to.points+p.Points >= size || backfills && slices.ContainsFunc(parties[to.party], p.sharesDevice) {
 			to = &filling{party: len(parties)}
 			open[k], parties = to, append(parties, nil)
 		}
@@ -95,6 +97,8 @@ func (w *Way) divide(posts []*Post, size int, wall int64) (parties [][]*Post) {
 	}
 	return parties
 }
+
+func (p *Post) sharesDevice(other *Post) bool { return p.Device != 0 && p.Device == other.Device }
 
 // farTest returns a function that reports whether a span of time is not all near the present.
 func (w *Way) farTest() func(first, last int64) bool {
