@@ -38,6 +38,7 @@ type pacer struct {
 	cameAt, answeredAt time.Duration
 	waitedAt           time.Duration // see Line.isPressed
 	crowdedAt          time.Duration
+	coming             meter
 	run                int           // see loneRun
 	took               time.Duration // by the last post that was stored
 
@@ -49,7 +50,7 @@ type platforms struct{ onTick, soon platform }
 
 func newPacer() pacer {
 	both := platforms{onTick: platform{ticks: true}}
-	return pacer{cameAt: longAgo, answeredAt: longAgo, crowdedAt: longAgo, waitedAt: longAgo, usual: both, modest: both}
+	return pacer{cameAt: longAgo, answeredAt: longAgo, crowdedAt: longAgo, waitedAt: longAgo, coming: meter{span: tick / 2}, usual: both, modest: both}
 }
 
 // begin reports whether a post waits for the next tick.

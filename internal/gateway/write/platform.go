@@ -25,7 +25,7 @@ type platform struct {
 	tended   bool            // see Line.tend
 	trips    []time.Duration // when those left of which no part has landed
 	lastTrip int             // its posts
-	building time.Duration   // what that has lately taken
+	building time.Duration   // what suffices to build most trips
 }
 
 // board sends a post on its way. It needs l.mu.
@@ -37,6 +37,9 @@ func (l *Line) board(p *Post, now time.Duration) {
 	both := &l.pacer.usual
 	if p.modest {
 		both = &l.pacer.modest
+	}
+	if l.pacer.coming.add(p.work(), now); l.isBurst(now) {
+		l.notePressure(p, now)
 	}
 	at := &both.soon
 	if p.Unhurried = l.pacer.begin(p, now, l.rt.Wall().UnixNano()); p.Unhurried && !l.isPressed(now) {
@@ -51,7 +54,13 @@ func (l *Line) isPressed(now time.Duration) bool {
 	return now-l.pacer.waitedAt < tick/2 && l.pacer.took < slow
 }
 
-// notePressure is for a post that must wait, or has waited. It needs l.mu.
+// isBurst reports whether posts come so fast that those of a tick would keep the cores busy for much of the next.
+func (l *Line) isBurst(now time.Duration) bool {
+	small := &l.lanes[0]
+	return l.pacer.coming.within(tick, now) > max(3*small.opening/2, 3*small.usual.within(tick, now))
+}
+
+// notePressure is for a post that must wait, has waited or is in a burst. It needs l.mu.
 func (l *Line) notePressure(p *Post, now time.Duration) {
 	if p.lane != &l.lanes[0] {
 		return
@@ -81,7 +90,7 @@ func (l *Line) tend(at *platform) {
 	for began, seen := l.rt.Now(), 0; ; {
 		l.mu.Lock()
 		at.tended = len(at.posts) > 0
-		tended, lead := at.tended, min(at.building*5/4, tick/2)
+		tended, lead := at.tended, at.building
 		l.mu.Unlock()
 		if !tended {
 			return
@@ -115,10 +124,16 @@ func (at *platform) isFree(now time.Duration) bool {
 	return n < fewTrips || at.points >= JoinedPoints || now-at.trips[n-1] >= min((now-at.trips[0])/fewTrips, longestGap)
 }
 
+// noteBuilt follows the 80th percentile. After a burst, a mean would have all posts wait longer for a second.
 func (l *Line) noteBuilt(at *platform, took time.Duration) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	at.building += (min(took, tick) - at.building) / 4
+	const down = time.Millisecond / 4
+	if took > at.building {
+		at.building = min(at.building+4*down, tick/2)
+	} else {
+		at.building = max(at.building-down, 0)
+	}
 }
 
 func (l *Line) noteAnswered(at *platform, left time.Duration) {
