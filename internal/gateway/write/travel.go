@@ -56,7 +56,7 @@ func (l *Line) depart(posts []*Post, from *platform, leaves time.Duration) {
 			if wait := leaves - l.rt.Now(); wait > 0 {
 				_ = sched.Sleep(context.Background(), l.rt, wait)
 			}
-			j.send(step, answered)
+			j.send(&Trip{OnTick: from.ticks, Step: step}, answered)
 		}
 		if from.ticks || len(parties) > 1 {
 			l.rt.Go(send)
@@ -108,14 +108,14 @@ func (w *Way) farTest() func(first, last int64) bool {
 
 func (l *Line) sendAlone(p *Post) {
 	p.alone = true
-	l.rt.Go(func() { l.prepare([]*Post{p}).send(0, func() {}) })
+	l.rt.Go(func() { l.prepare([]*Post{p}).send(new(Trip), func() {}) })
 }
 
 // send takes the loads to the cluster and answers their posts. It calls answered whenever parts land.
-func (j *journey) send(step time.Duration, answered func()) {
+func (j *journey) send(trip *Trip, answered func()) {
 	l := j.line
-	trip, points := &Trip{Step: step, Arrived: l.rt.Now(), Standing: j.standing, IsJoined: j.isJoined}, 0
-	var posts []*Post
+	trip.Arrived, trip.Standing, trip.IsJoined = l.rt.Now(), j.standing, j.isJoined
+	posts, points := []*Post(nil), 0
 	for _, ld := range j.loads {
 		j.firsts, trip.Parts, posts = append(j.firsts, len(trip.Parts)), append(trip.Parts, ld.parts...), append(posts, ld.posts...)
 		trip.Requests += len(ld.posts)

@@ -15,6 +15,7 @@ import (
 // Trip is parts that leave together. Each ends by itself, so a group in trouble holds up no other.
 type Trip struct {
 	Parts    []batch.Part
+	OnTick   bool          // other gateways send theirs now too
 	Step     time.Duration // if not zero, leaders log them on the next multiple of this, with those of other trips
 	Requests int           // that the parts are of; only those for several groups each gain by hubs
 
@@ -78,7 +79,7 @@ func (c *Client) Send(ctx context.Context, trip *Trip) {
 	bundles := c.pack(parcels, trip.Step)
 	parcels = c.finishApart(ctx, parcels, func(b *bundle) bool { return b.groups == nil }) // a hub's
 	positions, release := c.convoy(ctx, bundles, tick/2)
-	if trip.Step > 0 {
+	if trip.OnTick {
 		c.coverTick(positions)
 	}
 	release()
