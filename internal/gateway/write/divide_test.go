@@ -13,14 +13,14 @@ func TestLargeLatePostsAreJoinedOnlyWithThoseOfTheirTime(t *testing.T) {
 		{Points: 5000, First: now}, {Points: 5000, First: now}, {Points: 5000, First: now/2 + int64(time.Second)},
 	}
 	want := [][]*Post{{posts[0], posts[2]}, {posts[1], posts[6]}, {posts[3]}, {posts[4], posts[5]}}
-	if got := (&Way{Cluster: leaders(nil)}).divide(posts, 30_000, now); !slices.EqualFunc(got, want, slices.Equal) {
+	if got := (&Way{Cluster: leaders(nil)}).divide(posts, 30_000, now, true); !slices.EqualFunc(got, want, slices.Equal) {
 		t.Errorf("got the parties %v, want %v", got, want)
 	}
 }
 
 func TestABackfillsRequestsForTheSameDevicesAreNotJoined(t *testing.T) {
 	posts := []*Post{{Points: 5000, Device: 1}, {Points: 5000, Device: 2}, {Points: 5000, Device: 1}}
-	if got := (&Way{Cluster: leaders(nil)}).divide(posts, 30_000, int64(time.Hour)); !slices.EqualFunc(got, [][]*Post{posts[:2], posts[2:]}, slices.Equal) {
+	if got := (&Way{Cluster: leaders(nil)}).divide(posts, 30_000, int64(time.Hour), true); !slices.EqualFunc(got, [][]*Post{posts[:2], posts[2:]}, slices.Equal) {
 		t.Errorf("got the parties %v of %v", got, posts)
 	}
 }

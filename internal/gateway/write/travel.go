@@ -46,9 +46,9 @@ func (l *Line) depart(posts []*Post, from *platform, leaves time.Duration) {
 	l.mu.Lock()
 	began := l.rt.Now()
 	size := int(min(max(l.lanes[0].present.within(3*tick/2, began), JoinedPoints/4), JoinedPoints))
-	step := l.stepFor(from)
+	step, quick := l.stepFor(from), l.pacer.took < slow
 	l.mu.Unlock()
-	parties := l.way.Load().divide(posts, size, l.rt.Wall().UnixNano())
+	parties := l.way.Load().divide(posts, size, l.rt.Wall().UnixNano(), quick)
 	answered := sync.OnceFunc(func() { l.noteAnswered(from, leaves) })
 	_ = sched.Each(l.rt, len(parties), l.cores, func(i int) error {
 		j := l.prepare(parties[i])
@@ -74,12 +74,12 @@ func (l *Line) depart(posts []*Post, from *platform, leaves time.Duration) {
 type kin struct {
 	late, far bool
 	// period is when a large late post begins. Joined at random, a backfill's requests would make rows that span each other's times.
-	// So would those of one period that have the same devices.
+	// So would those of one period that have the same devices, which is worth it only if the cluster is slow.
 	period int64
 }
 
 // divide returns parties of up to so many points, or of one post.
-func (w *Way) divide(posts []*Post, size int, wall int64) (parties [][]*Post) {
+func (w *Way) divide(posts []*Post, size int, wall int64, quick bool) (parties [][]*Post) {
 	type filling struct{ party, points int }
 	open, isFar := map[kin]*filling{}, w.farTest()
 	for _, p := range posts {
@@ -89,7 +89,7 @@ func (w *Way) divide(posts []*Post, size int, wall int64) (parties [][]*Post) {
 			k.period = p.First / int64(kinTime)
 		}
 		to := open[k]
-		if to == nil || to.points+p.Points >= size || backfills && slices.ContainsFunc(parties[to.party], p.sharesDevice) {
+		if to == nil || to.points+p.Points >= size || quick && backfills && slices.ContainsFunc(parties[to.party], p.sharesDevice) {
 			to = &filling{party: len(parties)}
 			open[k], parties = to, append(parties, nil)
 		}

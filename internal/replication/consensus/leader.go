@@ -200,7 +200,7 @@ func (r *replica) tickLeader(now, elapsed time.Duration) {
 			live++
 		}
 		unsettled = unsettled || f.match < r.store.last().Index || f.behind
-		flowing = flowing && f.keepsUp && !f.behind
+		flowing = flowing && f.match == r.store.last().Index && !f.behind
 	}
 	if live <= len(r.members.Voters)/2 {
 		r.host.Rouse() // Raft deposes it after some ticks
