@@ -22,7 +22,7 @@ mutant join-apart gateway/write/load.go 'inTime && len(riders) > 1' 'false' ./in
 mutant join-own-replays gateway/write/travel.go 'if at.Outcome.Replays > 0 {' 'if false {' ./internal/gateway/write -run OnlyThePostOf
 mutant express-strays net/socket/direct.go 'strayBreaks = 4' 'strayBreaks = 0' ./internal/net/socket -run AnswersAsNetHTTP
 mutant express-expect net/socket/head.go ' || r.Header["Expect"] != nil' '' ./internal/net/socket -run AnswersAsNetHTTP
-mutant express-unguarded api/express.go 'caller, err := s.Guard.check(c.request, writer)' 'caller, err := access.Unlimited, error(nil)' ./internal/api -run ExpressAnswers
+mutant express-unguarded api/express.go 'caller, err := s.Guard.checkAgain(c.request, writer, &c.pass)' 'caller, err := access.Unlimited, error(nil)' ./internal/api -run ExpressAnswers
 mutant express-unread net/socket/express.go 'f.ended.Wait()' '' ./internal/net/socket -run ParkedSendersLeft
 mutant no-heavy-echo net/liveness/narrow.go 't.sound(node, heavyEcho)' '' ./internal/sim/overload -run AsALinkThins
 mutant join-patience gateway/write/bundle.go ' && p.isJoined()' ' && false' ./internal/storage/home -run FailsNoOther
