@@ -213,11 +213,12 @@ func (r *rig) putStore(files map[string][]byte) {
 // secondSite is a standby and its clients.
 type secondSite struct {
 	*rig
-	past      storeHistory
-	stored    int  // the state that the store has, or is getting
-	seen      int  // the latest that an answer has surely shown
-	playing   bool // the store is changing, or the standby is being told of its new source
-	promoting bool
+	past       storeHistory
+	stored     int  // the state that the store has, or is getting
+	seen       int  // the latest that an answer has surely shown
+	playing    bool // the store is changing, or the standby is being told of its new source
+	promoting  bool
+	promotedAt time.Duration
 }
 
 func (s *secondSite) order(c admin.StandbyChange) {
@@ -286,7 +287,7 @@ func (s *secondSite) playBack() {
 }
 
 func (s *secondSite) promoteInARound() {
-	s.promoting = true
+	s.promoting, s.promotedAt = true, s.World.Now()
 	s.Counts["promotions in a round"]++
 	s.Sleep(s.World.Between(0, 300*time.Millisecond))
 	if s.World.Chance(0.7) {
@@ -304,7 +305,7 @@ func (s *secondSite) read() error {
 	if s.promoting {
 		delete(got, s.ownPoint())
 	}
-	at := slices.IndexFunc(s.past[from:s.stored+1], func(state storeState) bool { return maps.Equal(state.points, got) })
+	at := slices.IndexFunc(s.past[from:s.stored+1], func(state storeState) bool { return s.agree(got, state.points) })
 	if at < 0 {
 		s.World.Failf("an answer is that of no backup from %d to %d: %s; the standby is %+v", from, s.stored, s.past.nearest(got), s.topology().Standby)
 	}
@@ -314,6 +315,32 @@ func (s *secondSite) read() error {
 		s.Counts["answers during a retreat"]++
 	}
 	return nil
+}
+
+// agree lets points that a rule names be missing only as in any cluster: after the promotion, once two clocks were far ahead together.
+func (s *secondSite) agree(got, want map[string]string) bool {
+	if t := s.topology(); t.Standby == nil && s.twoClocksWereAhead() {
+		want = maps.Clone(want)
+		maps.DeleteFunc(want, func(key, _ string) bool {
+			return got[key] == "" && slices.ContainsFunc(t.Retention, func(r cluster.RetentionRule) bool { return strings.HasPrefix(key, `"`+r.Selector) })
+		})
+	}
+	return maps.Equal(got, want)
+}
+
+func (s *secondSite) twoClocksWereAhead() bool {
+	for i, m := range s.Machines {
+		for _, other := range s.Machines[:i] {
+			for _, a := range m.Jumps {
+				for _, b := range other.Jumps {
+					if min(a.Skew, b.Skew) > standbyStep*3/4 && min(a.To, b.To) > max(a.From, b.From, s.promotedAt) {
+						return true
+					}
+				}
+			}
+		}
+	}
+	return false
 }
 
 func (*secondSite) ownPoint() string { return fmt.Sprintf("%q %q 7", "own", device(0)) }
@@ -334,7 +361,7 @@ func (s *secondSite) finish() {
 			s.playBack()
 		}
 		s.awaitNewest()
-		s.promoting = true
+		s.promoting, s.promotedAt = true, s.World.Now()
 		s.order(admin.StandbyChange{Promote: admin.PromoteNewest})
 	}
 	var last *admin.Standby
@@ -350,7 +377,7 @@ func (s *secondSite) finish() {
 	want[s.ownPoint()] = "7"
 	s.Await(recoveryLimit, func() error {
 		got, err := s.everyPoint(s.Any())
-		if err == nil && !maps.Equal(got, want) {
+		if err == nil && !s.agree(got, want) {
 			s.World.Failf("the promoted cluster differs from backup %s: %s", last.Backup, s.past.nearest(got))
 		}
 		return err
