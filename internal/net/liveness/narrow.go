@@ -102,7 +102,7 @@ func (t *Table) sound(node cluster.NodeID, bytes int) {
 		p := t.Pulses.get(node)
 		return p.watched && !p.unheard
 	}
-	for missingAfter(echoPatience + t.Pulses.Leniency()) {
+	for missingAfter(t.Pulses.echoPatience()) {
 		if t.witnessed(ctx, node, bytes) && missingAfter(witnessLimit) && !t.Woken() {
 			t.cfg.Log.Warn("the link to a node carries only small messages; check the MTU and the bandwidth at both ends", "node", node)
 			t.setNarrow(node, true)

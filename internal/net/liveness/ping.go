@@ -106,6 +106,9 @@ func (t *Table) ping(id cluster.NodeID, p *peer, now time.Duration) {
 	if p.pinging || id == t.Self() || p.verdict == Down && now-p.pinged < tuning.DownAfter/2 {
 		return
 	}
+	if !t.Pulses.mayPing(now, t.patience()) {
+		return
+	}
 	p.pinging, p.pinged = true, now
 	patience, ended := t.patience(), make(chan struct{})
 	if p.stranger(now) {

@@ -44,6 +44,8 @@ type Pulses struct {
 	eager bool // this node has work
 	// The cluster is large; and this node is one of its control voters, with no other work.
 	large, spared bool
+	pings         int // since pingsFrom
+	pingsFrom     time.Duration
 }
 
 type partner struct {
@@ -182,20 +184,6 @@ func (ps *Pulses) Judge(now, late, ownDisk time.Duration, eager bool) (next time
 	}
 	ps.shutOutNarrow()
 	return next
-}
-
-// Suit adapts the verdicts to the size of the cluster: see cluster.Topology.IsLarge and Spared.
-func (ps *Pulses) Suit(large, spared bool) {
-	ps.mu.Lock()
-	defer ps.mu.Unlock()
-	ps.large, ps.spared = large, spared
-}
-
-// Large reports whether Suit was told of a large cluster.
-func (ps *Pulses) Large() bool {
-	ps.mu.Lock()
-	defer ps.mu.Unlock()
-	return ps.large
 }
 
 // Brace lengthens all nodes' time for a while: see Pulse.

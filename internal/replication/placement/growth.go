@@ -13,7 +13,7 @@ import (
 func WantedGroups(t *cluster.Topology) int {
 	homes := t.Homes()
 	// An older release did not record that the number was chosen, but never chose so few by itself.
-	if t.FixedGroups || t.FirstGroups == 0 && homes.Count < leastGroups {
+	if t.FixedGroups || t.FirstGroups == 0 && homes.Count < leastGroups || homes.Count == MaxGroups {
 		return homes.Count
 	}
 	wanted, usual := homes.Modulus(), groupsFor(len(activeNodes(t))+len(t.Spared()))

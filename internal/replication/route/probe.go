@@ -86,14 +86,18 @@ func (r *Router) Survey(ctx context.Context, nodes []cluster.NodeID, group clust
 // only its replicas can tell that it was deposed. All calls to a group share the probes.
 func (r *Router) watch() {
 	rt := r.cfg.Runtime
+	var doubtAt time.Duration
 	for more := true; more; {
 		_ = sched.Sleep(context.Background(), rt, watchPeriod)
 		var due []*attempt
 		due, more = r.due(r.cfg.Peers.Lag())
 		probed := false
 		for _, a := range due {
-			if r.cfg.Doubt != nil && rt.Now()-a.start >= halting {
+			if r.cfg.Doubt != nil && rt.Now()-a.start >= halting && rt.Now() >= doubtAt {
 				r.cfg.Doubt(a.target)
+				if r.cfg.Topology().IsLarge() { // hundreds of calls may be late, and each doubt has large echoes exchanged
+					doubtAt = rt.Now() + hanging
+				}
 			}
 			if r.blocked(a) {
 				r.tellOutage()
