@@ -109,7 +109,7 @@ func (r *replica) exposure(l *placement.Layout, window int64) (replicas int) {
 
 func (r *replica) copyWindow(l *placement.Layout) int64 {
 	best := int64(firstCopyWindow)
-	for i := range int64(copyWindows) {
+	for i := int64(1); i < copyWindows && r.exposure(l, best) > 0; i++ { // each window is dear to place in a large cluster
 		if window := firstCopyWindow + i*copyWindowStep; r.exposure(l, window) < r.exposure(l, best) {
 			best = window
 		}
