@@ -85,11 +85,14 @@ func (q *query) splitPieces(p *plan, merge bool, here []bool) {
 		at := p.group.sitesOf(s, p.Runs[run:run+int(s.Runs)])
 		if s.Runs > 0 {
 			at.Key = uint64(p.group.at.Group)<<32 | uint64(p.ID) + 1
+			if at.Remote = p.group.Files[p.Runs[run]].Offloaded(); at.Remote {
+				at.Key = q.remoteKey(p, s)
+			}
 		}
 		if len(here) > 0 && here[i] && (!s.AtHome || slices.Contains(p.group.replicas.Nodes, q.gw.cfg.Net.Self())) {
 			at = q.withSelf(at)
 		}
-		if n := len(p.pieces); n == 0 || !merge || p.startsEnd(i) || p.waitsTooOften(open.run, run) || !q.absorb(&p.pieces[n-1].Sites, at) {
+		if n := len(p.pieces); n == 0 || !merge || p.startsEnd(i) || !q.absorb(&p.pieces[n-1].Sites, at) {
 			p.pieces = append(p.pieces, piece{Sites: at, first: s.First})
 			open.segment, open.run, open.loose = i, run, loose
 		}
@@ -110,11 +113,13 @@ func (q *query) splitPieces(p *plan, merge bool, here []bool) {
 	}
 }
 
-// waitsTooOften reports whether a piece with the runs [from, to) should take no more. A piece's reads that depend on each
-// other go in turn, and a store is slow, while pieces go side by side.
-func (p *plan) waitsTooOften(from, to int) bool {
-	const mostOffloaded = 2
-	return to-from >= mostOffloaded && p.group.Files[p.Runs[to-1]].Offloaded()
+// remoteKey names an offloaded segment's neighbourhood. One node reads that for all queries, so neighbouring series share
+// their requests, and no block comes twice. It has only two windows, since a piece's reads that depend on each other go in
+// turn, while pieces go side by side.
+func (q *query) remoteKey(p *plan, s *wire.Segment) uint64 {
+	const series, windows = 64, 2
+	when := uint64(cluster.WindowOf(s.First, q.topo.SliceNanos) / windows)
+	return when<<44 ^ uint64(p.group.at.Group)<<32 | uint64(p.ID/series) + 1
 }
 
 // startsEnd reports whether a refresh's front ends before segment i, or its tail begins in it. Neither should have to
@@ -184,8 +189,11 @@ func (q *query) withSelf(at scatter.Sites) scatter.Sites {
 // absorb narrows into to the nodes that can read next as well, if some of the healthiest can. Where files exceed
 // the caches, that must take neither part from its owner, or a run would be cached once for each way to join it.
 func (q *query) absorb(into *scatter.Sites, next scatter.Sites) bool {
+	if into.Key != 0 && next.Key != 0 && (into.Remote || next.Remote) && into.Key != next.Key {
+		return false
+	}
 	if next.Nodes == nil || into.Near == next.Near && slices.Equal(into.Nodes, next.Nodes) {
-		into.Key = max(into.Key, next.Key)
+		into.Key, into.Remote = max(into.Key, next.Key), into.Remote || next.Remote
 		return true
 	}
 	if into.Nodes == nil {
@@ -207,7 +215,7 @@ func (q *query) absorb(into *scatter.Sites, next scatter.Sites) bool {
 	if len(shared) < len(into.Nodes) {
 		into.Nodes, into.Near = slices.Clone(shared), len(shared)
 	}
-	into.Key = max(into.Key, next.Key)
+	into.Key, into.Remote = max(into.Key, next.Key), into.Remote || next.Remote
 	return true
 }
 

@@ -15,6 +15,7 @@ type Sites struct {
 	Nodes  []cluster.NodeID // at most 64
 	Near   int              // the first Near have all the points; the others would have to fetch a file
 	Key    uint64           // if not zero, names what the work reads from disk: see Session.Owner
+	Remote bool             // that lies in an object store, so it always has an owner
 	Weight time.Duration    // the work of all rounds, if the first is no guide to it
 	Last   cluster.NodeID   // where it was done last, and its pages are warm
 }
@@ -86,7 +87,7 @@ type view struct {
 }
 
 // abroad reports whether some work should rather stay in this node's failure domain. Work that may miss the caches should not.
-func (v *view) abroad(at *Sites) bool { return v.OtherDomain && (at.Key == 0 || !v.Cold) }
+func (v *view) abroad(at *Sites) bool { return v.OtherDomain && (at.Key == 0 || !v.Cold && !at.Remote) }
 
 // view returns a pointer that is valid until the next call.
 func (s *Session) view(id cluster.NodeID) *view {
@@ -157,7 +158,7 @@ func (s *Session) expected(work time.Duration) time.Duration {
 	return time.Duration(float64(work) * max(1, s.Hardness))
 }
 
-// Owner returns the healthy node that should read some data, if its files exceed its cache, or else zero. All gateways
+// Owner returns the healthy node that should read some data, if that is Remote or its files exceed its cache, or else zero. All gateways
 // choose alike, by rendezvous hashing, so the data is cached once in the cluster and not on each of its holders.
 func (s *Session) Owner(at *Sites) cluster.NodeID { return s.ownerBut(at, 0) }
 
@@ -169,7 +170,7 @@ func (s *Session) ownerBut(at *Sites, without cluster.NodeID) cluster.NodeID {
 	var owner cluster.NodeID
 	var highest uint64
 	for _, id := range at.NearNodes() {
-		if v := s.view(id); id != without && v.Cold && v.Health == liveness.Healthy && mix(at.Key, id) >= highest {
+		if v := s.view(id); id != without && (v.Cold || at.Remote) && v.Health == liveness.Healthy && mix(at.Key, id) >= highest {
 			owner, highest = id, mix(at.Key, id)
 		}
 	}
