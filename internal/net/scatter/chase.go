@@ -10,6 +10,9 @@ import (
 	"github.com/shardline/shardline/internal/net/liveness"
 )
 
+// farTaskTime is what each task may add to a call that reads an object store.
+const farTaskTime = 2 * time.Millisecond
+
 // chase acts on the calls that are overdue.
 func (r *round) chase(now time.Duration) {
 	d := r.s.d
@@ -25,7 +28,7 @@ func (r *round) chase(now time.Duration) {
 			late += tuning.CacheCost
 		}
 		if r.s.Far { // the node hedges its own requests, and another would only repeat them all
-			late += time.Second
+			late += time.Second + time.Duration(len(c.tasks))*farTaskTime
 		}
 		stuck := max(tuning.StuckAfter, 4*(c.late+2*lag))
 		if crowded {

@@ -40,6 +40,7 @@ type workCall struct {
 	spec    *stitch.Spec
 	turn    *turn
 	crew    crew
+	preload preload
 	runsAt  []int // where each task's runs begin, and where the last one's end
 	results []wire.Result
 	drawing *drawing // that it is part of, if any
@@ -131,6 +132,7 @@ func (call *workCall) run(ctx context.Context) (buffers [][]byte) {
 		c.to, c.work, total = i+1, c.work+int64(t.Work), total+int64(t.Work)
 		call.runsAt[i+1] = call.runsAt[i] + t.Runs
 	}
+	defer call.startPreload(ctx)()
 	w.cfg.Endpoint.Backlog.Add(total)
 	call.crew.call, call.crew.chunks = call, chunks
 	call.crew.run(ctx, max(1, min(w.cfg.Cores, len(chunks), int(total/threadWork)+1)))
@@ -145,7 +147,7 @@ func (call *workCall) run(ctx context.Context) (buffers [][]byte) {
 
 // runChunk fills in a chunk's results. One bad file fails only the tasks that need it.
 func (call *workCall) runChunk(ctx context.Context, c *chunk) {
-	if ctx.Err() != nil {
+	if call.preload.await(ctx, call.Runs[call.runsAt[c.from]:call.runsAt[c.to]]); ctx.Err() != nil {
 		return
 	}
 	var err error

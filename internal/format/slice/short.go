@@ -1,0 +1,32 @@
+package slice
+
+// ReadShortRuns reads those of some series' runs that cost no more whole than two reads do, and waits for them. A part
+// of a run takes at least two, one after the other, and whole neighbours share theirs. The IDs should ascend.
+func (f *File) ReadShortRuns(ids []uint32) error {
+	var spans [][2]int
+	for _, id := range ids {
+		r, err := f.Run(id)
+		if err != nil {
+			return err
+		}
+		from, to := r.from, r.table+(r.units()+1)*offsetSize
+		if r.HasTier() {
+			from = r.tier.gaps
+		}
+		for _, s := range r.Sieves() {
+			from = min(from, s.from)
+		}
+		if to-from <= 2*f.Price() {
+			spans = append(spans, [2]int{from, to})
+		}
+	}
+	for _, s := range spans {
+		f.ahead(s[0], s[1], Points)
+	}
+	for _, s := range spans {
+		if err := f.each(s[0], s[1], 0, Points, func([]byte) {}); err != nil {
+			return err
+		}
+	}
+	return nil
+}
