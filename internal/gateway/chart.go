@@ -138,6 +138,8 @@ func (q *query) plan(ctx context.Context) ([]*groupPlan, wire.Bill, error) {
 		bill := q.price(groups)
 		if total = bill.Bill; total.Bytes > chart.BudgetBytes {
 			err = q.overBudget(ctx, bill)
+		} else {
+			err = q.checkStoreBytes(groups)
 		}
 	}
 	if err == nil && q.neighbours {

@@ -69,7 +69,7 @@ func (r *record) answered(began, now time.Duration) {
 
 // slowAfter returns how long a request for so many bytes may take before it is made again.
 func (r *record) slowAfter(bytes int) time.Duration {
-	const unknown = 100 * time.Millisecond
+	const unknown = 40 * time.Millisecond
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	return max(leastHedge, 2*cmp.Or(r.median, unknown)) + time.Duration(bytes)*time.Second/usualRate

@@ -88,7 +88,7 @@ type wait struct {
 // keepAlmanacs is apart from the keeping of side files, as it waits for the store.
 func (s *Store) keepAlmanacs(ctx context.Context) {
 	rt, waits := s.cfg.Runtime, map[name]*wait{}
-	s.useAlmanacs(ctx)
+	s.useFound(ctx)
 	for sched.Sleep(ctx, rt, sched.Beat(rt, lookEvery)) == nil {
 		var due []*season
 		s.mu.RLock()
@@ -118,8 +118,8 @@ func (s *Store) keepAlmanacs(ctx context.Context) {
 	}
 }
 
-// useAlmanacs has charts read those that an earlier process left.
-func (s *Store) useAlmanacs(ctx context.Context) {
+// useFound has charts read at once what an earlier process left.
+func (s *Store) useFound(ctx context.Context) {
 	for _, f := range s.found {
 		s.use(ctx, f)
 		f.release()

@@ -74,7 +74,10 @@ func (s *Store) list() error {
 		if !ok {
 			_ = s.cfg.FS.Remove(s.cfg.FS.PathJoin(s.cfg.Dir, text))
 		} else if info, err := s.cfg.FS.Stat(s.path(n)); err == nil {
-			if f := s.add(n, info.Size()); n.almanac {
+			if f := s.add(n, info.Size()); n.almanac || n.overview {
+				if n.overview {
+					f.retain()
+				}
 				s.found = append(s.found, f)
 			}
 		}

@@ -76,7 +76,7 @@ type Store struct {
 	damage       atomic.Bool   // since Run last looked
 	// Only the goroutine of Run uses this.
 	nextGather time.Duration
-	found      []*file // the almanacs that Open found, retained
+	found      []*file // the overviews and almanacs that Open found, retained
 
 	mu      locks.RWMutex[Store]
 	groups  map[cluster.GroupID]*shelf

@@ -1,0 +1,73 @@
+package gateway
+
+import (
+	"context"
+	"fmt"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/shardline/shardline/internal/model/chart"
+	"github.com/shardline/shardline/internal/model/cluster"
+)
+
+const week = int64(7 * 24 * time.Hour)
+
+// withOffloadedYears has the manifests of 200 series at 1 Hz. Its function returns what the plan of a chart of some weeks says.
+func withOffloadedYears(t *testing.T, check func(w *world, price func(req *chart.Request, weeks int64) error)) {
+	t.Helper()
+	w := newWorld(5, 3, 2)
+	w.addWalks("a", 200, 1, 10, 0)
+	for _, s := range w.stored {
+		run := s.view.Runs[0]
+		s.view.Runs, run.File.Object = nil, &cluster.Object{Store: 1}
+		for i := range int64(1044) {
+			run.First, run.Last, run.Count = i*week, (i+1)*week-1, week/1e9
+			s.view.Runs = append(s.view.Runs, run)
+		}
+	}
+	w.run(t, func() {
+		check(w, func(req *chart.Request, weeks int64) (err error) {
+			req.Start, req.End = 0, weeks*week
+			w.nodes[0].do(func() {
+				q, _ := w.nodes[0].gateway.begin(t.Context(), &req.Scope)
+				defer q.end()
+				q.cut, q.spec.Method, q.spec.Points, q.spec.Step = w.cut, req.Method, req.Points, req.Drawn().Step
+				_, _, err = q.plan(context.Background())
+			})
+			return err
+		})
+	})
+}
+
+func TestTwentyYearsOnTheGridFitTheBudget(t *testing.T) {
+	withOffloadedYears(t, func(w *world, price func(*chart.Request, int64) error) {
+		for _, method := range []chart.Method{chart.LTTBTime, chart.M4} {
+			req := request("a", chart.DefaultPoints)
+			req.Method, req.Grid = method, true
+			if err := price(req, 1044); err != nil {
+				w.Failf("%s: %v", method, err)
+			}
+		}
+	})
+}
+
+func TestChartsThatWouldReadTooMuchOfAStoreAreRefused(t *testing.T) {
+	withOffloadedYears(t, func(w *world, price func(*chart.Request, int64) error) {
+		req := request("a", chart.DefaultPoints)
+		if err := price(req, 53); err != nil {
+			w.Failf("a year by lttb: %v", err)
+		}
+		req.Method = chart.M4
+		err := price(req, 53)
+		if !cluster.Is(err, cluster.OverBudget) || cluster.AsError(err).NeededBytes <= cluster.AsError(err).LimitBytes || w.sliceReads > 0 {
+			w.Failf("a year by m4 got %v after %d reads", err, w.sliceReads)
+			return
+		}
+		_, advice, _ := strings.Cut(err.Error(), "a timeout of ")
+		_, scanErr := fmt.Sscanf(advice, "%d", &req.Timeout)
+		if req.Timeout *= time.Second; scanErr != nil || price(req, 53) != nil {
+			w.Failf("bad advice: %v", err)
+		}
+	})
+}
