@@ -214,6 +214,9 @@ func (h *homeFold) addAll(lone []uint64) error {
 		} else if size.Stretches > 0 {
 			h.quote.Groups = append(h.quote.Groups, wire.QuotedGroup{Hash: hash, Series: int64(next - first), Size: wire.FoldSize(size)})
 		}
+		if h.Lean && i > 0 && name.Device == h.out.Groups[i-1].Device {
+			name.Device = wire.SameDevice
+		}
 		if err := h.charge(len(name.Name) + len(name.Device)); err != nil {
 			return err
 		}

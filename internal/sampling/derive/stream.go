@@ -24,6 +24,7 @@ type Stream struct {
 	holder      holder
 
 	evaluator                   formula.Evaluator
+	alternation                 alternation
 	columns                     [][]float64
 	unions                      [4][]int64
 	until, keptT                []int64
@@ -47,6 +48,9 @@ func (s *Stream) Next() bool {
 	s.Held.resize(0)
 	if s.done {
 		return false
+	}
+	if s.alternate() {
+		return true
 	}
 	driving, rows := s.nextTimes()
 	if s.begun = true; len(rows) == 0 {
@@ -122,10 +126,7 @@ func (s *Stream) evaluate(rows []int64) (values, truth []float64) {
 			lacking |= 1 << i
 		}
 	}
-	if len(s.ones) < n {
-		s.ones = slices.Repeat([]float64{1}, max(n, 2*len(s.ones)))
-	}
-	if truth = s.ones[:n]; len(p.Where) > 0 {
+	if truth = s.allTrue(n); len(p.Where) > 0 {
 		s.truth = s.evaluator.Append(s.truth[:0], p.Where, s.columns, n)
 		truth = s.truth
 	} else if lacking != 0 {
@@ -137,6 +138,13 @@ func (s *Stream) evaluate(rows []int64) (values, truth []float64) {
 	}
 	s.values = s.evaluator.Append(s.values[:0], p.Expr, s.columns, n)
 	return s.values, truth
+}
+
+func (s *Stream) allTrue(n int) []float64 {
+	if len(s.ones) < n {
+		s.ones = slices.Repeat([]float64{1}, max(n, 2*len(s.ones)))
+	}
+	return s.ones[:n]
 }
 
 func clearWhereNull(truth, column []float64) {
