@@ -31,10 +31,12 @@ type homeFold struct {
 	views      map[uint32]*home.View // by ID, of the members at hand
 
 	// The group and the series at work.
-	group uint32
-	here  fold.Size
-	kind  batchKind
-	spans []stitch.Piece // of refs
+	group  uint32
+	view   home.View
+	fields [1 + fold.MaxOperands]field
+	here   fold.Size
+	kind   batchKind
+	spans  []stitch.Piece // of refs
 }
 
 func (t *foldTask) answerHome(ask *wire.FoldAsk) ([]byte, error) {
@@ -170,12 +172,15 @@ func (h *homeFold) addMember(k int) error {
 	}
 	if view := h.views[h.members[k].id]; view != nil {
 		before := h.batches.bytes
-		if err := h.add(*view); err != nil {
+		if err := h.add(view); err != nil {
 			return err
 		}
 		if err := h.charge(2 * (h.batches.bytes - before)); err != nil { // they go to the gateway, and on to their holders
 			return err
 		}
+	}
+	if h.spec.Aggregation.OnlyEnds() && h.plan.Stored() && k%viewsAtOnce > 0 {
+		return nil
 	}
 	return h.pause()
 }
@@ -191,6 +196,9 @@ func (h *homeFold) charge(bytes int) error {
 
 func (h *homeFold) addAll(lone []uint64) error {
 	next := 0
+	if !h.dry {
+		h.out.Sheets = slices.Grow(h.out.Sheets, len(h.out.Groups))
+	}
 	for i, name := range h.out.Groups {
 		var hash uint64
 		if h.kind.lone = h.Lean && h.plan.Apart; !h.kind.lone {

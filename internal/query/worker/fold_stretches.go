@@ -20,11 +20,13 @@ type field struct {
 }
 
 // add divides a series into stretches.
-func (h *homeFold) add(view home.View) error {
+func (h *homeFold) add(shared *home.View) error {
+	h.view = *shared
+	view := &h.view
 	if view.First > h.spec.Last() {
 		return nil
 	}
-	fields := []field{{&view, -1}}
+	fields := append(h.fields[:0], field{view, -1})
 	h.kind.own, h.kind.tests = -1, h.plan.Tests(view.Series)
 	for i, o := range h.plan.Operands {
 		if o.Field == view.Series.Name {
@@ -37,15 +39,15 @@ func (h *homeFold) add(view home.View) error {
 		return h.addInOrder(fields)
 	}
 	if h.plan.Stored() && h.spec.Aggregation.OnlyEnds() {
-		h.ends.keep(&view, h.plan.Functions, h.spec.Last())
+		h.ends.keep(view, h.plan.Functions, h.spec.Last())
 	}
 	// A series' runs and its head share no point, so each is a stretch, however they interleave.
 	h.refs, h.spans = h.refs[:0], h.spans[:0]
-	h.kind.lone = h.kind.lone && !h.plan.Single() && !interleaves(&view)
+	h.kind.lone = h.kind.lone && !h.plan.Single() && !interleaves(view)
 	for i := range view.Runs {
-		h.addRun(&view, &view.Runs[i])
+		h.addRun(view, &view.Runs[i])
 	}
-	h.addStored(&view)
+	h.addStored(view)
 	return h.addLoose(fields, view.First, h.spec.Last())
 }
 
@@ -151,11 +153,8 @@ func (f field) loose(first, last int64) wire.PatchPart {
 
 // addLoose folds the unsealed points in [first, last].
 func (h *homeFold) addLoose(fields []field, first, last int64) error {
-	patch := h.patchOf(fields[0].ID)
-	for _, f := range fields {
-		patch.Parts = append(patch.Parts, f.loose(first, last))
-	}
-	t := patch.Parts[0].T
+	own := fields[0].loose(first, last)
+	t := own.T
 	if len(t) == 0 {
 		return nil
 	}
@@ -164,6 +163,16 @@ func (h *homeFold) addLoose(fields []field, first, last int64) error {
 	h.quote.Work += work
 	if h.dry {
 		return nil
+	}
+	if h.plan.Stored() && h.plan.Single() { // as for a fleet's last values, which cannot afford a patch each
+		h.folder.Begin(false)
+		h.folder.Points(t, own.V, 0, nil)
+		h.folder.End()
+		return nil
+	}
+	patch := h.patchOf(fields[0].ID)
+	for _, f := range fields {
+		patch.Parts = append(patch.Parts, f.loose(first, last))
 	}
 	return h.foldPatch(&wire.Batch{First: first, Last: last, Own: h.kind.own, Tests: h.kind.tests, Lone: h.kind.lone}, nil, &patch)
 }
