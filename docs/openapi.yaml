@@ -755,7 +755,11 @@ components:
         - type: object
           required: [functions]
           properties:
-            functions: {type: array, minItems: 1, items: {type: string, enum: [count, sum, mean, min, max, first, last, time_weighted_mean]}}
+            functions:
+              type: array
+              minItems: 1
+              items: {type: string, enum: &functions [count, sum, mean, min, max, first, last, time_weighted_mean, increase, p5, p10, p25, median, p75, p90, p95]}
+            each: {type: string, enum: *functions, description: 'With by, reduces each series to this for every window. The functions then go across the series.'}
             every:
               description: The length of the windows, as a duration, in months such as 3mo, or in nanoseconds. Without it the range is one window.
               oneOf: [{type: string}, {type: integer, format: int64}]
@@ -788,6 +792,14 @@ components:
                   sum: &results {type: array, items: {type: number, nullable: true, format: double}}
                   mean: *results
                   time_weighted_mean: {type: array, items: {type: number, format: double}}
+                  increase: *results
+                  p5: *results
+                  p10: *results
+                  p25: *results
+                  median: *results
+                  p75: *results
+                  p90: *results
+                  p95: *results
                   min: *results
                   min_t: &found {type: array, items: {type: integer, nullable: true, format: int64}}
                   max: *results

@@ -39,27 +39,13 @@ Decoding takes about 0.8 ns a point, so the floor is 0.8 for one pass and 1.6 fo
 | Availability | 21.3 | 3.4 | - | - |
 | Held mean of a varying signal | 31.5 | 25.8 | 7.9 | - |
 
-Two clocks have twice the rows of one, and each pass merges them. `m4` takes one pass, but on a day its 6,000 picks are 7% of the points, and packing them costs as much as the second pass of LTTB.
+Two clocks are the slow shape because they have twice the rows of one, and LTTB goes through them twice. A third of their time went on spreading each input over the united times.
+Working out the formula at each clock apart, and interleaving only the results, took them from 6.8 to 8.1 ns down to 5.7 to 6.4, in three alternating runs. What is left has no peak: decoding 27%, picking 14%, copying 13%, arithmetic 8%, interleaving 7%.
+We guessed that the walk's 32,768 points overflowed the processor's cache, but 4,096 changed nothing. The counting pass is a quarter, and only a bound on the formula's values could shorten it.
+`m4` takes one pass, but on a day its 6,000 picks are 7% of the points, and packing them costs as much as the second pass of LTTB.
 [performance.md](../docs/performance.md) has the figures of real clusters. They are up to twice as high, and include the page cache, the calls and the encoding. We did not apportion the difference.
 
 A chart of 200 stored series took 12.4 to 14.1 ms before, and 11.8 to 13.2 after, with the same allocations.
-
-## One engine for aggregates
-
-Every new kind of aggregate is a fold. We also meant to send the plain ones there, and delete the path that has a plan for each series, if last values stayed as fast. They did not.
-`Gateway.Aggregate` was made to call `aggregateByFold` always, on four nodes that shared three cores. Two runs each:
-
-| Request | By each series' plan | By a fold |
-|---|---|---|
-| Last values of 60 series | 2.4, 2.5 ms | 2.6, 5.3 ms, and one more round |
-| Of 12,000 | 26, 29 ms | 61, 68 ms |
-| Of 120,000 | 307, 351 ms | 803, 1,422 ms |
-| Of 240,000 | 703, 754 ms, in 35 MiB | Refused: 68 MiB |
-| 200 series, 144 means | 11, 13 ms | 15, 18 ms |
-| 200 series, 1,440 windows, every function | 180, 219 ms, in 26 MiB | Refused: 70 MiB |
-
-A fold's 503 also names selectors where the other names series, and a chart's neighbours would take two more rounds. So both paths stay. To retire the older one, a fold of single series would need four things: results in
-the first round where no slice is read, each device named once, inner windows rounded at the holder, and a collector that writes one table without a map of groups. That is most of the older path again.
 
 ## Planning apart from InfluxQL
 

@@ -78,6 +78,23 @@ With three gateways drawn at random, every day was three times too high, since a
 
 Asking the family before comparing a pair took a test of 100 relayed devices from 16 s to under 3. The price is a second pass for fleets that report on change at a fixed scan.
 
+## Devices with late points
+
+The independent check still got the error about once a run. `meddled_test.go` draws such histories: a few devices on one clock, with erased spans and points between the ticks. Of 100,000 ranges of two to four devices:
+
+| Each row has the earlier ones too | Refused | Joined wrongly | Either, of four devices |
+|---|---|---|---|
+| Before | 449 | 14 | 221 |
+| Tried and dropped: only a series with few pauses lends its pace, and a hand-over is not an overlap. It made 19 of 40 relayed days wrong | 51 | 0 | 5 |
+| Work at the same time counts against turns everywhere | 36 | 1 | 0 |
+| A series of three points or fewer shows no pace, and proves nothing | 36 | 0 | 0 |
+
+We had guessed that outages were the cause. In 95% of the cases a device had points between the ticks, so its pace was a fifth of a tick, another borrowed that, and every overlap of their bursts then counted as a prompt hand-over.
+The rule is that one device is in one series at a time. It was applied to pairs and to beats, and now also holds for hand-overs, for borrowed paces, and for each series against its whole family.
+
+We looked for one test to replace all the others, on paper. Counting changes of series in the merged order misses a relayed device, and a more even merged clock misses one with two paces.
+Acting only on hand-overs is simplest and clears the chargers below, but then a device that changes its tag while off is counted twice, with no error.
+
 ## What remains
 
 - Two devices that are each down for 30% of the time were refused on 1 day of 200, and one that reports irregularly and changes modes on 12.

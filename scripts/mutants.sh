@@ -151,9 +151,9 @@ choose() {
     tests=(./internal/gateway -run Fold)
     [[ $1 != fold-cut-cell ]] || tests=(./internal/sim/promises -run '^TestGrid$')
     case $1 in
-    fold-lone) set -- gateway/fold.go 'all.groups[part.Hash].series == 1' 'part.Series == 1' ;;
+    fold-lone) set -- gateway/fold_price.go 'all.groups[part.Hash].series == 1' 'part.Series == 1' ;;
     fold-quote) set -- query/worker/fold_home.go 'h.Quote && h.bytes' 'false && h.bytes' ;;
-    fold-quotes) set -- gateway/fold.go 'if all.bytes+' 'if false && all.bytes+' ;;
+    fold-quotes) set -- gateway/fold_price.go 'if all.bytes+' 'if false && all.bytes+' ;;
     fold-inner) set -- sampling/fold/folder.go ' && f.cells > 1' '' ;;
     fold-overlap) set -- query/worker/fold_stretches.go 'len(fields) > 1 || h.plan.Ordered()' 'len(fields) > 1' ;;
     fold-holes) set -- query/worker/fold_stretches.go 'holes != nil {' 'holes != nil && false {' ;;
@@ -164,7 +164,7 @@ choose() {
   shared-window | hidden-end | hidden-latest)
     tests=(./internal/gateway ./internal/storage/state -run 'Aggregates|PlainModel')
     case $1 in
-    shared-window) set -- sampling/stitch/aggregate.go 'i == 0 || j == n)' 'i == 0)' ;;
+    shared-window) set -- sampling/stitch/windows.go 'i == 0 || j == n)' 'i == 0)' ;;
     hidden-end) set -- query/worker/aggregate.go ' && !view.Hidden.In(run.File.ID).Cover(t, t)' '' ;;
     hidden-latest) set -- storage/state/latest.go ' && r.shows(run, run.Last, run.Last, rd.index)' '' ;;
     esac

@@ -94,6 +94,12 @@ func (f *folding) run(ctx context.Context) error {
 
 // handOver returns the Release of the answer.
 func (f *folding) handOver() func() {
+	m := f.q.gw.metrics
+	for _, h := range f.homes {
+		m.fromLevels.Add(float64(h.quote.FromLevels))
+		m.fromBoth.Add(float64(h.quote.FromBoth))
+		m.fromSlices.Add(float64(h.quote.FromSlices))
+	}
 	return sync.OnceFunc(f.q.handOver(f.cost.Bytes, encodingTime(f.encodedPoints())))
 }
 

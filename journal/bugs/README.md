@@ -19,7 +19,6 @@ K1 to K39 number the faults that the project's own records showed in release 0.4
 | [lone_expiry_late_after_outage](lone_expiry_late_after_outage.md): After a long outage, a lone node expires points late | partly fixed | lone_clock_dip_stalls_retention |
 | [many_patterns_get_unavailable](many_patterns_get_unavailable.md): A healthy cluster called many patterns unavailable | partly fixed |  |
 | [quota_blocks_prune](quota_blocks_prune.md): A MinIO bucket that is over its quota cannot be pruned | open |  |
-| [scans_swell_before_refusal](scans_swell_before_refusal.md): A scan took hundreds of MiB before it was refused | partly fixed | new |
 | [token_after_seal_moves_raw_points](token_after_seal_moves_raw_points.md): A token from before a seal moved all the sealed points | partly fixed | token_after_seal_short_runs_move |
 | [turns_refused_by_chance](turns_refused_by_chance.md): Separate devices can be taken for series that take turns | partly fixed | new |
 | [unjoined_flood_times_out](unjoined_flood_times_out.md): On a very slow cluster, some of a flood of backfill gets `unavailable` in place of an early refusal | open | new |
@@ -268,6 +267,7 @@ K1 to K39 number the faults that the project's own records showed in release 0.4
 | [rule_with_bad_byte_crashes](rule_with_bad_byte_crashes.md): A retention rule with a byte that is not UTF-8 ended the node | fixed |  |
 | [s3_rot_blocks_restore](s3_rot_blocks_restore.md): One unreadable object stopped a restore, and could not be mended | fixed |  |
 | [saved_export_loses_series](saved_export_loses_series.md): An export that another program had saved again lost its names and labels | fixed |  |
+| [scans_swell_before_refusal](scans_swell_before_refusal.md): A scan took hundreds of MiB before it was refused | fixed | new |
 | [seal_gets_token_with_neighbours_refused](seal_gets_token_with_neighbours_refused.md): A seal turned an answered chart with neighbours into a 422 | fixed | new (caused by the fix of token_after_seal_moves_raw_points) |
 | [second_table_merged](second_table_merged.md): Import stored rows of another shape under the first headings | fixed | extra_cell_shifts_values, blank_cell_shifts_spaced_columns, blank_tag_merges_devices, device_blocks_merged, unit_row_taken_for_headings, cr_file_with_one_lf_refused |
 | [second_upgrade_fences_live_member](second_upgrade_fences_live_member.md): Runs ranked a directory from an older release wrongly | fixed | copy_from_before_upgrade_refused, runs_deleted_under_hold_refused |

@@ -11,9 +11,11 @@ Covers: new
 
 **Fix.** A family is joined only if it has 64 points, or three more hand-overs at a steady pace than others. Otherwise it is refused. With two such hand-overs, 1 day of 20,000 was still wrong.
 
-**Test.** `TestDevicesThatReportAtRandomAreNotTakenForOne`, which failed before.
+Devices with late points were also refused or joined, since an overlap counted as a hand-over. [It no longer does](../series-that-take-turns.md#devices-with-late-points).
+
+**Test.** `TestDevicesThatReportAtRandomAreNotTakenForOne` and `TestDevicesWithErasedSpansAndLatePointsAddUp`, which failed before.
 
 ## Still open
 
-Devices that work at different times, such as two chargers or a few with deleted spans, get the error on many days, where 0.5.0 added them up. One device whose tag changes while it is off has the same points.
-Only a statement of which tags name a device could tell them apart, and a request has no way to make one yet. `TestDevicesThatReportOnlyInUseAddUp` is expected to fail.
+Devices that work at different times, such as two chargers, get the error on many days, where 0.5.0 added them up. One device whose tag changes while it is off has the same points.
+Only the request can tell them apart, by `each` or by a subquery. `TestDevicesThatReportOnlyInUseAddUp` is expected to fail.

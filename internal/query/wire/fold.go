@@ -83,14 +83,15 @@ type PauseSteps struct {
 
 // Quote is what folding a home group's series will take.
 type Quote struct {
-	Layout     uint64
-	Groups     []QuotedGroup
-	Work, Away int64             // at home, and in batches
-	Bytes      int64             // of names and batches, on their ways
-	Text       bool              // some of the series are
-	Apart      FoldPrice         // in place of Groups, if each series is one
-	Folded     []byte            `msg:",zerocopy"` // the next round's result, if that cost next to nothing more
-	Offloaded  []cluster.FileRef // one of the batches' files that are, if any
+	Layout                           uint64
+	Groups                           []QuotedGroup
+	Work, Away                       int64             // at home, and in batches
+	Bytes                            int64             // of names and batches, on their ways
+	Text                             bool              // some of the series are
+	Apart                            FoldPrice         // in place of Groups, if each series is one
+	Folded                           []byte            `msg:",zerocopy"` // the next round's result, if that cost next to nothing more
+	Offloaded                        []cluster.FileRef // one of the batches' files that are, if any
+	FromLevels, FromBoth, FromSlices int64             // the series whose summaries are enough, by what has those
 }
 
 // FoldPrice is a fold.Price.

@@ -1879,8 +1879,8 @@ func (z PauseSteps) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Quote) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 9
-	o = append(o, 0x99)
+	// array header, size 12
+	o = append(o, 0x9c)
 	o = msgp.AppendUint64(o, z.Layout)
 	o = msgp.AppendArrayHeader(o, uint32(len(z.Groups)))
 	for za0001 := range z.Groups {
@@ -1912,6 +1912,9 @@ func (z *Quote) MarshalMsg(b []byte) (o []byte, err error) {
 			return
 		}
 	}
+	o = msgp.AppendInt64(o, z.FromLevels)
+	o = msgp.AppendInt64(o, z.FromBoth)
+	o = msgp.AppendInt64(o, z.FromSlices)
 	return
 }
 
@@ -2056,6 +2059,30 @@ func (z *Quote) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.FromLevels, bts, err = msgp.ReadInt64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "FromLevels")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.FromBoth, bts, err = msgp.ReadInt64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "FromBoth")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.FromSlices, bts, err = msgp.ReadInt64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "FromSlices")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -2078,6 +2105,7 @@ func (z *Quote) Msgsize() (s int) {
 	for za0002 := range z.Offloaded {
 		s += z.Offloaded[za0002].Msgsize()
 	}
+	s += msgp.Int64Size + msgp.Int64Size + msgp.Int64Size
 	return
 }
 

@@ -42,12 +42,22 @@ func (h *homeFold) add(shared *home.View) error {
 		h.ends.keep(view, h.plan.Functions, h.spec.Last())
 	}
 	// A series' runs and its head share no point, so each is a stretch, however they interleave.
+	sent := h.batches.bytes
 	h.refs, h.spans = h.refs[:0], h.spans[:0]
 	h.kind.lone = h.kind.lone && !h.plan.Single() && !interleaves(view)
 	for i := range view.Runs {
 		h.addRun(view, &view.Runs[i])
 	}
 	h.addStored(view)
+	switch {
+	case !h.plan.Stored():
+	case len(h.spans) == 0:
+		h.quote.FromSlices++
+	case h.batches.bytes == sent:
+		h.quote.FromLevels++
+	default:
+		h.quote.FromBoth++
+	}
 	return h.addLoose(fields, view.First, h.spec.Last())
 }
 

@@ -10,7 +10,7 @@ import (
 
 const (
 	binPoints = 256 // that wait in a bin, so that they are added as a column
-	mostBins  = 512 // that are open at once
+	mostBins  = 256 // that are open at once
 )
 
 // Binner folds points by the bins of other values, for a plan that has Bins. A bin's number stands for a window's start.

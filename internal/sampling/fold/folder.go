@@ -28,7 +28,8 @@ type Folder struct {
 	ends  Ends       // of its latest part
 	parts []Ends     // the earlier ones
 
-	// The group's earlier stretches: one sheet of those that have been merged, and then the others' sheets.
+	// The group's earlier stretches: one sheet of those that have been merged, and the others' sheets with their ends.
+	merged []byte
 	sheets []byte
 	bounds []int
 	merger merger
@@ -48,7 +49,9 @@ type Ends struct {
 }
 
 // Reset forgets any group, and takes a plan.
-func (f *Folder) Reset(p *Plan) { f.plan, f.sheets, f.bounds = p, f.sheets[:0], f.bounds[:0] }
+func (f *Folder) Reset(p *Plan) {
+	f.plan, f.merged, f.sheets, f.bounds = p, nil, f.sheets[:0], f.bounds[:0]
+}
 
 // Begin starts a stretch of a series, and drops one that was not ended. lone says that the group has no other points from its
 // first to its last.
@@ -210,8 +213,8 @@ func (f *Folder) End() []Ends {
 		f.sheets = append(f.sheets, f.out.data...)
 	}
 	f.bounds = append(f.bounds, len(f.sheets))
-	// Merging once the others outgrow the merged sheet keeps both time and memory linear in the result.
-	if len(f.sheets) > 2*f.bounds[0]+128<<10 {
+	// Merging once the others are half the merged sheet keeps the time linear, and the memory near that of the result.
+	if len(f.merged)+len(f.bounds) > 1 && len(f.sheets) > len(f.merged)/2+32<<10 {
 		f.merge()
 	}
 	f.out.data = f.out.data[:0]
@@ -226,29 +229,33 @@ func (f *Folder) End() []Ends {
 }
 
 func (f *Folder) merge() {
-	var sheets [][]byte
-	from := 0
+	sheets, from := [][]byte{f.merged}, 0
 	for _, to := range f.bounds {
 		sheets, from = append(sheets, f.sheets[from:to]), to
 	}
-	out := sheetWriter{data: slices.Grow(f.out.data[:0], len(f.sheets))}
+	out := sheetWriter{data: make([]byte, 0, len(f.merged)+len(f.sheets))}
 	_ = f.merger.each(f.plan, sheets, func(c *cell) { out.cell(f.plan, c) }) // it wrote them itself
-	f.sheets, f.out.data, f.bounds = out.data, f.sheets[:0], append(f.bounds[:0], len(out.data))
+	f.merged, f.sheets, f.bounds = out.data, f.sheets[:0], f.bounds[:0]
+	clear(f.merger.readers)
+	f.merger.cell.values.reset()
 }
 
 // Sheet returns that of the stretches since the last call.
 func (f *Folder) Sheet() []byte {
-	if len(f.bounds) > 1 {
+	if len(f.bounds) > 1 || len(f.merged) > 0 && len(f.sheets) > 0 {
 		f.merge()
 	}
-	sheet := slices.Clone(f.sheets)
+	sheet := f.merged
+	if 2*len(sheet) <= cap(sheet) {
+		sheet = slices.Concat(sheet, f.sheets)
+	}
 	f.Reset(f.plan)
 	return sheet
 }
 
 // Bytes returns about the least that the group's sheet will take.
 func (f *Folder) Bytes() int64 {
-	size := max(len(f.out.data), f.cell.tidied*itemBytes, len(f.cell.values.own))
+	size := max(len(f.out.data), f.cell.tidied*itemBytes, len(f.cell.values.own), len(f.merged))
 	if len(f.bounds) > 0 {
 		size = max(size, f.bounds[0])
 	}
@@ -257,7 +264,7 @@ func (f *Folder) Bytes() int64 {
 
 // ScratchBytes returns about how much memory the Folder keeps.
 func (f *Folder) ScratchBytes() int {
-	return cap(f.sheets) + cap(f.cell.values.own) + cap(f.out.data) + EndsBytes*cap(f.parts) + valueBytes*(cap(f.cell.items)+cap(f.merger.cell.items))
+	return cap(f.merged) + cap(f.sheets) + cap(f.cell.values.own) + cap(f.out.data) + EndsBytes*cap(f.parts) + valueBytes*(cap(f.cell.items)+cap(f.merger.cell.items))
 }
 
 // Align appends to dst the values that a series has at some times, or NaN.

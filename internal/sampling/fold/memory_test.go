@@ -1,17 +1,14 @@
 package fold_test
 
 import (
-	"fmt"
 	"testing"
 
-	"github.com/shardline/shardline/internal/base/knownbug"
 	"github.com/shardline/shardline/internal/sampling/fold"
 )
 
 func TestAFolderCountsWhatItHolds(t *testing.T) {
 	plan, _ := fold.NewPlan(&fold.Spec{Reducers: []fold.Reducer{{Op: fold.Median}}})
-	var broken error
-	for stretches := 1; stretches <= 4; stretches++ {
+	for stretches := 1; stretches <= 24; stretches++ {
 		f, times, values := new(fold.Folder), make([]int64, 4000), make([]float64, 4000)
 		f.Reset(plan)
 		for k := range stretches {
@@ -23,8 +20,7 @@ func TestAFolderCountsWhatItHolds(t *testing.T) {
 			f.End()
 		}
 		if counted, held := f.Bytes(), int64(len(f.Sheet())); held > 2*counted {
-			broken = fmt.Errorf("%d stretches count as %d bytes, and take %d", stretches, counted, held)
+			t.Errorf("%d stretches count as %d bytes, and take %d", stretches, counted, held)
 		}
 	}
-	knownbug.Expect(t, "scans_swell_before_refusal", broken)
 }

@@ -44,30 +44,19 @@ export async function fetchBand(series: Question["series"], answer: Answer, sign
 
 async function fetchSpreads(series: Question["series"], answer: Answer, every: bigint, signal: AbortSignal) {
   const { asked, snapshot } = answer;
-  const request = { series, ...asked, snapshot, every: `${every}ns`, functions: ["mean"] };
-  const { rows } = await fetchTable<{ t: bigint[]; mean: number[] }>("aggregate", request, signal);
+  const request = { series, ...asked, snapshot, every: `${every}ns`, by: [], each: "mean", functions: RANKS };
+  const { rows } = await fetchTable<{ t: bigint[] } & Record<Rank, number[]>>("aggregate", request, signal);
   if (rows.length === 0) throw new Error("Its selector matches no points in this range.");
-  const { name } = rows[0]!;
-  if (rows.some((row) => row.name !== name)) throw new Error("Its selector must pick series of one name.");
-  const means = new Map<bigint, number[]>();
-  for (const { t, mean } of rows) {
-    for (const [i, start] of t.entries()) (means.get(start) ?? means.set(start, []).get(start)!).push(mean[i]!);
-  }
-  const windows = Array.from(BigInt64Array.from(means.keys()).sort(), (start) => {
-    const sorted = Float64Array.from(means.get(start)!).sort();
-    const rank = (percent: number) => sorted[Math.max(0, Math.round((sorted.length * percent) / 100) - 1)]!;
-    const median = sorted[sorted.length >> 1]! / 2 + sorted[(sorted.length - 1) >> 1]! / 2;
-    return {
+  if (rows.length > 1) throw new Error("Its selector must pick series of one name.");
+  const row = rows[0]!;
+  const windows = row.t.map(
+    (start, i): Spread => ({
       start,
       end: clamp(floorTo(start, every) + every, asked),
-      p10: rank(10),
-      p25: rank(25),
-      median,
-      p75: rank(75),
-      p90: rank(90),
-    };
-  });
-  return { name, labels: rows[0]!.labels, every, windows };
+      ...(Object.fromEntries(RANKS.map((rank) => [rank, row[rank][i]])) as Record<Rank, number>),
+    }),
+  );
+  return { name: row.name, labels: row.labels, every, windows };
 }
 
 /** Stands for the band where scales are chosen. */
