@@ -43,6 +43,7 @@ Its figures are from the day of the decision, often on a busy machine. Today's f
 | [series-that-take-turns](series-that-take-turns.md) | Series that fill each other's pauses are one line |
 | [kept-lines](kept-lines.md) | Keep the grid's lines, and borrow young runs |
 | [scans](scans.md) | Formulas, held values and bins |
+| [one-engine](one-engine.md) | Every aggregate as a fold; a fleet's median and a counter's energy |
 
 ## Storage
 
