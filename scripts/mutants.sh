@@ -194,7 +194,7 @@ choose() {
     level-late) set -- query/worker/describe.go 's.Runs == 1 && len(times) == 0' 's.Runs == 1' ;;
     level-holes) set -- query/worker/describe.go 'view.Hidden.In(only.File.ID) == nil && ' '' ;;
     level-damage) set -- storage/sides/store.go 'if s.drop(f) {' 'if false {' ;;
-    level-dead) set -- storage/sides/run.go 'f.source.Job <= manifest.Applied' 'false' ;;
+    level-dead) set -- storage/sides/run.go 'f.source.Job&^thinBit <= manifest.Applied' 'false' ;;
     esac
     ;;
   level-*)

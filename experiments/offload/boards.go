@@ -65,7 +65,7 @@ func (b *bench) classes() (all []class) {
 }
 
 func (b *bench) series(i int) client.Series {
-	s := b.fleet.Series(i)
+	s := b.fleet.Series(i * b.Every)
 	return client.Series{Name: s.Name, Labels: maps.Collect(series.Labels(s.Device))}
 }
 
@@ -171,7 +171,7 @@ func (b *bench) check(c class, answer *client.Chart, random *rand.Rand, first, l
 	return sched.Each(sched.Real, min(b.Check, b.Series), runtime.GOMAXPROCS(0), func(k int) error {
 		line := answer.Lines[order[k]]
 		i, _ := b.fleet.Index(series.Series{Name: line.Name, Device: series.NewDevice(line.Labels)})
-		t, v := b.points(i, max(grid.Start, first.UnixNano()), min(grid.End, last.UnixNano()))
+		t, v := b.points(i/b.Every, max(grid.Start, first.UnixNano()), min(grid.End, last.UnixNano()))
 		raw := int64(len(t))
 		t, v = reference.OnGrid(chart.Method(c.method), t, v, grid, points)
 		if raw != line.RawPoints || !slices.Equal(t, line.T) || !slices.EqualFunc(v, line.V, func(a, b float64) bool { return math.Float64bits(a) == math.Float64bits(b) }) {

@@ -30,6 +30,7 @@ type flags struct {
 	Dir    string        `required:"" type:"path" help:"Holds the cluster and the store. If it has them from a run with the same fleet, only the dashboards are measured."`
 	Fleet  string        `default:"scada"`
 	Series int           `default:"200"`
+	Every  int           `default:"1" help:"Take one in so many of the fleet's series, so that a few stand for all."`
 	Days   int           `default:"91"`
 	Thin   int           `default:"1" help:"Keep one point in so many, so that years fit."`
 	Seed   uint64        `default:"1"`
@@ -71,7 +72,7 @@ func (b *bench) run(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	b.fleet, _ = fleet.New(b.Fleet, (b.Series+one.Fields()-1)/one.Fields(), b.Seed) // as above
+	b.fleet, _ = fleet.New(b.Fleet, (b.Series*b.Every+one.Fields()-1)/one.Fields(), b.Seed) // as above
 	at, stop, err := s3test.MinIO.Run(ctx, filepath.Join(b.Dir, "store"))
 	if err != nil {
 		return err
@@ -116,7 +117,7 @@ func (b *bench) stop() {
 
 // points returns those of a series in [start, end). It thins each window by itself, so that any range agrees with the load.
 func (b *bench) points(series int, start, end int64) (t []int64, v []float64) {
-	if b.Thin == 1 {
+	if series *= b.Every; b.Thin == 1 {
 		return b.fleet.Append(nil, nil, series, start, end)
 	}
 	var allT []int64
@@ -137,7 +138,7 @@ func (b *bench) historyStart() time.Time { return historyEnd.Add(-time.Duration(
 func (b *bench) load(ctx context.Context, start, end time.Time) error {
 	const together = 4 // series in a request
 	for from := start; from.Before(end); from = from.Add(week) {
-		err := sched.Each(sched.Real, (b.Series+together-1)/together, 16, func(request int) error {
+		err := sched.Each(sched.Real, (b.Series+together-1)/together, 48, func(request int) error {
 			var batch []client.Points
 			for i := request * together; i < min((request+1)*together, b.Series); i++ {
 				if t, v := b.points(i, from.UnixNano(), min(from.Add(week).UnixNano(), end.UnixNano())); len(t) > 0 {

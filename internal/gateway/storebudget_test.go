@@ -2,7 +2,6 @@ package gateway
 
 import (
 	"context"
-	"fmt"
 	"strings"
 	"testing"
 	"time"
@@ -65,8 +64,8 @@ func TestChartsThatWouldReadTooMuchOfAStoreAreRefused(t *testing.T) {
 			return
 		}
 		_, advice, _ := strings.Cut(err.Error(), "a timeout of ")
-		_, scanErr := fmt.Sscanf(advice, "%d", &req.Timeout)
-		if req.Timeout *= time.Second; scanErr != nil || price(req, 53) != nil {
+		advice, _, _ = strings.Cut(advice, ",")
+		if req.Timeout, _ = time.ParseDuration(advice); price(req, 53) != nil {
 			w.Failf("bad advice: %v", err)
 		}
 	})

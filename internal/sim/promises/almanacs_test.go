@@ -23,11 +23,11 @@ const (
 // withOffloadedSeasons has series that keep only their points, points and some levels, only levels, and wide levels for each run.
 func withOffloadedSeasons(seed uint64, sizes []int, main func(*rig)) sim.Result {
 	return simulateShape(seed, func(w *sim.World) shape {
-		window := []time.Duration{56, 56, 45}[w.Rand.IntN(3)] * oneDay
+		window := []time.Duration{56 * oneDay, 56 * oneDay, 45 * oneDay}[w.Rand.IntN(3)]
 		return shape{nodes: sizes[w.Rand.IntN(len(sizes))], groups: 1 + w.Rand.IntN(2), windows: 1, window: window, filePoints: 512 << w.Rand.IntN(3)}
 	}, func(r *rig) {
 		for i, s := range r.ledger.series {
-			step := []time.Duration{2, 9, 30, 200}[(i+int(seed))%4]*time.Hour + r.World.Between(0, 10*time.Minute)
+			step := time.Duration([]int{2, 9, 30, 200}[(i+int(seed))%4])*time.Hour + r.World.Between(0, 10*time.Minute)
 			r.Await(time.Minute, func() error { return r.store(s, -seasons+r.World.Between(0, 100*oneDay), step, 0) })
 		}
 		r.Must(r.changeOffload(r.Any(), offloadTo(coldStore)))
