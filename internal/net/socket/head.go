@@ -10,7 +10,7 @@ import (
 )
 
 // The longest header and body of a request that an Express is offered.
-const expressHead, expressBody = freeHeaderBytes, 64 << 10
+const expressHead, expressBody = freeHeaderBytes, 512 << 10
 
 // What matching a head may find, other than its length.
 const unfinished, different = 0, -1
