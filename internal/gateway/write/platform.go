@@ -57,7 +57,7 @@ func (l *Line) isPressed(now time.Duration) bool {
 // isBurst reports whether posts come so fast that those of a tick would keep the cores busy for much of the next.
 func (l *Line) isBurst(now time.Duration) bool {
 	small := &l.lanes[0]
-	return l.pacer.coming.within(tick, now) > max(3*small.opening/2, 3*small.usual.within(tick, now))
+	return l.pacer.coming.within(tick, now) > max(5*small.opening/2, 3*small.usual.within(tick, now))
 }
 
 // notePressure is for a post that must wait, has waited or is in a burst. It needs l.mu.
