@@ -51,7 +51,9 @@ func TestLargeParsesWaitForTheCores(t *testing.T) {
 	h.want(h.do("POST /api/v1/export", `{"series":[`+strings.Repeat(`"a{b=~'c+'}",`, 20)+`"a"]}`), 503, "overloaded")
 
 	answered := make(chan reply, 1)
-	go func() { answered <- h.do("POST /api/v1/write", string(snappy.Encode(nil, make([]byte, largeText)))) }()
+	go func() { // Expect keeps it with net/http, also on a new connection
+		answered <- h.do("POST /api/v1/write", string(snappy.Encode(nil, make([]byte, largeText))), "Expect", "100-continue")
+	}()
 	eventually(t, "a remote write waits or ends", func() bool { return cores.Waiters() > 0 || len(answered) > 0 })
 	if len(answered) > 0 {
 		t.Error("a large remote write was decoded on no turn")

@@ -63,6 +63,7 @@ func (r *rig) statusOn(m *sim.Machine) (status *admin.Status) {
 func TestARebootMovesNoSlice(t *testing.T) {
 	sim.Seeds(t, 3, func(seed uint64) sim.Result {
 		return simulateDefaults(seed, func(r *rig) {
+			r.Sleep(25 * time.Minute) // until the last merge has replaced its slices
 			_, holders, _ := r.oneSlice()
 			before := r.sliceHolders()
 			r.killUntilDead(holders[0])
