@@ -191,6 +191,7 @@ Its figures are from the day of the decision, often on a busy machine. Today's f
 | Entry | What was run |
 |---|---|
 | [next-target](runs/next-target.md) | Ten million series on eighteen machines |
+| [whole-job-0.6.0](runs/whole-job-0.6.0.md) | The peak load on eight machines, run by run |
 | [release-0.6.0](runs/release-0.6.0.md) | The checks while the losses and recovery were mended, and leads that are left |
 | [release-0.5.0](runs/release-0.5.0.md) | The main job beside release 0.4.0, and the checks of the fixes |
 | [overload](runs/overload.md) | Floods from memory, from disk and on 1,000 nodes, before release 0.4.0 |
