@@ -54,7 +54,7 @@ func (t *foldTask) answerHome(ask *wire.FoldAsk) ([]byte, error) {
 		return nil, err
 	}
 	apart := t.Lean && t.plan.Apart
-	t.dry = t.Quote && !(apart && t.plan.Stored() && t.spec.Aggregation.OnlyEnds()) // those take no longer to fold than to price
+	t.dry = t.Quote && (!apart || !t.plan.Stored() || !t.spec.Aggregation.OnlyEnds()) // ends take no longer to fold than to price
 	err := t.run(func() error {
 		if err := h.list(sel); err != nil {
 			return err

@@ -331,7 +331,6 @@ func (h *history) check(t *testing.T, name string, spec *Spec) {
 	}
 	if spec.Method != chart.LTTB {
 		h.checkRefresh(t, name, *spec, want)
-	} else if h.rng.IntN(4) == 0 {
 	}
 }
 
