@@ -48,7 +48,15 @@ Three builds at once on four cores, 3,000 `mixed` devices each second under TLS,
 
 The longest leaves too little of the 250 ms that a post may take.
 
+## The backlog of a pause
+
+On eight separate machines, a pause of 10 s was followed by 253,000 refusals. Each device had one post waiting, which is 4 s of the usual load, or 1.8 s of what the cluster stored. The line's bound was 1.5 s.
+Each refused device connected to another node, and the generators spent 70 to 85% of their time in the kernel.
+
+A lane now remembers the rate before a stall, and lets that much more wait until it has stored three times the stall's work. In `TestAFleetThatAPausePutBehindIsNotRefused` the refusals went from 1,167 and 1,187 to none.
+The catching up took 10.0 and 10.6 s in place of 9.3 and 9.1, as a refusal costs next to nothing there.
+Any gap in storing would have been a simpler sign of a stall. But a backfill that rests and resumes has one too, and its excess must be refused early. So the line's sweep runs while it is in use, and notices its own pause.
+
 ## Left to do
 
-- A flood's [first wave](bugs/k24_k26_first_wave.md) still holds up a bystander where messages are most of the work. Start with one trip while calls are slow.
 - A cluster that stores under about 100,000 points a second for each gateway, and is only a little overloaded, times out for some ten seconds before the line stops trusting a light load.

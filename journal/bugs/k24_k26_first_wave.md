@@ -1,6 +1,6 @@
 # A flood can hold up a bystander, above all as it begins
 
-State: open
+State: partly fixed
 Covers: K24, K26
 
 **Found by** the history check's overloads, and the project's records.
@@ -13,9 +13,21 @@ A build that logged each write of `write-flood` showed two more causes. As the f
 
 The refusal in `slow-readers` showed again, 0.5 s into the flood and after 41 ms. Only a client that is not modest is refused so soon. The likely cause is that modesty counts the last 2 to 4 s, in which the bystander had sent its full load and the flood almost nothing.
 
-**Fix.** None works yet. With the [line](../line.md) in place of that door, the simulated bystander still waits up to 1.8 s, on 4 seeds of 4. With two trips under way at a gateway in place of three, it did on 2 of 4. A least limit of one large write for an overloaded door shortened a modelled queue from 1.03 s to under 0.8 s. The real test still failed with it, so it was left out. A price for each group would narrow the first wave, but bundles make a group cheap where writes are many, so it needs measuring.
+**Fix.** A trip with few points for each of many groups is mostly messages, and costs the same however many posts it has. While one is overdue, later posts wait for it and go as one (`write/pilot.go`). A post whose client sends far less than the others goes apart.
 
-**Tests.** `TestAFloodsFirstWaveHoldsUpNoBystander` is expected to fail, and was seen to. Two other simulated floods held up no bystander: writes whose points were 400 times as costly as they seemed, and a load that crept past the capacity. That points at messages, and not at points.
+| Rule, in the simulation | The bystander's slowest write, 6 seeds |
+|---|---|
+| Hold trips once they take over 75 or 250 ms | 1.0 to 1.7 s. Each gateway had sent three to seven by then |
+| That, and slight posts go apart | 0.7 to 1.7 s |
+| One thin trip at a time | 0.4 to 1.4 s. The bystander waited for one trip and then took another |
+| That, and slight posts go apart | 0.2 to 0.6 s |
+| **The same, but only once the trip is 25 ms old**, so that a quick cluster holds nothing | 0.4 to 0.8 s, on 18 seeds |
+
+**Still open.** Real nodes that share cores, as below.
+
+**What failed earlier.** With the [line](../line.md) in place of that door, the simulated bystander still waited up to 1.8 s, on 4 seeds of 4. With two trips under way at a gateway in place of three, it did on 2 of 4. A least limit of one large write for an overloaded door shortened a modelled queue from 1.03 s to under 0.8 s. The real test still failed with it, so it was left out. A price for each group would narrow the first wave, but bundles make a group cheap where writes are many, so it needs measuring.
+
+**Tests.** `TestAFloodsFirstWaveHoldsUpNoBystander`. Two other simulated floods held up no bystander: writes whose points were 400 times as costly as they seemed, and a load that crept past the capacity. That points at messages, and not at points.
 `TestLargeOverloadsHoldUpNoBystander`, behind the tag `large` (docs/history-check.md), repeats the real overloads. All its runs were on a busy host, the last two on four cores.
 
 | Build | First seed to fail | In `write-flood` |
@@ -26,7 +38,7 @@ The refusal in `slow-readers` showed again, 0.5 s into the flood and after 41 ms
 
 In 20 runs of `slow-readers`, three held a chart or a write for 1.03 to 1.11 s, and one of those had the refusal. All were within 5 s of the start.
 
-**Cost.** None.
+**Cost.** Where writes take over 25 ms, a small write to many groups can take up to twice as long beside others like it.
 
 In the simulation, `TestLateMessagesAreNoOutage` passed 47 of its seeds 1 to 48 at `4e03bb7`. At seed 28 nothing was refused, but the slowest write after the outage took 1.05 s of the 1 s that is allowed. One gateway had 12 writes in flight, and the cause is not proved.
 The host cannot change such a verdict. That test and the six of `TestFloods` gave the same traces with 1, 4 and 32 threads, and `TestFloodSeedsRepeat` checks that a flood repeats.

@@ -1,6 +1,6 @@
 # One flooder under many names counted as a crowd
 
-State: partly fixed
+State: fixed
 Covers: known_k13_flood_under_many_names, K13
 
 **Found by** the project's records (K13), and shown on real nodes by a tester, a model, whose part was limits.
@@ -24,4 +24,4 @@ A dashboard's compact answer now states its length. With that alone 1 dashboard 
 
 The rest was the script's ports. It connects for each try and closes first, so each try keeps a port for a minute. Its runs stuck near 14,116 requests, which is the half of the ports that Linux tries first, and the script then took 1.7 of its two cores.
 A bystander in a process of its own was answered in 20 to 100 ms all the while. Without TLS a query's refusal now closes the connection, so the node keeps that state and no port is used up (`TestOnlyAQueryThatIsExcessLosesItsConnection`).
-The flood then made 33,000 requests, and the slowest of 31 dashboards took 0.3 s. Holding refusals back for up to half a second had hidden this, but broke the promise that they come at once. What is left is a flood of writes.
+The flood then made 33,000 requests, and the slowest of 31 dashboards took 0.3 s. Holding refusals back for up to half a second had hidden this, but broke the promise that they come at once. A flood of writes was [K24](k24_k26_first_wave.md), whatever its names, and `TestAFloodUnderManyNamesHoldsUpNoBystander` passes since that was mended.

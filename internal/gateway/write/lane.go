@@ -27,6 +27,8 @@ const (
 	fewPosts = 4
 	// The usual rate is that of about usualSpan, and the present one that of presentSpan, or of a write's time if that is longer.
 	usualSpan, recentSpan, presentSpan = 10 * time.Second, 3 * time.Second, 400 * time.Millisecond
+	// A cluster that is two thirds busy stores catchUpShare times a backlog until that is gone. One of over longestBacklog is a flood.
+	catchUpShare, longestBacklog = 3, time.Minute
 	// postPoints is what a post costs beyond its points.
 	postPoints = 16
 )
@@ -39,6 +41,7 @@ type place struct {
 	step   int64         // from its client's turn before
 	modest bool          // see floodPosts
 	away   bool          // it counts as in the cluster
+	stuck  bool          // it has stopped counting, in an outage
 }
 
 func (p *Post) work() int64 { return int64(p.Points) + postPoints }
@@ -54,21 +57,26 @@ type lane struct {
 	standing     bool          // until it is next empty
 	excusedAt    time.Duration // see excuse
 	turnedAwayAt time.Duration
-	served       int64 // the turn of the post that went last
+	refusedAt    time.Duration // when that was last for an overload
+	served       int64         // the turn of the post that went last
 	clients      map[string]client
 	names        map[string]int64 // with waiting posts, by address
 
 	away       []*Post // oldest first; some but the first have ended
 	awayWork   int64
 	modestWork int64 // of that
+	stuckWork  int64
+	busyAt     time.Duration // when half an opening was last away
 
 	// quickest is the time of a write that meets no queue. It rises only if holding back nearly all has not made them quick.
 	quickest          time.Duration
 	present           meter         // what is being stored
-	usual             meter         // what has gone with no long wait
+	usual             meter         // what has gone with no long wait, or from a short line while no rate was known
 	usualFrom, sentAt time.Duration // of the first post since a silence, and of the last
 
 	stored, timedOut meter
+	proved           int64         // the work of a timeout, at the rate at which posts were last stored. Time does not fade it.
+	backlog, owed    int64         // so much more may wait, until so much has been stored
 	storedAt, took   time.Duration // of the last post that was
 	promptAt         time.Duration // when one was last stored within promptTime
 	inVainAt         time.Duration // when most of what was sent had last timed out
@@ -82,7 +90,7 @@ type client struct {
 
 func newLane(opening int64) lane {
 	return lane{
-		opening: opening, turnedAwayAt: longAgo, inVainAt: longAgo, storedAt: longAgo, sentAt: longAgo,
+		opening: opening, turnedAwayAt: longAgo, refusedAt: longAgo, inVainAt: longAgo, storedAt: longAgo, sentAt: longAgo,
 		quickest: timeout, clients: map[string]client{}, names: map[string]int64{},
 		present: meter{span: presentSpan}, usual: meter{span: usualSpan},
 		stored: meter{span: recentSpan}, timedOut: meter{span: recentSpan},
@@ -116,8 +124,14 @@ func (l *lane) stands(now time.Duration) bool {
 	return len(l.waiting) > 0 && l.standing || now-l.turnedAwayAt < longestWait
 }
 
-// excuse says that something other than an overload explains the waits so far.
-func (l *lane) excuse(now time.Duration) { l.standing, l.excusedAt = false, now }
+// excuse says that no overload explains the waits so far, as a fault has let nothing be stored for some time.
+// The work of that time is a backlog, which may wait while the cluster catches up.
+func (l *lane) excuse(lost, now time.Duration) {
+	work := int64(float64(l.proved) * float64(min(lost, longestBacklog)) / float64(timeout))
+	if l.standing, l.excusedAt = false, now; catchUpShare*work > l.owed {
+		l.owed, l.backlog = catchUpShare*work, min(work, l.proved)
+	}
+}
 
 func (l *lane) meetsNoQueue() bool { return l.took < min(l.quickest*3/2, time.Second) }
 
@@ -207,7 +221,7 @@ func (l *lane) send(p *Post, now time.Duration) {
 	if now-l.sentAt > usualSpan {
 		l.usualFrom = now
 	}
-	if l.sentAt = now; now-p.since < promptTime/2 {
+	if l.sentAt = now; now-p.since < promptTime/2 || l.storesNothing(now) && l.waitingWork < l.opening {
 		l.usual.add(p.work(), now)
 	}
 	p.since, p.away = now, true
@@ -227,7 +241,10 @@ func (l *lane) next(now time.Duration) *Post {
 }
 
 // release stops counting a post as in the cluster. It may be called again.
-func (l *lane) release(p *Post) {
+func (l *lane) release(p *Post, now time.Duration) {
+	if l.awayWork-p.work() >= l.opening/2 {
+		l.busyAt = now
+	}
 	if p.away {
 		p.away, l.awayWork = false, l.awayWork-p.work()
 	}
@@ -239,14 +256,17 @@ func (l *lane) release(p *Post) {
 	}
 }
 
-// releaseStuck is for an outage.
+// releaseStuck is for an outage. A flood that starves the nodes looks like one, so it makes way for no higher rate than
+// the cluster has stored.
 func (l *lane) releaseStuck(now time.Duration) {
 	if l.stands(now) && now-l.storedAt < time.Second { // they may as well be in a queue
 		return
 	}
-	for len(l.away) > 0 && now-l.away[0].since > stuckAfter {
-		l.excuse(now)
-		l.release(l.away[0])
+	for len(l.away) > 0 && now-l.away[0].since > stuckAfter && l.stuckWork < int64(usualPace*float64(l.proved)) {
+		p := l.away[0]
+		l.excuse(now-max(l.storedAt, l.usualFrom), now)
+		p.stuck, l.stuckWork = true, l.stuckWork+p.work()
+		l.release(p, now)
 	}
 }
 
@@ -260,15 +280,18 @@ func (l *lane) finish(p *Post, stored bool, now time.Duration) {
 		l.present.fade(now)
 		l.present.span = max(presentSpan, took)
 		l.present.add(p.work(), now)
-		if l.stored.add(p.work(), now); took < l.quickest || p.away && l.heldBackInVain(now) {
+		if l.stored.add(p.work(), now); took < l.quickest || p.away && p.since >= l.busyAt && l.heldBackInVain(now) {
 			l.quickest = took
 		}
+		l.proved, l.owed = max(l.proved-p.work(), l.present.within(timeout, now)), max(0, l.owed-p.work())
 	case p.away && took >= timeout:
 		if l.timedOut.add(p.work(), now); l.timedOut.within(time.Second, now) > l.stored.within(16*time.Second, now) {
 			l.inVainAt = now
 		}
 	}
-	l.release(p)
+	if l.release(p, now); p.stuck {
+		p.stuck, l.stuckWork = false, l.stuckWork-p.work()
+	}
 }
 
 // takeLast takes out the post whose turn is furthest off.
@@ -284,8 +307,15 @@ func (l *lane) bound(now time.Duration) int64 {
 	if !l.stands(now) {
 		return math.MaxInt64
 	}
-	if l.storesNothing(now) { // no rate says what is too much
-		return lightLoad * l.opening
+	return l.usualBound(now) + min(l.backlog, l.owed)
+}
+
+func (l *lane) usualBound(now time.Duration) int64 {
+	if l.storesNothing(now) { // no rate says what is too much, so all may wait unless they come faster than a light load
+		if len(l.waiting) == 0 || now-l.refusedAt < longestWait {
+			return l.opening
+		}
+		return l.opening + int64(float64(lightLoad*l.opening)*min(1, float64(now-l.waiting[0].since)/float64(timeout)))
 	}
 	if l.meetsNoQueue() { // the rate is about to grow
 		return 3*l.opening + l.present.within(2*longestWait, now)
@@ -310,10 +340,12 @@ func (l *lane) sweep(now time.Duration, turnAway func(*Post, error)) {
 			err = errWithdrawn
 		case p.Patient || p.kept:
 			return false // nor does it keep others out
+		case waited > 2*timeFor(p.Points) && l.refusedAt > p.since && !l.storesNothing(now): // the rate has fallen since it was judged
+			err = ErrOverloaded
 		case waited > timeFor(p.Points) && l.storesNothing(now) || waited > 2*timeFor(p.Points):
 			err = errStalled
 		case waited < lateVerdict && before > bound && posts >= fewPosts:
-			err = ErrOverloaded
+			err, l.refusedAt = ErrOverloaded, now
 		default:
 			before, posts = before+p.work(), posts+1
 			return false

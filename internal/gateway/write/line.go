@@ -20,7 +20,7 @@ import (
 const (
 	// openingPoints, for each core, may be in the cluster before its rate is known.
 	openingPoints = 25_000
-	// sweepEvery is how often a Line in which anything waits looks at it.
+	// sweepEvery is how often a Line that is in use looks at what waits, and whether it was paused.
 	sweepEvery = 50 * time.Millisecond
 	// CloseGrace is how long after its request a sender that does not wait may take to close. No write fails sooner.
 	CloseGrace = 100 * time.Millisecond
@@ -190,8 +190,8 @@ func (l *Line) enter(p *Post, now time.Duration) {
 		l.board(p, now)
 	} else {
 		l.notePressure(p, now)
-		l.keepSweeping()
 	}
+	l.keepSweeping()
 }
 
 // advance sends off the posts whose turns have come.
@@ -264,7 +264,7 @@ func (l *Line) stall(posts []*Post) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	for _, p := range posts {
-		p.lane.release(p)
+		p.lane.release(p, l.rt.Now())
 	}
 	l.advance(l.rt.Now())
 }
@@ -297,13 +297,13 @@ func (l *Line) sweep(last time.Duration) (due []failure, more bool) {
 	}
 	for i := range l.lanes {
 		if now-last > standTime { // the process was paused
-			l.lanes[i].excuse(now)
+			l.lanes[i].excuse(now-last, now)
 		}
 	}
 	l.advance(now)
 	for i := range l.lanes {
 		l.lanes[i].sweep(now, l.fail)
-		more = more || len(l.lanes[i].waiting) > 0
+		more = more || len(l.lanes[i].waiting) > 0 || now-l.lanes[i].sentAt < promptTime
 	}
 	l.failed = slices.DeleteFunc(l.failed, func(f failure) bool {
 		if !f.post.Withdraws && now-f.post.Arrived < CloseGrace+sweepEvery/2 { // Arrived may be a little early

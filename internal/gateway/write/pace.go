@@ -49,8 +49,11 @@ type pacer struct {
 type platforms struct{ onTick, soon platform }
 
 func newPacer() pacer {
-	both := platforms{onTick: platform{ticks: true}}
-	return pacer{cameAt: longAgo, answeredAt: longAgo, crowdedAt: longAgo, waitedAt: longAgo, coming: meter{span: tick / 2}, usual: both, modest: both}
+	both := func() platforms {
+		shared := new(pilot)
+		return platforms{onTick: platform{ticks: true, pilot: shared}, soon: platform{pilot: shared}}
+	}
+	return pacer{cameAt: longAgo, answeredAt: longAgo, crowdedAt: longAgo, waitedAt: longAgo, coming: meter{span: tick / 2}, usual: both(), modest: both()}
 }
 
 // begin reports whether a post waits for the next tick.

@@ -19,6 +19,7 @@ const (
 // platform is where posts wait for each other. Its Line's mutex guards it.
 type platform struct {
 	ticks bool // else its posts leave as soon as they have all come
+	pilot *pilot
 
 	posts    []*Post
 	points   int
@@ -34,16 +35,15 @@ func (l *Line) board(p *Post, now time.Duration) {
 		l.sendAlone(p)
 		return
 	}
-	both := &l.pacer.usual
-	if p.modest {
-		both = &l.pacer.modest
-	}
 	if l.pacer.coming.add(p.work(), now); l.isBurst(now) {
 		l.notePressure(p, now)
 	}
-	at := &both.soon
+	at, apart := &l.pacer.usual.soon, &l.pacer.modest.soon
 	if p.Unhurried = l.pacer.begin(p, now, l.rt.Wall().UnixNano()); p.Unhurried && !l.isPressed(now) {
-		at = &both.onTick
+		at, apart = &l.pacer.usual.onTick, &l.pacer.modest.onTick
+	}
+	if p.modest || l.awaitsPilot(at, now) && p.lane.isSlight(p) {
+		at = apart
 	}
 	l.gather(at, p.Points, p)
 }
@@ -104,9 +104,9 @@ func (l *Line) tend(at *platform) {
 		now, count := l.rt.Now(), len(at.posts)
 		coming := !at.ticks && count > seen && now-began < tick && at.points < JoinedPoints && (len(at.trips) > 0 || at.lastTrip >= hurriedCrowd)
 		var posts []*Post
-		if count > 0 && !coming && at.isFree(now) {
+		if count > 0 && !coming && at.isFree(now) && !l.awaitsPilot(at, now) {
 			posts, at.posts, at.points = at.posts, make([]*Post, 0, count+count/4), 0
-			at.trips, at.lastTrip = append(at.trips, leaves), count
+			at.trips, at.lastTrip, at.pilot.lastAt = append(at.trips, leaves), count, leaves
 		}
 		l.mu.Unlock()
 		if seen = count; posts != nil {
@@ -141,4 +141,5 @@ func (l *Line) noteAnswered(at *platform, left time.Duration) {
 	defer l.mu.Unlock()
 	i := slices.Index(at.trips, left)
 	at.trips = slices.Delete(at.trips, i, i+1)
+	at.pilot.noteAnswered(left)
 }

@@ -52,6 +52,7 @@ func (l *Line) depart(posts []*Post, from *platform, leaves time.Duration) {
 	answered := sync.OnceFunc(func() { l.noteAnswered(from, leaves) })
 	_ = sched.Each(l.rt, len(parties), l.cores, func(i int) error {
 		j := l.prepare(parties[i])
+		l.choosePilot(from, j, leaves)
 		send := func() {
 			if wait := leaves - l.rt.Now(); wait > 0 {
 				_ = sched.Sleep(context.Background(), l.rt, wait)

@@ -51,12 +51,12 @@ func (o outcome) late() bool       { return o.took > time.Second }
 func (o outcome) overloaded() bool { return strings.Contains(o.text, `"code":"overloaded"`) }
 
 func TestAFloodsFirstWaveHoldsUpNoBystander(t *testing.T) {
-	expectBug(t, "k24_k26_first_wave", 12, 24, firstWave(agentWrites(40)))
+	onSeeds(t, 12, 24, firstWave(agentWrites(40)))
 }
 
 func TestAFloodUnderManyNamesHoldsUpNoBystander(t *testing.T) {
 	next, names := agentWrites(40), 0
-	expectBug(t, "known_k13_flood_under_many_names", 12, 24, firstWave(func() request {
+	onSeeds(t, 12, 24, firstWave(func() request {
 		req := next()
 		names++
 		req.client = fmt.Sprint("agent-", names)

@@ -7,7 +7,7 @@ import (
 
 // Each write is of another time, as in a shuffled backfill.
 func TestAFloodThatCannotBeJoinedIsRefusedOnSlowSyncs(t *testing.T) {
-	expectBug(t, "unjoined_flood_times_out", 3, 3, func(r *rig) error {
+	onSeeds(t, 3, 3, func(r *rig) error {
 		writes := agentWrites(200)
 		next := func() request {
 			req := writes()

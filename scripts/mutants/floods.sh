@@ -1,0 +1,6 @@
+# shellcheck shell=bash
+# Floods of writes, and the backlog of a pause.
+mutant no-pilot gateway/write/pilot.go 'parts < manyParts ||' 'true ||' ./internal/sim/overload -run FirstWave
+mutant nobody-slight gateway/write/pilot.go 'return clients > 0 &&' 'return false &&' ./internal/sim/overload -run UnderManyNames
+mutant outage-lets-flood-in gateway/write/lane.go ' && l.stuckWork < int64(usualPace*float64(l.proved))' '' ./internal/sim/overload -run CannotBeJoined
+mutant backlog-refused gateway/write/lane.go ' + min(l.backlog, l.owed)' '' ./internal/sim/overload -run APausePutBehind
