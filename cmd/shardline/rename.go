@@ -78,6 +78,13 @@ func (c *renameCommand) Run(ctx context.Context, parent *adminCommand) error {
 	if _, err := cluster.Replace(ctx, &client.Replacement{DryRun: true}); err != nil { // or the first points would be copied, and not erased
 		return explain(err)
 	}
+	node, err := parent.connect(ctx)
+	if err != nil {
+		return err
+	}
+	if change.Retention, err = node.Retention(ctx, nil); err != nil {
+		return err
+	}
 	moves, err := change.Plan(ctx, cluster)
 	switch {
 	case err != nil:

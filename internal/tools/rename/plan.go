@@ -14,6 +14,7 @@ import (
 	"slices"
 
 	"github.com/shardline/shardline/client"
+	"github.com/shardline/shardline/internal/api/admin"
 	"github.com/shardline/shardline/internal/model/chart"
 	"github.com/shardline/shardline/internal/model/series"
 )
@@ -26,6 +27,8 @@ type Change struct {
 	Labels     map[string]string // an empty value removes the label
 	// Merge allows a new series to have other points among those that it gets.
 	Merge bool
+	// Retention is the cluster's rules.
+	Retention []admin.RetentionRule
 }
 
 // Move is the points of one series.
@@ -33,29 +36,33 @@ type Move struct {
 	From, To    client.Series
 	First, Last int64
 	Points      int64
+
+	keep int64 // the age at which points expire under both names, or zero
 }
 
-// Plan counts what is left to do, and checks that no two histories would be mixed. A device's moves are neighbours.
+// Plan counts what is left to do, and checks that no two histories would be mixed. A device's moves are neighbours if
+// they expire alike.
 func (c *Change) Plan(ctx context.Context, cluster *client.Client) (moves []*Move, _ error) {
-	sources := map[series.Series]client.Series{}
 	err := eachExtent(ctx, cluster, client.Scope{Selectors: c.Selectors, Start: c.Start, End: c.End, Type: client.All}, func(m *Move) (err error) {
-		if m.To, err = c.apply(m.From); err != nil || keyOf(m.To) == keyOf(m.From) {
-			return err
+		if m.To, err = c.apply(m.From); err == nil && keyOf(m.To) != keyOf(m.From) {
+			moves = append(moves, m)
 		}
-		if other, taken := sources[keyOf(m.To)]; taken {
-			return fmt.Errorf("%s and %s would both become %s: rename one, and then the other with --merge", other, m.From, m.To)
-		}
-		sources[keyOf(m.To)], moves = m.From, append(moves, m)
-		return nil
+		return err
 	})
+	if err == nil {
+		moves, err = c.checkRetention(ctx, cluster, moves)
+	}
 	if err != nil {
 		return nil, err
 	}
-	keys := make(map[*Move]series.Device, len(moves))
+	sources, keys := map[series.Series]client.Series{}, make(map[*Move]series.Device, len(moves))
 	for _, m := range moves {
-		keys[m] = keyOf(m.From).Device
+		if other, taken := sources[keyOf(m.To)]; taken {
+			return nil, fmt.Errorf("%s and %s would both become %s: rename one, and then the other with --merge", other, m.From, m.To)
+		}
+		sources[keyOf(m.To)], keys[m] = m.From, keyOf(m.From).Device
 	}
-	slices.SortStableFunc(moves, func(a, b *Move) int { return cmp.Compare(keys[a], keys[b]) })
+	slices.SortStableFunc(moves, func(a, b *Move) int { return cmp.Or(cmp.Compare(a.keep, b.keep), cmp.Compare(keys[a], keys[b])) })
 	for some := range slices.Chunk(moves, stepSeries) {
 		if err := c.checkTargets(ctx, cluster, some); err != nil {
 			return nil, err

@@ -61,10 +61,13 @@ func (j *Job) Run(ctx context.Context, moves []*Move) error {
 	return nil
 }
 
-// firstStep returns whole series, or one that may be too long. It divides a device only if that is too large.
+// firstStep returns whole series that expire alike, or one that may be too long. It divides a device only if that is too large.
 func firstStep(moves []*Move, limit int64) []*Move {
 	n, devices := 1, 0
 	for points := moves[0].Points; n < len(moves); n++ {
+		if moves[n].keep != moves[0].keep {
+			return moves[:n]
+		}
 		if keyOf(moves[n].From).Device != keyOf(moves[n-1].From).Device {
 			devices = n
 		}
@@ -85,6 +88,10 @@ func isPassing(err error) bool {
 // move moves the points of some series up to a time. That is all of them, unless there is one series with more than limit.
 func (j *Job) move(ctx context.Context, step []*Move, limit int64) (last, points int64, _ error) {
 	first, last := extent(step)
+	kept, err := keptFrom(ctx, j.Cluster, step[0].keep)
+	if first = max(first, kept); err != nil || first > last {
+		return last, 0, err
+	}
 	var sources, targets []client.Series
 	erase, targetOf := &client.Replacement{Reason: "renamed, the first to " + step[0].To.String()}, map[series.Series]client.Series{}
 	for _, m := range step {

@@ -1,0 +1,69 @@
+package rename
+
+import (
+	"context"
+	"fmt"
+	"math"
+	"time"
+
+	"github.com/shardline/shardline/client"
+	"github.com/shardline/shardline/internal/model/cluster"
+	"github.com/shardline/shardline/internal/model/retention"
+)
+
+// Each group moves its cut-offs at its own moments, so an old series may still show points that the new one refuses. Those
+// that are past retention under both names are therefore left to expire where they are. No clock decides what is erased.
+
+// expiryLag is well over the time for which a due point still shows.
+const expiryLag = 5 * time.Minute
+
+// checkRetention refuses a move into a rule that would drop points, and leaves out those that have only due ones.
+func (c *Change) checkRetention(ctx context.Context, in *client.Client, moves []*Move) (left []*Move, _ error) {
+	var rules cluster.Topology
+	for _, r := range c.Retention {
+		if !r.Suspended {
+			rules.Retention = append(rules.Retention, cluster.RetentionRule{Selector: r.Selector, KeepNanos: int64(r.Keep)})
+		}
+		if r.Unconfirmed { // the list keeps more than it says
+			return moves, nil
+		}
+	}
+	now, err := clockOf(ctx, in)
+	if err != nil {
+		return nil, err
+	}
+	policy := retention.NewPolicy(retention.Spell(&rules), nil)
+	for _, m := range moves {
+		old, next := policy.Keep(keyOf(m.From)), policy.Keep(keyOf(m.To))
+		if from := retention.CountBack(now, next); (old == 0 || old > next) && m.First < from {
+			return nil, fmt.Errorf("retention would drop the points of %s before %s: change its rule, or move only later ones with --start", m.To, client.At(time.Unix(0, from)))
+		}
+		if old != 0 && next != 0 {
+			m.keep = max(old, next)
+		}
+		if m.Last >= retention.CountBack(now, m.keep) || uint64(m.Last-m.First) > uint64(expiryLag) { // or a clock that is ahead would hide them
+			left = append(left, m)
+		}
+	}
+	return left, nil
+}
+
+// keptFrom returns a time from which no group's cut-off refuses points yet.
+func keptFrom(ctx context.Context, in *client.Client, keep int64) (int64, error) {
+	if keep == 0 {
+		return math.MinInt64, nil
+	}
+	now, err := clockOf(ctx, in)
+	return retention.CountBack(now, keep), err
+}
+
+// clockOf returns a node's time.
+func clockOf(ctx context.Context, in *client.Client) (int64, error) {
+	scope := exactly([]client.Series{{Name: "_"}}, 0, 0)
+	scope.Start, scope.End = "now-1s", "now"
+	answer, err := in.Aggregate(ctx, &client.AggregateRequest{Scope: scope, Functions: []client.Function{client.Count}})
+	if err != nil {
+		return 0, err
+	}
+	return answer.End, nil
+}
