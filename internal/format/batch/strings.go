@@ -45,12 +45,11 @@ func (b *Builder) AddPart(part Part, wanted func(*Reader) bool) {
 		if !wanted(&r) {
 			continue
 		}
-		b.AddTyped(series.Series{Name: string(r.Name), Device: string(r.Device)}, r.Type, r.T, r.V, 1)
+		v := r.V
 		if series.IsText(r.Name) {
-			for _, code := range r.V {
-				b.strings.Take(book, code)
-			}
+			v = b.recode(&b.strings, book, v)
 		}
+		b.AddTyped(series.Series{Name: string(r.Name), Device: string(r.Device)}, r.Type, r.T, v, 1)
 	}
 }
 
@@ -66,9 +65,14 @@ func (b *Builder) codesFor(book *spell.Book, name NameID, v []float64) []float64
 	if !series.IsText(b.NameText(name)) {
 		return v
 	}
+	return b.recode(book, &b.strings, v)
+}
+
+// recode returns the codes of one book as those of another. They last until the next call.
+func (b *Builder) recode(to, from *spell.Book, codes []float64) []float64 {
 	b.codes = b.codes[:0]
-	for _, code := range v {
-		b.codes = append(b.codes, book.Take(&b.strings, code))
+	for _, code := range codes {
+		b.codes = append(b.codes, to.Take(from, code))
 	}
 	return b.codes
 }
