@@ -45,11 +45,3 @@ shardline bench --fleet mixed --devices 6000 --traffic posts --write-every 1s --
 | The rolling upgrade from `1cfeeaa3`, on three cores of a busy host | Four runs failed, all by queries that got `overloaded`, and none in the upgrade itself. Two showed a short outage that was taken for an overload, and a first wave that was limited among few gateways. Both are mended. The others were in `empty-disk` |
 | The independent history check, with offloading and changes of the label | One run of five failed, with 4 extra points in each field of one device just after a brief retention rule. The other four were of a copy that set that cut-off 5 s later, which was wrong: they say nothing of a rule's first moments. A fault with those signs has since been [reproduced and mended](../bugs/new_rule_counts_from_before_it.md) |
 | The whole job on one host | [Its figures](../../docs/performance.md#against-release-050). The widest charts queue at admission while the nodes use under half their cores, and a post's median is one tick |
-
-Seen, and not followed up:
-
-- A write with a named token whose sender has left is dropped, and counted, once the token could not be checked for 4 s.
-- Two long strings with the same 63 bits of SHA-256 count as equal. A pair took 12 core-minutes to make.
-- If one series of a joined part has no room, other posts' new series are priced at the dearest.
-- After a backfill to 54% of small disks, merges filled them to 95%, and three live writes got 503.
-- A change of `place-by` cannot be called off, and its check of disk space leaves out offloaded points.
