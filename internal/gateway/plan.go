@@ -1,6 +1,7 @@
 package gateway
 
 import (
+	"math/bits"
 	"slices"
 
 	"github.com/shardline/shardline/internal/format/manifest"
@@ -114,11 +115,12 @@ func (q *query) splitPieces(p *plan, merge bool, here []bool) {
 }
 
 // remoteKey names an offloaded segment's neighbourhood. One node reads that for all queries, so neighbouring series share
-// their requests, and no block comes twice. It has only two windows, since a piece's reads that depend on each other go in
-// turn, while pieces go side by side.
+// their requests, and no block comes twice. It has few windows, since a piece's reads that depend on each other go in
+// turn, while pieces go side by side. But each piece's survey reads its first buckets, so a long chart takes more.
 func (q *query) remoteKey(p *plan, s *wire.Segment) uint64 {
-	const series, windows = 64, 2
-	when := uint64(cluster.WindowOf(s.First, q.topo.SliceNanos) / windows)
+	const series, pieces = 64, 6
+	shift := max(1, bits.Len64(uint64(q.spec.End-q.spec.Start)/uint64(q.topo.SliceNanos)/pieces)-1)
+	when := uint64(cluster.WindowOf(s.First, q.topo.SliceNanos) >> min(shift, 3))
 	return when<<44 ^ uint64(p.group.at.Group)<<32 | uint64(p.ID/series) + 1
 }
 
