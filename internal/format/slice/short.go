@@ -1,11 +1,17 @@
 package slice
 
+// Wanted is a series, and the span of time that is needed of it.
+type Wanted struct {
+	ID          uint32
+	First, Last int64
+}
+
 // ReadShortRuns reads those of some series' runs that cost no more whole than two reads do, and waits for them. A part
 // of a run takes at least two, one after the other, and whole neighbours share theirs. The IDs should ascend.
-func (f *File) ReadShortRuns(ids []uint32) error {
+func (f *File) ReadShortRuns(wanted []Wanted) error {
 	var spans [][2]int
-	for _, id := range ids {
-		r, err := f.Run(id)
+	for _, w := range wanted {
+		r, err := f.Run(w.ID)
 		if err != nil {
 			return err
 		}
@@ -16,7 +22,7 @@ func (f *File) ReadShortRuns(ids []uint32) error {
 		for _, s := range r.Sieves() {
 			from = min(from, s.from)
 		}
-		if to-from <= 2*f.Price() {
+		if to-from <= 2*f.Price() && w.First <= r.last && r.first <= w.Last {
 			spans = append(spans, [2]int{from, to})
 		}
 	}

@@ -81,7 +81,7 @@ func (w *Worker) serveResolve(ctx context.Context, data []byte) (*wire.Reply, er
 			results[i], err = w.list(ctx, matching, &req, ask, &sel)
 			return err
 		}
-		if d.stored.window = 0; d.spec.Method != "" && req.Scan == nil && ask.Since == 0 {
+		if d.stored.window = 0; d.spec.Method != "" && req.Scan == nil {
 			d.stored.widen(&sel, w.cfg.Topology())
 		}
 		core := core{turn: turn}

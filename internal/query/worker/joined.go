@@ -21,7 +21,9 @@ func (s *storedRuns) widen(sel *home.Selection, t *cluster.Topology) {
 	if s.sides == nil || !s.level.Joins() || t.Offload == nil {
 		return
 	}
-	s.window = t.SliceNanos
+	if s.window = t.SliceNanos; sel.Since != 0 { // a refresh gets outlines of heads, which could not be cut back
+		return
+	}
 	if first, _, ok := sides.SeasonAround(sel.First, s.window); ok {
 		sel.First = first
 	}

@@ -1,7 +1,9 @@
 package worker
 
 import (
+	"cmp"
 	"context"
+	"math"
 	"slices"
 	"time"
 
@@ -33,14 +35,20 @@ func (call *workCall) startPreload(ctx context.Context) (stop func()) {
 	w, p := call.worker, &call.preload
 	p.turn, p.done = call.turn, make([]chan struct{}, len(call.Files))
 	var files []uint32
-	series := make([][]uint32, len(call.Files))
+	series := make([][]slice.Wanted, len(call.Files))
 	for i := range call.Tasks {
 		t := &call.Tasks[i]
+		wanted := slice.Wanted{ID: t.ID, First: t.First, Last: t.Last}
+		if t.First > t.Last {
+			wanted.First, wanted.Last = math.MinInt64, math.MaxInt64
+		} else if call.spec.OnlyCounts(t.Question) {
+			wanted.Last = t.First
+		}
 		for _, file := range call.Runs[call.runsAt[i]:call.runsAt[i+1]] {
 			if ref := &call.Files[file]; t.Stored || !ref.Offloaded() || w.cfg.Caches.Runs.Find(ref, t.ID) != nil {
 				continue
 			}
-			if series[file] = append(series[file], t.ID); p.done[file] == nil {
+			if series[file] = append(series[file], wanted); p.done[file] == nil {
 				files, p.done[file] = append(files, file), make(chan struct{})
 			}
 		}
@@ -50,7 +58,7 @@ func (call *workCall) startPreload(ctx context.Context) (stop func()) {
 		_ = sched.Each(w.rt, len(files), preloadedFiles, func(k int) error {
 			file := files[k]
 			defer close(p.done[file])
-			slices.Sort(series[file])
+			slices.SortFunc(series[file], func(a, b slice.Wanted) int { return cmp.Compare(a.ID, b.ID) })
 			_ = w.cfg.Store.ReadFor(ctx, p, call.Files[file:file+1], func(opened []*slice.File) (err error) { // the tasks meet any error again
 				defer w.contain(&err)
 				return opened[0].ReadShortRuns(series[file])

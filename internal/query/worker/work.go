@@ -259,6 +259,7 @@ func takeScratch() *scratch {
 
 func (s *scratch) release() {
 	if s.ScratchBytes()+s.room.Bytes()+s.sides.Bytes() <= keptScratchBytes {
+		s.Part.OnlyCounted = false
 		s.Part.Reset(nil, nil, nil, 0, 0)
 		scratchPool.Keep(0, s, TaskBytes)
 	}
@@ -348,6 +349,7 @@ func (call *workCall) load(i int, s *scratch, src *sources, kept []*cache.Copy, 
 	if call.lends {
 		return nil
 	}
+	s.Part.OnlyCounted = call.spec.OnlyCounts(t.Question)
 	if !t.AtHome {
 		s.times, s.values = stitch.Points(t.Loose).AppendTo(s.times[:0], s.values[:0])
 		if t.First > t.Last {

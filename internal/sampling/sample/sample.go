@@ -28,6 +28,9 @@ type Point struct {
 // using any result. A Part is for one goroutine and must not be copied. It keeps some 100 KiB of scratch
 // space, so reuse it.
 type Part struct {
+	// OnlyCounted says that only Len will follow a Reset, which then reads only the runs that its span cuts.
+	OnlyCounted bool
+
 	sources []source  // by first time
 	groups  []group   // in time order
 	readers []*reader // shared among the sources in turn
@@ -130,7 +133,8 @@ func (p *Part) addSource(s source, first, last int64) {
 	p.sources = append(p.sources, s)
 	added := &p.sources[len(p.sources)-1]
 	added.reader = p.reader(0)
-	if !s.isLoose() && !s.run.ReadWholeAhead(0) && first > s.first && last < s.last {
+	needed := !p.OnlyCounted || first > s.first || last < s.last
+	if needed && !s.isLoose() && !s.run.ReadWholeAhead(0) && first > s.first && last < s.last {
 		s.atHand = added.open().ReadTimesAhead(first, last)
 	}
 	if first > s.first {

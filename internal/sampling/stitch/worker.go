@@ -61,6 +61,11 @@ func (w *Worker) Answer(dst []byte, spec *Spec, question []byte) ([]byte, error)
 	return dst, cmp.Or(w.Part.Err(), err, r.end())
 }
 
+// OnlyCounts reports whether a question asks for a count that no reading of the points is likely to follow.
+func (s *Spec) OnlyCounts(question []byte) bool {
+	return len(question) > 0 && question[0] == opCount && s.Step >= uint64(levels.LeastJoinedStep)
+}
+
 // ScratchBytes returns about how much memory the Worker keeps between answers.
 func (w *Worker) ScratchBytes() int {
 	return 8*(cap(w.edges)+cap(w.times)+cap(w.values)) + PointBytes*cap(w.picks) + cap(w.stored.data)

@@ -91,6 +91,9 @@ func TestAlmanacsUnderFaults(t *testing.T) {
 			op := operator{rig: r}
 			r.every(r.World.Between(time.Second, 5*time.Second), op.disturbSeasons)
 			r.every(time.Second, func() { _ = r.checkSeasons() })
+			live := &viewer{rig: r, req: r.chartOfSeasons(0)}
+			live.length = time.Duration(live.req.End - live.req.Start)
+			r.every(2*time.Second, live.refresh)
 			r.Torment(sim.Plan{For: 40 * time.Second, LoseData: len(r.Machines) > 1, Moments: append([]string{".almanac", "sides.Fetch"}, offloadMoments...)})
 			r.stopClients()
 			op.awaitRecovery()

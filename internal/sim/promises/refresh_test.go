@@ -124,7 +124,7 @@ func (r *rig) newViewer() *viewer {
 func (v *viewer) refresh() {
 	req, end := v.req, sim.Epoch.Add(v.present())
 	req.Start, req.End = end.Add(-v.length).UnixNano(), end.UnixNano()
-	if req.Method == chart.M4 {
+	if req.Method == chart.M4 && !req.Grid {
 		req.Start, req.End, _ = chart.AlignColumns(req.Start, req.End, req.Points)
 	}
 	lines, token, err := v.chart(v.Any(), req)
@@ -132,8 +132,9 @@ func (v *viewer) refresh() {
 	if err != nil {
 		return
 	}
+	g := req.Drawn()
 	held := &chart.Held{Basis: chart.Basis{
-		Snapshot: token, Start: req.Start, End: req.End, Method: req.Method, Points: req.Points, GapNanos: req.GapNanos,
+		Snapshot: token, Start: g.Start, End: g.End, Step: g.Step, Method: req.Method, Points: req.Points, GapNanos: req.GapNanos,
 	}}
 	for i := range lines {
 		l := &lines[i]
