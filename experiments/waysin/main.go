@@ -24,6 +24,7 @@ var (
 	nodes    = flag.Int("nodes", 3, "in the cluster")
 	history  = flag.Duration("backfill", 0, "load so much history as fast as it is taken, in place of live points")
 	order    = flag.String("order", "oldest", "of a backfill, as for shardline bench --lines")
+	gateways = flag.Int("gateways", 0, "send live points through only so many nodes")
 	cores    = flag.Int("cores", 2, "of each node")
 	memory   = flag.String("memory", "4GiB", "of each node")
 	kind     = flag.String("fleet", "mixed", "as for shardline bench")

@@ -2,6 +2,7 @@ package main
 
 import (
 	"bufio"
+	"cmp"
 	"context"
 	"crypto/tls"
 	"fmt"
@@ -36,7 +37,7 @@ func newSenders(ctx context.Context, c *cluster, turbines *fleet.Fleet) (senders
 	var tokens errgroup.Group
 	tokens.SetLimit(64)
 	for first := 0; first+*each <= *devices; first += *each {
-		s := &sender{cluster: c, fleet: turbines, first: first, node: len(senders) % *nodes, token: sharedToken}
+		s := &sender{cluster: c, fleet: turbines, first: first, node: len(senders) % cmp.Or(*gateways, *nodes), token: sharedToken}
 		if senders = append(senders, s); *named {
 			tokens.Go(func() error { return s.getToken(ctx) })
 		}
