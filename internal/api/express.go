@@ -213,7 +213,7 @@ func (c *poster) send(w *response, status int, header, body []byte) {
 	c.post, c.text, c.remote.data = nil, nil, nil
 	c.observe(w.status, took)
 	c.server.account(w, writer, took)
-	c.peer.Answer(status, header, body, p.Unhurried || p.Rested)
+	c.peer.Answer(status, header, body, p.Unhurried || p.Rested || took >= write.CloseGrace) // a round adds little to such a wait
 }
 
 // heldAnswer is an http.ResponseWriter in memory.

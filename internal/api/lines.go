@@ -54,6 +54,8 @@ func (o *lineOptions) check(parsed *batch.Report) error {
 func (p *post) setLines(l lines) {
 	p.lines, p.Source = l, &p.lines
 	p.Points, p.First, p.Last = lineproto.Glance(l.text, &l.Options)
+	tags := min(lineproto.Tags(l.text), p.Points*3/4)
+	p.Points, p.Bytes = p.Points-tags, p.Bytes+batch.BytesPerPoint*int64(tags) // its memory must not rest on a guess
 	device, _, _ := bytes.Cut(l.text, []byte(" "))
 	p.Device = xxhash.Sum64(device)
 }

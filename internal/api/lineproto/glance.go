@@ -19,3 +19,13 @@ func Glance(body []byte, opts *Options) (points int, first, last int64) {
 	a, b := timeOf(firstLine), timeOf(body)
 	return bytes.Count(body, []byte{'='}), min(a, b), max(a, b)
 }
+
+// Tags guesses how much of Glance's count is tags, from the first line and the last.
+func Tags(body []byte) int {
+	of := func(line []byte) int {
+		device, _, _ := bytes.Cut(line, []byte{' '})
+		return bytes.Count(device, []byte{'='})
+	}
+	body = bytes.TrimSpace(body)
+	return min(of(body), of(body[bytes.LastIndexByte(body, '\n')+1:])) * (1 + bytes.Count(body, newline))
+}

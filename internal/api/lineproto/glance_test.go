@@ -22,3 +22,11 @@ func FuzzAGlanceMissesNoPoint(f *testing.F) {
 		}
 	})
 }
+
+func TestTagsAreNotTakenForPoints(t *testing.T) {
+	for body, want := range map[string]int{"": 0, "m v=1": 0, "m,a=1,b=2 v=1 1\nm,a=1,b=3 v=1,w=2 2\n": 4, "m,a=1,b=2 v=1\nm v=1": 0} {
+		if got := Tags([]byte(body)); got != want {
+			t.Errorf("%q has %d, want %d", body, got, want)
+		}
+	}
+}
