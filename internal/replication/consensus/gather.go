@@ -48,13 +48,11 @@ func (h *Host) endGathering(g *gathering) {
 	all.list = slices.DeleteFunc(all.list, func(other *gathering) bool { return other == g })
 	all.mu.Unlock()
 	h.writer.holdUntil.Store(int64(h.rt.Now() + gatherSpread))
-	h.together(func() {
-		for _, r := range g.replicas {
-			r.do(func() {
-				if r.gatherUntil == g.at {
-					r.gatherUntil = 0
-				}
-			})
-		}
-	})
+	for _, r := range g.replicas {
+		r.do(func() {
+			if r.gatherUntil == g.at {
+				r.gatherUntil = 0
+			}
+		})
+	}
 }

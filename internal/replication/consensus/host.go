@@ -102,7 +102,6 @@ type Host struct {
 
 	writer         writer
 	gatherings     gatherings
-	cork           cork
 	peers          *liveness.Table
 	wake           sched.Signal
 	eagerTill      atomic.Int64  // a time.Duration

@@ -99,10 +99,6 @@ func (r *replica) transmit(m *pb.Message) {
 		}
 	}
 	message, _ := proto.MarshalOptions{UseCachedSize: true}.MarshalAppend(envelope(kind, r.group, proto.Size(m)), m)
-	if r.group != cluster.ControlGroup && (m.GetType() == pb.MsgApp || m.GetType() == pb.MsgAppResp) {
-		r.host.sendCorked(to, lane, message)
-		return
-	}
 	r.host.net.Send(to, lane, message)
 }
 

@@ -103,13 +103,11 @@ func (h *Host) writeBatch(batch []write) error {
 		h.metrics.logBytes.Add(float64(bytes))
 		h.segment.Store(h.disk.LastSegment())
 	}
-	h.together(func() {
-		for _, b := range batch {
-			if b.done != nil {
-				b.done()
-			}
+	for _, b := range batch {
+		if b.done != nil {
+			b.done()
 		}
-	})
+	}
 	return nil
 }
 
