@@ -15,7 +15,17 @@ Simply sending them to folds lost: last values were 2.3 to 4 times slower from 1
 | The collector keeps one list of sheets, and writes the answer's table as it lets them go | 24 bytes for each value, and three allocations for each series |
 | A device is named once | 42.6 MiB to 36.9, for 240,000 last values |
 
-`BenchmarkAggregates` has the price.
+One engine still has a price. `BenchmarkAggregates` gave these milliseconds until the answer was ready, on four nodes that shared three busy cores, in three alternating runs of four requests:
+
+| Request | 0.5.0 | As a fold | MiB, before and after |
+|---|---|---|---|
+| Last values of 60 series | 2.3, 1.5, 2.4 | 2.2, 2.9, 2.0 | |
+| Of 12,000 | 21, 18, 18 | 19, 25, 34 | 1.7, 1.8 |
+| Of 240,000 | 661, 460, 490 | 654, 654, 566 | 33, 37 |
+| 200 series, 144 means | 18, 22, 17 | 25, 18, 18 | 0.9, 0.9 |
+| 200 series, 1,440 windows, seven functions | 94, 83, 95 | 123, 112, 103 | 26, 26 |
+
+A home reads the index twice, for names and then for points, and a series' only sheet still goes through the general merge. Those are the places to look next.
 
 A node still answers the steps of a gateway of 0.5.0, in the files `aggregate.go` of `wire`, `worker` and `stitch`. Those can go when cluster version 4 does. A 503 names the span of a whole batch for each of its series, which may be more than the lost slice.
 
