@@ -71,7 +71,8 @@ type lane struct {
 	// quickest is the time of a write that meets no queue. It rises only if holding back nearly all has not made them quick.
 	quickest          time.Duration
 	present           meter         // what is being stored
-	usual             meter         // what has gone with no long wait, or from a short line while no rate was known
+	usual             meter         // what goes, up to mostUsual
+	mostUsual         float64       // that when a post last went with no long wait, or from a short line while no rate was known
 	usualFrom, sentAt time.Duration // of the first post since a silence, and of the last
 
 	stored, timedOut meter
@@ -146,6 +147,16 @@ func (l *lane) limit(own, now time.Duration) int64 {
 	if len(l.away) > 0 {
 		age = max(age, now-l.away[0].since)
 	}
+	// Queries and other gateways make writes slow too, so holding back may shorten no queue. Whatever else, a lane goes on at its
+	// usual rate, or at that which ends its backlog.
+	kept := min(age, standTime)
+	usual := usualPace * float64(l.usual.within(kept, now))
+	behind := float64(catchUpShare*min(l.backlog, l.owed)) * float64(kept) / float64(timeout)
+	return max(int64(max(usual, behind)), l.promptLimit(own, age, now))
+}
+
+// promptLimit is the limit that keeps the cluster's queues short, when the oldest post there has some age.
+func (l *lane) promptLimit(own, age, now time.Duration) int64 {
 	if l.stands(now) || age > usualDelay && now-l.inVainAt < waryTime {
 		// The work gathers at the busiest group, so there must be less of it while the oldest is far behind the others.
 		target := min(promptTime+l.quickest+min(l.quickest, longestGap), timeout*7/8) + own
@@ -221,9 +232,11 @@ func (l *lane) send(p *Post, now time.Duration) {
 	if now-l.sentAt > usualSpan {
 		l.usualFrom = now
 	}
+	l.usual.add(p.work(), now)
 	if l.sentAt = now; now-p.since < promptTime/2 || l.storesNothing(now) && l.waitingWork < l.opening {
-		l.usual.add(p.work(), now)
+		l.mostUsual = l.usual.perSecond
 	}
+	l.usual.perSecond = min(l.usual.perSecond, l.mostUsual)
 	p.since, p.away = now, true
 	l.away, l.awayWork = append(l.away, p), l.awayWork+p.work()
 }

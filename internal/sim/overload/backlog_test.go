@@ -7,8 +7,29 @@ import (
 	"time"
 )
 
-// Each device has one post under way, and sends those that it owes in turn. Together they use under half of the cluster.
-func TestAFleetThatAPausePutBehindIsNotRefused(t *testing.T) {
+func TestAFleetThatAPausePutBehindIsNotRefused(t *testing.T) { catchUpAfterPause(t, 0) }
+
+// The dashboards have a backlog too, and make every message late. Fewer writes would not be any quicker.
+func TestAFleetCatchesUpOnNodesThatOthersKeepBusy(t *testing.T) {
+	catchUpAfterPause(t, 45*time.Millisecond)
+}
+
+// Every write takes longer than a standing line wants, and a short flood has made the line stand.
+func TestAFloodLeavesTheUsualWritesTheirRate(t *testing.T) {
+	onSeeds(t, 3, 3, func(r *rig) error {
+		next := agentWrites(1000)
+		r.gateways = r.gateways[:1]
+		r.Must(r.send(20*time.Second, 12, next).failures())
+		r.Network.MinDelay, r.Network.MaxDelay = 70*time.Millisecond, 71*time.Millisecond
+		r.World.Main().Go(func() { r.send(2*time.Second, 200, next) })
+		settled := r.World.Now() + 10*time.Second
+		return r.send(15*time.Second, 12, next).wantNone("failed long after the flood", func(o outcome) bool { return o.failed() && o.over > settled })
+	})
+}
+
+// catchUpAfterPause has each device keep one post under way, and send those that it owes in turn. They use about half of
+// the cluster. After the pause, messages take so much longer.
+func catchUpAfterPause(t *testing.T, delay time.Duration) {
 	const fleet, fields, every, calm, pause, after = 200, 1000, 4 * time.Second, 12 * time.Second, 10 * time.Second, 20 * time.Second
 	var row strings.Builder
 	for f := range fields {
@@ -41,6 +62,7 @@ func TestAFleetThatAPausePutBehindIsNotRefused(t *testing.T) {
 			m.Process.Pause()
 		}
 		r.Sleep(pause)
+		r.Network.MinDelay, r.Network.MaxDelay = r.Network.MinDelay+delay, r.Network.MaxDelay+delay
 		for _, m := range r.Machines {
 			m.Process.Resume()
 		}
