@@ -75,6 +75,7 @@ func (r *replica) hasLaggard(l *placement.Layout, holder cluster.NodeID) bool {
 }
 
 // copyDue lets a seal and its merges share a copy, which as a rule is still stored before the floor passes the first of them.
+// Where no merge follows and the heads grow quickly, it does not wait for them to fill the copy.
 func (r *replica) copyDue() bool {
 	c, l, now := &r.copier, r.svc.currentLayout(), r.svc.Runtime.Now()
 	if needed := c.needed.Load() > r.state.Stats().Copied; needed || !copiesState(l) || now < c.nextAt {
@@ -85,7 +86,8 @@ func (r *replica) copyDue() bool {
 	}
 	if r.state.CopyOutdated() {
 		c.outdatedAt = cmp.Or(c.outdatedAt, now)
-		return now >= c.outdatedAt+r.svc.Tuning.FloorDelay/4
+		waited, longest := now-c.outdatedAt, r.svc.Tuning.FloorDelay/4
+		return waited >= longest || waited >= longest/8 && len(r.state.OpenJobs()) == 0 && r.state.Stats().HeadBytes > copyBytesPerSecond/4
 	}
 	c.outdatedAt = 0
 	if now < c.lookAt {
