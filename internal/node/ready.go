@@ -80,11 +80,12 @@ func (s *standing) overslept(now time.Duration) bool { return s.watched && now-s
 
 // learnWhatWasMissed ends an absence, if the control group answers.
 func (n *Node) learnWhatWasMissed(ctx context.Context) {
-	limit := absence / 2
-	if t := n.Control.Topology(); t.IsLarge() { // all nodes may be asking, and must not ask again and again
+	rt, t, limit := n.cfg.Runtime, n.Control.Topology(), absence/2
+	if t.IsLarge() { // all nodes may have been away, and clients' requests come first
 		limit = 4 * liveness.HeartbeatPeriod(t)
+		_ = sched.Sleep(ctx, rt, time.Duration(rt.Rand()%uint64(limit)))
 	}
-	ctx, cancel := n.cfg.Runtime.WithTimeout(ctx, limit)
+	ctx, cancel := rt.WithTimeout(ctx, limit)
 	defer cancel()
 	cut, err := n.Control.ReadCut(ctx)
 	if err != nil {
@@ -101,6 +102,9 @@ func (n *Node) learnWhatWasMissed(ctx context.Context) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	s.away, s.cut, s.control = false, cut, control
+	if t.IsLarge() && !n.Host.Woken() { // those waits were no new absence
+		s.lookedAt = rt.Now()
+	}
 }
 
 // wasAway reports whether the node has yet to learn what it missed.

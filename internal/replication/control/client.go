@@ -48,6 +48,7 @@ type Client struct {
 	clock         sharedClock
 	majorityReads prometheus.Counter
 	readTime      atomic.Int64 // a moving mean of the nanoseconds in which the leader has answered reads
+	sparingTill   atomic.Int64 // a time.Duration; see read
 
 	mu        locks.Mutex[Client]
 	cut       cluster.Cut

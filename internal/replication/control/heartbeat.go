@@ -59,7 +59,9 @@ func (c *Client) IsSpared() bool {
 // for every node, while all their reads and writes wait for it.
 func (c *Client) warmReplicas(ctx context.Context) {
 	for _, node := range c.Topology().Control.Members() {
-		c.cfg.Runtime.Go(func() { c.router.Touch(ctx, node) })
+		if node != c.router.Leader(cluster.ControlGroup) {
+			c.cfg.Runtime.Go(func() { c.router.Touch(ctx, node) })
+		}
 	}
 }
 

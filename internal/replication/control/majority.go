@@ -9,11 +9,14 @@ import (
 
 	"github.com/shardline/shardline/internal/base/sched"
 	"github.com/shardline/shardline/internal/model/cluster"
+	"github.com/shardline/shardline/internal/replication/placement"
 )
 
 // leaderPatience is how long a read waits for the leader before it also asks the replicas, beyond twice the usual
 // time. If a busy leader's every read did that, it would have twice the calls.
 const leaderPatience, mostReadTime = 20 * time.Millisecond, 250 * time.Millisecond
+
+const spareFor = time.Second
 
 // read asks the leader, and a majority if the leader is slow. So a paused leader delays no chart, unless
 // it left an entry half committed, which only its successor can decide.
@@ -24,19 +27,30 @@ func (c *Client) read(ctx context.Context, _ []struct{}) (cluster.Cut, error) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	began, usual := c.cfg.Runtime.Now(), time.Duration(c.readTime.Load())
+	// In a large cluster, a leader that has just been beaten is left alone for a while. It may have all nodes to answer.
+	leaderAfter, othersAfter := time.Duration(0), leaderPatience+2*usual
+	if began < time.Duration(c.sparingTill.Load()) {
+		leaderAfter, othersAfter = othersAfter+mostReadTime, 0
+	}
 	fallback := make(chan *news, 1)
 	c.cfg.Runtime.Go(func() {
-		if sched.Sleep(ctx, c.cfg.Runtime, leaderPatience+2*usual) == nil {
+		if sched.Sleep(ctx, c.cfg.Runtime, othersAfter) == nil {
 			c.askReplicas(ctx, func(n *news) { fallback <- n; cancel() })
 		}
 	})
+	if leaderAfter > 0 {
+		_ = sched.Sleep(ctx, c.cfg.Runtime, leaderAfter)
+	}
 	cut, err := c.ask(ctx, methodRead, request{})
 	select {
 	case n := <-fallback:
+		if leaderAfter == 0 && c.Topology().IsLarge() {
+			c.sparingTill.Store(int64(c.cfg.Runtime.Now() + spareFor))
+		}
 		c.majorityReads.Inc()
 		return n.Cut, c.hear(n)
 	default:
-		if err == nil {
+		if c.sparingTill.Store(0); err == nil && leaderAfter == 0 {
 			c.readTime.Store(int64(usual + (min(c.cfg.Runtime.Now()-began, mostReadTime)-usual)/8))
 		}
 		return cut, err
@@ -52,6 +66,9 @@ func (c *Client) askReplicas(ctx context.Context, found func(*news)) {
 	)
 	t := c.Topology()
 	for _, node := range t.Control.Members() {
+		if t.IsLarge() && len(t.Control.Replicas) == placement.ControlVoters && node == c.router.Leader(cluster.ControlGroup) {
+			continue
+		}
 		c.cfg.Runtime.Go(func() {
 			answer, err := methodTestify.Call(ctx, c.cfg.Net, node, &request{Version: t.Version})
 			if err != nil {

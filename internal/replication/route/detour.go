@@ -154,7 +154,7 @@ func (r *Router) doubtPath(group cluster.GroupID, target cluster.NodeID) {
 // findRelay returns a member that reaches the target while this node does not, or zero. The paths are tried
 // at the same time, so that a target which is merely slow, or paused for a moment, fails them alike.
 func (r *Router) findRelay(group cluster.GroupID, target cluster.NodeID) cluster.NodeID {
-	if r.reaches(0, target, quickPing) {
+	if !r.isShared(group) && r.reaches(0, target, quickPing) {
 		return 0
 	}
 	paths := r.pathsTo(group, target)
