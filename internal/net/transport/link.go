@@ -125,10 +125,17 @@ func (t *Transport) drop(l *link, to endpoint) {
 	}
 }
 
+// manyLinks are those of a large cluster's gateway, which uses each seldom. It must not have to renew them all after an outage.
+const manyLinks = 256
+
 // closeWhenIdle ends a link that has no call, and has begun none since the one numbered seen. Only the calling
-// side does that, so that no request is on its way.
+// side does that, so that no request is on its way. Unless seen is zero, it needs t.mu.
 func (t *Transport) closeWhenIdle(l *link, to endpoint, seen uint64) {
-	time.AfterFunc(t.idleTimeout, func() {
+	life := t.idleTimeout
+	if seen > 0 && len(t.links) > manyLinks {
+		life *= 4
+	}
+	time.AfterFunc(life, func() {
 		t.mu.Lock()
 		defer t.mu.Unlock()
 		l.mu.Lock()

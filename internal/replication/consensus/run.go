@@ -11,8 +11,9 @@ import (
 
 const (
 	eagerFor = 10 * time.Second // after the last work
-	// brieflyFor is for other causes, in a large cluster. One slow moment rouses all its nodes, whose pulses would prolong it.
-	brieflyFor = 2 * time.Second
+	// In a large cluster, a busy moment must not rouse all nodes for long, as their pulses would prolong it. Nor must a disk that
+	// is too quick to count as stalled.
+	largeEagerFor, largeSlowDisk = 2 * time.Second, 200 * time.Millisecond
 	// Work is rare while it comes less often than each rareWork, give or take a workBurst.
 	rareWork, workBurst = 200 * time.Millisecond, 5
 	bracedFor           = 2 * time.Second // after the last such work
@@ -33,7 +34,8 @@ func (h *Host) Run(ctx context.Context) error {
 			h.watchPeers()
 		}
 		disk := h.writer.lag(now)
-		if disk > liveness.PulseInterval/2 { // disks are judged by each other, which needs fresh word of them
+		// Disks are judged by each other, which needs fresh word of them.
+		if pulses := &h.peers.Pulses; disk > liveness.PulseInterval/2 && (!pulses.Large() || disk > largeSlowDisk+pulses.Leniency()) {
 			h.Rouse()
 		}
 		eager, braced := now < time.Duration(h.eagerTill.Load()), now < time.Duration(h.bracedTill.Load())
@@ -64,15 +66,10 @@ func (h *Host) Run(ctx context.Context) error {
 
 // Rouse says that somebody is waiting for a group, so that a failed leader should be noticed quickly.
 func (h *Host) Rouse() {
+	now, till, span := h.rt.Now(), time.Duration(h.eagerTill.Load()), eagerFor
 	if h.peers.Pulses.Large() {
-		h.rouseFor(brieflyFor)
-	} else {
-		h.rouseFor(eagerFor)
+		span = largeEagerFor
 	}
-}
-
-func (h *Host) rouseFor(span time.Duration) {
-	now, till := h.rt.Now(), time.Duration(h.eagerTill.Load())
 	if till < now+span-time.Second {
 		h.eagerTill.Store(int64(now + span))
 		h.wake.Notify()
@@ -86,7 +83,7 @@ func (h *Host) noteWork() {
 	ahead := max(time.Duration(h.workTill.Load())-now, 0) + rareWork
 	h.workTill.Store(int64(now + min(ahead, workBurst*rareWork)))
 	if ahead > workBurst*rareWork {
-		h.rouseFor(eagerFor)
+		h.Rouse()
 	} else if now > time.Duration(h.workedAt.Load())+liveness.PulseInterval { // Run looks once at how the disk takes it
 		h.workedAt.Store(int64(now))
 		h.wake.Notify()

@@ -86,7 +86,7 @@ func (r *Router) Survey(ctx context.Context, nodes []cluster.NodeID, group clust
 // only its replicas can tell that it was deposed. All calls to a group share the probes.
 func (r *Router) watch() {
 	rt := r.cfg.Runtime
-	var doubtAt time.Duration
+	var doubtAt, probeAt time.Duration
 	for more := true; more; {
 		_ = sched.Sleep(context.Background(), rt, watchPeriod)
 		var due []*attempt
@@ -109,8 +109,10 @@ func (r *Router) watch() {
 				r.doubtPath(a.group, a.target)
 			case r.cfg.Peers.Halted(a.target):
 				r.tellOutage()
-			case probed:
+			case probed || rt.Now() < probeAt:
 				continue
+			case r.cfg.Topology().IsLarge(): // each probe rouses nodes, and may have to connect to them
+				probeAt = rt.Now() + halting
 			}
 			probed = true
 			if rt.Now()-a.start < halting {
