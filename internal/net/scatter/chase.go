@@ -10,8 +10,9 @@ import (
 	"github.com/shardline/shardline/internal/net/liveness"
 )
 
-// farTaskTime is what each task may add to a call that reads an object store.
-const farTaskTime = 2 * time.Millisecond
+// Each task may add farTaskTime to a call that reads an object store. mostFarTime leaves another node enough of a usual
+// timeout, in case this one cannot reach the store.
+const farTaskTime, mostFarTime = 10 * time.Millisecond, 3 * time.Second
 
 // chase acts on the calls that are overdue.
 func (r *round) chase(now time.Duration) {
@@ -28,7 +29,7 @@ func (r *round) chase(now time.Duration) {
 			late += tuning.CacheCost
 		}
 		if r.s.Far { // the node hedges its own requests, and another would only repeat them all
-			late += time.Second + time.Duration(len(c.tasks))*farTaskTime
+			late += min(time.Second+time.Duration(len(c.tasks))*farTaskTime, mostFarTime)
 		}
 		stuck := max(tuning.StuckAfter, 4*(c.late+2*lag))
 		if crowded {
