@@ -59,8 +59,8 @@ func (c *Leveled) keep(s *leveledScratch) *Kept {
 	stem, open := out.Suspend(t, v)
 	k.stem, k.gaps, s.packed = stem, slices.Clone(c.gaps), out.End()
 	if c.spec.Method == chart.M4 {
-		if g := timeGrid(c.spec); open > 0 && g.cell(t[open-1]) == g.cell(t[open]) {
-			return nil // a line of wide columns has no cuts, so its last block may begin inside one
+		if g := timeGrid(c.spec); open > 0 && g.cell(t[open-1]) == g.cell(t[len(t)-1]) {
+			return nil // a line of wide columns has no cuts, so its last block may begin inside the one that can still grow
 		}
 		// The open points will show their gaps again.
 		k.gaps = slices.DeleteFunc(k.gaps, func(g chart.Gap) bool { return g.BeforeT >= t[open] })
