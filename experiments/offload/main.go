@@ -88,13 +88,21 @@ func (b *bench) run(ctx context.Context) error {
 		return err
 	}
 	defer b.stop()
-	done := filepath.Join(b.Dir, "offloaded")
-	if _, err := os.Stat(done); err != nil {
-		if err := b.prepare(ctx); err != nil {
+	done := filepath.Join(b.Dir, "offloaded") // its time is the end of the recent day
+	info, err := os.Stat(done)
+	if err != nil {
+		now := time.Now()
+		if err := b.prepare(ctx, now); err != nil {
 			return err
 		}
+		return errors.Join(os.WriteFile(done, nil, 0o600), os.Chtimes(done, now, now), b.measure(ctx))
 	}
-	return errors.Join(os.WriteFile(done, nil, 0o600), b.settle(ctx), b.measure(ctx))
+	if err := b.settle(ctx); err != nil {
+		return err
+	}
+	recent, err := b.recent(ctx, info.ModTime())
+	fmt.Println("Recent dashboards, median and p99:", recent)
+	return errors.Join(err, b.measure(ctx))
 }
 
 func (b *bench) start(ctx context.Context) error {
@@ -156,7 +164,7 @@ func (b *bench) load(ctx context.Context, start, end time.Time) error {
 }
 
 // prepare loads the history and a recent day, and compares the disks and that day's dashboards before and after offloading.
-func (b *bench) prepare(ctx context.Context) error {
+func (b *bench) prepare(ctx context.Context, now time.Time) error {
 	if b.Early {
 		if err := b.offload(ctx); err != nil {
 			return err
@@ -166,7 +174,6 @@ func (b *bench) prepare(ctx context.Context) error {
 		return err
 	}
 	before := b.sizes()
-	now := time.Now()
 	if b.Recent {
 		if err := errors.Join(b.load(ctx, now.Add(-day), now), b.settle(ctx)); err != nil {
 			return err
