@@ -67,10 +67,12 @@ Its figures are from the day of the decision, often on a busy machine. Today's f
 | [closed-times](closed-times.md) | Expired times stay closed, and a sender is told to wait |
 | [outbox](outbox.md) | A node sends again the writes whose senders have left |
 | [disk-reserve](disk-reserve.md) | Each disk keeps the room that it needs to recover |
+| [almanacs](almanacs.md) | Levels that span a season |
 | [levels-kept-once](levels-kept-once.md) | Keep each level once |
 | [standby](standby.md) | A second site that follows backups |
 | [offloading](offloading.md) | Offloading windows to an object store |
 | [put-off-tasks](put-off-tasks.md) | Put a task off, and send its reads with the others' |
+| [preloading](preloading.md) | Preload a call's offloaded slices |
 | [reading-a-store](reading-a-store.md) | A store is a disk with a higher price |
 
 ## Writes

@@ -79,7 +79,7 @@ The year's dashboards read more than the 418 MB that the store has, so some byte
 
 ## Next steps
 
-First, the grid of sparse series should need no store. Keeping the raw points of runs that have no levels on the nodes would cost little. Then:
+[almanacs](almanacs.md) and [preloading](preloading.md) have since taken up those misses. These are left:
 
 1. **A split rewrites offloaded history**, once in each half, by way of the nodes' disks. At petabytes that is weeks. The halves could share objects for good, if foreign series could leave the index while slices still have them.
 2. **Coarse levels have three copies**, and are over a third of the bill for ten years. One copy would do, since they can be built again.
