@@ -33,11 +33,15 @@ We did not build strict priority by size, or deadlines. The first lets a flood o
 Usage alone was wrong for the tick. Parsing has rested for a second when it comes, so it went before every chart for 100 ms. It now counts as a class of middling size, and what a class holds at the moment counts too.
 With that, the right classes and the gateway's change, the real p99 of an hour's chart was 81 ms, where three runs had given 110 to 240. That of a day stayed at 170, against 180 to 260.
 
+Charts of a day are so many that they use most, and on saturated nodes they then went last. The handicap now jumps from 12% to 26% where long charts begin. In five simulated bursts at 1.3 times the capacity, the p99 of a week fell from 971 ms to 707, and that of a day from 359 to 346 and its median from 71 to 52.
+Twice the old handicap for every size did better still, with 218 ms for a day and 422 in place of 690 for an hour. But by arithmetic the largest class would then get an eighth beside a flood of small ones, not a third.
+
 ## What gained nothing
 
 | Tried | Result |
 |---|---|
 | Spare a waiter once half of those before it have ended, and not only if the queue has shrunk | 2 failures fewer in the simulated burst at 0.9. But a flood from disk had a p99 of 3.9 s in place of 1.4, and 300 gateways refused after 5 s. One gateway cannot tell a burst from a flood |
+| A long chart's light rounds go as a smaller class (`experiments/lost/light-rounds-pass.patch`) | At 0.8 of the capacity the widest's median fell from 431 ms to 390. But at the capacity an hour's rose from 18 to 82, as the oldest query of a class goes first |
 | One spare thread, or none, in place of two | A day's p90 was 42, 42 and 62 ms with two, one and none |
 | A heap that grows fourfold between collections | A day's p99 was 110 ms in place of 180 to 260, for 3.8 GB in place of 2.4. That memory is the cache's, so it was left out |
 
@@ -65,4 +69,4 @@ No dashboard failed outside the pause of all nodes, and the backlog was gone in 
 
 - Posts miss their target in the seconds of the tick. The generator had one core, and may be part of that.
 - A tick allocates, so it often starts a collection, which then lasts 0.1 to 0.5 s. The slowest short charts are those that meet both. Each series is still two or three objects to mark.
-- A burst that is over the capacity for seconds still gets some of its widest boards refused.
+- On saturated machines each of a long chart's seven rounds waits for the busiest node, even one with a millisecond of work. [Debts](debt.md) and [pinned copies](bugs/dropped_copy_fetches_file.md) ended its other long waits.

@@ -10,12 +10,17 @@ const (
 	whole = 1 << 30 // of a Gate's capacity
 	// usageLife is about as long as a wide dashboard takes.
 	usageLife = 500 * time.Millisecond
-	// handicap is what a class counts as having used, for each doubling of its size. The largest class still gets a third
-	// beside a flood of the smallest.
-	handicap = whole / 25
-	// writeSize puts the steps of writes among the short charts, before the long ones.
-	writeSize = 3
 )
+
+// handicaps is the percentage that each class counts as having used anyway. It rises most where long charts begin, or those
+// of a day would go last for being so many. The largest class still gets a third beside a flood of the smallest.
+var handicaps = [admission.Classes]int64{
+	0, 1, 3, 6, 12, 26, 32, 35, 36, 36,
+	admission.Streams: 40, admission.Parses: writeHandicap, admission.Applies: writeHandicap,
+}
+
+// writeHandicap puts the steps of writes among the short charts, before the long ones.
+const writeHandicap = 12
 
 // usage is the share of a Gate's capacity that each class has lately held.
 //
@@ -43,9 +48,5 @@ func (g *Gate) account(now time.Duration) {
 // rank is least for the class that goes first. What it holds now counts too, so that one which comes all at once after
 // a rest, as a tick of posts does, never has all of the capacity while short charts wait.
 func (g *Gate) rank(c admission.Class) int64 {
-	size := c
-	if c > admission.Streams {
-		size = writeSize
-	}
-	return g.usage.shares[c] + g.classes[c].held*(whole/g.capacity)/4 + handicap*int64(size)
+	return g.usage.shares[c] + g.classes[c].held*(whole/g.capacity)/4 + handicaps[c]*whole/100
 }
