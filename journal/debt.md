@@ -17,11 +17,11 @@ The limiter mostly made those waits itself. One query that met 250 ms of queues 
 
 ## The rule
 
-An overload is more work asked for than done. So each class keeps that difference, and the rate at which its work gets done. Three things follow from those two numbers.
+An overload is more work asked for than done. So each class keeps that difference, and the rate at which its work gets done. Three things follow.
 
 - A waiter is refused only if the debt would take over a third of its timeout to repay.
-- Queues at the nodes are kept short only from then on. Before, a query may meet 800 ms.
-- What a class has lately done in 800 ms may always be in flight.
+- Queues at the nodes are kept short only once a debt grows. Before, a query may meet 800 ms.
+- What the gateway has lately answered in 800 ms may always be in flight.
 
 An outage is no work being done. A query that stands still for longer than its work and the reported queues explain gives back its place, whatever it waits for. That replaced four of the excuses.
 A gateway must still be told that it was paused itself, as it often has no query open to notice that. And it is told whether a store works, since one round from a store may take seconds.
@@ -40,8 +40,20 @@ Each row has those above it. The columns are `TestFloodFromDiskMakesNoWorkDearer
 
 We guessed that a calm class needs no bounds at all. But one of 48 gateways sees two queries of a flood in a second, and by the time that its debt shows, all have filled the nodes.
 
-**The price** is in a flood's first two seconds. On six gateways the p99 of a short flood's answers went from 1.0 to 1.2 s to 1.1 to 1.8. The share of the capacity that is answered stayed at 93 to 100%.
-In the simulated burst at 1.15 times the capacity, no widest board is refused, where one was.
+That still cost something in a flood's first two seconds, and on eight machines two bursts still had 44 dashboards refused. Five more steps followed.
+
+| Step | Why | Gain |
+|---|---|---|
+| Queues shrink as soon as a debt grows, not only from the first refusal | Those who had waited longest at the gateway also met the longest queues | The p99 of a real `crowd` fell from 1.87 s to 1.29 and 1.42. The old rule had 1.16. Late failures fell from 25 to 1 |
+| A few long requests among many always start | With one a second, a class's rate less its deviation is nothing, so any wait was an excess | At 1.3 times the capacity, 2 of 3,500 failed in five simulated bursts. With the deviation taken off this bound too, 16 did |
+| A class that runs more requests than are answered in a second is strained | Requests whose cost is underrated find room, and make no debt | `TestCrowdIsServedAsFarAsTheCoresGo` failed 3 of 20 other seeds, and then none |
+| No refusal while the limit still doubles | A distant cluster's first round trips looked like a debt | `TestDistanceIsNotOverload` passed its own seed and failed 10 of 10 others, and then none of 20 |
+| A request that is spared passes the nodes' queues | It can no longer be refused, and 299 other gateways kept the queues long | No timeout among 300 gateways |
+
+Judging a debt by the rate of all classes together lost. Where nodes share cores, costs are overrated unevenly, and a flood's p99 went from 1.6 s to 4.3.
+
+In the end the three columns above are 1.38 s, 1.84 s and 3. On six gateways a flood's p99 is 1.0 to 1.3 s, against 1.0 to 1.2, and 93 to 99% of the capacity is answered, as before.
+**The limiter has fewer excuses, but no fewer lines.** The bounds on a flood's first wave all had to stay.
 
 ## On real processes
 

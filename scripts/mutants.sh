@@ -303,7 +303,7 @@ choose() {
     ;;
   still-queue)
     tests=(./internal/admission -run NotShrunk)
-    set -- admission/limiter/debt.go 'c.debt > p.doable' 'c.debt > 0*p.doable'
+    set -- admission/limiter/debt.go 'c.debt > p.repayable' 'c.debt > 0*p.repayable'
     ;;
   shared-failure)
     tests=(./internal/storage/holder -run ShareOneFailure)

@@ -83,3 +83,31 @@ func TestAFloodIsRefusedAsItComes(t *testing.T) {
 		}
 	})
 }
+
+// One gateway's part of a burst that is a little more than the cores can do. Its long charts take 3 s.
+func TestAFewLongRequestsAmongManyAreNoFlood(t *testing.T) {
+	simulate(t, func(p *sim.Process) {
+		l, queue := limiter.New(p, opening, memory.Share{}), time.Duration(0)
+		l.Queue = func(admission.Class) time.Duration { return queue }
+		for i := range 300 {
+			if queue = 0; 100 <= i && i < 250 {
+				queue = 2500 * time.Millisecond
+			}
+			work, queued := 30*time.Millisecond, queue/4
+			if i%25 == 0 {
+				work, queued = 600*time.Millisecond, queue
+			}
+			p.Go(func() {
+				permit, err := enter(p, l, "a", admission.Cost{Cores: work})
+				if err != nil {
+					t.Errorf("request %d, of %v, got %v", i, work, err)
+				}
+				p.Sleep(work/2 + queued)
+				permit.Queued(queued)
+				permit.Finish()
+			})
+			p.Sleep(40 * time.Millisecond)
+		}
+		p.Sleep(10 * time.Second)
+	})
+}

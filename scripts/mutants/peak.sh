@@ -2,10 +2,11 @@
 # Short charts in a burst, and the first wave of a flood.
 mutant equal-turns admission/gate/gate.go 'cmp.Compare(g.rank(a.class()), g.rank(b.class()))' 'cmp.Compare(g.shareOf(a).held, g.shareOf(b).held)' ./internal/gateway -run ShortChartsPass
 mutant small-starves-large admission/gate/usage.go 'return g.usage.shares[c] + ' 'return ' ./internal/admission -run NoSizeStarves
-mutant tick-goes-first admission/gate/usage.go 'writeSize = 3' 'writeSize = 0' ./internal/admission -run PassesATick
+mutant tick-goes-first admission/gate/usage.go 'writeHandicap = 12' 'writeHandicap = 0' ./internal/admission -run PassesATick
 mutant transit-weighs-nothing admission/class.go 'max(c.Work(), c.Transit)' 'c.Work()' ./internal/sim/overload -run LittleOfAFlood
 mutant hung-keep-places admission/limiter/outage.go 'l.Patience == nil ||' 'true ||' ./internal/gateway -run BehindAFailOver
 mutant pause-is-debt admission/limiter/outage.go 'l.Woken == nil ||' 'true ||' ./internal/sim/overload -run ChartsThatPiledUp
-mutant light-load-held-back admission/limiter/queue.go 'p.doable(finished, tuning.BurstTarget, now)' '0' ./internal/admission -run OthersQueues
+mutant light-load-held-back admission/limiter/queue.go 'p.isUsual(now)' 'false' ./internal/admission -run OthersQueues
 mutant outage-blames-load gateway/round.go ' && !q.permit.Hindered()' '' ./internal/gateway -run OutageLeftNoTime
 mutant unpinned-copies query/cache/runs.go ' || run.pins > 0' '' ./internal/gateway -run CopiesOutlast
+mutant few-long-are-a-flood admission/limiter/capacity.go 'fewAmong = 3' 'fewAmong = 3000' ./internal/admission -run FewLong

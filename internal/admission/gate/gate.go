@@ -131,6 +131,7 @@ func (g *Gate) leave(f *flow, w *waiter) {
 		g.giveBack(f, w.size)
 		return
 	}
+	g.noteWait(g.rt.Now() - w.came) // or a queue in which all time out would look short
 	f.waiters = slices.Delete(f.waiters, i, i+1)
 	g.waiters--
 	g.waiting = slices.DeleteFunc(g.waiting, func(f *flow) bool { return len(f.waiters) == 0 })
@@ -188,13 +189,15 @@ func (g *Gate) grant() {
 			g.waiting = slices.DeleteFunc(g.waiting, func(other *flow) bool { return other == f })
 		}
 		g.take(f, w.size, now)
-		g.wait.Add((int64(now-w.came) - g.wait.Load()) / 4)
+		g.noteWait(now - w.came)
 		close(w.granted)
 	}
 	if g.free > 0 {
 		g.wait.Store(0)
 	}
 }
+
+func (g *Gate) noteWait(wait time.Duration) { g.wait.Add((int64(wait) - g.wait.Load()) / 4) }
 
 func (g *Gate) compare(a, b *flow) int {
 	return cmp.Or(cmp.Compare(g.rank(a.class()), g.rank(b.class())), cmp.Compare(a.address.Amount, b.address.Amount),

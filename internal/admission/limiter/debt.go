@@ -1,7 +1,6 @@
 package limiter
 
 import (
-	"math"
 	"time"
 
 	"github.com/shardline/shardline/internal/base/tuning"
@@ -15,27 +14,7 @@ import (
 type account struct {
 	debt, owedAt time.Duration
 	refusing     bool
-
-	ended, finished meter // any request, and those that did all their work
-}
-
-// meter has the work of the last second, and the most that this has lately been.
-type meter struct {
-	rate, best float64
-	at         time.Duration
-}
-
-func (m *meter) add(work, now time.Duration) {
-	m.rate = fade(m.rate, now-m.at, time.Second) + float64(work)
-	m.best, m.at = max(m.rate, m.capacity(now)), now
-}
-
-func (m *meter) capacity(now time.Duration) float64 { return fade(m.best, now-m.at, 2*tuning.Calm) }
-
-// fade returns what is left of an amount that is remembered for about so long.
-func fade(amount float64, passed, life time.Duration) float64 {
-	x := float64(passed) / float64(life)
-	return amount / (1 + x + x*x/2)
+	paid         meter
 }
 
 func (a *account) owe(work, now time.Duration) {
@@ -44,7 +23,7 @@ func (a *account) owe(work, now time.Duration) {
 }
 
 func (a *account) pay(work, now time.Duration) {
-	a.ended.add(work, now)
+	a.paid.add(float64(work), now)
 	a.debt -= work
 	a.settle(now)
 }
@@ -55,9 +34,9 @@ func (a *account) settle(now time.Duration) {
 	}
 }
 
-// refuse writes off all but a second of the debt, or a few requests, so that an overload ends soon after its flood.
-func (a *account) refuse(work, now time.Duration) {
-	a.debt, a.refusing = min(a.debt, time.Duration(a.ended.capacity(now))+few*work), true
+// refuse writes off all but so much of the debt, so that an overload ends soon after its flood.
+func (a *account) refuse(kept, now time.Duration) {
+	a.debt, a.refusing = min(a.debt, kept), true
 }
 
 // overloaded holds from a refusal until the debt is repaid.
@@ -66,22 +45,16 @@ func (a *account) overloaded(now time.Duration) bool {
 	return a.refusing
 }
 
-func ended(c *class) *meter    { return &c.ended }
-func finished(c *class) *meter { return &c.finished }
-
-// doable returns how much work of a request's class can be done in some time. The class can count on what the smaller ones
-// have done, since those went first. One of many gateways sees few requests end, so that counts less its standard deviation.
-func (p *Permit) doable(by func(*class) *meter, within, now time.Duration) time.Duration {
-	var capacity float64
-	for c := range p.Class() + 1 {
-		capacity += by(&p.l.classes[c]).capacity(now)
-	}
-	capacity -= math.Sqrt(capacity * float64(p.req.Cost.Work()))
-	return time.Duration(max(0, capacity) * within.Seconds())
+// strained reports whether a request's class is overloaded, or on its way there. The nodes' queues must then shrink
+// before the first refusal, or those who have waited longest at the gateway would also meet the longest queues.
+func (p *Permit) strained(now time.Duration) bool {
+	c := p.class()
+	return c.overloaded(now) || c.debt > few*p.req.Cost.Work()+p.repayable(tuning.BurstTarget/2, now) ||
+		float64(c.running.Len()-few) > p.l.answers.perSecond(now) // requests whose cost is underrated find room, and make no debt
 }
 
 // isExcess reports whether the debt of a request's class would take over a third of its timeout to repay.
 func (p *Permit) isExcess(now time.Duration) bool {
 	c := p.class()
-	return c.overloaded(now) || c.debt > p.doable(ended, p.req.Timeout/tuning.DebtShare, now)
+	return c.overloaded(now) || !c.isOpening() && c.debt > p.repayable(p.req.Timeout/tuning.DebtShare, now)
 }

@@ -4,7 +4,6 @@ import (
 	"math"
 	"time"
 
-	"github.com/shardline/shardline/internal/admission"
 	"github.com/shardline/shardline/internal/base/tuning"
 )
 
@@ -20,12 +19,15 @@ func (c *class) open(now time.Duration) {
 	}
 }
 
+// isOpening reports whether requests wait only for the limit to grow, which takes a few round trips on a distant cluster.
+func (c *class) isOpening() bool { return c.grew && c.work >= c.limit && c.queue < tuning.Jam }
+
 // target returns how long a request may wait behind others.
-func (c *class) target(cost admission.Cost, now time.Duration) time.Duration {
-	if !c.overloaded(now) {
+func (p *Permit) target() time.Duration {
+	if !p.strained(p.l.rt.Now()) {
 		return tuning.BurstTarget
 	}
-	together := max(1, float64(c.limit)/float64(cost.Weight()))
+	together := max(1, float64(p.class().limit)/float64(p.req.Cost.Weight()))
 	return tuning.QueueTarget + time.Duration(float64(tuning.LoneTarget)/math.Sqrt(together))
 }
 
@@ -36,20 +38,20 @@ func (c *class) trim(work, queued, now time.Duration) (least time.Duration) {
 	if queued > tuning.Jam { // work is far costlier than it seems
 		least = min(least, few*work)
 	}
-	c.limit, c.lateAt = min(c.limit, max(c.work, least)), now
+	c.limit, c.lateAt, c.grew = min(c.limit, max(c.work, least)), now, false
 	return least
 }
 
 // adapt is for a request that has ended, and still counts as in flight. One that met no queue adds its own work to the
 // limit, and one that was a Jam over its target takes as much off.
-func (c *class) adapt(cost admission.Cost, queued, now time.Duration) {
-	work, target := cost.Weight(), c.target(cost, now)
-	c.met = queued
+func (c *class) adapt(work, queued, target, now time.Duration) {
+	c.met, c.grew = queued, false
 	if queued > target {
 		least, step := c.trim(work, queued, now), min(float64(queued-target)/float64(tuning.Jam), 2)
 		c.limit = max(c.limit-time.Duration(step*float64(work)), min(c.limit, max(work, least)))
 	} else if 2*c.work >= c.limit { // a limit that is not used has proved nothing
 		room := min(float64(target-queued)/float64(target), 1)
 		c.limit = max(c.limit, work) + time.Duration(room*room*float64(work))
+		c.grew = queued < tuning.QueueTarget
 	}
 }

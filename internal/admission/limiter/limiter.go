@@ -71,6 +71,7 @@ type Limiter struct {
 	running   int
 	stalls    int // requests that wait for a lost node or file
 
+	answers, answeredWork          meter
 	outageEnds, sweptAt, refusedAt time.Duration
 }
 
@@ -131,22 +132,22 @@ func (p *Permit) wait(ctx context.Context, beforeLongWait func()) error {
 	now := l.rt.Now()
 	l.demand.add(p.req.Client, p.req.Cost.Work(), now)
 	p.modesty = l.demand.modesty(p.req.Client, p.req.Cost.Work(), now)
-	deadline, spared := p.deadline(now), p.spared || p.req.Patient
+	deadline := p.deadline(now)
 	l.join(p)
 	if l.grant(); p.running() {
 		return nil
 	}
 	p.owe(p.req.Cost.Work(), now)
 	for l.grant(); !p.running(); l.grant() {
-		judged := now >= deadline && !spared && (c.overloaded(now) || !l.memory.Halted())
-		spared = spared || judged
+		judged := now >= deadline && !p.spared && !p.req.Patient && (c.overloaded(now) || !l.memory.Halted())
+		p.spared = p.spared || judged
 		if refused := judged && p.isExcess(now); refused || ctx.Err() != nil || p.expired(now) {
 			c.dequeue(p)
 			l.tidy(p)
 			if !refused && (now < deadline || p.hindered) {
 				return ErrStalled
 			}
-			c.refuse(p.req.Cost.Work(), now)
+			c.refuse(few*p.req.Cost.Work()+p.repayable(time.Second, now), now)
 			l.refusedAt = now
 			return ErrOverloaded
 		}

@@ -27,8 +27,8 @@ func (p *Permit) Grow(ctx context.Context, bytes int64, began time.Duration) err
 	if p.TryGrow(bytes) {
 		return nil
 	}
-	p.update(func() { p.leave(false) })
-	p.req.Cost.Bytes, p.req.Began = bytes, began
+	p.update(p.leave)
+	p.req.Cost.Bytes, p.req.Began, p.spared = bytes, began, false
 	return p.wait(ctx, nil)
 }
 

@@ -65,15 +65,11 @@ func (p *Permit) setRunning(running bool) {
 }
 
 // leave gives back the place of a request that needs it no more.
-func (p *Permit) leave(finished bool) {
-	if !p.running() {
-		return
+func (p *Permit) leave() {
+	if p.running() {
+		p.class().pay(p.req.Cost.Work(), p.l.rt.Now())
+		p.setRunning(false)
 	}
-	c, work, now := p.class(), p.req.Cost.Work(), p.l.rt.Now()
-	if c.pay(work, now); finished {
-		c.finished.add(work, now)
-	}
-	p.setRunning(false)
 }
 
 // update runs f if the Permit holds anything, and then starts those who can use what it gave back.
@@ -109,7 +105,7 @@ func (p *Permit) Change(ctx context.Context, cost admission.Cost, beforeLongWait
 			p.setRunning(true)
 			p.setBytes(cost.Bytes)
 		} else {
-			p.leave(true)
+			p.leave()
 		}
 	})
 	if kept {
@@ -148,7 +144,7 @@ func (p *Permit) yields() bool {
 
 // heed stops the growth of what is in flight. A flood's first requests take long to end, and the limit cannot wait for that.
 func (p *Permit) heed(wait time.Duration) {
-	if c := p.class(); p.running() && !p.req.Cost.Stream && wait > c.target(p.req.Cost, p.l.rt.Now()) && p.yields() {
+	if c := p.class(); p.running() && !p.req.Cost.Stream && wait > p.target() && p.yields() {
 		c.met = max(c.met, wait)
 		c.trim(p.req.Cost.Weight(), wait, p.l.rt.Now())
 	}
@@ -184,8 +180,12 @@ func (p *Permit) settle(finished bool) {
 	c, queued, now := p.class(), p.waited, p.l.rt.Now()
 	if p.req.Cost.Stream { // one step meets one queue, where a chart meets many
 		c.met, c.lateAt = queued, now
-	} else if late := queued > c.target(p.req.Cost, p.l.rt.Now()); late && p.yields() || !late && finished {
-		c.adapt(p.req.Cost, queued, now)
+	} else if late := queued > p.target(); late && p.yields() || !late && finished {
+		c.adapt(p.req.Cost.Weight(), queued, p.target(), now)
 	}
-	p.leave(finished)
+	if finished {
+		p.l.answers.add(1, now)
+		p.l.answeredWork.add(float64(p.req.Cost.Work()), now)
+	}
+	p.leave()
 }

@@ -25,6 +25,7 @@ type class struct {
 
 	limit, opening time.Duration // of work
 	met            time.Duration // the queue that a request has last met
+	grew           bool          // the limit did by that request, which met hardly any
 	lateAt         time.Duration // when one was last over its target
 	queue, askedAt time.Duration // see Limiter.Queue
 
@@ -54,9 +55,9 @@ func (c *class) hasRoom(p *Permit, now time.Duration) bool {
 		return c.work < c.limit && now-p.req.Began >= tuning.RestFactor*min(c.met-tuning.StreamTarget, tuning.Jam)
 	case p.modesty != 0:
 		return c.work < 2*c.limit || *c.asModest(p) <= few
-	case !c.overloaded(now) && time.Duration(c.running.Len()+1)*p.req.Cost.Work() < p.doable(finished, tuning.BurstTarget, now):
-		return true // so little is not what fills the queues, and holding it back would only make a debt
-	case c.queue > c.bearable(now-p.req.Began):
+	case !p.strained(now) && p.isUsual(now):
+		return true
+	case !p.spared && c.queue > c.bearable(now-p.req.Began): // other gateways could keep that long until its timeout
 		return false
 	}
 	// A few large requests may meet by chance.

@@ -1,0 +1,52 @@
+package limiter
+
+import (
+	"math"
+	"time"
+
+	"github.com/shardline/shardline/internal/base/tuning"
+)
+
+// meter has an amount of the last second, and the most that this has lately been.
+type meter struct {
+	rate, best float64
+	at         time.Duration
+}
+
+func (m *meter) add(amount float64, now time.Duration) {
+	m.rate = fade(m.rate, now-m.at, time.Second) + amount
+	m.best, m.at = max(m.rate, m.perSecond(now)), now
+}
+
+func (m *meter) perSecond(now time.Duration) float64 { return fade(m.best, now-m.at, 2*tuning.Calm) }
+
+// fade returns what is left of an amount that is remembered for about so long.
+func fade(amount float64, passed, life time.Duration) float64 {
+	x := float64(passed) / float64(life)
+	return amount / (1 + x + x*x/2)
+}
+
+// doable returns how much work like a request's can be done in some time, at a rate. One of many gateways sees few requests
+// end, so that counts less its standard deviation.
+func (p *Permit) doable(rate float64, within time.Duration) time.Duration {
+	rate -= math.Sqrt(rate * float64(p.req.Cost.Work()))
+	return time.Duration(max(0, rate) * within.Seconds())
+}
+
+// repayable returns how much of its debt a request's class can repay in some time.
+func (p *Permit) repayable(within, now time.Duration) time.Duration {
+	return p.doable(p.class().paid.perSecond(now), within)
+}
+
+// isUsual reports whether a request's class has so little in flight, beside all that the gateway has lately answered, that
+// it is no flood. Holding it back would only leave cores idle, and make a debt.
+//
+// That is a moment's work. Or it is a few requests among many: in a burst the long ones pile up, as they go last.
+func (p *Permit) isUsual(now time.Duration) bool {
+	const fewAmong = 3
+	each, running := p.req.Cost.Work(), p.class().running.Len()+1
+	answers, work := p.l.answers.perSecond(now), time.Duration(running)*each
+	rate := min(p.l.answeredWork.perSecond(now), 2*answers*float64(each)) // others' work may be overrated
+	return work < p.doable(rate, tuning.BurstTarget) ||
+		float64(fewAmong*running) < answers && float64(work) < rate*p.req.Timeout.Seconds()
+}
