@@ -15,6 +15,7 @@ func TestCallersHandInNoCode(t *testing.T) {
 	allowed := []string{
 		"EachUnsealed", "Selection.Visit", "Selection.Pause", "Devices", "PlanDelete", "Selection.Fetch", "State.Fetch", // these let go of the lock first
 		"FileCost.Runs", "Encode", // the code is this package's
+		"Spell", // of Lookups, which has no lock
 	}
 	paths, _ := filepath.Glob("*.go")
 	var found []string
