@@ -43,7 +43,7 @@ var (
 	period   = flag.Duration("period", 20*time.Second, "of each load")
 	warmUp   = flag.Duration("warm-up", time.Minute, "before the first")
 	patience = flag.Duration("patience", 24*time.Hour, "after which the trials begin, though the cluster is not at rest")
-	trials   = flag.String("trials", "cold,boards,capacity,popular,repair", "which to run; boards needs one host")
+	trials   = flag.String("trials", "disks,cold,boards,capacity,popular,repair", "which to run; boards needs one host")
 )
 
 const deadAfter = 30 * time.Second
@@ -115,7 +115,7 @@ func onOneHost(empty bool) {
 // prepare brings the cluster to rest under its label, and reports whether that was another.
 func (s *site) prepare() (turned bool) {
 	turned = s.status().Placement.Label != *placeBy
-	if s.settle(turned); turned {
+	if s.settle(turned || wanted("disks")); turned {
 		s.changed = true
 		s.turnOn()
 	}
