@@ -38,7 +38,7 @@ func (w *Worker) serveResolve(ctx context.Context, data []byte) (*wire.Reply, er
 	d.spec, d.req, d.bytes = req.Spec.Stitch(), &req, 0
 	d.stored.begin(d.spec, w.sidesFor(d.spec))
 	sel := home.Selection{First: d.spec.Start, Last: d.spec.Last(), NamesOnly: req.Names > 0}
-	sel.Kinds, sel.Strings = (*series.Kinds)(&req.Kinds), req.Strings
+	sel.Kinds, sel.Strings, sel.Drawn = (*series.Kinds)(&req.Kinds), req.Strings, req.Draw != 0
 	if d.spec.Method != "" {
 		sel.MaxSeries = wire.MaxSeries
 	}

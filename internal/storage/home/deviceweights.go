@@ -18,9 +18,9 @@ import (
 const (
 	// readsLast is how long a read counts, on average. A transfer takes minutes, so a short rush should cause none.
 	readsLast = 10 * time.Minute
-	// readsPerCore is about how many series a core charts in a second.
-	readsPerCore = 1000
-	readsTimeout = time.Second
+	// readsPerCore is about how many series a core charts in a second from slices. One from levels costs drawnShare of that.
+	readsPerCore, drawnShare = 2000, 1.0 / 8
+	readsTimeout             = time.Second
 	// mostWeights is about how many a group reports. With more devices, each stands for several.
 	mostWeights = 256
 )
@@ -32,12 +32,16 @@ type reads struct {
 	fadedAt  time.Duration
 }
 
-func (r *reads) count(views []View, now time.Duration) {
+func (r *reads) count(views []View, drawn bool, now time.Duration) {
+	weight := 1.0
+	if drawn {
+		weight = drawnShare
+	}
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	r.fade(now)
 	for i := range views {
-		r.byDevice[views[i].Series.Device]++
+		r.byDevice[views[i].Series.Device] += weight
 	}
 }
 

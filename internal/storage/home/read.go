@@ -52,7 +52,7 @@ func (s *Service) ReadOnCore(ctx context.Context, group cluster.GroupID, index u
 		return reading, offCore(ctx, func() error { return s.finishStrings(ctx, reading, unsealing, sel) })
 	}
 	if err == nil && sel.Generation != 0 && !sel.NamesOnly {
-		r.transfers.reads.count(reading.Views, s.Runtime.Now())
+		r.transfers.reads.count(reading.Views, sel.Drawn, s.Runtime.Now())
 	}
 	if err == nil && reading.KeptSealed {
 		err = unsealing.Hide(reading, probesPerCall, func(files []cluster.FileRef, probes []manifest.Probe) (times [][]int64, err error) {

@@ -25,6 +25,7 @@ type Selection struct {
 	Layout      uint64              // from an earlier Read of this index, on any replica, to get the same Runs, T and V
 	Since       uint64              // if not zero, an earlier index, for View.UnchangedBefore
 	Generation  uint64              // of the snapshot: see cluster.Placement
+	Drawn       bool                // the lines will come from levels, and so cost little
 	OnlyLast    bool                // lets each View begin as late as still includes its last point
 	Room        *Room               // if not nil, the views lie in it, and last only until the next Read that is given it
 	Pause       Pause
