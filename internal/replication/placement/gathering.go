@@ -40,8 +40,9 @@ func NewPlacedTopology(clusterID uint64, nodes []cluster.Node, groups int, slice
 	}
 	t.Cells = &cluster.Cells{PlaceBy: label}
 	if FormCells(t) {
+		domain := domainsOf(t)
 		for g := range t.Groups {
-			trio := trioOf(t, cluster.GroupID(g))
+			trio := trioOf(t, domain, cluster.GroupID(g))
 			t.Groups[g].Replicas = slices.Concat(trio[g%len(trio):], trio[:g%len(trio)])
 		}
 		newPlanner(t).evenLeaders()

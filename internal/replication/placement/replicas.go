@@ -127,7 +127,7 @@ func (p *planner) best(g cluster.GroupID, keep []cluster.NodeID) cluster.NodeID 
 			}
 		}
 	}
-	nodes, trio := p.active, trioOf(p.t, g)
+	nodes, trio := p.active, trioOf(p.t, p.domain, g)
 	if g == cluster.ControlGroup {
 		nodes = candidates(p.t, g)
 	}

@@ -9,8 +9,8 @@ import (
 )
 
 // Where devices are placed by a label, the nodes form trios that span the failure domains. Two trios in a row are a cell,
-// and an odd one joins the last cell. A group has its replicas on its own trio, and its windows on that and the
-// next of its cell.
+// and an odd one joins the last cell. A group has its windows on its own trio and the next of its cell, and its
+// replicas on one half of those: see sidesInCell.
 //
 // A dead node keeps its place, and its copies go to stand-ins all over the cluster. Handing them to one node would
 // make that the only taker of a repair. Nodes in no trio are stand-ins too, and take exceptions.
@@ -57,12 +57,12 @@ func CellOfNode(t *cluster.Topology, node cluster.NodeID) int {
 	return -1
 }
 
-// trioOf returns nil for a group that may be anywhere.
-func trioOf(t *cluster.Topology, group cluster.GroupID) []cluster.NodeID {
+// trioOf returns where a group's replicas belong, or nil if they may be anywhere.
+func trioOf(t *cluster.Topology, domain domains, group cluster.GroupID) []cluster.NodeID {
 	if CellCount(t) == 0 || group == cluster.ControlGroup {
 		return nil
 	}
-	return t.Cells.Trios[t.Cells.TrioOf[group]]
+	return sidesInCell(t.Cells, domain, group)[0]
 }
 
 // FormCells makes the trios of an unpublished topology follow its nodes, with few changes, and reports whether there were any.
@@ -222,17 +222,24 @@ func seatGroups(old []uint16, places []int, groups int) []uint16 {
 
 // sidesInCell returns a group's trio and the next, with some nodes exchanged. So four nodes share files with each, and
 // can send them after its loss, while two nodes still have all files of the cell.
-func (h *Holders) sidesInCell(group cluster.GroupID) [2][]cluster.NodeID {
-	trio := int(h.cells.TrioOf[group])
-	own, next := slices.Clone(h.cells.Trios[trio]), slices.Clone(h.cells.Trios[nextTrio(trio, len(h.cells.Trios))])
+// A busy group's nodes also leave their other groups to different neighbours. Each trio makes the same exchanges, so all
+// nodes have as many replicas.
+func sidesInCell(cells *cluster.Cells, domain domains, group cluster.GroupID) [2][]cluster.NodeID {
+	trio, seat := int(cells.TrioOf[group]), 0
+	for _, other := range cells.TrioOf[:group] {
+		if int(other) == trio {
+			seat++
+		}
+	}
+	own, next := slices.Clone(cells.Trios[trio]), slices.Clone(cells.Trios[nextTrio(trio, len(cells.Trios))])
 	for i, n := range own { // nodes of one domain face each other
-		if j := slices.IndexFunc(next, func(m cluster.NodeID) bool { return h.domain[m] == h.domain[n] }); j >= 0 && h.domain[next[i]] != h.domain[n] {
+		if j := slices.IndexFunc(next, func(m cluster.NodeID) bool { return domain[m] == domain[n] }); j >= 0 && domain[next[i]] != domain[n] {
 			next[i], next[j] = next[j], next[i]
 		}
 	}
 	for i := 1; i < len(own); i++ {
-		if spans := h.domain.span(own) + h.domain.span(next); group>>i&1 != 0 {
-			if own[i], next[i] = next[i], own[i]; h.domain.span(own)+h.domain.span(next) < spans {
+		if spans := domain.span(own) + domain.span(next); seat>>i&1 != 0 {
+			if own[i], next[i] = next[i], own[i]; domain.span(own)+domain.span(next) < spans {
 				own[i], next[i] = next[i], own[i]
 			}
 		}
@@ -242,7 +249,7 @@ func (h *Holders) sidesInCell(group cluster.GroupID) [2][]cluster.NodeID {
 
 // inCell returns the holders of a group's window. The stand-ins of one side are never those of the other.
 func (h *Holders) inCell(group cluster.GroupID, window int64) []cluster.NodeID {
-	pair, side := h.sidesInCell(group), (uint64(window)^uint64(group))&1
+	pair, side := sidesInCell(h.cells, h.domain, group), (uint64(window)^uint64(group))&1
 	chosen := make([]cluster.NodeID, 0, h.copies)
 	take := func(nodes []cluster.NodeID) (enough bool) {
 		for len(chosen) < h.copies {
@@ -272,7 +279,7 @@ func (h *Holders) inCell(group cluster.GroupID, window int64) []cluster.NodeID {
 
 // gather moves a replica to its group's trio.
 func (p *planner) gather(id cluster.GroupID) bool {
-	g, trio := p.t.Group(id), trioOf(p.t, id)
+	g, trio := p.t.Group(id), trioOf(p.t, p.domain, id)
 	if len(g.Leaving) > 0 || trio == nil {
 		return false
 	}
