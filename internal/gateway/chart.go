@@ -72,7 +72,7 @@ func (q *query) chart(ctx context.Context) (*chart.Answer, error) {
 	}
 	q.room = rooms.Get().(*room)
 	defer func() { q.room.release() }()
-	groups, bill, err := q.plan(ctx)
+	groups, bill, err := q.firstPlan(ctx)
 	var derived *derivedChart
 	if err == nil && len(q.scope.Derived) > 0 {
 		derived, err = q.planDerived(ctx, &bill)
@@ -129,6 +129,18 @@ func (q *query) chart(ctx context.Context) (*chart.Answer, error) {
 		Snapshot: q.token(), Start: q.spec.Start, End: q.spec.End, Step: q.spec.Step, Lines: held.lines, Neighbours: q.neighbours, Cost: q.spent(),
 		OnCore: onCore, Release: release,
 	}, nil
+}
+
+// firstPlan may still change the snapshot.
+func (q *query) firstPlan(ctx context.Context) ([]*groupPlan, wire.Bill, error) {
+	groups, bill, err := q.plan(ctx)
+	if err != nil {
+		return nil, bill, err
+	}
+	if newer, err := q.hastenSeals(ctx, groups); err != nil || !newer {
+		return groups, bill, err
+	}
+	return q.plan(ctx)
 }
 
 func (q *query) plan(ctx context.Context) ([]*groupPlan, wire.Bill, error) {

@@ -45,6 +45,7 @@ type Control interface {
 // Home is what a Gateway needs of a home.Service and of a leaders.Client.
 type Home interface {
 	Labels(group cluster.GroupID, index uint64, limit int) (hashes []uint32, floor uint64, _ error)
+	SealGroup(ctx context.Context, group cluster.GroupID, index uint64) error
 	Hold(ctx context.Context, cut cluster.Cut) error
 	KeepHolding(ctx context.Context, cut cluster.Cut, fresh bool) error
 }

@@ -18,6 +18,7 @@ import (
 	"github.com/shardline/shardline/internal/model/selector"
 	"github.com/shardline/shardline/internal/model/series"
 	"github.com/shardline/shardline/internal/net/liveness"
+	"github.com/shardline/shardline/internal/net/rpc"
 	"github.com/shardline/shardline/internal/net/scatter"
 	"github.com/shardline/shardline/internal/query/cache"
 	"github.com/shardline/shardline/internal/query/wire"
@@ -50,6 +51,8 @@ type world struct {
 	sliceReads, fetches int
 	scanTime            time.Duration // of each group
 	labelReads          int
+	sealsAsked          int
+	seal                func() // nil if seals hang
 	claimsLevels        bool // see lostSides
 	mostRuns, cutReads  int  // see limitRuns
 }
@@ -95,7 +98,7 @@ func newWorldOfCores(seed uint64, nodes, groups, cores int) *world {
 		endpoint, caches := wire.NewEndpoint(n.process, n.endpoint), cache.New(n.process, n.endpoint, pace.New(n.process, nil, nil), 96<<20)
 		peers := liveness.New(liveness.Config{Runtime: n.process, Net: n.endpoint, Cores: cores, Load: endpoint.Load})
 		n.worker = worker.New(worker.Config{
-			Runtime: n.process, Net: n.endpoint, Endpoint: endpoint, Topology: n.Topology, Home: n, Store: testStore{n}, Sides: lostSides{w}, Caches: caches, Peers: peers, Cores: cores,
+			Runtime: n.process, Net: rpc.Metered{Network: n.endpoint}, Endpoint: endpoint, Topology: n.Topology, Home: n, Store: testStore{n}, Sides: lostSides{w}, Caches: caches, Peers: peers, Cores: cores,
 			Bug: func(err error, stack []byte) {
 				if !n.buggy {
 					w.Failf("%v\n%s", err, stack)
@@ -185,6 +188,14 @@ func (n *testNode) Topology() *cluster.Topology { return n.w.topo }
 func (n *testNode) KnownCut() cluster.Cut       { return nil }
 
 func (n *testNode) Hold(context.Context, cluster.Cut) error { return nil }
+
+func (n *testNode) SealGroup(ctx context.Context, _ cluster.GroupID, _ uint64) error {
+	if n.w.sealsAsked++; n.w.seal == nil {
+		return n.process.Wait(ctx, nil, sched.Forever)
+	}
+	n.w.seal()
+	return nil
+}
 
 func (n *testNode) KeepHolding(ctx context.Context, _ cluster.Cut, _ bool) error {
 	n.w.holds++

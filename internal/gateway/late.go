@@ -13,7 +13,7 @@ import (
 const lateBytes = 6 * stitch.PointBytes
 
 // carryLate plans again, so that late points go to the holders of their runs. A replica that reads them itself
-// fetches those runs' whole files. It carries as many as the budget has room for, and so never causes a refusal.
+// copies those runs. It carries as many as the budget has room for, and so never causes a refusal.
 func (q *query) carryLate(ctx context.Context, req wire.ResolveRequest, exact []series.Series, groups []*groupPlan) ([]*groupPlan, error) {
 	if q.spec.Method == "" || !slices.ContainsFunc(groups, func(g *groupPlan) bool { return g.Late > 0 }) {
 		return groups, nil

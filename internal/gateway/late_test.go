@@ -7,6 +7,7 @@ import (
 	"regexp"
 	"strconv"
 	"testing"
+	"time"
 
 	"github.com/shardline/shardline/internal/base/knownbug"
 	"github.com/shardline/shardline/internal/model/chart"
@@ -50,12 +51,90 @@ func TestLatePointsGoToTheSlices(t *testing.T) {
 func TestTooManyLatePointsToCarry(t *testing.T) {
 	w := newWorld(1, 16, 1)
 	w.addLate(20, 2, 30_000, func(i int) bool { return i%10 != 0 })
-	w.run(t, func() { w.nodes[0].mustChart(request("a", 300)) })
+	w.run(t, w.chartByCopyingRuns)
+}
+
+func worldOfRunsApart() *world {
+	w := newWorld(1, 16, 1)
+	for range 20 {
+		times, values := make([]int64, 20_000), make([]float64, 20_000)
+		for i := range times {
+			times[i], values[i] = int64(i+1), w.rng.Float64()
+		}
+		w.add("a", times, values, func(i int) int { return i % 2 }, func(file int) []cluster.NodeID { return [][]cluster.NodeID{{2, 3, 4}, {5, 6, 7}}[file] })
+	}
+	return w
+}
+
+func TestAFoldOfRunsThatShareNoHolder(t *testing.T) {
+	w := worldOfRunsApart()
+	req := &chart.AggregateRequest{Scope: request("a", 0).Scope, Aggregation: chart.Aggregation{Functions: chart.SetOf(chart.TimeWeightedMean)}}
+	w.run(t, func() {
+		w.nodes[0].do(func() {
+			if _, err := w.nodes[0].gateway.Aggregate(context.Background(), req); err != nil {
+				w.Failf("%v", err)
+			}
+		})
+	})
 	var broken error
 	if w.fetches > 0 {
 		broken = fmt.Errorf("%d whole files were fetched on no bill", w.fetches)
 	}
 	knownbug.Expect(t, "late_points_pull_whole_slices", broken)
+}
+
+func TestOverlappingRunsThatShareNoHolder(t *testing.T) {
+	w := worldOfRunsApart()
+	w.run(t, func() {
+		w.nodes[1].process.Pause()
+		w.nodes[4].process.Pause()
+		w.chartByCopyingRuns()
+	})
+}
+
+// chartByCopyingRuns wants an answer that states all that crossed the network.
+func (w *world) chartByCopyingRuns() {
+	cost, took := w.nodes[0].mustChart(request("a", 300))
+	if w.fetches+w.sealsAsked > 0 || cost.MovedBytes < int64(w.net.Replied)*9/10 || took > time.Second {
+		w.Failf("%d files were fetched, %d seals asked for, and %d bytes of %d stated, in %v", w.fetches, w.sealsAsked, cost.MovedBytes, w.net.Replied, took)
+	}
+}
+
+// The chart's own points take most of its budget.
+func TestLatePointsAreSealedIfNothingElseFits(t *testing.T) {
+	const count = 1_000_000
+	times, values := make([]int64, count), make([]float64, count)
+	for i := range times {
+		times[i], values[i] = int64(i+1), float64(i%101)
+	}
+	for _, seals := range []bool{true, false} {
+		w := newWorld(1, 6, 1)
+		w.topo.Groups[0].Replicas = []cluster.NodeID{1, 2, 3}
+		store := func(late int) {
+			w.stored = nil
+			w.add("a", times, values, func(i int) int { return late * (i % 2) }, func(int) []cluster.NodeID { return []cluster.NodeID{4, 5, 6} })
+		}
+		if store(-1); seals {
+			w.seal = func() { store(1) }
+		}
+		w.run(t, func() {
+			if _, took := w.nodes[0].mustChart(request("a", count)); w.sealsAsked != 1 || took > time.Second == seals {
+				w.Failf("%d seals were asked for, and the chart took %v", w.sealsAsked, took)
+			}
+		})
+	}
+}
+
+func TestLatePointsDoNotGetTheLargestDashboardRefused(t *testing.T) {
+	w := newWorld(1, 3, 40)
+	w.addLate(200, 400, 5, func(i int) bool { return i%5 == 1 || i%5 == 3 })
+	w.run(t, func() {
+		req := request("a", 1500)
+		req.Timeout = chart.MaxTimeout
+		if cost, _ := w.nodes[0].mustChart(req); cost.MovedBytes > chart.BudgetBytes {
+			w.Failf("it moved %d bytes", cost.MovedBytes)
+		}
+	})
 }
 
 func TestRowsBetweenSlicesDoNotGetADashboardRefused(t *testing.T) {

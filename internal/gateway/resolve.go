@@ -33,6 +33,7 @@ type resolution struct {
 // asking says which unsealed points a resolution wants beyond the usual ones.
 type asking struct {
 	heads bool              // those that this gateway keeps
+	few   bool              // only those that would cost more if they stayed
 	late  []cluster.GroupID // of these groups, those of GroupPlan.Late
 }
 
@@ -44,16 +45,24 @@ func keepsSealed(groups []*groupPlan) bool {
 func (q *query) resolve(ctx context.Context, req wire.ResolveRequest, exact []series.Series) ([]*groupPlan, error) {
 	req.KeepSealed = !q.fetchSealed
 	groups, err := q.askGroups(ctx, req, exact, asking{heads: q.spec.Method != ""})
+	var want asking
 	// Points that travel are billed, and what a gateway happens to have must not get a query refused.
 	if err == nil && slices.ContainsFunc(groups, func(g *groupPlan) bool { return g.headsWanted }) && q.unspent(groups) < 0 {
 		groups, err = q.askGroups(ctx, req, exact, asking{})
 	}
+	// Nor must the unsealed points that travel to save a read.
+	if err == nil && q.spec.Method != "" {
+		if short := -q.unspent(groups); short > 0 && short <= 2*stitch.PointBytes*int64(max(travelPoints, leastTravelPoints*len(groups))) {
+			want.few = true
+			groups, err = q.askGroups(ctx, req, exact, want)
+		}
+	}
 	// Nor must a seal after the snapshot, whose runs are billed as slices.
 	if err == nil && keepsSealed(groups) && q.unspent(groups) < 0 {
 		req.KeepSealed = false
-		groups, err = q.askGroups(ctx, req, exact, asking{})
+		groups, err = q.askGroups(ctx, req, exact, want)
 	}
-	if err != nil {
+	if err != nil || want.few {
 		return groups, err
 	}
 	return q.carryLate(ctx, req, exact, groups)
@@ -126,6 +135,9 @@ func (q *query) askOnce(ctx context.Context, req wire.ResolveRequest, exact []se
 		}
 	}
 	req.Spec, req.Travel = wire.SpecOf(&q.spec), max(leastTravelPoints, travelPoints/max(1, len(tasks)))
+	if want.few {
+		req.Travel = 0
+	}
 	if q.class != exportClass { // one that has begun is never refused
 		req.Timeout = q.timeout()
 	}

@@ -39,7 +39,6 @@ func (r *scanRound) accept(task int32, data []byte) error {
 	if _, err := result.UnmarshalMsg(data); err != nil {
 		return err
 	}
-	r.q.movedBytes += result.Copied
 	return r.take(int(task), result)
 }
 

@@ -153,7 +153,7 @@ type homeGroups struct {
 
 // Open reads the node's directory. Run must follow, as it closes what Open opened.
 func Open(cfg Config) (*Node, error) {
-	cfg.Self.Newest = cmp.Or(cfg.Self.Newest, cluster.NewestVersion)
+	cfg.Self.Newest, cfg.Net = cmp.Or(cfg.Self.Newest, cluster.NewestVersion), rpc.Metered{Network: cfg.Net}
 	create, err := cfg.prepareDir()
 	if err != nil {
 		return nil, err

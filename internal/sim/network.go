@@ -22,8 +22,8 @@ type Network struct {
 	// twice, and that it is held for up to two seconds while later ones pass.
 	MinDelay, MaxDelay      time.Duration
 	Loss, Repeat, Straggler float64
-	// Replied counts the bytes of all replies.
-	Replied int
+	// Replied counts the bytes of all replies, and Crossed of those that went to another node.
+	Replied, Crossed int
 
 	world *World
 	ends  map[cluster.NodeID]*Endpoint
@@ -200,7 +200,9 @@ func (c *call) serve(method string, request []byte) {
 }
 
 func (c *call) answer(reply []byte, err error) {
-	c.from.net.Replied += len(reply)
+	if c.from.net.Replied += len(reply); c.to != c.from.self {
+		c.from.net.Crossed += len(reply)
+	}
 	if delay, arrives := c.from.net.transit(c.to, c.from.self); arrives {
 		c.finish(delay, reply, err)
 	} else {

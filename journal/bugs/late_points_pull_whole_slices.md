@@ -21,8 +21,13 @@ Covers: late_points_pull_whole_slices, dashboard_of_400_slices_refused, dashboar
 The model that tested it got 422 for the promised dashboard in all five bursts of an ordinary backfill, and for up to 14 s after each (`dashboard_refused_in_backfill`). Nodes also stated different costs at one snapshot. That is worse than a right answer over budget.
 Either the late points or the sealed ones must move, so until the seal the two promises conflict.
 
-**Still open.**
+**A third fix.** A chart's task now copies only the runs that its node lacks, as a scan's does, by the same code (`worker/copy.go`). The gateway prices those copies before they move. If they do not fit either, it ends the conflict by having the late points sealed, which was due within seconds anyway, and takes a new snapshot (`gateway/hasten.go`).
+Unsealed points that travel only to save a read stay at home if they would get the chart refused.
+And the answer's header counts every call that a worker makes under a query's context (`rpc.Metered`), where only scans had counted theirs.
 
-- Over about 450,000 unsealed late points, a query copies their slices uncounted.
-- Overlapping runs that share no holder are fetched uncounted, also by folds.
-- At 400 slices, over about 400 late points a series can get a dashboard refused.
+The tests are `TestTooManyLatePointsToCarry`, `TestOverlappingRunsThatShareNoHolder`, `TestLatePointsAreSealedIfNothingElseFits` and `TestLatePointsDoNotGetTheLargestDashboardRefused`.
+
+**Still open.** These copies are stated, but can pass the budget.
+
+- Those for late points, at a given snapshot or if the seal takes over a third of the timeout.
+- Overlapping runs that share no holder. A fold that needs them in order fetches their whole files: `TestAFoldOfRunsThatShareNoHolder` is expected to fail.

@@ -21,5 +21,7 @@ Covers: token_after_seal_moves_raw_points, token_after_seal_short_runs_move
 
 **Still open.** The runs are fetched as before for a refresh, when the seal ends between two rounds of a query, and when earlier and later points alternate over 32 times in a run, or more often than once in 64 points. So a run of under 64 points with a later one is fetched, which adds up over very many series. `TestATokenAmongMingledPointsMovesThem` shows the alternating.
 
-**Why these are not counted and refused.** This was weighed from the code, and not built. A seal between two rounds comes after reading has begun, so no refusal of it could be up front. In the other cases a replica fetches while it plans, and sees only its own groups.
+The header counts all of these.
+
+**Why they are not refused.** This was weighed from the code, and not built. A seal between two rounds comes after reading has begun, so no refusal of it could be up front. In the other cases a replica fetches while it plans, and sees only its own groups.
 A sum over all groups needs a further round before any plan, and an even share for each would refuse queries that fit. And the refusal would break another promise: a token that was answered before the seal must give the same answer after it.

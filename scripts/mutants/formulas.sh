@@ -12,5 +12,5 @@ mutant scan-rest-of-bucket sampling/stitch/streamer_walk.go 'w.after.Merge(&w.re
 mutant scan-search gateway/scan_search.go 'slices.Reverse(l.spans)' '_ = l' "${scans[@]}"
 mutant scan-time gateway/scan.go 'if cost.Cores <= most {' 'if most > 0 {' ./internal/gateway -run ScansArePriced
 mutant scan-version gateway/scan.go '!q.topo.Has(cluster.Release6)' 'false' ./internal/gateway -run ScansArePriced
-mutant scan-borrow query/worker/scan_runs.go 'if l.run == nil {' 'if false {' ./internal/gateway -run AScanBorrows
+mutant scan-borrow query/worker/scan_runs.go 'at.id, mostBorrowedBytes)' 'at.id, 0)' ./internal/gateway -run AScanBorrows
 mutant scan-line-count gateway/scan.go 'len(lines) > scan.MostSpans' 'false' ./internal/gateway -run ManyFormulas

@@ -64,10 +64,10 @@ func NewEndpoint(rt sched.Runtime, net rpc.Network) *Endpoint {
 func (e *Endpoint) Handle(method string, serve Handler) {
 	h := func(ctx context.Context, request []byte) (*Reply, error) {
 		GrowStack()
-		arrived := e.rt.Now()
-		r, err := serve(ctx, request)
+		arrived, fetched := e.rt.Now(), new(atomic.Int64)
+		r, err := serve(rpc.WithMeter(ctx, fetched), request)
 		if err == nil {
-			r.Took, r.Load = e.rt.Now()-arrived, e.Load()
+			r.Took, r.Load, r.Fetched = e.rt.Now()-arrived, e.Load(), fetched.Load()
 			e.served.Store(int64(arrived + r.Took))
 		}
 		return r, err
@@ -88,7 +88,10 @@ func (e *Endpoint) Handle(method string, serve Handler) {
 func (e *Endpoint) Call(ctx context.Context, to cluster.NodeID, method string, request []byte) (*Reply, int, error) {
 	if to == e.net.Self() {
 		r, err := e.handlers[method](ctx, request)
-		return r, 0, err
+		if err != nil {
+			return nil, 0, err
+		}
+		return r, int(r.Fetched), nil
 	}
 	GrowStack()
 	data, err := e.net.Call(ctx, to, method, request)
@@ -96,5 +99,8 @@ func (e *Endpoint) Call(ctx context.Context, to cluster.NodeID, method string, r
 		return nil, 0, err
 	}
 	r, err := decodeReply(data)
-	return r, len(data), err
+	if err != nil {
+		return nil, 0, err
+	}
+	return r, len(data) + int(r.Fetched), nil
 }

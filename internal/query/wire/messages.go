@@ -74,6 +74,7 @@ type replyHeader struct {
 	Disk     time.Duration
 	Cold     bool
 	Classes  uint16
+	Fetched  int64
 }
 
 type ResolveRequest struct {

@@ -2583,8 +2583,8 @@ func (z *WorkTask) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *replyHeader) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 10
-	o = append(o, 0x9a)
+	// array header, size 11
+	o = append(o, 0x9b)
 	o = msgp.AppendDuration(o, z.Backlog)
 	o = msgp.AppendDuration(o, z.Took)
 	o = msgp.AppendDuration(o, z.Waited)
@@ -2605,6 +2605,7 @@ func (z *replyHeader) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.AppendDuration(o, z.Disk)
 	o = msgp.AppendBool(o, z.Cold)
 	o = msgp.AppendUint16(o, z.Classes)
+	o = msgp.AppendInt64(o, z.Fetched)
 	return
 }
 
@@ -2723,6 +2724,14 @@ func (z *replyHeader) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.Fetched, bts, err = msgp.ReadInt64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Fetched")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -2741,6 +2750,6 @@ func (z *replyHeader) Msgsize() (s int) {
 	for za0002 := range z.Errors {
 		s += z.Errors[za0002].Msgsize()
 	}
-	s += msgp.DurationSize + msgp.DurationSize + msgp.DurationSize + msgp.BoolSize + msgp.Uint16Size
+	s += msgp.DurationSize + msgp.DurationSize + msgp.DurationSize + msgp.BoolSize + msgp.Uint16Size + msgp.Int64Size
 	return
 }

@@ -19,6 +19,7 @@ type Reply struct {
 	Waited   time.Duration // the part of that spent waiting for a core
 	Used     time.Duration // on cores, summed
 	DiskUsed time.Duration
+	Fetched  int64 // the bytes of the calls that the node made for it
 	Results  []Result
 	Buffers  [][]byte // hold the results' data, and belong to the reply
 }
@@ -40,7 +41,7 @@ func Aligned(offset, size int) int {
 
 func (r *Reply) encode() []byte {
 	header := replyHeader{
-		Backlog: r.Load.Work, Disk: r.Load.Disk, Cold: r.Load.Cold, Classes: r.Load.Classes,
+		Backlog: r.Load.Work, Disk: r.Load.Disk, Cold: r.Load.Cold, Classes: r.Load.Classes, Fetched: r.Fetched,
 		Took: r.Took, Waited: r.Waited, Used: r.Used, DiskUsed: r.DiskUsed, Sizes: make([]int, len(r.Results)),
 	}
 	size := 0
@@ -71,7 +72,7 @@ func decodeReply(data []byte) (*Reply, error) {
 	}
 	r := &Reply{
 		Load: liveness.Load{Work: header.Backlog, Disk: header.Disk, Cold: header.Cold, Classes: header.Classes},
-		Took: header.Took, Waited: header.Waited, Used: header.Used, DiskUsed: header.DiskUsed,
+		Took: header.Took, Waited: header.Waited, Used: header.Used, DiskUsed: header.DiskUsed, Fetched: header.Fetched,
 		Results: make([]Result, len(header.Sizes)), Buffers: [][]byte{data},
 	}
 	at := len(data) - len(rest)

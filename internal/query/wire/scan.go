@@ -115,7 +115,6 @@ type Scanned struct {
 	Ends        []StretchEnds
 	First, Last []int64
 	V           []float64
-	Copied      int64 // the bytes of runs that the worker fetched for it
 
 	// These are a derive.Trace.
 	Breaks bool

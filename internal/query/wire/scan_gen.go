@@ -1169,8 +1169,8 @@ func (z *ScanTest) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Scanned) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 13
-	o = append(o, 0x9d)
+	// array header, size 12
+	o = append(o, 0x9c)
 	o = msgp.AppendBytes(o, z.Data)
 	o = msgp.AppendArrayHeader(o, uint32(len(z.Carried)))
 	for za0001 := range z.Carried {
@@ -1210,7 +1210,6 @@ func (z *Scanned) MarshalMsg(b []byte) (o []byte, err error) {
 	for za0006 := range z.V {
 		o = msgp.AppendFloat64(o, z.V[za0006])
 	}
-	o = msgp.AppendInt64(o, z.Copied)
 	o = msgp.AppendBool(o, z.Breaks)
 	o = msgp.AppendInt64(o, z.At)
 	// array header, size 3
@@ -1414,14 +1413,6 @@ func (z *Scanned) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
-		z.Copied, bts, err = msgp.ReadInt64Bytes(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "Copied")
-			return
-		}
-		if zb0001--; zb0001 == 0 {
-			break
-		}
 		z.Breaks, bts, err = msgp.ReadBoolBytes(bts)
 		if err != nil {
 			err = msgp.WrapError(err, "Breaks")
@@ -1502,7 +1493,7 @@ func (z *Scanned) Msgsize() (s int) {
 	for za0003 := range z.Ends {
 		s += z.Ends[za0003].Msgsize()
 	}
-	s += msgp.ArrayHeaderSize + (len(z.First) * (msgp.Int64Size)) + msgp.ArrayHeaderSize + (len(z.Last) * (msgp.Int64Size)) + msgp.ArrayHeaderSize + (len(z.V) * (msgp.Float64Size)) + msgp.Int64Size + msgp.BoolSize + msgp.Int64Size + 1 + msgp.Int64Size + msgp.Float64Size + msgp.BoolSize
+	s += msgp.ArrayHeaderSize + (len(z.First) * (msgp.Int64Size)) + msgp.ArrayHeaderSize + (len(z.Last) * (msgp.Int64Size)) + msgp.ArrayHeaderSize + (len(z.V) * (msgp.Float64Size)) + msgp.BoolSize + msgp.Int64Size + 1 + msgp.Int64Size + msgp.Float64Size + msgp.BoolSize
 	return
 }
 

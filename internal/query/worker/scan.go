@@ -113,7 +113,7 @@ func (t *scanTask) answer() error {
 	return t.withRuns(func() error {
 		return t.onCore(func() error {
 			s := scanScratchPool.Get().(*scanScratch)
-			t.scanScratch, t.err, t.out = s, nil, wire.Scanned{Copied: t.out.Copied}
+			t.scanScratch, t.err, t.out = s, nil, wire.Scanned{}
 			err := t.readHeads()
 			if err == nil {
 				err = t.do()

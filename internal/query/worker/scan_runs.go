@@ -6,7 +6,6 @@ import (
 	"fmt"
 	"iter"
 	"slices"
-	"time"
 
 	"github.com/shardline/shardline/internal/base/locks"
 	"github.com/shardline/shardline/internal/base/sched"
@@ -18,10 +17,7 @@ import (
 
 // The inputs of a span may lie on different nodes, as a turbine's and a mast's do. The worker then borrows just the runs that it
 // lacks, where the store would fetch their whole files.
-const (
-	mostBorrowedBytes = 16 << 20 // of one run
-	borrowTimeout     = time.Second
-)
+const mostBorrowedBytes = 16 << 20 // of one run
 
 // runAt names a run by its series, and by an index in wire.ScanRequest.Files.
 type runAt struct{ file, id uint32 }
@@ -35,8 +31,7 @@ type borrowedRuns struct {
 type sharedRun struct {
 	uses int           // by tasks that have not ended
 	done chan struct{} // nil until a task has begun to fetch it
-	run  *slice.Run    // nil if that failed
-	kept *cache.Copy   // if it is one
+	kept *cache.Copy   // nil if that failed
 }
 
 // expect counts the uses of each run that this node does not hold.
@@ -100,8 +95,8 @@ func (t *scanTask) withRuns(f func() error) error {
 		if err != nil {
 			return err
 		}
-		if l != nil && l.run != nil {
-			t.runs[at], kept = *l.run, append(kept, l.kept)
+		if l != nil && l.kept != nil {
+			t.runs[at], kept = l.kept.Run, append(kept, l.kept)
 			continue
 		}
 		if _, known := places[at.file]; !known {
@@ -133,36 +128,6 @@ func (t *scanTask) borrow(at runAt) (*sharedRun, error) {
 		return l, t.worker.rt.Wait(t.ctx, l.done, sched.Forever)
 	}
 	defer close(l.done)
-	ref := &t.call.Files[at.file]
-	if l.kept = t.worker.cfg.Caches.Runs.Find(ref, at.id); l.kept != nil {
-		l.run = &l.kept.Run
-	}
-	for _, holder := range t.worker.cfg.Peers.Rank(ref.Holders) {
-		if l.run == nil {
-			l.run = t.copyRun(holder, ref, at.id)
-		}
-	}
+	l.kept = t.worker.copyOf(t.ctx, &t.call.Files[at.file], at.id, mostBorrowedBytes)
 	return l, t.ctx.Err()
-}
-
-// copyRun returns nil if the holder fails, or the run is too long. The next round will want it again, so it is cached.
-func (t *scanTask) copyRun(holder cluster.NodeID, ref *cluster.FileRef, id uint32) *slice.Run {
-	w := t.worker
-	ctx, cancel := w.rt.WithTimeout(t.ctx, borrowTimeout)
-	defer cancel()
-	reply, err := wire.CopyMethod.Call(ctx, w.cfg.Net, holder, &wire.CopyRequest{File: *ref, Series: []uint32{id}, MaxBytes: mostBorrowedBytes})
-	if err != nil || len(reply.Runs) != 1 {
-		return nil
-	}
-	t.out.Copied += int64(len(reply.Runs[0]))
-	file, err := slice.Open(reply.Runs[0])
-	if err != nil {
-		return nil
-	}
-	run, err := file.Run(id)
-	if err != nil {
-		return nil
-	}
-	w.cfg.Caches.Runs.Keep(ref, id, reply.Runs[0])
-	return &run
 }

@@ -31,6 +31,8 @@ const (
 	keptScratchBytes = 1 << 20
 	keptScratchFor   = 2 * time.Second
 	keptTasks        = 2048
+	// A run of over longestCopy bytes is much of its file, which takes no memory to fetch.
+	longestCopy = 2 << 20
 )
 
 // workCall is one request at a worker.
@@ -180,7 +182,7 @@ func (call *workCall) runChunk(ctx context.Context, c *chunk) {
 func (call *workCall) answer(ctx context.Context, c *chunk) error {
 	src := sourcesPool.Get().(*sources)
 	defer sourcesPool.Put(src)
-	call.findSources(c, src)
+	call.findSources(ctx, c, src)
 	sh := &shift{call: call, ctx: ctx, chunk: c, task: c.from, next: c.from, core: core{turn: call.turn, late: time.Duration(call.crew.shifts.Add(1))}}
 	sh.far = slices.ContainsFunc(src.refs, func(ref cluster.FileRef) bool { return ref.Offloaded() })
 	sh.batch.Begin(ctx, sh)
@@ -198,7 +200,7 @@ func (call *workCall) answer(ctx context.Context, c *chunk) error {
 	return err
 }
 
-func (call *workCall) findSources(c *chunk, src *sources) {
+func (call *workCall) findSources(ctx context.Context, c *chunk, src *sources) {
 	src.index, src.kept, src.refs = src.index[:0], src.kept[:0], src.refs[:0]
 	for i := c.from; i < c.to; i++ {
 		for n, file := range call.Runs[call.runsAt[i]:call.runsAt[i+1]] {
@@ -209,8 +211,10 @@ func (call *workCall) findSources(c *chunk, src *sources) {
 			var kept *cache.Copy
 			if call.drawing != nil {
 				kept = call.drawing.copies[call.runsAt[i]+n]
+			} else if ref := &call.Files[file]; ref.Offloaded() { // any node can read it
+				kept = call.worker.cfg.Caches.Runs.Find(ref, call.Tasks[i].ID)
 			} else {
-				kept = call.worker.cfg.Caches.Runs.Find(&call.Files[file], call.Tasks[i].ID)
+				kept = call.worker.copyOf(ctx, ref, call.Tasks[i].ID, longestCopy)
 			}
 			src.kept = append(src.kept, kept)
 			if kept == nil {

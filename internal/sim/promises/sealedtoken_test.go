@@ -90,11 +90,15 @@ func tokenAcrossASeal(t *testing.T, nodes int, mingled int64) error {
 				excess.Store(int64(moved))
 			}
 			r.Must(r.on(m, time.Minute, func(ctx context.Context, n *node.Node) error {
+				before := r.Network.Crossed
 				answer, err := n.Query.Chart(ctx, &req)
 				if err != nil {
 					return err
 				}
 				defer answer.Release()
+				if moved := int64(r.Network.Crossed - before); answer.Cost.MovedBytes < moved-count {
+					return fmt.Errorf("a chart states %d of the %d bytes that it moved", answer.Cost.MovedBytes, moved)
+				}
 				if answer.Cost.Hedges > 0 { // as when a worker meets a point twice, and takes its slice for damaged
 					return fmt.Errorf("a healthy cluster had to repeat work: %+v", answer.Cost)
 				}

@@ -28,13 +28,16 @@ type Client struct {
 
 // Seal returns once every point acknowledged before the call is in slice files.
 func (c *Client) Seal(ctx context.Context) error {
-	return c.inEveryGroup(ctx, func(group cluster.GroupID, index uint64) error {
-		sealed, err := route.Call(ctx, c.Router, group, SealMethod, &Question{group, index})
-		if err != nil {
-			return err
-		}
-		return c.Control.Cover(ctx, []cluster.Position{*sealed})
-	})
+	return c.inEveryGroup(ctx, func(group cluster.GroupID, index uint64) error { return c.SealGroup(ctx, group, index) })
+}
+
+// SealGroup returns once a cut has a group's points up to some index in slice files.
+func (c *Client) SealGroup(ctx context.Context, group cluster.GroupID, index uint64) error {
+	sealed, err := route.Call(ctx, c.Router, group, SealMethod, &Question{group, index})
+	if err != nil {
+		return err
+	}
+	return c.Control.Cover(ctx, []cluster.Position{*sealed})
 }
 
 // Summary describes a group, as its leader sees it. Any node may ask.

@@ -1,0 +1,52 @@
+package gateway
+
+import (
+	"context"
+
+	"github.com/shardline/shardline/internal/base/sched"
+	"github.com/shardline/shardline/internal/model/chart"
+	"github.com/shardline/shardline/internal/model/cluster"
+)
+
+// sealedBytes is about the most that a point takes in a run.
+const sealedBytes = 10
+
+// hastenSeals is for a chart that has room neither to carry its late points to their runs, nor to copy those runs to them.
+// Their groups would soon seal them, which puts them beside those runs. It has that done now, and reports whether the chart
+// then has a new snapshot.
+func (q *query) hastenSeals(ctx context.Context, groups []*groupPlan) (bool, error) {
+	var late []cluster.GroupID
+	var copied int64
+	for _, g := range groups {
+		if g.Late > 0 {
+			late, copied = append(late, g.at.Group), copied+sealedBytes*g.sealedAtHome()
+		}
+	}
+	if len(late) == 0 || copied <= q.unspent(groups) || q.scope.Snapshot != "" || q.topo.Standby != nil {
+		return false, nil
+	}
+	patience, cancel := q.gw.rt.WithTimeout(ctx, q.timeout()/3)
+	defer cancel()
+	done, sealed := make(chan struct{}), q.cut
+	q.gw.rt.Go(func() { // a seal that was given up would be work in vain
+		defer close(done)
+		ctx, cancel := q.gw.rt.WithTimeout(context.WithoutCancel(ctx), chart.MaxTimeout)
+		defer cancel()
+		_ = sched.Each(q.gw.rt, len(late), len(late), func(i int) error { return q.gw.cfg.Home.SealGroup(ctx, late[i], sealed[late[i]]) })
+	})
+	_ = q.gw.rt.Wait(patience, done, sched.Forever) // a right answer beyond the budget is better than none
+	q.cut, q.resolved, q.sides = nil, nil, nil
+	return true, q.openSnapshot(ctx)
+}
+
+// sealedAtHome counts the points of the runs that a replica must read, as unsealed ones lie among them.
+func (g *groupPlan) sealedAtHome() (points int64) {
+	for i := range g.Series {
+		for _, s := range g.Series[i].Segments {
+			if s.AtHome && s.Runs > 0 {
+				points += s.Count
+			}
+		}
+	}
+	return points - g.Late
+}

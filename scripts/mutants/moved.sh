@@ -1,0 +1,6 @@
+# shellcheck shell=bash
+# What a query moves between nodes.
+mutant fetches-unstated net/rpc/meter.go 'ok && to != m.Self()' 'ok && false' ./internal/gateway -run OverlappingRunsThatShare
+mutant whole-files query/worker/work.go 'longestCopy = 2 << 20' 'longestCopy = 0' ./internal/gateway -run TooManyLatePoints
+mutant no-hastened-seal gateway/hasten.go 'len(late) == 0 ||' 'true ||' ./internal/gateway -run SealedIfNothingElse
+mutant travel-refuses gateway/resolve.go 'req.Travel = 0' '_ = req' ./internal/gateway -run LargestDashboardRefused
