@@ -10,6 +10,7 @@ import (
 	"math"
 	"path"
 	"slices"
+	"strconv"
 	"strings"
 	"testing"
 	"time"
@@ -317,30 +318,35 @@ func (s *secondSite) read() error {
 	return nil
 }
 
-// agree lets points that a rule names be missing only as in any cluster: after the promotion, once two clocks were far ahead together.
+// agree lets points be missing only as in any cluster: after the promotion, if their rule has expired them by two clocks at once.
 func (s *secondSite) agree(got, want map[string]string) bool {
-	if t := s.topology(); t.Standby == nil && s.twoClocksWereAhead() {
+	if t, ahead := s.topology(), s.twoClocksAhead(); t.Standby == nil && ahead > 0 {
+		latest := sim.Epoch.Add(s.World.Now() + ahead).UnixNano()
 		want = maps.Clone(want)
 		maps.DeleteFunc(want, func(key, _ string) bool {
-			return got[key] == "" && slices.ContainsFunc(t.Retention, func(r cluster.RetentionRule) bool { return strings.HasPrefix(key, `"`+r.Selector) })
+			at, _ := strconv.ParseInt(key[strings.LastIndexByte(key, ' ')+1:], 10, 64)
+			return got[key] == "" && slices.ContainsFunc(t.Retention, func(r cluster.RetentionRule) bool {
+				return strings.HasPrefix(key, `"`+r.Selector) && at < latest-r.KeepNanos
+			})
 		})
 	}
 	return maps.Equal(got, want)
 }
 
-func (s *secondSite) twoClocksWereAhead() bool {
+// twoClocksAhead returns the most that two were ahead together since the promotion was ordered.
+func (s *secondSite) twoClocksAhead() (most time.Duration) {
 	for i, m := range s.Machines {
 		for _, other := range s.Machines[:i] {
 			for _, a := range m.Jumps {
 				for _, b := range other.Jumps {
 					if min(a.Skew, b.Skew) > standbyStep*3/4 && min(a.To, b.To) > max(a.From, b.From, s.promotedAt) {
-						return true
+						most = max(most, min(a.Skew, b.Skew))
 					}
 				}
 			}
 		}
 	}
-	return false
+	return most
 }
 
 func (*secondSite) ownPoint() string { return fmt.Sprintf("%q %q 7", "own", device(0)) }
