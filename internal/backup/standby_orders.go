@@ -91,12 +91,25 @@ func (a *action) findSource(ctx context.Context, source string) (string, error) 
 }
 
 // Promote takes a standby at least to a stage, from which its leader goes on. Releasing gives up a round as it is.
+// Any other cluster releases its groups again, as the heir of an override may have missed that.
 func (s *Service) Promote(ctx context.Context, stage cluster.StandbyStage) error {
+	cut, t, err := s.readSnapshot(ctx)
+	if err != nil {
+		return err
+	}
+	if t.Standby == nil && t.Has(cluster.Release6) {
+		if _, err = s.Leaders.Fence(ctx, state.StandbyFence(cut.Clock(), false)); isFinal(err) { // a later order has come
+			return nil
+		}
+		return err
+	}
 	return s.Control.Edit(ctx, func(t *cluster.Topology) error {
 		sb := t.Standby
 		switch {
 		case sb == nil:
 			return nil
+		case stage == cluster.Releasing && sb.Round != nil && sb.Shown.Backup != "" && sb.Stage < cluster.Retreating:
+			return cluster.Errorf(cluster.BadRequest, "--as-is would keep half a round in place of backup %s, which is whole: try --now first, which needs no store", sb.Shown.Backup)
 		case stage == cluster.Releasing:
 			if sb.Round != nil {
 				sb.Shown, sb.Round = cluster.Edition{}, nil

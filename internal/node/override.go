@@ -197,6 +197,9 @@ var errJustBorn = errors.New("a group has just been born, perhaps with lost vote
 // restartGroups begins with the home groups, which leap past every index that a cut can name. The control group then
 // starts from what their leaders have committed. So the cut neither goes backwards nor points past a log.
 func (n *Node) restartGroups(ctx context.Context, p *overridePlan) error {
+	if err := n.doubtStandby(ctx, p); err != nil {
+		return err
+	}
 	rt, t := n.cfg.Runtime, p.topology
 	err := sched.Each(rt, len(t.Groups), surveyWidth, func(g int) error {
 		heir, err := n.supersede(ctx, p, cluster.GroupID(g))

@@ -2,6 +2,7 @@ package node
 
 import (
 	"context"
+	"slices"
 
 	"github.com/shardline/shardline/internal/api/admin"
 	"github.com/shardline/shardline/internal/model/cluster"
@@ -57,4 +58,15 @@ func (n *Node) withStandby(t *cluster.Topology, s *admin.Status) *admin.Status {
 		}
 	}
 	return s
+}
+
+// doubtStandby comes before an override's heirs can answer. A control group that restarts does the same by itself.
+func (n *Node) doubtStandby(ctx context.Context, p *overridePlan) error {
+	if p.topology.Standby == nil || len(p.restarts) == 0 || slices.Contains(p.restarts, cluster.ControlGroup) {
+		return nil
+	}
+	return n.Control.Edit(ctx, func(t *cluster.Topology) error {
+		t.DoubtStandby(p.cut)
+		return nil
+	})
 }

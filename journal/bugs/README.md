@@ -44,6 +44,7 @@ K1 to K39 number the faults that the project's own records showed in release 0.4
 | [accepted_cut_log_groups_diverge](accepted_cut_log_groups_diverge.md): A lone node served nothing after the loss of its log's end was accepted | fixed |  |
 | [accepting_cut_log_deletes_checkpoint](accepting_cut_log_deletes_checkpoint.md): A lone node whose log was cut deleted its only checkpoint | fixed |  |
 | [aggregate_at_sensor_rate_times_out](aggregate_at_sensor_rate_times_out.md): Windows at the sensor's rate took quadratic time | fixed |  |
+| [as_is_spoils_a_whole_backup](as_is_spoils_a_whole_backup.md): `promote --as-is` threw away a whole backup | fixed | new |
 | [auto_gaps_join_outage](auto_gaps_join_outage.md): The API's "auto" joined an outage among dropouts | fixed |  |
 | [backup_as_restore_ends](backup_as_restore_ends.md): A backup that began as a restore ended could be of a part | fixed |  |
 | [backup_fails_in_rolling_restart](backup_fails_in_rolling_restart.md): A long backup failed during a rolling restart | fixed |  |
@@ -283,6 +284,7 @@ K1 to K39 number the faults that the project's own records showed in release 0.4
 | [stalled_disk_fills_memory](stalled_disk_fills_memory.md): A node with a stalled disk grew without bound | fixed |  |
 | [stalled_disk_of_quiet_node_unnoticed](stalled_disk_of_quiet_node_unnoticed.md): A stalled disk went unnoticed if its node's replicas were idle | fixed |  |
 | [stalled_senders_take_all_places](stalled_senders_take_all_places.md): Stalled uploads took all connections | fixed | new (reached sooner since connections are bounded by memory) |
+| [standby_trusts_an_heir](standby_trusts_an_heir.md): After an override, a standby lacked points of the backup that it named | fixed | new |
 | [starved_host_gets_writes_refused](starved_host_gets_writes_refused.md): On a starved host, healthy nodes refused a trickle of writes as overloaded | fixed |  |
 | [status_code_settles_decimal_commas](status_code_settles_decimal_commas.md): A status code such as `4.3` made `1,101` into 1101 | fixed |  |
 | [status_hides_dead_nodes](status_hides_dead_nodes.md): Status showed dead nodes as active while the control group was down | fixed |  |

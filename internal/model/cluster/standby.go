@@ -67,6 +67,14 @@ func (t *Topology) StandbyClock() int64 {
 	return t.Standby.Clock
 }
 
+// DoubtStandby readies an unpublished topology for an override, whose heirs may lack any part of a round. A standby then
+// shows nothing until it has compared all its own points with a backup. The cut takes it past any epochs that were lost.
+func (t *Topology) DoubtStandby(cut Cut) {
+	if sb := t.Standby; sb != nil {
+		sb.Shown, sb.Settled, sb.Round, sb.Epoch = Edition{}, false, nil, max(sb.Epoch+1, cut.Clock())
+	}
+}
+
 // StandbyRefusal is the answer to a change that only the followed cluster may make.
 func StandbyRefusal(code Code) error {
 	return Errorf(code, "this cluster is a standby: send changes to the cluster that it follows, or run `shardline standby promote`")

@@ -47,6 +47,7 @@ func (s *state) recovered() *news {
 	t = t.Next()
 	t.Adopt(r.Topology.Homes().Placed)
 	t.DoubtRounds()
+	t.DoubtStandby(r.Cut)
 	t.Version += versionLeap
 	Abandon(t, r.Lost)
 	return &news{Cut: r.Cut.Union(s.cut), Topology: t.Encode()}

@@ -393,28 +393,17 @@ func (s *secondSite) finish() {
 // The second backup lacks a file, so its round stays unfinished for longer than any snapshot lives, and than a point is
 // kept. The third has the very files of the first.
 func TestAStandbyOutlastsARoundThatCannotEnd(t *testing.T) {
-	size := func(*sim.World) shape { return shape{nodes: 3, groups: 3, windows: 1} }
-	sim.Seeds(t, 3, func(seed uint64) sim.Result {
-		var past storeHistory
-		if made := simulateShape(seed, size, past.addAndTakeBack); made.Err != nil {
-			return made
+	following(t, 3, (*storeHistory).addAndTakeBack, func(s *secondSite) {
+		s.playBack()
+		s.Sleep(3 * time.Minute)
+		if s.Must(s.read()); s.seen != 0 || !strings.Contains(s.topology().Standby.Trouble, "is damaged") {
+			s.World.Failf("the standby is %+v", s.topology().Standby)
 		}
-		return simulateShape(seed+1<<20, size, func(r *rig) {
-			s := &secondSite{rig: r, past: past}
-			r.putStore(past[0].files)
-			s.order(admin.StandbyChange{From: backupPlace.URL})
-			r.Await(recoveryLimit, s.read)
-			s.playBack()
-			r.Sleep(3 * time.Minute)
-			if r.Must(s.read()); s.seen != 0 || !strings.Contains(r.topology().Standby.Trouble, "is damaged") {
-				r.World.Failf("the standby is %+v", r.topology().Standby)
-			}
-			s.playBack()
-			s.awaitNewest()
-			if r.Must(s.read()); s.seen != 0 {
-				r.World.Failf("the standby shows the damaged backup")
-			}
-		})
+		s.playBack()
+		s.awaitNewest()
+		if s.Must(s.read()); s.seen != 0 {
+			s.World.Failf("the standby shows the damaged backup")
+		}
 	})
 }
 
