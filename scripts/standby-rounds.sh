@@ -2,11 +2,13 @@
 # Measures rounds of backup and following under live writes, and then compares the two clusters: see journal/standby.md.
 #
 #   scripts/standby-rounds.sh BINARY EMPTY_DIR NODES ROUNDS SECONDS [FLAGS OF bench]...
+#
+# STORE may name a bucket in place of EMPTY_DIR/store. Its bytes count if the server keeps them there.
 set -euo pipefail
 binary=$1 dir=$2 nodes=$3 rounds=$4 every=$5
 shift 5
 port=${FIRST_PORT:-23400}
-source=http://127.0.0.1:$port standby=http://127.0.0.1:$((port + 100)) store=file://$dir/store
+source=http://127.0.0.1:$port standby=http://127.0.0.1:$((port + 100)) store=${STORE:-file://$dir/store}
 trap 'jobs -p | xargs -r kill; wait' EXIT
 mkdir -p "$dir/store"
 for site in 0 100; do
@@ -34,9 +36,10 @@ round() {
 	"$binary" backup --to "$store" --url "$source" >/dev/null 2>>"$dir/rounds.log"
 	between=$(counters)
 	"$binary" standby follow --from "$store" --wait --url "$standby" >/dev/null 2>>"$dir/rounds.log"
-	echo "$before $between $(counters)" | awk -v name="$1" '{
-		printf "%s: backup %.2f s, %.2f core-s, %.2f MB; follow %.1f s, %.2f core-s (%.1f so far), %d points compared, %d written\n",
-			name, $7 - $1, $8 - $2, ($12 - $6) / 1e6, $13 - $7, $15 - $9, $15, $16 - $4, $17 - $5 }'
+	echo "$before $between $(counters) ${shown:-${before%% *}}" | awk -v name="$1" '{
+		printf "%s: backup %.2f s, %.2f core-s, %.2f MB; follow %.1f s, %.2f core-s (%.1f so far), %d points compared, %d written; greatest lag %.0f s\n",
+			name, $7 - $1, $8 - $2, ($12 - $6) / 1e6, $13 - $7, $15 - $9, $15, $16 - $4, $17 - $5, $13 - $19 }'
+	shown=${before%% *} # no later than that backup's snapshot
 }
 
 "$binary" bench --url "$source" --rate 0 --duration "$((rounds * every))s" "$@" >"$dir/bench.log" 2>&1 &
