@@ -8,7 +8,7 @@ Covers: K16, K37
 **How it showed.** 1,000 nodes on eight cores stayed down after a pause (K16). On 174 machines, an overload failed 46% and 73% of the dashboards at once (K37).
 
 **Cause.** Both arise where messages, and not sampling, are what fills the cores. Messages wait in the kernel, and no gate sees them.
-A query read its snapshot before it queued, and a long read counted as an outage, which stopped refusals for 2 s. A calm class let in hundreds, at a guessed cost of 1 ms each. And each class of each gateway may always run one query, which is too much where there are hundreds. Why the control group stayed slow in K16 is not known.
+A query read its snapshot before it queued, and a long read counted as an outage, which stopped refusals for 2 s. A calm class let in hundreds, at a guessed cost of 1 ms each. And each class of each gateway may always run one query, which is too much where there are hundreds. In K16, [checks on the slow control group](../large-clusters.md) probably kept it slow.
 
 **Fix.** Each row adds to those above it. The flood is 2,400 charts on 12 simulated nodes whose messages cost 20 ms.
 
@@ -22,7 +22,7 @@ A query read its snapshot before it queued, and a long read counted as an outage
 Opening every class with a few, and not only where messages are slow, made reads that hang look like an overload.
 In 7 seeds of 300 a gateway with nothing in flight also refused one chart of a light load, as slow messages passed for a queue. A lone query now starts after 600 ms there, and none of 300 did.
 
-**Still open.** About 1% of such a flood still ends late, nearly all from its first two seconds. Neither large run was repeated.
+**Still open.** About 1% of such a flood still ends late, nearly all from its first two seconds. The run on separate machines was not repeated, and [1,000 processes](../large-clusters.md#on-1000-processes) still take over 20 s to recover from a pause.
 
 **Tests.** `TestLittleOfAFloodThroughManyGatewaysFailsLate` allows 3%. `TestAFloodThroughManyGatewaysIsRefusedEarly` allows none, and is expected to fail.
 

@@ -1,0 +1,73 @@
+# What kept 1,000 nodes down after an outage
+Status: current. The control group now holds, but **waits are still not usual within 10 s of an outage**.
+
+## The problem
+
+[1,000 nodes could stay down](never-collapse.md#not-solved) after a pause, and nobody knew why the control group stayed slow. So we counted calls: in the simulation, and on real nodes by `shardline_peer_received_total` and `overload --trace`.
+[large-clusters.md](../docs/large-clusters.md) has the rules that came of it.
+
+## What the simulation showed
+
+Idle, the control leader of 96 nodes took 96 heartbeats a second and made about 70 calls. That of 1,000 took 500 and made 330.
+
+| Cause, on 1,000 nodes | Before | Change | After |
+|---|---|---|---|
+| Each late call to the control leader had all voters probed, pinged and asked to relay, from every node | 3 to 6 s after a pause: 9,500 such checks a second | Background calls go with the crowd, and others ask one voter | About 1,100, with messages twice as dear and more load |
+| Each change of the topology had every node sort all nodes for each group | 65 s of CPU in all | The draw is kept, and not sorted | 5 s once, and none unless members change |
+| A copy of a group's state placed 64 windows for all groups | 105 s of CPU | It stops at the first that suits | 2 s |
+| Each gateway that became busy fetched all groups' labels | 11,500 calls a second after a pause | It copies them from a scout | One to three calls a gateway |
+| Every reply had the whole cut | 10,255 bytes | Differences | 21 if idle, 61 for ten groups, 4,128 for all |
+| A change of one node sent the whole topology to each | 19 KB more | A patch | 64 bytes more |
+| Late calls each had their node pinged | 11,000 a second | 32 at a time | 5,000 to 8,600 |
+
+Three more were found by reading, and not measured alone. A leader that was slow took all nodes for absent, and sent each the topology twice a second. A node that had been away audited every group that had a job, and after an outage most seal.
+And a node that waited over 2 s to learn what it had missed took that wait for a new absence.
+
+`TestALargeClusterRecoversFromAnOutageOfAllItsNodes` has 96 nodes. With 1,000, and messages so dear that the leader is three quarters busy before the pause, 49 of 591 requests still failed 9 to 12 s after it.
+
+## On 1,000 processes
+
+One host, `overload thousand --own-cores 4 --flood 20s --factors 10 --guess 150 --step 5s --trace`, with mutual TLS and 1,024 groups. Each column is **one run**. The second was given the first's capacity, and so began cold.
+
+| | Before | Differences, the crowd and the draw | Nearly all | Target |
+|---|---|---|---|---|
+| Capacity, dashboards a second | 214 | | 152 | |
+| At 0.7 of that: cores of 28; p99 | 25.6; 1.7 s | 24.5; 1.6 s | 20.1; 0.1 s | |
+| Usual after a pause of 20 s | **19 s** | **over 20 s** | **over 20 s** | 10 s |
+| Requests that failed 10 to 20 s after it | 241 | 1,102 | 73 | 0 |
+| Usual after a tenfold flood: large, small, writes | **17, 17, 14 s** | 6, 4, 2 s | 7, 4, **over 20 s** | 10 s |
+| In the flood, refusals that timed out or failed | 0 | 10 | **4,493** | 0 |
+| Pings a second at the control leader, after the pause | 781 | 1,035 | under 164 | |
+
+On 16 cores, at 56 dashboards a second, neither of the first two was well after 20 s.
+
+The late refusals came before these changes, at about the time of [refusing by debt](debt.md). On 120 nodes and three cores there were none at `9e22374b`, 355 at `ce613830`, and 191 with all of this.
+We do not know why the capacity was lower. Its search begins on cold gateways, and in that run the first step collapsed.
+
+In the last run the control leader won no new election, and the host was full all the same. Each node got 70 pulses a second in place of 21, and at first 7 new connections.
+So a slow disk or a burst now rouses a node less, gateways probe less, and they keep their connections four times as long. **That has not run on 1,000 processes.**
+
+## A board's cost
+
+`cells -farms 400 -trials boards -boards 150`, and 100 farms on six nodes, one run each. Both clusters of 1,000 gave the same digest of their classic boards.
+
+| CPU ms (calls) | `lttb`, 1 farm | 20 farms | Unrelated | Grid, 1 farm | 20 farms | Unrelated |
+|---|---|---|---|---|---|---|
+| 6 nodes | 87 (8) | 86 (11) | 84 (11) | 4.9 (1) | 6.1 (2) | 6.5 (2) |
+| 1,000, release 0.5.0 | 326 (516) | 320 (495) | 305 (482) | | | |
+| 1,000, by farm | 205 (13) | 256 (90) | 421 (404) | (2) | (21) | (123) |
+
+As measured these **miss**: 2.4, 3.0 and 1.4 times, against 1.15, 1.4 and 1. But only the calls can be trusted. The "idle" use that is taken off rose from 7.6 cores to 20 during the trial, so the grid's figures were negative.
+We did not find what ran. The fullest disk had 8.5 times the mean, so it may have been the balancers. A fair trial needs 2,000 farms, so that a large one is under half a cell, and far more time to come to rest.
+
+## Wrong guesses, and what was not built
+
+- We expected bytes to matter most. Differences halved what the control leader sent under load, and did not shorten the recovery.
+- A cold node could pass its queries on to a warm one, which would serve the page too. That needs scopes and memory carried across nodes, and a second hop for every answer. It was not built or measured, nor was the gain of the clients' lists.
+- Edits are still logged whole, as only five nodes have that log.
+
+## Leads
+
+1. The rig's 2,000 parts a second each make a round of Raft, and the nodes were 70% busy at 0.7 of their capacity. A pause leaves 20 s of those writes in the sockets, and most are stored only after their 4 s.
+2. Fifty cold gateways make 50,000 connections, and every run answered little in its first 4 to 8 s.
+3. Small charts were refused in every flood: 136 to 160 of 200.
