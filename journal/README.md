@@ -129,6 +129,7 @@ Its figures are from the day of the decision, often on a busy machine. Today's f
 | [popular-series](popular-series.md) | Gateways keep copies of popular runs, and what scale-out on virtual machines can show |
 | [fan-out-at-scale](fan-out-at-scale.md) | Ask only the groups that may match, and what overload does to connections |
 | [messages-at-scale](messages-at-scale.md) | The least calls that a dashboard needs on 1,000 small nodes, and what closed part of the gap |
+| [large-clusters](large-clusters.md) | What kept 1,000 nodes down after an outage, and what still does |
 | [quiet-nodes](quiet-nodes.md) | What slower pulses, fewer threads and sketches each save on 1,000 small nodes, and six designs that did not pay |
 | [transport](transport.md) | Our own frames, after measuring three libraries |
 | [shared-connections](shared-connections.md) | One connection for all calls to a node, so that giving up costs no handshake |
