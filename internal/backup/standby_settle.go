@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"github.com/shardline/shardline/internal/backup/archive"
+	"github.com/shardline/shardline/internal/base/sched"
 	"github.com/shardline/shardline/internal/model/cluster"
 	"github.com/shardline/shardline/internal/model/registry"
 	"github.com/shardline/shardline/internal/replication/route"
@@ -89,7 +90,10 @@ func (f *follower) mirrorRegistry(ctx context.Context, backup string, tables [][
 	if !tokens {
 		return nil
 	}
-	return f.Leaders.AnnounceRevocation(ctx) // an earlier try may have made one
+	if err := f.Leaders.AnnounceRevocation(ctx); err != nil { // an earlier try may have made one
+		return err
+	}
+	return sched.Sleep(ctx, f.Runtime, registry.RevocationTime)
 }
 
 // changesTowards makes a table equal to some items. To a trail it only adds those after the last that it has.

@@ -284,6 +284,7 @@ K1 to K39 number the faults that the project's own records showed in release 0.4
 | [stalled_disk_fills_memory](stalled_disk_fills_memory.md): A node with a stalled disk grew without bound | fixed |  |
 | [stalled_disk_of_quiet_node_unnoticed](stalled_disk_of_quiet_node_unnoticed.md): A stalled disk went unnoticed if its node's replicas were idle | fixed |  |
 | [stalled_senders_take_all_places](stalled_senders_take_all_places.md): Stalled uploads took all connections | fixed | new (reached sooner since connections are bounded by memory) |
+| [standby_settles_within_a_lease](standby_settles_within_a_lease.md): A revoked token worked for a moment on a standby that had settled | fixed | new |
 | [standby_trusts_an_heir](standby_trusts_an_heir.md): After an override, a standby lacked points of the backup that it named | fixed | new |
 | [starved_host_gets_writes_refused](starved_host_gets_writes_refused.md): On a starved host, healthy nodes refused a trickle of writes as overloaded | fixed |  |
 | [status_code_settles_decimal_commas](status_code_settles_decimal_commas.md): A status code such as `4.3` made `1,101` into 1101 | fixed |  |

@@ -7,3 +7,4 @@ mutant standby-override replication/control/override.go 't.DoubtStandby(r.Cut)' 
 mutant standby-heirs node/standby.go 't.DoubtStandby(p.cut)' '' ./internal/sim/promises -run RegainsWhatAnOverrideLost
 mutant standby-as-is backup/standby_orders.go 'sb.Stage < cluster.Retreating:' 'false:' ./internal/sim/promises -run NoPromotionSpoils
 mutant standby-release-again backup/standby_orders.go 'if t.Standby == nil && t.Has(cluster.Release6) {' 'if t == nil {' ./internal/sim/promises -run MissedThePromotion
+mutant standby-lease backup/standby_settle.go 'registry.RevocationTime' '0' ./internal/sim/promises -run AStandbySettlesOnly

@@ -79,7 +79,7 @@ func (k *Keyring) remove(ctx context.Context, key string) error {
 	return k.replace(ctx, registry.Change{Key: key})
 }
 
-// replace waits a little longer than a lease, as clocks do not run quite alike.
+// replace returns once no node has the former grant.
 func (k *Keyring) replace(ctx context.Context, c registry.Change) error {
 	if _, err := put(ctx, k.registry, registry.Grants, "tokens", c); err != nil {
 		return err
@@ -87,7 +87,7 @@ func (k *Keyring) replace(ctx context.Context, c registry.Change) error {
 	if err := k.registry.AnnounceRevocation(ctx); err != nil {
 		return err
 	}
-	return sched.Sleep(ctx, k.rt, lease+lease/10)
+	return sched.Sleep(ctx, k.rt, registry.RevocationTime)
 }
 
 // List has the tokens that have expired too.

@@ -20,7 +20,7 @@ import (
 // A node trusts its copy of the grants for one lease from when it last asked the control group whether any had been revoked.
 // A revocation waits out that lease. So checking a token takes no call, and a node that is cut off or was paused takes none that is gone.
 const (
-	lease      = 2 * time.Second
+	lease      = registry.Lease
 	renewEvery = lease / 4
 	// A node renews only while it has lately been asked. It also reads the grants now and then, for a revocation that was cut short.
 	renewFor, readEvery = time.Hour, time.Minute

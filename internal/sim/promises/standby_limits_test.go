@@ -9,6 +9,7 @@ import (
 	"github.com/shardline/shardline/internal/api/admin"
 	"github.com/shardline/shardline/internal/format/batch"
 	"github.com/shardline/shardline/internal/model/cluster"
+	"github.com/shardline/shardline/internal/model/registry"
 	"github.com/shardline/shardline/internal/node"
 	"github.com/shardline/shardline/internal/replication/control"
 	"github.com/shardline/shardline/internal/sim"
@@ -121,5 +122,21 @@ func TestNoPromotionSpoilsAWholeBackupBeforeItHasTriedToKeepIt(t *testing.T) {
 		if s.Must(s.read()); !cluster.Is(err, cluster.BadRequest) {
 			s.World.Failf("a promotion of half a round: %v", err)
 		}
+	})
+}
+
+func TestAStandbySettlesOnlyOnceRevokedTokensWorkNowhere(t *testing.T) {
+	following(t, 3, (*storeHistory).addTwice, func(s *secondSite) {
+		s.awaitNewest()
+		began := s.World.Now()
+		s.order(admin.StandbyChange{From: backupPlace.URL, Tokens: true})
+		for ; s.World.Now()-began < registry.Lease; s.Sleep(10 * time.Millisecond) {
+			if top := s.topology(); top.Standby.Settled {
+				s.World.Failf("the standby has settled, and leases from before its tokens still last")
+			} else if top.Revocations == 0 && s.World.Now() < recoveryLimit {
+				began = s.World.Now()
+			}
+		}
+		s.awaitNewest()
 	})
 }
