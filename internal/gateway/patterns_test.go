@@ -110,3 +110,25 @@ func TestAFoldIsNotRefusedForAScanThatItNeedNotRepeat(t *testing.T) {
 		})
 	})
 }
+
+// No step of such a query ends for long, as if it hung.
+func TestAFloodOfSlowPatternsIsNoOutage(t *testing.T) {
+	for _, nodes := range []int{1, 3} {
+		for _, known := range []bool{false, true} {
+			w := newWorld(1, nodes, nodes)
+			w.scanTime = 700 * time.Millisecond
+			flood := &crowd{req: request(`{__name__=~"(.?){9}x"}`, 100), count: 1000, every: 10 * time.Millisecond}
+			w.run(t, func() {
+				for _, n := range w.nodes {
+					if known {
+						n.mustChart(flood.req)
+					}
+				}
+				w.release(flood)
+			})
+			if flood.failures[cluster.Unavailable] > 0 || flood.answered == 0 {
+				t.Errorf("on %d nodes, with its cost known %t: %+v", nodes, known, flood)
+			}
+		}
+	}
+}

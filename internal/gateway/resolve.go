@@ -3,6 +3,7 @@ package gateway
 import (
 	"context"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/shardline/shardline/internal/model/chart"
@@ -150,7 +151,9 @@ func (q *query) askOnce(ctx context.Context, req wire.ResolveRequest, exact []se
 	}
 	q.resolved, q.report = nil, nil
 	r := &resolution{q: q, ctx: ctx, req: req, groups: make([]*groupPlan, len(tasks)), choices: choices}
+	q.nodes.Matching = slices.ContainsFunc(req.Selectors, func(text string) bool { return strings.Contains(text, "~") })
 	err = q.runRound(ctx, r, tasks)
+	q.nodes.Matching = false
 	if err == nil && stale {
 		q.refreshFrom(req.Groups, tasks)
 	}

@@ -275,6 +275,7 @@ K1 to K39 number the faults that the project's own records showed in release 0.4
 | [second_table_merged](second_table_merged.md): Import stored rows of another shape under the first headings | fixed | extra_cell_shifts_values, blank_cell_shifts_spaced_columns, blank_tag_merges_devices, device_blocks_merged, unit_row_taken_for_headings, cr_file_with_one_lf_refused |
 | [second_upgrade_fences_live_member](second_upgrade_fences_live_member.md): Runs ranked a directory from an older release wrongly | fixed | copy_from_before_upgrade_refused, runs_deleted_under_hold_refused |
 | [short_windows_at_clock_change](short_windows_at_clock_change.md): Short windows did not begin as the manual said at a change of clocks | fixed |  |
+| [slow_patterns_pass_for_outage](slow_patterns_pass_for_outage.md): A flood of slow patterns passed for an outage | fixed | new |
 | [slow_readers_memory](slow_readers_memory.md): Slow readers were in no share of memory, disk or descriptors | fixed | spool_fills_disk, descriptors |
 | [slow_rule_stops_writes](slow_rule_stops_writes.md): A retention rule with a slow pattern stopped writes | fixed |  |
 | [slow_rules_rematched](slow_rules_rematched.md): A change of one rule's time matched all rules again | fixed |  |

@@ -6,3 +6,4 @@ mutant outage-lets-flood-in gateway/write/lane.go ' && l.stuckWork < int64(usual
 mutant backlog-refused gateway/write/lane.go ' + min(l.backlog, l.owed)' '' ./internal/sim/overload -run APausePutBehind
 mutant backlog-starves gateway/write/lane.go 'max(usual, behind)' 'max(usual, 0*behind)' ./internal/sim/overload -run OthersKeepBusy
 mutant usual-rate-fades gateway/write/lane.go 'max(usual, behind)' 'max(0*usual, behind)' ./internal/sim/overload -run TheirRate
+mutant long-step-hangs net/scatter/chase.go ' && r.waitsForCores()' ' && false' ./internal/gateway -run SlowPatternsIsNoOutage

@@ -19,8 +19,13 @@ func (r *round) chase(now time.Duration) {
 	d := r.s.d
 	r.open = slices.DeleteFunc(r.open, func(c *call) bool { return c.over || c.givenUp })
 	if now-r.began > tuning.QueueTarget {
-		soFar := r.s.waits
-		r.s.observer.Meets(soFar.add(r.met()))
+		soFar, met := r.s.waits, r.met()
+		r.noteQueue(met)
+		r.s.observer.Meets(soFar.add(met))
+	}
+	queued := now-r.began > tuning.StuckAfter/2 && r.waitsForCores()
+	if queued {
+		r.s.observer.Queued(0) // however long its step takes, it does not hang
 	}
 	lag, crowded := d.Peers.Lag(), r.s.observer.Crowded()
 	for _, c := range r.open { // hedges are appended, and wait for the next look
@@ -46,13 +51,26 @@ func (r *round) chase(now time.Duration) {
 		case health == liveness.Down || (health == liveness.Quiet || wedged) && d.takeHedge(0):
 			r.s.LastFailure = fmt.Errorf("%s: %w", d.Peers.Name(c.node), errSilent)
 			r.giveUp(c, liveness.Shunned, "silent")
-		case age > stuck && !r.s.Far && r.s.standsOut(age) && d.takeHedge(forSilence/2):
+		case age > stuck && !r.s.Far && !queued && r.s.standsOut(age) && d.takeHedge(forSilence/2):
 			d.Peers.Shun(c.node)
 			r.giveUp(c, liveness.Healthy, "stuck")
 		case age > late && !c.hedged && !crowded:
 			r.hedge(c, reach{worst: liveness.Healthy, wait: idle})
 		}
 	}
+}
+
+func (r *round) noteQueue(met []time.Duration) {
+	r.metQueue = r.metQueue || len(met) > 0 && slices.Max(met) > tuning.QueueTarget/10
+}
+
+// waitsForCores reports whether all that is left of the round is matching patterns, at nodes which answer and are at work.
+func (r *round) waitsForCores() bool {
+	peers := r.s.d.Peers
+	return r.s.Matching && len(r.open) > 0 && len(r.stranded) == 0 && r.s.refuser == 0 && !slices.ContainsFunc(r.open, func(c *call) bool {
+		status := peers.Status(c.node)
+		return status.Health >= liveness.Quiet || status.CoreWait == 0 || peers.Halted(c.node)
+	})
 }
 
 // standsOut reports whether a call's age is its node's fault. In a busy cluster every node has some such calls, and

@@ -43,7 +43,9 @@ type Observer interface {
 // Session is the rounds of one request. It is for one goroutine.
 type Session struct {
 	// Far says that the tasks wait for an object store, so that a late or failed one says nothing of its node.
-	Far                          bool
+	Far bool
+	// Matching says that the tasks match patterns, which may take any time.
+	Matching                     bool
 	Rounds, Calls, Nodes, Hedges int // so far; Nodes counts those that have had a call
 	// Hardness, if over one, is how much longer than their Work the tasks are expected to take.
 	Hardness    float64

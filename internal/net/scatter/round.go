@@ -111,6 +111,7 @@ type round struct {
 	queued   []time.Duration // of each useful call
 	stranded []int32
 	retryAt  time.Duration
+	metQueue bool
 
 	wake     sched.Signal
 	mu       locks.Mutex[round]
@@ -157,7 +158,7 @@ func (r *round) timeOut() error {
 	met := r.met()
 	s.observer.Meets(s.waits.add(met))
 	err := &TimeoutError{LastFailure: s.LastFailure, Queued: s.waits.longest}
-	if len(met) > 0 && slices.Max(met) > tuning.QueueTarget/10 { // nodes serve the oldest first, so the newest may wait far longer than is reported
+	if r.noteQueue(met); r.metQueue { // nodes serve the oldest first, so the newest may wait far longer than is reported
 		err.Queued += s.d.rt.Now() - r.began
 	}
 	for i := range r.tasks {

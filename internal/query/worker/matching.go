@@ -5,6 +5,7 @@ import (
 	"errors"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/shardline/shardline/internal/model/chart"
@@ -21,6 +22,7 @@ const longestStretch = 250 * time.Millisecond
 // beforehand. They are refused as soon as it is plain that they would outlast the query, and are the reason.
 type matching struct {
 	turn    *turn
+	backlog *atomic.Int64 // of the node
 	timeout time.Duration // zero if the call is not to be refused
 	cores   int           // of this call
 	nodes   int           // that could take some groups over
@@ -48,7 +50,7 @@ func parseSelectors(texts []string) ([]selector.Selector, error) {
 
 // newMatching is for a call that reads some groups, on so many cores.
 func (w *Worker) newMatching(t *turn, selectors []selector.Selector, timeout time.Duration, groups, cores int) *matching {
-	m := &matching{turn: t, cores: max(1, cores), nodes: max(1, len(w.cfg.Topology().Nodes)), scans: 1, left: groups}
+	m := &matching{turn: t, backlog: &w.cfg.Endpoint.Backlog, cores: max(1, cores), nodes: max(1, len(w.cfg.Topology().Nodes)), scans: 1, left: groups}
 	if mayBeSlow(selectors) {
 		m.timeout = timeout
 	}
@@ -81,6 +83,8 @@ func (m *matching) read(ctx context.Context, from Home, ask *wire.GroupAsk, sel 
 	if err := m.note(func() { m.left-- }); err != nil {
 		return nil, err
 	}
+	m.backlog.Add(wire.ChunkWork) // or a gateway would take a long scan for a call that hangs
+	defer m.backlog.Add(-wire.ChunkWork)
 	rt := m.turn.rt
 	own, since := time.Duration(0), rt.Now()
 	count := func() {
