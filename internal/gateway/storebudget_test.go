@@ -28,10 +28,12 @@ func withOffloadedYears(t *testing.T, check func(w *world, price func(req *chart
 	w.run(t, func() {
 		check(w, func(req *chart.Request, weeks int64) (err error) {
 			req.Start, req.End = 0, weeks*week
+			g := req.Drawn()
+			req.Start, req.End = g.Start, g.End
 			w.nodes[0].do(func() {
 				q, _ := w.nodes[0].gateway.begin(t.Context(), &req.Scope)
 				defer q.end()
-				q.cut, q.spec.Method, q.spec.Points, q.spec.Step = w.cut, req.Method, req.Points, req.Drawn().Step
+				q.cut, q.spec.Method, q.spec.Points, q.spec.Step = w.cut, req.Method, req.Points, g.Step
 				_, _, err = q.plan(context.Background())
 			})
 			return err

@@ -73,7 +73,7 @@ func (c *Leveled) isPart(i int, page *levels.ExtremesPage, cuts compact.Cuts) bo
 		from = span.First
 	}
 	first, last := max(span.First, page.Origin), min(span.Last, page.Last)
-	return uint64(c.level.Step()) == c.spec.Step && page.Within(from, c.spec.Last()) && cuts.Together(first, last) &&
+	return cuts != 0 && uint64(c.level.Step()) == c.spec.Step && page.Within(from, c.spec.Last()) && cuts.Together(first, last) &&
 		(c.kept == nil || !cuts.Together(c.kept.last, first)) &&
 		(i == 0 || !cuts.Together(c.spans[i-1].Last, first)) && (i == len(c.spans)-1 || !cuts.Together(last, c.spans[i+1].First))
 }
