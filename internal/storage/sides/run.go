@@ -55,6 +55,8 @@ type keeper struct {
 	wanted     []state.FileInfo // the live slices that get a side file, latest first
 	missing    []state.FileInfo // those of them that have none yet
 	trimmed    int              // so many of the wanted have been looked at by trimSome
+	offloaded  map[int64]*season
+	weedAt     time.Duration // when the almanacs of other seasons go, if not zero; a replica may first have to replay its log
 	failed     map[side.Source]time.Duration
 	backfill   backfill
 	staleSince map[int64]time.Duration // by era
@@ -128,6 +130,10 @@ func (k *keeper) turn(ctx context.Context, members []cluster.NodeID, damage bool
 	if now >= k.gatherAt {
 		k.gatherAt = k.gatherOne(ctx)
 	}
+	if k.weedAt != 0 && now >= k.weedAt {
+		k.weedAt = 0
+		k.dropIf(k.group, func(f *file) bool { return f.almanac && k.offloaded[f.era] == nil })
+	}
 	k.trimSome(ctx)
 	return some
 }
@@ -192,14 +198,12 @@ func (k *keeper) follow() (changed bool) {
 		listed[sourceOf(f.Ref)], listed[sourceOf(unthinned(f.Ref))] = true, true
 	}
 	slices.SortStableFunc(k.wanted, func(a, b state.FileInfo) int { return cmp.Compare(b.Last, a.Last) })
-	seasons := seasonsOf(k.group, manifest.Files, k.cfg.Topology(), k.cfg.Runtime.Wall().UnixNano())
-	k.setSeasons(k.group, seasons)
+	k.offloaded = seasonsOf(k.group, manifest.Files, k.cfg.Topology(), k.cfg.Runtime.Wall().UnixNano())
+	k.setSeasons(k.group, k.offloaded)
+	k.weedAt = cmp.Or(k.weedAt, k.cfg.Runtime.Now()+time.Minute)
 	k.dropIf(k.group, func(f *file) bool {
-		if f.almanac {
-			return seasons[f.era] == nil
-		}
 		// A replica that is catching up knows nothing yet of later jobs.
-		return !f.overview && !listed[f.source] && f.source.Job&^thinBit <= manifest.Applied
+		return !f.overview && !f.almanac && !listed[f.source] && f.source.Job&^thinBit <= manifest.Applied
 	})
 	k.manifest.Files = nil
 	return true
