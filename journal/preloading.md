@@ -33,6 +33,10 @@ Preloading leaves long runs alone, and gained them nothing: 30 days of `scada` b
 We guessed that surveys were most of a year's bytes, and gave its pieces 8 windows in place of 2. For 15 series that cut 92 MB to 81, and 1,583 requests to 1,554.
 A run thus takes two requests where the roofline has one. `experiments/cold` counts about one miss of a sieve for every two runs, and the rest are directories, surveys and the ends of the range.
 
+On 12 cores of a quiet host, in three runs each, 30 days by `lttb` took 1.76 to 1.80 s before all this and 1.72 to 1.79 after. So that miss had been MinIO's share of three cores.
+30 days on the grid by `m4` fell from 218 to 253 ms to 136 to 197. Recent dashboards had medians of 15.6 to 17.9 ms before, and 16.7 to 17.6 after. `docs/performance.md` has the rest.
+The load of the dense year was cut off there before it had settled. Its nodes then made 500 or more requests after some restarts with no chart that needed them, and we did not find out why.
+
 ## Leads
 
 Only keeping something local gets under one request a run. The coarsest sieve of each run, gathered by series as an almanac is, would halve a year's requests.
