@@ -21,3 +21,7 @@ All 1,057 checked series were exact.
 - Every failed dashboard was refused at admission, with three quarters of the cores idle.
 - The last row's burst fell on the moment when the zone counts as dead, and all 36 groups copy their states to new replicas.
 - The generator's turbines try a random node every 5 s. A third of the nodes were silent, so 35 posts had found no live one after 30 s, and were reported as failed.
+
+## After the balancer and admission were changed
+
+Does the balancer come to rest, and do the widest charts get the idle cores?

@@ -22,3 +22,7 @@ So they were worse than on one host, and not better.
 - A gateway that had dropped its copy of a run in the middle of a chart fetched the whole file. That was mended between the two runs.
 - The widest dashboards were refused in bursts that had drained three seconds later.
 - After the pause there were over 220,000 refusals, and each made a turbine connect to another node.
+
+## Three runs after those were mended
+
+Do they hold on the same kind of machines? One host did not show these faults.
