@@ -44,8 +44,10 @@ On 16 cores, at 56 dashboards a second, neither of the first two was well after 
 The late refusals came before these changes, at about the time of [refusing by debt](debt.md). On 120 nodes and three cores there were none at `9e22374b`, 355 at `ce613830`, and 191 with all of this.
 We do not know why the capacity was lower. Its search begins on cold gateways, and in that run the first step collapsed.
 
-In the last run the control leader won no new election, and the host was full all the same. Each node got 70 pulses a second in place of 21, and at first 7 new connections.
-So a slow disk or a burst now rouses a node less, gateways probe less, and they keep their connections four times as long. **That has not run on 1,000 processes.**
+In the third run the control group had two hand-overs and no silent leader, and the host was full all the same. Each node got 70 pulses and other small messages a second in place of 21, and at first 7 new connections.
+So a slow disk or a burst now rouses a node less, gateways probe less, and they keep their connections four times as long. **A fourth run, of `81d057cb`, showed no gain from that**, though its host was more crowded.
+Its capacity was 152 again, and each node still got 63 to 73 pulses and 6 connections. The pause was not over after 20 s, with 135 failures. Waits were usual 5, 3 and 0 s after the flood, but judged by a calm whose p99 was still 3 s; from 10 s on it was 96 ms. 3,999 refusals were late.
+So we do not know what rouses the nodes, or who connects.
 
 ## A board's cost
 
