@@ -49,12 +49,15 @@ So a new point costs the source 0.05 µs and the standby 0.29 µs, or 0.51 µs w
 
 **A round still grows with history.** It reads no old point, but each backup lists all runs anew. A stored run, which is one series in one window, costs the source about 0.9 µs and 23 bytes, and the standby 0.6 µs.
 
-**For 2.4 million series at 3 million points a second**, with a backup every 5 minutes, this is arithmetic. Nothing of that size was run, and no time was measured on S3.
+**Larger shares, through S3**, with a backup every 5 minutes: `3 2 300 --fleet wide --devices 10000 --history 0 --traffic posts`, and `STORE` in a MinIO on loopback. The same three cores of a busy host ran that too. The source was on a disk, and the standby and the store in memory.
+The lag runs from before one backup began until the next was shown.
 
-| Kept | Source, core-s a round | Uploaded | Standby, core-s a round | Lag with 32 free cores at each site |
-|---|---|---|---|---|
-| 90 days | 75 | 2.4 GB at most | 480 | Under 6 minutes |
-| 10 years | 1,200 | 30 GB at most, and far less where a device's series share their times | 1,200 | About 7 minutes |
+| Share of full ingest | Round | New points | Backup | Uploaded | Compared | Following | Greatest lag |
+|---|---|---|---|---|---|---|---|
+| A quarter: 600,000 series, 757,000 points a second | 1 | 223 million | 4.9 s, 10 core-s | 308 MB | 223 million | 21 s, 38 core-s | 325 s |
+| | 2 | 225 million | 5.6 s, 11 core-s | 416 MB | 312 million | 29 s, 72 core-s | 334 s |
+
+No write failed. The load ends 5 s into a run's last round, which then has the cores to itself. The full fleet was not run, nor a long history, nor a distant store.
 
 Ten minutes show no large merge. Each merge at the source adds its points to what is uploaded and compared, so expect a few times those bytes, and more while a finished window is merged.
 
@@ -70,5 +73,7 @@ Ten minutes show no large merge. Each merge at the source adds its points to wha
 - An image for each window, kept while the window's files stay, would end the growth with history. Backups and their checks also list all of a group's objects.
 - After a prune of the shown backup, or a change of goal within a round, nearly all points are compared. The standby could keep the images that it has used.
 - A late point widens its sealed run, and so the comparison, by up to a window. The standby takes whole files from the store, one at a time for each group.
-- Queries during a round read an older snapshot. Their speed was not measured.
+- Queries during a round read an older snapshot. A sum of 4 million points took 5 ms in a round as outside one. Dashboards were not timed.
+- Strings with [one hash](../docs/text.md#how-it-is-stored) that take turns are fetched point by point. 2,900 of them among 17,000 others of 4 KB made an export take 40 s, and a round 52 s. Fetching strings by their places would end that.
+- Each round moves the time that retention counts from, so by the code it fails any transfer of devices that is under way on the standby. A change of label there would take longer.
 - A standby makes no backups. It could, between rounds.
