@@ -53,8 +53,8 @@ type world struct {
 	labelReads          int
 	sealsAsked          int
 	seal                func() // nil if seals hang
-	claimsLevels        bool // see lostSides
-	mostRuns, cutReads  int  // see limitRuns
+	claimsLevels        bool   // see lostSides
+	mostRuns, cutReads  int    // see limitRuns
 }
 
 type stored struct {

@@ -26,6 +26,7 @@ Unsealed points that travel only to save a read stay at home if they would get t
 And the answer's header counts every call that a worker makes under a query's context (`rpc.Metered`), where only scans had counted theirs.
 
 The tests are `TestTooManyLatePointsToCarry`, `TestOverlappingRunsThatShareNoHolder`, `TestLatePointsAreSealedIfNothingElseFits` and `TestLatePointsDoNotGetTheLargestDashboardRefused`.
+On 8 and 12 real nodes, with 0.6 and 1.1 million late points, the dashboard kept its budget before this fix as after it. So only the simulation shows the gain.
 
 **Still open.** These copies are stated, but can pass the budget.
 
