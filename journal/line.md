@@ -60,7 +60,7 @@ Any gap in storing would have been a simpler sign of a stall. But a backfill tha
 That was the lesser cause. A second run had metrics over time: for 15 s, five gateways of eight stored under 110,000 points a second each, and two stored over 500,000. The nodes were busy, so we had blamed their capacity.
 But the dashboards' own backlog made every write take longer than a standing lane wants. Its limit is the rate times that target, so it shrank in each round trip, down to the least, and queries took the cores that it left.
 
-A lane's limit now never falls below what its usual rate needs, or three times that rate while it has a backlog, for writes of up to 0.6 s. The usual rate no longer fades while posts wait, but follows what is sent, downwards only.
+A lane's limit now never falls below what its usual rate needs, or three times that rate while it has a backlog, for writes of up to 0.74 s. With 0.6 s, one seed of eight still refused a few. The usual rate no longer fades while posts wait, but follows what is sent, downwards only.
 With messages 45 ms late after the pause, the simulated fleet had not caught up after 24 s, and now has after 9.8 s. Without the floor of the usual rate, 12% of a steady load was still refused 10 s after a flood.
 
 ## Left to do

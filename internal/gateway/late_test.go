@@ -39,6 +39,11 @@ func TestLatePointsGoToTheSlices(t *testing.T) {
 		if w.fetches > 0 || cost.MovedBytes > chart.BudgetBytes {
 			w.Failf("a chart fetched %d files and moved %d bytes", w.fetches, cost.MovedBytes)
 		}
+		for _, n := range w.nodes[1:] {
+			if copied := n.gateway.cfg.Caches.Runs.Size(); copied > 0 {
+				w.Failf("node %d copied %d bytes of runs", n.id, copied)
+			}
+		}
 		w.nodes[1].do(func() {
 			req := &chart.AggregateRequest{Scope: request("a", 0).Scope, Aggregation: chart.Aggregation{Functions: chart.SetOf(chart.Sum)}}
 			if _, err := w.nodes[1].gateway.Aggregate(context.Background(), req); err != nil || w.fetches > 0 {

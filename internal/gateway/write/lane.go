@@ -17,6 +17,8 @@ const (
 	promptTime = 250 * time.Millisecond
 	// Any other lets posts go at usualPace times its usual rate, also while they take as long as usualDelay.
 	usualPace, usualDelay = 1.35, 1250 * time.Millisecond
+	// One that stands does so while they take up to keptDelay, which makes no queue of over a second.
+	keptDelay = 740 * time.Millisecond
 	// A light load, which is up to lightLoad openings in the cluster, may take any time. But not for waryTime after it has timed out.
 	lightLoad, waryTime = 12, 10 * time.Minute
 	// longestWait is the work that may wait in a lane that stands. A post that has waited for lateVerdict is not refused any more.
@@ -149,7 +151,7 @@ func (l *lane) limit(own, now time.Duration) int64 {
 	}
 	// Queries and other gateways make writes slow too, so holding back may shorten no queue. Whatever else, a lane goes on at its
 	// usual rate, or at that which ends its backlog.
-	kept := min(age, standTime)
+	kept := min(age, keptDelay)
 	usual := usualPace * float64(l.usual.within(kept, now))
 	behind := float64(catchUpShare*min(l.backlog, l.owed)) * float64(kept) / float64(timeout)
 	return max(int64(max(usual, behind)), l.promptLimit(own, age, now))
