@@ -64,6 +64,12 @@ In the end the three columns above are 1.38 s, 1.84 s and 3. On six gateways a f
 
 That one had waited 4 s for a cut, and ran out of time in the rush after it. A query that has ever hung now ends as `unavailable`.
 
+## Where it is worse
+
+Where messages fill shared cores, a flood's own queries hang, and that passes for an outage. On 1,000 processes with 28 cores, the p99 of refusals was 5.9 s with the first table's rule, against 1.0 and 2.1 s before it and some other changes.
+So an outage no longer ends an overload. We did not run those processes again. In the simulation, with 12 nodes on two cores and messages of 8 ms, neither rule answers anything of a flood of 3,600.
+On five seeds 166 to 289 then failed late under the old rule, 660 to 920 under debts, and 297 to 546 with this step.
+
 ## Not built
 
 - **Refuse by the nodes' queues alone,** with no line at the gateway. It is the simplest, but what piles up in an outage would fill those queues and get the next queries refused.

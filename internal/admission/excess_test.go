@@ -111,3 +111,26 @@ func TestAFewLongRequestsAmongManyAreNoFlood(t *testing.T) {
 		p.Sleep(10 * time.Second)
 	})
 }
+
+// Where messages fill the cores, a flood's own queries stand still for seconds.
+func TestAFloodWhoseQueriesHangIsStillRefusedEarly(t *testing.T) {
+	simulate(t, func(p *sim.Process) {
+		l, late := limiter.New(p, opening, memory.Share{}), 0
+		l.Patience = func(admission.Cost) time.Duration { return time.Second }
+		for range 500 {
+			p.Go(func() {
+				began := p.Now()
+				permit, err := enter(p, l, "a", admission.Cost{Cores: time.Second})
+				if err != nil && p.Now()-began > time.Second {
+					late++
+				}
+				p.Sleep(5 * time.Second)
+				permit.Release()
+			})
+			p.Sleep(20 * time.Millisecond)
+		}
+		if p.Sleep(11 * time.Second); late > 0 {
+			t.Errorf("%d were turned away late", late)
+		}
+	})
+}

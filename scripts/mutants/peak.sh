@@ -10,3 +10,4 @@ mutant light-load-held-back admission/limiter/queue.go 'p.isUsual(now)' 'false' 
 mutant outage-blames-load gateway/round.go ' && !q.permit.Hindered()' '' ./internal/gateway -run OutageLeftNoTime
 mutant unpinned-copies query/cache/runs.go ' || run.pins > 0' '' ./internal/gateway -run CopiesOutlast
 mutant few-long-are-a-flood admission/limiter/capacity.go 'fewAmong = 3' 'fewAmong = 3000' ./internal/admission -run FewLong
+mutant hanging-ends-overload admission/limiter/limiter.go '!p.class().overloaded(now) && ' '' ./internal/admission -run WhoseQueriesHang

@@ -177,7 +177,7 @@ func (p *Permit) wait(ctx context.Context, beforeLongWait func()) error {
 
 // owe is for a request that has to wait.
 func (p *Permit) owe(work, now time.Duration) {
-	if p.l.outage(now) {
+	if !p.class().overloaded(now) && p.l.outage(now) { // a flood can make messages so late that its own queries hang
 		p.hindered = true
 	} else {
 		p.class().owe(work, now)
