@@ -64,11 +64,19 @@ In the end the three columns above are 1.38 s, 1.84 s and 3. On six gateways a f
 
 That one had waited 4 s for a cut, and ran out of time in the rush after it. A query that has ever hung now ends as `unavailable`.
 
-## Where it is worse
+## Where messages fill the cores
 
-Where messages fill shared cores, a flood's own queries hang, and that passes for an outage. On 1,000 processes with 28 cores, the p99 of refusals was 5.9 s with the first table's rule, against 1.0 and 2.1 s before it and some other changes.
-So an outage no longer ends an overload. We did not run those processes again. In the simulation, with 12 nodes on two cores and messages of 8 ms, neither rule answers anything of a flood of 3,600.
-On five seeds 166 to 289 then failed late under the old rule, 660 to 920 under debts, and 297 to 546 with this step.
+On 120 processes with three cores, the p99 of a flood's refusals went from 1.0 s to 5.4 with debts.
+
+We first guessed that the flood's own queries hung, and passed for an outage. So an outage no longer ends an overload. That left the 5.4 s as they were, but helps in the simulation.
+With 12 nodes on two cores and messages of 8 ms, no rule answers anything of a flood of 3,600. On five seeds 166 to 289 failed late under the old rule, 660 to 920 under debts, and 297 to 546 with this step. **That is still worse than it was.**
+
+A log of each judgement showed the cause. A new kind of query owed the 1 ms of its plan, and one that was planned late stayed in that class and repaid its whole cost. All requests of a class now owe and repay the same.
+In one run the p99 was then 1.05 s, and none timed out, where 1,100 had. Another client still had 22 small charts refused, as they share the class of plans.
+
+```sh
+go run -C experiments ./overload thousand --binary B --dir D --nodes 120 --groups 120 --gateways 6 --devices 5 --writers 240 --own-cores 0 --capacity 30 --rows floods --flood 20s --factors 10
+```
 
 ## Not built
 

@@ -134,3 +134,28 @@ func TestAFloodWhoseQueriesHangIsStillRefusedEarly(t *testing.T) {
 		}
 	})
 }
+
+// Each comes at the cost of its plan. Those that are planned late stay in that class, and end as far more work.
+func TestAFloodOfNewKindsIsRefusedEarly(t *testing.T) {
+	simulate(t, func(p *sim.Process) {
+		l, late := limiter.New(p, 3*time.Millisecond, memory.Share{}), 0
+		for range 500 {
+			p.Go(func() {
+				began := p.Now()
+				permit, err := enter(p, l, "a", admission.Cost{Cores: time.Millisecond})
+				if err == nil {
+					p.Sleep(200 * time.Millisecond)
+					err = permit.Change(t.Context(), admission.Cost{Cores: 100 * time.Millisecond, Size: time.Millisecond}, nil)
+					permit.Release()
+				}
+				if err != nil && p.Now()-began > time.Second {
+					late++
+				}
+			})
+			p.Sleep(10 * time.Millisecond)
+		}
+		if p.Sleep(6 * time.Second); late > 0 {
+			t.Errorf("%d were turned away late", late)
+		}
+	})
+}

@@ -22,7 +22,9 @@ A query read its snapshot before it queued, and a long read counted as an outage
 Opening every class with a few, and not only where messages are slow, made reads that hang look like an overload.
 In 7 seeds of 300 a gateway with nothing in flight also refused one chart of a light load, as slow messages passed for a queue. A lone query now starts after 600 ms there, and none of 300 did.
 
-**Still open.** About 1% of such a flood still ends late, nearly all from its first two seconds. The run on separate machines was not repeated, and [1,000 processes](../large-clusters.md#on-1000-processes) still take over 20 s to recover from a pause.
+[Debts](../debt.md) have since replaced the first row's test for an outage, its opening with four, and that lone query.
+
+**Still open.** About 0.1% of such a flood still ends late, on the one seed that we counted. Where messages are so slow that nothing is answered, it is 8 to 15%, twice as much as before debts. The run on separate machines was not repeated, and [1,000 processes](../large-clusters.md#on-1000-processes) still take over 20 s to recover from a pause.
 
 **Tests.** `TestLittleOfAFloodThroughManyGatewaysFailsLate` allows 3%. `TestAFloodThroughManyGatewaysIsRefusedEarly` allows none, and is expected to fail.
 

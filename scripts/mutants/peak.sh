@@ -11,3 +11,4 @@ mutant outage-blames-load gateway/round.go ' && !q.permit.Hindered()' '' ./inter
 mutant unpinned-copies query/cache/runs.go ' || run.pins > 0' '' ./internal/gateway -run CopiesOutlast
 mutant few-long-are-a-flood admission/limiter/capacity.go 'fewAmong = 3' 'fewAmong = 3000' ./internal/admission -run FewLong
 mutant hanging-ends-overload admission/limiter/limiter.go '!p.class().overloaded(now) && ' '' ./internal/admission -run WhoseQueriesHang
+mutant repaid-at-another-price admission/limiter/permit.go 'pay(p.unit()' 'pay(p.req.Cost.Work()' ./internal/admission -run NewKinds

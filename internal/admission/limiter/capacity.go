@@ -26,16 +26,16 @@ func fade(amount float64, passed, life time.Duration) float64 {
 	return amount / (1 + x + x*x/2)
 }
 
-// doable returns how much work like a request's can be done in some time, at a rate. One of many gateways sees few requests
-// end, so that counts less its standard deviation.
-func (p *Permit) doable(rate float64, within time.Duration) time.Duration {
-	rate -= math.Sqrt(rate * float64(p.req.Cost.Work()))
+// doable returns how much work can be done in some time, at a rate that requests of some size have shown.
+// One of many gateways sees few requests end, so that counts less its standard deviation.
+func doable(rate float64, each, within time.Duration) time.Duration {
+	rate -= math.Sqrt(rate * float64(each))
 	return time.Duration(max(0, rate) * within.Seconds())
 }
 
 // repayable returns how much of its debt a request's class can repay in some time.
 func (p *Permit) repayable(within, now time.Duration) time.Duration {
-	return p.doable(p.class().paid.perSecond(now), within)
+	return doable(p.class().paid.perSecond(now), p.unit(), within)
 }
 
 // isUsual reports whether a request's class has so little in flight, beside all that the gateway has lately answered, that
@@ -47,6 +47,6 @@ func (p *Permit) isUsual(now time.Duration) bool {
 	each, running := p.req.Cost.Work(), p.class().running.Len()+1
 	answers, work := p.l.answers.perSecond(now), time.Duration(running)*each
 	rate := min(p.l.answeredWork.perSecond(now), 2*answers*float64(each)) // others' work may be overrated
-	return work < p.doable(rate, tuning.BurstTarget) ||
+	return work < doable(rate, each, tuning.BurstTarget) ||
 		float64(fewAmong*running) < answers && float64(work) < rate*p.req.Timeout.Seconds()
 }

@@ -3,6 +3,7 @@ package limiter
 import (
 	"time"
 
+	"github.com/shardline/shardline/internal/admission"
 	"github.com/shardline/shardline/internal/base/tuning"
 )
 
@@ -45,11 +46,15 @@ func (a *account) overloaded(now time.Duration) bool {
 	return a.refusing
 }
 
+// unit returns the work that a request owes and repays, which is the same for all of its class. Its own cost may be
+// a hundred times greater when it ends than when it came.
+func (p *Permit) unit() time.Duration { return admission.Smallest << p.Class() }
+
 // strained reports whether a request's class is overloaded, or on its way there. The nodes' queues must then shrink
 // before the first refusal, or those who have waited longest at the gateway would also meet the longest queues.
 func (p *Permit) strained(now time.Duration) bool {
 	c := p.class()
-	return c.overloaded(now) || c.debt > few*p.req.Cost.Work()+p.repayable(tuning.BurstTarget/2, now) ||
+	return c.overloaded(now) || c.debt > few*p.unit()+p.repayable(tuning.BurstTarget/2, now) ||
 		float64(c.running.Len()-few) > p.l.answers.perSecond(now) // requests whose cost is underrated find room, and make no debt
 }
 

@@ -137,7 +137,7 @@ func (p *Permit) wait(ctx context.Context, beforeLongWait func()) error {
 	if l.grant(); p.running() {
 		return nil
 	}
-	p.owe(p.req.Cost.Work(), now)
+	p.owe(p.unit(), now)
 	for l.grant(); !p.running(); l.grant() {
 		judged := now >= deadline && !p.spared && !p.req.Patient && (c.overloaded(now) || !l.memory.Halted())
 		p.spared = p.spared || judged
@@ -147,7 +147,7 @@ func (p *Permit) wait(ctx context.Context, beforeLongWait func()) error {
 			if !refused && (now < deadline || p.hindered) {
 				return ErrStalled
 			}
-			c.refuse(few*p.req.Cost.Work()+p.repayable(time.Second, now), now)
+			c.refuse(few*p.unit()+p.repayable(time.Second, now), now)
 			l.refusedAt = now
 			return ErrOverloaded
 		}

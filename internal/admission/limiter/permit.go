@@ -67,7 +67,7 @@ func (p *Permit) setRunning(running bool) {
 // leave gives back the place of a request that needs it no more.
 func (p *Permit) leave() {
 	if p.running() {
-		p.class().pay(p.req.Cost.Work(), p.l.rt.Now())
+		p.class().pay(p.unit(), p.l.rt.Now())
 		p.setRunning(false)
 	}
 }
