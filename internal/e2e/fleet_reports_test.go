@@ -6,6 +6,7 @@ import (
 	"net/url"
 	"slices"
 	"strconv"
+	"strings"
 	"testing"
 	"time"
 
@@ -98,6 +99,12 @@ func TestACountersRisesAddUpWhereThePointsLie(t *testing.T) {
 	}
 	const rises = "SELECT sum(d) FROM (SELECT non_negative_difference(energy)%s AS d FROM m %s) WHERE time >= 0 AND %s"
 	s.wantText(s.patientAnswer(fmt.Sprintf(rises, "", "GROUP BY turbine", "time < 6d GROUP BY time(1d)")), fmt.Sprint("[[0,", want[0], "],"), fmt.Sprint(want[5], "]]"))
+	zoned := fmt.Sprintf(rises, "", "GROUP BY turbine", "time < 6d GROUP BY time(1d) tz('Atlantic/Reykjavik')")
+	for _, statement := range []string{zoned, strings.Replace(zoned, "time >= 0 AND ", "", 1)} {
+		s.wantText(s.patientAnswer(statement), fmt.Sprint("[[0,", want[0], "],"), fmt.Sprint(want[5], "]]"))
+	}
+	s.wantText(s.patientAnswer(fmt.Sprintf(rises, "", "GROUP BY turbine", "turbine != '3'")),
+		s.patientAnswer(fmt.Sprintf(rises, "", "WHERE turbine != '3' GROUP BY turbine", "time < 6d")), `"values"`)
 	for _, c := range [][2]string{ // adding zero takes the subquery's table
 		{"GROUP BY *", "time < 1h GROUP BY time(7m), turbine"},
 		{"GROUP BY *", "time < 3s GROUP BY time(1s), site, other"},
@@ -105,6 +112,8 @@ func TestACountersRisesAddUpWhereThePointsLie(t *testing.T) {
 		{"GROUP BY turbine", "time > 1m AND time < 1h AND turbine = '3'"},
 		{"WHERE turbine = '2' AND energy % 2 < 1 AND time > 20m", "time < 1h GROUP BY time(10m) fill(7)"},
 		{"GROUP BY turbine", "time < 1h GROUP BY time(10m) ORDER BY time DESC LIMIT 2"},
+		{"WHERE time > 20m GROUP BY turbine", "time < 2h GROUP BY time(1h) tz('Asia/Kathmandu')"},
+		{"GROUP BY turbine", "time < 1h AND (turbine = '3' OR site::tag = 'north')"}, // the subquery drops the site
 		{"GROUP BY turbine LIMIT 5", "time < 1h"},
 		{"GROUP BY turbine", "time < 1h AND d > 0.5"},
 	} {

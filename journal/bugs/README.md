@@ -80,6 +80,7 @@ K1 to K39 number the faults that the project's own records showed in release 0.4
 | [device_named_na_merged](device_named_na_merged.md): `import` merged two devices if one was named `NA` or `-` | fixed |  |
 | [dropped_copy_fetches_file](dropped_copy_fetches_file.md): A chart whose copy of a run was dropped fetched the whole file | fixed | new |
 | [dropped_plans_lose_series](dropped_plans_lose_series.md): A chart or aggregate could lack whole series | fixed |  |
+| [energy_refused_in_a_zone](energy_refused_in_a_zone.md): A farm's energy was refused with `tz()`, or for some of its turbines | fixed | new |
 | [expired_token_wrong_answer](expired_token_wrong_answer.md): An expired token got 200 with series missing | fixed |  |
 | [export_cut_looks_whole](export_cut_looks_whole.md): A cut Arrow stream read as a whole one | fixed |  |
 | [export_loses_integers](export_loses_integers.md): Moving points by an export changed what `/` selects | fixed |  |

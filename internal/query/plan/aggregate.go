@@ -133,13 +133,27 @@ func (a *aggregation) zonedStart(ctx context.Context, sel Selection, names []str
 		return sel.Start, nil
 	}
 	sel.Where = Condition{}
-	rows, err := a.session.fold(ctx, sel, names, fold.Spec{Reducers: fold.ReducersOf(chart.SetOf(chart.First))})
+	spec := fold.Spec{Reducers: fold.ReducersOf(chart.SetOf(chart.First))}
+	if sel.Over != nil && len(names) == 1 {
+		if _, rises := sel.Over.inner.risingField(names[0]); rises {
+			if sel.Start > math.MinInt64 {
+				return sel.Start, nil
+			}
+			// Only their sum needs no table.
+			spec = fold.Spec{Windows: chart.Windows{Every: int64(a.Interval.Every)}, Reducers: fold.ReducersOf(chart.SetOf(chart.Sum))}
+		}
+	}
+	rows, err := a.session.fold(ctx, sel, names, spec)
 	start := sel.Start
 	if start == math.MinInt64 {
 		start = sel.End
 	}
 	for _, row := range rows {
-		start = min(start, row.Columns[0][0].T)
+		if first := row.Columns[0][0]; spec.Single() {
+			start = min(start, first.T)
+		} else {
+			start = min(start, first.Window)
+		}
 	}
 	return start, err
 }

@@ -46,6 +46,13 @@ func (f Filter) And(g Filter) Filter {
 	return both
 }
 
+func (f Filter) selectors() (texts []string) {
+	for _, matchers := range f {
+		texts = append(texts, "{"+strings.Join(matchers, ",")+"}")
+	}
+	return texts
+}
+
 // NameOf returns a series' database or measurement, by that label.
 func NameOf(s series.Series, label string) string {
 	return cmp.Or(series.Value(s.Device, label), Unnamed)

@@ -13,7 +13,7 @@ import (
 
 // sumRises answers sum() over a subquery of non_negative_difference(field) where the points lie, as a counter has too many
 // for a table. The rows are those that the table would give. It reports false for any other statement.
-func (sub *Subquery) sumRises(ctx context.Context, scope *chart.Scope, names []string, spec fold.Spec) ([]fold.Row, bool, error) {
+func (sub *Subquery) sumRises(ctx context.Context, scope *chart.Scope, labels Filter, names []string, spec fold.Spec) ([]fold.Row, bool, error) {
 	q := sub.inner
 	field, ok := q.risingField(names[0])
 	if !ok || len(names) > 1 || len(spec.Where) > 0 || !slices.Equal(spec.Reducers, []fold.Reducer{{Op: "sum"}}) {
@@ -21,7 +21,7 @@ func (sub *Subquery) sumRises(ctx context.Context, scope *chart.Scope, names []s
 	}
 	sel := q.Sel
 	sel.Start, sel.End = max(sel.Start, scope.Start), min(sel.End, scope.End)
-	if ok, err := q.takesEachSeries(ctx, sel, field, scope.Selectors); !ok {
+	if ok, err := q.chooseSeries(ctx, &sel, field, scope.Selectors, labels); !ok {
 		return nil, false, err
 	}
 	tags := slices.DeleteFunc(slices.Clone(q.Keys), func(key string) bool { return !slices.Contains(spec.By, key) })
@@ -42,15 +42,21 @@ func (q *Statement) risingField(column string) (string, bool) {
 	return in.Name, in.Reducer == AllPoints && len(in.Stages) == 1 && in.Stages[0].rises && !series.IsText(in.Name)
 }
 
-// takesEachSeries reports whether every group of a subquery has one series of a field, and is matched by one of the outer selectors.
-func (q *Statement) takesEachSeries(ctx context.Context, sel Selection, field string, selectors []string) (bool, error) {
+// chooseSeries narrows sel to the series of a field whose groups the outer statement takes, by its selectors and their filter.
+// It reports false if a group has several series, or if the filter would take other series than it does groups.
+func (q *Statement) chooseSeries(ctx context.Context, sel *Selection, field string, selectors []string, filter Filter) (bool, error) {
 	outer, err := parseSelectors(selectors)
 	if err != nil {
 		return false, err
 	}
-	sel.Labels = sel.Labels.And(OneOf([]string{field}))
-	all, err := q.session.List(ctx, sel, chart.Reduction{})
-	seen := map[series.Device]bool{}
+	stored, err := parseSelectors(filter.And(OneOf([]string{field})).selectors())
+	if err != nil {
+		return false, err
+	}
+	ofField := *sel
+	ofField.Labels = sel.Labels.And(OneOf([]string{field}))
+	all, err := q.session.List(ctx, ofField, chart.Reduction{})
+	seen, takesAll, agrees := map[series.Device]bool{}, true, true
 	for _, s := range slices.DeleteFunc(all, func(s series.Series) bool { return s.Name != field }) {
 		labels := maps.Collect(series.Labels(s.Device))
 		maps.DeleteFunc(labels, func(key, _ string) bool { return !slices.Contains(q.Keys, key) })
@@ -59,10 +65,16 @@ func (q *Statement) takesEachSeries(ctx context.Context, sel Selection, field st
 		matches := func(sel selector.Selector) bool {
 			return slices.ContainsFunc(q.List.Columns[1:], func(name string) bool { return sel.Matches(series.Series{Name: name, Device: group}) })
 		}
-		if seen[group] || !slices.ContainsFunc(outer, matches) {
+		if seen[group] {
 			return false, nil
 		}
-		seen[group] = true
+		taken := slices.ContainsFunc(outer, matches)
+		seen[group], takesAll = true, takesAll && taken
+		agrees = agrees && taken == slices.ContainsFunc(stored, func(sel selector.Selector) bool { return sel.Matches(s) })
 	}
-	return err == nil, err
+	if err != nil || takesAll {
+		return err == nil, err
+	}
+	sel.Labels = sel.Labels.And(filter)
+	return agrees && len(sel.Labels) <= maxAlternatives, nil
 }

@@ -3,7 +3,6 @@ package plan
 import (
 	"context"
 	"slices"
-	"strings"
 
 	"github.com/shardline/shardline/internal/model/chart"
 	"github.com/shardline/shardline/internal/model/formula"
@@ -50,8 +49,7 @@ func (s *Session) scope(sel Selection) (*chart.Scope, error) {
 	}
 	scope := &chart.Scope{Start: sel.Start, End: sel.End, Timeout: chart.DefaultTimeout, Client: s.client}
 	var budget selector.Budget
-	for _, matchers := range sel.Labels {
-		text := "{" + strings.Join(matchers, ",") + "}"
+	for _, text := range sel.Labels.selectors() {
 		if err := budget.AddSelectors(text); err != nil {
 			return nil, refuse("FROM and WHERE: %v", err)
 		}

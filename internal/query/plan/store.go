@@ -96,7 +96,8 @@ func (s *Session) fold(ctx context.Context, sel Selection, names []string, spec 
 	if len(spec.Operands) > 0 || hasText {
 		spec.Fields = names
 	}
-	sel.Labels = sel.Labels.And(OneOf(all))
+	labels := sel.Labels
+	sel.Labels = labels.And(OneOf(all))
 	scope, err := s.scope(sel)
 	if scope == nil {
 		return nil, err
@@ -107,7 +108,7 @@ func (s *Session) fold(ctx context.Context, sel Selection, names []string, spec 
 	if sel.Over == nil {
 		return s.store.fold(ctx, &fold.Request{Scope: *scope, Spec: spec})
 	}
-	if rows, done, err := sel.Over.sumRises(ctx, scope, names, spec); done || err != nil {
+	if rows, done, err := sel.Over.sumRises(ctx, scope, labels, names, spec); done || err != nil {
 		return rows, err
 	}
 	found, err := sel.Over.choose(ctx, scope.Selectors, sel.Start, sel.End)
