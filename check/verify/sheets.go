@@ -30,6 +30,8 @@ func checkSheets(r *Report, ops []*history.Op) {
 		switch {
 		case edit.Read != nil:
 			r.Checked["snapshots put in order with deletes"]++
+		case edit.Replace != nil && edit.Answered && edit.Replace.Seen != nil:
+			r.Checked["conditional replacements"]++
 		case edit.Replace != nil && edit.Answered:
 			r.Checked["replacements"]++
 		case edit.Delete != nil && edit.Answered:

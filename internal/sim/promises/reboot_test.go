@@ -82,6 +82,31 @@ func TestARebootMovesNoSlice(t *testing.T) {
 	})
 }
 
+// Merges may replace young slices meanwhile, so this asks only that none gains a holder.
+func TestARebootCopiesNoSliceThatAwaitsAMerge(t *testing.T) {
+	sim.Seeds(t, 3, func(seed uint64) sim.Result {
+		return simulateDefaults(seed, func(r *rig) {
+			_, holders, _ := r.oneSlice()
+			before := r.sliceHolders()
+			check := func() {
+				for path, now := range r.sliceHolders() {
+					if was := before[path]; was != nil && slices.ContainsFunc(now, func(m *sim.Machine) bool { return !slices.Contains(was, m) }) {
+						r.World.Failf("%s was copied for a reboot of node %d", path, holders[0].ID)
+					}
+				}
+			}
+			r.killUntilDead(holders[0])
+			for range 10 {
+				r.Sleep(30 * time.Second)
+				check()
+			}
+			holders[0].Start()
+			r.Await(recoveryLimit, r.settled)
+			check()
+		})
+	})
+}
+
 // The control leader is restarted meanwhile, which does not lengthen the wait.
 func TestTheSlicesOfANodeThatStaysAwayAreRebuilt(t *testing.T) {
 	sim.Seeds(t, 2, func(seed uint64) sim.Result {
