@@ -11,7 +11,9 @@ import (
 	"testing"
 	"time"
 
+	"github.com/shardline/shardline/internal/base/sched"
 	"github.com/shardline/shardline/internal/format/batch"
+	door "github.com/shardline/shardline/internal/gateway/write"
 	"github.com/shardline/shardline/internal/model/chart"
 	"github.com/shardline/shardline/internal/model/series"
 	"github.com/shardline/shardline/internal/model/spell"
@@ -74,7 +76,7 @@ type logbook struct {
 	*rig
 	name    series.Series
 	stored  reference.Text
-	pending func(ctx context.Context, n *node.Node) error
+	pending func(ctx context.Context, n *node.Node, from *textSender) error
 	twins   bool // it writes two strings of one code
 }
 
@@ -107,11 +109,35 @@ func (l *logbook) finish() error {
 	if l.pending == nil {
 		return nil
 	}
-	err := l.on(l.Any(), requestLimit, l.pending)
-	if err == nil {
+	m, change := l.Any(), l.pending
+	from := &textSender{to: m.Process}
+	if from.to != nil {
+		from.arrived = from.to.Now()
+	}
+	err := l.on(m, requestLimit, func(ctx context.Context, n *node.Node) error { return change(ctx, n, from) })
+	if from.left = true; err == nil {
 		l.pending = nil
 	}
 	return err
+}
+
+// textSender is one try's connection. A paused node may go on with a write whose sender has left, which must then undo no delete.
+type textSender struct {
+	to      *sim.Process
+	arrived time.Duration
+	left    bool
+}
+
+func (s *textSender) write(ctx context.Context, n *node.Node, part batch.Part) (batch.Outcome, error) {
+	var end door.Landing
+	ended := sched.NewSignal()
+	n.Writer.Send(ctx, &door.Trip{
+		Parts: []batch.Part{part}, Arrived: s.arrived,
+		Standing: func(int) door.Standing { return door.Standing{Left: s.left, Age: s.to.Now() - s.arrived} },
+		Landed:   func(at []door.Landing) { end = at[0]; ended.Notify() },
+	})
+	_ = s.to.Wait(context.Background(), ended, sched.Forever) // ctx ends the part
+	return end.Outcome, end.Err
 }
 
 func (l *logbook) planWrite() {
@@ -127,16 +153,22 @@ func (l *logbook) planWrite() {
 	replays, conflicts := l.stored.Write(t, all)
 	l.Counts["text replays"] += replays
 	l.Counts["text conflicts"] += conflicts
-	sent := 0 // a paused node may send the first try after the second
-	l.pending = func(ctx context.Context, n *node.Node) error {
+	sent, answered := 0, 0 // a paused node may send the first try after the second
+	l.pending = func(ctx context.Context, n *node.Node, from *textSender) error {
 		sent++
 		var b batch.Builder
 		b.AddText(l.name, t, all, 0)
-		outcomes, err := n.Writer.Write(ctx, b.SplitBy(n.Control.WriteHomes()))
-		if err == nil && (len(outcomes[0].Conflicts) != conflicts || sent == 1 && outcomes[0].Replays != replays) {
-			l.World.Failf("%v: got %+v, want %d replays and %d conflicts", l.name, outcomes[0], replays, conflicts)
+		got, err := from.write(ctx, n, b.SplitBy(n.Control.WriteHomes())[0])
+		if err != nil {
+			return err
 		}
-		return err
+		// Another try stores all of it or nothing. Once one is answered, later changes may come before the others.
+		answered++
+		overtaken := answered > 1 || sent > 1 && got.Replays == len(t)-conflicts
+		if len(got.Conflicts) != conflicts || got.Replays != replays && !overtaken {
+			l.World.Failf("%v: got %+v, want %d replays and %d conflicts", l.name, got, replays, conflicts)
+		}
+		return nil
 	}
 }
 
@@ -144,7 +176,7 @@ func (l *logbook) planDelete(start, end int64) {
 	maps.DeleteFunc(l.stored, func(t int64, _ string) bool { return start <= t && t < end })
 	l.Counts["text deletes"]++
 	d := chart.Deletion{Exact: []series.Series{l.name}, Start: start, End: end, ID: fmt.Sprint("text ", l.Counts["text deletes"])}
-	l.pending = func(ctx context.Context, n *node.Node) error {
+	l.pending = func(ctx context.Context, n *node.Node, _ *textSender) error {
 		_, err := n.Leaders.Delete(ctx, new(d), nil)
 		return err
 	}
