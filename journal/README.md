@@ -87,6 +87,7 @@ Its figures are from the day of the decision, often on a busy machine. Today's f
 | [backfill](backfill.md) | A short tick for small writes that are behind, and no side files for passing slices |
 | [line](line.md) | One line for writes, and the tick as their unit |
 | [express](express.md) | Posts without net/http, read in rounds |
+| [cost-of-writes](cost-of-writes.md) | What is left of a write's cost and wait |
 | [rows-of-devices](rows-of-devices.md) | Heads of device rows |
 
 ## Backups
