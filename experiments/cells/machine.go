@@ -50,6 +50,11 @@ func onAMachine(empty bool) {
 		s.tell("start", s.lead().Add(5*time.Second).UnixNano(), 1)
 	}
 	s.generate(s.awaitStart())
+	for node := range *nodes { // or a next run would take these nodes for its own
+		for s.operator(node).Listening(ctx) == nil {
+			time.Sleep(300 * time.Millisecond)
+		}
+	}
 }
 
 func (s *site) serve(empty bool, flags ...string) {

@@ -21,4 +21,6 @@ mutant cells-disks storage/regroup/gather.go 'takenTwice*moved > spare {' 'false
 mutant cells-offloaded storage/home/deviceweights.go 'sizes.Offloaded += float64(share * size)' '' ./internal/sim/promises -run DisksCanTake
 mutant cells-surplus storage/regroup/gather.go 'all.Surplus > (surplusShare-roundShare)*total || ' '' ./internal/storage/regroup
 mutant cells-back replication/placement/gathering.go 'Transfer{other, former}' 'Transfer{former, other}' ./internal/sim/promises -run CanBeCalledOff
-mutant cells-restore backup/placed.go 'return t.Cells.Placement.Map.Equal(&goal.Map), nil' 'return true, nil' ./internal/sim/promises -run CalledOffUnderFaults/backups
+mutant cells-restore backup/placed.go 'return t.Cells.Placement.Map.Equal(&goal.Map), nil' 'return true, nil' ./internal/sim/promises -run WhoseMapIsCalledOff
+mutant cells-runner storage/regroup/round.go 'if r.stillRuns(ctx, t.Cells) {' 'if false {' ./internal/sim/promises -run ARoundOutlasts
+mutant cells-steady storage/regroup/drift.go ' || float64(unfinished) > mostUnfinished*total' '' ./internal/storage/regroup

@@ -2,11 +2,13 @@ package promises
 
 import (
 	"context"
+	"slices"
 	"strings"
 	"testing"
 	"time"
 
 	"github.com/shardline/shardline/internal/api/admin"
+	"github.com/shardline/shardline/internal/model/cluster"
 	"github.com/shardline/shardline/internal/node"
 	"github.com/shardline/shardline/internal/sim"
 )
@@ -82,6 +84,26 @@ func TestTheStatusCountsAMovedDeviceOnce(t *testing.T) {
 			}
 			return nil
 		}))
+	})
+}
+
+func TestARoundOutlastsAChangeOfTheControlLeader(t *testing.T) {
+	placed(t, 3, threeGroups, func(r *rig) {
+		r.Must(r.writeAll(r.Any(), otherSeries(24), 1))
+		r.sendAllTo(1)
+		r.awaitCall("home.Take", always)
+		round, runner := r.topology().Cells.Round, r.leaderOf(cluster.ControlGroup)
+		runner.Process.Pause()
+		for !slices.ContainsFunc(r.Machines, func(m *sim.Machine) bool {
+			return m != runner && r.nodes[m.Process].Host.Status(cluster.ControlGroup).Leading
+		}) {
+			r.Sleep(10 * time.Millisecond)
+		}
+		r.Sleep(700 * time.Millisecond) // the new leader has looked at the round by then
+		runner.Process.Resume()
+		if r.Await(recoveryLimit, r.gathered); r.topology().Generation() != round {
+			r.World.Failf("round %d has failed", round)
+		}
 	})
 }
 

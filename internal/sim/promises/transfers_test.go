@@ -408,7 +408,11 @@ func TestATransferKeepsTheTypesOfSeries(t *testing.T) {
 	})
 }
 
-func TestARestoreTakesOverTheBackupsMapAndItsFiles(t *testing.T) {
+func TestARestoreTakesOverTheBackupsMapAndItsFiles(t *testing.T) { restorePlaced(t, false) }
+
+func TestARestoreWhoseMapIsCalledOffWritesEveryPointAnew(t *testing.T) { restorePlaced(t, true) }
+
+func restorePlaced(t *testing.T, callOff bool) {
 	sim.Seeds(t, 2, func(seed uint64) sim.Result {
 		size := func(*sim.World) shape { return shape{nodes: 3, groups: 3, windows: 2, placeBy: "turbine"} }
 		var (
@@ -426,9 +430,20 @@ func TestARestoreTakesOverTheBackupsMapAndItsFiles(t *testing.T) {
 			for _, name := range slices.Sorted(maps.Keys(files)) {
 				r.storeFile(name, files[name])
 			}
+			if callOff {
+				r.placeBy("id")
+				r.Await(recoveryLimit, r.gathered)
+				r.aside(func() {
+					for r.topology().Cells.KeptFor == 0 {
+						r.Sleep(time.Millisecond)
+					}
+					r.placeBy("id")
+				})
+				r.placeBy("turbine")
+			}
 			result, err := r.act(backups.Request{Action: backups.Restore}, time.Minute, ignoreProgress)
 			r.Must(err)
-			if notes := strings.Join(result.Notes, " "); r.countVia(r.Any()) != points || strings.Contains(notes, "anew") {
+			if notes := strings.Join(result.Notes, " "); r.countVia(r.Any()) != points || strings.Contains(notes, "anew") != callOff {
 				r.World.Failf("%d of %d points were restored: %s", r.countVia(r.Any()), points, notes)
 			}
 			lines, _, err := r.chart(r.Any(), chart.Request{Scope: chart.Scope{Exact: r.ledger.series[:2], End: math.MaxInt64}, Method: chart.LTTB, Points: 9})
