@@ -16,7 +16,7 @@ These were weighed by argument, and only the last was built.
 | A value's hash picks a cell, and the device's hash one of its groups | A new farm has a whole cell at once. But a change in the number of cells or groups moves most devices, and 20 small farms call 12 times the groups |
 | **Ranges of one key: the value's hash, then the device's** | A new farm is at home at once with no edit. Large farms are cut and small ones share by the same rule, and the map grows only with moves. Growth moves whole groups, by the code that exists |
 
-Its price is that a new farm comes to one group. If all devices of a new cluster of 96 nodes had one value and were loaded before any balancing, halving takes 7 rounds and moves each device 3.5 times. With 100 farms it moves 0.9 of them, and with 4,000 farms 0.01. Turning the label on later draws the map from the weights, and moves each device once. `TestFarmsTakeFewCellsAndFillTheDisksEvenly` prints these counts for 30 cases.
+Its price is that a new farm comes to one group. If all devices of a new cluster of 96 nodes had one value and were loaded before any balancing, halving takes 7 rounds and moves each device 3.5 times. With 100 farms it moves 0.9 of them, and with 4,000 farms 0.01. Turning the label on later draws the map from the weights, and moves each device once. Those counts are from when a group could have twice the mean; `TestFarmsTakeFewCellsAndFillTheDisksEvenly` prints today's for 30 cases.
 
 ## Moving devices
 
@@ -27,45 +27,95 @@ Instead both groups have the device for a while, unchanging and alike, and the s
 
 **Deletes.** Progress is one key for each group, which cannot describe devices from another. We first meant to hold transfers back while any delete is half done, but one whose sender has died would hold them for good. Lists of visited devices miss a device that was deleted, forgotten and written again. So the taker keeps statements of the form "what was at home in that group under that map, before that key", which stay true whatever moves later.
 
-## Measured
+## A board's cost
 
-`experiments/cells` loads 7,077 turbines in 200 uneven farms, with a point a minute for 35 days, into nodes of one core. Boards have 200 lines, never repeat, and go one at a time through six gateways. CPU is that of all nodes, less their idle use. Each classic board's first line was checked against the reference, and the digests of all those boards' lines were equal between the clusters.
+`experiments/cells -trials boards` loads 7,077 turbines in 200 uneven farms, with a point a minute for 35 days, into nodes of one core. Boards have 200 lines, never repeat, and go three at a time through six gateways. CPU is that of all nodes, less their idle use.
+Each cluster had 14 cores of a quiet host, in three runs in turn at `c27eefcc`. The digests of all lines were equal between the three clusters, and one line each of 18 boards in a run matched the reference.
 
-**These are few runs.** Each cluster had 16 cores of one host, in two turns. The cluster placed by farm was at rest only for the second, and the host was crowded in that turn of the last two rows: idle use then varies by more than a grid board costs. Trust the calls, and take the CPU as a first sign.
-
-| CPU ms in each turn (calls) | `lttb`, 1 farm | 20 farms | Unrelated | Grid, 1 farm | 20 farms | Unrelated |
+| CPU ms in each run (calls) | `lttb`, 1 farm | 20 farms | Unrelated | Grid, 1 farm | 20 farms | Unrelated |
 |---|---|---|---|---|---|---|
-| 6 nodes | 86, 106 (13) | 87, 108 (12) | 86, 104 (12) | 13, 17 (2) | 13, 15 (2) | 12, 15 (2) |
-| 96, by hash | 125, 156 (140) | 130, 148 (141) | 132, 166 (140) | 31, 51 (32) | 28, 36 (33) | 47, 32 (33) |
-| 96, cells without a label | 120, 146 (107) | 123, 172 (108) | 138, 167 (107) | 26, 41 (31) | 27, 52 (31) | 42, 56 (31) |
-| **96, by farm**, second turn | 99 (13) | 128 (70) | 152 (107) | 18 (2) | 70 (18) | 63 (32) |
-| Over 6 nodes, or for unrelated lines over the hash | 0.93 | 1.18 | 0.92 | 1.07 | **4.7** | **2.0** |
+| 6 nodes | 83, 80, 77 (9) | 92, 84, 83 (12) | 96, 96, 96 (13) | 6.2, 5.8, 5.8 (1) | 8.1, 7.1, 7.2 (2) | 7.5, 7.4, 7.0 (2) |
+| 96 of release 0.5.0 | 148, 132, 129 (152) | 151, 141, 138 (153) | 148, 141, 143 (156) | 26, 25, 25 (32) | 26, 23, 23 (32) | 45, 31, 28 (32) |
+| **96, by farm** | 229, 82, 82 (12) | 130, 110, 97 (64) | 122, 128, 118 (117) | 6.2, 7.3, 7.1 (1.4) | 13.7, 12.1, 11.0 (15) | 18, 18, 17 (31) |
+| Medians over 6 nodes, or for unrelated lines over 0.5.0 | 1.03 | 1.32 | 0.85 | **1.22** | **1.68** | 0.57 |
 | Aim | 1.15 | 1.4 | 1 | 1.15 | 1.4 | 1 |
 
-| The price, on 96 nodes | By hash | Cells without a label | By farm |
-|---|---|---|---|
-| A farm's first board: reads of slices; on the busiest node | 363 to 800; 13 to 23 | 262 to 751; 15 to 30 | 38 to 74; 15 to 30 |
-| Half of all boards on one farm: the busiest node's share of the CPU | 3.5% | 3.5% | 4.6% |
-| p99 of those, with a busy node paused | 157, 146 ms | 138, 425 ms | 280 ms |
-| A lost node's 30 MiB: share of the busiest sender; of the busiest taker | 14%; 22% | 78%; 8% | 84%; 6% |
-| Fullest disk over the mean | 1.31 | 1.07 | 1.08 |
+We did not find the cause of the 229 ms, which came first after the load. That cluster was still moving files in all three runs.
+An earlier measure gave 4.7 and 2.0 for the grid's last two columns. It had 24 boards, one at a time on a crowded host, and the idle use of 96 nodes varied by more than they cost. This one has 400.
 
-The senders' shares are from cells with fixed halves. Four nodes now send in place of two, which was not measured again. The hash's 1.31 is with small windows, which share their holders and take no exceptions.
+**The grid over 20 farms misses.** Twenty farms lie in about 15 of the 32 trios, and each further call costs 0.35 ms where the aim leaves 0.22. A profile has no large part: a fifth is system calls, a ninth allocation, and a tenth the parsing of 200 names in JSON, which costs six nodes the same.
 
-**Without a label the hash stays.** Cells alone save a quarter of the calls and no CPU that we could tell from noise, while a repair comes from far fewer nodes.
-
-**Turning it on.** On 24 nodes and three cores, 39 million points took 20 s. None of 59 charts and 74 writes failed, and the slowest took 0.4 s.
-On 96 nodes and the same three cores, with 153 million points, it was stopped unfinished twice: after 33 of 48 rounds in nine minutes, and after 10 in three. About as many tries failed as succeeded, and at least 18 requests got `unavailable`, nearly all as the control group was late. No answer changed. The folders of slices grew from 1.3 GB to 3.9 and 7.1 GB.
+**Without a label the hash stays.** In two turns of the earlier measure, cells alone took 120 to 172 ms and 107 calls by `lttb`, against 125 to 166 and 140. A lost node's busiest sender sent 78% of its bytes, against 14%.
 
 ## On separate machines
 
 **The question.** One host shows a board's CPU and calls. It cannot show whether throughput grows with the machines, since they share its cores and no byte crosses a network. Do 48 machines answer 85% of what eight clusters of six answer on the same machines? And does a farm that gets half of all dashboards stay under a second with one of its nodes paused, when its cell cannot borrow idle cores?
+
+48 virtual machines of 2 cores ran the nodes, and 16 of 3 the generators. Each six had 32 farms with 4 fields a turbine, or 600 MiB a copy, of which a gateway can keep 160. There were no live writes. Each figure is one period of 15 s, after a minute's warm-up by `lttb` and 15 s more for the grid. No request failed in a measured period, and one line each of 64 answers in each matched the reference.
+The network is a tunnel that takes about a third of the busy cores, and the clusters of six differed by up to 1.7 times on the grid. That had idle cores left at both sizes, so its rates are those of six dashboards in flight for each node, and may not be the most.
+
+| Dashboards/s (CPU ms, calls) | `lttb`, one farm each | Mixed | Grid, one farm each | Mixed |
+|---|---|---|---|---|
+| Eight clusters of 6 | 1,050 (53, 15) | 953 (57, 14) | 7,083 (5.0, 1.1) | 6,720 (5.3, 1.3) |
+| **48, by farm** | 1,107 (49, 7) | 948 (55, 17) | 6,097 (5.0, 1.0) | 5,151 (6.0, 3.2) |
+| Of linear; the aim is 85% | 105% | 99% | 86% | **77%** |
+| 48, by hash | 544 (79, 96) | 552 (80, 83) | 3,720 (8.6, 14) | 3,497 (9.1, 15) |
+
+The p99s on 48 by farm were 926 ms for `lttb`, and under 150 on the grid. One machine was lost before the small clusters' grid, so those two figures are 8/7 of seven clusters' sum. The hash ran beside the first run, which gave these:
+
+| The first run | `lttb`, one farm each | Mixed | Grid, one farm each | Mixed |
+|---|---|---|---|---|
+| Eight clusters of 6 | 1,192 | 931 | 6,536 | 4,163 |
+| 48, by farm | 901, or 76% | 907 | 4,851, or 74% | 5,488 |
+
+Two changes lie between the runs, and were not measured apart. The cluster of 48 was also loaded anew, while the small ones kept the moves of the first run. Against the first run's 1,192, the second has 93%.
+
+- **Reads count by their cost.** A line counted as 1 ms of a core, and takes 0.3 by `lttb` and 0.035 on the grid. So half a minute of the grid moved devices in all nine clusters. Those then lacked their levels, and the small clusters' mixed boards took twice the CPU.
+- **Replicas mix over the cell.** A group's replicas were its trio, so three nodes bore a large farm and its five neighbours. They now lie on one half of the group's own division of the cell.
+
+| The price, on 48 machines | By hash | By farm |
+|---|---|---|
+| p99 in ms at 192 dashboards a second, half of one farm: `lttb`; grid | 185; 77 | 152; 98 |
+| The same, with a node of that farm paused for 7 of the 15 s | 185; 81 | 138; 152 |
+| The busiest node's cores before the pause, by `lttb` | 26% | 33% |
+| A large farm's first board: ms; reads on the busiest node | 96 to 134; 53 to 74 | 101 to 147; 460 to 597 |
+| Fullest disk over the mean | 1.07 | 1.13 |
+
+Those are from the first run, but for the disks. There the fullest had 1.22, with replaced files still on it. In the second, the node that was to be paused and lost missed its cue, and a third try waited in vain for the lost machine.
+So a repair ran there only by hash: 273 MiB in 1.7 s, of which the busiest sender sent 29%. On one host with 24 nodes in cells, a lost node's 25 MiB took 0.9 s. The busiest sender sent 54%, and the busiest of ten takers took 26%.
+
+## Turning it on
+
+At first each round had four givers and nearly all groups as takers. On 96 nodes that shared three cores, with 153 million points, it was stopped unfinished twice. At least 18 requests failed, and the slices grew from 1.3 GB to 3.9 and 7.1. We suspected the takers' copies of their states, but on 24 nodes those were only 16% of the growth:
+
+| MB | Before | 51 s | Peak, 69 s | 134 s |
+|---|---|---|---|---|
+| Slices | 1,046 | 2,670 | 3,708 | 1,098 |
+| Copies of states | 2 | 493 | 509 | 75 |
+
+The rest was replaced slices, which wait for the floor. By our reading each slice was moved to its cell, merged in full with each round's new layer, and purged. These are one run each, on the same three cores.
+
+| Change, each with those above | Nodes | Until all had moved | Failed requests | Disks at the peak |
+|---|---|---|---|---|
+| None | 24 | 48 s | 0 | 3.5 times |
+| Rounds of up to an eighth of the bytes, which wait for the surplus to go. One write for many givers. No moves or full merges meanwhile | 24 | 160 s | 0 of 1,257 | 2.4 |
+| The last merges wait for the givers' files, and count while they run | 96 | Stopped after 7 minutes, with 138 of 192 groups | At least 8 | |
+| Takers begin in waves, and a round outlasts its control leader | 96 | **272 s**, in 13 rounds of which none failed | **0 of 1,410**; the slowest took 3.0 s | **2.1** |
+
+The third run shared its cores with a compiler, and the fourth with little else, so not all of that gain is the code's. The fourth was at rest 201 s later, with the fullest disk at 1.09 of the mean.
+Rounds aim at 1.5 times. We put the rest down to copies of states, to files that holders have yet to delete, and to groups of three windows, in which one merge is over a quarter.
+
+## Coming to rest
+
+After a backfill of 12 farms into three cells, the balancer once moved 40% of the series to mend 11.3, 10.5 and 8.3 GiB a node, and then 58%. It weighed slices that had yet to be merged, and held each group to twice the mean, though a group's slices lie on all disks of its cell.
+Bytes now count only once they are steady, a group may have four times the mean, and a cell 1.12 in place of 1.08. The 48 machines came to rest 152 and 209 s after their load. The 12 farms were not run again for this entry.
 
 ## Wrong guesses
 
 - **That any change of the placement should raise the generation.** Drawing a new map did, though it moves nothing. A group that had yet to settle the last round then took that round for failed, and showed a device twice or not at all. The simulation found it in 7 of its first 840 runs.
 - **That balancing ends, since each move lowers the squared loads.** A device's bytes are estimated from its group's, so they change when it moves, and one went to and fro every 1.5 s. The leader now refuses a map that it has passed through since the last balance.
 - **That an override only loses recent writes.** After a transfer all of a device's history is recent to its taker. So the taker stores a copy of its state first. An override can also lose the topology that ended a round, after groups have acted on it, and an edit that ends the round as failed could land after the override.
+- **That a restore has its map once no group waits.** With a change that can be called off, it then copied whole files to groups that were not their homes. The random test found that in 1 of 60 runs.
 - **Fixed halves of a cell.** Only two nodes then have a lost node's slices, and one sent 78 to 84% of them. Groups now exchange some nodes between the halves.
 - **That a giver's slices shrink soon.** A quarter of what is left, each minute, took seven minutes for a few MB. Givers now get the allowance of a split.
 
@@ -78,12 +128,10 @@ The history check ran `place-by,kill,place-by,backup,grow,place-by` twice, on th
 
 ## What is left
 
-**First: turning it on is too heavy with many groups.** Each of the G/4 rounds has nearly all G groups as takers, and each of those stores a copy of its state, heads included, past the usual rate of copies. We suspect those of the growth on disk above, and did not check. The rounds' fixed costs are also outside the budget.
-More givers in a round, by their bytes, would divide both. A seal before the copy would shrink it. Then run the history check and `experiments/cells` again, on enough cores and three times each.
-
-1. **Large farms move slowly, and a round is all or nothing.** One leader encodes all points of a transfer, at half a core. A new control leader, or a change of retention, wastes the round, and a full index waits behind a long one with 503. The plan is in the topology but for its list of transfers, so a successor could go on with it.
-2. **Turning it on needs indexes under about 45% full**, since the last groups to give have taken nearly everything by then. Going by ranges of keys would need no slack, but halts all groups in each round. It also moves the slices to their cells before it rewrites them.
-3. **Offloaded points are read back, written to disks and uploaded again.** Nothing checks beforehand that the disks can take a round's worth; a round that finds them short fails.
-4. **Growth takes groups from a trio by their numbers**, and so cuts farms that are then gathered: up to 15% of the devices move when a cluster grows by half. Choosing by the farms would save that.
-5. **The thresholds for reads** rest on 1,000 series a second for each core. Only the planner's test has reached them.
-6. **Not measured:** 1,000 processes, separate machines, and disks of their own.
+1. **Large farms move slowly, and a round is all or nothing.** One leader encodes all points of a transfer, at half a core, into files of half a million points. The loss of the node that runs it, or a change of retention, wastes the round, and a full index waits behind a long one with 503.
+2. **Moved devices lack their levels and tiers for a while,** so a move for reads first makes a busy farm dearer. A taker could finish its slices before the halt.
+3. **Turning it on needs indexes under about 45% full**, since the last groups to give have taken nearly everything by then. Going by ranges of keys would need no slack, but halts all groups in each round.
+4. **Offloaded points are read back, written to disks and uploaded again.** If the disks cannot take one group's twice, nothing moves. A slice that is lost for good also holds up a change until it is called off or the points are deleted.
+5. **Growth takes groups from a trio by their numbers**, and so cuts farms that are then gathered: up to 15% of the devices move when a cluster grows by half. Choosing by the farms would save that.
+6. **A cold board reads on two nodes of six,** as its round goes to the fewest.
+7. **Not measured:** boards on 1,000 processes, and a rush that lasts long enough to spread a farm over cells.

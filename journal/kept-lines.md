@@ -50,6 +50,9 @@ The figures are CPU ms of all nodes, their background work included, as the medi
 After a seal, six nodes took two rounds and five calls, and now take one round, two calls, and two more to borrow. **Lines that are not kept gained nothing, and miss their 20 ms.**
 An earlier series at `5d20eb7` ran on a host where 0.5.0 took 20 to 21 ms. Kept lines then took 7.1, 8.5 and 7.4; for a day 5 to 7, against 8 to 11; and by `m4` 10 to 12, against 15 to 17.
 
+Later a board came to check each page of a side file's index once, and to divide decimals in vectors. Together they took lines that are not kept from 18.6, 18.8 and 19.3 ms to 18.7, 17.8 and 18.5 (`--only 'No line'`), where the profile had promised a tenth.
+That host was faster. On a like one, beside other clusters, 0.5.0 took 20.4, 17.7 and 16.2 ms, and `c27eefcc` 20.4, 18.5 and 18.7. So such lines are under 20 ms there, but **no cheaper than they were**.
+
 ## Wrong guesses
 
 - The first measure ended its history in the past. The nodes took the live points for a backfill and put off their side files, so one node took three rounds and 52 ms.
@@ -61,4 +64,3 @@ An earlier series at `5d20eb7` ran on a host where 0.5.0 took 20 to 21 ms. Kept 
 - A start that retention cuts is never drawn at a replica, so it is never kept. The cut-off moves each minute, and its front needs raw points. A front from the holder that meets a kept line would mend that.
 - Series with no level of the step still take a second round: 43% of `scada` for a day, and all for an hour. Lending a span of a run, and suspending the classic sampler's walk, would let them be kept too.
 - A merge of long runs costs a second round until its side file is built, and then one drawing.
-- Each side file's page of the index is read and checked again for each series, which is 0.9 ms of a board that is not kept.

@@ -430,20 +430,30 @@ func restorePlaced(t *testing.T, callOff bool) {
 			for _, name := range slices.Sorted(maps.Keys(files)) {
 				r.storeFile(name, files[name])
 			}
+			anew := false
 			if callOff {
 				r.placeBy("id")
 				r.Await(recoveryLimit, r.gathered)
-				r.aside(func() {
-					for r.topology().Cells.KeptFor == 0 {
-						r.Sleep(time.Millisecond)
+				r.placeBy("turbine")
+				wait := r.aside(func() { _, _ = r.act(backups.Request{Action: backups.Restore}, time.Minute, ignoreProgress) })
+				for r.topology().Cells.KeptFor == 0 {
+					r.Sleep(time.Millisecond)
+				}
+				r.placeBy("id")
+				r.cutPower(nil) // so that the restore goes on only when the label is the backup's again
+				wait()
+				r.Await(recoveryLimit, r.ready)
+				r.Await(recoveryLimit, func() error {
+					if anew = r.topology().Cells.Placement.Map.Label == "id"; r.topology().Cells.Placement.Waiting > 0 { // the round may have been quicker
+						return errors.New("devices are still moving")
 					}
-					r.placeBy("id")
+					return nil
 				})
 				r.placeBy("turbine")
 			}
 			result, err := r.act(backups.Request{Action: backups.Restore}, time.Minute, ignoreProgress)
 			r.Must(err)
-			if notes := strings.Join(result.Notes, " "); r.countVia(r.Any()) != points || strings.Contains(notes, "anew") != callOff {
+			if notes := strings.Join(result.Notes, " "); r.countVia(r.Any()) != points || strings.Contains(notes, "anew") != anew {
 				r.World.Failf("%d of %d points were restored: %s", r.countVia(r.Any()), points, notes)
 			}
 			lines, _, err := r.chart(r.Any(), chart.Request{Scope: chart.Scope{Exact: r.ledger.series[:2], End: math.MaxInt64}, Method: chart.LTTB, Points: 9})
