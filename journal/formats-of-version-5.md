@@ -1,7 +1,7 @@
 # The log, manifest and placement formats of cluster version 5
 
 This is the design from before any of it was built. The first table was built as designed. [Cells](cells.md), [offloading](offloading.md), [rows](rows-of-devices.md) and the [registry](registry.md), which replaces the ledger, came out differently, and their entries say how.
-So did [corrections](corrections.md). Differences are still on paper only.
+So did [corrections](corrections.md). [Differences](large-clusters.md) came last, but an edit of the topology is still logged whole.
 
 ## The problem
 

@@ -26,7 +26,27 @@ The price is that new tokens, boards and the trail wait while that group has no 
 This is the one promise that rests on clocks. The lease ends when either the monotonic or the wall clock says so, since a suspended machine stops the first.
 A copy follows by versions, and compares a digest. So a missed removal, an override and a restore need no cases of their own.
 
-`BenchmarkPost` finds a token among 40,000 and checks its device in 2.0 µs, on a busy host.
+## What 40,000 tokens cost
+
+`BenchmarkPost` finds a token among them and checks its device in 2.0 µs, so we took the cost for small. But in a running node all of that misses the caches, and posts cost 3 to 4% more than with one shared token.
+
+| Design | Share of the nodes' CPU in the check, by `perf`, for 12,000 turbines |
+|---|---|
+| Parse the header, hash the token twice and look it up, for each post (`Guard.check`, which other requests still use) | 2.15% |
+| Keep the caller until the lease ends | Not built: a lease is 2 s, and a turbine posts every 4 |
+| **A connection keeps a ticket, which holds while the lease does and the grants' digest is the same** | 0.17% |
+
+The scope takes 0.4% more, and counting by client for `top` 0.4%. That is about 1% in all.
+
+On a quiet host, with `waysin -devices 18000 -every 2s -duration 20s -tls -steady`, in turn with and without `-named -spare-tokens 22000`:
+
+| CPU ns a point | Shared token | 40,000 tokens, of which 18,000 post | Between the medians |
+|---|---|---|---|
+| With the seal | 2,083, 1,562, 1,642 | 1,696, 1,550, 1,669 | 1.6% |
+| Before it | 1,235, 1,022, 1,079 | 1,118, 1,071, 1,123 | 3.6% |
+
+The runs differ by more than that. One generator may open only 20,000 files, so not all tokens posted.
+Dashboards of 60 series over an hour took 4.91 ms of CPU with the shared token, and 4.98 with a site's, among 40,000. That is 1.5% more over 36 pairs of 3 s, with a standard error of 0.7.
 
 ## Scopes
 
