@@ -22,7 +22,7 @@ $W -devices 200 -backfill 80m -fleet scada            # also -backfill 60m -flee
 | `9ab91eee`: one run each on three busy cores with the generator, of 4,000 or 6,000 devices | 5,740 / 2,598 | 3,179 / 1,645 | 3,545 / 1,820 | 1,412 / 791 | 1,039 / 841 |
 | Gain | 2.2 | 1.9 | 1.9 | 1.8 | 1.2 |
 
-The midway build lacks the last two changes below, and took too many bursts off the tick. The final one has not run on a quiet host.
+The midway build lacks the last two changes below, and took too many bursts off the tick. Both left out some heartbeats, which gained up to 6% and has been taken back. The final code has not been timed.
 
 ## What each change gained
 
@@ -32,7 +32,6 @@ Single runs on the quiet host, unless they say otherwise. Runs of one build diff
 |---|---|---|
 | Raft's messages and bundles use their memory again. They were a third of the garbage | Not timed apart | |
 | Raw calls for a socket's age and a round's events. An ordinary call wakes Go's monitor, which then polls | Collectors 1,588 | 1,497 |
-| No heartbeats while all followers have every entry | 1,497 | 1,405 |
 | Hurried writes share rounds of the logs, in steps of up to 24 ms | `scada` 899, `wide` 1,128 | 760, 958 |
 | Large late posts of the same devices are not joined, as their rows spanned the requests between them | `wide` 958 | 650, 664 |
 | A burst leaves at once, and a tick closes by the 80th percentile of its parsing time | p50 77, p99 144 ms; 1,443 ns | 49, 115 ms; **1,607** |
@@ -48,6 +47,7 @@ The patches are in `experiments/lost`.
 
 | Design | Outcome |
 |---|---|
+| `fewer-heartbeats` | None while all followers have every entry: collectors 1,405 against 1,497. But beside a deaf node a write then took 2.6 s on 4 seeds of 60 of `TestOneOutageStopsNothingOnColdFiles`, and on none with heartbeats. We did not find how |
 | `corked-raft-messages` | Lanes made five times the writes that a tick needs, but joining them gave 1,443 against 1,405 |
 | `larger-inline-parts` | `scada` on three busy cores: 824, 779 and 800, against 729, 817 and 697 |
 | `deep-stacks`, on top of that | 803, 703 and 822. Growing stacks is 1 to 3% of a profile |

@@ -190,7 +190,6 @@ func (r *replica) tickLeader(now, elapsed time.Duration) {
 	}
 	followers := r.survey(now)
 	live, unsettled := 1, r.reading != nil || r.commit != r.mark
-	flowing := r.reading == nil && r.commit > r.mark // its appends then say all that a heartbeat would
 	for _, f := range followers {
 		if f.silent {
 			r.raft.ReportUnreachable(uint64(f.id))
@@ -200,11 +199,10 @@ func (r *replica) tickLeader(now, elapsed time.Duration) {
 			live++
 		}
 		unsettled = unsettled || f.match < r.store.last().Index || f.behind
-		flowing = flowing && f.match == r.store.last().Index && !f.behind
 	}
 	if live <= len(r.members.Voters)/2 {
 		r.host.Rouse() // Raft deposes it after some ticks
-		unsettled, flowing = true, false
+		unsettled = true
 	}
 	if unsettled {
 		r.beats = max(r.beats, 1)
@@ -215,7 +213,7 @@ func (r *replica) tickLeader(now, elapsed time.Duration) {
 	r.steer(now, followers)
 	r.mark = r.commit
 	r.quiet += elapsed
-	if r.beats > 0 && !flowing || r.quiet >= quietInterval {
+	if r.beats > 0 || r.quiet >= quietInterval {
 		r.beats, r.quiet = max(r.beats-1, 0), 0
 		r.raft.Tick()
 	}
