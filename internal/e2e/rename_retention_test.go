@@ -16,8 +16,8 @@ func TestARenameEndsWhileItsOldestPointsExpire(t *testing.T) {
 	writer := s.client.NewBulkWriter(t.Context(), client.BulkOptions{})
 	for turbine := range turbines {
 		p := client.Points{Series: client.Series{Name: "power", Labels: map[string]string{"site": "north", "turbine": fmt.Sprint(turbine)}}, V: make([]float64, dense+2)}
-		for i := range time.Duration(dense) {
-			p.T = append(p.T, now.Add(i*100*time.Microsecond-time.Hour).UnixNano())
+		for i := range dense {
+			p.T = append(p.T, now.Add(time.Duration(i)*100*time.Microsecond-time.Hour).UnixNano())
 		}
 		p.T = append(p.T, now.Add(-20*time.Minute).UnixNano(), now.UnixNano())
 		s.check(writer.Send([]client.Points{p}, nil))
