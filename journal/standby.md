@@ -49,7 +49,7 @@ So a new point costs the source 0.05 µs and the standby 0.29 µs, or 0.51 µs w
 
 **A round still grows with history.** It reads no old point, but each backup lists all runs anew. A stored run, which is one series in one window, costs the source about 0.9 µs and 23 bytes, and the standby 0.6 µs.
 
-**Larger shares, through S3**, with a backup every 5 minutes: `3 2 300 --fleet wide --devices 10000 --history 0 --traffic posts`, and `STORE` in a MinIO on loopback. The same three cores of a busy host ran that too. The source was on a disk, and the standby and the store in memory.
+**A quarter, through S3**, with a backup every 5 minutes: `3 2 300 --fleet wide --devices 10000 --history 0 --traffic posts`, and `STORE` in a MinIO on loopback. The same three cores of a busy host ran that too. The source was on a disk, and the standby and the store in memory.
 The lag runs from before one backup began until the next was shown.
 
 | Share of full ingest | Round | New points | Backup | Uploaded | Compared | Following | Greatest lag |
@@ -58,6 +58,7 @@ The lag runs from before one backup began until the next was shown.
 | | 2 | 225 million | 5.6 s, 11 core-s | 416 MB | 312 million | 29 s, 72 core-s | 334 s |
 
 No write failed. The load ends 5 s into a run's last round, which then has the cores to itself. The full fleet was not run, nor a long history, nor a distant store.
+Half the fleet was too much for those cores: the load generator took two of them, 683,000 points a second were stored, and 6% of the posts failed. Its one round lagged by 334 s, and the two clusters agreed.
 
 Ten minutes show no large merge. Each merge at the source adds its points to what is uploaded and compared, so expect a few times those bytes, and more while a finished window is merged.
 
