@@ -82,3 +82,17 @@ go run -C experiments ./overload thousand --binary B --dir D --nodes 120 --group
 
 - **Refuse by the nodes' queues alone,** with no line at the gateway. It is the simplest, but what piles up in an outage would fill those queues and get the next queries refused.
 - **A fixed capacity from `--cores`.** A flood on 300 nodes that share 16 cores asks for 8% of that, and so does an ordinary load elsewhere.
+
+## The whole job
+
+`wholejob --size host --period 12s --periods healthy,one-paused,every-second,all-paused`, three runs of `9e2fefa0`, which has the first table's rule and no [pinned copies](bugs/dropped_copy_fetches_file.md). The machine waited 77 s for its host in the first.
+
+| | Runs |
+|---|---|
+| Failed dashboards, outside the pause of all nodes | None, of about 3,500 each |
+| Failed around that pause, which with `--period 16s` had been 380 to 513 | 55, 35, 29 |
+| p99 of 200 series of 90 days, healthy, ms | 410, 700, 660 |
+| With a node paused | **4,700**, 420, **2,800** |
+| Beside posts of every second | **3,900**, 510, 540 |
+
+The slow periods led to the pinned copies. That size was not run again. On eight machines with those, bursts fill 80 to 95% of the cores, and the p99 was still 3.0 and 4.1 s.
