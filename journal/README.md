@@ -72,6 +72,7 @@ Its figures are from the day of the decision, often on a busy machine. Today's f
 | [standby](standby.md) | A second site that follows backups |
 | [offloading](offloading.md) | Offloading windows to an object store |
 | [put-off-tasks](put-off-tasks.md) | Put a task off, and send its reads with the others' |
+| [fewer-guesses](fewer-guesses.md) | Other designs for the cold classic chart, none of which was kept |
 | [preloading](preloading.md) | Preload a call's offloaded slices |
 | [reading-a-store](reading-a-store.md) | A store is a disk with a higher price |
 
