@@ -105,6 +105,8 @@ The rest was replaced slices, which wait for the floor. By our reading each slic
 The third run shared its cores with a compiler, and the fourth with little else, so not all of that gain is the code's. The fourth was at rest 201 s later, with the fullest disk at 1.09 of the mean.
 Rounds aim at 1.5 times. We put the rest down to copies of states, to files that holders have yet to delete, and to groups of three windows, in which one merge is over a quarter.
 
+At first a round waited for any surplus. The history check's deletes keep one up, and a change then took a minute and a half for each group. Now it waits only after rounds have lately moved a quarter of the groups. Neither that check nor the runs above were repeated since.
+
 ## Coming to rest
 
 After a backfill of 12 farms into three cells, the balancer once moved 40% of the series to mend 11.3, 10.5 and 8.3 GiB a node, and then 58%. It weighed slices that had yet to be merged, and held each group to twice the mean, though a group's slices lie on all disks of its cell.

@@ -23,6 +23,9 @@ const (
 	firstWidth, roundTime = 4, 2 * time.Minute
 	// A round moves up to roundShare of all bytes. It waits until the disks, with it, hold at most surplusShare more than those.
 	roundShare, surplusShare = 1.0 / 8, 1.0 / 2
+	// A round's surplus is gone after surplusLasts. One that the rounds of that time cannot explain has other causes, such
+	// as steady deletes, and may never go.
+	surplusLasts = 2 * time.Minute
 	// triflingBytes of surplus for each group hold up no round.
 	triflingBytes = 256 << 10
 	// takenTwice allows for the merges of a taker's new slices, whose inputs stay for a while.
@@ -41,6 +44,12 @@ func (r *Regrouper) gather(ctx context.Context, t *cluster.Topology) (rest time.
 	if err != nil {
 		return 0, err
 	}
+	r.gaveAt = slices.DeleteFunc(r.gaveAt, func(at time.Duration) bool { return r.Runtime.Now()-at > surplusLasts })
+	if float64(len(r.gaveAt)) <= 2*roundShare*float64(len(sizes)) {
+		for i := range sizes {
+			sizes[i].Surplus = 0
+		}
+	}
 	r.width = cmp.Or(r.width, firstWidth)
 	next := placement.ToGather(t)
 	width, fits := roundWidth(sizes, next[:min(len(next), r.width)], t.Cells.Placement.Waiting, r.spareBytes(ctx, t))
@@ -52,6 +61,7 @@ func (r *Regrouper) gather(ctx context.Context, t *cluster.Topology) (rest time.
 	}
 	began := r.Runtime.Now()
 	err = r.transfer(ctx, t, placement.NextGathering(t, width))
+	r.gaveAt = append(r.gaveAt, slices.Repeat([]time.Duration{r.Runtime.Now()}, width)...)
 	if took := r.Runtime.Now() - began; err != nil || took > 2*roundTime {
 		r.width = max(1, width/2)
 	} else if took < roundTime/2 {

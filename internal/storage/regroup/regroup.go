@@ -44,6 +44,7 @@ type Regrouper struct {
 	version uint64 // of the topology at the last step of one
 	drift   drift
 	running atomic.Uint64      // the Runner of its round, or zero
+	gaveAt  []time.Duration    // for each group of its latest rounds
 	passed  [][]cluster.Region // the maps since the last that was in balance
 }
 
