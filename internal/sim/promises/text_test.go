@@ -162,9 +162,9 @@ func (l *logbook) planWrite() {
 		if err != nil {
 			return err
 		}
-		// Another try stores all of it or nothing. Once one is answered, later changes may come before the others.
+		// Another try stores all of it or nothing. Once one is answered, later changes may come before those whose sender has left.
 		answered++
-		overtaken := answered > 1 || sent > 1 && got.Replays == len(t)-conflicts
+		overtaken := answered > 1 && from.left || sent > 1 && got.Replays == len(t)-conflicts
 		if len(got.Conflicts) != conflicts || got.Replays != replays && !overtaken {
 			l.World.Failf("%v: got %+v, want %d replays and %d conflicts", l.name, got, replays, conflicts)
 		}
