@@ -10,11 +10,13 @@ import (
 	"net/http"
 	"slices"
 	"strings"
+	"sync"
 	"sync/atomic"
 	"testing"
 	"time"
 
 	"github.com/shardline/shardline/client"
+	"github.com/shardline/shardline/internal/base/knownbug"
 	"github.com/shardline/shardline/internal/tools/rename"
 )
 
@@ -215,6 +217,37 @@ func TestARenameKeepsWhatIsWrittenMeanwhile(t *testing.T) {
 		}
 	}))
 	stored.rename("north,turbine=T1", "south,turbine=T1")
+	s.wantStored("", stored)
+}
+
+// The delete names both sites, so no order of the two commands would leave a point.
+func TestARenameUndoesNoDelete(t *testing.T) {
+	t.Parallel()
+	s, both := newSite(t, 1), []string{`{turbine="T1"}`}
+	s.storeSomePoints(rand.New(rand.NewPCG(11, 12)), 10)
+	deleteOnce := sync.OnceValues(func() (client.Deleted, error) { return s.client.Delete(t.Context(), client.Deletion{Selectors: both}) })
+	s.check(s.moveT1(t.Context(), "north", "south", func(*http.Request) { _, _ = deleteOnce() }))
+	if gone := must(deleteOnce()).Points; gone != 40 {
+		t.Fatalf("the delete took %d points, want 40", gone)
+	}
+	var broken error
+	if left := must(s.client.Delete(t.Context(), client.Deletion{Selectors: both, DryRun: true})).Points; left > 0 {
+		broken = fmt.Errorf("%d deleted points are back", left)
+	}
+	knownbug.Expect(t, "rename_copies_deleted_points", broken)
+}
+
+func TestARenameKeepsWhatIsReplacedMeanwhile(t *testing.T) {
+	t.Parallel()
+	const key = "m,site=north,turbine=T1 power"
+	s, stored := newSite(t, 1), plainStore{}
+	must(s.client.Write(t.Context(), []byte(stored.put(key, correctedFrom, "1.5")), client.WriteOptions{}))
+	stored.rename("north", "south") // the stale copy
+	path := s.save("fix.lp", stored.put(key, correctedFrom, "2.5"))
+	replaceOnce := sync.OnceValues(func() (string, error) { return s.run(binary, "import", path, "--replace", "--yes") })
+	err := s.moveT1(t.Context(), "north", "south", func(*http.Request) { _, _ = replaceOnce() })
+	must(replaceOnce())
+	s.wantText(fmt.Sprint(err), "refuses the point", "conflict")
 	s.wantStored("", stored)
 }
 
