@@ -45,4 +45,4 @@ shardline bench --fleet mixed --devices 6000 --traffic posts --write-every 1s --
 | The rolling upgrade from `1cfeeaa3`, on three cores of a busy host | Four runs failed, all by queries that got `overloaded`, and none in the upgrade itself. Two showed a short outage that was taken for an overload, and a first wave that was limited among few gateways. Both are mended. The others were in `empty-disk` |
 | The independent history check, with offloading and changes of the label | One run of five failed, with 4 extra points in each field of one device just after a brief retention rule. The other four were of a copy that set that cut-off 5 s later, which was wrong: they say nothing of a rule's first moments. A fault with those signs has since been [reproduced and mended](../bugs/new_rule_counts_from_before_it.md) |
 | The same check, unchanged, three times for 5 minutes after that fix | No wrong answer, in 69 expiries. **One run failed**: with three control voters paused, two errors named only some ranges, and others were unavailable too. By their times, those two queries had the token of a snapshot, which needs no control group, and the check asks again without it. A run before the fix passed, with 14 expiries |
-| The whole job on one host | [Its figures](../../docs/performance.md#against-release-050). The widest charts queue at admission while the nodes use under half their cores, and a post's median is one tick |
+| The whole job on one host | [Its figures](whole-job-0.6.0.md#on-one-host-before-all-that). The widest charts queue at admission while the nodes use under half their cores, and a post's median is one tick |
