@@ -46,3 +46,11 @@ shardline bench --fleet mixed --devices 6000 --traffic posts --write-every 1s --
 | The independent history check, with offloading and changes of the label | One run of five failed, with 4 extra points in each field of one device just after a brief retention rule. The other four were of a copy that set that cut-off 5 s later, which was wrong: they say nothing of a rule's first moments. A fault with those signs has since been [reproduced and mended](../bugs/new_rule_counts_from_before_it.md) |
 | The same check, unchanged, three times for 5 minutes after that fix | No wrong answer, in 69 expiries. **One run failed**: with three control voters paused, two errors named only some ranges, and others were unavailable too. By their times, those two queries had the token of a snapshot, which needs no control group, and the check asks again without it. A run before the fix passed, with 14 expiries |
 | The whole job on one host | [Its figures](whole-job-0.6.0.md#on-one-host-before-all-that). The widest charts queue at admission while the nodes use under half their cores, and a post's median is one tick |
+
+## After the standby, corrections, almanacs and debts
+
+| Check | Result |
+|---|---|
+| The soak at `c27eefcc`, for 70 minutes on six cores | 14 rounds with no failed request, and no leak by its rule. The lowest resident memory still rose from 409 MiB in the third to 505 in the last. An earlier start failed, as the check sent a wrong method |
+| The rolling upgrade from `1cfeeaa3`, with 33 wide writes a second again | Five of five passed on three cores. Later one failed on six cores that were shared, by 102 refusals from gateways of 0.5.0, and one passed on cores of its own |
+| The independent history check, unchanged | No wrong answer in five runs, but two failed with ranges that an error had not named. Its second query drops the first one's snapshot, and so needs the control group, which was down. Release 0.5.0 does the same. Its runs beside 0.5.0 fail too, on merges that it judges as those of 0.4.0 |
