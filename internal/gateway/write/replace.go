@@ -69,6 +69,7 @@ func (c *Client) Replace(ctx context.Context, asked *chart.Replacement, opts Rep
 	r := &replacement{
 		Client: c, Replacement: asked, ReplaceOptions: opts, progress: map[series.Series]*progress{},
 	}
+	defer r.stopAwaiting()
 	err := r.begin(ctx)
 	if err == nil {
 		err = r.read(ctx)

@@ -67,6 +67,7 @@ func (r *replacement) divide(parts []batch.Part) (current []batch.Part, _ error)
 
 // send stages parts for different groups. Others that have waited long get an empty step, so that they keep their earlier ones.
 func (r *replacement) send(ctx context.Context, parts []batch.Part) error {
+	r.await(context.WithoutCancel(ctx))
 	now := r.cfg.Runtime.Now()
 	for _, part := range parts {
 		r.groups[part.Group].steppedAt = now
@@ -91,6 +92,19 @@ func (r *replacement) send(ctx context.Context, parts []batch.Part) error {
 		}
 		return nil
 	})
+}
+
+// await tells the leaders that ask that the replacement goes on, until ctx ends or its sender leaves.
+func (r *replacement) await(ctx context.Context) {
+	p := &parcel{trip: &Trip{Standing: func(int) Standing { return Standing{Withdrawn: ctx.Err() != nil || r.Left != nil && r.Left()} }}}
+	p.Header.ID = r.id
+	r.awaited.add([]*parcel{p})
+}
+
+func (r *replacement) stopAwaiting() {
+	p := new(parcel)
+	p.Header.ID = r.id
+	r.awaited.remove([]*parcel{p})
 }
 
 // finish commits the spans. A short replacement begins again in the groups that have lost its steps.
@@ -129,10 +143,8 @@ func (r *replacement) commit(ctx context.Context) (lost []batch.Part, _ error) {
 	if err := r.send(ctx, empty); err != nil {
 		return nil, err
 	}
-	waiting := []*parcel{{trip: &Trip{Standing: func(int) Standing { return Standing{Withdrawn: ctx.Err() != nil || r.Left != nil && r.Left()} }}}}
-	waiting[0].Header.ID = r.id
-	r.awaited.add(waiting)
-	defer r.awaited.remove(waiting)
+	r.await(ctx)
+	defer r.stopAwaiting()
 
 	requests := r.requests()
 	replies := make([]*home.ReplaceReply, len(requests))

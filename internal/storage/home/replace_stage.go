@@ -21,6 +21,8 @@ import (
 const (
 	// StagedLife is how long steps are kept after their replacement's last call.
 	StagedLife = 2 * time.Minute
+	// askGatewayEvery is how often a leader makes sure that a quiet replacement goes on.
+	askGatewayEvery = 15 * time.Second
 	// maxStagedBytes bounds the lists of files in one entry.
 	maxStagedBytes = 16 << 20
 )
@@ -30,13 +32,14 @@ var ErrStepsLost = cluster.Errorf(cluster.Overloaded, "a group changed its leade
 
 // stagedStep is files that no entry has added yet.
 type stagedStep struct {
-	of       state.WriteID
-	number   int
-	job      uint64
-	files    []manifest.Built
-	integers []uint32
-	until    time.Duration
-	end      func() // lets the job be abandoned
+	of           state.WriteID
+	number       int
+	job          uint64
+	files        []manifest.Built
+	integers     []uint32
+	gateway      cluster.NodeID
+	until, asked time.Duration
+	end          func() // lets the job be abandoned
 }
 
 // staging is a leader's steps.
@@ -88,6 +91,33 @@ func (s *staging) drop(id state.WriteID, now time.Duration) {
 	})
 }
 
+// quiet returns the first step of each replacement of which nothing has been heard lately.
+func (s *staging) quiet(now time.Duration) (firsts []*stagedStep) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	for _, step := range s.steps {
+		if step.number == 0 && now > max(step.until-StagedLife, step.asked)+askGatewayEvery {
+			step.asked, firsts = now, append(firsts, step)
+		}
+	}
+	return firsts
+}
+
+// dropOrphanedSteps does not block. A node that has started is not ready until their jobs have ended.
+func (r *replica) dropOrphanedSteps(ctx context.Context) {
+	rt := r.svc.Runtime
+	r.staging.drop(state.WriteID{}, rt.Now())
+	for _, step := range r.staging.quiet(rt.Now()) {
+		rt.Go(func() {
+			ctx, cancel := rt.WithTimeout(ctx, askGatewayEvery)
+			defer cancel()
+			if _, err := AwaitedMethod.Call(ctx, r.svc.Router.AnyPath(r.group), step.gateway, &step.of); err != nil {
+				r.staging.drop(step.of, rt.Now())
+			}
+		})
+	}
+}
+
 // stagedEntry fails unless the group can still add the files of a replacement's first steps.
 func (r *replica) stagedEntry(id state.WriteID, steps int) (*state.Replace, error) {
 	now := r.svc.Runtime.Now()
@@ -113,7 +143,7 @@ func (s *Service) serveStage(ctx context.Context, req *StageRequest) (*StageRepl
 	if err != nil {
 		return nil, err
 	}
-	step, tooOld := &stagedStep{of: req.Header.ID, number: req.Step}, 0
+	step, tooOld := &stagedStep{of: req.Header.ID, number: req.Step, gateway: req.Header.Gateway}, 0
 	if len(req.Part) == 0 {
 		step.job, _, step.end, err = r.openJob(ctx, new(state.Begin))
 	} else {

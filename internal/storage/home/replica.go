@@ -59,7 +59,7 @@ func newReplica(s *Service, group cluster.GroupID) *replica {
 // patrol starts the chores that are due. It does not block.
 func (r *replica) patrol(ctx context.Context) {
 	r.start(ctx, &r.planner, "plan a seal", r.state.SealUnplanned, r.planSeal)
-	r.staging.drop(state.WriteID{}, r.svc.Runtime.Now())
+	r.dropOrphanedSteps(ctx)
 	status := r.svc.Host.Status(r.group)
 	if !status.Leading {
 		r.scatter.forget()
