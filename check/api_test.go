@@ -32,7 +32,7 @@ func (c *cluster) raw(selector string) answer {
 	return c.chart(fmt.Sprintf(`"series":[%q],%s`, selector, allTime))
 }
 
-// TestAPI holds a cluster to the letter of docs/http-api.md. The expected answers were worked out from the
+// TestAPI holds a cluster to the letter of docs/reference/http-api.md. The expected answers were worked out from the
 // definitions, not by the reference.
 func TestAPI(t *testing.T) {
 	t.Parallel()

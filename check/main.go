@@ -1,5 +1,5 @@
 // Command check holds a running cluster to its promises from the outside. It records every request and
-// answer under load and faults, and then judges the record. See docs/history-check.md.
+// answer under load and faults, and then judges the record. See docs/internals/history-check.md.
 package main
 
 import (

@@ -1,5 +1,5 @@
 # Levels that span a season
-Status: current. It goes on from [offloading](offloading.md) and [levels-kept-once](levels-kept-once.md). `docs/grid.md` has the rules.
+Status: current. It goes on from [offloading](offloading.md) and [levels-kept-once](levels-kept-once.md). `docs/internals/grid.md` has the rules.
 
 ## The problem
 

@@ -79,7 +79,7 @@ The last two rows are over two thirds of the bytes. On a smooth curve the pick i
 that held them would be the leaves. The floor is then the lesser of all the leaves and a read for each such pick, and we are within a third of it.
 
 So only smaller leaves would help. We estimated second differences on the same points: they halve noiseless float32 values, do nothing where there is noise or rounding, and would save 9% of `plant`. That is not worth a format.
-The [grid](../docs/grid.md) does serve these signals, since its buckets are known in advance.
+The [grid](../docs/internals/grid.md) does serve these signals, since its buckets are known in advance.
 
 ## Not built
 

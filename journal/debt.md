@@ -1,6 +1,6 @@
 # Refuse by the debt of work, not by the wait
 
-Status: current. [load.md](../docs/load.md#admission) has the rule. It goes on from [one-rule](one-rule.md).
+Status: current. [load.md](../docs/internals/load.md#admission) has the rule. It goes on from [one-rule](one-rule.md).
 
 ## The problem
 

@@ -1,6 +1,6 @@
 # Posts without net/http, read in rounds
 
-This decision stands. [docs/writes.md](../docs/writes.md#reading-in-rounds) has the result.
+This decision stands. [docs/internals/writes.md](../docs/internals/writes.md#reading-in-rounds) has the result.
 
 ## The problem
 

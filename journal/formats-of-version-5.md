@@ -12,19 +12,19 @@ Four rules came out of that.
 
 1. **A fact has one home.** What a snapshot must see is in a home group's log. What says where things are is in the topology. What grows with users is in neither: see the ledger below.
 2. **A file says what it holds, and never where it is or what is deleted.** So a move, a delete or an upload rewrites no file.
-3. **Only the cut makes anything final.** A group may [restart from any log that has the cut](../docs/replication.md), so a file, an object or a device leaves a group only after a cut covers the entry that says so.
+3. **Only the cut makes anything final.** A group may [restart from any log that has the cut](../docs/internals/replication.md), so a file, an object or a device leaves a group only after a cut covers the entry that says so.
 4. **A new field is zero in ordinary work** where it can be, so that old entries are a case of the new ones.
 
 ## Built
 
 | Format | Change | Entry |
 |---|---|---|
-| Cut | A term beside each index, and each group's latest reign in the topology | [replication.md](../docs/replication.md) |
+| Cut | A term beside each index, and each group's latest reign in the topology | [replication.md](../docs/internals/replication.md) |
 | Topology | Small voters, nodes whose slices wait, a cluster's site, its tokens for stores, resets of retention | |
 | Write batch and log | A mark after a name states a type | [series-types](series-types.md) |
 | Manifest | Files that list slices by ID and checksum, with their runs. Copies of a group's state | [manifests](manifests.md) |
 | Retention rule | Closed times | [closed-times](closed-times.md) |
-| Store | Numbered catalogues that are only created, and an owner | [backup.md](../docs/backup.md) |
+| Store | Numbered catalogues that are only created, and an owner | [backup.md](../docs/reference/backup.md) |
 
 ## Placement: cells
 

@@ -70,7 +70,7 @@ The writer tries four packings for each column, and was 30% slower until its pas
 
 ## Sizes in release 0.3.0
 
-Bytes a point, everything but [tiers](../docs/sieve.md) included, from `go test ./internal/sampling/sample -run '^$' -bench 'Chart/./lttb/1h'` and
+Bytes a point, everything but [tiers](../docs/internals/sieve.md) included, from `go test ./internal/sampling/sample -run '^$' -bench 'Chart/./lttb/1h'` and
 `go test ./internal/format/slice -run '^$' -bench ShortRuns`. The data is at 1 Hz.
 
 | Data | Bytes |

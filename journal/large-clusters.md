@@ -4,7 +4,7 @@ Status: current. The control group now holds, but **waits are still not usual wi
 ## The problem
 
 [1,000 nodes could stay down](never-collapse.md#not-solved) after a pause, and nobody knew why the control group stayed slow. So we counted calls: in the simulation, and on real nodes by `shardline_peer_received_total` and `overload --trace`.
-[large-clusters.md](../docs/large-clusters.md) has the rules that came of it.
+[large-clusters.md](../docs/internals/large-clusters.md) has the rules that came of it.
 
 ## What the simulation showed
 

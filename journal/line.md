@@ -1,6 +1,6 @@
 # One line for writes, and the tick as their unit
 
-This decision stands. [docs/writes.md](../docs/writes.md) has the result, and [express.md](express.md) the sockets' side and the costs.
+This decision stands. [docs/internals/writes.md](../docs/internals/writes.md) has the result, and [express.md](express.md) the sockets' side and the costs.
 
 ## The problem
 

@@ -1,5 +1,5 @@
 # One engine for aggregates
-Status: current. [queries.md](../docs/queries.md#folds) describes the result.
+Status: current. [queries.md](../docs/internals/queries.md#folds) describes the result.
 
 **Problem.** Plain aggregates and neighbours had a plan for each series, and everything else was a fold. So each new function had two homes. Folds also refused a day's median of 40,000 ten-minute series, and three days of eight counters' energy.
 

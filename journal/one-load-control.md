@@ -5,7 +5,7 @@ Status: replaced by [one-rule](one-rule.md), as to who is refused. Its limits by
 
 Release 0.2.0 had about 29 mechanisms and 100 constants for load: eight ways to tell whether a node lives, seven windows that counted queries and not
 their cost, two write gates on the real clock. It knew nothing of disks, took outages for overloads, and a 256 MiB node reached 500 MiB.
-[load.md](../docs/load.md) has what replaced it. This supersedes the designs in overload-control.md, write-overload.md and hedging-and-admission.md.
+[load.md](../docs/internals/load.md) has what replaced it. This supersedes the designs in overload-control.md, write-overload.md and hedging-and-admission.md.
 
 ## Options
 

@@ -7,7 +7,7 @@ Status: current, but [debt](debt.md) replaced who is refused, and how outages ar
 Release 0.3.0 refused a request by predicting its wait. Each time the prediction was wrong it got an exemption: for bystanders, light queues, near turns, backlogs and lone writes. Writes had a second rule.
 The exemptions made most of the worst cases. They kept a waiter for 3 s, and with five clients they let each of 48 gateways run several of the largest queries.
 
-[load.md](../docs/load.md#admission) has the rule that replaced them, and [runs/overload.md](runs/overload.md) every run. [never-collapse](never-collapse.md) has the loops outside admission.
+[load.md](../docs/internals/load.md#admission) has the rule that replaced them, and [runs/overload.md](runs/overload.md) every run. [never-collapse](never-collapse.md) has the loops outside admission.
 
 ## Who is refused
 

@@ -40,7 +40,7 @@ CPU varies by about 6% between runs, and calls by 3%. Waits say little there.
 
 - **Pulses.** A write every few seconds kept its group's three nodes pulsing every 75 ms. A node now does that only above five proposals and reads a second, or once a caller has waited for its leader.
 - **Threads.** Go wakes an idle thread whenever a goroutine becomes ready. A node of one core now has its spare threads only while it uses three tenths of that core, and for 5 s afterwards.
-- **[Sketches](../docs/exactness.md#sketches)** do for a survey and two walks. They took the place of fetching short series whole, which was a loss for those: at 1,000 nodes a day of 60 series went from 48 calls to 68,
+- **[Sketches](../docs/internals/exactness.md#sketches)** do for a survey and two walks. They took the place of fetching short series whole, which was a loss for those: at 1,000 nodes a day of 60 series went from 48 calls to 68,
   while 30 days of 200 unrelated ones went from 550 to 425. The day spanned two windows, as one in seven does.
 
 `1f4f7d5` is no speed work. It ends the sharing of holders where that would put a whole series on one node, and we did not time it.

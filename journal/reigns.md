@@ -4,7 +4,7 @@ Status: current.
 ## The problem
 
 The restart rule has a replica of three wait for both others. So after a power cut, one machine that did not boot stopped every group that it had a replica of, and the whole cluster if it was a control voter. A review found 5 or 6 of 18 groups
-stopped on nine nodes, and in all 33 cases a survivor's log reached the cut. Nothing was missing, but nobody could tell. `docs/replication.md` has the rules as they are now.
+stopped on nine nodes, and in all 33 cases a survivor's log reached the cut. Nothing was missing, but nobody could tell. `docs/internals/replication.md` has the rules as they are now.
 
 ## Options
 

@@ -5,7 +5,7 @@ Status: current.
 
 The starting rule was checked for three fixed replicas: after each start, hear from the others, take the next term, and
 support no candidate behind them. It said nothing of five replicas, checkpoints, or nodes that leave and come back under
-the same ID. `docs/replication.md` has the rule as it is now. This is where each addition came from.
+the same ID. `docs/internals/replication.md` has the rule as it is now. This is where each addition came from.
 
 ## Found by argument, before any run
 

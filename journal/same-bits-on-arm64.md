@@ -13,7 +13,7 @@ Reading for such sums misses those that span statements or inlined calls. So we 
 | The rule for outages | `math.Log` is itself compiled with fused steps, which could move the limit by a last bit. It now has its own short series for the logarithm |
 | The price of a pattern, and the balancer's gain | Could differ by a last bit, and so change a refusal or a move. Fixed |
 | JSON's short decimals, and `base/exact` | The same result either way. Rounded anyway, so that the check needs no exceptions by line |
-| The sampler, `base/vector` and the readers of slices | Estimates, whose [bounds](../docs/error-bound.md) hold either way |
+| The sampler, `base/vector` and the readers of slices | Estimates, whose [bounds](../docs/internals/error-bound.md) hold either way |
 | The slice writer and the fleet generator | Only products that are exact. Their frozen checksums hold under emulation |
 | Costs, timings and the terminal's plot | Need not agree |
 

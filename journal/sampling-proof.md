@@ -46,4 +46,4 @@ values by one power of two, leaves only integers. A test holds that form to real
 
 - We expected steps to be the box's good case, and an early trial on another step signal had 83% proved. The fleet's status signal gives 22%.
 - Our first counterexample (0 0 0 1 1 2 4) defeats M4 of LTTB's bucket, but not M4 of three pixel columns, which happens to keep the pick.
-  The twelve points in `docs/exactness.md` came from a search for one series that defeats all three first stages.
+  The twelve points in `docs/internals/exactness.md` came from a search for one series that defeats all three first stages.

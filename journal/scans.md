@@ -1,5 +1,5 @@
 # Formulas, held values and bins
-Status: current. [queries.md](../docs/queries.md#scans) describes the result.
+Status: current. [queries.md](../docs/internals/queries.md#scans) describes the result.
 
 ## Problem
 

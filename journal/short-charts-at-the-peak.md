@@ -1,6 +1,6 @@
 # Why a short chart waited at the peak
 
-Status: current. [load.md](../docs/load.md) has the rules, and [benchmarks.md](../docs/benchmarks.md#the-whole-job) the job.
+Status: current. [load.md](../docs/internals/load.md) has the rules, and [benchmarks.md](../docs/internals/benchmarks.md#the-whole-job) the job.
 
 ## The problem
 
@@ -13,7 +13,7 @@ Each figure from there is of one run, and runs of one build differ by a factor o
 
 | Cause | How it showed | Cure |
 |---|---|---|
-| A tick of posts | 300 to 1,000 goroutines were runnable at once. Go has no priorities, so each hop of a chart, and each of its reads, waited up to 230 ms | Posts are read in rounds, by [few goroutines](../docs/writes.md). The longest such wait fell to 17 ms |
+| A tick of posts | 300 to 1,000 goroutines were runnable at once. Go has no priorities, so each hop of a chart, and each of its reads, waited up to 230 ms | Posts are read in rounds, by [few goroutines](../docs/internals/writes.md). The longest such wait fell to 17 ms |
 | Equal turns between classes | A short chart got one core, or one place for reading, among as many as there were classes. It waited up to 1.4 s for a place | The class that has lately used least goes first |
 | Wrong classes | A run counted as 200 µs of disk. So 200 series of one hour, 8 ms of CPU, stood in the queue of charts of 130 ms | A run counts for no more than the disks are measured to take |
 | The gateway | After one slow chart, its class ran one at a time. The next waited 150 ms to see if a flood would follow | Three short charts may meet with no such wait |

@@ -46,7 +46,7 @@ across lanes, and a move to an integer register. The lanes stay nearly empty.
 | Option | Verdict |
 |---|---|
 | Several stretches of a series side by side, from guessed anchors | Not built. It needs gathers, and a second pass wherever a guess is wrong, which on a periodic signal is everywhere |
-| **The lanes are the possible anchors**, that is, the points of the bucket before | About 6 ns. No arithmetic waits for a pick, and the chain is one load from a table of four. The sums, and so the [margin](../docs/error-bound.md#small-buckets), are the same |
+| **The lanes are the possible anchors**, that is, the points of the bucket before | About 6 ns. No arithmetic waits for a pick, and the chain is one load from a table of four. The sums, and so the [margin](../docs/internals/error-bound.md#small-buckets), are the same |
 
 One loop in AVX2 serves both tiers, for buckets of up to four points. Leaving out the fourth place where there is none took `BenchmarkWalk` from 6.9 to 5.7 ns. We did not try eight lanes, for up to eight points.
 

@@ -34,7 +34,7 @@ ramps, or where leaves have patches or 64-bit fields, the tries are spaced out u
 At first each try decoded 16 leaves and counted as good after 6 picks. That made a counter's day slower than no skim at all, 84 ns against 71, so a try is now good
 after 2,048 points, and after a bad one begins with 4 buckets. With uneven times and buckets under 100 points a skim gains nothing, and is not tried.
 
-`m4` needs no margin, as its estimates are exact: [error-bound.md](../docs/error-bound.md#skimming).
+`m4` needs no margin, as its estimates are exact: [error-bound.md](../docs/internals/error-bound.md#skimming).
 
 ## Numbers
 

@@ -29,7 +29,7 @@ The first six were measured only together.
 | Uneven buckets of over 600 points go to the pyramid | 0.83 to 0.94 at those sizes |
 | Windows of up to 560 points are decoded together, and each is summed and searched in one piece | Each had been two or three stretches. 0.6 to 0.8 up to a week |
 
-[error-bound.md](../docs/error-bound.md) has the proofs. The last three need none, as they change only what is decoded.
+[error-bound.md](../docs/internals/error-bound.md) has the proofs. The last three need none, as they change only what is decoded.
 
 ## What did not help
 

@@ -3,7 +3,7 @@
 # processor. Writing float64(x*y) + z forbids that.
 #
 # The sampler and the slice format are left out, because they use floats only as estimates, with error bounds that hold
-# either way (docs/error-bound.md). So is code that estimates costs and times.
+# either way (docs/internals/error-bound.md). So is code that estimates costs and times.
 set -euo pipefail
 cd "$(dirname "$0")/.."
 

@@ -1,4 +1,4 @@
-// Package verify judges a history against the promises in docs/guarantees.md. It does no I/O, and knows
+// Package verify judges a history against the promises in docs/reference/guarantees.md. It does no I/O, and knows
 // nothing of how a cluster works.
 package verify
 

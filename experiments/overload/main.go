@@ -1,6 +1,6 @@
 //go:build linux
 
-// Overload floods a cluster of real processes on this host, pauses it, and prints a verdict on each promise of docs/load.md.
+// Overload floods a cluster of real processes on this host, pauses it, and prints a verdict on each promise of docs/internals/load.md.
 package main
 
 import (

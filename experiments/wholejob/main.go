@@ -1,7 +1,7 @@
 //go:build linux
 
 // Wholejob holds a cluster at its peak: full ingest beside dashboards from disk, with bursts and pauses. It prints each
-// target beside its figure. docs/benchmarks.md says how to run it.
+// target beside its figure. docs/internals/benchmarks.md says how to run it.
 package main
 
 import (

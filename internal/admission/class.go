@@ -2,7 +2,7 @@
 //
 // A limiter stands at a gateway, where refusing a request wastes nothing. Gates share out a node's cores and disk among
 // the requests that have been let in. Package memory bounds what they hold, and package pace slows the work that no
-// request waits for. docs/load.md has the design.
+// request waits for. docs/internals/load.md has the design.
 package admission
 
 import (

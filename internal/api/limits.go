@@ -6,7 +6,7 @@ import (
 	"github.com/shardline/shardline/internal/net/socket"
 )
 
-// The limits that docs/http-api.md states. Those of a series, a selector, a line and a record batch are in
+// The limits that docs/reference/http-api.md states. Those of a series, a selector, a line and a record batch are in
 // their own packages.
 const (
 	maxWriteBytes    = 128 << 20 // of line protocol, as sent and after gzip

@@ -12,9 +12,9 @@ import (
 	"testing"
 )
 
-const recipesPage = "../../docs/recipes.md"
+const recipesPage = "../../docs/manual/recipes.md"
 
-var fillRecipes = flag.Bool("fill-recipes", false, "write what the commands of docs/recipes.md print into its empty text blocks")
+var fillRecipes = flag.Bool("fill-recipes", false, "write what the commands of docs/manual/recipes.md print into its empty text blocks")
 
 var (
 	// A step is code, and perhaps what it prints, in which "..." stands for anything.

@@ -108,7 +108,7 @@ func TestPythonExamples(t *testing.T) {
 	s.check(err)
 	s.wantText(out, "'turbine': 'T1'} 5 points from 1704067200000000000 to 1704070980000000000, highest 9.5")
 
-	// The recipe in docs/export.md.
+	// The recipe in docs/reference/export.md.
 	s.fill(2, 1500)
 	var answer client.Chart
 	s.check(json.NewDecoder(strings.NewReader(s.shardline("query", "noise", "-f", "json"))).Decode(&answer))

@@ -13,7 +13,7 @@ import (
 )
 
 // A home group that has a replica gone and another restarted is stuck under the restart rule. But the cut says how far it
-// was confirmed, so a replica whose log reaches that far may restart it, in a new reign. docs/replication.md argues this.
+// was confirmed, so a replica whose log reaches that far may restart it, in a new reign. docs/internals/replication.md argues this.
 
 const (
 	// reignPatience is how long a group may be without a leader before its replicas ask why. It also separates their tries.

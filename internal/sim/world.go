@@ -1,5 +1,5 @@
 // Package sim runs protocol code deterministically: one seed decides the order of goroutines, the
-// time, and what the network and the disks do. docs/simulation.md says how to use it.
+// time, and what the network and the disks do. docs/internals/simulation.md says how to use it.
 package sim
 
 import (

@@ -10,6 +10,6 @@ Covers: K14
 **Cause.** All nodes derive one key from `--secret`, which changed only with all of them stopped. Also, backups are not encrypted, and keep points that were deleted later.
 
 **Fix.** A node follows the secrets of its token file. Two nodes use the newest that both have, so a change takes two copies of that file, where presenting one secret and accepting two would take three. Dropping a secret closes its connections.
-Removal alone cannot do it, since a new machine of the operator's has only that same secret. Backups are still left to their store's encryption, as [backup.md](../../docs/backup.md) says.
+Removal alone cannot do it, since a new machine of the operator's has only that same secret. Backups are still left to their store's encryption, as [backup.md](../../docs/reference/backup.md) says.
 
 **Tests.** `TestARemovedNodesSecretIsRevoked`, which now changes the secret under load.

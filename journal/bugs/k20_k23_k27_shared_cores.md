@@ -15,7 +15,7 @@ Covers: K20, K23, K27
 
 **Fix.** None was tried.
 
-**Tests.** `TestLargeGrowthSettles`, `TestLargeSoakPasses` and `TestLargeOverloadsCauseNoElection`, behind the tag `large` (docs/history-check.md). They are likelier to show it on a busy host.
+**Tests.** `TestLargeGrowthSettles`, `TestLargeSoakPasses` and `TestLargeOverloadsCauseNoElection`, behind the tag `large` (docs/internals/history-check.md). They are likelier to show it on a busy host.
 
 | Run, on four cores of a busy host | Seeds | Result |
 |---|---|---|

@@ -28,7 +28,7 @@ The refusal in `slow-readers` showed again, 0.5 s into the flood and after 41 ms
 **What failed earlier.** With the [line](../line.md) in place of that door, the simulated bystander still waited up to 1.8 s, on 4 seeds of 4. With two trips under way at a gateway in place of three, it did on 2 of 4. A least limit of one large write for an overloaded door shortened a modelled queue from 1.03 s to under 0.8 s. The real test still failed with it, so it was left out. A price for each group would narrow the first wave, but bundles make a group cheap where writes are many, so it needs measuring.
 
 **Tests.** `TestAFloodsFirstWaveHoldsUpNoBystander`. Two other simulated floods held up no bystander: writes whose points were 400 times as costly as they seemed, and a load that crept past the capacity. That points at messages, and not at points.
-`TestLargeOverloadsHoldUpNoBystander`, behind the tag `large` (docs/history-check.md), repeats the real overloads. All its runs were on a busy host, the last two on four cores.
+`TestLargeOverloadsHoldUpNoBystander`, behind the tag `large` (docs/internals/history-check.md), repeats the real overloads. All its runs were on a busy host, the last two on four cores.
 
 | Build | First seed to fail | In `write-flood` |
 |---|---|---|

@@ -14,6 +14,6 @@ Covers: K31, K32
 
 **Fix.** None was tried. Both are matters of speed, on which this round did no work.
 
-**Tests.** `TestLargeLongDashboardsAreAnswered` and `TestLargeSteadyIngestIsStored`, behind the tag `large` (docs/history-check.md). They were never run, so neither was seen to fail. The second uses the fleet `thin`, and we did not check that its devices have clocks of their own.
+**Tests.** `TestLargeLongDashboardsAreAnswered` and `TestLargeSteadyIngestIsStored`, behind the tag `large` (docs/internals/history-check.md). They were never run, so neither was seen to fail. The second uses the fleet `thin`, and we did not check that its devices have clocks of their own.
 
 **Cost.** None.

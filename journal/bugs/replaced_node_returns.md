@@ -10,7 +10,7 @@ After restarts of the other nodes in turn, 1 to 385 acknowledged points were gon
 
 **Cause.** The transport admitted by ID alone, and a lane stayed with whichever process it had first reached. The restart rule covers a process that forgets, but not one that goes on living. Each of two peers could have a majority with another twin.
 
-**Fix.** Ranked runs, in `internal/net/roster`: see [members.md](../../docs/members.md). A peer hangs up on a lower run before it reports to a higher one, and saves that. The process that lost exits with 3. A lane's dial ends when the address changes.
+**Fix.** Ranked runs, in `internal/net/roster`: see [members.md](../../docs/reference/members.md). A peer hangs up on a lower run before it reports to a higher one, and saves that. The process that lost exits with 3. A lane's dial ends when the address changes.
 
 Three more holes were found by reading, and closed:
 

@@ -1,7 +1,7 @@
 # Release 0.2.0 on one machine
 Status: a record of runs on release 0.2.0. [performance.md](../../docs/performance.md) has today's figures.
 
-These were its figures, and [performance.md](../../docs/performance.md) has the current ones. [benchmarks.md](../../docs/benchmarks.md) explains the commands, and
+These were its figures, and [performance.md](../../docs/performance.md) has the current ones. [benchmarks.md](../../docs/internals/benchmarks.md) explains the commands, and
 [ingest-0.2.0.md](ingest-0.2.0.md) has the figures and targets for writes, backfill and bulk loading. Line
 protocol **misses its CPU targets** there. Misses are in bold.
 
@@ -44,7 +44,7 @@ shardline bench --dir data --devices 4 --history 90d --rate 490 --step-up 1.15 -
 ```
 
 Commit `d6f23c0`. Every class kept its p99 under 1 s at 745 dashboards/s in all three runs, and at 857 in one. A step lasts only 8 s, so a sustained
-rate may be lower. With only 240 series, gateways have [copies](../../docs/queries.md#copies-of-popular-runs) of much of the data.
+rate may be lower. With only 240 series, gateways have [copies](../../docs/internals/queries.md#copies-of-popular-runs) of much of the data.
 
 | Dashboards/s | p99 of 200 series x 90 days, ms, in each run | Refused and sent again | Cores used by the nodes |
 |---|---|---|---|

@@ -1,7 +1,7 @@
 # The figures of release 0.3.0
 Status: a record of the runs on release 0.3.0.
 
-These are the figures of release 0.3.0. [benchmarks.md](../../docs/benchmarks.md) explains the commands and the fleets, and `bench` stands for `shardline bench --url NODES`.
+These are the figures of release 0.3.0. [benchmarks.md](../../docs/internals/benchmarks.md) explains the commands and the fleets, and `bench` stands for `shardline bench --url NODES`.
 Clusters keep three copies, and a dashboard has 1,500 points a series. Every checked answer was exact. Weak spots are in bold.
 
 | Set-up | Hardware | Commit |
@@ -67,7 +67,7 @@ KB / reads with nothing cached, through the whole protocol, without the files' d
 | `mixed`, `lttb-time` with gaps | 274 / 4 | 1,268 / 13 | 1,608 / 33 | 2,616 / 64 | 10,350 / 2,075 |
 | `mixed`, `m4` | 273 / 4 | 1,999 / 10 | 8,988 / 35 | **17,824** / 259 | |
 
-`m4` needs a leaf at each column's edge, so no [sieve](../../docs/sieve.md) helps it. Nor do smooth curves or series with many sentinels get one.
+`m4` needs a leaf at each column's edge, so no [sieve](../../docs/internals/sieve.md) helps it. Nor do smooth curves or series with many sentinels get one.
 
 ## Against earlier releases
 
@@ -195,7 +195,7 @@ Clients that use TLS cost more, as only plain connections are [read in rounds](.
 go run ./check remote --url NODES --for 6m && go run ./check verify history.jsonl.zst --faults faults.json
 ```
 
-On five machines of 2 cores at `5b5dc89`, the [history check](../../docs/history-check.md) found every promise kept in 121,177 requests. A power loss kills the processes and drops what was not synced.
+On five machines of 2 cores at `5b5dc89`, the [history check](../../docs/internals/history-check.md) found every promise kept in 121,177 requests. A power loss kills the processes and drops what was not synced.
 
 | Fault | Failed requests through other nodes | Slowest chart, write |
 |---|---|---|
@@ -209,7 +209,7 @@ On five machines of 2 cores at `5b5dc89`, the [history check](../../docs/history
 
 In the simulation (`go test ./internal/sim/overload ./internal/gateway`), a cluster that is offered three times its capacity answers over 85% of that capacity, through 6 gateways or 300. **With 300 the margin is one point, and other seeds give 82 to 88%.**
 
-The history check's [overloads](../../docs/history-check.md#overloads) put five real nodes on two cores. Another client's slowest request then usually takes 0.3 to 0.6 s.
+The history check's [overloads](../../docs/internals/history-check.md#overloads) put five real nodes on two cores. Another client's slowest request then usually takes 0.3 to 0.6 s.
 
 - **The check's limits of 1 s and no election do not always hold there.** The release kept them on one seed of three, and `d60a699` on all three. The misses were a write of 1.03 s, a dashboard of 2.7 s with a node paused, and two elections.
 - **A stall of over 750 ms on every node** looks like an excess of writes, and gets some refused.

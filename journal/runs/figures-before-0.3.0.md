@@ -120,7 +120,7 @@ shardline bench --dir s --devices 4 --no-writes --history 90d --serial --class 1
 | 30 days | 306 (287-317) | 254 (253-255) | 43.1 | 43.2 |
 | 90 days | 486 (448-496) | 338 (330-352) | 61.7 | 58.8 |
 
-These runs predate [skimming](../../docs/error-bound.md#skimming) with AVX2, which is for the rows in bold.
+These runs predate [skimming](../../docs/internals/error-bound.md#skimming) with AVX2, which is for the rows in bold.
 
 - **Some signals take more CPU to sample**, in the sampler alone (`53aa77c`, a shared host): counters 1.1 to 1.45 times, state signals 1.1 to 1.4 times from 30 days, slow
   jittered sensors up to 1.6 times from 7 to 30 days, and `m4` 1.2 times from 30 days.
@@ -185,7 +185,7 @@ CPU ms of all 6 nodes for 200 series, with no result cache, beside ClickHouse 26
 | | 9 days | 409 | 403 | 421 | 11,878 | 29 |
 
 - A plain scan in memory takes 3.2 times our CPU for nine days of `mixed` as JSON, and 2.4 times with AVX2.
-- **The AVX2 figures predate its [skimming](../../docs/error-bound.md#skimming)**, which takes 40% off the sampling of a week of the walk, and nothing off a counter's `lttb`.
+- **The AVX2 figures predate its [skimming](../../docs/internals/error-bound.md#skimming)**, which takes 40% off the sampling of a week of the walk, and nothing off a counter's `lttb`.
 - **`m4` costs more than `lttb`**: 1.39 times at a day and 0.97 at a week; with AVX2, 1.33, 1.51 and at 21 days 2.55.
 - **An arc costs 6 times the walk** at 21 days, where only the walk has a sieve, and 1.1 times up to a week (AVX2, one round).
 
@@ -339,7 +339,7 @@ Writes had a p99 of 311 ms in the pause. After 2,500 `scada` turbines were loade
 go run ./check remote --url NODES --for 7m && go run ./check verify history.jsonl.zst --faults faults.json
 ```
 
-The [history check](../../docs/history-check.md) found every promise kept in 149,173 requests. None of 5.4 million acknowledged points was lost, and 32,369 charts, 18,332 patched lines and
+The [history check](../../docs/internals/history-check.md) found every promise kept in 149,173 requests. None of 5.4 million acknowledged points was lost, and 32,369 charts, 18,332 patched lines and
 6,683 aggregates equalled the reference. A power loss kills the processes and drops what was not synced. The lists of unreachable ranges were not probed.
 
 | Fault | Failed requests through other nodes | Slowest chart, write |
@@ -354,7 +354,7 @@ The [history check](../../docs/history-check.md) found every promise kept in 149
 In the simulation (`go test ./internal/sim/overload ./internal/gateway`), a cluster that is offered three times its capacity answers 93 to 99% of that capacity through 6 gateways, also with a node paused,
 and about 90% through 300, which was not tried on real machines. The p99 of refusals is 0.5 to 0.8 s.
 
-On five real nodes that share two cores (the history check's [overloads](../../docs/history-check.md#overloads)), another client's slowest dashboard takes 0.4 to 0.9 s beside a flood of huge queries or of writes.
+On five real nodes that share two cores (the history check's [overloads](../../docs/internals/history-check.md#overloads)), another client's slowest dashboard takes 0.4 to 0.9 s beside a flood of huge queries or of writes.
 
 - **That leaves little margin to 1 s.** Another client's large writes sometimes take 1.1 to 1.3 s, and where the host takes a tenth of a virtual machine's time, several of the check's rules fail.
 - **A flood of backfill twice caused elections**, for a cause that was not found.

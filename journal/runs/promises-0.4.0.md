@@ -1,5 +1,5 @@
 # What the checks showed of 0.4.0
-Status: a record of runs on release 0.4.0. [guarantees.md](../../docs/guarantees.md) has the promises.
+Status: a record of runs on release 0.4.0. [guarantees.md](../../docs/reference/guarantees.md) has the promises.
 
 The release was checked in two rounds, each by a checker that had written none of it. The first ended at `51b9875`. The second covers what came later: hubs, sketches, lines that are drawn at the replica,
 the new admission, and the changes to removals and restores. **No run of either round had a wrong answer or lost an acknowledged point.** They found nine faults in errors and in service, which are listed below.
@@ -18,7 +18,7 @@ The overload faults were not run here: [overload.md](overload.md) has them.
 
 ## Each promise
 
-"Histories" are the runs of the [history check](../../docs/history-check.md) in the next section. "Go test" means that only the test which guarantees.md names covers it.
+"Histories" are the runs of the [history check](../../docs/internals/history-check.md) in the next section. "Go test" means that only the test which guarantees.md names covers it.
 
 | Promise | How it was checked | Result |
 |---|---|---|

@@ -1,7 +1,7 @@
 # Release 0.2.0 on many machines
 Status: a record of runs on release 0.2.0. [performance.md](../../docs/performance.md) has today's figures.
 
-What that release was measured to do at size, and the sizes that we drew from it. The current [figures](../../docs/performance.md) and [sizing guide](../../docs/sizing.md) are in the manual.
+What that release was measured to do at size, and the sizes that we drew from it. The current [figures](../../docs/performance.md) and [sizing guide](../../docs/reference/sizing.md) are in the manual.
 
 | Run | Target | Result |
 |---|---|---|
@@ -29,7 +29,7 @@ shardline node --dir DIR --http :8400 --listen :8401 --advertise HOST:8401 --see
 shardline create --url https://HOST:8400 --nodes N
 ```
 
-Below, `bench` stands for `shardline bench --url NODES`, with rates summed over the generators and their waits pooled. [benchmarks.md](../../docs/benchmarks.md) explains its workload and its checks.
+Below, `bench` stands for `shardline bench --url NODES`, with rates summed over the generators and their waits pooled. [benchmarks.md](../../docs/internals/benchmarks.md) explains its workload and its checks.
 
 ## 700 users on 48 machines
 
@@ -189,7 +189,7 @@ Since these machines slow each other down, every size used **the same 48 machine
 - **Alone, a cluster of 6 is quicker**: 252 dashboards/s at 21 ms each, with the other machines idle. Against that, 48 machines reach **72%** and **78%**. The same 6 had
   answered 317 at 16 ms on commit `348bde0`, when fewer machines were running, which would make it **57%** and **62%**. We did not separate the commit from the hosts.
 - At no step was the busiest node above 1.36 times the mean. The generators were not the limit: at the last good step of 48 machines each received 140 MB/s, and their waits were alike.
-- **This day of data fits in each gateway's [copies](../../docs/queries.md#copies-of-popular-runs)**, 388 MiB of about 440. With the copies turned off, 48 machines answered 914 a second, at 32 ms each and with the busiest at 1.45. Popular data that does not fit will lie between the two.
+- **This day of data fits in each gateway's [copies](../../docs/internals/queries.md#copies-of-popular-runs)**, 388 MiB of about 440. With the copies turned off, 48 machines answered 914 a second, at 32 ms each and with the busiest at 1.45. Popular data that does not fit will lie between the two.
 
 ## Changing members
 
@@ -209,7 +209,7 @@ These are rules of thumb from the runs above, for three copies with TLS, without
 | 100 dashboards/s over the last day | 2.5 cores, and 150 MB/s to the clients |
 | 100 dashboards/s with weeks of history among them | 10 cores, and page cache for the ranges that people watch |
 | 10 dashboards/s of 200 series x 90 days | 6 cores, and the same |
-| GB of runs that many people watch | 8 GB of `--memory` on each gateway, for their [copies](../../docs/queries.md#copies-of-popular-runs) |
+| GB of runs that many people watch | 8 GB of `--memory` on each gateway, for their [copies](../../docs/internals/queries.md#copies-of-popular-runs) |
 
 - Run one node on a machine, with a disk of its own. Fewer, larger nodes make fewer calls for each dashboard.
 - In a cluster of hundreds, send clients to a few dozen nodes. Those keep their connections and their copies, and can tell when the cluster is full.

@@ -18,7 +18,7 @@ type View struct {
 	Live      time.Duration     // how often to refresh, in whole seconds; 0 means never
 }
 
-// Panel has the settings of one chart, which docs/page.md describes. All but Text are optional.
+// Panel has the settings of one chart, which docs/reference/page.md describes. All but Text are optional.
 type Panel struct {
 	Text                  string // a selector, or several joined by ";"
 	Name, Unit            string

@@ -1,4 +1,4 @@
-// Package tuning holds the parameters of load control, each with its reason. docs/load.md has the design.
+// Package tuning holds the parameters of load control, each with its reason. docs/internals/load.md has the design.
 package tuning
 
 import "time"

@@ -9,7 +9,7 @@ type Lead struct {
 	Doubt, Margin float64 // of the slope, and for roundings
 }
 
-// Rivals returns how many of some points lemma 2 of docs/error-bound.md does not prove nearer than the Lead's. That
+// Rivals returns how many of some points lemma 2 of docs/internals/error-bound.md does not prove nearer than the Lead's. That
 // point is its own rival. The times rise, and none may differ from the line's by 2^63 or more.
 func (l *Lead) Rivals(t []int64, v []float64) (rivals int) {
 	v = v[:len(t)]

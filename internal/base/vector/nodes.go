@@ -8,7 +8,7 @@ import (
 const (
 	// PageNodes is the most nodes that NodeIndex takes.
 	PageNodes = 32
-	// NodeSize is the length of a node, whose fields docs/slice-format.md lists.
+	// NodeSize is the length of a node, whose fields docs/internals/slice-format.md lists.
 	NodeSize = 20
 )
 

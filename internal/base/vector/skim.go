@@ -42,7 +42,7 @@ func Coarsen(dst []float32, columns []Coarse) (largest float32) {
 	return largest
 }
 
-// Skim is LTTB over estimates of the points. docs/error-bound.md says how good they must be.
+// Skim is LTTB over estimates of the points. docs/internals/error-bound.md says how good they must be.
 type Skim struct {
 	// X and Y hold the buckets, which are later than the anchor. It is quickest if X begins where Counting does.
 	X, Y []float32

@@ -13,7 +13,7 @@ type Part struct {
 	Generation  uint64 // if not zero, it has those that the cluster.Placement of this generation gives Group
 	Points      int
 	First, Last int64  // the times of its earliest and latest point
-	Data        []byte // drawn in docs/write-batch-format.md
+	Data        []byte // drawn in docs/internals/write-batch-format.md
 }
 
 // Outcome is what became of a Part. Every point that it does not mention was stored.

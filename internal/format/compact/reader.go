@@ -1,5 +1,5 @@
 // Package compact is the compact form of a chart, and of what a client that refreshes one says it holds.
-// docs/compact-format.md draws the bytes.
+// docs/reference/compact-format.md draws the bytes.
 //
 // The same points give the same bytes on every processor. Nothing that is decoded is trusted.
 package compact

@@ -1,6 +1,6 @@
 // Package packed stores short runs of times and of values in few bytes, without loss. The leaves of a slice file
 // are smaller, but pay for that only from about a hundred points on. These blocks suit the five that a sensor has in a
-// request, and are copied from there into a head as they are. docs/write-batch-format.md draws them.
+// request, and are copied from there into a head as they are. docs/internals/write-batch-format.md draws them.
 package packed
 
 import (

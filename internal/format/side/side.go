@@ -2,7 +2,7 @@
 //
 // A side file is a sorted table of pages. Each belongs to a section, which is a number that this package gives no meaning
 // to, and a reader asks only for the sections that it knows. So a new kind of summary needs no new format, and no slice
-// is rewritten for it. docs/grid.md draws the bytes.
+// is rewritten for it. docs/internals/grid.md draws the bytes.
 package side
 
 import (

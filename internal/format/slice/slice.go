@@ -2,7 +2,7 @@
 //
 // A file has a run for each series. A run is made of small units, each with its own checksum: leaves
 // hold the points, pages hold a pyramid of summaries over the leaves, and each page has a unit of exact
-// sums. docs/slice-format.md draws the bytes.
+// sums. docs/internals/slice-format.md draws the bytes.
 package slice
 
 import (

@@ -1,4 +1,4 @@
-// Package consensus runs all the Raft replicas of one node over one log. docs/replication.md
+// Package consensus runs all the Raft replicas of one node over one log. docs/internals/replication.md
 // describes take-over, the restart rule and membership changes.
 package consensus
 

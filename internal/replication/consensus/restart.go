@@ -10,7 +10,7 @@ import (
 // inquiry is the restart rule. Raft assumes that a replica never forgets a vote or an entry, but a disk
 // may be old or empty, and a replica cannot tell. So after every start it is silent until its peers
 // have told it the most that it can have promised. It then moves to a later term, and supports no
-// candidate whose log is behind the fence. docs/replication.md argues each step.
+// candidate whose log is behind the fence. docs/internals/replication.md argues each step.
 type inquiry struct {
 	self    cluster.NodeID
 	nonce   uint64

@@ -2,7 +2,7 @@
 //
 // A cell is the points of one step. A level has something of each cell, for one step: lttb-time's picks, the four
 // points of m4, or the exact sum. Build writes a run's levels as pages, and Line, Extremes and Windows read them.
-// docs/grid.md has the bytes, and proves that a level never changes an answer.
+// docs/internals/grid.md has the bytes, and proves that a level never changes an answer.
 package levels
 
 import (

@@ -137,7 +137,7 @@ func TestAgainstFractions(t *testing.T) {
 	}
 }
 
-// This is the example that docs/exactness.md draws.
+// This is the example that docs/internals/exactness.md draws.
 func TestTwoStagesAloneAreWrong(t *testing.T) {
 	times := []int64{0, 1, 2, 3, 4, 5, 6, 7, 8, 9, 10, 11}
 	values := []float64{0, 1, 2, 3, 3, 4, 4, 6, 6, 6, 8, 9}

@@ -1,7 +1,7 @@
 // Package sample picks exact chart points from the part of a series that one node can read.
 //
 // Every choice is first tried in floating point, with a bound on the error, and made in exact arithmetic
-// only among the points that the bound cannot tell apart. docs/error-bound.md has the proofs.
+// only among the points that the bound cannot tell apart. docs/internals/error-bound.md has the proofs.
 package sample
 
 import (

@@ -7,7 +7,7 @@ import (
 	"github.com/shardline/shardline/internal/format/slice"
 )
 
-// sifting is a Part's state for drawing from sieves. docs/sieve.md has the proof.
+// sifting is a Part's state for drawing from sieves. docs/internals/sieve.md has the proof.
 type sifting struct {
 	on     bool // some source has a sieve in use
 	aim    Aim

@@ -19,7 +19,7 @@ const (
 	priorWins = 0.15
 )
 
-// keeper decides which points of a page a sieve keeps. docs/sieve.md says why no other can be a pick.
+// keeper decides which points of a page a sieve keeps. docs/internals/sieve.md says why no other can be a pick.
 // Everything here speaks of the upper side: a point beats another if it is higher above a line of some slope.
 type keeper struct {
 	*sketch

@@ -1,5 +1,5 @@
 // Package sift gives the long runs of a slice file their tiers. It decides which points each sieve keeps, and
-// which sieves are worth keeping. docs/sieve.md has the design and the proof.
+// which sieves are worth keeping. docs/internals/sieve.md has the design and the proof.
 package sift
 
 import (

@@ -4,7 +4,7 @@
 // beside the points answers them. Workers remember nothing, and an answer depends only on the question
 // and the piece's points, so any copy may be asked, at any time, any number of times.
 //
-// docs/exactness.md argues why the result equals sampling the raw points in one place.
+// docs/internals/exactness.md argues why the result equals sampling the raw points in one place.
 package stitch
 
 import (

@@ -74,7 +74,7 @@ func meanWhere(p client.Points, counts func(t int64) bool) float64 {
 
 // Another test holds a cluster to the manual's answers. This one holds the manual to plain loops over the points.
 func TestTheRecipesAnswersAreTrue(t *testing.T) {
-	manual, err := os.ReadFile("../../../docs/recipes.md")
+	manual, err := os.ReadFile("../../../docs/manual/recipes.md")
 	if err != nil {
 		t.Fatal(err)
 	}

@@ -1,4 +1,4 @@
-// The numbers, texts and points of the compact format, which docs/compact-format.md describes.
+// The numbers, texts and points of the compact format, which docs/reference/compact-format.md describes.
 import type { Points } from "./series";
 
 const SCALES = [1n, 1000n, 1_000_000n, 1_000_000_000n];

@@ -10,7 +10,7 @@ export const METHODS = new Map([
   ["lttb", "classic LTTB"],
 ]);
 
-/** What a panel shows besides, or in place of, the plain lines of its selectors. docs/page.md describes each. */
+/** What a panel shows besides, or in place of, the plain lines of its selectors. docs/reference/page.md describes each. */
 export const OPTIONS = ["formula", "where", "with", "hold", "states", "band", "against", "bin"] as const;
 export type Options = Partial<Record<(typeof OPTIONS)[number], string>>;
 
