@@ -496,8 +496,8 @@ choose() {
     fork-distrust) tests[2]='^TestOneOutageInASplit' ;;&
     fork-keys) tests[2]='^TestSplitsUnderFaults$/refreshes' ;;&
     fork-override) tests[2]='^TestOverrideInASplit' ;;&
-    fork-trust) set -- replication/consensus/lifecycle.go 'voters, snapshot, witnessed)' 'voters, snapshot, witnessed || true)' ;;
-    fork-distrust) set -- replication/consensus/lifecycle.go 'voters, snapshot, witnessed)' 'voters, snapshot, witnessed && false)' ;;
+    fork-trust) set -- replication/consensus/lifecycle.go 'voters, snapshot, caughtUp)' 'voters, snapshot, caughtUp || true)' ;;
+    fork-distrust) set -- replication/consensus/lifecycle.go 'voters, snapshot, caughtUp)' 'voters, snapshot, caughtUp && false)' ;;
     fork-empty) set -- node/replicas.go 'return !splitting || id != newborn, nil' 'return splitting || id != newborn || true, nil' ;;
     fork-cut) set -- storage/state/labels.go 'index >= s.LastSplit {' 'index >= s.LastSplit && (index == s.LastSplit || s.origin == nil) {' ;;
     fork-receipt) set -- storage/state/split.go 'first := s.receipts.find(id)' 'first := s.receipts.find(WriteID{})' ;;

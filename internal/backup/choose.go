@@ -135,7 +135,7 @@ func (a *action) withBackup(ctx context.Context, use func(*archive.Backup) error
 		return notHere(err)
 	}
 	defer a.announce(reader{Backup: b.ID})()
-	a.ticket.Witness, a.ticket.ClusterID = archive.BackupKey(b.ID), b.ClusterID
+	a.ticket.KnownKey, a.ticket.ClusterID = archive.BackupKey(b.ID), b.ClusterID
 	a.update(func(p *backups.Progress, r *backups.Result) {
 		p.Backup, r.Backups = b.ID, append(r.Backups, b.Summary())
 	})

@@ -127,7 +127,7 @@ func (a *attempt) claimStore(ctx context.Context) error {
 		}
 		a.id, a.base = c.NewID(a.Runtime.Wall(), a.Runtime.Rand()), c.Base(clusterID, a.place.Line)
 		a.upload = archive.NewUpload(c.Generation(clusterID), a.Control.Topology().InUse(), a.Runtime.Rand())
-		a.ticket.Witness, a.ticket.ClusterID = c.Key(), clusterID
+		a.ticket.KnownKey, a.ticket.ClusterID = c.Key(), clusterID
 		if a.req.Recheck {
 			a.others = c.IDsOf(clusterID)
 		}
@@ -179,7 +179,7 @@ func (a *attempt) enter(ctx context.Context, b *archive.Backup) error {
 		return err
 	}
 	// The catalogue went to the same place if the earlier one is still there.
-	if same, err := archive.Sees(ctx, a.store, a.ticket.Witness); err != nil || !same {
+	if same, err := archive.Sees(ctx, a.store, a.ticket.KnownKey); err != nil || !same {
 		return cmp.Or(err, errLostStore)
 	}
 	return nil

@@ -61,7 +61,7 @@ func (s *Service) canList(ctx context.Context, t *ticket) bool {
 	if err != nil || ctx.Err() != nil {
 		return false
 	}
-	sees, err := archive.Sees(ctx, in, t.Witness)
+	sees, err := archive.Sees(ctx, in, t.KnownKey)
 	return err == nil && sees
 }
 

@@ -28,7 +28,7 @@ var (
 // ticket lets a node join in an action.
 type ticket struct {
 	Store     backups.Location
-	Witness   string // a key that the node must see in the store
+	KnownKey  string // a key that the node must see in the store
 	ClusterID uint64 // that the objects are from
 	BusyRate  int64
 }

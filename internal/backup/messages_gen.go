@@ -1086,7 +1086,7 @@ func (z *ticket) MarshalMsg(b []byte) (o []byte, err error) {
 		err = msgp.WrapError(err, "Store")
 		return
 	}
-	o = msgp.AppendString(o, z.Witness)
+	o = msgp.AppendString(o, z.KnownKey)
 	o = msgp.AppendUint64(o, z.ClusterID)
 	o = msgp.AppendInt64(o, z.BusyRate)
 	return
@@ -1109,9 +1109,9 @@ func (z *ticket) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
-		z.Witness, bts, err = msgp.ReadStringBytes(bts)
+		z.KnownKey, bts, err = msgp.ReadStringBytes(bts)
 		if err != nil {
-			err = msgp.WrapError(err, "Witness")
+			err = msgp.WrapError(err, "KnownKey")
 			return
 		}
 		if zb0001--; zb0001 == 0 {
@@ -1147,7 +1147,7 @@ func (z *ticket) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *ticket) Msgsize() (s int) {
-	s = 1 + z.Store.Msgsize() + msgp.StringPrefixSize + len(z.Witness) + msgp.Uint64Size + msgp.Int64Size
+	s = 1 + z.Store.Msgsize() + msgp.StringPrefixSize + len(z.KnownKey) + msgp.Uint64Size + msgp.Int64Size
 	return
 }
 

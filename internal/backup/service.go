@@ -148,7 +148,7 @@ func (s *Service) storeOf(ctx context.Context, t *ticket) (store.Store, error) {
 		return nil, err
 	}
 	name := s.Control.Topology().Node(s.Net.Self()).Name
-	switch shared, err := archive.Sees(ctx, opened, t.Witness); {
+	switch shared, err := archive.Sees(ctx, opened, t.KnownKey); {
 	case err != nil:
 		return nil, fmt.Errorf("%s: %w", name, err)
 	case !shared:

@@ -216,7 +216,7 @@ func (f *follower) take(ctx context.Context, a *action, sb *cluster.Standby, id 
 	if !f.Control.Topology().Has(b.Version) {
 		return errors.New("it is from a later release of Shardline: upgrade the standby")
 	}
-	a.ticket.Witness = archive.BackupKey(id)
+	a.ticket.KnownKey = archive.BackupKey(id)
 	if sb.Shown.Backup == "" && sb.Round == nil {
 		err = f.seed(ctx, a, id)
 	}

@@ -86,7 +86,7 @@ func (a *action) findSource(ctx context.Context, source string) (string, error) 
 		}
 		return "", cluster.Errorf(cluster.BadRequest, "say with --cluster which of these to follow. %s has:%s", a.ticket.Store, choices(all))
 	}
-	a.ticket.Witness = archive.BackupKey(id)
+	a.ticket.KnownKey = archive.BackupKey(id)
 	return source, a.checkNodes(ctx)
 }
 

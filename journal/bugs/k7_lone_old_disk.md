@@ -11,7 +11,7 @@ Covers: lone_node_split_salt, K7 (the disk)
 
 **Fix.** The search skips the headers. A log with a sole voter also notes, in `0-synced` beside `log/`, how far it has been synced. A start that finds less refuses, and names both files. Deleting `0-synced` accepts the loss.
 
-**Tests.** `TestAMarkAcrossTwoBlocksIsFound`, `TestASoleVoterNoticesALostEnd`, `TestASoleVoterNoticesAnOlderCopyOfItsLog`, `TestASoleVoterStartsAfterATornWriteWhateverItsWitnessSays`.
+**Tests.** `TestAMarkAcrossTwoBlocksIsFound`, `TestASoleVoterNoticesALostEnd`, `TestASoleVoterNoticesAnOlderCopyOfItsLog`, `TestASoleVoterStartsAfterATornWriteWhateverItsSyncMarkSays`.
 
 **Cost.** One write of 24 bytes for each batch, with no sync, and only on a sole voter.
 

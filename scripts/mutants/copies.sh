@@ -21,7 +21,7 @@ mutant green-learner node/status.go ' && slices.Contains(v.Voters, g.members[m])
 mutant full-keeps-surplus storage/repair/audit.go 'errors.Join(restoreErr, a.dropSurplus(ctx, group, inventory))' 'restoreErr' ./internal/sim/promises -run FullNodeDrops
 mutant full-holds-up storage/repair/move.go 'failure = err' 'return err' ./internal/sim/promises -run FullNodeHoldsUp
 mutant log-split-mark replication/raftlog/open.go 'block+chunkHeaderBytes' 'block' ./internal/replication/raftlog -run AcrossTwoBlocks
-mutant log-witness replication/raftlog/log.go 'l.testify(updates)' '' ./internal/replication/raftlog -run NoticesALostEnd
+mutant log-sync-mark replication/raftlog/log.go 'l.writeSyncMark(updates)' '' ./internal/replication/raftlog -run NoticesALostEnd
 mutant log-bad-sector replication/raftlog/files.go 'if durable.Unreadable(err) {' 'if false {' ./internal/replication/raftlog -run BadSector
 mutant log-whole-disk replication/raftlog/checkpoint.go 'if readable {' 'if readable || true {' ./internal/replication/raftlog -run BadSector
 mutant log-unsynced replication/raftlog/open.go 'file.Sync(), file.Close()' 'file.Close()' ./internal/replication/raftlog -run ThatWasCopied

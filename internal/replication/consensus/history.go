@@ -34,10 +34,10 @@ func (rep report) outgrown(node cluster.NodeID, committed raftlog.Members) bool 
 }
 
 // disown leaves the group's replica as an empty disk would have it, and stops the host.
-func (r *replica) disown(witness cluster.NodeID) {
+func (r *replica) disown(peer cluster.NodeID) {
 	h := r.host
 	h.log.Error("the group has gone on without this disk; any write that this node took alone since the disk was put back is lost",
-		"group", r.group, "witness", witness)
+		"group", r.group, "peer", peer)
 	r.haltLocked()
 	r.store = newStorage(h, r.group, &raftlog.Group{State: raftlog.State{Term: r.term}})
 	update := raftlog.Update{Group: r.group, Reset: true, State: new(r.store.state)}

@@ -25,11 +25,11 @@ func (h *Host) Create(group cluster.GroupID, voters []cluster.NodeID, snapshot [
 // If that replica had caught up by then, the entry is newer than this process, and so the node cannot have promised
 // anything in the child. Otherwise its disk may be old, and the child's replica starts under the restart rule.
 func (h *Host) Fork(parent, child cluster.GroupID, at raftlog.Position, voters []cluster.NodeID, snapshot []byte) error {
-	witnessed := false
-	if err := h.with(parent, func(r *replica) { witnessed = r.caughtUpAt != 0 && r.caughtUpAt <= at.Index }); err != nil {
+	caughtUp := false
+	if err := h.with(parent, func(r *replica) { caughtUp = r.caughtUpAt != 0 && r.caughtUpAt <= at.Index }); err != nil {
 		return err
 	}
-	return h.create(child, at, voters, snapshot, witnessed)
+	return h.create(child, at, voters, snapshot, caughtUp)
 }
 
 func (h *Host) create(group cluster.GroupID, at raftlog.Position, voters []cluster.NodeID, snapshot []byte, trusted bool) error {

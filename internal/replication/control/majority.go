@@ -88,7 +88,7 @@ func (c *Client) askReplicas(ctx context.Context, found func(*news)) {
 // agreed returns a state that has every entry committed before the replicas were asked, or nil.
 //
 // Take the answer that has applied the most. Were the entry after that committed, a majority of that answer's
-// voters would have had it. Each witness has applied its whole log, so none of them had it: and if they are a
+// voters would have had it. Each that answers has applied its whole log, so none of them had it: and if they are a
 // majority too, it was not committed. The state is itself a committed one, so all reads see one chain of cuts.
 func agreed(answers map[cluster.NodeID]*testimony) *news {
 	var latest *testimony
@@ -97,13 +97,13 @@ func agreed(answers map[cluster.NodeID]*testimony) *news {
 			latest = a
 		}
 	}
-	witnesses := 0
+	answered := 0
 	for _, voter := range latest.Voters {
 		if answers[voter] != nil {
-			witnesses++
+			answered++
 		}
 	}
-	if witnesses <= len(latest.Voters)/2 {
+	if answered <= len(latest.Voters)/2 {
 		return nil
 	}
 	return &latest.News

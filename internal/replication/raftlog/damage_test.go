@@ -74,7 +74,7 @@ func TestACopyInNameOrderOfARunningLogOpens(t *testing.T) {
 	l, _ := open(t, closed.cfg)
 	names, copied := must(l.cfg.FS.List(l.cfg.Dir)), testConfig()
 	check(t, copied.FS.MkdirAll(copied.Dir, 0o755))
-	paths := []string{l.witnessPath()}
+	paths := []string{l.syncMarkPath()}
 	for _, name := range names {
 		paths = append(paths, l.cfg.FS.PathJoin(l.cfg.Dir, name))
 	}
@@ -87,13 +87,13 @@ func TestACopyInNameOrderOfARunningLogOpens(t *testing.T) {
 	}
 }
 
-func TestASoleVoterStartsAfterATornWriteWhateverItsWitnessSays(t *testing.T) {
-	for at := range witnessBytes + 1 {
+func TestASoleVoterStartsAfterATornWriteWhateverItsSyncMarkSays(t *testing.T) {
+	for at := range syncMarkBytes + 1 {
 		l, _, end := soleVoter(t, 1)
 		check(t, durable.WriteFile(l.cfg.FS, l.segmentPath(2), append(must(readFile(l.cfg.FS, l.segmentPath(2)))[:end], "torn"...)))
-		witness := append(must(readFile(l.cfg.FS, l.witnessPath())), 0)
-		witness[at] ^= 0x40
-		check(t, durable.WriteFile(l.cfg.FS, l.witnessPath(), witness))
+		syncMark := append(must(readFile(l.cfg.FS, l.syncMarkPath())), 0)
+		syncMark[at] ^= 0x40
+		check(t, durable.WriteFile(l.cfg.FS, l.syncMarkPath(), syncMark))
 		if _, groups := open(t, l.cfg); len(groups[0].Entries) != 3 {
 			t.Errorf("byte %d: got %+v", at, groups[0])
 		}

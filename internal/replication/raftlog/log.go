@@ -78,14 +78,14 @@ type Log struct {
 	first, last uint64 // segment numbers
 	valid       int64  // bytes of the last segment, up to the end of its last batch
 
-	file      vfs.File
-	witness   vfs.File // nil until it is needed
-	witnessed bool     // its file may exist
-	buffer    *bufio.Writer
-	records   *record.Writer
-	salt      uint64
-	count     uint32 // records in the open batch
-	scratch   []byte
+	file     vfs.File
+	syncMark vfs.File // nil until it is needed
+	marked   bool     // its file may exist
+	buffer   *bufio.Writer
+	records  *record.Writer
+	salt     uint64
+	count    uint32 // records in the open batch
+	scratch  []byte
 }
 
 // Write makes all the updates durable, or none, and notes in each entry where it lies.
@@ -111,7 +111,7 @@ func (l *Log) Write(updates []Update) error {
 	if err := l.commit(); err != nil {
 		return fmt.Errorf("write %s: %w", l.segmentPath(l.last), err)
 	}
-	l.testify(updates)
+	l.writeSyncMark(updates)
 	return nil
 }
 
@@ -211,9 +211,9 @@ func (l *Log) Trim(before uint64) error {
 
 // Close releases the open segment.
 func (l *Log) Close() error {
-	if l.witness != nil {
-		_ = l.witness.Close()
-		l.witness = nil
+	if l.syncMark != nil {
+		_ = l.syncMark.Close()
+		l.syncMark = nil
 	}
 	file := l.file
 	l.file = nil

@@ -24,7 +24,7 @@ func cutBeforeCheckpoint(t *testing.T, laterVoters ...cluster.NodeID) Config {
 	if _, _, err := Open(cfg); !errors.Is(err, ErrDamaged) {
 		t.Fatalf("the cut log opened with %v", err)
 	}
-	check(t, cfg.FS.Remove(l.witnessPath()))
+	check(t, cfg.FS.Remove(l.syncMarkPath()))
 	return cfg
 }
 

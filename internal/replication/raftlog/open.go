@@ -98,7 +98,7 @@ func (l *Log) replay(names []string, groups Groups) error {
 			return damaged(l.cfg.Dir, "group %d: %v", id, err)
 		}
 	}
-	if err := l.hearWitness(); err != nil || last == nil {
+	if err := l.checkSyncMark(); err != nil || last == nil {
 		return err
 	}
 	return l.resync(last)

@@ -11,7 +11,7 @@ import (
 )
 
 // EndsAlone reports whether the last batch that can be read in a damaged log is of a group whose only voter is this
-// node. It stands in for a witness that is missing. Only the end counts, as the start may date from before others joined.
+// node. It stands in for a sync mark that is missing. Only the end counts, as the start may date from before others joined.
 func EndsAlone(cfg Config) bool {
 	l, ended := &Log{cfg: cfg}, false
 	data := l.remainsOfLastSegment()

@@ -99,7 +99,7 @@ type Tombstone struct {
 	First, Last int64   // inclusive
 	Unsealed    *Buried // what it took from the head, for as long as an earlier index needs that
 
-	witness *file `msg:"-"` // one that it hides points of, if known, which saves looking for another
+	hiddenFile *file `msg:"-"` // one that it hides points of, if known, which saves looking for another
 }
 
 // Buried is points in time order, and the log index that wrote each. It never changes.

@@ -132,16 +132,16 @@ func (e *eraser) erase(r *record) []int64 {
 		if !run.file.live() || !t.hides(run) {
 			continue
 		}
-		t.witness = run.file
+		t.hiddenFile = run.file
 		if _, seen := e.windows[run.file.window]; !seen {
 			e.windows[run.file.window] = struct{}{}
 			s.manifest.unsettle(run.file.window)
 		}
 	}
-	if t.witness == nil {
-		t.witness = s.suspect(r, t.First, t.Last, func(f *file) bool { return f.live() && t.mayHide(f) })
+	if t.hiddenFile == nil {
+		t.hiddenFile = s.suspect(r, t.First, t.Last, func(f *file) bool { return f.live() && t.mayHide(f) })
 	}
-	if t.witness == nil && t.Unsealed == nil {
+	if t.hiddenFile == nil && t.Unsealed == nil {
 		return nil
 	}
 	if len(r.tombstones) == 0 {
@@ -184,12 +184,12 @@ func (s *State) forgetTombstones() {
 			if t.Unsealed != nil && t.Index <= s.Floor && !s.readable(slices.Min(t.Unsealed.Index), t.Index) {
 				t.Unsealed, freesText = nil, freesText || series.IsText(r.name)
 			}
-			if f := t.witness; f == nil || !f.live() && !s.readable(f.From, f.Until) || !t.mayHide(f) {
-				t.witness = s.newestHiddenBy(r, t)
+			if f := t.hiddenFile; f == nil || !f.live() && !s.readable(f.From, f.Until) || !t.mayHide(f) {
+				t.hiddenFile = s.newestHiddenBy(r, t)
 			}
 		}
 		r.tombstones = slices.DeleteFunc(r.tombstones, func(t Tombstone) bool {
-			return t.Index <= s.Floor && t.Unsealed == nil && t.witness == nil
+			return t.Index <= s.Floor && t.Unsealed == nil && t.hiddenFile == nil
 		})
 		if len(r.tombstones) == 0 {
 			r.tombstones = nil
@@ -222,8 +222,8 @@ func (s *State) countTombstones(count func(until uint64, bytes int64)) {
 		for i := range r.tombstones {
 			t := &r.tombstones[i]
 			until := t.Index
-			if t.witness != nil {
-				until = max(until, cmp.Or(t.witness.Until, math.MaxUint64))
+			if t.hiddenFile != nil {
+				until = max(until, cmp.Or(t.hiddenFile.Until, math.MaxUint64))
 			}
 			count(until, tombstoneBytes)
 			if t.Unsealed == nil {
@@ -257,7 +257,7 @@ func (s *State) restoreTombstones(stored []storedTombstones) bool {
 		r.tombstones, s.entombed = of.List, append(s.entombed, r)
 		for i := range of.List {
 			t := &of.List[i]
-			t.witness = s.newestHiddenBy(r, t)
+			t.hiddenFile = s.newestHiddenBy(r, t)
 			b := t.Unsealed
 			if b == nil {
 				continue

@@ -22,8 +22,8 @@ func (r *rig) removeFiles(m *sim.Machine, suffix string) {
 	}
 }
 
-// refusesWithoutWitness harms the disk of a sole voter whose joiner never came, and which has no 0-synced.
-func (r *rig) refusesWithoutWitness(g *group, harm func(*sim.Machine)) bool {
+// refusesWithoutSyncMark harms the disk of a sole voter whose joiner never came, and which has no 0-synced.
+func (r *rig) refusesWithoutSyncMark(g *group, harm func(*sim.Machine)) bool {
 	r.isolate(2)
 	r.move(g, 1, 2)
 	r.Sleep(3 * time.Second)
@@ -39,11 +39,11 @@ func (r *rig) refusesWithoutWitness(g *group, harm func(*sim.Machine)) bool {
 		!strings.Contains(strings.Join(m.Disk.Files(), " "), ".damaged")
 }
 
-func TestASoleVoterWithNoWitnessKeepsItsDamagedFiles(t *testing.T) {
+func TestASoleVoterWithNoSyncMarkKeepsItsDamagedFiles(t *testing.T) {
 	for _, suffix := range []string{".log", ".checkpoint"} {
 		t.Run(suffix, func(t *testing.T) {
 			scenario(t, 2, []cluster.NodeID{1}, func(r *rig, g *group) {
-				if !r.refusesWithoutWitness(g, func(m *sim.Machine) { damageOne(m, suffix) }) {
+				if !r.refusesWithoutSyncMark(g, func(m *sim.Machine) { damageOne(m, suffix) }) {
 					r.World.Failf("the node's exits were %v, and it has %v", r.exits, r.machine(1).Disk.Files())
 				}
 				if errors.Is(errors.Join(r.exits...), consensus.ErrUnvouched) {
@@ -62,7 +62,7 @@ func (r *rig) zeroLastSegment(m *sim.Machine) {
 }
 
 // The disk then says nothing of the joiner. That is silent at first, and then answers as one that does not vote.
-func TestASoleVoterWithNoWitnessWaitsForAPeersWord(t *testing.T) {
+func TestASoleVoterWithNoSyncMarkWaitsForAPeersWord(t *testing.T) {
 	for name, harm := range map[string]func(*rig, *sim.Machine){
 		"no checkpoint": func(r *rig, m *sim.Machine) { m.Kill(); r.removeFiles(m, ".checkpoint") },
 		"no batch":      (*rig).zeroLastSegment,
@@ -70,7 +70,7 @@ func TestASoleVoterWithNoWitnessWaitsForAPeersWord(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			scenario(t, 2, []cluster.NodeID{1}, func(r *rig, g *group) {
 				var sound *sim.Disk
-				if !r.refusesWithoutWitness(g, func(m *sim.Machine) { m.Kill(); sound = m.Disk.Copy(); harm(r, m) }) {
+				if !r.refusesWithoutSyncMark(g, func(m *sim.Machine) { m.Kill(); sound = m.Disk.Copy(); harm(r, m) }) {
 					r.World.Failf("the node's exits were %v, and it has %v", r.exits, r.machine(1).Disk.Files())
 				}
 				r.Network.Heal()
