@@ -38,7 +38,7 @@ var recipe = regexp.MustCompile("(?s)```http\nPOST (\\S+)\n\n(.*?)```\n(?:```jso
 
 // runRecipes sends the requests of a page of the manual, and compares their answers' series with the page's.
 func (s *site) runRecipes(page string) {
-	for i, r := range recipe.FindAllStringSubmatch(string(must(os.ReadFile("../../docs/"+page))), -1) {
+	for i, r := range recipe.FindAllStringSubmatch(string(must(os.ReadFile("../../docs/reference/"+page))), -1) {
 		var headers []string
 		if strings.HasPrefix(r[1], "/query") {
 			headers = []string{"Content-Type", "application/x-www-form-urlencoded"}
