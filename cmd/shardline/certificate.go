@@ -28,7 +28,7 @@ func certificatePEM(der []byte) []byte {
 	return pem.EncodeToMemory(&pem.Block{Type: "CERTIFICATE", Bytes: der})
 }
 
-// selfSigned is no authority, so that trusting it vouches for no other host.
+// selfSigned is no authority, so that to trust it is to trust no other host.
 func selfSigned(hosts []string, key crypto.Signer) ([]byte, error) {
 	template := &x509.Certificate{
 		// OpenSSL finds a trusted certificate by its subject, so a renewal needs another.

@@ -7,7 +7,7 @@ import (
 )
 
 // A tier's guide has a record for each PageLen leaves: their first time, their offset and their sizes. It takes a
-// quarter of the table's bytes, and lies beside the sieves. Nothing vouches for it but the leaves that it leads to.
+// quarter of the table's bytes, and lies beside the sieves. Nothing checks it but the leaves that it leads to.
 const guideHead = 8 + offsetSize
 
 func (t *tier) guideRecord() int { return guideHead + PageLen*int(t.guideBits)/8 }
@@ -123,7 +123,7 @@ func share(first, t, last int64) float64 {
 }
 
 // improveGuess looks for the leaf of a time among the others of a record, by the heads of their columns alone. It stops
-// at one that is not in memory. Nothing vouches for a head, so the result is still a guess.
+// at one that is not in memory. A head is not checked, so the result is still a guess.
 func (r *Reader) improveGuess(guess int, t int64) int {
 	low := guess &^ (PageLen - 1)
 	high := min(low+PageLen, r.firsts[1])

@@ -81,7 +81,7 @@ func (r *Reader) entry(u unitID) int {
 	return r.run.table + place*offsetSize
 }
 
-// locate returns the offsets of count units from u on. Nothing vouches for them yet.
+// locate returns the offsets of count units from u on. They are not checked yet.
 func (r *Reader) locate(u unitID, count int) (from, to int, err error) {
 	switch {
 	case r.run.text: // its leaves are not in the file

@@ -22,7 +22,7 @@ type sieveCache struct {
 	last  *SievePage
 }
 
-// rows returns the sieve's table. Nothing vouches for it yet.
+// rows returns the sieve's table. It is not checked yet.
 func (r *Reader) rows(s *Sieve) ([]byte, error) {
 	return r.run.file.bytes(s.to-s.tableSize(r.run.n), s.to, 0, Summary)
 }

@@ -99,8 +99,8 @@ func (s *Store) doubtAll() {
 	}
 }
 
-// vouches reports whether a sound copy of the file is here, and durable. It checks one that is unchecked.
-func (s *Store) vouches(ctx context.Context, ref *cluster.FileRef) bool {
+// hasSoundCopy reports whether a sound copy of the file is here, and durable. It checks one that is unchecked.
+func (s *Store) hasSoundCopy(ctx context.Context, ref *cluster.FileRef) bool {
 	s.mu.Lock()
 	c := s.copies[ref.ID]
 	sound, checked := c.serves(ref), c != nil && c.checked

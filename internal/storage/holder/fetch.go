@@ -110,7 +110,7 @@ var errUnfetched = errors.New("no holder could supply a copy a moment ago")
 
 // fetch pulls a file from the nodes that ref names, unless a sound copy is here.
 func (s *Store) fetch(ctx context.Context, ref *cluster.FileRef, use space.Use, g gait) error {
-	if s.inherit(ctx, ref); s.vouches(ctx, ref) {
+	if s.inherit(ctx, ref); s.hasSoundCopy(ctx, ref) {
 		return nil
 	}
 	return s.ifAbsent(ctx, ref, use, func() error { return s.pull(ctx, ref, g) })
@@ -128,7 +128,7 @@ func (s *Store) ifAbsent(ctx context.Context, ref *cluster.FileRef, use space.Us
 
 // ifStillAbsent is ifAbsent for a caller that has claimed the ID.
 func (s *Store) ifStillAbsent(ctx context.Context, ref *cluster.FileRef, use space.Use, store func() error) error {
-	if s.vouches(ctx, ref) {
+	if s.hasSoundCopy(ctx, ref) {
 		return nil
 	}
 	giveBack, err := s.cfg.Space.Take(ref.Size, use)

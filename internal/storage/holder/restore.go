@@ -21,7 +21,7 @@ var ErrPostponed = errors.New("other files come first")
 
 // RestoreSoon is Restore, but returns ErrPostponed if its turn has not come when patience ends. That must end with ctx.
 func (s *Store) RestoreSoon(ctx, patience context.Context, ref *cluster.FileRef, copies int) error {
-	for s.inherit(ctx, ref); !s.vouches(ctx, ref); {
+	for s.inherit(ctx, ref); !s.hasSoundCopy(ctx, ref); {
 		if patience.Err() != nil {
 			return cmp.Or(ctx.Err(), ErrPostponed)
 		}

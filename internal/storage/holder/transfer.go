@@ -42,7 +42,7 @@ func (s *Store) Accept(ctx context.Context, ref *cluster.FileRef, fill func(io.W
 
 // Fetch pulls a file of an open job from the nodes that ref names, and returns how many bytes that moved.
 func (s *Store) Fetch(ctx context.Context, ref *cluster.FileRef) (int64, error) {
-	if s.vouches(ctx, ref) || s.linkTwin(ctx, ref) {
+	if s.hasSoundCopy(ctx, ref) || s.linkTwin(ctx, ref) {
 		return 0, nil
 	}
 	return ref.Size, s.fetch(ctx, ref, space.Backfill, bulk)

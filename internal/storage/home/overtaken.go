@@ -19,8 +19,8 @@ import (
 // a part is refused only if it had arrived by then, and the delete names one of its points.
 
 const (
-	// vouchTime is how long a gateway has to answer.
-	vouchTime = 2 * time.Second
+	// reconfirmTime is how long a gateway has to answer.
+	reconfirmTime = 2 * time.Second
 	// shortestDelete is more than the error in a part's time of arrival, so one that follows a delete's answer never seems to
 	// precede the delete. That error is the kernel's 20 ms, and the trip of a question that is answered within promptAnswer.
 	shortestDelete, promptAnswer = 30 * time.Millisecond, 10 * time.Millisecond
@@ -45,7 +45,7 @@ func (r *replica) bar(ctx context.Context, req *leaders.DeleteRequest) (answerAt
 	r.overtaken.mu.Lock()
 	parts := slices.Clone(r.overtaken.parts)
 	r.overtaken.mu.Unlock()
-	until := r.svc.Runtime.Now() + vouchTime
+	until := r.svc.Runtime.Now() + reconfirmTime
 	for _, ended := range parts {
 		_ = r.svc.Runtime.Wait(ctx, ended, max(0, until-r.svc.Runtime.Now())) // one that takes longer is overtaken again
 	}
@@ -90,8 +90,8 @@ func (h *WriteHeader) awaited() uint64 {
 	return cmp.Or(h.Arrived, h.Sent)
 }
 
-// vouch returns the state.Write.Awaited for the part's next entry, or fails if its gateway has given up.
-func (p *passage) vouch(ctx context.Context) (uint64, error) {
+// reconfirm returns the state.Write.Awaited for the part's next entry, or fails if its gateway has given up.
+func (p *passage) reconfirm(ctx context.Context) (uint64, error) {
 	r := p.replica
 	if !r.state.Stats().Bars(p.awaited) {
 		return p.awaited, nil
@@ -102,7 +102,7 @@ func (p *passage) vouch(ctx context.Context) (uint64, error) {
 		r.overtaken.parts = append(r.overtaken.parts, p.ended)
 		r.overtaken.mu.Unlock()
 	}
-	ctx, cancel := r.svc.Runtime.WithTimeout(ctx, vouchTime)
+	ctx, cancel := r.svc.Runtime.WithTimeout(ctx, reconfirmTime)
 	defer cancel()
 	asked := r.state.Stats().Applied + 1
 	if err := p.ask(ctx); err != nil {

@@ -67,7 +67,7 @@ func (r *replica) logReplace(ctx context.Context, req *ReplaceRequest) (*Replace
 			entry.Checked, err = r.checkHome(ctx, &req.Header, way.part)
 		}
 		if err == nil {
-			entry.Awaited, err = way.vouch(ctx)
+			entry.Awaited, err = way.reconfirm(ctx)
 		}
 		if err != nil {
 			return nil, err

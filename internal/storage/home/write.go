@@ -138,7 +138,7 @@ func (r *replica) write(ctx context.Context, way *passage, part []byte, mayBulk 
 	if err := r.waitForRoom(ctx, far); err != nil {
 		return nil, err
 	}
-	if entry.Awaited, err = way.vouch(ctx); err != nil {
+	if entry.Awaited, err = way.reconfirm(ctx); err != nil {
 		return nil, err
 	}
 	_, result, err := r.proposeWithin(ctx, r.gatherTime(header), lookups.Encode(entry, part))
@@ -216,7 +216,7 @@ func (r *replica) writeFiles(ctx context.Context, way *passage, begin *state.Beg
 		var err error
 		commit.Job = job
 		if commit.Files, err = finish(); err == nil {
-			commit.Awaited, err = way.vouch(ctx)
+			commit.Awaited, err = way.reconfirm(ctx)
 		}
 		return commit, err
 	})

@@ -16,7 +16,7 @@ func FuzzEntry(f *testing.F) {
 		f.Add(data[0], data[1:])
 	}
 	f.Fuzz(func(t *testing.T, kind byte, fields []byte) {
-		// Generated code allocates whatever a list's length asks for. In the log, a checksum vouches for lengths.
+		// Generated code allocates whatever a list's length asks for. In the log, a checksum covers lengths.
 		if _, err := msgp.Skip(fields); err != nil {
 			return
 		}
