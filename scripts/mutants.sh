@@ -34,7 +34,7 @@ names=(fsync cut-wait hub-cut silent-hub vacancy joined-probes finder-page resta
   waits-for-itself arriving-copy stray-copy one-sided sketch-met sketch-whole sketch-tail sketch-head
   removal-asks removal-silent removal-all removal-lost
   paged-loading paged-short paged-error paged-failed paged-stall paged-pin paged-summary paged-turns leaderless-reminder
-  fence second-round own-commit empty-voter old-checkpoint leaver-ack read-barrier)
+  min-last second-round own-commit empty-voter old-checkpoint leaver-ack read-barrier)
 cluster=(./internal/sim/promises -run '^TestSimulation$')
 deletes=(./internal/sim/promises -run '^TestDeletes$')
 consensus=(./internal/replication/consensus)
@@ -537,7 +537,7 @@ choose() {
   *)
     tests=("${consensus[@]}")
     case $1 in
-    fence) set -- replication/consensus/restart.go 'r.silent || last.Less(r.fence)' 'r.silent' ;;
+    min-last) set -- replication/consensus/restart.go 'r.silent || last.Less(r.minLast)' 'r.silent' ;;
     second-round) set -- replication/consensus/restart.go 'voter && missing && q.minTerm == 0' 'voter && missing && false' ;;
     own-commit) set -- replication/consensus/restart.go ':= q.own.Commit,' ':= raftlog.Position{},' ;;
     empty-voter) set -- replication/consensus/restart.go 'return heard && rep.Last.Index == 0' 'return heard && rep.Last.Index == 0 && false' ;;

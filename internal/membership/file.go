@@ -99,7 +99,7 @@ func (r *roster) saveSoon() {
 	}
 }
 
-// settle waits until the disk has a member's highest run, so that those before it stay fenced after a restart. If the disk
+// settle waits until the disk has a member's highest run, so that those before it stay displaced after a restart. If the disk
 // fails or stalls it gives up. The disk is then as good as an old one, which the fellows' introductions make up for.
 func (r *roster) settle(id cluster.NodeID) {
 	r.mu.Lock()

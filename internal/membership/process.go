@@ -207,7 +207,7 @@ func (p *Process) become(m membership) error {
 		fellows: func(peer cluster.NodeID) []cluster.NodeID { return fellows(p.Topology(), m.id, peer) },
 		expects: p.expects,
 		met:     func(r run) { p.noteAddress(cluster.Node{ID: r.Node, Addr: r.Addr}) },
-		fenced: func() {
+		displaced: func() {
 			if n := p.node.Load(); n != nil {
 				n.Host.Reask()
 			}

@@ -22,8 +22,8 @@ type rosterConfig struct {
 	expects func(introduction) error
 	// met is told of each run that is admitted.
 	met func(run)
-	// fenced is told, under the roster's lock, when a process that was once admitted turns out not to have its place.
-	fenced func()
+	// displaced is told, under the roster's lock, when a process that was once admitted turns out not to have its place.
+	displaced func()
 }
 
 // roster sees to it that one process at a time speaks for a member. It admits only the highest run that it knows of each
@@ -50,7 +50,7 @@ type peer struct {
 	highest run
 	change  uint64 // that brought highest
 	talks   []*talk
-	heard   bool // a process has been admitted since the last was fenced
+	heard   bool // a process has been admitted since the last was displaced
 	removed bool
 }
 
@@ -169,7 +169,7 @@ func (r *roster) raise(heard run) {
 	p.hangUp()
 	if p.heard {
 		p.heard = false
-		r.fenced()
+		r.displaced()
 	}
 	r.changes++
 	p.highest, p.change = heard, r.changes
@@ -219,7 +219,7 @@ func (p *peer) hangUp() {
 	p.talks = nil
 }
 
-// Introduce includes the runs of the two members' fellows: a node whose disk is old or empty has forgotten which are fenced.
+// Introduce includes the runs of the two members' fellows: a node whose disk is old or empty has forgotten which are displaced.
 func (r *roster) Introduce(to cluster.NodeID) []byte {
 	var in introduction
 	in.Own, in.Site = r.last()

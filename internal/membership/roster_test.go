@@ -38,7 +38,7 @@ func start(t testing.TB, disk vfs.FS, own run) *process {
 		write:   func(r *record) error { return writeRecord(disk, runsFile, r) },
 		fellows: func(cluster.NodeID) []cluster.NodeID { return []cluster.NodeID{1, 2, 3} },
 		expects: func(introduction) error { return nil },
-		met:     func(run) {}, fenced: func() { p.told++ },
+		met:     func(run) {}, displaced: func() { p.told++ },
 	}, saved)
 	t.Cleanup(p.close)
 	p.lostPlace, err = p.begin(own, saved.Site)
@@ -70,7 +70,7 @@ func (p *process) lost() bool {
 	}
 }
 
-func TestASuccessorFencesTheProcessBeforeIt(t *testing.T) {
+func TestASuccessorDisplacesTheProcessBeforeIt(t *testing.T) {
 	peer, old, heir := fresh(t, 1, 1), fresh(t, 3, 1), fresh(t, 3, 2)
 	before := connect(peer, old, true)
 	if !*before || !*connect(peer, heir, true) || *before || peer.told != 1 {
@@ -85,7 +85,7 @@ func TestASuccessorFencesTheProcessBeforeIt(t *testing.T) {
 	}
 }
 
-func TestAFellowTellsAnEmptyDiskWhoIsFenced(t *testing.T) {
+func TestAFellowTellsAnEmptyDiskWhoIsDisplaced(t *testing.T) {
 	fellow, empty, old := fresh(t, 1, 1), fresh(t, 2, 1), fresh(t, 3, 1)
 	connect(fellow, fresh(t, 3, 2), true)
 	withOld := connect(empty, old, true)

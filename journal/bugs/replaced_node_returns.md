@@ -18,7 +18,7 @@ Three more holes were found by reading, and closed:
 - Two new nodes that joined at once under one name got one ID. They still do, and one of them stops.
 - Raft's messages from removed members were taken.
 
-**Tests.** `TestAHungNodeThatWasReplacedStopsWhenItWakes`, `TestAReplacedDirectoryStaysFencedAcrossRestarts`, `TestOnlyOneCopyOfADirectoryRuns` and `TestOneOfTwoNewNodesKeepsTheirName` use real processes.
+**Tests.** `TestAHungNodeThatWasReplacedStopsWhenItWakes`, `TestAReplacedDirectoryStaysDisplacedAcrossRestarts`, `TestOnlyOneCopyOfADirectoryRuns` and `TestOneOfTwoNewNodesKeepsTheirName` use real processes.
 The history check has the faults `replaced-wakes`, `replaced-returns` and `cloned`, each of which fails on 0.4.0. There they fail because the twin runs on or the heir is never ready; the loss itself is a race.
 `TestTheReportOfAReplacedProcessElectsNoLaggard` loses a committed entry in the simulation without the second asking. The mutants are in `scripts/mutants/twins.sh`. The simulation of whole nodes has no twins, as it has no connections.
 

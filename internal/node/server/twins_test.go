@@ -133,7 +133,7 @@ func TestAHungNodeThatWasReplacedStopsWhenItWakes(t *testing.T) {
 	s.wantMembers(heir, 0, 1, 3)
 }
 
-func TestAReplacedDirectoryStaysFencedAcrossRestarts(t *testing.T) {
+func TestAReplacedDirectoryStaysDisplacedAcrossRestarts(t *testing.T) {
 	t.Parallel()
 	s, nodes := newSite(t, true)
 	nodes[2].kill()

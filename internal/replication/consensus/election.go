@@ -61,7 +61,7 @@ func (r *replica) tickElection(now, elapsed time.Duration) time.Duration {
 		r.host.log.Info("the leader is silent", "group", r.group, "leader", r.leader)
 		r.forgetLeader()
 	}
-	if !r.members.IsVoter(r.host.self) || r.fenced(r.store.last()) {
+	if !r.members.IsVoter(r.host.self) || r.mustNotLead(r.store.last()) {
 		return never
 	}
 	if now >= r.campaignAt {

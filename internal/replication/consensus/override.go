@@ -39,7 +39,7 @@ func (h *Host) Standing(group cluster.GroupID) (s Standing, err error) {
 func (r *replica) standing() Standing {
 	rep := r.store.report()
 	return Standing{
-		Term: max(rep.Term, r.term), Last: rep.Last, Fence: r.fence, Members: rep.Members, Pending: rep.Pending,
+		Term: max(rep.Term, r.term), Last: rep.Last, MinLast: r.minLast, Members: rep.Members, Pending: rep.Pending,
 		Silent: r.silent, Diverged: r.diverged != "", Commit: rep.Commit.Index, Led: r.leader != 0,
 	}
 }

@@ -132,8 +132,8 @@ func TestWhichSurvivorsCanElect(t *testing.T) {
 		"one has restarted":    {consensus.Survivors{1: sound, 2: silent}, false},
 		"all have restarted":   {consensus.Survivors{1: silent, 2: silent, 3: silent}, true},
 		"a learner is no vote": {consensus.Survivors{1: sound, 4: sound}, false},
-		"the lost node had the fence": {consensus.Survivors{1: sound, 2: but(func(s *consensus.Standing) {
-			s.Fence = raftlog.Position{Term: 3, Index: 10}
+		"only the lost node had reached MinLast": {consensus.Survivors{1: sound, 2: but(func(s *consensus.Standing) {
+			s.MinLast = raftlog.Position{Term: 3, Index: 10}
 		})}, false},
 		"a change needs the lost node": {consensus.Survivors{1: sound, 2: but(func(s *consensus.Standing) {
 			s.Pending = []raftlog.Members{{Index: 9, Voters: []cluster.NodeID{2, 3}}}

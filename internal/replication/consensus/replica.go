@@ -45,8 +45,8 @@ type replica struct {
 	hints []cluster.NodeID // nodes that may be members
 
 	silent     bool     // under the restart rule
-	inquiry    *inquiry // nil once this replica's own log has passed the fence
-	fence      raftlog.Position
+	inquiry    *inquiry // nil once this replica's own log has reached minLast
+	minLast    raftlog.Position
 	startTerm  uint64 // this replica may have voted in any term up to here
 	caughtUpAt uint64 // the index that it had applied when it first had caught up
 	callers    []cluster.NodeID
@@ -113,11 +113,11 @@ func (r *replica) step(m *pb.Message, senderBehind bool) {
 		}
 		mayHaveVoted := m.GetType() == pb.MsgVote && m.GetTerm() <= r.startTerm
 		last := raftlog.Position{Term: m.GetLogTerm(), Index: m.GetIndex()}
-		if mayHaveVoted || r.fenced(last) || superseded(last, m.GetTerm()) {
+		if mayHaveVoted || r.mustNotLead(last) || superseded(last, m.GetTerm()) {
 			return
 		}
 	case pb.MsgTimeoutNow:
-		if r.fenced(r.store.last()) {
+		if r.mustNotLead(r.store.last()) {
 			return
 		}
 	case pb.MsgHeartbeat:
@@ -184,8 +184,8 @@ func (r *replica) advance() {
 		}
 	}
 	r.sendNotices()
-	if r.inquiry != nil && !r.fenced(r.store.last()) {
-		r.inquiry, r.fence, r.callers = nil, raftlog.Position{}, nil
+	if r.inquiry != nil && !r.mustNotLead(r.store.last()) {
+		r.inquiry, r.minLast, r.callers = nil, raftlog.Position{}, nil
 	}
 	r.publish()
 }

@@ -10,7 +10,7 @@ import (
 // inquiry is the restart rule. Raft assumes that a replica never forgets a vote or an entry, but a disk
 // may be old or empty, and a replica cannot tell. So after every start it is silent until its peers
 // have told it the most that it can have promised. It then moves to a later term, and supports no
-// candidate whose log is behind the fence. docs/internals/replication.md argues each step.
+// candidate whose log ends before minLast. docs/internals/replication.md argues each step.
 type inquiry struct {
 	self    cluster.NodeID
 	nonce   uint64
@@ -130,11 +130,11 @@ func (q *inquiry) term() uint64 {
 	return term
 }
 
-// fence returns a position that is not behind any entry committed with this replica's help. The
+// minLast returns a position that is not behind any entry committed with this replica's help. The
 // uncommitted tail of a node that cannot stand for election is left out, or nobody could win.
-func (q *inquiry) fence() raftlog.Position {
+func (q *inquiry) minLast() raftlog.Position {
 	// A replica that was removed remembers a commit that it no longer has.
-	fence, memberships := q.own.Commit, q.memberships()
+	minLast, memberships := q.own.Commit, q.memberships()
 	for node, rep := range q.reports {
 		if rep.outgrown(node, memberships[0]) {
 			continue
@@ -143,11 +143,11 @@ func (q *inquiry) fence() raftlog.Position {
 		if rep.Members.IsVoter(node) && memberships[0].IsVoter(node) && at.Less(rep.Last) {
 			at = rep.Last
 		}
-		if fence.Less(at) {
-			fence = at
+		if minLast.Less(at) {
+			minLast = at
 		}
 	}
-	return fence
+	return minLast
 }
 
 // inquire puts the replica under the restart rule.
@@ -223,10 +223,10 @@ func (r *replica) conclude() {
 		r.raiseTerm(r.startTerm)
 		r.scheduleCampaign(0)
 	}
-	r.fence = q.fence()
+	r.minLast = q.minLast()
 }
 
-// fenced reports whether a log that ends at last must not lead. It may lack an entry that this replica helped to commit.
-func (r *replica) fenced(last raftlog.Position) bool {
-	return r.silent || last.Less(r.fence) || r.diverged != "" || superseded(last, r.term)
+// mustNotLead reports whether a log that ends at last must not lead. It may lack an entry that this replica helped to commit.
+func (r *replica) mustNotLead(last raftlog.Position) bool {
+	return r.silent || last.Less(r.minLast) || r.diverged != "" || superseded(last, r.term)
 }

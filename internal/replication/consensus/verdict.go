@@ -86,7 +86,7 @@ func (all Survivors) CanElect(complete bool) bool {
 		ruleEnds := present == len(m.Voters) && present > 1 && (complete || !slices.ContainsFunc(m.Voters, q.lacksData))
 		votes := 0
 		for _, node := range m.Voters {
-			if s, ok := all[node]; ok && !s.Diverged && (!s.Silent || ruleEnds) && !best.Less(s.Fence) && !superseded(best, s.Term) {
+			if s, ok := all[node]; ok && !s.Diverged && (!s.Silent || ruleEnds) && !best.Less(s.MinLast) && !superseded(best, s.Term) {
 				votes++
 			}
 		}

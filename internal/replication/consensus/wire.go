@@ -31,7 +31,7 @@ type report struct {
 // Standing is what an override asks of a replica.
 type Standing struct {
 	Term             uint64
-	Last, Fence      raftlog.Position
+	Last, MinLast    raftlog.Position
 	Members          raftlog.Members   // the last that it knows to be committed
 	Pending          []raftlog.Members // the changes after that
 	Silent, Diverged bool

@@ -19,9 +19,9 @@ func (z *Standing) MarshalMsg(b []byte) (o []byte, err error) {
 		err = msgp.WrapError(err, "Last")
 		return
 	}
-	o, err = z.Fence.MarshalMsg(o)
+	o, err = z.MinLast.MarshalMsg(o)
 	if err != nil {
-		err = msgp.WrapError(err, "Fence")
+		err = msgp.WrapError(err, "MinLast")
 		return
 	}
 	o, err = z.Members.MarshalMsg(o)
@@ -69,9 +69,9 @@ func (z *Standing) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
-		bts, err = z.Fence.UnmarshalMsg(bts)
+		bts, err = z.MinLast.UnmarshalMsg(bts)
 		if err != nil {
-			err = msgp.WrapError(err, "Fence")
+			err = msgp.WrapError(err, "MinLast")
 			return
 		}
 		if zb0001--; zb0001 == 0 {
@@ -152,7 +152,7 @@ func (z *Standing) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Standing) Msgsize() (s int) {
-	s = 1 + msgp.Uint64Size + z.Last.Msgsize() + z.Fence.Msgsize() + z.Members.Msgsize() + msgp.ArrayHeaderSize
+	s = 1 + msgp.Uint64Size + z.Last.Msgsize() + z.MinLast.Msgsize() + z.Members.Msgsize() + msgp.ArrayHeaderSize
 	for za0001 := range z.Pending {
 		s += z.Pending[za0001].Msgsize()
 	}

@@ -42,7 +42,7 @@ type disk struct {
 type replica struct {
 	disk
 	leads, silent bool
-	fence         uint16
+	minLast       uint16
 	claim         uint8 // the reign that this process has had committed, and not yet begun
 }
 
@@ -156,7 +156,7 @@ func (r rules) ownSteps(s state, i int, next func(state)) {
 // inquire is the restart rule, for each set of peers that is enough.
 func (r rules) inquire(s state, i int, next func(state)) {
 	for asked := uint8(1); asked <= everyone; asked++ {
-		t, newest, term, fence := s, disk{}, uint8(0), 0
+		t, newest, term, minLast := s, disk{}, uint8(0), 0
 		for j, peer := range s.replica {
 			if asked>>j&1 == 1 && peer.log != "" && (newest.log == "" || peer.log.reign() > newest.log.reign()) {
 				newest = peer.disk
@@ -164,12 +164,12 @@ func (r rules) inquire(s state, i int, next func(state)) {
 		}
 		for j, peer := range s.replica {
 			if asked>>j&1 == 1 {
-				term, fence, t.replica[j].leads = max(term, peer.term), max(fence, peer.log.rank()), false
+				term, minLast, t.replica[j].leads = max(term, peer.term), max(minLast, peer.log.rank()), false
 			}
 		}
 		enough := newest.voters&^asked == 0 || r.majorityEndsRule && asked != 1<<i
 		if n := &t.replica[i]; asked>>i&1 == 1 && newest.log != "" && enough {
-			n.silent, n.term, n.fence = false, term, uint16(fence)
+			n.silent, n.term, n.minLast = false, term, uint16(minLast)
 			next(t)
 		}
 	}
@@ -179,10 +179,10 @@ func (r rules) elect(s state, i, j int, next func(state)) {
 	n, voter := &s.replica[i], &s.replica[j]
 	term := max(n.term, voter.term) + 1
 	if n.silent || voter.silent || n.voters>>i&n.voters>>j&1 == 0 || term%leap > r.terms || n.log.reign() < term/leap ||
-		n.log.rank() < max(voter.log.rank(), int(voter.fence), int(n.fence)) || len(n.log) > r.entries {
+		n.log.rank() < max(voter.log.rank(), int(voter.minLast), int(n.minLast)) || len(n.log) > r.entries {
 		return
 	}
-	n.term, n.leads, n.log, n.fence = term, true, n.log.add(term, i), 0
+	n.term, n.leads, n.log, n.minLast = term, true, n.log.add(term, i), 0
 	voter.term, voter.leads = term, false
 	next(s)
 }
