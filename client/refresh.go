@@ -41,11 +41,11 @@ func (c *Client) Refresh(ctx context.Context, held *Chart, req *ChartRequest) er
 	held.Cost, held.timesOnly = r.cost(), req.Discard
 	held.Cost.RequestBytes = int64(len(call.body))
 	held.apply(answer, func(points int) columns { // with room to slide in
-		room := points + points/8 + 8
+		capacity := points + points/8 + 8
 		if req.Discard {
-			return columns{t: make([]int64, 0, room)}
+			return columns{t: make([]int64, 0, capacity)}
 		}
-		return columns{make([]int64, 0, room), make([]float64, 0, room)}
+		return columns{make([]int64, 0, capacity), make([]float64, 0, capacity)}
 	})
 	return nil
 }
@@ -66,8 +66,8 @@ func (c *Chart) describe() []byte {
 	return data
 }
 
-// apply makes the chart that of an answer. room returns empty columns for a whole line.
-func (c *Chart) apply(answer *compact.Answer, room func(points int) columns) {
+// apply makes the chart that of an answer. allocate returns empty columns for a whole line.
+func (c *Chart) apply(answer *compact.Answer, allocate func(points int) columns) {
 	lines, keys := make([]Line, len(answer.Lines)), make([]uint64, len(answer.Lines))
 	origin := compact.Origin(answer.Start)
 	var scratch columns
@@ -88,10 +88,10 @@ func (c *Chart) apply(answer *compact.Answer, room func(points int) columns) {
 			l.T, l.V = append(l.T, tail.t...), append(l.V, tail.v...)
 		case c.timesOnly:
 			l.Name, keys[i] = in.Name, in.Key // the collector would have to walk the labels of all a generator's boards
-			l.T = append(room(in.Points.Len()).t, decode(in.Points, origin).t...)
+			l.T = append(allocate(in.Points.Len()).t, decode(in.Points, origin).t...)
 		default:
 			l.Series, keys[i] = Series{Name: in.Name, Labels: in.Labels}, in.Key
-			into := room(in.Points.Len())
+			into := allocate(in.Points.Len())
 			l.T, l.V = in.Points.AppendTo(into.t, into.v, origin)
 		}
 		l.RawPoints, l.Before, l.After = in.RawPoints, (*Point)(in.Before), (*Point)(in.After)

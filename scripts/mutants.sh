@@ -17,7 +17,7 @@ names=(fsync cut-wait hub-cut silent-hub vacancy joined-probes finder-page resta
   claim-digest claim-finish claim-restore restore-write restore-bulk restore-adopt restore-close restore-count restore-orphan restore-alive restore-again lost-delete purge-share
   delete-cursor delete-new-series relaxed-rule late-copy early-receipt rule-in-force
   sieve-hemmed sieve-window sieve-blocks sieve-sharpen sieve-miss sieve-warp sieve-slopes sieve-short sieve-level sieve-guess sieve-leads sieve-rival sieve-timed
-  fields-range fields-size fields-flat fields-trend fields-dropout fields-step fields-window split-rest split-room
+  fields-range fields-size fields-flat fields-trend fields-dropout fields-step fields-window split-rest split-margin
   shared-window hidden-end hidden-latest
   fold-lone fold-inner fold-overlap fold-holes fold-cut-cell fold-lost-level fold-quote fold-quotes
   backup-holes adopt-twice adopt-clash pin reserve
@@ -384,7 +384,7 @@ choose() {
     tests=(./internal/base/vector ./internal/base/exact -run 'TestSplitSum|FuzzAddAll')
     case $1 in
     split-rest) set -- base/vector/split.go 'coarse * 0x1p-42' 'coarse * 0x1p-50' ;;
-    split-room) set -- base/vector/split.go '(exponent+12)' '(exponent+5)' ;;
+    split-margin) set -- base/vector/split.go '(exponent+12)' '(exponent+5)' ;;
     esac
     ;;
   fields-*)

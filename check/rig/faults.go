@@ -406,7 +406,7 @@ func (s *strike) stallDisk() error {
 	return err
 }
 
-// failFsync leaves the disks no room for new blocks, though their file systems believe that they have some. So
+// failFsync leaves the disks no space for new blocks, though their file systems believe that they have some. So
 // writes succeed and fsyncs fail. Once the nodes have recovered, they lose what is only in the page cache.
 func (s *strike) failFsync() error {
 	if err := errors.Join(s.eachVictim((*node).trim), s.starve((*node).store)); err != nil {

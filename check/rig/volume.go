@@ -17,7 +17,7 @@ func (n *node) makeDisk() error {
 		{"mkdir", n.store()},
 		{"mount", "-t", "tmpfs", "-o", "size=1025m", "tmpfs", n.store()},
 		{"mkfs.ext4", "-q", "-m", "0", n.image(), "1g"},
-		{"fallocate", "-l", "1g", n.image()}, // so that the journal and the inodes always have room
+		{"fallocate", "-l", "1g", n.image()}, // so that the journal and the inodes always have space
 	} {
 		if err := run(exec.Command(step[0], step[1:]...)); err != nil {
 			return err

@@ -96,10 +96,10 @@ type Config struct {
 	Strings string
 	// SpoolDir takes the answers of slow readers, in files that have no name. The default is os.TempDir.
 	SpoolDir string
-	// SpoolRoom, if set, returns how many more bytes that disk can take before anything else must wait for room.
-	SpoolRoom func() int64
-	Version   string
-	Log       *slog.Logger
+	// SpoolSpace, if set, returns how many more bytes that disk can take before anything else must wait for space.
+	SpoolSpace func() int64
+	Version    string
+	Log        *slog.Logger
 	// Metrics gains the API's own metrics, and is served at /metrics.
 	Metrics *prometheus.Registry
 

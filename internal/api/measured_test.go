@@ -58,7 +58,7 @@ func TestAnAnswerToHTTP10StatesItsLength(t *testing.T) {
 func TestAHeldAnswerGivesWayToItsError(t *testing.T) {
 	h := start(t, Config{})
 	h.fill("a", 100_000)
-	full, _ := h.overTLS10(Config{MemoryBytes: 1 << 20, SpoolRoom: func() int64 { return 0 }}, "/api/v1/export", exportOfA, "")
+	full, _ := h.overTLS10(Config{MemoryBytes: 1 << 20, SpoolSpace: func() int64 { return 0 }}, "/api/v1/export", exportOfA, "")
 	h.want(full, 503, "HTTP/1.1")
 	h.err = errors.New("lost")
 	broken, _ := h.overTLS10(Config{}, "/api/v1/export", exportOfA, "Accept-Encoding: zstd\r\n")

@@ -85,8 +85,8 @@ func (s *server) newSpoolFile(ctx context.Context, client string) (_ *spoolFile,
 
 func (f *spoolFile) append(chunk []byte) error {
 	s, size, most := f.server, int64(len(chunk)), int64(maxSpoolBytes)
-	if s.SpoolRoom != nil { // it shrinks as the spool grows, so half of it always stays
-		most = min(most, s.SpoolRoom())
+	if s.SpoolSpace != nil { // it shrinks as the spool grows, so half of it always stays
+		most = min(most, s.SpoolSpace())
 	}
 	if !s.spoolDisk.take(f.client, size, most) {
 		return errSpoolFull

@@ -41,13 +41,13 @@ func startSpooling(t *testing.T, cfg Config) (*harness, *stuckAnswers) {
 	return h, stuck
 }
 
-func TestTheSpoolLeavesTheDiskItsRoom(t *testing.T) {
-	const room = 2 << 20
-	h, stuck := startSpooling(t, Config{SpoolRoom: func() int64 { return room }})
+func TestTheSpoolLeavesTheDiskItsSpace(t *testing.T) {
+	const space = 2 << 20
+	h, stuck := startSpooling(t, Config{SpoolSpace: func() int64 { return space }})
 	if askAndWait(h, stuck, "a") {
-		t.Error("the whole answer went to a disk that has no room for it")
+		t.Error("the whole answer went to a disk that has no space for it")
 	}
-	if bytes := h.gauge("shardline_http_spooled_bytes"); bytes > room/2 {
+	if bytes := h.gauge("shardline_http_spooled_bytes"); bytes > space/2 {
 		t.Errorf("one client has %.0f bytes in the spool", bytes)
 	}
 }

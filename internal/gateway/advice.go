@@ -55,7 +55,7 @@ func (q *query) fewerPoints(ctx context.Context, b chartBill) int {
 		return points
 	}
 	scope, trial := *q.scope, *q
-	trial.scope, trial.onlyPriced, trial.holding, trial.room = &scope, true, nil, nil
+	trial.scope, trial.onlyPriced, trial.holding, trial.arena = &scope, true, nil, nil
 	defer func() { q.used, q.movedBytes, q.replies = trial.used, trial.movedBytes, trial.replies }()
 	for plans := 0; points >= q.spec.Method.MinPoints(); plans++ {
 		priced := trial.spec

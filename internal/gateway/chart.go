@@ -70,8 +70,8 @@ func (q *query) chart(ctx context.Context) (*chart.Answer, error) {
 	if err := q.admit(ctx); err != nil {
 		return nil, err
 	}
-	q.room = rooms.Get().(*room)
-	defer func() { q.room.release() }()
+	q.arena = arenas.Get().(*arena)
+	defer func() { q.arena.release() }()
 	groups, bill, err := q.firstPlan(ctx)
 	var derived *derivedChart
 	if err == nil && len(q.scope.Derived) > 0 {
@@ -97,7 +97,7 @@ func (q *query) chart(ctx context.Context) (*chart.Answer, error) {
 	}
 	// A query that must wait long drops its plan and asks again later, so that a long queue takes no memory.
 	waited := false
-	dropPlan := func() { groups, waited, q.resolved, q.replies, q.sides, q.room = nil, true, nil, nil, nil, nil }
+	dropPlan := func() { groups, waited, q.resolved, q.replies, q.sides, q.arena = nil, true, nil, nil, nil, nil }
 	if err := q.reserve(ctx, cost, dropPlan); err != nil {
 		return nil, err
 	}

@@ -114,7 +114,7 @@ func (x *exporter) exportListed(ctx context.Context, begin func(snapshot string)
 			continue
 		}
 		x.longer = 0
-		names := slices.Clone(l.names()) // without the room that the rounds left
+		names := slices.Clone(l.names()) // without the capacity that the rounds left
 		last := l.ended && len(l.found) <= x.batchNames
 		q.permit.Release()
 		if err == nil {

@@ -144,7 +144,7 @@ type query struct {
 	storeLost bool             // a round has waited in vain for offloaded slices, so all count as out of reach
 	report    *holderReport    // of their files; nil until the query is in trouble
 	replies   [][]byte         // which its jobs refer to
-	room      *room            // nil unless it is a chart
+	arena     *arena           // nil unless it is a chart
 	pieces    []piece          // scratch
 	segments  []stitch.Segment // likewise
 	mentions  int              // counts the work requests that it has encoded

@@ -102,7 +102,7 @@ func (q *query) collect(out *lineBuffers, plans []plan) error {
 			points += job.Len()
 		}
 	}
-	room := out.buffer(packedBytes)
+	unused := out.buffer(packedBytes)
 	t, v := out.columns(points)
 	for i := range plans {
 		p := &plans[i]
@@ -115,8 +115,8 @@ func (q *query) collect(out *lineBuffers, plans []plan) error {
 		}
 		line := chart.Line{Series: p.Series, Key: q.keyOf(p), RawPoints: job.RawPoints()}
 		if packed := packedOf(job); packed != nil {
-			n := copy(room, packed)
-			line.Packed, room = room[:n], room[n:]
+			n := copy(unused, packed)
+			line.Packed, unused = unused[:n], unused[n:]
 		} else {
 			n := job.Len()
 			line.T, line.V = job.Result(t[:0:n], v[:0:n])

@@ -62,7 +62,7 @@ func (q *query) plansOf(groups []*groupPlan) []plan {
 	for _, g := range groups {
 		n += len(g.Series)
 	}
-	plans := q.room.newPlans(n)[:0]
+	plans := q.arena.newPlans(n)[:0]
 	for _, g := range groups {
 		for i, drawn := 0, g.drawn; i < len(g.Series); i++ {
 			plans = append(plans, plan{SeriesPlan: &g.Series[i], group: g})
@@ -102,7 +102,7 @@ func (q *query) splitPieces(p *plan, merge bool, here []bool) {
 		pc.last, pc.atHome = s.Last, pc.atHome || s.AtHome
 		pc.segments, pc.runs, pc.loose = p.Segments[open.segment:i+1], p.Runs[open.run:run], p.Loose[open.loose:loose]
 	}
-	q.pieces, p.pieces = p.pieces, q.room.keep(p.pieces)
+	q.pieces, p.pieces = p.pieces, q.arena.keep(p.pieces)
 	for i := range p.pieces {
 		pc := &p.pieces[i]
 		if pc.Nodes == nil { // all its points came with the plan

@@ -74,8 +74,8 @@ func (q *query) matchHeld(plans []plan) (release func()) {
 	if q.holding == nil {
 		return func() {}
 	}
-	room := spareHeld.Get().(*[]heldPlan)
-	all := slices.Grow(*room, len(plans))[:len(plans)]
+	pooled := spareHeld.Get().(*[]heldPlan)
+	all := slices.Grow(*pooled, len(plans))[:len(plans)]
 	for i := range plans {
 		p, h := &plans[i], &all[i]
 		index, ok := q.holding.byKey[q.keyOf(p)]
@@ -91,8 +91,8 @@ func (q *query) matchHeld(plans []plan) (release func()) {
 		const mostKept = 1024
 		if len(all) <= mostKept {
 			clear(all)
-			*room = all[:0]
-			spareHeld.Put(room)
+			*pooled = all[:0]
+			spareHeld.Put(pooled)
 		}
 	}
 }

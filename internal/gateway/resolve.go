@@ -189,7 +189,7 @@ func (r *resolution) request(tasks []int32) (string, []byte) {
 func (r *resolution) accept(task int32, data []byte) error {
 	ask := &r.req.Groups[task]
 	g := &groupPlan{at: wire.GroupAt{Group: ask.Group, Index: ask.Index}, headsWanted: len(ask.Heads) > 0}
-	if err := r.q.room.decode(&g.GroupPlan, data); err != nil {
+	if err := r.q.arena.decode(&g.GroupPlan, data); err != nil {
 		return err
 	}
 	for i := range g.Series {

@@ -194,7 +194,7 @@ func (q *query) about(selectors []string, exact []series.Series, first, last int
 	scope, sub := *q.scope, *q
 	scope.Selectors, scope.Exact, scope.Derived, scope.Start, scope.End = selectors, exact, nil, first, max(last, last+1)
 	sub.scope, sub.spec = &scope, stitch.Spec{Start: scope.Start, End: scope.End}
-	sub.holding, sub.replies, sub.resolved, sub.report, sub.room, sub.neighbours = nil, nil, nil, nil, nil, false
+	sub.holding, sub.replies, sub.resolved, sub.report, sub.arena, sub.neighbours = nil, nil, nil, nil, nil, false
 	err := f(&sub)
 	q.used, q.diskUsed, q.movedBytes = sub.used, sub.diskUsed, sub.movedBytes
 	if cluster.Is(err, cluster.Unavailable) && !errors.Is(err, errTwins) {

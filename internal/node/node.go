@@ -169,7 +169,7 @@ func Open(cfg Config) (*Node, error) {
 		Groups:   func() []cluster.GroupID { return n.Store.Groups() },
 	})
 	if usage := disk.Usage(); cfg.LogTuning.SegmentBytes == 0 && usage.Reserve < 256<<20 {
-		cfg.LogTuning.SegmentBytes = max(usage.Reserve/16, 64<<10) // the log gives back room a segment at a time
+		cfg.LogTuning.SegmentBytes = max(usage.Reserve/16, 64<<10) // the log gives back space a segment at a time
 	}
 	endpoint := wire.NewEndpoint(cfg.Runtime, cfg.Net)
 	n.Background = pace.New(cfg.Runtime, func() bool { return endpoint.Load().Work > 0 }, cfg.Metrics) // with queries that wait for the disk

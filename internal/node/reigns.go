@@ -93,7 +93,7 @@ func (n *Node) restartStuck(ctx context.Context, groups []cluster.GroupID) {
 	})
 }
 
-// rollCall returns the replicas of a group that answer and have room, and whether those are all that its layout names. It returns
+// rollCall returns the replicas of a group that answer and have space, and whether those are all that its layout names. It returns
 // none while an heir is at work, or during an override, which stops groups on purpose, and may stop the control group before a reign has begun.
 func (n *Node) rollCall(ctx context.Context, group cluster.GroupID) (_ consensus.Survivors, complete bool) {
 	ctx, cancel := n.cfg.Runtime.WithTimeout(ctx, rollCallLimit)
@@ -102,7 +102,7 @@ func (n *Node) rollCall(ctx context.Context, group cluster.GroupID) (_ consensus
 	members := notRemoved(t, t.Group(group).Members())
 	replies := make([]*standingReply, len(members))
 	_ = sched.Each(n.cfg.Runtime, len(members), len(members), func(i int) error {
-		if reply, err := n.askStanding(ctx, members[i], group); err == nil && (reply.Overriding || reply.Running && !reply.Roomless) {
+		if reply, err := n.askStanding(ctx, members[i], group); err == nil && (reply.Overriding || reply.Running && !reply.DiskFull) {
 			replies[i] = reply
 		}
 		return nil

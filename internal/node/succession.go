@@ -41,7 +41,7 @@ type standingReply struct {
 	Running    bool
 	Standing   consensus.Standing
 	Overriding bool // an operator's override has just stopped one of the node's replicas, or this one is beginning a reign
-	Roomless   bool // the disk could not take the checkpoint with which a reign begins
+	DiskFull   bool // the disk could not take the checkpoint with which a reign begins
 }
 
 // ballot is one override of one group.

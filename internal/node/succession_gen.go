@@ -424,7 +424,7 @@ func (z *standingReply) MarshalMsg(b []byte) (o []byte, err error) {
 		return
 	}
 	o = msgp.AppendBool(o, z.Overriding)
-	o = msgp.AppendBool(o, z.Roomless)
+	o = msgp.AppendBool(o, z.DiskFull)
 	return
 }
 
@@ -461,9 +461,9 @@ func (z *standingReply) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
-		z.Roomless, bts, err = msgp.ReadBoolBytes(bts)
+		z.DiskFull, bts, err = msgp.ReadBoolBytes(bts)
 		if err != nil {
-			err = msgp.WrapError(err, "Roomless")
+			err = msgp.WrapError(err, "DiskFull")
 			return
 		}
 		if zb0001--; zb0001 == 0 {

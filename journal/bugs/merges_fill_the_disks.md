@@ -11,6 +11,6 @@ Covers: new
 
 **Fix.** Only a window with points to purge may do that. Other merges stop half a reserve sooner. One begins only if it leaves as much room as recent ones have taken, so together they use at most half of what is spare.
 
-**Test.** `TestMergesAfterABackfillLeaveRoomForLiveWrites`.
+**Test.** `TestMergesAfterABackfillLeaveSpaceForLiveWrites`.
 
 **Cost.** On a disk that is over a third full of unmerged history, merging it takes some minutes more. In the last half reserve of a disk, runs pile up unmerged.

@@ -10,4 +10,4 @@ State: fixed
 
 **Fix.** A replica without room for a checkpoint takes no part in a reign. A disk that fills in the middle of one still holds it up.
 
-**Test.** `TestNoReignCountsOnADiskWithoutRoomForIt`.
+**Test.** `TestNoReignCountsOnADiskWithoutSpaceForIt`.

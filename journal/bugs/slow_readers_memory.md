@@ -11,7 +11,7 @@ Covers: slow_readers_memory, spool_fills_disk, descriptors
 
 **Fix.** Answers are copied out in pieces of 64 KiB, so a blocked request holds no more. One moves only if it gets all three: memory for its piece, a place among the connections, and room on the disk above the line at which backfill stops. One client may have half of the memory and of the room. Otherwise the answer keeps its budget, which holds back its own client first. A log that gets no descriptor goes on in its old segment.
 
-**Tests.** `TestSlowReadersHaveAShareOfMemory`, `TestTheSpoolLeavesTheDiskItsRoom`, `TestFilesOfRequestsCountAsConnections` and `TestASegmentGrowsWhileNoDescriptorIsFree`. The scripts peak at 161 MiB and 348 descriptors, and leave 272 of 391 MiB free.
+**Tests.** `TestSlowReadersHaveAShareOfMemory`, `TestTheSpoolLeavesTheDiskItsSpace`, `TestFilesOfRequestsCountAsConnections` and `TestASegmentGrowsWhileNoDescriptorIsFree`. The scripts peak at 161 MiB and 348 descriptors, and leave 272 of 391 MiB free.
 
 **Cost.** Every answer is copied once more, and takes two system calls for each 64 KiB. A node of 256 MiB spools 200 answers of one client at once, and one whose disk is tight spools none. The other answers need a reader that takes 32 KiB every 5 s.
 

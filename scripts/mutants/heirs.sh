@@ -2,4 +2,4 @@
 mutant layout-of-any-history storage/state/read.go 'rd.lastSeal > index && cluster.Leapt(rd.lastSeal, s.Applied)' 'false' ./internal/storage/state -run ItsOwnHistory
 mutant define-uncovered storage/home/adopt.go 'return true, r.makeFinal(ctx, began)' '_ = began; return true, nil' ./internal/sim/promises -run NotDefinedBy
 mutant heir-looks-gone node/succession.go ' || n.crowning.lasts(q.Group, now)' '' ./internal/sim/promises -run SlowHeir
-mutant reign-without-room node/reigns.go ' && !reply.Roomless' '' ./internal/sim/promises -run WithoutRoomForIt
+mutant reign-without-space node/reigns.go ' && !reply.DiskFull' '' ./internal/sim/promises -run WithoutSpaceForIt

@@ -6,4 +6,4 @@ mutant unheard-http net/socket/unheard.go 'c.posting.Store(true)' 'c.posting.Sto
 mutant join-far gateway/write/travel.go 'far: isFar(' 'far: false && isFar(' ./internal/gateway/write -run FarFromThePresent
 mutant join-far-unseen gateway/write/load.go 'isFar(first, last) && ' 'false && ' ./internal/gateway/write -run FarFromThePresent
 mutant room-own-price storage/state/newseries.go 'worst = seriesBytes' 'worst += seriesBytes' ./internal/storage/state -run LongLabelsCost
-mutant merges-fill-disk storage/holder/merge.go 'if m.Gainless {' 'if false {' ./internal/storage/home -run LeaveRoomForLiveWrites
+mutant merges-fill-disk storage/holder/merge.go 'if m.Gainless {' 'if false {' ./internal/storage/home -run LeaveSpaceForLiveWrites

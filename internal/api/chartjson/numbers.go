@@ -10,9 +10,9 @@ import (
 	"sync"
 )
 
-// Numbers are written eight digits at a time, and a store may run past the number's end. room is the space that
+// Numbers are written eight digits at a time, and a store may run past the number's end. numberBuffer is the space that
 // one needs.
-type room = [64]byte
+type numberBuffer = [64]byte
 
 // maxNumberBytes is the length of the longest number, with its comma.
 const maxNumberBytes = len("-0.00000012345678901234567,")
@@ -30,7 +30,7 @@ func put(out []byte, text uint64) { binary.LittleEndian.PutUint64(out, text) }
 // appendTimes appends each time and a comma.
 func appendTimes(dst []byte, times []int64) []byte {
 	at := len(dst)
-	dst = slices.Grow(dst, len(times)*maxNumberBytes+len(room{}))
+	dst = slices.Grow(dst, len(times)*maxNumberBytes+len(numberBuffer{}))
 	dst = dst[:cap(dst)]
 	// Times after September 2001 have 19 digits. The first three change every 116 days, and on a regular
 	// series the last eight never do.
@@ -63,14 +63,14 @@ func appendTimes(dst []byte, times []int64) []byte {
 // appendValues appends each finite value, in the fewest digits that read back as the same bits, and a comma.
 func appendValues(dst []byte, values []float64) []byte {
 	at := len(dst)
-	dst = slices.Grow(dst, len(values)*maxNumberBytes+len(room{}))
+	dst = slices.Grow(dst, len(values)*maxNumberBytes+len(numberBuffer{}))
 	dst = dst[:cap(dst)]
 	tables, powers := digitTables(), powers()
 	for _, v := range values {
 		raw := math.Float64bits(v)
 		dst[at] = '-'
 		at += int(raw >> 63)
-		out := (*room)(dst[at:])
+		out := (*numberBuffer)(dst[at:])
 		v = math.Abs(v)
 		// Most sensors give up to four decimals. No two decimals of up to 15 digits read as the same float, so
 		// one that reads back is the shortest. Adding 2^52 rounds to an integer, and leaves it in the low bits.
@@ -128,7 +128,7 @@ var digitTables = sync.OnceValue(func() *digitTable {
 
 // putLong writes any positive float, and returns its length. Large numbers get an exponent, since some JSON
 // readers take a number without one for an exact integer.
-func putLong(out *room, tables *digitTable, powers *powerTable, floatBits uint64) (size int) {
+func putLong(out *numberBuffer, tables *digitTable, powers *powerTable, floatBits uint64) (size int) {
 	digits, exponent := powers.shortest(floatBits)
 	for digits < 1e15 { // subnormal
 		digits, exponent = digits*10, exponent-1

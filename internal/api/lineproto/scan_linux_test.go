@@ -18,15 +18,15 @@ func TestTheScannerStaysInsideItsText(t *testing.T) {
 		t.Fatal(err)
 	}
 	defer func() { _ = unix.Munmap(pages) }()
-	room := pages[page : 2*page : 2*page]
-	if err := unix.Mprotect(room, unix.PROT_READ|unix.PROT_WRITE); err != nil {
+	buffer := pages[page : 2*page : 2*page]
+	if err := unix.Mprotect(buffer, unix.PROT_READ|unix.PROT_WRITE); err != nil {
 		t.Fatal(err)
 	}
 	longest := strings.Repeat("k", startBytes-1) + "=-1234567890.123456789 1700000000000000000\r\n"
 	for _, line := range []string{"m a=1 5\n", "m " + longest, "m,k=" + strings.Repeat("v", 150) + " " + longest} {
 		body := strings.Repeat(line, page/len(line))
 		for size := len(body) - len(line) - scanAfter; size <= len(body); size++ {
-			for _, text := range [][]byte{room[:size:size], room[page-size:]} {
+			for _, text := range [][]byte{buffer[:size:size], buffer[page-size:]} {
 				var (
 					p Parser
 					b batch.Builder

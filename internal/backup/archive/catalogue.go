@@ -19,7 +19,7 @@ import (
 // voidSuffix marks an ID that a prune of release 0.5.0 or earlier has given up.
 const voidSuffix = ".void"
 
-// Ledger returns a store's catalogues. They lie beside the backups, since a full disk may have no room for another directory.
+// Ledger returns a store's catalogues. They lie beside the backups, since a full disk may have no space for another directory.
 func Ledger(in store.Store) ledger.Ledger { return ledger.Ledger{Store: in, Dir: backupDir} }
 
 // contents is the state in that ledger.
@@ -101,7 +101,7 @@ func Open(ctx context.Context, in store.Store) (*Catalogue, error) {
 }
 
 // forgetDeleted leaves out the backups that were dropped by deleting their objects: by an earlier release, or by a
-// prune that had room only for blank catalogues.
+// prune that had space only for blank catalogues.
 func (c *Catalogue) forgetDeleted(ctx context.Context) error {
 	blank := c.Head.Blank == c.Head.Number && c.Head.Damage == ""
 	for _, e := range c.Backups {

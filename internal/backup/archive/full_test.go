@@ -10,7 +10,7 @@ import (
 	"github.com/shardline/shardline/internal/storage/store"
 )
 
-// Another writer has taken so much that no prune leaves room for a catalogue.
+// Another writer has taken so much that no prune leaves space for a catalogue.
 func TestPrunesGoOnInAStoreThatStaysFull(t *testing.T) {
 	s := newShelf(t, 1, 1, 1, 1, 1)
 	s.capacity = 1

@@ -65,7 +65,7 @@ func (p Pruner) Prune(ctx context.Context) (*Plan, error) {
 		if blank = errors.Is(err, store.ErrFull); blank && plan.held > 0 {
 			return plan.refuseToHold("the store is full, and might stay so")
 		} else if blank {
-			err = p.dropWithoutRoom(ctx, plan, &changed)
+			err = p.dropWithoutSpace(ctx, plan, &changed)
 		}
 		return err
 	})
@@ -106,10 +106,10 @@ func (p *Plan) apply(c *Catalogue) contents {
 	return next
 }
 
-// dropWithoutRoom makes the plan's garbage dead with two empty objects. The first shows that the plan is of the latest
+// dropWithoutSpace makes the plan's garbage dead with two empty objects. The first shows that the plan is of the latest
 // catalogue, and that the store takes such objects. The backups then lose their own objects, so that none can be a base
 // any more. The second ends the backups under way, which may have read one before that.
-func (p Pruner) dropWithoutRoom(ctx context.Context, plan *Plan, changed *bool) error {
+func (p Pruner) dropWithoutSpace(ctx context.Context, plan *Plan, changed *bool) error {
 	head, err := p.Owner.AppendBlank(ctx, plan.catalogue.Head)
 	if errors.Is(err, store.ErrFull) {
 		return cluster.Errorf(cluster.BadRequest, "nothing was changed, since a prune must store an empty object first. Lift the store's quota until it has run: %v", err)

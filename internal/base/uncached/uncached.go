@@ -21,8 +21,8 @@ const (
 type chunk = [ChunkBytes]byte
 
 var chunks = sync.Pool{New: func() any {
-	room := make([]byte, ChunkBytes+alignment)
-	return (*chunk)(room[-uintptr(unsafe.Pointer(&room[0]))%alignment:])
+	unaligned := make([]byte, ChunkBytes+alignment)
+	return (*chunk)(unaligned[-uintptr(unsafe.Pointer(&unaligned[0]))%alignment:])
 }}
 
 // Reader reads a file from its start.

@@ -46,7 +46,7 @@ func WidthCode(low, high int64) uint8 {
 	return width
 }
 
-// PaddedGroups returns the room that n numbers need for Decode.
+// PaddedGroups returns the capacity that n numbers need for Decode.
 func PaddedGroups(n int) int { return (n + GroupLen - 1) &^ (GroupLen - 1) }
 
 // Decode fills dst with one or more numbers, and returns how many bytes they took. If that is over limit, the numbers
@@ -152,10 +152,10 @@ func (g *Groups) decodeGo(dst []int32, src []byte, at, limit int) int {
 	return at
 }
 
-// tail returns memory for len(dst) numbers that Widen or WidenSingles may turn into dst. It lies within dst's room.
+// tail returns memory for len(dst) numbers that Widen or WidenSingles may turn into dst. It lies within dst's capacity.
 func tail(dst []int64) []int32 {
-	room := dst[:padded(len(dst))]
-	halves := unsafe.Slice((*int32)(unsafe.Pointer(unsafe.SliceData(room))), 2*len(room)) //nolint:gosec // same size, no pointers
+	buffer := dst[:padded(len(dst))]
+	halves := unsafe.Slice((*int32)(unsafe.Pointer(unsafe.SliceData(buffer))), 2*len(buffer)) //nolint:gosec // same size, no pointers
 	return halves[len(halves)-PaddedGroups(len(dst)):][:len(dst)]
 }
 

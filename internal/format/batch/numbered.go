@@ -17,9 +17,9 @@ type Numberer struct {
 	first    int64 // the previous column's first time
 }
 
-// NewNumberer returns one whose Data begins in room.
-func NewNumberer(room []byte) Numberer {
-	return Numberer{Data: append(append(room[:0], magic...), numberedVersion, 0)} // and no names
+// NewNumberer returns one whose Data begins in buffer.
+func NewNumberer(buffer []byte) Numberer {
+	return Numberer{Data: append(append(buffer[:0], magic...), numberedVersion, 0)} // and no names
 }
 
 // Empty reports whether it has no column.

@@ -23,8 +23,8 @@ func (b *Builder) Code(s string) float64 { return b.strings.Add(s) }
 
 // TextName returns the ID of the series of a field's text.
 func (b *Builder) TextName(field NameID) NameID {
-	var room [64]byte
-	return b.Name(append(append(room[:0], b.NameText(field)...), series.TextMark...))
+	var buffer [64]byte
+	return b.Name(append(append(buffer[:0], b.NameText(field)...), series.TextMark...))
 }
 
 // AddText is AddTyped for a field's text.

@@ -105,7 +105,7 @@ type Merge struct {
 	Long      bool          // it is in no hurry, and leaves room at its holder for those that are
 	Cores     int           // that may build tiers at once, if more than one
 	Cut       uint32        // if not zero, the series from here on get files of their own
-	Gainless  bool          // no purge waits for it, so it leaves room on the disks for writes
+	Gainless  bool          // no purge waits for it, so it leaves space on the disks for writes
 }
 
 // Listing is the files of one group on one node, in ID order.

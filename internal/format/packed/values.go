@@ -95,9 +95,9 @@ func appendBlock(dst []byte, values []float64) []byte {
 			return dst[:putUvarint(dst, at+1, vector.Zigzag(integer))]
 		}
 	}
-	var room [9]int64
-	fields := room[:0]
-	if len(values) > len(room) {
+	var buffer [9]int64
+	fields := buffer[:0]
+	if len(values) > len(buffer) {
 		fields = make([]int64, 0, BlockLen)
 	}
 	k := toIntegers(fields[:len(values)], values)

@@ -35,11 +35,11 @@ func (c *cursor) expectAnother() {
 // lowBytes masks the first few bytes of a number.
 var lowBytes = [16]uint64{0, 1<<8 - 1, 1<<16 - 1, 1<<24 - 1, 1<<32 - 1, 1<<40 - 1, 1<<48 - 1, 1<<56 - 1, 1<<64 - 1}
 
-// columnHeadRoom is how many bytes head may load.
-const columnHeadRoom = 64
+// columnHeadBytes is how many bytes head may load.
+const columnHeadBytes = 64
 
 // columnHead begins with what comes before a column's fields.
-type columnHead [columnHeadRoom]byte
+type columnHead [columnHeadBytes]byte
 
 func (h *columnHead) size() int { return 3 + int(h[1]&15+h[1]>>4+h[2]&15) }
 

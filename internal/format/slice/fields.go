@@ -10,8 +10,8 @@ import (
 // Fields is a column of a leaf that is decoded only as far as 32-bit fields. That is enough to estimate all of its
 // numbers, and to give any one exactly.
 type Fields struct {
-	room             *[LeafLen]int32
-	fields           *[LeafLen]int32 // room, or noFields
+	buffer           *[LeafLen]int32
+	fields           *[LeafLen]int32 // buffer, or noFields
 	base, step, unit int64
 	mode             mode
 }
@@ -19,7 +19,7 @@ type Fields struct {
 var noFields [LeafLen]int32
 
 // Use gives the column its memory.
-func (f *Fields) Use(room *[LeafLen]int32) { f.room = room }
+func (f *Fields) Use(buffer *[LeafLen]int32) { f.buffer = buffer }
 
 // Number returns number i.
 func (f *Fields) Number(i int) int64 {
@@ -40,13 +40,13 @@ func (f *Fields) AppendValues(dst []float64, i, j int) []float64 {
 func (f *Fields) appendAs(m mode, dst []int64, i, j int) []int64 {
 	from, n := i&^(vector.Lanes-1), len(dst)
 	dst = slices.Grow(dst, j-from+vector.Lanes)
-	room := dst[n : n+j-from]
+	buffer := dst[n : n+j-from]
 	if m.isSingle() && f.fields == &noFields {
-		vector.Unpack(room, noUnit[:], &vector.Packing{Base: singleToBits(f.base)})
+		vector.Unpack(buffer, noUnit[:], &vector.Packing{Base: singleToBits(f.base)})
 	} else {
-		m.expand(room, f.fields[from:], vector.Packing{Base: f.base + f.step*int64(from), Step: f.step, Unit: f.unit})
+		m.expand(buffer, f.fields[from:], vector.Packing{Base: f.base + f.step*int64(from), Step: f.step, Unit: f.unit})
 	}
-	return append(dst, room[i-from:]...)
+	return append(dst, buffer[i-from:]...)
 }
 
 // Level reports whether the numbers [i, j) are known to be the same.
@@ -187,7 +187,7 @@ func (r *Reader) usualFields(s *leafStream, t, v *FieldRing) int {
 		}
 		to := s.ends[uint(s.index)%PageLen]
 		size := to - s.from
-		if size <= crcSize || size > maxUnitSize || to > s.end || len(s.b) < size+2*columnHeadRoom && !r.peekLeaves(s, size+2*columnHeadRoom) {
+		if size <= crcSize || size > maxUnitSize || to > s.end || len(s.b) < size+2*columnHeadBytes && !r.peekLeaves(s, size+2*columnHeadBytes) {
 			break
 		}
 		b := s.b
@@ -200,13 +200,13 @@ func (r *Reader) usualFields(s *leafStream, t, v *FieldRing) int {
 		}
 		f := v.At(s.index)
 		f.base, f.step, f.unit = values.line()
-		f.step, f.mode, f.fields = f.step*f.unit, m, f.room
+		f.step, f.mode, f.fields = f.step*f.unit, m, f.buffer
 		values.setGroups(&g)
 		g.Ahead = nil
 		if lookAhead+size < len(b) {
 			g.Ahead = b[lookAhead : lookAhead+size]
 		}
-		if !vector.IsModest(f.base, f.step, f.unit) || at+g.Decode(f.room[:], b[at:], size-crcSize-at) != size-crcSize ||
+		if !vector.IsModest(f.base, f.step, f.unit) || at+g.Decode(f.buffer[:], b[at:], size-crcSize-at) != size-crcSize ||
 			!checksumOK(b[:size], unitID{index: s.index}.seed(r.run.id)) {
 			break
 		}
@@ -237,18 +237,18 @@ func (c *cursor) fields(f *Fields, m mode, n int) bool {
 	case m.isSingle() && p.Unit == 1:
 		g.Start, g.Step, f.base, f.step = int32(p.Base), int32(p.Step), 0, 0
 	}
-	f.fields = f.room
-	if !c.groups(f.room[:n], &g) {
+	f.fields = f.buffer
+	if !c.groups(f.buffer[:n], &g) {
 		return false
 	}
 	if m.isSingle() && p.Unit != 1 {
 		for i := range n {
-			f.room[i] = int32(f.Number(i))
+			f.buffer[i] = int32(f.Number(i))
 		}
 		f.base, f.step, f.unit = 0, 0, 1
 	}
 	for i := n; i < LeafLen; i++ {
-		f.room[i] = f.room[n-1]
+		f.buffer[i] = f.buffer[n-1]
 	}
 	return true
 }

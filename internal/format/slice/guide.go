@@ -137,9 +137,9 @@ func (r *Reader) improveGuess(guess int, t int64) int {
 		}
 		var c cursor
 		if at := g.end(leaf - 1); at >= 0 && at < r.run.table {
-			c.b = r.run.file.peek(at, at+columnHeadRoom)
+			c.b = r.run.file.peek(at, at+columnHeadBytes)
 		}
-		if len(c.b) < columnHeadRoom {
+		if len(c.b) < columnHeadBytes {
 			return min(max(guess, low), high-1)
 		}
 		var p vector.Packing

@@ -182,11 +182,11 @@ func (o *Outline) decodeStarts(c *cursor, nodes int) int {
 // decode reads the n points that end a unit.
 func (o *Outline) decode(c *cursor, n int) bool {
 	if cap(o.v.whole) < n+vector.GroupLen {
-		room := n + 2*vector.GroupLen
+		capacity := n + 2*vector.GroupLen
 		if n > LeafLen { // pages differ in length
-			room += n / 4
+			capacity += n / 4
 		}
-		o.t.fields, o.v.fields, o.t.whole, o.v.whole = make([]int32, room), make([]int32, room), make([]int64, room), make([]int64, room)
+		o.t.fields, o.v.fields, o.t.whole, o.v.whole = make([]int32, capacity), make([]int32, capacity), make([]int64, capacity), make([]int64, capacity)
 	}
 	o.t.to, o.v.to = 0, 0
 	if !o.decodeTimes(c, n) {

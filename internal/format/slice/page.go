@@ -35,7 +35,7 @@ func (n *Node) Gap() float64 { return fromBound(le.Uint16(n[16:])) }
 
 func (n *Node) end() int { return int(le.Uint16(n[18:])) }
 
-// toBound rounds x up to the exponent and top five fraction bits of a float64, with room for x itself to
+// toBound rounds x up to the exponent and top five fraction bits of a float64, allowing x itself to
 // have been rounded down. Zero stays zero.
 func toBound(x float64) uint16 {
 	if x == 0 {
@@ -140,8 +140,8 @@ func (p *Page) decode(c *cursor) bool {
 		return false
 	}
 	if n > cap(p.T) {
-		room := min((n+n/4+63)&^63, maxColumn)
-		p.T, p.V = make([]int64, room), make([]float64, room)
+		capacity := min((n+n/4+63)&^63, maxColumn)
+		p.T, p.V = make([]int64, capacity), make([]float64, capacity)
 	}
 	p.T, p.V = p.T[:n], p.V[:n]
 	ok := c.points(p.T, p.V)

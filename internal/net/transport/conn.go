@@ -42,10 +42,10 @@ func (s *spool) Write(p []byte) (int, error) {
 	return len(p), nil
 }
 
-func (s *spool) swap(room []byte) (records []byte) {
+func (s *spool) swap(buffer []byte) (records []byte) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	records, s.records = s.records, room
+	records, s.records = s.records, buffer
 	return records
 }
 

@@ -118,10 +118,10 @@ type arrival struct {
 	got  int
 }
 
-// fill reads a fragment straight into the message, whose memory comes from room.
-func (a *arrival) fill(r *bufio.Reader, l label, size int, room func(size int) []byte) (whole bool, err error) {
+// fill reads a fragment straight into the message, whose memory comes from allocate.
+func (a *arrival) fill(r *bufio.Reader, l label, size int, allocate func(size int) []byte) (whole bool, err error) {
 	if a.body == nil {
-		a.label, a.body = l, room(l.total)
+		a.label, a.body = l, allocate(l.total)
 	}
 	if l != a.label || size > a.total-a.got {
 		return false, fmt.Errorf("%d bytes of %+v do not follow %d of %+v", size, l, a.got, a.label)

@@ -21,7 +21,7 @@ const (
 	ballastBytes = 4 << 20
 )
 
-// keepBallast makes the ballast as soon as there is room.
+// keepBallast makes the ballast as soon as there is space.
 func (s *server) keepBallast(ctx context.Context, n *node.Node) {
 	for n.Space.Disk().Usage().Level() != space.Plenty {
 		if sched.Sleep(ctx, sched.Real, time.Second) != nil {

@@ -106,7 +106,7 @@ func (s *server) serve(ctx context.Context, n *node.Node, metrics *prometheus.Re
 			Ready:  func(context.Context) error { return cmp.Or(n.AwaitsSeeds(), n.Ready()) },
 			Silent: func() []string { return n.Control.Router().Peers().SilentMembers(n.Control.Topology()) },
 		},
-		SpoolRoom: func() int64 {
+		SpoolSpace: func() int64 {
 			usage := n.Space.Disk().Usage()
 			return usage.Spare() - usage.Reserve
 		},

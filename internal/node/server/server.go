@@ -193,7 +193,7 @@ func (s *server) keepRunning(ctx context.Context) error {
 	}
 }
 
-// diskWorks asks for some room, so that a nearly full disk does not stop the node again at once.
+// diskWorks asks for some space, so that a nearly full disk does not stop the node again at once.
 func (s *server) diskWorks() bool {
 	if usage, err := vfs.Default.GetDiskUsage(s.cfg.Dir); err != nil || usage.AvailBytes < ballastBytes/2 {
 		return false

@@ -85,7 +85,7 @@ func (w *Worker) serveResolve(ctx context.Context, data []byte) (*wire.Reply, er
 			d.stored.widen(&sel, w.cfg.Topology())
 		}
 		core := core{turn: turn}
-		sel.Room, sel.MaxRuns = &d.room, runsPerRead
+		sel.Arena, sel.MaxRuns = &d.arena, runsPerRead
 		d.replicas, d.carryLate = w.cfg.Topology().Group(ask.Group).Replicas, ask.CarryLate
 		return core.run(ctx, func() error {
 			reading, err := matching.read(ctx, w.cfg.Home, ask, &sel, &core, nil)
@@ -153,7 +153,7 @@ type describer struct {
 	travel    int
 	carryLate bool
 	wanted    wantedHeads
-	room      home.Room
+	arena     home.Arena
 	stored    storedRuns
 }
 
@@ -161,7 +161,7 @@ var describers = sync.Pool{New: func() any { return &describer{files: map[cluste
 
 func (d *describer) heldBytes() int {
 	const seriesBytes, segmentBytes = 200, 50
-	return d.room.Bytes() + seriesBytes*cap(d.plan.Series) + segmentBytes*cap(d.segments)
+	return d.arena.Bytes() + seriesBytes*cap(d.plan.Series) + segmentBytes*cap(d.segments)
 }
 
 // handOver returns a describer that goes on with the call, so that this one can keep its plan.

@@ -101,7 +101,7 @@ func (t *foldTask) run(f func() error) error {
 		t.foldScratch, t.out = s, wire.Folded{}
 		s.folder.Reset(t.plan)
 		err = f()
-		if err == nil && s.ScratchBytes()+s.room.Bytes()+s.sides.Bytes()+s.folder.ScratchBytes() <= keptScratchBytes {
+		if err == nil && s.ScratchBytes()+s.arena.Bytes()+s.sides.Bytes()+s.folder.ScratchBytes() <= keptScratchBytes {
 			s.Part.Reset(nil, nil, nil, 0, 0)
 			clear(s.operands[:])
 			foldScratchPool.Put(s)

@@ -145,7 +145,7 @@ const viewsAtOnce = 128
 
 // readViews replaces the views with those of some members and their operands.
 func (h *homeFold) readViews(members []member) error {
-	sel := home.Selection{IDs: h.ids[:0], First: h.spec.Start, Last: h.spec.Last(), Layout: h.quote.Layout, KeepSealed: h.KeepSealed, Room: &h.room}
+	sel := home.Selection{IDs: h.ids[:0], First: h.spec.Start, Last: h.spec.Last(), Layout: h.quote.Layout, KeepSealed: h.KeepSealed, Arena: &h.arena}
 	sel.OnlyLast = h.plan.Stored() && h.plan.Single() && h.plan.Functions == chart.SetOf(chart.Last)
 	for _, m := range members {
 		sel.IDs = append(sel.IDs, m.id)

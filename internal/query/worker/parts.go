@@ -22,7 +22,7 @@ type groupViews struct {
 // viewsInParts is for a selection that has too many runs for one read.
 func viewsInParts(sel home.Selection, read func(*home.Selection) (*home.Reading, error)) (groupViews, error) {
 	names := sel
-	names.NamesOnly, names.MaxRuns, names.Room = true, 0, nil
+	names.NamesOnly, names.MaxRuns, names.Arena = true, 0, nil
 	reading, err := read(&names)
 	return groupViews{Reading: reading, sel: sel, read: read}, err
 }

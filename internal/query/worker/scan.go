@@ -103,7 +103,7 @@ type scanScratch struct {
 	folder, held fold.Folder
 	binner       fold.Binner
 	heads        []home.View
-	room         home.Room
+	arena        home.Arena
 	data         []byte
 }
 
@@ -123,7 +123,7 @@ func (t *scanTask) answer() error {
 			}
 			t.encoded = wire.Encode(&t.out)
 			sched.Spend(t.worker.rt, wire.WorkTime(t.Work))
-			if s.streamer.ScratchBytes()+s.room.Bytes()+s.folder.ScratchBytes()+s.held.ScratchBytes()+cap(s.data) <= keptScratchBytes {
+			if s.streamer.ScratchBytes()+s.arena.Bytes()+s.folder.ScratchBytes()+s.held.ScratchBytes()+cap(s.data) <= keptScratchBytes {
 				s.streams[0].release()
 				s.streams[1].release()
 				scanScratchPool.Put(s)

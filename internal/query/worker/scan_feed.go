@@ -141,7 +141,7 @@ func (t *scanTask) readHeads() error {
 	if t.heads = nil; len(ids) == 0 {
 		return nil
 	}
-	sel := home.Selection{IDs: ids, First: t.First, Last: t.Last, Layout: at.Layout, KeepSealed: at.KeepSealed, Room: &t.room}
+	sel := home.Selection{IDs: ids, First: t.First, Last: t.Last, Layout: at.Layout, KeepSealed: at.KeepSealed, Arena: &t.arena}
 	sel.Twins = t.core.turn.twins
 	reading, err := t.worker.cfg.Home.ReadOnCore(t.ctx, at.Group, at.Index, &sel, t.core.without)
 	if err == nil {

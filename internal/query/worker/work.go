@@ -69,7 +69,7 @@ type scratch struct {
 	stitch.Worker
 	runs   []slice.Run
 	holes  []manifest.Holes // of each run, if any has some
-	room   home.Room
+	arena  home.Arena
 	ids    []uint32
 	times  []int64
 	values []float64
@@ -262,7 +262,7 @@ func takeScratch() *scratch {
 }
 
 func (s *scratch) release() {
-	if s.ScratchBytes()+s.room.Bytes()+s.sides.Bytes() <= keptScratchBytes {
+	if s.ScratchBytes()+s.arena.Bytes()+s.sides.Bytes() <= keptScratchBytes {
 		s.Part.OnlyCounted = false
 		s.Part.Reset(nil, nil, nil, 0, 0)
 		scratchPool.Keep(0, s, TaskBytes)
@@ -312,7 +312,7 @@ func (call *workCall) readHeads(ctx context.Context, sh *shift, s *scratch) ([]h
 	}
 	c := sh.chunk
 	at := call.Groups[call.Tasks[c.from].Group]
-	sel := home.Selection{IDs: s.ids[:0], First: call.spec.Last(), Last: call.spec.Start, Layout: at.Layout, KeepSealed: at.KeepSealed, Room: &s.room}
+	sel := home.Selection{IDs: s.ids[:0], First: call.spec.Last(), Last: call.spec.Start, Layout: at.Layout, KeepSealed: at.KeepSealed, Arena: &s.arena}
 	for i := c.from; i < c.to; i++ {
 		if t := &call.Tasks[i]; t.AtHome {
 			sel.IDs, sel.First, sel.Last = append(sel.IDs, t.ID), min(sel.First, t.First), max(sel.Last, t.Last)

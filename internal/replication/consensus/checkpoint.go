@@ -28,9 +28,9 @@ type checkpoints struct {
 	lastingBytes             int64 // of the last one, without what was buffered
 	buffered                 int64 // now
 	checkpointAt             time.Duration
-	checkpointRetry          time.Duration // after one that found no room
+	checkpointRetry          time.Duration // after one that found no space
 	checkpointing            bool
-	roomless                 bool     // the last one did not fit on the disk
+	diskFull                 bool     // the last one did not fit on the disk
 	toSecure                 uint64   // the index that Secure waits for
 	durable, previous        uint64   // the indexes of the last two that the disk counts on
 	installed                uint64   // of the last one from a leader
@@ -82,11 +82,11 @@ func (r *replica) checkpointDue(now time.Duration) bool {
 }
 
 // Secure reports whether a committed entry would outlast the loss of this log's end. That takes another voter or a
-// checkpoint, which it asks for. A disk that has no room for one must be freed all the same, so the log then has to do.
+// checkpoint, which it asks for. A disk that has no space for one must be freed all the same, so the log then has to do.
 func (h *Host) Secure(group cluster.GroupID, index uint64) bool {
 	secure := true
 	err := h.with(group, func(r *replica) {
-		if slices.Equal(r.members.Voters, []cluster.NodeID{h.self}) && r.durable < index && !r.roomless {
+		if slices.Equal(r.members.Voters, []cluster.NodeID{h.self}) && r.durable < index && !r.diskFull {
 			secure, r.toSecure = false, max(r.toSecure, index)
 		}
 	})
@@ -167,16 +167,16 @@ func (r *replica) takeCheckpoint() {
 	})
 }
 
-// postponeCheckpoint goes on with the log, which may still have room for the entries that free the disk.
+// postponeCheckpoint goes on with the log, which may still have space for the entries that free the disk.
 func (r *replica) postponeCheckpoint(failure error) {
 	r.endCheckpoint()
-	r.roomless = durable.NoSpace(failure)
+	r.diskFull = durable.NoSpace(failure)
 	r.checkpointRetry, r.store.wantCheckpoint = r.host.rt.Now()+tailLife, true
 }
 
 func (r *replica) adoptCheckpoint(cp raftlog.Checkpoint) {
 	r.endCheckpoint()
-	r.roomless = false
+	r.diskFull = false
 	r.host.metrics.checkpoints.Inc()
 	s := r.store
 	if current := s.state.Checkpoint.Position.Index; cp.Position.Index <= current {

@@ -51,7 +51,7 @@ type Config struct {
 	Metrics prometheus.Registerer
 	Tuning  Tuning
 	Peers   *liveness.Table // nil gives it one of its own
-	// DiskShort, if set, says when the log should give back room as soon as it can.
+	// DiskShort, if set, says when the log should give back space as soon as it can.
 	DiskShort func() bool
 	// OtherWrites, if set, says whether the node waits for its disk outside the log, with a count that rises while that goes
 	// on. An idle log shows nothing of the disk. It must not wait.

@@ -24,7 +24,7 @@ func TestAnEntryIsSecureByAPeerOrACheckpoint(t *testing.T) {
 	}{
 		{name: "with a peer", voters: []cluster.NodeID{1, 2}, atOnce: true},
 		{name: "alone", voters: []cluster.NodeID{1}},
-		{name: "alone, with no room for a checkpoint", voters: []cluster.NodeID{1}, full: true},
+		{name: "alone, with no space for a checkpoint", voters: []cluster.NodeID{1}, full: true},
 	} {
 		t.Run(c.name, func(t *testing.T) {
 			scenario(t, 2, c.voters, func(r *rig, g *group) {

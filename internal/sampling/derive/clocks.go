@@ -53,15 +53,15 @@ func unite(buffers [][]int64, a, b []int64) []int64 {
 
 // uniteSome moves the first few times to dst, which has room.
 func uniteSome(dst, a, b []int64) (united, restA, restB []int64) {
-	room, n, i, k := dst[len(dst):min(cap(dst), len(dst)+singleRows)], 0, 0, 0
-	for ; n < len(room) && i < len(a) && k < len(b); n++ {
+	buffer, n, i, k := dst[len(dst):min(cap(dst), len(dst)+singleRows)], 0, 0, 0
+	for ; n < len(buffer) && i < len(a) && k < len(b); n++ {
 		switch x, y := a[i], b[k]; {
 		case x < y:
-			room[n], i = x, i+1
+			buffer[n], i = x, i+1
 		case x > y:
-			room[n], k = y, k+1
+			buffer[n], k = y, k+1
 		default:
-			room[n], i, k = x, i+1, k+1
+			buffer[n], i, k = x, i+1, k+1
 		}
 	}
 	return dst[:len(dst)+n], a[i:], b[k:]

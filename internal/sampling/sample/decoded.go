@@ -40,8 +40,8 @@ func (p *Part) load(i, j int, timed bool) ([]int64, []float64) {
 		w.end = w.start
 	}
 	if w.buffer.t == nil {
-		const room = decodedLen + 2*slice.LeafLen + vector.Lanes
-		w.buffer = columns{make([]int64, room), make([]float64, room)}
+		const capacity = decodedLen + 2*slice.LeafLen + vector.Lanes
+		w.buffer = columns{make([]int64, capacity), make([]float64, capacity)}
 	}
 	if i == j {
 		return nil, nil
@@ -56,12 +56,12 @@ func (p *Part) load(i, j int, timed bool) ([]int64, []float64) {
 		_, end := p.leafAround(j - 1)
 		w.end = w.start // in case of damage
 		skip := -len(kept.t) & (vector.Lanes - 1)
-		if room := w.buffer.slice(skip, skip+end-start); timed {
-			w.points = p.appendPoints(room.slice(0, 0).join(kept), start+len(kept.t), end)
+		if into := w.buffer.slice(skip, skip+end-start); timed {
+			w.points = p.appendPoints(into.slice(0, 0).join(kept), start+len(kept.t), end)
 		} else {
-			g, n := p.groupOf(i), copy(room.v, kept.v)
-			must(g.sources[0].open().Read(nil, room.v[n:], g.sources[0].from+start+n-g.start))
-			w.points = room
+			g, n := p.groupOf(i), copy(into.v, kept.v)
+			must(g.sources[0].open().Read(nil, into.v[n:], g.sources[0].from+start+n-g.start))
+			w.points = into
 		}
 		w.start, w.end, w.timed = start, end, timed
 	}

@@ -26,7 +26,7 @@ const (
 // skimmer holds some leaves of one source as fields, and estimates of their points.
 type skimmer struct {
 	x, y   [skimLeaves * slice.LeafLen]float32
-	room   [2][skimLeaves][slice.LeafLen]int32
+	buffer [2][skimLeaves][slice.LeafLen]int32
 	t, v   slice.FieldRing
 	coarse [skimLeaves]vector.Coarse
 	picks  [4 * skimBuckets]int32
@@ -191,8 +191,8 @@ func (s *skimmer) fit(edges []int, limit int) (n int) {
 func newSkimmer() *skimmer {
 	s := &skimmer{reach: skimBuckets}
 	for k := range skimLeaves {
-		s.t[k].Use(&s.room[0][k])
-		s.v[k].Use(&s.room[1][k])
+		s.t[k].Use(&s.buffer[0][k])
+		s.v[k].Use(&s.buffer[1][k])
 	}
 	return s
 }

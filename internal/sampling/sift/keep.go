@@ -13,7 +13,7 @@ const (
 	epsilon = 0x1p-49
 	tiny    = 0x1p-1000
 
-	// bytePrice is how many bytes of disk time a byte of detail must save in each chart, as it also takes room.
+	// bytePrice is how many bytes of disk time a byte of detail must save in each chart, as it also takes space.
 	bytePrice = 1.5
 	// priorWins is how often a detail is taken to hold the pick beyond what the trials saw.
 	priorWins = 0.15

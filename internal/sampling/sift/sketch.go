@@ -203,7 +203,7 @@ func (s *sketch) walk() {
 	}
 }
 
-// widen leaves room for the charts that were not tried.
+// widen leaves a margin for the charts that were not tried.
 func (s *sketch) widen() {
 	const margin = 0.1 // of the range, at each end
 	seen := slices.Clone(s.groups)

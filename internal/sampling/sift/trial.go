@@ -25,7 +25,7 @@ func (t *trial) pays(run *slice.Run, tier *slice.Tier, w *slice.SieveWriter) (bo
 		without := min(run.BytesPerPoint()*float64(run.Len()), buckets*readBytes)
 		return without - float64(w.Size()) - float64(buckets*t.cost(sifted, points))
 	}
-	if saving(137)+saving(163) < 2*float64(w.Size()) { // it must save more disk time than it takes room
+	if saving(137)+saving(163) < 2*float64(w.Size()) { // it must save more disk time than it takes space
 		return false, t.part.Err()
 	}
 	if 15*w.Points < run.Len() && saving(450) < 0 {

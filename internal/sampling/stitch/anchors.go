@@ -251,7 +251,7 @@ func (e entry) append(question []byte) []byte {
 	return question
 }
 
-func (p *walked) acceptWalks(spec *Spec, room *pickRoom, r *reader) {
+func (p *walked) acceptWalks(spec *Spec, arena *pickArena, r *reader) {
 	asked := len(p.walks)
 	for asked > 0 && p.walks[asked-1].picks.t == nil {
 		asked--
@@ -259,7 +259,7 @@ func (p *walked) acceptWalks(spec *Spec, room *pickRoom, r *reader) {
 	known := p.known(asked)
 	for i := asked; i < len(p.walks); i++ {
 		w, met := &p.walks[i], r.int()
-		w.picks = spec.decode(r.packed(), room)
+		w.picks = spec.decode(r.packed(), arena)
 		switch n := w.picks.len(); {
 		case met == 0 && n > 0 && (n > 1) == (p.touched > 1):
 			known = append(known, int32(i))

@@ -43,7 +43,7 @@ type Chart struct {
 	settled int   // the pieces whose true picks are known
 	entry   entry // into the first piece that is not settled
 	spare   int   // the bytes that may still be spent on guesses
-	room    pickRoom
+	arena   pickArena
 }
 
 type piece struct {
@@ -62,7 +62,7 @@ func NewChart(spec *Spec, pieces []Piece, how Strategy) *Chart {
 
 func (c *Chart) init(spec *Spec, pieces []Piece, how Strategy, as shape) {
 	*c = Chart{spec: spec, pieces: slices.Grow(c.pieces[:0], len(pieces)), shape: as, way: how.Way, spare: how.SpareBytes, margins: how.Margins}
-	c.room = pickRoom{memory: how.Memory, points: spec.Points + sparePicks*len(pieces)}
+	c.arena = pickArena{memory: how.Memory, points: spec.Points + sparePicks*len(pieces)}
 	for i, p := range pieces {
 		if p.Count > 0 {
 			c.pieces = append(c.pieces, piece{Piece: p, number: i})
@@ -154,7 +154,7 @@ func (c *Chart) Accept(number int, answer []byte) error {
 		}
 	default:
 		c.spare -= len(answer)
-		p.acceptWalks(c.spec, &c.room, r)
+		p.acceptWalks(c.spec, &c.arena, r)
 		c.zigzag = c.zigzag || p.zigzags()
 	}
 	return r.end()

@@ -62,14 +62,14 @@ func (s *Spec) appendLine(dst []byte, t []int64, v []float64) []byte {
 // sparePicks is about how many picks a piece sends twice, from a guess and then from its true anchor.
 const sparePicks = 8
 
-// pickRoom is where a Chart's walks lie. Once it is full, or if it has no memory, they go to the heap.
-type pickRoom struct {
+// pickArena is where a Chart's walks lie. Once it is full, or if it has no memory, they go to the heap.
+type pickArena struct {
 	memory func(size int) []byte // until it has been called
 	points int
 	free   []float64
 }
 
-func (r *pickRoom) take(n int) ([]int64, []float64) {
+func (r *pickArena) take(n int) ([]int64, []float64) {
 	if r.memory != nil {
 		r.free, _ = buffers.As[float64](r.memory(r.points * PointBytes))
 		r.memory = nil
@@ -82,8 +82,8 @@ func (r *pickRoom) take(n int) ([]int64, []float64) {
 	return vector.Bits(both)[:0:n], both[n:n]
 }
 
-func (s *Spec) decode(p compact.Points, room *pickRoom) (c columns) {
-	c.t, c.v = room.take(p.Len())
+func (s *Spec) decode(p compact.Points, arena *pickArena) (c columns) {
+	c.t, c.v = arena.take(p.Len())
 	c.t, c.v = p.AppendTo(c.t, c.v, s.origin())
 	return c
 }

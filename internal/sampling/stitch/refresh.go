@@ -114,7 +114,7 @@ type Refresh struct {
 	running []stretch
 
 	// The usual refresh needs no more memory than this.
-	room struct {
+	inline struct {
 		running [3]stretch
 		pieces  [4]Piece
 		tail    [1]piece
@@ -126,9 +126,9 @@ type Refresh struct {
 // Start begins the Job, or begins it again.
 func (f *Refresh) Start(spec *Spec, pieces []Piece, c Change) {
 	*f = Refresh{spec: spec, change: c}
-	f.pieces, f.tail.pieces = append(f.room.pieces[:0], pieces...), f.room.tail[:0]
+	f.pieces, f.tail.pieces = append(f.inline.pieces[:0], pieces...), f.inline.tail[:0]
 	f.front = front{Refresh: f}
-	f.running = append(f.room.running[:0], stretch{job: &f.front, pieces: f.pieces})
+	f.running = append(f.inline.running[:0], stretch{job: &f.front, pieces: f.pieces})
 	tail := clip(f.pieces[len(pieces):], f.pieces, c.TailFrom, spec.Last())
 	f.failed = len(tail.pieces) == 0
 	if f.failed {
@@ -300,7 +300,7 @@ func (f *front) Accept(piece int, answer []byte) error {
 		if f.ended {
 			f.packed = picks
 		} else {
-			f.columns = f.spec.decode(picks, new(pickRoom))
+			f.columns = f.spec.decode(picks, new(pickArena))
 		}
 	}
 	return r.end()

@@ -112,9 +112,9 @@ const (
 
 // begin returns the start of a question, to be extended and passed to add.
 func (r *Round) begin(op byte) []byte {
-	const room, block = 512, 16 << 10
-	if cap(r.buf) < room {
-		r.buf = make([]byte, 0, min(block, 4*room+32*len(r.Steps)))
+	const least, block = 512, 16 << 10
+	if cap(r.buf) < least {
+		r.buf = make([]byte, 0, min(block, 4*least+32*len(r.Steps)))
 	}
 	return append(r.buf, op)
 }

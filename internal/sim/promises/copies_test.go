@@ -127,7 +127,7 @@ func TestAStrangersSliceIsReplaced(t *testing.T) {
 	})
 }
 
-// A node lacks a file, and has no room for it until it drops a copy that belongs elsewhere.
+// A node lacks a file, and has no space for it until it drops a copy that belongs elsewhere.
 func TestAFullNodeDropsItsSurplus(t *testing.T) {
 	sim.Seeds(t, 3, func(seed uint64) sim.Result {
 		return simulateSealed(seed, func(r *rig) {

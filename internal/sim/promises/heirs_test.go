@@ -67,7 +67,7 @@ func TestASlowHeirIsNotDeposed(t *testing.T) {
 }
 
 // Another program has filled a disk, but for the little that the log needs.
-func TestNoReignCountsOnADiskWithoutRoomForIt(t *testing.T) {
+func TestNoReignCountsOnADiskWithoutSpaceForIt(t *testing.T) {
 	sim.Seeds(t, 6, func(seed uint64) sim.Result {
 		return apart(seed, func(r *rig, _, home []*sim.Machine) {
 			r.writeFor(time.Second)

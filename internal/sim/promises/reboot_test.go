@@ -179,7 +179,7 @@ func TestTheSlicesWithTheFewestCopiesAreRestoredFirst(t *testing.T) {
 				m.Start()
 			}
 			empty(holders[1])
-			holders[1].Disk.Capacity = holders[1].Disk.Used() + 15<<20 // it reports what it lacks, and has room for none
+			holders[1].Disk.Capacity = holders[1].Disk.Used() + 15<<20 // it reports what it lacks, and has space for none
 			r.Sleep(10 * time.Second)
 			empty(holders[0])
 			now := r.sliceHolders()

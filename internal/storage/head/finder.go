@@ -122,8 +122,8 @@ func (*Writer) AppendStored(found []Point, h *Head, times []int64) []Point {
 	w.data = nil // which leaves the rows
 	found = w.search(found, times)
 	g.finder.catchUp(h)
-	var room [8]uint8
-	for _, start := range g.finder.pagesOf(room[:0], times) {
+	var buffer [8]uint8
+	for _, start := range g.finder.pagesOf(buffer[:0], times) {
 		for page := int(start); page*pageBytes < len(h.data); page += 256 {
 			w.walk = h.walkPage(page, first, last)
 			found = w.search(found, times)

@@ -104,11 +104,11 @@ func (h *Head) HasShape(shape Shape) bool { return h.ownShape() == shape.number 
 // Bare reports whether the head itself holds no memory.
 func (h *Head) Bare() bool { return cap(h.data) == 0 }
 
-// EachOwnTimes gives f the times of each fragment that is not in a row, in the memory of room.
-func (h *Head) EachOwnTimes(room *[]int64, f func(t []int64)) {
+// EachOwnTimes gives f the times of each fragment that is not in a row, in the memory of buffer.
+func (h *Head) EachOwnTimes(buffer *[]int64, f func(t []int64)) {
 	for w := h.walk(math.MinInt64, math.MaxInt64); w.next(); {
-		*room = w.times.Append((*room)[:0])
-		f(*room)
+		*buffer = w.times.Append((*buffer)[:0])
+		f(*buffer)
 	}
 }
 
@@ -131,7 +131,7 @@ func (h *Head) appendStart(dst []byte, t []int64, index uint64) []byte {
 func (h *Head) extend(start, values []byte, last int64, index uint64) (bytes int) {
 	n, bytes := len(h.data), len(start)+len(values)
 	if n+bytes > cap(h.data) {
-		h.data = withRoom(h.data, n+bytes+n/2)
+		h.data = withCapacity(h.data, n+bytes+n/2)
 	}
 	h.data, h.index = packed.AppendShort(packed.AppendShort(h.data, start), values), index
 	if n == 0 || last > h.last {
@@ -140,7 +140,9 @@ func (h *Head) extend(start, values []byte, last int64, index uint64) (bytes int
 	return bytes
 }
 
-func withRoom(data []byte, room int) []byte { return append(slices.Grow([]byte(nil), room), data...) }
+func withCapacity(data []byte, capacity int) []byte {
+	return append(slices.Grow([]byte(nil), capacity), data...)
+}
 
 // walkState is what the fragments before a place leave for the next.
 type walkState struct {
@@ -322,9 +324,9 @@ func (hw *Writer) Follow(h *Head, t []int64, values []byte, index uint64) (bytes
 	n, last, start := len(h.data), t[len(t)-1], hw.start
 	bytes = len(start) + len(values)
 	if max(len(start), len(values)) <= word && min(cap(start), cap(values)) >= word && n > 0 && n+2*word <= cap(h.data) {
-		room := h.data[n : n+2*word] // as extend does, with no call
-		*(*[word]byte)(room) = [word]byte(start[:word])
-		*(*[word]byte)(room[len(start):]) = [word]byte(values[:word])
+		buffer := h.data[n : n+2*word] // as extend does, with no call
+		*(*[word]byte)(buffer) = [word]byte(start[:word])
+		*(*[word]byte)(buffer[len(start):]) = [word]byte(values[:word])
 		h.data, h.index, h.last = h.data[:n+bytes], index, max(h.last, last)
 	} else {
 		h.extend(start, values, last, index)
@@ -347,8 +349,8 @@ func (hw *Writer) rewrite(h *Head, w walk, first, last int64) {
 	hw.spare = append(append(hw.spare[:0], 0), h.data[w.at:]...)
 	w.data, w.marks, w.at = hw.spare[1-min(w.at, 1):], nil, min(w.at, 1)
 	*h = Head{data: h.data[:0], rows: h.rows, tag: h.tag & placeMask}
-	if room := min(used+used/8, maxSpareRoom); cap(h.data) > room+used/8+16 {
-		h.data = withRoom(nil, room)
+	if capacity := min(used+used/8, maxSpareRoom); cap(h.data) > capacity+used/8+16 {
+		h.data = withCapacity(nil, capacity)
 	}
 	for w.next() {
 		t, v := w.times.Append(hw.t[:0]), packed.ReadValues(hw.v[:0], w.values, w.times.N)

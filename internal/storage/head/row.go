@@ -98,9 +98,9 @@ type Fragment struct {
 	entry int
 }
 
-// Fragments returns them in the order in which they were added, in the memory of room.
-func (r *Row) Fragments(room []Fragment) []Fragment {
-	all := room[:0]
+// Fragments returns them in the order in which they were added, in the memory of buffer.
+func (r *Row) Fragments(buffer []Fragment) []Fragment {
+	all := buffer[:0]
 	for place := range int(r.places) {
 		if entry := r.entry(place); entry != 0 {
 			all = append(all, Fragment{Place: place, entry: entry})
@@ -168,8 +168,8 @@ func (r *Row) sound() bool {
 
 // Points counts them.
 func (r *Row) Points() (points int) {
-	var room [128]byte
-	for _, n := range r.appendCounts(room[:0]) {
+	var buffer [128]byte
+	for _, n := range r.appendCounts(buffer[:0]) {
 		points += int(n)
 	}
 	return points

@@ -124,18 +124,18 @@ func (rs *Rows) Ends() (list, slab uintptr) {
 // warm loads a place's fragments. Each takes two cache misses in turn, but those of different rows overlap.
 func warm(rows []Row, place int) {
 	const most, usualFragment = 32, 15
-	var room [2 * most]uintptr
+	var buffer [2 * most]uintptr
 	for some := range slices.Chunk(rows, most) {
 		for i := range some {
-			room[i] = uintptr(unsafe.Pointer(some[i].start)) + uintptr(entryBytes*place)
+			buffer[i] = uintptr(unsafe.Pointer(some[i].start)) + uintptr(entryBytes*place)
 		}
-		vector.Touch(room[:len(some)])
+		vector.Touch(buffer[:len(some)])
 		for i := range some {
 			r := &some[i]
 			at := uintptr(unsafe.Pointer(r.start)) + uintptr(entryBytes*int(r.places)+r.entry(place)>>1-1)
-			room[2*i], room[2*i+1] = at, at+usualFragment
+			buffer[2*i], buffer[2*i+1] = at, at+usualFragment
 		}
-		vector.Touch(room[:2*len(some)])
+		vector.Touch(buffer[:2*len(some)])
 	}
 }
 

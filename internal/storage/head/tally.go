@@ -20,8 +20,8 @@ func (rs *Rows) AppendTally(dst []byte, upTo uint64) []byte {
 	var (
 		start, index     = len(dst), upTo
 		previous         *Row
-		room             [2][128]byte
-		counts, repeated = room[0][:0], room[1][:0]
+		buffer           [2][128]byte
+		counts, repeated = buffer[0][:0], buffer[1][:0]
 	)
 	for i := range rs.list {
 		r := &rs.list[i]

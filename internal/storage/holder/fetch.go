@@ -116,7 +116,7 @@ func (s *Store) fetch(ctx context.Context, ref *cluster.FileRef, use space.Use, 
 	return s.ifAbsent(ctx, ref, use, func() error { return s.pull(ctx, ref, g) })
 }
 
-// ifAbsent runs store, with the file's ID claimed and its room set aside, unless a sound copy is here.
+// ifAbsent runs store, with the file's ID claimed and its space set aside, unless a sound copy is here.
 func (s *Store) ifAbsent(ctx context.Context, ref *cluster.FileRef, use space.Use, store func() error) error {
 	release, err := s.claim(ctx, ref.ID)
 	if err != nil {

@@ -50,7 +50,7 @@ func (s *Store) Bequeath(ctx context.Context, id cluster.FileID, child cluster.G
 	return s.link(ctx, &ref, c)
 }
 
-// link takes no room, and so works on a disk that is short of it.
+// link takes no space, and so works on a disk that is short of it.
 func (s *Store) link(ctx context.Context, ref *cluster.FileRef, source *localCopy) error {
 	release, err := s.claim(ctx, ref.ID)
 	if err != nil {

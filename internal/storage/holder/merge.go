@@ -52,7 +52,7 @@ func (s *Store) serveMerge(ctx context.Context, m *manifest.Merge) (*mergeReply,
 	defer merging.Release()
 	use := space.Purge
 	if m.Gainless {
-		if err := s.checkMergeRoom(m.Inputs); err != nil {
+		if err := s.checkMergeSpace(m.Inputs); err != nil {
 			return nil, err
 		}
 		use = space.Merge

@@ -4,8 +4,8 @@ import (
 	"github.com/shardline/shardline/internal/storage/space"
 )
 
-// promiseRoom sets disk space aside for sealing the heads, and for two checkpoints at once.
-func (s *Service) promiseRoom(replicas []*replica) {
+// promiseSpace sets disk space aside for sealing the heads, and for two checkpoints at once.
+func (s *Service) promiseSpace(replicas []*replica) {
 	var p space.Promises
 	var largest, second int64
 	for _, r := range replicas {

@@ -149,7 +149,7 @@ func TestBackfillSlowsNearAFullDisk(t *testing.T) {
 	})
 }
 
-func TestMergesAfterABackfillLeaveRoomForLiveWrites(t *testing.T) {
+func TestMergesAfterABackfillLeaveSpaceForLiveWrites(t *testing.T) {
 	onOneNode(t, func(r *rig) {
 		const windows, parts = 20, 3
 		for i := range int64(windows * parts) {

@@ -42,7 +42,7 @@ type copier struct {
 func copiesState(l *placement.Layout) bool { return l.Has(cluster.Release6) && l.DurableCopies() > 1 }
 
 // keepsForHeir reports whether a node is to keep the group's dead files, which an heir might still count on.
-// A disk that is short of room keeps nothing.
+// A disk that is short of space keeps nothing.
 func (r *replica) keepsForHeir(holder cluster.NodeID) bool {
 	l := r.svc.currentLayout()
 	switch {

@@ -87,7 +87,7 @@ func (g Led) MovesLast() bool {
 }
 
 // needlessCopies returns those of a node's slices that an heir too would look for in a store, and reports whether
-// more will follow. As with dead files, a disk that is short of room keeps nothing for an heir.
+// more will follow. As with dead files, a disk that is short of space keeps nothing for an heir.
 func (r *replica) needlessCopies(node cluster.NodeID, has []cluster.FileID) (needless []cluster.FileID, more bool) {
 	upTo := uint64(math.MaxUint64)
 	if copiesState(r.svc.currentLayout()) && !r.svc.isShort(node) {

@@ -41,13 +41,13 @@ func AppendReceipt(reply []byte, receipt *WriteReceipt) []byte {
 
 // ReadReceipts decodes the reply to so many parcels. One that has failed, or that the reply lacks, gets nil.
 func ReadReceipts(reply []byte, parcels int) []*WriteReceipt {
-	receipts, room := make([]*WriteReceipt, parcels), make([]WriteReceipt, parcels)
+	receipts, buffer := make([]*WriteReceipt, parcels), make([]WriteReceipt, parcels)
 	var err error
 	for i := 0; i < parcels && err == nil; i++ {
 		if msgp.IsNil(reply) {
 			reply, err = msgp.ReadNilBytes(reply)
-		} else if reply, err = room[i].UnmarshalMsg(reply); err == nil {
-			receipts[i] = &room[i]
+		} else if reply, err = buffer[i].UnmarshalMsg(reply); err == nil {
+			receipts[i] = &buffer[i]
 		}
 	}
 	return receipts

@@ -83,7 +83,7 @@ func (r *replica) changePins(from, to uint64) (pin, unpin []uint64) {
 	return slices.DeleteFunc(held, func(index uint64) bool { return index < from || index >= to }), unpin
 }
 
-// judgePins revokes the oldest pin that takes room which writers may soon need.
+// judgePins revokes the oldest pin that takes memory or space which writers may soon need.
 func (r *replica) judgePins() {
 	now := r.svc.Runtime.Now()
 	pins, memory := r.state.Pins()
@@ -113,7 +113,7 @@ func (r *replica) judgePins() {
 	}
 }
 
-// crowds names a disk on which the files take much of what is left. Other groups' pins take the same room.
+// crowds names a disk on which the files take much of what is left. Other groups' pins take the same space.
 func (r *replica) crowds(files []*cluster.FileRef, short []space.Report) error {
 	for _, disk := range short {
 		var bytes int64

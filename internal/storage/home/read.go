@@ -13,7 +13,7 @@ import (
 // The question and the answer of a Read.
 type (
 	Selection = state.Selection
-	Room      = state.Room
+	Arena     = state.Arena
 	Reading   = state.Reading
 	View      = state.View
 	Run       = state.Run

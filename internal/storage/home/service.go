@@ -156,7 +156,7 @@ const patrolEvery = 500 * time.Millisecond
 func (s *Service) Run(ctx context.Context) {
 	for ctx.Err() == nil {
 		replicas := s.allReplicas()
-		s.promiseRoom(replicas)
+		s.promiseSpace(replicas)
 		s.announceLoan(replicas)
 		s.manifests.tidy(s.Runtime.Now())
 		for _, r := range replicas {

@@ -83,7 +83,7 @@ func (m *metrics) init(s *Service) {
 	m.staleWrites = counter("shardline_write_rechecks_total", "Writes checked again because their time range was sealed meanwhile.")
 	m.fullHeads = counter("shardline_write_head_full_total", "Writes refused because a head was full, or late points came faster than they could be filed.")
 	m.fullIndexes = counter("shardline_write_index_full_total", "Writes with points that an index had no room for.")
-	m.fullDisks = counter("shardline_write_disk_full_total", "Writes refused because disks were short of room.")
+	m.fullDisks = counter("shardline_write_disk_full_total", "Writes refused because disks were short of space.")
 	m.revokedPins = counter("shardline_pins_revoked_total", "Snapshots of exports and backups that were given up for lack of room.")
 	m.movedBytes = counter("shardline_slice_moved_bytes_total", "Bytes of slice files given new holders by repair or rebalancing.")
 	m.mergedPoints = counter("shardline_slice_merged_points_total", "Points in the files that compaction has replaced.")

@@ -58,7 +58,7 @@ func (m *mover) moveAll(ctx context.Context, g home.Led) error {
 	for {
 		files := g.State().FilesOf(cluster.SliceFile)
 		unsettled, _ := g.State().Unsettled()
-		if len(m.Home.Space.Short()) > 0 { // merges may be waiting for the room that this makes
+		if len(m.Home.Space.Short()) > 0 { // merges may be waiting for the space that this makes
 			unsettled = nil
 		}
 		job, to := nextJob(g.Layout().Topology, files, unsettled, m.Runtime.Wall().UnixNano())

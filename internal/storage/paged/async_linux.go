@@ -160,9 +160,9 @@ func (a *async) submit(t *asyncTrip) {
 	handles, requests := t.handles, t.requests
 	t.vectors = t.vectors[:0]
 	for _, q := range requests {
-		for _, room := range q.rooms {
-			t.vectors = append(t.vectors, unix.Iovec{Base: &room[0]})
-			t.vectors[len(t.vectors)-1].SetLen(len(room))
+		for _, buffer := range q.buffers {
+			t.vectors = append(t.vectors, unix.Iovec{Base: &buffer[0]})
+			t.vectors[len(t.vectors)-1].SetLen(len(buffer))
 		}
 	}
 	vectors := t.vectors
@@ -170,9 +170,9 @@ func (a *async) submit(t *asyncTrip) {
 		t.list[k] = &t.blocks[k]
 		t.blocks[k] = iocb{
 			data: uint64(t.number*tripReads + k), readFlags: unix.RWF_NOWAIT, opcode: iocbPreadv, fd: uint32(handles[k].fd), offset: int64(q.from),
-			vectors: uint64(uintptr(unsafe.Pointer(&vectors[0]))), count: uint64(len(q.rooms)), flags: iocbSignals, eventFD: uint32(a.ended),
+			vectors: uint64(uintptr(unsafe.Pointer(&vectors[0]))), count: uint64(len(q.buffers)), flags: iocbSignals, eventFD: uint32(a.ended),
 		}
-		vectors = vectors[len(q.rooms):]
+		vectors = vectors[len(q.buffers):]
 	}
 	t.left.Store(int32(len(requests)) + 1)
 	// Telling Go of this call would wake its monitor, and hand the processor to another thread.

@@ -121,10 +121,10 @@ func (d *disk) isOpen(key handleKey) bool {
 	return h != nil
 }
 
-// read puts size bytes from an offset into rooms, past the page cache if it may and can.
-func (d *disk) read(f *File, rooms [][]byte, from, size int, direct bool) error {
+// read puts size bytes from an offset into buffers, past the page cache if it may and can.
+func (d *disk) read(f *File, buffers [][]byte, from, size int, direct bool) error {
 	read := func(file vfs.File) error {
-		n, err := readAt(file, rooms, from)
+		n, err := readAt(file, buffers, from)
 		if n >= size {
 			return nil
 		}

@@ -68,7 +68,7 @@ func (f *File) copyIn(file vfs.File, pages span, kind slice.Kind) (ok bool) {
 	defer r.letGo()
 	defer close(r.done)
 	defer r.publish()
-	if q, some := r.claim(); some && readIfCached(file, q.rooms, q.from) < q.size {
+	if q, some := r.claim(); some && readIfCached(file, q.buffers, q.from) < q.size {
 		r.err = ErrUnreadable
 	}
 	return r.err == nil
@@ -77,7 +77,7 @@ func (f *File) copyIn(file vfs.File, pages span, kind slice.Kind) (ok bool) {
 // request is what is left of a read once it has its turn: size bytes from an offset, and the memory for them.
 type request struct {
 	read       *read
-	rooms      [][]byte
+	buffers    [][]byte
 	from, size int
 	direct     bool // past the page cache
 	done       bool
@@ -90,9 +90,9 @@ func (r *read) claim() (q request, some bool) {
 		return q, false
 	}
 	s := r.claimed()
-	q = request{read: r, rooms: make([][]byte, len(r.pieces)), from: s.from, size: min(s.to, r.file.size) - s.from}
+	q = request{read: r, buffers: make([][]byte, len(r.pieces)), from: s.from, size: min(s.to, r.file.size) - s.from}
 	for k, e := range r.pieces {
-		q.rooms[k] = e.data
+		q.buffers[k] = e.data
 	}
 	return q, true
 }
@@ -177,7 +177,7 @@ func (p *Pager) loadApart(ctx context.Context, requests []request) {
 		q, r := &requests[k], requests[k].read
 		if r.file.remote != nil {
 			r.err = q.fetch(ctx)
-		} else if err := p.disk.read(r.file, q.rooms, q.from, q.size, q.direct); err != nil {
+		} else if err := p.disk.read(r.file, q.buffers, q.from, q.size, q.direct); err != nil {
 			r.err = r.file.unreadable(q.from, err)
 		}
 		p.ended(1, diskCost(q.size))

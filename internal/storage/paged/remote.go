@@ -87,7 +87,7 @@ func (f *File) longest() int { return f.price() * (longestRead / leastCost) }
 
 // fetch serves a request for a remote file.
 func (q *request) fetch(ctx context.Context) error {
-	_, err := readJoined(q.rooms, func(whole []byte) (int, error) {
+	_, err := readJoined(q.buffers, func(whole []byte) (int, error) {
 		return q.size, q.read.file.remote.ReadAt(ctx, whole[:q.size], int64(q.from))
 	})
 	return err

@@ -54,12 +54,12 @@ func readIfCached(file vfs.File, buffers [][]byte, offset int) int {
 		return 0
 	}
 	var few [4]unix.Iovec
-	rooms := few[:0]
+	vectors := few[:0]
 	for _, b := range buffers {
-		rooms = append(rooms, unix.Iovec{Base: &b[0]})
-		rooms[len(rooms)-1].SetLen(len(b))
+		vectors = append(vectors, unix.Iovec{Base: &b[0]})
+		vectors[len(vectors)-1].SetLen(len(b))
 	}
-	n, _, errno := unix.RawSyscall6(unix.SYS_PREADV2, file.Fd(), uintptr(unsafe.Pointer(&rooms[0])), uintptr(len(rooms)), uintptr(offset), 0, unix.RWF_NOWAIT) //nolint:gosec // as unix.Preadv2
+	n, _, errno := unix.RawSyscall6(unix.SYS_PREADV2, file.Fd(), uintptr(unsafe.Pointer(&vectors[0])), uintptr(len(vectors)), uintptr(offset), 0, unix.RWF_NOWAIT) //nolint:gosec // as unix.Preadv2
 	if errno != 0 {
 		return 0
 	}

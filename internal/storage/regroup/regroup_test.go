@@ -38,7 +38,7 @@ func TestARoundKeepsTheDisksBounded(t *testing.T) {
 		{"none beside more", Sizes{Home: gb, Surplus: 0.4 * gb}, 1000 * gb, 0, true},
 		{"all of a trifle", Sizes{Home: 1000, Surplus: 5000}, gb, groups, true},
 		{"what fits twice", Sizes{Home: gb}, 5 * gb, 2, true},
-		{"offloaded points need room too", Sizes{Home: gb, Offloaded: 2 * gb}, 5 * gb, 0, false},
+		{"offloaded points need space too", Sizes{Home: gb, Offloaded: 2 * gb}, 5 * gb, 0, false},
 	} {
 		if width, fits := roundWidth(slices.Repeat([]Sizes{c.each}, groups), next, groups, c.spare); width != c.width || fits != c.fits {
 			t.Errorf("%s: %d groups, and the first fits: %v", c.name, width, fits)

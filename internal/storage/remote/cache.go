@@ -22,7 +22,7 @@ const (
 // synced, and a reader takes no lock on a slot: a block that is overwritten or damaged fails its checksum, and is a miss.
 type cache struct {
 	cfg   Config
-	short atomic.Bool // the disk has no room for it
+	short atomic.Bool // the disk has no space for it
 
 	mu        locks.Mutex[cache]
 	ring      *ring // nil while it is empty
@@ -163,7 +163,7 @@ func (r *ring) enter(s seed) {
 	r.next++
 }
 
-// tidy empties the cache if it is old, or if the disk needs its room.
+// tidy empties the cache if it is old, or if the disk needs its space.
 func (c *cache) tidy() {
 	c.mu.Lock()
 	r := c.ring

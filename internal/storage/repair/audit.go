@@ -329,7 +329,7 @@ func (a *Auditor) audit(ctx context.Context, group cluster.GroupID, leave func()
 		a.cfg.Log.Warn("a slice file cannot be restored yet", "group", group, "error", restoreErr)
 	}
 	if len(unfetched) > 0 && (a.isRestored(group) || !a.givenUp(ctx, unfetched, inventory)) { // a restored group needs no search
-		return errors.Join(restoreErr, a.dropSurplus(ctx, group, inventory)) // which may make the room
+		return errors.Join(restoreErr, a.dropSurplus(ctx, group, inventory)) // which may make the space
 	}
 	// A job that began before this start may still count on a copy that the disk has lost.
 	since = cmp.Or(since, inventory.Applied)

@@ -153,7 +153,7 @@ func (s *Store) sweep() {
 // syncBytes is how much of a file is synced at a time, so that the log never waits behind much of it.
 const syncBytes = 1 << 20
 
-// write stores a file of about some size, unless the disk is short of room.
+// write stores a file of about some size, unless the disk is short of space.
 func (s *Store) write(ctx context.Context, n name, size int64, fill func(io.Writer) error) (*file, error) {
 	if !n.almanac {
 		s.sweep() // a damaged file of this name must go first

@@ -1,4 +1,4 @@
-// Package space keeps a node's disk from filling, so that reads, expiry and administration always have room.
+// Package space keeps a node's disk from filling, so that reads, expiry and administration always have space.
 //
 // Each kind of growth stops at a line of its own:
 //
@@ -6,9 +6,9 @@
 //	  ^         ---------- backfill stops; checkpoints come early
 //	  |          Tight      one reserve, in the middle of which merges stop
 //	  |         ---------- writes are refused; purges and new copies stop
-//	  |          Full       half a reserve, and room to seal what was acknowledged
+//	  |          Full       half a reserve, and space to seal what was acknowledged
 //	  |         ---------- seals stop
-//	  0                     half a reserve for the log, and room for checkpoints
+//	  0                     half a reserve for the log, and space for checkpoints
 package space
 
 import (
@@ -21,7 +21,7 @@ import (
 	"github.com/shardline/shardline/internal/model/cluster"
 )
 
-// Level says how short of room a disk is.
+// Level says how short of space a disk is.
 type Level uint8
 
 // The package's comment says what stops at each level.
@@ -37,7 +37,7 @@ type Use uint8
 // The uses.
 const (
 	Seal     Use = iota // points that were acknowledged
-	Purge               // it takes room now, and gives more back when the floor has passed
+	Purge               // it takes space now, and gives more back when the floor has passed
 	Copy                // of a file that other nodes have
 	Backfill            // points that can still be refused
 	Merge               // it gives back only about what it takes
@@ -49,7 +49,7 @@ const (
 	maxReserve = 1 << 30
 )
 
-// Promises is the room that a node's replicas will need for what they already have.
+// Promises is the space that a node's replicas will need for what they already have.
 type Promises struct{ SealBytes, CheckpointBytes int64 }
 
 // Usage is one look at a disk.
@@ -88,7 +88,7 @@ func (u Usage) line(use Use) int64 {
 	return u.fullLine()
 }
 
-// Disk is the room in one node's directory. A nil Disk has no limit.
+// Disk is the space in one node's directory. A nil Disk has no limit.
 type Disk struct {
 	fs      vfs.FS
 	dir     string
@@ -108,13 +108,13 @@ func NewDisk(fs vfs.FS, dir, name string, reserve int64, metrics prometheus.Regi
 	}
 	gauge("shardline_disk_total_bytes", "The size of this node's disk.", func(u Usage) int64 { return u.Total })
 	gauge("shardline_disk_free_bytes", "Free space on this node's disk.", func(u Usage) int64 { return u.Free })
-	gauge("shardline_disk_reserve_bytes", "The free space below which this node has no room for writes.", Usage.fullLine)
-	gauge("shardline_disk_level", "0 with plenty of room, 1 when backfill waits, and 2 when all writes do.",
+	gauge("shardline_disk_reserve_bytes", "The free space below which this node has no space for writes.", Usage.fullLine)
+	gauge("shardline_disk_level", "0 with plenty of space, 1 when backfill waits, and 2 when all writes do.",
 		func(u Usage) int64 { return int64(u.Level()) })
 	return d
 }
 
-// Promise replaces the room that is set aside beside the reserve.
+// Promise replaces the space that is set aside beside the reserve.
 func (d *Disk) Promise(p Promises) {
 	d.mu.Lock()
 	defer d.mu.Unlock()
@@ -148,12 +148,12 @@ func (d *Disk) Check(bytes int64, use Use) error {
 		return nil
 	}
 	if u := d.Usage(); u.Free-bytes < u.line(use) {
-		return noRoom(d.name, u.Free)
+		return nearlyFull(d.name, u.Free)
 	}
 	return nil
 }
 
-// Take sets room aside for a file, until release is called after the file is written or given up.
+// Take sets space aside for a file, until release is called after the file is written or given up.
 func (d *Disk) Take(bytes int64, use Use) (release func(), err error) {
 	if d == nil {
 		return func() {}, nil
@@ -163,7 +163,7 @@ func (d *Disk) Take(bytes int64, use Use) (release func(), err error) {
 	defer d.mu.Unlock()
 	u.Free, u.Promises = u.Free-d.taken, d.promises
 	if u.Free-bytes < u.line(use) {
-		return nil, noRoom(d.name, u.Free)
+		return nil, nearlyFull(d.name, u.Free)
 	}
 	d.taken += bytes
 	return func() {
@@ -173,6 +173,6 @@ func (d *Disk) Take(bytes int64, use Use) (release func(), err error) {
 	}, nil
 }
 
-func noRoom(node string, free int64) error {
+func nearlyFull(node string, free int64) error {
 	return cluster.Errorf(cluster.Overloaded, "the disk of %s is nearly full, with %s free", node, humanize.IBytes(uint64(max(free, 0))))
 }

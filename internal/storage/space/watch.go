@@ -33,7 +33,7 @@ type Config struct {
 	Groups   func() []cluster.GroupID // those that have files on this node
 }
 
-// Watch knows which disks are short of room, among those that this node's groups write to. A node whose disk is
+// Watch knows which disks are short of space, among those that this node's groups write to. A node whose disk is
 // short tells the replicas of the groups that use it. While all have plenty, nothing is sent.
 type Watch struct {
 	cfg  Config
@@ -82,7 +82,7 @@ func (w *Watch) Run(ctx context.Context) {
 			w.tell(ctx, report)
 		}
 		if report.Level != before {
-			w.cfg.Log.Warn([]string{"the disk has room again", "the disk is short of room: backfill waits", "the disk is down to its reserve"}[report.Level],
+			w.cfg.Log.Warn([]string{"the disk has space again", "the disk is short of space: backfill waits", "the disk is down to its reserve"}[report.Level],
 				"free_bytes", u.Free, "reserve_bytes", u.fullLine())
 		}
 		seconds := float64(u.Spare()-u.Reserve) / fillRate
@@ -134,7 +134,7 @@ func (w *Watch) Short() []Report {
 	return reports
 }
 
-// Check fails, naming a disk, unless a majority of the nodes have more room than the level. One node that is short
+// Check fails, naming a disk, unless a majority of the nodes have more space than the level. One node that is short
 // stops nothing, as one that is down would not: it takes fewer files, and its log stays within the reserve.
 func (w *Watch) Check(nodes []cluster.NodeID, level Level) error {
 	short := slices.DeleteFunc(w.Short(), func(r Report) bool { return r.Level < level || !slices.Contains(nodes, r.Node) })
@@ -144,5 +144,7 @@ func (w *Watch) Check(nodes []cluster.NodeID, level Level) error {
 	return w.Refusal(short[0])
 }
 
-// Refusal names a disk that is short of room.
-func (w *Watch) Refusal(r Report) error { return noRoom(w.cfg.Topology().Node(r.Node).Name, r.Free) }
+// Refusal names a disk that is short of space.
+func (w *Watch) Refusal(r Report) error {
+	return nearlyFull(w.cfg.Topology().Node(r.Node).Name, r.Free)
+}

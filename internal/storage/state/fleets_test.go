@@ -88,14 +88,14 @@ func (r *fleetRun) write(f *fleet.Fleet, rows bool) {
 }
 
 func (r *fleetRun) chart(b *testing.B, f *fleet.Fleet) {
-	var room Room
+	var arena Arena
 	rng := rand.New(rand.NewPCG(1, 1))
 	read := func(step string, ids []uint32) {
 		slices.Sort(ids)
 		var reading *Reading
 		r.time(step, 0, func() {
 			var err error
-			if reading, _, err = r.s.Read(r.s.Applied, &Selection{IDs: slices.Compact(ids), Last: math.MaxInt64, Room: &room}); err != nil {
+			if reading, _, err = r.s.Read(r.s.Applied, &Selection{IDs: slices.Compact(ids), Last: math.MaxInt64, Arena: &arena}); err != nil {
 				b.Fatal(err)
 			}
 		})

@@ -10,7 +10,7 @@ import (
 // checkSince reads a view again as a refresh would, and holds that to the model. now is the view's points.
 func (w *world) checkSince(index uint64, sel Selection, plain *View, now []head.Point) {
 	sel.Exact, sel.IDs, sel.Since = nil, []uint32{plain.ID}, index-min(index, uint64(sel.First*sel.First)%(1<<(w.index%9)))
-	sel.Room = nil // plain lies in it
+	sel.Arena = nil // plain lies in it
 	reading, _, err := w.s.Read(index, &sel)
 	if err != nil {
 		w.t.Fatal(err)

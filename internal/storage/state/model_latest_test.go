@@ -9,7 +9,7 @@ import (
 
 // checkLatest requires that a read for only the last point does not begin after it.
 func (w *world) checkLatest(index uint64, sel Selection, s series.Series, want []head.Point) {
-	sel.Exact, sel.OnlyLast, sel.Since, sel.Room = []series.Series{s}, true, 0, nil
+	sel.Exact, sel.OnlyLast, sel.Since, sel.Arena = []series.Series{s}, true, 0, nil
 	reading, _, err := w.s.Read(index, &sel)
 	if err != nil {
 		w.t.Fatal(err)

@@ -82,7 +82,7 @@ type world struct {
 	wide       bool
 	oldRelease bool // it logs Expire, and no Delete
 	pins       []uint64
-	room       Room
+	arena      Arena
 	layouts    map[uint64]uint64 // an index, and the layout of some read of it
 
 	twin      *State // a replica that never restarts
@@ -386,7 +386,7 @@ func (w *world) read() {
 	first := w.rng.Int64N(testSpan) - testSpan/2
 	sel := &Selection{Exact: w.series(), First: first, Last: first + w.rng.Int64N(3*testSpan)>>w.rng.IntN(2)>>(6*w.rng.IntN(2)), Layout: w.layouts[index]}
 	if index%2 == 0 {
-		sel.Room = &w.room
+		sel.Arena = &w.arena
 	}
 	w.busy = true
 	reading, unsealing, err := w.s.Read(index, sel)

@@ -27,7 +27,7 @@ type Selection struct {
 	Generation  uint64              // of the snapshot: see cluster.Placement
 	Drawn       bool                // the lines will come from levels, and so cost little
 	OnlyLast    bool                // lets each View begin as late as still includes its last point
-	Room        *Room               // if not nil, the views lie in it, and last only until the next Read that is given it
+	Arena       *Arena              // if not nil, the views lie in it, and last only until the next Read that is given it
 	Pause       Pause
 	Fetch       Fetch // if not nil, it stands in for the state's
 	// KeepSealed lets points that were sealed after the index come as Runs. A later Read must be given Reading.KeptSealed
@@ -124,8 +124,8 @@ func (s *State) Read(index uint64, sel *Selection) (*Reading, *Unsealing, error)
 		return &Reading{Strings: rd.findStrings(records)}, &rd.unsealing, rd.err
 	}
 	views := new([]View)
-	if sel.Room != nil {
-		views = &sel.Room.views
+	if sel.Arena != nil {
+		views = &sel.Arena.views
 	}
 	if *views = rd.views(*views, records); rd.err != nil {
 		return nil, nil, rd.err
@@ -258,12 +258,12 @@ func (rd *reading) visible(r *record, of run) []bool {
 }
 
 func (rd *reading) fill(views []View, records []*record) {
-	room := cmp.Or(rd.sel.Room, new(Room))
-	room.t, room.v, room.runs = room.t[:0], room.v[:0], room.runs[:0]
-	room.unsealed.Reset()
+	arena := cmp.Or(rd.sel.Arena, new(Arena))
+	arena.t, arena.v, arena.runs = arena.t[:0], arena.v[:0], arena.runs[:0]
+	arena.unsealed.Reset()
 	var (
 		last     = rd.sel.Last
-		unsealed = &room.unsealed
+		unsealed = &arena.unsealed
 		newest   head.Selection
 		t        []int64 // its times, for good
 		found    int     // runs
@@ -279,12 +279,12 @@ func (rd *reading) fill(views []View, records []*record) {
 			}
 			view.First = rd.latestKnown(r, view.First, &newest)
 		}
-		room.own = rd.appendRuns(room.own[:0], r, view.First, last)
-		own := room.own
+		arena.own = rd.appendRuns(arena.own[:0], r, view.First, last)
+		own := arena.own
 		if found += len(own); rd.tooMany(found) {
 			return
 		}
-		runs := spare(&room.runs, len(own))
+		runs := spare(&arena.runs, len(own))
 		for _, run := range own {
 			whole := Run{run.file.ref, run.First, run.Last, int64(run.Count)}
 			switch {
@@ -304,10 +304,10 @@ func (rd *reading) fill(views []View, records []*record) {
 		}
 		unsealed.Aim(view.First, last, rd.index)
 		if !unsealed.Of(&r.head).SameTimes && !slices.Equal(t, unsealed.T) {
-			t = append(spare(&room.t, len(unsealed.T)), unsealed.T...)
+			t = append(spare(&arena.t, len(unsealed.T)), unsealed.T...)
 		}
 		if len(unsealed.T) > 0 {
-			view.T, view.V = t, append(spare(&room.v, len(unsealed.V)), unsealed.V...)
+			view.T, view.V = t, append(spare(&arena.v, len(unsealed.V)), unsealed.V...)
 		}
 		if len(r.tombstones) > 0 {
 			rd.applyTombstones(view, r, own)

@@ -150,7 +150,7 @@ func BenchmarkRead(b *testing.B) {
 			old = append(old, built.Ref.ID)
 		}
 	}
-	sel := Selection{Last: math.MaxInt64, Room: new(Room)}
+	sel := Selection{Last: math.MaxInt64, Arena: new(Arena)}
 	for id := range uint32(fields) {
 		sel.IDs = append(sel.IDs, 4000+id)
 	}

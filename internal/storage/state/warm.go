@@ -100,27 +100,27 @@ func warmAhead(records []*record, u use) {
 	ahead := func(strides int) []*record {
 		return records[min(strides*stride, len(records)):min((strides+1)*stride, len(records))]
 	}
-	var room [2 * stride]uintptr
+	var buffer [2 * stride]uintptr
 	warmList(ahead(4))
-	warmRecords(room[:], ahead(3), u.writing)
+	warmRecords(buffer[:], ahead(3), u.writing)
 	if u.writing {
-		claimEnds(room[:], ahead(2), lonePointBytes)
+		claimEnds(buffer[:], ahead(2), lonePointBytes)
 	}
 	if u.byName {
-		warmDevices(room[:], ahead(2), ahead(1))
+		warmDevices(buffer[:], ahead(2), ahead(1))
 	}
 }
 
 // warmDevices loads the devices of the far records, and the keys and lists of those of the near ones.
-func warmDevices(room []uintptr, far, near []*record) {
-	places := room[:0]
+func warmDevices(buffer []uintptr, far, near []*record) {
+	places := buffer[:0]
 	for i, r := range far {
 		if i == 0 || r.device != far[i-1].device {
 			places = append(places, addressOf(r.device), addressOf(r.device)+unsafe.Offsetof(r.device.next))
 		}
 	}
 	vector.Touch(places)
-	places = room[:0]
+	places = buffer[:0]
 	for i, r := range near {
 		if d := r.device; i > 0 && d != near[i-1].device || len(d.series) == 1 {
 			places = append(places, addressOf(unsafe.StringData(d.key)), addressOf(unsafe.SliceData(d.series)))
@@ -134,24 +134,24 @@ func warmDevices(room []uintptr, far, near []*record) {
 
 func warmAll(records []*record, heads bool) {
 	const most = 64
-	var room [2 * most]uintptr
+	var buffer [2 * most]uintptr
 	for some := range slices.Chunk(records, most) {
-		warmRecords(room[:], some, heads)
+		warmRecords(buffer[:], some, heads)
 		if heads {
-			claimEnds(room[:], some, fewPointsBytes)
+			claimEnds(buffer[:], some, fewPointsBytes)
 		}
 	}
 }
 
 // warmRecords, like warmDevices and claimEnds, needs room for two addresses of each record.
-func warmRecords(room []uintptr, records []*record, heads bool) {
+func warmRecords(buffer []uintptr, records []*record, heads bool) {
 	n := len(records)
 	for i, r := range records {
-		room[i], room[n+i] = addressOf(r), addressOf(r)+unsafe.Offsetof(r.head)
+		buffer[i], buffer[n+i] = addressOf(r), addressOf(r)+unsafe.Offsetof(r.head)
 	}
-	vector.Touch(room[:n])
+	vector.Touch(buffer[:n])
 	if heads {
-		vector.Claim(room[n : 2*n])
+		vector.Claim(buffer[n : 2*n])
 	}
 }
 
@@ -159,12 +159,12 @@ func warmRecords(room []uintptr, records []*record, heads bool) {
 const lonePointBytes, fewPointsBytes = 10, 24
 
 // claimEnds claims the places of the heads' next fragments.
-func claimEnds(room []uintptr, records []*record, fragmentBytes uintptr) {
+func claimEnds(buffer []uintptr, records []*record, fragmentBytes uintptr) {
 	for i, r := range records {
 		end := addressOf(unsafe.SliceData(r.head.Own())) + uintptr(len(r.head.Own()))
-		room[2*i], room[2*i+1] = end, end+fragmentBytes
+		buffer[2*i], buffer[2*i+1] = end, end+fragmentBytes
 	}
-	vector.Claim(room[:2*len(records)])
+	vector.Claim(buffer[:2*len(records)])
 }
 
 func addressOf[T any](p *T) uintptr { return uintptr(unsafe.Pointer(p)) }

@@ -68,7 +68,7 @@ func (p policy) plan(files []*file) (*task, *longMerge) {
 	return p.planFinish(slices.Concat(sides...)), nil
 }
 
-// wasteful leaves an offloaded file to expire whole. Its room for one more window costs less than bringing it back, time after time.
+// wasteful leaves an offloaded file to expire whole. Its space for one more window costs less than bringing it back, time after time.
 func wasteful(f *file) bool {
 	return f.Holed || 4*f.Expired >= f.Points && !f.Ref.Offloaded() || 4*f.DeadSeries >= f.Series
 }

@@ -112,7 +112,7 @@ func (s *Scheduler) Dispatch(ctx context.Context) {
 func (s *Scheduler) laneFor(w *window, t *task) *lane {
 	prompt, unhurried := s.lanes[:1], s.lanes[1:4]
 	if t.readsStore() {
-		if s.Space.Check(s.Layout().Holders.Of(s.group, w.id), space.Tight) != nil { // its files take room until they are offloaded too
+		if s.Space.Check(s.Layout().Holders.Of(s.group, w.id), space.Tight) != nil { // its files take space until they are offloaded too
 			return nil
 		}
 		prompt, unhurried = s.lanes[4:], s.lanes[4:]

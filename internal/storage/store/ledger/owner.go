@@ -128,7 +128,7 @@ func (o Owner) Append(ctx context.Context, head *Head, state any) (*Head, error)
 	return next, nil
 }
 
-// AppendBlank is Append for a store that has no room. It renews no token.
+// AppendBlank is Append for a store that has no space. It renews no token.
 func (o Owner) AppendBlank(ctx context.Context, head *Head) (*Head, error) {
 	next := *head
 	next.Number, next.Blank = head.Number+1, head.Number+1

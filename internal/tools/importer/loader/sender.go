@@ -29,7 +29,7 @@ type sender struct {
 	pieces    []*piece
 	points    int
 	textBytes int
-	room      int // points that the pieces were made for
+	capacity  int // points that the pieces were made for
 
 	usualPiece int // a little over the mean length of the last batch's pieces
 }
@@ -42,12 +42,12 @@ func (j *Job) newSender(ctx context.Context) *sender {
 	return s
 }
 
-// newPiece adds a series to the batch, expecting room points.
-func (s *sender) newPiece(name string, labels map[string]string, room int) *piece {
-	room = max(min(room, 2*s.batchPoints-s.room), 0)
-	s.room += room
-	p := &piece{lines: make([]int, 0, room), Points: client.Points{
-		Series: client.Series{Name: name, Labels: labels}, T: make([]int64, 0, room), V: make([]float64, 0, room),
+// newPiece adds a series to the batch, expecting capacity points.
+func (s *sender) newPiece(name string, labels map[string]string, capacity int) *piece {
+	capacity = max(min(capacity, 2*s.batchPoints-s.capacity), 0)
+	s.capacity += capacity
+	p := &piece{lines: make([]int, 0, capacity), Points: client.Points{
+		Series: client.Series{Name: name, Labels: labels}, T: make([]int64, 0, capacity), V: make([]float64, 0, capacity),
 	}}
 	s.pieces = append(s.pieces, p)
 	return p
@@ -87,7 +87,7 @@ func (s *sender) flush() error {
 			}
 		}
 	}
-	s.pieces, s.points, s.textBytes, s.room, s.usualPiece = nil, 0, 0, 0, points/max(len(batch), 1)*9/8
+	s.pieces, s.points, s.textBytes, s.capacity, s.usualPiece = nil, 0, 0, 0, points/max(len(batch), 1)*9/8
 	if s.writer == nil || points == 0 {
 		s.report.answered(points, client.WriteResult{}, nil, nil)
 		return nil

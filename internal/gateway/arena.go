@@ -7,23 +7,23 @@ import (
 	"github.com/shardline/shardline/internal/query/wire"
 )
 
-// room is the memory of a chart's plans, which the next chart uses again. Fresh memory is in no cache of the processor,
-// and a refresh does little more for each series than to fill this in. A nil room gives fresh memory.
-type room struct {
+// arena is the memory of a chart's plans, which the next chart uses again. Fresh memory is in no cache of the processor,
+// and a refresh does little more for each series than to fill this in. A nil arena gives fresh memory.
+type arena struct {
 	series slab[wire.SeriesPlan] // each keeps the memory of its lists
 	plans  slab[plan]
 	pieces slab[piece]
 }
 
-// A room is kept for a dashboard of so many series and pieces, which takes under a megabyte.
+// An arena is kept for a dashboard of so many series and pieces, which takes under a megabyte.
 const (
-	roomSeries, roomPieces = 512, 2048
-	roomSegments           = 16 // of one series
+	arenaSeries, arenaPieces = 512, 2048
+	arenaSegments            = 16 // of one series
 )
 
-var rooms = sync.Pool{New: func() any { return new(room) }}
+var arenas = sync.Pool{New: func() any { return new(arena) }}
 
-func (r *room) release() {
+func (r *arena) release() {
 	if r == nil {
 		return
 	}
@@ -31,20 +31,20 @@ func (r *room) release() {
 		p := &r.series.all[i]
 		clear(p.Segments) // a node of another release may send fewer fields
 		*p = wire.SeriesPlan{Segments: p.Segments[:0], Runs: p.Runs[:0]}
-		if cap(p.Segments) > roomSegments || cap(p.Runs) > 4*roomSegments {
+		if cap(p.Segments) > arenaSegments || cap(p.Runs) > 4*arenaSegments {
 			p.Segments, p.Runs = nil, nil
 		}
 	}
 	clear(r.plans.all[:r.plans.used])
 	clear(r.pieces.all[:r.pieces.used])
-	r.series.reset(roomSeries)
-	r.plans.reset(roomSeries)
-	r.pieces.reset(roomPieces)
-	rooms.Put(r)
+	r.series.reset(arenaSeries)
+	r.plans.reset(arenaSeries)
+	r.pieces.reset(arenaPieces)
+	arenas.Put(r)
 }
 
 // decode reads a group's plan.
-func (r *room) decode(g *wire.GroupPlan, data []byte) error {
+func (r *arena) decode(g *wire.GroupPlan, data []byte) error {
 	if r == nil {
 		_, err := g.UnmarshalMsg(data)
 		return err
@@ -56,14 +56,14 @@ func (r *room) decode(g *wire.GroupPlan, data []byte) error {
 	return err
 }
 
-func (r *room) newPlans(n int) []plan {
+func (r *arena) newPlans(n int) []plan {
 	if r == nil {
 		return make([]plan, n)
 	}
 	return r.plans.take(n)
 }
 
-func (r *room) keep(pieces []piece) []piece {
+func (r *arena) keep(pieces []piece) []piece {
 	if r == nil {
 		return slices.Clone(pieces)
 	}

@@ -4,8 +4,8 @@ import (
 	"github.com/shardline/shardline/internal/storage/head"
 )
 
-// Room is memory that one Read after another can use. Its zero value is ready.
-type Room struct {
+// Arena is memory that one Read after another can use. Its zero value is ready.
+type Arena struct {
 	unsealed head.Selection
 	views    []View
 	own      []run
@@ -15,7 +15,7 @@ type Room struct {
 }
 
 // Bytes returns about how much memory it holds.
-func (r *Room) Bytes() int {
+func (r *Arena) Bytes() int {
 	return 8*(cap(r.t)+cap(r.v)) + r.unsealed.Bytes() + 32*(cap(r.runs)+cap(r.own)) + 184*cap(r.views)
 }
 

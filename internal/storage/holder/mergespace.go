@@ -33,9 +33,9 @@ func (s *Store) noteMerged(bytes int64) (sum int64) {
 	return sum
 }
 
-// checkMergeRoom fails unless a merge would leave writes as much of the disk as recent merges have taken. It comes before the
-// work, since the files of a merge that fails halfway take room too.
-func (s *Store) checkMergeRoom(inputs []cluster.FileRef) error {
+// checkMergeSpace fails unless a merge would leave writes as much of the disk as recent merges have taken. It comes before the
+// work, since the files of a merge that fails halfway take space too.
+func (s *Store) checkMergeSpace(inputs []cluster.FileRef) error {
 	bytes := s.noteMerged(0)
 	for _, ref := range inputs {
 		bytes += ref.Size
