@@ -19,6 +19,7 @@ import (
 	"github.com/shardline/shardline/internal/api/accounts"
 	"github.com/shardline/shardline/internal/api/remotewrite"
 	recycled "github.com/shardline/shardline/internal/base/buffers"
+	"github.com/shardline/shardline/internal/base/sched"
 	"github.com/shardline/shardline/internal/gateway/write"
 	"github.com/shardline/shardline/internal/model/access"
 	"github.com/shardline/shardline/internal/net/socket"
@@ -105,10 +106,11 @@ func (c *poster) serve(x socket.Exchange) (taken bool) {
 		c.held = func() time.Duration { return max(time.Duration(c.unread.Load()), c.peer.Age()) }
 		c.visit = visit{route: c.request.URL.Path, client: clientOf(c.request)}
 	}
-	c.unread.Store(int64(x.Waited))
+	arrived := sched.When(s.Runtime.Now, x.Waited)
+	c.unread.Store(int64(s.Runtime.Now() - arrived))
 	c.visit.began, c.visit.received, c.post = time.Now(), int64(len(x.Body)), new(post)
 	p, opts := c.post, c.opts
-	p.Sender = write.Sender{Arrived: s.Runtime.Now() - x.Waited, Left: c.left, Held: c.held, Rested: x.Rested >= restTime, Withdraws: c.withdraws}
+	p.Sender = write.Sender{Arrived: arrived, Left: c.left, Held: c.held, Rested: x.Rested >= restTime, Withdraws: c.withdraws}
 	p.Answer, p.Bytes, opts.Now = c.answer, int64(cap(text)), c.visit.began.UnixNano()
 	if c.text = text; c.remote.version == 0 {
 		p.setLines(lines{text, opts})

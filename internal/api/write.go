@@ -8,6 +8,7 @@ import (
 	"strconv"
 	"time"
 
+	"github.com/shardline/shardline/internal/base/sched"
 	"github.com/shardline/shardline/internal/format/batch"
 	"github.com/shardline/shardline/internal/gateway/write"
 	"github.com/shardline/shardline/internal/model/access"
@@ -37,9 +38,10 @@ func (s *server) knownHomes() cluster.Homes {
 
 // senderOf must come before the body is read, which may let in more of it and so hide how long the request has waited.
 func (s *server) senderOf(r *http.Request) write.Sender {
-	unread := socket.Age(r.Context())
+	arrived := sched.When(s.Runtime.Now, func() time.Duration { return socket.Age(r.Context()) })
+	unread := s.Runtime.Now() - arrived
 	return write.Sender{
-		Client: clientOf(r), Arrived: s.Runtime.Now() - unread,
+		Client: clientOf(r), Arrived: arrived,
 		Held:      func() time.Duration { return max(unread, socket.Age(r.Context())) }, // a slow upload is not held
 		Left:      func() bool { return r.Context().Err() != nil || socket.PeerHasLeft(r.Context()) },
 		Withdraws: isAwaited(r),

@@ -6,3 +6,4 @@ mutant left-inherited storage/home/recentdeletes.go 'if arrived <= inheritedAt {
 mutant left-unrelated storage/home/recentdeletes.go '|| target.Touches(part)' '|| target != nil' ./internal/storage/home -run LeftOutlives
 mutant left-correction storage/home/overtaken.go 'now + shortestDelete' 'now' ./internal/storage/home -run ACorrectionWhose
 mutant left-unread api/write.go 'max(unread, socket.Age(r.Context()))' '0' ./internal/e2e -run AnOverdueWrite
+mutant left-stale-age net/socket/direct.go 'return clock() - d.arrived' 'return d.since - d.arrived' ./internal/net/socket -run AgeCountsAPause

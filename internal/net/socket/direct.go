@@ -15,6 +15,7 @@ import (
 	"time"
 
 	"github.com/shardline/shardline/internal/base/buffers"
+	"github.com/shardline/shardline/internal/base/sched"
 )
 
 const (
@@ -49,7 +50,7 @@ type direct struct {
 	skipped  int
 	lastSize int
 	since    time.Duration // when the request began to come, or else the last was answered
-	waited   time.Duration // see Exchange
+	arrived  time.Duration // when its first bytes reached this machine; an age would miss a later pause
 	rested   time.Duration
 
 	serving []byte    // the buffer of the request that awaits its answer
@@ -170,17 +171,17 @@ func (d *direct) read() error {
 		d.data = larger
 	}
 	if begins && d.parked != nil { // before a long read, which may let in more and so hide how long the request has waited
-		d.waited = sinceLastData(d.parked.fd)
+		d.arrived = sched.When(clock, func() time.Duration { return sinceLastData(d.parked.fd) })
 	}
 	n, err := d.conn.Read(d.data[len(d.data):cap(d.data)])
 	d.data = d.data[:len(d.data)+n]
 	if d.skipStrays(); begins && len(d.data) > 0 {
 		if d.parked == nil {
-			d.waited = d.Age()
+			d.arrived = sched.When(clock, d.Age)
 		}
 		now := clock()
 		if d.rested = 0; d.lastSize > 0 {
-			d.rested = now - d.waited - d.since
+			d.rested = d.arrived - d.since
 		}
 		d.since = now
 	}
@@ -235,7 +236,7 @@ func (d *direct) offer(serve Service) stage {
 	d.skipped = 0
 	d.skipStrays()
 	d.charge(len(d.data))
-	if !serve(Exchange{Peer: d, Body: all[header:size], Waited: d.waited, Rested: d.rested}) {
+	if !serve(Exchange{Peer: d, Body: all[header:size], Rested: d.rested}) {
 		d.serving, d.data = nil, all
 		return unusual
 	}
@@ -307,7 +308,7 @@ func (d *direct) send(to net.Conn, answer []byte) bool {
 func (d *direct) rest() {
 	now := clock()
 	if len(d.data) > 0 { // the next request has been here since before the last was served
-		d.waited, d.rested = d.waited+now-d.since, 0
+		d.rested = 0
 	}
 	if d.since = now; cap(d.out) > buffers.Smallest {
 		d.out = nil
@@ -319,6 +320,9 @@ func (d *direct) rest() {
 func (d *direct) HasLeft() (left bool) {
 	return !d.control(func(fd int) { left = hasLeft(fd) }) || left
 }
+
+// Waited implements Peer.
+func (d *direct) Waited() time.Duration { return clock() - d.arrived }
 
 // Age implements Peer.
 func (d *direct) Age() (age time.Duration) {
@@ -345,7 +349,7 @@ func (d *direct) handOver() {
 	_ = d.conn.SetDeadline(time.Time{})
 	c, h := d.base, &handed{Conn: d.conn, base: d.base, read: bytes.Clone(d.data)}
 	c.express = false
-	c.waited.Store(int64(d.waited))
+	c.arrived.Store(int64(d.arrived))
 	c.header.Store(int64(len(h.read) + c.records.partial))
 	c.charged.Store(len(h.read) > freeHeaderBytes)
 	if c.begun.Swap(false) {

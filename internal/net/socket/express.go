@@ -25,7 +25,6 @@ type Exchange struct {
 	Peer
 
 	Body   []byte        // valid until the answer
-	Waited time.Duration // see Age
 	Rested time.Duration // since the connection's last answer, or zero if it has had none
 }
 
@@ -35,7 +34,9 @@ type Peer interface {
 	// unhurried may be read a few milliseconds late.
 	Answer(status int, header, body []byte, unhurried bool)
 	HasLeft() bool      // see PeerHasLeft
-	Age() time.Duration // see Age
+	Age() time.Duration // of the latest bytes
+	// Waited is the age of the request's first bytes. It is valid until the answer.
+	Waited() time.Duration
 }
 
 // front has the connections that a listener has not given to net/http.

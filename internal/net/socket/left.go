@@ -30,7 +30,9 @@ func hasLeft(fd int) bool {
 func Age(request context.Context) (age time.Duration) {
 	if tcp := connOf(request); tcp != nil {
 		_ = tcp.raw.Control(func(fd uintptr) { age = sinceLastData(int(fd)) }) // fails only on a closed connection
-		age = max(age, time.Duration(request.Value(connKey{}).(*counted).waited.Load()))
+		if arrived := request.Value(connKey{}).(*counted).arrived.Load(); arrived != 0 {
+			age = max(age, clock()-time.Duration(arrived))
+		}
 	}
 	return age
 }

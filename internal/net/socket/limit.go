@@ -145,7 +145,7 @@ type counted struct {
 	remote   net.Addr
 	express  bool         // net/http does not have it
 	posting  atomic.Bool  // see ExpectNoReader
-	waited   atomic.Int64 // the Age of the request with which net/http got it, when that began to be read
+	arrived  atomic.Int64 // direct.arrived of the request with which net/http got it, or zero
 }
 
 // RemoteAddr is known also of a socket that was reset while it was parked.
@@ -169,7 +169,7 @@ func (c *counted) serve(r *http.Request) {
 
 func (c *counted) awaitRequest() {
 	c.releaseHeader()
-	c.waited.Store(0)
+	c.arrived.Store(0)
 	c.posting.Store(false)
 	c.pace.Store(nil)
 	c.serving.Store(false)
