@@ -84,6 +84,6 @@ Replies of the control group are no larger: the terms are only in its checkpoint
 | 30,001 to 39,500 | `94327aa1` |
 
 They had 65,794 power cuts without one machine, 26,247 rollbacks beside an absent peer, 4,195 other old disks, 4,040 empty ones, 10,706 partitions and 81,705 splits. 44,708 groups had a reign.
-They missed four faults that a tester, a model, then found with scripted runs (`heirs_test.go`), two of them in what may rest on uncovered entries. Their states are tiny, and they have no restores or deletes.
+They missed four faults that a tester, a model, then found with scripted runs (`reign_heirs_test.go`), two of them in what may rest on uncovered entries. Their states are tiny, and they have no restores or deletes.
 
 The simulation of `consensus` passed 19,999 of seeds 1 to 20,000 at `94327aa1`. In seed 14653 the test took a group for settled before its leader had heard of the last move, which it now waits for.

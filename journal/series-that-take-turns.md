@@ -45,7 +45,7 @@ Our wrong guess was that chance is rare. Among 20,000 pairs, one turbine nearly 
 
 ## Fleets that it was not tuned to
 
-A tester, a model, drew some thirty other habits of reporting. `habits_test.go` keeps those that failed. Days of 40 before, and of 100 after:
+A tester, a model, drew some thirty other habits of reporting. `fleet_totals_test.go` keeps those that failed. Days of 40 before, and of 100 after:
 
 | Fleet | Counting bursts | Weighing them by time |
 |---|---|---|
@@ -80,7 +80,7 @@ Asking the family before comparing a pair took a test of 100 relayed devices fro
 
 ## Devices with late points
 
-The independent check still got the error about once a run. `meddled_test.go` draws such histories: a few devices on one clock, with erased spans and points between the ticks. Of 100,000 ranges of two to four devices:
+The independent check still got the error about once a run. `fleet_totals_test.go` draws such histories: a few devices on one clock, with erased spans and points between the ticks. Of 100,000 ranges of two to four devices:
 
 | Each row has the earlier ones too | Refused | Joined wrongly | Either, of four devices |
 |---|---|---|---|

@@ -70,6 +70,6 @@ To follow a caller instead would let a copy that has the original's seeds captur
 | `TestACopyBesideAnOlderRelease` | `TestACopyCapturesNoUpgradedMember`, `TestAProcessWithNoSiteIsAdmittedOnlyWhereItIsKnownToBe` |
 | `TestACopyThatHasWorkedGivesWayToAnOriginalAtWork` | `TestACopyThatHasWorkedStaysOutOfTheOriginal`: the copy no longer exits, as it is another site |
 | `TestANewcomerThatIsKeptOutStops`, `TestACallerThatCannotBeCalledBackEndsNoMemberAtWork` | The same, but a clone now waits where it used to open. It must still exit |
-| Tests of places beside releases that have no runs, such as `TestAnOlderReleaseEndsTheRunsOfATrial` | Gone with those releases. `node/server/older_test.go` moves, replaces and copies nodes beside 0.5.0 |
+| Tests of places beside releases that have no runs, such as `TestAnOlderReleaseEndsTheRunsOfATrial` | Gone with those releases. `node/server/mixed_releases_test.go` moves, replaces and copies nodes beside 0.5.0 |
 
-The tests in `lostend_test.go` timed their kills by the wait of a lone node. They now kill it once it has read its log, and still require that a kill comes in the middle of a leap.
+The tests in `lost_log_end_test.go` timed their kills by the wait of a lone node. They now kill it once it has read its log, and still require that a kill comes in the middle of a leap.

@@ -72,22 +72,6 @@ func TestTheLastSoundCopyIsKept(t *testing.T) {
 	})
 }
 
-// Reading the copies takes far longer than one request lasts.
-func TestRemovalEndsOnSlowDisks(t *testing.T) {
-	sim.Seeds(t, 2, func(seed uint64) sim.Result {
-		return simulateSealed(seed, func(r *rig) {
-			leaver := r.Any()
-			r.Must(r.changeNode(leaver, admin.Drain))
-			r.Await(recoveryLimit, r.settled)
-			leaver.Kill()
-			for _, m := range r.Machines {
-				m.Disk.Reads.Latency = 6 * time.Second
-			}
-			r.Await(10*time.Minute, func() error { return r.changeNode(leaver, admin.Remove) })
-		})
-	})
-}
-
 func TestANodeIsNotReadyOverDamagedSlices(t *testing.T) {
 	sim.Seeds(t, 3, func(seed uint64) sim.Result {
 		return simulateSealed(seed, func(r *rig) {

@@ -344,3 +344,81 @@ func TestHeirRestartsJustAfterAnOverride(t *testing.T) {
 		})
 	})
 }
+
+// The override dies with its overseer once a group has an heir, and then the lost node wakes.
+func TestRerunOfAnOverrideTakesBackTheNodesThatAnswer(t *testing.T) {
+	sim.Seeds(t, 6, func(seed uint64) sim.Result {
+		return simulate(seed, []int{3}, func(r *rig) {
+			lost, survivors := r.stall()
+			overseer, other := survivors[0], survivors[1]
+			if other.ID < overseer.ID {
+				overseer, other = other, overseer
+			}
+			wait := r.aside(func() { _, _ = r.override(overseer, lost) })
+			r.awaitLeap()
+			r.Sleep(r.World.Between(0, 10*time.Millisecond))
+			for n, end := r.nodes[other.Process], r.World.Now()+5*time.Second; r.World.Now() < end; r.Sleep(100 * time.Microsecond) {
+				if slices.ContainsFunc(n.Control.Topology().GroupIDs(), func(g cluster.GroupID) bool { return n.Host.Status(g).Leading }) {
+					break
+				}
+			}
+			overseer.Kill()
+			overseer.Start()
+			wait()
+			lost.Process.Resume()
+			r.Sleep(3 * time.Second)
+			_, _ = r.override(other, lost) // refused, unless it has groups to restart
+			if r.nodes[other.Process].Control.Topology().Node(lost.ID).State == cluster.Removed {
+				lost.Retire()
+			}
+			r.stopClients()
+			r.Await(30*time.Second, r.settled)
+			r.requireService()
+		})
+	})
+}
+
+// The survivor had caught up, so the ledger allows no loss.
+func TestOverrideAfterALostMajority(t *testing.T) {
+	sim.Seeds(t, 5, func(seed uint64) sim.Result {
+		return simulate(seed, []int{3}, func(r *rig) {
+			r.every(100*time.Millisecond, r.writeSome)
+			r.Sleep(3 * time.Second)
+			r.stopClients()
+			r.Sleep(5 * time.Second)
+			r.overrideTwoLost()
+			r.Await(recoveryLimit, r.settled)
+			r.requireService()
+		})
+	})
+}
+
+// A group runs on three old disks, and so in later terms. One node then gets its true disk back, and another is lost.
+func TestOverrideChoosesTheReplicaThatHasTheCut(t *testing.T) {
+	sim.Seeds(t, 6, func(seed uint64) sim.Result {
+		return apart(seed, func(r *rig, control, home []*sim.Machine) {
+			var old []*sim.Disk
+			for _, m := range home {
+				old = append(old, m.Disk.Copy())
+			}
+			r.writeFor(2 * time.Second)
+			r.Sleep(5 * time.Second)
+			keeper, lost := home[seed%3], home[(seed+1)%3]
+			keeper.Kill()
+			sound := keeper.Disk
+			for i, m := range home {
+				putBack(m, old[i])
+			}
+			r.Sleep(5 * time.Second)
+			lost.Retire()
+			putBack(keeper, sound)
+			r.Sleep(2 * time.Second)
+			_, err := r.override(control[0], lost)
+			r.Must(err)
+			r.Must(r.read(control[0], control[0], 0))
+			other := home[(seed+2)%3]
+			putBack(other, other.Disk)
+			r.requireRecovery()
+		})
+	})
+}

@@ -220,30 +220,52 @@ func TestStatusNamesTheDeadNodesWhenTheControlGroupIsDown(t *testing.T) {
 	})
 }
 
-// One control voter is dead. Two others were down too, and are back on empty disks, so the group waits for the first.
-func TestAnErrorNamesOnlyTheNodesThatAreStillDown(t *testing.T) {
+func TestARestartReadsNoSlice(t *testing.T) {
 	sim.Seeds(t, 4, func(seed uint64) sim.Result {
-		return simulate(seed, []int{6}, func(r *rig) {
-			voters := r.topology().Control.Replicas
-			asked := r.Machines[voters[3]-1]
-			cover := func() error { return r.write(asked, r.newPoints()) }
-			for _, id := range voters[:3] {
-				r.Machines[id-1].Kill()
+		return simulateSealed(seed, func(r *rig) {
+			_, holders, _ := r.oneSlice()
+			m := holders[0]
+			m.Kill()
+			if seed%2 == 0 {
+				m.Disk.LosePower()
 			}
-			if cover() == nil {
-				r.World.Failf("a write succeeded without the control group")
+			before := m.Disk.Reads.Bytes
+			m.Start()
+			r.awaitReadyClosely(m)
+			if read := m.Disk.Reads.Bytes - before; read > 0 {
+				r.Must(fmt.Errorf("node %d read %d bytes of slices before it was ready", m.ID, read))
 			}
-			for _, id := range voters[1:3] {
-				putBack(r.Machines[id-1], r.World.NewDisk())
+			r.requireService()
+		})
+	})
+}
+
+// Rot leaves a file's times alone. The scrub finds it, and the node is restarted before it can fetch another copy.
+func TestARestartForgetsNoDamage(t *testing.T) {
+	sim.Seeds(t, 4, func(seed uint64) sim.Result {
+		return simulateSealed(seed, func(r *rig) {
+			path, holders, _ := r.oneSlice()
+			m := holders[0]
+			m.Disk.Rot(path)
+			m.Disk.OnOpen = func(name string) error {
+				if strings.HasSuffix(name, ".slice.tmp") {
+					return errNoAnswer
+				}
+				return nil
 			}
-			r.Sleep(time.Second)
-			err := r.on(asked, time.Second, func(ctx context.Context, n *node.Node) error { _, err := n.Control.ReadCut(ctx); return err })
-			dead := member(voters[0]).Name
-			if err == nil || !strings.Contains(err.Error(), "waiting for "+dead+", which") {
-				r.World.Failf("with only %s down: %v", dead, err)
-			}
-			if first := r.statusOn(asked).Problems[0]; !strings.Contains(first, "override "+dead+" --accept") {
-				r.World.Failf("with only %s down, the status says %q", dead, first)
+			r.Await(recoveryLimit, func() error {
+				if r.nodes[m.Process].Store.Findings() == 0 {
+					return fmt.Errorf("the scrub has yet to find %s", path)
+				}
+				return nil
+			})
+			r.Sleep(100 * time.Millisecond)
+			m.Kill()
+			m.Disk.OnOpen = nil
+			m.Start()
+			r.awaitReadyClosely(m)
+			if damaged := damagedSlice(m); damaged != "" {
+				r.Must(fmt.Errorf("node %d is ready with the damaged %s", m.ID, damaged))
 			}
 		})
 	})

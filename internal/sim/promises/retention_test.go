@@ -2,6 +2,7 @@ package promises
 
 import (
 	"context"
+	"fmt"
 	"slices"
 	"testing"
 	"time"
@@ -131,6 +132,94 @@ func TestARuleWhoseNodePausedDoesNotOutliveItsUndoing(t *testing.T) {
 					r.World.Failf("after a pause %v into its work, the rule has taken effect", after)
 				}
 			}
+		})
+	})
+}
+
+// All clocks were a year ahead. Whoever leads after that, and whoever missed the reset, live points are held back or stored.
+func TestClosedTimesOutlastLeadersAndEndWithAReset(t *testing.T) {
+	sim.Seeds(t, 6, func(seed uint64) sim.Result {
+		return simulate(seed, []int{3}, func(r *rig) {
+			const devices = 8
+			gateway := r.Machines[0]
+			skewAll := func(skew time.Duration) {
+				for _, m := range r.Machines {
+					m.Process.Skew = skew
+				}
+			}
+			writeLive := func(name string, heldBack bool, when string) {
+				for d := range devices {
+					var builder batch.Builder
+					builder.AddColumn(device(d), name, []int64{sim.Epoch.UnixNano()}, []float64{1}, 0)
+					r.Must(r.on(gateway, time.Minute, func(ctx context.Context, n *node.Node) error {
+						outcomes, err := n.Writer.Write(ctx, builder.Split(r.modulus(gateway)))
+						if heldBack && cluster.Is(err, cluster.Overloaded) || !heldBack && err == nil && len(outcomes[0].TooOld) == 0 {
+							return nil
+						}
+						return fmt.Errorf("%s, a live point got %v and %w", when, outcomes, err)
+					}))
+				}
+			}
+			skewAll(365 * 24 * time.Hour)
+			r.Must(r.changeRules(gateway, admin.RetentionChange{RetentionRule: admin.RetentionRule{Keep: 24 * time.Hour}}))
+			skewAll(0)
+			writeLive("power", true, "just after the step")
+			for _, m := range r.Machines[1:] {
+				putBack(m, m.Disk)
+				r.Await(recoveryLimit, r.ready)
+				skewAll(0)
+				r.Sleep(70 * time.Second)
+				writeLive("power", true, "after a restart")
+			}
+			r.Machines[1].Kill()
+			r.Sleep(10 * time.Second)
+			r.Must(r.changeRules(gateway, admin.RetentionChange{Reset: true}))
+			writeLive("power", false, "after the reset")
+			r.Machines[1].Start()
+			r.Await(recoveryLimit, r.ready)
+			r.Machines[2].Kill()
+			r.Sleep(70 * time.Second)
+			writeLive("wind", false, "with a node that missed the reset")
+			r.Machines[2].Start()
+			r.Await(recoveryLimit, r.ready)
+			r.requirePoints(2*devices, "in the end")
+		})
+	})
+}
+
+// The rule comes while each leader is in a round of expiry for another, and waits for one replica to tell the time.
+func TestANewRuleTakesAllThatWasDueWhenItWasSet(t *testing.T) {
+	sim.Seeds(t, 6, func(seed uint64) sim.Result {
+		return simulate(seed, []int{3}, func(r *rig) {
+			const points, tick, keep = 4000, 25 * time.Millisecond, time.Hour
+			gateway, slow := r.Machines[0], r.Machines[1+seed%2]
+			first := gateway.Process.Wall().Add(-keep)
+			times := make([]int64, points)
+			for i := range times {
+				times[i] = first.Add(time.Duration(i) * tick).UnixNano()
+			}
+			var builder batch.Builder
+			builder.AddColumn(device(0), "power", times, make([]float64, points), 0)
+			r.Must(r.on(gateway, time.Minute, func(ctx context.Context, n *node.Node) error {
+				_, err := n.Writer.Write(ctx, builder.Split(r.modulus(gateway)))
+				return err
+			}))
+			for _, m := range r.Machines {
+				m.Process.Skew = 0
+			}
+			slow.Net.OnCall = func(method string) {
+				if method == "home.Clock" {
+					slow.Process.Sleep(900 * time.Millisecond)
+				}
+			}
+			wait := r.aside(func() { r.Must(r.changeRules(gateway, keepFor(1, "wind"))) })
+			r.Sleep(r.World.Between(200*time.Millisecond, 800*time.Millisecond))
+			due := int64(gateway.Process.Wall().Add(-keep).Sub(first) / tick)
+			r.Must(r.changeRules(gateway, admin.RetentionChange{RetentionRule: admin.RetentionRule{Selector: "power", Keep: keep}}))
+			if gone := points - r.countVia(gateway); gone < due || gone == points {
+				r.World.Failf("%d of %d points have gone, and %d were due before the rule was set", gone, points, due)
+			}
+			wait()
 		})
 	})
 }
