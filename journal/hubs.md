@@ -40,7 +40,7 @@ Each row adds to the one before, in one run of 60 to 150 s, with 256 to 768 requ
 
 ### Hubs
 
-A [hub](../docs/internals/storage.md#hubs) is the gateway's own code for ticks, run for other gateways. Like a bundle it is only a first try, so it adds nothing to what must be proved, but for its word that a cut covers its receipts.
+A [hub](../docs/internals/large-clusters.md#hubs) is the gateway's own code for ticks, run for other gateways. Like a bundle it is only a first try, so it adds nothing to what must be proved, but for its word that a cut covers its receipts.
 
 Three things made it collapse at first, and each was a fall-back that cost more than what it fell back from.
 

@@ -4,7 +4,7 @@ Status: current.
 
 ## The problem
 
-Three copies on SSD were two thirds of what the large fleet would cost, and a better encoding would save 6%. `docs/reference/offload.md` has the rules as they are now.
+Three copies on SSD were two thirds of what the large fleet would cost, and a better encoding would save 6%. `docs/internals/offloading.md` has the rules as they are now.
 
 ## Where an offloaded slice is read
 

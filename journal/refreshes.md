@@ -4,7 +4,7 @@ Status: current.
 ## The problem
 
 Nearly every dashboard is the same board 10 s later, and cost as much as an open. [sharing-work](sharing-work.md) found
-that a cache of whole slices' answers helps only from a month up. [docs/reference/refresh.md](../docs/reference/refresh.md) has the design and its proof.
+that a cache of whole slices' answers helps only from a month up. [docs/internals/refresh.md](../docs/internals/refresh.md) has the design and its proof.
 
 ## Who remembers
 

@@ -1,5 +1,5 @@
 # Who is in the cluster is stated, and not guessed
-Status: current. [members.md](../docs/reference/members.md) has the rules.
+Status: current. [membership.md](../docs/internals/membership.md) has the rules.
 
 ## The problem
 

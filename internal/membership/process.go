@@ -1,5 +1,5 @@
 // Package membership decides which member of which cluster a process is, and which processes it talks with. It runs a
-// node for as long as the process has that member's place. docs/reference/members.md has the model, and argues why it is safe.
+// node for as long as the process has that member's place. docs/internals/membership.md has the model, and argues why it is safe.
 package membership
 
 import (

@@ -17,4 +17,4 @@ Covers: copy_captures_repaired_node
 
 **Wrong guesses.** Asking only about the caller's member fails while that one original restarts: a dead member shares no group, so the caller's introduction names nobody else. Refusing every relayed run would keep out, for good, the nodes that had accepted a replacement during a partition. So would refusing those of any relayer that is in contact. The first version let a refused newcomer run on, which `TestOneOfTwoNewNodesKeepsTheirName` caught. What remains is in [copy_taken_for_a_move](copy_taken_for_a_move.md).
 
-**Narrowed since.** That rule also refused a single member's successor, which [broke replacements](replaced_node_refuses_to_yield_in_upgrade.md). The rule that replaced it was [too narrow](clones_end_all_originals.md). [members.md](../../docs/reference/members.md#runs) has the present one.
+**Narrowed since.** That rule also refused a single member's successor, which [broke replacements](replaced_node_refuses_to_yield_in_upgrade.md). The rule that replaced it was [too narrow](clones_end_all_originals.md). [members.md](../../docs/internals/membership.md#runs) has the present one.

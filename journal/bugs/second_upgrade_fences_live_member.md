@@ -3,7 +3,7 @@
 State: fixed
 Covers: second_upgrade_fences_live_member, copy_from_before_upgrade_refused, runs_deleted_under_hold_refused
 
-**Found by** the tester of the fixes to members and overrides, a model, on real processes. All three came with [runs](../../docs/reference/members.md#runs), and were never released.
+**Found by** the tester of the fixes to members and overrides, a model, on real processes. All three came with [runs](../../docs/internals/membership.md#runs), and were never released.
 
 **How it showed.** A member was replaced during a trial of the new release, and again after going back. At the second upgrade it exited in favour of the dead machine, and the cluster stopped.
 A copy of a directory from before the upgrade was refused at a new address. And while the version was held, deleting `runs` did not give a place back.

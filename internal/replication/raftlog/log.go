@@ -1,6 +1,6 @@
 // Package raftlog stores the Raft logs of all of a node's groups in one sequence of segment files, so
 // that one fsync serves them all, and their state machines in checkpoint files.
-// docs/internals/replication.md draws the formats.
+// docs/internals/node-formats.md draws the formats.
 //
 // Segments use Pebble's record framing. The package starts no goroutines, and keeps no entries in memory.
 package raftlog

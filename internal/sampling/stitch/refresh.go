@@ -15,7 +15,7 @@ import (
 //	             front    kept                       tail
 //
 // The front is walked from the new first point until it meets a mark M. The tail is resumed from a mark A, whose
-// pick no change can have reached. Whatever cannot be shown to hold is left to a Chart. docs/reference/refresh.md has the proof.
+// pick no change can have reached. Whatever cannot be shown to hold is left to a Chart. docs/internals/refresh.md has the proof.
 
 const (
 	// sureCells is how many cells are hardly ever all empty.

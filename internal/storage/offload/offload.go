@@ -2,7 +2,7 @@
 //
 // Each group's leader has its slices uploaded or brought back, and logs that. The leader of the first group also deletes
 // the objects that no group needs. Package remote reads the objects, and package repair removes the nodes' copies.
-// docs/reference/offload.md has the rules, and why they lose nothing.
+// docs/internals/offloading.md has the rules, and why they lose nothing.
 package offload
 
 import (
