@@ -190,7 +190,7 @@ func (x *exporter) step(ctx context.Context, f func(context.Context) error) erro
 	defer cancel()
 	x.q.began, x.q.topo, x.q.nodes = x.q.gw.rt.Now(), x.q.gw.cfg.Control.Topology(), x.q.gw.cfg.Scatter.NewSession(observer{x.q})
 	if err := f(limited); err != nil {
-		return x.q.gw.metrics.failed(ctx, err)
+		return x.q.gw.metrics.failed(ctx, x.q.alsoNamingControl(err))
 	}
 	return nil
 }

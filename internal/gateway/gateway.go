@@ -172,7 +172,7 @@ func serve[Answer any](ctx context.Context, gw *Gateway, scope *chart.Scope, run
 		answer, err = run(limited, q)
 	}
 	if err != nil {
-		return nil, gw.metrics.failed(ctx, q.withUnchecked(err))
+		return nil, gw.metrics.failed(ctx, q.withUnchecked(q.alsoNamingControl(err)))
 	}
 	gw.metrics.answered(q)
 	return answer, nil

@@ -26,6 +26,19 @@ func alsoNaming(err error, more func() []cluster.Gap) error {
 	return unavailable(e.Message, append(e.Unreachable, more()...))
 }
 
+// alsoNamingControl adds the whole scope while the control group has no majority. A snapshot's token does without that
+// group, but a client that asks afresh for what the error left out would fail.
+func (q *query) alsoNamingControl(err error) error {
+	if q.scope.Snapshot == "" || !cluster.Is(err, cluster.Unavailable) {
+		return err
+	}
+	voters := q.topo.Control.Replicas
+	if silent := len(q.gw.peers.Silent(voters)); silent == 0 || 2*silent < len(voters) {
+		return err
+	}
+	return alsoNaming(err, q.wholeScope)
+}
+
 // splitAt cuts an error's ranges at some ascending times, so that a chart's own are told from its neighbours'.
 func splitAt(err error, edges ...int64) error {
 	e, ok := errors.AsType[*cluster.Error](err)

@@ -6,6 +6,7 @@ import (
 
 	"github.com/shardline/shardline/internal/model/chart"
 	"github.com/shardline/shardline/internal/model/cluster"
+	"github.com/shardline/shardline/internal/model/series"
 )
 
 func (w *world) wantNamed(err error, s *stored, times ...int64) {
@@ -67,4 +68,34 @@ func TestAnErrorListsAsUncheckedOnlyTheSeriesThatAreUnfinished(t *testing.T) {
 			w.Failf("%#v leaves %v unchecked, want %v", err, got, want)
 		}
 	})
+}
+
+// A token lets a query do without the control group, but a client that asks afresh for what the error left out needs it.
+func TestAnErrorNamesAllItsScopeWhileTheControlGroupIsDown(t *testing.T) {
+	for down, wantAll := range []bool{false, false, true} {
+		w := newWorld(1, 6, 1)
+		w.topo.Groups[0].Replicas, w.topo.Control.Replicas = []cluster.NodeID{1, 2, 3}, []cluster.NodeID{4, 5, 6}
+		w.addWalks("a", 1, 3, 100, 0)
+		s := w.stored[0]
+		w.lost[s.view.Runs[1].File.ID] = true
+		req := request("a", 10)
+		req.Start, req.End, req.Snapshot = 0, 300, encodeToken(w.topo.ClusterID, w.cut, 0)
+		w.run(t, func() {
+			for _, n := range w.nodes[3 : 3+down] {
+				n.endpoint.Kill()
+				w.nodes[0].gateway.peers.Doubt(n.id)
+			}
+			_, _, charted := w.nodes[0].chart(req)
+			var exported error
+			w.nodes[0].do(func() {
+				exported = w.nodes[0].gateway.Export(t.Context(), &req.Scope, func(string) error { return nil }, func(series.Series, []int64, []float64) error { return nil })
+			})
+			for _, err := range []error{charted, exported} {
+				w.wantNamed(err, s, 100)
+				if got := slices.Contains(cluster.AsError(err).Unreachable, cluster.Gap{Series: "a", End: 300}); got != wantAll {
+					w.Failf("with %d of 3 voters down, got %#v", down, err)
+				}
+			}
+		})
+	}
 }

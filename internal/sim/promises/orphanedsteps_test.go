@@ -1,0 +1,90 @@
+package promises
+
+import (
+	"context"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/shardline/shardline/internal/model/chart"
+	"github.com/shardline/shardline/internal/model/series"
+	"github.com/shardline/shardline/internal/node"
+	"github.com/shardline/shardline/internal/sim"
+	"github.com/shardline/shardline/internal/storage/home"
+)
+
+// stalledReplacement is one whose sender has fallen silent after its first steps, at a gateway that does not lead the group.
+type stalledReplacement struct {
+	*rig
+	gateway *sim.Machine
+	wait    func()
+	err     error
+}
+
+// stallReplacement replaces values of 1 by 2.
+func stallReplacement(seed uint64, main func(*stalledReplacement)) sim.Result {
+	return simulateShape(seed, func(*sim.World) shape { return shape{nodes: 4, groups: 1, windows: 1} }, func(r *rig) {
+		s := &stalledReplacement{rig: r}
+		s.gateway = r.Machines[slices.IndexFunc(r.Machines, func(m *sim.Machine) bool { return !slices.Contains(r.topology().Groups[0].Replicas, m.ID) })]
+		rows := func(v float64) (rows []chart.Line) {
+			for _, name := range []string{"a", "b", "c", "d"} {
+				of := series.Series{Name: name, Device: series.NewDevice(map[string]string{"stalled": "yes"})}
+				rows = append(rows, chart.Line{Series: of, T: []int64{sim.Epoch.UnixNano()}, V: []float64{v}})
+			}
+			return rows
+		}
+		replace := func(next func() (*chart.Line, series.Type, error)) error {
+			return r.on(s.gateway, 2*home.StagedLife, func(ctx context.Context, n *node.Node) error {
+				_, err := n.Replace(ctx, &chart.Replacement{Next: next}, 1)
+				return err
+			})
+		}
+		r.Must(replace(eachRow(rows(1))))
+		next, sent := eachRow(rows(2)), 0
+		s.wait = r.aside(func() {
+			s.err = replace(func() (*chart.Line, series.Type, error) {
+				if sent++; sent == 4 {
+					s.gateway.Process.Sleep(home.StagedLife * 3 / 4)
+				}
+				return next()
+			})
+		})
+		for sent < 4 && s.err == nil {
+			r.Sleep(10 * time.Millisecond)
+		}
+		r.Must(s.err)
+		main(s)
+	})
+}
+
+func (s *stalledReplacement) wantValues(want float64) {
+	req := chart.Request{Scope: chart.Scope{Selectors: []string{`{stalled="yes"}`}, End: sim.Epoch.UnixNano() + 1, Timeout: requestLimit}, Method: chart.LTTB, Points: 10}
+	lines, _, err := s.chart(s.Any(), req)
+	s.Must(err)
+	if len(lines) != 4 || slices.ContainsFunc(lines, func(l chart.Line) bool { return !slices.Equal(l.V, []float64{want}) }) {
+		s.World.Failf("got %v, want four series with the value %v", lines, want)
+	}
+}
+
+func TestAReplacementWhoseGatewayDiedHoldsUpNoStart(t *testing.T) {
+	sim.Seeds(t, 4, func(seed uint64) sim.Result {
+		return stallReplacement(seed, func(s *stalledReplacement) {
+			s.gateway.Kill()
+			s.Sleep(time.Duration(seed%2) * home.StagedLife / 6) // so it is asked either while it is down, or once it is back
+			s.gateway.Start()
+			s.Await(home.StagedLife/2, s.ready)
+			s.wantValues(1)
+			s.wait()
+		})
+	})
+}
+
+func TestAReplacementOutlastsItsSendersSilence(t *testing.T) {
+	sim.Seeds(t, 2, func(seed uint64) sim.Result {
+		return stallReplacement(seed, func(s *stalledReplacement) {
+			s.wait()
+			s.Must(s.err)
+			s.wantValues(2)
+		})
+	})
+}
