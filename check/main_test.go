@@ -49,7 +49,7 @@ func TestPromisesHoldForDevicesOfManyFields(t *testing.T) {
 func TestServiceReturnsWithoutOneMachine(t *testing.T) {
 	run := localCmd{Options: rig.Options{Nodes: 5, Voters: 2, Slice: time.Minute}, Calm: 500 * time.Millisecond, Rate: 20}
 	run.Fault = []string{"power-cut", "old-disk-in-power-cut"}
-	wantKept(t, run, "points acknowledged", "deletes", "requests that failed", "charts compared, lttb")
+	wantKept(t, run, "points acknowledged", "deletes", "requests that failed", "charts compared, lttb", "look-ups within a scope", history.Revoked)
 }
 
 func TestPromisesHoldForLongSeries(t *testing.T) {

@@ -71,6 +71,7 @@ const (
 
 	Aggregate Kind = "aggregate"
 	Derived   Kind = "derived" // a question of package derived, about a board or a sheet. Method is its kind
+	Access    Kind = "access"  // it makes, tries or revokes a named token. Method says which
 
 	// These are about a sheet, not a board.
 	SheetWrite Kind = "sheet-write"
@@ -82,6 +83,9 @@ const (
 	LongChange Kind = "long-change"
 	LongRead   Kind = "long-read"
 )
+
+// Revoked is the Method of a request of kind Access whose token has been revoked.
+const Revoked = "uses of revoked tokens"
 
 // Long reports whether requests of this kind are about the long device.
 func (k Kind) Long() bool { return k == LongChange || k == LongRead }
@@ -176,7 +180,7 @@ type Op struct {
 
 	Sheet     *sheet.Sheet `json:",omitempty"`
 	Edit      *sheet.Op    `json:",omitempty"` // a read has the times of the chart that took its snapshot
-	Disagrees string       `json:",omitempty"` // how answers about a sheet, the long device or derived series are wrong
+	Disagrees string       `json:",omitempty"` // how answers about a sheet, the long device, derived series or named tokens are wrong
 
 	Status       int       // zero if no whole answer came
 	Error        string    `json:",omitempty"`

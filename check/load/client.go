@@ -47,6 +47,7 @@ type Client struct {
 	Backups string
 
 	bearer  atomic.Value
+	member  atomic.Pointer[string] // see asMember
 	lastOp  atomic.Int64
 	writing sync.RWMutex // read-locked by each write and seal
 	modest  atomic.Bool  // the load is at a fifth of its rate
@@ -159,9 +160,9 @@ func (c *Client) open(ctx context.Context, pool *http.Transport, method, url str
 	}
 	request.GetBody = nil // with it, the transport would resend some requests by itself
 	if header != nil {
-		request.Header = header
+		request.Header = header.Clone()
 	}
-	if token := c.token(); token != "" {
+	if token := c.token(); token != "" && header.Get("Authorization") == "" {
 		request.Header.Set("Authorization", "Bearer "+token)
 	}
 	return pool.RoundTrip(request)
@@ -202,7 +203,7 @@ func (c *Client) send(n *node, names decoder, op *history.Op, path string, heade
 	op.ID, op.Node = int(c.lastOp.Add(1)), n.id
 	n.open.Add(1)
 	op.Call = c.Record.Now()
-	response, answer, err := c.roundTrip(ctx, n, method, path, header, body)
+	response, answer, err := c.roundTrip(ctx, n, method, path, c.asMember(path, header), body)
 	op.Return = c.Record.Now()
 	n.open.Add(-1)
 	if err != nil {

@@ -23,6 +23,7 @@ type Load struct {
 	client    *Client
 	run       string
 	lastBatch atomic.Int64
+	guests    atomic.Int64
 	tasks     sync.WaitGroup
 	long      *longDevice // or nil
 
@@ -51,6 +52,7 @@ func Run(ctx context.Context, client *Client, rate int) *Load {
 	l.every(ctx, 800*gap, 1, l.backfill)
 	l.every(ctx, 40*gap, 4, (&logbook{Load: l}).act)
 	l.every(ctx, 2*time.Second, 1, l.seal)
+	l.every(ctx, time.Second, 12, l.hostGuest)
 	if client.Command != nil {
 		l.long = l.newLongDevice()
 		l.tasks.Go(func() { l.long.tend(ctx) })

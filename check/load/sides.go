@@ -88,8 +88,8 @@ func (l *Load) selectAll(b *board) {
 // decodeInfluxQL makes up a snapshot, as the answer names none.
 func (n naming) decodeInfluxQL(op *history.Op, body []byte) error {
 	var answer struct {
-		Error   string
-		Results []struct {
+		Code, Error string // only an error from before the statements has a code of its own
+		Results     []struct {
 			Error  string
 			Series []struct {
 				Tags    map[string]string
@@ -102,7 +102,9 @@ func (n naming) decodeInfluxQL(op *history.Op, body []byte) error {
 		return fmt.Errorf("%w in %.200q", err, body)
 	}
 	if op.Status != http.StatusOK {
-		op.Code, op.Error, _ = strings.Cut(answer.Error, ": ")
+		if op.Code, op.Error = answer.Code, answer.Error; op.Code == "" {
+			op.Code, op.Error, _ = strings.Cut(answer.Error, ": ")
+		}
 		return nil
 	}
 	op.Snapshot = fmt.Sprint("of InfluxQL ", op.ID)

@@ -26,6 +26,7 @@ const (
 	Replays     Rule = "a write's replay count is wrong"
 	Inexact     Rule = "a chart differs from the reference"
 	Token       Rule = "a snapshot token does not give the same answer"
+	Scope       Rule = "a named token does not have just its scope"
 	Unreachable Rule = "an error does not name what was unreachable"
 	Service     Rule = "a request failed with at most one other node faulty"
 	Crowded     Rule = "an overload holds up another client"

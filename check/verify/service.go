@@ -27,6 +27,7 @@ func checkErrors(r *Report, ops []*history.Op) {
 		}
 		allowed := op.Status == 0 || op.Status == 200 || op.Acknowledged() ||
 			op.Status == 400 && op.Code == "bad_request" && op.Kind == history.BadDelete ||
+			op.Status == 401 && op.Method == history.Revoked ||
 			op.Status == 409 && op.Code == "conflict" && op.Edit != nil && op.Edit.Replace != nil && op.Edit.Replace.Seen != nil ||
 			op.Status == 410 && op.Code == "snapshot_expired" && op.At != "" ||
 			op.Status == 503 && (op.Code == "unavailable" || op.Code == "overloaded")

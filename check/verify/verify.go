@@ -38,7 +38,10 @@ func History(h *history.History, faultsKnown bool) *Report {
 	checkSheets(r, ops)
 	checkLong(r, ops)
 	checkDerived(r, ops)
-	onBoards := slices.DeleteFunc(slices.Clone(ops), func(op *history.Op) bool { return op.Sheet != nil || op.Kind.Long() || op.Kind == history.Derived })
+	checkAccess(r, ops)
+	onBoards := slices.DeleteFunc(slices.Clone(ops), func(op *history.Op) bool {
+		return op.Sheet != nil || op.Kind.Long() || op.Kind == history.Derived || op.Kind == history.Access
+	})
 	checkTokens(r, onBoards)
 	checkUnreachable(r, ops, h.Faults)
 	checkOverloads(r, ops, h.Faults)

@@ -219,6 +219,9 @@ func (s *server) route(path, method string, needs role, serve handler) {
 				caller, err = uncheckedCaller, nil
 			}
 		}
+		if needs == reader && err != nil && asFailure(err).status == http.StatusServiceUnavailable {
+			err = withUnreachable(err, s.scopeAsked(w, r))
+		}
 		if err == nil && caller != access.Unlimited {
 			r = r.WithContext(access.With(r.Context(), caller)) // queries and writes take their scopes from there
 			w.request, w.client = r, clientOf(r)

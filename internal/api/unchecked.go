@@ -3,6 +3,7 @@ package api
 import (
 	"context"
 	"errors"
+	"math"
 	"net/http"
 	"strings"
 	"time"
@@ -10,6 +11,7 @@ import (
 	"github.com/shardline/shardline/internal/api/accounts"
 	"github.com/shardline/shardline/internal/gateway/write"
 	"github.com/shardline/shardline/internal/model/access"
+	"github.com/shardline/shardline/internal/model/chart"
 	"github.com/shardline/shardline/internal/model/series"
 )
 
@@ -40,4 +42,36 @@ func (g *Guard) writableSince(token string, began time.Time) (series.Scope, erro
 		return nil, err
 	}
 	return c.Writable, checkRole(c, writer)
+}
+
+// scopeAsked returns what the error of a read must name if its token could not be checked. It runs no handler, and
+// so the reads that it does not parse are taken to ask for everything.
+func (s *server) scopeAsked(w *response, r *http.Request) *chart.Scope {
+	switch w.route {
+	case "/api/v1/chart":
+		var body chartJSON
+		if req, _, err := readQuery(s, w, r, &body, body.parse); err == nil {
+			return req.Reach()
+		}
+	case "/api/v1/aggregate":
+		var body aggregateJSON
+		if req, _, err := readQuery(s, w, r, &body, body.parse); err == nil {
+			return &req.Scope
+		}
+	case "/api/v1/states":
+		var body statesJSON
+		if req, _, err := readQuery(s, w, r, &body, body.parse); err == nil {
+			return &req.Scope
+		}
+	case "/api/v1/export":
+		var body scopeJSON
+		if scope, _, err := readQuery(s, w, r, &body, body.parse); err == nil {
+			return scope
+		}
+	case "/api/v1/series", "/api/v1/labels", "/api/v1/labels/{name}/values", "/api/v1/values":
+		if scope, _, err := s.readLookup(w, r); err == nil {
+			return scope
+		}
+	}
+	return &chart.Scope{Start: math.MinInt64, End: math.MaxInt64}
 }

@@ -27,6 +27,7 @@ type resolution struct {
 	q       *query
 	ctx     context.Context
 	req     wire.ResolveRequest // without a ticket, and with all groups
+	asked   []string            // its selectors, before a token's scope narrowed them
 	groups  []*groupPlan        // nil until answered
 	choices []labels.Choice     // by group
 }
@@ -115,6 +116,7 @@ func (q *query) askOnce(ctx context.Context, req wire.ResolveRequest, exact []se
 	if req.Names > 0 || req.Strings != nil {
 		work = listWork
 	}
+	asked := req.Selectors
 	if q.readable != nil && req.All {
 		req.All, req.Selectors = false, []string{"{}"}
 	}
@@ -150,7 +152,7 @@ func (q *query) askOnce(ctx context.Context, req wire.ResolveRequest, exact []se
 		}
 	}
 	q.resolved, q.report = nil, nil
-	r := &resolution{q: q, ctx: ctx, req: req, groups: make([]*groupPlan, len(tasks)), choices: choices}
+	r := &resolution{q: q, ctx: ctx, req: req, asked: asked, groups: make([]*groupPlan, len(tasks)), choices: choices}
 	q.nodes.Matching = slices.ContainsFunc(req.Selectors, func(text string) bool { return strings.Contains(text, "~") })
 	err = q.runRound(ctx, r, tasks)
 	q.nodes.Matching = false
@@ -217,7 +219,7 @@ func (r *resolution) withdraw(int32) bool {
 
 // unanswered names what the groups that did not answer might have had.
 func (r *resolution) unanswered() []cluster.Gap {
-	missing := chart.Scope{Start: r.q.scope.Start, End: r.q.scope.End, Selectors: r.req.Selectors}
+	missing := chart.Scope{Start: r.q.scope.Start, End: r.q.scope.End, Selectors: r.asked}
 	for i, g := range r.groups {
 		if g == nil {
 			missing.Exact = append(missing.Exact, r.req.Groups[i].Exact...)

@@ -36,7 +36,7 @@ func (q *query) alsoNamingControl(err error) error {
 	if silent := len(q.gw.peers.Silent(voters)); silent == 0 || 2*silent < len(voters) {
 		return err
 	}
-	return alsoNaming(err, q.wholeScope)
+	return splitAt(alsoNaming(err, q.wholeScope), q.scope.Start, q.scope.End)
 }
 
 // splitAt cuts an error's ranges at some ascending times, so that a chart's own are told from its neighbours'.

@@ -4,8 +4,10 @@ import (
 	"slices"
 	"testing"
 
+	"github.com/shardline/shardline/internal/model/access"
 	"github.com/shardline/shardline/internal/model/chart"
 	"github.com/shardline/shardline/internal/model/cluster"
+	"github.com/shardline/shardline/internal/model/selector"
 	"github.com/shardline/shardline/internal/model/series"
 )
 
@@ -98,4 +100,26 @@ func TestAnErrorNamesAllItsScopeWhileTheControlGroupIsDown(t *testing.T) {
 			}
 		})
 	}
+}
+
+func TestAnErrorNamesTheSelectorsAsAScopedReaderSentThem(t *testing.T) {
+	w := newWorld(1, 4, 1)
+	w.topo.Groups[0].Replicas = []cluster.NodeID{2, 3, 4}
+	w.addWalks("a", 1, 1, 10, 0)
+	readable, err := selector.NewSet([]string{`{secret=""}`})
+	if err != nil {
+		t.Fatal(err)
+	}
+	req := request("a", 10)
+	w.run(t, func() {
+		for _, n := range w.nodes[1:] {
+			n.endpoint.Kill()
+		}
+		w.nodes[0].do(func() {
+			_, err = w.nodes[0].gateway.Chart(access.With(t.Context(), &access.Caller{Readable: readable}), req)
+		})
+		if got := cluster.AsError(err).Unreachable; !slices.Equal(got, req.Whole()) {
+			w.Failf("got %v, want %v", got, req.Whole())
+		}
+	})
 }

@@ -311,6 +311,7 @@ K1 to K39 number the faults that the project's own records showed in release 0.4
 | [tls_body_counted_as_header](tls_body_counted_as_header.md): Small TLS writes on slow links were disconnected | fixed | new (caused by the limit on unfinished headers) |
 | [tls_cut_answer_ends_cleanly](tls_cut_answer_ends_cleanly.md): Behind a proxy that speaks HTTP/1.0 over TLS, a cut answer ends as a clean 200 | fixed |  |
 | [token_after_seal_times_out](token_after_seal_times_out.md): Last values of many short series timed out at a token from before a seal | fixed | new (caused by the fix of token_after_seal_moves_raw_points) |
+| [tokens_leave_ranges_unnamed](tokens_leave_ranges_unnamed.md): With a token, an error left out ranges or named other selectors | fixed |  |
 | [trail_hides_formula_inputs](trail_hides_formula_inputs.md): The trail did not say what an exported formula had read | fixed | new |
 | [turns_weighed_by_bursts](turns_weighed_by_bursts.md): Untidy changes of a tag counted time twice, and lossy fleets were refused | fixed |  |
 | [typed_numbers_settle_text_commas](typed_numbers_settle_text_commas.md): Import took a decimal mark from numbers that have none | fixed | decimal_comma_refuses_true_numbers, thousands_dot_in_comma_csv |
