@@ -40,7 +40,10 @@ func TestLinksHoldInTheReleaseArchive(t *testing.T) {
 
 func TestIndexesListEveryPage(t *testing.T) {
 	pages := releasedPages(t)
-	for dir, index := range map[string]string{"docs": "README.md", "journal": "journal/README.md", "journal/runs": "journal/README.md"} {
+	for dir, index := range map[string]string{
+		"docs": "docs/README.md", "docs/manual": "docs/README.md", "docs/reference": "docs/README.md",
+		"docs/internals": "docs/internals/README.md", "journal": "journal/README.md", "journal/runs": "journal/README.md",
+	} {
 		for name := range pages {
 			if path.Dir(name) == dir && path.Ext(name) == ".md" && name != index && !slices.Contains(pages[index].links, name) {
 				t.Errorf("%s does not list %s", index, name)

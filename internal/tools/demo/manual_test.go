@@ -7,6 +7,7 @@ import (
 	"os"
 	"reflect"
 	"slices"
+	"strconv"
 	"strings"
 	"sync"
 	"testing"
@@ -73,14 +74,17 @@ func meanWhere(p client.Points, counts func(t int64) bool) float64 {
 }
 
 // Another test holds a cluster to the manual's answers. This one holds the manual to plain loops over the points.
-func TestTheRecipesAnswersAreTrue(t *testing.T) {
-	manual, err := os.ReadFile("../../../docs/manual/recipes.md")
+func TestTheManualsAnswersAreTrue(t *testing.T) {
+	manual, err := os.ReadFile("../../../docs/manual/analyse.md")
 	if err != nil {
 		t.Fatal(err)
 	}
 	want := func(format string, args ...any) {
-		if line := fmt.Sprintf(format, args...); !strings.Contains(string(manual), "\n"+line+"\n") {
-			t.Errorf("the recipes lack the answer %q", line)
+		answer := fmt.Sprintf(format, args...)
+		if !slices.ContainsFunc(strings.Split(string(manual), "\n"), func(line string) bool {
+			return slices.EqualFunc(cells(line), cells(answer), alike)
+		}) {
+			t.Errorf("the manual lacks the answer %q", answer)
 		}
 	}
 	h := simulate(t, end)
@@ -89,14 +93,25 @@ func TestTheRecipesAnswersAreTrue(t *testing.T) {
 		h.availabilityAndPeaks(turbine, want)
 	}
 	for _, turbine := range []string{"T5", "T6", "T7", "T8"} {
-		status, wind := h[turbine+" status"], h[turbine+" wind_speed"]
-		want("%s %.0f kW", turbine, meanWhere(h[turbine+" power"], func(t int64) bool {
-			return heldValue(status, t) == 1 && heldValue(wind, t) >= 9 && heldValue(wind, t) < 9.5
+		mode, wind := h[turbine+" mode"], h[turbine+" wind_speed"]
+		want("power,%s,18,%v", turbine, meanWhere(h[turbine+" power"], func(t int64) bool {
+			return mode.Text[holding(mode, t)] == "RUN" && heldValue(wind, t) >= 9 && heldValue(wind, t) < 9.5
 		}))
 	}
 	h.totals(want)
 	h.medians(want)
 }
+
+func cells(line string) []string { return strings.Fields(strings.ReplaceAll(line, ",", " ")) }
+
+// alike allows for the rounding of the plain loops' sums.
+func alike(a, b string) bool {
+	x, errA := strconv.ParseFloat(a, 64)
+	y, errB := strconv.ParseFloat(b, 64)
+	return a == b || errA == nil && errB == nil && math.Abs(x-y) <= 1e-10*math.Abs(y)
+}
+
+const labelsOfT3 = `{_measurement="scada",site="north",turbine="T3"}`
 
 type answers func(format string, args ...any)
 
@@ -106,7 +121,7 @@ func (h history) statesAndEpisodes(want answers) {
 		seconds[modes.Text[holding(modes, at.UnixNano())]]++
 	}
 	for mode, count := range seconds {
-		want("%s %d", mode, count)
+		want("mode%s %s %v %q", labelsOfT3, second.Format(time.RFC3339), time.Duration(count)*time.Second, mode)
 	}
 	var began time.Time
 	vibration := h["T3 vibration"]
@@ -116,7 +131,7 @@ func (h history) statesAndEpisodes(want answers) {
 			began = at
 		} else if v <= 0.3 {
 			if began.After(second) && at.Sub(began) >= 10*time.Second {
-				want("T3 %s for %.0f s", began.Format(time.RFC3339), at.Sub(began).Seconds())
+				want("shaking%s %s %v 1", labelsOfT3, began.Format(time.RFC3339), at.Sub(began))
 			}
 			began = time.Time{}
 		}
@@ -129,20 +144,20 @@ func (h history) availabilityAndPeaks(turbine string, want answers) {
 	for at := second; at.Before(end); at = at.Add(time.Second) {
 		ran += heldValue(flag, at.UnixNano())
 	}
-	want("%s %.3g%%", turbine, 100*ran/day)
+	want("running{turbine=%q} %s %v", turbine, second.Format(time.RFC3339), ran/day)
 	hottest, when, rise := 0.0, int64(0), 0.0
 	for i, t := range bearing.T {
 		if bearing.V[i] > hottest && heldValue(power, t) > 0 {
 			hottest, when = bearing.V[i], t
 		}
 	}
-	want("%s %v at %s", turbine, hottest, time.Unix(0, when).UTC().Format(time.RFC3339Nano))
-	for _, t := range slices.Concat(bearing.T, air.T) {
+	want("hottest{turbine=%q} %v %s", turbine, hottest, time.Unix(0, when).UTC().Format(time.RFC3339Nano))
+	for _, t := range slices.Sorted(slices.Values(slices.Concat(bearing.T, air.T))) {
 		if now := heldValue(bearing, t) - heldValue(air, t); now > rise && heldValue(flag, t) == 1 {
-			rise = now
+			rise, when = now, t
 		}
 	}
-	want("%s %.3g K", turbine, rise)
+	want("rise{turbine=%q} %v %s", turbine, rise, time.Unix(0, when).UTC().Format(time.RFC3339Nano))
 }
 
 func (h history) totals(want answers) {
@@ -155,8 +170,8 @@ func (h history) totals(want answers) {
 				energy += max(0, counter[k+1]-counter[k])
 			}
 		}
-		want("%s %d", site, faults)
-		want("%s %.0f kWh", site, energy)
+		want("faults{site=%q} %d", site, faults)
+		want("energy{site=%q} %v", site, energy)
 	}
 }
 
@@ -169,6 +184,6 @@ func (h history) medians(want answers) {
 			}))
 		}
 		slices.Sort(means)
-		want("%s median %.3g highest %.3g", from.Format(time.RFC3339), (means[3]+means[4])/2, means[7])
+		want("bearing_temp %s %v %v %[1]s", from.Format(time.RFC3339), (means[3]+means[4])/2, means[7])
 	}
 }
