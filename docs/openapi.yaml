@@ -2,7 +2,7 @@ openapi: 3.0.3
 info:
   title: Shardline
   version: "1"
-  description: Exact chart samples of large time series. http-api.md, beside this file, has the rules and limits.
+  description: Exact chart samples of large time series. reference/http-api.md has the rules and limits.
   license: {name: Apache-2.0}
 servers:
   - url: http://127.0.0.1:8400
@@ -573,7 +573,7 @@ components:
         disk_ns: {type: integer, format: int64, description: Time that they took on the disks.}
         written_bytes: {type: integer, format: int64}
     Grant:
-      description: A name and its scope. See access.md.
+      description: A name and its scope. See reference/access.md.
       type: object
       required: [name]
       properties:
@@ -625,7 +625,7 @@ components:
         public: {type: boolean, default: false}
         version: {type: integer, format: int64, default: 0, description: "The one that was edited, or 0 for a new board."}
     View:
-      description: Any JSON. The page keeps the fragment of a link in its field link. See page.md.
+      description: Any JSON. The page keeps the fragment of a link in its field link. See reference/page.md.
       example: {link: "#panel=power&from=now-1d"}
     Board:
       type: object
@@ -652,12 +652,12 @@ components:
       properties:
         name: {type: string}
         labels: {type: object, additionalProperties: {type: string}}
-        type: {type: string, enum: [text], description: Absent for numbers. See text.md.}
+        type: {type: string, enum: [text], description: Absent for numbers. See reference/text.md.}
     Length:
       description: A positive duration such as 10m, or nanoseconds.
       oneOf: [{type: string}, {type: integer, format: int64}]
     Derived:
-      description: A series for each device, worked out from the values that others hold. See formulas.md.
+      description: A series for each device, worked out from the values that others hold. See reference/formulas.md.
       type: object
       required: [name, expr, devices]
       properties:
@@ -684,7 +684,7 @@ components:
         snapshot: {type: string, description: "From an earlier answer, within 30 s."}
         timeout: {type: string, default: 5s}
         within: {type: string, description: A selector that every series of the answer must match.}
-        type: {type: string, enum: [number, text, all], description: Which series of a field. See text.md.}
+        type: {type: string, enum: [number, text, all], description: Which series of a field. See reference/text.md.}
     DeleteRequest:
       type: object
       required: [series]
@@ -714,9 +714,9 @@ components:
           properties:
             points: {type: integer, minimum: 1, default: 1500}
             method: {type: string, enum: [lttb, lttb-time, m4], default: lttb}
-            grid: {type: boolean, default: false, description: "Draw lttb-time or m4 on steps from the ladder in http-api.md, over a slightly wider range."}
+            grid: {type: boolean, default: false, description: "Draw lttb-time or m4 on steps from the ladder in reference/http-api.md, over a slightly wider range."}
             align: {type: boolean, default: false, description: "Off the grid, move an m4 range on to whole columns that are fixed to the epoch."}
-            held: {type: string, format: byte, description: What the client holds of an earlier compact answer. See refresh.md.}
+            held: {type: string, format: byte, description: What the client holds of an earlier compact answer. See reference/compact-format.md.}
             neighbours: {type: boolean, default: false, description: Also give the nearest raw point on each side of the range.}
             gaps:
               description: List the gaps that are longer than this duration, or this many nanoseconds. `step` lists those wider than a step of the chart, and `auto` those of them that are outages at the series' own pace.
