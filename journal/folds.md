@@ -78,7 +78,7 @@ Stored levels flatter the first two rows. The shared `percentile` is the weakest
 ## What influxd taught
 
 The first 3,000 generated statements differed in 217. One cause was ours: a transformation in a subquery looked back past the outer range, and so made a row before it. The others that were examined
-were faults or accidents of InfluxDB 1.6, which `docs/reference/grafana.md` lists and the generator now avoids. Then 10,000 statements of another seed agreed.
+were faults or accidents of InfluxDB 1.6, which `docs/reference/influxql.md` lists and the generator now avoids. Then 10,000 statements of another seed agreed.
 
 InfluxDB's integral of a group joins the points of different series. We add each series' integral, since that is a fleet's energy, and the zigzag could not be reduced where the points lie.
 

@@ -75,6 +75,6 @@ Ten minutes show no large merge. Each merge at the source adds its points to wha
 - After a prune of the shown backup, or a change of goal within a round, nearly all points are compared. The standby could keep the images that it has used.
 - A late point widens its sealed run, and so the comparison, by up to a window. The standby takes whole files from the store, one at a time for each group.
 - Queries during a round read an older snapshot. A sum of 4 million points took 5 ms in a round as outside one. Dashboards were not timed.
-- Strings with [one hash](../docs/reference/text.md#how-it-is-stored) that take turns are fetched point by point. 2,900 of them among 17,000 others of 4 KB made an export take 40 s, and a round 52 s. Fetching strings by their places would end that.
+- Strings with [one hash](../docs/internals/strings.md#strings-with-the-same-code) that take turns are fetched point by point. 2,900 of them among 17,000 others of 4 KB made an export take 40 s, and a round 52 s. Fetching strings by their places would end that.
 - Each round moves the time that retention counts from, so by the code it fails any transfer of devices that is under way on the standby. A change of label there would take longer.
 - A standby makes no backups. It could, between rounds.

@@ -65,7 +65,7 @@ func mathCall(rng *rand.Rand, of string) string {
 }
 
 // functionStatement returns a statement with the functions, conditions or subquery that go beyond stored summaries. It avoids the cases that
-// docs/reference/grafana.md lists as different, and those where InfluxDB's answer depends on the order of equal values or times.
+// docs/reference/influxql.md lists as different, and those where InfluxDB's answer depends on the order of equal values or times.
 func functionStatement(rng *rand.Rand) string {
 	field := func() string { return pick(rng, `"power"`, `"wind"`) }
 	during, where := timeRange(rng), pick(rng, "", "", `site = 'north' AND `, `turbine !~ /1/ AND `)+valueCondition(rng)

@@ -7,7 +7,7 @@ import (
 	"time"
 )
 
-// These are the cases in which InfluxDB 1.6 is no reference, so docs/reference/grafana.md says what the answer is.
+// These are the cases in which InfluxDB 1.6 is no reference, so docs/reference/influxql.md says what the answer is.
 func TestStatementsThatInfluxdLeavesOpen(t *testing.T) {
 	t.Parallel()
 	s := newSite(t, 1)

@@ -159,7 +159,7 @@ func timeRange(rng *rand.Rand) string {
 		fmt.Sprintf("(%d < time AND time <= %ds - 10m)", start.UnixNano(), end.Unix()))
 }
 
-// selectStatement returns a statement such as Grafana's editor builds, or people write. It avoids the cases that docs/reference/grafana.md
+// selectStatement returns a statement such as Grafana's editor builds, or people write. It avoids the cases that docs/reference/influxql.md
 // lists as different.
 func selectStatement(rng *rand.Rand) string {
 	call := func() string {

@@ -66,7 +66,7 @@ func windowsOfSubquery(rng *rand.Rand) string {
 }
 
 // chains has, for each column of a statement, how many windows InfluxDB fills without having read them. Each may give
-// it one more row at the start, as docs/reference/grafana.md lists.
+// it one more row at the start, as docs/reference/influxql.md lists.
 type chains map[string][]int
 
 // chain is transformations of each other.

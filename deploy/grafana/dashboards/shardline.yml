@@ -1,4 +1,4 @@
-# Has Grafana load the boards in the folder beside this file. docs/reference/grafana.md says where it goes.
+# Has Grafana load the boards in the folder beside this file. docs/reference/influxql.md says where it goes.
 apiVersion: 1
 providers:
   - name: Shardline

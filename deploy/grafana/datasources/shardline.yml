@@ -1,4 +1,4 @@
-# Grafana's data source for Shardline. docs/reference/grafana.md says where this file goes.
+# Grafana's data source for Shardline. docs/reference/influxql.md says where this file goes.
 apiVersion: 1
 datasources:
   - name: Shardline
