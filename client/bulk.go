@@ -6,6 +6,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"net/url"
 	"slices"
 	"sync"
 
@@ -49,7 +50,11 @@ func (c *Client) writeBulk(ctx context.Context, b *bulk) (WriteResult, error) {
 	if err := b.out.Close(); err != nil {
 		return WriteResult{}, err
 	}
-	return c.write(ctx, &call{path: "/api/v1/bulk", contentType: arrowio.ContentType, body: b.body.Bytes()})
+	path := "/api/v1/bulk"
+	if number := batonOf(ctx); number != "" {
+		path += "?baton=" + url.QueryEscape(number)
+	}
+	return c.write(ctx, &call{path: path, contentType: arrowio.ContentType, body: b.body.Bytes()})
 }
 
 func pointCount(batch []Points) (n int) {

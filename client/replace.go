@@ -23,7 +23,7 @@ type Replacement struct {
 	// Start and End, if both are set, have each series lose all its points in [Start, End). It then needs no new ones.
 	Start, End Time
 	// UnchangedSince is the snapshot from which the new points were worked out. A device is then left alone if it may have
-	// gained points since that it would lose.
+	// gained points since that it would lose, or lost some that it would get back.
 	UnchangedSince string
 	Reason         string // for the audit trail
 	DryRun         bool   // only count what would go
@@ -43,7 +43,7 @@ type Replaced struct {
 // up to 20,000 series, and needs the admin token. After BadRequest nothing has changed, and after another error some devices may have.
 func (c *Client) Replace(ctx context.Context, r *Replacement) (done Replaced, err error) {
 	query := url.Values{"dry_run": {fmt.Sprint(r.DryRun)}}
-	for name, value := range map[string]string{"start": string(r.Start), "end": string(r.End), "unchanged_since": r.UnchangedSince, "reason": r.Reason} {
+	for name, value := range map[string]string{"start": string(r.Start), "end": string(r.End), "unchanged_since": r.UnchangedSince, "baton": batonOf(ctx), "reason": r.Reason} {
 		if value != "" {
 			query.Set(name, value)
 		}

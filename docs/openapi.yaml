@@ -68,6 +68,7 @@ paths:
       operationId: writeBulk
       summary: Write an Arrow stream of any length, with the columns name, labels, t and v
       parameters:
+        - {name: baton, in: query, description: The number of the baton. The answer is 409 if that has passed on., schema: {type: string}}
         - $ref: "#/components/parameters/db"
         - $ref: "#/components/parameters/rp"
         - $ref: "#/components/parameters/gzip"
@@ -310,7 +311,8 @@ paths:
         - {name: dry_run, in: query, description: Only count what would go., schema: {type: boolean}}
         - {name: start, in: query, description: "With end, the range that each series loses. The default is from its first new point to its last.", schema: {type: string}}
         - {name: end, in: query, schema: {type: string}}
-        - {name: unchanged_since, in: query, description: A snapshot. No point that was stored after it is erased., schema: {type: string}}
+        - {name: unchanged_since, in: query, description: "A snapshot. No point that was stored after it is erased, and none that was deleted after it comes back.", schema: {type: string}}
+        - {name: baton, in: query, description: The number of the baton that the sender has., schema: {type: string}}
         - {name: reason, in: query, description: For the audit trail., schema: {type: string}}
         - $ref: "#/components/parameters/gzip"
       requestBody:
@@ -328,6 +330,22 @@ paths:
         "409":
           description: Some devices were left alone because of unchanged_since.
           content: {application/json: {schema: {$ref: "#/components/schemas/Error"}}}
+        default: {$ref: "#/components/responses/Error"}
+  /api/v1/admin/baton:
+    post:
+      operationId: baton
+      summary: Have deletes and replacements wait for one step of a rename
+      parameters:
+        - {name: take, in: query, description: "A random number above zero, the same in a repeated request.", schema: {type: string}}
+        - {name: renew, in: query, description: The baton's number. It may be taken away after 10 s with no renewal., schema: {type: string}}
+        - {name: return, in: query, description: The baton's number., schema: {type: string}}
+      responses:
+        "200":
+          description: It is taken. Unless clear is true, earlier deletes are still going on, so return it and try again.
+          content:
+            application/json:
+              schema: {type: object, required: [baton, clear], properties: {baton: {type: string}, clear: {type: boolean}}}
+        "204": {description: "It is renewed or returned, or has passed on."}
         default: {$ref: "#/components/responses/Error"}
   /api/v1/admin/top:
     get:

@@ -52,6 +52,7 @@ type Backend struct {
 	Delete func(ctx context.Context, d *chart.Deletion, progress func(chart.Deleted)) (chart.Deleted, error)
 	// Replace, if set, replaces or counts points. It holds about so many bytes of them at a time.
 	Replace func(ctx context.Context, r *chart.Replacement, stepBytes int64) (chart.Replaced, error)
+	Batons  Batons // may be nil
 	// Groups returns the number of home groups, or zero while the node does not know its cluster.
 	// Until then no query or write is sent.
 	Groups func() int
@@ -166,6 +167,7 @@ func newServer(cfg Config) *server {
 	s.route("/api/v1/admin/seal", "POST", admin, s.joined(s.seal))
 	s.route("/api/v1/admin/delete", "POST", admin, s.joined(s.delete))
 	s.route("/api/v1/admin/replace", "POST", admin, s.joined(s.replace))
+	s.route("/api/v1/admin/baton", "POST", admin, s.joined(s.baton))
 	s.route("/api/v1/admin/", "", admin, s.mount(cfg.Admin))
 	s.route("/api/", "", anyone, s.mount(nil))
 	s.route("/", "GET", anyone, s.mount(cfg.Page))

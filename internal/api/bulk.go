@@ -72,7 +72,10 @@ type load struct {
 var loads pool[load]
 
 func (s *server) writeBulk(_ context.Context, w *response, r *http.Request, p *post) error {
-	_, database, err := writeParams(r)
+	params, database, err := writeParams(r)
+	if err == nil {
+		err = s.checkBaton(r.Context(), params, p)
+	}
 	if err != nil {
 		return err
 	}
@@ -96,7 +99,7 @@ func (s *server) writeBulk(_ context.Context, w *response, r *http.Request, p *p
 	}
 	err = l.read()
 	short := err == nil && l.points <= bulkAtomicPoints // so each group has one part, and their order does not matter
-	if err == nil && l.points <= write.JoinedPoints {
+	if err == nil && l.points <= write.JoinedPoints && p.Since == nil {
 		err = l.storeWhole()
 	} else if err == nil {
 		l.sendAll()

@@ -26,8 +26,8 @@ func parseReplacement(query string) (asked *chart.Replacement, _ error) {
 		return nil, badField("query string", "%v", err)
 	}
 	for name, values := range params {
-		if !slices.Contains([]string{"dry_run", "start", "end", "unchanged_since", "reason"}, name) {
-			return nil, badField("query string", "%.32q is not one of dry_run, start, end, unchanged_since and reason", name)
+		if !slices.Contains([]string{"dry_run", "start", "end", "unchanged_since", "baton", "reason"}, name) {
+			return nil, badField("query string", "%.32q is not one of dry_run, start, end, unchanged_since, baton and reason", name)
 		} else if len(values) > 1 || values[0] == "" {
 			return nil, badField(name, "it needs one value")
 		}
@@ -35,6 +35,9 @@ func parseReplacement(query string) (asked *chart.Replacement, _ error) {
 	asked = &chart.Replacement{UnchangedSince: params.Get("unchanged_since")}
 	if asked.DryRun, err = strconv.ParseBool(cmp.Or(params.Get("dry_run"), "false")); err != nil {
 		return nil, badField("dry_run", "it must be true or false")
+	}
+	if asked.Baton, err = positiveParam(params, "baton"); err != nil {
+		return nil, err
 	}
 	if params.Has("start") != params.Has("end") {
 		return nil, badField("start", "give both start and end, or neither")
@@ -88,9 +91,7 @@ func (s *server) replace(w *response, r *http.Request) error {
 	}
 	asked.Record = func(scope *chart.Scope) func(error) { return s.recordReplacement(r, scope) }
 	done, err := s.Replace(ctx, asked, min(s.MemoryBytes/4, bulkPartPoints*batch.BytesPerPoint))
-	if errors.Is(err, chart.ErrChanged) {
-		return failf(http.StatusConflict, "%v", err)
-	} else if err == nil {
+	if err == nil {
 		w.json(http.StatusOK, done)
 	}
 	return err

@@ -14,8 +14,10 @@ import (
 	"github.com/shardline/shardline/internal/api/accounts"
 	"github.com/shardline/shardline/internal/format/batch"
 	"github.com/shardline/shardline/internal/gateway/write"
+	"github.com/shardline/shardline/internal/model/chart"
 	"github.com/shardline/shardline/internal/model/cluster"
 	"github.com/shardline/shardline/internal/net/socket"
+	"github.com/shardline/shardline/internal/storage/leaders"
 )
 
 // statusAbandoned is counted for a request that failed after its client had left, as one that asks a second node does.
@@ -158,6 +160,9 @@ func asFailure(err error) *failure {
 	}
 	if status := accounts.StatusOf(err); status != 0 {
 		return failf(status, "%v", err)
+	}
+	if errors.Is(err, chart.ErrChanged) || errors.Is(err, leaders.ErrBatonLost) || errors.Is(err, leaders.ErrRenamedPast) {
+		return failf(http.StatusConflict, "%v", err)
 	}
 	e := cluster.AsError(err)
 	f := &failure{status: http.StatusServiceUnavailable, Code: string(e.Code), Message: influxPhrases.Replace(e.Message)}

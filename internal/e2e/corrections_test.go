@@ -16,7 +16,6 @@ import (
 	"time"
 
 	"github.com/shardline/shardline/client"
-	"github.com/shardline/shardline/internal/base/knownbug"
 	"github.com/shardline/shardline/internal/tools/rename"
 )
 
@@ -156,10 +155,14 @@ func TestAReplacementThatIsRefusedChangesNothing(t *testing.T) {
 	s.wantStored("", stored)
 }
 
-// meddler is a transport that calls a function before each request that changes points.
+// meddler is a transport that calls a function before each request that changes points. It loses the renewals of the
+// baton, so a command that the function holds up counts as paused.
 type meddler func(*http.Request)
 
 func (m meddler) RoundTrip(r *http.Request) (*http.Response, error) {
+	if r.URL.Query().Has("renew") {
+		return &http.Response{StatusCode: http.StatusNoContent, Body: http.NoBody}, nil
+	}
 	if r.URL.Path == "/api/v1/bulk" || r.URL.Path == "/api/v1/admin/replace" {
 		m(r)
 	}
@@ -220,21 +223,40 @@ func TestARenameKeepsWhatIsWrittenMeanwhile(t *testing.T) {
 	s.wantStored("", stored)
 }
 
-// The delete names both sites, so no order of the two commands would leave a point.
+// The rename is paused between its snapshot and its copy.
 func TestARenameUndoesNoDelete(t *testing.T) {
 	t.Parallel()
-	s, both := newSite(t, 1), []string{`{turbine="T1"}`}
-	s.storeSomePoints(rand.New(rand.NewPCG(11, 12)), 10)
-	deleteOnce := sync.OnceValues(func() (client.Deleted, error) { return s.client.Delete(t.Context(), client.Deletion{Selectors: both}) })
-	s.check(s.moveT1(t.Context(), "north", "south", func(*http.Request) { _, _ = deleteOnce() }))
-	if gone := must(deleteOnce()).Points; gone != 40 {
-		t.Fatalf("the delete took %d points, want 40", gone)
+	for _, selector := range []string{`{turbine="T1"}`, `{turbine="T1",site="north"}`} {
+		t.Run(selector, func(t *testing.T) {
+			t.Parallel()
+			s := newSite(t, 1)
+			s.storeSomePoints(rand.New(rand.NewPCG(11, 12)), 10)
+			s.deleteDuringRename(selector, 40)
+		})
 	}
-	var broken error
-	if left := must(s.client.Delete(t.Context(), client.Deletion{Selectors: both, DryRun: true})).Points; left > 0 {
-		broken = fmt.Errorf("%d deleted points are back", left)
+}
+
+// It first stores again what the new series already have.
+func TestAResumedRenameUndoesNoDelete(t *testing.T) {
+	t.Parallel()
+	s := newSite(t, 1)
+	_, lines := somePoints(rand.New(rand.NewPCG(13, 14)), 10)
+	must(s.client.Write(t.Context(), []byte(lines+strings.ReplaceAll(lines, "north", "south")), client.WriteOptions{}))
+	s.deleteDuringRename(`{turbine="T1"}`, 80)
+}
+
+func (s *site) deleteDuringRename(selector string, points int64) {
+	ctx := s.t.Context()
+	deleteOnce := sync.OnceValues(func() (client.Deleted, error) {
+		return s.client.Delete(ctx, client.Deletion{Selectors: []string{selector}})
+	})
+	s.check(s.moveT1(ctx, "north", "south", func(*http.Request) { _, _ = deleteOnce() }))
+	if gone := must(deleteOnce()).Points; gone != points {
+		s.t.Fatalf("the delete took %d points, want %d", gone, points)
 	}
-	knownbug.Expect(t, "rename_copies_deleted_points", broken)
+	if left := must(s.client.Delete(ctx, client.Deletion{Selectors: []string{`{turbine="T1"}`}, DryRun: true})).Points; left > 0 {
+		s.t.Errorf("%d deleted points are back", left)
+	}
 }
 
 func TestARenameKeepsWhatIsReplacedMeanwhile(t *testing.T) {
@@ -242,13 +264,67 @@ func TestARenameKeepsWhatIsReplacedMeanwhile(t *testing.T) {
 	const key = "m,site=north,turbine=T1 power"
 	s, stored := newSite(t, 1), plainStore{}
 	must(s.client.Write(t.Context(), []byte(stored.put(key, correctedFrom, "1.5")), client.WriteOptions{}))
-	stored.rename("north", "south") // the stale copy
 	path := s.save("fix.lp", stored.put(key, correctedFrom, "2.5"))
 	replaceOnce := sync.OnceValues(func() (string, error) { return s.run(binary, "import", path, "--replace", "--yes") })
-	err := s.moveT1(t.Context(), "north", "south", func(*http.Request) { _, _ = replaceOnce() })
+	s.check(s.moveT1(t.Context(), "north", "south", func(*http.Request) { _, _ = replaceOnce() }))
 	must(replaceOnce())
-	s.wantText(fmt.Sprint(err), "refuses the point", "conflict")
+	stored.rename("north", "south")
 	s.wantStored("", stored)
+}
+
+// Each delete begins in the midst of a step, and names both sites. Some steps fail at first, because of a late point.
+func TestDeletesBesideARenameFindEachPointOnce(t *testing.T) {
+	t.Parallel()
+	const key, points = "m,site=north,turbine=T1 power", 500
+	s, stored, lines := newSite(t, 3), plainStore{}, ""
+	for i := range int64(points) {
+		lines += stored.put(key, correctedFrom+i*correctedStep, "1.5")
+	}
+	must(s.client.Write(t.Context(), []byte(lines), client.WriteOptions{}))
+	var (
+		mu      sync.Mutex
+		deletes sync.WaitGroup
+		seen    = map[string]bool{}
+	)
+	meddle := meddler(func(r *http.Request) {
+		mu.Lock()
+		defer mu.Unlock()
+		snapshot := r.URL.Query().Get("unchanged_since")
+		if !r.URL.Query().Has("end") || seen[snapshot] {
+			return
+		}
+		last := must(time.Parse(time.RFC3339Nano, r.URL.Query().Get("end"))).UnixNano() - 1
+		if seen[snapshot] = true; stored[key][last] != "1.5" {
+			return
+		}
+		delete(stored[key], last)
+		deletes.Go(func() {
+			gone, err := s.client.Delete(t.Context(), client.Deletion{Selectors: []string{"power"}, Start: client.Nanos(last), End: client.Nanos(last + 1)})
+			if err != nil || gone.Points != 1 {
+				t.Errorf("a delete of one point took %d: %v", gone.Points, err)
+			}
+		})
+		if first := must(time.Parse(time.RFC3339Nano, r.URL.Query().Get("start"))).UnixNano(); len(seen)%3 == 1 && first+1 < last {
+			must(s.client.Write(t.Context(), []byte(stored.put(key, first+1, "7.5")), client.WriteOptions{}))
+		}
+	})
+	change := rename.Change{Selectors: []string{"power"}, Labels: map[string]string{"site": "south"}}
+	job := rename.Job{Cluster: must(client.New(client.Config{URLs: s.URLs(), Transport: renewing{meddle}})), StepPoints: 70}
+	err := job.Run(t.Context(), must(change.Plan(t.Context(), s.client)))
+	deletes.Wait()
+	s.check(err)
+	stored.rename("north", "south")
+	s.wantStored("", stored)
+}
+
+// renewing is a meddler that loses no renewal.
+type renewing struct{ meddler }
+
+func (m renewing) RoundTrip(r *http.Request) (*http.Response, error) {
+	if r.URL.Query().Has("renew") {
+		return http.DefaultTransport.RoundTrip(r)
+	}
+	return m.meddler.RoundTrip(r)
 }
 
 func TestOppositeRenamesAtOnceLoseNothing(t *testing.T) {

@@ -238,6 +238,7 @@ func Open(cfg Config) (*Node, error) {
 		Uptimes: home.Uptimes{Read: cfg.Uptime, FS: cfg.FS, Dir: cfg.path(uptimeDir)},
 	})
 	n.Leaders = &leaders.Client{Runtime: cfg.Runtime, Control: n.Control, Router: router, Log: cfg.Log, FloorDelay: n.Home.Tuning.FloorDelay}
+	n.Leaders.Serve(router.Network())
 	n.Writer = write.New(write.Config{
 		Runtime: cfg.Runtime, Net: router.Network(), Router: router, Control: n.Control, Metrics: cfg.Metrics,
 		BulkPoints: n.Home.Tuning.BulkPoints, HubParts: n.Home.Tuning.HubParts,

@@ -5,9 +5,19 @@ import (
 
 	"github.com/shardline/shardline/internal/gateway/write"
 	"github.com/shardline/shardline/internal/model/chart"
+	"github.com/shardline/shardline/internal/model/cluster"
 )
 
 // Replace is write.Client.Replace. It holds about so many bytes of points at a time.
-func (n *Node) Replace(ctx context.Context, r *chart.Replacement, stepBytes int64) (chart.Replaced, error) {
-	return n.Writer.Replace(ctx, r, write.ReplaceOptions{StepBytes: stepBytes, ReadToken: n.Query.ReadToken})
+func (n *Node) Replace(ctx context.Context, r *chart.Replacement, stepBytes int64) (done chart.Replaced, err error) {
+	replace := func(cluster.Cut, uint64) (err error) {
+		done, err = n.Writer.Replace(ctx, r, write.ReplaceOptions{StepBytes: stepBytes, ReadToken: n.Query.ReadToken})
+		return err
+	}
+	if r.DryRun {
+		err = replace(nil, 0)
+	} else {
+		err = n.Leaders.Erase(ctx, r.Baton, replace)
+	}
+	return done, err
 }

@@ -1,18 +1,35 @@
-# A running rename can copy points that were just deleted
+# A running rename could copy points that were just deleted
 
-State: open
+State: fixed
 
 **Found by** a tester, a model, by reading. A second one reproduced it. Release 0.5.0 has no rename.
 
 **How it showed.** A delete that named both the old and the new series took all 40 points, after a step had taken its snapshot and before it had sent its copy. Both commands succeeded, and all 40 were back, under the new name.
-A replacement at that moment leaves the old values under the new name. If it changed a value, the rename stops with a conflict, and the new values stay under the old name.
+A replacement at that moment left the old values under the new name. A resumed rename could also bring back deleted points of the new series, which it stores again by a replacement with `unchanged_since`. So could any program that uses that parameter.
 
-**Cause.** The copy is an ordinary write that arrives after the delete. The erasure that follows asks only whether the old series has gained points.
+**Cause.** The copy was an ordinary write that arrived after the delete, and `unchanged_since` asked only whether a series had gained points.
 
-**Fix.** None yet. Delete before or after the rename, or repeat the delete under the new name, with a new ID.
+**Fix.** Deletes and replacements run between a rename's steps, never during one. A step takes the **baton**, which is in the topology, and asks every node whether it still runs an earlier delete.
+A delete reads a cut before it begins, so it sees the baton at no cost, and waits. The step keeps the baton through its retries, until no point is under both names.
 
-- Reading the old series again, and erasing the copies of what it has lost, could lose data: a sender may have written the same point to the new name meanwhile, and nothing tells that from the copy. A command that is killed first would leave the copies, too.
-- Reading it again before the copy only shortens the gap.
-- The lead: have the new series' group refuse a copy if a delete there came after the step's snapshot, as it does a write whose sender has left. A bulk write cannot name a snapshot yet.
+Time decides only who goes on, and whoever is passed finds out:
 
-**Tests.** `TestARenameUndoesNoDelete` is expected to fail, and was seen to. `TestARenameKeepsWhatIsReplacedMeanwhile` shows that no correction is lost.
+- A waiter that sees no renewal for 10 s takes the baton away. Each copy names the baton. Its gateway checks that, and a group refuses the copy if it has logged a bar since the cut of the check.
+- A step does not wait for an absent node, and says so in the topology. A delete that had begun before then, on that node or by its ID, goes through all its devices and ends with 409.
+
+A replacement with `unchanged_since` and new points now also clashes if its span has lost points.
+
+**What stays.** A rename that is killed or paused after its copy leaves that step under both names until it goes on, so a delete must name both. A delete that failed, and is repeated after a step, spares the devices that it had done.
+
+**Options that lost**, by argument.
+
+| Option | Why not |
+|---|---|
+| The copy names its snapshot, and the new series' group refuses it after any later delete | This was the first guess. A delete can pass the new series before the snapshot, and reach the old one after it. A replacement, or a delete of exact series, never visits the other group. A delete between the copy and the erasure is missed too |
+| Each delete ends with a second bar in every group | Every delete and replacement would need all groups, and the last case is still missed |
+| Read the old series again, and erase the copies of what it has lost | A sender may have written the same point to the new name meanwhile, and nothing tells that from the copy |
+| Read it again before the copy | That only shortens the gap |
+
+**Other tools.** `import --replace` reads only its file. A restore is documented to bring points back while it runs, and is fenced by its epoch afterwards. A standby takes no deletes.
+
+**Tests.** `TestARenameUndoesNoDelete`, `TestAResumedRenameUndoesNoDelete`, `TestARenameKeepsWhatIsReplacedMeanwhile`, `TestDeletesBesideARenameFindEachPointOnce`, and those of `internal/sim/promises/baton_test.go`. The mutants are in `scripts/mutants/baton.sh`.

@@ -47,6 +47,9 @@ func (a *awaited) serve(_ context.Context, id *state.WriteID) (*home.Awaited, er
 	if p == nil {
 		return nil, cluster.Errorf(cluster.Overloaded, "its node has given it up")
 	}
+	if p.trip.since != nil {
+		return nil, cluster.Errorf(cluster.Overloaded, "its points were read before")
+	}
 	var s Standing
 	if p.trip.Standing != nil {
 		s = p.trip.Standing(p.number)

@@ -39,6 +39,8 @@ type Sender struct {
 	Withdraws bool
 	// Unchecked is set if nobody knows yet what it may write.
 	Unchecked *Unchecked
+	// Since, if set, has a group refuse the write if any delete has begun there after this cut. Its Post needs a Builder.
+	Since cluster.Cut
 }
 
 func (s *Sender) hasLeft() bool { return s.Left != nil && s.Left() }

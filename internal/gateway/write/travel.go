@@ -123,6 +123,9 @@ func (j *journey) send(trip *Trip, answered func()) {
 	}
 	for _, p := range posts {
 		trip.Arrived, points = min(trip.Arrived, p.Arrived), max(points, p.Stored)
+		if p.Since != nil { // it travels alone
+			trip.since = p.Since
+		}
 	}
 	ctx, cancel := l.rt.WithTimeout(context.Background(), timeFor(points))
 	ctx = route.WhenLeaderless(ctx, func() { l.stall(posts) })

@@ -27,7 +27,8 @@ type Trip struct {
 	// Landed is told once of each part, in ascending order within a call. Calls may overlap.
 	Landed func([]Landing)
 
-	by state.Writer
+	by    state.Writer
+	since cluster.Cut // see Sender
 }
 
 // Landing is what became of a part. Without an error a cut covers it, and after one it may have been stored.
@@ -69,7 +70,9 @@ func (c *Client) Send(ctx context.Context, trip *Trip) {
 	if len(parcels) == 0 {
 		return
 	}
-	if trip.Standing != nil {
+	if trip.since != nil {
+		backdate(parcels, trip.since, c.cfg.Control.Homes())
+	} else if trip.Standing != nil {
 		backdate(parcels, c.cfg.Control.CutBefore(trip.Arrived), c.cfg.Control.Homes())
 	}
 	c.awaited.add(parcels)

@@ -7,7 +7,7 @@ import (
 )
 
 // ErrChanged ends a Replacement that has left some devices alone, because of its UnchangedSince.
-var ErrChanged = errors.New("some series may have gained points since the snapshot, and were left alone: read them again")
+var ErrChanged = errors.New("some series may have changed since the snapshot, and were left alone: read them again")
 
 // Replacement puts new points in place of stored ones, all at once for each device.
 type Replacement struct {
@@ -17,8 +17,9 @@ type Replacement struct {
 	// Range, if not nil, is replaced in each series that a row names, even if that has no points. Otherwise each series
 	// is replaced from its first new point to its last.
 	Range *Range
-	// UnchangedSince, if not empty, is a snapshot. Points that were stored after it are then never lost: see ErrChanged.
+	// UnchangedSince, if not empty, is a snapshot. Points that were stored after it are then never lost, nor deleted ones brought back: see ErrChanged.
 	UnchangedSince string
+	Baton          uint64 // its number, if the replacement is part of the step that has it
 	DryRun         bool
 	// Reserve, if set, is called before the replacement holds so many bytes in all.
 	Reserve func(bytes int64) error

@@ -7,6 +7,76 @@ import (
 )
 
 // MarshalMsg implements msgp.Marshaler
+func (z Baton) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// map header, size 3
+	// string "Number"
+	o = append(o, 0x83, 0xa6, 0x4e, 0x75, 0x6d, 0x62, 0x65, 0x72)
+	o = msgp.AppendUint64(o, z.Number)
+	// string "Holder"
+	o = append(o, 0xa6, 0x48, 0x6f, 0x6c, 0x64, 0x65, 0x72)
+	o = msgp.AppendUint64(o, z.Holder)
+	// string "Renewals"
+	o = append(o, 0xa8, 0x52, 0x65, 0x6e, 0x65, 0x77, 0x61, 0x6c, 0x73)
+	o = msgp.AppendUint64(o, z.Renewals)
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *Baton) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var field []byte
+	_ = field
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadMapHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		zb0001--
+		field, bts, err = msgp.ReadMapKeyZC(bts)
+		if err != nil {
+			err = msgp.WrapError(err)
+			return
+		}
+		switch msgp.UnsafeString(field) {
+		case "Number":
+			z.Number, bts, err = msgp.ReadUint64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Number")
+				return
+			}
+		case "Holder":
+			z.Holder, bts, err = msgp.ReadUint64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Holder")
+				return
+			}
+		case "Renewals":
+			z.Renewals, bts, err = msgp.ReadUint64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Renewals")
+				return
+			}
+		default:
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z Baton) Msgsize() (s int) {
+	s = 1 + 7 + msgp.Uint64Size + 7 + msgp.Uint64Size + 9 + msgp.Uint64Size
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
 func (z *Cells) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// map header, size 9
@@ -2953,8 +3023,8 @@ func (z *StoreToken) Msgsize() (s int) {
 func (z *Topology) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// check for omitted fields
-	zb0001Len := uint32(28)
-	var zb0001Mask uint32 /* 28 bits */
+	zb0001Len := uint32(31)
+	var zb0001Mask uint32 /* 31 bits */
 	_ = zb0001Mask
 	if z.Cells == nil {
 		zb0001Len--
@@ -2992,9 +3062,21 @@ func (z *Topology) MarshalMsg(b []byte) (o []byte, err error) {
 		zb0001Len--
 		zb0001Mask |= 0x4000000
 	}
-	if z.Reigns == nil {
+	if z.Baton == nil {
 		zb0001Len--
 		zb0001Mask |= 0x8000000
+	}
+	if z.BlindBaton == 0 {
+		zb0001Len--
+		zb0001Mask |= 0x10000000
+	}
+	if z.BlindClock == 0 {
+		zb0001Len--
+		zb0001Mask |= 0x20000000
+	}
+	if z.Reigns == nil {
+		zb0001Len--
+		zb0001Mask |= 0x40000000
 	}
 	// variable map header, size zb0001Len
 	o = msgp.AppendMapHeader(o, zb0001Len)
@@ -3193,6 +3275,34 @@ func (z *Topology) MarshalMsg(b []byte) (o []byte, err error) {
 			}
 		}
 		if (zb0001Mask & 0x8000000) == 0 { // if not omitted
+			// string "Baton"
+			o = append(o, 0xa5, 0x42, 0x61, 0x74, 0x6f, 0x6e)
+			if z.Baton == nil {
+				o = msgp.AppendNil(o)
+			} else {
+				// map header, size 3
+				// string "Number"
+				o = append(o, 0x83, 0xa6, 0x4e, 0x75, 0x6d, 0x62, 0x65, 0x72)
+				o = msgp.AppendUint64(o, z.Baton.Number)
+				// string "Holder"
+				o = append(o, 0xa6, 0x48, 0x6f, 0x6c, 0x64, 0x65, 0x72)
+				o = msgp.AppendUint64(o, z.Baton.Holder)
+				// string "Renewals"
+				o = append(o, 0xa8, 0x52, 0x65, 0x6e, 0x65, 0x77, 0x61, 0x6c, 0x73)
+				o = msgp.AppendUint64(o, z.Baton.Renewals)
+			}
+		}
+		if (zb0001Mask & 0x10000000) == 0 { // if not omitted
+			// string "BlindBaton"
+			o = append(o, 0xaa, 0x42, 0x6c, 0x69, 0x6e, 0x64, 0x42, 0x61, 0x74, 0x6f, 0x6e)
+			o = msgp.AppendUint64(o, z.BlindBaton)
+		}
+		if (zb0001Mask & 0x20000000) == 0 { // if not omitted
+			// string "BlindClock"
+			o = append(o, 0xaa, 0x42, 0x6c, 0x69, 0x6e, 0x64, 0x43, 0x6c, 0x6f, 0x63, 0x6b)
+			o = msgp.AppendUint64(o, z.BlindClock)
+		}
+		if (zb0001Mask & 0x40000000) == 0 { // if not omitted
 			// string "Reigns"
 			o = append(o, 0xa6, 0x52, 0x65, 0x69, 0x67, 0x6e, 0x73)
 			o = msgp.AppendArrayHeader(o, uint32(len(z.Reigns)))
@@ -3639,17 +3749,81 @@ func (z *Topology) UnmarshalMsg(bts []byte) (o []byte, err error) {
 					return
 				}
 			}
+		case "Baton":
+			if msgp.IsNil(bts) {
+				bts, err = msgp.ReadNilBytes(bts)
+				if err != nil {
+					return
+				}
+				z.Baton = nil
+			} else {
+				if z.Baton == nil {
+					z.Baton = new(Baton)
+				}
+				var zb0016 uint32
+				zb0016, bts, err = msgp.ReadMapHeaderBytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Baton")
+					return
+				}
+				for zb0016 > 0 {
+					zb0016--
+					field, bts, err = msgp.ReadMapKeyZC(bts)
+					if err != nil {
+						err = msgp.WrapError(err, "Baton")
+						return
+					}
+					switch msgp.UnsafeString(field) {
+					case "Number":
+						z.Baton.Number, bts, err = msgp.ReadUint64Bytes(bts)
+						if err != nil {
+							err = msgp.WrapError(err, "Baton", "Number")
+							return
+						}
+					case "Holder":
+						z.Baton.Holder, bts, err = msgp.ReadUint64Bytes(bts)
+						if err != nil {
+							err = msgp.WrapError(err, "Baton", "Holder")
+							return
+						}
+					case "Renewals":
+						z.Baton.Renewals, bts, err = msgp.ReadUint64Bytes(bts)
+						if err != nil {
+							err = msgp.WrapError(err, "Baton", "Renewals")
+							return
+						}
+					default:
+						bts, err = msgp.Skip(bts)
+						if err != nil {
+							err = msgp.WrapError(err, "Baton")
+							return
+						}
+					}
+				}
+			}
+		case "BlindBaton":
+			z.BlindBaton, bts, err = msgp.ReadUint64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "BlindBaton")
+				return
+			}
+		case "BlindClock":
+			z.BlindClock, bts, err = msgp.ReadUint64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "BlindClock")
+				return
+			}
 		case "Reigns":
-			var zb0016 uint32
-			zb0016, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			var zb0017 uint32
+			zb0017, bts, err = msgp.ReadArrayHeaderBytes(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "Reigns")
 				return
 			}
-			if cap(z.Reigns) >= int(zb0016) {
-				z.Reigns = (z.Reigns)[:zb0016]
+			if cap(z.Reigns) >= int(zb0017) {
+				z.Reigns = (z.Reigns)[:zb0017]
 			} else {
-				z.Reigns = make([]Reign, zb0016)
+				z.Reigns = make([]Reign, zb0017)
 			}
 			for za0010 := range z.Reigns {
 				bts, err = z.Reigns[za0010].UnmarshalMsg(bts)
@@ -3722,7 +3896,13 @@ func (z *Topology) Msgsize() (s int) {
 	} else {
 		s += z.Standby.Msgsize()
 	}
-	s += 7 + msgp.ArrayHeaderSize
+	s += 6
+	if z.Baton == nil {
+		s += msgp.NilSize
+	} else {
+		s += 1 + 7 + msgp.Uint64Size + 7 + msgp.Uint64Size + 9 + msgp.Uint64Size
+	}
+	s += 11 + msgp.Uint64Size + 11 + msgp.Uint64Size + 7 + msgp.ArrayHeaderSize
 	for za0010 := range z.Reigns {
 		s += z.Reigns[za0010].Msgsize()
 	}

@@ -112,6 +112,11 @@ type Topology struct {
 
 	Standby *Standby `msg:",omitempty"`
 
+	Baton *Baton `msg:",omitempty"` // read it with HeldBaton; replace it rather than change it
+	// BlindBaton is the number of the last whose step began with no word from some node, and BlindClock the Cut.Clock of that time.
+	BlindBaton uint64 `msg:",omitempty"`
+	BlindClock uint64 `msg:",omitempty"`
+
 	Reigns []Reign `msg:",omitempty"` // by group, of those that have had one; see Reign and SetReign
 
 	foreign []byte // the encoding that it came from, if another release wrote that; see Encode

@@ -93,7 +93,7 @@ func (s *server) serve(ctx context.Context, n *node.Node, metrics *prometheus.Re
 	s.install(api.Config{
 		Backend: api.Backend{
 			Querier: n.Query, Writer: n.Writer, Seal: n.Leaders.Seal, Delete: n.Leaders.Delete, Groups: func() int { return n.Control.Homes().Modulus() },
-			Homes: n.Control.WriteHomes, Replace: n.Replace,
+			Homes: n.Control.WriteHomes, Replace: n.Replace, Batons: n.Leaders,
 			StoresText: func() bool {
 				t := n.Control.Topology()
 				return t != nil && t.Has(cluster.Release6)

@@ -24,6 +24,8 @@ type Client struct {
 	Log     *slog.Logger
 	// FloorDelay is how long a leader keeps a snapshot that nobody renews.
 	FloorDelay time.Duration
+
+	erasures erasures
 }
 
 // Seal returns once every point acknowledged before the call is in slice files.

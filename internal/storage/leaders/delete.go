@@ -28,11 +28,22 @@ var (
 // Delete deletes or counts points in all groups at once, and returns once a cut covers that. After a
 // cluster.BadRequest it has deleted nothing. After another error some devices may have lost their points, and a repeat
 // with the same ID does the others. progress may be nil. It is called from one goroutine at a time, and must not block.
-func (c *Client) Delete(ctx context.Context, d *chart.Deletion, progress func(chart.Deleted)) (chart.Deleted, error) {
-	cut, err := c.readCut(ctx)
-	if err != nil {
-		return chart.Deleted{}, err
+func (c *Client) Delete(ctx context.Context, d *chart.Deletion, progress func(chart.Deleted)) (done chart.Deleted, err error) {
+	if d.DryRun {
+		cut, err := c.readCut(ctx)
+		if err != nil {
+			return done, err
+		}
+		return c.deleteFrom(ctx, cut, 0, d, progress)
 	}
+	err = c.Erase(ctx, 0, func(cut cluster.Cut, after uint64) (err error) {
+		done, err = c.deleteFrom(ctx, cut, after, d, progress)
+		return err
+	})
+	return done, err
+}
+
+func (c *Client) deleteFrom(ctx context.Context, cut cluster.Cut, after uint64, d *chart.Deletion, progress func(chart.Deleted)) (chart.Deleted, error) {
 	if c.Control.Topology().Standby != nil {
 		return chart.Deleted{}, cluster.StandbyRefusal(cluster.BadRequest)
 	}
@@ -41,8 +52,16 @@ func (c *Client) Delete(ctx context.Context, d *chart.Deletion, progress func(ch
 		return chart.Deleted{}, err
 	}
 	common.Began = cut.Clock()
+	run := func() (chart.Deleted, error) {
+		total, err := c.deleteInGroups(ctx, common, times, cut, progress)
+		// The topology is as new as the cut that covers the delete.
+		if t := c.Control.Topology(); err == nil && !d.DryRun && (t.BlindBaton > after || d.ID != "" && t.BlindClock > common.Began) {
+			err = ErrRenamedPast
+		}
+		return total, err
+	}
 	if d.DryRun || d.ID == "" || common.Began == 0 {
-		return c.deleteInGroups(ctx, common, times, cut, progress)
+		return run()
 	}
 
 	id, err := c.claim(ctx, DeleteID{ID: common.ID, Digest: d.Digest, Began: common.Began, Start: d.Start, End: d.End})
@@ -63,7 +82,7 @@ func (c *Client) Delete(ctx context.Context, d *chart.Deletion, progress func(ch
 	if err := c.checkDelete(ctx, c.divide(common, times, cut)); err != nil {
 		return chart.Deleted{}, err
 	}
-	total, err := c.deleteInGroups(ctx, common, times, cut, progress)
+	total, err := run()
 	if err == nil {
 		id.Finished, id.Series, id.Points = id.Claimed, total.Series, total.Points
 		_, err = c.claim(ctx, id)

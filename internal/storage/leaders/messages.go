@@ -9,7 +9,7 @@ import (
 )
 
 //go:generate go tool msgp -file messages.go -o messages_gen.go -io=false -tests=false
-//msgp:vartuple Summary Question DeleteRequest DeleteReply ClaimRequest FenceRequest FenceReply
+//msgp:vartuple Summary Question DeleteRequest DeleteReply ClaimRequest FenceRequest FenceReply Erasing
 //msgp:replace cluster.Version with:uint16
 //msgp:replace cluster.NodeID with:uint32
 //msgp:replace cluster.GroupID with:uint32
@@ -28,6 +28,12 @@ var (
 
 // RunningMethod is a leader's question to the node of a restore. It fails unless that run is going on there.
 var RunningMethod = rpc.NewMethod[state.Writer, rpc.Empty]("home.Running")
+
+// erasingMethod asks a node about the baton whose number is the Index. It needs cluster.Release6.
+var erasingMethod = rpc.NewMethod[Question, Erasing]("leaders.Erasing")
+
+// Erasing says whether a node runs a delete or a replacement that comes before a baton.
+type Erasing struct{ Before bool }
 
 // Summary is the size and health of one group.
 type Summary struct {

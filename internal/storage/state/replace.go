@@ -27,7 +27,8 @@ type Replace struct {
 	Integers []uint32 // as in Bulk
 	Checked  uint64   // an index at which the group had all the devices
 	Awaited  uint64   // as in Write
-	// Seen, if not zero, is one more than an index. The entry clashes if a span may have gained points since.
+	// Seen, if not zero, is one more than an index. The entry clashes if a span may have gained points since, or
+	// may have lost some that the files would bring back.
 	Seen uint64
 	ID   WriteID // of its receipt
 }
@@ -45,7 +46,9 @@ func (e *Replace) apply(s *State, _ []byte) *Result {
 		return &Result{Stale: true}
 	}
 	s.closeJobs(func(job uint64) bool { return slices.Contains(e.Jobs, job) })
-	if e.Seen != 0 && slices.ContainsFunc(e.Spans, func(span Replaced) bool { return s.mayHaveGained(span, e.Seen-1) }) {
+	if e.Seen != 0 && slices.ContainsFunc(e.Spans, func(span Replaced) bool {
+		return s.mayHaveGained(span, e.Seen-1) || len(e.Files) > 0 && s.mayHaveErased(span, e.Seen-1)
+	}) {
 		return &Result{Clash: true}
 	}
 	s.eraseSpans(e.Spans)
@@ -71,6 +74,14 @@ func (s *State) eraseSpans(spans []Replaced) {
 func (s *State) mayHaveGained(span Replaced, since uint64) bool {
 	r := s.index.find(span.Series)
 	return r != nil && (r.head.Holds(span.First, span.Last, since, math.MaxUint64) || s.overlapsAdded(r, span.First, span.Last, since))
+}
+
+// mayHaveErased holds after any delete in the group, if the tombstones of that time may be gone.
+func (s *State) mayHaveErased(span Replaced, since uint64) bool {
+	r := s.index.find(span.Series)
+	return s.LastDelete > since && (s.Floor > since || r != nil && slices.ContainsFunc(r.tombstones, func(t Tombstone) bool {
+		return t.Index > since && t.First <= span.Last && span.First <= t.Last
+	}))
 }
 
 // HasReceipt reports whether the group remembers a write or a replacement.

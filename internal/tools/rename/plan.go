@@ -2,7 +2,7 @@
 //
 // It copies some points from one snapshot, and then erases them at their old name unless that has gained others since. So
 // each point is under at least one name at every moment. All its progress is in what is left under the old names, and running
-// it again goes on from there.
+// it again goes on from there. Deletes and replacements run only between its steps.
 package rename
 
 import (
@@ -38,6 +38,9 @@ type Move struct {
 	Points      int64
 
 	keep int64 // the age at which points expire under both names, or zero
+	// If it has been copied, the new series may have its points up to copiedTo.
+	copied   bool
+	copiedTo int64
 }
 
 // Plan counts what is left to do, and checks that no two histories would be mixed. A device's moves are neighbours if

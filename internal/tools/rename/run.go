@@ -32,10 +32,28 @@ type Job struct {
 	Moved int64
 }
 
+// errOvertaken ends a turn whose copy was refused, as others no longer wait for it.
+var errOvertaken = errors.New("the cluster keeps losing touch with this command")
+
 // Run uses up the moves. After an error it has lost nothing.
 func (j *Job) Run(ctx context.Context, moves []*Move) error {
-	limit, failures := cmp.Or(j.StepPoints, stepPoints), 0
-	for len(moves) > 0 {
+	for overtaken := 0; len(moves) > 0; {
+		err := j.Cluster.BetweenDeletes(ctx, func(ctx context.Context) (err error) {
+			moves, err = j.turn(ctx, moves)
+			return err
+		})
+		if overtaken++; err == nil {
+			overtaken = 0
+		} else if !errors.Is(err, errOvertaken) || overtaken == tries {
+			return err
+		}
+	}
+	return nil
+}
+
+// turn takes steps until no point is under both names, and returns the moves that are left.
+func (j *Job) turn(ctx context.Context, moves []*Move) ([]*Move, error) {
+	for limit, failures := cmp.Or(j.StepPoints, stepPoints), 0; ; {
 		most := max(1, limit>>min(failures, 4))
 		step := firstStep(moves, most)
 		if failures > 1 {
@@ -45,9 +63,9 @@ func (j *Job) Run(ctx context.Context, moves []*Move) error {
 		if failures++; isPassing(err) && failures < tries && sched.Sleep(ctx, sched.Real, time.Duration(failures-1)*100*time.Millisecond) == nil {
 			continue
 		} else if errors.Is(err, client.Conflict) {
-			return fmt.Errorf("points keep coming between those of %s: have their sender use the new name first", step[0].From)
+			return moves, fmt.Errorf("points keep coming between those of %s: have their sender use the new name first", step[0].From)
 		} else if err != nil {
-			return err
+			return moves, err
 		}
 		if j.Moved, failures = j.Moved+points, 0; last < step[0].Last {
 			step[0].First, step[0].Points = last+1, step[0].Points-points
@@ -57,8 +75,10 @@ func (j *Job) Run(ctx context.Context, moves []*Move) error {
 		if j.Progress != nil {
 			j.Progress(j.Moved)
 		}
+		if !slices.ContainsFunc(moves[:min(len(moves), stepSeries)], func(m *Move) bool { return m.copied && m.copiedTo >= m.First }) {
+			return moves, nil
+		}
 	}
-	return nil
 }
 
 // firstStep returns whole series that expire alike, or one that may be too long. It divides a device only if that is too large.
@@ -93,9 +113,9 @@ func (j *Job) move(ctx context.Context, step []*Move, limit int64) (last, points
 		return last, 0, err
 	}
 	var sources, targets []client.Series
-	erase, targetOf := &client.Replacement{Reason: "renamed, the first to " + step[0].To.String()}, map[series.Series]client.Series{}
+	erase, moveOf := &client.Replacement{Reason: "renamed, the first to " + step[0].To.String()}, map[series.Series]*Move{}
 	for _, m := range step {
-		sources, targets, targetOf[keyOf(m.From)] = append(sources, m.From), append(targets, m.To), m.To
+		sources, targets, moveOf[keyOf(m.From)] = append(sources, m.From), append(targets, m.To), m
 		erase.Points = append(erase.Points, client.Points{Series: m.From})
 	}
 	in, err := j.Cluster.Export(ctx, exactly(sources, first, last))
@@ -108,8 +128,11 @@ func (j *Job) move(ctx context.Context, step []*Move, limit int64) (last, points
 	}
 	writer := j.Cluster.NewBulkWriter(ctx, client.BulkOptions{})
 	out := copier{send: func(batch []client.Points) error {
-		for i := range batch {
-			batch[i].Series = targetOf[keyOf(batch[i].Series)]
+		for i, row := range batch {
+			m, end := moveOf[keyOf(row.Series)], row.T[len(row.T)-1]
+			if batch[i].Series = m.To; !m.copied || end > m.copiedTo {
+				m.copied, m.copiedTo = true, end
+			}
 		}
 		return writer.Send(batch, nil)
 	}}
@@ -120,7 +143,9 @@ func (j *Job) move(ctx context.Context, step []*Move, limit int64) (last, points
 		last = out.last
 	}
 	in.Close()
-	if _, failure := writer.Close(); err != nil || failure != nil {
+	if _, failure := writer.Close(); errors.Is(failure, client.Conflict) {
+		return 0, 0, errOvertaken
+	} else if err != nil || failure != nil {
 		return 0, 0, cmp.Or(err, explainRefusal(failure))
 	}
 	erase.Start, erase.End, erase.UnchangedSince = client.At(time.Unix(0, first)), client.At(time.Unix(0, last+1)), in.Snapshot

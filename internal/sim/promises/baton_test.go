@@ -1,0 +1,163 @@
+package promises
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"math"
+	"testing"
+	"time"
+
+	"github.com/shardline/shardline/internal/admission/memory"
+	"github.com/shardline/shardline/internal/format/batch"
+	door "github.com/shardline/shardline/internal/gateway/write"
+	"github.com/shardline/shardline/internal/model/chart"
+	"github.com/shardline/shardline/internal/model/cluster"
+	"github.com/shardline/shardline/internal/node"
+	"github.com/shardline/shardline/internal/sim"
+	"github.com/shardline/shardline/internal/storage/leaders"
+)
+
+func (r *rig) takeBaton(m *sim.Machine) (number uint64, isClear bool) {
+	r.Must(r.on(m, time.Minute, func(ctx context.Context, n *node.Node) (err error) {
+		number, isClear, err = n.Leaders.TakeBaton(ctx, r.World.Rand.Uint64())
+		return err
+	}))
+	return number, isClear
+}
+
+func (r *rig) keepBaton(m *sim.Machine, number uint64, keep bool) {
+	r.Must(r.on(m, time.Minute, func(ctx context.Context, n *node.Node) error { return n.Leaders.KeepBaton(ctx, number, keep) }))
+}
+
+var errStillDeleting = errors.New("the delete has not ended")
+
+// beginDelete returns a function that tells its outcome.
+func (r *rig) beginDelete(m *sim.Machine, id string, progress func(chart.Deleted)) func() error {
+	outcome := errStillDeleting
+	r.World.Main().Go(func() {
+		outcome = r.on(m, 5*time.Minute, func(ctx context.Context, n *node.Node) error {
+			_, err := n.Leaders.Delete(ctx, &chart.Deletion{ID: id, Selectors: []string{"power"}, Start: math.MinInt64, End: math.MaxInt64}, progress)
+			return err
+		})
+	})
+	return func() error { return outcome }
+}
+
+func (r *rig) requireOutcome(outcome func() error, want error) {
+	r.Await(time.Minute, func() error {
+		if err := outcome(); !errors.Is(err, want) {
+			return fmt.Errorf("got %w, want %w", err, want)
+		}
+		return nil
+	})
+}
+
+func TestADeleteWaitsForAStepOfARename(t *testing.T) {
+	sim.Seeds(t, 4, func(seed uint64) sim.Result {
+		return simulate(seed, []int{3}, func(r *rig) {
+			number, _ := r.takeBaton(r.Machines[0])
+			outcome := r.beginDelete(r.Machines[1], "", nil)
+			r.Machines[0].Kill()
+			for range 15 {
+				r.keepBaton(r.Machines[2], number, true)
+				r.Sleep(2 * time.Second)
+			}
+			r.requireOutcome(outcome, errStillDeleting)
+			r.keepBaton(r.Machines[2], number, false)
+			r.takeBaton(r.Machines[2]) // the next step comes after it
+			r.requireOutcome(outcome, nil)
+		})
+	})
+}
+
+func TestAStepOfARenameWaitsForADelete(t *testing.T) {
+	sim.Seeds(t, 4, func(seed uint64) sim.Result {
+		return simulate(seed, []int{3}, func(r *rig) {
+			m, until := r.Machines[1], r.World.Now()+30*time.Second
+			r.World.Main().Go(func() {
+				r.Must(r.on(m, time.Minute, func(ctx context.Context, n *node.Node) error {
+					return n.Leaders.Erase(ctx, 0, func(cluster.Cut, uint64) error {
+						m.Process.Sleep(until - r.World.Now())
+						return nil
+					})
+				}))
+			})
+			for _, want := range []bool{false, true} {
+				r.Sleep(5 * time.Second)
+				number, isClear := r.takeBaton(r.Machines[0])
+				if r.keepBaton(r.Machines[0], number, false); isClear != want {
+					r.World.Failf("the way is clear: %v, want %v", isClear, want)
+				}
+				r.Sleep(30 * time.Second)
+			}
+		})
+	})
+}
+
+// The copy's gateway stops after it has checked the baton. The leaders that deleted may be gone when it goes on.
+func TestALateCopyOfARenameUndoesNoDelete(t *testing.T) {
+	sim.Seeds(t, 6, func(seed uint64) sim.Result {
+		return simulate(seed, []int{3}, func(r *rig) {
+			const devices = 12
+			gateway := r.Machines[0]
+			check := func(number uint64) (since cluster.Cut, err error) {
+				err = r.on(gateway, time.Minute, func(ctx context.Context, n *node.Node) (err error) {
+					since, err = n.Leaders.CheckBaton(ctx, number)
+					return err
+				})
+				return since, err
+			}
+			copyAll := func(since cluster.Cut) error {
+				return r.on(gateway, time.Minute, func(_ context.Context, n *node.Node) error {
+					p := &door.Post{Sender: door.Sender{Arrived: gateway.Process.Now(), Since: since}, Builder: new(batch.Builder), Points: devices}
+					for d := range devices {
+						p.Builder.AddColumn(device(d), "power", []int64{sim.Epoch.UnixNano()}, []float64{1}, 0)
+					}
+					line := door.NewLine(gateway.Process, 2, memory.Share{Most: 1 << 30}, gateway.Log)
+					line.Use(door.Way{Cluster: n.Writer, Homes: n.Control.WriteHomes})
+					return line.Write(p)
+				})
+			}
+			number, _ := r.takeBaton(gateway)
+			since, err := check(number)
+			r.Must(errors.Join(err, copyAll(since)))
+			r.requirePoints(devices, "after a copy in time")
+			r.requireOutcome(r.beginDelete(r.Machines[1], "", nil), nil)
+			r.Machines[1].Kill()
+			r.Sleep(10 * time.Second)
+			if _, err := check(number); !errors.Is(err, leaders.ErrBatonLost) || copyAll(since) == nil {
+				r.World.Failf("a late copy is not refused, and its check got %v", err)
+			}
+			r.requirePoints(0, "after a late copy")
+		})
+	})
+}
+
+func TestADeleteThatARenameDidNotWaitForSaysSo(t *testing.T) {
+	sim.Seeds(t, 6, func(seed uint64) sim.Result {
+		return simulate(seed, []int{3}, func(r *rig) {
+			m, id, begun := r.Machines[1], []string{"", "repeated"}[seed%2], errStillDeleting
+			outcome := r.beginDelete(m, id, func(chart.Deleted) {
+				if begun != nil {
+					begun = nil
+					m.Process.Pause()
+				}
+			})
+			r.Await(time.Minute, func() error { return begun })
+			r.Sleep(20 * time.Second)
+			number, isClear := r.takeBaton(r.Machines[0])
+			if r.keepBaton(r.Machines[0], number, false); !isClear {
+				r.World.Failf("the step waits for an absent node")
+			}
+			if id == "" {
+				m.Process.Resume()
+			} else {
+				m.Kill()
+				outcome = r.beginDelete(r.Machines[2], id, nil)
+			}
+			r.requireOutcome(outcome, leaders.ErrRenamedPast)
+			r.requireOutcome(r.beginDelete(r.Machines[2], "new", nil), nil)
+		})
+	})
+}
