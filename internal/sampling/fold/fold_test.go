@@ -143,3 +143,20 @@ func FuzzSheets(f *testing.F) {
 		_, _ = c.Rows() // it must not panic
 	})
 }
+
+// Zeros tie, so the earliest gives its sign.
+func TestAPercentileHasTheSameBitsWithItsTimeAndWithout(t *testing.T) {
+	for seed := range uint64(200) {
+		rng, times, values := rand.New(rand.NewPCG(seed, 9)), []int64{}, []float64{}
+		for i := range 1 + rng.Int64N(1500) {
+			times, values = append(times, i-700), append(values, []float64{-1, math.Copysign(0, -1), 1, 0}[rng.IntN(3+int(seed%2))])
+		}
+		all := deal(rng, times, values, 1+rng.IntN(5))
+		spec := fold.Spec{Windows: chart.Windows{Every: rng.Int64N(3) * 7}, Reducers: []fold.Reducer{{Op: fold.Percentile, Arg: 50}}}
+		want := local(t, spec, all...)[0].Columns[0]
+		spec.Untimed = true
+		if !slices.EqualFunc(local(t, spec, all...)[0].Columns[0], want, func(a, b fold.Value) bool { return math.Float64bits(a.V) == math.Float64bits(b.V) }) {
+			t.Fatalf("seed %d: they differ", seed)
+		}
+	}
+}

@@ -195,7 +195,7 @@ func (f *Folder) addTo(c *cell, t []int64, v []float64) {
 		c.addLines(t, v, &f.sum, &f.steps)
 	}
 	if p.ranked {
-		c.values.add(v)
+		c.values.add(t, v)
 	}
 	if p.hasItems() {
 		c.addItems(p, t, v)

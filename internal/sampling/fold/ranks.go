@@ -5,6 +5,8 @@ import (
 	"math"
 	"math/bits"
 	"slices"
+
+	"github.com/shardline/shardline/internal/model/chart"
 )
 
 // percents has the Ops that are a Percentile, but give the least value where that would give none.
@@ -26,17 +28,31 @@ type bareValues struct {
 	lists  [][]byte
 	sorted []uint64 // those from some rank on
 	before int64    // that rank
+
+	// Zeros tie and share a key, so the earliest stands for all.
+	hasZero bool
+	zero    chart.Point
 }
 
 func (b *bareValues) reset() {
 	clear(b.lists)
+	b.hasZero = false
 	b.own, b.lists, b.sorted = b.own[:0], b.lists[:0], b.sorted[:0]
 }
 
-func (b *bareValues) add(values []float64) {
+func (b *bareValues) add(t []int64, values []float64) {
+	if i := slices.Index(values, 0); i >= 0 {
+		b.noteZero(chart.Point{T: t[i], V: values[i]})
+	}
 	for _, v := range values {
 		key := math.Float64bits(v + 0) // which makes 0 of -0
 		b.own = binary.LittleEndian.AppendUint64(b.own, key^(uint64(int64(key)>>63)|1<<63))
+	}
+}
+
+func (b *bareValues) noteZero(z chart.Point) {
+	if !b.hasZero || z.T < b.zero.T || z.T == b.zero.T && !math.Signbit(z.V) {
+		b.hasZero, b.zero = true, z
 	}
 }
 
@@ -52,7 +68,7 @@ func (b *bareValues) nth(n int64) float64 {
 		for b.before, b.sorted = 0, b.sorted[:0]; left > sortedKeys; {
 			var below int64
 			if low, high, below, left = narrow(lists, low, high, n-b.before); low == high {
-				return valueOf(low)
+				return b.valueOf(low)
 			}
 			b.before += below
 		}
@@ -67,10 +83,13 @@ func (b *bareValues) nth(n int64) float64 {
 			return math.NaN()
 		}
 	}
-	return valueOf(b.sorted[n-1-b.before])
+	return b.valueOf(b.sorted[n-1-b.before])
 }
 
-func valueOf(key uint64) float64 {
+func (b *bareValues) valueOf(key uint64) float64 {
+	if key == 1<<63 {
+		return b.zero.V
+	}
 	return math.Float64frombits(key ^ (uint64(int64(^key)>>63) | 1<<63))
 }
 

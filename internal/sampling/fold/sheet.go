@@ -13,7 +13,8 @@ import (
 // A sheet is cells in the order of their windows. Each has, as far as the plan needs them:
 //
 //	start, as the change in the step from the one before | count | total | selected points | squares, beyond | area, span |
-//	items: how many, and each one's point and count | bare values: their bytes, and each one's key | settled: how many, and each one's point
+//	items: how many, and each one's point and count | bare values: their bytes plus 1 or 2 if the earliest zero is 0 or -0, its time
+//	from the start, and each one's key | settled: how many, and each one's point
 //
 // A negative count marks a cell that no other sheet has. The rounded sum and mean then take the place of its total.
 // Integers are signed varints, and a point is the change in time from the one before in the cell, and the value's 8 bytes.
@@ -103,7 +104,12 @@ func (w *sheetWriter) cell(p *Plan, c *cell) {
 		for _, list := range lists {
 			size += len(list)
 		}
-		w.int(int64(size))
+		if z := c.values.zero; c.values.hasZero {
+			w.int(int64(size) + 1 + int64(math.Float64bits(z.V)>>63))
+			w.int(z.T - c.T)
+		} else {
+			w.int(int64(size))
+		}
 		for _, list := range lists {
 			w.data = append(w.data, list...)
 		}
@@ -183,7 +189,11 @@ func (r *sheetReader) mergeInto(p *Plan, c *cell) {
 		c.tidyIfLong(p)
 	}
 	if p.ranked {
-		c.values.lists = append(c.values.lists, r.Take(int(r.Varint())))
+		size := r.Varint()
+		if mark := size % keyBytes; mark != 0 {
+			c.values.noteZero(chart.Point{T: c.T + r.Varint(), V: math.Float64frombits(uint64(mark-1) << 63)})
+		}
+		c.values.lists = append(c.values.lists, r.Take(int(size-size%keyBytes)))
 	}
 	if p.hasItems() || p.ranked {
 		for n := r.Varint(); n > 0 && !r.Bad; n-- {
