@@ -30,6 +30,7 @@ func BenchmarkAggregates(b *testing.B) {
 		must(w.Close())
 	}
 	write("long", 200, 1, 8640, 10e9)
+	write("fine", 3, 1, 1_000_000, 1e9)
 	must(0, c.Seal(b.Context()))
 	write("wide", 4000, 60, 3, 1e9)
 	cpu := func() float64 { return (&site{t: new(testing.T)}).cpuSeconds(cluster.URLs()) }
@@ -43,6 +44,8 @@ func BenchmarkAggregates(b *testing.B) {
 		{"last-240000", `{fleet="wide"}`, 0, nil},
 		{"mean-200x144", `{fleet="long"}`, 10 * time.Minute, []client.Function{client.Mean}},
 		{"all-200x1440", `{fleet="long"}`, time.Minute, []client.Function{client.Count, client.Sum, client.Mean, client.Min, client.Max, client.First}},
+		{"last-3x500000", `{fleet="fine"}`, 2 * time.Second, nil},
+		{"mean-1x1000000", `{fleet="fine",id="1"}`, time.Second, []client.Function{client.Mean}},
 	} {
 		req := &client.AggregateRequest{Scope: client.Scope{Selectors: []string{q.selector}, Timeout: 30 * time.Second}, Every: q.every, Functions: append(q.also, client.Last)}
 		b.Run(q.name, func(b *testing.B) {

@@ -99,6 +99,9 @@ func TestACountersRisesAddUpWhereThePointsLie(t *testing.T) {
 	}
 	const rises = "SELECT sum(d) FROM (SELECT non_negative_difference(energy)%s AS d FROM m %s) WHERE time >= 0 AND %s"
 	s.wantText(s.patientAnswer(fmt.Sprintf(rises, "", "GROUP BY turbine", "time < 6d GROUP BY time(1d)")), fmt.Sprint("[[0,", want[0], "],"), fmt.Sprint(want[5], "]]"))
+	const newestFirst = "time < 6d GROUP BY time(1d) ORDER BY time DESC"
+	s.wantText(s.patientAnswer(fmt.Sprintf(rises, "", "GROUP BY turbine ORDER BY time ASC", newestFirst)), fmt.Sprint(",", want[5], "],"), fmt.Sprint("[0,", want[0], "]]"))
+	s.wantText(s.patientAnswer(fmt.Sprintf(rises, "", "GROUP BY turbine", newestFirst)), "end the subquery with ORDER BY time ASC")
 	zoned := fmt.Sprintf(rises, "", "GROUP BY turbine", "time < 6d GROUP BY time(1d) tz('Atlantic/Reykjavik')")
 	for _, statement := range []string{zoned, strings.Replace(zoned, "time >= 0 AND ", "", 1)} {
 		s.wantText(s.patientAnswer(statement), fmt.Sprint("[[0,", want[0], "],"), fmt.Sprint(want[5], "]]"))
@@ -112,6 +115,7 @@ func TestACountersRisesAddUpWhereThePointsLie(t *testing.T) {
 		{"GROUP BY turbine", "time > 1m AND time < 1h AND turbine = '3'"},
 		{"WHERE turbine = '2' AND energy % 2 < 1 AND time > 20m", "time < 1h GROUP BY time(10m) fill(7)"},
 		{"GROUP BY turbine", "time < 1h GROUP BY time(10m) ORDER BY time DESC LIMIT 2"},
+		{"GROUP BY turbine ORDER BY time ASC", "time < 1h GROUP BY time(10m) ORDER BY time DESC LIMIT 2 tz('Asia/Kathmandu')"},
 		{"WHERE time > 20m GROUP BY turbine", "time < 2h GROUP BY time(1h) tz('Asia/Kathmandu')"},
 		{"GROUP BY turbine", "time < 1h AND (turbine = '3' OR site::tag = 'north')"}, // the subquery drops the site
 		{"GROUP BY turbine LIMIT 5", "time < 1h"},

@@ -31,13 +31,10 @@ func takeSubquery(st *ql.SelectStatement) (*ql.SelectStatement, error) {
 	return nil, nil
 }
 
-// planSubquery gives the inner statement what it inherits: the outer one's tags, those of its top or bottom, its order, zone and, if it has none, windows.
+// planSubquery gives the inner statement what it inherits: the outer one's tags, those of its top or bottom, and, where it has none, its order, zone and windows.
 func (s *session) planSubquery(ctx context.Context, inner, outer *ql.SelectStatement) (*subquery, error) {
-	switch {
-	case slices.ContainsFunc(inner.Fields, isSample) || slices.ContainsFunc(outer.Fields, isSample):
+	if slices.ContainsFunc(inner.Fields, isSample) || slices.ContainsFunc(outer.Fields, isSample) {
 		return nil, refuse("a sample cannot be in a subquery, nor of one")
-	case len(inner.SortFields) > 0 && inner.TimeAscending() != outer.TimeAscending():
-		return nil, refuse("a subquery must be ordered in the same direction as its statement")
 	}
 	if err := checkShape(outer); err != nil {
 		return nil, err
@@ -52,7 +49,10 @@ func (s *session) planSubquery(ctx context.Context, inner, outer *ql.SelectState
 			inner.Dimensions = append(inner.Dimensions, d)
 		}
 	}
-	if inner.SortFields = outer.SortFields; inner.Location == nil {
+	if len(inner.SortFields) == 0 {
+		inner.SortFields = outer.SortFields
+	}
+	if inner.Location == nil {
 		inner.Location = outer.Location
 	}
 	if inner.Fill == ql.NullFill {

@@ -135,7 +135,7 @@ func (a *aggregation) zonedStart(ctx context.Context, sel Selection, names []str
 	sel.Where = Condition{}
 	spec := fold.Spec{Reducers: fold.ReducersOf(chart.SetOf(chart.First))}
 	if sel.Over != nil && len(names) == 1 {
-		if _, rises := sel.Over.inner.risingField(names[0]); rises {
+		if _, rises := sel.Over.inner.risingField(names[0]); rises && !sel.Over.inner.Descending {
 			if sel.Start > math.MinInt64 {
 				return sel.Start, nil
 			}

@@ -2,10 +2,12 @@ package plan
 
 import (
 	"context"
+	"errors"
 	"maps"
 	"slices"
 
 	"github.com/shardline/shardline/internal/model/chart"
+	"github.com/shardline/shardline/internal/model/cluster"
 	"github.com/shardline/shardline/internal/model/selector"
 	"github.com/shardline/shardline/internal/model/series"
 	"github.com/shardline/shardline/internal/sampling/fold"
@@ -16,7 +18,7 @@ import (
 func (sub *Subquery) sumRises(ctx context.Context, scope *chart.Scope, labels Filter, names []string, spec fold.Spec) ([]fold.Row, bool, error) {
 	q := sub.inner
 	field, ok := q.risingField(names[0])
-	if !ok || len(names) > 1 || len(spec.Where) > 0 || !slices.Equal(spec.Reducers, []fold.Reducer{{Op: "sum"}}) {
+	if !ok || q.Descending || len(names) > 1 || len(spec.Where) > 0 || !slices.Equal(spec.Reducers, []fold.Reducer{{Op: "sum"}}) {
 		return nil, false, nil
 	}
 	sel := q.Sel
@@ -32,10 +34,21 @@ func (sub *Subquery) sumRises(ctx context.Context, scope *chart.Scope, labels Fi
 	return slices.DeleteFunc(rows, func(row fold.Row) bool { return len(row.Columns[0]) == 0 }), true, err
 }
 
+// adviseOrder adds to the refusal of a large table whose differences run backwards, which is seldom meant.
+func (sub *Subquery) adviseOrder(err error, column string) error {
+	_, rises := sub.inner.risingField(column)
+	if !rises || !sub.inner.Descending || !cluster.Is(err, cluster.OverBudget) && !errors.Is(err, errTooManyCells) {
+		return err
+	}
+	advised := *cluster.AsError(err)
+	advised.Message += ". Under DESC, non_negative_difference() gives a counter's falls: for its rises, end the subquery with ORDER BY time ASC"
+	return &advised
+}
+
 // risingField returns the stored field of which a column is all the non-negative differences.
 func (q *Statement) risingField(column string) (string, bool) {
 	at := slices.Index(q.List.Columns[1:], column)
-	if at < 0 || len(q.List.Formulas[at]) != 1 || q.Sel.Over != nil || q.Descending || q.Paging != (Paging{}) || q.Fill.Option != FillNull && len(q.List.Inputs) > 1 {
+	if at < 0 || len(q.List.Formulas[at]) != 1 || q.Sel.Over != nil || q.Paging != (Paging{}) || q.Fill.Option != FillNull && len(q.List.Inputs) > 1 {
 		return "", false
 	}
 	in := &q.List.Inputs[int(q.List.Formulas[at][0].Number)]

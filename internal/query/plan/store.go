@@ -113,7 +113,7 @@ func (s *Session) fold(ctx context.Context, sel Selection, names []string, spec 
 	}
 	found, err := sel.Over.choose(ctx, scope.Selectors, sel.Start, sel.End)
 	if err != nil {
-		return nil, err
+		return nil, sel.Over.adviseOrder(err, names[0])
 	}
 	found = slices.DeleteFunc(found, func(one fold.Series) bool { return !slices.Contains(all, one.Name) })
 	if sel.Over.tangled && slices.ContainsFunc(spec.Reducers, func(r fold.Reducer) bool { return r.Op == fold.Integral }) {
