@@ -54,6 +54,7 @@ type command struct {
 	LoadOnly bool          `help:"Stop after loading."`
 	Capacity float64       `help:"Take this for the capacity, in dashboards a second, and do not measure it."`
 	Guess    float64       `default:"20" help:"The rate at which the search for the capacity begins."`
+	Rates    []float64     `help:"Rates to hold for a step each before that search, to compare what they cost."`
 	Step     time.Duration `default:"10s" help:"For how long a rate must hold to count as the capacity."`
 	Flood    time.Duration `default:"1m" help:"Length of each flood."`
 	Factors  []float64     `default:"1.5,3,10" help:"The floods, in times the capacity."`

@@ -3,6 +3,7 @@
 package main
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -34,6 +35,14 @@ type trial struct {
 }
 
 func (t *trial) run(ctx context.Context) error {
+	if err := t.warmUp(ctx); err != nil {
+		return err
+	}
+	for _, rate := range t.Rates {
+		if _, _, err := t.try(ctx, rate, t.Step); err != nil {
+			return err
+		}
+	}
 	if err := t.capacity(ctx); err != nil {
 		return err
 	}
@@ -62,6 +71,12 @@ func (t *trial) verdict(met bool, format string, args ...any) {
 
 func (t *trial) step(factor float64, length time.Duration) bench.Step {
 	return bench.Step{Rate: factor * t.own.Capacity, Length: length}
+}
+
+// warmUp lets the gateways connect and the writers make their series. A search that begins on a cold cluster ends too low.
+func (t *trial) warmUp(ctx context.Context) error {
+	_, _, err := t.try(ctx, cmp.Or(t.Capacity, t.Guess)/3, calm)
+	return err
 }
 
 // capacity finds the highest steady rate with no refusal and a p99 under 2 s, to within a twentieth. Short steps first

@@ -20,7 +20,7 @@ const (
 	tracePeriod = 10 * time.Second
 	// tracedNodes of a role stand for the others, as asking a thousand would be a load of its own.
 	tracedNodes = 16
-	topKinds    = 4
+	topKinds    = 3
 
 	receivedPrefix = `shardline_peer_received_total{kind="`
 	sentBytes      = "shardline_peer_sent_bytes_total"
@@ -119,6 +119,9 @@ func (c *cluster) printTrace(o *outcome) {
 	for i := 1; i < len(o.readings) && c.roles != nil; i++ {
 		from, to := time.Duration(i-1)*tracePeriod, time.Duration(i)*tracePeriod
 		cores := (o.nodes[to/time.Second].cpu - o.nodes[from/time.Second].cpu).Seconds() / tracePeriod.Seconds()
+		if cores < float64(c.cores)/10 { // in a pause
+			continue
+		}
 		fmt.Printf("%v: %.1f cores, large %s, writes %s", from, cores, o.large.during(from, to).summary(), o.writes.during(from, to).summary())
 		for _, r := range c.roles {
 			rates := r.rates(o.readings[i-1], o.readings[i])
