@@ -60,12 +60,19 @@ const (
 	cellsPerShare, gatherPerShare = 2, 2.5
 	// cutPrice is what is left of a transfer's worth for each value that it divides.
 	cutPrice = 0.6
+	// Weights are rough: a group knows only the sum of its bytes, files change their size as they move, and reads waver.
+	// A transfer must therefore leave its taker lighter than its giver was even if the devices prove doubt times as heavy,
+	// and must leave it within headroom of its limits in the more urgent measures.
+	doubt, headroom = 1.5, 0.8
 	// maxRegions bounds the topology. A transfer adds two at most.
 	maxRegions = 16 << 10
 )
 
 // Regroup plans a round that relieves overloaded cells and groups, and gathers values that lie in more cells than they
 // need. byGroup has each group's chunks. Nothing moves for its bytes unless those are steady, and over leastBytes for each group.
+//
+// Rounds come to an end, as each transfer lowers one of these and raises none before it: the cells' overloads in Index,
+// the worst first; those in Reads; the cells that values take beyond their due; the overloads in Bytes; and then the groups' overloads.
 func Regroup(t *cluster.Topology, byGroup [][]Chunk, leastBytes float64, steady bool) Plan {
 	r := newRegrouper(t, byGroup, leastBytes)
 	if len(r.plan.Placement.Map.Regions) > maxRegions {
@@ -219,7 +226,8 @@ func (r *regrouper) cuts(from, to *bin) (cuts []cut) {
 // bestStretch returns the chunks in a row that best even out a measure between two bins, and overload the taker in no more urgent one.
 func (r *regrouper) bestStretch(from, to *bin, m int) (first, end int) {
 	const leastWorth = 0.2
-	wanted := (from.load[m]/from.size - to.load[m]/to.size) / (1/from.size + 1/to.size)
+	gap := from.load[m]/from.size - to.load[m]/to.size
+	wanted := gap / (1/from.size + 1/to.size)
 	if wanted < from.load[m]/32 {
 		return 0, 0
 	}
@@ -231,7 +239,7 @@ func (r *regrouper) bestStretch(from, to *bin, m int) (first, end int) {
 			load := b.before
 			load.add(a.before, -1)
 			part := load[m] / wanted // the sum of the squared loads falls by part × (2 - part)
-			if worth := part * (2 - part) * a.worth * b.worth; worth > best && to.bears(load, m) {
+			if worth := part * (2 - part) * a.worth * b.worth; worth > best && doubt*load[m] <= gap*to.size && to.bears(load, m) {
 				first, end, best = a.at, b.at, worth
 			}
 		}
@@ -239,10 +247,10 @@ func (r *regrouper) bestStretch(from, to *bin, m int) (first, end int) {
 	return first, end
 }
 
-// bears reports whether a load leaves the bin within its limits, in the measures before one.
+// bears reports whether a load leaves the bin well within its limits, in the measures before one.
 func (b *bin) bears(load Load, before int) bool {
 	for m := range before {
-		if b.load[m]+load[m] > b.limit[m] {
+		if b.load[m]+load[m] > headroom*b.limit[m] {
 			return false
 		}
 	}
@@ -286,6 +294,11 @@ func (r *regrouper) transfer(from, to *bin, first, end int) {
 		high |= cluster.DeviceBits
 	}
 	from.taken, to.taken = true, true
+	for _, c := range chunks {
+		if v := r.valueOf(c); to.groups != nil && !slices.Contains(v.cells, to) {
+			v.cells = append(v.cells, to) // or one round's transfers together could scatter it
+		}
+	}
 	for _, giver := range r.groups {
 		if !slices.ContainsFunc(chunks, func(c Chunk) bool { return c.Group == giver.id }) {
 			continue
