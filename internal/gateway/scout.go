@@ -20,6 +20,8 @@ const (
 	nodesPerScoutGroup = 512
 	// listsPerScouting is how many lists are as dear as asking a scout, which adds a round to a query.
 	listsPerScouting = 64
+	// scoutEvery is how often a scout that nobody asks looks for groups that have gained labels.
+	scoutEvery = 5 * time.Second
 )
 
 func scoutGroups(t *cluster.Topology) int {
@@ -31,10 +33,13 @@ func isScout(t *cluster.Topology, node cluster.NodeID) bool {
 		slices.ContainsFunc(t.Groups[:scoutGroups(t)], func(g cluster.Group) bool { return slices.Contains(g.Replicas, node) })
 }
 
-// Run has a new scout fetch its first lists before a query waits for them, as that takes a hundred handshakes. It ends with ctx.
+// Run has a scout fetch its lists before a query waits for them, as that may take a hundred handshakes. Gateways keep to
+// the scout that they are connected to, so the others' would otherwise be old just when they are needed. It ends with ctx.
 func (gw *Gateway) Run(ctx context.Context) {
+	var dueAt time.Duration
 	for sched.Sleep(ctx, gw.rt, sched.Beat(gw.rt, time.Second)) == nil {
-		if t := gw.cfg.Control.Topology(); isScout(t, gw.cfg.Net.Self()) && gw.labels.Unlisted(len(t.Groups)) {
+		if t := gw.cfg.Control.Topology(); isScout(t, gw.cfg.Net.Self()) && (gw.rt.Now() >= dueAt || gw.labels.Unlisted(len(t.Groups))) {
+			dueAt = gw.rt.Now() + scoutEvery
 			patience, cancel := gw.rt.WithTimeout(ctx, time.Second)
 			if _, err := gw.cfg.Control.ReadCut(patience); err == nil {
 				gw.labels.RefreshAsScout(gw.cfg.Control.Labeled())

@@ -77,7 +77,15 @@ func (d *Directory) copyFrom(scout cluster.NodeID, wanted []wantedList, keep fun
 	return slices.DeleteFunc(wanted, func(w wantedList) bool { return got[w.Group] })
 }
 
-func (d *Directory) serveLists(_ context.Context, req *listsRequest) (*listsReply, error) {
+func (d *Directory) serveLists(ctx context.Context, req *listsRequest) (*listsReply, error) {
+	topo := d.cfg.Topology()
+	labeled := make(cluster.Cut, len(topo.Groups))
+	for _, w := range req.Wanted {
+		if w.Group >= 0 && w.Group < len(labeled) {
+			labeled[w.Group] = w.Index
+		}
+	}
+	d.freshen(ctx, topo, labeled)
 	d.mu.Lock()
 	lists := d.lists
 	d.mu.Unlock()

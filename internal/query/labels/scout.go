@@ -32,6 +32,20 @@ func (d *Directory) RefreshAsScout(labeled cluster.Cut) {
 	d.refreshLabels(labeled, scoutWidth, d.replicas(d.cfg.Topology()))
 }
 
+// freshen has a scout fetch the lists that are older than labeled, and waits for them as long as that pays.
+func (d *Directory) freshen(ctx context.Context, topo *cluster.Topology, labeled cluster.Cut) {
+	stale := func() int { _, count := d.Match(nil, nil, labeled); return count }
+	if stale() == 0 {
+		return
+	}
+	done, began := d.refreshLabels(labeled, scoutWidth, d.replicas(topo))
+	for done != nil && (stale() > fewStale || d.cfg.Runtime.Now()-began < scoutPatience) {
+		if !errors.Is(d.cfg.Runtime.Wait(ctx, done, scoutPatience), sched.ErrTimeout) {
+			return
+		}
+	}
+}
+
 // serveScout says which groups may match, for a gateway that keeps no lists of its own.
 func (d *Directory) serveScout(ctx context.Context, data []byte) (*wire.Reply, error) {
 	var req wire.ScoutRequest
@@ -42,17 +56,8 @@ func (d *Directory) serveScout(ctx context.Context, data []byte) (*wire.Reply, e
 	if len(req.Labeled) > len(topo.Groups) {
 		return nil, fmt.Errorf("decode %s: it has %d groups, want at most %d", wire.ScoutMethod, len(req.Labeled), len(topo.Groups))
 	}
-	wanted := Needs(req.Selectors)
-	choices, stale := d.Match(wanted, req.Cut, req.Labeled)
-	if stale > 0 {
-		done, began := d.refreshLabels(req.Labeled, scoutWidth, d.replicas(topo))
-		for done != nil && (stale > fewStale || d.cfg.Runtime.Now()-began < scoutPatience) {
-			if !errors.Is(d.cfg.Runtime.Wait(ctx, done, scoutPatience), sched.ErrTimeout) {
-				done = nil
-			}
-			choices, stale = d.Match(wanted, req.Cut, req.Labeled)
-		}
-	}
+	d.freshen(ctx, topo, req.Labeled)
+	choices, _ := d.Match(Needs(req.Selectors), req.Cut, req.Labeled)
 	answer := make([]byte, 0, len(choices))
 	for _, choice := range choices {
 		answer = append(answer, byte(min(len(choice), 1)))

@@ -112,7 +112,7 @@ func TestGatewaysCopyTheLabelsOfAllGroupsFromAScout(t *testing.T) {
 		c.gateways = slices.DeleteFunc(slices.Clone(c.Machines[crowdNodes-4:]), func(m *sim.Machine) bool { return slices.Contains(scouts, m.ID) })[:1]
 		clear(c.calls)
 		c.Must(c.load(20 * time.Second).failures())
-		if c.calls["query.Labels"] > 0 || c.calls["query.Lists"] == 0 || c.calls["query.Lists"] > len(scouts) || c.calls["query.Scout"] > 10 {
+		if c.calls["query.Labels"] > 0 || c.calls["query.Lists"] != 1 || c.calls["query.Scout"] > 10 {
 			c.World.Failf("the calls were %v", c.calls)
 		}
 	})
