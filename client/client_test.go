@@ -38,6 +38,7 @@ type fakeNode struct {
 func newFakeNode(t *testing.T, handle http.HandlerFunc) *fakeNode {
 	n, done := &fakeNode{}, make(chan struct{})
 	n.Server = httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		w.Header().Set(clusterHeader, "ours")
 		if r.URL.Path != "/health" {
 			n.requests.Add(1)
 		}

@@ -43,6 +43,7 @@ type call struct {
 	awaited             bool              // a person is likely to be waiting, so retries come out of Client.budget
 	streams             bool              // return at the headers, and leave the body in reply.stream
 	discards            bool              // read the body, but keep only its size
+	anonymous           bool              // send no token
 }
 
 // reply is one node's answer to a call.
@@ -86,7 +87,7 @@ func (c *Client) send(ctx context.Context, n *node, call *call) (*http.Response,
 	if call.writes { // so a node that wakes does not store what another has answered, perhaps after a delete
 		req.Header.Set("X-Shardline-Awaited", "1")
 	}
-	if c.token != "" {
+	if c.token != "" && !call.anonymous {
 		req.Header.Set("Authorization", "Bearer "+c.token)
 	}
 	return c.http.Do(req)
@@ -243,7 +244,7 @@ func (f *flight) retries(r *reply) bool {
 		r.node.setFailed(true)
 		f.fail(r)
 		_, untrusted := errors.AsType[*tls.CertificateVerificationError](r.err)
-		return !untrusted && !errors.Is(r.err, http.ErrSchemeMismatch)
+		return r.node.listedBy != "" || !untrusted && !errors.Is(r.err, http.ErrSchemeMismatch)
 	}
 	f.fail(r)
 	if refusal.Code == Unavailable && !f.call.writes {

@@ -4,6 +4,7 @@ import (
 	"context"
 	"encoding/json"
 	"io"
+	"math/rand/v2"
 	"net/http"
 	"net/http/httptrace"
 	"net/url"
@@ -13,9 +14,10 @@ import (
 )
 
 const (
-	// gatewayHeader is on a large cluster's answers to reads.
-	gatewayHeader = "X-Shardline-Gateway"
-	listEvery     = time.Minute
+	// These are on a large cluster's answers to reads and health checks.
+	gatewayHeader, clusterHeader = "X-Shardline-Gateway", "X-Shardline-Cluster"
+
+	listEvery = time.Minute
 	// The gateways in use grow by half at a busy answer, and shrink by a quarter at a calm one, but no sooner than this.
 	widenEvery, narrowEvery = 500 * time.Millisecond, 30 * time.Second
 )
@@ -43,16 +45,19 @@ func (g *gateways) preferred(call *call) []*node {
 }
 
 // heed takes note of a node's answer. It returns false if the call should go to another node, because this one was
-// not given to the Client and does not take its token or its name.
+// not given to the Client, and is of another cluster or does not take its token or its name.
 func (c *Client) heed(n *node, resp *http.Response) bool {
+	if n.stranger(resp) {
+		return false
+	}
 	g, state := &c.gateways, resp.Header.Get(gatewayHeader)
 	g.mu.Lock()
 	defer g.mu.Unlock()
-	if (resp.StatusCode == http.StatusUnauthorized || resp.StatusCode == http.StatusForbidden) && state == "" && !slices.Contains(c.nodes, n) {
+	if (resp.StatusCode == http.StatusUnauthorized || resp.StatusCode == http.StatusForbidden) && n.listedBy != "" {
 		g.off = true
 		return false
 	}
-	if state == "" || g.off {
+	if state == "" || g.off || resp.StatusCode == http.StatusUnauthorized {
 		return true
 	}
 	if time.Since(g.listedAt) >= listEvery {
@@ -85,31 +90,67 @@ func (c *Client) listGateways(from *node) {
 		Gateways []string `json:"gateways"`
 		First    int      `json:"first"`
 	}
+	id := resp.Header.Get(clusterHeader)
 	given, err := url.Parse(from.url)
 	if err != nil || resp.StatusCode != http.StatusOK || json.NewDecoder(io.LimitReader(resp.Body, maxErrorBytes)).Decode(&list) != nil ||
-		list.Self == "" || list.Self != given.Host && list.Self != reached {
+		id == "" || list.Self == "" || list.Self != given.Host && list.Self != reached {
 		return
 	}
 	g, known := &c.gateways, map[string]*node{}
 	g.mu.Lock()
 	defer g.mu.Unlock()
 	for _, n := range slices.Concat(g.order, c.nodes) {
-		known[n.url] = n
+		if n.listedBy == "" || n.listedBy == id {
+			known[n.url] = n
+		}
 	}
 	g.order, g.first = make([]*node, len(list.Gateways)), max(list.First, 0)
 	g.inUse = max(g.inUse, g.first)
 	for i, host := range list.Gateways {
 		address := given.Scheme + "://" + host
 		if g.order[i] = known[address]; g.order[i] == nil {
-			g.order[i] = &node{url: address, failed: true} // until it passes a health check
+			g.order[i] = &node{url: address, listedBy: id, failed: true} // until it passes a health check
+		}
+	}
+	first := g.order[:min(g.first, len(g.order))] // or all programs that read once would take the same
+	rand.Shuffle(len(first), func(i, j int) { first[i], first[j] = first[j], first[i] })
+}
+
+// FindGateways lets even the first read go to a large cluster's warm gateways, which a Client otherwise finds after that read.
+// It is for programs that read only once or twice. It takes one request in a small cluster, and never longer than Config.Silence.
+func (c *Client) FindGateways(ctx context.Context) {
+	ctx, cancel := context.WithTimeout(ctx, c.silence.most)
+	defer cancel()
+	c.gateways.mu.Lock()
+	off := c.gateways.off
+	c.gateways.mu.Unlock()
+	if off {
+		return
+	}
+	if r, err := c.do(ctx, &call{method: http.MethodGet, path: "/health", discards: true}); err != nil || r.header.Get(gatewayHeader) == "" {
+		return
+	}
+	for ; ctx.Err() == nil; time.Sleep(time.Millisecond) {
+		if n := c.pick(c.gateways.preferred(&call{}), func(*node) bool { return false }); n != nil && !c.suspect(n) {
+			return
 		}
 	}
 }
 
-// next picks a preferred node that is above suspicion, or else one of those that were given.
+// next picks a preferred node that is above suspicion, or else one of those that were given. What keeps a call from one
+// preferred node may keep it from all, so after any failure but an overload the given ones come first.
 func (f *flight) next() *node {
+	var given *node
+	if len(f.tried) > f.overloaded {
+		if given = f.pick(f.nodes, f.busy); given != nil && !f.suspect(given) {
+			return given
+		}
+	}
 	if n := f.pick(f.preferred, f.busy); n != nil && !f.suspect(n) {
 		return n
 	}
-	return f.pick(f.nodes, f.busy)
+	if given == nil {
+		given = f.pick(f.nodes, f.busy)
+	}
+	return given
 }

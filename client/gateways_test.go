@@ -15,6 +15,7 @@ type largeCluster struct {
 
 	self          atomic.Pointer[string] // what the given node takes for its address
 	busy, foreign atomic.Bool            // the listed nodes are busy; have other tokens
+	replaced      atomic.Bool            // by those of another cluster
 	lists         atomic.Int64
 }
 
@@ -23,6 +24,10 @@ func newLargeCluster(t *testing.T) *largeCluster {
 	serve := func(w http.ResponseWriter, r *http.Request) {
 		if l.foreign.Load() && r.Host != l.given.Listener.Addr().String() {
 			w.WriteHeader(http.StatusUnauthorized)
+			return
+		}
+		if l.replaced.Load() && r.Host != l.given.Listener.Addr().String() {
+			w.Header().Set(clusterHeader, "theirs")
 			return
 		}
 		w.Header().Set(gatewayHeader, map[bool]string{true: "busy", false: "calm"}[l.busy.Load()])
@@ -90,6 +95,25 @@ func TestGatewaysThatRefuseTheTokenFailNoRead(t *testing.T) {
 	l := newLargeCluster(t)
 	l.foreign.Store(true)
 	readUntil(t, connect(t, Config{}, l.given), func() bool { return l.used() > 0 })
+}
+
+func TestNoAnswerIsTakenFromAnotherClusterAtAListedAddress(t *testing.T) {
+	l := newLargeCluster(t)
+	c := connect(t, Config{}, l.given)
+	readUntil(t, c, func() bool { return l.used() > 0 })
+	l.replaced.Store(true)
+	readUntil(t, c, func() bool { return true })
+}
+
+func TestAReadThatMeetsASilentGatewayGoesToAGivenNodeNext(t *testing.T) {
+	given, silent, other := &node{}, &node{listedBy: "ours"}, &node{listedBy: "ours"}
+	f := flight{Client: &Client{nodes: []*node{given}}, preferred: []*node{silent, other}, tried: []*node{silent}}
+	if f.next() != given {
+		t.Error("after a silence it tried another listed gateway")
+	}
+	if f.overloaded++; f.next() != other {
+		t.Error("after a refusal it left the warm gateways")
+	}
 }
 
 func TestNoGatewayIsTakenFromBehindAProxy(t *testing.T) {

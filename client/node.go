@@ -20,12 +20,19 @@ const (
 type node struct {
 	url  string
 	open atomic.Int64 // requests in flight
+	// listedBy is the ID of the cluster that named it as a gateway. It is empty for a node that the Client was given.
+	listedBy string
 
 	mu       sync.Mutex
 	probing  bool
 	probedAt time.Time // when the last health check began
 	heardAt  time.Time // when one was last answered, even with bad news
 	failed   bool      // the last connection or health check failed
+}
+
+// stranger reports whether a listed address has led to something other than its cluster.
+func (n *node) stranger(resp *http.Response) bool {
+	return n.listedBy != "" && resp.Header.Get(clusterHeader) != n.listedBy
 }
 
 func (n *node) setFailed(failed bool) {
@@ -89,12 +96,15 @@ func (c *Client) lost(n *node, since time.Time) bool {
 func (c *Client) healthStatus(n *node) int {
 	ctx, cancel := context.WithTimeout(context.Background(), c.patience())
 	defer cancel()
-	resp, err := c.send(ctx, n, &call{method: http.MethodGet, path: "/health"})
+	resp, err := c.send(ctx, n, &call{method: http.MethodGet, path: "/health", anonymous: n.listedBy != ""})
 	if err != nil {
 		return 0
 	}
 	defer resp.Body.Close()
 	_, _ = io.Copy(io.Discard, resp.Body) // only so that the connection is reused
+	if n.stranger(resp) {
+		return 0
+	}
 	return resp.StatusCode
 }
 

@@ -52,7 +52,7 @@ func (*aggregateCommand) Help() string {
 }
 
 func (c *aggregateCommand) Run(ctx context.Context) error {
-	cluster, err := c.dial(lookupRetry)
+	cluster, err := c.dialToLookUp(ctx)
 	if err != nil {
 		return err
 	}

@@ -21,6 +21,8 @@ type connectFlags struct {
 	URL    []string `name:"url" group:"Cluster" default:"http://127.0.0.1:8400" help:"A node's address. Give several to carry on when one fails."`
 	Token  string   `group:"Cluster" env:"SHARDLINE_TOKEN,SHARDLINE_WRITE_TOKEN,SHARDLINE_READ_TOKEN" help:"The read or write token."`
 	CACert string   `name:"ca-cert" group:"Cluster" type:"path" help:"Trust this certificate instead of the system's."`
+
+	OnlyURLs bool `name:"only-urls" group:"Cluster" help:"Read only through those addresses, and not through the gateways that a cluster of over 64 nodes names."`
 }
 
 // A person waiting for an answer wants to hear of trouble sooner than a long transfer does.
@@ -30,7 +32,16 @@ const (
 )
 
 func (f *connectFlags) dial(retryFor time.Duration) (*client.Client, error) {
-	return client.New(client.Config{URLs: f.URL, Token: f.Token, CAFile: f.CACert, RetryFor: retryFor})
+	return client.New(client.Config{URLs: f.URL, OnlyURLs: f.OnlyURLs, Token: f.Token, CAFile: f.CACert, RetryFor: retryFor})
+}
+
+// dialToLookUp is for a command that ends after a read or two.
+func (f *connectFlags) dialToLookUp(ctx context.Context) (*client.Client, error) {
+	c, err := f.dial(lookupRetry)
+	if err == nil {
+		c.FindGateways(ctx)
+	}
+	return c, err
 }
 
 // dialChecked fails at once on a wrong address, and not after the file has been read and the retries have run out.

@@ -73,6 +73,7 @@ func (c *exportCommand) Run(ctx context.Context) error {
 		return explain(err)
 	}
 	defer cluster.Close()
+	cluster.FindGateways(ctx)
 	scope := client.Scope{Selectors: c.Selectors, Start: c.Start.Time, End: c.End.Time, Snapshot: c.Snapshot, Type: c.Type}
 	if len(scope.Selectors) == 0 {
 		scope.Selectors = []string{`{__name__!=""}`}

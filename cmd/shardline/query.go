@@ -42,7 +42,7 @@ func (*queryCommand) Help() string {
 }
 
 func (c *queryCommand) Run(ctx context.Context) error {
-	cluster, err := c.dial(lookupRetry)
+	cluster, err := c.dialToLookUp(ctx)
 	if err != nil {
 		return err
 	}

@@ -31,7 +31,7 @@ Examples:
 }
 
 func (c *seriesCommand) Run(ctx context.Context) error {
-	cluster, err := c.dial(lookupRetry)
+	cluster, err := c.dialToLookUp(ctx)
 	if err != nil {
 		return err
 	}

@@ -38,7 +38,7 @@ Examples:
 }
 
 func (c *statesCommand) Run(ctx context.Context) error {
-	cluster, err := c.dial(lookupRetry)
+	cluster, err := c.dialToLookUp(ctx)
 	if err != nil {
 		return err
 	}

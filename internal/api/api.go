@@ -215,6 +215,9 @@ func (s *server) route(path, method string, needs role, serve handler) {
 			s.measure(w)
 			defer w.held.close()
 		}
+		if needs == reader || needs == probe {
+			s.tellOfGateways(w)
+		}
 		caller, err := s.Guard.admit(r, needs)
 		if needs == writer && !isAwaited(r) { // its sender may have left, which shows only after the body
 			if w.unchecked = s.Guard.postpone(r, w.began, err); w.unchecked != nil {

@@ -74,7 +74,6 @@ var errAbandoned = failf(http.StatusBadRequest,
 // reading ends a query whose client has given up, and says so in case the client still listens.
 func (s *server) reading(serve handler) handler {
 	return func(w *response, r *http.Request) error {
-		s.tellOfGateways(w)
 		own := r.Context()
 		ctx, cancel := context.WithCancel(context.WithoutCancel(own))
 		defer cancel()

@@ -2,16 +2,18 @@ package api
 
 import (
 	"context"
+	"fmt"
 	"net/http"
 )
 
-// gatewayHeader is on a large cluster's answers to readers. It says "busy" or "calm".
-const gatewayHeader = "X-Shardline-Gateway"
+// These are on a large cluster's answers to readers and to health checks. The first says "busy" or "calm". The second has the
+// cluster's ID, as a listed address may lead a client to another cluster.
+const gatewayHeader, clusterHeader = "X-Shardline-Gateway", "X-Shardline-Cluster"
 
 // Gateways steers the clients of a large cluster to a few nodes, whose connections and lists of labels then stay warm.
 type Gateways interface {
 	// State must be cheap.
-	State() (large, busy bool)
+	State() (clusterID uint64, large, busy bool)
 	List() GatewayList
 }
 
@@ -33,9 +35,14 @@ func (s *server) tellOfGateways(w *response) {
 	if s.Gateways == nil {
 		return
 	}
-	if large, busy := s.Gateways.State(); large && busy {
-		w.Header().Set(gatewayHeader, "busy")
-	} else if large {
-		w.Header().Set(gatewayHeader, "calm")
+	id, large, busy := s.Gateways.State()
+	if !large {
+		return
 	}
+	state := "calm"
+	if busy {
+		state = "busy"
+	}
+	w.Header().Set(gatewayHeader, state)
+	w.Header().Set(clusterHeader, fmt.Sprintf("%016x", id))
 }

@@ -15,9 +15,9 @@ type gateways struct {
 	use machine.CoreUse
 }
 
-func (g *gateways) State() (large, busy bool) {
-	large = g.of.Control.Topology().IsLarge()
-	return large, large && g.use.Lately() > float64(g.cfg.Cores)/2
+func (g *gateways) State() (clusterID uint64, large, busy bool) {
+	t := g.of.Control.Topology()
+	return t.ClusterID, t.IsLarge(), t.IsLarge() && g.use.Lately() > float64(g.cfg.Cores)/2
 }
 
 func (g *gateways) List() api.GatewayList {
