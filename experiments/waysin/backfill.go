@@ -2,43 +2,49 @@ package main
 
 import (
 	"context"
+	"encoding/json"
+	"errors"
 	"fmt"
+	"os"
 	"os/exec"
+	"path/filepath"
 	"strings"
 	"time"
+
+	"github.com/shardline/shardline/internal/tools/bench"
+	"github.com/shardline/shardline/internal/tools/fleet"
 )
 
 // backfill counts until the points are sealed, and the nodes have been nearly idle for 3 s.
-func backfill(ctx context.Context, c *cluster) error {
+func backfill(ctx context.Context, c *cluster, turbines *fleet.Fleet) error {
 	scheme, _, _ := strings.Cut(c.url, "//")
 	began, before := time.Now(), c.cpu()
+	end, reportFile := began.Truncate(time.Second), filepath.Join(c.dir, "report.json")
 	out, err := exec.CommandContext(ctx, *binary, "bench", "--url", scheme+"//"+strings.Join(c.addresses[:*nodes], ","+scheme+"//"), "--token", sharedToken,
 		"--fleet", *kind, fmt.Sprint("--seed=", *seed), fmt.Sprint("--devices=", *devices), fmt.Sprintf("--history=%.0fs", history.Seconds()),
-		"--lines", *order, "--workers=16", "--load-only").CombinedOutput()
+		"--end", end.Format(time.RFC3339), "--lines", *order, "--workers=16", "--load-only", "--no-seal", "--report", reportFile).CombinedOutput()
 	if err != nil {
 		return fmt.Errorf("bench: %w: %s", err, out)
 	}
 	took := time.Since(began)
-	if err := c.call(ctx, "/api/v1/admin/seal", nil, nil); err != nil {
+	if err := c.seal(ctx); err != nil {
 		return err
 	}
 	for last := before; c.cpu()-last > 300*time.Millisecond; time.Sleep(3 * time.Second) {
 		last = c.cpu()
 	}
-	var counted struct {
-		Series []struct {
-			Count [1]int64 `json:"count"`
-		} `json:"series"`
-	}
-	cpu := c.cpu() - before
-	all := map[string]any{"series": []string{`{_measurement=~".+"}`}, "by": []string{}, "functions": []string{"count"}}
-	if err := c.call(ctx, "/api/v1/aggregate", all, &counted); err != nil {
+	var report bench.Report
+	text, err := os.ReadFile(reportFile)
+	if err := errors.Join(err, json.Unmarshal(text, &report)); err != nil {
 		return err
 	}
-	var points int64
-	for _, name := range counted.Series {
-		points += name.Count[0]
+	points := report.Windows[0].Points
+	fmt.Printf("%s backfill of %d points in %.1f s: %d ns a point; all wrote %d MB\n", *kind, points, took.Seconds(), int64(c.cpu()-before)/points, c.written()/1e6)
+	for i := range checkedSeries {
+		number := i%turbines.Devices()*turbines.Fields() + i%turbines.Fields()
+		if err := c.check(ctx, turbines, number, end.Add(-*history).UnixNano(), end.UnixNano()); err != nil {
+			return err
+		}
 	}
-	fmt.Printf("%s backfill of %d points in %.1f s: %d ns a point; all wrote %d MB\n", *kind, points, took.Seconds(), int64(cpu)/points, c.written()/1e6)
 	return nil
 }

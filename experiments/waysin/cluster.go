@@ -13,6 +13,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"slices"
 	"strconv"
 	"strings"
 	"syscall"
@@ -27,6 +28,7 @@ type cluster struct {
 	addresses []string // for clients, and then for each other
 	processes []*exec.Cmd
 	tls       *tls.Config // or nil
+	cert, key string      // files
 	url       string
 	client    http.Client
 }
@@ -57,23 +59,21 @@ func startCluster(ctx context.Context) (c *cluster, err error) {
 	common := []string{
 		*binary, "node", "--seed", strings.Join(c.addresses[*nodes:], ","), "--memory", *memory, "--cores", strconv.Itoa(*cores), "--write-token", sharedToken,
 	}
-	if *cpus != "" {
-		common = append([]string{"taskset", "-c", *cpus}, common...)
-	}
 	if *secure {
-		flags, err := c.makeCertificate(ctx)
-		if common = append(common, flags...); err != nil {
+		if err := c.makeCertificate(ctx); err != nil {
 			return c, err
 		}
+		common = append(common, "--tls-cert", c.cert, "--tls-key", c.key, "--secret", sharedToken+"-and-its-nodes")
+	}
+	if *victoria != "" {
+		return c, c.startVictoria(ctx)
 	}
 	for i := range *nodes {
 		name := fmt.Sprint("n", i)
-		node := exec.CommandContext(ctx, common[0], common[1:]...)
-		node.Args = append(node.Args, "--dir", filepath.Join(c.dir, name), "--http", c.addresses[i], "--listen", c.addresses[*nodes+i], "--failure-domain", name)
-		if err := node.Start(); err != nil {
+		own := []string{"--dir", filepath.Join(c.dir, name), "--http", c.addresses[i], "--listen", c.addresses[*nodes+i], "--failure-domain", name}
+		if err := c.launch(ctx, slices.Concat(common, own)); err != nil {
 			return c, err
 		}
-		c.processes = append(c.processes, node)
 	}
 	time.Sleep(time.Second)
 	if out, err := exec.CommandContext(ctx, *binary, "create", "--nodes", strconv.Itoa(*nodes), "--url", c.url, "--token", sharedToken).CombinedOutput(); err != nil {
@@ -83,20 +83,40 @@ func startCluster(ctx context.Context) (c *cluster, err error) {
 	return c, nil
 }
 
-func (c *cluster) makeCertificate(ctx context.Context) (flags []string, err error) {
-	cert, key := filepath.Join(c.dir, "cert.pem"), filepath.Join(c.dir, "key.pem")
-	if err := exec.CommandContext(ctx, "openssl", "req", "-x509", "-newkey", "ec", "-pkeyopt", "ec_paramgen_curve:P-256", "-nodes", "-subj", "/CN=node",
-		"-addext", "subjectAltName=IP:127.0.0.1", "-keyout", key, "-out", cert).Run(); err != nil {
-		return nil, err
+func (c *cluster) launch(ctx context.Context, args []string) error {
+	if *cpus != "" {
+		args = append([]string{"taskset", "-c", *cpus}, args...)
 	}
-	pem, err := os.ReadFile(cert)
+	node := exec.CommandContext(ctx, args[0], args[1:]...)
+	if err := node.Start(); err != nil {
+		return err
+	}
+	c.processes = append(c.processes, node)
+	return nil
+}
+
+// seal moves all points from memory into files.
+func (c *cluster) seal(ctx context.Context) error {
+	if *victoria != "" {
+		return c.call(ctx, "/snapshot/create", nil, nil)
+	}
+	return c.call(ctx, "/api/v1/admin/seal", nil, nil)
+}
+
+func (c *cluster) makeCertificate(ctx context.Context) error {
+	c.cert, c.key = filepath.Join(c.dir, "cert.pem"), filepath.Join(c.dir, "key.pem")
+	if err := exec.CommandContext(ctx, "openssl", "req", "-x509", "-newkey", "ec", "-pkeyopt", "ec_paramgen_curve:P-256", "-nodes", "-subj", "/CN=node",
+		"-addext", "subjectAltName=IP:127.0.0.1", "-keyout", c.key, "-out", c.cert).Run(); err != nil {
+		return err
+	}
+	pem, err := os.ReadFile(c.cert)
 	if err != nil {
-		return nil, err
+		return err
 	}
 	c.tls, c.url = &tls.Config{RootCAs: x509.NewCertPool(), MinVersion: tls.VersionTLS13}, "https://"+c.addresses[0]
 	c.tls.RootCAs.AppendCertsFromPEM(pem)
 	c.client.Transport = &http.Transport{TLSClientConfig: c.tls}
-	return []string{"--tls-cert", cert, "--tls-key", key, "--secret", sharedToken + "-and-its-nodes"}, os.Setenv("SHARDLINE_CA_CERT", cert)
+	return os.Setenv("SHARDLINE_CA_CERT", c.cert)
 }
 
 func (c *cluster) signal(s syscall.Signal) {

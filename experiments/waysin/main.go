@@ -10,7 +10,6 @@ import (
 	"fmt"
 	"log"
 	"slices"
-	"strings"
 	"sync"
 	"syscall"
 	"time"
@@ -20,6 +19,7 @@ import (
 
 var (
 	binary   = flag.String("binary", "shardline", "the nodes' program")
+	victoria = flag.String("victoria", "", "measure this VictoriaMetrics program in place of the nodes")
 	cpus     = flag.String("cpus", "", "run the nodes on these, as for taskset")
 	nodes    = flag.Int("nodes", 3, "in the cluster")
 	history  = flag.Duration("backfill", 0, "load so much history as fast as it is taken, in place of live points")
@@ -45,7 +45,9 @@ var (
 const sealTime = 3 * time.Second
 
 func main() {
-	flag.Parse()
+	if flag.Parse(); *victoria != "" {
+		*nodes = 1
+	}
 	if err := run(context.Background()); err != nil {
 		log.Fatal(err)
 	}
@@ -62,7 +64,7 @@ func run(ctx context.Context) error {
 		return err
 	}
 	if *history > 0 {
-		return backfill(ctx, c)
+		return backfill(ctx, c, turbines)
 	}
 	senders, err := newSenders(ctx, c, turbines)
 	if err != nil {
@@ -76,7 +78,7 @@ func run(ctx context.Context) error {
 	}
 	time.Sleep(time.Until(from) - sealTime)
 	if *steady {
-		if err := c.call(ctx, "/api/v1/admin/seal", nil, nil); err != nil {
+		if err := c.seal(ctx); err != nil {
 			return err
 		}
 	}
@@ -89,12 +91,12 @@ func run(ctx context.Context) error {
 	}
 	all.Wait()
 	unsealed := c.cpu() - before
-	if err := c.call(ctx, "/api/v1/admin/seal", nil, nil); err != nil {
+	if err := c.seal(ctx); err != nil {
 		return err
 	}
 	report(senders, unsealed, c.cpu()-before, from.Add(*pause))
 	fmt.Printf("the largest node had %d MiB; all wrote %d MB\n", c.peakMemory()>>20, (c.written()-written)/1e6)
-	return check(ctx, c, senders)
+	return checkSenders(ctx, c, senders)
 }
 
 func report(senders []*sender, unsealed, cpu time.Duration, resumed time.Time) {
@@ -114,33 +116,4 @@ func report(senders []*sender, unsealed, cpu time.Duration, resumed time.Time) {
 	if *pause > 0 {
 		fmt.Printf("a sender was last behind %.1f s after the pause\n", behind.Seconds())
 	}
-}
-
-// check reads back one series of each of some senders.
-func check(ctx context.Context, c *cluster, senders []*sender) error {
-	for i := 0; i < len(senders); i += 1 + len(senders)/200 {
-		s := senders[i]
-		number := s.first*s.fleet.Fields() + i%s.fleet.Fields()
-		t, v := s.fleet.Append(nil, nil, number, s.start, s.stored)
-		var answer struct {
-			Series []struct {
-				T []int64   `json:"t"`
-				V []float64 `json:"v"`
-			} `json:"series"`
-		}
-		if len(t) == 0 {
-			continue
-		}
-		for k := 0; k < len(t) && strings.HasPrefix(*format, "remote"); k++ {
-			t[k] -= t[k] % 1e6
-		}
-		name := s.fleet.Series(number).String()
-		if err := c.call(ctx, "/api/v1/chart", map[string]any{"series": []string{name}, "start": s.start - 1e6, "end": s.stored, "points": len(t) + 3}, &answer); err != nil {
-			return err
-		}
-		if len(answer.Series) != 1 || !slices.Equal(answer.Series[0].T, t) || !slices.Equal(answer.Series[0].V, v) {
-			return fmt.Errorf("%s is wrong", name)
-		}
-	}
-	return nil
 }

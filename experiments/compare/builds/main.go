@@ -11,10 +11,14 @@ import (
 	"math/rand/v2"
 	"path/filepath"
 	"strings"
+	"sync/atomic"
 	"time"
+
+	"golang.org/x/sync/errgroup"
 
 	"github.com/shardline/shardline/client"
 	"github.com/shardline/shardline/experiments/compare/rig"
+	"github.com/shardline/shardline/internal/model/chart"
 	"github.com/shardline/shardline/internal/tools/bench"
 	"github.com/shardline/shardline/internal/tools/fleet"
 )
@@ -28,6 +32,7 @@ type command struct {
 	Ranges   []bench.Length `default:"1h,1d,7d,30d,90d" help:"The dashboards' ranges."`
 	Series   int            `default:"200" help:"The most series in a dashboard."`
 	Methods  []string       `default:"lttb" help:"The dashboards' methods."`
+	Grid     bool           `help:"Ask for charts on the grid, which need --methods lttb-time or m4."`
 	Cache    string         `placeholder:"SIZE" help:"Bound each node's cache, so that charts come from the disk (default: everything is cached)."`
 	Nodes    int            `default:"6" help:"The nodes of each cluster."`
 	Pin      []int          `placeholder:"CPU" help:"Give each node one core: the first node of each cluster the first of these, and so on."`
@@ -39,8 +44,9 @@ type command struct {
 	Count    int            `default:"60" help:"How many dashboards make a round."`
 	Rounds   int            `default:"5" help:"How many rounds to measure."`
 
-	fleet  *fleet.Fleet
-	method string
+	fleet   *fleet.Fleet
+	method  string
+	checked atomic.Int64
 }
 
 func main() {
@@ -67,11 +73,12 @@ func (c *command) Run(ctx context.Context) (err error) {
 	fmt.Print("Median (lowest-highest) of the rounds.\n\n| Chart | Build | CPU ms | Percent of the first's | Wall ms | Rounds | Calls | KB moved | Reads | MB read |\n|---|---|---|---|---|---|---|---|---|---|\n")
 	for _, c.method = range c.Methods {
 		for _, length := range c.Ranges {
-			if err := c.compare(ctx, builds, length); err != nil {
+			if err := errors.Join(c.compare(ctx, builds, length), c.check(ctx, builds, length)); err != nil {
 				return fmt.Errorf("%s: %w", length, err)
 			}
 		}
 	}
+	fmt.Printf("\n%d series were checked against the reference, and all were exact.\n", c.checked.Load())
 	return nil
 }
 
@@ -100,6 +107,26 @@ func (c *command) compare(ctx context.Context, builds []*build, length bench.Len
 			r.all.each(r.all.rounds), r.all.each(r.all.calls), r.all.each(r.all.moved)/1e3, r.all.each(r.all.reads), r.all.each(r.all.read)/1e6)
 	}
 	return nil
+}
+
+// check has each build answer one more dashboard, and holds two of its lines to the reference.
+func (c *command) check(ctx context.Context, builds []*build, length bench.Length) error {
+	o := bench.DefaultOptions()
+	o.Fleet, o.History, o.End, o.NoLoad, o.Method = c.fleet, c.History, rig.End, true, chart.Method(c.method)
+	o.Serial, o.WarmUp, o.Duration, o.Checks, o.Grid = true, 0, 200*time.Millisecond, 1, c.Grid
+	o.Classes = []bench.Class{{Range: length, Series: min(c.Series, rig.Series), Weight: 1}}
+	var all errgroup.Group
+	for _, b := range builds {
+		all.Go(func() error {
+			report, err := bench.Run(ctx, b.Target, o)
+			if err != nil {
+				return err
+			}
+			c.checked.Add(int64(report.Checks.Exact))
+			return report.Err()
+		})
+	}
+	return all.Wait()
 }
 
 // round has each build answer the same dashboards.
@@ -138,6 +165,6 @@ func (c *command) request(length bench.Length) (req client.ChartRequest) {
 	req.Selectors = []string{fmt.Sprintf(`{__name__=~%q,turbine=~%q}`, strings.Join(names, "|"), strings.Join(turbines, "|"))}
 	start, end := bench.Class{Range: length}.DrawRange(rig.End.Add(-time.Duration(c.History)).UnixNano(), rig.End.UnixNano())
 	req.Start, req.End, req.Discard = client.Nanos(start), client.Nanos(end), true
-	req.Method = client.Method(c.method)
+	req.Method, req.Grid = client.Method(c.method), c.Grid
 	return req
 }

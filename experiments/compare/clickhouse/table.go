@@ -42,6 +42,7 @@ func (e *engine) load(f *fleet.Fleet, start, end int64) error {
 		return err
 	}
 	var files [parallel]rowFile
+	var cpu float64
 	for first := 0; first < f.Len(); first += parallel {
 		var writers errgroup.Group
 		var inserts []string
@@ -54,16 +55,20 @@ func (e *engine) load(f *fleet.Fleet, start, end int64) error {
 		if err := writers.Wait(); err != nil {
 			return err
 		}
-		if _, err := e.run("TSV", inserts...); err != nil {
+		inserted, err := e.run("TSV", inserts...)
+		if err != nil {
 			return err
 		}
+		cpu += inserted.CPU
 	}
 	if err := os.RemoveAll(staging); err != nil {
 		return err
 	}
-	if _, err := e.run("TSV", "OPTIMIZE TABLE points FINAL"); err != nil {
+	merged, err := e.run("TSV", "OPTIMIZE TABLE points FINAL")
+	if err != nil {
 		return err
 	}
+	fmt.Printf("ClickHouse loaded one copy in %.0f CPU-seconds, and merged it into one part in %.0f more.\n", cpu, merged.CPU)
 	if err := e.verify(f, start, end); err != nil {
 		return err
 	}

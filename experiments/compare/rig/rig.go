@@ -118,9 +118,13 @@ func (f *Flags) Start(ctx context.Context, shape string) (*Cluster, error) {
 	}
 	load := c.Options
 	load.LoadOnly, load.Progress = true, bench.ProgressBar("loading "+shape)
-	_, err = bench.Run(ctx, c.Target, load)
+	used := c.Meter(ctx)
+	loaded, err := bench.Run(ctx, c.Target, load)
 	if err == nil {
 		err = WaitFinished(ctx, c.Target)
+	}
+	if err == nil && len(loaded.Windows) > 0 && loaded.Windows[0].Points > 0 {
+		fmt.Printf("Shardline loaded three copies of %d points in %.0f CPU-seconds, merges and summaries included.\n", loaded.Windows[0].Points, used().CPUSeconds)
 	}
 	o.NoLoad = true
 	if err == nil {
