@@ -1,6 +1,7 @@
 package promises
 
 import (
+	"maps"
 	"math"
 	"slices"
 	"strings"
@@ -103,16 +104,21 @@ func TestAnOverrideKeepsATransferThatNoTopologyHas(t *testing.T) {
 		{"the giver returns", "farm", true, true},
 		{"the taker returns", "farm", false, true},
 	} {
-		t.Run(c.name, func(t *testing.T) {
-			placed(t, 2, shape{nodes: 6, groups: 2, placeBy: c.placeBy}, func(r *rig) { r.forgetATransfer(c.gave, c.late) })
-		})
+		for name, sealed := range map[string]bool{c.name: false, c.name + ", all sealed": true} {
+			t.Run(name, func(t *testing.T) {
+				placed(t, 2, shape{nodes: 6, groups: 2, placeBy: c.placeBy}, func(r *rig) { r.forgetATransfer(c.gave, c.late, sealed) })
+			})
+		}
 	}
 }
 
-func (r *rig) forgetATransfer(gave, late bool) {
+func (r *rig) forgetATransfer(gave, late, sealed bool) {
 	const devices = 8
-	r.homeTuning.SealAge = time.Hour // the four lost nodes could have all copies of a slice
-	r.cutPower(nil)
+	sealIfTold := func() {
+		if sealed {
+			r.Must(r.sealHeads())
+		}
+	}
 	r.Sleep(5 * time.Second)
 	top := r.topology()
 	fresh := r.Machines[slices.IndexFunc(r.Machines, func(m *sim.Machine) bool { return !slices.Contains(top.Control.Replicas, m.ID) })]
@@ -122,6 +128,7 @@ func (r *rig) forgetATransfer(gave, late bool) {
 		taker = 1 - taker
 	}
 	r.Must(r.writeAll(r.Any(), otherSeries(devices), 1))
+	sealIfTold()
 	r.Sleep(200 * time.Millisecond)
 	old, want := stale.Disk.Copy(), devices
 	r.sendAllTo(taker)
@@ -134,9 +141,11 @@ func (r *rig) forgetATransfer(gave, late bool) {
 		r.Must(r.writeAll(r.Any(), otherSeries(devices), 2))
 		want += devices
 	}
+	sealIfTold()
 	r.Sleep(time.Second)
 
 	var lost []*sim.Machine
+	holders := r.sliceHolders()
 	for _, m := range r.Machines {
 		if m.Retire(); m != stale && m != fresh {
 			lost = append(lost, m)
@@ -164,6 +173,16 @@ func (r *rig) forgetATransfer(gave, late bool) {
 	whole := func() error { _, err := r.eachOnce("", want); return err }
 	_ = whole()
 	r.placeBy("id")
+	// Five of the six disks have gone, which may be all that had a slice. Its devices then cannot move until an operator brings the file.
+	for _, path := range slices.Sorted(maps.Keys(holders)) {
+		if !slices.Contains(holders[path], fresh) && r.sliceHolders()[path] == nil {
+			r.Sleep(20 * time.Second)
+			_ = whole()
+			fresh.Kill()
+			r.strand(path, slices.DeleteFunc(holders[path], func(m *sim.Machine) bool { return m == stale }), fresh)
+			fresh.Start()
+		}
+	}
 	r.Await(recoveryLimit, r.gathered)
 	r.Await(recoveryLimit, whole)
 }
