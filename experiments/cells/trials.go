@@ -44,9 +44,14 @@ func (s *site) cold() {
 	report("cold", "reads %v, on the busiest node %v, ms %v", all, busiest, took)
 }
 
-// boards gives the CPU of all nodes less what they use when idle, with three dashboards at a time through six gateways.
+// boards gives the CPU of all nodes less what they use when idle just before and after, with three dashboards at a time through six gateways.
 func (s *site) boards() {
-	const inFlight, idleTime = 3, 8 * time.Second
+	const inFlight, idleTime = 3, 4 * time.Second
+	idle := func() float64 {
+		idled, began := figure(s.cpu).watch(), time.Now()
+		time.Sleep(idleTime)
+		return sum(idled()) / time.Since(began).Seconds()
+	}
 	c, random := s.connect(0, max(1, *nodes/6), time.Minute), rand.New(rand.NewPCG(*seed, 2))
 	for _, grid := range []bool{false, true} {
 		count := *boards * map[bool]int{false: 1, true: 10}[grid]
@@ -57,10 +62,8 @@ func (s *site) boards() {
 				return nil
 			}))
 		}
-		idled := figure(s.cpu).watch()
-		time.Sleep(idleTime)
 		var (
-			idle    = sum(idled()) / idleTime.Seconds()
+			idles   = []float64{idle()}
 			results []string
 			digest  atomic.Uint64
 		)
@@ -77,10 +80,12 @@ func (s *site) boards() {
 				requests.Add(answer.Cost.Requests)
 				return nil
 			}))
-			ms := (sum(used()) - idle*time.Since(began).Seconds()) / float64(count)
-			results = append(results, fmt.Sprintf("%s %.1f ms, %.1f calls", kind, ms, float64(requests.Load())/float64(count)))
+			gross, seconds := sum(used())/float64(count), time.Since(began).Seconds()/float64(count)
+			idles = append(idles, idle())
+			ms := gross - sum(idles[len(idles)-2:])/2*seconds
+			results = append(results, fmt.Sprintf("%s %.1f ms of %.1f, %.1f calls", kind, ms, gross, float64(requests.Load())/float64(count)))
 		}
-		report(map[bool]string{false: "lttb", true: "grid"}[grid], "%s; idle %.0f ms/s; digest %08x", strings.Join(results, "; "), idle, uint32(digest.Load()))
+		report(map[bool]string{false: "lttb", true: "grid"}[grid], "%s; idle %.0f ms/s; digest %08x", strings.Join(results, "; "), idles, uint32(digest.Load()))
 	}
 }
 
