@@ -87,6 +87,10 @@ func (l *Load) createToken(name, selector string) string {
 
 func (l *Load) askAccess(n *node, what, path string, header http.Header, body []byte, judge sheetDecoder) *history.Op {
 	op := &history.Op{Question: history.Question{Kind: history.Access, Method: what}}
+	if body != nil {
+		l.client.writing.RLock()
+		defer l.client.writing.RUnlock()
+	}
 	l.client.send(n, judge, op, path, header, body)
 	return op
 }
