@@ -10,7 +10,7 @@ export PYTHON ?= $(wildcard $(tools)/python/bin/python)
 FUZZTIME ?= 10s
 SEEDS ?= 1-10000
 
-.PHONY: build install-tools lint lint-go lint-scripts lint-page test test-go test-page race \
+.PHONY: build install-tools lint lint-go lint-scripts lint-page quick test test-go test-page race \
 	generate current cross arm64 fuzz simulate mutants bench
 
 build:
@@ -29,11 +29,15 @@ lint-go:
 lint-scripts:
 	git ls-files -z '*.sh' | xargs -0 shellcheck .ci/run
 	scripts/mutants.sh --list >/dev/null
+	scripts/quick.sh --list >/dev/null
 	git ls-files -z '*.py' | xargs -0r pyflakes3
 	git ls-files -z '*.mjs' | xargs -0r $(page)/node_modules/.bin/biome lint --error-on-warnings
 
 lint-page:
 	npm --prefix $(page) run --silent check
+
+quick:
+	scripts/quick.sh
 
 test: test-go test-page
 
