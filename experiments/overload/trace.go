@@ -20,12 +20,13 @@ const (
 	tracePeriod = 10 * time.Second
 	// tracedNodes of a role stand for the others, as asking a thousand would be a load of its own.
 	tracedNodes = 16
-	topKinds    = 3
+	topKinds    = 6
 
 	receivedPrefix = `shardline_peer_received_total{kind="`
 	sentBytes      = "shardline_peer_sent_bytes_total"
 	elections      = "shardline_raft_elections_total"
 	version        = "shardline_topology_version"
+	descriptors    = "process_open_fds"
 	cpuSeconds     = "cpu"
 )
 
@@ -125,7 +126,7 @@ func (c *cluster) printTrace(o *outcome) {
 		fmt.Printf("%v: %.1f cores, large %s, writes %s", from, cores, o.large.during(from, to).summary(), o.writes.during(from, to).summary())
 		for _, r := range c.roles {
 			rates := r.rates(o.readings[i-1], o.readings[i])
-			fmt.Printf("; %s %.1f%% %.0f kB", r.name, 100*rates[cpuSeconds], rates[sentBytes]/1000)
+			fmt.Printf("; %s %.1f%% %.0f kB %+.0f fds", r.name, 100*rates[cpuSeconds], rates[sentBytes]/1000, rates[descriptors])
 			kinds := slices.DeleteFunc(slices.Collect(maps.Keys(rates)), func(name string) bool { return !strings.HasPrefix(name, receivedPrefix) })
 			slices.SortFunc(kinds, func(a, b string) int { return cmp.Compare(rates[b], rates[a]) })
 			for _, name := range kinds[:min(len(kinds), topKinds)] {

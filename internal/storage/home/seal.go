@@ -48,12 +48,20 @@ func (r *replica) headIsLarge(stats state.Counters) bool {
 	return stats.HeadPoints >= sooner(wanted, r.group) || percent >= alone && percent >= sealPercent(alone, r.svc.Host.Loan(r.group))
 }
 
+// burstEnd is the quiet that ends a burst. A stall of a large cluster stops the writes of all its groups, whose seals
+// would prolong it. So they wait longer, and each by a measure of its own.
+func (r *replica) burstEnd() time.Duration {
+	const perNode = 40 * time.Millisecond
+	crowd := time.Duration(max(0, len(r.svc.Control.Topology().Nodes)-cluster.MostSmall))
+	return burstQuiet + time.Duration(sooner(int64(crowd*perNode), r.group))
+}
+
 func (r *replica) sealDue() bool {
 	s, now, stats := &r.sealer, r.svc.Runtime.Now(), r.state.Stats()
 	if s.seen.HeadPoints == 0 || stats.LastSeal != s.seen.LastSeal {
 		s.headSince = now
 	}
-	if stats.HeadPoints != s.seen.HeadPoints {
+	if stats.HeadPoints != s.seen.HeadPoints || r.svc.Host.Woken() { // a pause is not the end of a burst
 		s.changedAt = now
 	}
 	s.seen = stats
@@ -73,7 +81,7 @@ func (r *replica) sealDue() bool {
 		late, age = late/scatteredWindows, age/scatteredWindows
 	}
 	return r.headIsLarge(stats) || r.scatter.wantsSeal() ||
-		stats.HeadPoints >= burstPoints && now-s.changedAt >= burstQuiet && stats.HeadPoints >= runPoints*series/4 ||
+		stats.HeadPoints >= burstPoints && now-s.changedAt >= r.burstEnd() && stats.HeadPoints >= runPoints*series/4 ||
 		late >= max(latePoints, 8*series) ||
 		late >= max(lateAgedPoints, series) && age >= lateAge
 }
