@@ -106,7 +106,7 @@ func TestBackgroundWorkOfALargeClusterFindsTheControlLeader(t *testing.T) {
 }
 
 func TestGatewaysCopyTheLabelsOfAllGroupsFromAScout(t *testing.T) {
-	onACrowd(t, 1, func(c *crowd) {
+	onACrowd(t, 2, func(c *crowd) {
 		c.load(15 * time.Second)
 		scouts := c.topology.Groups[0].Replicas
 		c.gateways = slices.DeleteFunc(slices.Clone(c.Machines[crowdNodes-4:]), func(m *sim.Machine) bool { return slices.Contains(scouts, m.ID) })[:1]
@@ -115,5 +115,38 @@ func TestGatewaysCopyTheLabelsOfAllGroupsFromAScout(t *testing.T) {
 		if c.calls["query.Labels"] > 0 || c.calls["query.Lists"] != 1 || c.calls["query.Scout"] > 10 {
 			c.World.Failf("the calls were %v", c.calls)
 		}
+	})
+}
+
+// Seals of all groups at once would meet the backlog that a stall leaves.
+func TestAStallOfALargeClusterIsNotTheEndOfABurst(t *testing.T) {
+	onACrowd(t, 1, func(c *crowd) {
+		sealed := func() error {
+			for _, m := range c.Machines {
+				if slices.ContainsFunc(m.Disk.Files(), func(path string) bool { return strings.HasSuffix(path, ".slice") }) {
+					return nil
+				}
+			}
+			return errors.New("no slice was made")
+		}
+		for part := range 20 {
+			var body strings.Builder
+			for i := range 1000 {
+				fmt.Fprintf(&body, "m,id=0 w=1 %d\n", 1000*part+i)
+			}
+			c.must(request{"agent", "/write", body.String()})
+		}
+		c.Sleep(time.Second)
+		for _, m := range c.Machines {
+			m.Process.Pause()
+		}
+		c.Sleep(20 * time.Second)
+		for _, m := range c.Machines {
+			m.Process.Resume()
+		}
+		if c.Sleep(2800 * time.Millisecond); sealed() == nil {
+			c.World.Failf("a head was sealed just after the stall")
+		}
+		c.Await(10*time.Second, sealed)
 	})
 }
