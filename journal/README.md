@@ -169,6 +169,7 @@ Its figures are from the day of the decision, often on a busy machine. Today's f
 | [import-refuses](import-refuses.md) | A reader of our own for workbooks, and refusals in place of guesses |
 | [import-mapping](import-mapping.md) | Import acts on a stated mapping, which guessing only drafts |
 | [pages-and-tables](pages-and-tables.md) | A page is the same request with one more selector |
+| [a-manual-by-task](a-manual-by-task.md) | A page for each task, whose commands a test runs |
 | [export-format](export-format.md) | An Arrow stream in a Zstandard frame |
 | [export-replan](export-replan.md) | An export plans anew when its data has moved |
 | [influxql-subset](influxql-subset.md) | What InfluxQL means here |
