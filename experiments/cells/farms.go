@@ -34,7 +34,7 @@ func newFarmland() *farmland {
 	f, sizes := new(farmland), rand.New(rand.NewPCG(1, 1))
 	for farm := range *farms {
 		size := 10 + sizes.IntN(1+sizes.IntN(61))
-		if f.turbines = append(f.turbines, nil); farm%16 == 0 {
+		if f.turbines = append(f.turbines, nil); farm%16 == 0 || *alike {
 			size = boardLines
 		}
 		for range size {

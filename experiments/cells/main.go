@@ -33,7 +33,8 @@ var (
 	machines = flag.String("machines", "", "the names of all machines, with commas: the nodes', and then at least one for dashboards")
 	index    = flag.Int("index", 0, "this machine's place among them")
 	placeBy  = flag.String("place-by", "", "the label; one that no device has gives cells without a label")
-	farms    = flag.Int("farms", 200, "farms, at least 20, of which every 16th has 200 turbines and the others 10 to 70")
+	farms    = flag.Int("farms", 200, "farms, of which every 16th has 200 turbines and the others 10 to 70; boards and capacity need 20")
+	alike    = flag.Bool("alike", false, "give every farm 200 turbines")
 	fields   = flag.Int("fields", 1, "of each turbine")
 	days     = flag.Int("days", 35, "of history, at a point a minute")
 	seed     = flag.Uint64("seed", 1, "of the boards; clusters with the same fleet and seed must print the same digests")
@@ -76,7 +77,7 @@ func report(trial, format string, args ...any) {
 
 func main() {
 	flag.Parse()
-	if *dir == "" || flag.NArg() != 1 || *farms < 20 {
+	if *dir == "" || flag.NArg() != 1 || *farms < 1 || *farms < 20 && (wanted("boards") || wanted("capacity")) {
 		log.Fatal("usage: cells -dir DIR PROGRAM; see -help")
 	}
 	if _, absent := os.Stat(*dir); *machines == "" {
