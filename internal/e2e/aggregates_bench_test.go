@@ -21,7 +21,7 @@ func BenchmarkAggregates(b *testing.B) {
 		for i := range devices * sensors {
 			t, v := make([]int64, points), make([]float64, points)
 			for k := range points {
-				t[k], v[k] = k*step, float64(rand.IntN(1e5))/100
+				t[k], v[k] = 1699920000e9+k*step, float64(rand.IntN(1e5))/100
 			}
 			v[points-1] = last
 			labels := map[string]string{"fleet": fleet, "id": fmt.Sprint(i / sensors), "site": fmt.Sprint(i / sensors / 200)}

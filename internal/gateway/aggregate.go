@@ -73,11 +73,6 @@ func withExactRows(rows []chart.Row, exact []series.Series) []chart.Row {
 			rows = append(rows, chart.Row{Series: s})
 		}
 	}
-	slices.SortFunc(rows, func(a, b chart.Row) int {
-		if order := series.Compare(a.Series, b.Series); order != 0 {
-			return order
-		}
-		return int(b.To - a.To)
-	})
+	sortRows(rows)
 	return slices.CompactFunc(rows, func(a, b chart.Row) bool { return a.Series == b.Series })
 }

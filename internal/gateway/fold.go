@@ -81,6 +81,7 @@ func (f *folding) run(ctx context.Context) error {
 		err = q.reserve(ctx, f.cost, f.dropResults)
 	}
 	if err == nil {
+		f.collector.Expect(&f.price)
 		err = f.pass(ctx)
 	}
 	if err == nil {

@@ -13,6 +13,9 @@ func (s *Total) Quotient(n int64) float64 {
 		return 0
 	}
 	sign := limbs[len(limbs)-1]>>63 | 1
+	if len(limbs) <= 2 {
+		return math.Copysign(shortQuotient(first, limbs, sign, uint64(n)), float64(sign))
+	}
 	var digits [numLimbs]uint64 // of the magnitude
 	var borrow int64
 	for i, limb := range limbs {
@@ -41,6 +44,29 @@ func (s *Total) Quotient(n int64) float64 {
 	hi, lo = hi<<spare|lo>>(64-spare), lo<<spare
 	x := nearest(hi, rest|lo|q[2]&(1<<28-1) != 0, (first+at+2)*limbBits-12-spare)
 	return math.Copysign(x, float64(sign))
+}
+
+// shortQuotient is the magnitude of Quotient for one or two digits, which need only one division.
+func shortQuotient(first int, limbs []int64, sign int64, n uint64) float64 {
+	x := From64(sign * limbs[0])
+	if len(limbs) == 2 {
+		x = x.Add(Mul64(sign*limbs[1], 1<<limbBits))
+	}
+	hi, lo, e := uint64(x.Hi), x.Lo, first*limbBits
+	if hi == 0 {
+		hi, lo, e = lo, 0, e-64
+	}
+	spare := bits.LeadingZeros64(hi)
+	hi, lo, e = hi<<spare|lo>>(64-spare), lo<<spare, e-spare
+	if n == 1 {
+		return nearest(hi, lo != 0, e+64)
+	}
+	spare = bits.LeadingZeros64(n)
+	if n, e = n<<spare, e+spare; hi >= n { // so that the quotient has just 64 bits
+		hi, lo, e = hi>>1, hi<<63|lo>>1, e+1
+	}
+	q, rest := bits.Div64(hi, lo, n)
+	return nearest(q, rest != 0, e)
 }
 
 // nearest rounds m * 2^(e-1074), or a little more if inexact. The top bit of m is set.

@@ -110,6 +110,9 @@ func (h *homeFold) list(sel home.Selection) error {
 	places, groupOf := map[series.Series]uint32{}, h.plan.Grouper()
 	h.operandIDs, h.views = map[series.Series]uint32{}, map[uint32]*home.View{}
 	sel.NamesOnly, sel.Visit = true, func(views []home.View) {
+		if n := len(h.members); h.plan.Apart && n+len(views) > cap(h.members) { // append would grow them by only a quarter
+			h.members, h.out.Groups = slices.Grow(h.members, n+len(views)), slices.Grow(h.out.Groups, n+len(views))
+		}
 		for i := range views {
 			id, s := views[i].ID, views[i].Series
 			if slices.Contains(h.plan.Operands, fold.Operand{Field: s.Name}) {

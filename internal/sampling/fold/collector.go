@@ -96,8 +96,8 @@ func (c *Collector) byGroup(yield func([]groupSheet, [][]byte) bool) {
 
 // drain visits the whole windows of one group after another, and then ends the group if it had any. ended is for
 // groupLines.ended. It lets go of the sheets as it goes.
-func (c *Collector) drain(visit func(whole *cell, ended int64), end func(series.Series)) error {
-	p, m := c.plan, new(merger)
+func (c *Collector) drain(m *merger, visit func(whole *cell, ended int64), end func(series.Series)) error {
+	p := c.plan
 	for kept, sheets := range c.byGroup {
 		var lines groupLines
 		if g := c.groups[kept[0].group]; g != nil {
@@ -131,7 +131,7 @@ func (c *Collector) drain(visit func(whole *cell, ended int64), end func(series.
 func (c *Collector) Rows() ([]Row, error) {
 	p, rows := c.plan, make([]Row, 0, len(c.names))
 	columns := make([][]Value, len(p.Reducers))
-	err := c.drain(func(whole *cell, ended int64) {
+	err := c.drain(new(merger), func(whole *cell, ended int64) {
 		for i, r := range p.Reducers {
 			if r.Op != Integral || whole.Count > ended {
 				columns[i] = whole.appendResults(columns[i], p, i)

@@ -4,6 +4,7 @@ import (
 	"encoding/binary"
 	"errors"
 	"math"
+	"slices"
 
 	"github.com/shardline/shardline/internal/base/cursor"
 	"github.com/shardline/shardline/internal/base/exact"
@@ -20,6 +21,9 @@ import (
 // Integers are signed varints, and a point is the change in time from the one before in the cell, and the value's 8 bytes.
 
 var errSheet = errors.New("malformed sheet")
+
+// longestRounded is the most bytes of a cell with a negative count.
+const longestRounded = 2*binary.MaxVarintLen64 + 2*8 + 4*(binary.MaxVarintLen64+8)
 
 // place is where a sheet has got to in time.
 type place struct{ start, step int64 }
@@ -61,17 +65,22 @@ func (w *sheetWriter) rounded(p *Plan, c *chart.Window, total *exact.Total) {
 }
 
 func (w *sheetWriter) begin(start, count int64) {
+	if cap(w.data)-len(w.data) < longestRounded { // append would grow a long sheet by only a quarter
+		w.data = slices.Grow(w.data, len(w.data)+longestRounded)
+	}
 	w.int(start - w.start - w.step)
 	w.place, w.time = place{start, start - w.start}, start
 	w.int(count)
 }
 
 func (w *sheetWriter) selected(p *Plan, c *chart.Window) {
+	data, t := w.data, w.time
 	for f := chart.Min; f <= chart.Last; f++ {
-		if p.Functions.Has(f) {
-			w.point(c.Results[f])
+		if point := &c.Results[f]; p.Functions.Has(f) {
+			data, t = binary.LittleEndian.AppendUint64(binary.AppendVarint(data, point.T-t), math.Float64bits(point.V)), point.T
 		}
 	}
+	w.data, w.time = data, t
 }
 
 func (w *sheetWriter) cell(p *Plan, c *cell) {
@@ -208,6 +217,8 @@ type merger struct {
 	cell    cell
 	readers []sheetReader
 	heap    []*sheetReader // by start
+	// take, if set, may consume cells in place of visits, if they begin before a time and are not their sheet's last.
+	take func(r *sheetReader, before int64)
 }
 
 // each visits the merged cells in order. A cell lasts until the next.
@@ -225,6 +236,14 @@ func (m *merger) each(p *Plan, sheets [][]byte, visit func(*cell)) error {
 		m.sink(i)
 	}
 	for c := &m.cell; len(m.heap) > 0; visit(c) {
+		if m.take != nil {
+			before := int64(math.MaxInt64)
+			for _, other := range m.heap[1:min(3, len(m.heap))] {
+				before = min(before, other.start)
+			}
+			m.take(m.heap[0], before)
+			m.sink(0)
+		}
 		for c.reset(m.heap[0].start); len(m.heap) > 0 && m.heap[0].start == c.T; m.sink(0) {
 			r := m.heap[0]
 			r.mergeInto(p, c)

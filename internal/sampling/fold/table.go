@@ -2,7 +2,9 @@ package fold
 
 import (
 	"cmp"
+	"encoding/binary"
 	"math"
+	"math/bits"
 	"slices"
 
 	"github.com/shardline/shardline/internal/model/chart"
@@ -15,7 +17,11 @@ func (c *Collector) Table(out *chart.Aggregates) error {
 	if out.Binned {
 		start = math.MinInt64
 	}
-	return c.drain(func(whole *cell, _ int64) {
+	m := new(merger)
+	if p.Stored() && p.Functions == out.Functions {
+		m.take = func(r *sheetReader, before int64) { r.copyRounded(out, before) }
+	}
+	return c.drain(m, func(whole *cell, _ int64) {
 		whole.tidy(p)
 		out.T = append(out.T, max(whole.T, start))
 		for i, f := range p.functions {
@@ -31,6 +37,45 @@ func (c *Collector) Table(out *chart.Aggregates) error {
 	}, func(name series.Series) {
 		out.Rows, from = append(out.Rows, chart.Row{Series: name, From: int32(from), To: int32(len(out.T))}), len(out.T)
 	})
+}
+
+// copyRounded is a merger's take. Most cells of a long series are rounded already, and need only be put in columns.
+func (r *sheetReader) copyRounded(out *chart.Aggregates, before int64) {
+	data, at, functions := r.Rest, 0, out.Functions
+	for len(data)-at > longestRounded && r.start < before && data[at]&1 == 1 { // a negative count
+		var x int64
+		x, at = varintAt(data, at)
+		if out.T = append(out.T, max(r.start, out.Start)); functions.Has(chart.Count) {
+			out.Count = append(out.Count, -x)
+		}
+		t := r.start
+		for rest := uint(functions &^ chart.SetOf(chart.Count)); rest != 0; rest &= rest - 1 {
+			f := chart.Function(bits.TrailingZeros(rest))
+			if f.Selects() {
+				x, at = varintAt(data, at)
+				t += x
+				out.Times[f] = append(out.Times[f], t)
+			}
+			out.Values[f] = append(out.Values[f], math.Float64frombits(binary.LittleEndian.Uint64(data[at:])))
+			at += 8
+		}
+		x, at = varintAt(data, at)
+		r.step += x
+		r.start += r.step
+	}
+	r.Rest = data[at:]
+}
+
+// varintAt is binary.Varint where the bytes are sure to be there. It is small enough to be inlined.
+func varintAt(data []byte, at int) (_ int64, end int) {
+	var x uint64
+	for shift := 0; ; shift += 7 {
+		b := data[at]
+		x, at = x|uint64(b&0x7f)<<(shift&63), at+1
+		if b < 0x80 || shift == 63 {
+			return int64(x>>1 ^ -(x & 1)), at
+		}
+	}
 }
 
 // AcrossBytes is what Across takes for each window of a series.

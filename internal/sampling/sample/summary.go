@@ -91,8 +91,10 @@ func (p *Part) summarizeSmall(w *chart.Window, total *exact.Total, functions cha
 		}
 		return chart.Point{T: t[k], V: v[k]}
 	}
-	low, high := vector.Extremes(v)
-	w.Results[chart.Min], w.Results[chart.Max] = at(low), at(high)
+	if functions.Has(chart.Min) || functions.Has(chart.Max) {
+		low, high := vector.Extremes(v)
+		w.Results[chart.Min], w.Results[chart.Max] = at(low), at(high)
+	}
 	w.Results[chart.First], w.Results[chart.Last] = at(0), at(len(v)-1)
 }
 

@@ -2,6 +2,7 @@ package stitch
 
 import (
 	"math"
+	"slices"
 
 	"github.com/shardline/shardline/internal/base/exact"
 	"github.com/shardline/shardline/internal/model/chart"
@@ -35,7 +36,8 @@ func (w *Worker) findWindows() {
 		return
 	}
 	first, last := w.Part.At(0).T, w.Part.At(n-1).T
-	if windows.Touched(first, last, int64(n)) < int64(n) {
+	if touched := int(windows.Touched(first, last, 2*int64(n))); touched < 2*n {
+		w.times, w.edges = slices.Grow(w.times, touched), slices.Grow(w.edges, touched)
 		start, end := windows.Of(first)
 		for w.times = append(w.times, start); end < last; {
 			start, end = windows.Of(end + 1)
