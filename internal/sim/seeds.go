@@ -17,7 +17,7 @@ import (
 // Result is the outcome of one seed.
 type Result struct {
 	Err    error
-	Trace  uint64
+	Trace  uint64 // a hash of all that has happened, which equal seeds make equal
 	Counts map[string]int
 }
 

@@ -64,11 +64,8 @@ func (w *World) Failf(format string, args ...any) {
 	}
 }
 
-// Note mixes a value into the Trace.
+// Note mixes a value into Result.Trace.
 func (w *World) Note(value uint64) { w.trace = (w.trace ^ value) * 0x100000001b3 }
-
-// Trace is a hash of all that has happened. Equal seeds give equal traces.
-func (w *World) Trace() uint64 { return w.trace }
 
 // Steps counts the times that a goroutine has been resumed or a message delivered.
 func (w *World) Steps() int64 { return w.steps }

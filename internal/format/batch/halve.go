@@ -13,9 +13,6 @@ type Halves struct {
 	ordinals [][]uint32 // that their points have in the whole
 }
 
-// Halve divides a Part by twice its Modulus.
-func Halve(whole Part) (Halves, error) { return Divide(whole, cluster.ByHash(2*whole.Modulus)) }
-
 // Divide divides a Part by other homes than it was made with.
 func Divide(whole Part, homes cluster.Homes) (Halves, error) {
 	var (

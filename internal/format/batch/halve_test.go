@@ -9,6 +9,8 @@ import (
 	"github.com/shardline/shardline/internal/model/cluster"
 )
 
+func halve(whole Part) (Halves, error) { return Divide(whole, cluster.ByHash(2*whole.Modulus)) }
+
 // Each value is its point's index in the request, so outcomes can be made from values and traced back.
 func TestHalvesHaveTheOutcomeOfTheWhole(t *testing.T) {
 	random := rand.New(rand.NewPCG(1, 2))
@@ -34,7 +36,7 @@ func TestHalvesHaveTheOutcomeOfTheWhole(t *testing.T) {
 			b.AddColumn(fmt.Sprint("d", random.IntN(12)), fmt.Sprint("f", random.IntN(3)), []int64{random.Int64N(8)}, []float64{float64(i)}, i)
 		}
 		for _, whole := range b.Split(1 + random.IntN(3)) {
-			h, err := Halve(whole)
+			h, err := halve(whole)
 			if err != nil {
 				t.Fatal(err)
 			}

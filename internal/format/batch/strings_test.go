@@ -25,7 +25,7 @@ func TestCopiesOfAPartKeepTwoStringsOfOneCodeApart(t *testing.T) {
 				}
 			}
 			for _, part := range b.Split(1 + random.IntN(2)) {
-				halves, err := Halve(part)
+				halves, err := halve(part)
 				if err != nil {
 					t.Fatal(err)
 				}

@@ -45,7 +45,7 @@ func TestAColumnKeepsItsTypeInEveryForm(t *testing.T) {
 	if old := Untyped(part.Data); old[len(magic)] != version || !slices.Equal(typesOf(t, old), make([]series.Type, len(want))) {
 		t.Errorf("for older nodes: % x", old)
 	}
-	halves, err := Halve(part)
+	halves, err := halve(part)
 	var got []series.Type
 	for _, half := range halves.Parts {
 		got = append(got, typesOf(t, half.Data)...)

@@ -24,7 +24,6 @@ const (
 type keeper struct {
 	*sketch
 	draft slice.SieveDraft
-	first int     // the page's first point in the run
 	blur  float64 // covers the rounding of any time of the page or its neighbours, times a slope of the group
 
 	// These are of one block, and one side.
@@ -45,7 +44,7 @@ type keeper struct {
 func (k *keeper) page(first int, c *points, next int64) *slice.SieveDraft {
 	d := &k.draft
 	*d = slice.SieveDraft{T: c.t, V: c.v, Next: next, Slopes: d.Slopes[:0], Candidates: d.Candidates[:0], Details: d.Details[:0]}
-	k.first, k.arena = first, k.arena[:0]
+	k.arena = k.arena[:0]
 	groupLen, latest := slice.GroupBlocks<<k.BlockBits, max(c.x[len(c.x)-1], k.peaks[above][len(k.blocks)-1].x, k.peaks[below][len(k.blocks)-1].x)
 	for from := 0; from < len(c.t); from += groupLen {
 		r, candidates, details := k.groups[(first+from)/groupLen], len(d.Candidates), len(d.Details)

@@ -96,8 +96,8 @@ func TestADropWaitsForCopiesThatWereRead(t *testing.T) {
 	}
 	c.rot(t, 1, ref)
 	c.rot(t, 2, ref)
-	if _, err := confirmMethod.Call(t.Context(), c.stores[3].cfg.Net, 2, &ref.ID); err == nil {
-		t.Error("a rotten copy is confirmed to an older release")
+	if has, err := c.stores[3].PresentOn(t.Context(), 2, []Question{{ref, sched.Real.Now()}}); err != nil || len(has.Sound) > 0 {
+		t.Errorf("of a rotten copy, its holder says %+v, %v", has, err)
 	}
 	since := sched.Real.Now()
 	if err := c.drop(t.Context(), 3, ref, since); err == nil || !c.stores[3].Has(ref.ID) {

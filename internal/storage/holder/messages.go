@@ -21,7 +21,6 @@ const chunkMethod = "holder.Chunk"
 
 var (
 	pullMethod    = rpc.NewMethod[pullRequest, rpc.Empty]("holder.Pull")
-	confirmMethod = rpc.NewMethod[cluster.FileID, rpc.Empty]("holder.Confirm")
 	checkMethod   = rpc.NewMethod[checkRequest, checkReply]("holder.Check")
 	findMethod    = rpc.NewMethod[findRequest, findReply]("holder.Find")
 	pointsMethod  = rpc.NewMethod[findRequest, pointsReply]("holder.Points")

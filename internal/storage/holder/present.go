@@ -9,7 +9,6 @@ import (
 
 	"github.com/shardline/shardline/internal/base/sched"
 	"github.com/shardline/shardline/internal/model/cluster"
-	"github.com/shardline/shardline/internal/net/rpc"
 )
 
 const (
@@ -92,7 +91,7 @@ func (s *Store) demandCheck(ref *cluster.FileRef, since time.Duration) <-chan st
 
 func (c *localCopy) checkedSince(since time.Duration) bool { return c.checked && c.checkedAt >= since }
 
-// PresentOn is Present on any node. One of a release that checks nothing does not answer.
+// PresentOn is Present on any node.
 func (s *Store) PresentOn(ctx context.Context, node cluster.NodeID, questions []Question) (*Presence, error) {
 	ctx, cancel := s.cfg.Runtime.WithTimeout(ctx, presentTimeout)
 	defer cancel()
@@ -144,20 +143,6 @@ func (s *Store) Confirm(ctx context.Context, questions []Question) map[cluster.F
 		}
 	}
 	return tallies
-}
-
-// serveConfirm answers releases before 0.5.0, which name a file only by its ID.
-func (s *Store) serveConfirm(ctx context.Context, id *cluster.FileID) (*rpc.Empty, error) {
-	ref := cluster.FileRef{ID: *id}
-	s.mu.Lock()
-	if c := s.copies[*id]; c != nil {
-		ref.Size, ref.Checksum = c.size, c.checksum
-	}
-	s.mu.Unlock()
-	if len(s.Present(ctx, []Question{{ref, s.cfg.Runtime.Now()}}).Sound) == 0 {
-		return nil, errNoCopy(*id)
-	}
-	return &rpc.Empty{}, nil
 }
 
 func errNoCopy(id cluster.FileID) error {

@@ -152,7 +152,6 @@ func Open(cfg Config) (*Store, error) {
 	s.registerMetrics()
 	cfg.Net.Handle(chunkMethod, s.serveChunk)
 	pullMethod.Handle(cfg.Net, s.servePull)
-	confirmMethod.Handle(cfg.Net, s.serveConfirm)
 	checkMethod.Handle(cfg.Net, s.serveCheck)
 	findMethod.Handle(cfg.Net, s.serveFind)
 	ranksMethod.Handle(cfg.Net, s.serveRanks)

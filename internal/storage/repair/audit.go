@@ -90,10 +90,6 @@ func New(cfg Config) *Auditor {
 		offloaded:  map[cluster.GroupID]map[cluster.FileID]offloadedCopy{},
 	}
 	censusMethod.Handle(cfg.Net, a.census.serve)
-	presentMethod.Handle(cfg.Net, func(ctx context.Context, req *presentRequest) (*presentReply, error) {
-		has := cfg.Store.Present(ctx, holder.Ask(req.Files, cfg.Runtime.Now()))
-		return &presentReply{has.Sound, slices.Concat(has.Damaged, has.Unread)}, nil
-	})
 	AuditMethod.Handle(cfg.Net, func(_ context.Context, group *Group) (*rpc.Empty, error) {
 		a.schedule(group.ID, 0)
 		a.wake.Notify()

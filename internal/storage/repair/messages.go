@@ -8,7 +8,7 @@ import (
 )
 
 //go:generate go tool msgp -file messages.go -o messages_gen.go -io=false -tests=false -unexported
-//msgp:vartuple Group InventoryRequest Inventory Holders Weights censusRequest censusReply workingGroup ReleaseRequest Release presentRequest presentReply
+//msgp:vartuple Group InventoryRequest Inventory Holders Weights censusRequest censusReply workingGroup ReleaseRequest Release
 //msgp:replace cluster.NodeID with:uint32
 //msgp:replace cluster.GroupID with:uint32
 
@@ -19,9 +19,7 @@ var (
 	WeighMethod     = rpc.NewMethod[Group, Weights]("repair.Weigh")
 	AuditMethod     = rpc.NewMethod[Group, rpc.Empty]("repair.Audit")
 	censusMethod    = rpc.NewMethod[censusRequest, censusReply]("repair.Census")
-	// Releases before 0.4.0 lack these two, and only 0.4.0 calls the second.
-	ReleaseMethod = rpc.NewMethod[ReleaseRequest, Release]("repair.Release")
-	presentMethod = rpc.NewMethod[presentRequest, presentReply]("repair.Present")
+	ReleaseMethod   = rpc.NewMethod[ReleaseRequest, Release]("repair.Release")
 )
 
 // Group names the group that a call is about.
@@ -103,7 +101,3 @@ type Release struct {
 	Obstacle string // empty if it can
 	Checked  bool   // the copies were read, which releases before 0.5.0 do not do
 }
-
-type presentRequest struct{ Files []cluster.FileRef }
-
-type presentReply struct{ Sound, Damaged []cluster.FileID }

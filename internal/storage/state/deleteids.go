@@ -68,13 +68,6 @@ func (ids *deleteIDs) stored() []DeleteID {
 	return stored
 }
 
-// ClaimCount returns how many claims the group holds.
-func (s *State) ClaimCount() int {
-	s.mu.RLock()
-	defer s.mu.RUnlock()
-	return len(s.deleteIDs.order)
-}
-
 // DeletionCount returns how many deletes the group knows the progress of.
 func (s *State) DeletionCount() int {
 	s.mu.RLock()
