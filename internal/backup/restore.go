@@ -80,13 +80,9 @@ func parseSelectors(texts []string) ([]selector.Selector, error) {
 	if err := new(selector.Budget).AddSelectors(texts...); err != nil {
 		return nil, cluster.Errorf(cluster.BadRequest, "series: %v", err)
 	}
-	selectors := make([]selector.Selector, len(texts))
-	for i, text := range texts {
-		var err error
-		selectors[i], err = selector.Parse(text)
-		if err != nil {
-			return nil, cluster.Errorf(cluster.BadRequest, "series: %v", err)
-		}
+	selectors, err := selector.ParseAll(texts)
+	if err != nil {
+		return nil, cluster.Errorf(cluster.BadRequest, "series: %v", err)
 	}
 	return selectors, nil
 }

@@ -82,6 +82,18 @@ func Parse(text string) (Selector, error) {
 	return compileSelector(text)
 }
 
+// ParseAll is Parse for each text. It stops at the first error.
+func ParseAll(texts []string) ([]Selector, error) {
+	selectors := make([]Selector, len(texts))
+	for i, text := range texts {
+		var err error
+		if selectors[i], err = Parse(text); err != nil {
+			return nil, err
+		}
+	}
+	return selectors, nil
+}
+
 func compileSelector(text string) (Selector, error) {
 	if known, ok := parsed.Get(text); ok {
 		return known.selector, nil

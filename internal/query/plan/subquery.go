@@ -70,12 +70,9 @@ func (sub *Subquery) Numbers() map[string]bool {
 }
 
 func parseSelectors(texts []string) ([]selector.Selector, error) {
-	selectors := make([]selector.Selector, len(texts))
-	for i, text := range texts {
-		var err error
-		if selectors[i], err = selector.Parse(text); err != nil {
-			return nil, refuse("WHERE: %v", err)
-		}
+	selectors, err := selector.ParseAll(texts)
+	if err != nil {
+		return nil, refuse("WHERE: %v", err)
 	}
 	return selectors, nil
 }

@@ -49,7 +49,7 @@ func (w *Worker) serveResolve(ctx context.Context, data []byte) (*wire.Reply, er
 		sel.MaxSeries, sel.OnlyLast = wire.MaxAggregateSeries, req.Scan.OnlyLast
 	}
 	var err error
-	if sel.Selectors, err = parseSelectors(req.Selectors); err != nil {
+	if sel.Selectors, err = selector.ParseAll(req.Selectors); err != nil {
 		return nil, fmt.Errorf("decode %s: %w", wire.ResolveMethod, err)
 	}
 	if req.All {

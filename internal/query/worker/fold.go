@@ -39,7 +39,7 @@ func (w *Worker) serveFold(ctx context.Context, data []byte) (*wire.Reply, error
 		call.plan, err = call.Spec.Plan()
 	}
 	if err == nil {
-		call.selectors, err = parseSelectors(call.Selectors)
+		call.selectors, err = selector.ParseAll(call.Selectors)
 	}
 	if err != nil {
 		return nil, fmt.Errorf("decode %s: %w", wire.FoldMethod, err)

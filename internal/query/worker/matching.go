@@ -37,17 +37,6 @@ type matching struct {
 	left     int // groups that have not begun
 }
 
-func parseSelectors(texts []string) ([]selector.Selector, error) {
-	selectors := make([]selector.Selector, len(texts))
-	for i, text := range texts {
-		var err error
-		if selectors[i], err = selector.Parse(text); err != nil {
-			return nil, err
-		}
-	}
-	return selectors, nil
-}
-
 // newMatching is for a call that reads some groups, on so many cores.
 func (w *Worker) newMatching(t *turn, selectors []selector.Selector, timeout time.Duration, groups, cores int) *matching {
 	m := &matching{turn: t, backlog: &w.cfg.Endpoint.Backlog, cores: max(1, cores), nodes: max(1, len(w.cfg.Topology().Nodes)), scans: 1, left: groups}

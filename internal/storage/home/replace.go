@@ -17,10 +17,7 @@ import (
 // deletes as a write does. Its own bar is one of those, so its gateway is always asked whether it still waits.
 func (s *Service) serveReplace(ctx context.Context, req *ReplaceRequest) (*ReplaceReply, error) {
 	header := &req.Header
-	r, err := s.leader(header.Group)
-	if err == nil {
-		err = s.Host.WaitApplied(ctx, header.Group, header.Sent-1)
-	}
+	r, err := s.leaderAt(ctx, header.Group, header.Sent-1)
 	if err != nil {
 		return nil, err
 	}

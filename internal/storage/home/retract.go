@@ -11,10 +11,7 @@ import (
 // Retract logs the entry in a group that this node leads, and returns once a cut covers it. modulus and generation are
 // as in a WriteHeader.
 func (s *Service) Retract(ctx context.Context, group cluster.GroupID, modulus int, generation uint64, entry state.Retract) error {
-	r, err := s.leader(group)
-	if err == nil {
-		err = s.Host.WaitApplied(ctx, group, entry.Seen)
-	}
+	r, err := s.leaderAt(ctx, group, entry.Seen)
 	if err == nil {
 		_, err = (&erasure{replica: r}).makeRoom(ctx, append(r.state.UnsealedIn(entry.Spans), View{}))
 	}

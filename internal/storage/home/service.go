@@ -208,3 +208,12 @@ func (s *Service) leader(group cluster.GroupID) (*replica, error) {
 	}
 	return r, nil
 }
+
+// leaderAt is leader, but returns only once the replica has applied an index.
+func (s *Service) leaderAt(ctx context.Context, group cluster.GroupID, index uint64) (*replica, error) {
+	r, err := s.leader(group)
+	if err == nil {
+		err = s.Host.WaitApplied(ctx, group, index)
+	}
+	return r, err
+}

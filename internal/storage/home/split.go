@@ -162,10 +162,7 @@ func (s *Service) Origin(parent, child cluster.GroupID) *state.Origin {
 }
 
 func (s *Service) servePosition(ctx context.Context, req *leaders.Question) (*cluster.Position, error) {
-	r, err := s.leader(req.Group)
-	if err == nil {
-		err = s.Host.WaitApplied(ctx, req.Group, req.Index)
-	}
+	r, err := s.leaderAt(ctx, req.Group, req.Index)
 	if err != nil {
 		return nil, err
 	}

@@ -114,10 +114,7 @@ func (s *Service) serveSettle(ctx context.Context, req *leaders.Question) (*regr
 }
 
 func (s *Service) serveRecalled(ctx context.Context, req *regroup.RecallRequest) (*regroup.Recalled, error) {
-	r, err := s.leader(req.Group)
-	if err == nil {
-		err = s.Host.WaitApplied(ctx, req.Group, req.Index)
-	}
+	r, err := s.leaderAt(ctx, req.Group, req.Index)
 	if err != nil {
 		return nil, err
 	}

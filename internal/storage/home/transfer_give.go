@@ -14,10 +14,7 @@ import (
 
 // serveChanges describes series to the group that takes them, which reads their sealed points from the holders.
 func (s *Service) serveChanges(ctx context.Context, req *regroup.ChangesRequest) (*regroup.Changes, error) {
-	r, err := s.leader(req.Group)
-	if err == nil {
-		err = s.Host.WaitApplied(ctx, req.Group, max(req.Since, req.Index))
-	}
+	r, err := s.leaderAt(ctx, req.Group, max(req.Since, req.Index))
 	page := &regroup.Changes{Index: req.Index}
 	if err == nil && req.Index == 0 {
 		err = r.beginPass(ctx, req, page)
