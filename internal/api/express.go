@@ -30,6 +30,8 @@ const (
 	restTime = 250 * time.Millisecond
 	// expressText is the most that a body may inflate to without net/http's care for memory.
 	expressText = 256 << 10
+	// A body of up to slightText takes less memory than net/http would for its connection.
+	slightText = 48 << 10
 )
 
 // Handler serves all of a node's HTTP requests.
@@ -91,7 +93,7 @@ func (c *poster) serve(x socket.Exchange) (taken bool) {
 	defer s.contain(new(error)) // net/http then meets the same bug
 	caller, err := s.Guard.checkAgain(c.request, writer, &c.pass)
 	unsure := errors.Is(err, accounts.ErrUnsure)
-	if err != nil && !unsure || s.Line.Brims() {
+	if err != nil && !unsure {
 		return false
 	}
 	text := x.Body
@@ -100,6 +102,12 @@ func (c *poster) serve(x socket.Exchange) (taken bool) {
 		if text, ok = c.decompress(text); !ok {
 			return false
 		}
+	}
+	if cap(text) > slightText && s.Line.Brims() {
+		if c.decompress != nil {
+			recycled.Put(text)
+		}
+		return false
 	}
 	if c.peer == nil {
 		c.peer, c.left, c.answer = x.Peer, x.HasLeft, c.end

@@ -8,10 +8,12 @@ import (
 	"strings"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"github.com/klauspost/compress/gzip"
 	"github.com/klauspost/compress/snappy"
 
+	"github.com/shardline/shardline/internal/gateway/write"
 	"github.com/shardline/shardline/internal/gateway/write/writetest"
 	"github.com/shardline/shardline/internal/model/series"
 	"github.com/shardline/shardline/internal/net/socket"
@@ -81,4 +83,30 @@ func TestExpressAnswersWritesAsTheHandlerDoes(t *testing.T) {
 	compare(401, "/write", "m v=1 3") // on the same connection, with the same head
 	guard.SetTokens(Tokens{Write: []string{"w"}})
 	compare(400, "/write", zip("m v=1 4")[1:], "Content-Encoding", "gzip")
+}
+
+// stayingPeer is a socket.Peer that passes on the status of its answer.
+type stayingPeer chan int
+
+func (p stayingPeer) Answer(status int, _, _ []byte, _ bool) { p <- status }
+func (stayingPeer) HasLeft() bool                            { return false }
+func (stayingPeer) Age() time.Duration                       { return 0 }
+func (stayingPeer) Waited() time.Duration                    { return 0 }
+
+// A connection that goes to net/http takes several times the memory and CPU time from then on.
+func TestAnOverloadLeavesOnlyLargePostsToNetHTTP(t *testing.T) {
+	s := &store{points: map[series.Series]map[int64]float64{}}
+	handler := New(Config{Guard: NewGuard(Tokens{}, nil), Backend: Backend{Writer: writetest.Store(s.write), Groups: func() int { return 4 }}})
+	release := make(chan struct{})
+	defer close(release)
+	slowToLook := func() bool { <-release; return false }
+	handler.server.Line.Add(&write.Post{
+		Sender: write.Sender{Left: slowToLook, Unchecked: &write.Unchecked{Err: errNoLeader}}, Bytes: 1 << 40, Answer: func(error) {},
+	})
+	for lines, small := range map[int]bool{3000: true, 30_000: false} {
+		serve, peer := handler.Express(httptest.NewRequestWithContext(t.Context(), http.MethodPost, "http://localhost/write", nil)), make(stayingPeer, 1)
+		if taken := serve(socket.Exchange{Peer: peer, Body: bytes.Repeat([]byte("m v=1 1\n"), lines)}); taken != small || !handler.server.Line.Brims() {
+			t.Errorf("a post of %d lines: taken is %v", lines, taken)
+		}
+	}
 }

@@ -235,6 +235,7 @@ func Open(cfg Config) (*Node, error) {
 	n.Home = home.New(home.Config{
 		Turns: n.Turns, Runtime: cfg.Runtime, Net: router.Network(), Host: n.Host, Control: n.Control, Router: router, Store: n.Store, Space: n.Space,
 		Log: cfg.Log, Metrics: cfg.Metrics, HeadBytes: cfg.Memory.Heads, Cores: cfg.Cores, Tuning: cfg.HomeTuning, Background: n.Background,
+		Spare:   cfg.Memory.Spare,
 		Uptimes: home.Uptimes{Read: cfg.Uptime, FS: cfg.FS, Dir: cfg.path(uptimeDir)},
 	})
 	n.Leaders = &leaders.Client{Runtime: cfg.Runtime, Control: n.Control, Router: router, Log: cfg.Log, FloorDelay: n.Home.Tuning.FloorDelay}

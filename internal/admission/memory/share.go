@@ -9,6 +9,7 @@ import "github.com/shardline/shardline/internal/base/tuning"
 // So a share also follows what the heap really holds.
 type Share struct {
 	Most  int64
+	Least int64        // that it keeps however full the heap is, if that is to be more than tuning.LeastShare gives
 	Spare tuning.Spare // may be nil
 
 	halted      bool  // the brake was on at the latest call of Capacity
@@ -23,7 +24,7 @@ func (m *Share) Capacity(held int64) int64 {
 	var spare int64
 	spare, m.halted = m.Spare()
 	if spare != m.spare || m.size == 0 {
-		m.spare, m.size = spare, min(max(held+spare/tuning.SpareShare, m.Most/tuning.LeastShare), m.Most)
+		m.spare, m.size = spare, min(max(held+spare/tuning.SpareShare, m.Most/tuning.LeastShare, m.Least), m.Most)
 	}
 	return m.size
 }

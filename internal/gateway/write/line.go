@@ -95,6 +95,7 @@ type failure struct {
 
 // NewLine returns the Line of a node with so many cores, whose posts may hold so much memory. Use must come before Add.
 func NewLine(rt sched.Runtime, cores int, share memory.Share, log *slog.Logger) *Line {
+	share.Least = share.Most / 2 // refused posts may hold as much: see Brims
 	l := &Line{
 		rt: rt, cores: cores, memory: share, keeper: keeper{most: share.Most / 2, log: log}, pacer: newPacer(),
 		builders: buffers.NewPool[*batch.Builder](1, int(share.Most/4), keptBuilderTime),

@@ -2,7 +2,6 @@ package socket
 
 import (
 	"bytes"
-	"context"
 	"crypto/tls"
 	"errors"
 	"io"
@@ -42,16 +41,17 @@ type direct struct {
 	parked *parked // base.Conn, if it is
 	idle   bool    // its goroutine waits for a request after the first
 
-	head     head
-	closes   bool   // the head asks for that
-	data     []byte // read, and not yet served; recycled
-	charged  int64
-	strays   int // that may still be skipped
-	skipped  int
-	lastSize int
-	since    time.Duration // when the request began to come, or else the last was answered
-	arrived  time.Duration // when its first bytes reached this machine; an age would miss a later pause
-	rested   time.Duration
+	head      head
+	closes    bool   // the head asks for that
+	data      []byte // read, and not yet served; recycled
+	charged   int64
+	strays    int // that may still be skipped
+	skipped   int
+	lastSize  int
+	wholeSize int           // of the request that is coming, once its head has
+	since     time.Duration // when the request began to come, or else the last was answered
+	arrived   time.Duration // when its first bytes reached this machine; an age would miss a later pause
+	rested    time.Duration
 
 	serving []byte    // the buffer of the request that awaits its answer
 	answers chan bool // tells the goroutine that out is set, and whether the peer is unhurried
@@ -68,7 +68,7 @@ func (d *direct) greet() {
 	d.answers = make(chan bool, 1)
 	if secure, ok := d.conn.(*tls.Conn); ok {
 		_ = secure.SetDeadline(deadlineIn(d.front.firstTimeout)) // fails only once it is closed, as do the others
-		if secure.HandshakeContext(context.Background()) != nil {
+		if d.base.shake(secure, d.front.handshakes) != nil {
 			d.front.hand(accepted{conn: secure}) // which meets the same error, and explains it
 			d.front.forget(d)
 			return
@@ -162,6 +162,9 @@ func (d *direct) read() error {
 		if begins && d.parked != nil {
 			size = d.lastSize + d.lastSize/8 + 64
 		}
+		if len(d.data) < d.wholeSize && d.wholeSize <= 16*len(d.data) { // a length that is only claimed gets little
+			size = d.wholeSize + strayBreaks + 1 // a buffer that is full would grow at the next read
+		}
 		size = min(size, len(d.data)+expressHead+expressBody)
 		if !begins && !d.charge(size) {
 			return errNoBuffer
@@ -224,11 +227,17 @@ func (d *direct) offer(serve Service) stage {
 		header, body = d.head.learn(d.data, d.prepare)
 	}
 	size, all := header+body, d.data
-	switch {
+	switch d.wholeSize = 0; {
 	case header == different:
 		return unusual
-	case header == unfinished || len(all) < size:
+	case header == unfinished:
 		return incomplete
+	case len(all) < size:
+		d.wholeSize = size
+		return incomplete
+	}
+	if d.lastSize == 0 { // a whole fleet may be waiting for its first answers
+		d.base.intake.shed()
 	}
 	d.base.begin()
 	d.base.place.Work()

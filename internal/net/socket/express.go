@@ -46,7 +46,8 @@ type front struct {
 
 	firstTimeout, idleTimeout time.Duration
 	handed                    chan accepted
-	buffered                  atomic.Int64 // see direct.charge
+	handshakes                chan struct{} // see handshake
+	buffered                  atomic.Int64  // see direct.charge
 	stopping                  atomic.Bool
 	ended                     sync.WaitGroup // of the connections
 
@@ -84,7 +85,8 @@ func (f *front) run() {
 
 func (f *front) begin(d *direct) {
 	if d.conn = d.base; f.TLS != nil {
-		d.conn, d.base.secure = tls.Server(d.base, f.TLS), true
+		secure := tls.Server(d.base, f.TLS)
+		d.conn, d.base.secure, d.base.intake = secure, true, intakeOf(secure)
 	}
 	f.ended.Add(1)
 	f.mu.Lock()

@@ -40,7 +40,7 @@ func describe(r *http.Request, body []byte) []byte {
 	return []byte(text)
 }
 
-func startEcho(tb testing.TB, express, secure bool, idle time.Duration) *echoServer {
+func startEcho(tb testing.TB, express, secure bool, idle time.Duration, changes ...func(*Limits)) *echoServer {
 	s := &echoServer{tb: tb, web: &http.Server{ReadHeaderTimeout: time.Minute, IdleTimeout: idle, ErrorLog: log.New(io.Discard, "", 0)}}
 	s.web.Handler = http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		body, err := io.ReadAll(r.Body)
@@ -58,6 +58,9 @@ func startEcho(tb testing.TB, express, secure bool, idle time.Duration) *echoSer
 	}
 	if express {
 		limits.Express = s.prepare
+	}
+	for _, change := range changes {
+		change(&limits)
 	}
 	l, err := net.Listen("tcp", "127.0.0.1:0")
 	if err != nil {
@@ -98,8 +101,10 @@ func (s *echoServer) dial() peer {
 	if s.client != nil {
 		conn = tls.Client(conn, s.client)
 	}
-	return peer{conn, bufio.NewReader(conn)}
+	return peerOn(conn)
 }
+
+func peerOn(conn net.Conn) peer { return peer{conn, bufio.NewReader(conn)} }
 
 func postOf(path, header, body string) string {
 	return fmt.Sprintf("POST %s HTTP/1.1\r\nHost: a\r\n%sContent-Length: %d\r\n\r\n%s", path, header, len(body), body)

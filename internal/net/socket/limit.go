@@ -89,7 +89,7 @@ func Limit(web *http.Server, l net.Listener, limits Limits) net.Listener {
 	if limits.Express != nil {
 		limit.front = &front{
 			limited: limit, Limits: limits, firstTimeout: web.ReadHeaderTimeout, idleTimeout: web.IdleTimeout,
-			handed: make(chan accepted), conns: map[*direct]struct{}{},
+			handed: make(chan accepted), handshakes: make(chan struct{}, max(1, limits.Cores)), conns: map[*direct]struct{}{},
 		}
 		go limit.front.run()
 	}
@@ -132,20 +132,22 @@ func (l *limited) Close() error {
 type counted struct {
 	net.Conn
 
-	listener *limited
-	place    *Place
-	begun    atomic.Bool
-	serving  atomic.Bool  // a request's header is complete, and its answer is not
-	header   atomic.Int64 // bytes read since the last answer, until then
-	charged  atomic.Bool  // the listener's headers may have some of them
-	pace     atomic.Pointer[Pace]
-	progress progress
-	secure   bool
-	records  records // if secure
-	remote   net.Addr
-	express  bool         // net/http does not have it
-	posting  atomic.Bool  // see ExpectNoReader
-	arrived  atomic.Int64 // direct.arrived of the request with which net/http got it, or zero
+	listener  *limited
+	place     *Place
+	begun     atomic.Bool
+	serving   atomic.Bool  // a request's header is complete, and its answer is not
+	header    atomic.Int64 // bytes read since the last answer, until then
+	charged   atomic.Bool  // the listener's headers may have some of them
+	pace      atomic.Pointer[Pace]
+	progress  progress
+	secure    bool
+	records   records // if secure
+	handshake handshake
+	intake    intake
+	remote    net.Addr
+	express   bool         // net/http does not have it
+	posting   atomic.Bool  // see ExpectNoReader
+	arrived   atomic.Int64 // direct.arrived of the request with which net/http got it, or zero
 }
 
 // RemoteAddr is known also of a socket that was reset while it was parked.
@@ -168,6 +170,7 @@ func (c *counted) serve(r *http.Request) {
 }
 
 func (c *counted) awaitRequest() {
+	c.intake.shed()
 	c.releaseHeader()
 	c.arrived.Store(0)
 	c.posting.Store(false)
@@ -211,9 +214,11 @@ func (c *counted) Read(p []byte) (int, error) {
 }
 
 func (c *counted) receive(p []byte) (int, error) {
+	c.handshake.yield()
 	n, err := c.Conn.Read(p)
-	if c.secure {
+	if c.secure && n > 0 {
 		c.records.follow(p[:n])
+		c.handshake.resume()
 	}
 	return n, err
 }

@@ -109,9 +109,10 @@ func (d *direct) closeParked() {
 func (d *direct) readParked() {
 	p := d.parked
 	var err error
-	for err == nil && len(d.data) < expressHead+expressBody {
+	for d.base.intake.lend(); err == nil && len(d.data) < expressHead+expressBody; {
 		err = d.read()
 	}
+	d.base.intake.shed()
 	p.stirred = !errors.Is(err, os.ErrDeadlineExceeded)
 	stage := d.offer(func(x Exchange) bool {
 		d.mu.Unlock() // nothing but the answer touches a connection that is being served

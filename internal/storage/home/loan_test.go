@@ -8,7 +8,10 @@ import (
 
 func TestLoansLengthenRunsWithinTheNodesMemory(t *testing.T) {
 	const limit, sealSteps, steps = 10_000, 5, 5000
-	for _, c := range []struct{ groups, leastMean int64 }{{1, 80}, {3, 100}, {12, 100}, {48, 100}} {
+	for _, c := range []struct{ groups, capacity, leastMean, fullest int64 }{ // the last three are percentages of the heads' limits
+		{1, 200, 80, 90}, {3, 200, 100, 90}, {12, 200, 100, 90}, {48, 200, 100, 90},
+		{12, 70, 80, 72}, {12, 1, 60, 72}, // the heap is short
+	} {
 		var (
 			heads              = make([]fullness, c.groups)
 			sealing, endsAt    = make([]int64, c.groups), make([]int, c.groups)
@@ -20,6 +23,8 @@ func TestLoansLengthenRunsWithinTheNodesMemory(t *testing.T) {
 				h := &heads[i]
 				if h.limit = limit; h.bytes < limit*(100+loan)/100 {
 					h.bytes += 100
+				} else if !stalled && c.capacity < 100 {
+					t.Fatalf("%+v: at step %d, a head had no room", c, step)
 				}
 				if sealing[i] > 0 && step >= endsAt[i] && !stalled {
 					h.bytes, sealing[i] = h.bytes-sealing[i], 0
@@ -29,11 +34,11 @@ func TestLoansLengthenRunsWithinTheNodesMemory(t *testing.T) {
 				}
 				all += h.bytes
 			}
-			if percent := 100 * all / (limit * c.groups); percent > 90 && !stalled || percent > 125 {
+			if percent := 100 * all / (limit * c.groups); percent > c.fullest && !stalled || percent > 125 {
 				t.Fatalf("at step %d, %d heads have %d%% of their memory", step, c.groups, percent)
 			}
 			if step%3 == 0 {
-				loan = loanFor(heads)
+				loan = loanFor(heads, func(int64) int64 { return limit * c.groups * c.capacity / 100 })
 			}
 		}
 		if mean := 100 * bytes / seals / limit; mean < c.leastMean {

@@ -14,9 +14,11 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 
 	"github.com/shardline/shardline/internal/admission/gate"
+	"github.com/shardline/shardline/internal/admission/memory"
 	"github.com/shardline/shardline/internal/admission/pace"
 	"github.com/shardline/shardline/internal/base/locks"
 	"github.com/shardline/shardline/internal/base/sched"
+	"github.com/shardline/shardline/internal/base/tuning"
 	"github.com/shardline/shardline/internal/model/chart"
 	"github.com/shardline/shardline/internal/model/cluster"
 	"github.com/shardline/shardline/internal/net/rpc"
@@ -42,7 +44,8 @@ type Config struct {
 	Space     *space.Watch
 	Log       *slog.Logger
 	Metrics   prometheus.Registerer
-	HeadBytes int64 // for unsealed points, over all replicas; with their indexes, twice that
+	HeadBytes int64        // for unsealed points, over all replicas; with their indexes, twice that
+	Spare     tuning.Spare // may be nil
 	Cores     int
 	Turns     *gate.Cores // on those; may be nil
 	Tuning    Tuning
@@ -93,6 +96,7 @@ type Service struct {
 	deleting  sched.Semaphore
 	copying   sched.Semaphore
 	taking    sched.Semaphore
+	heads     memory.Share // for announceLoan alone
 	times     fileTimes
 	manifests manifestCaches
 	wake      sched.Signal // some replica's head wants sealing
@@ -113,6 +117,7 @@ func New(cfg Config) *Service {
 		building:  sched.NewSemaphore(cfg.Tuning.BulkJobs),
 		sealing:   sched.NewSemaphore(max(1, cfg.Cores/2)),
 		deleting:  sched.NewSemaphore(deleteBatches),
+		heads:     memory.Share{Most: 2 * cfg.HeadBytes, Spare: cfg.Spare},
 		times:     newFileTimes(cfg.HeadBytes),
 		copying:   sched.NewSemaphore(1),
 		manifests: manifestCaches{requests: newManifestCache(cfg.HeadBytes)},
