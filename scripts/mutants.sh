@@ -2,7 +2,7 @@
 # Removes one safeguard at a time, to show that the checks notice. No file is changed: Go gets an overlay.
 #
 #   scripts/mutants.sh                                      runs the tests on every mutant
-#   scripts/mutants.sh --list                               names them, and fails if one no longer applies
+#   scripts/mutants.sh --list                               names them, and fails if one no longer applies, or its test is gone
 #   scripts/mutants.sh NAME                                 on one
 #   scripts/mutants.sh NAME build -o FILE ./cmd/shardline   runs any go command on one
 set -euo pipefail
@@ -567,10 +567,22 @@ mutate() {
   printf '{"Replace": {"%s": "%s"}}\n' "$PWD/$file" "$work/mutant.go" >"$work/overlay.json"
 }
 
+# hasTest fails if the chosen mutant's -run matches no test, as after a rename.
+hasTest() {
+  local arg previous='' pattern=. files=()
+  for arg in "${tests[@]}"; do
+    [[ $arg != ./* ]] || files+=("$arg"/*_test.go)
+    [[ $previous != -run ]] || pattern=${arg%%/*}
+    previous=$arg
+  done
+  grep -hoE '^func (Test|Fuzz)\w*' "${files[@]}" | cut -c6- | grep -E "$pattern" >/dev/null ||
+    { echo "mutant $1 is out of date: there is no test for ${tests[*]}" >&2 && exit 2; }
+}
+
 if [[ ${1-} == --list ]]; then
   stale=0
   for name in "${names[@]}"; do
-    (mutate "$name") && echo "$name" || stale=1
+    (mutate "$name" && hasTest "$name") && echo "$name" || stale=1
   done
   exit $stale
 fi
