@@ -7,7 +7,7 @@ mutant override-same-term replication/consensus/override.go 'max(r.promised, las
 mutant override-overtaken replication/consensus/override.go 'old.promised != s.Term || !superseded(last, s.Term) || cluster.Leapt(s.Term, old.term)' 'false' $raft -run LatestOverride
 mutant override-one-survivor node/succession.go 'nodes[i], &b)' 'survivors.Winner(), &b)' $whole -run 'WakesInAnOverride|InterruptedOverride'
 mutant override-sound node/override.go 'case survivors.CanElect(' 'case false && survivors.CanElect(' $whole -run OverrideSpares
-mutant override-old-cut node/override.go 'return fmt.Errorf("%w; run the override again", err)' 'at = cluster.Position{}' $whole -run NeverKeepsAnOldCut
+mutant override-old-cut node/override.go 'return fmt.Errorf("%w; run the override again", err)' 'at = new(logIndex)' $whole -run NeverKeepsAnOldCut
 mutant override-unfinished node/override.go 'n.finishOverride(ctx, cut, err, len(lost) == 0)' 'nil, err' $whole -run InterruptedOverride
 mutant override-shun replication/consensus/override.go 'if now >= r.shunUntil {' 'if true {' $raft -run HeirGives
 mutant lone-goes-on node/history.go 'return consensus.ErrOutgrown' 'return nil' $whole -run WronglyBelieved
