@@ -21,21 +21,24 @@ func Decimals(dst []int64, v []float64, power float64, limit int64, narrow bool)
 		i = decimalsAsm(dst, v, power, limit, narrow)
 	}
 	for ; i < len(v); i++ {
-		x := v[i]
-		rounded := float64(x*power) + 0x1.8p52 - 0x1.8p52
-		if !(math.Abs(rounded) < float64(limit)) {
+		k, back := Decimal(v[i], power, narrow)
+		if !(math.Abs(k) < float64(limit)) {
 			return i
 		}
-		dst[i] = int64(rounded)
-		back := float64(dst[i]) / power
-		if narrow {
-			back = float64(float32(back))
-		}
-		if math.Float64bits(back) != math.Float64bits(x) {
+		if dst[i] = int64(k); math.Float64bits(back) != math.Float64bits(v[i]) {
 			return i
 		}
 	}
 	return len(v)
+}
+
+// Decimal returns the whole k that Decimals tries for x, and the value that it stands for.
+func Decimal(x, power float64, narrow bool) (k, value float64) {
+	k = float64(x*power) + 0x1.8p52 - 0x1.8p52
+	if value = k / power; narrow {
+		value = float64(float32(value))
+	}
+	return k, value
 }
 
 // Singles is like Decimals for values that a float32 holds. dst gets its bits.

@@ -99,6 +99,9 @@ type block struct {
 func (b *block) split(v []float64, m mode) (odd int) {
 	clear(b.bitmap[:])
 	for i := 0; ; i, odd = i+1, odd+1 {
+		if odd > 2+i/16 && m != modeSingle {
+			return b.splitFrom(v, m, i, odd)
+		}
 		i += m.integers(b.integers[i-odd:], v[i:])
 		if i == len(v) {
 			return odd
@@ -106,6 +109,24 @@ func (b *block) split(v []float64, m mode) (odd int) {
 		b.odd[odd] = int64(math.Float64bits(v[i]))
 		b.bitmap[i/8] |= 1 << (i % 8)
 	}
+}
+
+// splitFrom goes on where many values are odd, as among a formula's results. It does not branch on which.
+func (b *block) splitFrom(v []float64, m mode, i, odd int) int {
+	power, limit, narrow := m.power(), float64(m.limit()), m&modeKind == modeNarrow
+	for ; i < len(v); i++ {
+		k, back := vector.Decimal(v[i], power, narrow)
+		own := math.Float64bits(v[i])
+		change := own ^ math.Float64bits(back)
+		if !(math.Abs(k) < limit) {
+			change = 1
+		}
+		isOdd := (change | -change) >> 63
+		b.integers[i-odd], b.odd[odd] = int64(k), int64(own)
+		b.bitmap[i>>3] |= byte(isOdd << (i & 7))
+		odd += int(isOdd)
+	}
+	return odd
 }
 
 func (b *block) appendValues(dst []byte, v []float64) []byte {
@@ -116,19 +137,22 @@ func (b *block) appendValues(dst []byte, v []float64) []byte {
 			break
 		}
 		// The guess may have seen only round values.
-		wider, ok := m, false
+		wider, ok, first := m, false, math.Float64frombits(uint64(b.odd[0]))
 		if m != modeSingle {
-			wider, ok = m.widen(math.Float64frombits(uint64(b.odd[0])))
+			wider, ok = m.widen(first)
 		}
+		triesSingles := m != modeSingle && modeSingle.integers(make([]int64, 1), []float64{first}) == 1
 		switch {
 		case ok && wider > m:
 			m = wider
-		case m != modeSingle && modeSingle.integers(b.odd[:], v) == len(v):
+		case triesSingles && modeSingle.integers(b.odd[:], v) == len(v):
 			m = modeSingle
 		case odd > len(v)*3/4:
 			m = modeBits
-		default:
+		case triesSingles: // which has overwritten b.odd
 			return b.appendSplit(dst, m, len(v), b.split(v, m))
+		default:
+			return b.appendSplit(dst, m, len(v), odd)
 		}
 	}
 	if m == modeBits {
