@@ -9,7 +9,6 @@ import (
 	"cmp"
 	"context"
 	"errors"
-	"log/slog"
 	"runtime"
 	"sync/atomic"
 	"time"
@@ -61,14 +60,12 @@ type Config struct {
 	Home        Home
 	Endpoint    *wire.Endpoint
 	Caches      cache.Caches
-	Log         *slog.Logger
 	Metrics     prometheus.Registerer
 	MemoryBytes int64        // what all queries together may hold on this node
 	Spare       tuning.Spare // see memory.Share
 	Cores       int
 	Turns       *gate.Cores // on this node's cores, which its worker takes too; may be nil
 	Scatter     *scatter.Dispatcher
-	StoreFails  func() bool // this node's reads of offloaded slices fail or hang; may be nil
 }
 
 // Gateway answers charts, listings and exports. Its errors are *cluster.Error.

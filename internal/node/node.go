@@ -272,8 +272,8 @@ func Open(cfg Config) (*Node, error) {
 			n.Activity.Count(client, activity.Usage{Cores: cores, Disk: disk})
 		},
 		Runtime: cfg.Runtime, Net: cfg.Net, Endpoint: endpoint, Control: n.Control, Home: homeGroups{n.Home, n.Leaders}, Caches: caches,
-		Log: cfg.Log, Metrics: cfg.Metrics, MemoryBytes: cfg.Memory.Queries, Cores: cfg.Cores,
-		Turns: n.Turns, Scatter: dispatcher, Spare: cfg.Memory.Spare, StoreFails: func() bool { return n.remote.Trouble() != nil },
+		Metrics: cfg.Metrics, MemoryBytes: cfg.Memory.Queries, Cores: cfg.Cores,
+		Turns: n.Turns, Scatter: dispatcher, Spare: cfg.Memory.Spare,
 	})
 	n.Backups, n.offload = n.newBackups(peers, disk), n.newOffload(peers)
 	methodActivity.Handle(cfg.Net, n.serveActivity)

@@ -135,10 +135,7 @@ func (r *replica) seal(ctx context.Context, index uint64) error {
 }
 
 func (s *Service) serveSeal(ctx context.Context, req *leaders.Question) (*cluster.Position, error) {
-	r, err := s.leader(req.Group)
-	if err == nil {
-		err = s.Host.WaitApplied(ctx, req.Group, req.Index)
-	}
+	r, err := s.leaderAt(ctx, req.Group, req.Index)
 	if err == nil {
 		err = r.seal(ctx, req.Index)
 	}
