@@ -155,11 +155,12 @@ func (w *world) add(name string, t []int64, v []float64, fileOf func(i int) int,
 		}
 		var b slice.Builder
 		b.Add(id, times[f], values[f])
-		file, err := slice.Open(b.Finish())
+		data := b.Finish()
+		file, err := slice.Open(data)
 		if err != nil {
 			panic(err)
 		}
-		ref := &cluster.FileRef{ID: cluster.FileID{Job: uint64(len(w.refs))}, Holders: holdersOf(f)}
+		ref := &cluster.FileRef{ID: cluster.FileID{Job: uint64(len(w.refs))}, Size: int64(len(data)), Holders: holdersOf(f)}
 		w.files[ref.ID], w.refs = file, append(w.refs, ref)
 		s.view.Runs = append(s.view.Runs, home.Run{File: ref, First: times[f][0], Last: times[f][len(times[f])-1], Count: int64(len(times[f]))})
 	}

@@ -12,6 +12,7 @@ import (
 	"github.com/shardline/shardline/internal/base/knownbug"
 	"github.com/shardline/shardline/internal/model/chart"
 	"github.com/shardline/shardline/internal/model/cluster"
+	"github.com/shardline/shardline/internal/sampling/fold"
 	"github.com/shardline/shardline/internal/storage/home"
 )
 
@@ -80,12 +81,28 @@ func TestAFoldOfRunsThatShareNoHolder(t *testing.T) {
 				w.Failf("%v", err)
 			}
 		})
+		checked := &fold.Request{Scope: req.Scope, Spec: fold.Spec{Apart: true, Reducers: []fold.Reducer{{Op: fold.Integral, Arg: 1}}}}
+		if _, err := w.nodes[8].fold(checked); err != nil || w.fetches > 0 {
+			w.Failf("%d whole files were fetched, and it got %v", w.fetches, err)
+		}
 	})
-	var broken error
-	if w.fetches > 0 {
-		broken = fmt.Errorf("%d whole files were fetched on no bill", w.fetches)
+}
+
+func TestOfRunsThatShareNoHolderTheSmallerMoves(t *testing.T) {
+	w := newWorld(1, 16, 1)
+	for k := range 20 {
+		times, values := make([]int64, 20_000), make([]float64, 20_000)
+		for i := range times {
+			times[i], values[i] = int64(i+1), w.rng.Float64()
+		}
+		w.add("a", times, values, func(i int) int { return min((i+k)%100, 1) }, func(file int) []cluster.NodeID { return [][]cluster.NodeID{{2, 3, 4}, {5, 6, 7}}[file] })
 	}
-	knownbug.Expect(t, "late_points_pull_whole_slices", broken)
+	w.run(t, func() {
+		large := max(w.refs[0].Size, w.refs[1].Size)
+		if cost, _ := w.nodes[0].mustChart(request("a", 30)); cost.MovedBytes > large {
+			w.Failf("it moved %d bytes, and one large run has %d", cost.MovedBytes, large)
+		}
+	})
 }
 
 func TestOverlappingRunsThatShareNoHolder(t *testing.T) {

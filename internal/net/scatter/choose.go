@@ -14,6 +14,7 @@ import (
 type Sites struct {
 	Nodes  []cluster.NodeID // at most 64
 	Near   int              // the first Near have all the points; the others would have to fetch a file
+	Best   int              // if none is near, the first Best have the least to fetch
 	Key    uint64           // if not zero, names what the work reads from disk: see Session.Owner
 	Remote bool             // that lies in an object store, so it always has an owner
 	Weight time.Duration    // the work of all rounds, if the first is no guide to it
@@ -253,6 +254,9 @@ func (s *Session) choose(t *Task, r reach) int {
 		}
 		if i >= t.Near {
 			price += 2 * tier
+		}
+		if i < t.Best {
+			price -= tier / 2
 		}
 		price += [...]time.Duration{liveness.Shunned: tier, liveness.Quiet: 4 * tier, liveness.Down: 8 * tier}[v.Health]
 		if price < least {

@@ -77,6 +77,9 @@ type Copy struct {
 	pins int // likewise
 }
 
+// Size returns the bytes that it takes.
+func (c *Copy) Size() int64 { return c.bytes }
+
 // Pins is the copies that one chart has planned to read. Were one dropped before its last round, the node would fetch
 // that run's whole file.
 type Pins struct{ runs []*Copy }

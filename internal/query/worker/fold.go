@@ -129,7 +129,7 @@ func (t *foldTask) closeGroup(group uint32) {
 func (t *foldTask) answerBatch(b *wire.Batch) ([]byte, error) {
 	t.worker.cfg.Endpoint.Backlog.Add(b.Work)
 	defer t.worker.cfg.Endpoint.Backlog.Add(-b.Work)
-	err := t.readFiles(b.Files, func(files []*slice.File, r *rehearser) error {
+	err := t.readBatch(b, func(files []batchFile, r *rehearser) error {
 		return t.run(func() (err error) {
 			if r != nil {
 				err = t.rehearse(r, b, files)
@@ -161,7 +161,7 @@ func partsOf(b *wire.Batch, p *wire.Patch) []wire.PatchPart {
 }
 
 // foldPatch adds a stretch to the folder's group.
-func (t *foldTask) foldPatch(b *wire.Batch, files []*slice.File, p *wire.Patch) error {
+func (t *foldTask) foldPatch(b *wire.Batch, files []batchFile, p *wire.Patch) error {
 	parts := partsOf(b, p)
 	err := t.load(&t.Part, b, files, &parts[0])
 	t.folder.Begin(b.Lone)
@@ -181,13 +181,13 @@ func (t *foldTask) foldPatch(b *wire.Batch, files []*slice.File, p *wire.Patch) 
 	return t.pause()
 }
 
-func (t *foldTask) load(into *sample.Part, b *wire.Batch, files []*slice.File, p *wire.PatchPart) error {
+func (t *foldTask) load(into *sample.Part, b *wire.Batch, files []batchFile, p *wire.PatchPart) error {
 	t.runs = t.runs[:0]
 	var holes []manifest.Holes
 	for _, file := range p.Runs {
-		run, err := files[file].Run(p.ID)
+		run, err := files[file].run(p.ID)
 		if err != nil {
-			return fmt.Errorf("file %v: %w", b.Files[file].ID, err)
+			return err
 		}
 		t.runs = append(t.runs, run)
 		if len(p.Holes) > 0 {
@@ -199,7 +199,7 @@ func (t *foldTask) load(into *sample.Part, b *wire.Batch, files []*slice.File, p
 }
 
 // scan gives the folder the raw points of Part.
-func (t *foldTask) scan(b *wire.Batch, files []*slice.File, others []wire.PatchPart) (err error) {
+func (t *foldTask) scan(b *wire.Batch, files []batchFile, others []wire.PatchPart) (err error) {
 	for i := range t.plan.Operands {
 		if t.operands[i] != nil {
 			t.operands[i].present = false

@@ -71,14 +71,10 @@ func (r *rehearser) rehearse(steps int, step func(k int) error) error {
 }
 
 // rehearse reads what the patches of a batch need.
-func (t *foldTask) rehearse(r *rehearser, b *wire.Batch, files []*slice.File) (err error) {
-	var parts []wire.PatchPart
-	for rest := b.Patches; len(rest) > 0; {
-		var p wire.Patch
-		if rest, err = p.UnmarshalMsg(rest); err != nil {
-			return err
-		}
-		parts = append(parts, partsOf(b, &p)...)
+func (t *foldTask) rehearse(r *rehearser, b *wire.Batch, files []batchFile) error {
+	parts, err := allParts(b)
+	if err != nil {
+		return err
 	}
 	return r.rehearse(len(parts), func(k int) error {
 		if err := t.load(&t.Part, b, files, &parts[k]); err != nil {
