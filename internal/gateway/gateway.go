@@ -149,9 +149,13 @@ type query struct {
 	asked      chart.Grid // the range before widen
 	onlyPriced bool       // its plans are not going to be used
 	neighbours bool
+	sides      []side // where those lie
+
+	masks     bool // its plans may have some
+	restarts  int  // that it has left: see restart
+	overtaken bool // it has had one
 	// fetchSealed has points that were sealed after the snapshot planned as unsealed ones.
 	fetchSealed bool
-	sides       []side // where those lie
 }
 
 // serve runs a query that has one answer, within its timeout, and counts the outcome.
@@ -163,9 +167,15 @@ func serve[Answer any](ctx context.Context, gw *Gateway, scope *chart.Scope, run
 	defer q.end()
 	limited, cancel := gw.rt.WithTimeout(ctx, q.timeout())
 	defer cancel()
+	q.restarts = mostRestarts
+	first := *q
 	answer, err := run(limited, q)
-	for errors.Is(err, errTwins) {
-		q.permit.Release()
+	for errors.Is(err, errTwins) || cluster.Is(err, cluster.Overtaken) {
+		if errors.Is(err, errTwins) {
+			q.permit.Release()
+		} else {
+			q.restart(first)
+		}
 		answer, err = run(limited, q)
 	}
 	if err != nil {
@@ -196,6 +206,7 @@ func (gw *Gateway) begin(ctx context.Context, scope *chart.Scope) (*query, error
 	if q.topo == nil {
 		return nil, unavailable("this node has not joined its cluster yet", q.wholeScope())
 	}
+	q.masks = q.topo.Has(cluster.Release6)
 	if gw.queries.Add(1) > maxQueries {
 		q.end()
 		return nil, cluster.Errorf(cluster.Overloaded, "this node has %d queries open; try again shortly", maxQueries)
@@ -221,7 +232,9 @@ func (q *query) end() {
 func (q *query) timeout() time.Duration { return cmp.Or(q.scope.Timeout, chart.DefaultTimeout) }
 
 func (q *query) ticket() wire.Ticket {
-	return wire.Ticket{Client: q.client, Class: uint8(q.cost.Class()), Age: q.gw.rt.Now() - q.began, Twins: q.words.book.Twins()}
+	return wire.Ticket{
+		Client: q.client, Class: uint8(q.cost.Class()), Age: q.gw.rt.Now() - q.began, Twins: q.words.book.Twins(), Masks: q.masks, Spare: q.spare(),
+	}
 }
 
 // spent returns the figures that an answer carries. They depend on which labels each group has, so a reader with a scope gets none.

@@ -51,6 +51,7 @@ type world struct {
 	sliceReads, fetches int
 	scanTime            time.Duration // of each group
 	labelReads          int
+	readsHeads          func(*home.Selection) error // may be nil
 	sealsAsked          int
 	seal                func() // nil if seals hang
 	claimsLevels        bool   // see lostSides
@@ -263,6 +264,11 @@ func (n *testNode) read(ctx context.Context, group cluster.GroupID, index uint64
 		return nil, cluster.Errorf(cluster.SnapshotExpired, "expired")
 	case len(sel.IDs) > 0 && sel.Layout != 9:
 		n.w.Failf("a head was read again without its layout")
+	}
+	if len(sel.IDs) > 0 && n.w.readsHeads != nil {
+		if err := n.w.readsHeads(sel); err != nil {
+			return nil, err
+		}
 	}
 	if len(sel.IDs) > 0 {
 		n.process.Sleep(n.headCost * time.Duration(len(sel.IDs)))

@@ -13,7 +13,7 @@ const sealedBytes = 10
 
 // hastenSeals is for a chart that has room neither to carry its late points to their runs, nor to copy those runs to them.
 // Their groups would soon seal them, which puts them beside those runs. It has that done now, and reports whether the chart
-// then has a new snapshot.
+// is to be planned again. Unless its snapshot was given, it then has a new one.
 func (q *query) hastenSeals(ctx context.Context, groups []*groupPlan) (bool, error) {
 	var late []cluster.GroupID
 	var copied int64
@@ -22,7 +22,7 @@ func (q *query) hastenSeals(ctx context.Context, groups []*groupPlan) (bool, err
 			late, copied = append(late, g.at.Group), copied+sealedBytes*g.sealedAtHome()
 		}
 	}
-	if len(late) == 0 || copied <= q.unspent(groups) || q.scope.Snapshot != "" || q.topo.Standby != nil {
+	if len(late) == 0 || copied <= q.unspent(groups) || q.topo.Standby != nil {
 		return false, nil
 	}
 	patience, cancel := q.gw.rt.WithTimeout(ctx, q.timeout()/3)

@@ -14,7 +14,24 @@ import (
 type Hole struct {
 	File        cluster.FileID
 	First, Last int64 // inclusive
+	// Mask, if not empty, has a bit for each point of the run, which is set if the hole leaves that point. The hole then spans
+	// the run, and is its only one. Only a query's plan has such holes, from cluster.Release6 on.
+	Mask string
 }
+
+// MaskOf packs the bits of a Hole's Mask.
+func MaskOf(left []bool) string {
+	bits := make([]byte, (len(left)+7)/8)
+	for rank, set := range left {
+		if set {
+			bits[rank/8] |= 1 << (rank % 8)
+		}
+	}
+	return string(bits)
+}
+
+// Leaves reports whether the Mask leaves the run's point of some rank.
+func (h *Hole) Leaves(rank int) bool { return rank/8 < len(h.Mask) && h.Mask[rank/8]>>(rank%8)&1 != 0 }
 
 // Holes are those of one series. The holes of a file are together, in time order, and do not overlap.
 type Holes []Hole
@@ -32,7 +49,10 @@ func (h Holes) In(file cluster.FileID) Holes {
 	return h[from:to]
 }
 
-// Around yields the first and last time of each stretch of [first, last] that the holes of one file leave.
+// Masked reports whether the holes of one file are one with a Mask.
+func (h Holes) Masked() bool { return len(h) == 1 && h[0].Mask != "" }
+
+// Around yields the first and last time of each stretch of [first, last] that the holes of one file leave. It heeds no Mask.
 func (h Holes) Around(first, last int64) iter.Seq2[int64, int64] {
 	return func(yield func(int64, int64) bool) {
 		for _, hole := range h {

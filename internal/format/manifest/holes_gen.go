@@ -9,8 +9,8 @@ import (
 // MarshalMsg implements msgp.Marshaler
 func (z *Hole) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 3
-	o = append(o, 0x93)
+	// array header, size 4
+	o = append(o, 0x94)
 	o, err = z.File.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "File")
@@ -18,6 +18,7 @@ func (z *Hole) MarshalMsg(b []byte) (o []byte, err error) {
 	}
 	o = msgp.AppendInt64(o, z.First)
 	o = msgp.AppendInt64(o, z.Last)
+	o = msgp.AppendString(o, z.Mask)
 	return
 }
 
@@ -54,6 +55,14 @@ func (z *Hole) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.Mask, bts, err = msgp.ReadStringBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Mask")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -68,7 +77,7 @@ func (z *Hole) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Hole) Msgsize() (s int) {
-	s = 1 + z.File.Msgsize() + msgp.Int64Size + msgp.Int64Size
+	s = 1 + z.File.Msgsize() + msgp.Int64Size + msgp.Int64Size + msgp.StringPrefixSize + len(z.Mask)
 	return
 }
 
@@ -77,15 +86,11 @@ func (z Holes) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	o = msgp.AppendArrayHeader(o, uint32(len(z)))
 	for za0001 := range z {
-		// array header, size 3
-		o = append(o, 0x93)
-		o, err = z[za0001].File.MarshalMsg(o)
+		o, err = z[za0001].MarshalMsg(o)
 		if err != nil {
-			err = msgp.WrapError(err, za0001, "File")
+			err = msgp.WrapError(err, za0001)
 			return
 		}
-		o = msgp.AppendInt64(o, z[za0001].First)
-		o = msgp.AppendInt64(o, z[za0001].Last)
 	}
 	return
 }
@@ -104,44 +109,10 @@ func (z *Holes) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		(*z) = make(Holes, zb0002)
 	}
 	for zb0001 := range *z {
-		var zb0003 uint32
-		zb0003, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		bts, err = (*z)[zb0001].UnmarshalMsg(bts)
 		if err != nil {
 			err = msgp.WrapError(err, zb0001)
 			return
-		}
-		for zb0003 > 0 {
-			bts, err = (*z)[zb0001].File.UnmarshalMsg(bts)
-			if err != nil {
-				err = msgp.WrapError(err, zb0001, "File")
-				return
-			}
-			if zb0003--; zb0003 == 0 {
-				break
-			}
-			(*z)[zb0001].First, bts, err = msgp.ReadInt64Bytes(bts)
-			if err != nil {
-				err = msgp.WrapError(err, zb0001, "First")
-				return
-			}
-			if zb0003--; zb0003 == 0 {
-				break
-			}
-			(*z)[zb0001].Last, bts, err = msgp.ReadInt64Bytes(bts)
-			if err != nil {
-				err = msgp.WrapError(err, zb0001, "Last")
-				return
-			}
-			if zb0003--; zb0003 == 0 {
-				break
-			}
-			for ; zb0003 > 0; zb0003-- {
-				bts, err = msgp.Skip(bts)
-				if err != nil {
-					err = msgp.WrapError(err)
-					return
-				}
-			}
 		}
 	}
 	o = bts
@@ -151,8 +122,8 @@ func (z *Holes) UnmarshalMsg(bts []byte) (o []byte, err error) {
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z Holes) Msgsize() (s int) {
 	s = msgp.ArrayHeaderSize
-	for zb0004 := range z {
-		s += 1 + z[zb0004].File.Msgsize() + msgp.Int64Size + msgp.Int64Size
+	for zb0003 := range z {
+		s += z[zb0003].Msgsize()
 	}
 	return
 }

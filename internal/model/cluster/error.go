@@ -16,6 +16,8 @@ const (
 	Overloaded      Code = "overloaded"
 	Unavailable     Code = "unavailable"
 	NotLeader       Code = "not_leader"
+	// Overtaken says that a query should be planned again, as a seal has taken many points from where it looks for them.
+	Overtaken Code = "overtaken"
 )
 
 // Gap is a time range of a series, or of a selector's matches, that could not be reached.

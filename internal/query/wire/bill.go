@@ -10,7 +10,6 @@ import (
 
 const (
 	SeriesBytes = 1 << 10 // what a series costs with no points, beyond its name
-	holeBytes   = 256     // in a plan and in each round
 	MaxSeries   = chart.BudgetBytes / SeriesBytes
 	// StrayPoints unsealed points before a run always travel. They then join its piece, and cost less than one of their own.
 	StrayPoints = 16
@@ -43,13 +42,22 @@ func (p *SeriesPlan) unstored() (rawPoints int64) {
 	return rawPoints
 }
 
+// holesBytes is what the series' holes take, in its plan and in each round.
+func (p *SeriesPlan) holesBytes() (bytes int) {
+	const each, trips = 256, 6
+	for i := range p.Holes {
+		bytes += each + trips*len(p.Holes[i].Mask)
+	}
+	return bytes
+}
+
 // BillFor charges a series by its slices, so that a refusal does not depend on which nodes are up.
 func BillFor(spec *stitch.Spec, p *SeriesPlan) Bill {
 	raw, slices := p.Size()
 	if spec.Method == "" {
 		return Bill{Series: 1, RawPoints: raw}
 	}
-	fixed := int64(SeriesBytes + 2*(len(p.Series.Name)+len(p.Series.Device)+len(p.Loose)) + holeBytes*len(p.Holes))
+	fixed := int64(SeriesBytes + 2*(len(p.Series.Name)+len(p.Series.Device)+len(p.Loose)) + p.holesBytes())
 	least := *spec
 	least.Points = 0
 	return Bill{Series: 1, RawPoints: min(raw, p.unstored()+int64(min(spec.Points, math.MaxInt32))), Bytes: fixed + spec.Bytes(raw, slices), FixedBytes: fixed + least.Bytes(raw, slices)}

@@ -42,6 +42,9 @@ type Ticket struct {
 	Class  uint8
 	Age    time.Duration
 	Twins  map[string]float64 // see state.Selection
+	Masks  bool               // likewise
+	// Spare, if not zero, is how many points the call may fetch back from a seal's files. Past that it is cluster.Overtaken.
+	Spare int64
 }
 
 // Spec is a stitch.Spec.

@@ -2147,8 +2147,8 @@ func (z *Spec) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Ticket) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 4
-	o = append(o, 0x94)
+	// array header, size 6
+	o = append(o, 0x96)
 	o = msgp.AppendString(o, z.Client)
 	o = msgp.AppendUint8(o, z.Class)
 	o = msgp.AppendDuration(o, z.Age)
@@ -2157,6 +2157,8 @@ func (z *Ticket) MarshalMsg(b []byte) (o []byte, err error) {
 		o = msgp.AppendString(o, za0001)
 		o = msgp.AppendFloat64(o, za0002)
 	}
+	o = msgp.AppendBool(o, z.Masks)
+	o = msgp.AppendInt64(o, z.Spare)
 	return
 }
 
@@ -2225,6 +2227,22 @@ func (z *Ticket) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.Masks, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Masks")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.Spare, bts, err = msgp.ReadInt64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Spare")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -2246,6 +2264,7 @@ func (z *Ticket) Msgsize() (s int) {
 			s += msgp.StringPrefixSize + len(za0001) + msgp.Float64Size
 		}
 	}
+	s += msgp.BoolSize + msgp.Int64Size
 	return
 }
 

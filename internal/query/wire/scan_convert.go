@@ -21,7 +21,7 @@ const (
 // ScanBill charges a series that a scan reads.
 func ScanBill(p *SeriesPlan) Bill {
 	raw, slices := p.Size()
-	bytes := scanSeriesBytes + 2*(len(p.Series.Name)+len(p.Series.Device)) + scanSourceBytes*slices + 4*len(p.Loose) + holeBytes*len(p.Holes)
+	bytes := scanSeriesBytes + 2*(len(p.Series.Name)+len(p.Series.Device)) + scanSourceBytes*slices + 4*len(p.Loose) + p.holesBytes()
 	return Bill{Series: 1, RawPoints: raw, Bytes: int64(bytes)}
 }
 

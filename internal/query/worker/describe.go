@@ -56,7 +56,7 @@ func (w *Worker) serveResolve(ctx context.Context, data []byte) (*wire.Reply, er
 		sel.Selectors = slices.Insert(sel.Selectors, 0, selector.Selector{})
 	}
 	turn := w.turnOf(req.Ticket)
-	sel.Twins = turn.twins
+	turn.prepare(&sel)
 	patience, cancel := w.rt.WithTimeout(ctx, catchUpTime)
 	defer cancel()
 	results := make([]wire.Result, len(req.Groups))
@@ -75,7 +75,7 @@ func (w *Worker) serveResolve(ctx context.Context, data []byte) (*wire.Reply, er
 			return nil
 		}
 		ask, sel := &req.Groups[i], sel
-		sel.Exact, sel.Since, sel.KeepSealed = ask.Exact, ask.Since, req.KeepSealed && ask.Since == 0
+		sel.Exact, sel.Since, sel.KeepSealed = ask.Exact, ask.Since, req.KeepSealed && (ask.Since == 0 || sel.Masks)
 		sel.Generation = ask.Generation
 		if req.Names > 0 {
 			results[i], err = w.list(ctx, matching, &req, ask, &sel)

@@ -158,7 +158,8 @@ func (h *homeFold) readViews(members []member) error {
 			}
 		}
 	}
-	h.ids, sel.Twins = sel.IDs, h.core.turn.twins
+	h.ids = sel.IDs
+	h.core.turn.prepare(&sel)
 	reading, err := h.worker.cfg.Home.ReadOnCore(h.ctx, h.at.Group, h.at.Index, &sel, h.core.without)
 	clear(h.views)
 	for i := 0; err == nil && i < len(reading.Views); i++ {

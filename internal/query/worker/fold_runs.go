@@ -36,7 +36,9 @@ func (f *batchFile) run(id uint32) (slice.Run, error) {
 // readBatch is readFiles for a batch. Of a file that lies elsewhere it copies only the runs, unless the file is no larger.
 func (t *foldTask) readBatch(b *wire.Batch, f func([]batchFile, *rehearser) error) error {
 	w, files := t.worker, make([]batchFile, len(b.Files))
-	away := func(ref cluster.FileRef) bool { return !ref.Offloaded() && !slices.Contains(ref.Holders, w.cfg.Net.Self()) }
+	away := func(ref cluster.FileRef) bool {
+		return !ref.Offloaded() && !slices.Contains(ref.Holders, w.cfg.Net.Self())
+	}
 	wanted := map[uint32][]uint32{} // series, by file
 	if slices.ContainsFunc(b.Files, away) {
 		parts, err := allParts(b)

@@ -142,7 +142,7 @@ func (t *scanTask) readHeads() error {
 		return nil
 	}
 	sel := home.Selection{IDs: ids, First: t.First, Last: t.Last, Layout: at.Layout, KeepSealed: at.KeepSealed, Arena: &t.arena}
-	sel.Twins = t.core.turn.twins
+	t.core.turn.prepare(&sel)
 	reading, err := t.worker.cfg.Home.ReadOnCore(t.ctx, at.Group, at.Index, &sel, t.core.without)
 	if err == nil {
 		t.heads = reading.Views

@@ -9,6 +9,7 @@ import (
 	"github.com/shardline/shardline/internal/admission/gate"
 	"github.com/shardline/shardline/internal/base/sched"
 	"github.com/shardline/shardline/internal/query/wire"
+	"github.com/shardline/shardline/internal/storage/home"
 )
 
 // turn is one request's claim on this node's cores.
@@ -16,16 +17,27 @@ type turn struct {
 	rt     sched.Runtime
 	cores  *gate.Cores
 	flow   admission.Flow
-	born   time.Duration      // when its query began
-	twins  map[string]float64 // for each of its reads
-	waited atomic.Int64       // for a core, summed over its goroutines
-	used   atomic.Int64       // on a core, likewise
-	disk   atomic.Int64       // see paged.Task.Bill
+	born   time.Duration // when its query began
+	ticket wire.Ticket
+	spare  atomic.Int64 // what is left of the ticket's
+	waited atomic.Int64 // for a core, summed over its goroutines
+	used   atomic.Int64 // on a core, likewise
+	disk   atomic.Int64 // see paged.Task.Bill
 }
 
 func (w *Worker) turnOf(t wire.Ticket) *turn {
 	flow := admission.Flow{Client: t.Client, Class: admission.Class(t.Class)}
-	return &turn{rt: w.rt, cores: w.cores, flow: flow, born: w.rt.Now() - t.Age, twins: t.Twins}
+	turn := &turn{rt: w.rt, cores: w.cores, flow: flow, born: w.rt.Now() - t.Age, ticket: t}
+	turn.spare.Store(t.Spare)
+	return turn
+}
+
+// prepare gives a selection what all of the query's reads have in common.
+func (t *turn) prepare(sel *home.Selection) {
+	sel.Twins, sel.Masks = t.ticket.Twins, t.ticket.Masks
+	if t.ticket.Spare > 0 {
+		sel.Spare = &t.spare
+	}
 }
 
 // core is one goroutine's hold on a core.

@@ -324,6 +324,7 @@ func (call *workCall) readHeads(ctx context.Context, sh *shift, s *scratch) ([]h
 	slices.Sort(sel.IDs)
 	sel.IDs = slices.Compact(sel.IDs)
 	s.ids = sel.IDs
+	call.turn.prepare(&sel)
 	reading, err := call.worker.cfg.Home.ReadOnCore(ctx, at.Group, at.Index, &sel, sh.core.without)
 	if err != nil {
 		return nil, err

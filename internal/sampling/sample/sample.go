@@ -46,6 +46,7 @@ type Part struct {
 	decoded   decoded
 	skimmer   *skimmer
 	spare     columns // for merging
+	masked    bool    // some sources have points of their own: see addMasked
 	search    search
 	sifting   sifting
 	gaps      slice.GapList
@@ -87,6 +88,10 @@ func (p *Part) Reset(runs []slice.Run, t []int64, v []float64, first, last int64
 
 // ResetCut is Reset for runs with spans of time cut out. holes is empty, or has the holes of each run.
 func (p *Part) ResetCut(runs []slice.Run, holes []manifest.Holes, t []int64, v []float64, first, last int64) {
+	if p.masked { // a Part that waits in a pool must not keep those
+		clear(p.sources)
+		p.masked = false
+	}
 	p.sources, p.groups, p.n, p.err, p.lastGroup = p.sources[:0], p.groups[:0], 0, nil, 0
 	p.splits.forget()
 	p.sifting.on, p.sifting.aim, p.sifting.timed, p.sifting.misses = false, Aim{}, p.sifting.timed[:0], Misses{}
@@ -104,6 +109,10 @@ func (p *Part) ResetCut(runs []slice.Run, holes []manifest.Holes, t []int64, v [
 		var own, others manifest.Holes
 		if len(holes) > 0 {
 			own = holes[k]
+		}
+		if own.Masked() {
+			p.addMasked(&runs[k], &own[0], first, last)
+			continue
 		}
 		if len(s.run.Sieves()) > 0 {
 			others = p.otherSpans(runs, k, t)
@@ -123,6 +132,30 @@ func (p *Part) ResetCut(runs []slice.Run, holes []manifest.Holes, t []int64, v [
 		slices.SortFunc(p.sources, func(a, b source) int { return cmp.Compare(a.first, b.first) })
 	}
 	p.findGroups()
+}
+
+// addMasked adds as loose points those that a mask leaves of a run, as no summary of the run holds for them.
+func (p *Part) addMasked(run *slice.Run, hole *manifest.Hole, first, last int64) {
+	from, err := run.Rank(first)
+	must(err)
+	to, left := run.Len(), columns{}
+	if last < math.MaxInt64 {
+		to, err = run.Rank(last + 1)
+		must(err)
+	}
+	for ; from < to; from += mergeLen {
+		p.spare.t, p.spare.v, err = run.AppendPoints(p.spare.t[:0], p.spare.v[:0], from, min(from+mergeLen, to))
+		must(err)
+		for i, t := range p.spare.t {
+			if hole.Leaves(from + i) {
+				left.t, left.v = append(left.t, t), append(left.v, p.spare.v[i])
+			}
+		}
+	}
+	if len(left.t) > 0 {
+		p.masked = true
+		p.addSource(source{loose: left, size: len(left.t), first: left.t[0], last: left.t[len(left.t)-1]}, first, last)
+	}
 }
 
 func (p *Part) addSource(s source, first, last int64) {

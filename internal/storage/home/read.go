@@ -54,6 +54,9 @@ func (s *Service) ReadOnCore(ctx context.Context, group cluster.GroupID, index u
 	if err == nil && sel.Generation != 0 && !sel.NamesOnly {
 		r.transfers.reads.count(reading.Views, sel.Drawn, s.Runtime.Now())
 	}
+	if err == nil {
+		err = sel.Charge(unsealing.Needless)
+	}
 	if err == nil && reading.KeptSealed {
 		err = unsealing.Hide(reading, probesPerCall, func(files []cluster.FileRef, probes []manifest.Probe) (times [][]int64, err error) {
 			err = offCore(ctx, func() (err error) {

@@ -3,8 +3,10 @@ package home_test
 import (
 	"context"
 	"math"
+	"sync/atomic"
 	"testing"
 
+	"github.com/shardline/shardline/internal/model/cluster"
 	"github.com/shardline/shardline/internal/model/selector"
 	"github.com/shardline/shardline/internal/storage/home"
 )
@@ -27,5 +29,30 @@ func TestAReadGivesUpItsCoreToFetchSealedPoints(t *testing.T) {
 		r.must(err)
 		r.require(away == 1 && r.process.Now() == began, "it left its core %d times, want once and for all of its wait", away)
 		r.require(len(reading.Views) == 1 && len(reading.Views[0].T) == 1, "got %+v, want the first point", reading.Views)
+	})
+}
+
+func TestAReadAsksBeforeItFetchesWhatANewPlanWouldLeave(t *testing.T) {
+	onOneNode(t, func(r *rig) {
+		const count = 40
+		ctx, start := context.Background(), r.now()
+		for i := range int64(count) {
+			r.store(line{"a", 1, start + i})
+		}
+		index := r.Host.Status(0).Applied
+		sel := &home.Selection{Selectors: []selector.Selector{{}}, Last: math.MaxInt64, KeepSealed: true, Masks: true, Spare: new(atomic.Int64)}
+		sel.Spare.Store(count + 1)
+		planned, err := r.Home.Read(ctx, 0, index, sel)
+		r.must(err)
+		r.store(line{"a", 1, start + count})
+		r.must(r.Leaders.Seal(ctx))
+		again, err := r.Home.Read(ctx, 0, index, sel)
+		r.must(err)
+		r.require(again.KeptSealed && len(again.Views[0].T) == 0, "a new plan is %+v", again)
+		sel.Layout = planned.Layout
+		_, err = r.Home.Read(ctx, 0, index, sel)
+		r.must(err)
+		_, err = r.Home.Read(ctx, 0, index, sel)
+		r.require(cluster.Is(err, cluster.Overtaken), "with nothing to spare, it got %v", err)
 	})
 }

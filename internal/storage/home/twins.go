@@ -51,6 +51,9 @@ func (s *Service) tellTwinsApart(ctx context.Context, group cluster.GroupID, ind
 		if err != nil {
 			return err
 		}
+		for _, hole := range view.Hidden { // a count passes over the runs that have masks
+			left -= 8 * int64(len(hole.Mask))
+		}
 		if left -= sealed[0]; left < 0 {
 			return cluster.Errorf(cluster.OverBudget, "%.300v has a string with the hash of another, and a request can tell those apart in %d points; a shorter range would fit", view.Series, mostTwinPoints)
 		}
@@ -85,7 +88,13 @@ func (s *Service) unseal(ctx context.Context, view *View, last int64) error {
 		if err != nil {
 			return err
 		}
-		for from, to := range view.Hidden.In(run.File.ID).Around(view.First, last) {
+		holes := view.Hidden.In(run.File.ID)
+		for i, j := head.Span(found[0].T, view.First, last); i < j && holes.Masked(); i++ {
+			if holes[0].Leaves(i) {
+				all = head.AppendPoints(all, found[0].T[i:i+1], found[0].V[i:i+1], nil)
+			}
+		}
+		for from, to := range holes.Around(view.First, last) {
 			if i, j := head.Span(found[0].T, from, to); i < j {
 				all = head.AppendPoints(all, found[0].T[i:j], found[0].V[i:j], nil)
 			}

@@ -1,6 +1,7 @@
 package state
 
 import (
+	"cmp"
 	"slices"
 
 	"github.com/shardline/shardline/internal/format/manifest"
@@ -8,11 +9,15 @@ import (
 )
 
 // A snapshot from before a seal has only some points of the seal's runs. Rather than fetch those, a read may give the
-// run itself, with holes over the points that came later. The state knows their ranks, and asks a holder for times.
+// run itself, and hide the points that came later. The state knows their ranks.
 
-// A run is kept if it has at most mostEdges, and pointsPerEdge for each. If not, its points are cheaper to fetch than
-// its holes are to plan and to send in each round.
-const mostEdges, pointsPerEdge = 32, 64
+const (
+	// A run with at most mostEdges, and pointsPerEdge for each, gets holes, between which its summaries still serve.
+	// A holder tells their times. Any other run gets a mask.
+	mostEdges, pointsPerEdge = 32, 64
+	// The points of a run that is no longer than shortRun take fewer bytes than its place in a plan.
+	shortRun = 16
+)
 
 // keptRun is a run of a view that lacks its holes.
 type keptRun struct {
@@ -23,7 +28,30 @@ type keptRun struct {
 	edges       []int64 // the ranks of the points that are visible after a hidden one, or the reverse
 }
 
-// keep reports whether a run can stand for its visible points, with perEdge points for each edge.
+// maskedRun is a run of a view, by its hole.
+type maskedRun struct {
+	view int
+	hole manifest.Hole
+}
+
+// keep reports whether a run that was sealed after the index can stand for its visible points.
+func (rd *reading) keep(view int, r *record, of run, whole Run) bool {
+	u, visible := &rd.unsealing, rd.visible(r, of)
+	allowed := rd.sel.KeepSealed && of.file.Sealed <= rd.lastSeal
+	switch {
+	case allowed && u.keep(view, r.id, whole, visible, cmp.Or(rd.sel.perEdge, pointsPerEdge)):
+		return true
+	case !rd.sel.Masks || len(visible) <= shortRun || !slices.Contains(visible, true):
+		return false
+	case !allowed:
+		u.Needless += int64(len(visible))
+		return false
+	}
+	u.masked = append(u.masked, maskedRun{view, manifest.Hole{File: whole.File.ID, First: whole.First, Last: whole.Last, Mask: manifest.MaskOf(visible)}})
+	return true
+}
+
+// keep reports whether holes can hide the rest of a run, with perEdge points for each edge.
 func (u *Unsealing) keep(view int, series uint32, run Run, visible []bool, perEdge int) bool {
 	if !slices.Contains(visible, true) {
 		return false
@@ -49,6 +77,9 @@ type TimeFinder func(files []cluster.FileRef, probes []manifest.Probe) ([][]int6
 
 // Hide gives the reading the holes of its kept runs. It asks about so many runs at a time.
 func (u *Unsealing) Hide(reading *Reading, atOnce int, find TimeFinder) error {
+	for _, m := range u.masked {
+		reading.Views[m.view].Hidden = append(reading.Views[m.view].Hidden, m.hole)
+	}
 	for some := range slices.Chunk(u.kept, atOnce) {
 		var files []cluster.FileRef
 		probes := make([]manifest.Probe, len(some))

@@ -69,7 +69,7 @@ func TestAFewMinutesOfReadingsAreKept(t *testing.T) {
 
 // checkKept reads again with KeepSealed, which must give the same points.
 func (w *world) checkKept(index uint64, sel Selection) {
-	sel.Arena, sel.KeepSealed, sel.perEdge = nil, true, 16
+	sel.Arena, sel.KeepSealed, sel.Masks, sel.perEdge = nil, true, index%4 > 0, 16
 	reading, unsealing, err := w.s.Read(index, &sel)
 	if err == nil {
 		err = unsealing.Hide(reading, 2, timesIn(w.run))

@@ -345,7 +345,8 @@ func (w *world) merge(files []*LiveFile) {
 
 func around(run manifest.Points, holes manifest.Holes) []head.Point {
 	return slices.DeleteFunc(head.AppendPoints(nil, run.T, run.V, nil), func(p head.Point) bool {
-		return slices.ContainsFunc(holes, func(h manifest.Hole) bool { return h.First <= p.T && p.T <= h.Last })
+		rank, _ := slices.BinarySearch(run.T, p.T)
+		return slices.ContainsFunc(holes, func(h manifest.Hole) bool { return h.First <= p.T && p.T <= h.Last && !h.Leaves(rank) })
 	})
 }
 

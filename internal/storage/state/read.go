@@ -5,6 +5,7 @@ import (
 	"errors"
 	"math"
 	"slices"
+	"sync/atomic"
 
 	"github.com/shardline/shardline/internal/format/manifest"
 	"github.com/shardline/shardline/internal/model/cluster"
@@ -33,7 +34,10 @@ type Selection struct {
 	// KeepSealed lets points that were sealed after the index come as Runs. A later Read must be given Reading.KeptSealed
 	// along with Layout.
 	KeepSealed bool
-	perEdge    int // lets tests keep short runs
+	Masks      bool // lets the holes of those have masks
+	perEdge    int  // lets tests keep short runs
+	// Spare, if not nil, is charged for what the read would fetch: see Selection.Charge.
+	Spare *atomic.Int64
 	// Visit, with NamesOnly, is given the views a few at a time, and the Reading has none. They last until it returns.
 	Visit func([]View)
 	// Kinds, if not nil, narrows Selectors and Exact, which otherwise bring both the numbers and the text of a field.
@@ -292,7 +296,7 @@ func (rd *reading) fill(views []View, records []*record) {
 			case rd.inManifest(run.file):
 				runs = append(runs, whole)
 			case !rd.inHead(run.file):
-			case rd.sel.KeepSealed && run.file.Sealed <= rd.lastSeal && rd.unsealing.keep(i, r.id, whole, rd.visible(r, run), cmp.Or(rd.sel.perEdge, pointsPerEdge)):
+			case rd.keep(i, r, run, whole):
 				runs, rd.keptSealed = append(runs, whole), true
 			default:
 				rd.unsealing.add(i, r.id, run.file, rd.visible(r, run))

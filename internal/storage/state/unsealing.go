@@ -16,6 +16,9 @@ type Unsealing struct {
 	masks  []mask                 // for each probe
 	places map[cluster.FileID]int // in Files
 	kept   []keptRun
+	masked []maskedRun
+	// Needless counts the points of the probes that a Read with KeepSealed and no Layout would leave where they lie.
+	Needless int64
 }
 
 type mask struct {
@@ -73,4 +76,12 @@ func (u *Unsealing) Finish(reading *Reading, runs []manifest.Points, last int64)
 		head.SortByTime(all) // they are seldom out of order
 		view.T, view.V = head.AppendColumns(nil, nil, all)
 	}
+}
+
+// Charge takes the Needless points of an Unsealing from Spare, before they move. It fails if there are too few left.
+func (sel *Selection) Charge(points int64) error {
+	if points > 0 && sel.Spare != nil && sel.Spare.Add(-points) < 0 {
+		return cluster.Errorf(cluster.Overtaken, "a seal has overtaken the query")
+	}
+	return nil
 }
