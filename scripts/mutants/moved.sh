@@ -11,3 +11,4 @@ mutant mask-unheeded sampling/sample/sample.go 'hole.Leaves(from + i)' 'hole.Lea
 mutant overtaken-fetches gateway/gateway.go 'q.restarts = mostRestarts' '' ./internal/gateway -run ASealOvertakes
 mutant overtaken-unasked storage/home/read.go 'sel.Charge(unsealing.Needless)' 'nil' ./internal/storage/home -run AsksBeforeItFetches
 mutant mask-of-twins storage/home/twins.go 'holes[0].Leaves(i)' 'false' ./internal/sim/promises -run EveryKindOfQueryAtAToken
+mutant renumbered-stay-home query/worker/describe.go 'case view.Renumbered:' 'case false:' ./internal/sim/promises -run StateHoldsOnBeside

@@ -57,6 +57,7 @@ func (w *Worker) serveResolve(ctx context.Context, data []byte) (*wire.Reply, er
 	}
 	turn := w.turnOf(req.Ticket)
 	turn.prepare(&sel)
+	sel.Twins = req.Ticket.Twins
 	patience, cancel := w.rt.WithTimeout(ctx, catchUpTime)
 	defer cancel()
 	results := make([]wire.Result, len(req.Groups))
@@ -231,6 +232,7 @@ func (d *describer) add(view *home.View) {
 		}
 		s.Count += int64(len(times))
 		switch n := len(times); {
+		case view.Renumbered: // no later read would find them again
 		case n <= d.travel && (s.Runs > 0 || n <= shortHead):
 			d.travel -= n
 		case d.req.Scan != nil && len(view.T) <= wire.MostShared && slices.Contains(d.req.Scan.Shared, view.Series):

@@ -158,7 +158,7 @@ func (h *homeFold) readViews(members []member) error {
 			}
 		}
 	}
-	h.ids = sel.IDs
+	h.ids, sel.Twins = sel.IDs, h.Ticket.Twins
 	h.core.turn.prepare(&sel)
 	reading, err := h.worker.cfg.Home.ReadOnCore(h.ctx, h.at.Group, h.at.Index, &sel, h.core.without)
 	clear(h.views)

@@ -34,7 +34,7 @@ func (w *Worker) turnOf(t wire.Ticket) *turn {
 
 // prepare gives a selection what all of the query's reads have in common.
 func (t *turn) prepare(sel *home.Selection) {
-	sel.Twins, sel.Masks = t.ticket.Twins, t.ticket.Masks
+	sel.Masks = t.ticket.Masks
 	if t.ticket.Spare > 0 {
 		sel.Spare = &t.spare
 	}

@@ -241,3 +241,40 @@ func (r *rig) answersOfEveryKind(m *sim.Machine, scope chart.Scope) (answers []s
 	}))
 	return append(answers, fmt.Sprint(exported...), fmt.Sprint(foldsOf(r, m, scope)))
 }
+
+// The plan meets twins in a run, which a later read of a shorter span does not.
+func TestAStateHoldsOnBesideStringsOfOneCode(t *testing.T) {
+	sim.Seeds(t, 2, func(seed uint64) sim.Result {
+		return simulate(seed&^growing, []int{3}, func(r *rig) {
+			r.sealOnlyWhenAsked()
+			start, twins := sim.Epoch.UnixNano(), []string{"4b047ba61b0cca8a", "1efeae6b4edbcd18"}
+			r.Must(r.on(r.Machines[0], time.Minute, func(ctx context.Context, n *node.Node) error {
+				write := func(from int64, all []string) {
+					var b batch.Builder
+					for i := range all {
+						b.AddText(series.Series{Name: "mode", Device: series.NewDevice(map[string]string{"turbine": "a"})}, []int64{start + from + int64(i)}, all[i:i+1], 0)
+					}
+					_, err := n.Writer.Write(ctx, b.SplitBy(n.Control.WriteHomes()))
+					r.Must(err)
+				}
+				req := &chart.StatesRequest{Scope: chart.Scope{Selectors: []string{"mode"}, Kinds: series.OnlyText, Start: start + 350, End: start + 500}}
+				check := func() {
+					states, err := n.Query.States(ctx, req)
+					r.Must(err)
+					defer states.Release()
+					if got, err := states.Strings.Append(nil, states.V); err != nil || !slices.Equal(got, append([]string{"on"}, twins...)) {
+						r.World.Failf("got %q and %v", got, err)
+					}
+					req.Snapshot = states.Snapshot
+				}
+				write(10, slices.Repeat([]string{"on"}, 300))
+				write(400, twins)
+				check()
+				write(0, twins)
+				r.Must(n.Leaders.Seal(ctx))
+				check()
+				return nil
+			}))
+		})
+	})
+}

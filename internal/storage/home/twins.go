@@ -101,7 +101,7 @@ func (s *Service) unseal(ctx context.Context, view *View, last int64) error {
 		}
 	}
 	head.SortByTime(all)
-	view.Runs, view.Hidden = nil, nil
+	view.Runs, view.Hidden, view.Renumbered = nil, nil, true
 	view.T, view.V = head.AppendColumns(nil, nil, all)
 	return nil
 }

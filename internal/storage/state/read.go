@@ -72,6 +72,8 @@ type View struct {
 	T      []int64 // shared, like V: do not change them
 	V      []float64
 	Hidden manifest.Holes // what has been erased from Runs
+	// Renumbered says that Selection.Twins has put all its points in T and V. A read of another span may leave them in Runs.
+	Renumbered bool
 	// MayBeEmpty is set only with Selection.NamesOnly, if it takes a file to tell whether the series has points in the span.
 	MayBeEmpty bool
 	// Before this time the series has the points that it had at Selection.Since, less perhaps some of the first.
