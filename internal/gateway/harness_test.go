@@ -239,7 +239,7 @@ func (n *testNode) ReadOnCore(ctx context.Context, group cluster.GroupID, index 
 	if len(sel.Selectors) == 0 {
 		return n.Read(ctx, group, index, sel)
 	}
-	if err := n.scan(ctx, offCore); err != nil {
+	if err := n.scan(ctx, sel.Trial, offCore); err != nil {
 		return nil, err
 	}
 	return n.Read(ctx, group, index, sel)

@@ -7,15 +7,26 @@ import (
 	"testing"
 	"time"
 
-	"github.com/shardline/shardline/internal/base/knownbug"
 	"github.com/shardline/shardline/internal/model/chart"
 	"github.com/shardline/shardline/internal/model/cluster"
+	"github.com/shardline/shardline/internal/storage/home"
 )
 
 // scan spends the time that the world's selectors take in a group, with a pause now and then.
-func (n *testNode) scan(ctx context.Context, offCore func(context.Context, func() error) error) error {
-	const stretch = 10 * time.Millisecond
-	for range (n.w.scanTime + n.scanTime) / stretch {
+func (n *testNode) scan(ctx context.Context, trial *home.Trial, offCore func(context.Context, func() error) error) error {
+	stretch := 10 * time.Millisecond
+	stretches := int64((n.w.scanTime + n.scanTime) / stretch)
+	if trial != nil && trial.OneIn == 0 {
+		trial.All += stretches * int64(stretch)
+		return nil
+	}
+	if trial != nil {
+		stretch /= time.Duration(trial.OneIn)
+	}
+	for range stretches {
+		if trial != nil {
+			trial.Done += int64(stretch)
+		}
 		n.process.Sleep(stretch)
 		if err := offCore(ctx, ctx.Err); err != nil {
 			return err
@@ -50,13 +61,11 @@ func TestSlowPatternsAreAnsweredOrRefused(t *testing.T) {
 func TestSlowPatternsAreRefusedUpFront(t *testing.T) {
 	w := newWorld(1, 3, 1)
 	w.scanTime = time.Minute
-	var broken error
 	w.run(t, func() {
-		if _, took, err := w.nodes[0].chart(request(`{__name__=~"(.?){9}x"}`, 100)); took > chart.DefaultTimeout/2 {
-			broken = fmt.Errorf("only after %v: %w", took, err)
+		if _, took, err := w.nodes[0].chart(request(`{__name__=~"(.?){9}x"}`, 100)); took > chart.DefaultTimeout/2 || !cluster.Is(err, cluster.OverBudget) {
+			w.Failf("got %v after %v", err, took)
 		}
 	})
-	knownbug.Expect(t, "many_patterns_get_unavailable", broken)
 }
 
 func TestManySlowSelectorsWithoutPatternsAreRefused(t *testing.T) {

@@ -2,6 +2,7 @@ package selector
 
 import (
 	"regexp"
+	"regexp/syntax"
 
 	"github.com/prometheus/prometheus/model/labels"
 )
@@ -11,6 +12,7 @@ type expression struct {
 	text     string
 	negated  bool
 	re       *regexp.Regexp
+	steps    int64  // see Matcher.Steps
 	required string // in every value that re matches
 }
 
@@ -25,7 +27,8 @@ func compileExpression(m *labels.Matcher) (*expression, error) {
 		e.re, err = regexp.Compile(anchored(e.text + `\E`))
 	}
 	if err == nil {
-		e.required = requiredText(e.re.String())
+		re, _ := syntax.Parse(e.re.String(), syntax.Perl) // it has compiled
+		e.required, e.steps = longestLiteral(re), int64(measure(re).size)
 	}
 	return e, err
 }

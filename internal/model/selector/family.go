@@ -75,15 +75,15 @@ func (sel Selector) Clue() (label, text string) {
 	return label, text
 }
 
-// requiredText returns the longest literal that every match of a pattern plainly contains.
-func requiredText(pattern string) string {
-	re, err := syntax.Parse(pattern, syntax.Perl)
-	if err != nil {
-		return ""
+// Steps returns about the most that the matcher does for each byte of a value.
+func (m *Matcher) Steps() int64 {
+	if m.compiled == nil {
+		return 1
 	}
-	return longestLiteral(re)
+	return m.compiled.steps
 }
 
+// longestLiteral returns the longest that every match of a pattern plainly contains.
 func longestLiteral(re *syntax.Regexp) (longest string) {
 	switch re.Op {
 	case syntax.OpLiteral: // U+FFFD also matches any byte that is not UTF-8

@@ -70,7 +70,9 @@ func (w *Worker) serveResolve(ctx context.Context, data []byte) (*wire.Reply, er
 	if req.Names > 0 {
 		width = w.cfg.Cores
 	}
-	widest, matching := min(width, len(results)), w.newMatching(turn, sel.Selectors, req.Timeout, len(req.Groups), width)
+	widest, matching := min(width, len(results)), w.newMatching(turn, sel.Selectors, req.Timeout, width, len(req.Groups), func(i int) wire.GroupAt {
+		return wire.GroupAt{Group: req.Groups[i].Group, Index: req.Groups[i].Index}
+	})
 	err = sched.Each(w.rt, len(req.Groups), width, func(i int) (err error) {
 		if results[i].Err != nil {
 			return nil
@@ -89,7 +91,7 @@ func (w *Worker) serveResolve(ctx context.Context, data []byte) (*wire.Reply, er
 		sel.Arena, sel.MaxRuns = &d.arena, runsPerRead
 		d.replicas, d.carryLate = w.cfg.Topology().Group(ask.Group).Replicas, ask.CarryLate
 		return core.run(ctx, func() error {
-			reading, err := matching.read(ctx, w.cfg.Home, ask, &sel, &core, nil)
+			reading, err := matching.read(ctx, ask, &sel, &core, nil)
 			found := groupViews{Reading: reading}
 			if errors.Is(err, home.ErrTooManyRuns) {
 				found, err = viewsInParts(sel, func(sel *home.Selection) (*home.Reading, error) {

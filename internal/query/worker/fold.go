@@ -48,7 +48,9 @@ func (w *Worker) serveFold(ctx context.Context, data []byte) (*wire.Reply, error
 	call.spec = stitch.Spec{Start: call.Start, End: call.End, Aggregation: &chart.Aggregation{Windows: call.plan.Windows, Functions: call.plan.Functions}}
 	results := make([]wire.Result, len(call.Homes)+len(call.Batches))
 	width := w.widthFor(len(results), slices.ContainsFunc(call.Batches, func(b wire.Batch) bool { return cluster.AnyOffloaded(b.Files) }))
-	call.matching = w.newMatching(call.turn, call.selectors, call.Timeout, len(call.Homes), min(width, w.cfg.Cores))
+	call.matching = w.newMatching(call.turn, call.selectors, call.Timeout, min(width, w.cfg.Cores), len(call.Homes), func(i int) wire.GroupAt {
+		return wire.GroupAt{Group: call.Homes[i].Group, Index: call.Homes[i].Index}
+	})
 	call.matching.scans = 2
 	_ = sched.Each(w.rt, len(results), width, func(i int) (err error) { // each fails alone
 		task := &foldTask{foldCall: call, longTask: w.newLongTask(ctx, call.turn, i)}

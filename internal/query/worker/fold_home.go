@@ -132,7 +132,7 @@ func (h *homeFold) list(sel home.Selection) error {
 			h.members = append(h.members, member{id, at, s.Device})
 		}
 	}
-	reading, err := h.matching.read(h.ctx, h.worker.cfg.Home, &h.at, &sel, &h.core, func() bool { return h.Quote && len(h.members) > 0 })
+	reading, err := h.matching.read(h.ctx, &h.at, &sel, &h.core, func() bool { return h.Quote && len(h.members) > 0 })
 	if tooManyMatches(err) {
 		return wire.TooManySeries(sel.MaxSeries)
 	}

@@ -49,7 +49,7 @@ func (w *Worker) list(ctx context.Context, matching *matching, req *wire.Resolve
 	var failure error
 	core := core{turn: turn}
 	err := core.run(ctx, func() error {
-		_, failure = matching.read(ctx, w.cfg.Home, ask, sel, &core, nil)
+		_, failure = matching.read(ctx, ask, sel, &core, nil)
 		l.sort()
 		return nil
 	})

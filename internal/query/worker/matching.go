@@ -5,7 +5,6 @@ import (
 	"errors"
 	"slices"
 	"sync"
-	"sync/atomic"
 	"time"
 
 	"github.com/shardline/shardline/internal/model/chart"
@@ -18,30 +17,32 @@ import (
 // longestStretch is the most that counts of a scan's time between two pauses. More means that the node stood still.
 const longestStretch = 250 * time.Millisecond
 
-// matching times a call's selectors. What they cost depends on the names that they meet, so no price can be set
-// beforehand. They are refused as soon as it is plain that they would outlast the query, and are the reason.
+// matching refuses a call's selectors if they would outlast the query, and are the reason. Once they have proved slow, it
+// prices them: see hopeless. Those that come close to fitting are refused only when the time is up.
 type matching struct {
-	turn    *turn
-	backlog *atomic.Int64 // of the node
-	timeout time.Duration // zero if the call is not to be refused
-	cores   int           // of this call
-	nodes   int           // that could take some groups over
-	scans   int           // how often the query matches each group
+	worker    *Worker
+	turn      *turn
+	selectors []selector.Selector
+	groups    []wire.GroupAt // of the call, if it may be refused
+	timeout   time.Duration  // zero if it may not
+	cores     int            // of this call
+	scans     int            // how often the query matches each group
 
-	mu       sync.Mutex
-	spent    time.Duration // on a core
-	again    time.Duration // of that, on groups that will be matched once more
-	quickest time.Duration // of the groups that are done
-	refused  bool
-	done     int
-	left     int // groups that have not begun
+	mu      sync.Mutex
+	spent   time.Duration // on a core
+	again   time.Duration // of that, on groups that will be matched once more
+	priced  bool
+	refused bool
 }
 
-// newMatching is for a call that reads some groups, on so many cores.
-func (w *Worker) newMatching(t *turn, selectors []selector.Selector, timeout time.Duration, groups, cores int) *matching {
-	m := &matching{turn: t, backlog: &w.cfg.Endpoint.Backlog, cores: max(1, cores), nodes: max(1, len(w.cfg.Topology().Nodes)), scans: 1, left: groups}
+// newMatching is for a call that reads so many groups, on so many cores.
+func (w *Worker) newMatching(t *turn, selectors []selector.Selector, timeout time.Duration, cores, groups int, at func(int) wire.GroupAt) *matching {
+	m := &matching{worker: w, turn: t, selectors: selectors, cores: max(1, cores), scans: 1}
 	if mayBeSlow(selectors) {
 		m.timeout = timeout
+		for i := range groups {
+			m.groups = append(m.groups, at(i))
+		}
 	}
 	return m
 }
@@ -65,38 +66,35 @@ func tooManyMatches(err error) bool {
 }
 
 // read reads a group on a core that the caller holds. again, if not nil, says afterwards whether the query will read it once more.
-func (m *matching) read(ctx context.Context, from Home, ask *wire.GroupAsk, sel *home.Selection, c *core, again func() bool) (*home.Reading, error) {
+func (m *matching) read(ctx context.Context, ask *wire.GroupAsk, sel *home.Selection, c *core, again func() bool) (*home.Reading, error) {
 	if m.timeout == 0 {
-		return from.ReadOnCore(ctx, ask.Group, ask.Index, sel, c.without)
+		return m.worker.cfg.Home.ReadOnCore(ctx, ask.Group, ask.Index, sel, c.without)
 	}
-	if err := m.note(func() { m.left-- }); err != nil {
+	if err := m.note(func() {}); err != nil {
 		return nil, err
 	}
-	m.backlog.Add(wire.ChunkWork) // or a gateway would take a long scan for a call that hangs
-	defer m.backlog.Add(-wire.ChunkWork)
-	rt := m.turn.rt
-	own, since := time.Duration(0), rt.Now()
-	count := func() {
-		stretch := min(rt.Now()-since, longestStretch)
-		own, m.spent = own+stretch, m.spent+stretch
-	}
-	reading, err := from.ReadOnCore(ctx, ask.Group, ask.Index, sel, func(ctx context.Context, wait func() error) error {
-		defer func() { since = rt.Now() }()
-		if err := m.note(count); err != nil {
-			return err
+	backlog := &m.worker.cfg.Endpoint.Backlog
+	backlog.Add(wire.ChunkWork) // or a gateway would take a long scan for a call that hangs
+	defer backlog.Add(-wire.ChunkWork)
+	var noted time.Duration
+	reading, own, err := m.timed(ctx, wire.GroupAt{Group: ask.Group, Index: ask.Index}, sel, c, func(own time.Duration) error {
+		due := false
+		err := m.note(func() {
+			m.spent, noted = m.spent+own-noted, own
+			due = !m.priced && m.spent > m.timeout/slowShare
+			m.priced = m.priced || due
+		})
+		if err == nil && due && m.hopeless(ctx, c) {
+			err = m.note(func() { m.refused = true })
 		}
-		return c.without(ctx, wait)
+		return err
 	})
 	if err != nil {
 		return reading, err
 	}
 	repeats := again != nil && again()
 	refusal := m.note(func() {
-		count()
-		if m.done == 0 || own < m.quickest {
-			m.quickest = own
-		}
-		if m.done++; repeats {
+		if m.spent += own - noted; repeats {
 			m.again += own
 		}
 	})
@@ -106,15 +104,29 @@ func (m *matching) read(ctx context.Context, from Home, ask *wire.GroupAsk, sel 
 	return reading, err
 }
 
+// timed reads a group, and returns how long that kept the core. At each pause it tells check how long so far.
+func (m *matching) timed(ctx context.Context, at wire.GroupAt, sel *home.Selection, c *core, check func(time.Duration) error) (*home.Reading, time.Duration, error) {
+	rt := m.turn.rt
+	own, since := time.Duration(0), rt.Now()
+	reading, err := m.worker.cfg.Home.ReadOnCore(ctx, at.Group, at.Index, sel, func(ctx context.Context, wait func() error) error {
+		defer func() { since = rt.Now() }()
+		own += min(rt.Now()-since, longestStretch)
+		if err := check(own); err != nil {
+			return err
+		}
+		return c.without(ctx, wait)
+	})
+	return reading, own + min(rt.Now()-since, longestStretch), err
+}
+
 // note changes the figures, and returns the refusal if one is due.
 func (m *matching) note(change func()) error {
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	change()
-	hopeless := m.done >= 2 && m.spent > m.timeout/8 && m.quickest*time.Duration(m.left)/time.Duration(m.cores*m.nodes) > m.timeout
 	end := m.turn.rt.Now() - m.turn.born + m.again/time.Duration(m.cores)
 	outOfTime := m.spent*time.Duration(m.scans) > m.timeout/2 && end > m.timeout-m.timeout/50
-	if m.refused = m.refused || hopeless || outOfTime; !m.refused {
+	if m.refused = m.refused || outOfTime; !m.refused {
 		return nil
 	}
 	return &slowSelectors{m.timeout}

@@ -15,6 +15,7 @@ type (
 	Selection = state.Selection
 	Arena     = state.Arena
 	Reading   = state.Reading
+	Trial     = state.Trial
 	View      = state.View
 	Run       = state.Run
 )

@@ -85,6 +85,10 @@ func (rd *reading) choose() ([]*record, error) {
 }
 
 func (c *choice) addMatches(family selector.Family) {
+	if c.sel.Trial != nil {
+		c.try(family, c.sel.Trial)
+		return
+	}
 	if family.Rests == nil {
 		c.s.index.match(family.Lists, c.pause, c.add)
 		return

@@ -85,3 +85,28 @@ func TestOverlappingSelectorsOfManyFamiliesDoNotMultiplyAListing(t *testing.T) {
 		t.Errorf("%d names took %d bytes; a pointer for each match would take %d", len(names), took, repeats)
 	}
 }
+
+func TestATrialCountsAllWorkAndDoesASample(t *testing.T) {
+	const devices, oneIn = 6400, 32
+	s := New(0)
+	s.Apply(1, 1, Encode(&Write{}, fleetPart(devices, 3, 5).Data))
+	try := func(format string, oneIn uint64) (trial Trial, pauses int) {
+		trial.OneIn = oneIn
+		sel := &Selection{Selectors: selectors(t, format, 1), Last: math.MaxInt64, NamesOnly: true, Trial: &trial, Pause: func() error { pauses++; return nil }}
+		if reading, _, err := s.Read(1, sel); err != nil || len(reading.Views) > 0 {
+			t.Fatalf("got %v and %v", reading, err)
+		}
+		return trial, pauses
+	}
+	const slow = `{turbine=~"(.?){90}%d"}`
+	counted, pauses := try(slow, 0)
+	if counted.Done != 0 || counted.All < 180*devices || pauses > devices/100 {
+		t.Errorf("a count is %+v, with %d pauses", counted, pauses)
+	}
+	if sample, _ := try(slow, oneIn); sample.All != counted.All || math.Abs(float64(sample.Done*oneIn)/float64(sample.All)-1) > 0.25 {
+		t.Errorf("a sample of %d is %+v", counted.All, sample)
+	}
+	if names, _ := try(`{__name__=~"(.?){90}%d"}`, 0); names.All > counted.All/100 {
+		t.Errorf("three names count %d, and all devices %d", names.All, counted.All)
+	}
+}

@@ -29,6 +29,7 @@ type Selection struct {
 	Drawn       bool                // the lines will come from levels, and so cost little
 	OnlyLast    bool                // lets each View begin as late as still includes its last point
 	Arena       *Arena              // if not nil, the views lie in it, and last only until the next Read that is given it
+	Trial       *Trial              // may be nil
 	Pause       Pause
 	Fetch       Fetch // if not nil, it stands in for the state's
 	// KeepSealed lets points that were sealed after the index come as Runs. A later Read must be given Reading.KeptSealed

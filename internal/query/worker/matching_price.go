@@ -1,0 +1,63 @@
+package worker
+
+import (
+	"context"
+	"errors"
+	"time"
+
+	"github.com/shardline/shardline/internal/storage/home"
+)
+
+// The count of a pattern's work is an upper bound, which most patterns stay far below. So a sample of the devices tells
+// what a unit of it takes. journal/bugs/many_patterns_get_unavailable.md has the figures.
+const (
+	// Selectors are priced once they have taken a slowShare of the timeout, and each trial may take a trialShare.
+	slowShare, trialShare = 10, 16
+	sampledOneIn          = 32
+	// priceMargin is by how much the price must pass the timeout, as a sample and a clock can err.
+	priceMargin = 1.5
+)
+
+var errTrialOver = errors.New("the trial has had its time")
+
+// hopeless reports whether the selectors would outlast the query, even if all nodes shared the call's groups.
+func (m *matching) hopeless(ctx context.Context, c *core) bool {
+	counted, largest, walking := m.try(ctx, c, 0)
+	work := max(largest, counted.All/int64(m.cores*max(1, len(m.worker.cfg.Topology().Nodes))))
+	tooSlow := false
+	for _, oneIn := range [...]uint64{256, 32} { // the first clears most selectors at next to no cost
+		sample, _, took := m.try(ctx, c, oneIn)
+		if sample.Done == 0 {
+			continue
+		}
+		took -= walking
+		if tooSlow = took*time.Duration(oneIn) > m.timeout && float64(took)/float64(sample.Done)*float64(work) > priceMargin*float64(m.timeout); !tooSlow {
+			break
+		}
+	}
+	return tooSlow
+}
+
+// try has each group do a trial, for as long as that may take. largest is the work of one group.
+func (m *matching) try(ctx context.Context, c *core, oneIn uint64) (trial home.Trial, largest int64, took time.Duration) {
+	trial.OneIn = oneIn
+	patience, cancel := m.turn.rt.WithTimeout(ctx, catchUpTime)
+	defer cancel()
+	check := func(own time.Duration) error {
+		if took+own > m.timeout/trialShare {
+			return errTrialOver
+		}
+		return ctx.Err()
+	}
+	for _, at := range m.groups {
+		var behind error
+		if check(0) != nil || c.without(ctx, func() error { behind = m.worker.awaitIndex(patience, at); return nil }) != nil {
+			break
+		}
+		if before := trial.All; behind == nil {
+			_, own, _ := m.timed(ctx, at, &home.Selection{Selectors: m.selectors, NamesOnly: true, Trial: &trial}, c, check) // a part counts too
+			largest, took = max(largest, trial.All-before), took+own
+		}
+	}
+	return trial, largest, took
+}
