@@ -9,7 +9,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/shardline/shardline/internal/base/knownbug"
 	"github.com/shardline/shardline/internal/model/chart"
 	"github.com/shardline/shardline/internal/model/cluster"
 	"github.com/shardline/shardline/internal/sampling/fold"
@@ -224,7 +223,7 @@ func chartAllGaps(t *testing.T, gaps int) (w *world, refusal error) {
 	for i := range times {
 		times[i] = int64(2*i + 1)
 	}
-	w.add("a", times, make([]float64, len(times)), func(int) int { return 0 }, func(int) []cluster.NodeID { return w.someNodes() })
+	w.add("a", times, make([]float64, len(times)), func(int) int { return 0 }, func(int) []cluster.NodeID { return []cluster.NodeID{2, 3} })
 	req := request("a", 100)
 	req.GapNanos = 1
 	w.run(t, func() { _, _, refusal = w.nodes[0].chart(req) })
@@ -237,16 +236,12 @@ func TestGapsThatFitTheBudgetAreNeverRefused(t *testing.T) {
 	}
 }
 
-func TestGapsAreRefusedBeforeReading(t *testing.T) {
+// No manifest tells this series from one with a single long gap, so the holders must count.
+func TestTooManyGapsAreRefusedBeforeAnyMoves(t *testing.T) {
 	w, refusal := chartAllGaps(t, 1<<20)
-	if !cluster.Is(refusal, cluster.OverBudget) {
-		t.Fatalf("got %v", refusal)
+	if !cluster.Is(refusal, cluster.OverBudget) || w.net.Crossed > 16<<10 || w.sliceReads > 2 {
+		t.Errorf("got %v, after %d reads and %d bytes", refusal, w.sliceReads, w.net.Crossed)
 	}
-	var broken error
-	if w.sliceReads > 0 {
-		broken = fmt.Errorf("after %d reads: %w", w.sliceReads, refusal)
-	}
-	knownbug.Expect(t, "known_k29_budget_not_kept", broken)
 }
 
 func TestASealDoesNotGetATokenRefused(t *testing.T) {

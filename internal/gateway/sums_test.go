@@ -5,7 +5,6 @@ import (
 	"math"
 	"testing"
 
-	"github.com/shardline/shardline/internal/base/knownbug"
 	"github.com/shardline/shardline/internal/model/chart"
 	"github.com/shardline/shardline/internal/model/cluster"
 )
@@ -18,7 +17,9 @@ func TestHugeValuesThatCancelKeepTheBudget(t *testing.T) {
 
 // These leave no gap among the digits of a sum.
 func TestHugeValuesOfSeveralSizesThatCancel(t *testing.T) {
-	knownbug.Expect(t, "known_k29_budget_not_kept", chartCancelling(t, 1e300, 1e250))
+	if err := chartCancelling(t, 1e300, 1e250); err != nil {
+		t.Error(err)
+	}
 }
 
 // chartCancelling charts a tenth of the largest promised dashboard, and reports if that moves over a tenth of the budget.
@@ -42,6 +43,7 @@ func chartCancelling(t *testing.T, huge ...float64) (excess error) {
 			req := request("a", points)
 			req.Timeout = chart.MaxTimeout
 			cost, _ := w.nodes[0].mustChart(req)
+			t.Logf("%d points: %.1f MiB in %d rounds", points, float64(cost.MovedBytes)/(1<<20), cost.Rounds)
 			if cost.MovedBytes > chart.BudgetBytes/10 {
 				excess = fmt.Errorf("20 series of %d points moved %d bytes", points, cost.MovedBytes)
 			}

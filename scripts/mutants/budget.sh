@@ -11,5 +11,4 @@ mutant sealed-kept gateway/resolve.go 'req.KeepSealed = !q.fetchSealed' 'req.Kee
 mutant sealed-holes storage/home/read.go 'err == nil && reading.KeptSealed' 'false' ./internal/sim/promises -run BeforeASeal
 mutant sealed-heads query/worker/work.go 'KeepSealed: at.KeepSealed,' '' ./internal/sim/promises -run BeforeASeal
 mutant sealed-refused gateway/resolve.go 'return g.KeptSealed' 'return false' ./internal/gateway -run ASealDoesNot
-mutant sum-gap base/exact/total.go 's.limbs[cut-1] == 0 && s.limbs[cut-2] == 0' 'false' ./internal/gateway -run CancelKeepTheBudget
 mutant patterns-unpriced query/worker/matching.go 'err == nil && due &&' 'false && due &&' ./internal/gateway -run RefusedUpFront

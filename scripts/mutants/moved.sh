@@ -12,3 +12,6 @@ mutant overtaken-fetches gateway/gateway.go 'q.restarts = mostRestarts' '' ./int
 mutant overtaken-unasked storage/home/read.go 'sel.Charge(unsealing.Needless)' 'nil' ./internal/storage/home -run AsksBeforeItFetches
 mutant mask-of-twins storage/home/twins.go 'holes[0].Leaves(i)' 'false' ./internal/sim/promises -run EveryKindOfQueryAtAToken
 mutant renumbered-stay-home query/worker/describe.go 'case view.Renumbered:' 'case false:' ./internal/sim/promises -run StateHoldsOnBeside
+mutant doubtful-walk-kept sampling/stitch/anchors.go 'p.walks[:asked], true' 'p.walks, true' ./internal/sampling/stitch -run Doubt
+mutant doubtful-rival-kept sampling/stitch/anchors.go '= !sure, p.doubt || !sure; larger && sure' '= false, p.doubt || !sure; larger' ./internal/sampling/stitch -run Doubt
+mutant doubtful-sketch-kept sampling/stitch/sketch.go 'before, p.walks = nil, nil' 'before = nil' ./internal/sampling/stitch -run Doubt

@@ -261,8 +261,6 @@ func (s *Total) Append(dst []byte) []byte {
 }
 
 // Shorten keeps only the first keep digits, if more than long are not zero. It returns a bound on what it dropped.
-// If a gap follows them, they are of a few huge values that another total may cancel, so it keeps as many after the gap.
-// long must be at least twice keep.
 func (s *Total) Shorten(long, keep uint8) float64 {
 	if s.hi-s.lo < long { // a carry adds at most one digit
 		return 0
@@ -278,12 +276,6 @@ func (s *Total) Shorten(long, keep uint8) float64 {
 		return 0
 	}
 	cut := s.hi - keep
-	if s.limbs[cut-1] == 0 && s.limbs[cut-2] == 0 {
-		for s.limbs[cut-1] == 0 {
-			cut--
-		}
-		cut -= keep
-	}
 	clear(s.limbs[s.lo:cut])
 	s.lo = cut
 	return math.Ldexp(1, int(cut)*limbBits-1074) // each digit is at most half a unit of the next

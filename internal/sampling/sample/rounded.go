@@ -36,6 +36,9 @@ func (r *Rounded) Reset() *Sum {
 // Count returns the number of points.
 func (r *Rounded) Count() int64 { return r.sum.n }
 
+// Exact reports whether no digit has been dropped.
+func (r *Rounded) Exact() bool { return r.slack == 0 }
+
 // Merge adds all points of o.
 func (r *Rounded) Merge(o *Rounded) {
 	r.sum.Merge(&o.sum)

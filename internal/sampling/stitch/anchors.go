@@ -15,6 +15,8 @@ import (
 // again from their predecessors' exits, each until it meets an earlier walk. Every walk is kept, because
 // on a zig-zag signal the walks through the peaks and through the troughs never meet, and only the
 // chain from the first point can tell which is right.
+//
+// No pick is kept or passed on that shortened sums have left in doubt. Its piece waits for its sums in full.
 
 const (
 	maxEntries = 3 // followed into one piece in one round
@@ -40,15 +42,17 @@ type walk struct {
 
 // walked is what the gateway knows of a piece whose picks depend on other pieces.
 type walked struct {
-	place             place
-	touched           int // how many buckets; 3 for more
-	firstKey, lastKey int64
-	open              bool    // the last bucket goes on in the next piece
-	doubt             bool    // the sums were too rough to decide one of its picks
-	sums              []byte  // from the survey, and after lookAhead for the walks
-	sketch            *sketch // from the survey too, until joinSketches
-	walks             []walk  // those without picks have been asked for
-	picks, more       columns // the true picks, in two parts, once it is settled
+	place                    place
+	touched                  int // how many buckets; 3 for more
+	firstKey, lastKey        int64
+	open                     bool // the last bucket goes on in the next piece
+	doubt                    bool // the sums were too rough to decide one of its picks
+	sharesInFull, sumsInFull bool
+	shares                   []byte  // of the sums of its first two buckets, from the survey
+	sums                     []byte  // that its walks look ahead to
+	sketch                   *sketch // from the survey too, until joinSketches
+	walks                    []walk  // those without picks have been asked for
+	picks, more              columns // the true picks, in two parts, once it is settled
 }
 
 // askWalks follows the known walks as far as they lead, and asks for those that are missing.
@@ -117,8 +121,8 @@ func (p *walked) guessedLow() bool {
 // zigzags reports whether two long walks have failed to meet.
 func (p *walked) zigzags() bool {
 	const long = 32
-	last := &p.walks[len(p.walks)-1]
-	return len(p.walks) > 1 && last.met < 0 && last.picks.len() >= long
+	n := len(p.walks)
+	return n > 1 && p.walks[n-1].met < 0 && p.walks[n-1].picks.len() >= long
 }
 
 // addEntry adds e unless it is there or the list is full. A sure entry is always added first.
@@ -158,8 +162,9 @@ func (p *walked) exit(e entry, w *walk) (exit entry, ok bool) {
 	// The piece lies inside one bucket. All such pieces are asked at once, and their candidates meet here.
 	e.partial = e.partial || w == nil
 	if !e.partial {
-		if candidate := w.picks.at(0); e.kind == startAnchor || p.beats(candidate, e) {
-			e.kind, e.rival = startRival, candidate
+		larger, sure := p.beats(w.picks.at(0), e)
+		if e.partial, p.doubt = !sure, p.doubt || !sure; larger && sure {
+			e.kind, e.rival = startRival, w.picks.at(0)
 		}
 	}
 	if p.open {
@@ -168,14 +173,15 @@ func (p *walked) exit(e entry, w *walk) (exit entry, ok bool) {
 	return entry{kind: startAnchor, sure: e.sure, anchor: e.rival}, !e.partial
 }
 
-func (p *walked) beats(candidate sample.Point, e entry) bool {
+func (p *walked) beats(candidate sample.Point, e entry) (larger, sure bool) {
+	if e.kind == startAnchor {
+		return true, true
+	}
 	var next sample.Rounded
 	r := read(p.sums)
 	r.sum(&next)
 	r.sum(&next)
-	larger, sure := next.Larger(candidate, e.rival, e.anchor)
-	p.doubt = p.doubt || !sure
-	return larger
+	return next.Larger(candidate, e.rival, e.anchor)
 }
 
 // exitOf returns the exit of a walk that has a pick for each of the piece's buckets.
@@ -270,5 +276,9 @@ func (p *walked) acceptWalks(spec *Spec, arena *pickArena, r *reader) {
 			return
 		}
 	}
-	p.doubt = r.flag() || p.doubt
+	if r.flag() {
+		if p.walks, p.doubt = p.walks[:asked], true; p.sumsInFull {
+			r.Fail()
+		}
+	}
 }

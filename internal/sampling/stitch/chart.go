@@ -16,6 +16,7 @@ const (
 	fetching        // the few raw points of an end of a Refresh
 	counting        // lttb's buckets depend on the count of every piece
 	surveying       // a piece's last picks depend on sums from later pieces
+	refining        // where shortened sums have left a pick in doubt, they are fetched in full
 	walking         // its first picks depend on picks from earlier pieces; this takes one round or more
 	gathering       // each piece's answer is final: m4, a series of one piece, or one that needs no sampling
 )
@@ -38,8 +39,8 @@ type Chart struct {
 	shape   shape
 	way     Way
 	zigzag  bool  // so one guess is not enough
-	inFull  bool  // shortened sums left a pick in doubt, so the walks began again with exact ones
-	margins int   // likewise
+	inFull  bool  // shortened sums left a pick in doubt, so some were fetched in full
+	margins int   // see Strategy
 	settled int   // the pieces whose true picks are known
 	entry   entry // into the first piece that is not settled
 	spare   int   // the bytes that may still be spent on guesses
@@ -96,8 +97,10 @@ func (c *Chart) Ask(r *Round) {
 		}
 		switch {
 		case c.phase == walking:
-			c.inFull, c.settled = true, 0
-			c.askSurveys(r)
+			c.askSumsInFull(r)
+		case c.phase == refining:
+			c.lookAhead()
+			c.askWalks(r)
 		case c.shape == allRaw:
 			c.gather(r, opRaw)
 		case c.spec.Method == chart.M4 || len(c.pieces) <= 1:
@@ -112,6 +115,8 @@ func (c *Chart) Ask(r *Round) {
 		case c.phase == counting:
 			c.askSurveys(r)
 		default:
+			c.entry = entry{kind: startFirst, sure: true}
+			c.spare += guessBytes(c.spec.Points, len(c.pieces))
 			c.lookAhead()
 			c.joinSketches()
 			c.askWalks(r)
@@ -143,10 +148,19 @@ func (c *Chart) Accept(number int, answer []byte) error {
 		p.Count, p.Excess, p.final = r.int64(), 0, r.packed()
 	case counting:
 		p.Count, p.Excess = r.int64(), 0
+	case refining:
+		var sum sample.Rounded
+		_, _, _, _ = r.int64(), r.int(), r.int64(), r.int64() // as in the first survey
+		p.shares = r.Rest
+		for range 2 {
+			if r.sum(&sum); !sum.Exact() {
+				r.Fail()
+			}
+		}
 	case surveying:
 		var sum sample.Rounded
 		p.Count, p.touched, p.firstKey, p.lastKey = r.int64(), r.int(), r.int64(), r.int64()
-		p.sums, p.Excess = r.Rest, 0
+		p.shares, p.Excess = r.Rest, 0
 		r.sum(&sum)
 		r.sum(&sum)
 		if len(r.Rest) > 0 {
@@ -218,7 +232,7 @@ func (c *Chart) askSurveys(r *Round) {
 	c.phase = surveying
 	all := make([]walked, len(c.pieces))
 	offset, total := int64(0), c.RawPoints()
-	sketches := c.margins > 0 && !c.inFull
+	sketches := c.margins > 0
 	for i := range c.pieces {
 		p := &c.pieces[i]
 		p.walked = &all[i]
@@ -237,20 +251,42 @@ func (c *Chart) askSurveys(r *Round) {
 		if sketches {
 			r.add(i, c.Work(i)+rawWork(int64(c.margins)), c.points(i)+c.margins/4, appendInts(p.place.append(r.begin(opSketch)), c.margins))
 		} else {
-			r.add(i, 40, 0, appendFlag(p.place.append(r.begin(opSurvey)), c.inFull))
+			r.add(i, 40, 0, appendFlag(p.place.append(r.begin(opSurvey)), false))
 		}
 	}
 }
 
-// lookAhead works out for each piece, from the last backwards, the sums of the later points that it needs.
+// askSumsInFull surveys again the pieces that have a share in the last bucket of one in doubt, or in the bucket after that.
+func (c *Chart) askSumsInFull(r *Round) {
+	c.phase, c.inFull = refining, true
+	wanted := 0 // buckets, from the last of the piece before
+	for i := 1; i < len(c.pieces); i++ {
+		before, p := &c.pieces[i-1], &c.pieces[i]
+		if wanted -= before.touched - 1; before.doubt {
+			wanted = 2
+		}
+		if !before.open {
+			wanted--
+		}
+		if wanted > 0 && !p.sharesInFull {
+			p.sharesInFull = true
+			r.add(i, 40, 0, appendFlag(p.place.append(r.begin(opSurvey)), true))
+		}
+	}
+}
+
+// lookAhead works out for each piece, from the last backwards, the sums of the later points that it needs. After refining,
+// it gives them in full to the pieces in doubt, and leaves the others as they are.
 func (c *Chart) lookAhead() {
+	refined := c.phase == refining
 	c.phase = walking
-	c.entry = entry{kind: startFirst, sure: true}
-	c.spare += guessBytes(c.spec.Points, len(c.pieces))
 	// The later pieces begin with the share near of the bucket named key. The bucket after that is far.
 	var near, far, rest, next sample.Rounded
 	key := int64(-1)
-	buf := make([]byte, 0, 64*len(c.pieces))
+	var buf []byte
+	if !refined {
+		buf = make([]byte, 0, 64*len(c.pieces))
+	}
 	for i := len(c.pieces) - 1; i >= 0; i-- {
 		p := &c.pieces[i]
 		p.open = p.lastKey == key
@@ -259,7 +295,7 @@ func (c *Chart) lookAhead() {
 		} else {
 			rest, next = sample.Rounded{}, near
 		}
-		r := read(p.sums)
+		r := read(p.shares)
 		r.sum(&near)
 		r.sum(&far)
 		key = p.firstKey
@@ -270,13 +306,16 @@ func (c *Chart) lookAhead() {
 		case 2:
 			far.Merge(&rest)
 		}
-		if !c.inFull {
+		if !refined {
 			rest.Shorten()
 			next.Shorten()
+			from := len(buf)
+			buf = next.Append(rest.Append(buf))
+			p.sums = buf[from:]
+		} else if p.doubt {
+			p.sums, p.sumsInFull, p.doubt = next.Append(rest.Append(nil)), true, false
+			c.spare += guessBytes(c.points(i), 1) + len(p.sums)
 		}
-		from := len(buf)
-		buf = next.Append(rest.Append(buf))
-		p.sums = buf[from:]
 	}
 }
 

@@ -1,6 +1,9 @@
 package stitch
 
 import (
+	"flag"
+	"math"
+	"math/rand/v2"
 	"testing"
 
 	"github.com/shardline/shardline/internal/model/chart"
@@ -44,5 +47,46 @@ func TestADoubtVoidsTheWalksOfLaterPieces(t *testing.T) {
 				t.Errorf("piece %d, way %d: got %v, want %v", middle, way, gotT, wantT)
 			}
 		}
+	}
+}
+
+var doubtSeeds = flag.Int("doubt-seeds", 500, "the number of series in TestPicksInDoubtAreNeverKept")
+
+// Few huge values, and buckets of any size beside the pieces, make for many ties.
+func TestPicksInDoubtAreNeverKept(t *testing.T) {
+	var w Worker
+	doubted := 0
+	for seed := range *doubtSeeds {
+		if thinned(seed) {
+			continue
+		}
+		rng := rand.New(rand.NewPCG(uint64(seed), 2))
+		n, sizes := 100+rng.IntN(500), []float64{1e300, 1e300, 1e250, 1e200, 1e150}[:3+rng.IntN(3)]
+		times, values := make([]int64, n), make([]float64, n)
+		for i := range times {
+			times[i], values[i] = int64(i), math.Ldexp(rng.Float64()-0.5, rng.IntN(900)-1000)
+			if rng.IntN(2) == 0 {
+				values[i] = math.Copysign(sizes[rng.IntN(len(sizes))], rng.Float64()-0.5)
+			}
+		}
+		var all []shard
+		for i, longest := 0, 4<<rng.IntN(7); i < n; {
+			j := min(n, i+1+rng.IntN(longest))
+			all, i = append(all, newShard(t, times[i:j], values[i:j], 1, nil)), j
+		}
+		spec := &Spec{Method: []chart.Method{chart.LTTB, chart.LTTBTime}[seed%2], End: int64(n), Points: 3 + n/(4+rng.IntN(20))}
+		shards, pieces := clipShards(all, spec)
+		job := NewChart(spec, pieces, Strategy{Way: Way(rng.IntN(int(TwoGuesses) + 1)), SpareBytes: 300 * (rng.IntN(3) - 1) * len(pieces), Margins: rng.IntN(2) * 300})
+		drive(t, &w, job, spec, shards)
+		gotT, gotV := job.Result(nil, nil)
+		if wantT, wantV := reference.Chart(spec.Method, times, values, 0, spec.End, spec.Points); !awkward.Same(gotT, gotV, wantT, wantV) {
+			t.Fatalf("seed %d:\n got %v\nwant %v", seed, gotT, wantT)
+		}
+		if job.inFull {
+			doubted++
+		}
+	}
+	if t.Logf("%d charts had a pick in doubt", doubted); doubted == 0 {
+		t.Fail()
 	}
 }

@@ -138,7 +138,9 @@ func (c *Chart) joinSketches() {
 			w.enterSketch(p, before.exitOf(&before.walks[0], false))
 		}
 		c.spare -= len(p.sketch.picks)
-		before, p.sketch, p.doubt = p, nil, w.walk.doubt
+		if before, p.sketch, p.doubt = p, nil, w.walk.doubt; p.doubt {
+			before, p.walks = nil, nil
+		}
 	}
 }
 
