@@ -101,7 +101,7 @@ Acting only on hand-overs is simplest and clears the chargers below, but then a 
 - A farm with outages and two changing tags was refused on 13. On 14 its sum was over 1% low, as no line is drawn across an outage in which the tag changed for good. Such series do not take turns. No day counted time twice, or lacked any that a series spans.
 - A farm whose changes are untidy, such as with a point of both modes at one time, is mostly refused, since one overlap in one device is enough.
 - A tag that changes in strict rotation, or at each waking, has the same times as several devices, and is added up as those.
-- Devices that report only while in use, such as two chargers, take turns on many days, and are refused. Two that have a dozen points each, at random, were joined on one day of 100, until [few points came to need more proof](bugs/turns_refused_by_chance.md).
+- Devices that report only while in use, such as two chargers, were refused on many days. They now add up, and so does one device that is seldom on and changes its tag while off. Two that have a dozen points each, at random, were joined on one day of 100, until [few points came to need more proof](bugs/turns_refused_by_chance.md).
 - In a large fleet, a changing tag that has more values at work than any tag that names devices is taken for one of those.
 - A group with more than about 450,000 pauses among its suspects is over budget, where it used to be answered.
 - Nodes of 0.5.0 count no steps, so the old sum stays until the cluster's version rises.

@@ -22,6 +22,5 @@ between. The pick must also keep its side.
 ## What is left
 
 Where huge values cancel exactly, the dropped digits decide. `TestShortenedSumsAreProvedOrFetchedInFull` builds such series;
-145 of its 3,000 charts start again with the sums in full, and the test fails if that step is taken out. A sum now also keeps three
-digits after a gap, which settles huge values of one size. Those of several sizes leave no gap: 200 such series of 400 slices are exact, but
-[over the budget](bugs/known_k29_budget_not_kept.md).
+145 of its 3,000 charts fetch some sums in full, and the test fails if that step is taken out. At first one doubt began the whole series again, which
+[passed the budget](bugs/known_k29_budget_not_kept.md). Now only the piece in doubt gets its sums in full.

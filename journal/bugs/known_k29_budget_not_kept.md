@@ -1,6 +1,6 @@
 # Long sums are not counted, and some refusals come after reading
 
-State: partly fixed
+State: assumption
 Covers: known_k29_budget_not_kept
 
 **Found by** the developers, and repeated by the model that tested crashes and limits.
@@ -9,17 +9,27 @@ Covers: known_k29_budget_not_kept
 
 **Cause.** The manifests tell neither a slice's values nor its gaps. In (a) a shortened sum kept only its huge part. When that cancelled, a pick was in doubt, and the series began again with every sum in full.
 
-**Fix, of (a) in part.** A sum whose first digits are followed by a gap also keeps three digits after it. The bound on the rest is as true as before, and older nodes read such sums. The script's chart moves 52 MiB in place of 98. `TestHugeValuesThatCancelKeepTheBudget` fails without it, and `TestShortenBoundsWhatItDrops` checks the bound.
+**First fix of (a), since removed.** A sum whose first digits were followed by a gap also kept three digits after it. The bound on the rest is as true as before, and older nodes read such sums. The script's chart moves 52 MiB in place of 98. Huge values of several sizes left no gap, and still moved about 83 MiB.
 
 **Fix, of (b) in part.** A chart could have only 262,144 gaps, which is a quarter of the budget. If it fits with as many gaps as its range and points allow, it now reserves those, and is never refused after reading (`TestGapsThatFitTheBudgetAreNeverRefused`).
 The script passes, because its chart of 300,000 gaps is answered. One whose worst case does not fit still has the old limit.
 
-**Cost.** Such a chart may reserve up to 64 MiB in place of 16. A dashboard of random bits in 400 slices moves 36 MiB in place of 33. Ordinary sums are never shortened.
-
-**Still open.** Huge values of several sizes, such as 1e300 and 1e250, leave no gap, and move about 83 MiB. More digits would only move that line, and random bits already hold 62 MiB. With this protocol two promises conflict:
-such a dashboard is promised an answer for any signal, and sums in full [can pass the budget by themselves](../shortened-sums.md). Counting them could only refuse it, and only after reading.
-Refusing (b) by the worst case would refuse most charts with gaps that are answered today. An exact count needs the gaps of every length in the manifests, which was not tried.
+**Cost.** Such a chart may reserve up to 64 MiB in place of 16. Ordinary sums are never shortened.
 
 **What failed.** Fetching only the sums that a piece in doubt needs took the script from 97 to 46 MiB, but [gave wrong picks](lttb_keeps_walk_from_wrong_rival.md), and was undone.
 
-**Tests.** `TestHugeValuesOfSeveralSizesThatCancel` shows what is left of (a), and `TestGapsAreRefusedBeforeReading` what is left of (b). Both are expected to fail.
+**Fix of (a).** That try kept the walks that had been in doubt. Now no such pick is kept or passed on: the walk is dropped, and its piece alone waits for the two sums that it needs, in full. All other walks stay true.
+These are MiB moved by 20 series of 400 slices, where a tenth of the budget is 6.4, at `points=400`. At 1,500 points all are 2.7 or 2.8.
+
+| Huge values | With the digits after a gap | Without, as now |
+|---|---|---|
+| Of one size | 4.1 | 3.5 |
+| Of two, which moved about 8.3 before | 3.6 | 3.3 |
+| Of seven | 3.1 | 3.0 |
+
+**Tests.** `TestHugeValuesThatCancelKeepTheBudget`, `TestHugeValuesOfSeveralSizesThatCancel` and `TestPicksInDoubtAreNeverKept`. The last was run once on 100,000 charts, of which 21,635 had a doubt, before the digits after a gap were removed.
+
+**What is assumed.** A signal is not built so that most of its slices end in a tie to over 100 bits. Those need [all digits of their sums](../shortened-sums.md), and are answered past the budget. We did not build one.
+
+Of (b): the number of gaps for every range and length tells a series' times, so no summary has it, and the same holds for distinct values. They are counted where they lie, and the refusal comes before any gap moves (`TestTooManyGapsAreRefusedBeforeAnyMoves`).
+A histogram of steps in the manifests could refuse some of these charts sooner, and was not tried.

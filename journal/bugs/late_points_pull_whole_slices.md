@@ -1,6 +1,6 @@
 # Late rows made a dashboard copy whole slices, or got it refused
 
-State: partly fixed
+State: assumption
 Covers: late_points_pull_whole_slices, dashboard_of_400_slices_refused, dashboard_refused_in_backfill
 
 **Found by** the model that tested crashes and limits.
@@ -28,7 +28,10 @@ And the answer's header counts every call that a worker makes under a query's co
 The tests are `TestTooManyLatePointsToCarry`, `TestOverlappingRunsThatShareNoHolder`, `TestLatePointsAreSealedIfNothingElseFits` and `TestLatePointsDoNotGetTheLargestDashboardRefused`.
 On 8 and 12 real nodes, with 0.6 and 1.1 million late points, the dashboard kept its budget before this fix as after it. So only the simulation shows the gain.
 
-**Still open.** These copies are stated, but can pass the budget.
+**A fourth fix.** A fold copies only the runs that it lacks too, all of one file's in one call (`worker/fold_runs.go`). Where runs share no holder, the work goes to the largest file. A chart at a given snapshot has its late points sealed like any other, as its plan can now name the seal's runs.
+The tests are `TestAFoldOfRunsThatShareNoHolder` and `TestOfRunsThatShareNoHolderTheSmallerMoves`.
 
-- Those for late points, at a given snapshot or if the seal takes over a third of the timeout.
-- Overlapping runs that share no holder. A fold that needs them in order fetches their whole files: `TestAFoldOfRunsThatShareNoHolder` is expected to fail.
+We first called the largest file's holders near. Their tasks were then hedged while they waited for a paused lender, and 2.45 MB moved where the header stated 1.58. So they are only preferred.
+
+**What is assumed.** All slices of a group's window lie on the same holders, and a seal ends within a third of a query's timeout. That fails only while slices move after a fault or a change of members, or while a group is in trouble.
+An exact answer needs overlapping points on one node, so one kind must then move, and a fault may cost time but no answer. Such copies can pass the budget, and the header states them. `TestOverlappingRunsThatShareNoHolder` and `TestLatePointsAreSealedIfNothingElseFits` check that.

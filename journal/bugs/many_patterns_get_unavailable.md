@@ -1,6 +1,6 @@
 # A healthy cluster called many patterns unavailable
 
-State: partly fixed
+State: assumption
 Covers: many_patterns_get_unavailable
 
 **Found by** the model that tested crashes and limits.
@@ -17,9 +17,21 @@ Covers: many_patterns_get_unavailable
 
 **A second fix.** Folds are timed too, and so are 16 or more selectors with `!=`. A fold matches twice, so its quote is refused once the second time could not end within the timeout. `TestAFoldsSlowPatternsAreAnsweredOrRefused` and `TestManySlowSelectorsWithoutPatternsAreRefused` fail under their mutants.
 
-**Still open.** The refusal often comes only just before the timeout, not up front: `TestSlowPatternsAreRefusedUpFront`. A pattern's cost depends on the names that it meets, so judging a group by its first names would refuse requests that can be answered.
-
 **What went wrong.** The first refusal did not last: it went by the groups that were left, so the call's last groups were scanned after all.
 
-**Weighed and not built.** A price from the pattern and the number of names is an upper bound, and refuses what is answered today. A timed random sample of the names is no bound either way: a few long names can take most of the time, and a busy moment makes a sample slow.
-So "refused up front" conflicts here with answering what fits. Meanwhile such a scan reads no slice, and gives up its core every 2 ms.
+**A third fix.** The refusal often came only just before the timeout. Now selectors that have taken a tenth of it are priced (`worker/matching_price.go`). The replica counts their work in all its groups, as the size of each pattern times the bytes that it meets.
+It then does that work for one device in 256, and for one in 32, which tells what a unit takes. It refuses if both samples put the whole at 1.5 times the timeout.
+
+The count alone cannot decide, as it is an upper bound: the last two patterns below have the same count. Nor can the pace so far, which the last pattern sets by its first 4,000 devices.
+These are 150,000 devices on three nodes that share three cores, with three runs each.
+
+| Pattern | 0.5.0 | Now |
+|---|---|---|
+| `(.?){20}q` | Answered in 0.85 to 1.05 s | 0.90 to 1.06 s |
+| `(.?){100}q` | Refused after 4.9 s | The same |
+| `(.?){900}q` | Refused after 4.9 s | After 1.2 s |
+| `old(.?){900}q` | Answered in 2.3 to 2.8 s | 2.2 to 2.5 s |
+
+With only the larger sample, pricing took 3% of the scan, and two requests that just fit were refused. The tests are `TestSlowPatternsAreRefusedUpFront` and `TestATrialCountsAllWorkAndDoesASample`.
+
+**What is assumed.** Whether work that is close to a timeout ends within it depends on the machine's next seconds, and on whether other replicas take some over. So a request that needs up to 4.5 times its timeout of one core is tried, and refused just before the timeout if it has not ended.

@@ -1,6 +1,6 @@
 # A token from before a seal moved all the sealed points
 
-State: partly fixed
+State: assumption
 Covers: token_after_seal_moves_raw_points, token_after_seal_short_runs_move
 
 **Found by** the model that tested crashes and limits.
@@ -19,9 +19,18 @@ Covers: token_after_seal_moves_raw_points, token_after_seal_short_runs_move
 
 **Folds** at a token keep the runs too, and are quoted again the old way if that gets them refused. The first test checks them, with `TestASealDoesNotGetAFoldRefused`. A fold at a token that is over budget either way is quoted twice.
 
-**Still open.** The runs are fetched as before for a refresh, when the seal ends between two rounds of a query, and when earlier and later points alternate over 32 times in a run, or more often than once in 64 points. So a run of under 64 points with a later one is fetched, which adds up over very many series. `TestATokenAmongMingledPointsMovesThem` shows the alternating.
+**A second fix: sealed points stay where they lie.** Runs were still fetched for a refresh, where earlier and later points mingled, and when a seal ended between two rounds.
 
-The header counts all of these.
+- A run that holes do not suit gets a **mask**, of one bit for each point, where fetching took 16 bytes. Its holder decodes the run and drops the hidden points. Refreshes keep runs too. Both need cluster version 5.
+- Each call carries its share of what the query may still move. A replica charges points to that before it fetches them. If they do not fit, the gateway starts the query again, and the new plan names the seal's runs (`gateway/overtaken.go`).
 
-**Why they are not refused.** This was weighed from the code, and not built. A seal between two rounds comes after reading has begun, so no refusal of it could be up front. In the other cases a replica fetches while it plans, and sees only its own groups.
-A sum over all groups needs a further round before any plan, and an even share for each would refuse queries that fit. And the refusal would break another promise: a token that was answered before the seal must give the same answer after it.
+Starting again at every seal was not built: most seals take few of a dashboard's points, and a second start costs more than those.
+Nor were refusals, since a token that was answered before a seal must give the same answer after it.
+
+The tests are `TestATokenAmongMingledPointsMovesNone`, `TestEveryKindOfQueryAtATokenOutlastsASeal`, `TestAQueryThatASealOvertakesKeepsItsBudgetAndItsAnswer` and `TestAReadAsksBeforeItFetchesWhatANewPlanWouldLeave`. The second found [a wrong answer](twins_lose_a_held_state.md).
+
+**What is assumed.** Where the two promises conflict, the answer counts for more than the bytes, which the header states. So points are fetched past the budget in these cases.
+
+- The query is so near its budget that its plan has no memory for the seal's runs (`TestASealDoesNotGetATokenRefused`).
+- Seals have overtaken it three times already.
+- It has hundreds of thousands of runs of up to 16 points, each of which takes fewer bytes than naming it would.

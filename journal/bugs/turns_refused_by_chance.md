@@ -15,7 +15,22 @@ Devices with late points were also refused or joined, since an overlap counted a
 
 **Test.** `TestDevicesThatReportAtRandomAreNotTakenForOne` and `TestDevicesWithErasedSpansAndLatePointsAddUp`, which failed before.
 
+## Devices that work at different times
+
+Two chargers got the error on half of all days, where 0.5.0 added them up. It took only that each worked in a pause of the other. Now each must fill half of those pauses, or the family must have no overlap where separate devices would have three.
+
+One device whose tag changes while it is off has the same points as two, so this is a trade. These are days of 1,000, with sessions of 20 to 60 minutes:
+
+| | Before | By filling alone | Now |
+|---|---|---|---|
+| Two chargers, refused | 504 | 2 | 2 |
+| Three, refused | 784 | 13 | 14 |
+| One device that is on for 80% of the time, counted as two with no error | 0 | 1 | 0 |
+| The same, on for 50% | 54 | 968 | 153 |
+| The same, on for 20% | 361 | 965 | 964 |
+
+The last row is the price. 0.5.0 counted all of these as two. The test is `TestDevicesThatReportOnlyInUseAddUp`.
+
 ## Still open
 
-Devices that work at different times, such as two chargers, get the error on many days, where 0.5.0 added them up. One device whose tag changes while it is off has the same points.
-Only the request can tell them apart, by `each` or by a subquery. `TestDevicesThatReportOnlyInUseAddUp` is expected to fail.
+Separate devices still get the error by chance: eight chargers on 26 days of 1,000, and two devices with a dozen points each on 14. Only the request can tell, by `each` or by a subquery. `TestDevicesWithFewPointsAtRandomAddUp` is expected to fail.

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"time"
 
+	"github.com/shardline/shardline/internal/model/cluster"
 	"github.com/shardline/shardline/internal/storage/home"
 )
 
@@ -20,10 +21,10 @@ const (
 
 var errTrialOver = errors.New("the trial has had its time")
 
-// hopeless reports whether the selectors would outlast the query, even if all nodes shared the call's groups.
+// hopeless reports whether the selectors would outlast the query, even if other replicas shared the call's groups.
 func (m *matching) hopeless(ctx context.Context, c *core) bool {
 	counted, largest, walking := m.try(ctx, c, 0)
-	work := max(largest, counted.All/int64(m.cores*max(1, len(m.worker.cfg.Topology().Nodes))))
+	work := max(largest, counted.All/int64(m.cores*min(max(1, len(m.worker.cfg.Topology().Nodes)), cluster.Copies)))
 	tooSlow := false
 	for _, oneIn := range [...]uint64{256, 32} { // the first clears most selectors at next to no cost
 		sample, _, took := m.try(ctx, c, oneIn)
