@@ -42,14 +42,27 @@ func TestAWriteInAPausedNodesSocketUndoesNoDelete(t *testing.T) {
 	}
 }
 
-// The connections stay open, as a proxy's may when its client has given up.
 func TestAnOverdueWriteInAPausedNodesSocketUndoesNoDelete(t *testing.T) {
+	wantOverdueWritesKeptOut(t, (*site).sendUnawaited)
+}
+
+// The express path leaves a chunked body to net/http, whose handler learns a request's age in another way.
+func TestAnOverdueChunkedWriteUndoesNoDelete(t *testing.T) {
+	wantOverdueWritesKeptOut(t, func(s *site, node int, lines string) net.Conn {
+		conn := must(net.Dial("tcp", strings.TrimPrefix(s.URLs()[node], "http://")))
+		must(fmt.Fprintf(conn, "POST /write HTTP/1.1\r\nHost: 127.0.0.1\r\nTransfer-Encoding: chunked\r\n\r\n%x\r\n%s\r\n0\r\n\r\n", len(lines), lines))
+		return conn
+	})
+}
+
+// The connections stay open, as a proxy's may when its client has given up.
+func wantOverdueWritesKeptOut(t *testing.T, send func(s *site, node int, lines string) net.Conn) {
 	const paused, devices = 1, 20
 	s := newSite(t, 3)
 	s.check(s.Signal(paused, syscall.SIGSTOP))
 	var conns []net.Conn
 	for i := range devices {
-		conns = append(conns, s.sendUnawaited(paused, fmt.Sprintf("m,turbine=T%d power=1 1", i)))
+		conns = append(conns, send(s, paused, fmt.Sprintf("m,turbine=T%d power=1 1", i)))
 	}
 	time.Sleep(5 * time.Second) // Telegraf's timeout
 	all := client.Deletion{Selectors: []string{"power"}}

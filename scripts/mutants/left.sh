@@ -5,5 +5,6 @@ mutant left-forgotten storage/home/recentdeletes.go 'd.forgot != 0 &&' 'false &&
 mutant left-inherited storage/home/recentdeletes.go 'if arrived <= inheritedAt {' 'if false {' ./internal/sim/promises -run LeftUndoes
 mutant left-unrelated storage/home/recentdeletes.go '|| target.Touches(part)' '|| target != nil' ./internal/storage/home -run LeftOutlives
 mutant left-correction storage/home/overtaken.go 'now + shortestDelete' 'now' ./internal/storage/home -run ACorrectionWhose
-mutant left-unread api/write.go 'max(unread, socket.Age(r.Context()))' '0' ./internal/e2e -run AnOverdueWrite
+mutant left-unread api/write.go 'max(unread, socket.Age(r.Context()))' '0 * max(unread, socket.Age(r.Context()))' ./internal/e2e -run AnOverdueChunkedWrite
+mutant left-unread-express api/express.go 'return max(time.Duration(c.unread' 'return 0 * max(time.Duration(c.unread' ./internal/e2e -run AnOverdueWrite
 mutant left-stale-age net/socket/direct.go 'return clock() - d.arrived' 'return d.since - d.arrived' ./internal/net/socket -run AgeCountsAPause
