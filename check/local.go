@@ -69,6 +69,9 @@ func (c *localCmd) record(ctx context.Context) (err error) {
 	if err != nil {
 		return err
 	}
+	if slices.Contains(c.Fault, "dead") {
+		c.DeadAfter = 30 * time.Second
+	}
 	var cluster rig.Cluster
 	defer func() { err = errors.Join(err, cluster.Stop(), record.Close()) }()
 	if err := cluster.Start(ctx, c.Options, record); err != nil {

@@ -43,6 +43,8 @@ type Options struct {
 	Wide     bool          `help:"Make writes cover dozens of devices. From 32 nodes on, those go by way of hubs."`
 	Offload  bool          `help:"Offload all past windows to a MinIO server, which the check starts, behind a proxy that can fail."`
 	CoreEach bool          `help:"In overloads, give each node a core of its own, in place of two for all."`
+	// DeadAfter, if set, has a dead node's slices rebuilt that soon. By default they wait for longer than a fault may last.
+	DeadAfter time.Duration `kong:"-"`
 	// Direct leaves out the relay that cuts need. It runs in this process, where a flood would delay heartbeats.
 	Direct bool   `kong:"-"`
 	From   string `type:"existingfile" xor:"start" help:"An earlier release, which the nodes run until the fault upgrade."`
@@ -205,6 +207,9 @@ func (c *Cluster) add(port int) error {
 	}
 	if i < c.opts.Nodes && i >= c.opts.Nodes-c.opts.Voters {
 		n.argv = append(n.argv, "--voter-only")
+	}
+	if c.opts.DeadAfter > 0 {
+		n.argv = append(n.argv, "--dead-after", c.opts.DeadAfter.String())
 	}
 	if c.opts.Cold {
 		n.argv = append(n.argv, "--cache", "64KiB")

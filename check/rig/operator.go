@@ -77,10 +77,10 @@ func (s *strike) awaitStatus(wanted func(*admin.Status) bool) error {
 
 func settled(st *admin.Status) bool { return len(st.Problems) == 0 && st.Moving == 0 }
 
-// rebuilt reports whether everything has all its copies without one node.
+// rebuilt reports whether everything has all its copies without one node. It stays a control voter if all others are voters too.
 func rebuilt(st *admin.Status, without string) bool {
 	return st.Moving == 0 && !slices.ContainsFunc(st.Replicas, func(g admin.GroupStatus) bool {
-		return g.Running < 3 || g.ShortFiles > 0 || len(g.Leaving) > 0 || slices.Contains(g.Replicas, without)
+		return g.Running < 3 || g.ShortFiles > 0 || len(g.Leaving) > 0 || slices.Contains(g.Replicas, without) && len(g.Replicas) < len(st.Nodes)
 	})
 }
 

@@ -250,7 +250,7 @@ func apart(seed uint64, main func(r *rig, control, home []*sim.Machine)) sim.Res
 
 // Only the lost nodes have the latest cut, and the home group falls silent after the override has found it working.
 func TestOverrideNeverKeepsAnOldCut(t *testing.T) {
-	sim.Seeds(t, 8, func(seed uint64) sim.Result {
+	sim.Seeds(t, 12, func(seed uint64) sim.Result {
 		return apart(seed, func(r *rig, control, home []*sim.Machine) {
 			r.writeFor(time.Second)
 			survivor, lost := control[0], control[1:] // the first node runs the override
@@ -265,13 +265,22 @@ func TestOverrideNeverKeepsAnOldCut(t *testing.T) {
 			}
 			survivor.Start()
 			r.Sleep(100 * time.Millisecond)
-			var err error
-			wait := r.aside(func() { _, err = r.override(survivor, lost...) })
-			r.Sleep(2160 * time.Millisecond)
-			for _, m := range home {
-				m.Process.Pause()
+			paused := false
+			survivor.Net.OnCall = func(method string) {
+				if method == "node.Supersede" && !paused {
+					paused = true
+					for _, m := range home {
+						m.Process.Pause()
+						if seed > 8 { // it misses the question for its position, but not the next
+							r.World.Main().Go(func() { r.Sleep(12 * time.Second); m.Process.Resume() })
+						}
+					}
+				}
 			}
-			wait()
+			_, err := r.override(survivor, lost...)
+			if !paused {
+				r.World.Failf("the override did not come to the control group: %v", err)
+			}
 			if err == nil && r.nodes[survivor.Process].Control.KnownCut()[0] < acknowledged {
 				r.World.Failf("the cut has gone back from entry %d", acknowledged)
 			}
