@@ -5,14 +5,12 @@ package main
 import (
 	"context"
 	"errors"
-	"fmt"
 	"path/filepath"
 	"slices"
 	"sync"
 	"time"
 
 	"golang.org/x/sync/errgroup"
-	"golang.org/x/sys/unix"
 
 	"github.com/shardline/shardline/check/affinity"
 	"github.com/shardline/shardline/client"
@@ -88,45 +86,34 @@ func (c *command) prepare(ctx context.Context, b *build) error {
 	return err
 }
 
+type asker func(context.Context, *client.Client, *client.ChartRequest) (client.Cost, error)
+
 // answer sends the requests to the nodes in turn.
-func (b *build) answer(ctx context.Context, requests []client.ChartRequest, atOnce int) (spent, error) {
+func (b *build) answer(ctx context.Context, ask asker, requests []client.ChartRequest, atOnce int) (spent, error) {
 	var all spent
 	var mu sync.Mutex
 	var group errgroup.Group
 	group.SetLimit(atOnce)
 	usage := b.Meter(ctx)
-	before, err := b.cpuTime()
+	before, err := rig.CPUTime(b.Target)
 	began := time.Now()
 	for _, req := range requests {
 		gateway := b.gateways[b.asked%len(b.gateways)]
 		b.asked++
 		group.Go(func() error {
-			chart, err := gateway.Chart(ctx, &req)
+			cost, err := ask(ctx, gateway, &req)
 			if err == nil {
 				mu.Lock()
 				defer mu.Unlock()
-				all.add(spent{dashboards: 1, rounds: chart.Cost.Rounds, calls: chart.Cost.Requests, moved: chart.Cost.MovedBytes})
+				all.add(spent{dashboards: 1, rounds: cost.Rounds, calls: cost.Requests, moved: cost.MovedBytes})
 			}
 			return err
 		})
 	}
 	err = errors.Join(err, group.Wait())
 	all.wall = time.Since(began)
-	after, failed := b.cpuTime()
+	after, failed := rig.CPUTime(b.Target)
 	used := usage()
 	all.cpu, all.reads, all.read = after-before, int64(used.Reads), int64(used.ReadBytes)
 	return all, errors.Join(err, failed)
-}
-
-// cpuTime is exact, where the nodes' metrics count in steps of 10 ms.
-func (b *build) cpuTime() (total time.Duration, err error) {
-	const scheduled = 2 // the kind of clock that clock_getcpuclockid returns
-	for _, node := range b.Local.Nodes() {
-		var used unix.Timespec
-		if err := unix.ClockGettime(int32(^node.PID<<3|scheduled), &used); err != nil {
-			return 0, fmt.Errorf("CPU time of %s: %w", node.HTTP, err)
-		}
-		total += time.Duration(used.Nano())
-	}
-	return total, nil
 }

@@ -10,42 +10,40 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"path/filepath"
-	"strings"
 	"sync/atomic"
-	"time"
-
-	"golang.org/x/sync/errgroup"
 
 	"github.com/shardline/shardline/client"
 	"github.com/shardline/shardline/experiments/compare/rig"
-	"github.com/shardline/shardline/internal/model/chart"
 	"github.com/shardline/shardline/internal/tools/bench"
 	"github.com/shardline/shardline/internal/tools/fleet"
 )
 
 type command struct {
-	Binaries []string       `arg:"" type:"existingfile" help:"The shardline programs. Each keeps its data in a folder of its own name, and is compared with the first."`
-	Dir      string         `required:"" type:"path" help:"Where to keep the data."`
-	Fleet    string         `default:"scada" help:"The fleet, or a shape."`
-	Devices  int            `default:"4" help:"How many devices to load."`
-	History  bench.Length   `default:"90d" help:"How much history to load."`
-	Ranges   []bench.Length `default:"1h,1d,7d,30d,90d" help:"The dashboards' ranges."`
-	Series   int            `default:"200" help:"The most series in a dashboard."`
-	Methods  []string       `default:"lttb" help:"The dashboards' methods."`
-	Grid     bool           `help:"Ask for charts on the grid, which need --methods lttb-time or m4."`
-	Cache    string         `placeholder:"SIZE" help:"Bound each node's cache, so that charts come from the disk (default: everything is cached)."`
-	Nodes    int            `default:"6" help:"The nodes of each cluster."`
-	Pin      []int          `placeholder:"CPU" help:"Give each node one core: the first node of each cluster the first of these, and so on."`
-	Memory   int64          `default:"8" placeholder:"GIB" help:"Each node's memory in GiB."`
-	Port     int            `help:"The first port of all (default: any that are free)."`
-	AtOnce   int            `default:"1" help:"How many dashboards are open at once."`
-	Turn     int            `default:"6" help:"How many a cluster answers before the next has its turn."`
-	WarmUp   int            `default:"100" help:"How many dashboards of each range come before those that count."`
-	Count    int            `default:"60" help:"How many dashboards make a round."`
-	Rounds   int            `default:"5" help:"How many rounds to measure."`
+	Binaries  []string          `arg:"" type:"existingfile" help:"The shardline programs. Each keeps its data in a folder of its own name, and is compared with the first."`
+	Dir       string            `required:"" type:"path" help:"Where to keep the data."`
+	Fleet     string            `default:"scada" help:"The fleet, or a shape."`
+	Devices   int               `default:"4" help:"How many devices to load."`
+	History   bench.Length      `default:"90d" help:"How much history to load."`
+	Ranges    []bench.Length    `default:"1h,1d,7d,30d,90d" help:"The dashboards' ranges."`
+	Series    int               `default:"200" help:"The most series in a dashboard."`
+	Methods   []string          `default:"lttb" help:"The dashboards' methods."`
+	Grid      bool              `help:"Ask for charts on the grid, which need --methods lttb-time or m4."`
+	Functions []client.Function `help:"Ask for these aggregates of each series, in place of charts."`
+	Windows   int               `default:"1440" help:"About how many windows an aggregate has."`
+	Cache     string            `placeholder:"SIZE" help:"Bound each node's cache, so that charts come from the disk (default: everything is cached)."`
+	Nodes     int               `default:"6" help:"The nodes of each cluster."`
+	Pin       []int             `placeholder:"CPU" help:"Give each node one core: the first node of each cluster the first of these, and so on."`
+	Memory    int64             `default:"8" placeholder:"GIB" help:"Each node's memory in GiB."`
+	Port      int               `help:"The first port of all (default: any that are free)."`
+	AtOnce    int               `default:"1" help:"How many dashboards are open at once."`
+	Turn      int               `default:"6" help:"How many a cluster answers before the next has its turn."`
+	WarmUp    int               `default:"100" help:"How many dashboards of each range come before those that count."`
+	Count     int               `default:"60" help:"How many dashboards make a round."`
+	Rounds    int               `default:"5" help:"How many rounds to measure."`
 
 	fleet   *fleet.Fleet
 	method  string
+	length  bench.Length
 	checked atomic.Int64
 }
 
@@ -54,7 +52,7 @@ func main() {
 }
 
 func (c *command) Run(ctx context.Context) (err error) {
-	if len(c.Pin) > 0 && len(c.Pin) != c.Nodes || min(c.AtOnce, c.Turn, c.Count, c.Rounds) < 1 {
+	if len(c.Pin) > 0 && len(c.Pin) != c.Nodes || min(c.AtOnce, c.Turn, c.Count, c.Rounds, c.Windows) < 1 {
 		return errors.New("--pin needs a core for each node, and the counts must be positive")
 	}
 	c.fleet, err = fleet.New(c.Fleet, c.Devices, bench.DefaultOptions().Seed)
@@ -72,18 +70,18 @@ func (c *command) Run(ctx context.Context) (err error) {
 	}
 	fmt.Print("Median (lowest-highest) of the rounds.\n\n| Chart | Build | CPU ms | Percent of the first's | Wall ms | Rounds | Calls | KB moved | Reads | MB read |\n|---|---|---|---|---|---|---|---|---|---|\n")
 	for _, c.method = range c.Methods {
-		for _, length := range c.Ranges {
-			if err := errors.Join(c.compare(ctx, builds, length), c.check(ctx, builds, length)); err != nil {
-				return fmt.Errorf("%s: %w", length, err)
+		for _, c.length = range c.Ranges {
+			if err := errors.Join(c.compare(ctx, builds), c.check(ctx, builds)); err != nil {
+				return fmt.Errorf("%s: %w", c.length, err)
 			}
 		}
 	}
-	fmt.Printf("\n%d series were checked against the reference, and all were exact.\n", c.checked.Load())
+	fmt.Printf("\n%d series were checked, and all were right.\n", c.checked.Load())
 	return nil
 }
 
-func (c *command) compare(ctx context.Context, builds []*build, length bench.Length) error {
-	if _, err := c.round(ctx, builds, length, c.WarmUp); err != nil {
+func (c *command) compare(ctx context.Context, builds []*build) error {
+	if _, err := c.round(ctx, builds, c.WarmUp); err != nil {
 		return err
 	}
 	rows := make([]struct {
@@ -91,7 +89,7 @@ func (c *command) compare(ctx context.Context, builds []*build, length bench.Len
 		all                spent
 	}, len(builds))
 	for range c.Rounds {
-		round, err := c.round(ctx, builds, length, c.Count)
+		round, err := c.round(ctx, builds, c.Count)
 		if err != nil {
 			return err
 		}
@@ -103,42 +101,22 @@ func (c *command) compare(ctx context.Context, builds []*build, length bench.Len
 		}
 	}
 	for i, r := range rows {
-		fmt.Printf("| %s %s | %s | %s | %s | %.1f | %.1f | %.1f | %.0f | %.0f | %.1f |\n", c.method, length, filepath.Base(c.Binaries[i]), r.cpu, r.percent, r.wall.Median(),
+		fmt.Printf("| %s %s | %s | %s | %s | %.1f | %.1f | %.1f | %.0f | %.0f | %.1f |\n", c.method, c.length, filepath.Base(c.Binaries[i]), r.cpu, r.percent, r.wall.Median(),
 			r.all.each(r.all.rounds), r.all.each(r.all.calls), r.all.each(r.all.moved)/1e3, r.all.each(r.all.reads), r.all.each(r.all.read)/1e6)
 	}
 	return nil
 }
 
-// check has each build answer one more dashboard, and holds two of its lines to the reference.
-func (c *command) check(ctx context.Context, builds []*build, length bench.Length) error {
-	o := bench.DefaultOptions()
-	o.Fleet, o.History, o.End, o.NoLoad, o.Method = c.fleet, c.History, rig.End, true, chart.Method(c.method)
-	o.Serial, o.WarmUp, o.Duration, o.Checks, o.Grid = true, 0, 200*time.Millisecond, 1, c.Grid
-	o.Classes = []bench.Class{{Range: length, Series: min(c.Series, rig.Series), Weight: 1}}
-	var all errgroup.Group
-	for _, b := range builds {
-		all.Go(func() error {
-			report, err := bench.Run(ctx, b.Target, o)
-			if err != nil {
-				return err
-			}
-			c.checked.Add(int64(report.Checks.Exact))
-			return report.Err()
-		})
-	}
-	return all.Wait()
-}
-
 // round has each build answer the same dashboards.
-func (c *command) round(ctx context.Context, builds []*build, length bench.Length, count int) ([]spent, error) {
+func (c *command) round(ctx context.Context, builds []*build, count int) ([]spent, error) {
 	round := make([]spent, len(builds))
 	for ; count > 0; count -= c.Turn {
 		requests := make([]client.ChartRequest, min(count, c.Turn))
 		for k := range requests {
-			requests[k] = c.request(length)
+			requests[k] = c.request()
 		}
 		for _, i := range rand.Perm(len(builds)) {
-			s, err := builds[i].answer(ctx, requests, c.AtOnce)
+			s, err := builds[i].answer(ctx, c.ask, requests, c.AtOnce)
 			if err != nil {
 				return nil, fmt.Errorf("%s: %w", c.Binaries[i], err)
 			}
@@ -146,25 +124,4 @@ func (c *command) round(ctx context.Context, builds []*build, length bench.Lengt
 		}
 	}
 	return round, nil
-}
-
-// request returns a dashboard of a range that no other has.
-func (c *command) request(length bench.Length) (req client.ChartRequest) {
-	var names, turbines []string
-	devices := min(c.fleet.Devices(), c.Series)
-	if c.Cache != "" { // whole devices, so that dashboards differ
-		devices = min(devices, max(1, c.Series/c.fleet.Fields()))
-	}
-	for _, device := range rand.Perm(c.fleet.Devices())[:devices] {
-		turbines = append(turbines, fleet.Turbine(device))
-	}
-	fields := min(c.fleet.Fields(), c.Series/devices)
-	for field := range fields {
-		names = append(names, c.fleet.Series(field*c.fleet.Fields()/fields).Name)
-	}
-	req.Selectors = []string{fmt.Sprintf(`{__name__=~%q,turbine=~%q}`, strings.Join(names, "|"), strings.Join(turbines, "|"))}
-	start, end := bench.Class{Range: length}.DrawRange(rig.End.Add(-time.Duration(c.History)).UnixNano(), rig.End.UnixNano())
-	req.Start, req.End, req.Discard = client.Nanos(start), client.Nanos(end), true
-	req.Method, req.Grid = client.Method(c.method), c.Grid
-	return req
 }

@@ -13,9 +13,9 @@ import (
 )
 
 // A rollup is what ClickHouse's users would build for such charts: each step's extremes. It is made once, fully merged
-// and with plain columns, which is the best case for a materialized view.
+// and with plain columns, which is the best case for a materialized view. Its granules are about as long as a chart.
 const (
-	rollupTable = `CREATE OR REPLACE TABLE rollup_%d ENGINE = MergeTree ORDER BY (series, cell) AS
+	rollupTable = `CREATE OR REPLACE TABLE rollup_%d ENGINE = MergeTree ORDER BY (series, cell) SETTINGS index_granularity = 1024, min_compress_block_size = 8192 AS
 SELECT series, intDiv(toUnixTimestamp64Nano(ts), %[1]d) AS cell,
 	argMin(ts, value) AS min_t, min(value) AS min_v, argMax(ts, value) AS max_t, max(value) AS max_v,
 	min(ts) AS first_t, argMin(value, ts) AS first_v, max(ts) AS last_t, argMax(value, ts) AS last_v
