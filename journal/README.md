@@ -197,6 +197,7 @@ Its figures are from the day of the decision, often on a busy machine. Today's f
 
 | Entry | What was run |
 |---|---|
+| [figures-0.6.0](runs/figures-0.6.0.md) | Every run behind the figures of release 0.6.0, beside 0.5.0, ClickHouse and VictoriaMetrics |
 | [next-target](runs/next-target.md) | Ten million series on eighteen machines |
 | [whole-job-0.6.0](runs/whole-job-0.6.0.md) | The peak load on eight machines, run by run |
 | [release-0.6.0](runs/release-0.6.0.md) | The checks while the losses and recovery were mended, and leads that are left |
@@ -205,7 +206,7 @@ Its figures are from the day of the decision, often on a busy machine. Today's f
 | [warm-builds](runs/warm-builds.md) | Warm dashboards of several builds beside release 0.3.0 |
 | [grid-checks](runs/grid-checks.md) | The grid held to raw points on a live cluster, under pauses, deletes and retention |
 | [growth-0.4.0](runs/growth-0.4.0.md) | Growing to 100 nodes, 90,000 slices on a node, and the whole job across a window's close |
-| [figures-0.4.0](runs/figures-0.4.0.md) | The runs on 16 machines that did not count, and a test that failed by chance |
+| [figures-0.4.0](runs/figures-0.4.0.md) | The figures of release 0.4.0, the runs that did not count, and a test that failed by chance |
 | [promises-0.4.0](runs/promises-0.4.0.md) | Each promise of release 0.4.0, how it was checked, and the nine faults that this found |
 | [figures-0.3.0](runs/figures-0.3.0.md) | Release 0.3.0 from disk, against ClickHouse and VictoriaMetrics, and under faults |
 | [promises-0.3.0](runs/promises-0.3.0.md) | Every run of the checks on release 0.3.0, and the rules that some broke |

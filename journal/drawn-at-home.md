@@ -31,7 +31,7 @@ The work now comes before the bill. A new kind of chart therefore reserves 8 MiB
 
 ## On 16 machines
 
-The set-up is that of [performance.md](../docs/performance.md), with a 64th cached and live writes, at `2d5c649`. Each rate ran once for 7 s, and these answers were not checked.
+The set-up is that of [0.4.0's figures](runs/figures-0.4.0.md#history-larger-than-memory), with a 64th cached and live writes, at `2d5c649`. Each rate ran once for 7 s, and these answers were not checked.
 
 | 200 series of 90 days, a second | 300 | 500 | 700 | 900 | 1,200 |
 |---|---|---|---|---|---|

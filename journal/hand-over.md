@@ -21,5 +21,5 @@ Closing an idle connection races with a client's next request, which then cannot
 
 ## Figures
 
-[performance.md](../docs/performance.md#restarts) has them. In the first run of the new build, posts waited up to 8 s before any node had been stopped. The machine waited 379 CPU-seconds for its host in that run, against under 3 in the other two.
+[The record of runs](runs/figures-0.6.0.md#restarts) has them. In the first run of the new build, posts waited up to 8 s before any node had been stopped. The machine waited 379 CPU-seconds for its host in that run, against under 3 in the other two.
 We take that for the cause, with the known slowness to catch up, but did not prove it. On four shared cores with 500 posts a second, the slowest post during a stop went from 312 ms to 39.

@@ -9,7 +9,7 @@ The design aims at a fleet about a thousand times larger than any that we could 
 |---|---|---|
 | Disk | 105 to 220 TB in all, and up to 1.15 times the mean on the fullest node | 1.5 to 3.2 bytes a point. Random bits take 9.5 |
 | Files | 1.4 million, and 4,200 copies a node | A file ends at 16 million points |
-| A cold dashboard of 200 series x 90 days | 230 to 500 MB in 5,800 to 9,800 reads | The [reads of one series](../docs/performance.md#reads-of-one-series) |
+| A cold dashboard of 200 series x 90 days | 230 to 500 MB in 5,800 to 9,800 reads | The [reads of one series](runs/figures-0.4.0.md#reads-of-one-series) |
 | Repair of one node, for each 115 GB | 4 minutes, or 11 on links of 1 Gbit/s | Its files go to several nodes, each at the pace of a repair |
 | Repair of one machine, likewise | 8 minutes on links of 10 Gbit/s, and over 20 on 1 Gbit/s | They go to all other machines |
 | One pass of the scrub, likewise | 19 hours | 8 MiB/s for a fifth of the time |

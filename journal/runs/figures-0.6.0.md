@@ -1,0 +1,143 @@
+# The runs behind the figures of 0.6.0
+Status: a record of runs. [performance.md](../../docs/performance.md) sums them up, and [benchmarks.md](../../docs/internals/benchmarks.md) explains the programs.
+
+## A first pass of writes
+
+`5eb4eec4` and 0.5.0 took turns on a virtual machine of 32 cores that ran nothing else. Five clusters of one release ran at once, each on four or five cores of its own with one or two more for its senders, and they shared the disk.
+
+| CPU ns a point, in each run | 0.5.0 | `5eb4eec4` |
+|---|---|---|
+| Posts | Collapsed, 5,547, 5,319 | 2,172, 1,791, 1,675 |
+| Collectors | 9,696, 3,419, 3,401 | 1,661, 1,391, 1,314 |
+| Remote write | 36,840, 3,911, 3,773 | 1,906, 1,532, 1,541 |
+| Backfill of `scada` | 2,345, 1,474, 1,448 | 882, 718, 646 |
+| Of `wide` | 1,279, 1,080, 1,007 | 867, 717, 676 |
+| Of `wide`, shuffled | Not done in 100 s, 6,445, 6,100 | 1,324, 1,124, 1,030 |
+| CPU-seconds that the machine waited for its host | 1,031, 2, 1 | 51, 0, 0 |
+
+The first run says more of the host than of 0.5.0. We suspect the machine's first use of its memory, so later benchmarks touched that beforehand.
+
+## While the release was built
+
+These are the full tables of the runs on separate machines, and of those that ran on one host while each change was new.
+
+### The peak
+
+[The whole job](../../docs/internals/benchmarks.md#the-whole-job) ran three times at `e19392ff`, on eight virtual machines of 4 cores. Their network takes up to a quarter of those cores. All 4,021 checked series were exact.
+
+| | First | Second | Third | Aim |
+|---|---|---|---|---|
+| p99 of 200 series of 90 days, ms | 800 | 930 | 770 | 1,000 |
+| The same, with a node paused | **1,700** | 970 | **1,700** | 1,000 |
+| The same, beside posts of every second | **6,800** | **2,900** | **3,100** | |
+| p99 of an hour or a day | **230** | **250** | 200 | 200 |
+| p99 on the grid | 130 | **420** | **220** | 200 |
+| Failed dashboards, of about 15,000 | 0 | 0 | 0 | None |
+| Failed while and after all nodes are paused | **149** | **109** | **230** | |
+| p99 of posts of every 4 s | **330** | **610** | **360** | 250 |
+| p99 of posts of every second | **1,300** | **1,300** | **850** | 250 |
+| Backlog after that pause, s | 10.5 | 9.5 | 12.1 | 20 |
+| Cores in use, healthy | 7.1 | 7.4 | 7.6 | |
+| Bytes between nodes for a point: posts alone; in all | 14.5; 41 | 14.3; 43 | 14.7; 43 | |
+
+**Ten million series** ran twice at that commit, with `--size next`: 10 million points and 300 dashboards a second, and bursts of 2,000 that mostly show one farm. The 18 machines had 8 cores, and the hosts withheld a third of the time of one to three of them.
+None of 93,275 dashboards failed, and all 1,738 checked series were exact. [The journal](next-target.md) names the bottlenecks.
+
+| p99 in each run, ms | An hour | A day | 200 series of 30 days | Posts |
+|---|---|---|---|---|
+| Classic | 150, 190 | 250, 260 | **1,500, 1,300** | 410, 560 |
+| On the grid | 180, 170 | 180, 160 | 190, 250 | 500, 480 |
+| Classic, as a zone is lost | 560, 770 | 550, 830 | **3,800, 4,600** | **1,100, 1,900** |
+| On the grid, as its replicas are rebuilt | **1,800, 2,000** | 760, 850 | 970, **1,200** | **1,400, 2,100** |
+
+### Against release 0.5.0
+
+On one host, at three quarters of that load, an early build of this release cut the p99 of an hour or a day from 450 to 520 ms to 83 to 110, and the cores in use from 11 to 12 to 7 to 8. [The journal](whole-job-0.6.0.md#on-one-host-before-all-that) has those runs.
+
+The following ran on three to six cores of a busy host, each while its change was new, so take them as ratios. The journal entries have the commands and every run.
+
+| | 0.5.0 | 0.6.0 | Method |
+|---|---|---|---|
+| Thousand points a CPU-second: posts of every second | 174 | 385 | One run of 25 s, with TLS, a token and a seal, but no merge: [cost of writes](../cost-of-writes.md) |
+| Collectors | 315 | 608 | The same |
+| Remote write | 282 | 549 | The same |
+| CPU-seconds of an ordered backfill: `scada`; `wide` | 102; 56 | 57; 45 | One run, with TLS and merges |
+| A shuffled backfill over an ordered one | About 6 | 1.4 | Three runs: [rows](../rows-of-devices.md) |
+| CPU ms of 200 lines of 89 days on the grid: kept; not kept | 24 to 27 | 8.2 to 9.9; **26** | Three runs on one node: [kept lines](../kept-lines.md) |
+| CPU of a cold `lttb` chart of 90 days | 100% | **80%** | 60 series: [put-off tasks](../put-off-tasks.md) |
+
+### Restarts
+
+**A rolling restart** of six nodes, beside 10,000 posts and 70 dashboards a second, in those same runs: `go run -C experiments ./rolling --binary PROGRAM --posts 10000 --boards 70 --between 3s`. No request failed.
+
+| Slowest wait, ms | 0.5.0 | 0.6.0 |
+|---|---|---|
+| A post, before the first stop | 35, 33, 262 | **8,210**, 38, 33 |
+| A post, while a node stops | 327, 341, 308 | **537**, 36, 45 |
+| A post, while one starts | 52, 56, 83 | **628**, 79, 60 |
+| A dashboard, while a node stops | 258, 265, 202 | **278**, 16, 22 |
+
+**After a power cut** that one machine does not come back from, this is the time until a write to every group and a read succeed through each node. All processes were killed under load, on five cores of a busy host.
+The command is `go run -C experiments ./powercut --binary PROGRAM --nodes N`, with nine trials. The time grows with the log to replay and the state that heirs must write.
+
+| Cluster | Median | Slowest |
+|---|---|---|
+| Three nodes and two small voters | 2.1 s | 2.2 s |
+| Five nodes | 2.0 s | 2.3 s |
+| Nine nodes | 2.2 s | 2.3 s |
+| Five, just after 20 million points of 100,000 series (`--fill 20`, three trials) | 4.6 s | 4.6 s |
+| The same, beside another job on those cores | **6.4 s** | **7.3 s** |
+| etcd 3.4.16, five and nine members | 0.34 s, 0.28 s | 1.6 s, 1.3 s |
+
+**Starts and repairs**, by [their benchmark](../../docs/internals/benchmarks.md#restarts-and-repairs): six nodes on three shared cores and one disk, three runs each in turn.
+
+| | 0.5.0 | 0.6.0 |
+|---|---|---|
+| Read at a restart, with 392 MiB of slices | 393 MiB | Under 1 MiB |
+| Ready with 100,800 tiny slices, whose inodes are cached | Not run | 0.9 to 1.0 s |
+| Filling an emptied node | 46 to 59 MiB/s | 157 to 275 MiB/s |
+| A dead node rebuilt by five | 3.7 to 6.4 s | 1.7 to 2.0 s |
+| p99 of ten dashboards a second meanwhile | 211 to 290 ms | 213 to 579 ms |
+
+Repair takes half of the 490 MiB/s that those cores reach with no rests. **That is about 15% of what the disk copies.** It has not been measured on separate machines.
+
+### A long history
+
+9,000 series with their own times on one node, by [`experiments/history`](../../docs/internals/benchmarks.md#a-long-history), one run each. Cells are for 90 days, and then for 20 years of weekly windows.
+
+| | 0.5.0, one group | 0.6.0, one group | 0.5.0, 16 groups | 0.6.0, 16 groups |
+|---|---|---|---|---|
+| Heap, MiB | 9.2, 69 | 9.3, 11.1 | 31, 103 | 31, **41** |
+| After a restart | 4.9, 64 | 4.9, 6.2 | 5.3, 78 | 5.4, **15.7** |
+| Restart, s | 2.6, 2.7 | 0.46, 0.47 | 2.6, 2.7 | 0.46, **0.74** |
+| CPU ms of a board of 90 days | 18.8, 19.3 | 18.4, 18.7 | 15.9, 19.1 | 16.6, 16.1 |
+| Of all the history | 7, 135 | 6, **159** | 6, 108 | 6, **160** |
+
+What still grows is about 600 bytes for each slice.
+
+### Offloaded history
+
+`go run -C experiments ./offload` with 200 wholly offloaded series, and nothing of the store cached. A proxy before MinIO adds 30 ms to each request, and 300 ms to one in a hundred.
+Three nodes, MinIO, the proxy and the client share 12 cores of an AMD EPYC, with all files in memory. Each row has three runs, of one dashboard for `scada` and three for `uneven`, so the slowest only stands in for the p99. One or two lines of each were held to the reference.
+
+| Dashboard | Medians | Slowest | Target | Requests | MB |
+|---|---|---|---|---|---|
+| **`scada`, 35 days stored** | | | | | |
+| An hour or a day, `m4` | 310 to 560 ms | 563 ms | 1 s | 370 to 500 | 10, 37 |
+| 7 days on the grid | 110 to 230 ms | 225 ms | 300 ms | 18 | 2 |
+| 30 days on the grid, `lttb-time` | 34 to 39 ms | 39 ms | 300 ms | 0 | 0 |
+| 30 days on the grid, `m4` | 140 to 200 ms | 197 ms | 300 ms | 45 | 5 |
+| 7 days, `lttb` | 0.8 to 1.0 s | 1.0 s | 3 s | 1,600 | 105 |
+| 30 days, `lttb` | 1.7 to 1.8 s | 1.8 s | 3 s | 2,450 | 211 |
+| **`uneven`, ten years stored** | | | | | |
+| 7 days on the grid, `m4` | 120 to 140 ms | 156 ms | 300 ms | 28 | 11 |
+| 30 days on the grid, `m4` | 200 to 270 ms | 286 ms | 300 ms | 120 | 16 |
+| 90 days on the grid, `lttb-time` | 190 to 210 ms | 243 ms | 300 ms | 170 | 18 |
+| 90 days on the grid, `m4` | 210 to 290 ms | **439 ms** | 300 ms | 240 | 21 |
+| A year on the grid | 46 to 82 ms | 85 ms | 300 ms | 0 | 0 |
+| Ten years on the grid | 115 to 160 ms | 176 ms | 300 ms | 0 | 0 |
+| A year, `lttb` | 530 to 580 ms | 648 ms | 3 s | 840 | 285 |
+
+**A year of dense series by `lttb` probably misses its 3 s.** 50 series of `scada` took 2.7 to 3.0 s on 8 cores, in a cluster that was reading the store for other work too. 15 took 1,550 requests and 81 MB, so 200 would take about 21,000 and 1.1 GB.
+
+The nodes keep 5% of their disk for `scada`, and 9.4% for a year of `uneven`. Warm dashboards of the last day had medians of 16.7 to 17.6 ms beside offloaded history. [The journal](../almanacs.md) has sparser series, and the figures before.
