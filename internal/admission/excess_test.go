@@ -159,3 +159,25 @@ func TestAFloodOfNewKindsIsRefusedEarly(t *testing.T) {
 		}
 	})
 }
+
+// fill starts requests that never end until one is refused, and returns how long that one took.
+func fill(p *sim.Process, l *limiter.Limiter, cost admission.Cost) time.Duration {
+	for {
+		began := p.Now()
+		if _, err := enter(p, l, "a", cost); err != nil {
+			return p.Now() - began
+		}
+	}
+}
+
+func TestALimitThatGrewLongAgoDelaysNoRefusal(t *testing.T) {
+	simulate(t, func(p *sim.Process) {
+		l, cost := limiter.New(p, opening, memory.Share{}), admission.Cost{Transit: 400 * time.Millisecond}
+		first, _ := enter(p, l, "a", cost)
+		first.Finish()
+		p.Sleep(3 * time.Second)
+		if took := fill(p, l, cost); took > time.Second {
+			t.Errorf("the refusal took %v", took)
+		}
+	})
+}

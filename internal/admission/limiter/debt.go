@@ -61,5 +61,5 @@ func (p *Permit) strained(now time.Duration) bool {
 // isExcess reports whether the debt of a request's class would take over a third of its timeout to repay.
 func (p *Permit) isExcess(now time.Duration) bool {
 	c := p.class()
-	return c.overloaded(now) || !c.isOpening() && c.debt > p.repayable(p.req.Timeout/tuning.DebtShare, now)
+	return c.overloaded(now) || !c.isOpening(p) && c.debt > p.repayable(p.req.Timeout/tuning.DebtShare, now)
 }

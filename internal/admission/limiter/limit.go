@@ -19,8 +19,10 @@ func (c *class) open(now time.Duration) {
 	}
 }
 
-// isOpening reports whether requests wait only for the limit to grow, which takes a few round trips on a distant cluster.
-func (c *class) isOpening() bool { return c.grew && c.work >= c.limit && c.queue < tuning.Jam }
+// isOpening reports whether a request waits only for the limit to grow, which it does once a round trip on a distant cluster.
+func (c *class) isOpening(p *Permit) bool {
+	return c.grewAt > p.req.Began-p.req.Cost.Transit && c.work >= c.limit && c.queue < tuning.Jam
+}
 
 // target returns how long a request may wait behind others.
 func (p *Permit) target() time.Duration {
@@ -38,20 +40,22 @@ func (c *class) trim(work, queued, now time.Duration) (least time.Duration) {
 	if queued > tuning.Jam { // work is far costlier than it seems
 		least = min(least, few*work)
 	}
-	c.limit, c.lateAt, c.grew = min(c.limit, max(c.work, least)), now, false
+	c.limit, c.lateAt, c.grewAt = min(c.limit, max(c.work, least)), now, longAgo
 	return least
 }
 
 // adapt is for a request that has ended, and still counts as in flight. One that met no queue adds its own work to the
 // limit, and one that was a Jam over its target takes as much off.
 func (c *class) adapt(work, queued, target, now time.Duration) {
-	c.met, c.grew = queued, false
+	c.met, c.grewAt = queued, longAgo
 	if queued > target {
 		least, step := c.trim(work, queued, now), min(float64(queued-target)/float64(tuning.Jam), 2)
 		c.limit = max(c.limit-time.Duration(step*float64(work)), min(c.limit, max(work, least)))
 	} else if 2*c.work >= c.limit { // a limit that is not used has proved nothing
 		room := min(float64(target-queued)/float64(target), 1)
 		c.limit = max(c.limit, work) + time.Duration(room*room*float64(work))
-		c.grew = queued < tuning.QueueTarget
+		if queued < tuning.QueueTarget {
+			c.grewAt = now
+		}
 	}
 }

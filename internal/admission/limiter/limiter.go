@@ -80,7 +80,7 @@ func New(rt sched.Runtime, opening time.Duration, share memory.Share) *Limiter {
 	l := &Limiter{rt: rt, memory: share, flows: map[admission.Flow]*line{}, holders: map[string]int64{}, outageEnds: longAgo, refusedAt: longAgo}
 	l.addresses, l.heldAt = admission.Addresses[time.Duration]{}, map[string]int64{}
 	for c := range l.classes {
-		l.classes[c] = class{limit: opening, opening: opening, lateAt: longAgo}
+		l.classes[c] = class{limit: opening, opening: opening, lateAt: longAgo, grewAt: longAgo}
 	}
 	return l
 }

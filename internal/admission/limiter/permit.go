@@ -64,12 +64,12 @@ func (p *Permit) setRunning(running bool) {
 	c.work += work
 }
 
-// leave gives back the place of a request that needs it no more.
+// leave gives back the place of a request that needs it no more. One that has run out of time has repaid nothing.
 func (p *Permit) leave() {
-	if p.running() {
-		p.class().pay(p.unit(), p.l.rt.Now())
-		p.setRunning(false)
+	if now := p.l.rt.Now(); p.running() && !p.expired(now) {
+		p.class().pay(p.unit(), now)
 	}
+	p.setRunning(false)
 }
 
 // update runs f if the Permit holds anything, and then starts those who can use what it gave back.

@@ -25,7 +25,7 @@ type class struct {
 
 	limit, opening time.Duration // of work
 	met            time.Duration // the queue that a request has last met
-	grew           bool          // the limit did by that request, which met hardly any
+	grewAt         time.Duration // when the limit did by that request, if that met hardly any
 	lateAt         time.Duration // when one was last over its target
 	queue, askedAt time.Duration // see Limiter.Queue
 

@@ -326,16 +326,25 @@ func (l *lane) bound(now time.Duration) int64 {
 }
 
 func (l *lane) usualBound(now time.Duration) int64 {
-	if l.storesNothing(now) { // no rate says what is too much, so all may wait unless they come faster than a light load
-		if len(l.waiting) == 0 || now-l.refusedAt < longestWait {
-			return l.opening
-		}
-		return l.opening + int64(float64(lightLoad*l.opening)*min(1, float64(now-l.waiting[0].since)/float64(timeout)))
+	if l.storesNothing(now) {
+		return l.lightBound(now)
 	}
+	bound := max(l.present.within(longestWait, now), l.stored.within(longestWait, now))
 	if l.meetsNoQueue() { // the rate is about to grow
-		return 3*l.opening + l.present.within(2*longestWait, now)
+		bound = 3*l.opening + l.present.within(2*longestWait, now)
 	}
-	return max(l.present.within(longestWait, now), l.stored.within(longestWait, now))
+	if l.quickest > time.Second { // the rate is only what was let in seconds ago, less what timed out
+		bound = max(bound, l.lightBound(now))
+	}
+	return bound
+}
+
+// lightBound is for when no rate says what is too much. All may then wait, unless they come faster than a light load.
+func (l *lane) lightBound(now time.Duration) int64 {
+	if len(l.waiting) == 0 || now-l.refusedAt < longestWait {
+		return l.opening
+	}
+	return l.opening + int64(float64(lightLoad*l.opening)*min(1, float64(now-l.waiting[0].since)/float64(timeout)))
 }
 
 // isFullFor reports whether one more post of a client would probably be refused.

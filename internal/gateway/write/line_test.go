@@ -305,3 +305,19 @@ func TestALaneThatStoresNothingRefusesOnlyAFlood(t *testing.T) {
 		}
 	}
 }
+
+func TestOneWriteThatTookSecondsIsNoRateToRefuseBy(t *testing.T) {
+	l, first := newLane(2*openingPoints), &Post{Points: 5000}
+	l.inVainAt = 0 // nearly all have been timing out
+	l.add(first, 0)
+	for now := sweepEvery; now < 10*time.Second; now += sweepEvery {
+		if l.add(&Post{Points: 5000}, now); now == 3*time.Second {
+			l.finish(first, true, now)
+		}
+		l.sweep(now, func(_ *Post, err error) {
+			if errors.Is(err, ErrOverloaded) {
+				t.Fatalf("at %v, a light load was refused", now)
+			}
+		})
+	}
+}

@@ -31,7 +31,8 @@ func (t *Table) Queue(class uint8, rounds int) time.Duration {
 	}
 	slices.SortFunc(busy, func(a, b *peer) int { return cmp.Compare(t.queue(b), t.queue(a)) })
 	busiest := max(2, reports/20)
-	if len(busy) > 0 && now-t.surveyed > tuning.ReportLife/2 {
+	// One survey a round trip, at most: slow messages may be what fills the cores, and surveys would be half of them.
+	if len(busy) > 0 && now-t.surveyed > min(max(tuning.ReportLife/2, t.transit.mean), tuning.Calm/2) {
 		t.survey(busy[:min(len(busy), busiest, surveyed)], now)
 	}
 	if len(busy) < busiest {

@@ -29,11 +29,27 @@ func TestAFloodThroughManyGatewaysIsRefusedEarly(t *testing.T) {
 func TestLittleOfAFloodThroughManyGatewaysFailsLate(t *testing.T) {
 	t.Parallel()
 	sim.Seeds(t, 3, func(seed uint64) sim.Result {
-		return simulateOn(seed, 12, 12, func(r *rig) {
-			all := r.floodOfMessages()
-			if others := slices.DeleteFunc(slices.Clone(all), outcome.failedLate); len(others) < len(all)*97/100 {
-				r.Must(all.wantNone("failed, and not by an early refusal", outcome.failedLate))
-			}
-		})
+		return simulateOn(seed, 12, 12, func(r *rig) { r.Must(r.floodOfMessages().wantFewLate(3)) })
 	})
+}
+
+// All twelve nodes share two cores, which a light load's messages have already filled.
+func TestAFloodOfWhichNothingIsAnsweredStaysRefused(t *testing.T) {
+	onSeeds(t, 12, 12, func(r *rig) error {
+		r.loadHistory()
+		shared := sim.NewCores(2)
+		shared.Message = 8 * time.Millisecond
+		for _, m := range r.Machines {
+			m.Process.Cores = shared
+		}
+		r.send(3*time.Second, 5, r.dashboard)
+		return r.send(12*time.Second, 300, r.dashboard).wantFewLate(6)
+	})
+}
+
+func (all outcomes) wantFewLate(percent int) error {
+	if others := slices.DeleteFunc(slices.Clone(all), outcome.failedLate); len(others) >= len(all)*(100-percent)/100 {
+		return nil
+	}
+	return all.wantNone("failed, and not by an early refusal", outcome.failedLate)
 }
