@@ -17,11 +17,11 @@ Devices with late points were also refused or joined, since an overlap counted a
 
 ## Devices that work at different times
 
-Two chargers got the error on half of all days, where 0.5.0 added them up. It took only that each worked in a pause of the other. Now each must fill half of those pauses, or the family must have no overlap where separate devices would have three.
+Two chargers get the error on half of all days, where 0.5.0 added them up. It takes only that each works in a pause of the other. Another design asked that each fill half of those pauses, or that the family have no overlap where separate devices would have three.
 
 One device whose tag changes while it is off has the same points as two, so this is a trade. These are days of 1,000, with sessions of 20 to 60 minutes:
 
-| | Before | By filling alone | Now |
+| | As released | By filling alone | By filling or overlap |
 |---|---|---|---|
 | Two chargers, refused | 504 | 2 | 2 |
 | Three, refused | 784 | 13 | 14 |
@@ -29,8 +29,8 @@ One device whose tag changes while it is off has the same points as two, so this
 | The same, on for 50% | 54 | 968 | 153 |
 | The same, on for 20% | 361 | 965 | 964 |
 
-The last row is the price. 0.5.0 counted all of these as two. The test is `TestDevicesThatReportOnlyInUseAddUp`.
+0.5.0 counted all of these as two. The last design was on main for a few minutes, and was taken back: it turns errors into totals that are silently too high. It is `experiments/lost/turns-by-filling.patch`.
 
 ## Still open
 
-Separate devices still get the error by chance: eight chargers on 26 days of 1,000, and two devices with a dozen points each on 14. Only the request can tell, by `each` or by a subquery. `TestDevicesWithFewPointsAtRandomAddUp` is expected to fail.
+Only the request can tell such devices apart, by `each` or by a subquery. `TestDevicesThatReportOnlyInUseAddUp` is expected to fail.

@@ -69,20 +69,6 @@ func (f *family) provesOneLine() bool {
 	return points >= provingPoints && (steady > 0 || points-most > fewestSteps) || steady >= 3
 }
 
-// avoidEachOther reports whether no two bursts overlap, though separate devices would on all but one day in twenty.
-func (f *family) avoidEachOther() bool {
-	const telling = 3 // overlaps to expect
-	var expected float64
-	reached := f.bursts[0].first
-	for _, b := range f.bursts {
-		if b.first < reached {
-			return false
-		}
-		expected, reached = expected+float64(float64(uint64(b.last-b.first))*float64(len(f.bursts)-len(b.of.bursts))), b.last
-	}
-	return expected >= telling*float64(uint64(reached-f.bursts[0].first))
-}
-
 // differingTags returns them in order.
 func differingTags(a, b series.Device) (tags []string) {
 	for _, pair := range [][2]series.Device{{a, b}, {b, a}} {

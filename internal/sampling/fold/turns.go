@@ -165,7 +165,7 @@ func (t *turns) try(a, b *suspect) (unjoined bool) {
 	case oneAtATime: // it is common that a device works only during another's outage, or while it sleeps
 		t.work += len(f.bursts)
 		each := x.paused > 0 && y.paused > 0 && !a.borrowed && !b.borrowed
-		return a.filledBy(f.bursts) && b.filledBy(f.bursts) || each && !a.wakes() && !b.wakes() && f.avoidEachOther()
+		return a.filledBy(f.bursts) || each && !a.wakes() && !b.wakes()
 	default: // the more pairs there are, the more it takes to rule out chance
 		return a.filledBy(b.bursts) && paused >= pausedPerStray*(x.strays+y.strays) &&
 			min(paused, maxSnugBits+1)+snugBits >= bits.Len(uint(len(f.members)*len(f.members)))+3

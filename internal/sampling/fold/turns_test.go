@@ -78,7 +78,7 @@ func TestSeriesThatTakeTurnsBesideOthersAreRefused(t *testing.T) {
 		"once":             drawn("####  ####", "    ##", "##########"),
 		"two such devices": drawn("##  ##  ##", "  ##  ##", "###   ###", "   ###   ###"),
 		"they overlap":     drawn("########       ########       ", "       #########      ########"),
-		"always apart":     drawn("##      ##  ##              ##          ##  ##  ##      ##", "    ##          ##  ##  ##      ##  ##              ##      ##"),
+		"always apart":     drawn("#       #       #", "    #       #"),
 	} {
 		for _, spec := range lineSpecs {
 			plan, _ := fold.NewPlan(&spec)
