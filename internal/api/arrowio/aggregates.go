@@ -88,8 +88,11 @@ func whereFinite[T int64 | float64](typ *arrow.ListType, l *lists[T], values *li
 }
 
 func gather[T int64 | float64](column []T, rows []chart.Row) *lists[T] {
-	l := new(lists[T])
-	l.reset()
+	windows := 0
+	for _, row := range rows {
+		windows += int(row.To - row.From)
+	}
+	l := &lists[T]{offsets: make([]int32, 1, 1+len(rows)), items: make([]T, 0, windows)}
 	for _, row := range rows {
 		l.add(column[row.From:row.To])
 	}
