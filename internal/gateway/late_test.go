@@ -94,7 +94,7 @@ func TestOfRunsThatShareNoHolderTheSmallerMoves(t *testing.T) {
 		for i := range times {
 			times[i], values[i] = int64(i+1), w.rng.Float64()
 		}
-		w.add("a", times, values, func(i int) int { return min((i+k)%100, 1) }, func(file int) []cluster.NodeID { return [][]cluster.NodeID{{2, 3, 4}, {5, 6, 7}}[file] })
+		w.add("a", times, values, func(i int) int { return (min((i+k)%100, 1) + k) % 2 }, func(file int) []cluster.NodeID { return [][]cluster.NodeID{{2, 3, 4}, {5, 6, 7}}[file] })
 	}
 	w.run(t, func() {
 		large := max(w.refs[0].Size, w.refs[1].Size)

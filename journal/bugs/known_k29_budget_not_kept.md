@@ -27,7 +27,7 @@ These are MiB moved by 20 series of 400 slices, where a tenth of the budget is 6
 | Of two, which moved about 8.3 before | 3.6 | 3.3 |
 | Of seven | 3.1 | 3.0 |
 
-**Tests.** `TestHugeValuesThatCancelKeepTheBudget`, `TestHugeValuesOfSeveralSizesThatCancel` and `TestPicksInDoubtAreNeverKept`. The last was run once on 100,000 charts, of which 21,635 had a doubt, before the digits after a gap were removed.
+**Tests.** `TestHugeValuesThatCancelKeepTheBudget`, `TestHugeValuesOfSeveralSizesThatCancel` and `TestPicksInDoubtAreNeverKept`. The last was run once on 100,000 charts, of which 21,635 had a doubt, and again on 30,000 once the digits after a gap were removed.
 
 **What is assumed.** A signal is not built so that most of its slices end in a tie to over 100 bits. Those need [all digits of their sums](../shortened-sums.md), and are answered past the budget. We did not build one.
 
