@@ -52,8 +52,8 @@ func (r *replica) headIsLarge(stats state.Counters) bool {
 // would prolong it. So they wait longer, and each by a measure of its own.
 func (r *replica) burstEnd() time.Duration {
 	const perNode = 40 * time.Millisecond
-	crowd := time.Duration(max(0, len(r.svc.Control.Topology().Nodes)-cluster.MostSmall))
-	return burstQuiet + time.Duration(sooner(int64(crowd*perNode), r.group))
+	crowd := int64(max(0, len(r.svc.Control.Topology().Nodes)-cluster.MostSmall))
+	return burstQuiet + time.Duration(sooner(crowd*int64(perNode), r.group))
 }
 
 func (r *replica) sealDue() bool {
