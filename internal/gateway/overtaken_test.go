@@ -1,8 +1,10 @@
 package gateway
 
 import (
+	"fmt"
 	"testing"
 
+	"github.com/shardline/shardline/internal/base/knownbug"
 	"github.com/shardline/shardline/internal/model/chart"
 	"github.com/shardline/shardline/internal/sampling/stitch"
 	"github.com/shardline/shardline/internal/storage/home"
@@ -10,6 +12,7 @@ import (
 
 func TestAQueryThatASealOvertakesKeepsItsBudgetAndItsAnswer(t *testing.T) {
 	const few, many = 1000, chart.BudgetBytes / stitch.PointBytes
+	var broken error
 	for _, c := range []struct {
 		points          int64 // that each read of heads would fetch
 		seals, restarts int
@@ -37,11 +40,15 @@ func TestAQueryThatASealOvertakesKeepsItsBudgetAndItsAnswer(t *testing.T) {
 				} else if err := w.nodes[0].aggregate(&chart.AggregateRequest{Scope: req.Scope, Aggregation: chart.Aggregation{Functions: chart.SetOf(chart.Sum)}}); err != nil {
 					w.Failf("%v", err)
 				}
-				if restarts != c.restarts || fetched >= chart.BudgetBytes != c.overBudget {
+				if restarts != c.restarts || fetched >= chart.BudgetBytes && !c.overBudget {
 					w.Failf("%s, %+v: it started again %d times, and fetched %d bytes", kind, c, restarts, fetched)
+				}
+				if fetched >= chart.BudgetBytes {
+					broken = fmt.Errorf("after %d starts it fetched %d bytes", restarts, fetched)
 				}
 				w.checkIdle()
 			})
 		}
 	}
+	knownbug.Expect(t, "token_after_seal_moves_raw_points", broken)
 }

@@ -7,6 +7,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/shardline/shardline/internal/base/knownbug"
 	"github.com/shardline/shardline/internal/model/chart"
 	"github.com/shardline/shardline/internal/model/cluster"
 	"github.com/shardline/shardline/internal/storage/home"
@@ -44,6 +45,7 @@ func TestSlowPatternsAreAnsweredOrRefused(t *testing.T) {
 		{groups: 48, scan: 100 * time.Millisecond},
 		{groups: 1, scan: time.Minute, refusal: chart.DefaultTimeout},
 		{groups: 48, scan: 500 * time.Millisecond, refusal: chart.DefaultTimeout},
+		{groups: 48, scan: 200 * time.Millisecond, refusal: chart.DefaultTimeout / 2},
 		{groups: 192, scan: time.Second, refusal: chart.DefaultTimeout / 2},
 	} {
 		w := newWorld(1, 3, c.groups)
@@ -66,6 +68,18 @@ func TestSlowPatternsAreRefusedUpFront(t *testing.T) {
 			w.Failf("got %v after %v", err, took)
 		}
 	})
+}
+
+func TestPatternsThatNearlyFitAreRefusedUpFront(t *testing.T) {
+	w := newWorld(1, 3, 1)
+	w.scanTime = chart.DefaultTimeout * 4 / 3
+	var broken error
+	w.run(t, func() {
+		if _, took, err := w.nodes[0].chart(request(`{__name__=~"(.?){9}x"}`, 100)); took > chart.DefaultTimeout/2 {
+			broken = fmt.Errorf("only after %v: %w", took, err)
+		}
+	})
+	knownbug.Expect(t, "many_patterns_get_unavailable", broken)
 }
 
 func TestManySlowSelectorsWithoutPatternsAreRefused(t *testing.T) {

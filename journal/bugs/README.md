@@ -13,8 +13,12 @@ K1 to K39 number the faults that the project's own records showed in release 0.4
 | [k21_past_memory](k21_past_memory.md): A node can pass `--memory` | partly fixed | K21 |
 | [k24_k26_first_wave](k24_k26_first_wave.md): A flood can hold up a bystander, above all as it begins | partly fixed | K24, K26 |
 | [k31_k32_full_size](k31_k32_full_size.md): At full size, long dashboards and steady ingest can be refused | open | K31, K32 |
+| [known_k29_budget_not_kept](known_k29_budget_not_kept.md): Long sums are not counted, and some refusals come after reading | partly fixed |  |
+| [late_points_pull_whole_slices](late_points_pull_whole_slices.md): Late rows made a dashboard copy whole slices, or got it refused | partly fixed | dashboard_of_400_slices_refused, dashboard_refused_in_backfill |
 | [lone_expiry_late_after_outage](lone_expiry_late_after_outage.md): After a long outage, a lone node expires points late | partly fixed | lone_clock_dip_stalls_retention |
+| [many_patterns_get_unavailable](many_patterns_get_unavailable.md): A healthy cluster called many patterns unavailable | partly fixed |  |
 | [quota_blocks_prune](quota_blocks_prune.md): A MinIO bucket that is over its quota cannot be pruned | open |  |
+| [token_after_seal_moves_raw_points](token_after_seal_moves_raw_points.md): A token from before a seal moved all the sealed points | partly fixed | token_after_seal_short_runs_move |
 | [turns_refused_by_chance](turns_refused_by_chance.md): Separate devices can be taken for series that take turns | partly fixed | new |
 | [whole_series_uneven_domains](whole_series_uneven_domains.md): One node can store a whole series | open | K30 |
 
@@ -28,12 +32,8 @@ K1 to K39 number the faults that the project's own records showed in release 0.4
 | [k8c_stale_formula](k8c_stale_formula.md): Import stores a formula's stale result | assumption | K8c |
 | [k8d_parquet_without_checksums](k8d_parquet_without_checksums.md): A changed value in a Parquet file without checksums goes unseen | assumption | K8d |
 | [k9_write_lands_after_delete](k9_write_lands_after_delete.md): A write that timed out can be stored after a later delete | assumption | K9 |
-| [known_k29_budget_not_kept](known_k29_budget_not_kept.md): Long sums are not counted, and some refusals come after reading | assumption |  |
 | [last_number_cut](last_number_cut.md): A file that is cut inside its last number can import | assumption |  |
-| [late_points_pull_whole_slices](late_points_pull_whole_slices.md): Late rows made a dashboard copy whole slices, or got it refused | assumption | dashboard_of_400_slices_refused, dashboard_refused_in_backfill |
-| [many_patterns_get_unavailable](many_patterns_get_unavailable.md): A healthy cluster called many patterns unavailable | assumption |  |
 | [three_voters_power_cut](three_voters_power_cut.md): Three control voters wait after a power cut that one does not come back from | assumption | new |
-| [token_after_seal_moves_raw_points](token_after_seal_moves_raw_points.md): A token from before a seal moved all the sealed points | assumption | token_after_seal_short_runs_move |
 
 ## Fixed
 

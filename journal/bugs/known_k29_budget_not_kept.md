@@ -1,6 +1,6 @@
 # Long sums are not counted, and some refusals come after reading
 
-State: assumption
+State: partly fixed
 Covers: known_k29_budget_not_kept
 
 **Found by** the developers, and repeated by the model that tested crashes and limits.
@@ -29,7 +29,7 @@ These are MiB moved by 20 series of 400 slices, where a tenth of the budget is 6
 
 **Tests.** `TestHugeValuesThatCancelKeepTheBudget`, `TestHugeValuesOfSeveralSizesThatCancel` and `TestPicksInDoubtAreNeverKept`. The last was run once on 100,000 charts, of which 21,635 had a doubt, and again on 30,000 once the digits after a gap were removed.
 
-**What is assumed.** A signal is not built so that most of its slices end in a tie to over 100 bits. Those need [all digits of their sums](../shortened-sums.md), and are answered past the budget. We did not build one.
+**Still open.** A signal may be built so that most of its slices end in a tie to over 100 bits. Those need [all digits of their sums](../shortened-sums.md), and are answered past the budget. We did not build one.
 
 Of (b): the number of gaps for every range and length tells a series' times, so no summary has it, and the same holds for distinct values. They are counted where they lie, and the refusal comes before any gap moves (`TestTooManyGapsAreRefusedBeforeAnyMoves`).
-A histogram of steps in the manifests could refuse some of these charts sooner, and was not tried.
+A histogram of steps in the manifests could refuse some of these charts sooner, and was not tried. `TestGapsAreRefusedBeforeReading` is expected to fail.

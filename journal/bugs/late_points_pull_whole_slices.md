@@ -1,6 +1,6 @@
 # Late rows made a dashboard copy whole slices, or got it refused
 
-State: assumption
+State: partly fixed
 Covers: late_points_pull_whole_slices, dashboard_of_400_slices_refused, dashboard_refused_in_backfill
 
 **Found by** the model that tested crashes and limits.
@@ -33,5 +33,6 @@ The tests are `TestAFoldOfRunsThatShareNoHolder` and `TestOfRunsThatShareNoHolde
 
 We first called the largest file's holders near. Their tasks were then hedged while they waited for a paused lender, and 2.45 MB moved where the header stated 1.58. So they are only preferred.
 
-**What is assumed.** All slices of a group's window lie on the same holders, and a seal ends within a third of a query's timeout. That fails only while slices move after a fault or a change of members, or while a group is in trouble.
+**Still open.** As a rule all slices of a group's window lie on the same holders, and a seal ends within a third of a query's timeout. That fails only while slices move after a fault or a change of members, or while a group is in trouble.
 An exact answer needs overlapping points on one node, so one kind must then move, and a fault may cost time but no answer. Such copies can pass the budget, and the header states them. `TestOverlappingRunsThatShareNoHolder` and `TestLatePointsAreSealedIfNothingElseFits` check that.
+`TestLongRunsThatShareNoHolderKeepTheBudget` is expected to fail. Moving a window's slices as one, so that old holders keep all until new ones have all, would end that case.

@@ -1,6 +1,6 @@
 # A healthy cluster called many patterns unavailable
 
-State: assumption
+State: partly fixed
 Covers: many_patterns_get_unavailable
 
 **Found by** the model that tested crashes and limits.
@@ -34,4 +34,5 @@ These are 150,000 devices on three nodes that share three cores, with three runs
 
 With only the larger sample, pricing took 3% of the scan, and two requests that just fit were refused. The tests are `TestSlowPatternsAreRefusedUpFront` and `TestATrialCountsAllWorkAndDoesASample`.
 
-**What is assumed.** Whether work that is close to a timeout ends within it depends on the machine's next seconds, and on whether other replicas take some over. So a request that needs up to 4.5 times its timeout of one core is tried, and refused just before the timeout if it has not ended.
+**Still open.** Whether work that is close to a timeout ends within it depends on the machine's next seconds, and on whether other replicas take some over. So a request that needs up to 1.5 times its timeout at one node is tried, or 4.5 times in a cluster of over three. It is refused just before the timeout if it has not ended: `TestPatternsThatNearlyFitAreRefusedUpFront` is expected to fail.
+With 1.5 for all clusters, 10 of 144 simulated requests were refused that are otherwise answered, all on six nodes or more.

@@ -1,6 +1,6 @@
 # A token from before a seal moved all the sealed points
 
-State: assumption
+State: partly fixed
 Covers: token_after_seal_moves_raw_points, token_after_seal_short_runs_move
 
 **Found by** the model that tested crashes and limits.
@@ -29,8 +29,8 @@ Nor were refusals, since a token that was answered before a seal must give the s
 
 The tests are `TestATokenAmongMingledPointsMovesNone`, `TestEveryKindOfQueryAtATokenOutlastsASeal`, `TestAQueryThatASealOvertakesKeepsItsBudgetAndItsAnswer` and `TestAReadAsksBeforeItFetchesWhatANewPlanWouldLeave`. The second found [a wrong answer](twins_lose_a_held_state.md).
 
-**What is assumed.** Where the two promises conflict, the answer counts for more than the bytes, which the header states. So points are fetched past the budget in these cases.
+**Still open.** Where the two promises conflict, the answer counts for more than the bytes, which the header states. So points are fetched past the budget in these cases.
 
 - The query is so near its budget that its plan has no memory for the seal's runs (`TestASealDoesNotGetATokenRefused`).
-- Seals have overtaken it three times already.
+- Seals have overtaken it three times already. That part of its test is expected to fail.
 - It has hundreds of thousands of runs of up to 16 points, each of which takes fewer bytes than naming it would.

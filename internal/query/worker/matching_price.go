@@ -24,7 +24,11 @@ var errTrialOver = errors.New("the trial has had its time")
 // hopeless reports whether the selectors would outlast the query, even if other replicas shared the call's groups.
 func (m *matching) hopeless(ctx context.Context, c *core) bool {
 	counted, largest, walking := m.try(ctx, c, 0)
-	work := max(largest, counted.All/int64(m.cores*min(max(1, len(m.worker.cfg.Topology().Nodes)), cluster.Copies)))
+	sharers := m.cores
+	if len(m.worker.cfg.Topology().Nodes) > cluster.Copies { // or else one other node would get them all
+		sharers *= cluster.Copies
+	}
+	work := max(largest, counted.All/int64(sharers))
 	tooSlow := false
 	for _, oneIn := range [...]uint64{256, 32} { // the first clears most selectors at next to no cost
 		sample, _, took := m.try(ctx, c, oneIn)
