@@ -28,7 +28,7 @@ func batonOf(ctx context.Context) string {
 // BetweenDeletes runs a short step that reads points and writes them elsewhere, so that it brings back none that are deleted.
 // It waits for the deletes and replacements that have begun, and later ones wait for it, as do other steps. It needs the admin token.
 //
-// They go on if this process falls silent for 10 s. Bulk writes with the step's context then fail with Conflict.
+// They go on if this process falls silent for 10 s. Bulk writes and replacements with the step's context then fail with Conflict.
 func (c *Client) BetweenDeletes(ctx context.Context, step func(context.Context) error) error {
 	for {
 		var taken struct {

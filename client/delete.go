@@ -70,7 +70,7 @@ func (c *Client) Delete(ctx context.Context, d Deletion) (Deleted, error) {
 				d.Progress(so, fraction)
 			}
 		})
-		if err == nil || errors.Is(err, BadRequest) || ctx.Err() != nil || time.Since(advanced) >= c.retryFor {
+		if err == nil || errors.Is(err, BadRequest) || errors.Is(err, Conflict) || ctx.Err() != nil || time.Since(advanced) >= c.retryFor {
 			return done, err
 		}
 		if errors.Is(err, Overloaded) {

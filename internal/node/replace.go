@@ -11,7 +11,7 @@ import (
 // Replace is write.Client.Replace. It holds about so many bytes of points at a time.
 func (n *Node) Replace(ctx context.Context, r *chart.Replacement, stepBytes int64) (done chart.Replaced, err error) {
 	replace := func(cluster.Cut, uint64) (err error) {
-		done, err = n.Writer.Replace(ctx, r, write.ReplaceOptions{StepBytes: stepBytes, ReadToken: n.Query.ReadToken})
+		done, err = n.Writer.Replace(ctx, r, write.ReplaceOptions{StepBytes: stepBytes, ReadToken: n.Query.ReadToken, CheckBaton: n.Leaders.CheckBaton})
 		return err
 	}
 	if r.DryRun {

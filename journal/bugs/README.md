@@ -132,6 +132,7 @@ K1 to K39 number the faults that the project's own records showed in release 0.4
 | [integral_across_changing_tag](integral_across_changing_tag.md): The integral of a device grew when one of its tags changed back and forth | fixed |  |
 | [integral_of_subquery](integral_of_subquery.md): Subqueries lost rows, devices and windows | fixed | subquery_null_rows_dropped, subquery_tags_only_empty, subquery_tz_drops_first_window, top_by_tag_of_subquery |
 | [interleaved_series_underpriced](interleaved_series_underpriced.md): History of series with interleaved IDs took the index to twice its limit | fixed |  |
+| [interrupted_rename_and_delete](interrupted_rename_and_delete.md): Interruptions let a rename lose points, and a delete miss some | fixed |  |
 | [interval_in_minutes_taken_for_minimum](interval_in_minutes_taken_for_minimum.md): Import took "15 min" for a minimum, and gave values another column's times | fixed | new (also in 0.4.0) |
 | [k14_removed_node_not_revoked](k14_removed_node_not_revoked.md): A removed or stolen node's secret cannot be revoked | fixed | K14 |
 | [k19_endless_loop_never_exits](k19_endless_loop_never_exits.md): A node in an endless loop never exited | fixed | K19 |

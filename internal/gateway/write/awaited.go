@@ -40,7 +40,7 @@ func (a *awaited) remove(parcels []*parcel) {
 }
 
 // serve answers home.AwaitedMethod.
-func (a *awaited) serve(_ context.Context, id *state.WriteID) (*home.Awaited, error) {
+func (a *awaited) serve(ctx context.Context, id *state.WriteID) (*home.Awaited, error) {
 	a.mu.Lock()
 	p := a.parts[*id]
 	a.mu.Unlock()
@@ -49,6 +49,11 @@ func (a *awaited) serve(_ context.Context, id *state.WriteID) (*home.Awaited, er
 	}
 	if p.trip.since != nil {
 		return nil, cluster.Errorf(cluster.Overloaded, "its points were read before")
+	}
+	if p.trip.check != nil {
+		if err := p.trip.check(ctx); err != nil {
+			return nil, cluster.Errorf(cluster.Overloaded, "%v", err)
+		}
 	}
 	var s Standing
 	if p.trip.Standing != nil {

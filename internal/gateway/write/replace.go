@@ -35,6 +35,8 @@ type ReplaceOptions struct {
 	StepBytes int64
 	// ReadToken decodes the replacement's snapshot, if it has one.
 	ReadToken func(token string) (cut cluster.Cut, generation uint64, err error)
+	// CheckBaton fails if the replacement's baton has passed on. It is needed only if there is one.
+	CheckBaton func(ctx context.Context, number uint64) (cluster.Cut, error)
 }
 
 // replacement gathers points, and stages them at their groups' leaders whenever they fill its memory.

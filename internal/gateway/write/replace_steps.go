@@ -94,9 +94,15 @@ func (r *replacement) send(ctx context.Context, parts []batch.Part) error {
 	})
 }
 
-// await tells the leaders that ask that the replacement goes on, until ctx ends or its sender leaves.
+// await tells the leaders that ask that the replacement goes on, until ctx ends, or its sender leaves or loses the baton.
 func (r *replacement) await(ctx context.Context) {
 	p := &parcel{trip: &Trip{Standing: func(int) Standing { return Standing{Withdrawn: ctx.Err() != nil || r.Left != nil && r.Left()} }}}
+	if r.Baton != 0 {
+		p.trip.check = func(ctx context.Context) error {
+			_, err := r.CheckBaton(ctx, r.Baton)
+			return err
+		}
+	}
 	p.Header.ID = r.id
 	r.awaited.add([]*parcel{p})
 }
@@ -180,7 +186,10 @@ func (r *replacement) requests() []*home.ReplaceRequest {
 	for _, span := range r.spans {
 		group := r.homes.Of(span.Series.Device)
 		if requests[group] == nil {
-			requests[group] = &home.ReplaceRequest{Header: r.header(group), Steps: r.groups[group].steps, DryRun: r.DryRun, Seen: uint64(min(len(r.seen), 1))}
+			requests[group] = &home.ReplaceRequest{
+				Header: r.header(group), Steps: r.groups[group].steps, DryRun: r.DryRun, Seen: uint64(min(len(r.seen), 1)),
+				Moves: r.Baton != 0 && r.UnchangedSince != "",
+			}
 			if int(group) < len(r.seen) {
 				requests[group].Seen += r.seen[group]
 			}

@@ -28,7 +28,8 @@ type Trip struct {
 	Landed func([]Landing)
 
 	by    state.Writer
-	since cluster.Cut // see Sender
+	since cluster.Cut                 // see Sender
+	check func(context.Context) error // if set, must pass before a part may follow a delete that has overtaken it
 }
 
 // Landing is what became of a part. Without an error a cut covers it, and after one it may have been stored.

@@ -3070,7 +3070,7 @@ func (z *Topology) MarshalMsg(b []byte) (o []byte, err error) {
 		zb0001Len--
 		zb0001Mask |= 0x10000000
 	}
-	if z.BlindClock == 0 {
+	if z.StepClock == 0 {
 		zb0001Len--
 		zb0001Mask |= 0x20000000
 	}
@@ -3298,9 +3298,9 @@ func (z *Topology) MarshalMsg(b []byte) (o []byte, err error) {
 			o = msgp.AppendUint64(o, z.BlindBaton)
 		}
 		if (zb0001Mask & 0x20000000) == 0 { // if not omitted
-			// string "BlindClock"
-			o = append(o, 0xaa, 0x42, 0x6c, 0x69, 0x6e, 0x64, 0x43, 0x6c, 0x6f, 0x63, 0x6b)
-			o = msgp.AppendUint64(o, z.BlindClock)
+			// string "StepClock"
+			o = append(o, 0xa9, 0x53, 0x74, 0x65, 0x70, 0x43, 0x6c, 0x6f, 0x63, 0x6b)
+			o = msgp.AppendUint64(o, z.StepClock)
 		}
 		if (zb0001Mask & 0x40000000) == 0 { // if not omitted
 			// string "Reigns"
@@ -3807,10 +3807,10 @@ func (z *Topology) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				err = msgp.WrapError(err, "BlindBaton")
 				return
 			}
-		case "BlindClock":
-			z.BlindClock, bts, err = msgp.ReadUint64Bytes(bts)
+		case "StepClock":
+			z.StepClock, bts, err = msgp.ReadUint64Bytes(bts)
 			if err != nil {
-				err = msgp.WrapError(err, "BlindClock")
+				err = msgp.WrapError(err, "StepClock")
 				return
 			}
 		case "Reigns":
@@ -3902,7 +3902,7 @@ func (z *Topology) Msgsize() (s int) {
 	} else {
 		s += 1 + 7 + msgp.Uint64Size + 7 + msgp.Uint64Size + 9 + msgp.Uint64Size
 	}
-	s += 11 + msgp.Uint64Size + 11 + msgp.Uint64Size + 7 + msgp.ArrayHeaderSize
+	s += 11 + msgp.Uint64Size + 10 + msgp.Uint64Size + 7 + msgp.ArrayHeaderSize
 	for za0010 := range z.Reigns {
 		s += z.Reigns[za0010].Msgsize()
 	}

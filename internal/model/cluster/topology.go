@@ -113,9 +113,9 @@ type Topology struct {
 	Standby *Standby `msg:",omitempty"`
 
 	Baton *Baton `msg:",omitempty"` // read it with HeldBaton; replace it rather than change it
-	// BlindBaton is the number of the last whose step began with no word from some node, and BlindClock the Cut.Clock of that time.
+	// BlindBaton is the number of the last whose step began with no word from some node.
 	BlindBaton uint64 `msg:",omitempty"`
-	BlindClock uint64 `msg:",omitempty"`
+	StepClock  uint64 `msg:",omitempty"` // the Cut.Clock at which the last step of all began
 
 	Reigns []Reign `msg:",omitempty"` // by group, of those that have had one; see Reign and SetReign
 

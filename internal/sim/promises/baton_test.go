@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"io"
 	"math"
 	"testing"
 	"time"
@@ -13,6 +14,7 @@ import (
 	door "github.com/shardline/shardline/internal/gateway/write"
 	"github.com/shardline/shardline/internal/model/chart"
 	"github.com/shardline/shardline/internal/model/cluster"
+	"github.com/shardline/shardline/internal/model/series"
 	"github.com/shardline/shardline/internal/node"
 	"github.com/shardline/shardline/internal/sim"
 	"github.com/shardline/shardline/internal/storage/leaders"
@@ -158,6 +160,58 @@ func TestADeleteThatARenameDidNotWaitForSaysSo(t *testing.T) {
 			}
 			r.requireOutcome(outcome, leaders.ErrRenamedPast)
 			r.requireOutcome(r.beginDelete(r.Machines[2], "new", nil), nil)
+		})
+	})
+}
+
+// A client repeats a delete by itself when its connection breaks. No node runs the delete between the two tries.
+func TestADeleteThatARenamePassedBetweenItsTriesSaysSo(t *testing.T) {
+	sim.Seeds(t, 4, func(seed uint64) sim.Result {
+		return simulate(seed, []int{3}, func(r *rig) {
+			for i, want := range []error{leaders.ErrRenamedPast, nil} {
+				id := fmt.Sprint("repeated ", i)
+				err := r.on(r.Machines[1], time.Minute, func(ctx context.Context, n *node.Node) error {
+					ctx, cancel := r.Machines[1].Process.WithTimeout(ctx, time.Minute)
+					defer cancel()
+					_, err := n.Leaders.Delete(ctx, &chart.Deletion{ID: id, Selectors: []string{"power"}, Start: math.MinInt64, End: math.MaxInt64}, func(chart.Deleted) { cancel() })
+					return err
+				})
+				if err == nil {
+					r.World.Failf("the first try was not cut short")
+				}
+				if want != nil {
+					number, _ := r.takeBaton(r.Machines[0])
+					r.keepBaton(r.Machines[0], number, false)
+				}
+				r.requireOutcome(r.beginDelete(r.Machines[2], id, nil), want)
+			}
+		})
+	})
+}
+
+// The erasure's gateway has accepted the baton, and is still reading the request when a delete takes that away.
+func TestALateErasureOfARenameIsRefused(t *testing.T) {
+	sim.Seeds(t, 4, func(seed uint64) sim.Result {
+		return simulate(seed, []int{3}, func(r *rig) {
+			gateway := r.Machines[0]
+			number, _ := r.takeBaton(gateway)
+			outcome, sent := r.beginDelete(r.Machines[1], "", nil), false
+			err := r.on(gateway, time.Minute, func(ctx context.Context, n *node.Node) error {
+				_, err := n.Replace(ctx, &chart.Replacement{Baton: number, Next: func() (*chart.Line, series.Type, error) {
+					for outcome() != nil {
+						gateway.Process.Sleep(time.Second)
+					}
+					if sent = !sent; !sent {
+						return nil, 0, io.EOF
+					}
+					return &chart.Line{Series: series.Series{Name: "power", Device: device(0)}, T: []int64{sim.Epoch.UnixNano()}, V: []float64{1}}, 0, nil
+				}}, 1<<20)
+				return err
+			})
+			if err == nil {
+				r.World.Failf("the replacement went on without its baton")
+			}
+			r.requirePoints(0, "after a late replacement")
 		})
 	})
 }

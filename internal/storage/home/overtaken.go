@@ -40,8 +40,8 @@ type overtaken struct {
 }
 
 // bar logs the start of a delete, which must come before it looks for its series. It returns the earliest time
-// to answer.
-func (r *replica) bar(ctx context.Context, req *leaders.DeleteRequest) (answerAt time.Duration, err error) {
+// to answer. See recentDelete for spans.
+func (r *replica) bar(ctx context.Context, req *leaders.DeleteRequest, spans []state.Replaced) (answerAt time.Duration, err error) {
 	r.overtaken.mu.Lock()
 	parts := slices.Clone(r.overtaken.parts)
 	r.overtaken.mu.Unlock()
@@ -54,7 +54,7 @@ func (r *replica) bar(ctx context.Context, req *leaders.DeleteRequest) (answerAt
 		return 0, err
 	}
 	now := r.svc.Runtime.Now()
-	deletes.add(req, now)
+	deletes.add(recentDelete{req, spans, now})
 	var stated []byte // for later leaders
 	if r.svc.Control.Topology().Has(cluster.Release6) && req.Msgsize() <= state.StatedDeleteBytes/4 {
 		stated, _ = req.MarshalMsg(nil) // no field can fail to encode

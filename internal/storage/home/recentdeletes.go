@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/shardline/shardline/internal/base/locks"
+	"github.com/shardline/shardline/internal/model/series"
 	"github.com/shardline/shardline/internal/storage/leaders"
 	"github.com/shardline/shardline/internal/storage/state"
 )
@@ -25,8 +26,19 @@ type recentDeletes struct {
 }
 
 type recentDelete struct {
-	req *leaders.DeleteRequest // its patterns may be far larger when they are compiled
-	at  time.Duration
+	req   *leaders.DeleteRequest // its patterns may be far larger when they are compiled
+	spans []state.Replaced       // if it is a replacement, which erases only these of what req names
+	at    time.Duration
+}
+
+func (d recentDelete) touches(part []byte) bool {
+	target, err := d.req.Target()
+	if named := err != nil || target.Touches(part); !named || d.spans == nil {
+		return named
+	}
+	return slices.ContainsFunc(d.spans, func(span state.Replaced) bool {
+		return (&state.Target{Exact: []series.Series{span.Series}, First: span.First, Last: span.Last}).Touches(part)
+	})
 }
 
 // lead takes the counters of a replica that leads in their term. It must come before the other methods.
@@ -39,11 +51,11 @@ func (d *recentDeletes) lead(stats state.Counters, now time.Duration) {
 }
 
 // add must come before the delete's bar is logged.
-func (d *recentDeletes) add(req *leaders.DeleteRequest, now time.Duration) {
+func (d *recentDeletes) add(one recentDelete) {
 	d.mu.Lock()
 	defer d.mu.Unlock()
-	d.list = append(d.list, recentDelete{req, now})
-	d.bytes += req.Msgsize()
+	d.list = append(d.list, one)
+	d.bytes += one.req.Msgsize()
 	for d.bytes > recentDeleteBytes {
 		d.bytes, d.forgot = d.bytes-d.list[0].req.Msgsize(), max(d.forgot, d.list[0].at)
 		d.list = slices.Delete(d.list, 0, 1)
@@ -70,14 +82,8 @@ func (d *recentDeletes) mayErase(part []byte, arrived time.Duration, awaited uin
 			if _, err := req.UnmarshalMsg(data); err != nil {
 				return true
 			}
-			list = append(list, recentDelete{req, inheritedAt})
+			list = append(list, recentDelete{req, nil, inheritedAt})
 		}
 	}
-	return slices.ContainsFunc(list, func(one recentDelete) bool {
-		if one.at < arrived {
-			return false
-		}
-		target, err := one.req.Target()
-		return err != nil || target.Touches(part)
-	})
+	return slices.ContainsFunc(list, func(one recentDelete) bool { return one.at >= arrived && one.touches(part) })
 }

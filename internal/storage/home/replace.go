@@ -27,7 +27,11 @@ func (s *Service) serveReplace(ctx context.Context, req *ReplaceRequest) (*Repla
 	if err := r.closeOrphans(ctx); err != nil {
 		return nil, err
 	}
-	answerAt, err := r.bar(ctx, deleteAround(req.Spans))
+	deleted := req.Spans
+	if req.Moves {
+		deleted = nil
+	}
+	answerAt, err := r.bar(ctx, deleteAround(deleted), deleted)
 	if err != nil {
 		return nil, err
 	}

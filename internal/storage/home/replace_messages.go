@@ -32,6 +32,8 @@ type ReplaceRequest struct {
 	Spans  []state.Replaced
 	Seen   uint64 // see state.Replace
 	DryRun bool
+	// Moves says that the points of the spans are kept elsewhere. A write on its way then undoes nothing, and would be lost if kept out.
+	Moves bool
 }
 
 // ReplaceReply is the outcome of a replacement in one group.

@@ -17,8 +17,8 @@ import (
 // no group can put the two in order by itself. The step therefore takes the cluster.Baton, and waits for the deletes and
 // replacements that have begun. Later ones wait for it.
 //
-// They take the baton away from a step that has stopped renewing it. Its late copies are then refused: see CheckBaton.
-// A step in turn does not wait for an absent node. A delete that it may have passed then ends with ErrRenamedPast.
+// They take the baton away from a step that has stopped renewing it. Its late copies and erasures are then refused: see CheckBaton.
+// A step in turn does not wait for an absent node, nor for the next try of a delete. One that it may have passed ends with ErrRenamedPast.
 
 const (
 	// batonLife is how long a waiter must see no renewal.
@@ -63,7 +63,9 @@ func (c *Client) Erase(ctx context.Context, own uint64, erase func(cut cluster.C
 	}()
 	cut, err := c.readCut(ctx)
 	t := c.Control.Topology()
-	if held := t.HeldBaton().Number; err == nil && held != 0 && held != own {
+	if held := t.HeldBaton().Number; err == nil && own != 0 && own != held {
+		return ErrBatonLost
+	} else if err == nil && held != 0 && held != own {
 		after.Store(held)
 		if err = c.outwait(ctx, held); err == nil {
 			cut, err = c.readCut(ctx)
@@ -156,12 +158,24 @@ func (c *Client) awaitErasures(ctx context.Context, number uint64) (bool, error)
 		}
 		return nil
 	}) != nil
-	if busy || !blind.Load() {
-		return !busy, nil
+	if busy {
+		return false, nil
 	}
-	return true, c.edit(ctx, func(next *cluster.Topology) error {
-		if next.BlindBaton < number && next.HeldBaton().Number == number {
-			next.BlindBaton, next.BlindClock = number, c.Control.KnownCut().Clock()
+	return true, c.recordStep(ctx, number, blind.Load())
+}
+
+// recordStep lets the deletes that a step has not waited for learn of it.
+func (c *Client) recordStep(ctx context.Context, number uint64, blind bool) error {
+	cut, err := c.readCut(ctx)
+	if err != nil {
+		return err
+	}
+	return c.edit(ctx, func(next *cluster.Topology) error {
+		if next.HeldBaton().Number != number {
+			return nil
+		}
+		if next.StepClock = max(next.StepClock, cut.Clock()); blind {
+			next.BlindBaton = number
 		}
 		return nil
 	})

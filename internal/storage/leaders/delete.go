@@ -55,7 +55,7 @@ func (c *Client) deleteFrom(ctx context.Context, cut cluster.Cut, after uint64, 
 	run := func() (chart.Deleted, error) {
 		total, err := c.deleteInGroups(ctx, common, times, cut, progress)
 		// The topology is as new as the cut that covers the delete.
-		if t := c.Control.Topology(); err == nil && !d.DryRun && (t.BlindBaton > after || d.ID != "" && t.BlindClock > common.Began) {
+		if t := c.Control.Topology(); err == nil && !d.DryRun && (t.BlindBaton > after || d.ID != "" && t.StepClock > common.Began) {
 			err = ErrRenamedPast
 		}
 		return total, err

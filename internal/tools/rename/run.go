@@ -32,7 +32,7 @@ type Job struct {
 	Moved int64
 }
 
-// errOvertaken ends a turn whose copy was refused, as others no longer wait for it.
+// errOvertaken ends a turn whose copy or erasure was refused, as others no longer wait for it.
 var errOvertaken = errors.New("the cluster keeps losing touch with this command")
 
 // Run uses up the moves. After an error it has lost nothing.
@@ -60,6 +60,9 @@ func (j *Job) turn(ctx context.Context, moves []*Move) ([]*Move, error) {
 			step = step[:1]
 		}
 		last, points, err := j.move(ctx, step, most)
+		if errors.Is(err, client.Conflict) && j.hasLostBaton(ctx) {
+			return moves, errOvertaken
+		}
 		if failures++; isPassing(err) && failures < tries && sched.Sleep(ctx, sched.Real, time.Duration(failures-1)*100*time.Millisecond) == nil {
 			continue
 		} else if errors.Is(err, client.Conflict) {
@@ -79,6 +82,12 @@ func (j *Job) turn(ctx context.Context, moves []*Move) ([]*Move, error) {
 			return moves, nil
 		}
 	}
+}
+
+// hasLostBaton sends a replacement of nothing, which can clash in no other way.
+func (j *Job) hasLostBaton(ctx context.Context) bool {
+	_, err := j.Cluster.Replace(ctx, &client.Replacement{})
+	return errors.Is(err, client.Conflict)
 }
 
 // firstStep returns whole series that expire alike, or one that may be too long. It divides a device only if that is too large.
@@ -143,9 +152,7 @@ func (j *Job) move(ctx context.Context, step []*Move, limit int64) (last, points
 		last = out.last
 	}
 	in.Close()
-	if _, failure := writer.Close(); errors.Is(failure, client.Conflict) {
-		return 0, 0, errOvertaken
-	} else if err != nil || failure != nil {
+	if _, failure := writer.Close(); err != nil || failure != nil {
 		return 0, 0, cmp.Or(err, explainRefusal(failure))
 	}
 	erase.Start, erase.End, erase.UnchangedSince = client.At(time.Unix(0, first)), client.At(time.Unix(0, last+1)), in.Snapshot
