@@ -174,7 +174,7 @@ func (d *direct) read() error {
 		d.data = larger
 	}
 	if begins && d.parked != nil { // before a long read, which may let in more and so hide how long the request has waited
-		d.arrived = sched.When(clock, func() time.Duration { return sinceLastData(d.parked.fd) })
+		d.arrived = sched.When(clock, func() time.Duration { return d.base.age(d.parked.fd) })
 	}
 	n, err := d.conn.Read(d.data[len(d.data):cap(d.data)])
 	d.data = d.data[:len(d.data)+n]
@@ -335,7 +335,7 @@ func (d *direct) Waited() time.Duration { return clock() - d.arrived }
 
 // Age implements Peer.
 func (d *direct) Age() (age time.Duration) {
-	d.control(func(fd int) { age = sinceLastData(fd) })
+	d.control(func(fd int) { age = d.base.age(fd) })
 	return age
 }
 

@@ -29,8 +29,9 @@ func hasLeft(fd int) bool {
 // time in which the process was paused. It may be up to 20 ms too much, and is zero if the system does not tell.
 func Age(request context.Context) (age time.Duration) {
 	if tcp := connOf(request); tcp != nil {
-		_ = tcp.raw.Control(func(fd uintptr) { age = sinceLastData(int(fd)) }) // fails only on a closed connection
-		if arrived := request.Value(connKey{}).(*counted).arrived.Load(); arrived != 0 {
+		c := request.Value(connKey{}).(*counted)
+		_ = tcp.raw.Control(func(fd uintptr) { age = c.age(int(fd)) }) // fails only on a closed connection
+		if arrived := c.arrived.Load(); arrived != 0 {
 			age = max(age, clock()-time.Duration(arrived))
 		}
 	}

@@ -36,7 +36,8 @@ type limited struct {
 	unread  atomic.Int64 // connections that have not begun a request
 	closed  chan struct{}
 	close   sync.Once
-	front   *front // nil without an Express
+	front   *front  // nil without an Express
+	pauses  *pauses // nil without TLS
 }
 
 // headerStep is how many bytes of a request that has not begun count as progress. A trickle of fewer keeps no place.
@@ -86,6 +87,10 @@ func Limit(web *http.Server, l net.Listener, limits Limits) net.Listener {
 			u.finish()
 		}
 	})
+	if limits.TLS != nil {
+		limit.pauses = new(pauses)
+		go limit.pauses.watch(limit.closed)
+	}
 	if limits.Express != nil {
 		limit.front = &front{
 			limited: limit, Limits: limits, firstTimeout: web.ReadHeaderTimeout, idleTimeout: web.IdleTimeout,
@@ -114,7 +119,7 @@ func (l *limited) Accept() (net.Conn, error) {
 
 // count waits for a connection's place.
 func (l *limited) count(conn net.Conn, evict io.Closer) (*counted, error) {
-	c := &counted{Conn: Wrap(conn), listener: l, remote: conn.RemoteAddr()}
+	c := &counted{Conn: Wrap(conn), listener: l, remote: conn.RemoteAddr(), accepted: clock()}
 	if c.place = l.places.Take(evict, l.closed); c.place == nil {
 		_ = conn.Close()
 		return nil, net.ErrClosed
@@ -145,6 +150,7 @@ type counted struct {
 	handshake handshake
 	intake    intake
 	remote    net.Addr
+	accepted  time.Duration
 	express   bool         // net/http does not have it
 	posting   atomic.Bool  // see ExpectNoReader
 	arrived   atomic.Int64 // direct.arrived of the request with which net/http got it, or zero
