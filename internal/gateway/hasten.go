@@ -27,14 +27,14 @@ func (q *query) hastenSeals(ctx context.Context, groups []*groupPlan) (bool, err
 	}
 	patience, cancel := q.gw.rt.WithTimeout(ctx, q.timeout()/3)
 	defer cancel()
-	done, sealed := make(chan struct{}), q.cut
-	q.gw.rt.Go(func() { // a seal that was given up would be work in vain
+	gw, done, sealed := q.gw, make(chan struct{}), q.cut
+	gw.rt.Go(func() { // a seal that was given up would be work in vain
 		defer close(done)
-		ctx, cancel := q.gw.rt.WithTimeout(context.WithoutCancel(ctx), chart.MaxTimeout)
+		ctx, cancel := gw.rt.WithTimeout(context.WithoutCancel(ctx), chart.MaxTimeout)
 		defer cancel()
-		_ = sched.Each(q.gw.rt, len(late), len(late), func(i int) error { return q.gw.cfg.Home.SealGroup(ctx, late[i], sealed[late[i]]) })
+		_ = sched.Each(gw.rt, len(late), len(late), func(i int) error { return gw.cfg.Home.SealGroup(ctx, late[i], sealed[late[i]]) })
 	})
-	_ = q.gw.rt.Wait(patience, done, sched.Forever) // a right answer beyond the budget is better than none
+	_ = gw.rt.Wait(patience, done, sched.Forever) // a right answer beyond the budget is better than none
 	q.cut, q.resolved, q.sides = nil, nil, nil
 	return true, q.openSnapshot(ctx)
 }

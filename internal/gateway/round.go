@@ -53,13 +53,13 @@ type workerCalls struct {
 func (w workerCalls) Withdraw(task int32) bool { return w.exchange.withdraw(task) }
 
 func (w workerCalls) Request(node cluster.NodeID, tasks []int32) func(context.Context) (*scatter.Reply, error) {
-	q, far := w.q, w.q.far
+	q, gw, far := w.q, w.q.gw, w.q.far // the call may outlast its round, and so meet query.restart
 	method, body := w.exchange.request(tasks)
-	if node != q.gw.peers.Self() {
+	if node != gw.peers.Self() {
 		q.movedBytes += int64(len(body))
 	}
 	return func(ctx context.Context) (*scatter.Reply, error) {
-		reply, moved, err := q.gw.cfg.Endpoint.Call(ctx, node, method, body)
+		reply, moved, err := gw.cfg.Endpoint.Call(ctx, node, method, body)
 		if err != nil {
 			return nil, err
 		}
@@ -67,7 +67,7 @@ func (w workerCalls) Request(node cluster.NodeID, tasks []int32) func(context.Co
 			return nil, fmt.Errorf("got %d results, want %d", len(reply.Results), len(tasks))
 		}
 		return &scatter.Reply{
-			Report: &scatter.Report{Took: reply.Took, Waited: q.gw.waitOf(reply, far), Load: reply.Load},
+			Report: &scatter.Report{Took: reply.Took, Waited: gw.waitOf(reply, far), Load: reply.Load},
 			Arrived: func() {
 				q.replies, q.movedBytes = append(q.replies, reply.Buffers...), q.movedBytes+int64(moved)
 				q.used, q.diskUsed = q.used+reply.Used, q.diskUsed+reply.DiskUsed
