@@ -167,7 +167,7 @@ func (c *Client) Aggregate(ctx context.Context, req *AggregateRequest) (*Aggrega
 	}
 	defer r.release()
 	result := &Aggregates{Cost: r.cost()}
-	if err := json.Unmarshal(r.body.Bytes(), result); err != nil {
+	if err := result.decode(r.body.Bytes()); err != nil {
 		return nil, fmt.Errorf("decode the aggregates from %s: %w", r.node.url, err)
 	}
 	result.Series = slices.DeleteFunc(result.Series, func(w Windows) bool { return req.leavesOut(w.Series) })
