@@ -110,13 +110,28 @@ At first a round waited for any surplus. The history check's deletes keep one up
 ## Coming to rest
 
 After a backfill of 12 farms into three cells, the balancer once moved 40% of the series to mend 11.3, 10.5 and 8.3 GiB a node, and then 58%. It weighed slices that had yet to be merged, and held each group to twice the mean, though a group's slices lie on all disks of its cell.
-Bytes now count only once they are steady, a group may have four times the mean, and a cell 1.12 in place of 1.08. The 48 machines came to rest 152 and 209 s after their load. The 12 farms were not run again for this entry.
+Bytes now count only once they are steady, a group may have four times the mean, and a cell 1.12 in place of 1.08. The 48 machines came to rest 152 and 209 s after their load.
+
+That left the kind of fault. A move had only to lower the squared loads by its estimated weight, so a farm that is a quarter of a cell could move to turn 1.13 and 0.87 into 0.89 and 1.11. Weights are off by more than that gain, so the farm moved on.
+The memory of former maps does not stop this, as each taker is another group and a moment of balance clears it.
+
+A transfer must now leave its taker lighter than its giver was even if it proves 1.5 times as heavy. It must also leave a fifth of the limits of more urgent measures free, as reads waver.
+`TestBalancingComesToRestThoughWeightsAreRough` has 40 fleets of each of five shapes, whose farms differ by 15% in their bytes for a point, and change by 8% at each move.
+
+| | Before | After |
+|---|---|---|
+| Fleets that kept moving: 12 farms on 3 cells; all shapes | 4 of 40; 5 of 200 | 0; 0 |
+| Moves of a device, with 12 farms on 3 cells | 0.88 | 0.63 |
+
+The two margins were not measured apart. The price is that cells may stay up to one and a half small farms apart, which exceptions then even out. The memory of maps stays, for errors beyond the margin.
+On 18 processes (`cells -nodes 18 -farms 12 -alike -days 28 -place-by farm -trials disks,popular`), devices moved in two rounds and not in the eight minutes after, and the fullest disk had 1.00 of the mean. But the former rule did the same there, so that run shows only that nothing was lost.
 
 ## Wrong guesses
 
 - **That any change of the placement should raise the generation.** Drawing a new map did, though it moves nothing. A group that had yet to settle the last round then took that round for failed, and showed a device twice or not at all. The simulation found it in 7 of its first 840 runs.
 - **That balancing ends, since each move lowers the squared loads.** A device's bytes are estimated from its group's, so they change when it moves, and one went to and fro every 1.5 s. The leader now refuses a map that it has passed through since the last balance.
 - **That an override only loses recent writes.** After a transfer all of a device's history is recent to its taker. So the taker stores a copy of its state first. An override can also lose the topology that ended a round, after groups have acted on it, and an edit that ends the round as failed could land after the override.
+- **That a test which fails with sealed points has found a fault of transfers.** `TestAnOverrideKeepsATransferThatNoTopologyHas` takes five of six disks, which can be all that have a slice. In 120 runs, the 28 that were stuck were all in cases with exactly as many runs that had lost a slice so, and no answer was wrong. It now seals on purpose too, and wants every point once the file is brought back.
 - **That a restore has its map once no group waits.** With a change that can be called off, it then copied whole files to groups that were not their homes. The random test found that in 1 of 60 runs.
 - **Fixed halves of a cell.** Only two nodes then have a lost node's slices, and one sent 78 to 84% of them. Groups now exchange some nodes between the halves.
 - **That a giver's slices shrink soon.** A quarter of what is left, each minute, took seven minutes for a few MB. Givers now get the allowance of a split.

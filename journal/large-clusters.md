@@ -62,6 +62,19 @@ So we do not know what rouses the nodes, or who connects.
 As measured these **miss**: 2.4, 3.0 and 1.4 times, against 1.15, 1.4 and 1. But only the calls can be trusted. The "idle" use that is taken off rose from 7.6 cores to 20 during the trial, so the grid's figures were negative.
 We did not find what ran. The fullest disk had 8.5 times the mean, so it may have been the balancers. A fair trial needs 2,000 farms, so that a large one is under half a cell, and far more time to come to rest.
 
+## Scouts and found gateways
+
+**Gateways keep to the scout that they are connected to,** so the other scouts had only the lists of their first second. The first gateway to turn to one had it fetch over a hundred, or got no copy from it.
+Scouts now look every 5 s, and fetch before they are copied. `TestGatewaysCopyTheLabelsOfAllGroupsFromAScout` had been made to allow three calls for that. It wants exactly one again, and passes seeds 1 to 40.
+
+**Clients' lists had met only mocks.** Reading the client for a test on 65 processes showed three faults.
+
+| Fault | Now |
+|---|---|
+| A client listed gateways after its first read, by when a command has ended | Commands look first |
+| Whatever answered at a listed address was believed, even another cluster | Health checks and answers must have the cluster's ID |
+| A read went from one silent gateway to the next, and after three waited 2 s for each | It goes to a given node next |
+
 ## Wrong guesses, and what was not built
 
 - We expected bytes to matter most. Differences halved what the control leader sent under load, and did not shorten the recovery.
