@@ -89,6 +89,7 @@ Its figures are from the day of the decision, often on a busy machine. Today's f
 | [line](line.md) | One line for writes, and the tick as their unit |
 | [express](express.md) | Posts without net/http, read in rounds |
 | [cost-of-writes](cost-of-writes.md) | What is left of a write's cost and wait |
+| [million-series](million-series.md) | A million live series in 4 GiB |
 | [rows-of-devices](rows-of-devices.md) | Heads of device rows |
 
 ## Backups

@@ -62,10 +62,11 @@ On eight separate machines it was **300 and 510 ms** with posts alone, before th
 - **Bytes between nodes.** Of 40 a point on one host, the log was about 10, bundles 4, queries 9, slices 5 and the [copies for heirs](manifests.md) 5. Only the last are new since 0.5.0. They were mostly heads that had grown for 16 s.
 - **Disk after loading** was 16 GB against 13. With three days of history both releases had the same bytes at every moment: 308 MB of slices when loaded, 684 after 25 s and 375 after two minutes. So we infer that the figure counted replaced slices, of which a quicker load leaves more.
 
-## A million series in 4 GiB is not confirmed
+## A million series in 4 GiB was not confirmed
 
 Three nodes of 1,365 MiB stayed under 1,307 for 200 s of collectors. But on three cores with the generator they stored only 71% of the load. Half the fleet on 730 MiB kept up, with 13 failed tries, and the collector took a fifth of the CPU.
-8,000 devices that posted each 4 s under TLS, on 680 MiB and before messages were recycled, collapsed: 38% was marking. A connection that has had a full TLS record keeps 28 KB, which nothing accounts for.
+8,000 devices that posted each 4 s under TLS, on 680 MiB and before messages were recycled, collapsed: 38% was marking. A connection that has had a full TLS record keeps 28 KB, which nothing accounted for.
+[million-series](million-series.md) has the fixes, and the runs that then held.
 
 ## Wrong guesses and leads
 

@@ -69,7 +69,7 @@ That one had waited 4 s for a cut, and ran out of time in the rush after it. A q
 On 120 processes with three cores, the p99 of a flood's refusals went from 1.0 s to 5.4 with debts.
 
 We first guessed that the flood's own queries hung, and passed for an outage. So an outage no longer ends an overload. That left the 5.4 s as they were, but helps in the simulation.
-With 12 nodes on two cores and messages of 8 ms, no rule answers anything of a flood of 3,600. On five seeds 166 to 289 failed late under the old rule, 660 to 920 under debts, and 297 to 546 with this step. **That is still worse than it was.**
+With 12 nodes on two cores and messages of 8 ms, no rule answers anything of a flood of 3,600. On five seeds 166 to 289 failed late under the old rule, 660 to 920 under debts, and 297 to 546 with this step. Queries that timed out were repaying debts, and [without that](bugs/k16_k37_flood_ends_in_timeouts.md) it is 141 to 163.
 
 A log of each judgement showed the cause. A new kind of query owed the 1 ms of its plan, and one that was planned late stayed in that class and repaid its whole cost. All requests of a class now owe and repay the same.
 In one run the p99 was then 1.05 s, and none timed out, where 1,100 had. Another client still had 22 small charts refused, as they share the class of plans.

@@ -24,8 +24,28 @@ In 7 seeds of 300 a gateway with nothing in flight also refused one chart of a l
 
 [Debts](../debt.md) have since replaced the first row's test for an outage, its opening with four, and that lone query.
 
-**Still open.** About 0.1% of such a flood still ends late, on the one seed that we counted. Where messages are so slow that nothing is answered, it is 8 to 15%, twice as much as before debts. The run on separate machines was not repeated, and [1,000 processes](../large-clusters.md#on-1000-processes) still take over 20 s to recover from a pause.
+Traces of each gateway then showed three more causes. The last column is a harsher flood of 3,600, of which nothing is answered: all nodes share two cores, and messages cost 8 ms.
 
-**Tests.** `TestLittleOfAFloodThroughManyGatewaysFailsLate` allows 3%. `TestAFloodThroughManyGatewaysIsRefusedEarly` allows none, and is expected to fail.
+| Change | Answered, mean of seeds 1 to 40 | Late, of their 95,000 | Late in the harsher flood, 5 seeds |
+|---|---|---|---|
+| Debts | 177 | 145 | 233 to 429 |
+| A limit counts as growing only if it grew within a round trip of the waiter's coming | 176 | 108 | 233 to 429 |
+| A query that times out repays no debt. Three of those had ended an overload | 176 | 108 | 141 to 163 |
+| **One survey of the nodes' queues a round trip.** Pings were half of all calls | 193 | 67 | 141 to 163 |
+| In its place, one in two round trips: **lost** | 219 | 169 | |
+| That, and no query starts while a smaller one waits: **lost** | 208 | 55 | |
+
+We chose by those seeds, so we ran 41 to 80 too. There the answers rose from 166 to 179, and the late failures fell only from 241 to 196.
+The last row is `experiments/lost/no-opening-behind-smaller.patch`. It passed every test on its own seed, but refused a light load in 19 of 20 other seeds of `TestDistanceIsNotOverload`.
+
+**Still open.** 0.14% of such a flood ends late, on 36 seeds of 80, and 2% on the worst. Where nothing is answered it is 4%. These causes are left:
+
+- Before any reply, each gateway starts three queries in each of two classes. That is over 3 s of the cluster's work, and more on its busiest node.
+- A gateway that has not yet met slow messages counts a query as 1 ms, and starts twenty.
+- A query of unknown cost makes its client look modest, and a plan that moves on to another class repays a debt.
+
+The run on separate machines was not repeated, and [1,000 processes](../large-clusters.md#on-1000-processes) still take over 20 s to recover from a pause.
+
+**Tests.** `TestLittleOfAFloodThroughManyGatewaysFailsLate` allows 3%, and `TestAFloodOfWhichNothingIsAnsweredStaysRefused` 6% of the harsher flood. `TestALimitThatGrewLongAgoDelaysNoRefusal` has one cause by itself. `TestAFloodThroughManyGatewaysIsRefusedEarly` allows none, and is expected to fail.
 
 **Cost.** Over slow links, a burst's first queries wait while their class's limit doubles.

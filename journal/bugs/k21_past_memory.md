@@ -19,6 +19,12 @@ The node then peaked at 195 MiB. One seal can still add a file to every window, 
 **Cost.** Such a backfill goes at the pace of the merges. On three busy cores that third request was not done after five minutes, nor before the fix when we stopped it after two.
 A milder one, of 12,000 points in 1,000 windows with a seal after each request, took 91 s in place of 37. One of its requests got 503 for 63 s, as seals wait for merged files to leave the index.
 
+## A large fleet with TLS
+
+With 5,556 posting devices, a node of 1,365 MiB that was short of cores took 2,025. A connection counts as 24 KiB, but in an overload each held over 100.
+The same load now peaks at 1,158 MiB, and at 1,249 in the overload after a pause. [million-series](../million-series.md) has the causes and the runs.
+The tests are `TestIdleTLSConnectionsKeepNoRecords`, `TestHandshakesTakeTurnsWhichNoPeerCanKeep`, `TestAnOverloadLeavesOnlyLargePostsToNetHTTP` and `TestLoansLengthenRunsWithinTheNodesMemory`.
+
 ## Still open
 
 **How it shows.** A node that is restarted with a `--memory` that its index alone fills took 300 MiB of 256. In one soak a heap also grew from 51 to 86 MiB, of which there is no profile.

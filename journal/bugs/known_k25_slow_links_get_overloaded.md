@@ -20,6 +20,10 @@ Release 0.5.0 measured both, and excused eight steady round trips and twelve slo
 
 Both pass 12 seeds of 12. The first is `TestWritesBeginOverUnevenLinks`.
 
+**Fix, for one lucky write.** With up to 500 ms, 1 seed of 40 still had refusals. After 17 s in which all writes timed out, one was stored in 3.2 s. The lane took that for the cluster's rate, and its bound fell from 650,000 points to 10,000.
+A lane whose quickest write takes over a second now lets a light load wait too. Seeds 1 to 60 pass, and `TestOneWriteThatTookSecondsIsNoRateToRefuseBy` scripts the case.
+`TestWritesBeginOverUnevenLinks` had once failed 2 seeds of 40. Just before this fix it passed seeds 1 to 260, so we could not trace that.
+
 **Fix, for charts on a starved host.** A deadlocked node refused charts in 4 of 88 runs of `deadlock-and-stop`, three of them in its first second. A chart waits 0.83 s for its turn, and a node that is short of cores takes up to 2 s longer to call a replica halted.
 A replica that has stood still for one look of the watchdog *falters*, however starved the node is. Meanwhile its gateway begins to refuse no class of queries. This cause was read from the code: a simulated deadlock on a starved node refused no chart, with or without the fix.
 An entry's bytes add a little to its patience, so halting takes three looks and not two, even on a quick host. With the fix, 20 deadlocks on two cores beside 8 busy loops broke no promise. At the old rate, that happens by chance two times in five.
