@@ -47,6 +47,31 @@ We guessed that the walk's 32,768 points overflowed the processor's cache, but 4
 
 A chart of 200 stored series took 12.4 to 14.1 ms before, and 11.8 to 13.2 after, with the same allocations.
 
+### One pass, and cheaper packing
+
+The worst requests are a day of 200 turbines on two clocks. These are the median milliseconds and the mean CPU of 20 requests in turn, on five nodes that shared three busy cores. Each change is by itself.
+
+| Request | Before | One pass | Packing without branches |
+|---|---|---|---|
+| `lttb` with `where` | 176, 411 | 131, 360 | 171, 440 |
+| `lttb`, two clocks | 176, 393 | 134, 361 | 155, 416 |
+| `lttb`, a mast | 161, 379 | 127, 312 | 153, 364 |
+| `m4`, two clocks | 193, 398 | 195, 369, untouched | 155, 322 |
+
+[One pass](../experiments/lost/formulas-in-one-pass.patch) holds all points of a line that is one short span, and so needs no count. We had expected it to save the counting pass' third. It saved 8 to 18% of the CPU, where noise moved the untouched case by 7%.
+It lost because it takes up to 4 MiB on each core, which is twice a request's budget on 32 cores, does nothing for a chart with gaps, and still misses 5 ns. An earlier run, during merges, was 16% quicker.
+
+Packing took a quarter of `m4`. Many differences of decimals are no decimals, and each restarted the vector loop. The block was then divided a second time. `BenchmarkDifferences` fell from 22 to 24 ns a point to 9 to 12.
+
+**The aim of 5 ns is missed for a day of 200 turbines.** Three runs of `BenchmarkFormulas` at `a2cf08cc`, on a quiet host of 32 cores, took 21 to 118 ms a request:
+
+| Request | ns for each input point |
+|---|---|
+| With `where`: `lttb`, `lttb-time`, `m4` | 8.3 to 12.0, 7.0 to 8.9, 4.9 to 5.2 |
+| Two clocks: `lttb`, `m4` | 13.3 to 14.6, 8.1 to 8.7 |
+| A mast | 13.0 to 14.4 |
+| Bins, episodes, availability | 7.4 to 8.9, 5.6 to 6.4, 6.1 to 6.4 |
+
 ## Planning apart from InfluxQL
 
 `query/plan` has what was independent of syntax: selections, the choice of folds, fills, stages, subqueries, limits and the one snapshot. The JSON API shares only its division by calendars, as its requests are already questions to the store.
@@ -61,5 +86,4 @@ A short string is its own code, so a worker can match it. The gateway first has 
 ## Left open
 
 - A fleet's availability takes two requests, and its curves four. Homes could cut and batch the spans of folds that have no `with`.
-- The walk's second pass could be saved where a line is one short span.
 - The search for a derived neighbour or a carried value is priced round by round, and not beforehand.

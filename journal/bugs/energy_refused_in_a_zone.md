@@ -10,6 +10,6 @@ Covers: new
 **Cause.** Both took the subquery's table. A zone's windows began with a look for its first row, and a fold of rises was used only if the outer statement took every series.
 
 **Fix.** Rises keep their points' times, so a bounded range needs no such look, and an open one finds its first window from their sums. The outer filter is applied to the stored series if it takes the same of them as of their groups.
-`ORDER BY time DESC` still takes the table, as the subquery then runs backwards.
+`ORDER BY time DESC` still takes the table, as the subquery then runs backwards, unless that has `ORDER BY time ASC` of its own.
 
 **Test.** `TestACountersRisesAddUpWhereThePointsLie`.
