@@ -58,7 +58,7 @@ The worst requests are a day of 200 turbines on two clocks. These are the median
 | `lttb`, a mast | 161, 379 | 127, 312 | 153, 364 |
 | `m4`, two clocks | 193, 398 | 195, 369, untouched | 155, 322 |
 
-[One pass](../experiments/lost/formulas-in-one-pass.patch) holds all points of a line that is one short span, and so needs no count. We had expected it to save the counting pass' third. It saved 8 to 18% of the CPU, where noise moved the untouched case by 7%.
+One pass (`experiments/lost/formulas-in-one-pass.patch`) holds all points of a line that is one short span, and so needs no count. We had expected it to save the counting pass' third. It saved 8 to 18% of the CPU, where noise moved the untouched case by 7%.
 It lost because it takes up to 4 MiB on each core, which is twice a request's budget on 32 cores, does nothing for a chart with gaps, and still misses 5 ns. An earlier run, during merges, was 16% quicker.
 
 Packing took a quarter of `m4`. Many differences of decimals are no decimals, and each restarted the vector loop. The block was then divided a second time. `BenchmarkDifferences` fell from 22 to 24 ns a point to 9 to 12.
