@@ -54,3 +54,38 @@ shardline bench --fleet mixed --devices 6000 --traffic posts --write-every 1s --
 | The soak at `c27eefcc`, for 70 minutes on six cores | 14 rounds with no failed request, and no leak by its rule. The lowest resident memory still rose from 409 MiB in the third to 505 in the last. An earlier start failed, as the check sent a wrong method |
 | The rolling upgrade from `1cfeeaa3`, with 33 wide writes a second again | Five of five passed on three cores. Later one failed on six cores that were shared, by 102 refusals from gateways of 0.5.0, and one passed on cores of its own |
 | The independent history check, unchanged | No wrong answer in five runs, but two failed with ranges that an error had not named. Its second query drops the first one's snapshot, and so needs the control group, which was down. Release 0.5.0 does the same. Its runs beside 0.5.0 fail too, on merges that it judges as those of 0.4.0 |
+
+## A rehearsal of the release checks
+
+A tester, a model that had written none of the code, made these on five cores of a busy host. Several runs shared those cores.
+
+| Check | Commit | Result |
+|---|---|---|
+| The 24 scripts of the faults of 0.3.0, and the 33 of import | `36ce9cc7` | All passed |
+| The eight files with faults of import | `be884b89` | Three were stored rightly, and five refused in the words that their cases ask for |
+| The four scripts that roll from 0.3.0 | `36ce9cc7` | **All failed**, three by waiting for ever. That upgrade no longer exists |
+| Three of those, rolling from 0.5.0 | `d05b6870` | Passed. The fourth is about a rule that only 0.3.0 misread |
+| The 25 scripts of limits | `d05b6870` | All passed |
+| The independent history check, with three of five nodes down | `36ce9cc7` | **Failed**: six errors [left out ranges](../bugs/tokens_leave_ranges_unnamed.md) |
+| The same, after that fix | `be884b89` | Passed |
+| The same beside 0.5.0, with all faults | `36ce9cc7` | **Failed**: three wrong merges, all in one answer of a node that still ran 0.5.0. The check expects such a node to make the mistake of 0.4.0 |
+| A copy that expects the right mean of every node | `d05b6870` | Passed |
+| Its profile `grid` | `d05b6870` | Passed |
+| Its profile `fuzz` | `d05b6870` | No result. The check itself loops for ever if that profile meets the fault `migrate` |
+| The project's check, first with named tokens | Before `4a6d2500` | **Three runs failed.** Two showed [errors with no ranges or the wrong ones](../bugs/tokens_leave_ranges_unnamed.md). In the third, the check misread such an error of InfluxQL |
+| With offloading, cells and power loss | `be884b89` | **Failed** at its 20th fault, `backup`. The load's new writes by tokens went on while the backup was compared |
+| The same, with 18 faults | `02411320` | **Failed** at its 17th, `dead`. That fault still waited for slices that now stay put for 15 minutes, and for a fifth voter that nobody could replace |
+| With 20 other faults | `02411320` | **Failed**: of 98,960 requests, one chart timed out in `grow`, with 12 nodes on five shared cores. That is [a known issue](../bugs/k20_k23_k27_shared_cores.md) |
+| The rolling upgrade from `1cfeeaa3`, and back | `02411320` | Every promise was kept, in 48,417 requests |
+
+### Scripts that cannot pass
+
+| Script | Why | The project's test |
+|---|---|---|
+| `override_keeps_old_cut` | It unpacks three control voters, and there are five | `TestOverrideNeverKeepsAnOldCut`. That had become blunt: its mutant no longer compiled, and then survived, as a later step also needs the silent group. It now pauses the group at a call and not at a time, wakes it between those steps in four more seeds, and catches the mutant |
+| `unavailable_omits_ranges` | It takes nodes 0 to 2 for the control group, and finds no slice that lies as it needs | `TestAnExportNamesTheLostRangesThatItDidNotComeTo` and `TestAChartNamesItsLostNeighboursWhicheverPartFailsFirst`. The mutant `also-naming` is caught |
+| `override_restarts_healthy_group` | Its hung node is now a control voter, so every override is refused and changes nothing. With `--control` the override goes through, and no point is lost | `TestOverrideSparesGroupsThatHaveAMajority`, which catches `override-sound` |
+| `short_windows_at_clock_change` | It holds the product to a sentence that the manual of 0.5.0 corrected, and fails on that release too | `TestShortWindowsBeginWheneverTheClocksShowAMultiple` |
+| `whole_series_uneven_domains` | A zone's only node must have a copy of every slice. It is a known issue, as in 0.5.0 | `TestNoNodeHoldsAWholeSeriesInUnevenDomains`, which is expected to fail |
+| `known_k4_upgrade_expires`, `known_k6_delete_id_from_old_release` | They roll from 0.3.0 | `TestAnUpgradeWithAllNodesStoppedExpiresNothing` and `TestADeleteOfAnOldReleaseAppliesOnceAfterAnUpgradeAndARestore`, on data that 0.3.0 wrote |
+| `known_k5_remove_in_upgrade_loses_slices`, `held_bucket_rule_no_yes` | They need a cluster in which 0.3.0 and this release run together | None is needed. Both pass with 0.5.0 as the older program |
