@@ -1,5 +1,5 @@
 # What kept 1,000 nodes down after an outage
-Status: current. The control group now holds, but **waits are still not usual within 10 s of an outage**.
+Status: current. The control group now holds. Waits were usual within 10 s of an outage or a flood in [single runs](#the-host-and-its-one-disk) at 105 to 120 dashboards a second, but **that is not shown nearer the capacity**.
 
 ## The problem
 
@@ -48,6 +48,32 @@ In the third run the control group had two hand-overs and no silent leader, and 
 So a slow disk or a burst now rouses a node less, gateways probe less, and they keep their connections four times as long. **A fourth run, of `81d057cb`, showed no gain from that**, though its host was more crowded.
 Its capacity was 152 again, and each node still got 63 to 73 pulses and 6 connections. The pause was not over after 20 s, with 135 failures. Waits were usual 5, 3 and 0 s after the flood, but judged by a calm whose p99 was still 3 s; from 10 s on it was 96 ms. 3,999 refusals were late.
 So we do not know what rouses the nodes, or who connects.
+
+## The host and its one disk
+
+The rig now warms the cluster up. These are one run each of `2dad05d1`, by `overload thousand --own-cores 4 --flood 20s --factors 10 --capacity 150 --step 8s --trace`. The capacity was given, and is probably too low, so the pause came at 105 dashboards a second and the flood was 1,500.
+
+| The nodes' files | CPU-seconds that the virtual machine waited for its host | At 200 a second | Usual after: large, small, writes |
+|---|---|---|---|
+| On one disk | 775, in 174 s | 100 answered | The pause: 9, 9, 5 s, by a calm whose p99 was 1.4 s and in which writes failed |
+| On one disk | 2 | | The flood: 1, 0, 0 s |
+| In memory | 1 | All; p99 59 ms on 20 of 28 cores | The pause: 2, 1, 2 s |
+
+- **The one disk is dear.** At 105 a second the nodes took 19.1 cores on it and 14.6 without, for a p99 of 123 ms and 37.
+- **The flood itself misses.** 226 dashboards a second were answered, with a p99 of 3.7 s, while 169 small charts and 135 writes failed.
+- **The fall of the capacity to 152 did not show again,** as those 200 and 226 are above it. Its likely causes are the cold start and the host, but the two builds were never measured alike.
+- **Without their cores these nodes serve almost nothing.** In five more runs the machine waited for 36 to 49% of its time. Two were of `34155f75`, which had reached 214, and three of `d608de62` or variants. None answered over 20 a second, and one did not start.
+
+**Less rousing does gain.** On 100 nodes and three cores, at 15 dashboards a second, `81d057cb` and [its reverse](../experiments/lost/rousing-as-in-small-clusters.patch) ran in turn. The reverse's third run may have met a compiler on its cores.
+
+| 10 to 20 s after the pause | With it | Without |
+|---|---|---|
+| Small messages a second at a node | 34, 34, 37 | 42, 42, 72 |
+| Cores | 2.3, 2.2, 2.3 | 2.4, 2.4, 2.7 |
+| All waits were usual after | 15, 4, 5 s | 14, 10, over 20 s |
+
+**A stall looked like the end of a burst.** Every group with 16,384 unsealed points sealed them after 2 s without a write, so all did as the backlog came. The rig's heads are that large after about two minutes, so this can have hit the long runs that searched for a capacity, and not the short ones above.
+A pause no longer counts as quiet, and large clusters wait longer. `TestAStallOfALargeClusterIsNotTheEndOfABurst` shows the seal, but the gain on 1,000 nodes was not measured.
 
 ## A board's cost
 
