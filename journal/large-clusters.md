@@ -64,7 +64,7 @@ The rig now warms the cluster up. These are one run each of `2dad05d1`, by `over
 - **The fall of the capacity to 152 did not show again,** as those 200 and 226 are above it. Its likely causes are the cold start and the host, but the two builds were never measured alike.
 - **Without their cores these nodes serve almost nothing.** In five more runs the machine waited for 36 to 49% of its time. Two were of `34155f75`, which had reached 214, and three of `d608de62` or variants. None answered over 20 a second, and one did not start.
 
-**Less rousing does gain.** On 100 nodes and three cores, at 15 dashboards a second, `81d057cb` and [its reverse](../experiments/lost/rousing-as-in-small-clusters.patch) ran in turn. The reverse's third run may have met a compiler on its cores.
+**Less rousing does gain.** On 100 nodes and three cores, at 15 dashboards a second, `81d057cb` and its reverse, `experiments/lost/rousing-as-in-small-clusters.patch`, ran in turn. The reverse's third run may have met a compiler on its cores.
 
 | 10 to 20 s after the pause | With it | Without |
 |---|---|---|
