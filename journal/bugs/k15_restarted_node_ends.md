@@ -16,6 +16,6 @@ Without the log, neither of the last two can be proved.
 
 **Fix.** None besides those two.
 
-**Tests.** `TestLargeAKilledNodeStartsAgainAfterAFlood`, behind the tag `large` (docs/internals/history-check.md), repeats the fault. On `33e73bc`, with four cores and a network namespace of its own, the node started in all of seeds 1 to 20, and every promise was kept. So the test was not seen to show the bug.
+**Tests.** `TestLargeAKilledNodeStartsAgainAfterAFlood`, behind the tag `large` (docs/internals/history-check.md), repeats the fault. On `33e73bc`, with four cores and a network namespace of its own, the node started in all of seeds 1 to 20, and every promise was kept. On `d33b5771` it started in 7 runs of 7 of that fault. So the test was not seen to show the bug.
 
 **Cost.** None.

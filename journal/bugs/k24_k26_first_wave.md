@@ -38,6 +38,10 @@ The refusal in `slow-readers` showed again, 0.5 s into the flood and after 41 ms
 
 In 20 runs of `slow-readers`, three held a chart or a write for 1.03 to 1.11 s, and one of those had the refusal. All were within 5 s of the start.
 
+**With the line.** Four runs of `d33b5771` had the five nodes on two cores of a busy host. `slow-readers` held up nobody. In `write-flood`, three held a few of another client's writes for up to 1.36 s.
+In all four, the p99 of the flood's own stored writes was 3.1 to 3.9 s, where the check allows 2. **That is worse than 0.5.0**, which had 1.2 and 1.3 s, and held up a chart for 1.05 s in one of those two runs.
+The line lets 1.5 s of work wait, and all that comes before it stands. We did not trace the rest. One run also held up dashboards in `crowd` and `flood-and-kill`, and refused one.
+
 **Cost.** Where writes take over 25 ms, a small write to many groups can take up to twice as long beside others like it.
 
 In the simulation, `TestLateMessagesAreNoOutage` passed 47 of its seeds 1 to 48 at `4e03bb7`. At seed 28 nothing was refused, but the slowest write after the outage took 1.05 s of the 1 s that is allowed. One gateway had 12 writes in flight, and the cause is not proved.

@@ -12,7 +12,8 @@ Covers: K31, K32
 
 **Cause.** K31: off the grid, a chart reads its slices, and cold ones come from the disk. K32: heads filled faster than seals made room, and a request fails if any one group waits. Heads have since been packed, which may have cured it.
 
-**Fix.** None was tried. Both are matters of speed, on which this round did no work.
+**Fix.** None is shown at full size. An eighth of K32's fleet, with as much memory for each series, [was stored for 220 s with no refusal](../rows-of-devices.md#memory).
+A million series in devices of 60 were still refused at each round of seals, as the heads left the garbage collector too little. With [that mended](../million-series.md) all are stored, but 2% of the posts only at a second try.
 
 **Tests.** `TestLargeLongDashboardsAreAnswered` and `TestLargeSteadyIngestIsStored`, behind the tag `large` (docs/internals/history-check.md). They were never run, so neither was seen to fail. The second uses the fleet `thin`, and we did not check that its devices have clocks of their own.
 
