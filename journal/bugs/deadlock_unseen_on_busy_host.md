@@ -16,3 +16,6 @@ Covers: deadlock_unseen_on_busy_host
 **Cost.** A dump a second, on a node that is stuck at a lock.
 
 **What went wrong.** The failed run's logs are gone, so that this was its cause is likely and not proved.
+
+**It came back** in a crowded run of the same test. On two cores with eight busy loops, the goroutines that counted as at work were all `runnable` inside `sched.Runtime.Wait`: a starved node's timers fire together with the one that takes the dump.
+Those now count as resting too (`TestLoopsThatWakeWithTheDumpHideNoDeadlock`, seen to fail). The three starved runs ended after 34 to 40 s, so none repeated the full minute.

@@ -76,3 +76,15 @@ func TestANodeInAnEndlessLoopExits(t *testing.T) {
 		}
 	}
 }
+
+// A starved node's timers all fire when it next gets a core, which is also when it takes its dump.
+func TestLoopsThatWakeWithTheDumpHideNoDeadlock(t *testing.T) {
+	const dump = "goroutine 1 [running]:\n\ngoroutine 7 [sync.Mutex.Lock]:\n\n" +
+		"goroutine 8 [runnable]:\ngithub.com/shardline/shardline/internal/base/sched.realRuntime.Wait({{0x0?, 0x0?, 0x0?}}, 0x0)\n"
+	var jam Jam
+	for i := range jamSamples {
+		if got, want := jam.Deadlocked(dump), i == jamSamples-1; got != want {
+			t.Errorf("sample %d gives the verdict %v", i, got)
+		}
+	}
+}

@@ -148,7 +148,8 @@ func doingOf(state, stack string) doing {
 			return calling
 		}
 		return resting
-	case begins(state, "chan ", "select", "sleep", "sync.", "semacquire", "coroutine", "finalizer wait", "cleanup wait"):
+	case begins(frames, "github.com/shardline/shardline/internal/base/sched.realRuntime.Wait("),
+		begins(state, "chan ", "select", "sleep", "sync.", "semacquire", "coroutine", "finalizer wait", "cleanup wait"):
 		return resting
 	case begins(state, "syscall"):
 		return calling
