@@ -15,8 +15,12 @@ import (
 
 func (s *site) sendUnawaited(node int, lines string) net.Conn {
 	conn := must(net.Dial("tcp", strings.TrimPrefix(s.URLs()[node], "http://")))
-	must(fmt.Fprintf(conn, "POST /write HTTP/1.1\r\nHost: 127.0.0.1\r\nContent-Length: %d\r\n\r\n%s", len(lines), lines))
+	sendPost(conn, lines)
 	return conn
+}
+
+func sendPost(conn net.Conn, lines string) {
+	must(fmt.Fprintf(conn, "POST /write HTTP/1.1\r\nHost: 127.0.0.1\r\nContent-Length: %d\r\n\r\n%s", len(lines), lines))
 }
 
 func (s *site) sendAndClose(node int, lines string) { s.check(s.sendUnawaited(node, lines).Close()) }
@@ -48,11 +52,46 @@ func TestAnOverdueWriteInAPausedNodesSocketUndoesNoDelete(t *testing.T) {
 
 // The express path leaves a chunked body to net/http, whose handler learns a request's age in another way.
 func TestAnOverdueChunkedWriteUndoesNoDelete(t *testing.T) {
-	wantOverdueWritesKeptOut(t, func(s *site, node int, lines string) net.Conn {
-		conn := must(net.Dial("tcp", strings.TrimPrefix(s.URLs()[node], "http://")))
-		must(fmt.Fprintf(conn, "POST /write HTTP/1.1\r\nHost: 127.0.0.1\r\nTransfer-Encoding: chunked\r\n\r\n%x\r\n%s\r\n0\r\n\r\n", len(lines), lines))
-		return conn
-	})
+	wantOverdueWritesKeptOut(t, (*site).sendChunked)
+}
+
+func (s *site) sendChunked(node int, lines string) net.Conn {
+	conn := must(net.Dial("tcp", strings.TrimPrefix(s.URLs()[node], "http://")))
+	must(fmt.Fprintf(conn, "POST /write HTTP/1.1\r\nHost: 127.0.0.1\r\nTransfer-Encoding: chunked\r\n\r\n%x\r\n%s\r\n0\r\n\r\n", len(lines), lines))
+	return conn
+}
+
+// The second post comes after the delete, and hides when the first came.
+func TestAnOverdueWriteUndoesNoDeleteThoughAnotherFollowsIt(t *testing.T) {
+	const paused, devices = 1, 20
+	s := newSite(t, 3)
+	s.check(s.Signal(paused, syscall.SIGSTOP))
+	var conns []net.Conn
+	for i := range devices {
+		send := []func(int, string) net.Conn{s.sendUnawaited, s.sendChunked}[i%2]
+		conns = append(conns, send(paused, fmt.Sprintf("m,turbine=T%d power=1 1", i)))
+	}
+	time.Sleep(5 * time.Second) // Telegraf's timeout
+	all := client.Deletion{Selectors: []string{"power"}}
+	must(s.client.Delete(t.Context(), all))
+	time.Sleep(100 * time.Millisecond) // more than the error in a time of arrival
+	for i, conn := range conns {
+		sendPost(conn, fmt.Sprintf("m,turbine=T%d pitch=2 2", i))
+	}
+	s.check(s.Signal(paused, syscall.SIGCONT))
+	for _, conn := range conns {
+		answers := bufio.NewReader(conn)
+		for range 2 {
+			answer, err := http.ReadResponse(answers, nil)
+			s.check(err)
+			s.check(answer.Body.Close())
+		}
+		s.check(conn.Close())
+	}
+	all.DryRun = true
+	if back := must(s.client.Delete(t.Context(), all)); back.Points > 0 {
+		t.Errorf("%d deleted points are back", back.Points)
+	}
 }
 
 // The connections stay open, as a proxy's may when its client has given up.

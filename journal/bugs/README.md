@@ -310,7 +310,7 @@ K1 to K39 number the faults that the project's own records showed in release 0.4
 | [thin_link_keeps_regaining_leads](thin_link_keeps_regaining_leads.md): A node with a thin link kept getting its leads back | fixed |  |
 | [thin_link_onset_fails_writes](thin_link_onset_fails_writes.md): Writes fail until a leader with a thin link has lost its leads | fixed |  |
 | [tls_body_counted_as_header](tls_body_counted_as_header.md): Small TLS writes on slow links were disconnected | fixed | new (caused by the limit on unfinished headers) |
-| [tls_close_hides_arrival](tls_close_hides_arrival.md): A TLS close after a delete let an overdue write undo it | fixed |  |
+| [tls_close_hides_arrival](tls_close_hides_arrival.md): A TLS close or a second request after a delete let an overdue write undo it | fixed |  |
 | [tls_cut_answer_ends_cleanly](tls_cut_answer_ends_cleanly.md): Behind a proxy that speaks HTTP/1.0 over TLS, a cut answer ends as a clean 200 | fixed |  |
 | [token_after_seal_times_out](token_after_seal_times_out.md): Last values of many short series timed out at a token from before a seal | fixed | new (caused by the fix of token_after_seal_moves_raw_points) |
 | [tokens_leave_ranges_unnamed](tokens_leave_ranges_unnamed.md): With a token, an error left out ranges or named other selectors | fixed |  |

@@ -51,6 +51,7 @@ type direct struct {
 	wholeSize int           // of the request that is coming, once its head has
 	since     time.Duration // when the request began to come, or else the last was answered
 	arrived   time.Duration // when its first bytes reached this machine; an age would miss a later pause
+	doubt     time.Duration // by which the request that is being served may have come sooner
 	rested    time.Duration
 
 	serving []byte    // the buffer of the request that awaits its answer
@@ -245,6 +246,7 @@ func (d *direct) offer(serve Service) stage {
 	d.skipped = 0
 	d.skipStrays()
 	d.charge(len(d.data))
+	d.doubt = d.arrived - d.earliest()
 	if !serve(Exchange{Peer: d, Body: all[header:size], Rested: d.rested}) {
 		d.serving, d.data = nil, all
 		return unusual
@@ -319,7 +321,7 @@ func (d *direct) rest() {
 	if len(d.data) > 0 { // the next request has been here since before the last was served
 		d.rested = 0
 	}
-	if d.since = now; cap(d.out) > buffers.Smallest {
+	if d.since, d.doubt = now, 0; cap(d.out) > buffers.Smallest {
 		d.out = nil
 	}
 	d.base.place.Wait()
@@ -331,7 +333,7 @@ func (d *direct) HasLeft() (left bool) {
 }
 
 // Waited implements Peer.
-func (d *direct) Waited() time.Duration { return clock() - d.arrived }
+func (d *direct) Waited() time.Duration { return clock() - d.arrived + d.doubt }
 
 // Age implements Peer.
 func (d *direct) Age() (age time.Duration) {
@@ -358,7 +360,7 @@ func (d *direct) handOver() {
 	_ = d.conn.SetDeadline(time.Time{})
 	c, h := d.base, &handed{Conn: d.conn, base: d.base, read: bytes.Clone(d.data)}
 	c.express = false
-	c.arrived.Store(int64(d.arrived))
+	c.arrived.Store(int64(d.arrived - d.doubt))
 	c.header.Store(int64(len(h.read) + c.records.partial))
 	c.charged.Store(len(h.read) > freeHeaderBytes)
 	if c.begun.Swap(false) {

@@ -36,8 +36,8 @@ type limited struct {
 	unread  atomic.Int64 // connections that have not begun a request
 	closed  chan struct{}
 	close   sync.Once
-	front   *front  // nil without an Express
-	pauses  *pauses // nil without TLS
+	front   *front // nil without an Express
+	pauses  pauses // watched only with an Express
 }
 
 // headerStep is how many bytes of a request that has not begun count as progress. A trickle of fewer keeps no place.
@@ -87,11 +87,8 @@ func Limit(web *http.Server, l net.Listener, limits Limits) net.Listener {
 			u.finish()
 		}
 	})
-	if limits.TLS != nil {
-		limit.pauses = new(pauses)
-		go limit.pauses.watch(limit.closed)
-	}
 	if limits.Express != nil {
+		go limit.pauses.watch(limit.closed)
 		limit.front = &front{
 			limited: limit, Limits: limits, firstTimeout: web.ReadHeaderTimeout, idleTimeout: web.IdleTimeout,
 			handed: make(chan accepted), handshakes: make(chan struct{}, max(1, limits.Cores)), conns: map[*direct]struct{}{},
