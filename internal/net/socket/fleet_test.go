@@ -71,6 +71,7 @@ func TestRecordsThatComeInPiecesStayWhole(t *testing.T) {
 			p := peerOn(secure)
 			defer p.Close()
 			_ = p.SetDeadline(time.Now().Add(time.Minute))
+			_ = whole.SetDeadline(time.Now().Add(time.Minute))
 			for range 3 {
 				_, _ = io.WriteString(io.MultiWriter(p, whole), post)
 				if got, want := p.answer(), whole.answer(); got != want || got == "" {
