@@ -6,7 +6,7 @@ mutant baton-late-copy gateway/write/travel.go 'trip.since = p.Since' '' ./inter
 mutant baton-blind storage/leaders/delete.go 't.BlindBaton > after || ' '' ./internal/sim/promises -run ARenameDidNotWaitFor
 mutant baton-blind-repeat storage/leaders/delete.go ' || d.ID != "" && t.StepClock > common.Began' '' ./internal/sim/promises -run ARenameDidNotWaitFor
 mutant baton-lost storage/leaders/baton.go 'return nil, ErrBatonLost' '' ./internal/e2e -run ARenameUndoesNoDelete
-mutant replace-deleted storage/state/replace.go 'return s.LastDelete > since && (' 'return false && (' ./internal/e2e -run AResumedRenameUndoesNoDelete
+mutant replace-deleted storage/state/replace.go 'return s.LastDelete > since && (' 'return false && (' ./internal/e2e -run FromASnapshotUndoesNoLaterDelete
 mutant baton-between-tries storage/leaders/baton.go 'if next.HeldBaton().Number != number {' 'if next.HeldBaton().Number != number || !blind {' ./internal/sim/promises -run BetweenItsTries
 mutant baton-late-erasure gateway/write/awaited.go 'if p.trip.check != nil {' 'if false {' ./internal/sim/promises -run ALateErasureOfARename
 mutant rename-keeps-out storage/home/replace.go 'if req.Moves {' 'if false {' ./internal/e2e -run ARenameLosesNoWriteWhose

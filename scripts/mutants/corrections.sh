@@ -6,4 +6,4 @@ mutant replace-cut-wait gateway/write/replace_steps.go 'r.cfg.Control.Cover(ctx,
 mutant replace-lost-step storage/home/replace_stage.go 'if len(entry.Jobs) < steps {' 'if false {' ./internal/sim/promises -run ReplacementsUnderFaults
 mutant replace-moved storage/home/replace.go 'if r.state.Stats().Misroutes(header.Modulus, header.Generation) {' 'if false {' ./internal/sim/promises -run ReplacementsUnderFaults
 mutant replace-withdrawn gateway/write/replace_steps.go ' || r.Left != nil && r.Left()' '' ./internal/sim/promises -run AReplacementWhoseSender
-mutant rename-opposite tools/rename/run.go 'j.rewrite(ctx, exactly(targets, first, last)); err != nil' 'ctx.Err(); err != nil && targets != nil' ./internal/e2e -run OppositeRenames
+mutant rename-opposite tools/rename/run.go 'j.rewrite(ctx, exactly(targets, first, last)); err != nil' 'ctx.Err(); err != nil && targets != nil' ./internal/e2e -run WhatARenameHasMovedBack
