@@ -145,7 +145,7 @@ func (r *rig) forgetATransfer(gave, late, sealed bool) {
 	r.Sleep(time.Second)
 
 	var lost []*sim.Machine
-	holders := r.sliceHolders()
+	holders, onOld := r.sliceHolders(), old.Files()
 	for _, m := range r.Machines {
 		if m.Retire(); m != stale && m != fresh {
 			lost = append(lost, m)
@@ -175,7 +175,7 @@ func (r *rig) forgetATransfer(gave, late, sealed bool) {
 	r.placeBy("id")
 	// Five of the six disks have gone, which may be all that had a slice. Its devices then cannot move until an operator brings the file.
 	for _, path := range slices.Sorted(maps.Keys(holders)) {
-		if !slices.Contains(holders[path], fresh) && r.sliceHolders()[path] == nil {
+		if !slices.Contains(holders[path], fresh) && !slices.Contains(onOld, path) && r.sliceHolders()[path] == nil {
 			r.Sleep(20 * time.Second)
 			_ = whole()
 			fresh.Kill()
