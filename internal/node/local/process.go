@@ -100,18 +100,23 @@ func (c *Cluster) died(i int) error {
 	if p.Running() {
 		return nil
 	}
-	reason := lastLine(n.LogFile())
+	reason := lastWords(n.LogFile())
 	if strings.HasSuffix(reason, node.ErrRemoved.Error()) {
 		return fmt.Errorf("node %d ended: %w", i, node.ErrRemoved)
 	}
 	return fmt.Errorf("node %d ended; %s says: %s", i, n.LogFile(), reason)
 }
 
-func lastLine(path string) string {
+// lastWords is the error with which a log's latest process ended, or else its last line. Its goroutines may log after the error.
+func lastWords(path string) string {
 	data, err := os.ReadFile(path)
 	if err != nil {
 		return err.Error()
 	}
 	text := strings.TrimSpace(string(data))
+	if at := strings.LastIndex(text, "\nshardline: error: "); at > strings.LastIndex(text, " msg=started ") {
+		line, _, _ := strings.Cut(text[at+1:], "\n")
+		return line
+	}
 	return text[strings.LastIndexByte(text, '\n')+1:]
 }
