@@ -35,7 +35,7 @@ func TestAProbeIsNotInheritedByAChild(t *testing.T) {
 	for range 4 {
 		starters.Go(func() {
 			for started.Add(1) < 400 {
-				if err := exec.CommandContext(t.Context(), "true").Run(); err != nil {
+				if err := exec.CommandContext(t.Context(), os.Args[0], "-test.run=^$").Run(); err != nil {
 					t.Error(err)
 				}
 			}
