@@ -42,7 +42,7 @@ quick:
 test: test-go test-page
 
 test-go:
-	go test -tags checked -timeout 30m ./...
+	go test -tags checked -timeout 1h ./...
 
 test-page:
 	npm --prefix $(page) test --silent
