@@ -1,6 +1,81 @@
 # The runs behind the figures of 0.6.0
 Status: a record of runs. [performance.md](../../docs/performance.md) sums them up, and [benchmarks.md](../../docs/internals/benchmarks.md) explains the programs.
 
+## The whole job beside 0.5.0
+
+[performance.md](../../docs/performance.md#beside-release-050) has all six runs of `1cfeeaa3` and `a0d3b1f0`. To save time they left out the periods `posts-alone` and `grid`. The machine waited 222 CPU-seconds for its host in the first run of 0.5.0, and under 5 in the others.
+
+| | 0.5.0 | `a0d3b1f0` |
+|---|---|---|
+| p99 ms of the widest class: healthy | 2,300, 2,900, 1,600 | 520, 880, 310 |
+| With a node paused | 3,000, 2,100, 3,500 | 610, 520, 1,100 |
+| Beside posts of every second | 14,000, 3,400, 3,500 | 290, 220, 730 |
+| p99 of posts while the turbines begin | 450, 460, 410 | 460, 520, 480 |
+| Writes that failed for good | 872, 14, 6 | 0, 0, 0 |
+| GB of all nodes after the pause | 15.3, 18.5, 19.8 | 19.7, 20.5, 19.6 |
+| Bytes between nodes for a point, in all | 56.5, 41.9, 44.2 | 29.6, 29.6, 29.7 |
+
+## Writes beside 0.5.0 and VictoriaMetrics
+
+These are two benchmarks, set up as [the first pass](#a-first-pass-of-writes) but with `-seed 60`. Only the columns of one pair took turns. The single node had `--cores` 4 or 5, and no try failed.
+
+| CPU ns a point, in each run | 0.5.0 | `a0d3b1f0` | VictoriaMetrics 1.151.0 | One node of `dafa8cbd` |
+|---|---|---|---|---|
+| Posts | 6,214, 5,177, 5,296 | 2,006, 1,670, 1,867 | 4,720, 3,999, 5,025 | 1,004, 1,039, 1,193 |
+| Collectors | 3,469, 3,087, 3,022 | 1,508, 1,308, 1,440 | 2,714, 2,331, 2,861 | 669, 677, 781 |
+| Remote write | 4,081, 3,593, 3,686 | 1,665, 1,556, 1,587 | 2,457, 2,085, 2,616 | 731, 721, 861 |
+| Backfill of `scada` | 1,604, 1,447, 1,286 | 749, 706, 694 | 1,201, 1,002, 1,037 | 464, 374, 525 |
+| Of `wide` | 1,199, 968, 950 | 783, 710, 685 | 1,143, 923, 1,103 | 420, 367, 464 |
+| Of `wide`, shuffled | 7,243, 6,261, 5,779 | 1,224, 1,036, 1,033 | 1,377, 1,196, 1,224 | 714, failed, 770 |
+
+The failed trial met another's certificate at its start: two that began at once had probably been given the same free port. The first pass had better gains, of 3.1, 2.5 and 2.5, from two pairs. The ranges overlap, so we take the difference for noise, and publish the later and worse.
+
+## Single dashboards
+
+| `d6941a33` on 16 cores, three rounds | CPU ms of 0.5.0 | Percent of that | MB read |
+|---|---|---|---|
+| Cached: an hour; a day | 29; 92 | 109 (108-122); 96 (96-107) | |
+| 7 days; 90 days | 255; 448 | 96 (95-99); 100 (98-100) | |
+| `--cache 64MiB`: an hour; a day | 48; 115 | 68 (66-69); 75 (75-79) | 2.8; 26 |
+| 90 days | 637 | 86 (83-89) | 13 |
+| `--cache 16MiB`: 90 days | 2,685 | 56 (55-58) | 358 |
+| Grid: a day; 7 days; 90 days | 43; 22; 26 | 85 (79-91); 107 (95-116); 45 (43-46) | |
+| Grid by `m4`: 90 days | 23 | 79 (74-83) | |
+| Four functions of 1,440 windows; last values | 229; 11 | 122 (117-129); 124 (120-132) | |
+
+The machine waited 299 CPU-seconds for its host during the cached rows. With 64 MiB, the 90 days of four turbines nearly fit in the six caches, so that row is not cold. The target's own set-up, which has that cache and more turbines, was not run.
+
+| `a0d3b1f0` on two busy cores, 60 series: percent of 0.5.0's CPU | An hour | A day | 30 days |
+|---|---|---|---|
+| `--cache 4MiB` | 54 (54-60) | 80 (71-82) | 89 (85-89) |
+| Cached | 109 (92-118) | 101 (100-104) | 94 (91-96) |
+
+On those cores `a2cf08cc` took 2 to 12% more on the grid, over ranges that do not repeat, and its profile showed no one cause. Its aggregates of a day and a week took 123 and 135%. Sizing Arrow's columns beforehand made that 108 and 130%.
+The next lead is `Folder.merge`, which is 8%: it decodes and encodes sheets that do not overlap.
+
+The first whole version, `19fbda2`, took 180 ms for an hour of 200 series and 1,022 for a day, beside 21 and 45 for 0.5.0, and 25 and 56 for `a0d3b1f0`. Rounds of those two differed by up to two times. In an earlier try its week timed out.
+
+## ClickHouse
+
+**The run with 90 days on the quiet host gave nothing.** ClickHouse had not loaded them when our limit of 330 s ended it, nor in two more tries of 190 s. So it ran with 21 days on two cores of a busy host, with the nodes' files in memory.
+
+| CPU ms: median (range) | An hour | A day | 7 days | 21 days |
+|---|---|---|---|---|
+| ClickHouse 26.7.2.1 | 97 (86-121) | 772 (700-844) | 3,785 (2,733-5,208) | 13,071 (11,752-18,203) |
+| Classic, compact | 23 (18-31) | 59 (41-63) | 156 (132-220) | 181 (164-257) |
+| Classic, JSON | 34 (30-45) | 65 (64-66) | 154 (126-177) | 201 (183-224) |
+| Rollup of two extremes | | 81 (72-86) | 65 (47-71) | |
+| `lttb-time` on the grid | | 17 (14-29) | 21 (18-21) | |
+| Rollup of four | | 146 (115-151) | 132 (123-133) | |
+| `m4` on the grid | | 29 (18-48) | 23 (20-29) | |
+
+| Aggregates of 21 days, whose answers were not compared | Shardline | ClickHouse | VictoriaMetrics |
+|---|---|---|---|
+| Four functions of one window | 13 (10-14) | 3,199 (2,946-5,285) | 4,780 (4,180-4,840) |
+| 1,500 means | 430 (390-435) | 7,948 (7,181-8,550) | 4,500 (4,080-4,870) |
+| Four functions of 1,500 windows | 730 (585-740) | 10,284 (7,312-11,387) | 4,690 (4,100-5,100) |
+| Last values, for which the peers' queries unfairly scan everything | 9 (6-9) | 4,310 (3,469-4,367) | 4,590 (4,550-5,170) |
+
 ## A first pass of writes
 
 `5eb4eec4` and 0.5.0 took turns on a virtual machine of 32 cores that ran nothing else. Five clusters of one release ran at once, each on four or five cores of its own with one or two more for its senders, and they shared the disk.

@@ -100,8 +100,12 @@ func (c *command) compare(ctx context.Context, builds []*build) error {
 			r.all.add(s)
 		}
 	}
+	kind := c.method
+	if c.Functions != nil {
+		kind = fmt.Sprint(c.Functions)
+	}
 	for i, r := range rows {
-		fmt.Printf("| %s %s | %s | %s | %s | %.1f | %.1f | %.1f | %.0f | %.0f | %.1f |\n", c.method, c.length, filepath.Base(c.Binaries[i]), r.cpu, r.percent, r.wall.Median(),
+		fmt.Printf("| %s %s | %s | %s | %s | %.1f | %.1f | %.1f | %.0f | %.0f | %.1f |\n", kind, c.length, filepath.Base(c.Binaries[i]), r.cpu, r.percent, r.wall.Median(),
 			r.all.each(r.all.rounds), r.all.each(r.all.calls), r.all.each(r.all.moved)/1e3, r.all.each(r.all.reads), r.all.each(r.all.read)/1e6)
 	}
 	return nil
