@@ -89,3 +89,35 @@ A tester, a model that had written none of the code, made these on five cores of
 | `whole_series_uneven_domains` | A zone's only node must have a copy of every slice. It is a known issue, as in 0.5.0 | `TestNoNodeHoldsAWholeSeriesInUnevenDomains`, which is expected to fail |
 | `known_k4_upgrade_expires`, `known_k6_delete_id_from_old_release` | They roll from 0.3.0 | `TestAnUpgradeWithAllNodesStoppedExpiresNothing` and `TestADeleteOfAnOldReleaseAppliesOnceAfterAnUpgradeAndARestore`, on data that 0.3.0 wrote |
 | `known_k5_remove_in_upgrade_loses_slices`, `held_bucket_rule_no_yes` | They need a cluster in which 0.3.0 and this release run together | None is needed. Both pass with 0.5.0 as the older program |
+
+## The release checks at `a0d3b1f0`
+
+The same tester made these on 11 to 18 cores, while other work filled the rest of the host. No run lost a point, and no node of this release gave a wrong answer.
+
+| Check | Result |
+|---|---|
+| All 171 scripts of bugs and faults | 161 passed. Nine **failed** as [above](#scripts-that-cannot-pass). `known_k13_flood_under_many_names` **failed** on three cores: 1 of 15 dashboards took over a second |
+| That script three more times, with cores for each node | Passed |
+| The eight files with faults of import | All as in the rehearsal |
+| The independent history check, unchanged: all its usual faults for 6 minutes, with MinIO | **Failed**, by [four writes beside a lossy link](#writes-beside-a-lossy-link). Its 69,785 changes were sound, and it caught every planted fault |
+| The same: three nodes down; splits beside an operator's changes; `grid`; `fuzz` | All four passed, with 192,101 changes |
+| The same beside 0.5.0 | **Failed** as in the rehearsal, on one answer of a node that ran 0.5.0. The copy that expects the right mean passed |
+| The project's check with text, formulas, placement by a label, offloading and named tokens, under 27 faults that include power loss | Every promise was kept, in 128,381 requests. Five nodes are too few to form cells |
+| Its `join`, `rebalance` and `grow`, on seven cores | Every promise was kept |
+| The rolling upgrade from `1cfeeaa3` and back, on three cores | **Failed**: 691 requests were refused as `overloaded`. Its load needs four cores |
+| The same three times on six cores | No request of 106,891 failed during the rolls. Two runs kept every promise, and **one failed** [after its closing `kill-all`](#queries-just-after-all-nodes-restart) |
+| The data and backups of every release | All opened whole. So did text, cells, offloaded history and tokens that an earlier commit had written. That pin was then written anew by this one |
+
+Just before, at `e38d7daa`, the independent check passed with all its usual faults, and with the profile `wide`.
+At `e6c14cb9`, two of the tests in `check` **failed** by timeouts and refusals, while eight other clusters shared their cores. They are `TestPromisesHoldForLongSeries`, and `TestServiceReturnsWithoutOneMachine`, which had just passed five times on two quiet cores.
+
+### Writes beside a lossy link
+
+A leader's node lost a fifth of its packets. About 3 s later, four writes through other nodes began that got `unavailable`. Followers often found that leader silent, but it kept its group meanwhile. The cause was not traced.
+
+Twelve more such faults, of 5% to 50%, failed no request on this commit, and twelve failed none on 0.5.0. So we do not know whether it is new. A simulation in which one node's links stall as TCP's do did not show it in 48 runs, and it has no test.
+
+### Queries just after all nodes restart
+
+Within a second of serving again, one gateway refused 31 queries as `overloaded`. It did so in one of the three runs on six cores. Some of them had first waited 0.6 s for their named token to be checked.
+A guess is that such queries reach admission all at once, where they no longer look like the backlog of an outage. That was not tried, and it has no test but this run.
