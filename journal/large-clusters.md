@@ -88,6 +88,9 @@ A pause no longer counts as quiet, and large clusters wait longer. `TestAStallOf
 As measured these **miss**: 2.4, 3.0 and 1.4 times, against 1.15, 1.4 and 1. But only the calls can be trusted. The "idle" use that is taken off rose from 7.6 cores to 20 during the trial, so the grid's figures were negative.
 We did not find what ran. The fullest disk had 8.5 times the mean, so it may have been the balancers. A fair trial needs 2,000 farms, so that a large one is under half a cell, and far more time to come to rest.
 
+A second trial, at `8ce1e8e5`, was spoilt too: the host withheld cores, and idle use ran from 5.7 to 11.6 of them. Six nodes took 74, 80 and 92 ms by `lttb`, and 1,000 took 171, 266 and 1,530, in 12, 89 and 471 calls.
+Release 0.5.0 took 333, 488 and 500, with the same digest. That is 2.3, 3.3 and 3.1 times. The fullest disk had 7.85 times the mean.
+
 ## Scouts and found gateways
 
 **Gateways keep to the scout that they are connected to,** so the other scouts had only the lists of their first second. The first gateway to turn to one had it fetch over a hundred, or got no copy from it.

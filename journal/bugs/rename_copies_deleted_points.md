@@ -33,3 +33,5 @@ A replacement with `unchanged_since` and new points now also clashes if its span
 **Other tools.** `import --replace` reads only its file. A restore is documented to bring points back while it runs, and is fenced by its epoch afterwards. A standby takes no deletes.
 
 **Tests.** `TestARenameUndoesNoDelete`, `TestAResumedRenameUndoesNoDelete`, `TestARenameKeepsWhatIsReplacedMeanwhile`, `TestDeletesBesideARenameFindEachPointOnce`, and those of `internal/sim/promises/baton_test.go`. The mutants are in `scripts/mutants/baton.sh`.
+
+**A lead.** A bar states only a replacement's widest range, so a later leader can drop an unawaited post between its spans. The spans could follow the request in the bar's bytes. This was found by reading, and not built.

@@ -121,3 +121,10 @@ Twelve more such faults, of 5% to 50%, failed no request on this commit, and twe
 
 Within a second of serving again, one gateway refused 31 queries as `overloaded`. It did so in one of the three runs on six cores. Some of them had first waited 0.6 s for their named token to be checked.
 A guess is that such queries reach admission all at once, where they no longer look like the backlog of an outage. That was not tried, and it has no test but this run.
+
+## The soak, and the tests on two cores
+
+The soak ran its two hours at `ab3fea7f`, on six cores of its own and a shared disk. It **failed**: in one of 24 rounds, 16 requests failed. Another test's writes timed out in the same minutes, just after gigabytes had been deleted from that disk, which is the likely cause.
+No answer was wrong, and its rule found no leak. The lowest heap rose from 128 MiB in the second round to 177 in the 13th, and was 175 to 211 from then on. It was not repeated on the release's commit.
+
+On two cores with only Go, `sim/promises` passed in 938 s and `e2e` in 305. The first is past Go's default limit, so the README's command now has `-timeout 1h`.
