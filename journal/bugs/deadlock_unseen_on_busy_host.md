@@ -19,3 +19,5 @@ Covers: deadlock_unseen_on_busy_host
 
 **It came back** in a crowded run of the same test. On two cores with eight busy loops, the goroutines that counted as at work were all `runnable` inside `sched.Runtime.Wait`: a starved node's timers fire together with the one that takes the dump.
 Those now count as resting too (`TestLoopsThatWakeWithTheDumpHideNoDeadlock`, seen to fail). The three starved runs ended after 34 to 40 s, so none repeated the full minute.
+
+**That was a wrong guess**, as it failed again in CI with cores to spare. There the reader of parked sockets was waiting in a system call, which looks like a stalled disk. It now counts as resting (`TestTheReaderOfParkedSocketsHidesNoDeadlock`).

@@ -88,3 +88,14 @@ func TestLoopsThatWakeWithTheDumpHideNoDeadlock(t *testing.T) {
 		}
 	}
 }
+
+func TestTheReaderOfParkedSocketsHidesNoDeadlock(t *testing.T) {
+	const dump = "goroutine 1 [running]:\n\ngoroutine 7 [sync.Mutex.Lock]:\n\n" +
+		"goroutine 8 [syscall]:\nsyscall.Syscall6(0x0)\ngithub.com/shardline/shardline/internal/net/socket.(*rounds).poll(0x0)\n"
+	var jam Jam
+	for i := range jamSamples {
+		if got, want := jam.Deadlocked(dump), i == jamSamples-1; got != want {
+			t.Errorf("sample %d gives the verdict %v", i, got)
+		}
+	}
+}

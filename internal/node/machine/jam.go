@@ -142,6 +142,8 @@ func doingOf(state, stack string) doing {
 		return locked
 	case strings.Contains(stack, "os/signal.loop"):
 		return resting
+	case strings.Contains(stack, "socket.(*rounds).poll("): // it waits for sockets in a call to the system
+		return resting
 	// One that has been woken is still in its wait until it gets a core.
 	case begins(state, "IO wait") || begins(frames, "internal/poll.runtime_pollWait("):
 		if strings.Contains(stack, "os.(*File).Write") { // the log may be a full pipe
