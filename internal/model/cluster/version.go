@@ -12,6 +12,7 @@ const (
 	Release4             // the calls, log entries and files that came with 0.4.0
 	Release5             // those that came with 0.5.0
 	Release6             // those that came with 0.6.0
+	Release61            // those that came with 0.6.1
 
 	// NewestVersion is the newest cluster version that this build knows.
 	NewestVersion Version = iota
