@@ -10,4 +10,3 @@ mutant replace-deleted storage/state/replace.go 'return s.LastDelete > since && 
 mutant baton-between-tries storage/leaders/baton.go 'if next.HeldBaton().Number != number {' 'if next.HeldBaton().Number != number || !blind {' ./internal/sim/promises -run BetweenItsTries
 mutant baton-late-erasure gateway/write/awaited.go 'if p.trip.check != nil {' 'if false {' ./internal/sim/promises -run ALateErasureOfARename
 mutant rename-keeps-out storage/home/replace.go 'if req.Moves {' 'if false {' ./internal/e2e -run ARenameLosesNoWriteWhose
-mutant replace-keeps-out storage/home/recentdeletes.go '!named || d.spans == nil' 'true' ./internal/e2e -run BesideItsSpans

@@ -18,8 +18,8 @@ mutant line-names gateway/write/lane.go 'p.work() * l.names[address]' 'p.work()'
 mutant line-in-vain gateway/write/lane.go 'l.inVainAt = now' '_ = now' ./internal/gateway/write -run FarSlower
 mutant join-spoilt gateway/write/load.go 'spoilt = spoilt || p.Stored > 0' '' ./internal/gateway/write -run WouldAlone
 mutant join-slow gateway/write/load.go 'way.IsSlow(first) || ' '' ./internal/gateway/write -run SlowToCheck
-mutant join-apart gateway/write/load.go 'inTime && len(riders) > 1' 'false' ./internal/gateway/write -run OnlyThePostOf
-mutant join-own-replays gateway/write/travel.go 'if at.Outcome.Replays > 0 {' 'if false {' ./internal/gateway/write -run OnlyThePostOf
+mutant join-apart gateway/write/load.go '&& inTime &&' '&& false &&' ./internal/gateway/write -run OnlyThePostOf
+mutant join-own-replays gateway/write/travel.go 'if at.Outcome.Replays > 0 &&' 'if false &&' ./internal/gateway/write -run OnlyThePostOf
 mutant express-strays net/socket/direct.go 'strayBreaks = 4' 'strayBreaks = 0' ./internal/net/socket -run AnswersAsNetHTTP
 mutant express-expect net/socket/head.go ' || r.Header["Expect"] != nil' '' ./internal/net/socket -run AnswersAsNetHTTP
 mutant express-unguarded api/express.go 'caller, err := s.Guard.checkAgain(c.request, writer, &c.pass)' 'caller, err := access.Unlimited, error(nil)' ./internal/api -run ExpressAnswers

@@ -6,4 +6,3 @@ mutant keep-for-laggard storage/home/inventory.go 'len(reply.Dead) > 0 &&' 'fals
 mutant ready-only-holder storage/repair/owed.go 'l.ActiveCopies(ref) == 1 &&' 'false &&' ./internal/sim/promises -run TheOnlyHolderOfSlices
 mutant move-in-part storage/repair/move.go 'len(holders) > l.ActiveCopies(f.Ref)' 'false' ./internal/sim/promises -run AFullJoinerHolds
 mutant edit-abandoned replication/control/decide.go 'ok && left()' 'ok && left() && false' ./internal/sim/promises -run ARuleWhoseNodePaused
-mutant deletes-known-since-term storage/home/replica.go '_, _ = r.recentDeletes()' '' ./internal/sim/promises -run AnOldDeleteDropsNoWrite

@@ -13,7 +13,20 @@ func AwaitsSeal(err error) bool {
 	return cluster.Is(err, cluster.Overloaded) && strings.HasSuffix(cluster.AsError(err).Message, home.BehindOnSeals)
 }
 
-// IsOvertaken reports whether a write whose sender has left failed for good, because a later delete may name its points.
+// IsOvertaken reports whether a write whose sender has left failed for good, because a later delete names one of its points.
 func IsOvertaken(err error) bool {
 	return cluster.Is(err, cluster.Overloaded) && strings.HasSuffix(cluster.AsError(err).Message, home.SenderHasLeft)
+}
+
+// isUnstored reports whether a part has failed, and surely none of it is stored.
+func isUnstored(err error) bool {
+	return cluster.Is(err, cluster.Overloaded) && strings.Contains(cluster.AsError(err).Message, home.NoneStored)
+}
+
+// partlyStored words the failure of one half of a part for the whole.
+func partlyStored(err error) error {
+	if !isUnstored(err) {
+		return err
+	}
+	return cluster.Errorf(cluster.Overloaded, "%s", strings.ReplaceAll(cluster.AsError(err).Message, home.NoneStored, ""))
 }

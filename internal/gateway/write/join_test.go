@@ -202,6 +202,19 @@ func TestADeleteKeepsOutOnlyThePostOfASenderThatLeft(t *testing.T) {
 	}
 }
 
+// Were it kept, it would be dropped as deleted.
+func TestAPostIsNotTakenForOvertakenBecauseItsJoinedPartWas(t *testing.T) {
+	store := func(ctx context.Context, _ batch.Part, _ func() Standing) (batch.Outcome, error) {
+		<-ctx.Done()
+		return batch.Outcome{}, cluster.Errorf(cluster.Overloaded, "overtaken: %s", home.SenderHasLeft)
+	}
+	for i, got := range postTogether(t, store, 1, devicePosts(3), nil) {
+		if got.err == nil || IsOvertaken(got.err) {
+			t.Errorf("post %d got %v", i, got.err)
+		}
+	}
+}
+
 func TestReplaysThatCannotBeTracedAreNotGuessedAt(t *testing.T) {
 	store := func(_ context.Context, part batch.Part, _ func() Standing) (batch.Outcome, error) {
 		return batch.Outcome{Replays: judge(part).Replays}, nil

@@ -115,7 +115,10 @@ func (ld *load) ridersOf(part int) []int {
 }
 
 // share is one post's points in one part of a load.
-type share struct{ post, part int }
+type share struct {
+	post, part int
+	unstored   bool // the part has surely stored nothing
+}
 
 // land takes what has become of some parts. It returns the posts that have now ended, and the shares of the joined parts that
 // have failed while there is time to try them apart.
@@ -147,9 +150,12 @@ func (ld *load) land(landings []Landing, inTime bool) (ended []failure, apart []
 		ld.landed[at.Part] = true
 		riders := ld.ridersOf(at.Part)
 		for _, k := range riders {
-			if at.Err != nil && inTime && len(riders) > 1 && !AwaitsSeal(at.Err) {
-				apart = append(apart, share{k, at.Part})
-			} else {
+			switch joined := len(riders) > 1; {
+			case joined && at.Err != nil && inTime && !AwaitsSeal(at.Err):
+				apart = append(apart, share{k, at.Part, isUnstored(at.Err)})
+			case joined && IsOvertaken(at.Err): // perhaps for another's points
+				ended = ld.close(ended, k, mayBeStored(errStalled))
+			default:
 				ended = ld.close(ended, k, at.Err)
 			}
 		}

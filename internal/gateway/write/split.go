@@ -5,6 +5,7 @@ import (
 
 	"github.com/shardline/shardline/internal/format/batch"
 	"github.com/shardline/shardline/internal/model/cluster"
+	"github.com/shardline/shardline/internal/storage/home"
 )
 
 // isOutdated reports whether a part's group has split since the modulus that the part was made with, or devices have moved.
@@ -24,8 +25,20 @@ func (c *Client) resend(ctx context.Context, trip *Trip, number int, parts []bat
 	return c.sendAndWait(ctx, again)
 }
 
+// checkDivisible has the posts of an outdated part go apart, if the sender of one has left. A delete could otherwise
+// keep out one half while another is stored, and the other senders could not be told their replays.
+func (t *Trip) checkDivisible(part int) error {
+	if t.IsJoined != nil && t.IsJoined(part) && t.Standing(part).Left {
+		return cluster.Errorf(cluster.Overloaded, "devices have left group %d%s", t.Parts[part].Group, home.NoneStored)
+	}
+	return nil
+}
+
 // sendHalved stores a part that is outdated.
 func (c *Client) sendHalved(ctx context.Context, trip *Trip, number int, homes cluster.Homes) (batch.Outcome, error) {
+	if err := trip.checkDivisible(number); err != nil {
+		return batch.Outcome{}, err
+	}
 	part := trip.Parts[number]
 	if homes.Placed == nil {
 		homes = cluster.ByHash(2 * part.Modulus)
@@ -36,7 +49,7 @@ func (c *Client) sendHalved(ctx context.Context, trip *Trip, number int, homes c
 	}
 	outcomes, err := c.resend(ctx, trip, number, halves.Parts)
 	if err != nil {
-		return batch.Outcome{}, err
+		return batch.Outcome{}, partlyStored(err)
 	}
 	return halves.Join(outcomes), nil
 }
@@ -45,6 +58,9 @@ func (c *Client) sendHalved(ctx context.Context, trip *Trip, number int, homes c
 // covering a transfer brings the topology that ended it.
 func (c *Client) followSplit(ctx context.Context, p *parcel) (batch.Outcome, error) {
 	if err := c.cfg.Control.Cover(ctx, []cluster.Position{p.receipt.Position}); err != nil {
+		return batch.Outcome{}, err
+	}
+	if err := p.trip.checkDivisible(p.number); err != nil {
 		return batch.Outcome{}, err
 	}
 	outcomes, err := c.resend(ctx, p.trip, p.number, p.trip.Parts[p.number:p.number+1])

@@ -242,8 +242,8 @@ func mayBeStored(err error) error {
 
 // sendApart sends the shares of joined parts that have failed, each as a part of its own, since one post may be the cause.
 //
-// The joined part may have been stored all the same. So a share undoes no delete that began after its post came, and fails
-// if it meets replays, which may be its own points.
+// Unless its leader has said otherwise, the joined part may have been stored all the same. A share then undoes no delete that
+// began after its post came, and fails if it meets replays, which may be its own points.
 func (j *journey) sendApart(ctx context.Context, ld *load, shares []share) {
 	rt, b := j.line.rt, new(batch.Builder)
 	// rebuild leaves a share's post in b.
@@ -258,17 +258,17 @@ func (j *journey) sendApart(ctx context.Context, ld *load, shares []share) {
 		trip.Parts, trip.Arrived = append(trip.Parts, rebuild(s)), min(trip.Arrived, ld.posts[s.post].Arrived)
 	}
 	trip.Standing = func(part int) Standing {
-		p := ld.posts[shares[part].post]
-		return Standing{Left: true, Age: rt.Now() - p.Arrived, Withdrawn: p.withdrawn()}
+		p, now := ld.posts[shares[part].post], rt.Now()
+		return Standing{Left: !shares[part].unstored || p.mayHaveGivenUp(now), Age: now - p.Arrived, Withdrawn: p.withdrawn()}
 	}
 	trip.Landed = func(landings []Landing) {
 		var ended []failure
 		ld.mu.Lock()
 		for _, at := range landings {
 			s, err := shares[at.Part], mayBeStored(at.Err)
-			if at.Outcome.Replays > 0 {
+			if at.Outcome.Replays > 0 && !s.unstored {
 				err = errUntraced
-			} else if at.Outcome.Refused() > 0 {
+			} else if at.Outcome.Replays+at.Outcome.Refused() > 0 {
 				part := rebuild(s)
 				b.Share(part, &at.Outcome, []uint32{uint32(b.Points())}, func(_ int, r *batch.Report) { ld.credit(s.post, r) })
 			}

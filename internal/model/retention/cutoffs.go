@@ -13,19 +13,44 @@ func Cutoffs(rules []Rule, now int64, logged []Rule) []Rule {
 		r := &rules[i]
 		r.KeepFrom = CountBack(now, r.KeepNanos)
 		for _, was := range logged {
-			if r.KeepNanos == 0 || was.KeepNanos == 0 {
-				continue
-			}
-			closed := was.OpenFrom()
-			if r.KeepNanos > was.KeepNanos {
-				closed = CountBack(closed, r.KeepNanos-was.KeepNanos)
-			}
-			if closed > r.OpenFrom() {
-				r.ClosedNanos = closed - r.KeepFrom
+			r.closeExpired(was)
+		}
+	}
+	return rules
+}
+
+// Closing returns a group's logged rules, with all closed that those of other groups may have expired since the same reset.
+func Closing(rules, theirs []Rule) []Rule {
+	rules = slices.Clone(rules)
+	for i := range rules {
+		for _, was := range theirs {
+			if was.Resets == rules[i].Resets {
+				rules[i].closeExpired(was)
 			}
 		}
 	}
 	return rules
+}
+
+// Times returns what Closing needs of another group's rules.
+func Times(rules []Rule) (times []Rule) {
+	for _, r := range rules {
+		times = append(times, Rule{KeepFrom: r.KeepFrom, KeepNanos: r.KeepNanos, ClosedNanos: r.ClosedNanos, Resets: r.Resets})
+	}
+	return times
+}
+
+func (r *Rule) closeExpired(was Rule) {
+	if r.KeepNanos == 0 || was.KeepNanos == 0 {
+		return
+	}
+	closed := was.OpenFrom()
+	if r.KeepNanos > was.KeepNanos {
+		closed = CountBack(closed, r.KeepNanos-was.KeepNanos)
+	}
+	if closed > r.OpenFrom() {
+		r.ClosedNanos = closed - r.KeepFrom
+	}
 }
 
 // CountBack returns the cut-off of a rule at a time. It takes a keep of zero for ever.

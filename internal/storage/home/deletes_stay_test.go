@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"log/slog"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -59,7 +60,7 @@ func eachOvertaking(t *testing.T, script func(r *rig, points int, onItsWay bool)
 func TestAWriteWhoseSenderLeftUndoesNoDelete(t *testing.T) {
 	f0, other := chart.Deletion{Selectors: []string{"f0"}}, chart.Deletion{Selectors: []string{"other"}}
 	exact := chart.Deletion{Exact: []series.Series{{Name: "f0", Device: series.NewDevice(map[string]string{"id": "a"})}}}
-	long := chart.Deletion{Selectors: []string{`{id="` + strings.Repeat("x", 50<<10) + `"}`}} // three push the others out of memory
+	long := chart.Deletion{Selectors: []string{`{id="` + strings.Repeat("x", 50<<10) + `"}`}}
 	eachOvertaking(t, func(r *rig, points int, onItsWay bool) {
 		for i, deletes := range [][]chart.Deletion{{f0}, {exact}, {other, f0, other}, {f0, long, long, long}} {
 			err := r.overtake(points, onItsWay, deletes...)
@@ -71,7 +72,8 @@ func TestAWriteWhoseSenderLeftUndoesNoDelete(t *testing.T) {
 func TestAWriteWhoseSenderLeftOutlivesDeletesOfOtherPoints(t *testing.T) {
 	eachOvertaking(t, func(r *rig, points int, onItsWay bool) {
 		earlier := chart.Deletion{Selectors: []string{"f0"}, Start: 1, End: r.now() - int64(time.Hour)}
-		r.must(r.overtake(points, onItsWay, chart.Deletion{Selectors: []string{"other"}}, earlier))
+		long := chart.Deletion{Selectors: slices.Repeat([]string{`{id="` + strings.Repeat("x", 50<<10) + `"}`}, 3)}
+		r.must(r.overtake(points, onItsWay, chart.Deletion{Selectors: []string{"other"}}, earlier, long))
 		r.require(r.pointsLeft() == int64(points), "%d points are stored", r.pointsLeft())
 	})
 }
@@ -210,4 +212,55 @@ func TestSteadyDeletesFailNoWrite(t *testing.T) {
 			r.require(r.pointsLeft() == int64(writes*points), "%d points are stored", r.pointsLeft())
 		})
 	}
+}
+
+// The second sender waits, and repeats a point of a device that the delete names for other times.
+func TestAPostThatADeleteKeepsOutFailsNoOtherThatWasJoinedWithIt(t *testing.T) {
+	for _, withdraws := range []bool{false, true} {
+		onOneNode(t, func(r *rig) {
+			at, left := r.now()-int64(time.Second), false
+			r.store(line{"b", 1, at - 1})
+			l := write.NewLine(r.process, 2, memory.Share{Most: 1 << 30}, slog.New(slog.DiscardHandler))
+			l.Use(write.Way{Homes: r.Control.WriteHomes, Cluster: beforeSend{r.Writer, func(trip *write.Trip) {
+				if trip.Requests > 1 && !left {
+					left = true
+					r.delete(chart.Deletion{Selectors: []string{"f0"}, Start: at, End: at + 1})
+				}
+			}}})
+			r.must(sched.Each(r.process, 3, 3, func(i int) error {
+				var b batch.Builder
+				b.AddColumn(series.NewDevice(map[string]string{"id": "cab"[i : i+1]}), "f0", []int64{at - 1, at}, []float64{1, 1}, 1)
+				p := write.Parts(b.Split(1)).Post(write.Sender{
+					Arrived: r.process.Now(), Rested: true, Withdraws: withdraws, Left: func() bool { return left && i == 1 },
+				})
+				r.process.Sleep(time.Duration(i) * time.Microsecond) // the first has nobody to wait for, and leaves alone
+				err := l.Write(p)
+				r.require((err != nil) == (i == 1) && p.Report.Replays == i/2, "post %d got %v and %+v", i, err, p.Report)
+				return nil
+			}))
+		})
+	}
+}
+
+type beforeSend struct {
+	*write.Client
+	do func(*write.Trip)
+}
+
+func (b beforeSend) Send(ctx context.Context, trip *write.Trip) {
+	b.do(trip)
+	b.Client.Send(ctx, trip)
+}
+
+func TestAPartThatWasStoredBeforeADeleteIsNotRefusedAfterIt(t *testing.T) {
+	onOneNode(t, func(r *rig) {
+		r.beforeWrite = func(ctx context.Context, request []byte) error {
+			r.beforeWrite = nil
+			_, err := r.Home.Net.Call(ctx, 1, home.WriteMethod, slices.Clone(request))
+			r.delete(chart.Deletion{Selectors: []string{"f0"}})
+			return err
+		}
+		err := r.post(write.Sender{Arrived: r.process.Now(), Left: func() bool { return true }}, r.partOf(1))
+		r.require(err == nil && r.pointsLeft() == 0, "it got %v, and %d points are stored", err, r.pointsLeft())
+	})
 }

@@ -53,7 +53,7 @@ func (s *Service) serveDelete(ctx context.Context, req *leaders.DeleteRequest) (
 		if err := r.closeOrphans(ctx); err != nil {
 			return nil, err
 		}
-		answerAt, err := r.bar(ctx, req, nil)
+		answerAt, err := r.bar(ctx, state.DeleteExtent(req.Selectors, req.Exact, req.First, req.Last), req)
 		if err != nil {
 			return nil, err
 		}

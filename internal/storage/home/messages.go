@@ -9,7 +9,7 @@ import (
 )
 
 //go:generate go tool msgp -file messages.go -o messages_gen.go -io=false -tests=false -unexported
-//msgp:vartuple WriteHeader WriteReceipt Awaited clockReply runsReply copiesReply
+//msgp:vartuple WriteHeader WriteReceipt Awaited clockReply runsReply copiesReply agesRequest agesReply
 //msgp:replace cluster.GroupID with:uint32
 //msgp:replace cluster.NodeID with:uint32
 
@@ -30,6 +30,9 @@ type Awaited struct {
 }
 
 var clockMethod = rpc.NewMethod[rpc.Empty, clockReply]("home.Clock")
+
+// agesMethod asks any node how old some erasures are. Releases before 0.6.1 do not answer it.
+var agesMethod = rpc.NewMethod[agesRequest, agesReply]("home.Ages")
 
 // These need cluster.Release6.
 var (
@@ -69,3 +72,10 @@ type runsReply struct{ Runs []manifest.RunInfo }
 
 // copiesReply is the copies of a group's state that a node has.
 type copiesReply struct{ Files []cluster.FileRef }
+
+type agesRequest struct {
+	Group  cluster.GroupID
+	Stamps []state.Stamp
+}
+
+type agesReply struct{ Ages []state.Dating }

@@ -3,6 +3,7 @@ package home
 import (
 	"cmp"
 	"context"
+	"errors"
 	"slices"
 	"time"
 
@@ -31,17 +32,18 @@ const (
 // SenderHasLeft ends the refusal of a part that a delete keeps out for good. Leaders of every release use these words.
 const SenderHasLeft = "its sender has left"
 
+// NoneStored is in the refusal of an overtaken part if no copy of it has been stored.
+const NoneStored = ", which has stored none of it"
+
 // overtaken are a leader's parts that a delete has overtaken.
 type overtaken struct {
 	mu    locks.Mutex[overtaken]
 	parts []chan struct{} // each is closed when its part ends
-
-	deletes recentDeletes
 }
 
 // bar logs the start of a delete, which must come before it looks for its series. It returns the earliest time
-// to answer. See recentDelete for spans.
-func (r *replica) bar(ctx context.Context, req *leaders.DeleteRequest, spans []state.Replaced) (answerAt time.Duration, err error) {
+// to answer. See logBar for around.
+func (r *replica) bar(ctx context.Context, extent state.Extent, around *leaders.DeleteRequest) (answerAt time.Duration, err error) {
 	r.overtaken.mu.Lock()
 	parts := slices.Clone(r.overtaken.parts)
 	r.overtaken.mu.Unlock()
@@ -49,28 +51,8 @@ func (r *replica) bar(ctx context.Context, req *leaders.DeleteRequest, spans []s
 	for _, ended := range parts {
 		_ = r.svc.Runtime.Wait(ctx, ended, max(0, until-r.svc.Runtime.Now())) // one that takes longer is overtaken again
 	}
-	deletes, err := r.recentDeletes()
-	if err != nil {
-		return 0, err
-	}
-	now := r.svc.Runtime.Now()
-	deletes.add(recentDelete{req, spans, now})
-	var stated []byte // for later leaders
-	if r.svc.Control.Topology().Has(cluster.Release6) && req.Msgsize() <= state.StatedDeleteBytes/4 {
-		stated, _ = req.MarshalMsg(nil) // no field can fail to encode
-	}
-	_, _, err = r.propose(ctx, &state.Bar{}, stated)
-	return now + shortestDelete, err
-}
-
-// recentDeletes fails unless the replica leads, as it would otherwise miss some.
-func (r *replica) recentDeletes() (*recentDeletes, error) {
-	stats := r.state.Stats()
-	if status := r.svc.Host.Status(r.group); !status.Leading || status.Term != stats.Term {
-		return nil, cluster.NotLeading(r.group, status.Leader)
-	}
-	r.overtaken.deletes.lead(stats, r.svc.Runtime.Now())
-	return &r.overtaken.deletes, nil
+	err = r.logBar(ctx, extent, around)
+	return r.svc.Runtime.Now() + shortestDelete, err
 }
 
 // passage is a part's way past the deletes that overtake it. It must end.
@@ -80,6 +62,7 @@ type passage struct {
 	part    []byte
 	awaited uint64
 	ended   chan struct{} // nil until it has been overtaken
+	refused error         // why it may not pass
 }
 
 // awaited returns the state.Write.Awaited of a part whose gateway has not been asked.
@@ -90,7 +73,7 @@ func (h *WriteHeader) awaited() uint64 {
 	return cmp.Or(h.Arrived, h.Sent)
 }
 
-// reconfirm returns the state.Write.Awaited for the part's next entry, or fails if its gateway has given up.
+// reconfirm returns the state.Write.Awaited for the part's next entry, or fails if the part may not pass.
 func (p *passage) reconfirm(ctx context.Context) (uint64, error) {
 	r := p.replica
 	if !r.state.Stats().Bars(p.awaited) {
@@ -105,8 +88,8 @@ func (p *passage) reconfirm(ctx context.Context) (uint64, error) {
 	ctx, cancel := r.svc.Runtime.WithTimeout(ctx, reconfirmTime)
 	defer cancel()
 	asked := r.state.Stats().Applied + 1
-	if err := p.ask(ctx); err != nil {
-		return 0, err
+	if p.refused = p.ask(ctx); p.refused != nil {
+		return 0, p.refusal("")
 	}
 	p.awaited = asked
 	return asked, nil
@@ -115,28 +98,59 @@ func (p *passage) reconfirm(ctx context.Context) (uint64, error) {
 // ask fails unless the part may come after the deletes that have begun.
 func (p *passage) ask(ctx context.Context) error {
 	r := p.replica
-	refusal := func(why any) error {
-		return cluster.Errorf(cluster.Overloaded, "a delete overtook the write on its way to group %d: %v", r.group, why)
-	}
 	for range ageQuestions {
 		began := r.svc.Runtime.Now()
 		sender, err := AwaitedMethod.Call(ctx, r.svc.Router.AnyPath(r.group), p.header.Gateway, &p.header.ID)
 		if err != nil {
-			return refusal(err)
+			return err
 		}
 		if !sender.Left {
 			return nil
 		}
-		took := r.svc.Runtime.Now() - began
-		deletes, err := r.recentDeletes()
-		if err != nil || !deletes.mayErase(p.part, began-time.Duration(sender.AgeNanos), p.awaited, r.state) {
-			return err
+		took, arrived := r.svc.Runtime.Now()-began, began-time.Duration(sender.AgeNanos)
+		later := p.erasuresSince(arrived)
+		if len(later) > 0 {
+			r.askAges(ctx, later)
+			later = p.erasuresSince(arrived)
+		}
+		if len(later) == 0 {
+			return nil
 		}
 		if took <= promptAnswer {
 			break
 		}
 	}
-	return refusal(SenderHasLeft)
+	return cmp.Or(ctx.Err(), errors.New(SenderHasLeft))
+}
+
+// erasuresSince returns those that name a point of the part, and may have begun at a time or later.
+func (p *passage) erasuresSince(at time.Duration) (stamps []state.Stamp) {
+	for _, b := range p.replica.state.BarredSince(p.awaited, at) {
+		if b.Extent.Touches(p.part) {
+			for _, o := range b.Onsets {
+				stamps = append(stamps, o.Stamp)
+			}
+		}
+	}
+	return stamps
+}
+
+func (p *passage) refusal(stored string) error {
+	return cluster.Errorf(cluster.Overloaded, "a delete overtook the write on its way to group %d%s: %v", p.replica.group, stored, p.refused)
+}
+
+// conclude ends a part that has been refused. An earlier copy may have been stored, or be about to, so it logs an entry
+// that can only find that copy's receipt.
+func (p *passage) conclude(ctx context.Context) (*state.Result, error) {
+	r := p.replica
+	_, result, err := r.propose(ctx, state.ReceiptSearch(p.header.ID), nil)
+	if err != nil || !result.Stale {
+		return result, err
+	}
+	if stats := r.state.Stats(); p.header.Sent <= max(stats.Floor, stats.ReceiptFloor) {
+		return nil, p.refusal("")
+	}
+	return nil, p.refusal(NoneStored)
 }
 
 func (p *passage) end() {

@@ -31,7 +31,7 @@ func (s *Service) serveReplace(ctx context.Context, req *ReplaceRequest) (*Repla
 	if req.Moves {
 		deleted = nil
 	}
-	answerAt, err := r.bar(ctx, deleteAround(deleted), deleted)
+	answerAt, err := r.bar(ctx, state.ReplaceExtent(deleted), deleteAround(deleted))
 	if err != nil {
 		return nil, err
 	}

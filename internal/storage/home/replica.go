@@ -31,6 +31,7 @@ type replica struct {
 	transfers transfers
 	shelver   shelver
 	vetter    chore
+	ager      chore
 	copier    copier
 	queue     roomQueue
 	scatter   scatter
@@ -52,6 +53,7 @@ func newReplica(s *Service, group cluster.GroupID) *replica {
 	r.sealer.turn = sched.NewSemaphore(1)
 	r.upkeep = s.upkeep.Schedule(group, r.state, r.merge)
 	r.state.SealBegun, r.state.Fetch, r.state.FetchForWrite = s.wake, s.fetchForChore, s.fetchForWrite
+	r.state.Clock = s.Runtime
 	r.initRepairs()
 	return r
 }
@@ -65,7 +67,6 @@ func (r *replica) patrol(ctx context.Context) {
 		r.scatter.forget()
 		return
 	}
-	_, _ = r.recentDeletes() // it knows of all deletes from here on
 	r.start(ctx, &r.sealer.chore, "seal", r.sealDue, r.sealAll)
 	r.start(ctx, &r.compactor, "compact", r.upkeep.Due, func(ctx context.Context) error { r.upkeep.Dispatch(ctx); return nil })
 	r.start(ctx, &r.keeper.chore, "tidy", r.tidyDue, r.tidy)
@@ -74,6 +75,7 @@ func (r *replica) patrol(ctx context.Context) {
 	r.start(ctx, &r.copier.chore, "copy the state", r.copyDue, r.copyState)
 	r.start(ctx, &r.sweeper.chore, "forget series", r.sweepDue, r.sweep)
 	r.start(ctx, &r.expirer.chore, "expire", r.expiryDue, r.expire)
+	r.start(ctx, &r.ager, "log the ages of erasures", r.agesDue, r.logAges)
 	r.start(ctx, &r.auditor.chore, "audit", r.auditDue, r.audit)
 	r.start(ctx, &r.splitter, "split", r.splitDue, r.split)
 	r.start(ctx, &r.transfers.settler, "settle a round", r.settleDue, r.settle)

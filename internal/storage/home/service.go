@@ -8,6 +8,7 @@ import (
 	"log/slog"
 	"maps"
 	"slices"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -103,6 +104,8 @@ type Service struct {
 	upkeep    *upkeep.Node
 	layout    atomic.Pointer[placement.Layout]
 
+	processClock func() uint64 // see stamp
+
 	admitting locks.Mutex[spread] // see admitFar
 
 	mu       locks.RWMutex[Service]
@@ -128,6 +131,7 @@ func New(cfg Config) *Service {
 		Runtime: s.Runtime, Log: s.Log, Background: s.Background, Space: s.Space, Layout: s.currentLayout, Present: s.present, Wake: s.wake,
 		Cores: s.Cores, FilePoints: s.Tuning.FilePoints, QuietAfter: s.Tuning.QuietAfter, SealAge: s.Tuning.SealAge,
 	}
+	s.processClock = sync.OnceValue(cfg.Runtime.Rand)
 	s.metrics.init(s)
 	cfg.Net.Handle(WriteMethod, s.serveWrite)
 	cfg.Net.Handle(BundleMethod, s.serveBundle)
@@ -148,6 +152,7 @@ func New(cfg Config) *Service {
 	repair.ReleaseMethod.Handle(cfg.Net, s.serveRelease)
 	repair.WeighMethod.Handle(cfg.Net, s.serveWeights)
 	s.initTransfers()
+	agesMethod.Handle(cfg.Net, s.serveAges)
 	clockMethod.Handle(cfg.Net, s.serveClock)
 	runsMethod.Handle(cfg.Net, s.serveRuns)
 	copiesMethod.Handle(cfg.Net, s.serveCopies)

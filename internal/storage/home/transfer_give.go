@@ -5,6 +5,7 @@ import (
 	"math"
 
 	"github.com/shardline/shardline/internal/model/cluster"
+	"github.com/shardline/shardline/internal/model/retention"
 	"github.com/shardline/shardline/internal/model/series"
 	"github.com/shardline/shardline/internal/model/spell"
 	"github.com/shardline/shardline/internal/storage/head"
@@ -44,7 +45,9 @@ func (r *replica) beginPass(ctx context.Context, req *regroup.ChangesRequest, pa
 	if req.Since != 0 && cluster.Leapt(req.Since, page.Index) {
 		return cluster.Errorf(cluster.SnapshotExpired, "group %d was restarted", r.group)
 	}
-	return r.makeFinal(ctx, page.Index)
+	err := r.makeFinal(ctx, page.Index)
+	page.Barred, page.Cutoffs = r.state.BarredSince(req.Since+1, ever), retention.Times(r.state.Rules())
+	return err
 }
 
 func (r *replica) describeChanges(ctx context.Context, leaving []state.Leaving, since uint64, page *regroup.Changes) error {

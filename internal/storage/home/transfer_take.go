@@ -153,7 +153,10 @@ type copies struct {
 }
 
 // giver has the indexes of the last pass over a group, and of the one under way. Both must stay readable.
-type giver struct{ since, index atomic.Uint64 }
+type giver struct {
+	since, index atomic.Uint64
+	cutoffs      []state.Rule // at the last pass
+}
 
 // holdGivers returns when the round ends. A pass finds out for itself if it has lost an index.
 func (c *copies) holdGivers(ctx context.Context, req *regroup.TakeRequest) {
@@ -246,9 +249,19 @@ func (c *copies) pass(ctx context.Context, req *regroup.TakeRequest) error {
 		err = c.awaitStateCopy(ctx)
 	}
 	if err == nil && !slices.ContainsFunc(ready.Deletes, func(list []state.Progress) bool { return len(list) == 0 }) {
+		ready.Cutoffs = c.cutoffs()
 		_, err = c.log(ctx, ready)
 	}
 	return err
+}
+
+func (c *copies) cutoffs() (all []state.Rule) {
+	if c.svc.Control.Topology().Has(cluster.Release61) {
+		for i := range c.givers {
+			all = append(all, c.givers[i].cutoffs...)
+		}
+	}
+	return all
 }
 
 func (c *copies) passOver(ctx context.Context, req *regroup.TakeRequest, i int, points *batch.Builder) (deletes []state.Progress, _ error) {
@@ -268,7 +281,10 @@ func (c *copies) passOver(ctx context.Context, req *regroup.TakeRequest, i int, 
 		}
 		from.index.Store(page.Index)
 		if ask.Index == 0 {
-			deletes = page.Deletes
+			deletes, from.cutoffs = page.Deletes, page.Cutoffs
+			if err := c.inheritBars(ctx, page.Barred); err != nil {
+				return nil, err
+			}
 		}
 		if err := (&pageCopy{copies: c, page: page, last: len(deletes) > 0, first: ask.Since == 0, builder: points}).run(ctx); err != nil {
 			return nil, err

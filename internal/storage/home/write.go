@@ -63,6 +63,9 @@ func (s *Service) writeAsLeader(ctx context.Context, header *WriteHeader, part [
 	for try := 0; ; try++ {
 		began := r.state.Stats().Applied
 		result, err := r.write(ctx, &way, part, try < bulkTries)
+		if way.refused != nil {
+			result, err = way.conclude(ctx)
+		}
 		if err != nil {
 			return nil, err
 		}

@@ -3,6 +3,7 @@ package regroup
 import (
 	"github.com/shardline/shardline/internal/format/manifest"
 	"github.com/shardline/shardline/internal/model/cluster"
+	"github.com/shardline/shardline/internal/model/retention"
 	"github.com/shardline/shardline/internal/net/rpc"
 	"github.com/shardline/shardline/internal/storage/leaders"
 	"github.com/shardline/shardline/internal/storage/state"
@@ -82,6 +83,9 @@ type Changes struct {
 	Deletes []state.Progress // in the first page, and only if the group had halted as asked
 	Files   []cluster.FileRef
 	Series  []Changed
+	// The first page has the erasures that the group has learned of since the last pass, and the retention.Times of its rules.
+	Barred  []state.Barred
+	Cutoffs []retention.Rule
 }
 
 // Changed is a series, with all the points that it may have gained.

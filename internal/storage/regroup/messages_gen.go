@@ -4,6 +4,7 @@ package regroup
 
 import (
 	"github.com/shardline/shardline/internal/model/cluster"
+	"github.com/shardline/shardline/internal/model/retention"
 	"github.com/shardline/shardline/internal/storage/state"
 	"github.com/tinylib/msgp/msgp"
 )
@@ -256,8 +257,8 @@ func (z ChangedRun) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Changes) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 5
-	o = append(o, 0x95)
+	// array header, size 7
+	o = append(o, 0x97)
 	o = msgp.AppendUint64(o, z.Index)
 	o = msgp.AppendUint32(o, z.Next)
 	o = msgp.AppendArrayHeader(o, uint32(len(z.Deletes)))
@@ -281,6 +282,22 @@ func (z *Changes) MarshalMsg(b []byte) (o []byte, err error) {
 		o, err = z.Series[za0003].MarshalMsg(o)
 		if err != nil {
 			err = msgp.WrapError(err, "Series", za0003)
+			return
+		}
+	}
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Barred)))
+	for za0004 := range z.Barred {
+		o, err = z.Barred[za0004].MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Barred", za0004)
+			return
+		}
+	}
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Cutoffs)))
+	for za0005 := range z.Cutoffs {
+		o, err = z.Cutoffs[za0005].MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Cutoffs", za0005)
 			return
 		}
 	}
@@ -375,6 +392,48 @@ func (z *Changes) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		var zb0005 uint32
+		zb0005, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Barred")
+			return
+		}
+		if cap(z.Barred) >= int(zb0005) {
+			z.Barred = (z.Barred)[:zb0005]
+		} else {
+			z.Barred = make([]state.Barred, zb0005)
+		}
+		for za0004 := range z.Barred {
+			bts, err = z.Barred[za0004].UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Barred", za0004)
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		var zb0006 uint32
+		zb0006, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Cutoffs")
+			return
+		}
+		if cap(z.Cutoffs) >= int(zb0006) {
+			z.Cutoffs = (z.Cutoffs)[:zb0006]
+		} else {
+			z.Cutoffs = make([]retention.Rule, zb0006)
+		}
+		for za0005 := range z.Cutoffs {
+			bts, err = z.Cutoffs[za0005].UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Cutoffs", za0005)
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -400,6 +459,14 @@ func (z *Changes) Msgsize() (s int) {
 	s += msgp.ArrayHeaderSize
 	for za0003 := range z.Series {
 		s += z.Series[za0003].Msgsize()
+	}
+	s += msgp.ArrayHeaderSize
+	for za0004 := range z.Barred {
+		s += z.Barred[za0004].Msgsize()
+	}
+	s += msgp.ArrayHeaderSize
+	for za0005 := range z.Cutoffs {
+		s += z.Cutoffs[za0005].Msgsize()
 	}
 	return
 }

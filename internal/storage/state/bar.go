@@ -1,41 +1,166 @@
 package state
 
 import (
+	"math"
 	"slices"
+	"time"
 
-	"github.com/shardline/shardline/internal/format/batch"
-	"github.com/shardline/shardline/internal/model/selector"
-	"github.com/shardline/shardline/internal/model/series"
+	"github.com/tinylib/msgp/msgp"
 )
 
 // A part can reach its leader long after its gateway has given up, and after the sender has deleted whatever it may have
 // stored. So a delete begins with a Bar, after which the group takes a part only on word that its gateway still waited then.
+//
+// A bar also states its erasure, for the barRecord. A group that takes devices logs one that states their giver's erasures.
 
-func (*Bar) apply(s *State, stated []byte) *Result {
-	s.bars.add(s.Applied, s.LastBar, stated)
+// Statement returns the rest of a Bar's entry. former, which may be nil, is an encoded formerStatement that names as much or more.
+func Statement(former []byte, barred []Barred) []byte {
+	if former == nil {
+		former = msgp.AppendNil(nil)
+	}
+	data, _ := (&statement{barred}).MarshalMsg(former) // no field can fail to encode
+	return data
+}
+
+func (*Bar) apply(s *State, rest []byte) *Result {
 	s.LastBar = s.Applied
+	barred := s.readStatement(rest)
+	for _, b := range barred {
+		for i := range b.Onsets {
+			b.Onsets[i].Index = s.Applied
+		}
+	}
+	s.bars.add(barred, s.reachedAt)
 	return &Result{}
+}
+
+// readStatement takes what any release has put in the last bar.
+func (s *State) readStatement(rest []byte) []Barred {
+	var (
+		stated statement
+		former formerStatement
+	)
+	after, err := msgp.Skip(rest)
+	if err != nil {
+		return s.unstamped(everything)
+	}
+	if _, err := msgp.Skip(after); err == nil { // so no list asks for more memory than it has bytes
+		if _, err := stated.UnmarshalMsg(after); err == nil {
+			return stated.Barred
+		}
+	}
+	if _, err := former.UnmarshalMsg(rest); err == nil {
+		return s.unstamped(DeleteExtent(former.Selectors, former.Exact, former.First, former.Last))
+	}
+	return s.unstamped(everything)
+}
+
+// unstamped stands for erasures that had begun by the last bar.
+func (s *State) unstamped(extent Extent) []Barred {
+	return []Barred{{extent, []Onset{{Stamp: Stamp{Clock: uint64(s.group) + 1, Nanos: int64(s.LastBar)}, Index: s.LastBar}}}}
+}
+
+// now must not run under the lock.
+func (s *State) now() time.Duration {
+	if s.Clock == nil {
+		return 0
+	}
+	return s.Clock.Now()
 }
 
 // Bars reports whether a delete has begun since a part was last known to be awaited. awaited is Write.Awaited.
 func (c Counters) Bars(awaited uint64) bool { return awaited != 0 && awaited <= c.LastBar }
 
-// Touches reports whether the target names a point of a part, as a gateway sends it.
-func (t *Target) Touches(part []byte) bool {
-	exact := make(map[series.Series]bool, len(t.Exact))
-	for _, name := range t.Exact {
-		exact[name] = true
-	}
-	reader := batch.Scan(part)
-	defer reader.Close()
-	for reader.Next() {
-		if !slices.ContainsFunc(reader.T, func(at int64) bool { return t.First <= at && at <= t.Last }) {
-			continue
+// ReceiptSearch returns an entry that changes nothing. It gets the receipt of a write, or else is stale.
+func ReceiptSearch(id WriteID) *Write {
+	return &Write{ID: id, Checked: math.MaxUint64, By: CopyWriter(math.MaxUint64)}
+}
+
+// BarredSince returns the erasures whose bars are at an index or later, and that may have begun at a time of the Clock or later.
+// Their ages are the most that this replica can vouch for.
+func (s *State) BarredSince(index uint64, at time.Duration) (barred []Barred) {
+	now := s.now()
+	s.mu.RLock()
+	defer s.mu.RUnlock()
+	for _, b := range s.bars {
+		var onsets []Onset
+		for _, o := range b.Onsets {
+			if age := o.age(now); o.Index >= index && now-age >= at {
+				o.AgeNanos = int64(age)
+				onsets = append(onsets, o)
+			}
 		}
-		name := series.Series{Name: string(reader.Name), Device: string(reader.Device)}
-		if (exact[name] || exact[name.Numbers()] || slices.ContainsFunc(t.Selectors, func(sel selector.Selector) bool { return sel.Matches(name) })) && t.allows(name) {
-			return true
+		if onsets != nil {
+			barred = append(barred, Barred{b.Extent, onsets})
 		}
 	}
-	return false
+	return barred
+}
+
+// Unbarred returns those of another group's erasures that this one does not know of.
+func (s *State) Unbarred(barred []Barred) []Barred {
+	s.mu.RLock()
+	defer s.mu.RUnlock()
+	return slices.DeleteFunc(barred, s.bars.has)
+}
+
+func (e *ShareBars) apply(s *State, _ []byte) *Result {
+	if s.SharesBars || s.LastBar > e.Checked {
+		return &Result{Stale: true}
+	}
+	now := s.reachedAt
+	known := s.bars.ages(now, func(*Onset) bool { return true })
+	s.SharesBars, s.bars = true, nil
+	s.bars.add(e.Barred, now)
+	s.bars.date(known, now, false)
+	return &Result{}
+}
+
+func (e *AgeBars) apply(s *State, _ []byte) *Result {
+	s.bars.date(e.Ages, s.reachedAt, true)
+	s.bars.trim()
+	return &Result{}
+}
+
+// Ages returns what this replica knows of some erasures.
+func (s *State) Ages(stamps []Stamp) []Dating {
+	now := s.now()
+	s.mu.RLock()
+	defer s.mu.RUnlock()
+	return s.bars.ages(now, func(o *Onset) bool { return slices.Contains(stamps, o.Stamp) })
+}
+
+// AgesToLog returns those that have doubled since they were last logged.
+func (s *State) AgesToLog() []Dating {
+	now := s.now()
+	s.mu.RLock()
+	defer s.mu.RUnlock()
+	return s.bars.ages(now, func(o *Onset) bool {
+		logged := time.Duration(o.AgeNanos)
+		return logged < greatestAge && o.age(now) >= min(max(2*logged, firstLoggedAge), greatestAge)
+	})
+}
+
+// LearnAges tells this replica alone.
+func (s *State) LearnAges(ages []Dating) {
+	now := s.now()
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.bars.date(ages, now, false)
+}
+
+func (s *State) storedBars() []Barred {
+	if !s.SharesBars {
+		return nil
+	}
+	return s.bars
+}
+
+// restoreBars follows the counters.
+func (s *State) restoreBars(stored []Barred) {
+	if !s.SharesBars && s.LastBar != 0 {
+		stored = s.unstamped(everything)
+	}
+	s.bars = stored
+	s.bars.meet(s.reachedAt)
 }

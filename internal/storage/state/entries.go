@@ -147,7 +147,7 @@ type Delete struct {
 	Keep    int    // how many deletes the group then remembers the progress of; zero is 65,536
 }
 
-// Bar makes the parts stale that are not known to be awaited after it.
+// Bar makes the parts stale that are not known to be awaited after it. A Statement follows it.
 type Bar struct{}
 
 // Claim takes those of the IDs that are free, and marks those as finished that say so. The group then keeps the newest Keep.
@@ -304,7 +304,7 @@ func (*Shelve) kind() byte  { return kindShelve }
 func (*Vet) kind() byte     { return kindVet }
 func (*Copy) kind() byte    { return kindCopy }
 
-// Encode returns the log entry for e. Only a Write has a rest.
+// Encode returns the log entry for e. Only a Write and a Bar have a rest.
 func Encode(e Entry, rest []byte) []byte {
 	data := append(make([]byte, 0, 1+e.Msgsize()+len(rest)), e.kind())
 	data, _ = e.MarshalMsg(data) // no field can fail to encode
@@ -341,6 +341,10 @@ func decodeEntry(data []byte) (e Entry, rest []byte, err error) {
 		e = new(Fence)
 	case kindBar:
 		e = new(Bar)
+	case kindShareBars:
+		e = new(ShareBars)
+	case kindAgeBars:
+		e = new(AgeBars)
 	case kindAudit:
 		e = new(Audit)
 	case kindCompare:

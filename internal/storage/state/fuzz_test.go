@@ -10,7 +10,7 @@ import (
 func FuzzEntry(f *testing.F) {
 	for _, e := range []Entry{
 		&Write{}, &Begin{}, &Seal{}, &Bulk{}, &Compact{}, &Tidy{}, &Expire{}, &Retain{}, &Delete{}, &Adopt{}, &Move{}, &Forget{},
-		&Audit{}, &Compare{}, &Claim{}, &Fence{}, &Split{}, &Wean{}, &Bar{}, &Shelve{}, &Vet{}, &Copy{},
+		&Audit{}, &Compare{}, &Claim{}, &Fence{}, &Split{}, &Wean{}, &Bar{}, &Shelve{}, &Vet{}, &Copy{}, &ShareBars{}, &AgeBars{},
 	} {
 		data := Encode(e, nil)
 		f.Add(data[0], data[1:])

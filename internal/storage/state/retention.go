@@ -78,7 +78,8 @@ func (s *State) retain(plain []Rule, mayRelax bool) *Result {
 	if s.Halted { // the copies of its devices would not follow
 		return &Result{Stale: true}
 	}
-	old, before := s.rules, era{Era{Until: s.Applied, Rules: s.rules.plain()}, s.rules}
+	s.endEra()
+	old := s.rules
 	s.rules = parseRules(plain, old)
 	var (
 		common   = s.rules.common(old)
@@ -89,9 +90,6 @@ func (s *State) retain(plain []Rule, mayRelax bool) *Result {
 		earliest = int64(math.MaxInt64) // of all cut-offs
 	)
 	for r := range s.eachSeries {
-		if r.keepFrom != old.keepFrom(r.rule) {
-			before.Stricter = append(before.Stricter, OwnCutoff{r.id, r.keepFrom})
-		}
 		r.rule = s.rules.placeOf(r, common)
 		switch from, open := s.rules.keepFrom(r.rule), s.rules.openFrom(r.rule); {
 		case from > r.keepFrom:
@@ -115,8 +113,6 @@ func (s *State) retain(plain []Rule, mayRelax bool) *Result {
 		earliest = min(earliest, r.keepFrom)
 	}
 	s.findLatestCutoff()
-	s.eras = append(s.eras, before)
-	s.manifest.passing += before.bytes()
 	for _, f := range s.manifest.files {
 		if _, ok := expired[f]; !ok {
 			continue
@@ -168,6 +164,30 @@ type era struct {
 }
 
 func (e *era) bytes() int64 { return int64(96 + 72*len(e.Rules) + 16*cap(e.Stricter)) }
+
+// endEra keeps the cut-offs as they are for the indexes before the entry that is being applied.
+func (s *State) endEra() {
+	ended := era{Era{Until: s.Applied, Rules: s.rules.plain()}, s.rules}
+	for r := range s.eachSeries {
+		if r.keepFrom != s.rules.keepFrom(r.rule) {
+			ended.Stricter = append(ended.Stricter, OwnCutoff{r.id, r.keepFrom})
+		}
+	}
+	s.eras = append(s.eras, ended)
+	s.manifest.passing += ended.bytes()
+}
+
+func (s *State) eraEndedAfter(index uint64) bool {
+	return len(s.eras) > 0 && s.eras[len(s.eras)-1].Until > index
+}
+
+// closeExpired keeps new series, and later rules, from the times that have expired in other groups.
+func (s *State) closeExpired(theirs []Rule) {
+	if len(theirs) > 0 {
+		s.rules = parseRules(retention.Closing(s.rules.plain(), theirs), s.rules)
+		s.findLatestCutoff()
+	}
+}
 
 // cutoffs says where each series' unexpired points began at one index.
 type cutoffs struct {

@@ -46,7 +46,7 @@ func (s *State) encode(data []byte, take func([]byte) []byte) []byte {
 		}
 	}
 	header.Spans, header.Transfers = s.storedSpans(), s.storedTransfers()
-	header.Registry = s.registry.stored()
+	header.Registry, header.Bars = s.registry.stored(), s.storedBars()
 	s.strings.storeIn(&header)
 	if take == nil {
 		take = func(data []byte) []byte { return data }
@@ -77,6 +77,7 @@ func (s *State) encode(data []byte, take func([]byte) []byte) []byte {
 
 // Restore replaces the state with a snapshot that was taken at index. Empty data is the initial state.
 func (s *State) Restore(index uint64, data []byte) error {
+	s.reachedAt = s.now()
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	version := s.manifest.version
@@ -192,6 +193,7 @@ func (s *State) decode(data []byte) error {
 		return errors.New("a round is open, and has no transit")
 	}
 	s.restoreRules(header.Rules, header.Eras)
+	s.restoreBars(header.Bars)
 	s.countRetired()
 	return nil
 }

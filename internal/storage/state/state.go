@@ -13,6 +13,7 @@ import (
 	"math"
 	"slices"
 	"sync/atomic"
+	"time"
 
 	"github.com/shardline/shardline/internal/base/locks"
 	"github.com/shardline/shardline/internal/base/sched"
@@ -40,6 +41,7 @@ type State struct {
 	entombed     []*record // the series that have tombstones
 	retypings    retypings
 	strings      unsealedStrings
+	bars         barRecord
 	deletions    deletions
 	deleteIDs    deleteIDs
 	registry     tables
@@ -59,6 +61,10 @@ type State struct {
 	// FetchForWrite, if set, stands in for it in Lookups.
 	Fetch, FetchForWrite Fetch
 
+	// Clock, if set before the first entry, dates the erasures that this replica learns of. It decides nothing that is stored.
+	Clock     interface{ Now() time.Duration }
+	reachedAt time.Duration // when the last checkpoint or entry about bars came
+
 	// LogsRows lets Lookups make rows, which need cluster.Release6.
 	LogsRows atomic.Bool
 
@@ -69,7 +75,6 @@ type State struct {
 	progress *atomic.Uint64 // counts the series and files that steps which visit them all have come to
 
 	audited audit.Record
-	bars    statedBars
 
 	heads head.Writer
 	scratch
@@ -87,7 +92,7 @@ func (s *State) reset() {
 	s.index = newIndex()
 	s.manifest = newFileList()
 	s.jobs, s.lasting, s.pins, s.receipts, s.rules = nil, nil, nil, receipts{}, nil
-	s.eras, s.entombed, s.deletions = nil, nil, deletions{}
+	s.eras, s.entombed, s.bars, s.deletions = nil, nil, nil, deletions{}
 	s.deleteIDs, s.restoring, s.registry = deleteIDs{}, nil, tables{}
 	s.splits, s.origin, s.retypings = nil, nil, nil
 	s.transfers, s.strings = transfers{}, unsealedStrings{}
@@ -144,7 +149,7 @@ func (s *State) Apply(index, term uint64, data []byte) any {
 		return &Result{}
 	}
 	switch entry.(type) {
-	case *Tidy, *Audit, *Compare:
+	case *Tidy, *Audit, *Compare, *ShareBars, *AgeBars:
 	default:
 		s.LastChange = index
 	}
@@ -176,6 +181,8 @@ func (s *State) decodeAndPrepare(index, term uint64, data []byte) (Entry, []byte
 		e.prepare(s, index)
 	case *Split:
 		e.prepare(s, index, term)
+	case *Bar, *ShareBars, *AgeBars:
+		s.reachedAt = s.now()
 	}
 	return entry, rest
 }

@@ -44,7 +44,8 @@ type Counters struct {
 	GaveIn       uint64 `msg:",omitempty"` // the last generation that took devices from the group
 	LastTransfer uint64 `msg:",omitempty"` // the last entry that halted devices, or settled their transfer
 
-	LastBar uint64 `msg:",omitempty"` // the last Bar; a state without one has the hash that earlier releases give it
+	LastBar    uint64 `msg:",omitempty"` // the last Bar; a state without one has the hash that earlier releases give it
+	SharesBars bool   `msg:",omitempty"` // there has been a ShareBars
 
 	NestedTables bool `msg:",omitempty"` // a Begin has allowed them
 
@@ -187,6 +188,7 @@ type storedState struct {
 	Strings       []string          `msg:",omitempty"`
 	Twins         []storedTwin      `msg:",omitempty"`
 	BuriedStrings []string          `msg:",omitempty"`
+	Bars          []Barred          `msg:",omitempty"`
 
 	Others  []storedOther   `msg:",omitempty"`
 	Shelved []storedShelved `msg:",omitempty"`

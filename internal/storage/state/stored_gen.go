@@ -369,8 +369,8 @@ func (z *Buried) Msgsize() (s int) {
 func (z *Counters) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// check for omitted fields
-	zb0001Len := uint32(37)
-	var zb0001Mask uint64 /* 37 bits */
+	zb0001Len := uint32(38)
+	var zb0001Mask uint64 /* 38 bits */
 	_ = zb0001Mask
 	if z.Round == 0 {
 		zb0001Len--
@@ -404,33 +404,37 @@ func (z *Counters) MarshalMsg(b []byte) (o []byte, err error) {
 		zb0001Len--
 		zb0001Mask |= 0x20000000
 	}
-	if z.NestedTables == false {
+	if z.SharesBars == false {
 		zb0001Len--
 		zb0001Mask |= 0x40000000
 	}
-	if z.LastShelve == 0 {
+	if z.NestedTables == false {
 		zb0001Len--
 		zb0001Mask |= 0x80000000
 	}
-	if z.ShelvedAdded == 0 {
+	if z.LastShelve == 0 {
 		zb0001Len--
 		zb0001Mask |= 0x100000000
 	}
-	if z.ShelvedSeal == 0 {
+	if z.ShelvedAdded == 0 {
 		zb0001Len--
 		zb0001Mask |= 0x200000000
 	}
-	if z.Copied == 0 {
+	if z.ShelvedSeal == 0 {
 		zb0001Len--
 		zb0001Mask |= 0x400000000
 	}
-	if z.Dropped == 0 {
+	if z.Copied == 0 {
 		zb0001Len--
 		zb0001Mask |= 0x800000000
 	}
-	if z.LastOffload == 0 {
+	if z.Dropped == 0 {
 		zb0001Len--
 		zb0001Mask |= 0x1000000000
+	}
+	if z.LastOffload == 0 {
+		zb0001Len--
+		zb0001Mask |= 0x2000000000
 	}
 	// variable map header, size zb0001Len
 	o = msgp.AppendMapHeader(o, zb0001Len)
@@ -548,36 +552,41 @@ func (z *Counters) MarshalMsg(b []byte) (o []byte, err error) {
 			o = msgp.AppendUint64(o, z.LastBar)
 		}
 		if (zb0001Mask & 0x40000000) == 0 { // if not omitted
+			// string "SharesBars"
+			o = append(o, 0xaa, 0x53, 0x68, 0x61, 0x72, 0x65, 0x73, 0x42, 0x61, 0x72, 0x73)
+			o = msgp.AppendBool(o, z.SharesBars)
+		}
+		if (zb0001Mask & 0x80000000) == 0 { // if not omitted
 			// string "NestedTables"
 			o = append(o, 0xac, 0x4e, 0x65, 0x73, 0x74, 0x65, 0x64, 0x54, 0x61, 0x62, 0x6c, 0x65, 0x73)
 			o = msgp.AppendBool(o, z.NestedTables)
 		}
-		if (zb0001Mask & 0x80000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x100000000) == 0 { // if not omitted
 			// string "LastShelve"
 			o = append(o, 0xaa, 0x4c, 0x61, 0x73, 0x74, 0x53, 0x68, 0x65, 0x6c, 0x76, 0x65)
 			o = msgp.AppendUint64(o, z.LastShelve)
 		}
-		if (zb0001Mask & 0x100000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x200000000) == 0 { // if not omitted
 			// string "ShelvedAdded"
 			o = append(o, 0xac, 0x53, 0x68, 0x65, 0x6c, 0x76, 0x65, 0x64, 0x41, 0x64, 0x64, 0x65, 0x64)
 			o = msgp.AppendUint64(o, z.ShelvedAdded)
 		}
-		if (zb0001Mask & 0x200000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x400000000) == 0 { // if not omitted
 			// string "ShelvedSeal"
 			o = append(o, 0xab, 0x53, 0x68, 0x65, 0x6c, 0x76, 0x65, 0x64, 0x53, 0x65, 0x61, 0x6c)
 			o = msgp.AppendUint64(o, z.ShelvedSeal)
 		}
-		if (zb0001Mask & 0x400000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x800000000) == 0 { // if not omitted
 			// string "Copied"
 			o = append(o, 0xa6, 0x43, 0x6f, 0x70, 0x69, 0x65, 0x64)
 			o = msgp.AppendUint64(o, z.Copied)
 		}
-		if (zb0001Mask & 0x800000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x1000000000) == 0 { // if not omitted
 			// string "Dropped"
 			o = append(o, 0xa7, 0x44, 0x72, 0x6f, 0x70, 0x70, 0x65, 0x64)
 			o = msgp.AppendUint64(o, z.Dropped)
 		}
-		if (zb0001Mask & 0x1000000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x2000000000) == 0 { // if not omitted
 			// string "LastOffload"
 			o = append(o, 0xab, 0x4c, 0x61, 0x73, 0x74, 0x4f, 0x66, 0x66, 0x6c, 0x6f, 0x61, 0x64)
 			o = msgp.AppendUint64(o, z.LastOffload)
@@ -818,6 +827,12 @@ func (z *Counters) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				err = msgp.WrapError(err, "LastBar")
 				return
 			}
+		case "SharesBars":
+			z.SharesBars, bts, err = msgp.ReadBoolBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "SharesBars")
+				return
+			}
 		case "NestedTables":
 			z.NestedTables, bts, err = msgp.ReadBoolBytes(bts)
 			if err != nil {
@@ -874,7 +889,7 @@ func (z *Counters) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Counters) Msgsize() (s int) {
-	s = 3 + 8 + msgp.Uint64Size + 5 + msgp.Uint64Size + 6 + msgp.Uint64Size + 11 + msgp.Uint64Size + 10 + msgp.Uint64Size + 9 + msgp.Uint64Size + 11 + msgp.Uint64Size + 12 + msgp.Uint64Size + 11 + msgp.Uint64Size + 11 + msgp.Uint64Size + 8 + msgp.Int64Size + 11 + msgp.Uint64Size + 13 + msgp.Uint64Size + 14 + msgp.Uint64Size + 11 + msgp.Int64Size + 11 + msgp.Int64Size + 10 + msgp.Int64Size + 11 + msgp.Int64Size + 9 + 1 + msgp.Uint64Size + msgp.Uint32Size + msgp.Uint32Size + 12 + msgp.Uint64Size + 10 + msgp.Uint64Size + 8 + msgp.IntSize + 6 + msgp.Uint64Size + 7 + msgp.BoolSize + 12 + msgp.Uint64Size + 11 + msgp.Uint64Size + 7 + msgp.Uint64Size + 7 + msgp.Uint64Size + 13 + msgp.Uint64Size + 8 + msgp.Uint64Size + 13 + msgp.BoolSize + 11 + msgp.Uint64Size + 13 + msgp.Uint64Size + 12 + msgp.Uint64Size + 7 + msgp.Uint64Size + 8 + msgp.Uint64Size + 12 + msgp.Uint64Size
+	s = 3 + 8 + msgp.Uint64Size + 5 + msgp.Uint64Size + 6 + msgp.Uint64Size + 11 + msgp.Uint64Size + 10 + msgp.Uint64Size + 9 + msgp.Uint64Size + 11 + msgp.Uint64Size + 12 + msgp.Uint64Size + 11 + msgp.Uint64Size + 11 + msgp.Uint64Size + 8 + msgp.Int64Size + 11 + msgp.Uint64Size + 13 + msgp.Uint64Size + 14 + msgp.Uint64Size + 11 + msgp.Int64Size + 11 + msgp.Int64Size + 10 + msgp.Int64Size + 11 + msgp.Int64Size + 9 + 1 + msgp.Uint64Size + msgp.Uint32Size + msgp.Uint32Size + 12 + msgp.Uint64Size + 10 + msgp.Uint64Size + 8 + msgp.IntSize + 6 + msgp.Uint64Size + 7 + msgp.BoolSize + 12 + msgp.Uint64Size + 11 + msgp.Uint64Size + 7 + msgp.Uint64Size + 7 + msgp.Uint64Size + 13 + msgp.Uint64Size + 8 + msgp.Uint64Size + 11 + msgp.BoolSize + 13 + msgp.BoolSize + 11 + msgp.Uint64Size + 13 + msgp.Uint64Size + 12 + msgp.Uint64Size + 7 + msgp.Uint64Size + 8 + msgp.Uint64Size + 12 + msgp.Uint64Size
 	return
 }
 
@@ -2936,8 +2951,8 @@ func (z storedSpan) Msgsize() (s int) {
 func (z *storedState) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// check for omitted fields
-	zb0001Len := uint32(28)
-	var zb0001Mask uint32 /* 28 bits */
+	zb0001Len := uint32(29)
+	var zb0001Mask uint32 /* 29 bits */
 	_ = zb0001Mask
 	if z.Registry == nil {
 		zb0001Len--
@@ -2967,17 +2982,21 @@ func (z *storedState) MarshalMsg(b []byte) (o []byte, err error) {
 		zb0001Len--
 		zb0001Mask |= 0x1000000
 	}
-	if z.Others == nil {
+	if z.Bars == nil {
 		zb0001Len--
 		zb0001Mask |= 0x2000000
 	}
-	if z.Shelved == nil {
+	if z.Others == nil {
 		zb0001Len--
 		zb0001Mask |= 0x4000000
 	}
-	if z.Spans == nil {
+	if z.Shelved == nil {
 		zb0001Len--
 		zb0001Mask |= 0x8000000
+	}
+	if z.Spans == nil {
+		zb0001Len--
+		zb0001Mask |= 0x10000000
 	}
 	// variable map header, size zb0001Len
 	o = msgp.AppendMapHeader(o, zb0001Len)
@@ -3252,39 +3271,51 @@ func (z *storedState) MarshalMsg(b []byte) (o []byte, err error) {
 			}
 		}
 		if (zb0001Mask & 0x2000000) == 0 { // if not omitted
-			// string "Others"
-			o = append(o, 0xa6, 0x4f, 0x74, 0x68, 0x65, 0x72, 0x73)
-			o = msgp.AppendArrayHeader(o, uint32(len(z.Others)))
-			for za0024 := range z.Others {
-				o, err = z.Others[za0024].MarshalMsg(o)
+			// string "Bars"
+			o = append(o, 0xa4, 0x42, 0x61, 0x72, 0x73)
+			o = msgp.AppendArrayHeader(o, uint32(len(z.Bars)))
+			for za0024 := range z.Bars {
+				o, err = z.Bars[za0024].MarshalMsg(o)
 				if err != nil {
-					err = msgp.WrapError(err, "Others", za0024)
+					err = msgp.WrapError(err, "Bars", za0024)
 					return
 				}
 			}
 		}
 		if (zb0001Mask & 0x4000000) == 0 { // if not omitted
-			// string "Shelved"
-			o = append(o, 0xa7, 0x53, 0x68, 0x65, 0x6c, 0x76, 0x65, 0x64)
-			o = msgp.AppendArrayHeader(o, uint32(len(z.Shelved)))
-			for za0025 := range z.Shelved {
-				o, err = z.Shelved[za0025].MarshalMsg(o)
+			// string "Others"
+			o = append(o, 0xa6, 0x4f, 0x74, 0x68, 0x65, 0x72, 0x73)
+			o = msgp.AppendArrayHeader(o, uint32(len(z.Others)))
+			for za0025 := range z.Others {
+				o, err = z.Others[za0025].MarshalMsg(o)
 				if err != nil {
-					err = msgp.WrapError(err, "Shelved", za0025)
+					err = msgp.WrapError(err, "Others", za0025)
 					return
 				}
 			}
 		}
 		if (zb0001Mask & 0x8000000) == 0 { // if not omitted
+			// string "Shelved"
+			o = append(o, 0xa7, 0x53, 0x68, 0x65, 0x6c, 0x76, 0x65, 0x64)
+			o = msgp.AppendArrayHeader(o, uint32(len(z.Shelved)))
+			for za0026 := range z.Shelved {
+				o, err = z.Shelved[za0026].MarshalMsg(o)
+				if err != nil {
+					err = msgp.WrapError(err, "Shelved", za0026)
+					return
+				}
+			}
+		}
+		if (zb0001Mask & 0x10000000) == 0 { // if not omitted
 			// string "Spans"
 			o = append(o, 0xa5, 0x53, 0x70, 0x61, 0x6e, 0x73)
 			o = msgp.AppendArrayHeader(o, uint32(len(z.Spans)))
-			for za0026 := range z.Spans {
+			for za0027 := range z.Spans {
 				// array header, size 3
 				o = append(o, 0x93)
-				o = msgp.AppendUint32(o, z.Spans[za0026].Series)
-				o = msgp.AppendInt64(o, z.Spans[za0026].First)
-				o = msgp.AppendInt64(o, z.Spans[za0026].Last)
+				o = msgp.AppendUint32(o, z.Spans[za0027].Series)
+				o = msgp.AppendInt64(o, z.Spans[za0027].First)
+				o = msgp.AppendInt64(o, z.Spans[za0027].Last)
 			}
 		}
 	}
@@ -3959,89 +3990,108 @@ func (z *storedState) UnmarshalMsg(bts []byte) (o []byte, err error) {
 					return
 				}
 			}
-		case "Others":
+		case "Bars":
 			var zb0030 uint32
 			zb0030, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Bars")
+				return
+			}
+			if cap(z.Bars) >= int(zb0030) {
+				z.Bars = (z.Bars)[:zb0030]
+			} else {
+				z.Bars = make([]Barred, zb0030)
+			}
+			for za0024 := range z.Bars {
+				bts, err = z.Bars[za0024].UnmarshalMsg(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Bars", za0024)
+					return
+				}
+			}
+		case "Others":
+			var zb0031 uint32
+			zb0031, bts, err = msgp.ReadArrayHeaderBytes(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "Others")
 				return
 			}
-			if cap(z.Others) >= int(zb0030) {
-				z.Others = (z.Others)[:zb0030]
+			if cap(z.Others) >= int(zb0031) {
+				z.Others = (z.Others)[:zb0031]
 			} else {
-				z.Others = make([]storedOther, zb0030)
+				z.Others = make([]storedOther, zb0031)
 			}
-			for za0024 := range z.Others {
-				bts, err = z.Others[za0024].UnmarshalMsg(bts)
+			for za0025 := range z.Others {
+				bts, err = z.Others[za0025].UnmarshalMsg(bts)
 				if err != nil {
-					err = msgp.WrapError(err, "Others", za0024)
+					err = msgp.WrapError(err, "Others", za0025)
 					return
 				}
 			}
 		case "Shelved":
-			var zb0031 uint32
-			zb0031, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			var zb0032 uint32
+			zb0032, bts, err = msgp.ReadArrayHeaderBytes(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "Shelved")
 				return
 			}
-			if cap(z.Shelved) >= int(zb0031) {
-				z.Shelved = (z.Shelved)[:zb0031]
+			if cap(z.Shelved) >= int(zb0032) {
+				z.Shelved = (z.Shelved)[:zb0032]
 			} else {
-				z.Shelved = make([]storedShelved, zb0031)
+				z.Shelved = make([]storedShelved, zb0032)
 			}
-			for za0025 := range z.Shelved {
-				bts, err = z.Shelved[za0025].UnmarshalMsg(bts)
+			for za0026 := range z.Shelved {
+				bts, err = z.Shelved[za0026].UnmarshalMsg(bts)
 				if err != nil {
-					err = msgp.WrapError(err, "Shelved", za0025)
+					err = msgp.WrapError(err, "Shelved", za0026)
 					return
 				}
 			}
 		case "Spans":
-			var zb0032 uint32
-			zb0032, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			var zb0033 uint32
+			zb0033, bts, err = msgp.ReadArrayHeaderBytes(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "Spans")
 				return
 			}
-			if cap(z.Spans) >= int(zb0032) {
-				z.Spans = (z.Spans)[:zb0032]
+			if cap(z.Spans) >= int(zb0033) {
+				z.Spans = (z.Spans)[:zb0033]
 			} else {
-				z.Spans = make([]storedSpan, zb0032)
+				z.Spans = make([]storedSpan, zb0033)
 			}
-			for za0026 := range z.Spans {
-				var zb0033 uint32
-				zb0033, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			for za0027 := range z.Spans {
+				var zb0034 uint32
+				zb0034, bts, err = msgp.ReadArrayHeaderBytes(bts)
 				if err != nil {
-					err = msgp.WrapError(err, "Spans", za0026)
+					err = msgp.WrapError(err, "Spans", za0027)
 					return
 				}
-				for zb0033 > 0 {
-					z.Spans[za0026].Series, bts, err = msgp.ReadUint32Bytes(bts)
+				for zb0034 > 0 {
+					z.Spans[za0027].Series, bts, err = msgp.ReadUint32Bytes(bts)
 					if err != nil {
-						err = msgp.WrapError(err, "Spans", za0026, "Series")
+						err = msgp.WrapError(err, "Spans", za0027, "Series")
 						return
 					}
-					if zb0033--; zb0033 == 0 {
+					if zb0034--; zb0034 == 0 {
 						break
 					}
-					z.Spans[za0026].First, bts, err = msgp.ReadInt64Bytes(bts)
+					z.Spans[za0027].First, bts, err = msgp.ReadInt64Bytes(bts)
 					if err != nil {
-						err = msgp.WrapError(err, "Spans", za0026, "First")
+						err = msgp.WrapError(err, "Spans", za0027, "First")
 						return
 					}
-					if zb0033--; zb0033 == 0 {
+					if zb0034--; zb0034 == 0 {
 						break
 					}
-					z.Spans[za0026].Last, bts, err = msgp.ReadInt64Bytes(bts)
+					z.Spans[za0027].Last, bts, err = msgp.ReadInt64Bytes(bts)
 					if err != nil {
-						err = msgp.WrapError(err, "Spans", za0026, "Last")
+						err = msgp.WrapError(err, "Spans", za0027, "Last")
 						return
 					}
-					if zb0033--; zb0033 == 0 {
+					if zb0034--; zb0034 == 0 {
 						break
 					}
-					for ; zb0033 > 0; zb0033-- {
+					for ; zb0034 > 0; zb0034-- {
 						bts, err = msgp.Skip(bts)
 						if err != nil {
 							err = msgp.WrapError(err)
@@ -4154,13 +4204,17 @@ func (z *storedState) Msgsize() (s int) {
 	for za0023 := range z.BuriedStrings {
 		s += msgp.StringPrefixSize + len(z.BuriedStrings[za0023])
 	}
+	s += 5 + msgp.ArrayHeaderSize
+	for za0024 := range z.Bars {
+		s += z.Bars[za0024].Msgsize()
+	}
 	s += 7 + msgp.ArrayHeaderSize
-	for za0024 := range z.Others {
-		s += z.Others[za0024].Msgsize()
+	for za0025 := range z.Others {
+		s += z.Others[za0025].Msgsize()
 	}
 	s += 8 + msgp.ArrayHeaderSize
-	for za0025 := range z.Shelved {
-		s += z.Shelved[za0025].Msgsize()
+	for za0026 := range z.Shelved {
+		s += z.Shelved[za0026].Msgsize()
 	}
 	s += 6 + msgp.ArrayHeaderSize + (len(z.Spans) * (19 + msgp.Uint32Size + msgp.Int64Size + msgp.Int64Size))
 	return

@@ -137,6 +137,9 @@ func (e *Align) apply(s *State, _ []byte) *Result {
 			s.retype(r, series.Type(a.Type), false)
 		}
 		if a.Whole && r.keepFrom < a.KeepFrom { // this group's cut-offs are a little behind
+			if e.Era && !s.eraEndedAfter(s.openTransit().From) { // no snapshot since then has read the copies
+				s.endEra()
+			}
 			r.keepFrom, s.latestCutoff, s.LastExpiry = a.KeepFrom, max(s.latestCutoff, a.KeepFrom), s.Applied
 		}
 	}
@@ -159,6 +162,7 @@ func (e *Ready) apply(s *State, _ []byte) *Result {
 		return &Result{Stale: true}
 	}
 	t.Ready, t.Deletes = true, e.Deletes
+	s.closeExpired(e.Cutoffs)
 	return &Result{}
 }
 
@@ -254,6 +258,7 @@ func (s *State) bareChild(group cluster.GroupID, index uint64) *State {
 	child.Applied, child.Floor, child.Present, child.NestedTables = index, index, s.Present, s.NestedTables
 	child.LastBar, child.LostDeletes, child.RoundsEnded = s.LastBar, s.LostDeletes, s.RoundsEnded
 	child.Generation, child.InStep, child.transfers.placed = s.Generation, index, s.transfers.placed
+	child.SharesBars = s.SharesBars // its devices will bring their erasures
 	child.restoring = slices.Clone(s.restoring)
 	child.restoreRules(s.rules.plain(), nil)
 	return child

@@ -2,6 +2,7 @@ package state
 
 import (
 	"github.com/shardline/shardline/internal/model/cluster"
+	"github.com/shardline/shardline/internal/model/retention"
 	"github.com/shardline/shardline/internal/model/series"
 )
 
@@ -27,6 +28,7 @@ type Expect struct {
 type Align struct {
 	Copy   uint64
 	Series []Aligned
+	Era    bool // earlier snapshots keep their cut-offs; this needs cluster.Release61
 }
 
 // Aligned is what a series loses, and if Whole its type and cut-off.
@@ -46,6 +48,8 @@ type Ready struct {
 	Copy    uint64
 	Try     uint32
 	Deletes [][]Progress // of each group that gives devices
+	// Cutoffs are those groups' rules, without selectors. The taker closes their expired times to new series. They need cluster.Release61.
+	Cutoffs []retention.Rule
 }
 
 // Halt stops all changes to the devices that a round takes from a group. With Lift, it lets them go on until a later try.

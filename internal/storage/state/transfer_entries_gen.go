@@ -4,14 +4,15 @@ package state
 
 import (
 	"github.com/shardline/shardline/internal/model/cluster"
+	"github.com/shardline/shardline/internal/model/retention"
 	"github.com/tinylib/msgp/msgp"
 )
 
 // MarshalMsg implements msgp.Marshaler
 func (z *Align) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 2
-	o = append(o, 0x92)
+	// array header, size 3
+	o = append(o, 0x93)
 	o = msgp.AppendUint64(o, z.Copy)
 	o = msgp.AppendArrayHeader(o, uint32(len(z.Series)))
 	for za0001 := range z.Series {
@@ -21,6 +22,7 @@ func (z *Align) MarshalMsg(b []byte) (o []byte, err error) {
 			return
 		}
 	}
+	o = msgp.AppendBool(o, z.Era)
 	return
 }
 
@@ -62,6 +64,14 @@ func (z *Align) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.Era, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Era")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -80,6 +90,7 @@ func (z *Align) Msgsize() (s int) {
 	for za0001 := range z.Series {
 		s += z.Series[za0001].Msgsize()
 	}
+	s += msgp.BoolSize
 	return
 }
 
@@ -704,8 +715,8 @@ func (z *Progress) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Ready) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 3
-	o = append(o, 0x93)
+	// array header, size 4
+	o = append(o, 0x94)
 	o = msgp.AppendUint64(o, z.Copy)
 	o = msgp.AppendUint32(o, z.Try)
 	o = msgp.AppendArrayHeader(o, uint32(len(z.Deletes)))
@@ -717,6 +728,14 @@ func (z *Ready) MarshalMsg(b []byte) (o []byte, err error) {
 				err = msgp.WrapError(err, "Deletes", za0001, za0002)
 				return
 			}
+		}
+	}
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Cutoffs)))
+	for za0003 := range z.Cutoffs {
+		o, err = z.Cutoffs[za0003].MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Cutoffs", za0003)
+			return
 		}
 	}
 	return
@@ -781,6 +800,27 @@ func (z *Ready) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		var zb0004 uint32
+		zb0004, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Cutoffs")
+			return
+		}
+		if cap(z.Cutoffs) >= int(zb0004) {
+			z.Cutoffs = (z.Cutoffs)[:zb0004]
+		} else {
+			z.Cutoffs = make([]retention.Rule, zb0004)
+		}
+		for za0003 := range z.Cutoffs {
+			bts, err = z.Cutoffs[za0003].UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Cutoffs", za0003)
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -801,6 +841,10 @@ func (z *Ready) Msgsize() (s int) {
 		for za0002 := range z.Deletes[za0001] {
 			s += z.Deletes[za0001][za0002].Msgsize()
 		}
+	}
+	s += msgp.ArrayHeaderSize
+	for za0003 := range z.Cutoffs {
+		s += z.Cutoffs[za0003].Msgsize()
 	}
 	return
 }

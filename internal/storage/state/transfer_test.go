@@ -4,6 +4,7 @@ import (
 	"testing"
 
 	"github.com/shardline/shardline/internal/model/cluster"
+	"github.com/shardline/shardline/internal/model/series"
 )
 
 // allIn returns the Homes of a generation that has all devices in one group.
@@ -49,4 +50,30 @@ func TestTheCopiesOfHaltedDevicesChangeOnlyInALaterTry(t *testing.T) {
 	r.want("a later try goes on", !r.do(&Expect{Round: zeroToOne, Try: 2, Copy: second.Epoch}, nil).Stale && r.write(second, 2))
 	r.do(&Settle{Ended: 6, Homes: zeroToOne.Before}, nil)
 	r.want("a round that fails leaves nothing", r.HeadPoints == 0 && !r.write(second, 3))
+}
+
+func TestADeviceThatReturnsChangesNoEarlierSnapshot(t *testing.T) {
+	r := replayed{New(1), t}
+	r.write(Writer{}, 1)
+	then, name := r.Applied, r.index.series[0].series()
+	r.do(&Settle{Ended: 1, Homes: zeroToOne.Before}, nil)
+	r.do(&Expect{Round: zeroToOne, Try: 1}, nil)
+	copies := r.Applied
+	for keepFrom := range int64(3) {
+		r.do(&Align{Copy: copies, Series: []Aligned{{Name: name, Whole: true, KeepFrom: 5 + keepFrom}}, Era: true}, nil)
+	}
+	reading, _, err := r.Read(then, &Selection{Exact: []series.Series{name}, Last: 9})
+	r.want("the snapshot has its point", err == nil && len(reading.Views) == 1 && len(reading.Views[0].T) == 1)
+	r.want("a transfer takes one era", len(r.eras) == 1 && r.index.series[0].keepFrom == 7)
+}
+
+func TestASeriesThatHasExpiredWholeKeepsItsCutoffInATransfer(t *testing.T) {
+	r := replayed{New(1), t}
+	r.do(&Retain{Rules: []Rule{{KeepFrom: 10, KeepNanos: 100}}}, nil)
+	r.do(&Expect{Round: zeroToOne, Try: 1}, nil)
+	otherReset := Rule{KeepFrom: 90, KeepNanos: 100, Resets: 1}
+	r.do(&Ready{Copy: r.Applied, Try: 1, Cutoffs: []Rule{{KeepFrom: 20, KeepNanos: 100}, otherReset}}, nil)
+	r.do(&Settle{Ended: 6, Homes: zeroToOne.After}, nil)
+	r.want("an expired point stays out", r.write(Writer{}, 19) && r.HeadPoints == 0)
+	r.want("a later one is taken", r.write(Writer{}, 20) && r.HeadPoints == 4)
 }

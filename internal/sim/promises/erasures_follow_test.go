@@ -1,0 +1,150 @@
+package promises
+
+import (
+	"context"
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/shardline/shardline/internal/format/batch"
+	door "github.com/shardline/shardline/internal/gateway/write"
+	"github.com/shardline/shardline/internal/model/chart"
+	"github.com/shardline/shardline/internal/model/cluster"
+	"github.com/shardline/shardline/internal/model/series"
+	"github.com/shardline/shardline/internal/node"
+	"github.com/shardline/shardline/internal/sim"
+)
+
+const leftDevices = 8
+
+func secondOfHistory(second int) int64 {
+	return sim.Epoch.Add(time.Duration(second)*time.Second - time.Hour).UnixNano()
+}
+
+// eraseFields deletes the seconds 0 to 9 of wind, and replaces those of power and the seconds 100 to 109 of pitch.
+func (r *rig) eraseFields(m *sim.Machine) {
+	d := chart.Deletion{Start: secondOfHistory(0), End: secondOfHistory(10)}
+	var rows []chart.Line
+	for i := range leftDevices {
+		d.Exact = append(d.Exact, series.Series{Name: "wind", Device: device(i)})
+		for k, name := range []string{"power", "pitch"} {
+			times := []int64{secondOfHistory(100 * k), secondOfHistory(100*k + 9)}
+			rows = append(rows, chart.Line{Series: series.Series{Name: name, Device: device(i)}, T: times, V: []float64{1, 1}})
+		}
+	}
+	_, err := r.deleteVia(m, d)
+	r.Must(err)
+	r.Must(r.on(m, time.Minute, func(ctx context.Context, n *node.Node) error {
+		_, err := n.Replace(ctx, &chart.Replacement{Next: eachRow(rows)}, 1<<20)
+		return err
+	}))
+}
+
+// postLeft posts a point of each device for a sender that has left. All must be stored, or else all kept out for good.
+func (r *rig) postLeft(m *sim.Machine, arrived time.Duration, field string, second int, stored bool) {
+	for i := range leftDevices {
+		var b batch.Builder
+		b.AddColumn(device(i), field, []int64{secondOfHistory(second)}, []float64{7}, 0)
+		r.Must(r.on(m, time.Minute, func(_ context.Context, n *node.Node) error {
+			_, err := r.writeInLine(m, n, door.Sender{Arrived: arrived, Left: always}, b.Split(1))
+			if stored && err == nil || !stored && door.IsOvertaken(err) {
+				return nil
+			}
+			return fmt.Errorf("second %d of %s of device %d should be stored: %v; it got: %w", second, field, i, stored, err)
+		}))
+	}
+}
+
+func (r *rig) restartAllBut(spared *sim.Machine) {
+	r.writeFor(5 * time.Second) // for checkpoints
+	for _, m := range r.Machines {
+		if m != spared {
+			putBack(m, m.Disk)
+			r.Await(recoveryLimit, r.ready)
+		}
+	}
+}
+
+// The gateway is cut off meanwhile, so only the time tells the posts from before the erasures from the corrections.
+func TestAnErasureKeepsOutJustTheEarlierPostsThatItNames(t *testing.T) {
+	split := func(r *rig, _ *sim.Machine) {
+		r.announceSplit(r.Machines[1])
+		r.Await(recoveryLimit, r.hasGroups(3))
+	}
+	for name, c := range map[string]struct {
+		release cluster.Version
+		event   func(r *rig, gateway *sim.Machine)
+	}{
+		"restarts":                 {0, (*rig).restartAllBut},
+		"a split":                  {0, split},
+		"a move":                   {0, func(r *rig, _ *sim.Machine) { r.moveAllTo(0) }},
+		"a move in a held upgrade": {cluster.Release6, func(r *rig, _ *sim.Machine) { r.moveAllTo(0) }},
+		"all of them": {0, func(r *rig, gateway *sim.Machine) {
+			r.moveAllTo(1)
+			split(r, gateway)
+			r.restartAllBut(gateway)
+			r.moveAllTo(2)
+			r.restartAllBut(gateway)
+		}},
+	} {
+		t.Run(name, func(t *testing.T) {
+			placed(t, 3, shape{nodes: 5, groups: 2, release: c.release}, func(r *rig) {
+				gateway := r.Machines[0]
+				r.boot = "first"
+				gateway.Isolate()
+				before := gateway.Process.Now()
+				r.eraseFields(r.Machines[1])
+				after := gateway.Process.Now()
+				r.Network.Heal()
+				r.Await(recoveryLimit, r.ready)
+				c.event(r, gateway)
+				for _, field := range []string{"wind", "power"} {
+					r.postLeft(gateway, before, field, 5, false)
+					r.postLeft(gateway, before, field, 50, true)
+					r.postLeft(gateway, after, field, 6, true)
+				}
+				r.postLeft(gateway, before, "pitch", 5, true)
+			})
+		})
+	}
+}
+
+func TestAnEarlierErasureDropsNoPostWhileAClusterComesBack(t *testing.T) {
+	for boot, sinceErasure := range map[string]time.Duration{"first": 0, "second": 2 * time.Minute} {
+		t.Run("in the "+boot+" boot", func(t *testing.T) {
+			placed(t, 3, shape{nodes: 5, groups: 5}, func(r *rig) {
+				gateway := r.Machines[0]
+				r.boot = "first"
+				r.eraseFields(gateway)
+				r.Sleep(sinceErasure)
+				for _, m := range r.Machines {
+					m.Kill()
+				}
+				r.boot = boot
+				gateway.Start()
+				arrived := gateway.Process.Now()
+				r.Sleep(30 * time.Second)
+				for _, m := range r.Machines[1:] {
+					m.Start()
+				}
+				r.Await(recoveryLimit, r.ready)
+				r.postLeft(gateway, arrived, "wind", 5, true)
+				r.postLeft(gateway, arrived, "power", 5, true)
+			})
+		})
+	}
+}
+
+func TestTheReplicasOfALeaderThatIsGoneKnowWhenItErased(t *testing.T) {
+	placed(t, 3, shape{nodes: 5, groups: 5}, func(r *rig) {
+		gateway := r.Machines[0]
+		before := gateway.Process.Now()
+		r.eraseFields(r.Machines[1])
+		after := gateway.Process.Now() + 200*time.Millisecond // all have applied the bars by then
+		r.Sleep(200 * time.Millisecond)
+		r.Machines[1].Kill()
+		r.Sleep(2 * time.Second)
+		r.postLeft(gateway, before, "power", 5, false)
+		r.postLeft(gateway, after, "power", 6, true)
+	})
+}

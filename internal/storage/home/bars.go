@@ -1,0 +1,119 @@
+package home
+
+import (
+	"context"
+	"math"
+	"slices"
+	"time"
+
+	"github.com/cespare/xxhash/v2"
+
+	"github.com/shardline/shardline/internal/base/sched"
+	"github.com/shardline/shardline/internal/model/cluster"
+	"github.com/shardline/shardline/internal/storage/leaders"
+	"github.com/shardline/shardline/internal/storage/state"
+)
+
+// A group's record of bars says what each erasure names. How long ago one began is known in three ways, and the greatest age holds.
+//
+//   - The node that stamped it knows exactly, for as long as its machine stays up.
+//   - Each replica knows when it learned of it.
+//   - The leader logs the age whenever that has doubled, which outlasts a power cut.
+
+const (
+	// witnessTime is how long other nodes have to tell the age of an erasure.
+	witnessTime = 250 * time.Millisecond
+	// formerStatementBytes is the most that release 0.6.0 states in a bar.
+	formerStatementBytes = 32 << 10
+	// ever is before any time of a Runtime.
+	ever = time.Duration(math.MinInt64)
+)
+
+// stamp reads the machine's uptime, or else the process's.
+func (s *Service) stamp() state.Stamp {
+	if boot, uptime := s.Uptimes.read(); boot != "" {
+		return state.Stamp{Node: s.Net.Self(), Clock: xxhash.Sum64String(boot), Nanos: int64(uptime)}
+	}
+	return state.Stamp{Node: s.Net.Self(), Clock: s.processClock(), Nanos: int64(s.Runtime.Now())}
+}
+
+// logBar states an erasure that begins now. around names as much or more, for leaders that read no extent.
+func (r *replica) logBar(ctx context.Context, extent state.Extent, around *leaders.DeleteRequest) error {
+	if err := r.shareBars(ctx); err != nil {
+		return err
+	}
+	var former []byte
+	if r.svc.Control.Topology().InUse() == cluster.Release6 && around.Msgsize() <= formerStatementBytes {
+		former, _ = around.MarshalMsg(nil) // no field can fail to encode
+	}
+	barred := []state.Barred{{Extent: extent, Onsets: []state.Onset{{Stamp: r.svc.stamp()}}}}
+	_, _, err := r.propose(ctx, &state.Bar{}, state.Statement(former, barred))
+	return err
+}
+
+// inheritBars states the erasures of a group that gives devices to this one. If the round fails they do no harm.
+func (r *replica) inheritBars(ctx context.Context, barred []state.Barred) (err error) {
+	if barred = r.state.Unbarred(barred); len(barred) > 0 {
+		if err = r.shareBars(ctx); err == nil {
+			_, _, err = r.propose(ctx, &state.Bar{}, state.Statement(nil, barred))
+		}
+	}
+	return err
+}
+
+// shareBars puts the record into checkpoints, once all nodes can read it there.
+func (r *replica) shareBars(ctx context.Context) (err error) {
+	if stats := r.state.Stats(); !stats.SharesBars && r.svc.Control.Topology().Has(cluster.Release61) {
+		_, _, err = r.propose(ctx, &state.ShareBars{Checked: stats.Applied, Barred: r.state.BarredSince(0, ever)}, nil)
+	}
+	return err
+}
+
+func (r *replica) agesDue() bool {
+	stats := r.state.Stats()
+	return stats.LastBar != 0 && r.svc.Control.Topology().Has(cluster.Release61) && (!stats.SharesBars || len(r.state.AgesToLog()) > 0)
+}
+
+func (r *replica) logAges(ctx context.Context) error {
+	if !r.state.Stats().SharesBars {
+		return r.shareBars(ctx)
+	}
+	_, _, err := r.propose(ctx, &state.AgeBars{Ages: r.state.AgesToLog()}, nil)
+	return err
+}
+
+func (s *Service) serveAges(_ context.Context, req *agesRequest) (*agesReply, error) {
+	reply, now := new(agesReply), s.stamp()
+	if r := s.replica(req.Group); r != nil {
+		reply.Ages = r.state.Ages(req.Stamps)
+	}
+	for _, stamp := range req.Stamps {
+		if stamp.SameClock(now) {
+			reply.Ages = append(reply.Ages, state.Dating{Stamp: stamp, AgeNanos: now.Nanos - stamp.Nanos})
+		}
+	}
+	return reply, nil
+}
+
+// askAges learns what the nodes that answer in time know of some erasures.
+func (r *replica) askAges(ctx context.Context, stamps []state.Stamp) {
+	s, own := r.svc, r.svc.stamp()
+	var nodes []cluster.NodeID
+	if slices.ContainsFunc(stamps, func(stamp state.Stamp) bool { return !stamp.SameClock(own) }) {
+		nodes = slices.Clone(s.Host.Status(r.group).Voters)
+	}
+	for _, stamp := range stamps {
+		if stamp.Node != 0 && !slices.Contains(nodes, stamp.Node) {
+			nodes = append(nodes, stamp.Node)
+		}
+	}
+	ctx, cancel := s.Runtime.WithTimeout(ctx, witnessTime)
+	defer cancel()
+	_ = sched.Each(s.Runtime, len(nodes), len(nodes), func(i int) error {
+		reply, err := agesMethod.Call(ctx, s.Router.AnyPath(r.group), nodes[i], &agesRequest{r.group, stamps})
+		if err == nil {
+			r.state.LearnAges(reply.Ages)
+		}
+		return err
+	})
+}

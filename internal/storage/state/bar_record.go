@@ -1,0 +1,164 @@
+package state
+
+import (
+	"cmp"
+	"slices"
+	"time"
+)
+
+const (
+	// A record takes up to barBytes. The erasures that are older than recentAge stay exact only within oldBarBytes.
+	barBytes, oldBarBytes   = 2 << 20, 128 << 10
+	recentAge               = time.Hour
+	barredBytes, onsetBytes = 256, 64
+
+	// An age is first logged at firstLoggedAge, and is counted up to greatestAge.
+	firstLoggedAge, greatestAge = time.Second, 30 * 24 * time.Hour
+)
+
+// barRecord is every erasure that may have named a point of the group's devices, in this group or in an earlier one.
+// It forgets none: when it is full, the oldest merge into its one vague extent.
+//
+// It trusts no wall clock. An erasure has an age that it has surely reached, so any word of a greater one may be taken.
+type barRecord []Barred
+
+// SameClock reports whether two stamps can be compared.
+func (s Stamp) SameClock(other Stamp) bool { return s.Node == other.Node && s.Clock == other.Clock }
+
+func (o *Onset) age(now time.Duration) time.Duration { return min(now-o.by, greatestAge) }
+
+func (r barRecord) onsets(yield func(*Onset) bool) {
+	for _, b := range r {
+		for i := range b.Onsets {
+			if !yield(&b.Onsets[i]) {
+				return
+			}
+		}
+	}
+}
+
+// meet dates erasures that have just been read from an entry or a checkpoint.
+func (r barRecord) meet(now time.Duration) {
+	for o := range r.onsets {
+		o.by = now - time.Duration(o.AgeNanos)
+	}
+}
+
+func (r barRecord) find(extent Extent) int {
+	return slices.IndexFunc(r, func(b Barred) bool { return b.Extent.like(extent) })
+}
+
+func (b *Barred) onsetBy(clock Stamp) int {
+	return slices.IndexFunc(b.Onsets, func(o Onset) bool { return o.Stamp.SameClock(clock) })
+}
+
+func (r barRecord) has(b Barred) bool {
+	at := r.find(b.Extent)
+	if at < 0 || b.Extent.First < r[at].Extent.First || b.Extent.Last > r[at].Extent.Last {
+		return false
+	}
+	return !slices.ContainsFunc(b.Onsets, func(o Onset) bool {
+		i := r[at].onsetBy(o.Stamp)
+		return i < 0 || r[at].Onsets[i].Stamp.Nanos < o.Stamp.Nanos
+	})
+}
+
+// add takes the erasures of an entry.
+func (r *barRecord) add(barred barRecord, now time.Duration) {
+	barred.meet(now)
+	for _, b := range barred {
+		r.merge(b)
+	}
+	r.trim()
+}
+
+func (r *barRecord) merge(b Barred) {
+	at := r.find(b.Extent)
+	if at < 0 {
+		at, *r = len(*r), append(*r, Barred{Extent: b.Extent})
+	}
+	into := &(*r)[at]
+	into.Extent.First, into.Extent.Last = min(into.Extent.First, b.Extent.First), max(into.Extent.Last, b.Extent.Last)
+	for _, o := range b.Onsets {
+		into.note(o)
+	}
+}
+
+// note keeps the later of two onsets by one clock, as that keeps out all the writes which the earlier would.
+func (b *Barred) note(o Onset) {
+	i := b.onsetBy(o.Stamp)
+	if i < 0 {
+		b.Onsets = append(b.Onsets, o)
+		return
+	}
+	index := max(o.Index, b.Onsets[i].Index)
+	if o.Stamp.Nanos > b.Onsets[i].Stamp.Nanos {
+		b.Onsets[i] = o
+	}
+	b.Onsets[i].Index = index
+}
+
+func (b *Barred) bytes() int { return barredBytes + len(b.Extent.Names) + onsetBytes*len(b.Onsets) }
+
+func (b *Barred) loggedAge() time.Duration {
+	age := greatestAge
+	for _, o := range b.Onsets {
+		age = min(age, time.Duration(o.AgeNanos))
+	}
+	return age
+}
+
+// dropOldClocks makes one of the onsets whose ages are no longer counted.
+func (b *Barred) dropOldClocks() {
+	isOld := func(o Onset) bool { return o.AgeNanos >= int64(greatestAge) && o.Stamp != Stamp{} }
+	for i := slices.IndexFunc(b.Onsets, isOld); i >= 0; i = slices.IndexFunc(b.Onsets, isOld) {
+		old := b.Onsets[i]
+		old.Stamp, b.Onsets = Stamp{}, slices.Delete(b.Onsets, i, i+1)
+		b.note(old)
+	}
+}
+
+// trim goes only by what is logged, so that all replicas do the same.
+func (r *barRecord) trim() {
+	bytes := 0
+	for i := range *r {
+		(*r)[i].dropOldClocks()
+		bytes += (*r)[i].bytes()
+	}
+	if bytes <= oldBarBytes {
+		return
+	}
+	slices.SortStableFunc(*r, func(a, b Barred) int { return cmp.Compare(b.loggedAge(), a.loggedAge()) })
+	n := 0
+	for ; n < len(*r)-1 && (bytes > barBytes || bytes > oldBarBytes && (*r)[n].loggedAge() >= recentAge); n++ {
+		bytes -= (*r)[n].bytes()
+	}
+	oldest := slices.Clone((*r)[:n])
+	*r = slices.Delete(*r, 0, n)
+	for _, b := range oldest {
+		b.Extent.Names = nil
+		r.merge(b)
+	}
+}
+
+func (r barRecord) ages(now time.Duration, wanted func(*Onset) bool) (ages []Dating) {
+	for o := range r.onsets {
+		if wanted(o) {
+			ages = append(ages, Dating{o.Stamp, int64(o.age(now))})
+		}
+	}
+	return ages
+}
+
+func (r barRecord) date(ages []Dating, now time.Duration, logged bool) {
+	byStamp := make(map[Stamp]int64, len(ages))
+	for _, d := range ages {
+		byStamp[d.Stamp] = max(byStamp[d.Stamp], d.AgeNanos)
+	}
+	for o := range r.onsets {
+		age := byStamp[o.Stamp]
+		if o.by = min(o.by, now-time.Duration(age)); logged {
+			o.AgeNanos = max(o.AgeNanos, age)
+		}
+	}
+}

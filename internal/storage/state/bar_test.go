@@ -1,0 +1,122 @@
+package state
+
+import (
+	"math"
+	"math/rand/v2"
+	"slices"
+	"strconv"
+	"testing"
+	"time"
+
+	"github.com/shardline/shardline/internal/format/batch"
+	"github.com/shardline/shardline/internal/model/series"
+)
+
+type setClock struct{ at time.Duration }
+
+func (c *setClock) Now() time.Duration { return c.at }
+
+func fieldOf(name string) series.Series {
+	return series.Series{Name: name, Device: series.NewDevice(map[string]string{"id": "a"})}
+}
+
+func numberAt(name string, at int64) []byte {
+	var b batch.Builder
+	b.AddColumn(fieldOf(name).Device, name, []int64{at}, []float64{1}, 0)
+	return b.Split(1)[0].Data
+}
+
+func textAt(name string, at int64) []byte {
+	var b batch.Builder
+	b.AddText(fieldOf(name), []int64{at}, []string{"RUN"}, 0)
+	return b.Split(1)[0].Data
+}
+
+func stating(extent Extent, stamp Stamp) []byte {
+	return Statement(nil, []Barred{{extent, []Onset{{Stamp: stamp}}}})
+}
+
+func keepsOut(s *State, part []byte, arrived time.Duration) bool {
+	return slices.ContainsFunc(s.BarredSince(1, arrived), func(b Barred) bool { return b.Extent.Touches(part) })
+}
+
+func TestAnExtentHasJustItsSeriesKindsAndTimes(t *testing.T) {
+	replaced := ReplaceExtent([]Replaced{{fieldOf("mode"), 0, 9}, {fieldOf("wind"), 100, 109}, {fieldOf("state").Text(), 0, 9}})
+	deleted := DeleteExtent([]string{`wind{id=~"a|b"}`}, []series.Series{fieldOf("mode")}, 0, 9)
+	for i, c := range []struct {
+		part              []byte
+		replaced, deleted bool
+	}{
+		{numberAt("mode", 9), true, true},
+		{textAt("mode", 9), false, true},
+		{numberAt("mode", 10), false, false},
+		{numberAt("wind", 0), false, true},
+		{textAt("wind", 0), false, true},
+		{numberAt("wind", 100), true, false},
+		{textAt("state", 0), true, false},
+		{numberAt("state", 0), false, false},
+	} {
+		if replaced.Touches(c.part) != c.replaced || deleted.Touches(c.part) != c.deleted || ReplaceExtent(nil).Touches(c.part) {
+			t.Errorf("case %d is judged wrongly", i)
+		}
+	}
+}
+
+// Whatever is merged or aged, each erasure keeps out the posts from before it, and replicas with other clocks agree.
+func TestAFullRecordForgetsNoErasure(t *testing.T) {
+	rng, clock := rand.New(rand.NewPCG(1, 2)), new(setClock)
+	leader, other := New(0), replayed{New(0), t}
+	leader.Clock = clock
+	do := func(e Entry, rest []byte) {
+		leader.Apply(leader.Applied+1, 1, Encode(e, rest))
+		other.do(e, rest)
+		other.want("the replicas agree", leader.hash() == other.hash())
+	}
+	do(&ShareBars{}, nil)
+	var began []time.Duration
+	for i := range int64(60) {
+		spans := []Replaced{{fieldOf("v"), i, i}}
+		for range rng.IntN(2) * 20_000 {
+			spans = append(spans, Replaced{fieldOf(strconv.Itoa(rng.Int())), i, i})
+		}
+		began = append(began, clock.at)
+		do(&Bar{}, stating(ReplaceExtent(spans), Stamp{1, rng.Uint64N(5), int64(clock.at)}))
+		other.want("the latest is exact", !keepsOut(leader, numberAt("other", i), 0))
+		if clock.at += time.Second; i >= 40 {
+			clock.at += time.Minute << rng.IntN(18)
+		}
+		do(&AgeBars{leader.AgesToLog()}, nil)
+		for k, at := range began {
+			other.want("an earlier post is kept out", keepsOut(leader, numberAt("v", int64(k)), at))
+		}
+		other.want("a later post is not", !keepsOut(leader, numberAt("v", 0), clock.at))
+		other.want("nor is one of another time", !keepsOut(leader, numberAt("v", 1000), 0))
+		other.want("the record is bounded", len(leader.Snapshot()) <= barBytes+4<<10)
+	}
+}
+
+func TestBarsOfEarlierReleasesAreInNoCheckpointUntilTheyAreShared(t *testing.T) {
+	former, _ := (&formerStatement{Selectors: []string{"v"}, Last: 9}).MarshalMsg(nil)
+	leader, restored := New(0), replayed{New(0), t}
+	leader.Apply(1, 1, Encode(&Bar{}, former))
+	restored.do(&Bar{}, former)
+	restored.want("the replicas agree", leader.hash() == restored.hash() && leader.storedBars() == nil)
+	restored.want("an unknown erasure keeps all out", keepsOut(restored.State, numberAt("other", 50), 0))
+	restored.want("a record that lacks a bar is not shared", restored.do(&ShareBars{}, nil).Stale)
+	restored.do(&ShareBars{Checked: 1, Barred: leader.BarredSince(0, math.MinInt64)}, nil)
+	restored.want("the shared one is exact", keepsOut(restored.State, numberAt("v", 5), 0) && !keepsOut(restored.State, numberAt("other", 5), 0))
+	restored.do(&Bar{}, nil)
+	restored.want("a bar that states nothing keeps all out", keepsOut(restored.State, numberAt("other", 50), 0))
+}
+
+func FuzzStatement(f *testing.F) {
+	former, _ := (&formerStatement{Selectors: []string{"v"}}).MarshalMsg(nil)
+	f.Add(former)
+	f.Add(stating(everything, Stamp{1, 2, 3}))
+	f.Fuzz(func(t *testing.T, rest []byte) {
+		r := replayed{New(0), t}
+		r.do(&ShareBars{}, nil)
+		r.do(&Bar{}, rest)
+		r.want("it bars", r.Bars(2))
+	})
+}
