@@ -9,7 +9,8 @@ import (
 )
 
 // nameTable turns field keys into names. It keeps the keys of earlier requests, as a fleet's are all the same.
-// It has open addressing, is at most half full, and holds only keys that need no unescaping.
+// It has open addressing, is at most half full, and holds only keys that mean the same wherever they stand: they need
+// no unescaping, and begin with no blank, which would be skipped before a line's first field.
 type nameTable struct {
 	slots [nameSlots]knownName
 	used  int
@@ -71,7 +72,7 @@ func (x *nameTable) read(b *batch.Builder, request uint64, text []byte) (batch.N
 		return k.id, n, nil
 	}
 	id, n, err := x.readAny(b, text)
-	if err == nil && len(x.text) == n-1 {
+	if err == nil && len(x.text) == n-1 && skipBlanks(text, 0) == 0 {
 		key := knownName{tail: tail, length: n, request: request, id: id}
 		copy(key.start[:], text[:n])
 		x.keep(k, &key)

@@ -5,6 +5,7 @@ import (
 	"math/rand/v2"
 	"slices"
 	"strings"
+	"sync"
 	"testing"
 	"time"
 
@@ -88,5 +89,32 @@ func FuzzScanner(f *testing.F) {
 			opts.Precision = AutoPrecision
 		}
 		checkScanner(t, strings.Repeat(lines+"\n", 2)+strings.Repeat("#", scanAfter), opts, 1<<20)
+	})
+}
+
+// parseAfter parses a body with a scanner that has read only some others.
+func parseAfter(earlier []string, body string) []string {
+	own, usual := new(scanner), scanners.New
+	scanners = sync.Pool{New: func() any { return own }}
+	defer func() { scanners = sync.Pool{New: usual} }()
+	for _, other := range earlier {
+		parse(other, Options{}, 1<<20)
+	}
+	return parse(body, Options{}, 1<<20)
+}
+
+func FuzzALineMeansTheSameAfterAnyRequest(f *testing.F) {
+	for c := range 128 {
+		key := string(rune(c)) + "power"
+		f.Add("m a=1,"+key+"=2 5", "scada,turbine=T1 "+key+"=1.5,wind=7.25 1700000000000000000")
+	}
+	f.Fuzz(func(t *testing.T, earlier, lines string) {
+		body := strings.Repeat(lines+"\n", 3) + strings.Repeat("#", scanAfter)
+		got, was := parseAfter([]string{body, earlier}, body), vectorized
+		vectorized = false
+		want := parseAfter(nil, body)
+		if vectorized = was; !slices.Equal(got, want) {
+			t.Errorf("after %q: got %q, want %q", earlier, got, want)
+		}
 	})
 }
