@@ -53,7 +53,8 @@ type Config struct {
 	// If it is zero it is DefaultRetryFor, but a chart or an aggregate returns Overloaded within
 	// about 3 s, and at once when the Client has lately repeated over a tenth of them.
 	RetryFor time.Duration
-	// Transport, if set, replaces the client's own, and CAFile is not used.
+	// Transport, if set, replaces the client's own, and CAFile is not used. Unless it is an *http.Transport, requests keep
+	// to URLs, as the client cannot check where its connections lead.
 	Transport http.RoundTripper
 }
 
@@ -86,11 +87,7 @@ func New(cfg Config) (*Client, error) {
 		}
 	}
 	c := &Client{
-		http: &http.Client{
-			Transport: transport,
-			// Following a redirect would turn a write into a GET, whose success means nothing.
-			CheckRedirect: func(*http.Request, []*http.Request) error { return http.ErrUseLastResponse },
-		},
+		http:       httpOver(transport),
 		token:      cfg.Token,
 		silence:    silence{most: cmp.Or(max(cfg.Silence, 0), DefaultSilence), fixed: cfg.Silence > 0},
 		retryFor:   cmp.Or(cfg.RetryFor, DefaultRetryFor),
@@ -109,7 +106,7 @@ func New(cfg Config) (*Client, error) {
 		if err != nil || u.Host == "" || (u.Scheme != "http" && u.Scheme != "https") {
 			return nil, fmt.Errorf("node URL %q is not of the form http://HOST:PORT or https://HOST:PORT", address)
 		}
-		c.nodes = append(c.nodes, &node{url: strings.TrimRight(address, "/")})
+		c.nodes = append(c.nodes, &node{url: strings.TrimRight(address, "/"), http: c.http})
 	}
 	// A long list names each machine's nodes together, and taken in turn they would put all the load on one
 	// machine after another.
@@ -117,6 +114,11 @@ func New(cfg Config) (*Client, error) {
 		rand.Shuffle(len(c.nodes), func(i, j int) { c.nodes[i], c.nodes[j] = c.nodes[j], c.nodes[i] })
 	}
 	return c, nil
+}
+
+func httpOver(transport http.RoundTripper) *http.Client {
+	// Following a redirect would turn a write into a GET, whose success means nothing.
+	return &http.Client{Transport: transport, CheckRedirect: func(*http.Request, []*http.Request) error { return http.ErrUseLastResponse }}
 }
 
 // NewTransport returns the transport that a Client uses by default, for callers who want to wrap it.
@@ -147,7 +149,14 @@ func NewTransport(caFile string) (*http.Transport, error) {
 }
 
 // Close closes idle connections.
-func (c *Client) Close() { c.http.CloseIdleConnections() }
+func (c *Client) Close() {
+	c.http.CloseIdleConnections()
+	c.gateways.mu.Lock()
+	defer c.gateways.mu.Unlock()
+	for _, n := range c.gateways.order {
+		n.http.CloseIdleConnections()
+	}
+}
 
 // Seal returns once every point acknowledged before the call is in sealed slices.
 func (c *Client) Seal(ctx context.Context) error {

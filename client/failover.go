@@ -43,7 +43,6 @@ type call struct {
 	awaited             bool              // a person is likely to be waiting, so retries come out of Client.budget
 	streams             bool              // return at the headers, and leave the body in reply.stream
 	discards            bool              // read the body, but keep only its size
-	anonymous           bool              // send no token
 }
 
 // reply is one node's answer to a call.
@@ -87,10 +86,10 @@ func (c *Client) send(ctx context.Context, n *node, call *call) (*http.Response,
 	if call.writes { // so a node that wakes does not store what another has answered, perhaps after a delete
 		req.Header.Set("X-Shardline-Awaited", "1")
 	}
-	if c.token != "" && !call.anonymous {
+	if c.token != "" {
 		req.Header.Set("Authorization", "Bearer "+c.token)
 	}
-	return c.http.Do(req)
+	return n.http.Do(req)
 }
 
 // attempt sends a call to one node.

@@ -104,12 +104,16 @@ func (c *Client) listGateways(from *node) {
 			known[n.url] = n
 		}
 	}
-	g.order, g.first = make([]*node, len(list.Gateways)), max(list.First, 0)
+	g.order, g.first = make([]*node, 0, len(list.Gateways)), max(list.First, 0)
 	g.inUse = max(g.inUse, g.first)
-	for i, host := range list.Gateways {
+	base, _ := c.http.Transport.(*http.Transport)
+	for _, host := range list.Gateways {
 		address := given.Scheme + "://" + host
-		if g.order[i] = known[address]; g.order[i] == nil {
-			g.order[i] = &node{url: address, listedBy: id, failed: true} // until it passes a health check
+		if n := known[address]; n != nil {
+			g.order = append(g.order, n)
+		} else if base != nil {
+			confirmed := httpOver(confirming(base, id, c.patience()))
+			g.order = append(g.order, &node{url: address, http: confirmed, listedBy: id, failed: true}) // until it passes a health check
 		}
 	}
 	first := g.order[:min(g.first, len(g.order))] // or all programs that read once would take the same

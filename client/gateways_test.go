@@ -3,6 +3,7 @@ package client
 import (
 	"encoding/json"
 	"net/http"
+	"net/http/httptest"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -103,6 +104,39 @@ func TestNoAnswerIsTakenFromAnotherClusterAtAListedAddress(t *testing.T) {
 	readUntil(t, c, func() bool { return l.used() > 0 })
 	l.replaced.Store(true)
 	readUntil(t, c, func() bool { return true })
+}
+
+func TestTheNewOwnerOfAListedAddressGetsNoTokenAndNoRead(t *testing.T) {
+	for name, start := range map[string]func(http.Handler) *httptest.Server{"plain": httptest.NewServer, "TLS": httptest.NewTLSServer} {
+		t.Run(name, func(t *testing.T) {
+			var sold atomic.Bool
+			var reads, visits atomic.Int64
+			listed := start(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+				if sold.Load() {
+					if visits.Add(1); r.URL.Path != "/health" || r.Header.Get("Authorization") != "" {
+						t.Errorf("the new owner got %s with %v", r.URL, r.Header)
+					}
+					return
+				}
+				if w.Header().Set(clusterHeader, "ours"); r.URL.Path != "/health" {
+					reads.Add(1)
+				}
+				_, _ = w.Write([]byte("{}"))
+			}))
+			defer listed.Close()
+			given := start(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+				w.Header().Set(clusterHeader, "ours")
+				w.Header().Set(gatewayHeader, "calm")
+				_ = json.NewEncoder(w).Encode(map[string]any{"self": r.Host, "gateways": []string{listed.Listener.Addr().String()}, "first": 1})
+			}))
+			defer given.Close()
+			c := connect(t, Config{URLs: []string{given.URL}, Token: "secret", Silence: time.Minute, Transport: given.Client().Transport})
+			readUntil(t, c, func() bool { return reads.Load() > 0 })
+			sold.Store(true)
+			listed.CloseClientConnections()
+			readUntil(t, c, func() bool { return visits.Load() > 0 })
+		})
+	}
 }
 
 func TestAReadThatMeetsASilentGatewayGoesToAGivenNodeNext(t *testing.T) {

@@ -19,6 +19,7 @@ const (
 // node is what a Client knows of one node's health. All requests share its health checks.
 type node struct {
 	url  string
+	http *http.Client
 	open atomic.Int64 // requests in flight
 	// listedBy is the ID of the cluster that named it as a gateway. It is empty for a node that the Client was given.
 	listedBy string
@@ -96,7 +97,7 @@ func (c *Client) lost(n *node, since time.Time) bool {
 func (c *Client) healthStatus(n *node) int {
 	ctx, cancel := context.WithTimeout(context.Background(), c.patience())
 	defer cancel()
-	resp, err := c.send(ctx, n, &call{method: http.MethodGet, path: "/health", anonymous: n.listedBy != ""})
+	resp, err := c.send(ctx, n, &call{method: http.MethodGet, path: "/health"})
 	if err != nil {
 		return 0
 	}

@@ -27,7 +27,9 @@ def find_gateway(url):
     token = next(filter(None, tokens), None)
     trust = ssl.create_default_context(cafile=os.environ.get("SHARDLINE_CA_CERT") or None)
     given = urllib.parse.urlsplit(url)
-    request = urllib.request.Request(f"{url}/api/v1/gateways", headers={"Authorization": f"Bearer {token}"} if token else {})
+    request = urllib.request.Request(f"{url}/api/v1/gateways")
+    if token:
+        request.add_unredirected_header("Authorization", f"Bearer {token}")
     try:
         with urllib.request.urlopen(request, timeout=PATIENCE, context=trust) as answer:
             cluster, listed = answer.headers[CLUSTER], json.load(answer)

@@ -28,11 +28,11 @@ def chart(url, selector, start, end, points=1500):
     """Return a table with a row for each series. Its schema's metadata holds the snapshot."""
     headers = {"Content-Type": "application/json", "Accept": "application/vnd.apache.arrow.stream"}
     tokens = (os.environ.get(f"SHARDLINE_{name}") for name in ("TOKEN", "READ_TOKEN", "WRITE_TOKEN"))
-    if token := next(filter(None, tokens), None):
-        headers["Authorization"] = f"Bearer {token}"
     trust = ssl.create_default_context(cafile=os.environ.get("SHARDLINE_CA_CERT") or None)
     body = json.dumps({"series": [selector], "start": start, "end": end, "points": points})
     request = urllib.request.Request(f"{url}/api/v1/chart", body.encode(), headers)
+    if token := next(filter(None, tokens), None):
+        request.add_unredirected_header("Authorization", f"Bearer {token}")
     try:
         with urllib.request.urlopen(request, context=trust) as answer:
             return read_whole(answer.read())

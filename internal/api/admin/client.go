@@ -71,7 +71,10 @@ func (c *Client) open(ctx context.Context, method, path string, in any) (io.Read
 		req.Header.Set("Authorization", "Bearer "+c.Token)
 	}
 	req.Close = true
-	resp, err := cmp.Or(c.HTTP, http.DefaultClient).Do(req)
+	direct := *cmp.Or(c.HTTP, http.DefaultClient)
+	// A redirect would take the token to another port, and turn a change into a GET.
+	direct.CheckRedirect = func(*http.Request, []*http.Request) error { return http.ErrUseLastResponse }
+	resp, err := direct.Do(req)
 	if err != nil {
 		return nil, err
 	}
@@ -84,7 +87,9 @@ func (c *Client) open(ctx context.Context, method, path string, in any) (io.Read
 		return nil, err
 	}
 	e := &Error{Status: resp.StatusCode}
-	if json.Unmarshal(data, e) != nil || e.Message == "" {
+	if elsewhere := resp.Header.Get("Location"); elsewhere != "" {
+		e.Message = fmt.Sprintf("%s to %.200q: give the node's own address as its URL", resp.Status, elsewhere)
+	} else if json.Unmarshal(data, e) != nil || e.Message == "" {
 		e.Message = fmt.Sprintf("%s: %s", resp.Status, bytes.TrimSpace(data))
 	}
 	return nil, e
