@@ -11,6 +11,7 @@ import (
 
 	"github.com/shardline/shardline/internal/base/sched"
 	"github.com/shardline/shardline/internal/model/access"
+	"github.com/shardline/shardline/internal/model/cluster"
 	"github.com/shardline/shardline/internal/model/registry"
 	"github.com/shardline/shardline/internal/model/series"
 )
@@ -193,4 +194,35 @@ func BenchmarkPost(b *testing.B) {
 			b.Fatal("the device is not in its scope")
 		}
 	}
+}
+
+// slowLink takes a second to each Put.
+type slowLink struct{ *link }
+
+func (l slowLink) Put(ctx context.Context, p *registry.Put) (*registry.Outcome, error) {
+	time.Sleep(time.Second)
+	return l.link.Put(ctx, p)
+}
+
+func TestSavesInFlightTogetherKeepToTheirOwnersRoom(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const size = 120_000
+		to, view := slowLink{&link{tables: new(tables)}}, fmt.Appendf(nil, `"%*s"`, size, "")
+		owners := []string{"ann", "bob"}
+		var saves sync.WaitGroup
+		for i := range 50 {
+			saves.Go(func() {
+				ctx := access.With(t.Context(), must((&access.Grant{Name: owners[i%2], Read: []string{"{}"}}).Caller()))
+				if _, err := NewBoards(fakeTime, to).Save(ctx, fmt.Sprint(i), &Draft{Title: "t", View: view}); err != nil && !cluster.Is(err, cluster.BadRequest) {
+					t.Error(err)
+				}
+			})
+		}
+		saves.Wait()
+		for _, owner := range owners {
+			if got := len(must(NewBoards(fakeTime, to).List(t.Context(), owner))); got != ownerBytes/size {
+				t.Errorf("%s has %d boards, want %d", owner, got, ownerBytes/size)
+			}
+		}
+	})
 }

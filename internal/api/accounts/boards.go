@@ -164,10 +164,10 @@ func (all *Boards) Save(ctx context.Context, id string, d *Draft) (*Board, error
 	var value bytes.Buffer
 	encoder := json.NewEncoder(&value)
 	encoder.SetEscapeHTML(false) // answers do that
-	if err := cmp.Or(encoder.Encode(b), all.checkRoom(ctx, b, value.Len())); err != nil {
+	if err := encoder.Encode(b); err != nil {
 		return nil, err
 	}
-	b.Version, err = all.change(ctx, registry.Change{Key: id, Value: value.Bytes(), Checked: true, Version: d.Version})
+	b.Version, err = all.change(ctx, b.Owner, registry.Change{Key: id, Value: value.Bytes(), Checked: true, Version: d.Version})
 	return b, err
 }
 
@@ -175,7 +175,7 @@ func (all *Boards) Save(ctx context.Context, id string, d *Draft) (*Board, error
 func (all *Boards) Delete(ctx context.Context, id string, version uint64) (*Board, error) {
 	b, err := all.toEdit(ctx, id, version)
 	if err == nil {
-		_, err = all.change(ctx, registry.Change{Key: id, Checked: true, Version: version})
+		_, err = all.change(ctx, b.Owner, registry.Change{Key: id, Checked: true, Version: version})
 	}
 	return b, err
 }
@@ -193,30 +193,38 @@ func (all *Boards) toEdit(ctx context.Context, id string, version uint64) (*Boar
 	}
 }
 
-func (all *Boards) checkRoom(ctx context.Context, b *Board, size int) error {
-	if c := access.From(ctx); !c.Named || c.IsAdmin {
-		return nil
-	}
-	err := all.look(ctx, func() {
-		for id, other := range all.heads {
-			if other.Owner == b.Owner && id != b.ID {
-				size += len(all.table.Get(id).Value)
+// checkRoom returns what an owner has left after a change, or nil if that has no limit.
+func (all *Boards) checkRoom(ctx context.Context, owner string, c registry.Change) (left *registry.Leeway, err error) {
+	if caller := access.From(ctx); caller.Named && !caller.IsAdmin && len(c.Value) > 0 {
+		err = all.look(ctx, func() {
+			left = &registry.Leeway{Since: all.table.Latest(), Bytes: ownerBytes - len(c.Value)}
+			for id, other := range all.heads {
+				if other.Owner == owner && id != c.Key {
+					left.Bytes -= len(all.table.Get(id).Value)
+				}
 			}
-		}
-	})
-	if err == nil && size > ownerBytes {
-		err = cluster.Errorf(cluster.BadRequest, "the boards of %s would pass their limit of %d MiB: delete some", b.Owner, ownerBytes>>20)
+		})
 	}
-	return err
+	if left != nil && left.Bytes < 0 {
+		err = cluster.Errorf(cluster.BadRequest, "the boards of %s would pass their limit of %d MiB: delete some", owner, ownerBytes>>20)
+	}
+	return left, err
 }
 
-func (all *Boards) change(ctx context.Context, c registry.Change) (version uint64, _ error) {
-	switch out, err := put(ctx, all.registry, registry.Boards, "boards", c); {
-	case err != nil:
-		return 0, err
-	case out.Clash:
-		return 0, fmt.Errorf("%w: someone else has saved or deleted a board with this ID", ErrConflict)
-	default:
-		return out.Version, nil
+func (all *Boards) change(ctx context.Context, owner string, c registry.Change) (version uint64, err error) {
+	for ctx.Err() == nil {
+		p := registry.NewPut(registry.Boards, c)
+		if p.Leeway, err = all.checkRoom(ctx, owner, c); err != nil {
+			return 0, err
+		}
+		switch out, err := put(ctx, all.registry, "boards", p); {
+		case err != nil:
+			return 0, err
+		case out.Clash:
+			return 0, fmt.Errorf("%w: someone else has saved or deleted a board with this ID", ErrConflict)
+		case !out.Stale:
+			return out.Version, nil
+		}
 	}
+	return 0, ctx.Err()
 }

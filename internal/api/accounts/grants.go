@@ -34,7 +34,7 @@ func (k *Keyring) Create(ctx context.Context, g *access.Grant) (string, error) {
 	if err = cmp.Or(access.CheckName(g.Name), err); err != nil {
 		return "", err
 	}
-	out, err := put(ctx, k.registry, registry.Grants, "tokens", registry.Change{Key: tokenKey + g.Name, Value: value, Checked: true})
+	out, err := put(ctx, k.registry, "tokens", registry.NewPut(registry.Grants, registry.Change{Key: tokenKey + g.Name, Value: value, Checked: true}))
 	if err == nil && out.Clash {
 		err = fmt.Errorf("%w: a token is named %q already: revoke it first, or choose another name", ErrConflict, g.Name)
 	}
@@ -81,7 +81,7 @@ func (k *Keyring) remove(ctx context.Context, key string) error {
 
 // replace returns once no node has the former grant.
 func (k *Keyring) replace(ctx context.Context, c registry.Change) error {
-	if _, err := put(ctx, k.registry, registry.Grants, "tokens", c); err != nil {
+	if _, err := put(ctx, k.registry, "tokens", registry.NewPut(registry.Grants, c)); err != nil {
 		return err
 	}
 	if err := k.registry.AnnounceRevocation(ctx); err != nil {

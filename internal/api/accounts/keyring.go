@@ -155,17 +155,23 @@ func (k *Keyring) WasValid(token string) bool {
 
 // Await is Find for a token about which that is unsure.
 func (k *Keyring) Await(ctx context.Context, token string) (*access.Caller, error) {
+	look, unknown := func() (*access.Caller, error) { return k.lookUp(token) }, false
+	if !IsNamed(token) {
+		who, current := k.provider.remembered(token)
+		if unknown = who == nil; !current {
+			var err error
+			if who, err = k.provider.verify(ctx, token); err != nil {
+				return nil, err
+			}
+		}
+		look = func() (*access.Caller, error) { return k.member(who) }
+	}
 	ctx, cancel := k.rt.WithTimeout(ctx, refreshLimit)
 	defer cancel()
 	k.mu.RLock()
-	_, err := k.lookUp(token)
+	_, err := look()
 	k.mu.RUnlock()
-	unknown := errors.Is(err, ErrUnsure)
-	if unknown && !IsNamed(token) {
-		if _, err := k.provider.verify(ctx, token); err != nil {
-			return nil, err
-		}
-	}
+	unknown = unknown || errors.Is(err, ErrUnsure)
 	if err = k.confirm(ctx); err == nil && unknown {
 		err = k.read(ctx)
 	}
@@ -174,7 +180,7 @@ func (k *Keyring) Await(ctx context.Context, token string) (*access.Caller, erro
 	}
 	k.mu.RLock()
 	defer k.mu.RUnlock()
-	switch caller, err := k.lookUp(token); {
+	switch caller, err := look(); {
 	case !errors.Is(err, ErrUnsure):
 		return caller, err
 	case IsNamed(token):
@@ -185,11 +191,13 @@ func (k *Keyring) Await(ctx context.Context, token string) (*access.Caller, erro
 }
 
 func (k *Keyring) lookUp(token string) (*access.Caller, error) {
-	sum := sha256.Sum256([]byte(token))
 	if !IsNamed(token) {
-		return k.member(sum)
+		if who, current := k.provider.remembered(token); current {
+			return k.member(who)
+		}
+		return nil, ErrUnsure
 	}
-	h := k.byHash[sum]
+	h := k.byHash[sha256.Sum256([]byte(token))]
 	if h == nil {
 		return nil, ErrUnsure
 	}
@@ -214,11 +222,7 @@ func (k *Keyring) checkExpiry(expires time.Time) error {
 }
 
 // member gives someone whom the provider has identified the scopes of all their groups.
-func (k *Keyring) member(token hash) (*access.Caller, error) {
-	who := k.provider.verified(token)
-	if who == nil {
-		return nil, ErrUnsure
-	}
+func (k *Keyring) member(who *identity) (*access.Caller, error) {
 	if known := who.scoped.Load(); known != nil && known.digest == k.table.Digest() {
 		return known.caller, k.checkExpiry(who.expires)
 	}

@@ -108,8 +108,7 @@ func scanAll(ctx context.Context, from Registry, space registry.Space, after uin
 }
 
 // put makes changes, or fails if the table has no room for what they are.
-func put(ctx context.Context, to Registry, space registry.Space, what string, changes ...registry.Change) (*registry.Outcome, error) {
-	p := registry.NewPut(space, changes...)
+func put(ctx context.Context, to Registry, what string, p *registry.Put) (*registry.Outcome, error) {
 	out, err := to.Put(ctx, p)
 	if err == nil && out.Full {
 		err = cluster.Errorf(cluster.BadRequest, "the cluster's %s have reached their limit of %d MiB: remove some", what, p.Limit>>20)

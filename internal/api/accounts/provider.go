@@ -26,8 +26,6 @@ import (
 )
 
 const (
-	// keyLife is how long a key that the provider has withdrawn may still be taken, while the provider answers.
-	keyLife       = 10 * time.Minute
 	providerLimit = 3 * time.Second
 	identityBytes = 8 << 20
 	// Any token that no known key has signed makes a node fetch the keys, so it spaces its fetches. Tokens that wait share one.
@@ -61,24 +59,18 @@ func (c *ProviderConfig) Check() error {
 
 // Provider checks an identity provider's tokens. It first calls that when one comes, so a node needs it for nothing else.
 type Provider struct {
-	cfg         ProviderConfig
-	rt          sched.Runtime
-	http        *http.Client
-	discovering shared
-	renewing    atomic.Bool
-	found       atomic.Pointer[discovery]
-}
-
-// discovery is what rests on one set of the provider's keys.
-type discovery struct {
-	at         time.Duration
-	endpoint   oauth2.Endpoint
-	verifier   *oidc.IDTokenVerifier
+	cfg        ProviderConfig
+	rt         sched.Runtime
+	http       *http.Client
+	fetching   shared
+	renewing   atomic.Bool
+	latest     atomic.Pointer[fetch]
 	identities *cache.Cache[hash, *identity]
 }
 
 type identity struct {
 	name, nonce string
+	signer      string // see keySet
 	groups      []string
 	expires     time.Time
 	scoped      atomic.Pointer[scoped]
@@ -96,7 +88,7 @@ func NewProvider(rt sched.Runtime, cfg ProviderConfig) *Provider {
 		return nil
 	}
 	client := &http.Client{Timeout: providerLimit, Transport: spacedFetches{rate.NewLimiter(rate.Every(fetchEvery), fetchBurst)}}
-	return &Provider{cfg: cfg, rt: rt, http: client, discovering: newShared()}
+	return &Provider{cfg: cfg, rt: rt, http: client, fetching: newShared(), identities: cache.New[hash, *identity](identityBytes)}
 }
 
 type spacedFetches struct{ *rate.Limiter }
@@ -115,60 +107,25 @@ func IsSigned(token string) bool {
 	return strings.HasPrefix(token, "e") && strings.Count(token, ".") == 2
 }
 
-func (p *Provider) discover(ctx context.Context) error {
-	return p.discovering.do(ctx, p.rt, func() error {
-		found, err := oidc.NewProvider(oidc.ClientContext(ctx, p.http), p.cfg.Issuer)
-		if err == nil {
-			verifier := found.Verifier(&oidc.Config{SkipClientIDCheck: true, Now: p.rt.Wall}) // verify checks the audience
-			p.found.Store(&discovery{p.rt.Now(), found.Endpoint(), verifier, cache.New[hash, *identity](identityBytes)})
-		}
-		return err
-	})
-}
-
-func (p *Provider) discovery(ctx context.Context) (*discovery, error) {
-	if p.found.Load() == nil {
-		if err := p.discover(ctx); err != nil {
-			return nil, providerDown(err)
-		}
-	}
-	return p.found.Load(), nil
-}
-
 func providerDown(err error) error {
 	return cluster.Errorf(cluster.Unavailable, "the identity provider did not answer: %.300v", err)
 }
 
-// verified returns nil unless verify has passed a token under the current keys. It never waits.
-func (p *Provider) verified(token hash) *identity {
-	d := p.found.Load()
-	if d == nil {
-		return nil
+// remembered returns whom verify has lately found a token to be, or nil, and whether its key is current. It never waits.
+func (p *Provider) remembered(token string) (who *identity, current bool) {
+	if who, _ = p.identities.Get(sha256.Sum256([]byte(token))); who == nil {
+		return nil, false
 	}
-	if p.rt.Now() > d.at+keyLife && p.renewing.CompareAndSwap(false, true) {
-		p.rt.Go(func() {
-			defer p.renewing.Store(false)
-			if p.discover(context.Background()) != nil { // the old keys stay
-				_ = sched.Sleep(context.Background(), p.rt, keyLife/20)
-			}
-		})
-	}
-	who, _ := d.identities.Get(token)
-	return who
+	keys := p.current()
+	return who, keys != nil && keys.keys[who.signer] != nil
 }
 
 func (p *Provider) verify(ctx context.Context, token string) (*identity, error) {
-	d, err := p.discovery(ctx)
-	if err != nil {
-		return nil, err
-	}
+	id, signer, err := p.checkSignature(ctx, token)
 	var claims map[string]any
-	id, err := d.verifier.Verify(ctx, token)
 	switch {
-	case err != nil && strings.Contains(err.Error(), "signature: fetching keys"): // the library keeps only the text of that
-		return nil, providerDown(err)
 	case err != nil:
-		return nil, fmt.Errorf("%w: %.300s", ErrUnknown, err.Error())
+		return nil, err
 	case !slices.ContainsFunc(id.Audience, func(a string) bool { return a == p.cfg.ClientID || slices.Contains(p.cfg.Audiences, a) }):
 		return nil, fmt.Errorf("%w: it is meant for another audience", ErrUnknown)
 	case id.Claims(&claims) != nil || id.Subject == "":
@@ -178,8 +135,8 @@ func (p *Provider) verify(ctx context.Context, token string) (*identity, error) 
 	if sure, _ := claims["email_verified"].(bool); sure && p.cfg.NameClaim == "" {
 		name, _ = claims["email"].(string)
 	}
-	who := &identity{name: "sso:" + url.PathEscape(cmp.Or(name, id.Subject)), nonce: id.Nonce, groups: textsOf(claims[p.cfg.GroupsClaim]), expires: id.Expiry}
-	d.identities.Put(sha256.Sum256([]byte(token)), who, int64(4*len(token)))
+	who := &identity{name: "sso:" + url.PathEscape(cmp.Or(name, id.Subject)), signer: signer, nonce: id.Nonce, groups: textsOf(claims[p.cfg.GroupsClaim]), expires: id.Expiry}
+	p.identities.Put(sha256.Sum256([]byte(token)), who, int64(4*len(token)))
 	return who, nil
 }
 
@@ -207,12 +164,15 @@ type SignIn struct {
 }
 
 func (p *Provider) client(ctx context.Context, s *SignIn) (*oauth2.Config, error) {
-	d, err := p.discovery(ctx)
-	if err != nil {
-		return nil, err
+	keys := p.current()
+	if keys == nil {
+		f := p.ask(ctx)
+		if keys = f.keySet; keys == nil {
+			return nil, providerDown(f.err)
+		}
 	}
 	return &oauth2.Config{
-		ClientID: p.cfg.ClientID, ClientSecret: p.cfg.ClientSecret, Endpoint: d.endpoint,
+		ClientID: p.cfg.ClientID, ClientSecret: p.cfg.ClientSecret, Endpoint: keys.endpoint,
 		RedirectURL: s.RedirectURI, Scopes: append([]string{oidc.ScopeOpenID}, p.cfg.Scopes...),
 	}, nil
 }

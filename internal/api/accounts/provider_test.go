@@ -35,7 +35,8 @@ type issuer struct {
 	key              *rsa.PrivateKey
 	keyID            string
 	calls            int
-	challenge, token string // of the one code that it takes
+	broken           http.HandlerFunc // answers for the keys, if set
+	challenge, token string           // of the one code that it takes
 }
 
 func newIssuer(t *testing.T) *issuer {
@@ -59,6 +60,8 @@ func (p *issuer) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	p.calls++
 	w.Header().Set("Content-Type", "application/json")
 	switch {
+	case p.broken != nil && r.URL.Path == "/keys":
+		p.broken(w, r)
 	case r.URL.Path != "/token":
 		keys := &oidctest.Server{PublicKeys: []oidctest.PublicKey{{PublicKey: p.key.Public(), KeyID: p.keyID, Algorithm: oidc.RS256}}}
 		keys.SetIssuer("http://" + r.Host)
@@ -69,6 +72,12 @@ func (p *issuer) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 		w.WriteHeader(http.StatusBadRequest)
 		_ = json.NewEncoder(w).Encode(map[string]string{"error": "invalid_grant"})
 	}
+}
+
+func (p *issuer) answer(broken http.HandlerFunc) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	p.broken = broken
 }
 
 type claims = map[string]any
@@ -156,15 +165,64 @@ func TestOnlyTheProvidersCurrentTokensPass(t *testing.T) {
 	fresh := p.sign(nil)
 	must(admit(t.Context(), k, fresh))
 	rt.by.Add(int64(keyLife + time.Second))
-	for began, err := time.Now(), error(nil); !errors.Is(err, ErrUnknown); _, err = admit(t.Context(), k, old) {
-		if time.Since(began) > time.Minute {
-			t.Fatalf("a withdrawn key gives %v", err)
-		}
+	if _, err := admit(t.Context(), k, old); !errors.Is(err, ErrUnknown) {
+		t.Errorf("a withdrawn key gives %v", err)
 	}
 	must(admit(t.Context(), k, fresh))
 	rt.by.Add(int64(time.Hour))
 	if _, err := admit(t.Context(), k, fresh); !errors.Is(err, ErrUnknown) {
 		t.Errorf("a known token that has expired gave %v", err)
+	}
+}
+
+func TestAWithdrawnKeyAdmitsNobodyAfterAQuietSpell(t *testing.T) {
+	p := newIssuer(t)
+	k, rt := keyringOf(t, p)
+	used, unused := p.sign(nil), p.sign(nil)
+	must(admit(t.Context(), k, used))
+	p.rotate()
+	rt.by.Add(int64(keyLife))
+	left, leave := context.WithCancel(t.Context())
+	leave()
+	if _, err := admit(left, k, used); err == nil { // and its failure must not pass for the provider's
+		t.Error("a request that was given up passed")
+	}
+	for _, token := range []string{used, unused} {
+		if _, err := admit(t.Context(), k, token); !errors.Is(err, ErrUnknown) {
+			t.Errorf("a withdrawn key gives %v", err)
+		}
+	}
+}
+
+func TestKnownKeysOutlastAnOutageOfTheProvider(t *testing.T) {
+	for _, body := range []string{"", "<html>", `{"error":"busy"}`, `{"keys":null}`, `{"keys":[{"kty":"RSA"}]}`} {
+		p := newIssuer(t)
+		k, rt := keyringOf(t, p)
+		used, unused := p.sign(nil), p.sign(nil)
+		for range 2 {
+			must(admit(t.Context(), k, used))
+			rt.by.Add(int64(keyLife))
+		}
+		p.answer(func(w http.ResponseWriter, _ *http.Request) {
+			if body == "" {
+				w.WriteHeader(http.StatusBadGateway)
+			}
+			_, _ = w.Write([]byte(body))
+		})
+		p.rotate()
+		for _, token := range []string{used, unused} {
+			if _, err := admit(t.Context(), k, p.sign(nil)); StatusOf(err) != 0 || !cluster.Is(err, cluster.Unavailable) {
+				t.Errorf("while the provider answers %q, a new key gives %v", body, err)
+			}
+			if _, err := admit(t.Context(), k, token); err != nil {
+				t.Errorf("while the provider answers %q, a known key gives %v", body, err)
+			}
+			rt.by.Add(int64(keyLife))
+		}
+		p.answer(nil)
+		if _, err := admit(t.Context(), k, used); !errors.Is(err, ErrUnknown) {
+			t.Errorf("after the outage, a withdrawn key gives %v", err)
+		}
 	}
 }
 

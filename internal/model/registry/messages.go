@@ -9,7 +9,7 @@ import (
 )
 
 //go:generate go tool msgp -file messages.go -o messages_gen.go -io=false -tests=false
-//msgp:vartuple Item Change Put Outcome Scan Page
+//msgp:vartuple Item Change Put Leeway Outcome Scan Page
 
 // Group has the registry. It is the first, so every cluster has it.
 const Group cluster.GroupID = 0
@@ -50,6 +50,15 @@ type Put struct {
 	// Limit is the bytes that the table may have. It is logged, so that all replicas agree.
 	Limit int64
 	Rolls bool // the oldest items make room
+	// Leeway, if set, is a further condition. It needs cluster.Release61.
+	Leeway *Leeway
+}
+
+// Leeway lets a limit that was checked in a copy of the table hold at the commit. The other items that have been set
+// since the copy's latest version may have no more than so many bytes.
+type Leeway struct {
+	Since uint64
+	Bytes int
 }
 
 // NewPut adds the limits of a table.
@@ -68,6 +77,7 @@ type Outcome struct {
 	Clash   bool   // a checked key has another version
 	Full    bool   // the table would pass its limit
 	Version uint64 // of the key that clashed, or else of the last
+	Stale   bool   // its Leeway is used up, so it must be checked again
 }
 
 // Scan asks for the items of a table that are newer than a version, once the group has applied an index.

@@ -58,13 +58,28 @@ func (t *Table) Latest() uint64 {
 // Page keeps the items of one version together.
 func (t *Table) Page(after uint64) *Page {
 	page, size := &Page{Digest: t.digest}, int64(0)
-	for _, it := range t.items[sort.Search(len(t.items), func(i int) bool { return t.items[i].Version > after }):] {
+	for _, it := range t.since(after) {
 		if page.More = size >= pageBytes && it.Version != after; page.More {
 			break
 		}
 		page.Items, size, after = append(page.Items, *it), size+sizeOf(it.Key, it.Value), it.Version
 	}
 	return page
+}
+
+func (t *Table) since(version uint64) []*Item {
+	return t.items[sort.Search(len(t.items), func(i int) bool { return t.items[i].Version > version }):]
+}
+
+func (t *Table) isStale(p *Put) bool {
+	if p.Leeway == nil {
+		return false
+	}
+	left := p.Leeway.Bytes
+	for _, it := range t.since(p.Leeway.Since) {
+		left -= len(it.Value)
+	}
+	return left < 0
 }
 
 // Apply makes the changes of the entry at a log index.
@@ -80,6 +95,9 @@ func (t *Table) Apply(p *Put, index uint64) (out Outcome) {
 			return Outcome{Clash: true, Version: old.Version}
 		}
 		growth += sizeOf(c.Key, c.Value) - sizeOf(c.Key, old.Value)
+	}
+	if growth > 0 && t.isStale(p) {
+		return Outcome{Stale: true}
 	}
 	if !p.Rolls && growth > 0 && t.bytes+growth > p.Limit {
 		return Outcome{Full: true}

@@ -28,6 +28,9 @@ func (c *Client) Put(ctx context.Context, put *registry.Put) (*registry.Outcome,
 	if sb := c.Control.Topology().Standby; sb != nil && (put.Space == registry.Boards || put.Space == registry.Grants && sb.Tokens) {
 		return nil, cluster.StandbyRefusal(cluster.BadRequest)
 	}
+	if !c.Control.Topology().Has(cluster.Release61) {
+		put.Leeway = nil
+	}
 	return route.Call(ctx, c.Router, registry.Group, PutMethod, put)
 }
 
