@@ -861,7 +861,7 @@ components:
         code:
           type: string
           enum: [bad_request, refused_points, unauthorized, forbidden, not_found, method_not_allowed, conflict, snapshot_expired,
-                 too_large, unsupported_media_type, over_budget, overloaded, unavailable]
+                 length_required, too_large, unsupported_media_type, over_budget, overloaded, unavailable]
         message: {type: string}
         error: {type: string, description: The message again.}
         needed_bytes: {type: integer, format: int64}

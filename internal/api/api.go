@@ -58,8 +58,8 @@ type Backend struct {
 	Groups func() int
 	// Homes, if set, says where writes go. Otherwise they go by the hash of their devices.
 	Homes func() cluster.Homes
-	// StoresText, if set, reports whether the cluster's version allows text. Otherwise strings are refused.
-	StoresText func() bool
+	// LacksText, if set, reports that the cluster is known to have a version without text. Strings are then refused.
+	LacksText func() bool
 	// Health and Ready return nil, or the reason for a 503.
 	Health, Ready func(ctx context.Context) error
 	// Silent, if set, names the nodes that this one cannot reach.
@@ -129,13 +129,16 @@ func newServer(cfg Config) *server {
 	cfg.Metrics = cmp.Or(cfg.Metrics, prometheus.NewRegistry())
 	cfg.Guard = cmp.Or(cfg.Guard, NewGuard(Tokens{}, nil))
 	cfg.Activity = cmp.Or(cfg.Activity, activity.NewTracker(cfg.Runtime))
+	if cfg.LacksText == nil {
+		cfg.LacksText = func() bool { return false }
+	}
 	if cfg.Line == nil {
 		cfg.Line = write.NewLine(cfg.Runtime, 2, memory.Share{Most: cfg.MemoryBytes / 2, Spare: cfg.Spare}, cfg.Log)
 	}
 	s := &server{Config: cfg, mux: http.NewServeMux(), refusals: refusalLog{log: cfg.Log, period: cmp.Or(cfg.RefusalsEvery, 10*time.Second)}}
 	s.intake = newIntake(&s.Config)
 	s.metrics = newMetrics(s)
-	s.Line.Use(write.Way{Cluster: cfg.Writer, Homes: s.knownHomes, Turns: cfg.Turns, Count: s.count, Contain: s.contain})
+	s.Line.Use(write.Way{Cluster: cfg.Writer, Homes: s.knownHomes, LacksText: cfg.LacksText, Turns: cfg.Turns, Count: s.count, Contain: s.contain})
 
 	s.route("/health", "GET", probe, s.status(cfg.Health, "pass"))
 	s.route("/ready", "GET", probe, s.status(cfg.Ready, "ready"))
@@ -234,6 +237,9 @@ func (s *server) route(path, method string, needs role, serve handler) {
 		if err == nil && method != "" && r.Method != method && (method != "GET" || r.Method != "HEAD") {
 			w.Header().Set("Allow", method)
 			err = failf(http.StatusMethodNotAllowed, "%.100s takes %s", r.URL.Path, method)
+		}
+		if err == nil {
+			err = checkLength(w, r)
 		}
 		if err == nil {
 			err = serve(w, r)

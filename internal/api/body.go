@@ -35,6 +35,10 @@ type body struct {
 	hurriedLag   time.Duration // behind hurriedBytesPerSec
 }
 
+func newBody(w *response, r *http.Request) *body {
+	return &body{w: w, r: r.Body, chunked: r.ContentLength < 0}
+}
+
 // These are 503s because the senders of writes drop a batch on any 4xx.
 var (
 	errSlowSender = cluster.Errorf(cluster.Unavailable, "the body came too slowly: try again")
@@ -87,6 +91,17 @@ func (b *body) evictIfSlow(inTheWay func() bool) {
 	}
 }
 
+// bodyIsOptional has the routes to which programs post nothing, and state no length.
+var bodyIsOptional = map[string]bool{"/query": true, "/api/v1/admin/seal": true, "/api/": true}
+
+// checkLength refuses a request whose body net/http would take for empty because nothing states its length. HTTP/1.0 has no chunks.
+func checkLength(w *response, r *http.Request) error {
+	if r.Method != http.MethodPost && r.Method != http.MethodPut || r.ContentLength != 0 || r.Header["Content-Length"] != nil || bodyIsOptional[w.route] {
+		return nil
+	}
+	return failf(http.StatusLengthRequired, "the request needs a Content-Length, or else HTTP/1.1 and a chunked body")
+}
+
 // capped fails once more than limit bytes have been read.
 type capped struct {
 	r           io.Reader
@@ -125,7 +140,7 @@ func (s *server) openRaw(w *response, r *http.Request, limit int64) (*input, err
 	if r.ContentLength > limit {
 		return nil, tooLarge(limit)
 	}
-	b := &body{w: w, r: r.Body, chunked: r.ContentLength < 0}
+	b := newBody(w, r)
 	s.bodies.Store(b, nil)
 	raw := &capped{r: b, limit: limit}
 	return &input{Reader: raw, raw: raw, lease: lease{server: s, req: limiter.Request{Client: w.client}}, body: b}, nil

@@ -11,7 +11,7 @@ import (
 const textStride = 1 << 10
 
 func (l *loader) addText(group cluster.GroupID, s series.Series, t []int64, all []string) error {
-	if stores := l.server.StoresText; stores == nil || !stores() {
+	if l.server.LacksText() {
 		l.refuse(len(t), func() batch.Refusal {
 			return batch.Refusal{Line: l.points + 1, Reason: batch.String, Series: s.String()}
 		})

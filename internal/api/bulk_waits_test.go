@@ -33,7 +33,7 @@ func startAsNode(t *testing.T, cfg Config, change func(*Backend)) *harness {
 	}
 	handler := New(cfg)
 	server := httptest.NewUnstartedServer(handler)
-	server.Listener = socket.Limit(server.Config, server.Listener, socket.Limits{Open: 100, Kept: 100, HeaderBytes: 1 << 20, Express: handler.Express})
+	server.Listener = socket.Limit(server.Config, server.Listener, socket.Limits{Open: 100, Kept: 100, HeaderBytes: 1 << 20, Express: handler.Express, Unserved: handler.Unserved})
 	server.Start()
 	t.Cleanup(server.Close)
 	return &harness{s, t, server.URL}

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"io"
+	"net"
 	"net/http"
 	"time"
 
@@ -40,6 +41,10 @@ func (s *server) writing(serve writeHandler) handler {
 		if err == nil || p.inLine || p.Withdraws || asFailure(err).status != http.StatusServiceUnavailable || errors.Is(err, errBrokenBody) {
 			return err
 		}
+		if w.unread != nil && !errors.Is(err, errSlowSender) { // a close comes only after the body
+			_, _ = io.CopyN(io.Discard, newBody(w, r), maxWriteBytes)
+			began = s.Runtime.Now()
+		}
 		if _ = sched.Sleep(r.Context(), s.Runtime, began+write.CloseGrace-s.Runtime.Now()); p.Departed() {
 			s.Line.Drop(p.Client, err)
 		}
@@ -68,6 +73,15 @@ func (s *server) shed(ctx context.Context, in *input, points int) error {
 	return refusal
 }
 
+var errUnserved = errors.New("its connection ended before its turn")
+
+// Unserved is for socket.Limits.
+func (h Handler) Unserved(from net.Addr, posts int) {
+	for range posts {
+		h.server.Line.Drop(from.String(), errUnserved)
+	}
+}
+
 var errAbandoned = failf(http.StatusBadRequest,
 	"the client closed its half of the connection while it waited, which withdraws a query: keep the connection open until the answer has come")
 
@@ -78,7 +92,11 @@ func (s *server) reading(serve handler) handler {
 		ctx, cancel := context.WithCancel(context.WithoutCancel(own))
 		defer cancel()
 		defer context.AfterFunc(own, func() {
-			if max(time.Since(w.began), socket.Age(own)) > halfCloseGrace {
+			silence, known := socket.Silence(own)
+			if !known {
+				silence = time.Since(w.began)
+			}
+			if silence > halfCloseGrace {
 				cancel()
 			}
 		})()

@@ -142,6 +142,7 @@ func start(t *testing.T, cfg Config) *harness {
 	s.groups.Store(4)
 	check := func(context.Context) error { return s.err }
 	cfg.Backend = Backend{Querier: s, Writer: writetest.Store(s.write), Seal: s.Seal, Groups: func() int { return int(s.groups.Load()) }, Health: check, Ready: check}
+	cfg.LacksText = func() bool { return true }
 	server := httptest.NewServer(New(cfg))
 	t.Cleanup(server.Close)
 	return &harness{s, t, server.URL}

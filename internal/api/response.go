@@ -132,6 +132,7 @@ var codeOfStatus = map[int]string{
 	http.StatusConflict:              "conflict",
 	http.StatusNotFound:              "not_found",
 	http.StatusMethodNotAllowed:      "method_not_allowed",
+	http.StatusLengthRequired:        "length_required",
 	http.StatusRequestEntityTooLarge: "too_large",
 	http.StatusUnsupportedMediaType:  "unsupported_media_type",
 }

@@ -9,6 +9,7 @@ import (
 	"log/slog"
 	"net"
 	"net/http"
+	"net/http/httptest"
 	"runtime"
 	"strings"
 	"sync"
@@ -26,6 +27,7 @@ import (
 	"github.com/shardline/shardline/internal/model/chart"
 	"github.com/shardline/shardline/internal/model/cluster"
 	"github.com/shardline/shardline/internal/model/registry"
+	"github.com/shardline/shardline/internal/net/socket"
 )
 
 // failing makes a backend's writes fail until it is mended. With no error, the node has not joined until then.
@@ -132,6 +134,23 @@ func TestAWriteThatCannotBeKeptIsCounted(t *testing.T) {
 	h.want(h.do("GET /metrics", ""), 200, `shardline_outbox_writes_total{outcome="dropped"} 1`)
 }
 
+func TestAWriteThatFailsBeforeItsSenderCanLeaveIsCounted(t *testing.T) {
+	s := newServer(Config{})
+	s.route("/fails", "POST", writer, s.writing(func(context.Context, *response, *http.Request, *post) error { return errNoMemory }))
+	server := httptest.NewUnstartedServer(Handler{s})
+	server.Listener = socket.Limit(server.Config, server.Listener, socket.Limits{Open: 9, Kept: 9, HeaderBytes: 1 << 20})
+	server.Start()
+	defer server.Close()
+	h := &harness{t: t, url: server.URL}
+	conn := h.begin("/fails", "a", 1)
+	time.Sleep(3 * write.CloseGrace)
+	_, _ = io.WriteString(conn, "m")
+	_ = conn.(*net.TCPConn).CloseWrite()
+	if h.want(h.answerOn(conn), 503); s.Line.Stats().Dropped != 1 {
+		t.Errorf("%d are counted", s.Line.Stats().Dropped)
+	}
+}
+
 // patientQuerier takes some time for a chart, and fails if that is called off.
 type patientQuerier struct {
 	Querier
@@ -157,6 +176,17 @@ func TestAHalfClosedQueryIsAnswered(t *testing.T) {
 			h.want(r, 400, "closed its half")
 		}
 		return r.status == 200
+	})
+}
+
+func TestTheTimeToHalfCloseCountsFromTheLastByte(t *testing.T) {
+	h := startAsNode(t, Config{}, func(b *Backend) { b.Querier = patientQuerier{b.Querier, 100 * time.Millisecond} })
+	eventually(t, "it is answered", func() bool { // a crowded host may show the close late
+		conn := h.begin("/api/v1/chart", "a", len(anyChart))
+		time.Sleep(2 * halfCloseGrace)
+		_, _ = io.WriteString(conn, anyChart)
+		_ = conn.(*net.TCPConn).CloseWrite()
+		return h.answerOn(conn).status == 200
 	})
 }
 
@@ -250,6 +280,23 @@ func TestAllWritesThatASenderLeftOnAConnectionAreStored(t *testing.T) {
 			eventually(t, "all are stored", func() bool { return stored.Load() == posts })
 		})
 	}
+}
+
+func TestWritesThatAConnectionEndsBeforeAreCounted(t *testing.T) {
+	if runtime.GOOS != "linux" {
+		t.Skip("other systems do not show a close behind unread bytes")
+	}
+	closed := make(chan struct{})
+	h := startAsNode(t, Config{}, vetting(func() error { <-closed; return nil }))
+	conn, err := net.Dial("tcp", strings.TrimPrefix(h.url, "http://"))
+	if err != nil {
+		t.Fatal(err)
+	}
+	fmt.Fprint(conn, strings.Repeat("POST /write HTTP/1.0\r\nContent-Length: 7\r\n\r\nm v=1 1", 200))
+	_ = conn.(*net.TCPConn).CloseWrite()
+	defer conn.Close()
+	close(closed)
+	eventually(t, "they are counted", func() bool { return strings.Contains(h.do("GET /metrics", "").body, `{outcome="dropped"} 199`) })
 }
 
 // tables is a registry that can be out of reach.

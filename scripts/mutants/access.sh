@@ -10,3 +10,6 @@ mutant registry-reserve storage/home/disk.go ' + r.state.RegistryBytes()' '' ./i
 mutant dropped-secret node/server/tokens.go 'strings.Contains(string(file), traceOf(secret))' 'false' ./internal/node/server -run SecretIsRevoked
 mutant ticket-digest api/accounts/keyring.go ' || t.digest != k.table.Digest()' '' ./internal/api -run PassEnds
 mutant ticket-lease api/accounts/keyring.go '!k.useLease() || t.digest' 't.digest' ./internal/api -run PassEnds
+mutant key-age api/accounts/provider_keys.go 'spent >= 1' 'spent >= 100' ./internal/api/accounts -run QuietSpell
+mutant keys-outlast-outage api/accounts/provider_keys.go 'f.err != nil && last != nil' 'last != nil && false' ./internal/api/accounts -run OutlastAnOutage
+mutant board-leeway model/registry/table.go 'return left < 0' 'return false' ./internal/api/accounts -run OwnersRoom

@@ -58,18 +58,26 @@ func (l *Line) answerFailure(p *Post, err error) {
 		return
 	}
 	if !p.Patient && p.Departed() {
-		b := cmp.Or(p.Builder, new(batch.Builder))
-		if _, unusable := p.fill(l.way.Load(), b); unusable != nil {
-			l.Drop(p.Client, unusable)
-		} else {
-			l.Keep(p.Sender, b.Split(1))
-		}
+		l.keepReadable(p)
 	}
 	l.failing.Add(-p.Bytes)
 	l.mu.Lock()
 	l.posts--
 	l.mu.Unlock()
 	p.Answer(err)
+}
+
+// keepReadable keeps a post's points, and counts those that its parser refuses.
+func (l *Line) keepReadable(p *Post) {
+	way, b := l.way.Load(), cmp.Or(p.Builder, new(batch.Builder))
+	if _, unusable := p.fill(way, b); unusable != nil {
+		l.Drop(p.Client, unusable)
+		return
+	}
+	if way.Count != nil {
+		way.Count(&Post{Report: batch.Report{Refused: p.Report.Refused, Skipped: p.Report.Skipped}})
+	}
+	l.Keep(p.Sender, b.Split(1))
 }
 
 // Keep takes a write whose sender has left, and of which any part may be stored already.
@@ -133,6 +141,10 @@ func (l *Line) Drop(client string, why error) {
 
 // retry is for a kept post that has failed again. A delete spoils only the writes of the devices that it names.
 func (l *Line) retry(p *Post, err error) {
+	if errors.Is(err, errNoText) {
+		l.keepNumbers(p)
+		return
+	}
 	var devices []Parts
 	if IsOvertaken(err) {
 		devices = p.Source.(Parts).byDevice()

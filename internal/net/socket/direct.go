@@ -270,7 +270,10 @@ func (d *direct) Answer(status int, header, body []byte, unhurried bool) {
 	defer d.mu.Unlock()
 	buffers.Put(d.serving)
 	f := d.front
-	d.serving, d.last = nil, d.closes || f.places.Taken() > f.Kept || f.stopping.Load()
+	d.serving, d.last = nil, d.closes || (f.places.Taken() > f.Kept || f.stopping.Load()) && !d.hasMore()
+	if d.last {
+		d.base.countUnserved(d.data)
+	}
 	d.out = appendAnswer(d.out[:0], status, header, body, d.last)
 	if d.parked == nil {
 		d.answers <- unhurried
@@ -345,12 +348,7 @@ func (d *direct) Age() (age time.Duration) {
 func (d *direct) control(f func(fd int)) (open bool) {
 	d.mu.Lock()
 	defer d.mu.Unlock()
-	if d.parked != nil {
-		f(d.parked.fd)
-		return true
-	}
-	tcp, ok := d.base.Conn.(*Conn)
-	return ok && tcp.raw.Control(func(fd uintptr) { f(int(fd)) }) == nil
+	return d.base.ask(func(fd int) bool { f(fd); return true })
 }
 
 func (d *direct) handOver() {
@@ -395,6 +393,8 @@ func (d evictor) Close() error {
 	d.mu.Lock()
 	defer d.mu.Unlock()
 	switch {
+	case (d.idle || d.parked != nil) && d.base.ask(hasUnread): // it only seemed idle, as after a pause
+		d.base.place.Wait()
 	case d.parked == nil:
 		return d.base.Conn.Close()
 	case d.serving == nil:

@@ -151,34 +151,3 @@ func (f *front) roundsFor() *rounds {
 	}
 	return least
 }
-
-// handed is a connection whose first bytes have been read already.
-type handed struct {
-	net.Conn
-
-	base *counted
-	read []byte
-}
-
-func (h *handed) Read(p []byte) (int, error) {
-	if len(h.read) == 0 {
-		return h.Conn.Read(p)
-	}
-	n := copy(p, h.read)
-	if h.read = h.read[n:]; len(h.read) == 0 {
-		h.read = nil
-	}
-	return n, nil
-}
-
-// NetConn serves countedOf.
-func (h *handed) NetConn() net.Conn { return h.base }
-
-// CloseWrite is as for counted.
-func (h *handed) CloseWrite() error { return h.Conn.(interface{ CloseWrite() error }).CloseWrite() }
-
-// handedTLS has net/http fill in Request.TLS.
-type handedTLS struct{ *handed }
-
-// ConnectionState is that of the tls.Conn.
-func (h handedTLS) ConnectionState() tls.ConnectionState { return h.Conn.(*tls.Conn).ConnectionState() }

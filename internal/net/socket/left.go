@@ -42,6 +42,16 @@ func Age(request context.Context) (age time.Duration) {
 	return age
 }
 
+// Silence returns how long the client of a request has sent nothing. It reports false unless that came through Limit.
+func Silence(request context.Context) (silence time.Duration, known bool) {
+	c, known := request.Value(connKey{}).(*counted)
+	if known {
+		c.ask(func(fd int) bool { silence = c.age(fd); return true })
+		silence = max(silence, clock()-time.Duration(c.heard.Load()))
+	}
+	return silence, known
+}
+
 func connOf(request context.Context) (tcp *Conn) {
 	if c, ok := request.Value(connKey{}).(*counted); ok {
 		tcp, _ = c.Conn.(*Conn)

@@ -19,6 +19,8 @@ type Limits struct {
 	Kept        int           // past this many, each is closed after its answer, so any number of clients can take turns
 	Grace       time.Duration // see NewPlaces
 	HeaderBytes int64         // of all requests together
+	// Unserved, if set, is told of posts that lay unread when their connection ended.
+	Unserved func(from net.Addr, posts int)
 
 	// With an Express, the listener itself speaks TLS if that is set, and reads sockets on up to so many Cores.
 	Express Express
@@ -30,14 +32,15 @@ type Limits struct {
 type limited struct {
 	net.Listener
 
-	places  *Places
-	kept    int
-	headers headers
-	unread  atomic.Int64 // connections that have not begun a request
-	closed  chan struct{}
-	close   sync.Once
-	front   *front // nil without an Express
-	pauses  pauses // watched only with an Express
+	places   *Places
+	kept     int
+	unserved func(from net.Addr, posts int)
+	headers  headers
+	unread   atomic.Int64 // connections that have not begun a request
+	closed   chan struct{}
+	close    sync.Once
+	front    *front // nil without an Express
+	pauses   pauses // watched only with an Express
 }
 
 // headerStep is how many bytes of a request that has not begun count as progress. A trickle of fewer keeps no place.
@@ -48,7 +51,7 @@ type connKey struct{}
 // Limit returns the listener on which web must serve, and sets its hooks. It leaves web only HTTP/1, since the
 // headers and bodies that one connection of HTTP/2 holds can be neither seen nor counted.
 func Limit(web *http.Server, l net.Listener, limits Limits) net.Listener {
-	limit := &limited{Listener: l, places: NewPlaces(limits.Open, limits.Grace), kept: limits.Kept, closed: make(chan struct{})}
+	limit := &limited{Listener: l, places: NewPlaces(limits.Open, limits.Grace), kept: limits.Kept, unserved: limits.Unserved, closed: make(chan struct{})}
 	limit.headers = headers{most: limits.HeaderBytes, held: map[*counted]int64{}}
 	web.MaxHeaderBytes = int(min(max(limits.HeaderBytes/4*3, http.DefaultMaxHeaderBytes), longestHeader))
 	web.Protocols = new(http.Protocols)
@@ -72,20 +75,17 @@ func Limit(web *http.Server, l net.Listener, limits Limits) net.Listener {
 		if limit.places.Taken() > limits.Kept {
 			w.Header().Set("Connection", "close")
 		}
-		var u *upload
-		if r.ContentLength != 0 {
-			u = &upload{ResponseWriter: w, body: awaitedBody{ReadCloser: r.Body, place: c.place}}
+		u := &upload{ResponseWriter: w, conn: c, body: awaitedBody{ReadCloser: r.Body, place: c.place}}
+		if u.body.ended.Store(r.ContentLength == 0); r.ContentLength != 0 {
 			r = new(*r) // net/http looks at the type of its own request's body
-			w, r.Body = u, &u.body
+			r.Body = &u.body
 		}
 		if r.ProtoAtLeast(1, 1) {
-			handler.ServeHTTP(w, r)
+			handler.ServeHTTP(u, r)
 		} else {
-			c.resetUnlessWhole(w, func() { handler.ServeHTTP(w, r) })
+			c.resetUnlessWhole(u, func() { handler.ServeHTTP(u, r) })
 		}
-		if u != nil {
-			u.finish()
-		}
+		u.finish()
 	})
 	if limits.Express != nil {
 		go limit.pauses.watch(limit.closed)
@@ -134,23 +134,26 @@ func (l *limited) Close() error {
 type counted struct {
 	net.Conn
 
-	listener  *limited
-	place     *Place
-	begun     atomic.Bool
-	serving   atomic.Bool  // a request's header is complete, and its answer is not
-	header    atomic.Int64 // bytes read since the last answer, until then
-	charged   atomic.Bool  // the listener's headers may have some of them
-	pace      atomic.Pointer[Pace]
-	progress  progress
-	secure    bool
-	records   records // if secure
-	handshake handshake
-	intake    intake
-	remote    net.Addr
-	accepted  time.Duration
-	express   bool         // net/http does not have it
-	posting   atomic.Bool  // see ExpectNoReader
-	arrived   atomic.Int64 // direct.arrived of the request with which net/http got it, or zero
+	listener    *limited
+	place       *Place
+	begun       atomic.Bool
+	serving     atomic.Bool  // a request's header is complete, and its answer is not
+	header      atomic.Int64 // bytes read since the last answer, until then
+	charged     atomic.Bool  // the listener's headers may have some of them
+	pace        atomic.Pointer[Pace]
+	progress    progress
+	secure      bool
+	records     records // if secure
+	handshake   handshake
+	intake      intake
+	remote      net.Addr
+	accepted    time.Duration
+	express     bool         // net/http does not have it
+	posting     atomic.Bool  // see ExpectNoReader
+	hasPosted   atomic.Bool  // it has been posting
+	postFollows atomic.Bool  // see handed
+	heard       atomic.Int64 // the clock at the latest bytes of net/http's request
+	arrived     atomic.Int64 // direct.arrived of the request with which net/http got it, or zero
 }
 
 // RemoteAddr is known also of a socket that was reset while it was parked.
@@ -164,7 +167,8 @@ func countedOf(c net.Conn) *counted {
 }
 
 func (c *counted) serve(r *http.Request) {
-	c.begin()
+	c.expectMore()
+	c.heard.Store(int64(clock()))
 	c.serving.Store(true)
 	c.place.Work()
 	if c.charged.Load() {
@@ -196,6 +200,7 @@ func (c *counted) Read(p []byte) (int, error) {
 	if c.serving.Load() {
 		n, err := c.receive(p)
 		if n > 0 {
+			c.heard.Store(int64(clock()))
 			c.place.Renew() // the body's reader may see nothing until a TLS record or a chunk is whole
 		}
 		return n, err

@@ -174,7 +174,7 @@ func (d *direct) checkTime(now time.Duration) {
 	case d.parked == nil || d.serving != nil:
 	case len(d.data) > 0 && now-d.since > expressTime:
 		d.unpark(d.attend)
-	case idle > 0 && now-d.since > idle:
+	case idle > 0 && now-d.since > idle && !hasUnread(d.parked.fd):
 		d.closeParked()
 	}
 }

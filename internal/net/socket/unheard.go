@@ -11,6 +11,7 @@ import (
 func ExpectNoReader(request context.Context) {
 	if c, ok := request.Value(connKey{}).(*counted); ok {
 		c.posting.Store(true)
+		c.hasPosted.Store(true)
 	}
 }
 

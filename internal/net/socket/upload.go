@@ -29,11 +29,12 @@ func (b *awaitedBody) Read(p []byte) (int, error) {
 	return n, err
 }
 
-// upload answers a request that has a body. An answer that begins before the body has ended closes the connection.
-// To keep it, net/http would first read the rest, in a wait that Places cannot see.
+// upload answers a request. An answer that begins before the body has ended closes the connection. To keep it, net/http
+// would first read the rest, in a wait that Places cannot see. Any other closes it only if no request lies behind.
 type upload struct {
 	http.ResponseWriter
 
+	conn  *counted
 	body  awaitedBody
 	begun bool
 }
@@ -42,8 +43,12 @@ type upload struct {
 func (u *upload) Unwrap() http.ResponseWriter { return u.ResponseWriter }
 
 func (u *upload) begin() {
-	if !u.begun && !u.body.ended.Load() {
+	switch {
+	case u.begun:
+	case !u.body.ended.Load():
 		u.Header().Set("Connection", "close")
+	case u.conn.expectMore():
+		u.Header().Del("Connection")
 	}
 	u.begun = true
 }
@@ -66,10 +71,9 @@ func (u *upload) FlushError() error {
 
 // finish follows the handler. All that is left for net/http is to send the answer's last bytes, and to wait for the body.
 func (u *upload) finish() {
-	if u.body.ended.Load() {
+	if u.begin(); u.body.ended.Load() {
 		return
 	}
-	u.begin()
 	_ = http.NewResponseController(u.ResponseWriter).SetReadDeadline(time.Now().Add(unreadLinger)) // fails only once it is closed
 	u.body.place.Wait()
 }

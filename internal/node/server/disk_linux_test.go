@@ -2,6 +2,9 @@ package server_test
 
 import (
 	"errors"
+	"io"
+	"net"
+	"net/http"
 	"os"
 	"path/filepath"
 	"strings"
@@ -28,9 +31,22 @@ func TestNodeComesBackWhenItsDiskDoes(t *testing.T) {
 		}
 		return nil
 	})
+	_, err := post(c.URLs()[0]+"/write", `alarms code="E1" 1`, http.StatusServiceUnavailable)
+	check(t, err)
+	left, err := net.Dial("tcp", strings.TrimPrefix(c.URLs()[0], "http://"))
+	check(t, err)
+	_, err = io.WriteString(left, "POST /write HTTP/1.1\r\nHost: localhost\r\nContent-Length: 18\r\n\r\n"+`alarms code="E2" 2`)
+	check(t, errors.Join(err, left.Close()))
 	l.advance(t, 20)
 	limit(unix.RLIM_INFINITY)
 	check(t, c.WaitReady(t.Context(), 0))
+	eventually(t, func() error {
+		body, err := post(c.URLs()[0]+"/api/v1/aggregate", `{"series":["code"],"functions":["last"]}`, http.StatusOK)
+		if !strings.Contains(string(body), `"E2"`) {
+			return errors.Join(errors.New("the text that a sender left is not stored"), err)
+		}
+		return nil
+	})
 	l.use(c.URLs()...)
 	l.advance(t, 6)
 	l.stop()

@@ -94,9 +94,9 @@ func (s *server) serve(ctx context.Context, n *node.Node, metrics *prometheus.Re
 		Backend: api.Backend{
 			Querier: n.Query, Writer: n.Writer, Seal: n.Leaders.Seal, Delete: n.Leaders.Delete, Groups: func() int { return n.Control.Homes().Modulus() },
 			Homes: n.Control.WriteHomes, Replace: n.Replace, Batons: n.Leaders,
-			StoresText: func() bool {
+			LacksText: func() bool {
 				t := n.Control.Topology()
-				return t != nil && t.Has(cluster.Release6)
+				return t != nil && !t.Has(cluster.Release6)
 			},
 			Leaderless: func(ctx context.Context) error {
 				_, err := n.Writable(ctx)

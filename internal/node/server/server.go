@@ -122,6 +122,7 @@ func (s *server) serveHTTP() (*http.Server, error) {
 		ErrorLog:          slog.NewLogLogger(s.cfg.Log.Handler(), slog.LevelWarn),
 	}
 	limits := clientLimits(s.cfg.Memory, socket.Descriptors())
+	limits.Unserved = func(from net.Addr, posts int) { s.api.Load().Unserved(from, posts) }
 	if limits.Express, limits.Cores = s.express, s.cfg.Cores; s.cfg.CertFile != "" {
 		limits.TLS = &tls.Config{GetCertificate: s.credentials.present, MinVersion: tls.VersionTLS12, NextProtos: []string{"http/1.1"}}
 	}

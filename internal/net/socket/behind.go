@@ -1,0 +1,53 @@
+package socket
+
+import (
+	"bytes"
+
+	"golang.org/x/sys/unix"
+)
+
+// A sender that never reads would not hear that its connection was closed with posts unread. So an answer closes a
+// connection only if no post lies behind its request. Where the connection must end all the same, those posts are counted.
+
+var postStart = []byte("POST /")
+
+// hasUnread reports whether a socket has received more than the line breaks that may follow a post.
+func hasUnread(fd int) bool {
+	var next [strayBreaks + 1]byte
+	n, _, _ := unix.Recvfrom(fd, next[:], unix.MSG_PEEK|unix.MSG_DONTWAIT)
+	return n > 0 && len(bytes.TrimLeft(next[:n], "\r\n")) > 0
+}
+
+// ask returns what f says of the descriptor, or false if that is closed. A direct connection needs its mutex.
+func (c *counted) ask(f func(fd int) bool) (answer bool) {
+	switch conn := c.Conn.(type) {
+	case *parked:
+		return conn.fd >= 0 && f(conn.fd)
+	case *Conn:
+		_ = conn.raw.Control(func(fd uintptr) { answer = f(int(fd)) })
+	}
+	return answer
+}
+
+// hasMore reports whether a request may lie behind the one that awaits its answer. It needs d.mu.
+func (d *direct) hasMore() bool {
+	return len(d.data) > 0 || d.base.intake.raw != nil && !d.base.intake.isEmpty() || d.base.ask(hasUnread)
+}
+
+// expectMore is hasMore for a connection that net/http has. Drain then waits for that request too.
+func (c *counted) expectMore() bool {
+	more := c.ask(hasUnread) || c.postFollows.Load()
+	if !more {
+		c.begin()
+	} else if c.begun.Swap(false) {
+		c.listener.unread.Add(1)
+	}
+	return more
+}
+
+// countUnserved tells of the posts in the last bytes of a connection.
+func (c *counted) countUnserved(rest []byte) {
+	if posts := bytes.Count(rest, postStart); posts > 0 && c.listener.unserved != nil {
+		go c.listener.unserved(c.remote, posts)
+	}
+}

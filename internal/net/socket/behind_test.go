@@ -1,0 +1,97 @@
+package socket
+
+import (
+	"context"
+	"io"
+	"runtime"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+)
+
+var postsByWay = map[string]string{
+	"express":  plainPost,
+	"net/http": postOf("/w", "", "decline"),
+	"long":     postOf("/w", "Expect: 100-continue\r\n", strings.Repeat("POST / ", 1000)),
+	"chunked":  "POST /w HTTP/1.1\r\nHost: a\r\nTransfer-Encoding: chunked\r\n\r\n1\r\na\r\n0\r\n\r\n",
+}
+
+func TestACrowdedListenerClosesOnlyAfterTheLastPostThatHasCome(t *testing.T) {
+	const posts = 5
+	for _, secure := range []bool{false, true} {
+		for way, post := range postsByWay {
+			s := startEcho(t, true, secure, 0, func(l *Limits) { l.Kept = 0 })
+			if secure && way == "long" { // its records would come one by one
+				continue
+			}
+			p := s.dial()
+			_, _ = io.WriteString(p, strings.Repeat(post, posts))
+			var closes []bool
+			for answer := p.answer(); answer != ""; answer = p.answer() {
+				if strings.HasPrefix(answer, "200") {
+					closes = append(closes, strings.HasPrefix(answer, "200 true"))
+				}
+			}
+			if slices.Index(closes, true) != posts-1 {
+				t.Errorf("%s, TLS %v: whether each answer closes: %v", way, secure, closes)
+			}
+			_ = p.Close()
+		}
+	}
+}
+
+func TestAStoppingListenerServesEachPostOfAConnection(t *testing.T) {
+	const posts = 500
+	s := startEcho(t, true, false, 0)
+	p := s.dial()
+	defer p.Close()
+	_, _ = io.WriteString(p, strings.Repeat(postsByWay["net/http"], posts))
+	go func() { _, _ = io.Copy(io.Discard, p) }()
+	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+	defer cancel()
+	Drain(ctx, s.listener)
+	if err := s.web.Shutdown(ctx); err != nil || s.served.Load() != posts {
+		t.Errorf("%d were served, with error %v", s.served.Load(), err)
+	}
+}
+
+func TestAParkedConnectionWithAnUnreadPostIsNotIdle(t *testing.T) {
+	if runtime.GOOS != "linux" {
+		t.Skip("other systems park no connection")
+	}
+	for name, end := range map[string]func(*direct){
+		"evicted":   func(d *direct) { _ = evictor{d}.Close() },
+		"timed out": func(d *direct) { d.checkTime(clock() + 2*time.Hour) },
+	} {
+		s := startEcho(t, true, false, time.Hour)
+		p := s.fleet(2)[1]
+		d, at := s.parkedEndOf(p)
+		at.rounds.remove(at.fd) // as if the process had been paused since its last round
+		_, _ = io.WriteString(p, plainPost)
+		for !hasUnread(at.fd) {
+			time.Sleep(time.Millisecond)
+		}
+		end(d)
+		if d.stir(false); !strings.HasPrefix(p.answer(), "200") {
+			t.Errorf("it was %s", name)
+		}
+	}
+}
+
+func (s *echoServer) parkedEndOf(p peer) (d *direct, at *parked) {
+	f := s.listener.(*limited).front
+	f.mu.Lock()
+	for one := range f.conns {
+		if one.base.remote.String() == p.LocalAddr().String() {
+			d = one
+		}
+	}
+	f.mu.Unlock()
+	for ; at == nil; time.Sleep(time.Millisecond) {
+		d.mu.Lock()
+		at = d.parked
+		d.mu.Unlock()
+	}
+	return d, at
+}
