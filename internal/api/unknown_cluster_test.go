@@ -7,7 +7,7 @@ import (
 )
 
 func TestANodeKeepsTextUntilItKnowsItsCluster(t *testing.T) {
-	for _, old := range []bool{false} {
+	for _, old := range []bool{false, true} {
 		var joined atomic.Bool
 		h := startAsNode(t, Config{}, func(b *Backend) {
 			failing(nil, &joined)(b)

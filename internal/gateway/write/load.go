@@ -46,6 +46,9 @@ func (ld *load) build(way *Way, homes cluster.Homes) (ended []failure, slow []*P
 			way.Turns.Parse(client, points >= turnPoints/8, func() {
 				for _, p := range rest[:n] {
 					before, err := p.fill(way, b)
+					if err == nil {
+						err = way.checkText(b)
+					}
 					switch {
 					case err != nil || p.Stored == 0:
 						ended = append(ended, failure{p, err})
