@@ -48,6 +48,8 @@ func (t *Table) putOnTrial(node cluster.NodeID) {
 func (t *Table) try(node cluster.NodeID) {
 	for sched.Sleep(t.replicas.Ctx, t.rt, t.Pulses.get(node).trial.pause) == nil {
 		switch p := t.Pulses.get(node); {
+		case !p.trial.open: // the node has been forgotten, with its pause
+			return
 		case p.watched && (p.narrow || p.unheard):
 		case p.watched && !t.carriesLoad(node) && t.carriesLoad(t.witness(node)):
 			t.Pulses.update(node, func(p *partner) { p.trial.fail(t.rt.Now()) })

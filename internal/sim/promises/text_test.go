@@ -42,6 +42,13 @@ func TestTextUnderFaults(t *testing.T) {
 	}
 }
 
+// In this seed a peer on trial is dropped, is watched again, and stays silent.
+func TestTextOutlastsAPeerThatReturnsDuringItsTrial(t *testing.T) {
+	if result := simulate(71, []int{1, 3, 4, 5}, func(r *rig) { r.tormentText(false) }); result.Err != nil {
+		t.Error(result.Err)
+	}
+}
+
 func (r *rig) tormentText(offload bool) {
 	op := operator{rig: r}
 	var all []*logbook
