@@ -90,6 +90,11 @@ func ToLeader[T any](ctx context.Context, r *Router, group cluster.GroupID,
 	call func(ctx context.Context, leader cluster.NodeID) (T, error),
 ) (T, error) {
 	rt := r.cfg.Runtime
+	for !r.knows(group) { // another node has named it, which has heard of a split sooner
+		if sched.Sleep(ctx, rt, searchPause) != nil {
+			return *new(T), cluster.Errorf(cluster.Unavailable, "this node has not yet heard of %s", consensus.GroupName(group))
+		}
+	}
 	start := rt.Now()
 	cause := "" // the last failure that may have been the leader's own
 	inCrowd := group == cluster.ControlGroup && r.InCrowd(ctx)
@@ -130,6 +135,10 @@ func ToLeader[T any](ctx context.Context, r *Router, group cluster.GroupID,
 				consensus.GroupName(group), name, err, earlier, r.Advice(group))
 		}
 	}
+}
+
+func (r *Router) knows(group cluster.GroupID) bool {
+	return group == cluster.ControlGroup || int(group) < len(r.cfg.Topology().Groups)
 }
 
 type leaderlessKey struct{}

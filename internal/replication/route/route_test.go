@@ -18,6 +18,7 @@ type rig struct {
 	term   uint64
 	halted cluster.NodeID // as its pulses say
 	caller *Router
+	behind bool // the caller has not heard of the group
 }
 
 // Run implements sim.Program.
@@ -25,8 +26,13 @@ func (r *rig) Run(ctx context.Context, m *sim.Machine) error {
 	topology := &cluster.Topology{Nodes: make([]cluster.Node, 4), Groups: []cluster.Group{{Replicas: []cluster.NodeID{1, 2, 3}}}}
 	router := New(Config{
 		Runtime: m.Process, Net: m.Net,
-		Peers:    liveness.New(liveness.Config{Runtime: m.Process, Net: m.Net, Halted: func(id cluster.NodeID) bool { return id == r.halted }}),
-		Topology: func() *cluster.Topology { return topology },
+		Peers: liveness.New(liveness.Config{Runtime: m.Process, Net: m.Net, Halted: func(id cluster.NodeID) bool { return id == r.halted }}),
+		Topology: func() *cluster.Topology {
+			if r.behind && m.ID == 4 {
+				return &cluster.Topology{Nodes: topology.Nodes}
+			}
+			return topology
+		},
 		Status: func(cluster.GroupID) consensus.Status {
 			if m.ID == 4 {
 				return consensus.Status{}
@@ -74,16 +80,26 @@ func (r *rig) electLater(leader cluster.NodeID) {
 	})
 }
 
+func (r *rig) hearLater() {
+	r.behind = true
+	r.World.Main().Go(func() {
+		r.Sleep(300 * time.Millisecond)
+		r.behind = false
+	})
+}
+
 func TestACallFindsTheLeader(t *testing.T) {
 	for name, c := range map[string]struct {
 		fault func(*rig)
 		want  cluster.NodeID
 	}{
-		"that the first replica names": {func(r *rig) { r.leader = 3 }, 3},
-		"after a killed one":           {func(r *rig) { r.Machines[0].Kill(); r.electLater(2) }, 2},
-		"after a paused one":           {func(r *rig) { r.Machines[0].Process.Pause(); r.electLater(3) }, 3},
-		"around a cut link":            {func(r *rig) { r.Network.Cut(4, 1); r.Network.Cut(1, 4) }, 1},
-		"or says that there is none":   {func(r *rig) { r.leader = 0 }, 0},
+		"that the first replica names":        {func(r *rig) { r.leader = 3 }, 3},
+		"after a killed one":                  {func(r *rig) { r.Machines[0].Kill(); r.electLater(2) }, 2},
+		"after a paused one":                  {func(r *rig) { r.Machines[0].Process.Pause(); r.electLater(3) }, 3},
+		"around a cut link":                   {func(r *rig) { r.Network.Cut(4, 1); r.Network.Cut(1, 4) }, 1},
+		"of a group that is news":             {(*rig).hearLater, 1},
+		"or says that it knows no such group": {func(r *rig) { r.behind = true }, 0},
+		"or says that there is none":          {func(r *rig) { r.leader = 0 }, 0},
 	} {
 		t.Run(name, func(t *testing.T) {
 			r := &rig{leader: 1, term: 1}
