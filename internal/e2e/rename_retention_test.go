@@ -44,3 +44,12 @@ func TestARenameEndsWhileItsOldestPointsExpire(t *testing.T) {
 	s.fails("retention would drop", "admin", "rename", "power", "--label", "site=brief", "--yes")
 	wantAt("brief", time.Hour, 0)
 }
+
+func TestARenameIntoABucketWithAShorterRuleChangesNothing(t *testing.T) {
+	s := newSite(t, 1)
+	s.shardline("admin", "retention", "--keep", "1h", "--match", `{_db="plant/raw"}`, "--yes")
+	s.write(fmt.Sprintf("m power=1 %d\nm power=2", time.Now().Add(-2*time.Hour).UnixNano()))
+	want := s.export(s.client, nil)
+	s.fails("retention would drop", "admin", "rename", "power", "--label", "_db=plant", "--label", "_rp=raw", "--yes")
+	s.wantPoints(s.export(s.client, nil), want)
+}

@@ -11,7 +11,7 @@ import (
 // Spell returns the rules that the groups are to log, but for their KeepFrom. It does for all replicas what each
 // release might do a little otherwise. A rule may become several of one name.
 func Spell(t *cluster.Topology) []Rule {
-	rules := spellCurrent(t.Retention)
+	rules := SpellList(t.Retention)
 	if slices.Contains(Unconfirmed(t), true) {
 		rules = append(rules, spellFormer(t.FormerReading(), t.Retention)...)
 	}
@@ -19,6 +19,19 @@ func Spell(t *cluster.Topology) []Rule {
 		rules[i].Resets = t.RetentionResets
 	}
 	return rules
+}
+
+// Readings returns all that a cluster may make of some rules, given which of them it calls Unconfirmed.
+func Readings(list []cluster.RetentionRule, unconfirmed []bool) (policies []Policy) {
+	if !slices.Contains(unconfirmed, true) {
+		return []Policy{NewPolicy(SpellList(list), nil)}
+	}
+	for _, former := range []cluster.Version{cluster.FirstVersion, cluster.Release4} {
+		if t := (&cluster.Topology{Retention: list, FormerRetention: former}); slices.Equal(Unconfirmed(t), unconfirmed) {
+			policies = append(policies, NewPolicy(Spell(t), nil))
+		}
+	}
+	return policies
 }
 
 // SpellAlike reports whether two topologies have the same rules, with the same meaning.
@@ -53,7 +66,8 @@ func spellFormer(v cluster.Version, list []cluster.RetentionRule) []Rule {
 	return asText(list)
 }
 
-func spellCurrent(list []cluster.RetentionRule) (rules []Rule) {
+// SpellList is Spell for rules that are all confirmed. Whoever has rules but no topology uses this, or Readings.
+func SpellList(list []cluster.RetentionRule) (rules []Rule) {
 	for _, r := range list {
 		parts, err := selector.RuleParts(r.Selector)
 		if err != nil { // it might have protected anything

@@ -71,11 +71,11 @@ func (t *Target) listRules(ctx context.Context, url string) (listed []admin.Rete
 }
 
 func parseRetention(listed []admin.RetentionRule) retention.Policy {
-	t := cluster.Topology{ClusterVersion: cluster.NewestVersion}
+	var rules []cluster.RetentionRule
 	for _, r := range listed {
 		if !r.Suspended {
-			t.Retention = append(t.Retention, cluster.RetentionRule{Selector: r.Selector, KeepNanos: int64(r.Keep)})
+			rules = append(rules, cluster.RetentionRule{Selector: r.Selector, KeepNanos: int64(r.Keep)})
 		}
 	}
-	return retention.NewPolicy(retention.Spell(&t), nil)
+	return retention.NewPolicy(retention.SpellList(rules), nil)
 }

@@ -2,8 +2,10 @@ package rename
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"math"
+	"slices"
 	"time"
 
 	"github.com/shardline/shardline/client"
@@ -19,33 +21,45 @@ const expiryLag = 5 * time.Minute
 
 // checkRetention refuses a move into a rule that would drop points, and leaves out those that have only due ones.
 func (c *Change) checkRetention(ctx context.Context, in *client.Client, moves []*Move) (left []*Move, _ error) {
-	var rules cluster.Topology
-	for _, r := range c.Retention {
-		if !r.Suspended {
-			rules.Retention = append(rules.Retention, cluster.RetentionRule{Selector: r.Selector, KeepNanos: int64(r.Keep)})
-		}
-		if r.Unconfirmed { // the list keeps more than it says
-			return moves, nil
-		}
+	policies := c.policies()
+	if len(policies) == 0 {
+		return nil, errors.New("it is not certain what the retention rules keep: see `shardline admin retention`, and confirm them first")
 	}
 	now, err := clockOf(ctx, in)
 	if err != nil {
 		return nil, err
 	}
-	policy := retention.NewPolicy(retention.Spell(&rules), nil)
 	for _, m := range moves {
-		old, next := policy.Keep(keyOf(m.From)), policy.Keep(keyOf(m.To))
-		if from := retention.CountBack(now, next); (old == 0 || old > next) && m.First < from {
-			return nil, fmt.Errorf("retention would drop the points of %s before %s: change its rule, or move only later ones with --start", m.To, client.At(time.Unix(0, from)))
+		var keeps []int64
+		for _, policy := range policies {
+			old, next := policy.Keep(keyOf(m.From)), policy.Keep(keyOf(m.To))
+			if from := retention.CountBack(now, next); (old == 0 || old > next) && m.First < from {
+				return nil, fmt.Errorf("retention would drop the points of %s before %s: change its rule, or move only later ones with --start", m.To, client.At(time.Unix(0, from)))
+			}
+			keeps = append(keeps, old, next)
 		}
-		if old != 0 && next != 0 {
-			m.keep = max(old, next)
+		if !slices.Contains(keeps, 0) {
+			m.keep = slices.Max(keeps)
 		}
 		if m.Last >= retention.CountBack(now, m.keep) || uint64(m.Last-m.First) > uint64(expiryLag) { // or a clock that is ahead would hide them
 			left = append(left, m)
 		}
 	}
 	return left, nil
+}
+
+// policies returns what the rules in force may mean. There is more than one only while some are unconfirmed.
+func (c *Change) policies() []retention.Policy {
+	var (
+		rules       []cluster.RetentionRule
+		unconfirmed []bool
+	)
+	for _, r := range c.Retention {
+		if !r.Suspended {
+			rules, unconfirmed = append(rules, cluster.RetentionRule{Selector: r.Selector, KeepNanos: int64(r.Keep)}), append(unconfirmed, r.Unconfirmed)
+		}
+	}
+	return retention.Readings(rules, unconfirmed)
 }
 
 // keptFrom returns a time from which no group's cut-off refuses points yet.
