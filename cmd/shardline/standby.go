@@ -108,10 +108,13 @@ func (c *standbyPromoteCommand) Run(ctx context.Context, parent *standbyCommand)
 		}
 		return s.From == "", nil
 	})
-	if err == nil {
-		describeStandby(os.Stdout, s)
+	if err != nil {
+		return err
 	}
-	return err
+	if describeStandby(os.Stdout, s); how == admin.PromoteNewest && s.LeftBehind != "" {
+		return fmt.Errorf("the cluster is promoted, but lacks whatever its source stored after that backup: %s", s.LeftBehind)
+	}
+	return nil
 }
 
 func (c *standbyCommand) ask(ctx context.Context, change *admin.StandbyChange) (*admin.Standby, error) {

@@ -106,8 +106,6 @@ func (a *action) chooseBackup(ctx context.Context, c *archive.Catalogue) (string
 
 // openBackup reads the backup that the request is about.
 func (a *action) openBackup(ctx context.Context) (*archive.Backup, error) {
-	ctx, cancel := a.Runtime.WithTimeout(ctx, patience+briefly)
-	defer cancel()
 	c, err := archive.Open(ctx, a.store)
 	if err != nil {
 		return nil, err

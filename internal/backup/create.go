@@ -19,13 +19,13 @@ import (
 type attempt struct {
 	*action
 	by     ledger.Owner
-	id     string
-	upload archive.Upload // for the objects that it adds
-	base   string         // the backup whose objects it shares
-	others []string       // the backups that a recheck mends too
+	began  *archive.Catalogue // as it was before the snapshot
+	upload archive.Upload     // for the objects that it adds
+	base   string             // the backup whose objects it shares
+	others []string           // the backups that a recheck mends too
 }
 
-// create adds a backup to the store. If a prune that did not hear of it overtakes it, it begins again.
+// create adds a backup to the store. If another overtakes it, or a prune that did not hear of it, it begins again.
 func (a *action) create(ctx context.Context) (err error) {
 	const tries = 3
 	if url := a.Offloaded(a.req.Store.URL); url != "" {
@@ -37,11 +37,15 @@ func (a *action) create(ctx context.Context) (err error) {
 	by := a.owner()
 	for try := range tries {
 		by.TakeOver = a.req.TakeOver && try == 0
-		if err = (&attempt{action: a, by: by}).run(ctx); !errors.Is(err, archive.ErrSwept) {
+		if err = (&attempt{action: a, by: by}).run(ctx); !mustBeginAgain(err) {
 			break
 		}
 	}
 	return a.explain(err)
+}
+
+func mustBeginAgain(err error) bool {
+	return errors.Is(err, archive.ErrSwept) || errors.Is(err, archive.ErrOutOfOrder)
 }
 
 func (a *attempt) run(ctx context.Context) error {
@@ -76,7 +80,7 @@ func (a *attempt) run(ctx context.Context) error {
 		}
 	})
 	c := &archive.Backup{
-		ID: a.id, ClusterID: t.ClusterID, Line: a.place.Line, Catalogued: true,
+		ID: a.began.NewID(a.Runtime.Wall(), a.Runtime.Rand()), Snapshot: cut.Clock(), ClusterID: t.ClusterID, Line: a.place.Line, Catalogued: true,
 		Taken: a.Runtime.Wall().UTC(), Slice: time.Duration(t.SliceNanos), Groups: make([]archive.Group, len(cut)),
 	}
 	if homes := t.HomesAt(len(cut)); !homes.Even() {
@@ -91,7 +95,7 @@ func (a *attempt) run(ctx context.Context) error {
 	if err := u.run(ctx); err != nil {
 		return err
 	}
-	c.Version = a.Control.Topology().InUse()
+	c.Version = archive.VersionOf(a.Control.Topology())
 	return a.publish(ctx, c)
 }
 
@@ -125,7 +129,7 @@ func (a *attempt) claimStore(ctx context.Context) error {
 				return err
 			}
 		}
-		a.id, a.base = c.NewID(a.Runtime.Wall(), a.Runtime.Rand()), c.Base(clusterID, a.place.Line)
+		a.began, a.base = c, c.Base(clusterID, a.place.Line)
 		a.upload = archive.NewUpload(c.Generation(clusterID), a.Control.Topology().InUse(), a.Runtime.Rand())
 		a.ticket.KnownKey, a.ticket.ClusterID = c.Key(), clusterID
 		if a.req.Recheck {
@@ -143,10 +147,15 @@ func (a *attempt) claimStore(ctx context.Context) error {
 	return a.checkNodes(ctx)
 }
 
+// checkFiles fails with an archive.Damage unless the store has all that a backup needs.
+func (a *action) checkFiles(ctx context.Context, b *archive.Backup) error {
+	const width = 4
+	return sched.Each(a.Runtime, len(b.Groups), width, func(g int) error { return archive.CheckGroup(ctx, a.store, b, cluster.GroupID(g)) })
+}
+
 // checkStored asks the store itself. A node that has lost its mount puts its files on its own disk, and sees no error.
 func (a *attempt) checkStored(ctx context.Context, b *archive.Backup) error {
-	const width = 4
-	err := sched.Each(a.Runtime, len(b.Groups), width, func(g int) error { return archive.CheckGroup(ctx, a.store, b, cluster.GroupID(g)) })
+	err := a.checkFiles(ctx, b)
 	if !archive.IsDamage(err) {
 		return err
 	}
@@ -169,10 +178,13 @@ func (a *attempt) enter(ctx context.Context, b *archive.Backup) error {
 		if err := a.mayChange(ctx, c, a.by); err != nil {
 			return err
 		}
+		if err := c.CheckOrder(ctx, b, a.began); err != nil {
+			return err
+		}
 		c.Settle(a.place)
 		return c.Add(ctx, a.by, b, a.upload, a.base)
 	})
-	if errors.Is(err, archive.ErrSwept) { // release 0.5.0 would take it for a backup
+	if mustBeginAgain(err) { // release 0.5.0 would take it for a backup
 		_ = a.store.Delete(ctx, archive.BackupKey(b.ID))
 	}
 	if err != nil {

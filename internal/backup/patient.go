@@ -70,7 +70,7 @@ func (b *patientBody) open() error {
 	}
 	if _, err := io.CopyN(io.Discard, body, b.read); err != nil {
 		_ = body.Close()
-		return fmt.Errorf("read %s again: %v", b.key, err)
+		return fmt.Errorf("read %s again: %w", b.key, err)
 	}
 	b.body = body
 	return nil
@@ -89,7 +89,7 @@ func (b *patientBody) Read(p []byte) (n int, _ error) {
 		if err == nil || ended {
 			return nil
 		}
-		if _ = b.Close(); n > 0 {
+		if _ = b.Close(); n > 0 && !isFinal(err) {
 			return nil
 		}
 		return fmt.Errorf("read %s: %w", b.key, err)

@@ -2,9 +2,11 @@ package backup
 
 import (
 	"context"
+	"fmt"
 	"slices"
 
 	"github.com/shardline/shardline/internal/backup/archive"
+	"github.com/shardline/shardline/internal/model/cluster"
 	"github.com/shardline/shardline/internal/model/registry"
 )
 
@@ -18,14 +20,18 @@ func (d *describer) listRegistry() (err error) {
 	return err
 }
 
-// restoreRegistry adds the items of which the cluster has no trace, so it can be repeated and undoes no later change.
-func (a *action) restoreRegistry(ctx context.Context, c *archive.Backup) error {
+// planRegistry returns the changes that bring a backup's tokens, boards and trail back. They add only the items of which
+// the cluster has no trace, so they can be repeated and undo no later change.
+func (a *action) planRegistry(ctx context.Context, c *archive.Backup) (puts []*registry.Put, _ error) {
 	if a.seeding {
-		return nil
+		return nil, nil
 	}
 	image, err := archive.ReadImage(ctx, a.store, c.Image(registry.Group), c.Shape(registry.Group))
-	if err != nil {
-		return err
+	if archive.IsDamage(err) {
+		a.result.AddProblems(fmt.Sprintf("%v: it has any boards, tokens and audit trail of the backup", err))
+		return nil, nil
+	} else if err != nil {
+		return nil, err
 	}
 	for space, items := range image.Registry[:min(len(image.Registry), int(registry.Spaces))] {
 		items = slices.DeleteFunc(items, func(it registry.Item) bool { return len(it.Value) == 0 })
@@ -38,16 +44,60 @@ func (a *action) restoreRegistry(ctx context.Context, c *archive.Backup) error {
 			for _, it := range some {
 				put.Changes = append(put.Changes, registry.Change{Key: it.Key, Value: it.Value, IfNew: true})
 			}
-			err := a.persistBriefly(ctx, func(ctx context.Context) error {
-				out, err := a.Leaders.Put(ctx, put)
-				if err == nil && out.Full {
-					a.result.AddProblems("the cluster has no room for some of the backup's boards or tokens")
-				}
-				return err
-			})
-			if err != nil {
+			puts = append(puts, put)
+		}
+	}
+	if len(puts) > 0 {
+		return puts, needs(a.Control.Topology(), cluster.Release6, "boards, tokens or an audit trail")
+	}
+	return nil, nil
+}
+
+// checkRoom tries those changes on a copy of the cluster's tables.
+func (s *Service) checkRoom(ctx context.Context, puts []*registry.Put) (err error) {
+	var tables [registry.Spaces]*registry.Table
+	for _, put := range puts {
+		if put.Rolls {
+			continue
+		}
+		if tables[put.Space] == nil {
+			if tables[put.Space], err = s.readTable(ctx, put.Space); err != nil {
 				return err
 			}
+		}
+		if table := tables[put.Space]; table.Apply(put, table.Latest()+1).Full {
+			return cluster.Errorf(cluster.BadRequest, "the cluster has no room for the backup's boards or tokens beside its own: delete some of those first")
+		}
+	}
+	return nil
+}
+
+func (s *Service) readTable(ctx context.Context, space registry.Space) (*registry.Table, error) {
+	table := new(registry.Table)
+	for more := true; more; {
+		page, err := s.Leaders.Scan(ctx, space, table.Latest())
+		if err != nil {
+			return nil, err
+		}
+		for _, it := range page.Items {
+			table.Set(it)
+		}
+		more = page.More
+	}
+	return table, nil
+}
+
+func (a *action) restoreRegistry(ctx context.Context, puts []*registry.Put) error {
+	for _, put := range puts {
+		err := a.persistBriefly(ctx, func(ctx context.Context) error {
+			out, err := a.Leaders.Put(ctx, put)
+			if err == nil && out.Full {
+				a.result.AddProblems("the cluster has no room for some of the backup's boards or tokens")
+			}
+			return err
+		})
+		if err != nil {
+			return err
 		}
 	}
 	return nil

@@ -15,6 +15,7 @@ import (
 	"github.com/shardline/shardline/internal/model/backups"
 	"github.com/shardline/shardline/internal/model/chart"
 	"github.com/shardline/shardline/internal/model/cluster"
+	"github.com/shardline/shardline/internal/model/registry"
 	"github.com/shardline/shardline/internal/model/retention"
 	"github.com/shardline/shardline/internal/model/selector"
 	"github.com/shardline/shardline/internal/net/rpc"
@@ -34,6 +35,9 @@ func (a *action) restore(ctx context.Context) error {
 		return err
 	}
 	return a.withBackup(ctx, func(c *archive.Backup) error {
+		if err := a.checkVersion(ctx, c, &steps); err != nil {
+			return err
+		}
 		if len(steps.Selectors) == 0 {
 			return a.restoreAll(ctx, c, steps, epoch)
 		}
@@ -102,9 +106,13 @@ func (a *action) restorePoints(ctx context.Context, c *archive.Backup, steps ste
 }
 
 func (a *action) restoreAll(ctx context.Context, c *archive.Backup, steps stepRequest, epoch uint64) error {
+	puts, err := a.planRegistry(ctx, c)
+	if err != nil {
+		return notHere(err)
+	}
 	var run cluster.Restore
-	err := a.persistBriefly(ctx, func(ctx context.Context) (err error) {
-		run, err = a.claimCluster(ctx, c)
+	err = a.persistBriefly(ctx, func(ctx context.Context) (err error) {
+		run, err = a.claimCluster(ctx, c, puts)
 		return err
 	})
 	if err != nil {
@@ -144,7 +152,7 @@ func (a *action) restoreAll(ctx context.Context, c *archive.Backup, steps stepRe
 	}
 	return a.inEpoch(ctx, fence, func(by state.Writer) error {
 		steps.By = by
-		if err := a.restoreRegistry(ctx, c); err != nil {
+		if err := a.restoreRegistry(ctx, puts); err != nil {
 			return err
 		}
 		if err := a.restorePoints(ctx, c, steps); err != nil || a.result.ProblemCount > 0 {
@@ -161,7 +169,7 @@ func (s *Service) servePrepare(ctx context.Context, req *stepRequest) (*rpc.Empt
 }
 
 // claimCluster gives an empty cluster the backup's settings, or finds that a restore of it has begun there.
-func (a *action) claimCluster(ctx context.Context, c *archive.Backup) (cluster.Restore, error) {
+func (a *action) claimCluster(ctx context.Context, c *archive.Backup, puts []*registry.Put) (cluster.Restore, error) {
 	if _, err := a.Control.ReadCut(ctx); err != nil {
 		return cluster.Restore{}, err
 	}
@@ -176,31 +184,35 @@ func (a *action) claimCluster(ctx context.Context, c *archive.Backup) (cluster.R
 		return before, cluster.Errorf(cluster.BadRequest,
 			"the restore of backup %[1]s into this cluster is unfinished: go on with --backup %[1]s, or give it up with --abandon", before.Backup)
 	}
-	switch has, err := a.HasPoints(ctx); {
-	case err != nil:
-		return before, err
-	case has:
-		return before, cluster.Errorf(cluster.BadRequest, "the cluster is not empty. To bring points back into a live cluster, name them with --match")
+	var slice int64
+	check := func() error {
+		has, err := a.HasPoints(ctx)
+		if err == nil && has {
+			err = cluster.Errorf(cluster.BadRequest, "the cluster is not empty. To bring points back into a live cluster, name them with --match")
+		}
+		if err == nil {
+			err = a.checkRoom(ctx, puts)
+		}
+		if err == nil {
+			slice, err = a.chooseSlice(ctx, c)
+		}
+		return err
 	}
-	slice, err := a.chooseSlice(ctx, c)
-	if err != nil {
-		return before, err
-	}
-	err = a.Control.Edit(ctx, func(t *cluster.Topology) error {
+	err := a.checkThenCommit(ctx, check, func(t *cluster.Topology, _ uint64) error {
 		if err := a.checkStandby(t); err != nil {
 			return err
 		}
 		if t.Restore == before {
-			t.Restore = cluster.Restore{Backup: c.ID, Run: t.Version, Unfinished: true}
+			t.Restore, t.LeftBehind = cluster.Restore{Backup: c.ID, Run: t.Version, Unfinished: true}, ""
 			t.SliceNanos, t.Suspended, t.Retention = slice, retention.Resumed(c.Rules(), t.Retention), nil
 		}
 		return nil
 	})
 	run := a.Control.Topology().Restore
-	if err == nil && !begun(run) {
-		err = fmt.Errorf("another restore, of backup %s, has just begun", run.Backup)
+	if begun(run) { // perhaps by another node, whose points the check has found
+		return run, nil
 	}
-	return run, err
+	return run, cmp.Or(err, fmt.Errorf("another restore, of backup %s, has just begun", run.Backup))
 }
 
 // chooseSlice takes the backup's length of a window, unless the cluster still has files of deleted points in its own.

@@ -77,12 +77,12 @@ type Service struct {
 
 	sentBytes, readBytes, compared, copied prometheus.Counter
 
-	mu      locks.Mutex[Service]
-	stores  map[ticket]store.Store
-	rotten  map[ticket]bool // see noteRot
-	plans   map[string]*plan
-	running map[state.Writer]int // the restores that were asked of this node
-	readers []reader
+	mu         locks.Mutex[Service]
+	stores     map[ticket]store.Store
+	rottenTill map[string]time.Duration // by URL: see noteRot
+	plans      map[string]*plan
+	running    map[state.Writer]int // the restores that were asked of this node
+	readers    []reader
 }
 
 // New returns a Service that answers other nodes.
@@ -93,7 +93,7 @@ func New(cfg Config) *Service {
 		describing: sched.NewSemaphore(2), uploading: sched.NewSemaphore(files),
 		accepting: sched.NewSemaphore(files / 2), pulling: sched.NewSemaphore(files / 2), rewriting: sched.NewSemaphore(cfg.Home.Tuning.BulkJobs),
 		fromStore: newStreams(cfg.Runtime), fromPeers: newStreams(cfg.Runtime),
-		stores: map[ticket]store.Store{}, rotten: map[ticket]bool{}, plans: map[string]*plan{}, running: map[state.Writer]int{},
+		stores: map[ticket]store.Store{}, rottenTill: map[string]time.Duration{}, plans: map[string]*plan{}, running: map[state.Writer]int{},
 	}
 	cfg.Spool.clear()
 	s.registerMetrics()
@@ -138,17 +138,17 @@ func (s *Service) registerMetrics() {
 // storeOf opens a ticket's store, and the first time makes sure that it is the one that the other nodes use.
 func (s *Service) storeOf(ctx context.Context, t *ticket) (store.Store, error) {
 	s.mu.Lock()
-	opened := s.stores[*t]
+	known := s.stores[*t]
 	s.mu.Unlock()
-	if opened != nil {
-		return opened, nil
+	if known != nil {
+		return known, nil
 	}
-	opened, err := s.Open(t.Store)
+	opened, err := s.openStore(t.Store)
 	if err != nil {
 		return nil, err
 	}
 	name := s.Control.Topology().Node(s.Net.Self()).Name
-	switch shared, err := archive.Sees(ctx, opened, t.KnownKey); {
+	switch shared, err := archive.Sees(ctx, opened.Store, t.KnownKey); {
 	case err != nil:
 		return nil, fmt.Errorf("%s: %w", name, err)
 	case !shared:
@@ -159,7 +159,6 @@ func (s *Service) storeOf(ctx context.Context, t *ticket) (store.Store, error) {
 	const mostActions = 16
 	if len(s.stores) >= mostActions {
 		clear(s.stores)
-		clear(s.rotten)
 	}
 	s.stores[*t] = opened
 	return opened, nil
@@ -188,7 +187,7 @@ func (s *Service) do(ctx context.Context, req *backups.Request, seeding bool, re
 	case req.Action == backups.Restore && req.Abandon:
 		run = a.abandon
 	default:
-		opened, err := s.Open(req.Store)
+		opened, err := s.openStore(req.Store)
 		if err != nil {
 			return nil, err
 		}

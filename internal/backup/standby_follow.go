@@ -30,29 +30,32 @@ const (
 type follower struct {
 	*Service
 	store     store.Store
-	failures  int    // in a row
-	damaged   string // a backup that is not worth finishing
-	done      uint64 // the number of a catalogue that had nothing more to copy
+	failures  int             // in a row
+	trouble   string          // the last of them
+	damaged   map[string]bool // the backups to pass over, while there is another to go to
+	done      uint64          // the number of a catalogue that had nothing more to copy
 	doneTill  time.Duration
 	adopted   map[archive.DeleteID]bool
 	adoptedOf map[cluster.GroupID]uint64 // the last archive.Group.IDsChecksum
 }
 
-// Follow does a standby's work whenever this node leads the first group, until ctx ends.
+// Follow does a standby's work whenever this node leads the first group, and ends stale lockouts, until ctx ends.
 func (s *Service) Follow(ctx context.Context) {
 	var (
 		f     = &follower{Service: s}
 		known cluster.Standby
 		due   time.Duration
+		watch lockoutWatch
 	)
 	for sched.Sleep(ctx, s.Runtime, watchEvery) == nil {
+		watch.look(ctx, s)
 		sb := s.Control.Topology().Standby
 		if sb == nil || s.Home.Leads(registry.Group) != nil {
 			known = cluster.Standby{}
 			continue
 		}
 		if !sameOrders(sb, &known) {
-			f, known, due = &follower{Service: s, adopted: map[archive.DeleteID]bool{}, adoptedOf: map[cluster.GroupID]uint64{}}, *sb, 0
+			f, known, due = &follower{Service: s, damaged: map[string]bool{}, adopted: map[archive.DeleteID]bool{}, adoptedOf: map[cluster.GroupID]uint64{}}, *sb, 0
 		}
 		if s.Runtime.Now() < due {
 			continue
@@ -109,7 +112,8 @@ func (f *follower) report(ctx context.Context, sb *cluster.Standby, err error) {
 	case errors.Is(err, errOvertaken):
 		return
 	case err != nil:
-		f.failures, trouble = f.failures+1, fmt.Sprintf("%.500s", err)
+		trouble = fmt.Sprintf("%.500s", err)
+		f.failures, f.trouble = f.failures+1, trouble
 	default:
 		f.failures = 0
 	}
@@ -121,10 +125,10 @@ func (f *follower) report(ctx context.Context, sb *cluster.Standby, err error) {
 	}
 }
 
-// catchUp goes on to the source's newest backup. It first finishes a round towards an earlier one, which is less to compare.
+// catchUp goes on to the source's newest backup, or as near to it as it can, and fails unless it gets there.
 func (f *follower) catchUp(ctx context.Context, a *action, sb *cluster.Standby) error {
 	if f.store == nil {
-		opened, err := f.Open(a.ticket.Store)
+		opened, err := f.openFollowed(a.ticket.Store)
 		if err != nil {
 			return err
 		}
@@ -142,26 +146,71 @@ func (f *follower) catchUp(ctx context.Context, a *action, sb *cluster.Standby) 
 	if newest == "" {
 		return fmt.Errorf("%s has no backup of cluster %s%s", sb.URL, sb.Source, other)
 	}
-	id := newest
-	if r := sb.Round; r != nil && c.Has(r.Goal.Backup) && r.Goal.Backup != f.damaged {
-		id = r.Goal.Backup
-	} else if r := f.Control.Topology().Restore; r.Unfinished && c.Has(r.Backup) && r.Backup != f.damaged {
-		id = r.Backup
+	ahead, err := c.Since(ctx, sb.Source, sb.LastShown())
+	if err != nil {
+		return err
 	}
-	if err := f.take(ctx, a, sb, id); err != nil {
-		if errors.Is(err, errDamaged) || archive.IsDamage(err) {
-			f.damaged = id
+	if len(ahead) == 0 && (sb.Stage == cluster.Following || !sb.Settled) {
+		return fmt.Errorf("the newest backup in %s, %s, is from before %s, which the standby has shown. It waits for a later one. "+
+			"`shardline standby follow --overwrite` has it go back%s", sb.URL, newest, sb.LastShown().Backup, other)
+	} else if len(ahead) == 0 {
+		return checkNoneUnlisted(c, sb.Source, sb.Shown.Backup)
+	}
+	id := f.choose(c, sb, ahead)
+	if err := f.take(ctx, a, sb, c, id); err != nil {
+		if (errors.Is(err, errDamaged) || archive.IsDamage(err)) && !f.damaged[id] {
+			f.damaged[id], f.failures = true, 0 // a promotion has its tries at each backup
 		}
 		return fmt.Errorf("backup %s: %w", id, err)
 	}
 	if now := f.Control.Topology().Standby; id != newest && now != nil && sameOrders(now, sb) {
 		return f.catchUp(ctx, a, now)
 	}
-	if other != "" && sb.Stage == cluster.Following {
+	if sb.Stage != cluster.Following {
+		return checkNoneUnlisted(c, sb.Source, id)
+	}
+	if clear(f.damaged); other != "" {
 		return fmt.Errorf("cluster %s has made no backup for a while%s", sb.Source, other)
 	}
 	f.done, f.doneTill = c.Head.Number, f.Runtime.Now()+listEvery
 	return nil
+}
+
+// choose returns the backup to go to, given those that are not behind the standby, newest first. An unfinished round
+// comes first, as it leaves less to compare. If all are damaged it is the newest, which may have been mended.
+func (f *follower) choose(c *archive.Catalogue, sb *cluster.Standby, ahead []string) string {
+	var begun string
+	if r := f.Control.Topology().Restore; sb.Round != nil {
+		begun = sb.Round.Goal.Backup
+	} else if r.Unfinished {
+		begun = r.Backup
+	}
+	if c.Has(begun) && !f.damaged[begun] && (sb.Stage == cluster.Following || f.failures == 0) {
+		return begun
+	}
+	return ahead[max(0, slices.IndexFunc(ahead, func(id string) bool { return !f.damaged[id] && id != sb.Shown.Backup }))]
+}
+
+// checkNoneUnlisted fails if a promotion from a backup may miss a later one, which the catalogue has lost.
+func checkNoneUnlisted(c *archive.Catalogue, source, shown string) error {
+	if id := c.NewestUnlisted(source); id > shown {
+		return fmt.Errorf("the store also has the later backup %s, which is in no catalogue", id)
+	}
+	return nil
+}
+
+// followedStore gives up on a listing soon, so that a store which hangs holds up no promotion for long.
+type followedStore struct{ judgedStore }
+
+func (s *Service) openFollowed(at backups.Location) (followedStore, error) {
+	opened, err := s.openStore(at)
+	return followedStore{opened}, err
+}
+
+func (s followedStore) List(ctx context.Context, dir string) ([]store.Object, error) {
+	ctx, cancel := s.service.Runtime.WithTimeout(ctx, briefly)
+	defer cancel()
+	return s.Store.List(ctx, dir)
 }
 
 // hasNoNews saves a listing, which grows with every backup that the store has ever had.
@@ -176,8 +225,6 @@ func (f *follower) hasNoNews(ctx context.Context) bool {
 }
 
 func (a *action) openCatalogue(ctx context.Context) (c *archive.Catalogue, err error) {
-	ctx, cancel := a.Runtime.WithTimeout(ctx, briefly)
-	defer cancel()
 	if c, err = archive.Open(ctx, a.store); err == nil && c.Head.Damage != "" {
 		err = fmt.Errorf("the latest catalogue of %s is damaged: %s", a.ticket.Store, c.Head.Damage)
 	}
@@ -202,19 +249,17 @@ func newestOf(c *archive.Catalogue, source string) (id, advice string) {
 }
 
 // take shows a backup, with all that it has beside points.
-func (f *follower) take(ctx context.Context, a *action, sb *cluster.Standby, id string) error {
+func (f *follower) take(ctx context.Context, a *action, sb *cluster.Standby, c *archive.Catalogue, id string) error {
 	shown := sb.Shown.Backup == id && sb.Round == nil
 	if shown && sb.Settled {
 		return nil
 	}
-	limited, cancel := f.Runtime.WithTimeout(ctx, briefly)
-	defer cancel()
-	b, err := archive.ReadBackup(limited, a.store, id)
+	b, err := c.Backup(ctx, id)
+	if err == nil {
+		err = f.checkRelease(b)
+	}
 	if err != nil {
 		return err
-	}
-	if !f.Control.Topology().Has(b.Version) {
-		return errors.New("it is from a later release of Shardline: upgrade the standby")
 	}
 	a.ticket.KnownKey = archive.BackupKey(id)
 	if sb.Shown.Backup == "" && sb.Round == nil {
@@ -261,7 +306,11 @@ func (f *follower) nextStage(ctx context.Context, from cluster.StandbyStage) err
 	if sb == nil || sb.Stage != from || from == cluster.Retreating && sb.Round != nil {
 		return errOvertaken
 	}
-	_, err := f.editStandby(ctx, sb, func(_ *cluster.Topology, next *cluster.Standby) { next.Stage++ })
+	_, err := f.editStandby(ctx, sb, func(t *cluster.Topology, next *cluster.Standby) {
+		if next.Stage++; from == cluster.CatchingUp && f.failures >= lastTries {
+			t.LeftBehind = f.trouble
+		}
+	})
 	return err
 }
 

@@ -55,6 +55,9 @@ func (s *Service) serveMatch(ctx context.Context, req *matchRequest) (*loadReply
 }
 
 func (m *matcher) run(ctx context.Context) error {
+	if _, err := m.ownSide(ctx); err != nil { // brings a topology with the request's groups and placement
+		return err
+	}
 	spans, err := m.findSpans(ctx)
 	if err != nil {
 		return err

@@ -1,6 +1,7 @@
 package backup
 
 import (
+	"cmp"
 	"context"
 	"time"
 
@@ -15,7 +16,7 @@ import (
 // BeginFollowing makes the cluster a standby with those orders, or gives one others. Without a Source it takes the
 // store's only cluster. Unless overwrite is set, it refuses if points that no backup there has could be lost.
 func (s *Service) BeginFollowing(ctx context.Context, orders cluster.Standby, overwrite bool) error {
-	cut, t, err := s.readSnapshot(ctx)
+	_, t, err := s.readSnapshot(ctx)
 	switch {
 	case err != nil:
 		return err
@@ -27,51 +28,110 @@ func (s *Service) BeginFollowing(ctx context.Context, orders cluster.Standby, ov
 	ctx, stop := context.WithCancelCause(ctx)
 	defer stop(nil)
 	a := &action{Service: s, stop: stop, ticket: ticket{Store: storeOf(&orders).WithEnvironment(s.Getenv)}}
-	if a.store, err = s.Open(a.ticket.Store); err != nil {
+	if a.store, err = s.openFollowed(a.ticket.Store); err != nil {
 		return err
 	}
-	if orders.Source, err = a.findSource(ctx, orders.Source); err != nil {
+	c, err := a.openCatalogue(ctx)
+	if err != nil {
 		return err
 	}
-	if t.Standby == nil && !overwrite {
-		if has, err := s.HasPoints(ctx); err != nil {
+	if orders.Source, err = a.findSource(ctx, c, orders.Source); err != nil {
+		return err
+	}
+	if err := a.checkFollowable(ctx, c, orders.Source, t.Standby == nil && overwrite); err != nil {
+		return err
+	}
+	var givenUp cluster.BackupMark
+	if t.Standby != nil && overwrite {
+		if later, err := c.Since(ctx, orders.Source, t.Standby.LastShown()); err != nil {
 			return err
-		} else if has {
-			return cluster.Errorf(cluster.BadRequest, "the cluster is not empty. --overwrite has it follow all the same, and deletes every point and board that the backups lack")
+		} else if len(later) == 0 {
+			givenUp = t.Standby.LastShown()
 		}
 	}
-	var epoch uint64
-	err = s.Control.Edit(ctx, func(t *cluster.Topology) error {
-		switch {
-		case t.Standby == nil && t.Restore.Unfinished:
-			return cluster.Errorf(cluster.BadRequest, "the restore of backup %s is unfinished: let it end, or give it up with `shardline restore --abandon`", t.Restore.Backup)
-		case t.Standby == nil:
-			t.Standby, epoch = &cluster.Standby{Epoch: cut.Clock()}, cut.Clock()
-			t.Retention, t.Suspended, t.FormerRetention, t.RetentionResets = nil, nil, 0, t.RetentionResets+1
-		case t.Standby.Stage == cluster.Releasing:
-			return cluster.Errorf(cluster.BadRequest, "the cluster is being promoted")
-		}
-		sb := t.Standby
-		sb.Settled = sb.Settled && sb.Tokens == orders.Tokens
-		sb.URL, sb.Region, sb.Addressing, sb.Source, sb.Tokens = orders.URL, orders.Region, orders.Addressing, orders.Source, orders.Tokens
-		sb.Stage, sb.Trouble = cluster.Following, ""
-		return nil
+	return s.persistBriefly(ctx, func(ctx context.Context) error {
+		return s.checkThenCommit(ctx, func() error { return s.checkMayFollow(ctx, overwrite) },
+			func(t *cluster.Topology, epoch uint64) error { return giveOrders(t, &orders, epoch, givenUp) })
 	})
-	if err != nil || epoch == 0 {
+}
+
+func (s *Service) checkMayFollow(ctx context.Context, overwrite bool) error {
+	_, t, err := s.readSnapshot(ctx)
+	switch {
+	case err != nil:
 		return err
+	case t.Standby != nil || t.Restore.Unfinished || overwrite:
+		return takesOrders(t)
 	}
-	if _, err = s.Leaders.Fence(ctx, state.StandbyFence(epoch, true)); isFinal(err) { // the first round has done that
-		return nil
+	has, err := s.HasPoints(ctx)
+	if err == nil && has {
+		return cluster.Errorf(cluster.BadRequest, "the cluster is not empty. --overwrite has it follow all the same, and deletes every point and board that the backups lack")
 	}
 	return err
 }
 
-// findSource returns the cluster that is named or meant, once all nodes see one of its backups.
-func (a *action) findSource(ctx context.Context, source string) (string, error) {
-	c, err := a.openCatalogue(ctx)
-	if err != nil {
-		return "", err
+func takesOrders(t *cluster.Topology) error {
+	switch {
+	case t.Standby == nil && t.Restore.Unfinished:
+		return cluster.Errorf(cluster.BadRequest, "the restore of backup %s is unfinished: let it end, or give it up with `shardline restore --abandon`", t.Restore.Backup)
+	case t.Standby != nil && t.Standby.Stage == cluster.Releasing:
+		return cluster.Errorf(cluster.BadRequest, "the cluster is being promoted")
 	}
+	return nil
+}
+
+// giveOrders edits a topology. If the backup that was last shown is given up, the standby may go to an earlier backup.
+func giveOrders(t *cluster.Topology, orders *cluster.Standby, epoch uint64, givenUp cluster.BackupMark) error {
+	if err := takesOrders(t); err != nil {
+		return err
+	}
+	if t.Standby == nil {
+		t.Standby, t.LeftBehind = &cluster.Standby{Epoch: epoch}, ""
+		t.Retention, t.Suspended, t.FormerRetention, t.RetentionResets = nil, nil, 0, t.RetentionResets+1
+	}
+	sb := t.Standby
+	if sb.Reached = sb.LastShown(); sb.Reached == givenUp {
+		sb.Reached.Source = ""
+	}
+	sb.Settled = sb.Settled && sb.Tokens == orders.Tokens
+	sb.URL, sb.Region, sb.Addressing, sb.Source, sb.Tokens = orders.URL, orders.Region, orders.Addressing, orders.Source, orders.Tokens
+	sb.Stage, sb.Trouble = cluster.Following, ""
+	return nil
+}
+
+// checkFollowable refuses a source of which this cluster could show no backup. If the cluster is to lose points of its
+// own, the store must also have all the files of one.
+func (a *action) checkFollowable(ctx context.Context, c *archive.Catalogue, source string, withFiles bool) error {
+	ids, err := c.Since(ctx, source, cluster.BackupMark{})
+	if err != nil {
+		return err
+	}
+	var damage error
+	for _, id := range ids {
+		b, err := c.Backup(ctx, id)
+		if err == nil {
+			err = a.checkRelease(b)
+		}
+		if err == nil && withFiles {
+			err = a.checkFiles(ctx, b)
+		}
+		if !archive.IsDamage(err) {
+			return err
+		}
+		damage = cmp.Or(damage, err)
+	}
+	return cluster.Errorf(cluster.BadRequest, "%s has no whole backup of cluster %s: %v", a.ticket.Store, source, damage)
+}
+
+func (s *Service) checkRelease(b *archive.Backup) error {
+	if !s.Control.Topology().Has(b.Version) {
+		return cluster.Errorf(cluster.BadRequest, "backup %s is from a later release of Shardline: upgrade the standby", b.ID)
+	}
+	return nil
+}
+
+// findSource returns the cluster that is named or meant, once all nodes see the store.
+func (a *action) findSource(ctx context.Context, c *archive.Catalogue, source string) (string, error) {
 	if len(c.Backups) == 0 {
 		return "", cluster.Errorf(cluster.BadRequest, "%s has no whole backup", a.ticket.Store)
 	}
@@ -86,7 +146,9 @@ func (a *action) findSource(ctx context.Context, source string) (string, error) 
 		}
 		return "", cluster.Errorf(cluster.BadRequest, "say with --cluster which of these to follow. %s has:%s", a.ticket.Store, choices(all))
 	}
-	a.ticket.KnownKey = archive.BackupKey(id)
+	if a.ticket.KnownKey = c.Key(); c.Head.Number == 0 { // release 0.5.0 kept no catalogue
+		a.ticket.KnownKey = archive.BackupKey(id)
+	}
 	return source, a.checkNodes(ctx)
 }
 
@@ -96,6 +158,12 @@ func (s *Service) Promote(ctx context.Context, stage cluster.StandbyStage) error
 	cut, t, err := s.readSnapshot(ctx)
 	if err != nil {
 		return err
+	}
+	if t.Lockout != nil && t.Standby == nil {
+		if err := s.endLockout(ctx, t.Lockout.ID); err != nil {
+			return err
+		}
+		return s.Promote(ctx, stage)
 	}
 	if t.Standby == nil && t.Has(cluster.Release6) {
 		if _, err = s.Leaders.Fence(ctx, state.StandbyFence(cut.Clock(), false)); isFinal(err) { // a later order has come

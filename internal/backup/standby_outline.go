@@ -19,7 +19,7 @@ import (
 func (sh share) earliest(editions ...cluster.Edition) func(series.Series) int64 {
 	var policies []retention.Policy
 	for _, e := range editions {
-		policies = append(policies, retention.NewPolicy(retention.Cutoffs(retention.Spell(&cluster.Topology{Retention: e.Retention}), e.Clock, nil), nil))
+		policies = append(policies, retention.NewPolicy(retention.Cutoffs(retention.SpellList(e.Retention), e.Clock, nil), nil))
 	}
 	return func(name series.Series) int64 {
 		if !sh.has(name) {
@@ -45,9 +45,7 @@ func (m *matcher) images(ctx context.Context, of side) (images []*archive.Image,
 	if err != nil {
 		return nil, 0, err
 	}
-	limited, cancel := m.Runtime.WithTimeout(ctx, briefly)
-	defer cancel()
-	b, err := archive.ReadBackup(limited, from, of.Edition.Backup)
+	b, err := archive.ReadBackup(ctx, from, of.Edition.Backup)
 	if err != nil {
 		return nil, 0, err
 	}
@@ -56,9 +54,8 @@ func (m *matcher) images(ctx context.Context, of side) (images []*archive.Image,
 		if g != m.req.Share.Group && (sameHomes || b.ID == m.req.Want.Edition.Backup) {
 			continue
 		}
-		limited, cancel := m.Runtime.WithTimeout(ctx, transferLimit(b.Image(g).Size))
-		image, err := archive.ReadImage(limited, from, b.Image(g), b.Shape(g))
-		if cancel(); err != nil {
+		image, err := archive.ReadImage(ctx, from, b.Image(g), b.Shape(g))
+		if err != nil {
 			return nil, 0, err
 		}
 		if slices.ContainsFunc(image.Series, func(s archive.Series) bool { return m.req.Share.has(s.Name) }) {

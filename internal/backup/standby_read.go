@@ -120,7 +120,7 @@ func (m *matcher) open(ctx context.Context, f *archive.File) (*slice.File, error
 		return held.File, nil
 	}
 	blob := archive.SliceBlob(m.clusterID, &f.Ref, f.Upload)
-	data, release, err := m.Spool.take(m.Runtime.Rand(), blob.Size, func(to io.Writer) error { return m.tryDownload(ctx, &m.req.Ticket, blob, to) })
+	data, release, err := m.Spool.take(m.Runtime.Rand(), blob.Size, func(to io.Writer) error { return m.download(ctx, &m.req.Ticket, blob, to) })
 	if err != nil {
 		return nil, err
 	}

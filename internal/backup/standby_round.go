@@ -50,7 +50,7 @@ func (f *follower) advance(ctx context.Context, a *action, sb *cluster.Standby, 
 		goal.Retention, goal.Suspended = goal.Suspended, nil
 	}
 	goal.Clock = max(sb.Clock, min(goal.Taken, f.Runtime.Wall().UnixNano()), 1) // so one clock that is ahead expires nothing
-	return f.attempt(ctx, a, sb, func(round *cluster.Round) matchRequest {
+	return f.attempt(ctx, a, sb, b.Mark(), func(round *cluster.Round) matchRequest {
 		if round.Goal.Backup != b.ID {
 			round.Goal, round.Strayed = goal, round.Goal.Backup != ""
 		}
@@ -60,7 +60,7 @@ func (f *follower) advance(ctx context.Context, a *action, sb *cluster.Standby, 
 
 // retreat undoes an unfinished round. It needs no store.
 func (f *follower) retreat(ctx context.Context, a *action, sb *cluster.Standby) error {
-	return f.attempt(ctx, a, sb, func(round *cluster.Round) matchRequest {
+	return f.attempt(ctx, a, sb, sb.LastShown(), func(round *cluster.Round) matchRequest {
 		round.Goal, round.Strayed = sb.Shown, true
 		round.Goal.Clock = sb.Clock
 		want := side{Edition: round.Goal, Cut: round.Cut, Generation: round.Generation}
@@ -69,8 +69,8 @@ func (f *follower) retreat(ctx context.Context, a *action, sb *cluster.Standby) 
 	})
 }
 
-// attempt tries to finish a round, which it begins if there is none. aim sets its goal.
-func (f *follower) attempt(ctx context.Context, a *action, sb *cluster.Standby, aim func(*cluster.Round) matchRequest) error {
+// attempt tries to finish a round, which it begins if there is none. aim sets its goal, which has that mark.
+func (f *follower) attempt(ctx context.Context, a *action, sb *cluster.Standby, mark cluster.BackupMark, aim func(*cluster.Round) matchRequest) error {
 	if sb.Round == nil { // a snapshot is slower to read once its heads have been sealed
 		limited, cancel := f.Runtime.WithTimeout(ctx, briefly)
 		_ = f.Leaders.Seal(limited)
@@ -102,7 +102,7 @@ func (f *follower) attempt(ctx context.Context, a *action, sb *cluster.Standby, 
 		return err
 	}
 	_, err = f.editStandby(ctx, sb, func(_ *cluster.Topology, next *cluster.Standby) {
-		next.Shown, next.Settled, next.Round = round.Goal, false, nil
+		next.Shown, next.Reached, next.Settled, next.Round = round.Goal, mark, false, nil
 	})
 	return err
 }

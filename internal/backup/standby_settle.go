@@ -21,11 +21,12 @@ func (f *follower) settle(ctx context.Context, a *action, b *archive.Backup, tok
 		if g != registry.Group && ids != 0 && f.adoptedOf[g] == ids {
 			continue
 		}
-		limited, cancel := f.Runtime.WithTimeout(ctx, briefly+transferLimit(b.Image(g).Size))
-		image, err := archive.ReadImage(limited, a.store, b.Image(g), b.Shape(g))
-		if err == nil {
-			err = f.adoptNewIDs(limited, image)
+		image, err := archive.ReadImage(ctx, a.store, b.Image(g), b.Shape(g))
+		if err != nil {
+			return err
 		}
+		limited, cancel := f.Runtime.WithTimeout(ctx, patience)
+		err = f.adoptNewIDs(limited, image)
 		if err == nil && g == registry.Group {
 			err = f.mirrorRegistry(limited, b.ID, image.Registry, tokens)
 		}
@@ -65,16 +66,9 @@ func (f *follower) mirrorRegistry(ctx context.Context, backup string, tables [][
 		if space == registry.Grants && !tokens {
 			continue
 		}
-		var own registry.Table
-		for more := true; more; {
-			page, err := f.Leaders.Scan(ctx, space, own.Latest())
-			if err != nil {
-				return err
-			}
-			for _, it := range page.Items {
-				own.Set(it)
-			}
-			more = page.More
+		own, err := f.readTable(ctx, space)
+		if err != nil {
+			return err
 		}
 		// If the backup is still shown now, changes that check those versions undo nothing later.
 		if _, err := f.Control.ReadCut(ctx); err != nil {
@@ -83,7 +77,7 @@ func (f *follower) mirrorRegistry(ctx context.Context, backup string, tables [][
 		if sb := f.Control.Topology().Standby; sb == nil || sb.Shown.Backup != backup {
 			return errOvertaken
 		}
-		if err := f.putAll(ctx, space, changesTowards(&own, tables[space], registry.NewPut(space).Rolls)); err != nil {
+		if err := f.putAll(ctx, space, changesTowards(own, tables[space], registry.NewPut(space).Rolls)); err != nil {
 			return err
 		}
 	}

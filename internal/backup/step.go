@@ -11,7 +11,6 @@ import (
 	"github.com/shardline/shardline/internal/base/locks"
 	"github.com/shardline/shardline/internal/base/sched"
 	"github.com/shardline/shardline/internal/format/manifest"
-	"github.com/shardline/shardline/internal/model/cluster"
 	"github.com/shardline/shardline/internal/model/selector"
 	"github.com/shardline/shardline/internal/model/series"
 	"github.com/shardline/shardline/internal/storage/state"
@@ -98,18 +97,15 @@ func (s *Service) planOf(ctx context.Context, req *stepRequest) (*plan, error) {
 		return nil, err
 	}
 	blob := archive.ImageBlob(req.Ticket.ClusterID, req.Group, &req.Entry)
-	limited, cancel := s.Runtime.WithTimeout(ctx, transferLimit(blob.Size))
-	defer cancel()
 	shape := archive.Shape{Group: req.Group, Groups: req.Groups, SliceNanos: req.SliceNanos, FirstGroups: req.FirstGroups, Placement: req.Placement}
-	image, err := archive.ReadImage(limited, from, blob, shape)
+	image, err := archive.ReadImage(ctx, from, blob, shape)
 	if err != nil {
-		return nil, s.blame(ctx, &req.Ticket, blob, err)
+		return nil, err
 	}
-	if !s.Control.Topology().Has(cluster.Release6) && slices.ContainsFunc(image.Series, func(one archive.Series) bool { return series.IsText(one.Name.Name) }) {
-		return nil, cluster.Errorf(cluster.BadRequest, "the backup has text, which needs cluster version %d: finish the upgrade first", cluster.Release6)
+	if p, err = newPlan(image, req); err != nil {
+		return nil, err
 	}
-	p, err = newPlan(image, req)
-	if err != nil {
+	if err := p.checkVersion(s.Control.Topology()); err != nil && !req.Verify { // release 0.6.0 does not ask beforehand
 		return nil, err
 	}
 	if p.adoptable > 0 {

@@ -121,7 +121,8 @@ func TestAStandbyKeepsItsBackupWhileTheNextIsDamaged(t *testing.T) {
 		}
 	}
 	check()
-	standby.wantText(standby.shardline("standby", "promote"), id)
+	standby.fails("is damaged", "standby", "promote")
+	standby.wantText(standby.shardline("standby"), "takes writes", id)
 	check()
 	standby.write("m other=2 5")
 }

@@ -38,7 +38,7 @@ func (n *Node) Standby(ctx context.Context) (*admin.Standby, error) {
 func (n *Node) standbyOf(t *cluster.Topology) *admin.Standby {
 	sb := t.Standby
 	if sb == nil {
-		return &admin.Standby{Backup: t.Restore.Backup}
+		return &admin.Standby{Backup: t.Restore.Backup, LeftBehind: t.LeftBehind}
 	}
 	s := &admin.Standby{
 		From: sb.URL, Cluster: sb.Source, Tokens: sb.Tokens, Backup: sb.Shown.Backup, Lag: n.Backups.Lag(sb),

@@ -3,7 +3,13 @@
 mutant backup-checked backup/create.go 'if err := a.checkStored(ctx, c); err != nil {' 'if err := error(nil); err != nil {' ./internal/sim/promises -run StoreLacksPart
 mutant restore-partial gateway/snapshot.go 'q.cut == nil && then.Restore.Unfinished' 'false' ./internal/sim/promises -run WholeOrAbandoned
 mutant restore-erased storage/home/adopt.go 'stats.LastDelete > 0 ||' '' ./internal/sim/promises -run DeletedInBetween
-mutant store-rot backup/download.go 'return &archive.Damage{Key: blob.Key, What: fmt.Sprintf("cannot be read (%v)", failure)}' 'return fmt.Errorf("%v", failure)' ./internal/sim/promises -run CannotBeRead
-mutant store-outage backup/download.go 's.Runtime.Now()-since > patience' 's.Runtime.Now() > since' ./internal/sim/promises -run OutageOfReads
+mutant store-rot backup/judge.go 'return store.Unreadable(failure)' 'return failure' ./internal/sim/promises -run CannotBeRead
+mutant store-outage backup/judge.go 'rt.Now()-since > patience' 'rt.Now() > since' ./internal/sim/promises -run OutageOfReads
+mutant store-down backup/judge.go '!answers(s.readWhole(ctx, other), failure)' 'false' ./internal/sim/promises -run AStoreThatIsDown
+mutant store-hung-read backup/judge.go 'b.stop(errStoreStalled)' '' ./internal/sim/promises -run EveryFaultOfAnObject/slice_hung/restore
 mutant store-resume backup/patient.go 'return fmt.Errorf("read %s: %w", b.key, err)' 'ended = true; return nil' ./internal/sim/promises -run OutageOfReads
 mutant backup-stalled node/backups.go 'n.Stuck() != nil || n.Store.ReadsStalled()' 'false' ./internal/sim/promises -run WithoutAStalledDisk
+mutant restore-version backup/versions.go 'if t.Has(b.Version) {' 'if true {' ./internal/sim/promises -run AllThatIsAskedOrNothing
+mutant restore-room backup/restore.go 'err = a.checkRoom(ctx, puts)' '' ./internal/sim/promises -run WithoutRoomForItsBoards
+mutant lockout-check backup/lockout.go 'err = check()' '' ./internal/sim/promises -run AnOrderToFollow
+mutant lockout-watch backup/standby_follow.go 'watch.look(ctx, s)' '_ = watch' ./internal/sim/promises -run WhileItKeepsThemOut

@@ -12,7 +12,7 @@ mutant backup-generation backup/archive/catalogue.go 'c.Generation(clusterID) ==
 mutant backup-base backup/archive/catalogue.go '(base == "" || c.Has(base))' 'true' $archive
 mutant backup-blank backup/archive/catalogue.go 'ledger.Hex(clusterID)], c.Head.Blank)' 'ledger.Hex(clusterID)], 0)' $archive
 mutant backup-dead backup/archive/inventory.go 'of.generation() == upload.generation()' 'of.generation() <= upload.generation()' $archive
-mutant backup-unlisted backup/archive/archive.go '_, err := l.read(ctx, in, b.Key, 0)' 'err := error(&Damage{b.Key, isMissing})' $archive
+mutant backup-unlisted backup/archive/archive.go 'return b.Copy(ctx, in, io.Discard)' 'return &Damage{b.Key, isMissing}' $archive
 mutant backup-dropped backup/archive/prune.go 'next.Dropped = append(next.Dropped, b.ID)' '' $archive
 mutant prune-second-blank backup/archive/prune.go '_, err = p.Owner.AppendBlank(ctx, head)' '_ = head' $archive
 mutant prune-may-delete backup/archive/prune.go 'backupDir+"/absent"); err != nil' 'backupDir+"/absent"); err != nil && false' $archive
@@ -32,3 +32,9 @@ mutant backup-of-a-copy backup/choose.go ' && c.Head.Admits(name, t)' '' ./inter
 mutant backup-names backup/archive/place.go 'named && c.Head' 'false && named && c.Head' ./internal/e2e -run BehindItsNamesKeepsItsBackups
 mutant backup-stored-twice backup/archive/archive.go 'b.Copy(ctx, to, io.Discard) == nil' 'false' $archive
 mutant backup-remembered backup/owner.go '!b.Remembered ||' 'b != nil ||' ./internal/backup -run FromBeforeTheUpgrade
+mutant backup-emptied backup/archive/archive.go 'has && listed.Size == b.Size' 'has && listed.Size == b.Size || listed.Size == 0' $archive
+mutant prune-successor backup/archive/plan.go 'users[file.Key] < len(outdated)' 'false' $archive
+mutant prune-past-refusal backup/archive/prune.go 'case !cluster.Is(err, cluster.BadRequest):' 'case err != nil:' $archive
+mutant backup-order backup/archive/order.go 'b.Snapshot >= other.Snapshot' 'true' ./internal/sim/promises -run OverlappingBackups
+mutant backup-order-tokens backup/archive/order.go 'b.Groups[registry.Group].RegistryIndex >=' '1<<63 >=' $archive
+mutant backup-shares-image backup/archive/inventory.go 'vouching = nil' '' $archive

@@ -8,3 +8,8 @@ mutant standby-clock storage/home/expire.go 'at := topology.StandbyClock()' 'at 
 mutant standby-clients storage/state/fence.go 'return s.following()' 'return false' ./internal/storage/state -run ChangesAStandby
 mutant standby-epoch storage/state/retract.go 's.fencedOff(e.By) || ' '' ./internal/storage/state -run ChangesAStandby
 mutant standby-late-copy storage/state/retract.go 'return s.mayHaveGained(span, e.Seen)' 'return false' ./internal/storage/state -run ChangesAStandby
+mutant standby-forward backup/archive/order.go 'if source == mark.Source {' 'if false {' ./internal/sim/promises -run GoesBackOnly
+mutant standby-snapshots backup/archive/order.go 'byID == 0 || mark.Snapshot == 0' 'true' ./internal/sim/promises -run GoesBySnapshots
+mutant standby-left-behind backup/standby_follow.go 't.LeftBehind = f.trouble' '' ./internal/sim/promises -run NewestBackupThatIsWhole
+mutant standby-whole-first backup/standby_orders.go 'err == nil && withFiles' 'false' ./internal/sim/promises -run OnlyForAWholeBackup
+mutant route-new-group replication/route/route.go 'for !r.knows(group) {' 'for false {' ./internal/replication/route

@@ -26,12 +26,12 @@ type Promotion string
 
 // The choices.
 const (
-	PromoteNewest Promotion = "newest" // those of the newest backup, or PromoteShown if that cannot be read
+	PromoteNewest Promotion = "newest" // those of the newest backup, or else of the newest that can be read
 	PromoteShown  Promotion = "shown"  // those that queries see
 	PromoteAsIs   Promotion = "as_is"  // whatever an unfinished round has left
 )
 
-// Standby is where following stands. A cluster that is no standby has at most the Backup that it began with.
+// Standby is where following stands. A cluster that is no standby has at most the Backup that it began with, and LeftBehind.
 type Standby struct {
 	From      string        `json:"from,omitempty"`
 	Cluster   string        `json:"cluster,omitempty"`
@@ -42,6 +42,8 @@ type Standby struct {
 	Next      string        `json:"next,omitempty"`    // that a round is copying
 	Promoting bool          `json:"promoting,omitempty"`
 	Trouble   string        `json:"trouble,omitempty"`
+	// LeftBehind says why PromoteNewest did not reach the newest backup, or could not tell.
+	LeftBehind string `json:"left_behind,omitempty"`
 }
 
 // Standby returns where following stands, after making the change, if there is one.

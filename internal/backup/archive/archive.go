@@ -102,13 +102,15 @@ func AsDamage(err error) *Damage {
 	return damage
 }
 
-// asDamage turns the failure to get an object that is missing or archived into a Damage.
+// asDamage turns the failure to get an object that is missing, archived or unreadable into a Damage.
 func asDamage(key string, err error) error {
 	switch {
 	case errors.Is(err, fs.ErrNotExist):
 		return &Damage{key, isMissing}
 	case errors.Is(err, store.ErrArchived):
 		return &Damage{key, isArchived}
+	case errors.Is(err, store.ErrUnreadable):
+		return &Damage{key, fmt.Sprintf("cannot be read (%v)", err)}
 	}
 	return err
 }
@@ -124,18 +126,16 @@ func byKey(objects []store.Object) listing {
 	return l
 }
 
-// check fails with a Damage if a blob's object is missing, archived or of the wrong size. It asks for one that is not listed.
+// check fails with a Damage if a blob's object is missing, archived or of the wrong size. The listing can only vouch
+// for an object. Any other is judged by its bytes.
 func (l listing) check(ctx context.Context, in store.Store, b Blob) error {
-	switch listed := l[b.Key]; {
-	case listed.Size == 0:
-		_, err := l.read(ctx, in, b.Key, 0)
-		return err
+	switch listed, has := l[b.Key]; {
 	case listed.Archived:
 		return &Damage{b.Key, isArchived}
-	case listed.Size != b.Size:
-		return &Damage{b.Key, fmt.Sprintf("has %d bytes, not %d", listed.Size, b.Size)}
+	case has && listed.Size == b.Size:
+		return nil
 	}
-	return nil
+	return b.Copy(ctx, in, io.Discard)
 }
 
 // read returns the first bytes of an object. S3 denies a request for an absent key, if that request may not list the bucket.
@@ -180,6 +180,9 @@ func (b Blob) Copy(ctx context.Context, from store.Store, w io.Writer) error {
 	}
 	defer body.Close()
 	_, err = io.Copy(w, b.Checked(body))
+	if errors.Is(err, store.ErrUnreadable) { // any other failure may be w's
+		return asDamage(b.Key, err)
+	}
 	return err
 }
 

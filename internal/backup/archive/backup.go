@@ -47,7 +47,12 @@ type Backup struct {
 	Remembered bool `json:"remembered,omitempty"`
 	// Catalogued says that this is a backup only while the catalogue has it. Without, it is one by being in the store.
 	Catalogued bool `json:"catalogued,omitempty"`
+	// Snapshot is the Clock of its cut, or zero if release 0.6.0 or an earlier one made it.
+	Snapshot uint64 `json:"snapshot,string,omitempty"`
 }
+
+// VersionOf returns the Version of a cluster's backups. No later one has brought anything that a backup holds.
+func VersionOf(t *cluster.Topology) cluster.Version { return min(t.InUse(), cluster.Release6) }
 
 // Rule is a cluster.RetentionRule, as a Backup spells it.
 type Rule struct {

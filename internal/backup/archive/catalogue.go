@@ -22,6 +22,9 @@ const voidSuffix = ".void"
 // Ledger returns a store's catalogues. They lie beside the backups, since a full disk may have no space for another directory.
 func Ledger(in store.Store) ledger.Ledger { return ledger.Ledger{Store: in, Dir: backupDir} }
 
+// IsCatalogue reports whether a key is that of one.
+func IsCatalogue(key string) bool { return path.Ext(key) == path.Ext(Ledger(nil).Key(0)) }
+
 // contents is the state in that ledger.
 type contents struct {
 	Backups []Entry `json:"backups"` // by ID
@@ -159,6 +162,21 @@ func (c *Catalogue) Strays() (ids []string) {
 		}
 	}
 	return ids
+}
+
+// NewestUnlisted returns the last ID in the store that may be of a line's backup which the catalogue lacks, or "".
+func (c *Catalogue) NewestUnlisted(name string) (id string) {
+	for _, b := range c.stranded {
+		if b.Catalogued && b.entry().Name() == name {
+			id = max(id, b.ID)
+		}
+	}
+	for _, e := range c.Backups {
+		if e.Unknown {
+			id = max(id, e.ID)
+		}
+	}
+	return id
 }
 
 // Reclaim has the next catalogue name a cluster's strays, in place of one that the store has lost.

@@ -32,6 +32,9 @@ func (m *Image) Encode() ([]byte, Group) {
 	for i := range m.Files {
 		g.Bytes += m.Files[i].Ref.Size
 	}
+	for _, it := range slices.Concat(m.Registry...) {
+		g.RegistryIndex = max(g.RegistryIndex, it.Version)
+	}
 	return data, g
 }
 

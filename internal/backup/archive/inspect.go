@@ -19,6 +19,19 @@ func (b *Backup) blobs(ctx context.Context, in store.Store, g cluster.GroupID) (
 	return blobs, err
 }
 
+// eachFile visits a backup's slice files, until anything fails.
+func (c *Catalogue) eachFile(ctx context.Context, id string, visit func(Blob) error) error {
+	b, err := c.Backup(ctx, id)
+	for g := 0; err == nil && g < len(b.Groups); g++ {
+		var blobs []Blob
+		blobs, err = b.blobs(ctx, c.store, cluster.GroupID(g))
+		for i := 1; err == nil && i < len(blobs); i++ {
+			err = visit(blobs[i])
+		}
+	}
+	return err
+}
+
 // flaw is the first thing found wrong with a backup.
 type flaw struct {
 	what   string // empty if there is none

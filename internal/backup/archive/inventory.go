@@ -3,6 +3,7 @@ package archive
 import (
 	"context"
 	"maps"
+	"path"
 	"slices"
 
 	"github.com/shardline/shardline/internal/model/cluster"
@@ -76,8 +77,12 @@ func (v *Inventory) note(ctx context.Context, keys map[string]bool, id string, g
 // If there is none to share, that is the blob's own.
 func (v *Inventory) Find(ctx context.Context, blob Blob) (_ Upload, has bool) {
 	stem, own := splitKey(blob.Key)
+	vouching := v.listed
+	if path.Ext(blob.Key) == ".image" { // a backup reads its images before it ends, so a damaged one would fail every backup
+		vouching = nil
+	}
 	for _, blob.Key = range v.shared[stem] {
-		if v.listed.check(ctx, v.store, blob) == nil {
+		if vouching.check(ctx, v.store, blob) == nil {
 			_, upload := splitKey(blob.Key)
 			return upload, true
 		}

@@ -3,6 +3,7 @@ package archive
 import (
 	"context"
 	"fmt"
+	"io"
 	"slices"
 	"time"
 
@@ -74,9 +75,9 @@ type Plan struct {
 	held      int64    // the bytes that stay for want of that
 }
 
-// MakePlan checks that the backups which would stay are whole, as far as their images and the sizes of their files show,
-// and finds what they do not need. It writes nothing.
-func MakePlan(ctx context.Context, c *Catalogue, policy Policy) (*Plan, error) {
+// makePlan checks that the backups which would stay are whole, as far as their images and the sizes of their files show,
+// and finds what they do not need. It writes nothing. sound gathers the keys that the plans of one prune have read.
+func makePlan(ctx context.Context, c *Catalogue, policy Policy, sound map[string]bool) (*Plan, error) {
 	if err := c.Consider(ctx, policy.Backup); err != nil {
 		return nil, err
 	}
@@ -110,6 +111,11 @@ func MakePlan(ctx context.Context, c *Catalogue, policy Policy) (*Plan, error) {
 	known, err := p.checkKept(ctx, kept, dropsFlawed)
 	if err != nil || !known {
 		return p, err
+	}
+	if policy.Backup == "" && len(going) > 0 {
+		if err := p.checkSuccessor(ctx, going, sound); err != nil {
+			return nil, err
+		}
 	}
 	closed := policy.Unlisted != "" || c.Closed[ledger.Hex(p.clusterID)] != ""
 	p.Garbage = slices.DeleteFunc(objects, func(o store.Object) bool {
@@ -164,8 +170,7 @@ func (p *Plan) checkKept(ctx context.Context, kept *inspector, dropsFlawed bool)
 		}
 		succeeds := slices.ContainsFunc(p.Dropped, func(b backups.Summary) bool { return b.Cluster == e.Name() })
 		if !dropsFlawed && (f.unread || succeeds) {
-			return false, cluster.Errorf(cluster.BadRequest, "nothing was changed, since backup %[1]s, which would stay, is not whole: %s. "+
-				"Mend it with `backup --recheck`, or drop it with `backup prune --backup %[1]s`", e.ID, f.what)
+			return false, refuseToKeep(e.ID, f.what)
 		}
 		p.Notes = append(p.Notes, fmt.Sprintf("Backup %s is not whole: %s.", e.ID, f.what))
 		known = known && !f.unread
@@ -174,6 +179,36 @@ func (p *Plan) checkKept(ctx context.Context, kept *inspector, dropsFlawed bool)
 		p.Notes = append(p.Notes, "No space was freed, since it is unknown what such a backup needs.")
 	}
 	return known, nil
+}
+
+func refuseToKeep(id, flaw string) error {
+	return cluster.Errorf(cluster.BadRequest, "nothing was changed, since backup %[1]s, which would stay, is not whole: %s. "+
+		"Mend it with `backup --recheck`, or drop it with `backup prune --backup %[1]s`", id, flaw)
+}
+
+// checkSuccessor sees to it that a good backup stays, if any of the outdated ones is good. Sizes cannot show that. So it
+// reads the files of the next backup, but for those that all the outdated ones need too.
+func (p *Plan) checkSuccessor(ctx context.Context, outdated []Entry, sound map[string]bool) error {
+	c, last := p.catalogue, outdated[len(outdated)-1]
+	id := c.Backups[slices.IndexFunc(c.Backups, func(e Entry) bool { return e.Name() == last.Name() && e.ID > last.ID })].ID
+	users := map[string]int{}
+	for _, e := range outdated {
+		err := c.eachFile(ctx, e.ID, func(file Blob) error { users[file.Key]++; return nil })
+		if err != nil && !IsDamage(err) {
+			return err
+		}
+	}
+	err := c.eachFile(ctx, id, func(file Blob) (err error) {
+		if users[file.Key] < len(outdated) && !sound[file.Key] {
+			err = file.Copy(ctx, c.store, io.Discard)
+			sound[file.Key] = err == nil
+		}
+		return err
+	})
+	if IsDamage(err) {
+		return refuseToKeep(id, err.Error())
+	}
+	return err
 }
 
 // addLeftovers adds what attempts have left beside their data, and says what stays.

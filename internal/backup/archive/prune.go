@@ -24,20 +24,21 @@ type Pruner struct {
 
 // Preview returns what Prune would do, or its refusal, and writes nothing.
 func (p Pruner) Preview(ctx context.Context) (plan *Plan, _ error) {
+	sound := map[string]bool{}
 	err := Change(ctx, p.Owner.Store, func(c *Catalogue) (err error) {
-		plan, err = p.plan(ctx, c)
+		plan, err = p.plan(ctx, c, sound)
 		return err
 	})
 	return plan, err
 }
 
 // plan refuses only if the catalogue is still the latest, since a backup that another prune has dropped looks damaged.
-func (p Pruner) plan(ctx context.Context, c *Catalogue) (*Plan, error) {
+func (p Pruner) plan(ctx context.Context, c *Catalogue, sound map[string]bool) (*Plan, error) {
 	policy, err := p.Policy(c)
 	if err != nil {
 		return nil, err
 	}
-	plan, err := MakePlan(ctx, c, policy)
+	plan, err := makePlan(ctx, c, policy, sound)
 	if cluster.Is(err, cluster.BadRequest) {
 		if head, failure := p.Owner.Read(ctx, c.Head.Number); failure == nil && head.Number != c.Head.Number {
 			return nil, ledger.ErrOvertaken
@@ -53,9 +54,10 @@ func (p Pruner) Prune(ctx context.Context) (*Plan, error) {
 		blank   bool
 		changed bool
 		in      = p.Owner.Store
+		sound   = map[string]bool{}
 	)
 	err := Change(ctx, in, func(c *Catalogue) (err error) {
-		if plan, err = p.plan(ctx, c); err != nil || len(plan.spent)+len(plan.Garbage) == 0 && plan.unlisted == "" {
+		if plan, err = p.plan(ctx, c, sound); err != nil || len(plan.spent)+len(plan.Garbage) == 0 && plan.unlisted == "" {
 			return err
 		}
 		if err := in.Delete(ctx, backupDir+"/absent"); err != nil { // a key that may not delete would drop backups, and free nothing
@@ -124,20 +126,29 @@ func (p Pruner) dropWithoutSpace(ctx context.Context, plan *Plan, changed *bool)
 	return err
 }
 
+// deleteAll goes on past garbage that the store will not delete, or one such object would keep the rest for ever.
 func (p Pruner) deleteAll(ctx context.Context, plan *Plan) error {
-	if err := p.Owner.Store.Delete(ctx, plan.spent...); err != nil {
+	if err := p.Owner.Store.Delete(ctx, plan.spent...); err != nil { // a backup whose object stays must keep its files
 		return err
 	}
+	var refusal error
 	total := store.Bytes(plan.Garbage)
-	for some := range slices.Chunk(plan.Garbage, deletesAtOnce) {
+	for batches := slices.Collect(slices.Chunk(plan.Garbage, deletesAtOnce)); len(batches) > 0; batches = batches[1:] {
+		some := batches[0]
 		keys := make([]string, len(some))
 		for i, o := range some {
 			keys[i] = o.Key
 		}
-		if err := p.Owner.Store.Delete(ctx, keys...); err != nil {
+		switch err := p.Owner.Store.Delete(ctx, keys...); {
+		case err == nil:
+			p.Deleted(some, total)
+		case !cluster.Is(err, cluster.BadRequest):
 			return err
+		case len(some) > 1:
+			batches = append(batches, some[:len(some)/2], some[len(some)/2:])
+		default:
+			refusal = err
 		}
-		p.Deleted(some, total)
 	}
-	return nil
+	return refusal
 }

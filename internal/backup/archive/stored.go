@@ -60,4 +60,6 @@ type Group struct {
 	Bytes         int64  `json:"bytes"`
 	ImageUpload   Upload `json:"image_upload,string"`
 	IDsChecksum   uint64 `json:"ids_checksum,string,omitempty"` // of its IDs of deletes, or zero if that is unknown
+	// RegistryIndex is that of the last change to its tokens, boards and trail, which may be after the snapshot.
+	RegistryIndex uint64 `json:"registry_index,string,omitempty"`
 }

@@ -7,6 +7,76 @@ import (
 )
 
 // MarshalMsg implements msgp.Marshaler
+func (z BackupMark) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// map header, size 3
+	// string "Source"
+	o = append(o, 0x83, 0xa6, 0x53, 0x6f, 0x75, 0x72, 0x63, 0x65)
+	o = msgp.AppendString(o, z.Source)
+	// string "Backup"
+	o = append(o, 0xa6, 0x42, 0x61, 0x63, 0x6b, 0x75, 0x70)
+	o = msgp.AppendString(o, z.Backup)
+	// string "Snapshot"
+	o = append(o, 0xa8, 0x53, 0x6e, 0x61, 0x70, 0x73, 0x68, 0x6f, 0x74)
+	o = msgp.AppendUint64(o, z.Snapshot)
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *BackupMark) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var field []byte
+	_ = field
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadMapHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		zb0001--
+		field, bts, err = msgp.ReadMapKeyZC(bts)
+		if err != nil {
+			err = msgp.WrapError(err)
+			return
+		}
+		switch msgp.UnsafeString(field) {
+		case "Source":
+			z.Source, bts, err = msgp.ReadStringBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Source")
+				return
+			}
+		case "Backup":
+			z.Backup, bts, err = msgp.ReadStringBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Backup")
+				return
+			}
+		case "Snapshot":
+			z.Snapshot, bts, err = msgp.ReadUint64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Snapshot")
+				return
+			}
+		default:
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z BackupMark) Msgsize() (s int) {
+	s = 1 + 7 + msgp.StringPrefixSize + len(z.Source) + 7 + msgp.StringPrefixSize + len(z.Backup) + 9 + msgp.Uint64Size
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
 func (z Baton) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// map header, size 3
@@ -1321,6 +1391,67 @@ func (z *Homes) Msgsize() (s int) {
 	} else {
 		s += z.Placed.Msgsize()
 	}
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z Lockout) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// map header, size 2
+	// string "ID"
+	o = append(o, 0x82, 0xa2, 0x49, 0x44)
+	o = msgp.AppendUint64(o, z.ID)
+	// string "Over"
+	o = append(o, 0xa4, 0x4f, 0x76, 0x65, 0x72)
+	o = msgp.AppendBool(o, z.Over)
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *Lockout) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var field []byte
+	_ = field
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadMapHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		zb0001--
+		field, bts, err = msgp.ReadMapKeyZC(bts)
+		if err != nil {
+			err = msgp.WrapError(err)
+			return
+		}
+		switch msgp.UnsafeString(field) {
+		case "ID":
+			z.ID, bts, err = msgp.ReadUint64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "ID")
+				return
+			}
+		case "Over":
+			z.Over, bts, err = msgp.ReadBoolBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Over")
+				return
+			}
+		default:
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z Lockout) Msgsize() (s int) {
+	s = 1 + 3 + msgp.Uint64Size + 5 + msgp.BoolSize
 	return
 }
 
@@ -2739,9 +2870,9 @@ func (z Stage) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Standby) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// map header, size 12
+	// map header, size 13
 	// string "URL"
-	o = append(o, 0x8c, 0xa3, 0x55, 0x52, 0x4c)
+	o = append(o, 0x8d, 0xa3, 0x55, 0x52, 0x4c)
 	o = msgp.AppendString(o, z.URL)
 	// string "Region"
 	o = append(o, 0xa6, 0x52, 0x65, 0x67, 0x69, 0x6f, 0x6e)
@@ -2788,6 +2919,18 @@ func (z *Standby) MarshalMsg(b []byte) (o []byte, err error) {
 	// string "Trouble"
 	o = append(o, 0xa7, 0x54, 0x72, 0x6f, 0x75, 0x62, 0x6c, 0x65)
 	o = msgp.AppendString(o, z.Trouble)
+	// string "Reached"
+	o = append(o, 0xa7, 0x52, 0x65, 0x61, 0x63, 0x68, 0x65, 0x64)
+	// map header, size 3
+	// string "Source"
+	o = append(o, 0x83, 0xa6, 0x53, 0x6f, 0x75, 0x72, 0x63, 0x65)
+	o = msgp.AppendString(o, z.Reached.Source)
+	// string "Backup"
+	o = append(o, 0xa6, 0x42, 0x61, 0x63, 0x6b, 0x75, 0x70)
+	o = msgp.AppendString(o, z.Reached.Backup)
+	// string "Snapshot"
+	o = append(o, 0xa8, 0x53, 0x6e, 0x61, 0x70, 0x73, 0x68, 0x6f, 0x74)
+	o = msgp.AppendUint64(o, z.Reached.Snapshot)
 	return
 }
 
@@ -2896,6 +3039,47 @@ func (z *Standby) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				err = msgp.WrapError(err, "Trouble")
 				return
 			}
+		case "Reached":
+			var zb0003 uint32
+			zb0003, bts, err = msgp.ReadMapHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Reached")
+				return
+			}
+			for zb0003 > 0 {
+				zb0003--
+				field, bts, err = msgp.ReadMapKeyZC(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Reached")
+					return
+				}
+				switch msgp.UnsafeString(field) {
+				case "Source":
+					z.Reached.Source, bts, err = msgp.ReadStringBytes(bts)
+					if err != nil {
+						err = msgp.WrapError(err, "Reached", "Source")
+						return
+					}
+				case "Backup":
+					z.Reached.Backup, bts, err = msgp.ReadStringBytes(bts)
+					if err != nil {
+						err = msgp.WrapError(err, "Reached", "Backup")
+						return
+					}
+				case "Snapshot":
+					z.Reached.Snapshot, bts, err = msgp.ReadUint64Bytes(bts)
+					if err != nil {
+						err = msgp.WrapError(err, "Reached", "Snapshot")
+						return
+					}
+				default:
+					bts, err = msgp.Skip(bts)
+					if err != nil {
+						err = msgp.WrapError(err, "Reached")
+						return
+					}
+				}
+			}
 		default:
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -2916,7 +3100,7 @@ func (z *Standby) Msgsize() (s int) {
 	} else {
 		s += z.Round.Msgsize()
 	}
-	s += 6 + msgp.Uint64Size + 6 + msgp.Int64Size + 8 + msgp.StringPrefixSize + len(z.Trouble)
+	s += 6 + msgp.Uint64Size + 6 + msgp.Int64Size + 8 + msgp.StringPrefixSize + len(z.Trouble) + 8 + 1 + 7 + msgp.StringPrefixSize + len(z.Reached.Source) + 7 + msgp.StringPrefixSize + len(z.Reached.Backup) + 9 + msgp.Uint64Size
 	return
 }
 
@@ -3023,8 +3207,8 @@ func (z *StoreToken) Msgsize() (s int) {
 func (z *Topology) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// check for omitted fields
-	zb0001Len := uint32(31)
-	var zb0001Mask uint32 /* 31 bits */
+	zb0001Len := uint32(33)
+	var zb0001Mask uint64 /* 33 bits */
 	_ = zb0001Mask
 	if z.Cells == nil {
 		zb0001Len--
@@ -3062,21 +3246,29 @@ func (z *Topology) MarshalMsg(b []byte) (o []byte, err error) {
 		zb0001Len--
 		zb0001Mask |= 0x4000000
 	}
-	if z.Baton == nil {
+	if z.LeftBehind == "" {
 		zb0001Len--
 		zb0001Mask |= 0x8000000
 	}
-	if z.BlindBaton == 0 {
+	if z.Lockout == nil {
 		zb0001Len--
 		zb0001Mask |= 0x10000000
 	}
-	if z.StepClock == 0 {
+	if z.Baton == nil {
 		zb0001Len--
 		zb0001Mask |= 0x20000000
 	}
-	if z.Reigns == nil {
+	if z.BlindBaton == 0 {
 		zb0001Len--
 		zb0001Mask |= 0x40000000
+	}
+	if z.StepClock == 0 {
+		zb0001Len--
+		zb0001Mask |= 0x80000000
+	}
+	if z.Reigns == nil {
+		zb0001Len--
+		zb0001Mask |= 0x100000000
 	}
 	// variable map header, size zb0001Len
 	o = msgp.AppendMapHeader(o, zb0001Len)
@@ -3275,6 +3467,26 @@ func (z *Topology) MarshalMsg(b []byte) (o []byte, err error) {
 			}
 		}
 		if (zb0001Mask & 0x8000000) == 0 { // if not omitted
+			// string "LeftBehind"
+			o = append(o, 0xaa, 0x4c, 0x65, 0x66, 0x74, 0x42, 0x65, 0x68, 0x69, 0x6e, 0x64)
+			o = msgp.AppendString(o, z.LeftBehind)
+		}
+		if (zb0001Mask & 0x10000000) == 0 { // if not omitted
+			// string "Lockout"
+			o = append(o, 0xa7, 0x4c, 0x6f, 0x63, 0x6b, 0x6f, 0x75, 0x74)
+			if z.Lockout == nil {
+				o = msgp.AppendNil(o)
+			} else {
+				// map header, size 2
+				// string "ID"
+				o = append(o, 0x82, 0xa2, 0x49, 0x44)
+				o = msgp.AppendUint64(o, z.Lockout.ID)
+				// string "Over"
+				o = append(o, 0xa4, 0x4f, 0x76, 0x65, 0x72)
+				o = msgp.AppendBool(o, z.Lockout.Over)
+			}
+		}
+		if (zb0001Mask & 0x20000000) == 0 { // if not omitted
 			// string "Baton"
 			o = append(o, 0xa5, 0x42, 0x61, 0x74, 0x6f, 0x6e)
 			if z.Baton == nil {
@@ -3292,17 +3504,17 @@ func (z *Topology) MarshalMsg(b []byte) (o []byte, err error) {
 				o = msgp.AppendUint64(o, z.Baton.Renewals)
 			}
 		}
-		if (zb0001Mask & 0x10000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x40000000) == 0 { // if not omitted
 			// string "BlindBaton"
 			o = append(o, 0xaa, 0x42, 0x6c, 0x69, 0x6e, 0x64, 0x42, 0x61, 0x74, 0x6f, 0x6e)
 			o = msgp.AppendUint64(o, z.BlindBaton)
 		}
-		if (zb0001Mask & 0x20000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x80000000) == 0 { // if not omitted
 			// string "StepClock"
 			o = append(o, 0xa9, 0x53, 0x74, 0x65, 0x70, 0x43, 0x6c, 0x6f, 0x63, 0x6b)
 			o = msgp.AppendUint64(o, z.StepClock)
 		}
-		if (zb0001Mask & 0x40000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x100000000) == 0 { // if not omitted
 			// string "Reigns"
 			o = append(o, 0xa6, 0x52, 0x65, 0x69, 0x67, 0x6e, 0x73)
 			o = msgp.AppendArrayHeader(o, uint32(len(z.Reigns)))
@@ -3749,6 +3961,58 @@ func (z *Topology) UnmarshalMsg(bts []byte) (o []byte, err error) {
 					return
 				}
 			}
+		case "LeftBehind":
+			z.LeftBehind, bts, err = msgp.ReadStringBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "LeftBehind")
+				return
+			}
+		case "Lockout":
+			if msgp.IsNil(bts) {
+				bts, err = msgp.ReadNilBytes(bts)
+				if err != nil {
+					return
+				}
+				z.Lockout = nil
+			} else {
+				if z.Lockout == nil {
+					z.Lockout = new(Lockout)
+				}
+				var zb0016 uint32
+				zb0016, bts, err = msgp.ReadMapHeaderBytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Lockout")
+					return
+				}
+				for zb0016 > 0 {
+					zb0016--
+					field, bts, err = msgp.ReadMapKeyZC(bts)
+					if err != nil {
+						err = msgp.WrapError(err, "Lockout")
+						return
+					}
+					switch msgp.UnsafeString(field) {
+					case "ID":
+						z.Lockout.ID, bts, err = msgp.ReadUint64Bytes(bts)
+						if err != nil {
+							err = msgp.WrapError(err, "Lockout", "ID")
+							return
+						}
+					case "Over":
+						z.Lockout.Over, bts, err = msgp.ReadBoolBytes(bts)
+						if err != nil {
+							err = msgp.WrapError(err, "Lockout", "Over")
+							return
+						}
+					default:
+						bts, err = msgp.Skip(bts)
+						if err != nil {
+							err = msgp.WrapError(err, "Lockout")
+							return
+						}
+					}
+				}
+			}
 		case "Baton":
 			if msgp.IsNil(bts) {
 				bts, err = msgp.ReadNilBytes(bts)
@@ -3760,14 +4024,14 @@ func (z *Topology) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				if z.Baton == nil {
 					z.Baton = new(Baton)
 				}
-				var zb0016 uint32
-				zb0016, bts, err = msgp.ReadMapHeaderBytes(bts)
+				var zb0017 uint32
+				zb0017, bts, err = msgp.ReadMapHeaderBytes(bts)
 				if err != nil {
 					err = msgp.WrapError(err, "Baton")
 					return
 				}
-				for zb0016 > 0 {
-					zb0016--
+				for zb0017 > 0 {
+					zb0017--
 					field, bts, err = msgp.ReadMapKeyZC(bts)
 					if err != nil {
 						err = msgp.WrapError(err, "Baton")
@@ -3814,16 +4078,16 @@ func (z *Topology) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				return
 			}
 		case "Reigns":
-			var zb0017 uint32
-			zb0017, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			var zb0018 uint32
+			zb0018, bts, err = msgp.ReadArrayHeaderBytes(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "Reigns")
 				return
 			}
-			if cap(z.Reigns) >= int(zb0017) {
-				z.Reigns = (z.Reigns)[:zb0017]
+			if cap(z.Reigns) >= int(zb0018) {
+				z.Reigns = (z.Reigns)[:zb0018]
 			} else {
-				z.Reigns = make([]Reign, zb0017)
+				z.Reigns = make([]Reign, zb0018)
 			}
 			for za0010 := range z.Reigns {
 				bts, err = z.Reigns[za0010].UnmarshalMsg(bts)
@@ -3895,6 +4159,12 @@ func (z *Topology) Msgsize() (s int) {
 		s += msgp.NilSize
 	} else {
 		s += z.Standby.Msgsize()
+	}
+	s += 11 + msgp.StringPrefixSize + len(z.LeftBehind) + 8
+	if z.Lockout == nil {
+		s += msgp.NilSize
+	} else {
+		s += 1 + 3 + msgp.Uint64Size + 5 + msgp.BoolSize
 	}
 	s += 6
 	if z.Baton == nil {

@@ -13,6 +13,28 @@ type Standby struct {
 	Epoch   uint64  // of the only attempt at a round that may still succeed
 	Clock   int64   // the time that retention counts back from; it never goes back
 	Trouble string  // why the latest attempt failed
+
+	Reached BackupMark // read it with LastShown
+}
+
+// BackupMark is a backup's place in the history of the cluster that made it.
+type BackupMark struct {
+	Source, Backup string
+	Snapshot       uint64 // the Clock of its cut, or zero if that is unknown
+}
+
+// LastShown returns the last backup that was shown. No earlier one of its source may follow.
+func (sb *Standby) LastShown() BackupMark {
+	if sb.Shown.Backup != "" && sb.Shown.Backup != sb.Reached.Backup { // release 0.6.0 has ended the round
+		return BackupMark{Source: sb.Source, Backup: sb.Shown.Backup}
+	}
+	return sb.Reached
+}
+
+// Lockout says that groups may be refusing clients' points, since a restore or a standby is about to begin. It needs Release6.
+type Lockout struct {
+	ID   uint64
+	Over bool // all that is left is to let them in again
 }
 
 // StandbyStage is how far a promotion has come.
@@ -71,6 +93,7 @@ func (t *Topology) StandbyClock() int64 {
 // shows nothing until it has compared all its own points with a backup. The cut takes it past any epochs that were lost.
 func (t *Topology) DoubtStandby(cut Cut) {
 	if sb := t.Standby; sb != nil {
+		sb.Reached = sb.LastShown()
 		sb.Shown, sb.Settled, sb.Round, sb.Epoch = Edition{}, false, nil, max(sb.Epoch+1, cut.Clock())
 	}
 }

@@ -111,6 +111,9 @@ type Topology struct {
 	Offload *Offload `msg:",omitempty"`
 
 	Standby *Standby `msg:",omitempty"`
+	// LeftBehind says why the promotion that made this a cluster of its own did not reach the newest backup.
+	LeftBehind string   `msg:",omitempty"`
+	Lockout    *Lockout `msg:",omitempty"` // replace it rather than change it
 
 	Baton *Baton `msg:",omitempty"` // read it with HeldBaton; replace it rather than change it
 	// BlindBaton is the number of the last whose step began with no word from some node.

@@ -23,18 +23,38 @@ import (
 // bentStore has some of its calls replaced.
 type bentStore struct {
 	store.Store
-	lost   func(key string) bool // a Put goes elsewhere
-	broken func(key string) bool // a Get ends early
+	lost   func(key string) bool                       // a Put goes elsewhere
+	broken func(key string) bool                       // a Get ends early
+	get    func(ctx context.Context, key string) error // comes before a Get, and may fail it
+	list   func([]store.Object) []store.Object
+	full   bool
 }
 
 func (s bentStore) Put(ctx context.Context, key string, size int64, body store.Body) error {
 	if s.lost != nil && s.lost(key) {
 		return nil
 	}
+	if s.full && size > 0 {
+		return errStoreFull
+	}
 	return s.Store.Put(ctx, key, size, body)
 }
 
+var errStoreFull = errors.Join(cluster.Errorf(cluster.BadRequest, "no space"), store.ErrFull)
+
+func (s bentStore) Create(ctx context.Context, key string, size int64, body store.Body) error {
+	if s.full && size > 0 {
+		return errStoreFull
+	}
+	return s.Store.Create(ctx, key, size, body)
+}
+
 func (s bentStore) Get(ctx context.Context, key string) (io.ReadCloser, error) {
+	if s.get != nil {
+		if err := s.get(ctx, key); err != nil {
+			return nil, err
+		}
+	}
 	body, err := s.Store.Get(ctx, key)
 	if err != nil || s.broken == nil || !s.broken(key) {
 		return body, err
@@ -43,6 +63,14 @@ func (s bentStore) Get(ctx context.Context, key string) (io.ReadCloser, error) {
 		io.Reader
 		io.Closer
 	}{io.MultiReader(io.LimitReader(body, 10), iotest.ErrReader(io.ErrUnexpectedEOF)), body}, nil
+}
+
+func (s bentStore) List(ctx context.Context, dir string) ([]store.Object, error) {
+	objects, err := s.Store.List(ctx, dir)
+	if s.list != nil {
+		objects = s.list(objects)
+	}
+	return objects, err
 }
 
 func (r *rig) bendStores(bent bentStore, machines ...*sim.Machine) {
@@ -56,9 +84,13 @@ func (r *rig) bendStores(bent bentStore, machines ...*sim.Machine) {
 }
 
 // try is act, for an action that may have problems.
-func (r *rig) try(m *sim.Machine, req backups.Request) (result *backups.Result, _ error) {
+func (r *rig) try(m *sim.Machine, req backups.Request) (*backups.Result, error) {
+	return r.tryFor(m, 10*time.Minute, req)
+}
+
+func (r *rig) tryFor(m *sim.Machine, limit time.Duration, req backups.Request) (result *backups.Result, _ error) {
 	req.Store = backupPlace
-	err := r.on(m, 10*time.Minute, func(ctx context.Context, n *node.Node) (err error) {
+	err := r.on(m, limit, func(ctx context.Context, n *node.Node) (err error) {
 		result, err = n.Backups.Do(ctx, &req, ignoreProgress)
 		return err
 	})
@@ -251,6 +283,16 @@ func TestOneFastClockOutdatesNoBackup(t *testing.T) {
 			if r.Must(err); len(result.Backups) != c.dropped {
 				r.World.Failf("a prune that keeps %v dropped %v", c.within, result.Backups)
 			}
+		}
+	})
+}
+
+func TestAStoreThatIsDownHasNoDamagedObject(t *testing.T) {
+	onThreeNodes(t, func(r *rig) {
+		r.writeAndBackUp()
+		r.bendStores(bentStore{get: func(context.Context, string) error { return errors.New("internal error") }}, r.Machines...)
+		if result, err := r.try(r.Any(), backups.Request{Action: backups.List}); err == nil || cluster.Is(err, cluster.BadRequest) {
+			r.World.Failf("got %+v and %v", result, err)
 		}
 	})
 }

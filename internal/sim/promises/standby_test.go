@@ -43,6 +43,11 @@ func TestAStandbyShowsOneWholeBackup(t *testing.T) {
 	}
 }
 
+// In seed 44 a node was asked about a group that it had not yet heard of.
+func TestAStandbyOutlastsTheSeedsThatOnceFailed(t *testing.T) {
+	sim.Replay(t, followUnderFaults, 44|growing)
+}
+
 func TestStandbySeedsRepeat(t *testing.T) { sim.Repeats(t, 1, followUnderFaults) }
 
 func followUnderFaults(seed uint64) sim.Result {
@@ -84,6 +89,17 @@ func (h *storeHistory) nearest(got map[string]string) (best string) {
 		}
 	}
 	return best
+}
+
+// ownObject returns the path of the first object of a kind that came with a backup, or of its last catalogue.
+func (h *storeHistory) ownObject(backup int, suffix string) string {
+	names := slices.DeleteFunc(slices.Sorted(maps.Keys((*h)[backup].files)), func(name string) bool {
+		return !strings.HasSuffix(name, suffix) || backup > 0 && (*h)[backup-1].files[name] != nil
+	})
+	if suffix == ".catalogue" {
+		return names[len(names)-1]
+	}
+	return names[0]
 }
 
 // Points lie on a grid, and cut-offs between its lines, so that no clock decides what has expired.
@@ -433,4 +449,44 @@ func (h *storeHistory) addAndTakeBack(r *rig) {
 			return
 		}
 	}
+}
+
+// The source expires points once a minute, and its standby by each backup's time. The rule goes before the source's next turn.
+func TestAStandbyReadsABucketsRuleAsItsSourceDoes(t *testing.T) {
+	following(t, 3, (*storeHistory).keepABucketForAWhile, func(s *secondSite) {
+		for range 2 {
+			s.playBack()
+			s.awaitNewest()
+		}
+		s.mustShow(2)
+	})
+	withTheRule := func(h *storeHistory, r *rig) { h.keepABucketForAWhile(r); *h = (*h)[1:] }
+	besideAStore(t, 3, 0, withTheRule, func(s *secondSite) {
+		s.Sleep(time.Minute)
+		s.Must(s.followVia(s.Any()))
+		s.awaitNewest()
+	})
+	besideAStore(t, 3, 0, withTheRule, func(s *secondSite) {
+		s.mustHaveProblems(backups.Restore, 0)
+		s.Sleep(2 * time.Minute)
+		s.mustShow(0)
+		s.enforce(s.topology().Suspended)
+		if left := s.countVia(s.Any()); left != 0 {
+			s.World.Failf("the restored rule has left %d points", left)
+		}
+	})
+}
+
+func (h *storeHistory) keepABucketForAWhile(r *rig) {
+	inBucket := series.NewDevice(map[string]string{"_db": "plant", series.PolicyLabel: "long"})
+	for i := range 30 {
+		r.Must(r.writePoint(inBucket, sim.Epoch.Add(time.Duration(i)*time.Second-time.Hour).UnixNano()))
+	}
+	r.surely(func(ctx context.Context, n *node.Node) error { return n.Leaders.Seal(ctx) })
+	h.backUp(r, false)
+	r.enforce([]cluster.RetentionRule{{Selector: `{_db="plant/long"}`, KeepNanos: int64(time.Hour + r.World.Now() + time.Second)}})
+	r.Sleep(20 * time.Second)
+	h.backUp(r, false)
+	r.enforce(nil)
+	h.backUp(r, false)
 }

@@ -42,6 +42,9 @@ func (r *replica) checkFence(w state.Writer) error {
 
 // refusalOf is cluster.SnapshotExpired if no other run has taken over, so that the restore may begin another.
 func (r *replica) refusalOf(w state.Writer) error {
+	if w.Epoch == 0 && r.svc.Control.Topology().Lockout != nil {
+		return cluster.Errorf(cluster.Overloaded, "the cluster takes no changes for a moment, while a restore or a standby begins")
+	}
 	if w.Epoch == 0 {
 		return cluster.StandbyRefusal(cluster.Overloaded) // so a sender keeps its points
 	}

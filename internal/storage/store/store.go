@@ -45,7 +45,14 @@ var (
 	ErrFull     = errors.New("the store is full")
 	ErrArchived = errors.New("the object is archived")
 	ErrDenied   = errors.New("access is denied")
+	// ErrUnreadable is no store's own answer, since one failure does not show it. See Unreadable.
+	ErrUnreadable = errors.New("the object cannot be read")
 )
+
+// Unreadable marks the failure to read an object as lasting, and as no fault of the store as a whole.
+func Unreadable(failure error) error {
+	return refusal{cluster.Errorf(cluster.BadRequest, "%v", failure), errors.Join(ErrUnreadable, failure)}
+}
 
 // refusal is a cluster.BadRequest of one of those kinds.
 type refusal struct {

@@ -123,7 +123,8 @@ func (l Ledger) Read(ctx context.Context, known uint64) (*Head, error) {
 	head, damage := new(Head), ""
 	for number := last; number > 0 && head.Number == 0; number-- {
 		data, err := store.ReadSmall(ctx, l.Store, l.Key(number), maxEntryBytes)
-		if err != nil && !errors.Is(err, fs.ErrNotExist) && !errors.Is(err, store.ErrArchived) {
+		lost := errors.Is(err, fs.ErrNotExist) || errors.Is(err, store.ErrArchived) || errors.Is(err, store.ErrUnreadable)
+		if err != nil && !lost {
 			return nil, err
 		}
 		if err == nil && len(data) > 0 {
@@ -132,7 +133,7 @@ func (l Ledger) Read(ctx context.Context, known uint64) (*Head, error) {
 				head = read
 			}
 		}
-		if cluster.Is(err, cluster.BadRequest) && !errors.Is(err, store.ErrArchived) {
+		if cluster.Is(err, cluster.BadRequest) && !lost {
 			return nil, err
 		}
 		if err != nil {

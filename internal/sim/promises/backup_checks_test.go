@@ -1,0 +1,175 @@
+package promises
+
+import (
+	"context"
+	"fmt"
+	"reflect"
+	"testing"
+	"time"
+
+	"github.com/shardline/shardline/internal/api/admin"
+	"github.com/shardline/shardline/internal/format/batch"
+	"github.com/shardline/shardline/internal/model/backups"
+	"github.com/shardline/shardline/internal/model/cluster"
+	"github.com/shardline/shardline/internal/model/registry"
+	"github.com/shardline/shardline/internal/model/series"
+	"github.com/shardline/shardline/internal/node"
+	"github.com/shardline/shardline/internal/sim"
+)
+
+// besideAStore gives main an empty cluster of some release, with a rule of its own, and the first of a source's backups.
+func besideAStore(t *testing.T, seeds int, release cluster.Version, source func(*storeHistory, *rig), main func(*secondSite)) map[string]int {
+	return sim.Seeds(t, seeds, func(seed uint64) sim.Result {
+		var past storeHistory
+		size := shape{nodes: 3, groups: 3, windows: 1}
+		if made := simulateShape(seed, func(*sim.World) shape { return size }, func(r *rig) { source(&past, r) }); made.Err != nil {
+			return made
+		}
+		size.release, size.windows = release, 2
+		return simulateShape(seed+1<<20, func(*sim.World) shape { return size }, func(r *rig) {
+			r.putStore(past[0].files)
+			r.enforce([]cluster.RetentionRule{{Selector: "vibration", KeepNanos: int64(time.Hour)}})
+			main(&secondSite{rig: r, past: past})
+		})
+	})
+}
+
+func (r *rig) mustBeAsItWas(before *cluster.Topology) {
+	settings := func(t *cluster.Topology) []any {
+		return []any{t.Retention, t.Suspended, t.SliceNanos, t.Restore, t.Standby}
+	}
+	if got, want := settings(r.topology()), settings(before); !reflect.DeepEqual(got, want) {
+		r.World.Failf("a refusal has left %+v, want %+v", got, want)
+	}
+}
+
+func (r *rig) followVia(m *sim.Machine) error {
+	return r.on(m, time.Minute, func(ctx context.Context, n *node.Node) error {
+		_, err := n.ChangeStandby(ctx, admin.StandbyChange{From: backupPlace.URL})
+		return err
+	})
+}
+
+func TestOfAWriteAndAnOrderToFollowOnlyOneSucceeds(t *testing.T) {
+	const quick = 48
+	totals := besideAStore(t, quick, 0, (*storeHistory).addTwice, func(s *secondSite) {
+		before, wrote := s.topology(), error(errNoAnswer)
+		s.World.Main().Go(func() {
+			s.Sleep(s.World.Between(0, time.Millisecond<<s.World.Rand.IntN(7)))
+			wrote = s.writeOwn()
+		})
+		ordered := s.followVia(s.Any())
+		if ordered != nil {
+			s.mustBeAsItWas(before)
+			s.Must(s.writeOwn())
+		}
+		if s.Sleep(requestLimit); ordered == nil && wrote == nil {
+			s.World.Failf("a cluster that has confirmed a write follows another")
+		}
+		s.Counts[fmt.Sprint("follows: ", ordered == nil)]++
+	})
+	if totals["seeds"] >= quick && min(totals["follows: true"], totals["follows: false"]) == 0 {
+		t.Error("the write and the order no longer race")
+	}
+}
+
+func TestWritesGoOnIfANodeFailsWhileItKeepsThemOut(t *testing.T) {
+	besideAStore(t, 8, 0, (*storeHistory).addTwice, func(s *secondSite) {
+		m := s.Any()
+		n := s.nodes[m.Process]
+		hasPoints, asked := n.Backups.HasPoints, 0
+		n.Backups.HasPoints = func(ctx context.Context) (bool, error) {
+			if asked++; asked == 2 {
+				s.World.Main().Go(m.Retire)
+				m.Process.Sleep(time.Minute)
+			}
+			return hasPoints(ctx)
+		}
+		if s.followVia(m) == nil {
+			s.World.Failf("the cluster was not checked again")
+		}
+		s.Await(recoveryLimit, s.writeOwn)
+	})
+}
+
+func (r *rig) putBoards(prefix string, count, size int) {
+	for i := range count {
+		r.surely(func(ctx context.Context, n *node.Node) error {
+			_, err := n.Leaders.Put(ctx, registry.NewPut(registry.Boards, registry.Change{Key: fmt.Sprint(prefix, i), Value: make([]byte, size)}))
+			return err
+		})
+	}
+}
+
+func (h *storeHistory) addEveryKind(r *rig) {
+	var b batch.Builder
+	for d := range 12 {
+		b.AddColumn(device(d), "power", []int64{1}, []float64{1}, 0)
+	}
+	b.AddTyped(series.Series{Name: "count", Device: device(0)}, series.Integer, []int64{1}, []float64{1}, 0)
+	b.AddTyped(series.Series{Name: "mode", Device: device(0)}.Text(), series.Float, []int64{1}, []float64{b.Code("run")}, 0)
+	r.surely(func(ctx context.Context, n *node.Node) error {
+		_, err := n.Writer.Write(ctx, b.SplitBy(n.Control.WriteHomes()))
+		return err
+	})
+	r.putBoards("theirs", 1, 1)
+	h.backUp(r, false)
+}
+
+func TestAnEarlierVersionRestoresAllThatIsAskedOrNothing(t *testing.T) {
+	besideAStore(t, 2, cluster.Release5, (*storeHistory).addEveryKind, func(s *secondSite) {
+		before := s.topology()
+		for _, selectors := range [][]string{nil, {"power", "count"}, {"power", "mode"}} {
+			_, err := s.try(s.Any(), backups.Request{Action: backups.Restore, Selectors: selectors})
+			s.mustBeAsItWas(before)
+			if got := s.countVia(s.Any()); !cluster.Is(err, cluster.BadRequest) || got != 0 {
+				s.World.Failf("a restore of %q has stored %d points, and got %v", selectors, got, err)
+			}
+		}
+		_, err := s.try(s.Any(), backups.Request{Action: backups.Restore, Selectors: []string{"power"}})
+		if s.Must(err); s.countVia(s.Any()) != 12 {
+			s.World.Failf("the floats were not restored")
+		}
+	})
+	besideAStore(t, 2, cluster.Release5, func(h *storeHistory, r *rig) { r.putBoards("theirs", 1, 1); h.addTwice(r) }, (*secondSite).mustRefuseToRestore)
+	besideAStore(t, 2, cluster.Release6, (*storeHistory).addEveryKind, func(s *secondSite) {
+		s.mustHaveProblems(backups.Restore, 0)
+		s.mustShow(0)
+	})
+	besideAStore(t, 2, cluster.Release6, (*storeHistory).addEveryKind, func(s *secondSite) {
+		s.Must(s.followVia(s.Any()))
+		s.awaitNewest()
+		s.mustShow(0)
+	})
+}
+
+func (s *secondSite) mustRefuseToRestore() {
+	before := s.topology()
+	if _, err := s.try(s.Any(), backups.Request{Action: backups.Restore}); !cluster.Is(err, cluster.BadRequest) {
+		s.World.Failf("the restore got %v", err)
+	}
+	s.mustBeAsItWas(before)
+}
+
+func TestARestoreWithoutRoomForItsBoardsChangesNothing(t *testing.T) {
+	const count = 16
+	size := int(registry.NewPut(registry.Boards).Limit) / 2 / count
+	besideAStore(t, 1, 0, func(h *storeHistory, r *rig) { r.putBoards("theirs", count, size); h.addTwice(r) }, func(s *secondSite) {
+		s.putBoards("ours", count, size)
+		s.mustRefuseToRestore()
+	})
+}
+
+func TestAClusterGivesUpItsPointsOnlyForAWholeBackup(t *testing.T) {
+	besideAStore(t, 2, 0, (*storeHistory).addTwice, func(s *secondSite) {
+		before := s.topology()
+		s.storeFile(s.past.ownObject(0, ".slice"), "")
+		err := s.on(s.Any(), time.Minute, func(ctx context.Context, n *node.Node) error {
+			_, err := n.ChangeStandby(ctx, admin.StandbyChange{From: backupPlace.URL, Overwrite: true})
+			return err
+		})
+		if s.mustBeAsItWas(before); !cluster.Is(err, cluster.BadRequest) {
+			s.World.Failf("the order got %v", err)
+		}
+	})
+}
