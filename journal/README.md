@@ -40,7 +40,7 @@ Its figures are from the day of the decision, often on a busy machine. Today's f
 | [refreshes](refreshes.md) | The client names a few of its picks, and gets only what changed |
 | [aggregates](aggregates.md) | Exact aggregates and last values from the same pyramid |
 | [folds](folds.md) | One mergeable summary for fleet totals, ranks, integrals and conditions |
-| [series-that-take-turns](series-that-take-turns.md) | Series that fill each other's pauses are one line |
+| [series-that-take-turns](series-that-take-turns.md) | A group's lines are added up only if its series are shown to be separate devices |
 | [kept-lines](kept-lines.md) | Keep the grid's lines, and borrow young runs |
 | [scans](scans.md) | Formulas, held values and bins |
 | [one-engine](one-engine.md) | Every aggregate as a fold; a fleet's median and a counter's energy |

@@ -71,11 +71,10 @@ func modeLines() (lines []string) {
 func TestTheIntegralOfADeviceWhoseTagChangesIsInfluxDBs(t *testing.T) {
 	s, theirs := besideInfluxd(t, modeLines())
 	s.wantAsInfluxd(theirs,
-		`SELECT integral(power, 1h) FROM scada WHERE turbine = 'T0'`,
-		`SELECT integral(power, 1h) FROM scada WHERE turbine = 'T0' AND time >= 5h AND time < 9h`,
-		`SELECT integral(power, 1h) FROM scada WHERE turbine = 'T1' AND time >= 0 AND time < 1d GROUP BY time(1h)`,
-		`SELECT integral(power, 1h) FROM (SELECT power FROM scada WHERE turbine = 'T1')`,
-		`SELECT sum(e) FROM (SELECT integral(power, 1h) AS e FROM scada GROUP BY turbine)`,
+		`SELECT integral(v, 1h) FROM (SELECT mean(power) AS v FROM scada WHERE turbine = 'T0' GROUP BY time(1s) fill(none))`,
+		`SELECT integral(v, 1h) FROM (SELECT mean(power) AS v FROM scada WHERE turbine = 'T0' GROUP BY time(1ms) fill(none)) WHERE time >= 5h AND time < 9h`,
+		`SELECT integral(v, 1h) FROM (SELECT mean(power) AS v FROM scada WHERE turbine = 'T1' GROUP BY time(1m) fill(none)) WHERE time >= 0 AND time < 1d GROUP BY time(1h)`,
+		`SELECT mean(v) FROM (SELECT mean(power) AS v FROM scada WHERE turbine = 'T1' GROUP BY time(10s) fill(linear)) WHERE time >= 0 AND time < 1d`,
 	)
 }
 
@@ -93,18 +92,19 @@ func TestAGroupWhoseSeriesTakeTurnsIsRightOrRefused(t *testing.T) {
 	}
 	s.writeSeconds("farm", overlapping...)
 	s.wantRows("farm", map[string]string{
-		`SELECT integral(power, 1m) FROM scada GROUP BY turbine`:    "[[0 935500]][[0 935500]]",
-		`SELECT integral(power, 1m) FROM scada`:                     "[[0 1.871e+06]]",
-		`SELECT integral(power, 1m) FROM (SELECT power FROM scada)`: "[[0 1.871e+06]]",
+		`SELECT integral(power, 1m) FROM scada GROUP BY turbine`:    "only in mode may take turns",
+		`SELECT integral(power, 1m) FROM scada`:                     "only in mode may take turns",
+		`SELECT integral(power, 1m) FROM (SELECT power FROM scada)`: "only in mode may take turns",
 		`SELECT integral(flow, 1m) FROM meter`:                      "take turns",
 
 		`SELECT integral(f, 1m) FROM (SELECT mean(flow) AS f FROM meter GROUP BY time(1m)) WHERE time < 1d`: "[[0 7195]]",
+		`SELECT sum(e) FROM (SELECT integral(flow, 1m) AS e FROM meter GROUP BY *)`:                         "[[0 13815]]",
 	})
-	for name, want := range map[string]string{"power": fmt.Sprint(`"time_weighted_mean":[`, 935500.0/1439), "flow": "take turns"} {
+	for _, name := range []string{"power", "flow"} {
 		body := `{"series": ["` + name + `"], "functions": ["time_weighted_mean"], "by": []}`
 		r, err := http.Post(s.URLs()[0]+"/api/v1/aggregate", "application/json", strings.NewReader(body))
 		s.check(err)
-		s.wantText(string(must(io.ReadAll(r.Body))), want)
+		s.wantText(string(must(io.ReadAll(r.Body))), "take turns")
 		s.check(r.Body.Close())
 	}
 }

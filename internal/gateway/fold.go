@@ -38,6 +38,7 @@ func (gw *Gateway) Fold(ctx context.Context, req *fold.Request) (*fold.Answer, e
 func serveFold[Answer any](ctx context.Context, gw *Gateway, scope *chart.Scope, spec fold.Spec, answer func(context.Context, *folding) (*Answer, error)) (*Answer, error) {
 	return serve(ctx, gw, scope, func(ctx context.Context, q *query) (*Answer, error) {
 		spec.Untimed = spec.Untimed && q.topo.Has(cluster.Release6)
+		spec.ExactIncrease = q.topo.Has(cluster.Release61)
 		plan, err := fold.NewPlan(&spec)
 		switch {
 		case err != nil:
@@ -109,11 +110,8 @@ func (f *folding) encodedPoints() int {
 	return int(f.price.Windows)*len(f.plan.Reducers) + 16*int(f.price.Groups)
 }
 
-// passAgain is for series that may take turns. Only the first pass tells what their pauses cost. An older node counts no steps.
+// passAgain is for series that may take turns. Only the first pass tells what their pauses cost.
 func (f *folding) passAgain(ctx context.Context, cost *admission.Cost) error {
-	if !f.plan.MayTakeTurns() || !f.q.topo.Has(cluster.Release6) {
-		return nil
-	}
 	pauses, moreEnds := f.collector.Suspects()
 	if len(pauses) == 0 {
 		return nil

@@ -19,14 +19,9 @@ import (
 	"github.com/shardline/shardline/internal/storage/sides"
 )
 
-// fold asks for a fold of bare names, and holds it to that of their whole series in one place.
+// fold asks for a fold of bare names, and holds it or its refusal to that of their whole series in one place.
 func (n *testNode) fold(req *fold.Request) (cost chart.Cost, err error) {
 	n.do(func() {
-		var got *fold.Answer
-		if got, err = n.gateway.Fold(context.Background(), req); err != nil {
-			return
-		}
-		defer got.Release()
 		var all []fold.Series
 		for _, s := range n.w.stored {
 			if t, v := reference.Clip(s.t, s.v, req.Start, req.End); slices.Contains(req.Selectors, s.view.Series.Name) {
@@ -34,6 +29,16 @@ func (n *testNode) fold(req *fold.Request) (cost chart.Cost, err error) {
 			}
 		}
 		plan, _ := fold.NewPlan(&req.Spec)
+		var got *fold.Answer
+		if got, err = n.gateway.Fold(context.Background(), req); cluster.Is(err, cluster.BadRequest) {
+			if _, want := fold.Local(plan, all); want != nil && want.Error() == err.Error() {
+				err = nil
+			}
+		}
+		if got == nil {
+			return
+		}
+		defer got.Release()
 		if want, _ := fold.Local(plan, all); !awkward.SameRows(got.Rows, want) {
 			n.w.Failf("%+v:\n got %.2000v\nwant %.2000v", req, got.Rows, want)
 		}

@@ -2,6 +2,7 @@ package gateway
 
 import (
 	"math"
+	"slices"
 	"testing"
 
 	"github.com/shardline/shardline/internal/model/chart"
@@ -9,7 +10,7 @@ import (
 	"github.com/shardline/shardline/internal/sampling/fold"
 )
 
-func TestSeriesThatTakeTurnsAreOneLineHoweverTheyAreStored(t *testing.T) {
+func TestSeriesThatTakeTurnsAreRefusedAndOthersAddUpHoweverTheyAreStored(t *testing.T) {
 	for seed := range uint64(60) {
 		w := newWorld(seed, 1+int(seed%5), 1+int(seed%4))
 		w.topo.ClusterVersion = cluster.NewestVersion
@@ -21,7 +22,16 @@ func TestSeriesThatTakeTurnsAreOneLineHoweverTheyAreStored(t *testing.T) {
 				times[mode], values[mode] = append(times[mode], int64(i)*pace), append(values[mode], 800)
 			}
 		}
+		farm := seed%2 == 0 // the last series is at work throughout
+		if farm {
+			times[2], values[2] = nil, slices.Repeat([]float64{800}, points)
+			for i := range int64(points) {
+				times[2] = append(times[2], i*pace+pace/3)
+			}
+		}
+		var spanned int64
 		for mode := range times {
+			spanned += times[mode][len(times[mode])-1] - times[mode][0]
 			perFile := 1 + w.rng.IntN(400)
 			w.add("a", times[mode], values[mode], func(i int) int { return i/perFile%9*(i/perFile/9+1) - 1 }, func(int) []cluster.NodeID { return w.someNodes() })
 		}
@@ -30,11 +40,12 @@ func TestSeriesThatTakeTurnsAreOneLineHoweverTheyAreStored(t *testing.T) {
 			req.Reducers = []fold.Reducer{{Op: fold.Integral, Arg: pace}}
 			w.nodes[0].do(func() {
 				got, err := w.nodes[0].gateway.Fold(t.Context(), req)
-				if err != nil || got.Rows[0].Columns[0][0].V != 800*(points-1) {
+				if farm && (err != nil || got.Rows[0].Columns[0][0].V != float64(800*spanned/pace)) || !farm && !cluster.Is(err, cluster.BadRequest) {
 					w.Failf("seed %d: got %v: %v", seed, got, err)
-					return
 				}
-				got.Release()
+				if err == nil {
+					got.Release()
+				}
 			})
 			for _, op := range []fold.Op{fold.Integral, "time_weighted_mean"} {
 				req.Every, req.Reducers[0].Op = pace*(1+w.rng.Int64N(300)), op

@@ -6,6 +6,6 @@ State: fixed
 
 **Cause.** Each series' line crossed the hours in which the other had the points.
 
-**Fix.** Series that [take turns](../series-that-take-turns.md) are joined into one line, or refused.
+**Fix.** Series that [take turns](../series-that-take-turns.md) are refused.
 
-**Tests.** `TestTheIntegralOfADeviceWhoseTagChangesIsInfluxDBs`, `TestAGroupWhoseSeriesTakeTurnsIsRightOrRefused` and `TestTheIntegralOfAFleetIsThatOfItsDevices`.
+**Tests.** `TestTheIntegralOfADeviceWhoseTagChangesIsInfluxDBs`, `TestAGroupWhoseSeriesTakeTurnsIsRightOrRefused` and `TestTheIntegralOfAFleetIsRightOrRefused`.

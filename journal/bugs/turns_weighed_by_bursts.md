@@ -9,6 +9,6 @@ Thirty devices with no changing tag were refused as taking turns if they lost a 
 
 **Cause.** The evidence counted bursts, whatever their length.
 
-**Fix.** It goes by [time](../series-that-take-turns.md#fleets-that-it-was-not-tuned-to).
+**Fix.** [Another rule](../series-that-take-turns.md#the-rule) has replaced that search.
 
-**Test.** `TestUntidyChangesOfATagCountNoTimeTwice` and `TestDevicesThatOftenPauseAddUp` failed before.
+**Test.** `TestTheIntegralOfAFleetIsRightOrRefused`.

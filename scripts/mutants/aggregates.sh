@@ -3,4 +3,3 @@
 mutant rounded-overlap query/worker/fold_stretches.go ' && !interleaves(view)' '' ./internal/gateway -run 'Aggregates|FoldsHave'
 mutant rises-of-some query/plan/rises.go 'takesAll && taken' 'takesAll' ./internal/e2e -run ACountersRises
 mutant rises-by-dropped-tag query/plan/rises.go 'return agrees && ' 'return ' ./internal/e2e -run ACountersRises
-mutant turns-borrowed sampling/fold/turns.go '&& f.filled < 0' '&& false' ./internal/sampling/fold -run ErasedSpans

@@ -4,15 +4,27 @@ import (
 	"fmt"
 	"maps"
 	"math"
+	"regexp"
 	"slices"
 	"strings"
 
+	"github.com/shardline/shardline/internal/model/cluster"
 	"github.com/shardline/shardline/internal/model/series"
 	"github.com/shardline/shardline/internal/sampling/fold"
 )
 
 // laneLabel tells apart the devices of a subquery's raw table, and otherwise the rows that share a time.
 const laneLabel = "__lane__"
+
+var laneWords = regexp.MustCompile(`( and ` + laneLabel + `\b|` + laneLabel + `(="\d+",?| and )?)`)
+
+// withoutLanes has the refusal of a fold name only the statement's own tags.
+func withoutLanes(err error) error {
+	if !cluster.Is(err, cluster.BadRequest) {
+		return err
+	}
+	return cluster.Errorf(cluster.BadRequest, "%s", laneWords.ReplaceAllString(cluster.AsError(err).Message, ""))
+}
 
 // series returns a table's values that are not null, and a series named mark, unless that is empty, which has every row.
 // It reports whether rows had to be parted that are of no one device.

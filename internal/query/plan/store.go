@@ -132,5 +132,6 @@ func (s *Session) fold(ctx context.Context, sel Selection, names []string, spec 
 			return nil, err
 		}
 	}
-	return fold.Local(folding, found)
+	rows, err := fold.Local(folding, found)
+	return rows, withoutLanes(err)
 }

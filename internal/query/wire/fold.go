@@ -49,6 +49,7 @@ type FoldSpec struct {
 	BinsOf          string
 	BinWidth        float64
 	Untimed         bool
+	ExactIncrease   bool
 }
 
 type foldTerm struct {
@@ -191,6 +192,7 @@ func GroupHash(group series.Series) uint64 {
 func FoldSpecOf(s *fold.Spec) FoldSpec {
 	out := FoldSpec{Every: s.Every, Offset: s.Offset, Edges: s.Edges, By: s.By, Fields: s.Fields, Apart: s.Apart, Where: termsOf(s.Where)}
 	out.Previous, out.BinsOf, out.BinWidth, out.Untimed = s.Previous, s.Bins.Of, s.Bins.Width, s.Untimed
+	out.ExactIncrease = s.ExactIncrease
 	for _, r := range s.Reducers {
 		out.Reducers = append(out.Reducers, foldTerm{string(r.Op), r.Arg})
 	}
@@ -203,6 +205,7 @@ func FoldSpecOf(s *fold.Spec) FoldSpec {
 // Plan undoes FoldSpecOf.
 func (s *FoldSpec) Plan() (*fold.Plan, error) {
 	out := &fold.Spec{Windows: chart.Windows{Every: s.Every, Offset: s.Offset, Edges: s.Edges}, By: s.By, Fields: s.Fields, Apart: s.Apart, Untimed: s.Untimed}
+	out.ExactIncrease = s.ExactIncrease
 	out.Where, out.Previous, out.Bins = formulaOf(s.Where), s.Previous, chart.Bins{Of: s.BinsOf, Width: s.BinWidth}
 	for _, r := range s.Reducers {
 		out.Reducers = append(out.Reducers, fold.Reducer{Op: fold.Op(r.Op), Arg: r.Number})

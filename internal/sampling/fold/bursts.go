@@ -10,177 +10,141 @@ import (
 
 // suspect is a series in a second pass.
 type suspect struct {
-	track
-	device    series.Device
-	bursts    []burst
-	triedWith *suspect
-	explained bool     // it is joined with others that fill most of its pauses
-	joined    *suspect // one of the same line, or nil
+	pace
+	device series.Device
+	bursts []burst
+	times  []int64 // if it is listed
+	step   uint64  // the mean one within those
+	value  string  // of the tag by which it was last sorted
 }
 
-// burst is points of a series that have no pause between them.
+// burst is the points of a series from one cut to the next.
 type burst struct {
 	first, last int64
 	of          *suspect
-	ends        []seriesEnds
 }
 
-func (b *burst) middle() int64 { return b.first + int64(uint64(b.last-b.first)/2) }
-
-// findBursts makes one of a series that has no pace, as it is above suspicion.
-func (s *suspect) findBursts() {
-	for from, to := 0, 1; to <= len(s.ends); to++ {
-		if to == len(s.ends) || s.pause > 0 && !s.goesOn(s.ends[to-1].Last.T, s.ends[to].First.T) {
-			s.bursts, from = append(s.bursts, burst{s.ends[from].First.T, s.ends[to-1].Last.T, s, s.ends[from:to]}), to
+func newSuspect(t track, device series.Device) *suspect {
+	s, busy := &suspect{pace: t.pace, device: device}, uint64(0)
+	for from, to := 0, 1; to <= len(t.ends); to++ {
+		if last := t.ends[to-1].Last.T; to == len(t.ends) || uint64(t.ends[to].First.T-last) >= t.cut {
+			first := t.ends[from].First.T
+			s.bursts, busy, from = append(s.bursts, burst{first, last, s}), busy+uint64(last-first), to
 		}
 	}
-}
-
-// goesOn reports whether the series would not have paused between two times.
-func (s *suspect) goesOn(from, to int64) bool { return to <= from || uint64(to-from) < s.pause }
-
-// near reports whether two times are less than a pause apart, in either order.
-func (s *suspect) near(a, b int64) bool { return s.goesOn(a, b) && s.goesOn(b, a) }
-
-// weight is the time that a burst stands for, so that one point counts too.
-func (b *burst) weight() float64 { return float64(uint64(b.last-b.first)) + float64(b.of.median) }
-
-// places says how a series' bursts lie among another's.
-type places struct {
-	busy, beside float64 // their weight, and how much of that the other is at work too
-	paused       int     // bursts in a long pause of the other, or snug in any
-	strays       int     // those whose middle lies in a burst of the other
-	snugBits     int     // how unlikely by chance those are that begin and end with the pause
-}
-
-// apart reports whether the series mostly works alone. It goes by time, as short turns hide between the other's points.
-func (n places) apart() bool { return n.beside <= (1-idleShare)*n.busy }
-
-// maxSnugBits is for a long burst. Any lost point leaves a pause that a short one may fill.
-const maxSnugBits = 6
-
-func (s *suspect) placesAmong(other *suspect) (n places) {
-	at, all := 0, other.bursts
-	for _, b := range s.bursts {
-		n.busy += b.weight()
-		for at < len(all) && all[at].last < b.first {
-			at++
-		}
-		mid := at // the first that does not end before the middle
-		for k := at; k < len(all) && all[k].first <= b.last; k++ {
-			shared := uint64(min(b.last, all[k].last) - max(b.first, all[k].first))
-			n.beside += float64(max(shared, s.median/2)) // they may have only one time in common
-			if all[k].last < b.middle() {
-				mid++
-			}
-		}
-		switch {
-		case mid == len(all):
-		case all[mid].first <= b.middle():
-			n.beside, n.strays = n.beside+float64(s.median), n.strays+1
-		case mid > 0:
-			n.addInPause(&b, other, all[mid-1].last, all[mid].first)
-		}
+	for i := 0; t.listed && i < len(t.ends); i++ {
+		s.times = append(s.times, t.ends[i].First.T)
 	}
-	return n
+	s.step = max(1, busy/max(1, t.points-1-t.cuts))
+	return s
 }
 
-// fewestSteps is how many short steps show a series' pace, if nothing else does.
-const fewestSteps = 3
-
-func (s *suspect) showsPace() bool { return s.points > s.pauses+fewestSteps }
-
-func (n *places) addInPause(b *burst, other *suspect, from, to int64) {
-	// A snug burst goes on at the other's pace. One that comes much sooner only interleaves with it.
-	soonest := int64(min(b.of.median, other.median) / 2)
-	switch {
-	case other.regular && other.near(from, b.first) && other.near(b.last, to) && b.first-from >= soonest && to-b.last >= soonest:
-		steps := uint64(b.last-b.first) / max(b.of.median, other.median, 1)
-		n.paused, n.snugBits = n.paused+1, n.snugBits+min(1+bits.Len64(steps), maxSnugBits)
-	case uint64(to-from)/2 >= other.pause && other.showsPace():
-		n.paused++
+// pointsIn returns about how many the series has in a part of a burst.
+func (s *suspect) pointsIn(nanos uint64) uint64 {
+	points := 1 + nanos/s.step
+	if nanos%s.step > s.step/2 {
+		points++
 	}
+	return points
 }
 
-// filledBy reports whether others' bursts, which are in order, take up half of the pauses that they lie in.
-func (s *suspect) filledBy(bursts []burst) bool {
-	var filled, paused float64
-	at, counted := 1, 0
-	for _, b := range bursts {
-		for at < len(s.bursts) && s.bursts[at].first <= b.middle() {
-			at++
-		}
-		if at == len(s.bursts) || b.middle() <= s.bursts[at-1].last {
-			continue
-		}
-		if filled += b.weight(); counted != at {
-			paused, counted = paused+float64(uint64(s.bursts[at].first-s.bursts[at-1].last)), at
-		}
-	}
-	return paused > 0 && filled >= paused/2
+// evidence counts the points of some families, each without its largest series.
+type evidence struct {
+	points uint64
+	beside uint64 // those that come side by side with another series' of the family
+	long   uint64 // those of them that do so for longPoints on end
 }
 
-// wakes reports whether most of several pauses are about equal. Those are the series' pace, as in a device that sleeps between bursts.
-func (s *suspect) wakes() bool {
-	var pauses []uint64
-	for i, b := range s.bursts[1:] {
-		pauses = append(pauses, uint64(b.first-s.bursts[i].last))
-	}
-	slices.Sort(pauses)
-	return len(pauses) >= 3 && classOf(pauses[len(pauses)*2/3])-classOf(pauses[len(pauses)/4]) <= 1
-}
+// longPoints is more than two series of one device have side by side when one takes over from the other.
+const longPoints = 16
 
-// burstsOf returns those of some series, in order.
-func burstsOf(all []*suspect) (bursts []burst) {
-	for _, s := range all {
-		bursts = append(bursts, s.bursts...)
+func (e evidence) showsDevices() bool { return 2*e.beside > e.points || 10*e.long > e.points }
+
+// weigh returns the evidence that a family is several devices.
+func weigh(f family) (e evidence) {
+	largest := slices.MaxFunc(f, bySize)
+	var bursts []burst
+	var times []int64
+	for _, s := range f {
+		if bursts, times = append(bursts, s.bursts...), append(times, s.times...); s != largest {
+			e.points += s.points
+		}
 	}
 	slices.SortFunc(bursts, func(a, b burst) int {
-		return cmp.Or(cmp.Compare(a.first, b.first), cmp.Compare(a.last, b.last), cmp.Compare(a.of.device, b.of.device))
+		return cmp.Or(cmp.Compare(a.first, b.first), cmp.Compare(b.last, a.last), cmp.Compare(a.of.device, b.of.device))
 	})
-	return bursts
-}
-
-// shape is how the bursts of some series lie.
-type shape uint8
-
-const (
-	sideBySide shape = iota // several are often at work at once
-	oneAtATime              // more or less
-	handedOver              // and most bursts that follow another series' do so without a pause
-	oneLine                 // and none overlap
-)
-
-func shapeOf(bursts []burst) shape {
-	var busy, twice float64
-	overlaps, prompt, reached := false, 0, bursts[0].first
+	var furthest []witness // for each doubling of the pace, the one that has reached furthest
 	for i, b := range bursts {
-		busy += float64(uint64(b.last - b.first))
-		if b.first < reached {
-			overlaps, twice = true, twice+float64(uint64(min(b.last, reached)-b.first))
+		var beside, long uint64
+		if i > 0 && bursts[i-1].first == b.first {
+			beside = b.sharedWith(bursts[i-1])
 		}
-		reached = max(reached, b.last)
-		if a := bursts[max(i-1, 0)]; a.of != b.of && a.handsOverTo(&b) {
-			prompt++
-		} else if a.of != b.of {
-			prompt--
+		for k := range furthest {
+			w := &furthest[k]
+			points := w.take(b)
+			if beside = max(beside, points); w.taken >= longPoints {
+				long = max(long, points)
+			}
+		}
+		if e.beside, e.long = e.beside+beside, e.long+long; b.of.steady {
+			furthest = b.extend(furthest)
 		}
 	}
-	switch {
-	case !overlaps && prompt >= 0:
-		return oneLine
-	case twice > (1-idleShare)*(busy-twice):
-		return sideBySide
-	case prompt > 0:
-		return handedOver
-	}
-	return oneAtATime
+	slices.Sort(times)
+	e.beside = max(e.beside, uint64(len(times)-len(slices.Compact(times))))
+	return e
 }
 
-// handsOverTo reports whether the next burst begins as this one ends: with no pause, and with little of either in common.
-func (b *burst) handsOverTo(next *burst) bool {
-	if next.first <= b.last {
-		return float64(uint64(b.last-next.first)) < (1-idleShare)*float64(min(uint64(b.last-b.first), uint64(next.last-next.first)))
+func bySize(a, b *suspect) int {
+	return cmp.Or(cmp.Compare(a.points, b.points), cmp.Compare(b.device, a.device))
+}
+
+// sharedWith returns how many points the slower of two bursts has while both last. The other must have begun, and not ended.
+func (b burst) sharedWith(a burst) uint64 {
+	shared := uint64(min(a.last, b.last) - b.first)
+	return min(a.of.pointsIn(shared), b.of.pointsIn(shared))
+}
+
+// witness is a steady burst. As its series skips no point, any others in that time are another device's.
+type witness struct {
+	burst
+	taken  uint64 // such points so far
+	latest int64  // where the last burst of those began
+}
+
+// witnessPoints is how many a burst must have to show that single points are not its device's.
+const witnessPoints = 8
+
+// take returns how many points of a burst that began no earlier come side by side with this one. That is about one for each of
+// its steps, since a short turn of one device may lie within a step.
+func (w *witness) take(b burst) (points uint64) {
+	if b.first >= w.last {
+		return 0
 	}
-	return b.of.showsPace() && b.of.goesOn(b.last, next.first) || next.of.showsPace() && next.of.goesOn(b.last, next.first)
+	withinAStep := w.first < b.first && b.last < w.last && uint64(b.last-b.first) < w.of.pause
+	switch {
+	case b.of.steady && !withinAStep:
+		points = b.sharedWith(w.burst)
+	case w.of.cuts < w.of.pauses || w.of.pointsIn(uint64(w.last-w.first)) < witnessPoints:
+		return 0
+	case !withinAStep:
+		points = b.sharedWith(w.burst)
+	case w.taken > 0 && uint64(b.first-w.latest) < w.of.step/2:
+		return 0
+	default:
+		points = 1
+	}
+	w.taken, w.latest = w.taken+points, b.first
+	return points
+}
+
+func (b burst) extend(furthest []witness) []witness {
+	at := slices.IndexFunc(furthest, func(w witness) bool { return bits.Len64(w.of.pause) == bits.Len64(b.of.pause) })
+	if at < 0 {
+		return append(furthest, witness{burst: b})
+	}
+	if b.last > furthest[at].last {
+		furthest[at] = witness{burst: b}
+	}
+	return furthest
 }

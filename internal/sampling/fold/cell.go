@@ -139,26 +139,40 @@ func (c *cell) addSquares(v, scratch []float64) []float64 {
 func (c *cell) addStep(p *Plan, a, b chart.Point) {
 	if !p.rises() {
 		c.addLine(a, b)
-	} else if rise := b.V - a.V; a.T != b.T && rise >= 0 && rise <= math.MaxFloat64 {
-		c.area.Add(rise)
-		c.span.Lo++
+	} else if a.T != b.T {
+		for _, term := range c.countRise(p, make([]float64, 0, 2), a.V, b.V) {
+			c.area.Add(term)
+		}
 	}
 }
 
+// countRise counts a step unless it falls, and adds it to some terms of the area.
+func (c *cell) countRise(p *Plan, terms []float64, from, to float64) []float64 {
+	rounds := !p.ExactIncrease || p.area == Rises
+	if to < from || rounds && to-from > math.MaxFloat64 {
+		return terms
+	}
+	c.span.Lo++
+	switch last := len(terms) - 1; {
+	case rounds:
+		return append(terms, to-from)
+	case last >= 0 && terms[last] == from: // the two cancel
+		return append(terms[:last], to)
+	}
+	return append(terms, -from, to)
+}
+
 // addRises is addStep for each of a series' points.
-func (c *cell) addRises(t []int64, v, scratch []float64, steps *stepCounts) []float64 {
+func (c *cell) addRises(p *Plan, t []int64, v, scratch []float64, steps *stepCounts) []float64 {
 	scratch = scratch[:0]
 	for i, from := 1, 0; i < len(v); i++ {
-		if rise := v[i] - v[i-1]; rise >= 0 && rise <= math.MaxFloat64 {
-			scratch = append(scratch, rise)
-		}
+		scratch = c.countRise(p, scratch, v[i-1], v[i])
 		if i+1 == len(t) || t[i+1]-t[i] != t[i]-t[i-1] {
 			steps.add(t[i]-t[i-1], i-from)
 			from = i
 		}
 	}
 	c.area.AddAll(scratch)
-	c.span.Lo += uint64(len(scratch))
 	return scratch
 }
 

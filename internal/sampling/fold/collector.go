@@ -16,10 +16,10 @@ type Collector struct {
 	sheets []groupSheet
 	groups map[Group]*collected // those that have ends
 
-	// In a second pass, by series. Only suspects have a pace.
+	// In a second pass, by series. Only those of doubtful groups have a pace.
 	paces   map[uint64]pace
-	probes  map[uint64]probe
 	devices map[uint64]series.Device
+	refusal error
 }
 
 // Group is how a Collector knows one.
@@ -98,11 +98,14 @@ func (c *Collector) byGroup(yield func([]groupSheet, [][]byte) bool) {
 // groupLines.ended. It lets go of the sheets as it goes.
 func (c *Collector) drain(m *merger, visit func(whole *cell, ended int64), end func(series.Series)) error {
 	p := c.plan
+	if c.refusal != nil {
+		return c.refusal
+	}
 	for kept, sheets := range c.byGroup {
 		var lines groupLines
 		if g := c.groups[kept[0].group]; g != nil {
 			if g.sortEnds(); c.paces != nil {
-				if err := cmp.Or(c.probeStarts(g), c.joinTurns(g)); err != nil {
+				if err := c.checkDevices(g); err != nil {
 					return err
 				}
 			}

@@ -4,139 +4,85 @@ import (
 	"cmp"
 	"maps"
 	"slices"
-	"strings"
 
 	"github.com/shardline/shardline/internal/model/series"
 )
 
-// family is the series that are equal but for some tags.
-type family struct {
-	members []*suspect
-	shape   shape
-	filled  int               // see beatsFilled
-	beside  map[*suspect]bool // the members that are mostly at work along with others
-	bursts  []burst           // once it has been asked for
+// family is two or more series that are equal but for some tags. If those tags are such as change, it is one device.
+type family []*suspect
+
+// readings goes through each least set of tags in which two series of a group differ.
+type readings struct {
+	visit   func(changing []string, families []family) error
+	visited [][]string
+	work    int
 }
 
-func (t *turns) familyOf(a, b *suspect) *family {
-	tags := differingTags(a.device, b.device)
-	rest := func(s *suspect) series.Device {
-		labels := maps.Collect(series.Labels(s.device))
-		maps.DeleteFunc(labels, func(name, _ string) bool { return slices.Contains(tags, name) })
-		t.work += labelWork
-		return series.NewDevice(labels)
-	}
-	id := strings.Join(tags, "\xff")
-	if t.families[id] == nil {
-		t.families[id] = map[series.Device]*family{}
-		for _, s := range t.all {
-			key := rest(s)
-			f := cmp.Or(t.families[id][key], new(family))
-			f.members, t.families[id][key] = append(f.members, s), f
-		}
-	}
-	f := t.families[id][rest(a)]
-	if f.bursts == nil {
-		f.bursts = burstsOf(f.members)
-		f.shape, f.filled, f.beside, t.work = shapeOf(f.bursts), f.beatsFilled(), mostlyBeside(f.bursts), t.work+20*len(f.bursts)
-	}
-	return f
-}
+// maxReadingsWork bounds the labels and bursts that are looked at for one group, to about a second.
+const maxReadingsWork = 8 << 20
 
-// provingPoints is how many points at uneven times do not fall into one line by chance.
-const provingPoints = 64
-
-// provesOneLine reports whether a family that has the shape of one line can hardly be several devices: it has many points,
-// or most of its bursts go on from the last at a steady pace.
-func (f *family) provesOneLine() bool {
-	var points, most uint64
-	for _, s := range f.members {
-		points, most = points+s.points, max(most, s.points)
-	}
-	steady := 0
-	for i, b := range f.bursts[1:] {
-		a := f.bursts[i]
-		step := classOf(uint64(b.first - a.last))
-		atPace := func(s *suspect) bool {
-			return s.regular && step == classOf(s.median)
-		}
-		if a.of != b.of && (atPace(a.of) || atPace(b.of)) {
-			steady++
-		} else if a.of != b.of {
-			steady--
-		}
-	}
-	return points >= provingPoints && (steady > 0 || points-most > fewestSteps) || steady >= 3
-}
-
-// differingTags returns them in order.
-func differingTags(a, b series.Device) (tags []string) {
-	for _, pair := range [][2]series.Device{{a, b}, {b, a}} {
-		for name, value := range series.Labels(pair[0]) {
-			if series.Value(pair[1], name) != value {
-				tags = append(tags, name)
-			}
-		}
-	}
-	slices.Sort(tags)
-	return slices.Compact(tags)
-}
-
-// manyAtOnce is how many values of a tag must be at work at one time to show that it names devices.
-const manyAtOnce = 64
-
-// byDevice divides a large fleet, whose pairs are too many to try, by the tag that has the most values at work at one time. Of two such
-// it takes the one that changes less. It leaves out the parts of one series.
-func byDevice(all []*suspect) (parts [][]*suspect) {
-	bursts := burstsOf(all)
-	at, atWork, ever := bursts[len(bursts)/2].middle(), map[string]int{}, map[string]int{}
-	count := func(counts map[string]int, seen map[series.Label]bool, s *suspect) {
+// eachReading stops at the first error.
+func eachReading(all family, visit func(changing []string, families []family) error) error {
+	seen, values := map[series.Label]bool{}, map[string]int{}
+	for _, s := range all {
 		for name, value := range series.Labels(s.device) {
-			if label := (series.Label{Name: name, Value: value}); !seen[label] {
-				seen[label], counts[name] = true, counts[name]+1
+			if label := (series.Label{Name: name, Value: value}); values[name] < 1<<10 && !seen[label] {
+				seen[label], values[name] = true, values[name]+1
 			}
 		}
 	}
-	seen := map[series.Label]bool{}
-	for _, b := range bursts {
-		if b.first <= at && at <= b.last {
-			count(atWork, seen, b.of)
-		}
-	}
-	clear(seen)
-	for _, s := range all {
-		count(ever, seen, s)
-	}
-	tag := ""
-	for name, n := range atWork {
-		if n > manyAtOnce && cmp.Or(cmp.Compare(atWork[tag], n), cmp.Compare(ever[name], ever[tag]), cmp.Compare(name, tag)) < 0 {
-			tag = name
-		}
-	}
-	byValue := map[string][]*suspect{}
-	for _, s := range all {
-		value := series.Value(s.device, tag)
-		byValue[value] = append(byValue[value], s)
-	}
-	for _, value := range slices.Sorted(maps.Keys(byValue)) {
-		if len(byValue[value]) > 1 {
-			parts = append(parts, byValue[value])
-		}
-	}
-	return parts
+	// The tags with the most values leave the smallest families.
+	tags := slices.SortedFunc(maps.Keys(values), func(a, b string) int { return cmp.Or(values[b]-values[a], cmp.Compare(a, b)) })
+	return (&readings{visit: visit}).walk([]family{all}, nil, tags)
 }
 
-// mostlyBeside says of each series of some bursts, which are in order, whether most of its work lies within that of others.
-func mostlyBeside(bursts []burst) map[*suspect]bool {
-	balance, beside, reached := map[*suspect]float64{}, map[*suspect]bool{}, bursts[0].first
-	for i, b := range bursts {
-		if balance[b.of] -= b.weight(); i > 0 && b.first <= reached {
-			balance[b.of] += 2 * (float64(uint64(min(b.last, reached)-b.first)) + float64(b.of.median))
+// walk first keeps the next tag and then lets it change, so each set comes after its subsets.
+func (r *readings) walk(families []family, changing, undecided []string) error {
+	r.work += len(r.visited)
+	if len(families) == 0 || slices.ContainsFunc(r.visited, func(tags []string) bool { return hasAll(changing, tags) }) {
+		return nil
+	}
+	for _, f := range families {
+		r.work += len(f)
+	}
+	if r.work > maxReadingsWork {
+		return refuseTotal("the series of one group differ in so many tags that it is not known which take turns")
+	}
+	if len(undecided) == 0 {
+		for _, s := range slices.Concat(families...) {
+			r.work += len(s.bursts)
 		}
-		reached = max(reached, b.last)
+		r.visited = append(r.visited, changing)
+		return r.visit(changing, families)
 	}
-	for s, weight := range balance {
-		beside[s] = weight > 0
+	parts, differ := divide(families, undecided[0])
+	if err := r.walk(parts, changing, undecided[1:]); err != nil || !differ {
+		return err
 	}
-	return beside
+	return r.walk(families, append(slices.Clip(changing), undecided[0]), undecided[1:])
+}
+
+func hasAll(tags, some []string) bool {
+	return !slices.ContainsFunc(some, func(tag string) bool { return !slices.Contains(tags, tag) })
+}
+
+// divide returns the families that also agree in a tag, and whether any does not. It reorders each, and the parts share its memory.
+func divide(families []family, tag string) (parts []family, differ bool) {
+	for _, f := range families {
+		for _, s := range f {
+			s.value = series.Value(s.device, tag)
+		}
+		slices.SortFunc(f, func(a, b *suspect) int { return cmp.Compare(a.value, b.value) })
+		differ = differ || f[0].value != f[len(f)-1].value
+		for from, to := 0, 1; to <= len(f); to++ {
+			if to < len(f) && f[to].value == f[from].value {
+				continue
+			}
+			if to-from > 1 {
+				parts = append(parts, f[from:to])
+			}
+			from = to
+		}
+	}
+	return parts, differ
 }

@@ -65,7 +65,7 @@ func (f *Folder) Begin(lone bool) {
 // Pause is the shortest step at which a series is cut, in nanoseconds. Zero stands for none.
 type Pause struct {
 	Nanos uint64
-	Early uint64 // for steps that begin before Until
+	Early uint64 // for steps that begin before Until; only a gateway of 0.6.0 asks for it
 	Until int64
 }
 
@@ -190,7 +190,7 @@ func (f *Folder) addTo(c *cell, t []int64, v []float64) {
 		f.spare = c.addSquares(v, f.spare)
 	}
 	if p.rises() {
-		f.spare = c.addRises(t, v, f.spare, &f.steps)
+		f.spare = c.addRises(p, t, v, f.spare, &f.steps)
 	} else if p.area != "" {
 		c.addLines(t, v, &f.sum, &f.steps)
 	}
@@ -220,7 +220,7 @@ func (f *Folder) End() []Ends {
 	f.out.data = f.out.data[:0]
 	if f.cells > 0 && f.plan.area != "" {
 		last := f.ends
-		if f.plan.MayTakeTurns() && f.pause == (Pause{}) {
+		if f.plan.area != Rises && !f.plan.Apart && f.pause == (Pause{}) { // a gateway of 0.6.0 needs those of an Increase too
 			last.Steps = f.steps.append(nil)
 		}
 		f.parts = append(f.parts, last)

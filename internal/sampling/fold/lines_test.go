@@ -2,7 +2,9 @@ package fold_test
 
 import (
 	"math"
+	"math/big"
 	"math/rand/v2"
+	"slices"
 	"strconv"
 	"testing"
 
@@ -20,6 +22,13 @@ func unevenFleet(rng *rand.Rand) []fold.Series {
 		for at := 5 * rng.Int64N(9); at < 300; at += 5 + 5*rng.Int64N(pace) {
 			s.T, s.V = append(s.T, at), append(s.V, float64(rng.IntN(100)))
 		}
+	}
+	for _, id := range []string{"x", "y"} { // side by side, which shows that the tag names devices
+		s := fold.Series{Series: series.Series{Name: "a", Device: series.NewDevice(map[string]string{"id": id})}}
+		for at := int64(1000); at < 1300; at += 5 {
+			s.T, s.V = append(s.T, at), append(s.V, 1)
+		}
+		all = slices.Concat(all, []fold.Series{s})
 	}
 	return all
 }
@@ -63,6 +72,24 @@ func TestAGroupsIntegralIsTheSumOfItsSeries(t *testing.T) {
 			if math.Abs(got.V-want[got.Window]) > 1e-9 || len(group) != len(want) {
 				t.Fatalf("seed %d: the window at %d is %v, one of %d; want %v, one of %d", seed, got.Window, got.V, len(group), want[got.Window], len(want))
 			}
+		}
+	}
+}
+
+func TestAGroupsIncreaseIsTheExactSumOfItsSeriesOwnRises(t *testing.T) {
+	for seed := range uint64(50) {
+		rng, want := rand.New(rand.NewPCG(seed, 11)), new(big.Rat)
+		all := drawn("####  ####  ##", "    ##    ##")[:1+seed%2]
+		for k, s := range all {
+			for i := range s.V {
+				if s.V[i] = 1e6*float64(k) + math.Exp(3*rng.NormFloat64()); i > 0 && s.V[i] > s.V[i-1] {
+					want.Add(want, rat(s.V[i])).Sub(want, rat(s.V[i-1]))
+				}
+			}
+		}
+		got := local(t, fold.Spec{Reducers: []fold.Reducer{{Op: fold.Increase}}, ExactIncrease: true}, all...)[0].Columns[0][0].V
+		if sum, _ := want.Float64(); got != sum {
+			t.Errorf("seed %d, %d series: got %v, want %v", seed, len(all), got, sum)
 		}
 	}
 }

@@ -2,6 +2,7 @@ package fold
 
 import (
 	"encoding/binary"
+	"math"
 	"math/bits"
 	"slices"
 
@@ -11,12 +12,8 @@ import (
 // The steps from one point of a series to the next are counted in classes, four for each doubling of their length.
 // Those counts add up, so a series has the same pace however its points were divided.
 const (
-	stepClasses = 4 * 63
-	// pauseClasses is how far above the class of its median step a regular series' pauses begin: at about one and a half
-	// such steps, so that one missing point is a pause.
-	pauseClasses = 3
-	// maxSpreadClasses bounds how much later they begin in an irregular one.
-	maxSpreadClasses = 8
+	doubling    = 4
+	stepClasses = doubling * 63
 )
 
 func classOf(nanos uint64) uint8 {
@@ -33,7 +30,7 @@ func shortestOf(class uint8) uint64 {
 // stepCounts has a series' steps by their class.
 type stepCounts struct {
 	classes [stepClasses]struct{ count, nanos uint64 }
-	used    []uint8
+	used    []uint8 // sorted before a pace is found
 }
 
 func (s *stepCounts) reset() {
@@ -76,50 +73,100 @@ func (s *stepCounts) addEncoded(data []byte) {
 	}
 }
 
-// quantile returns the class of the step that so many quarters of all steps reach up to. The classes must be sorted.
-func (s *stepCounts) quantile(quarters uint64) int {
-	var all, seen uint64
+// within returns the number and the time of the steps in the classes from one up to another.
+func (s *stepCounts) within(from, to int) (count, nanos uint64) {
 	for _, class := range s.used {
-		all += s.classes[class].count
-	}
-	for _, class := range s.used {
-		if seen += s.classes[class].count; 4*seen >= quarters*all {
-			return int(class)
+		if from <= int(class) && int(class) < to {
+			count, nanos = count+s.classes[class].count, nanos+s.classes[class].nanos
 		}
 	}
-	return 0
+	return count, nanos
+}
+
+// pauseClass returns the class at which a series' pauses begin. That is just above its pace: the doubling that has most of its
+// steps, or most of its time but for outages. A series that gets a random share of a device's points has none, and each step is a pause.
+func (s *stepCounts) pauseClass() int {
+	steps, _ := s.within(0, stepClasses)
+	found, best, shorter := 0, uint64(0), uint64(0)
+	for _, class := range s.used {
+		end := int(class) + 1
+		if shorter += s.classes[class].count; 2*shorter < steps {
+			continue
+		}
+		count, nanos := s.within(end-doubling, end)
+		if found > 0 && (end > found+1 || nanos <= best) {
+			break
+		}
+		_, working := s.within(0, end+2*doubling)
+		if found > 0 || isMost(count, steps, steps) || count >= fewestLongSteps && isMost(nanos, working, count) {
+			found, best = end, nanos
+		}
+	}
+	// A series may skip many points of a beat. A pace of a few beats is then chance.
+	if beat, onBeat := s.beat(); found == 0 && onBeat >= max(3, steps/3) || onBeat > steps/16 && beat+doubling < found && found <= beat+2*doubling+1 {
+		return beat + 2
+	}
+	return found
+}
+
+// beat returns the class of the shortest steps, and their number if the others are at least twice as long.
+func (s *stepCounts) beat() (class int, count uint64) {
+	if len(s.used) == 0 {
+		return 0, 0
+	}
+	class = int(s.used[0])
+	if between, _ := s.within(class+2, class+doubling); between == 0 {
+		count, _ = s.within(class, class+2)
+	}
+	return class, count
+}
+
+// fewestLongSteps is how many show a pace by their time. A few long steps have most of any series' time.
+const fewestLongSteps = 8
+
+// isMost reports whether a part is further above half than chance would put it in so many steps.
+func isMost(part, whole, steps uint64) bool {
+	return part == whole || float64(part)/float64(whole) >= 0.5+1/math.Sqrt(float64(steps))
+}
+
+// cutClass returns the first class, from some class on, that leaves at most so many steps at or above it.
+func (s *stepCounts) cutClass(from int, most uint64) int {
+	var longer uint64
+	for _, class := range slices.Backward(s.used) {
+		if longer += s.classes[class].count; longer > most {
+			return max(from, int(class)+1)
+		}
+	}
+	return from
 }
 
 // pace is how a series reports.
 type pace struct {
-	median   uint64 // about its median step
-	pause    uint64 // the shortest step that is long for it
-	points   uint64
-	pauses   uint64
-	idle     float64 // the time in those
-	regular  bool    // its shorter steps are about equal
-	beats    bool    // pause is one skipped beat: see beatPace
-	borrowed bool    // pause is that of another series
+	points, pauses uint64
+	pause          uint64 // the shortest step that is one
+	idle           uint64 // the time in those
+	cut, cuts      uint64 // the shortest step at which a second pass cuts it, and how many there are
+	counted        uint64 // the time in all steps
+	listed         bool   // it has so few points that a second pass brings the time of each
+	steady         bool   // it has a pace, and keeps to it between those cuts
 }
 
-// ownPace makes a pause the longer, the less regular the shorter steps are. A series that reports at random then has few.
-func (s *stepCounts) ownPace() pace {
-	slices.Sort(s.used)
-	median := s.quantile(2)
-	spread := min(2*max(median-s.quantile(1)-1, 0), maxSpreadClasses) // a little jitter may straddle two classes
-	p := s.paceAt(shortestOf(uint8(min(median+pauseClasses+spread, stepClasses-1))))
-	p.median, p.regular = shortestOf(uint8(median)), spread == 0
-	return p
-}
+const listedPoints = 64
 
-// paceAt takes the shortest step of a class.
-func (s *stepCounts) paceAt(pause uint64) pace {
-	p, idle := pace{pause: pause, points: 1}, uint64(0)
-	for _, class := range s.used {
-		if p.points += s.classes[class].count; shortestOf(class) >= pause {
-			p.pauses, idle = p.pauses+s.classes[class].count, idle+s.classes[class].nanos
+// pace cuts a series only at its longest pauses, if it has too many.
+func (s *stepCounts) pace(pause int, mostCuts uint64) (p pace) {
+	shortest := func(class int) uint64 {
+		if class == stepClasses {
+			return math.MaxUint64
 		}
+		return max(1, shortestOf(uint8(class)))
 	}
-	p.idle = float64(idle)
+	cut := s.cutClass(pause, mostCuts)
+	steps, busy := s.within(0, pause)
+	_, uncut := s.within(pause, cut)
+	p.pauses, p.idle = s.within(pause, stepClasses)
+	p.cuts, _ = s.within(cut, stepClasses)
+	p.points, p.pause, p.cut, p.steady = 1+steps+p.pauses, shortest(pause), shortest(cut), pause > 0 && uncut <= busy/3
+	p.counted, p.listed = busy+p.idle, p.points <= min(listedPoints, mostCuts)
 	return p
 }

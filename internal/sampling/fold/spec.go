@@ -32,7 +32,7 @@ const (
 	CountDistinct Op = "count distinct"
 	// Increase adds up by how much each point is above the one before it in its series, which may lie in an earlier window.
 	Increase Op = "increase"
-	// Rises is the same, but never joins series, and has no value for a window in which every point is below the one before.
+	// Rises is the same, but rounds each rise as a subquery's row would, and has no value for a window in which every point is below the one before.
 	Rises Op = "rises"
 
 	// These give several values for a window: each distinct one, or up to Arg points.
@@ -86,6 +86,8 @@ type Spec struct {
 	Bins chart.Bins // in place of Windows
 	// Untimed says that the time of a Percentile is not needed, so that only bare values travel. It needs cluster.Release6.
 	Untimed bool
+	// ExactIncrease says that an Increase rounds only its sum, and not each rise. It needs cluster.Release61.
+	ExactIncrease bool
 }
 
 // Request asks for the folds of a Scope.
@@ -243,8 +245,8 @@ func (p *Plan) Ordered() bool { return p.area != "" || p.settles }
 // Bridges reports whether a series' line counts in the windows that it only passes through, if others of its group have points there.
 func (p *Plan) Bridges() bool { return p.area == weightedMean && !p.Apart && !p.Single() }
 
-// MayTakeTurns reports whether the result depends on whether series of a group do. See Collector.Suspects.
-func (p *Plan) MayTakeTurns() bool { return p.area != "" && p.area != Rises && !p.Apart }
+// MayTakeTurns reports whether the result depends on which series of a group are one device. See Collector.Suspects.
+func (p *Plan) MayTakeTurns() bool { return p.area != "" && !p.rises() && !p.Apart }
 
 // Settles reports whether it pays to know which groups have one series.
 func (p *Plan) Settles() bool { return p.settles }

@@ -1,62 +1,74 @@
 package fold
 
 import (
-	"cmp"
 	"slices"
 
 	"github.com/shardline/shardline/internal/model/series"
 )
 
-// When a tag of one device changes back and forth, its series take turns: each pauses while another has the points. Their
-// lines across those pauses would count the same time again. Finding them takes up to two passes over the points.
-//
-// The first counts each series' steps, which tells how long it is idle. Series that are mostly at work cannot take turns, so
-// for most groups that is all. Otherwise a second pass cuts the suspects' stretches at their pauses, for joinTurns.
+// A group's lines are added up only if its series are shown to be separate devices, which takes up to two passes over the points.
+// The first counts each series' steps. If all are steadily at work for most of the same time, that is enough. Otherwise a second
+// pass brings their labels, and cuts their stretches at their pauses, for checkDevices.
 
 // track is what is known of one series of a group.
 type track struct {
 	pace
-	first, last float64 // times, near enough for suspicion
-	ends        []seriesEnds
-	probe       probe
+	ends []seriesEnds
 }
 
 func (t *track) number() uint64 { return t.ends[0].series }
+func (t *track) first() int64   { return t.ends[0].First.T }
+func (t *track) last() int64    { return t.ends[len(t.ends)-1].Last.T }
 
 // tracks divides a group's ends, which must be in order, among its series.
 func (g *collected) tracks() (all []track) {
 	for from, to := 0, 1; to <= len(g.ends); to++ {
 		if to == len(g.ends) || g.ends[to].series != g.ends[from].series {
-			all, from = append(all, track{first: float64(g.ends[from].First.T), last: float64(g.ends[to-1].Last.T), ends: g.ends[from:to]}), to
+			all, from = append(all, track{ends: g.ends[from:to]}), to
 		}
 	}
 	return all
 }
 
-// Suspects ends a first pass. It returns the series that may take turns, by their numbers, each with its shortest pause. If there are
+// maxCuts bounds those of a second pass. Each series has an equal share.
+const maxCuts = 1 << 17
+
+// Suspects ends a first pass. It returns the series that may take turns, by their numbers, each with where to cut it. If there are
 // any, the Collector is empty again and needs a second pass. In that a Folder is told those pauses, which makes so many more Ends,
 // and the Collector is told the device of every series.
 func (c *Collector) Suspects() (pauses map[uint64]Pause, moreEnds int64) {
-	steps, paces, probes := new(stepCounts), map[uint64]pace{}, map[uint64]probe{}
-	pauses = map[uint64]Pause{}
+	if !c.plan.MayTakeTurns() {
+		return nil, 0
+	}
+	merged, members := map[*collected][]track{}, 0
 	for _, g := range c.groups {
 		g.sortEnds()
-		all := g.tracks()
-		if len(all) < 2 {
-			continue
+		if all := g.tracks(); len(all) > 1 {
+			merged[g], members = all, members+len(all)
 		}
-		g.findPaces(all, steps)
-		for _, t := range suspects(all) {
-			paces[t.number()], pauses[t.number()], moreEnds = t.pace, Pause{Nanos: t.pause}, moreEnds+int64(t.pauses)
-		}
-		for i := range all {
-			if n, p := all[i].number(), all[i].probe; p.pause > 0 {
-				probes[n], pauses[n], moreEnds = p, Pause{pauses[n].Nanos, p.pause, p.until}, moreEnds+int64(p.pauses)
+	}
+	steps, paces := new(stepCounts), map[uint64]pace{}
+	pauses = map[uint64]Pause{}
+	for g, all := range merged {
+		g.findPaces(all, steps, uint64(maxCuts/members))
+		switch {
+		case slices.ContainsFunc(all, func(t track) bool { return t.counted != uint64(t.last()-t.first()) }):
+			if !beginAndEndTogether(all) {
+				c.refusal = olderNodeError()
+				return nil, 0
+			}
+		case !allSideBySide(all):
+			for _, t := range all {
+				cut, cuts := t.cut, t.cuts
+				if t.listed {
+					cut, cuts = 1, t.points-1
+				}
+				paces[t.number()], pauses[t.number()], moreEnds = t.pace, Pause{Nanos: cut}, moreEnds+int64(cuts)
 			}
 		}
 	}
 	if len(pauses) > 0 {
-		c.paces, c.probes, c.devices = paces, probes, map[uint64]series.Device{}
+		c.paces, c.devices = paces, map[uint64]series.Device{}
 		clear(c.groups)
 		c.sheets = nil
 	}
@@ -66,76 +78,51 @@ func (c *Collector) Suspects() (pauses map[uint64]Pause, moreEnds int64) {
 // AddDevice is for a second pass.
 func (c *Collector) AddDevice(number uint64, d series.Device) { c.devices[number] = d }
 
-// findPaces gives each series its own, unless it is so slow and short that each of its points may fill a pause of the series that has the
-// most. That is how a tag looks that changes for single points.
-func (g *collected) findPaces(all []track, steps *stepCounts) {
-	count := func(t *track) *stepCounts {
+// findPaces gives each series its own, unless each of its points could lie in a pause of a faster one. That is how a tag looks that
+// changes for single points.
+func (g *collected) findPaces(all []track, steps *stepCounts, mostCuts uint64) {
+	count := func(t *track) {
 		steps.reset()
 		steps.addEncoded(g.steps[t.number()])
 		for i, e := range t.ends[1:] {
 			steps.add(e.First.T-t.ends[i].Last.T, 1)
 		}
-		return steps
+		slices.Sort(steps.used)
 	}
-	beats := map[*track]pace{}
+	var fillable uint64
 	for i := range all {
 		t := &all[i]
-		t.pace = count(t).ownPace()
-		if p, ok := steps.beatPace(t.pace); ok {
-			beats[t] = p
+		count(t)
+		if t.pace = steps.pace(steps.pauseClass(), mostCuts); t.steady && t.pauses > 0 {
+			fillable = max(fillable, min(t.pauses+2, t.points/2))
 		}
 	}
-	useBeats(beats)
-	most := slices.MaxFunc(all, func(a, b track) int { return cmp.Or(cmp.Compare(a.pauses, b.pauses), cmp.Compare(b.pause, a.pause)) })
 	for i := range all {
-		if t := &all[i]; most.regular && t.median >= most.pause && t.points <= 2*most.pauses {
-			t.pace = count(t).paceAt(most.pause)
-			t.median, t.borrowed = most.median, true
+		if t := &all[i]; t.points <= fillable {
+			count(t)
+			t.pace = steps.pace(0, mostCuts)
 		}
 	}
 }
 
-// idleShare is the least that the idle times of two series which take turns add up to, as a share of the time that both span.
-// It is below one, as their bursts may overlap a little.
-const idleShare = 0.75
-
-func mayTakeTurns(a, b *track) bool {
-	shared := min(a.last, b.last) - max(a.first, b.first)
-	return a != b && shared > 0 && a.idle+b.idle >= idleShare*shared
+// allSideBySide reports whether any two series are both at work for a quarter of the group's time, wherever their pauses lie.
+func allSideBySide(all []track) bool {
+	first, last, slowest := all[0].first(), all[0].last(), uint64(0)
+	for _, t := range all {
+		first, last, slowest = min(first, t.first()), max(last, t.last()), max(slowest, t.pause)
+	}
+	spare, worst := uint64(last-first)/4*3, uint64(0)
+	for _, t := range all {
+		absent := uint64(t.first()-first) + t.idle + uint64(last-t.last())
+		if !t.steady || absent >= spare-worst || (spare-worst-absent)/slowest <= t.pauses {
+			return false
+		}
+		worst = max(worst, absent+(t.pauses+1)*slowest) // each burst may begin between two points of another
+	}
+	return true
 }
 
-// suspects returns the series that mayTakeTurns with another.
-func suspects(all []track) (found []*track) {
-	first, last := all[0].first, all[0].last
-	for i := range all {
-		first, last = min(first, all[i].first), max(last, all[i].last)
-	}
-	// Two that each miss so little of the group's time cannot, nor two that are never idle. That saves trying all pairs of a large fleet.
-	steady := func(t *track) bool { return t.idle/idleShare+(t.first-first)+(last-t.last) < (last-first)/3 }
-	var every, unsteady, idle []*track
-	for i := range all {
-		t := &all[i]
-		if every = append(every, t); !steady(t) {
-			unsteady = append(unsteady, t)
-		}
-		if t.idle > 0 {
-			idle = append(idle, t)
-		}
-	}
-	if len(every)*min(len(unsteady), len(idle)) > maxTurnsWork { // a second pass is quicker
-		return every
-	}
-	for _, t := range every {
-		others := every
-		if steady(t) {
-			others = unsteady
-		}
-		if t.idle == 0 && len(idle) < len(others) {
-			others = idle
-		}
-		if slices.ContainsFunc(others, func(other *track) bool { return mayTakeTurns(t, other) }) {
-			found = append(found, t)
-		}
-	}
-	return found
+// beginAndEndTogether is all that can show series to be side by side if a node of release 0.5.0 has answered, which counts no steps.
+func beginAndEndTogether(all []track) bool {
+	return !slices.ContainsFunc(all, func(t track) bool { return t.first() != all[0].first() || t.last() != all[0].last() })
 }

@@ -3,7 +3,6 @@ package fold_test
 import (
 	"math"
 	"math/rand/v2"
-	"slices"
 	"strconv"
 	"strings"
 	"testing"
@@ -11,7 +10,6 @@ import (
 	"github.com/shardline/shardline/internal/model/chart"
 	"github.com/shardline/shardline/internal/model/series"
 	"github.com/shardline/shardline/internal/sampling/fold"
-	"github.com/shardline/shardline/internal/sampling/reference/awkward"
 )
 
 const minute = int64(60e9)
@@ -31,18 +29,6 @@ func drawn(rows ...string) []fold.Series {
 	return all
 }
 
-// zigzag returns one series with the points of all.
-func zigzag(all []fold.Series) (one fold.Series) {
-	one.Name = "a"
-	for _, s := range all {
-		for i, t := range s.T {
-			at, _ := slices.BinarySearch(one.T, t)
-			one.T, one.V = slices.Insert(one.T, at, t), slices.Insert(one.V, at, s.V[i])
-		}
-	}
-	return one
-}
-
 var lineSpecs = func() (all []fold.Spec) {
 	for _, every := range []int64{0, 7 * minute, 10 * minute, 60 * minute} {
 		for _, r := range []fold.Reducer{{Op: fold.Integral, Arg: 3600e9}, {Op: "time_weighted_mean"}} {
@@ -52,33 +38,33 @@ var lineSpecs = func() (all []fold.Spec) {
 	return all
 }()
 
-func TestSeriesThatTakeTurnsAreOneLine(t *testing.T) {
-	for name, all := range map[string][]fold.Series{
-		"back and forth":  drawn("##  ##  ##  ", "  ##  ##  ##"),
-		"once":            drawn("####  ####", "    ##"),
-		"three modes":     drawn("#  #   #", " #   ## ", "  # #"),
-		"round once":      drawn("###    ##", "   ##", "     ##"),
-		"an outage too":   drawn("##  #   ##  #", "  ##  ##  ##"),
-		"a lone point":    drawn("##  ##  #", "  ##  #", "       ."),
-		"two points each": drawn("..  ..  ..", "  ..  ..  .."),
-		"single points":   drawn("..... ...... ....", "     .      ."),
-		"two paces":       drawn("##      ##      ##", "  ......  ......"),
-	} {
-		for _, spec := range lineSpecs {
-			if got, want := local(t, spec, all...), local(t, spec, zigzag(all)); !awkward.SameRows(got, want) {
-				t.Errorf("%s, %+v:\n got %v\nwant %v", name, spec, got, want)
-			}
-		}
+// withModes makes each two rows the modes of one device.
+func withModes(all []fold.Series) []fold.Series {
+	for i := range all {
+		all[i].Device = series.NewDevice(map[string]string{"id": strconv.Itoa(i / 2), "mode": strconv.Itoa(i % 2)})
 	}
+	return all
 }
 
-func TestSeriesThatTakeTurnsBesideOthersAreRefused(t *testing.T) {
+func TestSeriesThatMayBeOneDeviceAreRefused(t *testing.T) {
 	for name, all := range map[string][]fold.Series{
-		"a steady device":  drawn("##  ##  ##", "  ##  ##", "##########"),
-		"once":             drawn("####  ####", "    ##", "##########"),
-		"two such devices": drawn("##  ##  ##", "  ##  ##", "###   ###", "   ###   ###"),
-		"they overlap":     drawn("########       ########       ", "       #########      ########"),
-		"always apart":     drawn("#       #       #", "    #       #"),
+		"back and forth":          drawn("##  ##  ##  ", "  ##  ##  ##"),
+		"once":                    drawn("####  ####", "    ##"),
+		"three modes":             drawn("#  #   #", " #   ## ", "  # #"),
+		"round once":              drawn("###    ##", "   ##", "     ##"),
+		"an outage too":           drawn("##  #   ##  #", "  ##  ##  ##"),
+		"a lone point":            drawn("##  ##  #", "  ##  #", "       ."),
+		"two points each":         drawn("..  ..  ..", "  ..  ..  .."),
+		"single points":           drawn("..... ...... ....", "     .      ."),
+		"two paces":               drawn("##      ##      ##", "  ......  ......"),
+		"one replaces another":    drawn("####", "    ####"),
+		"within a slow step":      drawn(".   .   .   .", "      #"),
+		"a slow one in an outage": drawn("##      ##", ".........."),
+		"seldom on":               drawn("###         ###", "      ###"),
+		"beside a steady device":  withModes(drawn("####  ####", "    ##", "##########")),
+		"two such devices":        withModes(drawn("##  ##  ##", "  ##  ##", "###   ###", "   ###   ###")),
+		"they overlap":            drawn("########       ########       ", "       #########      ########"),
+		"always apart":            drawn("#       #       #", "    #       #"),
 	} {
 		for _, spec := range lineSpecs {
 			plan, _ := fold.NewPlan(&spec)
@@ -89,15 +75,13 @@ func TestSeriesThatTakeTurnsBesideOthersAreRefused(t *testing.T) {
 	}
 }
 
-// reporters returns devices that report at random, or every minute but for some outages.
-func reporters(rng *rand.Rand, atRandom bool) []fold.Series {
+// reporters returns devices that report every minute but for some outages.
+func reporters(rng *rand.Rand) []fold.Series {
 	all := drawn(make([]string, 30)...)
 	for i := range all {
 		for s, at := &all[i], int64(0); at < 1440*minute; {
 			s.T, s.V = append(s.T, at), append(s.V, rng.Float64())
-			if at += minute; atRandom {
-				at += int64(rng.ExpFloat64()*float64(minute)) - minute + 1
-			} else if rng.IntN(400) == 0 {
+			if at += minute; rng.IntN(400) == 0 {
 				at += rng.Int64N(100) * minute
 			}
 		}
@@ -108,39 +92,76 @@ func reporters(rng *rand.Rand, atRandom bool) []fold.Series {
 func TestOtherSeriesAddUp(t *testing.T) {
 	rng := rand.New(rand.NewPCG(1, 6))
 	for name, all := range map[string][]fold.Series{
-		"outages at other times":  drawn("##   #########", "########   ###"),
-		"the same nights":         drawn("##     ##     ##", "###    ##      #"),
-		"one replaces another":    drawn("####", "    ####"),
-		"one joins in an outage":  drawn("######  ##", "     ###########"),
-		"one works in an outage":  drawn("###       ###", "      #"),
-		"one reports after it":    drawn("###               .", "###################"),
-		"a slow one in an outage": drawn("##      ##", ".........."),
-		"points lost by chance":   drawn(" ... .", ".. ..."),
-		"outages":                 reporters(rng, false),
-		"at random":               reporters(rng, true),
+		"outages at other times": drawn("##   #########", "########   ###"),
+		"the same nights":        drawn("##     ##     ##", "###    ##      #"),
+		"a late start":           drawn("##########", "         #"),
+		"an early end":           drawn("############", "         ############"),
+		"turns beside a third":   drawn("##  ##  ##", "  ##  ##", "##########"),
+		"a farm's replacement":   drawn("####", "     #####", "##########"),
+		"one joins in an outage": drawn("######  ##", "     ###########"),
+		"one reports after it":   drawn("###               .", "###################"),
+		"points lost by chance":  drawn(" ... .", ".. ..."),
+		"outages":                reporters(rng),
 	} {
-		var want float64
-		for _, s := range all {
-			want += local(t, lineSpecs[0], s)[0].Columns[0][0].V
-		}
-		if got := local(t, lineSpecs[0], all...)[0].Columns[0][0].V; math.Abs(got-want) > 1e-9 {
-			t.Errorf("%s: got %v, want %v", name, got, want)
-		}
+		t.Run(name, func(t *testing.T) {
+			var want float64
+			for _, s := range all {
+				want += local(t, lineSpecs[0], s)[0].Columns[0][0].V
+			}
+			if got := local(t, lineSpecs[0], all...)[0].Columns[0][0].V; math.Abs(got-want) > 1e-9 {
+				t.Errorf("got %v, want %v", got, want)
+			}
+		})
 	}
 }
 
 func TestAnOrdinaryFleetTakesOnePass(t *testing.T) {
 	plan, _ := fold.NewPlan(&lineSpecs[0])
-	for _, atRandom := range []bool{false, true} {
-		c, f := fold.NewCollector(plan), new(fold.Folder)
-		f.Reset(plan)
-		for i, s := range reporters(rand.New(rand.NewPCG(1, 7)), atRandom) {
-			f.Begin(false)
-			f.Points(s.T, s.V, 0, nil)
-			c.AddEnds(c.Group(series.Series{}), uint64(i), f.End()[0])
+	c, f := fold.NewCollector(plan), new(fold.Folder)
+	f.Reset(plan)
+	for i, s := range reporters(rand.New(rand.NewPCG(1, 7))) {
+		f.Begin(false)
+		f.Points(s.T, s.V, 0, nil)
+		c.AddEnds(c.Group(series.Series{}), uint64(i), f.End()[0])
+	}
+	if pauses, _ := c.Suspects(); len(pauses) > 0 {
+		t.Errorf("%d suspects", len(pauses))
+	}
+}
+
+func TestNoTotalRestsOnANodeThatSkipsTheCheck(t *testing.T) {
+	plan, _ := fold.NewPlan(&lineSpecs[0])
+	for _, c := range []struct {
+		rows            []string
+		counts, refused bool
+	}{
+		{[]string{"##  ##  ##", "  ##  ##  ##"}, false, true},
+		{[]string{"##  ##  ##", "  ##  ##  ##"}, true, true},
+		{[]string{"####  ####", "##########"}, false, false},
+	} {
+		collector, f := fold.NewCollector(plan), new(fold.Folder)
+		pass := func() { // which makes no cuts
+			for i, s := range drawn(c.rows...) {
+				f.Reset(plan)
+				f.Begin(false)
+				f.Points(s.T, s.V, 0, nil)
+				ends, group := f.End()[0], collector.Group(series.Series{})
+				if !c.counts {
+					ends.Steps = nil
+				}
+				collector.AddEnds(group, uint64(i), ends)
+				collector.Add(group, f.Sheet())
+			}
 		}
-		if pauses, _ := c.Suspects(); len(pauses) > 0 {
-			t.Errorf("at random %v: %d suspects", atRandom, len(pauses))
+		pass()
+		if pauses, _ := collector.Suspects(); len(pauses) > 0 {
+			for i, s := range drawn(c.rows...) {
+				collector.AddDevice(uint64(i), s.Device)
+			}
+			pass()
+		}
+		if rows, err := collector.Rows(); (err != nil) != c.refused {
+			t.Errorf("%+v: got %v, %v", c, rows, err)
 		}
 	}
 }
