@@ -2,12 +2,12 @@
 # The record of bars, and what else goes with a device.
 mutant bars-inherited storage/home/bars.go 'len(barred) > 0 {' 'false {' ./internal/sim/promises -run AnErasureKeepsOutJust
 mutant bars-shared storage/home/bars.go '!stats.SharesBars && r.svc' 'false && r.svc' ./internal/sim/promises -run AnErasureKeepsOutJust
-mutant bars-own-clock storage/home/bars.go 'if stamp.SameClock(now) {' 'if false {' ./internal/sim/promises -run WhileAClusterComesBack
+mutant bars-own-clock storage/home/bars.go 'if moment.SameClock(now) {' 'if false {' ./internal/sim/promises -run WhileAClusterComesBack
 mutant bars-aged storage/home/bars.go 'return stats.LastBar != 0 &&' 'return false &&' ./internal/sim/promises -run WhileAClusterComesBack
 mutant bars-share-whole storage/state/bar.go ' || s.LastBar > e.Checked' '' ./internal/storage/state -run BarsOfEarlierReleases
 mutant bars-unknown storage/state/bar.go '!s.SharesBars && s.LastBar != 0' 'false' ./internal/storage/state -run BarsOfEarlierReleases
 mutant bars-forgotten storage/state/bar_record.go 'range oldest {' 'range oldest[:0] {' ./internal/storage/state -run AFullRecord
-mutant bars-latest storage/state/bar_record.go 'if o.Stamp.Nanos > b.Onsets[i].Stamp.Nanos {' 'if false {' ./internal/storage/state -run AFullRecord
+mutant bars-latest storage/state/bar_record.go 'if o.Moment.Nanos > b.Onsets[i].Moment.Nanos {' 'if false {' ./internal/storage/state -run AFullRecord
 mutant bars-spans storage/state/extent.go 'if anyWithin(times, m.Spans[at].First, m.Spans[at].Last) {' 'if true {' ./internal/storage/state -run AnExtentHasJust
 mutant bars-kinds storage/state/extent.go 'key := seriesKey(name)' 'key := seriesKey(name.Numbers())' ./internal/storage/state -run AnExtentHasJust
 mutant bars-unrelated storage/home/overtaken.go 'if b.Extent.Touches(p.part) {' 'if true {' ./internal/storage/home -run LeftOutlives
@@ -17,3 +17,4 @@ mutant join-still-waits gateway/write/travel.go '!shares[part].unstored ||' 'tru
 mutant join-overtaken gateway/write/load.go 'case joined && IsOvertaken(at.Err):' 'case false:' ./internal/gateway/write -run NotTakenForOvertaken
 mutant align-era storage/state/transfer.go 'if e.Era &&' 'if false &&' ./internal/storage/state -run ADeviceThatReturns
 mutant ready-cutoffs storage/state/transfer.go 's.closeExpired(e.Cutoffs)' '' ./internal/storage/state -run ExpiredWholeKeeps
+mutant join-divided gateway/write/split.go 'if t.IsJoined != nil &&' 'if false &&' ./internal/sim/promises -run AJoinedPartWhoseGroupSplits

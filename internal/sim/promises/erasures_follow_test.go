@@ -2,10 +2,11 @@ package promises
 
 import (
 	"context"
-	"fmt"
 	"testing"
 	"time"
 
+	"github.com/shardline/shardline/internal/admission/memory"
+	"github.com/shardline/shardline/internal/base/sched"
 	"github.com/shardline/shardline/internal/format/batch"
 	door "github.com/shardline/shardline/internal/gateway/write"
 	"github.com/shardline/shardline/internal/model/chart"
@@ -15,7 +16,8 @@ import (
 	"github.com/shardline/shardline/internal/sim"
 )
 
-const leftDevices = 8
+// The ledger has none of these devices.
+const firstLeftDevice, leftDevices = 100, 8
 
 func secondOfHistory(second int) int64 {
 	return sim.Epoch.Add(time.Duration(second)*time.Second - time.Hour).UnixNano()
@@ -26,10 +28,10 @@ func (r *rig) eraseFields(m *sim.Machine) {
 	d := chart.Deletion{Start: secondOfHistory(0), End: secondOfHistory(10)}
 	var rows []chart.Line
 	for i := range leftDevices {
-		d.Exact = append(d.Exact, series.Series{Name: "wind", Device: device(i)})
+		d.Exact = append(d.Exact, series.Series{Name: "wind", Device: device(firstLeftDevice + i)})
 		for k, name := range []string{"power", "pitch"} {
 			times := []int64{secondOfHistory(100 * k), secondOfHistory(100*k + 9)}
-			rows = append(rows, chart.Line{Series: series.Series{Name: name, Device: device(i)}, T: times, V: []float64{1, 1}})
+			rows = append(rows, chart.Line{Series: series.Series{Name: name, Device: device(firstLeftDevice + i)}, T: times, V: []float64{1, 1}})
 		}
 	}
 	_, err := r.deleteVia(m, d)
@@ -44,13 +46,13 @@ func (r *rig) eraseFields(m *sim.Machine) {
 func (r *rig) postLeft(m *sim.Machine, arrived time.Duration, field string, second int, stored bool) {
 	for i := range leftDevices {
 		var b batch.Builder
-		b.AddColumn(device(i), field, []int64{secondOfHistory(second)}, []float64{7}, 0)
+		b.AddColumn(device(firstLeftDevice+i), field, []int64{secondOfHistory(second)}, []float64{7}, 0)
 		r.Must(r.on(m, time.Minute, func(_ context.Context, n *node.Node) error {
 			_, err := r.writeInLine(m, n, door.Sender{Arrived: arrived, Left: always}, b.Split(1))
-			if stored && err == nil || !stored && door.IsOvertaken(err) {
-				return nil
+			if stored && err != nil || !stored && !door.IsOvertaken(err) {
+				r.World.Failf("second %d of %s of device %d got %v; it should be stored: %v", second, field, i, err, stored)
 			}
-			return fmt.Errorf("second %d of %s of device %d should be stored: %v; it got: %w", second, field, i, stored, err)
+			return nil
 		}))
 	}
 }
@@ -146,5 +148,55 @@ func TestTheReplicasOfALeaderThatIsGoneKnowWhenItErased(t *testing.T) {
 		r.Sleep(2 * time.Second)
 		r.postLeft(gateway, before, "power", 5, false)
 		r.postLeft(gateway, after, "power", 6, true)
+	})
+}
+
+// joinedTrips has something happen before a trip of several requests leaves.
+type joinedTrips struct {
+	*door.Client
+	before func()
+}
+
+func (j joinedTrips) Send(ctx context.Context, trip *door.Trip) {
+	if trip.Requests > 1 {
+		j.before()
+	}
+	j.Client.Send(ctx, trip)
+}
+
+// All repeat their points. The last sender leaves, and its device is deleted.
+func TestAJoinedPartWhoseGroupSplitsFailsNoSenderThatWaits(t *testing.T) {
+	family(t, 3, func(r *rig, names []series.Series) {
+		gateway, last := r.Machines[0], len(names)-1
+		joined, split := false, false
+		wait := r.aside(func() {
+			for !joined {
+				r.Sleep(time.Millisecond)
+			}
+			_, err := r.deleteVia(r.Machines[1], chart.Deletion{Exact: names[last:]})
+			r.Must(err)
+			r.announceSplit(r.Machines[1])
+			r.Await(recoveryLimit, r.hasGroups(2))
+			split = true
+		})
+		r.Must(r.on(gateway, time.Minute, func(_ context.Context, n *node.Node) error {
+			line := door.NewLine(gateway.Process, 2, memory.Share{Most: 1 << 30}, gateway.Log)
+			line.Use(door.Way{Homes: n.Control.WriteHomes, Cluster: joinedTrips{n.Writer, func() {
+				for joined = true; !split; {
+					gateway.Process.Sleep(time.Millisecond)
+				}
+			}}})
+			return sched.Each(gateway.Process, len(names), len(names), func(i int) error {
+				var b batch.Builder
+				b.AddColumn(names[i].Device, names[i].Name, []int64{sim.Epoch.UnixNano()}, []float64{1}, 0)
+				p := door.Parts(b.Split(1)).Post(door.Sender{Arrived: gateway.Process.Now(), Rested: true, Left: func() bool { return i == last }})
+				gateway.Process.Sleep(time.Duration(i) * time.Microsecond)
+				if err := line.Write(p); i == last && !door.IsOvertaken(err) || i < last && (err != nil || p.Report.Replays != 1) {
+					r.World.Failf("post %d got %v and %+v", i, err, p.Report)
+				}
+				return nil
+			})
+		}))
+		wait()
 	})
 }

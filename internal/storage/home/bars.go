@@ -16,7 +16,7 @@ import (
 
 // A group's record of bars says what each erasure names. How long ago one began is known in three ways, and the greatest age holds.
 //
-//   - The node that stamped it knows exactly, for as long as its machine stays up.
+//   - The node that logged it knows exactly, for as long as its machine stays up.
 //   - Each replica knows when it learned of it.
 //   - The leader logs the age whenever that has doubled, which outlasts a power cut.
 
@@ -29,12 +29,12 @@ const (
 	ever = time.Duration(math.MinInt64)
 )
 
-// stamp reads the machine's uptime, or else the process's.
-func (s *Service) stamp() state.Stamp {
+// moment reads the machine's uptime, or else the process's.
+func (s *Service) moment() state.Moment {
 	if boot, uptime := s.Uptimes.read(); boot != "" {
-		return state.Stamp{Node: s.Net.Self(), Clock: xxhash.Sum64String(boot), Nanos: int64(uptime)}
+		return state.Moment{Node: s.Net.Self(), Clock: xxhash.Sum64String(boot), Nanos: int64(uptime)}
 	}
-	return state.Stamp{Node: s.Net.Self(), Clock: s.processClock(), Nanos: int64(s.Runtime.Now())}
+	return state.Moment{Node: s.Net.Self(), Clock: s.processClock(), Nanos: int64(s.Runtime.Now())}
 }
 
 // logBar states an erasure that begins now. around names as much or more, for leaders that read no extent.
@@ -46,7 +46,7 @@ func (r *replica) logBar(ctx context.Context, extent state.Extent, around *leade
 	if r.svc.Control.Topology().InUse() == cluster.Release6 && around.Msgsize() <= formerStatementBytes {
 		former, _ = around.MarshalMsg(nil) // no field can fail to encode
 	}
-	barred := []state.Barred{{Extent: extent, Onsets: []state.Onset{{Stamp: r.svc.stamp()}}}}
+	barred := []state.Barred{{Extent: extent, Onsets: []state.Onset{{Moment: r.svc.moment()}}}}
 	_, _, err := r.propose(ctx, &state.Bar{}, state.Statement(former, barred))
 	return err
 }
@@ -83,34 +83,34 @@ func (r *replica) logAges(ctx context.Context) error {
 }
 
 func (s *Service) serveAges(_ context.Context, req *agesRequest) (*agesReply, error) {
-	reply, now := new(agesReply), s.stamp()
+	reply, now := new(agesReply), s.moment()
 	if r := s.replica(req.Group); r != nil {
-		reply.Ages = r.state.Ages(req.Stamps)
+		reply.Ages = r.state.Ages(req.Moments)
 	}
-	for _, stamp := range req.Stamps {
-		if stamp.SameClock(now) {
-			reply.Ages = append(reply.Ages, state.Dating{Stamp: stamp, AgeNanos: now.Nanos - stamp.Nanos})
+	for _, moment := range req.Moments {
+		if moment.SameClock(now) {
+			reply.Ages = append(reply.Ages, state.Dating{Moment: moment, AgeNanos: now.Nanos - moment.Nanos})
 		}
 	}
 	return reply, nil
 }
 
 // askAges learns what the nodes that answer in time know of some erasures.
-func (r *replica) askAges(ctx context.Context, stamps []state.Stamp) {
-	s, own := r.svc, r.svc.stamp()
+func (r *replica) askAges(ctx context.Context, moments []state.Moment) {
+	s, own := r.svc, r.svc.moment()
 	var nodes []cluster.NodeID
-	if slices.ContainsFunc(stamps, func(stamp state.Stamp) bool { return !stamp.SameClock(own) }) {
+	if slices.ContainsFunc(moments, func(moment state.Moment) bool { return !moment.SameClock(own) }) {
 		nodes = slices.Clone(s.Host.Status(r.group).Voters)
 	}
-	for _, stamp := range stamps {
-		if stamp.Node != 0 && !slices.Contains(nodes, stamp.Node) {
-			nodes = append(nodes, stamp.Node)
+	for _, moment := range moments {
+		if moment.Node != 0 && !slices.Contains(nodes, moment.Node) {
+			nodes = append(nodes, moment.Node)
 		}
 	}
 	ctx, cancel := s.Runtime.WithTimeout(ctx, witnessTime)
 	defer cancel()
 	_ = sched.Each(s.Runtime, len(nodes), len(nodes), func(i int) error {
-		reply, err := agesMethod.Call(ctx, s.Router.AnyPath(r.group), nodes[i], &agesRequest{r.group, stamps})
+		reply, err := agesMethod.Call(ctx, s.Router.AnyPath(r.group), nodes[i], &agesRequest{r.group, moments})
 		if err == nil {
 			r.state.LearnAges(reply.Ages)
 		}

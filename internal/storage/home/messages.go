@@ -74,8 +74,8 @@ type runsReply struct{ Runs []manifest.RunInfo }
 type copiesReply struct{ Files []cluster.FileRef }
 
 type agesRequest struct {
-	Group  cluster.GroupID
-	Stamps []state.Stamp
+	Group   cluster.GroupID
+	Moments []state.Moment
 }
 
 type agesReply struct{ Ages []state.Dating }

@@ -380,11 +380,11 @@ func (z *agesRequest) MarshalMsg(b []byte) (o []byte, err error) {
 	// array header, size 2
 	o = append(o, 0x92)
 	o = msgp.AppendUint32(o, uint32(z.Group))
-	o = msgp.AppendArrayHeader(o, uint32(len(z.Stamps)))
-	for za0001 := range z.Stamps {
-		o, err = z.Stamps[za0001].MarshalMsg(o)
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Moments)))
+	for za0001 := range z.Moments {
+		o, err = z.Moments[za0001].MarshalMsg(o)
 		if err != nil {
-			err = msgp.WrapError(err, "Stamps", za0001)
+			err = msgp.WrapError(err, "Moments", za0001)
 			return
 		}
 	}
@@ -415,18 +415,18 @@ func (z *agesRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		var zb0003 uint32
 		zb0003, bts, err = msgp.ReadArrayHeaderBytes(bts)
 		if err != nil {
-			err = msgp.WrapError(err, "Stamps")
+			err = msgp.WrapError(err, "Moments")
 			return
 		}
-		if cap(z.Stamps) >= int(zb0003) {
-			z.Stamps = (z.Stamps)[:zb0003]
+		if cap(z.Moments) >= int(zb0003) {
+			z.Moments = (z.Moments)[:zb0003]
 		} else {
-			z.Stamps = make([]state.Stamp, zb0003)
+			z.Moments = make([]state.Moment, zb0003)
 		}
-		for za0001 := range z.Stamps {
-			bts, err = z.Stamps[za0001].UnmarshalMsg(bts)
+		for za0001 := range z.Moments {
+			bts, err = z.Moments[za0001].UnmarshalMsg(bts)
 			if err != nil {
-				err = msgp.WrapError(err, "Stamps", za0001)
+				err = msgp.WrapError(err, "Moments", za0001)
 				return
 			}
 		}
@@ -448,8 +448,8 @@ func (z *agesRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *agesRequest) Msgsize() (s int) {
 	s = 1 + msgp.Uint32Size + msgp.ArrayHeaderSize
-	for za0001 := range z.Stamps {
-		s += z.Stamps[za0001].Msgsize()
+	for za0001 := range z.Moments {
+		s += z.Moments[za0001].Msgsize()
 	}
 	return
 }

@@ -124,15 +124,15 @@ func (p *passage) ask(ctx context.Context) error {
 }
 
 // erasuresSince returns those that name a point of the part, and may have begun at a time or later.
-func (p *passage) erasuresSince(at time.Duration) (stamps []state.Stamp) {
+func (p *passage) erasuresSince(at time.Duration) (moments []state.Moment) {
 	for _, b := range p.replica.state.BarredSince(p.awaited, at) {
 		if b.Extent.Touches(p.part) {
 			for _, o := range b.Onsets {
-				stamps = append(stamps, o.Stamp)
+				moments = append(moments, o.Moment)
 			}
 		}
 	}
-	return stamps
+	return moments
 }
 
 func (p *passage) refusal(stored string) error {

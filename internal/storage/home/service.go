@@ -104,7 +104,7 @@ type Service struct {
 	upkeep    *upkeep.Node
 	layout    atomic.Pointer[placement.Layout]
 
-	processClock func() uint64 // see stamp
+	processClock func() uint64 // see moment
 
 	admitting locks.Mutex[spread] // see admitFar
 

@@ -42,7 +42,7 @@ func (s *State) readStatement(rest []byte) []Barred {
 	)
 	after, err := msgp.Skip(rest)
 	if err != nil {
-		return s.unstamped(everything)
+		return s.untimed(everything)
 	}
 	if _, err := msgp.Skip(after); err == nil { // so no list asks for more memory than it has bytes
 		if _, err := stated.UnmarshalMsg(after); err == nil {
@@ -50,14 +50,14 @@ func (s *State) readStatement(rest []byte) []Barred {
 		}
 	}
 	if _, err := former.UnmarshalMsg(rest); err == nil {
-		return s.unstamped(DeleteExtent(former.Selectors, former.Exact, former.First, former.Last))
+		return s.untimed(DeleteExtent(former.Selectors, former.Exact, former.First, former.Last))
 	}
-	return s.unstamped(everything)
+	return s.untimed(everything)
 }
 
-// unstamped stands for erasures that had begun by the last bar.
-func (s *State) unstamped(extent Extent) []Barred {
-	return []Barred{{extent, []Onset{{Stamp: Stamp{Clock: uint64(s.group) + 1, Nanos: int64(s.LastBar)}, Index: s.LastBar}}}}
+// untimed stands for erasures that had begun by the last bar.
+func (s *State) untimed(extent Extent) []Barred {
+	return []Barred{{extent, []Onset{{Moment: Moment{Clock: uint64(s.group) + 1, Nanos: int64(s.LastBar)}, Index: s.LastBar}}}}
 }
 
 // now must not run under the lock.
@@ -123,11 +123,11 @@ func (e *AgeBars) apply(s *State, _ []byte) *Result {
 }
 
 // Ages returns what this replica knows of some erasures.
-func (s *State) Ages(stamps []Stamp) []Dating {
+func (s *State) Ages(moments []Moment) []Dating {
 	now := s.now()
 	s.mu.RLock()
 	defer s.mu.RUnlock()
-	return s.bars.ages(now, func(o *Onset) bool { return slices.Contains(stamps, o.Stamp) })
+	return s.bars.ages(now, func(o *Onset) bool { return slices.Contains(moments, o.Moment) })
 }
 
 // AgesToLog returns those that have doubled since they were last logged.
@@ -159,7 +159,7 @@ func (s *State) storedBars() []Barred {
 // restoreBars follows the counters.
 func (s *State) restoreBars(stored []Barred) {
 	if !s.SharesBars && s.LastBar != 0 {
-		stored = s.unstamped(everything)
+		stored = s.untimed(everything)
 	}
 	s.bars = stored
 	s.bars.meet(s.reachedAt)

@@ -8,7 +8,7 @@ import (
 )
 
 //go:generate go tool msgp -file bar_entries.go -o bar_entries_gen.go -io=false -tests=false -unexported
-//msgp:vartuple Barred Extent names keyedSpan Onset Stamp Dating ShareBars AgeBars statement formerStatement
+//msgp:vartuple Barred Extent names keyedSpan Onset Moment Dating ShareBars AgeBars statement formerStatement
 //msgp:replace cluster.NodeID with:uint32
 
 // Barred is the points that some erasures name, and when those began.
@@ -37,24 +37,24 @@ type keyedSpan struct {
 
 // Onset is the start of an erasure.
 type Onset struct {
-	Stamp    Stamp
+	Moment   Moment
 	Index    uint64 // of the Bar that told this group of it
 	AgeNanos int64  // the log says that it is at least so old
 
 	by time.Duration `msg:"-"` // it had begun by this time of the State's Clock; replicas differ in it
 }
 
-// Stamp is a reading of a clock that counts the time which passes on one node. Readings of two clocks do not compare.
-// A bar that has none is stamped with no Node, its group's number plus one, and its index.
-type Stamp struct {
+// Moment is a reading of a clock that counts the time which passes on one node. Readings of two clocks do not compare.
+// A bar that has none gets one with no Node, its group's number plus one, and its index.
+type Moment struct {
 	Node  cluster.NodeID
 	Clock uint64
 	Nanos int64
 }
 
-// Dating says that the erasure with a stamp is at least so old.
+// Dating says that the erasure which began at a moment is at least so old.
 type Dating struct {
-	Stamp    Stamp
+	Moment   Moment
 	AgeNanos int64
 }
 

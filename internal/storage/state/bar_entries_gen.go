@@ -19,9 +19,9 @@ func (z *AgeBars) MarshalMsg(b []byte) (o []byte, err error) {
 		o = append(o, 0x92)
 		// array header, size 3
 		o = append(o, 0x93)
-		o = msgp.AppendUint32(o, uint32(z.Ages[za0001].Stamp.Node))
-		o = msgp.AppendUint64(o, z.Ages[za0001].Stamp.Clock)
-		o = msgp.AppendInt64(o, z.Ages[za0001].Stamp.Nanos)
+		o = msgp.AppendUint32(o, uint32(z.Ages[za0001].Moment.Node))
+		o = msgp.AppendUint64(o, z.Ages[za0001].Moment.Clock)
+		o = msgp.AppendInt64(o, z.Ages[za0001].Moment.Nanos)
 		o = msgp.AppendInt64(o, z.Ages[za0001].AgeNanos)
 	}
 	return
@@ -58,7 +58,7 @@ func (z *AgeBars) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				var zb0004 uint32
 				zb0004, bts, err = msgp.ReadArrayHeaderBytes(bts)
 				if err != nil {
-					err = msgp.WrapError(err, "Ages", za0001, "Stamp")
+					err = msgp.WrapError(err, "Ages", za0001, "Moment")
 					return
 				}
 				for zb0004 > 0 {
@@ -66,25 +66,25 @@ func (z *AgeBars) UnmarshalMsg(bts []byte) (o []byte, err error) {
 						var zb0005 uint32
 						zb0005, bts, err = msgp.ReadUint32Bytes(bts)
 						if err != nil {
-							err = msgp.WrapError(err, "Ages", za0001, "Stamp", "Node")
+							err = msgp.WrapError(err, "Ages", za0001, "Moment", "Node")
 							return
 						}
-						z.Ages[za0001].Stamp.Node = cluster.NodeID(zb0005)
+						z.Ages[za0001].Moment.Node = cluster.NodeID(zb0005)
 					}
 					if zb0004--; zb0004 == 0 {
 						break
 					}
-					z.Ages[za0001].Stamp.Clock, bts, err = msgp.ReadUint64Bytes(bts)
+					z.Ages[za0001].Moment.Clock, bts, err = msgp.ReadUint64Bytes(bts)
 					if err != nil {
-						err = msgp.WrapError(err, "Ages", za0001, "Stamp", "Clock")
+						err = msgp.WrapError(err, "Ages", za0001, "Moment", "Clock")
 						return
 					}
 					if zb0004--; zb0004 == 0 {
 						break
 					}
-					z.Ages[za0001].Stamp.Nanos, bts, err = msgp.ReadInt64Bytes(bts)
+					z.Ages[za0001].Moment.Nanos, bts, err = msgp.ReadInt64Bytes(bts)
 					if err != nil {
-						err = msgp.WrapError(err, "Ages", za0001, "Stamp", "Nanos")
+						err = msgp.WrapError(err, "Ages", za0001, "Moment", "Nanos")
 						return
 					}
 					if zb0004--; zb0004 == 0 {
@@ -135,7 +135,7 @@ func (z *AgeBars) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *AgeBars) Msgsize() (s int) {
-	s = 1 + msgp.ArrayHeaderSize + (len(z.Ages) * (16 + 18 + msgp.Uint32Size + msgp.Uint64Size + msgp.Int64Size + msgp.Int64Size))
+	s = 1 + msgp.ArrayHeaderSize + (len(z.Ages) * (17 + 18 + msgp.Uint32Size + msgp.Uint64Size + msgp.Int64Size + msgp.Int64Size))
 	return
 }
 
@@ -155,9 +155,9 @@ func (z *Barred) MarshalMsg(b []byte) (o []byte, err error) {
 		o = append(o, 0x93)
 		// array header, size 3
 		o = append(o, 0x93)
-		o = msgp.AppendUint32(o, uint32(z.Onsets[za0001].Stamp.Node))
-		o = msgp.AppendUint64(o, z.Onsets[za0001].Stamp.Clock)
-		o = msgp.AppendInt64(o, z.Onsets[za0001].Stamp.Nanos)
+		o = msgp.AppendUint32(o, uint32(z.Onsets[za0001].Moment.Node))
+		o = msgp.AppendUint64(o, z.Onsets[za0001].Moment.Clock)
+		o = msgp.AppendInt64(o, z.Onsets[za0001].Moment.Nanos)
 		o = msgp.AppendUint64(o, z.Onsets[za0001].Index)
 		o = msgp.AppendInt64(o, z.Onsets[za0001].AgeNanos)
 	}
@@ -237,7 +237,7 @@ func (z *Barred) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				var zb0005 uint32
 				zb0005, bts, err = msgp.ReadArrayHeaderBytes(bts)
 				if err != nil {
-					err = msgp.WrapError(err, "Onsets", za0001, "Stamp")
+					err = msgp.WrapError(err, "Onsets", za0001, "Moment")
 					return
 				}
 				for zb0005 > 0 {
@@ -245,25 +245,25 @@ func (z *Barred) UnmarshalMsg(bts []byte) (o []byte, err error) {
 						var zb0006 uint32
 						zb0006, bts, err = msgp.ReadUint32Bytes(bts)
 						if err != nil {
-							err = msgp.WrapError(err, "Onsets", za0001, "Stamp", "Node")
+							err = msgp.WrapError(err, "Onsets", za0001, "Moment", "Node")
 							return
 						}
-						z.Onsets[za0001].Stamp.Node = cluster.NodeID(zb0006)
+						z.Onsets[za0001].Moment.Node = cluster.NodeID(zb0006)
 					}
 					if zb0005--; zb0005 == 0 {
 						break
 					}
-					z.Onsets[za0001].Stamp.Clock, bts, err = msgp.ReadUint64Bytes(bts)
+					z.Onsets[za0001].Moment.Clock, bts, err = msgp.ReadUint64Bytes(bts)
 					if err != nil {
-						err = msgp.WrapError(err, "Onsets", za0001, "Stamp", "Clock")
+						err = msgp.WrapError(err, "Onsets", za0001, "Moment", "Clock")
 						return
 					}
 					if zb0005--; zb0005 == 0 {
 						break
 					}
-					z.Onsets[za0001].Stamp.Nanos, bts, err = msgp.ReadInt64Bytes(bts)
+					z.Onsets[za0001].Moment.Nanos, bts, err = msgp.ReadInt64Bytes(bts)
 					if err != nil {
-						err = msgp.WrapError(err, "Onsets", za0001, "Stamp", "Nanos")
+						err = msgp.WrapError(err, "Onsets", za0001, "Moment", "Nanos")
 						return
 					}
 					if zb0005--; zb0005 == 0 {
@@ -322,7 +322,7 @@ func (z *Barred) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Barred) Msgsize() (s int) {
-	s = 1 + 1 + msgp.Int64Size + msgp.Int64Size + msgp.BytesPrefixSize + len(z.Extent.Names) + msgp.ArrayHeaderSize + (len(z.Onsets) * (22 + 18 + msgp.Uint32Size + msgp.Uint64Size + msgp.Int64Size + msgp.Uint64Size + msgp.Int64Size))
+	s = 1 + 1 + msgp.Int64Size + msgp.Int64Size + msgp.BytesPrefixSize + len(z.Extent.Names) + msgp.ArrayHeaderSize + (len(z.Onsets) * (23 + 18 + msgp.Uint32Size + msgp.Uint64Size + msgp.Int64Size + msgp.Uint64Size + msgp.Int64Size))
 	return
 }
 
@@ -333,9 +333,9 @@ func (z *Dating) MarshalMsg(b []byte) (o []byte, err error) {
 	o = append(o, 0x92)
 	// array header, size 3
 	o = append(o, 0x93)
-	o = msgp.AppendUint32(o, uint32(z.Stamp.Node))
-	o = msgp.AppendUint64(o, z.Stamp.Clock)
-	o = msgp.AppendInt64(o, z.Stamp.Nanos)
+	o = msgp.AppendUint32(o, uint32(z.Moment.Node))
+	o = msgp.AppendUint64(o, z.Moment.Clock)
+	o = msgp.AppendInt64(o, z.Moment.Nanos)
 	o = msgp.AppendInt64(o, z.AgeNanos)
 	return
 }
@@ -352,7 +352,7 @@ func (z *Dating) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		var zb0002 uint32
 		zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
 		if err != nil {
-			err = msgp.WrapError(err, "Stamp")
+			err = msgp.WrapError(err, "Moment")
 			return
 		}
 		for zb0002 > 0 {
@@ -360,25 +360,25 @@ func (z *Dating) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				var zb0003 uint32
 				zb0003, bts, err = msgp.ReadUint32Bytes(bts)
 				if err != nil {
-					err = msgp.WrapError(err, "Stamp", "Node")
+					err = msgp.WrapError(err, "Moment", "Node")
 					return
 				}
-				z.Stamp.Node = cluster.NodeID(zb0003)
+				z.Moment.Node = cluster.NodeID(zb0003)
 			}
 			if zb0002--; zb0002 == 0 {
 				break
 			}
-			z.Stamp.Clock, bts, err = msgp.ReadUint64Bytes(bts)
+			z.Moment.Clock, bts, err = msgp.ReadUint64Bytes(bts)
 			if err != nil {
-				err = msgp.WrapError(err, "Stamp", "Clock")
+				err = msgp.WrapError(err, "Moment", "Clock")
 				return
 			}
 			if zb0002--; zb0002 == 0 {
 				break
 			}
-			z.Stamp.Nanos, bts, err = msgp.ReadInt64Bytes(bts)
+			z.Moment.Nanos, bts, err = msgp.ReadInt64Bytes(bts)
 			if err != nil {
-				err = msgp.WrapError(err, "Stamp", "Nanos")
+				err = msgp.WrapError(err, "Moment", "Nanos")
 				return
 			}
 			if zb0002--; zb0002 == 0 {
@@ -484,15 +484,81 @@ func (z *Extent) Msgsize() (s int) {
 }
 
 // MarshalMsg implements msgp.Marshaler
+func (z Moment) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 3
+	o = append(o, 0x93)
+	o = msgp.AppendUint32(o, uint32(z.Node))
+	o = msgp.AppendUint64(o, z.Clock)
+	o = msgp.AppendInt64(o, z.Nanos)
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *Moment) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		{
+			var zb0002 uint32
+			zb0002, bts, err = msgp.ReadUint32Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Node")
+				return
+			}
+			z.Node = cluster.NodeID(zb0002)
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.Clock, bts, err = msgp.ReadUint64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Clock")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.Nanos, bts, err = msgp.ReadInt64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Nanos")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		for ; zb0001 > 0; zb0001-- {
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z Moment) Msgsize() (s int) {
+	s = 1 + msgp.Uint32Size + msgp.Uint64Size + msgp.Int64Size
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
 func (z *Onset) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// array header, size 3
 	o = append(o, 0x93)
 	// array header, size 3
 	o = append(o, 0x93)
-	o = msgp.AppendUint32(o, uint32(z.Stamp.Node))
-	o = msgp.AppendUint64(o, z.Stamp.Clock)
-	o = msgp.AppendInt64(o, z.Stamp.Nanos)
+	o = msgp.AppendUint32(o, uint32(z.Moment.Node))
+	o = msgp.AppendUint64(o, z.Moment.Clock)
+	o = msgp.AppendInt64(o, z.Moment.Nanos)
 	o = msgp.AppendUint64(o, z.Index)
 	o = msgp.AppendInt64(o, z.AgeNanos)
 	return
@@ -510,7 +576,7 @@ func (z *Onset) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		var zb0002 uint32
 		zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
 		if err != nil {
-			err = msgp.WrapError(err, "Stamp")
+			err = msgp.WrapError(err, "Moment")
 			return
 		}
 		for zb0002 > 0 {
@@ -518,25 +584,25 @@ func (z *Onset) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				var zb0003 uint32
 				zb0003, bts, err = msgp.ReadUint32Bytes(bts)
 				if err != nil {
-					err = msgp.WrapError(err, "Stamp", "Node")
+					err = msgp.WrapError(err, "Moment", "Node")
 					return
 				}
-				z.Stamp.Node = cluster.NodeID(zb0003)
+				z.Moment.Node = cluster.NodeID(zb0003)
 			}
 			if zb0002--; zb0002 == 0 {
 				break
 			}
-			z.Stamp.Clock, bts, err = msgp.ReadUint64Bytes(bts)
+			z.Moment.Clock, bts, err = msgp.ReadUint64Bytes(bts)
 			if err != nil {
-				err = msgp.WrapError(err, "Stamp", "Clock")
+				err = msgp.WrapError(err, "Moment", "Clock")
 				return
 			}
 			if zb0002--; zb0002 == 0 {
 				break
 			}
-			z.Stamp.Nanos, bts, err = msgp.ReadInt64Bytes(bts)
+			z.Moment.Nanos, bts, err = msgp.ReadInt64Bytes(bts)
 			if err != nil {
-				err = msgp.WrapError(err, "Stamp", "Nanos")
+				err = msgp.WrapError(err, "Moment", "Nanos")
 				return
 			}
 			if zb0002--; zb0002 == 0 {
@@ -660,72 +726,6 @@ func (z *ShareBars) Msgsize() (s int) {
 	for za0001 := range z.Barred {
 		s += z.Barred[za0001].Msgsize()
 	}
-	return
-}
-
-// MarshalMsg implements msgp.Marshaler
-func (z Stamp) MarshalMsg(b []byte) (o []byte, err error) {
-	o = msgp.Require(b, z.Msgsize())
-	// array header, size 3
-	o = append(o, 0x93)
-	o = msgp.AppendUint32(o, uint32(z.Node))
-	o = msgp.AppendUint64(o, z.Clock)
-	o = msgp.AppendInt64(o, z.Nanos)
-	return
-}
-
-// UnmarshalMsg implements msgp.Unmarshaler
-func (z *Stamp) UnmarshalMsg(bts []byte) (o []byte, err error) {
-	var zb0001 uint32
-	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err)
-		return
-	}
-	for zb0001 > 0 {
-		{
-			var zb0002 uint32
-			zb0002, bts, err = msgp.ReadUint32Bytes(bts)
-			if err != nil {
-				err = msgp.WrapError(err, "Node")
-				return
-			}
-			z.Node = cluster.NodeID(zb0002)
-		}
-		if zb0001--; zb0001 == 0 {
-			break
-		}
-		z.Clock, bts, err = msgp.ReadUint64Bytes(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "Clock")
-			return
-		}
-		if zb0001--; zb0001 == 0 {
-			break
-		}
-		z.Nanos, bts, err = msgp.ReadInt64Bytes(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "Nanos")
-			return
-		}
-		if zb0001--; zb0001 == 0 {
-			break
-		}
-		for ; zb0001 > 0; zb0001-- {
-			bts, err = msgp.Skip(bts)
-			if err != nil {
-				err = msgp.WrapError(err)
-				return
-			}
-		}
-	}
-	o = bts
-	return
-}
-
-// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
-func (z Stamp) Msgsize() (s int) {
-	s = 1 + msgp.Uint32Size + msgp.Uint64Size + msgp.Int64Size
 	return
 }
 
@@ -1156,9 +1156,9 @@ func (z *statement) MarshalMsg(b []byte) (o []byte, err error) {
 			o = append(o, 0x93)
 			// array header, size 3
 			o = append(o, 0x93)
-			o = msgp.AppendUint32(o, uint32(z.Barred[za0001].Onsets[za0002].Stamp.Node))
-			o = msgp.AppendUint64(o, z.Barred[za0001].Onsets[za0002].Stamp.Clock)
-			o = msgp.AppendInt64(o, z.Barred[za0001].Onsets[za0002].Stamp.Nanos)
+			o = msgp.AppendUint32(o, uint32(z.Barred[za0001].Onsets[za0002].Moment.Node))
+			o = msgp.AppendUint64(o, z.Barred[za0001].Onsets[za0002].Moment.Clock)
+			o = msgp.AppendInt64(o, z.Barred[za0001].Onsets[za0002].Moment.Nanos)
 			o = msgp.AppendUint64(o, z.Barred[za0001].Onsets[za0002].Index)
 			o = msgp.AppendInt64(o, z.Barred[za0001].Onsets[za0002].AgeNanos)
 		}
@@ -1258,7 +1258,7 @@ func (z *statement) UnmarshalMsg(bts []byte) (o []byte, err error) {
 						var zb0007 uint32
 						zb0007, bts, err = msgp.ReadArrayHeaderBytes(bts)
 						if err != nil {
-							err = msgp.WrapError(err, "Barred", za0001, "Onsets", za0002, "Stamp")
+							err = msgp.WrapError(err, "Barred", za0001, "Onsets", za0002, "Moment")
 							return
 						}
 						for zb0007 > 0 {
@@ -1266,25 +1266,25 @@ func (z *statement) UnmarshalMsg(bts []byte) (o []byte, err error) {
 								var zb0008 uint32
 								zb0008, bts, err = msgp.ReadUint32Bytes(bts)
 								if err != nil {
-									err = msgp.WrapError(err, "Barred", za0001, "Onsets", za0002, "Stamp", "Node")
+									err = msgp.WrapError(err, "Barred", za0001, "Onsets", za0002, "Moment", "Node")
 									return
 								}
-								z.Barred[za0001].Onsets[za0002].Stamp.Node = cluster.NodeID(zb0008)
+								z.Barred[za0001].Onsets[za0002].Moment.Node = cluster.NodeID(zb0008)
 							}
 							if zb0007--; zb0007 == 0 {
 								break
 							}
-							z.Barred[za0001].Onsets[za0002].Stamp.Clock, bts, err = msgp.ReadUint64Bytes(bts)
+							z.Barred[za0001].Onsets[za0002].Moment.Clock, bts, err = msgp.ReadUint64Bytes(bts)
 							if err != nil {
-								err = msgp.WrapError(err, "Barred", za0001, "Onsets", za0002, "Stamp", "Clock")
+								err = msgp.WrapError(err, "Barred", za0001, "Onsets", za0002, "Moment", "Clock")
 								return
 							}
 							if zb0007--; zb0007 == 0 {
 								break
 							}
-							z.Barred[za0001].Onsets[za0002].Stamp.Nanos, bts, err = msgp.ReadInt64Bytes(bts)
+							z.Barred[za0001].Onsets[za0002].Moment.Nanos, bts, err = msgp.ReadInt64Bytes(bts)
 							if err != nil {
-								err = msgp.WrapError(err, "Barred", za0001, "Onsets", za0002, "Stamp", "Nanos")
+								err = msgp.WrapError(err, "Barred", za0001, "Onsets", za0002, "Moment", "Nanos")
 								return
 							}
 							if zb0007--; zb0007 == 0 {
@@ -1357,7 +1357,7 @@ func (z *statement) UnmarshalMsg(bts []byte) (o []byte, err error) {
 func (z *statement) Msgsize() (s int) {
 	s = 1 + msgp.ArrayHeaderSize
 	for za0001 := range z.Barred {
-		s += 1 + 1 + msgp.Int64Size + msgp.Int64Size + msgp.BytesPrefixSize + len(z.Barred[za0001].Extent.Names) + msgp.ArrayHeaderSize + (len(z.Barred[za0001].Onsets) * (22 + 18 + msgp.Uint32Size + msgp.Uint64Size + msgp.Int64Size + msgp.Uint64Size + msgp.Int64Size))
+		s += 1 + 1 + msgp.Int64Size + msgp.Int64Size + msgp.BytesPrefixSize + len(z.Barred[za0001].Extent.Names) + msgp.ArrayHeaderSize + (len(z.Barred[za0001].Onsets) * (23 + 18 + msgp.Uint32Size + msgp.Uint64Size + msgp.Int64Size + msgp.Uint64Size + msgp.Int64Size))
 	}
 	return
 }

@@ -22,8 +22,8 @@ const (
 // It trusts no wall clock. An erasure has an age that it has surely reached, so any word of a greater one may be taken.
 type barRecord []Barred
 
-// SameClock reports whether two stamps can be compared.
-func (s Stamp) SameClock(other Stamp) bool { return s.Node == other.Node && s.Clock == other.Clock }
+// SameClock reports whether two moments can be compared.
+func (s Moment) SameClock(other Moment) bool { return s.Node == other.Node && s.Clock == other.Clock }
 
 func (o *Onset) age(now time.Duration) time.Duration { return min(now-o.by, greatestAge) }
 
@@ -48,8 +48,8 @@ func (r barRecord) find(extent Extent) int {
 	return slices.IndexFunc(r, func(b Barred) bool { return b.Extent.like(extent) })
 }
 
-func (b *Barred) onsetBy(clock Stamp) int {
-	return slices.IndexFunc(b.Onsets, func(o Onset) bool { return o.Stamp.SameClock(clock) })
+func (b *Barred) onsetBy(clock Moment) int {
+	return slices.IndexFunc(b.Onsets, func(o Onset) bool { return o.Moment.SameClock(clock) })
 }
 
 func (r barRecord) has(b Barred) bool {
@@ -58,8 +58,8 @@ func (r barRecord) has(b Barred) bool {
 		return false
 	}
 	return !slices.ContainsFunc(b.Onsets, func(o Onset) bool {
-		i := r[at].onsetBy(o.Stamp)
-		return i < 0 || r[at].Onsets[i].Stamp.Nanos < o.Stamp.Nanos
+		i := r[at].onsetBy(o.Moment)
+		return i < 0 || r[at].Onsets[i].Moment.Nanos < o.Moment.Nanos
 	})
 }
 
@@ -86,13 +86,13 @@ func (r *barRecord) merge(b Barred) {
 
 // note keeps the later of two onsets by one clock, as that keeps out all the writes which the earlier would.
 func (b *Barred) note(o Onset) {
-	i := b.onsetBy(o.Stamp)
+	i := b.onsetBy(o.Moment)
 	if i < 0 {
 		b.Onsets = append(b.Onsets, o)
 		return
 	}
 	index := max(o.Index, b.Onsets[i].Index)
-	if o.Stamp.Nanos > b.Onsets[i].Stamp.Nanos {
+	if o.Moment.Nanos > b.Onsets[i].Moment.Nanos {
 		b.Onsets[i] = o
 	}
 	b.Onsets[i].Index = index
@@ -110,10 +110,10 @@ func (b *Barred) loggedAge() time.Duration {
 
 // dropOldClocks makes one of the onsets whose ages are no longer counted.
 func (b *Barred) dropOldClocks() {
-	isOld := func(o Onset) bool { return o.AgeNanos >= int64(greatestAge) && o.Stamp != Stamp{} }
+	isOld := func(o Onset) bool { return o.AgeNanos >= int64(greatestAge) && o.Moment != Moment{} }
 	for i := slices.IndexFunc(b.Onsets, isOld); i >= 0; i = slices.IndexFunc(b.Onsets, isOld) {
 		old := b.Onsets[i]
-		old.Stamp, b.Onsets = Stamp{}, slices.Delete(b.Onsets, i, i+1)
+		old.Moment, b.Onsets = Moment{}, slices.Delete(b.Onsets, i, i+1)
 		b.note(old)
 	}
 }
@@ -144,19 +144,19 @@ func (r *barRecord) trim() {
 func (r barRecord) ages(now time.Duration, wanted func(*Onset) bool) (ages []Dating) {
 	for o := range r.onsets {
 		if wanted(o) {
-			ages = append(ages, Dating{o.Stamp, int64(o.age(now))})
+			ages = append(ages, Dating{o.Moment, int64(o.age(now))})
 		}
 	}
 	return ages
 }
 
 func (r barRecord) date(ages []Dating, now time.Duration, logged bool) {
-	byStamp := make(map[Stamp]int64, len(ages))
+	byMoment := make(map[Moment]int64, len(ages))
 	for _, d := range ages {
-		byStamp[d.Stamp] = max(byStamp[d.Stamp], d.AgeNanos)
+		byMoment[d.Moment] = max(byMoment[d.Moment], d.AgeNanos)
 	}
 	for o := range r.onsets {
-		age := byStamp[o.Stamp]
+		age := byMoment[o.Moment]
 		if o.by = min(o.by, now-time.Duration(age)); logged {
 			o.AgeNanos = max(o.AgeNanos, age)
 		}

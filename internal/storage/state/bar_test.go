@@ -32,8 +32,8 @@ func textAt(name string, at int64) []byte {
 	return b.Split(1)[0].Data
 }
 
-func stating(extent Extent, stamp Stamp) []byte {
-	return Statement(nil, []Barred{{extent, []Onset{{Stamp: stamp}}}})
+func stating(extent Extent, moment Moment) []byte {
+	return Statement(nil, []Barred{{extent, []Onset{{Moment: moment}}}})
 }
 
 func keepsOut(s *State, part []byte, arrived time.Duration) bool {
@@ -80,7 +80,7 @@ func TestAFullRecordForgetsNoErasure(t *testing.T) {
 			spans = append(spans, Replaced{fieldOf(strconv.Itoa(rng.Int())), i, i})
 		}
 		began = append(began, clock.at)
-		do(&Bar{}, stating(ReplaceExtent(spans), Stamp{1, rng.Uint64N(5), int64(clock.at)}))
+		do(&Bar{}, stating(ReplaceExtent(spans), Moment{1, rng.Uint64N(5), int64(clock.at)}))
 		other.want("the latest is exact", !keepsOut(leader, numberAt("other", i), 0))
 		if clock.at += time.Second; i >= 40 {
 			clock.at += time.Minute << rng.IntN(18)
@@ -112,7 +112,7 @@ func TestBarsOfEarlierReleasesAreInNoCheckpointUntilTheyAreShared(t *testing.T) 
 func FuzzStatement(f *testing.F) {
 	former, _ := (&formerStatement{Selectors: []string{"v"}}).MarshalMsg(nil)
 	f.Add(former)
-	f.Add(stating(everything, Stamp{1, 2, 3}))
+	f.Add(stating(everything, Moment{1, 2, 3}))
 	f.Fuzz(func(t *testing.T, rest []byte) {
 		r := replayed{New(0), t}
 		r.do(&ShareBars{}, nil)
