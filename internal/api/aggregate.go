@@ -194,7 +194,11 @@ func (s *server) aggregate(w *response, r *http.Request) error {
 	}
 	setSpentHeaders(w.Header(), answer.Snapshot, answer.Cost, time.Since(start))
 	if opts := tableOf(r); opts != nil {
-		return s.sendFlat(w, opts, flat.OfAggregates(answer, wantsText(&req.Scope)), answer.Release)
+		table := flat.OfAggregates(answer, wantsText(&req.Scope))
+		if opts.wide && (req.Kinds == series.NumbersAndText || flat.HasBothKinds(table.Series)) {
+			table = table.KindsApart()
+		}
+		return s.sendFlat(w, opts, table, answer.Release)
 	}
 	sendTable(s, w, answer, len(answer.T), chartjson.WriteAggregates, arrowio.WriteAggregates, answer.Release)
 	return nil

@@ -110,6 +110,9 @@ func sumBills(groups []*groupPlan) (total wire.Bill) {
 }
 
 func (q *query) askOnce(ctx context.Context, req wire.ResolveRequest, exact []series.Series, want asking) ([]*groupPlan, error) {
+	if q.matchesNothing() {
+		return nil, nil
+	}
 	var tasks []scatter.Task
 	work := resolveWork
 	req.Kinds = uint8(q.scope.Kinds)

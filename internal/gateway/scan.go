@@ -115,6 +115,11 @@ func (q *query) planScan(ctx context.Context, items []*scan.Item, last int64) (*
 				"the plan of %d items passes %d MiB after %d of them, with %d series; fewer formulas or fewer devices would fit", len(items), chart.BudgetBytes>>20, i+1, len(lines))
 		}
 	}
+	if scan.KindsOf(items) != series.NumbersElseText { // or the replicas have decided
+		if lines, err = q.withoutYielding(ctx, lines); err != nil {
+			return nil, err
+		}
+	}
 	s.cut(lines, q.spec.Start, last)
 	return s, s.refuseNamesakes()
 }

@@ -8,7 +8,10 @@ mutant turns-second-pass gateway/fold.go 'if len(pauses) == 0 {' 'if len(pauses)
 mutant turns-refused sampling/fold/turns.go 'if sum.showsDevices() {' 'if true {' ./internal/sampling/fold -run MayBeOneDevice
 mutant turns-idle sampling/fold/suspects.go ' + t.idle + ' ' + ' ./internal/sampling/fold -run MayBeOneDevice
 mutant turns-blips sampling/fold/suspects.go 't.points <= fillable {' 't.points <= 0*fillable {' ./internal/sampling/fold -run RightOrRefused/single
-mutant turns-short sampling/fold/bursts.go 'withinAStep := w.first' 'withinAStep := false && w.first' ./internal/sampling/fold -run 'MayBeOneDevice'
+mutant turns-short sampling/fold/bursts.go 'withinAStep := w.first' 'withinAStep := false && w.first' ./internal/sampling/fold -run MayBeOneDevice
 mutant increase-apart sampling/fold/spec.go 'p.area != "" && !p.rises() &&' 'p.area != "" &&' ./internal/sampling/fold -run OwnRises
 mutant increase-exact sampling/fold/cell.go 'rounds := !p.ExactIncrease' 'rounds := true' ./internal/sampling/fold -run OwnRises
 mutant turns-uncut sampling/fold/turns.go 'if !named || uint64(len(s.bursts)) != t.cuts+1 {' 'if !named {' ./internal/sampling/fold -run SkipsTheCheck
+mutant kinds-counted storage/home/read.go 'found[unsure[i].Series] = n > 0' 'found[unsure[i].Series] = n >= 0' ./internal/storage/home -run MeansItsText
+mutant kinds-beside gateway/kinds.go 'return l.YieldsToNumbers && found' 'return false && found' ./internal/e2e -run WhateverStandsBeside
+mutant kinds-older gateway/kinds.go 'return q.scope.Kinds ==' 'return false && q.scope.Kinds ==' ./internal/gateway -run AskedForText

@@ -4,6 +4,7 @@ import (
 	"maps"
 	"math"
 	"slices"
+	"strings"
 
 	"github.com/shardline/shardline/internal/model/series"
 )
@@ -17,15 +18,66 @@ func NamesOf(all []series.Series) []string {
 	return slices.Sorted(maps.Keys(seen))
 }
 
+// HasBothKinds reports whether some series are the numbers and the text of one field of a device.
+func HasBothKinds(all []series.Series) bool {
+	return len(textBesideNumbers(all)) > 0
+}
+
+func textBesideNumbers(all []series.Series) map[series.Series]bool {
+	text, both := map[series.Series]series.Series{}, map[series.Series]bool{}
+	for _, s := range all {
+		if series.IsText(s.Name) {
+			text[s.Numbers()] = s
+		}
+	}
+	for _, s := range all {
+		if other, ok := text[s]; ok {
+			both[other] = true
+		}
+	}
+	return both
+}
+
+// KindsApart returns a table in which a field's text fills no column that its numbers do, but for the first. So both fit in a wide
+// row. The counts and times of text get columns of their own, such as count_text.
+func (t *Table) KindsApart() *Table {
+	apart, beside := *t, textBesideNumbers(t.Series)
+	apart.Columns = slices.Clone(t.Columns)
+	var shared []int
+	for i, c := range t.Columns {
+		if i > 0 && (c.Kind == Integer || c.Kind == Time) {
+			c.Name += "_text"
+			apart.Columns, shared = append(apart.Columns, c), append(shared, i)
+		}
+	}
+	apart.Block = func(i int) *Block {
+		b := t.Block(i)
+		for _, c := range shared {
+			var own Cells
+			if series.IsText(b.Series.Name) {
+				own = b.Cells[c]
+			}
+			if b.Cells = append(b.Cells, own); beside[b.Series] {
+				b.Cells[c] = Cells{}
+			}
+		}
+		return b
+	}
+	return &apart
+}
+
 // Widen returns a table with a row for each device and each integer of the first column, which must ascend within a series.
 // It has the other columns once for each of some sorted fields: power_mean and power_max, or just power if there is one.
 func (t *Table) Widen(fields []string) *Table {
 	wide, each := &Table{Layout: Layout{Wide: true, Snapshot: t.Snapshot, Columns: t.Columns[:1:1]}}, t.Columns[1:]
+	lone := len(each) == 1 || len(each) == 2 && each[1].Name == each[0].Name+"_text"
 	taken := map[string]bool{t.Columns[0].Name: true}
 	for _, field := range fields {
 		for _, c := range each {
-			if c.Name = field + "_" + c.Name; len(each) == 1 {
-				c.Name = field
+			if rest, _ := strings.CutPrefix(c.Name, each[0].Name); lone {
+				c.Name = field + rest
+			} else {
+				c.Name = field + "_" + c.Name
 			}
 			for taken[c.Name] {
 				c.Name += "_"
@@ -64,6 +116,9 @@ func (b *Block) join(blocks []*Block, fields []string, keyKind Kind) {
 	for _, one := range blocks {
 		field, _ := slices.BinarySearch(fields, series.Field(one.Series.Name))
 		for c, cells := range one.Cells[1:] {
+			if len(cells.Integers)+len(cells.Floats)+len(cells.Texts) == 0 { // the column is for the field's other kind
+				continue
+			}
 			if one.Rows < b.Rows { // filling in the gaps could take far more memory than the answer
 				cells.place = func(row int) (int, bool) { return slices.BinarySearch(one.Cells[0].Integers, keys[row]) }
 			}

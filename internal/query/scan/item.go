@@ -144,6 +144,8 @@ type Line struct {
 	Series series.Series
 	Item   *Item
 	Inputs []series.Series // zero for a test
+	// YieldsToNumbers says that it is text which the request means only if its field has no numbers.
+	YieldsToNumbers bool
 }
 
 // Matcher returns a function that reports whether any of some valid selectors, or a list, has a series.
@@ -162,7 +164,7 @@ func Matcher(selectors []string, exact []series.Series) func(series.Series) bool
 
 // Lines returns those that the item has among some sorted stored series, or on their devices. with has the series of With.
 func (it *Item) Lines(stored []series.Series, with map[string]series.Series) (lines []*Line) {
-	matches, seen := Matcher(it.selectors, it.exact), map[series.Series]bool{}
+	matches, named, seen := Matcher(it.selectors, it.exact), Matcher(nil, it.exact), map[series.Series]bool{}
 	if it.derived != nil {
 		matches = Matcher([]string{fieldsOf(it.derived.Devices, nil)}, nil)
 	}
@@ -170,8 +172,10 @@ func (it *Item) Lines(stored []series.Series, with map[string]series.Series) (li
 		if it.derived != nil {
 			s.Name = it.derived.Name
 		}
-		if !seen[s] && (len(it.fields) == 0 || slices.Contains(it.fields, s.Name)) && (matches(s) || series.IsText(s.Name) && matches(s.Numbers())) && it.takesKind(s, stored) {
-			lines, seen[s] = append(lines, it.line(s, with)), true
+		if !seen[s] && (len(it.fields) == 0 || slices.Contains(it.fields, s.Name)) && (matches(s) || series.IsText(s.Name) && matches(s.Numbers())) && it.takesKind(s, named) {
+			l := it.line(s, with)
+			l.YieldsToNumbers = it.kinds == series.NumbersElseText && series.IsText(s.Name) && !named(s)
+			lines, seen[s] = append(lines, l), true
 		}
 	}
 	return lines

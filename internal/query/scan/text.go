@@ -66,18 +66,12 @@ func KindsOf(items []*Item) series.Kinds {
 	return kinds
 }
 
-// takesKind leaves out a stored series that came only for the sake of some input.
-func (it *Item) takesKind(s series.Series, stored []series.Series) bool {
-	switch {
-	case it.derived != nil:
-		return true
-	case !series.IsText(s.Name):
-		return it.kinds != series.OnlyText
-	case it.kinds == series.OnlyText || it.kinds == series.NumbersAndText:
-		return true
+// takesKind leaves out a stored series that came only for the sake of some input. See also Line.YieldsToNumbers.
+func (it *Item) takesKind(s series.Series, named func(series.Series) bool) bool {
+	if series.IsText(s.Name) {
+		return it.kinds != series.OnlyNumbers || named(s)
 	}
-	_, hasNumbers := slices.BinarySearchFunc(stored, s.Numbers(), series.Compare)
-	return it.kinds == series.NumbersElseText && !hasNumbers || slices.Contains(it.exact, s)
+	return it.kinds != series.OnlyText
 }
 
 // MayRead reports whether a series could be that of an input of text.

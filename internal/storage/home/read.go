@@ -2,11 +2,13 @@ package home
 
 import (
 	"context"
+	"math"
 	"slices"
 	"time"
 
 	"github.com/shardline/shardline/internal/format/manifest"
 	"github.com/shardline/shardline/internal/model/cluster"
+	"github.com/shardline/shardline/internal/model/series"
 	"github.com/shardline/shardline/internal/storage/state"
 )
 
@@ -48,6 +50,9 @@ func (s *Service) ReadOnCore(ctx context.Context, group cluster.GroupID, index u
 	paced.Fetch = func(wanted []state.Shelved) ([]*state.Table, error) {
 		return s.fetch(ctx, s.manifests.requests, wanted, offCore)
 	}
+	paced.HavePoints = func(names []series.Series) (map[series.Series]bool, error) {
+		return s.haveNumbers(ctx, group, index, sel.Generation, names, offCore)
+	}
 	reading, unsealing, err := r.state.Read(index, &paced)
 	if err == nil && sel.Strings != nil {
 		return reading, offCore(ctx, func() error { return s.finishStrings(ctx, reading, unsealing, sel) })
@@ -85,6 +90,38 @@ func (s *Service) ReadOnCore(ctx context.Context, group cluster.GroupID, index u
 		err = offCore(ctx, func() error { return s.tellTwinsApart(ctx, group, index, sel, reading.Views) })
 	}
 	return reading, err
+}
+
+// haveNumbers says which of some series of numbers have a point, at any time.
+func (s *Service) haveNumbers(ctx context.Context, group cluster.GroupID, index, generation uint64, names []series.Series,
+	offCore func(ctx context.Context, wait func() error) error,
+) (map[series.Series]bool, error) {
+	ever := &Selection{Exact: names, First: math.MinInt64, Last: math.MaxInt64, NamesOnly: true, Generation: generation, Kinds: new(series.OnlyNumbers)}
+	reading, err := s.ReadOnCore(ctx, group, index, ever, offCore)
+	if err != nil {
+		return nil, err
+	}
+	found := map[series.Series]bool{}
+	for i := range reading.Views {
+		found[reading.Views[i].Series] = !reading.Views[i].MayBeEmpty
+	}
+	for unsure := range slices.Chunk(slices.DeleteFunc(reading.Views, func(v View) bool { return !v.MayBeEmpty }), probesPerCall) {
+		ids := make([]uint32, len(unsure))
+		for i := range unsure {
+			ids[i] = unsure[i].ID
+		}
+		err := offCore(ctx, func() error {
+			counts, err := s.Count(ctx, group, index, ids, ever.First, ever.Last)
+			for i, n := range counts {
+				found[unsure[i].Series] = n > 0
+			}
+			return err
+		})
+		if err != nil {
+			return nil, err
+		}
+	}
+	return found, nil
 }
 
 // scanTurn is how long a scan keeps its core while others wait for one.

@@ -5,6 +5,7 @@ import (
 
 	"github.com/shardline/shardline/internal/model/cluster"
 	"github.com/shardline/shardline/internal/model/selector"
+	"github.com/shardline/shardline/internal/model/series"
 )
 
 // A request decides how long its selectors take, and applying the log needs the lock. So a read lets go of the lock
@@ -50,9 +51,10 @@ func errReplaced(group cluster.GroupID) error {
 // choice collects the series of a read.
 type choice struct {
 	*reading
-	records  []*record
-	doubtful map[*record]struct{} // it takes manifests to tell whether these have points in the span
-	distinct int                  // how many there were when repeats were last removed
+	records   []*record
+	doubtful  map[*record]struct{}      // it takes manifests to tell whether these have points in the span
+	undecided map[series.Series]*record // text that is wanted only if these numbers have no point
+	distinct  int                       // how many there were when repeats were last removed
 }
 
 // choose returns the selected series, sorted by ID.
@@ -78,7 +80,7 @@ func (rd *reading) choose() ([]*record, error) {
 		}
 		c.records = append(c.records, r)
 	}
-	if !c.settle() || !c.removeRepeats() {
+	if !c.decideKinds() || !c.settle() || !c.removeRepeats() {
 		return nil, rd.err
 	}
 	return c.records, nil

@@ -1,13 +1,31 @@
 package state
 
 import (
+	"maps"
 	"math"
+	"slices"
 
 	"github.com/shardline/shardline/internal/model/series"
 )
 
-// add is addAnyKind for a series of the kinds that the read wants.
-func (c *choice) add(r *record) bool { return !c.wants(r) || c.addAnyKind(r) }
+// add is addAnyKind for a series of the kinds that the read wants. It leaves text undecided if that takes a file to tell.
+func (c *choice) add(r *record) bool {
+	switch kinds := c.sel.Kinds; {
+	case kinds == nil:
+	case !series.IsText(r.name):
+		return *kinds == series.OnlyText || c.addAnyKind(r)
+	case *kinds == series.OnlyNumbers:
+		return true
+	case *kinds == series.NumbersElseText:
+		if numbers := c.s.index.find(r.series().Numbers()); numbers != nil {
+			if !c.s.newReading(c.index, &Selection{First: math.MinInt64, Last: math.MaxInt64}).surelyHasPoints(numbers) {
+				c.leaveUndecided(r)
+			}
+			return true
+		}
+	}
+	return c.addAnyKind(r)
+}
 
 // addExact takes a name with the mark of text as it is. Any other stands for its field.
 func (c *choice) addExact(name series.Series) bool {
@@ -26,27 +44,25 @@ func (c *choice) addExact(name series.Series) bool {
 	return r == nil || c.add(r)
 }
 
-func (rd *reading) wants(r *record) bool {
-	switch kinds := rd.sel.Kinds; {
-	case kinds == nil:
-		return true
-	case !series.IsText(r.name):
-		return *kinds != series.OnlyText
-	case *kinds == series.NumbersElseText:
-		return !rd.hasAnyPoint(rd.s.index.find(r.series().Numbers()))
-	default:
-		return *kinds != series.OnlyNumbers
+func (c *choice) leaveUndecided(text *record) {
+	if c.undecided == nil {
+		c.undecided = map[series.Series]*record{}
 	}
+	c.undecided[text.series().Numbers()] = text
 }
 
-// hasAnyPoint is about all time. It takes a shelved slice to have whatever its outline allows.
-func (rd *reading) hasAnyPoint(r *record) bool {
-	if r == nil {
-		return false
+// decideKinds adds the undecided text whose fields have no numbers, and reports whether the read can go on.
+func (c *choice) decideKinds() bool {
+	for names := range slices.Chunk(slices.SortedFunc(maps.Keys(c.undecided), series.Compare), seriesPerPause) {
+		var found map[series.Series]bool
+		if !c.unlocked(func() (err error) { found, err = c.sel.HavePoints(names); return err }) {
+			return false
+		}
+		for _, name := range names {
+			if !found[name] && !c.addAnyKind(c.undecided[name]) {
+				return false
+			}
+		}
 	}
-	ever := rd.s.newReading(rd.index, &Selection{First: math.MinInt64, Last: math.MaxInt64})
-	first := ever.first(r)
-	return ever.mayHavePoints(r) || rd.s.suspect(r, first, math.MaxInt64, func(f *file) bool {
-		return ever.inManifest(f) && r.shows(run{First: f.first, Last: f.last, file: f}, first, math.MaxInt64, rd.index)
-	}) != nil
+	return true
 }

@@ -1,0 +1,42 @@
+package gateway
+
+import (
+	"context"
+	"math"
+	"slices"
+
+	"github.com/shardline/shardline/internal/model/cluster"
+	"github.com/shardline/shardline/internal/model/series"
+	"github.com/shardline/shardline/internal/query/scan"
+	"github.com/shardline/shardline/internal/query/wire"
+)
+
+// matchesNothing reports whether the query is for text alone, in a cluster that can have none. Older nodes would send their numbers.
+func (q *query) matchesNothing() bool {
+	return q.scope.Kinds == series.OnlyText && !q.topo.Has(cluster.Release6)
+}
+
+// withoutYielding drops the lines of text that yield to numbers, where their fields have any at the snapshot.
+func (q *query) withoutYielding(ctx context.Context, lines []*scan.Line) ([]*scan.Line, error) {
+	var unknown []series.Series
+	for _, l := range lines {
+		if l.YieldsToNumbers {
+			unknown = append(unknown, l.Series.Numbers())
+		}
+	}
+	if len(unknown) == 0 {
+		return lines, nil
+	}
+	found := map[series.Series]bool{}
+	err := q.about(nil, unknown, math.MinInt64, math.MaxInt64, func(sub *query) error {
+		sub.scope.Kinds = series.OnlyNumbers
+		groups, err := sub.resolve(ctx, wire.ResolveRequest{Names: math.MaxInt32}, unknown)
+		for _, g := range groups {
+			for _, name := range g.Names {
+				found[name] = true
+			}
+		}
+		return err
+	})
+	return slices.DeleteFunc(lines, func(l *scan.Line) bool { return l.YieldsToNumbers && found[l.Series.Numbers()] }), err
+}
