@@ -33,3 +33,4 @@ mutant import-null-label tools/importer/guess/known.go 'l.null != "" && !l.gap' 
 mutant import-flux-tables tools/importer/guess/devices.go ', slices.Contains(w.dividers, c.index)' '' ./internal/tools/importer -run FluxTables
 mutant import-stated-label tools/importer/loader/tags.go 'labels[label] != stated' 'false' ./internal/tools/importer -run StatedLabel
 mutant import-partitions tools/importer/importer.go 'labels[name] == "" && ' 'false && ' ./internal/tools/importer -run Partitions
+mutant import-cut-count tools/importer/loader/shape.go 'return digits < w.mostDigits' 'return false' ./internal/tools/importer -run CutShortIsRefused

@@ -53,10 +53,27 @@ func (c lineContext) bucket(stated string) (string, error) {
 	return d.Name + "/" + d.Policy, nil
 }
 
+// stamped is a line with its timestamp, if it has one.
+type stamped struct {
+	reader.Line
+	stamp    []byte
+	stampCut bool // the file seems to end inside it
+}
+
 // Lines loads line protocol. Unless it replaces, it leaves parsing to the cluster, and sends one request at a time so that the earlier line wins.
 // An empty database or epoch is taken from the file.
 func (j *Job) Lines(ctx context.Context, source *reader.Source, encoding, database, epoch string) error {
-	read := func(phase string, visit func(int, []byte) error) error { return source.Lines(phase, encoding, visit) }
+	read := func(phase string, visit func(stamped) error) error {
+		var times countWatch
+		return source.Lines(phase, encoding, func(l reader.Line) error {
+			line := stamped{Line: l}
+			if l.IsData() && !client.LacksTimestamp(l.Text) {
+				line.stamp = l.Text[bytes.LastIndexAny(l.Text, " \t")+1:]
+				line.stampCut = times.isShort(len(line.stamp)) && l.Cut
+			}
+			return visit(line)
+		})
+	}
 	unit, err := j.linePrecision(read, database, epoch)
 	if err != nil {
 		return err
@@ -75,8 +92,8 @@ func (j *Job) Lines(ctx context.Context, source *reader.Source, encoding, databa
 		return err
 	}
 	var where lineContext
-	err = read(reader.Loading, func(number int, line []byte) error {
-		before := where
+	err = read(reader.Loading, func(l stamped) error {
+		number, line, before := l.Number, l.Text, where
 		where = where.after(line)
 		if where != before || len(body) >= cmp.Or(j.RequestSize, requestBytes) {
 			if err := send(number); err != nil {
@@ -85,15 +102,17 @@ func (j *Job) Lines(ctx context.Context, source *reader.Source, encoding, databa
 			opts.Database, _ = where.bucket(database) // checked by the first reading
 		}
 		switch {
-		case reader.IsPreamble(line):
-		case client.LacksTimestamp(line):
+		case !l.IsData():
+		case l.stamp == nil:
 			j.Report.refuse(number, 1, "the line has no timestamp, so each import would store it anew")
-			body = append(body, bytes.Repeat(newline, bytes.Count(line, newline))...)
+		case l.stampCut:
+			j.Report.refuse(number, 1, "the file ends in the middle of this timestamp; if the line is whole, end it with a line break")
 		default:
 			j.Report.Rows++
-			body = append(body, line...)
+			body = append(append(body, line...), '\n')
+			return nil
 		}
-		body = append(body, '\n') // even after nothing, to keep the lines' numbers
+		body = append(body, bytes.Repeat(newline, 1+bytes.Count(line, newline))...) // to keep the lines' numbers
 		return nil
 	})
 	if err != nil {
@@ -117,26 +136,29 @@ func (j *Job) sendLines(ctx context.Context, body []byte, opts client.WriteOptio
 }
 
 // linePrecision reads the whole file, and returns the unit of its timestamps.
-func (j *Job) linePrecision(read func(string, func(int, []byte) error) error, database, epoch string) (string, error) {
+func (j *Job) linePrecision(read func(string, func(stamped) error) error, database, epoch string) (string, error) {
 	const units = "s, ms, us or ns"
 	if epoch == parse.Excel {
 		return "", errors.New("for line protocol, --epoch is " + units)
 	}
 	var stamps parse.EpochRange
 	var where lineContext
-	err := read(reader.Checking, func(number int, line []byte) error {
-		if next := where.after(line); next != where {
+	statements := false
+	err := read(reader.Checking, func(l stamped) error {
+		if next := where.after(l.Text); next != where {
 			where = next
 			_, err := where.bucket(database)
 			return err
 		}
-		if !reader.IsPreamble(line) && !client.LacksTimestamp(line) {
-			if t, err := strconv.ParseInt(string(line[bytes.LastIndexAny(line, " \t")+1:]), 10, 64); err == nil {
-				stamps.Add(float64(t), number)
-			}
+		if t, err := strconv.ParseInt(string(l.stamp), 10, 64); err == nil && !l.stampCut {
+			stamps.Add(float64(t), l.Number)
 		}
+		statements = statements || l.Statement
 		return nil
 	})
+	if statements {
+		j.Report.note("the file's statements are not run, so they set no retention")
+	}
 	if err != nil || epoch != "" || stamps.Count == 0 {
 		return epoch, err
 	}

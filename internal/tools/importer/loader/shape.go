@@ -31,6 +31,16 @@ type shapeWatch struct {
 
 	seen          int // rows
 	length, alike int // of the last cell, and how many rows have had as long a one; alike is -1 once one differs
+	counts        countWatch
+}
+
+// countWatch sees times that are counts. One that has lost a digit lies decades early, and a replacement would erase all since then.
+type countWatch struct{ mostDigits int }
+
+// isShort reports whether an earlier count had more digits.
+func (w *countWatch) isShort(digits int) bool {
+	w.mostDigits = max(w.mostDigits, digits)
+	return digits < w.mostDigits
 }
 
 type rowsOfWidth struct {
@@ -69,6 +79,10 @@ func (w *shapeWatch) endsInsideCell(r *reader.Row) bool {
 	if len(r.Cells) != len(w.Columns) || role == mapping.Text || role == mapping.Aside || role == mapping.Type || role == mapping.Skip {
 		return false
 	}
+	isTime := role == mapping.When && len(w.Time.Parts) == 1
+	if isTime && parse.IsPlain(cell) && w.counts.isShort(parse.SkipDigits(cell, 1)) && r.Cut {
+		return true
+	}
 	length := len(cell)
 	if role == mapping.Value {
 		length = 0
@@ -78,7 +92,7 @@ func (w *shapeWatch) endsInsideCell(r *reader.Row) bool {
 	}
 	switch {
 	case r.Cut:
-		return w.alike >= fewestRows && length < w.length && (cell != "" || w.alike == w.seen)
+		return (w.alike >= fewestRows || isTime && w.alike > 0) && length < w.length && (cell != "" || w.alike == w.seen)
 	case w.alike < 0, role == mapping.Value && !parse.IsNumeric(cell):
 	case w.alike > 0 && length != w.length:
 		w.alike = -1

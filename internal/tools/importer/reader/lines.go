@@ -12,13 +12,35 @@ import (
 
 var newline = []byte{'\n'}
 
-// IsPreamble reports whether a trimmed line is blank, a comment, or the DDL of an InfluxDB export.
-func IsPreamble(line []byte) bool {
-	return len(line) == 0 || line[0] == '#' || bytes.HasPrefix(line, []byte("CREATE DATABASE "))
+// Line is one of a file of line protocol. One whose strings hold line breaks comes whole, with its first number.
+type Line struct {
+	Number    int
+	Text      []byte // trimmed
+	Statement bool   // it is InfluxQL, as a file for `influx -import` has above its points
+	Cut       bool   // the file ends with its last character
 }
 
-// Lines calls visit with each line of line protocol, trimmed. One whose strings hold line breaks comes whole, with its first number.
-func (s *Source) Lines(phase, encoding string, visit func(number int, line []byte) error) error {
+// IsData reports whether the line should be a point.
+func (l Line) IsData() bool { return len(l.Text) > 0 && l.Text[0] != '#' && !l.Statement }
+
+// lineReader tells statements from points. They stand between "# DDL" and either "# DML" or the first point.
+type lineReader struct {
+	breaks int
+	inDDL  bool
+}
+
+func (r *lineReader) next(raw []byte) Line {
+	l := Line{Number: r.breaks + 1, Text: bytes.TrimSpace(raw)}
+	starts := func(prefix string) bool { return bytes.HasPrefix(l.Text, []byte(prefix)) }
+	r.breaks += bytes.Count(raw, newline)
+	r.inDDL = starts("# DDL") || r.inDDL && !starts("# DML") && (!l.IsData() || !linePoint.Match(l.Text))
+	l.Statement = r.inDDL && l.IsData() || starts("CREATE DATABASE ")
+	l.Cut = bytes.HasSuffix(raw, l.Text)
+	return l
+}
+
+// Lines calls visit with each line of line protocol.
+func (s *Source) Lines(phase, encoding string, visit func(Line) error) error {
 	return s.readText(phase, encoding, func(text io.Reader) error {
 		in := bufio.NewScanner(text)
 		in.Buffer(make([]byte, readBytes), maxRecordBytes)
@@ -29,15 +51,14 @@ func (s *Source) Lines(phase, encoding string, visit func(number int, line []byt
 			}
 			return n, data[:n], nil
 		})
-		number := 1
+		var lines lineReader
 		for in.Scan() {
-			if err := visit(number, bytes.TrimSpace(in.Bytes())); err != nil {
+			if err := visit(lines.next(in.Bytes())); err != nil {
 				return err
 			}
-			number += bytes.Count(in.Bytes(), newline)
 		}
 		if errors.Is(in.Err(), bufio.ErrTooLong) {
-			return fmt.Errorf("line %d is longer than %d bytes", number, maxRecordBytes)
+			return fmt.Errorf("line %d is longer than %d bytes", lines.breaks+1, maxRecordBytes)
 		}
 		return in.Err()
 	})

@@ -226,13 +226,14 @@ func (s *Source) Format(encodingName string) (Format, error) {
 		return Delimited, nil
 	}
 	points, others := 0, 0
+	var lines lineReader
 	for rest := head[:min(len(head), readBytes)]; len(rest) > 0 && points+others < 2000; {
 		n, _ := client.LineLength(rest)
-		line := bytes.TrimSpace(rest[:n])
+		line := lines.next(rest[:n])
 		rest = rest[n:]
-		if linePoint.Match(line) {
+		if linePoint.Match(line.Text) {
 			points++
-		} else if !IsPreamble(line) {
+		} else if line.IsData() {
 			others++
 		}
 	}

@@ -1,0 +1,47 @@
+package importer
+
+import (
+	"fmt"
+	"slices"
+	"strings"
+	"testing"
+)
+
+func TestATimeThatIsCutShortIsRefused(t *testing.T) {
+	for _, rows := range []int{2, 20} {
+		for top, row := range map[string]string{"# scada\n": "scada power=1.5 %d", "power,time\n": "1.5,%d"} {
+			whole := top + rowsOf(rows, func(i int) string { return fmt.Sprintf(row, 1700000400+i) })
+			for lost := range 11 {
+				var want []int
+				if lost > 1 {
+					want = []int{rows + 1}
+				}
+				for _, replace := range []bool{false, want != nil} {
+					f := newFakeCluster(t)
+					f.file.Replace, f.file.Confirmed = replace, replace
+					report, err := f.load(t, whole[:len(whole)-lost], Options{Epoch: "s"})
+					if err != nil || !slices.Equal(problemLines(report), want) || report.Rows != rows-len(want) || report.Sent == replace {
+						t.Fatalf("%d rows of %q less %d bytes: %+v and %v", rows, row, lost, report, err)
+					}
+				}
+			}
+		}
+	}
+}
+
+func TestStatementsUnderDDLAreNoPoints(t *testing.T) {
+	const ddl = "# DDL\nCREATE DATABASE plant\nCREATE RETENTION POLICY week ON plant DURATION 7d REPLICATION 1\n" +
+		"alter retention policy \"week\" on plant default\nGRANT ALL TO ann\n"
+	for content, refused := range map[string]int{
+		ddl + "# DML\nm v=1 1700000400\n":       0,
+		ddl + "# DML\nm v=1 1700000400\n" + ddl: 0,
+		ddl + "# DML\nm v\nm v=1 1700000400\n":  1,
+		ddl + "m v=1 1700000400\nm v\n":         1,
+	} {
+		f := newFakeCluster(t)
+		report, err := f.load(t, content, Options{})
+		if err != nil || report.Refused != refused || len(f.lines) != 1 || !strings.Contains(fmt.Sprint(report.Notes), "not run") {
+			t.Errorf("%q stored %q: %+v and %v", content, f.lines, report, err)
+		}
+	}
+}
