@@ -67,6 +67,8 @@ func (n *Node) PlaceBy(ctx context.Context, change admin.PlacementChange) (admin
 		switch {
 		case !t.Has(cluster.Release6):
 			return cluster.Errorf(cluster.BadRequest, "devices cannot be placed by a label until the upgrade is complete")
+		case regroup.CheckReleases(t) != nil:
+			return regroup.CheckReleases(t)
 		case t.Generation() != 0 || t.RoundsInDoubt():
 			t.Cells.PlaceBy = change.Label
 		case change.Label != "":

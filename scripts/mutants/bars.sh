@@ -18,3 +18,5 @@ mutant join-overtaken gateway/write/load.go 'case joined && IsOvertaken(at.Err):
 mutant align-era storage/state/transfer.go 'if e.Era &&' 'if false &&' ./internal/storage/state -run ADeviceThatReturns
 mutant ready-cutoffs storage/state/transfer.go 's.closeExpired(e.Cutoffs)' '' ./internal/storage/state -run ExpiredWholeKeeps
 mutant join-divided gateway/write/split.go 'if t.IsJoined != nil &&' 'if false &&' ./internal/sim/promises -run AJoinedPartWhoseGroupSplits
+mutant bars-mixed-move storage/regroup/regroup.go 'if t.Common() < cluster.Release61 {' 'if false {' ./internal/sim/promises -run NoDeviceMovesWhile
+mutant bars-floor storage/state/bar.go 'if asked(o) &&' 'if false &&' ./internal/sim/promises -run ThatIsInNoCheckpoint

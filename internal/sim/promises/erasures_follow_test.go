@@ -6,6 +6,8 @@ import (
 	"time"
 
 	"github.com/shardline/shardline/internal/admission/memory"
+	"github.com/shardline/shardline/internal/api/admin"
+	"github.com/shardline/shardline/internal/base/knownbug"
 	"github.com/shardline/shardline/internal/base/sched"
 	"github.com/shardline/shardline/internal/format/batch"
 	door "github.com/shardline/shardline/internal/gateway/write"
@@ -74,7 +76,7 @@ func TestAnErasureKeepsOutJustTheEarlierPostsThatItNames(t *testing.T) {
 		r.Await(recoveryLimit, r.hasGroups(3))
 	}
 	for name, c := range map[string]struct {
-		release cluster.Version
+		release cluster.Version // at which the upgrade is held, if not zero
 		event   func(r *rig, gateway *sim.Machine)
 	}{
 		"restarts":                 {0, (*rig).restartAllBut},
@@ -92,7 +94,9 @@ func TestAnErasureKeepsOutJustTheEarlierPostsThatItNames(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			placed(t, 3, shape{nodes: 5, groups: 2, release: c.release}, func(r *rig) {
 				gateway := r.Machines[0]
-				r.boot = "first"
+				if r.boot = "first"; c.release != 0 {
+					r.upgradeUnderHold(r.Machines)
+				}
 				gateway.Isolate()
 				before := gateway.Process.Now()
 				r.eraseFields(r.Machines[1])
@@ -199,4 +203,65 @@ func TestAJoinedPartWhoseGroupSplitsFailsNoSenderThatWaits(t *testing.T) {
 		}))
 		wait()
 	})
+}
+
+func (r *rig) upgradeUnderHold(machines []*sim.Machine) {
+	r.Must(r.on(r.Any(), requestLimit, func(ctx context.Context, n *node.Node) error {
+		return n.Control.Edit(ctx, func(t *cluster.Topology) error {
+			t.HoldVersion = true
+			return nil
+		})
+	}))
+	r.roll(machines, cluster.NewestVersion)
+}
+
+func TestNoDeviceMovesWhileANodeWouldLeaveItsErasuresBehind(t *testing.T) {
+	placed(t, 2, shape{nodes: 3, groups: 2, release: cluster.Release6}, func(r *rig) {
+		r.upgradeUnderHold(r.Machines[1:])
+		err := r.on(r.Machines[1], requestLimit, func(ctx context.Context, n *node.Node) error {
+			_, err := n.PlaceBy(ctx, admin.PlacementChange{Label: "farm"})
+			return err
+		})
+		r.sendAllTo(0)
+		if r.Sleep(time.Minute); !cluster.Is(err, cluster.BadRequest) || r.gathered() == nil {
+			r.World.Failf("a new label got %v, and the move %v", err, r.gathered())
+		}
+		r.upgradeUnderHold(r.Machines[:1])
+		r.Await(recoveryLimit, r.gathered)
+	})
+}
+
+// postInOutage returns what became of a post that waited for a cluster of version 5 to come back, long after an erasure.
+func postInOutage(t *testing.T, wait time.Duration) (outcome error) {
+	result := simulateShape(1, func(*sim.World) shape { return shape{nodes: 3, groups: 1, windows: 3, release: cluster.Release6} }, func(r *rig) {
+		gateway := r.Machines[0]
+		r.eraseFields(gateway)
+		r.writeFor(2 * r.homeTuning.FloorDelay)
+		r.Sleep(wait)
+		for _, m := range r.Machines {
+			putBack(m, m.Disk)
+		}
+		from := door.Sender{Arrived: gateway.Process.Now() - wait, Left: always} // its port opens before its replicas do
+		r.Await(recoveryLimit, r.ready)
+		var b batch.Builder
+		b.AddColumn(device(firstLeftDevice), "yaw", []int64{secondOfHistory(5)}, []float64{7}, 0)
+		r.Must(r.on(gateway, time.Minute, func(_ context.Context, n *node.Node) error {
+			_, outcome = r.writeInLine(gateway, n, from, b.Split(1))
+			return nil
+		}))
+	})
+	if result.Err != nil {
+		t.Fatal(result.Err)
+	}
+	return outcome
+}
+
+func TestAnOldErasureThatIsInNoCheckpointDropsNoPostOfARestart(t *testing.T) {
+	if err := postInOutage(t, time.Second); err != nil {
+		t.Error(err)
+	}
+}
+
+func TestAnOldErasureThatIsInNoCheckpointDropsNoPostOfALongOutage(t *testing.T) {
+	knownbug.Expect(t, "old_delete_drops_posts_in_upgrade", postInOutage(t, 20*time.Second))
 }

@@ -87,6 +87,9 @@ func (o *order) outcome(req *regroup.TakeRequest) (keepsUp bool, _ error) {
 
 func (s *Service) serveTake(ctx context.Context, req *regroup.TakeRequest) (*regroup.TakeReply, error) {
 	r, err := s.leader(req.Group)
+	if err == nil { // an older node may have begun the round
+		err = regroup.CheckReleases(s.Control.Topology())
+	}
 	if err != nil {
 		return nil, err
 	}

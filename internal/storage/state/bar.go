@@ -122,12 +122,20 @@ func (e *AgeBars) apply(s *State, _ []byte) *Result {
 	return &Result{}
 }
 
-// Ages returns what this replica knows of some erasures.
-func (s *State) Ages(moments []Moment) []Dating {
+// Ages returns what this replica knows of some erasures. One that the floor has passed is at least floorDelay old,
+// which is all that the checkpoints of earlier releases tell.
+func (s *State) Ages(moments []Moment, floorDelay time.Duration) []Dating {
 	now := s.now()
 	s.mu.RLock()
 	defer s.mu.RUnlock()
-	return s.bars.ages(now, func(o *Onset) bool { return slices.Contains(moments, o.Moment) })
+	asked := func(o *Onset) bool { return slices.Contains(moments, o.Moment) }
+	ages := s.bars.ages(now, asked)
+	for o := range s.bars.onsets {
+		if asked(o) && s.Floor >= o.Index && s.Floor > s.LastSplit { // a child's first floor has not waited
+			ages = append(ages, Dating{o.Moment, int64(floorDelay)})
+		}
+	}
+	return ages
 }
 
 // AgesToLog returns those that have doubled since they were last logged.
