@@ -133,7 +133,7 @@ func TestCSVIsInfluxDBs(t *testing.T) {
 		}
 	}
 	_, text := s.askForCSV(s.URLs()[0], url.Values{"q": {`SELECT * FROM evil`}})
-	s.wantText(text, `,'=1+1,`)
+	s.wantText(text, `,"""=1+1""",`)
 	if status, text := s.askForCSV(s.URLs()[0], url.Values{"q": {`SELECT v FROM m; SELECT nosuch(v) FROM m`}}); status != http.StatusBadRequest {
 		t.Errorf("a statement's error gave %d %s", status, text)
 	}

@@ -34,3 +34,4 @@ mutant import-flux-tables tools/importer/guess/devices.go ', slices.Contains(w.d
 mutant import-stated-label tools/importer/loader/tags.go 'labels[label] != stated' 'false' ./internal/tools/importer -run StatedLabel
 mutant import-partitions tools/importer/importer.go 'labels[name] == "" && ' 'false && ' ./internal/tools/importer -run Partitions
 mutant import-cut-count tools/importer/loader/shape.go 'return digits < w.mostDigits' 'return false' ./internal/tools/importer -run CutShortIsRefused
+mutant csv-inner-formula api/flat/text.go 'strings.ContainsAny(s, cellEnds) &&' 'false &&' ./internal/tools/render -run AfterASemicolon

@@ -5,12 +5,9 @@ import (
 	"cmp"
 	"io"
 	"math"
-	"regexp"
 	"strconv"
 	"strings"
 	"time"
-	"unicode"
-	"unicode/utf8"
 )
 
 const csvChunkBytes = 64 << 10
@@ -106,35 +103,9 @@ func InZone(t int64, zone *time.Location) time.Time {
 	return local
 }
 
-// TextCell returns a stored string as a cell that no reader trims, or takes for a number or a formula. One that starts with a
-// letter, ends with no space and can be printed stays as it is. Any other is quoted as in Go.
-func TextCell(s string) string {
-	first, _ := utf8.DecodeRuneInString(s)
-	if unicode.IsLetter(first) && !strings.HasSuffix(s, " ") && !strings.ContainsFunc(s, func(r rune) bool { return !strconv.IsPrint(r) }) {
-		return s
-	}
-	return strconv.Quote(s)
-}
-
-var (
-	// showsAsItIs matches other text that a spreadsheet shows unchanged, such as a turbine's number.
-	showsAsItIs = regexp.MustCompile(`^(_\w*|0|[1-9]\d{0,10})$`)
-	// misread matches words that a reader would take for no value, a boolean, a number or a date.
-	misread = regexp.MustCompile(`^(None|(?i:n/?a|nan|null|inf(inity)?|true|false|` +
-		`(jan(uary)?|feb(ruary)?|mar(ch)?|apr(il)?|may|june?|july?|aug(ust)?|sep(t|tember)?|oct(ober)?|(nov|dec)(ember)?)[-/., ]*\d[-/., \d]*))$`)
-	// A spreadsheet that expects semicolons between cells sees one begin here, whatever the quotes.
-	formulaAfterSemicolon = regexp.MustCompile(`;[\s"\\]*[-=+@]`)
-)
-
 // appendText appends a cell, which has no line break.
 func appendText(b []byte, s string) []byte {
-	if strings.Contains(s, ";") && formulaAfterSemicolon.MatchString(s) {
-		s = strings.ReplaceAll(strconv.Quote(s), ";", `\x3b`)
-	} else if misread.MatchString(s) {
-		s = strconv.Quote(s)
-	} else if cell := TextCell(s); cell != s && !showsAsItIs.MatchString(s) {
-		s = cell
-	}
+	s = Changeable.Cell(s)
 	if !strings.ContainsAny(s, `",;`) {
 		return append(b, s...)
 	}

@@ -33,24 +33,22 @@ func TestOnlyTextThatAReaderWouldChangeGetsQuotes(t *testing.T) {
 }
 
 func FuzzTextStaysText(f *testing.F) {
-	for _, s := range []string{"a;=1", `a;"=1`, "a;\t=1", `"x"`, "\t=1", "1"} {
+	for _, s := range []string{"a;=1", `a;"=1`, "a;\t=1", `"x"`, "\t=1", "1", "-5", "a\n=1", `"None"`} {
 		f.Add(s)
 	}
 	f.Fuzz(func(t *testing.T, s string) {
 		if !utf8.ValidString(s) {
 			return
 		}
-		cell := readCell(t, s)
-		for piece := range strings.SplitSeq(cell, ";") {
-			if strings.IndexAny(strings.TrimLeft(piece, " "), "=+-@") == 0 {
-				t.Errorf("%q is written as %q, which may be a formula", s, cell)
+		for _, cell := range []string{readCell(t, s), Harmful.Cell(s), AllButWords.Cell(s)} {
+			for piece := range strings.FieldsFuncSeq(cell, func(r rune) bool { return strings.ContainsRune(";\t\r\n", r) }) {
+				if strings.IndexAny(strings.TrimLeft(piece, " "), "=+-@") == 0 && (cell == readCell(t, s) || !signedNumber.MatchString(cell)) {
+					t.Errorf("%q is written as %q, which may be a formula", s, cell)
+				}
 			}
-		}
-		if strings.HasPrefix(cell, `"`) {
-			cell, _ = strconv.Unquote(cell)
-		}
-		if cell != s {
-			t.Errorf("%q reads back as %q", s, cell)
+			if back, _ := Unquote(cell); back != s && (cell == readCell(t, s) || Harmful.Cell(back) == cell) {
+				t.Errorf("%q reads back as %q", s, back)
+			}
 		}
 	})
 }

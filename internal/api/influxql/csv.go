@@ -14,6 +14,7 @@ import (
 
 	"github.com/munnerz/goautoneg"
 
+	"github.com/shardline/shardline/internal/api/flat"
 	"github.com/shardline/shardline/internal/query/plan"
 )
 
@@ -36,7 +37,7 @@ func writeCSV(w io.Writer, results []result, unit time.Duration) {
 				}
 				headings := []string{"name", "tags"}
 				for _, name := range tb.Columns {
-					headings = append(headings, asText(name))
+					headings = append(headings, flat.Harmful.Cell(name))
 				}
 				_, begun = out.Write(headings), true
 			}
@@ -54,11 +55,14 @@ func writeTableCSV(out *csv.Writer, tb *plan.Table, unit time.Duration) (err err
 			tags = append(tags, escapeTag.Replace(key)+"="+escapeTag.Replace(value))
 		}
 	}
-	record := []string{asText(tb.Name), asText(strings.Join(tags, ","))}
+	record := []string{flat.Harmful.Cell(tb.Name), flat.Harmful.Cell(strings.Join(tags, ","))}
 	for i := 0; i < len(tb.Rows) && err == nil; i++ {
 		record = record[:2]
 		for _, cell := range tb.Rows[i] {
-			record = append(record, asText(fmt.Sprint(cell)))
+			if text, ok := cell.(string); ok {
+				cell = flat.Harmful.Cell(text)
+			}
+			record = append(record, fmt.Sprint(cell))
 		}
 		err = out.Write(record)
 	}
@@ -76,19 +80,11 @@ func csvCell(c plan.Cells, row int) string {
 	switch {
 	case c.Strings != nil:
 		s, _ := c.String(row)
-		return asText(s)
+		return flat.Harmful.Cell(s)
 	case c.Text != nil:
-		return asText(c.Text[row])
+		return flat.Harmful.Cell(c.Text[row])
 	case math.IsNaN(c.V[row]) || math.IsInf(c.V[row], 0):
 		return ""
 	}
 	return strconv.FormatFloat(c.V[row], 'f', -1, 64)
-}
-
-// asText puts an apostrophe before what a spreadsheet would take for a formula.
-func asText(text string) string {
-	if strings.IndexAny(text, "=+-@\t\r") != 0 || strings.Trim(text[1:], "0123456789.") == "" && text[0] != '=' {
-		return text
-	}
-	return "'" + text
 }

@@ -70,7 +70,7 @@ func (r *Report) eachRow(a *client.Aggregates, write func(cells []string)) {
 	}
 	for i := range a.Series {
 		s := &a.Series[i]
-		name := s.String()
+		name := flat.SelectorCell(s.String())
 		for k, t := range slices.Concat(s.T, s.Bin) {
 			cells = append(cells[:0], name, "")
 			if r.Binned {
@@ -99,7 +99,7 @@ func appendCells(cells []string, s *client.Windows, f client.Function, k int, zo
 		if f == client.Last {
 			all = s.LastText
 		}
-		return append(cells, flat.TextCell(all[k]), string(appendTime(nil, times[k], zone)))
+		return append(cells, flat.AllButWords.Cell(all[k]), string(appendTime(nil, times[k], zone)))
 	}
 	if math.IsNaN(values[k]) {
 		return append(cells, "")

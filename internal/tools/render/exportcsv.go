@@ -64,7 +64,7 @@ func (e *ExportCSV) Write(p client.Points) error {
 		if e.rows, e.name, e.t = e.rows+1, name, t; p.Text == nil {
 			e.v, e.more = p.V[i], more
 		} else {
-			e.v, e.more = math.NaN(), e.moreCells("text", `"`+strings.ReplaceAll(flat.TextCell(p.Text[i]), `"`, `""`)+`"`)
+			e.v, e.more = math.NaN(), e.moreCells("text", `"`+strings.ReplaceAll(flat.AllButWords.Cell(p.Text[i]), `"`, `""`)+`"`)
 		}
 	}
 	return nil

@@ -2,6 +2,7 @@ package render
 
 import (
 	"encoding/csv"
+	"errors"
 	"math"
 	"slices"
 	"strings"
@@ -53,5 +54,20 @@ func TestLabelsCannotDriveTheTerminal(t *testing.T) {
 	_ = Table(&b, []client.Line{{Series: client.Series{Name: hostile, Labels: map[string]string{hostile: hostile}}}}, time.UTC)
 	if text := b.String() + Plain(hostile); strings.ContainsAny(text, "\x1b\u009b") {
 		t.Errorf("got %q", text)
+	}
+}
+
+func TestNoCSVHasAFormulaAfterASemicolon(t *testing.T) {
+	const text = "RUN;=40+2;"
+	of := client.Series{Name: text, Labels: map[string]string{text: text}, Type: client.Text}
+	var b strings.Builder
+	query, export := NewCSV(&b, time.UTC), NewExportCSV(&b)
+	export.AddColumns(false, true)
+	report := Report{To: &b, CSV: true, Functions: []client.Function{client.Last}, Zone: time.UTC}
+	err := errors.Join(query.Write(client.Points{Series: of, T: []int64{1}, V: []float64{1}}), query.Close(),
+		export.Write(client.Points{Series: of, T: []int64{1}, Text: []string{text}}), export.Close(),
+		report.Write(&client.Aggregates{Series: []client.Windows{{Series: of, T: []int64{0}, LastT: []int64{1}, LastText: []string{text}}}}))
+	if got := b.String(); err != nil || strings.Contains(got, ";") || strings.Count(got, "=40+2") != 11 {
+		t.Errorf("got %s and %v", got, err)
 	}
 }

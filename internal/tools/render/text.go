@@ -27,9 +27,7 @@ func Plain(text string) string {
 }
 
 // CSV writes the columns series, time and value.
-//
-// A series is written as its selector, which starts with a letter, an underscore, a colon or a brace.
-// So no name or label can become a spreadsheet's formula.
+// A series is written as its selector, in which no name or label can become a spreadsheet's formula.
 type CSV struct {
 	out  *bufio.Writer
 	zone *time.Location
@@ -56,7 +54,7 @@ func (c *CSV) Write(p client.Points) error {
 }
 
 func seriesCell(s client.Series) string {
-	return `"` + strings.ReplaceAll(s.String(), `"`, `""`) + `",`
+	return `"` + strings.ReplaceAll(flat.SelectorCell(s.String()), `"`, `""`) + `",`
 }
 
 // writeRow puts quote on both sides of the time, and more after the value. NaN is no value.

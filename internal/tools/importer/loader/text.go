@@ -28,7 +28,7 @@ func (t *table) text(r *reader.Row, column int) (s string, ok bool, err error) {
 	switch {
 	case len(t.typed) == 0:
 		return s, !slices.Contains(noText, s), parse.CheckText(s)
-	case t.file.Unit == "line" && strings.HasPrefix(s, `"`): // see flat.TextCell
+	case t.file.Unit == "line" && strings.HasPrefix(s, `"`): // see flat.Quoting
 		if s, err = strconv.Unquote(s); err != nil {
 			err = fmt.Errorf("%.60s is not quoted as in an export", r.Cell(column))
 		}

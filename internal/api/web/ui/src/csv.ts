@@ -17,13 +17,19 @@ export interface Layout {
 const BY_TIME: Layout = { headings: "time,value", cells: ({ t, v }, i) => `${formatUTC(t[i]!)},${formatValue(v[i]!)}` };
 
 /**
- * One row for each point, in pieces. A selector starts with a letter, "_" or "{", and has its line breaks escaped,
- * so no label can start a spreadsheet formula.
+ * A selector starts with a letter, "_" or "{", and has its tabs and line breaks escaped. So a label could start a formula
+ * only after a semicolon, at which some spreadsheets split whatever the quotes.
  */
+function seriesCell(line: Line): string {
+  const selector = selectorOf(line).replace(/;(?=[\s"\\]*[-=+@])/g, "\\x3b");
+  return `"${selector.replaceAll('"', '""')}"`;
+}
+
+/** One row for each point, in pieces. */
 export function* toCSV(lines: Line[], layout = BY_TIME): Generator<string> {
   yield `series,${layout.headings}\r\n`;
   for (const line of lines) {
-    const series = `"${selectorOf(line).replaceAll('"', '""')}"`;
+    const series = seriesCell(line);
     yield Array.from(line.t, (_, i) => `${series},${layout.cells(line, i)}\r\n`).join("");
   }
 }

@@ -133,6 +133,7 @@ test("CSV is exact, and holds no formula", () => {
   hostile.v[0] = -0;
   const want = 'series,time,value\r\n"{""=cmd|\\""x\\""\\n@a""}",1970-01-01T00:00:00.000000001Z,-0.0\r\n';
   assert.equal([...toCSV([hostile])].join(""), want);
+  assert.match([...toCSV([line([1], [1], 1, "a;=1")])].join(""), /a\\x3b=1/);
 });
 
 test("selectors", () => {
