@@ -1,6 +1,7 @@
 # Posts behind an answer that closed the connection vanished
 
 State: fixed
+Covers: posts_behind_still_lost_uncounted
 
 **Found by** a tester of release 0.6.0.
 
@@ -15,3 +16,5 @@ Sending the header and serving on was the first idea. RFC 9112 forbids it, and a
 **Tests.** `TestACrowdedListenerClosesOnlyAfterTheLastPostThatHasCome`, `TestAStoppingListenerServesEachPostOfAConnection`, `TestAParkedConnectionWithAnUnreadPostIsNotIdle` and `TestWritesThatAConnectionEndsBeforeAreCounted`, all seen to fail.
 
 **Cost.** Two system calls for each request that net/http serves. A sender that always has another post under way keeps its connection on a crowded node.
+
+**The first fix missed three ways** (`posts_behind_still_lost_uncounted`, found by its tester): a GET between the posts, whose answer met the reset; posts with absolute URLs; and those past the first read of a connection that its sender had asked to close. `TestEachPostThatASenderLeftIsServedOrCounted` was seen to fail.

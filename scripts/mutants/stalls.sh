@@ -8,5 +8,5 @@ mutant narrow-unwitnessed net/liveness/narrow.go 't.witnessed(ctx, node, bytes) 
 mutant narrow-second-fault net/liveness/narrow.go 'o.unheard || o.deaf || o.narrow' 'o.narrow' ./internal/net/liveness -run NarrowLink
 mutant wedged-call net/scatter/chase.go 'liveness.Quiet || wedged)' 'liveness.Quiet || wedged && false)' ./internal/net/scatter -run StandsStill
 mutant halted-place net/scatter/chase.go 'd.Peers.Halted(c.node) {' 'false {' ./internal/net/scatter -run StandsStill
-mutant post-behind net/socket/upload.go 'case u.conn.expectMore():' 'case false:' ./internal/net/socket -run CrowdedListener
+mutant post-behind net/socket/upload.go 'case u.body.conn.expectMore():' 'case false:' ./internal/net/socket -run CrowdedListener
 mutant post-behind-express net/socket/direct.go ' && !d.hasMore()' '' ./internal/net/socket -run CrowdedListener

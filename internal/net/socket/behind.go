@@ -2,6 +2,10 @@ package socket
 
 import (
 	"bytes"
+	"io"
+	"net"
+	"slices"
+	"time"
 
 	"golang.org/x/sys/unix"
 )
@@ -9,7 +13,7 @@ import (
 // A sender that never reads would not hear that its connection was closed with posts unread. So an answer closes a
 // connection only if no post lies behind its request. Where the connection must end all the same, those posts are counted.
 
-var postStart = []byte("POST /")
+var postStart = []byte("POST ")
 
 // hasUnread reports whether a socket has received more than the line breaks that may follow a post.
 func hasUnread(fd int) bool {
@@ -45,9 +49,17 @@ func (c *counted) expectMore() bool {
 	return more
 }
 
-// countUnserved tells of the posts in the last bytes of a connection.
-func (c *counted) countUnserved(rest []byte) {
-	if posts := bytes.Count(rest, postStart); posts > 0 && c.listener.unserved != nil {
+// countUnserved tells of the posts that a sender has left, in what has been read of a connection and in the rest.
+func (c *counted) countUnserved(read []byte, rest net.Conn) {
+	if !c.hasPosted.Swap(false) || c.listener.unserved == nil || !c.ask(hasLeft) {
+		return
+	}
+	if p, ok := c.Conn.(*parked); ok {
+		p.drained, p.stirred = false, true
+	}
+	_ = rest.SetReadDeadline(time.Time{}) // no read waits, as the peer has left
+	unread, _ := io.ReadAll(rest)
+	if posts := bytes.Count(slices.Concat(read, unread), postStart); posts > 0 {
 		go c.listener.unserved(c.remote, posts)
 	}
 }

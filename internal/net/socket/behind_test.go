@@ -2,10 +2,15 @@ package socket
 
 import (
 	"context"
+	"crypto/tls"
 	"io"
+	"net"
+	"net/http"
+	"net/http/httptest"
 	"runtime"
 	"slices"
 	"strings"
+	"sync/atomic"
 	"testing"
 	"time"
 )
@@ -13,6 +18,7 @@ import (
 var postsByWay = map[string]string{
 	"express":  plainPost,
 	"net/http": postOf("/w", "", "decline"),
+	"absolute": postOf("http://a/w", "", "a"),
 	"long":     postOf("/w", "Expect: 100-continue\r\n", strings.Repeat("POST / ", 1000)),
 	"chunked":  "POST /w HTTP/1.1\r\nHost: a\r\nTransfer-Encoding: chunked\r\n\r\n1\r\na\r\n0\r\n\r\n",
 }
@@ -53,6 +59,60 @@ func TestAStoppingListenerServesEachPostOfAConnection(t *testing.T) {
 	Drain(ctx, s.listener)
 	if err := s.web.Shutdown(ctx); err != nil || s.served.Load() != posts {
 		t.Errorf("%d were served, with error %v", s.served.Load(), err)
+	}
+}
+
+func TestEachPostThatASenderLeftIsServedOrCounted(t *testing.T) {
+	if runtime.GOOS != "linux" {
+		t.Skip("other systems may drop what a socket has received when it is reset")
+	}
+	const posts = 20
+	for post, want := range map[string]struct{ served, counted int64 }{
+		postOf("/w", "Connection: close\r\n", strings.Repeat("a", 600)): {1, posts - 1},
+		plainPost + "GET /ping HTTP/1.1\r\nHost: a\r\n\r\n":             {2 * posts, 0},
+	} {
+		var unserved atomic.Int64
+		left := make(chan struct{})
+		s := startEcho(t, true, false, 0, func(l *Limits) {
+			prepare := l.Express
+			l.Express = func(r *http.Request) Service { <-left; return prepare(r) }
+			l.Unserved = func(_ net.Addr, n int) { unserved.Add(int64(n)) }
+		})
+		p := s.dial()
+		_, _ = io.WriteString(p, strings.Repeat(post, posts))
+		_ = p.Close()
+		close(left)
+		for began := time.Now(); s.served.Load()+unserved.Load() < want.served+want.counted && time.Since(began) < 20*time.Second; {
+			time.Sleep(time.Millisecond)
+		}
+		if s.served.Load() != want.served || unserved.Load() != want.counted {
+			t.Errorf("%.90q: %d were served, and %d counted", post, s.served.Load(), unserved.Load())
+		}
+	}
+}
+
+func TestTheAlertThatClosesTLSEndsNoSilence(t *testing.T) {
+	const quiet = 200 * time.Millisecond
+	silences := make(chan time.Duration)
+	web := httptest.NewUnstartedServer(http.HandlerFunc(func(_ http.ResponseWriter, r *http.Request) {
+		silences <- 0
+		<-r.Context().Done()
+		silence, _ := Silence(r.Context())
+		silences <- silence
+	}))
+	web.Listener = Limit(web.Config, web.Listener, roomy)
+	web.StartTLS()
+	defer web.Close()
+	conn, err := tls.Dial("tcp", web.Listener.Addr().String(), web.Client().Transport.(*http.Transport).TLSClientConfig)
+	if err != nil {
+		t.Fatal(err)
+	}
+	_, _ = io.WriteString(conn, lastRequest)
+	<-silences
+	time.Sleep(quiet)
+	_ = conn.Close()
+	if silence := <-silences; silence < quiet {
+		t.Errorf("the silence was %v", silence)
 	}
 }
 

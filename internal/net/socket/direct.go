@@ -239,6 +239,7 @@ func (d *direct) offer(serve Service) stage {
 	}
 	if d.lastSize == 0 { // a whole fleet may be waiting for its first answers
 		d.base.intake.shed()
+		d.base.hasPosted.Store(true)
 	}
 	d.base.begin()
 	d.base.place.Work()
@@ -271,9 +272,6 @@ func (d *direct) Answer(status int, header, body []byte, unhurried bool) {
 	buffers.Put(d.serving)
 	f := d.front
 	d.serving, d.last = nil, d.closes || (f.places.Taken() > f.Kept || f.stopping.Load()) && !d.hasMore()
-	if d.last {
-		d.base.countUnserved(d.data)
-	}
 	d.out = appendAnswer(d.out[:0], status, header, body, d.last)
 	if d.parked == nil {
 		d.answers <- unhurried
@@ -380,6 +378,9 @@ func (d *direct) release() {
 }
 
 func (d *direct) close() {
+	if d.last {
+		d.base.countUnserved(d.data, d.conn)
+	}
 	_ = d.conn.Close()
 	d.release()
 	d.front.forget(d)

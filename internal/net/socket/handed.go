@@ -3,11 +3,9 @@ package socket
 import (
 	"bytes"
 	"crypto/tls"
-	"io"
 	"net"
 	"slices"
 	"sync"
-	"time"
 )
 
 // readAhead is the size of net/http's buffer. Its larger reads end with their request's body.
@@ -60,12 +58,10 @@ func leadOfPost(data []byte) int {
 
 // Close counts the posts that a sender has left.
 func (h *handed) Close() error {
-	if c := h.base; c.hasPosted.Swap(false) && c.ask(hasLeft) {
+	if h.base.ask(hasLeft) { // or a read might keep the lock
 		h.mu.Lock()
-		defer h.mu.Unlock()
-		_ = h.SetReadDeadline(time.Time{}) // no read waits, as the peer has left
-		rest, _ := io.ReadAll(h.Conn)
-		c.countUnserved(slices.Concat(postStart[:h.lead], h.read, rest))
+		h.base.countUnserved(slices.Concat(postStart[:h.lead], h.read), h.Conn)
+		h.mu.Unlock()
 	}
 	return h.Conn.Close()
 }

@@ -75,7 +75,7 @@ func Limit(web *http.Server, l net.Listener, limits Limits) net.Listener {
 		if limit.places.Taken() > limits.Kept {
 			w.Header().Set("Connection", "close")
 		}
-		u := &upload{ResponseWriter: w, conn: c, body: awaitedBody{ReadCloser: r.Body, place: c.place}}
+		u := &upload{ResponseWriter: w, body: awaitedBody{ReadCloser: r.Body, conn: c}}
 		if u.body.ended.Store(r.ContentLength == 0); r.ContentLength != 0 {
 			r = new(*r) // net/http looks at the type of its own request's body
 			r.Body = &u.body
@@ -152,7 +152,7 @@ type counted struct {
 	posting     atomic.Bool  // see ExpectNoReader
 	hasPosted   atomic.Bool  // it has been posting
 	postFollows atomic.Bool  // see handed
-	heard       atomic.Int64 // the clock at the latest bytes of net/http's request
+	heard       atomic.Int64 // the clock at the latest bytes of net/http's request; an alert of TLS is none
 	arrived     atomic.Int64 // direct.arrived of the request with which net/http got it, or zero
 }
 
@@ -200,7 +200,6 @@ func (c *counted) Read(p []byte) (int, error) {
 	if c.serving.Load() {
 		n, err := c.receive(p)
 		if n > 0 {
-			c.heard.Store(int64(clock()))
 			c.place.Renew() // the body's reader may see nothing until a TLS record or a chunk is whole
 		}
 		return n, err

@@ -18,7 +18,7 @@ func ExpectNoReader(request context.Context) {
 func (c *counted) Write(p []byte) (int, error) {
 	c.handshake.answer()
 	n, err := c.writeAtPace(p)
-	if (errors.Is(err, syscall.EPIPE) || errors.Is(err, syscall.ECONNRESET)) && (c.express || c.posting.Load()) {
+	if (errors.Is(err, syscall.EPIPE) || errors.Is(err, syscall.ECONNRESET)) && (c.express || c.posting.Load() || c.postFollows.Load()) {
 		return len(p), nil // reading ends the connection, once nothing is left
 	}
 	return n, err

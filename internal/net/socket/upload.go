@@ -15,14 +15,17 @@ const unreadLinger = 2 * time.Second
 type awaitedBody struct {
 	io.ReadCloser
 
-	place *Place
+	conn  *counted
 	ended atomic.Bool
 }
 
 func (b *awaitedBody) Read(p []byte) (int, error) {
-	b.place.Wait()
-	defer b.place.Work()
+	b.conn.place.Wait()
+	defer b.conn.place.Work()
 	n, err := b.ReadCloser.Read(p)
+	if n > 0 {
+		b.conn.heard.Store(int64(clock()))
+	}
 	if errors.Is(err, io.EOF) {
 		b.ended.Store(true)
 	}
@@ -34,7 +37,6 @@ func (b *awaitedBody) Read(p []byte) (int, error) {
 type upload struct {
 	http.ResponseWriter
 
-	conn  *counted
 	body  awaitedBody
 	begun bool
 }
@@ -47,7 +49,7 @@ func (u *upload) begin() {
 	case u.begun:
 	case !u.body.ended.Load():
 		u.Header().Set("Connection", "close")
-	case u.conn.expectMore():
+	case u.body.conn.expectMore():
 		u.Header().Del("Connection")
 	}
 	u.begun = true
@@ -75,5 +77,5 @@ func (u *upload) finish() {
 		return
 	}
 	_ = http.NewResponseController(u.ResponseWriter).SetReadDeadline(time.Now().Add(unreadLinger)) // fails only once it is closed
-	u.body.place.Wait()
+	u.body.conn.place.Wait()
 }
