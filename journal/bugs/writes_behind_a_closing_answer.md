@@ -18,3 +18,4 @@ Sending the header and serving on was the first idea. RFC 9112 forbids it, and a
 **Cost.** Two system calls for each request that net/http serves. A sender that always has another post under way keeps its connection on a crowded node.
 
 **The first fix missed three ways** (`posts_behind_still_lost_uncounted`, found by its tester): a GET between the posts, whose answer met the reset; posts with absolute URLs; and those past the first read of a connection that its sender had asked to close. `TestEachPostThatASenderLeftIsServedOrCounted` was seen to fail.
+Text with `POST /` in it also doubled the count, and made a large body slow to read. Only whole request lines are now counted, and only reads into net/http's buffer are cut.

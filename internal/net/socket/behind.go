@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"io"
 	"net"
+	"regexp"
 	"slices"
 	"time"
 
@@ -13,7 +14,10 @@ import (
 // A sender that never reads would not hear that its connection was closed with posts unread. So an answer closes a
 // connection only if no post lies behind its request. Where the connection must end all the same, those posts are counted.
 
-var postStart = []byte("POST ")
+var (
+	postStart = []byte("POST ")
+	postLine  = regexp.MustCompile(`POST \S+ HTTP/1\.[01]\r?\n`)
+)
 
 // hasUnread reports whether a socket has received more than the line breaks that may follow a post.
 func hasUnread(fd int) bool {
@@ -59,7 +63,7 @@ func (c *counted) countUnserved(read []byte, rest net.Conn) {
 	}
 	_ = rest.SetReadDeadline(time.Time{}) // no read waits, as the peer has left
 	unread, _ := io.ReadAll(rest)
-	if posts := bytes.Count(slices.Concat(read, unread), postStart); posts > 0 {
+	if posts := len(postLine.FindAllIndex(slices.Concat(read, unread), -1)); posts > 0 {
 		go c.listener.unserved(c.remote, posts)
 	}
 }

@@ -68,8 +68,8 @@ func TestEachPostThatASenderLeftIsServedOrCounted(t *testing.T) {
 	}
 	const posts = 20
 	for post, want := range map[string]struct{ served, counted int64 }{
-		postOf("/w", "Connection: close\r\n", strings.Repeat("a", 600)): {1, posts - 1},
-		plainPost + "GET /ping HTTP/1.1\r\nHost: a\r\n\r\n":             {2 * posts, 0},
+		postOf("/w", "Connection: close\r\n", strings.Repeat("POST /", 100)): {1, posts - 1},
+		plainPost + "GET /ping HTTP/1.1\r\nHost: a\r\n\r\n" + plainPost:      {3 * posts, 0},
 	} {
 		var unserved atomic.Int64
 		left := make(chan struct{})

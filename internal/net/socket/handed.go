@@ -32,8 +32,10 @@ func (h *handed) Read(p []byte) (n int, err error) {
 		return 0, err
 	}
 	passed := n
-	if next := bytes.Index(p[min(n, 1):min(n, readAhead)], postStart); next >= 0 {
-		passed, err = 1+next, nil // an error comes again
+	if len(p) <= readAhead {
+		if next := bytes.Index(p[min(n, 1):n], postStart); next >= 0 {
+			passed, err = 1+next, nil // an error comes again
+		}
 	}
 	if held {
 		h.read = h.read[passed:]
