@@ -128,6 +128,14 @@ func appendValue(b []byte, v float64) []byte {
 	case v != 0 && (size < 1e-6 || size >= 1e21):
 		return strconv.AppendFloat(b, v, 'e', -1, 64)
 	}
+	return appendDecimal(b, v)
+}
+
+// appendDecimal gives every digit of what may be an integer. The shortest digits that tell floats apart would name another.
+func appendDecimal(b []byte, v float64) []byte {
+	if size := math.Abs(v); size > 1<<53 && size < 1<<64 {
+		return strconv.AppendFloat(b, v, 'f', 0, 64)
+	}
 	return strconv.AppendFloat(b, v, 'f', -1, 64)
 }
 

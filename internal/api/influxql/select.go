@@ -95,13 +95,14 @@ func (s *session) selectPoints(ctx context.Context, st *ql.SelectStatement) ([]p
 		return nil, err
 	}
 	tables, err := s.selectTyped(ctx, st.Clone())
-	if !mayMeanText(st, tables, err) {
+	selected := mayMeanText(st, tables, err)
+	if !selected && !testsForAnyText(st) {
 		return tables, err
 	}
-	if marked, failure := s.markText(ctx, st); failure != nil || !marked {
+	defer func() { s.textFields = nil }()
+	if marked, failure := s.markText(ctx, st, selected); failure != nil || !marked {
 		return tables, cmp.Or(err, failure)
 	}
-	defer clear(s.textFields)
 	return s.selectTyped(ctx, st)
 }
 
@@ -109,7 +110,9 @@ func (s *session) selectTyped(ctx context.Context, st *ql.SelectStatement) ([]pl
 	var from *subquery
 	inner, err := takeSubquery(st)
 	if inner != nil {
-		from, err = s.planSubquery(ctx, inner, st)
+		if from, err = s.planSubquery(ctx, inner, st); err == nil {
+			err = from.refuseTextIn(st.Condition)
+		}
 	}
 	if err != nil {
 		return nil, err

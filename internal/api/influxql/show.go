@@ -192,13 +192,15 @@ var (
 
 func (s *session) showSeries(ctx context.Context, st *ql.ShowSeriesStatement) ([]plan.Table, error) {
 	found, err := s.show(ctx, clauses{database: st.Database, from: st.Sources, where: st.Condition}, st.SortFields, chart.Reduction{DropName: true})
-	keys := map[string]bool{}
+	parts := map[string][]string{} // InfluxDB orders a key's tags as they are written, and the keys by what they say
 	for _, one := range found {
-		text := escapeMeasurement.Replace(plan.NameOf(one, series.MeasurementLabel))
-		for key, value := range plan.Tags(one.Device) {
-			text += "," + escapeTag.Replace(key) + "=" + escapeTag.Replace(value)
+		name, tags := plan.NameOf(one, series.MeasurementLabel), maps.Collect(plan.Tags(one.Device))
+		text, said := escapeMeasurement.Replace(name), []string{name}
+		for _, key := range slices.SortedFunc(maps.Keys(tags), func(a, b string) int { return strings.Compare(escapeTag.Replace(a), escapeTag.Replace(b)) }) {
+			text, said = text+","+escapeTag.Replace(key)+"="+escapeTag.Replace(tags[key]), append(said, key, tags[key])
 		}
-		keys[text] = true
+		parts[text] = said
 	}
-	return column("", "key", plan.Page(slices.Sorted(maps.Keys(keys)), st.Offset, st.Limit)), err
+	keys := slices.SortedFunc(maps.Keys(parts), func(a, b string) int { return slices.Compare(parts[a], parts[b]) })
+	return column("", "key", plan.Page(keys, st.Offset, st.Limit)), err
 }

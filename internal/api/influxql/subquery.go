@@ -2,10 +2,12 @@ package influxql
 
 import (
 	"context"
+	"maps"
 	"slices"
 
 	ql "github.com/influxdata/influxql"
 
+	"github.com/shardline/shardline/internal/model/series"
 	"github.com/shardline/shardline/internal/query/plan"
 	"github.com/shardline/shardline/internal/sampling/fold"
 )
@@ -106,12 +108,12 @@ func (l *selectList) integerColumns(st *ql.SelectStatement) map[string]bool {
 	return whole
 }
 
-// markRowsFor gives every row a mark, if a list has no function and names some column or tag of the subquery.
+// markRowsFor gives every row a mark, if a list has no function and names text, or some column or tag of the subquery.
 func (sub *subquery) markRowsFor(list *selectList) {
 	known := sub.schema()
 	if list.Functions > 0 || !slices.ContainsFunc(list.Inputs, func(in plan.Input) bool {
 		_, isTag := known.tags[in.Name]
-		return isTag || known.fields[in.Name] != ql.Unknown
+		return isTag || known.fields[in.Name] != ql.Unknown || series.IsText(in.Name)
 	}) {
 		return
 	}
@@ -119,6 +121,21 @@ func (sub *subquery) markRowsFor(list *selectList) {
 	for known.fields[sub.Mark] != ql.Unknown {
 		sub.Mark += "_"
 	}
+}
+
+// refuseTextIn fails if the outer statement's condition compares a column of text.
+func (sub *subquery) refuseTextIn(where ql.Expr) error {
+	columns := sub.schema().fields
+	for _, name := range slices.Sorted(maps.Keys(comparisonsWithText(where))) {
+		if columns[name] == ql.String {
+			return refuseOuterText(name)
+		}
+	}
+	return nil
+}
+
+func refuseOuterText(name string) error {
+	return refuse("WHERE: %q is text, which can be compared only where it is stored: move the condition into the subquery", name)
 }
 
 func (sub *subquery) schema() schema {

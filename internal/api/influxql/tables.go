@@ -36,6 +36,9 @@ func (s *session) planTables(ctx context.Context, st *ql.SelectStatement, sel se
 		return nil, err
 	}
 	q.compiled, err = parseSelectList(q.st, q.Interval, sel.from.integers())
+	if err == nil {
+		err = s.typeRemainders(ctx, q)
+	}
 	if err != nil {
 		return nil, err
 	}

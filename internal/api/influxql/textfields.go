@@ -1,6 +1,7 @@
 package influxql
 
 import (
+	"cmp"
 	"context"
 	"maps"
 	"math"
@@ -75,7 +76,7 @@ func mayMeanText(st *ql.SelectStatement, tables []plan.Table, err error) bool {
 	if slices.ContainsFunc(st.Fields, isSample) {
 		return false
 	}
-	if st.Fill == ql.NumberFill || slices.ContainsFunc(st.Fields, func(f *ql.Field) bool { _, computes := f.Expr.(*ql.BinaryExpr); return computes }) {
+	if st.Fill == ql.NumberFill || hasOperator(st.Fields) {
 		return len(selectedNames(st)) > 0 // a column may have values though its field has none
 	}
 	for column := range tables[0].Cells {
@@ -89,64 +90,88 @@ func mayMeanText(st *ql.SelectStatement, tables []plan.Table, err error) bool {
 	return false
 }
 
-// selectedNames returns the names in a SELECT list that have no type, and stand where text could.
-func selectedNames(st *ql.SelectStatement) (refs []*ql.VarRef) {
-	add := func(e ql.Expr) {
-		if ref, ok := e.(*ql.VarRef); ok && ref.Val != "time" && (ref.Type == ql.Unknown || ref.Type == ql.AnyField) {
-			refs = append(refs, ref)
+// testsForAnyText reports whether a statement has a comparison whose outcome cannot show if its name is a tag.
+func testsForAnyText(st *ql.SelectStatement) bool {
+	for _, some := range comparisonsWithText(readsStore(st).Condition) {
+		if slices.ContainsFunc(some, holdsForAnyText) {
+			return true
 		}
 	}
+	return false
+}
+
+// selectedNames returns the names of fields in a SELECT list that have no type.
+func selectedNames(st *ql.SelectStatement) (refs []*ql.VarRef) {
+	var tags []ql.Expr
 	st.RewriteDistinct()
 	ql.WalkFunc(st.Fields, func(n ql.Node) {
 		switch n := n.(type) {
-		case *ql.Field:
-			add(n.Expr)
 		case *ql.Call:
-			if len(n.Args) > 0 && slices.Contains(textFunctions, n.Name) {
-				add(n.Args[0])
+			if len(n.Args) > 0 && !isMath(n) {
+				tags = append(tags, n.Args[1:]...)
+			}
+		case *ql.VarRef:
+			if n.Val != "time" && (n.Type == ql.Unknown || n.Type == ql.AnyField) && !slices.Contains(tags, ql.Expr(n)) {
+				refs = append(refs, n)
 			}
 		}
 	})
 	return refs
 }
 
-// markText gives the type string to the bare names that mean text, and reports whether there are any. One in SELECT does if its
-// field has no numbers. One that WHERE compares with text does in each measurement that has such text, and no such tag.
-func (s *session) markText(ctx context.Context, st *ql.SelectStatement) (marked bool, err error) {
-	st = readsStore(st)
-	if checkShape(st) != nil {
+// markText gives the type string to the bare names that mean text, in WHERE and perhaps in SELECT, and reports whether there are any.
+func (s *session) markText(ctx context.Context, st *ql.SelectStatement, selected bool) (marked bool, err error) {
+	inner := readsStore(st)
+	if checkShape(st) != nil || checkShape(inner) != nil {
 		return false, nil
 	}
-	ql.WalkFunc(st.Condition, putTagFirst)
-	refs, compared := selectedNames(st), map[string]bool{}
-	ql.WalkFunc(st.Condition, func(n ql.Node) {
-		e, _ := n.(*ql.BinaryExpr)
-		if name, ok := comparedWithText(e); ok && !strings.EqualFold(name, "time") {
-			compared[name] = true
-		}
-	})
-	names := slices.Sorted(maps.Keys(compared))
-	for _, ref := range refs {
-		names = append(names, ref.Val)
+	sources, err := s.sourceFilter(clauses{policy: policyChoice{name: s.policy}, from: inner.Sources})
+	if err == nil && selected && !slices.ContainsFunc(inner.Fields, isSample) {
+		marked, err = s.markSelected(ctx, st, sources)
 	}
-	sources, err := s.sourceFilter(clauses{policy: policyChoice{name: s.policy}, from: st.Sources})
-	if err != nil || len(names) == 0 {
+	if err != nil {
 		return false, err
 	}
-	found, err := s.List(ctx, plan.Selection{Labels: sources.And(plan.OneOf(names)), Start: math.MinInt64, End: math.MaxInt64},
-		chart.Reduction{Keep: []string{series.MeasurementLabel}, Others: chart.DropOthers})
-	stored := map[string]bool{}
-	for _, one := range found {
-		stored[one.Name] = true
+	compared, err := s.markCompared(ctx, inner, sources)
+	return marked || compared, err
+}
+
+// markSelected marks the fields that have no numbers in the weeks that the range touches, as expand does for a wildcard.
+func (s *session) markSelected(ctx context.Context, outer *ql.SelectStatement, sources plan.Filter) (marked bool, err error) {
+	st, sel := readsStore(outer), plan.Selection{Start: math.MinInt64, End: math.MaxInt64}
+	refs := selectedNames(st)
+	if len(refs) == 0 {
+		return false, nil
 	}
+	for _, one := range []*ql.SelectStatement{outer, st} {
+		_, start, end, err := s.takeTime(ctx, ql.CloneExpr(one.Condition), cmp.Or(one.Location, outer.Location))
+		if err != nil {
+			return false, err
+		}
+		sel.Start, sel.End = max(sel.Start, start), min(sel.End, end)
+	}
+	sel.Labels = sources.And(plan.OneOf(namesIn(st.Fields)))
+	found, err := s.List(ctx, sel.WholeWeeks(), chart.Reduction{Others: chart.DropOthers})
+	stored := func(name string) bool { return slices.Contains(found, series.Series{Name: name}) }
 	for _, ref := range refs {
-		if stored[ref.Val+series.TextMark] && !stored[ref.Val] {
+		if stored(ref.Val+series.TextMark) && !stored(ref.Val) {
 			ref.Type, marked = ql.String, true
 		}
 	}
-	found = slices.DeleteFunc(slices.Clone(found), func(one series.Series) bool { return !series.IsText(one.Name) || !compared[series.Field(one.Name)] })
+	return marked, err
+}
+
+// markCompared marks a name that is compared with text in each measurement that has such text, and no such tag.
+func (s *session) markCompared(ctx context.Context, st *ql.SelectStatement, sources plan.Filter) (marked bool, err error) {
+	names := slices.Sorted(maps.Keys(comparisonsWithText(st.Condition)))
+	if len(names) == 0 {
+		return false, nil
+	}
+	found, err := s.List(ctx, plan.Selection{Labels: sources.And(plan.OneOf(names)), Start: math.MinInt64, End: math.MaxInt64},
+		chart.Reduction{Keep: []string{series.MeasurementLabel}, Others: chart.DropOthers})
+	found = slices.DeleteFunc(slices.Clone(found), func(one series.Series) bool { return !series.IsText(one.Name) })
 	if err != nil || len(found) == 0 {
-		return marked, err
+		return false, err
 	}
 	tags, err := s.tagKeys(ctx, sources)
 	s.textFields = map[string][]string{}

@@ -6,6 +6,7 @@ import (
 	"math"
 	"regexp"
 	"slices"
+	"strings"
 
 	ql "github.com/influxdata/influxql"
 
@@ -31,7 +32,7 @@ func textsIn(where ql.Expr) (all []textName) {
 	ql.WalkFunc(where, func(n ql.Node) {
 		e, _ := n.(*ql.BinaryExpr)
 		name, ok := comparedWithText(e)
-		if !ok {
+		if !ok || holdsForAnyText(e) {
 			return
 		}
 		at := slices.IndexFunc(all, func(t textName) bool { return t.name == name })
@@ -52,13 +53,30 @@ func comparedWithText(e *ql.BinaryExpr) (name string, ok bool) {
 	if !isRef || ref.Type != ql.Unknown {
 		return "", false
 	}
-	switch value := e.RHS.(type) {
-	case *ql.StringLiteral:
+	switch e.RHS.(type) {
+	case *ql.StringLiteral, *ql.RegexLiteral:
 		return ref.Val, true
-	case *ql.RegexLiteral:
-		return ref.Val, e.Op != ql.EQREGEX || !anyText.MatchString(value.Val.String())
 	}
 	return "", false
+}
+
+// holdsForAnyText reports whether a comparison needs no tag of its name. On a field of text it still needs a point.
+func holdsForAnyText(e *ql.BinaryExpr) bool {
+	pattern, _ := e.RHS.(*ql.RegexLiteral)
+	return e.Op == ql.EQREGEX && pattern != nil && anyText.MatchString(pattern.Val.String())
+}
+
+// comparisonsWithText returns those of bare names in a condition, by name.
+func comparisonsWithText(where ql.Expr) map[string][]*ql.BinaryExpr {
+	all := map[string][]*ql.BinaryExpr{}
+	ql.WalkFunc(where, func(n ql.Node) {
+		putTagFirst(n)
+		e, _ := n.(*ql.BinaryExpr)
+		if name, ok := comparedWithText(e); ok && !strings.EqualFold(name, "time") {
+			all[name] = append(all[name], e)
+		}
+	})
+	return all
 }
 
 func requires(e ql.Expr, tag string) bool {
@@ -81,10 +99,15 @@ func requires(e ql.Expr, tag string) bool {
 // checkTexts fails unless the names that a statement and its subquery compare with text are tags. It comes after the statement has
 // run, as in the usual case its rows prove that at no cost.
 func (s *session) checkTexts(ctx context.Context, st *ql.SelectStatement, sel selection, tables []plan.Table) error {
-	texts := sel.texts
+	texts, advice := sel.texts, "For"
 	if sub := sel.from; sub != nil {
 		columns := sub.schema().fields
 		texts = slices.DeleteFunc(slices.Clone(texts), func(t textName) bool { return columns[t.name] == ql.Tag })
+		for _, t := range texts {
+			if advice = "For a field, move the condition into the subquery, and for"; s.textFields[t.name] != nil {
+				return refuseOuterText(t.name)
+			}
+		}
 		st, sel = sub.inner.st, sub.inner.chosen
 		texts = append(texts, sel.texts...)
 	}
@@ -118,7 +141,7 @@ func (s *session) checkTexts(ctx context.Context, st *ql.SelectStatement, sel se
 		return nil
 	}
 	return refuse("WHERE compares %q with text, but the measurement has no such tag, and no such text: string fields are not stored "+
-		"with strings=skip or refuse. For a tag that is absent write %[1]q::tag", texts[0].name)
+		"with strings=skip or refuse. %s a tag that is absent write %[1]q::tag", texts[0].name, advice)
 }
 
 // isTag asks that some measurement has the tag. If the condition holds without it, each measurement that gave rows must.

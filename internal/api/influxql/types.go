@@ -24,17 +24,41 @@ func (types fieldTypes) add(marked string) {
 
 // integersIn returns those of the names in a condition that are integers, if that matters.
 func (s *session) integersIn(ctx context.Context, sel selection, where ql.Expr) (map[string]bool, error) {
-	divides := false
-	ql.WalkFunc(where, func(n ql.Node) {
-		if e, ok := n.(*ql.BinaryExpr); ok && (e.Op == ql.DIV || e.Op == ql.MOD) {
-			divides = true
-		}
-	})
-	if !divides {
+	if !hasOperator(where, ql.DIV, ql.MOD) {
 		return nil, nil
 	}
+	return s.integersAmong(ctx, sel, sel.Where.Fields())
+}
+
+// hasOperator reports whether one of some is under a node, or with none given any.
+func hasOperator(node ql.Node, ops ...ql.Token) (found bool) {
+	ql.WalkFunc(node, func(n ql.Node) {
+		if e, ok := n.(*ql.BinaryExpr); ok && (len(ops) == 0 || slices.Contains(ops, e.Op)) {
+			found = true
+		}
+	})
+	return found
+}
+
+// typeRemainders has x % 0 give 0 in a SELECT list if both are integers. Nothing else there depends on the stored types.
+func (s *session) typeRemainders(ctx context.Context, q *tableSelect) error {
+	if !hasOperator(q.st.Fields, ql.MOD) {
+		return nil
+	}
+	integers, err := s.integersAmong(ctx, q.chosen, namesIn(q.st.Fields))
+	if err != nil {
+		return err
+	}
+	typed, err := parseSelectList(q.st, q.Interval, integers)
+	if err == nil {
+		q.compiled.Formulas = typed.Formulas
+	}
+	return err
+}
+
+func (s *session) integersAmong(ctx context.Context, sel selection, names []string) (map[string]bool, error) {
 	if sel.from == nil {
-		return s.storedIntegers(ctx, sel, sel.Where.Fields())
+		return s.storedIntegers(ctx, sel, names)
 	}
 	inner := sel.from.inner
 	stored, err := s.storedIntegers(ctx, inner.chosen.within(sel), namesIn(inner.st.Fields))

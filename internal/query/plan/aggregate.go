@@ -74,9 +74,13 @@ func (s *Session) selectAggregates(ctx context.Context, q *Statement) ([]Table, 
 // refuseTopByField fails for top(a, b, 3) if b is a field, which would be taken for a tag that no series has.
 func (a *aggregation) refuseTopByField(ctx context.Context) error {
 	in := &a.List.Inputs[0]
-	fields, err := a.session.FieldsAmong(ctx, a.Sel.WholeWeeks(), in.Untyped)
+	var names []string
+	for _, name := range in.Untyped {
+		names = append(names, name, name+series.TextMark)
+	}
+	fields, err := a.session.FieldsAmong(ctx, a.Sel.WholeWeeks(), names)
 	if len(fields) > 0 {
-		return refuse("%s() takes tags after its field, and %q is a field; for a tag of that name write %[2]q::tag", in.Reducer.Op, fields[0])
+		return refuse("%s() takes tags after its field, and %q is a field; for a tag of that name write %[2]q::tag", in.Reducer.Op, series.Field(fields[0]))
 	}
 	return err
 }
@@ -163,6 +167,7 @@ type question struct {
 	start, end int64
 	spec       fold.Spec
 	inputs     map[string][][]int // for each field and reducer
+	ranksText  bool
 }
 
 func (a *aggregation) questions() []*question {
@@ -200,12 +205,13 @@ func (a *aggregation) questions() []*question {
 			columns[at] = append(columns[at], i)
 		}
 		spec.Untimed = !a.windows.Single() || a.List.Functions > 1 || spec.Reducers[0].Op != fold.Percentile // see points
-		id := fmt.Sprint(p.start, p.end, spec.Reducers)
+		ranksText := series.IsText(p.name) && slices.Contains(spec.Reducers, modeReducer)
+		id := fmt.Sprint(p.start, p.end, spec.Reducers, ranksText)
 		if !p.raw {
 			spec.Windows = a.windows
 		}
 		if known[id] == nil {
-			known[id] = &question{p.start, p.end, spec, map[string][][]int{}}
+			known[id] = &question{p.start, p.end, spec, map[string][][]int{}, ranksText}
 			all = append(all, known[id])
 		}
 		known[id].inputs[p.name] = columns
@@ -216,7 +222,11 @@ func (a *aggregation) questions() []*question {
 func (a *aggregation) ask(ctx context.Context, q *question) error {
 	sel := a.Sel
 	sel.Start, sel.End = q.start, q.end
-	rows, err := a.session.fold(ctx, sel, slices.Sorted(maps.Keys(q.inputs)), q.spec)
+	read := a.session.fold
+	if q.ranksText {
+		read = a.session.foldModeOfText
+	}
+	rows, err := read(ctx, sel, slices.Sorted(maps.Keys(q.inputs)), q.spec)
 	if err != nil {
 		return err
 	}

@@ -91,7 +91,7 @@ func changes(onlyRises bool) func(int64) func(chart.Point) (float64, bool) {
 			if begun && p.T == before.T {
 				return 0, false
 			}
-			change, ok := p.V-before.V, begun && !(onlyRises && p.V < before.V)
+			change, ok := p.V-before.V, begun && !(onlyRises && p.V < before.V && !math.IsInf(before.V, 1)) // a step from a null is no fall
 			if unit > 0 {
 				change /= float64(apart(p.T, before.T)) / float64(unit)
 			}

@@ -58,7 +58,7 @@ func TestSeriesThatMayBeOneDeviceAreRefused(t *testing.T) {
 		"single points":           drawn("..... ...... ....", "     .      ."),
 		"two paces":               drawn("##      ##      ##", "  ......  ......"),
 		"one replaces another":    drawn("####", "    ####"),
-		"within a slow step":      drawn(".   .   .   .", "      ."),
+		"within a slow step":      drawn(".       .       .", "         .    ."),
 		"a slow one in an outage": drawn("##      ##", ".........."),
 		"seldom on":               drawn("###         ###", "      ###"),
 		"beside a steady device":  withModes(drawn("####  ####", "    ##", "##########")),
