@@ -3,6 +3,7 @@ package e2e
 import (
 	"fmt"
 	"math/rand/v2"
+	"net/url"
 	"strings"
 	"testing"
 )
@@ -92,4 +93,6 @@ func TestOddValuesAndKeysAgreeWithInfluxd(t *testing.T) {
 		s.wantAsInfluxd(theirs, "SELECT "+stage+"(stddev(f)) FROM m WHERE time >= 0 AND time < 30s GROUP BY time(10s)")
 	}
 	s.wantText(string(s.postInflux(s.URLs()[0]+"/query?db=farm", "q=SELECT+big+FROM+m")), "9223372036854771712")
+	_, table := s.askForCSV(s.URLs()[0], url.Values{"q": {"SELECT big FROM m"}})
+	s.wantText(table, "9223372036854771712")
 }

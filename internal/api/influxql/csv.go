@@ -86,5 +86,5 @@ func csvCell(c plan.Cells, row int) string {
 	case math.IsNaN(c.V[row]) || math.IsInf(c.V[row], 0):
 		return ""
 	}
-	return strconv.FormatFloat(c.V[row], 'f', -1, 64)
+	return string(appendDecimal(nil, c.V[row]))
 }
