@@ -9,7 +9,7 @@ State: fixed
 **Cause.** A gateway that has just started knows no cut, so every bar seemed to overtake its posts. A new leader dated all earlier bars to the start of its term, and took those before its checkpoint to name every point.
 
 **Fix.** The record of [late_write_undoes_erasure_after_move](late_write_undoes_erasure_after_move.md) outlasts restarts, and so do its ages. A bar has its machine's uptime, and the leader logs an erasure's age whenever that has doubled. Before it refuses a post, a leader asks the node that logged the bar, and the group's voters.
-A post is still dropped if an erasure of that very point came shortly before it, and all who knew when have rebooted. Only wall clocks could order those two, and a wrong one would then undo a delete.
+[delete_before_outage_drops_later_posts](delete_before_outage_drops_later_posts.md) has the case in which none of them knows.
 
 **Tests.** `TestAnEarlierErasureDropsNoPostWhileAClusterComesBack` fails under the mutants `bars-own-clock` and `bars-aged`. `TestAnErasureKeepsOutJustTheEarlierPostsThatItNames` has a gateway that is cut off, and `TestTheReplicasOfALeaderThatIsGoneKnowWhenItErased` a dead leader.
 

@@ -20,3 +20,4 @@ mutant ready-cutoffs storage/state/transfer.go 's.closeExpired(e.Cutoffs)' '' ./
 mutant join-divided gateway/write/split.go 'if t.IsJoined != nil &&' 'if false &&' ./internal/sim/promises -run AJoinedPartWhoseGroupSplits
 mutant bars-mixed-move storage/regroup/regroup.go 'if t.Common() < cluster.Release61 {' 'if false {' ./internal/sim/promises -run NoDeviceMovesWhile
 mutant bars-floor storage/state/bar.go 'if asked(o) &&' 'if false &&' ./internal/sim/promises -run ThatIsInNoCheckpoint
+mutant cut-recalled replication/control/pastcuts.go 'return c.recalled' 'return nil' ./internal/sim/promises -run AGatewayRecalls

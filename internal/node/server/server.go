@@ -11,6 +11,7 @@ import (
 	"net/http"
 	"os"
 	"path/filepath"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -30,6 +31,7 @@ import (
 	"github.com/shardline/shardline/internal/net/transport"
 	"github.com/shardline/shardline/internal/node"
 	"github.com/shardline/shardline/internal/node/machine"
+	"github.com/shardline/shardline/internal/replication/control"
 )
 
 type server struct {
@@ -45,6 +47,7 @@ type server struct {
 	web         *http.Server
 	farewell    farewell
 	listener    net.Listener // of web
+	firstOpen   sync.Once
 	line        *write.Line
 	node        atomic.Pointer[node.Node] // nil while none runs
 	handler     atomic.Pointer[http.Handler]
@@ -220,6 +223,8 @@ func (s *server) open(place membership.Place) (membership.Node, error) {
 		network.Close()
 		return membership.Node{}, err
 	}
+	cutFile := filepath.Join(s.cfg.Dir, control.CutFile)
+	s.firstOpen.Do(func() { n.Control.RecallCut(vfs.Default, cutFile) })
 	return membership.Node{Control: n.Control, Host: n.Host, Run: func(ctx context.Context) error {
 		defer network.Close()
 		s.node.Store(n)
@@ -229,6 +234,9 @@ func (s *server) open(place membership.Place) (membership.Node, error) {
 		s.serve(ctx, n, metrics)
 		s.started()
 		s.cfg.Log.Info("opened", "cluster", fmt.Sprintf("%x", place.Topology.ClusterID), "id", place.ID)
+		var noting sync.WaitGroup
+		defer func() { cancel(); noting.Wait() }() // before the directory is unlocked
+		noting.Go(func() { n.Control.NoteCuts(ctx, vfs.Default, cutFile) })
 		go s.keepBallast(ctx, n)
 		go s.follow(ctx, n, place.ID)
 		return n.Run(ctx)

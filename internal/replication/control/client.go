@@ -54,6 +54,7 @@ type Client struct {
 	cut       cluster.Cut
 	labeled   cluster.Cut
 	past      pastCuts
+	recalled  cluster.Cut   // see CutFile
 	changed   chan struct{} // closed when the topology is replaced
 	contacted bool
 	contact   time.Duration // when the control leader last answered

@@ -48,5 +48,10 @@ func (c *Client) CutBefore(at time.Duration) cluster.Cut {
 			return past.cut
 		}
 	}
-	return nil
+	for group, index := range c.recalled {
+		if group >= len(c.cut) || index > c.cut[group] { // the cluster has lost its latest entries
+			return nil
+		}
+	}
+	return c.recalled
 }

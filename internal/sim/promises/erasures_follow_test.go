@@ -5,6 +5,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
+
 	"github.com/shardline/shardline/internal/admission/memory"
 	"github.com/shardline/shardline/internal/api/admin"
 	"github.com/shardline/shardline/internal/base/knownbug"
@@ -139,6 +141,28 @@ func TestAnEarlierErasureDropsNoPostWhileAClusterComesBack(t *testing.T) {
 			})
 		})
 	}
+}
+
+// All machines reboot, so nobody knows how old the erasures are.
+func TestAGatewayRecallsTheErasuresFromBeforeItsRestart(t *testing.T) {
+	placed(t, 3, shape{nodes: 5, groups: 5}, func(r *rig) {
+		gateway, files := r.Machines[0], vfs.NewMem()
+		noting := r.nodes[gateway.Process].Control
+		gateway.Process.Go(func() { noting.NoteCuts(context.Background(), files, "cut") })
+		r.eraseFields(r.Machines[1])
+		r.Sleep(2 * time.Second)
+		for _, m := range r.Machines {
+			putBack(m, m.Disk)
+		}
+		r.Await(recoveryLimit, r.ready)
+		r.Must(r.on(gateway, time.Minute, func(_ context.Context, n *node.Node) error {
+			n.Control.RecallCut(files, "cut")
+			return nil
+		}))
+		r.postLeft(gateway, -time.Minute, "wind", 5, true)
+		r.eraseFields(r.Machines[1])
+		r.postLeft(gateway, -time.Minute, "wind", 5, false)
+	})
 }
 
 func TestTheReplicasOfALeaderThatIsGoneKnowWhenItErased(t *testing.T) {
