@@ -13,7 +13,7 @@ names=(fsync cut-wait hub-cut silent-hub vacancy joined-probes finder-page resta
   stuck-lead stuck-pulse halted-leader dead-control own-pause slow-step jam-at-work audit-compare audit-control bucket-rule
   stall late-refusal never-refuse fair-gate stream-rest still-queue shared-failure braced-peer no-place
   no-patience blind-start fickle-reader busy-unreachable no-modesty least-share outwait-brake outage-backlog starved-peer fair-allowance
-  delete-id delete-cut-wait delete-holes erased-replay erased-bulk merge-as-of merge-cut lasting-disks merge-holders copied-damage buried-seal buried-reads lookup-doubt
+  delete-id delete-cut-wait delete-holes erased-replay erased-bulk merge-as-of merge-cut lasting-disks copied-damage buried-seal buried-reads lookup-doubt
   claim-digest claim-finish claim-restore restore-write restore-bulk restore-adopt restore-close restore-count restore-orphan restore-alive restore-again lost-delete purge-share
   delete-cursor delete-new-series relaxed-rule late-copy early-receipt rule-in-force
   sieve-hemmed sieve-window sieve-blocks sieve-sharpen sieve-miss sieve-warp sieve-slopes sieve-short sieve-level sieve-guess sieve-leads sieve-rival sieve-timed
@@ -347,7 +347,7 @@ choose() {
     tests=(./internal/sim/promises -run '^TestNodeThatGoesBack')
     set -- node/version.go '.Newest > cfg.Self.Newest' '.Newest > cfg.Self.Newest && false'
     ;;
-  delete-id | delete-cut-wait | delete-holes | erased-* | merge-as-of | merge-cut | merge-holders | lasting-disks | copied-damage | buried-* | lookup-doubt)
+  delete-id | delete-cut-wait | delete-holes | erased-* | merge-as-of | merge-cut | lasting-disks | copied-damage | buried-* | lookup-doubt)
     tests=("${deletes[@]}")
     case $1 in
     delete-id) set -- storage/leaders/delete.go 'if d.ID != "" {' 'if false {' ;;
@@ -363,10 +363,6 @@ choose() {
     lasting-disks)
       tests=(./internal/storage/home)
       set -- storage/home/job.go 'append(others, r.running...)' 'append(others[:0], r.running...)'
-      ;;
-    merge-holders)
-      tests=(./internal/storage/home)
-      set -- storage/home/merge.go '|| r.lostCopies(entry.Files)' ''
       ;;
     copied-damage)
       tests=(./internal/storage/holder)

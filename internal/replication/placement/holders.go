@@ -102,6 +102,9 @@ func holdersAfter(former *Holders, t *cluster.Topology) *Holders {
 	return h
 }
 
+// All returns the nodes that Of chooses from. Do not change it.
+func (h *Holders) All() []cluster.NodeID { return h.nodes }
+
 // Of returns the active nodes, in different domains, that should hold a group's files for a window.
 // With too few domains, the copies span all that there are. While nodes are awaited, only they have stand-ins.
 // For a file that exists, see Layout.Wanted.

@@ -15,6 +15,7 @@ import (
 
 	"github.com/shardline/shardline/internal/base/tuning"
 	"github.com/shardline/shardline/internal/model/cluster"
+	"github.com/shardline/shardline/internal/net/rpc"
 	"github.com/shardline/shardline/internal/node"
 	"github.com/shardline/shardline/internal/replication/consensus"
 	"github.com/shardline/shardline/internal/replication/placement"
@@ -44,7 +45,8 @@ type rig struct {
 	lag        time.Duration                      // see watchClock
 	ruled      bool                               // a retention rule is known to hold
 	lines      writeLines
-	launches   map[cluster.NodeID]*launch // nil unless the shape has addresses
+	launches   map[cluster.NodeID]*launch     // nil unless the shape has addresses
+	wrapNet    func(*sim.Machine) rpc.Network // of the processes that start from now on
 }
 
 // shape is a cluster's size. The history takes so many windows. Files are tiny, unless it gives their points.
@@ -147,6 +149,9 @@ func (r *rig) Run(ctx context.Context, m *sim.Machine) error {
 		LogTuning: logTuning, HomeTuning: r.homeTuning, Levels: levels.Rule{RunPoints: 48, CellPoints: 1, DensePoints: 400}, SurplusDelay: requestLimit,
 		Uptime:           func() (string, time.Duration) { return r.boot, r.World.Now() },
 		WrapOffloadStore: func(s store.Store) store.Store { return r.stores.Wrap(m, s) },
+	}
+	if r.wrapNet != nil {
+		cfg.Net = r.wrapNet(m)
 	}
 	if r.launches != nil {
 		return r.runProcess(ctx, m, cfg)

@@ -3,11 +3,8 @@ package holder
 import (
 	"cmp"
 	"context"
-	"errors"
-	"fmt"
 	"maps"
 	"slices"
-	"sync"
 	"time"
 
 	"github.com/cespare/xxhash/v2"
@@ -233,55 +230,4 @@ func (w *Writer) flush(ctx context.Context, shelves []shelf) error {
 		delete(w.open, to)
 	}
 	return err
-}
-
-// save offers a new file to its holders, and returns once enough of them have pulled it.
-func (s *Store) save(ctx context.Context, ref cluster.FileRef, data []byte, copies int, use space.Use) error {
-	rt := s.cfg.Runtime
-	s.mu.Lock()
-	s.offers[ref.ID] = data
-	s.mu.Unlock()
-
-	var (
-		mu              sync.Mutex
-		durable, failed int
-		failures        error
-		decided, ended  = sched.NewSignal(), sched.NewSignal()
-	)
-	pull := &pullRequest{File: ref, Use: use}
-	pull.File.Holders = []cluster.NodeID{s.cfg.Net.Self()}
-	pullCtx, cancel := rt.WithTimeout(context.WithoutCancel(ctx), saveTimeout)
-	for _, node := range ref.Holders {
-		rt.Go(func() {
-			_, err := pullMethod.Call(pullCtx, s.cfg.Net, node, pull)
-			mu.Lock()
-			defer mu.Unlock()
-			if err == nil {
-				durable++
-			} else {
-				failed++
-				failures = errors.Join(failures, fmt.Errorf("%s: %w", s.cfg.Scatter.Peers.Name(node), err))
-			}
-			if durable >= copies || len(ref.Holders)-failed < copies {
-				decided.Notify()
-			}
-			if durable+failed == len(ref.Holders) {
-				ended.Notify()
-			}
-		})
-	}
-	waitErr := rt.Wait(ctx, decided, saveTimeout)
-	rt.Go(func() {
-		_ = rt.Wait(pullCtx, ended, lastCopyGrace)
-		cancel()
-		s.mu.Lock()
-		defer s.mu.Unlock()
-		delete(s.offers, ref.ID)
-	})
-	mu.Lock()
-	defer mu.Unlock()
-	if durable < copies {
-		return errors.Join(fmt.Errorf("slice %v has %d durable copies, want %d", ref.ID, durable, copies), failures, waitErr)
-	}
-	return nil
 }

@@ -120,7 +120,7 @@ func (s *Service) Adopt(ctx context.Context, group cluster.GroupID, by state.Wri
 	}
 	began := r.state.Stats().Applied
 	result, err := r.runJob(ctx, "restore", &state.Begin{}, func(job uint64, _ []uint32) (state.Entry, error) {
-		files, lacking, err := load(job, s.currentLayout())
+		files, lacking, err := load(job, r.layoutFor(job))
 		return &state.Adopt{Run: run, Step: step, Job: job, Files: files, Lacking: lacking, By: by, Integers: integers}, err
 	})
 	if err != nil {

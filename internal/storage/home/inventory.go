@@ -99,10 +99,18 @@ func (s *Service) serveRelease(ctx context.Context, req *repair.ReleaseRequest) 
 	if err == nil { // a deposed leader's manifest may lack files
 		err = s.Host.ReadBarrier(ctx, req.Group)
 	}
+	if err == nil { // no job may go by a topology in which the node is still active
+		_, err = s.Control.ReadCut(ctx)
+	}
 	if err != nil {
 		return nil, err
 	}
+	// In this order, a job that ends meanwhile is seen either open or by its files.
 	began := r.state.Stats().Applied
+	if r.jobsOn(func(node cluster.NodeID) bool { return node == req.Node }) > 0 {
+		return &repair.Release{Obstacle: repair.Working(req.Group)}, nil
+	}
 	release := r.mover.Release(ctx, req)
+	release.Jobless = true
 	return release, r.makeFinal(ctx, began)
 }

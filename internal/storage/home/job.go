@@ -3,6 +3,7 @@ package home
 import (
 	"cmp"
 	"context"
+	"errors"
 	"slices"
 	"time"
 
@@ -32,8 +33,10 @@ func (r *replica) runJob(ctx context.Context, kind string, begin *state.Begin,
 	if entry == nil {
 		return &state.Result{Stale: true}, nil
 	}
-	r.lacking.Built(job, r.svc.Runtime.Now())
-	_, result, err := r.propose(ctx, entry, nil)
+	result, err := r.logFiles(ctx, entry)
+	if errors.Is(err, holder.ErrNoCopyLeft) {
+		return &state.Result{Stale: true}, nil
+	}
 	if err == nil && !result.Stale {
 		r.svc.metrics.jobSeconds.WithLabelValues(kind).Observe((r.svc.Runtime.Now() - began).Seconds())
 	}
@@ -54,14 +57,20 @@ func (r *replica) openJob(ctx context.Context, begin *state.Begin) (job uint64, 
 		return 0, nil, nil, err
 	}
 	r.jobsMu.Lock()
-	defer r.jobsMu.Unlock()
 	r.running = append(r.running, job)
-	return job, begun.Series, func() {
+	r.jobsMu.Unlock()
+	end = func() {
+		r.forgetJobs(job)
 		r.jobsMu.Lock()
 		defer r.jobsMu.Unlock()
 		r.running = slices.DeleteFunc(r.running, func(j uint64) bool { return j == job })
 		r.loneJobs.Add(-lone)
-	}, nil
+	}
+	if err := r.readTopology(ctx); err != nil {
+		end()
+		return 0, nil, nil, err
+	}
+	return job, begun.Series, end, nil
 }
 
 // clockSlack is how far ahead of the leader's a sender's clock may be before its points are kept apart.
@@ -76,7 +85,7 @@ func (r *replica) newFiles(ctx context.Context, job uint64, present int64, use s
 	l := r.svc.currentLayout()
 	w := r.svc.Store.NewWriter(holder.Job{
 		Group: r.group, Index: job, Use: use, Copies: l.DurableCopies(), MaxPoints: r.svc.Tuning.FilePoints,
-		Holders: func(window int64) []cluster.NodeID { return l.Holders.Of(r.group, window) },
+		Holders: func(window int64) []cluster.NodeID { return r.holdersFor(job, window) },
 	})
 	add = func(col state.Column) error {
 		for t, v := col.T, col.V; len(t) > 0; {
@@ -103,7 +112,7 @@ func (r *replica) newFiles(ctx context.Context, job uint64, present int64, use s
 
 // liveJobs returns the jobs whose files may yet be logged.
 func (r *replica) liveJobs() []uint64 {
-	var others []uint64
+	others := r.proposedJobs()
 	for _, l := range r.state.LastingJobs() { // a node of 0.3.0 may log such a job's files when it leads again
 		others = append(others, l.Job)
 	}
@@ -113,12 +122,13 @@ func (r *replica) liveJobs() []uint64 {
 	return slices.DeleteFunc(append(others, r.running...), func(job uint64) bool { return job == r.upload.Load() })
 }
 
-// abandonedJobs returns the open jobs, up to an index, that no goroutine is working on.
+// abandonedJobs returns the open jobs that no goroutine is working on: those up to an index, and those that others may
+// be waiting for, as their entries may yet commit.
 func (r *replica) abandonedJobs(upTo uint64) []uint64 {
-	jobs := r.state.OpenJobs()
+	jobs, proposed := r.state.OpenJobs(), r.proposedJobs()
 	r.jobsMu.Lock()
 	defer r.jobsMu.Unlock()
 	return slices.DeleteFunc(jobs, func(job uint64) bool {
-		return job > upTo || slices.Contains(r.running, job)
+		return job > upTo && !slices.Contains(proposed, job) || slices.Contains(r.running, job)
 	})
 }

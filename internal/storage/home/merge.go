@@ -26,13 +26,12 @@ const (
 
 // merge is the group's upkeep.Merger.
 func (r *replica) merge(ctx context.Context, merge *manifest.Merge, points int64, pieceOf []uint64) error {
-	l := r.svc.currentLayout()
-	merge.Holders, merge.Copies, merge.MaxPoints = l.Holders.Of(r.group, merge.Window), l.DurableCopies(), r.svc.Tuning.FilePoints
-	if len(merge.Holders) < merge.Copies {
-		return cluster.Errorf(cluster.Unavailable, "too few nodes are active to hold new files")
-	}
 	result, err := r.runJob(ctx, "compact", new(state.Begin), func(job uint64, _ []uint32) (state.Entry, error) {
-		merge.Job = job
+		merge.Job, merge.Holders = job, r.holdersFor(job, merge.Window)
+		merge.Copies, merge.MaxPoints = r.svc.currentLayout().DurableCopies(), r.svc.Tuning.FilePoints
+		if len(merge.Holders) < merge.Copies {
+			return nil, cluster.Errorf(cluster.Unavailable, "too few nodes are active to hold new files")
+		}
 		return r.buildMerge(ctx, merge, points, &state.Compact{Job: job, PieceOf: pieceOf})
 	})
 	if err != nil || result.Stale {
@@ -59,7 +58,7 @@ func (r *replica) buildMerge(ctx context.Context, merge *manifest.Merge, points 
 	if len(merge.Series) > 0 {
 		entry.Files, err = r.svc.Store.Merge(ctx, merge)
 	}
-	if !r.isOpen(merge.Job) || r.lostCopies(entry.Files) {
+	if !r.isOpen(merge.Job) {
 		return nil, nil
 	}
 	return entry, err
@@ -84,10 +83,4 @@ func (r *replica) cancelOnceClosed(ctx context.Context, job uint64, cancel func(
 
 func (r *replica) isOpen(job uint64) bool {
 	return r.svc.replica(r.group) == r && slices.Contains(r.state.OpenJobs(), job)
-}
-
-// lostCopies reports whether a merge has outlasted too many of its holders. A drain waits only for the files that are logged.
-func (r *replica) lostCopies(files []manifest.Built) bool {
-	l := r.svc.currentLayout()
-	return slices.ContainsFunc(files, func(f manifest.Built) bool { return l.ActiveCopies(&f.Ref) < l.DurableCopies() })
 }

@@ -199,14 +199,14 @@ func TestALeaderKnowsThatALastingJobOfAnOlderNodeCountsOnDisks(t *testing.T) {
 	})
 }
 
-func TestAMergeIsNotLoggedOnceItsHoldersAreRemoved(t *testing.T) {
+func TestARemovalWaitsForAMergeOntoItsNode(t *testing.T) {
 	duringALongMerge(t, 9, func(c *crew, f *sim.Fleet, leader *sim.Machine) {
-		r, began, job := &c.rigs[leader.ID-1], f.World.Now(), c.last.Job
+		r, began := &c.rigs[leader.ID-1], f.World.Now()
 		replicas := r.Control.Topology().Group(0).Replicas // a change of those brings an election, which ends the job anyway
 		leaving := slices.DeleteFunc(slices.Clone(c.last.Holders), func(id cluster.NodeID) bool { return slices.Contains(replicas, id) })[:2]
 		for _, action := range []admin.NodeAction{admin.Drain, admin.Remove} {
 			for _, id := range leaving {
-				f.Await(mergeTime, func() (err error) {
+				f.Await(2*mergeTime, func() (err error) {
 					r.process.Do(time.Minute, func() {
 						err = r.ChangeNode(t.Context(), admin.NodeChange{Name: fmt.Sprint("n", id), Action: action})
 					})
@@ -214,12 +214,15 @@ func TestAMergeIsNotLoggedOnceItsHoldersAreRemoved(t *testing.T) {
 				})
 			}
 		}
-		r.require(f.World.Now()-began < mergeTime-time.Second, "the merge ended first")
+		r.require(f.World.Now()-began > mergeTime-time.Second, "they were removed during the merge")
 		for _, id := range leaving {
 			f.Machines[id-1].Retire()
 		}
-		f.Sleep(mergeTime + time.Second)
-		list, _ := r.Home.LocalFiles(0, 0)
-		r.require(len(list.Files) > 0 && !slices.ContainsFunc(list.Files, func(f state.FileInfo) bool { return f.Ref.ID.Job == job }), "it was logged")
+		for until := f.World.Now() + mergeTime + time.Second; f.World.Now() < until; f.Sleep(10 * time.Millisecond) {
+			list, _ := r.Home.LocalFiles(0, 0)
+			r.require(len(list.Files) > 0 && !slices.ContainsFunc(list.Files, func(f state.FileInfo) bool {
+				return slices.Contains(f.Ref.Holders, leaving[0]) || slices.Contains(f.Ref.Holders, leaving[1])
+			}), "a slice was logged on a removed node")
+		}
 	})
 }

@@ -16,6 +16,7 @@ type repairs struct {
 	mover             repair.Mover
 	notifier          repair.Notifier
 	lacking           repair.Lacking
+	holders           jobHolders
 	upload            atomic.Uint64 // the latest job that takes slices to a store
 	recall            atomic.Uint64 // the latest job that brings offloaded slices back
 }
@@ -27,6 +28,7 @@ func (r *replica) initRepairs() {
 		Leading: func() bool { return s.Host.Status(r.group).Leading }, Ping: s.ping, Log: r.logMove, Lacking: &r.lacking,
 	}
 	r.mover.Leader, r.notifier.Leader = leader, leader
+	r.holders.byJob = map[uint64]*countedOn{}
 }
 
 func (r *replica) logMove(ctx context.Context, entry *state.Move) error {

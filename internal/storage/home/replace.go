@@ -9,6 +9,7 @@ import (
 	"github.com/shardline/shardline/internal/base/sched"
 	"github.com/shardline/shardline/internal/format/batch"
 	"github.com/shardline/shardline/internal/model/series"
+	"github.com/shardline/shardline/internal/storage/holder"
 	"github.com/shardline/shardline/internal/storage/leaders"
 	"github.com/shardline/shardline/internal/storage/state"
 )
@@ -74,7 +75,11 @@ func (r *replica) logReplace(ctx context.Context, req *ReplaceRequest) (*Replace
 			return nil, err
 		}
 		entry.ID, entry.Spans, entry.Seen = req.Header.ID, req.Spans, req.Seen
-		_, result, err := r.propose(ctx, entry, nil)
+		result, err := r.logFiles(ctx, entry)
+		if errors.Is(err, holder.ErrNoCopyLeft) {
+			r.staging.drop(req.Header.ID, r.svc.Runtime.Now())
+			return nil, ErrStepsLost
+		}
 		if err != nil {
 			return nil, err
 		}

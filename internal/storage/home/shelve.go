@@ -104,7 +104,7 @@ func (r *replica) storeManifest(ctx context.Context, l *placement.Layout, id clu
 	if err != nil {
 		return state.Shelf{}, err
 	}
-	ref, err := r.svc.Store.Save(ctx, id, m.Encode(), l.Holders.Of(r.group, window), l.DurableCopies(), space.Seal)
+	ref, err := r.svc.Store.Save(ctx, id, m.Encode(), r.holdersFor(id.Job, window), l.DurableCopies(), space.Seal)
 	if err != nil {
 		return state.Shelf{}, err
 	}

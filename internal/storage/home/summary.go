@@ -37,6 +37,7 @@ func (r *replica) summary(unconfirmed map[cluster.FileID]bool) *leaders.Summary 
 		Series: int64(r.state.SeriesCount()), HeadPoints: r.state.Stats().HeadPoints, UnfinishedBytes: r.upkeep.UnfinishedBytes(),
 		BytesByNode: make([]int64, len(l.Nodes)+1),
 	}
+	sum.MisplacedFiles = int64(r.jobsOn(func(node cluster.NodeID) bool { return l.Node(node).State == cluster.Draining })) // at least
 	for _, disk := range r.svc.Space.Short() {
 		sum.ShortDisks = append(sum.ShortDisks, disk.Node)
 	}

@@ -86,10 +86,12 @@ func (m *mover) move(ctx context.Context, g home.Led, files []state.FileInfo, to
 			if failures.Load() >= moveWidth {
 				return nil
 			}
-			ref := *files[(first+i)%len(files)].Ref
+			file := files[(first+i)%len(files)]
+			ref := *file.Ref
 			ctx, cancel := m.Runtime.WithTimeout(ctx, queueTime+timeLimit(&ref))
 			defer cancel()
 			if to == 0 {
+				ref.Holders = g.Holders(job, file.Window)
 				err = m.recall(ctx, g, &ref)
 			} else {
 				err = m.upload(ctx, &ref, cluster.Object{Store: to, Group: g.ID(), Job: job})
@@ -101,8 +103,12 @@ func (m *mover) move(ctx context.Context, g home.Led, files []state.FileInfo, to
 			}
 			return err
 		})
-		l := g.Layout() // a drain waits only for the copies that are logged
-		return slices.DeleteFunc(moved, func(ref cluster.FileRef) bool { return !ref.Offloaded() && l.ActiveCopies(&ref) < l.DurableCopies() })
+		for i, ref := range moved {
+			if ref.Offloaded() && g.Layout().ActiveCopies(&ref) < len(ref.Holders) { // no removal waits for an upload
+				moved[i].Holders = g.Holders(job, files[(first+i)%len(files)].Window)
+			}
+		}
+		return slices.DeleteFunc(moved, func(ref cluster.FileRef) bool { return len(ref.Holders) == 0 })
 	})
 	return cmp.Or(err, failure)
 }
@@ -127,9 +133,6 @@ func (m *mover) upload(ctx context.Context, ref *cluster.FileRef, as cluster.Obj
 func (m *mover) recall(ctx context.Context, g home.Led, ref *cluster.FileRef) error {
 	l, copies, failure := g.Layout(), 0, errors.New("too few nodes are active to hold it")
 	for _, node := range ref.Holders {
-		if !l.Serves(node) {
-			continue
-		}
 		switch err := m.Files.CopyTo(ctx, node, ref, cluster.Copies); {
 		case cluster.Is(err, cluster.Overloaded): // repair would fill that disk to the brim
 			return err

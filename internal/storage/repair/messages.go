@@ -100,4 +100,5 @@ type ReleaseRequest struct {
 type Release struct {
 	Obstacle string // empty if it can
 	Checked  bool   // the copies were read, which releases before 0.5.0 do not do
+	Jobless  bool   // no open job counts on the node, which releases before 0.6.1 do not ask
 }

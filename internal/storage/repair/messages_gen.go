@@ -617,10 +617,11 @@ func (z *InventoryRequest) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z Release) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 2
-	o = append(o, 0x92)
+	// array header, size 3
+	o = append(o, 0x93)
 	o = msgp.AppendString(o, z.Obstacle)
 	o = msgp.AppendBool(o, z.Checked)
+	o = msgp.AppendBool(o, z.Jobless)
 	return
 }
 
@@ -649,6 +650,14 @@ func (z *Release) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.Jobless, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Jobless")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -663,7 +672,7 @@ func (z *Release) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z Release) Msgsize() (s int) {
-	s = 1 + msgp.StringPrefixSize + len(z.Obstacle) + msgp.BoolSize
+	s = 1 + msgp.StringPrefixSize + len(z.Obstacle) + msgp.BoolSize + msgp.BoolSize
 	return
 }
 

@@ -47,6 +47,11 @@ func (l *Leader) Release(ctx context.Context, req *ReleaseRequest) *Release {
 	return &Release{Checked: true}
 }
 
+// Working is the obstacle of an open job.
+func Working(group cluster.GroupID) string {
+	return fmt.Sprintf("group %d is still making files that may lie on it, as for an import, a restore or a merge", group)
+}
+
 // copiesOn returns the files of which a node has a copy, in whatever state.
 func (l *Leader) copiesOn(ctx context.Context, node cluster.NodeID, files []cluster.FileRef) (map[cluster.FileID]struct{}, error) {
 	if err := l.Ping(ctx, node); err != nil {

@@ -1,0 +1,7 @@
+# shellcheck shell=bash
+# The files of an open job are in no list, and must not be lost with their holders.
+mutant job-unawaited storage/home/inventory.go 'node == req.Node }) > 0' 'node == req.Node }) < 0' ./internal/sim/promises -run EveryJobOutlasts
+mutant job-unshown storage/home/summary.go 'l.Node(node).State == cluster.Draining' 'node == 0' ./internal/sim/promises -run EveryJobOutlasts
+mutant job-unconfirmed storage/home/jobholders.go 'recentCopies = time.Second' 'recentCopies = time.Hour' ./internal/sim/promises -run EveryJobOutlasts
+mutant job-one-copy storage/holder/secure.go 'len(sources) >= f.Copies' 'len(sources) >= 1' ./internal/sim/promises -run MakesUpForItsLostCopies
+mutant job-of-old-leader node/operator.go '!release.Jobless && !idle' '!release.Jobless && !idle && false' ./internal/sim/promises -run LeaderThatIsNotUpgraded
