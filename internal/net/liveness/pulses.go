@@ -52,8 +52,9 @@ type partner struct {
 	id          cluster.NodeID
 	watched     bool // it shares a group with this node
 	close       bool // one of the two leads such a group, or none does
-	urgent      bool // it is close, and this node has work
+	urgent      bool // it is close, and this node has work; or see brokeOff
 	urgentSince time.Duration
+	toldUrgent  bool          // by the last pulse that it was sent
 	askedTill   time.Duration // it wants pulses until then
 	heard       time.Duration // when its last pulse came
 	pulsed      time.Duration // when it was last sent one
@@ -74,6 +75,12 @@ type partner struct {
 }
 
 func (p *partner) silent() bool { return p.watched && (p.unheard || p.deaf || p.shutOut) }
+
+// brokeOff reports whether its quick pulses have ended without a last one that says so. It may be waiting for this node,
+// whose own pulses it still hears.
+func (p *partner) brokeOff(now time.Duration) bool {
+	return p.close && p.eager && !p.unheard && now-p.heard > 2*PulseInterval
+}
 
 func (p *partner) distrust(now time.Duration) {
 	if now > p.steadyAt+maxProbation {
@@ -169,7 +176,7 @@ func (ps *Pulses) Judge(now, late, ownDisk time.Duration, eager bool) (next time
 		if !p.urgent {
 			p.urgentSince = now
 		}
-		p.urgent = eager && (p.close || !p.watched)
+		p.urgent = eager && (p.close || !p.watched) || p.brokeOff(now)
 		if p.urgent {
 			p.deadline = min(p.deadline, max(p.heard+silenceLimit, p.urgentSince+rousingLimit))
 		}
@@ -232,8 +239,8 @@ func (ps *Pulses) due(into []partner, now time.Duration, braced bool) []partner 
 	ps.mu.Lock()
 	defer ps.mu.Unlock()
 	for _, p := range ps.list {
-		if p.urgent || p.eager || braced || now-p.pulsed > IdleInterval-PulseInterval {
-			p.pulsed, into = now, append(into, *p)
+		if p.urgent || p.toldUrgent || p.eager || braced || now-p.pulsed > IdleInterval-PulseInterval {
+			p.pulsed, p.toldUrgent, into = now, p.urgent, append(into, *p)
 		}
 	}
 	return into
