@@ -108,7 +108,7 @@ func (n *Node) historyTroubles(group cluster.GroupID) []string {
 	case s.Diverged != "":
 		return []string{fmt.Sprintf("has a replica of %s that serves nothing, as its history contradicts %s", name, s.Diverged)}
 	case s.Superseded && s.Leader == 0:
-		return []string{fmt.Sprintf("has a replica of %s that an override has stopped; if none is running, run it again", name)}
+		return []string{fmt.Sprintf("has a replica of %s that a restart of the group or an override has stopped; if an override was interrupted, run it again", name)}
 	}
 	return nil
 }

@@ -166,7 +166,7 @@ func Open(cfg Config) (*Node, error) {
 	n.Space = space.NewWatch(space.Config{
 		Runtime: cfg.Runtime, Net: cfg.Net, Log: cfg.Log, Disk: disk,
 		Topology: func() *cluster.Topology { return n.Control.Topology() },
-		Groups:   func() []cluster.GroupID { return n.Store.Groups() },
+		Groups:   func() []cluster.GroupID { return n.Store.Users() },
 	})
 	if usage := disk.Usage(); cfg.LogTuning.SegmentBytes == 0 && usage.Reserve < 256<<20 {
 		cfg.LogTuning.SegmentBytes = max(usage.Reserve/16, 64<<10) // the log gives back space a segment at a time

@@ -55,7 +55,7 @@ func (n *Node) watchLeaderless(ctx context.Context) {
 		var due []cluster.GroupID
 		still := map[cluster.GroupID]time.Duration{}
 		for _, id := range replicas {
-			if id == cluster.ControlGroup || n.Host.Status(id).Leader != 0 {
+			if id == cluster.ControlGroup || n.isLed(id) {
 				continue
 			}
 			at, known := since[id]
@@ -73,6 +73,12 @@ func (n *Node) watchLeaderless(ctx context.Context) {
 			pause = sched.Beat(rt, reignPatience/2)
 		}
 	}
+}
+
+// isLed reports whether this node's replica knows a leader. An heir is none until its partner has stored an entry.
+func (n *Node) isLed(group cluster.GroupID) bool {
+	s := n.Host.Status(group)
+	return s.Leader != 0 && (s.Leader != n.cfg.Net.Self() || s.Leading || s.Stuck || len(s.Voters) != 2)
 }
 
 func (n *Node) restartStuck(ctx context.Context, groups []cluster.GroupID) {
@@ -115,6 +121,9 @@ func (n *Node) rollCall(ctx context.Context, group cluster.GroupID) (_ consensus
 		if reply.Overriding {
 			return nil, false
 		}
+		if members[i] == n.cfg.Net.Self() {
+			reply.Standing.Led = n.isLed(group)
+		}
 		survivors[members[i]] = reply.Standing
 	}
 	return survivors, !slices.Contains(replies, nil)
@@ -128,7 +137,7 @@ func (n *Node) beginReign(ctx context.Context, group cluster.GroupID, survivors 
 		return err
 	}
 	former := n.Control.Topology().Reign(group).Term
-	if !survivors.Know(former) || n.Host.Status(group).Leader != 0 {
+	if !survivors.Know(former) || n.isLed(group) {
 		return nil // what they said is out of date
 	}
 	reign := cluster.Reign{Group: group, Term: survivors.NextTerm(former), Heir: n.cfg.Net.Self()}

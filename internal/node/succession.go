@@ -80,7 +80,7 @@ func (n *Node) handleOverrides() {
 		standing, err := n.Host.Standing(q.Group)
 		disk, now := n.Space.Disk().Usage(), n.cfg.Runtime.Now()
 		overriding := now < time.Duration(n.overridingTill.Load()) || n.crowning.lasts(q.Group, now)
-		return &standingReply{err == nil, standing, overriding, disk.Free < disk.CheckpointBytes}, nil
+		return &standingReply{err == nil, standing, overriding, disk.Free < disk.CheckpointBytes || n.Host.RefusesCheckpoints()}, nil
 	})
 	methodSupersede.Handle(net, func(_ context.Context, b *ballot) (*raftlog.Position, error) {
 		n.overridingTill.Store(int64(n.cfg.Runtime.Now() + leaderLimit))

@@ -5,8 +5,8 @@ mutant zone-green-groups node/status.go '; unspread {' '; unspread && false {' .
 mutant zone-green-slices node/status.go 'sum.CrowdedFiles > 0' 'false' ./internal/sim/promises -run AReturningZone
 mutant await-none replication/control/await.go 's.cfg.DeadAfter == 0' 'false' ./internal/sim/promises -run ARebootMovesNoSlice
 mutant await-for-ever replication/control/await.go '.Awaited = false' '.Awaited = true' ./internal/sim/promises -run StaysAwayAreRebuilt
-mutant await-last-copy replication/placement/wanted.go ' || l.ActiveCopies(ref) < l.DurableCopies()' '' ./internal/sim/promises -run NoSliceWaitsWithOneCopy
-mutant repair-unordered storage/repair/leader.go 'l.Serves(node) && !slices.Contains(lacking[ref.ID], node)' 'l.Serves(node)' ./internal/sim/promises -run FewestCopiesAreRestoredFirst
+mutant await-last-copy replication/placement/wanted.go ' || copies < l.DurableCopies()' '' ./internal/sim/promises -run NoSliceWaitsWithOneCopy
+mutant repair-unordered storage/repair/leader.go 'l.Having(ref, lacking[ref.ID])' 'l.Having(ref, nil)' ./internal/sim/promises -run FewestCopiesAreRestoredFirst
 mutant repair-no-rest admission/burst/burst.go 'min(worked, longestRest)' 'min(worked, 0)' ./internal/admission/burst
 mutant repair-queues admission/burst/burst.go 'g.width/2, true' 'MostStreams, true' ./internal/admission/burst
 mutant status-unpinged node/silent.go 'silences != nil' 'true' ./internal/sim/promises -run StatusNamesTheDead

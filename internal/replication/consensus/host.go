@@ -120,6 +120,7 @@ type Host struct {
 	stall          atomic.Pointer[Stall]
 	halted         atomic.Bool  // see Halted
 	stopping       atomic.Bool  // see HandOver
+	refusingTill   atomic.Int64 // see RefusesCheckpoints
 	lookedAt       atomic.Int64 // by the watchdog: a time.Duration, or zero
 	drowsyTill     atomic.Int64 // likewise; see Woken
 

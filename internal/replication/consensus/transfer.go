@@ -143,6 +143,7 @@ func (r *replica) receiveChunk(c *chunk, done chan struct{}) error {
 		}
 		if err := r.host.disk.WriteCheckpoint(r.group, cp.Checkpoint, cp.data); durable.Scarce(err) {
 			r.host.log.Warn("a checkpoint from the leader cannot be stored yet", "group", r.group, "error", err)
+			r.host.refusingTill.Store(int64(r.host.rt.Now() + 3*chunkLimit))
 			_ = sched.Sleep(r.host.ctx, r.host.rt, chunkLimit)
 			return
 		} else if err != nil {
@@ -158,6 +159,9 @@ func (r *replica) receiveChunk(c *chunk, done chan struct{}) error {
 	})
 	return nil
 }
+
+// RefusesCheckpoints reports whether the disk had no room for one from a leader, a moment ago.
+func (h *Host) RefusesCheckpoints() bool { return h.rt.Now() < time.Duration(h.refusingTill.Load()) }
 
 // install replaces the log and the state machine, when Raft accepts the checkpoint just received.
 func (r *replica) install() {

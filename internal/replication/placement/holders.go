@@ -41,6 +41,7 @@ type Holders struct {
 	sharedBefore []int64
 	cells        *cluster.Cells // nil unless it has trios
 	onReturn     *Holders       // as if the awaited nodes were back; nil if there are none
+	short        Shortage
 }
 
 // draw is the part that depends only on the nodes and on the number of groups. It is dear in a large cluster.
@@ -105,10 +106,9 @@ func holdersAfter(former *Holders, t *cluster.Topology) *Holders {
 // All returns the nodes that Of chooses from. Do not change it.
 func (h *Holders) All() []cluster.NodeID { return h.nodes }
 
-// Of returns the active nodes, in different domains, that should hold a group's files for a window.
+// byRule returns the active nodes, in different domains, that should hold a group's files for a window.
 // With too few domains, the copies span all that there are. While nodes are awaited, only they have stand-ins.
-// For a file that exists, see Layout.Wanted.
-func (h *Holders) Of(group cluster.GroupID, window int64) []cluster.NodeID {
+func (h *Holders) byRule(group cluster.GroupID, window int64) []cluster.NodeID {
 	if h.cells != nil {
 		return h.inCell(group, window)
 	}

@@ -7,18 +7,35 @@ import (
 )
 
 // Wanted returns where a file of that window should be. All that moves files, or waits for them to move, goes by this.
-//
-// Those are the holders that a new file would get, but that an awaited node keeps its place while the file has enough
+// lacking are those of its holders that are known to have no sound copy.
+func (l *Layout) Wanted(ref *cluster.FileRef, window int64, lacking []cluster.NodeID) []cluster.NodeID {
+	have := l.Having(ref, lacking)
+	wanted := l.wantedByRule(ref, window, len(have))
+	if ref.Offloaded() {
+		return wanted
+	}
+	return l.Holders.goRound(wanted, place{ref.ID.Group, window}, have)
+}
+
+// Having returns those of a file's holders that are neither known to be lost nor to lack it.
+func (l *Layout) Having(ref *cluster.FileRef, lacking []cluster.NodeID) []cluster.NodeID {
+	return slices.DeleteFunc(slices.Clone(ref.Holders), func(n cluster.NodeID) bool { return !l.Serves(n) || slices.Contains(lacking, n) })
+}
+
+// HeedsLacking reports whether Wanted depends on what holders lack.
+func (l *Layout) HeedsLacking() bool { return l.Holders.onReturn != nil || len(l.Holders.short) > 0 }
+
+// wantedByRule returns the holders that a new file would get, but that an awaited node keeps its place while the file has enough
 // other copies to outlast one more loss. And a change of label is about to rewrite nearly all files, so those that
 // lie safely stay, unless it is held up.
-func (l *Layout) Wanted(ref *cluster.FileRef, window int64) []cluster.NodeID {
+func (l *Layout) wantedByRule(ref *cluster.FileRef, window int64, copies int) []cluster.NodeID {
 	h := l.Holders
 	if l.Gathering() && l.Cells.Failure == "" && len(ref.Holders) == h.copies &&
 		!slices.ContainsFunc(ref.Holders, func(n cluster.NodeID) bool { return !l.Node(n).Stores() }) && h.enough(ref.Holders) {
 		return slices.Clone(ref.Holders)
 	}
-	wanted := h.Of(ref.ID.Group, window)
-	if h.onReturn == nil || l.ActiveCopies(ref) < l.DurableCopies() {
+	wanted := h.byRule(ref.ID.Group, window)
+	if h.onReturn == nil || copies < l.DurableCopies() {
 		return wanted
 	}
 	usual := h.onReturn.Of(ref.ID.Group, window)

@@ -120,7 +120,9 @@ func TestAFullNodeDropsItsSurplus(t *testing.T) {
 			fs, lacked := m.Disk.Mount(r.World.Main()), slicesOn(m)[0]
 			r.Must(fs.Remove(lacked))
 			r.Must(durable.WriteFile(fs, surplus, make([]byte, 4<<20)))
-			m.Disk.Capacity = m.Disk.Used() + 15<<20 // just under the least reserve
+			for _, each := range r.Machines { // so that none can stand in for it
+				each.Disk.Capacity = each.Disk.Used() + 15<<20 // just under the least reserve
+			}
 			m.Start()
 			r.Await(recoveryLimit, r.ready)
 			if has := slicesOn(m); !slices.Contains(has, lacked) || slices.Contains(has, surplus) {

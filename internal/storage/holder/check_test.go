@@ -221,3 +221,23 @@ func TestAShortOutageCondemnsOnlyTheCopyThatWasRead(t *testing.T) {
 		t.Errorf("%d copies were found damaged", s.Findings())
 	}
 }
+
+func TestAReadForACopyReportsDamage(t *testing.T) {
+	for name, spoil := range map[string]func(path string, size int64) error{
+		"cut short": func(path string, size int64) error { return os.Truncate(path, size/2) },
+		"changed":   func(path string, size int64) error { return os.WriteFile(path, make([]byte, size), 0o600) },
+		"missing":   func(path string, _ int64) error { return os.Remove(path) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			c := newTestCluster(t)
+			ref, source := c.mustBuild(t, 1, 0, 1), c.stores[1]
+			if err := spoil(source.path(&localCopy{id: ref.ID, checksum: ref.Checksum}), ref.Size); err != nil {
+				t.Fatal(err)
+			}
+			if ref.Holders = []cluster.NodeID{1}; c.stores[3].Restore(t.Context(), &ref, 2) == nil {
+				t.Fatal("a damaged file was copied")
+			}
+			await(t, "its holder to find the damage", func() bool { return source.Findings() > 0 })
+		})
+	}
+}

@@ -133,6 +133,9 @@ func (s *Store) ifStillAbsent(ctx context.Context, ref *cluster.FileRef, use spa
 	}
 	giveBack, err := s.cfg.Space.Take(ref.Size, use)
 	if err != nil {
+		s.mu.Lock()
+		defer s.mu.Unlock()
+		s.refused[ref.ID.Group] = struct{}{}
 		return err
 	}
 	defer giveBack()
@@ -162,6 +165,8 @@ func (s *Store) pull(ctx context.Context, ref *cluster.FileRef, g gait) error {
 		s.countPull(node, -1)
 		if err == nil {
 			return nil
+		} else if errors.Is(err, errWrongChecksum) {
+			s.accuse(ctx, node, ref)
 		}
 	}
 	return fmt.Errorf("fetch slice %v: %w", ref.ID, err)
@@ -229,6 +234,14 @@ func (s *Store) serveChunk(ctx context.Context, _ cluster.NodeID, data []byte) (
 	if !sound {
 		return nil, errNoCopy(req.ID)
 	}
+	chunk, err := s.readChunk(ctx, c, &req)
+	if err != nil && ctx.Err() == nil {
+		s.Doubt(&cluster.FileRef{ID: req.ID})
+	}
+	return chunk, err
+}
+
+func (s *Store) readChunk(ctx context.Context, c *localCopy, req *chunkRequest) ([]byte, error) {
 	file, err := s.cfg.FS.Open(s.path(c))
 	if err != nil {
 		return nil, err

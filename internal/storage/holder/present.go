@@ -101,6 +101,12 @@ func (s *Store) PresentOn(ctx context.Context, node cluster.NodeID, questions []
 	return (*Presence)(reply), err
 }
 
+// accuse has a node check its copy of a file, as it has sent other bytes.
+func (s *Store) accuse(ctx context.Context, node cluster.NodeID, ref *cluster.FileRef) {
+	question := Ask([]cluster.FileRef{*ref}, s.cfg.Runtime.Now())
+	s.cfg.Runtime.Go(func() { _, _ = s.PresentOn(context.WithoutCancel(ctx), node, question) })
+}
+
 func (s *Store) serveCheck(ctx context.Context, req *checkRequest) (*checkReply, error) {
 	return (*checkReply)(s.Present(ctx, shift(req.Questions, s.cfg.Runtime.Now()))), nil
 }

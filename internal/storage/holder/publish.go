@@ -2,6 +2,7 @@ package holder
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"io"
 	"slices"
@@ -21,6 +22,8 @@ const (
 	stallLimit  = 200 * time.Millisecond
 )
 
+var errWrongChecksum = errors.New("the copy has a wrong checksum")
+
 // publish stores what write produces, if it has ref's checksum. On success the file is durable under its
 // final name. The caller has claimed the ID.
 func (s *Store) publish(ref *cluster.FileRef, write func(io.Writer) error) error {
@@ -31,7 +34,7 @@ func (s *Store) publish(ref *cluster.FileRef, write func(io.Writer) error) error
 			return err
 		}
 		if sum := hash.Sum64(); sum != ref.Checksum {
-			return fmt.Errorf("the copy has checksum %x, want %x", sum, ref.Checksum)
+			return fmt.Errorf("%w: %x, want %x", errWrongChecksum, sum, ref.Checksum)
 		}
 		s.beginSync(ref.ID)
 		return nil

@@ -90,8 +90,7 @@ func (s *Store) Download(ctx context.Context, ref *cluster.FileRef) ([]byte, err
 			return data.Bytes(), nil
 		}
 		err = fmt.Errorf("the copy on %s is damaged", s.cfg.Scatter.Peers.Name(node))
-		question := Ask([]cluster.FileRef{*ref}, s.cfg.Runtime.Now())
-		s.cfg.Runtime.Go(func() { _, _ = s.PresentOn(context.WithoutCancel(ctx), node, question) }) // so that it finds that out
+		s.accuse(ctx, node, ref)
 	}
 	return nil, fmt.Errorf("read %s %v: %w", ref.ID.Kind(), ref.ID, err)
 }

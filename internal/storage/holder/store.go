@@ -87,6 +87,7 @@ type Store struct {
 
 	unfetched    map[cluster.FileID]failures // forgotten at unfetchedTil
 	unfetchedTil time.Duration
+	refused      map[cluster.GroupID]struct{} // a file, for lack of space
 }
 
 // localCopy is a file on this node's disk.
@@ -143,6 +144,7 @@ func Open(cfg Config) (*Store, error) {
 		byGroup:  map[cluster.GroupID]map[*localCopy]struct{}{},
 		busy:     map[cluster.FileID]chan struct{}{},
 		offers:   map[cluster.FileID][]byte{},
+		refused:  map[cluster.GroupID]struct{}{},
 		syncing:  map[cluster.FileID]time.Duration{},
 	}
 	s.cfg.FS = watchedFS{cfg.FS, &s.writes}
@@ -286,6 +288,16 @@ func (s *Store) Groups() []cluster.GroupID {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	return slices.Sorted(maps.Keys(s.byGroup))
+}
+
+// Users returns the groups that have files here, or have been refused one, in order.
+func (s *Store) Users() []cluster.GroupID {
+	groups := s.Groups()
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	groups = slices.AppendSeq(groups, maps.Keys(s.refused))
+	slices.Sort(groups)
+	return slices.Compact(groups)
 }
 
 // List returns a group's files that are here, and the checksums of the sound ones.

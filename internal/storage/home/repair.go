@@ -60,5 +60,5 @@ func (s *Service) serveWeights(_ context.Context, req *repair.Group) (*repair.We
 	if err != nil {
 		return nil, err
 	}
-	return repair.Weigh(s.currentLayout(), req.ID, r.state), nil
+	return r.mover.Weigh(), nil
 }

@@ -42,7 +42,7 @@ func (r *replica) summary(unconfirmed map[cluster.FileID]bool) *leaders.Summary 
 		sum.ShortDisks = append(sum.ShortDisks, disk.Node)
 	}
 	for _, f := range r.state.Files() {
-		if repair.Misplaced(l, f) {
+		if repair.Misplaced(l, f, lacking) {
 			sum.MisplacedFiles++
 		}
 		for _, node := range f.Ref.Holders {
@@ -62,7 +62,7 @@ func (r *replica) summary(unconfirmed map[cluster.FileID]bool) *leaders.Summary 
 		isLacking := func(node cluster.NodeID) bool { return slices.Contains(lacking[f.Ref.ID], node) }
 		if l.ActiveCopies(f.Ref) < min(cluster.Copies, l.Members) || slices.ContainsFunc(f.Ref.Holders, isLacking) || unconfirmed[f.Ref.ID] {
 			sum.ShortFiles++
-		} else if l.Bare(f.Ref, l.Wanted(f.Ref, f.Window)) != nil {
+		} else if l.Bare(f.Ref, l.Wanted(f.Ref, f.Window, nil)) != nil {
 			sum.CrowdedFiles++
 		}
 	}

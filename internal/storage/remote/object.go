@@ -24,8 +24,8 @@ const (
 )
 
 var (
-	// ErrBadSource says that the bytes which were to be uploaded are not the slice's.
-	ErrBadSource  = errors.New("the copy does not have the slice's checksum")
+	// ErrBadSource says that the bytes which were to be uploaded are not the slice's, or cannot be read.
+	ErrBadSource  = errors.New("the copy is damaged")
 	errWrongBytes = errors.New("the store has returned wrong bytes")
 )
 
@@ -67,7 +67,7 @@ func (f *framer) Read(p []byte) (int, error) {
 		}
 		block := f.frame[:min(blockBytes, f.ref.Size-f.offset)]
 		if _, err := io.ReadFull(io.TeeReader(f.ReadCloser, f.whole), block); err != nil {
-			return 0, fmt.Errorf("read slice %v: %v", f.ref.ID, err) // so that it is never io.EOF
+			return 0, fmt.Errorf("%w: read slice %v: %v", ErrBadSource, f.ref.ID, err) // so that it is never io.EOF
 		}
 		if f.offset+int64(len(block)) == f.ref.Size && f.whole.Sum64() != f.ref.Checksum {
 			return 0, ErrBadSource

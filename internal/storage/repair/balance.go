@@ -12,7 +12,6 @@ import (
 	"github.com/shardline/shardline/internal/model/cluster"
 	"github.com/shardline/shardline/internal/replication/placement"
 	"github.com/shardline/shardline/internal/replication/route"
-	"github.com/shardline/shardline/internal/storage/state"
 )
 
 const (
@@ -25,7 +24,8 @@ const (
 
 // Weigh describes the files of a group. Those that only old snapshots need are about to go, and count as empty.
 // So do offloaded slices, and the copy of its state, whose size keeps changing.
-func Weigh(layout *placement.Layout, group cluster.GroupID, s *state.State) *Weights {
+func (l *Leader) Weigh() *Weights {
+	layout, group, s, lacking := l.Layout(), l.Group, l.State, l.Lacking.Files(l.Runtime.Now())
 	bytes, w := map[int64]int64{}, new(Weights)
 	if int(group) < len(layout.SharedBefore) {
 		if window, found := s.OneSided(layout.SharedBefore[group]); found {
@@ -33,7 +33,7 @@ func Weigh(layout *placement.Layout, group cluster.GroupID, s *state.State) *Wei
 		}
 	}
 	for _, f := range s.Files() {
-		w.Moving = w.Moving || Misplaced(layout, f)
+		w.Moving = w.Moving || Misplaced(layout, f, lacking)
 		size := f.Ref.Size
 		if !f.Live || f.Ref.Offloaded() || f.Ref.ID.Kind() == cluster.StateFile {
 			size = 0

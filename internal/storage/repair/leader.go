@@ -31,8 +31,8 @@ type Leader struct {
 }
 
 // Misplaced reports whether a file's holders differ from those that the layout wants.
-func Misplaced(l *placement.Layout, f state.FileInfo) bool {
-	want := l.Wanted(f.Ref, f.Window)
+func Misplaced(l *placement.Layout, f state.FileInfo, lacking map[cluster.FileID][]cluster.NodeID) bool {
+	want := l.Wanted(f.Ref, f.Window, lacking[f.Ref.ID])
 	return len(want) != len(f.Ref.Holders) || slices.ContainsFunc(want, func(n cluster.NodeID) bool { return !slices.Contains(f.Ref.Holders, n) })
 }
 
@@ -79,13 +79,8 @@ func (l *Leader) Report(node cluster.NodeID, has manifest.Listing, inventory *In
 }
 
 // copiesOf counts a file's holders that are neither lost nor known to lack it.
-func copiesOf(l *placement.Layout, ref *cluster.FileRef, lacking map[cluster.FileID][]cluster.NodeID) (copies int) {
-	for _, node := range ref.Holders {
-		if l.Serves(node) && !slices.Contains(lacking[ref.ID], node) {
-			copies++
-		}
-	}
-	return copies
+func copiesOf(l *placement.Layout, ref *cluster.FileRef, lacking map[cluster.FileID][]cluster.NodeID) int {
+	return len(l.Having(ref, lacking[ref.ID]))
 }
 
 // Report replaces what a node lacks and has.

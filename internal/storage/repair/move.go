@@ -30,25 +30,42 @@ const (
 // Its methods are called one at a time.
 type Mover struct {
 	Leader
-	// settled is the version of the topology under which every file that was taken from the state lies where it
-	// should, or zero. While it holds, only a new file can be misplaced.
-	settled uint64
+	// settled is the grounds on which every file that was taken from the state lies where it should, or zero.
+	// While they hold, only a new file can be misplaced.
+	settled grounds
+}
+
+// grounds is all that decides where files should be.
+type grounds struct {
+	layout  *placement.Layout
+	lacking uint64 // a hash
+}
+
+func (m *Mover) grounds() grounds {
+	g := grounds{layout: m.Layout()}
+	if g.layout.HeedsLacking() {
+		for id, nodes := range m.Lacking.Files(m.Runtime.Now()) {
+			g.lacking += (id.Job<<20 + uint64(id.Seq) + 1) * uint64(len(nodes))
+		}
+	}
+	return g
 }
 
 // Due reports whether any file may be misplaced.
-func (m *Mover) Due() bool { return m.settled != m.Layout().Version || m.State.HasUnplaced() }
+func (m *Mover) Due() bool { return m.settled != m.grounds() || m.State.HasUnplaced() }
 
 // Move copies the misplaced files, and logs their new holders.
 func (m *Mover) Move(ctx context.Context) error {
-	l, files := m.Layout(), m.State.TakeUnplaced()
-	if m.settled != l.Version {
+	now, files := m.grounds(), m.State.TakeUnplaced()
+	if m.settled != now {
 		files = m.State.Files()
 	}
-	m.settled = 0
-	misplaced := slices.DeleteFunc(files, func(f state.FileInfo) bool {
-		return !Misplaced(l, f) || len(l.Holders.Of(m.Group, f.Window)) < l.DurableCopies()
-	})
+	m.settled = grounds{}
+	l := now.layout
 	p := pass{Mover: m, layout: l, lacking: m.Lacking.Files(m.Runtime.Now()), answers: map[cluster.NodeID]error{}}
+	misplaced := slices.DeleteFunc(files, func(f state.FileInfo) bool {
+		return !Misplaced(l, f, p.lacking) || len(l.Holders.Of(m.Group, f.Window)) < l.DurableCopies()
+	})
 	slices.SortStableFunc(misplaced, func(a, b state.FileInfo) int { return copiesOf(l, a.Ref, p.lacking) - copiesOf(l, b.Ref, p.lacking) })
 	var (
 		lastErr error
@@ -80,7 +97,7 @@ func (m *Mover) Move(ctx context.Context) error {
 		}
 	}
 	if lastErr == nil && len(unmoved) == 0 { // a file is passed over while the lead is lost, which may be for a moment
-		m.settled = l.Version
+		m.settled = now
 	}
 	return errors.Join(lastErr, m.handOverLost(ctx, l, unmoved))
 }
@@ -122,7 +139,7 @@ func (p *pass) move(ctx context.Context, f state.FileInfo) ([]cluster.NodeID, er
 	}
 	l, source := p.layout, *f.Ref
 	source.Holders = p.Lacking.Sources(f.Ref, p.Runtime.Now())
-	wanted := l.Wanted(f.Ref, f.Window)
+	wanted := l.Wanted(f.Ref, f.Window, p.lacking[f.Ref.ID])
 	if f.Ref.Offloaded() { // its holders need no copies
 		return wanted, nil
 	}
