@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"maps"
+	"math"
 	"slices"
 	"strings"
 	"testing"
@@ -15,6 +16,7 @@ import (
 	"github.com/shardline/shardline/internal/node"
 	"github.com/shardline/shardline/internal/replication/control"
 	"github.com/shardline/shardline/internal/sim"
+	"github.com/shardline/shardline/internal/storage/state"
 )
 
 // simulateDefaults has sealed slices on six nodes that were given no --dead-after.
@@ -27,15 +29,24 @@ func simulateDefaults(seed uint64, main func(*rig)) sim.Result {
 	})
 }
 
-// fewestCopies counts those on running machines, of the slices that some machine has now.
+// fewestCopies counts those on running machines, of the slices that have not been merged away.
 func (r *rig) fewestCopies(paths []string) int {
 	fewest, all := cluster.Copies, r.sliceHolders()
 	for _, path := range paths {
-		if holders, exists := all[path]; exists {
-			fewest = min(fewest, len(slices.DeleteFunc(holders, func(m *sim.Machine) bool { return m.Process == nil })))
+		if copies := len(slices.DeleteFunc(all[path], func(m *sim.Machine) bool { return m.Process == nil })); copies > 0 || r.mayList(path) {
+			fewest = min(fewest, copies)
 		}
 	}
 	return fewest
+}
+
+func (r *rig) mayList(path string) bool {
+	leader := r.leaderOf(0)
+	if leader == nil {
+		return true
+	}
+	list, _ := r.nodes[leader.Process].Home.LocalFiles(0, math.MaxUint64)
+	return slices.ContainsFunc(list.Files, func(f state.FileInfo) bool { return strings.Contains(path, "/"+f.Ref.ID.String()+"-") })
 }
 
 func (r *rig) awaitCopies(paths []string, want int) {
