@@ -11,7 +11,7 @@ import (
 	"github.com/shardline/shardline/internal/model/series"
 )
 
-//msgp:vartuple Region Map Placement
+//msgp:vartuple Region Map Placement GroupWindow
 
 // Cells is how a cluster keeps the devices that share a label's value on few nodes. Replace its lists rather than change them.
 type Cells struct {
@@ -26,6 +26,14 @@ type Cells struct {
 
 	Trios  [][]NodeID // each can hold all copies of a file; two in a row make a cell
 	TrioOf []uint16   // by group; empty if there are no Trios
+
+	Away []GroupWindow `msg:",omitempty"` // lie in the cell after their group's; this needs Release61
+}
+
+// GroupWindow is one window of one group.
+type GroupWindow struct {
+	Group  GroupID
+	Window int64
 }
 
 // Placement says which group is each device's home. It never changes.

@@ -149,50 +149,74 @@ func (z Baton) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Cells) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// map header, size 9
-	// string "PlaceBy"
-	o = append(o, 0x89, 0xa7, 0x50, 0x6c, 0x61, 0x63, 0x65, 0x42, 0x79)
-	o = msgp.AppendString(o, z.PlaceBy)
-	// string "Placement"
-	o = append(o, 0xa9, 0x50, 0x6c, 0x61, 0x63, 0x65, 0x6d, 0x65, 0x6e, 0x74)
-	if z.Placement == nil {
-		o = msgp.AppendNil(o)
-	} else {
-		o, err = z.Placement.MarshalMsg(o)
-		if err != nil {
-			err = msgp.WrapError(err, "Placement")
-			return
-		}
+	// check for omitted fields
+	zb0001Len := uint32(10)
+	var zb0001Mask uint16 /* 10 bits */
+	_ = zb0001Mask
+	if z.Away == nil {
+		zb0001Len--
+		zb0001Mask |= 0x200
 	}
-	// string "Round"
-	o = append(o, 0xa5, 0x52, 0x6f, 0x75, 0x6e, 0x64)
-	o = msgp.AppendUint64(o, z.Round)
-	// string "Runner"
-	o = append(o, 0xa6, 0x52, 0x75, 0x6e, 0x6e, 0x65, 0x72)
-	o = msgp.AppendUint64(o, z.Runner)
-	// string "RunBy"
-	o = append(o, 0xa5, 0x52, 0x75, 0x6e, 0x42, 0x79)
-	o = msgp.AppendUint32(o, uint32(z.RunBy))
-	// string "Failure"
-	o = append(o, 0xa7, 0x46, 0x61, 0x69, 0x6c, 0x75, 0x72, 0x65)
-	o = msgp.AppendString(o, z.Failure)
-	// string "KeptFor"
-	o = append(o, 0xa7, 0x4b, 0x65, 0x70, 0x74, 0x46, 0x6f, 0x72)
-	o = msgp.AppendUint64(o, z.KeptFor)
-	// string "Trios"
-	o = append(o, 0xa5, 0x54, 0x72, 0x69, 0x6f, 0x73)
-	o = msgp.AppendArrayHeader(o, uint32(len(z.Trios)))
-	for za0001 := range z.Trios {
-		o = msgp.AppendArrayHeader(o, uint32(len(z.Trios[za0001])))
-		for za0002 := range z.Trios[za0001] {
-			o = msgp.AppendUint32(o, uint32(z.Trios[za0001][za0002]))
+	// variable map header, size zb0001Len
+	o = append(o, 0x80|uint8(zb0001Len))
+
+	// skip if no fields are to be emitted
+	if zb0001Len != 0 {
+		// string "PlaceBy"
+		o = append(o, 0xa7, 0x50, 0x6c, 0x61, 0x63, 0x65, 0x42, 0x79)
+		o = msgp.AppendString(o, z.PlaceBy)
+		// string "Placement"
+		o = append(o, 0xa9, 0x50, 0x6c, 0x61, 0x63, 0x65, 0x6d, 0x65, 0x6e, 0x74)
+		if z.Placement == nil {
+			o = msgp.AppendNil(o)
+		} else {
+			o, err = z.Placement.MarshalMsg(o)
+			if err != nil {
+				err = msgp.WrapError(err, "Placement")
+				return
+			}
 		}
-	}
-	// string "TrioOf"
-	o = append(o, 0xa6, 0x54, 0x72, 0x69, 0x6f, 0x4f, 0x66)
-	o = msgp.AppendArrayHeader(o, uint32(len(z.TrioOf)))
-	for za0003 := range z.TrioOf {
-		o = msgp.AppendUint16(o, z.TrioOf[za0003])
+		// string "Round"
+		o = append(o, 0xa5, 0x52, 0x6f, 0x75, 0x6e, 0x64)
+		o = msgp.AppendUint64(o, z.Round)
+		// string "Runner"
+		o = append(o, 0xa6, 0x52, 0x75, 0x6e, 0x6e, 0x65, 0x72)
+		o = msgp.AppendUint64(o, z.Runner)
+		// string "RunBy"
+		o = append(o, 0xa5, 0x52, 0x75, 0x6e, 0x42, 0x79)
+		o = msgp.AppendUint32(o, uint32(z.RunBy))
+		// string "Failure"
+		o = append(o, 0xa7, 0x46, 0x61, 0x69, 0x6c, 0x75, 0x72, 0x65)
+		o = msgp.AppendString(o, z.Failure)
+		// string "KeptFor"
+		o = append(o, 0xa7, 0x4b, 0x65, 0x70, 0x74, 0x46, 0x6f, 0x72)
+		o = msgp.AppendUint64(o, z.KeptFor)
+		// string "Trios"
+		o = append(o, 0xa5, 0x54, 0x72, 0x69, 0x6f, 0x73)
+		o = msgp.AppendArrayHeader(o, uint32(len(z.Trios)))
+		for za0001 := range z.Trios {
+			o = msgp.AppendArrayHeader(o, uint32(len(z.Trios[za0001])))
+			for za0002 := range z.Trios[za0001] {
+				o = msgp.AppendUint32(o, uint32(z.Trios[za0001][za0002]))
+			}
+		}
+		// string "TrioOf"
+		o = append(o, 0xa6, 0x54, 0x72, 0x69, 0x6f, 0x4f, 0x66)
+		o = msgp.AppendArrayHeader(o, uint32(len(z.TrioOf)))
+		for za0003 := range z.TrioOf {
+			o = msgp.AppendUint16(o, z.TrioOf[za0003])
+		}
+		if (zb0001Mask & 0x200) == 0 { // if not omitted
+			// string "Away"
+			o = append(o, 0xa4, 0x41, 0x77, 0x61, 0x79)
+			o = msgp.AppendArrayHeader(o, uint32(len(z.Away)))
+			for za0004 := range z.Away {
+				// array header, size 2
+				o = append(o, 0x92)
+				o = msgp.AppendUint32(o, uint32(z.Away[za0004].Group))
+				o = msgp.AppendInt64(o, z.Away[za0004].Window)
+			}
+		}
 	}
 	return
 }
@@ -327,6 +351,55 @@ func (z *Cells) UnmarshalMsg(bts []byte) (o []byte, err error) {
 					return
 				}
 			}
+		case "Away":
+			var zb0007 uint32
+			zb0007, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Away")
+				return
+			}
+			if cap(z.Away) >= int(zb0007) {
+				z.Away = (z.Away)[:zb0007]
+			} else {
+				z.Away = make([]GroupWindow, zb0007)
+			}
+			for za0004 := range z.Away {
+				var zb0008 uint32
+				zb0008, bts, err = msgp.ReadArrayHeaderBytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Away", za0004)
+					return
+				}
+				for zb0008 > 0 {
+					{
+						var zb0009 uint32
+						zb0009, bts, err = msgp.ReadUint32Bytes(bts)
+						if err != nil {
+							err = msgp.WrapError(err, "Away", za0004, "Group")
+							return
+						}
+						z.Away[za0004].Group = GroupID(zb0009)
+					}
+					if zb0008--; zb0008 == 0 {
+						break
+					}
+					z.Away[za0004].Window, bts, err = msgp.ReadInt64Bytes(bts)
+					if err != nil {
+						err = msgp.WrapError(err, "Away", za0004, "Window")
+						return
+					}
+					if zb0008--; zb0008 == 0 {
+						break
+					}
+					for ; zb0008 > 0; zb0008-- {
+						bts, err = msgp.Skip(bts)
+						if err != nil {
+							err = msgp.WrapError(err)
+							return
+						}
+					}
+				}
+			}
 		default:
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -351,7 +424,7 @@ func (z *Cells) Msgsize() (s int) {
 	for za0001 := range z.Trios {
 		s += msgp.ArrayHeaderSize + (len(z.Trios[za0001]) * (msgp.Uint32Size))
 	}
-	s += 7 + msgp.ArrayHeaderSize + (len(z.TrioOf) * (msgp.Uint16Size))
+	s += 7 + msgp.ArrayHeaderSize + (len(z.TrioOf) * (msgp.Uint16Size)) + 5 + msgp.ArrayHeaderSize + (len(z.Away) * (14 + msgp.Uint32Size + msgp.Int64Size))
 	return
 }
 
@@ -1305,6 +1378,63 @@ func (z *GroupID) UnmarshalMsg(bts []byte) (o []byte, err error) {
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z GroupID) Msgsize() (s int) {
 	s = msgp.Uint32Size
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z GroupWindow) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 2
+	o = append(o, 0x92)
+	o = msgp.AppendUint32(o, uint32(z.Group))
+	o = msgp.AppendInt64(o, z.Window)
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *GroupWindow) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		{
+			var zb0002 uint32
+			zb0002, bts, err = msgp.ReadUint32Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Group")
+				return
+			}
+			z.Group = GroupID(zb0002)
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.Window, bts, err = msgp.ReadInt64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Window")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		for ; zb0001 > 0; zb0001-- {
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z GroupWindow) Msgsize() (s int) {
+	s = 1 + msgp.Uint32Size + msgp.Int64Size
 	return
 }
 

@@ -26,6 +26,8 @@ type Share struct {
 	Window int64
 	Bytes  int64 // of one copy
 	Apart  bool  // if it shared its holders with earlier windows, those could have the whole of a series
+	// Confining says that one of its holders in a cell has the whole of a long series.
+	Confining bool
 }
 
 // Spread returns the topology's SharedBefore, lowered to each group's first window that is large or must lie apart. It

@@ -40,7 +40,8 @@ type Holders struct {
 	exceptions   map[place][]cluster.NodeID
 	sharedBefore []int64
 	cells        *cluster.Cells // nil unless it has trios
-	onReturn     *Holders       // as if the awaited nodes were back; nil if there are none
+	away         map[place]bool
+	onReturn     *Holders // as if the awaited nodes were back; nil if there are none
 	short        Shortage
 }
 
@@ -82,7 +83,10 @@ func drawAfter(former *Holders, t *cluster.Topology) *draw {
 func holdersAfter(former *Holders, t *cluster.Topology) *Holders {
 	h := &Holders{draw: drawAfter(former, t), sharedBefore: t.SharedBefore}
 	if CellCount(t) > 0 {
-		h.cells = t.Cells
+		h.cells, h.away = t.Cells, map[place]bool{}
+		for _, w := range t.Cells.Away {
+			h.away[place{w.Group, w.Window}] = true
+		}
 	}
 	h.active, h.exceptions = make([]bool, len(h.domain)), make(map[place][]cluster.NodeID, len(t.Exceptions))
 	for _, n := range h.nodes {

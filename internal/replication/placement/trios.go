@@ -62,7 +62,7 @@ func trioOf(t *cluster.Topology, domain domains, group cluster.GroupID) []cluste
 	if CellCount(t) == 0 || group == cluster.ControlGroup {
 		return nil
 	}
-	return sidesInCell(t.Cells, domain, group)[0]
+	return sidesInCell(t.Cells, domain, group, false)[0]
 }
 
 // FormCells makes the trios of an unpublished topology follow its nodes, with few changes, and reports whether there were any.
@@ -224,12 +224,15 @@ func seatGroups(old []uint16, places []int, groups int) []uint16 {
 // can send them after its loss, while two nodes still have all files of the cell.
 // A busy group's nodes also leave their other groups to different neighbours. Each trio makes the same exchanges, so all
 // nodes have as many replicas.
-func sidesInCell(cells *cluster.Cells, domain domains, group cluster.GroupID) [2][]cluster.NodeID {
+func sidesInCell(cells *cluster.Cells, domain domains, group cluster.GroupID, away bool) [2][]cluster.NodeID {
 	trio, seat := int(cells.TrioOf[group]), 0
 	for _, other := range cells.TrioOf[:group] {
 		if int(other) == trio {
 			seat++
 		}
+	}
+	if away {
+		trio = awayTrio(trio, len(cells.Trios))
 	}
 	own, next := slices.Clone(cells.Trios[trio]), slices.Clone(cells.Trios[nextTrio(trio, len(cells.Trios))])
 	for i, n := range own { // nodes of one domain face each other
@@ -249,7 +252,7 @@ func sidesInCell(cells *cluster.Cells, domain domains, group cluster.GroupID) [2
 
 // inCell returns the holders of a group's window. The stand-ins of one side are never those of the other.
 func (h *Holders) inCell(group cluster.GroupID, window int64) []cluster.NodeID {
-	pair, side := sidesInCell(h.cells, h.domain, group), (uint64(window)^uint64(group))&1
+	pair, side := sidesInCell(h.cells, h.domain, group, h.away[place{group, window}]), (uint64(window)^uint64(group))&1
 	chosen := make([]cluster.NodeID, 0, h.copies)
 	take := func(nodes []cluster.NodeID) (enough bool) {
 		for len(chosen) < h.copies {

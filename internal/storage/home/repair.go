@@ -26,6 +26,7 @@ func (r *replica) initRepairs() {
 	leader := repair.Leader{
 		Runtime: s.Runtime, Net: s.Net, Store: s.Store, Group: r.group, State: r.state, Layout: s.currentLayout,
 		Leading: func() bool { return s.Host.Status(r.group).Leading }, Ping: s.ping, Log: r.logMove, Lacking: &r.lacking,
+		Confinement: new(repair.Confinement),
 	}
 	r.mover.Leader, r.notifier.Leader = leader, leader
 	r.holders.byJob = map[uint64]*countedOn{}

@@ -40,6 +40,9 @@ func (l *Leader) Weigh() *Weights {
 		}
 		bytes[f.Window] += size
 	}
+	if !w.Moving {
+		w.Confining = l.confining(layout)
+	}
 	w.Windows = slices.Sorted(maps.Keys(bytes))
 	for _, window := range w.Windows {
 		w.Bytes = append(w.Bytes, bytes[window])
@@ -65,6 +68,11 @@ func (a *Auditor) Balance(ctx context.Context) {
 		if spread := placement.Spread(t, shares); !slices.Equal(spread, t.SharedBefore) {
 			err := commit(ctx, cfg, t, func(next *cluster.Topology) { next.SharedBefore = spread })
 			cfg.Log.Info("spreading windows that may no longer share their holders", "error", err)
+			continue
+		}
+		if placement.CellCount(t) > 0 && slices.ContainsFunc(shares, func(s placement.Share) bool { return s.Confining }) {
+			err := commit(ctx, cfg, t, func(next *cluster.Topology) { placement.SendAway(next, shares) })
+			cfg.Log.Info("moving windows to another cell, as a node has the whole of a series", "error", err)
 			continue
 		}
 		if moving || t.Gathering() || t.Ended() < t.Version { // devices that are on their way count twice
@@ -93,7 +101,10 @@ func weighAll(ctx context.Context, cfg Config, groups int) (all []placement.Shar
 			return err
 		}
 		for i := range min(len(w.Windows), len(w.Bytes)) {
-			shares[g] = append(shares[g], placement.Share{Group: group, Window: w.Windows[i], Bytes: w.Bytes[i], Apart: slices.Contains(w.Apart, w.Windows[i])})
+			shares[g] = append(shares[g], placement.Share{
+				Group: group, Window: w.Windows[i], Bytes: w.Bytes[i],
+				Apart: slices.Contains(w.Apart, w.Windows[i]), Confining: slices.Contains(w.Confining, w.Windows[i]),
+			})
 		}
 		if w.Moving {
 			unsettled.Store(true)

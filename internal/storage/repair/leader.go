@@ -18,16 +18,17 @@ import (
 
 // Leader is what a group's side of repair needs of the replica that leads it.
 type Leader struct {
-	Runtime sched.Runtime
-	Net     rpc.Network
-	Store   *holder.Store
-	Group   cluster.GroupID
-	State   *state.State
-	Lacking *Lacking
-	Layout  func() *placement.Layout
-	Leading func() bool
-	Ping    func(context.Context, cluster.NodeID) error
-	Log     func(context.Context, *state.Move) error // returns once the entry is applied
+	Runtime     sched.Runtime
+	Net         rpc.Network
+	Store       *holder.Store
+	Group       cluster.GroupID
+	State       *state.State
+	Lacking     *Lacking
+	Confinement *Confinement
+	Layout      func() *placement.Layout
+	Leading     func() bool
+	Ping        func(context.Context, cluster.NodeID) error
+	Log         func(context.Context, *state.Move) error // returns once the entry is applied
 }
 
 // Misplaced reports whether a file's holders differ from those that the layout wants.

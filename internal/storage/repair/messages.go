@@ -67,6 +67,8 @@ type Weights struct {
 	Moving         bool // some are not yet where they belong
 	// Apart has windows that must not share their holders, or a series would lie whole on those.
 	Apart []int64
+	// Confining has windows that must change their cell, as a long series lies whole on one of their holders.
+	Confining []int64
 }
 
 type censusRequest struct {

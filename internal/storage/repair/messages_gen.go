@@ -749,8 +749,8 @@ func (z ReleaseRequest) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Weights) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 4
-	o = append(o, 0x94)
+	// array header, size 5
+	o = append(o, 0x95)
 	o = msgp.AppendArrayHeader(o, uint32(len(z.Windows)))
 	for za0001 := range z.Windows {
 		o = msgp.AppendInt64(o, z.Windows[za0001])
@@ -763,6 +763,10 @@ func (z *Weights) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.AppendArrayHeader(o, uint32(len(z.Apart)))
 	for za0003 := range z.Apart {
 		o = msgp.AppendInt64(o, z.Apart[za0003])
+	}
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Confining)))
+	for za0004 := range z.Confining {
+		o = msgp.AppendInt64(o, z.Confining[za0004])
 	}
 	return
 }
@@ -847,6 +851,27 @@ func (z *Weights) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		var zb0005 uint32
+		zb0005, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Confining")
+			return
+		}
+		if cap(z.Confining) >= int(zb0005) {
+			z.Confining = (z.Confining)[:zb0005]
+		} else {
+			z.Confining = make([]int64, zb0005)
+		}
+		for za0004 := range z.Confining {
+			z.Confining[za0004], bts, err = msgp.ReadInt64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Confining", za0004)
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -861,7 +886,7 @@ func (z *Weights) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Weights) Msgsize() (s int) {
-	s = 1 + msgp.ArrayHeaderSize + (len(z.Windows) * (msgp.Int64Size)) + msgp.ArrayHeaderSize + (len(z.Bytes) * (msgp.Int64Size)) + msgp.BoolSize + msgp.ArrayHeaderSize + (len(z.Apart) * (msgp.Int64Size))
+	s = 1 + msgp.ArrayHeaderSize + (len(z.Windows) * (msgp.Int64Size)) + msgp.ArrayHeaderSize + (len(z.Bytes) * (msgp.Int64Size)) + msgp.BoolSize + msgp.ArrayHeaderSize + (len(z.Apart) * (msgp.Int64Size)) + msgp.ArrayHeaderSize + (len(z.Confining) * (msgp.Int64Size))
 	return
 }
 

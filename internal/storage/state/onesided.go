@@ -10,8 +10,6 @@ func (s *State) OneSided(before int64) (window int64, found bool) {
 	if !slices.ContainsFunc(s.manifest.files, func(f *file) bool { return f.isSlice() && f.window < before }) {
 		return 0, false
 	}
-	files := slices.DeleteFunc(slices.Clone(s.manifest.files), func(f *file) bool { return !f.live() || !f.isSlice() })
-	slices.SortFunc(files, compareFiles)
 	type lie struct {
 		first, second int64 // its earliest windows; the same if it has one
 		sides         uint8 // a bit for each
@@ -43,12 +41,11 @@ func (s *State) OneSided(before int64) (window int64, found bool) {
 			}
 		}
 	}
-	for _, f := range files {
+	for _, f := range s.liveSlices() {
 		if f.window >= before && suspects == 0 {
 			break
 		}
-		var its table
-		if !rd.open([]*file{f}, everyFile, func(t table) { its = t }) || its.file != nil && !rd.unlocked(func() error { count(its); return nil }) {
+		if !rd.withRuns(f, count) {
 			return 0, false // the control leader asks again
 		}
 	}
@@ -59,4 +56,17 @@ func (s *State) OneSided(before int64) (window int64, found bool) {
 		}
 	}
 	return window, window < before
+}
+
+// liveSlices returns a new list, in the order of time.
+func (s *State) liveSlices() []*file {
+	files := slices.DeleteFunc(slices.Clone(s.manifest.files), func(f *file) bool { return !f.live() || !f.isSlice() })
+	slices.SortFunc(files, compareFiles)
+	return files
+}
+
+// withRuns calls see with a slice's runs, without the lock, and reports whether the reading can go on.
+func (rd *reading) withRuns(f *file, see func(table)) bool {
+	var its table
+	return rd.open([]*file{f}, everyFile, func(t table) { its = t }) && (its.file == nil || rd.unlocked(func() error { see(its); return nil }))
 }

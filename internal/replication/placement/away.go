@@ -1,0 +1,35 @@
+package placement
+
+import (
+	"slices"
+
+	"github.com/shardline/shardline/internal/model/cluster"
+)
+
+// A cell's halves take turns, so one half would have all of a series that skips every other window, and six nodes allow
+// no other way. One window of such a series therefore lies away, on the same half of the next cell.
+
+// LongSeries is the fewest windows of a series for which one is sent away. Sparse series lie on one half by chance, and
+// with fewer windows so many of them would that cells would no longer keep charts on few nodes.
+const LongSeries = 8
+
+// SendAway changes the cell of each share that is Confining, in an unpublished topology.
+func SendAway(t *cluster.Topology, shares []Share) {
+	var away []cluster.GroupWindow
+	for _, s := range shares {
+		if w := (cluster.GroupWindow{Group: s.Group, Window: s.Window}); slices.Contains(t.Cells.Away, w) != s.Confining {
+			away = append(away, w)
+		}
+		if s.Confining { // these were made for its former holders
+			t.Exceptions = slices.DeleteFunc(slices.Clone(t.Exceptions), func(e cluster.Exception) bool {
+				return e.Group == s.Group && s.Window-1 <= e.Window && e.Window <= s.Window+1
+			})
+		}
+	}
+	if len(away) <= maxExceptions {
+		t.Cells.Away = away
+	}
+}
+
+// awayTrio returns the first of the next cell.
+func awayTrio(trio, trios int) int { return 2 * ((cellOf(trio, trios) + 1) % (trios / 2)) }
