@@ -37,6 +37,7 @@ type Client struct {
 	cfg      Config
 	hub      hub
 	awaited  awaited
+	built    builtSteps
 	hubParts prometheus.Counter
 }
 
@@ -48,6 +49,8 @@ func New(cfg Config) *Client {
 	})
 	cfg.Net.Handle(hubMethod, c.serveHub)
 	home.AwaitedMethod.Handle(cfg.Net, c.awaited.serve)
+	c.built.byGroup = map[cluster.GroupID][]home.Step{}
+	home.StepsMethod.Handle(cfg.Net, c.built.serve)
 	return c
 }
 

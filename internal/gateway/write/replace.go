@@ -6,6 +6,7 @@ import (
 	"io"
 	"math"
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"github.com/shardline/shardline/internal/format/batch"
@@ -55,6 +56,7 @@ type replacement struct {
 	spans     []state.Replaced
 	progress  map[series.Series]*progress
 	nameBytes int
+	stepBytes atomic.Int64 // that it has in Client.built
 	result    chart.Replaced
 }
 
@@ -72,6 +74,7 @@ func (c *Client) Replace(ctx context.Context, asked *chart.Replacement, opts Rep
 		Client: c, Replacement: asked, ReplaceOptions: opts, progress: map[series.Series]*progress{},
 	}
 	defer r.stopAwaiting()
+	defer func() { c.built.remove(r.id) }()
 	err := r.begin(ctx)
 	if err == nil {
 		err = r.read(ctx)
@@ -102,6 +105,7 @@ func (r *replacement) describe() *chart.Scope {
 func (r *replacement) begin(ctx context.Context) (err error) {
 	ctx, cancel := r.cfg.Runtime.WithTimeout(ctx, replaceCallTime)
 	defer cancel()
+	r.built.remove(r.id)
 	r.id = state.WriteID{High: r.cfg.Runtime.Rand(), Low: r.cfg.Runtime.Rand()}
 	if r.cut, err = r.cfg.Control.ReadCut(ctx); err != nil {
 		return err
@@ -196,7 +200,7 @@ func (r *replacement) add(ctx context.Context, row *chart.Line, as series.Type, 
 		r.builder.AddTyped(row.Series, as, row.T[from:to], row.V[from:to], 0)
 	}
 	if r.Reserve != nil {
-		err = r.Reserve(r.builder.Bytes() + 4*int64(r.nameBytes))
+		err = r.Reserve(r.builder.Bytes() + 4*int64(r.nameBytes) + r.stepBytes.Load())
 	}
 	if err == nil && r.builder.Bytes() >= r.StepBytes {
 		err = r.stage(ctx)

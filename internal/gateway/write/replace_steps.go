@@ -87,6 +87,10 @@ func (r *replacement) send(ctx context.Context, parts []batch.Part) error {
 		if err != nil {
 			return err
 		}
+		if reply.Built != nil {
+			r.built.add(group, *reply.Built)
+			r.stepBytes.Add(int64(reply.Built.Msgsize()))
+		}
 		if at.steps, at.tooOld = at.steps+1, at.tooOld+reply.TooOld; r.short && parts[i].Points > 0 {
 			at.parts = append(at.parts, parts[i])
 		}

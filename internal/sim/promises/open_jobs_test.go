@@ -383,3 +383,21 @@ func TestARemovalWaitsForTheJobsOfALeaderThatIsNotUpgraded(t *testing.T) {
 		})
 	})
 }
+
+// The new leader has yet to learn where the steps' files lie.
+func TestARemovalWaitsForAReplacementThatAnotherLeaderBegan(t *testing.T) {
+	sim.Seeds(t, 2, func(seed uint64) sim.Result {
+		result := besideAnOpenJob(2*seed+1, 1, (*openJob).replace, func(j *openJob, holders []*sim.Machine) {
+			j.gateway.Isolate()
+			j.Sleep(time.Second)
+			j.Network.Heal()
+			for _, m := range holders {
+				memberChanges[0].take(j, m)
+			}
+		})
+		if result.Counts["replacements that failed"] > 0 {
+			result.Err = errors.New("the replacement failed")
+		}
+		return result
+	})
+}

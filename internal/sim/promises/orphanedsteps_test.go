@@ -88,3 +88,54 @@ func TestAReplacementOutlastsItsSendersSilence(t *testing.T) {
 		})
 	})
 }
+
+func TestALongReplacementOutlastsAnyOtherNode(t *testing.T) {
+	restart := func(s *stalledReplacement, m *sim.Machine) {
+		m.Kill()
+		s.Sleep(s.World.Between(0, 2*time.Second))
+		m.Start()
+	}
+	for name, fault := range map[string]func(*stalledReplacement, *sim.Machine){
+		"restart": restart,
+		"death":   func(_ *stalledReplacement, m *sim.Machine) { m.Retire() },
+		"pause": func(s *stalledReplacement, m *sim.Machine) {
+			m.Process.Pause()
+			s.Sleep(s.World.Between(time.Second, home.StagedLife))
+			m.Process.Resume()
+		},
+		"restarts in turn": func(s *stalledReplacement, _ *sim.Machine) {
+			for _, m := range s.Machines {
+				if m != s.gateway {
+					restart(s, m)
+					s.Sleep(s.World.Between(5*time.Second, 25*time.Second))
+				}
+			}
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			sim.Seeds(t, 12, func(seed uint64) sim.Result {
+				return stallReplacement(seed, func(s *stalledReplacement) {
+					if seed%2 == 0 { // during its last step or its entry
+						s.Sleep(home.StagedLife*3/4 - 10*time.Millisecond + s.World.Between(0, 40*time.Millisecond))
+					}
+					fault(s, s.Machines[s.topology().Groups[0].Replicas[seed/2%2]-1])
+					s.wait()
+					s.Must(s.err)
+					s.Await(recoveryLimit, s.ready)
+					s.wantValues(2)
+				})
+			})
+		})
+	}
+}
+
+func TestStepsThatNoLeaderAndNoGatewayKnowsHoldUpNoStart(t *testing.T) {
+	sim.Seeds(t, 4, func(seed uint64) sim.Result {
+		return stallReplacement(seed, func(s *stalledReplacement) {
+			s.cutPower(nil)
+			s.Await(home.StagedLife/4, s.ready)
+			s.wantValues(1)
+			s.wait()
+		})
+	})
+}

@@ -56,14 +56,9 @@ func (r *replica) openJob(ctx context.Context, begin *state.Begin) (job uint64, 
 		r.loneJobs.Add(-lone)
 		return 0, nil, nil, err
 	}
-	r.jobsMu.Lock()
-	r.running = append(r.running, job)
-	r.jobsMu.Unlock()
+	stop := r.run(job, r.svc.Runtime.Now(), nil)
 	end = func() {
-		r.forgetJobs(job)
-		r.jobsMu.Lock()
-		defer r.jobsMu.Unlock()
-		r.running = slices.DeleteFunc(r.running, func(j uint64) bool { return j == job })
+		stop()
 		r.loneJobs.Add(-lone)
 	}
 	if err := r.readTopology(ctx); err != nil {
@@ -71,6 +66,29 @@ func (r *replica) openJob(ctx context.Context, begin *state.Begin) (job uint64, 
 		return 0, nil, nil, err
 	}
 	return job, begun.Series, end, nil
+}
+
+// resumeJob is openJob for a lasting job, whose files another leader has stored.
+func (r *replica) resumeJob(job uint64, files []manifest.Built) (end func()) {
+	var holders []cluster.NodeID
+	for _, f := range files {
+		holders = append(holders, f.Ref.Holders...)
+	}
+	return r.run(job, r.svc.Runtime.Now()-recentCopies, holders)
+}
+
+// run has a job count as running until end is called.
+func (r *replica) run(job uint64, since time.Duration, holders []cluster.NodeID) (end func()) {
+	r.holders.note(job, since, holders)
+	r.jobsMu.Lock()
+	defer r.jobsMu.Unlock()
+	r.running = append(r.running, job)
+	return func() {
+		r.forgetJobs(job)
+		r.jobsMu.Lock()
+		defer r.jobsMu.Unlock()
+		r.running = slices.DeleteFunc(r.running, func(j uint64) bool { return j == job })
+	}
 }
 
 // clockSlack is how far ahead of the leader's a sender's clock may be before its points are kept apart.
@@ -113,7 +131,7 @@ func (r *replica) newFiles(ctx context.Context, job uint64, present int64, use s
 // liveJobs returns the jobs whose files may yet be logged.
 func (r *replica) liveJobs() []uint64 {
 	others := r.proposedJobs()
-	for _, l := range r.state.LastingJobs() { // a node of 0.3.0 may log such a job's files when it leads again
+	for _, l := range r.state.LastingJobs() {
 		others = append(others, l.Job)
 	}
 	r.jobsMu.Lock()
@@ -122,13 +140,25 @@ func (r *replica) liveJobs() []uint64 {
 	return slices.DeleteFunc(append(others, r.running...), func(job uint64) bool { return job == r.upload.Load() })
 }
 
-// abandonedJobs returns the open jobs that no goroutine is working on: those up to an index, and those that others may
-// be waiting for, as their entries may yet commit.
-func (r *replica) abandonedJobs(upTo uint64) []uint64 {
-	jobs, proposed := r.state.OpenJobs(), r.proposedJobs()
+// strayJobs returns the lasting jobs that this node is not working on.
+func (r *replica) strayJobs() []state.LastingJob {
+	jobs := r.state.LastingJobs()
 	r.jobsMu.Lock()
 	defer r.jobsMu.Unlock()
-	return slices.DeleteFunc(jobs, func(job uint64) bool {
-		return job > upTo && !slices.Contains(proposed, job) || slices.Contains(r.running, job)
+	return slices.DeleteFunc(jobs, func(l state.LastingJob) bool { return slices.Contains(r.running, l.Job) })
+}
+
+// abandonedJobs returns the open jobs that nobody is working on: those up to an index, and those that others may
+// be waiting for, as their entries may yet commit.
+func (r *replica) abandonedJobs(upTo uint64) []uint64 {
+	jobs, proposed, strays := r.state.OpenJobs(), r.proposedJobs(), r.strayJobs()
+	jobs = slices.DeleteFunc(jobs, func(job uint64) bool {
+		if slices.ContainsFunc(strays, func(l state.LastingJob) bool { return l.Job == job }) {
+			return !r.staging.isForsaken(job)
+		}
+		return job > upTo && !slices.Contains(proposed, job)
 	})
+	r.jobsMu.Lock()
+	defer r.jobsMu.Unlock()
+	return slices.DeleteFunc(jobs, func(job uint64) bool { return slices.Contains(r.running, job) })
 }

@@ -133,9 +133,13 @@ func (r *replica) proposedJobs() []uint64 {
 	return r.openJobsThat(func(of *countedOn) bool { return of.proposed })
 }
 
-// jobsOn counts the open jobs that count on any node of some kind.
+// jobsOn counts the open jobs that count on any node of some kind. A stray one may count on all.
 func (r *replica) jobsOn(is func(cluster.NodeID) bool) int {
-	return len(r.openJobsThat(func(of *countedOn) bool { return slices.ContainsFunc(of.nodes, is) }))
+	strays := len(r.strayJobs()) // first, as one may be resumed meanwhile
+	if strays > 0 && !slices.ContainsFunc(r.svc.Control.Topology().Nodes, func(n cluster.Node) bool { return is(n.ID) }) {
+		strays = 0
+	}
+	return strays + len(r.openJobsThat(func(of *countedOn) bool { return slices.ContainsFunc(of.nodes, is) }))
 }
 
 // logFiles logs the entry that ends some jobs. It fails with holder.ErrNoCopyLeft if they must begin again.

@@ -64,7 +64,7 @@ func (r *replica) logReplace(ctx context.Context, req *ReplaceRequest) (*Replace
 	way := passage{replica: r, header: &req.Header, part: partOfDevices(req.Spans), awaited: req.Header.awaited()}
 	defer way.end()
 	for {
-		entry, err := r.stagedEntry(req.Header.ID, req.Steps)
+		entry, err := r.stagedEntry(ctx, &req.Header, req.Steps)
 		if err == nil {
 			entry.Checked, err = r.checkHome(ctx, &req.Header, way.part)
 		}

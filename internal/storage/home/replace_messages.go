@@ -1,19 +1,24 @@
 package home
 
 import (
+	"github.com/shardline/shardline/internal/format/manifest"
 	"github.com/shardline/shardline/internal/model/cluster"
 	"github.com/shardline/shardline/internal/net/rpc"
+	"github.com/shardline/shardline/internal/storage/repair"
 	"github.com/shardline/shardline/internal/storage/state"
 )
 
 //go:generate go tool msgp -file replace_messages.go -o replace_messages_gen.go -io=false -tests=false
-//msgp:vartuple StageRequest StageReply ReplaceRequest ReplaceReply
+//msgp:vartuple StageRequest StageReply ReplaceRequest ReplaceReply Step Steps
 
 // These need cluster.Release6. All calls of one replacement have the same ID in their headers.
 var (
 	StageMethod   = rpc.NewMethod[StageRequest, StageReply]("home.Stage")
 	ReplaceMethod = rpc.NewMethod[ReplaceRequest, ReplaceReply]("home.Replace")
 )
+
+// StepsMethod is a leader's question to a gateway, for the steps of its replacements in one group. It needs cluster.Release61.
+var StepsMethod = rpc.NewMethod[repair.Group, Steps]("write.Steps")
 
 // StageRequest brings points of a replacement. Those of a series are later than in any earlier step.
 type StageRequest struct {
@@ -22,8 +27,23 @@ type StageRequest struct {
 	Part   []byte
 }
 
-// StageReply counts the points that had expired.
-type StageReply struct{ TooOld int }
+// StageReply is what came of a step.
+type StageReply struct {
+	TooOld int   // points that had expired
+	Built  *Step // if its job outlasts the leader
+}
+
+// Step is files that no entry has added yet.
+type Step struct {
+	Of       state.WriteID
+	Number   int
+	Job      uint64
+	Files    []manifest.Built
+	Integers []uint32
+}
+
+// Steps answers StepsMethod.
+type Steps struct{ Steps []Step }
 
 // ReplaceRequest puts the points of so many steps in place of some spans.
 type ReplaceRequest struct {

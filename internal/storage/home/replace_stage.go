@@ -8,14 +8,13 @@ import (
 	"time"
 
 	"github.com/shardline/shardline/internal/base/locks"
-	"github.com/shardline/shardline/internal/format/manifest"
 	"github.com/shardline/shardline/internal/model/cluster"
 	"github.com/shardline/shardline/internal/storage/space"
 	"github.com/shardline/shardline/internal/storage/state"
 )
 
 // A replacement may be too long for any node's memory, so it comes in steps. The leader builds the files of each as a job,
-// and keeps that open until one entry adds them all. Only the leader knows of the steps. If it changes, their
+// and keeps that open until one entry adds them all. A later leader can resume them. If the jobs are closed, their
 // files are dead like those of any unfinished job, nothing has been erased, and the sender begins again.
 
 const (
@@ -28,35 +27,38 @@ const (
 )
 
 // ErrStepsLost ends a replacement that must begin again.
-var ErrStepsLost = cluster.Errorf(cluster.Overloaded, "a group changed its leader or its devices during the replacement, or waited too long for the rest: send it again")
+var ErrStepsLost = cluster.Errorf(cluster.Overloaded, "a group changed its leader, its devices or too many of its holders during the replacement, or waited too long for the rest: send it again")
 
-// stagedStep is files that no entry has added yet.
+// stagedStep is a step that this leader keeps open.
 type stagedStep struct {
-	of           state.WriteID
-	number       int
-	job          uint64
-	files        []manifest.Built
-	integers     []uint32
+	Step
 	gateway      cluster.NodeID
 	until, asked time.Duration
+	resumed      bool   // an earlier leader began it
 	end          func() // lets the job be abandoned
+}
+
+func (s *stagedStep) isTwin(other *stagedStep) bool {
+	return other.Of == s.Of && other.Number == s.Number
 }
 
 // staging is a leader's steps.
 type staging struct {
-	mu    locks.Mutex[staging]
-	steps []*stagedStep
+	mu     locks.Mutex[staging]
+	steps  []*stagedStep
+	strays map[uint64]time.Duration // the lasting jobs that are none of those, and when their gateways are asked
 }
 
-// keep ends a step that has been done twice.
-func (s *staging) keep(step *stagedStep) {
+// keep returns the first try of a step, and ends any other.
+func (s *staging) keep(step *stagedStep) *Step {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	if slices.ContainsFunc(s.steps, func(other *stagedStep) bool { return other.of == step.of && other.number == step.number }) {
+	if at := slices.IndexFunc(s.steps, step.isTwin); at >= 0 {
 		step.end()
-	} else {
-		s.steps = append(s.steps, step)
+		return &s.steps[at].Step
 	}
+	s.steps = append(s.steps, step)
+	return &step.Step
 }
 
 // renew returns an entry with the files of a replacement's first steps, or nil if one is missing.
@@ -65,9 +67,9 @@ func (s *staging) renew(id state.WriteID, steps int, until time.Duration) *state
 	defer s.mu.Unlock()
 	entry := new(state.Replace)
 	for _, step := range s.steps {
-		if step.of == id && step.number < steps {
-			step.until, entry.Jobs = until, append(entry.Jobs, step.job)
-			entry.Files, entry.Integers = append(entry.Files, step.files...), append(entry.Integers, step.integers...)
+		if step.Of == id && step.Number < steps {
+			step.until, entry.Jobs = until, append(entry.Jobs, step.Job)
+			entry.Files, entry.Integers = append(entry.Files, step.Files...), append(entry.Integers, step.Integers...)
 		}
 	}
 	if len(entry.Jobs) < steps {
@@ -83,9 +85,10 @@ func (s *staging) drop(id state.WriteID, now time.Duration) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	s.steps = slices.DeleteFunc(s.steps, func(step *stagedStep) bool {
-		over := step.of == id || step.until < now
+		over := step.Of == id || step.until < now
 		if over {
 			step.end()
+			s.forsakeLocked(step.Job)
 		}
 		return over
 	})
@@ -96,7 +99,7 @@ func (s *staging) quiet(now time.Duration) (firsts []*stagedStep) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	for _, step := range s.steps {
-		if step.number == 0 && now > max(step.until-StagedLife, step.asked)+askGatewayEvery {
+		if step.Number == 0 && now > max(step.until-StagedLife, step.asked)+askGatewayEvery {
 			step.asked, firsts = now, append(firsts, step)
 		}
 	}
@@ -106,24 +109,37 @@ func (s *staging) quiet(now time.Duration) (firsts []*stagedStep) {
 // dropOrphanedSteps does not block. A node that has started is not ready until their jobs have ended.
 func (r *replica) dropOrphanedSteps(ctx context.Context) {
 	rt := r.svc.Runtime
+	if status := r.svc.Host.Status(r.group); status.Leading {
+		r.askAboutStrays(ctx)
+	} else if status.Leader != 0 && status.Leader != r.svc.Net.Self() {
+		r.staging.handOver()
+	}
 	r.staging.drop(state.WriteID{}, rt.Now())
 	for _, step := range r.staging.quiet(rt.Now()) {
 		rt.Go(func() {
 			ctx, cancel := rt.WithTimeout(ctx, askGatewayEvery)
 			defer cancel()
-			if _, err := AwaitedMethod.Call(ctx, r.svc.Router.AnyPath(r.group), step.gateway, &step.of); err != nil {
-				r.staging.drop(step.of, rt.Now())
+			if _, err := AwaitedMethod.Call(ctx, r.svc.Router.AnyPath(r.group), step.gateway, &step.Of); err != nil {
+				r.staging.drop(step.Of, rt.Now())
 			}
 		})
 	}
 }
 
 // stagedEntry fails unless the group can still add the files of a replacement's first steps.
-func (r *replica) stagedEntry(id state.WriteID, steps int) (*state.Replace, error) {
-	now := r.svc.Runtime.Now()
+func (r *replica) stagedEntry(ctx context.Context, header *WriteHeader, steps int) (*state.Replace, error) {
+	id, now := header.ID, r.svc.Runtime.Now()
 	entry := r.staging.renew(id, steps, now+StagedLife)
-	var err error
+	if (entry == nil || !r.state.KeepsStaged(entry)) && len(r.state.LastingJobs()) > 0 {
+		if err := r.resumeSteps(ctx, header.Gateway); err != nil {
+			return nil, err
+		}
+		entry = r.staging.renew(id, steps, now+StagedLife)
+	}
+	_, err := r.svc.leader(r.group)
 	switch {
+	case err != nil: // it may have handed the steps over
+		return nil, err
 	case entry == nil || !r.state.KeepsStaged(entry):
 		err = ErrStepsLost
 	case entry.Msgsize() > maxStagedBytes:
@@ -138,14 +154,14 @@ func (r *replica) stagedEntry(id state.WriteID, steps int) (*state.Replace, erro
 func (s *Service) serveStage(ctx context.Context, req *StageRequest) (*StageReply, error) {
 	r, err := s.leader(req.Header.Group)
 	if err == nil {
-		_, err = r.stagedEntry(req.Header.ID, req.Step)
+		_, err = r.stagedEntry(ctx, &req.Header, req.Step)
 	}
 	if err != nil {
 		return nil, err
 	}
-	step, tooOld := &stagedStep{of: req.Header.ID, number: req.Step, gateway: req.Header.Gateway}, 0
+	step, tooOld := &stagedStep{Step: Step{Of: req.Header.ID, Number: req.Step}, gateway: req.Header.Gateway}, 0
 	if len(req.Part) == 0 {
-		step.job, _, step.end, err = r.openJob(ctx, new(state.Begin))
+		_, err = r.openStep(ctx, step, new(state.Begin))
 	} else {
 		tooOld, err = r.stagePart(ctx, step, req)
 	}
@@ -155,11 +171,24 @@ func (s *Service) serveStage(ctx context.Context, req *StageRequest) (*StageRepl
 		return nil, err
 	}
 	step.until = s.Runtime.Now() + StagedLife
-	r.staging.keep(step)
-	if _, err := r.stagedEntry(step.of, step.number+1); cluster.Is(err, cluster.BadRequest) {
+	built := r.staging.keep(step)
+	// Another leader may have closed the job while it was built.
+	if _, err := r.stagedEntry(ctx, &req.Header, step.Number+1); cluster.Is(err, cluster.BadRequest) || cluster.Is(err, cluster.NotLeader) {
 		return nil, err
 	}
-	return &StageReply{TooOld: tooOld}, nil
+	if !s.Control.Topology().Has(cluster.Release61) {
+		built = nil
+	}
+	return &StageReply{TooOld: tooOld, Built: built}, nil
+}
+
+// openStep returns the IDs of the series that it defines.
+func (r *replica) openStep(ctx context.Context, step *stagedStep, begin *state.Begin) (ids []uint32, err error) {
+	if r.svc.Control.Topology().Has(cluster.Release61) {
+		begin.Runner = step.gateway
+	}
+	step.Job, ids, step.end, err = r.openJob(ctx, begin)
+	return ids, err
 }
 
 func (r *replica) stagePart(ctx context.Context, step *stagedStep, req *StageRequest) (tooOld int, _ error) {
@@ -204,8 +233,7 @@ func (r *replica) beginStep(ctx context.Context, step *stagedStep, begin *state.
 	if err := r.waitFor(ctx, func() error { return r.checkBacklog(far) }); err != nil {
 		return nil, err
 	}
-	step.job, ids, step.end, err = r.openJob(ctx, begin)
-	return ids, err
+	return r.openStep(ctx, step, begin)
 }
 
 func (r *replica) buildStep(ctx context.Context, step *stagedStep, present int64, part []byte, ids []uint32) (tooOld int, _ error) {
@@ -221,14 +249,13 @@ func (r *replica) buildStep(ctx context.Context, step *stagedStep, present int64
 	if err != nil {
 		return 0, err
 	}
-	add, finish := r.newFiles(ctx, step.job, present, space.Backfill)
+	add, finish := r.newFiles(ctx, step.Job, present, space.Backfill)
 	for _, col := range staged.Columns {
 		if err := add(col); err != nil {
 			return 0, err
 		}
 	}
-	step.integers = staged.Integers
-	step.files, err = finish()
-	r.lacking.Built(step.job, r.svc.Runtime.Now())
+	step.Integers = staged.Integers
+	step.Files, err = finish()
 	return len(staged.TooOld), err
 }

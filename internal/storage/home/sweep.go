@@ -22,7 +22,7 @@ type sweeper struct {
 // sweepDue is in no hurry while the index has room, since a sweep visits every series.
 func (r *replica) sweepDue() bool {
 	s := &r.sweeper
-	if r.svc.Control.Topology().Restore.Unfinished { // its series wait for their files
+	if r.svc.Control.Topology().Restore.Unfinished || r.staging.inherits() { // their series wait for their files
 		return false
 	}
 	return r.state.Stats().Floor != s.floor &&

@@ -82,7 +82,7 @@ type Begin struct {
 	// Seal says that the job is a seal, which lets the replicas get ready. It has no other effect.
 	Seal bool
 	// Runner, if not zero, is the node that works on the job, which then stays open when the leader changes.
-	// Only release 0.3.0 sets it.
+	// It is the gateway of a replacement's step, from cluster.Release61 on. Release 0.3.0 set it for merges.
 	Runner cluster.NodeID
 	// NestedTables lets all files from here on have nested tables in the index.
 	NestedTables bool

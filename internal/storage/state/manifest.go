@@ -295,7 +295,7 @@ func (s *State) OpenJobs() []uint64 {
 	return slices.Clone(s.jobs)
 }
 
-// LastingJobs returns the open jobs that a change of leader does not close. Only release 0.3.0 begins such jobs.
+// LastingJobs returns the open jobs that a change of leader does not close.
 func (s *State) LastingJobs() []LastingJob {
 	s.mu.RLock()
 	defer s.mu.RUnlock()
