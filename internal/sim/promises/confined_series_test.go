@@ -11,7 +11,7 @@ import (
 
 func TestNoNodeOfACellKeepsASeriesThatSkipsWindows(t *testing.T) {
 	sim.Seeds(t, 6, func(seed uint64) sim.Result {
-		size := shape{nodes: []int{12, 15, 18}[seed%3], groups: 6, window: time.Hour, placeBy: "turbine"}
+		size := shape{nodes: []int{12, 15, 18}[seed%3], groups: 6, windows: 2, placeBy: "turbine"}
 		return simulateShape(seed, func(*sim.World) shape { return size }, func(r *rig) {
 			of, at := r.someSeries(), sim.Epoch.Add(-r.World.Between(0, 2*time.Hour))
 			var points []point
