@@ -14,8 +14,8 @@ import (
 func TestCallersHandInNoCode(t *testing.T) {
 	allowed := []string{
 		"EachUnsealed", "Selection.Visit", "Selection.Pause", "Devices", "PlanDelete", "Selection.Fetch", "Selection.HavePoints", "State.Fetch", // these let go of the lock first
-		"State.Clock",             // it is read before the lock is taken
-		"FileCost.Runs", "Encode", // the code is this package's
+		"State.Clock",                       // it is read before the lock is taken
+		"FileCost.Runs", "Encode", "Brings", // the code is this package's
 		"Spell", // of Lookups, which has no lock
 	}
 	paths, _ := filepath.Glob("*.go")
