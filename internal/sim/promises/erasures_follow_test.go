@@ -99,7 +99,9 @@ func TestAnErasureKeepsOutJustTheEarlierPostsThatItNames(t *testing.T) {
 				if r.boot = "first"; c.release != 0 {
 					r.upgradeUnderHold(r.Machines)
 				}
-				gateway.Isolate()
+				if gateway.Isolate(); r.World.Chance(0.5) { // it then knows no cut at all
+					putBack(gateway, gateway.Disk)
+				}
 				before := gateway.Process.Now()
 				r.eraseFields(r.Machines[1])
 				after := gateway.Process.Now()
