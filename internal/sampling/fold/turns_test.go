@@ -1,12 +1,14 @@
 package fold_test
 
 import (
+	"fmt"
 	"math"
 	"math/rand/v2"
 	"strconv"
 	"strings"
 	"testing"
 
+	"github.com/shardline/shardline/internal/base/knownbug"
 	"github.com/shardline/shardline/internal/model/chart"
 	"github.com/shardline/shardline/internal/model/series"
 	"github.com/shardline/shardline/internal/sampling/fold"
@@ -73,6 +75,17 @@ func TestSeriesThatMayBeOneDeviceAreRefused(t *testing.T) {
 			}
 		}
 	}
+}
+
+func TestOneDeviceWhoseTagRotatesIsNotCountedTwice(t *testing.T) {
+	plan, _ := fold.NewPlan(&lineSpecs[0])
+	modes := withModes(drawn(strings.Repeat(". ", 30), strings.Repeat(" .", 30)))
+	const most = 10 * 260 // hours, times the highest value
+	var broken error
+	if rows, err := fold.Local(plan, modes); err == nil && rows[0].Columns[0][0].V > most {
+		broken = fmt.Errorf("the integral is %v", rows[0].Columns[0][0].V)
+	}
+	knownbug.Expect(t, "rotating_tag_counts_twice", broken)
 }
 
 // reporters returns devices that report every minute but for some outages.
