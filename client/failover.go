@@ -43,6 +43,7 @@ type call struct {
 	awaited             bool              // a person is likely to be waiting, so retries come out of Client.budget
 	streams             bool              // return at the headers, and leave the body in reply.stream
 	discards            bool              // read the body, but keep only its size
+	once                *once             // nil if it does no harm to repeat the call
 }
 
 // reply is one node's answer to a call.
@@ -67,10 +68,14 @@ func (r *reply) release() {
 	}
 }
 
-func (c *Client) send(ctx context.Context, n *node, call *call) (*http.Response, error) {
+func (c *Client) send(ctx context.Context, n *node, call *call) (_ *http.Response, err error) {
 	req, err := http.NewRequestWithContext(ctx, call.method, n.url+call.path, bytes.NewReader(call.body))
 	if err != nil {
 		return nil, err
+	}
+	if call.once != nil {
+		call.once.begin(req)
+		defer func() { call.once.end(err) }()
 	}
 	if call.file != nil {
 		req.GetBody = func() (io.ReadCloser, error) { return io.NopCloser(io.NewSectionReader(call.file.Outer())), nil }

@@ -2,11 +2,15 @@ package client
 
 import (
 	"context"
+	"crypto/rand"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"io"
+	"net"
 	"net/http"
 	"net/url"
+	"sync/atomic"
 
 	"github.com/shardline/shardline/internal/api/arrowio"
 )
@@ -54,8 +58,15 @@ func (c *Client) Replace(ctx context.Context, r *Replacement) (done Replaced, er
 			return done, err
 		}
 	}
+	if !r.DryRun && r.UnchangedSince == "" && (r.Arrow != nil || len(r.Points) > 0) {
+		if call.once, err = c.newOnce(ctx); err != nil {
+			return done, err
+		}
+	}
 	answer, err := c.do(ctx, call)
-	if err != nil {
+	if errors.Is(err, Conflict) && call.once != nil && call.once.tries.Load() > 1 {
+		return done, fmt.Errorf("the replacement was interrupted, and may have taken effect on some devices; another one also erases what has been written into its spans since: %w", err)
+	} else if err != nil {
 		return done, err
 	}
 	defer answer.release()
@@ -63,6 +74,43 @@ func (c *Client) Replace(ctx context.Context, r *Replacement) (done Replaced, er
 		return done, fmt.Errorf("decode the answer from %s: %w", answer.node.url, err)
 	}
 	return done, nil
+}
+
+// once keeps the tries of a replacement from taking effect twice, which would erase what was written between them. A group
+// passes over an ID that it remembers. As it may have forgotten, a repeat also needs the spans unchanged since before the first try.
+type once struct {
+	id, snapshot string
+	tries        atomic.Int64 // that may have reached a node
+}
+
+func (c *Client) newOnce(ctx context.Context) (*once, error) {
+	nothing := &ChartRequest{Scope: Scope{Series: []Series{{Name: "_"}}, Start: "0", End: "1"}}
+	call, err := nothing.body().call(chartPath, "application/json")
+	if err != nil {
+		return nil, err
+	}
+	call.writes, call.awaited = true, false // it is as patient as the replacement
+	answer, err := c.do(ctx, call)
+	if err != nil {
+		return nil, err
+	}
+	defer answer.release()
+	var chart Chart
+	err = json.Unmarshal(answer.body.Bytes(), &chart)
+	return &once{id: rand.Text(), snapshot: chart.Snapshot}, err
+}
+
+func (o *once) begin(try *http.Request) {
+	try.Header.Set("X-Shardline-Replacement", o.id) // a node of 0.6.0 would refuse a parameter
+	if o.tries.Add(1) > 1 {
+		try.URL.RawQuery += "&unchanged_since=" + url.QueryEscape(o.snapshot)
+	}
+}
+
+func (o *once) end(err error) {
+	if failed, ok := errors.AsType[*net.OpError](err); ok && failed.Op == "dial" {
+		o.tries.Add(-1)
+	}
 }
 
 func (r *Replacement) encode() (_ []byte, err error) {

@@ -60,7 +60,7 @@ func (s *server) replace(w *response, r *http.Request) error {
 	} else if s.Replace == nil {
 		return errNotJoined
 	}
-	asked.Left = s.senderOf(r).Left
+	asked.Left, asked.ID = s.senderOf(r).Left, r.Header.Get("X-Shardline-Replacement")
 	in, err := s.open(w, r, noLimit)
 	if err != nil {
 		return err

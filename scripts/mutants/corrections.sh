@@ -7,3 +7,4 @@ mutant replace-lost-step storage/home/replace_stage.go 'if len(entry.Jobs) < ste
 mutant replace-moved storage/home/replace.go 'if r.state.Stats().Misroutes(header.Modulus, header.Generation) {' 'if false {' ./internal/sim/promises -run ReplacementsUnderFaults
 mutant replace-withdrawn gateway/write/replace_steps.go ' || r.Left != nil && r.Left()' '' ./internal/sim/promises -run AReplacementWhoseSender
 mutant rename-opposite tools/rename/run.go 'j.rewrite(ctx, exactly(targets, first, last)); err != nil' 'ctx.Err(); err != nil && targets != nil' ./internal/e2e -run WhatARenameHasMovedBack
+mutant replace-once storage/state/replace.go 'e.Once && s.receipts.byID[e.ID] != nil' 'false' ./internal/e2e -run ClientRepeats

@@ -3,6 +3,9 @@ package write
 import (
 	"cmp"
 	"context"
+	"crypto/sha256"
+	"encoding/binary"
+	"fmt"
 	"slices"
 	"time"
 
@@ -200,5 +203,22 @@ func (r *replacement) requests() []*home.ReplaceRequest {
 		}
 		requests[group].Spans = append(requests[group].Spans, span)
 	}
-	return slices.DeleteFunc(requests, func(req *home.ReplaceRequest) bool { return req == nil })
+	requests = slices.DeleteFunc(requests, func(req *home.ReplaceRequest) bool { return req == nil })
+	if r.ID != "" && r.cfg.Control.Topology().Has(cluster.Release61) {
+		for _, req := range requests {
+			req.Once = receiptFor(r.ID, req.Spans)
+		}
+	}
+	return requests
+}
+
+// receiptFor depends on the spans, since a group may have gained devices between two tries.
+func receiptFor(id string, spans []state.Replaced) state.WriteID {
+	hash := sha256.New()
+	fmt.Fprintf(hash, "%q", id)
+	for _, span := range spans {
+		fmt.Fprintf(hash, "%q%q%d %d", span.Series.Name, span.Series.Device, span.First, span.Last)
+	}
+	sum := hash.Sum(nil)
+	return state.WriteID{High: binary.LittleEndian.Uint64(sum), Low: binary.LittleEndian.Uint64(sum[8:])}
 }

@@ -21,6 +21,8 @@ type Replacement struct {
 	UnchangedSince string
 	Baton          uint64 // its number, if the replacement is part of the step that has it
 	DryRun         bool
+	// ID, if not empty, is the same in each try. A group that remembers one which took effect does nothing.
+	ID string
 	// Reserve, if set, is called before the replacement holds so many bytes in all.
 	Reserve func(bytes int64) error
 	// Left, if set, reports whether the sender has gone, which withdraws the replacement.

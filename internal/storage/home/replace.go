@@ -1,6 +1,7 @@
 package home
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"math"
@@ -29,7 +30,7 @@ func (s *Service) serveReplace(ctx context.Context, req *ReplaceRequest) (*Repla
 		return nil, err
 	}
 	deleted := req.Spans
-	if req.Moves {
+	if req.Moves || req.Once != (state.WriteID{}) && r.state.HasReceipt(req.Once) {
 		deleted = nil
 	}
 	answerAt, err := r.bar(ctx, state.ReplaceExtent(deleted), deleteAround(deleted))
@@ -53,7 +54,7 @@ func (s *Service) serveReplace(ctx context.Context, req *ReplaceRequest) (*Repla
 		return reply, err
 	}
 	// An earlier call may have used the steps. If that was to another leader, its entry came before the bar.
-	done := r.state.HasReceipt(header.ID)
+	done := r.state.HasReceipt(cmp.Or(req.Once, header.ID))
 	if !done && r.state.Stats().MayUndoErasure(header.Sent) {
 		return nil, err
 	}
@@ -74,7 +75,8 @@ func (r *replica) logReplace(ctx context.Context, req *ReplaceRequest) (*Replace
 		if err != nil {
 			return nil, err
 		}
-		entry.ID, entry.Spans, entry.Seen = req.Header.ID, req.Spans, req.Seen
+		entry.ID, entry.Once = cmp.Or(req.Once, req.Header.ID), req.Once != state.WriteID{}
+		entry.Spans, entry.Seen = req.Spans, req.Seen
 		result, err := r.logFiles(ctx, entry)
 		if errors.Is(err, holder.ErrNoCopyLeft) {
 			r.staging.drop(req.Header.ID, r.svc.Runtime.Now())

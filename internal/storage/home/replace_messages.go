@@ -54,6 +54,8 @@ type ReplaceRequest struct {
 	DryRun bool
 	// Moves says that the points of the spans are kept elsewhere. A write on its way then undoes nothing, and would be lost if kept out.
 	Moves bool
+	// Once, if not zero, names the receipt, and is the same in each of a client's tries. It needs cluster.Release61.
+	Once state.WriteID
 }
 
 // ReplaceReply is the outcome of a replacement in one group.

@@ -95,8 +95,8 @@ func (z *ReplaceReply) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *ReplaceRequest) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 6
-	o = append(o, 0x96)
+	// array header, size 7
+	o = append(o, 0x97)
 	o, err = z.Header.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Header")
@@ -114,6 +114,11 @@ func (z *ReplaceRequest) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.AppendUint64(o, z.Seen)
 	o = msgp.AppendBool(o, z.DryRun)
 	o = msgp.AppendBool(o, z.Moves)
+	o, err = z.Once.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Once")
+		return
+	}
 	return
 }
 
@@ -187,6 +192,14 @@ func (z *ReplaceRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		bts, err = z.Once.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Once")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -205,7 +218,7 @@ func (z *ReplaceRequest) Msgsize() (s int) {
 	for za0001 := range z.Spans {
 		s += z.Spans[za0001].Msgsize()
 	}
-	s += msgp.Uint64Size + msgp.BoolSize + msgp.BoolSize
+	s += msgp.Uint64Size + msgp.BoolSize + msgp.BoolSize + z.Once.Msgsize()
 	return
 }
 

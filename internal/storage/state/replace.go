@@ -31,6 +31,8 @@ type Replace struct {
 	// may have lost some that the files would bring back.
 	Seen uint64
 	ID   WriteID // of its receipt
+	// Once has the entry only close its jobs if the group has that receipt already. It needs cluster.Release61.
+	Once bool
 }
 
 // Replaced is a span of one series.
@@ -46,6 +48,9 @@ func (e *Replace) apply(s *State, _ []byte) *Result {
 		return &Result{Stale: true}
 	}
 	s.closeJobs(func(job uint64) bool { return slices.Contains(e.Jobs, job) })
+	if e.Once && s.receipts.byID[e.ID] != nil {
+		return &Result{}
+	}
 	if e.Seen != 0 && slices.ContainsFunc(e.Spans, func(span Replaced) bool {
 		return s.mayHaveGained(span, e.Seen-1) || len(e.Files) > 0 && s.mayHaveErased(span, e.Seen-1)
 	}) {

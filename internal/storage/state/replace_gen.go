@@ -10,8 +10,8 @@ import (
 // MarshalMsg implements msgp.Marshaler
 func (z *Replace) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 8
-	o = append(o, 0x98)
+	// array header, size 9
+	o = append(o, 0x99)
 	o = msgp.AppendArrayHeader(o, uint32(len(z.Spans)))
 	for za0001 := range z.Spans {
 		// array header, size 3
@@ -48,6 +48,7 @@ func (z *Replace) MarshalMsg(b []byte) (o []byte, err error) {
 		err = msgp.WrapError(err, "ID")
 		return
 	}
+	o = msgp.AppendBool(o, z.Once)
 	return
 }
 
@@ -210,6 +211,14 @@ func (z *Replace) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.Once, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Once")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -232,7 +241,7 @@ func (z *Replace) Msgsize() (s int) {
 	for za0003 := range z.Files {
 		s += z.Files[za0003].Msgsize()
 	}
-	s += msgp.ArrayHeaderSize + (len(z.Integers) * (msgp.Uint32Size)) + msgp.Uint64Size + msgp.Uint64Size + msgp.Uint64Size + z.ID.Msgsize()
+	s += msgp.ArrayHeaderSize + (len(z.Integers) * (msgp.Uint32Size)) + msgp.Uint64Size + msgp.Uint64Size + msgp.Uint64Size + z.ID.Msgsize() + msgp.BoolSize
 	return
 }
 
