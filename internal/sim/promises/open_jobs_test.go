@@ -302,7 +302,10 @@ const holdTime = 28 * time.Second
 
 // besideAnOpenJob calls strike with the holders of a job's file while that is held. Every other cluster is not yet upgraded.
 func besideAnOpenJob(seed uint64, groups int, run func(*openJob), strike func(*openJob, []*sim.Machine)) sim.Result {
-	size := shape{nodes: 12, groups: groups, windows: 4, filePoints: 1 << 20, release: []cluster.Version{cluster.Release6, 0}[seed%2]}
+	size := shape{nodes: 12, groups: groups, windows: 4, filePoints: 1 << 20}
+	if seed%2 == 0 && groups == 1 { // transfers wait for the upgrade
+		size.release = cluster.Release6
+	}
 	return simulateShape(seed, func(*sim.World) shape { return size }, func(r *rig) {
 		j := &openJob{rig: r, gateway: r.Machines[r.topology().Groups[0].Replicas[0]-1]}
 		r.deadAfter, r.homeTuning.RecentSpan, r.homeTuning.ManifestBytes = 3*time.Second, 1, 1024
