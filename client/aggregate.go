@@ -58,7 +58,8 @@ type AggregateRequest struct {
 	Bins     Bins          // in place of windows
 }
 
-// Bins groups each series' points by floor(value / Width) of a field of their device, as it holds at their times.
+// Bins groups each series' points by the value of a field of their device, as it holds at their times. Bin k begins at k times
+// Width, in decimal: with a Width of 0.1, 5.6 is in bin 56.
 type Bins struct {
 	Of    string  `json:"of"`
 	Width float64 `json:"width"`

@@ -17,6 +17,8 @@ type Derived struct {
 	Where string            `json:"where,omitempty"` // if not empty, there are points only while this is true
 	With  map[string]string `json:"with,omitempty"`  // binds names to selectors that each match one series, of any device
 	Hold  time.Duration     `json:"hold,omitempty"`  // the longest that an input's value holds; 0 is no limit
+	// Holds gives some of the names in Expr and Where a limit of their own, in place of Hold.
+	Holds map[string]time.Duration `json:"holds,omitempty"`
 }
 
 // StatesRequest asks when each series in a Scope held which value. It needs a Start and an End.

@@ -685,6 +685,7 @@ components:
         where: {type: string, maxLength: 4096}
         with: {type: object, additionalProperties: {type: string}, description: Binds names to selectors that each match one series.}
         hold: {$ref: "#/components/schemas/Length"}
+        holds: {type: object, additionalProperties: {$ref: "#/components/schemas/Length"}, description: "Gives names in expr or where a limit of their own, in place of hold."}
     Listing:
       type: object
       required: [snapshot, truncated]
@@ -786,7 +787,7 @@ components:
             interpolate: {type: string, enum: [previous], description: "Each value holds until the next point. It needs start and end."}
             hold: {$ref: "#/components/schemas/Length"}
             bins:
-              description: In place of every, group points by floor(value / width) of a field of their device.
+              description: In place of every, group points by the value of a field of their device. Bin k begins at k times the width, in decimal.
               type: object
               required: [of, width]
               properties: {of: {type: string}, width: {type: number, format: double}}

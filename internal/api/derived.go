@@ -22,6 +22,7 @@ type itemJSON struct {
 	Where   string            `json:"where"`
 	With    map[string]string `json:"with"`
 	Hold    scalar            `json:"hold"`
+	Holds   map[string]scalar `json:"holds"`
 }
 
 // addObject adds an item, which is at some place in the request.
@@ -35,8 +36,8 @@ func (l *selectorList) addObject(text []byte, place string) error {
 		return badField(place+".type", `it can only be "text", and only for a stored series`)
 	case item.Expr != nil:
 		return l.addDerived(&item, place)
-	case item.Devices != "" || item.Where != "" || item.With != nil || item.Hold != "":
-		return badField(place+".expr", "it is missing, and devices, where, with and hold belong to a formula")
+	case item.Devices != "" || item.Where != "" || item.With != nil || item.Hold != "" || item.Holds != nil:
+		return badField(place+".expr", "it is missing, and devices, where, with, hold and holds belong to a formula")
 	case len(l.scope.Exact) == maxExactSeries:
 		return fmt.Errorf("a request may name at most %d series", maxExactSeries)
 	}
@@ -60,6 +61,9 @@ func (l *selectorList) addDerived(item *itemJSON, place string) (err error) {
 		return badField(place, "a request may have at most %d formulas", maxDerived)
 	}
 	d, formulas := chart.Derived{Name: item.Name, Devices: item.Devices}, influxql.Formulas{With: item.With}
+	if formulas.Holds, err = parseHolds(item.Holds, place); err != nil {
+		return err
+	}
 	if d.Expr, err = formulas.Compile(*item.Expr); err != nil {
 		return badField(place+".expr", "%v", err)
 	}
@@ -74,6 +78,11 @@ func (l *selectorList) addDerived(item *itemJSON, place string) (err error) {
 	if d.Hold, err = parseLength(item.Hold, place+".hold"); err != nil {
 		return err
 	}
+	for _, name := range slices.Sorted(maps.Keys(item.Holds)) {
+		if !formulas.Names(name) {
+			return badField(place+".holds", "neither expr nor where names %.64q", name)
+		}
+	}
 	for _, name := range slices.Sorted(maps.Keys(item.With)) {
 		if err := l.price(item.With[name], fmt.Sprintf("%s.with.%.64s", place, name)); err != nil {
 			return err
@@ -83,6 +92,16 @@ func (l *selectorList) addDerived(item *itemJSON, place string) (err error) {
 		l.scope.Derived = append(l.scope.Derived, d)
 	}
 	return l.price(item.Devices, place+".devices")
+}
+
+func parseHolds(texts map[string]scalar, place string) (holds map[string]int64, err error) {
+	holds = map[string]int64{}
+	for _, name := range slices.Sorted(maps.Keys(texts)) {
+		if holds[name], err = parseLength(texts[name], fmt.Sprintf("%s.holds.%.64s", place, name)); err != nil {
+			return nil, err
+		}
+	}
+	return holds, nil
 }
 
 // parseLength reads a field that is a positive duration. It returns zero for one that was left out.

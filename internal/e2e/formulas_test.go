@@ -61,6 +61,16 @@ func (s *site) runRecipes(page string) {
 	}
 }
 
+func TestADeadSensorEndsAFormulaWhileItsModeHolds(t *testing.T) {
+	t.Parallel()
+	s := newSite(t, 1)
+	s.postTo(0, "/write", "t,id=T1 mode=\"RUN\" 0\nt,id=T1 bearing=50,ambient=1 100\nt,id=T1 ambient=2 110\nt,id=T1 ambient=3 120")
+	rise := client.Derived{Name: "rise", Expr: "bearing - ambient", Where: "mode = 'RUN'", Devices: `{id="T1"}`, Holds: map[string]time.Duration{"bearing": 15}}
+	scope := client.Scope{Derived: []client.Derived{rise}, Start: client.Nanos(0), End: client.Nanos(200)}
+	states := must(s.client.States(t.Context(), &client.StatesRequest{Scope: scope})).Series[0]
+	s.wantText(fmt.Sprint(states.Start, states.End, states.V), "[100 110] [110 115] [49 48]")
+}
+
 func TestTheManualsFormulas(t *testing.T) {
 	t.Parallel()
 	s := newSite(t, 4)
@@ -82,6 +92,9 @@ func TestTheManualsFormulas(t *testing.T) {
 		{"chart", `"power", {"name": "power", "devices": "{id=\"T1\"}", "expr": "wind"}]`, "two items give power{"},
 		{"export", `"power", {"name": "power", "devices": "{id=\"T1\"}", "expr": "wind"}]`, "two items give power{"},
 		{"admin/delete", `{` + rise + `"expr": "power"}]`, "no stored points to delete"},
+		{"chart", `{` + rise + `"expr": "power", "holds": {"pwer": "1s"}}]`, `series[0].holds: neither expr nor where names \"pwer\"`},
+		{"chart", `{` + rise + `"expr": "power", "holds": {"power": "0s"}}]`, "series[0].holds.power: "},
+		{"chart", `{"name": "power", "holds": {"power": "1s"}}]`, "series[0].expr: it is missing"},
 		{"states", `"state"], "hold": "0s"`, "hold: "},
 		{"states", `"state"], "every": "1h", "min_length": "1s"`, "min_length: "},
 		{"aggregate", `"power"], "functions": ["sum"], "hold": "1h"`, "hold: it needs"},

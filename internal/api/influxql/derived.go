@@ -21,8 +21,13 @@ const maxFormulaBytes = 4 << 10
 // Formulas compiles those of one derived series, which share their inputs.
 type Formulas struct {
 	With   map[string]string // binds names to selectors
+	Holds  map[string]int64  // gives names their own limits of holding
 	Inputs []chart.Input
+	names  []string
 }
+
+// Names reports whether a formula that was compiled has a name.
+func (c *Formulas) Names(name string) bool { return slices.Contains(c.names, name) }
 
 // mistake is what is wrong with a formula. The parser's tree has no positions, so it says which token to look for.
 type mistake struct {
@@ -148,7 +153,7 @@ func (c *Formulas) apply(op string, args ...ql.Expr) (f formula.Formula, _ error
 }
 
 func (c *Formulas) name(ref *ql.VarRef, test chart.TextTest) (formula.Formula, error) {
-	in := chart.Input{Field: ref.Val, Text: test}
+	in := chart.Input{Field: ref.Val, Text: test, Hold: c.Holds[ref.Val]}
 	if bound, ok := c.With[ref.Val]; ok {
 		in.Field, in.Selector = "", bound
 	} else if err := series.CheckName([]byte(ref.Val)); err != nil {
@@ -157,6 +162,7 @@ func (c *Formulas) name(ref *ql.VarRef, test chart.TextTest) (formula.Formula, e
 	if ref.Type != ql.Unknown && ref.Type != ql.AnyField && ref.Type != ql.Float {
 		return wrong(ql.DOUBLECOLON, "", "a name is a field, and takes no ::%s; choose by tags in devices", ref.Type)
 	}
+	c.names = append(c.names, ref.Val)
 	at := slices.Index(c.Inputs, in)
 	if at < 0 {
 		at, c.Inputs = len(c.Inputs), append(c.Inputs, in)

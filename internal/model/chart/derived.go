@@ -25,6 +25,7 @@ type Input struct {
 	Selector string // or else matches the one series
 	// Text, if not zero, makes it the series of text by that name. Its value is then 1 where the test passes, and otherwise 0.
 	Text TextTest
+	Hold int64 // if not zero, it takes the place of the Derived's
 }
 
 // TextTest compares a text.
@@ -40,7 +41,8 @@ type Holding struct {
 	Hold     int64 // the longest, in nanoseconds; zero is no limit
 }
 
-// Bins groups a series' points by floor(value / Width) of another field of their device. Its zero value is no bins.
+// Bins groups a series' points by the value of another field of their device. Bin k begins at the float64 nearest to k times the
+// shortest decimal of Width. Its zero value is no bins.
 type Bins struct {
 	Of    string
 	Width float64

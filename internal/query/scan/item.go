@@ -6,6 +6,7 @@
 package scan
 
 import (
+	"cmp"
 	"slices"
 
 	"github.com/shardline/shardline/internal/model/chart"
@@ -42,7 +43,7 @@ type origin struct {
 func OfDerived(d *chart.Derived) *Item {
 	it := &Item{Program: derive.Program{Expr: d.Expr, Where: d.Where}, derived: d}
 	for _, in := range d.Inputs {
-		it.addInput(origin{field: in.Field, with: in.Selector}, derive.Input{Hold: d.Hold})
+		it.addInput(origin{field: in.Field, with: in.Selector}, derive.Input{Hold: cmp.Or(in.Hold, d.Hold)})
 		it.testLastInput(in.Text)
 	}
 	return it

@@ -50,6 +50,7 @@ type FoldSpec struct {
 	BinWidth        float64
 	Untimed         bool
 	ExactIncrease   bool
+	DecimalEdges    bool
 }
 
 type foldTerm struct {
@@ -192,7 +193,7 @@ func GroupHash(group series.Series) uint64 {
 func FoldSpecOf(s *fold.Spec) FoldSpec {
 	out := FoldSpec{Every: s.Every, Offset: s.Offset, Edges: s.Edges, By: s.By, Fields: s.Fields, Apart: s.Apart, Where: termsOf(s.Where)}
 	out.Previous, out.BinsOf, out.BinWidth, out.Untimed = s.Previous, s.Bins.Of, s.Bins.Width, s.Untimed
-	out.ExactIncrease = s.ExactIncrease
+	out.ExactIncrease, out.DecimalEdges = s.ExactIncrease, s.DecimalEdges
 	for _, r := range s.Reducers {
 		out.Reducers = append(out.Reducers, foldTerm{string(r.Op), r.Arg})
 	}
@@ -205,7 +206,7 @@ func FoldSpecOf(s *fold.Spec) FoldSpec {
 // Plan undoes FoldSpecOf.
 func (s *FoldSpec) Plan() (*fold.Plan, error) {
 	out := &fold.Spec{Windows: chart.Windows{Every: s.Every, Offset: s.Offset, Edges: s.Edges}, By: s.By, Fields: s.Fields, Apart: s.Apart, Untimed: s.Untimed}
-	out.ExactIncrease = s.ExactIncrease
+	out.ExactIncrease, out.DecimalEdges = s.ExactIncrease, s.DecimalEdges
 	out.Where, out.Previous, out.Bins = formulaOf(s.Where), s.Previous, chart.Bins{Of: s.BinsOf, Width: s.BinWidth}
 	for _, r := range s.Reducers {
 		out.Reducers = append(out.Reducers, fold.Reducer{Op: fold.Op(r.Op), Arg: r.Number})

@@ -777,8 +777,8 @@ func (z *FoldSize) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *FoldSpec) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 14
-	o = append(o, 0x9e)
+	// array header, size 15
+	o = append(o, 0x9f)
 	o = msgp.AppendInt64(o, z.Every)
 	o = msgp.AppendInt64(o, z.Offset)
 	o = msgp.AppendArrayHeader(o, uint32(len(z.Edges)))
@@ -820,6 +820,7 @@ func (z *FoldSpec) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.AppendFloat64(o, z.BinWidth)
 	o = msgp.AppendBool(o, z.Untimed)
 	o = msgp.AppendBool(o, z.ExactIncrease)
+	o = msgp.AppendBool(o, z.DecimalEdges)
 	return
 }
 
@@ -1100,6 +1101,14 @@ func (z *FoldSpec) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.DecimalEdges, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "DecimalEdges")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -1134,7 +1143,7 @@ func (z *FoldSpec) Msgsize() (s int) {
 	for za0006 := range z.Fields {
 		s += msgp.StringPrefixSize + len(z.Fields[za0006])
 	}
-	s += msgp.BoolSize + msgp.BoolSize + msgp.StringPrefixSize + len(z.BinsOf) + msgp.Float64Size + msgp.BoolSize + msgp.BoolSize
+	s += msgp.BoolSize + msgp.BoolSize + msgp.StringPrefixSize + len(z.BinsOf) + msgp.Float64Size + msgp.BoolSize + msgp.BoolSize + msgp.BoolSize
 	return
 }
 

@@ -19,6 +19,7 @@ type Binner struct {
 	byNumber map[int64]*bin
 	recent   [mostBins]*bin // by the low bits of the number
 	bins     []*bin         // those past its length are for reuse
+	edges    *edges
 }
 
 type bin struct {
@@ -30,14 +31,18 @@ type bin struct {
 
 // Add takes points, and for each the value that it goes by. It may add stretches to the Folder, which must not have begun one.
 func (b *Binner) Add(f *Folder, t []int64, v, by []float64) error {
-	width := f.plan.Bins.Width
+	if width := f.plan.Bins.Width; b.edges == nil || b.edges.width != width {
+		b.edges = newEdges(width)
+	}
 	t, v = t[:len(by)], v[:len(by)]
 	for i, x := range by {
-		floor := math.Floor(x / width)
-		if !(floor >= -0x1p63 && floor < 0x1p63) {
+		number, ok := b.edges.binOf(x)
+		if !ok {
 			return cluster.Errorf(cluster.BadRequest, "bins.width: %q has the value %g, whose bin would be beyond 64 bits", f.plan.Bins.Of, x)
 		}
-		number := int64(floor)
+		if !f.plan.DecimalEdges && float64(number) != math.Floor(x/b.edges.width) {
+			return cluster.Errorf(cluster.BadRequest, "bins: nodes of 0.6.0 would put the value %g of %q in the wrong bin: ask an upgraded node", x, f.plan.Bins.Of)
+		}
 		to := b.recent[number&(mostBins-1)]
 		if to == nil || to.T != number {
 			to = b.find(f, number)

@@ -88,6 +88,9 @@ type Spec struct {
 	Untimed bool
 	// ExactIncrease says that an Increase rounds only its sum, and not each rise. It needs cluster.Release61.
 	ExactIncrease bool
+	// DecimalEdges needs cluster.Release61. Without it other nodes may go by floor(value / width), so a value for which that is
+	// wrong is refused. See BinFormula.
+	DecimalEdges bool
 }
 
 // Request asks for the folds of a Scope.
@@ -146,7 +149,7 @@ func NewPlan(s *Spec) (*Plan, error) {
 	p := &Plan{Spec: s, functions: make([]chart.Function, len(s.Reducers))}
 	valid := len(s.Reducers) > 0 && len(s.Operands) <= MaxOperands && (len(s.Where) == 0 || s.Where.Valid(len(s.Operands))) &&
 		s.Every >= 0 && s.Offset >= 0 && s.Offset < max(s.Every, 1) && slices.IsSorted(s.Edges)
-	valid = valid && s.Hold >= 0 && (!p.Binned() || s.Bins.Width > 0 && s.Single() && !s.Previous)
+	valid = valid && s.Hold >= 0 && (!p.Binned() || s.Bins.Width > 0 && s.Bins.Width <= math.MaxFloat64 && s.Single() && !s.Previous)
 	for i, r := range s.Reducers {
 		valid = valid && p.need(r)
 		p.functions[i], _ = chart.ParseFunction(string(r.Op))

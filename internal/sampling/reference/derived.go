@@ -1,11 +1,13 @@
 package reference
 
 import (
+	"cmp"
 	"maps"
 	"math"
 	"math/big"
 	"slices"
 	"sort"
+	"strconv"
 
 	"github.com/shardline/shardline/internal/model/chart"
 )
@@ -45,20 +47,21 @@ type Formula struct {
 	Expr  func(in []float64) float64
 	Where func(in []float64) bool // may be nil
 	Hold  int64
+	Holds map[int]int64 // of some inputs, in place of Hold
 }
 
 // Derive returns the series.
 func (f Formula) Derive(inputs ...Signal) (out Signal) {
 	var times []int64
-	for _, in := range inputs {
-		times = append(times, in.changes(f.Hold)...)
+	for i, in := range inputs {
+		times = append(times, in.changes(cmp.Or(f.Holds[i], f.Hold))...)
 	}
 	slices.Sort(times)
 	values := make([]float64, len(inputs))
 	for _, t := range slices.Compact(times) {
 		allHold, named := true, false
 		for i, in := range inputs {
-			v, holds := in.At(t, f.Hold)
+			v, holds := in.At(t, cmp.Or(f.Holds[i], f.Hold))
 			_, has := slices.BinarySearch(in.T, t)
 			values[i], allHold, named = v, allHold && holds, named || has && i < f.Named
 		}
@@ -136,12 +139,33 @@ func emptyWindow(start int64) chart.Window {
 	return w
 }
 
+// Edge returns the float64 nearest to k times the shortest decimal of a width.
+func Edge(k int64, width float64) float64 {
+	decimal, _ := new(big.Rat).SetString(strconv.FormatFloat(width, 'g', -1, 64))
+	edge, _ := decimal.Mul(decimal, new(big.Rat).SetInt64(k)).Float64()
+	return edge
+}
+
+// Bin returns the k for which x is at least Edge k, and below the next. It must fit 64 bits.
+func Bin(x, width float64) int64 {
+	if guess := math.Floor(x / width); math.Abs(guess) < 1<<53 && Edge(int64(guess), width) <= x && x < Edge(int64(guess)+1, width) {
+		return int64(guess)
+	}
+	k := int64(math.MinInt64)
+	for step := uint64(1 << 63); step > 0; step /= 2 {
+		if Edge(k+int64(step), width) <= x {
+			k += int64(step)
+		}
+	}
+	return k
+}
+
 // Bins is Aggregate for the bins of another series' held values. Each window's T is its bin.
 func (s Signal) Bins(of Signal, width float64, start, end, hold int64) (windows []chart.Window) {
 	bins := map[int64]Signal{}
 	for i, t := range s.T {
 		if x, holds := of.At(t, hold); holds && start <= t && t < end {
-			number := int64(math.Floor(x / width))
+			number := Bin(x, width)
 			bins[number] = Signal{T: append(bins[number].T, t), V: append(bins[number].V, s.V[i])}
 		}
 	}

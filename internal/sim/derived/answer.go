@@ -172,9 +172,12 @@ func (q *Question) want(raw []chart.Line) Answer {
 }
 
 func (q *Question) formula() reference.Formula {
-	r := recipes[q.Recipe]
+	r, holds := recipes[q.Recipe], map[int]int64{}
+	for i, name := range q.Names() {
+		holds[i] = q.OwnHolds[name]
+	}
 	return reference.Formula{
-		Named: r.named, Hold: q.InputHold,
+		Named: r.named, Hold: q.InputHold, Holds: holds,
 		Expr: func(in []float64) float64 { return r.value(in[0], in[min(1, len(in)-1)], in[len(in)-1], q.K) },
 		Where: func(in []float64) bool {
 			return r.holds == nil || r.holds(in[0], in[min(1, len(in)-1)], in[len(in)-1], q.K)

@@ -20,6 +20,9 @@ func (q *Question) HTTP(snapshot string) (path string, body map[string]any) {
 		body["series"] = []string{q.selector()}
 	}
 	setUnlessZero(item, "hold", q.InputHold)
+	if len(q.OwnHolds) > 0 {
+		item["holds"] = q.OwnHolds
+	}
 	if q.Kind != Chart && q.Kind != Export && q.Kind != Aggregate {
 		setUnlessZero(body, "hold", q.Hold)
 	}
@@ -93,7 +96,7 @@ func (q *Question) scope() (scope chart.Scope, err error) {
 		scope.Selectors = []string{q.selector()}
 		return scope, nil
 	}
-	r, formulas := recipes[q.Recipe], influxql.Formulas{With: q.with()}
+	r, formulas := recipes[q.Recipe], influxql.Formulas{With: q.with(), Holds: q.OwnHolds}
 	d := chart.Derived{Name: derivedName, Devices: q.Devices, Hold: q.InputHold}
 	if d.Expr, err = formulas.Compile(q.text(r.expr)); err == nil && r.where != "" {
 		d.Where, err = formulas.Compile(q.text(r.where))

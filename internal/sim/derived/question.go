@@ -84,6 +84,7 @@ type Question struct {
 	With      series.Series // if not zero, it is the recipe's last input
 	K         float64
 	InputHold int64
+	OwnHolds  map[string]int64 // for some of Names, in place of InputHold
 
 	Method           chart.Method
 	Points           int
@@ -135,11 +136,20 @@ func New(rng *rand.Rand, devices string, raw []chart.Line) (*Question, bool) {
 
 func oneOf[T any](rng *rand.Rand, choices ...T) T { return choices[rng.IntN(len(choices))] }
 
+// Names returns what the formulas call each of the recipe's inputs.
+func (q *Question) Names() []string {
+	names := slices.Clone(q.Fields[:recipes[q.Recipe].inputs])
+	if len(q.with()) > 0 {
+		names[len(names)-1] = "other"
+	}
+	return names
+}
+
 // text spells one of the recipe's formulas.
 func (q *Question) text(formula string) string {
-	names := []string{"$a", strconv.Quote(q.Fields[0]), "$b", strconv.Quote(q.Fields[1]), "$c", strconv.Quote(q.Fields[2])}
-	if len(q.with()) > 0 {
-		names[2*recipes[q.Recipe].inputs-1] = "other"
+	var names []string
+	for i, name := range q.Names() {
+		names = append(names, "$"+"abc"[i:i+1], strconv.Quote(name))
 	}
 	k := strconv.FormatFloat(q.K, 'f', -1, 64)
 	if !strings.Contains(k, ".") {
