@@ -17,7 +17,8 @@ mutant line-memory gateway/write/line.go 'case l.makeRoom(p):' 'case true:' ./in
 mutant line-names gateway/write/lane.go 'p.work() * l.names[address]' 'p.work()' ./internal/gateway/write -run UnderAnyNames
 mutant line-in-vain gateway/write/lane.go 'l.inVainAt = now' '_ = now' ./internal/gateway/write -run FarSlower
 mutant join-spoilt gateway/write/load.go 'spoilt = spoilt || p.Stored > 0' '' ./internal/gateway/write -run WouldAlone
-mutant join-slow gateway/write/load.go 'way.IsSlow(first) || ' '' ./internal/gateway/write -run SlowToCheck
+mutant join-slow gateway/write/load.go 'p.slow = way.IsSlow(first)' '' ./internal/gateway/write -run SlowToCheck
+mutant slow-lanes gateway/write/line.go 'lanes = l.lanes[sizes:]' '' ./internal/gateway/write -run SlowToCheck
 mutant join-apart gateway/write/load.go '&& inTime &&' '&& false &&' ./internal/gateway/write -run OnlyThePostOf
 mutant join-own-replays gateway/write/travel.go 'if at.Outcome.Replays > 0 &&' 'if false &&' ./internal/gateway/write -run OnlyThePostOf
 mutant express-strays net/socket/direct.go 'strayBreaks = 4' 'strayBreaks = 0' ./internal/net/socket -run AnswersAsNetHTTP

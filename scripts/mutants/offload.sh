@@ -21,3 +21,4 @@ mutant offload-ready storage/home/job.go 'job == r.upload.Load()' 'false' ./inte
 mutant offload-promised storage/holder/offloaded.go 'c.promises == promises' 'c.promises >= promises' ./internal/storage/holder -run Offloaded
 mutant offload-copied-store storage/offload/change.go 'err == nil && !same' 'err == nil && !same && false' ./internal/sim/promises -run MovingToACopy
 mutant offload-left-for-heir storage/offload/progress.go '&& !g.MovesLast()' '&& false' ./internal/sim/promises -run WasLeft
+mutant offload-delete-slot storage/home/erase.go 'known.needsStore(tally)' 'false' ./internal/sim/promises -run WaitForAStore

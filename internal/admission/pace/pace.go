@@ -34,13 +34,14 @@ const (
 	Check               // of slices that have changed, or before a copy is given up; like Backup, it is free while the node serves no queries
 	Copying             // of popular runs to a gateway
 	Repair
-	Rewrite // of files that no chart or write needs rewritten soon
+	Rewrite          // of files that no chart or write needs rewritten soon
+	RewriteOffloaded // apart, as its turns last for as long as a store hangs
 	Scrub
 	Summary // building side files; like Backup, it is free while the node serves no queries
 	kinds
 )
 
-var names = [kinds]string{"backup", "check", "copying", "repair", "rewrite", "scrub", "summary"}
+var names = [kinds]string{"backup", "check", "copying", "repair", "rewrite", "rewrite_offloaded", "scrub", "summary"}
 
 // Step is what a step of work has used. The dearest of its parts is its price.
 type Step struct {

@@ -60,10 +60,11 @@ func (c *Client) UntilTick() time.Duration { return c.cfg.Control.UntilTick(tick
 // Joins implements Cluster. Leaders of earlier releases do not say which points were replays.
 func (c *Client) Joins() bool { return c.cfg.Control.Topology().Has(cluster.Release6) }
 
-// IsSlow implements Cluster.
+// IsSlow implements Cluster. It goes by whole windows, or with a short age all live points would be.
 func (c *Client) IsSlow(t int64) bool {
-	offload := c.cfg.Control.Topology().Offload
-	return offload != nil && offload.Reaches(t, c.cfg.Runtime.Wall().UnixNano())
+	topology := c.cfg.Control.Topology()
+	offload, window := topology.Offload, topology.SliceNanos
+	return offload != nil && cluster.WindowOf(t, window) < cluster.WindowOf(c.cfg.Runtime.Wall().UnixNano()-offload.After, window)
 }
 
 // NearPresent implements Cluster.

@@ -309,6 +309,12 @@ func (l *lane) finish(p *Post, stored bool, now time.Duration) {
 	}
 }
 
+// forget takes back a post that has gone, as if it had never been in the cluster.
+func (l *lane) forget(p *Post, now time.Duration) {
+	l.finish(p, false, now)
+	l.away = slices.DeleteFunc(l.away, func(other *Post) bool { return other == p })
+}
+
 // takeLast takes out the post whose turn is furthest off.
 func (l *lane) takeLast() *Post {
 	p := l.waiting[len(l.waiting)-1]

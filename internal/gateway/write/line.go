@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"log/slog"
+	"math"
 	"slices"
 	"sync/atomic"
 	"time"
@@ -26,6 +27,8 @@ const (
 	CloseGrace = 100 * time.Millisecond
 	// In an outage, a write that has been under way for stuckAfter waits for what is lost.
 	stuckAfter = 150 * time.Millisecond
+	// sizes is how many sizes of post have their own lanes.
+	sizes = 3
 )
 
 // Cluster is where a Line's posts go. *Client is one.
@@ -66,6 +69,17 @@ func (w *Way) safely(step func()) (err error) {
 	return nil
 }
 
+// looksSlow judges a post that has not been parsed by the glance at it.
+func (w *Way) looksSlow(p *Post) bool {
+	if w.Cluster == nil || !w.IsSlow(math.MinInt64) { // no time is
+		return false
+	}
+	if p.Builder != nil && p.Builder.Points() > 0 {
+		return w.IsSlow(p.Builder.Earliest(0))
+	}
+	return w.IsSlow(p.First)
+}
+
 // Line is where a node's writes wait for the cluster, if they must. It lets in as many points as the cluster stores promptly,
 // and joins those that go together. A refusal costs as much as storing a small write, and its sender only comes back. So a
 // write is refused only if it would wait too long, or finds no memory to wait in.
@@ -79,7 +93,7 @@ type Line struct {
 	builders *buffers.Pool[*batch.Builder]
 
 	mu       locks.Mutex[Line]
-	lanes    [3]lane // small writes never wait for large ones
+	lanes    [2 * sizes]lane // small writes never wait for large ones, and none waits for those that are slow to check
 	memory   memory.Share
 	bytes    int64
 	posts    int // that have not been answered
@@ -116,21 +130,25 @@ func (l *Line) Use(way Way) {
 	}
 }
 
-func (l *Line) laneOf(points int) *lane {
+func (l *Line) laneOf(points int, slow bool) *lane {
+	lanes := l.lanes[:sizes]
+	if slow {
+		lanes = l.lanes[sizes:]
+	}
 	switch {
 	case points <= JoinedPoints:
-		return &l.lanes[0]
+		return &lanes[0]
 	case points <= 8*JoinedPoints:
-		return &l.lanes[1]
+		return &lanes[1]
 	}
-	return &l.lanes[2]
+	return &lanes[2]
 }
 
 // Check refuses a write of about so many points that would have to wait too long, before it is parsed.
 func (l *Line) Check(client string, points int) error {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	if l.laneOf(points).isFullFor(client, l.rt.Now()) {
+	if l.laneOf(points, false).isFullFor(client, l.rt.Now()) {
 		return ErrOverloaded
 	}
 	return nil
@@ -141,6 +159,7 @@ func (l *Line) Brims() bool { return l.failing.Load() > l.keeper.most }
 
 // Add takes a post, and does not wait.
 func (l *Line) Add(p *Post) {
+	p.slow = l.way.Load().looksSlow(p)
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	l.posts, l.bytes = l.posts+1, l.bytes+p.memory()
@@ -166,7 +185,7 @@ func (l *Line) makeRoom(p *Post) bool {
 		if len(longest.waiting) == 0 {
 			return false
 		}
-		last, own := longest.waiting[len(longest.waiting)-1], l.laneOf(p.Points).clients[p.Client].posts
+		last, own := longest.waiting[len(longest.waiting)-1], l.laneOf(p.Points, p.slow).clients[p.Client].posts
 		if last.Patient || last.kept || int64(longest.clients[last.Client].posts)*last.memory() <= int64(own+1)*p.memory() {
 			return false
 		}
@@ -189,12 +208,23 @@ func (l *Line) Write(p *Post) (err error) {
 
 // enter needs l.mu, as do advance, fail and keepSweeping.
 func (l *Line) enter(p *Post, now time.Duration) {
-	if l.laneOf(p.Points).add(p, now) {
+	if l.laneOf(p.Points, p.slow).add(p, now) {
 		l.board(p, now)
 	} else {
 		l.notePressure(p, now)
 	}
 	l.keepSweeping()
+}
+
+// changeLane has a post that has proved slow to check begin again, among its like.
+func (l *Line) changeLane(p *Post) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	now := l.rt.Now()
+	l.pacer.end(p, false, now)
+	p.lane.forget(p, now)
+	l.enter(p, now)
+	l.advance(now)
 }
 
 // advance sends off the posts whose turns have come.

@@ -26,14 +26,15 @@ type load struct {
 
 // build makes the parts, in short turns on the cores. It takes out and returns the posts that have ended, and those that must
 // travel alone after all.
-func (ld *load) build(way *Way, homes cluster.Homes) (ended []failure, slow []*Post) {
+func (ld *load) build(way *Way, homes cluster.Homes) (ended []failure, apart []*Post) {
 	b, client := ld.builder, ld.posts[0].Client
 	if slices.ContainsFunc(ld.posts, func(p *Post) bool { return p.Client != client }) {
 		client = ""
 	}
 	isFar := way.farTest()
 	misjudged := func(p *Post, first, last int64) bool {
-		return way.IsSlow(first) || isFar(first, last) && !isFar(p.First, p.Last)
+		p.slow = way.IsSlow(first)
+		return p.slow || !p.alone && isFar(first, last) && !isFar(p.First, p.Last)
 	}
 	for spoilt := true; spoilt; {
 		rest := ld.posts
@@ -52,8 +53,8 @@ func (ld *load) build(way *Way, homes cluster.Homes) (ended []failure, slow []*P
 					switch {
 					case err != nil || p.Stored == 0:
 						ended = append(ended, failure{p, err})
-					case !p.alone && misjudged(p, b.Earliest(before), b.Latest(before)):
-						slow = append(slow, p)
+					case p.Builder == nil && !p.slow && misjudged(p, b.Earliest(before), b.Latest(before)):
+						apart = append(apart, p)
 					default:
 						ld.posts, ld.ends = append(ld.posts, p), append(ld.ends, uint32(b.Points()))
 						continue
@@ -72,7 +73,7 @@ func (ld *load) build(way *Way, homes cluster.Homes) (ended []failure, slow []*P
 		way.Turns.Parse(client, b.Points() >= turnPoints, func() { bug = way.safely(func() { ld.parts = b.SplitBy(homes) }) })
 	}
 	if len(ld.posts) > 1 && b.MixedTypes() { // one post's float may be refused, and must then not change another's type
-		slow, ld.posts, ld.parts = append(slow, ld.posts...), nil, nil
+		apart, ld.posts, ld.parts = append(apart, ld.posts...), nil, nil
 	}
 	if ld.landed = make([]bool, len(ld.parts)); bug != nil {
 		for _, p := range ld.posts {
@@ -80,7 +81,7 @@ func (ld *load) build(way *Way, homes cluster.Homes) (ended []failure, slow []*P
 		}
 		ld.posts, ld.borrowed = nil, false
 	}
-	return ended, slow
+	return ended, apart
 }
 
 // turnPoints take about a millisecond to parse.

@@ -31,7 +31,7 @@ type platform struct {
 
 // board sends a post on its way. It needs l.mu.
 func (l *Line) board(p *Post, now time.Duration) {
-	if p.alone = p.Builder != nil || p.Points > JoinedPoints || l.way.Load().IsSlow(p.First); p.alone {
+	if p.alone = p.Builder != nil || p.Points > JoinedPoints || p.slow; p.alone {
 		l.sendAlone(p)
 		return
 	}

@@ -104,6 +104,7 @@ type Post struct {
 
 	place
 	alone bool // it must share no part and no call
+	slow  bool // its check may need an object store
 	live  bool // see pacer
 	kept  bool // see keeper
 }

@@ -164,12 +164,16 @@ func (l *Line) prepare(posts []*Post) *journey {
 		if ld.builder == nil {
 			ld.builder, ld.borrowed = l.Borrow(), true
 		}
-		ended, slow := ld.build(j.way, j.homes)
+		ended, apart := ld.build(j.way, j.homes)
 		if j.loads = append(j.loads, ld); len(ended) > 0 {
 			l.settle(j.way, ended)
 		}
-		for _, p := range slow {
-			l.sendAlone(p)
+		for _, p := range apart {
+			if p.slow {
+				l.changeLane(p)
+			} else {
+				l.sendAlone(p)
+			}
 		}
 	}
 	return j

@@ -7,6 +7,7 @@ import (
 	"math"
 	"slices"
 
+	"github.com/shardline/shardline/internal/base/sched"
 	"github.com/shardline/shardline/internal/format/manifest"
 	"github.com/shardline/shardline/internal/format/slice"
 	"github.com/shardline/shardline/internal/model/cluster"
@@ -37,7 +38,7 @@ func (s *Store) Merge(ctx context.Context, m *manifest.Merge) ([]manifest.Built,
 }
 
 func (s *Store) serveMerge(ctx context.Context, m *manifest.Merge) (*mergeReply, error) {
-	merging := s.merging
+	merging := sched.Places(s.merging)
 	if cluster.AnyOffloaded(m.Inputs) {
 		merging = s.mergingRemote
 	} else if m.Long {

@@ -4,6 +4,7 @@ import (
 	"context"
 	"time"
 
+	"github.com/shardline/shardline/internal/base/locks"
 	"github.com/shardline/shardline/internal/format/manifest"
 	"github.com/shardline/shardline/internal/model/cluster"
 	"github.com/shardline/shardline/internal/net/rpc"
@@ -57,7 +58,9 @@ func (p *probing[Reply, PReply]) run(ctx context.Context, s *Store, files []clus
 	ctx, cancel := s.cfg.Runtime.WithTimeout(ctx, probeTimeout)
 	defer cancel()
 	session := s.cfg.Scatter.NewSession(nil)
-	session.Far = cluster.AnyOffloaded(p.files)
+	if session.Far = cluster.AnyOffloaded(p.files); session.Far {
+		locks.CheckNoSlotHeld()
+	}
 	if err := session.Run(ctx, p, p.tasks); err != nil {
 		return err
 	}

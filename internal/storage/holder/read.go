@@ -9,6 +9,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/shardline/shardline/internal/base/locks"
 	"github.com/shardline/shardline/internal/format/slice"
 	"github.com/shardline/shardline/internal/model/cluster"
 	"github.com/shardline/shardline/internal/storage/paged"
@@ -59,6 +60,9 @@ func (s *Store) Read(ctx context.Context, refs []cluster.FileRef, f func(files [
 // runs taken from them, are valid only inside f and only on its goroutine, which is parked while they
 // wait for the disk. If f fails because a copy is damaged or unreadable, that copy is replaced.
 func (s *Store) ReadFor(ctx context.Context, task paged.Task, refs []cluster.FileRef, f func(files []*slice.File) error) error {
+	if cluster.AnyOffloaded(refs) {
+		locks.CheckNoSlotHeld()
+	}
 	r := readings.Get().(*reading)
 	defer r.end()
 	r.session, r.held, r.files = *s.pager.Begin(ctx, task), slices.Grow(r.held, len(refs))[:len(refs)], slices.Grow(r.files, len(refs))[:len(refs)]

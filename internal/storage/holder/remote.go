@@ -7,6 +7,7 @@ import (
 	"slices"
 
 	"github.com/shardline/shardline/internal/base/buffers"
+	"github.com/shardline/shardline/internal/base/sched"
 	"github.com/shardline/shardline/internal/format/manifest"
 	"github.com/shardline/shardline/internal/format/slice"
 	"github.com/shardline/shardline/internal/model/cluster"
@@ -20,7 +21,7 @@ const findTimes = 32 << 10
 func (s *Store) Find(ctx context.Context, files []cluster.FileRef, probes []manifest.Probe) ([]manifest.Hit, error) {
 	left := countTimes(probes)
 	if left > findTimes {
-		finding := s.finding
+		finding := sched.Places(s.finding)
 		if cluster.AnyOffloaded(files) {
 			finding = s.findingRemote
 		}

@@ -55,10 +55,10 @@ type Store struct {
 	pager  *paged.Pager
 	writes writes
 
-	merging                      sched.Semaphore
-	mergingLong                  sched.Semaphore // one fewer, so that short merges go on
+	merging                      sched.Slots
+	mergingLong                  sched.Slots     // one fewer, so that short merges go on
 	mergingRemote, findingRemote sched.Semaphore // apart, so that a slow store holds up no other work
-	finding                      sched.Semaphore // of many times
+	finding                      sched.Slots     // of many times
 	repairing                    *burst.Gate
 	pulling                      sched.Semaphore
 	steady                       sched.Semaphore // see steadyFile
@@ -128,9 +128,9 @@ func Open(cfg Config) (*Store, error) {
 	s := &Store{
 		cfg:           cfg,
 		pager:         paged.New(cfg.Runtime, cfg.FS, cfg.Metrics),
-		merging:       sched.NewSemaphore(2),
-		mergingLong:   sched.NewSemaphore(1),
-		finding:       sched.NewSemaphore(2),
+		merging:       sched.NewSlots(2),
+		mergingLong:   sched.NewSlots(1),
+		finding:       sched.NewSlots(2),
 		mergingRemote: sched.NewSemaphore(2), findingRemote: sched.NewSemaphore(2), remotes: newRemotes(),
 		pulling: sched.NewSemaphore(mostPulls),
 		repairing: burst.New(cfg.Runtime, func(worked time.Duration) {

@@ -2,6 +2,7 @@ package home
 
 import (
 	"context"
+	"errors"
 	"slices"
 	"time"
 
@@ -110,7 +111,32 @@ func (e *erasure) catchUp() error {
 }
 
 // batch deletes or counts the points of the next few devices. If its entry is stale, nothing has changed.
-func (e *erasure) batch(ctx context.Context) (err error) {
+//
+// It holds no slot while it reads a store. It plans again afterwards, so a seal that came meanwhile costs no second read.
+func (e *erasure) batch(ctx context.Context) error {
+	for known := (knownRanks{}); ; {
+		err := e.tryBatch(ctx, known)
+		unread, ok := errors.AsType[unreadError](err)
+		if !ok {
+			return err
+		}
+		if err := e.svc.counting.Acquire(ctx, e.svc.Runtime); err != nil {
+			return err
+		}
+		_, err = known.count(ctx, e.svc, unread.tally)
+		e.svc.counting.Release()
+		if err != nil {
+			return err
+		}
+	}
+}
+
+// unreadError ends a try of a batch whose tally needs a store.
+type unreadError struct{ tally *state.Tally }
+
+func (unreadError) Error() string { return "the offloaded points have yet to be counted" }
+
+func (e *erasure) tryBatch(ctx context.Context, known knownRanks) (err error) {
 	if err := e.svc.deleting.Acquire(ctx, e.svc.Runtime); err != nil {
 		return err
 	}
@@ -156,7 +182,11 @@ func (e *erasure) batch(ctx context.Context) (err error) {
 			}
 		}
 	}
-	entry.Sealed, err = e.svc.countSealed(ctx, views, e.target.Last)
+	tally := state.NewTally(views, e.target.Last)
+	if known.needsStore(tally) {
+		return unreadError{tally}
+	}
+	entry.Sealed, err = known.count(ctx, e.svc, tally)
 	if err != nil || e.state.Stats().LastTransfer != e.transfer {
 		return err
 	}

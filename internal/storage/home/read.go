@@ -170,15 +170,23 @@ const probesPerCall = 128
 
 func (s *Service) countSealed(ctx context.Context, views []View, last int64) ([]int64, error) {
 	tally := state.NewTally(views, last)
-	var ranks [][]int
-	for probes := range slices.Chunk(tally.Probes, probesPerCall) {
-		some, err := s.Store.Ranks(ctx, tally.Files, probes)
+	ranks, err := s.ranks(ctx, tally.Files, tally.Probes)
+	if err != nil {
+		return nil, err
+	}
+	return tally.Finish(ranks), nil
+}
+
+// ranks is holder.Store.Ranks for any number of probes.
+func (s *Service) ranks(ctx context.Context, files []cluster.FileRef, all []manifest.Probe) (ranks [][]int, _ error) {
+	for probes := range slices.Chunk(all, probesPerCall) {
+		some, err := s.Store.Ranks(ctx, files, probes)
 		if err != nil {
 			return nil, err
 		}
 		ranks = append(ranks, some...)
 	}
-	return tally.Finish(ranks), nil
+	return ranks, nil
 }
 
 // Labels returns the sorted hashes of a group's labels, from this node's replica. They include all that it had

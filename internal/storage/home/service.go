@@ -92,10 +92,11 @@ func (t Tuning) withDefaults(headBytes int64, cores int) Tuning {
 type Service struct {
 	Config
 	metrics   metrics
-	building  sched.Semaphore
-	sealing   sched.Semaphore
-	deleting  sched.Semaphore
-	copying   sched.Semaphore
+	building  sched.Slots
+	sealing   sched.Slots
+	deleting  sched.Slots
+	counting  sched.Semaphore // the offloaded points of deletes
+	copying   sched.Slots
 	taking    sched.Semaphore
 	heads     memory.Share // for announceLoan alone
 	times     fileTimes
@@ -117,12 +118,13 @@ func New(cfg Config) *Service {
 	cfg.Tuning = cfg.Tuning.withDefaults(cfg.HeadBytes, cfg.Cores)
 	s := &Service{
 		Config:    cfg,
-		building:  sched.NewSemaphore(cfg.Tuning.BulkJobs),
-		sealing:   sched.NewSemaphore(max(1, cfg.Cores/2)),
-		deleting:  sched.NewSemaphore(deleteBatches),
+		building:  sched.NewSlots(cfg.Tuning.BulkJobs),
+		sealing:   sched.NewSlots(max(1, cfg.Cores/2)),
+		deleting:  sched.NewSlots(deleteBatches),
+		counting:  sched.NewSemaphore(deleteBatches),
 		heads:     memory.Share{Most: 2 * cfg.HeadBytes, Spare: cfg.Spare},
 		times:     newFileTimes(cfg.HeadBytes),
-		copying:   sched.NewSemaphore(1),
+		copying:   sched.NewSlots(1),
 		manifests: manifestCaches{requests: newManifestCache(cfg.HeadBytes)},
 		wake:      sched.NewSignal(),
 		replicas:  map[cluster.GroupID]*replica{},

@@ -122,6 +122,7 @@ type answer struct {
 
 // fetch returns some blocks as they lie in their object, checked.
 func (c *Client) fetch(ctx context.Context, b blocks) ([]byte, error) {
+	locks.CheckNoSlotHeld()
 	limited, cancel := c.cfg.Runtime.WithTimeout(ctx, readTimeout)
 	defer cancel()
 	c.record.count(b, 1, c.cfg.Runtime.Now())

@@ -100,6 +100,7 @@ func Location(at cluster.OffloadStore) backups.Location {
 
 // Store opens one of the topology's stores.
 func (c *Client) Store(id uint64) (store.Store, error) {
+	locks.CheckNoSlotHeld()
 	at, known := c.cfg.Topology().Offload.Store(id)
 	if !known {
 		return nil, fmt.Errorf("this node does not know store %x", id)

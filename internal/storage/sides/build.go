@@ -19,11 +19,14 @@ const offerLife = 30 * time.Second
 
 // serveBuild builds the side file of a slice, and offers it for a while.
 func (s *Store) serveBuild(ctx context.Context, ref *cluster.FileRef) (*rpc.Empty, error) {
-	rt := s.cfg.Runtime
-	if err := s.building.Acquire(ctx, rt); err != nil {
+	rt, building := s.cfg.Runtime, sched.Places(s.building)
+	if ref.Offloaded() {
+		building = s.buildingFar
+	}
+	if err := building.Acquire(ctx, rt); err != nil {
 		return nil, err
 	}
-	defer s.building.Release()
+	defer building.Release()
 	data, err := s.make(ctx, ref)
 	if err != nil {
 		return nil, err

@@ -17,6 +17,8 @@ import (
 const (
 	callTimeout  = 5 * time.Second
 	buildTimeout = 2 * time.Minute
+	// farPatience is how long other side files wait for one that needs a store.
+	farPatience = time.Second
 )
 
 func (s *Store) serveHave(_ context.Context, req *haveRequest) (*haveReply, error) {
@@ -117,6 +119,22 @@ func (s *Store) build(ctx context.Context, ref *cluster.FileRef) (err error) {
 		err = errors.Join(err, failure)
 	}
 	return cmp.Or(ctx.Err(), err)
+}
+
+// buildFar is build for an offloaded slice. If that takes long it fails, and the work goes on by itself until s.awaited is nil.
+func (s *Store) buildFar(ctx context.Context, ref *cluster.FileRef) error {
+	var failure error
+	ended := make(chan struct{})
+	s.awaited.Store(&ref.ID)
+	s.cfg.Runtime.Go(func() {
+		failure = s.build(ctx, ref)
+		s.awaited.Store(nil)
+		close(ended)
+	})
+	if err := s.cfg.Runtime.Wait(ctx, ended, farPatience); err != nil {
+		return err
+	}
+	return failure
 }
 
 // order has a node offer the side file of a slice.

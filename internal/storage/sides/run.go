@@ -109,6 +109,9 @@ func (s *Store) keepSides(ctx context.Context) {
 		s.mu.Unlock()
 		s.metrics.lacking.Set(float64(total))
 	}
+	for s.awaited.Load() != nil { // it may still write to the directory
+		_ = sched.Sleep(context.Background(), s.cfg.Runtime, time.Millisecond)
+	}
 }
 
 // turn does a little of the group's work, and reports whether it got any side file. Unless something has changed, its
@@ -235,15 +238,19 @@ func (k *keeper) getSome(ctx context.Context, members []cluster.NodeID) (some bo
 		var err error
 		ref := &refs[i]
 		damaged := k.wasDamaged(nameOf(ref)) // then the others' copies may be too
-		switch {
+		switch awaited, builds := k.awaited.Load(), leads || damaged; {
 		case left == 0:
 			return some
+		case awaited != nil && *awaited == ref.ID:
+			continue
 		case isThinned(sourceOf(ref)) && k.hasAll(unthinned(ref)):
 			err = k.thin(ctx, ref)
 		case from.node != 0 && !damaged:
 			err = k.copyFrom(ctx, from, ref)
-		case leads || damaged:
+		case builds && !ref.Offloaded():
 			err = k.build(ctx, ref)
+		case builds && awaited == nil:
+			err = k.buildFar(ctx, ref)
 		default:
 			continue
 		}

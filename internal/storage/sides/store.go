@@ -71,9 +71,11 @@ type Config struct {
 type Store struct {
 	cfg          Config
 	metrics      *metrics
-	building     sched.Semaphore
-	backfilledAt time.Duration // when a backfill last brought points, in any group; belongs to Run
-	damage       atomic.Bool   // since Run last looked
+	building     sched.Slots
+	buildingFar  sched.Semaphore                // from offloaded slices
+	awaited      atomic.Pointer[cluster.FileID] // see buildFar
+	backfilledAt time.Duration                  // when a backfill last brought points, in any group; belongs to Run
+	damage       atomic.Bool                    // since Run last looked
 	// Only the goroutine of Run uses this.
 	nextGather time.Duration
 	found      []*file // the overviews and almanacs that Open found, retained
@@ -107,7 +109,7 @@ type file struct {
 // Open lists the directory, and answers other nodes from then on.
 func Open(cfg Config) (*Store, error) {
 	s := &Store{
-		cfg: cfg, building: sched.NewSemaphore(1), seasons: map[cluster.GroupID]map[int64]*season{},
+		cfg: cfg, building: sched.NewSlots(1), buildingFar: sched.NewSemaphore(1), seasons: map[cluster.GroupID]map[int64]*season{},
 		groups: map[cluster.GroupID]*shelf{}, lacking: map[cluster.GroupID]int{}, offers: map[name][]byte{}, damaged: map[name]bool{}, metrics: newMetrics(cfg.Metrics),
 	}
 	if err := s.list(); err != nil {

@@ -117,7 +117,7 @@ func (s *Scheduler) laneFor(w *window, t *task) *lane {
 		}
 		prompt, unhurried = s.lanes[4:], s.lanes[4:]
 	}
-	if s.paced(t) && !s.Background.Ready(pace.Rewrite) {
+	if s.paced(t) && !s.Background.Ready(t.pace()) {
 		return nil
 	}
 	if s.rationed(t) && !s.mayRewrite(t) {
@@ -142,6 +142,14 @@ func (s *Scheduler) laneFor(w *window, t *task) *lane {
 // paced reports whether a task takes the node's turns to rewrite. One delete can touch every file, and so can an upgrade.
 func (s *Scheduler) paced(t *task) bool { return t.kind == purge || t.kind == finish && !s.idle() }
 
+// pace returns whose turns a paced task takes.
+func (t *task) pace() pace.Kind {
+	if t.readsStore() {
+		return pace.RewriteOffloaded
+	}
+	return pace.Rewrite
+}
+
 // free returns one of some lanes that can be used now. A node that is not idle uses no second.
 func (s *Scheduler) free(lanes []lane) (free *lane) {
 	for i := range lanes {
@@ -157,7 +165,7 @@ func (s *Scheduler) free(lanes []lane) (free *lane) {
 func (s *Scheduler) start(ctx context.Context, l *lane, w *window, t *task) {
 	var endTurn func()
 	if s.paced(t) {
-		endTurn = s.Background.Turn(pace.Rewrite)
+		endTurn = s.Background.Turn(t.pace())
 		if endTurn == nil {
 			return
 		}
@@ -171,7 +179,7 @@ func (s *Scheduler) start(ctx context.Context, l *lane, w *window, t *task) {
 		l.ended.Store(true)
 		if endTurn != nil {
 			endTurn()
-			_ = s.Background.Spend(ctx, pace.Rewrite, pace.Step{}) // until the next turn can begin
+			_ = s.Background.Spend(ctx, t.pace(), pace.Step{}) // until the next turn can begin
 		}
 		s.Wake.Notify()
 	})
