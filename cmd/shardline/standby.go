@@ -111,8 +111,8 @@ func (c *standbyPromoteCommand) Run(ctx context.Context, parent *standbyCommand)
 	if err != nil {
 		return err
 	}
-	if describeStandby(os.Stdout, s); how == admin.PromoteNewest && s.LeftBehind != "" {
-		return fmt.Errorf("the cluster is promoted, but lacks whatever its source stored after that backup: %s", s.LeftBehind)
+	if describeStandby(os.Stdout, s); !c.AsIs && s.LeftBehind != "" {
+		return fmt.Errorf("the cluster is promoted, but has left behind %s", s.LeftBehind)
 	}
 	return nil
 }

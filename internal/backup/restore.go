@@ -51,6 +51,12 @@ func (a *action) restoreSome(ctx context.Context, c *archive.Backup, steps stepR
 	a.update(func(p *backups.Progress, _ *backups.Result) { p.Attempt = attempt })
 	key := keyOf(c.ID, append([]string{a.req.Start.Text, a.req.End.Text}, steps.Selectors...)...)
 	return a.inEpoch(ctx, state.Fence{Key: key, Attempt: xxhash.Sum64String(attempt), Epoch: epoch}, func(by state.Writer) error {
+		if _, err := a.newEpoch(ctx); err != nil { // brings the latest topology
+			return err
+		}
+		if err := a.checkStandby(a.Control.Topology()); err != nil { // the rounds of one that begins later close this epoch
+			return err
+		}
 		steps.By = by
 		return a.restorePoints(ctx, c, steps)
 	})

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/shardline/shardline/internal/backup/archive"
@@ -29,14 +30,15 @@ const (
 // follower is what the leader of a standby's first group remembers. All of it may be forgotten.
 type follower struct {
 	*Service
-	store     store.Store
-	failures  int             // in a row
-	trouble   string          // the last of them
-	damaged   map[string]bool // the backups to pass over, while there is another to go to
-	done      uint64          // the number of a catalogue that had nothing more to copy
-	doneTill  time.Duration
-	adopted   map[archive.DeleteID]bool
-	adoptedOf map[cluster.GroupID]uint64 // the last archive.Group.IDsChecksum
+	store       store.Store
+	failures    int             // in a row
+	trouble     string          // the last of them
+	damaged     map[string]bool // the backups to pass over, while there is another to go to
+	settleTries int             // of a promotion
+	done        uint64          // the number of a catalogue that had nothing more to copy
+	doneTill    time.Duration
+	adopted     map[archive.DeleteID]bool
+	adoptedOf   map[cluster.GroupID]uint64 // the last archive.Group.IDsChecksum
 }
 
 // Follow does a standby's work whenever this node leads the first group, and ends stale lockouts, until ctx ends.
@@ -92,6 +94,9 @@ func (f *follower) turn(ctx context.Context, sb *cluster.Standby) (err error) {
 		err = f.release(ctx, a, sb)
 	case sb.Stage == cluster.Retreating && sb.Round != nil:
 		err = f.retreat(ctx, a, sb)
+	case sb.Stage == cluster.Retreating && sb.Shown.Backup != "" && !sb.Settled && f.settleTries < lastTries:
+		f.settleTries++
+		err = f.settleShown(ctx, a, sb)
 	case sb.Stage == cluster.Retreating || sb.Stage == cluster.CatchingUp && f.failures >= lastTries:
 		err = f.nextStage(ctx, sb.Stage)
 	default:
@@ -125,8 +130,8 @@ func (f *follower) report(ctx context.Context, sb *cluster.Standby, err error) {
 	}
 }
 
-// catchUp goes on to the source's newest backup, or as near to it as it can, and fails unless it gets there.
-func (f *follower) catchUp(ctx context.Context, a *action, sb *cluster.Standby) error {
+// connect gives an action the store.
+func (f *follower) connect(a *action) error {
 	if f.store == nil {
 		opened, err := f.openFollowed(a.ticket.Store)
 		if err != nil {
@@ -134,7 +139,16 @@ func (f *follower) catchUp(ctx context.Context, a *action, sb *cluster.Standby) 
 		}
 		f.store = opened
 	}
-	if a.store = f.store; sb.Stage == cluster.Following && sb.Round == nil && sb.Settled && f.hasNoNews(ctx) {
+	a.store = f.store
+	return nil
+}
+
+// catchUp goes on to the source's newest backup, or as near to it as it can, and fails unless it gets there.
+func (f *follower) catchUp(ctx context.Context, a *action, sb *cluster.Standby) error {
+	if err := f.connect(a); err != nil {
+		return err
+	}
+	if sb.Stage == cluster.Following && sb.Round == nil && sb.Settled && f.hasNoNews(ctx) {
 		return nil
 	}
 	f.doneTill = 0
@@ -150,13 +164,16 @@ func (f *follower) catchUp(ctx context.Context, a *action, sb *cluster.Standby) 
 	if err != nil {
 		return err
 	}
-	if len(ahead) == 0 && (sb.Stage == cluster.Following || !sb.Settled) {
+	if len(ahead) == 0 && sb.Stage == cluster.Following {
 		return fmt.Errorf("the newest backup in %s, %s, is from before %s, which the standby has shown. It waits for a later one. "+
 			"`shardline standby follow --overwrite` has it go back%s", sb.URL, newest, sb.LastShown().Backup, other)
 	} else if len(ahead) == 0 {
 		return checkNoneUnlisted(c, sb.Source, sb.Shown.Backup)
 	}
 	id := f.choose(c, sb, ahead)
+	if !sb.Settled && id != sb.Shown.Backup && c.Has(sb.Shown.Backup) && !f.damaged[sb.Shown.Backup] {
+		f.damaged[sb.Shown.Backup] = archive.IsDamage(f.settleShown(ctx, a, sb)) // in case the next is never shown
+	}
 	if err := f.take(ctx, a, sb, c, id); err != nil {
 		if (errors.Is(err, errDamaged) || archive.IsDamage(err)) && !f.damaged[id] {
 			f.damaged[id], f.failures = true, 0 // a promotion has its tries at each backup
@@ -250,7 +267,7 @@ func newestOf(c *archive.Catalogue, source string) (id, advice string) {
 
 // take shows a backup, with all that it has beside points.
 func (f *follower) take(ctx context.Context, a *action, sb *cluster.Standby, c *archive.Catalogue, id string) error {
-	shown := sb.Shown.Backup == id && sb.Round == nil
+	shown := sb.Shown.Backup == id && sb.Round == nil && sb.ShowsSource()
 	if shown && sb.Settled {
 		return nil
 	}
@@ -307,8 +324,11 @@ func (f *follower) nextStage(ctx context.Context, from cluster.StandbyStage) err
 		return errOvertaken
 	}
 	_, err := f.editStandby(ctx, sb, func(t *cluster.Topology, next *cluster.Standby) {
-		if next.Stage++; from == cluster.CatchingUp && f.failures >= lastTries {
-			t.LeftBehind = f.trouble
+		switch next.Stage++; {
+		case from == cluster.CatchingUp && f.failures >= lastTries:
+			t.LeftBehind = "any later backup: " + f.trouble
+		case from == cluster.Retreating && next.Shown.Backup != "" && !next.Settled:
+			t.LeftBehind = strings.TrimSuffix(fmt.Sprintf("the boards, tokens and IDs of deletes of backup %s: %s; and %s", next.Shown.Backup, f.trouble, t.LeftBehind), "; and ")
 		}
 	})
 	return err

@@ -16,7 +16,9 @@ import (
 // BeginFollowing makes the cluster a standby with those orders, or gives one others. Without a Source it takes the
 // store's only cluster. Unless overwrite is set, it refuses if points that no backup there has could be lost.
 func (s *Service) BeginFollowing(ctx context.Context, orders cluster.Standby, overwrite bool) error {
-	_, t, err := s.readSnapshot(ctx)
+	limited, cancel := s.Runtime.WithTimeout(ctx, briefly)
+	defer cancel()
+	_, t, err := s.readSnapshot(limited)
 	switch {
 	case err != nil:
 		return err
@@ -50,16 +52,18 @@ func (s *Service) BeginFollowing(ctx context.Context, orders cluster.Standby, ov
 		}
 	}
 	return s.persistBriefly(ctx, func(ctx context.Context) error {
-		return s.checkThenCommit(ctx, func() error { return s.checkMayFollow(ctx, overwrite) },
+		return s.checkThenCommit(ctx, func() error { return s.checkMayFollow(ctx, t.Standby != nil, overwrite) },
 			func(t *cluster.Topology, epoch uint64) error { return giveOrders(t, &orders, epoch, givenUp) })
 	})
 }
 
-func (s *Service) checkMayFollow(ctx context.Context, overwrite bool) error {
+func (s *Service) checkMayFollow(ctx context.Context, wasStandby, overwrite bool) error {
 	_, t, err := s.readSnapshot(ctx)
 	switch {
 	case err != nil:
 		return err
+	case wasStandby && t.Standby == nil:
+		return cluster.Errorf(cluster.BadRequest, "the cluster has been promoted meanwhile, so the order was not carried out")
 	case t.Standby != nil || t.Restore.Unfinished || overwrite:
 		return takesOrders(t)
 	}
@@ -86,7 +90,7 @@ func giveOrders(t *cluster.Topology, orders *cluster.Standby, epoch uint64, give
 		return err
 	}
 	if t.Standby == nil {
-		t.Standby, t.LeftBehind = &cluster.Standby{Epoch: epoch}, ""
+		t.Standby = &cluster.Standby{Epoch: epoch}
 		t.Retention, t.Suspended, t.FormerRetention, t.RetentionResets = nil, nil, 0, t.RetentionResets+1
 	}
 	sb := t.Standby
@@ -95,7 +99,7 @@ func giveOrders(t *cluster.Topology, orders *cluster.Standby, epoch uint64, give
 	}
 	sb.Settled = sb.Settled && sb.Tokens == orders.Tokens
 	sb.URL, sb.Region, sb.Addressing, sb.Source, sb.Tokens = orders.URL, orders.Region, orders.Addressing, orders.Source, orders.Tokens
-	sb.Stage, sb.Trouble = cluster.Following, ""
+	sb.Stage, sb.Trouble, t.LeftBehind = cluster.Following, "", ""
 	return nil
 }
 

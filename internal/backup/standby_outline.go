@@ -81,7 +81,7 @@ func (m *matcher) findSpans(ctx context.Context) ([]differ.Span, error) {
 		return nil, err
 	}
 	have, want := differ.Outline{}, differ.Outline{}
-	if len(had) == 1 && len(wanted) == 1 && slices.Equal(base.Edition.Retention, goal.Retention) && base.Edition.Backup != "" {
+	if len(had) == 1 && len(wanted) == 1 && slices.Equal(base.Edition.Retention, goal.Retention) && base.Edition.Backup != "" && base.Edition.Clock <= goal.Clock {
 		have, want = differ.Pair(had[0], wanted[0], sliceNanos, m.req.Share.earliest(goal))
 	} else {
 		hadFrom, wantedFrom := m.req.Share.earliest(base.Edition, goal), m.req.Share.earliest(goal) // the groups have expired points for both

@@ -49,7 +49,10 @@ func (f *follower) advance(ctx context.Context, a *action, sb *cluster.Standby, 
 	if b.Expiring {
 		goal.Retention, goal.Suspended = goal.Suspended, nil
 	}
-	goal.Clock = max(sb.Clock, min(goal.Taken, f.Runtime.Wall().UnixNano()), 1) // so one clock that is ahead expires nothing
+	goal.Clock = max(min(goal.Taken, f.Runtime.Wall().UnixNano()), 1) // so one clock that is ahead expires nothing
+	if b.Mark().Source == sb.LastShown().Source {
+		goal.Clock = max(goal.Clock, sb.Shown.Clock)
+	}
 	return f.attempt(ctx, a, sb, b.Mark(), func(round *cluster.Round) matchRequest {
 		if round.Goal.Backup != b.ID {
 			round.Goal, round.Strayed = goal, round.Goal.Backup != ""
@@ -62,7 +65,6 @@ func (f *follower) advance(ctx context.Context, a *action, sb *cluster.Standby, 
 func (f *follower) retreat(ctx context.Context, a *action, sb *cluster.Standby) error {
 	return f.attempt(ctx, a, sb, sb.LastShown(), func(round *cluster.Round) matchRequest {
 		round.Goal, round.Strayed = sb.Shown, true
-		round.Goal.Clock = sb.Clock
 		want := side{Edition: round.Goal, Cut: round.Cut, Generation: round.Generation}
 		want.Edition.Backup = ""
 		return matchRequest{Share: share{Homes: cluster.ByHash(len(round.Cut))}, Want: want}
@@ -89,6 +91,9 @@ func (f *follower) attempt(ctx context.Context, a *action, sb *cluster.Standby, 
 		if t.Restore.Unfinished { // another node has just begun one
 			return
 		}
+		if round.Goal.Clock < next.Clock { // the groups must take again what they have expired
+			t.RetentionResets++
+		}
 		next.Round, next.Epoch, next.Clock = &round, max(next.Epoch+1, before.Cut.Clock()), round.Goal.Clock
 		t.Retention, t.Suspended = round.Goal.Retention, round.Goal.Suspended
 	})
@@ -102,7 +107,8 @@ func (f *follower) attempt(ctx context.Context, a *action, sb *cluster.Standby, 
 		return err
 	}
 	_, err = f.editStandby(ctx, sb, func(_ *cluster.Topology, next *cluster.Standby) {
-		next.Shown, next.Reached, next.Settled, next.Round = round.Goal, mark, false, nil
+		next.Settled = next.Settled && next.Shown.Backup == round.Goal.Backup
+		next.Shown, next.Reached, next.Round = round.Goal, mark, nil
 	})
 	return err
 }

@@ -13,8 +13,23 @@ import (
 	"github.com/shardline/shardline/internal/storage/leaders"
 )
 
+// settleShown makes up for a settle that was cut short. It gives up soon on a store that does not answer.
+func (f *follower) settleShown(ctx context.Context, a *action, sb *cluster.Standby) error {
+	if err := f.connect(a); err != nil {
+		return err
+	}
+	limited, cancel := f.Runtime.WithTimeout(ctx, briefly/lastTries)
+	defer cancel()
+	b, err := archive.ReadBackup(limited, a.store, sb.Shown.Backup)
+	if err != nil {
+		return err
+	}
+	return f.settle(ctx, a, b, sb.Tokens)
+}
+
 // settle copies what a backup has beside points. It comes after the round, as no retreat could undo it.
 func (f *follower) settle(ctx context.Context, a *action, b *archive.Backup, tokens bool) error {
+	var damage error
 	owners := b.Homes().First // no other group has IDs of deletes
 	for g := range cluster.GroupID(owners) {
 		ids := b.Groups[g].IDsChecksum
@@ -22,7 +37,10 @@ func (f *follower) settle(ctx context.Context, a *action, b *archive.Backup, tok
 			continue
 		}
 		image, err := archive.ReadImage(ctx, a.store, b.Image(g), b.Shape(g))
-		if err != nil {
+		if archive.IsDamage(err) { // the others still count
+			damage = err
+			continue
+		} else if err != nil {
 			return err
 		}
 		limited, cancel := f.Runtime.WithTimeout(ctx, patience)
@@ -34,6 +52,9 @@ func (f *follower) settle(ctx context.Context, a *action, b *archive.Backup, tok
 			return err
 		}
 		f.adoptedOf[g] = ids
+	}
+	if damage != nil {
+		return damage
 	}
 	sb := f.Control.Topology().Standby
 	if sb == nil {

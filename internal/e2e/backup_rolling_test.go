@@ -10,6 +10,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/shardline/shardline/internal/model/cluster"
+
 	"github.com/shardline/shardline/client"
 	"github.com/shardline/shardline/internal/base/child"
 	"github.com/shardline/shardline/internal/node/local"
@@ -83,7 +85,9 @@ func TestBackupsGoOnThroughARollingUpgrade(t *testing.T) {
 	roll(binary, older)
 	roll(older, binary)
 	s.shardline("admin", "upgrade", "--release")
-	s.await("the new version", time.Minute, func() bool { return strings.Contains(s.shardline("admin", "upgrade"), "is at version 5") })
+	s.await("the new version", time.Minute, func() bool {
+		return strings.Contains(s.shardline("admin", "upgrade"), fmt.Sprint("is at version ", cluster.NewestVersion))
+	})
 	s.wantText(s.shardline("backup", "--to", to), "is whole")
 	made = s.listBackups(to)
 	step()

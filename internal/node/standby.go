@@ -3,10 +3,14 @@ package node
 import (
 	"context"
 	"slices"
+	"time"
 
 	"github.com/shardline/shardline/internal/api/admin"
 	"github.com/shardline/shardline/internal/model/cluster"
 )
+
+// standbyLimit bounds the requests that need no store.
+const standbyLimit = 20 * time.Second
 
 // ChangeStandby commits new orders, and returns where following then stands.
 func (n *Node) ChangeStandby(ctx context.Context, c admin.StandbyChange) (_ *admin.Standby, err error) {
@@ -15,7 +19,9 @@ func (n *Node) ChangeStandby(ctx context.Context, c admin.StandbyChange) (_ *adm
 	}[c.Promote]
 	switch {
 	case promotes && c == admin.StandbyChange{Promote: c.Promote}:
-		err = n.Backups.Promote(ctx, stage)
+		limited, cancel := n.cfg.Runtime.WithTimeout(ctx, standbyLimit)
+		defer cancel()
+		err = n.Backups.Promote(limited, stage)
 	case c.From != "" && c.Promote == "":
 		err = n.Backups.BeginFollowing(ctx, cluster.Standby{URL: c.From, Region: c.Region, Addressing: c.Addressing, Source: c.Cluster, Tokens: c.Tokens}, c.Overwrite)
 	default:
@@ -29,6 +35,8 @@ func (n *Node) ChangeStandby(ctx context.Context, c admin.StandbyChange) (_ *adm
 
 // Standby returns where following stands.
 func (n *Node) Standby(ctx context.Context) (*admin.Standby, error) {
+	ctx, cancel := n.cfg.Runtime.WithTimeout(ctx, standbyLimit)
+	defer cancel()
 	if _, err := n.Control.ReadCut(ctx); err != nil { // brings the latest topology
 		return nil, err
 	}
@@ -42,7 +50,7 @@ func (n *Node) standbyOf(t *cluster.Topology) *admin.Standby {
 	}
 	s := &admin.Standby{
 		From: sb.URL, Cluster: sb.Source, Tokens: sb.Tokens, Backup: sb.Shown.Backup, Lag: n.Backups.Lag(sb),
-		Settled: sb.Settled, Promoting: sb.Stage != cluster.Following, Trouble: sb.Trouble,
+		Settled: sb.Settled && sb.ShowsSource(), Promoting: sb.Stage != cluster.Following, Trouble: sb.Trouble,
 	}
 	if sb.Round != nil {
 		s.Next = sb.Round.Goal.Backup

@@ -10,6 +10,12 @@ mutant standby-epoch storage/state/retract.go 's.fencedOff(e.By) || ' '' ./inter
 mutant standby-late-copy storage/state/retract.go 'return s.mayHaveGained(span, e.Seen)' 'return false' ./internal/storage/state -run ChangesAStandby
 mutant standby-forward backup/archive/order.go 'if source == mark.Source {' 'if false {' ./internal/sim/promises -run GoesBackOnly
 mutant standby-snapshots backup/archive/order.go 'byID == 0 || mark.Snapshot == 0' 'true' ./internal/sim/promises -run GoesBySnapshots
-mutant standby-left-behind backup/standby_follow.go 't.LeftBehind = f.trouble' '' ./internal/sim/promises -run NewestBackupThatIsWhole
+mutant standby-left-behind backup/standby_follow.go 't.LeftBehind = "any later backup: " + f.trouble' '' ./internal/sim/promises -run NewestBackupThatIsWhole
 mutant standby-whole-first backup/standby_orders.go 'err == nil && withFiles' 'false' ./internal/sim/promises -run OnlyForAWholeBackup
 mutant route-new-group replication/route/route.go 'for !r.knows(group) {' 'for false {' ./internal/replication/route
+mutant standby-overtaken backup/standby_orders.go 'case wasStandby && t.Standby == nil:' 'case false:' ./internal/sim/promises -run APromotionHasOvertaken
+mutant standby-settles backup/standby_follow.go 'f.settleTries < lastTries' 'false' ./internal/sim/promises -run IDsOfDeletesOrSaysSo
+mutant standby-ends-restores storage/home/fence.go 'req.Fence.OpensRound()' 'false' ./internal/sim/promises -run NothingIntoAStandby
+mutant standby-ends-deletes storage/home/fence.go 'case *state.Delete, *state.Replace:' 'case *state.Replace:' ./internal/sim/promises -run StopsAtAStandbysFence
+mutant standby-clock-back backup/standby_round.go 't.RetentionResets++' '' ./internal/sim/promises -run TimeOfItsNewSource
+mutant standby-new-source node/standby.go ' && sb.ShowsSource()' '' ./internal/sim/promises -run TimeOfItsNewSource

@@ -38,11 +38,11 @@ type Standby struct {
 	Tokens    bool          `json:"tokens,omitempty"`
 	Backup    string        `json:"backup,omitempty"`  // that queries see
 	Lag       time.Duration `json:"lag_ns,omitempty"`  // its age
-	Settled   bool          `json:"settled,omitempty"` // its boards and tokens have come too
+	Settled   bool          `json:"settled,omitempty"` // it is of Cluster, and its boards and tokens have come too
 	Next      string        `json:"next,omitempty"`    // that a round is copying
 	Promoting bool          `json:"promoting,omitempty"`
 	Trouble   string        `json:"trouble,omitempty"`
-	// LeftBehind says why PromoteNewest did not reach the newest backup, or could not tell.
+	// LeftBehind says what a promotion could not copy, and why.
 	LeftBehind string `json:"left_behind,omitempty"`
 }
 

@@ -11,7 +11,7 @@ type Standby struct {
 	Settled bool    // the cluster also has its boards, tokens, trail and IDs of deletes
 	Round   *Round  // nil while the groups have just that; replace it rather than change it
 	Epoch   uint64  // of the only attempt at a round that may still succeed
-	Clock   int64   // the time that retention counts back from; it never goes back
+	Clock   int64   // the time that retention counts back from; it goes back only with a reset
 	Trouble string  // why the latest attempt failed
 
 	Reached BackupMark // read it with LastShown
@@ -30,6 +30,9 @@ func (sb *Standby) LastShown() BackupMark {
 	}
 	return sb.Reached
 }
+
+// ShowsSource is false from an order to follow another cluster, or to go back, until a round has carried that out.
+func (sb *Standby) ShowsSource() bool { return sb.LastShown().Source == sb.Source }
 
 // Lockout says that groups may be refusing clients' points, since a restore or a standby is about to begin. It needs Release6.
 type Lockout struct {

@@ -111,7 +111,7 @@ type Topology struct {
 	Offload *Offload `msg:",omitempty"`
 
 	Standby *Standby `msg:",omitempty"`
-	// LeftBehind says why the promotion that made this a cluster of its own did not reach the newest backup.
+	// LeftBehind says what the promotion that made this a cluster of its own could not copy, and why.
 	LeftBehind string   `msg:",omitempty"`
 	Lockout    *Lockout `msg:",omitempty"` // replace it rather than change it
 

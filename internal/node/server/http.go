@@ -172,7 +172,7 @@ func change[In, Out any](s *server, what string, f func(context.Context, In) (Ou
 	}
 }
 
-var longTimeouts = map[string]time.Duration{admin.CreatePath: time.Minute, admin.RetentionPreviewPath: time.Hour}
+var longTimeouts = map[string]time.Duration{admin.CreatePath: time.Minute, admin.RetentionPreviewPath: time.Hour, admin.StandbyPath: time.Hour}
 
 // answer serves f with JSON in and out.
 func answer[In, Out any](f func(context.Context, In) (Out, error)) http.HandlerFunc {

@@ -296,3 +296,12 @@ func TestAStoreThatIsDownHasNoDamagedObject(t *testing.T) {
 		}
 	})
 }
+
+func TestObjectsThatFailForAWhileAreNotDamaged(t *testing.T) {
+	onThreeNodes(t, func(r *rig) {
+		r.sealedBackup()
+		until := r.World.Now() + 80*time.Second
+		r.bendStores(bentStore{broken: func(key string) bool { return r.World.Now() < until && strings.HasSuffix(key, ".slice") }}, r.Machines...)
+		r.mustHaveProblems(backups.Verify, 0)
+	})
+}

@@ -20,6 +20,9 @@ func (s *Service) serveFence(ctx context.Context, req *leaders.FenceRequest) (*l
 		return nil, err
 	}
 	index, result, err := r.propose(ctx, &req.Fence, nil)
+	if err == nil && !result.Stale && req.Fence.OpensRound() {
+		index, err = r.closeOthers(ctx, req.Fence.Key, index)
+	}
 	if err == nil {
 		err = r.makeFinal(ctx, index) // so the next run has a later epoch, and snapshots have all that this one wrote
 	}
@@ -30,6 +33,30 @@ func (s *Service) serveFence(ctx context.Context, req *leaders.FenceRequest) (*l
 		return nil, r.refusalOf(state.Writer{Key: req.Fence.Key, Epoch: req.Fence.Epoch})
 	}
 	return &leaders.FenceReply{Restored: result.Restored}, nil
+}
+
+// closeOthers ends the restores that were running when the cluster became a standby, and returns the last index so far.
+func (r *replica) closeOthers(ctx context.Context, key, index uint64) (_ uint64, err error) {
+	for _, run := range r.state.Restores() {
+		if run.Open && run.Key != key && err == nil {
+			index, _, err = r.propose(ctx, closing(run), nil)
+		}
+	}
+	return index, err
+}
+
+func closing(run state.Restoring) *state.Fence {
+	return &state.Fence{Key: run.Key, Attempt: run.Attempt, Epoch: run.Epoch}
+}
+
+// checkErasure stops a delete or a replacement that began before the cluster became a standby. One that has passed
+// this is in the log before the first round, which mends it.
+func (r *replica) checkErasure(entry state.Entry) error {
+	switch entry.(type) {
+	case *state.Delete, *state.Replace:
+		return r.checkFence(state.Writer{})
+	}
+	return nil
 }
 
 // checkFence fails if the group refuses a writer.
@@ -71,7 +98,7 @@ func (r *replica) closeOrphans(ctx context.Context) error {
 		if _, err := leaders.RunningMethod.Call(limited, r.svc.Net, run.Node, &state.Writer{Key: run.Key, Epoch: run.Epoch}); err == nil {
 			return nil
 		}
-		_, _, err := r.propose(ctx, &state.Fence{Key: run.Key, Attempt: run.Attempt, Epoch: run.Epoch}, nil)
+		_, _, err := r.propose(ctx, closing(run), nil)
 		return err
 	})
 }

@@ -22,6 +22,9 @@ func StandbyFence(epoch uint64, following bool) Fence {
 	return f
 }
 
+// OpensRound reports whether the fence lets a standby's round write.
+func (e *Fence) OpensRound() bool { return e.Key == standbyKey && e.Open }
+
 func (s *State) following() bool {
 	return slices.ContainsFunc(s.restoring, func(r Restoring) bool { return r.Key == standbyKey && r.Attempt != 0 })
 }
