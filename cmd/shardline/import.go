@@ -63,8 +63,8 @@ type importCommand struct {
 }
 
 func (*importCommand) Help() string {
-	return `Each numeric column becomes a series named by its heading. The whole file is checked before anything is stored, and
-if it can be read in two ways the import stops and names the flag to pass. The exit status is 0 only if every numeric cell is
+	return `Each column of numbers or words becomes a series named by its heading. The whole file is checked before anything is stored, and
+if it can be read in two ways the import stops and names the flag to pass. The exit status is 0 only if every number and text is
 now stored. Running it again, also after an interruption, is safe.
 
 Examples:

@@ -1,5 +1,5 @@
 # shellcheck shell=bash
-mutant import-digits tools/importer/loader/load.go 'f == parse.Text && parse.HasDigit(cell)' 'false && parse.HasDigit(cell)' ./internal/tools/importer -run WithADigit
+mutant import-digits tools/importer/loader/cells.go 'parse.HasDigit(cell) && (of' 'false && (of' ./internal/tools/importer -run WithADigit
 mutant import-unsplit tools/importer/loader/breaks.go 't.isUnsplit(r.Row) || slices' 'slices' ./internal/tools/importer -run WithADigit
 mutant import-quotes tools/importer/loader/check.go 'c.checkQuotes(r.Row)' 'error(nil)' ./internal/tools/importer -run WithADigit
 mutant import-widths tools/importer/loader/check.go 'c.shape.check(), ' '' ./internal/tools/importer -run OneShape
@@ -8,7 +8,7 @@ mutant import-second-table tools/importer/loader/breaks.go 'before.headings.Line
 mutant import-empty-tag tools/importer/loader/tags.go 'w.Columns[c].Empty == ""' 'false' ./internal/tools/importer -run OneShape
 mutant import-last-cell tools/importer/loader/shape.go 'length < w.length' 'false' ./internal/tools/importer -run LastCell
 mutant import-mapping-headings tools/importer/loader/check.go 'return t.checkHeadings(r)' 'return nil' ./internal/tools/importer -run FitItsMapping
-mutant import-mapping-data-line tools/importer/loader/check.go 'timed && t.countValues(r) > 0' 'timed && false' ./internal/tools/importer -run FitItsMapping
+mutant import-mapping-data-line tools/importer/loader/check.go 'timed && t.holdsPoint(r)' 'timed && false' ./internal/tools/importer -run FitItsMapping
 mutant import-mapping-text tools/importer/loader/text.go '{t.texts, t.asides}' '{t.asides}' ./internal/tools/importer -run FitItsMapping
 mutant import-mapping-draft tools/importer/mapping/mapping.go 'm.Unsettled != ""' 'false' ./internal/tools/importer -run EditedMapping
 mutant import-export-sum tools/importer/loader/check.go 'c.sum != nil && c.sum.String() != t.file.Checksum' 'false' ./internal/tools/importer -run DamagedParquetExport
@@ -29,9 +29,16 @@ mutant import-stale-formula tools/importer/reader/sheet.go 'x.behind || ' '' ./i
 mutant extreme-strays tools/importer/guess/rivals.go '5*p.strays <= p.moves && ' '' ./internal/tools/importer -run HeldToEveryRow
 mutant extreme-uneven tools/importer/guess/rivals.go ' && 2*p.even <= p.moves' '' ./internal/tools/importer -run OwnClockIsNoExtreme
 mutant extreme-of-day tools/importer/guess/timecolumn.go 'best > values[0] &&' 'false &&' ./internal/tools/importer -run TimeOfOneExtreme
-mutant import-null-label tools/importer/guess/known.go 'l.null != "" && !l.gap' 'false' ./internal/tools/importer -run AnotherProgram
+mutant import-null-label tools/importer/guess/saved.go 'l.null != "" && !l.gap' 'false' ./internal/tools/importer -run AnotherProgram
 mutant import-flux-tables tools/importer/guess/devices.go ', slices.Contains(w.dividers, c.index)' '' ./internal/tools/importer -run FluxTables
 mutant import-stated-label tools/importer/loader/tags.go 'labels[label] != stated' 'false' ./internal/tools/importer -run StatedLabel
 mutant import-partitions tools/importer/importer.go 'labels[name] == "" && ' 'false && ' ./internal/tools/importer -run Partitions
 mutant import-cut-count tools/importer/loader/shape.go 'return digits < w.mostDigits' 'return false' ./internal/tools/importer -run CutShortIsRefused
 mutant csv-inner-formula api/flat/text.go 'strings.ContainsAny(s, cellEnds) &&' 'false &&' ./internal/tools/render -run AfterASemicolon
+mutant import-stray-text tools/importer/loader/breaks.go 'mayBeData && isSomething(t.text(' 'false && isSomething(t.text(' ./internal/tools/importer -run AddUp
+mutant import-declared-strings tools/importer/loader/cells.go 'if declared.IsString() {' 'if false {' ./internal/tools/importer -run StayStrings
+mutant import-declared-tags tools/importer/guess/guess.go 'g.obeyAnnotations()' '' ./internal/tools/importer -run DeclaredTags
+mutant import-later-declarations tools/importer/loader/check.go 'c.checkDeclared(r.Row), ' '' ./internal/tools/importer -run DeclaredTags
+mutant import-error-table tools/importer/loader/check.go 'c.checkNoFailure(r.Row), ' '' ./internal/tools/importer -run EndsInAnError
+mutant import-changed-text tools/importer/loader/text.go 'case isLeftOver(cell) &&' 'case false &&' ./internal/tools/importer -run HasChanged
+mutant import-blanked-text tools/importer/loader/text.go ', r.IsNull(column):' ':' ./internal/tools/importer -run HasChanged

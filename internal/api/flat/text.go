@@ -48,11 +48,15 @@ func (q Quoting) Cell(s string) string {
 	return s
 }
 
+// Added reports whether a cell has quotes that Cell would have added to some string.
+func (q Quoting) Added(cell string) bool {
+	s, quoted := Unquote(cell)
+	return quoted && quote(s) == cell && q.Cell(s) == cell
+}
+
+// isHarmful also holds for a string that would pass for another one's cell.
 func isHarmful(s string) bool {
-	if inner, ok := Unquote(s); ok && quote(inner) == s && isHarmful(inner) { // it would pass for that string
-		return true
-	}
-	return hidesFormula(s) || misread.MatchString(s) || formula.MatchString(s) && !signedNumber.MatchString(s)
+	return Harmful.Added(s) || hidesFormula(s) || misread.MatchString(s) || formula.MatchString(s) && !signedNumber.MatchString(s)
 }
 
 func isWords(s string) bool {

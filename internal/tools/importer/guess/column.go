@@ -61,24 +61,20 @@ func (c *column) holdsTimes() bool { return c.times > 0 && 2*c.times >= c.filled
 // numberLike matches text that starts as a number does, or that is one after a currency's letters.
 var numberLike = regexp.MustCompile(`^\PL{0,3}\pN|^\pL{1,3}\PL?[-+]?[\d ]+[.,]\d+$`)
 
-var fractionOrHex = regexp.MustCompile(`^\PL*\d[.,]\d|^0[xX][[:xdigit:]]+$`)
-
-// isReadingLike tells those from a code with its meaning, such as "2 - stopped".
-func isReadingLike(cell string) bool {
-	unit := strings.TrimLeft(cell, "+-0123456789 ") // one letter may be a shift's
-	return fractionOrHex.MatchString(cell) || len(unit) > 1 && unitOfValue.MatchString(unit)
-}
-
 // observe sees a row, which may be of the file's first device.
 func (c *column) observe(r *reader.Row, times *mapping.Time, first bool) {
 	f, cell := parse.Whole, ""
-	if v := r.Float(c.index); !math.IsNaN(v) { // it has no decimal mark
+	declared := r.Declared(c.index)
+	if v := r.Float(c.index); declared.IsString() && r.Cell(c.index) != "" {
+		f, cell = parse.Text, r.Cell(c.index)
+	} else if !math.IsNaN(v) { // it has no decimal mark
 		c.fractional = c.fractional || v != math.Floor(v)
 	} else {
 		cell = r.Cell(c.index)
 		f, _ = parse.Classify(cell)
 	}
 	switch {
+	case declared.IsString():
 	case f == parse.Text && parse.HasDigit(cell):
 		c.observeText(cell, r.Line, times)
 	case f == parse.Whole && len(cell) > parse.ExactDigits:
@@ -103,7 +99,7 @@ func (c *column) observe(r *reader.Row, times *mapping.Time, first bool) {
 func (c *column) observeText(cell string, line int, times *mapping.Time) {
 	if _, dated := parse.Date(cell); dated || parse.IsClock(cell) || times.IsDate(cell) {
 		c.times++
-	} else if numberLike.MatchString(cell) && (!c.remarks || isReadingLike(cell)) {
+	} else if numberLike.MatchString(cell) && (!c.remarks || parse.IsReadingLike(cell)) {
 		c.garbled++
 		c.garbledExample.KeepFirst(line, cell)
 		if parse.CheckText(cell) != nil {

@@ -119,7 +119,8 @@ func (w *deviceWatch) check() error {
 	}
 	head := w.readHead()
 	suspects := slices.DeleteFunc(slices.Clone(w.all), func(c *column) bool {
-		return len(c.changes) == 0 || c.holdsTimes() && !c.words || slices.Contains(w.zoneColumns, c.index) || w.isAmong(c.index, w.ValueColumns) && c.numbers() > 0
+		field := w.declaresTags && w.declared(c.index).Type != "" && !w.isGrouped(c.index)
+		return field || len(c.changes) == 0 || c.holdsTimes() && !c.words || slices.Contains(w.zoneColumns, c.index) || w.isAmong(c.index, w.ValueColumns) && c.numbers() > 0
 	})
 	isHeaded := func(c *column) int { return oneIf(idHeading.MatchString(c.name) || thingHeading.MatchString(c.name)) }
 	slices.SortStableFunc(suspects, func(a, b *column) int { return isHeaded(b) - isHeaded(a) })

@@ -69,12 +69,15 @@ type guesser struct {
 	zoneColumns []int
 	dividers    []int // they hold no values, but change where another series starts
 	saved       []*savedLabel
+	savedText   *savedText
+
+	declaresTags bool // so the other columns that it declares are fields
 }
 
 // Table drafts a mapping. If it fails once it knows the columns, the draft has the doubt as Unsettled.
 func Table(file *reader.Table, how reader.Settings, opts *Options) (Draft, error) {
 	m := &mapping.Mapping{Settings: how, RaggedRows: opts.RaggedRows, SkipTagCheck: opts.SkipTagCheck, Labels: opts.Labels, Time: opts.time()}
-	g := &guesser{Options: opts, file: file, times: &m.Time}
+	g := &guesser{Options: new(*opts), file: file, times: &m.Time}
 	if m.Sheet = file.Sheet; m.Sheet != "" {
 		g.note("the sheet is %q", file.Sheet)
 	}
@@ -119,6 +122,7 @@ func (g *guesser) assignRoles() error {
 			g.columns[c].Role = flag.role
 		}
 	}
+	g.obeyAnnotations()
 	if settled, err := g.recognize(); settled || err != nil {
 		return err
 	}

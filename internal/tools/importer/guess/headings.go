@@ -15,7 +15,6 @@ var (
 	// unitOfTime matches what a row of units has over the time, and formatOfTime what it may have there as well as a row of headings.
 	unitOfTime   = regexp.MustCompile(`(?i)^[(\[]?(ts|utc|unix|epoch)\b`)
 	formatOfTime = regexp.MustCompile(`(?i)^[(\[]?(yy|dd|mm|hh|tt|jj|aa)[ymdhstja]*\b`)
-	unitOfValue  = regexp.MustCompile(`^([kMGm]?(W|Wh|VA|VAr|var|V|A|Pa|Hz|bar|m|g|l|N|Nm)|hPa|%|°.?|deg ?[CF]?|rpm|ppm|\pL{1,3}[²³23]?/\pL{1,3}[²³23]?)$`)
 )
 
 // isSetting reports whether a row gives a setting's value, or describes a Campbell logger or InfluxDB's columns.
@@ -71,7 +70,7 @@ func (p *top) mayBeUnits(r *reader.Row, numeric []int) bool {
 		return true
 	}
 	return (len(numeric) > 1 || !rowTimeHeading.MatchString(r.Cell(p.key))) &&
-		!slices.ContainsFunc(numeric, func(c int) bool { return !unitOfValue.MatchString(r.Cell(c)) })
+		!slices.ContainsFunc(numeric, func(c int) bool { return !parse.Unit.MatchString(r.Cell(c)) })
 }
 
 // valueColumns returns the columns beside the key that hold numbers, or all if none does yet.

@@ -10,7 +10,6 @@ import (
 
 	"github.com/shardline/shardline/internal/tools/importer/mapping"
 	"github.com/shardline/shardline/internal/tools/importer/parse"
-	"github.com/shardline/shardline/internal/tools/importer/reader"
 )
 
 // recognize gives roles to the columns of files that name their own series: an export, also one that another program has saved
@@ -22,10 +21,12 @@ func (g *guesser) recognize() (settled bool, err error) {
 		}
 		return slices.IndexFunc(g.headings, func(own string) bool { return strings.EqualFold(own, heading) })
 	}
+	// An export's labels may have the headings of InfluxDB's columns.
+	foreign := !g.file.Export && g.NameColumn != "name"
 	switch {
-	case at("_time") >= 0 && (at("table") >= 0 || at("_field") >= 0):
+	case foreign && at("_time") >= 0 && (at("table") >= 0 || at("_field") >= 0):
 		return false, g.recognizeFlux()
-	case at("name") >= 0 && at("tags") == at("name")+1 && at("time") == at("name")+2:
+	case foreign && at("name") >= 0 && at("tags") == at("name")+1 && at("time") == at("name")+2:
 		return false, g.recognizeInfluxQL(at("name"))
 	case len(g.TagColumns) > 0:
 	case g.file.Checksum != "" && min(at("name"), at("time"), at("value")) < 0:
@@ -36,71 +37,17 @@ func (g *guesser) recognize() (settled bool, err error) {
 	return false, nil
 }
 
-// give sets the role of a free column.
+// give sets the role of a free column. A stated label replaces its column, if that has only one value.
 func (g *guesser) give(c int, role mapping.Role, name string) {
-	if _, stated := g.Labels[cmp.Or(name, g.headings[c])]; g.isFree(c) && !g.isAmong(c, g.ValueColumns) && (role != mapping.Label || !stated) {
+	switch _, stated := g.Labels[cmp.Or(name, g.headings[c])]; {
+	case !g.isFree(c) || g.isAmong(c, g.ValueColumns):
+	case role != mapping.Label:
 		g.columns[c].Role, g.columns[c].Name = role, name
-		if role == mapping.Label {
-			g.columns[c].Empty = mapping.NoTag
-		}
+	case stated:
+		g.dividers = append(g.dividers, c)
+	default:
+		g.columns[c].Role, g.columns[c].Name, g.columns[c].Empty = role, name, mapping.NoTag
 	}
-}
-
-// isGrouped reports whether InfluxDB's query CSV says that a column tells its series apart.
-func (g *guesser) isGrouped(c int) bool {
-	return slices.ContainsFunc(g.above, func(r reader.Row) bool { return r.Cell(0) == "#group" && r.Cell(c) == "true" })
-}
-
-// recognizeFlux reads the query CSV of InfluxDB 2. With --tag-column for more than its result, the user chooses the labels.
-func (g *guesser) recognizeFlux() error {
-	long := slices.Contains(g.headings, "_field") && slices.Contains(g.headings, "_value")
-	tagged := long || len(g.where(g.isGrouped)) > 0 // the file says which columns are tags
-	chosen := slices.ContainsFunc(g.TagColumns, func(name string) bool { return name != "result" })
-	for c, heading := range g.headings {
-		switch {
-		case heading == "_time", heading == "_value", g.isAmong(c, g.TimeColumns):
-		case heading == "result", heading == "table" && !tagged:
-			g.dividers = append(g.dividers, c)
-		case heading == "table", heading == "_start", heading == "_stop", isRowNumber.MatchString(heading):
-			g.give(c, mapping.Skip, "")
-		case chosen:
-		case long && heading == "_field":
-			g.give(c, mapping.Name, "")
-		case long, heading == "_measurement", g.isGrouped(c):
-			g.give(c, mapping.Label, "")
-		}
-	}
-	g.note("this is InfluxDB's query CSV")
-	if tagged || chosen {
-		return nil
-	}
-	return g.checkInfluxText(slices.Index(g.headings, "_time"))
-}
-
-// recognizeInfluxQL reads the CSV of InfluxDB 1, which starts with the measurement, the tags of a GROUP BY, and the time.
-func (g *guesser) recognizeInfluxQL(name int) error {
-	tags := name + 1
-	if g.sample.count(tags, func(cell string) bool { return cell != "" && !strings.Contains(cell, "=") }) > 0 {
-		return nil
-	}
-	for _, c := range g.free(func(c int) bool { return c < name && isRowNumber.MatchString(g.headings[c]) }) {
-		g.give(c, mapping.Skip, "")
-	}
-	g.give(name, mapping.Label, "_measurement")
-	if g.columns[tags].Role != mapping.Skip {
-		g.columns[tags].Role = mapping.Labels
-	}
-	g.note(`this is InfluxDB's CSV, so "name" is the measurement and "tags" holds labels`)
-	return g.checkInfluxText(tags + 1)
-}
-
-// checkInfluxText fails at a column of words after the time. If it is a tag, another file has the same series with another word.
-func (g *guesser) checkInfluxText(when int) error {
-	words := g.free(func(c int) bool { return c > when && g.mostly(c, isWord) })
-	if words == nil || g.SkipTagCheck {
-		return nil
-	}
-	return fmt.Errorf("InfluxDB's CSV does not say whether %q is a tag or a field of text: pass --tag-column %[1]q or --skip-column %[1]q, or --skip-tag-check to store it as text", g.name(words[0]))
 }
 
 func isWord(cell string) bool {
@@ -138,8 +85,8 @@ func (g *guesser) recognizeExport(series, name, when, value int) (settled bool, 
 		return false, fmt.Errorf("the file has the columns of an export, but none of its marks: pass --name-column %q if that column names "+
 			`the series, or --tag-column %[1]q if it names devices, or --skip-tag-check to store all rows as "value"`, g.name(own))
 	}
-	if g.columns[own].Role = role; role == mapping.Name && g.file.Delimiter != 0 {
-		g.saved = append(g.saved, &savedLabel{column: own})
+	if g.columns[own].Role = role; role == mapping.Name && !g.file.Export {
+		g.saved = append(g.saved, &savedLabel{column: own, typed: g.file.Delimiter == 0})
 	}
 	g.recognizeTypes(value + 1)
 	for _, c := range g.free(func(c int) bool { return c != when && c != value }) {
@@ -171,7 +118,9 @@ func (g *guesser) recognizeTypes(c int) {
 		return
 	}
 	if g.give(c, mapping.Type, ""); g.isFree(c+1) && g.headings[c+1] == "text" {
-		g.give(c+1, mapping.Text, "")
+		if g.give(c+1, mapping.Text, ""); !g.file.Export && g.Mapping.With(mapping.Name) != nil {
+			g.savedText = &savedText{column: c + 1}
+		}
 	}
 }
 
@@ -202,48 +151,10 @@ func (g *guesser) takeExportLabel(c int, afterValue bool) error {
 		return fmt.Errorf(`the export's column %q may be a label, or belong to its values: put "type" and any "text" right after "value", or %s`, heading, mappingAdvice)
 	case afterValue && !slices.Contains(g.file.Index, heading):
 		return fmt.Errorf("%q follows the export's values, so it may be no label: pass --skip-column %[1]q, or %s", heading, mappingAdvice)
-	case g.file.Delimiter != 0:
-		g.saved = append(g.saved, &savedLabel{column: c})
+	case !g.file.Export:
+		g.saved = append(g.saved, &savedLabel{column: c, typed: g.file.Delimiter == 0})
 	}
 	return nil
 }
 
 const mappingAdvice = "correct the file, or pass --print-mapping, state the column's role and name in that, and pass it to --mapping"
-
-// savedLabel watches a label in an export's CSV for what other programs make of one that some series lack.
-// R writes NA in the gaps. pandas reads whole numbers with gaps as floats, and writes 7 back as 7.0.
-type savedLabel struct {
-	column             int
-	gap, float, others bool
-	null, quoted       string
-}
-
-var nulls = []string{"NA", "<NA>", "NULL", "null", "NaN", "nan", "None", `\N`}
-
-func (l *savedLabel) observe(r *reader.Row) {
-	cell := r.Cell(l.column)
-	float := !l.others && strings.HasSuffix(cell, ".0") && parse.IsPlain(cell)
-	l.gap, l.float, l.others = l.gap || cell == "", l.float || float, l.others || cell != "" && !float
-	if slices.Contains(nulls, cell) {
-		l.null = cell
-	} else if len(cell) > 1 && cell[0] == '"' && cell[len(cell)-1] == '"' {
-		l.quoted = strings.Clone(cell)
-	}
-}
-
-func (g *guesser) checkSavedLabels() error {
-	for _, l := range g.saved {
-		if name := g.name(l.column); l.quoted != "" || strings.HasPrefix(name, `"`) {
-			return fmt.Errorf("the quotes in %.60s may be part of it, or may keep a spreadsheet from changing it: import an export in place of a plain table, or %s",
-				cmp.Or(l.quoted, name), mappingAdvice)
-		} else if g.columns[l.column].Role == mapping.Name {
-			continue
-		}
-		if l.gap && l.float && !l.others {
-			return fmt.Errorf("the label %q has only values like 7.0, as pandas writes 7 in a column with gaps: %s", g.name(l.column), mappingAdvice)
-		} else if l.null != "" && !l.gap {
-			return fmt.Errorf("the label %q has %s, which may be a value or stand for an empty cell: %s", g.name(l.column), l.null, mappingAdvice)
-		}
-	}
-	return nil
-}

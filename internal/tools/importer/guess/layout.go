@@ -116,9 +116,11 @@ func (g *guesser) findLayout(m *mapping.Mapping) (err error) {
 			g.note("there are no headings, so the columns are named by their numbers")
 		}
 	}
+	g.headings = slices.Clone(g.headings)
 	m.HeadingLine, g.columns = heading.Line, make([]mapping.Column, len(g.headings))
 	for c := range g.columns {
 		g.columns[c].Heading = strings.ToValidUTF8(heading.Cell(c), "\ufffd")
+		g.headings[c] = cmp.Or(g.declared(c).Name, g.headings[c])
 	}
 	return nil
 }
@@ -132,7 +134,9 @@ func (p *top) dataLine(heading *reader.Row) int {
 			r.NumbersBeside(p.key) > 0 && r.NumbersBeside(p.key) >= len(r.Filled())-1
 		dated := parse.DateOrClock.MatchString(when) || parse.AnyYear.MatchString(when)
 		title := heading.Line == 0 && (isSetting(&r) || p.NoHeadings && !dated) || r.IsAnnotation()
-		if r.Line > heading.Line && (parse.StartsWithDigit(when) || p.times.IsDate(when) || numbered && !title) {
+		worded := dated && heading.Line > 0 && len(r.Filled()) > 1 && !isSetting(&r) && !r.IsComment() &&
+			len(strings.Fields(when)) == len(strings.Fields(p.rows[p.first].Cell(p.key))) && !parse.StartsWithDigit(p.rows[p.first].Cell(p.key))
+		if r.Line > heading.Line && (parse.StartsWithDigit(when) || p.times.IsDate(when) || numbered && !title || worded) {
 			return r.Line
 		}
 	}
@@ -167,7 +171,7 @@ func (p *top) findData() error {
 			return fmt.Errorf("--heading-line %d is blank or past the first %d rows", p.HeadingLine, topRows)
 		}
 	}
-	if p.findDates(from) || p.findNumbers(from) {
+	if p.findDates(from) || p.findNumbers(from, hasNumbers) || p.findNumbers(from, hasWords) {
 		return nil
 	}
 	last := &p.rows[len(p.rows)-1]
@@ -210,10 +214,8 @@ func (p *top) findDates(from int) bool {
 
 // findNumbers takes as the key a column of numbers, or of dates that cannot be read, under the name of a time.
 // Without one it takes the first.
-func (p *top) findNumbers(from int) bool {
-	isData := func(r *reader.Row, key int) bool {
-		return parse.StartsWithDigit(r.Cell(key)) && r.NumbersBeside(key) > 0
-	}
+func (p *top) findNumbers(from int, isData func(r *reader.Row, key int) bool) bool {
+	p.key, p.first = 0, 0
 	tail := p.rows[max(len(p.rows)-tailRows, from):]
 	widest := 0
 	for i := max(from-1, 0); i < len(p.rows) && (from == 0 || i < from); i++ {
@@ -231,6 +233,14 @@ func (p *top) findNumbers(from int) bool {
 	at := slices.IndexFunc(p.rows[from:], func(r reader.Row) bool { return isData(&r, p.key) })
 	p.first = from + at
 	return at >= 0
+}
+
+func hasNumbers(r *reader.Row, key int) bool {
+	return parse.StartsWithDigit(r.Cell(key)) && r.NumbersBeside(key) > 0
+}
+
+func hasWords(r *reader.Row, key int) bool {
+	return parse.IsLikelyEpoch(r.Cell(key)) && slices.ContainsFunc(r.Cells, isWord)
 }
 
 func (p *top) timeName() string {

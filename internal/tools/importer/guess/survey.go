@@ -21,6 +21,9 @@ type surveyor struct {
 	devices  *deviceWatch
 	zones    []zoneStatement // between and below the rows of data
 
+	lastList string // of tags
+	unsorted parse.Example
+
 	tags        []int
 	key         []byte
 	firstDevice string
@@ -41,8 +44,10 @@ func (g *guesser) survey() error {
 		return err // the loader says why no row fits
 	}
 	// The roles come first, so that a draft has them whatever it leaves unsettled.
-	noValues := s.assignColumns()
-	for _, step := range []func() error{s.settleTime, s.checkColumns, s.checkSavedLabels, s.devices.check, func() error { return noValues }, s.settleDecimals} {
+	unassigned := s.assignColumns()
+	for _, step := range []func() error{
+		s.settleTime, s.checkColumns, s.checkSavedLabels, s.checkTagLists, s.devices.check, func() error { return unassigned }, s.settleDecimals, s.settleSavedText,
+	} {
 		if err := step(); err != nil {
 			return err
 		}
@@ -72,6 +77,10 @@ func (s *surveyor) observe(r *reader.Row) error {
 	for _, label := range s.saved {
 		label.observe(r)
 	}
+	if s.savedText != nil {
+		s.savedText.observe(r)
+	}
+	s.observeTagLists(r)
 	s.timeline.wholeDays.observe(s.key)
 	s.devices.observe(r, s.key, when)
 	return nil
@@ -107,67 +116,73 @@ func (s *surveyor) settleTime() error {
 	return s.checkZoneColumns(clocks)
 }
 
-// assignColumns makes a series of each column that has a number, or that may have one in the next file.
+// pandasIndex starts the heading under which pandas numbers its rows.
+const pandasIndex = "__index_level_"
+
+// assignColumns gives each free column its role, and its series a name of their own.
 func (s *surveyor) assignColumns() error {
-	var texts, stored, left []string
-	names, anyData := map[string]bool{}, false
+	var failure error
+	examples, names := map[mapping.Role][]string{}, map[mapping.Role]map[string]bool{mapping.Value: {}, mapping.Text: {}}
+	typed := s.Mapping.With(mapping.Type) != nil
+	anyData := typed
 	for _, c := range s.all {
-		column, word := &s.columns[c.index], c.examples[parse.Text]
-		switch {
-		case strings.HasPrefix(c.name, "__index_level_") && word.Line == 0, slices.Contains(s.dividers, c.index): // pandas numbers its rows
-			column.Role = mapping.Skip
+		column, word, role := &s.columns[c.index], c.examples[parse.Text], s.roleOf(c)
+		if column.Role = role; word.Line > 0 {
+			examples[role] = append(examples[role], fmt.Sprintf("%q (%.20q)", c.name, word.Text))
+		}
+		switch unfit := typed && role == mapping.Text; {
+		case role != mapping.Value && role != mapping.Text:
 			continue
-		case c.numbers() == 0 && (word.Line > 0 || s.headings[c.index] == "" || noteHeading.MatchString(c.name)):
-			if column.Role = s.roleOfText(c); word.Line == 0 {
-				continue
-			}
-			example := fmt.Sprintf("%q (%.20q)", c.name, word.Text)
-			if texts = append(texts, example); column.Role == mapping.Aside {
-				left = append(left, example)
-			} else {
-				stored, anyData = append(stored, example), anyData || logHeading.MatchString(c.name)
-			}
+		case c.filled() == 0 && (unfit || cmp.Or(parse.CheckText(c.name), series.CheckName([]byte(c.name))) != nil):
+			column.Role = mapping.Aside
 			continue
-		case word.Line > 0:
-			s.note("%q has %d numbers and %d cells of text, such as %.40q on %s %d; the text is left out",
-				c.name, c.numbers(), c.counts[parse.Text], word.Text, s.file.Unit, word.Line)
+		case unfit:
+			failure = fmt.Errorf("%q has words, for which an export's rows have no place: pass --skip-column %[1]q", c.name)
 		}
 		// An empty column keeps its name too, or its twin would join its series in a month without readings.
 		name := c.name
-		for names[name] {
+		for names[role][name] {
 			name = fmt.Sprintf("%s (column %d)", name, c.index+1)
 			column.Name = name
 			s.note("the heading %q comes again, and is stored as %q (--skip-column %s%d leaves it out)", c.name, name, mapping.Unnamed, c.index+1)
 		}
-		if column.Role = mapping.Value; c.numbers() == 0 && cmp.Or(parse.CheckText(name), series.CheckName([]byte(name))) != nil {
-			column.Role = mapping.Aside
-		}
-		names[name], anyData = true, anyData || c.numbers() > 0
+		names[role][name] = true
+		anyData = anyData || c.numbers() > 0 || word.Line > 0 && (role == mapping.Value || s.declared(c.index).Type != "" || logHeading.MatchString(c.name))
 	}
+	stored, left := examples[mapping.Text], examples[mapping.Aside]
 	if !anyData {
-		return fmt.Errorf("no column holds numbers; the columns of text are: %s", strings.Join(texts, ", "))
+		return fmt.Errorf("no column holds numbers; the columns of text are: %s", strings.Join(slices.Concat(stored, left), ", "))
 	}
 	if len(stored) > 0 {
 		s.note("columns are stored as text: %s", strings.Join(stored, ", "))
 	}
 	if len(left) > 0 {
-		s.note("columns of text are left out: %s", strings.Join(left, ", "))
+		s.note("columns of times or zones are left out: %s", strings.Join(left, ", "))
 	}
-	return nil
+	return failure
+}
+
+// roleOf takes a column for values if it has a number, or may have one in the next file.
+func (s *surveyor) roleOf(c *column) mapping.Role {
+	worded, declared := c.counts[parse.Text] > 0, s.declared(c.index)
+	switch {
+	case strings.HasPrefix(c.name, pandasIndex) && !worded, slices.Contains(s.dividers, c.index):
+		return mapping.Skip
+	case c.numbers() > 0, declared.IsNumber(),
+		strings.EqualFold(strings.TrimPrefix(c.name, "_"), "value") && s.Mapping.With(mapping.Name, mapping.Series) != nil:
+		return mapping.Value
+	case declared.IsString():
+		return mapping.Text
+	case worded && (c.times == c.filled() || slices.Contains(s.zoneColumns, c.index)):
+		return mapping.Aside
+	case worded, s.headings[c.index] == "", noteHeading.MatchString(c.name):
+		return mapping.Text
+	}
+	return mapping.Value
 }
 
 // logHeading matches the text that makes a table worth storing even if it has no numbers.
 var logHeading = regexp.MustCompile(`(?i)status|state|mode$|alarm|fault|event|message|quality`)
-
-// roleOfText leaves aside a column of times or zones, and one that has no name of its own.
-func (s *surveyor) roleOfText(c *column) mapping.Role {
-	taken := slices.ContainsFunc(s.Mapping.With(mapping.Text), func(other int) bool { return s.name(other) == c.name })
-	if taken || s.headings[c.index] == "" || c.holdsTimes() || slices.Contains(s.zoneColumns, c.index) || len(s.Mapping.With(mapping.Type)) > 0 ||
-		cmp.Or(parse.CheckText(c.name), series.CheckName([]byte(c.name))) != nil {
-		return mapping.Aside
-	}
-	return mapping.Text
-}
 
 func (s *surveyor) checkColumns() error {
 	for _, c := range s.all {

@@ -7,6 +7,7 @@ import (
 	"strings"
 	"unicode"
 
+	"github.com/shardline/shardline/internal/tools/importer/mapping"
 	"github.com/shardline/shardline/internal/tools/importer/parse"
 	"github.com/shardline/shardline/internal/tools/importer/reader"
 )
@@ -44,11 +45,21 @@ func subject(r *reader.Row) string {
 	return strings.ToLower(strings.TrimSpace(digits.ReplaceAllString(text, "")))
 }
 
-// strayValues counts the values in a row that cannot be stored. One that holds none, such as a comment or a footer, is not data.
+// strayValues counts the numbers and texts in a row that cannot be stored. One that holds none, such as a comment or a footer, is not data.
 func (t *table) strayValues(r *timed) (n int) {
-	for _, c := range t.values {
+	mayBeData := len(r.Cells) > 1 && (r.err == nil || !r.IsComment())
+	dated, kinds := r.err == nil || r.when == "" || parse.StartsWithDigit(r.when), t.kindsOf(r)
+	for i, c := range t.values {
 		cell := r.Cell(c)
-		if f, _ := parse.Classify(cell); f.Numeric() || parse.HasDigit(r.when) && (f == parse.Dressed || parse.StartsWithDigit(cell)) {
+		f, _ := parse.Classify(cell)
+		// Under numbers, words that have words for their time are a setting or a footer.
+		worded := mayBeData && isSomething(t.value(r.Row, c, kinds[i])) && (dated || kinds[i] != number)
+		if worded || f.Numeric() || parse.HasDigit(r.when) && (f == parse.Dressed || parse.StartsWithDigit(cell)) {
+			n++
+		}
+	}
+	for _, c := range t.texts {
+		if mayBeData && isSomething(t.text(r.Row, c)) {
 			n++
 		}
 	}
@@ -69,7 +80,13 @@ func isGibberish(cell string) bool {
 
 // isUnsplit reports whether a row is one of data with another delimiter than the file's, or one that is quoted whole.
 func (t *table) isUnsplit(r *reader.Row) bool {
-	line := strings.Join(r.Cells, "\t")
+	cells := slices.Clone(r.Cells)
+	for c := range cells {
+		if len(cells) == len(t.Columns) && t.Columns[c].Role == mapping.Skip && parse.IsNumeric(cells[c]) {
+			cells[c] = ""
+		}
+	}
+	line := strings.Join(cells, "\t")
 	pieces, timed := parse.SplitAnyhow(line), parse.DateOrClock.MatchString(line)
 	if len(pieces) < 2 {
 		pieces = strings.Fields(line)

@@ -10,7 +10,6 @@ import (
 	"github.com/shardline/shardline/internal/model/series"
 	"github.com/shardline/shardline/internal/tools/exporter/checksum"
 	"github.com/shardline/shardline/internal/tools/importer/mapping"
-	"github.com/shardline/shardline/internal/tools/importer/parse"
 	"github.com/shardline/shardline/internal/tools/importer/reader"
 )
 
@@ -21,6 +20,7 @@ type checker struct {
 	shape  *shapeWatch
 	breaks *breakWatch
 	tags   *tagWatch
+	first  reader.Row // of data
 
 	sum    *checksum.Points // of an export that has one
 	key    string
@@ -105,19 +105,16 @@ func (t *table) takeTitle(r *reader.Row) error {
 		return fmt.Errorf(`over %d rows stand above the mapping's "data_line"`, mostTitles)
 	case r.Line == t.HeadingLine:
 		return t.checkHeadings(r)
-	case r.Line > t.HeadingLine && timed && t.countValues(r) > 0:
+	case r.Line > t.HeadingLine && timed && t.holdsPoint(r):
 		return fmt.Errorf(`%s %d has a time and a value, but stands above the mapping's "data_line"`, t.file.Unit, r.Line)
 	}
 	return t.checkQuotes(r)
 }
 
-func (t *table) countValues(r *reader.Row) (n int) {
-	for _, c := range t.values {
-		if parse.IsNumeric(r.Cell(c)) {
-			n++
-		}
-	}
-	return n
+// holdsPoint reports whether a row would store something, if it had a time.
+func (t *table) holdsPoint(r *reader.Row) bool {
+	return slices.ContainsFunc(t.values, func(c int) bool { return isSomething(t.value(r, c, number)) }) ||
+		slices.ContainsFunc(t.texts, func(c int) bool { return isSomething(t.text(r, c)) })
 }
 
 func (c *checker) observe(r *timed) error {
@@ -134,7 +131,7 @@ func (c *checker) observe(r *timed) error {
 	}
 	err := c.Time.CheckParts(r.Row, isData)
 	if err == nil && !isData {
-		return c.breaks.observeUntimed(r)
+		return cmp.Or(c.checkNoFailure(r.Row), c.breaks.observeUntimed(r))
 	} else if err == nil && r.err != nil {
 		err = fmt.Errorf("%q %w", r.when, r.err)
 	}
@@ -155,7 +152,8 @@ func (c *checker) observeData(r *timed) error {
 		c.shape.observe(r.Row)
 	}
 	c.report.Rows++
-	if err := c.checkTexts(r.Row); err != nil {
+	c.observeKinds(r)
+	if err := cmp.Or(c.checkDeclared(r.Row), c.checkTexts(r.Row), c.checkAddedQuotes(r.Row)); err != nil {
 		return err
 	}
 	if c.sum != nil {

@@ -8,9 +8,10 @@ import (
 	"fmt"
 	"math"
 	"slices"
-	"strings"
 
 	"github.com/shardline/shardline/client"
+	"github.com/shardline/shardline/internal/api/flat"
+	"github.com/shardline/shardline/internal/model/spell"
 	"github.com/shardline/shardline/internal/tools/importer/mapping"
 	"github.com/shardline/shardline/internal/tools/importer/parse"
 	"github.com/shardline/shardline/internal/tools/importer/reader"
@@ -32,24 +33,36 @@ type table struct {
 	file   *reader.Table
 	labels map[string]string // of every series
 
-	values, naming, texts, asides, typed []int           // the columns in those roles
-	above                                []reader.Row    // the rows before the data
-	gists                                map[string]bool // of those
-	types                                []string        // that InfluxDB's CSV gives the columns of its current table
-	lastCellCut                          bool            // the file ends inside a cell
+	values, naming, texts, asides, typed []int             // the columns in those roles
+	above                                []reader.Row      // the rows before the data
+	gists                                map[string]bool   // of those
+	stored                               []int             // those of values, and then of text
+	kinds                                map[string][]kind // of the series in the columns of values, by key
+	lastCellCut                          bool              // the file ends inside a cell
+
+	quoting    flat.Quoting // that a node gives a table of this form
+	quotedText bool         // the text of an export has added quotes
 }
 
 // Table checks a whole table against a mapping that has passed its Check, and then stores it.
 // The labels are those of every series.
 func (j *Job) Table(ctx context.Context, file *reader.Table, m *mapping.Mapping, labels map[string]string) error {
 	t := &table{
-		Mapping: m, file: file, labels: labels, gists: map[string]bool{},
+		Mapping: m, file: file, labels: labels, gists: map[string]bool{}, kinds: map[string][]kind{}, quoting: flat.Changeable,
 		values: m.With(mapping.Value), naming: m.With(mapping.Naming...), texts: m.With(mapping.Text), asides: m.With(mapping.Aside), typed: m.With(mapping.Type),
+	}
+	t.stored = slices.Concat(t.values, t.texts)
+	if m.With(mapping.Labels) != nil {
+		t.quoting = flat.Harmful
+	}
+	if len(t.texts) > 0 {
+		stated := m.Columns[t.texts[0]].Quotes
+		t.quotedText = stated == mapping.AddedQuotes || stated == "" && (file.Delimiter != 0 || m.With(mapping.Series) != nil)
 	}
 	if err := t.check(j.Report); err != nil {
 		return err
 	}
-	p := &pass{table: t, report: j.Report, sender: j.newSender(ctx), devices: map[string]*device{}}
+	p := &pass{table: t, report: j.Report, sender: j.newSender(ctx), devices: map[string]*device{}, worded: map[int]bool{}}
 	return p.sender.close(t.rows(reader.Loading, p.add))
 }
 
@@ -67,13 +80,12 @@ func (t *table) rows(phase string, visit func(*timed) error) error {
 	clock, above := t.Time.NewClock(), make([]string, len(t.Columns))
 	var row timed
 	return t.file.Rows.Ahead()(phase, func(r *reader.Row) error {
-		annotation := r.IsAnnotation()
-		if annotation && r.Cells[0] == "#datatype" {
-			t.types = slices.Clone(r.Cells)
+		if err := t.checkConstant(r); err != nil {
+			return err
 		}
 		if r.Line < t.DataLine && phase == reader.Checking {
 			return t.takeTitle(r)
-		} else if r.Line < t.DataLine || annotation {
+		} else if r.Line < t.DataLine || r.IsAnnotation() {
 			return nil
 		}
 		row.Row, row.when = r, t.Time.Parts.Text(r)
@@ -97,6 +109,7 @@ type pass struct {
 	sender  *sender
 	devices map[string]*device // of the batch being filled
 	last    *device
+	worded  map[int]bool // the columns of values that have had words
 }
 
 // device is the points of one key in the current batch.
@@ -104,9 +117,13 @@ type device struct {
 	key    string
 	name   string // if its rows give one
 	labels map[string]string
-	pieces []*piece
+	kinds  []kind
+	pieces []pieces // for each stored column
 }
 
+type pieces struct{ numbers, text *piece }
+
+// add accounts for each cell of values and text in a row: it holds nothing, or is sent, or is refused.
 func (p *pass) add(r *timed) (err error) {
 	d := p.last
 	if d == nil || d.key != string(r.key) {
@@ -118,7 +135,7 @@ func (p *pass) add(r *timed) (err error) {
 	case r.err != nil:
 		err = fmt.Errorf("the time %.60q %w", r.when, r.err)
 	case d == nil:
-		d = &device{key: string(r.key), pieces: make([]*piece, len(p.values)+len(p.texts))}
+		d = &device{key: string(r.key), kinds: p.kindsOf(r), pieces: make([]pieces, len(p.stored))}
 		d.name, d.labels, err = p.identify(r.Row)
 		if err == nil {
 			p.devices[d.key] = d
@@ -130,22 +147,20 @@ func (p *pass) add(r *timed) (err error) {
 		}
 		return nil
 	}
-	for i, c := range p.values {
-		v, ok, err := p.value(r.Row, c)
-		if ok && v != math.Floor(v) && (p.isInteger(r.Row, c) || d.pieces[i] != nil && d.pieces[i].Integer) {
-			ok, err = false, errors.New("is not the integer that its column is stated to hold")
+	for i, c := range p.stored {
+		var cell content
+		if i < len(p.values) {
+			cell, err = p.value(r.Row, c, d.kinds[i])
+		} else {
+			cell, err = p.text(r.Row, c)
 		}
-		if ok {
-			if d.pieces[i] == nil {
-				d.pieces[i] = p.sender.newPiece(cmp.Or(d.name, p.NameOf(c)), d.labels, p.sender.usualPiece)
-				d.pieces[i].Integer = p.isInteger(r.Row, c)
-			}
-			p.sender.add(d.pieces[i], r.at, v, r.Line)
-		} else if err != nil {
+		if err == nil {
+			err = p.store(d, r, i, c, cell)
+		}
+		if err != nil {
 			p.report.refuse(r.Line, 1, "%.60q in %q %v", r.Cell(c), p.NameOf(c), err)
 		}
 	}
-	p.addTexts(d, r)
 	if p.last = d; !p.sender.full() {
 		return nil
 	}
@@ -154,36 +169,35 @@ func (p *pass) add(r *timed) (err error) {
 	return p.sender.flush()
 }
 
-func (t *table) isInteger(r *reader.Row, column int) bool {
-	return t.typeOf(r) == "integer" || t.Columns[column].Integer || column < len(t.types) && strings.HasSuffix(strings.ToLower(t.types[column]), "long")
+// store sends a cell's point. The cell is in the column at some place among those of values and then of text.
+func (p *pass) store(d *device, r *timed, place, column int, cell content) error {
+	switch to := &d.pieces[place]; cell.kind {
+	case number:
+		if cell.v != math.Floor(cell.v) && (p.isInteger(r.Row, column) || to.numbers != nil && to.numbers.Integer) {
+			return errors.New("is not the integer that its column is stated to hold")
+		}
+		if to.numbers == nil {
+			to.numbers = p.sender.newPiece(cmp.Or(d.name, p.NameOf(column)), d.labels, p.sender.usualPiece)
+			to.numbers.Integer = p.isInteger(r.Row, column)
+		}
+		p.sender.add(to.numbers, r.at, cell.v, r.Line)
+	case words:
+		if err := spell.Check(cell.text); err != nil {
+			return fmt.Errorf("cannot be stored: %w", err)
+		}
+		if to.text == nil {
+			to.text = p.sender.newPiece(p.textName(d, column), d.labels, 0)
+		}
+		if place < len(p.values) && !p.worded[column] {
+			p.worded[column] = true
+			p.report.note("%q has words, such as %.40q on %s %d, which are stored as text", p.NameOf(column), cell.text, p.file.Unit, r.Line)
+		}
+		p.sender.addText(to.text, r.at, cell.text, r.Line)
+	case nothing:
+	}
+	return nil
 }
 
-var (
-	errNotPlain = errors.New("is not a plain number")
-	errNoMark   = errors.New(`is ambiguous, and the mapping gives its column no "decimal"`)
-)
-
-// value reads a cell of values. One that has no value is no error.
-func (t *table) value(r *reader.Row, column int) (v float64, ok bool, err error) {
-	if v = r.Float(column); math.IsInf(v, 0) {
-		return 0, false, parse.ErrNotFinite
-	} else if !math.IsNaN(v) {
-		return v, true, nil
-	}
-	cell, mark := r.Cell(column), byte('.')
-	f, plain := parse.Classify(cell)
-	if !f.Numeric() {
-		// Among numbers, a word such as "error" stands for no value, but "12.5x" is a value gone wrong.
-		if f == parse.Dressed || f == parse.Text && parse.HasDigit(cell) && !parse.IsSheetError(cell) {
-			err = errNotPlain
-		}
-		return 0, false, err
-	}
-	if stated := t.Columns[column].Decimal; stated == mapping.Comma {
-		mark = ','
-	} else if stated == "" && f >= parse.DotEither {
-		return 0, false, errNoMark
-	}
-	v, err = parse.Number(cell, f, plain, mark)
-	return v, err == nil, err
+func (t *table) isInteger(r *reader.Row, column int) bool {
+	return t.typeOf(r) == "integer" || t.Columns[column].Integer || r.Declared(column).IsInteger()
 }

@@ -76,7 +76,7 @@ func (w *shapeWatch) endsInsideCell(r *reader.Row) bool {
 	const fewestRows = 8
 	last := len(w.Columns) - 1
 	cell, role := r.Cell(last), w.Columns[last].Role
-	if len(r.Cells) != len(w.Columns) || role == mapping.Text || role == mapping.Aside || role == mapping.Type || role == mapping.Skip {
+	if len(r.Cells) != len(w.Columns) || role == mapping.Text || role == mapping.Aside || role == mapping.Type || role == mapping.Skip || r.Declared(last).IsString() && role == mapping.Value {
 		return false
 	}
 	isTime := role == mapping.When && len(w.Time.Parts) == 1

@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"fmt"
 	"maps"
-	"regexp"
 	"strings"
 	"unicode"
 	"unicode/utf8"
@@ -20,7 +19,7 @@ import (
 func (t *table) identify(r *reader.Row) (name string, labels map[string]string, err error) {
 	labels = maps.Clone(t.labels)
 	for _, c := range t.naming {
-		switch cell := strings.Clone(r.Cell(c)); t.Columns[c].Role {
+		switch cell := strings.Clone(t.unquoted(r.Cell(c), c)); t.Columns[c].Role {
 		case mapping.Name:
 			name, err = cell, cmp.Or(err, series.CheckName([]byte(cell)))
 		case mapping.Series:
@@ -28,7 +27,11 @@ func (t *table) identify(r *reader.Row) (name string, labels map[string]string, 
 			name, bad = readSeries(cell, labels)
 			err = cmp.Or(err, bad)
 		case mapping.Labels:
-			err = cmp.Or(err, readLabels(cell, labels))
+			names, values, bad := parse.Tags(cell)
+			for i, label := range names {
+				labels[label] = values[i]
+			}
+			err = cmp.Or(err, bad)
 		default:
 			labels[t.NameOf(c)] = cmp.Or(cell, labels[t.NameOf(c)])
 		}
@@ -58,25 +61,6 @@ func readSeries(text string, labels map[string]string) (name string, err error) 
 		}
 	}
 	return name, cmp.Or(err, series.CheckName([]byte(name)))
-}
-
-var (
-	// labelPair matches one of InfluxDB's tags. Its server escapes a comma in a value and its shell does not, so a
-	// comma starts the next only if a name and an equals sign follow.
-	labelPair = regexp.MustCompile(`^((?:\\.|[^=,\\])+)=((?:\\.?|[^,\\])*(?:,(?:\\.?|[^,=\\])*)*?)(?:$|,((?:\\.|[^=,\\])+=.*)$)`)
-	unescape  = strings.NewReplacer(`\,`, ",", `\=`, "=", `\ `, " ")
-)
-
-// readLabels reads a list such as site=north,turbine=T1.
-func readLabels(text string, labels map[string]string) error {
-	for rest := text; rest != ""; {
-		pair := labelPair.FindStringSubmatch(rest)
-		if pair == nil {
-			return fmt.Errorf("%.80q is not a list such as site=north,turbine=T1", text)
-		}
-		labels[unescape.Replace(pair[1])], rest = unescape.Replace(pair[2]), pair[3]
-	}
-	return nil
 }
 
 // maxWatchedTags bounds the memory of a tagWatch.
@@ -116,7 +100,7 @@ func (w *tagWatch) observe(r *reader.Row) error {
 	}
 	for i, c := range w.naming {
 		cell := r.Cell(c)
-		if cell == "" && w.empty[i] == 0 && w.countValues(r) > 0 {
+		if cell == "" && w.empty[i] == 0 && w.holdsPoint(r) {
 			w.empty[i] = r.Line
 		}
 		if cell == "" || cell == w.last[i] {

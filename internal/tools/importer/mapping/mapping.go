@@ -44,6 +44,7 @@ type Column struct {
 	Integer bool     `json:"integer,omitempty"` // its values are integers, which InfluxQL divides as such
 	Decimal Decimal  `json:"decimal,omitempty"` // of values
 	Empty   EmptyTag `json:"empty,omitempty"`   // of a label
+	Quotes  Quotes   `json:"quotes,omitempty"`  // of text, names and labels
 }
 
 // Role is what a column holds.
@@ -52,7 +53,7 @@ type Role string
 // The roles.
 const (
 	When   Role = "time"   // the time, or a part of it
-	Value  Role = "value"  // numbers, which are a series
+	Value  Role = "value"  // numbers, which are a series; words among them are its text
 	Label  Role = "label"  // the value of one label
 	Labels Role = "labels" // a list such as site=north,turbine=T1
 	Name   Role = "name"   // the name of the series in the one column of values
@@ -83,6 +84,21 @@ const (
 	TagAbove EmptyTag = "above"
 	NoTag    EmptyTag = "none"
 )
+
+// Quotes says what those of a cell such as "007" are, once CSV's are taken off.
+type Quotes string
+
+// With the zero Quotes, only the text of an export that is or was CSV has added ones.
+const (
+	AddedQuotes Quotes = "added" // to keep other programs from changing the string
+	OwnQuotes   Quotes = "own"   // part of the string
+)
+
+// QuotesDoubt is the error for a column whose quotes read both ways.
+func QuotesDoubt(column string) error {
+	return fmt.Errorf(`the quotes in the column %.60q may be part of it, or may keep a spreadsheet from changing it: import an export as it was written, `+
+		`or pass --print-mapping, give the column "quotes": %q or %q in that, and pass it to --mapping`, column, OwnQuotes, AddedQuotes)
+}
 
 // Unnamed starts the name of a column without a heading.
 const Unnamed = "column_"
@@ -134,7 +150,8 @@ func (m *Mapping) checkColumns() error {
 	for c, column := range m.Columns {
 		name := m.NameOf(c)
 		err := cmp.Or(oneOf("role", column.Role, When, Value, Label, Labels, Name, Series, Text, Aside, Type, Skip),
-			oneOf("decimal", column.Decimal, "", Point, Comma), oneOf("empty", column.Empty, "", TagAbove, NoTag))
+			oneOf("decimal", column.Decimal, "", Point, Comma), oneOf("empty", column.Empty, "", TagAbove, NoTag),
+			oneOf("quotes", column.Quotes, "", AddedQuotes, OwnQuotes))
 		if names := taken[column.Role]; err == nil && names != nil {
 			if err = parse.CheckText(name); names[name] {
 				err = fmt.Errorf("%q is already the name of another %s", name, column.Role)

@@ -16,6 +16,10 @@ var (
 	DateOrClock = regexp.MustCompile(`(\d{4}[-/.]\d\d?[-/.]\d\d?|\d\d?[-/.]\d\d?[-/.]\d{4}|\d\d?/\d\d?/\d\d)([T ]+` + clockText + `)?|(^|[^-+\d:])` + clockText)
 	// AnyYear matches a year within a text.
 	AnyYear = regexp.MustCompile(`\b(19|20)\d\d\b`)
+	// Unit matches the usual ones of values.
+	Unit = regexp.MustCompile(`^([kMGm]?(W|Wh|VA|VAr|var|V|A|Pa|Hz|bar|m|g|l|N|Nm)|hPa|%|°.?|deg ?[CF]?|rpm|ppm|\pL{1,3}[²³23]?/\pL{1,3}[²³23]?)$`)
+
+	fractionOrHex = regexp.MustCompile(`^\PL*\d[.,]\d|^0[xX][[:xdigit:]]+$`)
 )
 
 // IsNumeric reports whether a cell has a value.
@@ -32,6 +36,12 @@ func IsPlain(cell string) bool {
 
 // IsFraction reports whether a cell is a plain number from 0 to 1.
 func IsFraction(cell string) bool { return IsPlain(cell) && Float(cell) >= 0 && Float(cell) <= 1 }
+
+// IsReadingLike tells a number that cannot be read, such as 5kW or 0x1F, from a code with its meaning, such as "2 - stopped".
+func IsReadingLike(cell string) bool {
+	unit := strings.TrimLeft(cell, "+-0123456789 ") // one letter may be a shift's
+	return fractionOrHex.MatchString(cell) || len(unit) > 1 && Unit.MatchString(unit)
+}
 
 // HasDigit reports whether a text has a digit of any script.
 func HasDigit(s string) bool { return strings.ContainsFunc(s, unicode.IsDigit) }

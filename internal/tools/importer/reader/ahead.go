@@ -10,22 +10,28 @@ type block struct {
 	rows   []Row
 	cells  []string
 	floats []float64
+	nulls  []bool
 	bytes  int
 }
 
 func (b *block) add(r *Row) {
 	kept := *r
-	b.cells = append(b.cells, r.Cells...)
-	kept.Cells = b.cells[len(b.cells)-len(r.Cells):]
-	if r.Floats != nil {
-		b.floats = append(b.floats, r.Floats...)
-		kept.Floats = b.floats[len(b.floats)-len(r.Floats):]
-	}
+	kept.Cells, kept.untrimmed = keep(&b.cells, r.Cells), keep(&b.cells, r.untrimmed)
+	kept.Floats, kept.nulls = keep(&b.floats, r.Floats), keep(&b.nulls, r.nulls)
 	b.rows = append(b.rows, kept)
-	for _, cell := range r.Cells {
+	for _, cell := range b.cells[len(b.cells)-len(r.Cells)-len(r.untrimmed):] {
 		const stringBytes = 16
 		b.bytes += stringBytes + len(cell)
 	}
+}
+
+// keep returns a copy of some items, at the end of a block's.
+func keep[T any](all *[]T, items []T) []T {
+	if items == nil {
+		return nil
+	}
+	*all = append(*all, items...)
+	return (*all)[len(*all)-len(items):]
 }
 
 var errAbandoned = errors.New("the reading was abandoned")
@@ -66,7 +72,7 @@ func (read Reading) Ahead() Reading {
 					return err
 				}
 			}
-			*b = block{rows: b.rows[:0], cells: b.cells[:0], floats: b.floats[:0]}
+			*b = block{rows: b.rows[:0], cells: b.cells[:0], floats: b.floats[:0], nulls: b.nulls[:0]}
 			empty <- b
 		}
 		return readErr

@@ -9,6 +9,7 @@ import (
 	"fmt"
 	"io"
 	"regexp"
+	"slices"
 	"strings"
 	"unicode/utf8"
 
@@ -46,12 +47,30 @@ func (l *recordLimit) Read(p []byte) (int, error) {
 
 // Records calls visit with each record of delimited text.
 func Records(text io.Reader, delimiter rune, visit func(*Row) error) error {
-	limit := &recordLimit{Reader: text}
+	return dialect{delimiter: delimiter}.records(text, visit)
+}
+
+// dialect is how text is split into cells.
+type dialect struct {
+	delimiter rune
+	// A program wrote it, so that the spaces before a cell are part of that, and so is every CR if its lines end without one.
+	ownSpaces, ownReturns bool
+}
+
+// hiddenReturn, which UTF-8 never has, stands for a CR while package csv reads it, as that drops one before a line feed.
+const hiddenReturn = "\xff"
+
+func (d dialect) records(text io.Reader, visit func(*Row) error) error {
+	if d.ownReturns {
+		text = transform.NewReader(text, replaceReturns{with: hiddenReturn})
+	}
+	delimiter, limit := d.delimiter, &recordLimit{Reader: text}
 	in := csv.NewReader(bufio.NewReaderSize(limit, readBytes))
 	in.Comma, in.FieldsPerRecord, in.ReuseRecord = delimiter, -1, true
-	in.LazyQuotes = true                    // a text cell such as 5" pipe is common; checkQuotes catches the harm
-	in.TrimLeadingSpace = delimiter != '\t' // it would take a tab for space, and lose empty cells
+	in.LazyQuotes = true                                    // a text cell such as 5" pipe is common; checkQuotes catches the harm
+	in.TrimLeadingSpace = delimiter != '\t' && !d.ownSpaces // it would take a tab for space, and lose empty cells
 	var r Row
+	var start int64 // of the record
 	for {
 		cells, err := in.Read()
 		if errors.Is(err, io.EOF) {
@@ -73,8 +92,16 @@ func Records(text io.Reader, delimiter rune, visit func(*Row) error) error {
 				return fmt.Errorf("line %d has a quote that is not closed, so the file is cut short", line)
 			}
 		}
+		r.OnlyTextQuoted = d.ownSpaces && len(cells) > 1 && onlyLastQuoted(in, cells, start)
+		start, r.untrimmed = in.InputOffset(), r.untrimmed[:0]
 		for i, cell := range cells {
-			cells[i] = strings.TrimSpace(cell)
+			if d.ownReturns {
+				cell = strings.ReplaceAll(cell, hiddenReturn, "\r")
+			}
+			cells[i], r.untrimmed = strings.TrimSpace(cell), append(r.untrimmed, cell)
+		}
+		if slices.Equal(cells, r.untrimmed) {
+			r.untrimmed = r.untrimmed[:0]
 		}
 		r.Line, _ = in.FieldPos(0)
 		lastLine, _ := in.FieldPos(len(cells) - 1)
@@ -84,6 +111,14 @@ func Records(text io.Reader, delimiter rune, visit func(*Row) error) error {
 			return err
 		}
 	}
+}
+
+// onlyLastQuoted looks at the last two cells of the latest record, which began at some offset.
+func onlyLastQuoted(in *csv.Reader, cells []string, start int64) bool {
+	last := len(cells) - 1
+	_, before := in.FieldPos(last - 1)
+	_, from := in.FieldPos(last)
+	return from-before == len(cells[last-1])+len(",") && int(in.InputOffset()-start)-from >= len(cells[last])+len(`""`)
 }
 
 // Head returns the first lines of delimited text, each ended by a line feed.
@@ -105,22 +140,27 @@ func (s *Source) openDelimited(how Settings) (*Table, error) {
 	}
 	lineEnds := transform.Transformer(transform.Nop)
 	if endsLinesWithReturns(head) {
-		lineEnds = returnsToNewlines{}
+		lineEnds = replaceReturns{with: "\n"}
 	}
 	t := &Table{Unit: "line"}
 	t.Delimiter, _ = utf8.DecodeRuneInString(how.Delimiter)
+	ending := typedHeadings.Find(head)
+	d := dialect{t.Delimiter, ending != nil, ending != nil && !bytes.HasSuffix(ending, []byte("\r\n"))}
 	t.Rows = func(phase string, visit func(*Row) error) error {
 		return s.readText(phase, how.Encoding, func(text io.Reader) error {
-			return Records(transform.NewReader(text, lineEnds), t.Delimiter, visit)
+			return d.records(transform.NewReader(text, lineEnds), visit)
 		})
 	}
 	if t.Export = exportStart.Match(head) || string(head) == render.EmptyExport; t.Export {
 		t.Rows = t.Rows.wholeExports()
-	} else if bytes.Contains(head, []byte("#default")) {
-		t.Rows = t.Rows.withDefaults()
+	} else {
+		t.Rows = t.Rows.annotated()
 	}
 	return t, nil
 }
+
+// typedHeadings matches those of an export with text, whichever program has saved it.
+var typedHeadings = regexp.MustCompile(`^.*[,;\t]"?type"?[,;\t]"?text"?\r?\n`)
 
 // exportStart matches an export's headings, and then a series in quotes.
 var exportStart = regexp.MustCompile(`^series,time,value(?:,type(?:,text)?)?\r?\n"([\w:]+|[\w:]*\{.*""\})",`)
@@ -154,10 +194,14 @@ func (read Reading) wholeExports() Reading {
 	}
 }
 
-type returnsToNewlines struct{ transform.NopResetter }
+// replaceReturns puts another byte in place of each CR.
+type replaceReturns struct {
+	transform.NopResetter
+	with string
+}
 
-func (returnsToNewlines) Transform(dst, src []byte, atEOF bool) (written, read int, err error) {
-	return transform.Nop.Transform(dst, bytes.ReplaceAll(src, []byte("\r"), []byte("\n")), atEOF)
+func (r replaceReturns) Transform(dst, src []byte, atEOF bool) (written, read int, err error) {
+	return transform.Nop.Transform(dst, bytes.ReplaceAll(src, []byte("\r"), []byte(r.with)), atEOF)
 }
 
 // loneReturn matches a CR that ends a line by itself. One before a delimiter is left from files that were pasted side by side.

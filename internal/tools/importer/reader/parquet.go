@@ -121,6 +121,7 @@ func (p *parquetReader) read(phase string, visit func(*Row) error) (err error) {
 	defer recoverDamage(&err)
 	width, rows := len(p.file.Schema().Columns()), int(min(max(p.file.NumRows(), 1), parquetRows))
 	b := &parquetBlock{width: width, values: make([]parquet.Value, rows), cells: make([]string, rows*width), floats: slices.Repeat([]float64{math.NaN()}, rows*width)}
+	b.absent = make([]bool, rows*width)
 	for g := range p.file.RowGroups() {
 		if err := p.readGroup(g, b, phase, visit); err != nil {
 			return err
@@ -151,6 +152,7 @@ func (p *parquetReader) readGroup(g int, b *parquetBlock, phase string, visit fu
 		}
 		for at := 0; at < rows*b.width; at += b.width {
 			b.Line, b.Cells, b.Floats = b.Line+1, b.cells[at:at+b.width], b.floats[at:at+b.width]
+			b.nulls = b.absent[at : at+b.width]
 			if err := visit(&b.Row); err != nil {
 				return err
 			}
@@ -167,6 +169,7 @@ type parquetBlock struct {
 	values []parquet.Value
 	cells  []string
 	floats []float64
+	absent []bool
 }
 
 func (b *parquetBlock) fill(rows int, column *parquetColumn, in parquet.ValueReader) error {
@@ -190,7 +193,8 @@ func (b *parquetBlock) fill(rows int, column *parquetColumn, in parquet.ValueRea
 			default:
 				cell = column.spell(*v)
 			}
-			b.cells[done*b.width+column.index], b.floats[done*b.width+column.index] = cell, float
+			at := done*b.width + column.index
+			b.cells[at], b.floats[at], b.absent[at] = cell, float, v.IsNull()
 		}
 	}
 	return nil

@@ -2,7 +2,6 @@
 package reader
 
 import (
-	"cmp"
 	"errors"
 	"math"
 	"slices"
@@ -38,8 +37,29 @@ type Row struct {
 	Floats    []float64 // if not nil, each cell that the file holds as a float, and NaN for the others
 	Cut       bool      // no line break ends it
 	Multiline bool      // a cell may hold a line break
+	// OnlyTextQuoted says that an export's text was in CSV's quotes and its type was not, so that the writer took it for a string.
+	OnlyTextQuoted bool
 
-	secondQuoted bool // its second cell, of three, was in quotes
+	secondQuoted bool     // its second cell, of three, was in quotes
+	untrimmed    []string // unless empty, the cells with their spaces
+	nulls        []bool   // if the file tells those from empty strings
+	declared     []Declaration
+}
+
+// Verbatim returns a cell with the spaces that the file has around it.
+func (r *Row) Verbatim(column int) string {
+	if column < len(r.untrimmed) && r.untrimmed[column] != "" {
+		return r.untrimmed[column]
+	}
+	return r.Cell(column)
+}
+
+// IsNull reports whether a cell may have no value at all, not even the empty string.
+func (r *Row) IsNull(column int) bool {
+	if column < len(r.nulls) {
+		return r.nulls[column]
+	}
+	return r.Verbatim(column) == "" && !r.OnlyTextQuoted
 }
 
 // Float returns a cell that the file holds as a float, or NaN.
@@ -63,7 +83,7 @@ func (r *Row) Cell(column int) string {
 
 // Clone returns a row that stays valid.
 func (r *Row) Clone() Row {
-	return Row{Line: r.Line, Cells: slices.Clone(r.Cells), Floats: slices.Clone(r.Floats), Cut: r.Cut}
+	return Row{Line: r.Line, Cells: slices.Clone(r.Cells), Floats: slices.Clone(r.Floats), Cut: r.Cut, declared: r.declared}
 }
 
 // Filled returns the cells that have text.
@@ -89,11 +109,6 @@ func (r *Row) Fits(columns int) bool {
 // IsComment reports whether the row starts with #.
 func (r *Row) IsComment() bool { return len(r.Cells) > 0 && strings.HasPrefix(r.Cells[0], "#") }
 
-// IsAnnotation reports whether the row describes the columns of InfluxDB's query CSV.
-func (r *Row) IsAnnotation() bool {
-	return r.IsComment() && slices.Contains([]string{"#group", "#datatype", "#default"}, r.Cell(0))
-}
-
 // AppendKey appends the cells of some columns, such that other cells give another key.
 func (r *Row) AppendKey(key []byte, columns []int) []byte {
 	for _, c := range columns {
@@ -104,22 +119,6 @@ func (r *Row) AppendKey(key []byte, columns []int) []byte {
 
 // Reading is a pass over all rows of a table, titles and headings too. An empty phase shows no progress.
 type Reading func(phase string, visit func(*Row) error) error
-
-// withDefaults returns a reading in which an empty cell of InfluxDB's query CSV has what the last #default gives its column.
-func (read Reading) withDefaults() Reading {
-	return func(phase string, visit func(*Row) error) error {
-		var defaults []string
-		return read(phase, func(r *Row) error {
-			if r.Cell(0) == "#default" {
-				defaults = slices.Clone(r.Cells)
-			}
-			for c := 1; c < min(len(defaults), len(r.Cells)) && r.Cells[0] == ""; c++ {
-				r.Cells[c] = cmp.Or(r.Cells[c], defaults[c])
-			}
-			return visit(r)
-		})
-	}
-}
 
 // ErrEnough is for a visitor to end a reading with.
 var ErrEnough = errors.New("enough rows")

@@ -9,6 +9,7 @@ import (
 	"math"
 	"slices"
 	"strconv"
+	"strings"
 	"time"
 
 	"github.com/shardline/shardline/internal/tools/importer/parse"
@@ -38,7 +39,7 @@ func (s *Source) openWorkbook(name string) (*Table, error) {
 	}
 	t := &Table{Unit: "row", Uncalculated: map[int]int{}, MergedDown: map[int]int{}, MergedNumbers: map[int]int{}}
 	own := &sheet{Table: t, book: book, source: s, merged: map[place]int{}}
-	t.Rows = own.read
+	t.Rows = Reading(own.read).annotated()
 	if t.Sheet, err = own.choose(name); err != nil {
 		return nil, err
 	}
@@ -68,7 +69,7 @@ func (s *sheet) choose(name string) (string, error) {
 	if len(sheets) > 1 && name == "" {
 		sheets = slices.DeleteFunc(slices.Clone(sheets), func(sheet string) bool {
 			_, err := s.book.readSheet(sheet, func(_ int, cells []sheetCell) error {
-				if slices.ContainsFunc(cells, func(c sheetCell) bool { return c.uncalculated || parse.IsNumeric(c.text) }) {
+				if slices.ContainsFunc(cells, func(c sheetCell) bool { return c.uncalculated || parse.IsNumeric(strings.TrimSpace(c.text)) }) {
 					return ErrEnough
 				}
 				return s.source.ctx.Err()
@@ -152,14 +153,15 @@ func (s *sheet) read(phase string, visit func(*Row) error) error {
 	return s.source.read(phase, func(text io.Reader) error {
 		var r Row
 		var until []int // the last row that each cell stands in
-		return Records(text, ',', func(record *Row) error {
+		return dialect{',', true, true}.records(text, func(record *Row) error {
 			r.Line, _ = strconv.Atoi(record.Cells[0]) // write has spelled it
 			for c := range len(record.Cells) / 2 {
 				if c == len(until) {
-					r.Cells, r.Floats, until = append(r.Cells, ""), append(r.Floats, 0), append(until, 0)
+					r.Cells, r.untrimmed, r.Floats, until = append(r.Cells, ""), append(r.untrimmed, ""), append(r.Floats, 0), append(until, 0)
 				}
 				if cell := record.Cells[1+2*c]; cell != "" || until[c] < r.Line {
-					r.Cells[c], r.Floats[c], until[c] = cell, math.NaN(), s.merged[place{r.Line, c}]
+					r.Cells[c] = strings.Join(strings.Fields(cell), " ") // a heading may be wrapped
+					r.untrimmed[c], r.Floats[c], until[c] = record.Verbatim(1+2*c), math.NaN(), s.merged[place{r.Line, c}]
 				}
 				if number := record.Cells[2+2*c]; number != "" {
 					r.Floats[c] = parse.Float(number)

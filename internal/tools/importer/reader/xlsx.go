@@ -47,11 +47,10 @@ type richText struct {
 var escapedRune = regexp.MustCompile(`_x[[:xdigit:]]{4}_`)
 
 func (t *richText) String() string {
-	text := escapedRune.ReplaceAllStringFunc(t.Text+strings.Join(t.Runs, ""), func(escape string) string {
+	return escapedRune.ReplaceAllStringFunc(t.Text+strings.Join(t.Runs, ""), func(escape string) string {
 		code, _ := strconv.ParseUint(escape[2:6], 16, 16) // the pattern has checked it
 		return string(rune(code))
 	})
-	return strings.Join(strings.Fields(text), " ") // a heading may be wrapped
 }
 
 // walk passes each element of a part to visit, which may decode it.

@@ -1,0 +1,59 @@
+package importer
+
+import (
+	"testing"
+)
+
+func fluxTable(typ, field string, values ...string) string {
+	return "#group,false,false,false,false,true,true\n#datatype,string,long,dateTime:RFC3339," + typ + ",string,string\n#default,_result,,,,,\n" +
+		",result,table,_time,_value,_field,_measurement\n" +
+		rowsOf(len(values), func(i int) string {
+			return ",,0,2024-01-0" + string(rune('1'+i)) + "T00:00:00Z," + values[i] + "," + field + ",m"
+		}) + "\n"
+}
+
+func TestDeclaredStringsStayStrings(t *testing.T) {
+	numbers, text := fluxTable("double", "v", "1", "2"), fluxTable("string", "firmware", "2.1", "2.10")+fluxTable("string", "mode", "NA", `" 5 kW "`, "true")
+	const want = "firmware=2.1; firmware=2.10; mode=NA; mode= 5 kW ; mode=true"
+	expectBoth(t, numbers+text, Options{}, twoDays, want)
+	expectBoth(t, text+numbers, Options{}, twoDays, want)
+	expectBoth(t, text, Options{}, "", want)
+	expectListed(t, fluxTable("double", "v", "1", "2", "fault"), Options{}, twoDays, 7)
+}
+
+func TestDeclaredTagsAreLabels(t *testing.T) {
+	const rows, types = "plant,7,1,007,5,1704067200\nplant,8,2,,6,1704153600\n", "measurement,tag,double,string,ignored,dateTime:number\nm,id,v,code,x,time\n"
+	for _, top := range []string{"#datatype " + types, "#datatype," + types, "m|measurement,id|tag,v|double,code|string,x|ignored,time|dateTime\n"} {
+		for _, opts := range []Options{{}, {Labels: map[string]string{"_measurement": "other"}}} {
+			expectBoth(t, top+rows, opts, `v{id="7"}`+day1+`1; v{id="8"}`+day2+"2", `code{id="7"}=007`)
+		}
+	}
+	expect(t, "#datatype tag,\"double:,.\",dateTime\n#default a,,\nid,v,time\n,1.234,2024-01-01\n", Options{}, `v{id="a"}`+day1+"1234")
+	expectBoth(t, "#datatype field,field,field,time\nv,on,mode,time\n"+`7i,t,"""2.10""",2024-01-01`+"\n", Options{}, `v`+day1+`7; {"on"}`+day1+"1", "mode=2.10")
+	const table = "#datatype double,dateTime\nv,time\n1,2024-01-01\n"
+	expectNamed(t, "#constant measurement,m\n#constant tag,id,7\n"+table, Options{}, `v{id="7"}`+day1+"1", "m")
+	expect(t, "#constant tag,id,7\n"+table+"#constant tag,id,8\n"+table, Options{}, "!a file of its own")
+	expect(t, "#concat,tag,id,${v}\n"+table, Options{}, "!adds a column")
+	expect(t, "#datatype long,double,dateTime\nn,v,time\n7,1,2024-01-01\n#datatype tag,double,dateTime\nn,v,time\n7,2,2024-01-02\n", Options{}, "!a file of its own")
+	expect(t, "#constant speed\n#default settings\ntime,v\n2024-01-01,1\n2024-01-02,2\n", Options{}, twoDays)
+}
+
+func TestTagsAndFieldsMayHaveFluxsOwnHeadings(t *testing.T) {
+	for _, name := range []string{"table", "result", "index"} {
+		expect(t, "#group,false,false,false,false,true,true\n,result,table,_time,_value,_field,"+name+"\n,_result,0,2024-01-01,1,v,users\n", Options{},
+			"v{"+name+`="users"}`+day1+"1")
+		expect(t, ",result,table,_time,_measurement,"+name+"\n,_result,0,2024-01-01,m,1\n", Options{}, name+day1+"1")
+	}
+}
+
+func TestAnAnswerThatEndsInAnErrorStoresNothing(t *testing.T) {
+	expect(t, fluxTable("double", "v", "1")+"#datatype,string,string\n#group,true,true\n#default,,\n,error,reference\n,out of memory,\n", Options{}, "!not whole")
+	expect(t, "name,tags,time,v\nm,,1704067200000000000,1\nerror\nquery interrupted\n", Options{}, "!not whole")
+}
+
+func TestTagsThatTheShellDidNotEscape(t *testing.T) {
+	file := func(tags string) string { return "name,tags,time,v\nm,\"" + tags + "\",2024-01-01,1\n" }
+	expect(t, file("host=a,b=c"), Options{}, "!backslash")
+	expect(t, file(`host=a\,b\=c`), Options{}, `v{host="a,b=c"}`+day1+"1")
+	expectListed(t, file("dc=a,dc=b"), Options{}, "", 2)
+}
