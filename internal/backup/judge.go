@@ -16,7 +16,7 @@ import (
 )
 
 const (
-	// An object is read at least so often, and so far apart, before it counts as unreadable.
+	// An object is read at least so often, and so far apart, before it counts as unreadable, unless it stalls.
 	leastReads, readPause = 3, 2 * time.Second
 	// rotMemory is for how long after one unreadable object those reads suffice, in the same store.
 	rotMemory = 15 * time.Minute
@@ -62,14 +62,20 @@ func (b judgedBody) Read(p []byte) (int, error) {
 // judge returns a failure as it is, unless it proves to be the object's own.
 func (s judgedStore) judge(ctx context.Context, key string, failure error) error {
 	rt, other := s.service.Runtime, archive.Ledger(s).Key(0)
-	for reads, since := 1, rt.Now(); !errors.Is(failure, fs.ErrNotExist) && !errors.Is(failure, store.ErrArchived); reads++ {
+	since := rt.Now()
+	if errors.Is(failure, errStoreStalled) {
+		since -= stallLimit
+	}
+	for reads := 1; !errors.Is(failure, fs.ErrNotExist) && !errors.Is(failure, store.ErrArchived); reads++ {
 		if key == other || ctx.Err() != nil || errors.Is(failure, store.ErrDenied) && archive.IsCatalogue(key) { // S3 may deny a number that is free
 			break
 		}
-		if !answers(s.readWhole(ctx, other), failure) {
+		limited, cancel := rt.WithTimeout(ctx, briefly)
+		up := answers(s.readWhole(limited, other), failure)
+		if cancel(); !up {
 			break
 		}
-		if reads >= leastReads && (isFinal(failure) || s.noteRot(rt.Now()-since > patience)) {
+		if (reads >= leastReads || errors.Is(failure, errStoreStalled)) && (isFinal(failure) || s.noteRot(rt.Now()-since > patience)) {
 			return store.Unreadable(failure)
 		}
 		if reads > 1 && sched.Sleep(ctx, rt, readPause) != nil {

@@ -19,12 +19,12 @@ import (
 var errLockoutEnded = cluster.Errorf(cluster.Overloaded, "another restore or standby has begun meanwhile, or this one took too long to begin")
 
 // checkThenCommit calls check while clients cannot write, and then edits the topology. The groups are fenced in the
-// epoch that commit is given. A first check spares a cluster that is plainly in use the pause.
-func (s *Service) checkThenCommit(ctx context.Context, check func() error, commit func(t *cluster.Topology, epoch uint64) error) error {
+// epoch that commit is given. A first check spares a cluster that is plainly in use the pause. Below a version there is only that check.
+func (s *Service) checkThenCommit(ctx context.Context, from cluster.Version, check func() error, commit func(t *cluster.Topology, epoch uint64) error) error {
 	if err := check(); err != nil {
 		return err
 	}
-	if t := s.Control.Topology(); t.Standby != nil || !t.Has(cluster.Release6) { // its groups are fenced already, or cannot be
+	if t := s.Control.Topology(); t.Standby != nil || !t.Has(from) { // a standby's groups are fenced already
 		return s.Control.Edit(ctx, func(next *cluster.Topology) error {
 			if t.Standby != nil && next.Standby == nil {
 				return errOvertaken

@@ -204,7 +204,8 @@ func (a *action) claimCluster(ctx context.Context, c *archive.Backup, puts []*re
 		}
 		return err
 	}
-	err := a.checkThenCommit(ctx, check, func(t *cluster.Topology, _ uint64) error {
+	// Release 0.6.0 ends no lockout, and a restore erases no write that slips in. So it does without while a node can go back.
+	err := a.checkThenCommit(ctx, cluster.Release61, check, func(t *cluster.Topology, _ uint64) error {
 		if err := a.checkStandby(t); err != nil {
 			return err
 		}
@@ -279,7 +280,7 @@ func (a *action) abandon(ctx context.Context) error {
 func (a *action) runSteps(ctx context.Context, phase string, c *archive.Backup, common stepRequest) error {
 	a.begin(phase)
 	common.Ticket, common.Groups, common.SliceNanos = a.ticket, len(c.Groups), int64(c.Slice)
-	common.FirstGroups, common.Placement = c.FirstGroups, c.Placement
+	common.FirstGroups, common.Placement, common.Seeding = c.FirstGroups, c.Placement, a.seeding
 	leaders := len(a.Control.Topology().Groups)
 	err := a.each(len(c.Groups), func(g int) error {
 		req := common

@@ -102,6 +102,8 @@ func (f *follower) turn(ctx context.Context, sb *cluster.Standby) (err error) {
 	default:
 		if err = f.catchUp(ctx, a, sb); err == nil && sb.Stage == cluster.CatchingUp {
 			err = f.nextStage(ctx, sb.Stage)
+		} else if errors.Is(err, errStoreStalled) && sb.Stage == cluster.CatchingUp { // that took as long as all tries may
+			f.failures = lastTries
 		}
 	}
 	if err != nil && ctx.Err() != nil {
@@ -164,19 +166,27 @@ func (f *follower) catchUp(ctx context.Context, a *action, sb *cluster.Standby) 
 	if err != nil {
 		return err
 	}
-	if len(ahead) == 0 && sb.Stage == cluster.Following {
+	switch {
+	case len(ahead) > 0:
+	case sb.Stage == cluster.Following:
 		return fmt.Errorf("the newest backup in %s, %s, is from before %s, which the standby has shown. It waits for a later one. "+
 			"`shardline standby follow --overwrite` has it go back%s", sb.URL, newest, sb.LastShown().Backup, other)
-	} else if len(ahead) == 0 {
+	case newest > sb.Shown.Backup:
+		return fmt.Errorf("backup %s was made later, but its source had been put back to a state from before backup %s", newest, sb.Shown.Backup)
+	default:
 		return checkNoneUnlisted(c, sb.Source, sb.Shown.Backup)
 	}
 	id := f.choose(c, sb, ahead)
 	if !sb.Settled && id != sb.Shown.Backup && c.Has(sb.Shown.Backup) && !f.damaged[sb.Shown.Backup] {
 		f.damaged[sb.Shown.Backup] = archive.IsDamage(f.settleShown(ctx, a, sb)) // in case the next is never shown
 	}
+	began := f.Runtime.Now()
 	if err := f.take(ctx, a, sb, c, id); err != nil {
 		if (errors.Is(err, errDamaged) || archive.IsDamage(err)) && !f.damaged[id] {
-			f.damaged[id], f.failures = true, 0 // a promotion has its tries at each backup
+			f.damaged[id], f.failures = true, 0                                   // a promotion has its tries at each backup
+			if f.choose(c, sb, ahead) == id && f.Runtime.Now()-began > patience { // but not that long again at this one
+				f.failures = lastTries
+			}
 		}
 		return fmt.Errorf("backup %s: %w", id, err)
 	}

@@ -52,7 +52,7 @@ func (s *Service) BeginFollowing(ctx context.Context, orders cluster.Standby, ov
 		}
 	}
 	return s.persistBriefly(ctx, func(ctx context.Context) error {
-		return s.checkThenCommit(ctx, func() error { return s.checkMayFollow(ctx, t.Standby != nil, overwrite) },
+		return s.checkThenCommit(ctx, cluster.Release6, func() error { return s.checkMayFollow(ctx, t.Standby != nil, overwrite) },
 			func(t *cluster.Topology, epoch uint64) error { return giveOrders(t, &orders, epoch, givenUp) })
 	})
 }

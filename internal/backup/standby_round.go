@@ -146,8 +146,9 @@ func (f *follower) matchAll(ctx context.Context, a *action, epoch uint64, common
 		req, groups := common, f.Control.Topology().Groups
 		req.Share.Group = cluster.GroupID(g)
 		reply, err := call(ctx, f.Service, f.pick(groups[g%len(groups)].Replicas), matchMethod, &req)
-		if failures[g] = err; err == nil {
+		if failures[g] = err; err == nil && reply.Damage != "" {
 			damage[g] = reply.Damage
+			cancel() // the next attempt is at another backup
 		}
 		return nil
 	})

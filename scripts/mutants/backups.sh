@@ -5,7 +5,7 @@ mutant restore-partial gateway/snapshot.go 'q.cut == nil && then.Restore.Unfinis
 mutant restore-erased storage/home/adopt.go 'stats.LastDelete > 0 ||' '' ./internal/sim/promises -run DeletedInBetween
 mutant store-rot backup/judge.go 'return store.Unreadable(failure)' 'return failure' ./internal/sim/promises -run CannotBeRead
 mutant store-outage backup/judge.go 'rt.Now()-since > patience' 'rt.Now() > since' ./internal/sim/promises -run FailForAWhile
-mutant store-down backup/judge.go '!answers(s.readWhole(ctx, other), failure)' 'false' ./internal/sim/promises -run AStoreThatIsDown
+mutant store-down backup/judge.go 'cancel(); !up {' 'cancel(); !up && false {' ./internal/sim/promises -run AStoreThatIsDown
 mutant store-hung-read backup/judge.go 'b.stop(errStoreStalled)' '' ./internal/sim/promises -run EveryFaultOfAnObject/slice_hung/restore
 mutant store-resume backup/patient.go 'return fmt.Errorf("read %s: %w", b.key, err)' 'ended = true; return nil' ./internal/sim/promises -run OutageOfReads
 mutant backup-stalled node/backups.go 'n.Stuck() != nil || n.Store.ReadsStalled()' 'false' ./internal/sim/promises -run WithoutAStalledDisk

@@ -92,6 +92,18 @@ func TestWritesGoOnIfANodeFailsWhileItKeepsThemOut(t *testing.T) {
 	})
 }
 
+func TestARestoreKeepsNoWriteOutWhileNodesCanGoBack(t *testing.T) {
+	besideAStore(t, 2, cluster.Release6, (*storeHistory).addTwice, func(s *secondSite) {
+		s.every(100*time.Microsecond, func() {
+			if s.topology().Lockout != nil {
+				s.World.Failf("there is a lockout, which release 0.6.0 would never end")
+			}
+		})
+		s.mustHaveProblems(backups.Restore, 0)
+		s.stopClients()
+	})
+}
+
 func (r *rig) putBoards(prefix string, count, size int) {
 	for i := range count {
 		r.surely(func(ctx context.Context, n *node.Node) error {

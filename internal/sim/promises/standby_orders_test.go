@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/shardline/shardline/internal/api/admin"
+	"github.com/shardline/shardline/internal/backup/archive"
 	"github.com/shardline/shardline/internal/model/backups"
 	"github.com/shardline/shardline/internal/model/chart"
 	"github.com/shardline/shardline/internal/model/cluster"
@@ -177,4 +178,56 @@ func TestAStandbyGoesByTheTimeOfItsNewSource(t *testing.T) {
 			s.mustShow(1)
 		})
 	})
+}
+
+func TestAStandbyKeepsNoIDsOfDeletesFromABackupThatItPassedOver(t *testing.T) {
+	wrong := chart.Deletion{Selectors: []string{"power"}, ID: "wrong"}
+	besideAStore(t, 2, 0, func(h *storeHistory, r *rig) {
+		h.addOne(r)
+		_, err := r.deleteVia(r.Any(), wrong)
+		r.Must(err)
+		h.addOne(r)
+		delete((*h)[1].files, h.ownObject(1, ".slice"))
+	}, func(s *secondSite) {
+		s.putStore(s.past[1].files)
+		s.Must(s.followVia(s.Any()))
+		s.awaitNewest()
+		s.promote()
+		if _, err := s.deleteVia(s.Any(), wrong); err != nil || s.countVia(s.Any()) != 0 {
+			s.World.Failf("the delete has left points, and got %v", err)
+		}
+	})
+}
+
+func TestAPromotionNamesTheBackupOfASourceThatWasPutBack(t *testing.T) {
+	following(t, 1, (*storeHistory).addTwice, func(s *secondSite) {
+		files, name := s.past[1].files, s.past.ownObject(1, ".json")
+		b, err := archive.DecodeBackup(files[name])
+		s.Must(err)
+		b.Snapshot = 1
+		files[name], err = b.Encode()
+		s.Must(err)
+		s.playBack()
+		if last := s.promote(); !strings.Contains(last.LeftBehind, b.ID) {
+			s.World.Failf("the promotion ends with %+v", last)
+		}
+		s.mustShow(0)
+	})
+}
+
+func TestReadsThatHangHoldNoPromotionUpForLong(t *testing.T) {
+	for kind, limit := range map[string]time.Duration{"": 100 * time.Second, ".slice": 130 * time.Second} {
+		atASecondSite(t, func(s *secondSite) {
+			s.holdReads(func(key string) bool { return s.stored > 0 && strings.HasSuffix(key, kind) })
+			s.putStore(s.past[0].files)
+			s.Must(s.followVia(s.Any()))
+			s.awaitNewest()
+			s.playBack()
+			began := s.World.Now()
+			if s.promote(); s.World.Now()-began > limit {
+				s.World.Failf("with %q hung, the promotion took %v", kind, s.World.Now()-began)
+			}
+			s.mustShow(0)
+		})
+	}
 }
