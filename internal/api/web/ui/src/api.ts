@@ -15,7 +15,7 @@ export interface Derived {
   devices: string;
   where?: string;
   with?: Record<string, string>;
-  hold?: string;
+  holds?: Record<string, string | undefined>;
 }
 
 export interface Bins {
@@ -51,8 +51,11 @@ export interface Answer extends Chart {
   headers: Headers;
   /** What its lines were worked out by. They cannot be asked for by name. */
   formulas?: Derived[];
-  /** Set if its lines are curves. */
+  /** The longest that each input was let hold, or 0 for no limit. */
+  holds?: Map<string, bigint>;
+  /** Set if its lines are curves, with the limit of the bins' field. */
   bins?: Bins;
+  hold?: string;
 }
 
 export interface Unreachable extends Range {
@@ -103,21 +106,28 @@ export function rangeAsked({ start, end }: Pick<Question, "start" | "end">, head
 export const FIGURES = ["last", "min", "max", "mean"] as const;
 export type Figures = Record<(typeof FIGURES)[number] | "count", number>;
 
-/** The figures of all raw points in the range that was asked for, by selector. */
-export async function fetchFigures(series: Question["series"], { asked, snapshot }: Answer, signal: AbortSignal) {
-  const request = { series, ...asked, snapshot, functions: [...FIGURES, "count"] };
-  const { rows } = await fetchTable<Record<keyof Figures, [number]>>("aggregate", request, signal);
+/** The figures of all raw points in the range that was asked for, by selector. Those of a curve are of the points in its bins. */
+export async function fetchFigures(series: Question["series"], answer: Answer, signal: AbortSignal) {
+  const { asked, snapshot, hold } = answer;
+  // This makes one bin on each side of zero.
+  const bins = answer.bins && { of: answer.bins.of, width: Number.MAX_VALUE };
+  const request = { series, ...asked, snapshot, bins, hold, functions: [...FIGURES, "count"] };
+  const { rows } = await fetchTable<FigureLists>("aggregate", request, signal);
   // An exact series comes even if it has no points.
-  return new Map(
-    rows
-      .filter(({ count }) => count[0] > 0)
-      .map(
-        ({ name, labels, last: [last], min: [min], max: [max], mean: [mean], count: [count] }): [string, Figures] => [
-          selectorOf({ name, labels }),
-          { last, min, max, mean, count },
-        ],
-      ),
-  );
+  return new Map(rows.filter(({ count }) => count[0]! > 0).map((row) => [selectorOf(row), figuresOf(row)]));
+}
+
+type FigureLists = Record<keyof Figures, number[]> & { last_t: bigint[] };
+
+function figuresOf({ last, last_t, min, max, mean, count }: FigureLists): Figures {
+  const total = count.reduce((a, b) => a + b);
+  return {
+    last: last[last_t.findIndex((t) => last_t.every((other) => other <= t))]!,
+    min: Math.min(...min),
+    max: Math.max(...max),
+    mean: mean.map((part, i) => part * (count[i]! / total)).reduce((a, b) => a + b),
+    count: total,
+  };
 }
 
 /** An answer that has lists for each series. Those of times, durations and bins are of bigints. */

@@ -20,19 +20,17 @@ export interface Band extends Series {
   scale?: ValueScale;
 }
 
-/** Windows shorter than the sensors' period would each have only some of the fleet. The chart's lines tell that period. */
-function windowFor({ lines, asked, start, end }: Answer): bigint {
-  const points = lines.reduce((most, line) => Math.max(most, line.rawPoints), 0);
-  const [share, period] = [
-    (asked.end - asked.start) / BigInt(MOST_WINDOWS - 1),
-    lines.length > 0 ? (end - start) / BigInt(Math.max(1, points - 1)) : 0n,
-  ];
-  return roundStep(share > period ? share : period);
+/** Windows shorter than the sensors' period would each have only some of the fleet. Its median series tells that period. */
+async function windowFor(series: Question["series"], { asked, snapshot }: Answer, signal: AbortSignal) {
+  const request = { series, ...asked, snapshot, by: [], each: "count", functions: ["median"] };
+  const { rows } = await fetchTable<{ median: number[] }>("aggregate", request, signal);
+  const intervals = Math.ceil(rows[0]?.median[0] ?? 0) - 1;
+  return roundStep((asked.end - asked.start) / BigInt(Math.max(1, Math.min(MOST_WINDOWS - 1, intervals))));
 }
 
 /** A fleet that is over the budget gets fewer windows. */
 export async function fetchBand(series: Question["series"], answer: Answer, signal: AbortSignal): Promise<Band> {
-  for (let every = windowFor(answer); ; every = roundStep(3n * every)) {
+  for (let every = await windowFor(series, answer, signal); ; every = roundStep(3n * every)) {
     try {
       return await fetchSpreads(series, answer, every, signal);
     } catch (error) {

@@ -8,8 +8,8 @@ import { allWith } from "./words";
 const { signal } = new AbortController();
 
 /** Makes a panel's text follow variables. A selector that cannot be looked up stays, and its panel says why. */
-export function bindToLabels(text: string, labels: string[]): Promise<string> {
-  return bind(text, labels, (selector) => fetchLabels([selector], signal, "all").catch(unlessPassing));
+export function bindToLabels(text: string, labels: string[], board?: string): Promise<string> {
+  return bind(text, labels, (selector) => fetchLabels([selector], signal, "all").catch(unlessPassing), board);
 }
 
 function unlessPassing(error: unknown): string[] {
@@ -18,17 +18,20 @@ function unlessPassing(error: unknown): string[] {
 }
 
 const firstNamed = (view: View, label: string) =>
-  view.panels.map(({ text }) => namedValue(text, label)).find(Boolean) ?? "";
+  [...view.panels.map(({ text }) => text), ...view.panels.map(({ band = "" }) => band)]
+    .map((text) => namedValue(text, label))
+    .find(Boolean) ?? "";
 
 /** Sets some variables. The panels follow those that are new. */
 async function withVariables(view: View, variables: Variables): Promise<Partial<View>> {
   const added = [...variables.keys()].filter((label) => !view.variables.has(label));
   const named = new Map(added.map((label) => [label, firstNamed(view, label)]));
   const labels = added.length > 0 ? [...variables.keys()] : [];
+  const board = view.panels.map(({ text }) => text).join("; ");
   const panels = view.panels.map(async (panel) => ({
     // A band or a mast is not narrowed to the turbine.
     ...withSelectors(panel, (text) => loosen(text, named)),
-    text: await bindToLabels(loosen(panel.text, named), labels),
+    text: await bindToLabels(loosen(panel.text, named), labels, board),
     states: panel.states && (await bindToLabels(loosen(panel.states, named), labels)),
     only: "",
   }));

@@ -1,8 +1,8 @@
 // Curves: means against another field, such as power against wind. They are drawn as lines whose "times" are places
 // along that field, in thousandths of a bin.
-import { type Answer, type Bins, fetchTable, type Question, rangeAsked } from "./api";
+import { type Answer, type Bins, fetchTable, formulasOf, type Question, rangeAsked } from "./api";
 import { formatValue, type Layout } from "./csv";
-import { holdOf, Mistake } from "./formulas";
+import { Mistake } from "./formulas";
 import type { Line } from "./series";
 import { type Tick, timePosition, ValueScale } from "./ticks";
 import type { Range } from "./time";
@@ -17,11 +17,11 @@ export interface CurveLine extends Line {
   counts: number[];
 }
 
-export function binsFor(options: Options): Pick<Question, "bins" | "hold"> {
-  if (!options.against) return {};
+export function binsFor(options: Options): Bins | undefined {
+  if (!options.against) return undefined;
   const width = Number(options.bin || USUAL_WIDTH);
   if (!(width > 0 && width < Infinity)) throw new Mistake("bin", options.bin!, "Write a width above 0, such as 0.5.");
-  return { bins: { of: options.against, width }, hold: holdOf(options) };
+  return { of: options.against, width };
 }
 
 export async function fetchCurves(question: Question, signal: AbortSignal): Promise<Answer> {
@@ -37,7 +37,8 @@ export async function fetchCurves(question: Question, signal: AbortSignal): Prom
     return { name, labels, ...points, counts: count, rawPoints: count.reduce((a, b) => a + b, 0), gaps, gapLength: 0n };
   });
   const asked = rangeAsked(question, table.headers);
-  return { ...table, ...asked, asked, bins, lines, step: 0n, keys: [], basis: new Uint8Array() };
+  const formulas = formulasOf(series);
+  return { ...table, ...asked, asked, formulas, bins, hold, lines, step: 0n, keys: [], basis: new Uint8Array() };
 }
 
 /** From the lowest bin's lower edge to the highest one's upper. */

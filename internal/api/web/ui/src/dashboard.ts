@@ -1,5 +1,5 @@
 // Keeps the panels in step with the view in the URL. Every change goes through the URL, so Back undoes it.
-import { fetchClock, mayPass, RETRY_SECONDS } from "./api";
+import { fetchClock, mayPass, RETRY_SECONDS, refusedAs } from "./api";
 import { BoardBar, GONE } from "./board";
 import { bindToLabels, goTo, setVariables } from "./choosing";
 import { dateOf, now } from "./clock";
@@ -307,13 +307,15 @@ export class Dashboard {
     for (const panel of panels) panel.wait(state);
     const questions = panels.map(() => questionFor(view, range));
     // A mistake in one panel's options must fail only that panel.
-    const answers = askTogether(questions, async (question, i) => {
+    const answers = askTogether(questions, async (shared, i) => {
       const { filled, options, held } = panels[i]!;
-      return fetchBest(about(filled, options, question), range, signal, view.live ? held : undefined);
+      const { question, holds } = await about(filled, options, shared, range, signal);
+      return { ...(await fetchBest(question, range, signal, view.live ? held : undefined)), holds };
     });
     const progress: Progress = { shown: 0, failed: 0, retries: false };
     const noteRetry = (error: unknown): undefined => {
       progress.retries ||= mayPass(error);
+      progress.signedOut ||= refusedAs(error, "unauthorized");
     };
     const shown = panels.map(async (panel, i) => {
       let annotated: Promise<void> | undefined;
@@ -338,7 +340,7 @@ export class Dashboard {
       await annotated;
     });
     await Promise.all(shown);
-    if (signal.aborted || !(view.live || progress.retries)) return;
+    if (signal.aborted || progress.signedOut || !(view.live || progress.retries)) return;
     this.later(view.live || RETRY_SECONDS, () => this.load("refreshing"));
   }
 }

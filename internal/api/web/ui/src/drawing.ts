@@ -3,16 +3,23 @@ import type { Answer } from "./api";
 import { breaksOf, reachOf } from "./curve";
 import { clipped, traceOf, within, withNeighbours, withPoints } from "./gaps";
 import { outagesOf } from "./pace";
-import { selectorOf } from "./series";
+import { type Points, selectorOf } from "./series";
 import type { Surroundings } from "./surroundings";
 import type { View } from "./view";
 
-export function linesToDraw(answer: Answer, view: View, { edges, paces }: Surroundings) {
+export function linesToDraw(answer: Answer, view: View, { edges, paces, holdsOn }: Surroundings) {
   const range = answer.asked;
   const traces = answer.lines.map((own) => {
     const [key, line] = [selectorOf(own), withNeighbours(own)];
+    const stopsAfter = ({ t }: Points, i: number) => holdsOn !== undefined && !holdsOn(key, t[i]!, t[i + 1]!);
     const outages = view.gaps === "auto" ? outagesOf(line, own, paces?.get(key)) : undefined;
-    return clipped(traceOf(withPoints(line, edges.get(key)), outages), range);
+    const breaking = outages?.map((isOut, i) => isOut || stopsAfter(line.gaps, 2 * i));
+    const trace = traceOf(withPoints(line, edges.get(key)), breaking);
+    // Only auto lists every gap that is wide enough to see.
+    if (holdsOn && !outages) {
+      for (let i = 0; i + 1 < trace.t.length; i++) if (stopsAfter(trace, i)) trace.breaks.add(i);
+    }
+    return clipped(trace, range);
   });
   const lines = answer.lines.map((line) => ({
     ...line,

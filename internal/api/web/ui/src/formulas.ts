@@ -1,7 +1,6 @@
 // A panel's formula as the items of a request, and where a mistake in it lies.
-import { type Derived, fetchValues, type Kind, Refusal } from "./api";
+import { type Derived, fetchChart, fetchValues, type Kind, Refusal } from "./api";
 import { QUOTED, splitSelectors } from "./series";
-import { parseDuration } from "./time";
 import { unquoted } from "./titles";
 import { matchersOnLabels } from "./variables";
 import type { Options } from "./view";
@@ -22,40 +21,37 @@ export class Mistake extends Error {
   }
 }
 
-export function holdOf({ hold }: Options): string | undefined {
-  if (!hold) return undefined;
-  try {
-    parseDuration(hold);
-  } catch (error) {
-    throw new Mistake("hold", hold, (error as Error).message);
-  }
-  return hold;
-}
+/** The longest that each input's value holds, by name. 0 is no limit. */
+export type Holds = Map<string, bigint>;
 
-function bindingsOf(text: string): Record<string, string> {
-  const pairs = splitSelectors(text).map((part) => {
+/** An input's limit as a request has it. */
+export const holdOf = (holds: Holds, name: string) => (holds.get(name) ? `${holds.get(name)}ns` : undefined);
+
+export function bindingsOf({ with: text = "" }: Options): Map<string, string> {
+  const pairs = splitSelectors(text).map((part): [string, string] => {
     const [, name, selector] = /^(\w+)\s*=\s*(\S.*)$/s.exec(part) ?? [];
     if (!selector) throw new Mistake("with", text, 'Write a name and its series, such as air = air_temp{mast="M1"}.');
-    return [name, splitSelectors(selector)[0]];
+    return [name!, splitSelectors(selector)[0]!];
   });
-  return Object.fromEntries(pairs);
+  return new Map(pairs);
 }
 
 /** What to ask for: the selectors, or the formula for the devices of each. */
-export function itemsFor(text: string, options: Options): (string | Derived)[] {
+export function itemsFor(selectors: string[], options: Options, limits: Holds = new Map()): (string | Derived)[] {
   const { formula: expr, where } = options;
   if (!expr) {
     if (where) throw new Mistake("where", where, "A condition needs a formula, which may be just a field's name.");
-    return splitSelectors(text);
+    return selectors;
   }
-  const shared = { expr, where: where || undefined, with: bindingsOf(options.with ?? ""), hold: holdOf(options) };
+  const inputs = [...inputsOf({ formula: expr, where }).keys()];
+  const holds = Object.fromEntries(inputs.map((input) => [input, holdOf(limits, input)]));
+  const shared = { expr, where: where || undefined, with: Object.fromEntries(bindingsOf(options)), holds };
   const name = [...expr].slice(0, 200).join("");
-  return splitSelectors(text).map((devices) => ({
-    name,
-    devices: /^{\s*}$/.test(devices) ? allWith([]) : devices,
-    ...shared,
-  }));
+  return selectors.map((devices) => ({ name, devices: orAll(devices), ...shared }));
 }
+
+/** Variables that are set to any may leave a selector empty. */
+export const orAll = (devices: string) => (/^{\s*}$/.test(devices) ? allWith([]) : devices);
 
 const POINTED = /^series\[\d+\]\.(expr|where): (?:at character (\d+), "(?:\\.|[^"\\])*": |(at its end): )?(.*)$/s;
 
@@ -83,13 +79,39 @@ export function fetchFields(text: string, kind: Kind, signal: AbortSignal) {
 const TERM =
   /'(?:\\.|[^'\\])*'|~\s*\/(?:\\.|[^/\\])*\/|\d[\w.]*|\w+\s*\(|::\w+|(?:and|or|true|false)\b|("(?:\\.|[^"\\])*"|\w+)/gi;
 
+/** How a panel uses an input: it is compared with text, is a number that only the condition has, or gives values. */
+type Use = "text" | "condition" | "operand";
+
+export function inputsOf({ formula = "", where = "", against }: Options): Map<string, Use> {
+  const inputs = new Map<string, Use>();
+  const add = (text: string, use: Use) => {
+    for (const { 1: written, index } of text.matchAll(TERM)) {
+      if (!written) continue;
+      const [name, before, after] = [unquoted(written), text.slice(0, index), text.slice(index + written.length)];
+      const isText = /^(::\w+)?\s*(!?=\s*'|[=!]~)/.test(after) || /'\s*!?=\s*$/.test(before);
+      if ((inputs.get(name) ?? "text") === "text") inputs.set(name, isText ? "text" : use);
+    }
+  };
+  add(formula, "operand");
+  add(where, "condition");
+  return against ? inputs.set(against, "operand") : inputs;
+}
+
+/** Has the node read a panel's formula, and no points. */
+export async function checkItems(text: string, options: Options, signal: AbortSignal): Promise<void> {
+  const series = itemsFor(splitSelectors(text), options).map((item, i) =>
+    typeof item === "string" ? item : { ...item, name: String(i) },
+  );
+  await fetchChart({ series, start: 0n, end: 1n, method: "m4", points: 1 }, signal);
+}
+
 /** To the node, a field that no device has is no error: it just gives no points. */
 export async function misspelt(text: string, options: Options, signal: AbortSignal): Promise<Mistake | undefined> {
   if (!options.formula && !options.against) return undefined;
   const { values, truncated } = await fetchFields(text, "all", signal);
   if (truncated || values.length === 0) return undefined;
   const why = (name: string) => `None of these devices has a field ${name}. Check the spelling.`;
-  const known = new Set([...values, ...Object.keys(bindingsOf(options.with ?? ""))]);
+  const known = new Set([...values, ...bindingsOf(options).keys()]);
   for (const option of ["formula", "where"] as const) {
     for (const { 1: name, index, input } of options[option]?.matchAll(TERM) ?? []) {
       if (name && !known.has(unquoted(name))) return new Mistake(option, input, why(name), index, index + name.length);

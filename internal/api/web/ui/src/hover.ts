@@ -6,6 +6,9 @@ import { upTo } from "./series";
 import { timeAt, timePosition, type ValueScale } from "./ticks";
 import { DAY, formatTime, MINUTE, type Range, SECOND } from "./time";
 
+/** A chart that draws nothing has no scale, and its legend gets this many digits. */
+const UNSCALED_DIGITS = 5;
+
 /** Points this many pixels to either side of the mouse compete by their height too. */
 const REACH_PIXELS = 16;
 /** A point wins over a line that is this much nearer, so that a spike's tip can be hit beside a taller spike. */
@@ -79,8 +82,8 @@ export function spotNear(
 }
 
 /** A value for a legend, to the digits that the chart can tell apart. "≈" says that it has more. */
-export function briefValue(value: number, scale: ValueScale, mostDigits = Infinity): string {
-  const digits = Math.min(scale.digits, mostDigits);
+export function briefValue(value: number, scale: ValueScale | undefined, mostDigits = Infinity): string {
+  const digits = Math.min(scale?.digits ?? UNSCALED_DIGITS, mostDigits);
   const rounded = Number(value.toPrecision(digits));
   // The largest values round up to more than a number can hold.
   if (!Number.isFinite(rounded)) return `≈${value.toExponential(digits - 1).replace("+", "")}`;

@@ -110,7 +110,7 @@ export class Legend {
     this.root.classList.toggle("pointing", pointing);
     for (const [trace, row] of pointing ? this.rows.entries() : []) {
       const [{ t, v, scale }, i] = [this.traces[trace]!, points[trace]];
-      row.querySelector("b")!.textContent = i === undefined ? "" : briefValue(v[i]!, scale!);
+      row.querySelector("b")!.textContent = i === undefined ? "" : briefValue(v[i]!, scale);
       row.querySelector("time")!.textContent = i === undefined ? "" : wordsFor(t[i]!);
     }
   }
@@ -132,7 +132,7 @@ export class Legend {
       for (const [i, row] of this.rows.entries()) {
         for (const [k, cell] of row.querySelectorAll("data").entries()) {
           const value = this.figures.get(this.keys[i]!)?.[FIGURES[k]!];
-          cell.textContent = value === undefined ? "" : briefValue(value, this.traces[i]!.scale!, digits);
+          cell.textContent = value === undefined ? "" : briefValue(value, this.traces[i]!.scale, digits);
           cell.title = value === undefined ? "" : formatValue(value);
         }
       }

@@ -1,7 +1,7 @@
 // The list of saved boards, to search, open and delete them.
 import { button, element } from "./dom";
 import { plainly } from "./explain";
-import { type Board, deleteBoard, lastChange, listBoards } from "./saved";
+import { type Board, deleteBoard, isNamed, lastChange, listBoards } from "./saved";
 import { Sheet } from "./sheet";
 import { boardLink, formatView, parseView } from "./view";
 
@@ -39,7 +39,9 @@ export function openLibrary(deleted: () => void): void {
 
   function row(board: Board): HTMLElement {
     const link = element("a", { href: boardLink(board.id), onclick: () => sheet.close() }, board.title);
-    const facts = [board.owner, board.public && "public", `changed ${lastChange(board)}`].filter(Boolean).join(" · ");
+    const facts = [isNamed(board.owner) && board.owner, board.public && "public", `changed ${lastChange(board)}`]
+      .filter(Boolean)
+      .join(" · ");
     const remove = button("Delete", "", () => confirmDeleting(board));
     Object.assign(remove, { ariaLabel: `Delete ${board.title}`, hidden: !board.editable });
     return element("li", {}, element("div", {}, link, element("small", {}, facts)), remove);

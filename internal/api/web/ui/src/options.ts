@@ -1,9 +1,10 @@
 // The dialog for a panel's options. It stays open at a mistake, and selects that.
-import { fetchChart, fetchSeries, type Kind, refusedAs } from "./api";
+import { fetchSeries, type Kind, refusedAs } from "./api";
 import { binsFor, USUAL_WIDTH } from "./curve";
 import { button, element } from "./dom";
 import { marked, plainly } from "./explain";
-import { fetchFields, itemsFor, located, Mistake, misspelt } from "./formulas";
+import { checkItems, fetchFields, located, Mistake, misspelt } from "./formulas";
+import { givenHolds } from "./holds";
 import { selector, splitSelectors } from "./series";
 import { field, group, Sheet } from "./sheet";
 import { fill, filledOptions, matchersOnLabels, type Variables } from "./variables";
@@ -16,7 +17,7 @@ const EXAMPLES: Required<Options> = {
   formula: "bearing_temp - ambient_temp",
   where: "mode = 'RUN'",
   with: 'air = air_temp{mast="M1"}',
-  hold: "No limit",
+  hold: "By each sensor's pace",
   states: 'mode{turbine="T7"}',
   band: 'power{site="north"}',
   against: "Time",
@@ -36,7 +37,8 @@ async function check(text: string, options: Options): Promise<void> {
       throw isBadRequest(error) ? new Mistake(option, typed, plainly(error)) : error;
     });
   }
-  await fetchChart({ series: itemsFor(text, options), start: 0n, end: 1n, method: "m4", points: 1 }, signal);
+  await checkItems(text, options, signal);
+  givenHolds(options);
   const unknown = await misspelt(text, options, signal);
   if (unknown) throw unknown;
 }

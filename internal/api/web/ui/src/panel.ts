@@ -8,8 +8,9 @@ import { button, download, element, singleButton, wrappable } from "./dom";
 import { curvesToDraw, linesToDraw } from "./drawing";
 import { explain, plainly } from "./explain";
 import { bands, missingParts, report } from "./failure";
-import { itemsFor, located, Mistake, misspelt } from "./formulas";
+import { located, Mistake, misspelt } from "./formulas";
 import { isBlank, type Trace } from "./gaps";
+import { describeHolds } from "./holds";
 import { briefTime, briefValue } from "./hover";
 import { Legend } from "./legend";
 import { fetchAllFigures } from "./parts";
@@ -38,7 +39,7 @@ export interface PanelActions {
 }
 
 /** What a panel draws beside its lines. */
-type Extras = Pick<Surroundings, "band" | "timelines"> & { bins?: Bins };
+type Extras = Pick<Surroundings, "band" | "timelines"> & Pick<Answer, "bins" | "holds">;
 
 export class Panel {
   readonly root = element("section", { className: "panel" });
@@ -57,6 +58,7 @@ export class Panel {
   private readonly warning = element("p", { className: "warning" });
   private readonly lacking = element("p", { className: "warning", hidden: true });
   private readonly bandKey = element("p", { className: "band", hidden: true });
+  private readonly holdsKey = element("p", { className: "holds", hidden: true });
   private readonly timelines = new Timelines((range) => this.actions.zoom(range));
   readonly optionsButton = singleButton("Options", "Add states, a formula, a band or a curve", () =>
     this.actions.openOptions(this),
@@ -106,6 +108,7 @@ export class Panel {
       element("div", { className: "body" }, host, this.message),
       this.timelines.root,
       this.bandKey,
+      this.holdsKey,
       this.legend.root,
       this.lacking,
       this.warning,
@@ -152,7 +155,7 @@ export class Panel {
     this.held = answer;
     const { range, lines, traces } = answer.bins ? curvesToDraw(answer) : linesToDraw(answer, view, around);
     if (this.root.dataset.state !== "refreshing") this.cost.textContent = "";
-    this.replace("ready", range, lines, traces, view, { ...around, bins: answer.bins });
+    this.replace("ready", range, lines, traces, view, { ...around, bins: answer.bins, holds: answer.holds });
     this.root.classList.add("old-figures");
     this.sayIfEmpty();
     const text = around.lacks.map(({ what, error }) => `${what} ${plainly(error)}`).join(" ");
@@ -165,7 +168,9 @@ export class Panel {
     if (selectors.length === 1 && answer.lines.length > 0) this.doubted = [];
     try {
       const [figures, mistake, ...listings] = await Promise.all([
-        this.lines.length > 0 ? fetchAllFigures(itemsFor(this.filled, this.options), answer, signal) : new Map(),
+        this.lines.length > 0
+          ? fetchAllFigures(answer.formulas?.length ? answer.formulas : selectors, answer, signal)
+          : new Map(),
         this.lines.length > 0 ? undefined : misspelt(this.filled, this.options, signal),
         ...this.doubted.map((text) => fetchSeries([text], 1, signal, "all")),
       ]);
@@ -238,7 +243,7 @@ export class Panel {
     lines: Line[],
     traces: Trace[],
     view: View,
-    { band, bins, timelines = [] }: Extras = {},
+    { band, bins, holds = new Map(), timelines = [] }: Extras = {},
   ): void {
     this.root.dataset.state = state;
     this.root.classList.remove("states-only");
@@ -247,6 +252,7 @@ export class Panel {
     this.range = range;
     this.zone = view.tz;
     [this.band, this.bins] = [band, bins];
+    Object.assign(this.holdsKey, { hidden: holds.size === 0, textContent: holds.size > 0 ? describeHolds(holds) : "" });
     this.bandKey.hidden = !band;
     if (band) {
       const what = `${formatLength(band.every)} means ${this.options.formula ? "for" : "of"} ${titleOf(this.options.band!)}`;

@@ -1,10 +1,14 @@
 // What a panel asks the cluster, and what it settles for.
-import { type Answer, type Question, Refusal } from "./api";
+import { type Answer, type Question, Refusal, refusedAs } from "./api";
 import type { Chart } from "./compact";
 import { binsFor, fetchCurves } from "./curve";
-import { itemsFor } from "./formulas";
+import { distinctDevices } from "./devices";
+import { checkItems, holdOf, itemsFor } from "./formulas";
 import { gapsFor } from "./gaps";
+import { learnHolds } from "./holds";
 import { fetchWholeChart } from "./parts";
+import type { Moment } from "./sensors";
+import { splitSelectors } from "./series";
 import { clamp, parseRelative, type Range } from "./time";
 import type { Options, View } from "./view";
 
@@ -30,9 +34,26 @@ export function questionFor(view: View, range: Range): Question {
   };
 }
 
-/** The question of one panel. It throws at a mistake in the options. */
-export function about(text: string, options: Options, shared: Question): Question {
-  return { ...shared, series: itemsFor(text, options), ...binsFor(options) };
+/** What to ask for some selectors with a panel's options, and how long its inputs hold. It throws at a mistake in those. */
+export async function subjectOf(text: string, options: Options, when: Moment, range: Range, signal: AbortSignal) {
+  try {
+    const [selectors, { holds, moment }] = await Promise.all([
+      options.formula ? distinctDevices(text, signal) : splitSelectors(text),
+      learnHolds(text, options, when, range, signal),
+    ]);
+    return { series: itemsFor(selectors, options, holds), holds, moment };
+  } catch (error) {
+    // The refusal should be of what the user wrote.
+    if (refusedAs(error, "bad_request")) await checkItems(text, options, signal);
+    throw error;
+  }
+}
+
+/** The question of one panel. */
+export async function about(text: string, options: Options, shared: Question, range: Range, signal: AbortSignal) {
+  const [{ start, end, snapshot }, bins] = [shared, binsFor(options)];
+  const { series, holds, moment } = await subjectOf(text, options, { start, end, snapshot }, range, signal);
+  return { question: { ...shared, ...moment, series, bins, hold: bins && holdOf(holds, bins.of) }, holds };
 }
 
 /** Asks again off the grid if the cluster has none yet, and for the bare range if only what lies around it is out of reach. */

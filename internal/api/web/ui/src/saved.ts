@@ -61,14 +61,21 @@ export function linkOf(view: View): string {
 export function viewOf(board: Board, fragment = ""): View {
   const link = board.view?.link;
   const pairs = new URLSearchParams(typeof link === "string" ? link.replace(/^#/, "") : "");
-  for (const [key, value] of new URLSearchParams(fragment.slice(1))) {
+  const given = [...new URLSearchParams(fragment.slice(1))];
+  // With another value of a variable, the panels have other series.
+  if (given.some(([key, value]) => key.startsWith(VARIABLE) && (pairs.get(key) ?? value) !== value))
+    pairs.delete("only");
+  for (const [key, value] of given) {
     // No panel follows a variable that the board lacks, so its box would mislead.
     if (pairs.has(key) || !key.startsWith(VARIABLE)) pairs.set(key, value);
   }
   return { ...parseView(String(pairs)), board: board.id, version: board.version, title: board.title.trim() };
 }
 
+/** In a cluster without tokens, nobody has a name. */
+export const isNamed = (user: string) => user !== "" && user !== "(no token)";
+
 export function lastChange({ changed_by, changed_at }: Board): string {
   const at = new Date(changed_at).toLocaleString("en-GB", { dateStyle: "medium", timeStyle: "medium" });
-  return changed_by ? `by ${changed_by} on ${at}` : `on ${at}`;
+  return isNamed(changed_by) ? `by ${changed_by} on ${at}` : `on ${at}`;
 }

@@ -28,7 +28,7 @@ export interface Line extends Series, Points {
 }
 
 /** The number of points at or before t. */
-export function upTo(points: Points, t: bigint): number {
+export function upTo(points: Pick<Points, "t">, t: bigint): number {
   let count = 0;
   for (let end = points.t.length; count < end; ) {
     const middle = (count + end) >> 1;

@@ -37,7 +37,7 @@ export async function fetchTimelines(series: string[], answer: Answer, signal: A
   if (totalsOf(timelines).size > MOST_STATES) {
     throw new Error(`There are over ${MOST_STATES} distinct values. Choose a mode, a flag or an alarm.`);
   }
-  return timelines;
+  return timelines.filter(({ spans }) => spans.length > 0);
 }
 
 async function fetchSpans(series: string[], { asked, snapshot, headers }: Answer, signal: AbortSignal) {
@@ -45,22 +45,25 @@ async function fetchSpans(series: string[], { asked, snapshot, headers }: Answer
   const { rows } = await fetchTable<Row>("states", { series, ...asked, snapshot }, signal);
   const present = dateOf(headers) ?? now();
   return rows.map(({ name, labels, v, ...times }): Timeline => {
-    const spans = v.map((value, i) => {
+    const spans = v.flatMap((value, i) => {
       const [start, until] = [times.start[i]!, times.end[i]!];
-      // The last state holds to the end of any range, but nobody knows that it will.
-      const end = i === v.length - 1 && start < present && present < until ? present : until;
-      return { start, end, held: end - start, state: stateOf(value) };
+      // The last state holds to the end of any range, but nobody knows that it will. A point from the future is an instant.
+      const known = start >= present && start > asked.start ? start + 1n : present;
+      const end = i === v.length - 1 && known < until ? known : until;
+      return start < end ? [{ start, end, held: end - start, state: stateOf(value) }] : [];
     });
     return { name, labels, spans };
   });
 }
 
-async function fetchWindows(series: string[], { asked, snapshot }: Answer, signal: AbortSignal) {
+async function fetchWindows(series: string[], { asked, snapshot, headers }: Answer, signal: AbortSignal) {
   type Row = { t: bigint[]; duration: bigint[]; v: (string | number)[] };
   const every = (asked.end - asked.start + WINDOWS - 1n) / WINDOWS;
-  const { rows } = await fetchTable<Row>("states", { series, ...asked, snapshot, every: `${every}ns` }, signal);
+  const past = { start: asked.start, end: clamp(dateOf(headers) ?? now(), asked) };
+  if (past.end === past.start) return [];
+  const { rows } = await fetchTable<Row>("states", { series, ...past, snapshot, every: `${every}ns` }, signal);
   return rows.map(({ name, labels, t, duration, v }): Timeline => {
-    const endOf = (start: bigint) => clamp(floorTo(start, every) + every, asked);
+    const endOf = (start: bigint) => clamp(floorTo(start, every) + every, past);
     const spans = t.map((start, i) => ({ start, end: endOf(start), held: duration[i]!, state: stateOf(v[i]!) }));
     return { name, labels, spans };
   });

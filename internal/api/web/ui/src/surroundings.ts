@@ -2,15 +2,18 @@
 import { type Answer, fetchSeries, type Kind } from "./api";
 import { type Band, fetchBand } from "./band";
 import { type Edges, fetchEdges } from "./edges";
-import { itemsFor } from "./formulas";
 import { learnPaces, type Paces } from "./pace";
+import { subjectOf } from "./questions";
 import { splitSelectors } from "./series";
 import { fetchTimelines, type Timeline } from "./states";
+import { fetchHolding, type HoldsOn } from "./stops";
 import type { Options, View } from "./view";
 
 export interface Surroundings {
   edges: Edges;
   paces?: Paces;
+  /** Set for a formula. */
+  holdsOn?: HoldsOn;
   timelines?: Timeline[];
   band?: Band;
   /** What the chart must do without, and why. */
@@ -18,6 +21,7 @@ export interface Surroundings {
 }
 
 const NO_PACES = "Lines may break where there is no outage, as the sensors' pace could not be read.";
+const NO_STOPS = "Points are not joined, as the times at which the formula holds could not be read.";
 
 export async function fetchSurroundings(
   answer: Answer,
@@ -29,15 +33,26 @@ export async function fetchSurroundings(
   const lacks: Surroundings["lacks"] = [];
   if (answer.bins) return { edges: new Map(), lacks };
   const without = (what: string) => (error: unknown) => void lacks.push({ what, error });
-  const [edges, paces, timelines, band] = await Promise.all([
+  const joinNone = (error: unknown): HoldsOn => {
+    without(NO_STOPS)(error);
+    return () => false;
+  };
+  const [edges, paces, holdsOn, timelines, band] = await Promise.all([
     fetchEdges(answer, signal),
     view.gaps === "auto" ? learnPaces(answer, signal).catch(without(NO_PACES)) : undefined,
+    options.formula && answer.lines.length > 0 ? fetchHolding(answer, signal).catch(joinNone) : undefined,
     timelinesFor(answer, text, options, signal).catch(without("No states.")),
-    options.band ? fetchBand(itemsFor(options.band, options), answer, signal).catch(without("No band.")) : undefined,
+    options.band ? bandFor(answer, options.band, options, signal).catch(without("No band.")) : undefined,
   ]);
   if (options.states && timelines?.length === 0)
-    without("No states.")(`Nothing that ${options.states} matches has begun by then.`);
-  return { edges, paces, timelines, band, lacks };
+    without("No states.")(`Nothing that ${options.states} matches has a known state then.`);
+  return { edges, paces, holdsOn, timelines, band, lacks };
+}
+
+async function bandFor(answer: Answer, fleet: string, options: Options, signal: AbortSignal) {
+  const { asked, snapshot } = answer;
+  const { series } = await subjectOf(fleet, options, { ...asked, snapshot }, asked, signal);
+  return fetchBand(series, answer, signal);
 }
 
 /** The states that the options name, and those of the panel's selectors that pick only text. */

@@ -52,12 +52,14 @@ export function parseDuration(text: string): bigint {
   return sum;
 }
 
-/** A length of time in its two largest units, such as 2h 5m. What is smaller is dropped. */
+/** A length of time down to its seconds, such as 1d 59m, or else in its two largest units. What is smaller is dropped. */
 export function formatLength(length: bigint): string {
-  const names = ["d", "h", "m", "s", "ms", "us", "ns"];
-  const [large = "ns", small = "ns"] = names.filter((name) => UNITS.get(name)! <= length);
-  const rest = (length % UNITS.get(large)!) / UNITS.get(small)!;
-  return `${length / UNITS.get(large)!}${large}${rest > 0n ? ` ${rest}${small}` : ""}`;
+  const names = ["d", "h", "m", "s", "ms", "us", "ns"].filter((name) => UNITS.get(name)! <= length);
+  const parts = names.slice(0, Math.max(2, names.indexOf("s") + 1)).map((name, i) => {
+    const count = (i > 0 ? length % UNITS.get(names[i - 1]!)! : length) / UNITS.get(name)!;
+    return count > 0n ? `${count}${name}` : "";
+  });
+  return parts.filter(Boolean).join(" ") || "0ns";
 }
 
 /** Reads now, now-1h or now+5m as a distance from now. Any other form gives undefined. */

@@ -217,8 +217,9 @@ function placeUnder(event: PointerEvent, lane: Lane): Place | undefined {
 function describe({ lane, span, others = [] }: Place, range: Range, zone: string): string {
   const [length, from] = [span.end - span.start, formatTime(span.start, zone)];
   const cut = span.start === range.start || span === lane.spans.at(-1);
+  const to = formatTime(span.end, zone);
   const held = `${cut ? "at least " : ""}${formatLength(span.held)}`;
   const when = span.held < length ? `${formatLength(span.held)} of the ${formatLength(length)}` : held;
   const beside = others.length > 0 ? `, beside ${others.map(stateName).join(", ")}` : "";
-  return `${lane.title}: ${stateName(span.state)} for ${when} from ${from}${beside}`;
+  return `${lane.title}: ${stateName(span.state)} for ${when} from ${from} to ${to}${beside}`;
 }

@@ -83,11 +83,27 @@ export function loosen(text: string, variables: Variables): string {
 
 const placeholder = (label: string) => `${labelText(label)}=$${labelText(label)}`;
 
-/** Adds variables to the selectors that fix none of their labels, as far as their series have those. */
-export async function bind(text: string, labels: string[], labelsOf: (selector: string) => Promise<string[]>) {
+const names = (text: string, label: string) => matchersOf(text, label).length > 0;
+
+/**
+ * Whether a selector stands for a whole, such as a farm, that one of its parts is compared with. That part is named by a
+ * narrower label: in the same panel, or else on the same board if the selector names its whole.
+ */
+function isWhole(selector: string, label: string, labels: string[], panel: string, board: string): boolean {
+  const narrowest = labels.map((one) => names(selector, one)).lastIndexOf(true);
+  return narrowest < labels.indexOf(label) && (names(panel, label) || (narrowest >= 0 && names(board, label)));
+}
+
+/** Adds variables to the selectors that fix none of their labels, as far as their series have those. board is all panels' text. */
+export async function bind(
+  text: string,
+  labels: string[],
+  labelsOf: (selector: string) => Promise<string[]>,
+  board = "",
+) {
   if (labels.length === 0) return text;
   const bound = splitSelectors(text).map(async (selector) => {
-    const unnamed = labels.filter((label) => matchersOf(selector, label).length === 0);
+    const unnamed = labels.filter((label) => !names(selector, label) && !isWhole(selector, label, labels, text, board));
     const fixed = labels.some((label) => matchersOf(selector, label).some(({ variable }) => !variable));
     if (fixed || unnamed.length === 0) return selector;
     const present = await labelsOf(rewrite(selector, ({ variable }) => (variable ? "" : undefined)));

@@ -91,6 +91,9 @@ export async function downloadCSV(page: Page): Promise<string[]> {
   return (await readFile(await download.path(), "utf8")).trimEnd().split("\r\n");
 }
 
+export const shows = (page: Page, part: string, text: string | RegExp) =>
+  page.locator(part, { hasText: text }).first().waitFor();
+
 export const cost = (page: Page) => page.locator(".cost:not(:empty)").first().innerText();
 
 /** Moves the mouse to a share of a chart's width and height. */

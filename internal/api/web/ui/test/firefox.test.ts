@@ -96,3 +96,23 @@ test("Firefox charts, sorts, zooms, singles out, searches, exports and follows",
   assert.match(await file, /^series,time,value\r\n.*,1\r\n.*,777\r\n$/);
   assert.deepEqual(problems, []);
 });
+
+test("Firefox draws a formula neither in a stop nor after a sensor has died", { timeout: 180_000 }, async () => {
+  await write(cluster, [
+    ...repeat(60, (i) => `pump,id=P1 air=${i}${i < 40 ? ",heat=90" : ""} ${second(60 * i)}`),
+    ...[0, 10, 14].map((minute, i) => `pump,id=P1 mode="${i === 1 ? "STOP" : "RUN"}" ${second(60 * minute)}`),
+  ]);
+  const page = await browser.newPage();
+  const view = new URLSearchParams({ panel: "heat; air", formula: "heat - air", where: "mode = 'RUN'" });
+  await page.goto(`${cluster.url}/#${view}&${HOUR_2010}`);
+  await page.waitForSelector(".panel[data-state=ready] .plot[aria-busy=false]");
+  const drawn = await page.$eval("canvas.traces", (canvas) =>
+    [5.5, 12, 30.5, 50].map((minute) =>
+      canvas
+        .getContext("2d")!
+        .getImageData((minute / 60) * canvas.width, 0, 1, canvas.height)
+        .data.some(Boolean),
+    ),
+  );
+  assert.deepEqual(drawn, [true, false, true, false]);
+});

@@ -2,7 +2,20 @@
 import assert from "node:assert/strict";
 import { after, before, test } from "node:test";
 import type { Browser, Page } from "playwright-core";
-import { cost, downloadCSV, drag, HOUR_2010, hover, inked, pageTests, repeat, second, settled, visit } from "./driver";
+import {
+  cost,
+  downloadCSV,
+  drag,
+  HOUR_2010,
+  hover,
+  inked,
+  pageTests,
+  repeat,
+  second,
+  settled,
+  shows,
+  visit,
+} from "./driver";
 import { type Cluster, startBrowser, startCluster, write } from "./rig";
 
 const ODD = '<img src=x onerror=alert(1)>","start":[1]';
@@ -31,8 +44,6 @@ after(() => Promise.all([browser?.close(), cluster?.stop()]));
 
 const link = (...panels: Record<string, string>[]) =>
   [...panels.map((keys) => new URLSearchParams(keys)), HOUR_2010].join("&");
-const shows = (page: Page, part: string, text: string | RegExp) =>
-  page.locator(part, { hasText: text }).first().waitFor();
 const press = async (page: Page, ...keys: string[]) => {
   for (const key of keys) await page.keyboard.press(key);
 };

@@ -12,6 +12,7 @@ export class Provider {
   url = "";
   /** What is wrong with the tokens that it issues. */
   flaw: { claims?: object; signature?: "none" | "foreign" } = {};
+  lifeSeconds = 3600;
   private key = newKey();
   private readonly visits = new Map<string, URLSearchParams>();
   private readonly server = createServer((request, response) => this.serve(request, response));
@@ -31,7 +32,7 @@ export class Provider {
 
   private issue(nonce: string | null): string {
     const { claims, signature } = this.flaw;
-    const exp = Math.floor(Date.now() / 1000) + 3600;
+    const exp = Math.floor(Date.now() / 1000) + this.lifeSeconds;
     const head = encode({ alg: signature === "none" ? "none" : "RS256", kid: this.key.kid });
     const body = encode({ iss: this.url, aud: "shardline", sub: "ann", groups: ["north"], exp, nonce, ...claims });
     const { privateKey } = signature === "foreign" ? newKey() : this.key;

@@ -2,7 +2,7 @@
 import assert from "node:assert/strict";
 import { after, before } from "node:test";
 import type { Browser, Page } from "playwright-core";
-import { pageTests, settled } from "./driver";
+import { pageTests, settled, shows } from "./driver";
 import { Provider } from "./provider";
 import { type Cluster, startBrowser, startCluster, write } from "./rig";
 
@@ -49,6 +49,42 @@ pageTest(
     }
   },
 );
+
+pageTest("a sign-in that expires on a live view takes the chart away, and a new one brings it back", async (page) => {
+  await page.goto(`${cluster.url}/${VIEW}&live=1`);
+  provider.lifeSeconds = 15;
+  await signIn(page);
+  await shows(page, ".legend", "north");
+  provider.lifeSeconds = 3600;
+  await page.getByRole("dialog").getByText("That token was refused").waitFor({ timeout: 100_000 });
+  await page.keyboard.press("Escape");
+  await shows(page, ".message", "Sign in to see this");
+  assert.equal(await page.locator(".legend tr").count(), 0);
+  await page.getByRole("button", { name: "Sign in" }).click();
+  await signIn(page);
+  await shows(page, ".legend", "north");
+  assert.equal(page.url(), `${cluster.url}/${VIEW}&live=1`);
+});
+
+pageTest("signing out of a live view forgets the token and the data, and asks nothing more", async (page) => {
+  await page.clock.install();
+  await page.goto(`${cluster.url}/${VIEW}&live=5`);
+  await signIn(page);
+  await shows(page, ".legend", "north");
+  await page.getByRole("button", { name: "Sign out" }).click();
+  await shows(page, ".message", "Sign in to see this");
+  assert.equal(
+    await page.locator("#status").textContent(),
+    "No chart could be read. The range is fixed: only points inside it appear.",
+  );
+  const asked: string[] = [];
+  page.on("request", (request) => asked.push(new URL(request.url()).pathname));
+  await page.clock.runFor(60_000);
+  await page.evaluate(() => fetch("ping").then(() => undefined));
+  assert.deepEqual(asked, ["/ping"]);
+  assert.equal(await page.evaluate(() => sessionStorage.length), 0);
+  assert.doesNotMatch(await page.content(), /north/);
+});
 
 pageTest("an expired, foreign or unsigned token signs nobody in, nor does a link from elsewhere", async (page) => {
   await page.goto(`${cluster.url}/?code=x&state=y${VIEW}`);

@@ -39,7 +39,7 @@ test("no two states of a panel share a colour", () => {
   assert.equal(new Set(states.map((state) => colors.of(state))).size, states.length);
 });
 
-test("a length has its two largest units", () => {
+test("a length goes down to its seconds, or has two units", () => {
   const lengths = [1n, 1001n, SECOND, HOUR + SECOND, 49n * HOUR + SECOND];
-  assert.deepEqual(lengths.map(formatLength), ["1ns", "1us 1ns", "1s", "1h", "2d 1h"]);
+  assert.deepEqual(lengths.map(formatLength), ["1ns", "1us 1ns", "1s", "1h 1s", "2d 1h 1s"]);
 });

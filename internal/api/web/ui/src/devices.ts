@@ -1,0 +1,28 @@
+// The devices of a formula. Several of a panel's selectors may pick the same one, which must get only one line.
+import { fetchSeries } from "./api";
+import { orAll } from "./formulas";
+import { labelMatchers, matcher, splitSelectors } from "./series";
+import { allWith, NAME } from "./words";
+
+const MOST_SERIES = 10_000;
+
+/** Selectors that pick the same devices as a panel's, and each only once. */
+export async function distinctDevices(text: string, signal: AbortSignal): Promise<string[]> {
+  const selectors = [...new Set(splitSelectors(text))].map(orAll);
+  if (selectors.length < 2) return selectors;
+  const listings = selectors.map(async (selector) => {
+    const { series } = await fetchSeries([selector], MOST_SERIES, signal, "all");
+    return { selector, devices: new Map(series.map((one) => [labelMatchers(one).join(), one])) };
+  });
+  const picks = (await Promise.all(listings)).sort((a, b) => b.devices.size - a.devices.size);
+  const seen = new Set<string>();
+  return picks.flatMap(({ selector, devices }) => {
+    const fresh = [...devices].filter(([key]) => !seen.has(key));
+    for (const [key] of fresh) seen.add(key);
+    if (fresh.length === devices.size) return [selector];
+    const labels = [...new Set([...devices.values()].flatMap((one) => [...one.labels.keys()]))];
+    return fresh.map(([, one]) =>
+      allWith([matcher(NAME, "=", one.name), ...labels.map((key) => matcher(key, "=", one.labels.get(key) ?? ""))]),
+    );
+  });
+}
