@@ -140,40 +140,40 @@ func newServer(cfg Config) *server {
 	s.metrics = newMetrics(s)
 	s.Line.Use(write.Way{Cluster: cfg.Writer, Homes: s.knownHomes, LacksText: cfg.LacksText, Turns: cfg.Turns, Count: s.count, Contain: s.contain})
 
-	s.route("/health", "GET", probe, s.status(cfg.Health, "pass"))
-	s.route("/ready", "GET", probe, s.status(cfg.Ready, "ready"))
-	s.route("/ping", "GET", probe, s.ping)
-	s.route("/metrics", "GET", reader, aboutAll(s.mount(promhttp.HandlerFor(cfg.Metrics, promhttp.HandlerOpts{}))))
+	s.route("/health", "GET", probe, byStep, s.status(cfg.Health, "pass"))
+	s.route("/ready", "GET", probe, byStep, s.status(cfg.Ready, "ready"))
+	s.route("/ping", "GET", probe, byStep, s.ping)
+	s.route("/metrics", "GET", reader, byStep, aboutAll(s.mount(promhttp.HandlerFor(cfg.Metrics, promhttp.HandlerOpts{}))))
 
 	for _, path := range linePaths {
-		s.route(path, "POST", writer, forInflux(s.writing(s.writeLines)))
+		s.route(path, "POST", writer, byStep, forInflux(s.writing(s.writeLines)))
 	}
-	s.route("/api/v1/write", "POST", writer, s.writing(s.writeRemote))
-	s.route("/api/v1/bulk", "POST", writer, s.writing(s.writeBulk))
+	s.route("/api/v1/write", "POST", writer, byStep, s.writing(s.writeRemote))
+	s.route("/api/v1/bulk", "POST", writer, byStep, s.writing(s.writeBulk))
 
-	s.route("/api/v1/chart", "POST", reader, s.chart)
-	s.route("/api/v1/aggregate", "POST", reader, s.aggregate)
-	s.route("/api/v1/states", "POST", reader, s.states)
-	s.route("/api/v1/export", "POST", reader, s.export)
-	s.route("/api/v1/table/{name}", "", reader, s.table)
-	s.route("/api/v1/series", "GET", reader, s.listSeries)
-	s.route("/api/v1/labels", "GET", reader, s.listLabels)
-	s.route("/api/v1/labels/{name}/values", "GET", reader, s.listValues)
-	s.route("/api/v1/values", "GET", reader, s.listValues)
-	s.route("/api/v1/gateways", "GET", reader, inJSON(s.listGateways))
-	s.route("/query", "", reader, s.joined(s.mount(cfg.InfluxQL)))
+	s.route("/api/v1/chart", "POST", reader, byStep, s.chart)
+	s.route("/api/v1/aggregate", "POST", reader, byStep, s.aggregate)
+	s.route("/api/v1/states", "POST", reader, byStep, s.states)
+	s.route("/api/v1/export", "POST", reader, byStep, s.export)
+	s.route("/api/v1/table/{name}", "", reader, byStep, s.table)
+	s.route("/api/v1/series", "GET", reader, byStep, s.listSeries)
+	s.route("/api/v1/labels", "GET", reader, byStep, s.listLabels)
+	s.route("/api/v1/labels/{name}/values", "GET", reader, byStep, s.listValues)
+	s.route("/api/v1/values", "GET", reader, byStep, s.listValues)
+	s.route("/api/v1/gateways", "GET", reader, brief, s.inJSON(s.listGateways))
+	s.route("/query", "", reader, byStep, s.joined(s.mount(cfg.InfluxQL)))
 
-	s.route("/api/v1/sign-in", "", anyone, inJSON(s.signIn))
-	s.route("/api/v1/boards", "GET", reader, inJSON(s.listBoards))
-	s.route("/api/v1/boards/{id}", "", reader, inJSON(s.board))
+	s.route("/api/v1/sign-in", "", anyone, brief, s.inJSON(s.signIn))
+	s.route("/api/v1/boards", "GET", reader, brief, s.inJSON(s.listBoards))
+	s.route("/api/v1/boards/{id}", "", reader, brief, s.inJSON(s.board))
 
-	s.route("/api/v1/admin/seal", "POST", admin, s.joined(s.seal))
-	s.route("/api/v1/admin/delete", "POST", admin, s.joined(s.delete))
-	s.route("/api/v1/admin/replace", "POST", admin, s.joined(s.replace))
-	s.route("/api/v1/admin/baton", "POST", admin, s.joined(s.baton))
-	s.route("/api/v1/admin/", "", admin, s.mount(cfg.Admin))
-	s.route("/api/", "", anyone, s.mount(nil))
-	s.route("/", "GET", anyone, s.mount(cfg.Page))
+	s.route("/api/v1/admin/seal", "POST", admin, byStep, s.joined(s.seal))
+	s.route("/api/v1/admin/delete", "POST", admin, byStep, s.joined(s.delete))
+	s.route("/api/v1/admin/replace", "POST", admin, byStep, s.joined(s.replace))
+	s.route("/api/v1/admin/baton", "POST", admin, byStep, s.joined(s.baton))
+	s.route("/api/v1/admin/", "", admin, byStep, s.mount(cfg.Admin))
+	s.route("/api/", "", anyone, byStep, s.mount(nil))
+	s.route("/", "GET", anyone, byStep, s.mount(cfg.Page))
 	return s
 }
 
@@ -199,11 +199,11 @@ type server struct {
 // handler answers a request, or returns the error to answer with.
 type handler func(w *response, r *http.Request) error
 
-// route serves a path to those who have the role. An empty method is any.
-func (s *server) route(path, method string, needs role, serve handler) {
+// route serves a path to those who have the role, and gives each request its meter. An empty method is any.
+func (s *server) route(path, method string, needs role, within time.Duration, serve handler) {
 	s.routes = append(s.routes, Route{path, cmp.Or(method, "GET"), needs.String()})
 	observe := s.metrics.forRoute(path)
-	if needs == reader {
+	if serve = s.metered(needs, within, serve); needs == reader {
 		serve = s.reading(serve)
 	}
 	s.mux.HandleFunc(path, func(out http.ResponseWriter, r *http.Request) {

@@ -2,38 +2,11 @@ package api
 
 import (
 	"context"
-	"io"
 	"net/http"
 	"strconv"
 
 	"github.com/shardline/shardline/internal/api/accounts"
-	"github.com/shardline/shardline/internal/model/chart"
 )
-
-// inJSON serves a request that has a small answer, within the usual timeout.
-func inJSON(serve func(ctx context.Context, w *response, r *http.Request) (any, error)) handler {
-	return func(w *response, r *http.Request) error {
-		ctx, cancel := context.WithTimeout(r.Context(), chart.DefaultTimeout)
-		defer cancel()
-		answer, err := serve(ctx, w, r)
-		if err == nil {
-			w.Header().Set("Cache-Control", "no-store")
-			w.json(http.StatusOK, answer)
-		}
-		return err
-	}
-}
-
-func readSmall(r *http.Request, limit int, into any) error {
-	body, err := io.ReadAll(io.LimitReader(r.Body, int64(limit)+1))
-	switch {
-	case err != nil:
-		return badField("body", "%v", err)
-	case len(body) > limit:
-		return failf(http.StatusRequestEntityTooLarge, "the body has more than %d KiB", limit>>10)
-	}
-	return decodeStrictly(body, into, "body")
-}
 
 func (s *server) listBoards(ctx context.Context, _ *response, r *http.Request) (any, error) {
 	if s.Boards == nil {
@@ -52,7 +25,7 @@ func (s *server) board(ctx context.Context, w *response, r *http.Request) (any, 
 		return s.Boards.Get(ctx, id)
 	case http.MethodPut:
 		var draft accounts.Draft
-		if err := readSmall(r, accounts.MaxBoardBytes, &draft); err != nil {
+		if err := s.readSmall(w, r, accounts.MaxBoardBytes, &draft); err != nil {
 			return nil, err
 		}
 		return s.Boards.Save(ctx, id, &draft)

@@ -75,6 +75,14 @@ func (l *selectorList) addDerived(item *itemJSON, place string) (err error) {
 			return badField(place+".where", "%v", err)
 		}
 	}
+	for _, in := range formulas.Inputs {
+		if in.Text.Op != "=~" {
+			continue
+		}
+		if err := l.budget.AddSearch(in.Text.Operand); err != nil {
+			return badField(place, "%v", err)
+		}
+	}
 	if d.Hold, err = parseLength(item.Hold, place+".hold"); err != nil {
 		return err
 	}

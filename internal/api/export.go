@@ -124,7 +124,7 @@ func (s *server) streamExport(w *response, r *http.Request, querier Querier, sco
 	var layout *flat.Layout
 	table := tableOf(r)
 	if table != nil {
-		if layout, err = table.exportLayout(r, querier, scope); err != nil {
+		if layout, err = table.exportLayout(w, r, querier, scope); err != nil {
 			return err
 		}
 	}

@@ -21,14 +21,14 @@ import (
 
 func (s *server) readLookup(w *response, r *http.Request) (scope *chart.Scope, limit int, err error) {
 	text := strings.ReplaceAll(r.URL.RawQuery, "%7e", "~")
-	err = s.parseQuery(w, isWeighty([]byte(text), "%7E"), func() (err error) {
-		scope, limit, err = parseLookup(r)
+	err = s.parseQuery(w, isWeighty([]byte(text), "%7E"), func(p *parsing) (err error) {
+		scope, limit, err = parseLookup(r, p)
 		return err
 	})
 	return scope, limit, err
 }
 
-func parseLookup(r *http.Request) (scope *chart.Scope, limit int, err error) {
+func parseLookup(r *http.Request, p *parsing) (scope *chart.Scope, limit int, err error) {
 	params, err := url.ParseQuery(r.URL.RawQuery)
 	if err != nil {
 		return nil, 0, badField("query string", "%v", err)
@@ -37,7 +37,7 @@ func parseLookup(r *http.Request) (scope *chart.Scope, limit int, err error) {
 	if err != nil {
 		return nil, 0, err
 	}
-	selectors := selectorList{scope: scope}
+	selectors := selectorList{scope: scope, parsing: p}
 	for _, text := range slices.Concat(params["match"], params["match[]"]) {
 		if err := selectors.add(text, "match"); err != nil {
 			return nil, 0, err

@@ -91,7 +91,7 @@ func (m *measured) hold(p []byte) (err error) {
 			m.head, m.inHead = append(m.head, bytes.Clone(p)), m.inHead+n
 			return nil
 		}
-		if m.tail, err = s.newSpoolFile(m.w.request.Context(), m.w.client); err != nil {
+		if m.tail, err = s.newSpoolFile(m.w); err != nil {
 			m.tail = nil
 		}
 	}

@@ -18,6 +18,9 @@ import (
 	"github.com/shardline/shardline/internal/model/series"
 )
 
+// jsonWeight is about the memory that a byte of JSON takes once it is parsed.
+const jsonWeight = 8
+
 // scopeJSON is the body of an export.
 type scopeJSON struct {
 	Series   []json.RawMessage `json:"series"`
@@ -27,7 +30,11 @@ type scopeJSON struct {
 	Timeout  string            `json:"timeout"`
 	Type     string            `json:"type"`
 	Within   string            `json:"within"`
+
+	parsing *parsing // may be nil
 }
+
+func (in *scopeJSON) parsedIn(p *parsing) { in.parsing = p }
 
 // chartJSON is the body of a chart request.
 type chartJSON struct {
@@ -62,11 +69,14 @@ func readQuery[Q any](s *server, w *response, r *http.Request, dst any, parse fu
 		return query, now, err
 	}
 	defer in.close()
-	text, err := in.readAll(r.Context(), nil, 8)
+	text, err := in.readAll(r.Context(), nil, jsonWeight)
 	if err != nil {
 		return query, now, err
 	}
-	err = s.parseQuery(w, isWeighty(text, `\u007`), func() (err error) {
+	err = s.parseQuery(w, isWeighty(text, `\u007`), func(p *parsing) (err error) {
+		if scope, ok := dst.(interface{ parsedIn(*parsing) }); ok {
+			scope.parsedIn(p)
+		}
 		if err = decodeStrictly(text, dst, "body"); err == nil {
 			now = time.Now()
 			query, err = parse(now)
@@ -170,7 +180,7 @@ func (in *scopeJSON) parse(now time.Time) (*chart.Scope, error) {
 	if len(in.Series) == 0 {
 		return nil, badField("series", "it must list at least one selector or series")
 	}
-	selectors := selectorList{scope: scope}
+	selectors := selectorList{scope: scope, parsing: in.parsing}
 	for i, item := range in.Series {
 		where := "series[" + strconv.Itoa(i) + "]"
 		switch item[0] {
@@ -190,13 +200,14 @@ func (in *scopeJSON) parse(now time.Time) (*chart.Scope, error) {
 	return scope, cmp.Or(selectors.narrow(in.Within), setKinds(scope, in.Type, series.NumbersElseText))
 }
 
-// selectorList prices selectors as it adds them to a scope, so that a request is refused before any is compiled.
+// selectorList prices selectors and patterns as it adds them to a scope, so that a request is refused before they are all compiled.
 type selectorList struct {
-	scope  *chart.Scope
-	texts  []string // those of formulas too
-	fields []string // where each came from
-	bytes  int
-	budget selector.Budget
+	scope   *chart.Scope
+	texts   []string // those of formulas too
+	fields  []string // where each came from
+	bytes   int
+	budget  selector.Budget
+	parsing *parsing
 }
 
 func (l *selectorList) add(text, field string) error {
@@ -213,7 +224,7 @@ func (l *selectorList) price(text, field string) error {
 		return badField(field, "%.100q is refused: %v", text, err)
 	}
 	l.texts, l.fields = append(l.texts, text), append(l.fields, field)
-	return nil
+	return l.parsing.pause(l.scope)
 }
 
 // compile checks the syntax of all that were added.
@@ -221,6 +232,9 @@ func (l *selectorList) compile() error {
 	for i, text := range l.texts {
 		if _, err := selector.Parse(text); err != nil {
 			return badField(l.fields[i], "%.100q is not a valid selector: %.300s", text, err.Error())
+		}
+		if err := l.parsing.pause(l.scope); err != nil {
+			return err
 		}
 	}
 	return nil

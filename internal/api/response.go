@@ -31,6 +31,7 @@ type response struct {
 	control *http.ResponseController
 	status  int
 	request *http.Request
+	meter   meter
 	held    *measured // nil unless the answer must state its length
 	// unread is the request's body, while some of it may be on its way.
 	unread io.Reader

@@ -33,7 +33,7 @@ type outbox struct {
 
 var pieces pool[[pieceBytes]byte]
 
-// send writes the chunks as the body of a 200, and calls release, if not nil, as soon as it can.
+// send writes the chunks as the body of a 200, and calls release, if not nil, as soon as it can. The meter is emptied then too.
 func (s *server) send(w *response, chunks source, release func()) {
 	o := &outbox{server: s, w: w, source: chunks, release: release}
 	defer o.close()
@@ -52,7 +52,7 @@ func (s *server) send(w *response, chunks source, release func()) {
 		if left > 0 {
 			timer.Reset(left)
 		}
-		if _, err := w.write(piece[:n], pace); err != nil {
+		if _, err := w.write(piece[:n], pace); err != nil || w.request.Method == http.MethodHead { // whose writes never fail
 			return
 		}
 		if timer.Stop() {
@@ -118,6 +118,7 @@ func (o *outbox) releaseAnswer() {
 		return
 	}
 	o.source = nil
+	defer o.w.meter.release()
 	if o.release != nil {
 		defer o.release()
 	}
@@ -140,7 +141,7 @@ func (o *outbox) spool() {
 }
 
 func (o *outbox) fillFile() (err error) {
-	o.file, err = o.server.newSpoolFile(o.w.request.Context(), o.w.client)
+	o.file, err = o.server.newSpoolFile(o.w)
 	if err != nil {
 		return err
 	}

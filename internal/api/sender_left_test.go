@@ -136,7 +136,7 @@ func TestAWriteThatCannotBeKeptIsCounted(t *testing.T) {
 
 func TestAWriteThatFailsBeforeItsSenderCanLeaveIsCounted(t *testing.T) {
 	s := newServer(Config{})
-	s.route("/fails", "POST", writer, s.writing(func(context.Context, *response, *http.Request, *post) error { return errNoMemory }))
+	s.route("/fails", "POST", writer, byStep, s.writing(func(context.Context, *response, *http.Request, *post) error { return errNoMemory }))
 	server := httptest.NewUnstartedServer(Handler{s})
 	server.Listener = socket.Limit(server.Config, server.Listener, socket.Limits{Open: 9, Kept: 9, HeaderBytes: 1 << 20})
 	server.Start()

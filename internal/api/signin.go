@@ -10,7 +10,7 @@ import (
 const maxSignInBytes = 16 << 10
 
 // signIn tells a GET whether there is single sign-on. A POST begins it, or with a code finishes it.
-func (s *server) signIn(ctx context.Context, _ *response, r *http.Request) (any, error) {
+func (s *server) signIn(ctx context.Context, w *response, r *http.Request) (any, error) {
 	if r.Method != http.MethodPost {
 		return map[string]bool{"single_sign_on": s.Provider != nil}, nil
 	}
@@ -18,7 +18,7 @@ func (s *server) signIn(ctx context.Context, _ *response, r *http.Request) (any,
 		return nil, failf(http.StatusNotFound, "this node has no --oidc-issuer")
 	}
 	var visit accounts.SignIn
-	if err := readSmall(r, maxSignInBytes, &visit); err != nil {
+	if err := s.readSmall(w, r, maxSignInBytes, &visit); err != nil {
 		return nil, err
 	}
 	if visit.Code == "" {

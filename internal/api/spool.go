@@ -1,7 +1,6 @@
 package api
 
 import (
-	"context"
 	"errors"
 	"os"
 	"sync"
@@ -60,13 +59,13 @@ type spoolFile struct {
 
 	server         *server
 	client         string
-	size           int64
+	size, memory   int64
 	freeDescriptor func()
 }
 
-func (s *server) newSpoolFile(ctx context.Context, client string) (_ *spoolFile, err error) {
-	f := &spoolFile{server: s, client: client}
-	if !s.spoolMemory.take(client, pieceBytes, s.MemoryBytes/2) {
+func (s *server) newSpoolFile(w *response) (_ *spoolFile, err error) {
+	f := &spoolFile{server: s, client: w.client, memory: pieceBytes + urlCopies*int64(len(w.request.URL.RawQuery))}
+	if !s.spoolMemory.take(f.client, f.memory, s.MemoryBytes/2) {
 		return nil, errManyReaders
 	}
 	defer func() {
@@ -74,7 +73,7 @@ func (s *server) newSpoolFile(ctx context.Context, client string) (_ *spoolFile,
 			f.close()
 		}
 	}()
-	if f.freeDescriptor = socket.BorrowDescriptor(ctx); f.freeDescriptor == nil {
+	if f.freeDescriptor = socket.BorrowDescriptor(w.request.Context()); f.freeDescriptor == nil {
 		return nil, errNoDescriptor
 	}
 	if f.File, err = os.CreateTemp(s.SpoolDir, "shardline-answer-"); err != nil {
@@ -107,7 +106,7 @@ func (f *spoolFile) close() {
 		f.freeDescriptor()
 	}
 	f.server.spoolDisk.give(f.client, f.size)
-	f.server.spoolMemory.give(f.client, pieceBytes)
+	f.server.spoolMemory.give(f.client, f.memory)
 }
 
 // warnOfUnspooled logs no more often than refusals are.

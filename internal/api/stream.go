@@ -5,6 +5,7 @@ import (
 	"io"
 	"iter"
 	"runtime"
+	"slices"
 )
 
 // mounted is the ResponseWriter of a handler from another package, which finds these methods by their names.
@@ -25,7 +26,7 @@ func (m mounted) Stream(encode func(io.Writer), release func()) {
 	m.server.send(m.response, newStreamSource(encode), release)
 }
 
-// streamSource makes a chunk of each write of an encoder, which runs only while a chunk is asked for.
+// streamSource makes chunks of the writes of an encoder, which runs only while a chunk is asked for.
 type streamSource struct {
 	pull func() (*bytes.Buffer, bool)
 	stop func()
@@ -48,10 +49,12 @@ func (s *streamSource) close() { s.stop() }
 type yielder func(*bytes.Buffer) bool
 
 func (yield yielder) Write(p []byte) (int, error) {
-	chunk := buffers.get()
-	chunk.Write(p)
-	if !yield(chunk) {
-		return 0, io.ErrClosedPipe
+	for part := range slices.Chunk(p, 4*pieceBytes) { // or a large write would be held twice
+		chunk := buffers.get()
+		chunk.Write(part)
+		if !yield(chunk) {
+			return 0, io.ErrClosedPipe
+		}
 	}
 	return len(p), nil
 }

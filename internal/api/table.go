@@ -136,9 +136,12 @@ func sortedUnion(a, b []string) []string {
 }
 
 // setLabels completes the layout of a table of some series.
-func (o *tableOptions) setLabels(layout *flat.Layout, all []series.Series) error {
+func (o *tableOptions) setLabels(w *response, layout *flat.Layout, all []series.Series) error {
 	layout.Labels = sortedUnion(o.labels, flat.LabelsOf(all))
-	return checkColumns(len(layout.Labels) + len(layout.Columns))
+	if err := checkColumns(len(layout.Labels) + len(layout.Columns)); err != nil {
+		return err
+	}
+	return w.meter.Take(w.request.Context(), o.ColumnBytes(layout.Labels))
 }
 
 func checkColumns(n int) error {
@@ -160,10 +163,16 @@ func (s *server) sendFlat(w *response, opts *tableOptions, table *flat.Table, re
 	if opts.wide {
 		fields := sortedUnion(opts.fields, flat.NamesOf(table.Series))
 		if err = checkColumns(len(fields) * (len(table.Columns) - 1)); err == nil {
+			err = w.meter.Take(w.request.Context(), opts.ColumnBytes(fields)*int64(len(table.Columns)-1))
+		}
+		if err == nil {
 			table = table.Widen(fields)
 		}
 	}
-	if err := cmp.Or(err, opts.setLabels(&table.Layout, table.Series)); err != nil {
+	if err == nil {
+		err = opts.setLabels(w, &table.Layout, table.Series)
+	}
+	if err != nil {
 		release()
 		return err
 	}

@@ -12,7 +12,7 @@ import (
 )
 
 // exportLayout finds the labels of an export, which its table needs before its first row. That fixes the scope's snapshot.
-func (o *tableOptions) exportLayout(r *http.Request, querier Querier, scope *chart.Scope) (*flat.Layout, error) {
+func (o *tableOptions) exportLayout(w *response, r *http.Request, querier Querier, scope *chart.Scope) (*flat.Layout, error) {
 	lookup, all := *scope, scope.Exact
 	lookup.Exact, lookup.Derived, lookup.After, lookup.Reduce = nil, nil, nil, chart.Reduction{DropName: true, Others: chart.BlankOthers}
 	for _, d := range scope.Derived {
@@ -31,7 +31,7 @@ func (o *tableOptions) exportLayout(r *http.Request, querier Querier, scope *cha
 	}
 	layout := &flat.Layout{Columns: []flat.Column{{Name: "time", Kind: flat.Time}, {Name: "value"}}}
 	scope.Types = true
-	return layout, o.setLabels(layout, all)
+	return layout, o.setLabels(w, layout, all)
 }
 
 // flatRows writes an export as a table with the columns of one in Parquet.

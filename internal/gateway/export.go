@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"slices"
+	"sync"
 	"time"
 
 	"github.com/shardline/shardline/internal/admission"
@@ -335,15 +336,17 @@ func (x *exporter) flush(ctx context.Context) error {
 		}
 		return x.q.runJobs(ctx, plans, func(p *plan) { moved, p.resplit, p.active = true, false, nil })
 	})
+	release := func() {}
 	if err == nil {
-		defer x.q.handOver(bytes, encodingTime(int(x.points)/8))() // Arrow is that much cheaper than JSON
+		release = sync.OnceFunc(x.q.handOver(bytes, encodingTime(int(x.points)/8))) // Arrow is that much cheaper than JSON
+		defer release()
 		if moved {
 			err = errMoved
 		}
 	}
 	for i := 0; i < len(x.pages) && err == nil; i++ {
 		if page := x.pages[i]; series.IsText(x.owners[i].Series.Name) {
-			err = x.emitText(ctx, x.owners[i].Series, page.T, page.V)
+			err = x.emitText(ctx, x.owners[i].Series, page.T, page.V, release)
 		} else if len(page.T) > 0 {
 			x.lastSeries, x.lastTime = x.owners[i].Series, page.T[len(page.T)-1]
 			marked := x.lastSeries

@@ -5,6 +5,7 @@ import (
 	"math"
 	"slices"
 
+	"github.com/shardline/shardline/internal/admission"
 	"github.com/shardline/shardline/internal/format/manifest"
 	"github.com/shardline/shardline/internal/model/chart"
 	"github.com/shardline/shardline/internal/model/series"
@@ -37,16 +38,48 @@ func (x *exporter) lookForText(ctx context.Context) error {
 	})
 }
 
-// emitText fetches the strings of a page as it goes, so few are held at a time.
-func (x *exporter) emitText(ctx context.Context, name series.Series, t []int64, codes []float64) error {
-	return spell.Each(t, codes, func(first, last int64, long []float64) (all []string, _ error) {
-		err := x.step(ctx, func(ctx context.Context) (err error) {
-			all, err = x.q.fetchStrings(ctx, textRange{exact: []series.Series{name}, first: first, last: last}, &manifest.Wanted{Codes: long})
-			return err
+// exportedTextBytes is about how many an export holds while its reader takes them.
+const exportedTextBytes = 2 << 20
+
+// emitText fetches the strings of a page as it goes, so few are held at a time. releasePages is for fetchInTurn.
+func (x *exporter) emitText(ctx context.Context, name series.Series, t []int64, codes []float64, releasePages func()) (err error) {
+	n := exportedTextBytes / spell.MaxBytes
+	if len(spell.Long(codes)) <= n {
+		n = len(t)
+	}
+	for len(t) > 0 && err == nil {
+		bytes := 1
+		err = spell.Each(t[:n], codes[:n], func(first, last int64, long []float64) ([]string, error) {
+			all, err := x.fetchInTurn(ctx, textRange{exact: []series.Series{name}, first: first, last: last}, long, releasePages)
+			for _, s := range all {
+				bytes += len(s)
+			}
+			return all, err
+		}, func(t []int64, all []string) error {
+			x.lastSeries, x.lastTime = name, t[len(t)-1]
+			return x.q.scope.Text.Emit(name, t, all)
 		})
+		t, codes = t[n:], codes[n:]
+		n = min(len(t), max(1, n*exportedTextBytes/bytes)) // the next strings are probably alike
+	}
+	return err
+}
+
+// fetchInTurn reserves memory for a fetch that may be large. It first releases the permit of the export's pages, as exports
+// would otherwise wait for each other's for ever.
+func (x *exporter) fetchInTurn(ctx context.Context, in textRange, long []float64, releasePages func()) (all []string, err error) {
+	fetch := func(ctx context.Context) (err error) {
+		all, err = x.q.fetchStrings(ctx, in, &manifest.Wanted{Codes: long})
+		return err
+	}
+	most := int64(len(long)) * spell.MaxBytes
+	if most <= leastRoom {
+		err = x.step(ctx, fetch)
 		return all, err
-	}, func(t []int64, all []string) error {
-		x.lastSeries, x.lastTime = name, t[len(t)-1]
-		return x.q.scope.Text.Emit(name, t, all)
-	})
+	}
+	releasePages()
+	const blockShare = 8 // a holder unpacks whole blocks
+	err = x.inTurn(ctx, admission.Cost{Cores: requestTime, Bytes: min(blockShare*most, manifest.MaxWantedBytes)}, fetch)
+	x.q.permit.Release()
+	return all, err
 }

@@ -102,7 +102,7 @@ func (f *folding) handOver() func() {
 		m.fromBoth.Add(float64(h.quote.FromBoth))
 		m.fromSlices.Add(float64(h.quote.FromSlices))
 	}
-	return sync.OnceFunc(f.q.handOver(f.cost.Bytes, encodingTime(f.encodedPoints())))
+	return sync.OnceFunc(f.q.handOver(max(f.cost.Bytes, f.q.words.bytes()), encodingTime(f.encodedPoints())))
 }
 
 // encodedPoints returns how many points of a chart take as long to send as the answer.

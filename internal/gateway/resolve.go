@@ -37,6 +37,7 @@ type asking struct {
 	heads bool              // those that this gateway keeps
 	few   bool              // only those that would cost more if they stayed
 	late  []cluster.GroupID // of these groups, those of GroupPlan.Late
+	only  []cluster.GroupID // if not nil, no other group is asked
 }
 
 func keepsSealed(groups []*groupPlan) bool {
@@ -129,6 +130,9 @@ func (q *query) askOnce(ctx context.Context, req wire.ResolveRequest, exact []se
 	}
 	choices, stale := q.selectGroups(ctx, req.Selectors)
 	for g, names := range q.byHome(exact) {
+		if want.only != nil && !slices.Contains(want.only, cluster.GroupID(g)) {
+			continue
+		}
 		if req.All || choices[g] != nil || len(names) > 0 {
 			ask := wire.GroupAsk{Group: cluster.GroupID(g), Index: q.cut[g], Exact: names, Generation: q.generation}
 			ask.Since, ask.CarryLate = q.since(ask.Group), slices.Contains(want.late, ask.Group)
@@ -147,6 +151,10 @@ func (q *query) askOnce(ctx context.Context, req wire.ResolveRequest, exact []se
 	if q.class != exportClass { // one that has begun is never refused
 		req.Timeout = q.timeout()
 	}
+	if req.Strings != nil {
+		req.Strings = new(*req.Strings)
+		req.Strings.Share, req.Strings.Patience = req.Strings.Room/int64(max(1, len(tasks))), req.Timeout-req.Timeout/20
+	}
 	if q.draws() && len(tasks) > 0 {
 		req.Draw = int(q.cost.Bytes) / len(tasks)
 		each := q.drawWork() / time.Duration(len(tasks))
@@ -156,7 +164,8 @@ func (q *query) askOnce(ctx context.Context, req wire.ResolveRequest, exact []se
 	}
 	q.resolved, q.report = nil, nil
 	r := &resolution{q: q, ctx: ctx, req: req, asked: asked, groups: make([]*groupPlan, len(tasks)), choices: choices}
-	q.nodes.Matching = slices.ContainsFunc(req.Selectors, func(text string) bool { return strings.Contains(text, "~") })
+	q.nodes.Matching = slices.ContainsFunc(req.Selectors, func(text string) bool { return strings.Contains(text, "~") }) ||
+		req.Strings != nil && req.Strings.Pattern != ""
 	err = q.runRound(ctx, r, tasks)
 	q.nodes.Matching = false
 	if err == nil && stale {

@@ -6,7 +6,6 @@ import (
 	"errors"
 	"maps"
 	"math"
-	"regexp"
 	"slices"
 	"time"
 
@@ -68,9 +67,6 @@ func checkDerived(d *chart.Derived) error {
 	}
 	_, err := selector.Parse(d.Devices)
 	for _, in := range d.Inputs {
-		if in.Text.Op == "=~" && err == nil {
-			_, err = regexp.Compile(in.Text.Operand)
-		}
 		if in.Selector != "" && err == nil {
 			_, err = selector.Parse(in.Selector)
 		}
@@ -130,11 +126,32 @@ func (q *query) newScanning(ctx context.Context, items []*scan.Item) (*scanning,
 		return nil, nil, err
 	}
 	s, with := &scanning{q: q, endless: q.neighbours}, map[string]series.Series{}
-	err := s.bind(ctx, items, series.OnlyNumbers, "", with)
+	err := s.pricePatterns(ctx, items)
+	if err == nil {
+		err = s.bind(ctx, items, series.OnlyNumbers, "", with)
+	}
 	if err == nil {
 		err = s.bind(ctx, items, series.OnlyText, series.TextMark, with)
 	}
 	return s, with, err
+}
+
+// pricePatterns checks those of the items' tests, and reserves what they will take once compiled.
+func (s *scanning) pricePatterns(ctx context.Context, items []*scan.Item) error {
+	budget, shared := selector.Budget{}, selector.Searches{}
+	for _, it := range items {
+		for _, test := range it.Tests {
+			if test.Pattern == nil {
+				continue
+			}
+			test.Pattern = shared.Of(test.Pattern.String())
+			if err := budget.AddSearch(test.Pattern.String()); err != nil {
+				return cluster.Errorf(cluster.BadRequest, "the pattern /%.100s/ is refused: %.300v", test.Pattern, err)
+			}
+		}
+	}
+	s.bytes += budget.Bytes()
+	return s.q.holdForText(ctx, budget.Bytes(), func() {})
 }
 
 // bind finds the series of one kind for the selectors of the items' With that have its mark.

@@ -3,6 +3,7 @@ package gateway
 import (
 	"context"
 
+	"github.com/shardline/shardline/internal/format/manifest"
 	"github.com/shardline/shardline/internal/model/cluster"
 	"github.com/shardline/shardline/internal/net/liveness"
 	"github.com/shardline/shardline/internal/net/scatter"
@@ -94,7 +95,17 @@ func wholePass(spans []*scan.Span) []scanStep {
 func (s *scanning) settle(ctx context.Context, want func()) error {
 	const lastWork = 100
 	for {
-		want()
+		var late error
+		began := s.q.gw.rt.Now()
+		s.lasts.Pause = func() error {
+			if ctx.Err() != nil && s.q.gw.rt.Now()-began > manifest.SlowMatching {
+				late = manifest.ErrSlowPattern
+			}
+			return late
+		}
+		if want(); late != nil {
+			return late
+		}
 		questions := s.lasts.Questions()
 		steps := make([]scanStep, len(questions))
 		for i, question := range questions {

@@ -60,11 +60,11 @@ func (q *query) states(ctx context.Context, req *chart.StatesRequest) (*chart.St
 			shown = append(shown, answer.V[row.From:row.To])
 		}
 	}
-	if answer.Strings, err = q.words.show(shown...); err != nil {
+	if answer.Strings, err = q.showStrings(ctx, shown...); err != nil {
 		return nil, err
 	}
 	answer.Rows = withExactRows(answer.Rows, q.scope.Exact)
-	answer.Release = sync.OnceFunc(q.handOver(int64(len(answer.V)+len(answer.Rows)+1)*wire.StateBytes+q.words.book.Bytes(), encodingTime(2*len(answer.V))))
+	answer.Release = sync.OnceFunc(q.handOver(int64(len(answer.V)+len(answer.Rows)+1)*wire.StateBytes+q.words.bytes(), encodingTime(2*len(answer.V))))
 	answer.Snapshot, answer.Cost = q.token(), q.spent()
 	return answer, nil
 }

@@ -28,6 +28,7 @@ var errTwins = errors.New("the query has met two strings of one code")
 // lexicon is the long strings that a query has learnt.
 type lexicon struct {
 	book   spell.Book
+	shown  int64                            // the bytes of the answer's, with repeats
 	tested map[*derive.TextTest][]textRange // what each test has been planned on
 }
 
@@ -39,20 +40,7 @@ type textRange struct {
 	onlyLast    bool
 }
 
-// fetchStrings returns the wanted ones of a range, in the order that spell.Each needs.
-func (q *query) fetchStrings(ctx context.Context, in textRange, wanted *manifest.Wanted) (all []string, err error) {
-	err = q.about(in.selectors, in.exact, in.first, in.last, func(sub *query) error {
-		sub.scope.Kinds = series.OnlyText
-		groups, err := sub.resolve(ctx, wire.ResolveRequest{Selectors: in.selectors, Strings: wanted, Scan: &wire.ScanAsk{OnlyLast: in.onlyLast}}, in.exact)
-		for _, g := range groups {
-			all = append(all, g.Strings...)
-		}
-		return err
-	})
-	return all, err
-}
-
-// learnStrings adds those to the lexicon.
+// learnStrings adds the wanted ones of a range to the lexicon.
 func (q *query) learnStrings(ctx context.Context, in textRange, wanted *manifest.Wanted) ([]string, error) {
 	all, err := q.fetchStrings(ctx, in, wanted)
 	book := &q.words.book
@@ -61,7 +49,7 @@ func (q *query) learnStrings(ctx context.Context, in textRange, wanted *manifest
 	if book.AddAll(all); err == nil && len(book.Twins()) > twins {
 		return nil, errTwins
 	}
-	return all, cmp.Or(err, manifest.CheckWanted(book))
+	return all, cmp.Or(err, manifest.CheckWanted(book.Bytes()))
 }
 
 // priceStrings learns all that some series have in the query's range, and adds them to its cost. With carried, that
@@ -172,12 +160,12 @@ func (f *folding) spell(ctx context.Context, all *picked) (*spell.Book, error) {
 			return nil, err
 		}
 	}
-	return f.q.words.show(all.codes)
+	return f.q.showStrings(ctx, all.codes)
 }
 
-// show returns the book of an answer with some codes. It fails if their strings together are over the budget.
-func (l *lexicon) show(codes ...[]float64) (*spell.Book, error) {
-	var bytes int64
+// showStrings returns the book of an answer with some codes, and reserves the memory to spell them out. That must fit the budget.
+func (q *query) showStrings(ctx context.Context, codes ...[]float64) (*spell.Book, error) {
+	l, bytes := q.words, int64(0)
 	for _, some := range codes {
 		for _, code := range some {
 			one, err := l.book.String(code)
@@ -192,8 +180,12 @@ func (l *lexicon) show(codes ...[]float64) (*spell.Book, error) {
 	case l.book.Bytes() == 0:
 		return nil, nil
 	}
-	return &l.book, nil
+	l.shown = bytes
+	return &l.book, q.holdForText(ctx, bytes, func() {})
 }
+
+// bytes returns what an answer holds for its strings.
+func (l *lexicon) bytes() int64 { return l.book.Bytes() + l.shown }
 
 // learnTests gives the items' tests the codes of the long strings that pass, in the text that some plans have.
 func (q *query) learnTests(ctx context.Context, items []*scan.Item, groups []*groupPlan, onlyLast bool) error {

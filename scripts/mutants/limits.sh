@@ -2,7 +2,7 @@
 mutant reader-progress net/socket/reader.go 'if p.bytes >= pace.Bytes {' 'if false {' ./internal/net/socket -run CutOffOnly
 mutant spool-descriptors net/socket/places.go 'if atWork >= most {' 'if atWork < 0 {' ./internal/net/socket -run FilesOfRequests
 mutant spool-space api/spool.go 'most = min(most, s.SpoolSpace())' '' ./internal/api -run LeavesTheDisk
-mutant spool-memory api/spool.go 'pieceBytes, s.MemoryBytes/2)' 'pieceBytes, s.MemoryBytes*64)' ./internal/api -run SlowReadersHave
+mutant spool-memory api/spool.go 'f.memory, s.MemoryBytes/2)' 'f.memory, s.MemoryBytes*64)' ./internal/api -run SlowReadersHave
 mutant spool-bug api/send.go 'defer o.server.contain(&o.broken)' '' ./internal/api -run BugWhileSpooling
 mutant bulk-bug api/bulk.go 'defer l.server.contain(&next.err)' '' ./internal/api -run BugInStoring
 mutant progress-bug api/delete.go 'defer s.contain(&err)' '' ./internal/api -run BugInADelete

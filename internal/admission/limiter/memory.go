@@ -7,6 +7,12 @@ import (
 	"github.com/shardline/shardline/internal/admission"
 )
 
+// Bytes returns the memory that the request holds.
+func (p *Permit) Bytes() (bytes int64) {
+	p.update(func() { bytes = p.bytes })
+	return bytes
+}
+
 // Keep gives back all memory but so many bytes.
 func (p *Permit) Keep(bytes int64) { p.update(func() { p.setBytes(min(bytes, p.bytes)) }) }
 
@@ -27,7 +33,10 @@ func (p *Permit) Grow(ctx context.Context, bytes int64, began time.Duration) err
 	if p.TryGrow(bytes) {
 		return nil
 	}
-	p.update(p.leave)
+	p.update(func() {
+		p.unstall()
+		p.leave()
+	})
 	p.req.Cost.Bytes, p.req.Began, p.spared = bytes, began, false
 	return p.wait(ctx, nil)
 }

@@ -13,6 +13,7 @@ import (
 	"time"
 	"unicode/utf8"
 
+	"github.com/shardline/shardline/internal/admission/memory"
 	"github.com/shardline/shardline/internal/base/sched"
 	"github.com/shardline/shardline/internal/model/access"
 	"github.com/shardline/shardline/internal/model/cluster"
@@ -25,6 +26,8 @@ const (
 	maxTitle      = 200
 	// ownerBytes is for all boards of one name, so that nobody takes the others' room.
 	ownerBytes = 2 << 20
+	// A request holds about listedBytes for a board of a list, and shownCopies of one that it shows: an escape takes six bytes.
+	listedBytes, shownCopies = 192, 8
 )
 
 var boardID = regexp.MustCompile(`^[A-Za-z0-9_-]{1,64}$`)
@@ -76,7 +79,7 @@ type Boards struct {
 
 	mu    sync.RWMutex
 	table registry.Table
-	heads map[string]*Board // without their views
+	heads map[string]*Board // without their views; none is ever changed
 }
 
 // NewBoards returns an empty copy.
@@ -129,22 +132,35 @@ func (all *Boards) List(ctx context.Context, search string) ([]*Board, error) {
 			if b := head.shownTo(access.From(ctx)); b != nil {
 				text := strings.ToLower(b.Title + " " + b.Owner)
 				if !slices.ContainsFunc(words, func(word string) bool { return !strings.Contains(text, word) }) {
-					found = append(found, b)
+					found = append(found, head)
 				}
 			}
 		}
 	})
+	if err := cmp.Or(err, memory.Take(ctx, len(found)*listedBytes)); err != nil {
+		return nil, err
+	}
+	for i, head := range found {
+		found[i] = head.shownTo(access.From(ctx))
+	}
 	slices.SortFunc(found, func(a, b *Board) int { return cmp.Or(cmp.Compare(a.Title, b.Title), cmp.Compare(a.ID, b.ID)) })
-	return found, err
+	return found, nil
 }
 
 // Get returns one.
-func (all *Boards) Get(ctx context.Context, id string) (b *Board, err error) {
-	err = all.look(ctx, func() { b = boardOf(all.table.Get(id)).shownTo(access.From(ctx)) })
-	if err == nil && b == nil {
-		err = fmt.Errorf("%w: there is no board %.100q", ErrMissing, id)
+func (all *Boards) Get(ctx context.Context, id string) (*Board, error) {
+	var it registry.Item
+	if err := all.look(ctx, func() { it = all.table.Get(id) }); err != nil {
+		return nil, err
 	}
-	return b, err
+	if err := memory.Take(ctx, shownCopies*len(it.Value)); err != nil {
+		return nil, err
+	}
+	b := boardOf(it).shownTo(access.From(ctx))
+	if b == nil {
+		return nil, fmt.Errorf("%w: there is no board %.100q", ErrMissing, id)
+	}
+	return b, nil
 }
 
 // Save fails with ErrConflict if the board no longer has the draft's version.

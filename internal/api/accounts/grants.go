@@ -11,6 +11,7 @@ import (
 	"strings"
 	"unicode"
 
+	"github.com/shardline/shardline/internal/admission/memory"
 	"github.com/shardline/shardline/internal/base/sched"
 	"github.com/shardline/shardline/internal/model/access"
 	"github.com/shardline/shardline/internal/model/cluster"
@@ -98,6 +99,9 @@ func (k *Keyring) List(ctx context.Context) (*access.Grants, error) {
 	k.mu.RLock()
 	items := k.table.Items()
 	k.mu.RUnlock()
+	if err := memory.Take(ctx, valueBytes(items)); err != nil {
+		return nil, err
+	}
 	slices.SortFunc(items, func(a, b registry.Item) int { return cmp.Compare(a.Key, b.Key) })
 	all := &access.Grants{Tokens: []access.Grant{}, Groups: []access.Grant{}}
 	for _, it := range items {

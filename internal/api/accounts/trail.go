@@ -10,6 +10,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/shardline/shardline/internal/admission/memory"
 	"github.com/shardline/shardline/internal/base/sched"
 	"github.com/shardline/shardline/internal/model/access"
 	"github.com/shardline/shardline/internal/model/registry"
@@ -136,11 +137,29 @@ func (t *Trail) Waiting() int {
 	return len(t.waiting[registry.Changes]) + len(t.waiting[registry.Exports])
 }
 
+// metered charges each page of a scan to the request.
+type metered struct{ Registry }
+
+func (m metered) Scan(ctx context.Context, space registry.Space, after uint64) (*registry.Page, error) {
+	page, err := m.Registry.Scan(ctx, space, after)
+	if err != nil {
+		return nil, err
+	}
+	return page, memory.Take(ctx, 2*valueBytes(page.Items)) // as stored, and decoded
+}
+
+func valueBytes(items []registry.Item) (bytes int) {
+	for _, it := range items {
+		bytes += len(it.Value)
+	}
+	return bytes
+}
+
 // ReadTrail returns the cluster's events, oldest first.
 func ReadTrail(ctx context.Context, from Registry) ([]access.Event, error) {
 	values := map[string][]byte{}
 	for _, space := range []registry.Space{registry.Changes, registry.Exports} {
-		items, _, err := scanAll(ctx, from, space, 0)
+		items, _, err := scanAll(ctx, metered{from}, space, 0)
 		if err != nil {
 			return nil, err
 		}

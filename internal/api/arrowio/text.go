@@ -103,18 +103,21 @@ func numberRows(rows []chart.Row) []chart.Row {
 
 // spelt returns the strings of a column, with an empty list for each row of numbers, and an empty string for no value.
 func spelt(column []float64, rows []chart.Row, book *spell.Book) arrow.ArrayData {
-	var out textLists
-	out.reset()
-	for _, row := range rows {
-		var all []string
+	all, bytes := make([][]string, len(rows)), 0
+	for k, row := range rows {
 		for i := row.From; isTextRow(row) && i < row.To; i++ {
 			var s string
 			if !math.IsInf(column[i], 0) {
 				s, _ = book.String(column[i]) // the gateway has checked
 			}
-			all = append(all, s)
+			all[k], bytes = append(all[k], s), bytes+len(s)
 		}
-		out.add(all)
+	}
+	var out textLists
+	out.reset()
+	out.strings.items = make([]byte, 0, bytes) // the gateway has reserved one copy
+	for _, some := range all {
+		out.add(some)
 	}
 	return out.data()
 }

@@ -18,6 +18,7 @@ type aggregateWriter struct {
 	to   io.Writer
 	text []byte
 	err  error
+	step int // how many items of the row at hand go between two flushes
 }
 
 // WriteAggregates writes an answer. It stops at the first error.
@@ -54,6 +55,9 @@ func (w *aggregateWriter) writeRows(rows []chart.Row, columns func(*chart.Row)) 
 			w.text = append(w.text, ',')
 		}
 		w.text = AppendSeries(append(w.text, '{'), rows[i].Series)
+		if w.step = 4096; series.IsText(rows[i].Series.Name) {
+			w.step = flushBytes / (6 * spell.MaxBytes) // an escape takes six bytes
+		}
 		columns(&rows[i])
 		w.text = append(w.text, '}')
 		w.flush(flushBytes)
@@ -74,10 +78,9 @@ func (w *aggregateWriter) flush(least int) {
 }
 
 func writeColumn[T any](w *aggregateWriter, name, suffix string, items []T, each func([]byte, []T) []byte) {
-	const step = 4096
 	w.text = append(append(append(append(w.text, `,"`...), name...), suffix...), `":[`...)
-	for from := 0; from < len(items); from += step {
-		w.text = appendList(w.text, items, from, from+step, each)
+	for from := 0; from < len(items) && w.err == nil; from += w.step {
+		w.text = appendList(w.text, items, from, from+w.step, each)
 		w.flush(flushBytes)
 	}
 	w.text = append(w.text, ']')

@@ -6,6 +6,7 @@ import (
 	"maps"
 	"math"
 	"slices"
+	"strconv"
 	"strings"
 	"time"
 
@@ -86,14 +87,23 @@ func (l *Layout) Headings() (headings []string) {
 	return slices.Concat(headings, LabelHeadings(l.Labels, slices.Concat(headings, others)), others)
 }
 
+// mostPrefixes is how often a heading may get the same one. After that it gets its label's place, so that no heading is long.
+const mostPrefixes = 8
+
 // LabelHeadings returns the column of each label, in a table that has some others.
 func LabelHeadings(labels, others []string) []string {
-	taken, names := map[string]bool{}, make([]string, len(labels))
+	taken, isLabel, names := map[string]bool{}, map[string]bool{}, make([]string, len(labels))
 	for _, name := range others {
 		taken[strings.ToLower(name)] = true
 	}
+	for _, name := range labels {
+		isLabel[name] = true
+	}
 	for i, name := range labels {
-		for taken[strings.ToLower(name)] || name != labels[i] && slices.Contains(labels, name) {
+		for prefixes := 0; taken[strings.ToLower(name)] || prefixes > 0 && isLabel[name]; prefixes++ {
+			if prefixes == mostPrefixes {
+				name = strconv.Itoa(i+1) + "_" + labels[i]
+			}
 			name = "label_" + name
 		}
 		names[i], taken[strings.ToLower(name)] = name, true
@@ -141,6 +151,19 @@ type Format struct {
 
 // CSVType is the media type of CSV.
 const CSVType = "text/csv"
+
+// ColumnBytes returns about the memory that a Writer takes for columns with some names.
+func (f Format) ColumnBytes(names []string) (bytes int64) {
+	const inCSV, inArrow, copies = 512, 1536, 4
+	each := inCSV
+	if f.Arrow {
+		each = inArrow
+	}
+	for _, name := range names {
+		bytes += int64(each + copies*len(name))
+	}
+	return bytes
+}
 
 // NewWriter writes nothing yet.
 func (f Format) NewWriter(w io.Writer, l *Layout) Writer {

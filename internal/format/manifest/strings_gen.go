@@ -9,8 +9,8 @@ import (
 // MarshalMsg implements msgp.Marshaler
 func (z *Wanted) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 4
-	o = append(o, 0x94)
+	// array header, size 7
+	o = append(o, 0x97)
 	o = msgp.AppendArrayHeader(o, uint32(len(z.Codes)))
 	for za0001 := range z.Codes {
 		o = msgp.AppendFloat64(o, z.Codes[za0001])
@@ -24,6 +24,9 @@ func (z *Wanted) MarshalMsg(b []byte) (o []byte, err error) {
 	for za0003 := range z.Names {
 		o = msgp.AppendString(o, z.Names[za0003])
 	}
+	o = msgp.AppendInt64(o, z.Room)
+	o = msgp.AppendInt64(o, z.Share)
+	o = msgp.AppendDuration(o, z.Patience)
 	return
 }
 
@@ -107,6 +110,30 @@ func (z *Wanted) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.Room, bts, err = msgp.ReadInt64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Room")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.Share, bts, err = msgp.ReadInt64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Share")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.Patience, bts, err = msgp.ReadDurationBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Patience")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -125,5 +152,6 @@ func (z *Wanted) Msgsize() (s int) {
 	for za0003 := range z.Names {
 		s += msgp.StringPrefixSize + len(z.Names[za0003])
 	}
+	s += msgp.Int64Size + msgp.Int64Size + msgp.DurationSize
 	return
 }

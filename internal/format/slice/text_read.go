@@ -164,12 +164,17 @@ func (r *Reader) rankInBlocks(t int64) (int, error) {
 }
 
 // blockStrings returns the string of each of a block's codes.
-func (r *Reader) blockStrings(index int, codes []float64) ([]string, error) {
+func (r *Reader) blockStrings(index int, codes []float64, admit func(bytes int64) error) ([]string, error) {
 	var long []byte
 	if slices.ContainsFunc(codes, spell.IsLong) {
 		c, err := r.textUnit(2*index+1, 2*maxStringBytes)
 		if err != nil {
 			return nil, err
+		}
+		if header := new(zstd.Header); admit != nil && header.Decode(c.b[:c.end]) == nil {
+			if err := admit(int64(min(header.FrameContentSize, maxStringBytes))); err != nil {
+				return nil, err
+			}
 		}
 		if long, err = decompressor().DecodeAll(c.b[:c.end], nil); err != nil {
 			return nil, damaged("strings", c.from)
@@ -191,7 +196,8 @@ func (r *Reader) blockStrings(index int, codes []float64) ([]string, error) {
 }
 
 // EachText calls f with each point of a run of text in [first, last]. Given some sorted times, it may skip the blocks that have none.
-func (r *Run) EachText(first, last int64, only []int64, f func(t int64, code float64, s string)) error {
+// admit, if not nil, is told the size of each block's long strings before they are unpacked, and its error ends the walk.
+func (r *Run) EachText(first, last int64, only []int64, admit func(bytes int64) error, f func(t int64, code float64, s string)) error {
 	if !r.text {
 		return fmt.Errorf("the run of series %d is not of text", r.id)
 	}
@@ -217,7 +223,7 @@ func (r *Run) EachText(first, last int64, only []int64, f func(t int64, code flo
 			return err
 		}
 		next = b.t[len(b.t)-1] + 1
-		all, err := reader.blockStrings(index, b.codes)
+		all, err := reader.blockStrings(index, b.codes, admit)
 		if err != nil {
 			return err
 		}
@@ -240,7 +246,7 @@ func AppendStrings(dst []string, runs []Run, t []int64, erased func(run int, t i
 	dst = append(dst, make([]string, len(t))...)
 	for k := 0; k < len(runs) && len(t) > 0; k++ {
 		i := 0
-		err := runs[k].EachText(t[0], t[len(t)-1], nil, func(at int64, _ float64, s string) {
+		err := runs[k].EachText(t[0], t[len(t)-1], nil, nil, func(at int64, _ float64, s string) {
 			for t[i] < at {
 				i++
 			}

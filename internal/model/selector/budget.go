@@ -3,6 +3,7 @@ package selector
 import (
 	"errors"
 	"fmt"
+	"regexp/syntax"
 
 	"github.com/prometheus/prometheus/promql/parser"
 	"github.com/prometheus/prometheus/util/strutil"
@@ -23,6 +24,7 @@ var errOverBudget = fmt.Errorf("the selectors and patterns would together take o
 type Budget struct {
 	bytes     int64
 	unlimited bool
+	searches  map[string]bool
 }
 
 // Bytes returns the price so far.
@@ -82,6 +84,26 @@ func (b *Budget) AddPattern(text string) error {
 		return errTooCostly
 	}
 	return err
+}
+
+// AddSearch prices and checks the pattern of a Search, which is compiled only once however often the request has it.
+func (b *Budget) AddSearch(text string) error {
+	if b.searches[text] {
+		return nil
+	}
+	if b.searches == nil {
+		b.searches = map[string]bool{}
+	}
+	b.searches[text] = true
+	before := b.bytes
+	if err := b.AddPattern(text); err != nil {
+		return err
+	}
+	tree, err := syntax.Parse(text, syntax.Perl)
+	if err != nil {
+		return err
+	}
+	return b.Add(max(0, patternBytes+measure(tree).bytes-(b.bytes-before))) // AddPattern may have taken it for a list
 }
 
 func (b *Budget) addPattern(text string) (cost int, err error) {

@@ -193,7 +193,11 @@ func answer[In, Out any](f func(context.Context, In) (Out, error)) http.HandlerF
 			fail(w, err)
 			return
 		}
-		writeJSON(w, http.StatusOK, out)
+		if front, ok := w.(interface{ SendJSON(answer any) }); ok { // which holds no memory for a slow reader
+			front.SendJSON(out)
+		} else {
+			writeJSON(w, http.StatusOK, out)
+		}
 	}
 }
 

@@ -73,7 +73,7 @@ func (r *reader) fold(ctx context.Context, req *fold.Request) ([]fold.Row, error
 	}
 	r.snapshot, r.release = answer.Snapshot, answer.Release
 	answer.Recode(req.Reducers, &r.strings)
-	return answer.Rows, manifest.CheckWanted(&r.strings)
+	return answer.Rows, manifest.CheckWanted(r.strings.Bytes())
 }
 
 func (r *reader) names(ctx context.Context, scope *chart.Scope, limit int) ([]series.Series, error) {

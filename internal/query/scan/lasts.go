@@ -13,6 +13,8 @@ import (
 // Lasts finds the last point that an input has before a time. Only a file or a head can tell its value, or whether it has been
 // deleted, so Lasts collects questions, and must be asked again once those are answered.
 type Lasts struct {
+	Pause func() error // for derive.TextTest.Of; after an error, Carried returns nil
+
 	known map[lastOf]*Question
 	open  []*Question
 }
@@ -54,7 +56,10 @@ func (l *Lasts) Carried(all Sources, line *Line, t int64, every bool) []derive.C
 			whole = l.before(&carried[i], all[name], t, it.Inputs[i].Hold) && whole
 		}
 		if test := line.Item.origins[i].text; test != nil && carried[i].Has {
-			carried[i].V = test.Of(carried[i].V)
+			var err error
+			if carried[i].V, err = test.Of(carried[i].V, l.Pause); err != nil {
+				return nil
+			}
 		}
 	}
 	if !whole {

@@ -1,10 +1,10 @@
 package scan
 
 import (
-	"regexp"
 	"slices"
 
 	"github.com/shardline/shardline/internal/model/chart"
+	"github.com/shardline/shardline/internal/model/selector"
 	"github.com/shardline/shardline/internal/model/series"
 	"github.com/shardline/shardline/internal/model/spell"
 	"github.com/shardline/shardline/internal/query/wire"
@@ -25,7 +25,7 @@ func (it *Item) testLastInput(test chart.TextTest) {
 	if o.text = new(derive.TextTest); test.Op == "=" {
 		o.text.Equals, o.text.Codes = test.Operand, []float64{spell.Code(test.Operand)}
 	} else {
-		o.text.Pattern, _ = regexp.Compile(test.Operand) // the gateway refuses one that fails
+		o.text.Pattern = selector.NewSearch(test.Operand)
 	}
 }
 

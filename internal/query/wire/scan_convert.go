@@ -1,10 +1,9 @@
 package wire
 
 import (
-	"regexp"
-
 	"github.com/shardline/shardline/internal/model/chart"
 	"github.com/shardline/shardline/internal/model/formula"
+	"github.com/shardline/shardline/internal/model/selector"
 	"github.com/shardline/shardline/internal/sampling/derive"
 	"github.com/shardline/shardline/internal/sampling/fold"
 )
@@ -90,14 +89,14 @@ func TooManyStates(allowance int64) error {
 	return OverBudget(chart.BudgetBytes+allowance, "the series have over %d states in all; a min_length, a shorter range or fewer series would fit", allowance/StateBytes)
 }
 
-// TextTests compiles the program's Tests, by input.
-func (p *ScanProgram) TextTests() (byInput map[int]*derive.TextTest, err error) {
-	byInput = map[int]*derive.TextTest{}
+// TextTests returns the program's Tests, by input.
+func (p *ScanProgram) TextTests(shared selector.Searches) map[int]*derive.TextTest {
+	byInput := map[int]*derive.TextTest{}
 	for _, one := range p.Tests {
 		test := &derive.TextTest{Codes: one.Codes}
-		if byInput[one.Input] = test; one.Pattern != nil && err == nil {
-			test.Pattern, err = regexp.Compile(*one.Pattern)
+		if byInput[one.Input] = test; one.Pattern != nil {
+			test.Pattern = shared.Of(*one.Pattern)
 		}
 	}
-	return byInput, err
+	return byInput
 }

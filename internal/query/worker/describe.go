@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/shardline/shardline/internal/base/sched"
+	"github.com/shardline/shardline/internal/format/manifest"
 	"github.com/shardline/shardline/internal/model/chart"
 	"github.com/shardline/shardline/internal/model/cluster"
 	"github.com/shardline/shardline/internal/model/selector"
@@ -91,6 +92,9 @@ func (w *Worker) serveResolve(ctx context.Context, data []byte) (*wire.Reply, er
 		sel.Arena, sel.MaxRuns = &d.arena, runsPerRead
 		d.replicas, d.carryLate = w.cfg.Topology().Group(ask.Group).Replicas, ask.CarryLate
 		return core.run(ctx, func() error {
+			if req.Strings != nil {
+				sel.Strings = req.Strings.After(w.rt.Now() - turn.born)
+			}
 			reading, err := matching.read(ctx, ask, &sel, &core, nil)
 			found := groupViews{Reading: reading}
 			if errors.Is(err, home.ErrTooManyRuns) {
@@ -101,6 +105,8 @@ func (w *Worker) serveResolve(ctx context.Context, data []byte) (*wire.Reply, er
 			switch {
 			case req.Strings == nil && tooManyMatches(err):
 				results[i].Err = cluster.AsError(wire.TooManySeries(sel.MaxSeries))
+			case errors.Is(err, manifest.ErrNoRoom):
+				results[i].Data = wire.Encode(&wire.GroupPlan{Bill: wire.Bill{Series: 1}})
 			case err != nil:
 				results[i].Err = cluster.AsError(err)
 			case req.Strings != nil:

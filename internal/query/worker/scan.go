@@ -13,6 +13,7 @@ import (
 	"github.com/shardline/shardline/internal/format/compact"
 	"github.com/shardline/shardline/internal/format/slice"
 	"github.com/shardline/shardline/internal/model/cluster"
+	"github.com/shardline/shardline/internal/model/selector"
 	"github.com/shardline/shardline/internal/query/wire"
 	"github.com/shardline/shardline/internal/sampling/derive"
 	"github.com/shardline/shardline/internal/sampling/fold"
@@ -70,14 +71,12 @@ func (call *scanCall) decode(data []byte) (err error) {
 	if _, err := call.UnmarshalMsg(data); err != nil {
 		return err
 	}
+	searches := selector.Searches{}
 	for i := range call.Programs {
 		if call.programs = append(call.programs, call.Programs[i].Derive()); !call.programs[i].Valid() {
 			return errors.New("malformed formula")
 		}
-		tests, err := call.Programs[i].TextTests()
-		if call.tests = append(call.tests, tests); err != nil {
-			return err
-		}
+		call.tests = append(call.tests, call.Programs[i].TextTests(searches))
 	}
 	if call.spec = call.Spec.Stitch(); call.Op == wire.ScanFold {
 		call.plan, err = call.Fold.Plan()

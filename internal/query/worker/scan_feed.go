@@ -31,11 +31,19 @@ func (t *scanTask) open(which int) *pointStream {
 	for i := range t.Feeds {
 		s.sources, s.carried = append(s.sources, s.feed(t, i)), append(s.carried, t.Feeds[i].Carry.Derive())
 		if test := t.call.tests[t.Program][i]; test != nil {
-			s.sources[i] = derive.Tested{Source: s.feeds[i], Test: test}
+			s.sources[i] = derive.Tested{Source: s.feeds[i], Test: test, Pause: t.pause}
 		}
 	}
 	s.Reset(t.call.programs[t.Program], t.First, t.Last, s.carried, s.sources)
 	return s
+}
+
+// pause is giveWay for a stream, whose failure is left in the task.
+func (t *scanTask) pause() error {
+	if t.err == nil {
+		t.err = t.giveWay()
+	}
+	return t.err
 }
 
 func (s *pointStream) Next() ([]int64, []float64) {

@@ -1,31 +1,36 @@
 package derive
 
 import (
-	"regexp"
 	"slices"
 
+	"github.com/shardline/shardline/internal/model/selector"
 	"github.com/shardline/shardline/internal/model/spell"
 )
 
 // TextTest turns the codes of an input of text into 1 and 0.
 type TextTest struct {
-	Codes   []float64      // that pass, sorted
-	Pattern *regexp.Regexp // if not nil, short strings that match pass too
-	Equals  string         // otherwise, at the gateway: the one that passes
+	Codes   []float64        // that pass, sorted
+	Pattern *selector.Search // if not nil, short strings that match pass too
+	Equals  string           // otherwise, at the gateway: the one that passes
 }
 
-// Of returns the result for one code.
-func (t *TextTest) Of(code float64) float64 {
-	if _, listed := slices.BinarySearch(t.Codes, code); listed || t.Pattern != nil && !spell.IsLong(code) && t.Pattern.MatchString(spell.Short(code)) {
-		return 1
+// Of returns the result for one code. It calls pause before a match, and fails only with its error.
+func (t *TextTest) Of(code float64, pause func() error) (_ float64, err error) {
+	_, passes := slices.BinarySearch(t.Codes, code)
+	if !passes && t.Pattern != nil && !spell.IsLong(code) {
+		passes, err = t.Pattern.Finds(spell.Short(code), pause)
 	}
-	return 0
+	if passes {
+		return 1, nil
+	}
+	return 0, err
 }
 
 // Tested is the Source of a test's results. It overwrites the codes.
 type Tested struct {
 	Source
-	Test *TextTest
+	Test  *TextTest
+	Pause func() error // its error ends the source, and is for the caller to keep
 }
 
 // Next implements Source.
@@ -34,9 +39,12 @@ func (s Tested) Next() ([]int64, []float64) {
 	var code, result float64 // no code is zero
 	for i := range v {
 		if v[i] != code {
-			code, result = v[i], s.Test.Of(v[i])
+			var err error
+			if result, err = s.Test.Of(v[i], s.Pause); err != nil {
+				return nil, nil
+			}
 		}
-		v[i] = result
+		code, v[i] = v[i], result
 	}
 	return t, v
 }

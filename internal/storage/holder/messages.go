@@ -70,4 +70,8 @@ type timesAtReply struct{ Times [][]int64 }
 
 type mergeReply struct{ Files []manifest.Built }
 
-type stringsReply struct{ Strings []string }
+type stringsReply struct {
+	Strings []string
+	// These stand for manifest.ErrNoRoom and ErrSlowPattern, which any other holder would give too.
+	NoRoom, Slow bool
+}

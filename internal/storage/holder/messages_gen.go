@@ -847,12 +847,14 @@ func (z *ranksReply) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *stringsReply) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 1
-	o = append(o, 0x91)
+	// array header, size 3
+	o = append(o, 0x93)
 	o = msgp.AppendArrayHeader(o, uint32(len(z.Strings)))
 	for za0001 := range z.Strings {
 		o = msgp.AppendString(o, z.Strings[za0001])
 	}
+	o = msgp.AppendBool(o, z.NoRoom)
+	o = msgp.AppendBool(o, z.Slow)
 	return
 }
 
@@ -886,6 +888,22 @@ func (z *stringsReply) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.NoRoom, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "NoRoom")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.Slow, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Slow")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -904,6 +922,7 @@ func (z *stringsReply) Msgsize() (s int) {
 	for za0001 := range z.Strings {
 		s += msgp.StringPrefixSize + len(z.Strings[za0001])
 	}
+	s += msgp.BoolSize + msgp.BoolSize
 	return
 }
 

@@ -3,6 +3,7 @@ package holder
 import (
 	"cmp"
 	"context"
+	"errors"
 
 	"github.com/shardline/shardline/internal/format/manifest"
 	"github.com/shardline/shardline/internal/format/slice"
@@ -53,25 +54,45 @@ func (m *merger) recodeText(ctx context.Context, series uint32) (err error) {
 // Strings adds to a book the wanted strings that each probe's run has from its first time to its second.
 func (s *Store) Strings(ctx context.Context, book *spell.Book, wanted *manifest.Wanted, files []cluster.FileRef, probes []manifest.Probe) error {
 	p := &probing[stringsReply, *stringsReply]{net: s.cfg.Net, method: stringsMethod, probes: probes, wanted: wanted}
+	ctx, stop := context.WithCancel(ctx)
+	defer stop()
+	var refusal error
 	p.take = func(reply *stringsReply, _ []int, _, _ int) {
-		book.AddAll(reply.Strings)
-		reply.Strings = nil // they are of all its files
+		if refusal == nil {
+			book.AddAll(reply.Strings)
+			refusal = cmp.Or(reply.refusal(), wanted.Check(book))
+		}
+		if reply.Strings = nil; refusal != nil { // they are of all its files
+			stop()
+		}
 	}
-	if err := p.run(ctx, s, files); err != nil {
-		return err
+	err := p.run(ctx, s, files)
+	return cmp.Or(refusal, err)
+}
+
+func (r *stringsReply) refusal() error {
+	switch {
+	case r.NoRoom:
+		return manifest.ErrNoRoom
+	case r.Slow:
+		return manifest.ErrSlowPattern
 	}
-	return manifest.CheckWanted(book)
+	return nil
 }
 
 func (s *Store) serveStrings(ctx context.Context, req *findRequest) (*stringsReply, error) {
 	var book spell.Book
-	collect, err := req.Wanted.Collector(&book)
-	if err != nil {
-		return nil, err
-	}
-	err = s.eachRun(ctx, req, func(i int, run *slice.Run) error {
+	c := req.Wanted.Collector(&book, s.cfg.Runtime.Now, ctx.Err)
+	err := s.eachRun(ctx, req, func(i int, run *slice.Run) error {
 		span := req.Probes[i].Times
-		return cmp.Or(run.EachText(span[0], span[1], req.Wanted.Times, func(_ int64, code float64, s string) { collect(code, s) }), ctx.Err())
+		err := run.EachText(span[0], span[1], req.Wanted.Times, c.Admit, func(_ int64, code float64, s string) { c.Add(code, s) })
+		return cmp.Or(err, c.Err, ctx.Err())
 	})
-	return &stringsReply{book.All()}, err
+	switch reply := (&stringsReply{NoRoom: errors.Is(err, manifest.ErrNoRoom), Slow: errors.Is(err, manifest.ErrSlowPattern)}); {
+	case reply.refusal() != nil:
+		return reply, nil
+	case errors.Is(err, manifest.ErrTooManyStrings): // a caller of any release sees that from the strings
+		err = nil
+	}
+	return &stringsReply{Strings: book.All()}, err
 }

@@ -55,7 +55,7 @@ func (s *Service) ReadOnCore(ctx context.Context, group cluster.GroupID, index u
 	}
 	reading, unsealing, err := r.state.Read(index, &paced)
 	if err == nil && sel.Strings != nil {
-		return reading, offCore(ctx, func() error { return s.finishStrings(ctx, reading, unsealing, sel) })
+		return reading, s.finishStrings(ctx, reading, unsealing, &paced, offCore)
 	}
 	if err == nil && sel.Generation != 0 && !sel.NamesOnly {
 		r.transfers.reads.count(reading.Views, sel.Drawn, s.Runtime.Now())

@@ -13,26 +13,29 @@ import (
 )
 
 // finishStrings leaves a reading with the wanted strings of both its unsealed points and its runs.
-func (s *Service) finishStrings(ctx context.Context, reading *Reading, runs *state.Unsealing, sel *Selection) error {
+func (s *Service) finishStrings(ctx context.Context, reading *Reading, runs *state.Unsealing, sel *Selection,
+	offCore func(ctx context.Context, wait func() error) error,
+) error {
 	var book spell.Book
-	wanted, perCall := sel.Strings, probesPerCall
+	wanted, perCall, began := sel.Strings, probesPerCall, s.Runtime.Now()
 	if n := len(runs.Probes); sel.First == sel.Last && n > 0 && runs.Probes[0].Series == runs.Probes[n-1].Series {
 		perCall = 1 // their order counts: see spell.Each
 	}
-	collect, err := wanted.Collector(&book)
-	if err != nil {
-		return err
-	}
+	unsealed := wanted.Collector(&book, s.Runtime.Now, sel.Pause)
 	for _, one := range reading.Strings {
-		collect(spell.Code(one), one)
-	}
-	for probes := range slices.Chunk(runs.Probes, perCall) {
-		if err := s.Store.Strings(ctx, &book, wanted, runs.Files, probes); err != nil {
-			return err
+		if unsealed.Add(spell.Code(one), one); unsealed.Err != nil {
+			return unsealed.Err
 		}
 	}
-	reading.Strings = book.All()
-	return manifest.CheckWanted(&book)
+	return offCore(ctx, func() error {
+		for probes := range slices.Chunk(runs.Probes, perCall) {
+			if err := s.Store.Strings(ctx, &book, wanted.After(s.Runtime.Now()-began), runs.Files, probes); err != nil {
+				return err
+			}
+		}
+		reading.Strings = book.All()
+		return nil
+	})
 }
 
 // Spell returns the string of each of some points that a series of text has at an index.

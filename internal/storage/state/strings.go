@@ -87,18 +87,18 @@ func (s *State) keepStrings(w *Write, part []byte, brought *spell.Book, receipt 
 	s.HeadBytes += kept.Bytes()
 }
 
-// findStrings returns the long strings of the series' unsealed points, and adds a probe for each of their runs. A series' runs
+// findStrings returns the long strings of the series' unsealed points, uncopied, and adds a probe for each of their runs. A series' runs
 // that also have later points than the index come after its others. It leaves a pattern to its caller, as none may run under the lock.
-func (rd *reading) findStrings(records []*record) []string {
-	var (
-		found            spell.Book
-		unsealed, newest head.Selection
-	)
-	last, wanted := rd.sel.Last, rd.sel.Strings.Codes
+func (rd *reading) findStrings(records []*record) (found []string) {
+	var unsealed, newest head.Selection
+	last, wanted, seen, before := rd.sel.Last, rd.sel.Strings.Codes, map[string]bool{}, ""
 	take := func(from *keptStrings, at pointAt, code float64) {
 		if _, listed := slices.BinarySearch(wanted, code); listed || len(wanted) == 0 && spell.IsLong(code) {
 			one, _ := from.of(at, code) // whoever shows it reports its lack
-			found.Add(one)
+			if len(one) > spell.ShortBytes && one != before && !seen[one] {
+				found, seen[one] = append(found, one), true
+			}
+			before = one
 		}
 	}
 	unsealed.Reset()
@@ -128,7 +128,7 @@ func (rd *reading) findStrings(records []*record) []string {
 			}
 		}
 	}
-	return found.All()
+	return found
 }
 
 // probeStrings adds a probe for each stretch between the holes of the chosen runs.

@@ -1,0 +1,33 @@
+package selector
+
+import (
+	"errors"
+	"regexp"
+	"strings"
+	"testing"
+)
+
+func TestASearchFindsWhatItsPatternDoes(t *testing.T) {
+	long := strings.Repeat("aä", 400)
+	for _, pattern := range []string{`[aä]{700}z`, `^\pL{800}$`, `(?i)\b[AÄ]{800}\b`, `z$`, `^$`} {
+		for _, text := range []string{"", "z", long, long + "z", "z " + long + " z"} {
+			got, err := NewSearch(pattern).Finds(text, func() error { return nil })
+			if want := regexp.MustCompile(pattern).MatchString(text); got != want || err != nil {
+				t.Errorf("/%s/ in %d bytes: got %v, %v", pattern, len(text), got, err)
+			}
+		}
+	}
+}
+
+func TestASlowSearchEndsInsideAString(t *testing.T) {
+	pauses, errStop := 0, errors.New("stop")
+	found, err := NewSearch(`a{500}$`).Finds(strings.Repeat("a", 4000), func() error {
+		if pauses++; pauses > 1 {
+			return errStop
+		}
+		return nil
+	})
+	if found || !errors.Is(err, errStop) || pauses != 2 {
+		t.Errorf("got %v, %v after %d pauses", found, err, pauses)
+	}
+}
