@@ -9,4 +9,4 @@ mutant baton-lost storage/leaders/baton.go 'return nil, ErrBatonLost' '' ./inter
 mutant replace-deleted storage/state/replace.go 'return s.LastDelete > since && (' 'return false && (' ./internal/e2e -run FromASnapshotUndoesNoLaterDelete
 mutant baton-between-tries storage/leaders/baton.go 'if next.HeldBaton().Number != number {' 'if next.HeldBaton().Number != number || !blind {' ./internal/sim/promises -run BetweenItsTries
 mutant baton-late-erasure gateway/write/awaited.go 'if p.trip.check != nil {' 'if false {' ./internal/sim/promises -run ALateErasureOfARename
-mutant rename-keeps-out storage/home/replace.go 'if req.Moves {' 'if false {' ./internal/e2e -run ARenameLosesNoWriteWhose
+mutant rename-keeps-out storage/home/replace.go 'if req.Moves ||' 'if false ||' ./internal/e2e -run ARenameLosesNoWriteWhose
