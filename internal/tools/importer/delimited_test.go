@@ -248,7 +248,11 @@ func FuzzImport(f *testing.F) {
 	f.Add("Date\tTime\tx\n1 Feb 24\t1:02 pm\t1e3\n")
 	f.Add("# Time zone: UTC+1 (no DST)\nid,Time (ship),tz,a\nA,May 14 25 13.50,+02:00,1\nSite:,B\n,14-May-25,,\"2\n")
 	f.Add("id,date,hour,min,msec,t (s since 2000)\nA,2024-01-01,1,2,3,757382400\n")
-	f.Add("m,t=a f=1 1700000000\n")
+	f.Add("# DDL\nDROP USER a\n# DML\nm,t=a f=1 1700000000\n")
+	f.Add(fluxTable("double", "v", "1") + fluxTable("string", "mode", "2.10"))
+	f.Add("#constant tag,a,b\n#datatype measurement,tag,field,time\n#default m\nm,h,v|long|0,t\n,a,1i,1700000000\n")
+	f.Add("name,_db,time,value,type,text\nmode,d,2024-01-01,,text,\"\"\"007\"\"\"\n")
+	f.Add("name,tags,time,value\nm,\"a=b,c=d\",1700000000,RUN\n")
 	f.Fuzz(func(t *testing.T, content string) {
 		for _, opts := range []Options{
 			{}, {Zone: berlin(), RepeatedHour: mapping.InOrder, DateOrder: mapping.DayFirst, HeadingLine: 1, Epoch: "s"},

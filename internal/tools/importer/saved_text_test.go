@@ -53,8 +53,9 @@ func TestExportedTextComesBack(t *testing.T) {
 		}
 		fromParquet = append(fromParquet, []string{"mode", "a=;=1", record[1], "", "text", awkward[i]})
 	}
+	mixedEnds := strings.ReplaceAll(whole, "\"\n", "\"\r\n")
 	const name = `mode{_db="a=;=1"}=`
-	for _, content := range slices.Concat([]string{whole, exportedText(t, exporter.Parquet, "_db", awkward)}, savedAgain(t, fromCSV)) {
+	for _, content := range slices.Concat([]string{whole, mixedEnds, exportedText(t, exporter.Parquet, "_db", awkward)}, savedAgain(t, fromCSV)) {
 		expectBoth(t, content, Options{}, "", name+strings.Join(awkward, "; "+name))
 	}
 	for _, content := range savedAgain(t, fromParquet[:len(awkward)]) { // these cannot hold the empty string

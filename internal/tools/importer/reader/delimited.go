@@ -145,7 +145,8 @@ func (s *Source) openDelimited(how Settings) (*Table, error) {
 	t := &Table{Unit: "line"}
 	t.Delimiter, _ = utf8.DecodeRuneInString(how.Delimiter)
 	ending := typedHeadings.Find(head)
-	d := dialect{t.Delimiter, ending != nil, ending != nil && !bytes.HasSuffix(ending, []byte("\r\n"))}
+	crlf := bytes.HasSuffix(ending, []byte("\r\n")) || bytes.Contains(head, []byte("\"\r\n"))
+	d := dialect{t.Delimiter, ending != nil, ending != nil && !crlf && !exportStart.Match(head)} // an export escapes its CRs
 	t.Rows = func(phase string, visit func(*Row) error) error {
 		return s.readText(phase, how.Encoding, func(text io.Reader) error {
 			return d.records(transform.NewReader(text, lineEnds), visit)
