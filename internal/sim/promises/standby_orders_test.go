@@ -2,12 +2,15 @@ package promises
 
 import (
 	"context"
+	"fmt"
 	"strings"
+	"sync/atomic"
 	"testing"
 	"time"
 
 	"github.com/shardline/shardline/internal/api/admin"
 	"github.com/shardline/shardline/internal/backup/archive"
+	"github.com/shardline/shardline/internal/base/knownbug"
 	"github.com/shardline/shardline/internal/model/backups"
 	"github.com/shardline/shardline/internal/model/chart"
 	"github.com/shardline/shardline/internal/model/cluster"
@@ -230,4 +233,31 @@ func TestReadsThatHangHoldNoPromotionUpForLong(t *testing.T) {
 			s.mustShow(0)
 		})
 	}
+}
+
+func TestAStandbyThatIsSentBackForgetsLaterDeletes(t *testing.T) {
+	var left atomic.Int64
+	wrong := chart.Deletion{Selectors: []string{"power"}, ID: "wrong"}
+	following(t, 1, func(h *storeHistory, r *rig) {
+		h.addOne(r)
+		_, err := r.deleteVia(r.Any(), wrong)
+		r.Must(err)
+		h.addOne(r)
+	}, func(s *secondSite) {
+		s.playBack()
+		s.awaitNewest()
+		s.stored = 0
+		s.putStore(s.past[0].files)
+		s.order(admin.StandbyChange{From: backupPlace.URL, Overwrite: true})
+		s.awaitNewest()
+		s.promote()
+		if _, err := s.deleteVia(s.Any(), wrong); err == nil {
+			left.Store(s.countVia(s.Any()))
+		}
+	})
+	var broken error
+	if left.Load() > 0 {
+		broken = fmt.Errorf("a confirmed delete has left %d points", left.Load())
+	}
+	knownbug.Expect(t, "overwrite_keeps_later_delete_ids", broken)
 }
