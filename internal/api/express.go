@@ -84,6 +84,7 @@ type poster struct {
 	caller *access.Caller
 	visit  visit
 	unread atomic.Int64 // a time.Duration
+	whole  atomic.Int64 // when it had all been read
 	post   *post
 	text   []byte
 }
@@ -111,10 +112,13 @@ func (c *poster) serve(x socket.Exchange) (taken bool) {
 	}
 	if c.peer == nil {
 		c.peer, c.left, c.answer = x.Peer, x.HasLeft, c.end
-		c.held = func() time.Duration { return max(time.Duration(c.unread.Load()), c.peer.Age()) }
+		c.held = func() time.Duration {
+			return max(time.Duration(c.unread.Load()), c.peer.Age(), s.Runtime.Now()-time.Duration(c.whole.Load()))
+		}
 		c.visit = visit{route: c.request.URL.Path, client: clientOf(c.request)}
 	}
 	arrived := sched.When(s.Runtime.Now, x.Waited)
+	c.whole.Store(int64(s.Runtime.Now()))
 	c.unread.Store(int64(s.Runtime.Now() - arrived))
 	c.visit.began, c.visit.received, c.post = time.Now(), int64(len(x.Body)), new(post)
 	p, opts := c.post, c.opts

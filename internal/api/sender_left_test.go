@@ -151,6 +151,38 @@ func TestAWriteThatFailsBeforeItsSenderCanLeaveIsCounted(t *testing.T) {
 	}
 }
 
+// stalledCluster hands over each trip, and lands none.
+type stalledCluster struct {
+	write.Cluster
+	trips chan *write.Trip
+}
+
+func (c stalledCluster) Send(_ context.Context, trip *write.Trip) { c.trips <- trip }
+
+func TestAWriteThatWasReadAtOnceIsOverdueThoughAnotherFollows(t *testing.T) {
+	for way, header := range map[string]string{"express": "", "net/http": "Content-Encoding: identity\r\n"} {
+		t.Run(way, func(t *testing.T) {
+			t.Parallel()
+			trips := make(chan *write.Trip, 2)
+			h := startAsNode(t, Config{}, func(b *Backend) { b.Writer = stalledCluster{b.Writer, trips} })
+			conn, err := net.Dial("tcp", strings.TrimPrefix(h.url, "http://"))
+			if err != nil {
+				t.Fatal(err)
+			}
+			defer conn.Close()
+			fmt.Fprintf(conn, "POST /write HTTP/1.1\r\nHost: localhost\r\n%sContent-Length: 7\r\n\r\nm v=1 1", header)
+			trip := <-trips
+			time.Sleep(5 * time.Second) // Telegraf's timeout
+			fmt.Fprint(conn, "POST /write")
+			time.Sleep(50 * time.Millisecond)
+			if !trip.Standing(0).Left {
+				t.Error("its sender still seems to wait")
+			}
+			trip.Landed([]write.Landing{{}})
+		})
+	}
+}
+
 // patientQuerier takes some time for a chart, and fails if that is called off.
 type patientQuerier struct {
 	Querier

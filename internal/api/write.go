@@ -42,7 +42,10 @@ func (s *server) senderOf(r *http.Request) write.Sender {
 	unread := s.Runtime.Now() - arrived
 	return write.Sender{
 		Client: clientOf(r), Arrived: arrived,
-		Held:      func() time.Duration { return max(unread, socket.Age(r.Context())) }, // a slow upload is not held
+		Held: func() time.Duration { // a slow upload is not held
+			silence, _ := socket.Silence(r.Context()) // the age may be that of the next request
+			return max(unread, socket.Age(r.Context()), silence)
+		},
 		Left:      func() bool { return r.Context().Err() != nil || socket.PeerHasLeft(r.Context()) },
 		Withdraws: isAwaited(r),
 	}
