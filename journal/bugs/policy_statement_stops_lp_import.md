@@ -9,7 +9,7 @@ Covers: policy_statement_stops_lp_import
 
 **Cause.** Only `CREATE DATABASE` was known as a statement.
 
-**Fix.** Every line between `# DDL` and either `# DML` or the first point is one. The report says that they are not run.
+**Fix.** Every line between `# DDL` and either `# DML` or the first point is one, if it starts with a verb of InfluxQL. The report says that they are not run.
 
 **Test.** `TestStatementsUnderDDLAreNoPoints`.
 

@@ -42,3 +42,4 @@ mutant import-later-declarations tools/importer/loader/check.go 'c.checkDeclared
 mutant import-error-table tools/importer/loader/check.go 'c.checkNoFailure(r.Row), ' '' ./internal/tools/importer -run EndsInAnError
 mutant import-changed-text tools/importer/loader/text.go 'case isLeftOver(cell) &&' 'case false &&' ./internal/tools/importer -run HasChanged
 mutant import-blanked-text tools/importer/loader/text.go ', r.IsNull(column):' ':' ./internal/tools/importer -run HasChanged
+mutant import-cut-year tools/importer/loader/shape.go 'r.Cut && w.years > 0' 'false' ./internal/tools/importer -run CutShortIsRefused

@@ -101,3 +101,7 @@ func TestRowsOfTextWithoutATimeAreListed(t *testing.T) {
 	expectListed(t, "time,message\n20-Feb-2024,Start\n20-Mrz-2024,Trip\n20-Apr-2024,Reset\nunknown,Trip\n# a comment, too\nThe end\n", Options{}, "", 3, 5)
 	expectListed(t, "time,message\nMrz 20 2024,Trip\nApr 20 2024,Reset\n", Options{}, "", 2)
 }
+
+func TestALogWithTypeAndTextIsNoExport(t *testing.T) {
+	expectBoth(t, "time,v,type,text\n2024-01-01, 1, \"warn\", \"door open\"\n", Options{}, "v"+day1+"1", "text=door open; type=warn")
+}

@@ -57,3 +57,7 @@ func TestTagsThatTheShellDidNotEscape(t *testing.T) {
 	expect(t, file(`host=a\,b\=c`), Options{}, `v{host="a,b=c"}`+day1+"1")
 	expectListed(t, file("dc=a,dc=b"), Options{}, "", 2)
 }
+
+func TestAPlainCommentGivesNoDefaults(t *testing.T) {
+	expect(t, "#default limits: 10, 50\ntime,v\n2024-01-01,1\n2024-01-02,2\n2024-01-03,\n", Options{}, twoDays)
+}

@@ -45,3 +45,13 @@ func TestStatementsUnderDDLAreNoPoints(t *testing.T) {
 		}
 	}
 }
+
+func TestAYearThatIsCutShortIsRefused(t *testing.T) {
+	const top, want = "v,date\n1,1/9/2024\n2,1/19/2024\n", "v 2024-01-09T00:00:00=1 2024-01-19T00:00:00=2"
+	expectListed(t, top+"3,1/20/20", Options{}, want, 4)
+	expect(t, top+"3,2/1/2024", Options{}, want+" 2024-02-01T00:00:00=3")
+}
+
+func TestABadPointUnderDDLIsNoStatement(t *testing.T) {
+	expectListed(t, "# DDL\nCREATE DATABASE x\nm,site=North Sea v=1\nm v=1 1700000400\n", Options{}, "", 3)
+}

@@ -2,6 +2,7 @@ package loader
 
 import (
 	"fmt"
+	"regexp"
 	"slices"
 	"strings"
 
@@ -32,6 +33,7 @@ type shapeWatch struct {
 	seen          int // rows
 	length, alike int // of the last cell, and how many rows have had as long a one; alike is -1 once one differs
 	counts        countWatch
+	years         int // how many of the first rows end with one
 }
 
 // countWatch sees times that are counts. One that has lost a digit lies decades early, and a replacement would erase all since then.
@@ -42,6 +44,8 @@ func (w *countWatch) isShort(digits int) bool {
 	w.mostDigits = max(w.mostDigits, digits)
 	return digits < w.mostDigits
 }
+
+var lastYear = regexp.MustCompile(parse.AnyYear.String() + "$")
 
 type rowsOfWidth struct {
 	line      int
@@ -71,7 +75,7 @@ func (w *shapeWatch) observe(r *reader.Row) {
 }
 
 // endsInsideCell reports whether the last cell of a row without a line break is shorter than that of every row before it.
-// Of a value only the decimals count.
+// Of a value only the decimals count. A time is also short if it lacks digits of its count, or of its year.
 func (w *shapeWatch) endsInsideCell(r *reader.Row) bool {
 	const fewestRows = 8
 	last := len(w.Columns) - 1
@@ -82,6 +86,13 @@ func (w *shapeWatch) endsInsideCell(r *reader.Row) bool {
 	isTime := role == mapping.When && len(w.Time.Parts) == 1
 	if isTime && parse.IsPlain(cell) && w.counts.isShort(parse.SkipDigits(cell, 1)) && r.Cut {
 		return true
+	}
+	if role == mapping.When && w.years == w.seen {
+		if lastYear.MatchString(cell) {
+			w.years++
+		} else if r.Cut && w.years > 0 {
+			return true
+		}
 	}
 	length := len(cell)
 	if role == mapping.Value {

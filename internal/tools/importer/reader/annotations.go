@@ -144,7 +144,9 @@ func filledWidth(cells []string) int {
 
 // declare joins a table's annotations, by their words, with its headings.
 func declare(said map[string][]string, headings *Row) []Declaration {
-	if len(said) == 0 && !slices.ContainsFunc(headings.Cells, typedHeading.MatchString) {
+	// By itself, a #default with words after it is a plain comment.
+	plain := len(said) == 0 || len(said) == 1 && said["#default"] != nil && said["#default"][0] != ""
+	if plain && !slices.ContainsFunc(headings.Cells, typedHeading.MatchString) {
 		return nil
 	}
 	shift := 0 // 1 if the words have a column which the other rows lack

@@ -161,7 +161,7 @@ func (s *Source) openDelimited(how Settings) (*Table, error) {
 }
 
 // typedHeadings matches those of an export with text, whichever program has saved it.
-var typedHeadings = regexp.MustCompile(`^.*[,;\t]"?type"?[,;\t]"?text"?\r?\n`)
+var typedHeadings = regexp.MustCompile(`^.*(name|series).*[,;\t]"?value"?[,;\t]"?type"?[,;\t]"?text"?\r?\n`)
 
 // exportStart matches an export's headings, and then a series in quotes.
 var exportStart = regexp.MustCompile(`^series,time,value(?:,type(?:,text)?)?\r?\n"([\w:]+|[\w:]*\{.*""\})",`)

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"regexp"
 
 	"github.com/shardline/shardline/client"
 )
@@ -23,6 +24,8 @@ type Line struct {
 // IsData reports whether the line should be a point.
 func (l Line) IsData() bool { return len(l.Text) > 0 && l.Text[0] != '#' && !l.Statement }
 
+var statement = regexp.MustCompile(`(?i)^(alter|create|delete|drop|explain|grant|kill|revoke|select|set|show|use)\s`)
+
 // lineReader tells statements from points. They stand between "# DDL" and either "# DML" or the first point.
 type lineReader struct {
 	breaks int
@@ -34,7 +37,7 @@ func (r *lineReader) next(raw []byte) Line {
 	starts := func(prefix string) bool { return bytes.HasPrefix(l.Text, []byte(prefix)) }
 	r.breaks += bytes.Count(raw, newline)
 	r.inDDL = starts("# DDL") || r.inDDL && !starts("# DML") && (!l.IsData() || !linePoint.Match(l.Text))
-	l.Statement = r.inDDL && l.IsData() || starts("CREATE DATABASE ")
+	l.Statement = r.inDDL && statement.Match(l.Text) || starts("CREATE DATABASE ")
 	l.Cut = bytes.HasSuffix(raw, l.Text)
 	return l
 }
