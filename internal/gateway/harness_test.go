@@ -74,6 +74,7 @@ type testNode struct {
 	endpoint *sim.Endpoint
 	gateway  *Gateway
 	worker   *worker.Worker
+	drained  bool          // it has given up its replicas
 	behind   bool          // its replicas never reach the cut
 	damaged  bool          // all its files are
 	diskWait time.Duration // for each read of files
@@ -256,6 +257,8 @@ func (n *testNode) Read(ctx context.Context, group cluster.GroupID, index uint64
 
 func (n *testNode) read(ctx context.Context, group cluster.GroupID, index uint64, sel *home.Selection) (*home.Reading, error) {
 	switch {
+	case n.drained:
+		return nil, cluster.Errorf(cluster.Unavailable, "the node has no replica of group %d", group)
 	case !slices.Contains(n.w.topo.Groups[group].Replicas, n.id):
 		n.w.Failf("node %d was asked to read group %d", n.id, group)
 	case n.behind:

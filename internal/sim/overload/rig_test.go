@@ -35,11 +35,13 @@ type rig struct {
 	thin         thinLink
 	blockedUntil map[[2]cluster.NodeID]time.Duration
 	serving      time.Duration // what HTTP takes of a core for each request
+	token        string        // see useNamedToken
 }
 
 type server struct {
 	*node.Node
 	http.Handler
+	guard *api.Guard
 }
 
 func simulate(seed uint64, main func(*rig)) sim.Result { return simulateOn(seed, nodes, nodes, main) }
@@ -74,10 +76,14 @@ func (r *rig) Run(ctx context.Context, m *sim.Machine) error {
 	if err != nil {
 		return err
 	}
+	guard := api.NewGuard(api.Tokens{}, nil)
 	r.running[p] = &server{n, api.New(api.Config{
 		Backend: api.Backend{Querier: n.Query, Writer: n.Writer, Seal: n.Leaders.Seal, Groups: func() int { return len(r.topology.Groups) }},
-		Runtime: p, Turns: n.Turns, MemoryBytes: shares.Writes,
-	})}
+		Runtime: p, Turns: n.Turns, MemoryBytes: shares.Writes, Guard: guard,
+	}), guard}
+	if r.token != "" {
+		r.requireTokens(p)
+	}
 	return n.Run(ctx)
 }
 
@@ -114,6 +120,7 @@ func (r *rig) start(req request, done func(outcome)) {
 		in, out, began := httptest.NewRequest(http.MethodPost, "http://localhost"+req.path, strings.NewReader(req.body)), httptest.NewRecorder(), w.Now()
 		in.Header.Set("X-Shardline-Client", req.client)
 		in.Header.Set("Accept", arrowio.ContentType)
+		in.Header.Set("Authorization", "Bearer "+r.token)
 		p.Spend(r.serving)
 		r.running[p].ServeHTTP(out, in)
 		o := outcome{status: out.Code, took: w.Now() - began, over: w.Now()}
