@@ -108,9 +108,16 @@ func (c *class) dequeue(p *Permit) {
 
 // next returns the waiter that may start first, if any: a modest client's, then that of the address and the flow with
 // least in flight, then the oldest.
+//
+// A request that is too late to be refused is passed only by modest clients. Cheaper ones could otherwise keep finding room
+// until its timeout, and their ends would repay the debt that should have had others refused.
 func (c *class) next(now time.Duration) (next *Permit) {
+	overdue := slices.ContainsFunc(c.lines, func(f *line) bool {
+		p := f.waiters[0]
+		return p.spared && !p.req.Cost.Stream && p.fitsClient(p.req.Cost.Bytes)
+	})
 	for _, f := range c.lines {
-		if p := f.waiters[0]; (next == nil || p.precedes(next)) && c.hasRoom(p, now) && p.fitsClient(p.req.Cost.Bytes) {
+		if p := f.waiters[0]; (!overdue || p.spared || p.modesty != 0) && (next == nil || p.precedes(next)) && c.hasRoom(p, now) && p.fitsClient(p.req.Cost.Bytes) {
 			next = p
 		}
 	}
