@@ -68,7 +68,8 @@ func TestASecondSiteTakesOverAndGivesBack(t *testing.T) {
 	second.wantText(second.asRoot("audit"), "revoke", "standby follow")
 
 	store.Set(s3test.Down)
-	second.wantText(second.asRoot("standby", "promote"), "takes writes", "went on from backup")
+	second.fails("left behind any later backup", "standby", "promote", "--token", rootToken)
+	second.wantText(second.asRoot("standby"), "takes writes", "went on from backup")
 	store.Set(s3test.Well)
 	second.wantAnswer(0, rootToken, deletion, "200") // a repeat, which spares the correction
 	second.wantExportOf(first)
