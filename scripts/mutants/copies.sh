@@ -19,7 +19,7 @@ mutant ready-no-voter node/ready.go 'len(voters) < want &&' 'len(voters) < want-
 mutant green-few node/status.go 'max(want, len(layout.Replicas))' 'len(layout.Replicas)' ./internal/sim/promises -run GreenMeans
 mutant green-learner node/status.go ' && slices.Contains(v.Voters, g.members[m])' '' ./internal/sim/promises -run GreenMeans
 mutant full-keeps-surplus storage/repair/audit.go 'errors.Join(restoreErr, a.dropSurplus(ctx, group, inventory))' 'restoreErr' ./internal/sim/promises -run FullNodeDrops
-mutant full-holds-up storage/repair/move.go 'failure = err' 'return nil, err' ./internal/sim/promises -run FullNodeHoldsUp
+mutant full-holds-up storage/repair/move.go 'failure = err' 'return nil, err' ./internal/sim/promises -run AFullJoinerHolds
 mutant log-split-mark replication/raftlog/open.go 'block+chunkHeaderBytes' 'block' ./internal/replication/raftlog -run AcrossTwoBlocks
 mutant log-sync-mark replication/raftlog/log.go 'l.writeSyncMark(updates)' '' ./internal/replication/raftlog -run NoticesALostEnd
 mutant log-bad-sector replication/raftlog/files.go 'if durable.Unreadable(err) {' 'if false {' ./internal/replication/raftlog -run BadSector

@@ -40,11 +40,29 @@ func (h *Holders) goRound(holders []cluster.NodeID, at place, have []cluster.Nod
 			}
 			return int(h.short[n])
 		}
-		for _, n := range rank(h.nodes, hash(uint64(at.group), uint64(at.window)), len(h.nodes)) {
+		for _, n := range h.standIns(at) {
 			if shortage(n) < shortage(holders[i]) && h.fits(others, n) {
 				holders[i] = n
 			}
 		}
 	}
 	return holders
+}
+
+// standIns returns all nodes, best first. A series must stay spread, so those of the window's own side come first, and those that
+// hold the window before or after it last. The latter take turns.
+func (h *Holders) standIns(at place) []cluster.NodeID {
+	h.split.Do(h.drawSides)
+	side := uint64(at.window) & 1
+	if h.cells != nil {
+		side ^= uint64(at.group) & 1
+	}
+	neighbours := slices.Concat(h.byRule(at.group, at.window-1), h.byRule(at.group, at.window+1))
+	slices.Sort(neighbours)
+	neighbours = slices.Compact(neighbours)
+	sides, seed := h.sides[at.group], hash(uint64(at.group), uint64(at.window))
+	nodes := slices.Concat(rank(sides[side], seed, len(h.nodes)), rank(sides[1-side], seed, len(h.nodes)))
+	nodes = slices.DeleteFunc(nodes, func(n cluster.NodeID) bool { return slices.Contains(neighbours, n) })
+	turn := uint64(at.window) / 2 % uint64(len(neighbours))
+	return slices.Concat(nodes, neighbours[turn:], neighbours[:turn])
 }

@@ -1,0 +1,45 @@
+package placement
+
+import (
+	"fmt"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/shardline/shardline/internal/model/cluster"
+)
+
+// A node that is short of space counts as one node fewer.
+func TestNoStandInHoldsAWholeSeries(t *testing.T) {
+	for nodes := 6; nodes <= 20; nodes++ {
+		var members []cluster.Node
+		for i := range nodes {
+			name := fmt.Sprint("n", i)
+			members = append(members, cluster.Node{Name: name, Addr: name, Domain: name})
+		}
+		inARow := int64(2)
+		if nodes < 8 {
+			inARow = 4
+		}
+		for _, label := range []string{"", "farm"} {
+			layout := NewLayout(NewPlacedTopology(1, members, 16, time.Hour, label))
+			for _, short := range layout.Holders.All() {
+				h := layout.Around(Shortage{short: 1}).Holders
+				for group := range cluster.GroupID(16) {
+					for window := range int64(40) {
+						common := h.Of(group, window)
+						if slices.Contains(common, short) {
+							t.Fatalf("of %d nodes, the short one holds window %d", nodes, window)
+						}
+						for next := window + 1; next < window+inARow; next++ {
+							common = slices.DeleteFunc(common, func(n cluster.NodeID) bool { return !slices.Contains(h.Of(group, next), n) })
+						}
+						if len(common) > 0 {
+							t.Fatalf("of %d nodes by %q with %d short, %v hold %d windows of group %d from %d on", nodes, label, short, common, inARow, group, window)
+						}
+					}
+				}
+			}
+		}
+	}
+}
