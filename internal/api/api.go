@@ -13,6 +13,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promhttp"
 
+	"github.com/shardline/shardline/internal/admission"
 	"github.com/shardline/shardline/internal/admission/gate"
 	"github.com/shardline/shardline/internal/admission/limiter"
 	"github.com/shardline/shardline/internal/admission/memory"
@@ -221,7 +222,9 @@ func (s *server) route(path, method string, needs role, within time.Duration, se
 		if needs == reader || needs == probe {
 			s.tellOfGateways(w)
 		}
+		asked := s.Runtime.Now()
 		caller, err := s.Guard.admit(r, needs)
+		held := s.Runtime.Now() - asked
 		if needs == writer && !isAwaited(r) { // its sender may have left, which shows only after the body
 			if w.unchecked = s.Guard.postpone(r, w.began, err); w.unchecked != nil {
 				caller, err = uncheckedCaller, nil
@@ -231,7 +234,7 @@ func (s *server) route(path, method string, needs role, within time.Duration, se
 			err = withUnreachable(err, s.scopeAsked(w, r))
 		}
 		if err == nil && caller != access.Unlimited {
-			r = r.WithContext(access.With(r.Context(), caller)) // queries and writes take their scopes from there
+			r = r.WithContext(access.With(admission.WithHeld(r.Context(), held), caller)) // queries and writes take their scopes from there
 			w.request, w.client = r, clientOf(r)
 		}
 		if err == nil && method != "" && r.Method != method && (method != "GET" || r.Method != "HEAD") {

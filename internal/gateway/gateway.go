@@ -151,9 +151,10 @@ type query struct {
 	neighbours bool
 	sides      []side // where those lie
 
-	masks     bool // its plans may have some
-	restarts  int  // that it has left: see restart
-	overtaken bool // it has had one
+	masks      bool // its plans may have some
+	restarts   int  // that it has left: see restart
+	repeatable bool // serve runs it, and can start it again
+	overtaken  bool // it has had one
 	// fetchSealed has points that were sealed after the snapshot planned as unsealed ones.
 	fetchSealed bool
 }
@@ -168,6 +169,7 @@ func serve[Answer any](ctx context.Context, gw *Gateway, scope *chart.Scope, run
 	limited, cancel := gw.rt.WithTimeout(ctx, q.timeout())
 	defer cancel()
 	q.restarts = mostRestarts
+	q.repeatable = true
 	first := *q
 	answer, err := run(limited, q)
 	for errors.Is(err, errTwins) || cluster.Is(err, cluster.Overtaken) {
@@ -206,6 +208,9 @@ func (gw *Gateway) begin(ctx context.Context, scope *chart.Scope) (*query, error
 	if q.topo == nil {
 		return nil, unavailable("this node has not joined its cluster yet", q.wholeScope())
 	}
+	held := admission.Held(ctx)
+	gw.limiter.Held(held)
+	gw.farLimiter.Held(held)
 	q.masks = q.topo.Has(cluster.Release6)
 	if gw.queries.Add(1) > maxQueries {
 		q.end()

@@ -1,17 +1,14 @@
 package gateway
 
 import (
-	"errors"
 	"testing"
 
-	"github.com/shardline/shardline/internal/base/knownbug"
 	"github.com/shardline/shardline/internal/model/chart"
 	"github.com/shardline/shardline/internal/model/cluster"
 	"github.com/shardline/shardline/internal/storage/home"
 )
 
 func TestAQueryFollowsReplicasThatMove(t *testing.T) {
-	var broken error
 	for _, ask := range []func(*testNode) error{
 		func(n *testNode) error {
 			_, _, err := n.chart(request("a", 100))
@@ -34,9 +31,10 @@ func TestAQueryFollowsReplicasThatMove(t *testing.T) {
 			return cluster.Errorf(cluster.Unavailable, "the replica has stopped")
 		}
 		w.run(t, func() {
-			broken = errors.Join(broken, ask(w.nodes[0]))
+			if err := ask(w.nodes[0]); err != nil || w.readsHeads != nil {
+				w.Failf("got %v; the replicas moved: %v", err, w.readsHeads == nil)
+			}
 			w.checkIdle()
 		})
 	}
-	knownbug.Expect(t, "query_fails_when_replicas_move", broken)
 }

@@ -34,6 +34,6 @@ func (q *query) restart(first query) {
 	q.permit.Release()
 	wire.Recycle(q.replies)
 	first.used, first.diskUsed, first.movedBytes, first.admitting, first.told = q.used, q.diskUsed, q.movedBytes, q.admitting, q.told
-	first.words, first.restarts, first.overtaken = new(lexicon), q.restarts-1, true
+	first.words, first.restarts, first.overtaken = new(lexicon), max(0, q.restarts-1), true
 	*q = first
 }

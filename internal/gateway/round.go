@@ -24,7 +24,14 @@ type exchange interface {
 
 // runRound has workers do the tasks. After an error that isTimeout, those that are not done were out of reach.
 func (q *query) runRound(ctx context.Context, e exchange, tasks []scatter.Task) error {
-	err := q.nodes.Run(ctx, workerCalls{q, e}, tasks)
+	calls := &workerCalls{q: q, exchange: e, tasks: tasks}
+	err := q.nodes.Run(ctx, calls, tasks)
+	if calls.moved {
+		if ctx.Err() != nil {
+			return unavailable(errReplicasMoved.Error()+", and no time was left to ask the new ones", q.wholeScope())
+		}
+		return errReplicasMoved
+	}
 	q.storeLost = q.far && isTimeout(err)
 	if late, ok := errors.AsType[*scatter.TimeoutError](err); ok && !q.far && (late.Queued > q.timeout()/4 || q.permit.Crowded()) &&
 		late.LastFailure == nil && len(q.gw.peers.Silent(late.Needed)) == 0 && !q.permit.Hindered() {
@@ -48,11 +55,20 @@ func (q *query) explain(err error) string {
 type workerCalls struct {
 	q        *query
 	exchange exchange
+	tasks    []scatter.Task
+	moved    bool // a task was dropped, as its replicas had moved
 }
 
-func (w workerCalls) Withdraw(task int32) bool { return w.exchange.withdraw(task) }
+func (w *workerCalls) Withdraw(task int32) bool {
+	if w.moved || w.exchange.withdraw(task) {
+		return true
+	}
+	t := &w.tasks[task]
+	w.moved = w.q.repeatable && !t.Running() && w.q.replicasMoved(t.Nodes)
+	return w.moved
+}
 
-func (w workerCalls) Request(node cluster.NodeID, tasks []int32) func(context.Context) (*scatter.Reply, error) {
+func (w *workerCalls) Request(node cluster.NodeID, tasks []int32) func(context.Context) (*scatter.Reply, error) {
 	q, gw, far := w.q, w.q.gw, w.q.far // the call may outlast its round, and so meet query.restart
 	method, body := w.exchange.request(tasks)
 	if node != gw.peers.Self() {

@@ -19,7 +19,7 @@ func TestACallInFlightReadsNothingOfItsQuery(t *testing.T) {
 	w := newWorld(1, 3, 1)
 	w.run(t, func() {
 		q := &query{gw: w.nodes[0].gateway}
-		call := workerCalls{q, noGroups{}}.Request(w.nodes[1].id, nil)
+		call := (&workerCalls{q: q, exchange: noGroups{}}).Request(w.nodes[1].id, nil)
 		*q = query{}
 		w.nodes[0].do(func() {
 			if _, err := call(context.Background()); err != nil {

@@ -4,3 +4,4 @@ mutant no-trial net/liveness/pulses.go ' && !p.trial.open' '' ./internal/sim/ove
 mutant trial-unwitnessed net/liveness/thin.go ' && t.carriesLoad(t.witness(node))' '' ./internal/sim/overload -run AllLinksAreThin
 mutant never-blocked net/liveness/blocked.go 'return d.blocked == node' 'return false' ./internal/sim/overload -run AsALinkNarrows
 mutant full-link-blocked replication/route/probe.go 'max(a.start, r.belief(a.group).answeredAt)' 'a.start' ./internal/replication/route -run StillAnswers
+mutant token-wait-is-debt admission/limiter/outage.go 'held <= tuning.StuckAfter' 'true' ./internal/sim/overload -run BehindATokenCheck

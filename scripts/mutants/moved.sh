@@ -15,3 +15,4 @@ mutant renumbered-stay-home query/worker/describe.go 'case view.Renumbered:' 'ca
 mutant doubtful-walk-kept sampling/stitch/anchors.go 'p.walks[:asked], true' 'p.walks, true' ./internal/sampling/stitch -run Doubt
 mutant doubtful-rival-kept sampling/stitch/anchors.go '= !sure, p.doubt || !sure; larger && sure' '= false, p.doubt || !sure; larger' ./internal/sampling/stitch -run Doubt
 mutant doubtful-sketch-kept sampling/stitch/sketch.go 'before, p.walks = nil, nil' 'before = nil' ./internal/sampling/stitch -run Doubt
+mutant former-replicas gateway/gateway.go 'q.repeatable = true' '' ./internal/gateway -run ReplicasThatMove

@@ -18,17 +18,31 @@ func (p *Permit) stall() {
 	}
 }
 
-// unstall lets an outage count for as long again as it has held the request, since its senders have been held too.
 func (p *Permit) unstall() {
 	if !p.stalled {
 		return
 	}
 	l, now := p.l, p.l.rt.Now()
 	if l.stalls > l.running {
-		l.outageEnds = max(l.outageEnds, now+min(now-p.movedAt-tuning.StuckAfter, tuning.Calm))
+		l.prolongOutage(now-p.movedAt, now)
 	}
 	p.stalled = false
 	l.stalls--
+}
+
+// prolongOutage lets an outage count for as long again as it has held a request, since its senders have been held too.
+func (l *Limiter) prolongOutage(held, now time.Duration) {
+	l.outageEnds = max(l.outageEnds, now+min(held-tuning.StuckAfter, tuning.Calm))
+}
+
+// Held is for a request that has waited so long for the cluster before it came here. If it hung, that was an outage.
+func (l *Limiter) Held(held time.Duration) {
+	if held <= tuning.StuckAfter {
+		return
+	}
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	l.prolongOutage(held, l.rt.Now())
 }
 
 // Moves says that the cluster has just worked for the request, or is doing so.

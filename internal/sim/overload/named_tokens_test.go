@@ -7,7 +7,6 @@ import (
 
 	"github.com/shardline/shardline/internal/api"
 	"github.com/shardline/shardline/internal/api/accounts"
-	"github.com/shardline/shardline/internal/base/knownbug"
 	"github.com/shardline/shardline/internal/model/access"
 	"github.com/shardline/shardline/internal/model/registry"
 	"github.com/shardline/shardline/internal/sim"
@@ -36,7 +35,7 @@ func (r *rig) useNamedToken() {
 
 // The dashboards wait out the outage in the check of their token, and then reach the limiter all at once.
 func TestABacklogBehindATokenCheckIsNoFlood(t *testing.T) {
-	knownbug.Expect(t, "named_token_overloaded_after_restart", onAnySeed(t, 3, 3, func(r *rig) error {
+	onSeeds(t, 3, 3, func(r *rig) error {
 		r.loadHistory()
 		r.useNamedToken()
 		r.gateways = r.gateways[:1]
@@ -57,5 +56,5 @@ func TestABacklogBehindATokenCheckIsNoFlood(t *testing.T) {
 			}
 		})
 		return r.send(10*time.Second, rate, r.dashboard).wantNone("were refused as overloaded", outcome.overloaded)
-	}))
+	})
 }
