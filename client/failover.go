@@ -68,14 +68,13 @@ func (r *reply) release() {
 	}
 }
 
-func (c *Client) send(ctx context.Context, n *node, call *call) (_ *http.Response, err error) {
+func (c *Client) send(ctx context.Context, n *node, call *call) (*http.Response, error) {
 	req, err := http.NewRequestWithContext(ctx, call.method, n.url+call.path, bytes.NewReader(call.body))
 	if err != nil {
 		return nil, err
 	}
 	if call.once != nil {
-		call.once.begin(req)
-		defer func() { call.once.end(err) }()
+		defer call.once.begin(req)()
 	}
 	if call.file != nil {
 		req.GetBody = func() (io.ReadCloser, error) { return io.NopCloser(io.NewSectionReader(call.file.Outer())), nil }
@@ -302,7 +301,7 @@ func (f *flight) advance(ctx context.Context) bool {
 		return true
 	}
 	// One node may be busy. When a second is too, asking all the others would only add to their load.
-	if f.overloaded < 2 && len(f.tried) < roundNodes && (len(f.running) < quickAttempts || f.allLost()) {
+	if f.overloaded < 2 && len(f.tried) < roundNodes && (len(f.running) < quickAttempts && f.call.once == nil || f.allLost()) {
 		if n := f.next(); n != nil {
 			f.spent = f.refused && (time.Since(f.began) > lastRetry || !f.budget.spend())
 			if !f.spent {
@@ -341,6 +340,11 @@ func (f *flight) busy(n *node) bool {
 }
 
 func (f *flight) start(ctx context.Context, n *node) {
+	if f.call.once != nil {
+		for _, withdraw := range f.running {
+			withdraw(ErrSilent)
+		}
+	}
 	ctx, f.running[n] = context.WithCancelCause(ctx)
 	f.tried, f.startedAt = append(f.tried, n), time.Now()
 	go func() { f.replies <- f.attempt(ctx, n, f.call) }()

@@ -7,7 +7,6 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"net"
 	"net/http"
 	"net/url"
 	"sync/atomic"
@@ -78,9 +77,10 @@ func (c *Client) Replace(ctx context.Context, r *Replacement) (done Replaced, er
 
 // once keeps the tries of a replacement from taking effect twice, which would erase what was written between them. A group
 // passes over an ID that it remembers. As it may have forgotten, a repeat also needs the spans unchanged since before the first try.
+// That one has no condition, so it is withdrawn when another begins.
 type once struct {
 	id, snapshot string
-	tries        atomic.Int64 // that may have reached a node
+	tries        atomic.Int64 // that may have reached a node whole
 }
 
 func (c *Client) newOnce(ctx context.Context) (*once, error) {
@@ -100,17 +100,30 @@ func (c *Client) newOnce(ctx context.Context) (*once, error) {
 	return &once{id: rand.Text(), snapshot: chart.Snapshot}, err
 }
 
-func (o *once) begin(try *http.Request) {
+// begin prepares a try. Its result must be called once that has been answered, or has failed.
+func (o *once) begin(try *http.Request) (end func()) {
 	try.Header.Set("X-Shardline-Replacement", o.id) // a node of 0.6.0 would refuse a parameter
 	if o.tries.Add(1) > 1 {
 		try.URL.RawQuery += "&unchanged_since=" + url.QueryEscape(o.snapshot)
 	}
+	body := &sentBody{ReadCloser: try.Body}
+	try.Body, try.GetBody = body, nil
+	return func() {
+		if body.sent.Load() < try.ContentLength {
+			o.tries.Add(-1)
+		}
+	}
 }
 
-func (o *once) end(err error) {
-	if failed, ok := errors.AsType[*net.OpError](err); ok && failed.Op == "dial" {
-		o.tries.Add(-1)
-	}
+type sentBody struct {
+	io.ReadCloser
+	sent atomic.Int64
+}
+
+func (b *sentBody) Read(p []byte) (int, error) {
+	n, err := b.ReadCloser.Read(p)
+	b.sent.Add(int64(n))
+	return n, err
 }
 
 func (r *Replacement) encode() (_ []byte, err error) {

@@ -170,6 +170,9 @@ func TestAWriteThatWasReadAtOnceIsOverdueThoughAnotherFollows(t *testing.T) {
 				t.Fatal(err)
 			}
 			defer conn.Close()
+			if header != "" { // the age of the request with which net/http got a connection is known anyway
+				fmt.Fprint(conn, "GET /ping HTTP/1.1\r\nHost: localhost\r\n\r\n")
+			}
 			fmt.Fprintf(conn, "POST /write HTTP/1.1\r\nHost: localhost\r\n%sContent-Length: 7\r\n\r\nm v=1 1", header)
 			trip := <-trips
 			time.Sleep(5 * time.Second) // Telegraf's timeout
