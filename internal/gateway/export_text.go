@@ -2,12 +2,14 @@ package gateway
 
 import (
 	"context"
+	"errors"
 	"math"
 	"slices"
 
 	"github.com/shardline/shardline/internal/admission"
 	"github.com/shardline/shardline/internal/format/manifest"
 	"github.com/shardline/shardline/internal/model/chart"
+	"github.com/shardline/shardline/internal/model/cluster"
 	"github.com/shardline/shardline/internal/model/series"
 	"github.com/shardline/shardline/internal/model/spell"
 	"github.com/shardline/shardline/internal/query/wire"
@@ -69,7 +71,7 @@ func (x *exporter) emitText(ctx context.Context, name series.Series, t []int64, 
 // would otherwise wait for each other's for ever.
 func (x *exporter) fetchInTurn(ctx context.Context, in textRange, long []float64, releasePages func()) (all []string, err error) {
 	fetch := func(ctx context.Context) (err error) {
-		all, err = x.q.fetchStrings(ctx, in, &manifest.Wanted{Codes: long})
+		all, err = x.q.fetchStrings(ctx, in, &manifest.Wanted{Codes: long, Room: manifest.MaxWantedBytes})
 		return err
 	}
 	most := int64(len(long)) * spell.MaxBytes
@@ -79,7 +81,33 @@ func (x *exporter) fetchInTurn(ctx context.Context, in textRange, long []float64
 	}
 	releasePages()
 	const blockShare = 8 // a holder unpacks whole blocks
-	err = x.inTurn(ctx, admission.Cost{Cores: requestTime, Bytes: min(blockShare*most, manifest.MaxWantedBytes)}, fetch)
-	x.q.permit.Release()
+	err = x.inTurnWithText(ctx, admission.Cost{Cores: requestTime, Bytes: x.q.grantable(min(blockShare*most, manifest.MaxWantedBytes))}, fetch)
 	return all, err
+}
+
+// shortOfMemory ends a step of an export that would have to wait for so many bytes, which must not use up its timeout.
+type shortOfMemory struct{ bytes int64 }
+
+func (s *shortOfMemory) Error() string { return s.Unwrap().Error() }
+
+func (*shortOfMemory) Unwrap() error {
+	return cluster.Errorf(cluster.Overloaded, "the step needs more memory")
+}
+
+// inTurnWithText is inTurn for a step that may call holdForText. It repeats the step until its permit is large enough, and releases that.
+func (x *exporter) inTurnWithText(ctx context.Context, cost admission.Cost, f func(context.Context) error) error {
+	for {
+		var short *shortOfMemory
+		err := x.inTurn(ctx, cost, func(ctx context.Context) error {
+			if err := f(ctx); !errors.As(err, &short) {
+				return err
+			}
+			return nil
+		})
+		x.q.nodes = x.q.gw.cfg.Scatter.NewSession(observer{x.q}) // the last one refers to its replies
+		if x.q.permit.Release(); short == nil {
+			return err
+		}
+		cost.Bytes = short.bytes
+	}
 }

@@ -10,8 +10,10 @@ import (
 	"github.com/shardline/shardline/internal/format/compact"
 	"github.com/shardline/shardline/internal/model/cluster"
 	"github.com/shardline/shardline/internal/model/series"
+	"github.com/shardline/shardline/internal/model/spell"
 	"github.com/shardline/shardline/internal/query/scan"
 	"github.com/shardline/shardline/internal/query/wire"
+	"github.com/shardline/shardline/internal/sampling/derive"
 	"github.com/shardline/shardline/internal/sampling/stitch"
 )
 
@@ -33,8 +35,7 @@ func (x *exporter) listDerived(ctx context.Context) error {
 	if len(q.scope.Derived) == 0 {
 		return nil
 	}
-	defer func() { q.permit.Release() }()
-	err := x.inTurn(ctx, listCost(int64(x.batchNames)*wire.UsualNameBytes), func(ctx context.Context) error {
+	err := x.inTurnWithText(ctx, listCost(int64(x.batchNames)*wire.UsualNameBytes), func(ctx context.Context) error {
 		items := q.derivedItems()
 		s, with, err := q.newScanning(ctx, items)
 		for i := 0; i < len(items) && err == nil; i++ {
@@ -113,15 +114,8 @@ func (x *exporter) exportDerived(ctx context.Context, count int) error {
 		if d.from > x.q.scope.Start {
 			lines = lines[:1]
 		}
-		var plan *scanning
 		unplanned := d.left[len(lines):]
-		err := x.step(ctx, func(ctx context.Context) (err error) {
-			for err = errTwins; errors.Is(err, errTwins); {
-				clear(d.words.tested)
-				plan, err = d.again(ctx, lines, d.from, x.q.spec.Last())
-			}
-			return err
-		})
+		plan, err := x.planLines(ctx, lines)
 		if err == nil {
 			err = x.exportPlanned(ctx, plan, unplanned)
 		}
@@ -130,6 +124,38 @@ func (x *exporter) exportDerived(ctx context.Context, count int) error {
 		}
 	}
 	return nil
+}
+
+// planLines plans some derived series from where the export goes on. Each plan learns its strings afresh, and keeps only their codes.
+func (x *exporter) planLines(ctx context.Context, lines []*scan.Line) (plan *scanning, err error) {
+	d := &x.derived
+	var tests []*derive.TextTest
+	for _, l := range lines {
+		for _, test := range l.Item.Tests {
+			tests = append(tests, test)
+		}
+	}
+	try := func(ctx context.Context) (err error) {
+		for err = errTwins; errors.Is(err, errTwins); {
+			clear(d.words.tested)
+			for _, test := range tests {
+				if test.Pattern != nil {
+					test.Codes = nil
+				}
+			}
+			plan, err = d.again(ctx, lines, d.from, x.q.spec.Last())
+		}
+		if len(d.words.book.Twins()) == 0 {
+			d.words.book = spell.Book{}
+		}
+		return err
+	}
+	if len(tests) == 0 {
+		err = x.step(ctx, try)
+	} else {
+		err = x.inTurnWithText(ctx, admission.Cost{Cores: requestTime}, try)
+	}
+	return plan, err
 }
 
 // exportPlanned emits a plan's spans, for as long as it is fresh. If it gets through them, the later series are left.

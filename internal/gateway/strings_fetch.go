@@ -4,6 +4,7 @@ import (
 	"context"
 	"slices"
 
+	"github.com/shardline/shardline/internal/base/tuning"
 	"github.com/shardline/shardline/internal/format/manifest"
 	"github.com/shardline/shardline/internal/model/cluster"
 	"github.com/shardline/shardline/internal/model/series"
@@ -30,15 +31,15 @@ type stringFetch struct {
 	bytes int64
 }
 
-// fetchStrings returns the wanted ones of a range, in the order that spell.Each needs.
+// fetchStrings returns the wanted ones of a range, in the order that spell.Each needs. It reserves their Room, unless the caller has.
 func (q *query) fetchStrings(ctx context.Context, in textRange, wanted *manifest.Wanted) ([]string, error) {
 	f := &stringFetch{q: q, in: in, wanted: *wanted, seen: map[string]bool{}}
-	room := max(leastRoom, q.gw.cfg.MemoryBytes>>10)
-	if q.class == exportClass { // see fetchInTurn
-		room = manifest.MaxWantedBytes
+	if wanted.Room > 0 {
+		err := f.askInParts(ctx, nil)
+		return f.all, err
 	}
 	var left []cluster.GroupID // or nil for all
-	for ; ; room *= roomFactor {
+	for room := max(leastRoom, q.gw.cfg.MemoryBytes>>10); ; room *= roomFactor {
 		f.wanted.Room = min(room, manifest.MaxWantedBytes)
 		err := q.holdForText(ctx, stringCopies*f.wanted.Room, func() { f.all, f.seen, f.bytes, left = nil, map[string]bool{}, 0, nil })
 		if err != nil {
@@ -97,12 +98,29 @@ func (f *stringFetch) add(some []string) {
 // holdForText has the query's permit cover its lexicon and so many bytes more. If it has to wait for them, it calls beforeWait first.
 func (q *query) holdForText(ctx context.Context, more int64, beforeWait func()) error {
 	learnt := q.words.book.Bytes()
-	if q.class == exportClass || learnt+more <= q.permit.Bytes() || q.permit.TryGrow(learnt+more) {
+	bytes := q.grantable(learnt + more)
+	if bytes <= q.permit.Bytes() || q.permit.TryGrow(bytes) {
 		return nil
+	}
+	if q.class == exportClass {
+		return &shortOfMemory{bytes}
 	}
 	beforeWait()
 	q.permit.Keep(learnt) // or queries would wait for each other's reserves
 	asked := q.gw.rt.Now()
 	defer q.admitted(asked)
-	return q.refusal(q.permit.Grow(ctx, learnt+more, asked))
+	return q.refusal(q.permit.Grow(ctx, bytes, asked))
+}
+
+// grantable cuts a reserve to what a small node grants even when its heap has nothing to spare. An export would wait for ever
+// for more, so it keeps to what is granted however full that is.
+func (q *query) grantable(bytes int64) int64 {
+	ceiling := q.gw.cfg.MemoryBytes
+	if q.far {
+		ceiling /= farShare
+	}
+	if q.class == exportClass {
+		return min(bytes, ceiling/tuning.LeastShare)
+	}
+	return min(bytes, tuning.Overdraft(ceiling))
 }

@@ -1,11 +1,15 @@
 package gateway
 
 import (
+	"context"
 	"fmt"
 	"slices"
 	"strings"
 	"testing"
 
+	"github.com/shardline/shardline/internal/admission"
+	"github.com/shardline/shardline/internal/admission/limiter"
+	"github.com/shardline/shardline/internal/base/sched"
 	"github.com/shardline/shardline/internal/format/manifest"
 	"github.com/shardline/shardline/internal/model/chart"
 	"github.com/shardline/shardline/internal/model/formula"
@@ -35,6 +39,33 @@ func TestTextIsCoveredByThePermit(t *testing.T) {
 			holds("patterns", 2<<20, err)
 			_, err = q.showStrings(ctx, slices.Repeat([]float64{q.words.book.Add(strings.Repeat("a", spell.MaxBytes))}, 10_000))
 			holds("repeats", 10_000*spell.MaxBytes, err)
+		})
+	})
+}
+
+func TestAnExportWaitsForTheMemoryOfItsText(t *testing.T) {
+	const busyFor = 3 * chart.DefaultTimeout
+	w, ctx := newWorld(1, 1, 1), t.Context()
+	w.run(t, func() {
+		w.nodes[0].do(func() {
+			gw := w.nodes[0].gateway
+			all := gw.cfg.MemoryBytes
+			other, _ := gw.limiter.Enter(ctx, limiter.Request{Client: "other", Cost: admission.Cost{Bytes: all}, Patient: true})
+			other.Finish()
+			gw.rt.Go(func() {
+				_ = sched.Sleep(ctx, gw.rt, busyFor)
+				other.Release()
+			})
+			q, _ := gw.begin(ctx, &chart.Scope{End: 100})
+			defer q.end()
+			q.class = exportClass
+			began := gw.rt.Now()
+			err := (&exporter{q: q}).inTurnWithText(ctx, admission.Cost{}, func(ctx context.Context) error {
+				return q.about(nil, nil, 0, 99, func(sub *query) error { return sub.holdForText(ctx, all/2, func() {}) })
+			})
+			if took := gw.rt.Now() - began; err != nil || took < busyFor {
+				w.Failf("got %v after %v", err, took)
+			}
 		})
 	})
 }

@@ -9,7 +9,8 @@ mutant long-headings api/flat/flat.go 'prefixes == mostPrefixes' 'false' ./inter
 mutant formula-patterns api/derived.go 'in.Text.Op != "=~"' 'true' ./internal/api -run ShareOneBudget
 mutant spelt-json api/chartjson/aggregates.go 'flushBytes / (6 * spell.MaxBytes)' 'spell.MaxBytes' ./internal/api -run SpeltOutAtMostOnce
 mutant spelt-arrow api/arrowio/text.go 'make([]byte, 0, bytes)' 'make([]byte, 0, bytes*0)' ./internal/api -run SpeltOutAtMostOnce
-mutant text-reserved gateway/strings_fetch.go 'learnt+more <= q.permit.Bytes()' 'true' ./internal/gateway -run CoveredByThePermit
+mutant text-reserved gateway/strings_fetch.go 'bytes <= q.permit.Bytes()' 'true' ./internal/gateway -run CoveredByThePermit
 mutant strings-share gateway/resolve.go 'req.Strings.Room/int64(max(1, len(tasks)))' '0' ./internal/e2e -run StringsOfAllGroups
 mutant search-pauses model/selector/search.go 'len(text)*s.steps <= stepsPerPause' 'true' ./internal/model/selector -run ASlowSearch
 mutant matching-ends format/manifest/collector.go 'c.search.Finds(s, c.pauseMatching)' 'c.search.Finds(s, func() error { return nil })' ./internal/e2e -run OnTextIsStopped
+mutant export-text-waits gateway/strings_fetch.go 'q.class == exportClass' 'false' ./internal/gateway -run WaitsForTheMemoryOfItsText
