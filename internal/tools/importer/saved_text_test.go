@@ -101,3 +101,8 @@ func TestQuotesThatReadTwoWaysNeedAMapping(t *testing.T) {
 		}
 	}
 }
+
+func TestABooleanInAnExportsTextIsListed(t *testing.T) {
+	rows := [][]any{{"series", "time", "value", "type", "text"}, {`mode{a="b"}`, "2024-01-01", "", "text", true}}
+	expectListed(t, workbook(t, false, nil, rows), Options{}, "", 3)
+}

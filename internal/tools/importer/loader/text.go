@@ -78,7 +78,7 @@ func (t *table) exportedText(r *reader.Row, column int) (content, error) {
 	case quoted:
 	case strings.HasPrefix(cell, `"`):
 		return content{}, errBadQuotes
-	case isLeftOver(cell) && !r.OnlyTextQuoted && (t.file.Export || flat.Changeable.Cell(cell) != cell):
+	case isLeftOver(cell) && !r.OnlyTextQuoted && (flat.Changeable.Cell(cell) != cell || t.With(mapping.Series) != nil): // only a table leaves 17 bare
 		return content{}, errChanged
 	}
 	return content{kind: words, text: s}, nil
