@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/shardline/shardline/internal/model/chart"
+	"github.com/shardline/shardline/internal/model/cluster"
 	"github.com/shardline/shardline/internal/model/series"
 	"github.com/shardline/shardline/internal/node"
 	"github.com/shardline/shardline/internal/sampling/fold"
@@ -44,12 +45,15 @@ func (r *rig) checkFold(m *sim.Machine, of chart.AggregateRequest, raw []chart.L
 	req := fold.Request{Scope: of.Scope, Spec: awkward.Fold(r.World.Rand, of.Windows, labels, fields, value)}
 	err := r.on(m, 2*requestLimit, func(ctx context.Context, n *node.Node) error {
 		got, err := n.Query.Fold(ctx, &req)
-		if err != nil {
+		plan, _ := fold.NewPlan(&req.Spec)
+		want, refusal := fold.Local(plan, all)
+		if refusal != nil && cluster.Is(err, cluster.BadRequest) { // its series may take turns
+			return nil
+		} else if err != nil {
 			return err
 		}
 		defer got.Release()
-		plan, _ := fold.NewPlan(&req.Spec)
-		if want, _ := fold.Local(plan, all); !awkward.SameRows(got.Rows, want) {
+		if !awkward.SameRows(got.Rows, want) {
 			r.World.Failf("the fold %+v is\n%v, but in one place\n%v", req, got.Rows, want)
 		}
 		return nil
