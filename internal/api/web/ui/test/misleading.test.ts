@@ -153,6 +153,7 @@ pageTest("a singled-out series with no points in the range stays singled out", a
 pageTest("a double-click zooms out, and leaves the singled-out series alone", async (page) => {
   await visit(page, `panel=level&${HOUR_2010}`);
   await click(page, 0.1, 0.08);
+  await page.waitForURL(/only=.*high/);
   const link = page.url();
   const area = page.locator(".u-over");
   await area.dblclick({ position: { x: 100, y: (await area.boundingBox())!.height - 15 }, delay: 150 });
