@@ -17,6 +17,7 @@ import (
 	"github.com/apache/arrow-go/v18/arrow/ipc"
 	"github.com/apache/arrow-go/v18/arrow/memory"
 
+	"github.com/shardline/shardline/internal/base/knownbug"
 	"github.com/shardline/shardline/internal/model/chart"
 	"github.com/shardline/shardline/internal/model/series"
 )
@@ -92,8 +93,12 @@ func TestEveryCutIsAnError(t *testing.T) {
 
 // foreign builds a compressed stream with the library's own builders.
 func foreign(t testing.TB, timeType arrow.DataType, rows string) []byte {
+	return foreignOf(t, timeType, arrow.PrimitiveTypes.Float64, rows)
+}
+
+func foreignOf(t testing.TB, timeType, valueType arrow.DataType, rows string) []byte {
 	schema := arrow.NewSchema([]arrow.Field{
-		{Name: "v", Type: arrow.LargeListOf(arrow.PrimitiveTypes.Float64), Nullable: true},
+		{Name: "v", Type: arrow.LargeListOf(valueType), Nullable: true},
 		{Name: "t", Type: arrow.ListOf(timeType)},
 		{Name: "name", Type: arrow.BinaryTypes.LargeString},
 	}, nil)
@@ -127,6 +132,17 @@ func TestOtherWritersStreams(t *testing.T) {
 			t.Errorf("%s: got %s, want %s", c.rows, got, c.want)
 		}
 	}
+}
+
+func TestAnInexactIntegerSpoilsNoOtherRow(t *testing.T) {
+	whole := arrow.PrimitiveTypes.Int64
+	_, rows, err := decode(foreignOf(t, whole, whole, `[{"name":"a","t":[1],"v":[5]},{"name":"b","t":[1],"v":["9007199254740993"]}]`))
+	if len(rows) > 0 {
+		err = nil
+	} else if !strings.Contains(fmt.Sprint(err), "cannot hold exactly") {
+		t.Fatal(err)
+	}
+	knownbug.Expect(t, "bad_value_refuses_its_neighbours", err)
 }
 
 func realStreams(t testing.TB) map[string][]byte {
