@@ -123,6 +123,7 @@ Its figures are from the day of the decision, often on a busy machine. Today's f
 | [stated-membership](stated-membership.md) | The seeds say where a cluster is, and whether a node is alone |
 | [rolling-upgrades](rolling-upgrades.md) | One version for the cluster, and messages that may grow |
 | [dropping-old-versions](dropping-old-versions.md) | Upgrades roll only from cluster version 4 |
+| [formats-of-version-6](formats-of-version-6.md) | The entries and fields that the fixes of 0.6.1 need |
 | [formats-of-version-5](formats-of-version-5.md) | The log, manifest and placement formats, designed once for all of 0.6.0 |
 | [splitting-groups](splitting-groups.md) | A cluster grows by forking its groups, one at a time |
 | [placement](placement.md) | Where replicas and files go |
@@ -198,6 +199,7 @@ Its figures are from the day of the decision, often on a busy machine. Today's f
 
 | Entry | What was run |
 |---|---|
+| [release-0.6.1](runs/release-0.6.1.md) | What the fixes of 0.6.1 cost, their checks, and leads that are left |
 | [figures-0.6.0](runs/figures-0.6.0.md) | Every run behind the figures of release 0.6.0, beside 0.5.0, ClickHouse and VictoriaMetrics |
 | [next-target](runs/next-target.md) | Ten million series on eighteen machines |
 | [whole-job-0.6.0](runs/whole-job-0.6.0.md) | The peak load on eight machines, run by run |

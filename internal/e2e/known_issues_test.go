@@ -48,8 +48,8 @@ func TestEveryOpenBugIsAKnownIssueWithATest(t *testing.T) {
 			t.Errorf("%s has no state, or scripts/bug-index.sh has not listed it", file)
 			continue
 		}
-		if open, listed := !slices.Contains([]string{"fixed", "assumption"}, string(state[1])), slices.Contains(pages["docs/known-issues.md"].links, file); open != listed || open != expected[name] {
-			t.Errorf("%s is %s; in docs/known-issues.md: %t; with a test that is expected to fail: %t", name, state[1], listed, expected[name])
+		if open, listed := !slices.Contains([]string{"fixed", "assumption"}, string(state[1])), slices.Contains(pages["README.md"].links, file); open != listed || open != expected[name] {
+			t.Errorf("%s is %s; in the README: %t; with a test that is expected to fail: %t", name, state[1], listed, expected[name])
 		}
 		delete(expected, name)
 	}

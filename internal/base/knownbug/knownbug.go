@@ -11,7 +11,7 @@ import "testing"
 func Expect(t testing.TB, name string, broken error) {
 	t.Helper()
 	if broken == nil {
-		t.Errorf("the known bug %s did not show: if it is fixed, assert that here, and take it out of docs/known-issues.md", name)
+		t.Errorf("the known bug %s did not show: if it is fixed, assert that here, and take it out of the README's known issues", name)
 		return
 	}
 	t.Logf("expected failure, known bug %s: %v", name, broken)
