@@ -7,6 +7,8 @@ K1 to K39 number the faults that the project's own records showed in release 0.4
 
 | Bug | State | Also covers |
 |---|---|---|
+| [bad_value_refuses_its_neighbours](bad_value_refuses_its_neighbours.md): One bad value can have sound ones refused | open |  |
+| [half_cut_leader_fails_late_writes](half_cut_leader_fails_late_writes.md): Late writes and deletes fail while a leader is cut off from a window's holders | open |  |
 | [k15_restarted_node_ends](k15_restarted_node_ends.md): A killed node once ended by itself when it was started again | open | K15 |
 | [k16_k37_flood_ends_in_timeouts](k16_k37_flood_ends_in_timeouts.md): Through many gateways, a flood ends in timeouts and not in early refusals | partly fixed | K16, K37 |
 | [k20_k23_k27_shared_cores](k20_k23_k27_shared_cores.md): On shared cores, growth and the soak fail requests, and load causes elections | open | K20, K23, K27 |
@@ -16,10 +18,14 @@ K1 to K39 number the faults that the project's own records showed in release 0.4
 | [known_k29_budget_not_kept](known_k29_budget_not_kept.md): Long sums are not counted, and some refusals come after reading | partly fixed |  |
 | [late_points_pull_whole_slices](late_points_pull_whole_slices.md): Late rows made a dashboard copy whole slices, or got it refused | partly fixed | dashboard_of_400_slices_refused, dashboard_refused_in_backfill |
 | [lone_expiry_late_after_outage](lone_expiry_late_after_outage.md): After a long outage, a lone node expires points late | partly fixed | lone_clock_dip_stalls_retention |
+| [long_text_stops_rename_and_import](long_text_stops_rename_and_import.md): A small node can neither import nor rename much long text | open |  |
+| [lossy_leader_fails_writes](lossy_leader_fails_writes.md): Writes through other nodes fail while a leader's link loses some of its packets | open |  |
 | [many_patterns_get_unavailable](many_patterns_get_unavailable.md): A healthy cluster called many patterns unavailable | partly fixed |  |
+| [old_delete_drops_posts_in_upgrade](old_delete_drops_posts_in_upgrade.md): Before version 6, an old delete dropped the posts that came during a restart | partly fixed |  |
+| [overwrite_keeps_later_delete_ids](overwrite_keeps_later_delete_ids.md): A cluster that `follow --overwrite` sends back keeps the IDs of later deletes | open |  |
 | [quota_blocks_prune](quota_blocks_prune.md): A MinIO bucket that is over its quota cannot be pruned | open |  |
+| [rotating_tag_counts_twice](rotating_tag_counts_twice.md): One device whose series each keep a steady pace counts as several | open |  |
 | [token_after_seal_moves_raw_points](token_after_seal_moves_raw_points.md): A token from before a seal moved all the sealed points | partly fixed | token_after_seal_short_runs_move |
-| [turns_refused_by_chance](turns_refused_by_chance.md): Separate devices can be taken for series that take turns | partly fixed | new |
 | [whole_series_uneven_domains](whole_series_uneven_domains.md): One node can store a whole series | open | K30 |
 
 ## Beyond any system
@@ -27,6 +33,7 @@ K1 to K39 number the faults that the project's own records showed in release 0.4
 | Bug | State | Also covers |
 |---|---|---|
 | [copy_shares_backups](copy_shares_backups.md): A copy of a cluster passed for the original in a backup store | assumption |  |
+| [delete_before_outage_drops_later_posts](delete_before_outage_drops_later_posts.md): A delete shortly before an outage dropped posts that came after it | assumption |  |
 | [k7_lone_old_disk](k7_lone_old_disk.md): A lone node lost the end of its log unnoticed | assumption | lone_node_split_salt, K7 (the disk) |
 | [k8b_numbered_devices_merged](k8b_numbered_devices_merged.md): Import merged devices whose column had an unknown heading | assumption | decimal_ids_merged, names_under_remark_heading |
 | [k8c_stale_formula](k8c_stale_formula.md): Import stores a formula's stale result | assumption | K8c |
@@ -40,25 +47,35 @@ K1 to K39 number the faults that the project's own records showed in release 0.4
 | Bug | State | Also covers |
 |---|---|---|
 | [abandoned_rule_outlives_undoing](abandoned_rule_outlives_undoing.md): A rule whose node had paused applied after it was taken back | fixed |  |
+| [absent_node_refuses_text_for_good](absent_node_refuses_text_for_good.md): A node with no cluster refused text for good | fixed |  |
 | [accepted_cut_deletes_rewritten_slices](accepted_cut_deletes_rewritten_slices.md): Accepting the loss of a log's end also lost older, sealed points | fixed |  |
 | [accepted_cut_log_groups_diverge](accepted_cut_log_groups_diverge.md): A lone node served nothing after the loss of its log's end was accepted | fixed |  |
 | [accepting_cut_log_deletes_checkpoint](accepting_cut_log_deletes_checkpoint.md): A lone node whose log was cut deleted its only checkpoint | fixed |  |
 | [aggregate_at_sensor_rate_times_out](aggregate_at_sensor_rate_times_out.md): Windows at the sensor's rate took quadratic time | fixed |  |
+| [any_pattern_on_text_ignored](any_pattern_on_text_ignored.md): A pattern for any text was ignored on a field | fixed |  |
 | [as_is_spoils_a_whole_backup](as_is_spoils_a_whole_backup.md): `promote --as-is` threw away a whole backup | fixed | new |
 | [auto_gaps_join_outage](auto_gaps_join_outage.md): The API's "auto" joined an outage among dropouts | fixed |  |
 | [backup_as_restore_ends](backup_as_restore_ends.md): A backup that began as a restore ended could be of a part | fixed |  |
 | [backup_fails_in_rolling_restart](backup_fails_in_rolling_restart.md): A long backup failed during a rolling restart | fixed |  |
 | [backup_fails_over_to_another_cluster](backup_fails_over_to_another_cluster.md): `backup` and `restore` could go on in another cluster | fixed |  |
 | [backup_hangs_on_stalled_disk](backup_hangs_on_stalled_disk.md): One stalled disk held up every backup and restore | fixed | restore_hangs_on_stalled_disk |
+| [bad_points_under_ddl_vanish](bad_points_under_ddl_vanish.md): Faulty points under `# DDL` passed for statements | fixed |  |
 | [bad_sector_in_log](bad_sector_in_log.md): A bad sector in the log kept a node down | fixed |  |
+| [bins_of_a_tenth](bins_of_a_tenth.md): Bins of 0.1 held the wrong readings | fixed |  |
 | [blocked_log_blocks_removal](blocked_log_blocks_removal.md): A node whose log was not read was stuck for good | fixed |  |
+| [board_lists_pass_memory](board_lists_pass_memory.md): Lists of boards took a node past its memory | fixed |  |
+| [boards_race_past_owner_limit](boards_race_past_owner_limit.md): One reader could fill the cluster's room for boards | fixed |  |
 | [bucket_label_misleads_rules](bucket_label_misleads_rules.md): A label named `__bucket__` was not the user's own | fixed |  |
+| [bucket_rule_standby_lacks_points](bucket_rule_standby_lacks_points.md): A standby lacked points after a bucket's rule was deleted | fixed |  |
+| [bucket_rule_stops_standby](bucket_rule_stops_standby.md): A bucket's rule kept a standby from ever serving | fixed |  |
 | [bucket_rule_unprotects_others](bucket_rule_unprotects_others.md): Retention read its rules in three ways | fixed | bucket_rule_no_yes, bucket_rule_stops_expiry, bucket_rule_shadows_silently, held_bucket_rule_no_yes, resume_shadows_exemption, retention_preview_slow_clock |
 | [bulk_spins](bulk_spins.md): A bulk write kept a core busy after its sender had left | fixed |  |
 | [bulk_wait_each_other](bulk_wait_each_other.md): Bulk writes were refused after they had begun | fixed | begun_bulk_evicted, bulk_backfill_refused_midway |
 | [burst_of_senders_that_leave](burst_of_senders_that_leave.md): Writes were dropped silently if their senders did not wait | fixed |  |
 | [busy_rate_does_not_bind](busy_rate_does_not_bind.md): `--busy-rate` did not hold beside light queries | fixed |  |
+| [cell_holds_whole_alternating_series](cell_holds_whole_alternating_series.md): Three nodes of a cell stored all of a series that skips every other window | fixed |  |
 | [chunked_bulk_too_slow](chunked_bulk_too_slow.md): A steady upload in long chunks was refused as too slow | fixed |  |
+| [client_repeats_replacement_over_write](client_repeats_replacement_over_write.md): A replacement that the client repeated erased an acknowledged write | fixed | first_try_of_replacement_erases_write, unsent_replacement_ends_in_conflict |
 | [client_splits_lines_its_own_way](client_splits_lines_its_own_way.md): The Go client cut malformed line protocol into lines otherwise than a node | fixed | import_tab_before_time_stored_in_1970, import_slow_on_strings_ending_in_equals |
 | [clones_end_all_originals](clones_end_all_originals.md): Clones that had not met each other ended every node of a working cluster | fixed |  |
 | [condition_on_skipped_string](condition_on_skipped_string.md): A condition on a skipped string passed for true | fixed |  |
@@ -70,32 +87,54 @@ K1 to K39 number the faults that the project's own records showed in release 0.4
 | [copy_taken_for_a_move](copy_taken_for_a_move.md): A member that met a copy while the original was down took it for a move | fixed |  |
 | [copy_takes_last_control_node](copy_takes_last_control_node.md): The narrowed check let a copy of the cluster in again | fixed | copy_behind_firewall_ends_original |
 | [csv_export_taken_for_line_protocol](csv_export_taken_for_line_protocol.md): A CSV export was taken for line protocol | fixed |  |
+| [csv_text_becomes_formula](csv_text_becomes_formula.md): A device's text became a spreadsheet's formula | fixed |  |
 | [cut_link_delete_fails_writes](cut_link_delete_fails_writes.md): Beside one cut link, deletes made plain writes fail | fixed | cut_link_delete_fails_writes (a regression of the fix of K9, never released) |
+| [cut_lp_timestamp_replaces_all_history](cut_lp_timestamp_replaces_all_history.md): A file cut inside its last timestamp erased a series' history | fixed |  |
 | [cut_off_prune_takes_readonly_restore](cut_off_prune_takes_readonly_restore.md): A prune on a cut-off node deleted the backup that a read-only restore was reading | fixed |  |
+| [cut_year_replaces_history](cut_year_replaces_history.md): A table cut inside its last year erased a series' history | fixed |  |
 | [damaged_heir_waits_for_ever](damaged_heir_waits_for_ever.md): A first node whose log was damaged as it began a reign never started again | fixed | new |
 | [dead_joiner_only_log_set_aside](dead_joiner_only_log_set_aside.md): A sole voter with a dead joiner set its only log aside | fixed | new (caused by the fix of first_node_damage_refused) |
 | [dead_node_says_ready](dead_node_says_ready.md): A node that nobody could call said that it was ready | fixed | new |
 | [deadlock_check_misses_readers](deadlock_check_misses_readers.md): The history check missed a deadlock's stacks if only readers waited | fixed | new |
 | [deadlock_unseen_on_busy_host](deadlock_unseen_on_busy_host.md): A deadlocked node on a busy host took over a minute to exit | fixed |  |
+| [deaf_idle_leader](deaf_idle_leader.md): A leader that went deaf while idle held up writes for 2.5 s | fixed |  |
+| [declared_tags_merge_devices](declared_tags_merge_devices.md): Declared tags were stored as text | fixed |  |
+| [default_comment_invents_points](default_comment_invents_points.md): A comment filled a table's empty cells | fixed |  |
+| [deleted_numbers_hide_text](deleted_numbers_hide_text.md): A field's deleted numbers hid its text | fixed |  |
 | [device_named_na_merged](device_named_na_merged.md): `import` merged two devices if one was named `NA` or `-` | fixed |  |
+| [distinct_strings_pass_memory](distinct_strings_pass_memory.md): Strings were fetched before memory was reserved for them | fixed |  |
 | [dropped_copy_fetches_file](dropped_copy_fetches_file.md): A chart whose copy of a run was dropped fetched the whole file | fixed | new |
 | [dropped_plans_lose_series](dropped_plans_lose_series.md): A chart or aggregate could lack whole series | fixed |  |
+| [earlier_delete_drops_left_writes](earlier_delete_drops_left_writes.md): An earlier delete dropped the posts that came while a cluster restarted | fixed |  |
+| [emptied_backup_file_passes_for_whole](emptied_backup_file_passes_for_whole.md): A file of no bytes passed for whole | fixed |  |
 | [energy_refused_in_a_zone](energy_refused_in_a_zone.md): A farm's energy was refused with `tz()`, or for some of its turbines | fixed | new |
 | [expired_token_wrong_answer](expired_token_wrong_answer.md): An expired token got 200 with series missing | fixed |  |
+| [export_as_workbook_gains_quotes](export_as_workbook_gains_quotes.md): An export that was saved as a workbook gained quotes | fixed |  |
 | [export_cut_looks_whole](export_cut_looks_whole.md): A cut Arrow stream read as a whole one | fixed |  |
 | [export_loses_integers](export_loses_integers.md): Moving points by an export changed what `/` selects | fixed |  |
 | [export_restarts_from_zero](export_restarts_from_zero.md): The Go client could not always resume an export | fixed | export_slow_consumer |
+| [failed_copy_read_leaves_node_ready](failed_copy_read_leaves_node_ready.md): Damage that a repair met was not reported | fixed |  |
+| [fallback_keeps_later_delete_ids](fallback_keeps_later_delete_ids.md): A delete erased nothing after a standby had fallen back | fixed |  |
 | [false_deadlock](false_deadlock.md): A node that made progress exited as deadlocked | fixed |  |
 | [far_times_fail_joined_writes](far_times_fail_joined_writes.md): Senders with wild clocks delay and fail the writes that are joined with theirs | fixed | new |
 | [fill_zero_silent_field](fill_zero_silent_field.md): Statements that differed from InfluxDB's without a word | fixed | where_cast_ignored, nested_transformations_look_back, top_by_field_shows_null, distinct_desc_other_values, difference_of_lowest_values |
 | [first_node_cut_log_refused](first_node_cut_log_refused.md): The first node of a grown cluster never started if its log was cut short | fixed |  |
 | [first_node_damage_refused](first_node_damage_refused.md): The first node of a cluster that grew refused to start over a damaged log | fixed | new (also in 0.4.0) |
 | [first_start_killed_then_upgraded](first_start_killed_then_upgraded.md): A node that 0.4.0 had only begun to start was refused after an upgrade | fixed |  |
+| [flood_starves_spared_queries](flood_starves_spared_queries.md): In a flood, queries that had been spared waited until their timeout | fixed |  |
+| [flux_fields_named_index_or_result_dropped](flux_fields_named_index_or_result_dropped.md): Flux fields called `index` or `result` were dropped | fixed |  |
+| [flux_tag_named_table_or_result_dropped](flux_tag_named_table_or_result_dropped.md): Flux tags called `table` or `result` were dropped | fixed |  |
 | [fold_batches_quadratic](fold_batches_quadratic.md): Planning an aggregate took time by the square of its windows | fixed |  |
 | [fold_refused_at_half_its_timeout](fold_refused_at_half_its_timeout.md): A grouped aggregate with slow selectors was refused though it would fit | fixed | fold_refused_at_half_its_timeout (a regression of this round, never released) |
+| [follow_erases_racing_write](follow_erases_racing_write.md): An order to follow erased a confirmed write | fixed |  |
+| [follow_wait_returns_on_former_source](follow_wait_returns_on_former_source.md): `follow --wait` returned while the former source's points showed | fixed |  |
 | [forgotten_joiner_not_asked_back](forgotten_joiner_not_asked_back.md): A restarted heir waited for a lost node that it could not ask | fixed | new |
+| [forgotten_trial_spins](forgotten_trial_spins.md): A core spun on the trial of a peer that had been forgotten | fixed |  |
+| [formula_beside_changes_kind_of_field](formula_beside_changes_kind_of_field.md): A formula changed what another item of its request meant | fixed |  |
+| [formula_patterns_pass_memory](formula_patterns_pass_memory.md): The patterns of formulas took a node past its memory | fixed |  |
 | [fraction_column_dropped](fraction_column_dropped.md): `import` dropped a time's fraction that had a column of its own | fixed |  |
 | [full_node_never_freed](full_node_never_freed.md): Adding nodes never freed a full one | fixed |  |
+| [full_partner_holds_up_reign](full_partner_holds_up_reign.md): A reign waited for ever for a partner whose disk was full | fixed |  |
 | [full_store_stops_second_prune](full_store_stops_second_prune.md): A prune that left a store full blocked the next | fixed |  |
 | [glued_minutes_taken_for_minimum](glued_minutes_taken_for_minimum.md): Import judged the time of an extreme by headings alone | fixed |  |
 | [go_abandoned_attempt_undoes_delete](go_abandoned_attempt_undoes_delete.md): A write that had failed over undid a later delete | fixed |  |
@@ -105,14 +144,18 @@ K1 to K39 number the faults that the project's own records showed in release 0.4
 | [going_back_expires_kept_buckets](going_back_expires_kept_buckets.md): Going back to 0.3.0 expired what a bucket's rule had kept | fixed |  |
 | [green_with_one_replica](green_with_one_replica.md): `status` was green over groups of one replica | fixed |  |
 | [group_weighted_mean_drops_slow_series](group_weighted_mean_drops_slow_series.md): A group's lines were not its series' lines | fixed | group_integral_not_the_sum |
+| [half_close_after_slow_request](half_close_after_slow_request.md): A slow query was taken for withdrawn when its client half-closed | fixed | tls_close_withdraws_no_query |
 | [half_closed_query_blames_cluster](half_closed_query_blames_cluster.md): A query from a half-closed connection got `unavailable` | fixed |  |
 | [halted_replica_gets_queries_refused](halted_replica_gets_queries_refused.md): On a starved host, a deadlocked replica got queries refused as overloaded | fixed |  |
 | [header_stall_gets_400](header_stall_gets_400.md): A stalled header got 400, and Prometheus dropped the batch | fixed |  |
 | [headers_memory](headers_memory.md): Headers and connections were in no share of the memory | fixed | idle_connections |
 | [heir_unready_after_lost_slice](heir_unready_after_lost_slice.md): An heir was never ready after an override that lost a slice | fixed |  |
 | [heirs_depose_each_other](heirs_depose_each_other.md): Slow heirs deposed each other | fixed |  |
+| [held_restore_drops_types](held_restore_drops_types.md): A restore under a held upgrade made floats of integers | fixed |  |
+| [held_upgrade_doubles_integral](held_upgrade_doubles_integral.md): A merged integral counted time twice until the cluster's version rose | fixed |  |
 | [history_waits_at_full_index](history_waits_at_full_index.md): History got 503 for minutes when the index was nearly full | fixed |  |
 | [http2](http2.md): HTTP/2 tied requests to each other | fixed | h2_bulk_starves_connection, h2_export_cancels_itself, h2_client_keeps_dead_connections |
+| [hung_reads_hold_up_promotion](hung_reads_hold_up_promotion.md): Reads that hung held a promotion up for six minutes | fixed |  |
 | [idle_connections_cut_answers](idle_connections_cut_answers.md): Idle connections turned the spool off, and answers were cut | fixed | new (caused by the fixes to slow readers and connections) |
 | [idle_zeros_taken_for_devices](idle_zeros_taken_for_devices.md): An inverter's idle zeros were taken for a device | fixed |  |
 | [import_columns_and_rows_left_out](import_columns_and_rows_left_out.md): Import left out numbers on the word of a heading | fixed |  |
@@ -123,10 +166,12 @@ K1 to K39 number the faults that the project's own records showed in release 0.4
 | [import_pandas_index_merges_devices](import_pandas_index_merges_devices.md): Import merged the devices in an unnamed index of pandas | fixed |  |
 | [import_stores_second_half_of_line](import_stores_second_half_of_line.md): The Go client and `import` stored the second half of a broken line | fixed |  |
 | [import_typed_cells_misread](import_typed_cells_misread.md): Import misread INT96 times, numbers with a unit, and counts from other years | fixed |  |
+| [influx_csv_strings_dropped_or_made_numbers](influx_csv_strings_dropped_or_made_numbers.md): InfluxDB's strings were dropped or made numbers | fixed |  |
 | [influx_csv_tags_become_one_label](influx_csv_tags_become_one_label.md): InfluxDB's CSV lost its tags | fixed |  |
 | [influxql_csv_gets_json](influxql_csv_gets_json.md): A request for CSV got JSON | fixed |  |
 | [influxql_parse](influxql_parse.md): Queries were parsed and divided before any admission | fixed | calendar_flood |
 | [influxql_replacement_char](influxql_replacement_char.md): Points that InfluxQL could not name | fixed | slash_database_default_policy, write_to_none_unreadable |
+| [influxql_small_wrong_answers](influxql_small_wrong_answers.md): Small differences from InfluxDB that were not listed | fixed |  |
 | [influxql_unavailable_first_only](influxql_unavailable_first_only.md): An InfluxQL request's 503 named only its first failing question | fixed |  |
 | [influxql_unlisted_differences](influxql_unlisted_differences.md): InfluxQL took `_tagKey` for a tag, and three differences were not listed | fixed |  |
 | [integral_across_changing_tag](integral_across_changing_tag.md): The integral of a device grew when one of its tags changed back and forth | fixed |  |
@@ -146,6 +191,7 @@ K1 to K39 number the faults that the project's own records showed in release 0.4
 | [k7_lone_clock_jumps](k7_lone_clock_jumps.md): A lone node's clock that jumped ahead expired live points | fixed | K7 (the clock) |
 | [k8a_cut_csv_export](k8a_cut_csv_export.md): Exports that were cut or damaged imported, and sound ones did not | fixed | parquet_export_many_labels |
 | [kept_line_splits_a_wide_column](kept_line_splits_a_wide_column.md): A kept `m4` line with a step of 12 hours or more gets extra points | fixed |  |
+| [kept_write_drops_text_on_absent_node](kept_write_drops_text_on_absent_node.md): A node with no cluster kept posts without their strings | fixed |  |
 | [kept_write_loses_strings](kept_write_loses_strings.md): A write that was kept for a sender that had left lost its long strings | fixed | new |
 | [kept_write_takes_a_twin](kept_write_takes_a_twin.md): A kept write stored another string with the same hash | fixed | new |
 | [known_k11_influxql_grid_drops_ends](known_k11_influxql_grid_drops_ends.md): InfluxQL's grid samples left out the first and last points | fixed |  |
@@ -160,11 +206,18 @@ K1 to K39 number the faults that the project's own records showed in release 0.4
 | [known_k4_upgrade_expires](known_k4_upgrade_expires.md): An upgrade expired stored points | fixed |  |
 | [known_k6_delete_id_from_old_release](known_k6_delete_id_from_old_release.md): A repeated delete erased corrections | fixed |  |
 | [lagging_heir_deletes_rewritten_slices](lagging_heir_deletes_rewritten_slices.md): An heir that had been down lost old, sealed points | fixed |  |
+| [large_left_write_lost_uncounted](large_left_write_lost_uncounted.md): Large posts whose senders had left were lost uncounted | fixed |  |
 | [large_packets_lost](large_packets_lost.md): A leader whose link lost large packets kept its leads | fixed |  |
+| [last_copy_waits_for_dead_node](last_copy_waits_for_dead_node.md): A slice with one copy waited 15 minutes for a dead node | fixed |  |
 | [late_flood_is_not_joined](late_flood_is_not_joined.md): A flood of late writes on slow syncs ends in timeouts | fixed | new |
 | [late_points_widen_rows](late_points_widen_rows.md): Late points at times of their own could take the index past its limit | fixed |  |
+| [late_write_undoes_erasure_after_move](late_write_undoes_erasure_after_move.md): A given-up write undid an erasure once its device had moved | fixed |  |
 | [layout_of_a_lost_seal](layout_of_a_lost_seal.md): A query across a reign could count points twice, or miss them | fixed |  |
+| [left_write_fails_joined_writes](left_write_fails_joined_writes.md): A post that a delete kept out failed the writes that were joined with it | fixed |  |
+| [left_write_undoes_delete_after_move](left_write_undoes_delete_after_move.md): A post whose sender had left undid a delete of named series after a move | fixed |  |
 | [leftover_slices_count_as_copies](leftover_slices_count_as_copies.md): A file of another cluster was confirmed in place of a new slice | fixed |  |
+| [lockout_outlasts_only_new_node](lockout_outlasts_only_new_node.md): A restore's lockout outlasted the only upgraded node | fixed |  |
+| [log_ending_in_type_text_misread](log_ending_in_type_text_misread.md): A log headed `type,text` was split as an export is | fixed |  |
 | [lone_clock_second_jump](lone_clock_second_jump.md): A lone clock that had been ahead was followed on its next jump | fixed |  |
 | [lone_clock_second_jump_long_rule](lone_clock_second_jump_long_rule.md): A long rule kept a lone node's steady clock ahead | fixed | new (a gap in the fix of lone_clock_second_jump) |
 | [lone_clock_small_error_then_jump](lone_clock_small_error_then_jump.md): A lone clock that had been a little ahead was followed on its next jump | fixed | lone_clock_falls_a_round_late, and new (a gap in the fixes of lone_clock_second_jump) |
@@ -173,16 +226,23 @@ K1 to K39 number the faults that the project's own records showed in release 0.4
 | [lone_node_with_dead_joiner](lone_node_with_dead_joiner.md): A joiner that died crippled a cluster of one node | fixed | new |
 | [lone_node_without_log_hangs](lone_node_without_log_hangs.md): A lone node with no log hung | fixed | new |
 | [lone_restart_beside_dead_joiner](lone_restart_beside_dead_joiner.md): A cluster of one node stopped if its first joiner died at the wrong time | fixed | new |
+| [long_delete_drops_others_posts](long_delete_drops_others_posts.md): A long delete dropped other devices' posts | fixed |  |
 | [lost_catalogue_costs_backup](lost_catalogue_costs_backup.md): A prune deleted the newest backup once its catalogue was lost or emptied | fixed |  |
+| [lost_first_image_stops_restore](lost_first_image_stops_restore.md): The loss of group 0's image stopped a whole restore | fixed |  |
 | [lost_manifests_hold_up_ready](lost_manifests_hold_up_ready.md): Nodes stayed unready long after their lost manifests had been written again | fixed |  |
 | [lost_slice_holds_up_nodes](lost_slice_holds_up_nodes.md): A lost slice kept its other holders unready, and from being removed | fixed | new |
 | [lttb_keeps_walk_from_wrong_rival](lttb_keeps_walk_from_wrong_rival.md): A fix to the budget made LTTB pick a wrong point | fixed | lttb_keeps_walk_from_wrong_rival (a regression of a try at K29, never released) |
+| [mapping_drops_text_silently](mapping_drops_text_silently.md): Words in a column of values were dropped | fixed |  |
 | [member_that_cannot_be_called](member_that_cannot_be_called.md): A member that could no longer be called was never given up | fixed |  |
 | [merged_blocks_outgrow_index](merged_blocks_outgrow_index.md): Merges took the index to three times its limit, with fields in small blocks | fixed |  |
 | [merged_history_outgrows_index](merged_history_outgrows_index.md): Merges took the index to six times its limit | fixed |  |
+| [merged_increase_adds_jumps_between_counters](merged_increase_adds_jumps_between_counters.md): A merged increase had the step from one counter to another | fixed |  |
 | [merges_fill_the_disks](merges_fill_the_disks.md): Merges after a backfill fill the disks, and live writes get 503 | fixed | new |
+| [mixed_release_lists_numbers_as_text](mixed_release_lists_numbers_as_text.md): A request for text got numbers during an upgrade | fixed |  |
+| [move_in_upgrade_undoes_delete](move_in_upgrade_undoes_delete.md): Erased points came back if devices moved during an upgrade | fixed |  |
 | [name_taken_for_zone](name_taken_for_zone.md): A station named WET was taken for a zone | fixed |  |
 | [named_files_merge_series](named_files_merge_series.md): Files that name their own series put points in the wrong ones | fixed |  |
+| [named_token_overloaded_after_restart](named_token_overloaded_after_restart.md): After an outage, queries with a named token were refused as a flood | fixed |  |
 | [narrow_control_leader_gives_up_all](narrow_control_leader_gives_up_all.md): A control leader whose link lost large packets gave up the healthy nodes | fixed | narrow_control_leader_gives_up_all (a regression of the fix of narrow_node_never_given_up, never released) |
 | [narrow_link_onset_refuses_writes](narrow_link_onset_refuses_writes.md): Writes were refused for a moment as a link began to lose large packets | fixed |  |
 | [narrow_links_give_up_sound_nodes](narrow_links_give_up_sound_nodes.md): The control leader gave up sound nodes when its link, or every link, lost large packets | fixed |  |
@@ -198,6 +258,7 @@ K1 to K39 number the faults that the project's own records showed in release 0.4
 | [offload_wait_before_heirs_copy](offload_wait_before_heirs_copy.md): `offload --wait` gave up a store that an heir still needed | fixed | new |
 | [old_delete_drops_unawaited_writes](old_delete_drops_unawaited_writes.md): After any delete, splits and restarts dropped writes of devices that send and close | fixed |  |
 | [old_disk_of_first_node](old_disk_of_first_node.md): A disk from when the cluster had one node overruled the other two | fixed |  |
+| [old_export_in_workbook_makes_true_1](old_export_in_workbook_makes_true_1.md): The string `true` came back from a workbook as `1` | fixed |  |
 | [old_heir_shows_moved_device](old_heir_shows_moved_device.md): An old heir shows a device that it had given away | fixed |  |
 | [old_lone_disk_cut_off](old_lone_disk_cut_off.md): An old disk that is a whole cluster by itself was believed while no other node reached it | fixed |  |
 | [old_lone_disk_not_reminded](old_lone_disk_not_reminded.md): An old lone disk was believed on a sound network, if other members were dead | fixed |  |
@@ -205,6 +266,7 @@ K1 to K39 number the faults that the project's own records showed in release 0.4
 | [older_peer_holds_up_replacement](older_peer_holds_up_replacement.md): Beside a node of 0.4.0, the replacement of a hung node was not ready | fixed | new |
 | [orphaned_replacement_delays_readiness](orphaned_replacement_delays_readiness.md): A replacement whose gateway is killed keeps a node from being ready | fixed |  |
 | [over_budget_advice_does_not_fit](over_budget_advice_does_not_fit.md): What a 422 said would fit did not | fixed | advice_misses_on_grid_or_late_rows |
+| [overlapping_backups_out_of_order](overlapping_backups_out_of_order.md): Overlapping backups were listed out of order | fixed |  |
 | [overridden_majority_runs_on](overridden_majority_runs_on.md): Two overridden nodes went on as a second cluster | fixed |  |
 | [override_follows_one_fast_clock](override_follows_one_fast_clock.md): An override or a disk error let one fast clock expire live points | fixed | lone_clock_followed_after_disk_error, override_follows_fast_clock, lone_clock_after_full_disk |
 | [override_forgets_a_transfer](override_forgets_a_transfer.md): An override forgets a transfer, and its devices are erased | fixed |  |
@@ -219,44 +281,67 @@ K1 to K39 number the faults that the project's own records showed in release 0.4
 | [page_4_singling_out](page_4_singling_out.md): The page lost track of the series that was singled out | fixed | page_4, page_5, page_6 |
 | [page_8_small_faults](page_8_small_faults.md): Old figures, the wrong selector, and other small faults of the page | fixed | page_8, page_10, page_11 |
 | [page_cache_test_flake](page_cache_test_flake.md): A test of the page cache failed now and then | fixed |  |
+| [page_dead_sensor_feeds_formula](page_dead_sensor_feeds_formula.md): A dead sensor fed the page's formulas and curves | fixed |  |
 | [page_draws_what_is_not_there](page_draws_what_is_not_there.md): The page drew false spikes, false outages and a failing turbine that looked healthy | fixed |  |
+| [page_fleet_click_drops_farm](page_fleet_click_drops_farm.md): A click in Fleet removed the farm from a comparison | fixed |  |
+| [page_formula_drawn_while_false](page_formula_drawn_while_false.md): The page drew a formula while its condition was false | fixed |  |
+| [page_formula_of_listed_inputs](page_formula_of_listed_inputs.md): A formula failed on a panel that listed both its inputs | fixed |  |
 | [page_parts_count_retired_series](page_parts_count_retired_series.md): A panel counted series that ended before its range against its limit | fixed | new (a gap in the fix of K29c) |
 | [page_refused_for_ended_series](page_refused_for_ended_series.md): The page refused one series because of many that had ended | fixed |  |
+| [page_singled_out_line_empties_board](page_singled_out_line_empties_board.md): A singled-out line emptied a board | fixed |  |
+| [page_small_faults](page_small_faults.md): Four small faults of the page | fixed |  |
 | [page_tests_share_ports](page_tests_share_ports.md): Two of the page's test files took the same ports, and the run hung | fixed | new (in the tests only) |
+| [page_timeline_states_future](page_timeline_states_future.md): A timeline stated the future | fixed |  |
 | [paired_times_drift](paired_times_drift.md): Import settled the time from the first rows and from headings alone | fixed | paired_times_first_wins, hour_read_as_year, decimal_hours_read_as_minutes, number_read_as_unix_time, value_taken_for_time_part |
 | [paired_times_under_extreme_word](paired_times_under_extreme_word.md): Two words in headings still let a doubtful file in | fixed | slot_devices_merged |
 | [paired_times_with_unit](paired_times_with_unit.md): A sensor with a unit in its heading still got its neighbour's times | fixed | new (a gap in the fix of paired_times_under_extreme_word) |
+| [parquet_export_with_label_tags](parquet_export_with_label_tags.md): An export with the label `tags` was called damaged | fixed |  |
 | [pattern_stops_writes](pattern_stops_writes.md): One chart request stopped all writes | fixed | lookup_overlap |
 | [pause_shifts_arrival](pause_shifts_arrival.md): A pause just after a write was read let it undo a delete | fixed |  |
 | [place_by_fills_the_disks](place_by_fills_the_disks.md): Turning on a label could fill disks that were half full | fixed | new |
+| [policy_statement_stops_lp_import](policy_statement_stops_lp_import.md): A statement under `# DDL` stopped an import | fixed |  |
 | [port_probe_inherited](port_probe_inherited.md): Tests failed now and then with "address already in use" | fixed | new (made likely by the fix of up_on_busy_port_says_ready) |
 | [ports_handed_out_twice](ports_handed_out_twice.md): Two tests were given the same ports | fixed | new |
+| [post_without_length_gets_204](post_without_length_gets_204.md): A post with no length got 204, and stored nothing | fixed |  |
 | [preview_slow_clock_node_down](preview_slow_clock_node_down.md): The new count of a retention change could be too low | fixed | lone_clock_preview_counts_nothing |
+| [promotion_hides_later_backup](promotion_hides_later_backup.md): A promotion did not name the backups of a source that was put back | fixed |  |
+| [promotion_skips_delete_ids](promotion_skips_delete_ids.md): A promotion skipped its backup's IDs of deletes | fixed |  |
+| [provider_outage_forgets_known_keys](provider_outage_forgets_known_keys.md): An outage of the identity provider locked everybody out | fixed |  |
 | [prune_spoils_unlisted_backup](prune_spoils_unlisted_backup.md): A prune deleted files of an earlier release's backup that no listing showed | fixed |  |
 | [prune_takes_backup_before_restore_lease](prune_takes_backup_before_restore_lease.md): A prune deleted the backup of a restore that was waiting for a node | fixed | restore_fails_when_store_writes_hang |
 | [prune_takes_backup_of_readonly_restore](prune_takes_backup_of_readonly_restore.md): A prune did not spare the backup of a restore that cannot write | fixed |  |
 | [prune_within_fast_clock](prune_within_fast_clock.md): One fast clock made a prune drop all earlier backups | fixed |  |
 | [put_back_after_going_back_refused](put_back_after_going_back_refused.md): A disk that is put back at an address that an older release gave the member is refused | fixed | new |
+| [query_fails_when_replicas_move](query_fails_when_replicas_move.md): A query failed if all replicas of a group moved while it ran | fixed |  |
 | [read_blip_condemns_all_slices](read_blip_condemns_all_slices.md): A second of read errors made a node condemn half of its sound slices | fixed | new (caused by the fix that checks all copies after one is found damaged) |
 | [read_waits_for_paused_holder](read_waits_for_paused_holder.md): A chart waited 2 s for a holder that had just paused | fixed |  |
+| [read_write_hidden_by_next_post](read_write_hidden_by_next_post.md): An overdue write undid a delete, if it was read just before a pause and another followed it | fixed |  |
 | [readers_use_up_the_reserve](readers_use_up_the_reserve.md): Saved boards and the records of exports could fill a disk past its reserve | fixed | new |
 | [ready_after_source_returns](ready_after_source_returns.md): All three nodes were ready with one copy, after the first had been dead | fixed | full_joiner_keeps_other_unready |
 | [ready_before_slices_copied](ready_before_slices_copied.md): A new node was ready before it had the slices | fixed |  |
 | [recheck_after_overlap](recheck_after_overlap.md): `--recheck` missed the files of a backup that overlapped another | fixed |  |
 | [refused_chart_holds_all_runs](refused_chart_holds_all_runs.md): A chart that was refused took a node far past its memory | fixed |  |
 | [refused_prune_blocks_backups](refused_prune_blocks_backups.md): A refused prune stopped all later backups | fixed |  |
+| [refused_restore_stops_queries](refused_restore_stops_queries.md): A refused restore stopped all queries | fixed |  |
 | [regex_group_matches_other_series](regex_group_matches_other_series.md): Patterns picked other series than RE2 does | fixed | regex_any_case_list_drops_umlauts, regex_group_retention_skips_preview |
 | [reign_on_a_full_disk](reign_on_a_full_disk.md): A reign that counted on a full disk stopped its group for good | fixed |  |
+| [removal_loses_open_replacement](removal_loses_open_replacement.md): Removing nodes lost the files of an open job | fixed | removal_loses_open_seal, removal_loses_open_restore_step |
 | [removal_taken_back_elsewhere](removal_taken_back_elsewhere.md): A removal counted checks from one that had been taken back | fixed | new |
 | [remove_dead_node_hangs](remove_dead_node_hangs.md): Removals and repairs waited for moves that could not end | fixed | remove_dead_node_never_ends, remove_dead_node_stops_splits, dead_joiner_cannot_be_removed, unreachable_joiner_blocks_repair, stalled_disk_blocks_removals |
 | [rename_copies_deleted_points](rename_copies_deleted_points.md): A running rename could copy points that were just deleted | fixed |  |
+| [rename_misses_shorter_retention](rename_misses_shorter_retention.md): A rename did not see a bucket's shorter rule | fixed |  |
 | [rename_under_retention](rename_under_retention.md): A rename could not end where retention was taking points | fixed | new |
 | [reordered_export_loses_types](reordered_export_loses_types.md): An export whose columns had been reordered lost its text, and gained a label | fixed |  |
+| [repeated_follow_undoes_promotion](repeated_follow_undoes_promotion.md): A repeated order to follow undid a promotion | fixed |  |
+| [repeated_strings_pass_memory](repeated_strings_pass_memory.md): Repeated strings took a node past its memory | fixed |  |
 | [replaced_directory_moves_unawares](replaced_directory_moves_unawares.md): A replaced directory that moved could stop its successor | fixed | new |
 | [replaced_machine_ends_its_successor](replaced_machine_ends_its_successor.md): A replaced machine that booted first made its successor exit | fixed |  |
 | [replaced_node_refuses_to_yield_in_upgrade](replaced_node_refuses_to_yield_in_upgrade.md): A replaced node refused the news of its successor | fixed | half_accepted_replacement_stalls_cluster |
 | [replaced_node_returns](replaced_node_returns.md): Two processes ran as one member | fixed | replaced_node_wakes, cloned_node_runs_twice, replacement_of_hung_node |
+| [replaced_numbers_drop_posted_text](replaced_numbers_drop_posted_text.md): Replacing a field's numbers dropped a post of its text | fixed |  |
 | [rerun_restore_skips_deleted](rerun_restore_skips_deleted.md): A restore that was run again skipped what had been deleted since | fixed |  |
+| [resaved_export_blanks_text](resaved_export_blanks_text.md): An export that pandas had saved again blanked its text | fixed |  |
+| [restart_fails_long_replacement](restart_fails_long_replacement.md): Another node's restart failed a long replacement | fixed |  |
 | [restart_reads_every_slice](restart_reads_every_slice.md): A restart read the whole disk | fixed |  |
 | [restart_revives_dropped_secret](restart_revives_dropped_secret.md): A node that restarted went back to a dropped secret | fixed | new |
 | [restore_skips_neighbours_of_lost_slice](restore_skips_neighbours_of_lost_slice.md): `restore --match` left out series that were in no lost slice | fixed |  |
@@ -273,12 +358,16 @@ K1 to K39 number the faults that the project's own records showed in release 0.4
 | [rolling_move_splits_backups](rolling_move_splits_backups.md): A rolling move split a cluster's backups | fixed |  |
 | [rule_lands_after_its_undoing](rule_lands_after_its_undoing.md): A retention rule that timed out took effect after it was taken back | fixed |  |
 | [rule_with_bad_byte_crashes](rule_with_bad_byte_crashes.md): A retention rule with a byte that is not UTF-8 ended the node | fixed |  |
+| [running_restore_writes_into_standby](running_restore_writes_into_standby.md): A running restore wrote into a new standby | fixed |  |
 | [s3_rot_blocks_restore](s3_rot_blocks_restore.md): One unreadable object stopped a restore, and could not be mended | fixed |  |
 | [saved_export_loses_series](saved_export_loses_series.md): An export that another program had saved again lost its names and labels | fixed |  |
+| [scanner_keeps_tab_in_field](scanner_keeps_tab_in_field.md): One sender's key moved another's points to a different series | fixed |  |
 | [scans_swell_before_refusal](scans_swell_before_refusal.md): A scan took hundreds of MiB before it was refused | fixed | new |
 | [seal_gets_token_with_neighbours_refused](seal_gets_token_with_neighbours_refused.md): A seal turned an answered chart with neighbours into a 422 | fixed | new (caused by the fix of token_after_seal_moves_raw_points) |
 | [second_table_merged](second_table_merged.md): Import stored rows of another shape under the first headings | fixed | extra_cell_shifts_values, blank_cell_shifts_spaced_columns, blank_tag_merges_devices, device_blocks_merged, unit_row_taken_for_headings, cr_file_with_one_lf_refused |
 | [second_upgrade_fences_live_member](second_upgrade_fences_live_member.md): Runs ranked a directory from an older release wrongly | fixed | copy_from_before_upgrade_refused, runs_deleted_under_hold_refused |
+| [seldom_on_device_counts_twice](seldom_on_device_counts_twice.md): A device that is seldom on, and changes a tag, counted as two | fixed |  |
+| [shelved_slices_hide_text](shelved_slices_hide_text.md): Shelving hid a field's text | fixed |  |
 | [short_windows_at_clock_change](short_windows_at_clock_change.md): Short windows did not begin as the manual said at a change of clocks | fixed |  |
 | [slow_patterns_pass_for_outage](slow_patterns_pass_for_outage.md): A flood of slow patterns passed for an outage | fixed | new |
 | [slow_readers_memory](slow_readers_memory.md): Slow readers were in no share of memory, disk or descriptors | fixed | spool_fills_disk, descriptors |
@@ -290,6 +379,9 @@ K1 to K39 number the faults that the project's own records showed in release 0.4
 | [stalled_disk_fills_memory](stalled_disk_fills_memory.md): A node with a stalled disk grew without bound | fixed |  |
 | [stalled_disk_of_quiet_node_unnoticed](stalled_disk_of_quiet_node_unnoticed.md): A stalled disk went unnoticed if its node's replicas were idle | fixed |  |
 | [stalled_senders_take_all_places](stalled_senders_take_all_places.md): Stalled uploads took all connections | fixed | new (reached sooner since connections are bounded by memory) |
+| [stand_in_holds_whole_series](stand_in_holds_whole_series.md): A stand-in for a full disk held the whole of a series | fixed |  |
+| [standby_goes_back_to_older_backup](standby_goes_back_to_older_backup.md): A standby went back to an earlier backup | fixed |  |
+| [standby_node_panics_in_split](standby_node_panics_in_split.md): Nodes of a standby panicked while groups split | fixed |  |
 | [standby_settles_within_a_lease](standby_settles_within_a_lease.md): A revoked token worked for a moment on a standby that had settled | fixed | new |
 | [standby_trusts_an_heir](standby_trusts_an_heir.md): After an override, a standby lacked points of the backup that it named | fixed | new |
 | [starved_host_gets_writes_refused](starved_host_gets_writes_refused.md): On a starved host, healthy nodes refused a trickle of writes as overloaded | fixed |  |
@@ -302,26 +394,40 @@ K1 to K39 number the faults that the project's own records showed in release 0.4
 | [stop_drops_unread_writes](stop_drops_unread_writes.md): A stopping node dropped writes that it had not read | fixed |  |
 | [stop_during_a_split](stop_during_a_split.md): A node that was stopped during a split could fail to exit | fixed | new |
 | [stop_during_leap_strands_group](stop_during_leap_strands_group.md): A lone node that is stopped as it goes on from a cut log left a group without a leader | fixed |  |
+| [stopped_follow_leaves_standby_writable](stopped_follow_leaves_standby_writable.md): A standby took writes after its order was cut off | fixed |  |
 | [store_unmounted_midway](store_unmounted_midway.md): A backup was listed as whole though the store lacked files | fixed |  |
 | [stray_quote_before_line_break](stray_quote_before_line_break.md): A stray quote swallowed lines if the next string began with a line break | fixed | new (a gap in the fix of stray_quote_swallows_lines) |
 | [stray_quote_swallows_lines](stray_quote_swallows_lines.md): A stray quote swallowed sound lines | fixed | escaped_line_break_makes_series, multiline_string_text_stored |
 | [strings_of_one_code](strings_of_one_code.md): Two strings with one hash counted as equal | fixed | new |
 | [stuck_leader_picks_removed_heir](stuck_leader_picks_removed_heir.md): A leader that stuck during a move kept handing its lead to a removed replica | fixed | new |
+| [subquery_text_condition_drops_rows](subquery_text_condition_drops_rows.md): A condition on text, inside and outside a subquery, dropped rows | fixed |  |
+| [subquery_text_null_rows_dropped](subquery_text_null_rows_dropped.md): A subquery's rows were lost where its text was null | fixed |  |
+| [table_headings_spin](table_headings_spin.md): A table's headings kept a core busy | fixed |  |
+| [text_only_export_refused](text_only_export_refused.md): An export of only text was refused | fixed |  |
+| [text_pattern_outlasts_timeout](text_pattern_outlasts_timeout.md): A pattern went on matching text after its query had ended | fixed |  |
+| [text_rows_with_bad_time_vanish](text_rows_with_bad_time_vanish.md): Rows of text with an unreadable time vanished | fixed |  |
 | [thin_link_keeps_regaining_leads](thin_link_keeps_regaining_leads.md): A node with a thin link kept getting its leads back | fixed |  |
 | [thin_link_onset_fails_writes](thin_link_onset_fails_writes.md): Writes fail until a leader with a thin link has lost its leads | fixed |  |
 | [tls_body_counted_as_header](tls_body_counted_as_header.md): Small TLS writes on slow links were disconnected | fixed | new (caused by the limit on unfinished headers) |
 | [tls_close_hides_arrival](tls_close_hides_arrival.md): A TLS close or a second request after a delete let an overdue write undo it | fixed |  |
 | [tls_cut_answer_ends_cleanly](tls_cut_answer_ends_cleanly.md): Behind a proxy that speaks HTTP/1.0 over TLS, a cut answer ends as a clean 200 | fixed |  |
 | [token_after_seal_times_out](token_after_seal_times_out.md): Last values of many short series timed out at a token from before a seal | fixed | new (caused by the fix of token_after_seal_moves_raw_points) |
+| [token_loses_points_after_device_returns](token_loses_points_after_device_returns.md): A token lost points when their device came back to a group | fixed |  |
+| [token_sent_to_former_gateway](token_sent_to_former_gateway.md): The Go client gave its token to an address's new owner | fixed |  |
 | [tokens_leave_ranges_unnamed](tokens_leave_ranges_unnamed.md): With a token, an error left out ranges or named other selectors | fixed |  |
 | [trail_hides_formula_inputs](trail_hides_formula_inputs.md): The trail did not say what an exported formula had read | fixed | new |
+| [turns_refused_by_chance](turns_refused_by_chance.md): Separate devices can be taken for series that take turns | fixed | new |
 | [turns_weighed_by_bursts](turns_weighed_by_bursts.md): Untidy changes of a tag counted time twice, and lossy fleets were refused | fixed |  |
 | [twins_lose_a_held_state](twins_lose_a_held_state.md): Two strings of one code made a scan miss points | fixed | new |
+| [two_short_holders_stop_writes](two_short_holders_stop_writes.md): Two full disks stopped the writes of a group that had no replica on them | fixed |  |
 | [typed_numbers_settle_text_commas](typed_numbers_settle_text_commas.md): Import took a decimal mark from numbers that have none | fixed | decimal_comma_refuses_true_numbers, thousands_dot_in_comma_csv |
 | [unavailable_omits_ranges](unavailable_omits_ranges.md): Some errors left out ranges that were known to be missing | fixed |  |
+| [unawaited_post_lost_to_widest_range](unawaited_post_lost_to_widest_range.md): A new leader dropped a post that lay between the spans of a replacement | fixed |  |
 | [unchecked_token_drops_silently](unchecked_token_drops_silently.md): A write whose named token could not be checked was dropped if its sender had left | fixed | new |
 | [unjoined_flood_times_out](unjoined_flood_times_out.md): On a very slow cluster, some of a flood of backfill got `unavailable` in place of a refusal | fixed | new |
 | [unread_bodies_take_all_places](unread_bodies_take_all_places.md): Stalled bodies that no handler read took all connections | fixed | slow_first_tls_record |
+| [unreadable_object_holds_standby_back](unreadable_object_holds_standby_back.md): One rotten object held a standby back | fixed |  |
+| [unreadable_object_stops_all_backups](unreadable_object_stops_all_backups.md): One rotten image stopped all backups | fixed |  |
 | [unvouched_first_node_never_told](unvouched_first_node_never_told.md): A first node with a damaged log waited for good, though the cluster called it | fixed |  |
 | [up_after_remove](up_after_remove.md): `up` could not reopen a cluster after `admin remove` | fixed |  |
 | [up_grows_ready_with_one_copy](up_grows_ready_with_one_copy.md): `up` said `ready` for a grown cluster that had one copy | fixed | up_growth_blocked_by_damaged_slice, up_interrupted_growth_keeps_old_size |
@@ -332,8 +438,11 @@ K1 to K39 number the faults that the project's own records showed in release 0.4
 | [version_column_settles_decimal_commas](version_column_settles_decimal_commas.md): A version number made `49,987` into 49987 | fixed |  |
 | [where_integer_division](where_integer_division.md): In WHERE, / did not truncate a field that was written as an integer | fixed |  |
 | [wide_history_stalls_import](wide_history_stalls_import.md): Wide history gets 503 for minutes, and `import` gives up | fixed |  |
+| [wide_table_drops_numbers_beside_text](wide_table_drops_numbers_beside_text.md): A wide table lacked the numbers of a field that also had text | fixed |  |
+| [withdrawn_key_outlasts_ten_minutes](withdrawn_key_outlasts_ten_minutes.md): A token of a withdrawn key passed after a quiet night | fixed |  |
 | [work_outside_admission](work_outside_admission.md): Some routes had no turn, no deadline or no guard against a panic | fixed |  |
 | [write_visible_in_pieces](write_visible_in_pieces.md): A write that got 503 for want of room was seen in pieces | fixed |  |
+| [writes_behind_a_closing_answer](writes_behind_a_closing_answer.md): Posts behind an answer that closed the connection vanished | fixed | posts_behind_still_lost_uncounted |
 | [writes_behind_an_unheard_answer](writes_behind_an_unheard_answer.md): Writes are dropped uncounted when an earlier answer meets their closed connection | fixed | new |
 | [zone_in_heading_ignored](zone_in_heading_ignored.md): Import read words about the zone as UTC | fixed | zone_in_title_with_clock_ignored, offset_from_utc_read_as_utc, summer_time_remark_ignored, later_zone_ignored, time_format_zone_name, timezone_flag_shifts_utc_column, utc_time_shifted_by_offset_column |
 | [zone_ready_before_copies_spread](zone_ready_before_copies_spread.md): A returning zone was ready before it had its share | fixed |  |

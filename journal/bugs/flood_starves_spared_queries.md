@@ -1,6 +1,6 @@
 # In a flood, queries that had been spared waited until their timeout
 
-State: partly fixed
+State: fixed
 
 Found by `TestFloods/disks,_pause_true`, when another change gave its seed a new history. Release 0.6.0 fails it on 2 of seeds 1 to 30.
 
@@ -10,6 +10,6 @@ Found by `TestFloods/disks,_pause_true`, when another change gave its seed a new
 
 **Fix.** Only modest clients pass a spared request. Refusing newcomers once one had waited for half its timeout did not mend it, nor did starting it then.
 
-**Tests.** That test now fails on 1 of seeds 1 to 130, which is 107, and a few others still have an answer after 3 to 5 s. What is left is untraced, and is of the kind in [k16_k37_flood_ends_in_timeouts](k16_k37_flood_ends_in_timeouts.md).
+**Tests.** That test now fails on 1 of seeds 1 to 130, which is 107, and a few others still have an answer after 3 to 5 s. What is left is untraced, and stays open under [k16_k37_flood_ends_in_timeouts](k16_k37_flood_ends_in_timeouts.md).
 
 **Cost.** A cheap query may wait behind a dearer one of its class that has waited for a sixth of its timeout.

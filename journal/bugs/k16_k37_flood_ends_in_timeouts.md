@@ -49,3 +49,5 @@ The run on separate machines was not repeated, and [1,000 processes](../large-cl
 **Tests.** `TestLittleOfAFloodThroughManyGatewaysFailsLate` allows 3%, and `TestAFloodOfWhichNothingIsAnsweredStaysRefused` 6% of the harsher flood. `TestALimitThatGrewLongAgoDelaysNoRefusal` has one cause by itself. `TestAFloodThroughManyGatewaysIsRefusedEarly` allows none, and is expected to fail.
 
 **Cost.** Over slow links, a burst's first queries wait while their class's limit doubles.
+
+**Also on a few nodes.** `TestFloods/disks,_pause_true` fails on seed 107, alone of seeds 1 to 130, since [one cause](flood_starves_spared_queries.md) was removed. That case is untraced, and has no test of its own.

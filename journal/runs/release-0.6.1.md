@@ -1,0 +1,1 @@
+# The checks of release 0.6.1
