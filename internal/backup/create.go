@@ -28,8 +28,8 @@ type attempt struct {
 // create adds a backup to the store. If another overtakes it, or a prune that did not hear of it, it begins again.
 func (a *action) create(ctx context.Context) (err error) {
 	const tries = 3
-	if url := a.Offloaded(a.req.Store.URL); url != "" {
-		return cluster.Errorf(cluster.BadRequest, "%s has this cluster's offloaded points, and a backup must outlast it: choose a place outside it", url)
+	if err := a.CheckPlace(ctx, a.req.Store.URL, a.store); err != nil {
+		return err
 	}
 	if err := a.locate(ctx); err != nil {
 		return notHere(err)

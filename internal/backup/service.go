@@ -51,13 +51,13 @@ type Config struct {
 	Background  *pace.Budget
 	BufferBytes int64 // for the files that are on their way
 
-	Open      func(backups.Location) (store.Store, error)
-	Write     func(context.Context, state.Writer, []batch.Part) ([]batch.Outcome, error)
-	Offloaded func(url string) string // returns the offload store that a place lies in, if any
-	HasPoints func(context.Context) (bool, error)
-	Export    func(context.Context, cluster.Cut, uint64, *chart.Scope, func(series.Series, []int64, []float64) error) error // at a cut and its generation
-	Getenv    func(string) string                                                                                           // has the credentials of a standby
-	Stalled   func() bool                                                                                                   // the node is stuck, or its disk ends no read
+	Open       func(backups.Location) (store.Store, error)
+	Write      func(context.Context, state.Writer, []batch.Part) ([]batch.Outcome, error)
+	CheckPlace func(ctx context.Context, url string, in store.Store) error // fails if backups there would be lost with the offload store
+	HasPoints  func(context.Context) (bool, error)
+	Export     func(context.Context, cluster.Cut, uint64, *chart.Scope, func(series.Series, []int64, []float64) error) error // at a cut and its generation
+	Getenv     func(string) string                                                                                           // has the credentials of a standby
+	Stalled    func() bool                                                                                                   // the node is stuck, or its disk ends no read
 
 	// These tell the cluster from a copy of it elsewhere. Site may be nil.
 	Site  func() uint64

@@ -171,4 +171,5 @@ func TestOffloadingRefusesAPlaceThatWouldNotKeepThePoints(t *testing.T) {
 		t.Error("a refused command has written to its place")
 	}
 	s.wantText(s.shardline("admin", "offload", "--to", fine, "--after", "2w", "--wait"), "2w after their end")
+	s.wantRefusal("not around it", "backup", "--to", "file://"+s.dir)
 }

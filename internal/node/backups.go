@@ -24,9 +24,11 @@ func (n *Node) newBackups(peers *liveness.Table, disk *space.Disk) *backup.Servi
 		Open: func(at backups.Location) (store.Store, error) {
 			return store.Open(at, cmp.Or(cfg.BackupFS, cfg.FS), cfg.Runtime)
 		},
-		Offloaded: func(url string) string { return n.offload.StoreAround(url) },
-		Stalled:   func() bool { return n.Stuck() != nil || n.Store.ReadsStalled() },
-		Site:      cfg.Site, Seeds: cfg.Seeds,
+		CheckPlace: func(ctx context.Context, url string, in store.Store) error {
+			return n.offload.CheckBackupPlace(ctx, url, in)
+		},
+		Stalled: func() bool { return n.Stuck() != nil || n.Store.ReadsStalled() },
+		Site:    cfg.Site, Seeds: cfg.Seeds,
 		Getenv: cfg.getenv,
 		Export: func(ctx context.Context, cut cluster.Cut, generation uint64, scope *chart.Scope, emit func(series.Series, []int64, []float64) error) error {
 			scope.Snapshot = n.Query.TokenOf(cut, generation)

@@ -7,7 +7,7 @@ mutant offload-bad-source storage/remote/object.go 'f.whole.Sum64() != f.ref.Che
 mutant offload-hedge storage/remote/fetch.go 'r.hedged >= mostHedges' 'false' ./internal/storage/remote
 mutant offload-read-back storage/remote/remote.go 'whole := xxhash.New()' 'whole := xxhash.New(); if whole != nil { return nil }' ./internal/sim/promises -run SpoilsUploads
 mutant offload-mounted storage/offload/owner.go 'func (s *Service) mustOwn(ctx context.Context, id uint64) error {' 'func (s *Service) mustOwn(ctx context.Context, id uint64) error { if id != 0 { return nil }' ./internal/sim/promises -run NotMounted
-mutant offload-shared-store storage/offload/change.go 'err != nil || req.Entry == 0' 'true' ./internal/sim/promises -run DoesNotShare
+mutant offload-shared-store storage/offload/change.go 'err != nil || req.Entry == 0' 'true || req.Entry == 0' ./internal/sim/promises -run DoesNotShare
 mutant offload-delay storage/offload/sweep.go 'w.Runtime.Now()-since >= delay' 'true' ./internal/sim/promises -run ByTheDelay
 mutant offload-site storage/offload/owner.go ' && tt.samePlace(s.here())' '' ./internal/sim/promises -run NeitherACopy
 mutant offload-yield storage/offload/owner.go 'tt.Shared = true' '' ./internal/sim/promises -run NeitherACopy
@@ -19,6 +19,15 @@ mutant offload-no-repair storage/state/manifest.go '!ok && !f.ref.Offloaded()' '
 mutant offload-own-limiter gateway/offloaded.go 'return q.gw.farLimiter' 'return q.gw.limiter' ./internal/sim/promises -run StoreInTrouble
 mutant offload-ready storage/home/job.go 'job == r.upload.Load()' 'false' ./internal/sim/promises -run WhileUploadsHang
 mutant offload-promised storage/holder/offloaded.go 'c.promises == promises' 'c.promises >= promises' ./internal/storage/holder -run Offloaded
-mutant offload-copied-store storage/offload/change.go 'err == nil && !same' 'err == nil && !same && false' ./internal/sim/promises -run MovingToACopy
+mutant offload-copied-store storage/offload/claim.go 'err == nil && !same' 'err == nil && !same && false' ./internal/sim/promises -run MovingToACopy
 mutant offload-left-for-heir storage/offload/progress.go '&& !g.MovesLast()' '&& false' ./internal/sim/promises -run WasLeft
 mutant offload-delete-slot storage/home/erase.go 'known.needsStore(tally)' 'false' ./internal/sim/promises -run WaitForAStore
+mutant offload-listed-size storage/offload/losses.go 'ref.Size == 0 || ' 'true || ' ./internal/sim/promises -run AnObjectThatIsDamaged
+mutant offload-read-damage storage/remote/fetch.go 'c.damage.note(b)' '' ./internal/sim/promises -run AnObjectThatIsDamaged
+mutant offload-dead-damage storage/offload/losses.go 's.forgetDead(ctx, damaged)' '' ./internal/sim/promises -run AnObjectThatIsDamaged
+mutant offload-blank storage/offload/owner.go 'errors.Is(err, store.ErrFull)' 'false' ./internal/sim/promises -run AFullOffloadStore
+mutant offload-foreign-blank storage/offload/sweep.go 'at != 0 && ' 'false && ' ./internal/sim/promises -run AFullOffloadStore
+mutant offload-spare-store storage/offload/claim.go 'case spare:' 'case false:' ./internal/sim/promises -run FormerStore
+mutant offload-probe-first storage/offload/claim.go 'probed := s.Control.Topology().Has(cluster.Release61)' 'probed := false' ./internal/sim/promises -run RefusedTakeOver
+mutant offload-among-backups storage/offload/claim.go ' && known == 0' '' ./internal/sim/promises -run BackupsAround
+mutant proxy-refusal storage/store/answers.go ' || slices.Contains(lastingStatus, status)' '' ./internal/storage/store -run NotS3s

@@ -3,9 +3,7 @@ package offload
 import (
 	"cmp"
 	"context"
-	"errors"
 	"fmt"
-	"io/fs"
 	"slices"
 	"time"
 
@@ -14,6 +12,7 @@ import (
 	"github.com/shardline/shardline/internal/net/rpc"
 	"github.com/shardline/shardline/internal/storage/remote"
 	"github.com/shardline/shardline/internal/storage/store"
+	"github.com/shardline/shardline/internal/storage/store/ledger"
 )
 
 // The bounds and the default of a Change's times.
@@ -22,9 +21,6 @@ const (
 	DefaultDeleteAfter = time.Hour
 	longest            = 100 * 365 * 24 * time.Hour
 )
-
-// originalPatience leaves a request the time to turn to the copy of a store that hangs.
-const originalPatience = 5 * time.Second
 
 // Change is what an operator asks for. What it leaves out stays as it is.
 type Change struct {
@@ -64,24 +60,22 @@ func (s *Service) Change(ctx context.Context, c Change) error {
 	if err := c.check(t); err != nil {
 		return err
 	}
-	var claims []cluster.OffloadStore
-	if c.To.URL != "" {
-		claims = append(claims, c.To)
-	} else if c.TakeOver && t.Offload != nil {
-		claims = slices.Clone(t.Offload.Stores)
+	claims, err := s.planClaims(ctx, c, t.Offload.Without(0))
+	if err != nil {
+		return err
 	}
-	for i := range claims {
-		if err := s.claim(ctx, &claims[i], c.TakeOver); err != nil {
+	for _, cl := range claims {
+		if err := s.commit(ctx, cl); err != nil {
 			return err
 		}
 	}
 	return s.Control.Decide(ctx, func(t *cluster.Topology) error {
 		o := t.Offload.Without(0)
-		for _, at := range claims {
-			o = o.With(at)
+		for _, cl := range claims {
+			o = o.With(cl.at)
 		}
 		if c.To.URL != "" {
-			o.To = claims[0].ID
+			o.To = claims[0].at.ID
 		} else if c.Off {
 			o.To = 0
 		}
@@ -98,70 +92,6 @@ func (s *Service) Change(ctx context.Context, c Change) error {
 	})
 }
 
-// claim makes the cluster the owner of its ledger in a store that all nodes share, and fills in the store's ID.
-func (s *Service) claim(ctx context.Context, at *cluster.OffloadStore, takeOver bool) error {
-	in, err := s.Open(remote.Location(*at))
-	if err == nil {
-		err = s.probeAll(ctx, &probeRequest{Store: *at})
-	}
-	if err != nil {
-		return err
-	}
-	known := s.knownAs(*at)
-	tt, err := s.readTitle(ctx, in, known)
-	if err == nil {
-		err = s.apartFromBackups(ctx, *at)
-	}
-	switch {
-	case err != nil:
-		return err
-	case takeOver:
-		tt.head.ID, tt.Shared = cmp.Or(tt.head.ID, known), false
-	case known != 0 && tt.head.ID != known, tt.head.Damage != "":
-		return errNoLedger(*at)
-	case tt.head.Claimed(ownerName) && !tt.owned:
-		return errNotOwner(*at)
-	}
-	if original, listed := s.Control.Topology().Offload.Store(tt.head.ID); listed && original.ID != known {
-		// A copy of a store may lack objects, so it becomes a store of its own, to which they all move.
-		switch same, err := s.isSameStore(ctx, tt, original.ID); {
-		case err == nil && !same:
-			tt.head.ID, tt.Shared, takeOver = 0, false, true
-		case err != nil && !takeOver:
-			return cluster.Errorf(cluster.BadRequest, "%s is a copy of %s, whose objects cannot be moved there now. If that store is gone for good, "+
-				"add --take-over to read them from the copy, and lose any that it lacks. The cause: %v", at.URL, original.URL, err)
-		}
-	}
-	d := s.here()
-	d.Shared = tt.Shared
-	head, err := s.append(ctx, tt, ownerName, takeOver, d)
-	if err != nil {
-		return err
-	}
-	at.ID, at.Yielded = head.ID, false
-	return s.probeAll(ctx, &probeRequest{*at, head.Number, uint64(head.Owners[ownerName])})
-}
-
-// isSameStore reports whether a ledger is that of one of the topology's stores under another name, and no copy of it.
-func (s *Service) isSameStore(ctx context.Context, tt *title, id uint64) (bool, error) {
-	brief, cancel := s.Runtime.WithTimeout(ctx, originalPatience)
-	defer cancel()
-	original, err := s.titleOf(brief, id)
-	if err != nil {
-		return false, err
-	}
-	trial := fmt.Sprintf("%s/%016x.trial", tt.Dir, s.Runtime.Rand())
-	if err := tt.Store.Put(ctx, trial, 0, store.InMemory(nil)); err != nil {
-		return false, err
-	}
-	_, err = store.ReadSmall(ctx, original.Store, trial, 0)
-	same := err == nil
-	if errors.Is(err, fs.ErrNotExist) {
-		err = nil
-	}
-	return same, cmp.Or(err, tt.Store.Delete(ctx, trial))
-}
-
 // knownAs returns the ID of the topology's store in the same place, or zero.
 func (s *Service) knownAs(at cluster.OffloadStore) uint64 {
 	for _, other := range s.Control.Topology().Offload.Without(0).Stores {
@@ -172,13 +102,18 @@ func (s *Service) knownAs(at cluster.OffloadStore) uint64 {
 	return 0
 }
 
-// StoreAround returns the URL of the store in use if a place lies in it, and otherwise nothing.
-func (s *Service) StoreAround(url string) string {
+// CheckBackupPlace fails for a place in the store in use. So it does for one around that, unless an earlier release has let
+// backups begin there, which must go on.
+func (s *Service) CheckBackupPlace(ctx context.Context, url string, in store.Store) error {
 	o := s.Control.Topology().Offload.Without(0)
-	if at, on := o.Store(o.To); on && slices.Contains(store.Enclosing(url, s.StoreFS), store.Enclosing(at.URL, s.StoreFS)[0]) {
-		return at.URL
+	at, on := o.Store(o.To)
+	within := func(inner, outer string) bool {
+		return slices.Contains(store.Enclosing(inner, s.StoreFS), store.Enclosing(outer, s.StoreFS)[0])
 	}
-	return ""
+	if on && (within(url, at.URL) || within(at.URL, url) && !s.HasBackups(ctx, in)) {
+		return cluster.Errorf(cluster.BadRequest, "%s has this cluster's offloaded points, and a backup must outlast it: choose a place outside it, and not around it", at.URL)
+	}
+	return nil
 }
 
 // apartFromBackups fails for a place among backups, which one mistake could take together with the only other copy.
@@ -205,15 +140,13 @@ func (s *Service) serveProbe(ctx context.Context, req *probeRequest) (*rpc.Empty
 		return nil, cluster.Errorf(cluster.BadRequest, "%s is inside the node's own directory, and would be lost with it", req.Store.URL)
 	}
 	in, err := s.Open(remote.Location(req.Store))
-	if err != nil || req.Entry == 0 {
+	if err != nil || req.Entry == 0 && req.Trial == "" {
 		return &rpc.Empty{}, err
 	}
 	l := s.ledgerIn(in)
-	head, err := l.Read(ctx, req.Entry)
-	if err != nil {
+	if shares, err := req.isMetBy(ctx, l); err != nil {
 		return nil, err
-	}
-	if head.ID != req.Store.ID || head.Damage != "" || head.Number == req.Entry && uint64(head.Owners[ownerName]) != req.Token {
+	} else if !shares {
 		return nil, cluster.Errorf(cluster.BadRequest, "it does not share %s with the other nodes: that must be the same place on all of them", req.Store.URL)
 	}
 	trial := fmt.Sprintf("%s/node-%d.trial", l.Dir, s.Net.Self())
@@ -221,4 +154,12 @@ func (s *Service) serveProbe(ctx context.Context, req *probeRequest) (*rpc.Empty
 		return nil, err
 	}
 	return &rpc.Empty{}, in.Delete(ctx, trial)
+}
+
+func (req *probeRequest) isMetBy(ctx context.Context, l ledger.Ledger) (bool, error) {
+	if req.Trial != "" {
+		return has(ctx, l.Store, req.Trial)
+	}
+	head, err := l.Read(ctx, req.Entry)
+	return err == nil && head.ID == req.Store.ID && head.Damage == "" && (head.Number != req.Entry || uint64(head.Owners[ownerName]) == req.Token), err
 }

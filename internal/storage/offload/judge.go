@@ -11,7 +11,6 @@ import (
 	"github.com/shardline/shardline/internal/model/cluster"
 	"github.com/shardline/shardline/internal/replication/route"
 	"github.com/shardline/shardline/internal/storage/holder"
-	"github.com/shardline/shardline/internal/storage/remote"
 )
 
 const (
@@ -20,19 +19,22 @@ const (
 	judgeObjects = 32 << 10
 )
 
-// named returns the keys of the objects that a group has uploaded to a store, and still names.
-func (s *Service) named(ctx context.Context, group cluster.GroupID, store uint64) (map[string]bool, error) {
+// named returns the slices that a group has in a store, with only their objects, checksums and perhaps sizes.
+func (s *Service) named(ctx context.Context, group cluster.GroupID, store uint64) ([]cluster.FileRef, error) {
 	ctx, cancel := s.Runtime.WithTimeout(ctx, briefly)
 	defer cancel()
 	reply, err := route.Call(ctx, s.Control.Router(), group, namedMethod, &namedRequest{group, store})
 	if err != nil {
 		return nil, err
 	}
-	keys := make(map[string]bool, len(reply.Needed))
-	for _, o := range reply.Needed {
-		keys[remote.Key(s.Control.Topology().ClusterID, o.Upload, o.Checksum)] = true
+	refs := make([]cluster.FileRef, len(reply.Needed))
+	for i, o := range reply.Needed {
+		o.Upload.Store = store
+		if refs[i] = (cluster.FileRef{Object: &o.Upload, Checksum: o.Checksum}); i < len(reply.Sizes) {
+			refs[i].Size = reply.Sizes[i]
+		}
 	}
-	return keys, nil
+	return refs, nil
 }
 
 func (s *Service) serveNamed(ctx context.Context, req *namedRequest) (*judgeReply, error) {
@@ -41,8 +43,13 @@ func (s *Service) serveNamed(ctx context.Context, req *namedRequest) (*judgeRepl
 		return nil, err
 	}
 	var reply judgeReply
+	inFull := s.Control.Topology().Has(cluster.Release61)
 	for _, f := range g.State().FilesOf(cluster.SliceFile) {
-		if f.Ref.Offloaded() && f.Ref.StoreID() == req.Store && f.Ref.Object.Group == req.Group {
+		switch {
+		case !f.Ref.Offloaded() || f.Ref.StoreID() != req.Store:
+		case inFull:
+			reply.Needed, reply.Sizes = append(reply.Needed, objectOf(f.Ref)), append(reply.Sizes, f.Ref.Size)
+		case f.Ref.Object.Group == req.Group:
 			reply.Needed = append(reply.Needed, objectOf(f.Ref))
 		}
 	}

@@ -26,11 +26,12 @@ type uploadRequest struct {
 	As   cluster.Object
 }
 
-// probeRequest asks whether a node may use a store. With an Entry, the node must find that in the ledger there, and be able to write.
+// probeRequest asks whether a node may use a store. With a Trial or an Entry of the ledger, the node must find that there, and be able to write.
 type probeRequest struct {
 	Store cluster.OffloadStore
 	Entry uint64
 	Token uint64
+	Trial string // a key; since cluster.Release61
 }
 
 type progressRequest struct {
@@ -60,7 +61,7 @@ type object struct {
 	Checksum uint64
 }
 
-// namedRequest asks for the objects that a group has uploaded to a store, and still names.
+// namedRequest asks for the objects that a group names in a store. Before cluster.Release61, those are only the ones that it has uploaded.
 type namedRequest struct {
 	Group cluster.GroupID
 	Store uint64
@@ -71,4 +72,7 @@ type judgeRequest struct {
 	Objects []object
 }
 
-type judgeReply struct{ Needed []object }
+type judgeReply struct {
+	Needed []object
+	Sizes  []int64 // of their slices, for a namedRequest since cluster.Release61
+}

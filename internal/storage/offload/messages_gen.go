@@ -268,8 +268,8 @@ func (z *filesRequest) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *judgeReply) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 1
-	o = append(o, 0x91)
+	// array header, size 2
+	o = append(o, 0x92)
 	o = msgp.AppendArrayHeader(o, uint32(len(z.Needed)))
 	for za0001 := range z.Needed {
 		// array header, size 2
@@ -280,6 +280,10 @@ func (z *judgeReply) MarshalMsg(b []byte) (o []byte, err error) {
 			return
 		}
 		o = msgp.AppendUint64(o, z.Needed[za0001].Checksum)
+	}
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Sizes)))
+	for za0002 := range z.Sizes {
+		o = msgp.AppendInt64(o, z.Sizes[za0002])
 	}
 	return
 }
@@ -340,6 +344,27 @@ func (z *judgeReply) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		var zb0004 uint32
+		zb0004, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Sizes")
+			return
+		}
+		if cap(z.Sizes) >= int(zb0004) {
+			z.Sizes = (z.Sizes)[:zb0004]
+		} else {
+			z.Sizes = make([]int64, zb0004)
+		}
+		for za0002 := range z.Sizes {
+			z.Sizes[za0002], bts, err = msgp.ReadInt64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Sizes", za0002)
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -358,6 +383,7 @@ func (z *judgeReply) Msgsize() (s int) {
 	for za0001 := range z.Needed {
 		s += 1 + z.Needed[za0001].Upload.Msgsize() + msgp.Uint64Size
 	}
+	s += msgp.ArrayHeaderSize + (len(z.Sizes) * (msgp.Int64Size))
 	return
 }
 
@@ -587,8 +613,8 @@ func (z *object) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *probeRequest) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 3
-	o = append(o, 0x93)
+	// array header, size 4
+	o = append(o, 0x94)
 	o, err = z.Store.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Store")
@@ -596,6 +622,7 @@ func (z *probeRequest) MarshalMsg(b []byte) (o []byte, err error) {
 	}
 	o = msgp.AppendUint64(o, z.Entry)
 	o = msgp.AppendUint64(o, z.Token)
+	o = msgp.AppendString(o, z.Trial)
 	return
 }
 
@@ -632,6 +659,14 @@ func (z *probeRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.Trial, bts, err = msgp.ReadStringBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Trial")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -646,7 +681,7 @@ func (z *probeRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *probeRequest) Msgsize() (s int) {
-	s = 1 + z.Store.Msgsize() + msgp.Uint64Size + msgp.Uint64Size
+	s = 1 + z.Store.Msgsize() + msgp.Uint64Size + msgp.Uint64Size + msgp.StringPrefixSize + len(z.Trial)
 	return
 }
 

@@ -63,8 +63,9 @@ const (
 type Service struct {
 	Config
 	uploading sched.Semaphore
-	disowned  atomic.Bool              // the sweeper here has found that the cluster does not own a store
-	lost      atomic.Pointer[[]string] // the keys that it has found missing
+	disowned  atomic.Bool // the sweeper here has found that the cluster does not own a store
+	found     atomic.Pointer[findings]
+	blanks    *blanks
 
 	mu     locks.Mutex[Service]
 	movers map[cluster.GroupID]*mover
@@ -72,7 +73,7 @@ type Service struct {
 
 // New returns a Service that answers other nodes.
 func New(cfg Config) *Service {
-	s := &Service{Config: cfg, uploading: sched.NewSemaphore(mostUploads), movers: map[cluster.GroupID]*mover{}}
+	s := &Service{Config: cfg, uploading: sched.NewSemaphore(mostUploads), blanks: newBlanks(), movers: map[cluster.GroupID]*mover{}}
 	uploadMethod.Handle(cfg.Net, s.serveUpload)
 	probeMethod.Handle(cfg.Net, s.serveProbe)
 	leftoversMethod.Handle(cfg.Net, s.serveLeftovers)

@@ -50,14 +50,19 @@ func (s *Service) ledgerIn(in store.Store) ledger.Ledger {
 	return ledger.Ledger{Store: in, Dir: remote.Root(s.Control.Topology().ClusterID) + "/owner"}
 }
 
-// readTitle takes the ID that the ledger is thought to have, which saves requests.
-func (s *Service) readTitle(ctx context.Context, in store.Store, id uint64) (*title, error) {
-	var known uint64
+// lastLanded returns the number of the latest entry with a token that a store has confirmed, or zero.
+func (s *Service) lastLanded(id uint64) (known uint64) {
 	for _, token := range s.Control.Topology().StoreTokens {
 		if token.Store == id && token.Landed {
 			known = max(known, token.Entry)
 		}
 	}
+	return known
+}
+
+// readTitle takes the ID that the ledger is thought to have, which saves requests.
+func (s *Service) readTitle(ctx context.Context, in store.Store, id uint64) (*title, error) {
+	known := s.lastLanded(id)
 	// The node's tokens may be older than the entry that it reads, or newer. One entry on both sides of a fresh topology settles it.
 	for before := (*ledger.Head)(nil); ; {
 		tt, t := &title{Ledger: s.ledgerIn(in)}, s.Control.Topology()
@@ -116,8 +121,11 @@ func errNotOwner(at cluster.OffloadStore) error {
 
 // append adds the entry that directly follows the title's, under a new token.
 func (s *Service) append(ctx context.Context, tt *title, name string, takeOver bool, d deed) (*ledger.Head, error) {
-	by := ledger.Owner{Ledger: tt.Ledger, Name: name, TakeOver: takeOver, Edit: s.Control.Edit, Rand: s.Runtime.Rand}
-	return by.Append(ctx, tt.head, d)
+	return s.ownerOf(tt, name, takeOver).Append(ctx, tt.head, d)
+}
+
+func (s *Service) ownerOf(tt *title, name string, takeOver bool) ledger.Owner {
+	return ledger.Owner{Ledger: tt.Ledger, Name: name, TakeOver: takeOver, Edit: s.Control.Edit, Rand: s.Runtime.Rand}
 }
 
 var errNotAlone = errors.New("the cluster is not the store's only user")
@@ -133,7 +141,11 @@ func (s *Service) renew(ctx context.Context, id uint64) error {
 	if !tt.owned || tt.Shared {
 		return errNotAlone
 	}
+	s.blanks.noteForeign(tt.head, s.Runtime.Now())
 	_, err = s.append(ctx, tt, ownerName, false, s.here())
+	if errors.Is(err, store.ErrFull) && tt.head.Number < s.lastLanded(id)+mostBlanks {
+		return s.appendBlank(ctx, tt)
+	}
 	return err
 }
 

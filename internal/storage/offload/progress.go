@@ -5,6 +5,7 @@ import (
 	"context"
 	"fmt"
 	"slices"
+	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
@@ -15,6 +16,9 @@ import (
 	"github.com/shardline/shardline/internal/replication/route"
 	"github.com/shardline/shardline/internal/storage/state"
 )
+
+// recheckPatience is how long a status waits to learn that damaged objects have been mended.
+const recheckPatience = 250 * time.Millisecond
 
 // sum adds up the answers that come, and returns the first failure.
 func (s *Service) sum(n int, ask func(i int) (*Progress, error)) (*Progress, error) {
@@ -65,6 +69,7 @@ func (s *Service) serveProgress(ctx context.Context, req *progressRequest) (*Pro
 func (s *Service) Caches(ctx context.Context) *Progress {
 	nodes := liveHolders(s.Control.Topology())
 	p, _ := s.sum(len(nodes), func(i int) (*Progress, error) { return call(ctx, s, nodes[i].ID, cacheMethod, &rpc.Empty{}) })
+	p.Troubles = slices.Compact(slices.Sorted(slices.Values(p.Troubles))) // several may have found the same damage
 	return p
 }
 
@@ -74,13 +79,15 @@ func (s *Service) serveCache(ctx context.Context, _ *rpc.Empty) (*Progress, erro
 	if err := s.Remote.Check(ctx); err != nil {
 		p.Troubles = []string{fmt.Sprintf("%s could not read offloaded slices lately: %v", s.Control.Topology().Name(s.Net.Self()), err)}
 	}
+	brief, cancel := s.Runtime.WithTimeout(ctx, recheckPatience)
+	defer cancel()
+	s.Remote.Recheck(brief)
+	p.Troubles = append(p.Troubles, s.lastSweeps().troubles...)
 	if lost := s.lostKeys(); len(lost) > 0 {
-		p.Troubles = append(p.Troubles, fmt.Sprintf("the offload store has lost or archived %d objects, such as %s", len(lost), lost[0]))
+		p.Troubles = append(p.Troubles, fmt.Sprintf("the offload store has lost, damaged or archived %d objects, such as %s", len(lost), lost[0]))
 	}
 	return p, nil
 }
-
-func (s *Service) lostKeys() []string { return *cmp.Or(s.lost.Load(), new([]string)) }
 
 // Leftovers counts the copies that live nodes have yet to remove of offloaded windows.
 func (s *Service) Leftovers(ctx context.Context) (int64, error) {
@@ -175,7 +182,7 @@ func (s *Service) registerMetrics() {
 	gauge("stored_bytes", "Bytes of offloaded slices, in the groups that this node leads.", led(func(p *Progress) int64 { return p.Bytes }))
 	gauge("due_bytes", "Bytes of their slices that have yet to go to the store, or to come back from it.",
 		led(func(p *Progress) int64 { return p.DueBytes + p.RecalledBytes }))
-	gauge("lost_objects", "On one node, the objects that the store lacked at its last listing.", func() float64 { return float64(len(s.lostKeys())) })
+	gauge("lost_objects", "Objects that this node has found lost or damaged, by a listing or by a read.", func() float64 { return float64(len(s.lostKeys())) })
 	gauge("disowned", "1 on one node while the cluster may only read its offload store.", func() float64 {
 		if s.disowned.Load() {
 			return 1

@@ -3,7 +3,7 @@ package offload
 import (
 	"context"
 	"errors"
-	"io/fs"
+	"fmt"
 	"maps"
 	"slices"
 	"time"
@@ -21,6 +21,8 @@ const (
 	// restPerObject has a store of 100 million objects listed about once a day.
 	restPerObject = time.Millisecond
 	listTimeout   = 10 * time.Minute
+	// goneAfter is how long a former store may fail before it is forgotten, with any dead objects that it has.
+	goneAfter = 24 * time.Hour
 )
 
 // sweeper deletes one store's dead objects. A new leader begins their delays again, so no clock can cut one short.
@@ -30,8 +32,10 @@ type sweeper struct {
 	url        string
 	sweptAt    time.Duration
 	failed     bool
+	stuck      error                    // why that sweep could not delete
+	readAt     time.Duration            // when its ledger last was, or the sweeper began
 	listed     int                      // objects, in that sweep
-	lost       []string                 // keys
+	lost       []string                 // sorted keys
 	dead       map[string]time.Duration // since when
 	emptySince time.Duration            // or zero
 }
@@ -39,10 +43,11 @@ type sweeper struct {
 // Sweep deletes dead objects while this node leads the first group, until ctx ends.
 func (s *Service) Sweep(ctx context.Context) {
 	sweepers := map[uint64]*sweeper{}
-	s.whileFirst(ctx, func() { clear(sweepers); s.lost.Store(nil) }, func(at cluster.OffloadStore, delay time.Duration) error {
+	s.whileFirst(ctx, func() { clear(sweepers); s.found.Store(nil) }, func(at cluster.OffloadStore, delay time.Duration) error {
 		if w := sweepers[at.ID]; w == nil || w.url != at.URL { // a copy that stands in for a store is listed at once
-			sweepers[at.ID] = &sweeper{Service: s, store: at.ID, url: at.URL}
+			sweepers[at.ID] = &sweeper{Service: s, store: at.ID, url: at.URL, readAt: s.Runtime.Now()}
 		}
+		defer s.publish(sweepers)
 		w := sweepers[at.ID]
 		rest := time.Duration(w.listed) * restPerObject
 		if !w.failed {
@@ -51,15 +56,35 @@ func (s *Service) Sweep(ctx context.Context) {
 		if w.sweptAt != 0 && s.Runtime.Now() < w.sweptAt+rest {
 			return nil
 		}
+		w.stuck = nil
 		err := w.sweep(ctx, delay)
 		w.sweptAt, w.failed = s.Runtime.Now(), err != nil
-		var lost []string
-		for _, id := range slices.Sorted(maps.Keys(sweepers)) {
-			lost = append(lost, sweepers[id].lost...)
-		}
-		s.lost.Store(&lost)
 		return err
 	})
+}
+
+// publish drops the sweepers of stores that are forgotten, and has the status show what the others have found.
+func (s *Service) publish(sweepers map[uint64]*sweeper) {
+	var found findings
+	o := s.Control.Topology().Offload
+	for _, id := range slices.Sorted(maps.Keys(sweepers)) {
+		w := sweepers[id]
+		if _, listed := o.Store(id); !listed {
+			delete(sweepers, id)
+			continue
+		}
+		if found.lost = append(found.lost, w.lost...); id == o.To && cluster.Is(w.stuck, cluster.BadRequest) {
+			found.troubles = append(found.troubles, w.trouble())
+		}
+	}
+	s.found.Store(&found)
+}
+
+func (w *sweeper) trouble() string {
+	if errors.Is(w.stuck, store.ErrFull) {
+		return fmt.Sprintf("%s has no space to record that dead objects will go. Free a little there, or lift its quota until they have: %v", w.url, w.stuck)
+	}
+	return fmt.Sprintf("dead objects cannot be deleted from %s: %v", w.url, w.stuck)
 }
 
 // Watch reads the ledgers while this node leads the first group, until ctx ends.
@@ -72,6 +97,9 @@ func (s *Service) Watch(ctx context.Context) {
 			return err
 		}
 		s.disowned.Store(!tt.owned)
+		if tt.owned && !tt.Shared && s.blanks.noteForeign(tt.head, s.Runtime.Now()) {
+			return s.renew(ctx, at.ID)
+		}
 		if tt.owned || at.Yielded {
 			return nil
 		}
@@ -96,23 +124,35 @@ func (s *Service) whileFirst(ctx context.Context, idle func(), do func(at cluste
 	}
 }
 
-// sweep deletes what has been dead for the delay. The token is renewed when the delay begins, which warns any copy of
-// the cluster, and again when it has ended, which shows that none has answered.
+// sweep looks for lost objects, and if the cluster is the store's only user, for dead ones.
 func (w *sweeper) sweep(ctx context.Context, delay time.Duration) error {
 	brief, cancel := w.Runtime.WithTimeout(ctx, briefly)
 	defer cancel()
 	tt, err := w.titleOf(brief, w.store)
 	if err != nil {
-		return err
+		return errors.Join(err, w.leave(ctx, w.Runtime.Now()-w.readAt >= goneAfter, delay))
 	}
+	w.readAt = w.Runtime.Now()
+	unnamed, err := w.survey(ctx, tt.Store)
 	if !tt.owned || tt.Shared {
 		w.dead = nil
-		return w.leave(ctx, !tt.owned, delay)
+		return errors.Join(err, w.leave(ctx, !tt.owned, delay))
+	} else if err != nil {
+		return err
 	}
-	keys, err := w.findDead(ctx, tt.Store)
+	keys, err := w.findDead(ctx, tt.Store, unnamed)
 	if err != nil {
 		return err
 	}
+	if w.stuck = w.bury(ctx, tt.Store, keys, delay); w.stuck != nil {
+		return w.stuck
+	}
+	return w.leave(ctx, w.listed == 0, delay)
+}
+
+// bury deletes those of the dead objects that have been so for the delay. The token is renewed when the delay begins, which
+// warns any copy of the cluster, and again when it has ended, which shows that none has answered.
+func (w *sweeper) bury(ctx context.Context, in store.Store, keys []string, delay time.Duration) error {
 	var fresh, ripe []string
 	dead := map[string]time.Duration{}
 	for _, key := range keys {
@@ -132,14 +172,11 @@ func (w *sweeper) sweep(ctx context.Context, delay time.Duration) error {
 		dead[key] = w.Runtime.Now()
 	}
 	w.dead = dead
-	if err := w.delete(ctx, tt.Store, ripe); err != nil {
-		return err
-	}
-	return w.leave(ctx, w.listed == 0, delay)
+	return w.delete(ctx, in, ripe, delay)
 }
 
-// delete renews the token whenever it is older than briefly.
-func (w *sweeper) delete(ctx context.Context, from store.Store, keys []string) error {
+// delete renews the token whenever it is older than briefly. It goes on past objects that the store will not delete.
+func (w *sweeper) delete(ctx context.Context, from store.Store, keys []string, delay time.Duration) (refused error) {
 	renewedAt := w.Runtime.Now()
 	for some := range slices.Chunk(keys, 256) {
 		if w.Runtime.Now()-renewedAt > briefly {
@@ -148,14 +185,19 @@ func (w *sweeper) delete(ctx context.Context, from store.Store, keys []string) e
 			}
 			renewedAt = w.Runtime.Now()
 		}
+		if at := w.blanks.lastForeign(w.store); at != 0 && w.Runtime.Now()-at < delay {
+			break
+		}
 		brief, cancel := w.Runtime.WithTimeout(ctx, briefly)
 		err := from.Delete(brief, some...)
 		cancel()
-		if err != nil {
+		if cluster.Is(err, cluster.BadRequest) {
+			refused = err
+		} else if err != nil {
 			return err
 		}
 	}
-	return nil
+	return refused
 }
 
 // leave forgets a store that is no longer in use, once the cluster has had nothing to do there for the delay.
@@ -163,10 +205,7 @@ func (w *sweeper) leave(ctx context.Context, done bool, delay time.Duration) err
 	ctx, cancel := w.Runtime.WithTimeout(ctx, briefly)
 	defer cancel()
 	inUse := func(t *cluster.Topology) bool { return t.Offload == nil || t.Offload.To == w.store }
-	if done = done && !inUse(w.Control.Topology()); done {
-		p, err := w.Progress(ctx)
-		done = err == nil && !slices.Contains(p.Stores, w.store)
-	}
+	done = done && !inUse(w.Control.Topology()) && w.isUnneeded(ctx, w.store)
 	switch now := w.Runtime.Now(); {
 	case !done:
 		w.emptySince = 0
@@ -186,69 +225,69 @@ func (w *sweeper) leave(ctx context.Context, done bool, delay time.Duration) err
 	return nil
 }
 
-// findDead returns the keys that no group will ever need. A listing only proposes them.
-func (w *sweeper) findDead(ctx context.Context, in store.Store) (keys []string, _ error) {
-	t := w.Control.Topology()
+// survey lists the store and finds its lost objects. It returns those that no group was seen to name.
+func (w *sweeper) survey(ctx context.Context, in store.Store) (unnamed []object, _ error) {
+	var lost []string
+	clusterID, named := w.Control.Topology().ClusterID, map[cluster.GroupID]map[string]*cluster.FileRef{} // by uploader
 	w.listed = 0
-	list := func(dir string) ([]store.Object, error) {
-		ctx, cancel := w.Runtime.WithTimeout(ctx, listTimeout)
-		defer cancel()
-		return in.List(ctx, dir)
-	}
-	var (
-		suspects []object
-		lost     []string
-	)
-	for group := range cluster.GroupID(w.Control.Homes().Count) {
-		named, err := w.named(ctx, group, w.store)
+	for g := w.Control.Homes().Count - 1; g >= 0; g-- { // a child comes before the parent whose objects it has
+		group := cluster.GroupID(g)
+		refs, err := w.named(ctx, group, w.store)
 		if err != nil {
 			return nil, err
 		}
-		listing, err := list(remote.Dir(t.ClusterID, group))
+		for i, ref := range refs {
+			if named[ref.Object.Group] == nil {
+				named[ref.Object.Group] = map[string]*cluster.FileRef{}
+			}
+			named[ref.Object.Group][remote.Key(clusterID, *ref.Object, ref.Checksum)] = &refs[i]
+		}
+		listing, err := w.list(ctx, in, remote.Dir(clusterID, group))
 		if err != nil {
 			return nil, err
 		}
 		for _, o := range listing {
-			upload, checksum, ours := remote.ParseKey(t.ClusterID, group, o.Key)
+			upload, checksum, ours := remote.ParseKey(clusterID, group, o.Key)
 			if !ours {
 				continue
 			}
-			if w.listed++; !named[o.Key] {
-				suspects = append(suspects, object{upload, checksum})
-			} else if !o.Archived {
-				delete(named, o.Key)
+			w.listed++
+			if ref := named[group][o.Key]; ref == nil {
+				unnamed = append(unnamed, object{upload, checksum})
+			} else if vouches(o, ref) {
+				delete(named[group], o.Key)
 			}
 		}
-		lost = append(lost, w.confirmLost(ctx, in, slices.Sorted(maps.Keys(named)))...)
+		lost = append(lost, w.confirmLost(ctx, in, named[group])...)
+		delete(named, group)
 	}
+	slices.Sort(lost)
 	w.lost = lost
-	for some := range slices.Chunk(suspects, judgeObjects) {
+	return unnamed, nil
+}
+
+func (w *sweeper) list(ctx context.Context, in store.Store, dir string) ([]store.Object, error) {
+	ctx, cancel := w.Runtime.WithTimeout(ctx, listTimeout)
+	defer cancel()
+	return in.List(ctx, dir)
+}
+
+// findDead returns the keys that no group will ever need. A listing only proposes them.
+func (w *sweeper) findDead(ctx context.Context, in store.Store, unnamed []object) (keys []string, _ error) {
+	for some := range slices.Chunk(unnamed, judgeObjects) {
 		dead, err := w.judge(ctx, some)
 		if err != nil {
 			return nil, err
 		}
 		for _, o := range dead {
-			keys = append(keys, remote.Key(t.ClusterID, o.Upload, o.Checksum))
+			keys = append(keys, remote.Key(w.Control.Topology().ClusterID, o.Upload, o.Checksum))
 		}
 	}
-	unfinished, _ := list(store.Incoming) // only a directory has any, and a key to a bucket may not reach so far
+	unfinished, _ := w.list(ctx, in, store.Incoming) // only a directory has any, and a key to a bucket may not reach so far
 	for _, o := range unfinished {
 		if store.IsUnfinished(o.Key) {
 			keys = append(keys, o.Key)
 		}
 	}
 	return keys, nil
-}
-
-// confirmLost returns the keys that a listing has lacked, unless the first can be read after all.
-func (w *sweeper) confirmLost(ctx context.Context, in store.Store, keys []string) []string {
-	if len(keys) == 0 {
-		return nil
-	}
-	ctx, cancel := w.Runtime.WithTimeout(ctx, briefly)
-	defer cancel()
-	if _, err := store.ReadSmall(ctx, in, keys[0], 0); errors.Is(err, fs.ErrNotExist) || errors.Is(err, store.ErrArchived) {
-		return keys
-	}
-	return nil
 }

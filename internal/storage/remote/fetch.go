@@ -5,7 +5,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"io/fs"
 	"time"
 
 	"github.com/shardline/shardline/internal/base/buffers"
@@ -134,12 +133,14 @@ func (c *Client) fetch(ctx context.Context, b blocks) ([]byte, error) {
 	if ctx.Err() != nil {
 		return nil, ctx.Err()
 	}
-	if !errors.Is(got.err, fs.ErrNotExist) && !errors.Is(got.err, errWrongBytes) { // those are about one object
+	if IsDamage(got.err) {
+		c.damage.note(b)
+	} else {
 		c.record.mu.Lock()
 		c.record.failure, c.record.failedAt = got.err, c.cfg.Runtime.Now()
 		c.record.mu.Unlock()
 	}
-	return nil, cluster.Errorf(cluster.Unavailable, "the offload store cannot supply %s: %v", b.key, got.err)
+	return nil, cluster.Errorf(cluster.Unavailable, "the offload store cannot supply %s: %v", b.name.Key, got.err)
 }
 
 // race makes a request, and another whenever the last has failed or is slow, until one brings the right bytes.
@@ -183,14 +184,14 @@ func (c *Client) race(ctx context.Context, b blocks) answer {
 }
 
 func (c *Client) request(ctx context.Context, b blocks) answer {
-	from, err := c.Store(b.store)
+	from, err := c.Store(b.name.Object.Store)
 	if err != nil {
 		return answer{err: err}
 	}
 	frames, began := buffers.Get(b.bytes())[:b.bytes()], c.cfg.Runtime.Now()
 	c.metrics.reads.Inc()
 	c.metrics.readBytes.Add(float64(len(frames)))
-	err = from.ReadAt(ctx, b.key, frames, b.first*frameBytes)
+	err = from.ReadAt(ctx, b.name.Key, frames, b.first*frameBytes)
 	for block := b.first; block < b.end && err == nil; block++ {
 		if !b.seed(block).matches(b.frame(frames, block)) {
 			err = fmt.Errorf("%w at offset %d", errWrongBytes, block*frameBytes)

@@ -14,16 +14,15 @@ const streamBytes = 2 << 20
 
 // File is an offloaded slice. It is safe for concurrent use.
 type File struct {
-	client   *Client
-	store    uint64
-	key      string
-	size     int64
-	checksum uint64
+	client    *Client
+	name      Name
+	size      int64
+	uploading bool // no group names it yet
 }
 
 // File returns a slice that is offloaded. It does no I/O.
 func (c *Client) File(ref *cluster.FileRef) *File {
-	return &File{c, ref.Object.Store, Key(c.cfg.Topology().ClusterID, *ref.Object, ref.Checksum), ref.Size, ref.Checksum}
+	return &File{client: c, name: Name{Key(c.cfg.Topology().ClusterID, *ref.Object, ref.Checksum), *ref.Object, ref.Checksum}, size: ref.Size}
 }
 
 // blocks is those from first to before end, of one file.
@@ -36,7 +35,7 @@ func (f *File) blocksOf(offset, length int64) blocks {
 	return blocks{f, offset / blockBytes, (offset + length + blockBytes - 1) / blockBytes}
 }
 
-func (f *File) seed(block int64) seed { return seed(f.checksum + uint64(block)) }
+func (f *File) seed(block int64) seed { return seed(f.name.Checksum + uint64(block)) }
 
 // bytes returns how many they take in the object.
 func (b blocks) bytes() int {
@@ -56,7 +55,7 @@ func (f *File) ReadAt(ctx context.Context, dst []byte, offset int64) error {
 
 func (f *File) read(ctx context.Context, dst []byte, offset int64, cached bool) error {
 	if offset < 0 || offset+int64(len(dst)) > f.size {
-		return fmt.Errorf("%s has no %d bytes at offset %d", f.key, len(dst), offset)
+		return fmt.Errorf("%s has no %d bytes at offset %d", f.name.Key, len(dst), offset)
 	}
 	if len(dst) == 0 {
 		return nil

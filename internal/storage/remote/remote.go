@@ -44,6 +44,7 @@ type Client struct {
 	cache    *cache
 	requests sched.Semaphore
 	record   record
+	damage   damage
 	metrics  metrics
 
 	hits, misses atomic.Int64
@@ -59,6 +60,7 @@ type metrics struct {
 // New returns a Client with an empty cache.
 func New(cfg Config) *Client {
 	c := &Client{cfg: cfg, cache: newCache(cfg), requests: sched.NewSemaphore(store.MostReads), stores: map[backups.Location]store.Store{}}
+	c.damage.found = map[Name]blocks{}
 	counter := func(name, help string) prometheus.Counter {
 		return promauto.With(cfg.Metrics).NewCounter(prometheus.CounterOpts{Name: "shardline_offload_" + name, Help: help})
 	}
@@ -124,7 +126,8 @@ func (c *Client) Upload(ctx context.Context, ref *cluster.FileRef, slice store.B
 		return err
 	}
 	f := c.File(ref)
-	err = to.Put(ctx, f.key, ObjectSize(ref.Size), func() (io.ReadCloser, error) {
+	f.uploading = true
+	err = to.Put(ctx, f.name.Key, ObjectSize(ref.Size), func() (io.ReadCloser, error) {
 		source, err := slice()
 		return newFramer(ref, source), err
 	})

@@ -16,7 +16,7 @@ import (
 const maxAnswerBytes = 16 << 20
 
 // strictTransport fails a request whose answer is not S3's answer to it. The library would take any well-formed 200 for
-// an empty listing, and any 404 for a missing object, though a proxy on the way may have made up either.
+// an empty listing, any 404 for a missing object and any 403 for a wrong key, though a proxy on the way may have made them up.
 type strictTransport struct {
 	next      http.RoundTripper
 	patience  time.Duration // see answerPatience
@@ -36,7 +36,7 @@ func (t *strictTransport) RoundTrip(req *http.Request) (*http.Response, error) {
 	if req.Method == http.MethodDelete && resp.Header.Get("X-Amz-Delete-Marker") == "true" {
 		t.sawMarker.Store(true)
 	}
-	if resp.StatusCode != http.StatusOK && resp.StatusCode != http.StatusNotFound || isObject(req, resp) {
+	if !isFinal(resp.StatusCode) || isObject(req, resp) {
 		return resp, nil
 	}
 	defer resp.Body.Close()
@@ -52,6 +52,11 @@ func (t *strictTransport) RoundTrip(req *http.Request) (*http.Response, error) {
 	return &passed, nil
 }
 
+// isFinal reports whether an answer with a status would be acted on, and not tried again.
+func isFinal(status int) bool {
+	return status == http.StatusOK || status == http.StatusNotFound || slices.Contains(lastingStatus, status)
+}
+
 // isObject reports whether an answer carries an object, and not a page about one. No object of ours is XML or HTML.
 func isObject(req *http.Request, resp *http.Response) bool {
 	kind := resp.Header.Get("Content-Type")
@@ -59,7 +64,7 @@ func isObject(req *http.Request, resp *http.Response) bool {
 		(resp.Header.Get("ETag") != "" || !strings.Contains(kind, "xml") && !strings.Contains(kind, "html"))
 }
 
-// isAnswer judges the body of a 404, or of a 200 that carries no object.
+// isAnswer judges the body of a final answer that carries no object.
 func isAnswer(req *http.Request, status int, body []byte) bool {
 	var doc struct {
 		XMLName     xml.Name
@@ -70,7 +75,7 @@ func isAnswer(req *http.Request, status int, body []byte) bool {
 		doc.XMLName.Local = ""
 	}
 	switch root, query := doc.XMLName.Local, req.URL.Query(); {
-	case status == http.StatusNotFound:
+	case status != http.StatusOK:
 		return root == "Error" && doc.Code != ""
 	case req.Method != http.MethodGet:
 		return len(bytes.TrimSpace(body)) == 0

@@ -195,11 +195,18 @@ func (b *bucket) ReadAt(ctx context.Context, key string, p []byte, offset int64)
 		return err
 	}
 	body, _, header, err := b.client.GetObject(ctx, b.name, path.Join(b.prefix, key), opts)
+	if minio.ToErrorResponse(err).StatusCode == http.StatusRequestedRangeNotSatisfiable {
+		err = ErrShort
+	}
 	if err != nil {
 		return b.explain(key, err)
 	}
 	defer body.Close()
 	if got := header.Get("Content-Range"); !strings.HasPrefix(got, fmt.Sprintf("bytes %d-%d/", offset, last)) {
+		var from, to, size int64
+		if _, err := fmt.Sscanf(got, "bytes %d-%d/%d", &from, &to, &size); err == nil && size <= last {
+			return b.explain(key, ErrShort)
+		}
 		return b.explain(key, fmt.Errorf("the answer has the range %.60q, want bytes %d-%d", got, offset, last))
 	}
 	_, err = io.ReadFull(body, p)

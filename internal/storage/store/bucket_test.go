@@ -10,7 +10,9 @@ import (
 	"net/http"
 	"net/http/httptest"
 	"reflect"
+	"strings"
 	"testing"
+	"time"
 
 	"github.com/shardline/shardline/internal/model/backups"
 	"github.com/shardline/shardline/internal/model/cluster"
@@ -49,6 +51,7 @@ func TestAnswersThatAreNotS3sFailAndMayPass(t *testing.T) {
 	}{
 		{200, s3Error("InternalError")}, {200, "<html><body>Sign in</body></html>"}, {200, "<ListAllMyBucketsResult/>"}, {200, "<ListBucketResult/>"},
 		{200, "<ListBucketResult><IsTruncated>false</IsTruncated><Contents>"}, {404, ""}, {404, "<html>Not found</html>"}, {404, "no route"},
+		{401, ""}, {403, ""}, {403, "<html><body>Try again soon<hr></body></html>"}, {405, "no"}, {501, ""},
 	} {
 		t.Run(fmt.Sprint(c), func(t *testing.T) {
 			t.Parallel()
@@ -69,10 +72,22 @@ func TestS3sOwnFailuresKeepTheirKind(t *testing.T) {
 		status int
 		code   string
 		want   error
-	}{{404, "NoSuchKey", fs.ErrNotExist}, {403, "InvalidObjectState", ErrArchived}, {403, "QuotaExceeded", ErrFull}, {507, "Full", ErrFull}} {
+	}{{404, "NoSuchKey", fs.ErrNotExist}, {403, "InvalidObjectState", ErrArchived}, {403, "QuotaExceeded", ErrFull}, {507, "Full", ErrFull}, {403, "AccessDenied", ErrDenied}} {
 		_, err := mockBucket(t, "", answering(c.status, s3Error(c.code))).Get(t.Context(), "a")
 		if !errors.Is(err, c.want) || cluster.Is(err, cluster.BadRequest) != (c.status != 404) {
 			t.Errorf("%s: %v", c.code, err)
+		}
+	}
+}
+
+func TestARangePastTheEndOfAnObjectIsShort(t *testing.T) {
+	b := mockBucket(t, "", func(w http.ResponseWriter, r *http.Request) {
+		w.Header().Set("ETag", `"1"`)
+		http.ServeContent(w, r, "a", time.Unix(1e9, 0), strings.NewReader("abc"))
+	})
+	for offset, want := range []error{nil, nil, ErrShort, ErrShort} {
+		if err := b.ReadAt(t.Context(), "a", make([]byte, 2), int64(offset)); !errors.Is(err, want) {
+			t.Errorf("at %d: %v", offset, err)
 		}
 	}
 }

@@ -111,6 +111,9 @@ func (d *directory) ReadAt(ctx context.Context, key string, p []byte, offset int
 	}
 	defer file.Close()
 	_, err = io.ReadFull(cancellable{ctx, io.NewSectionReader(file, offset, int64(len(p)))}, p)
+	if errors.Is(err, io.EOF) || errors.Is(err, io.ErrUnexpectedEOF) {
+		return ErrShort
+	}
 	return err
 }
 
@@ -143,7 +146,7 @@ func (d *directory) appendObjects(ctx context.Context, objects []Object, dir str
 	return objects, err
 }
 
-func (d *directory) Delete(ctx context.Context, keys ...string) error {
+func (d *directory) Delete(ctx context.Context, keys ...string) (refused error) {
 	var dirs []string
 	for _, key := range keys {
 		if err := ctx.Err(); err != nil {
@@ -152,8 +155,8 @@ func (d *directory) Delete(ctx context.Context, keys ...string) error {
 		err := d.fs.Remove(path.Join(d.root, key))
 		if err == nil {
 			dirs = append(dirs, path.Dir(path.Join(d.root, key)))
-		} else if !errors.Is(err, fs.ErrNotExist) {
-			return lasting(err)
+		} else if !errors.Is(err, fs.ErrNotExist) && refused == nil {
+			refused = lasting(err)
 		}
 	}
 	for _, dir := range slices.Compact(dirs) {
@@ -161,7 +164,7 @@ func (d *directory) Delete(ctx context.Context, keys ...string) error {
 			return err
 		}
 	}
-	return nil
+	return refused
 }
 
 func (*directory) KeepsDeleted(context.Context) bool { return false }

@@ -30,11 +30,11 @@ type Store interface {
 	// Create is Put for a key that is free. Of any number of calls at once, one succeeds, and the others fail with fs.ErrExist.
 	Create(ctx context.Context, key string, size int64, body Body) error
 	Get(ctx context.Context, key string) (io.ReadCloser, error)
-	// ReadAt fills p, which is not empty, from an offset in an object. It fails if the object ends sooner.
+	// ReadAt fills p, which is not empty, from an offset in an object. It fails with ErrShort if the object ends sooner.
 	ReadAt(ctx context.Context, key string, p []byte, offset int64) error
 	// List returns the objects at any depth under a directory, sorted by key.
 	List(ctx context.Context, dir string) ([]Object, error)
-	// Delete also succeeds if an object is gone already.
+	// Delete also succeeds if an object is gone already. It goes on past one that it may not delete.
 	Delete(ctx context.Context, keys ...string) error
 	// KeepsDeleted reports whether deleting is known to free no space, as in a bucket with versioning.
 	KeepsDeleted(ctx context.Context) bool
@@ -45,6 +45,7 @@ var (
 	ErrFull     = errors.New("the store is full")
 	ErrArchived = errors.New("the object is archived")
 	ErrDenied   = errors.New("access is denied")
+	ErrShort    = errors.New("the object ends too soon")
 	// ErrUnreadable is no store's own answer, since one failure does not show it. See Unreadable.
 	ErrUnreadable = errors.New("the object cannot be read")
 )
