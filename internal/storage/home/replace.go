@@ -42,14 +42,18 @@ func (s *Service) serveReplace(ctx context.Context, req *ReplaceRequest) (*Repla
 	if _, err := (&erasure{replica: r}).makeRoom(ctx, append(unsealed, View{})); err != nil { // any span may take a tombstone
 		return nil, err
 	}
-	if len(unsealed) > 0 { // it would make a seal stale
-		if err := r.sealer.turn.Acquire(ctx, s.Runtime); err != nil {
-			return nil, err
-		}
-		defer r.sealer.turn.Release()
-	}
 	began := r.state.Stats().Applied
-	reply, err := r.logReplace(ctx, req)
+	var reply *ReplaceReply
+	err = r.betweenRounds(ctx, header, func() (err error) {
+		if len(unsealed) > 0 { // it would make a seal stale
+			if err := r.sealer.turn.Acquire(ctx, s.Runtime); err != nil {
+				return err
+			}
+			defer r.sealer.turn.Release()
+		}
+		reply, err = r.logReplace(ctx, req)
+		return err
+	})
 	if !errors.Is(err, ErrStepsLost) {
 		return reply, err
 	}
@@ -67,7 +71,7 @@ func (r *replica) logReplace(ctx context.Context, req *ReplaceRequest) (*Replace
 	for {
 		entry, err := r.stagedEntry(ctx, &req.Header, req.Steps)
 		if err == nil {
-			entry.Checked, err = r.checkHome(ctx, &req.Header, way.part)
+			entry.Checked, err = r.checkHomeNow(ctx, &req.Header, way.part)
 		}
 		if err == nil {
 			entry.Awaited, err = way.reconfirm(ctx)
@@ -93,24 +97,42 @@ func (r *replica) logReplace(ctx context.Context, req *ReplaceRequest) (*Replace
 }
 
 // checkHome returns an index at which the group took the writes of a part's devices.
-func (r *replica) checkHome(ctx context.Context, header *WriteHeader, part []byte) (uint64, error) {
+func (r *replica) checkHome(ctx context.Context, header *WriteHeader, part []byte) (checked uint64, err error) {
+	err = r.betweenRounds(ctx, header, func() (err error) {
+		checked, err = r.checkHomeNow(ctx, header, part)
+		return err
+	})
+	return checked, err
+}
+
+var errDetained = errors.New("a round of transfers detains the devices")
+
+// betweenRounds repeats a try that ends in errDetained. So nothing that the try holds is held during the wait.
+func (r *replica) betweenRounds(ctx context.Context, header *WriteHeader, try func() error) error {
 	for {
-		checked := r.state.Stats().Applied
-		if r.detains(header, part) {
-			if err := r.awaitRound(ctx, header.Generation); err != nil {
-				return 0, err
-			}
-			continue
+		if err := try(); !errors.Is(err, errDetained) {
+			return err
 		}
-		if r.state.Stats().Misroutes(header.Modulus, header.Generation) {
-			r.staging.drop(header.ID, r.svc.Runtime.Now())
-			if err := r.makeFinal(ctx, checked); err != nil { // so that the next try knows of it
-				return 0, err
-			}
-			return 0, ErrStepsLost
+		if err := r.awaitRound(ctx, header.Generation); err != nil {
+			return err
 		}
-		return checked, nil
 	}
+}
+
+// checkHomeNow is checkHome, but fails with errDetained where that waits.
+func (r *replica) checkHomeNow(ctx context.Context, header *WriteHeader, part []byte) (uint64, error) {
+	checked := r.state.Stats().Applied
+	if r.detains(header, part) {
+		return 0, errDetained
+	}
+	if r.state.Stats().Misroutes(header.Modulus, header.Generation) {
+		r.staging.drop(header.ID, r.svc.Runtime.Now())
+		if err := r.makeFinal(ctx, checked); err != nil { // so that the next try knows of it
+			return 0, err
+		}
+		return 0, ErrStepsLost
+	}
+	return checked, nil
 }
 
 // partOfDevices has a point for the device of each span.

@@ -50,7 +50,7 @@ type replica struct {
 
 func newReplica(s *Service, group cluster.GroupID) *replica {
 	r := &replica{svc: s, group: group, state: state.New(group)}
-	r.sealer.turn = sched.NewSemaphore(1)
+	r.sealer.turn = sched.NewSlots(1)
 	r.upkeep = s.upkeep.Schedule(group, r.state, r.merge)
 	r.state.SealBegun, r.state.Fetch, r.state.FetchForWrite = s.wake, s.fetchForChore, s.fetchForWrite
 	r.state.Clock = s.Runtime

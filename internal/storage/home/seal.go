@@ -29,7 +29,7 @@ const (
 // sealer decides when the head goes into files.
 type sealer struct {
 	chore
-	turn      sched.Semaphore // held for a whole seal, also by one that a client asked for
+	turn      sched.Slots // held for a whole seal, also by one that a client asked for
 	seen      state.Counters
 	changedAt time.Duration
 	headSince time.Duration
