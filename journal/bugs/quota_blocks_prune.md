@@ -10,6 +10,9 @@ State: open
 
 **Fix.** None yet. Deleting first would let a frozen backup enter the catalogue without its files. The control group could stop the cluster's own backups, but not a copy's, nor a request that is already on its way.
 
+A second look was at dropping only outdated backups, whose files no new backup shares. That fails too. A prune that can write nothing leaves no trace before its first delete. If that is delayed, a prune of the newest backup
+finds the older one whole and goes ahead, and both are lost. A fix needs an object for each backup that is stored only to be deleted as a signal, which existing stores lack. The refusal says to lift the quota.
+
 **Tests.** `TestAPruneFreesABucketThatIsOverItsQuota` is expected to fail, and was seen to.
 
 **Cost.** None.

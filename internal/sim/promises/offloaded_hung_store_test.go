@@ -2,7 +2,10 @@ package promises
 
 import (
 	"context"
+	"errors"
 	"math"
+	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -11,10 +14,22 @@ import (
 	"github.com/shardline/shardline/internal/sim"
 )
 
+// midRun lies inside a run of each series, so a delete from there has to read them.
+const midRun = -history * 3 / 7
+
+func (r *rig) offloadAroundMidRun() {
+	for _, s := range r.ledger.series {
+		r.Must(r.store(s, midRun-1, 2, midRun+2))
+	}
+	r.offloadHistory()
+}
+
 func TestDeletesThatWaitForAStoreHoldUpNoSealAndNoRecentDelete(t *testing.T) {
-	withOffloadedHistory(t, func(r *rig) {
+	onThreeNodes(t, func(r *rig) {
+		r.offloadAroundMidRun()
+		r.stores.Fault = sim.StoreHangs
 		r.restartCold(r.Machines...)
-		r.Await(recoveryLimit, r.settled)
+		r.Await(recoveryLimit, r.ready)
 		for _, s := range r.ledger.series {
 			r.Must(r.write(r.Any(), []point{{key{s, sim.Epoch.Add(r.World.Now()).UnixNano()}, 1}}))
 		}
@@ -29,10 +44,9 @@ func TestDeletesThatWaitForAStoreHoldUpNoSealAndNoRecentDelete(t *testing.T) {
 				return err
 			}))
 		}
-		r.stores.Fault = sim.StoreHangs
 		var waits []func()
 		for _, dryRun := range []bool{false, true, true} {
-			waits = append(waits, r.aside(func() { deleteFrom(-history*3/7, dryRun, time.Minute) }))
+			waits = append(waits, r.aside(func() { deleteFrom(midRun, dryRun, time.Minute) }))
 			r.Sleep(time.Second)
 		}
 		r.Must(r.on(r.Any(), 2*time.Second, func(ctx context.Context, n *node.Node) error { return n.Leaders.Seal(ctx) }))
@@ -46,6 +60,60 @@ func TestDeletesThatWaitForAStoreHoldUpNoSealAndNoRecentDelete(t *testing.T) {
 		}
 		if left := r.countVia(r.Any()); left != before-deleted {
 			r.World.Failf("%d of %d points are left, and the deletes counted %d", left, before, deleted)
+		}
+	})
+}
+
+func TestSideFilesThatWaitForAStoreHoldUpNoRecentOne(t *testing.T) {
+	sim.Seeds(t, 2, func(seed uint64) sim.Result {
+		return withOffloadedSeasons(seed, []int{1}, func(r *rig) {
+			m := r.Any()
+			isSide := func(path string) bool { return strings.HasSuffix(path, ".side") || strings.HasSuffix(path, ".almanac") }
+			m.Kill()
+			for _, path := range m.Disk.Files() {
+				if isSide(path) {
+					r.Must(m.Disk.Mount(r.World.Main()).Remove(path))
+				}
+			}
+			r.stores.Fault = sim.StoreHangs
+			m.Start()
+			r.Sleep(10 * time.Second)
+			r.Must(r.store(r.someSeries(), 0, time.Second, 2*time.Hour))
+			r.Must(r.on(m, time.Minute, func(ctx context.Context, n *node.Node) error { return n.Leaders.Seal(ctx) }))
+			r.Await(20*time.Second, func() error {
+				if !slices.ContainsFunc(m.Disk.Files(), isSide) {
+					return errors.New("the new slice has no side file")
+				}
+				return nil
+			})
+		})
+	})
+}
+
+func TestAPurgeThatWaitsForAStoreHoldsUpNoRecentOne(t *testing.T) {
+	onThreeNodes(t, func(r *rig) {
+		r.offloadAroundMidRun()
+		deleteFrom := func(start time.Duration) {
+			_, err := r.deleteVia(r.Any(), chart.Deletion{Selectors: []string{anySeries}, Start: sim.Epoch.Add(start).UnixNano(), End: math.MaxInt64})
+			r.Must(err)
+		}
+		deleteFrom(midRun)
+		r.stores.Fault = sim.StoreHangs
+		r.restartCold(r.Machines...)
+		m, s := r.Machines[0], r.someSeries()
+		before := m.Disk.Files()
+		r.Must(r.store(s, 0, time.Second, 10*time.Second))
+		r.Must(r.on(m, time.Minute, func(ctx context.Context, n *node.Node) error { return n.Leaders.Seal(ctx) }))
+		r.Sleep(time.Minute) // until nothing is left to merge
+		for last := 9 * time.Second; last > 0; last -= time.Second {
+			recent := slices.DeleteFunc(m.Disk.Files(), func(path string) bool { return !strings.HasSuffix(path, ".slice") || slices.Contains(before, path) })
+			deleteFrom(last)
+			r.Await(r.homeTuning.FloorDelay+15*time.Second, func() error {
+				if len(recent) == 0 || slices.Contains(m.Disk.Files(), recent[0]) {
+					return errors.New("the recent slice has not been rewritten")
+				}
+				return nil
+			})
 		}
 	})
 }

@@ -21,6 +21,8 @@ const (
 	firstPause = 20 * time.Millisecond
 	// leastHedge keeps a store that is as quick as a disk from being asked twice for every hiccup.
 	leastHedge = 10 * time.Millisecond
+	// usualAnswer is the least at which the median begins, since the first answer is the quickest of several.
+	usualAnswer = 40 * time.Millisecond
 	// usualRate is what one request to an object store moves in a second.
 	usualRate = 50 << 20
 	// Each answer earns hedgeShare of a hedge, up to mostHedges. A store that is slow for all thus gets few more requests.
@@ -57,7 +59,7 @@ func (r *record) answered(began, now time.Duration) {
 	took := now - began
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	r.failure, r.hedged, r.median = nil, max(0, r.hedged-hedgeShare), cmp.Or(r.median, took)
+	r.failure, r.hedged, r.median = nil, max(0, r.hedged-hedgeShare), cmp.Or(r.median, max(took, usualAnswer))
 	r.heardAt = now
 	if took > r.median {
 		r.median += r.median/step + 1
@@ -68,10 +70,9 @@ func (r *record) answered(began, now time.Duration) {
 
 // slowAfter returns how long a request for so many bytes may take before it is made again.
 func (r *record) slowAfter(bytes int) time.Duration {
-	const unknown = 40 * time.Millisecond
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	return max(leastHedge, 2*cmp.Or(r.median, unknown)) + time.Duration(bytes)*time.Second/usualRate
+	return max(leastHedge, 2*cmp.Or(r.median, usualAnswer)) + time.Duration(bytes)*time.Second/usualRate
 }
 
 func (r *record) mayHedge() bool {
