@@ -8,7 +8,7 @@ State: open
 
 **Cause.** A leader's look-ups in slices (internal/storage/holder/probe.go) call the holders directly. Only calls to a leader take a detour (internal/replication/route/detour.go), and a leader that cannot reach holders does not hand over.
 
-**Fix.** None yet, and none was tried. The look-ups are safe to repeat, so they could go through the group's other members, as `Router.AnyPath` does. That alone would triple each look-up that takes over 100 ms, and `scatter` would take a relayed answer for word from the holder itself. Seals and merges call holders directly too.
+**Fix.** None yet. One worked, but was left out, as other tests of overload were failing, with or without it, when it was ready: a look-up whose holders are all silent is made again through the group's members (`Router.AnyPath`). It passed the test at 200 seeds, and the tester's script. `scatter` must not take a relayed answer for word from the holder, or writes still fail at 6 seeds of 20. Merges, and fetches of whole files, call holders directly too.
 
 **Tests.** `TestNoLateWriteFailsWhileALeaderIsCutOffFromHolders` (internal/sim/overload) is expected to fail. Every late write failed, at 6 seeds of 6. It sends no delete.
 
