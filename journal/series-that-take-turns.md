@@ -17,11 +17,13 @@ So series are never joined. A group is added up if each least set of tags in whi
 | Any interleaving counts | Devices that report at random have the same points as one that is relayed by several gateways. Not built |
 
 Steps are counted by their length, as such counts add up exactly and price the second pass. That pass cuts each series at its pauses, and a steady fleet needs none.
+The time in pauses that are too many to cut is [taken off the evidence](bugs/night_mode_doubles_farm_total.md), and a series with many quick steps is [cut at its slow ones](bugs/two_point_turns_count_twice.md).
 A node of 0.5.0 counts no steps and makes no cuts. The gateway sees that from the sums, so it asks the cluster's version nothing.
 
 ## Random fleets
 
 `go test ./internal/sampling/fold -run 'RightOrRefused|ErasedSpans' -v -fleet-days 1000`, in days of 1,000. A total is wrong if it is off by a nanosecond, so a missing line from one mode to the next counts.
+The last two columns were measured without those two safeguards, and without the refusal of a few points that are evenly spaced only when taken together, which ends the one wrong day.
 From "two modes" on, but for the last row, each device has a tag that changes.
 
 | Fleet | Devices | 0.6.0 refused | 0.6.0 wrong | Refused | Wrong |
@@ -84,5 +86,5 @@ From "two modes" on, but for the last row, each device has a tag that changes.
 
 ## What no rule can tell
 
-- A tag that rotates gives each series a steady pace, just as a farm has. So may a few points by chance, which is the one wrong day above.
+- A tag that rotates gives each series a steady pace, just as a farm has. So may a tag that changes for single points, or a few uneven points by chance.
 - A device that sends events under one tag beside a steady series under another is in two series at once.

@@ -20,7 +20,9 @@ import (
 )
 
 // fold asks for a fold of bare names, and holds it or its refusal to that of their whole series in one place.
+// If their total is rightly refused, it compares the values of each series.
 func (n *testNode) fold(req *fold.Request) (cost chart.Cost, err error) {
+	var refused bool
 	n.do(func() {
 		var all []fold.Series
 		for _, s := range n.w.stored {
@@ -31,19 +33,23 @@ func (n *testNode) fold(req *fold.Request) (cost chart.Cost, err error) {
 		plan, _ := fold.NewPlan(&req.Spec)
 		var got *fold.Answer
 		if got, err = n.gateway.Fold(context.Background(), req); cluster.Is(err, cluster.BadRequest) {
-			if _, want := fold.Local(plan, all); want != nil && want.Error() == err.Error() {
-				err = nil
-			}
+			_, want := fold.Local(plan, all)
+			refused = want != nil && want.Error() == err.Error()
 		}
 		if got == nil {
 			return
 		}
 		defer got.Release()
-		if want, _ := fold.Local(plan, all); !awkward.SameRows(got.Rows, want) {
+		if want, refusal := fold.Local(plan, all); refusal != nil || !awkward.SameRows(got.Rows, want) {
 			n.w.Failf("%+v:\n got %.2000v\nwant %.2000v", req, got.Rows, want)
 		}
 		cost = got.Cost
 	})
+	if refused && !req.Apart {
+		apart := *req
+		apart.Apart, apart.By = true, nil
+		return n.fold(&apart)
+	}
 	return cost, err
 }
 

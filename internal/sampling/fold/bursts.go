@@ -15,6 +15,7 @@ type suspect struct {
 	bursts []burst
 	times  []int64 // if it is listed
 	step   uint64  // the mean one within those
+	shared uint64  // the points of the last weighing that rest on its bursts
 	value  string  // of the tag by which it was last sorted
 }
 
@@ -37,6 +38,30 @@ func newSuspect(t track, device series.Device) *suspect {
 	}
 	s.step = max(1, busy/max(1, t.points-1-t.cuts))
 	return s
+}
+
+// joinSlowRuns makes one steady burst of each long run of single points at the series' slow pace.
+func (s *suspect) joinSlowRuns() {
+	if s.slowPause == 0 || s.uncut > 0 {
+		return
+	}
+	all, joined := s.bursts, s.bursts[:0]
+	follows := func(a, b burst) bool {
+		return a.first == a.last && b.first == b.last && uint64(b.first-a.last) < s.slowPause
+	}
+	for from, to := 0, 1; to <= len(all); to++ {
+		if to < len(all) && follows(all[to-1], all[to]) {
+			continue
+		}
+		if first, last := all[from].first, all[to-1].last; to-from >= longPoints {
+			run := &suspect{pace: pace{pause: s.slowPause, steady: true}, device: s.device, step: uint64(last-first) / uint64(to-from-1)}
+			joined = append(joined, burst{first, last, run})
+		} else {
+			joined = append(joined, all[from:to]...)
+		}
+		from = to
+	}
+	s.bursts = joined
 }
 
 // pointsIn returns about how many the series has in a part of a burst.
@@ -66,6 +91,7 @@ func weigh(f family) (e evidence) {
 	var bursts []burst
 	var times []int64
 	for _, s := range f {
+		s.shared = 0
 		if bursts, times = append(bursts, s.bursts...), append(times, s.times...); s != largest {
 			e.points += s.points
 		}
@@ -74,25 +100,54 @@ func weigh(f family) (e evidence) {
 		return cmp.Or(cmp.Compare(a.first, b.first), cmp.Compare(b.last, a.last), cmp.Compare(a.of.device, b.of.device))
 	})
 	var furthest []witness // for each doubling of the pace, the one that has reached furthest
+	var together uint64
 	for i, b := range bursts {
-		var beside, long uint64
-		if i > 0 && bursts[i-1].first == b.first {
-			beside = b.sharedWith(bursts[i-1])
+		beside, long := b.begunWith(bursts[:i]), uint64(0)
+		if together += beside; beside > 0 && together >= witnessPoints && b.of.steady && bursts[i-1].of.steady {
+			long = beside // a device begins one turn at a time
 		}
 		for k := range furthest {
 			w := &furthest[k]
 			points := w.take(b)
+			w.of.shared += points
 			if beside = max(beside, points); w.taken >= longPoints {
 				long = max(long, points)
 			}
 		}
+		b.of.shared += beside
 		if e.beside, e.long = e.beside+beside, e.long+long; b.of.steady {
 			furthest = b.extend(furthest)
 		}
 	}
+	for _, s := range f { // a pause that was not cut may lie just where the others have their points
+		doubtful := min(s.shared, (s.uncut+s.step-1)/s.step)
+		e.beside, e.long = e.beside-min(e.beside, doubtful), e.long-min(e.long, doubtful)
+	}
 	slices.Sort(times)
-	e.beside = max(e.beside, uint64(len(times)-len(slices.Compact(times))))
+	e.beside = max(e.beside, together, uint64(len(times)-len(slices.Compact(times))))
 	return e
+}
+
+// sharesOneBeat reports whether the family's times are evenly spaced only when taken together. Any pace of a series is then chance.
+func (f family) sharesOneBeat() bool {
+	var times []int64
+	for _, s := range f {
+		if !s.listed {
+			return false
+		}
+		times = append(times, s.times...)
+	}
+	slices.Sort(times)
+	return evenlySpaced(times) && slices.ContainsFunc(f, func(s *suspect) bool { return !evenlySpaced(s.times) })
+}
+
+func evenlySpaced(times []int64) bool {
+	for i := 2; i < len(times); i++ {
+		if a, b := uint64(times[1]-times[0]), uint64(times[i]-times[i-1]); max(a, b)-min(a, b) > a/8 {
+			return false
+		}
+	}
+	return true
 }
 
 func bySize(a, b *suspect) int {
@@ -102,7 +157,24 @@ func bySize(a, b *suspect) int {
 // sharedWith returns how many points the slower of two bursts has while both last. The other must have begun, and not ended.
 func (b burst) sharedWith(a burst) uint64 {
 	shared := uint64(min(a.last, b.last) - b.first)
+	if a.of.uncut > 0 || b.of.uncut > 0 { // no more than weigh takes off for that time
+		return shared / max(a.of.step, b.of.step)
+	}
 	return min(a.of.pointsIn(shared), b.of.pointsIn(shared))
+}
+
+// begunWith returns the points that a burst shares with those before it that begin at the same time. One device may be in two series
+// as its tag changes, so two bursts that may hide turns must also pause together.
+func (b burst) begunWith(earlier []burst) uint64 {
+	n := len(earlier)
+	if n == 0 || earlier[n-1].first != b.first {
+		return 0
+	}
+	a := earlier[n-1]
+	if a.of.uncut == 0 && b.of.uncut == 0 || n > 1 && earlier[n-2].first == b.first || a.last == b.last && b.of.cuts > 0 {
+		return min(a.of.pointsIn(uint64(b.last-b.first)), b.of.pointsIn(uint64(b.last-b.first)))
+	}
+	return 1
 }
 
 // witness is a steady burst. As its series skips no point, any others in that time are another device's.
@@ -125,7 +197,7 @@ func (w *witness) take(b burst) (points uint64) {
 	switch {
 	case b.of.steady && !withinAStep:
 		points = b.sharedWith(w.burst)
-	case w.of.cuts < w.of.pauses || w.of.pointsIn(uint64(w.last-w.first)) < witnessPoints:
+	case w.of.uncut > 0 || w.of.pointsIn(uint64(w.last-w.first)) < witnessPoints:
 		return 0
 	case !withinAStep:
 		points = b.sharedWith(w.burst)

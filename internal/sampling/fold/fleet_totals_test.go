@@ -1,7 +1,9 @@
 package fold_test
 
 import (
+	"errors"
 	"flag"
+	"fmt"
 	"maps"
 	"math"
 	"math/rand/v2"
@@ -9,6 +11,7 @@ import (
 	"strconv"
 	"testing"
 
+	"github.com/shardline/shardline/internal/base/knownbug"
 	"github.com/shardline/shardline/internal/model/series"
 	"github.com/shardline/shardline/internal/sampling/fold"
 )
@@ -34,6 +37,8 @@ func (h habit) day(devices int, seed uint64) (all []fold.Series, spanned int64) 
 	return all, spanned
 }
 
+const anyShare = 100 // percent
+
 // tally counts the integrals of fleets.
 type tally struct{ all, refused, wrong int }
 
@@ -57,7 +62,6 @@ func (n *tally) check(t *testing.T, percentRefused int) {
 
 func TestTheIntegralOfAFleetIsRightOrRefused(t *testing.T) {
 	type report = func(int, float64)
-	const anyShare = 100
 	for _, c := range []struct {
 		name    string
 		habit   habit
@@ -68,9 +72,13 @@ func TestTheIntegralOfAFleetIsRightOrRefused(t *testing.T) {
 		{"50% up", plant{pace: 1, up: 200, down: 200}.habit, map[int]int{2: 15, 5: 0}},
 		{"outages and late starts", plant{pace: 10, up: 1000, down: 100, late: 0.5, phased: true}.habit, map[int]int{2: 15, 5: 0, 50: 0}},
 		{"uneven steps", plant{pace: 2, spread: 0.3}.habit, map[int]int{2: 0, 20: 0}},
+		{"irregular", plant{pace: 2, spread: 1}.habit, map[int]int{20: anyShare}},
+		{"by exception", plant{pace: 0.5, spread: 2}.habit, map[int]int{20: anyShare}},
 		{"an hour, a tenth lost", lossy(60, 0.1), map[int]int{2: anyShare, 30: 0}},
 		{"a day, a fifth lost", lossy(1440, 0.2), map[int]int{2: 0, 30: 0}},
 		{"a day, 40% lost", lossy(1440, 0.4), map[int]int{2: anyShare, 30: anyShare}},
+		{"a day, most lost", lossy(1440, 0.7), map[int]int{2: anyShare, 30: anyShare}},
+		{"on change, often", scanned(0.45), map[int]int{2: anyShare, 30: 0}},
 		{"on change, on one clock", scanned(0.15), map[int]int{2: anyShare, 30: 0}},
 		{"different paces", differentPaces, map[int]int{2: anyShare, 30: 0}},
 		{"on change, and each quarter", onChangeAndEachQuarter, map[int]int{2: anyShare, 30: 0}},
@@ -83,6 +91,7 @@ func TestTheIntegralOfAFleetIsRightOrRefused(t *testing.T) {
 		{"five points in a mode", plant{pace: 1, modes: 5, dwell: 5}.habit, map[int]int{1: anyShare}},
 		{"modes, uneven steps", plant{pace: 1, modes: 2, dwell: 5, spread: 0.3}.habit, map[int]int{1: anyShare}},
 		{"modes, random steps", plant{pace: 1, modes: 3, dwell: 2, spread: 0.7}.habit, map[int]int{1: anyShare}},
+		{"irregular modes", plant{pace: 1, modes: 2, dwell: 120, spread: 0.7}.habit, map[int]int{1: anyShare}},
 		{"modes at once", plant{pace: 10, modes: 2, dwell: 120, together: true}.habit, map[int]int{20: anyShare}},
 		{"modes and outages", plant{pace: 10, modes: 4, dwell: 240, up: 5000, down: 150}.habit, map[int]int{1: anyShare, 300: anyShare}},
 		{"modes, only in use", inUse(2, 160), map[int]int{1: anyShare, 5: anyShare}},
@@ -90,6 +99,8 @@ func TestTheIntegralOfAFleetIsRightOrRefused(t *testing.T) {
 		{"modes for single points", blipping, map[int]int{1: anyShare, 5: anyShare}},
 		{"two gateways", relayed(2, 10, 0.05), map[int]int{1: anyShare, 20: anyShare}},
 		{"three gateways", relayed(3, 1, 0.3), map[int]int{1: anyShare}},
+		{"three punctual gateways", relayed(3, 1, 0.05), map[int]int{1: anyShare, 20: anyShare}},
+		{"five gateways", relayed(5, 1, 0.05), map[int]int{1: anyShare}},
 		{"thirty gateways", relayed(30, 10, 0), map[int]int{1: anyShare}},
 		{"three gateways, 24 points", relayed(3, 60, 0), map[int]int{1: anyShare}},
 		{"both modes at a change", changing([2]float64{1, 1}, func(_ *rand.Rand, mode int, at float64, r report) { r(mode, at) }), map[int]int{1: anyShare, 5: anyShare}},
@@ -113,9 +124,64 @@ func TestTheIntegralOfAFleetIsRightOrRefused(t *testing.T) {
 
 func TestAFleetWithTooManyPausesToCutAddsUp(t *testing.T) {
 	var n tally
+	n.add(scanned(0.15).day(400, 1))
 	n.add(scanned(0.15).day(1500, 1))
+	n.add(habit(plant{pace: 0.1, up: 2, down: 0.3, late: 0.5, phased: true}.habit).day(400, 1))
 	n.add(lossy(14400, 0.08).day(1500, 1))
 	n.check(t, 0)
+}
+
+func TestTagsThatChangeTooOftenToCutCountNoTimeTwice(t *testing.T) {
+	for name, c := range map[string]struct {
+		habit   habit
+		devices int
+	}{
+		"nights":                 {nightly, 200},
+		"a fast relay":           {relayed(3, 0.002, 0), 1},
+		"many relays":            {relayed(3, 0.1, 0.05), 100},
+		"short turns":            {turns{points: [][2]int{{3, 5}, {20, 30}}, pace: 0.01}.habit, 20},
+		"two-point turns":        {turns{points: [][2]int{{2, 2}, {3, 5}}, pace: 0.05}.habit, 20},
+		"turns of any length":    {plant{pace: 0.02, modes: 2, dwell: 0.16}.habit, 20},
+		"three modes":            {plant{pace: 0.02, modes: 3, dwell: 0.16}.habit, 20},
+		"both modes at a change": {turns{points: [][2]int{{5, 5}, {5, 5}}, pace: 0.125, both: true}.habit, 100},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			var n tally
+			n.add(c.habit.day(c.devices, 1))
+			n.check(t, anyShare)
+		})
+	}
+}
+
+func TestShortTurnsCountNoTimeTwice(t *testing.T) {
+	lengths := [][2]int{{1, 2}, {1, 3}, {2, 2}, {2, 3}, {3, 3}, {3, 5}, {2, 8}, {10, 14}}
+	for i, a := range lengths {
+		for _, b := range lengths[i:] {
+			for _, points := range [][][2]int{{a, b}, {a, b, b}} {
+				for _, jitter := range []float64{0, 0.02, 0.3} {
+					t.Run(fmt.Sprint(points, jitter), func(t *testing.T) {
+						t.Parallel()
+						var n tally
+						for seed := range uint64(*fleetDays) {
+							u := turns{points: points, pace: []float64{10, 7, 3, 1}[seed%4], jitter: jitter}
+							n.add(habit(u.habit).day([]int{1, 1, 1, 1, 20}[seed%5], seed))
+						}
+						n.check(t, anyShare)
+					})
+				}
+			}
+		}
+	}
+}
+
+func TestAModeOfSinglePointsAtASteadyPaceIsNotCountedTwice(t *testing.T) {
+	var n tally
+	var broken error
+	if n.add(habit(turns{points: [][2]int{{1, 1}, {1, 2}}, pace: 10}.habit).day(1, 1)); n.wrong > 0 {
+		broken = errors.New("the integral is wrong")
+	}
+	knownbug.Expect(t, "rotating_tag_counts_twice", broken)
 }
 
 func TestDevicesWithErasedSpansAndLatePointsMostlyAddUp(t *testing.T) {

@@ -56,6 +56,39 @@ func relayed(gateways int, pace, jitter float64) habit {
 	}
 }
 
+// turns goes round its modes, and stays in each for a number of points between two bounds.
+type turns struct {
+	points       [][2]int
+	pace, jitter float64
+	both         bool // the last point of a turn is in the next mode too
+}
+
+func (u turns) habit(rng *rand.Rand, _ int, report func(int, float64)) {
+	if u.both {
+		report(1, 0)
+	}
+	for mode, at := 0, 0.0; at < 1440; {
+		for range u.points[mode][0] + rng.IntN(u.points[mode][1]-u.points[mode][0]+1) {
+			report(mode, at+u.jitter*u.pace*rng.Float64())
+			at += u.pace
+		}
+		if mode = (mode + 1) % len(u.points); u.both {
+			report(mode, at-u.pace)
+		}
+	}
+}
+
+// nightly reports each half hour of a year, in another mode for 8 to 16 hours of each day.
+func nightly(_ *rand.Rand, _ int, report func(int, float64)) {
+	for i := range 48 * 365 {
+		mode := 0
+		if math.Abs(float64(i%48-24)) >= 12-4*math.Cos(float64(i)/48/365*2*math.Pi) {
+			mode = 1
+		}
+		report(mode, 30*float64(i))
+	}
+}
+
 // scanned looks at its value each minute, on the minute, and reports it if it has changed.
 func scanned(changes float64) habit {
 	return func(rng *rand.Rand, _ int, report func(int, float64)) {

@@ -144,14 +144,28 @@ func (s *stepCounts) cutClass(from int, most uint64) int {
 type pace struct {
 	points, pauses uint64
 	pause          uint64 // the shortest step that is one
+	slowPause      uint64 // if not zero, the same where it has no quick steps
 	idle           uint64 // the time in those
 	cut, cuts      uint64 // the shortest step at which a second pass cuts it, and how many there are
+	uncut          uint64 // the time in the other pauses
 	counted        uint64 // the time in all steps
 	listed         bool   // it has so few points that a second pass brings the time of each
 	steady         bool   // it has a pace, and keeps to it between those cuts
 }
 
 const listedPoints = 64
+
+// ownPace returns that of a series by itself. Many steps far below it may be those within short turns, and the others its pauses.
+func (s *stepCounts) ownPace(mostCuts uint64) pace {
+	class := s.pauseClass()
+	usual, quickClass := s.pace(class, mostCuts), class-doubling-1
+	if quick, _ := s.within(0, quickClass); quick <= (usual.points-1)/8 {
+		return usual
+	}
+	p := s.pace(quickClass, mostCuts)
+	p.slowPause = usual.pause
+	return p
+}
 
 // pace cuts a series only at its longest pauses, if it has too many.
 func (s *stepCounts) pace(pause int, mostCuts uint64) (p pace) {
@@ -163,10 +177,10 @@ func (s *stepCounts) pace(pause int, mostCuts uint64) (p pace) {
 	}
 	cut := s.cutClass(pause, mostCuts)
 	steps, busy := s.within(0, pause)
-	_, uncut := s.within(pause, cut)
+	_, p.uncut = s.within(pause, cut)
 	p.pauses, p.idle = s.within(pause, stepClasses)
 	p.cuts, _ = s.within(cut, stepClasses)
-	p.points, p.pause, p.cut, p.steady = 1+steps+p.pauses, shortest(pause), shortest(cut), pause > 0 && uncut <= busy/3
+	p.points, p.pause, p.cut, p.steady = 1+steps+p.pauses, shortest(pause), shortest(cut), pause > 0 && p.uncut <= busy/3
 	p.counted, p.listed = busy+p.idle, p.points <= min(listedPoints, mostCuts)
 	return p
 }

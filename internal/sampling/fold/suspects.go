@@ -93,7 +93,7 @@ func (g *collected) findPaces(all []track, steps *stepCounts, mostCuts uint64) {
 	for i := range all {
 		t := &all[i]
 		count(t)
-		if t.pace = steps.pace(steps.pauseClass(), mostCuts); t.steady && t.pauses > 0 {
+		if t.pace = steps.ownPace(mostCuts); t.steady && t.pauses > 0 && t.slowPause == 0 {
 			fillable = max(fillable, min(t.pauses+2, t.points/2))
 		}
 	}

@@ -26,19 +26,21 @@ func (c *Collector) checkDevices(g *collected) error {
 		if !named || uint64(len(s.bursts)) != t.cuts+1 {
 			return olderNodeError()
 		}
+		s.joinSlowRuns()
 		all = append(all, s)
 	}
+	oneBeat := all.sharesOneBeat()
 	return eachReading(all, func(changing []string, families []family) error {
 		var sum evidence
 		var examples family
 		for _, f := range families {
 			e := weigh(f)
 			sum = evidence{sum.points + e.points, sum.beside + e.beside, sum.long + e.long}
-			if !e.showsDevices() {
+			if oneBeat || !e.showsDevices() {
 				examples = append(examples, slices.MaxFunc(f, bySize))
 			}
 		}
-		if sum.showsDevices() {
+		if sum.showsDevices() && !oneBeat {
 			return nil
 		}
 		labels := strings.Replace(series.Series{Device: slices.MaxFunc(examples, bySize).device}.String(), `"",`, "", 1)
