@@ -47,9 +47,13 @@ func (r *rig) checkFold(m *sim.Machine, of chart.AggregateRequest, raw []chart.L
 		got, err := n.Query.Fold(ctx, &req)
 		plan, _ := fold.NewPlan(&req.Spec)
 		want, refusal := fold.Local(plan, all)
-		if refusal != nil && cluster.Is(err, cluster.BadRequest) { // its series may take turns
-			return nil
-		} else if err != nil {
+		if refusal != nil && cluster.Is(err, cluster.BadRequest) { // its series may take turns, so each is compared alone
+			req.Apart, req.By = true, nil
+			plan, _ = fold.NewPlan(&req.Spec)
+			want, _ = fold.Local(plan, all)
+			got, err = n.Query.Fold(ctx, &req)
+		}
+		if err != nil {
 			return err
 		}
 		defer got.Release()
