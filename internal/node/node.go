@@ -346,7 +346,7 @@ func (n *Node) Run(ctx context.Context) error {
 	parts := []func(context.Context) error{
 		n.Host.Run, n.followTopology, endless(n.Control.Run), endless(n.service.Run), endless(n.Store.Run), endless(n.Home.Run),
 		endless(n.Repair.Run), endless(n.Repair.Balance), endless(n.Space.Run), endless(n.Sides.Run), endless(n.Query.Run),
-		endless(n.remote.Run), endless(n.offload.Run), endless(n.offload.Watch), endless(n.offload.WatchDamage), endless(n.offload.Sweep), endless(n.Backups.Follow),
+		endless(n.remote.Run), endless(n.offload.Run), endless(n.offload.Watch), endless(n.offload.Sweep), endless(n.Backups.Follow),
 		endless(n.checkCuts), endless(n.watchStanding), endless(n.watchSupply),
 		endless(n.watchLeaderless), endless(n.regroup),
 	}

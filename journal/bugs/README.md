@@ -8,6 +8,7 @@ K1 to K39 number the faults that the project's own records showed in release 0.4
 | Bug | State | Also covers |
 |---|---|---|
 | [bad_value_refuses_its_neighbours](bad_value_refuses_its_neighbours.md): One bad value can have sound ones refused | open |  |
+| [fleet_stays_late_after_pause](fleet_stays_late_after_pause.md): On busy nodes, a fleet's posts can stay late after a pause | open |  |
 | [half_cut_leader_fails_late_writes](half_cut_leader_fails_late_writes.md): Late writes and deletes fail while a leader is cut off from a window's holders | open |  |
 | [k15_restarted_node_ends](k15_restarted_node_ends.md): A killed node once ended by itself when it was started again | open | K15 |
 | [k16_k37_flood_ends_in_timeouts](k16_k37_flood_ends_in_timeouts.md): Through many gateways, a flood ends in timeouts and not in early refusals | partly fixed | K16, K37 |
@@ -93,6 +94,7 @@ K1 to K39 number the faults that the project's own records showed in release 0.4
 | [cut_off_prune_takes_readonly_restore](cut_off_prune_takes_readonly_restore.md): A prune on a cut-off node deleted the backup that a read-only restore was reading | fixed |  |
 | [cut_year_replaces_history](cut_year_replaces_history.md): A table cut inside its last year erased a series' history | fixed |  |
 | [damaged_heir_waits_for_ever](damaged_heir_waits_for_ever.md): A first node whose log was damaged as it began a reign never started again | fixed | new |
+| [damaged_offloaded_object_leaves_status_green](damaged_offloaded_object_leaves_status_green.md): A damaged offloaded object left the status green | fixed |  |
 | [dead_joiner_only_log_set_aside](dead_joiner_only_log_set_aside.md): A sole voter with a dead joiner set its only log aside | fixed | new (caused by the fix of first_node_damage_refused) |
 | [dead_node_says_ready](dead_node_says_ready.md): A node that nobody could call said that it was ready | fixed | new |
 | [deadlock_check_misses_readers](deadlock_check_misses_readers.md): The history check missed a deadlock's stacks if only readers waited | fixed | new |
@@ -100,6 +102,7 @@ K1 to K39 number the faults that the project's own records showed in release 0.4
 | [deaf_idle_leader](deaf_idle_leader.md): A leader that went deaf while idle held up writes for 2.5 s | fixed |  |
 | [declared_tags_merge_devices](declared_tags_merge_devices.md): Declared tags were stored as text | fixed |  |
 | [default_comment_invents_points](default_comment_invents_points.md): A comment filled a table's empty cells | fixed |  |
+| [delete_on_hung_store_stops_seals](delete_on_hung_store_stops_seals.md): A delete on a hung store stopped seals | fixed |  |
 | [deleted_numbers_hide_text](deleted_numbers_hide_text.md): A field's deleted numbers hid its text | fixed |  |
 | [device_named_na_merged](device_named_na_merged.md): `import` merged two devices if one was named `NA` or `-` | fixed |  |
 | [distinct_strings_pass_memory](distinct_strings_pass_memory.md): Strings were fetched before memory was reserved for them | fixed |  |
@@ -134,6 +137,7 @@ K1 to K39 number the faults that the project's own records showed in release 0.4
 | [formula_patterns_pass_memory](formula_patterns_pass_memory.md): The patterns of formulas took a node past its memory | fixed |  |
 | [fraction_column_dropped](fraction_column_dropped.md): `import` dropped a time's fraction that had a column of its own | fixed |  |
 | [full_node_never_freed](full_node_never_freed.md): Adding nodes never freed a full one | fixed |  |
+| [full_offload_store_is_never_freed](full_offload_store_is_never_freed.md): A full offload store was never freed | fixed |  |
 | [full_partner_holds_up_reign](full_partner_holds_up_reign.md): A reign waited for ever for a partner whose disk was full | fixed |  |
 | [full_store_stops_second_prune](full_store_stops_second_prune.md): A prune that left a store full blocked the next | fixed |  |
 | [glued_minutes_taken_for_minimum](glued_minutes_taken_for_minimum.md): Import judged the time of an extreme by headings alone | fixed |  |
@@ -156,6 +160,7 @@ K1 to K39 number the faults that the project's own records showed in release 0.4
 | [history_waits_at_full_index](history_waits_at_full_index.md): History got 503 for minutes when the index was nearly full | fixed |  |
 | [http2](http2.md): HTTP/2 tied requests to each other | fixed | h2_bulk_starves_connection, h2_export_cancels_itself, h2_client_keeps_dead_connections |
 | [hung_reads_hold_up_promotion](hung_reads_hold_up_promotion.md): Reads that hung held a promotion up for six minutes | fixed |  |
+| [hung_store_holds_up_live_writes](hung_store_holds_up_live_writes.md): Late writes on a hung store held up live ones | fixed |  |
 | [idle_connections_cut_answers](idle_connections_cut_answers.md): Idle connections turned the spool off, and answers were cut | fixed | new (caused by the fixes to slow readers and connections) |
 | [idle_zeros_taken_for_devices](idle_zeros_taken_for_devices.md): An inverter's idle zeros were taken for a device | fixed |  |
 | [import_columns_and_rows_left_out](import_columns_and_rows_left_out.md): Import left out numbers on the word of a heading | fixed |  |
@@ -251,6 +256,7 @@ K1 to K39 number the faults that the project's own records showed in release 0.4
 | [new_rule_counts_from_before_it](new_rule_counts_from_before_it.md): A new retention rule counted from a moment before it was set | fixed | new |
 | [new_rule_opens_expired_times](new_rule_opens_expired_times.md): A change of retention beside a slow clock opened expired times | fixed |  |
 | [new_series_refused_with_room](new_series_refused_with_room.md): One request of many new series gets `no_room` from a half empty index | fixed |  |
+| [night_mode_doubles_farm_total](night_mode_doubles_farm_total.md): A farm with a night mode had its yearly total doubled | fixed |  |
 | [no_room_by_anothers_labels](no_room_by_anothers_labels.md): A new device gets `no_room` because of another sender's long labels | fixed | new |
 | [no_room_on_empty_index](no_room_on_empty_index.md): One wide request of history got `no_room` from an empty index | fixed |  |
 | [numbers_dropped_as_text](numbers_dropped_as_text.md): Import left out cells with digits, and exited with 0 | fixed | unsplit_rows_dropped, open_quote_hides_rows, quoted_word_swallows_cells |
@@ -307,6 +313,7 @@ K1 to K39 number the faults that the project's own records showed in release 0.4
 | [promotion_hides_later_backup](promotion_hides_later_backup.md): A promotion did not name the backups of a source that was put back | fixed |  |
 | [promotion_skips_delete_ids](promotion_skips_delete_ids.md): A promotion skipped its backup's IDs of deletes | fixed |  |
 | [provider_outage_forgets_known_keys](provider_outage_forgets_known_keys.md): An outage of the identity provider locked everybody out | fixed |  |
+| [proxy_403_ends_backup](proxy_403_ends_backup.md): A proxy's passing 403 ended a backup | fixed |  |
 | [prune_spoils_unlisted_backup](prune_spoils_unlisted_backup.md): A prune deleted files of an earlier release's backup that no listing showed | fixed |  |
 | [prune_takes_backup_before_restore_lease](prune_takes_backup_before_restore_lease.md): A prune deleted the backup of a restore that was waiting for a node | fixed | restore_fails_when_store_writes_hang |
 | [prune_takes_backup_of_readonly_restore](prune_takes_backup_of_readonly_restore.md): A prune did not spare the backup of a restore that cannot write | fixed |  |
@@ -328,6 +335,7 @@ K1 to K39 number the faults that the project's own records showed in release 0.4
 | [removal_loses_open_replacement](removal_loses_open_replacement.md): Removing nodes lost the files of an open job | fixed | removal_loses_open_seal, removal_loses_open_restore_step |
 | [removal_taken_back_elsewhere](removal_taken_back_elsewhere.md): A removal counted checks from one that had been taken back | fixed | new |
 | [remove_dead_node_hangs](remove_dead_node_hangs.md): Removals and repairs waited for moves that could not end | fixed | remove_dead_node_never_ends, remove_dead_node_stops_splits, dead_joiner_cannot_be_removed, unreachable_joiner_blocks_repair, stalled_disk_blocks_removals |
+| [removed_store_blocks_take_over](removed_store_blocks_take_over.md): A former store that was gone blocked a take-over | fixed |  |
 | [rename_copies_deleted_points](rename_copies_deleted_points.md): A running rename could copy points that were just deleted | fixed |  |
 | [rename_misses_shorter_retention](rename_misses_shorter_retention.md): A rename did not see a bucket's shorter rule | fixed |  |
 | [rename_under_retention](rename_under_retention.md): A rename could not end where retention was taking points | fixed | new |
@@ -419,6 +427,7 @@ K1 to K39 number the faults that the project's own records showed in release 0.4
 | [turns_refused_by_chance](turns_refused_by_chance.md): Separate devices can be taken for series that take turns | fixed | new |
 | [turns_weighed_by_bursts](turns_weighed_by_bursts.md): Untidy changes of a tag counted time twice, and lossy fleets were refused | fixed |  |
 | [twins_lose_a_held_state](twins_lose_a_held_state.md): Two strings of one code made a scan miss points | fixed | new |
+| [two_point_turns_count_twice](two_point_turns_count_twice.md): A device with turns of two points counted twice | fixed |  |
 | [two_short_holders_stop_writes](two_short_holders_stop_writes.md): Two full disks stopped the writes of a group that had no replica on them | fixed |  |
 | [typed_numbers_settle_text_commas](typed_numbers_settle_text_commas.md): Import took a decimal mark from numbers that have none | fixed | decimal_comma_refuses_true_numbers, thousands_dot_in_comma_csv |
 | [unavailable_omits_ranges](unavailable_omits_ranges.md): Some errors left out ranges that were known to be missing | fixed |  |

@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/shardline/shardline/internal/base/knownbug"
 	"github.com/shardline/shardline/internal/sim"
 )
 
@@ -31,13 +32,27 @@ func TestAFloodLeavesTheUsualWritesTheirRate(t *testing.T) {
 
 // catchUpAfterPause has each device keep one post under way, and send those that it owes in turn. They use about half of
 // the cluster. After the pause, messages take so much longer.
-func catchUpAfterPause(t *testing.T, delay time.Duration) {
+func catchUpAfterPause(t *testing.T, delay time.Duration) { onSeeds(t, 3, 3, catchingUp(t, delay)) }
+
+// About one seed in ten shows it.
+func TestAFleetCatchesUpOnBusyNodesWhateverTheSeed(t *testing.T) {
+	t.Parallel()
+	var broken error
+	for seed, run := uint64(3), catchingUp(t, 45*time.Millisecond); seed <= 100 && broken == nil; seed++ {
+		if err := simulateOn(seed, 3, 3, func(r *rig) { broken = run(r) }).Err; err != nil {
+			t.Fatal(err)
+		}
+	}
+	knownbug.Expect(t, "fleet_stays_late_after_pause", broken)
+}
+
+func catchingUp(t *testing.T, delay time.Duration) func(*rig) error {
 	const fleet, fields, every, calm, pause, after = 200, 1000, 4 * time.Second, 12 * time.Second, 10 * time.Second, 20 * time.Second
 	var row strings.Builder
 	for f := range fields {
 		fmt.Fprintf(&row, ",f%d=1", f)
 	}
-	onSeeds(t, 3, 3, func(r *rig) error {
+	return func(r *rig) error {
 		w, began := r.World, r.World.Now()
 		var got outcomes
 		var behindAt time.Duration
@@ -73,7 +88,7 @@ func catchUpAfterPause(t *testing.T, delay time.Duration) {
 			return fmt.Errorf("posts were still late after %v", behindAt)
 		}
 		return got.wantNone("were refused as overloaded", outcome.overloaded)
-	})
+	}
 }
 
 // lineUp has each of a fleet's devices post at once, and send again exactly a second after each refusal. The disks are slow

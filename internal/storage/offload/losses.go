@@ -52,8 +52,8 @@ func vouches(o store.Object, ref *cluster.FileRef) bool {
 	return !o.Archived && o.Size > 0 && (ref.Size == 0 || o.Size == remote.ObjectSize(ref.Size))
 }
 
-// WatchDamage forgets the objects that reads here have found damaged, once they are mended or not needed, until ctx ends.
-func (s *Service) WatchDamage(ctx context.Context) {
+// watchDamage forgets the objects that reads here have found damaged, once they are mended or not needed, until ctx ends.
+func (s *Service) watchDamage(ctx context.Context) {
 	for sched.Sleep(ctx, s.Runtime, sched.Beat(s.Runtime, watchEvery)) == nil {
 		if damaged := s.Remote.Damaged(); len(damaged) > 0 {
 			s.forgetDead(ctx, damaged)

@@ -88,13 +88,24 @@ func New(cfg Config) *Service {
 
 // Run moves the slices of the groups that this node leads, until ctx ends.
 func (s *Service) Run(ctx context.Context) {
+	var watched chan struct{} // closed when the watch for damage has ended; nil until the cluster offloads
 	for sched.Sleep(ctx, s.Runtime, sched.Beat(s.Runtime, lookEvery)) == nil {
 		if s.Control.Topology().Offload == nil {
 			continue
 		}
+		if watched == nil {
+			watched = make(chan struct{})
+			s.Runtime.Go(func() {
+				defer close(watched)
+				s.watchDamage(ctx)
+			})
+		}
 		for _, g := range s.Home.Led() {
 			s.moverOf(g.ID()).start(ctx, g)
 		}
+	}
+	if watched != nil {
+		_ = s.Runtime.Wait(context.WithoutCancel(ctx), watched, sched.Forever)
 	}
 }
 
