@@ -9,7 +9,6 @@ K1 to K39 number the faults that the project's own records showed in release 0.4
 |---|---|---|
 | [bad_value_refuses_its_neighbours](bad_value_refuses_its_neighbours.md): One bad value can have sound ones refused | open |  |
 | [fleet_stays_late_after_pause](fleet_stays_late_after_pause.md): On busy nodes, a fleet's posts can stay late after a pause | open |  |
-| [half_cut_leader_fails_late_writes](half_cut_leader_fails_late_writes.md): Late writes and deletes fail while a leader is cut off from a window's holders | open |  |
 | [k15_restarted_node_ends](k15_restarted_node_ends.md): A killed node once ended by itself when it was started again | open | K15 |
 | [k16_k37_flood_ends_in_timeouts](k16_k37_flood_ends_in_timeouts.md): Through many gateways, a flood ends in timeouts and not in early refusals | partly fixed | K16, K37 |
 | [k20_k23_k27_shared_cores](k20_k23_k27_shared_cores.md): On shared cores, growth and the soak fail requests, and load causes elections | open | K20, K23, K27 |
@@ -150,6 +149,7 @@ K1 to K39 number the faults that the project's own records showed in release 0.4
 | [group_weighted_mean_drops_slow_series](group_weighted_mean_drops_slow_series.md): A group's lines were not its series' lines | fixed | group_integral_not_the_sum |
 | [half_close_after_slow_request](half_close_after_slow_request.md): A slow query was taken for withdrawn when its client half-closed | fixed | tls_close_withdraws_no_query |
 | [half_closed_query_blames_cluster](half_closed_query_blames_cluster.md): A query from a half-closed connection got `unavailable` | fixed |  |
+| [half_cut_leader_fails_late_writes](half_cut_leader_fails_late_writes.md): Late writes and deletes failed while a leader was cut off from a window's holders | fixed |  |
 | [halted_replica_gets_queries_refused](halted_replica_gets_queries_refused.md): On a starved host, a deadlocked replica got queries refused as overloaded | fixed |  |
 | [header_stall_gets_400](header_stall_gets_400.md): A stalled header got 400, and Prometheus dropped the batch | fixed |  |
 | [headers_memory](headers_memory.md): Headers and connections were in no share of the memory | fixed | idle_connections |

@@ -5,3 +5,4 @@ mutant trial-unwitnessed net/liveness/thin.go ' && t.carriesLoad(t.witness(node)
 mutant never-blocked net/liveness/blocked.go 'return d.blocked == node' 'return false' ./internal/sim/overload -run AsALinkNarrows
 mutant full-link-blocked replication/route/probe.go 'max(a.start, r.belief(a.group).answeredAt)' 'a.start' ./internal/replication/route -run StillAnswers
 mutant token-wait-is-debt admission/limiter/outage.go 'held <= tuning.StuckAfter' 'true' ./internal/sim/overload -run BehindATokenCheck
+mutant no-lookup-detour storage/holder/probe.go 's.Detour != nil' 'false' ./internal/sim/overload -run CutOffFromHolders

@@ -49,6 +49,8 @@ type Reply struct {
 	Accept  func(k int) error
 	// Report is nil if the node made none.
 	Report *Report
+	// Relayed says that it may have come through another node, and so proves nothing of the link to this one.
+	Relayed bool
 }
 
 // Report is what a node says of a call, and of itself.
@@ -228,6 +230,7 @@ func (r *round) start(c *call) {
 		case c.err != nil && r.ctx.Err() != nil:
 		case c.err != nil:
 			d.Peers.Failed(c.node)
+		case c.reply.Relayed:
 		case c.reply.Report == nil:
 			d.Peers.Heard(c.node)
 		default:

@@ -50,7 +50,7 @@ func (r *rig) sealAt(start int64) []*sim.Machine {
 
 // The leader still reaches a follower, so it keeps the lead. A late write needs a look-up at one of the holders.
 func TestNoLateWriteFailsWhileALeaderIsCutOffFromHolders(t *testing.T) {
-	knownbug.Expect(t, "half_cut_leader_fails_late_writes", onAnySeed(t, 7, 1, func(r *rig) error {
+	onSeeds(t, 7, 1, func(r *rig) error {
 		r.Sleep(5 * time.Second)
 		for window := range int64(30) {
 			at := window * r.topology.SliceNanos
@@ -75,7 +75,7 @@ func TestNoLateWriteFailsWhileALeaderIsCutOffFromHolders(t *testing.T) {
 		}
 		r.Must(errors.New("no window has holders apart from the leader and a follower"))
 		return nil
-	}))
+	})
 }
 
 // Over a link that loses packets, TCP carries pulses and echoes in time, but less than the writes need.

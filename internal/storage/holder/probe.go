@@ -32,6 +32,10 @@ type probing[Reply any, PReply rpc.Message[Reply]] struct {
 	files   []cluster.FileRef // by task
 	indexes [][]int           // by task, in probes
 	lost    bool              // every holder of some file has failed
+
+	silent  func([]cluster.NodeID) []cluster.NodeID // nil if no detour is left to try
+	cutOff  []int32                                 // the tasks whose holders were all silent
+	relayed bool                                    // net is a detour
 }
 
 // probe has each probe answered by one holder of its file. It calls take once for each file, with the part
@@ -57,6 +61,27 @@ func (p *probing[Reply, PReply]) run(ctx context.Context, s *Store, files []clus
 	}
 	ctx, cancel := s.cfg.Runtime.WithTimeout(ctx, probeTimeout)
 	defer cancel()
+	if s.Detour != nil {
+		p.silent = s.cfg.Scatter.Peers.Silent
+	}
+	if err := p.round(ctx, s); err != nil || len(p.cutOff) == 0 {
+		return err
+	}
+	return p.detoured(s).round(ctx, s)
+}
+
+// detoured returns a round for the tasks that were cut off. The fault may lie in this node's links alone.
+func (p *probing[Reply, PReply]) detoured(s *Store) *probing[Reply, PReply] {
+	next := &probing[Reply, PReply]{method: p.method, probes: p.probes, wanted: p.wanted, take: p.take, relayed: true}
+	for _, t := range p.cutOff {
+		next.tasks = append(next.tasks, scatter.Task{Sites: scatter.AnyOf(p.files[t].Holders), Work: p.tasks[t].Work})
+		next.files, next.indexes = append(next.files, p.files[t]), append(next.indexes, p.indexes[t])
+	}
+	next.net = s.Detour(next.files[0].ID.Group)
+	return next
+}
+
+func (p *probing[Reply, PReply]) round(ctx context.Context, s *Store) error {
 	session := s.cfg.Scatter.NewSession(nil)
 	if session.Far = cluster.AnyOffloaded(p.files); session.Far {
 		locks.CheckNoSlotHeld()
@@ -90,15 +115,19 @@ func (p *probing[Reply, PReply]) Request(node cluster.NodeID, tasks []int32) fun
 		if err != nil {
 			return nil, err
 		}
-		return &scatter.Reply{Accept: func(k int) error {
+		return &scatter.Reply{Relayed: p.relayed, Accept: func(k int) error {
 			p.take(reply, origin, bounds[k], bounds[k+1])
 			return nil
 		}}, nil
 	}
 }
 
-// Withdraw gives up on a file once all its holders have failed. A silent one may still answer.
+// Withdraw gives up on a file once all its holders have failed. A silent one may still answer, and if all are, a detour may reach them.
 func (p *probing[Reply, PReply]) Withdraw(task int32) bool {
+	if holders := p.files[task].Holders; p.silent != nil && len(p.silent(holders)) == len(holders) {
+		p.cutOff = append(p.cutOff, task)
+		return true
+	}
 	lost := !p.tasks[task].Running()
 	p.lost = p.lost || lost
 	return lost

@@ -51,6 +51,9 @@ type Config struct {
 
 // Store is the slice files of one node.
 type Store struct {
+	// Detour, if set before the first look-up, returns a network that also calls by way of a group's members.
+	Detour func(cluster.GroupID) rpc.Network
+
 	cfg    Config
 	pager  *paged.Pager
 	writes writes

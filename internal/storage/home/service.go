@@ -116,6 +116,12 @@ type Service struct {
 // New returns a Service that answers other nodes.
 func New(cfg Config) *Service {
 	cfg.Tuning = cfg.Tuning.withDefaults(cfg.HeadBytes, cfg.Cores)
+	cfg.Store.Detour = func(group cluster.GroupID) rpc.Network { // a leader may keep its lead while it reaches no holder
+		if int(group) >= len(cfg.Control.Topology().Groups) { // this node has yet to hear of a split
+			group = cluster.ControlGroup
+		}
+		return cfg.Router.AnyPath(group)
+	}
 	s := &Service{
 		Config:    cfg,
 		building:  sched.NewSlots(cfg.Tuning.BulkJobs),
