@@ -8,7 +8,7 @@ State: fixed
 
 **Cause.** The pauses had most of the first series' time, so they were taken for its pace.
 
-**Fix.** A series is cut at its slow steps if over an eighth of its steps are far quicker. That alone refused 13% of the ranges of devices with late points, and a higher share gave wrong totals.
+**Fix.** A series is cut at its slow steps if over a seventh of its steps are far quicker. That alone refused 13% of the ranges of devices with late points, and a higher share gave wrong totals.
 So long runs of single points are joined again, and steady bursts that often begin together count as long ones.
 
 **Tests.** `TestShortTurnsCountNoTimeTwice`.

@@ -9,7 +9,7 @@ mutant turns-refused sampling/fold/turns.go 'if sum.showsDevices() && !oneBeat {
 mutant turns-idle sampling/fold/suspects.go ' + t.idle + ' ' + ' ./internal/sampling/fold -run MayBeOneDevice
 mutant turns-blips sampling/fold/suspects.go 't.points <= fillable {' 't.points <= 0*fillable {' ./internal/sampling/fold -run RightOrRefused/single
 mutant turns-uncut sampling/fold/bursts.go 'doubtful := min(s.shared,' 'doubtful := min(0,' ./internal/sampling/fold -run TooOftenToCut
-mutant turns-quick sampling/fold/pace.go 'quick <= (usual.points-1)/8' 'quick <= usual.points' ./internal/sampling/fold -run ShortTurns
+mutant turns-quick sampling/fold/pace.go 'quick <= (usual.points-1)/7' 'quick <= usual.points' ./internal/sampling/fold -run ShortTurns
 mutant turns-short sampling/fold/bursts.go 'withinAStep := w.first' 'withinAStep := false && w.first' ./internal/sampling/fold -run MayBeOneDevice
 mutant increase-apart sampling/fold/spec.go 'p.area != "" && !p.rises() &&' 'p.area != "" &&' ./internal/sampling/fold -run OwnRises
 mutant increase-exact sampling/fold/cell.go 'rounds := !p.ExactIncrease' 'rounds := true' ./internal/sampling/fold -run OwnRises

@@ -159,7 +159,7 @@ const listedPoints = 64
 func (s *stepCounts) ownPace(mostCuts uint64) pace {
 	class := s.pauseClass()
 	usual, quickClass := s.pace(class, mostCuts), class-doubling-1
-	if quick, _ := s.within(0, quickClass); quick <= (usual.points-1)/8 {
+	if quick, _ := s.within(0, quickClass); quick <= (usual.points-1)/7 {
 		return usual
 	}
 	p := s.pace(quickClass, mostCuts)
