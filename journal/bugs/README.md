@@ -302,6 +302,7 @@ K1 to K39 number the faults that the project's own records showed in release 0.4
 | [paired_times_under_extreme_word](paired_times_under_extreme_word.md): Two words in headings still let a doubtful file in | fixed | slot_devices_merged |
 | [paired_times_with_unit](paired_times_with_unit.md): A sensor with a unit in its heading still got its neighbour's times | fixed | new (a gap in the fix of paired_times_under_extreme_word) |
 | [parquet_export_with_label_tags](parquet_export_with_label_tags.md): An export with the label `tags` was called damaged | fixed |  |
+| [pattern_on_long_text_now_refused](pattern_on_long_text_now_refused.md): A plain pattern on long strings timed out | fixed |  |
 | [pattern_stops_writes](pattern_stops_writes.md): One chart request stopped all writes | fixed | lookup_overlap |
 | [pause_shifts_arrival](pause_shifts_arrival.md): A pause just after a write was read let it undo a delete | fixed |  |
 | [place_by_fills_the_disks](place_by_fills_the_disks.md): Turning on a label could fill disks that were half full | fixed | new |

@@ -1,1 +1,60 @@
 # The checks of release 0.6.1
+
+The testers were models. These are early runs, and not the closing checks.
+
+## What the fixes cost
+
+One host of 32 cores (AMD EPYC) ran 0.6.0 and 68d5648a in turn, three times each. No request failed, and all 369 checked series were exact.
+
+```sh
+shardline bench --devices 4 --history 7d --burst 700 --duration 15s --fault pause:busiest --fault-for 10s
+shardline bench --fleet wide --devices 10000 --history 0 --rate 0 --traffic posts --duration 12s
+```
+
+| Figure | 0.6.0 | 68d5648a |
+|---|---|---|
+| CPU for a dashboard, ms | 44.1, 33.0, 36.7 | 41.0, 35.0, 34.2 |
+| Dashboards at p99, ms | 76, 46, 55 | 55, 52, 49 |
+| The same with a node paused | 62, 55, 55 | 60, 57, 52 |
+| Slowest write with a node paused, ms | 115, 113, 114 | 113, 258, 236 |
+| Posts, million points for a CPU-second | 0.89, 0.99, 0.89 | 0.91, 0.89, 0.93 |
+| Posts at p99, ms | 146, 141, 139 | 142, 141, 144 |
+| Bulk load, million points a second | 33, 70, 63 | 56, 58, 57 |
+
+The host was crowded during the first run of 0.6.0. Without it, bulk loading was 8 to 21% slower, in runs of only 3 s.
+An earlier set, with bdf0cb93, loaded at 65, 66 and 64 beside 36, 63 and 60. There the slowest paused write took 329, 242 and 98 ms beside 266, 267 and 289.
+By a separate measurement, patterns and exports over many distinct strings take 40 to 80% more CPU.
+
+## Checks
+
+A rolling upgrade from 0.6.0 under the project's history check kept every promise, at 79fbda68.
+
+The independent checker ran once in each of its three set-ups, with `-everyleft`, on the code of c68df59d. It found no loss and no wrong answer, but **all three runs failed**.
+
+| Run | Refused totals | Other lines |
+|---|---|---|
+| Ten minutes of all faults | 143 | Three writes through healthy nodes got 503 while another was starved. Untraced |
+| Changes of members, while groups split | 18 | |
+| Cells, renames and offloading | 63 | |
+
+The checker expects a merged `time_weighted_mean` of its devices, which is now [refused](../series-that-take-turns.md) unless they report side by side. Seven times it also took the word "differ", in a log line of that refusal, for replicas that had diverged.
+
+## Found, and not mended
+
+- On the page, a setpoint of ten even steps has the points of a sensor that then died. `power/cap` drew 14 of 1,440 points, and said `cap for 5m`. Release 0.6.0 drew all.
+- One counter whose tag changes back and forth gets a merged `increase` of 2,638 for 1,439, which 0.6.0 gave. That is the sum of each series' own rises, as now defined. Refusing such groups, as for `integral`, would be safer.
+- A file that is cut inside its last timestamp, and then given a line break, passes for whole. With `--epoch --replace` it can erase earlier history.
+- With `-fleet-days 1000` and `100`, two tests of package fold fail, as slightly too many totals are refused.
+- `TestARestoreGoesOnPastASliceThatHasNoCopy` fails seeds 25 and 50, as it did before the fixes to backups.
+
+## Leads
+
+- A replacement whose gateway restarted beside a seal failed once in three runs after its fix. Only the last line of its error was kept.
+- The page always sends `holds`, which a node of 0.6.0 behind the same balancer should refuse.
+- By reading, `unchanged_since` can bring expired points back after retention is relaxed.
+- After an override, a repeated delete's ID gave other counts. Two runs with overrides reached no verdict.
+- Under `up`, a paused node vanished while it was stopped, several times. That may be [k15](../bugs/k15_restarted_node_ends.md), and `Pdeathsig` is suspected.
+- At cluster version 5, if all upgraded nodes fail just as `standby follow` begins, writes get 503 until one returns.
+- Import ignores the layout in `dateTime:2006-02-01`, and swapped day and month in a file that 0.6.0 refused.
+- Windowed subqueries can give more null rows than InfluxDB. `states` of a few long strings gets 422 once they are sealed.
+- Late posts whose senders have left share memory and retries with live ones while a store hangs.

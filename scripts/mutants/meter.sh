@@ -14,3 +14,4 @@ mutant strings-share gateway/resolve.go 'req.Strings.Room/int64(max(1, len(tasks
 mutant search-pauses model/selector/search.go 'len(text)*s.steps <= stepsPerPause' 'true' ./internal/model/selector -run ASlowSearch
 mutant matching-ends format/manifest/collector.go 'c.search.Finds(s, c.pauseMatching)' 'c.search.Finds(s, func() error { return nil })' ./internal/e2e -run OnTextIsStopped
 mutant export-text-waits gateway/strings_fetch.go 'q.class == exportClass' 'false' ./internal/gateway -run WaitsForTheMemoryOfItsText
+mutant search-skips model/selector/search.go 'strings.Index(text, prefix)' 'strings.Index(text, prefix[:0])' ./internal/model/selector -run FirstWords

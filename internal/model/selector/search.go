@@ -51,6 +51,12 @@ func (s *Search) Finds(text string, pause func() error) (bool, error) {
 	if s.err != nil {
 		return false, s.err
 	}
+	prefix, _ := s.re.LiteralPrefix() // to which a reader cannot skip
+	first := strings.Index(text, prefix)
+	if first < 0 {
+		return false, nil
+	}
+	text = text[max(first-1, 0):] // anchors and boundaries look at the byte before
 	if len(text)*s.steps <= stepsPerPause {
 		return s.re.MatchString(text), nil
 	}

@@ -31,3 +31,16 @@ func TestASlowSearchEndsInsideAString(t *testing.T) {
 		t.Errorf("got %v, %v after %d pauses", found, err, pauses)
 	}
 }
+
+func TestALongSearchSkipsToItsPatternsFirstWords(t *testing.T) {
+	filler := strings.Repeat("-", 4000) + "é"
+	for _, pattern := range []string{`ALARM [0-9]{4}: .{1,200}`, `^ALARM [0-9]{4}: .{1,200}`, `\bALARM [0-9]{4}: .{1,200}`} {
+		for _, text := range []string{filler, filler + "ALARM 1234: hot", filler + "xALARM 1234: hot", "ALARM 1234: " + filler} {
+			pauses := 0
+			found, err := NewSearch(pattern).Finds(text, func() error { pauses++; return nil })
+			if err != nil || found != regexp.MustCompile(pattern).MatchString(text) || pattern[0] == 'A' && pauses > 1 {
+				t.Errorf("%s in %q: got %v and %v after %d pauses", pattern, strings.ReplaceAll(text, filler, "..."), found, err, pauses)
+			}
+		}
+	}
+}
