@@ -99,6 +99,7 @@ K1 to K39 number the faults that the project's own records showed in release 0.4
 | [deadlock_check_misses_readers](deadlock_check_misses_readers.md): The history check missed a deadlock's stacks if only readers waited | fixed | new |
 | [deadlock_unseen_on_busy_host](deadlock_unseen_on_busy_host.md): A deadlocked node on a busy host took over a minute to exit | fixed |  |
 | [deaf_idle_leader](deaf_idle_leader.md): A leader that went deaf while idle held up writes for 2.5 s | fixed |  |
+| [declared_layout_swaps_day_and_month](declared_layout_swaps_day_and_month.md): Import swapped the day and month of dates that a file declared | fixed |  |
 | [declared_tags_merge_devices](declared_tags_merge_devices.md): Declared tags were stored as text | fixed |  |
 | [default_comment_invents_points](default_comment_invents_points.md): A comment filled a table's empty cells | fixed |  |
 | [delete_on_hung_store_stops_seals](delete_on_hung_store_stops_seals.md): A delete on a hung store stopped seals | fixed |  |

@@ -55,6 +55,5 @@ The checker expects a merged `time_weighted_mean` of its devices, which is now [
 - After an override, a repeated delete's ID gave other counts. Two runs with overrides reached no verdict.
 - Under `up`, a paused node vanished while it was stopped, several times. That may be [k15](../bugs/k15_restarted_node_ends.md), and `Pdeathsig` is suspected.
 - At cluster version 5, if all upgraded nodes fail just as `standby follow` begins, writes get 503 until one returns.
-- Import ignores the layout in `dateTime:2006-02-01`, and swapped day and month in a file that 0.6.0 refused.
 - Windowed subqueries can give more null rows than InfluxDB. `states` of a few long strings gets 422 once they are sealed.
 - Late posts whose senders have left share memory and retries with live ones while a store hangs.

@@ -61,3 +61,9 @@ func TestTagsThatTheShellDidNotEscape(t *testing.T) {
 func TestAPlainCommentGivesNoDefaults(t *testing.T) {
 	expect(t, "#default limits: 10, 50\ntime,v\n2024-01-01,1\n2024-01-02,2\n2024-01-03,\n", Options{}, twoDays)
 }
+
+func TestADeclaredDayBeforeTheMonthIsNotSwapped(t *testing.T) {
+	const rows = "plant,1,2024-01-02\nplant,2,2024-02-02\n"
+	expect(t, "#datatype measurement,double,dateTime:2006-02-01\nm,v,time\n"+rows, Options{}, "!year, day, month")
+	expect(t, "m|measurement,v|double,time|dateTime:2006-02-01\n"+rows, Options{}, "!year, day, month")
+}

@@ -2,6 +2,7 @@ package reader
 
 import (
 	"cmp"
+	"errors"
 	"regexp"
 	"slices"
 	"strings"
@@ -52,6 +53,7 @@ const types = `(?:measurement|tag|field|ignored?|time|dateTime|string|double|lon
 var (
 	// In a file for `influx write`, the first column's annotation follows a space. A plain comment may start with the same word.
 	annotation   = regexp.MustCompile(`^#(default|group( +(true|false))?|(datatype|constant|concat)( +` + types + `(:.*)?)?)$`)
+	dayAfterYear = regexp.MustCompile(`dateTime:(20)?06\W?[0_]?2\W?0?1`) // in a layout of package time
 	typedHeading = regexp.MustCompile(`^([^|]+)\|(` + types + `(?::[^|]*)?)(?:\|(.*))?$`)
 )
 
@@ -87,6 +89,9 @@ func (read Reading) annotated() Reading {
 		var declared []Declaration
 		said, heads := map[string][]string{}, true // since the last row that was no comment; and whether the next heads a table
 		return read(phase, func(r *Row) error {
+			if (r.IsAnnotation() || heads && !r.IsComment()) && slices.ContainsFunc(r.Cells, dayAfterYear.MatchString) {
+				return errors.New("the file declares dates in the order year, day, month, which cannot be read: save them as year, month, day")
+			}
 			if r.declared = nil; r.IsAnnotation() || strings.HasPrefix(r.Cell(0), "#default ") {
 				word, cells := r.Annotation()
 				said[word], heads = cells, heads || r.IsAnnotation()
