@@ -12,7 +12,7 @@ import (
 
 var (
 	bugState        = regexp.MustCompile(`(?m)^State: (fixed|partly fixed|open|assumption)$`)
-	expectedFailure = regexp.MustCompile(`\b(?:knownbug\.Expect|expectBug)\(\w+, "(\w+)"`)
+	expectedFailure = regexp.MustCompile(`\b(?:knownbug\.Expect|expectBug)\((?:\w+, )?"(\w+)"`)
 )
 
 // expectedFailures returns the bugs that some test is expected to show.
@@ -22,7 +22,7 @@ func expectedFailures(t *testing.T, root fs.FS) map[string]bool {
 		if err == nil && entry.IsDir() && (entry.Name() == "node_modules" || entry.Name() == ".git") {
 			return fs.SkipDir
 		}
-		if strings.HasSuffix(name, "_test.go") {
+		if strings.HasSuffix(name, "_test.go") || strings.HasSuffix(name, ".test.ts") {
 			for _, found := range expectedFailure.FindAllSubmatch(must(fs.ReadFile(root, name)), -1) {
 				names[string(found[1])] = true
 			}

@@ -35,7 +35,7 @@ func (gw *Gateway) Fold(ctx context.Context, req *fold.Request) (*fold.Answer, e
 	})
 }
 
-func serveFold[Answer any](ctx context.Context, gw *Gateway, scope *chart.Scope, spec fold.Spec, answer func(context.Context, *folding) (*Answer, error)) (*Answer, error) {
+func foldOnce[Answer any](ctx context.Context, gw *Gateway, scope *chart.Scope, spec fold.Spec, answer func(context.Context, *folding) (*Answer, error)) (*Answer, error) {
 	return serve(ctx, gw, scope, func(ctx context.Context, q *query) (*Answer, error) {
 		spec.Untimed = spec.Untimed && q.topo.Has(cluster.Release6)
 		spec.ExactIncrease = q.topo.Has(cluster.Release61)

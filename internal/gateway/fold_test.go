@@ -13,7 +13,6 @@ import (
 	"github.com/shardline/shardline/internal/query/wire"
 	"github.com/shardline/shardline/internal/sampling/fold"
 	"github.com/shardline/shardline/internal/sampling/levels"
-	"github.com/shardline/shardline/internal/sampling/reference"
 	"github.com/shardline/shardline/internal/sampling/reference/awkward"
 	"github.com/shardline/shardline/internal/storage/paged"
 	"github.com/shardline/shardline/internal/storage/sides"
@@ -26,21 +25,20 @@ func (n *testNode) fold(req *fold.Request) (cost chart.Cost, err error) {
 	n.do(func() {
 		var all []fold.Series
 		for _, s := range n.w.stored {
-			if t, v := reference.Clip(s.t, s.v, req.Start, req.End); slices.Contains(req.Selectors, s.view.Series.Name) {
-				all = append(all, fold.Series{Series: s.view.Series, T: t, V: v})
+			if slices.Contains(req.Selectors, s.view.Series.Name) {
+				all = append(all, fold.Series{Series: s.view.Series, T: s.t, V: s.v})
 			}
 		}
-		plan, _ := fold.NewPlan(&req.Spec)
 		var got *fold.Answer
 		if got, err = n.gateway.Fold(context.Background(), req); cluster.Is(err, cluster.BadRequest) {
-			_, want := fold.Local(plan, all)
+			_, want := awkward.FoldRange(req.Spec, all, req.Start, req.End)
 			refused = want != nil && want.Error() == err.Error()
 		}
 		if got == nil {
 			return
 		}
 		defer got.Release()
-		if want, refusal := fold.Local(plan, all); refusal != nil || !awkward.SameRows(got.Rows, want) {
+		if want, refusal := awkward.FoldRange(req.Spec, all, req.Start, req.End); refusal != nil || !awkward.SameRows(got.Rows, want) {
 			n.w.Failf("%+v:\n got %.2000v\nwant %.2000v", req, got.Rows, want)
 		}
 		cost = got.Cost

@@ -56,3 +56,34 @@ func TestSeriesThatTakeTurnsAreRefusedAndOthersAddUpHoweverTheyAreStored(t *test
 		})
 	}
 }
+
+func TestPointsAroundTheRangeShowSeriesToBeSeparateDevices(t *testing.T) {
+	for seed := range uint64(12) {
+		w := newWorld(seed, 1+int(seed%5), 1+int(seed%4))
+		w.topo.ClusterVersion = cluster.NewestVersion
+		const points, pace, handOver = 3000, 1000, 1500
+		separate := seed%2 == 0 // both work, but for a while around the hand-over
+		for device := range int64(2) {
+			var times []int64
+			for i := range int64(points) {
+				if i/handOver == device || separate && (i < handOver-200 || i > handOver+200) {
+					times = append(times, i*pace)
+				}
+			}
+			w.add("a", times, slices.Repeat([]float64{800}, len(times)), func(i int) int { return i/400 - 1 }, func(int) []cluster.NodeID { return w.someNodes() })
+		}
+		w.run(t, func() {
+			req := &fold.Request{Scope: chart.Scope{Selectors: []string{"a"}, Start: (handOver - 3) * pace, End: (handOver + 3) * pace}}
+			req.Reducers = []fold.Reducer{{Op: fold.Integral, Arg: pace}}
+			w.nodes[0].do(func() {
+				got, err := w.nodes[0].gateway.Fold(t.Context(), req)
+				if separate && (err != nil || got.Rows[0].Columns[0][0].V != 4*800) || !separate && !cluster.Is(err, cluster.BadRequest) {
+					w.Failf("seed %d: got %v: %v", seed, got, err)
+				}
+				if err == nil {
+					got.Release()
+				}
+			})
+		})
+	}
+}

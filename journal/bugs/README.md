@@ -8,6 +8,7 @@ K1 to K39 number the faults that the project's own records showed in release 0.4
 | Bug | State | Also covers |
 |---|---|---|
 | [bad_value_refuses_its_neighbours](bad_value_refuses_its_neighbours.md): One bad value can have sound ones refused | open |  |
+| [events_under_a_tag_count_twice](events_under_a_tag_count_twice.md): One device that is in two series at once counts as two | open |  |
 | [fleet_stays_late_after_pause](fleet_stays_late_after_pause.md): On busy nodes, a fleet's posts can stay late after a pause | open |  |
 | [k15_restarted_node_ends](k15_restarted_node_ends.md): A killed node once ended by itself when it was started again | open | K15 |
 | [k16_k37_flood_ends_in_timeouts](k16_k37_flood_ends_in_timeouts.md): Through many gateways, a flood ends in timeouts and not in early refusals | partly fixed | K16, K37 |
@@ -24,7 +25,7 @@ K1 to K39 number the faults that the project's own records showed in release 0.4
 | [old_delete_drops_posts_in_upgrade](old_delete_drops_posts_in_upgrade.md): Before version 6, an old delete dropped the posts that came during a restart | partly fixed |  |
 | [overwrite_keeps_later_delete_ids](overwrite_keeps_later_delete_ids.md): A cluster that `follow --overwrite` sends back keeps the IDs of later deletes | open |  |
 | [quota_blocks_prune](quota_blocks_prune.md): A MinIO bucket that is over its quota cannot be pruned | open |  |
-| [rotating_tag_counts_twice](rotating_tag_counts_twice.md): One device whose series each keep a steady pace counts as several | open |  |
+| [ramped_setpoint_passes_for_dead](ramped_setpoint_passes_for_dead.md): The page takes a ramped setpoint for a dead sensor | open |  |
 | [token_after_seal_moves_raw_points](token_after_seal_moves_raw_points.md): A token from before a seal moved all the sealed points | partly fixed | token_after_seal_short_runs_move |
 | [whole_series_uneven_domains](whole_series_uneven_domains.md): One node can store a whole series | open | K30 |
 
@@ -366,6 +367,7 @@ K1 to K39 number the faults that the project's own records showed in release 0.4
 | [roll_absent_key_403](roll_absent_key_403.md): A store that answers 403 for absent keys could not be used | fixed | roll_absent_key_403 (a regression of the fix of K33, never released) |
 | [roll_in_write_once_store](roll_in_write_once_store.md): A bucket that replaces nothing refused the second backup | fixed |  |
 | [rolling_move_splits_backups](rolling_move_splits_backups.md): A rolling move split a cluster's backups | fixed |  |
+| [rotating_tag_counts_twice](rotating_tag_counts_twice.md): One device whose tag rotates counted as several | fixed |  |
 | [rule_lands_after_its_undoing](rule_lands_after_its_undoing.md): A retention rule that timed out took effect after it was taken back | fixed |  |
 | [rule_with_bad_byte_crashes](rule_with_bad_byte_crashes.md): A retention rule with a byte that is not UTF-8 ended the node | fixed |  |
 | [running_restore_writes_into_standby](running_restore_writes_into_standby.md): A running restore wrote into a new standby | fixed |  |
@@ -377,6 +379,7 @@ K1 to K39 number the faults that the project's own records showed in release 0.4
 | [second_table_merged](second_table_merged.md): Import stored rows of another shape under the first headings | fixed | extra_cell_shifts_values, blank_cell_shifts_spaced_columns, blank_tag_merges_devices, device_blocks_merged, unit_row_taken_for_headings, cr_file_with_one_lf_refused |
 | [second_upgrade_fences_live_member](second_upgrade_fences_live_member.md): Runs ranked a directory from an older release wrongly | fixed | copy_from_before_upgrade_refused, runs_deleted_under_hold_refused |
 | [seldom_on_device_counts_twice](seldom_on_device_counts_twice.md): A device that is seldom on, and changes a tag, counted as two | fixed |  |
+| [separate_devices_get_no_total](separate_devices_get_no_total.md): Separate devices were refused their total | fixed |  |
 | [shelved_slices_hide_text](shelved_slices_hide_text.md): Shelving hid a field's text | fixed |  |
 | [short_windows_at_clock_change](short_windows_at_clock_change.md): Short windows did not begin as the manual said at a change of clocks | fixed |  |
 | [slow_patterns_pass_for_outage](slow_patterns_pass_for_outage.md): A flood of slow patterns passed for an outage | fixed | new |

@@ -5,7 +5,9 @@ mutant types-snapshot storage/state/types.go 'if c.Index > index {' 'if false {'
 mutant types-replay storage/state/types.go 's.HeadPoints > before {' 's.HeadPoints >= before {' ./internal/storage/state -run UntilAFloat
 mutant unstored-text api/influxql/texts.go 'if !someSeries {' 'if !someSeries || true {' ./internal/api/influxql -run OutsideTheSubset
 mutant turns-second-pass gateway/fold.go 'if len(pauses) == 0 {' 'if len(pauses) >= 0 {' ./internal/gateway -run TakeTurns
-mutant turns-refused sampling/fold/turns.go 'if sum.showsDevices() && !oneBeat {' 'if true {' ./internal/sampling/fold -run MayBeOneDevice
+mutant turns-refused sampling/fold/turns.go 'if sum.showsDevices() {' 'if true {' ./internal/sampling/fold -run MayBeOneDevice
+mutant turns-beat sampling/fold/beat.go 'if slowest == 0 {' 'if true {' ./internal/sampling/fold -run RightOrRefused/rotat
+mutant turns-around sampling/fold/doubt.go 'widenings = 3' 'widenings = 0' ./internal/gateway -run AroundTheRange
 mutant turns-idle sampling/fold/suspects.go ' + t.idle + ' ' + ' ./internal/sampling/fold -run MayBeOneDevice
 mutant turns-blips sampling/fold/suspects.go 't.points <= fillable {' 't.points <= 0*fillable {' ./internal/sampling/fold -run RightOrRefused/single
 mutant turns-uncut sampling/fold/bursts.go 'doubtful := min(s.shared,' 'doubtful := min(0,' ./internal/sampling/fold -run TooOftenToCut

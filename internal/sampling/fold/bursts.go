@@ -16,6 +16,7 @@ type suspect struct {
 	times  []int64 // if it is listed
 	step   uint64  // the mean one within those
 	shared uint64  // the points of the last weighing that rest on its bursts
+	inStep uint64  // how many of its latest bursts began with another's, in that weighing
 	value  string  // of the tag by which it was last sorted
 }
 
@@ -88,22 +89,20 @@ func (e evidence) showsDevices() bool { return 2*e.beside > e.points || 10*e.lon
 // weigh returns the evidence that a family is several devices.
 func weigh(f family) (e evidence) {
 	largest := slices.MaxFunc(f, bySize)
-	var bursts []burst
-	var times []int64
 	for _, s := range f {
-		s.shared = 0
-		if bursts, times = append(bursts, s.bursts...), append(times, s.times...); s != largest {
+		if s.shared, s.inStep = 0, 0; s != largest {
 			e.points += s.points
 		}
 	}
-	slices.SortFunc(bursts, func(a, b burst) int {
-		return cmp.Or(cmp.Compare(a.first, b.first), cmp.Compare(b.last, a.last), cmp.Compare(a.of.device, b.of.device))
-	})
+	bursts, times := f.aligned()
 	var furthest []witness // for each doubling of the pace, the one that has reached furthest
 	var together uint64
 	for i, b := range bursts {
 		beside, long := b.begunWith(bursts[:i]), uint64(0)
-		if together += beside; beside > 0 && together >= witnessPoints && b.of.steady && bursts[i-1].of.steady {
+		if b.of.inStep++; beside == 0 {
+			b.of.inStep = 0
+		}
+		if together += beside; b.of.inStep >= witnessPoints || beside > 0 && together >= witnessPoints && b.of.steady && bursts[i-1].of.steady {
 			long = beside // a device begins one turn at a time
 		}
 		for k := range furthest {
@@ -128,26 +127,46 @@ func weigh(f family) (e evidence) {
 	return e
 }
 
-// sharesOneBeat reports whether the family's times are evenly spaced only when taken together. Any pace of a series is then chance.
-func (f family) sharesOneBeat() bool {
-	var times []int64
+func (f family) burstsAndTimes() (bursts []burst, times []int64) {
 	for _, s := range f {
-		if !s.listed {
-			return false
-		}
-		times = append(times, s.times...)
+		bursts, times = append(bursts, s.bursts...), append(times, s.times...)
 	}
-	slices.Sort(times)
-	return evenlySpaced(times) && slices.ContainsFunc(f, func(s *suspect) bool { return !evenlySpaced(s.times) })
+	return bursts, times
 }
 
-func evenlySpaced(times []int64) bool {
-	for i := 2; i < len(times); i++ {
-		if a, b := uint64(times[1]-times[0]), uint64(times[i]-times[i-1]); max(a, b)-min(a, b) > a/8 {
-			return false
+// moment returns how far apart two series' points may be and still have the same time. A collector that looks at its clock for each
+// device gives times that are within a millisecond, and far closer than the steps of any series.
+func (f family) moment() uint64 {
+	var shortest uint64
+	for _, s := range f {
+		if s.median > 0 {
+			shortest = min(cmp.Or(shortest, s.median), s.median)
 		}
 	}
-	return true
+	return min(shortest>>10, 1e6)
+}
+
+// aligned is burstsAndTimes in order, with the times of one moment made equal.
+func (f family) aligned() (bursts []burst, times []int64) {
+	bursts, times = f.burstsAndTimes()
+	order := func(a, b burst) int {
+		return cmp.Or(cmp.Compare(a.first, b.first), cmp.Compare(b.last, a.last), cmp.Compare(a.of.device, b.of.device))
+	}
+	slices.SortFunc(bursts, order)
+	slices.Sort(times)
+	moment := f.moment()
+	for i := 1; i < len(bursts); i++ {
+		if b, late := &bursts[i], bursts[i].first-bursts[i-1].first; uint64(late) <= moment {
+			b.first, b.last = b.first-late, b.last-late
+		}
+	}
+	for i := 1; i < len(times); i++ {
+		if uint64(times[i]-times[i-1]) <= moment {
+			times[i] = times[i-1]
+		}
+	}
+	slices.SortFunc(bursts, order)
+	return bursts, times
 }
 
 func bySize(a, b *suspect) int {

@@ -20,6 +20,9 @@ type Collector struct {
 	paces   map[uint64]pace
 	devices map[uint64]series.Device
 	refusal error
+	// From the first pass.
+	sideBySide   map[Group]bool
+	mergedPoints uint64
 }
 
 // Group is how a Collector knows one.
@@ -98,17 +101,13 @@ func (c *Collector) byGroup(yield func([]groupSheet, [][]byte) bool) {
 // groupLines.ended. It lets go of the sheets as it goes.
 func (c *Collector) drain(m *merger, visit func(whole *cell, ended int64), end func(series.Series)) error {
 	p := c.plan
-	if c.refusal != nil {
-		return c.refusal
+	if err := c.Check(); err != nil {
+		return err
 	}
 	for kept, sheets := range c.byGroup {
 		var lines groupLines
 		if g := c.groups[kept[0].group]; g != nil {
-			if g.sortEnds(); c.paces != nil {
-				if err := c.checkDevices(g); err != nil {
-					return err
-				}
-			}
+			g.sortEnds()
 			sheets = lines.drawAll(p, &m.cell, g.ends, sheets)
 		}
 		points := false

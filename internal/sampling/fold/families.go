@@ -21,6 +21,8 @@ type readings struct {
 // maxReadingsWork bounds the labels and bursts that are looked at for one group, to about a second.
 const maxReadingsWork = 8 << 20
 
+var errManyTags = refuseTotal("the series of one group vary in so many tags that it is not known which take turns")
+
 // eachReading stops at the first error.
 func eachReading(all family, visit func(changing []string, families []family) error) error {
 	seen, values := map[series.Label]bool{}, map[string]int{}
@@ -46,7 +48,7 @@ func (r *readings) walk(families []family, changing, undecided []string) error {
 		r.work += len(f)
 	}
 	if r.work > maxReadingsWork {
-		return refuseTotal("the series of one group differ in so many tags that it is not known which take turns")
+		return errManyTags
 	}
 	if len(undecided) == 0 {
 		for _, s := range slices.Concat(families...) {

@@ -1,7 +1,7 @@
 package fold_test
 
 import (
-	"errors"
+	"cmp"
 	"flag"
 	"fmt"
 	"maps"
@@ -11,9 +11,10 @@ import (
 	"strconv"
 	"testing"
 
-	"github.com/shardline/shardline/internal/base/knownbug"
 	"github.com/shardline/shardline/internal/model/series"
 	"github.com/shardline/shardline/internal/sampling/fold"
+	"github.com/shardline/shardline/internal/sampling/reference"
+	"github.com/shardline/shardline/internal/sampling/reference/awkward"
 )
 
 var fleetDays = flag.Int("fleet-days", 20, "how many days of each fleet are drawn")
@@ -43,11 +44,40 @@ const anyShare = 100 // percent
 type tally struct{ all, refused, wrong int }
 
 func (n *tally) add(fleet []fold.Series, want int64) {
-	plan, _ := fold.NewPlan(&fold.Spec{Reducers: []fold.Reducer{{Op: fold.Integral, Arg: 1}}})
+	n.addRange(fleet, math.MinInt64, math.MaxInt64, want)
+}
+
+// addPart is for a range that begins after zero.
+func (n *tally) addPart(fleet []fold.Series, start, end int64) {
+	first, last, want := map[string]int64{}, map[string]int64{}, int64(0)
+	for _, s := range fleet {
+		if t, _ := reference.Clip(s.T, s.V, start, end); len(t) > 0 {
+			id := series.Value(s.Device, "id")
+			first[id], last[id] = min(cmp.Or(first[id], t[0]), t[0]), max(last[id], t[len(t)-1])
+		}
+	}
+	for id := range first {
+		want += last[id] - first[id]
+	}
+	n.addRange(fleet, start, end, want)
+}
+
+// refusedAlone reports whether the points of a range leave its total in doubt.
+func refusedAlone(fleet []fold.Series, start, end int64) bool {
+	var n tally
+	part := slices.Clone(fleet)
+	for i, s := range fleet {
+		part[i].T, part[i].V = reference.Clip(s.T, s.V, start, end)
+	}
+	n.add(part, 0)
+	return n.refused > 0
+}
+
+func (n *tally) addRange(fleet []fold.Series, start, end, want int64) {
 	n.all++
-	if rows, err := fold.Local(plan, fleet); err != nil {
+	if rows, err := awkward.FoldRange(fold.Spec{Reducers: []fold.Reducer{{Op: fold.Integral, Arg: 1}}}, fleet, start, end); err != nil {
 		n.refused++
-	} else if len(fleet) > 0 && rows[0].Columns[0][0].V != float64(want) {
+	} else if len(rows) > 0 && rows[0].Columns[0][0].V != float64(want) {
 		n.wrong++
 	}
 }
@@ -84,6 +114,8 @@ func TestTheIntegralOfAFleetIsRightOrRefused(t *testing.T) {
 		{"on change, and each quarter", onChangeAndEachQuarter, map[int]int{2: anyShare, 30: 0}},
 		{"three points on waking", threeOnWaking, map[int]int{30: anyShare}},
 		{"at random", atRandom(24), map[int]int{2: anyShare, 30: anyShare}},
+		{"polled together at random", polled, map[int]int{2: 0, 48: 0}},
+		{"polled in a ring, with an outage", inARing, map[int]int{10: 0}},
 		{"only in use", inUse(1, 300), map[int]int{2: anyShare, 30: 0}},
 
 		{"two modes", plant{pace: 1, modes: 2, dwell: 120}.habit, map[int]int{1: anyShare, 20: anyShare}},
@@ -97,6 +129,9 @@ func TestTheIntegralOfAFleetIsRightOrRefused(t *testing.T) {
 		{"modes, only in use", inUse(2, 160), map[int]int{1: anyShare, 5: anyShare}},
 		{"restarts", restarting(4, 300), map[int]int{1: anyShare, 5: anyShare}},
 		{"modes for single points", blipping, map[int]int{1: anyShare, 5: anyShare}},
+		{"a tag that rotates", rotating(2, 0), map[int]int{1: anyShare, 20: anyShare}},
+		{"three values in rotation", rotating(3, 0), map[int]int{1: anyShare}},
+		{"rotation and outages", rotating(2, 0.01), map[int]int{1: anyShare, 20: anyShare}},
 		{"two gateways", relayed(2, 10, 0.05), map[int]int{1: anyShare, 20: anyShare}},
 		{"three gateways", relayed(3, 1, 0.3), map[int]int{1: anyShare}},
 		{"three punctual gateways", relayed(3, 1, 0.05), map[int]int{1: anyShare, 20: anyShare}},
@@ -112,11 +147,16 @@ func TestTheIntegralOfAFleetIsRightOrRefused(t *testing.T) {
 		for _, devices := range slices.Sorted(maps.Keys(c.refused)) {
 			t.Run(c.name+", "+strconv.Itoa(devices), func(t *testing.T) {
 				t.Parallel()
-				var n tally
+				var n, widened tally
 				for seed := range uint64(*fleetDays) {
-					n.add(c.habit.day(devices, seed))
+					fleet, want := c.habit.day(devices, seed)
+					n.add(fleet, want)
+					if start, end := 700*minute, int64(700+10<<(seed%4))*minute; refusedAlone(fleet, start, end) {
+						widened.addPart(fleet, start, end)
+					}
 				}
 				n.check(t, c.refused[devices])
+				widened.check(t, min(c.refused[devices], 1)*anyShare)
 			})
 		}
 	}
@@ -177,14 +217,11 @@ func TestShortTurnsCountNoTimeTwice(t *testing.T) {
 
 func TestAModeOfSinglePointsAtASteadyPaceIsNotCountedTwice(t *testing.T) {
 	var n tally
-	var broken error
-	if n.add(habit(turns{points: [][2]int{{1, 1}, {1, 2}}, pace: 10}.habit).day(1, 1)); n.wrong > 0 {
-		broken = errors.New("the integral is wrong")
-	}
-	knownbug.Expect(t, "rotating_tag_counts_twice", broken)
+	n.add(habit(turns{points: [][2]int{{1, 1}, {1, 2}}, pace: 10}.habit).day(1, 1))
+	n.check(t, anyShare)
 }
 
-func TestDevicesWithErasedSpansAndLatePointsMostlyAddUp(t *testing.T) {
+func TestDevicesWithErasedSpansAndLatePointsAddUp(t *testing.T) {
 	var n tally
 	for seed := range uint64(*fleetDays / 10) {
 		m := &meddled{Rand: rand.New(rand.NewPCG(seed, 9)), now: 24000, ticks: make([][]uint8, 4)}
@@ -192,12 +229,14 @@ func TestDevicesWithErasedSpansAndLatePointsMostlyAddUp(t *testing.T) {
 			m.jitter = append(m.jitter, m.IntN(3) == 0)
 		}
 		for range 1000 {
-			all, want := m.step(), int64(0)
-			for _, s := range all {
-				want += s.T[len(s.T)-1] - s.T[0]
+			first, last := m.step()
+			start, end := int64(first)*meddledTick+1, int64(last)*meddledTick+2
+			fleet := m.points(first, last)
+			if refusedAlone(fleet, start, end) { // the whole history takes long to make
+				fleet = m.points(0, m.now)
 			}
-			n.add(all, want)
+			n.addPart(fleet, start, end)
 		}
 	}
-	n.check(t, 4)
+	n.check(t, 1)
 }

@@ -56,6 +56,35 @@ func relayed(gateways int, pace, jitter float64) habit {
 	}
 }
 
+// rotating reports each minute in the next of its modes. With some chance it is then down for up to an hour.
+func rotating(modes int, failing float64) habit {
+	return func(rng *rand.Rand, _ int, report func(int, float64)) {
+		for i, at := 0, rng.Float64(); at < 1440; i, at = i+1, at+1 {
+			if report(i%modes, at+0.01*rng.Float64()); rng.Float64() < failing {
+				at += 10 + 50*rng.Float64()
+			}
+		}
+	}
+}
+
+// polled is read by a collector that wakes at random, and looks at its clock for each device.
+func polled(rng *rand.Rand, device int, report func(int, float64)) {
+	atRandom(1000)(rand.New(rand.NewPCG(1, 11)), device, func(_ int, at float64) {
+		if rng.IntN(8) > 0 {
+			report(0, at+float64(device)*1e-6/60)
+		}
+	})
+}
+
+// inARing is one of ten devices, of which a collector reads one each six seconds. The first is down for an hour.
+func inARing(_ *rand.Rand, device int, report func(int, float64)) {
+	for at := range 1440 {
+		if device > 0 || at/60 != 7 {
+			report(0, float64(at)+float64(device)/10)
+		}
+	}
+}
+
 // turns goes round its modes, and stays in each for a number of points between two bounds.
 type turns struct {
 	points       [][2]int
@@ -152,18 +181,24 @@ func (m *meddled) meddle(ticks []uint8) {
 	}
 }
 
-// step lets some time pass, and returns the points of a range.
-func (m *meddled) step() (all []fold.Series) {
+// step lets some time pass, and returns a range of ticks.
+func (m *meddled) step() (first, last int) {
 	const passed = 18
 	m.now += passed
 	from, to := m.span()
 	together, last := m.IntN(6) == 0, []int{m.now, m.now - m.IntN(24000)}[m.IntN(2)]
-	first := max(0, last-m.length(10, 4000))
+	first = max(0, last-m.length(10, 4000))
 	for d := range m.ticks {
 		m.ticks[d] = append(m.ticks[d], slices.Repeat([]uint8{1}, m.now-len(m.ticks[d]))...)
 		if m.meddle(m.ticks[d]); together && m.IntN(4) > 0 {
 			clear(m.ticks[d][from:to])
 		}
+	}
+	return first, last
+}
+
+func (m *meddled) points(first, last int) (all []fold.Series) {
+	for d := range m.ticks {
 		s := fold.Series{Series: series.Series{Name: "a", Device: series.NewDevice(map[string]string{"id": strconv.Itoa(d), "team": "a"})}}
 		for k := first; k < last; k++ {
 			for bit := range 4 {

@@ -144,6 +144,7 @@ func (s *stepCounts) cutClass(from int, most uint64) int {
 type pace struct {
 	points, pauses uint64
 	pause          uint64 // the shortest step that is one
+	median         uint64 // about the middle one of all steps
 	slowPause      uint64 // if not zero, the same where it has no quick steps
 	idle           uint64 // the time in those
 	cut, cuts      uint64 // the shortest step at which a second pass cuts it, and how many there are
@@ -182,5 +183,6 @@ func (s *stepCounts) pace(pause int, mostCuts uint64) (p pace) {
 	p.cuts, _ = s.within(cut, stepClasses)
 	p.points, p.pause, p.cut, p.steady = 1+steps+p.pauses, shortest(pause), shortest(cut), pause > 0 && p.uncut <= busy/3
 	p.counted, p.listed = busy+p.idle, p.points <= min(listedPoints, mostCuts)
+	p.median = shortestOf(uint8(s.cutClass(1, (p.points-1)/2) - 1))
 	return p
 }

@@ -77,6 +77,8 @@ type Spec struct {
 	// A group is the series that share their name and the labels By. With Apart, it is one series.
 	By    []string
 	Apart bool
+	// Separate says that the series of each group are known to be separate devices. See Doubt.
+	Separate bool
 	// Only the points for which Where holds count. Fields, if not empty, are the names to fold, and the other series are operands.
 	Where    formula.Formula
 	Operands []Operand
@@ -249,7 +251,7 @@ func (p *Plan) Ordered() bool { return p.area != "" || p.settles }
 func (p *Plan) Bridges() bool { return p.area == weightedMean && !p.Apart && !p.Single() }
 
 // MayTakeTurns reports whether the result depends on which series of a group are one device. See Collector.Suspects.
-func (p *Plan) MayTakeTurns() bool { return p.area != "" && !p.rises() && !p.Apart }
+func (p *Plan) MayTakeTurns() bool { return p.area != "" && !p.rises() && !p.Apart && !p.Separate }
 
 // Settles reports whether it pays to know which groups have one series.
 func (p *Plan) Settles() bool { return p.settles }

@@ -7,8 +7,8 @@ import (
 )
 
 // A group's lines are added up only if its series are shown to be separate devices, which takes up to two passes over the points.
-// The first counts each series' steps. If all are steadily at work for most of the same time, that is enough. Otherwise a second
-// pass brings their labels, and cuts their stretches at their pauses, for checkDevices.
+// The first counts each series' steps. If all are steadily at work for most of the same time, on one clock, that is enough. Otherwise
+// a second pass brings their labels, and cuts their stretches at their pauses, for checkDevices.
 
 // track is what is known of one series of a group.
 type track struct {
@@ -33,6 +33,9 @@ func (g *collected) tracks() (all []track) {
 // maxCuts bounds those of a second pass. Each series has an equal share.
 const maxCuts = 1 << 17
 
+// maxRotating is the most series whose labels are fetched only to see whether a tag rotates.
+const maxRotating = 1 << 15
+
 // Suspects ends a first pass. It returns the series that may take turns, by their numbers, each with where to cut it. If there are
 // any, the Collector is empty again and needs a second pass. In that a Folder is told those pauses, which makes so many more Ends,
 // and the Collector is told the device of every series.
@@ -40,24 +43,28 @@ func (c *Collector) Suspects() (pauses map[uint64]Pause, moreEnds int64) {
 	if !c.plan.MayTakeTurns() {
 		return nil, 0
 	}
-	merged, members := map[*collected][]track{}, 0
-	for _, g := range c.groups {
+	merged, members := map[Group][]track{}, 0
+	for group, g := range c.groups {
 		g.sortEnds()
 		if all := g.tracks(); len(all) > 1 {
-			merged[g], members = all, members+len(all)
+			merged[group], members = all, members+len(all)
 		}
 	}
 	steps, paces := new(stepCounts), map[uint64]pace{}
-	pauses = map[uint64]Pause{}
-	for g, all := range merged {
-		g.findPaces(all, steps, uint64(maxCuts/members))
-		switch {
-		case slices.ContainsFunc(all, func(t track) bool { return t.counted != uint64(t.last()-t.first()) }):
-			if !beginAndEndTogether(all) {
-				c.refusal = olderNodeError()
-				return nil, 0
+	pauses, c.sideBySide = map[uint64]Pause{}, map[Group]bool{}
+	for group, all := range merged {
+		c.groups[group].findPaces(all, steps, uint64(maxCuts/members))
+		if slices.ContainsFunc(all, func(t track) bool { return t.counted != uint64(t.last()-t.first()) }) {
+			if beginAndEndTogether(all) {
+				continue
 			}
-		case !allSideBySide(all):
+			c.refusal = olderNodeError()
+			return nil, 0
+		}
+		for _, t := range all {
+			c.mergedPoints += t.points
+		}
+		if c.sideBySide[group] = allSideBySide(all); !c.sideBySide[group] || members <= maxRotating && mayRotate(all) {
 			for _, t := range all {
 				cut, cuts := t.cut, t.cuts
 				if t.listed {

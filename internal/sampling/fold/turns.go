@@ -1,6 +1,7 @@
 package fold
 
 import (
+	"errors"
 	"fmt"
 	"slices"
 	"strings"
@@ -14,7 +15,7 @@ import (
 // report side by side show that the tags in which they differ name devices. No points can show the opposite.
 
 // checkDevices refuses a group unless any two of its series differ in tags that are shown to name devices.
-func (c *Collector) checkDevices(g *collected) error {
+func (c *Collector) checkDevices(g *collected, sideBySide bool) error {
 	var all family
 	for _, t := range g.tracks() {
 		var doubtful bool
@@ -30,23 +31,32 @@ func (c *Collector) checkDevices(g *collected) error {
 		all = append(all, s)
 	}
 	oneBeat := all.sharesOneBeat()
-	return eachReading(all, func(changing []string, families []family) error {
+	err := eachReading(all, func(changing []string, families []family) error {
 		var sum evidence
 		var examples family
 		for _, f := range families {
 			e := weigh(f)
+			if oneBeat || f.sharesOneBeat() {
+				e.beside, e.long = 0, 0
+			} else if sideBySide {
+				e.beside = e.points
+			}
 			sum = evidence{sum.points + e.points, sum.beside + e.beside, sum.long + e.long}
-			if oneBeat || !e.showsDevices() {
+			if !e.showsDevices() {
 				examples = append(examples, slices.MaxFunc(f, bySize))
 			}
 		}
-		if sum.showsDevices() && !oneBeat {
+		if sum.showsDevices() {
 			return nil
 		}
 		labels := strings.Replace(series.Series{Device: slices.MaxFunc(examples, bySize).device}.String(), `"",`, "", 1)
-		return refuseTotal(fmt.Sprintf("%.300s and the series that differ from it only in %.100s may take turns, so they could be "+
+		return refuseTotal(fmt.Sprintf("%.300s and the series that vary from it only in %.100s may take turns, so they could be "+
 			"separate devices or one whose tags change", labels, strings.Join(changing, " and ")))
 	})
+	if sideBySide && errors.Is(err, errManyTags) {
+		return nil
+	}
+	return err
 }
 
 func olderNodeError() error {

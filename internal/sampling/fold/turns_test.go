@@ -66,6 +66,7 @@ func TestSeriesThatMayBeOneDeviceAreRefused(t *testing.T) {
 		"beside a steady device":  withModes(drawn("####  ####", "    ##", "##########")),
 		"two such devices":        withModes(drawn("##  ##  ##", "  ##  ##", "###   ###", "   ###   ###")),
 		"they overlap":            drawn("########       ########       ", "       #########      ########"),
+		"a tag that rotates":      drawn(strings.Repeat(". ", 30), strings.Repeat(" .", 30)),
 		"always apart":            drawn("#       #       #", "    #       #"),
 	} {
 		for _, spec := range lineSpecs {
@@ -77,15 +78,18 @@ func TestSeriesThatMayBeOneDeviceAreRefused(t *testing.T) {
 	}
 }
 
-func TestOneDeviceWhoseTagRotatesIsNotCountedTwice(t *testing.T) {
+func TestEventsUnderAnotherTagAreNotCountedTwice(t *testing.T) {
 	plan, _ := fold.NewPlan(&lineSpecs[0])
-	modes := withModes(drawn(strings.Repeat(". ", 30), strings.Repeat(" .", 30)))
+	modes := withModes(drawn(strings.Repeat("#", 60), " .   .. .      .  .   .         . .    .     .   . .      . "))
+	for i := range modes[1].T {
+		modes[1].T[i] += minute / 7
+	}
 	const most = 10 * 260 // hours, times the highest value
 	var broken error
 	if rows, err := fold.Local(plan, modes); err == nil && rows[0].Columns[0][0].V > most {
 		broken = fmt.Errorf("the integral is %v", rows[0].Columns[0][0].V)
 	}
-	knownbug.Expect(t, "rotating_tag_counts_twice", broken)
+	knownbug.Expect(t, "events_under_a_tag_count_twice", broken)
 }
 
 // reporters returns devices that report every minute but for some outages.

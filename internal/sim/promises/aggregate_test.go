@@ -28,11 +28,15 @@ func (r *rig) checkAggregates(m *sim.Machine, token string, raw []chart.Line) {
 
 // checkFold holds a fold to that of the raw points in one place, and reports whether it got one. Selectors must match all of them.
 func (r *rig) checkFold(m *sim.Machine, of chart.AggregateRequest, raw []chart.Line) bool {
-	var all []fold.Series
+	var all, whole []fold.Series
 	var fields, labels []string
 	value := 0.0
 	for _, line := range raw {
-		if t, v := reference.Clip(line.T, line.V, of.Start, of.End); len(t) > 0 && (of.Selectors != nil || slices.Contains(of.Exact, line.Series)) {
+		if of.Selectors == nil && !slices.Contains(of.Exact, line.Series) {
+			continue
+		}
+		whole = append(whole, fold.Series{Series: line.Series, T: line.T, V: line.V})
+		if t, v := reference.Clip(line.T, line.V, of.Start, of.End); len(t) > 0 {
 			all, fields, value = append(all, fold.Series{Series: line.Series, T: t, V: v}), append(fields, line.Series.Name), v[len(v)/2]
 		}
 	}
@@ -45,12 +49,10 @@ func (r *rig) checkFold(m *sim.Machine, of chart.AggregateRequest, raw []chart.L
 	req := fold.Request{Scope: of.Scope, Spec: awkward.Fold(r.World.Rand, of.Windows, labels, fields, value)}
 	err := r.on(m, 2*requestLimit, func(ctx context.Context, n *node.Node) error {
 		got, err := n.Query.Fold(ctx, &req)
-		plan, _ := fold.NewPlan(&req.Spec)
-		want, refusal := fold.Local(plan, all)
+		want, refusal := awkward.FoldRange(req.Spec, whole, of.Start, of.End)
 		if refusal != nil && cluster.Is(err, cluster.BadRequest) { // its series may take turns, so each is compared alone
 			req.Apart, req.By = true, nil
-			plan, _ = fold.NewPlan(&req.Spec)
-			want, _ = fold.Local(plan, all)
+			want, _ = awkward.FoldRange(req.Spec, whole, of.Start, of.End)
 			got, err = n.Query.Fold(ctx, &req)
 		}
 		if err != nil {

@@ -1,6 +1,7 @@
 package awkward
 
 import (
+	"errors"
 	"math"
 	"math/rand/v2"
 	"slices"
@@ -8,6 +9,7 @@ import (
 	"github.com/shardline/shardline/internal/model/chart"
 	"github.com/shardline/shardline/internal/model/formula"
 	"github.com/shardline/shardline/internal/sampling/fold"
+	"github.com/shardline/shardline/internal/sampling/reference"
 )
 
 // Fold returns reducers that go together, a grouping by some of the labels, and perhaps a condition that compares some of the
@@ -51,4 +53,33 @@ func SameRows(a, b []fold.Row) bool {
 			})
 		})
 	})
+}
+
+// FoldRange folds a range of whole series in one place. As in a cluster, their other points may settle a fold.Doubt.
+func FoldRange(spec fold.Spec, all []fold.Series, start, end int64) ([]fold.Row, error) {
+	within := func(spec fold.Spec, start, end int64) ([]fold.Row, error) {
+		plan, err := fold.NewPlan(&spec)
+		if err != nil {
+			return nil, err
+		}
+		clipped := slices.Clone(all)
+		for i, s := range all {
+			clipped[i].T, clipped[i].V = reference.Clip(s.T, s.V, start, end)
+		}
+		return fold.Local(plan, clipped)
+	}
+	rows, err := within(spec, start, end)
+	doubt, doubted := errors.AsType[*fold.Doubt](err)
+	if !doubted {
+		return rows, err
+	}
+	err = doubt.Settle(start, end, func(start, end int64) error {
+		_, err := within(spec.Judging(), start, end)
+		return err
+	})
+	if err != nil {
+		return nil, err
+	}
+	spec.Separate = true
+	return within(spec, start, end)
 }

@@ -2,7 +2,7 @@
 import assert from "node:assert/strict";
 import { after, before } from "node:test";
 import type { Browser, Page } from "playwright-core";
-import { cost, downloadCSV, inked, pageTests, repeat, second, shows, visit } from "./driver";
+import { cost, downloadCSV, expectBug, inked, pageTests, repeat, second, shows, visit } from "./driver";
 import { type Cluster, startBrowser, startCluster, write } from "./rig";
 
 let browser: Browser;
@@ -104,6 +104,14 @@ pageTest("a dead sensor ends a formula, while a mode goes on holding", async (pa
 pageTest("a sensor that slows down is not taken for dead", async (page) => {
   await open(page, "slows", 0, 14_400, { formula: RISE.formula });
   assert.match(await cost(page), /· 199 raw/);
+});
+
+pageTest("a setpoint that was ramped goes on holding", async (page) => {
+  await write(cluster, [...day("ramped", 1), ...repeat(10, (i) => at("ramped", i, `cap=${2000 - 10 * i}`))]);
+  await open(page, "ramped", 0, 1440, { formula: "bearing / cap", hold: "cap = none" });
+  assert.match(await cost(page), /· 1,440 raw/);
+  await open(page, "ramped", 0, 1440, { formula: "bearing / cap" });
+  expectBug("ramped_setpoint_passes_for_dead", /· 14 raw/.test(await cost(page)));
 });
 
 pageTest("a dead anemometer feeds no curve, and the legend is of the points in its bins", async (page) => {

@@ -1,0 +1,14 @@
+# One device that is in two series at once counts as two
+
+State: open
+
+**Found by** the random fleets that tested the fix of [seldom_on_device_counts_twice](seldom_on_device_counts_twice.md).
+
+**How it showed.** A device sends a field at a steady pace, and also at events, under another tag. Its merged `integral` is too high, with no error.
+So is that of a tag that rotates at uneven steps, or among over 32,768 series. In a range of about ten points, a tag that changes at random did it in 2 trials of 100.
+
+**Cause.** Series that [report side by side](../series-that-take-turns.md) are added up.
+
+**Fix.** None is possible from the points, which are those of a steady device beside one that reports on change. A farm of such devices must get its total. [Even rotation](rotating_tag_counts_twice.md) is refused.
+
+**Tests.** `TestEventsUnderAnotherTagAreNotCountedTwice` is expected to fail.
