@@ -22,7 +22,7 @@ func (d *describer) listDeleteIDs() error {
 	return err
 }
 
-func (s *Service) restoreDeleteIDs(ctx context.Context, image *archive.Image) error {
+func claimsOf(image *archive.Image) []state.DeleteID {
 	ids := make([]state.DeleteID, len(image.DeleteIDs))
 	for i, one := range image.DeleteIDs {
 		ids[i] = state.DeleteID{
@@ -32,7 +32,11 @@ func (s *Service) restoreDeleteIDs(ctx context.Context, image *archive.Image) er
 			ids[i].Finished = 1 // the group puts its own index here
 		}
 	}
-	if err := s.Leaders.AdoptDeleteIDs(ctx, ids); err != nil {
+	return ids
+}
+
+func (s *Service) restoreDeleteIDs(ctx context.Context, image *archive.Image) error {
+	if err := s.Leaders.AdoptDeleteIDs(ctx, claimsOf(image)); err != nil {
 		return err
 	}
 	return s.Leaders.AdoptSpentIDs(ctx, image.SpentIDs)

@@ -37,8 +37,7 @@ type follower struct {
 	settleTries int             // of a promotion
 	done        uint64          // the number of a catalogue that had nothing more to copy
 	doneTill    time.Duration
-	adopted     map[archive.DeleteID]bool
-	adoptedOf   map[cluster.GroupID]uint64 // the last archive.Group.IDsChecksum
+	extras      []*extra // by group, those whose IDs of deletes the cluster last got
 }
 
 // Follow does a standby's work whenever this node leads the first group, and ends stale lockouts, until ctx ends.
@@ -57,7 +56,7 @@ func (s *Service) Follow(ctx context.Context) {
 			continue
 		}
 		if !sameOrders(sb, &known) {
-			f, known, due = &follower{Service: s, damaged: map[string]bool{}, adopted: map[archive.DeleteID]bool{}, adoptedOf: map[cluster.GroupID]uint64{}}, *sb, 0
+			f, known, due = &follower{Service: s, damaged: map[string]bool{}}, *sb, 0
 		}
 		if s.Runtime.Now() < due {
 			continue

@@ -2,6 +2,7 @@ package backup
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"slices"
 
@@ -29,56 +30,74 @@ func (f *follower) settleShown(ctx context.Context, a *action, sb *cluster.Stand
 
 // settle copies what a backup has beside points. It comes after the round, as no retreat could undo it.
 func (f *follower) settle(ctx context.Context, a *action, b *archive.Backup, tokens bool) error {
-	var damage error
-	owners := b.Homes().First // no other group has IDs of deletes
-	for g := range cluster.GroupID(owners) {
-		ids := b.Groups[g].IDsChecksum
-		if g != registry.Group && ids != 0 && f.adoptedOf[g] == ids {
-			continue
-		}
-		image, err := archive.ReadImage(ctx, a.store, b.Image(g), b.Shape(g))
-		if archive.IsDamage(err) { // the others still count
-			damage = err
-			continue
-		} else if err != nil {
-			return err
-		}
-		limited, cancel := f.Runtime.WithTimeout(ctx, patience)
-		err = f.adoptNewIDs(limited, image)
-		if err == nil && g == registry.Group {
-			err = f.mirrorRegistry(limited, b.ID, image.Registry, tokens)
-		}
-		if cancel(); err != nil {
-			return err
-		}
-		f.adoptedOf[g] = ids
-	}
-	if damage != nil {
+	extras, damage := f.readExtras(ctx, a, b)
+	if damage != nil && !archive.IsDamage(damage) { // beside a damaged image, the others still count
 		return damage
 	}
+	limited, cancel := f.Runtime.WithTimeout(ctx, patience)
+	defer cancel()
 	sb := f.Control.Topology().Standby
-	if sb == nil {
+	if sb == nil || sb.Shown.Backup != b.ID {
 		return errOvertaken
 	}
-	_, err := f.editStandby(ctx, sb, func(_ *cluster.Topology, next *cluster.Standby) {
+	err := f.mirrorIDs(limited, sb, extras, damage == nil)
+	if first := extras[registry.Group]; err == nil && first != nil {
+		err = f.mirrorRegistry(limited, b.ID, first.image.Registry, tokens)
+	}
+	if err := cmp.Or(err, damage); err != nil {
+		return err
+	}
+	_, err = f.editStandby(ctx, sb, func(_ *cluster.Topology, next *cluster.Standby) {
 		next.Settled = next.Shown.Backup == b.ID && next.Tokens == tokens
 	})
 	return err
 }
 
-func (f *follower) adoptNewIDs(ctx context.Context, image *archive.Image) error {
-	image.DeleteIDs = slices.DeleteFunc(image.DeleteIDs, func(id archive.DeleteID) bool { return f.adopted[id] })
-	image.SpentIDs = slices.DeleteFunc(image.SpentIDs, func(high uint64) bool { return f.adopted[archive.DeleteID{High: high}] })
-	if err := f.restoreDeleteIDs(ctx, image); err != nil {
-		return err
+// extra is what one group of a backup has beside points.
+type extra struct {
+	image    archive.Image
+	checksum uint64 // the archive.Group.IDsChecksum
+}
+
+// readExtras returns those of the groups that can have any, with nil for each whose image is damaged.
+func (f *follower) readExtras(ctx context.Context, a *action, b *archive.Backup) (extras []*extra, damage error) {
+	extras = make([]*extra, b.Homes().First)
+	copy(extras, f.extras)
+	for i, known := range extras {
+		g, sum := cluster.GroupID(i), b.Groups[i].IDsChecksum
+		if g != registry.Group && sum != 0 && known != nil && known.checksum == sum {
+			continue
+		}
+		switch image, err := archive.ReadImage(ctx, a.store, b.Image(g), b.Shape(g)); {
+		case archive.IsDamage(err):
+			extras[g], damage = nil, err
+		case err != nil:
+			return nil, err
+		default:
+			extras[g] = &extra{archive.Image{DeleteIDs: image.DeleteIDs, SpentIDs: image.SpentIDs, Registry: image.Registry}, sum}
+		}
 	}
-	for _, id := range image.DeleteIDs {
-		f.adopted[id] = true
+	return extras, damage
+}
+
+// mirrorIDs gives the cluster the IDs of a backup's deletes. If those are all, it takes any others away.
+func (f *follower) mirrorIDs(ctx context.Context, sb *cluster.Standby, extras []*extra, areAll bool) (err error) {
+	exactly := areAll && f.Control.Topology().Has(cluster.Release61)
+	var due archive.Image
+	for _, e := range extras {
+		if e != nil && (exactly || !slices.Contains(f.extras, e)) {
+			due.DeleteIDs, due.SpentIDs = append(due.DeleteIDs, e.image.DeleteIDs...), append(due.SpentIDs, e.image.SpentIDs...)
+		}
 	}
-	for _, high := range image.SpentIDs {
-		f.adopted[archive.DeleteID{High: high}] = true
+	if exactly {
+		err = f.Leaders.MirrorDeleteIDs(ctx, sb, claimsOf(&due), due.SpentIDs)
+	} else {
+		err = f.restoreDeleteIDs(ctx, &due)
 	}
-	return nil
+	if f.extras = extras; err != nil {
+		f.extras = nil
+	}
+	return err
 }
 
 func (f *follower) mirrorRegistry(ctx context.Context, backup string, tables [][]registry.Item, tokens bool) error {

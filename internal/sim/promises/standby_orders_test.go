@@ -2,15 +2,14 @@ package promises
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"strings"
-	"sync/atomic"
 	"testing"
 	"time"
 
 	"github.com/shardline/shardline/internal/api/admin"
 	"github.com/shardline/shardline/internal/backup/archive"
-	"github.com/shardline/shardline/internal/base/knownbug"
 	"github.com/shardline/shardline/internal/model/backups"
 	"github.com/shardline/shardline/internal/model/chart"
 	"github.com/shardline/shardline/internal/model/cluster"
@@ -236,7 +235,6 @@ func TestReadsThatHangHoldNoPromotionUpForLong(t *testing.T) {
 }
 
 func TestAStandbyThatIsSentBackForgetsLaterDeletes(t *testing.T) {
-	var left atomic.Int64
 	wrong := chart.Deletion{Selectors: []string{"power"}, ID: "wrong"}
 	following(t, 1, func(h *storeHistory, r *rig) {
 		h.addOne(r)
@@ -251,13 +249,27 @@ func TestAStandbyThatIsSentBackForgetsLaterDeletes(t *testing.T) {
 		s.order(admin.StandbyChange{From: backupPlace.URL, Overwrite: true})
 		s.awaitNewest()
 		s.promote()
-		if _, err := s.deleteVia(s.Any(), wrong); err == nil {
-			left.Store(s.countVia(s.Any()))
+		_, err := s.deleteVia(s.Any(), wrong)
+		if s.Must(err); s.countVia(s.Any()) > 0 {
+			s.Must(errors.New("a confirmed delete has left points"))
 		}
 	})
-	var broken error
-	if left.Load() > 0 {
-		broken = fmt.Errorf("a confirmed delete has left %d points", left.Load())
-	}
-	knownbug.Expect(t, "overwrite_keeps_later_delete_ids", broken)
+}
+
+func TestAClusterThatIsOverwrittenForgetsItsOwnDeletes(t *testing.T) {
+	own := chart.Deletion{Selectors: []string{"power"}, ID: "own"}
+	following(t, 1, func(h *storeHistory, r *rig) { h.addOne(r) }, func(s *secondSite) {
+		s.playBack()
+		for range 2 {
+			s.order(admin.StandbyChange{From: backupPlace.URL, Overwrite: true})
+			s.awaitNewest()
+			s.promote()
+			before := s.countVia(s.Any())
+			_, err := s.deleteVia(s.Any(), own)
+			s.Must(err)
+			if left := s.countVia(s.Any()); before == 0 || left > 0 {
+				s.Must(fmt.Errorf("a confirmed delete has left %d of %d points", left, before))
+			}
+		}
+	})
 }

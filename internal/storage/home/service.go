@@ -150,6 +150,7 @@ func New(cfg Config) *Service {
 	StageMethod.Handle(cfg.Net, s.serveStage)
 	ReplaceMethod.Handle(cfg.Net, s.serveReplace)
 	leaders.ClaimMethod.Handle(cfg.Net, s.serveClaim)
+	leaders.MirrorMethod.Handle(cfg.Net, s.serveMirror)
 	leaders.PutMethod.Handle(cfg.Net, s.servePut)
 	leaders.ScanMethod.Handle(cfg.Net, s.serveScan)
 	leaders.FenceMethod.Handle(cfg.Net, s.serveFence)

@@ -10,7 +10,8 @@ import (
 	"github.com/shardline/shardline/internal/storage/state"
 )
 
-const idsPerEntry = 4096
+// IDsPerEntry bounds an entry that brings IDs of deletes.
+const IDsPerEntry = 4096
 
 // DeleteID is what the cluster remembers of a delete that had an ID.
 type DeleteID = state.DeleteID
@@ -51,6 +52,24 @@ func (c *Client) AdoptSpentIDs(ctx context.Context, ids []uint64) error {
 	})
 }
 
+// MirrorDeleteIDs leaves a standby with just the IDs of the backup that it shows. It needs cluster.Release61.
+func (c *Client) MirrorDeleteIDs(ctx context.Context, sb *cluster.Standby, ids []DeleteID, spent []uint64) error {
+	idsOf, spentOf := map[cluster.GroupID][]DeleteID{}, map[cluster.GroupID][]uint64{}
+	for _, d := range ids {
+		owner := c.ownerOf(d.ID)
+		idsOf[owner] = append(idsOf[owner], d)
+	}
+	for _, high := range spent {
+		owner := c.ownerOf(state.WriteID{High: high})
+		spentOf[owner] = append(spentOf[owner], high)
+	}
+	return c.inEveryGroup(ctx, func(group cluster.GroupID, _ uint64) error {
+		wanted := ClaimRequest{Group: group, IDs: idsOf[group], Spent: spentOf[group]}
+		_, err := route.Call(ctx, c.Router, group, MirrorMethod, &MirrorRequest{wanted, sb.Epoch, sb.Round == nil})
+		return err
+	})
+}
+
 // eachBatch divides IDs into the entries of their owners, and keeps their order.
 func eachBatch[ID any](ids []ID, ownerOf func(ID) cluster.GroupID, send func(cluster.GroupID, []ID) error) error {
 	byOwner := map[cluster.GroupID][]ID{}
@@ -59,7 +78,7 @@ func eachBatch[ID any](ids []ID, ownerOf func(ID) cluster.GroupID, send func(clu
 		byOwner[owner] = append(byOwner[owner], id)
 	}
 	for _, owner := range slices.Sorted(maps.Keys(byOwner)) {
-		for some := range slices.Chunk(byOwner[owner], idsPerEntry) {
+		for some := range slices.Chunk(byOwner[owner], IDsPerEntry) {
 			if err := send(owner, some); err != nil {
 				return err
 			}

@@ -9,7 +9,7 @@ import (
 )
 
 //go:generate go tool msgp -file messages.go -o messages_gen.go -io=false -tests=false
-//msgp:vartuple Summary Question DeleteRequest DeleteReply ClaimRequest FenceRequest FenceReply Erasing
+//msgp:vartuple Summary Question DeleteRequest DeleteReply ClaimRequest MirrorRequest FenceRequest FenceReply Erasing
 //msgp:replace cluster.Version with:uint16
 //msgp:replace cluster.NodeID with:uint32
 //msgp:replace cluster.GroupID with:uint32
@@ -21,6 +21,7 @@ var (
 	RetentionMethod = rpc.NewMethod[Question, rpc.Empty]("home.Retention")
 	DeleteMethod    = rpc.NewMethod[DeleteRequest, DeleteReply]("home.Delete")
 	ClaimMethod     = rpc.NewMethod[ClaimRequest, state.DeleteID]("home.Claim")
+	MirrorMethod    = rpc.NewMethod[MirrorRequest, rpc.Empty]("home.MirrorIDs")
 	FenceMethod     = rpc.NewMethod[FenceRequest, FenceReply]("home.Fence")
 	PositionMethod  = rpc.NewMethod[Question, cluster.Position]("home.Position")
 	SummaryMethod   = rpc.NewMethod[Question, Summary]("home.Summary")
@@ -83,6 +84,13 @@ type DeleteReply struct {
 	Devices, DevicesLeft int // that this call has passed, and has not
 	Position             cluster.Position
 	Narrowed             bool // the leader has heeded DeleteRequest.Narrowing, which release 0.5.0 checks
+}
+
+// MirrorRequest brings a standby's group all the IDs that it is to own. See state.MirrorIDs.
+type MirrorRequest struct {
+	Wanted ClaimRequest
+	Epoch  uint64
+	Ended  bool
 }
 
 // ClaimRequest brings IDs of deletes to the group that owns them.

@@ -126,7 +126,11 @@ type Tidy struct {
 
 // Retain sets the retention rules. The first that matches a series decides. Expired points never return, but once
 // a rule is relaxed their times can be written again.
-type Retain struct{ Rules []Rule }
+type Retain struct {
+	Rules []Rule
+	// Noted has the group note if it may have opened such times. It needs cluster.Release61.
+	Noted bool
+}
 
 // Expire is the Retain of releases up to 0.2.0, after which a series went on refusing all that had ever expired.
 type Expire struct{ Rules []Rule }
@@ -337,6 +341,8 @@ func decodeEntry(data []byte) (e Entry, rest []byte, err error) {
 		e = new(Claim)
 	case kindRetract:
 		e = new(Retract)
+	case kindMirrorIDs:
+		e = new(MirrorIDs)
 	case kindFence:
 		e = new(Fence)
 	case kindBar:

@@ -26,6 +26,22 @@ func (s *State) spend(more []uint64) {
 	s.index.bytes += spentBytes * int64(len(more))
 }
 
+// unspend drops some spent IDs, which ascend.
+func (s *State) unspend(gone []uint64) {
+	left := s.deleteIDs.spentBeyond(&deleteIDs{spent: gone})
+	s.index.bytes -= spentBytes * int64(len(s.deleteIDs.spent)-len(left))
+	s.deleteIDs.spent = left
+}
+
+func (ids *deleteIDs) spentBeyond(other *deleteIDs) (more []uint64) {
+	for _, high := range ids.spent {
+		if !other.isSpent(WriteID{High: high}) {
+			more = append(more, high)
+		}
+	}
+	return more
+}
+
 // SpentIDs returns the WriteID.High of each spent ID, in ascending order.
 func (s *State) SpentIDs() []uint64 {
 	s.mu.RLock()

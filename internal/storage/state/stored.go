@@ -57,6 +57,10 @@ type Counters struct {
 	Dropped uint64 `msg:",omitempty"` // the highest Until of the slices that have been forgotten since the first copy
 
 	LastOffload uint64 `msg:",omitempty"` // the last entry that moved a slice to a store, or from one
+
+	MirroredTurn uint64 `msg:",omitempty"` // puts the MirrorIDs of different backups in order
+	LastReopen   uint64 `msg:",omitempty"` // the last Retain that noted that expired times may be open again
+	ReopenedTo   int64  `msg:",omitempty"` // all such times are before this
 }
 
 // Adoption is how far the latest restore has come.

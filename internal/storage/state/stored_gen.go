@@ -369,8 +369,8 @@ func (z *Buried) Msgsize() (s int) {
 func (z *Counters) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// check for omitted fields
-	zb0001Len := uint32(38)
-	var zb0001Mask uint64 /* 38 bits */
+	zb0001Len := uint32(41)
+	var zb0001Mask uint64 /* 41 bits */
 	_ = zb0001Mask
 	if z.Round == 0 {
 		zb0001Len--
@@ -435,6 +435,18 @@ func (z *Counters) MarshalMsg(b []byte) (o []byte, err error) {
 	if z.LastOffload == 0 {
 		zb0001Len--
 		zb0001Mask |= 0x2000000000
+	}
+	if z.MirroredTurn == 0 {
+		zb0001Len--
+		zb0001Mask |= 0x4000000000
+	}
+	if z.LastReopen == 0 {
+		zb0001Len--
+		zb0001Mask |= 0x8000000000
+	}
+	if z.ReopenedTo == 0 {
+		zb0001Len--
+		zb0001Mask |= 0x10000000000
 	}
 	// variable map header, size zb0001Len
 	o = msgp.AppendMapHeader(o, zb0001Len)
@@ -590,6 +602,21 @@ func (z *Counters) MarshalMsg(b []byte) (o []byte, err error) {
 			// string "LastOffload"
 			o = append(o, 0xab, 0x4c, 0x61, 0x73, 0x74, 0x4f, 0x66, 0x66, 0x6c, 0x6f, 0x61, 0x64)
 			o = msgp.AppendUint64(o, z.LastOffload)
+		}
+		if (zb0001Mask & 0x4000000000) == 0 { // if not omitted
+			// string "MirroredTurn"
+			o = append(o, 0xac, 0x4d, 0x69, 0x72, 0x72, 0x6f, 0x72, 0x65, 0x64, 0x54, 0x75, 0x72, 0x6e)
+			o = msgp.AppendUint64(o, z.MirroredTurn)
+		}
+		if (zb0001Mask & 0x8000000000) == 0 { // if not omitted
+			// string "LastReopen"
+			o = append(o, 0xaa, 0x4c, 0x61, 0x73, 0x74, 0x52, 0x65, 0x6f, 0x70, 0x65, 0x6e)
+			o = msgp.AppendUint64(o, z.LastReopen)
+		}
+		if (zb0001Mask & 0x10000000000) == 0 { // if not omitted
+			// string "ReopenedTo"
+			o = append(o, 0xaa, 0x52, 0x65, 0x6f, 0x70, 0x65, 0x6e, 0x65, 0x64, 0x54, 0x6f)
+			o = msgp.AppendInt64(o, z.ReopenedTo)
 		}
 	}
 	return
@@ -875,6 +902,24 @@ func (z *Counters) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				err = msgp.WrapError(err, "LastOffload")
 				return
 			}
+		case "MirroredTurn":
+			z.MirroredTurn, bts, err = msgp.ReadUint64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "MirroredTurn")
+				return
+			}
+		case "LastReopen":
+			z.LastReopen, bts, err = msgp.ReadUint64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "LastReopen")
+				return
+			}
+		case "ReopenedTo":
+			z.ReopenedTo, bts, err = msgp.ReadInt64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "ReopenedTo")
+				return
+			}
 		default:
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -889,7 +934,7 @@ func (z *Counters) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Counters) Msgsize() (s int) {
-	s = 3 + 8 + msgp.Uint64Size + 5 + msgp.Uint64Size + 6 + msgp.Uint64Size + 11 + msgp.Uint64Size + 10 + msgp.Uint64Size + 9 + msgp.Uint64Size + 11 + msgp.Uint64Size + 12 + msgp.Uint64Size + 11 + msgp.Uint64Size + 11 + msgp.Uint64Size + 8 + msgp.Int64Size + 11 + msgp.Uint64Size + 13 + msgp.Uint64Size + 14 + msgp.Uint64Size + 11 + msgp.Int64Size + 11 + msgp.Int64Size + 10 + msgp.Int64Size + 11 + msgp.Int64Size + 9 + 1 + msgp.Uint64Size + msgp.Uint32Size + msgp.Uint32Size + 12 + msgp.Uint64Size + 10 + msgp.Uint64Size + 8 + msgp.IntSize + 6 + msgp.Uint64Size + 7 + msgp.BoolSize + 12 + msgp.Uint64Size + 11 + msgp.Uint64Size + 7 + msgp.Uint64Size + 7 + msgp.Uint64Size + 13 + msgp.Uint64Size + 8 + msgp.Uint64Size + 11 + msgp.BoolSize + 13 + msgp.BoolSize + 11 + msgp.Uint64Size + 13 + msgp.Uint64Size + 12 + msgp.Uint64Size + 7 + msgp.Uint64Size + 8 + msgp.Uint64Size + 12 + msgp.Uint64Size
+	s = 3 + 8 + msgp.Uint64Size + 5 + msgp.Uint64Size + 6 + msgp.Uint64Size + 11 + msgp.Uint64Size + 10 + msgp.Uint64Size + 9 + msgp.Uint64Size + 11 + msgp.Uint64Size + 12 + msgp.Uint64Size + 11 + msgp.Uint64Size + 11 + msgp.Uint64Size + 8 + msgp.Int64Size + 11 + msgp.Uint64Size + 13 + msgp.Uint64Size + 14 + msgp.Uint64Size + 11 + msgp.Int64Size + 11 + msgp.Int64Size + 10 + msgp.Int64Size + 11 + msgp.Int64Size + 9 + 1 + msgp.Uint64Size + msgp.Uint32Size + msgp.Uint32Size + 12 + msgp.Uint64Size + 10 + msgp.Uint64Size + 8 + msgp.IntSize + 6 + msgp.Uint64Size + 7 + msgp.BoolSize + 12 + msgp.Uint64Size + 11 + msgp.Uint64Size + 7 + msgp.Uint64Size + 7 + msgp.Uint64Size + 13 + msgp.Uint64Size + 8 + msgp.Uint64Size + 11 + msgp.BoolSize + 13 + msgp.BoolSize + 11 + msgp.Uint64Size + 13 + msgp.Uint64Size + 12 + msgp.Uint64Size + 7 + msgp.Uint64Size + 8 + msgp.Uint64Size + 12 + msgp.Uint64Size + 13 + msgp.Uint64Size + 11 + msgp.Uint64Size + 11 + msgp.Int64Size
 	return
 }
 
