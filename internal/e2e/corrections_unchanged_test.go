@@ -41,3 +41,14 @@ func TestALateErasureSparesWhatARenameHasMovedBack(t *testing.T) {
 	stored.rename("south", "north")
 	s.wantStored("", stored)
 }
+
+func TestAReplacementFromASnapshotBringsNoExpiredPointBack(t *testing.T) {
+	t.Parallel()
+	s, stored := newSite(t, 1), plainStore{}
+	must(s.client.Write(t.Context(), []byte(stored.put("m,site=north,turbine=T1 power", correctedFrom, "1.5")), client.WriteOptions{}))
+	snapshot := s.wantStored("", stored)
+	s.shardline("admin", "retention", "--keep", "1d", "--yes")
+	s.shardline("admin", "retention", "--keep", "forever")
+	s.wantClash(&client.Replacement{Points: []client.Points{{Series: northernPower, T: []int64{correctedFrom}, V: []float64{1.5}}}, UnchangedSince: snapshot})
+	s.wantStored("", plainStore{})
+}

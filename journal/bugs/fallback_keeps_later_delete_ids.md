@@ -15,4 +15,4 @@ Covers: fallback_keeps_later_delete_ids
 
 **Cost.** None.
 
-**What went wrong.** A leader of release 0.6.0 still adopts them. A standby that `--overwrite` sends back also keeps the IDs that it has, since none can be taken back.
+**What went wrong.** A leader of release 0.6.0 still adopts them. A standby that was [sent back](overwrite_keeps_later_delete_ids.md) needed a fix of its own.

@@ -51,7 +51,6 @@ The checker expects a merged `time_weighted_mean` of its devices, which is now [
 
 - A replacement whose gateway restarted beside a seal failed once in three runs after its fix. Only the last line of its error was kept.
 - The page always sends `holds`, which a node of 0.6.0 behind the same balancer should refuse.
-- By reading, `unchanged_since` can bring expired points back after retention is relaxed.
 - After an override, a repeated delete's ID gave other counts. Two runs with overrides reached no verdict.
 - Under `up`, a paused node vanished while it was stopped, several times. That may be [k15](../bugs/k15_restarted_node_ends.md), and `Pdeathsig` is suspected.
 - At cluster version 5, if all upgraded nodes fail just as `standby follow` begins, writes get 503 until one returns.

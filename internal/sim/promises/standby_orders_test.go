@@ -2,8 +2,6 @@ package promises
 
 import (
 	"context"
-	"errors"
-	"fmt"
 	"strings"
 	"testing"
 	"time"
@@ -251,7 +249,7 @@ func TestAStandbyThatIsSentBackForgetsLaterDeletes(t *testing.T) {
 		s.promote()
 		_, err := s.deleteVia(s.Any(), wrong)
 		if s.Must(err); s.countVia(s.Any()) > 0 {
-			s.Must(errors.New("a confirmed delete has left points"))
+			s.World.Failf("a confirmed delete has left points")
 		}
 	})
 }
@@ -268,7 +266,7 @@ func TestAClusterThatIsOverwrittenForgetsItsOwnDeletes(t *testing.T) {
 			_, err := s.deleteVia(s.Any(), own)
 			s.Must(err)
 			if left := s.countVia(s.Any()); before == 0 || left > 0 {
-				s.Must(fmt.Errorf("a confirmed delete has left %d of %d points", left, before))
+				s.World.Failf("a confirmed delete has left %d of %d points", left, before)
 			}
 		}
 	})

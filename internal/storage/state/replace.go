@@ -81,8 +81,12 @@ func (s *State) mayHaveGained(span Replaced, since uint64) bool {
 	return r != nil && (r.head.Holds(span.First, span.Last, since, math.MaxUint64) || s.overlapsAdded(r, span.First, span.Last, since))
 }
 
-// mayHaveErased holds after any delete in the group, if the tombstones of that time may be gone.
+// mayHaveErased holds after any delete in the group, if the tombstones of that time may be gone. Points that have
+// expired count only once their times are open again, since until then no file brings them back.
 func (s *State) mayHaveErased(span Replaced, since uint64) bool {
+	if s.LastReopen > since && span.First < s.ReopenedTo {
+		return true
+	}
 	r := s.index.find(span.Series)
 	return s.LastDelete > since && (s.Floor > since || r != nil && slices.ContainsFunc(r.tombstones, func(t Tombstone) bool {
 		return t.Index > since && t.First <= span.Last && span.First <= t.Last

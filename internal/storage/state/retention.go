@@ -70,7 +70,29 @@ func (s *State) applyRules(r *record) {
 	r.keepFrom = s.rules.openFrom(r.rule)
 }
 
-func (e *Retain) apply(s *State, _ []byte) *Result { return s.retain(e.Rules, true) }
+func (e *Retain) apply(s *State, _ []byte) *Result {
+	old, closedTo := s.rules, s.latestCutoff
+	result := s.retain(e.Rules, true)
+	if e.Noted && (s.LastErasure == s.Applied || s.rules.mayReopen(old)) { // a series that has expired whole may be gone
+		if s.LastReopen != 0 {
+			closedTo = max(closedTo, s.ReopenedTo)
+		}
+		s.LastReopen, s.ReopenedTo = s.Applied, closedTo
+	}
+	return result
+}
+
+// mayReopen reports whether the rules may take a point of some series that older ones refused.
+func (rs rules) mayReopen(old rules) bool {
+	common := rs.common(old)
+	for place := range uint16(len(old)) {
+		if closed := old.openFrom(place); closed > math.MinInt64 && (int(place) >= common || rs.openFrom(place) < closed) {
+			return true
+		}
+	}
+	return false
+}
+
 func (e *Expire) apply(s *State, _ []byte) *Result { return s.retain(e.Rules, false) }
 
 // retain moves each series' cut-off to its rule's. Where that is earlier, a tombstone keeps the expired points gone.
