@@ -288,7 +288,10 @@ func (f *follower) take(ctx context.Context, a *action, sb *cluster.Standby, c *
 		return err
 	}
 	a.ticket.KnownKey = archive.BackupKey(id)
-	if sb.Shown.Backup == "" && sb.Round == nil {
+	if sb.Shown.Backup == "" {
+		err = f.adoptAhead(ctx, a, sb, b)
+	}
+	if err == nil && sb.Shown.Backup == "" && sb.Round == nil {
 		err = f.seed(ctx, a, id)
 	}
 	if began := f.Runtime.Now(); err == nil && !shown {

@@ -53,6 +53,18 @@ func (f *follower) settle(ctx context.Context, a *action, b *archive.Backup, tok
 	return err
 }
 
+// adoptAhead adds the IDs of a backup's deletes before any of its points, which a promotion may keep though the backup is
+// never shown. If the standby falls back to an earlier backup, settle takes them away again.
+func (f *follower) adoptAhead(ctx context.Context, a *action, sb *cluster.Standby, b *archive.Backup) error {
+	extras, err := f.readExtras(ctx, a, b)
+	if err != nil && !archive.IsDamage(err) {
+		return err
+	}
+	limited, cancel := f.Runtime.WithTimeout(ctx, patience)
+	defer cancel()
+	return f.mirrorIDs(limited, sb, extras, false)
+}
+
 // extra is what one group of a backup has beside points.
 type extra struct {
 	image    archive.Image

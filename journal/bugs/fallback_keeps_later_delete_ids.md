@@ -9,10 +9,10 @@ Covers: fallback_keeps_later_delete_ids
 
 **Cause.** Its first restore had adopted the damaged backup's IDs of deletes. Falling back was new.
 
-**Fix.** That restore adopts none. They come once a backup is shown.
+**Fix.** Once a backup is shown, the IDs [become just its own](overwrite_keeps_later_delete_ids.md).
 
-**Tests.** `TestAStandbyKeepsNoIDsOfDeletesFromABackupThatItPassedOver`, under `standby-seed-ids`.
+**Tests.** `TestAStandbyKeepsNoIDsOfDeletesFromABackupThatItPassedOver`.
 
-**Cost.** None.
+**Cost.** It waits for cluster version 6.
 
-**What went wrong.** A leader of release 0.6.0 still adopts them. A standby that was [sent back](overwrite_keeps_later_delete_ids.md) needed a fix of its own.
+**What went wrong.** The first fix had that restore adopt none, which [lost corrections](as_is_promotion_lacks_delete_ids.md).

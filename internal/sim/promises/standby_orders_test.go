@@ -199,6 +199,27 @@ func TestAStandbyKeepsNoIDsOfDeletesFromABackupThatItPassedOver(t *testing.T) {
 	})
 }
 
+func TestAPromotionAsIsHasTheIDsOfTheBackupThatItKeepsAPartOf(t *testing.T) {
+	wrong := chart.Deletion{Selectors: []string{"power"}, ID: "wrong"}
+	besideAStore(t, 2, 0, func(h *storeHistory, r *rig) {
+		_, err := r.deleteVia(r.Any(), wrong)
+		r.Must(err)
+		h.addTwice(r)
+		delete((*h)[1].files, h.ownObject(1, ".slice"))
+		delete((*h)[1].files, strings.Replace(h.ownObject(1, ".json"), (*h)[1].made.ID, (*h)[0].made.ID, 1))
+	}, func(s *secondSite) {
+		s.putStore(s.past[1].files)
+		s.Must(s.followVia(s.Any()))
+		s.Sleep(10 * time.Second)
+		s.order(admin.StandbyChange{Promote: "as_is"})
+		s.Sleep(10 * time.Second)
+		before := s.countVia(s.Any())
+		if _, err := s.deleteVia(s.Any(), wrong); err != nil || before == 0 || s.countVia(s.Any()) != before {
+			s.World.Failf("a repeated delete got %v, and has left %d of %d points", err, s.countVia(s.Any()), before)
+		}
+	})
+}
+
 func TestAPromotionNamesTheBackupOfASourceThatWasPutBack(t *testing.T) {
 	following(t, 1, (*storeHistory).addTwice, func(s *secondSite) {
 		files, name := s.past[1].files, s.past.ownObject(1, ".json")
