@@ -29,6 +29,7 @@ type importCommand struct {
 	DryRun       bool   `help:"Check the file and say what would be stored, without a cluster."`
 	Replace      bool   `env:"-" help:"Put each series in place of the stored points from its first time in the file to its last. It needs the admin token."`
 	Yes          bool   `env:"-" help:"With --replace: go ahead. Without this the stored points are only counted."`
+	AcrossGaps   bool   `env:"-" help:"With --replace: also delete the stored points up to a time that lies far from the others, which could be a slip."`
 	Mapping      string `type:"existingfile" env:"-" placeholder:"FILE" help:"Read the files as this mapping says, and guess nothing."`
 	PrintMapping bool   `env:"-" help:"Check one file without a cluster, and print its mapping as JSON, to edit and pass to --mapping."`
 	Format       string `enum:",csv,xlsx,line-protocol,parquet,arrow" default:"" env:"-" help:"csv, xlsx, line-protocol, parquet or arrow (default: from the content)."`
@@ -103,9 +104,11 @@ func (c *importCommand) options() (guess.Options, error) {
 
 // stated returns all that the flags say about each file.
 func (c *importCommand) stated() (f importer.File, err error) {
-	f = importer.File{Stdin: os.Stdin, Database: c.DB, Replace: c.Replace, Confirmed: c.Yes}
+	f = importer.File{Stdin: os.Stdin, Database: c.DB, Replace: c.Replace, Confirmed: c.Yes, AcrossGaps: c.AcrossGaps}
 	if c.Yes && !c.Replace {
 		return f, errors.New("--yes confirms --replace, which is missing")
+	} else if c.AcrossGaps && !c.Replace {
+		return f, errors.New("--across-gaps applies to --replace, which is missing")
 	}
 	if f.Options, err = c.options(); err != nil {
 		return f, err

@@ -43,7 +43,6 @@ The checker expects a merged `time_weighted_mean` of its devices, which is now [
 
 - On the page, a setpoint of ten even steps has the points of a sensor that then died. `power/cap` drew 14 of 1,440 points, and said `cap for 5m`. Release 0.6.0 drew all.
 - One counter whose tag changes back and forth gets a merged `increase` of 2,638 for 1,439, which 0.6.0 gave. That is the sum of each series' own rises, as now defined. Refusing such groups, as for `integral`, would be safer.
-- A file that is cut inside its last timestamp, and then given a line break, passes for whole. With `--epoch --replace` it can erase earlier history.
 - With `-fleet-days 1000` and `100`, two tests of package fold fail, as slightly too many totals are refused.
 - `TestARestoreGoesOnPastASliceThatHasNoCopy` fails seeds 25 and 50, as it did before the fixes to backups.
 

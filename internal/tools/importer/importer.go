@@ -36,7 +36,8 @@ type File struct {
 	Namesake string // another file of the same command that gives the same _measurement
 
 	// Replace puts each series in place of the stored points from its first time to its last. Unless Confirmed, it only counts those.
-	Replace, Confirmed bool
+	// Only with AcrossGaps does it erase points up to a time that lies far from the others.
+	Replace, Confirmed, AcrossGaps bool
 
 	// Progress, if set, is told how many of the file's bytes each reading has passed.
 	Progress func(phase string, done, total int64)
@@ -55,7 +56,7 @@ func Run(ctx context.Context, c *client.Client, f File) (*loader.Report, error) 
 	}
 	defer source.Close()
 	if f.Replace {
-		return job.Report, job.Replace(ctx, f.Confirmed, func() error { return f.load(ctx, job, source) }, f.Progress)
+		return job.Report, job.Replace(ctx, f.Confirmed, f.AcrossGaps, func() error { return f.load(ctx, job, source) }, f.Progress)
 	}
 	return job.Report, f.load(ctx, job, source)
 }

@@ -49,6 +49,7 @@ func TestStatementsUnderDDLAreNoPoints(t *testing.T) {
 func TestAYearThatIsCutShortIsRefused(t *testing.T) {
 	const top, want = "v,date\n1,1/9/2024\n2,1/19/2024\n", "v 2024-01-09T00:00:00=1 2024-01-19T00:00:00=2"
 	expectListed(t, top+"3,1/20/20", Options{}, want, 4)
+	expectListed(t, "v,date\n1,1/9/2024 0:00\n2,1/19/2024 0:00\n3,1/20/20", Options{}, want, 4)
 	expect(t, top+"3,2/1/2024", Options{}, want+" 2024-02-01T00:00:00=3")
 }
 

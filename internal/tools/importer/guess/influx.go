@@ -135,7 +135,8 @@ func (g *guesser) checkInfluxText(when int) error {
 	return fmt.Errorf("InfluxDB's CSV does not say whether %q is a tag or a field of text: pass --tag-column %[1]q or --skip-column %[1]q, or --skip-tag-check to store it as text", g.name(words[0]))
 }
 
-// observeTagLists finds a list of InfluxDB's tags that is out of order, which only a value such as a,b=c can make it.
+// observeTagLists finds a list of InfluxDB's tags that is out of order, or has other names than the first. A value such as
+// a,b=c does that, since InfluxDB lists the same tags for all series of a statement.
 func (s *surveyor) observeTagLists(r *reader.Row) {
 	for _, c := range s.tags {
 		if s.columns[c].Role != mapping.Labels || r.Cell(c) == s.lastList {
@@ -143,17 +144,21 @@ func (s *surveyor) observeTagLists(r *reader.Row) {
 		}
 		s.lastList = r.Cell(c)
 		names, _, _ := parse.Tags(s.lastList) // the loader reports a failure
+		if s.firstNames == nil {
+			s.firstNames = names
+		}
+		differs := names != nil && names[0] == s.firstNames[0] && !slices.Equal(names, s.firstNames)
 		// Its server sorts the names, and its shell the pairs.
-		if !slices.IsSorted(names) && !slices.IsSortedFunc(names, func(a, b string) int { return strings.Compare(a+"=", b+"=") }) {
-			s.unsorted.KeepFirst(r.Line, s.lastList)
+		if differs || !slices.IsSorted(names) && !slices.IsSortedFunc(names, func(a, b string) int { return strings.Compare(a+"=", b+"=") }) {
+			s.oddList.KeepFirst(r.Line, s.lastList)
 		}
 	}
 }
 
 func (s *surveyor) checkTagLists() error {
-	if s.unsorted.Line == 0 || s.SkipTagCheck {
+	if s.oddList.Line == 0 || s.SkipTagCheck {
 		return nil
 	}
-	return fmt.Errorf("%s %d: the tags %.80q are not in InfluxDB's order, so a comma may be part of a value: put a backslash before "+
-		"each comma and equals sign that is, or pass --skip-tag-check if none is", s.file.Unit, s.unsorted.Line, s.unsorted.Text)
+	return fmt.Errorf("%s %d: the tags %.80q are not in InfluxDB's order, or not those of the first row, so a comma may be part of a value: put a backslash before "+
+		"each comma and equals sign that is, or pass --skip-tag-check if none is", s.file.Unit, s.oddList.Line, s.oddList.Text)
 }

@@ -21,8 +21,9 @@ type surveyor struct {
 	devices  *deviceWatch
 	zones    []zoneStatement // between and below the rows of data
 
-	lastList string // of tags
-	unsorted parse.Example
+	lastList   string   // of tags
+	firstNames []string // of the first such list
+	oddList    parse.Example
 
 	tags        []int
 	key         []byte

@@ -25,8 +25,9 @@ const Replacing = "replacing"
 
 // Replace gathers the points that load gives the job, and puts each series in place of the stored points from its first time
 // to its last. Unless it is confirmed, it only counts those. It sends nothing if the file has a value that cannot be
-// stored, since the old point would go with none in its place. progress may be nil.
-func (j *Job) Replace(ctx context.Context, confirmed bool, load func() error, progress func(phase string, done, total int64)) error {
+// stored, since the old point would go with none in its place. Nor does it if stored points lie in a gap of the file,
+// unless acrossGaps is set. progress may be nil.
+func (j *Job) Replace(ctx context.Context, confirmed, acrossGaps bool, load func() error, progress func(phase string, done, total int64)) error {
 	bodies, err := newScratchFile()
 	if err != nil {
 		return err
@@ -35,6 +36,13 @@ func (j *Job) Replace(ctx context.Context, confirmed bool, load func() error, pr
 	requests, err := j.gather(ctx, load, bodies)
 	if err != nil || j.Client == nil {
 		return err
+	}
+	for _, r := range requests {
+		for i := 0; i < len(r.gaps) && !acrossGaps; i++ {
+			if err := j.checkGaps(ctx, r.gaps[i]); err != nil {
+				return err
+			}
+		}
 	}
 	var sent int64
 	for _, r := range requests {
@@ -95,6 +103,7 @@ type request struct {
 	out               *arrowio.Writer
 	body              *io.SectionReader
 	ends              []client.Points // the first and last time of each series, which are all that a count needs
+	gaps              [3][]gap        // each series' first, second and third, since a count takes one span of each
 	points, nameBytes int
 }
 
@@ -103,7 +112,9 @@ func (r *request) add(j *Job, name series.Series) error {
 	var (
 		row        client.Points
 		last       spooledPoint
-		ends, size = client.Points{Series: client.Series{Name: series.Field(name.Name), Labels: maps.Collect(series.Labels(name.Device))}}, 0
+		first      *int64
+		seen       steps
+		of, size   = client.Series{Name: series.Field(name.Name), Labels: maps.Collect(series.Labels(name.Device))}, 0
 		isText, as = series.IsText(name.Name), series.Integer
 	)
 	if j.spool.series[name].hasFloat {
@@ -119,11 +130,14 @@ func (r *request) add(j *Job, name series.Series) error {
 		return err
 	}
 	err := j.spool.each(name, func(p *spooledPoint) error {
-		if ends.T == nil {
-			ends.T = []int64{p.t}
-		} else if p.t == last.t {
+		switch {
+		case first == nil:
+			first = new(p.t)
+		case p.t == last.t:
 			j.Report.repeated(name, &last, p)
 			return nil
+		default:
+			seen.add(&last, p)
 		}
 		if last, row.T = *p, append(row.T, p.t); isText {
 			row.Text = append(row.Text, p.text)
@@ -135,13 +149,28 @@ func (r *request) add(j *Job, name series.Series) error {
 		}
 		return nil
 	})
-	if ends.T = slices.Compact(append(ends.T, last.t)); isText {
+	if err != nil {
+		return err
+	}
+	if isText {
+		of.Type = client.Text
+	}
+	for i, g := range seen.gaps(of) {
+		r.gaps[i] = append(r.gaps[i], g)
+	}
+	r.ends, r.nameBytes = append(r.ends, spanOf(of, *first, last.t)), r.nameBytes+len(name.Name)+len(name.Device)
+	return flush()
+}
+
+// spanOf returns the least points that have a count go from one time to another.
+func spanOf(of client.Series, first, last int64) client.Points {
+	ends := client.Points{Series: of, T: slices.Compact([]int64{first, last})}
+	if of.Type == client.Text {
 		ends.Text = make([]string, len(ends.T))
 	} else {
 		ends.V = make([]float64, len(ends.T))
 	}
-	r.ends, r.nameBytes = append(r.ends, ends), r.nameBytes+len(name.Name)+len(name.Device)
-	return cmp.Or(err, flush())
+	return ends
 }
 
 // repeated refuses the later line of two points at one time, unless they agree.

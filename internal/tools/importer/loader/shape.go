@@ -2,7 +2,6 @@ package loader
 
 import (
 	"fmt"
-	"regexp"
 	"slices"
 	"strings"
 
@@ -33,7 +32,7 @@ type shapeWatch struct {
 	seen          int // rows
 	length, alike int // of the last cell, and how many rows have had as long a one; alike is -1 once one differs
 	counts        countWatch
-	years         int // how many of the first rows end with one
+	years         int // how many of the first rows have one in their last cell
 }
 
 // countWatch sees times that are counts. One that has lost a digit lies decades early, and a replacement would erase all since then.
@@ -44,8 +43,6 @@ func (w *countWatch) isShort(digits int) bool {
 	w.mostDigits = max(w.mostDigits, digits)
 	return digits < w.mostDigits
 }
-
-var lastYear = regexp.MustCompile(parse.AnyYear.String() + "$")
 
 type rowsOfWidth struct {
 	line      int
@@ -88,7 +85,7 @@ func (w *shapeWatch) endsInsideCell(r *reader.Row) bool {
 		return true
 	}
 	if role == mapping.When && w.years == w.seen {
-		if lastYear.MatchString(cell) {
+		if parse.AnyYear.MatchString(cell) {
 			w.years++
 		} else if r.Cut && w.years > 0 {
 			return true
