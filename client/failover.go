@@ -73,13 +73,13 @@ func (c *Client) send(ctx context.Context, n *node, call *call) (*http.Response,
 	if err != nil {
 		return nil, err
 	}
-	if call.once != nil {
-		defer call.once.begin(req)()
-	}
 	if call.file != nil {
 		req.GetBody = func() (io.ReadCloser, error) { return io.NopCloser(io.NewSectionReader(call.file.Outer())), nil }
 		req.Body, _ = req.GetBody()
 		req.ContentLength = call.file.Size()
+	}
+	if call.once != nil {
+		call.once.begin(req)
 	}
 	if call.contentType != "" {
 		req.Header.Set("Content-Type", call.contentType)

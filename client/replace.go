@@ -9,6 +9,7 @@ import (
 	"io"
 	"net/http"
 	"net/url"
+	"sync"
 	"sync/atomic"
 
 	"github.com/shardline/shardline/internal/api/arrowio"
@@ -63,7 +64,7 @@ func (c *Client) Replace(ctx context.Context, r *Replacement) (done Replaced, er
 		}
 	}
 	answer, err := c.do(ctx, call)
-	if errors.Is(err, Conflict) && call.once != nil && call.once.tries.Load() > 1 {
+	if errors.Is(err, Conflict) && call.once != nil && call.once.repeated.Load() {
 		return done, fmt.Errorf("the replacement was interrupted, and may have taken effect on some devices; another one also erases what has been written into its spans since: %w", err)
 	} else if err != nil {
 		return done, err
@@ -80,7 +81,10 @@ func (c *Client) Replace(ctx context.Context, r *Replacement) (done Replaced, er
 // That one has no condition, so it is withdrawn when another begins.
 type once struct {
 	id, snapshot string
-	tries        atomic.Int64 // that may have reached a node whole
+	repeated     atomic.Bool // a try before the last may have reached a node whole
+
+	mu   sync.Mutex
+	last *tryBody
 }
 
 func (c *Client) newOnce(ctx context.Context) (*once, error) {
@@ -100,29 +104,36 @@ func (c *Client) newOnce(ctx context.Context) (*once, error) {
 	return &once{id: rand.Text(), snapshot: chart.Snapshot}, err
 }
 
-// begin prepares a try. Its result must be called once that has been answered, or has failed.
-func (o *once) begin(try *http.Request) (end func()) {
+// begin prepares a try whose body is set, and lets no more of the last one be sent.
+func (o *once) begin(try *http.Request) {
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	if o.last != nil && o.last.cutOff() {
+		o.repeated.Store(true)
+	}
 	try.Header.Set("X-Shardline-Replacement", o.id) // a node of 0.6.0 would refuse a parameter
-	if o.tries.Add(1) > 1 {
+	if o.repeated.Load() {
 		try.URL.RawQuery += "&unchanged_since=" + url.QueryEscape(o.snapshot)
+		try.Header.Set("X-Shardline-Repeat", "1")
 	}
-	body := &sentBody{ReadCloser: try.Body}
-	try.Body, try.GetBody = body, nil
-	return func() {
-		if body.sent.Load() < try.ContentLength {
-			o.tries.Add(-1)
-		}
-	}
+	o.last = &tryBody{ReadCloser: try.Body}
+	o.last.left.Store(try.ContentLength)
+	try.Body, try.GetBody = o.last, nil
 }
 
-type sentBody struct {
+type tryBody struct {
 	io.ReadCloser
-	sent atomic.Int64
+	left atomic.Int64 // bytes; negative once it is cut off
 }
 
-func (b *sentBody) Read(p []byte) (int, error) {
+// cutOff reports whether all had been read.
+func (b *tryBody) cutOff() bool { return b.left.Swap(-1) == 0 }
+
+func (b *tryBody) Read(p []byte) (int, error) {
 	n, err := b.ReadCloser.Read(p)
-	b.sent.Add(int64(n))
+	if b.left.Add(-int64(n)) < 0 {
+		return 0, context.Canceled
+	}
 	return n, err
 }
 

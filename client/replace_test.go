@@ -4,6 +4,7 @@ import (
 	"context"
 	"io"
 	"net/http"
+	"net/http/httptest"
 	"strings"
 	"sync/atomic"
 	"testing"
@@ -57,5 +58,31 @@ func TestAReplacementThatWasNotSentWholeIsNoFirstTry(t *testing.T) {
 	})
 	if _, err := connect(t, Config{Silence: time.Minute}, n).Replace(t.Context(), replacementOf(64<<20)); err != nil {
 		t.Error(err)
+	}
+}
+
+func TestAStreamThatWasSentWholeIsRepeatedOnlyWithACondition(t *testing.T) {
+	var tries atomic.Int64
+	n := replacingNode(t, func(_ http.ResponseWriter, r *http.Request) {
+		if _, _ = io.Copy(io.Discard, r.Body); tries.Add(1) == 1 {
+			panic(http.ErrAbortHandler)
+		}
+		if !r.URL.Query().Has("unchanged_since") {
+			t.Error("the second try has no condition")
+		}
+	})
+	if _, err := connect(t, Config{Silence: time.Minute}, n).Replace(t.Context(), replacementOf(100)); err != nil || tries.Load() != 2 {
+		t.Errorf("%d tries: %v", tries.Load(), err)
+	}
+}
+
+func TestATryThatIsOvertakenHalfSentCanNeverArrive(t *testing.T) {
+	o := &once{snapshot: "s"}
+	first, second := httptest.NewRequest(http.MethodPost, "/", strings.NewReader("ab")), httptest.NewRequest(http.MethodPost, "/", strings.NewReader("ab"))
+	o.begin(first)
+	_, _ = first.Body.Read(make([]byte, 1))
+	o.begin(second)
+	if rest, _ := io.ReadAll(first.Body); len(rest) > 0 || second.URL.Query().Has("unchanged_since") {
+		t.Errorf("the first went on with %q, and the second is %s", rest, second.URL)
 	}
 }

@@ -61,6 +61,7 @@ func (s *server) replace(w *response, r *http.Request) error {
 		return errNotJoined
 	}
 	asked.Left, asked.ID = s.senderOf(r).Left, r.Header.Get("X-Shardline-Replacement")
+	asked.Repeat = r.Header.Get("X-Shardline-Repeat") == "1"
 	in, err := s.open(w, r, noLimit)
 	if err != nil {
 		return err

@@ -52,18 +52,19 @@ func (s *Service) BeginFollowing(ctx context.Context, orders cluster.Standby, ov
 		}
 	}
 	return s.persistBriefly(ctx, func(ctx context.Context) error {
-		return s.checkThenCommit(ctx, cluster.Release6, func() error { return s.checkMayFollow(ctx, t.Standby != nil, overwrite) },
+		return s.checkThenCommit(ctx, cluster.Release6, func() error { return s.checkMayFollow(ctx, t, overwrite) },
 			func(t *cluster.Topology, epoch uint64) error { return giveOrders(t, &orders, epoch, givenUp) })
 	})
 }
 
-func (s *Service) checkMayFollow(ctx context.Context, wasStandby, overwrite bool) error {
+// checkMayFollow takes the topology that the order first met. Every promotion changes its Restore.
+func (s *Service) checkMayFollow(ctx context.Context, first *cluster.Topology, overwrite bool) error {
 	_, t, err := s.readSnapshot(ctx)
 	switch {
 	case err != nil:
 		return err
-	case wasStandby && t.Standby == nil:
-		return cluster.Errorf(cluster.BadRequest, "the cluster has been promoted meanwhile, so the order was not carried out")
+	case t.Standby == nil && (first.Standby != nil || first.Restore.Run < t.Restore.Run):
+		return cluster.Errorf(cluster.BadRequest, "the cluster has been promoted or restored meanwhile, so the order was not carried out")
 	case t.Standby != nil || t.Restore.Unfinished || overwrite:
 		return takesOrders(t)
 	}

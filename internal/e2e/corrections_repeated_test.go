@@ -29,6 +29,8 @@ func (l *lostAnswer) RoundTrip(r *http.Request) (*http.Response, error) {
 		if resp, err := http.DefaultTransport.RoundTrip(r); err != nil || resp.Body.Close() != nil {
 			return nil, err
 		}
+	} else if _, err := io.Copy(io.Discard, r.Body); err != nil {
+		return nil, err
 	}
 	l.meanwhile()
 	return nil, io.ErrUnexpectedEOF
@@ -49,6 +51,9 @@ func TestAReplacementThatTheClientRepeatsErasesNoLaterWrite(t *testing.T) {
 			if arrives {
 				write(2)
 				stored.put(key, at(2), "7")
+			}
+			if err := s.client.Seal(t.Context()); err != nil {
+				t.Error(err)
 			}
 		}}
 		through := must(client.New(client.Config{URLs: s.URLs(), Transport: link}))

@@ -195,7 +195,7 @@ func (r *replacement) requests() []*home.ReplaceRequest {
 		if requests[group] == nil {
 			requests[group] = &home.ReplaceRequest{
 				Header: r.header(group), Steps: r.groups[group].steps, DryRun: r.DryRun, Seen: uint64(min(len(r.seen), 1)),
-				Moves: r.Baton != 0 && r.UnchangedSince != "",
+				Moves: r.Baton != 0 && r.UnchangedSince != "", Repeat: r.Repeat,
 			}
 			if int(group) < len(r.seen) {
 				requests[group].Seen += r.seen[group]

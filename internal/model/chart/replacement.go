@@ -23,6 +23,8 @@ type Replacement struct {
 	DryRun         bool
 	// ID, if not empty, is the same in each try. A group that remembers one which took effect does nothing.
 	ID string
+	// Repeat says that UnchangedSince is only there to keep it from taking effect twice.
+	Repeat bool
 	// Reserve, if set, is called before the replacement holds so many bytes in all.
 	Reserve func(bytes int64) error
 	// Left, if set, reports whether the sender has gone, which withdraws the replacement.

@@ -81,6 +81,9 @@ func (r *replica) logReplace(ctx context.Context, req *ReplaceRequest) (*Replace
 		}
 		entry.ID, entry.Once = cmp.Or(req.Once, req.Header.ID), req.Once != state.WriteID{}
 		entry.Spans, entry.Seen = req.Spans, req.Seen
+		if now := r.state.Stats(); req.Repeat && now.LastDelete < req.Seen {
+			entry.Seen = now.Applied + 1
+		}
 		result, err := r.logFiles(ctx, entry)
 		if errors.Is(err, holder.ErrNoCopyLeft) {
 			r.staging.drop(req.Header.ID, r.svc.Runtime.Now())

@@ -95,8 +95,8 @@ func (z *ReplaceReply) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *ReplaceRequest) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 7
-	o = append(o, 0x97)
+	// array header, size 8
+	o = append(o, 0x98)
 	o, err = z.Header.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Header")
@@ -119,6 +119,7 @@ func (z *ReplaceRequest) MarshalMsg(b []byte) (o []byte, err error) {
 		err = msgp.WrapError(err, "Once")
 		return
 	}
+	o = msgp.AppendBool(o, z.Repeat)
 	return
 }
 
@@ -200,6 +201,14 @@ func (z *ReplaceRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.Repeat, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Repeat")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -218,7 +227,7 @@ func (z *ReplaceRequest) Msgsize() (s int) {
 	for za0001 := range z.Spans {
 		s += z.Spans[za0001].Msgsize()
 	}
-	s += msgp.Uint64Size + msgp.BoolSize + msgp.BoolSize + z.Once.Msgsize()
+	s += msgp.Uint64Size + msgp.BoolSize + msgp.BoolSize + z.Once.Msgsize() + msgp.BoolSize
 	return
 }
 

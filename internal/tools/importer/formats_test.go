@@ -123,7 +123,7 @@ func TestParquetPagesOfMillionsOfValuesAreRefused(t *testing.T) {
 }
 
 func TestEveryExportRestoresItsSeries(t *testing.T) {
-	odd := map[string]string{"name": " a, \"b\"\n", "label_name": "c", "Time": "1.50", "x y": "\ufffd"}
+	odd := map[string]string{"name": " a, \"b\"\n", "label_name": "c", "Time": "1.50", "x y": "\ufffd", "\ufffdC": "1"}
 	server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) {
 		out := arrowio.NewWriter(w, arrowio.Header{Snapshot: "s"})
 		_ = out.WritePoints(series.Series{Name: "a"}, []int64{math.MinInt64, 1, math.MaxInt64 - 1}, []float64{math.Copysign(0, -1), 1.234, 1 << 60})

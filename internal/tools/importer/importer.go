@@ -127,7 +127,7 @@ func (f *File) loadTable(ctx context.Context, job *loader.Job, source *reader.So
 			return err
 		}
 	}
-	if table.Export && f.Database != "" && m.With(mapping.Name, mapping.Series) != nil {
+	if table.Export && f.Database != "" && m.NamesSeries() {
 		return errOwnDatabase
 	}
 	labels, err := f.labels(m, source.Stem)
@@ -151,7 +151,7 @@ func (f *File) labels(m *mapping.Mapping, stem string) (map[string]string, error
 		return nil, err
 	}
 	switch {
-	case labels[measurement] != "", m.With(mapping.Name, mapping.Series) != nil:
+	case labels[measurement] != "", m.NamesSeries():
 	case hasLabel(m, measurement):
 	case stem == "":
 		return nil, errors.New("the input has no file name to serve as _measurement: pass --measurement NAME")

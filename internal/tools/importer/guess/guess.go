@@ -151,7 +151,7 @@ func (g *guesser) completeColumn(c int) {
 		column.Name = g.name(c)
 	}
 	// Another program may have made integers of an export's whole floats.
-	column.Integer = column.Role == mapping.Value && slices.Contains(g.file.Integers, c) && (g.NameColumn != "" || g.Mapping.With(mapping.Name, mapping.Series) == nil)
+	column.Integer = column.Role == mapping.Value && slices.Contains(g.file.Integers, c) && (g.NameColumn != "" || !g.Mapping.NamesSeries())
 	if column.Role == mapping.Label {
 		if g.file.MergedDown[c] > g.Mapping.HeadingLine || g.file.Export { // the file fills its own cells
 			column.Empty = mapping.NoTag

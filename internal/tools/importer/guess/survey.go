@@ -170,7 +170,7 @@ func (s *surveyor) roleOf(c *column) mapping.Role {
 	case strings.HasPrefix(c.name, pandasIndex) && !worded, slices.Contains(s.dividers, c.index):
 		return mapping.Skip
 	case c.numbers() > 0, declared.IsNumber(),
-		strings.EqualFold(strings.TrimPrefix(c.name, "_"), "value") && s.Mapping.With(mapping.Name, mapping.Series) != nil:
+		strings.EqualFold(strings.TrimPrefix(c.name, "_"), "value") && s.Mapping.NamesSeries():
 		return mapping.Value
 	case declared.IsString():
 		return mapping.Text

@@ -87,7 +87,7 @@ type tagLook struct {
 
 func newTagWatch(t *table) *tagWatch {
 	return &tagWatch{
-		table: t, exact: t.With(mapping.Name, mapping.Series) != nil,
+		table: t, exact: t.NamesSeries(),
 		last: make([]string, len(t.naming)), empty: make([]int, len(t.naming)), spellings: map[tagLook]string{},
 	}
 }

@@ -142,6 +142,9 @@ func (m *Mapping) Check() error {
 	return nil
 }
 
+// NamesSeries reports whether the rows do, as an export's do. Such names and labels are taken as they are.
+func (m *Mapping) NamesSeries() bool { return m.With(Name, Series) != nil }
+
 func (m *Mapping) checkColumns() error {
 	taken := map[Role]map[string]bool{Value: {}, Text: {}, Label: {}}
 	for name := range m.Labels {
@@ -153,7 +156,10 @@ func (m *Mapping) checkColumns() error {
 			oneOf("decimal", column.Decimal, "", Point, Comma), oneOf("empty", column.Empty, "", TagAbove, NoTag),
 			oneOf("quotes", column.Quotes, "", AddedQuotes, OwnQuotes))
 		if names := taken[column.Role]; err == nil && names != nil {
-			if err = parse.CheckText(name); names[name] {
+			if !m.NamesSeries() || !utf8.ValidString(name) {
+				err = parse.CheckText(name)
+			}
+			if names[name] {
 				err = fmt.Errorf("%q is already the name of another %s", name, column.Role)
 			} else if err == nil && column.Role != Label {
 				err = series.CheckName([]byte(name))
