@@ -9,6 +9,7 @@ import (
 	"net/url"
 	"slices"
 	"sync"
+	"sync/atomic"
 
 	"github.com/shardline/shardline/internal/api/arrowio"
 	"github.com/shardline/shardline/internal/model/series"
@@ -43,13 +44,13 @@ func (c *Client) WriteBulk(ctx context.Context, batch []Points) (WriteResult, er
 	if err := b.addAll(batch); err != nil {
 		return WriteResult{}, err
 	}
-	return c.writeBulk(ctx, b)
-}
-
-func (c *Client) writeBulk(ctx context.Context, b *bulk) (WriteResult, error) {
 	if err := b.out.Close(); err != nil {
 		return WriteResult{}, err
 	}
+	return c.postBulk(ctx, b)
+}
+
+func (c *Client) postBulk(ctx context.Context, b *bulk) (WriteResult, error) {
 	path := "/api/v1/bulk"
 	if number := batonOf(ctx); number != "" {
 		path += "?baton=" + url.QueryEscape(number)
@@ -73,6 +74,7 @@ func headerOf(batch []Points) (h arrowio.Header) {
 
 // bulk is the body of one request.
 type bulk struct {
+	header          arrowio.Header
 	body            *bytes.Buffer
 	out             *arrowio.Writer
 	points, columns int
@@ -84,7 +86,7 @@ type span struct{ first, last int64 }
 func newBulk(expectedPoints int, h arrowio.Header) *bulk {
 	const pointBytes = 17 // with room for framing
 	body := bytes.NewBuffer(make([]byte, 0, expectedPoints*pointBytes))
-	return &bulk{body: body, out: arrowio.NewWriter(body, h), spans: map[series.Series]span{}}
+	return &bulk{header: h, body: body, out: arrowio.NewWriter(body, h), spans: map[series.Series]span{}}
 }
 
 func (b *bulk) addAll(batch []Points) error {
@@ -140,18 +142,19 @@ type BulkOptions struct {
 // BulkWriter streams any number of points in bounded memory. It is for one goroutine.
 //
 // Requests run side by side unless they might hold the same timestamp of a series. So the point
-// given first wins a conflict, as it would within one request.
+// given first wins a conflict, as it would within one request. A request that is too large for a node is sent again in parts.
 type BulkWriter struct {
 	client  *Client
 	ctx     context.Context
 	opts    BulkOptions
 	filling *bulk
 
+	mostBytes atomic.Int64 // of a request, once a node has found one too large
+
 	mu       sync.Mutex
 	finished sync.Cond
 	inFlight []*bulk
-	replays  int
-	refused  *Error
+	sum      outcome
 	err      error
 }
 
@@ -218,7 +221,7 @@ func (w *BulkWriter) start(b *bulk, answered func(WriteResult, *Error)) error {
 	}
 	w.inFlight = append(w.inFlight, b)
 	go func() {
-		result, err := w.client.writeBulk(w.ctx, b)
+		result, err := w.store(b)
 		w.finish(b, result, err, answered)
 	}()
 	return nil
@@ -233,20 +236,39 @@ func (w *BulkWriter) finish(b *bulk, result WriteResult, err error, answered fun
 		w.err = cmp.Or(w.err, err)
 		return
 	}
-	w.replays += result.Replays
-	refused, _ := errors.AsType[*Error](err)
-	if refused != nil {
-		if w.refused == nil {
-			w.refused = &Error{Status: refused.Status, Code: RefusedPoints}
-		}
-		all := w.refused
-		all.RefusedCount += refused.RefusedCount
-		all.Refused = append(all.Refused, refused.Refused[:min(len(refused.Refused), listedRefusals-len(all.Refused))]...)
-		all.Message = fmt.Sprintf("%d points were refused, and all the others are stored", all.RefusedCount)
-	}
-	if answered != nil {
+	if refused := w.sum.add(result, err, 0); answered != nil {
 		answered(result, refused)
 	}
+}
+
+// outcome adds up the answers to several requests.
+type outcome struct {
+	replays int
+	refused *Error
+}
+
+// add takes the answer to a request whose points count from an offset, and returns its refusal or nil.
+func (o *outcome) add(result WriteResult, err error, offset int) *Error {
+	o.replays += result.Replays
+	refused, ok := errors.AsType[*Error](err)
+	if !ok {
+		return nil
+	}
+	all := cmp.Or(o.refused, &Error{Status: refused.Status, Code: RefusedPoints})
+	for _, r := range refused.Refused[:min(len(refused.Refused), listedRefusals-len(all.Refused))] {
+		r.Line += offset
+		all.Refused = append(all.Refused, r)
+	}
+	all.RefusedCount += refused.RefusedCount
+	o.refused, all.Message = all, fmt.Sprintf("%d points were refused, and all the others are stored", all.RefusedCount)
+	return refused
+}
+
+func (o *outcome) result() (WriteResult, error) {
+	if o.refused != nil {
+		return WriteResult{Replays: o.replays}, o.refused
+	}
+	return WriteResult{Replays: o.replays}, nil
 }
 
 // Close sends what is left and waits for every request. Its errors are Write's.
@@ -257,8 +279,6 @@ func (w *BulkWriter) Close() (WriteResult, error) {
 	for len(w.inFlight) > 0 {
 		w.finished.Wait()
 	}
-	if w.err == nil && w.refused != nil {
-		return WriteResult{Replays: w.replays}, w.refused
-	}
-	return WriteResult{Replays: w.replays}, w.err
+	result, err := w.sum.result()
+	return result, cmp.Or(w.err, err)
 }

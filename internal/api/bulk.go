@@ -153,7 +153,9 @@ func (l *loader) read() error {
 		case errors.Is(err, arrowio.ErrBadSeries):
 			err = l.refuseRow(row, err)
 		case err == nil:
-			err = l.addRow(row, rows.Type)
+			err = l.addRow(row, rows.Type, batch.NonFinite)
+		case errors.Is(err, arrowio.ErrInexact):
+			err = l.addRow(row, rows.Type, batch.InexactInteger)
 		}
 		if err == nil {
 			err = l.attend()
@@ -179,7 +181,8 @@ func (l *loader) refuseRow(row *chart.Line, why error) error {
 	return nil
 }
 
-func (l *loader) addRow(row *chart.Line, as series.Type) (err error) {
+// addRow refuses the values that are not finite, with the given reason.
+func (l *loader) addRow(row *chart.Line, as series.Type, reason batch.Reason) (err error) {
 	s := row.Series
 	s.Device, err = l.database.Label(s.Device)
 	if err != nil {
@@ -200,7 +203,7 @@ func (l *loader) addRow(row *chart.Line, as series.Type) (err error) {
 		if n == 0 {
 			n = 1
 			l.refuse(n, func() batch.Refusal {
-				refusal := batch.Refusal{Line: l.points + 1, Reason: batch.NonFinite, Series: s.String(), T: new(t[0])}
+				refusal := batch.Refusal{Line: l.points + 1, Reason: reason, Series: s.String(), T: new(t[0])}
 				if t[0] > batch.MaxTime {
 					refusal.Reason, refusal.Message = batch.Syntax, pastLastTime
 				}

@@ -7,7 +7,6 @@ K1 to K39 number the faults that the project's own records showed in release 0.4
 
 | Bug | State | Also covers |
 |---|---|---|
-| [bad_value_refuses_its_neighbours](bad_value_refuses_its_neighbours.md): One bad value can have sound ones refused | open |  |
 | [events_under_a_tag_count_twice](events_under_a_tag_count_twice.md): One device that is in two series at once counts as two | open |  |
 | [fleet_stays_late_after_pause](fleet_stays_late_after_pause.md): On busy nodes, a fleet's posts can stay late after a pause | open |  |
 | [k15_restarted_node_ends](k15_restarted_node_ends.md): A killed node once ended by itself when it was started again | open | K15 |
@@ -19,7 +18,6 @@ K1 to K39 number the faults that the project's own records showed in release 0.4
 | [known_k29_budget_not_kept](known_k29_budget_not_kept.md): Long sums are not counted, and some refusals come after reading | partly fixed |  |
 | [late_points_pull_whole_slices](late_points_pull_whole_slices.md): Late rows made a dashboard copy whole slices, or got it refused | partly fixed | dashboard_of_400_slices_refused, dashboard_refused_in_backfill |
 | [lone_expiry_late_after_outage](lone_expiry_late_after_outage.md): After a long outage, a lone node expires points late | partly fixed | lone_clock_dip_stalls_retention |
-| [long_text_stops_rename_and_import](long_text_stops_rename_and_import.md): A small node can neither import nor rename much long text | open |  |
 | [lossy_leader_fails_writes](lossy_leader_fails_writes.md): Writes through other nodes fail while a leader's link loses some of its packets | open |  |
 | [many_patterns_get_unavailable](many_patterns_get_unavailable.md): A healthy cluster called many patterns unavailable | partly fixed |  |
 | [old_delete_drops_posts_in_upgrade](old_delete_drops_posts_in_upgrade.md): Before version 6, an old delete dropped the posts that came during a restart | partly fixed |  |
@@ -62,6 +60,7 @@ K1 to K39 number the faults that the project's own records showed in release 0.4
 | [backup_hangs_on_stalled_disk](backup_hangs_on_stalled_disk.md): One stalled disk held up every backup and restore | fixed | restore_hangs_on_stalled_disk |
 | [bad_points_under_ddl_vanish](bad_points_under_ddl_vanish.md): Faulty points under `# DDL` passed for statements | fixed |  |
 | [bad_sector_in_log](bad_sector_in_log.md): A bad sector in the log kept a node down | fixed |  |
+| [bad_value_refuses_its_neighbours](bad_value_refuses_its_neighbours.md): One bad value had sound ones refused | fixed |  |
 | [bins_of_a_tenth](bins_of_a_tenth.md): Bins of 0.1 held the wrong readings | fixed |  |
 | [blocked_log_blocks_removal](blocked_log_blocks_removal.md): A node whose log was not read was stuck for good | fixed |  |
 | [board_lists_pass_memory](board_lists_pass_memory.md): Lists of boards took a node past its memory | fixed |  |
@@ -234,6 +233,7 @@ K1 to K39 number the faults that the project's own records showed in release 0.4
 | [lone_node_without_log_hangs](lone_node_without_log_hangs.md): A lone node with no log hung | fixed | new |
 | [lone_restart_beside_dead_joiner](lone_restart_beside_dead_joiner.md): A cluster of one node stopped if its first joiner died at the wrong time | fixed | new |
 | [long_delete_drops_others_posts](long_delete_drops_others_posts.md): A long delete dropped other devices' posts | fixed |  |
+| [long_text_stops_rename_and_import](long_text_stops_rename_and_import.md): A small node could neither import nor rename much long text | fixed |  |
 | [lost_catalogue_costs_backup](lost_catalogue_costs_backup.md): A prune deleted the newest backup once its catalogue was lost or emptied | fixed |  |
 | [lost_first_image_stops_restore](lost_first_image_stops_restore.md): The loss of group 0's image stopped a whole restore | fixed |  |
 | [lost_manifests_hold_up_ready](lost_manifests_hold_up_ready.md): Nodes stayed unready long after their lost manifests had been written again | fixed |  |

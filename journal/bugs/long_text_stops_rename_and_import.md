@@ -1,13 +1,15 @@
-# A small node can neither import nor rename much long text
+# A small node could neither import nor rename much long text
 
-State: open
+State: fixed
 
 **Found by** the tester of the operator's tools, on release 0.6.0.
 
 **How it showed.** On a node of 256 MiB, 40 MB of text in one series got 413 at each try. The rename left about 1,900 points under both names. At 1 GiB the import passed.
 
-**Cause.** Both commands send batches of 32 MB, and never divide one. A node stores nothing of a bulk write until it has 100,000 points, whatever their bytes.
+**Cause.** Both commands sent batches of 32 MB, and never divided one. A node stores nothing of a bulk write until it has 100,000 points, whatever their bytes.
 
-**Fix.** None has been tried. The node must keep a short write whole, so the commands should halve a batch that gets 413.
+**Fix.** The node must keep a short write whole. So the Go client's `BulkWriter` sends the halves of a request that gets 413, in turn, and divides later ones beforehand.
 
-**Tests.** `TestASmallNodeImportsMuchLongText` is expected to fail.
+**Tests.** `TestASmallNodeImportsMuchLongText`, under the mutant `bulk-halves`.
+
+**Cost.** Points that a node stored before its 413 count as replays.

@@ -17,7 +17,6 @@ import (
 	"github.com/apache/arrow-go/v18/arrow/ipc"
 	"github.com/apache/arrow-go/v18/arrow/memory"
 
-	"github.com/shardline/shardline/internal/base/knownbug"
 	"github.com/shardline/shardline/internal/model/chart"
 	"github.com/shardline/shardline/internal/model/series"
 )
@@ -137,12 +136,9 @@ func TestOtherWritersStreams(t *testing.T) {
 func TestAnInexactIntegerSpoilsNoOtherRow(t *testing.T) {
 	whole := arrow.PrimitiveTypes.Int64
 	_, rows, err := decode(foreignOf(t, whole, whole, `[{"name":"a","t":[1],"v":[5]},{"name":"b","t":[1],"v":["9007199254740993"]}]`))
-	if len(rows) > 0 {
-		err = nil
-	} else if !strings.Contains(fmt.Sprint(err), "cannot hold exactly") {
-		t.Fatal(err)
+	if len(rows) != 1 || !errors.Is(err, ErrInexact) {
+		t.Errorf("got %v and %v", rows, err)
 	}
-	knownbug.Expect(t, "bad_value_refuses_its_neighbours", err)
 }
 
 func realStreams(t testing.TB) map[string][]byte {

@@ -147,7 +147,7 @@ func typeOf(stated string, column arrow.DataType, v []float64) (series.Type, err
 	return series.Integer, nil
 }
 
-// floats returns all the items of a column of values.
+// floats returns all the items of a column of values. An integer that would be rounded becomes NaN.
 func floats(m *messages, items arrow.Array) ([]float64, error) {
 	switch items.DataType().ID() {
 	case arrow.FLOAT32:
@@ -159,9 +159,23 @@ func floats(m *messages, items arrow.Array) ([]float64, error) {
 			if f := float64(v); f < 1<<63 && int64(f) == v {
 				return f, nil
 			}
-			return 0, fmt.Errorf("the Arrow value %d is an integer that float64 cannot hold exactly", v)
+			return math.NaN(), nil
 		})
 	default:
 		return raw[float64](items), nil
 	}
+}
+
+// checkExact fails if the current row has an integer that floats could not convert.
+func (r *Reader) checkExact() error {
+	if len(r.line.V) == 0 || itemType(r.column(colV).DataType()).ID() != arrow.INT64 {
+		return nil
+	}
+	at := slices.IndexFunc(r.line.V, math.IsNaN)
+	if at < 0 {
+		return nil
+	}
+	lists := r.column(colV).(array.ListLike)
+	from, _ := lists.ValueOffsets(r.row)
+	return fmt.Errorf("the Arrow value %d is %w", raw[int64](lists.ListValues())[int(from)+at], ErrInexact)
 }

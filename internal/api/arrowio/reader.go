@@ -22,6 +22,9 @@ import (
 // and reading may go on.
 var ErrBadSeries = errors.New("bad series")
 
+// ErrInexact marks a row with such values. Next returns it with the row, in which they are NaN, and reading may go on.
+var ErrInexact = errors.New("an integer that float64 cannot hold exactly")
+
 // Reader reads a stream. It finds columns by name, and also takes the types that compatible allows,
 // compressed batches and a missing labels column.
 type Reader struct {
@@ -156,7 +159,7 @@ func (r *Reader) Next() (line *chart.Line, err error) {
 		line.Series = series.Series{}
 		return line, fmt.Errorf("%w: %w", ErrBadSeries, err)
 	}
-	return line, nil
+	return line, r.checkExact()
 }
 
 // readPoints reads the row's times, its numbers or strings, and its type.

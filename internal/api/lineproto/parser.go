@@ -206,7 +206,8 @@ func (p *Parser) parseLine(data []byte) (next, breaks int, err error) {
 	p.ids, p.values, p.bad = p.ids[:0], p.values[:0], p.bad[:0]
 	// A string of several lines began at a stray quote if its close could open a later line's string, and what follows
 	// is not the rest of a line, or closes that string. The lines after the first are then read as their own.
-	second, mayBeStray := next, false
+	// A bad number alone shows that only if the string ends with what could begin a line.
+	second, mayBeStray, mayHideLine := next, false, false
 	malformed := func(err error) (int, int, error) {
 		switch {
 		case mayBeStray:
@@ -233,6 +234,7 @@ func (p *Parser) parseLine(data []byte) (next, breaks int, err error) {
 			if closed > end {
 				breaks += bytes.Count(data[at:closed], newline)
 				mayBeStray = mayBeStray || data[closed-2] == '='
+				mayHideLine = mayHideLine || bytes.ContainsAny(data[at+bytes.LastIndexByte(data[at:closed], '\n')+1:closed], " \t")
 				end, next, ok = p.lineEnd(data, closed)
 				if !ok {
 					return 0, 0, errNeedMore
@@ -245,7 +247,7 @@ func (p *Parser) parseLine(data []byte) (next, breaks int, err error) {
 		} else {
 			var v float64
 			v, at, reason = readValue(data[:end], at)
-			if reason == batch.Syntax && mayBeStray {
+			if reason == batch.Syntax && mayBeStray && mayHideLine {
 				return malformed(nil)
 			}
 			if p.allowed != nil && err == nil && !p.allowed(p.builder.NameText(name)) {

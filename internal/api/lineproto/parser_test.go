@@ -62,6 +62,7 @@ var cases = []struct{ name, body, want string }{
 	{"strings", `m a="x, y=1 \"\\",b=2 1`, `1 b{@} 1 2|1 string`},
 	{"line break in a string", "m a=\"x\nm c=3 3\n\",b=2 1\nm b=4 4", `1 b{@} 1 2|4 b{@} 4 4|1 string`},
 	{"line break in a string of a bad line", "m,k a=\"x\nm c=3 3\n\" 1", `1 syntax`},
+	{"a bad number after wrapped base64", "m a=1,s=\"QUJD\nQQ==\",b=1x 5", `1 a{@} 5 1|1 string|1 syntax`},
 	{"stray quote", "m a=\"x 1\nm b=2 2\nm c=\"y\",d=3 3\nm e=\"", `2 b{@} 2 2|3 d{@} 3 3|1 syntax|3 string|4 syntax`},
 	{"stray quote before a padded string", "m a=\"C:\\\" 1\nm b=2 2\nm c=\" OK\",d=3 3", `2 b{@} 2 2|3 d{@} 3 3|1 syntax|3 string`},
 	{"stray quote before a string with a comma", "m z=1,a=\"x 1\nm b=2 2\nm c=\",e=1\" 3\nm f=\"x\nm g=5 5\nm h=\",\" 6", `2 b{@} 2 2|5 g{@} 5 5|1 syntax|3 string|4 syntax|6 string`},
