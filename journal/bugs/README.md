@@ -121,6 +121,7 @@ K1 to K39 number the faults that the project's own records showed in release 0.4
 | [false_deadlock](false_deadlock.md): A node that made progress exited as deadlocked | fixed |  |
 | [far_times_fail_joined_writes](far_times_fail_joined_writes.md): Senders with wild clocks delay and fail the writes that are joined with theirs | fixed | new |
 | [fill_zero_silent_field](fill_zero_silent_field.md): Statements that differed from InfluxDB's without a word | fixed | where_cast_ignored, nested_transformations_look_back, top_by_field_shows_null, distinct_desc_other_values, difference_of_lowest_values |
+| [first_follow_undoes_promotion](first_follow_undoes_promotion.md): A slow first order to follow undid a promotion | fixed |  |
 | [first_node_cut_log_refused](first_node_cut_log_refused.md): The first node of a grown cluster never started if its log was cut short | fixed |  |
 | [first_node_damage_refused](first_node_damage_refused.md): The first node of a cluster that grew refused to start over a damaged log | fixed | new (also in 0.4.0) |
 | [first_start_killed_then_upgraded](first_start_killed_then_upgraded.md): A node that 0.4.0 had only begun to start was refused after an upgrade | fixed |  |
@@ -170,6 +171,7 @@ K1 to K39 number the faults that the project's own records showed in release 0.4
 | [import_gaps_in_second_fixes](import_gaps_in_second_fixes.md): Four of `import`'s fixes each left a neighbouring case | fixed | sparse_version_settles_decimal_commas, na_beside_state_word_merged, day_values_at_time_of_max, extreme_time_strays_after_sample, constant_columns_with_nan_hide_devices |
 | [import_paired_times_missed](import_paired_times_missed.md): Import gave a sensor its neighbour's times in three more layouts | fixed | import_misreads_beside_new_guards |
 | [import_pandas_index_merges_devices](import_pandas_index_merges_devices.md): Import merged the devices in an unnamed index of pandas | fixed |  |
+| [import_replace_repeat_has_no_condition](import_replace_repeat_has_no_condition.md): A repeat of `import --replace` erased a later write | fixed |  |
 | [import_stores_second_half_of_line](import_stores_second_half_of_line.md): The Go client and `import` stored the second half of a broken line | fixed |  |
 | [import_typed_cells_misread](import_typed_cells_misread.md): Import misread INT96 times, numbers with a unit, and counts from other years | fixed |  |
 | [influx_csv_strings_dropped_or_made_numbers](influx_csv_strings_dropped_or_made_numbers.md): InfluxDB's strings were dropped or made numbers | fixed |  |
@@ -304,6 +306,7 @@ K1 to K39 number the faults that the project's own records showed in release 0.4
 | [paired_times_drift](paired_times_drift.md): Import settled the time from the first rows and from headings alone | fixed | paired_times_first_wins, hour_read_as_year, decimal_hours_read_as_minutes, number_read_as_unix_time, value_taken_for_time_part |
 | [paired_times_under_extreme_word](paired_times_under_extreme_word.md): Two words in headings still let a doubtful file in | fixed | slot_devices_merged |
 | [paired_times_with_unit](paired_times_with_unit.md): A sensor with a unit in its heading still got its neighbour's times | fixed | new (a gap in the fix of paired_times_under_extreme_word) |
+| [parquet_export_with_fffd_is_refused](parquet_export_with_fffd_is_refused.md): A Parquet export with U+FFFD in a label's name did not import | fixed |  |
 | [parquet_export_with_label_tags](parquet_export_with_label_tags.md): An export with the label `tags` was called damaged | fixed |  |
 | [pattern_on_long_text_now_refused](pattern_on_long_text_now_refused.md): A plain pattern on long strings timed out | fixed |  |
 | [pattern_stops_writes](pattern_stops_writes.md): One chart request stopped all writes | fixed | lookup_overlap |
@@ -458,6 +461,7 @@ K1 to K39 number the faults that the project's own records showed in release 0.4
 | [wide_history_stalls_import](wide_history_stalls_import.md): Wide history gets 503 for minutes, and `import` gives up | fixed |  |
 | [wide_table_drops_numbers_beside_text](wide_table_drops_numbers_beside_text.md): A wide table lacked the numbers of a field that also had text | fixed |  |
 | [withdrawn_key_outlasts_ten_minutes](withdrawn_key_outlasts_ten_minutes.md): A token of a withdrawn key passed after a quiet night | fixed |  |
+| [withdrawn_unsent_replacement_conflicts](withdrawn_unsent_replacement_conflicts.md): A replacement that was half sent to a paused node ended in a conflict | fixed |  |
 | [work_outside_admission](work_outside_admission.md): Some routes had no turn, no deadline or no guard against a panic | fixed |  |
 | [write_visible_in_pieces](write_visible_in_pieces.md): A write that got 503 for want of room was seen in pieces | fixed |  |
 | [writes_behind_a_closing_answer](writes_behind_a_closing_answer.md): Posts behind an answer that closed the connection vanished | fixed | posts_behind_still_lost_uncounted |
