@@ -96,7 +96,7 @@ func (d *describer) find(ctx context.Context, blob archive.Blob) (named archive.
 		return d.stored.FindAll(blob)
 	}
 	named, has := d.stored.Find(ctx, blob)
-	if has {
+	if has && !d.stored.Changed(blob, named, d.req.BaseStored) {
 		return named, nil
 	}
 	return named, []archive.Upload{named}

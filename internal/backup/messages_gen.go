@@ -162,8 +162,8 @@ func (z *describeReply) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *describeRequest) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 9
-	o = append(o, 0x99)
+	// array header, size 10
+	o = append(o, 0x9a)
 	o, err = z.Ticket.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Ticket")
@@ -180,6 +180,7 @@ func (z *describeRequest) MarshalMsg(b []byte) (o []byte, err error) {
 		o = msgp.AppendString(o, z.Others[za0001])
 	}
 	o = msgp.AppendUint64(o, z.Generation)
+	o = msgp.AppendTime(o, z.BaseStored)
 	return
 }
 
@@ -285,6 +286,14 @@ func (z *describeRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.BaseStored, bts, err = msgp.ReadTimeBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "BaseStored")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -303,7 +312,7 @@ func (z *describeRequest) Msgsize() (s int) {
 	for za0001 := range z.Others {
 		s += msgp.StringPrefixSize + len(z.Others[za0001])
 	}
-	s += msgp.Uint64Size
+	s += msgp.Uint64Size + msgp.TimeSize
 	return
 }
 

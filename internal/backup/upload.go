@@ -77,7 +77,7 @@ func (u *uploads) run(ctx context.Context) error {
 }
 
 func (u *uploads) describe(ctx context.Context, group cluster.GroupID) error {
-	reply, err := callLeader(ctx, u.Service, group, describeMethod, &describeRequest{u.ticket, group, u.cut[group], u.req.Recheck, u.upload, true, u.base, u.others, u.generation})
+	reply, err := callLeader(ctx, u.Service, group, describeMethod, &describeRequest{u.ticket, group, u.cut[group], u.req.Recheck, u.upload, true, u.base, u.others, u.generation, u.began.Stored(u.base)})
 	if err != nil {
 		return err
 	}
@@ -132,7 +132,8 @@ func (u *uploads) drain(ctx context.Context, from *sender) error {
 				more = false
 				return 0, nil
 			}
-			sent, err := call(ctx, u.Service, from.node, uploadMethod, &uploadRequest{u.ticket, object{w.file, w.as}, u.req.Recheck})
+			recheck := u.req.Recheck || w.as != u.upload // an earlier upload is only in doubt
+			sent, err := call(ctx, u.Service, from.node, uploadMethod, &uploadRequest{u.ticket, object{w.file, w.as}, recheck})
 			u.finish(w, from, sent, err)
 			return w.file.Size, err
 		})

@@ -38,3 +38,5 @@ mutant prune-past-refusal backup/archive/prune.go 'case !cluster.Is(err, cluster
 mutant backup-order backup/archive/order.go 'b.Snapshot >= other.Snapshot' 'true' ./internal/sim/promises -run OverlappingBackups
 mutant backup-order-tokens backup/archive/order.go 'b.Groups[registry.Group].RegistryIndex >=' '1<<63 >=' $archive
 mutant backup-shares-image backup/archive/inventory.go 'vouching = nil' '' $archive
+mutant prune-named backup/archive/plan.go 'len(going) > 0 && !dropsFlawed' 'len(going) > 0 && policy.Backup == ""' ./internal/backup/archive -run NoPruneByName
+mutant backup-shares-changed backup/archive/inventory.go 'return v.ofBase[key] &&' 'return false &&' ./internal/e2e -run MendsTheChangedFiles

@@ -86,6 +86,12 @@ func splitKey(key string) (stem string, _ Upload) {
 	return key[:at], Upload(upload)
 }
 
+func (b Blob) as(upload Upload) Blob {
+	stem, _ := splitKey(b.Key)
+	b.Key = fmt.Sprintf("%s-%016x%s", stem, upload, path.Ext(b.Key))
+	return b
+}
+
 const isMissing, isArchived = "is missing", "is archived, and cannot be read until it is brought back"
 
 // Damage says that an object is missing or wrong.

@@ -219,6 +219,9 @@ func (c *Catalogue) Summaries(ctx context.Context, entries []Entry) ([]backups.S
 	return all, nil
 }
 
+// Stored returns when a backup was stored by the store's clock, or zero if the listing does not say.
+func (c *Catalogue) Stored(id string) time.Time { return c.listed[BackupKey(id)].Modified }
+
 // Key returns the key of the catalogue, which is never deleted.
 func (c *Catalogue) Key() string { return Ledger(c.store).Key(c.Head.Number) }
 

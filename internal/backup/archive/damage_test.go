@@ -25,11 +25,25 @@ func TestNoSpoiltFilePassesForWhole(t *testing.T) {
 				if _, err := s.prune(Policy{Keep: 1}); !cluster.Is(err, cluster.BadRequest) || !s.whole(0) {
 					t.Fatalf("a prune of the last good backup got %v", err)
 				}
-				if s.check(s.backUp(1, 1)); !s.whole(2) && (size != fileBytes || !listed) { // that takes a recheck
+				if s.check(s.backUp(1, 1)); !s.whole(2) && (size != fileBytes || !listed) { // that takes a recheck, or Changed
 					t.Error("the next backup shares the file")
 				}
 			})
 		}
+	}
+}
+
+func TestNoPruneByNameLeavesOnlyARottenBackup(t *testing.T) {
+	rot := bytes.Repeat([]byte{7}, fileBytes)
+	for good := range 2 {
+		s := newShelf(t, 1, 1)
+		s.put(s.files[1-good][1].Key, rot)
+		if _, err := s.prune(Policy{Backup: s.backups[good].ID}); !cluster.Is(err, cluster.BadRequest) || !s.whole(good) {
+			t.Fatalf("a prune of the last good backup got %v", err)
+		}
+		s.put(s.files[good][1].Key, rot)
+		s.mustPrune(Policy{Backup: s.backups[good].ID})
+		s.mustPrune(Policy{Backup: s.backups[1-good].ID})
 	}
 }
 

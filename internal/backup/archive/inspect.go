@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"fmt"
+	"io"
 
 	"github.com/shardline/shardline/internal/model/cluster"
 	"github.com/shardline/shardline/internal/storage/store"
@@ -30,6 +31,17 @@ func (c *Catalogue) eachFile(ctx context.Context, id string, visit func(Blob) er
 		}
 	}
 	return err
+}
+
+// readFiles checks the bytes of some of a backup's files. sound gathers the keys that need no second reading.
+func (c *Catalogue) readFiles(ctx context.Context, id string, sound map[string]bool, wanted func(Blob) bool) error {
+	return c.eachFile(ctx, id, func(file Blob) (err error) {
+		if wanted(file) && !sound[file.Key] {
+			err = file.Copy(ctx, c.store, io.Discard)
+			sound[file.Key] = err == nil
+		}
+		return err
+	})
 }
 
 // flaw is the first thing found wrong with a backup.

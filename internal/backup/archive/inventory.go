@@ -5,6 +5,7 @@ import (
 	"maps"
 	"path"
 	"slices"
+	"time"
 
 	"github.com/shardline/shardline/internal/model/cluster"
 	"github.com/shardline/shardline/internal/storage/store"
@@ -17,6 +18,8 @@ type Inventory struct {
 	// These have keys by what is left of them without the upload.
 	shared map[string][]string // the backup may name these
 	others map[string][]string // only other backups name these
+
+	ofBase map[string]bool // by key
 }
 
 // TakeInventory finds the objects that a backup may share: those of its base, and those of its upload's generation.
@@ -26,7 +29,7 @@ func TakeInventory(ctx context.Context, in store.Store, clusterID uint64, group 
 	if err != nil {
 		return nil, err
 	}
-	v := &Inventory{store: in, listed: byKey(objects), shared: map[string][]string{}, others: map[string][]string{}}
+	v := &Inventory{store: in, listed: byKey(objects), shared: map[string][]string{}, others: map[string][]string{}, ofBase: map[string]bool{}}
 	shared, named := map[string]bool{}, map[string]bool{}
 	for _, o := range objects {
 		if dataKey.MatchString(o.Key) {
@@ -35,7 +38,7 @@ func TakeInventory(ctx context.Context, in store.Store, clusterID uint64, group 
 			}
 		}
 	}
-	if err := v.note(ctx, shared, base, group); err != nil {
+	if err := v.note(ctx, v.ofBase, base, group); err != nil {
 		return nil, err
 	}
 	for _, id := range others {
@@ -43,6 +46,7 @@ func TakeInventory(ctx context.Context, in store.Store, clusterID uint64, group 
 			return nil, err
 		}
 	}
+	maps.Copy(shared, v.ofBase)
 	maps.Copy(named, shared)
 	for _, key := range slices.Sorted(maps.Keys(named)) {
 		if stem, _ := splitKey(key); shared[key] {
@@ -88,6 +92,12 @@ func (v *Inventory) Find(ctx context.Context, blob Blob) (_ Upload, has bool) {
 		}
 	}
 	return own, false
+}
+
+// Changed reports whether an object of the base has been written to since the base was stored, which may be unknown.
+func (v *Inventory) Changed(blob Blob, upload Upload, baseStored time.Time) bool {
+	key := blob.as(upload).Key
+	return v.ofBase[key] && !baseStored.IsZero() && v.listed[key].Modified.After(baseStored)
 }
 
 // FindAll is Find for a backup that reads each object, and replaces it if need be. It also returns the uploads of all

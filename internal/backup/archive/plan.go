@@ -3,7 +3,6 @@ package archive
 import (
 	"context"
 	"fmt"
-	"io"
 	"slices"
 	"time"
 
@@ -112,10 +111,14 @@ func makePlan(ctx context.Context, c *Catalogue, policy Policy, sound map[string
 	if err != nil || !known {
 		return p, err
 	}
-	if policy.Backup == "" && len(going) > 0 {
-		if err := p.checkSuccessor(ctx, going, sound); err != nil {
-			return nil, err
-		}
+	if len(going) > 0 && !dropsFlawed {
+		err = p.checkSuccessor(ctx, going, sound)
+	}
+	if policy.Backup != "" && cluster.Is(err, cluster.BadRequest) && IsDamage(c.readFiles(ctx, policy.Backup, sound, func(Blob) bool { return true })) {
+		err = nil
+	}
+	if err != nil {
+		return nil, err
 	}
 	closed := policy.Unlisted != "" || c.Closed[ledger.Hex(p.clusterID)] != ""
 	p.Garbage = slices.DeleteFunc(objects, func(o store.Object) bool {
@@ -186,11 +189,29 @@ func refuseToKeep(id, flaw string) error {
 		"Mend it with `backup --recheck`, or drop it with `backup prune --backup %[1]s`", id, flaw)
 }
 
+// successor returns the backup that stays in place of one: the next of its line, or else the one before, or else its
+// cluster's newest. It is "" if the cluster has no other.
+func (p *Plan) successor(of Entry) (id string) {
+	inLine := false
+	for _, e := range p.catalogue.Backups {
+		switch {
+		case p.drops(e.ID) || e.ClusterID != of.ClusterID:
+		case e.Line == of.Line && e.ID > of.ID:
+			return e.ID
+		case e.Line == of.Line || !inLine:
+			id, inLine = e.ID, e.Line == of.Line
+		}
+	}
+	return id
+}
+
 // checkSuccessor sees to it that a good backup stays, if any of the outdated ones is good. Sizes cannot show that. So it
-// reads the files of the next backup, but for those that all the outdated ones need too.
+// reads the files of their successor, but for those that all the outdated ones need too.
 func (p *Plan) checkSuccessor(ctx context.Context, outdated []Entry, sound map[string]bool) error {
-	c, last := p.catalogue, outdated[len(outdated)-1]
-	id := c.Backups[slices.IndexFunc(c.Backups, func(e Entry) bool { return e.Name() == last.Name() && e.ID > last.ID })].ID
+	c, id := p.catalogue, p.successor(outdated[len(outdated)-1])
+	if id == "" {
+		return nil
+	}
 	users := map[string]int{}
 	for _, e := range outdated {
 		err := c.eachFile(ctx, e.ID, func(file Blob) error { users[file.Key]++; return nil })
@@ -198,13 +219,7 @@ func (p *Plan) checkSuccessor(ctx context.Context, outdated []Entry, sound map[s
 			return err
 		}
 	}
-	err := c.eachFile(ctx, id, func(file Blob) (err error) {
-		if users[file.Key] < len(outdated) && !sound[file.Key] {
-			err = file.Copy(ctx, c.store, io.Discard)
-			sound[file.Key] = err == nil
-		}
-		return err
-	})
+	err := c.readFiles(ctx, id, sound, func(file Blob) bool { return users[file.Key] < len(outdated) })
 	if IsDamage(err) {
 		return refuseToKeep(id, err.Error())
 	}

@@ -4,10 +4,8 @@ import (
 	"bytes"
 	"context"
 	"errors"
-	"fmt"
 	"io"
 	"math/rand/v2"
-	"path"
 	"slices"
 	"testing"
 	"time"
@@ -81,12 +79,6 @@ func (s *shelf) compose(clusterID uint64, file int, place func(Blob, []byte) Upl
 	b.ClusterID, b.Groups, b.Taken = clusterID, []Group{entry}, b.Taken.Add(time.Duration(len(s.backups))*time.Hour)
 	b.ID = NewID(b.Taken, s.random.Uint64(), nil)
 	return b, files
-}
-
-func (b Blob) as(upload Upload) Blob {
-	stem, _ := splitKey(b.Key)
-	b.Key = fmt.Sprintf("%s-%016x%s", stem, upload, path.Ext(b.Key))
-	return b
 }
 
 // backUp takes the steps that a cluster does, but for its last look at the store, which would hide a wrong rule.
