@@ -58,6 +58,7 @@ K1 to K39 number the faults that the project's own records showed in release 0.4
 | [backup_fails_in_rolling_restart](backup_fails_in_rolling_restart.md): A long backup failed during a rolling restart | fixed |  |
 | [backup_fails_over_to_another_cluster](backup_fails_over_to_another_cluster.md): `backup` and `restore` could go on in another cluster | fixed |  |
 | [backup_hangs_on_stalled_disk](backup_hangs_on_stalled_disk.md): One stalled disk held up every backup and restore | fixed | restore_hangs_on_stalled_disk |
+| [backup_shares_changed_slice](backup_shares_changed_slice.md): A backup shared a changed slice, and a prune by name dropped the last good backup | fixed |  |
 | [bad_points_under_ddl_vanish](bad_points_under_ddl_vanish.md): Faulty points under `# DDL` passed for statements | fixed |  |
 | [bad_sector_in_log](bad_sector_in_log.md): A bad sector in the log kept a node down | fixed |  |
 | [bad_value_refuses_its_neighbours](bad_value_refuses_its_neighbours.md): One bad value had sound ones refused | fixed |  |
