@@ -1,15 +1,19 @@
-# On busy nodes, a fleet's posts can stay late after a pause
+# On busy nodes, a fleet's posts stayed late after a pause
 
-State: open
+State: fixed
 
 **Found by** `TestAFleetCatchesUpOnNodesThatOthersKeepBusy`, when one more idle loop in each node gave seed 2 another history.
 
 **How it showed.** Posts were late for 20 to 23 s after all nodes had paused for 10 s. Most seeds take about 9 s, and the limit is 20. Of seeds 1 to 60, six failed, and five on release 0.6.0.
 
-The same loop made `TestAFloodThatCannotBeJoinedIsRefusedOnSlowSyncs` fail on seed 2, where 439 of 9,193 writes timed out at the control group. That fails one of 60 seeds in both builds, and belongs with [k16_k37_flood_ends_in_timeouts](k16_k37_flood_ends_in_timeouts.md).
+**Cause.** We had guessed at the line's limit. But a trace showed that the fleet had caught up after 9 s there too, and that nothing waited. With messages 45 ms late, single posts went on taking just over a second, where the gateway led one of the groups.
+That group's part was back a round trip before the others, and the trip waited only 48 ms for those before it asked for its cut. They then waited for that cut, for the gateway's call that was under way, and for their own.
+A tick's cut was also given up after 192 ms, and asked for anew.
 
-**Cause.** Neither has been traced.
+**Fix.** A trip waits for its other parts as long again as the first took, up to 250 ms. Those that still miss the cut do not wait for it. A tick's cut is awaited for as long as the control group has a leader.
 
-**Fix.** None. That loop watches offloaded objects, and now starts only in a cluster that offloads. This gives both tests their former histories, and mends nothing.
+**What failed.** That last change alone mended nothing, and made writes over links of 250 ms time out, as the later parts still waited behind it.
 
-**Tests.** `TestAFleetCatchesUpOnBusyNodesWhateverTheSeed` is expected to fail.
+**Tests.** `TestAFleetCatchesUpOnBusyNodesWhoeverLeads` keeps three of the seeds. The first test passes on seeds 1 to 200.
+
+**Cost.** Where every part takes over 48 ms, a group in trouble holds up the other parts of its trip for up to 250 ms, where it was 48.

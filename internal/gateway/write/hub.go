@@ -179,7 +179,9 @@ func (c *Client) leaveHub(every time.Duration) {
 
 	left := rt.Now()
 	positions, release := c.convoy(context.Background(), bundles, hubTick)
-	c.coverTick(positions)
+	ctx, cancel := rt.WithTimeout(context.Background(), 2*tick) // the gateways then see to it themselves
+	c.cfg.Control.CoverTick(ctx, positions)
+	cancel()
 	release()
 
 	h.mu.Lock()

@@ -82,12 +82,9 @@ func (c *Client) Send(ctx context.Context, trip *Trip) {
 	}
 	bundles := c.pack(parcels, trip.Step)
 	parcels = c.finishApart(ctx, parcels, func(b *bundle) bool { return b.groups == nil }) // a hub's
-	positions, release := c.convoy(ctx, bundles, tick/2)
-	if trip.OnTick {
-		c.coverTick(positions)
-	}
+	_, release := c.convoy(ctx, bundles, tick/2)
 	release()
-	c.finish(ctx, c.finishApart(ctx, parcels, func(b *bundle) bool { return !b.isDone() }))
+	c.finish(ctx, c.finishApart(ctx, parcels, func(b *bundle) bool { return !b.isDone() }), trip.OnTick)
 }
 
 // pack makes the bundles of the parcels that can travel together.
@@ -127,13 +124,14 @@ func (c *Client) finishApart(ctx context.Context, parcels []*parcel, isApart fun
 		return true
 	})
 	for _, together := range apart {
-		c.cfg.Runtime.Go(func() { c.finish(ctx, together) })
+		c.cfg.Runtime.Go(func() { c.finish(ctx, together, false) })
 	}
 	return parcels
 }
 
-// finish lands parcels of one trip. Those that no bundle stores go alone.
-func (c *Client) finish(ctx context.Context, parcels []*parcel) {
+// finish lands parcels of one trip. Those that no bundle stores go alone. On a tick, the others share their cut with
+// other gateways.
+func (c *Client) finish(ctx context.Context, parcels []*parcel, onTick bool) {
 	alone := func(p *parcel) {
 		if err := c.deliver(ctx, p); err != nil {
 			c.awaited.remove([]*parcel{p})
@@ -146,13 +144,17 @@ func (c *Client) finish(ctx context.Context, parcels []*parcel) {
 		alone(parcels[0])
 		return
 	}
-	c.confirm(ctx, slices.DeleteFunc(parcels, func(p *parcel) bool {
+	parcels = slices.DeleteFunc(parcels, func(p *parcel) bool {
 		if c.awaitBundle(ctx, p) {
 			return false
 		}
 		c.cfg.Runtime.Go(func() { alone(p) })
 		return true
-	}))
+	})
+	if onTick {
+		c.cfg.Control.CoverTick(ctx, uncovered(parcels))
+	}
+	c.confirm(ctx, parcels)
 }
 
 // confirm lands parcels that have receipts, once a cut covers those.
@@ -184,6 +186,9 @@ func (c *Client) confirm(ctx context.Context, parcels []*parcel) {
 
 // convoy sends bundles, and returns the positions of those that are back within some time of the first, so that one cut can
 // cover them. Those are done at release, and each other one when it is back.
+//
+// Where even the first is slow, so is a cut, and a bundle that missed it would wait for that one and then for the next.
+// So the others get as long again as the first took.
 func (c *Client) convoy(ctx context.Context, bundles []*bundle, patience time.Duration) (positions []cluster.Position, release func()) {
 	rt, replies, first := c.cfg.Runtime, make([]chan struct{}, len(bundles)), sched.NewSignal()
 	for i, b := range bundles {
@@ -193,11 +198,12 @@ func (c *Client) convoy(ctx context.Context, bundles []*bundle, patience time.Du
 			first.Notify()
 		})
 	}
+	left := rt.Now()
 	if len(bundles) > 0 {
 		_ = rt.Wait(ctx, first, timeout)
 	}
 	var back []*bundle
-	by := rt.Now() + patience
+	by := rt.Now() + max(patience, min(rt.Now()-left, slow))
 	for i, b := range bundles {
 		if rt.Wait(ctx, replies[i], max(by-rt.Now(), 0)) != nil {
 			rt.Go(func() {
@@ -218,11 +224,4 @@ func (c *Client) convoy(ctx context.Context, bundles []*bundle, patience time.Du
 			close(b.done)
 		}
 	}
-}
-
-// coverTick is only a first try.
-func (c *Client) coverTick(positions []cluster.Position) {
-	ctx, cancel := c.cfg.Runtime.WithTimeout(context.Background(), 2*tick)
-	defer cancel()
-	c.cfg.Control.CoverTick(ctx, positions)
 }

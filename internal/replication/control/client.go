@@ -178,10 +178,12 @@ func (c *Client) Cover(ctx context.Context, positions []cluster.Position) error 
 }
 
 // CoverTick tries to cover the writes that left on a tick, in one entry with those of the other gateways. Cover then
-// tells whether it has.
+// tells whether it has. It waits for a slow leader, as to begin again would take longer, but leaves the search for one to Cover.
 func (c *Client) CoverTick(ctx context.Context, positions []cluster.Position) {
 	if positions = uncovered(c.KnownCut(), [][]cluster.Position{positions}); len(positions) > 0 {
-		_, _ = c.ask(ctx, methodPropose, request{Command: command{Cover: positions}, OnTick: true})
+		ctx, cancel := context.WithCancel(ctx)
+		defer cancel()
+		_, _ = c.ask(route.WhenLeaderless(ctx, cancel), methodPropose, request{Command: command{Cover: positions}, OnTick: true})
 	}
 }
 

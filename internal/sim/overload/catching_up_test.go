@@ -6,7 +6,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/shardline/shardline/internal/base/knownbug"
 	"github.com/shardline/shardline/internal/sim"
 )
 
@@ -34,16 +33,12 @@ func TestAFloodLeavesTheUsualWritesTheirRate(t *testing.T) {
 // the cluster. After the pause, messages take so much longer.
 func catchUpAfterPause(t *testing.T, delay time.Duration) { onSeeds(t, 3, 3, catchingUp(t, delay)) }
 
-// About one seed in ten shows it.
-func TestAFleetCatchesUpOnBusyNodesWhateverTheSeed(t *testing.T) {
+// In these the gateway led one group, whose parts were back a round trip before the others.
+func TestAFleetCatchesUpOnBusyNodesWhoeverLeads(t *testing.T) {
 	t.Parallel()
-	var broken error
-	for seed, run := uint64(3), catchingUp(t, 45*time.Millisecond); seed <= 100 && broken == nil; seed++ {
-		if err := simulateOn(seed, 3, 3, func(r *rig) { broken = run(r) }).Err; err != nil {
-			t.Fatal(err)
-		}
-	}
-	knownbug.Expect(t, "fleet_stays_late_after_pause", broken)
+	sim.Replay(t, func(seed uint64) sim.Result {
+		return simulateOn(seed, 3, 3, func(r *rig) { r.Must(catchingUp(t, 45*time.Millisecond)(r)) })
+	}, 7, 16, 19)
 }
 
 func catchingUp(t *testing.T, delay time.Duration) func(*rig) error {
