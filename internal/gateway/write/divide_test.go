@@ -24,3 +24,10 @@ func TestABackfillsRequestsForTheSameDevicesAreNotJoined(t *testing.T) {
 		t.Errorf("got the parties %v of %v", got, posts)
 	}
 }
+
+func TestLargePostsOfTheSameDevicesAreNotJoinedInASlowCluster(t *testing.T) {
+	posts := []*Post{{Points: 12_000, Device: 1}, {Points: 12_000, Device: 1}, {Points: 12_000, Device: 2}, {Points: 5000, Device: 2}}
+	if got := (&Way{Cluster: leaders(nil)}).divide(posts, 30_000, 0, false); !slices.EqualFunc(got, [][]*Post{posts[:1], posts[1:]}, slices.Equal) {
+		t.Errorf("got the parties %v of %v", got, posts)
+	}
+}

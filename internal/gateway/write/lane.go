@@ -23,7 +23,9 @@ const (
 	lightLoad, waryTime = 12, 10 * time.Minute
 	// longestWait is the work that may wait in a lane that stands. A post that has waited for lateVerdict is not refused any more.
 	longestWait, lateVerdict = 1500 * time.Millisecond, 900 * time.Millisecond
-	// While the waiting clients have floodPosts each, one that has none is modest, and passes the limit.
+	// A flood's posts go within floodWait or not at all. No refusal could be sent sooner.
+	floodWait = CloseGrace
+	// While the waiting clients, or addresses, have floodPosts each, one that has none is modest, and passes the limit.
 	floodPosts = 4
 	// fewPosts may wait whatever their size.
 	fewPosts = 4
@@ -73,6 +75,7 @@ type lane struct {
 	// quickest is the time of a write that meets no queue. It rises only if holding back nearly all has not made them quick.
 	quickest          time.Duration
 	present           meter         // what is being stored
+	offered           meter         // what comes
 	usual             meter         // what goes, up to mostUsual
 	mostUsual         float64       // that when a post last went with no long wait, or from a short line while no rate was known
 	usualFrom, sentAt time.Duration // of the first post since a silence, and of the last
@@ -95,7 +98,7 @@ func newLane(opening int64) lane {
 	return lane{
 		opening: opening, turnedAwayAt: longAgo, refusedAt: longAgo, inVainAt: longAgo, storedAt: longAgo, sentAt: longAgo,
 		quickest: timeout, clients: map[string]client{}, names: map[string]int64{},
-		present: meter{span: presentSpan}, usual: meter{span: usualSpan},
+		present: meter{span: presentSpan}, usual: meter{span: usualSpan}, offered: meter{span: presentSpan / 2},
 		stored: meter{span: recentSpan}, timedOut: meter{span: recentSpan},
 	}
 }
@@ -171,9 +174,20 @@ func (l *lane) promptLimit(own, age, now time.Duration) int64 {
 	if age > promptTime && now-l.promptAt < promptTime { // one group is behind, and would gather the whole opening
 		return max(l.opening/2, usual)
 	}
-	seen := -math.Expm1(-float64(max(now-l.usualFrom, age)) / float64(usualSpan)) // a meter that has just begun shows only this much of a rate
-	light := int64(float64(l.usual.within(4*(age-usualDelay/2), now)) / seen)
-	return l.opening + max(usual, min(lightLoad*l.opening, light))
+	return l.opening + max(usual, l.lightLimit(age, now))
+}
+
+// lightLimit is what a light load needs while writes take some time.
+//
+// A meter that has just begun shows only a part of its rate. The rest is a guess, which a flood fits as well. So once slow
+// writes have shown the distance, the guess covers only that, and no queue on top of it.
+func (l *lane) lightLimit(age, now time.Duration) int64 {
+	allowed := 4 * (age - usualDelay/2)
+	guessed, seen := allowed, -math.Expm1(-float64(max(now-l.usualFrom, age))/float64(usualSpan))
+	if l.quickest > usualDelay/2 {
+		guessed = min(allowed, time.Duration(usualPace*float64(l.quickest)))
+	}
+	return min(lightLoad*l.opening, max(l.usual.within(allowed, now), int64(float64(l.usual.within(guessed, now))/seen)))
 }
 
 func (l *lane) hasRoom(p *Post, now time.Duration) bool {
@@ -187,7 +201,7 @@ const pointTime = 500 * time.Nanosecond
 // has waiting. Addresses get equal shares, and the names at an address divide its share.
 func (l *lane) add(p *Post, now time.Duration) bool {
 	p.place = place{lane: l, since: now}
-	if len(l.waiting) == 0 {
+	if l.offered.add(p.work(), now); len(l.waiting) == 0 {
 		if l.standing && l.meetsNoQueue() && now-l.turnedAwayAt > usualSpan { // the load has only risen, so the limit must not fall back
 			l.usual.fade(now)
 			l.usual.perSecond = max(l.usual.perSecond, float64(l.awayWork)/max(l.took, promptTime).Seconds()/usualPace)
@@ -198,7 +212,7 @@ func (l *lane) add(p *Post, now time.Duration) bool {
 		}
 	}
 	c, address := l.clients[p.Client], admission.Address(p.Client)
-	if c.posts == 0 && len(l.waiting) >= floodPosts*max(1, len(l.clients)) && l.modestWork < l.opening/2 {
+	if (c.posts == 0 && l.holdsFloodOf(len(l.clients)) || l.names[address] == 0 && l.holdsFloodOf(len(l.names))) && l.modestWork < l.opening/2 {
 		p.modest, l.modestWork = true, l.modestWork+p.work()
 		l.send(p, now)
 		return true
@@ -213,6 +227,8 @@ func (l *lane) add(p *Post, now time.Duration) bool {
 	l.waiting, l.waitingWork = slices.Insert(l.waiting, at, p), l.waitingWork+p.work()
 	return false
 }
+
+func (l *lane) holdsFloodOf(senders int) bool { return len(l.waiting) >= floodPosts*max(1, senders) }
 
 // unlist is for a post that the caller takes out of l.waiting.
 func (l *lane) unlist(p *Post, refused bool) {
@@ -235,7 +251,7 @@ func (l *lane) send(p *Post, now time.Duration) {
 		l.usualFrom = now
 	}
 	l.usual.add(p.work(), now)
-	if l.sentAt = now; now-p.since < promptTime/2 || l.storesNothing(now) && l.waitingWork < l.opening {
+	if l.sentAt = now; now-p.since < promptTime/2 && !l.isFlooded(now) || l.storesNothing(now) && l.waitingWork < l.opening {
 		l.mostUsual = l.usual.perSecond
 	}
 	l.usual.perSecond = min(l.usual.perSecond, l.mostUsual)
@@ -358,11 +374,25 @@ func (l *lane) isFullFor(name string, now time.Duration) bool {
 	return l.clients[name].posts >= fewPosts && l.waitingWork > l.bound(now)
 }
 
+// isFlooded reports whether a lane that has just refused posts still gets more than it stores. A long line would then store
+// no more, and only make each write late. The rest of a burst may wait, and so may a backlog.
+func (l *lane) isFlooded(now time.Duration) bool {
+	return now-l.refusedAt < longestWait && !l.storesNothing(now) && min(l.backlog, l.owed) <= l.waitingWork/2 &&
+		l.offered.within(time.Second, now) > l.present.within(time.Second, now)
+}
+
+// isOfFlood reports whether a post's client has at least half of an even share of what waits. One that is parsed already is
+// left to the bound, by which Line.Check refuses its like unparsed.
+func (l *lane) isOfFlood(p *Post) bool {
+	shares := int64(len(l.names)) * l.names[admission.Address(p.Client)]
+	return p.Builder == nil && 2*int64(l.clients[p.Client].posts)*p.work() >= l.waitingWork/shares
+}
+
 // sweep takes out the posts that must not wait any longer, and calls turnAway with each.
 func (l *lane) sweep(now time.Duration, turnAway func(*Post, error)) {
 	var before, posts int64
 	l.standing = l.standing || slices.ContainsFunc(l.waiting, func(p *Post) bool { return now-max(p.since, l.excusedAt) >= standTime })
-	bound := l.bound(now)
+	bound, flooded := l.bound(now), l.isFlooded(now)
 	l.waiting = slices.DeleteFunc(l.waiting, func(p *Post) bool {
 		var err error
 		switch waited := now - p.since; {
@@ -374,7 +404,7 @@ func (l *lane) sweep(now time.Duration, turnAway func(*Post, error)) {
 			err = ErrOverloaded
 		case waited > timeFor(p.Points) && l.storesNothing(now) || waited > 2*timeFor(p.Points):
 			err = errStalled
-		case waited < lateVerdict && before > bound && posts >= fewPosts:
+		case waited < lateVerdict && (before > bound && posts >= fewPosts || flooded && waited >= floodWait && l.isOfFlood(p)):
 			err, l.refusedAt = ErrOverloaded, now
 		default:
 			before, posts = before+p.work(), posts+1

@@ -19,6 +19,8 @@ var ErrNotJoined = cluster.Errorf(cluster.Unavailable, "this node has not joined
 const (
 	// JoinedPoints is the most that are joined. Their Builder then stays in a core's cache, and no part of it goes into files.
 	JoinedPoints = 30_000
+	// amplePoints are worth a journey's messages by themselves.
+	amplePoints = JoinedPoints / 4
 	// recentTime is the age from which points are not joined with newer ones, as their check may have to read files.
 	recentTime = 30 * time.Second
 	// kinTime is the length of a kin's period.
@@ -45,7 +47,7 @@ type journey struct {
 func (l *Line) depart(posts []*Post, from *platform, leaves time.Duration) {
 	l.mu.Lock()
 	began := l.rt.Now()
-	size := int(min(max(l.lanes[0].present.within(3*tick/2, began), JoinedPoints/4), JoinedPoints))
+	size := int(min(max(l.lanes[0].present.within(3*tick/2, began), amplePoints), JoinedPoints))
 	step, quick := l.stepFor(from), l.pacer.took < slow
 	l.mu.Unlock()
 	parties := l.way.Load().divide(posts, size, l.rt.Wall().UnixNano(), quick)
@@ -75,11 +77,13 @@ func (l *Line) depart(posts []*Post, from *platform, leaves time.Duration) {
 type kin struct {
 	late, far bool
 	// period is when a large late post begins. Joined at random, a backfill's requests would make rows that span each other's times.
-	// So would those of one period that have the same devices, which is worth it only if the cluster is slow.
 	period int64
 }
 
 // divide returns parties of up to so many points, or of one post.
+//
+// Joined posts of one device make a row that spans the times of other gateways' rows, and those cost twice as much to store.
+// That is worth it only where it saves many messages.
 func (w *Way) divide(posts []*Post, size int, wall int64, quick bool) (parties [][]*Post) {
 	type filling struct{ party, points int }
 	open, isFar := map[kin]*filling{}, w.farTest()
@@ -89,8 +93,8 @@ func (w *Way) divide(posts []*Post, size int, wall int64, quick bool) (parties [
 		if backfills {
 			k.period = p.First / int64(kinTime)
 		}
-		to := open[k]
-		if to == nil || to.points+p.Points >= size || quick && backfills && slices.ContainsFunc(parties[to.party], p.sharesDevice) {
+		to, keepsRows := open[k], p.Points >= amplePoints || quick && backfills
+		if to == nil || to.points+p.Points >= size || keepsRows && slices.ContainsFunc(parties[to.party], p.sharesDevice) {
 			to = &filling{party: len(parties)}
 			open[k], parties = to, append(parties, nil)
 		}
