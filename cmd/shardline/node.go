@@ -100,6 +100,7 @@ func (c *nodeCommand) openLog(cli *kong.Context) (log *slog.Logger, flush func()
 func (c *nodeCommand) Run(ctx context.Context, cli *kong.Context) error {
 	log, flush := c.openLog(cli)
 	defer flush()
+	outliveTerminal(log)
 	err := server.Run(ctx, server.Config{
 		Dir: c.Dir, HTTP: c.HTTP, Listen: c.Listen, Advertise: c.Advertise, Seeds: c.Seed, Name: c.Name, Domain: c.FailureDomain,
 		VoterOnly: c.VoterOnly, Secret: c.Secret, Tokens: c.tokens(), TokenFile: c.TokenFile, AllowedHosts: c.AllowHost,

@@ -49,6 +49,8 @@ func (c *upCommand) Run(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
+	ctx, stop := untilHangup(ctx)
+	defer stop()
 	cluster, err := local.Start(ctx, local.Options{
 		Nodes: c.Nodes, Voters: c.Voters, Dir: c.Dir, Port: c.Port, Slice: time.Duration(c.Slice), Groups: int(c.Groups),
 		Memory: int64(c.Memory), Args: c.NodeArgs, Outlive: true,

@@ -1,6 +1,8 @@
 package local
 
 import (
+	"errors"
+	"log/slog"
 	"os"
 	"os/exec"
 )
@@ -11,21 +13,23 @@ type Child struct {
 	ended chan struct{}
 }
 
-// StartChild starts a command, whose output it appends to a log file.
+// StartChild starts a command, whose output it appends to a log file. If a signal ends it, the log says so.
 func StartChild(cmd *exec.Cmd, logFile string) (*Child, error) {
 	log, err := os.OpenFile(logFile, os.O_CREATE|os.O_WRONLY|os.O_APPEND, 0o600)
 	if err != nil {
 		return nil, err
 	}
-	defer log.Close()
 	cmd.Stdout, cmd.Stderr = log, log
 	if err := cmd.Start(); err != nil {
-		return nil, err
+		return nil, errors.Join(err, log.Close())
 	}
 	c := &Child{cmd.Process, make(chan struct{})}
 	go func() {
-		_ = cmd.Wait() // the log says why it ended
-		close(c.ended)
+		defer close(c.ended)
+		defer log.Close()
+		if exit, ok := errors.AsType[*exec.ExitError](cmd.Wait()); ok && !exit.Exited() { // it had no chance to say so
+			slog.New(slog.NewTextHandler(log, nil)).Error("the process was ended from outside", "cause", exit)
+		}
 	}()
 	return c, nil
 }

@@ -38,8 +38,9 @@ func (c *Cluster) StartNode(i int) error {
 		name, ours := strings.CutPrefix(name, "SHARDLINE_")
 		return ours && (strings.HasPrefix(name, "TLS_") || name == "ADVERTISE" || c.opts.Token == "" && strings.Contains(name, "TOKEN"))
 	})
-	if !c.opts.Outlive {
-		cmd.SysProcAttr = child.DieWithParent()
+	cmd.SysProcAttr = child.DieWithParent()
+	if c.opts.Outlive { // when its shell exits, a group with a paused member may be hung up as a whole
+		cmd.SysProcAttr = &syscall.SysProcAttr{Setpgid: true}
 	}
 	p, err := StartChild(cmd, n.LogFile())
 	if err != nil {

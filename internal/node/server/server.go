@@ -110,7 +110,7 @@ func Run(ctx context.Context, cfg Config) error {
 	defer context.AfterFunc(ctx, func() { s.stopGently(running); stop() })()
 	err = s.supervise(running, func() error { return s.keepRunning(running) })
 	if running.Err() != nil {
-		cfg.Log.Info("stopped")
+		cfg.Log.Info("stopped", "cause", context.Cause(ctx))
 		return nil
 	}
 	s.shutDown()
