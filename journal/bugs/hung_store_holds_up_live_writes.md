@@ -15,4 +15,4 @@ Covers: hung_store_holds_up_live_writes
 
 **Cost.** Two more passes over the times of a post of over 30,000 points. Not measured.
 
-**What went wrong.** Writes that are kept for senders who have left still share one allowance for their retries, and all lanes share the line's memory.
+**What went wrong.** Kept writes and the line's memory were [still shared](hung_store_drops_live_posts.md).

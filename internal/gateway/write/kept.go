@@ -33,22 +33,40 @@ type KeptStats struct {
 
 // keeper has a Line do for a sender that has left what a 503 asks of one that stays: its write joins the line again until it is stored.
 //
-// Only memory bounds that. When it is full the oldest write goes, so a group that stays down cannot keep the others'
-// writes out. Every write that is lost is counted and logged, since nobody else can be told.
+// Only memory bounds that. When it is full the oldest write of the larger kind goes, so a group that stays down cannot keep the
+// others' writes out. Every write that is lost is counted and logged, since nobody else can be told.
 type keeper struct {
 	most int64
 	log  *slog.Logger
 
-	resting []*Post // in the order of their next tries
-	trying  int64   // the work of the others
-	closed  bool
-	stats   KeptStats
+	quick, slow retries // see Post.slow
+	closed      bool
+	stats       KeptStats
 
 	familiar, unfamiliar tokenQueue
 
 	unlogged int64 // lost since the last line
 	example  []any // of those; nil if the next may be logged at once
 	loggedAt time.Duration
+}
+
+// retries is the kept posts of one kind. A store that hangs must take neither the turns nor the memory of those that need none.
+type retries struct {
+	resting []*Post // in the order of their next tries
+	bytes   int64   // of those
+	trying  int64   // the work of the others
+}
+
+func (k *keeper) kindOf(p *Post) *retries {
+	if p.keptSlow {
+		return &k.slow
+	}
+	return &k.quick
+}
+
+func (r *retries) take() *Post {
+	r.bytes -= r.resting[0].Bytes
+	return takeFirst(&r.resting)
 }
 
 // answerFailure tells a post's sender, or keeps the post if that has left.
@@ -90,6 +108,7 @@ func (l *Line) Keep(from Sender, parts Parts) {
 	if p.Bytes, p.kept, p.Unchecked = p.Bytes+postBytes, true, from.Unchecked; p.Unchecked != nil {
 		p.Bytes += p.Unchecked.Bytes
 	}
+	p.slow = l.way.Load().looksSlow(p)
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	k, now := &l.keeper, l.rt.Now()
@@ -109,25 +128,29 @@ func (l *Line) Keep(from Sender, parts Parts) {
 		}
 	}
 	for k.stats.KeptBytes > k.most {
-		l.discard(takeFirst(k.firstToGo()), errTooManyKept, now)
+		l.discard(k.takeFirstToGo(), errTooManyKept, now)
 	}
 }
 
-// firstToGo returns the list whose first post makes way.
-func (k *keeper) firstToGo() *[]*Post {
+// takeFirstToGo returns the post that makes way.
+func (k *keeper) takeFirstToGo() *Post {
+	larger := &k.quick
+	if k.slow.bytes > larger.bytes {
+		larger = &k.slow
+	}
 	switch waiting := k.familiar.posts; {
 	case len(k.unfamiliar.posts) > 0:
-		return &k.unfamiliar.posts
-	case len(waiting) > 0 && (len(k.resting) == 0 || waiting[0].Arrived < k.resting[0].Arrived):
-		return &k.familiar.posts
+		return takeFirst(&k.unfamiliar.posts)
+	case len(waiting) > 0 && (len(larger.resting) == 0 || waiting[0].Arrived < larger.resting[0].Arrived):
+		return takeFirst(&k.familiar.posts)
 	}
-	return &k.resting
+	return larger.take()
 }
 
 // discard ends a kept post that is in no list, and is not being tried. It needs l.mu.
 func (l *Line) discard(p *Post, why error, now time.Duration) {
 	l.posts, l.bytes = l.posts-1, l.bytes-p.Bytes
-	l.keeper.trying += p.work()
+	l.keeper.kindOf(p).trying += p.work()
 	l.keeper.end(p, why, now)
 }
 
@@ -154,7 +177,7 @@ func (l *Line) retry(p *Post, err error) {
 	l.keepSweeping()
 	switch len(devices) {
 	case 0:
-		k.trying -= p.work()
+		k.kindOf(p).trying -= p.work()
 		k.rest(new(*p), now) // its lane may still list it
 	case 1:
 		l.posts, l.bytes, devices = l.posts-1, l.bytes-p.Bytes, nil
@@ -190,7 +213,11 @@ func (parts Parts) byDevice() (writes []Parts) {
 	return writes
 }
 
-func (k *keeper) rest(p *Post, now time.Duration) { p.since, k.resting = now, append(k.resting, p) }
+func (k *keeper) rest(p *Post, now time.Duration) {
+	p.since, p.keptSlow = now, p.slow
+	r := k.kindOf(p)
+	r.resting, r.bytes = append(r.resting, p), r.bytes+p.Bytes
+}
 
 func takeFirst(posts *[]*Post) *Post {
 	p := (*posts)[0]
@@ -200,15 +227,17 @@ func takeFirst(posts *[]*Post) *Post {
 
 // next returns a post that is to be tried now, or nil.
 func (k *keeper) next(now time.Duration) *Post {
-	if len(k.resting) == 0 || now-k.resting[0].since < keptPause || k.trying > 2*openingPoints {
-		return nil
+	for _, r := range []*retries{&k.quick, &k.slow} {
+		if len(r.resting) > 0 && now-r.resting[0].since >= keptPause && r.trying <= 2*openingPoints {
+			r.trying += r.resting[0].work()
+			return r.take()
+		}
 	}
-	k.trying += k.resting[0].work()
-	return takeFirst(&k.resting)
+	return nil
 }
 
 func (k *keeper) forget(p *Post) {
-	if k.trying -= p.work(); !k.closed {
+	if k.kindOf(p).trying -= p.work(); !k.closed {
 		k.stats.Kept, k.stats.KeptBytes = k.stats.Kept-1, k.stats.KeptBytes-p.Bytes
 	}
 }
@@ -249,14 +278,14 @@ func (k *keeper) attend(now time.Duration) bool {
 	if now-k.loggedAt >= dropsLoggedEvery {
 		k.flushLog(now)
 	}
-	return k.example != nil || len(k.resting) > 0
+	return k.example != nil || len(k.quick.resting)+len(k.slow.resting) > 0
 }
 
 func (k *keeper) close(now time.Duration) {
 	if left := k.stats.Kept; left > 0 {
 		k.stats.Dropped, k.unlogged, k.example = k.stats.Dropped+left, k.unlogged+left, []any{"reason", errStopping}
 	}
-	k.closed, k.resting, k.stats.Kept, k.stats.KeptBytes = true, nil, 0, 0
+	k.closed, k.quick, k.slow, k.stats.Kept, k.stats.KeptBytes = true, retries{}, retries{}, 0, 0
 	k.familiar.posts, k.unfamiliar.posts = nil, nil
 	k.flushLog(now)
 }

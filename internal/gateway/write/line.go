@@ -183,11 +183,11 @@ func (l *Line) makeRoom(p *Post) bool {
 			}
 		}
 		if len(longest.waiting) == 0 {
-			return false
+			return l.isOwedRoom(p)
 		}
 		last, own := longest.waiting[len(longest.waiting)-1], l.laneOf(p.Points, p.slow).clients[p.Client].posts
 		if last.Patient || last.kept || int64(longest.clients[last.Client].posts)*last.memory() <= int64(own+1)*p.memory() {
-			return false
+			return l.isOwedRoom(p)
 		}
 		l.fail(longest.takeLast(), ErrOverloaded)
 	}

@@ -107,6 +107,8 @@ type Post struct {
 	slow  bool // its check may need an object store
 	live  bool // see pacer
 	kept  bool // see keeper
+	// keptSlow is slow as it was when the post last rested.
+	keptSlow bool
 }
 
 // memory is what the post holds until it is answered, also once it has been parsed.

@@ -2,6 +2,7 @@ package write
 
 import (
 	"context"
+	"errors"
 	"log/slog"
 	"testing"
 	"testing/synctest"
@@ -10,13 +11,65 @@ import (
 	"github.com/shardline/shardline/internal/format/batch"
 )
 
-func TestAFloodThatIsSlowToCheckHoldsUpNoLiveWrite(t *testing.T) {
-	hung := func(ctx context.Context, part batch.Part, _ func() Standing) (batch.Outcome, error) {
-		if part.First < 0 {
-			<-ctx.Done()
-		}
-		return batch.Outcome{}, ctx.Err()
+// hung is leaders whose store hangs.
+func hung(ctx context.Context, part batch.Part, _ func() Standing) (batch.Outcome, error) {
+	if part.First < 0 {
+		<-ctx.Done()
 	}
+	return batch.Outcome{}, ctx.Err()
+}
+
+func lateParts() Parts {
+	var b batch.Builder
+	for at := range int64(2000) {
+		_ = rows{{id: "a", t: at - 2000}}.Fill(&b, nil)
+	}
+	return b.Split(1)
+}
+
+func TestKeptWritesOnAHungStoreLeaveTurnsAndMemoryToOtherKeptOnes(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		late := lateParts()
+		outage, mend := context.WithCancel(t.Context())
+		l, end := lineTo(func(_ context.Context, part batch.Part, _ func() Standing) (batch.Outcome, error) {
+			outcome, _ := hung(outage, part, nil)
+			return outcome, nil
+		}, 2, 1, 400*late.Post(Sender{}).Bytes, slog.DiscardHandler)
+		for i := range 1000 {
+			if l.Keep(Sender{}, late); i == 500 {
+				time.Sleep(time.Second)
+				l.Keep(Sender{}, postOf("b"))
+			}
+		}
+		if time.Sleep(time.Second); l.Stats().Stored != 1 || l.Stats().Dropped == 0 {
+			t.Errorf("got %+v, want the live write stored and some late ones dropped", l.Stats())
+		}
+		mend()
+		end()
+	})
+}
+
+func TestWritesOnAHungStoreLeaveMemoryToLiveOnes(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const most = 1 << 20
+		l, end := lineTo(hung, 2, 1, most, slog.DiscardHandler)
+		defer end()
+		late := func() *Post {
+			return &Post{Source: rows{{id: "a", t: -1}}, Points: 1, First: -1, Bytes: most / 10, Answer: func(error) {}}
+		}
+		for range 10 {
+			l.Add(late())
+		}
+		if err := l.Write(late()); !errors.Is(err, ErrOverloaded) {
+			t.Errorf("one more late write got %v", err)
+		}
+		if err := l.Write(&Post{Source: rows{{id: "b", t: 1}}, Points: 1, Bytes: most / 10}); err != nil {
+			t.Errorf("the live write got %v", err)
+		}
+	})
+}
+
+func TestAFloodThatIsSlowToCheckHoldsUpNoLiveWrite(t *testing.T) {
 	late := rows{{id: "a", t: 1}, {id: "a", t: -1}, {id: "a", t: 2}}
 	for name, post := range map[string]func() *Post{
 		"seen at a glance": func() *Post { return &Post{Source: late, Points: 5000, First: -1} },
