@@ -25,6 +25,9 @@ var (
 		"id: it has been used, and how far its delete came is no longer known. With a new ID, it deletes what is there now")
 )
 
+var errOverridden = cluster.Errorf(cluster.BadRequest,
+	"id: an override has lost a part of its delete. With a new ID, it deletes what is there now")
+
 // Delete deletes or counts points in all groups at once, and returns once a cut covers that. After a
 // cluster.BadRequest it has deleted nothing. After another error some devices may have lost their points, and a repeat
 // with the same ID does the others. progress may be nil. It is called from one goroutine at a time, and must not block.
@@ -74,12 +77,17 @@ func (c *Client) deleteFrom(ctx context.Context, cut cluster.Cut, after uint64, 
 	case id.Digest != d.Digest:
 		return chart.Deleted{}, ErrIDReused
 	case id.Finished != 0:
+		if common.Began = id.Began; id.Began != 0 && cluster.Leapt(id.Began, cut.Clock()) {
+			if err := c.checkDelete(ctx, c.divide(common, times, cut), stillDone); err != nil {
+				return chart.Deleted{}, err
+			}
+		}
 		return chart.Deleted{Series: id.Series, Points: id.Points, Range: times, Fraction: 1}, nil
 	case id.Began == 0:
 		return chart.Deleted{}, ErrProgressLost
 	}
 	common.Began = id.Began
-	if err := c.checkDelete(ctx, c.divide(common, times, cut)); err != nil {
+	if err := c.checkDelete(ctx, c.divide(common, times, cut), canResume); err != nil {
 		return chart.Deleted{}, err
 	}
 	total, err := run()
@@ -90,15 +98,29 @@ func (c *Client) deleteFrom(ctx context.Context, cut cluster.Cut, after uint64, 
 	return total, err
 }
 
-// checkDelete fails if a group has lost the progress of an earlier try, or knows the ID from before there were claims.
-func (c *Client) checkDelete(ctx context.Context, requests []DeleteRequest) error {
+// canResume fails if a group has lost the progress of an earlier try, or knows the ID from before there were claims.
+func canResume(_ *DeleteReply, err error) error { return err }
+
+// stillDone fails if a group was restarted from before the end of a delete that has finished. One that no longer remembers
+// deletes of that age passes.
+func stillDone(reply *DeleteReply, err error) error {
+	switch {
+	case cluster.Is(err, cluster.BadRequest):
+		return nil
+	case err == nil && !reply.Done.Done && cluster.Leapt(0, reply.Position.Term):
+		return errOverridden
+	}
+	return err
+}
+
+// checkDelete asks each group how far a delete has come there, and changes nothing.
+func (c *Client) checkDelete(ctx context.Context, requests []DeleteRequest, judge func(*DeleteReply, error) error) error {
 	ctx, cancel := c.Runtime.WithTimeout(ctx, deleteStall)
 	defer cancel()
 	return sched.Each(c.Runtime, len(requests), len(requests), func(i int) error {
 		req := requests[i]
 		req.Check = true
-		_, err := route.Call(ctx, c.Router, req.Group, DeleteMethod, &req)
-		return err
+		return judge(route.Call(ctx, c.Router, req.Group, DeleteMethod, &req))
 	})
 }
 
