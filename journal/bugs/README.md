@@ -164,6 +164,7 @@ K1 to K39 number the faults that the project's own records showed in release 0.4
 | [history_waits_at_full_index](history_waits_at_full_index.md): History got 503 for minutes when the index was nearly full | fixed |  |
 | [http2](http2.md): HTTP/2 tied requests to each other | fixed | h2_bulk_starves_connection, h2_export_cancels_itself, h2_client_keeps_dead_connections |
 | [hung_reads_hold_up_promotion](hung_reads_hold_up_promotion.md): Reads that hung held a promotion up for six minutes | fixed |  |
+| [hung_store_drops_live_posts](hung_store_drops_live_posts.md): Late posts on a hung store got live ones refused and dropped | fixed |  |
 | [hung_store_holds_up_live_writes](hung_store_holds_up_live_writes.md): Late writes on a hung store held up live ones | fixed |  |
 | [idle_connections_cut_answers](idle_connections_cut_answers.md): Idle connections turned the spool off, and answers were cut | fixed | new (caused by the fixes to slow readers and connections) |
 | [idle_zeros_taken_for_devices](idle_zeros_taken_for_devices.md): An inverter's idle zeros were taken for a device | fixed |  |
@@ -279,6 +280,7 @@ K1 to K39 number the faults that the project's own records showed in release 0.4
 | [orphaned_replacement_delays_readiness](orphaned_replacement_delays_readiness.md): A replacement whose gateway is killed keeps a node from being ready | fixed |  |
 | [over_budget_advice_does_not_fit](over_budget_advice_does_not_fit.md): What a 422 said would fit did not | fixed | advice_misses_on_grid_or_late_rows |
 | [overlapping_backups_out_of_order](overlapping_backups_out_of_order.md): Overlapping backups were listed out of order | fixed |  |
+| [overridden_delete_passes_for_done](overridden_delete_passes_for_done.md): After an override, a lost delete's ID succeeded and erased nothing | fixed |  |
 | [overridden_majority_runs_on](overridden_majority_runs_on.md): Two overridden nodes went on as a second cluster | fixed |  |
 | [override_follows_one_fast_clock](override_follows_one_fast_clock.md): An override or a disk error let one fast clock expire live points | fixed | lone_clock_followed_after_disk_error, override_follows_fast_clock, lone_clock_after_full_disk |
 | [override_forgets_a_transfer](override_forgets_a_transfer.md): An override forgets a transfer, and its devices are erased | fixed |  |
@@ -313,6 +315,7 @@ K1 to K39 number the faults that the project's own records showed in release 0.4
 | [pattern_on_long_text_now_refused](pattern_on_long_text_now_refused.md): A plain pattern on long strings timed out | fixed |  |
 | [pattern_stops_writes](pattern_stops_writes.md): One chart request stopped all writes | fixed | lookup_overlap |
 | [pause_shifts_arrival](pause_shifts_arrival.md): A pause just after a write was read let it undo a delete | fixed |  |
+| [paused_node_ends_with_its_shell](paused_node_ends_with_its_shell.md): A paused node ended, with no word, when the shell that began it exited | fixed |  |
 | [place_by_fills_the_disks](place_by_fills_the_disks.md): Turning on a label could fill disks that were half full | fixed | new |
 | [policy_statement_stops_lp_import](policy_statement_stops_lp_import.md): A statement under `# DDL` stopped an import | fixed |  |
 | [port_probe_inherited](port_probe_inherited.md): Tests failed now and then with "address already in use" | fixed | new (made likely by the fix of up_on_busy_port_says_ready) |
