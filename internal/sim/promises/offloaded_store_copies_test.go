@@ -84,3 +84,28 @@ func TestAStoreThatWasLeftIsNotNeededByAnHeir(t *testing.T) {
 		})
 	})
 }
+
+func TestAMoveThatIsCalledOffLeavesNothingInTheOtherStore(t *testing.T) {
+	sim.Seeds(t, 4, func(seed uint64) sim.Result {
+		return simulateShape(seed, func(*sim.World) shape { return shape{nodes: 3, groups: 1, windows: 30} }, func(r *rig) {
+			r.offloadHistory()
+			had := len(r.objects())
+			r.Must(r.changeOffload(r.Any(), offloadTo(otherStore)))
+			r.stores.Around = func(m *sim.Machine, call string) {
+				if call == "Put" {
+					m.Process.Sleep(3 * time.Second)
+				}
+			}
+			for len(r.objects()) < had+8 {
+				r.Sleep(time.Second)
+			}
+			r.Must(r.changeOffload(r.Any(), offloadTo(coldStore)))
+			r.awaitOffload(r.Any())
+			r.Must(r.backups.Mount(r.World.Main()).RemoveAll("/other"))
+			r.Sleep(10 * time.Minute)
+			r.restartCold(r.Machines...)
+			r.Await(recoveryLimit, r.ready)
+			r.requireHistory()
+		})
+	})
+}

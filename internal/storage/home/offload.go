@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"math"
+	"slices"
 
 	"github.com/shardline/shardline/internal/base/sched"
 	"github.com/shardline/shardline/internal/model/cluster"
@@ -60,6 +61,11 @@ func (g Led) Transfer(ctx context.Context, recall bool, work func(ctx context.Co
 		return err
 	}
 	return r.cover(ctx, r.state.Stats().Applied)
+}
+
+// Transferring reports whether a job of Transfer may yet move slices.
+func (g Led) Transferring() bool {
+	return slices.ContainsFunc(g.r.state.OpenJobs(), func(job uint64) bool { return job == g.r.upload.Load() || job == g.r.recall.Load() })
 }
 
 // Settle returns once nothing can take the group back to before what its state has shown since it had applied an index:

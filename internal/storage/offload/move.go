@@ -75,10 +75,20 @@ func (m *mover) moveAll(ctx context.Context, g home.Led) error {
 	}
 }
 
-// move logs those of some slices that have reached their new place.
+// move logs those of some slices that have reached their new place, unless that is no longer wanted.
 func (m *mover) move(ctx context.Context, g home.Led, files []state.FileInfo, to uint64) error {
 	var failure error
+	calledOff := func() bool { return to != 0 && m.Control.Topology().Offload.Without(0).To != to }
 	err := g.Transfer(ctx, to == 0, func(ctx context.Context, job uint64) []cluster.FileRef {
+		ctx, cancel := context.WithCancel(ctx)
+		defer cancel()
+		m.Runtime.Go(func() {
+			for sched.Sleep(ctx, m.Runtime, lookEvery) == nil {
+				if calledOff() {
+					cancel()
+				}
+			}
+		})
 		moved := make([]cluster.FileRef, len(files))
 		// It gives up soon on a store that fails, so it begins anywhere: a few bad slices then hold up no others.
 		first, failures := int(m.Runtime.Rand()%uint64(len(files))), new(atomic.Int32)
@@ -103,6 +113,10 @@ func (m *mover) move(ctx context.Context, g home.Led, files []state.FileInfo, to
 			}
 			return err
 		})
+		if calledOff() {
+			failure = nil
+			return nil
+		}
 		for i, ref := range moved {
 			if ref.Offloaded() && g.Layout().ActiveCopies(&ref) < len(ref.Holders) { // no removal waits for an upload
 				moved[i].Holders = g.Holders(job, files[(first+i)%len(files)].Window)

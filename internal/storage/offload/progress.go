@@ -54,6 +54,9 @@ func (s *Service) serveProgress(ctx context.Context, req *progressRequest) (*Pro
 		return nil, err
 	}
 	p := new(Progress)
+	if g.Transferring() { // asked first, so that a job which ends meanwhile is seen by its files
+		p.Leftovers++
+	}
 	p.count(s.Control.Topology(), g.State().FilesOf(cluster.SliceFile), s.Runtime.Wall().UnixNano())
 	o := s.Control.Topology().Offload.Without(0)
 	if leaving := len(o.Without(o.To).Stores) > 0; leaving && p.DueFiles+p.RecalledFiles == 0 && !g.MovesLast() {
