@@ -47,9 +47,11 @@ func (s *Service) Follow(ctx context.Context) {
 		known cluster.Standby
 		due   time.Duration
 		watch lockoutWatch
+		note  noteWatch
 	)
 	for sched.Sleep(ctx, s.Runtime, watchEvery) == nil {
 		watch.look(ctx, s)
+		note.look(ctx, s)
 		sb := s.Control.Topology().Standby
 		if sb == nil || s.Home.Leads(registry.Group) != nil {
 			known = cluster.Standby{}
@@ -158,6 +160,9 @@ func (f *follower) catchUp(ctx context.Context, a *action, sb *cluster.Standby) 
 		return err
 	}
 	newest, other := newestOf(c, sb.Source)
+	if other != "" {
+		other = fmt.Sprintf(". If cluster %s has taken its place, run `shardline standby follow` with --cluster %[1]s", other)
+	}
 	if newest == "" {
 		return fmt.Errorf("%s has no backup of cluster %s%s", sb.URL, sb.Source, other)
 	}
@@ -173,7 +178,7 @@ func (f *follower) catchUp(ctx context.Context, a *action, sb *cluster.Standby) 
 	case newest > sb.Shown.Backup:
 		return fmt.Errorf("backup %s was made later, but its source had been put back to a state from before backup %s", newest, sb.Shown.Backup)
 	default:
-		return checkNoneUnlisted(c, sb.Source, sb.Shown.Backup)
+		return checkNoneLater(c, sb.Source, sb.Shown.Backup)
 	}
 	id := f.choose(c, sb, ahead)
 	if !sb.Settled && id != sb.Shown.Backup && c.Has(sb.Shown.Backup) && !f.damaged[sb.Shown.Backup] {
@@ -193,7 +198,7 @@ func (f *follower) catchUp(ctx context.Context, a *action, sb *cluster.Standby) 
 		return f.catchUp(ctx, a, now)
 	}
 	if sb.Stage != cluster.Following {
-		return checkNoneUnlisted(c, sb.Source, id)
+		return checkNoneLater(c, sb.Source, id)
 	}
 	if clear(f.damaged); other != "" {
 		return fmt.Errorf("cluster %s has made no backup for a while%s", sb.Source, other)
@@ -211,16 +216,20 @@ func (f *follower) choose(c *archive.Catalogue, sb *cluster.Standby, ahead []str
 	} else if r.Unfinished {
 		begun = r.Backup
 	}
-	if c.Has(begun) && !f.damaged[begun] && (sb.Stage == cluster.Following || f.failures == 0) {
+	ofSource := slices.ContainsFunc(c.Backups, func(e archive.Entry) bool { return e.ID == begun && e.Name() == sb.Source })
+	if ofSource && !f.damaged[begun] && (sb.Stage == cluster.Following || f.failures == 0) {
 		return begun
 	}
 	return ahead[max(0, slices.IndexFunc(ahead, func(id string) bool { return !f.damaged[id] && id != sb.Shown.Backup }))]
 }
 
-// checkNoneUnlisted fails if a promotion from a backup may miss a later one, which the catalogue has lost.
-func checkNoneUnlisted(c *archive.Catalogue, source, shown string) error {
+// checkNoneLater fails if a promotion from a backup may miss a later one, which the catalogue has lost or has under another name.
+func checkNoneLater(c *archive.Catalogue, source, shown string) error {
 	if id := c.NewestUnlisted(source); id > shown {
 		return fmt.Errorf("the store also has the later backup %s, which is in no catalogue", id)
+	}
+	if _, heir := newestOf(c, source); heir != "" {
+		return fmt.Errorf("after the last backup of cluster %s come those of %s, which may have taken its place", source, heir)
 	}
 	return nil
 }
@@ -257,21 +266,21 @@ func (a *action) openCatalogue(ctx context.Context) (c *archive.Catalogue, err e
 	return c, err
 }
 
-// newestOf returns a cluster's newest backup, and advice if the next are of a cluster that may have taken its place.
-func newestOf(c *archive.Catalogue, source string) (id, advice string) {
+// newestOf returns a cluster's newest backup, and any cluster whose backups begin after that, and so may have taken its place.
+func newestOf(c *archive.Catalogue, source string) (id, heir string) {
 	at := len(c.Backups) - 1
 	for at >= 0 && c.Backups[at].Name() != source {
 		at--
 	}
 	for _, e := range c.Backups[at+1:] {
 		if !e.Unknown && !slices.ContainsFunc(c.Backups[:at+1], func(earlier archive.Entry) bool { return earlier.Name() == e.Name() }) {
-			advice = fmt.Sprintf(". If cluster %s has taken its place, run `shardline standby follow` with --cluster %[1]s", e.Name())
+			heir = e.Name()
 		}
 	}
 	if at >= 0 {
 		id = c.Backups[at].ID
 	}
-	return id, advice
+	return id, heir
 }
 
 // take shows a backup, with all that it has beside points.

@@ -94,13 +94,14 @@ func giveOrders(t *cluster.Topology, orders *cluster.Standby, epoch uint64, give
 		t.Standby = &cluster.Standby{Epoch: epoch}
 		t.Retention, t.Suspended, t.FormerRetention, t.RetentionResets = nil, nil, 0, t.RetentionResets+1
 	}
-	sb := t.Standby
-	if sb.Reached = sb.LastShown(); sb.Reached == givenUp {
-		sb.Reached.Source = ""
+	sb, reached := t.Standby, t.Standby.LastShown()
+	if reached == givenUp {
+		reached.Source = ""
 	}
 	sb.Settled = sb.Settled && sb.Tokens == orders.Tokens
 	sb.URL, sb.Region, sb.Addressing, sb.Source, sb.Tokens = orders.URL, orders.Region, orders.Addressing, orders.Source, orders.Tokens
 	sb.Stage, sb.Trouble, t.LeftBehind = cluster.Following, "", ""
+	t.SetReached(reached)
 	return nil
 }
 

@@ -30,7 +30,7 @@ func (s *Service) editStandby(ctx context.Context, was *cluster.Standby, change 
 	var changed cluster.Standby
 	err := s.Control.Edit(ctx, func(t *cluster.Topology) error {
 		now := t.Standby
-		if now == nil || now.Epoch != was.Epoch || now.Stage != was.Stage || (now.Round == nil) != (was.Round == nil) {
+		if now == nil || now.Epoch != was.Epoch || now.Stage != was.Stage || now.Source != was.Source || (now.Round == nil) != (was.Round == nil) {
 			return errOvertaken
 		}
 		change(t, now)
@@ -106,9 +106,10 @@ func (f *follower) attempt(ctx context.Context, a *action, sb *cluster.Standby, 
 	if err := f.matchAll(ctx, a, sb.Epoch, req); err != nil {
 		return err
 	}
-	_, err = f.editStandby(ctx, sb, func(_ *cluster.Topology, next *cluster.Standby) {
+	_, err = f.editStandby(ctx, sb, func(t *cluster.Topology, next *cluster.Standby) {
 		next.Settled = next.Settled && next.Shown.Backup == round.Goal.Backup
-		next.Shown, next.Reached, next.Round = round.Goal, mark, nil
+		next.Shown, next.Round = round.Goal, nil
+		t.SetReached(mark)
 	})
 	return err
 }

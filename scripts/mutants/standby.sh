@@ -13,7 +13,7 @@ mutant standby-snapshots backup/archive/order.go 'byID == 0 || mark.Snapshot == 
 mutant standby-left-behind backup/standby_follow.go 't.LeftBehind = "any later backup: " + f.trouble' '' ./internal/sim/promises -run NewestBackupThatIsWhole
 mutant standby-whole-first backup/standby_orders.go 'err == nil && withFiles' 'false' ./internal/sim/promises -run OnlyForAWholeBackup
 mutant route-new-group replication/route/route.go 'for !r.knows(group) {' 'for false {' ./internal/replication/route
-mutant standby-overtaken backup/standby_orders.go 'case wasStandby && t.Standby == nil:' 'case false:' ./internal/sim/promises -run APromotionHasOvertaken
+mutant standby-overtaken backup/standby_orders.go 'case t.Standby == nil && (first' 'case false && (first' ./internal/sim/promises -run APromotionHasOvertaken
 mutant standby-settles backup/standby_follow.go 'f.settleTries < lastTries' 'false' ./internal/sim/promises -run IDsOfDeletesOrSaysSo
 mutant standby-ends-restores storage/home/fence.go 'req.Fence.OpensRound()' 'false' ./internal/sim/promises -run NothingIntoAStandby
 mutant standby-ends-deletes storage/home/fence.go 'case *state.Delete, *state.Replace:' 'case *state.Replace:' ./internal/sim/promises -run StopsAtAStandbysFence
@@ -23,3 +23,4 @@ mutant standby-seed-ids backup/standby_follow.go 'err = f.adoptAhead(ctx, a, sb,
 mutant standby-put-back backup/standby_follow.go 'case newest > sb.Shown.Backup:' 'case false:' ./internal/sim/promises -run ASourceThatWasPutBack
 mutant standby-hung-reads backup/standby_follow.go 'errors.Is(err, errStoreStalled)' 'false' ./internal/sim/promises -run ReadsThatHangHoldNo
 mutant lockout-version backup/restore.go 'ctx, cluster.Release61, check' 'ctx, cluster.Release6, check' ./internal/sim/promises -run WhileNodesCanGoBack
+mutant promotion-successor backup/standby_follow.go 'heir != "" {' 'heir == "-" {' ./internal/sim/promises -run SourcesSuccessor

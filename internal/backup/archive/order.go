@@ -51,6 +51,13 @@ func (b *Backup) Mark() cluster.BackupMark {
 // Since returns a source's backups that are not from before a mark, newest first. The marked one need not be in the
 // catalogue, and then its ID may be in no order with theirs.
 func (c *Catalogue) Since(ctx context.Context, source string, mark cluster.BackupMark) (ids []string, _ error) {
+	if mark.Snapshot == 0 && c.Has(mark.Backup) {
+		if b, err := c.Backup(ctx, mark.Backup); err == nil {
+			mark.Snapshot = b.Snapshot
+		} else if !IsDamage(err) {
+			return nil, err
+		}
+	}
 	for i := len(c.Backups) - 1; i >= 0; i-- {
 		e := c.Backups[i]
 		if e.Name() != source {

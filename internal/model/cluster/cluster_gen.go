@@ -3000,67 +3000,82 @@ func (z Stage) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Standby) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// map header, size 13
-	// string "URL"
-	o = append(o, 0x8d, 0xa3, 0x55, 0x52, 0x4c)
-	o = msgp.AppendString(o, z.URL)
-	// string "Region"
-	o = append(o, 0xa6, 0x52, 0x65, 0x67, 0x69, 0x6f, 0x6e)
-	o = msgp.AppendString(o, z.Region)
-	// string "Addressing"
-	o = append(o, 0xaa, 0x41, 0x64, 0x64, 0x72, 0x65, 0x73, 0x73, 0x69, 0x6e, 0x67)
-	o = msgp.AppendString(o, z.Addressing)
-	// string "Source"
-	o = append(o, 0xa6, 0x53, 0x6f, 0x75, 0x72, 0x63, 0x65)
-	o = msgp.AppendString(o, z.Source)
-	// string "Tokens"
-	o = append(o, 0xa6, 0x54, 0x6f, 0x6b, 0x65, 0x6e, 0x73)
-	o = msgp.AppendBool(o, z.Tokens)
-	// string "Stage"
-	o = append(o, 0xa5, 0x53, 0x74, 0x61, 0x67, 0x65)
-	o = msgp.AppendUint8(o, uint8(z.Stage))
-	// string "Shown"
-	o = append(o, 0xa5, 0x53, 0x68, 0x6f, 0x77, 0x6e)
-	o, err = z.Shown.MarshalMsg(o)
-	if err != nil {
-		err = msgp.WrapError(err, "Shown")
-		return
+	// check for omitted fields
+	zb0001Len := uint32(13)
+	var zb0001Mask uint16 /* 13 bits */
+	_ = zb0001Mask
+	if z.Reached.IsZero() {
+		zb0001Len--
+		zb0001Mask |= 0x1000
 	}
-	// string "Settled"
-	o = append(o, 0xa7, 0x53, 0x65, 0x74, 0x74, 0x6c, 0x65, 0x64)
-	o = msgp.AppendBool(o, z.Settled)
-	// string "Round"
-	o = append(o, 0xa5, 0x52, 0x6f, 0x75, 0x6e, 0x64)
-	if z.Round == nil {
-		o = msgp.AppendNil(o)
-	} else {
-		o, err = z.Round.MarshalMsg(o)
+	// variable map header, size zb0001Len
+	o = append(o, 0x80|uint8(zb0001Len))
+
+	// skip if no fields are to be emitted
+	if zb0001Len != 0 {
+		// string "URL"
+		o = append(o, 0xa3, 0x55, 0x52, 0x4c)
+		o = msgp.AppendString(o, z.URL)
+		// string "Region"
+		o = append(o, 0xa6, 0x52, 0x65, 0x67, 0x69, 0x6f, 0x6e)
+		o = msgp.AppendString(o, z.Region)
+		// string "Addressing"
+		o = append(o, 0xaa, 0x41, 0x64, 0x64, 0x72, 0x65, 0x73, 0x73, 0x69, 0x6e, 0x67)
+		o = msgp.AppendString(o, z.Addressing)
+		// string "Source"
+		o = append(o, 0xa6, 0x53, 0x6f, 0x75, 0x72, 0x63, 0x65)
+		o = msgp.AppendString(o, z.Source)
+		// string "Tokens"
+		o = append(o, 0xa6, 0x54, 0x6f, 0x6b, 0x65, 0x6e, 0x73)
+		o = msgp.AppendBool(o, z.Tokens)
+		// string "Stage"
+		o = append(o, 0xa5, 0x53, 0x74, 0x61, 0x67, 0x65)
+		o = msgp.AppendUint8(o, uint8(z.Stage))
+		// string "Shown"
+		o = append(o, 0xa5, 0x53, 0x68, 0x6f, 0x77, 0x6e)
+		o, err = z.Shown.MarshalMsg(o)
 		if err != nil {
-			err = msgp.WrapError(err, "Round")
+			err = msgp.WrapError(err, "Shown")
 			return
 		}
+		// string "Settled"
+		o = append(o, 0xa7, 0x53, 0x65, 0x74, 0x74, 0x6c, 0x65, 0x64)
+		o = msgp.AppendBool(o, z.Settled)
+		// string "Round"
+		o = append(o, 0xa5, 0x52, 0x6f, 0x75, 0x6e, 0x64)
+		if z.Round == nil {
+			o = msgp.AppendNil(o)
+		} else {
+			o, err = z.Round.MarshalMsg(o)
+			if err != nil {
+				err = msgp.WrapError(err, "Round")
+				return
+			}
+		}
+		// string "Epoch"
+		o = append(o, 0xa5, 0x45, 0x70, 0x6f, 0x63, 0x68)
+		o = msgp.AppendUint64(o, z.Epoch)
+		// string "Clock"
+		o = append(o, 0xa5, 0x43, 0x6c, 0x6f, 0x63, 0x6b)
+		o = msgp.AppendInt64(o, z.Clock)
+		// string "Trouble"
+		o = append(o, 0xa7, 0x54, 0x72, 0x6f, 0x75, 0x62, 0x6c, 0x65)
+		o = msgp.AppendString(o, z.Trouble)
+		if (zb0001Mask & 0x1000) == 0 { // if not omitted
+			// string "Reached"
+			o = append(o, 0xa7, 0x52, 0x65, 0x61, 0x63, 0x68, 0x65, 0x64)
+			// map header, size 3
+			// string "Source"
+			o = append(o, 0x83, 0xa6, 0x53, 0x6f, 0x75, 0x72, 0x63, 0x65)
+			o = msgp.AppendString(o, z.Reached.Source)
+			// string "Backup"
+			o = append(o, 0xa6, 0x42, 0x61, 0x63, 0x6b, 0x75, 0x70)
+			o = msgp.AppendString(o, z.Reached.Backup)
+			// string "Snapshot"
+			o = append(o, 0xa8, 0x53, 0x6e, 0x61, 0x70, 0x73, 0x68, 0x6f, 0x74)
+			o = msgp.AppendUint64(o, z.Reached.Snapshot)
+		}
 	}
-	// string "Epoch"
-	o = append(o, 0xa5, 0x45, 0x70, 0x6f, 0x63, 0x68)
-	o = msgp.AppendUint64(o, z.Epoch)
-	// string "Clock"
-	o = append(o, 0xa5, 0x43, 0x6c, 0x6f, 0x63, 0x6b)
-	o = msgp.AppendInt64(o, z.Clock)
-	// string "Trouble"
-	o = append(o, 0xa7, 0x54, 0x72, 0x6f, 0x75, 0x62, 0x6c, 0x65)
-	o = msgp.AppendString(o, z.Trouble)
-	// string "Reached"
-	o = append(o, 0xa7, 0x52, 0x65, 0x61, 0x63, 0x68, 0x65, 0x64)
-	// map header, size 3
-	// string "Source"
-	o = append(o, 0x83, 0xa6, 0x53, 0x6f, 0x75, 0x72, 0x63, 0x65)
-	o = msgp.AppendString(o, z.Reached.Source)
-	// string "Backup"
-	o = append(o, 0xa6, 0x42, 0x61, 0x63, 0x6b, 0x75, 0x70)
-	o = msgp.AppendString(o, z.Reached.Backup)
-	// string "Snapshot"
-	o = append(o, 0xa8, 0x53, 0x6e, 0x61, 0x70, 0x73, 0x68, 0x6f, 0x74)
-	o = msgp.AppendUint64(o, z.Reached.Snapshot)
 	return
 }
 

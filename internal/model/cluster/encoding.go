@@ -31,7 +31,10 @@ func (t *Topology) Encode() []byte {
 	if t.foreign == nil {
 		return own
 	}
-	return appendMerged(nil, own, t.foreign, "")
+	understood := new(Topology)
+	_, _ = understood.UnmarshalMsg(t.foreign) // as DecodeTopology did
+	known, _ := understood.MarshalMsg(nil)
+	return appendMerged(nil, own, t.foreign, known, "")
 }
 
 // field is a member of an encoded map, or with no key of a list.
@@ -60,28 +63,29 @@ func split(data []byte) (fields []field) {
 	return fields
 }
 
-// appendMerged appends own, the value of the named field, with the fields that only its former value has.
-func appendMerged(dst, own, former []byte, name string) []byte {
+// appendMerged appends own, the value of the named field, with the fields that only its former value has. known is what this
+// release understood of that. A field that it has and own lacks was cleared.
+func appendMerged(dst, own, former, known []byte, name string) []byte {
 	kind := msgp.NextType(own)
 	if kind != msgp.NextType(former) || kind != msgp.MapType && kind != msgp.ArrayType {
 		return append(dst, own...)
 	}
-	fields, formers := split(own), split(former)
+	fields, formers, knowns := split(own), split(former), split(known)
 	if kind == msgp.ArrayType {
 		dst = msgp.AppendArrayHeader(dst, uint32(len(fields)))
 		for i, item := range fields {
-			dst = appendMerged(dst, item.value, formerItem(formers, name, i, item.value), "")
+			dst = appendMerged(dst, item.value, formerItem(formers, name, i, item.value), formerItem(knowns, name, i, item.value), "")
 		}
 		return dst
 	}
 	for _, f := range formers {
-		if valueOf(fields, f.key) == nil {
+		if valueOf(fields, f.key) == nil && valueOf(knowns, f.key) == nil {
 			fields = append(fields, f)
 		}
 	}
 	dst = msgp.AppendMapHeader(dst, uint32(len(fields)))
 	for _, f := range fields {
-		dst = appendMerged(msgp.AppendString(dst, f.key), f.value, valueOf(formers, f.key), f.key)
+		dst = appendMerged(msgp.AppendString(dst, f.key), f.value, valueOf(formers, f.key), valueOf(knowns, f.key), f.key)
 	}
 	return dst
 }

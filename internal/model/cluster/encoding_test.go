@@ -65,6 +65,20 @@ func TestAnOlderNodeKeepsUnknownFieldsThroughEdits(t *testing.T) {
 	}
 }
 
+func TestAnOlderNodeCanClearAFieldBesideUnknownOnes(t *testing.T) {
+	full := sample()
+	full.Standby, full.Nodes[1].VoterOnly = &Standby{Source: "a"}, true
+	newer, _ := msgp.AppendMapStrIntf(nil, withLaterFields(generic(t, full.Encode()), 1))
+	older, err := DecodeTopology(newer)
+	if err != nil {
+		t.Fatal(err)
+	}
+	older.Standby, older.Nodes[1].VoterOnly = nil, false
+	if got, want := generic(t, older.Encode()), withLaterFields(generic(t, sample().Encode()), 1); !reflect.DeepEqual(got, want) {
+		t.Errorf("\n got %v\nwant %v", got, want)
+	}
+}
+
 func FuzzTopology(f *testing.F) {
 	f.Add(sample().Encode())
 	f.Add(msgp.AppendInt(msgp.AppendString(msgp.AppendMapHeader(nil, 1), "Later"), 1))

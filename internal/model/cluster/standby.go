@@ -14,7 +14,7 @@ type Standby struct {
 	Clock   int64   // the time that retention counts back from; it goes back only with a reset
 	Trouble string  // why the latest attempt failed
 
-	Reached BackupMark // read it with LastShown
+	Reached BackupMark `msg:",omitzero"` // read it with LastShown, and set it with SetReached
 }
 
 // BackupMark is a backup's place in the history of the cluster that made it.
@@ -23,9 +23,21 @@ type BackupMark struct {
 	Snapshot       uint64 // the Clock of its cut, or zero if that is unknown
 }
 
+// IsZero is for the encoder.
+func (m BackupMark) IsZero() bool { return m == BackupMark{} }
+
+// SetReached changes an unpublished topology. A node of 0.6.0 can clear no field of a topology that has one which it does not know.
+// So until Release61 the mark is left out where Shown says as much.
+func (t *Topology) SetReached(mark BackupMark) {
+	sb := t.Standby
+	if sb.Reached = mark; !t.Has(Release61) && mark.Source == sb.Source && mark.Backup == sb.Shown.Backup {
+		sb.Reached = BackupMark{}
+	}
+}
+
 // LastShown returns the last backup that was shown. No earlier one of its source may follow.
 func (sb *Standby) LastShown() BackupMark {
-	if sb.Shown.Backup != "" && sb.Shown.Backup != sb.Reached.Backup { // release 0.6.0 has ended the round
+	if sb.Shown.Backup != "" && sb.Shown.Backup != sb.Reached.Backup { // as before Release61
 		return BackupMark{Source: sb.Source, Backup: sb.Shown.Backup}
 	}
 	return sb.Reached
