@@ -73,6 +73,8 @@ K1 to K39 number the faults that the project's own records showed in release 0.4
 | [bulk_wait_each_other](bulk_wait_each_other.md): Bulk writes were refused after they had begun | fixed | begun_bulk_evicted, bulk_backfill_refused_midway |
 | [burst_of_senders_that_leave](burst_of_senders_that_leave.md): Writes were dropped silently if their senders did not wait | fixed |  |
 | [busy_rate_does_not_bind](busy_rate_does_not_bind.md): `--busy-rate` did not hold beside light queries | fixed |  |
+| [called_off_follow_shows_other_cluster](called_off_follow_shows_other_cluster.md): A standby finished a round towards a cluster that it no longer followed | fixed |  |
+| [called_off_move_loses_history](called_off_move_loses_history.md): Calling off a move to another store lost offloaded points | fixed |  |
 | [cell_holds_whole_alternating_series](cell_holds_whole_alternating_series.md): Three nodes of a cell stored all of a series that skips every other window | fixed |  |
 | [chunked_bulk_too_slow](chunked_bulk_too_slow.md): A steady upload in long chunks was refused as too slow | fixed |  |
 | [client_repeats_replacement_over_write](client_repeats_replacement_over_write.md): A replacement that the client repeated erased an acknowledged write | fixed | first_try_of_replacement_erases_write, unsent_replacement_ends_in_conflict |
@@ -273,6 +275,7 @@ K1 to K39 number the faults that the project's own records showed in release 0.4
 | [old_disk_of_first_node](old_disk_of_first_node.md): A disk from when the cluster had one node overruled the other two | fixed |  |
 | [old_export_in_workbook_makes_true_1](old_export_in_workbook_makes_true_1.md): The string `true` came back from a workbook as `1` | fixed |  |
 | [old_heir_shows_moved_device](old_heir_shows_moved_device.md): An old heir shows a device that it had given away | fixed |  |
+| [old_leader_never_ends_promotion](old_leader_never_ends_promotion.md): A node of 0.6.0 could not end a promotion after a newer one had followed | fixed |  |
 | [old_lone_disk_cut_off](old_lone_disk_cut_off.md): An old disk that is a whole cluster by itself was believed while no other node reached it | fixed |  |
 | [old_lone_disk_not_reminded](old_lone_disk_not_reminded.md): An old lone disk was believed on a sound network, if other members were dead | fixed |  |
 | [older_nodes_misread_patterns](older_nodes_misread_patterns.md): During an upgrade, a pattern deleted or expired series that it did not name | fixed | mixed_delete_erases_other_series, held_rule_expires_other_series |
@@ -323,6 +326,7 @@ K1 to K39 number the faults that the project's own records showed in release 0.4
 | [post_without_length_gets_204](post_without_length_gets_204.md): A post with no length got 204, and stored nothing | fixed |  |
 | [preview_slow_clock_node_down](preview_slow_clock_node_down.md): The new count of a retention change could be too low | fixed | lone_clock_preview_counts_nothing |
 | [promotion_hides_later_backup](promotion_hides_later_backup.md): A promotion did not name the backups of a source that was put back | fixed |  |
+| [promotion_misses_moved_source](promotion_misses_moved_source.md): A promotion said nothing of a moved source's later backups | fixed |  |
 | [promotion_skips_delete_ids](promotion_skips_delete_ids.md): A promotion skipped its backup's IDs of deletes | fixed |  |
 | [provider_outage_forgets_known_keys](provider_outage_forgets_known_keys.md): An outage of the identity provider locked everybody out | fixed |  |
 | [proxy_403_ends_backup](proxy_403_ends_backup.md): A proxy's passing 403 ended a backup | fixed |  |
