@@ -56,8 +56,8 @@ func (j *Job) turn(ctx context.Context, moves []*Move) ([]*Move, error) {
 	for limit, failures := cmp.Or(j.StepPoints, stepPoints), 0; ; {
 		most := max(1, limit>>min(failures, 4))
 		step := firstStep(moves, most)
-		if failures > 1 {
-			step = step[:1]
+		if failures > 1 { // a long step's own copies can set off the seals and merges that fail it
+			step, most = step[:1], min(most, max(1, step[0].Points>>(failures-1)))
 		}
 		last, points, err := j.move(ctx, step, most)
 		if errors.Is(err, client.Conflict) && j.hasLostBaton(ctx) {
