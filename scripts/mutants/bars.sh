@@ -21,3 +21,4 @@ mutant join-divided gateway/write/split.go 'if t.IsJoined != nil &&' 'if false &
 mutant bars-mixed-move storage/regroup/regroup.go 'if t.Common() < cluster.Release61 {' 'if false {' ./internal/sim/promises -run NoDeviceMovesWhile
 mutant bars-floor storage/state/bar.go 'if asked(o) &&' 'if false &&' ./internal/sim/promises -run ThatIsInNoCheckpoint
 mutant cut-recalled replication/control/pastcuts.go 'return c.recalled' 'return nil' ./internal/sim/promises -run AGatewayRecalls
+mutant bars-noted storage/home/bar_note.go 'int64(uptime - note.Uptime)' 'int64(uptime - uptime)' ./internal/sim/promises -run ReplicasDateTheirErasures

@@ -145,6 +145,33 @@ func TestAnEarlierErasureDropsNoPostWhileAClusterComesBack(t *testing.T) {
 	}
 }
 
+// The gateway is away during the erasures, and the node that logged some of them stays off.
+func TestReplicasDateTheirErasuresAcrossARestart(t *testing.T) {
+	for _, release := range []cluster.Version{cluster.Release6, cluster.Release61} {
+		placed(t, 3, shape{nodes: 5, groups: 5, release: release}, func(r *rig) {
+			r.boot = "first"
+			gateway := r.Machines[0]
+			gateway.Kill()
+			began := r.World.Now()
+			r.eraseFields(r.Machines[1])
+			r.Sleep(3 * time.Second)
+			for _, m := range r.Machines[1:] {
+				m.Kill()
+			}
+			gateway.Start()
+			after := gateway.Process.Now()
+			before := after - (r.World.Now() - began)
+			r.Sleep(90 * time.Second)
+			for _, m := range r.Machines[1:4] {
+				m.Start()
+			}
+			r.Sleep(10 * time.Second)
+			r.postLeft(gateway, before, "wind", 5, false)
+			r.postLeft(gateway, after, "wind", 6, true)
+		})
+	}
+}
+
 // All machines reboot, so nobody knows how old the erasures are.
 func TestAGatewayRecallsTheErasuresFromBeforeItsRestart(t *testing.T) {
 	placed(t, 3, shape{nodes: 5, groups: 5}, func(r *rig) {

@@ -17,7 +17,7 @@ import (
 // A group's record of bars says what each erasure names. How long ago one began is known in four ways, and the greatest age holds.
 //
 //   - The node that logged it knows exactly, for as long as its machine stays up.
-//   - Each replica knows when it learned of it.
+//   - Each replica knows when it learned of it, likewise.
 //   - The leader logs the age whenever that has doubled, which outlasts a power cut.
 //   - The floor passes a bar only after a fixed delay.
 
@@ -86,7 +86,7 @@ func (r *replica) logAges(ctx context.Context) error {
 func (s *Service) serveAges(_ context.Context, req *agesRequest) (*agesReply, error) {
 	reply, now := new(agesReply), s.moment()
 	if r := s.replica(req.Group); r != nil {
-		reply.Ages = r.state.Ages(req.Moments, s.Tuning.FloorDelay)
+		reply.Ages = append(r.state.Ages(req.Moments, s.Tuning.FloorDelay), r.notedAges(req.Moments)...)
 	}
 	for _, moment := range req.Moments {
 		if moment.SameClock(now) {

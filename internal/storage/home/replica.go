@@ -32,6 +32,7 @@ type replica struct {
 	shelver   shelver
 	vetter    chore
 	ager      chore
+	barNoter  barNoter
 	copier    copier
 	queue     roomQueue
 	scatter   scatter
@@ -61,6 +62,7 @@ func newReplica(s *Service, group cluster.GroupID) *replica {
 // patrol starts the chores that are due. It does not block.
 func (r *replica) patrol(ctx context.Context) {
 	r.start(ctx, &r.planner, "plan a seal", r.state.SealUnplanned, r.planSeal)
+	r.start(ctx, &r.barNoter.chore, "note the time of an erasure", r.barNoteDue, r.noteBar)
 	r.dropOrphanedSteps(ctx)
 	status := r.svc.Host.Status(r.group)
 	if !status.Leading {

@@ -13,7 +13,7 @@ import (
 	"github.com/shardline/shardline/internal/model/cluster"
 )
 
-// Uptimes carries the time of a sole voter's expiry from one process to the next, while the machine stays up.
+// Uptimes carries the time of a sole voter's expiry, and the ages of erasures, from one process to the next, while the machine stays up.
 // The zero value carries nothing.
 type Uptimes struct {
 	// Read names the machine's present boot, and says how long that has lasted. The name is empty if it cannot tell.
@@ -41,20 +41,29 @@ func (u Uptimes) path(group cluster.GroupID) string {
 	return u.FS.PathJoin(u.Dir, strconv.Itoa(int(group)))
 }
 
-// note syncs nothing, as the file is of no use once the machine has stopped.
 func (u Uptimes) note(group cluster.GroupID, now, reached int64) error {
 	boot, uptime := u.read()
 	if boot == "" || reached == math.MinInt64 {
 		return nil
 	}
+	return u.save(u.path(group), uptimeNote{boot, uptime, now, reached})
+}
+
+// save syncs nothing, as the file is of no use once the machine has stopped.
+func (u Uptimes) save(path string, note any) error {
 	if err := u.FS.MkdirAll(u.Dir, 0o750); err != nil {
 		return err
 	}
-	file, err := u.FS.Create(u.path(group), vfs.WriteCategoryUnspecified)
+	file, err := u.FS.Create(path, vfs.WriteCategoryUnspecified)
 	if err != nil {
 		return err
 	}
-	return errors.Join(json.NewEncoder(file).Encode(uptimeNote{boot, uptime, now, reached}), file.Close())
+	return errors.Join(json.NewEncoder(file).Encode(note), file.Close())
+}
+
+func (u Uptimes) load(path string, note any) bool {
+	data, err := durable.ReadFile(u.FS, path)
+	return err == nil && json.Unmarshal(data, note) == nil
 }
 
 // advance adds to the log's time what is known to have passed since.
@@ -64,8 +73,7 @@ func (u Uptimes) advance(group cluster.GroupID, reached int64) int64 {
 		return reached
 	}
 	var note uptimeNote
-	data, err := durable.ReadFile(u.FS, u.path(group))
-	if err != nil || json.Unmarshal(data, &note) != nil || note.Boot != boot || note.Reached != reached {
+	if !u.load(u.path(group), &note) || note.Boot != boot || note.Reached != reached {
 		return reached
 	}
 	return max(reached, note.Time+int64(uptime-note.Uptime))
