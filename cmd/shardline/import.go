@@ -39,6 +39,7 @@ type importCommand struct {
 	ValueColumn  []string          `group:"Series" sep:"none" placeholder:"NAME" help:"A column of readings that looks like a device's number, or like a part of the time, such as min. Repeatable."`
 	NameColumn   string            `group:"Series" placeholder:"NAME" help:"A column that names the series of each row's one value."`
 	EmptyTag     string            `group:"Series" enum:",above,none" default:"" placeholder:"MEANING" help:"What an empty tag means: the name above it, or none."`
+	Marks        string            `group:"Series" enum:",text,empty" default:"" placeholder:"MEANING" help:"What cells such as None are in a series that has nothing else: text, or empty."`
 	SkipTagCheck bool              `group:"Series" help:"Go on although a column seems to name devices and is not a tag."`
 	Measurement  string            `group:"Series" placeholder:"NAME" help:"The label _measurement (default: the file's name less its extension)."`
 	Label        map[string]string `group:"Series" mapsep:"none" placeholder:"NAME=VALUE" help:"A label for every series. Repeatable."`
@@ -79,7 +80,7 @@ Examples:
 
 func (c *importCommand) options() (guess.Options, error) {
 	opts := guess.Options{
-		Format: reader.Format(c.Format), NameColumn: c.NameColumn,
+		Format: reader.Format(c.Format), NameColumn: c.NameColumn, Marks: mapping.Marks(c.Marks),
 		Sheet: c.Sheet, Encoding: c.Encoding, HeadingLine: int(c.HeadingLine), Decimal: mapping.Decimal(c.Decimal),
 		TimeColumns: c.TimeColumn, TagColumns: c.TagColumn, SkipColumns: c.SkipColumn, SkipTagCheck: c.SkipTagCheck,
 		Zone: c.Timezone.zone, RepeatedHour: mapping.RepeatedHour(c.RepeatedHour), SpanStart: c.SpanStart, Epoch: c.Epoch, TimeLayout: c.TimeFormat,

@@ -43,3 +43,7 @@ mutant import-error-table tools/importer/loader/check.go 'c.checkNoFailure(r.Row
 mutant import-changed-text tools/importer/loader/text.go 'case isLeftOver(cell) &&' 'case false &&' ./internal/tools/importer -run HasChanged
 mutant import-blanked-text tools/importer/loader/text.go ', r.IsNull(column):' ':' ./internal/tools/importer -run HasChanged
 mutant import-cut-year tools/importer/loader/shape.go 'r.Cut && w.years > 0' 'false' ./internal/tools/importer -run CutShortIsRefused
+mutant import-only-marks tools/importer/loader/cells.go 'kinds[i] = marks' 'kinds[i] = nothing' ./internal/tools/importer -run OnlyMarks
+mutant import-declared-layout tools/importer/loader/influx.go 'c.Time.CheckDeclared(r)' 'nil' ./internal/tools/importer -run LayoutIsUsed
+mutant import-blanks tools/importer/loader/load.go 't.RestoreBlanks(r, t.naming)' '' ./internal/tools/importer -run TheBlanksAround
+mutant import-respelled tools/importer/guess/column.go 'c.spelled &&' 'false &&' ./internal/tools/importer -run TheirSpelling

@@ -105,3 +105,42 @@ func TestRowsOfTextWithoutATimeAreListed(t *testing.T) {
 func TestALogWithTypeAndTextIsNoExport(t *testing.T) {
 	expectBoth(t, "time,v,type,text\n2024-01-01, 1, \"warn\", \"door open\"\n", Options{}, "v"+day1+"1", "text=door open; type=warn")
 }
+
+func TestASeriesOfOnlyMarksIsNotDropped(t *testing.T) {
+	const tall, wide = "time,signal,reading\n2024-01-01,v,1\n2024-01-02,v,2\n2024-01-03,alarm,", "time,v,alarm\n2024-01-01,1,\n2024-01-02,2,NA\n2024-01-03,,"
+	for _, c := range []struct{ top, name, mark string }{{tall, "signal", "None"}, {tall, "signal", "-"}, {tall, "signal", "n/a"}, {wide, "", "None"}, {wide, "", "nil"}} {
+		content, opts := c.top+c.mark+"\n", Options{NameColumn: c.name, SkipTagCheck: true}
+		expectListed(t, content, opts, twoDays, 4)
+		opts.Marks = mapping.TextMarks
+		expectBoth(t, content, opts, twoDays, "alarm="+c.mark)
+		opts.Marks = mapping.EmptyMarks
+		expectBoth(t, content, opts, twoDays, "")
+	}
+	for _, mark := range []string{"NAN", "NULL", "#DIV/0!"} {
+		expectBoth(t, tall+mark+"\n", Options{NameColumn: "signal"}, twoDays, "")
+	}
+	expectBoth(t, wide+"---\n", Options{}, twoDays, "")
+}
+
+func TestParquetStringsKeepTheirSpelling(t *testing.T) {
+	type record struct {
+		Time string `parquet:"time"`
+		Code string `parquet:"code"`
+	}
+	file := func(code string) string {
+		return parquetOf(t, 1, func(int) record { return record{"2024-01-01 10:30", code} })
+	}
+	for code, number := range map[string]string{"2.10": "2.1", "007": "7", "1e3": "1000"} {
+		expect(t, file(code), Options{ValueColumns: []string{"code"}}, "code 2024-01-01T10:30:00="+number)
+		f := newFakeCluster(t)
+		report, err := f.load(t, file(code), Options{})
+		if err == nil || !strings.Contains(err.Error(), "--value-column") {
+			t.Fatalf("%s stored %s, with the error %v", code, f, err)
+		}
+		f.file.Mapping, report.Mapping.Unsettled, report.Mapping.Columns[1].Role = report.Mapping, "", mapping.Text
+		if _, err := f.load(t, file(code), Options{}); err != nil || f.words() != "code="+code {
+			t.Errorf("as text, %s stored %q, with the error %v", code, f.words(), err)
+		}
+	}
+	expect(t, file("2.0"), Options{}, "code 2024-01-01T10:30:00=2")
+}

@@ -1,7 +1,9 @@
 package importer
 
 import (
+	"strings"
 	"testing"
+	"time"
 )
 
 func fluxTable(typ, field string, values ...string) string {
@@ -62,11 +64,49 @@ func TestTagsThatTheShellDidNotEscape(t *testing.T) {
 }
 
 func TestAPlainCommentGivesNoDefaults(t *testing.T) {
-	expect(t, "#default limits: 10, 50\ntime,v\n2024-01-01,1\n2024-01-02,2\n2024-01-03,\n", Options{}, twoDays)
+	for _, top := range []string{"#default limits: 10, 50\n", "#group,North,x\n#default limits: 10, 50\n", "#datatype,wind\n#default limits: 10, 50\n", "#default,50\n"} {
+		expect(t, top+"time,v\n2024-01-01,1\n2024-01-02,2\n2024-01-03,\n", Options{}, twoDays)
+	}
 }
 
-func TestADeclaredDayBeforeTheMonthIsNotSwapped(t *testing.T) {
-	const rows = "plant,1,2024-01-02\nplant,2,2024-02-02\n"
-	expect(t, "#datatype measurement,double,dateTime:2006-02-01\nm,v,time\n"+rows, Options{}, "!year, day, month")
-	expect(t, "m|measurement,v|double,time|dateTime:2006-02-01\n"+rows, Options{}, "!year, day, month")
+func TestADeclaredLayoutIsUsed(t *testing.T) {
+	table := func(top, layout string, days ...int) string {
+		return strings.Replace(top, "LAYOUT", layout, 1) + rowsOf(len(days), func(i int) string {
+			return "plant," + string(rune('0'+days[i])) + "," + time.Date(2024, 1, days[i], 0, 0, 0, 0, time.UTC).Format(layout)
+		})
+	}
+	const annotated = "#datatype measurement,double,dateTime:LAYOUT\nm,v,time\n"
+	for _, top := range []string{annotated, "m|measurement,v|double,time|dateTime:LAYOUT\n"} {
+		for _, layout := range []string{"2006-02-01", "Mon 2006-02-01", "2006. 02. 01", "15:04 2006/2/1", "20060201", "01/02/2006", "06-01-02", "2006-002", time.RFC3339} {
+			expect(t, table(top, layout, 1, 2), Options{}, twoDays)
+		}
+		expect(t, table(top, "2006-02-01", 1, 2), Options{TimeLayout: time.DateOnly}, "!declares")
+	}
+	expect(t, table(annotated, time.DateOnly, 1)+table(annotated, "2006-02-01", 2), Options{}, "!a file of its own")
+	expect(t, table(annotated, "number")+"plant,1,20240101\n", Options{}, "!--epoch")
+
+	f := newFakeCluster(t)
+	f.file.Mapping = must(newFakeCluster(t).load(t, table(annotated, time.DateOnly, 1), Options{})).Mapping
+	if _, err := f.load(t, table(annotated, "2006-02-01", 2), Options{}); err == nil {
+		t.Errorf("the mapping of another layout stored %s", f)
+	}
+}
+
+func TestTheBlanksAroundInfluxDBsTagsArePartOfThem(t *testing.T) {
+	const flux = ",result,table,_time,_value,_field,host\n,,0,2024-01-01T00:00:00Z,1,v,h\n,,1,2024-01-02T00:00:00Z,2,v,"
+	for cell, host := range map[string]string{"h ": "h ", `" h"`: " h", " h": " h", `" "`: " "} {
+		want := `v{host="` + host + `"}` + day2 + `2; v{host="h"}` + day1 + "1"
+		expect(t, flux+cell+"\n", Options{}, want)
+		expect(t, "#group,false,false,false,false,true,true\n"+flux+cell+"\n", Options{}, want)
+		expect(t, "#datatype double,dateTime,tag\nv,time,host\n1,2024-01-01,h\n2,2024-01-02,"+cell+"\n", Options{SkipTagCheck: true}, want)
+	}
+	expect(t, "name,tags,time,v\nm,host=h,2024-01-01,1\nm,host=h ,2024-01-02,2\n", Options{SkipTagCheck: true}, `v{host="h "}`+day2+`2; v{host="h"}`+day1+"1")
+	expect(t, "#datatype double, dateTime, tag\nv, time, host\n1, 2024-01-01, h\n", Options{}, `v{host="h"}`+day1+"1")
+}
+
+func TestAnEmptyStringOfFluxIsNotDropped(t *testing.T) {
+	expectListed(t, fluxTable("string", "alarm", "High", ""), Options{}, "", 6)
+	expectBoth(t, "#datatype field,field,time\nv,alarm,time\n"+`1,"""""",2024-01-01`+"\n", Options{}, "v"+day1+"1", "alarm=")
+	expectBoth(t, fluxTable("string", "alarm", "High", ""), Options{Marks: "text"}, "", "alarm=High; alarm=")
+	expectBoth(t, fluxTable("string", "alarm", "High", ""), Options{Marks: "empty"}, "", "alarm=High")
 }

@@ -56,3 +56,7 @@ func TestAYearThatIsCutShortIsRefused(t *testing.T) {
 func TestABadPointUnderDDLIsNoStatement(t *testing.T) {
 	expectListed(t, "# DDL\nCREATE DATABASE x\nm,site=North Sea v=1\nm v=1 1700000400\n", Options{}, "", 3)
 }
+
+func TestABlankDoesNotEndACutTimestamp(t *testing.T) {
+	expectListed(t, "m v=1 1700000400\nm v=2 17000004 ", Options{Epoch: "s"}, "", 2)
+}

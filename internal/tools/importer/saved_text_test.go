@@ -106,3 +106,16 @@ func TestABooleanInAnExportsTextIsListed(t *testing.T) {
 	rows := [][]any{{"series", "time", "value", "type", "text"}, {`mode{a="b"}`, "2024-01-01", "", "text", true}}
 	expectListed(t, workbook(t, false, nil, rows), Options{}, "", 3)
 }
+
+func TestLabelsOfAnExportThatWasSavedAgainStayTheSame(t *testing.T) {
+	for _, label := range [][2]string{{"a|tag", "x"}, {"a|ignored", "x"}, {"a|field", "7i"}, {" a ", "x"}, {"a", " x"}, {"a", "x "}, {"a", "  "}} {
+		want := client.Series{Name: "v", Labels: map[string]string{label[0]: label[1]}}.String() + day1 + "1"
+		records := [][]string{{"name", "_measurement", label[0], "time", "value"}, {"v", "m", label[1], "2024-01-01 00:00:00+00:00", "1"}}
+		bare := rowsOf(2, func(i int) string { return strings.Join(records[i], ",") })
+		for _, content := range append(savedAgain(t, records), bare) {
+			expect(t, content, Options{}, want)
+		}
+	}
+	expect(t, "name,_db,label_text,time,value,type\nv,d,x,2024-01-01,1,integer\n", Options{}, `!may be that label, or "text"`)
+	expect(t, "name,a,time,value\nv,x ,2024-01-01,1\n", Options{NameColumn: "name"}, "!verbatim")
+}

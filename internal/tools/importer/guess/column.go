@@ -6,6 +6,7 @@ import (
 	"math"
 	"regexp"
 	"slices"
+	"strconv"
 	"strings"
 
 	"github.com/shardline/shardline/internal/tools/importer/mapping"
@@ -27,6 +28,9 @@ type column struct {
 	words      bool     // it has text that is no state and no time
 	readings   []name   // the first device's first few different numbers
 	fractional bool     // some number is not whole
+
+	spelled   bool          // the file holds it as strings, and no flag says that those are numbers
+	respelled parse.Example // one of them that a number would not give back
 
 	inexact     int // integers that float64 cannot hold
 	longExample parse.Example
@@ -83,6 +87,9 @@ func (c *column) observe(r *reader.Row, times *mapping.Time, first bool) {
 			c.longExample.KeepFirst(r.Line, cell)
 		}
 	}
+	if c.spelled && c.respelled.Line == 0 && losesSpelling(cell) {
+		c.respelled.KeepFirst(r.Line, cell)
+	}
 	if !c.fractional && f > parse.Boolean && strings.ContainsAny(cell, ".,e") {
 		v := parse.Float(cell)
 		c.fractional = v != math.Floor(v) || !parse.IsPlain(cell)
@@ -94,6 +101,12 @@ func (c *column) observe(r *reader.Row, times *mapping.Time, first bool) {
 	if c.counts[f]++; c.counts[f] == 1 {
 		c.examples[f].KeepFirst(r.Line, cell)
 	}
+}
+
+// losesSpelling reports whether a string such as 007 or 2.10 says more than its number.
+func losesSpelling(cell string) bool {
+	v, err := strconv.ParseFloat(cell, 64)
+	return err == nil && parse.IsPlain(cell) && strings.TrimSuffix(cell, ".0") != strconv.FormatFloat(v, 'f', -1, 64) && cell != strconv.FormatFloat(v, 'e', -1, 64)
 }
 
 func (c *column) observeText(cell string, line int, times *mapping.Time) {
@@ -121,6 +134,10 @@ func (c *column) checkReadable(place string) error {
 	if long := c.longExample; 2*c.inexact > c.numbers() {
 		return fmt.Errorf("%s %d: %.40s in %q %v, as most of that column's are: pass --tag-column %[4]q if it names a device, "+
 			"or --skip-column %[4]q", place, long.Line, long.Text, c.name, parse.ErrInexact)
+	}
+	if odd := c.respelled; odd.Line > 0 {
+		return fmt.Errorf(`%s %d: the string %.40q in %q would lose its spelling as a number: pass --value-column %[4]q if it is one, or --tag-column %[4]q if it `+
+			`names a device, or else pass --print-mapping, give the column the role "text" in that, and pass it to --mapping`, place, odd.Line, odd.Text, c.name)
 	}
 	// Cells that start as numbers count only if they vary as readings do.
 	if bad := c.garbledExample; bad.Line > 0 && 2*(c.garbled+c.counts[parse.Dressed]) > c.filled() && !noteHeading.MatchString(c.name) &&

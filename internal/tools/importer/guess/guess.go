@@ -35,6 +35,7 @@ type Options struct {
 	NameColumn   string   // it names the series of each row's value
 	SkipTagCheck bool
 	EmptyTag     mapping.EmptyTag
+	Marks        mapping.Marks
 
 	Zone         *time.Location // of times that name none; UTC by default
 	DateOrder    mapping.DateOrder
@@ -72,11 +73,12 @@ type guesser struct {
 	savedText   *savedText
 
 	declaresTags bool // so the other columns that it declares are fields
+	verbatim     bool // a database wrote the names and labels, so no blank in them is padding
 }
 
 // Table drafts a mapping. If it fails once it knows the columns, the draft has the doubt as Unsettled.
 func Table(file *reader.Table, how reader.Settings, opts *Options) (Draft, error) {
-	m := &mapping.Mapping{Settings: how, RaggedRows: opts.RaggedRows, SkipTagCheck: opts.SkipTagCheck, Labels: opts.Labels, Time: opts.time()}
+	m := &mapping.Mapping{Settings: how, RaggedRows: opts.RaggedRows, SkipTagCheck: opts.SkipTagCheck, Marks: opts.Marks, Labels: opts.Labels, Time: opts.time()}
 	g := &guesser{Options: new(*opts), file: file, times: &m.Time}
 	if m.Sheet = file.Sheet; m.Sheet != "" {
 		g.note("the sheet is %q", file.Sheet)
@@ -152,6 +154,7 @@ func (g *guesser) completeColumn(c int) {
 	}
 	// Another program may have made integers of an export's whole floats.
 	column.Integer = column.Role == mapping.Value && slices.Contains(g.file.Integers, c) && (g.NameColumn != "" || !g.Mapping.NamesSeries())
+	column.Verbatim = g.verbatim && g.file.Headings == nil && column.Role != mapping.Series && slices.Contains(mapping.Naming, column.Role)
 	if column.Role == mapping.Label {
 		if g.file.MergedDown[c] > g.Mapping.HeadingLine || g.file.Export { // the file fills its own cells
 			column.Empty = mapping.NoTag

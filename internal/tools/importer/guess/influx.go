@@ -1,6 +1,7 @@
 package guess
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"maps"
@@ -22,6 +23,21 @@ func (g *guesser) declared(c int) *reader.Declaration {
 
 // isGrouped reports whether the file says that a column tells its series apart.
 func (g *guesser) isGrouped(c int) bool { return g.declared(c).Names() }
+
+// takeDeclaredLayout reads times as the first table declares, where no flag says otherwise. The loader holds each row to its own table.
+func (g *guesser) takeDeclaredLayout(top sample) {
+	at := slices.IndexFunc(top, func(r reader.Row) bool { return r.IsDeclared() })
+	if at < 0 || g.TimeLayout != "" || len(g.TimeColumns) > 1 {
+		return
+	}
+	for c, heading := range top[at].Cells {
+		d := top[at].Declared(c)
+		if name := cmp.Or(d.Name, heading); (len(g.TimeColumns) == 0 || g.TimeColumns[0] == name) && !slices.Contains(g.SkipColumns, name) {
+			g.TimeLayout = cmp.Or(g.TimeLayout, d.Layout())
+		}
+	}
+	g.times.Format = g.TimeLayout
+}
 
 // obeyAnnotations follows what a file for `influx write` declares, where no flag says otherwise.
 func (g *guesser) obeyAnnotations() {
@@ -73,6 +89,7 @@ func (g *guesser) recognizeFlux() error {
 			g.give(c, mapping.Label, "")
 		}
 	}
+	g.verbatim = true
 	g.note("this is InfluxDB's query CSV")
 	if tagged || chosen {
 		return nil
@@ -114,6 +131,7 @@ func (g *guesser) recognizeInfluxQL(name int) error {
 	if g.columns[tags].Role != mapping.Skip {
 		g.columns[tags].Role = mapping.Labels
 	}
+	g.verbatim = true
 	g.note(`this is InfluxDB's CSV, so "name" is the measurement and "tags" holds labels`)
 	return g.checkInfluxText(tags + 1)
 }

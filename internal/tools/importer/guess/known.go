@@ -10,6 +10,7 @@ import (
 
 	"github.com/shardline/shardline/internal/tools/importer/mapping"
 	"github.com/shardline/shardline/internal/tools/importer/parse"
+	"github.com/shardline/shardline/internal/tools/importer/reader"
 )
 
 // recognize gives roles to the columns of files that name their own series: an export, also one that another program has saved
@@ -89,6 +90,7 @@ func (g *guesser) recognizeExport(series, name, when, value int) (settled bool, 
 		g.saved = append(g.saved, &savedLabel{column: own, typed: g.file.Delimiter == 0})
 	}
 	g.recognizeTypes(value + 1)
+	g.verbatim = certain || g.Mapping.With(mapping.Type) != nil
 	for _, c := range g.free(func(c int) bool { return c != when && c != value }) {
 		switch {
 		case isRowNumber.MatchString(g.headings[c]) && (c < own || c > value) && g.sample.count(c, parse.IsPlain) == len(g.sample):
@@ -142,10 +144,17 @@ func isZoned(cell string) bool {
 func (g *guesser) takeExportLabel(c int, afterValue bool) error {
 	heading := g.headings[c]
 	bare, prefixed := strings.CutPrefix(heading, "label_")
-	g.give(c, mapping.Label, g.file.Renamed[heading])
+	name, taken := g.file.Renamed[heading], g.headings
+	if at := slices.IndexFunc(g.above, func(r reader.Row) bool { return r.Line == g.headingLine }); at >= 0 && g.verbatim && g.above[at].Verbatim(c) != heading {
+		name = g.above[at].Verbatim(c)
+	}
+	if g.Mapping.With(mapping.Type) != nil {
+		taken = append([]string{"text"}, taken...) // even if it has no such column
+	}
+	g.give(c, mapping.Label, name)
 	switch {
 	case g.file.Checksum != "":
-	case prefixed && g.file.Renamed == nil && slices.ContainsFunc(g.headings, func(other string) bool { return strings.EqualFold(other, bare) }):
+	case prefixed && g.file.Renamed == nil && slices.ContainsFunc(taken, func(other string) bool { return strings.EqualFold(other, bare) }):
 		return fmt.Errorf("the export's column %q may be that label, or %q: %s", heading, bare, mappingAdvice)
 	case g.listsTypes(c), heading == "text" && len(g.where(g.listsTypes)) > 0 && len(g.free(g.listsTypes)) == 0:
 		return fmt.Errorf(`the export's column %q may be a label, or belong to its values: put "type" and any "text" right after "value", or %s`, heading, mappingAdvice)

@@ -94,6 +94,7 @@ func (g *guesser) findLayout(m *mapping.Mapping) (err error) {
 	if err := g.file.Rows("", p.rows.gather(topRows)); err != nil && !errors.Is(err, reader.ErrEnough) {
 		return err
 	}
+	g.takeDeclaredLayout(p.rows)
 	switch {
 	case g.file.Headings != nil:
 		g.headings, g.above, g.sample = heading.Cells, sample{*heading}, p.rows[:min(len(p.rows), sampleRows)]

@@ -36,7 +36,8 @@ type surveyor struct {
 func (g *guesser) survey() error {
 	s := &surveyor{guesser: g, timeline: timeline{Time: g.times, packed: slices.Clone(packedLayouts)}, tags: g.Mapping.With(mapping.Naming...)}
 	for _, c := range g.where(g.isFree) {
-		s.all = append(s.all, &column{index: c, name: g.name(c), remarks: remarkHeading.MatchString(g.name(c)), rival: rival{
+		spelled := slices.Contains(g.file.Strings, c) && !g.isAmong(c, g.ValueColumns) && g.Decimal == ""
+		s.all = append(s.all, &column{index: c, name: g.name(c), spelled: spelled, remarks: remarkHeading.MatchString(g.name(c)), rival: rival{
 			counted: slices.Contains(g.twinTimes, c), leads: g.headsTimeOf(c, c+1) && g.standsAmidValues(c), peak: g.newPeakTimes(c),
 		}})
 	}
@@ -65,6 +66,7 @@ func (s *surveyor) observe(r *reader.Row) error {
 		s.observeUntimed(r, when)
 		return nil
 	}
+	s.Mapping.RestoreBlanks(r, s.tags)
 	s.key = r.AppendKey(s.key[:0], s.tags)
 	if s.rows++; s.rows == 1 {
 		s.firstDevice = string(s.key)
@@ -125,7 +127,7 @@ func (s *surveyor) assignColumns() error {
 	var failure error
 	examples, names := map[mapping.Role][]string{}, map[mapping.Role]map[string]bool{mapping.Value: {}, mapping.Text: {}}
 	typed := s.Mapping.With(mapping.Type) != nil
-	anyData := typed
+	anyData := typed || s.Marks == mapping.TextMarks
 	for _, c := range s.all {
 		column, word, role := &s.columns[c.index], c.examples[parse.Text], s.roleOf(c)
 		if column.Role = role; word.Line > 0 {

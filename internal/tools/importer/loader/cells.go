@@ -16,6 +16,7 @@ type kind uint8
 
 const (
 	nothing kind = iota // it is empty, or has a mark for no value
+	marks               // of a series: it has only those, and some may be text
 	words
 	number
 )
@@ -34,6 +35,7 @@ func isSomething(c content, err error) bool { return c.kind != nothing || err !=
 var (
 	errNotPlain  = errors.New("is not a plain number")
 	errNotNumber = errors.New("is not the number that its type says")
+	errMayBeText = errors.New(`may be text, or stand for no value: pass --marks text or --marks empty, or give the mapping such "marks"`)
 	errNoMark    = errors.New(`is ambiguous, and the mapping gives its column no "decimal"`)
 )
 
@@ -41,6 +43,10 @@ var (
 func (t *table) value(r *reader.Row, column int, of kind) (content, error) {
 	declared := r.Declared(column)
 	if declared.IsString() {
+		// Flux writes the empty string as it does a null.
+		if r.Verbatim(column) == "" && !declared.Quoted && t.Columns[column].Heading == "_value" && parse.HasDigit(t.Time.Parts.Text(r)) {
+			return t.doubtful("")
+		}
 		return t.text(r, column)
 	}
 	if v := r.Float(column); math.IsInf(v, 0) {
@@ -57,6 +63,8 @@ func (t *table) value(r *reader.Row, column int, of kind) (content, error) {
 		}
 		v, err := parse.Number(cell, f, plain, mark)
 		return content{kind: number, v: v}, err
+	case of == marks && mayBeText(cell) && !declared.IsNumber() && len(t.typed) == 0 && !t.isIdleChannel(cell):
+		return t.doubtful(cell)
 	case cell == "", of != words && isNoValue(cell, f):
 		return content{}, nil
 	case declared.IsNumber(), len(t.typed) > 0, t.file.Export:
@@ -84,6 +92,27 @@ func isNoValue(cell string, f parse.Form) bool {
 		!strings.ContainsFunc(cell, func(c rune) bool { return c > unicode.MaxASCII || unicode.IsLetter(c) || unicode.IsDigit(c) })
 }
 
+// mayBeText reports whether a mark for no value may be a state too, as None and - may, and NaN may not.
+func mayBeText(mark string) bool {
+	return !isNoText(mark) && !isNoText(strings.ToLower(mark)) && !strings.EqualFold(mark, "-nan") && !parse.IsSheetError(mark)
+}
+
+// isIdleChannel reports whether a mark is one with which a logger fills the column of a sensor that it lacks.
+func (t *table) isIdleChannel(mark string) bool {
+	return t.Marks == "" && !strings.EqualFold(mark, "none") && !strings.EqualFold(mark, "nil") && (len(t.naming) == 0 || len(t.values) > 1)
+}
+
+// doubtful reads a cell of which only the user knows whether it is text.
+func (t *table) doubtful(cell string) (content, error) {
+	switch t.Marks {
+	case mapping.TextMarks:
+		return content{kind: words, text: cell}, nil
+	case mapping.EmptyMarks:
+		return content{}, nil
+	}
+	return content{}, errMayBeText
+}
+
 // observeKinds learns from a row of data what each of its series holds.
 func (t *table) observeKinds(r *timed) {
 	kinds := t.kinds[string(r.key)]
@@ -99,6 +128,8 @@ func (t *table) observeKinds(r *timed) {
 			kinds[i] = number
 		} else if !isNoValue(r.Cell(c), f) {
 			kinds[i] = words
+		} else if kinds[i] == nothing && mayBeText(r.Cell(c)) {
+			kinds[i] = marks
 		}
 	}
 }

@@ -44,7 +44,7 @@ func (c *checker) checkDeclared(r *reader.Row) error {
 			return fmt.Errorf("its table declares %q as another thing than the first does: import each table from a file of its own", c.NameOf(i))
 		}
 	}
-	return nil
+	return c.Time.CheckDeclared(r)
 }
 
 // checkAddedQuotes fails at a cell that reads one way if InfluxDB wrote the CSV, and another if a node did.

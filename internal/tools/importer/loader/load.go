@@ -62,7 +62,7 @@ func (j *Job) Table(ctx context.Context, file *reader.Table, m *mapping.Mapping,
 	if err := t.check(j.Report); err != nil {
 		return err
 	}
-	p := &pass{table: t, report: j.Report, sender: j.newSender(ctx), devices: map[string]*device{}, worded: map[int]bool{}}
+	p := &pass{table: t, report: j.Report, sender: j.newSender(ctx), devices: map[string]*device{}, worded: map[int]bool{}, marked: map[int]bool{}}
 	return p.sender.close(t.rows(reader.Loading, p.add))
 }
 
@@ -89,6 +89,7 @@ func (t *table) rows(phase string, visit func(*timed) error) error {
 			return nil
 		}
 		row.Row, row.when = r, t.Time.Parts.Text(r)
+		t.RestoreBlanks(r, t.naming)
 		for _, c := range t.naming {
 			if t.Columns[c].Empty == mapping.TagAbove && parse.HasDigit(row.when) {
 				r.Cells = append(slices.Clone(r.Cells), make([]string, max(c+1-len(r.Cells), 0))...)
@@ -110,6 +111,7 @@ type pass struct {
 	devices map[string]*device // of the batch being filled
 	last    *device
 	worded  map[int]bool // the columns of values that have had words
+	marked  map[int]bool // and a series of only marks
 }
 
 // device is the points of one key in the current batch.
@@ -193,7 +195,11 @@ func (p *pass) store(d *device, r *timed, place, column int, cell content) error
 			p.report.note("%q has words, such as %.40q on %s %d, which are stored as text", p.NameOf(column), cell.text, p.file.Unit, r.Line)
 		}
 		p.sender.addText(to.text, r.at, cell.text, r.Line)
-	case nothing:
+	case nothing, marks:
+		if place < len(p.values) && d.kinds[place] == marks && p.Marks == "" && !p.marked[column] && mayBeText(r.Cell(column)) {
+			p.marked[column] = true
+			p.report.note("a series of %q has only marks for no value, such as %.40q (--marks text stores them)", p.NameOf(column), r.Cell(column))
+		}
 	}
 	return nil
 }

@@ -43,7 +43,7 @@ func (t *table) text(r *reader.Row, column int) (content, error) {
 		return t.exportedText(r, column)
 	case declared && !math.IsNaN(r.Float(column)):
 		return content{}, errChanged
-	case declared && r.Verbatim(column) != "":
+	case declared && (r.Verbatim(column) != "" || r.Declared(column).Quoted):
 		s = r.Verbatim(column)
 	case isNoText(s):
 		return content{}, nil
@@ -102,7 +102,7 @@ func (t *table) checkTexts(r *reader.Row) error {
 	}
 	for _, columns := range [...][]int{t.texts, t.asides} {
 		for _, c := range columns {
-			if parse.IsNumeric(r.Cell(c)) && !r.Declared(c).IsString() {
+			if parse.IsNumeric(r.Cell(c)) && !r.Declared(c).IsString() && (t.Columns[c].Role != mapping.Text || !slices.Contains(t.file.Strings, c)) {
 				return fmt.Errorf(`%q has the number %.40s, but the role %q: give it the role "value" or "skip"`, t.NameOf(c), r.Cell(c), t.Columns[c].Role)
 			}
 		}

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/shardline/shardline/internal/tools/importer/parse"
+	"github.com/shardline/shardline/internal/tools/importer/reader"
 )
 
 // Misfit is a time that the mapping leaves open or contradicts. Others may be read wrongly for the same reason, so it stops the import.
@@ -129,6 +130,29 @@ func (t *Time) readFormat(s string) (at time.Time, zoned bool, name string, err 
 		return at.UTC().Add(-offset), true, "", nil // a name has not moved it
 	}
 	return at.UTC(), false, name, nil
+}
+
+// CheckDeclared fails at a row whose time would be read otherwise than its table declares.
+func (t *Time) CheckDeclared(r *reader.Row) error {
+	for _, p := range t.Parts {
+		cell, declared := r.Cell(p.Column-1), r.Declared(p.Column-1)
+		layout, counted := declared.Layout(), t.Epoch != "" && parse.IsPlain(cell)
+		if declared.IsCount() && parse.IsPlain(cell) && !counted && t.Format == "" {
+			return fmt.Errorf("the file declares %.40q a count since 1970: pass --epoch with its unit", cell)
+		}
+		if layout == "" || layout == t.Format && !counted {
+			continue
+		}
+		want, _, _, unfit := (&Time{Format: layout}).reading(cell)
+		if !counted && t.Format != "" && (unfit != nil || strings.Contains(t.Format, layout)) { // --time-format mends it, or adds other parts
+			continue
+		}
+		if got, _, _, err := t.reading(cell); counted || unfit != nil || err != nil || !got.Equal(want) {
+			return fmt.Errorf("its table declares the layout %.60q for %.40q, but an earlier table, a flag or the mapping says otherwise: "+
+				"import each table from a file of its own, as it declares", layout, cell)
+		}
+	}
+	return nil
 }
 
 // IsDate reports whether s is a time in words or in the stated format, as opposed to a number.

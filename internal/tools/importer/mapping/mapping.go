@@ -25,10 +25,11 @@ type Mapping struct {
 	Unsettled string `json:"unsettled,omitempty"`
 
 	reader.Settings
-	HeadingLine  int  `json:"heading_line,omitempty"` // 0 if no row has the headings
-	DataLine     int  `json:"data_line,omitempty"`    // the rows above it are titles, headings and units
-	RaggedRows   bool `json:"ragged_rows,omitempty"`  // a row of another width only lacks or adds empty cells at its end
-	SkipTagCheck bool `json:"skip_tag_check,omitempty"`
+	HeadingLine  int   `json:"heading_line,omitempty"` // 0 if no row has the headings
+	DataLine     int   `json:"data_line,omitempty"`    // the rows above it are titles, headings and units
+	RaggedRows   bool  `json:"ragged_rows,omitempty"`  // a row of another width only lacks or adds empty cells at its end
+	SkipTagCheck bool  `json:"skip_tag_check,omitempty"`
+	Marks        Marks `json:"marks,omitempty"`
 
 	Labels  map[string]string `json:"labels,omitempty"` // of every series
 	Time    Time              `json:"time"`
@@ -41,10 +42,11 @@ type Column struct {
 	Role    Role   `json:"role"`
 	Name    string `json:"name,omitempty"` // of its series or label, if that is not the heading
 
-	Integer bool     `json:"integer,omitempty"` // its values are integers, which InfluxQL divides as such
-	Decimal Decimal  `json:"decimal,omitempty"` // of values
-	Empty   EmptyTag `json:"empty,omitempty"`   // of a label
-	Quotes  Quotes   `json:"quotes,omitempty"`  // of text, names and labels
+	Integer  bool     `json:"integer,omitempty"`  // its values are integers, which InfluxQL divides as such
+	Decimal  Decimal  `json:"decimal,omitempty"`  // of values
+	Empty    EmptyTag `json:"empty,omitempty"`    // of a label
+	Quotes   Quotes   `json:"quotes,omitempty"`   // of text, names and labels
+	Verbatim bool     `json:"verbatim,omitempty"` // the blanks around a name or a label are part of it
 }
 
 // Role is what a column holds.
@@ -85,6 +87,15 @@ const (
 	NoTag    EmptyTag = "none"
 )
 
+// Marks says what a cell such as None is, where the file does not show whether it is text or stands for no value.
+type Marks string
+
+// The zero Marks refuses such a cell.
+const (
+	TextMarks  Marks = "text"
+	EmptyMarks Marks = "empty"
+)
+
 // Quotes says what those of a cell such as "007" are, once CSV's are taken off.
 type Quotes string
 
@@ -118,12 +129,22 @@ func (m *Mapping) With(roles ...Role) (columns []int) {
 	return columns
 }
 
+// RestoreBlanks gives a row's cells in the naming columns back the blanks that are part of them.
+func (m *Mapping) RestoreBlanks(r *reader.Row, naming []int) {
+	for _, c := range naming {
+		if d := r.Declared(c); c < len(r.Cells) && (m.Columns[c].Verbatim || d.Names() || d.IsString()) {
+			r.Cells[c] = r.Verbatim(c)
+		}
+	}
+}
+
 // Check fails unless the mapping has one meaning.
 func (m *Mapping) Check() error {
 	if m.Unsettled != "" {
 		return fmt.Errorf(`the mapping is a draft: settle this, and remove "unsettled": %s`, m.Unsettled)
 	}
-	err := cmp.Or(oneOf("format", m.Format, reader.Delimited, reader.Workbook, reader.Parquet), m.checkColumns(), m.Time.check(m.With(When)))
+	err := cmp.Or(oneOf("format", m.Format, reader.Delimited, reader.Workbook, reader.Parquet),
+		oneOf("marks", m.Marks, "", TextMarks, EmptyMarks), m.checkColumns(), m.Time.check(m.With(When)))
 	switch values, names := m.With(Value), m.With(Name, Series); {
 	case err != nil:
 		return err

@@ -2,7 +2,6 @@ package reader
 
 import (
 	"cmp"
-	"errors"
 	"regexp"
 	"slices"
 	"strings"
@@ -14,6 +13,7 @@ type Declaration struct {
 	Format  string // what follows the type, after a colon
 	Grouped bool   // it is in the group key
 	Name    string // if the heading has more, as in host|tag
+	Quoted  bool   // the cell had line protocol's quotes, so it is a string even if empty
 
 	fallback string // for an empty cell
 }
@@ -35,6 +35,17 @@ func (d *Declaration) IsNumber() bool {
 // IsIgnored reports whether the column is to be left out.
 func (d *Declaration) IsIgnored() bool { return d.Type == "ignored" || d.Type == "ignore" }
 
+// IsCount reports whether the cells are times that count from 1970.
+func (d *Declaration) IsCount() bool { return d.Type == "dateTime" && d.Format == "number" }
+
+// Layout returns that of the column's times, as in package time, or "" if it spells out none.
+func (d *Declaration) Layout() string {
+	if d.Type != "dateTime" && d.Type != "time" || d.Format == "number" || strings.HasPrefix(d.Format, "RFC3339") {
+		return ""
+	}
+	return d.Format
+}
+
 var undeclared Declaration
 
 // IsDeclared reports whether the file says anything of the row's columns.
@@ -53,7 +64,7 @@ const types = `(?:measurement|tag|field|ignored?|time|dateTime|string|double|lon
 var (
 	// In a file for `influx write`, the first column's annotation follows a space. A plain comment may start with the same word.
 	annotation   = regexp.MustCompile(`^#(default|group( +(true|false))?|(datatype|constant|concat)( +` + types + `(:.*)?)?)$`)
-	dayAfterYear = regexp.MustCompile(`dateTime:(20)?06\W?[0_]?2\W?0?1`) // in a layout of package time
+	typeName     = regexp.MustCompile(`^` + types + `(:|$)`)
 	typedHeading = regexp.MustCompile(`^([^|]+)\|(` + types + `(?::[^|]*)?)(?:\|(.*))?$`)
 )
 
@@ -89,16 +100,15 @@ func (read Reading) annotated() Reading {
 		var declared []Declaration
 		said, heads := map[string][]string{}, true // since the last row that was no comment; and whether the next heads a table
 		return read(phase, func(r *Row) error {
-			if (r.IsAnnotation() || heads && !r.IsComment()) && slices.ContainsFunc(r.Cells, dayAfterYear.MatchString) {
-				return errors.New("the file declares dates in the order year, day, month, which cannot be read: save them as year, month, day")
-			}
 			if r.declared = nil; r.IsAnnotation() || strings.HasPrefix(r.Cell(0), "#default ") {
 				word, cells := r.Annotation()
 				said[word], heads = cells, heads || r.IsAnnotation()
 				return visit(r)
 			}
 			if first := r.Cell(0); heads && !r.IsComment() || strings.Contains(first, "|") && typedHeading.MatchString(first) {
-				declared, heads = declare(said, r), false
+				if heads = false; isAnnotated(said, r) || declared != nil && len(said) > 0 {
+					declared = declare(said, r)
+				}
 				clear(said)
 			}
 			if r.declared = declared; declared != nil && filledWidth(r.Cells) > 0 && !r.IsComment() {
@@ -130,6 +140,7 @@ func (r *Row) readField(c int) {
 	switch cell := r.Cells[c]; {
 	case len(cell) > 1 && cell[0] == '"' && cell[len(cell)-1] == '"':
 		set("string", unescapeField.Replace(cell[1:len(cell)-1]))
+		r.declared[c].Quoted = true
 	case integerField.MatchString(cell):
 		set("long", cell[:len(cell)-1])
 	case strings.EqualFold(cell, "t"):
@@ -147,13 +158,22 @@ func filledWidth(cells []string) int {
 	return n
 }
 
+// isAnnotated tells a table of InfluxDB's from one whose comments start with the same words, or whose labels have names like a|tag.
+func isAnnotated(said map[string][]string, headings *Row) bool {
+	isBoolean := func(cell string) bool { return strings.EqualFold(cell, "true") || strings.EqualFold(cell, "false") }
+	has := func(heading string) bool { return slices.Contains(headings.Cells, heading) }
+	exported := has("name") && has("time") && has("value")
+	for _, word := range []string{"#datatype", "#constant", "#concat"} {
+		if slices.ContainsFunc(said[word], typeName.MatchString) {
+			return true
+		}
+	}
+	return slices.ContainsFunc(said["#group"], isBoolean) || len(said) > 0 && (has("_time") || has("_measurement")) ||
+		!exported && slices.ContainsFunc(headings.Cells, typedHeading.MatchString)
+}
+
 // declare joins a table's annotations, by their words, with its headings.
 func declare(said map[string][]string, headings *Row) []Declaration {
-	// By itself, a #default with words after it is a plain comment.
-	plain := len(said) == 0 || len(said) == 1 && said["#default"] != nil && said["#default"][0] != ""
-	if plain && !slices.ContainsFunc(headings.Cells, typedHeading.MatchString) {
-		return nil
-	}
 	shift := 0 // 1 if the words have a column which the other rows lack
 	if all := said["#datatype"]; filledWidth(all) == filledWidth(headings.Cells)+1 && all[0] == "" && headings.Cell(0) != "" {
 		shift = 1

@@ -55,6 +55,7 @@ type dialect struct {
 	delimiter rune
 	// A program wrote it, so that the spaces before a cell are part of that, and so is every CR if its lines end without one.
 	ownSpaces, ownReturns bool
+	typed                 bool // its rows end in an export's type and text
 }
 
 // hiddenReturn, which UTF-8 never has, stands for a CR while package csv reads it, as that drops one before a line feed.
@@ -92,7 +93,7 @@ func (d dialect) records(text io.Reader, visit func(*Row) error) error {
 				return fmt.Errorf("line %d has a quote that is not closed, so the file is cut short", line)
 			}
 		}
-		r.OnlyTextQuoted = d.ownSpaces && len(cells) > 1 && onlyLastQuoted(in, cells, start)
+		r.OnlyTextQuoted = d.typed && len(cells) > 1 && onlyLastQuoted(in, cells, start)
 		start, r.untrimmed = in.InputOffset(), r.untrimmed[:0]
 		for i, cell := range cells {
 			if d.ownReturns {
@@ -146,7 +147,9 @@ func (s *Source) openDelimited(how Settings) (*Table, error) {
 	t.Delimiter, _ = utf8.DecodeRuneInString(how.Delimiter)
 	ending := typedHeadings.Find(head)
 	crlf := bytes.HasSuffix(ending, []byte("\r\n")) || bytes.Contains(head, []byte("\"\r\n"))
-	d := dialect{t.Delimiter, ending != nil, ending != nil && !crlf && !exportStart.Match(head)} // an export escapes its CRs
+	d := dialect{delimiter: t.Delimiter, typed: ending != nil}
+	d.ownSpaces = d.typed || programHeadings.Match(head)
+	d.ownReturns = d.typed && !crlf && !exportStart.Match(head) // an export escapes its CRs
 	t.Rows = func(phase string, visit func(*Row) error) error {
 		return s.readText(phase, how.Encoding, func(text io.Reader) error {
 			return d.records(transform.NewReader(text, lineEnds), visit)
@@ -162,6 +165,10 @@ func (s *Source) openDelimited(how Settings) (*Table, error) {
 
 // typedHeadings matches those of an export with text, whichever program has saved it.
 var typedHeadings = regexp.MustCompile(`^.*(name|series).*[,;\t]"?value"?[,;\t]"?type"?[,;\t]"?text"?\r?\n`)
+
+// programHeadings matches the top of InfluxDB's CSV or of an export with labels, unless spaces follow its delimiters.
+var programHeadings = regexp.MustCompile(`^(#.*\n)*(#(datatype|group)[^,\n]*,\S|.*(,_time,|\|(tag|measurement),\S|name,tags,time|` +
+	`name"?[,;\t].+[,;\t]"?time"?[,;\t]"?value))`)
 
 // exportStart matches an export's headings, and then a series in quotes.
 var exportStart = regexp.MustCompile(`^series,time,value(?:,type(?:,text)?)?\r?\n"([\w:]+|[\w:]*\{.*""\})",`)

@@ -18,7 +18,7 @@ type Line struct {
 	Number    int
 	Text      []byte // trimmed
 	Statement bool   // it is InfluxQL, as a file for `influx -import` has above its points
-	Cut       bool   // the file ends with its last character
+	Cut       bool   // no line break ends it
 }
 
 // IsData reports whether the line should be a point.
@@ -38,7 +38,7 @@ func (r *lineReader) next(raw []byte) Line {
 	r.breaks += bytes.Count(raw, newline)
 	r.inDDL = starts("# DDL") || r.inDDL && !starts("# DML") && (!l.IsData() || !linePoint.Match(l.Text))
 	l.Statement = r.inDDL && statement.Match(l.Text) || starts("CREATE DATABASE ")
-	l.Cut = bytes.HasSuffix(raw, l.Text)
+	l.Cut = bytes.HasSuffix(bytes.TrimRight(raw, " \t"), l.Text)
 	return l
 }
 

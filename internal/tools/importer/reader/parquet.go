@@ -75,6 +75,8 @@ func (p *parquetReader) describe(skipped []string) *Table {
 		}
 		if t.Headings = append(t.Headings, name); isInteger(typ) {
 			t.Integers = append(t.Integers, c)
+		} else if typ.Kind() == parquet.ByteArray && !isDecimal(typ) {
+			t.Strings = append(t.Strings, c)
 		}
 	}
 	return t

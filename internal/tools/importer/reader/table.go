@@ -83,7 +83,7 @@ func (r *Row) Cell(column int) string {
 
 // Clone returns a row that stays valid.
 func (r *Row) Clone() Row {
-	return Row{Line: r.Line, Cells: slices.Clone(r.Cells), Floats: slices.Clone(r.Floats), Cut: r.Cut, declared: r.declared}
+	return Row{Line: r.Line, Cells: slices.Clone(r.Cells), Floats: slices.Clone(r.Floats), Cut: r.Cut, untrimmed: slices.Clone(r.untrimmed), declared: r.declared}
 }
 
 // Filled returns the cells that have text.
@@ -138,6 +138,7 @@ type Table struct {
 
 	Formulas   int   // how many cells of a sheet are
 	Integers   []int // the columns that the file declares as such
+	Strings    []int // likewise
 	Unreadable []int // the columns of lists, maps or float16
 	// These hold the last row in which each column of a sheet has such a cell.
 	Uncalculated, MergedDown, MergedNumbers map[int]int

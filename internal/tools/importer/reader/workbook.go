@@ -153,7 +153,7 @@ func (s *sheet) read(phase string, visit func(*Row) error) error {
 	return s.source.read(phase, func(text io.Reader) error {
 		var r Row
 		var until []int // the last row that each cell stands in
-		return dialect{',', true, true}.records(text, func(record *Row) error {
+		return dialect{delimiter: ',', ownSpaces: true, ownReturns: true}.records(text, func(record *Row) error {
 			r.Line, _ = strconv.Atoi(record.Cells[0]) // write has spelled it
 			for c := range len(record.Cells) / 2 {
 				if c == len(until) {
