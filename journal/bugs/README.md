@@ -62,6 +62,7 @@ K1 to K39 number the faults that the project's own records showed in release 0.4
 | [bad_sector_in_log](bad_sector_in_log.md): A bad sector in the log kept a node down | fixed |  |
 | [bad_value_refuses_its_neighbours](bad_value_refuses_its_neighbours.md): One bad value had sound ones refused | fixed |  |
 | [bins_of_a_tenth](bins_of_a_tenth.md): Bins of 0.1 held the wrong readings | fixed |  |
+| [blank_hides_cut_timestamp](blank_hides_cut_timestamp.md): A blank after a cut timestamp made it pass for whole | fixed |  |
 | [blocked_log_blocks_removal](blocked_log_blocks_removal.md): A node whose log was not read was stuck for good | fixed |  |
 | [board_lists_pass_memory](board_lists_pass_memory.md): Lists of boards took a node past its memory | fixed |  |
 | [boards_race_past_owner_limit](boards_race_past_owner_limit.md): One reader could fill the cluster's room for boards | fixed |  |
@@ -80,6 +81,7 @@ K1 to K39 number the faults that the project's own records showed in release 0.4
 | [client_repeats_replacement_over_write](client_repeats_replacement_over_write.md): A replacement that the client repeated erased an acknowledged write | fixed | first_try_of_replacement_erases_write, unsent_replacement_ends_in_conflict |
 | [client_splits_lines_its_own_way](client_splits_lines_its_own_way.md): The Go client cut malformed line protocol into lines otherwise than a node | fixed | import_tab_before_time_stored_in_1970, import_slow_on_strings_ending_in_equals |
 | [clones_end_all_originals](clones_end_all_originals.md): Clones that had not met each other ended every node of a working cluster | fixed |  |
+| [comments_pass_for_annotations](comments_pass_for_annotations.md): Two comments together filled a table's empty cells | fixed |  |
 | [condition_on_skipped_string](condition_on_skipped_string.md): A condition on a skipped string passed for true | fixed |  |
 | [copied_aggregates_cut](copied_aggregates_cut.md): `CopyAggregates` passed on an answer that was cut short | fixed | new |
 | [copy_captures_repaired_node](copy_captures_repaired_node.md): A copy of a cluster captured a returning member, which ended the originals | fixed |  |
@@ -101,6 +103,7 @@ K1 to K39 number the faults that the project's own records showed in release 0.4
 | [deadlock_check_misses_readers](deadlock_check_misses_readers.md): The history check missed a deadlock's stacks if only readers waited | fixed | new |
 | [deadlock_unseen_on_busy_host](deadlock_unseen_on_busy_host.md): A deadlocked node on a busy host took over a minute to exit | fixed |  |
 | [deaf_idle_leader](deaf_idle_leader.md): A leader that went deaf while idle held up writes for 2.5 s | fixed |  |
+| [declared_layout_still_misread](declared_layout_still_misread.md): Import still swapped the day and month of some declared layouts | fixed |  |
 | [declared_layout_swaps_day_and_month](declared_layout_swaps_day_and_month.md): Import swapped the day and month of dates that a file declared | fixed |  |
 | [declared_tags_merge_devices](declared_tags_merge_devices.md): Declared tags were stored as text | fixed |  |
 | [default_comment_invents_points](default_comment_invents_points.md): A comment filled a table's empty cells | fixed |  |
@@ -130,8 +133,10 @@ K1 to K39 number the faults that the project's own records showed in release 0.4
 | [first_start_killed_then_upgraded](first_start_killed_then_upgraded.md): A node that 0.4.0 had only begun to start was refused after an upgrade | fixed |  |
 | [fleet_stays_late_after_pause](fleet_stays_late_after_pause.md): On busy nodes, a fleet's posts stayed late after a pause | fixed |  |
 | [flood_starves_spared_queries](flood_starves_spared_queries.md): In a flood, queries that had been spared waited until their timeout | fixed |  |
+| [flux_empty_string_dropped](flux_empty_string_dropped.md): Import dropped the empty strings of InfluxDB's CSV | fixed |  |
 | [flux_fields_named_index_or_result_dropped](flux_fields_named_index_or_result_dropped.md): Flux fields called `index` or `result` were dropped | fixed |  |
 | [flux_tag_named_table_or_result_dropped](flux_tag_named_table_or_result_dropped.md): Flux tags called `table` or `result` were dropped | fixed |  |
+| [flux_tags_with_blanks_merge_devices](flux_tags_with_blanks_merge_devices.md): Import merged two devices whose tags differ by a blank | fixed |  |
 | [fold_batches_quadratic](fold_batches_quadratic.md): Planning an aggregate took time by the square of its windows | fixed |  |
 | [fold_refused_at_half_its_timeout](fold_refused_at_half_its_timeout.md): A grouped aggregate with slow selectors was refused though it would fit | fixed | fold_refused_at_half_its_timeout (a regression of this round, never released) |
 | [follow_erases_racing_write](follow_erases_racing_write.md): An order to follow erased a confirmed write | fixed |  |
@@ -315,6 +320,7 @@ K1 to K39 number the faults that the project's own records showed in release 0.4
 | [paired_times_with_unit](paired_times_with_unit.md): A sensor with a unit in its heading still got its neighbour's times | fixed | new (a gap in the fix of paired_times_under_extreme_word) |
 | [parquet_export_with_fffd_is_refused](parquet_export_with_fffd_is_refused.md): A Parquet export with U+FFFD in a label's name did not import | fixed |  |
 | [parquet_export_with_label_tags](parquet_export_with_label_tags.md): An export with the label `tags` was called damaged | fixed |  |
+| [parquet_strings_become_numbers](parquet_strings_become_numbers.md): Import made numbers of Parquet's strings 2.10 and 007 | fixed |  |
 | [pattern_on_long_text_now_refused](pattern_on_long_text_now_refused.md): A plain pattern on long strings timed out | fixed |  |
 | [pattern_stops_writes](pattern_stops_writes.md): One chart request stopped all writes | fixed | lookup_overlap |
 | [pause_shifts_arrival](pause_shifts_arrival.md): A pause just after a write was read let it undo a delete | fixed |  |
@@ -336,6 +342,7 @@ K1 to K39 number the faults that the project's own records showed in release 0.4
 | [prune_within_fast_clock](prune_within_fast_clock.md): One fast clock made a prune drop all earlier backups | fixed |  |
 | [put_back_after_going_back_refused](put_back_after_going_back_refused.md): A disk that is put back at an address that an older release gave the member is refused | fixed | new |
 | [query_fails_when_replicas_move](query_fails_when_replicas_move.md): A query failed if all replicas of a group moved while it ran | fixed |  |
+| [quiet_day_of_none_is_dropped](quiet_day_of_none_is_dropped.md): Import dropped an alarm that was None all day | fixed |  |
 | [read_blip_condemns_all_slices](read_blip_condemns_all_slices.md): A second of read errors made a node condemn half of its sound slices | fixed | new (caused by the fix that checks all copies after one is found damaged) |
 | [read_waits_for_paused_holder](read_waits_for_paused_holder.md): A chart waited 2 s for a holder that had just paused | fixed |  |
 | [read_write_hidden_by_next_post](read_write_hidden_by_next_post.md): An overdue write undid a delete, if it was read just before a pause and another followed it | fixed |  |
@@ -365,6 +372,7 @@ K1 to K39 number the faults that the project's own records showed in release 0.4
 | [replaced_numbers_drop_posted_text](replaced_numbers_drop_posted_text.md): Replacing a field's numbers dropped a post of its text | fixed |  |
 | [rerun_restore_skips_deleted](rerun_restore_skips_deleted.md): A restore that was run again skipped what had been deleted since | fixed |  |
 | [resaved_export_blanks_text](resaved_export_blanks_text.md): An export that pandas had saved again blanked its text | fixed |  |
+| [resaved_export_changes_labels](resaved_export_changes_labels.md): An export that was saved again came back with other labels | fixed |  |
 | [restart_fails_long_replacement](restart_fails_long_replacement.md): Another node's restart failed a long replacement | fixed |  |
 | [restart_reads_every_slice](restart_reads_every_slice.md): A restart read the whole disk | fixed |  |
 | [restart_revives_dropped_secret](restart_revives_dropped_secret.md): A node that restarted went back to a dropped secret | fixed | new |
