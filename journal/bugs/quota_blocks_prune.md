@@ -13,6 +13,11 @@ State: open
 A second look was at dropping only outdated backups, whose files no new backup shares. That fails too. A prune that can write nothing leaves no trace before its first delete. If that is delayed, a prune of the newest backup
 finds the older one whole and goes ahead, and both are lost. A fix needs an object for each backup that is stored only to be deleted as a signal, which existing stores lack. The refusal says to lift the quota.
 
+A third look tried a real MinIO. Over its quota it allows deletes and tags, but ignores `If-Match` on a tag. It took uploads again 61 s after enough was deleted.
+Neither a tag nor a deleted marker can make a catalogue fail that is already on its way, so its backup would be listed without its files, and release 0.6.0 would look at neither.
+
+What may work is to make the files of superseded backups dead by rule. A backup would share nothing that only those name, and begin again if any other has entered meanwhile. That changes every backup, and holds only once no earlier release writes to the store. It was not built.
+
 **Tests.** `TestAPruneFreesABucketThatIsOverItsQuota` is expected to fail, and was seen to.
 
 **Cost.** None.
