@@ -7,7 +7,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/shardline/shardline/internal/base/knownbug"
 	"github.com/shardline/shardline/internal/model/chart"
 	"github.com/shardline/shardline/internal/model/cluster"
 	"github.com/shardline/shardline/internal/storage/home"
@@ -71,15 +70,33 @@ func TestSlowPatternsAreRefusedUpFront(t *testing.T) {
 }
 
 func TestPatternsThatNearlyFitAreRefusedUpFront(t *testing.T) {
-	w := newWorld(1, 3, 1)
-	w.scanTime = chart.DefaultTimeout * 4 / 3
-	var broken error
-	w.run(t, func() {
-		if _, took, err := w.nodes[0].chart(request(`{__name__=~"(.?){9}x"}`, 100)); took > chart.DefaultTimeout/2 {
-			broken = fmt.Errorf("only after %v: %w", took, err)
+	for _, nodes := range []int{3, 6} {
+		w := newWorld(1, nodes, 1)
+		w.scanTime = chart.DefaultTimeout * 4 / 3
+		w.run(t, func() {
+			_, took, err := w.nodes[0].chart(request(`{__name__=~"(.?){9}x"}`, 100))
+			if took > chart.DefaultTimeout/2 || !cluster.Is(err, cluster.OverBudget) || !strings.Contains(err.Error(), "timeout of 5s") {
+				w.Failf("on %d nodes, got %v after %v", nodes, err, took)
+			}
+		})
+	}
+}
+
+func TestSlowPatternsNeverGetUnavailable(t *testing.T) {
+	for _, nodes := range []int{1, 3, 6, 12} {
+		for _, groups := range []int{1, 16, 48} {
+			for scan := 100 * time.Millisecond; scan < 20*time.Second; scan *= 2 {
+				w := newWorld(1, nodes, groups)
+				w.scanTime = scan
+				w.run(t, func() {
+					_, took, err := w.nodes[0].chart(request(`{__name__=~"(.?){9}x"}`, 100))
+					if err != nil && !cluster.Is(err, cluster.OverBudget) {
+						t.Errorf("%d nodes, %d groups of %v: got %v after %v", nodes, groups, scan, err, took)
+					}
+				})
+			}
 		}
-	})
-	knownbug.Expect(t, "many_patterns_get_unavailable", broken)
+	}
 }
 
 func TestManySlowSelectorsWithoutPatternsAreRefused(t *testing.T) {

@@ -18,7 +18,7 @@ import (
 const longestStretch = 250 * time.Millisecond
 
 // matching refuses a call's selectors if they would outlast the query, and are the reason. Once they have proved slow, it
-// prices them: see hopeless. Those that come close to fitting are refused only when the time is up.
+// prices them, and from then on holds the rest of that price against the rest of the time.
 type matching struct {
 	worker    *Worker
 	turn      *turn
@@ -32,6 +32,7 @@ type matching struct {
 	spent   time.Duration // on a core
 	again   time.Duration // of that, on groups that will be matched once more
 	priced  bool
+	price   matchingPrice
 	refused bool
 }
 
@@ -84,8 +85,9 @@ func (m *matching) read(ctx context.Context, ask *wire.GroupAsk, sel *home.Selec
 			due = !m.priced && m.spent > m.timeout/slowShare
 			m.priced = m.priced || due
 		})
-		if err == nil && due && m.hopeless(ctx, c) {
-			err = m.note(func() { m.refused = true })
+		if err == nil && due {
+			price := m.findPrice(ctx, c)
+			err = m.note(func() { m.price = price })
 		}
 		return err
 	})
@@ -126,7 +128,7 @@ func (m *matching) note(change func()) error {
 	change()
 	end := m.turn.rt.Now() - m.turn.born + m.again/time.Duration(m.cores)
 	outOfTime := m.spent*time.Duration(m.scans) > m.timeout/2 && end > m.timeout-m.timeout/50
-	if m.refused = m.refused || outOfTime; !m.refused {
+	if m.refused = m.refused || outOfTime || m.hopeless(m.timeout-end); !m.refused {
 		return nil
 	}
 	return &slowSelectors{m.timeout}
