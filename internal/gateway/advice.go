@@ -56,7 +56,7 @@ func (q *query) fewerPoints(ctx context.Context, b chartBill) int {
 	}
 	scope, trial := *q.scope, *q
 	trial.scope, trial.onlyPriced, trial.holding, trial.arena = &scope, true, nil, nil
-	defer func() { q.used, q.movedBytes, q.replies = trial.used, trial.movedBytes, trial.replies }()
+	defer func() { q.used, q.replies = trial.used, trial.replies }()
 	for plans := 0; points >= q.spec.Method.MinPoints(); plans++ {
 		priced := trial.spec
 		trial.spec.Points = points

@@ -76,6 +76,7 @@ type Gateway struct {
 	peers               *liveness.Table
 	labels              *labels.Directory
 	costs               *costs
+	tabs                tabs
 	limiter, farLimiter *limiter.Limiter
 	queries             atomic.Int64                    // open at this gateway
 	rounds              [admission.Classes]atomic.Int64 // of the latest query of each class
@@ -91,7 +92,8 @@ const (
 // New returns a Gateway.
 func New(cfg Config) *Gateway {
 	cfg.Cores = cmp.Or(cfg.Cores, runtime.GOMAXPROCS(0))
-	gw := &Gateway{cfg: cfg, rt: cfg.Runtime, peers: cfg.Scatter.Peers, costs: newCosts()}
+	gw := &Gateway{cfg: cfg, rt: cfg.Runtime, peers: cfg.Scatter.Peers, costs: newCosts(), tabs: tabs{byID: map[uint64]*tab{}}}
+	wire.CreditMethod.Handle(cfg.Net, gw.serveCredit)
 	gw.limiter, gw.farLimiter = gw.newLimiter(cfg.MemoryBytes), gw.newLimiter(cfg.MemoryBytes/farShare)
 	gw.metrics = newMetrics(cfg.Metrics, gw)
 	gw.labels = labels.New(labels.Config{
@@ -129,7 +131,7 @@ type query struct {
 	far    bool // that is of the limiter for offloaded slices
 	// What it has taken so far.
 	used, diskUsed time.Duration
-	movedBytes     int64
+	traffic        *traffic
 	admitting      time.Duration // waiting for its permit
 	longestCall    chart.Call
 	told           struct{ cores, disk time.Duration } // to Config.Used
@@ -144,6 +146,7 @@ type query struct {
 	arena     *arena           // nil unless it is a chart
 	pieces    []piece          // scratch
 	segments  []stitch.Segment // likewise
+	tab       wire.Tab         // of the call that is being encoded
 	mentions  int              // counts the work requests that it has encoded
 
 	asked      chart.Grid // the range before widen
@@ -152,9 +155,11 @@ type query struct {
 	sides      []side // where those lie
 
 	masks      bool // its plans may have some
-	restarts   int  // that it has left: see restart
-	repeatable bool // serve runs it, and can start it again
-	overtaken  bool // it has had one
+	restarts   int  // that it has had
+	repeatable bool // serve runs it, and can start it again. Only such a query has a budget for what it moves
+	// sealsUnfit says that its plan had no room for the runs of seals after the snapshot.
+	sealsUnfit bool
+	overtaken  bool
 	// fetchSealed has points that were sealed after the snapshot planned as unsealed ones.
 	fetchSealed bool
 }
@@ -168,7 +173,6 @@ func serve[Answer any](ctx context.Context, gw *Gateway, scope *chart.Scope, run
 	defer q.end()
 	limited, cancel := gw.rt.WithTimeout(ctx, q.timeout())
 	defer cancel()
-	q.restarts = mostRestarts
 	q.repeatable = true
 	first := *q
 	answer, err := run(limited, q)
@@ -202,7 +206,7 @@ func (gw *Gateway) begin(ctx context.Context, scope *chart.Scope) (*query, error
 	}
 	q := &query{
 		gw: gw, scope: scope, readable: access.From(ctx).Readable, spec: stitch.Spec{Start: scope.Start, End: scope.End},
-		topo: gw.cfg.Control.Topology(), client: scope.Client, began: gw.rt.Now(), words: new(lexicon),
+		topo: gw.cfg.Control.Topology(), client: scope.Client, began: gw.rt.Now(), words: new(lexicon), traffic: new(traffic),
 	}
 	q.nodes = gw.cfg.Scatter.NewSession(observer{q})
 	if q.topo == nil {
@@ -239,6 +243,7 @@ func (q *query) timeout() time.Duration { return cmp.Or(q.scope.Timeout, chart.D
 func (q *query) ticket() wire.Ticket {
 	return wire.Ticket{
 		Client: q.client, Class: uint8(q.cost.Class()), Age: q.gw.rt.Now() - q.began, Twins: q.words.book.Twins(), Masks: q.masks, Spare: q.spare(),
+		Tab: q.tab,
 	}
 }
 
@@ -249,6 +254,6 @@ func (q *query) spent() chart.Cost {
 	}
 	return chart.Cost{
 		Rounds: q.nodes.Rounds, Requests: q.nodes.Calls, Nodes: q.nodes.Nodes, Hedges: q.nodes.Hedges,
-		MovedBytes: q.movedBytes, ReservedBytes: q.cost.Bytes, Admitting: q.admitting, Longest: q.longestCall,
+		MovedBytes: q.traffic.total(), ReservedBytes: q.cost.Bytes, Admitting: q.admitting, Longest: q.longestCall,
 	}
 }

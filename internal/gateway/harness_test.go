@@ -49,6 +49,7 @@ type world struct {
 	byName              map[series.Series]*stored // if set, speeds up reads of exact series
 	leaderlessTil       time.Duration             // no cut can be read before this
 	sliceReads, fetches int
+	fetchedBytes        int
 	scanTime            time.Duration // of each group
 	labelReads          int
 	readsHeads          func(*home.Selection) error // may be nil
@@ -320,7 +321,10 @@ func (n testStore) ReadFor(ctx context.Context, task paged.Task, refs []cluster.
 		}
 		n.w.sliceReads++
 		if !slices.Contains(ref.Holders, n.id) {
-			n.w.fetches++
+			if err := rpc.Take(ctx, ref.Size); err != nil {
+				return err
+			}
+			n.w.fetches, n.w.fetchedBytes = n.w.fetches+1, n.w.fetchedBytes+int(ref.Size)
 		}
 		if !n.buggy {
 			files[i] = n.w.files[ref.ID]
@@ -409,7 +413,7 @@ func (w *world) compare(req *chart.Request, answer *chart.Answer) error {
 func (w *world) checkIdle() {
 	w.Main().Sleep(30 * time.Second)
 	for _, n := range w.nodes {
-		if s := n.gateway.limiter.State(); !n.process.Dead() && (!s.Idle || !n.worker.Idle() || n.gateway.queries.Load() != 0) {
+		if s := n.gateway.limiter.State(); !n.process.Dead() && (!s.Idle || !n.worker.Idle() || n.gateway.queries.Load() != 0 || len(n.gateway.tabs.byID) > 0) {
 			w.Failf("node %d is not idle: %+v", n.id, s)
 		}
 	}

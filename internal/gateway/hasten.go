@@ -25,6 +25,16 @@ func (q *query) hastenSeals(ctx context.Context, groups []*groupPlan) (bool, err
 	if len(late) == 0 || copied <= q.unspent(groups) || q.topo.Standby != nil {
 		return false, nil
 	}
+	q.sealNow(ctx, late)
+	q.cut, q.resolved, q.sides = nil, nil, nil
+	return true, q.openSnapshot(ctx)
+}
+
+// sealNow has some groups seal the points of the query's snapshot, and waits for that for a while.
+func (q *query) sealNow(ctx context.Context, late []cluster.GroupID) {
+	if len(late) == 0 || q.topo.Standby != nil {
+		return
+	}
 	patience, cancel := q.gw.rt.WithTimeout(ctx, q.timeout()/3)
 	defer cancel()
 	gw, done, sealed := q.gw, make(chan struct{}), q.cut
@@ -34,9 +44,7 @@ func (q *query) hastenSeals(ctx context.Context, groups []*groupPlan) (bool, err
 		defer cancel()
 		_ = sched.Each(gw.rt, len(late), len(late), func(i int) error { return gw.cfg.Home.SealGroup(ctx, late[i], sealed[late[i]]) })
 	})
-	_ = gw.rt.Wait(patience, done, sched.Forever) // a right answer beyond the budget is better than none
-	q.cut, q.resolved, q.sides = nil, nil, nil
-	return true, q.openSnapshot(ctx)
+	_ = gw.rt.Wait(patience, done, sched.Forever) // the copies may fit after all
 }
 
 // sealedAtHome counts the points of the runs that a replica must read, as unsealed ones lie among them.

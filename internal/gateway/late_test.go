@@ -249,25 +249,6 @@ func TestGapsAreRefusedBeforeReading(t *testing.T) {
 	knownbug.Expect(t, "known_k29_budget_not_kept", broken)
 }
 
-// This is a hundredth of a dashboard.
-func TestLongRunsThatShareNoHolderKeepTheBudget(t *testing.T) {
-	w := newWorld(1, 16, 1)
-	for range 2 {
-		times, values := make([]int64, 200_000), make([]float64, 200_000)
-		for i := range times {
-			times[i], values[i] = int64(i+1), w.rng.Float64()
-		}
-		w.add("a", times, values, func(i int) int { return i % 2 }, func(file int) []cluster.NodeID { return [][]cluster.NodeID{{2, 3, 4}, {5, 6, 7}}[file] })
-	}
-	var broken error
-	w.run(t, func() {
-		if cost, _ := w.nodes[0].mustChart(request("a", 300)); cost.MovedBytes > chart.BudgetBytes/100 {
-			broken = fmt.Errorf("two series moved %d bytes", cost.MovedBytes)
-		}
-	})
-	knownbug.Expect(t, "late_points_pull_whole_slices", broken)
-}
-
 // No manifest tells this series from one with a single long gap, so the holders must count.
 func TestTooManyGapsAreRefusedBeforeAnyMoves(t *testing.T) {
 	w, refusal := chartAllGaps(t, 1<<20)

@@ -56,7 +56,7 @@ func newMetrics(reg prometheus.Registerer, gw *Gateway) *metrics {
 func (m *metrics) answered(q *query) {
 	m.waits.WithLabelValues(string(q.class)).Observe((q.gw.rt.Now() - q.began).Seconds())
 	m.requests.Add(float64(q.nodes.Calls))
-	m.moved.Add(float64(q.movedBytes))
+	m.moved.Add(float64(q.traffic.total()))
 }
 
 // failed counts a failure, and returns it as a *cluster.Error. ctx is the client's.

@@ -17,10 +17,24 @@ func (q *query) replicasMoved(nodes []cluster.NodeID) bool {
 	}
 	elsewhere := func(id cluster.NodeID) bool { return !slices.Contains(nodes, id) }
 	for g := range min(len(q.topo.Groups), len(now.Groups)) {
-		were := q.topo.Groups[g].Members()
-		if len(were) == len(nodes) && !slices.ContainsFunc(were, elsewhere) && slices.ContainsFunc(now.Groups[g].Replicas, elsewhere) {
+		if sameNodes(q.topo.Groups[g].Members(), nodes) && slices.ContainsFunc(now.Groups[g].Replicas, elsewhere) {
 			return true
 		}
 	}
 	return false
+}
+
+// groupsOn returns the groups whose members are one of some sets of nodes.
+func (q *query) groupsOn(sets [][]cluster.NodeID) (groups []cluster.GroupID) {
+	for g := range q.cut {
+		members := q.topo.Groups[g].Members()
+		if slices.ContainsFunc(sets, func(nodes []cluster.NodeID) bool { return sameNodes(members, nodes) }) {
+			groups = append(groups, cluster.GroupID(g))
+		}
+	}
+	return groups
+}
+
+func sameNodes(a, b []cluster.NodeID) bool {
+	return len(a) == len(b) && !slices.ContainsFunc(a, func(id cluster.NodeID) bool { return !slices.Contains(b, id) })
 }

@@ -32,7 +32,7 @@ func (q *query) aside(s *side, f func(*query) error) error {
 		s.fold.q = &sub
 	}
 	err := f(&sub)
-	q.used, q.diskUsed, q.movedBytes = sub.used, sub.diskUsed, sub.movedBytes
+	q.used, q.diskUsed = sub.used, sub.diskUsed
 	q.permit, q.far, q.storeLost = sub.permit, sub.far, sub.storeLost
 	q.unchecked, q.itemized = sub.unchecked, sub.itemized
 	if err != nil {

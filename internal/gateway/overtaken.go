@@ -1,7 +1,6 @@
 package gateway
 
 import (
-	"github.com/shardline/shardline/internal/model/chart"
 	"github.com/shardline/shardline/internal/query/wire"
 	"github.com/shardline/shardline/internal/sampling/stitch"
 )
@@ -10,22 +9,28 @@ import (
 // if the query's budget has room for that. If not, the query starts again, and its new plan names the seal's runs.
 
 const (
-	// mostRestarts keeps a stream of seals from costing a query its answer.
-	mostRestarts = 3
+	// After eagerRestarts, a query starts again only if its budget leaves no other way.
+	eagerRestarts = 3
 	// leastSpare points are cheaper to fetch than any start is.
 	leastSpare = 4 << 10
 )
 
+// mustFetch reports whether a new plan would not name a seal's runs either.
+func (q *query) mustFetch() bool { return q.fetchSealed || q.sealsUnfit }
+
 // spare returns a call's share of the points that the query may still move, or zero if the query cannot start again.
 func (q *query) spare() int64 {
-	if q.restarts == 0 || q.fetchSealed {
+	if !q.repeatable || q.mustFetch() {
 		return 0
+	}
+	if q.restarts >= eagerRestarts {
+		return max(leastSpare, q.traffic.left()/stitch.PointBytes)
 	}
 	groups := len(q.resolved)
 	if groups == 0 {
 		groups = len(q.cut)
 	}
-	left := (chart.BudgetBytes - q.cost.Bytes - q.movedBytes) / 2 / stitch.PointBytes // the rest is for a new start
+	left := (q.traffic.left() - q.cost.Bytes) / 2 / stitch.PointBytes // the rest is for a new start
 	return max(leastSpare, left/int64(max(1, min(groups, len(q.topo.Nodes)))))
 }
 
@@ -33,7 +38,8 @@ func (q *query) spare() int64 {
 func (q *query) restart(first query) {
 	q.permit.Release()
 	wire.Recycle(q.replies)
-	first.used, first.diskUsed, first.movedBytes, first.admitting, first.told = q.used, q.diskUsed, q.movedBytes, q.admitting, q.told
-	first.words, first.restarts, first.overtaken = new(lexicon), max(0, q.restarts-1), true
+	first.used, first.diskUsed, first.admitting, first.told = q.used, q.diskUsed, q.admitting, q.told
+	first.words, first.restarts = new(lexicon), q.restarts+1
+	first.overtaken = true
 	*q = first
 }

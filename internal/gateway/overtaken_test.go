@@ -1,10 +1,8 @@
 package gateway
 
 import (
-	"fmt"
 	"testing"
 
-	"github.com/shardline/shardline/internal/base/knownbug"
 	"github.com/shardline/shardline/internal/model/chart"
 	"github.com/shardline/shardline/internal/sampling/stitch"
 	"github.com/shardline/shardline/internal/storage/home"
@@ -12,12 +10,10 @@ import (
 
 func TestAQueryThatASealOvertakesKeepsItsBudgetAndItsAnswer(t *testing.T) {
 	const few, many = 1000, chart.BudgetBytes / stitch.PointBytes
-	var broken error
 	for _, c := range []struct {
 		points          int64 // that each read of heads would fetch
 		seals, restarts int
-		overBudget      bool
-	}{{few, 1, 0, false}, {many, 1, 1, false}, {many, 1000, mostRestarts, true}} {
+	}{{few, 1, 0}, {many, 1, 1}, {many, 1000, 1000}} {
 		for _, kind := range []string{"chart", "neighbours", "fold"} {
 			w := newWorld(1, 6, 1)
 			w.addWalks("a", 1, 2, 500, 200_000)
@@ -40,15 +36,11 @@ func TestAQueryThatASealOvertakesKeepsItsBudgetAndItsAnswer(t *testing.T) {
 				} else if err := w.nodes[0].aggregate(&chart.AggregateRequest{Scope: req.Scope, Aggregation: chart.Aggregation{Functions: chart.SetOf(chart.Sum)}}); err != nil {
 					w.Failf("%v", err)
 				}
-				if restarts != c.restarts || fetched >= chart.BudgetBytes && !c.overBudget {
+				if restarts != c.restarts || fetched >= chart.BudgetBytes {
 					w.Failf("%s, %+v: it started again %d times, and fetched %d bytes", kind, c, restarts, fetched)
-				}
-				if fetched >= chart.BudgetBytes {
-					broken = fmt.Errorf("after %d starts it fetched %d bytes", restarts, fetched)
 				}
 				w.checkIdle()
 			})
 		}
 	}
-	knownbug.Expect(t, "token_after_seal_moves_raw_points", broken)
 }

@@ -62,7 +62,7 @@ func (q *query) resolve(ctx context.Context, req wire.ResolveRequest, exact []se
 	}
 	// Nor must a seal after the snapshot, whose runs are billed as slices.
 	if err == nil && keepsSealed(groups) && q.unspent(groups) < 0 {
-		req.KeepSealed, q.restarts = false, 0
+		req.KeepSealed, q.sealsUnfit = false, true
 		groups, err = q.askGroups(ctx, req, exact, want)
 	}
 	if err != nil || want.few {

@@ -24,13 +24,16 @@ type exchange interface {
 
 // runRound has workers do the tasks. After an error that isTimeout, those that are not done were out of reach.
 func (q *query) runRound(ctx context.Context, e exchange, tasks []scatter.Task) error {
-	calls := &workerCalls{q: q, exchange: e, tasks: tasks}
+	calls := &workerCalls{q: q, exchange: e, tasks: tasks, fates: make([]taskFate, len(tasks))}
 	err := q.nodes.Run(ctx, calls, tasks)
 	if calls.moved {
 		if ctx.Err() != nil {
 			return unavailable(errReplicasMoved.Error()+", and no time was left to ask the new ones", q.wholeScope())
 		}
 		return errReplicasMoved
+	}
+	if len(calls.apart) > 0 && (err == nil || isTimeout(err)) {
+		return q.awaitPoints(ctx, calls.method, calls.apart)
 	}
 	q.storeLost = q.far && isTimeout(err)
 	if late, ok := errors.AsType[*scatter.TimeoutError](err); ok && !q.far && (late.Queued > q.timeout()/4 || q.permit.Crowded()) &&
@@ -53,47 +56,77 @@ func (q *query) explain(err error) string {
 
 // workerCalls carries an exchange over the node's wire.Endpoint.
 type workerCalls struct {
-	q        *query
-	exchange exchange
-	tasks    []scatter.Task
-	moved    bool // a task was dropped, as its replicas had moved
+	q         *query
+	exchange  exchange
+	tasks     []scatter.Task
+	moved     bool // a task was dropped, as its replicas had moved
+	overdrawn bool // the replies have used up the budget
+	method    string
+	fates     []taskFate
+	apart     [][]cluster.NodeID // the nodes of each task that was dropped, as it was denied its copies
 }
+
+type taskFate struct{ sent, denied bool }
 
 func (w *workerCalls) Withdraw(task int32) bool {
 	if w.moved || w.exchange.withdraw(task) {
 		return true
 	}
 	t := &w.tasks[task]
+	if w.fates[task].denied && !t.Running() {
+		w.apart = append(w.apart, t.Nodes)
+		return true
+	}
 	w.moved = w.q.repeatable && !t.Running() && w.q.replicasMoved(t.Nodes)
 	return w.moved
 }
 
 func (w *workerCalls) Request(node cluster.NodeID, tasks []int32) func(context.Context) (*scatter.Reply, error) {
 	q, gw, far := w.q, w.q.gw, w.q.far // the call may outlast its round, and so meet query.restart
-	method, body := w.exchange.request(tasks)
-	if node != gw.peers.Self() {
-		q.movedBytes += int64(len(body))
+	traffic := q.traffic
+	tab, credit := traffic.openTab(node, min(len(w.tasks), len(q.topo.Nodes)))
+	id := gw.tabs.add(tab)
+	if q.repeatable && q.topo.Has(cluster.Release61) {
+		q.tab = wire.Tab{Gateway: uint32(gw.peers.Self()), ID: id, Credit: credit}
 	}
+	method, body := w.exchange.request(tasks)
+	w.method = method
+	tab.keep(q.keptFromCopies(method))
+	refusal := w.chargeRequest(node, tasks, int64(len(body)))
 	return func(ctx context.Context) (*scatter.Reply, error) {
+		defer gw.tabs.remove(id)
+		if refusal != nil {
+			tab.settle(0, 0)
+			return &scatter.Reply{Relayed: true, Accept: func(int) error { return refusal }}, nil
+		}
 		reply, moved, err := gw.cfg.Endpoint.Call(ctx, node, method, body)
 		if err != nil {
+			tab.abandon()
 			return nil, err
 		}
+		charged := int64(moved) - reply.Upkeep
+		denied := tab.settle(int64(moved), charged)
 		if len(reply.Results) != len(tasks) {
 			return nil, fmt.Errorf("got %d results, want %d", len(reply.Results), len(tasks))
 		}
 		return &scatter.Reply{
 			Report: &scatter.Report{Took: reply.Took, Waited: gw.waitOf(reply, far), Load: reply.Load},
 			Arrived: func() {
-				q.replies, q.movedBytes = append(q.replies, reply.Buffers...), q.movedBytes+int64(moved)
+				q.replies = append(q.replies, reply.Buffers...)
+				traffic.add(0, -charged*w.countDone(tasks)/int64(len(tasks)))
+				w.overdrawn = q.repeatable && traffic.left() < 0
 				q.used, q.diskUsed = q.used+reply.Used, q.diskUsed+reply.DiskUsed
 				if reply.Took > q.longestCall.Took {
 					q.longestCall = chart.Call{Node: q.topo.Name(node), Took: reply.Took, Queued: reply.Waited, Cores: reply.Used, Disk: reply.DiskUsed}
 				}
 			},
 			Accept: func(k int) error {
+				if w.overdrawn {
+					return q.overdrawn()
+				}
 				if err := reply.Results[k].Err; err != nil {
 					if err.Code == cluster.Unavailable || err.Code == cluster.Overloaded {
+						w.fates[tasks[k]].denied = w.fates[tasks[k]].denied || denied
 						return scatter.Refuse(err)
 					}
 					return err
@@ -105,6 +138,35 @@ func (w *workerCalls) Request(node cluster.NodeID, tasks []int32) func(context.C
 			},
 		}, nil
 	}
+}
+
+// chargeRequest counts one of so many bytes. If it returns an error, that must not be sent.
+func (w *workerCalls) chargeRequest(node cluster.NodeID, tasks []int32, bytes int64) error {
+	q, fresh := w.q, int64(0)
+	for _, i := range tasks {
+		if !w.fates[i].sent {
+			w.fates[i].sent, fresh = true, fresh+1
+		}
+	}
+	if node == q.gw.peers.Self() {
+		return nil
+	}
+	charged := bytes * fresh / int64(len(tasks))
+	if q.repeatable && charged > q.traffic.left() {
+		return q.overdrawn()
+	}
+	q.traffic.add(bytes, charged)
+	return nil
+}
+
+// countDone returns how many of some tasks another call has answered.
+func (w *workerCalls) countDone(tasks []int32) (done int64) {
+	for _, i := range tasks {
+		if w.tasks[i].Done() {
+			done++
+		}
+	}
+	return done
 }
 
 // waitOf returns how long a call waited behind others. For one that read from disk, that is all but its own work.

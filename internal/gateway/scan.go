@@ -218,7 +218,7 @@ func (q *query) about(selectors []string, exact []series.Series, first, last int
 	sub.scope, sub.spec = &scope, stitch.Spec{Start: scope.Start, End: scope.End}
 	sub.holding, sub.replies, sub.resolved, sub.report, sub.arena, sub.neighbours = nil, nil, nil, nil, nil, false
 	err := f(&sub)
-	q.used, q.diskUsed, q.movedBytes = sub.used, sub.diskUsed, sub.movedBytes
+	q.used, q.diskUsed = sub.used, sub.diskUsed
 	if cluster.Is(err, cluster.Unavailable) && !errors.Is(err, errTwins) {
 		return unavailable(cluster.AsError(err).Message, q.wholeScope())
 	}

@@ -16,16 +16,26 @@ func (r *Run) Extract(maxBytes int) ([]byte, error) {
 	if err != nil || r.table-from > maxBytes {
 		return nil, err
 	}
-	size := r.table - from + (r.units()+1)*offsetSize + idSize + entrySize + vector.Overread
-	if r.HasTier() {
-		size += tierSize
-	}
 	var b Builder
-	b.Grow(size)
+	b.Grow(r.extractedBytes(from))
 	if err := b.Copy(r, nil); err != nil {
 		return nil, err
 	}
 	return b.Finish(), nil
+}
+
+// ExtractedBytes returns the size of the file that Extract makes.
+func (r *Run) ExtractedBytes() (int, error) {
+	from, err := r.start()
+	return r.extractedBytes(from), err
+}
+
+func (r *Run) extractedBytes(from int) int {
+	size := r.table - from + (r.units()+1)*offsetSize + idSize + entrySize + vector.Overread
+	if r.HasTier() {
+		size += tierSize
+	}
+	return size
 }
 
 // Verify reads all of the file, and compares it with the xxhash that it was stored under.

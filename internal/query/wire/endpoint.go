@@ -64,10 +64,10 @@ func NewEndpoint(rt sched.Runtime, net rpc.Network) *Endpoint {
 func (e *Endpoint) Handle(method string, serve Handler) {
 	h := func(ctx context.Context, request []byte) (*Reply, error) {
 		GrowStack()
-		arrived, fetched := e.rt.Now(), new(atomic.Int64)
+		arrived, fetched := e.rt.Now(), new(rpc.Meter)
 		r, err := serve(rpc.WithMeter(ctx, fetched), request)
 		if err == nil {
-			r.Took, r.Load, r.Fetched = e.rt.Now()-arrived, e.Load(), fetched.Load()
+			r.Took, r.Load, r.Fetched, r.Upkeep = e.rt.Now()-arrived, e.Load(), fetched.Moved.Load(), fetched.Upkeep.Load()
 			e.served.Store(int64(arrived + r.Took))
 		}
 		return r, err

@@ -11,7 +11,7 @@ import (
 )
 
 //go:generate go tool msgp -file messages.go -o messages_gen.go -io=false -tests=false -unexported
-//msgp:vartuple Ticket Spec Reduction replyHeader ResolveRequest GroupAsk GroupPlan SeriesPlan Segment WorkRequest GroupAt WorkTask
+//msgp:vartuple Ticket Tab Spec Reduction replyHeader ResolveRequest GroupAsk GroupPlan SeriesPlan Segment WorkRequest GroupAt WorkTask
 //msgp:vartuple Drawn Aggregation HeadSpan Bill LabelsRequest LabelsReply CopyRequest CopyReply HasRequest HasReply ScoutRequest
 //msgp:replace cluster.GroupID with:uint32
 
@@ -45,7 +45,18 @@ type Ticket struct {
 	Masks  bool               // likewise
 	// Spare, if not zero, is how many points the call may fetch back from a seal's files. Past that it is cluster.Overtaken.
 	Spare int64
+	Tab   Tab
 }
+
+// Tab lets a call fetch so many bytes of points from other nodes. One without an ID sets no limit.
+type Tab struct {
+	Gateway uint32 // a cluster.NodeID
+	ID      uint64
+	Credit  int64
+}
+
+// CreditMethod asks a gateway to raise a Tab to at least the given credit. It needs cluster.Release61.
+var CreditMethod = rpc.NewMethod[Tab, Tab]("query.Credit")
 
 // Spec is a stitch.Spec.
 type Spec struct {
@@ -78,6 +89,7 @@ type replyHeader struct {
 	Cold     bool
 	Classes  uint16
 	Fetched  int64
+	Upkeep   int64
 }
 
 type ResolveRequest struct {
@@ -228,7 +240,10 @@ type CopyRequest struct {
 }
 
 // CopyReply has a slice file for each run, or nothing for a run that did not fit.
-type CopyReply struct{ Runs [][]byte }
+type CopyReply struct {
+	Runs   [][]byte
+	Needed int // the MaxBytes that all of them fit in
+}
 
 var HasMethod = rpc.NewMethod[HasRequest, HasReply]("query.Has")
 

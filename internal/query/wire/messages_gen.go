@@ -188,12 +188,13 @@ func (z *Bill) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *CopyReply) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 1
-	o = append(o, 0x91)
+	// array header, size 2
+	o = append(o, 0x92)
 	o = msgp.AppendArrayHeader(o, uint32(len(z.Runs)))
 	for za0001 := range z.Runs {
 		o = msgp.AppendBytes(o, z.Runs[za0001])
 	}
+	o = msgp.AppendInt(o, z.Needed)
 	return
 }
 
@@ -227,6 +228,14 @@ func (z *CopyReply) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.Needed, bts, err = msgp.ReadIntBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Needed")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -245,6 +254,7 @@ func (z *CopyReply) Msgsize() (s int) {
 	for za0001 := range z.Runs {
 		s += msgp.BytesPrefixSize + len(z.Runs[za0001])
 	}
+	s += msgp.IntSize
 	return
 }
 
@@ -2145,10 +2155,72 @@ func (z *Spec) Msgsize() (s int) {
 }
 
 // MarshalMsg implements msgp.Marshaler
+func (z Tab) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 3
+	o = append(o, 0x93)
+	o = msgp.AppendUint32(o, z.Gateway)
+	o = msgp.AppendUint64(o, z.ID)
+	o = msgp.AppendInt64(o, z.Credit)
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *Tab) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		z.Gateway, bts, err = msgp.ReadUint32Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Gateway")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.ID, bts, err = msgp.ReadUint64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "ID")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.Credit, bts, err = msgp.ReadInt64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Credit")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		for ; zb0001 > 0; zb0001-- {
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z Tab) Msgsize() (s int) {
+	s = 1 + msgp.Uint32Size + msgp.Uint64Size + msgp.Int64Size
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
 func (z *Ticket) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 6
-	o = append(o, 0x96)
+	// array header, size 7
+	o = append(o, 0x97)
 	o = msgp.AppendString(o, z.Client)
 	o = msgp.AppendUint8(o, z.Class)
 	o = msgp.AppendDuration(o, z.Age)
@@ -2159,6 +2231,11 @@ func (z *Ticket) MarshalMsg(b []byte) (o []byte, err error) {
 	}
 	o = msgp.AppendBool(o, z.Masks)
 	o = msgp.AppendInt64(o, z.Spare)
+	// array header, size 3
+	o = append(o, 0x93)
+	o = msgp.AppendUint32(o, z.Tab.Gateway)
+	o = msgp.AppendUint64(o, z.Tab.ID)
+	o = msgp.AppendInt64(o, z.Tab.Credit)
 	return
 }
 
@@ -2243,6 +2320,48 @@ func (z *Ticket) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		var zb0003 uint32
+		zb0003, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Tab")
+			return
+		}
+		for zb0003 > 0 {
+			z.Tab.Gateway, bts, err = msgp.ReadUint32Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Tab", "Gateway")
+				return
+			}
+			if zb0003--; zb0003 == 0 {
+				break
+			}
+			z.Tab.ID, bts, err = msgp.ReadUint64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Tab", "ID")
+				return
+			}
+			if zb0003--; zb0003 == 0 {
+				break
+			}
+			z.Tab.Credit, bts, err = msgp.ReadInt64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Tab", "Credit")
+				return
+			}
+			if zb0003--; zb0003 == 0 {
+				break
+			}
+			for ; zb0003 > 0; zb0003-- {
+				bts, err = msgp.Skip(bts)
+				if err != nil {
+					err = msgp.WrapError(err)
+					return
+				}
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -2264,7 +2383,7 @@ func (z *Ticket) Msgsize() (s int) {
 			s += msgp.StringPrefixSize + len(za0001) + msgp.Float64Size
 		}
 	}
-	s += msgp.BoolSize + msgp.Int64Size
+	s += msgp.BoolSize + msgp.Int64Size + 1 + msgp.Uint32Size + msgp.Uint64Size + msgp.Int64Size
 	return
 }
 
@@ -2602,8 +2721,8 @@ func (z *WorkTask) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *replyHeader) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 11
-	o = append(o, 0x9b)
+	// array header, size 12
+	o = append(o, 0x9c)
 	o = msgp.AppendDuration(o, z.Backlog)
 	o = msgp.AppendDuration(o, z.Took)
 	o = msgp.AppendDuration(o, z.Waited)
@@ -2625,6 +2744,7 @@ func (z *replyHeader) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.AppendBool(o, z.Cold)
 	o = msgp.AppendUint16(o, z.Classes)
 	o = msgp.AppendInt64(o, z.Fetched)
+	o = msgp.AppendInt64(o, z.Upkeep)
 	return
 }
 
@@ -2751,6 +2871,14 @@ func (z *replyHeader) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.Upkeep, bts, err = msgp.ReadInt64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Upkeep")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -2769,6 +2897,6 @@ func (z *replyHeader) Msgsize() (s int) {
 	for za0002 := range z.Errors {
 		s += z.Errors[za0002].Msgsize()
 	}
-	s += msgp.DurationSize + msgp.DurationSize + msgp.DurationSize + msgp.BoolSize + msgp.Uint16Size + msgp.Int64Size
+	s += msgp.DurationSize + msgp.DurationSize + msgp.DurationSize + msgp.BoolSize + msgp.Uint16Size + msgp.Int64Size + msgp.Int64Size
 	return
 }

@@ -20,6 +20,7 @@ type Reply struct {
 	Used     time.Duration // on cores, summed
 	DiskUsed time.Duration
 	Fetched  int64 // the bytes of the calls that the node made for it
+	Upkeep   int64 // see rpc.Meter
 	Results  []Result
 	Buffers  [][]byte // hold the results' data, and belong to the reply
 }
@@ -41,7 +42,7 @@ func Aligned(offset, size int) int {
 
 func (r *Reply) encode() []byte {
 	header := replyHeader{
-		Backlog: r.Load.Work, Disk: r.Load.Disk, Cold: r.Load.Cold, Classes: r.Load.Classes, Fetched: r.Fetched,
+		Backlog: r.Load.Work, Disk: r.Load.Disk, Cold: r.Load.Cold, Classes: r.Load.Classes, Fetched: r.Fetched, Upkeep: r.Upkeep,
 		Took: r.Took, Waited: r.Waited, Used: r.Used, DiskUsed: r.DiskUsed, Sizes: make([]int, len(r.Results)),
 	}
 	size := 0
@@ -72,7 +73,7 @@ func decodeReply(data []byte) (*Reply, error) {
 	}
 	r := &Reply{
 		Load: liveness.Load{Work: header.Backlog, Disk: header.Disk, Cold: header.Cold, Classes: header.Classes},
-		Took: header.Took, Waited: header.Waited, Used: header.Used, DiskUsed: header.DiskUsed, Fetched: header.Fetched,
+		Took: header.Took, Waited: header.Waited, Used: header.Used, DiskUsed: header.DiskUsed, Fetched: header.Fetched, Upkeep: header.Upkeep,
 		Results: make([]Result, len(header.Sizes)), Buffers: [][]byte{data},
 	}
 	at := len(data) - len(rest)

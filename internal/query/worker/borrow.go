@@ -62,7 +62,7 @@ func (borrowing) Withdraw(int32) bool { return true }
 func (b borrowing) Request(node cluster.NodeID, tasks []int32) func(context.Context) (*scatter.Reply, error) {
 	w, turn := b[0].drawing.worker, b[0].drawing.turn
 	req, files := wire.WorkRequest{Ticket: b[0].drawing.of.req.Ticket}, map[*cluster.FileRef]int{}
-	req.Ticket.Age = w.rt.Now() - turn.born
+	req.Ticket.Age, req.Ticket.Tab = w.rt.Now()-turn.born, wire.Tab{}
 	for _, i := range tasks {
 		l := &b[i]
 		if _, named := files[l.file]; !named {

@@ -8,12 +8,17 @@ import (
 
 	"github.com/shardline/shardline/internal/model/cluster"
 	"github.com/shardline/shardline/internal/net/liveness"
+	"github.com/shardline/shardline/internal/net/rpc"
 	"github.com/shardline/shardline/internal/net/scatter"
 	"github.com/shardline/shardline/internal/query/cache"
 	"github.com/shardline/shardline/internal/query/wire"
 )
 
-const copyTimeout = time.Second
+const (
+	copyTimeout = time.Second
+	// blindCopyBytes are asked for before a holder has told how long the runs are.
+	blindCopyBytes = 64 << 10
+)
 
 // copyOf returns a run that this node does not hold, where the store would fetch its whole file. The next round will want it
 // again, so it is cached. It returns nil if the store is to read the run after all: it is here, too long, or out of reach.
@@ -29,18 +34,14 @@ func (w *Worker) copyOf(ctx context.Context, ref *cluster.FileRef, id uint32, mo
 
 // copiesOf is copyOf for several runs of a file that lies elsewhere, in one call. It returns all of them or none.
 func (w *Worker) copiesOf(ctx context.Context, ref *cluster.FileRef, ids []uint32, mostBytes int) map[uint32]*cache.Copy {
-	c := &copying{worker: w, req: wire.CopyRequest{File: *ref, MaxBytes: mostBytes}, copies: map[uint32]*cache.Copy{}}
+	c := &copying{worker: w, req: wire.CopyRequest{File: *ref}, copies: map[uint32]*cache.Copy{}}
 	for _, id := range ids {
-		if c.copies[id] = w.cfg.Caches.Runs.Find(ref, id); c.copies[id] == nil {
-			c.req.Series = append(c.req.Series, id)
-		}
+		c.copies[id] = w.cfg.Caches.Runs.Find(ref, id)
 	}
-	nodes := w.lenders.NewSession(nil)
-	if nodes.Far = ref.Offloaded(); len(c.req.Series) > 0 && nodes.BestHealth(ref.Holders) <= liveness.Shunned {
-		ctx, cancel := w.rt.WithTimeout(ctx, copyTimeout)
-		defer cancel()
-		c.task[0] = scatter.Task{Sites: scatter.AnyOf(ref.Holders), Work: wire.WorkTime(wire.ChunkWork)}
-		_ = nodes.Run(ctx, c, c.task[:]) // the store will meet any error again
+	if !rpc.Limited(ctx) || mostBytes <= blindCopyBytes {
+		c.fetch(ctx, ids, mostBytes)
+	} else if c.fetch(ctx, ids, blindCopyBytes); 0 < c.needed && c.needed <= mostBytes {
+		c.fetch(ctx, ids, c.needed-c.got)
 	}
 	if slices.ContainsFunc(ids, func(id uint32) bool { return c.copies[id] == nil }) {
 		return nil
@@ -54,6 +55,24 @@ type copying struct {
 	req    wire.CopyRequest
 	task   [1]scatter.Task
 	copies map[uint32]*cache.Copy
+	// The bytes that the latest fetch brought, and that all its runs have.
+	got, needed int
+}
+
+// fetch asks for up to so many bytes of the runs that have no copy yet, if the query may move those.
+func (c *copying) fetch(ctx context.Context, ids []uint32, bytes int) {
+	w, ref := c.worker, &c.req.File
+	c.req.Series = slices.DeleteFunc(slices.Clone(ids), func(id uint32) bool { return c.copies[id] != nil })
+	c.req.MaxBytes, c.got, c.needed = bytes, 0, 0
+	nodes := w.lenders.NewSession(nil)
+	if nodes.Far = ref.Offloaded(); len(c.req.Series) == 0 || nodes.BestHealth(ref.Holders) > liveness.Shunned || rpc.Take(ctx, int64(bytes)) != nil {
+		return
+	}
+	ctx, cancel := w.rt.WithTimeout(ctx, copyTimeout)
+	defer cancel()
+	c.task[0] = scatter.Task{Sites: scatter.AnyOf(ref.Holders), Work: wire.WorkTime(wire.ChunkWork)}
+	_ = nodes.Run(ctx, c, c.task[:]) // the store will meet any error again
+	rpc.GiveBack(ctx, int64(bytes-c.got))
 }
 
 func (c *copying) Withdraw(int32) bool { return !c.task[0].Running() }
@@ -71,7 +90,9 @@ func (c *copying) Request(node cluster.NodeID, _ []int32) func(context.Context) 
 		return &scatter.Reply{Accept: func(int) error {
 			for i, id := range c.req.Series {
 				c.copies[id] = c.worker.cfg.Caches.Runs.Keep(&c.req.File, id, reply.Runs[i])
+				c.got += len(reply.Runs[i])
 			}
+			c.needed = reply.Needed
 			return nil
 		}}, nil
 	}

@@ -13,7 +13,7 @@ import (
 // The only place is held by a task of the same class that never comes back from the disk.
 func TestOnlyTasksThatReadFilesWaitForAPlace(t *testing.T) {
 	w := &Worker{rt: sched.Real, cores: gate.NewCores(sched.Real, 1), open: gate.New(sched.Real, 1)}
-	turn := w.turnOf(wire.Ticket{})
+	turn := w.turnOf(context.Background(), wire.Ticket{})
 	if err := w.open.Acquire(t.Context(), turn.flow, turn.born, 1); err != nil {
 		t.Fatal(err)
 	}

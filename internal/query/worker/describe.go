@@ -56,7 +56,7 @@ func (w *Worker) serveResolve(ctx context.Context, data []byte) (*wire.Reply, er
 	if req.All {
 		sel.Selectors = slices.Insert(sel.Selectors, 0, selector.Selector{})
 	}
-	turn := w.turnOf(req.Ticket)
+	turn := w.turnOf(ctx, req.Ticket)
 	turn.prepare(&sel)
 	sel.Twins = req.Ticket.Twins
 	patience, cancel := w.rt.WithTimeout(ctx, catchUpTime)

@@ -15,13 +15,17 @@ func (w *Worker) serveCopy(ctx context.Context, req *wire.CopyRequest) (*wire.Co
 	return reply, w.cfg.Store.ReadFor(ctx, paged.Chore{Born: w.rt.Now()}, []cluster.FileRef{req.File}, func(files []*slice.File) error {
 		for i, id := range req.Series {
 			run, err := files[0].Run(id)
+			var size int
+			if err == nil {
+				size, err = run.ExtractedBytes()
+			}
 			if err == nil {
 				reply.Runs[i], err = run.Extract(room)
 			}
 			if err != nil {
 				return err
 			}
-			room -= len(reply.Runs[i])
+			room, reply.Needed = room-len(reply.Runs[i]), reply.Needed+size
 		}
 		return nil
 	})

@@ -44,7 +44,7 @@ func (w *Worker) serveFold(ctx context.Context, data []byte) (*wire.Reply, error
 	if err != nil {
 		return nil, fmt.Errorf("decode %s: %w", wire.FoldMethod, err)
 	}
-	call.turn = w.turnOf(call.Ticket)
+	call.turn = w.turnOf(ctx, call.Ticket)
 	call.spec = stitch.Spec{Start: call.Start, End: call.End, Aggregation: &chart.Aggregation{Windows: call.plan.Windows, Functions: call.plan.Functions}}
 	results := make([]wire.Result, len(call.Homes)+len(call.Batches))
 	width := w.widthFor(len(results), slices.ContainsFunc(call.Batches, func(b wire.Batch) bool { return cluster.AnyOffloaded(b.Files) }))

@@ -40,7 +40,7 @@ func (w *Worker) serveScan(ctx context.Context, data []byte) (*wire.Reply, error
 	if err := call.decode(data); err != nil {
 		return nil, fmt.Errorf("decode %s: %w", wire.ScanMethod, err)
 	}
-	call.turn = w.turnOf(call.Ticket)
+	call.turn = w.turnOf(ctx, call.Ticket)
 	call.borrowed.expect(call)
 	results, order := make([]wire.Result, len(call.Tasks)), make([]int, len(call.Tasks))
 	for i := range order {

@@ -8,6 +8,8 @@ import (
 	"github.com/shardline/shardline/internal/admission"
 	"github.com/shardline/shardline/internal/admission/gate"
 	"github.com/shardline/shardline/internal/base/sched"
+	"github.com/shardline/shardline/internal/model/cluster"
+	"github.com/shardline/shardline/internal/net/rpc"
 	"github.com/shardline/shardline/internal/query/wire"
 	"github.com/shardline/shardline/internal/storage/home"
 )
@@ -25,7 +27,17 @@ type turn struct {
 	disk   atomic.Int64 // see paged.Task.Bill
 }
 
-func (w *Worker) turnOf(t wire.Ticket) *turn {
+// turnOf also holds what is fetched under ctx to the ticket's tab.
+func (w *Worker) turnOf(ctx context.Context, t wire.Ticket) *turn {
+	if tab := t.Tab; tab.ID != 0 {
+		rpc.Limit(ctx, tab.Credit, func(ctx context.Context, total int64) (int64, error) {
+			raised, err := wire.CreditMethod.Call(ctx, w.cfg.Net, cluster.NodeID(tab.Gateway), &wire.Tab{ID: tab.ID, Credit: total})
+			if err != nil {
+				return 0, err
+			}
+			return raised.Credit, nil
+		})
+	}
 	flow := admission.Flow{Client: t.Client, Class: admission.Class(t.Class)}
 	turn := &turn{rt: w.rt, cores: w.cores, flow: flow, born: w.rt.Now() - t.Age, ticket: t}
 	turn.spare.Store(t.Spare)

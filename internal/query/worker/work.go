@@ -108,7 +108,7 @@ func (w *Worker) serve(ctx context.Context, call *workCall, data []byte) (*wire.
 	if _, err := call.UnmarshalMsg(data); err != nil {
 		return nil, fmt.Errorf("decode %s: %w", wire.WorkMethod, err)
 	}
-	call.spec, call.turn = call.Spec.Stitch(), w.turnOf(call.Ticket)
+	call.spec, call.turn = call.Spec.Stitch(), w.turnOf(ctx, call.Ticket)
 	order := sortByFile(&call.WorkRequest)
 	buffers := call.run(ctx)
 	if err := ctx.Err(); err != nil {

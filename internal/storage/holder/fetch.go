@@ -70,6 +70,9 @@ func (s *Store) fetchForRead(ctx context.Context, ref *cluster.FileRef) error {
 	if s.inherit(ctx, ref); s.holds(ref) {
 		return nil
 	}
+	if slices.Contains(ref.Holders, s.cfg.Net.Self()) { // it is a repair
+		ctx = rpc.AsUpkeep(ctx)
+	}
 	came := s.cfg.Runtime.Now()
 	if s.failedFetches(ref.ID).count >= mostRefetches {
 		return errUnfetched
@@ -79,7 +82,13 @@ func (s *Store) fetchForRead(ctx context.Context, ref *cluster.FileRef) error {
 		if before.latest > came {
 			return errUnfetched
 		}
+		if err := rpc.Take(ctx, ref.Size); err != nil {
+			return err
+		}
 		err := s.pull(ctx, ref, forRead)
+		if err != nil {
+			rpc.GiveBack(ctx, ref.Size)
+		}
 		if err != nil && ctx.Err() == nil {
 			s.mu.Lock()
 			defer s.mu.Unlock()

@@ -13,6 +13,7 @@ import (
 	"github.com/shardline/shardline/internal/format/manifest"
 	"github.com/shardline/shardline/internal/format/slice"
 	"github.com/shardline/shardline/internal/model/cluster"
+	"github.com/shardline/shardline/internal/net/rpc"
 	"github.com/shardline/shardline/internal/storage/holder"
 	"github.com/shardline/shardline/internal/storage/state"
 )
@@ -102,7 +103,7 @@ func (s *Service) fetch(ctx context.Context, known *manifestCache, wanted []stat
 	return tables, offCore(ctx, func() error {
 		return sched.Each(s.Runtime, len(missed)/2, manifestWidth, func(i int) error {
 			from, to := missed[2*i], missed[2*i+1]
-			return s.load(ctx, known, wanted[from:to], tables[from:to])
+			return s.load(rpc.AsUpkeep(ctx), known, wanted[from:to], tables[from:to])
 		})
 	})
 }

@@ -9,6 +9,7 @@ import (
 	"github.com/shardline/shardline/internal/format/manifest"
 	"github.com/shardline/shardline/internal/model/cluster"
 	"github.com/shardline/shardline/internal/model/series"
+	"github.com/shardline/shardline/internal/net/rpc"
 	"github.com/shardline/shardline/internal/storage/state"
 )
 
@@ -78,7 +79,9 @@ func (s *Service) ReadOnCore(ctx context.Context, group cluster.GroupID, index u
 	for part := range unsealing.Parts(unsealedPerCall) {
 		var runs []manifest.Points
 		err := offCore(ctx, func() (err error) {
-			runs, err = s.Store.Points(ctx, part.Files, part.Probes)
+			if err = rpc.Take(ctx, part.Points()*unsealedPointBytes); err == nil {
+				runs, err = s.Store.Points(ctx, part.Files, part.Probes)
+			}
 			return err
 		})
 		if err != nil {
@@ -151,6 +154,9 @@ func (s *Service) reader(group cluster.GroupID) (*replica, error) {
 
 // unsealedPerCall bounds the points that are on their way back from a seal's files, as each takes several copies.
 const unsealedPerCall = 64 << 10
+
+// unsealedPointBytes is what one of them takes between nodes.
+const unsealedPointBytes = 18
 
 // Count returns how many points each of some series has in [first, last], as Read would give them. ids must ascend.
 func (s *Service) Count(ctx context.Context, group cluster.GroupID, index uint64, ids []uint32, first, last int64) ([]int64, error) {

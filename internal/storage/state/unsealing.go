@@ -61,6 +61,14 @@ func (u *Unsealing) Parts(points int) iter.Seq[*Unsealing] {
 	}
 }
 
+// Points counts those of the probes' runs.
+func (u *Unsealing) Points() (n int64) {
+	for _, m := range u.masks {
+		n += int64(len(m.visible))
+	}
+	return n
+}
+
 // Finish puts the visible points of the probes' runs into the reading. last is Selection.Last.
 func (u *Unsealing) Finish(reading *Reading, runs []manifest.Points, last int64) {
 	var all []head.Point

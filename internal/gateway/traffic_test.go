@@ -1,0 +1,182 @@
+package gateway
+
+import (
+	"context"
+	"strings"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/shardline/shardline/internal/model/chart"
+	"github.com/shardline/shardline/internal/model/cluster"
+	"github.com/shardline/shardline/internal/sim/derived"
+)
+
+// longRuns has series in two runs each, which overlap. Either half of them has more bytes than the budget.
+var longRuns = sync.OnceValue(func() *world {
+	w := newWorld(1, 16, 1)
+	times, values := make([]int64, 200_000), make([]float64, 200_000)
+	for i := range times {
+		times[i], values[i] = int64(i+1), w.rng.Float64()
+	}
+	for range 110 {
+		w.add("a", times, values, func(i int) int { return i % 2 }, func(int) []cluster.NodeID { return nil })
+	}
+	return w
+})
+
+// worldOfLongRunsApart has so many of those, whose runs share no holder.
+func worldOfLongRunsApart(count int) *world {
+	w, data := newWorld(1, 16, 1), longRuns()
+	w.stored, w.files, w.refs = data.stored[:count], data.files, data.refs
+	w.topo.Groups[0].Replicas = []cluster.NodeID{8, 9, 10}
+	for i, ref := range w.refs {
+		ref.Holders = [][]cluster.NodeID{{2, 3, 4}, {5, 6, 7}}[i%2]
+	}
+	return w
+}
+
+// checkBudgetKept goes by the network's count.
+func (w *world) checkBudgetKept() {
+	if moved := w.net.Crossed + w.fetchedBytes; moved > chart.BudgetBytes {
+		w.Failf("%d bytes moved", moved)
+	}
+	w.checkIdle()
+}
+
+func TestLongRunsThatShareNoHolderKeepTheBudget(t *testing.T) {
+	w := worldOfLongRunsApart(110)
+	w.run(t, func() {
+		w.Main().Go(func() {
+			w.Main().Sleep(2 * time.Second)
+			for _, ref := range w.refs {
+				ref.Holders = []cluster.NodeID{5, 6, 7}
+			}
+		})
+		w.nodes[0].mustChart(request("a", 300))
+		w.checkBudgetKept()
+	})
+}
+
+func TestAQueryStopsAtItsBudgetIfItsRunsStayApart(t *testing.T) {
+	for _, folds := range []bool{false, true} {
+		w := worldOfLongRunsApart(110)
+		w.run(t, func() {
+			var err error
+			if req := request("a", 300); folds {
+				err = w.nodes[0].weighByTime()
+			} else {
+				_, _, err = w.nodes[0].chart(req)
+			}
+			if !cluster.Is(err, cluster.Unavailable) || !strings.Contains(err.Error(), "64 MiB") || len(cluster.AsError(err).Unreachable) == 0 {
+				w.Failf("as a fold: %t; got %v", folds, err)
+			}
+			w.checkBudgetKept()
+		})
+	}
+}
+
+func TestCopiesThatFitTheBudgetAreMade(t *testing.T) {
+	for _, paused := range []bool{false, true} {
+		w := worldOfLongRunsApart(50)
+		w.run(t, func() {
+			if paused {
+				w.nodes[1].process.Pause()
+				w.nodes[4].process.Pause()
+			}
+			if cost, took := w.nodes[0].mustChart(request("a", 300)); cost.MovedBytes < chart.BudgetBytes/2 {
+				w.Failf("it states %d bytes, after %v", cost.MovedBytes, took)
+			}
+			w.checkBudgetKept()
+		})
+	}
+}
+
+func TestAScanStopsAtItsBudget(t *testing.T) {
+	for _, count := range []int{20, 55} {
+		w, like := newWorld(1, 16, 1), longRuns().stored[0]
+		for range count {
+			var device string
+			for k, name := range []string{"a", "b"} {
+				s := w.add(name, like.t, like.v, func(int) int { return 0 }, func(int) []cluster.NodeID { return [][]cluster.NodeID{{2}, {5}}[k] })
+				if k == 0 {
+					device = s.view.Series.Device
+				}
+				s.view.Series.Device = device
+			}
+		}
+		w.run(t, func() {
+			if q := difference(derived.Chart); count > 20 {
+				w.nodes[0].wantRefusal(q, chart.MaxTimeout, cluster.OverBudget, "move more than the 64 MiB")
+			} else {
+				w.nodes[0].do(func() {
+					if _, err := q.Ask(context.Background(), w.nodes[0].gateway, "", chart.MaxTimeout); err != nil {
+						w.Failf("%v", err)
+					}
+				})
+			}
+			w.checkBudgetKept()
+		})
+	}
+}
+
+func TestAFoldHasLatePointsSealedRatherThanPassItsBudget(t *testing.T) {
+	w, like := newWorld(1, 16, 1), longRuns().stored[0]
+	w.topo.Groups[0].Replicas = []cluster.NodeID{8, 9, 10}
+	store := func(late int) {
+		w.stored = nil
+		for range 55 {
+			w.add("a", like.t, like.v, func(i int) int { return late * (i % 10 / 9) }, func(int) []cluster.NodeID { return []cluster.NodeID{2, 3, 4} })
+		}
+	}
+	store(-1)
+	w.seal = func() { store(1) }
+	w.run(t, func() {
+		if err := w.nodes[0].weighByTime(); err != nil || w.sealsAsked != 1 {
+			w.Failf("after %d seals, got %v", w.sealsAsked, err)
+		}
+		w.checkBudgetKept()
+	})
+}
+
+// Whatever makes its messages long, such as exact sums, a query is not answered past its budget.
+func TestAQuerysOwnMessagesKeepTheBudget(t *testing.T) {
+	w := newWorld(1, 6, 4)
+	w.addWalks("a", 20, 8, 500, 100)
+	w.run(t, func() {
+		req, answered, refused := request("a", 300), 0, 0
+		for left := int64(1); left < 4<<20; left *= 2 {
+			w.nodes[0].do(func() {
+				answer, err := serve(context.Background(), w.nodes[0].gateway, &req.Scope, func(ctx context.Context, q *query) (*chart.Answer, error) {
+					q.traffic.add(0, chart.BudgetBytes-left)
+					q.spec.Method, q.spec.Points = req.Method, req.Points
+					return q.chart(ctx)
+				})
+				switch {
+				case cluster.Is(err, cluster.OverBudget):
+					refused++
+				case err == nil && answer.Cost.MovedBytes <= left:
+					answered++
+					answer.Release()
+				default:
+					w.Failf("with %d bytes left it moved more, or got %v", left, err)
+				}
+			})
+		}
+		if answered == 0 || refused == 0 {
+			w.Failf("%d were answered, and %d refused", answered, refused)
+		}
+		w.checkIdle()
+	})
+}
+
+func (n *testNode) weighByTime() (err error) {
+	n.do(func() {
+		var answer *chart.Aggregates
+		req := &chart.AggregateRequest{Scope: request("a", 0).Scope, Aggregation: chart.Aggregation{Functions: chart.SetOf(chart.TimeWeightedMean)}}
+		if answer, err = n.gateway.Aggregate(context.Background(), req); err == nil {
+			answer.Release()
+		}
+	})
+	return err
+}
