@@ -51,7 +51,8 @@ func (m *merger) recodeText(ctx context.Context, series uint32) (err error) {
 	return m.part.Err()
 }
 
-// Strings adds to a book the wanted strings that each probe's run has from its first time to its second.
+// Strings adds to a book the wanted strings that each probe's run has from its first time to its second. A third
+// narrows that to one point: the last there among so many of the run's first.
 func (s *Store) Strings(ctx context.Context, book *spell.Book, wanted *manifest.Wanted, files []cluster.FileRef, probes []manifest.Probe) error {
 	p := &probing[stringsReply, *stringsReply]{net: s.cfg.Net, method: stringsMethod, probes: probes, wanted: wanted}
 	ctx, stop := context.WithCancel(ctx)
@@ -84,8 +85,11 @@ func (s *Store) serveStrings(ctx context.Context, req *findRequest) (*stringsRep
 	var book spell.Book
 	c := req.Wanted.Collector(&book, s.cfg.Runtime.Now, ctx.Err)
 	err := s.eachRun(ctx, req, func(i int, run *slice.Run) error {
-		span := req.Probes[i].Times
-		err := run.EachText(span[0], span[1], req.Wanted.Times, c.Admit, func(_ int64, code float64, s string) { c.Add(code, s) })
+		first, last, err := spanOf(run, req.Probes[i].Times)
+		if err != nil {
+			return err
+		}
+		err = run.EachText(first, last, req.Wanted.Times, c.Admit, func(_ int64, code float64, s string) { c.Add(code, s) })
 		return cmp.Or(err, c.Err, ctx.Err())
 	})
 	switch reply := (&stringsReply{NoRoom: errors.Is(err, manifest.ErrNoRoom), Slow: errors.Is(err, manifest.ErrSlowPattern)}); {
@@ -95,4 +99,24 @@ func (s *Store) serveStrings(ctx context.Context, req *findRequest) (*stringsRep
 		err = nil
 	}
 	return &stringsReply{Strings: book.All()}, err
+}
+
+// spanOf reads the times of a probe for strings.
+func spanOf(run *slice.Run, times []int64) (first, last int64, _ error) {
+	if first, last = times[0], times[1]; len(times) == 2 || first == last {
+		return first, last, nil
+	}
+	end := run.Len()
+	if _, newest := run.Span(); last < newest {
+		var err error
+		if end, err = run.Rank(last + 1); err != nil {
+			return 0, 0, err
+		}
+	}
+	end = max(1, int(min(int64(end), times[2])))
+	t, _, err := run.AppendPoints(nil, nil, end-1, end)
+	if err != nil {
+		return 0, 0, err
+	}
+	return max(first, t[0]), min(last, t[0]), nil
 }

@@ -1,6 +1,7 @@
 package state
 
 import (
+	"math"
 	"slices"
 
 	"github.com/shardline/shardline/internal/format/batch"
@@ -139,9 +140,25 @@ func (rd *reading) probeStrings(r *record, runs []run, first int64, chosen func(
 			continue
 		}
 		for from, to := range r.appendHoles(nil, run, rd.index).Around(max(first, run.First), min(rd.sel.Last, run.Last)) {
-			u.Probes = append(u.Probes, manifest.Probe{File: u.place(run.file), Series: r.id, Times: []int64{from, to}})
+			u.Probes = append(u.Probes, manifest.Probe{File: u.place(run.file), Series: r.id, Times: rd.narrowToLast([]int64{from, to}, r, run)})
 		}
 	}
+}
+
+// narrowToLast adds to a probe's span how many of the run's points are visible, if only the last of those is wanted and no
+// hidden one lies among them. See holder.Store.Strings.
+func (rd *reading) narrowToLast(span []int64, r *record, of run) []int64 {
+	if !rd.sel.OnlyLast {
+		return span
+	}
+	if !rd.inHead(of.file) {
+		return append(span, math.MaxInt64)
+	}
+	visible := slices.Concat(rd.visible(r, of), []bool{false})
+	if n := slices.Index(visible, false); !slices.Contains(visible[n:], true) {
+		return append(span, int64(n))
+	}
+	return span
 }
 
 // spell fills in the Strings of a column of text.
