@@ -56,7 +56,7 @@ func foldOnce[Answer any](ctx context.Context, gw *Gateway, scope *chart.Scope, 
 }
 
 func newFolding(q *query, plan *fold.Plan) *folding {
-	return &folding{q: q, plan: plan, collector: fold.NewCollector(plan), keepSealed: (q.scope.Snapshot != "" || q.overtaken) && !q.fetchSealed}
+	return &folding{q: q, plan: plan, collector: fold.NewCollector(plan), keepSealed: (q.scope.Snapshot != "" || q.restarts > 0) && !q.fetchSealed}
 }
 
 // run leaves the collector with all that it needs.
@@ -72,7 +72,7 @@ func (f *folding) run(ctx context.Context) error {
 	}
 	err := f.quote(ctx)
 	if f.keepSealed && cluster.Is(err, cluster.OverBudget) && cluster.AsError(err).NeededBytes > 0 { // a seal must not get a token refused
-		f.keepSealed, f.homes, q.restarts = false, nil, 0
+		f.keepSealed, f.homes, q.sealsUnfit = false, nil, true
 		err = f.quote(ctx)
 	}
 	if cluster.Is(err, cluster.OverBudget) {

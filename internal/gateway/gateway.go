@@ -159,7 +159,6 @@ type query struct {
 	repeatable bool // serve runs it, and can start it again. Only such a query has a budget for what it moves
 	// sealsUnfit says that its plan had no room for the runs of seals after the snapshot.
 	sealsUnfit bool
-	overtaken  bool
 	// fetchSealed has points that were sealed after the snapshot planned as unsealed ones.
 	fetchSealed bool
 }

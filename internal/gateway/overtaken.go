@@ -40,6 +40,5 @@ func (q *query) restart(first query) {
 	wire.Recycle(q.replies)
 	first.used, first.diskUsed, first.admitting, first.told = q.used, q.diskUsed, q.admitting, q.told
 	first.words, first.restarts = new(lexicon), q.restarts+1
-	first.overtaken = true
 	*q = first
 }

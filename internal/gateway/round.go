@@ -151,7 +151,7 @@ func (w *workerCalls) chargeRequest(node cluster.NodeID, tasks []int32, bytes in
 	if node == q.gw.peers.Self() {
 		return nil
 	}
-	charged := bytes * fresh / int64(len(tasks))
+	charged := bytes * fresh / int64(max(1, len(tasks)))
 	if q.repeatable && charged > q.traffic.left() {
 		return q.overdrawn()
 	}

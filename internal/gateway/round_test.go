@@ -4,6 +4,7 @@ import (
 	"context"
 	"testing"
 
+	"github.com/shardline/shardline/internal/model/chart"
 	"github.com/shardline/shardline/internal/query/wire"
 )
 
@@ -18,7 +19,7 @@ func (noGroups) request([]int32) (string, []byte) {
 func TestACallInFlightReadsNothingOfItsQuery(t *testing.T) {
 	w := newWorld(1, 3, 1)
 	w.run(t, func() {
-		q := &query{gw: w.nodes[0].gateway}
+		q := &query{gw: w.nodes[0].gateway, topo: w.topo, scope: new(chart.Scope), traffic: new(traffic)}
 		call := (&workerCalls{q: q, exchange: noGroups{}}).Request(w.nodes[1].id, nil)
 		*q = query{}
 		w.nodes[0].do(func() {

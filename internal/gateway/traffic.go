@@ -62,7 +62,7 @@ func (t *traffic) add(moved, charged int64) {
 func (t *traffic) openTab(node cluster.NodeID, calls int) (_ *tab, credit int64) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	b := &tab{of: t, node: node, credit: max(0, chart.BudgetBytes-t.charged) / creditShare / int64(calls)}
+	b := &tab{of: t, node: node, credit: max(0, chart.BudgetBytes-t.charged) / creditShare / int64(max(1, calls))}
 	t.open = append(t.open, b)
 	return b, b.credit
 }

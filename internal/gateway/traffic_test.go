@@ -120,20 +120,23 @@ func TestAScanStopsAtItsBudget(t *testing.T) {
 	}
 }
 
-func TestAFoldHasLatePointsSealedRatherThanPassItsBudget(t *testing.T) {
-	w, like := newWorld(1, 16, 1), longRuns().stored[0]
-	w.topo.Groups[0].Replicas = []cluster.NodeID{8, 9, 10}
+// The chart's price has only the run, which would fit.
+func TestLatePointsAreSealedRatherThanPullALargeFile(t *testing.T) {
+	w := newWorld(1, 6, 1)
+	w.topo.Groups[0].Replicas = []cluster.NodeID{1, 2, 3}
+	times, values := make([]int64, 4_000_000), make([]float64, 4_000_000)
+	for i := range times {
+		times[i], values[i] = int64(i+1), w.rng.Float64()
+	}
 	store := func(late int) {
 		w.stored = nil
-		for range 55 {
-			w.add("a", like.t, like.v, func(i int) int { return late * (i % 10 / 9) }, func(int) []cluster.NodeID { return []cluster.NodeID{2, 3, 4} })
-		}
+		w.add("a", times, values, func(i int) int { return late * (i % 4 / 3) }, func(int) []cluster.NodeID { return []cluster.NodeID{4, 5, 6} })
 	}
 	store(-1)
-	w.seal = func() { store(1) }
+	w.seal, w.refs[0].Size = func() { store(1) }, 2*chart.BudgetBytes
 	w.run(t, func() {
-		if err := w.nodes[0].weighByTime(); err != nil || w.sealsAsked != 1 {
-			w.Failf("after %d seals, got %v", w.sealsAsked, err)
+		if w.nodes[0].mustChart(request("a", 300)); w.sealsAsked != 1 {
+			w.Failf("%d seals were asked for", w.sealsAsked)
 		}
 		w.checkBudgetKept()
 	})

@@ -214,7 +214,7 @@ func (call *workCall) findSources(ctx context.Context, c *chunk, src *sources) {
 			} else if ref := &call.Files[file]; ref.Offloaded() { // any node can read it
 				kept = call.worker.cfg.Caches.Runs.Find(ref, call.Tasks[i].ID)
 			} else {
-				kept = call.worker.copyOf(ctx, ref, call.Tasks[i].ID, longestCopy)
+				kept = call.worker.copyOf(ctx, ref, call.Tasks[i].ID, longestCopyOf(ref))
 			}
 			src.kept = append(src.kept, kept)
 			if kept == nil {
@@ -227,6 +227,14 @@ func (call *workCall) findSources(ctx context.Context, c *chunk, src *sources) {
 	for _, i := range src.index {
 		src.refs = append(src.refs, call.Files[i])
 	}
+}
+
+// longestCopyOf returns the size of run from which a task fetches the whole file. A large one would take most of the budget.
+func longestCopyOf(ref *cluster.FileRef) int {
+	if ref.Size > mostBorrowedBytes {
+		return mostBorrowedBytes
+	}
+	return longestCopy
 }
 
 func (call *workCall) answerTasks(ctx context.Context, sh *shift, src *sources) (err error) {

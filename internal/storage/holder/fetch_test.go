@@ -9,7 +9,9 @@ import (
 	"testing"
 	"time"
 
+	"github.com/shardline/shardline/internal/format/slice"
 	"github.com/shardline/shardline/internal/model/cluster"
+	"github.com/shardline/shardline/internal/net/rpc"
 )
 
 func TestRestoreWaitsForAFullLinkButNotForASilentNode(t *testing.T) {
@@ -78,5 +80,22 @@ func TestReadsOfALostFileShareOneFailure(t *testing.T) {
 	all.Wait()
 	if asked.Load() > readers/4 {
 		t.Errorf("%d readers asked the holder %d times", readers, asked.Load())
+	}
+}
+
+func TestAQueryPaysForAFileUnlessItRepairsACopy(t *testing.T) {
+	c := newTestCluster(t)
+	ref, denial := c.mustBuild(t, 1, 0, 1), errors.New("no credit")
+	ctx := rpc.WithMeter(t.Context(), new(rpc.Meter))
+	rpc.Limit(ctx, ref.Size-1, func(context.Context, int64) (int64, error) { return 0, denial })
+	read := func(holders ...cluster.NodeID) error {
+		ref.Holders = holders
+		return c.stores[3].Read(ctx, []cluster.FileRef{ref}, func([]*slice.File) error { return nil })
+	}
+	if err := read(1); !errors.Is(err, denial) || c.stores[3].Has(ref.ID) {
+		t.Errorf("a node that is no holder got %v", err)
+	}
+	if err := read(1, 3); err != nil {
+		t.Errorf("a holder got %v", err)
 	}
 }

@@ -2,12 +2,14 @@ package home_test
 
 import (
 	"context"
+	"errors"
 	"math"
 	"sync/atomic"
 	"testing"
 
 	"github.com/shardline/shardline/internal/model/cluster"
 	"github.com/shardline/shardline/internal/model/selector"
+	"github.com/shardline/shardline/internal/net/rpc"
 	"github.com/shardline/shardline/internal/storage/home"
 )
 
@@ -54,5 +56,11 @@ func TestAReadAsksBeforeItFetchesWhatANewPlanWouldLeave(t *testing.T) {
 		r.must(err)
 		_, err = r.Home.Read(ctx, 0, index, sel)
 		r.require(cluster.Is(err, cluster.Overtaken), "with nothing to spare, it got %v", err)
+
+		denial := errors.New("no credit")
+		ctx, sel.Spare = rpc.WithMeter(ctx, new(rpc.Meter)), nil
+		rpc.Limit(ctx, count, func(context.Context, int64) (int64, error) { return 0, denial })
+		_, err = r.Home.Read(ctx, 0, index, sel)
+		r.require(errors.Is(err, denial), "with no credit, it got %v", err)
 	})
 }
