@@ -1,26 +1,34 @@
 package admission_test
 
 import (
-	"fmt"
 	"testing"
 	"time"
 
-	"github.com/shardline/shardline/internal/admission"
 	"github.com/shardline/shardline/internal/admission/limiter"
 	"github.com/shardline/shardline/internal/admission/memory"
-	"github.com/shardline/shardline/internal/base/knownbug"
-	"github.com/shardline/shardline/internal/base/sched"
+	"github.com/shardline/shardline/internal/base/tuning"
+	"github.com/shardline/shardline/internal/sim"
 )
 
-// The heap is that of a node which was restarted with a --memory that its index alone fills.
+// The fullest heaps are those of a node whose index alone fills its --memory.
 func TestAFullHeapTakesNoMoreRequests(t *testing.T) {
-	const ceiling = 50 << 20
-	full := memory.Share{Most: ceiling, Spare: func() (int64, bool) { return 0, false }}
-	request := limiter.Request{Client: "a", Cost: admission.Cost{Bytes: ceiling / 5}, Began: sched.Real.Now()}
-	var broken error
-	if permit, err := limiter.New(sched.Real, time.Second, full).Enter(t.Context(), request); err == nil {
-		permit.Release()
-		broken = fmt.Errorf("a request got %d MiB that the node does not have", request.Cost.Bytes>>20)
-	}
-	knownbug.Expect(t, "k21_past_memory", broken)
+	simulate(t, func(p *sim.Process) {
+		for _, limit := range []int64{256 << 20, 1 << 30, 64 << 30} {
+			ceiling := tuning.Split(limit).Queries
+			for live := int64(0); live < 2*limit; live += limit / 64 {
+				share := memory.Share{Most: ceiling, Spare: func() (int64, bool) { return tuning.SpareOf(limit, live), false }}
+				takes := func(bytes int64) bool {
+					permit, err := take(p, limiter.New(p, time.Second, share), "a", bytes)
+					permit.Release()
+					return err == nil
+				}
+				if taken := takes(ceiling / 5); taken && live+ceiling/5 > limit*9/10 || !taken && live < limit*4/5 {
+					t.Errorf("with %d of %d MiB live, a request of %d was taken: %t", live>>20, limit>>20, ceiling/5>>20, taken)
+				}
+				if !takes(4 << 10) {
+					t.Errorf("with %d of %d MiB live, not even a delete is taken", live>>20, limit>>20)
+				}
+			}
+		}
+	})
 }

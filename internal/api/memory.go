@@ -90,6 +90,9 @@ func (l *lease) queue(ctx context.Context, bytes int64, meanwhile func()) (err e
 	} else {
 		err = l.permit.Grow(ctx, bytes, began)
 	}
+	if err != nil && l.server.Spare.Exhausted() {
+		return memory.ErrExhausted
+	}
 	if err != nil {
 		return errNoMemory
 	}

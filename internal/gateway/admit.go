@@ -99,6 +99,8 @@ func (q *query) refusal(err error) error {
 	switch {
 	case err == nil:
 		return nil
+	case errors.Is(err, limiter.ErrOverloaded) && q.gw.cfg.Spare.Exhausted():
+		return memory.ErrExhausted
 	case errors.Is(err, limiter.ErrOverloaded):
 		return cluster.Errorf(cluster.Overloaded, "the cluster has too many queries of this size waiting; try again shortly")
 	}

@@ -1,7 +1,14 @@
 // Package memory bounds what requests hold, by shares that follow the heap.
 package memory
 
-import "github.com/shardline/shardline/internal/base/tuning"
+import (
+	"github.com/shardline/shardline/internal/base/tuning"
+	"github.com/shardline/shardline/internal/model/cluster"
+)
+
+// ErrExhausted is the refusal of a node that has tuning.NoRoom.
+var ErrExhausted = cluster.Errorf(cluster.Overloaded,
+	"this node has used up its --memory, and takes only small requests: ask another node, and if this lasts, restart this one with more")
 
 // Share is a part of a node's memory.
 //
@@ -34,7 +41,7 @@ func (m *Share) Halted() bool { return m.halted }
 
 // Bars reports whether the heap cannot take more than is held, as of the latest call of Capacity. A large request may pass
 // its share while it is nearly alone there, and this keeps one of each share from doing so at once. The least of a share
-// waits only for the brake, since what fills the heap may never go.
+// waits only for the brake, since what fills the heap may never go, unless it would take the node past --memory.
 func (m *Share) Bars(held, more int64) bool {
-	return m.halted || m.Spare != nil && held+more > m.Most/tuning.LeastShare && more > m.spare+tuning.Overdraft(m.Most)
+	return m.halted || m.spare == tuning.NoRoom || m.Spare != nil && held+more > m.Most/tuning.LeastShare && more > m.spare+tuning.Overdraft(m.Most)
 }

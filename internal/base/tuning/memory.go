@@ -56,6 +56,27 @@ const LeastCacheShare = 32
 // that the Brake is on, so that nothing large may start.
 type Spare func() (bytes int64, behind bool)
 
+// NoRoom is what is spare once even the least of a share would take the node past --memory.
+const NoRoom = -1 << 60
+
+// SpareOf returns the bytes of a Spare, for a node that has so many live.
+func SpareOf(memory, live int64) int64 {
+	if live+Split(memory).Queries/LeastShare > memory-memory/10 {
+		return NoRoom
+	}
+	_, most := Heap(memory)
+	return most - live
+}
+
+// Exhausted reports whether there is NoRoom.
+func (s Spare) Exhausted() bool {
+	if s == nil {
+		return false
+	}
+	bytes, _ := s()
+	return bytes == NoRoom
+}
+
 // Heap returns the size that the garbage collector keeps a node within, and how much of that may be live. The rest of
 // the heap is for garbage and free spans. Above it come a BrakeStep, what the steps that are under way allocate once the
 // brake is on, and a tenth of --memory that stays unused.

@@ -55,7 +55,7 @@ type Limits struct {
 // collections come quickly, and shrinks when they don't, so that an idle node stays small.
 func LimitMemory(limits Limits) (shares tuning.Shares, braked func() time.Duration) {
 	limit := limits.Memory
-	heap, live := tuning.Heap(limit)
+	heap, _ := tuning.Heap(limit)
 	debug.SetMemoryLimit(heap)
 	p := &pacer{room: minRoom, maxRoom: min(limit/4, 128<<20), last: time.Now()}
 	p.quiet = time.AfterFunc(quietAfter, debug.FreeOSMemory)
@@ -80,7 +80,7 @@ func LimitMemory(limits Limits) (shares tuning.Shares, braked func() time.Durati
 	shares = tuning.Split(limit)
 	shares.Brake, shares.Lend = b.wait, l.lend
 	shares.Spare = func() (int64, bool) {
-		spare := live - p.live.Load()
+		spare := tuning.SpareOf(limit, p.live.Load())
 		if spare < shortOfRoom {
 			p.remeasure(staleAfter)
 		}

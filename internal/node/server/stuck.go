@@ -19,15 +19,20 @@ const (
 
 var errDeadlock = errors.New("the node is deadlocked or in an endless loop, and must be started again; please report the stacks in its log")
 
-// supervise returns what run does, unless the node deadlocks, or takes too long to end after ctx has.
+// supervise returns what run does, unless the node deadlocks, cannot fit its memory, or takes too long to end after ctx has.
 func (s *server) supervise(ctx context.Context, run func() error) error {
-	ended := make(chan error, 2)
+	ended := make(chan error, 3)
 	go func() { ended <- run() }()
 	watching, stop := context.WithCancel(ctx)
 	defer stop()
 	go func() {
 		if s.awaitDeadlock(watching) {
 			ended <- errDeadlock
+		}
+	}()
+	go func() {
+		if err := s.watchMemory(watching); err != nil {
+			ended <- err
 		}
 	}()
 	select {

@@ -29,6 +29,14 @@ func (r *replica) indexBytes() int64 {
 	return r.state.IndexBytes() + state.FileBytes*int64(r.state.FileCount())
 }
 
+// IndexBytes estimates the memory that the indexes of this node's replicas take for good.
+func (s *Service) IndexBytes() (bytes int64) {
+	for _, r := range s.allReplicas() {
+		bytes += r.indexBytes() - r.state.PassingBytes()
+	}
+	return bytes
+}
+
 // ownHeadLimit is the bytes that a head may have with no loan. A sixth of its memory is left for spare room.
 func (r *replica) ownHeadLimit() int64 {
 	share := r.svc.Host.Share(r.group)
