@@ -208,6 +208,7 @@ func (gw *Gateway) begin(ctx context.Context, scope *chart.Scope) (*query, error
 		topo: gw.cfg.Control.Topology(), client: scope.Client, began: gw.rt.Now(), words: new(lexicon), traffic: new(traffic),
 	}
 	q.nodes = gw.cfg.Scatter.NewSession(observer{q})
+	q.nodes.Patience = q.patienceWithCopies
 	if q.topo == nil {
 		return nil, unavailable("this node has not joined its cluster yet", q.wholeScope())
 	}

@@ -35,6 +35,14 @@ func (q *query) keptFromCopies(method string) int64 {
 	return min(max(q.cost.Bytes, chart.BudgetBytes/8), chart.BudgetBytes*3/4)
 }
 
+// patienceWithCopies keeps calls that have drawn much from being repeated, which would spend the budget twice.
+func (q *query) patienceWithCopies() time.Duration {
+	if q.traffic.drawn() > chart.BudgetBytes/32 {
+		return q.timeout() / 2
+	}
+	return 0
+}
+
 // awaitPoints is for a round that was denied the copies of some tasks, which were for the given nodes. It returns an error that
 // starts the query again, or ends it.
 func (q *query) awaitPoints(ctx context.Context, method string, sites [][]cluster.NodeID) error {

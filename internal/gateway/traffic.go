@@ -7,6 +7,7 @@ import (
 	"github.com/shardline/shardline/internal/base/locks"
 	"github.com/shardline/shardline/internal/model/chart"
 	"github.com/shardline/shardline/internal/model/cluster"
+	"github.com/shardline/shardline/internal/net/liveness"
 	"github.com/shardline/shardline/internal/query/wire"
 )
 
@@ -74,14 +75,14 @@ func (b *tab) keep(bytes int64) {
 	b.kept = bytes
 }
 
-// draw raises the credit to at least total, if the budget has room. What silent nodes have drawn is being done again by others.
-func (b *tab) draw(total int64, silent []cluster.NodeID) (credit int64, _ error) {
+// draw raises the credit to at least total, if the budget has room. The calls of nodes that are down are being repeated, and do not count.
+func (b *tab) draw(total int64, down []cluster.NodeID) (credit int64, _ error) {
 	t := b.of
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	room := chart.BudgetBytes - b.kept - t.charged
 	for _, other := range t.open {
-		if other != b && !slices.Contains(silent, other.node) {
+		if other != b && !slices.Contains(down, other.node) {
 			room -= other.credit
 		}
 	}
@@ -92,6 +93,16 @@ func (b *tab) draw(total int64, silent []cluster.NodeID) (credit int64, _ error)
 	b.drawn = max(b.drawn, total)
 	b.credit = max(b.credit, total+(room-total)/creditShare/int64(max(1, len(t.open))))
 	return b.credit, nil
+}
+
+// drawn returns what the open calls have.
+func (t *traffic) drawn() (drawn int64) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	for _, b := range t.open {
+		drawn += b.drawn
+	}
+	return drawn
 }
 
 // called returns the nodes that have an open tab.
@@ -154,6 +165,7 @@ func (gw *Gateway) serveCredit(_ context.Context, want *wire.Tab) (_ *wire.Tab, 
 	if b == nil {
 		return nil, cluster.Errorf(cluster.Unavailable, "the query no longer waits for this call")
 	}
-	want.Credit, err = b.draw(want.Credit, gw.peers.Silent(b.of.called()))
+	down := slices.DeleteFunc(b.of.called(), func(id cluster.NodeID) bool { return gw.peers.Status(id).Health != liveness.Down })
+	want.Credit, err = b.draw(want.Credit, down)
 	return want, err
 }

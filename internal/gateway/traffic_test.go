@@ -92,6 +92,19 @@ func TestCopiesThatFitTheBudgetAreMade(t *testing.T) {
 	}
 }
 
+func TestSlowLendersDoNotGetLongRunsCopiedTwice(t *testing.T) {
+	w := worldOfLongRunsApart(20)
+	for _, n := range w.nodes {
+		n.diskWait = 40 * time.Millisecond
+	}
+	w.run(t, func() {
+		w.nodes[0].mustChart(request("a", 300))
+		if w.checkIdle(); int64(w.net.Crossed) > 25*w.refs[0].Size {
+			w.Failf("%d bytes moved for 20 runs of %d", w.net.Crossed, w.refs[0].Size)
+		}
+	})
+}
+
 func TestAScanStopsAtItsBudget(t *testing.T) {
 	for _, count := range []int{20, 55} {
 		w, like := newWorld(1, 16, 1), longRuns().stored[0]
@@ -148,7 +161,7 @@ func TestAQuerysOwnMessagesKeepTheBudget(t *testing.T) {
 	w.addWalks("a", 20, 8, 500, 100)
 	w.run(t, func() {
 		req, answered, refused := request("a", 300), 0, 0
-		for left := int64(1); left < 4<<20; left *= 2 {
+		for left := int64(1); left < 4<<20; left += 1 + left/8 {
 			w.nodes[0].do(func() {
 				answer, err := serve(context.Background(), w.nodes[0].gateway, &req.Scope, func(ctx context.Context, q *query) (*chart.Answer, error) {
 					q.traffic.add(0, chart.BudgetBytes-left)

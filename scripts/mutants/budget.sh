@@ -11,4 +11,4 @@ mutant sealed-kept gateway/resolve.go 'req.KeepSealed = !q.fetchSealed' 'req.Kee
 mutant sealed-holes storage/home/read.go 'err == nil && reading.KeptSealed' 'false' ./internal/sim/promises -run BeforeASeal
 mutant sealed-heads query/worker/work.go 'KeepSealed: at.KeepSealed,' '' ./internal/sim/promises -run BeforeASeal
 mutant sealed-refused gateway/resolve.go 'return g.KeptSealed' 'return false' ./internal/gateway -run ASealDoesNot
-mutant patterns-unpriced query/worker/matching.go 'err == nil && due &&' 'false && due &&' ./internal/gateway -run RefusedUpFront
+mutant patterns-unpriced query/worker/matching.go 'err == nil && due {' 'false && due {' ./internal/gateway -run RefusedUpFront

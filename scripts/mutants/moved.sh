@@ -8,7 +8,7 @@ mutant fold-whole-files query/worker/fold_runs.go 'len(ids) > 0 &&' 'false &&' .
 mutant larger-run-moves net/scatter/choose.go 'i < t.Best' 'false' ./internal/gateway -run TheSmallerMoves
 mutant no-masks gateway/gateway.go 'Masks: q.masks,' '' ./internal/sim/promises -run MingledPoints
 mutant mask-unheeded sampling/sample/sample.go 'hole.Leaves(from + i)' 'hole.Leaves(i)' ./internal/sim/promises -run EveryKindOfQueryAtAToken
-mutant overtaken-fetches gateway/gateway.go 'q.restarts = mostRestarts' '' ./internal/gateway -run ASealOvertakes
+mutant overtaken-fetches gateway/overtaken.go 'return max(leastSpare, q.traffic.left()/stitch.PointBytes)' 'return 0' ./internal/gateway -run ASealOvertakes
 mutant overtaken-unasked storage/home/read.go 'sel.Charge(unsealing.Needless)' 'nil' ./internal/storage/home -run AsksBeforeItFetches
 mutant mask-of-twins storage/home/twins.go 'holes[0].Leaves(i)' 'false' ./internal/sim/promises -run EveryKindOfQueryAtAToken
 mutant renumbered-stay-home query/worker/describe.go 'case view.Renumbered:' 'case false:' ./internal/sim/promises -run StateHoldsOnBeside
@@ -16,3 +16,15 @@ mutant doubtful-walk-kept sampling/stitch/anchors.go 'p.walks[:asked], true' 'p.
 mutant doubtful-rival-kept sampling/stitch/anchors.go '= !sure, p.doubt || !sure; larger && sure' '= false, p.doubt || !sure; larger' ./internal/sampling/stitch -run Doubt
 mutant doubtful-sketch-kept sampling/stitch/sketch.go 'before, p.walks = nil, nil' 'before = nil' ./internal/sampling/stitch -run Doubt
 mutant former-replicas gateway/gateway.go 'q.repeatable = true' '' ./internal/gateway -run ReplicasThatMove
+mutant no-tabs gateway/round.go 'q.repeatable && q.topo.Has(cluster.Release61)' 'false' ./internal/gateway -run 'ShareNoHolderKeepTheBudget|StopsAtItsBudget'
+mutant no-wait-for-runs gateway/overdrawn.go 'q.began+q.timeout()/2-' 'q.began-' ./internal/gateway -run ShareNoHolderKeepTheBudget
+mutant no-seal-for-credit gateway/overdrawn.go 'q.sealNow(ctx, q.groupsOn(sites))' '' ./internal/gateway -run PullALargeFile
+mutant replies-past-budget gateway/round.go 'q.repeatable && traffic.left() < 0' 'false' ./internal/gateway -run OwnMessagesKeep
+mutant bulky-hedged net/scatter/chase.go 'r.s.Patience != nil' 'false' ./internal/gateway -run SlowLenders
+mutant files-unpaid storage/holder/fetch.go 'rpc.Take(ctx, ref.Size)' 'rpc.Take(ctx, 0)' ./internal/storage/holder -run PaysForAFile
+mutant repairs-paid storage/holder/fetch.go 'ctx = rpc.AsUpkeep(ctx)' '' ./internal/storage/holder -run PaysForAFile
+mutant unsealing-unpaid storage/home/read.go 'part.Points()*unsealedPointBytes' '0' ./internal/storage/home -run AsksBeforeItFetches
+mutant patterns-priced-once query/worker/matching.go 'm.hopeless(m.timeout-end)' 'm.hopeless(m.timeout)' ./internal/gateway -run NearlyFit
+mutant all-earlier-strings storage/holder/text.go 'len(times) == 2 ||' 'true ||' ./internal/storage/home -run TheLastStringBefore
+mutant least-past-memory admission/memory/share.go 'm.spare == tuning.NoRoom ||' '' ./internal/admission -run AFullHeapTakesNoMore
+mutant index-past-memory node/server/memory.go 'index > heap' 'index > 100*heap' ./internal/e2e -run IndexCannotFit

@@ -28,6 +28,10 @@ func (r *round) chase(now time.Duration) {
 		r.s.observer.Queued(0) // however long its step takes, it does not hang
 	}
 	lag, crowded := d.Peers.Lag(), r.s.observer.Crowded()
+	var patience time.Duration
+	if r.s.Patience != nil {
+		patience = r.s.Patience()
+	}
 	for _, c := range r.open { // hedges are appended, and wait for the next look
 		age, late := now-c.sent, c.late+2*lag
 		if c.reads && r.s.view(c.node).Cold { // another copy would come from disk
@@ -47,7 +51,7 @@ func (r *round) chase(now time.Duration) {
 		// Another node is worth asking if it would start well within the time that this one has had.
 		idle := age / 4
 		switch health := d.Peers.Await(c.node, c.sent); {
-		case age < tuning.PingAfter:
+		case age < tuning.PingAfter, age < patience && health != liveness.Down:
 		case health == liveness.Down || (health == liveness.Quiet || wedged) && d.takeHedge(0):
 			r.s.LastFailure = fmt.Errorf("%s: %w", d.Peers.Name(c.node), errSilent)
 			r.giveUp(c, liveness.Shunned, "silent")

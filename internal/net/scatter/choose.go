@@ -45,6 +45,8 @@ type Observer interface {
 type Session struct {
 	// Far says that the tasks wait for an object store, so that a late or failed one says nothing of its node.
 	Far bool
+	// Patience, if set, returns how long a call is left to its node, unless that is down. It is for calls that move much.
+	Patience func() time.Duration
 	// Matching says that the tasks match patterns, which may take any time.
 	Matching                     bool
 	Rounds, Calls, Nodes, Hedges int // so far; Nodes counts those that have had a call

@@ -65,6 +65,9 @@ func (c *copying) fetch(ctx context.Context, ids []uint32, bytes int) {
 	c.req.Series = slices.DeleteFunc(slices.Clone(ids), func(id uint32) bool { return c.copies[id] != nil })
 	c.req.MaxBytes, c.got, c.needed = bytes, 0, 0
 	nodes := w.lenders.NewSession(nil)
+	if rpc.Limited(ctx) && bytes > blindCopyBytes {
+		nodes.Patience = func() time.Duration { return copyTimeout / 2 }
+	}
 	if nodes.Far = ref.Offloaded(); len(c.req.Series) == 0 || nodes.BestHealth(ref.Holders) > liveness.Shunned || rpc.Take(ctx, int64(bytes)) != nil {
 		return
 	}
