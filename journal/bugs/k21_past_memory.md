@@ -1,6 +1,6 @@
 # A node can pass `--memory`
 
-State: partly fixed
+State: fixed
 Covers: K21
 
 **Found by** earlier sessions' load tests: see [memory-limit.md](../memory-limit.md).
@@ -25,16 +25,28 @@ With 5,556 posting devices, a node of 1,365 MiB that was short of cores took 2,0
 The same load now peaks at 1,158 MiB, and at 1,249 in the overload after a pause. [million-series](../million-series.md) has the causes and the runs.
 The tests are `TestIdleTLSConnectionsKeepNoRecords`, `TestHandshakesTakeTurnsWhichNoPeerCanKeep`, `TestAnOverloadLeavesOnlyLargePostsToNetHTTP` and `TestLoansLengthenRunsWithinTheNodesMemory`.
 
-## Still open
+## A restart with too little
 
-**How it shows.** A node that is restarted with a `--memory` that its index alone fills took 300 MiB of 256. In one soak a heap also grew from 51 to 86 MiB, of which there is no profile.
+**How it showed.** A node that was restarted with a `--memory` that its index alone fills took 300 MiB of 256.
 
-**Cause.** The index is all in memory, and a quarter of each share is granted however full the heap is. Steps that are under way go on allocating while the brake is on.
+**Cause.** The index is all in memory, and a quarter of each share was granted however full the heap was.
 
-**Why it is open.** Without that quarter such a node refused large writes and charts for good, and it would still pass the limit with a larger index. Refusing to start would take a copy of the data out of service, and with it the deletes that could shrink the index. So once the index alone is over `--memory`, the limit conflicts with serving the acknowledged data, and the data wins. A fix needs an index that can leave memory, which was not tried. [The latest soak](k20_k23_k27_shared_cores.md) saw heaps grow too.
+**Fix.** A node that is starting exits as soon as the indexes that it has read fill the heap's limit, and names the flag (`server/memory.go`). One that runs stops granting that quarter once it would not fit, and says so in its log and its refusals. Very small requests, such as deletes, still pass.
+These are the peaks of one real node that was reopened with 256 MiB.
 
-Connections, headers and [slow readers](slow_readers_memory.md) are in shares, and so no part of this.
+| Series | Before | Now |
+|---|---|---|
+| 400,000 | 205 MiB | 200, and it serves |
+| 500,000 | 251 | It exits at 206 |
+| 600,000 | 287 | It exits at 209 |
+| 1,200,000 | 542 | It exits at 217 |
 
-**Test.** `TestAFullHeapTakesNoMoreRequests` shows the grant at the limiter. It does not start a node.
+**Tests.** `TestANodeWhoseIndexCannotFitSaysSoAndKeepsItsData` and `TestAFullHeapTakesNoMoreRequests`. The second had taken a heap with nothing spare for one that fills `--memory`. On the smallest node that is 143 MiB of 256, where other tests demand that requests are taken. It now goes through all fillings of three sizes of node.
 
-**A long history.** A backup holds all of a group's runs in memory, and an export those of 512 series. With 10,000 series in 600 weeks, a backup, an export and a fold peaked at 223, 191 and 128 MiB, as in 0.5.0. No test shows that yet.
+**Cost.** Such a node is out of service until it gets more memory. An index that can leave memory would avoid that, and was not tried. A group is read whole, so a node with very few can pass the limit before it exits.
+
+## Not shown to pass the limit
+
+In one soak a heap grew from 51 to 86 MiB, of which there is no profile. [The latest soak](k20_k23_k27_shared_cores.md) saw heaps grow too.
+
+A backup holds all of a group's runs in memory, and an export those of 512 series. With 10,000 series in 600 weeks, a backup, an export and a fold peaked at 223, 191 and 128 MiB, as in 0.5.0.

@@ -1,4 +1,4 @@
-# Long sums are not counted, and some refusals come after reading
+# Some refusals come after reading
 
 State: partly fixed
 Covers: known_k29_budget_not_kept
@@ -29,7 +29,13 @@ These are MiB moved by 20 series of 400 slices, where a tenth of the budget is 6
 
 **Tests.** `TestHugeValuesThatCancelKeepTheBudget`, `TestHugeValuesOfSeveralSizesThatCancel` and `TestPicksInDoubtAreNeverKept`. The last was run once on 100,000 charts, of which 21,635 had a doubt, and again on 30,000 once the digits after a gap were removed.
 
-**Still open.** A signal may be built so that most of its slices end in a tie to over 100 bits. Those need [all digits of their sums](../shortened-sums.md), and are answered past the budget. We did not build one.
+A signal may be built so that most of its slices end in a tie to over 100 bits, which needs [all digits of their sums](../shortened-sums.md). We did not build one. Such a chart is no longer answered past its budget, as the gateway [counts all its messages](late_points_pull_whole_slices.md) (`TestAQuerysOwnMessagesKeepTheBudget`).
 
-Of (b): the number of gaps for every range and length tells a series' times, so no summary has it, and the same holds for distinct values. They are counted where they lie, and the refusal comes before any gap moves (`TestTooManyGapsAreRefusedBeforeAnyMoves`).
-A histogram of steps in the manifests could refuse some of these charts sooner, and was not tried. `TestGapsAreRefusedBeforeReading` is expected to fail.
+**Still open: (b).** Gaps and distinct values are counted where they lie, and the refusal comes before any of them moves, but after a read (`TestTooManyGapsAreRefusedBeforeAnyMoves`). `TestGapsAreRefusedBeforeReading` is expected to fail. These ways were weighed, and none was built.
+
+| Way | Why not |
+|---|---|
+| Refuse by the plan | It has each run's count and ends. A series with a million gaps and one with a single long gap can share those, and the second must be answered |
+| Refuse by the worst case | That refuses long dashboards with a short `gaps`, which have next to none |
+| A histogram of steps in the manifests | It is a new format, which no stored run has, and it tells nothing of a range that cuts a run |
+| Answer the test's chart, by pricing a gap lower | The same refusal comes at twice the gaps |

@@ -1,6 +1,6 @@
 # Late rows made a dashboard copy whole slices, or got it refused
 
-State: partly fixed
+State: fixed
 Covers: late_points_pull_whole_slices, dashboard_of_400_slices_refused, dashboard_refused_in_backfill
 
 **Found by** the model that tested crashes and limits.
@@ -33,6 +33,13 @@ The tests are `TestAFoldOfRunsThatShareNoHolder` and `TestOfRunsThatShareNoHolde
 
 We first called the largest file's holders near. Their tasks were then hedged while they waited for a paused lender, and 2.45 MB moved where the header stated 1.58. So they are only preferred.
 
-**Still open.** As a rule all slices of a group's window lie on the same holders, and a seal ends within a third of a query's timeout. That fails only while slices move after a fault or a change of members, or while a group is in trouble.
-An exact answer needs overlapping points on one node, so one kind must then move, and a fault may cost time but no answer. Such copies can pass the budget, and the header states them. `TestOverlappingRunsThatShareNoHolder` and `TestLatePointsAreSealedIfNothingElseFits` check that.
-`TestLongRunsThatShareNoHolderKeepTheBudget` is expected to fail. Moving a window's slices as one, so that old holders keep all until new ones have all, would end that case.
+**A fifth fix: the query counts what it moves** (`gateway/traffic.go`). Copies could still pass the budget while slices moved or a seal was slow, and a long run brought its whole file at the price of the run.
+Each call now has a tab, on which a worker draws before it fetches. A query that is denied has its late points sealed, pauses and starts again, and in the end gets an error that names the budget (`gateway/overdrawn.go`). [queries.md](../../docs/internals/queries.md#what-really-moves) has the rules.
+Fixed shares for the calls were not built, as they would refuse a query that has all its copies at one node.
+
+The tests are in `gateway/traffic_test.go`. `TestLongRunsThatShareNoHolderKeepTheBudget` had asked two series to keep to a hundredth of the budget, which no limit on the whole can give. It now has runs of 80 MiB, a move that ends after 2 s, and the network's own count.
+
+On 16 real nodes, a formula of four turbines and a mast had 0.6.0 send 92 MiB. Our first try stated 60 and sent 107, since copies were hedged on busy nodes and the losers were never counted. Such calls now get more patience, and two runs stated and sent 58 and 57.
+
+**Its cost.** A run of over 64 KiB takes one more call to learn its length, and perhaps one for credit. A query that needs over 60 MiB of copies gets `unavailable` until the move has ended, or `over_budget` if it is a scan.
+Moving a window's slices as one would make the former rarer. It was not tried, as it delays the listing of new copies in a repair.

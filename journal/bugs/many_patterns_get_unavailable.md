@@ -1,6 +1,6 @@
 # A healthy cluster called many patterns unavailable
 
-State: partly fixed
+State: fixed
 Covers: many_patterns_get_unavailable
 
 **Found by** the model that tested crashes and limits.
@@ -34,5 +34,10 @@ These are 150,000 devices on three nodes that share three cores, with three runs
 
 With only the larger sample, pricing took 3% of the scan, and two requests that just fit were refused. The tests are `TestSlowPatternsAreRefusedUpFront` and `TestATrialCountsAllWorkAndDoesASample`.
 
-**Still open.** Whether work that is close to a timeout ends within it depends on the machine's next seconds, and on whether other replicas take some over. So a request that needs up to 1.5 times its timeout at one node is tried, or 4.5 times in a cluster of over three. It is refused just before the timeout if it has not ended: `TestPatternsThatNearlyFitAreRefusedUpFront` is expected to fail.
-With 1.5 for all clusters, 10 of 144 simulated requests were refused that are otherwise answered, all on six nodes or more.
+**A fourth fix.** The price was held against the whole timeout, once, so a request that needed up to 1.5 times that was refused only at the last moment. Now the work that is left is held against the time that is left, at every pause, with the same margin. One that needs 4/3 of its timeout is refused within half of it (`TestPatternsThatNearlyFitAreRefusedUpFront`).
+Of 288 simulated requests on 1 to 12 nodes, the same 127 are answered as before. Refusals after 4.5 s of 5 fell from 27 to 6, and none got 503 (`TestSlowPatternsNeverGetUnavailable`).
+
+**Cost.** The margin shrinks with the time. A request that takes 90% of its timeout is refused if both samples overrate it by a sixth.
+
+**What cannot be had.** Whether work that misses its timeout by little ends within it depends on the machine's next seconds, and on whether other replicas take some over. So it is tried for most of that time.
+Leaving those replicas out of the reckoning refused 10 of 144 simulated requests that are otherwise answered, all on six nodes or more.

@@ -1,6 +1,6 @@
 # A token from before a seal moved all the sealed points
 
-State: partly fixed
+State: fixed
 Covers: token_after_seal_moves_raw_points, token_after_seal_short_runs_move
 
 **Found by** the model that tested crashes and limits.
@@ -29,8 +29,7 @@ Nor were refusals, since a token that was answered before a seal must give the s
 
 The tests are `TestATokenAmongMingledPointsMovesNone`, `TestEveryKindOfQueryAtATokenOutlastsASeal`, `TestAQueryThatASealOvertakesKeepsItsBudgetAndItsAnswer` and `TestAReadAsksBeforeItFetchesWhatANewPlanWouldLeave`. The second found [a wrong answer](twins_lose_a_held_state.md).
 
-**Still open.** Where the two promises conflict, the answer counts for more than the bytes, which the header states. So points are fetched past the budget in these cases.
+**A third fix.** Points were still fetched past the budget after three new starts, where the plan had no memory for the seal's runs, and for very many runs of up to 16 points. A replica now draws them all on [the call's tab](late_points_pull_whole_slices.md) first.
+After three starts a query fetches whatever fits its budget, and otherwise goes on starting again. `TestAQueryThatASealOvertakesKeepsItsBudgetAndItsAnswer` gets its answer after 1,000 seals, with nothing fetched.
 
-- The query is so near its budget that its plan has no memory for the seal's runs (`TestASealDoesNotGetATokenRefused`).
-- Seals have overtaken it three times already. That part of its test is expected to fail.
-- It has hundreds of thousands of runs of up to 16 points, each of which takes fewer bytes than naming it would.
+**Its cost.** In the other two cases no wait helps. If such points take over 60 MiB, which is about 3.5 million, a token that was answered before the seal gets an error that names the budget.
