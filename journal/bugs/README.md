@@ -11,18 +11,14 @@ K1 to K39 number the faults that the project's own records showed in release 0.4
 | [k15_restarted_node_ends](k15_restarted_node_ends.md): A killed node once ended by itself when it was started again | open | K15 |
 | [k16_k37_flood_ends_in_timeouts](k16_k37_flood_ends_in_timeouts.md): Through many gateways, a flood ends in timeouts and not in early refusals | partly fixed | K16, K37 |
 | [k20_k23_k27_shared_cores](k20_k23_k27_shared_cores.md): On shared cores, growth and the soak fail requests, and load causes elections | open | K20, K23, K27 |
-| [k21_past_memory](k21_past_memory.md): A node can pass `--memory` | partly fixed | K21 |
 | [k24_k26_first_wave](k24_k26_first_wave.md): A flood can hold up a bystander, above all as it begins | partly fixed | K24, K26 |
 | [k31_k32_full_size](k31_k32_full_size.md): At full size, long dashboards and steady ingest can be refused | open | K31, K32 |
-| [known_k29_budget_not_kept](known_k29_budget_not_kept.md): Long sums are not counted, and some refusals come after reading | partly fixed |  |
-| [late_points_pull_whole_slices](late_points_pull_whole_slices.md): Late rows made a dashboard copy whole slices, or got it refused | partly fixed | dashboard_of_400_slices_refused, dashboard_refused_in_backfill |
+| [known_k29_budget_not_kept](known_k29_budget_not_kept.md): Some refusals come after reading | partly fixed |  |
 | [lone_expiry_late_after_outage](lone_expiry_late_after_outage.md): After a long outage, a lone node expires points late | partly fixed | lone_clock_dip_stalls_retention |
 | [lossy_leader_fails_writes](lossy_leader_fails_writes.md): Writes through other nodes fail while a leader's link loses some of its packets | open |  |
-| [many_patterns_get_unavailable](many_patterns_get_unavailable.md): A healthy cluster called many patterns unavailable | partly fixed |  |
 | [old_delete_drops_posts_in_upgrade](old_delete_drops_posts_in_upgrade.md): Before version 6, an old delete dropped the posts that came during a restart | partly fixed |  |
 | [quota_blocks_prune](quota_blocks_prune.md): A MinIO bucket that is over its quota cannot be pruned | open |  |
 | [ramped_setpoint_passes_for_dead](ramped_setpoint_passes_for_dead.md): The page takes a ramped setpoint for a dead sensor | open |  |
-| [token_after_seal_moves_raw_points](token_after_seal_moves_raw_points.md): A token from before a seal moved all the sealed points | partly fixed | token_after_seal_short_runs_move |
 | [whole_series_uneven_domains](whole_series_uneven_domains.md): One node can store a whole series | open | K30 |
 
 ## Beyond any system
@@ -199,6 +195,7 @@ K1 to K39 number the faults that the project's own records showed in release 0.4
 | [interval_in_minutes_taken_for_minimum](interval_in_minutes_taken_for_minimum.md): Import took "15 min" for a minimum, and gave values another column's times | fixed | new (also in 0.4.0) |
 | [k14_removed_node_not_revoked](k14_removed_node_not_revoked.md): A removed or stolen node's secret cannot be revoked | fixed | K14 |
 | [k19_endless_loop_never_exits](k19_endless_loop_never_exits.md): A node in an endless loop never exited | fixed | K19 |
+| [k21_past_memory](k21_past_memory.md): A node can pass `--memory` | fixed | K21 |
 | [k22_parquet_memory](k22_parquet_memory.md): A damaged Parquet file could exhaust import's memory | fixed | K22 |
 | [k28_export_beside_lookups](k28_export_beside_lookups.md): Large exports were broken off beside a flood of look-ups | fixed | K28 |
 | [k29c_page_over_budget](k29c_page_over_budget.md): The page refused 200 series over a long range | fixed | K29c |
@@ -228,6 +225,7 @@ K1 to K39 number the faults that the project's own records showed in release 0.4
 | [large_packets_lost](large_packets_lost.md): A leader whose link lost large packets kept its leads | fixed |  |
 | [last_copy_waits_for_dead_node](last_copy_waits_for_dead_node.md): A slice with one copy waited 15 minutes for a dead node | fixed |  |
 | [late_flood_is_not_joined](late_flood_is_not_joined.md): A flood of late writes on slow syncs ends in timeouts | fixed | new |
+| [late_points_pull_whole_slices](late_points_pull_whole_slices.md): Late rows made a dashboard copy whole slices, or got it refused | fixed | dashboard_of_400_slices_refused, dashboard_refused_in_backfill |
 | [late_points_widen_rows](late_points_widen_rows.md): Late points at times of their own could take the index past its limit | fixed |  |
 | [late_write_undoes_erasure_after_move](late_write_undoes_erasure_after_move.md): A given-up write undid an erasure once its device had moved | fixed |  |
 | [layout_of_a_lost_seal](layout_of_a_lost_seal.md): A query across a reign could count points twice, or miss them | fixed |  |
@@ -251,6 +249,7 @@ K1 to K39 number the faults that the project's own records showed in release 0.4
 | [lost_manifests_hold_up_ready](lost_manifests_hold_up_ready.md): Nodes stayed unready long after their lost manifests had been written again | fixed |  |
 | [lost_slice_holds_up_nodes](lost_slice_holds_up_nodes.md): A lost slice kept its other holders unready, and from being removed | fixed | new |
 | [lttb_keeps_walk_from_wrong_rival](lttb_keeps_walk_from_wrong_rival.md): A fix to the budget made LTTB pick a wrong point | fixed | lttb_keeps_walk_from_wrong_rival (a regression of a try at K29, never released) |
+| [many_patterns_get_unavailable](many_patterns_get_unavailable.md): A healthy cluster called many patterns unavailable | fixed |  |
 | [mapping_drops_text_silently](mapping_drops_text_silently.md): Words in a column of values were dropped | fixed |  |
 | [member_that_cannot_be_called](member_that_cannot_be_called.md): A member that could no longer be called was never given up | fixed |  |
 | [merged_blocks_outgrow_index](merged_blocks_outgrow_index.md): Merges took the index to three times its limit, with fields in small blocks | fixed |  |
@@ -447,6 +446,7 @@ K1 to K39 number the faults that the project's own records showed in release 0.4
 | [tls_body_counted_as_header](tls_body_counted_as_header.md): Small TLS writes on slow links were disconnected | fixed | new (caused by the limit on unfinished headers) |
 | [tls_close_hides_arrival](tls_close_hides_arrival.md): A TLS close or a second request after a delete let an overdue write undo it | fixed |  |
 | [tls_cut_answer_ends_cleanly](tls_cut_answer_ends_cleanly.md): Behind a proxy that speaks HTTP/1.0 over TLS, a cut answer ends as a clean 200 | fixed |  |
+| [token_after_seal_moves_raw_points](token_after_seal_moves_raw_points.md): A token from before a seal moved all the sealed points | fixed | token_after_seal_short_runs_move |
 | [token_after_seal_times_out](token_after_seal_times_out.md): Last values of many short series timed out at a token from before a seal | fixed | new (caused by the fix of token_after_seal_moves_raw_points) |
 | [token_loses_points_after_device_returns](token_loses_points_after_device_returns.md): A token lost points when their device came back to a group | fixed |  |
 | [token_sent_to_former_gateway](token_sent_to_former_gateway.md): The Go client gave its token to an address's new owner | fixed |  |
