@@ -303,7 +303,7 @@ choose() {
     ;;
   still-queue)
     tests=(./internal/admission -run NotShrunk)
-    set -- admission/limiter/debt.go 'c.debt > p.repayable' 'c.debt > 0*p.repayable'
+    set -- admission/limiter/debt.go 'p.behind() > p.repayable' 'p.behind() > 0*p.repayable'
     ;;
   shared-failure)
     tests=(./internal/storage/holder -run ShareOneFailure)

@@ -181,3 +181,28 @@ func TestALimitThatGrewLongAgoDelaysNoRefusal(t *testing.T) {
 		}
 	})
 }
+
+// A flood's first wave never waited, but its ends repay the debt of those behind it.
+func TestALongQueueIsRefusedThoughItsDebtIsRepaid(t *testing.T) {
+	simulate(t, func(p *sim.Process) {
+		l, queue, refused := limiter.New(p, time.Minute, memory.Share{}), time.Duration(0), 0
+		l.Queue = func(admission.Class) time.Duration { return queue }
+		for _, wave := range []int{40, 70} {
+			for range wave {
+				p.Go(func() {
+					permit, err := enter(p, l, "a", admission.Cost{Cores: 100 * time.Millisecond})
+					if err != nil {
+						refused++
+					}
+					p.Sleep(200 * time.Millisecond)
+					permit.Release()
+				})
+			}
+			p.Sleep(100 * time.Millisecond)
+			queue = time.Minute
+		}
+		if p.Sleep(time.Second); refused == 0 {
+			t.Error("none was refused within a second")
+		}
+	})
+}

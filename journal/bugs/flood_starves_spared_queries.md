@@ -10,6 +10,8 @@ Found by `TestFloods/disks,_pause_true`, when another change gave its seed a new
 
 **Fix.** Only modest clients pass a spared request. Refusing newcomers once one had waited for half its timeout did not mend it, nor did starting it then.
 
-**Tests.** That test now fails on 1 of seeds 1 to 130, which is 107, and a few others still have an answer after 3 to 5 s. What is left is untraced, and stays open under [k16_k37_flood_ends_in_timeouts](k16_k37_flood_ends_in_timeouts.md).
+Seed 107 had a second cause. The flood's first wave had never waited, but its ends repaid the debt too. One gateway owed for 24 queries while 54 waited, and spared some 60 that it then ran two at a time. A request is now judged by the work that waits, if that is more than the debt.
+
+**Tests.** That test, and `TestALongQueueIsRefusedThoughItsDebtIsRepaid`.
 
 **Cost.** A cheap query may wait behind a dearer one of its class that has waited for a sixth of its timeout.

@@ -50,4 +50,12 @@ The run on separate machines was not repeated, and [1,000 processes](../large-cl
 
 **Cost.** Over slow links, a burst's first queries wait while their class's limit doubles.
 
-**Also on a few nodes.** `TestFloods/disks,_pause_true` fails on seed 107, alone of seeds 1 to 130, since [one cause](flood_starves_spared_queries.md) was removed. That case is untraced, and has no test of its own.
+**Two more attempts,** on seeds 1 to 30 of the first flood. In the four seeds that we traced, most late failures had started in the flood's first 1.2 s, before any reply told what messages now cost.
+
+| Rule | Answered | Late | Seeds with any |
+|---|---|---|---|
+| None | 5,738 | 40 | 11 |
+| The nodes' queues also hold back the smallest class while it is overloaded: **lost** | 5,695 | 40 | 10 |
+| For 2 s after a refusal, a gateway whose messages take over 0.8 s a query runs one query at a time: **lost** | 5,541 | 17 | 4 |
+
+The last cannot tell slow messages from distance, so on a distant cluster its own refusals would keep it in force. Neither touches the first wave.

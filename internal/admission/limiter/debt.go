@@ -61,5 +61,19 @@ func (p *Permit) strained(now time.Duration) bool {
 // isExcess reports whether the debt of a request's class would take over a third of its timeout to repay.
 func (p *Permit) isExcess(now time.Duration) bool {
 	c := p.class()
-	return c.overloaded(now) || !c.isOpening(p) && c.debt > p.repayable(p.req.Timeout/tuning.DebtShare, now)
+	return c.overloaded(now) || !c.isOpening(p) && p.behind() > p.repayable(p.req.Timeout/tuning.DebtShare, now)
+}
+
+// behind returns the debt by which a request is judged. That is at least the work that waits, since requests which never
+// waited repay it too. What a fault has held up neither counts, nor is judged so.
+func (p *Permit) behind() time.Duration {
+	c, waiting := p.class(), time.Duration(0)
+	for _, f := range c.lines {
+		for _, other := range f.waiters {
+			if !p.hindered && !other.hindered {
+				waiting += other.unit()
+			}
+		}
+	}
+	return max(c.debt, waiting)
 }
