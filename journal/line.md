@@ -63,6 +63,10 @@ But the dashboards' own backlog made every write take longer than a standing lan
 A lane's limit now never falls below what its usual rate needs, or three times that rate while it has a backlog, for writes of up to 0.74 s. With 0.6 s, one seed of eight still refused a few. The usual rate no longer fades while posts wait, but follows what is sent, downwards only.
 With messages 45 ms late after the pause, the simulated fleet had not caught up after 24 s, and now has after 9.8 s. Without the floor of the usual rate, 12% of a steady load was still refused 10 s after a flood.
 
+## A flood's line is short
+
+1.5 s of work at the last rate was 4 s when a seal cut that rate. A flooded lane now refuses its oldest posts and not its newest, so that the wait depends on no rate. [K24](bugs/k24_k26_first_wave.md) has the steps.
+
 ## Left to do
 
 - A cluster that stores under about 100,000 points a second for each gateway, and is only a little overloaded, times out for some ten seconds before the line stops trusting a light load.

@@ -8,8 +8,10 @@ State: fixed
 
 **Cause.** In those seeds one gateway had stored no write in the 3 s before the flood. It scaled up its new meter of the usual rate, took the flood for a light load over slow links, and let in 650,000 points. Those were 4 s of the cluster's work.
 
-**Fix.** Once a slow write has shown the distance, that guess covers only the distance (`lane.lightLimit`). A rate that has really been measured keeps its whole allowance.
+**Fix.** That guess lets posts go no faster than a light load comes, which is 75,000 points a second for each core (`lane.lightLimit`). A rate that has really been measured keeps its whole allowance.
+
+**What failed.** Letting the guess cover only the time of the quickest write passed 100 seeds, and failed 2 of the next 200. The first write had itself stood in the flood for 2 s.
 
 **Tests.** `TestAGatewaysFirstFloodIsNoLightLoad`. The first test passes on seeds 1 to 200.
 
-**Cost.** If links that were slow already get much slower in a gateway's first ten seconds, it lets in less until its meter has filled.
+**Cost.** A greater load that begins where writes take over 1.5 s is refused in part until the gateway has measured it, as it was at a gateway that had been in use.

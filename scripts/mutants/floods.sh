@@ -11,9 +11,12 @@ mutant line-slow-rate gateway/write/lane.go 'l.quickest > time.Second {' 'false 
 mutant flood-waits-long gateway/write/lane.go 'flooded && waited' 'false && flooded && waited' ./internal/gateway/write -run WhenTheRateFalls
 mutant burst-is-flood gateway/write/lane.go 'l.offered.within(time.Second, now) > l.present.within(time.Second, now)' 'true' ./internal/gateway/write -run OverTheBound
 mutant no-modest-address gateway/write/lane.go 'l.holdsFloodOf(len(l.names))' 'false' ./internal/gateway/write -run AnotherAddressPasses
-mutant first-flood-is-light gateway/write/lane.go 'l.quickest > usualDelay/2' 'false' ./internal/gateway/write -run NoLightLoad
+mutant first-flood-is-light gateway/write/lane.go 'most*float64(late)/float64(timeout)' 'most' ./internal/gateway/write -run NoLightLoad
 mutant flood-spans-rows gateway/write/travel.go 'p.Points >= amplePoints ||' '' ./internal/gateway/write -run NotJoinedInASlow
 mutant convoy-impatient gateway/write/trip.go 'min(rt.Now()-left, slow)' 'min(rt.Now()-left, 0)' ./internal/sim/overload -run WhoeverLeads
+mutant all-of-flood gateway/write/lane.go ' && l.isOfFlood(p, now)' '' ./internal/gateway/write -run FloodsOwnPosts
+mutant queue-owes-nothing admission/limiter/debt.go 'max(c.debt, waiting)' 'c.debt' ./internal/admission -run ThoughItsDebt
+mutant never-swamped gateway/write/lane.go 'return l.isFlooded(now) &&' 'return false &&' ./internal/gateway/write -run KeepsLittle
 # A flood whose cost is its messages.
 mutant flood-old-growth admission/limiter/limit.go 'c.grewAt > p.req.Began-p.req.Cost.Transit' 'c.grewAt > longAgo' ./internal/admission -run GrewLongAgo
 mutant flood-timeouts-repay admission/limiter/permit.go 'p.running() && !p.expired(now)' 'p.running()' ./internal/sim/overload -run NothingIsAnswered

@@ -74,18 +74,65 @@ func TestAnotherAddressPassesAFloodUnderManyNames(t *testing.T) {
 	}
 }
 
-// The first write has shown that the cluster is 1.2 s away, and all the others stand in a queue.
 func TestAGatewaysFirstFloodIsNoLightLoad(t *testing.T) {
-	l, first := newLane(2*openingPoints), &Post{Points: 1000}
-	l.add(first, 0)
-	for now := 5 * time.Millisecond; now < 2500*time.Millisecond; now += 5 * time.Millisecond {
-		if l.add(&Post{Points: 900}, now); now == 1200*time.Millisecond {
-			l.finish(first, true, now)
+	for points, floods := range map[int]bool{400: false, 900: true} {
+		l := newLane(2 * openingPoints)
+		for now := time.Duration(0); now < 3500*time.Millisecond; now += 5 * time.Millisecond {
+			l.add(&Post{Points: points}, now)
+			for l.sweep(now, func(*Post, error) {}); l.next(now) != nil; {
+			}
 		}
-		for l.sweep(now, func(*Post, error) {}); l.next(now) != nil; {
+		if l.awayWork > 350_000 || len(l.waiting) > 0 != floods {
+			t.Errorf("of posts of %d points, %d wait, and %d points are in the cluster", points, len(l.waiting), l.awayWork)
 		}
 	}
-	if l.awayWork > 400_000 {
-		t.Errorf("%d points are in the cluster", l.awayWork)
+}
+
+// The other client's post is the last that waits once the flood's have been refused.
+func TestOnlyAFloodsOwnPostsAreRefusedForAShortWait(t *testing.T) {
+	l, now := newLane(2*openingPoints), time.Second
+	l.refusedAt, l.storedAt, l.modestWork = now, now, l.opening
+	for range 30 {
+		l.add(&Post{Sender: Sender{Client: "flood"}, Points: 12_000}, now)
+	}
+	l.add(&Post{Sender: Sender{Client: "other"}, Points: 30_000}, now)
+	refused := map[string]int{}
+	for range 5 {
+		now += floodWait
+		l.sweep(now, func(p *Post, _ error) { refused[p.Client]++ })
+	}
+	if refused["flood"] == 0 || refused["other"] > 0 {
+		t.Errorf("these were refused: %v", refused)
+	}
+}
+
+func TestAGreatFloodKeepsLittleInTheCluster(t *testing.T) {
+	runLine(t, 2, 10*time.Millisecond, func(r *lineRun) {
+		var queue time.Duration
+		for _, at := range []time.Duration{3 * time.Second, 9 * time.Second} {
+			time.AfterFunc(at, func() {
+				r.mu.Lock()
+				defer r.mu.Unlock()
+				queue, r.longestQueue = r.longestQueue, 0
+			})
+		}
+		if r.offer(3000, r.each/3); queue > 200*time.Millisecond || r.stored < 1000 {
+			t.Errorf("the cluster had a queue of %v, and %d were stored", queue, r.stored)
+		}
+	})
+}
+
+func TestAddressesTakeTurnsUnderAnyNames(t *testing.T) {
+	l := newLane(2 * openingPoints)
+	for i := range 50 {
+		l.add(&Post{Sender: Sender{Client: fmt.Sprint("10.0.0.1/", i)}, Points: 5000}, 0)
+	}
+	for range 4 {
+		l.add(&Post{Sender: Sender{Client: "10.0.0.2"}, Points: 5000}, 0)
+	}
+	for i, p := range l.waiting {
+		if p.Client == "10.0.0.2" && i > 8 {
+			t.Errorf("a post of the other address has %d before it", i)
+		}
 	}
 }

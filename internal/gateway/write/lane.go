@@ -25,6 +25,8 @@ const (
 	longestWait, lateVerdict = 1500 * time.Millisecond, 900 * time.Millisecond
 	// A flood's posts go within floodWait or not at all. No refusal could be sent sooner.
 	floodWait = CloseGrace
+	// A flood of swampShare times the usual rate keeps only half of promptTime in the cluster.
+	swampShare = 3
 	// While the waiting clients, or addresses, have floodPosts each, one that has none is modest, and passes the limit.
 	floodPosts = 4
 	// fewPosts may wait whatever their size.
@@ -155,6 +157,9 @@ func (l *lane) limit(own, now time.Duration) int64 {
 	// Queries and other gateways make writes slow too, so holding back may shorten no queue. Whatever else, a lane goes on at its
 	// usual rate, or at that which ends its backlog.
 	kept := min(age, keptDelay)
+	if l.isSwamped(now) {
+		kept = min(kept, promptTime+l.quickest)
+	}
 	usual := usualPace * float64(l.usual.within(kept, now))
 	behind := float64(catchUpShare*min(l.backlog, l.owed)) * float64(kept) / float64(timeout)
 	return max(int64(max(usual, behind)), l.promptLimit(own, age, now))
@@ -167,6 +172,8 @@ func (l *lane) promptLimit(own, age, now time.Duration) int64 {
 		target := min(promptTime+l.quickest+min(l.quickest, longestGap), timeout*7/8) + own
 		if l.meetsNoQueue() {
 			target *= 2
+		} else if l.isSwamped(now) {
+			target -= promptTime / 2
 		}
 		return int64(float64(l.present.within(target, now)) * min(1, 4*float64(target)/float64(age)))
 	}
@@ -179,15 +186,13 @@ func (l *lane) promptLimit(own, age, now time.Duration) int64 {
 
 // lightLimit is what a light load needs while writes take some time.
 //
-// A meter that has just begun shows only a part of its rate. The rest is a guess, which a flood fits as well. So once slow
-// writes have shown the distance, the guess covers only that, and no queue on top of it.
+// A meter that has just begun shows only a part of its rate. The rest is a guess, which a flood fits as well, so that lets
+// posts go no faster than a light load comes.
 func (l *lane) lightLimit(age, now time.Duration) int64 {
-	allowed := 4 * (age - usualDelay/2)
-	guessed, seen := allowed, -math.Expm1(-float64(max(now-l.usualFrom, age))/float64(usualSpan))
-	if l.quickest > usualDelay/2 {
-		guessed = min(allowed, time.Duration(usualPace*float64(l.quickest)))
-	}
-	return min(lightLoad*l.opening, max(l.usual.within(allowed, now), int64(float64(l.usual.within(guessed, now))/seen)))
+	late, most := age-usualDelay/2, float64(lightLoad*l.opening)
+	measured, seen := float64(l.usual.within(4*late, now)), -math.Expm1(-float64(max(now-l.usualFrom, age))/float64(usualSpan))
+	guessed := min(measured/seen, most*float64(late)/float64(timeout))
+	return int64(min(most, max(measured, guessed)))
 }
 
 func (l *lane) hasRoom(p *Post, now time.Duration) bool {
@@ -381,11 +386,18 @@ func (l *lane) isFlooded(now time.Duration) bool {
 		l.offered.within(time.Second, now) > l.present.within(time.Second, now)
 }
 
-// isOfFlood reports whether a post's client has at least half of an even share of what waits. One that is parsed already is
-// left to the bound, by which Line.Check refuses its like unparsed.
-func (l *lane) isOfFlood(p *Post) bool {
-	shares := int64(len(l.names)) * l.names[admission.Address(p.Client)]
-	return p.Builder == nil && 2*int64(l.clients[p.Client].posts)*p.work() >= l.waitingWork/shares
+// isSwamped reports whether a flood is far more than the usual load. It then fills any room at once, and all that it has in the
+// cluster stands before other clients whenever the rate falls.
+func (l *lane) isSwamped(now time.Duration) bool {
+	return l.isFlooded(now) && l.offered.within(time.Second, now) > swampShare*l.usual.within(time.Second, now)
+}
+
+// isOfFlood reports whether a post's address has over floodPosts waiting, and its client at least half of an even share of the
+// work that comes. A post that is parsed already is left to the bound, by which Line.Check refuses its like unparsed.
+func (l *lane) isOfFlood(p *Post, now time.Duration) bool {
+	posts := int64(l.clients[p.Client].posts) * l.names[admission.Address(p.Client)]
+	share := max(l.waitingWork, l.offered.within(floodWait, now)) / int64(len(l.names))
+	return p.Builder == nil && posts > floodPosts && 2*posts*p.work() >= share
 }
 
 // sweep takes out the posts that must not wait any longer, and calls turnAway with each.
@@ -404,7 +416,7 @@ func (l *lane) sweep(now time.Duration, turnAway func(*Post, error)) {
 			err = ErrOverloaded
 		case waited > timeFor(p.Points) && l.storesNothing(now) || waited > 2*timeFor(p.Points):
 			err = errStalled
-		case waited < lateVerdict && (before > bound && posts >= fewPosts || flooded && waited >= floodWait && l.isOfFlood(p)):
+		case waited < lateVerdict && (before > bound && posts >= fewPosts || flooded && waited >= floodWait && l.isOfFlood(p, now)):
 			err, l.refusedAt = ErrOverloaded, now
 		default:
 			before, posts = before+p.work(), posts+1
