@@ -84,7 +84,10 @@ From "two modes" on, but for the last row, each device has a tag that changes.
 | Slow while idle | 5 | 953 | 0 | 1000 | 0 |
 | Erased spans and late points (of 100,000) | 4 | 7 | 0 | 2053 | 0 |
 
+With [longer ranges](bugs/separate_devices_get_no_total.md), the last row has 43 refusals. [Even rotation](bugs/rotating_tag_counts_twice.md) was wrong on no day of 1,000, but on 5 if the device also had outages. Looking for it has 4 days of "uneven steps" refused.
+So with `-fleet-days 1000` the test fails three rows: those two, and "a day, a fifth lost".
+
 ## What no rule can tell
 
-- A tag that rotates gives each series a steady pace, just as a farm has. So may a tag that changes for single points, or a few uneven points by chance.
+- A tag that rotates at uneven steps gives each series a steady pace, just as a farm has. So may a few uneven points by chance.
 - A device that sends events under one tag beside a steady series under another is in two series at once.

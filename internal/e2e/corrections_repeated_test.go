@@ -52,6 +52,7 @@ func TestAReplacementThatTheClientRepeatsErasesNoLaterWrite(t *testing.T) {
 				write(2)
 				stored.put(key, at(2), "7")
 			}
+			must(s.client.Delete(t.Context(), client.Deletion{Selectors: []string{name}, Start: "2000-01-01", End: "2000-01-02"}))
 			if err := s.client.Seal(t.Context()); err != nil {
 				t.Error(err)
 			}

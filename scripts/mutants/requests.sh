@@ -25,5 +25,5 @@ mutant continued-line api/lineproto/parser.go 'if p.continued {' 'if false {' ./
 mutant export-after gateway/export.go 'from != nil {' 'from != nil && false {' ./internal/gateway -run GoesOnAfter
 mutant export-renew ../client/export.go '< forgottenAfter }' '< 0 }' ./client -run RenewsItsSnapshot
 mutant export-hold gateway/export.go 'return gw.cfg.Home.Hold(ctx, q.cut)' 'return nil' ./internal/sim/promises -run RenewedSnapshot
-mutant repeat-waived storage/home/replace.go 'req.Repeat && now' 'false && now' ./internal/e2e -run ThatTheClientRepeats
-mutant repeat-not-waived storage/home/replace.go ' && now.LastDelete < req.Seen' '' ./internal/e2e -run ThatTheClientRepeats
+mutant repeat-waived storage/home/replace.go 'req.Repeat && untried' 'false && untried' ./internal/e2e -run ThatTheClientRepeats
+mutant repeat-not-waived storage/home/replace.go 'req.Repeat && untried' 'req.Repeat || untried' ./internal/e2e -run ThatTheClientRepeats

@@ -10,7 +10,7 @@ import (
 // together keep one beat, and use each stroke once.
 
 const (
-	beatSlack   = 1.0 / 32 // the share of a stroke by which a point may miss it
+	beatSlack   = 1.0 / 32 // the share by which a step may miss a number of strokes
 	nearStrokes = 8        // over more, a clock may have drifted
 )
 
@@ -72,7 +72,7 @@ func keepsBeat(spells [][]int64, stroke float64) (kept bool) {
 	for _, times := range spells {
 		for i := 1; i < len(times); i++ {
 			if n := float64(uint64(times[i]-times[i-1])) / stroke; n <= nearStrokes {
-				if kept = math.Abs(n-max(1, math.Round(n))) <= beatSlack; !kept {
+				if kept = math.Abs(n/max(1, math.Round(n))-1) <= beatSlack; !kept {
 					return false
 				}
 			}

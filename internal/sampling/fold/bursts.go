@@ -146,7 +146,8 @@ func (f family) moment() uint64 {
 	return min(shortest>>10, 1e6)
 }
 
-// aligned is burstsAndTimes in order, with the times of one moment made equal.
+// aligned is burstsAndTimes in order, where a burst that follows another within a moment begins with it. Its series
+// must have begun and ended so the last time, as one whose turn begins just after another's last point does not.
 func (f family) aligned() (bursts []burst, times []int64) {
 	bursts, times = f.burstsAndTimes()
 	order := func(a, b burst) int {
@@ -154,16 +155,13 @@ func (f family) aligned() (bursts []burst, times []int64) {
 	}
 	slices.SortFunc(bursts, order)
 	slices.Sort(times)
-	moment := f.moment()
+	moment, follows := f.moment(), map[*suspect]bool{}
 	for i := 1; i < len(bursts); i++ {
-		if b, late := &bursts[i], bursts[i].first-bursts[i-1].first; uint64(late) <= moment {
+		b, late := &bursts[i], bursts[i].first-bursts[i-1].first
+		if uint64(late) <= moment && follows[b.of] {
 			b.first, b.last = b.first-late, b.last-late
 		}
-	}
-	for i := 1; i < len(times); i++ {
-		if uint64(times[i]-times[i-1]) <= moment {
-			times[i] = times[i-1]
-		}
+		follows[b.of] = uint64(late) <= moment && uint64(max(b.last, bursts[i-1].last)-min(b.last, bursts[i-1].last)) <= moment
 	}
 	slices.SortFunc(bursts, order)
 	return bursts, times

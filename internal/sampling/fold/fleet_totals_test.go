@@ -132,6 +132,7 @@ func TestTheIntegralOfAFleetIsRightOrRefused(t *testing.T) {
 		{"a tag that rotates", rotating(2, 0), map[int]int{1: anyShare, 20: anyShare}},
 		{"three values in rotation", rotating(3, 0), map[int]int{1: anyShare}},
 		{"rotation and outages", rotating(2, 0.01), map[int]int{1: anyShare, 20: anyShare}},
+		{"closing points", closing, map[int]int{1: anyShare, 20: anyShare}},
 		{"two gateways", relayed(2, 10, 0.05), map[int]int{1: anyShare, 20: anyShare}},
 		{"three gateways", relayed(3, 1, 0.3), map[int]int{1: anyShare}},
 		{"three punctual gateways", relayed(3, 1, 0.05), map[int]int{1: anyShare, 20: anyShare}},

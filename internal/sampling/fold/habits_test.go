@@ -67,6 +67,15 @@ func rotating(modes int, failing float64) habit {
 	}
 }
 
+// closing reports as each turn begins, and a moment before the next.
+func closing(rng *rand.Rand, _ int, report func(int, float64)) {
+	for mode, at := 0, 0.0; at < 1440; mode = 1 - mode {
+		report(mode, at)
+		at += math.Pow(100, rng.Float64()) / 2
+		report(mode, at-1e-9/6)
+	}
+}
+
 // polled is read by a collector that wakes at random, and looks at its clock for each device.
 func polled(rng *rand.Rand, device int, report func(int, float64)) {
 	atRandom(1000)(rand.New(rand.NewPCG(1, 11)), device, func(_ int, at float64) {

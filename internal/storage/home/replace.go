@@ -81,8 +81,8 @@ func (r *replica) logReplace(ctx context.Context, req *ReplaceRequest) (*Replace
 		}
 		entry.ID, entry.Once = cmp.Or(req.Once, req.Header.ID), req.Once != state.WriteID{}
 		entry.Spans, entry.Seen = req.Spans, req.Seen
-		if now := r.state.Stats(); req.Repeat && now.LastDelete < req.Seen {
-			entry.Seen = now.Applied + 1
+		if applied, untried := r.state.Unreplaced(req.Seen); req.Repeat && untried {
+			entry.Seen = applied + 1
 		}
 		result, err := r.logFiles(ctx, entry)
 		if errors.Is(err, holder.ErrNoCopyLeft) {

@@ -56,7 +56,7 @@ type ReplaceRequest struct {
 	Moves bool
 	// Once, if not zero, names the receipt, and is the same in each of a client's tries. It needs cluster.Release61.
 	Once state.WriteID
-	// Repeat waives Seen in a group that has erased nothing since, and so has had no earlier try.
+	// Repeat waives Seen in a group that has replaced nothing since, and so has had no earlier try.
 	Repeat bool
 }
 

@@ -143,19 +143,10 @@ func (s *Service) Standing(ctx context.Context) (shared bool, _ error) {
 		return false, nil
 	}
 	at, _ := o.Store(o.To)
-	var (
-		tt   *title
-		err  error
-		read = make(chan struct{})
-	)
-	s.Runtime.Go(func() { // a directory on a server that hangs heeds no context
-		defer close(read)
-		tt, err = s.titleOf(ctx, at.ID)
-	})
-	if s.Runtime.Wait(ctx, read, sched.Forever) != nil {
-		return false, fmt.Errorf("the offload store %s has not answered in time", at.URL)
-	}
+	tt, err := s.titleOf(ctx, at.ID)
 	switch {
+	case err != nil && ctx.Err() != nil:
+		return false, fmt.Errorf("the offload store %s has not answered in time", at.URL)
 	case cluster.Is(err, cluster.BadRequest):
 		return false, err
 	case err != nil:

@@ -56,6 +56,7 @@ func (e *Replace) apply(s *State, _ []byte) *Result {
 	}) {
 		return &Result{Clash: true}
 	}
+	s.lastReplace = s.Applied
 	s.eraseSpans(e.Spans)
 	s.receipts.add(&Receipt{ID: e.ID, Index: s.Applied})
 	s.typeFiles(e.Files, e.Integers, false)
@@ -98,6 +99,14 @@ func (s *State) HasReceipt(id WriteID) bool {
 	s.mu.RLock()
 	defer s.mu.RUnlock()
 	return s.receipts.byID[id] != nil
+}
+
+// Unreplaced reports whether no Replace has taken effect from an index up to the one that it returns. It may wrongly say no,
+// so replicas can differ.
+func (s *State) Unreplaced(from uint64) (applied uint64, surely bool) {
+	s.mu.RLock()
+	defer s.mu.RUnlock()
+	return s.Applied, s.lastReplace < from
 }
 
 // KeepsStaged reports whether the entry's files can still be added.

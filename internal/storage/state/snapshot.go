@@ -162,6 +162,7 @@ func (s *State) decode(data []byte) error {
 		}
 		s.addFile(f.Built.Ref, f.Built.Window, f.Runs, f.Lifetime)
 	}
+	s.lastReplace = s.LastDelete // a snapshot does not tell the two apart
 	for _, r := range header.Receipts {
 		s.receipts.add(r)
 	}

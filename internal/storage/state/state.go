@@ -35,6 +35,7 @@ type State struct {
 	lasting      []LastingJob // those of them that outlast their term
 	pins         []uint64     // ascending, and below the floor
 	receipts     receipts
+	lastReplace  uint64 // see Unreplaced
 	rules        rules
 	latestCutoff int64     // of any series, once there has been a rule
 	eras         []era     // oldest first

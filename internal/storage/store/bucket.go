@@ -140,17 +140,11 @@ func (b *bucket) put(ctx context.Context, key string, size int64, body Body, opt
 	if err != nil {
 		return err
 	}
-	contents, err := body()
-	if err != nil {
-		return err
-	}
-	defer contents.Close()
-	lent := make(loan, 1)
-	lent <- contents
-	defer lent.end()
 	opts.DisableContentSha256 = true
-	_, err = b.client.PutObject(ctx, b.name, path.Join(b.prefix, key), lent, size, sum, "", opts)
-	return err
+	return lend(body, func(lent io.Reader) error {
+		_, err := b.client.PutObject(ctx, b.name, path.Join(b.prefix, key), lent, size, sum, "", opts)
+		return err
+	})
 }
 
 func contentMD5(body Body) (string, error) {
@@ -162,25 +156,6 @@ func contentMD5(body Body) (string, error) {
 	hash := md5.New() //nolint:gosec // as above
 	_, err = io.Copy(hash, contents)
 	return base64.StdEncoding.EncodeToString(hash.Sum(nil)), err
-}
-
-// loan is a body that its owner can take back. When a store answers early, net/http may go on reading after the call has
-// returned, and so fill a buffer that another transfer has by then.
-type loan chan io.Reader // has the body between reads, which may wait and so can hold no lock
-
-func (l loan) Read(p []byte) (int, error) {
-	body, lent := <-l
-	if !lent {
-		return 0, fs.ErrClosed
-	}
-	defer func() { l <- body }()
-	return body.Read(p)
-}
-
-// end waits for the read in progress.
-func (l loan) end() {
-	<-l
-	close(l)
 }
 
 func (b *bucket) Get(ctx context.Context, key string) (io.ReadCloser, error) {

@@ -124,7 +124,11 @@ func open(at backups.Location, fs vfs.FS, rt sched.Runtime, newTransport func(se
 	case u.Host != "" && u.Host != "localhost" || !path.IsAbs(u.Path):
 		return nil, cluster.Errorf(cluster.BadRequest, "a directory is written file:///DIR, with three slashes")
 	}
-	return &directory{fs: fs, rt: rt, root: path.Clean(u.Path)}, nil
+	d := &directory{fs: fs, rt: rt, root: path.Clean(u.Path)}
+	if rt != sched.Real { // a simulation has no system calls
+		return d, nil
+	}
+	return detach(d), nil
 }
 
 func sortByKey(objects []Object) []Object {
