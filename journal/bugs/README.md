@@ -77,6 +77,7 @@ K1 to K39 number the faults that the project's own records showed in release 0.4
 | [client_repeats_replacement_over_write](client_repeats_replacement_over_write.md): A replacement that the client repeated erased an acknowledged write | fixed | first_try_of_replacement_erases_write, unsent_replacement_ends_in_conflict |
 | [client_splits_lines_its_own_way](client_splits_lines_its_own_way.md): The Go client cut malformed line protocol into lines otherwise than a node | fixed | import_tab_before_time_stored_in_1970, import_slow_on_strings_ending_in_equals |
 | [clones_end_all_originals](clones_end_all_originals.md): Clones that had not met each other ended every node of a working cluster | fixed |  |
+| [closing_points_count_twice](closing_points_count_twice.md): Turns that close just before the next begins counted twice | fixed |  |
 | [comments_pass_for_annotations](comments_pass_for_annotations.md): Two comments together filled a table's empty cells | fixed |  |
 | [condition_on_skipped_string](condition_on_skipped_string.md): A condition on a skipped string passed for true | fixed |  |
 | [copied_aggregates_cut](copied_aggregates_cut.md): `CopyAggregates` passed on an answer that was cut short | fixed | new |
@@ -166,6 +167,7 @@ K1 to K39 number the faults that the project's own records showed in release 0.4
 | [held_upgrade_doubles_integral](held_upgrade_doubles_integral.md): A merged integral counted time twice until the cluster's version rose | fixed |  |
 | [history_waits_at_full_index](history_waits_at_full_index.md): History got 503 for minutes when the index was nearly full | fixed |  |
 | [http2](http2.md): HTTP/2 tied requests to each other | fixed | h2_bulk_starves_connection, h2_export_cancels_itself, h2_client_keeps_dead_connections |
+| [hung_directory_blocks_promotion](hung_directory_blocks_promotion.md): A directory that hung blocked every promotion | fixed |  |
 | [hung_reads_hold_up_promotion](hung_reads_hold_up_promotion.md): Reads that hung held a promotion up for six minutes | fixed |  |
 | [hung_store_drops_live_posts](hung_store_drops_live_posts.md): Late posts on a hung store got live ones refused and dropped | fixed |  |
 | [hung_store_holds_up_live_writes](hung_store_holds_up_live_writes.md): Late writes on a hung store held up live ones | fixed |  |
