@@ -8,7 +8,7 @@ State: fixed
 
 **Cause.** Those times passed for the same, as a collector's do.
 
-**Fix.** They do so only for a series that follows another twice in a row. Days of about 50 such turns of like length can [still be wrong](events_under_a_tag_count_twice.md), as they were before: their steps pass for a pace. Asking for eight points on end mended only 2 of 10.
+**Fix.** They do so only for a series that follows another twice in a row, with single points. Two tries without that left half of the days wrong, as a short turn begins and ends with the other series' step across it.
 
 **Tests.** "Closing points" in `TestTheIntegralOfAFleetIsRightOrRefused` failed without the fix.
 

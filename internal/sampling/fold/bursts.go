@@ -147,7 +147,7 @@ func (f family) moment() uint64 {
 }
 
 // aligned is burstsAndTimes in order, where a burst that follows another within a moment begins with it. Its series
-// must have begun and ended so the last time, as one whose turn begins just after another's last point does not.
+// must have done so the last time too, with a single point, as one whose turn begins just after another's last point does not.
 func (f family) aligned() (bursts []burst, times []int64) {
 	bursts, times = f.burstsAndTimes()
 	order := func(a, b burst) int {
@@ -161,7 +161,7 @@ func (f family) aligned() (bursts []burst, times []int64) {
 		if uint64(late) <= moment && follows[b.of] {
 			b.first, b.last = b.first-late, b.last-late
 		}
-		follows[b.of] = uint64(late) <= moment && uint64(max(b.last, bursts[i-1].last)-min(b.last, bursts[i-1].last)) <= moment
+		follows[b.of] = uint64(late) <= moment && b.first == b.last
 	}
 	slices.SortFunc(bursts, order)
 	return bursts, times

@@ -71,7 +71,7 @@ func rotating(modes int, failing float64) habit {
 func closing(rng *rand.Rand, _ int, report func(int, float64)) {
 	for mode, at := 0, 0.0; at < 1440; mode = 1 - mode {
 		report(mode, at)
-		at += math.Pow(100, rng.Float64()) / 2
+		at += 1 + 59*rng.Float64()
 		report(mode, at-1e-9/6)
 	}
 }
