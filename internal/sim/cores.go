@@ -33,6 +33,14 @@ func (p *Process) Spend(d time.Duration) {
 	}
 }
 
+// CPUTime is for sched.CPUTime.
+func (p *Process) CPUTime() time.Duration {
+	if p.Cores == nil {
+		return 0
+	}
+	return p.Cores.Busy
+}
+
 // receive takes the time of a message. A ping too waits its turn, as it does on a starved machine.
 func (p *Process) receive() {
 	if p.Cores != nil {

@@ -9,7 +9,7 @@ State: fixed
 **Cause.** A leader's look-ups in slices (internal/storage/holder/probe.go) called the holders directly. Only calls to a leader took a detour (internal/replication/route/detour.go), and a leader that cannot reach holders does not hand over.
 
 **Fix.** A look-up whose holders are all silent is made again, both directly and through the members of the group that wrote the file (`Router.AnyPath`). A first try took a relayed answer for word from the holder, and still failed writes at 6 seeds of 20: hence `scatter.Reply.Relayed`.
-Merges, and fetches of whole files, still call holders directly. No test has them meet such a cut.
+Whole files still travel directly, so such a leader now also [gives way](half_cut_leader_fails_replacements.md).
 
 **Tests.** `TestNoLateWriteFailsWhileALeaderIsCutOffFromHolders` (internal/sim/overload) failed at 6 seeds of 6, and now passes 200. Only the tester's script sends a delete too.
 

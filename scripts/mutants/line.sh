@@ -25,5 +25,5 @@ mutant express-strays net/socket/direct.go 'strayBreaks = 4' 'strayBreaks = 0' .
 mutant express-expect net/socket/head.go ' || r.Header["Expect"] != nil' '' ./internal/net/socket -run AnswersAsNetHTTP
 mutant express-unguarded api/express.go 'caller, err := s.Guard.checkAgain(c.request, writer, &c.pass)' 'caller, err := access.Unlimited, error(nil)' ./internal/api -run ExpressAnswers
 mutant express-unread net/socket/express.go 'f.ended.Wait()' '' ./internal/net/socket -run ParkedSendersLeft
-mutant no-heavy-echo net/liveness/narrow.go 't.sound(node, heavyEcho)' '' ./internal/sim/overload -run AsALinkThins
+mutant no-heavy-echo net/liveness/narrow.go '256<<10' 'echoBytes' ./internal/sim/overload -run 'AsALinkThins|CarriesOnlyEchoes'
 mutant join-patience gateway/write/bundle.go ' && p.isJoined()' ' && false' ./internal/storage/home -run FailsNoOther

@@ -6,3 +6,7 @@ mutant never-blocked net/liveness/blocked.go 'return d.blocked == node' 'return 
 mutant full-link-blocked replication/route/probe.go 'max(a.start, r.belief(a.group).answeredAt)' 'a.start' ./internal/replication/route -run StillAnswers
 mutant token-wait-is-debt admission/limiter/outage.go 'held <= tuning.StuckAfter' 'true' ./internal/sim/overload -run BehindATokenCheck
 mutant no-lookup-detour storage/holder/probe.go 's.Detour != nil' 'false' ./internal/sim/overload -run CutOffFromHolders
+mutant lone-complaint net/liveness/unfit.go ' && c.from != from' '' ./internal/net/liveness -run TwoPeersComplain
+mutant busy-is-unfit net/liveness/unfit.go 'if c.busy(now, cpu, cores) {' 'if false {' ./internal/net/liveness -run TwoPeersComplain
+mutant half-cut-leads net/liveness/halfcut.go 'if is && !c.is.Load() {' 'if false {' ./internal/sim/overload -run GivesWayUntilThatIsMended
+mutant half-cut-leads-again net/liveness/pulses.go 'if m.HalfCut {' 'if false {' ./internal/sim/overload -run GivesWayUntilThatIsMended

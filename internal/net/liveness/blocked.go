@@ -8,7 +8,7 @@ import (
 	"github.com/shardline/shardline/internal/model/cluster"
 )
 
-// Deposing a leader for its link takes over 2 s, and a caller must know sooner that it waits in no queue. So it exchanges
+// Deposing a leader for its link can take over 2 s, and a caller must know sooner that it waits in no queue. So it exchanges
 // an echo with the leader itself. That echo is overdue after overdueAfter and overdueFactor times what a witness's takes.
 const (
 	overdueAfter  = 200 * time.Millisecond
@@ -42,8 +42,8 @@ func (t *Table) lookInto(node cluster.NodeID) {
 		t.Echoes(ctx, node, echoLimit)
 	})
 	for sched.Sleep(ctx, t.rt, overdueAfter) == nil {
-		asked := t.rt.Now()
-		if t.witnessed(ctx, node, echoBytes) && sched.Sleep(ctx, t.rt, (overdueFactor-1)*(t.rt.Now()-asked)) == nil {
+		took := t.timeCourse(ctx, t.witness(node), fullCourse[:1])
+		if took != never && sched.Sleep(ctx, t.rt, (overdueFactor-1)*took) == nil {
 			t.doubts.mu.Lock()
 			t.doubts.blocked = node
 			t.doubts.mu.Unlock()

@@ -36,7 +36,10 @@ func (ps *Pulses) echoPatience() time.Duration {
 	ps.mu.Lock()
 	defer ps.mu.Unlock()
 	if ps.spared {
-		return 4*echoPatience + ps.leniencyLocked()
+		return 10*echoPatience + ps.leniencyLocked()
+	}
+	if ps.large { // messages may fill the cores of some nodes before others'
+		return 3*echoPatience + ps.leniencyLocked()
 	}
 	return echoPatience + ps.leniencyLocked()
 }

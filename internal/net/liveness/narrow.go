@@ -3,6 +3,7 @@ package liveness
 import (
 	"context"
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"github.com/shardline/shardline/internal/base/locks"
@@ -10,28 +11,33 @@ import (
 	"github.com/shardline/shardline/internal/model/cluster"
 )
 
-// A link with a wrong MTU carries pulses and no write. So a leader whose calls are late has its peers exchange an echo with it
-// that fills the largest packet. A peer that gets none back, while its echo from another node comes promptly, takes the link
-// for narrow, and the leader for silent.
+// A node may send its pulses in time and yet be unable to lead: its link has a wrong MTU, is thin or loses packets, or it hardly
+// gets a core. So a leader whose calls are late has its peers send it a course of echoes, which is shaped like a write. A peer
+// whose course is late, while another node's is prompt, takes the link for narrow, and the leader for silent.
 const (
-	// An echo has echoPatience. Another node's must then come within witnessLimit, and the first has as long again.
+	// A course has echoPatience. Another node's echoes must then come within witnessLimit each, and the first has as long again.
 	echoPatience = 1250 * time.Millisecond
 	witnessLimit = 400 * time.Millisecond
-	// echoLimit is when an echo is sent anew. One that comes back at all, however late, clears its link.
+	// echoLimit is when an echo is sent anew.
 	echoLimit = 10 * time.Second
 	echoPause = 200 * time.Millisecond
 	// doubtPause separates doubts of one node, which under load are nearly all in vain.
 	doubtPause = time.Second
-	// A policer may let an echo pass where a write does not. So one of heavyEcho bytes follows it, once in each heavyPause.
-	heavyEcho, heavyPause = 64 << 10, 30 * time.Second
+	// Full courses rest for slowRest if other nodes are as slow, and for longRest in a large cluster or if their node is busy.
+	slowRest, longRest = 5 * time.Second, 30 * time.Second
 )
+
+// fullCourse has the round trips of a write, and more bytes than pass a policer or a lossy link by luck.
+var fullCourse = append(slices.Repeat([]int{echoBytes}, 7), 256<<10)
 
 // doubts is what a node is doing about links that may be narrow.
 type doubts struct {
-	mu        locks.Mutex[doubts]
-	next      map[cluster.NodeID]time.Duration // when each node may be doubted again
-	sounding  map[cluster.NodeID]bool
-	nextHeavy map[cluster.NodeID]time.Duration
+	mu       locks.Mutex[doubts]
+	next     map[cluster.NodeID]time.Duration // when each node may be doubted again
+	sounding map[cluster.NodeID]bool
+	nextFull map[cluster.NodeID]time.Duration
+
+	complaints complaints
 
 	blocked  cluster.NodeID // see Table.Blocked
 	nextLook time.Duration
@@ -55,7 +61,7 @@ func (ps *Pulses) Close() []cluster.NodeID {
 }
 
 // Sound tries the link to a node, unless that is under way.
-func (t *Table) Sound(node cluster.NodeID) {
+func (t *Table) Sound(node cluster.NodeID, busy bool) {
 	mark := func(sounding bool) (was bool) {
 		t.doubts.mu.Lock()
 		defer t.doubts.mu.Unlock()
@@ -64,35 +70,45 @@ func (t *Table) Sound(node cluster.NodeID) {
 	}
 	if !mark(true) {
 		t.replicas.Go(func() {
-			if t.sound(node, echoBytes); t.heavyIsDue(node) {
-				t.sound(node, heavyEcho)
-			}
+			t.sound(node, t.courseFor(node, busy || t.Pulses.Large()))
 			mark(false)
 		})
 	}
 }
 
-func (t *Table) heavyIsDue(node cluster.NodeID) bool {
+// courseFor returns only the first echo while full courses rest.
+func (t *Table) courseFor(node cluster.NodeID, sparing bool) []int {
 	d, now := &t.doubts, t.rt.Now()
 	d.mu.Lock()
 	defer d.mu.Unlock()
-	if now < d.nextHeavy[node] {
-		return false
+	if now < d.nextFull[node] {
+		return fullCourse[:1]
 	}
-	if d.nextHeavy == nil {
-		d.nextHeavy = map[cluster.NodeID]time.Duration{}
+	if sparing {
+		d.nextFull[node] = now + longRest
 	}
-	d.nextHeavy[node] = now + heavyPause
-	return true
+	return fullCourse
 }
 
-// sound returns once an echo has come from a node, or its pulses have stopped too. A heavy one is not sent again.
-func (t *Table) sound(node cluster.NodeID, bytes int) {
+func (t *Table) restCourses(node cluster.NodeID) {
+	t.doubts.mu.Lock()
+	defer t.doubts.mu.Unlock()
+	t.doubts.nextFull[node] = max(t.doubts.nextFull[node], t.rt.Now()+slowRest)
+}
+
+// sound returns once a node has come through a course, or its pulses have stopped too. Only the first echo is sent again.
+func (t *Table) sound(node cluster.NodeID, course []int) {
 	ctx, stop := context.WithCancel(t.replicas.Ctx)
 	defer stop()
+	var reached atomic.Int64
 	t.replicas.Go(func() {
 		defer stop()
-		for !t.echoesTo(ctx, node, bytes, echoLimit) && bytes < heavyEcho && sched.Sleep(ctx, t.rt, echoPause) == nil {
+		for i, bytes := range course {
+			for reached.Store(int64(i)); !t.echoesTo(ctx, node, bytes, echoLimit); {
+				if i > 0 || sched.Sleep(ctx, t.rt, echoPause) != nil {
+					return
+				}
+			}
 		}
 	})
 	missingAfter := func(d time.Duration) bool {
@@ -102,25 +118,33 @@ func (t *Table) sound(node cluster.NodeID, bytes int) {
 		p := t.Pulses.get(node)
 		return p.watched && !p.unheard
 	}
-	for missingAfter(t.Pulses.echoPatience()) {
-		if t.witnessed(ctx, node, bytes) && missingAfter(witnessLimit) && !t.Woken() {
-			t.cfg.Log.Warn("the link to a node carries only small messages; check the MTU and the bandwidth at both ends", "node", node)
-			t.setNarrow(node, true)
-			t.putOnTrial(node)
-			for missingAfter(echoPause) {
-			}
-			t.setNarrow(node, false)
-		}
-		if bytes >= heavyEcho {
-			return
+	since := t.rt.Now()
+	t.complainIfSlow(node, course, missingAfter)
+	for most := int64(len(course)); missingAfter(since + t.Pulses.echoPatience() - t.rt.Now()); since = t.rt.Now() {
+		switch took := t.timeCourse(ctx, t.witness(node), course[:min(most, reached.Load()+1)]); {
+		case ctx.Err() != nil:
+		case took == never: // the fault may be this node's, or every link's
+			t.restCourses(node)
+			most = 1
+		case missingAfter(max(witnessLimit, (overdueFactor-1)*took)) && !t.Woken():
+			t.cfg.Log.Warn("a node takes far longer than others over large messages; check its CPU, and the MTU, bandwidth and packet loss at both ends", "node", node)
+			t.whileNarrow(node, func() {
+				for missingAfter(echoPause) {
+				}
+			})
 		}
 	}
 }
 
-// witnessed reports whether another node's echo comes promptly. If not, the fault may be this node's, or every link's.
-func (t *Table) witnessed(ctx context.Context, suspect cluster.NodeID, bytes int) bool {
-	witness := t.witness(suspect)
-	return witness != 0 && t.echoesTo(ctx, witness, bytes, witnessLimit)
+// timeCourse returns how long a node takes over a course. That is never if an echo is not prompt, or the node is zero.
+func (t *Table) timeCourse(ctx context.Context, node cluster.NodeID, course []int) time.Duration {
+	began := t.rt.Now()
+	for _, bytes := range course {
+		if node == 0 || !t.echoesTo(ctx, node, bytes, witnessLimit) {
+			return never
+		}
+	}
+	return t.rt.Now() - began
 }
 
 // witness returns any other peer that is heard, or zero.
@@ -132,13 +156,29 @@ func (t *Table) witness(suspect cluster.NodeID) cluster.NodeID {
 	return others[t.rt.Rand()%uint64(len(others))]
 }
 
+// whileNarrow takes a node's link for narrow until wait returns, and puts it on trial.
+func (t *Table) whileNarrow(node cluster.NodeID, wait func()) {
+	t.setNarrow(node, true)
+	t.putOnTrial(node)
+	wait()
+	t.setNarrow(node, false)
+}
+
 func (t *Table) setNarrow(node cluster.NodeID, narrow bool) {
 	t.Pulses.setNarrow(node, narrow)
 	t.replicas.Wake()
 }
 
+// setNarrow begins or ends one verdict, of which two may overlap.
 func (ps *Pulses) setNarrow(id cluster.NodeID, narrow bool) {
-	ps.update(id, func(p *partner) { p.narrow = narrow })
+	ps.update(id, func(p *partner) {
+		if narrow {
+			p.verdicts++
+		} else {
+			p.verdicts = max(0, p.verdicts-1) // it may have been forgotten meanwhile
+		}
+		p.narrow = p.verdicts > 0
+	})
 }
 
 func (ps *Pulses) update(id cluster.NodeID, change func(*partner)) {

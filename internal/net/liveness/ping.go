@@ -15,12 +15,12 @@ import (
 const (
 	// PingMethod is the cheapest call there is. The request is empty, and the reply is a Load.
 	PingMethod = "liveness.Ping"
-	// echoMethod has echoBytes each way, which fill the largest packet. Older releases know it by this name.
+	// echoMethod has as many bytes each way. echoBytes fill the largest packet. Older releases know it by this name.
 	echoMethod, echoBytes = "consensus.Echo", 9000
 )
 
-func serveEcho(context.Context, cluster.NodeID, []byte) ([]byte, error) {
-	return make([]byte, echoBytes), nil
+func serveEcho(_ context.Context, _ cluster.NodeID, request []byte) ([]byte, error) {
+	return make([]byte, len(request)), nil
 }
 
 // Echoes reports whether the largest packets pass to a node and back in time.

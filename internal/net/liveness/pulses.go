@@ -65,6 +65,7 @@ type partner struct {
 	halted      bool // see Pulse
 	stopping    bool // likewise
 	narrow      bool // its link carries no large message
+	verdicts    int  // that say so
 	shutOut     bool // for that
 	trial       trial
 	disk        time.Duration
@@ -139,6 +140,9 @@ func (ps *Pulses) Hear(from cluster.NodeID, m Pulse, now time.Duration) bool {
 	}
 	p.eager, p.deaf, p.disk, p.share, p.loan = m.Eager, m.Deaf, time.Duration(m.DiskNanos), m.Share, m.Loan
 	p.halted, p.stopping = m.Halted, m.Stopping
+	if m.HalfCut {
+		p.distrust(now)
+	}
 	if m.Braced {
 		ps.bracedTill = now + bracedLife
 	}

@@ -67,6 +67,7 @@ type Table struct {
 
 	replicas Replicas
 	doubts   doubts
+	halfCut  halfCut
 	absent   atomic.Pointer[[]cluster.NodeID]
 
 	cfg  Config
@@ -114,7 +115,7 @@ func New(cfg Config) *Table {
 		cfg.Load = func() Load { return Load{} }
 	}
 	t := &Table{cfg: cfg, rt: cfg.Runtime, born: cfg.Runtime.Now(), peers: map[cluster.NodeID]*peer{}}
-	t.doubts = doubts{next: map[cluster.NodeID]time.Duration{}, sounding: map[cluster.NodeID]bool{}}
+	t.doubts = doubts{next: map[cluster.NodeID]time.Duration{}, sounding: map[cluster.NodeID]bool{}, nextFull: map[cluster.NodeID]time.Duration{}}
 	cfg.Net.Handle(PingMethod, t.servePing)
 	cfg.Net.Handle(echoMethod, serveEcho)
 	return t
@@ -125,6 +126,9 @@ type Replicas struct {
 	Ctx  context.Context   // links are sounded until it ends
 	Go   func(func()) bool // runs a job, unless Ctx has ended
 	Wake func()            // a verdict of the Pulses may have changed
+	// Complain has a node call HearComplaint, and GiveWay has some call ShutOut.
+	Complain func(cluster.NodeID)
+	GiveWay  func([]cluster.NodeID)
 }
 
 // Attach must come before the first call of Sound or Blocked.

@@ -13,6 +13,8 @@ import (
 const (
 	// largestBurst takes 12 Mbit/s each way. With the smaller ones, it is more than a policer is likely to let pass at once.
 	largestBurst = 64
+	// A course that needs no packet sent again is over within promptCourse.
+	trialCourses, promptCourse = 5, 50 * time.Millisecond
 	// The pause before a trial doubles with each that fails, and with each relapse within trialMemory.
 	firstTrialPause, longestTrialPause = 2 * time.Second, 10 * time.Minute
 	trialMemory                        = time.Hour
@@ -51,13 +53,27 @@ func (t *Table) try(node cluster.NodeID) {
 		case !p.trial.open: // the node has been forgotten, with its pause
 			return
 		case p.watched && (p.narrow || p.unheard):
-		case p.watched && !t.carriesLoad(node) && t.carriesLoad(t.witness(node)):
+		case p.watched && (t.lags(node) || !t.carriesLoad(node) && t.carriesLoad(t.witness(node))):
 			t.Pulses.update(node, func(p *partner) { p.trial.fail(t.rt.Now()) })
 		default:
 			t.Pulses.update(node, func(p *partner) { p.trial.open = false })
 			return
 		}
 	}
+}
+
+// lags reports whether a node, even with no lead, takes far longer than another over any of a few courses.
+func (t *Table) lags(node cluster.NodeID) bool {
+	for range trialCourses {
+		took := t.timeCourse(t.replicas.Ctx, node, fullCourse) - t.travel(node, fullCourse)
+		if took < promptCourse {
+			continue
+		}
+		if other := t.timeCourse(t.replicas.Ctx, t.witness(node), fullCourse); other == never || other < took/overdueFactor {
+			return other != never
+		}
+	}
+	return false
 }
 
 // carriesLoad doubles its bursts, so that a thin link gets little more than it can carry.

@@ -15,4 +15,5 @@ type Pulse struct {
 	Unused    int64 // keeps the places of the later fields
 	Stopping  bool  // it is about to stop, and wants no lead
 	Loan      int64 // the percentage by which each replica may pass what Share leaves for its recent points
+	HalfCut   bool  // see Table.HalfCut; it wants no lead
 }

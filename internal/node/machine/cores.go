@@ -3,7 +3,6 @@ package machine
 import (
 	"context"
 	"runtime"
-	"syscall"
 	"time"
 
 	"github.com/shardline/shardline/internal/base/sched"
@@ -35,9 +34,9 @@ func UseCores(ctx context.Context, cores int, isNeeded func() bool) {
 	}
 	go func() {
 		rt := sched.Real
-		w := workload{at: rt.Now(), used: cpuTime(), busyAt: rt.Now()}
+		w := workload{at: rt.Now(), used: sched.CPUTime(sched.Real), busyAt: rt.Now()}
 		for sched.Sleep(ctx, rt, sched.Beat(rt, weighEvery)) == nil {
-			if w.busy(rt.Now(), cpuTime()) || isNeeded() {
+			if w.busy(rt.Now(), sched.CPUTime(sched.Real)) || isNeeded() {
 				runtime.GOMAXPROCS(threads)
 			} else {
 				runtime.GOMAXPROCS(1)
@@ -57,10 +56,4 @@ func (w *workload) busy(now, used time.Duration) bool {
 	}
 	w.at, w.used = now, used
 	return now-w.busyAt < calmAfter
-}
-
-func cpuTime() time.Duration {
-	var usage syscall.Rusage
-	_ = syscall.Getrusage(syscall.RUSAGE_SELF, &usage) // it fails only for wrong arguments
-	return time.Duration(usage.Utime.Nano() + usage.Stime.Nano())
 }

@@ -19,7 +19,7 @@ func (u *CoreUse) Lately() float64 {
 	u.mu.Lock()
 	defer u.mu.Unlock()
 	if now := sched.Real.Now(); now-u.at >= weighEvery {
-		used := cpuTime()
+		used := sched.CPUTime(sched.Real)
 		u.at, u.used, u.cores = now, used, float64(used-u.used)/float64(now-u.at)
 	}
 	return u.cores

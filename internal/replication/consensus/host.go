@@ -184,7 +184,7 @@ func Open(cfg Config) (*Host, error) {
 		cancel(reason)
 		h.wake.Notify()
 	}
-	h.peers.Attach(liveness.Replicas{Ctx: h.ctx, Go: h.spawn, Wake: h.wake.Notify})
+	h.peers.Attach(liveness.Replicas{Ctx: h.ctx, Go: h.spawn, Wake: h.wake.Notify, Complain: h.complain, GiveWay: h.giveWay})
 	h.writer.queued, h.writer.queuedAt = sched.NewSignal(), never
 	h.spawn(h.drain)
 	h.net.Receive(quickLane, h.receive)

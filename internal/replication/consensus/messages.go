@@ -28,8 +28,10 @@ const (
 	kindRaftSlow // one from a replica that is too far behind to lead well
 	kindQuestion
 	kindReport
-	kindDoubt   // a call to the receiver is late
-	kindSoundMe // calls to the sender are
+	kindDoubt     // a call to the receiver is late
+	kindSoundMe   // calls to the sender are; any body says that it has cores to spare
+	kindComplaint // the receiver was slow when it was sounded
+	kindUnfit     // the sender asks to be shut out
 
 	envelopeBytes = 5
 )
@@ -123,7 +125,11 @@ func (h *Host) receive(from cluster.NodeID, message []byte) {
 	case kindDoubt:
 		h.DoubtLink(h.self)
 	case kindSoundMe:
-		h.peers.Sound(from)
+		h.peers.Sound(from, len(body) == 0)
+	case kindComplaint:
+		h.peers.HearComplaint(from)
+	case kindUnfit:
+		h.peers.ShutOut(from)
 	case kindQuestion:
 		var q question
 		if _, err := q.UnmarshalMsg(body); err == nil {

@@ -27,10 +27,26 @@ func (h *Host) DoubtLink(leader cluster.NodeID) {
 	switch {
 	case !h.peers.MayDoubt(leader):
 	case leader != h.self:
-		h.net.Send(leader, quickLane, envelope(kindDoubt, 0, 0))
+		h.tell(kindDoubt, leader)
 	default:
-		for _, node := range h.peers.Pulses.Close() {
-			h.net.Send(node, quickLane, envelope(kindSoundMe, 0, 0))
+		nodes, busy := h.peers.Sounders()
+		for _, node := range nodes {
+			message := envelope(kindSoundMe, 0, 1)
+			if !busy {
+				message = append(message, 1)
+			}
+			h.net.Send(node, quickLane, message)
 		}
+	}
+}
+
+func (h *Host) complain(to cluster.NodeID) { h.tell(kindComplaint, to) }
+
+func (h *Host) giveWay(to []cluster.NodeID) { h.tell(kindUnfit, to...) }
+
+// tell sends a message that has only a kind.
+func (h *Host) tell(kind byte, nodes ...cluster.NodeID) {
+	for _, node := range nodes {
+		h.net.Send(node, quickLane, envelope(kind, 0, 0))
 	}
 }

@@ -52,7 +52,7 @@ func (h *Host) Run(ctx context.Context) error {
 			}
 			h.peers.Pulses.Due(now, liveness.Pulse{
 				Deaf: deaf, DiskNanos: int64(lag), Share: h.share.Load(), Braced: braced, Halted: h.halted.Load(),
-				Stopping: h.stopping.Load(), Loan: h.loan.Load(),
+				Stopping: h.stopping.Load(), Loan: h.loan.Load(), HalfCut: h.peers.HalfCut(),
 			}, func(to cluster.NodeID, m liveness.Pulse) { h.send(to, kindPulse, 0, &m) })
 		}
 		wakeAt = min(verdictAt, pulsedAt-pulsedAt%interval+interval, h.tickReplicas(elapsed))

@@ -79,6 +79,7 @@ type attempt struct {
 func New(cfg Config) *Router {
 	r := &Router{cfg: cfg, groups: map[cluster.GroupID]*belief{}, probing: map[probe]bool{}, paths: map[cluster.NodeID]cluster.NodeID{}}
 	cfg.Net.Handle(relayMethod, r.relay)
+	cfg.Peers.UseRelays(r.reaches)
 	methodReplica.Handle(cfg.Net, r.describe)
 	return r
 }

@@ -8,20 +8,9 @@ import (
 	"testing"
 	"time"
 
-	"github.com/shardline/shardline/internal/base/knownbug"
+	"github.com/shardline/shardline/internal/model/cluster"
 	"github.com/shardline/shardline/internal/sim"
 )
-
-// onAnySeed returns what goes wrong at the first of a few seeds at which anything does.
-func onAnySeed(t *testing.T, machines, groups int, run func(*rig) error) (broken error) {
-	t.Parallel()
-	for seed := uint64(1); seed <= 3 && broken == nil; seed++ {
-		if err := simulateOn(seed, machines, groups, func(r *rig) { broken = run(r) }).Err; err != nil {
-			t.Fatalf("seed %d: %v", seed, err)
-		}
-	}
-	return broken
-}
 
 // bypassLeader returns the leader of the first group, which clients then no longer use.
 func (r *rig) bypassLeader() *sim.Machine {
@@ -48,43 +37,84 @@ func (r *rig) sealAt(start int64) []*sim.Machine {
 	})
 }
 
-// The leader still reaches a follower, so it keeps the lead. A late write needs a look-up at one of the holders.
-func TestNoLateWriteFailsWhileALeaderIsCutOffFromHolders(t *testing.T) {
-	onSeeds(t, 7, 1, func(r *rig) error {
-		r.Sleep(5 * time.Second)
-		for window := range int64(30) {
-			at := window * r.topology.SliceNanos
-			holders, leader := r.sealAt(at), r.bypassLeader()
-			spared := func(m *sim.Machine) bool {
-				return slices.Contains(r.topology.Groups[0].Replicas, m.ID) && !slices.Contains(holders, m)
-			}
-			if len(holders) != 3 || !spared(leader) || !slices.ContainsFunc(r.gateways, spared) {
-				continue
-			}
-			late := func() request {
-				at += 2
-				return request{"agent", "/write", fmt.Sprint("m v=2 ", at+1)}
-			}
-			r.must(late())
+// halfCutWindow seals a window whose holders are neither the leader nor one of its followers. cut parts the leader from those.
+func (r *rig) halfCutWindow() (at int64, cut func()) {
+	r.Sleep(5 * time.Second)
+	for window := range int64(30) {
+		at := window * r.topology.SliceNanos
+		holders, leader := r.sealAt(at), r.bypassLeader()
+		spared := func(m *sim.Machine) bool {
+			return slices.Contains(r.topology.Groups[0].Replicas, m.ID) && !slices.Contains(holders, m)
+		}
+		if len(holders) != 3 || !spared(leader) || !slices.ContainsFunc(r.gateways, spared) {
+			continue
+		}
+		return at, func() {
 			for _, m := range holders {
 				r.Network.Cut(leader.ID, m.ID)
 				r.Network.Cut(m.ID, leader.ID)
 			}
-			r.Sleep(3 * time.Second)
-			return r.send(5*time.Second, 4, late).failures()
 		}
-		r.Must(errors.New("no window has holders apart from the leader and a follower"))
+	}
+	r.Must(errors.New("no window has holders apart from the leader and a follower"))
+	return 0, nil
+}
+
+// The leader still reaches a follower, so it keeps the lead at first. A late write needs a look-up at one of the holders.
+func TestNoLateWriteFailsWhileALeaderIsCutOffFromHolders(t *testing.T) {
+	for name, givesWay := range map[string]bool{"it gives way": true, "it leads on": false} {
+		t.Run(name, func(t *testing.T) {
+			onSeeds(t, 7, 1, func(r *rig) error {
+				at, cut := r.halfCutWindow()
+				late := func() request {
+					at += 2
+					return request{"agent", "/write", fmt.Sprint("m v=2 ", at+1)}
+				}
+				r.must(late())
+				for _, m := range r.Machines {
+					if !givesWay { // as before an upgrade is complete
+						r.running[m.Process].Host.Peers().UseRelays(func(_, _ cluster.NodeID, _ time.Duration) bool { return false })
+					}
+				}
+				cut()
+				r.Sleep(3 * time.Second)
+				return r.send(5*time.Second, 4, late).failures()
+			})
+		})
+	}
+}
+
+// Its files could reach none of their holders.
+func TestALeaderThatIsCutOffFromHoldersGivesWayUntilThatIsMended(t *testing.T) {
+	onSeeds(t, 7, 1, func(r *rig) error {
+		at, cut := r.halfCutWindow()
+		leader := r.bypassLeader()
+		cut()
+		r.must(request{"agent", "/write", fmt.Sprint("m v=2 ", at+1)})
+		r.Sleep(5 * time.Second)
+		for second := range 60 {
+			if r.Sleep(time.Second); r.running[leader.Process].Host.Status(0).Leading {
+				return fmt.Errorf("it leads after %d s", 6+second)
+			}
+		}
+		r.Network.Heal()
+		r.Await(2*time.Minute, func() error {
+			if r.running[leader.Process].Host.Peers().HalfCut() {
+				return errors.New("it still wants no lead")
+			}
+			return nil
+		})
 		return nil
 	})
 }
 
 // Over a link that loses packets, TCP carries pulses and echoes in time, but less than the writes need.
 func TestNoWriteFailsWhileALeadersLinkCarriesOnlyEchoes(t *testing.T) {
-	knownbug.Expect(t, "lossy_leader_fails_writes", onAnySeed(t, 5, 1, func(r *rig) error {
+	onSeeds(t, 5, 1, func(r *rig) error {
 		r.Sleep(5 * time.Second)
 		leader, next := r.bypassLeader(), r.writesOf(20_000)
 		r.Must(r.send(time.Second, 3, next).failures())
 		r.thin = thinLink{node: leader.ID, bytesPerSec: 100_000, lucky: 70_000}
 		return r.send(6*time.Second, 3, next).failures()
-	}))
+	})
 }
