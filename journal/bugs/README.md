@@ -15,7 +15,6 @@ K1 to K39 number the faults that the project's own records showed in release 0.4
 | [k31_k32_full_size](k31_k32_full_size.md): At full size, long dashboards and steady ingest can be refused | open | K31, K32 |
 | [known_k29_budget_not_kept](known_k29_budget_not_kept.md): Some refusals come after reading | partly fixed |  |
 | [lone_expiry_late_after_outage](lone_expiry_late_after_outage.md): After a long outage, a lone node expires points late | partly fixed | lone_clock_dip_stalls_retention |
-| [lossy_leader_fails_writes](lossy_leader_fails_writes.md): Writes through other nodes fail while a leader's link loses some of its packets | open |  |
 | [old_delete_drops_posts_in_upgrade](old_delete_drops_posts_in_upgrade.md): Before version 6, an old delete dropped the posts that came during a restart | partly fixed |  |
 | [quota_blocks_prune](quota_blocks_prune.md): A MinIO bucket that is over its quota cannot be pruned | open |  |
 | [ramped_setpoint_passes_for_dead](ramped_setpoint_passes_for_dead.md): The page takes a ramped setpoint for a dead sensor | open |  |
@@ -158,6 +157,7 @@ K1 to K39 number the faults that the project's own records showed in release 0.4
 | [half_close_after_slow_request](half_close_after_slow_request.md): A slow query was taken for withdrawn when its client half-closed | fixed | tls_close_withdraws_no_query |
 | [half_closed_query_blames_cluster](half_closed_query_blames_cluster.md): A query from a half-closed connection got `unavailable` | fixed |  |
 | [half_cut_leader_fails_late_writes](half_cut_leader_fails_late_writes.md): Late writes and deletes failed while a leader was cut off from a window's holders | fixed |  |
+| [half_cut_leader_fails_replacements](half_cut_leader_fails_replacements.md): Replacements and imports failed while a leader was cut off from a window's holders | fixed |  |
 | [halted_replica_gets_queries_refused](halted_replica_gets_queries_refused.md): On a starved host, a deadlocked replica got queries refused as overloaded | fixed |  |
 | [header_stall_gets_400](header_stall_gets_400.md): A stalled header got 400, and Prometheus dropped the batch | fixed |  |
 | [headers_memory](headers_memory.md): Headers and connections were in no share of the memory | fixed | idle_connections |
@@ -246,6 +246,7 @@ K1 to K39 number the faults that the project's own records showed in release 0.4
 | [lone_restart_beside_dead_joiner](lone_restart_beside_dead_joiner.md): A cluster of one node stopped if its first joiner died at the wrong time | fixed | new |
 | [long_delete_drops_others_posts](long_delete_drops_others_posts.md): A long delete dropped other devices' posts | fixed |  |
 | [long_text_stops_rename_and_import](long_text_stops_rename_and_import.md): A small node could neither import nor rename much long text | fixed |  |
+| [lossy_leader_fails_writes](lossy_leader_fails_writes.md): Writes through other nodes failed while a leader's link lost some of its packets | fixed |  |
 | [lost_catalogue_costs_backup](lost_catalogue_costs_backup.md): A prune deleted the newest backup once its catalogue was lost or emptied | fixed |  |
 | [lost_first_image_stops_restore](lost_first_image_stops_restore.md): The loss of group 0's image stopped a whole restore | fixed |  |
 | [lost_manifests_hold_up_ready](lost_manifests_hold_up_ready.md): Nodes stayed unready long after their lost manifests had been written again | fixed |  |
