@@ -199,6 +199,8 @@ func (c *importCommand) importFile(ctx context.Context, cluster *client.Client, 
 	switch {
 	case err != nil && !report.Sent:
 		return fmt.Errorf("%w (nothing was stored)", explain(err))
+	case c.Replace && errors.Is(err, client.Conflict):
+		return fmt.Errorf("%w\nLook at what those spans hold now, before you replace them again", explain(err))
 	case err != nil:
 		return fmt.Errorf("%w\nPart of the file may be stored. Run the same command again to finish it", explain(err))
 	case c.Replace && report.Refused > 0:

@@ -30,15 +30,21 @@ func TestAStrayTimeWidensNoReplacementUnasked(t *testing.T) {
 		s.wantStored("", stored)
 		return err
 	}
+	twentyAnd := func(steps ...int64) []int64 {
+		for i := range int64(20) {
+			steps = append(steps, 100+i)
+		}
+		return steps
+	}
 	for _, steps := range [][]int64{
-		{100, 101, 102, 103, longAgo}, {100, 101, 102, 103, 80}, {100, 101, 130}, {80, 100, 101, 102, 103, 900},
-		{3, longAgo}, {100, 111}, {100, 101, longAgo, longAgo + 1},
+		twentyAnd(80), twentyAnd(135), twentyAnd(80, 900), twentyAnd(50, 51), {3, longAgo}, {100, 101, longAgo}, {100, 101, longAgo, longAgo + 1},
 	} {
 		for _, key := range []string{numbers, text} {
 			s.wantText(fmt.Sprint(replace(key, steps)), `turbine="T1"`, "--across-gaps", "nothing was stored")
 		}
 	}
 	s.check(replace(numbers, []int64{10, 13}))
+	s.check(replace(text, []int64{10, 190}))
 	s.check(replace(numbers, []int64{20, 21, 60, 61}))
 	s.check(replace(numbers, []int64{197, 198, 199, 900}))
 	s.check(replace(numbers, []int64{100, 101, longAgo}, "--across-gaps"))

@@ -1,6 +1,7 @@
 # A tag's value such as `a,z=c` became two tags
 
 State: fixed
+Covers: server_csv_with_absent_tag_refused
 
 **Found by** the model that fixed the import of InfluxDB's CSV.
 
@@ -8,7 +9,8 @@ State: fixed
 
 **Cause.** Only tags that were out of order raised a doubt.
 
-**Fix.** InfluxDB lists the same tags for all series of a statement. So a row with other names than the first also stops the import.
+**Fix.** The shell lists the same tags for all series of a statement, and repeats the headings for each. So a series under such headings with other names than the first also stops the import.
+The first fix held the server's CSV to that too, and refused sound files, since the server leaves out empty tags.
 
 **Tests.** `TestTagsThatTheShellDidNotEscape`, under the mutant `import-odd-tags`.
 

@@ -14,4 +14,6 @@ Covers: cut_year_before_clock_replaces_history
 **Tests.** `TestAStrayTimeWidensNoReplacementUnasked`, under the mutant `replace-stray`, and `TestAYearThatIsCutShortIsRefused`.
 
 **Cost.** A correction that removes a long stretch beside its first or last row now needs the flag. A wrong time within ten usual steps of the others passes, as it looks just like a few removed rows.
-Refusing every series of two points was rejected, since that is the usual way to take out one reading.
+So does one within 300 days in a series of under ten points, since a few rows around a stretch are the usual way to take that out.
+
+**What went wrong.** The first rule refused two rows around ten stored points, which the command promises to replace. It also missed two neighbouring rows with the wrong year in a week's file.

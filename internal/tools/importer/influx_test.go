@@ -59,8 +59,10 @@ func TestTagsThatTheShellDidNotEscape(t *testing.T) {
 	expect(t, file(`host=a\,b\=c`), Options{}, `v{host="a,b=c"}`+day1+"1")
 	expectListed(t, file("dc=a,dc=b"), Options{}, "", 2)
 	for _, lists := range [][2]string{{"host=a,z=c", "host=b"}, {"host=a", "host=b,z=c"}, {"dc=a,e=1,host=a", "dc=b,f=1,host=a"}} {
-		expect(t, file(lists[0])+"m,\""+lists[1]+"\",2024-01-01,2\n", Options{}, "!backslash")
+		expect(t, file(lists[0])+file(lists[1]), Options{}, "!backslash")
 	}
+	byServer := file("host=a") + "m,\"host=b,z=c\",2024-01-01,2\n"
+	expect(t, byServer, Options{}, `v{host="a"}`+day1+`1; v{host="b",z="c"}`+day1+"2")
 }
 
 func TestAPlainCommentGivesNoDefaults(t *testing.T) {

@@ -154,10 +154,14 @@ func (g *guesser) checkInfluxText(when int) error {
 }
 
 // observeTagLists finds a list of InfluxDB's tags that is out of order, or has other names than the first. A value such as
-// a,b=c does that, since InfluxDB lists the same tags for all series of a statement.
+// a,b=c does that, since InfluxDB's shell lists the same tags for all series of a statement. Its server leaves out empty ones.
 func (s *surveyor) observeTagLists(r *reader.Row) {
 	for _, c := range s.tags {
-		if s.columns[c].Role != mapping.Labels || r.Cell(c) == s.lastList {
+		if s.columns[c].Role != mapping.Labels {
+			continue
+		}
+		byShell := r.Line == s.lastLine+2 // it repeats the headings for each series
+		if s.lastLine = r.Line; r.Cell(c) == s.lastList {
 			continue
 		}
 		s.lastList = r.Cell(c)
@@ -165,7 +169,7 @@ func (s *surveyor) observeTagLists(r *reader.Row) {
 		if s.firstNames == nil {
 			s.firstNames = names
 		}
-		differs := names != nil && names[0] == s.firstNames[0] && !slices.Equal(names, s.firstNames)
+		differs := names != nil && byShell && names[0] == s.firstNames[0] && !slices.Equal(names, s.firstNames)
 		// Its server sorts the names, and its shell the pairs.
 		if differs || !slices.IsSorted(names) && !slices.IsSortedFunc(names, func(a, b string) int { return strings.Compare(a+"=", b+"=") }) {
 			s.oddList.KeepFirst(r.Line, s.lastList)

@@ -22,6 +22,7 @@ type surveyor struct {
 	zones    []zoneStatement // between and below the rows of data
 
 	lastList   string   // of tags
+	lastLine   int      // that had one
 	firstNames []string // of the first such list
 	oddList    parse.Example
 

@@ -13,10 +13,9 @@ import (
 // a gap. So does a right one, after an outage or where bad rows were removed, and only the user can tell which it is.
 
 const (
-	// A gap is so many usual steps at an end of a series, or so many times all its other steps together.
-	gapSteps, gapSpans = 10, 100
-	// A series of two points has no usual step. Its own is a gap if it is this long, or holds gapSteps stored points.
-	loneGap = 24 * time.Hour
+	// A gap lasts over gapSteps usual steps. It cuts off at most one point in strayShare, or else is as long as a wrong year makes it.
+	gapSteps, strayShare = 10, 10
+	wrongYear            = 300 * 24 * time.Hour
 	// Stored points so near to a file's time may be that one, before another program rounded it.
 	rounding = int64(time.Millisecond)
 )
@@ -32,6 +31,7 @@ func (s step) length() uint64 { return uint64(s.to - s.from) }
 // steps is what it takes to find the gaps of a series.
 type steps struct {
 	count                int
+	beforeLongest        int // points
 	first, longest, last step
 }
 
@@ -41,15 +41,14 @@ func (s *steps) add(from, to *spooledPoint) {
 		s.first = s.last
 	}
 	if s.last.length() > s.longest.length() {
-		s.longest = s.last
+		s.longest, s.beforeLongest = s.last, s.count
 	}
 }
 
-// gap is a step in which a replacement may erase only so many stored points unasked.
+// gap is a step in which a replacement erases no stored point unasked.
 type gap struct {
 	step
-	series  client.Series
-	allowed int64
+	series client.Series
 }
 
 func (s *steps) gaps(of client.Series) (gaps []gap) {
@@ -65,29 +64,29 @@ func (s *steps) gaps(of client.Series) (gaps []gap) {
 		}
 		usual /= uint64(others)
 	}
+	isFew := func(points int) bool { return points*strayShare <= s.count+1 }
 	for _, one := range suspects {
-		switch length := one.length(); {
-		case length <= uint64(2*rounding):
-		case s.count == 1 && length < uint64(loneGap):
-			gaps = append(gaps, gap{one, of, gapSteps - 1})
-		case (one == s.first || one == s.last) && length/gapSteps > usual, length/gapSpans > span-length:
-			gaps = append(gaps, gap{one, of, 0})
+		length := one.length()
+		isLong := length > uint64(2*rounding) && (s.count == 1 || length/gapSteps > usual)
+		cutsOffFew := (one == s.first || one == s.last) && isFew(1) || length > span-length && isFew(min(s.beforeLongest, s.count+1-s.beforeLongest))
+		if isLong && (cutsOffFew || length >= uint64(wrongYear)) {
+			gaps = append(gaps, gap{one, of})
 		}
 	}
 	return gaps
 }
 
-// checkGaps fails at a gap in which the cluster has too many points. It halves the list until it has found one.
+// checkGaps fails at a gap in which the cluster has points. It halves the list until it has found one.
 func (j *Job) checkGaps(ctx context.Context, gaps []gap) error {
 	if len(gaps) == 0 {
 		return nil
 	}
-	spans, allowed := make([]client.Points, len(gaps)), gaps[0].allowed
+	spans := make([]client.Points, len(gaps))
 	for i, g := range gaps {
-		spans[i], allowed = spanOf(g.series, g.from+rounding, g.to-rounding), min(allowed, g.allowed)
+		spans[i] = spanOf(g.series, g.from+rounding, g.to-rounding)
 	}
 	found, err := j.Client.Replace(ctx, &client.Replacement{Points: spans, DryRun: true})
-	if err != nil || found.OldPoints <= allowed {
+	if err != nil || found.OldPoints == 0 {
 		return err
 	}
 	if g := gaps[0]; len(gaps) == 1 {
