@@ -51,8 +51,12 @@ type standbyFollowCommand struct {
 }
 
 func (c *standbyFollowCommand) Run(ctx context.Context, parent *standbyCommand) error {
+	era, err := c.readEra(ctx, parent)
+	if err != nil {
+		return err
+	}
 	s, err := parent.ask(ctx, &admin.StandbyChange{
-		From: c.From, Region: c.S3Region, Addressing: c.S3Addressing, Cluster: c.Cluster, Tokens: c.Tokens, Overwrite: c.Overwrite,
+		From: c.From, Region: c.S3Region, Addressing: c.S3Addressing, Cluster: c.Cluster, Tokens: c.Tokens, Overwrite: c.Overwrite, Era: era,
 	})
 	if err == nil && c.Wait {
 		s, err = c.awaitNewest(ctx, parent, s.Cluster)
@@ -61,6 +65,28 @@ func (c *standbyFollowCommand) Run(ctx context.Context, parent *standbyCommand) 
 		describeStandby(os.Stdout, s)
 	}
 	return err
+}
+
+// readEra returns the condition of an order that may erase points, so that it undoes no promotion if a node reads it late.
+// A late answer would not do, as that could itself be from after the promotion.
+func (c *standbyFollowCommand) readEra(ctx context.Context, parent *standbyCommand) (string, error) {
+	const limit = 5 * time.Second
+	if !c.Overwrite {
+		return "", nil
+	}
+	node, err := parent.connect(ctx)
+	if err != nil {
+		return "", err
+	}
+	limited, cancel := context.WithTimeout(ctx, limit)
+	defer cancel()
+	s, err := node.Standby(limited, nil)
+	if errors.Is(limited.Err(), context.DeadlineExceeded) {
+		return "", fmt.Errorf("no order was given, since the cluster did not answer within %v: try again, or through another node", limit)
+	} else if err != nil {
+		return "", err
+	}
+	return s.Era, nil
 }
 
 func (c *standbyFollowCommand) awaitNewest(ctx context.Context, parent *standbyCommand, source string) (*admin.Standby, error) {

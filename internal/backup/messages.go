@@ -87,7 +87,6 @@ type stepRequest struct {
 	By          state.Writer
 	FirstGroups int                // as in the archive.Backup
 	Placement   *cluster.Placement // likewise
-	Seeding     bool               // it is the first restore of a standby
 }
 
 type stepReply struct {

@@ -280,7 +280,7 @@ func (a *action) abandon(ctx context.Context) error {
 func (a *action) runSteps(ctx context.Context, phase string, c *archive.Backup, common stepRequest) error {
 	a.begin(phase)
 	common.Ticket, common.Groups, common.SliceNanos = a.ticket, len(c.Groups), int64(c.Slice)
-	common.FirstGroups, common.Placement, common.Seeding = c.FirstGroups, c.Placement, a.seeding
+	common.FirstGroups, common.Placement = c.FirstGroups, c.Placement
 	leaders := len(a.Control.Topology().Groups)
 	err := a.each(len(c.Groups), func(g int) error {
 		req := common

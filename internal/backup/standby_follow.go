@@ -298,7 +298,7 @@ func (f *follower) take(ctx context.Context, a *action, sb *cluster.Standby, c *
 	}
 	a.ticket.KnownKey = archive.BackupKey(id)
 	if sb.Shown.Backup == "" {
-		err = f.adoptAhead(ctx, a, sb, b)
+		err = f.adoptAhead(ctx, a, b)
 	}
 	if err == nil && sb.Shown.Backup == "" && sb.Round == nil {
 		err = f.seed(ctx, a, id)

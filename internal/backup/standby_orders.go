@@ -15,7 +15,8 @@ import (
 
 // BeginFollowing makes the cluster a standby with those orders, or gives one others. Without a Source it takes the
 // store's only cluster. Unless overwrite is set, it refuses if points that no backup there has could be lost.
-func (s *Service) BeginFollowing(ctx context.Context, orders cluster.Standby, overwrite bool) error {
+// It also refuses if the cluster has been promoted or restored since its Restore.Run was restoreRun.
+func (s *Service) BeginFollowing(ctx context.Context, orders cluster.Standby, overwrite bool, restoreRun uint64) error {
 	limited, cancel := s.Runtime.WithTimeout(ctx, briefly)
 	defer cancel()
 	_, t, err := s.readSnapshot(limited)
@@ -52,18 +53,18 @@ func (s *Service) BeginFollowing(ctx context.Context, orders cluster.Standby, ov
 		}
 	}
 	return s.persistBriefly(ctx, func(ctx context.Context) error {
-		return s.checkThenCommit(ctx, cluster.Release6, func() error { return s.checkMayFollow(ctx, t, overwrite) },
+		return s.checkThenCommit(ctx, cluster.Release6, func() error { return s.checkMayFollow(ctx, t, min(restoreRun, t.Restore.Run), overwrite) },
 			func(t *cluster.Topology, epoch uint64) error { return giveOrders(t, &orders, epoch, givenUp) })
 	})
 }
 
 // checkMayFollow takes the topology that the order first met. Every promotion changes its Restore.
-func (s *Service) checkMayFollow(ctx context.Context, first *cluster.Topology, overwrite bool) error {
+func (s *Service) checkMayFollow(ctx context.Context, first *cluster.Topology, restoreRun uint64, overwrite bool) error {
 	_, t, err := s.readSnapshot(ctx)
 	switch {
 	case err != nil:
 		return err
-	case t.Standby == nil && (first.Standby != nil || first.Restore.Run < t.Restore.Run):
+	case t.Standby == nil && (first.Standby != nil || restoreRun < t.Restore.Run):
 		return cluster.Errorf(cluster.BadRequest, "the cluster has been promoted or restored meanwhile, so the order was not carried out")
 	case t.Standby != nil || t.Restore.Unfinished || overwrite:
 		return takesOrders(t)

@@ -54,15 +54,20 @@ func (f *follower) settle(ctx context.Context, a *action, b *archive.Backup, tok
 }
 
 // adoptAhead adds the IDs of a backup's deletes before any of its points, which a promotion may keep though the backup is
-// never shown. If the standby falls back to an earlier backup, settle takes them away again.
-func (f *follower) adoptAhead(ctx context.Context, a *action, sb *cluster.Standby, b *archive.Backup) error {
+// never shown. They count as unfinished, so a repeat is refused, since the cluster may also keep points that they never met.
+// If the standby falls back to an earlier backup, settle takes them away again.
+func (f *follower) adoptAhead(ctx context.Context, a *action, b *archive.Backup) error {
 	extras, err := f.readExtras(ctx, a, b)
 	if err != nil && !archive.IsDamage(err) {
 		return err
 	}
 	limited, cancel := f.Runtime.WithTimeout(ctx, patience)
 	defer cancel()
-	return f.mirrorIDs(limited, sb, extras, false)
+	ids := joinIDs(extras, nil)
+	for i := range ids.DeleteIDs {
+		ids.DeleteIDs[i].Finished = false
+	}
+	return f.restoreDeleteIDs(limited, ids)
 }
 
 // extra is what one group of a backup has beside points.
@@ -92,19 +97,24 @@ func (f *follower) readExtras(ctx context.Context, a *action, b *archive.Backup)
 	return extras, damage
 }
 
+func joinIDs(extras, except []*extra) *archive.Image {
+	all := new(archive.Image)
+	for _, e := range extras {
+		if e != nil && !slices.Contains(except, e) {
+			all.DeleteIDs, all.SpentIDs = append(all.DeleteIDs, e.image.DeleteIDs...), append(all.SpentIDs, e.image.SpentIDs...)
+		}
+	}
+	return all
+}
+
 // mirrorIDs gives the cluster the IDs of a backup's deletes. If those are all, it takes any others away.
 func (f *follower) mirrorIDs(ctx context.Context, sb *cluster.Standby, extras []*extra, areAll bool) (err error) {
 	exactly := areAll && f.Control.Topology().Has(cluster.Release61)
-	var due archive.Image
-	for _, e := range extras {
-		if e != nil && (exactly || !slices.Contains(f.extras, e)) {
-			due.DeleteIDs, due.SpentIDs = append(due.DeleteIDs, e.image.DeleteIDs...), append(due.SpentIDs, e.image.SpentIDs...)
-		}
-	}
 	if exactly {
-		err = f.Leaders.MirrorDeleteIDs(ctx, sb, claimsOf(&due), due.SpentIDs)
+		all := joinIDs(extras, nil)
+		err = f.Leaders.MirrorDeleteIDs(ctx, sb, claimsOf(all), all.SpentIDs)
 	} else {
-		err = f.restoreDeleteIDs(ctx, &due)
+		err = f.restoreDeleteIDs(ctx, joinIDs(extras, f.extras))
 	}
 	if f.extras = extras; err != nil {
 		f.extras = nil

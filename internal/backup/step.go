@@ -169,8 +169,8 @@ type step struct {
 func (st *step) run(ctx context.Context) error {
 	if st.req.Step == 0 {
 		st.reply.TotalBytes = st.plan.bytes
-		// A live cluster's IDs are its own, and a standby takes only those of a backup that it shows.
-		if st.req.By.Epoch == 0 || len(st.req.Selectors) > 0 || st.req.Seeding {
+		// A live cluster's IDs are its own.
+		if st.req.By.Epoch == 0 || len(st.req.Selectors) > 0 {
 			return nil
 		}
 		return st.restoreDeleteIDs(ctx, st.plan.image)

@@ -2,7 +2,9 @@ package node
 
 import (
 	"context"
+	"math"
 	"slices"
+	"strconv"
 	"time"
 
 	"github.com/shardline/shardline/internal/api/admin"
@@ -23,7 +25,13 @@ func (n *Node) ChangeStandby(ctx context.Context, c admin.StandbyChange) (_ *adm
 		defer cancel()
 		err = n.Backups.Promote(limited, stage)
 	case c.From != "" && c.Promote == "":
-		err = n.Backups.BeginFollowing(ctx, cluster.Standby{URL: c.From, Region: c.Region, Addressing: c.Addressing, Source: c.Cluster, Tokens: c.Tokens}, c.Overwrite)
+		run := uint64(math.MaxUint64)
+		if c.Era != "" {
+			if run, err = strconv.ParseUint(c.Era, 10, 64); err != nil {
+				return nil, cluster.Errorf(cluster.BadRequest, "era: %.40q is none that a cluster has given", c.Era)
+			}
+		}
+		err = n.Backups.BeginFollowing(ctx, cluster.Standby{URL: c.From, Region: c.Region, Addressing: c.Addressing, Source: c.Cluster, Tokens: c.Tokens}, c.Overwrite, run)
 	default:
 		err = cluster.Errorf(cluster.BadRequest, `give either "from", or only "promote" as "newest", "shown" or "as_is"`)
 	}
@@ -44,13 +52,13 @@ func (n *Node) Standby(ctx context.Context) (*admin.Standby, error) {
 }
 
 func (n *Node) standbyOf(t *cluster.Topology) *admin.Standby {
-	sb := t.Standby
+	sb, era := t.Standby, strconv.FormatUint(t.Restore.Run, 10)
 	if sb == nil {
-		return &admin.Standby{Backup: t.Restore.Backup, LeftBehind: t.LeftBehind}
+		return &admin.Standby{Backup: t.Restore.Backup, LeftBehind: t.LeftBehind, Era: era}
 	}
 	s := &admin.Standby{
 		From: sb.URL, Cluster: sb.Source, Tokens: sb.Tokens, Backup: sb.Shown.Backup, Lag: n.Backups.Lag(sb),
-		Settled: sb.Settled && sb.ShowsSource(), Promoting: sb.Stage != cluster.Following, Trouble: sb.Trouble,
+		Settled: sb.Settled && sb.ShowsSource(), Promoting: sb.Stage != cluster.Following, Trouble: sb.Trouble, Era: era,
 	}
 	if sb.Round != nil {
 		s.Next = sb.Round.Goal.Backup

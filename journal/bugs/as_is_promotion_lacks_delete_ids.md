@@ -1,6 +1,7 @@
 # After `promote --as-is`, a repeated delete erased corrections
 
 State: fixed
+Covers: as_is_overwrite_gets_unearned_delete_ids
 
 **Found by** a model that tested the fix of [fallback_keeps_later_delete_ids](fallback_keeps_later_delete_ids.md), before its release.
 
@@ -8,8 +9,9 @@ State: fixed
 
 **Cause.** That fix had a standby take IDs of deletes only from a backup that it shows.
 
-**Fix.** A standby that shows nothing adds a backup's IDs before any of its points.
+**Fix.** A standby's first restore adopts them again. Before any standby shows a backup, it also adds that backup's IDs as unfinished, which has a repeat refused.
+At first it added them as finished. A cluster that kept points of its own then answered such a delete with 200, and erased nothing.
 
-**Tests.** `TestAPromotionAsIsHasTheIDsOfTheBackupThatItKeepsAPartOf`, under the mutant `standby-seed-ids`.
+**Tests.** `TestAPromotionAsIsHasTheIDsOfTheBackupThatItKeepsAPartOf`, and `TestAPromotionAsIsRefusesADeleteThatItsOwnPointsNeverMet` under the mutant `standby-seed-ids`.
 
 **Cost.** Below cluster version 6, a standby that then falls back keeps those IDs. That is the lesser harm, as a delete can be sent again with a new ID.

@@ -19,7 +19,8 @@ mutant standby-ends-restores storage/home/fence.go 'req.Fence.OpensRound()' 'fal
 mutant standby-ends-deletes storage/home/fence.go 'case *state.Delete, *state.Replace:' 'case *state.Replace:' ./internal/sim/promises -run StopsAtAStandbysFence
 mutant standby-clock-back backup/standby_round.go 't.RetentionResets++' '' ./internal/sim/promises -run TimeOfItsNewSource
 mutant standby-new-source node/standby.go ' && sb.ShowsSource()' '' ./internal/sim/promises -run TimeOfItsNewSource
-mutant standby-seed-ids backup/standby_follow.go 'err = f.adoptAhead(ctx, a, sb, b)' '' ./internal/sim/promises -run AsIsHasTheIDs
+mutant standby-seed-ids backup/standby_settle.go 'ids.DeleteIDs[i].Finished = false' '_ = i' ./internal/sim/promises -run AsIsRefusesADelete
+mutant standby-sender-first backup/standby_orders.go 'min(restoreRun, t.Restore.Run)' 't.Restore.Run' ./internal/e2e -run AnOrderThatIsReadAfter
 mutant standby-put-back backup/standby_follow.go 'case newest > sb.Shown.Backup:' 'case false:' ./internal/sim/promises -run ASourceThatWasPutBack
 mutant standby-hung-reads backup/standby_follow.go 'errors.Is(err, errStoreStalled)' 'false' ./internal/sim/promises -run ReadsThatHangHoldNo
 mutant lockout-version backup/restore.go 'ctx, cluster.Release61, check' 'ctx, cluster.Release6, check' ./internal/sim/promises -run WhileNodesCanGoBack

@@ -3,6 +3,7 @@ package admin
 import (
 	"context"
 	"net/http"
+	"net/url"
 	"time"
 )
 
@@ -17,6 +18,9 @@ type StandbyChange struct {
 	Cluster    string `json:"cluster,omitempty"`
 	Tokens     bool   `json:"tokens,omitempty"`
 	Overwrite  bool   `json:"overwrite,omitempty"`
+	// Era, if set, is that of a Standby. The order is refused if the cluster has been promoted or restored since.
+	// It goes in the query, which release 0.6.0 ignores.
+	Era string `json:"-"`
 
 	Promote Promotion `json:"promote,omitempty"`
 }
@@ -44,6 +48,8 @@ type Standby struct {
 	Trouble   string        `json:"trouble,omitempty"`
 	// LeftBehind says what a promotion could not copy, and why.
 	LeftBehind string `json:"left_behind,omitempty"`
+	// Era changes with each promotion and each whole restore.
+	Era string `json:"era,omitempty"`
 }
 
 // Standby returns where following stands, after making the change, if there is one.
@@ -52,5 +58,9 @@ func (c *Client) Standby(ctx context.Context, change *StandbyChange) (*Standby, 
 	if change == nil {
 		return s, c.do(ctx, http.MethodGet, StandbyPath, nil, s)
 	}
-	return s, c.do(ctx, http.MethodPost, StandbyPath, change, s)
+	path := StandbyPath
+	if change.Era != "" {
+		path += "?era=" + url.QueryEscape(change.Era)
+	}
+	return s, c.do(ctx, http.MethodPost, path, change, s)
 }

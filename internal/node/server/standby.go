@@ -17,6 +17,7 @@ func (s *server) changeStandby(n *node.Node) http.HandlerFunc {
 			if c.Promote != "" {
 				what, detail = "standby promote", fmt.Sprintf("%.10s", c.Promote)
 			}
+			c.Era = r.URL.Query().Get("era")
 			end := s.trail.Begin(ctx, r.RemoteAddr, what, detail)
 			standby, err := n.ChangeStandby(ctx, c)
 			end(err)

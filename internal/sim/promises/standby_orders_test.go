@@ -220,6 +220,30 @@ func TestAPromotionAsIsHasTheIDsOfTheBackupThatItKeepsAPartOf(t *testing.T) {
 	})
 }
 
+func TestAPromotionAsIsRefusesADeleteThatItsOwnPointsNeverMet(t *testing.T) {
+	wrong := chart.Deletion{Selectors: []string{"power"}, ID: "wrong"}
+	besideAStore(t, 2, 0, func(h *storeHistory, r *rig) {
+		_, err := r.deleteVia(r.Any(), wrong)
+		r.Must(err)
+		h.addOne(r)
+		for key, data := range (*h)[0].files {
+			if strings.HasSuffix(key, ".slice") {
+				clear(data)
+			}
+		}
+	}, func(s *secondSite) {
+		s.putStore(s.past[0].files)
+		s.Must(s.writeOwn())
+		s.order(admin.StandbyChange{From: backupPlace.URL, Overwrite: true})
+		s.Sleep(10 * time.Second)
+		s.order(admin.StandbyChange{Promote: admin.PromoteAsIs})
+		s.Sleep(10 * time.Second)
+		if _, err := s.deleteVia(s.Any(), wrong); !cluster.Is(err, cluster.BadRequest) {
+			s.World.Failf("the delete got %v", err)
+		}
+	})
+}
+
 func TestAPromotionNamesTheBackupOfASourceThatWasPutBack(t *testing.T) {
 	following(t, 1, (*storeHistory).addTwice, func(s *secondSite) {
 		files, name := s.past[1].files, s.past.ownObject(1, ".json")
