@@ -45,7 +45,7 @@ K1 to K39 number the faults that the project's own records showed in release 0.4
 | [accepting_cut_log_deletes_checkpoint](accepting_cut_log_deletes_checkpoint.md): A lone node whose log was cut deleted its only checkpoint | fixed |  |
 | [aggregate_at_sensor_rate_times_out](aggregate_at_sensor_rate_times_out.md): Windows at the sensor's rate took quadratic time | fixed |  |
 | [any_pattern_on_text_ignored](any_pattern_on_text_ignored.md): A pattern for any text was ignored on a field | fixed |  |
-| [as_is_promotion_lacks_delete_ids](as_is_promotion_lacks_delete_ids.md): After `promote --as-is`, a repeated delete erased corrections | fixed |  |
+| [as_is_promotion_lacks_delete_ids](as_is_promotion_lacks_delete_ids.md): After `promote --as-is`, a repeated delete erased corrections | fixed | as_is_overwrite_gets_unearned_delete_ids |
 | [as_is_spoils_a_whole_backup](as_is_spoils_a_whole_backup.md): `promote --as-is` threw away a whole backup | fixed | new |
 | [auto_gaps_join_outage](auto_gaps_join_outage.md): The API's "auto" joined an outage among dropouts | fixed |  |
 | [backup_as_restore_ends](backup_as_restore_ends.md): A backup that began as a restore ended could be of a part | fixed |  |
@@ -326,6 +326,7 @@ K1 to K39 number the faults that the project's own records showed in release 0.4
 | [pattern_on_long_text_now_refused](pattern_on_long_text_now_refused.md): A plain pattern on long strings timed out | fixed |  |
 | [pattern_stops_writes](pattern_stops_writes.md): One chart request stopped all writes | fixed | lookup_overlap |
 | [pause_shifts_arrival](pause_shifts_arrival.md): A pause just after a write was read let it undo a delete | fixed |  |
+| [paused_follow_undoes_promotion](paused_follow_undoes_promotion.md): An order to follow that a paused node read late undid a promotion | fixed |  |
 | [paused_node_ends_with_its_shell](paused_node_ends_with_its_shell.md): A paused node ended, with no word, when the shell that began it exited | fixed |  |
 | [place_by_fills_the_disks](place_by_fills_the_disks.md): Turning on a label could fill disks that were half full | fixed | new |
 | [policy_statement_stops_lp_import](policy_statement_stops_lp_import.md): A statement under `# DDL` stopped an import | fixed |  |
@@ -403,7 +404,7 @@ K1 to K39 number the faults that the project's own records showed in release 0.4
 | [second_upgrade_fences_live_member](second_upgrade_fences_live_member.md): Runs ranked a directory from an older release wrongly | fixed | copy_from_before_upgrade_refused, runs_deleted_under_hold_refused |
 | [seldom_on_device_counts_twice](seldom_on_device_counts_twice.md): A device that is seldom on, and changes a tag, counted as two | fixed |  |
 | [separate_devices_get_no_total](separate_devices_get_no_total.md): Separate devices were refused their total | fixed |  |
-| [shell_tag_value_is_split](shell_tag_value_is_split.md): A tag's value such as `a,z=c` became two tags | fixed |  |
+| [shell_tag_value_is_split](shell_tag_value_is_split.md): A tag's value such as `a,z=c` became two tags | fixed | server_csv_with_absent_tag_refused |
 | [shelved_slices_hide_text](shelved_slices_hide_text.md): Shelving hid a field's text | fixed |  |
 | [short_windows_at_clock_change](short_windows_at_clock_change.md): Short windows did not begin as the manual said at a change of clocks | fixed |  |
 | [slow_patterns_pass_for_outage](slow_patterns_pass_for_outage.md): A flood of slow patterns passed for an outage | fixed | new |
