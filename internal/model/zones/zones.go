@@ -12,8 +12,8 @@ import (
 	"time"
 )
 
-// archive is the IANA database, which is in the public domain, as Go distributes it. Package time would prefer the machine's.
-// To update it, copy lib/time/zoneinfo.zip from a newer Go.
+// archive is the IANA database, which is in the public domain. Its comment names the release. Package time would prefer the machine's.
+// To update it, unpack Debian's newest tzdata (apt-get download tzdata; dpkg-deb -x), and run scripts/zones.sh on its usr/share/zoneinfo.
 //
 //go:embed zoneinfo.zip
 var archive string

@@ -7,6 +7,7 @@ import (
 	"time"
 	"unicode"
 
+	"github.com/shardline/shardline/internal/model/zones"
 	"github.com/shardline/shardline/internal/tools/importer/parse"
 )
 
@@ -174,7 +175,7 @@ func isCity(words ...string) bool {
 		if slices.Contains([]string{"North", "South", "Wake"}, name[0]) { // zones too, but not on a wind farm
 			return false
 		}
-		_, err := time.LoadLocation(region + "/" + strings.Join(name, "_"))
+		_, err := zones.Parse(region + "/" + strings.Join(name, "_"))
 		return err == nil
 	})
 }

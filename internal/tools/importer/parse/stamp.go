@@ -5,7 +5,8 @@ import (
 	"regexp"
 	"strings"
 	"time"
-	_ "time/tzdata" // zones must work on machines without a database of them
+
+	"github.com/shardline/shardline/internal/model/zones"
 )
 
 // Stamp is a date and time as written.
@@ -170,7 +171,10 @@ func Zone(name string) (*time.Location, error) {
 	if offset, ok := Offset(name); ok {
 		return time.FixedZone(name, int(offset/time.Second)), nil
 	}
-	zone, err := time.LoadLocation(name)
+	zone, err := zones.Parse(name)
+	if err != nil {
+		zone, err = time.LoadLocation(name) // one that only this machine has, such as Local
+	}
 	if err != nil {
 		return nil, fmt.Errorf("--timezone %q is neither a zone such as Europe/Berlin nor an offset such as +01:00", name)
 	}
