@@ -168,7 +168,7 @@ var typedHeadings = regexp.MustCompile(`^.*(name|series).*[,;\t]"?value"?[,;\t]"
 
 // programHeadings matches the top of InfluxDB's CSV or of an export with labels, unless spaces follow its delimiters.
 var programHeadings = regexp.MustCompile(`^(#.*\n)*(#(datatype|group)[^,\n]*,\S|.*(,_time,|\|(tag|measurement),\S|name,tags,time|` +
-	`name"?[,;\t].+[,;\t]"?time"?[,;\t]"?value))`)
+	`\bname"?[,;\t].+[,;\t]"?time"?[,;\t]"?value))`)
 
 // exportStart matches an export's headings, and then a series in quotes.
 var exportStart = regexp.MustCompile(`^series,time,value(?:,type(?:,text)?)?\r?\n"([\w:]+|[\w:]*\{.*""\})",`)
