@@ -17,7 +17,8 @@ import { fetchAllFigures } from "./parts";
 import { Plot, type Pointing } from "./plot";
 import { assignScales } from "./scales";
 import { type Line, type Series, selectorOf, splitSelectors } from "./series";
-import type { Surroundings } from "./surroundings";
+import type { Timeline } from "./states";
+import { describeUnshownText, type Surroundings } from "./surroundings";
 import { formatLength, formatTime, type Range } from "./time";
 import { Timelines } from "./timelines";
 import { titleOf, titleWith } from "./titles";
@@ -81,6 +82,9 @@ export class Panel {
   private onlyBeforeClick = "";
   /** The selectors that are not known to match a series. */
   private doubted: string[] = [];
+  private states: Timeline[] = [];
+  /** What it says of the text that it leaves out, once that has been looked up for this view. */
+  private unshownText?: string;
   private zone = "UTC";
 
   constructor(
@@ -147,6 +151,7 @@ export class Panel {
     if (state === "loading") {
       this.legend.setFigures(new Map());
       this.doubted = splitSelectors(this.filled);
+      this.unshownText = this.options.formula ? "" : undefined;
     }
     this.csv.disabled = state === "loading" || this.shown.length === 0;
   }
@@ -162,16 +167,17 @@ export class Panel {
     Object.assign(this.lacking, { textContent: text, hidden: text === "" });
   }
 
-  /** Adds what the chart need not wait for: the figures, the cost, and word of selectors that match nothing. */
+  /** Adds what the chart need not wait for: the figures, the cost, and word of what its selectors miss. */
   async annotate(answer: Answer, view: View, signal: AbortSignal): Promise<void> {
     const selectors = splitSelectors(this.filled);
     if (selectors.length === 1 && answer.lines.length > 0) this.doubted = [];
     try {
-      const [figures, mistake, ...listings] = await Promise.all([
+      const [figures, mistake, unshown, ...listings] = await Promise.all([
         this.lines.length > 0
           ? fetchAllFigures(answer.formulas?.length ? answer.formulas : selectors, answer, signal)
           : new Map(),
         this.lines.length > 0 ? undefined : misspelt(this.filled, this.options, signal),
+        this.unshownText ?? (answer.bins ? "" : describeUnshownText(selectors, this.states, signal)),
         ...this.doubted.map((text) => fetchSeries([text], 1, signal, "all")),
       ]);
       if (signal.aborted) return;
@@ -183,7 +189,8 @@ export class Panel {
       this.doubted = unknown;
       if (none) this.message.replaceChildren(element("p", {}, text));
       else if (mistake) this.message.replaceChildren(...explain(mistake), this.mendButton());
-      this.warning.textContent = none ? "" : text;
+      this.unshownText = unshown;
+      this.warning.textContent = none ? "" : `${text} ${unshown}`.trim();
     } catch (error) {
       if (signal.aborted) return;
       this.legend.setFigures(new Map());
@@ -251,7 +258,7 @@ export class Panel {
     this.traces = traces.filter((trace) => !isBlank(trace));
     this.range = range;
     this.zone = view.tz;
-    [this.band, this.bins] = [band, bins];
+    [this.band, this.bins, this.states] = [band, bins, timelines];
     Object.assign(this.holdsKey, { hidden: holds.size === 0, textContent: holds.size > 0 ? describeHolds(holds) : "" });
     this.bandKey.hidden = !band;
     if (band) {

@@ -4,7 +4,7 @@ import { type Band, fetchBand } from "./band";
 import { type Edges, fetchEdges } from "./edges";
 import { learnPaces, type Paces } from "./pace";
 import { subjectOf } from "./questions";
-import { splitSelectors } from "./series";
+import { selectorOf, splitSelectors } from "./series";
 import { fetchTimelines, type Timeline } from "./states";
 import { fetchHolding, type HoldsOn } from "./stops";
 import type { Options, View } from "./view";
@@ -66,4 +66,18 @@ async function timelinesFor(answer: Answer, text: string, options: Options, sign
   );
   const selectors = [...splitSelectors(options.states ?? ""), ...own.filter((_, i) => isText[i])];
   return selectors.length > 0 ? fetchTimelines(selectors, answer, signal) : [];
+}
+
+/** Names the text that has no timeline because its selector picks numbers too. */
+export async function describeUnshownText(selectors: string[], timelines: Timeline[], signal: AbortSignal) {
+  const shown = new Set(timelines.map(selectorOf));
+  const lists = await Promise.all(
+    selectors.map(async (one) => {
+      const { series } = await fetchSeries([one], shown.size + 2, signal, "text");
+      const unshown = series.map(selectorOf).filter((key) => !shown.has(key));
+      return unshown.length > 0 && (await fetchSeries([one], 1, signal)).series.length > 0 ? unshown : [];
+    }),
+  );
+  const [first, another] = new Set(lists.flat());
+  return first ? `The text of ${first}${another ? " and others" : ""} is not shown. See States, under Options.` : "";
 }

@@ -269,3 +269,15 @@ pageTest("an unfinished restore is named as the reason, over the range on screen
     "A restore from a backup is unfinished, so the cluster has only part of its data.",
   ]);
 });
+
+pageTest("a panel names the text that it leaves out beside numbers", async (page) => {
+  await write(cluster, [`plant,pump=A duty=1 ${second(1)}`, `plant,pump=B duty="TRIP" ${second(1)}`]);
+  await visit(page, `panel=duty&${HOUR_2010}`);
+  await cost(page);
+  const warnings = async () => (await page.locator(".panel .warning").allInnerTexts()).join("");
+  assert.match(await warnings(), /text of duty.*pump="B".* is not shown/);
+  await visit(page, `panel=duty&states=${encodeURIComponent('duty{pump="B"}')}&${HOUR_2010}`);
+  await page.reload();
+  await cost(page);
+  assert.equal(await warnings(), "");
+});
