@@ -17,7 +17,7 @@ import (
 
 // operatorFlags say which cluster to administer.
 type operatorFlags struct {
-	URL    []string `name:"url" default:"http://127.0.0.1:8400" help:"A node's address. Given several, the first that answers is used."`
+	URL    []string `name:"url" default:"http://127.0.0.1:8400" help:"A node's address. Give several to carry on when one fails."`
 	Token  string   `env:"SHARDLINE_ADMIN_TOKEN,SHARDLINE_TOKEN,SHARDLINE_WRITE_TOKEN" help:"The admin token."`
 	CACert string   `name:"ca-cert" type:"path" help:"Trust this certificate instead of the system's."`
 }
@@ -44,6 +44,7 @@ func (f *operatorFlags) connect(ctx context.Context) (*admin.Client, error) {
 		err := node.Listening(brief)
 		cancel()
 		if err == nil {
+			node.Others = f.urls()
 			return node, nil
 		}
 		failures = errors.Join(failures, err)

@@ -78,7 +78,7 @@ func (c *Client) withMembers(urls, addresses []string) []string {
 func (c *Client) followBackups(ctx context.Context, meant string, req backups.Request, hear func(*BackupNews)) (*backups.Result, error) {
 	ctx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
-	silence := time.AfterFunc(silenceLimit, func() { cancel(fmt.Errorf("%s has been silent for %v", c.URL, silenceLimit)) })
+	silence := time.AfterFunc(silenceLimit, func() { cancel(c.silent()) })
 	defer silence.Stop()
 	path := BackupPath
 	if meant != "" {

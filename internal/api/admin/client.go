@@ -23,13 +23,17 @@ const (
 	RetentionPath        = "/api/v1/admin/retention"
 	RetentionPreviewPath = "/api/v1/admin/retention/preview"
 	OverridePath         = "/api/v1/admin/override"
+	sealPath             = "/api/v1/admin/seal"
 )
 
-// Client talks to one node.
+// Client talks to one node at a time.
 type Client struct {
 	URL   string
 	Token string
 	HTTP  *http.Client // by default, http.DefaultClient
+
+	// Others are the URLs to go on through when that node fails. With any, the Client is not safe for concurrent use.
+	Others []string
 }
 
 // Error is a node's refusal.
@@ -41,7 +45,7 @@ type Error struct {
 
 func (e *Error) Error() string { return e.Message }
 
-func (c *Client) do(ctx context.Context, method, path string, in, out any) error {
+func (c *Client) send(ctx context.Context, method, path string, in, out any) error {
 	body, err := c.open(ctx, method, path, in)
 	if err != nil {
 		return err

@@ -59,5 +59,5 @@ func (c *Client) Offload(ctx context.Context, change *OffloadChange) (*Offload, 
 
 // Seal returns once every point acknowledged before the call is in slices.
 func (c *Client) Seal(ctx context.Context) error {
-	return c.do(ctx, http.MethodPost, "/api/v1/admin/seal", nil, nil)
+	return c.do(ctx, http.MethodPost, sealPath, nil, nil)
 }

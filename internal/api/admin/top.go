@@ -30,7 +30,7 @@ func (c *Client) Top(ctx context.Context) (*activity.Top, error) {
 		other := *c
 		other.URL = url
 		brief, cancel := context.WithTimeout(ctx, silenceLimit)
-		err := other.do(brief, http.MethodGet, TopPath, nil, top)
+		err := other.send(brief, http.MethodGet, TopPath, nil, top)
 		cancel()
 		if err == nil {
 			return top, nil
