@@ -11,7 +11,9 @@ mutant spelt-json api/chartjson/aggregates.go 'flushBytes / (6 * spell.MaxBytes)
 mutant spelt-arrow api/arrowio/text.go 'make([]byte, 0, bytes)' 'make([]byte, 0, bytes*0)' ./internal/api -run SpeltOutAtMostOnce
 mutant text-reserved gateway/strings_fetch.go 'bytes <= q.permit.Bytes()' 'true' ./internal/gateway -run CoveredByThePermit
 mutant strings-share gateway/resolve.go 'req.Strings.Room/int64(max(1, len(tasks)))' '0' ./internal/e2e -run StringsOfAllGroups
-mutant search-pauses model/selector/search.go 'len(text)*s.steps <= stepsPerPause' 'true' ./internal/model/selector -run ASlowSearch
+mutant search-pauses model/selector/search.go 'len(text)*len(s.prog.Inst) <= stepsPerPause' 'true' ./internal/model/selector -run ASlowSearch
 mutant matching-ends format/manifest/collector.go 'c.search.Finds(s, c.pauseMatching)' 'c.search.Finds(s, func() error { return nil })' ./internal/e2e -run OnTextIsStopped
 mutant export-text-waits gateway/strings_fetch.go 'q.class == exportClass' 'false' ./internal/gateway -run WaitsForTheMemoryOfItsText
-mutant search-skips model/selector/search.go 'strings.Index(text, prefix)' 'strings.Index(text, prefix[:0])' ./internal/model/selector -run FirstWords
+mutant search-skips model/selector/walk.go 'len(text) < s.shortest' 'false' ./internal/model/selector -run OnlyWhere
+mutant walk-pauses model/selector/walk.go 'w.steps > stepsPerPause' 'false' ./internal/model/selector -run ASlowSearch
+mutant admin-sends-once api/admin/failover.go 'case !safe && !wasNeverSent(err):' 'case false:' ./cmd/shardline -run IsNotRepeated

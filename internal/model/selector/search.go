@@ -1,10 +1,8 @@
 package selector
 
 import (
-	"io"
 	"regexp"
 	"regexp/syntax"
-	"strings"
 	"sync"
 )
 
@@ -15,10 +13,13 @@ const stepsPerPause = 512 << 10
 type Search struct {
 	pattern string
 
-	compile sync.Once
-	re      *regexp.Regexp
-	steps   int // see Matcher.Steps
-	err     error
+	compile  sync.Once
+	re       *regexp.Regexp // if the program is small, so that no stored string takes it long
+	prog     *syntax.Prog
+	prefix   string // of every match
+	anchored bool   // at the string's start
+	shortest int
+	err      error
 }
 
 // Searches are those of one request, by pattern.
@@ -42,43 +43,27 @@ func (s *Search) Finds(text string, pause func() error) (bool, error) {
 	if err := pause(); err != nil {
 		return false, err
 	}
-	s.compile.Do(func() {
-		if s.re, s.err = regexp.Compile(s.pattern); s.err == nil {
-			tree, _ := syntax.Parse(s.pattern, syntax.Perl) // it has compiled
-			s.steps = measure(tree).size
-		}
-	})
-	if s.err != nil {
+	switch s.compile.Do(s.prepare); {
+	case s.err != nil:
 		return false, s.err
-	}
-	prefix, _ := s.re.LiteralPrefix() // to which a reader cannot skip
-	first := strings.Index(text, prefix)
-	if first < 0 {
-		return false, nil
-	}
-	text = text[max(first-1, 0):] // anchors and boundaries look at the byte before
-	if len(text)*s.steps <= stepsPerPause {
+	case s.re != nil && (s.anchored || len(text)*len(s.prog.Inst) <= stepsPerPause): // where it may have a quicker engine
 		return s.re.MatchString(text), nil
 	}
-	in := &pausingReader{text: strings.NewReader(text), steps: s.steps, pause: pause}
-	found := s.re.MatchReader(in)
-	return found && in.err == nil, in.err
+	return s.walk(text, pause)
 }
 
-// pausingReader ends early if its pause fails.
-type pausingReader struct {
-	text        *strings.Reader
-	steps, done int
-	pause       func() error
-	err         error
-}
-
-func (r *pausingReader) ReadRune() (rune, int, error) {
-	if r.done += r.steps; r.done > stepsPerPause && r.err == nil {
-		r.done, r.err = 0, r.pause()
+func (s *Search) prepare() {
+	const smallProgram = 1000 // for a larger one, package regexp has nothing quicker than a walk
+	var tree *syntax.Regexp
+	if tree, s.err = syntax.Parse(s.pattern, syntax.Perl); s.err != nil {
+		return
 	}
-	if r.err != nil {
-		return 0, 0, io.EOF
+	if s.prog, s.err = syntax.Compile(tree.Simplify()); s.err != nil {
+		return
 	}
-	return r.text.ReadRune()
+	s.prefix, _ = s.prog.Prefix()
+	s.anchored, s.shortest = s.prog.StartCond()&syntax.EmptyBeginText != 0, shortestMatch(tree)
+	if len(s.prog.Inst) < smallProgram {
+		s.re, s.err = regexp.Compile(s.pattern)
+	}
 }

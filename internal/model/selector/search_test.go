@@ -44,3 +44,16 @@ func TestALongSearchSkipsToItsPatternsFirstWords(t *testing.T) {
 		}
 	}
 }
+
+func TestASearchWorksOnlyWhereAMatchMayBe(t *testing.T) {
+	for pattern, text := range map[string]string{
+		`ALARM [0-9]{4}: .{1,200}`: strings.Repeat("ALARM none "+strings.Repeat("-", 400), 9),
+		`(?i)alarm .{1,900}`:       strings.Repeat("-", 4000),
+		`[a-f]{1000}[a-f]{900}z`:   strings.Repeat("a", 1800),
+	} {
+		pauses := 0
+		if found, err := NewSearch(pattern).Finds(text, func() error { pauses++; return nil }); found || err != nil || pauses > 1 {
+			t.Errorf("%s: got %v and %v after %d pauses", pattern, found, err, pauses)
+		}
+	}
+}
