@@ -43,6 +43,7 @@ K1 to K39 number the faults that the project's own records showed in release 0.4
 | [accepted_cut_deletes_rewritten_slices](accepted_cut_deletes_rewritten_slices.md): Accepting the loss of a log's end also lost older, sealed points | fixed |  |
 | [accepted_cut_log_groups_diverge](accepted_cut_log_groups_diverge.md): A lone node served nothing after the loss of its log's end was accepted | fixed |  |
 | [accepting_cut_log_deletes_checkpoint](accepting_cut_log_deletes_checkpoint.md): A lone node whose log was cut deleted its only checkpoint | fixed |  |
+| [admin_commands_keep_to_one_url](admin_commands_keep_to_one_url.md): A revocation failed with its node, despite other URLs | fixed |  |
 | [aggregate_at_sensor_rate_times_out](aggregate_at_sensor_rate_times_out.md): Windows at the sensor's rate took quadratic time | fixed |  |
 | [any_pattern_on_text_ignored](any_pattern_on_text_ignored.md): A pattern for any text was ignored on a field | fixed |  |
 | [as_is_promotion_lacks_delete_ids](as_is_promotion_lacks_delete_ids.md): After `promote --as-is`, a repeated delete erased corrections | fixed | as_is_overwrite_gets_unearned_delete_ids |
@@ -311,6 +312,7 @@ K1 to K39 number the faults that the project's own records showed in release 0.4
 | [page_fleet_click_drops_farm](page_fleet_click_drops_farm.md): A click in Fleet removed the farm from a comparison | fixed |  |
 | [page_formula_drawn_while_false](page_formula_drawn_while_false.md): The page drew a formula while its condition was false | fixed |  |
 | [page_formula_of_listed_inputs](page_formula_of_listed_inputs.md): A formula failed on a panel that listed both its inputs | fixed |  |
+| [page_omits_text_beside_numbers](page_omits_text_beside_numbers.md): A panel left out one device's text without a word | fixed |  |
 | [page_parts_count_retired_series](page_parts_count_retired_series.md): A panel counted series that ended before its range against its limit | fixed | new (a gap in the fix of K29c) |
 | [page_refused_for_ended_series](page_refused_for_ended_series.md): The page refused one series because of many that had ended | fixed |  |
 | [page_singled_out_line_empties_board](page_singled_out_line_empties_board.md): A singled-out line emptied a board | fixed |  |
@@ -325,6 +327,7 @@ K1 to K39 number the faults that the project's own records showed in release 0.4
 | [parquet_strings_become_numbers](parquet_strings_become_numbers.md): Import made numbers of Parquet's strings 2.10 and 007 | fixed |  |
 | [pattern_on_long_text_now_refused](pattern_on_long_text_now_refused.md): A plain pattern on long strings timed out | fixed |  |
 | [pattern_stops_writes](pattern_stops_writes.md): One chart request stopped all writes | fixed | lookup_overlap |
+| [pattern_with_early_first_word_refused](pattern_with_early_first_word_refused.md): A plain pattern still timed out if its first word came early | fixed |  |
 | [pause_shifts_arrival](pause_shifts_arrival.md): A pause just after a write was read let it undo a delete | fixed |  |
 | [paused_follow_undoes_promotion](paused_follow_undoes_promotion.md): An order to follow that a paused node read late undid a promotion | fixed |  |
 | [paused_node_ends_with_its_shell](paused_node_ends_with_its_shell.md): A paused node ended, with no word, when the shell that began it exited | fixed |  |
@@ -413,6 +416,7 @@ K1 to K39 number the faults that the project's own records showed in release 0.4
 | [slow_rules_rematched](slow_rules_rematched.md): A change of one rule's time matched all rules again | fixed |  |
 | [sole_seed_never_rejoins](sole_seed_never_rejoins.md): The only seed never came back from an empty disk | fixed |  |
 | [sole_voter_without_witness](sole_voter_without_witness.md): A sole voter with a dead joiner and no 0-synced set its only log aside | fixed |  |
+| [stale_zone_rules_shift_times](stale_zone_rules_shift_times.md): Zones whose rules had changed were an hour off | fixed |  |
 | [stalled_answer_hangs_prune](stalled_answer_hangs_prune.md): One stalled S3 answer hung a prune, and every later backup | fixed |  |
 | [stalled_disk_fills_memory](stalled_disk_fills_memory.md): A node with a stalled disk grew without bound | fixed |  |
 | [stalled_disk_of_quiet_node_unnoticed](stalled_disk_of_quiet_node_unnoticed.md): A stalled disk went unnoticed if its node's replicas were idle | fixed |  |
