@@ -8,7 +8,7 @@ State: fixed
 
 **Cause.** Those times passed for the same, as a collector's do.
 
-**Fix.** They do so only for a series that follows another twice in a row, with single points. Two tries without that left half of the days wrong, as a short turn begins and ends with the other series' step across it.
+**Fix.** They do so only for a series that follows another four times in a row, with single points. Two tries without that left half of the days wrong, as a short turn begins and ends with the other series' step across it.
 
 **Tests.** "Closing points" in `TestTheIntegralOfAFleetIsRightOrRefused` failed without the fix.
 

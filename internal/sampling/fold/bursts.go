@@ -147,7 +147,7 @@ func (f family) moment() uint64 {
 }
 
 // aligned is burstsAndTimes in order, where a burst that follows another within a moment begins with it. Its series
-// must have done so the last time too, with a single point, as one whose turn begins just after another's last point does not.
+// must have done so the last three times too, with single points, as one whose turn begins just after another's last point does not.
 func (f family) aligned() (bursts []burst, times []int64) {
 	bursts, times = f.burstsAndTimes()
 	order := func(a, b burst) int {
@@ -155,13 +155,15 @@ func (f family) aligned() (bursts []burst, times []int64) {
 	}
 	slices.SortFunc(bursts, order)
 	slices.Sort(times)
-	moment, follows := f.moment(), map[*suspect]bool{}
+	moment, follows := f.moment(), map[*suspect]int{}
 	for i := 1; i < len(bursts); i++ {
 		b, late := &bursts[i], bursts[i].first-bursts[i-1].first
-		if uint64(late) <= moment && follows[b.of] {
+		if uint64(late) <= moment && follows[b.of] >= 3 {
 			b.first, b.last = b.first-late, b.last-late
 		}
-		follows[b.of] = uint64(late) <= moment && b.first == b.last
+		if follows[b.of]++; uint64(late) > moment || b.first != b.last {
+			follows[b.of] = 0
+		}
 	}
 	slices.SortFunc(bursts, order)
 	return bursts, times

@@ -1,6 +1,7 @@
 package fold_test
 
 import (
+	"fmt"
 	"math"
 	"math/big"
 	"math/rand/v2"
@@ -8,6 +9,7 @@ import (
 	"strconv"
 	"testing"
 
+	"github.com/shardline/shardline/internal/base/knownbug"
 	"github.com/shardline/shardline/internal/model/chart"
 	"github.com/shardline/shardline/internal/model/series"
 	"github.com/shardline/shardline/internal/sampling/fold"
@@ -92,4 +94,17 @@ func TestAGroupsIncreaseIsTheExactSumOfItsSeriesOwnRises(t *testing.T) {
 			t.Errorf("seed %d, %d series: got %v, want %v", seed, len(all), got, sum)
 		}
 	}
+}
+
+func TestALineIsCutAtAWindowsEdgeWithNoRounding(t *testing.T) {
+	line := fold.Series{Series: series.Series{Name: "a"}, T: []int64{0, 30}, V: []float64{-1, 1}}
+	marks := fold.Series{Series: series.Series{Name: "a", Device: series.NewDevice(map[string]string{"id": "1"})}, T: []int64{15}, V: []float64{0}}
+	spec := fold.Spec{Windows: chart.Windows{Every: 10}, Reducers: []fold.Reducer{{Op: "time_weighted_mean"}}, Separate: true}
+	var broken error
+	if middle := local(t, spec, line, marks)[0].Columns[0][1].V; math.Abs(middle) > 1e-15 {
+		t.Fatalf("the mean is %v", middle)
+	} else if middle != 0 {
+		broken = fmt.Errorf("the mean is %v, and not 0", middle)
+	}
+	knownbug.Expect(t, "integral_rounds_at_window_edges", broken)
 }
