@@ -85,7 +85,7 @@ From "two modes" on, but for the last row, each device has a tag that changes.
 | Erased spans and late points (of 100,000) | 4 | 7 | 0 | 2053 | 0 |
 
 With [longer ranges](bugs/separate_devices_get_no_total.md), the last row has 43 refusals. [Even rotation](bugs/rotating_tag_counts_twice.md) was wrong on no day of 1,000, but on 5 if the device also had outages. Looking for it has 4 days of "uneven steps" refused.
-So with `-fleet-days 1000` the test fails three rows: those two, and "a day, a fifth lost".
+So with `-fleet-days 1000` the test fails those two rows, "a day, a fifth lost" and "[closing points](bugs/closing_points_count_twice.md)".
 
 ## What no rule can tell
 

@@ -12,4 +12,4 @@ State: fixed
 
 **Tests.** "Closing points" in `TestTheIntegralOfAFleetIsRightOrRefused` failed without the fix.
 
-**Cost.** None.
+**Cost.** None. With `-fleet-days 200`, 6 such days are [still wrong](events_under_a_tag_count_twice.md). Asking for more in a row did not change that.
