@@ -70,7 +70,7 @@ func TestLargeGrowthSettles(t *testing.T) {
 
 func TestLargeOverloadsHoldUpNoBystander(t *testing.T) {
 	knownbug.Expect(t, "k24_k26_first_wave", untilBroken(t, 10, []string{"slow-readers", "write-flood"}, func(r *verify.Report, _ error) error {
-		return breaches(r, verify.Crowded, verify.Excess)
+		return saying(breaches(r, verify.Crowded, verify.Excess), "slow-readers")
 	}))
 }
 

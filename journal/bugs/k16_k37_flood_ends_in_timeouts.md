@@ -50,7 +50,7 @@ The run on separate machines was not repeated, and [1,000 processes](../large-cl
 
 **Cost.** Over slow links, a burst's first queries wait while their class's limit doubles.
 
-**Two more attempts,** on seeds 1 to 30 of the first flood. In the four seeds that we traced, most late failures had started in the flood's first 1.2 s, before any reply told what messages now cost.
+**Two more attempts,** on seeds 1 to 30 of the first flood. In the four seeds that we traced, most late failures had come in about the flood's first second.
 
 | Rule | Answered | Late | Seeds with any |
 |---|---|---|---|

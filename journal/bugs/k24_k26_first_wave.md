@@ -23,7 +23,8 @@ The refusal in `slow-readers` showed again, 0.5 s into the flood and after 41 ms
 | That, and slight posts go apart | 0.2 to 0.6 s |
 | **The same, but only once the trip is 25 ms old**, so that a quick cluster holds nothing | 0.4 to 0.8 s, on 18 seeds |
 
-**Still open.** Real nodes that share cores, as below.
+**Still open.** `slow-readers` on real nodes that share cores. Its last three rounds held up nobody, but nothing has changed that explains the earlier misses below.
+In one of the three, 7 of the flood's own requests got `unavailable` and no early refusal. That was not traced.
 
 **What failed earlier.** With the [line](../line.md) in place of that door, the simulated bystander still waited up to 1.8 s, on 4 seeds of 4. With two trips under way at a gateway in place of three, it did on 2 of 4. A least limit of one large write for an overloaded door shortened a modelled queue from 1.03 s to under 0.8 s. The real test still failed with it, so it was left out. A price for each group would narrow the first wave, but bundles make a group cheap where writes are many, so it needs measuring.
 
@@ -42,7 +43,20 @@ In 20 runs of `slow-readers`, three held a chart or a write for 1.03 to 1.11 s, 
 In all four, the p99 of the flood's own stored writes was 3.1 to 3.9 s, where the check allows 2. **That is worse than 0.5.0**, which had 1.2 and 1.3 s, and held up a chart for 1.05 s in one of those two runs.
 The line lets 1.5 s of work wait, and all that comes before it stands. We did not trace the rest. One run also held up dashboards in `crowd` and `flood-and-kill`, and refused one.
 
-**Cost.** Where writes take over 25 ms, a small write to many groups can take up to twice as long beside others like it.
+**`write-flood` passes again.** A trace of each lane and a profile showed three causes. Each row adds to those above it. The five nodes had two cores of a busy host, and the check four more.
+
+| Change | Runs that passed | p99 of stored writes | Stored, where the capacity was over 130 a second |
+|---|---|---|---|
+| None | 0 of 3 | 3.3 and 3.6 s | |
+| A seal cuts the rate to a fifth, so a line of 1.5 s took 3. A flooded lane now refuses the flood's posts after 0.1 s | 1 of 3 | 1.4 to 1.7 s | 790 to 820 |
+| Joined posts of one device made rows that spanned those of other gateways. Checking and sealing those took over a third of the cores. Large posts of one device now go apart | 7 of 11 | 0.9 to 1.2 s | 1,070 to 1,760 |
+| Bystanders still waited up to 1.1 s behind what the flood had in the cluster. A flood of three times the usual rate now has half as much there | **9 of 9** | 0.8 to 1.1 s | 1,180 to 1,690 |
+
+Three of those nine were rounds of the run in which `slow-readers` failed. In four we also listed the bystander's writes, of which the slowest took 0.46 to 0.73 s.
+Refusing posts after 0.4 s broke the promise that most refusals come at once. A first test of whose posts are the flood's looked only at what still waited, and refused a bystander once.
+The tests are in `internal/gateway/write/flood_test.go`, and `TestLargePostsOfTheSameDevicesAreNotJoinedInASlowCluster`.
+
+**Cost.** Once a line has refused a write, senders that go on offering too much are refused where they would have waited. Where writes take over 25 ms, a small write to many groups can take up to twice as long beside others like it.
 
 In the simulation, `TestLateMessagesAreNoOutage` passed 47 of its seeds 1 to 48 at `4e03bb7`. At seed 28 nothing was refused, but the slowest write after the outage took 1.05 s of the 1 s that is allowed. One gateway had 12 writes in flight, and the cause is not proved.
 The host cannot change such a verdict. That test and the six of `TestFloods` gave the same traces with 1, 4 and 32 threads, and `TestFloodSeedsRepeat` checks that a flood repeats.

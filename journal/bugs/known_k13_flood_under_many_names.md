@@ -25,3 +25,6 @@ A dashboard's compact answer now states its length. With that alone 1 dashboard 
 The rest was the script's ports. It connects for each try and closes first, so each try keeps a port for a minute. Its runs stuck near 14,116 requests, which is the half of the ports that Linux tries first, and the script then took 1.7 of its two cores.
 A bystander in a process of its own was answered in 20 to 100 ms all the while. Without TLS a query's refusal now closes the connection, so the node keeps that state and no port is used up (`TestOnlyAQueryThatIsExcessLosesItsConnection`).
 The flood then made 33,000 requests, and the slowest of 31 dashboards took 0.3 s. Holding refusals back for up to half a second had hidden this, but broke the promise that they come at once. A flood of writes was [K24](k24_k26_first_wave.md), whatever its names, and `TestAFloodUnderManyNamesHoldsUpNoBystander` passes since that was mended.
+
+**Writes.** In the line, many names still hid that a bystander was modest, as each had only one post waiting. An address that has none waiting now passes them (`TestAnotherAddressPassesAFloodUnderManyNames`).
+On six cores of a busy host the script passes, and so does its control: none of 29 and 30 dashboards was refused or late.

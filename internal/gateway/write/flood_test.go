@@ -127,7 +127,7 @@ func TestAddressesTakeTurnsUnderAnyNames(t *testing.T) {
 	for i := range 50 {
 		l.add(&Post{Sender: Sender{Client: fmt.Sprint("10.0.0.1/", i)}, Points: 5000}, 0)
 	}
-	for range 4 {
+	for range 8 { // the first five are modest
 		l.add(&Post{Sender: Sender{Client: "10.0.0.2"}, Points: 5000}, 0)
 	}
 	for i, p := range l.waiting {
