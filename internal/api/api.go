@@ -204,7 +204,7 @@ type handler func(w *response, r *http.Request) error
 func (s *server) route(path, method string, needs role, within time.Duration, serve handler) {
 	s.routes = append(s.routes, Route{path, cmp.Or(method, "GET"), needs.String()})
 	observe := s.metrics.forRoute(path)
-	if serve = s.metered(needs, within, serve); needs == reader {
+	if serve = s.metered(needs, within, strictly(needs, serve)); needs == reader {
 		serve = s.reading(serve)
 	}
 	s.mux.HandleFunc(path, func(out http.ResponseWriter, r *http.Request) {

@@ -26,6 +26,9 @@ func positiveParam(params url.Values, name string) (uint64, error) {
 }
 
 func (s *server) baton(w *response, r *http.Request) error {
+	if err := s.readNoFields(w, r); err != nil {
+		return err
+	}
 	if s.Batons == nil {
 		return errNotJoined
 	}

@@ -30,6 +30,9 @@ func (s *server) board(ctx context.Context, w *response, r *http.Request) (any, 
 		}
 		return s.Boards.Save(ctx, id, &draft)
 	case http.MethodDelete:
+		if err := s.readNoFields(w, r); err != nil {
+			return nil, err
+		}
 		version, err := strconv.ParseUint(r.URL.Query().Get("version"), 10, 64)
 		if err != nil {
 			return nil, badField("version", "give that of the board which you mean to delete")

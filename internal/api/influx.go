@@ -5,6 +5,7 @@ import (
 	"errors"
 	"net/http"
 	"net/url"
+	"strconv"
 	"strings"
 
 	"github.com/shardline/shardline/internal/api/lineproto"
@@ -16,11 +17,11 @@ const writePathV3 = "/api/v3/write_lp"
 // linePaths take line protocol.
 var linePaths = []string{"/write", "/api/v2/write", writePathV3}
 
-// writeParams parses the query string. A pair that cannot be read is an error, since it may be the database.
+// writeParams parses the query string.
 func writeParams(r *http.Request) (params url.Values, database series.Database, err error) {
-	params, err = url.ParseQuery(r.URL.RawQuery)
+	params, err = knownParams(r.URL.Path, r)
 	if err != nil {
-		return nil, database, badField("query string", "%v", err)
+		return nil, database, err
 	}
 	db, bucket := params.Get("db"), params.Get("bucket")
 	if db != "" && bucket != "" && db != bucket {
@@ -46,7 +47,11 @@ func (s *server) lineOptionsOf(r *http.Request) (lineOptions, error) {
 	opts := lineOptions{Options: lineproto.Options{Database: database}}
 	precision := params.Get("precision")
 	if r.URL.Path == writePathV3 {
-		precision, opts.allOrNone = cmp.Or(precision, "auto"), params.Get("accept_partial") == "false"
+		partial, err := strconv.ParseBool(cmp.Or(params.Get("accept_partial"), "true"))
+		if err != nil {
+			return opts, badField("accept_partial", "it must be true or false")
+		}
+		precision, opts.allOrNone = cmp.Or(precision, "auto"), !partial
 	}
 	opts.Precision, err = lineproto.ParsePrecision(precision)
 	if err != nil {

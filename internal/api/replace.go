@@ -7,7 +7,6 @@ import (
 	"io"
 	"net/http"
 	"net/url"
-	"slices"
 	"strconv"
 	"time"
 
@@ -19,16 +18,9 @@ import (
 	"github.com/shardline/shardline/internal/model/series"
 )
 
-// parseReplacement refuses a parameter that it does not know, as a misspelt dry_run would erase points.
-func parseReplacement(query string) (asked *chart.Replacement, _ error) {
-	params, err := url.ParseQuery(query)
-	if err != nil {
-		return nil, badField("query string", "%v", err)
-	}
+func parseReplacement(params url.Values) (asked *chart.Replacement, err error) {
 	for name, values := range params {
-		if !slices.Contains([]string{"dry_run", "start", "end", "unchanged_since", "baton", "reason"}, name) {
-			return nil, badField("query string", "%.32q is not one of dry_run, start, end, unchanged_since, baton and reason", name)
-		} else if len(values) > 1 || values[0] == "" {
+		if len(values) > 1 || values[0] == "" {
 			return nil, badField(name, "it needs one value")
 		}
 	}
@@ -54,7 +46,7 @@ func parseReplacement(query string) (asked *chart.Replacement, _ error) {
 
 // replace takes an Arrow stream of any length, in bounded memory.
 func (s *server) replace(w *response, r *http.Request) error {
-	asked, err := parseReplacement(r.URL.RawQuery)
+	asked, err := parseReplacement(r.URL.Query())
 	if err != nil {
 		return err
 	} else if s.Replace == nil {

@@ -17,6 +17,9 @@ const (
 )
 
 func (s *server) seal(w *response, r *http.Request) error {
+	if err := s.readNoFields(w, r); err != nil {
+		return err
+	}
 	ctx, cancel := context.WithTimeout(r.Context(), sealTimeout)
 	defer cancel()
 	ctx, stop := context.WithCancelCause(ctx)

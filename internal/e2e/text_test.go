@@ -253,7 +253,7 @@ wt,id=B mode="@b",power=16 10`
 	snapshots := map[string]texts{}
 	for i, one := range []string{"@a", "@b", "@a", "@b", "@a"} { // each takes the place of the other, in a head or in a slice
 		ask("/api/v1/admin/delete", fmt.Sprintf(`{"series":["note"],"id":"turn%d"}`, i), "200 ")
-		ask(fmt.Sprint("/write?after_delete=turn", i), `m note="`+one+`" 1700000000000000000`, "204 0")
+		ask(fmt.Sprint("/write?org=turn", i), `m note="`+one+`" 1700000000000000000`, "204 0")
 		snapshots[must(s.client.Series(t.Context(), client.Filter{})).Snapshot] = texts{name: {17e17: twins.Replace(one)}}
 		if i >= 2 {
 			s.check(s.client.Seal(t.Context()))

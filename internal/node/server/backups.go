@@ -1,9 +1,7 @@
 package server
 
 import (
-	"bytes"
 	"encoding/json"
-	"io"
 	"net/http"
 	"os"
 	"strconv"
@@ -22,7 +20,7 @@ func (s *server) serveBackups(n *node.Node) http.HandlerFunc {
 	return func(w http.ResponseWriter, r *http.Request) {
 		req, err := readBackupRequest(w, r)
 		if err != nil {
-			fail(w, cluster.Errorf(cluster.BadRequest, "body: %v", err))
+			fail(w, err)
 			return
 		}
 		own := strconv.FormatUint(n.Control.Topology().ClusterID, 16)
@@ -63,17 +61,15 @@ func (s *server) serveBackups(n *node.Node) http.HandlerFunc {
 }
 
 func readBackupRequest(w http.ResponseWriter, r *http.Request) (*backups.Request, error) {
-	body, err := io.ReadAll(http.MaxBytesReader(w, r.Body, maxAdminBytes)) // to its end, so that the server watches the connection
+	req := new(backups.Request)
+	err := readBody(w, r, req)
 	if err != nil {
 		return nil, err
 	}
-	req, decoder := new(backups.Request), json.NewDecoder(bytes.NewReader(body))
-	decoder.DisallowUnknownFields()
-	if err := decoder.Decode(req); err != nil {
-		return nil, err
+	if req.Store, err = req.Store.WithNodeEnvironment(os.Getenv); err != nil {
+		return nil, cluster.Errorf(cluster.BadRequest, "body: %v", err)
 	}
-	req.Store, err = req.Store.WithNodeEnvironment(os.Getenv)
-	return req, err
+	return req, req.CheckFields()
 }
 
 // auditBackups is accounts.Trail.Begin for restores and prunes. A backup holds the trail, so its own record would make each differ

@@ -6,6 +6,7 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"io"
 	"net/http"
 	"net/http/pprof"
 	"strings"
@@ -179,10 +180,8 @@ func answer[In, Out any](f func(context.Context, In) (Out, error)) http.HandlerF
 	return func(w http.ResponseWriter, r *http.Request) {
 		var in In
 		if r.Method == http.MethodPost {
-			decoder := json.NewDecoder(http.MaxBytesReader(w, r.Body, maxAdminBytes))
-			decoder.DisallowUnknownFields()
-			if err := decoder.Decode(&in); err != nil {
-				fail(w, cluster.Errorf(cluster.BadRequest, "body: %v", err))
+			if err := readBody(w, r, &in); err != nil {
+				fail(w, err)
 				return
 			}
 		}
@@ -199,6 +198,18 @@ func answer[In, Out any](f func(context.Context, In) (Out, error)) http.HandlerF
 			writeJSON(w, http.StatusOK, out)
 		}
 	}
+}
+
+// readBody reads to the body's end, so that the server then watches the connection.
+func readBody(w http.ResponseWriter, r *http.Request, into any) error {
+	body, err := io.ReadAll(http.MaxBytesReader(w, r.Body, maxAdminBytes))
+	if err != nil {
+		return cluster.Errorf(cluster.BadRequest, "body: %v", err)
+	}
+	if err := api.DecodeBody(body, into); err != nil {
+		return cluster.Errorf(cluster.BadRequest, "%v", err)
+	}
+	return nil
 }
 
 func fail(w http.ResponseWriter, err error) {

@@ -1,0 +1,27 @@
+package e2e
+
+import (
+	"fmt"
+	"io"
+	"net/http"
+	"strings"
+	"testing"
+)
+
+func TestNoAdministrativeChangeIgnoresASetting(t *testing.T) {
+	s, store := newSite(t, 1), fmt.Sprintf(`{"store":{"url":"file://%s"},`, t.TempDir())
+	for _, c := range []struct{ path, body, want string }{
+		{"retention?dry_run=true", `{"keep_ns":1}`, "query string"},
+		{"retention", `{"keep_ns":1} {"selector":"a"}`, "more text follows"},
+		{"backup?dry_run=true", store + `"action":"prune","keep":1}`, "query string"},
+		{"backup", store + `"action":"prune","keep":1},"dry_run":true}`, "more text follows"},
+		{"backup", store + `"action":"restore","dry_run":true}`, "dry_run does not go"},
+		{"backup", store + `"action":"prune","keep":1,"end":"2020-01-01"}`, "end does not go"},
+	} {
+		resp := must(http.Post(s.URLs()[0]+"/api/v1/admin/"+c.path, "application/json", strings.NewReader(c.body)))
+		if text := string(must(io.ReadAll(resp.Body))); resp.StatusCode != http.StatusBadRequest || !strings.Contains(text, c.want) {
+			t.Errorf("%s with %s got %d %s", c.path, c.body, resp.StatusCode, text)
+		}
+		resp.Body.Close()
+	}
+}

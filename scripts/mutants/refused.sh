@@ -1,0 +1,5 @@
+# shellcheck shell=bash
+# Requests that must be refused, and then change nothing.
+mutant param-unknown api/params.go 'case slices.Contains(tokenParams, name):' 'case true:' ./internal/api -run WithAnUnknownParameter
+mutant field-unwanted api/params.go 'r.ContentLength == 0' 'true' ./internal/api -run ThatTakesNoFields
+mutant field-of-other-action model/backups/fields.go 'if field.given &&' 'if false &&' ./internal/e2e -run ChangeIgnoresASetting
