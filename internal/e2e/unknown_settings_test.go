@@ -2,9 +2,6 @@ package e2e
 
 import (
 	"fmt"
-	"io"
-	"net/http"
-	"strings"
 	"testing"
 )
 
@@ -18,10 +15,6 @@ func TestNoAdministrativeChangeIgnoresASetting(t *testing.T) {
 		{"backup", store + `"action":"restore","dry_run":true}`, "dry_run does not go"},
 		{"backup", store + `"action":"prune","keep":1,"end":"2020-01-01"}`, "end does not go"},
 	} {
-		resp := must(http.Post(s.URLs()[0]+"/api/v1/admin/"+c.path, "application/json", strings.NewReader(c.body)))
-		if text := string(must(io.ReadAll(resp.Body))); resp.StatusCode != http.StatusBadRequest || !strings.Contains(text, c.want) {
-			t.Errorf("%s with %s got %d %s", c.path, c.body, resp.StatusCode, text)
-		}
-		resp.Body.Close()
+		s.wantText(s.answerTo("/api/v1/admin/"+c.path, c.body), "400 ", c.want)
 	}
 }

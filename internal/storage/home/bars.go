@@ -38,6 +38,11 @@ func (s *Service) moment() state.Moment {
 	return state.Moment{Node: s.Net.Self(), Clock: s.processClock(), Nanos: int64(s.Runtime.Now())}
 }
 
+// beginning describes an erasure that begins now.
+func (s *Service) beginning(extent state.Extent) []state.Barred {
+	return []state.Barred{{Extent: extent, Onsets: []state.Onset{{Moment: s.moment()}}}}
+}
+
 // logBar states an erasure that begins now. around names as much or more, for leaders that read no extent.
 func (r *replica) logBar(ctx context.Context, extent state.Extent, around *leaders.DeleteRequest) error {
 	if err := r.shareBars(ctx); err != nil {
@@ -47,8 +52,7 @@ func (r *replica) logBar(ctx context.Context, extent state.Extent, around *leade
 	if r.svc.Control.Topology().InUse() == cluster.Release6 && around.Msgsize() <= formerStatementBytes {
 		former, _ = around.MarshalMsg(nil) // no field can fail to encode
 	}
-	barred := []state.Barred{{Extent: extent, Onsets: []state.Onset{{Moment: r.svc.moment()}}}}
-	_, _, err := r.propose(ctx, &state.Bar{}, state.Statement(former, barred))
+	_, _, err := r.propose(ctx, &state.Bar{}, state.Statement(former, r.svc.beginning(extent)))
 	return err
 }
 

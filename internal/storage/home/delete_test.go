@@ -9,6 +9,7 @@ import (
 
 	"github.com/shardline/shardline/internal/base/sched"
 	"github.com/shardline/shardline/internal/format/batch"
+	"github.com/shardline/shardline/internal/gateway/write"
 	"github.com/shardline/shardline/internal/model/chart"
 	"github.com/shardline/shardline/internal/model/cluster"
 	"github.com/shardline/shardline/internal/model/series"
@@ -131,6 +132,26 @@ func TestDeletesStayWithinTheirMemory(t *testing.T) {
 		r.require(refused, "no delete was refused")
 		r.process.Sleep(3 * time.Minute)
 		r.require(r.delete(chart.Deletion{Selectors: []string{"f0", "f1"}}).Points == 1000 && r.pointsLeft() == 0, "the refused delete cannot be repeated")
+	})
+}
+
+func TestADeleteThatFindsNoMemoryKeepsNoPostOut(t *testing.T) {
+	onOneNode(t, func(r *rig) {
+		for range 100 {
+			var lines []line
+			for device := range 500 {
+				lines = append(lines, line{fmt.Sprint(device), 2, r.now()})
+			}
+			r.store(lines...)
+			from, before := write.Sender{Arrived: r.process.Now(), Left: func() bool { return true }}, r.pointsLeft()
+			r.process.Sleep(10 * time.Millisecond)
+			_, err := r.Leaders.Delete(context.Background(), &chart.Deletion{Selectors: []string{"f0", "f1"}, End: math.MaxInt64}, nil)
+			if err != nil && r.pointsLeft() == before {
+				r.must(r.post(from, r.partOf(1)))
+				return
+			}
+		}
+		r.require(false, "no delete was refused")
 	})
 }
 

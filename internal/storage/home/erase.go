@@ -51,6 +51,9 @@ func (s *Service) serveDelete(ctx context.Context, req *leaders.DeleteRequest) (
 		return nil, err
 	}
 	if !req.DryRun && !req.Check { // that index covers the opening of every epoch that has written
+		if err := e.foreseeRefusal(ctx); err != nil {
+			return nil, err
+		}
 		if err := r.closeOrphans(ctx); err != nil {
 			return nil, err
 		}
@@ -71,6 +74,30 @@ func (s *Service) serveDelete(ctx context.Context, req *leaders.DeleteRequest) (
 	return &leaders.DeleteReply{
 		Done: e.done, Devices: e.passed, DevicesLeft: len(e.devices), Position: r.positionSince(began), Narrowed: req.Narrowing != nil,
 	}, nil
+}
+
+// foreseeRefusal fails as the first batch would. It comes before the bar, so that a refused delete keeps no write out.
+func (e *erasure) foreseeRefusal(ctx context.Context) error {
+	if err := e.catchUp(); err != nil {
+		return err
+	}
+	full := e.checkRoom()
+	if full == nil || e.done.Done {
+		return nil
+	}
+	if err := e.svc.deleting.Acquire(ctx, e.svc.Runtime); err != nil {
+		return err
+	}
+	defer e.svc.deleting.Release()
+	devices, err := e.state.Devices(e.target, e.done.Next, ctx.Err)
+	if err != nil {
+		return err
+	}
+	_, views, err := e.state.PlanDelete(e.target, e.state.Unvisited(e.req.ID, devices), e.svc.Tuning.DeleteSeries, ctx.Err)
+	if err != nil || len(views) == 0 {
+		return err
+	}
+	return full
 }
 
 func (e *erasure) run(ctx context.Context) error {
@@ -213,13 +240,20 @@ func (e *erasure) tryBatch(ctx context.Context, known knownRanks) (err error) {
 func (e *erasure) makeRoom(ctx context.Context, views []View) (sealed bool, err error) {
 	const runBytes = 256 // for each series: so much may come during a seal, and is not worth another
 	limit, used, more := e.tombstoneLimit(), e.state.TombstoneBytes(), state.BurialBytes(views)
-	if used > limit && len(views) > 0 {
-		return false, cluster.Errorf(cluster.Overloaded,
-			"group %d has no memory for more deletes until the files of the last ones are rewritten and their snapshots have expired", e.group)
+	if err := e.checkRoom(); err != nil && len(views) > 0 {
+		return false, err
 	}
 	if more == 0 || used+more <= limit/2 || e.sealed && more <= runBytes*int64(len(views)) {
 		return false, nil
 	}
 	e.sealed = true
 	return true, e.seal(ctx, e.state.Stats().Applied)
+}
+
+func (e *erasure) checkRoom() error {
+	if e.state.TombstoneBytes() <= e.tombstoneLimit() {
+		return nil
+	}
+	return cluster.Errorf(cluster.Overloaded,
+		"group %d has no memory for more deletes until the files of the last ones are rewritten and their snapshots have expired", e.group)
 }

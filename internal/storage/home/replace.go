@@ -9,6 +9,7 @@ import (
 
 	"github.com/shardline/shardline/internal/base/sched"
 	"github.com/shardline/shardline/internal/format/batch"
+	"github.com/shardline/shardline/internal/model/cluster"
 	"github.com/shardline/shardline/internal/model/series"
 	"github.com/shardline/shardline/internal/storage/holder"
 	"github.com/shardline/shardline/internal/storage/leaders"
@@ -33,6 +34,10 @@ func (s *Service) serveReplace(ctx context.Context, req *ReplaceRequest) (*Repla
 	if req.Moves || req.Once != (state.WriteID{}) && r.state.HasReceipt(req.Once) {
 		deleted = nil
 	}
+	var barred []state.Barred
+	if len(deleted) > 0 && s.Control.Topology().Has(cluster.Release61) { // it names its points only if it takes effect
+		barred, deleted = s.beginning(state.ReplaceExtent(deleted)), nil
+	}
 	answerAt, err := r.bar(ctx, state.ReplaceExtent(deleted), deleteAround(deleted))
 	if err != nil {
 		return nil, err
@@ -51,9 +56,12 @@ func (s *Service) serveReplace(ctx context.Context, req *ReplaceRequest) (*Repla
 			}
 			defer r.sealer.turn.Release()
 		}
-		reply, err = r.logReplace(ctx, req)
+		reply, err = r.logReplace(ctx, req, barred)
 		return err
 	})
+	if barred != nil { // the other replicas date it by that entry
+		answerAt = s.Runtime.Now() + shortestDelete
+	}
 	if !errors.Is(err, ErrStepsLost) {
 		return reply, err
 	}
@@ -65,7 +73,7 @@ func (s *Service) serveReplace(ctx context.Context, req *ReplaceRequest) (*Repla
 	return &ReplaceReply{Position: r.positionSince(began), Lost: !done}, nil
 }
 
-func (r *replica) logReplace(ctx context.Context, req *ReplaceRequest) (*ReplaceReply, error) {
+func (r *replica) logReplace(ctx context.Context, req *ReplaceRequest, barred []state.Barred) (*ReplaceReply, error) {
 	way := passage{replica: r, header: &req.Header, part: partOfDevices(req.Spans), awaited: req.Header.awaited()}
 	defer way.end()
 	for {
@@ -80,7 +88,7 @@ func (r *replica) logReplace(ctx context.Context, req *ReplaceRequest) (*Replace
 			return nil, err
 		}
 		entry.ID, entry.Once = cmp.Or(req.Once, req.Header.ID), req.Once != state.WriteID{}
-		entry.Spans, entry.Seen = req.Spans, req.Seen
+		entry.Spans, entry.Seen, entry.Barred = req.Spans, req.Seen, barred
 		if applied, untried := r.state.Unreplaced(req.Seen); req.Repeat && untried {
 			entry.Seen = applied + 1
 		}

@@ -12,6 +12,7 @@ import (
 // stored. So a delete begins with a Bar, after which the group takes a part only on word that its gateway still waited then.
 //
 // A bar also states its erasure, for the barRecord. A group that takes devices logs one that states their giver's erasures.
+// A replacement may yet be refused, so its Bar states nothing, and its Replace acts as a second bar if it takes effect.
 
 // Statement returns the rest of a Bar's entry. former, which may be nil, is an encoded formerStatement that names as much or more.
 func Statement(former []byte, barred []Barred) []byte {
@@ -23,15 +24,18 @@ func Statement(former []byte, barred []Barred) []byte {
 }
 
 func (*Bar) apply(s *State, rest []byte) *Result {
-	s.LastBar = s.Applied
-	barred := s.readStatement(rest)
+	s.LastBar, s.PlainBar = s.Applied, 0
+	s.recordBar(s.readStatement(rest))
+	return &Result{}
+}
+
+func (s *State) recordBar(barred []Barred) {
 	for _, b := range barred {
 		for i := range b.Onsets {
 			b.Onsets[i].Index = s.Applied
 		}
 	}
 	s.bars.add(barred, s.reachedAt)
-	return &Result{}
 }
 
 // readStatement takes what any release has put in the last bar.

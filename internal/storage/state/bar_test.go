@@ -109,6 +109,24 @@ func TestBarsOfEarlierReleasesAreInNoCheckpointUntilTheyAreShared(t *testing.T) 
 	restored.want("a bar that states nothing keeps all out", keepsOut(restored.State, numberAt("other", 50), 0))
 }
 
+func TestAReplaceBarsWritesButNoOtherThatHasBegun(t *testing.T) {
+	r, spans := replayed{New(0), t}, []Replaced{{fieldOf("v"), 0, 9}}
+	replace := func(awaited uint64) *Result {
+		return r.do(&Replace{Spans: spans, Awaited: awaited, ID: WriteID{Low: r.Applied}, Barred: []Barred{{ReplaceExtent(spans), []Onset{{}}}}}, nil)
+	}
+	r.do(&ShareBars{}, nil)
+	r.do(&Bar{}, stating(ReplaceExtent(nil), Moment{}))
+	awaited := r.Applied + 1
+	r.want("one that nobody awaits keeps nothing out", replace(awaited-1).Stale && !keepsOut(r.State, numberAt("v", 5), 0))
+	for range 2 {
+		r.want("two take effect side by side", !replace(awaited).Stale)
+	}
+	r.want("a post that has passed the first bar is judged again", r.Bars(awaited) && keepsOut(r.State, numberAt("v", 5), 0))
+	r.want("one from before the first bar stays out", replace(awaited-1).Stale)
+	r.do(&Bar{}, nil)
+	r.want("a later delete bars the rest", replace(awaited).Stale)
+}
+
 func FuzzStatement(f *testing.F) {
 	former, _ := (&formerStatement{Selectors: []string{"v"}}).MarshalMsg(nil)
 	f.Add(former)

@@ -10,8 +10,8 @@ import (
 // MarshalMsg implements msgp.Marshaler
 func (z *Replace) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 9
-	o = append(o, 0x99)
+	// array header, size 10
+	o = append(o, 0x9a)
 	o = msgp.AppendArrayHeader(o, uint32(len(z.Spans)))
 	for za0001 := range z.Spans {
 		// array header, size 3
@@ -49,6 +49,14 @@ func (z *Replace) MarshalMsg(b []byte) (o []byte, err error) {
 		return
 	}
 	o = msgp.AppendBool(o, z.Once)
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Barred)))
+	for za0005 := range z.Barred {
+		o, err = z.Barred[za0005].MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Barred", za0005)
+			return
+		}
+	}
 	return
 }
 
@@ -219,6 +227,27 @@ func (z *Replace) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		var zb0007 uint32
+		zb0007, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Barred")
+			return
+		}
+		if cap(z.Barred) >= int(zb0007) {
+			z.Barred = (z.Barred)[:zb0007]
+		} else {
+			z.Barred = make([]Barred, zb0007)
+		}
+		for za0005 := range z.Barred {
+			bts, err = z.Barred[za0005].UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Barred", za0005)
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -241,7 +270,10 @@ func (z *Replace) Msgsize() (s int) {
 	for za0003 := range z.Files {
 		s += z.Files[za0003].Msgsize()
 	}
-	s += msgp.ArrayHeaderSize + (len(z.Integers) * (msgp.Uint32Size)) + msgp.Uint64Size + msgp.Uint64Size + msgp.Uint64Size + z.ID.Msgsize() + msgp.BoolSize
+	s += msgp.ArrayHeaderSize + (len(z.Integers) * (msgp.Uint32Size)) + msgp.Uint64Size + msgp.Uint64Size + msgp.Uint64Size + z.ID.Msgsize() + msgp.BoolSize + msgp.ArrayHeaderSize
+	for za0005 := range z.Barred {
+		s += z.Barred[za0005].Msgsize()
+	}
 	return
 }
 
