@@ -105,6 +105,7 @@ K1 to K39 number the faults that the project's own records showed in release 0.4
 | [declared_layout_swaps_day_and_month](declared_layout_swaps_day_and_month.md): Import swapped the day and month of dates that a file declared | fixed |  |
 | [declared_tags_merge_devices](declared_tags_merge_devices.md): Declared tags were stored as text | fixed |  |
 | [default_comment_invents_points](default_comment_invents_points.md): A comment filled a table's empty cells | fixed |  |
+| [delete_ignores_query_string](delete_ignores_query_string.md): A delete ignored `dry_run` in its URL, and deleted | fixed |  |
 | [delete_on_hung_store_stops_seals](delete_on_hung_store_stops_seals.md): A delete on a hung store stopped seals | fixed |  |
 | [deleted_numbers_hide_text](deleted_numbers_hide_text.md): A field's deleted numbers hid its text | fixed |  |
 | [device_named_na_merged](device_named_na_merged.md): `import` merged two devices if one was named `NA` or `-` | fixed |  |
@@ -359,6 +360,7 @@ K1 to K39 number the faults that the project's own records showed in release 0.4
 | [recheck_after_overlap](recheck_after_overlap.md): `--recheck` missed the files of a backup that overlapped another | fixed |  |
 | [refused_chart_holds_all_runs](refused_chart_holds_all_runs.md): A chart that was refused took a node far past its memory | fixed |  |
 | [refused_prune_blocks_backups](refused_prune_blocks_backups.md): A refused prune stopped all later backups | fixed |  |
+| [refused_replacement_drops_post](refused_replacement_drops_post.md): A replacement that erased nothing dropped a post | fixed |  |
 | [refused_restore_stops_queries](refused_restore_stops_queries.md): A refused restore stopped all queries | fixed |  |
 | [regex_group_matches_other_series](regex_group_matches_other_series.md): Patterns picked other series than RE2 does | fixed | regex_any_case_list_drops_umlauts, regex_group_retention_skips_preview |
 | [reign_on_a_full_disk](reign_on_a_full_disk.md): A reign that counted on a full disk stopped its group for good | fixed |  |
