@@ -27,7 +27,7 @@ So neither K20 nor K27 showed. No fix can be named that ended them, and they sta
 On `d33b5771` and five cores, `grow` kept every promise in 3 runs of 3, each of about 40 s. Three more at once, which is 36 nodes on those cores, had not settled when we stopped them after four minutes.
 K27 showed again there: `crowd` caused 4 elections in one run of four, with five nodes on two cores. It was not traced, and the soak was not repeated.
 
-On `88ec61e7`, with five nodes on two cores of a busy host, three rounds each of `crowd`, `slow-readers` and `write-flood` caused no election. So there was again nothing to trace.
+On `88ec61e7`, with five nodes on two cores of a busy host, three rounds each of `crowd`, `slow-readers` and `write-flood` caused no election. One run of `grow` on six cores kept every promise. So there was again nothing to trace.
 
 **The soak, on `33e73bc`,** ran its two hours on eight cores of its own, with its files in memory so that no test shared their disk. In 24 rounds no request failed and no answer was wrong.
 It still failed, by the rule for leaks: the heaps of two nodes went from 75 to 92 and from 59 to 95 MiB, and the second's resident memory from 270 to 343.

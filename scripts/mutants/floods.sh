@@ -13,7 +13,7 @@ mutant burst-is-flood gateway/write/lane.go 'l.offered.within(time.Second, now) 
 mutant no-modest-address gateway/write/lane.go 'l.holdsFloodOf(len(l.names))' 'false' ./internal/gateway/write -run AnotherAddressPasses
 mutant first-flood-is-light gateway/write/lane.go 'most*float64(late)/float64(timeout)' 'most' ./internal/gateway/write -run NoLightLoad
 mutant flood-spans-rows gateway/write/travel.go 'p.Points >= amplePoints ||' '' ./internal/gateway/write -run NotJoinedInASlow
-mutant convoy-impatient gateway/write/trip.go 'min(rt.Now()-left, slow)' 'min(rt.Now()-left, 0)' ./internal/sim/overload -run WhoeverLeads
+mutant convoy-impatient gateway/write/trip.go 'min(rt.Now()-left, slow)' 'min(rt.Now()-left, 0)' ./internal/sim/overload -run ShareOneCut
 mutant all-of-flood gateway/write/lane.go ' && l.isOfFlood(p, now)' '' ./internal/gateway/write -run FloodsOwnPosts
 mutant queue-owes-nothing admission/limiter/debt.go 'max(c.debt, waiting)' 'c.debt' ./internal/admission -run ThoughItsDebt
 mutant never-swamped gateway/write/lane.go 'return l.isFlooded(now) &&' 'return false &&' ./internal/gateway/write -run KeepsLittle

@@ -33,7 +33,24 @@ func TestAFloodLeavesTheUsualWritesTheirRate(t *testing.T) {
 // the cluster. After the pause, messages take so much longer.
 func catchUpAfterPause(t *testing.T, delay time.Duration) { onSeeds(t, 3, 3, catchingUp(t, delay)) }
 
-// In these the gateway led one group, whose parts were back a round trip before the others.
+// The parts of the groups that a gateway leads are back a round trip before the others.
+func TestTheNearAndFarPartsOfASlowWriteShareOneCut(t *testing.T) {
+	onSeeds(t, 3, 16, func(r *rig) error {
+		next := agentWrites(40)
+		r.Must(r.send(2*time.Second, 20, next).failures())
+		slowSyncs(r.Machines, 50*time.Millisecond)
+		r.Network.MinDelay, r.Network.MaxDelay = 45*time.Millisecond, 46*time.Millisecond
+		var all time.Duration
+		for range 30 {
+			all += r.do(next()).took
+		}
+		if all/30 > 585*time.Millisecond { // about 515 ms with one cut, and 660 with two
+			return fmt.Errorf("a write took %v on average", all/30)
+		}
+		return nil
+	})
+}
+
 func TestAFleetCatchesUpOnBusyNodesWhoeverLeads(t *testing.T) {
 	t.Parallel()
 	sim.Replay(t, func(seed uint64) sim.Result {
