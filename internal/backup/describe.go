@@ -267,7 +267,9 @@ func (d *describer) listFiles(ctx context.Context) error {
 		for _, run := range f.Runs {
 			points += int64(run.Count)
 		}
-		f.Ref.Holders, f.Window, f.Runs, f.Whole = nil, info.Window, manifest.JoinRuns(f.Runs), f.Whole && points == info.Points
+		f.Ref.Holders, f.Window, f.Runs = nil, info.Window, manifest.JoinRuns(f.Runs)
+		// A file that was written just as a restore changed the length of windows has the former.
+		f.Whole = f.Whole && points == info.Points && f.InWindow(d.Control.Topology().SliceNanos)
 		f.Ref.Object = nil // a backup has all its files itself
 		due := d.name(ctx, f)
 		d.image.Files = append(d.image.Files, *f)

@@ -122,13 +122,22 @@ func (m *Image) soundFile(f *File, shape Shape) bool {
 	next := uint64(0)
 	for _, run := range f.Runs {
 		rest := m.SeriesOf(&run)
-		if len(rest) == 0 || uint64(run.Series) < next || run.Count == 0 || run.First > run.Last ||
-			f.Whole && (cluster.WindowOf(run.First, shape.SliceNanos) != f.Window || cluster.WindowOf(run.Last, shape.SliceNanos) != f.Window) {
+		if len(rest) == 0 || uint64(run.Series) < next || run.Count == 0 || run.First > run.Last {
 			return false
 		}
 		next = uint64(run.Series) + uint64(run.More) + 1
 	}
-	return len(f.Runs) > 0 && f.Ref.Size > 0 && f.Ref.ID.Group == shape.Group
+	return len(f.Runs) > 0 && f.Ref.Size > 0 && f.Ref.ID.Group == shape.Group && (!f.Whole || f.InWindow(shape.SliceNanos))
+}
+
+// InWindow reports whether all of a file's runs lie in its window, if windows have that length.
+func (f *File) InWindow(sliceNanos int64) bool {
+	for _, run := range f.Runs {
+		if cluster.WindowOf(run.First, sliceNanos) != f.Window || cluster.WindowOf(run.Last, sliceNanos) != f.Window {
+			return false
+		}
+	}
+	return true
 }
 
 // SeriesOf returns the series that share a run, or none if the image lacks any of them.

@@ -186,32 +186,41 @@ func TestAClusterGivesUpItsPointsOnlyForAWholeBackup(t *testing.T) {
 	})
 }
 
-// The backup's windows are twice as long as the cluster's, and the write goes straight into files.
 func TestABulkWriteOutlastsARestoreThatBeginsBesideIt(t *testing.T) {
-	besideAStore(t, 24, 0, (*storeHistory).addTwice, func(s *secondSite) {
-		var b batch.Builder
-		times := make([]int64, 4*bulkPoints)
-		for i := range times {
-			times[i] = sim.Epoch.Add(-2*history).UnixNano() + int64(i)*int64(2*history)/int64(len(times))
-		}
-		b.AddColumn(device(0), "wind", times, make([]float64, len(times)), 0)
-		s.World.Main().Go(func() {
-			s.Sleep(s.World.Between(0, time.Millisecond<<s.World.Rand.IntN(9)))
-			s.surely(func(ctx context.Context, n *node.Node) error {
-				_, err := n.Writer.Write(ctx, b.SplitBy(n.Control.WriteHomes()))
-				return err
-			})
+	for name, release := range map[string]cluster.Version{"with a lockout": 0, "without": cluster.Release6} {
+		t.Run(name, func(t *testing.T) {
+			besideAStore(t, 24, release, (*storeHistory).addTwice, (*secondSite).restoreBesideABulkWrite)
 		})
-		want := len(times)
-		if _, err := s.try(s.Any(), backups.Request{Action: backups.Restore}); !cluster.Is(err, cluster.BadRequest) {
-			s.Must(err)
-			want += len(s.past[0].points)
-			s.Counts["restores"]++
-		}
-		s.Sleep(time.Minute) // for merges
-		got, err := s.everyPoint(s.Any())
-		if s.Must(err); len(got) != want || s.countVia(s.Any()) != int64(want) {
-			s.World.Failf("the cluster has %d points, want %d", len(got), want)
-		}
+	}
+}
+
+// The backup's windows are twice as long as the cluster's, and the write goes straight into files.
+func (s *secondSite) restoreBesideABulkWrite() {
+	var b batch.Builder
+	times := make([]int64, 4*bulkPoints)
+	for i := range times {
+		times[i] = sim.Epoch.Add(-2*history).UnixNano() + int64(i)*int64(2*history)/int64(len(times))
+	}
+	b.AddColumn(device(0), "wind", times, make([]float64, len(times)), 0)
+	s.World.Main().Go(func() {
+		s.Sleep(s.World.Between(0, time.Millisecond<<s.World.Rand.IntN(9)))
+		s.surely(func(ctx context.Context, n *node.Node) error {
+			_, err := n.Writer.Write(ctx, b.SplitBy(n.Control.WriteHomes()))
+			return err
+		})
 	})
+	want := len(times)
+	if _, err := s.try(s.Any(), backups.Request{Action: backups.Restore}); !cluster.Is(err, cluster.BadRequest) {
+		s.Must(err)
+		want += len(s.past[0].points)
+		s.Counts["restores"]++
+	}
+	s.Sleep(time.Minute) // for merges
+	got, err := s.everyPoint(s.Any())
+	if s.Must(err); len(got) != want || s.countVia(s.Any()) != int64(want) {
+		s.World.Failf("the cluster has %d points, want %d", len(got), want)
+	}
+	s.putStore(nil)
+	s.mustHaveProblems(backups.Create, 0)
+	s.mustHaveProblems(backups.Verify, 0)
 }
