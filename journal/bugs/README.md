@@ -491,6 +491,7 @@ K1 to K39 number the faults that the project's own records showed in release 0.4
 | [withdrawn_key_outlasts_ten_minutes](withdrawn_key_outlasts_ten_minutes.md): A token of a withdrawn key passed after a quiet night | fixed |  |
 | [withdrawn_unsent_replacement_conflicts](withdrawn_unsent_replacement_conflicts.md): A replacement that was half sent to a paused node ended in a conflict | fixed |  |
 | [work_outside_admission](work_outside_admission.md): Some routes had no turn, no deadline or no guard against a panic | fixed |  |
+| [write_beside_restore_stops_backups](write_beside_restore_stops_backups.md): A bulk write beside the start of a restore stopped all later backups | fixed |  |
 | [write_visible_in_pieces](write_visible_in_pieces.md): A write that got 503 for want of room was seen in pieces | fixed |  |
 | [writes_behind_a_closing_answer](writes_behind_a_closing_answer.md): Posts behind an answer that closed the connection vanished | fixed | posts_behind_still_lost_uncounted |
 | [writes_behind_an_unheard_answer](writes_behind_an_unheard_answer.md): Writes are dropped uncounted when an earlier answer meets their closed connection | fixed | new |
