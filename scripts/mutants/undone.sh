@@ -6,4 +6,5 @@ mutant mirror-late storage/state/mirror_ids.go 'turn < s.MirroredTurn ||' '' ./i
 mutant replace-expired storage/state/replace.go 's.LastReopen > since' 'false' ./internal/e2e -run BringsNoExpiredPointBack
 mutant replace-stray tools/importer/loader/strays.go 'found.OldPoints == 0' 'found.OldPoints >= 0' ./internal/e2e -run AStrayTimeWidensNo
 mutant import-odd-tags tools/importer/guess/influx.go 'differs := names != nil' 'differs := false' ./internal/tools/importer -run TheShellDidNotEscape
+mutant newborn-lost-delete storage/leaders/delete.go ' && !homes.Lacks(group)' ' && homes.Count > 0' ./internal/sim/promises -run NoGroupLostIsRepeated
 mutant overridden-delete storage/leaders/delete.go 'return errOverridden' 'return nil' ./internal/sim/promises -run OverrideLostIsNotReported

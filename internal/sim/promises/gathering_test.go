@@ -122,6 +122,10 @@ func TestChangesOfLabelThatAreCalledOffUnderFaults(t *testing.T) {
 	}
 }
 
+func TestADeleteIsRepeatedAfterAReignAndASplit(t *testing.T) {
+	sim.Replay(t, tormentDeletes, 20002|shuffling|wavering|growing)
+}
+
 func (r *rig) waver() {
 	for labels := []string{"", "turbine"}; !r.stopping; r.Sleep(r.World.Between(0, time.Second)) {
 		_ = r.on(r.Any(), requestLimit, func(ctx context.Context, n *node.Node) error { // the next try may work

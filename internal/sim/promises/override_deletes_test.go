@@ -77,3 +77,30 @@ func TestADeleteThatAnOverrideLostIsNotReportedAsDone(t *testing.T) {
 		})
 	})
 }
+
+// A group that is born with no devices has heard of no delete, and has its parent's term.
+func TestADeleteThatNoGroupLostIsRepeatedWhileTheClusterGrows(t *testing.T) {
+	placed(t, 4, shape{nodes: 3, groups: 1, placeBy: "turbine"}, func(r *rig) {
+		erase := func() (done chart.Deleted) {
+			r.Must(r.on(r.Any(), time.Minute, func(ctx context.Context, n *node.Node) (err error) {
+				done, err = n.Leaders.Delete(ctx, &chart.Deletion{ID: "a", Selectors: []string{"power"}, End: math.MaxInt64}, nil)
+				return err
+			}))
+			return done
+		}
+		r.writeFor(3 * time.Second)
+		first := erase()
+		r.Sleep(time.Second)
+		r.overrideTwoLost()
+		r.Must(r.fixGroups(false))
+		for range 200 {
+			if again := erase(); again != first {
+				r.World.Failf("the repeat gives %v, want %v", again, first)
+			}
+			r.Sleep(50 * time.Millisecond)
+		}
+		if len(r.topology().Groups) == 1 {
+			r.World.Failf("no group has split")
+		}
+	})
+}

@@ -6,6 +6,7 @@ import (
 	"encoding/binary"
 	"slices"
 	"sync"
+	"sync/atomic"
 
 	"github.com/shardline/shardline/internal/base/sched"
 	"github.com/shardline/shardline/internal/model/chart"
@@ -78,7 +79,7 @@ func (c *Client) deleteFrom(ctx context.Context, cut cluster.Cut, after uint64, 
 		return chart.Deleted{}, ErrIDReused
 	case id.Finished != 0:
 		if common.Began = id.Began; id.Began != 0 && cluster.Leapt(id.Began, cut.Clock()) {
-			if err := c.checkDelete(ctx, c.divide(common, times, cut), stillDone); err != nil {
+			if err := c.stillDone(ctx, common, times, cut); err != nil {
 				return chart.Deleted{}, err
 			}
 		}
@@ -99,28 +100,45 @@ func (c *Client) deleteFrom(ctx context.Context, cut cluster.Cut, after uint64, 
 }
 
 // canResume fails if a group has lost the progress of an earlier try, or knows the ID from before there were claims.
-func canResume(_ *DeleteReply, err error) error { return err }
+func canResume(_ cluster.GroupID, _ *DeleteReply, err error) error { return err }
 
-// stillDone fails if a group was restarted from before the end of a delete that has finished. One that no longer remembers
-// deletes of that age passes.
-func stillDone(reply *DeleteReply, err error) error {
-	switch {
-	case cluster.Is(err, cluster.BadRequest):
-		return nil
-	case err == nil && !reply.Done.Done && cluster.Leapt(0, reply.Position.Term):
+// stillDone fails if a group was restarted from before the end of a delete that has finished. Its devices may have moved to
+// another since. A group that no longer remembers deletes of that age passes, as does one with no devices, which may be newborn.
+func (c *Client) stillDone(ctx context.Context, common DeleteRequest, times chart.Range, cut cluster.Cut) error {
+	var restarted, undone atomic.Bool
+	err := c.followRounds(ctx, cut, &common, func(cut cluster.Cut, _ int) error {
+		undone.Store(false)
+		homes := c.Control.Homes()
+		return c.checkDelete(ctx, c.divide(common, times, cut), func(group cluster.GroupID, reply *DeleteReply, err error) error {
+			if cluster.Is(err, cluster.BadRequest) {
+				return nil
+			} else if err != nil {
+				return err
+			}
+			if cluster.Leapt(0, reply.Position.Term) {
+				restarted.Store(true)
+			}
+			if !reply.Done.Done && !homes.Lacks(group) {
+				undone.Store(true)
+			}
+			return nil
+		})
+	})
+	if err == nil && restarted.Load() && undone.Load() {
 		return errOverridden
 	}
 	return err
 }
 
 // checkDelete asks each group how far a delete has come there, and changes nothing.
-func (c *Client) checkDelete(ctx context.Context, requests []DeleteRequest, judge func(*DeleteReply, error) error) error {
+func (c *Client) checkDelete(ctx context.Context, requests []DeleteRequest, judge func(cluster.GroupID, *DeleteReply, error) error) error {
 	ctx, cancel := c.Runtime.WithTimeout(ctx, deleteStall)
 	defer cancel()
 	return sched.Each(c.Runtime, len(requests), len(requests), func(i int) error {
 		req := requests[i]
 		req.Check = true
-		return judge(route.Call(ctx, c.Router, req.Group, DeleteMethod, &req))
+		reply, err := route.Call(ctx, c.Router, req.Group, DeleteMethod, &req)
+		return judge(req.Group, reply, err)
 	})
 }
 
