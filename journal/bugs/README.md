@@ -210,6 +210,7 @@ K1 to K39 number the faults that the project's own records showed in release 0.4
 | [k39_late_points_get_no_room](k39_late_points_get_no_room.md): Late points could be refused for good when the index is full | fixed | K39 |
 | [k7_lone_clock_jumps](k7_lone_clock_jumps.md): A lone node's clock that jumped ahead expired live points | fixed | K7 (the clock) |
 | [k8a_cut_csv_export](k8a_cut_csv_export.md): Exports that were cut or damaged imported, and sound ones did not | fixed | parquet_export_many_labels |
+| [kept_delete_refused_as_lost](kept_delete_refused_as_lost.md): A finished delete's ID was refused as lost, though nothing was | fixed |  |
 | [kept_line_splits_a_wide_column](kept_line_splits_a_wide_column.md): A kept `m4` line with a step of 12 hours or more gets extra points | fixed |  |
 | [kept_write_drops_text_on_absent_node](kept_write_drops_text_on_absent_node.md): A node with no cluster kept posts without their strings | fixed |  |
 | [kept_write_loses_strings](kept_write_loses_strings.md): A write that was kept for a sender that had left lost its long strings | fixed | new |
