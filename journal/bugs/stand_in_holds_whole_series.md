@@ -13,4 +13,4 @@ Found by a tester, a model, in the fix of [two_short_holders_stop_writes](two_sh
 
 **Tests.** `TestNoStandInHoldsAWholeSeries`.
 
-**Cost.** In a cluster of six or seven, a side may have no node to spare. While a disk is short, a stand-in there can have two or three windows in a row, and never four.
+**Cost.** In a cluster of six or seven, a side may have no node to spare. A stand-in there could then have two windows in a row, which is [stand_in_of_six_holds_whole_series](stand_in_of_six_holds_whole_series.md).

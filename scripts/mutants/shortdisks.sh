@@ -8,4 +8,4 @@ mutant short-partner-leads node/reigns.go 'len(s.Voters) != 2' 'len(s.Voters) !=
 mutant short-partner-chosen node/succession.go ' || n.Host.RefusesCheckpoints()' '' ./internal/sim/promises -run ReignGoesRoundAPartner
 mutant copy-read-untold storage/holder/fetch.go 's.Doubt(&cluster.FileRef{ID: req.ID})' '' ./internal/storage/holder -run ReadForACopyReports/missing
 mutant copy-source-untold storage/holder/fetch.go 's.accuse(ctx, node, ref)' '' ./internal/storage/holder -run ReadForACopyReports/changed
-mutant short-stand-in-beside replication/placement/shortage.go 'nodes, neighbours[turn:], neighbours[:turn]' 'neighbours[turn:], neighbours[:turn], nodes' ./internal/replication/placement -run NoStandInHolds
+mutant short-stand-in-beside replication/placement/shortage.go 'h.countShort(holders) > 1' 'h.countShort(holders) > 0' ./internal/replication/placement -run NoStandInHolds

@@ -28,7 +28,28 @@ func (h *Holders) Of(group cluster.GroupID, window int64) []cluster.NodeID {
 
 // goRound gives a stand-in to each holder that is short of space, unless it is among those that have the file already.
 // A stand-in has the file or else more space, and leaves the copies in as many domains.
+//
+// A series must stay spread, so a holder of the window before or after stands in only if two holders are short. With one,
+// a file can be made without it.
 func (h *Holders) goRound(holders []cluster.NodeID, at place, have []cluster.NodeID) []cluster.NodeID {
+	if h.countShort(holders) == 0 {
+		return holders
+	}
+	apart, neighbours := h.standIns(at)
+	if h.replaceShort(holders, have, apart); h.countShort(holders) > 1 {
+		h.replaceShort(holders, have, neighbours)
+	}
+	return holders
+}
+
+func (h *Holders) countShort(nodes []cluster.NodeID) (count int) {
+	for _, node := range nodes {
+		count += min(1, int(h.short[node]))
+	}
+	return count
+}
+
+func (h *Holders) replaceShort(holders, have, standIns []cluster.NodeID) {
 	for i, node := range holders {
 		if h.short[node] == 0 || slices.Contains(have, node) {
 			continue
@@ -40,29 +61,28 @@ func (h *Holders) goRound(holders []cluster.NodeID, at place, have []cluster.Nod
 			}
 			return int(h.short[n])
 		}
-		for _, n := range h.standIns(at) {
+		for _, n := range standIns {
 			if shortage(n) < shortage(holders[i]) && h.fits(others, n) {
 				holders[i] = n
 			}
 		}
 	}
-	return holders
 }
 
-// standIns returns all nodes, best first. A series must stay spread, so those of the window's own side come first, and those that
-// hold the window before or after it last. The latter take turns.
-func (h *Holders) standIns(at place) []cluster.NodeID {
+// standIns returns all nodes, best first, with those of the window's own side before the others. The neighbours hold the window
+// before or after it, and take turns.
+func (h *Holders) standIns(at place) (apart, neighbours []cluster.NodeID) {
 	h.split.Do(h.drawSides)
 	side := uint64(at.window) & 1
 	if h.cells != nil {
 		side ^= uint64(at.group) & 1
 	}
-	neighbours := slices.Concat(h.byRule(at.group, at.window-1), h.byRule(at.group, at.window+1))
+	neighbours = slices.Concat(h.byRule(at.group, at.window-1), h.byRule(at.group, at.window+1))
 	slices.Sort(neighbours)
 	neighbours = slices.Compact(neighbours)
 	sides, seed := h.sides[at.group], hash(uint64(at.group), uint64(at.window))
 	nodes := slices.Concat(rank(sides[side], seed, len(h.nodes)), rank(sides[1-side], seed, len(h.nodes)))
 	nodes = slices.DeleteFunc(nodes, func(n cluster.NodeID) bool { return slices.Contains(neighbours, n) })
 	turn := uint64(at.window) / 2 % uint64(len(neighbours))
-	return slices.Concat(nodes, neighbours[turn:], neighbours[:turn])
+	return nodes, slices.Concat(neighbours[turn:], neighbours[:turn])
 }

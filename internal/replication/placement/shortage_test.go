@@ -9,16 +9,15 @@ import (
 	"github.com/shardline/shardline/internal/model/cluster"
 )
 
-// A node that is short of space counts as one node fewer.
 func TestNoStandInHoldsAWholeSeries(t *testing.T) {
-	for nodes := 6; nodes <= 20; nodes++ {
+	for nodes := 4; nodes <= 20; nodes++ {
 		var members []cluster.Node
 		for i := range nodes {
 			name := fmt.Sprint("n", i)
 			members = append(members, cluster.Node{Name: name, Addr: name, Domain: name})
 		}
 		inARow := int64(2)
-		if nodes < 8 {
+		if nodes < 6 {
 			inARow = 4
 		}
 		for _, label := range []string{"", "farm"} {
@@ -28,7 +27,7 @@ func TestNoStandInHoldsAWholeSeries(t *testing.T) {
 				for group := range cluster.GroupID(16) {
 					for window := range int64(40) {
 						common := h.Of(group, window)
-						if slices.Contains(common, short) {
+						if nodes >= 8 && slices.Contains(common, short) {
 							t.Fatalf("of %d nodes, the short one holds window %d", nodes, window)
 						}
 						for next := window + 1; next < window+inARow; next++ {

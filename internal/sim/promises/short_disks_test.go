@@ -77,9 +77,24 @@ func TestASealGoesRoundTwoShortHolders(t *testing.T) {
 }
 
 func TestARepairGoesRoundAShortHolder(t *testing.T) {
-	withShortDisks(t, shape{nodes: 6}, func(s *shortOfSpace) {
+	withShortDisks(t, shape{nodes: 8}, func(s *shortOfSpace) {
 		fill(s.holders[0])
 		s.awaitCopies(s.seal(), cluster.Copies)
+	})
+}
+
+// Any stand-in would have the next window too.
+func TestTheThirdCopyOfSixNodesWaitsForItsShortHolder(t *testing.T) {
+	withShortDisks(t, shape{nodes: 6}, func(s *shortOfSpace) {
+		fill(s.holders[0])
+		paths := s.seal()
+		if got := s.fewestCopies(paths); got != 2 {
+			s.Must(fmt.Errorf("the slice has %d copies", got))
+		}
+		s.killUntilDead(s.holders[1])
+		s.awaitCopies(paths, 2)
+		s.holders[0].Disk.Capacity = 0
+		s.awaitCopies(paths, cluster.Copies)
 	})
 }
 
