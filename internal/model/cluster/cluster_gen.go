@@ -3352,8 +3352,8 @@ func (z *StoreToken) Msgsize() (s int) {
 func (z *Topology) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// check for omitted fields
-	zb0001Len := uint32(33)
-	var zb0001Mask uint64 /* 33 bits */
+	zb0001Len := uint32(34)
+	var zb0001Mask uint64 /* 34 bits */
 	_ = zb0001Mask
 	if z.Cells == nil {
 		zb0001Len--
@@ -3387,33 +3387,37 @@ func (z *Topology) MarshalMsg(b []byte) (o []byte, err error) {
 		zb0001Len--
 		zb0001Mask |= 0x2000000
 	}
-	if z.Standby == nil {
+	if z.YieldedAt == 0 {
 		zb0001Len--
 		zb0001Mask |= 0x4000000
 	}
-	if z.LeftBehind == "" {
+	if z.Standby == nil {
 		zb0001Len--
 		zb0001Mask |= 0x8000000
 	}
-	if z.Lockout == nil {
+	if z.LeftBehind == "" {
 		zb0001Len--
 		zb0001Mask |= 0x10000000
 	}
-	if z.Baton == nil {
+	if z.Lockout == nil {
 		zb0001Len--
 		zb0001Mask |= 0x20000000
 	}
-	if z.BlindBaton == 0 {
+	if z.Baton == nil {
 		zb0001Len--
 		zb0001Mask |= 0x40000000
 	}
-	if z.StepClock == 0 {
+	if z.BlindBaton == 0 {
 		zb0001Len--
 		zb0001Mask |= 0x80000000
 	}
-	if z.Reigns == nil {
+	if z.StepClock == 0 {
 		zb0001Len--
 		zb0001Mask |= 0x100000000
+	}
+	if z.Reigns == nil {
+		zb0001Len--
+		zb0001Mask |= 0x200000000
 	}
 	// variable map header, size zb0001Len
 	o = msgp.AppendMapHeader(o, zb0001Len)
@@ -3599,6 +3603,11 @@ func (z *Topology) MarshalMsg(b []byte) (o []byte, err error) {
 			}
 		}
 		if (zb0001Mask & 0x4000000) == 0 { // if not omitted
+			// string "YieldedAt"
+			o = append(o, 0xa9, 0x59, 0x69, 0x65, 0x6c, 0x64, 0x65, 0x64, 0x41, 0x74)
+			o = msgp.AppendUint64(o, z.YieldedAt)
+		}
+		if (zb0001Mask & 0x8000000) == 0 { // if not omitted
 			// string "Standby"
 			o = append(o, 0xa7, 0x53, 0x74, 0x61, 0x6e, 0x64, 0x62, 0x79)
 			if z.Standby == nil {
@@ -3611,12 +3620,12 @@ func (z *Topology) MarshalMsg(b []byte) (o []byte, err error) {
 				}
 			}
 		}
-		if (zb0001Mask & 0x8000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x10000000) == 0 { // if not omitted
 			// string "LeftBehind"
 			o = append(o, 0xaa, 0x4c, 0x65, 0x66, 0x74, 0x42, 0x65, 0x68, 0x69, 0x6e, 0x64)
 			o = msgp.AppendString(o, z.LeftBehind)
 		}
-		if (zb0001Mask & 0x10000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x20000000) == 0 { // if not omitted
 			// string "Lockout"
 			o = append(o, 0xa7, 0x4c, 0x6f, 0x63, 0x6b, 0x6f, 0x75, 0x74)
 			if z.Lockout == nil {
@@ -3631,7 +3640,7 @@ func (z *Topology) MarshalMsg(b []byte) (o []byte, err error) {
 				o = msgp.AppendBool(o, z.Lockout.Over)
 			}
 		}
-		if (zb0001Mask & 0x20000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x40000000) == 0 { // if not omitted
 			// string "Baton"
 			o = append(o, 0xa5, 0x42, 0x61, 0x74, 0x6f, 0x6e)
 			if z.Baton == nil {
@@ -3649,17 +3658,17 @@ func (z *Topology) MarshalMsg(b []byte) (o []byte, err error) {
 				o = msgp.AppendUint64(o, z.Baton.Renewals)
 			}
 		}
-		if (zb0001Mask & 0x40000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x80000000) == 0 { // if not omitted
 			// string "BlindBaton"
 			o = append(o, 0xaa, 0x42, 0x6c, 0x69, 0x6e, 0x64, 0x42, 0x61, 0x74, 0x6f, 0x6e)
 			o = msgp.AppendUint64(o, z.BlindBaton)
 		}
-		if (zb0001Mask & 0x80000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x100000000) == 0 { // if not omitted
 			// string "StepClock"
 			o = append(o, 0xa9, 0x53, 0x74, 0x65, 0x70, 0x43, 0x6c, 0x6f, 0x63, 0x6b)
 			o = msgp.AppendUint64(o, z.StepClock)
 		}
-		if (zb0001Mask & 0x100000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x200000000) == 0 { // if not omitted
 			// string "Reigns"
 			o = append(o, 0xa6, 0x52, 0x65, 0x69, 0x67, 0x6e, 0x73)
 			o = msgp.AppendArrayHeader(o, uint32(len(z.Reigns)))
@@ -4089,6 +4098,12 @@ func (z *Topology) UnmarshalMsg(bts []byte) (o []byte, err error) {
 					return
 				}
 			}
+		case "YieldedAt":
+			z.YieldedAt, bts, err = msgp.ReadUint64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "YieldedAt")
+				return
+			}
 		case "Standby":
 			if msgp.IsNil(bts) {
 				bts, err = msgp.ReadNilBytes(bts)
@@ -4299,7 +4314,7 @@ func (z *Topology) Msgsize() (s int) {
 	} else {
 		s += z.Offload.Msgsize()
 	}
-	s += 8
+	s += 10 + msgp.Uint64Size + 8
 	if z.Standby == nil {
 		s += msgp.NilSize
 	} else {

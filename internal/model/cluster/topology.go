@@ -79,7 +79,7 @@ type Topology struct {
 	ClusterVersion Version // read it with InUse or Has
 	HoldVersion    bool    // an operator keeps it from rising, so that nodes can go back to an older release
 
-	Suspended  []RetentionRule // by a restore, until an operator resumes them
+	Suspended  []RetentionRule // by a restore or an override, until an operator resumes them
 	Restore    Restore
 	LastBackup int64 // the Unix time of the latest whole backup's snapshot
 
@@ -109,6 +109,8 @@ type Topology struct {
 	StoreTokens []StoreToken `msg:",omitempty"` // show which stores the cluster owns; replace the list rather than change it
 
 	Offload *Offload `msg:",omitempty"`
+	// YieldedAt is the site for which OffloadStore.Yielded holds. A copy of the cluster has another, and must speak for itself.
+	YieldedAt uint64 `msg:",omitempty"`
 
 	Standby *Standby `msg:",omitempty"`
 	// LeftBehind says what the promotion that made this a cluster of its own could not copy, and why.

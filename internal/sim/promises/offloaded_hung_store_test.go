@@ -9,6 +9,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/shardline/shardline/internal/api/admin"
 	"github.com/shardline/shardline/internal/model/chart"
 	"github.com/shardline/shardline/internal/node"
 	"github.com/shardline/shardline/internal/sim"
@@ -115,5 +116,26 @@ func TestAPurgeThatWaitsForAStoreHoldsUpNoRecentOne(t *testing.T) {
 				return nil
 			})
 		}
+	})
+}
+
+func TestARecallThatWaitsForAStoreHoldsUpNoRemoval(t *testing.T) {
+	sim.Seeds(t, 3, func(seed uint64) sim.Result {
+		return simulate(seed&^growing, []int{4}, func(r *rig) {
+			r.offloadHistory()
+			r.Must(r.store(r.someSeries(), 0, time.Second, time.Minute))
+			r.sealVia(r.Any())
+			before, leaving := r.countVia(r.Any()), r.Machines[3]
+			r.stores.Fault = sim.StoreHangs
+			r.Must(r.changeOffload(r.Any(), admin.OffloadChange{Off: true}))
+			r.Sleep(5 * time.Second)
+			r.Must(r.changeNode(leaving, admin.Drain))
+			r.Await(time.Minute, func() error { return r.changeNode(leaving, admin.Remove) })
+			leaving.Retire()
+			r.stores.Fault = sim.StoreWell
+			r.awaitOffload(r.Any())
+			r.stores.Fault = sim.StoreHangs
+			r.requirePoints(before, "after the recall")
+		})
 	})
 }

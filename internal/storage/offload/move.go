@@ -79,12 +79,15 @@ func (m *mover) moveAll(ctx context.Context, g home.Led) error {
 func (m *mover) move(ctx context.Context, g home.Led, files []state.FileInfo, to uint64) error {
 	var failure error
 	calledOff := func() bool { return to != 0 && m.Control.Topology().Offload.Without(0).To != to }
+	// A recall counts on the nodes that it copies to, and must not keep one from leaving while the store hangs.
+	holders := g.Layout().Holders.All()
+	outdated := func() bool { return to == 0 && !slices.Equal(g.Layout().Holders.All(), holders) }
 	err := g.Transfer(ctx, to == 0, func(ctx context.Context, job uint64) []cluster.FileRef {
 		ctx, cancel := context.WithCancel(ctx)
 		defer cancel()
 		m.Runtime.Go(func() {
 			for sched.Sleep(ctx, m.Runtime, lookEvery) == nil {
-				if calledOff() {
+				if calledOff() || outdated() {
 					cancel()
 				}
 			}
@@ -116,6 +119,9 @@ func (m *mover) move(ctx context.Context, g home.Led, files []state.FileInfo, to
 		if calledOff() {
 			failure = nil
 			return nil
+		}
+		if outdated() { // the next job does the rest
+			failure = nil
 		}
 		for i, ref := range moved {
 			if ref.Offloaded() && g.Layout().ActiveCopies(&ref) < len(ref.Holders) { // no removal waits for an upload

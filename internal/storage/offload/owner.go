@@ -156,10 +156,12 @@ func (s *Service) yield(ctx context.Context, tt *title) error {
 		return err
 	}
 	return s.Control.Edit(ctx, func(t *cluster.Topology) error {
-		if at, listed := t.Offload.Store(tt.head.ID); listed {
-			at.Yielded = true
+		site := uint64(s.here().Site)
+		for _, at := range t.Offload.Without(0).Stores {
+			at.Yielded = at.ID == tt.head.ID || at.Yielded && t.YieldedAt == site
 			t.Offload = t.Offload.With(at)
 		}
+		t.YieldedAt = site
 		return nil
 	})
 }

@@ -199,6 +199,17 @@ func TestAClusterRemembersTheStoresThatItUsedLast(t *testing.T) {
 	want(t, add(t, s.owner(left), 0), ErrNotOwner)
 }
 
+func TestAClusterNeverForgetsItsOffloadStore(t *testing.T) {
+	s := newSite()
+	by := s.owner(newStore())
+	want(t, add(t, by, 0), nil)
+	s.topology.Offload = s.topology.Offload.With(cluster.OffloadStore{ID: read(t, by.Ledger, 0).ID})
+	for range mostLedgers + 1 {
+		want(t, add(t, s.owner(newStore()), 0), nil)
+	}
+	want(t, add(t, by, 0), nil)
+}
+
 func TestAStoreThatIgnoresTheConditionGetsNoEntry(t *testing.T) {
 	in := newStore()
 	in.create = func(_ string, pass func() error) error { _ = pass(); return nil }

@@ -18,7 +18,7 @@ import (
 // lacks the first token that the original draws after the copy was made.
 
 const (
-	// mostLedgers is how many a cluster remembers. It forgets the one that it has left alone the longest.
+	// mostLedgers is how many a cluster remembers. It forgets the one that it has left alone the longest, but no offload store.
 	mostLedgers = 128
 	// mostTokens bounds one ledger's tokens, while entry after entry fails to arrive.
 	mostTokens = 32
@@ -110,7 +110,7 @@ func (o Owner) Append(ctx context.Context, head *Head, state any) (*Head, error)
 		err = o.tryCondition(ctx)
 	}
 	if err == nil {
-		err = o.ifAdmitted(ctx, head, func(t *cluster.Topology) { t.StoreTokens = withToken(t.StoreTokens, token, head.isTokenOf(o.Name)) })
+		err = o.ifAdmitted(ctx, head, func(t *cluster.Topology) { t.StoreTokens = withToken(t, token, head.isTokenOf(o.Name)) })
 	}
 	if err != nil {
 		return nil, err
@@ -143,11 +143,13 @@ func (o Owner) AppendBlank(ctx context.Context, head *Head) (*Head, error) {
 }
 
 // withToken adds a token, and leaves out those of its ledger that can no longer be the latest.
-func withToken(tokens []cluster.StoreToken, fresh cluster.StoreToken, inForce func(cluster.StoreToken) bool) []cluster.StoreToken {
+func withToken(t *cluster.Topology, fresh cluster.StoreToken, inForce func(cluster.StoreToken) bool) []cluster.StoreToken {
 	var others, kept, pending []cluster.StoreToken
 	var ledgers []uint64
-	for _, token := range tokens {
-		switch {
+	for _, token := range t.StoreTokens {
+		switch _, offloads := t.Offload.Store(token.Store); {
+		case token.Store != fresh.Store && offloads:
+			others = append(others, token)
 		case token.Store != fresh.Store:
 			others, ledgers = append(others, token), append(ledgers, token.Store)
 		case inForce(token):
