@@ -100,7 +100,7 @@ groups:
         expr: max by (job) (shardline_retention_suspended_rules) > 0
         for: 1d
         labels: {severity: warning}
-        annotations: {summary: "Nothing has expired since a restore. Run shardline admin retention --resume."}
+        annotations: {summary: "Nothing has expired since a restore or an override. Run shardline admin retention --resume."}
       - alert: ShardlineOffloadedObjectsLost
         expr: max by (job) (shardline_offload_lost_objects) > 0
         labels: {severity: critical}

@@ -19,7 +19,7 @@ type retentionCommand struct {
 	Match  []string `env:"-" sep:"none" placeholder:"SELECTOR" help:"The series that the rule is for (default: all that no other rule matches)."`
 	Keep   *string  `env:"-" xor:"change" placeholder:"DURATION" help:"Keep their points this long, such as 90d, or forever."`
 	Delete bool     `env:"-" xor:"change" help:"Delete the rule."`
-	Resume bool     `env:"-" xor:"change" help:"Apply the rules that a restore has suspended, or an upgrade has left unconfirmed."`
+	Resume bool     `env:"-" xor:"change" help:"Apply the rules that a restore or an override has suspended, or an upgrade has left unconfirmed."`
 	Reset  bool     `env:"-" xor:"change" help:"Count all rules from the clocks as they are now, after those were wrong."`
 	Yes    bool     `env:"-" help:"Go ahead even if that deletes stored points."`
 }

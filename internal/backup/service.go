@@ -125,7 +125,7 @@ func (s *Service) registerMetrics() {
 	}
 	gauge("shardline_backup_last_success_timestamp_seconds", "When the cluster's latest whole backup took its snapshot, or 0.",
 		func(t *cluster.Topology) int64 { return t.LastBackup })
-	gauge("shardline_retention_suspended_rules", "Retention rules that a restore has left suspended.",
+	gauge("shardline_retention_suspended_rules", "Retention rules that a restore or an override has left suspended.",
 		func(t *cluster.Topology) int64 { return int64(len(t.Suspended)) })
 	gauge("shardline_restore_unfinished", "1 while the cluster has only part of a backup.", func(t *cluster.Topology) int64 {
 		if t.Restore.Unfinished {

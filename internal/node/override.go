@@ -36,7 +36,7 @@ func (n *Node) Override(ctx context.Context, req admin.Override) (*admin.Overrid
 	if err != nil {
 		return nil, err
 	}
-	result := &admin.Overridden{Groups: append([]string{}, reply.Names...)}
+	result := &admin.Overridden{Groups: append([]string{}, reply.Names...), RetentionSuspended: len(n.Control.Topology().Suspended) > 0}
 	if reply.Stayed {
 		result.Stayed = req.Lost
 	}

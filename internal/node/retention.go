@@ -88,7 +88,7 @@ func (n *Node) checkChange(ctx context.Context, req admin.RetentionChange) (chan
 	rule := cluster.RetentionRule{Selector: strings.TrimSpace(req.Selector), KeepNanos: int64(req.Keep)}
 	switch {
 	case req.Suspended || req.Resume && req != admin.RetentionChange{Resume: true, Basis: req.Basis}:
-		return change, nil, cluster.Errorf(cluster.BadRequest, "resume goes with no other field, and only a restore suspends rules")
+		return change, nil, cluster.Errorf(cluster.BadRequest, "resume goes with no other field, and only a restore or an override suspends rules")
 	case req.Reset && req != admin.RetentionChange{Reset: true, Basis: req.Basis}:
 		return change, nil, cluster.Errorf(cluster.BadRequest, "reset goes with no other field")
 	case req.Keep < 0:

@@ -105,4 +105,6 @@ type Overridden struct {
 	Groups []string `json:"groups"`
 	// Stayed is the named nodes, if they all answer. They are then not removed, and Groups finish an interrupted override.
 	Stayed []string `json:"stayed,omitempty"`
+	// RetentionSuspended says that some rules wait until an operator resumes them.
+	RetentionSuspended bool `json:"retention_suspended,omitempty"`
 }

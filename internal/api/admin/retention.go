@@ -6,7 +6,7 @@ import "time"
 type RetentionRule struct {
 	Selector  string        `json:"selector"`
 	Keep      time.Duration `json:"keep_ns"`
-	Suspended bool          `json:"suspended,omitempty"` // by a restore; only in answers
+	Suspended bool          `json:"suspended,omitempty"` // by a restore or an override; only in answers
 	// Unconfirmed says that the rule may have kept more before an upgrade, and still does. Only answers have it.
 	Unconfirmed bool `json:"unconfirmed,omitempty"`
 }

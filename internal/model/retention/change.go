@@ -23,7 +23,7 @@ const (
 type Change struct {
 	Rule   cluster.RetentionRule
 	Delete bool
-	// Resume, in place of a rule, applies what a restore has suspended and what an upgrade has left unconfirmed.
+	// Resume, in place of a rule, applies what a restore or an override has suspended and what an upgrade has left unconfirmed.
 	Resume bool
 	// Reset, in place of a rule, has all cut-offs count from the clocks as they are now.
 	Reset bool

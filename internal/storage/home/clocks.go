@@ -20,9 +20,12 @@ type agreedTime struct{ earliest, latest int64 }
 var unsetClock = time.Date(2025, 1, 1, 0, 0, 0, 0, time.UTC).UnixNano()
 
 func (r *replica) askClocks(ctx context.Context) (agreedTime, error) {
+	return r.askClocksOf(ctx, r.svc.Host.Status(r.group).Voters)
+}
+
+func (r *replica) askClocksOf(ctx context.Context, voters []cluster.NodeID) (agreedTime, error) {
 	ctx, cancel := r.svc.Runtime.WithTimeout(ctx, time.Second)
 	defer cancel()
-	voters := r.svc.Host.Status(r.group).Voters
 	times := make([]int64, len(voters))
 	err := sched.Each(r.svc.Runtime, len(voters), len(voters), func(i int) error {
 		times[i] = math.MinInt64

@@ -188,7 +188,25 @@ func (p *pageCopy) flush(ctx context.Context) error {
 		if o := receipt.Outcome; len(o.Conflicts)+len(o.NoRoom) > 0 {
 			return fmt.Errorf("of the points for group %d, %d found no room in its index, and %d conflict", p.group, len(o.NoRoom), len(o.Conflicts))
 		}
+		return p.checkExpired(ctx, part.Data, receipt.Outcome.TooOld)
+	})
+}
+
+// checkExpired fails if a giver's clocks would keep any of the points that this group has refused as too old.
+func (c *copies) checkExpired(ctx context.Context, part []byte, refused []uint32) error {
+	if len(refused) == 0 {
 		return nil
+	}
+	return sched.Each(c.svc.Runtime, len(c.from), haltedWidth, func(i int) error {
+		groups := c.svc.Control.Topology().Groups
+		if int(c.from[i]) >= len(groups) { // so it has given nothing yet
+			return nil
+		}
+		now, err := c.askClocksOf(ctx, groups[c.from[i]].Replicas)
+		if err == nil && c.state.WithinRetention(part, refused, now.earliest) {
+			return cluster.Errorf(cluster.Overloaded, "the clocks of group %d are ahead of those of group %d, and would expire its points: set them right", c.group, c.from[i])
+		}
+		return err
 	})
 }
 

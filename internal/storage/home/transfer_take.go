@@ -133,7 +133,7 @@ func (r *replica) take(ctx context.Context) error {
 	req, _ := r.transfers.order.current()
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	c := &copies{replica: r, givers: make([]giver, len(req.Givers))}
+	c := &copies{replica: r, from: req.Givers, givers: make([]giver, len(req.Givers))}
 	r.svc.Runtime.Go(func() {
 		defer cancel()
 		c.holdGivers(ctx, req)
@@ -150,7 +150,8 @@ func (r *replica) take(ctx context.Context) error {
 type copies struct {
 	*replica
 	index  uint64 // of its first state.Expect
-	givers []giver
+	from   []cluster.GroupID
+	givers []giver // one for each of those
 
 	hasHistory atomic.Bool // a first pass has brought points that no copy of the state has
 }
