@@ -55,3 +55,4 @@ The checker expects a merged `time_weighted_mean` of its devices, which is now [
 - At cluster version 5, if all upgraded nodes fail just as `standby follow` begins, writes get 503 until one returns.
 - Windowed subqueries can give more null rows than InfluxDB. `states` of a few long strings gets 422 once they are sealed.
 - Late posts whose senders have left share memory and retries with live ones while a store hangs.
+- Five leads on moves, overrides and offloading were tried, and all showed: [fast clocks](../bugs/move_drops_points_for_fast_clocks.md), [old rules](../bugs/override_revives_deleted_rule.md), [a silent copy](../bugs/copy_inherits_yielded.md), [an evicted token](../bugs/offload_token_is_evicted.md) and [a hung recall](../bugs/hung_recall_holds_up_removal.md).
