@@ -84,6 +84,7 @@ K1 to K39 number the faults that the project's own records showed in release 0.4
 | [copied_aggregates_cut](copied_aggregates_cut.md): `CopyAggregates` passed on an answer that was cut short | fixed | new |
 | [copy_captures_repaired_node](copy_captures_repaired_node.md): A copy of a cluster captured a returning member, which ended the originals | fixed |  |
 | [copy_in_held_upgrade_ends_original](copy_in_held_upgrade_ends_original.md): During an upgrade, a copy ended the nodes of a working original | fixed |  |
+| [copy_inherits_yielded](copy_inherits_yielded.md): A copy of a cluster never warned the offload store's owner | fixed |  |
 | [copy_of_one_node_ends_original](copy_of_one_node_ends_original.md): A copy with another control group captured a returning member | fixed | copy_on_new_nodes_captures_member |
 | [copy_rerun_evicts_original](copy_rerun_evicts_original.md): A copy of a cluster that was started twice ended the original | fixed |  |
 | [copy_taken_for_a_move](copy_taken_for_a_move.md): A member that met a copy while the original was down took it for a move | fixed |  |
@@ -172,6 +173,7 @@ K1 to K39 number the faults that the project's own records showed in release 0.4
 | [http2](http2.md): HTTP/2 tied requests to each other | fixed | h2_bulk_starves_connection, h2_export_cancels_itself, h2_client_keeps_dead_connections |
 | [hung_directory_blocks_promotion](hung_directory_blocks_promotion.md): A directory that hung blocked every promotion | fixed |  |
 | [hung_reads_hold_up_promotion](hung_reads_hold_up_promotion.md): Reads that hung held a promotion up for six minutes | fixed |  |
+| [hung_recall_holds_up_removal](hung_recall_holds_up_removal.md): A recall from a hung store held up the removal of a node | fixed |  |
 | [hung_store_drops_live_posts](hung_store_drops_live_posts.md): Late posts on a hung store got live ones refused and dropped | fixed |  |
 | [hung_store_holds_up_live_writes](hung_store_holds_up_live_writes.md): Late writes on a hung store held up live ones | fixed |  |
 | [idle_connections_cut_answers](idle_connections_cut_answers.md): Idle connections turned the spool off, and answers were cut | fixed | new (caused by the fixes to slow readers and connections) |
@@ -264,6 +266,7 @@ K1 to K39 number the faults that the project's own records showed in release 0.4
 | [merged_increase_adds_jumps_between_counters](merged_increase_adds_jumps_between_counters.md): A merged increase had the step from one counter to another | fixed |  |
 | [merges_fill_the_disks](merges_fill_the_disks.md): Merges after a backfill fill the disks, and live writes get 503 | fixed | new |
 | [mixed_release_lists_numbers_as_text](mixed_release_lists_numbers_as_text.md): A request for text got numbers during an upgrade | fixed |  |
+| [move_drops_points_for_fast_clocks](move_drops_points_for_fast_clocks.md): A move dropped the points that only its taker took for expired | fixed |  |
 | [move_in_upgrade_undoes_delete](move_in_upgrade_undoes_delete.md): Erased points came back if devices moved during an upgrade | fixed |  |
 | [name_taken_for_zone](name_taken_for_zone.md): A station named WET was taken for a zone | fixed |  |
 | [named_files_merge_series](named_files_merge_series.md): Files that name their own series put points in the wrong ones | fixed |  |
@@ -281,6 +284,7 @@ K1 to K39 number the faults that the project's own records showed in release 0.4
 | [no_room_on_empty_index](no_room_on_empty_index.md): One wide request of history got `no_room` from an empty index | fixed |  |
 | [numbers_dropped_as_text](numbers_dropped_as_text.md): Import left out cells with digits, and exited with 0 | fixed | unsplit_rows_dropped, open_quote_hides_rows, quoted_word_swallows_cells |
 | [offload_to_a_copy_of_the_store](offload_to_a_copy_of_the_store.md): Moving to a copy of the offload store lost the objects that the copy lacked | fixed | new |
+| [offload_token_is_evicted](offload_token_is_evicted.md): After 128 other stores, a cluster lost the ownership of its offload store | fixed |  |
 | [offload_wait_before_heirs_copy](offload_wait_before_heirs_copy.md): `offload --wait` gave up a store that an heir still needed | fixed | new |
 | [old_delete_drops_unawaited_writes](old_delete_drops_unawaited_writes.md): After any delete, splits and restarts dropped writes of devices that send and close | fixed |  |
 | [old_disk_of_first_node](old_disk_of_first_node.md): A disk from when the cluster had one node overruled the other two | fixed |  |
@@ -301,6 +305,7 @@ K1 to K39 number the faults that the project's own records showed in release 0.4
 | [override_keeps_old_cut](override_keeps_old_cut.md): An override kept the old cut of a group that missed its last survey | fixed |  |
 | [override_lost_node_wakes](override_lost_node_wakes.md): An override left the old membership able to commit beside its heir | fixed | two_overrides, override_restarts_healthy_group, override_restarts_sound_group |
 | [override_picks_false_history](override_picks_false_history.md): An override chose a false history over the replica that had every write | fixed | new |
+| [override_revives_deleted_rule](override_revives_deleted_rule.md): An override from an old disk expired points by a deleted rule | fixed |  |
 | [override_shuns_returned_nodes](override_shuns_returned_nodes.md): Running an interrupted override again left groups on one replica for a minute | fixed |  |
 | [override_unknown_joiner_stops_heir](override_unknown_joiner_stops_heir.md): A lost node that the heir never knew stopped the recovered cluster | fixed |  |
 | [overwrite_keeps_later_delete_ids](overwrite_keeps_later_delete_ids.md): A cluster that `follow --overwrite` sent back kept the IDs of later deletes | fixed |  |
@@ -426,6 +431,7 @@ K1 to K39 number the faults that the project's own records showed in release 0.4
 | [stalled_disk_of_quiet_node_unnoticed](stalled_disk_of_quiet_node_unnoticed.md): A stalled disk went unnoticed if its node's replicas were idle | fixed |  |
 | [stalled_senders_take_all_places](stalled_senders_take_all_places.md): Stalled uploads took all connections | fixed | new (reached sooner since connections are bounded by memory) |
 | [stand_in_holds_whole_series](stand_in_holds_whole_series.md): A stand-in for a full disk held the whole of a series | fixed |  |
+| [stand_in_of_six_holds_whole_series](stand_in_of_six_holds_whole_series.md): With one of six disks short, a stand-in held the whole of a series | fixed |  |
 | [standby_goes_back_to_older_backup](standby_goes_back_to_older_backup.md): A standby went back to an earlier backup | fixed |  |
 | [standby_node_panics_in_split](standby_node_panics_in_split.md): Nodes of a standby panicked while groups split | fixed |  |
 | [standby_settles_within_a_lease](standby_settles_within_a_lease.md): A revoked token worked for a moment on a standby that had settled | fixed | new |
