@@ -29,6 +29,9 @@ Take a lone node whose log gets its time from a clock that is behind by X, and i
 Both read the same clocks and get the same requests. The first should expire the points and the second must not, so no node does both. A machine that was off for X is the same pair.
 
 Making up the lag slowly only puts off the second node's loss: see `TestALoneNodeDoesNotCreepTowardsAClockThatJumped`. Nor may a node expire whatever it has stored for a rule's whole time, as a forecast is still live by then.
+Nor does the kernel's word that its clock is synchronised tell the two apart, since a wrong time server is one way for a clock to be ahead.
+
+A node that simply follows its clock was tried. Neither open test then showed the bug, and four others failed: with its clock a year ahead at a start, the node expired all 160 of its live points.
 
 ## The simulation asked for both
 

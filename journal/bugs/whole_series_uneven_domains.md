@@ -10,6 +10,10 @@ Covers: whole_series_uneven_domains, K30
 **Cause.** Each slice has three copies in three domains. A domain's only node must then have one of each.
 
 **Fix.** None is possible without giving up the other promise. Two copies in one domain would let one rack's loss leave a single copy, and three nodes have no fourth place. We keep the promise that protects data.
+The two contradict each other: a slice that is spread over all three domains has a copy on the only node of one. No coding helps while history is to outlast two domains, since the third must then be able to give all of it.
+
+**Tried.** With copies that span only two domains, no node of the six had a whole series. But `TestLosingAZoneFailsNoRequest` and `TestAReturningZoneIsReadyOnlyOnceAllIsSpread` failed, in each of their three faults.
+Moving one sealed window of each series instead was not tried. It would still leave that window with one copy after the loss of one domain.
 
 **Tests.** `TestNoNodeHoldsAWholeSeriesInUnevenDomains` and `TestNoNodeOfThreeHoldsAWholeSeries` are expected to fail.
 
