@@ -8,7 +8,7 @@ State: fixed
 
 **Cause.** A directory's system calls ran on the caller's goroutine, where no timeout reaches them. Only the status of offloading knew that.
 
-**Fix.** Every call to a directory returns when its context ends. Once 256 hang, more fail at once. The status's own goroutine is gone.
+**Fix.** Every call to a directory returns when its context ends. Once 256 hang, most [fail at once](replaced_mount_stays_unreadable.md). The status's own goroutine is gone.
 
 **Tests.** `TestNoCallToADirectoryThatHangsOutlastsItsContext` failed without the fix.
 

@@ -2,36 +2,21 @@ package store
 
 import (
 	"context"
-	"errors"
 	"io"
 	"sync"
-	"sync/atomic"
+	"time"
 )
 
 // detached makes a directory's calls on goroutines of their own. On a file server that hangs, a system call heeds no context.
 // As with a bucket, a call that was given up may still take effect.
 type detached struct {
 	*directory
-	abandoned *atomic.Int64 // the calls that still hang there
-}
-
-// mostAbandoned bounds those, as each holds a thread.
-const mostAbandoned = 256
-
-var (
-	abandonedIn sync.Map // by directory
-	errHung     = errors.New("many earlier calls to the directory have not returned")
-)
-
-func detach(d *directory) detached {
-	count, _ := abandonedIn.LoadOrStore(d.root, new(atomic.Int64))
-	abandoned, _ := count.(*atomic.Int64)
-	return detached{d, abandoned}
+	hangs *hangs
 }
 
 // await returns what call does, unless ctx ends first. It then gives the result, once that comes, to discard, which may be nil.
-func await[T any](ctx context.Context, d detached, call func() (T, error), discard func(T)) (none T, _ error) {
-	if d.abandoned.Load() >= mostAbandoned {
+func await[T any](ctx context.Context, d detached, key string, call func() (T, error), discard func(T)) (none T, _ error) {
+	if !d.hangs.admit(key, time.Now()) {
 		return none, errHung
 	}
 	var (
@@ -45,12 +30,13 @@ func await[T any](ctx context.Context, d detached, call func() (T, error), disca
 	}()
 	select {
 	case <-done:
+		d.hangs.returned(key, false)
 		return result, err
 	case <-ctx.Done():
 	}
-	d.abandoned.Add(1)
+	d.hangs.abandon(key, time.Now())
 	go func() {
-		defer d.abandoned.Add(-1)
+		defer d.hangs.returned(key, true)
 		if <-done; discard != nil && err == nil {
 			discard(result)
 		}
@@ -58,37 +44,38 @@ func await[T any](ctx context.Context, d detached, call func() (T, error), disca
 	return none, ctx.Err()
 }
 
-func (d detached) do(ctx context.Context, call func() error) error {
-	_, err := await(ctx, d, func() (struct{}, error) { return struct{}{}, call() }, nil)
+func (d detached) do(ctx context.Context, key string, call func() error) error {
+	_, err := await(ctx, d, key, func() (struct{}, error) { return struct{}{}, call() }, nil)
 	return err
 }
 
 func (d detached) Put(ctx context.Context, key string, size int64, body Body) error {
-	return d.lend(ctx, body, func(body Body) error { return d.directory.Put(ctx, key, size, body) })
+	return d.lend(ctx, key, body, func(body Body) error { return d.directory.Put(ctx, key, size, body) })
 }
 
 func (d detached) Create(ctx context.Context, key string, size int64, body Body) error {
-	return d.lend(ctx, body, func(body Body) error { return d.directory.Create(ctx, key, size, body) })
+	return d.lend(ctx, key, body, func(body Body) error { return d.directory.Create(ctx, key, size, body) })
 }
 
 // lend lets a call use a body only until it is given up.
-func (d detached) lend(ctx context.Context, body Body, call func(Body) error) error {
+func (d detached) lend(ctx context.Context, key string, body Body, call func(Body) error) error {
 	return lend(body, func(lent io.Reader) error {
-		return d.do(ctx, func() error { return call(func() (io.ReadCloser, error) { return io.NopCloser(lent), nil }) })
+		return d.do(ctx, key, func() error { return call(func() (io.ReadCloser, error) { return io.NopCloser(lent), nil }) })
 	})
 }
 
 func (d detached) Get(ctx context.Context, key string) (io.ReadCloser, error) {
-	file, err := await(ctx, d, func() (io.ReadCloser, error) { return d.directory.Get(ctx, key) }, func(r io.ReadCloser) { _ = r.Close() })
+	file, err := await(ctx, d, key, func() (io.ReadCloser, error) { return d.directory.Get(ctx, key) }, func(r io.ReadCloser) { _ = r.Close() })
 	if err != nil {
 		return nil, err
 	}
-	return &detachedReader{ctx: ctx, from: d, file: file, lent: newLoan(file)}, nil
+	return &detachedReader{ctx: ctx, from: d, key: key, file: file, lent: newLoan(file)}, nil
 }
 
 type detachedReader struct {
 	ctx     context.Context
 	from    detached
+	key     string
 	file    io.Closer
 	lent    loan
 	closing sync.Once
@@ -103,7 +90,7 @@ func (r *detachedReader) Read(p []byte) (int, error) {
 		r.buffer = make([]byte, len(p))
 	}
 	buffer := r.buffer[:len(p)]
-	n, err := await(r.ctx, r.from, func() (int, error) { return r.lent.Read(buffer) }, nil)
+	n, err := await(r.ctx, r.from, r.key, func() (int, error) { return r.lent.Read(buffer) }, nil)
 	return copy(p, buffer[:n]), err
 }
 
@@ -117,7 +104,7 @@ func (r *detachedReader) Close() error {
 
 func (d detached) ReadAt(ctx context.Context, key string, p []byte, offset int64) error {
 	own := make([]byte, len(p))
-	err := d.do(ctx, func() error { return d.directory.ReadAt(ctx, key, own, offset) })
+	err := d.do(ctx, key, func() error { return d.directory.ReadAt(ctx, key, own, offset) })
 	if err == nil {
 		copy(p, own)
 	}
@@ -125,10 +112,10 @@ func (d detached) ReadAt(ctx context.Context, key string, p []byte, offset int64
 }
 
 func (d detached) List(ctx context.Context, dir string) ([]Object, error) {
-	return await(ctx, d, func() ([]Object, error) { return d.directory.List(ctx, dir) }, nil)
+	return await(ctx, d, dir, func() ([]Object, error) { return d.directory.List(ctx, dir) }, nil)
 }
 
 func (d detached) Delete(ctx context.Context, keys ...string) error {
 	keys = append([]string(nil), keys...)
-	return d.do(ctx, func() error { return d.directory.Delete(ctx, keys...) })
+	return d.do(ctx, "", func() error { return d.directory.Delete(ctx, keys...) })
 }

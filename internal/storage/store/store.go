@@ -128,7 +128,7 @@ func open(at backups.Location, fs vfs.FS, rt sched.Runtime, newTransport func(se
 	if rt != sched.Real { // a simulation has no system calls
 		return d, nil
 	}
-	return detach(d), nil
+	return detached{d, hangsOf(d.root)}, nil
 }
 
 func sortByKey(objects []Object) []Object {
