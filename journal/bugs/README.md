@@ -382,6 +382,7 @@ K1 to K39 number the faults that the project's own records showed in release 0.4
 | [repeated_strings_pass_memory](repeated_strings_pass_memory.md): Repeated strings took a node past its memory | fixed |  |
 | [replaced_directory_moves_unawares](replaced_directory_moves_unawares.md): A replaced directory that moved could stop its successor | fixed | new |
 | [replaced_machine_ends_its_successor](replaced_machine_ends_its_successor.md): A replaced machine that booted first made its successor exit | fixed |  |
+| [replaced_mount_stays_unreadable](replaced_mount_stays_unreadable.md): A directory stayed shut after its mount was replaced | fixed |  |
 | [replaced_node_refuses_to_yield_in_upgrade](replaced_node_refuses_to_yield_in_upgrade.md): A replaced node refused the news of its successor | fixed | half_accepted_replacement_stalls_cluster |
 | [replaced_node_returns](replaced_node_returns.md): Two processes ran as one member | fixed | replaced_node_wakes, cloned_node_runs_twice, replacement_of_hung_node |
 | [replaced_numbers_drop_posted_text](replaced_numbers_drop_posted_text.md): Replacing a field's numbers dropped a post of its text | fixed |  |
