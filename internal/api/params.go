@@ -10,7 +10,8 @@ import (
 )
 
 // A request that changes anything is refused for a parameter or a field that its route does not know. Its sender may
-// count on that one, as on a dry_run in the wrong place or a misspelt precision.
+// count on that one, as on a dry_run in the wrong place. But a collector drops the points of a post that gets 400, and the servers
+// that it was made for ignore what they do not know.
 
 // changeParams has the parameters that a route knows in such a request, beside those of a token. Other routes know none.
 var changeParams = map[string][]string{
@@ -26,6 +27,10 @@ var changeParams = map[string][]string{
 }
 
 var (
+	collectorPaths = []string{"/write", "/api/v2/write", writePathV3, "/api/v1/write"}
+	// Not even those may ignore one that would have kept points out.
+	conditionParams = []string{"dry_run", "baton", "accept_partial"}
+
 	tokenParams = []string{"u", "p"}
 	// Influx's clients send the last four, which ask for nothing that a write would lack.
 	databaseParams = []string{"db", "bucket", "rp", "org", "orgID", "consistency", "no_sync"}
@@ -42,6 +47,7 @@ func knownParams(route string, r *http.Request) (url.Values, error) {
 	for name, values := range params {
 		switch {
 		case slices.Contains(tokenParams, name):
+		case slices.Contains(collectorPaths, route) && !slices.Contains(known, name) && !slices.Contains(conditionParams, name):
 		case known == nil:
 			return nil, badField("query string", "%.32q is not known there: this request takes no parameters, and any settings go in its JSON body", name)
 		case !slices.Contains(known, name):

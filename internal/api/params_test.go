@@ -1,6 +1,10 @@
 package api
 
-import "testing"
+import (
+	"slices"
+	"strings"
+	"testing"
+)
 
 func TestAChangeWithAnUnknownParameterIsRefused(t *testing.T) {
 	h := startAsNode(t, Config{}, nil)
@@ -12,6 +16,9 @@ func TestAChangeWithAnUnknownParameterIsRefused(t *testing.T) {
 	}
 	for _, change := range changes {
 		for _, query := range []string{"?dryrun=true", "?dryrun", "?a;b"} {
+			if slices.Contains(collectorPaths, strings.TrimPrefix(change, "POST ")) {
+				query = strings.Replace(query, "dryrun", "dry_run", 1)
+			}
 			h.want(h.do(change+query, "m v=1 1"), 400, "query string")
 		}
 	}
@@ -22,7 +29,7 @@ func TestAChangeWithAnUnknownParameterIsRefused(t *testing.T) {
 	}
 	h.want(h.do("POST /write?precision=s&precision=ms", "m v=1 1"), 400, "one value")
 	h.want(h.do("POST /api/v3/write_lp?accept_partial=no", "m v=1 1"), 400, "true or false")
-	h.want(h.do("POST /write?db=a&db=a&rp=&u=&p=&consistency=one&org=o&orgID=1&no_sync=true", "m v=1 1"), 204)
+	h.want(h.do("POST /write?db=a&db=a&rp=&u=&p=&consistency=one&org=o&orgID=1&no_sync=true&own=1&own=2", "m v=1 1"), 204)
 }
 
 func TestAChangeThatTakesNoFieldsRefusesAny(t *testing.T) {

@@ -18,4 +18,4 @@ Found by a tester, a model. Release 0.6.0 has it too.
 **Tests.** `TestAChangeWithAnUnknownParameterIsRefused`, which tries every route, `TestAChangeThatTakesNoFieldsRefusesAny` and `TestNoAdministrativeChangeIgnoresASetting`.
 `TestTwoStringsOfOneCodeDifferInEveryWriteAndQuery` marked its writes with a made-up parameter, and now uses `org`.
 
-**Cost.** A sender that adds a parameter of its own to a write gets 400. Those of InfluxDB's write routes are still taken.
+**Cost.** The first fix also refused a collector's own parameters, on which it would have dropped its points after an upgrade. Those are ignored again, and so is a misspelt `precision` or `db`.

@@ -23,6 +23,16 @@ shardline bench --fleet wide --devices 10000 --history 0 --rate 0 --traffic post
 
 The host was crowded during the first run of 0.6.0. Without it, bulk loading was 8 to 21% slower, in runs of only 3 s.
 An earlier set, with bdf0cb93, loaded at 65, 66 and 64 beside 36, 63 and 60. There the slowest paused write took 329, 242 and 98 ms beside 266, 267 and 289.
+A later set had ca6270bb, in which all 363 checked series were exact.
+
+| Figure | 0.6.0 | ca6270bb |
+|---|---|---|
+| CPU for a dashboard, ms | 40.9, 39.0, 36.5 | 36.1, 39.3, 35.0 |
+| The same with a node paused | 29.8, 30.1, 29.0 | 30.2, 34.7, 30.7 |
+| Slowest write with a node paused, ms | 246, 111, 263 | 108, 262, 99 |
+| Posts, million points for a CPU-second | 0.89, 0.85, 0.95 | 0.90, 0.83, 0.91 |
+| Bulk load, million points a second | 37, 68, 61 | 58, 57, 68 |
+
 By a separate measurement, patterns and exports over many distinct strings take 40 to 80% more CPU.
 
 ## Checks
