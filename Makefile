@@ -10,7 +10,7 @@ export PYTHON ?= $(wildcard $(tools)/python/bin/python)
 FUZZTIME ?= 10s
 SEEDS ?= 1-10000
 
-.PHONY: build install-tools lint lint-go lint-scripts lint-page quick test test-go test-page race \
+.PHONY: build install-tools lint lint-go lint-scripts lint-page quick test test-go test-page mixed race \
 	generate current cross arm64 fuzz simulate mutants bench
 
 build:
@@ -46,6 +46,9 @@ test-go:
 
 test-page:
 	npm --prefix $(page) test --silent
+
+mixed:
+	scripts/mixed-releases.sh
 
 race:
 	scripts/race.sh

@@ -17,12 +17,13 @@ import (
 
 type localCmd struct {
 	rig.Options
-	Fault   []string      `help:"The faults to cause, in turn (default: all that are possible here)."`
-	Rounds  int           `default:"1" help:"Times to go through the faults. Later rounds shuffle them."`
-	Calm    time.Duration `default:"2s" help:"Time between faults."`
-	Seed    uint64        `default:"1" help:"Chooses the nodes to harm. The requests and their timing differ from run to run."`
-	Rate    int           `default:"100" help:"Writes a second."`
-	RowRate int           `default:"33" help:"Further writes a second, to devices of many fields."`
+	Fault     []string      `help:"The faults to cause, in turn (default: all that are possible here)."`
+	Rounds    int           `default:"1" help:"Times to go through the faults. Later rounds shuffle them."`
+	Calm      time.Duration `default:"2s" help:"Time between faults."`
+	Seed      uint64        `default:"1" help:"Chooses the nodes to harm. The requests and their timing differ from run to run."`
+	Rate      int           `default:"100" help:"Writes a second."`
+	RowRate   int           `default:"33" help:"Further writes a second, to devices of many fields."`
+	SlowNodes bool          `help:"Do not judge waits and failed requests, as for nodes that were built with the race detector."`
 }
 
 func (c *localCmd) path() string { return filepath.Join(c.Dir, "history.jsonl.zst") }
@@ -37,7 +38,7 @@ func (c *localCmd) Run(ctx context.Context) error {
 		if i := slices.IndexFunc(c.Fault, func(name string) bool { return !slices.Contains(c.Faults(), name) }); i >= 0 {
 			return fmt.Errorf("fault %s is not possible here; these are: %v", c.Fault[i], c.Faults())
 		}
-		return errors.Join(c.record(ctx), (&verifyCmd{History: c.path()}).Run())
+		return errors.Join(c.record(ctx), (&verifyCmd{History: c.path(), FaultsUnknown: c.SlowNodes}).Run())
 	}
 	// Overloads and cuts need different clusters.
 	if err := os.Mkdir(c.Dir, 0o700); err != nil {

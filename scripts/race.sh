@@ -1,7 +1,8 @@
 #!/usr/bin/env bash
 # Runs a cluster that was built with the race detector under load and faults.
 #
-# Such nodes are several times slower, so waits and failed requests are not judged. Races and wrong answers are.
+# Such nodes are several times slower, so waits and failed requests are not judged. Races, wrong answers and
+# a run that does not finish are.
 set -euo pipefail
 cd "$(dirname "$0")/.."
 
@@ -10,12 +11,12 @@ trap 'rm -rf "$work"' EXIT
 go build -race -tags checked -o "$work/shardline" ./cmd/shardline
 go build -o "$work/check" ./check
 
-GORACE="log_path=$work/race" "$work/check" local --binary "$work/shardline" --dir "$work/run" \
-  --nodes 4 --rounds 1 --rate 20 --fault kill,pause,cut-off,old-disk,damaged-slices,retention >"$work/log" 2>&1 ||
-  tail -n 5 "$work/log"
+status=0
+GORACE="log_path=$work/race" "$work/check" local --binary "$work/shardline" --dir "$work/run" --slow-nodes \
+  --nodes 4 --rounds 1 --rate 20 --fault kill,pause,cut-off,old-disk,damaged-slices,retention || status=$?
 
 if compgen -G "$work/race.*" >/dev/null; then
   cat "$work"/race.*
   exit 1
 fi
-"$work/check" verify --faults-unknown "$work/run/history.jsonl.zst"
+exit "$status"

@@ -9,9 +9,7 @@ cd "$(dirname "$0")/.."
 
 work=$(mktemp -d)
 go build -tags checked -o "$work/new" ./cmd/shardline
-mkdir "$work/source"
-git archive "${1:?name the commit of the older build}" | tar -x -C "$work/source"
-go build -C "$work/source" -o "$work/old" ./cmd/shardline
+scripts/build-commit.sh "${1:?name the commit of the older build}" "$work/old"
 shift
 
 echo "if the check fails, its record and the nodes' logs stay in $work/run" >&2
