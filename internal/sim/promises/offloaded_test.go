@@ -129,7 +129,17 @@ func TestAChartWithoutTheStoreNamesAllOffloadedRanges(t *testing.T) {
 			r.stores.Fault = fault
 			for _, method := range []chart.Method{chart.LTTB, chart.LTTBTime, chart.M4} {
 				scope := chart.Scope{Selectors: []string{allSeries}, Start: sim.Epoch.Add(-history).UnixNano(), End: sim.Epoch.Add(history).UnixNano(), Timeout: requestLimit}
-				_, _, err := r.chart(r.Any(), chart.Request{Scope: scope, Method: method, Points: 20})
+				req := chart.Request{Scope: scope, Method: method, Points: 20}
+				lines, _, err := r.chart(r.Any(), req)
+				if err == nil && method == chart.M4 { // it may need no point of the slices
+					r.stores.Fault = ""
+					r.Sleep(20 * time.Second)
+					raw, _, err := r.chart(r.Any(), chart.Request{Scope: scope, Method: chart.LTTB, Points: 1 << 16})
+					if err != nil || !slices.EqualFunc(lines, r.expected(req, raw), sameLine) {
+						r.World.Failf("%s: the chart is not that of the raw points: %v", fault, err)
+					}
+					return
+				}
 				if !cluster.Is(err, cluster.Unavailable) {
 					r.World.Failf("%s, %v: got %v", fault, method, err)
 				}
@@ -453,7 +463,7 @@ func TestANodeBecomesReadyWhileUploadsHang(t *testing.T) {
 
 // The leader has told a holder to drop its copies, and the slices come back before the holder acts on that.
 func TestSlicesThatComeBackAtOnceKeepTheirCopies(t *testing.T) {
-	sim.Seeds(t, 6, func(seed uint64) sim.Result {
+	run := func(seed uint64) sim.Result {
 		return simulate(seed, []int{1, 3}, func(r *rig) {
 			r.writeHistory()
 			r.Sleep(time.Minute)
@@ -468,7 +478,9 @@ func TestSlicesThatComeBackAtOnceKeepTheirCopies(t *testing.T) {
 			r.stores.Fault = sim.StoreDown
 			r.requireHistory()
 		})
-	})
+	}
+	sim.Seeds(t, 6, run)
+	sim.Replay(t, run, 20013, 20017)
 }
 
 func TestAStoreThatSomeNodeDoesNotShareIsRefused(t *testing.T) {
@@ -561,5 +573,15 @@ func TestANodeThatIsStartingMayBeAskedForOffloadedPoints(t *testing.T) {
 		r.stopClients()
 		r.Await(recoveryLimit, r.ready)
 		r.requireService()
+	})
+}
+
+// The sweeper adds entries to the store's ledger too, at any moment.
+func TestAChangeOfOffloadingOutlastsAnotherEntryInTheLedger(t *testing.T) {
+	sim.Seeds(t, 4, func(seed uint64) sim.Result {
+		return simulate(seed, []int{1, 3}, func(r *rig) {
+			r.Must(r.changeOffload(r.Any(), offloadTo(coldStore)))
+			r.Must(sched.Each(r.World.Main(), 2, 2, func(int) error { return r.changeOffload(r.Any(), offloadTo(coldStore)) }))
+		})
 	})
 }

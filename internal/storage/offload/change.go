@@ -3,6 +3,7 @@ package offload
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"slices"
 	"time"
@@ -60,14 +61,9 @@ func (s *Service) Change(ctx context.Context, c Change) error {
 	if err := c.check(t); err != nil {
 		return err
 	}
-	claims, err := s.planClaims(ctx, c, t.Offload.Without(0))
+	claims, err := s.claimStores(ctx, c, t.Offload.Without(0))
 	if err != nil {
 		return err
-	}
-	for _, cl := range claims {
-		if err := s.commit(ctx, cl); err != nil {
-			return err
-		}
 	}
 	return s.Control.Decide(ctx, func(t *cluster.Topology) error {
 		o := t.Offload.Without(0)
@@ -90,6 +86,20 @@ func (s *Service) Change(ctx context.Context, c Change) error {
 		}
 		return nil
 	})
+}
+
+// claimStores plans a change's claims and commits them. It plans again if another entry comes first, such as the sweeper's.
+func (s *Service) claimStores(ctx context.Context, c Change, o *cluster.Offload) ([]*claim, error) {
+	const mostTries = 5
+	for try := 1; ; try++ {
+		claims, err := s.planClaims(ctx, c, o)
+		for i := 0; i < len(claims) && err == nil; i++ {
+			err = s.commit(ctx, claims[i])
+		}
+		if !errors.Is(err, ledger.ErrOvertaken) || try == mostTries {
+			return claims, err
+		}
+	}
 }
 
 // knownAs returns the ID of the topology's store in the same place, or zero.
