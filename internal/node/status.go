@@ -85,7 +85,30 @@ func (n *Node) Status(ctx context.Context) *admin.Status {
 	_, _ = n.Control.ReadCut(brief) // brings the latest topology; a failure shows in the survey
 	silences, _ := n.Control.Silences(brief)
 	t := n.Control.Topology()
-	return n.withOffload(ctx, n.withStandby(t, report(t, n.hear(ctx, t, silences), n.survey(ctx, t, true))))
+	s := report(t, n.hear(ctx, t, silences), n.survey(ctx, t, true))
+	n.addTroublesOfDead(ctx, t, s)
+	return n.withOffload(ctx, n.withStandby(t, s))
+}
+
+// addTroublesOfDead asks the nodes that count as dead, which are in no group's survey. One that still runs may know the cause.
+func (n *Node) addTroublesOfDead(ctx context.Context, t *cluster.Topology, s *admin.Status) {
+	var dead []cluster.NodeID
+	for _, m := range t.Nodes {
+		if m.State == cluster.Dead {
+			dead = append(dead, m.ID)
+		}
+	}
+	for i, view := range n.Control.Router().Survey(ctx, dead, cluster.ControlGroup) {
+		for _, trouble := range view.Troubles {
+			addOnce(s, t.Node(dead[i]).Name+" "+trouble)
+		}
+	}
+}
+
+func addOnce(s *admin.Status, problem string) {
+	if !slices.Contains(s.Problems, problem) {
+		s.Problems = append(s.Problems, problem)
+	}
 }
 
 func report(t *cluster.Topology, heard []hearing, groups []groupSurvey) *admin.Status {
@@ -127,16 +150,11 @@ func reportGroup(s *admin.Status, t *cluster.Topology, g groupSurvey) admin.Grou
 	problem := func(format string, args ...any) {
 		s.Problems = append(s.Problems, gs.Name+" "+fmt.Sprintf(format, args...))
 	}
-	addOnce := func(problem string) {
-		if !slices.Contains(s.Problems, problem) {
-			s.Problems = append(s.Problems, problem)
-		}
-	}
 	for m, v := range g.views {
 		ns := &s.Nodes[g.members[m]-1]
 		ns.Replicas++
 		for _, trouble := range v.Troubles {
-			addOnce(ns.Name + " " + trouble)
+			addOnce(s, ns.Name + " " + trouble)
 		}
 		if v.CaughtUp && slices.Contains(v.Voters, g.members[m]) { // no write waits for a learner
 			gs.Running++
@@ -183,7 +201,7 @@ func reportGroup(s *admin.Status, t *cluster.Topology, g groupSurvey) admin.Grou
 		problem("has %d files with too many of their copies in one failure domain", sum.CrowdedFiles)
 	}
 	for _, name := range names(t, sum.ShortDisks) {
-		addOnce("the disk of " + name + " is nearly full")
+		addOnce(s, "the disk of " + name + " is nearly full")
 	}
 	for id, size := range sum.BytesByNode {
 		if id >= 1 && id <= len(s.Nodes) {

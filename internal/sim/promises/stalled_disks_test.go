@@ -120,7 +120,7 @@ func TestACopyThatItsHolderNeverConfirmedIsShort(t *testing.T) {
 }
 
 func TestAStalledDiskIsShownUntilItWorks(t *testing.T) {
-	sim.Seeds(t, 4, func(seed uint64) sim.Result {
+	run := func(seed uint64) sim.Result {
 		return simulate(seed, []int{3}, func(r *rig) {
 			victim := r.Any()
 			r.every(100*time.Millisecond, func() { _ = r.write(r.other(victim), r.newPoints()) })
@@ -133,5 +133,7 @@ func TestAStalledDiskIsShownUntilItWorks(t *testing.T) {
 				r.World.Failf("the node was started %d times", victim.Starts)
 			}
 		})
-	})
+	}
+	sim.Seeds(t, 4, run)
+	sim.Replay(t, run, 20015)
 }
