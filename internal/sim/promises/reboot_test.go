@@ -169,7 +169,7 @@ func TestNoSliceWaitsWithOneCopy(t *testing.T) {
 // Two nodes are emptied at once. While a slice has one copy, few of those with two get their third:
 // those that are fetched beside it, or in the first spell.
 func TestTheSlicesWithTheFewestCopiesAreRestoredFirst(t *testing.T) {
-	sim.Seeds(t, 3, func(seed uint64) sim.Result {
+	run := func(seed uint64) sim.Result {
 		return simulateShape(seed, func(*sim.World) shape { return shape{nodes: 8, groups: 6, windows: 600} }, func(r *rig) {
 			for range 200 {
 				r.writeSome()
@@ -200,7 +200,9 @@ func TestTheSlicesWithTheFewestCopiesAreRestoredFirst(t *testing.T) {
 				r.World.Failf("%d of %d other slices came before the %d that had one copy", early, others, len(last))
 			}
 		})
-	})
+	}
+	sim.Seeds(t, 3, run)
+	sim.Replay(t, run, 20003)
 }
 
 func TestStatusNamesTheDeadNodesWhenTheControlGroupIsDown(t *testing.T) {

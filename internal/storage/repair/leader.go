@@ -72,6 +72,7 @@ func (l *Leader) Report(node cluster.NodeID, has manifest.Listing, inventory *In
 		return
 	}
 	lacking := l.Lacking.Files(now)
+	slices.Reverse(missing) // the Mover begins at the other end, and its copies count only once they are logged
 	slices.SortStableFunc(missing, func(a, b cluster.FileRef) int { return copiesOf(layout, &a, lacking) - copiesOf(layout, &b, lacking) })
 	for i := range missing {
 		inventory.Copies = append(inventory.Copies, copiesOf(layout, &missing[i], lacking))
