@@ -19,7 +19,7 @@ import (
 )
 
 // fold asks for a fold of bare names, and holds it or its refusal to that of their whole series in one place.
-// If their total is rightly refused, it compares the values of each series.
+// If their total is rightly refused, it compares the values of each series, and their total as separate devices.
 func (n *testNode) fold(req *fold.Request) (cost chart.Cost, err error) {
 	var refused bool
 	n.do(func() {
@@ -32,7 +32,7 @@ func (n *testNode) fold(req *fold.Request) (cost chart.Cost, err error) {
 		var got *fold.Answer
 		if got, err = n.gateway.Fold(context.Background(), req); cluster.Is(err, cluster.BadRequest) {
 			_, want := awkward.FoldRange(req.Spec, all, req.Start, req.End)
-			refused = want != nil && want.Error() == err.Error()
+			refused = want != nil && want.Error() == err.Error() && awkward.MayRefuse(req.Spec, all, req.Start, req.End)
 		}
 		if got == nil {
 			return
@@ -43,10 +43,13 @@ func (n *testNode) fold(req *fold.Request) (cost chart.Cost, err error) {
 		}
 		cost = got.Cost
 	})
-	if refused && !req.Apart {
-		apart := *req
-		apart.Apart, apart.By = true, nil
-		return n.fold(&apart)
+	if refused && !req.Separate {
+		apart, separate := *req, *req
+		apart.Apart, apart.By, separate.Separate = true, nil, true
+		if _, err := n.fold(&apart); err != nil {
+			return cost, err
+		}
+		return n.fold(&separate)
 	}
 	return cost, err
 }
@@ -69,7 +72,7 @@ func TestFoldsHaveTheSameBitsOnAnyClusterWhileNodesFail(t *testing.T) {
 	for seed := range uint64(300) {
 		w := newWorld(seed, 1+int(seed%9), 1+int(seed%5))
 		first := w.addAwkward("a")
-		times, value := slices.Clone(first.t), first.v[w.rng.IntN(len(first.v))]
+		times, values, value := slices.Clone(first.t), slices.Clone(first.v), first.v[w.rng.IntN(len(first.v))]
 		w.addTwin(first, "b")
 		for range w.rng.IntN(4) {
 			if w.rng.IntN(2) == 0 {
@@ -83,6 +86,9 @@ func TestFoldsHaveTheSameBitsOnAnyClusterWhileNodesFail(t *testing.T) {
 				w.erase(s)
 			}
 		}
+		for range 2 { // these report side by side, so their totals are never refused
+			w.add("c", slices.Clone(times), slices.Clone(values), func(i int) int { return i%3 - 1 }, func(int) []cluster.NodeID { return w.someNodes() })
+		}
 		err := w.Run(func() {
 			w.breakOneSoon()
 			for range 5 {
@@ -91,6 +97,11 @@ func TestFoldsHaveTheSameBitsOnAnyClusterWhileNodesFail(t *testing.T) {
 				if _, err := w.nodes[0].fold(req); err != nil {
 					w.Failf("%+v: %v", req, err)
 				}
+			}
+			total := &fold.Request{Scope: awkward.Request(w.rng, times).Scope}
+			total.Selectors, total.Reducers = []string{"c"}, [][]fold.Reducer{{{Op: fold.Integral, Arg: 1e9}}, {{Op: "time_weighted_mean"}}}[seed%2]
+			if _, err := w.nodes[0].fold(total); err != nil {
+				w.Failf("%+v: %v", total, err)
 			}
 			w.mend()
 		})

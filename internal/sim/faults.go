@@ -67,7 +67,7 @@ func (f *Fleet) Torment(plan Plan) {
 	}
 	plan.Moments = slices.Concat(plan.Moments, f.Moments)
 	gap := w.Between(300*time.Millisecond, 4*time.Second)
-	for end := w.now + plan.For; w.now < end; w.main.Sleep(w.Between(0, gap)) {
+	for end := w.now + plan.For; w.now < end || w.now < end+plan.For && f.Prolong != nil && f.Prolong(); w.main.Sleep(w.Between(0, gap)) {
 		if m := f.Any(); len(m.backups) < 3 || w.Chance(0.3) {
 			m.Backup()
 		}
@@ -113,7 +113,7 @@ func (f *Fleet) strike(fault fault, m *Machine, moment string) {
 // Whole reports whether all data that a disk has lost has been made up for.
 func (f *Fleet) Whole() bool {
 	if m := f.lost; m != nil && !m.busy && m.Process != nil && f.program.Repaired(m) {
-		f.lost = nil
+		f.lost, f.oldDisk = nil, nil
 	}
 	return f.lost == nil
 }
@@ -281,9 +281,15 @@ func (f *Fleet) loseData(m *Machine, lose func()) {
 
 func (f *Fleet) rollBack(m *Machine) {
 	if len(m.backups) > 0 {
-		f.loseData(m, func() { m.Disk = m.backups[f.World.Rand.IntN(len(m.backups))].Copy() })
+		f.loseData(m, func() {
+			m.Disk = m.backups[f.World.Rand.IntN(len(m.backups))].Copy()
+			f.oldDisk = m.Disk
+		})
 	}
 }
+
+// HasOldDisk reports whether a fault has given the machine an earlier copy of its disk, which has yet to be repaired.
+func (m *Machine) HasOldDisk() bool { return !m.fleet.Whole() && m.Disk == m.fleet.oldDisk }
 
 // damage harms a file under the running program, which later starts again and reads what it needs.
 func (f *Fleet) damage(m *Machine) {

@@ -23,6 +23,8 @@ type Fleet struct {
 	Counts map[string]int
 	// Moments are added to those of each Plan.
 	Moments []string
+	// Prolong, unless it is nil, has a Torment go on while it holds, for up to twice its time.
+	Prolong func() bool
 
 	program  Program
 	out      io.Writer
@@ -30,6 +32,7 @@ type Fleet struct {
 	striking int // faults that are not over
 	healed   bool
 	lost     *Machine // its disk lost data, which may not be repaired yet
+	oldDisk  *Disk    // of lost, if that is how it lost data
 
 	asides      cluster.NodeID
 	listeners   map[string]*Sockets // by address

@@ -5,6 +5,7 @@ mutant types-snapshot storage/state/types.go 'if c.Index > index {' 'if false {'
 mutant types-replay storage/state/types.go 's.HeadPoints > before {' 's.HeadPoints >= before {' ./internal/storage/state -run UntilAFloat
 mutant unstored-text api/influxql/texts.go 'if !someSeries {' 'if !someSeries || true {' ./internal/api/influxql -run OutsideTheSubset
 mutant turns-second-pass gateway/fold.go 'if len(pauses) == 0 {' 'if len(pauses) >= 0 {' ./internal/gateway -run TakeTurns
+mutant turns-all-refused sampling/fold/suspects.go 'steps, paces := new(stepCounts)' 'if len(merged) > 0 { c.refusal = olderNodeError(); return nil, 0 }; steps, paces := new(stepCounts)' ./internal/gateway -run FoldsHaveTheSameBits
 mutant turns-refused sampling/fold/turns.go 'if sum.showsDevices() {' 'if true {' ./internal/sampling/fold -run MayBeOneDevice
 mutant turns-beat sampling/fold/beat.go 'if slowest == 0 {' 'if true {' ./internal/sampling/fold -run RightOrRefused/rotat
 mutant turns-around sampling/fold/doubt.go 'widenings = 3' 'widenings = 0' ./internal/gateway -run AroundTheRange

@@ -76,8 +76,8 @@ func (s *site) reseed() {
 	}
 }
 
-// place restarts the machines, each at the address of its index. Any that has yet to come back from the last change, or whose
-// seeds have all moved, gets the new seeds at once too.
+// place restarts the machines, each at the address of its index. Any that has yet to come back from the last change gets the
+// new seeds at once too.
 func (s *site) place(machines []*sim.Machine, addrs []string) {
 	for i, m := range machines {
 		m.Kill()
@@ -87,7 +87,7 @@ func (s *site) place(machines []*sim.Machine, addrs []string) {
 		machines = s.InService()
 	}
 	for _, m := range s.InService() {
-		if n := s.nodes[m.Process]; !s.withNames && !slices.Contains(machines, m) && (n == nil || !n.Control.InContact() || s.hasLostItsSeeds(m)) {
+		if n := s.nodes[m.Process]; !s.withNames && !slices.Contains(machines, m) && (n == nil || !n.Control.InContact()) {
 			machines = append(slices.Clip(machines), m)
 		}
 	}
@@ -96,14 +96,6 @@ func (s *site) place(machines []*sim.Machine, addrs []string) {
 		s.restart(machines[i])
 		s.Sleep(s.World.Between(0, 300*time.Millisecond))
 	}
-}
-
-// hasLostItsSeeds reports whether two or more have moved since a machine's process started, and no other is left.
-func (s *site) hasLostItsSeeds(m *sim.Machine) bool {
-	seeds := s.launches[m.ID].running
-	return len(seeds) == mostSeeds && !slices.ContainsFunc(s.InService(), func(other *sim.Machine) bool {
-		return other != m && slices.Contains(seeds, s.launches[other.ID].addr)
-	})
 }
 
 func (s *site) move() {

@@ -47,27 +47,36 @@ func (r *rig) checkFold(m *sim.Machine, of chart.AggregateRequest, raw []chart.L
 		labels = append(labels, label)
 	}
 	req := fold.Request{Scope: of.Scope, Spec: awkward.Fold(r.World.Rand, of.Windows, labels, fields, value)}
-	err := r.on(m, 2*requestLimit, func(ctx context.Context, n *node.Node) error {
+	err := r.compareFold(m, req, whole)
+	if cluster.Is(err, cluster.BadRequest) { // its series may take turns, so they are compared alone, and as separate devices
+		r.Counts["folds refused"]++
+		apart, separate := req, req
+		apart.Apart, apart.By, separate.Separate = true, nil, true
+		return r.compareFold(m, apart, whole) == nil && r.compareFold(m, separate, whole) == nil
+	}
+	if err == nil {
+		r.Counts["folds checked"]++
+	}
+	return err == nil
+}
+
+// compareFold fails the run at a wrong answer or a wrong refusal, and returns the request's error.
+func (r *rig) compareFold(m *sim.Machine, req fold.Request, whole []fold.Series) error {
+	return r.on(m, 2*requestLimit, func(ctx context.Context, n *node.Node) error {
+		want, refusal := awkward.FoldRange(req.Spec, whole, req.Start, req.End)
 		got, err := n.Query.Fold(ctx, &req)
-		want, refusal := awkward.FoldRange(req.Spec, whole, of.Start, of.End)
-		if refusal != nil && cluster.Is(err, cluster.BadRequest) { // its series may take turns, so each is compared alone
-			req.Apart, req.By = true, nil
-			want, _ = awkward.FoldRange(req.Spec, whole, of.Start, of.End)
-			got, err = n.Query.Fold(ctx, &req)
+		if cluster.Is(err, cluster.BadRequest) && (refusal == nil || req.Separate || !awkward.MayRefuse(req.Spec, whole, req.Start, req.End)) {
+			r.World.Failf("the fold %+v was refused: %v", req, err)
 		}
 		if err != nil {
 			return err
 		}
 		defer got.Release()
-		if !awkward.SameRows(got.Rows, want) {
-			r.World.Failf("the fold %+v is\n%v, but in one place\n%v", req, got.Rows, want)
+		if refusal != nil || !awkward.SameRows(got.Rows, want) {
+			r.World.Failf("the fold %+v is\n%v, but in one place\n%v, %v", req, got.Rows, want, refusal)
 		}
 		return nil
 	})
-	if err == nil {
-		r.Counts["folds checked"]++
-	}
-	return err == nil
 }
 
 func (r *rig) checkAggregate(m *sim.Machine, req chart.AggregateRequest, raw []chart.Line) {

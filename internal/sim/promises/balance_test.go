@@ -77,10 +77,17 @@ func TestNoNodeKeepsASeriesThatSkipsEveryOtherWindow(t *testing.T) {
 				r.Must(r.on(r.Any(), requestLimit, func(ctx context.Context, n *node.Node) error { return n.Leaders.Seal(ctx) }))
 				r.Sleep(20 * time.Second)
 				r.Await(recoveryLimit, r.settled)
-				copies, most := 0, 0
-				for _, m := range r.Machines {
-					held := len(r.nodes[m.Process].Store.Held(0, cluster.SliceFile))
-					copies, most = copies+held, max(most, held)
+				count := func() (copies, most int) {
+					for _, m := range r.Machines {
+						held := len(r.nodes[m.Process].Store.Held(0, cluster.SliceFile))
+						copies, most = copies+held, max(most, held)
+					}
+					return copies, most
+				}
+				copies, most := count()
+				if copies > 3*len(points) { // the former holders of a file that has just moved keep it for a while
+					r.Sleep(2 * requestLimit)
+					copies, _ = count()
 				}
 				if copies != 3*len(points) || most == len(points) {
 					r.Must(fmt.Errorf("the series' %d slices have %d copies, and one node has %d", len(points), copies, most))
@@ -103,7 +110,7 @@ func sliceFiles(m *sim.Machine) int {
 }
 
 func TestFilesPlacedInABandAreReadAndSpread(t *testing.T) {
-	sim.Seeds(t, 1, func(seed uint64) sim.Result {
+	totals := sim.Seeds(t, 2, func(seed uint64) sim.Result {
 		return simulateShape(seed, func(*sim.World) shape { return shape{nodes: 140, groups: 1, windows: 60} }, func(r *rig) {
 			change := func(action admin.NodeAction) (files int) {
 				for _, id := range outsideBand {
@@ -132,12 +139,19 @@ func TestFilesPlacedInABandAreReadAndSpread(t *testing.T) {
 			holder := r.Machines[slices.IndexFunc(r.Machines, func(m *sim.Machine) bool {
 				return sliceFiles(m) > 0 && !slices.Contains(slices.Concat(group.Groups[0].Members(), group.Control.Members()), m.ID)
 			})]
+			had := slicesOn(holder)
 			holder.Kill()
 			holder.Disk = r.World.NewDisk()
 			holder.Start()
 			r.Await(recoveryLimit, r.ready)
-			if sliceFiles(holder) == 0 {
-				r.World.Failf("node %d is ready without its files", holder.ID)
+			list, _ := r.nodes[r.leaderOf(0).Process].Home.LocalFiles(0, ^uint64(0))
+			for _, f := range list.Files { // others may have been spread to other nodes meanwhile
+				path := fmt.Sprintf("/data/slices/%v-%x.slice", f.Ref.ID, f.Ref.Checksum)
+				if slices.Contains(f.Ref.Holders, holder.ID) && slices.Contains(had, path) {
+					if r.Counts["files restored"]++; !slices.Contains(slicesOn(holder), path) {
+						r.World.Failf("node %d is ready without %s", holder.ID, path)
+					}
+				}
 			}
 
 			if change(admin.Undrain) == 0 {
@@ -146,4 +160,7 @@ func TestFilesPlacedInABandAreReadAndSpread(t *testing.T) {
 			r.Must(r.read(r.Any(), r.Any(), 0))
 		})
 	})
+	if totals["seeds"] > 1 && totals["files restored"] == 0 {
+		t.Error("no holder had a file to restore")
+	}
 }

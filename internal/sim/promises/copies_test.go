@@ -79,7 +79,7 @@ func TestANodeIsNotReadyOverDamagedSlices(t *testing.T) {
 			for _, m := range holders {
 				m.Kill()
 				r.rot(m, path)
-				m.Disk.Reads.Latency = time.Duration(seed) * 300 * time.Millisecond
+				m.Disk.Reads.Latency = time.Duration(1+(seed-1)%3) * 300 * time.Millisecond
 				m.Start()
 				r.awaitReadyClosely(m)
 				m.Disk.Reads.Latency = 0

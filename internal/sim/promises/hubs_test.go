@@ -31,12 +31,11 @@ func TestHubsKeepThePromisesUnderFaults(t *testing.T) {
 
 // No gateway has a crowd of its own, so only the hub can share their syncs.
 func TestGatewaysShareSyncsAtAHubAndOutlastIt(t *testing.T) {
-	t.Run("three control voters", func(t *testing.T) { shareSyncsAtAHub(t, cluster.Release5) })
-	t.Run("five", func(t *testing.T) { shareSyncsAtAHub(t, 0) })
+	t.Run("three control voters", func(t *testing.T) { shareSyncsAtAHub(t, cluster.Release5, 3) })
+	t.Run("five", func(t *testing.T) { shareSyncsAtAHub(t, 0, 5) })
 }
 
-// shareSyncsAtAHub allows each replica one sync for 24 posts.
-func shareSyncsAtAHub(t *testing.T, release cluster.Version) {
+func shareSyncsAtAHub(t *testing.T, release cluster.Version, voters int) {
 	sim.Seeds(t, 4, func(seed uint64) sim.Result {
 		return simulateHubs(seed, release, func(r *rig) {
 			replicas := r.topologies[0].Groups[0].Replicas
@@ -50,10 +49,12 @@ func shareSyncsAtAHub(t *testing.T, release cluster.Version) {
 				})
 			}
 			r.Sleep(time.Second / 2)
+			if got := r.topology().Control.Replicas; len(got) != voters {
+				r.World.Failf("the control voters are %v, want %d", got, voters)
+			}
 			postedBefore, syncsBefore := posted, r.syncs()
 			r.Sleep(time.Second / 2)
-			all := int64(len(r.topologies[0].Control.Replicas) + cluster.Copies*len(r.topologies[0].Groups))
-			if posts, syncs := posted-postedBefore, r.syncs()-syncsBefore; 24*syncs > all*posts {
+			if posts, syncs := posted-postedBefore, r.syncs()-syncsBefore; 2*syncs > posts {
 				r.World.Failf("%d posts took %d syncs", posts, syncs)
 			}
 			if seed%2 == 0 {

@@ -3,6 +3,7 @@ package promises
 import (
 	"context"
 	"errors"
+	"fmt"
 	"maps"
 	"math"
 	"slices"
@@ -19,6 +20,7 @@ import (
 	"github.com/shardline/shardline/internal/model/series"
 	"github.com/shardline/shardline/internal/node"
 	"github.com/shardline/shardline/internal/sim"
+	"github.com/shardline/shardline/internal/storage/state"
 )
 
 // loseSlice takes a slice from all its holders, and returns a disk that has it.
@@ -205,9 +207,10 @@ func TestAnHeirIsReadyWithoutASliceThatTheOverrideLost(t *testing.T) {
 }
 
 func TestARestoreGoesOnPastASliceThatHasNoCopy(t *testing.T) {
-	sim.Seeds(t, 2, func(seed uint64) sim.Result {
+	run := func(seed uint64) sim.Result {
 		return simulate(seed, []int{3}, func(r *rig) {
 			path := r.sealedOnThree()
+			sound := r.pointsApartFrom(path)
 			for _, m := range r.Machines {
 				m.Kill()
 				r.Must(m.Disk.Mount(r.World.Main()).Remove(path))
@@ -218,11 +221,30 @@ func TestARestoreGoesOnPastASliceThatHasNoCopy(t *testing.T) {
 			r.Sleep(10 * time.Second)
 			result, err := r.try(r.Any(), backups.Request{Action: backups.Restore, Selectors: []string{anySeries}})
 			r.Must(err)
-			if result.ProblemCount == 0 || !strings.Contains(result.Problems[0], "not restored") || result.Points.Present == 0 {
-				r.World.Failf("the restore met %d points, and reports %q", result.Points.Present, result.Problems)
+			if result.ProblemCount == 0 || !strings.Contains(result.Problems[0], "not restored") || result.Points.Present < sound {
+				r.World.Failf("the restore met %d of %d sound points, and reports %q", result.Points.Present, sound, result.Problems)
 			}
+			r.Counts["sound points"] = int(sound)
 		})
-	})
+	}
+	if totals := sim.Seeds(t, 2, run); totals["seeds"] > 1 && totals["sound points"] == 0 {
+		t.Error("no restore had anything to go on to")
+	}
+	sim.Replay(t, run, 25, 50) // the lost slice is the only one
+}
+
+// pointsApartFrom counts the sealed points of all other groups and windows than a slice's.
+func (r *rig) pointsApartFrom(path string) (points int64) {
+	for g := range r.topology().Groups {
+		list, _ := r.nodes[r.leaderOf(cluster.GroupID(g)).Process].Home.LocalFiles(cluster.GroupID(g), math.MaxUint64)
+		lost := slices.IndexFunc(list.Files, func(f state.FileInfo) bool { return strings.Contains(path, fmt.Sprintf("/%v-", f.Ref.ID)) })
+		for _, f := range list.Files {
+			if f.Live && (lost < 0 || f.Window != list.Files[lost].Window) {
+				points += f.Points
+			}
+		}
+	}
+	return points
 }
 
 func TestARestoreBringsBackTheNeighboursOfALostSlice(t *testing.T) {

@@ -77,7 +77,7 @@ func TestPostsOnATickOutlastAnyOneNode(t *testing.T) {
 
 // A backfill's senders wait for their answers, so they share syncs on a tick that is about as short as their trip.
 func TestABackfillSharesSyncsAndOutlastsAnyOneNode(t *testing.T) {
-	sim.Seeds(t, 4, func(seed uint64) sim.Result {
+	run := func(seed uint64) sim.Result {
 		return simulate(seed, []int{3}, func(r *rig) {
 			const senders = 32
 			gateway, victim, posted := r.Machines[seed%3], r.Machines[(seed+1)%3], int64(0)
@@ -102,7 +102,9 @@ func TestABackfillSharesSyncsAndOutlastsAnyOneNode(t *testing.T) {
 			r.stopClients()
 			r.wantPosts(gateway, posted)
 		})
-	})
+	}
+	sim.Seeds(t, 4, run)
+	sim.Replay(t, run, 11, 55, 59, 104)
 }
 
 // syncs returns how often all nodes have synced their logs.

@@ -26,10 +26,9 @@ type launch struct {
 	seeds      []string
 
 	process *membership.Process
-	running []string // its seeds
-	waiting string   // why it last had no node
-	refusal error    // with which it has stopped for good
-	mayStop bool     // because another has its place
+	waiting string // why it last had no node
+	refusal error  // with which it has stopped for good
+	mayStop bool   // because another has its place
 }
 
 func simulateProcesses(seed uint64, nodes int, main func(*rig)) sim.Result {
@@ -80,7 +79,7 @@ func (r *rig) addAside(of *sim.Machine, disk *sim.Disk, addr string, seeds ...st
 // runProcess is Run for a machine that has an address.
 func (r *rig) runProcess(ctx context.Context, m *sim.Machine, cfg node.Config) (err error) {
 	l, p := r.launches[m.ID], m.Process
-	l.running = l.seeds
+	seeds := l.seeds // those of the launch may change while it runs
 	sockets, self := m.Listen(l.addr, l.alias), cluster.Node{Name: l.name, Addr: l.addr, Domain: l.name, Newest: cluster.NewestVersion}
 	l.process, err = membership.Start(membership.Config{
 		Runtime: p, Lobby: sockets, FS: m.FS, Log: m.Log, Dir: cfg.Dir, LogDir: node.LogDir, SliceDir: node.SliceDir,
@@ -97,7 +96,7 @@ func (r *rig) runProcess(ctx context.Context, m *sim.Machine, cfg node.Config) (
 		network := sockets.Open(place.Topology.ClusterID, place.ID, place.Address, place.Roster)
 		cfg.Net, cfg.Metrics, cfg.Self = network, prometheus.NewRegistry(), self
 		cfg.Topology, cfg.Create, cfg.SilentSeeds = place.Topology, place.Create, place.SilentSeeds
-		cfg.Site, cfg.Seeds = place.Site, l.running
+		cfg.Site, cfg.Seeds = place.Site, seeds
 		n, err := node.Open(cfg)
 		if err != nil {
 			network.Close()
@@ -113,7 +112,7 @@ func (r *rig) runProcess(ctx context.Context, m *sim.Machine, cfg node.Config) (
 	})
 	l.process.Close()
 	switch replaced := errors.Is(err, membership.ErrReplaced); {
-	case replaced && !l.mayStop && r.Counts["old disk"] > 0 && !r.Whole(): // one from before a move cannot move itself
+	case replaced && !l.mayStop && m.HasOldDisk(): // one from before a move cannot move itself
 		m.Disk = r.World.NewDisk()
 	case replaced && !l.mayStop:
 		r.World.Failf("node %d has lost its place: %v", m.ID, err)

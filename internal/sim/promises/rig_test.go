@@ -57,6 +57,7 @@ type shape struct {
 	addresses                                    bool            // see launch
 	window                                       time.Duration   // if not zero, it overrides windows
 	placeBy                                      string
+	floorDelay                                   time.Duration // the least
 }
 
 // simulate creates a cluster of one of the sizes, with a few groups and windows.
@@ -86,19 +87,20 @@ func simulateShape(seed uint64, draw func(*sim.World) shape, main func(*rig)) si
 			size.groups, size.placeBy, f.Moments = max(size.groups, 2+int(seed%5)), []string{"", "turbine"}[rand.IntN(2)], roundMoments
 		}
 		r.homeTuning.FilePoints = max(r.homeTuning.FilePoints, size.filePoints)
+		r.homeTuning.FloorDelay = max(r.homeTuning.FloorDelay, size.floorDelay)
 		r.homeTuning.HubParts = size.hubParts
 		r.backups = w.NewDisk()
 		members := make([]cluster.Node, size.nodes)
 		r.ledger.oneClock = len(members) == 1
 		for i := range members {
 			members[i] = member(cluster.NodeID(i + 1))
+			members[i].Newest = size.release
 			if size.domains > 0 {
 				members[i].Domain = fmt.Sprint("zone-", (i+1)%size.domains)
 			}
 			r.releases[cluster.NodeID(i+1)] = size.release
 		}
 		topology := placement.NewPlacedTopology(seed, members, size.groups, cmp.Or(size.window, history/time.Duration(size.windows)), size.placeBy)
-		topology.ClusterVersion = cmp.Or(size.release, topology.ClusterVersion)
 		if free := *topology; seed&growing != 0 {
 			if free.FixedGroups = false; placement.WantedGroups(&free) > size.groups {
 				r.Counts["clusters that can grow"]++
@@ -118,6 +120,9 @@ func simulateShape(seed uint64, draw func(*sim.World) shape, main func(*rig)) si
 		}
 		if seed&shuffling != 0 {
 			w.Main().Go(r.shuffleDevices)
+		}
+		if seed&thorough != 0 {
+			f.Prolong = func() bool { return r.Counts["generations"] < leastGenerations }
 		}
 		if seed&wavering != 0 {
 			w.Main().Go(r.waver)

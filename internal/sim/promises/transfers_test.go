@@ -314,7 +314,9 @@ func TestAPinnedSnapshotOutlastsTransfers(t *testing.T) {
 }
 
 func TestAPartThatIsSentAgainGetsItsReceiptAfterATransfer(t *testing.T) {
-	placed(t, 1, threeGroups, func(r *rig) {
+	size := threeGroups
+	size.floorDelay = 20 * time.Second // so that the receipt outlives the transfer
+	placed(t, 1, size, func(r *rig) {
 		r.moveAllTo(0)
 		var b batch.Builder
 		b.AddColumn(otherSeries(1)[0].Device, "other", []int64{1}, []float64{1}, 0)

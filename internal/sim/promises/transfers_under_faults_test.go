@@ -16,6 +16,9 @@ import (
 // shuffling, in a seed, makes the devices of its cluster change their groups all through the run.
 const shuffling = 1 << 33
 
+// thorough, in a seed that is shuffling, has the faults go on until the run has seen leastGenerations.
+const thorough, leastGenerations = 1 << 44, 4
+
 // roundMoments are the steps of a round of transfers.
 var roundMoments = []string{"home.Settle", "home.Retention", "home.Take", "home.Changes", "holder.Points", "home.Halt", "topology"}
 
@@ -36,8 +39,8 @@ func TestTransfersUnderFaults(t *testing.T) {
 		{"backups", 6, backUpAndRestore},
 	} {
 		t.Run(c.name, func(t *testing.T) {
-			totals := sim.Seeds(t, c.quick, func(seed uint64) sim.Result { return c.run(seed | shuffling | seed/2%2*growing) })
-			if totals["seeds"] >= c.quick && totals["generations"] < 2*totals["seeds"] {
+			totals := sim.Seeds(t, c.quick, func(seed uint64) sim.Result { return c.run(seed | shuffling | thorough | seed/2%2*growing) })
+			if totals["seeds"] >= c.quick && totals["generations"] < leastGenerations*totals["seeds"] {
 				t.Errorf("%d runs had only %d generations", totals["seeds"], totals["generations"])
 			}
 		})

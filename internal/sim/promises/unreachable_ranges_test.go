@@ -106,7 +106,7 @@ func TestErrorsNameEveryRangeOfThreeNodesThatAreDown(t *testing.T) {
 }
 
 // All copies of a series' first two slices are ruined, on different nodes. A chart that stops at the first must not pass
-// the second for sound, however long a read takes.
+// the second for sound, however long a read takes. Once anything has read the second, that is unreachable too.
 func TestAnErrorNamesWhatNothingHasRead(t *testing.T) {
 	for _, latency := range []time.Duration{0, 3 * time.Second} {
 		namesUnreadDamage(t, latency)
@@ -146,19 +146,34 @@ func namesUnreadDamage(t *testing.T, latency time.Duration) {
 			m.Disk.Reads.Evicting = true
 			m.Disk.Reads.Latency += latency
 		}
-		scope := chart.Scope{Selectors: []string{anySeries}, Start: start + 1, End: sim.Epoch.UnixNano()}
-		_, _, err := r.chart(r.Any(), chart.Request{Scope: scope, Method: chart.LTTB, Points: 20})
-		if !cluster.Is(err, cluster.Unavailable) {
-			r.Must(fmt.Errorf("a chart of ruined slices gave %w", err))
+		ask := func(from, to int64) (unreachable, unchecked []cluster.Gap) {
+			scope := chart.Scope{Selectors: []string{anySeries}, Start: from, End: to}
+			_, _, err := r.chart(r.Any(), chart.Request{Scope: scope, Method: chart.LTTB, Points: 20})
+			if !cluster.Is(err, cluster.Unavailable) {
+				r.Must(fmt.Errorf("a chart of ruined slices gave %w", err))
+			}
+			return cluster.AsError(err).Unreachable, scope.Unchecked(cluster.AsError(err))
 		}
-		gaps, second := cluster.AsError(err).Unreachable, start+window*3/2
-		named := slices.Concat(gaps, scope.Unchecked(cluster.AsError(err)))
-		if !slices.ContainsFunc(named, func(g cluster.Gap) bool { return g.Series != anySeries && g.Start <= second && second < g.End }) {
-			r.World.Failf("the error names only %v", named)
+		want := func(what string, gaps []cluster.Gap, want []int64) {
+			among := times
+			if latency > 0 { // sound ranges may time out too
+				among = want
+			}
+			named := slices.DeleteFunc(slices.Clone(among), func(at int64) bool {
+				return !slices.ContainsFunc(gaps, func(g cluster.Gap) bool { return g.Series != anySeries && g.Start <= at && at < g.End })
+			})
+			if !slices.Equal(named, want) {
+				r.World.Failf("with reads of %v, %s is %v, want the points from %d to %d", latency, what, gaps, want[0], want[len(want)-1])
+			}
 		}
-		if latency == 0 && slices.ContainsFunc(gaps, func(g cluster.Gap) bool { return g.End > start+window*5/2 }) {
-			r.World.Failf("the error names sound ranges: %v", gaps)
-		}
+		const each = points / windows
+		unreachable, unchecked := ask(times[1], sim.Epoch.UnixNano())
+		want("what the first error names", slices.Concat(unreachable, unchecked), times[1:])
+		want("what it calls unreachable", unreachable, times[1:each])
+		unreachable, _ = ask(times[each], sim.Epoch.UnixNano())
+		want("what is unreachable of the rest", unreachable, times[each:2*each])
+		unreachable, _ = ask(times[1], sim.Epoch.UnixNano())
+		want("what is unreachable once both have been read", unreachable, times[1:2*each])
 	})
 	if result.Err != nil {
 		t.Fatal(result.Err)

@@ -8,6 +8,7 @@ import (
 
 	"github.com/shardline/shardline/internal/model/chart"
 	"github.com/shardline/shardline/internal/model/formula"
+	"github.com/shardline/shardline/internal/model/series"
 	"github.com/shardline/shardline/internal/sampling/fold"
 	"github.com/shardline/shardline/internal/sampling/reference"
 )
@@ -82,4 +83,22 @@ func FoldRange(spec fold.Spec, all []fold.Series, start, end int64) ([]fold.Row,
 	}
 	spec.Separate = true
 	return within(spec, start, end)
+}
+
+// MayRefuse reports whether a fold of a range may be refused because its series could take turns. It owes nothing to the
+// code that decides that: the fold must draw lines, and without a condition two series of a group must differ in their times.
+func MayRefuse(spec fold.Spec, all []fold.Series, start, end int64) bool {
+	if spec.Apart || !slices.ContainsFunc(spec.Reducers, func(r fold.Reducer) bool { return r.Op == fold.Integral || r.Op == "time_weighted_mean" }) {
+		return false
+	}
+	groupOf, first := chart.Reduction{Keep: spec.By, Others: chart.DropOthers}.Reducer(), map[series.Series][]int64{}
+	for _, s := range all {
+		t, _ := reference.Clip(s.T, s.V, start, end)
+		if group := groupOf(s.Series); len(first[group]) == 0 {
+			first[group] = t
+		} else if len(t) > 0 && (len(spec.Where) > 0 || !slices.Equal(first[group], t)) {
+			return true
+		}
+	}
+	return false
 }
