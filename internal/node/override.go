@@ -129,6 +129,9 @@ func (n *Node) override(ctx context.Context, lost []cluster.NodeID, cut cluster.
 		more, err := n.override(ctx, lost, p.cut, false)
 		return append(p.restarts, more...), err
 	}
+	if err == nil {
+		err = n.noteOverride(ctx)
+	}
 	if err == nil && p.noHeirs != nil {
 		err = cluster.Errorf(cluster.BadRequest, "%v\nthe other groups work; start a lost node on a copy of its directory, and override the rest", p.noHeirs)
 	} else if err == nil {
@@ -258,6 +261,21 @@ func (n *Node) restartGroups(ctx context.Context, p *overridePlan) error {
 		return errJustBorn
 	}
 	return err
+}
+
+// noteOverride records that any entry from before now may have been lost.
+func (n *Node) noteOverride(ctx context.Context) error {
+	if !n.Control.Topology().Has(cluster.Release61) {
+		return nil
+	}
+	cut, err := n.Control.ReadCut(ctx)
+	if err != nil {
+		return err
+	}
+	return n.Control.Edit(ctx, func(t *cluster.Topology) error {
+		t.OverrideClock = max(t.OverrideClock, cut.Clock())
+		return nil
+	})
 }
 
 // abandon removes the lost nodes, and tells every node at once. One that did not know would go on asking them, if they woke.

@@ -7,4 +7,5 @@ mutant replace-expired storage/state/replace.go 's.LastReopen > since' 'false' .
 mutant replace-stray tools/importer/loader/strays.go 'found.OldPoints == 0' 'found.OldPoints >= 0' ./internal/e2e -run AStrayTimeWidensNo
 mutant import-odd-tags tools/importer/guess/influx.go 'differs := names != nil' 'differs := false' ./internal/tools/importer -run TheShellDidNotEscape
 mutant newborn-lost-delete storage/leaders/delete.go ' && !homes.Lacks(group)' ' && homes.Count > 0' ./internal/sim/promises -run NoGroupLostIsRepeated
+mutant reign-lost-delete storage/leaders/delete.go 'len(t.Reigns) > 0' 'false' ./internal/sim/promises -run AfterAReignWhileDevicesMove
 mutant overridden-delete storage/leaders/delete.go 'return errOverridden' 'return nil' ./internal/sim/promises -run OverrideLostIsNotReported

@@ -3352,8 +3352,8 @@ func (z *StoreToken) Msgsize() (s int) {
 func (z *Topology) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// check for omitted fields
-	zb0001Len := uint32(34)
-	var zb0001Mask uint64 /* 34 bits */
+	zb0001Len := uint32(35)
+	var zb0001Mask uint64 /* 35 bits */
 	_ = zb0001Mask
 	if z.Cells == nil {
 		zb0001Len--
@@ -3418,6 +3418,10 @@ func (z *Topology) MarshalMsg(b []byte) (o []byte, err error) {
 	if z.Reigns == nil {
 		zb0001Len--
 		zb0001Mask |= 0x200000000
+	}
+	if z.OverrideClock == 0 {
+		zb0001Len--
+		zb0001Mask |= 0x400000000
 	}
 	// variable map header, size zb0001Len
 	o = msgp.AppendMapHeader(o, zb0001Len)
@@ -3679,6 +3683,11 @@ func (z *Topology) MarshalMsg(b []byte) (o []byte, err error) {
 					return
 				}
 			}
+		}
+		if (zb0001Mask & 0x400000000) == 0 { // if not omitted
+			// string "OverrideClock"
+			o = append(o, 0xad, 0x4f, 0x76, 0x65, 0x72, 0x72, 0x69, 0x64, 0x65, 0x43, 0x6c, 0x6f, 0x63, 0x6b)
+			o = msgp.AppendUint64(o, z.OverrideClock)
 		}
 	}
 	return
@@ -4256,6 +4265,12 @@ func (z *Topology) UnmarshalMsg(bts []byte) (o []byte, err error) {
 					return
 				}
 			}
+		case "OverrideClock":
+			z.OverrideClock, bts, err = msgp.ReadUint64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "OverrideClock")
+				return
+			}
 		default:
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -4336,6 +4351,7 @@ func (z *Topology) Msgsize() (s int) {
 	for za0010 := range z.Reigns {
 		s += z.Reigns[za0010].Msgsize()
 	}
+	s += 14 + msgp.Uint64Size
 	return
 }
 

@@ -123,6 +123,8 @@ type Topology struct {
 	StepClock  uint64 `msg:",omitempty"` // the Cut.Clock at which the last step of all began
 
 	Reigns []Reign `msg:",omitempty"` // by group, of those that have had one; see Reign and SetReign
+	// OverrideClock is the Cut.Clock after the last override, which unlike a reign may lose entries. It needs Release61.
+	OverrideClock uint64 `msg:",omitempty"`
 
 	foreign []byte // the encoding that it came from, if another release wrote that; see Encode
 }

@@ -123,7 +123,10 @@ func TestChangesOfLabelThatAreCalledOffUnderFaults(t *testing.T) {
 }
 
 func TestADeleteIsRepeatedAfterAReignAndASplit(t *testing.T) {
-	sim.Replay(t, tormentDeletes, 20002|shuffling|wavering|growing)
+	const moving = shuffling | growing
+	sim.Replay(t, tormentDeletes, 20002|moving|wavering, 20038|moving|wavering, 20010|moving|offloading, 20023|moving|offloading,
+		20011|moving, 20027|moving, 20034|moving)
+	sim.Replay(t, offloadWithDeletes, 20015|moving, 20019|moving)
 }
 
 func (r *rig) waver() {

@@ -54,6 +54,9 @@ func TestADeleteThatAnOverrideLostIsNotReportedAsDone(t *testing.T) {
 			r.Sleep(time.Second)
 			_, err = r.override(gateway, lost...)
 			r.Must(err)
+			if r.topology().OverrideClock == 0 {
+				r.World.Failf("the override has left no mark in the topology")
+			}
 
 			if again, err := erase("kept"); err != nil || again.Points != kept.Points {
 				r.World.Failf("a delete that all groups have kept gives %v and %v, want %v", again, err, kept)
@@ -80,7 +83,30 @@ func TestADeleteThatAnOverrideLostIsNotReportedAsDone(t *testing.T) {
 
 // A group that is born with no devices has heard of no delete, and has its parent's term.
 func TestADeleteThatNoGroupLostIsRepeatedWhileTheClusterGrows(t *testing.T) {
-	placed(t, 4, shape{nodes: 3, groups: 1, placeBy: "turbine"}, func(r *rig) {
+	repeatDeleteWhileGrowing(t, 3, (*rig).overrideTwoLost)
+}
+
+// Transfers rewind a finished delete, and a reign leaps as an override does.
+func TestADeleteIsRepeatedAfterAReignWhileDevicesMove(t *testing.T) {
+	repeatDeleteWhileGrowing(t, 5, func(r *rig) {
+		home := r.topology().Groups[0].Replicas
+		away, restarted := r.Machines[home[0]-1], r.Machines[home[1]-1]
+		away.Kill()
+		putBack(restarted, restarted.Disk)
+		r.Sleep(2 * time.Second)
+		away.Start()
+		r.Await(recoveryLimit, r.ready)
+		if len(r.topology().Reigns) == 0 {
+			r.World.Failf("no reign has begun")
+		}
+		r.placeBy("")
+		r.Await(recoveryLimit, r.gathered)
+		r.World.Main().Go(r.shuffleDevices)
+	})
+}
+
+func repeatDeleteWhileGrowing(t *testing.T, nodes int, restartGroup func(*rig)) {
+	placed(t, 4, shape{nodes: nodes, groups: 1, placeBy: "turbine"}, func(r *rig) {
 		erase := func() (done chart.Deleted) {
 			r.Must(r.on(r.Any(), time.Minute, func(ctx context.Context, n *node.Node) (err error) {
 				done, err = n.Leaders.Delete(ctx, &chart.Deletion{ID: "a", Selectors: []string{"power"}, End: math.MaxInt64}, nil)
@@ -91,7 +117,7 @@ func TestADeleteThatNoGroupLostIsRepeatedWhileTheClusterGrows(t *testing.T) {
 		r.writeFor(3 * time.Second)
 		first := erase()
 		r.Sleep(time.Second)
-		r.overrideTwoLost()
+		restartGroup(r)
 		r.Must(r.fixGroups(false))
 		for range 200 {
 			if again := erase(); again != first {

@@ -105,6 +105,10 @@ func canResume(_ cluster.GroupID, _ *DeleteReply, err error) error { return err 
 // stillDone fails if a group was restarted from before the end of a delete that has finished. Its devices may have moved to
 // another since. A group that no longer remembers deletes of that age passes, as does one with no devices, which may be newborn.
 func (c *Client) stillDone(ctx context.Context, common DeleteRequest, times chart.Range, cut cluster.Cut) error {
+	// Transfers rewind a finished delete, and a reign leaps too, so together they look like a loss.
+	if t := c.Control.Topology(); t.Homes().Placed != nil && len(t.Reigns) > 0 && t.OverrideClock < common.Began {
+		return nil
+	}
 	var restarted, undone atomic.Bool
 	err := c.followRounds(ctx, cut, &common, func(cut cluster.Cut, _ int) error {
 		undone.Store(false)
