@@ -154,7 +154,7 @@ func reportGroup(s *admin.Status, t *cluster.Topology, g groupSurvey) admin.Grou
 		ns := &s.Nodes[g.members[m]-1]
 		ns.Replicas++
 		for _, trouble := range v.Troubles {
-			addOnce(s, ns.Name + " " + trouble)
+			addOnce(s, ns.Name+" "+trouble)
 		}
 		if v.CaughtUp && slices.Contains(v.Voters, g.members[m]) { // no write waits for a learner
 			gs.Running++
@@ -201,7 +201,7 @@ func reportGroup(s *admin.Status, t *cluster.Topology, g groupSurvey) admin.Grou
 		problem("has %d files with too many of their copies in one failure domain", sum.CrowdedFiles)
 	}
 	for _, name := range names(t, sum.ShortDisks) {
-		addOnce(s, "the disk of " + name + " is nearly full")
+		addOnce(s, "the disk of "+name+" is nearly full")
 	}
 	for id, size := range sum.BytesByNode {
 		if id >= 1 && id <= len(s.Nodes) {

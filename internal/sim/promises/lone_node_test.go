@@ -124,7 +124,7 @@ func TestLoneNodeRestartsWithoutAJoinerThatNeverCame(t *testing.T) {
 					return nil
 				})
 			}))
-			r.Sleep([]time.Duration{1, 4, 9, 16}[(seed-1)%4] * time.Second)
+			r.Sleep(time.Duration([]int{1, 4, 9, 16}[(seed-1)%4]) * time.Second)
 			putBack(r.Machines[0], r.Machines[0].Disk)
 			r.Await(10*time.Second, r.ready)
 			for range 10 { // no bulk write, as its slices need a second copy once there are two members
