@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"os/exec"
 	"path/filepath"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -32,6 +33,11 @@ func untilBroken(t *testing.T, seeds uint64, faults []string, judge func(*verify
 		h, err := history.Read(run.path())
 		must(t, err)
 		report := verify.History(h, failed == nil)
+		for rule := range report.Broken { // no bug that is looked for here breaks any other
+			if !slices.Contains([]verify.Rule{verify.Service, verify.Crowded, verify.Excess, verify.Elections, verify.Unfinished}, rule) {
+				t.Errorf("seed %d: %v", seed, breaches(report, rule))
+			}
+		}
 		if broken = judge(report, failed); broken == nil && (failed != nil || !report.Passed()) {
 			t.Errorf("seed %d failed in another way: %v\n%v", seed, failed, report)
 		}
@@ -59,25 +65,25 @@ func saying(err error, words string) error {
 func TestLargeAKilledNodeStartsAgainAfterAFlood(t *testing.T) {
 	knownbug.Expect(t, "k15_restarted_node_ends", untilBroken(t, 20, []string{"flood-and-kill"}, func(_ *verify.Report, failed error) error {
 		return saying(failed, "ended by itself")
-	}))
+	}), `.*ended by itself.*`)
 }
 
 func TestLargeGrowthSettles(t *testing.T) {
 	knownbug.Expect(t, "k20_k23_k27_shared_cores", untilBroken(t, 10, []string{"grow"}, func(r *verify.Report, failed error) error {
 		return errors.Join(saying(failed, "did not settle"), breaches(r, verify.Service))
-	}))
+	}), `.*did not settle.*|`+string(verify.Service)+`.*`)
 }
 
 func TestLargeOverloadsHoldUpNoBystander(t *testing.T) {
 	knownbug.Expect(t, "k24_k26_first_wave", untilBroken(t, 10, []string{"slow-readers", "write-flood"}, func(r *verify.Report, _ error) error {
 		return saying(breaches(r, verify.Crowded, verify.Excess), "slow-readers")
-	}))
+	}), `.*overload.*slow-readers.*`)
 }
 
 func TestLargeOverloadsCauseNoElection(t *testing.T) {
 	knownbug.Expect(t, "k20_k23_k27_shared_cores", untilBroken(t, 20, []string{"crowd", "slow-readers"}, func(r *verify.Report, _ error) error {
 		return breaches(r, verify.Elections)
-	}))
+	}), string(verify.Elections)+`.*`)
 }
 
 func TestLargeSoakPasses(t *testing.T) {
@@ -88,7 +94,7 @@ func TestLargeSoakPasses(t *testing.T) {
 	if !errors.Is(err, errBroken) {
 		must(t, err)
 	}
-	knownbug.Expect(t, "k20_k23_k27_shared_cores", err)
+	knownbug.Expect(t, "k20_k23_k27_shared_cores", err, errBroken.Error())
 }
 
 // benchFailures runs bench on nodes of its own, and returns an error if requests failed.
@@ -104,9 +110,10 @@ func benchFailures(t *testing.T, flags string) error {
 }
 
 func TestLargeLongDashboardsAreAnswered(t *testing.T) {
-	knownbug.Expect(t, "k31_k32_full_size", benchFailures(t, "--fleet mixed --history 90d --uniform --class 90dx200 --rate 70"))
+	knownbug.Expect(t, "k31_k32_full_size", benchFailures(t, "--fleet mixed --history 90d --uniform --class 90dx200 --rate 70"), "requests failed")
 }
 
 func TestLargeSteadyIngestIsStored(t *testing.T) {
-	knownbug.Expect(t, "k31_k32_full_size", benchFailures(t, "--nodes 8 --node-flag=--memory=4GiB --fleet thin --history 0 --rate 0 --duration 10m"))
+	broken := benchFailures(t, "--nodes 8 --node-flag=--memory=4GiB --fleet thin --history 0 --rate 0 --duration 10m")
+	knownbug.Expect(t, "k31_k32_full_size", broken, "requests failed")
 }

@@ -53,7 +53,7 @@ func TestAClusterThatMovesNodeByNodeKeepsItsBackups(t *testing.T) {
 func TestBackupsGoOnThroughARollingUpgrade(t *testing.T) {
 	older := os.Getenv("SHARDLINE_OLDER")
 	if older == "" {
-		t.Skip("SHARDLINE_OLDER does not name a program of release 0.5.0")
+		t.Skip("SHARDLINE_OLDER does not name a program of an older release")
 	}
 	c := must(local.Start(t.Context(), local.Options{Binary: older, Nodes: 3, Dir: t.TempDir()}))
 	t.Cleanup(c.Stop)

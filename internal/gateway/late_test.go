@@ -246,7 +246,7 @@ func TestGapsAreRefusedBeforeReading(t *testing.T) {
 	if w.sliceReads > 0 {
 		broken = fmt.Errorf("after %d reads: %w", w.sliceReads, refusal)
 	}
-	knownbug.Expect(t, "known_k29_budget_not_kept", broken)
+	knownbug.Expect(t, "known_k29_budget_not_kept", broken, `after 1 reads: gaps: .*`)
 }
 
 // No manifest tells this series from one with a single long gap, so the holders must count.

@@ -38,5 +38,5 @@ func TestAPruneFreesABucketThatIsOverItsQuota(t *testing.T) {
 	if err != nil && (!strings.Contains(err.Error(), "quota") || !slices.Equal(s.objects(""), before)) {
 		t.Fatalf("got %v, and %v is left", err, s.objects(""))
 	}
-	knownbug.Expect(t, "quota_blocks_prune", err)
+	knownbug.Expect(t, "quota_blocks_prune", err, `nothing was changed, since a prune must store an empty object first.*`)
 }

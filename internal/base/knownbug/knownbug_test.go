@@ -13,10 +13,12 @@ type verdict struct {
 func (v *verdict) Errorf(string, ...any) { v.failed = true }
 
 func TestATestPassesOnlyWhileItsBugShows(t *testing.T) {
-	for _, broken := range []error{nil, errors.New("a point is missing")} {
+	for broken, want := range map[error]bool{
+		nil: true, errors.New("a point is missing"): false, errors.New("a point is missing\nand another is wrong"): true,
+	} {
 		v := &verdict{TB: t}
-		Expect(v, "example", broken)
-		if want := broken == nil; v.failed != want {
+		Expect(v, "example", broken, "a point is missing")
+		if v.failed != want {
 			t.Errorf("with %v: failed is %t, want %t", broken, v.failed, want)
 		}
 	}

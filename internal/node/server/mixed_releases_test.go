@@ -9,10 +9,10 @@ import (
 	"github.com/shardline/shardline/internal/api/admin"
 )
 
-// olderSite is a cluster of release 0.5.0 whose version is held.
+// olderSite is a cluster of an older release whose version is held.
 func olderSite(t *testing.T) (s *site, nodes []*process, older string) {
 	if older = os.Getenv("SHARDLINE_OLDER"); older == "" {
-		t.Skip("SHARDLINE_OLDER does not name a program of release 0.5.0")
+		t.Skip("SHARDLINE_OLDER does not name a program of an older release")
 	}
 	t.Parallel()
 	s, nodes = newSiteOf(t, true, map[string]string{"a": older, "b": older, "c": older})

@@ -30,9 +30,9 @@ func TestNoNodeHoldsAWholeSeriesInUnevenDomains(t *testing.T) {
 	if err := wholeOnOneNode("a", "a", "b", "b", "c", "c"); err != nil {
 		t.Fatal(err)
 	}
-	knownbug.Expect(t, "whole_series_uneven_domains", wholeOnOneNode("a", "a", "a", "b", "b", "c"))
+	knownbug.Expect(t, "whole_series_uneven_domains", wholeOnOneNode("a", "a", "a", "b", "b", "c"), `the nodes \[6\] hold every window`)
 }
 
 func TestNoNodeOfThreeHoldsAWholeSeries(t *testing.T) {
-	knownbug.Expect(t, "whole_series_uneven_domains", wholeOnOneNode("a", "b", "c"))
+	knownbug.Expect(t, "whole_series_uneven_domains", wholeOnOneNode("a", "b", "c"), `the nodes \[\d \d \d\] hold every window`)
 }

@@ -106,5 +106,5 @@ func TestALineIsCutAtAWindowsEdgeWithNoRounding(t *testing.T) {
 	} else if middle != 0 {
 		broken = fmt.Errorf("the mean is %v, and not 0", middle)
 	}
-	knownbug.Expect(t, "integral_rounds_at_window_edges", broken)
+	knownbug.Expect(t, "integral_rounds_at_window_edges", broken, `the mean is -?[\d.]+e-17, and not 0`)
 }

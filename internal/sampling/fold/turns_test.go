@@ -89,7 +89,7 @@ func TestEventsUnderAnotherTagAreNotCountedTwice(t *testing.T) {
 	if rows, err := fold.Local(plan, modes); err == nil && rows[0].Columns[0][0].V > most {
 		broken = fmt.Errorf("the integral is %v", rows[0].Columns[0][0].V)
 	}
-	knownbug.Expect(t, "events_under_a_tag_count_twice", broken)
+	knownbug.Expect(t, "events_under_a_tag_count_twice", broken, `the integral is 3473\.09\d*`)
 }
 
 // reporters returns devices that report every minute but for some outages.

@@ -11,7 +11,7 @@ import (
 )
 
 // expectBug runs a case that shows an open bug, which it returns. The bug is gone only if no seed shows it.
-func expectBug(t *testing.T, bug string, machines, groups int, show func(*rig) error) {
+func expectBug(t *testing.T, bug, own string, machines, groups int, show func(*rig) error) {
 	t.Parallel()
 	var broken error
 	for seed := uint64(1); seed <= 12 && broken == nil; seed++ { // any change of the code gives a seed another history
@@ -19,7 +19,7 @@ func expectBug(t *testing.T, bug string, machines, groups int, show func(*rig) e
 			t.Fatal(err)
 		}
 	}
-	knownbug.Expect(t, bug, broken)
+	knownbug.Expect(t, bug, broken, own)
 }
 
 type outcomes []outcome

@@ -316,5 +316,5 @@ func TestAnOldErasureThatIsInNoCheckpointDropsNoPostOfARestart(t *testing.T) {
 }
 
 func TestAnOldErasureThatIsInNoCheckpointDropsNoPostOfALongOutage(t *testing.T) {
-	knownbug.Expect(t, "old_delete_drops_posts_in_upgrade", postInOutage(t, 20*time.Second))
+	knownbug.Expect(t, "old_delete_drops_posts_in_upgrade", postInOutage(t, 20*time.Second), `.*a delete overtook the write on its way to group 0, .*`)
 }

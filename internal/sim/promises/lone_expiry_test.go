@@ -189,7 +189,7 @@ func TestALoneNodeExpiresOnTimeAfterALongOutage(t *testing.T) {
 	if left != due {
 		t.Errorf("once the rule is set again, %d points are left, want %d", left, due)
 	}
-	knownbug.Expect(t, "lone_expiry_late_after_outage", broken)
+	knownbug.Expect(t, "lone_expiry_late_after_outage", broken, `160 points are left, want 128`)
 }
 
 // The heir is each group's only voter. In half of the runs it began alone, with a clock that was wrong then too.

@@ -212,8 +212,10 @@ func TestALoneNodeExpiresOnTimeAfterItsClockDipped(t *testing.T) {
 		if r.pointsLeft() > 0 {
 			broken = errors.New("the point has outlived its hour")
 		}
+		r.process.Sleep(20 * time.Minute)
+		r.require(r.pointsLeft() == 0, "the point has outlived its hour by more than the dip")
 	})
-	knownbug.Expect(t, "lone_expiry_late_after_outage", broken)
+	knownbug.Expect(t, "lone_expiry_late_after_outage", broken, `the point has outlived its hour`)
 }
 
 func TestALargeWriteIsNotDroppedAfterAFastClock(t *testing.T) {
