@@ -207,8 +207,11 @@ export async function callJSON<T>(
   return JSON.parse(new TextDecoder().decode((await send(path, signal, body && JSON.stringify(body), method)).body));
 }
 
+/** How often a request is sent while nodes of an earlier release refuse it. A balancer may pick another each time. */
+const TRIES_IN_UPGRADE = 16;
+
 async function send(path: string, signal: AbortSignal, question?: string, method = "POST") {
-  for (;;) {
+  for (let tries = 1; ; tries++) {
     const token = currentToken();
     const headers = new Headers(token ? { Authorization: `Bearer ${token}` } : {});
     if (question) {
@@ -232,8 +235,11 @@ async function send(path: string, signal: AbortSignal, question?: string, method
       throw new Refusal("no_answer", "This node did not answer. Any other node of the cluster serves the same page.");
     }
     if (response.ok) return { body, headers: response.headers, millis: performance.now() - began };
-    if (response.status !== 401 || !(await replaceToken(token))) {
-      throw parseRefusal(response.status, new TextDecoder().decode(body));
+    if (response.status === 401 && (await replaceToken(token))) continue;
+    const refusal = parseRefusal(response.status, new TextDecoder().decode(body));
+    if (response.status !== 400 || !refusal.message.endsWith('unknown field "holds"')) throw refusal;
+    if (tries >= TRIES_IN_UPGRADE) {
+      throw new Refusal("bad_request", "The node runs an earlier release than this page. Load the page again.");
     }
   }
 }

@@ -101,6 +101,21 @@ pageTest("a dead sensor ends a formula, while a mode goes on holding", async (pa
   assert.equal(await inked(page, 0, 1), false);
 });
 
+pageTest("a formula is drawn while a balancer also has nodes that know no holds", async (page) => {
+  const json = { code: "bad_request", message: 'series[0]: unknown field "holds"' };
+  let [turn, upgradedOneIn] = [0, 3];
+  await page.route("**/api/v1/*", (route) =>
+    route.request().postData()?.includes('"holds"') && ++turn % upgradedOneIn !== 0
+      ? route.fulfill({ status: 400, json })
+      : route.continue(),
+  );
+  await open(page, "slows", 0, 14_400, { formula: RISE.formula });
+  assert.match(await cost(page), /· 199 raw/);
+  upgradedOneIn = Infinity;
+  await page.reload();
+  await page.getByText("runs an earlier release").first().waitFor();
+});
+
 pageTest("a sensor that slows down is not taken for dead", async (page) => {
   await open(page, "slows", 0, 14_400, { formula: RISE.formula });
   assert.match(await cost(page), /· 199 raw/);
