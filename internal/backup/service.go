@@ -150,7 +150,7 @@ func (s *Service) storeOf(ctx context.Context, t *ticket) (store.Store, error) {
 	name := s.Control.Topology().Node(s.Net.Self()).Name
 	switch shared, err := archive.Sees(ctx, opened.Store, t.KnownKey); {
 	case err != nil:
-		return nil, fmt.Errorf("%s: %w", name, err)
+		return nil, cluster.Errorf(cluster.AsError(err).Code, "%s: %v", name, err) // a reply would drop a wrapper's words
 	case !shared:
 		return nil, cluster.Errorf(cluster.BadRequest, "%s does not share %s with the other nodes: it must be the same place on all of them", name, t.Store)
 	}

@@ -3,7 +3,9 @@ package promises
 import (
 	"context"
 	"fmt"
+	"io"
 	"reflect"
+	"strings"
 	"testing"
 	"time"
 
@@ -15,6 +17,7 @@ import (
 	"github.com/shardline/shardline/internal/model/series"
 	"github.com/shardline/shardline/internal/node"
 	"github.com/shardline/shardline/internal/sim"
+	"github.com/shardline/shardline/internal/storage/store"
 )
 
 // besideAStore gives main an empty cluster of some release, with a rule of its own, and the first of a source's backups.
@@ -223,4 +226,25 @@ func (s *secondSite) restoreBesideABulkWrite() {
 	s.putStore(nil)
 	s.mustHaveProblems(backups.Create, 0)
 	s.mustHaveProblems(backups.Verify, 0)
+}
+
+// skewedStore answers as S3 does a node whose clock is far off.
+type skewedStore struct{ store.Store }
+
+var errSkewed = cluster.Errorf(cluster.BadRequest, "the request's time is too far off")
+
+func (skewedStore) Get(context.Context, string) (io.ReadCloser, error)   { return nil, errSkewed }
+func (skewedStore) List(context.Context, string) ([]store.Object, error) { return nil, errSkewed }
+
+func TestAnErrorNamesTheOneNodeThatTheStoreRefuses(t *testing.T) {
+	besideAStore(t, 1, 0, (*storeHistory).addTwice, func(s *secondSite) {
+		refused := s.nodes[s.Machines[2].Process].Backups
+		refused.Open = func(backups.Location) (store.Store, error) { return skewedStore{}, nil }
+		name := s.topology().Node(refused.Net.Self()).Name
+		s.putStore(nil)
+		_, err := s.try(s.Machines[0], backups.Request{Action: backups.Create})
+		if !cluster.Is(err, cluster.BadRequest) || !strings.Contains(cluster.AsError(err).Message, name+": ") {
+			s.World.Failf("the backup got %v, want a refusal that names %s", err, name)
+		}
+	})
 }
