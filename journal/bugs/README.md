@@ -7,6 +7,7 @@ K1 to K39 number the faults that the project's own records showed in release 0.4
 
 | Bug | State | Also covers |
 |---|---|---|
+| [deleted_floats_keep_their_type](deleted_floats_keep_their_type.md): A series stays a float after a ranged delete of all its shelved points | open |  |
 | [events_under_a_tag_count_twice](events_under_a_tag_count_twice.md): One device that is in two series at once counts as two | open |  |
 | [integral_rounds_at_window_edges](integral_rounds_at_window_edges.md): A line's value at a window's edge is rounded | open |  |
 | [k15_restarted_node_ends](k15_restarted_node_ends.md): A killed node once ended by itself when it was started again | open | K15 |
@@ -33,6 +34,7 @@ K1 to K39 number the faults that the project's own records showed in release 0.4
 | [k8d_parquet_without_checksums](k8d_parquet_without_checksums.md): A changed value in a Parquet file without checksums goes unseen | assumption | K8d |
 | [k9_write_lands_after_delete](k9_write_lands_after_delete.md): A write that timed out can be stored after a later delete | assumption | K9 |
 | [last_number_cut](last_number_cut.md): A file that is cut inside its last number can import | assumption |  |
+| [skipped_string_passes_for_tag](skipped_string_passes_for_tag.md): A string that was not stored passes for another measurement's tag | assumption |  |
 | [three_voters_power_cut](three_voters_power_cut.md): Three control voters wait after a power cut that one does not come back from | assumption | new |
 
 ## Fixed
@@ -319,6 +321,7 @@ K1 to K39 number the faults that the project's own records showed in release 0.4
 | [page_draws_what_is_not_there](page_draws_what_is_not_there.md): The page drew false spikes, false outages and a failing turbine that looked healthy | fixed |  |
 | [page_fleet_click_drops_farm](page_fleet_click_drops_farm.md): A click in Fleet removed the farm from a comparison | fixed |  |
 | [page_formula_drawn_while_false](page_formula_drawn_while_false.md): The page drew a formula while its condition was false | fixed |  |
+| [page_formula_fails_in_upgrade](page_formula_fails_in_upgrade.md): The page's formulas failed behind a balancer during an upgrade | fixed |  |
 | [page_formula_of_listed_inputs](page_formula_of_listed_inputs.md): A formula failed on a panel that listed both its inputs | fixed |  |
 | [page_omits_text_beside_numbers](page_omits_text_beside_numbers.md): A panel left out one device's text without a word | fixed |  |
 | [page_parts_count_retired_series](page_parts_count_retired_series.md): A panel counted series that ended before its range against its limit | fixed | new (a gap in the fix of K29c) |
@@ -448,6 +451,7 @@ K1 to K39 number the faults that the project's own records showed in release 0.4
 | [stop_during_a_split](stop_during_a_split.md): A node that was stopped during a split could fail to exit | fixed | new |
 | [stop_during_leap_strands_group](stop_during_leap_strands_group.md): A lone node that is stopped as it goes on from a cut log left a group without a leader | fixed |  |
 | [stopped_follow_leaves_standby_writable](stopped_follow_leaves_standby_writable.md): A standby took writes after its order was cut off | fixed |  |
+| [store_refusal_names_no_node](store_refusal_names_no_node.md): A backup did not say which node the store had refused | fixed |  |
 | [store_unmounted_midway](store_unmounted_midway.md): A backup was listed as whole though the store lacked files | fixed |  |
 | [stray_quote_before_line_break](stray_quote_before_line_break.md): A stray quote swallowed lines if the next string began with a line break | fixed | new (a gap in the fix of stray_quote_swallows_lines) |
 | [stray_quote_swallows_lines](stray_quote_swallows_lines.md): A stray quote swallowed sound lines | fixed | escaped_line_break_makes_series, multiline_string_text_stored |

@@ -58,6 +58,8 @@ The checker expects a merged `time_weighted_mean` of its devices, which is now [
 
 ## Leads
 
+[suspicions-0.6.1](suspicions-0.6.1.md) says what became of those that have no outcome here.
+
 - A replacement whose gateway restarted beside a seal failed once in three runs after its fix. Only the last line of its error was kept.
 - The page always sends `holds`, which a node of 0.6.0 behind the same balancer should refuse.
 - After an override, a repeated delete's ID gave other counts. Two runs with overrides reached no verdict.

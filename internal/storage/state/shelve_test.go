@@ -7,6 +7,7 @@ import (
 	"os"
 	"testing"
 
+	"github.com/shardline/shardline/internal/base/knownbug"
 	"github.com/shardline/shardline/internal/format/batch"
 	"github.com/shardline/shardline/internal/format/manifest"
 	"github.com/shardline/shardline/internal/model/cluster"
@@ -83,6 +84,22 @@ func TestShelvedFloatsKeepTheirType(t *testing.T) {
 	r.want("an integer does not change it", !r.changesType(r.index.series[0], series.Integer, false))
 	r.do(&Delete{Series: []uint32{0}, Sealed: []int64{1}, Checked: r.Applied, First: math.MinInt64, Last: math.MaxInt64}, nil)
 	r.want("until they are deleted", r.changesType(r.index.series[0], series.Integer, false))
+}
+
+func TestARangeWithAllShelvedFloatsTakesTheirType(t *testing.T) {
+	r := replayed{New(0), t}
+	r.do(&Begin{Define: testSeries[:2]}, nil)
+	runs := []manifest.RunInfo{{Count: 1, First: 5, Last: 5}, {Series: 1, Count: 2, First: 0, Last: 9}}
+	file := manifest.Built{Ref: cluster.FileRef{ID: cluster.FileID{Job: r.Applied}}, Runs: runs}
+	r.do(&Bulk{Job: r.Applied, Checked: r.Applied, Files: []manifest.Built{file}}, nil)
+	r.shelveAll()
+	deleted := r.do(&Delete{Series: []uint32{0}, Sealed: []int64{1}, Checked: r.Applied, Newest: 1, First: 4, Last: 6}, nil)
+	r.want("the delete applies", !deleted.Stale)
+	var broken error
+	if !r.changesType(r.index.byID(0), series.Integer, false) {
+		broken = errors.New("integers would join a series that has no points as floats")
+	}
+	knownbug.Expect(t, "deleted_floats_keep_their_type", broken, "integers would join .*")
 }
 
 func TestBothHalvesOfASplitReadAndRewriteShelvedSlices(t *testing.T) {
