@@ -21,10 +21,10 @@ func outliveTerminal(log *slog.Logger) {
 	}()
 }
 
-// untilHangup is for a command that must stop its nodes when its terminal closes. It respects nohup.
+// untilHangup is for a command that must stop its nodes when its terminal closes, or quits it. It respects nohup.
 func untilHangup(ctx context.Context) (context.Context, context.CancelFunc) {
 	if signal.Ignored(syscall.SIGHUP) {
-		return context.WithCancel(ctx)
+		return signal.NotifyContext(ctx, syscall.SIGQUIT)
 	}
-	return signal.NotifyContext(ctx, syscall.SIGHUP)
+	return signal.NotifyContext(ctx, syscall.SIGHUP, syscall.SIGQUIT)
 }

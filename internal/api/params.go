@@ -23,6 +23,7 @@ var changeParams = map[string][]string{
 	"POST /api/v1/admin/replace": {"dry_run", "start", "end", "unchanged_since", "baton", "reason"},
 	"POST /api/v1/admin/baton":   {"take", "renew", "return"},
 	"POST /api/v1/admin/backup":  {"cluster_id"},
+	"POST /api/v1/admin/standby": {"era"},
 	"DELETE /api/v1/boards/{id}": {"version"},
 }
 

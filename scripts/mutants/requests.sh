@@ -27,3 +27,4 @@ mutant export-renew ../client/export.go '< forgottenAfter }' '< 0 }' ./client -r
 mutant export-hold gateway/export.go 'return gw.cfg.Home.Hold(ctx, q.cut)' 'return nil' ./internal/sim/promises -run RenewedSnapshot
 mutant repeat-waived storage/home/replace.go 'req.Repeat && untried' 'false && untried' ./internal/e2e -run ThatTheClientRepeats
 mutant repeat-not-waived storage/home/replace.go 'req.Repeat && untried' 'req.Repeat || untried' ./internal/e2e -run ThatTheClientRepeats
+mutant revoke-version api/accounts/grants.go 'Checked: true, Version: trace' 'Version: trace' ./internal/api/accounts -run LateRevocation

@@ -226,3 +226,33 @@ func TestSavesInFlightTogetherKeepToTheirOwnersRoom(t *testing.T) {
 		}
 	})
 }
+
+// pausedRegistry calls a function before each Put.
+type pausedRegistry struct {
+	Registry
+	meanwhile func()
+}
+
+func (p pausedRegistry) Put(ctx context.Context, put *registry.Put) (*registry.Outcome, error) {
+	p.meanwhile()
+	return p.Registry.Put(ctx, put)
+}
+
+func TestALateRevocationSparesANewTokenOfItsName(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		operator, _, its, _ := twoNodes(t)
+		var next string
+		late := NewKeyring(fakeTime, pausedRegistry{its, func() {
+			if err := operator.Revoke(t.Context(), "ann"); err != nil {
+				t.Error(err)
+			}
+			next = must(operator.Create(t.Context(), &access.Grant{Name: "ann", Admin: true}))
+		}}, nil)
+		if err := late.Revoke(t.Context(), "ann"); err != nil {
+			t.Fatal(err)
+		}
+		if _, err := admit(t.Context(), operator, next); err != nil {
+			t.Error(err)
+		}
+	})
+}

@@ -77,7 +77,7 @@ func (k *Keyring) remove(ctx context.Context, key string) error {
 	if kind, name, _ := strings.Cut(key, "/"); trace.Version == 0 {
 		return fmt.Errorf("%w: no %s is named %.100q", ErrMissing, kind, name)
 	}
-	return k.replace(ctx, registry.Change{Key: key})
+	return k.replace(ctx, registry.Change{Key: key, Checked: true, Version: trace.Version}) // after a clash, that grant is gone too
 }
 
 // replace returns once no node has the former grant.
