@@ -142,6 +142,7 @@ K1 to K39 number the faults that the project's own records showed in release 0.4
 | [fold_batches_quadratic](fold_batches_quadratic.md): Planning an aggregate took time by the square of its windows | fixed |  |
 | [fold_refused_at_half_its_timeout](fold_refused_at_half_its_timeout.md): A grouped aggregate with slow selectors was refused though it would fit | fixed | fold_refused_at_half_its_timeout (a regression of this round, never released) |
 | [follow_erases_racing_write](follow_erases_racing_write.md): An order to follow erased a confirmed write | fixed |  |
+| [follow_overwrite_always_refused](follow_overwrite_always_refused.md): Two fixes together refused every `standby follow --overwrite` | fixed |  |
 | [follow_wait_returns_on_former_source](follow_wait_returns_on_former_source.md): `follow --wait` returned while the former source's points showed | fixed |  |
 | [forgotten_joiner_not_asked_back](forgotten_joiner_not_asked_back.md): A restarted heir waited for a lost node that it could not ask | fixed | new |
 | [forgotten_trial_spins](forgotten_trial_spins.md): A core spun on the trial of a peer that had been forgotten | fixed |  |
@@ -382,6 +383,7 @@ K1 to K39 number the faults that the project's own records showed in release 0.4
 | [rename_under_retention](rename_under_retention.md): A rename could not end where retention was taking points | fixed | new |
 | [reordered_export_loses_types](reordered_export_loses_types.md): An export whose columns had been reordered lost its text, and gained a label | fixed |  |
 | [repeated_follow_undoes_promotion](repeated_follow_undoes_promotion.md): A repeated order to follow undid a promotion | fixed |  |
+| [repeated_revoke_ends_new_token](repeated_revoke_ends_new_token.md): A revocation in a paused node ended a new token of the same name | fixed |  |
 | [repeated_strings_pass_memory](repeated_strings_pass_memory.md): Repeated strings took a node past its memory | fixed |  |
 | [replaced_directory_moves_unawares](replaced_directory_moves_unawares.md): A replaced directory that moved could stop its successor | fixed | new |
 | [replaced_machine_ends_its_successor](replaced_machine_ends_its_successor.md): A replaced machine that booted first made its successor exit | fixed |  |
