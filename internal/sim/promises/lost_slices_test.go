@@ -230,7 +230,7 @@ func TestARestoreGoesOnPastASliceThatHasNoCopy(t *testing.T) {
 	if totals := sim.Seeds(t, 2, run); totals["seeds"] > 1 && totals["sound points"] == 0 {
 		t.Error("no restore had anything to go on to")
 	}
-	sim.Replay(t, run, 25, 50) // the lost slice is the only one
+	sim.Replay(t, run, 25, 50) // no other group or window has points
 }
 
 // pointsApartFrom counts the sealed points of all other groups and windows than a slice's.
