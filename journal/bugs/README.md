@@ -7,6 +7,7 @@ K1 to K39 number the faults that the project's own records showed in release 0.4
 
 | Bug | State | Also covers |
 |---|---|---|
+| [backfill_shares_too_few_syncs](backfill_shares_too_few_syncs.md): Some backfills share fewer syncs than they should | open |  |
 | [deleted_floats_keep_their_type](deleted_floats_keep_their_type.md): A series stays a float after a ranged delete of all its shelved points | open |  |
 | [events_under_a_tag_count_twice](events_under_a_tag_count_twice.md): One device that is in two series at once counts as two | open |  |
 | [integral_rounds_at_window_edges](integral_rounds_at_window_edges.md): A line's value at a window's edge is rounded | open |  |
@@ -100,6 +101,7 @@ K1 to K39 number the faults that the project's own records showed in release 0.4
 | [damaged_heir_waits_for_ever](damaged_heir_waits_for_ever.md): A first node whose log was damaged as it began a reign never started again | fixed | new |
 | [damaged_offloaded_object_leaves_status_green](damaged_offloaded_object_leaves_status_green.md): A damaged offloaded object left the status green | fixed |  |
 | [dead_joiner_only_log_set_aside](dead_joiner_only_log_set_aside.md): A sole voter with a dead joiner set its only log aside | fixed | new (caused by the fix of first_node_damage_refused) |
+| [dead_node_hides_its_stall](dead_node_hides_its_stall.md): `status` lost the cause of a stuck node once it counted as dead | fixed |  |
 | [dead_node_says_ready](dead_node_says_ready.md): A node that nobody could call said that it was ready | fixed | new |
 | [deadlock_check_misses_readers](deadlock_check_misses_readers.md): The history check missed a deadlock's stacks if only readers waited | fixed | new |
 | [deadlock_unseen_on_busy_host](deadlock_unseen_on_busy_host.md): A deadlocked node on a busy host took over a minute to exit | fixed |  |
@@ -286,6 +288,7 @@ K1 to K39 number the faults that the project's own records showed in release 0.4
 | [no_room_by_anothers_labels](no_room_by_anothers_labels.md): A new device gets `no_room` because of another sender's long labels | fixed | new |
 | [no_room_on_empty_index](no_room_on_empty_index.md): One wide request of history got `no_room` from an empty index | fixed |  |
 | [numbers_dropped_as_text](numbers_dropped_as_text.md): Import left out cells with digits, and exited with 0 | fixed | unsplit_rows_dropped, open_quote_hides_rows, quoted_word_swallows_cells |
+| [offload_change_meets_other_entry](offload_change_meets_other_entry.md): `admin offload` failed if the store's ledger moved on meanwhile | fixed |  |
 | [offload_to_a_copy_of_the_store](offload_to_a_copy_of_the_store.md): Moving to a copy of the offload store lost the objects that the copy lacked | fixed | new |
 | [offload_token_is_evicted](offload_token_is_evicted.md): After 128 other stores, a cluster lost the ownership of its offload store | fixed |  |
 | [offload_wait_before_heirs_copy](offload_wait_before_heirs_copy.md): `offload --wait` gave up a store that an heir still needed | fixed | new |
@@ -397,6 +400,7 @@ K1 to K39 number the faults that the project's own records showed in release 0.4
 | [restart_fails_long_replacement](restart_fails_long_replacement.md): Another node's restart failed a long replacement | fixed |  |
 | [restart_reads_every_slice](restart_reads_every_slice.md): A restart read the whole disk | fixed |  |
 | [restart_revives_dropped_secret](restart_revives_dropped_secret.md): A node that restarted went back to a dropped secret | fixed | new |
+| [restore_follows_the_mover](restore_follows_the_mover.md): A node restored third copies while other slices had only one | fixed |  |
 | [restore_skips_neighbours_of_lost_slice](restore_skips_neighbours_of_lost_slice.md): `restore --match` left out series that were in no lost slice | fixed |  |
 | [restore_stops_at_lost_slice](restore_stops_at_lost_slice.md): One lost slice stopped `restore --match` | fixed |  |
 | [restore_trusts_lost_ids](restore_trusts_lost_ids.md): A restore could trust series IDs that a reign had lost | fixed |  |
