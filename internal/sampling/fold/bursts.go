@@ -17,6 +17,7 @@ type suspect struct {
 	step   uint64  // the mean one within those
 	shared uint64  // the points of the last weighing that rest on its bursts
 	inStep uint64  // how many of its latest bursts began with another's, in that weighing
+	alone  uint64  // and how many did not
 	value  string  // of the tag by which it was last sorted
 }
 
@@ -90,7 +91,7 @@ func (e evidence) showsDevices() bool { return 2*e.beside > e.points || 10*e.lon
 func weigh(f family) (e evidence) {
 	largest := slices.MaxFunc(f, bySize)
 	for _, s := range f {
-		if s.shared, s.inStep = 0, 0; s != largest {
+		if s.shared, s.inStep, s.alone = 0, 0, 0; s != largest {
 			e.points += s.points
 		}
 	}
@@ -99,10 +100,8 @@ func weigh(f family) (e evidence) {
 	var together uint64
 	for i, b := range bursts {
 		beside, long := b.begunWith(bursts[:i]), uint64(0)
-		if b.of.inStep++; beside == 0 {
-			b.of.inStep = 0
-		}
-		if together += beside; b.of.inStep >= witnessPoints || beside > 0 && together >= witnessPoints && b.of.steady && bursts[i-1].of.steady {
+		noHandOver := b.of.noteBurst(bursts[:i], beside > 0)
+		if together += beside; noHandOver && together >= witnessPoints || beside > 0 && together >= witnessPoints && b.of.steady && bursts[i-1].of.steady {
 			long = beside // a device begins one turn at a time
 		}
 		for k := range furthest {
@@ -125,6 +124,19 @@ func weigh(f family) (e evidence) {
 	slices.Sort(times)
 	e.beside = max(e.beside, together, uint64(len(times)-len(slices.Compact(times))))
 	return e
+}
+
+// noteBurst counts the series' next burst, and reports whether it begins with the last one in a way that no change of a tag explains.
+// A device may write both series at a change, but the one that takes over has then been silent since it last did so.
+func (s *suspect) noteBurst(earlier []burst, together bool) bool {
+	if !together {
+		s.inStep, s.alone = 0, s.alone+1
+		return false
+	}
+	other := earlier[len(earlier)-1].of
+	bothWorked := s.alone > 0 && other.alone != 1 // its latest burst is this one's twin
+	s.inStep, s.alone, other.alone = s.inStep+1, 0, 0
+	return bothWorked || s.inStep >= witnessPoints
 }
 
 func (f family) burstsAndTimes() (bursts []burst, times []int64) {
