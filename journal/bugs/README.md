@@ -8,8 +8,10 @@ K1 to K39 number the faults that the project's own records showed in release 0.4
 | Bug | State | Also covers |
 |---|---|---|
 | [backfill_shares_too_few_syncs](backfill_shares_too_few_syncs.md): Some backfills share fewer syncs than they should | open |  |
+| [backup_misses_early_change](backup_misses_early_change.md): A backup shares a slice that was changed before its base ended, or that a failed backup left | open |  |
 | [deleted_floats_keep_their_type](deleted_floats_keep_their_type.md): A series stays a float after a ranged delete of all its shelved points | open |  |
 | [events_under_a_tag_count_twice](events_under_a_tag_count_twice.md): One device that is in two series at once counts as two | open |  |
+| [failed_erasure_drops_post](failed_erasure_drops_post.md): A delete that fails, or a refused replacement before version 6, drops a post | open |  |
 | [integral_rounds_at_window_edges](integral_rounds_at_window_edges.md): A line's value at a window's edge is rounded | open |  |
 | [k15_restarted_node_ends](k15_restarted_node_ends.md): A killed node once ended by itself when it was started again | open | K15 |
 | [k16_k37_flood_ends_in_timeouts](k16_k37_flood_ends_in_timeouts.md): Through many gateways, a flood ends in timeouts and not in early refusals | partly fixed | K16, K37 |
@@ -19,8 +21,11 @@ K1 to K39 number the faults that the project's own records showed in release 0.4
 | [known_k29_budget_not_kept](known_k29_budget_not_kept.md): Some refusals come after reading | partly fixed |  |
 | [lone_expiry_late_after_outage](lone_expiry_late_after_outage.md): After a long outage, a lone node expires points late | partly fixed | lone_clock_dip_stalls_retention |
 | [old_delete_drops_posts_in_upgrade](old_delete_drops_posts_in_upgrade.md): Before version 6, an old delete dropped the posts that came during a restart | partly fixed |  |
+| [override_keeps_rule_of_cut_off_node](override_keeps_rule_of_cut_off_node.md): An override on a survivor that was cut off expires points by an old rule | open |  |
 | [quota_blocks_prune](quota_blocks_prune.md): A MinIO bucket that is over its quota cannot be pruned | open |  |
 | [ramped_setpoint_passes_for_dead](ramped_setpoint_passes_for_dead.md): The page takes a ramped setpoint for a dead sensor | open |  |
+| [separate_devices_refused_a_total](separate_devices_refused_a_total.md): Separate devices that report at times of their own are refused a total | open |  |
+| [stand_in_for_two_holds_whole_series](stand_in_for_two_holds_whole_series.md): With two short holders, a stand-in can hold the whole of a series | open |  |
 | [whole_series_uneven_domains](whole_series_uneven_domains.md): One node can store a whole series | open | K30 |
 
 ## Beyond any system
