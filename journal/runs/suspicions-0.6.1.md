@@ -22,7 +22,7 @@ These faults were suspected in release 0.6.0, by a review of its code and in [it
 | A cluster is found empty before writes are kept out | Showed, fixed | [follow_erases_racing_write](../bugs/follow_erases_racing_write.md) |
 | An order to follow drops the retention rules before the backup is checked | Changed; tried in part | `TestAClusterGivesUpItsPointsOnlyForAWholeBackup` has a damaged backup with `--overwrite`. A backup of a later version was not tried for this record |
 | A restore finds no room for boards only after its claim | Showed, fixed | [refused_restore_stops_queries](../bugs/refused_restore_stops_queries.md) |
-| At version 5, writes get 503 if all upgraded nodes fail as `standby follow` begins | **Showed, not fixed** | On the third try with three real nodes, of which the only upgraded one came back as 0.6.0. Writes were refused a minute later, and taken 32 s after its next upgrade. That is [the price of erasing no write](../bugs/lockout_outlasts_only_new_node.md) |
+| At version 5, writes get 503 if all upgraded nodes fail as `standby follow` begins | **Showed, not fixed** | [follow_lockout_outlasts_upgraded_nodes](../bugs/follow_lockout_outlasts_upgraded_nodes.md) |
 | **Object stores** | | |
 | A listed size of 0 passes for "not listed" | Showed, fixed | [emptied_backup_file_passes_for_whole](../bugs/emptied_backup_file_passes_for_whole.md) |
 | One node's wrong clock fails a backup to S3 | **Showed; only its error is fixed** | [store_refusal_names_no_node](../bugs/store_refusal_names_no_node.md). A backup still needs every running node to be let in |
@@ -64,7 +64,7 @@ These faults were suspected in release 0.6.0, by a review of its code and in [it
 | **Failed requests** | | |
 | A disk that fills in a reign holds its group up | Showed, fixed | [full_partner_holds_up_reign](../bugs/full_partner_holds_up_reign.md) |
 | An heir that takes over 10 s for its checkpoint is deposed | Not tried | |
-| A request to a node on an old disk can wait 5 s and fail | **Showed, not fixed** | With the disk that a node had when it was alone, up to four of some 290 requests got 503 at each of six starts, and two of those waited 4 or 5 s. No answer was wrong. Another old disk failed none in seven starts |
+| A request to a node on an old disk can wait 5 s and fail | **Showed, not fixed** | [old_lone_disk_fails_first_requests](../bugs/old_lone_disk_fails_first_requests.md) |
 | A range that an error lists as `unchecked` fails when it is asked for again | No fault | A tester of 0.6.0 tried it, and no promise was broken. Such a range [may be lost too](../../docs/reference/http-api.md) |
 | A write through a healthy node fails while another's link is thin | **Showed, not fixed** | [Below](#beside-a-thin-link) |
 | A paused node ends with nothing in its log, perhaps by `Pdeathsig` | Showed, fixed | It was SIGHUP: [paused_node_ends_with_its_shell](../bugs/paused_node_ends_with_its_shell.md). [K15](../bugs/k15_restarted_node_ends.md) is still unexplained |
