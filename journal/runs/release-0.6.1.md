@@ -48,23 +48,15 @@ The independent checker ran once in each of its three set-ups, with `-everyleft`
 | Cells, renames and offloading | 63 | |
 
 The checker expects a merged `time_weighted_mean` of its devices, which is now [refused](../series-that-take-turns.md) unless they report side by side. Seven times it also took the word "differ", in a log line of that refusal, for replicas that had diverged.
+[Longer ranges](../bugs/separate_devices_get_no_total.md) ended most of those. Two later runs, of other faults, still had two each. A run of the second set-up at b83ab555 had none, but one query got `overloaded`, with 13 nodes on three cores.
 
 ## Found, and not mended
 
-- On the page, a setpoint of ten even steps has the points of a sensor that then died. `power/cap` drew 14 of 1,440 points, and said `cap for 5m`. Release 0.6.0 drew all.
 - One counter whose tag changes back and forth gets a merged `increase` of 2,638 for 1,439, which 0.6.0 gave. That is the sum of each series' own rises, as now defined. Refusing such groups, as for `integral`, would be safer.
-- With `-fleet-days 1000` and `100`, two tests of package fold fail, as slightly too many totals are refused.
-- `TestARestoreGoesOnPastASliceThatHasNoCopy` fails seeds 25 and 50, as it did before the fixes to backups.
 
 ## Leads
 
 [suspicions-0.6.1](suspicions-0.6.1.md) says what became of those that have no outcome here.
 
-- A replacement whose gateway restarted beside a seal failed once in three runs after its fix. Only the last line of its error was kept.
-- The page always sends `holds`, which a node of 0.6.0 behind the same balancer should refuse.
-- After an override, a repeated delete's ID gave other counts. Two runs with overrides reached no verdict.
-- Under `up`, a paused node vanished while it was stopped, several times. That may be [k15](../bugs/k15_restarted_node_ends.md), and `Pdeathsig` is suspected.
 - At cluster version 5, if all upgraded nodes fail just as `standby follow` begins, writes get 503 until one returns.
-- Windowed subqueries can give more null rows than InfluxDB. `states` of a few long strings gets 422 once they are sealed.
-- Late posts whose senders have left share memory and retries with live ones while a store hangs.
 - Five leads on moves, overrides and offloading were tried, and all showed: [fast clocks](../bugs/move_drops_points_for_fast_clocks.md), [old rules](../bugs/override_revives_deleted_rule.md), [a silent copy](../bugs/copy_inherits_yielded.md), [an evicted token](../bugs/offload_token_is_evicted.md) and [a hung recall](../bugs/hung_recall_holds_up_removal.md).
