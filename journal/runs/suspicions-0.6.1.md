@@ -80,3 +80,5 @@ The independent checker ran five nodes on three cores of a busy host, with `-fau
 | 9 | Of 46,322 requests, one write got `unavailable` |
 
 Both such writes began seconds after a link was policed to 300 kB/s, and timed out at a healthy node. One of them was fetching a slice. `holder.Store.pull` gives its first holder the whole deadline, which may be the cause. That was not traced, and has no test.
+
+The simulator, which has no TCP, did not show it in 132 runs of five nodes, with one link at 20 to 300 kB/s. Those had seals, and small or bulk late writes. No write took a second.
