@@ -8,8 +8,8 @@ State: fixed
 
 **Cause.** Every cell is trimmed, as a table that people pad needs.
 
-**Fix.** A name or a label keeps its blanks if the file declares it, or if the mapping calls it `verbatim`, as the draft does for the files of InfluxDB and for exports.
+**Fix.** Two rows that are of one series only when trimmed stop the import, until a mapping calls the column `verbatim`. Keeping all blanks, the first fix, caused [padding_becomes_part_of_labels](padding_becomes_part_of_labels.md).
 
-**Tests.** `TestTheBlanksAroundInfluxDBsTagsArePartOfThem`, seen to fail.
+**Tests.** `TestTagsThatDifferInBlanksAreNotMerged`, seen to fail.
 
-**Cost.** None.
+**Cost.** Such a file needs a mapping. Two such devices in separate files still merge without one.

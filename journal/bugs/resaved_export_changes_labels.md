@@ -8,7 +8,7 @@ State: fixed
 
 **Cause.** The heading was taken for one of `influx write`. An export with types keeps the name `text` free even if it has no such column, which import did not know. Cells were trimmed.
 
-**Fix.** The headings of an export declare nothing, its labels are `verbatim`, and `label_text` needs a mapping.
+**Fix.** The headings of an export declare nothing, its labels are `verbatim` unless it [may be padded](padding_becomes_part_of_labels.md), and `label_text` needs a mapping.
 
 **Tests.** `TestLabelsOfAnExportThatWasSavedAgainStayTheSame`, seen to fail.
 

@@ -45,5 +45,8 @@ mutant import-blanked-text tools/importer/loader/text.go ', r.IsNull(column):' '
 mutant import-cut-year tools/importer/loader/shape.go 'r.Cut && w.years > 0' 'false' ./internal/tools/importer -run CutShortIsRefused
 mutant import-only-marks tools/importer/loader/cells.go 'kinds[i] = marks' 'kinds[i] = nothing' ./internal/tools/importer -run OnlyMarks
 mutant import-declared-layout tools/importer/loader/influx.go 'c.Time.CheckDeclared(r)' 'nil' ./internal/tools/importer -run LayoutIsUsed
-mutant import-blanks tools/importer/loader/load.go 't.RestoreBlanks(r, t.naming)' '' ./internal/tools/importer -run TheBlanksAround
+mutant import-blanks tools/importer/loader/load.go 't.RestoreBlanks(r, t.naming)' '' ./internal/tools/importer -run DifferInBlanks
+mutant import-merged-blanks tools/importer/loader/check.go 'c.checkBlanks(r)' 'nil' ./internal/tools/importer -run DifferInBlanks
+mutant import-padded-export tools/importer/guess/survey.go '!s.Mapping.IsPadded(r, s.time)' 'r != nil' ./internal/tools/importer -run PaddingIsNo
+mutant import-spelled-offset tools/importer/mapping/mapping.go 'm.Time.Format = parse.Layout(m.Time.Format)' '' ./internal/tools/importer -run SpellsOut
 mutant import-respelled tools/importer/guess/column.go 'c.spelled &&' 'false &&' ./internal/tools/importer -run TheirSpelling

@@ -4,6 +4,8 @@ import (
 	"strings"
 	"testing"
 	"time"
+
+	"github.com/shardline/shardline/internal/tools/importer/mapping"
 )
 
 func fluxTable(typ, field string, values ...string) string {
@@ -94,16 +96,25 @@ func TestADeclaredLayoutIsUsed(t *testing.T) {
 	}
 }
 
-func TestTheBlanksAroundInfluxDBsTagsArePartOfThem(t *testing.T) {
-	const flux = ",result,table,_time,_value,_field,host\n,,0,2024-01-01T00:00:00Z,1,v,h\n,,1,2024-01-02T00:00:00Z,2,v,"
-	for cell, host := range map[string]string{"h ": "h ", `" h"`: " h", " h": " h", `" "`: " "} {
-		want := `v{host="` + host + `"}` + day2 + `2; v{host="h"}` + day1 + "1"
-		expect(t, flux+cell+"\n", Options{}, want)
-		expect(t, "#group,false,false,false,false,true,true\n"+flux+cell+"\n", Options{}, want)
-		expect(t, "#datatype double,dateTime,tag\nv,time,host\n1,2024-01-01,h\n2,2024-01-02,"+cell+"\n", Options{SkipTagCheck: true}, want)
+func TestAnOffsetThatALayoutSpellsOutIsRead(t *testing.T) {
+	for offset, clock := range map[string]string{
+		"+01:00": "09:00", "+00:00": "10:00", " -0500": "15:00", "+05:30": "04:30", "+02": "08:00", "-03": "13:00", " +0100 CET": "09:00", " UTC+01:00": "09:00", " GMT+1": "09:00",
+	} {
+		layout, rows, want := time.DateTime+offset, "v,time\n1,2024-03-20 10:00:00"+offset+"\n", "v 2024-03-20T"+clock+":00=1"
+		expect(t, rows, Options{TimeLayout: layout}, want)
+		for _, zone := range []*time.Location{nil, time.FixedZone("+08:00", 8*3600)} {
+			expect(t, "#datatype double,dateTime:"+layout+"\n"+rows, Options{Zone: zone}, want)
+		}
+		f, m := newFakeCluster(t), must(newFakeCluster(t).load(t, "v,time\n1,2024-03-20\n", Options{})).Mapping
+		m.Time.Format = layout
+		f.file.Mapping = must(mapping.Read([]byte(m.String())))
+		if _, err := f.load(t, rows, Options{}); err != nil || f.String() != want {
+			t.Errorf("a mapping with %q stored %s, with the error %v", layout, f, err)
+		}
 	}
-	expect(t, "name,tags,time,v\nm,host=h,2024-01-01,1\nm,host=h ,2024-01-02,2\n", Options{SkipTagCheck: true}, `v{host="h "}`+day2+`2; v{host="h"}`+day1+"1")
-	expect(t, "#datatype double, dateTime, tag\nv, time, host\n1, 2024-01-01, h\n", Options{}, `v{host="h"}`+day1+"1")
+	for _, layout := range []string{"2006-01-02-15-04-05", "15:04 2006-01-02", "15:04:05-02-01-2006", "2006-01-02+15:04", "20060102-1504", "2006-01-02-03:04PM", "2006-01-02 15:04-07:00:00"} {
+		expect(t, "time,v\n"+time.Date(2024, 3, 20, 10, 0, 0, 0, time.UTC).Format(layout)+",1\n", Options{TimeLayout: layout}, "v 2024-03-20T10:00:00=1")
+	}
 }
 
 func TestAnEmptyStringOfFluxIsNotDropped(t *testing.T) {

@@ -117,6 +117,4 @@ func TestLabelsOfAnExportThatWasSavedAgainStayTheSame(t *testing.T) {
 		}
 	}
 	expect(t, "name,_db,label_text,time,value,type\nv,d,x,2024-01-01,1,integer\n", Options{}, `!may be that label, or "text"`)
-	expect(t, "name,a,time,value\nv,x ,2024-01-01,1\n", Options{NameColumn: "name"}, "!verbatim")
-	expect(t, "hostname,a,time,value\nh, \"x\", 2024-01-01, 1\n", Options{TagColumns: []string{"a"}}, `value{a="x"}`+day1+"1")
 }

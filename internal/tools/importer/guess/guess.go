@@ -73,7 +73,7 @@ type guesser struct {
 	savedText   *savedText
 
 	declaresTags bool // so the other columns that it declares are fields
-	verbatim     bool // a database wrote the names and labels, so no blank in them is padding
+	verbatim     bool // it is an export that shows no padding, so the blanks around its labels are their own
 }
 
 // Table drafts a mapping. If it fails once it knows the columns, the draft has the doubt as Unsettled.
@@ -99,7 +99,7 @@ func Table(file *reader.Table, how reader.Settings, opts *Options) (Draft, error
 
 func (o *Options) time() mapping.Time {
 	return mapping.Time{
-		Format: o.TimeLayout, Epoch: o.Epoch, DateOrder: o.DateOrder, Zone: mapping.Zone{Location: o.Zone}, RepeatedHour: o.RepeatedHour, SpanStart: o.SpanStart,
+		Format: parse.Layout(o.TimeLayout), Epoch: o.Epoch, DateOrder: o.DateOrder, Zone: mapping.Zone{Location: o.Zone}, RepeatedHour: o.RepeatedHour, SpanStart: o.SpanStart,
 	}
 }
 

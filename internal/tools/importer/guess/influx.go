@@ -89,7 +89,6 @@ func (g *guesser) recognizeFlux() error {
 			g.give(c, mapping.Label, "")
 		}
 	}
-	g.verbatim = true
 	g.note("this is InfluxDB's query CSV")
 	if tagged || chosen {
 		return nil
@@ -131,7 +130,6 @@ func (g *guesser) recognizeInfluxQL(name int) error {
 	if g.columns[tags].Role != mapping.Skip {
 		g.columns[tags].Role = mapping.Labels
 	}
-	g.verbatim = true
 	g.note(`this is InfluxDB's CSV, so "name" is the measurement and "tags" holds labels`)
 	return g.checkInfluxText(tags + 1)
 }

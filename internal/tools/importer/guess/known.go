@@ -90,7 +90,10 @@ func (g *guesser) recognizeExport(series, name, when, value int) (settled bool, 
 		g.saved = append(g.saved, &savedLabel{column: own, typed: g.file.Delimiter == 0})
 	}
 	g.recognizeTypes(value + 1)
-	g.verbatim = certain || g.Mapping.With(mapping.Type) != nil
+	padded := slices.ContainsFunc(g.above, func(r reader.Row) bool {
+		return r.Line == g.headingLine && slices.ContainsFunc([]int{own, when, value}, r.HasBlanks)
+	})
+	g.verbatim = !padded && (certain || g.Mapping.With(mapping.Type) != nil)
 	for _, c := range g.free(func(c int) bool { return c != when && c != value }) {
 		switch {
 		case isRowNumber.MatchString(g.headings[c]) && (c < own || c > value) && g.sample.count(c, parse.IsPlain) == len(g.sample):

@@ -17,7 +17,7 @@ type savedLabel struct {
 	column             int
 	typed              bool // the file is no CSV, though it may have been
 	gap, float, others bool
-	quoted, padded     bool
+	quoted             bool
 	null               string
 }
 
@@ -25,7 +25,7 @@ var nulls = []string{"NA", "<NA>", "NULL", "null", "NaN", "nan", "None", `\N`}
 
 func (l *savedLabel) observe(r *reader.Row) {
 	cell := r.Cell(l.column)
-	if l.padded = l.padded || r.Verbatim(l.column) != cell; l.typed {
+	if l.typed {
 		l.quoted = l.quoted || flat.Changeable.Added(cell)
 		return
 	}
@@ -45,10 +45,7 @@ func (g *guesser) checkSavedLabels() error {
 		} else if g.columns[l.column].Role == mapping.Name {
 			continue
 		}
-		if l.padded && !g.verbatim {
-			return fmt.Errorf(`the blanks around a value of %q may be part of it, or padding: pass --print-mapping, give the column "verbatim": true `+
-				"in that if they are part of it, and pass it to --mapping", g.name(l.column))
-		} else if l.gap && l.float && !l.others {
+		if l.gap && l.float && !l.others {
 			return fmt.Errorf("the label %q has only values like 7.0, as pandas writes 7 in a column with gaps: %s", g.name(l.column), mappingAdvice)
 		} else if l.null != "" && !l.gap {
 			return fmt.Errorf("the label %q has %s, which may be a value or stand for an empty cell: %s", g.name(l.column), l.null, mappingAdvice)

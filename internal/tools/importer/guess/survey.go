@@ -67,7 +67,7 @@ func (s *surveyor) observe(r *reader.Row) error {
 		s.observeUntimed(r, when)
 		return nil
 	}
-	s.Mapping.RestoreBlanks(r, s.tags)
+	s.verbatim = s.verbatim && !s.Mapping.IsPadded(r, s.time)
 	s.key = r.AppendKey(s.key[:0], s.tags)
 	if s.rows++; s.rows == 1 {
 		s.firstDevice = string(s.key)

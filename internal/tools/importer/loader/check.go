@@ -22,6 +22,8 @@ type checker struct {
 	tags   *tagWatch
 	first  reader.Row // of data
 
+	spellings map[string][]string // the naming cells of each key's first row, with their blanks
+
 	sum    *checksum.Points // of an export that has one
 	key    string
 	series series.Series
@@ -34,7 +36,7 @@ func (t *table) check(report *Report) error {
 	if t.file.Formulas > 0 {
 		report.note("the sheet has formulas, which give their saved results")
 	}
-	c := &checker{table: t, report: report, shape: newShapeWatch(t), breaks: &breakWatch{table: t}, tags: newTagWatch(t)}
+	c := &checker{table: t, report: report, shape: newShapeWatch(t), breaks: &breakWatch{table: t}, tags: newTagWatch(t), spellings: map[string][]string{}}
 	if t.file.Checksum != "" {
 		c.sum = checksum.New()
 	}
@@ -153,7 +155,7 @@ func (c *checker) observeData(r *timed) error {
 	}
 	c.report.Rows++
 	c.observeKinds(r)
-	if err := cmp.Or(c.checkDeclared(r.Row), c.checkTexts(r.Row), c.checkAddedQuotes(r.Row)); err != nil {
+	if err := cmp.Or(c.checkDeclared(r.Row), c.checkBlanks(r), c.checkTexts(r.Row), c.checkAddedQuotes(r.Row)); err != nil {
 		return err
 	}
 	if c.sum != nil {

@@ -39,6 +39,7 @@ type table struct {
 	stored                               []int             // those of values, and then of text
 	kinds                                map[string][]kind // of the series in the columns of values, by key
 	lastCellCut                          bool              // the file ends inside a cell
+	fromDatabase                         bool              // trimming may merge its series
 
 	quoting    flat.Quoting // that a node gives a table of this form
 	quotedText bool         // the text of an export has added quotes
@@ -51,7 +52,7 @@ func (j *Job) Table(ctx context.Context, file *reader.Table, m *mapping.Mapping,
 		Mapping: m, file: file, labels: labels, gists: map[string]bool{}, kinds: map[string][]kind{}, quoting: flat.Changeable,
 		values: m.With(mapping.Value), naming: m.With(mapping.Naming...), texts: m.With(mapping.Text), asides: m.With(mapping.Aside), typed: m.With(mapping.Type),
 	}
-	t.stored = slices.Concat(t.values, t.texts)
+	t.stored, t.fromDatabase = slices.Concat(t.values, t.texts), file.Headings == nil && isFromDatabase(m)
 	if m.With(mapping.Labels) != nil {
 		t.quoting = flat.Harmful
 	}
@@ -90,6 +91,9 @@ func (t *table) rows(phase string, visit func(*timed) error) error {
 		}
 		row.Row, row.when = r, t.Time.Parts.Text(r)
 		t.RestoreBlanks(r, t.naming)
+		if (t.fromDatabase || r.IsDeclared()) && t.IsPadded(r, t.Time.Parts) {
+			r.DropBlanks()
+		}
 		for _, c := range t.naming {
 			if t.Columns[c].Empty == mapping.TagAbove && parse.HasDigit(row.when) {
 				r.Cells = append(slices.Clone(r.Cells), make([]string, max(c+1-len(r.Cells), 0))...)

@@ -132,10 +132,23 @@ func (m *Mapping) With(roles ...Role) (columns []int) {
 // RestoreBlanks gives a row's cells in the naming columns back the blanks that are part of them.
 func (m *Mapping) RestoreBlanks(r *reader.Row, naming []int) {
 	for _, c := range naming {
-		if d := r.Declared(c); c < len(r.Cells) && (m.Columns[c].Verbatim || d.Names() || d.IsString()) {
+		if c < len(r.Cells) && m.Columns[c].Verbatim {
 			r.Cells[c] = r.Verbatim(c)
+		} else if m.Columns[c].Role == Labels && strings.HasSuffix(r.Cell(c), `\`) && strings.HasSuffix(r.Verbatim(c), " ") {
+			r.Cells[c] += " " // which InfluxDB has escaped
 		}
 	}
+}
+
+// IsPadded reports whether a row has blanks around its time or a number, where no database writes any.
+func (m *Mapping) IsPadded(r *reader.Row, when Parts) bool {
+	for c := range min(len(m.Columns), len(r.Cells)) {
+		role := m.Columns[c].Role
+		if r.HasBlanks(c) && (role == Value || role == "") && !r.Declared(c).IsString() && parse.IsNumeric(r.Cell(c)) {
+			return true
+		}
+	}
+	return slices.ContainsFunc(when, func(p Part) bool { return r.HasBlanks(p.Column - 1) })
 }
 
 // Check fails unless the mapping has one meaning.
@@ -216,6 +229,7 @@ func Read(text []byte) (*Mapping, error) {
 	if in.More() {
 		return nil, errors.New("more follows the end of the mapping")
 	}
+	m.Time.Format = parse.Layout(m.Time.Format)
 	return m, m.Check()
 }
 

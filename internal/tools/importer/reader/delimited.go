@@ -56,6 +56,7 @@ type dialect struct {
 	// A program wrote it, so that the spaces before a cell are part of that, and so is every CR if its lines end without one.
 	ownSpaces, ownReturns bool
 	typed                 bool // its rows end in an export's type and text
+	mayOwnSpaces          bool // the spaces before a cell are kept, unless a quote follows them
 }
 
 // hiddenReturn, which UTF-8 never has, stands for a CR while package csv reads it, as that drops one before a line feed.
@@ -64,6 +65,10 @@ const hiddenReturn = "\xff"
 func (d dialect) records(text io.Reader, visit func(*Row) error) error {
 	if d.ownReturns {
 		text = transform.NewReader(text, replaceReturns{with: hiddenReturn})
+	}
+	var raw rawText
+	if d.mayOwnSpaces {
+		text = io.TeeReader(text, &raw)
 	}
 	delimiter, limit := d.delimiter, &recordLimit{Reader: text}
 	in := csv.NewReader(bufio.NewReaderSize(limit, readBytes))
@@ -94,6 +99,9 @@ func (d dialect) records(text io.Reader, visit func(*Row) error) error {
 			}
 		}
 		r.OnlyTextQuoted = d.typed && len(cells) > 1 && onlyLastQuoted(in, cells, start)
+		if d.mayOwnSpaces {
+			raw.mendBareCells(in, cells, int(in.InputOffset()-start))
+		}
 		start, r.untrimmed = in.InputOffset(), r.untrimmed[:0]
 		for i, cell := range cells {
 			if d.ownReturns {
@@ -148,7 +156,7 @@ func (s *Source) openDelimited(how Settings) (*Table, error) {
 	ending := typedHeadings.Find(head)
 	crlf := bytes.HasSuffix(ending, []byte("\r\n")) || bytes.Contains(head, []byte("\"\r\n"))
 	d := dialect{delimiter: t.Delimiter, typed: ending != nil}
-	d.ownSpaces = d.typed || programHeadings.Match(head)
+	d.ownSpaces, d.mayOwnSpaces = d.typed, !d.typed && programHeadings.Match(head)
 	d.ownReturns = d.typed && !crlf && !exportStart.Match(head) // an export escapes its CRs
 	t.Rows = func(phase string, visit func(*Row) error) error {
 		return s.readText(phase, how.Encoding, func(text io.Reader) error {

@@ -54,6 +54,14 @@ func (r *Row) Verbatim(column int) string {
 	return r.Cell(column)
 }
 
+// HasBlanks reports whether the file has spaces around a cell.
+func (r *Row) HasBlanks(column int) bool {
+	return column < len(r.untrimmed) && r.untrimmed[column] != strings.Trim(r.untrimmed[column], " \t\u00a0")
+}
+
+// DropBlanks forgets the spaces around the cells.
+func (r *Row) DropBlanks() { r.untrimmed = nil }
+
 // IsNull reports whether a cell may have no value at all, not even the empty string.
 func (r *Row) IsNull(column int) bool {
 	if column < len(r.nulls) {

@@ -1,0 +1,53 @@
+package importer
+
+import (
+	"strings"
+	"testing"
+)
+
+func TestPaddingIsNoPartOfALabel(t *testing.T) {
+	const want, flux = `v{site="N"}` + day1 + "1", "#group,false,false,false,false,true,true\n,result,table,_time,_value,_field,site\n"
+	tagged, named := Options{NameColumn: "name", TagColumns: []string{"site"}}, Options{NameColumn: "name"}
+	for _, row := range []string{`v, "N", 2024-01-01, 1`, `"v", "N", "2024-01-01", 1`, `v, "N",2024-01-01,1`, "v ,N  ,2024-01-01,  1", "v,\tN,\t2024-01-01,\t1"} {
+		expect(t, "name,site,time,value\n"+row+"\n", tagged, want)
+		expect(t, "name,site,time,value\n\n"+row+"\r\n", named, want)
+		expect(t, "_measurement,name,site,time,value\nm,"+row+"\n", Options{}, want)
+	}
+	expect(t, "name,site,time,value\nv,N  ,2024-01-01,1\n", named, want)
+	expect(t, "site,_time,v\nN, \"2024-01-01\", 1\n", Options{TagColumns: tagged.TagColumns}, want)
+	for _, content := range []string{
+		strings.ReplaceAll(flux+",,0,2024-01-01,1,v,N\n", "\n", "\r\r\n"),
+		flux + ",,0,2024-01-01,1,v,N  \n",
+		"name , _measurement, site , time      , value\nv    , m           , N    , 2024-01-01, 1\n",
+		"name,_measurement,site ,time      ,value\nv   ,m           ,N    ,2024-01-01,1\n",
+		"name,tags,time,v\nm, site=N, 2024-01-01, 1\n",
+	} {
+		expect(t, content, Options{}, want)
+	}
+	expect(t, flux+",,0, 2024-01-01, 1, v,  N \n,,0,2024-01-02,2,v,N\n", Options{}, want+day2+"2")
+}
+
+func TestPaddingIsNoPartOfADeclaredString(t *testing.T) {
+	for row, want := range map[string]string{"1, 2024-01-01, on": "on", "1,2024-01-01,on\r\r": "on", "1,2024-01-01, on": " on", "1,2024-01-01,\"on\r\"": "on\r"} {
+		expectBoth(t, "#datatype double,dateTime,string\nv,time,mode\n"+row+"\n", Options{}, "v"+day1+"1", "mode="+want)
+	}
+}
+
+func TestTagsThatDifferInBlanksAreNotMerged(t *testing.T) {
+	const flux = ",result,table,_time,_value,_field,host\n,,0,2024-01-01T00:00:00Z,1,v,h\n\n,,1,2024-01-02T00:00:00Z,2,v,"
+	for cell, host := range map[string]string{"h ": "h ", `" h"`: " h", " h": " h"} {
+		for _, top := range []string{flux, "#group,false,false,false,false,true,true\n" + flux, "#datatype double,dateTime,tag\nv,time,host\n1,2024-01-01,h\n2,2024-01-02,"} {
+			content, f := top+cell+"\n", newFakeCluster(t)
+			expect(t, content, Options{SkipTagCheck: true}, "!verbatim")
+			m := must(newFakeCluster(t).load(t, top+"h\n", Options{})).Mapping
+			f.file.Mapping, m.SkipTagCheck, m.Columns[len(m.Columns)-1].Verbatim = m, true, true
+			if _, err := f.load(t, content, Options{}); err != nil || f.String() != `v{host="`+host+`"}`+day2+`2; v{host="h"}`+day1+"1" {
+				t.Errorf("%q: verbatim, stored %s, with the error %v", content, f, err)
+			}
+		}
+	}
+	expect(t, strings.Replace(flux, ",h\n", ",\n", 1)+"\" \"\n", Options{}, "!verbatim")
+	expect(t, "name,tags,time,v\nm,host=h,2024-01-01,1\nm,host=h ,2024-01-02,2\n", Options{SkipTagCheck: true}, "!verbatim")
+	expect(t, "name,tags,time,v\nm,host=h\\ ,2024-01-01,1\n", Options{}, `v{host="h "}`+day1+"1")
+	expect(t, "name,a,time,value\nv,x ,2024-01-01,1\nv,x,2024-01-02,2\n", Options{NameColumn: "name"}, "!verbatim")
+}
