@@ -252,6 +252,7 @@ K1 to K39 number the faults that the project's own records showed in release 0.4
 | [left_write_fails_joined_writes](left_write_fails_joined_writes.md): A post that a delete kept out failed the writes that were joined with it | fixed |  |
 | [left_write_undoes_delete_after_move](left_write_undoes_delete_after_move.md): A post whose sender had left undid a delete of named series after a move | fixed |  |
 | [leftover_slices_count_as_copies](leftover_slices_count_as_copies.md): A file of another cluster was confirmed in place of a new slice | fixed |  |
+| [literal_offset_in_layout_moves_times](literal_offset_in_layout_moves_times.md): A layout that ends in +01:00 put every row in January | fixed |  |
 | [lockout_outlasts_only_new_node](lockout_outlasts_only_new_node.md): A restore's lockout outlasted the only upgraded node | fixed |  |
 | [log_ending_in_type_text_misread](log_ending_in_type_text_misread.md): A log headed `type,text` was split as an export is | fixed |  |
 | [lone_clock_second_jump](lone_clock_second_jump.md): A lone clock that had been ahead was followed on its next jump | fixed |  |
@@ -323,6 +324,7 @@ K1 to K39 number the faults that the project's own records showed in release 0.4
 | [override_unknown_joiner_stops_heir](override_unknown_joiner_stops_heir.md): A lost node that the heir never knew stopped the recovered cluster | fixed |  |
 | [overwrite_keeps_later_delete_ids](overwrite_keeps_later_delete_ids.md): A cluster that `follow --overwrite` sent back kept the IDs of later deletes | fixed |  |
 | [padded_length_cuts_body](padded_length_cuts_body.md): A write whose length is padded with zeros gets 204 for a part of its body | fixed | new |
+| [padding_becomes_part_of_labels](padding_becomes_part_of_labels.md): Import made a file's padding part of its labels | fixed |  |
 | [page_1_edges](page_1_edges.md): The page hid a spike at the edge of its range, and drew one from outside it | fixed | page_1, page_2 |
 | [page_3_outages](page_3_outages.md): The page joined an outage among dropouts, and broke a line beside a burst | fixed | page_3, page_7, page_9 |
 | [page_4_singling_out](page_4_singling_out.md): The page lost track of the series that was singled out | fixed | page_4, page_5, page_6 |
