@@ -28,3 +28,4 @@ mutant export-hold gateway/export.go 'return gw.cfg.Home.Hold(ctx, q.cut)' 'retu
 mutant repeat-waived storage/home/replace.go 'req.Repeat && untried' 'false && untried' ./internal/e2e -run ThatTheClientRepeats
 mutant repeat-not-waived storage/home/replace.go 'req.Repeat && untried' 'req.Repeat || untried' ./internal/e2e -run ThatTheClientRepeats
 mutant revoke-version api/accounts/grants.go 'Checked: true, Version: trace' 'Version: trace' ./internal/api/accounts -run LateRevocation
+mutant repeat-restart storage/state/snapshot.go 's.lastReplace = s.LastDelete' 's.lastReplace = 0' ./internal/storage/state -run WaivesNo

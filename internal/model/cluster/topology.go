@@ -110,6 +110,7 @@ type Topology struct {
 
 	Offload *Offload `msg:",omitempty"`
 	// YieldedAt is the site for which OffloadStore.Yielded holds. A copy of the cluster has another, and must speak for itself.
+	// It needs Release61.
 	YieldedAt uint64 `msg:",omitempty"`
 
 	Standby *Standby `msg:",omitempty"`

@@ -156,12 +156,17 @@ func (s *Service) yield(ctx context.Context, tt *title) error {
 		return err
 	}
 	return s.Control.Edit(ctx, func(t *cluster.Topology) error {
-		site := uint64(s.here().Site)
 		for _, at := range t.Offload.Without(0).Stores {
-			at.Yielded = at.ID == tt.head.ID || at.Yielded && t.YieldedAt == site
+			at.Yielded = at.ID == tt.head.ID || s.hasYielded(t, at)
 			t.Offload = t.Offload.With(at)
 		}
-		t.YieldedAt = site
+		if t.Has(cluster.Release61) {
+			t.YieldedAt = uint64(s.here().Site)
+		}
 		return nil
 	})
+}
+
+func (s *Service) hasYielded(t *cluster.Topology, at cluster.OffloadStore) bool {
+	return at.Yielded && (t.YieldedAt == uint64(s.here().Site) || !t.Has(cluster.Release61))
 }

@@ -100,7 +100,7 @@ func (s *Service) Watch(ctx context.Context) {
 		if tt.owned && !tt.Shared && s.blanks.noteForeign(tt.head, s.Runtime.Now()) {
 			return s.renew(ctx, at.ID)
 		}
-		if tt.owned || at.Yielded && s.Control.Topology().YieldedAt == uint64(s.here().Site) {
+		if tt.owned || s.hasYielded(s.Control.Topology(), at) {
 			return nil
 		}
 		return s.yield(ctx, tt)

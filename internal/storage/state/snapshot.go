@@ -162,7 +162,6 @@ func (s *State) decode(data []byte) error {
 		}
 		s.addFile(f.Built.Ref, f.Built.Window, f.Runs, f.Lifetime)
 	}
-	s.lastReplace = s.LastDelete // a snapshot does not tell the two apart
 	for _, r := range header.Receipts {
 		s.receipts.add(r)
 	}
@@ -188,6 +187,7 @@ func (s *State) decode(data []byte) error {
 	s.retypings.add(header.Retypings...)
 	s.restoring, s.splits, s.origin = header.Restoring, header.Splits, header.Origin
 	s.Counters, s.jobs, s.lasting, s.pins = header.Counters, header.Jobs, header.Lasting, header.Pins
+	s.lastReplace = s.LastDelete // a snapshot does not tell the two apart
 	s.strings = stringsIn(&header, s.Applied)
 	s.HeadBytes = int64(headBytes) + s.strings.inHeads.bytes()
 	if !s.restoreTransfers(header.Transfers) {

@@ -66,19 +66,23 @@ func TestHungCallsAreFewAndKeepNothingSoundOutForLong(t *testing.T) {
 	if h.threads != mostForKey || !h.admit("sound", now) {
 		t.Fatalf("one object holds %d threads, or keeps another out", h.threads)
 	}
-	for i := range 1000 {
-		hang(strconv.Itoa(i))
+	for i := range 10_000 {
+		hang(strconv.Itoa(i % 100))
+		h.returned("sound", false)
+	}
+	if h.threads > mostForAll {
+		t.Fatalf("a hundred objects hold %d threads beside sound ones", h.threads)
 	}
 	for end := now.Add(24 * time.Hour); now.Before(end); now = now.Add(time.Second) {
 		hang(now.String())
 	}
-	if h.threads > 3*mostForAll {
+	if h.threads > 4*mostForAll {
 		t.Fatalf("a lost mount holds %d threads after a day", h.threads)
 	}
 	if now = now.Add(longestRest); !h.admit("sound", now) {
 		t.Fatal("no call tries the mount again")
 	}
-	if h.returned("sound", false); !h.admit("1", now) || !h.admit("bad", now) {
+	if h.returned("sound", false); !h.admit("other", now) || !h.admit("bad", now) {
 		t.Error("the mended mount stays shut")
 	}
 }

@@ -12,6 +12,7 @@ type hangs struct {
 	mu      sync.Mutex
 	threads int
 	all     streak
+	again   streak // for keys that have hung; only one of those ends it
 	byKey   map[string]*streak
 }
 
@@ -22,8 +23,8 @@ type streak struct {
 }
 
 const (
-	mostForKey, mostForAll, mostThreads = 16, 256, 4096
-	// longestRest between trials lets a mount be lost for two weeks within mostThreads.
+	mostForKey, mostForAll, mostThreads = 16, 256, 8192
+	// longestRest between trials lets a mount be lost for weeks within mostThreads.
 	longestRest = 5 * time.Minute
 )
 
@@ -41,7 +42,7 @@ func hangsOf(dir string) *hangs {
 }
 
 func (s *streak) admit(most int, now time.Time) bool {
-	if s == nil || s.calls < most {
+	if s.calls < most {
 		return true
 	}
 	if now.Sub(s.triedAt) < min(time.Second+now.Sub(s.began)/20, longestRest) {
@@ -54,7 +55,13 @@ func (s *streak) admit(most int, now time.Time) bool {
 func (h *hangs) admit(key string, now time.Time) bool {
 	h.mu.Lock()
 	defer h.mu.Unlock()
-	return h.threads < mostThreads && h.byKey[key].admit(mostForKey, now) && h.all.admit(mostForAll, now)
+	if h.threads >= mostThreads {
+		return false
+	}
+	if hung := h.byKey[key]; hung != nil {
+		return hung.admit(mostForKey, now) && h.again.admit(mostForAll, now)
+	}
+	return h.all.admit(mostForAll, now)
 }
 
 func (h *hangs) abandon(key string, now time.Time) {
@@ -63,7 +70,7 @@ func (h *hangs) abandon(key string, now time.Time) {
 	if h.threads++; h.byKey[key] == nil {
 		h.byKey[key] = new(streak)
 	}
-	for _, s := range []*streak{&h.all, h.byKey[key]} {
+	for _, s := range []*streak{&h.all, &h.again, h.byKey[key]} {
 		if s.calls++; s.calls == 1 {
 			s.began, s.triedAt = now, now
 		}
@@ -76,5 +83,8 @@ func (h *hangs) returned(key string, abandoned bool) {
 	if h.all = (streak{}); abandoned {
 		h.threads--
 	}
-	delete(h.byKey, key)
+	if h.byKey[key] != nil {
+		h.again = streak{}
+		delete(h.byKey, key)
+	}
 }
