@@ -349,6 +349,7 @@ K1 to K39 number the faults that the project's own records showed in release 0.4
 | [parquet_export_with_fffd_is_refused](parquet_export_with_fffd_is_refused.md): A Parquet export with U+FFFD in a label's name did not import | fixed |  |
 | [parquet_export_with_label_tags](parquet_export_with_label_tags.md): An export with the label `tags` was called damaged | fixed |  |
 | [parquet_strings_become_numbers](parquet_strings_become_numbers.md): Import made numbers of Parquet's strings 2.10 and 007 | fixed |  |
+| [partly_hung_directory_stays_shut](partly_hung_directory_stays_shut.md): Hung objects beside sound ones shut a directory for good | fixed |  |
 | [pattern_on_long_text_now_refused](pattern_on_long_text_now_refused.md): A plain pattern on long strings timed out | fixed |  |
 | [pattern_stops_writes](pattern_stops_writes.md): One chart request stopped all writes | fixed | lookup_overlap |
 | [pattern_with_early_first_word_refused](pattern_with_early_first_word_refused.md): A plain pattern still timed out if its first word came early | fixed |  |
@@ -409,6 +410,7 @@ K1 to K39 number the faults that the project's own records showed in release 0.4
 | [restart_fails_long_replacement](restart_fails_long_replacement.md): Another node's restart failed a long replacement | fixed |  |
 | [restart_reads_every_slice](restart_reads_every_slice.md): A restart read the whole disk | fixed |  |
 | [restart_revives_dropped_secret](restart_revives_dropped_secret.md): A node that restarted went back to a dropped secret | fixed | new |
+| [restart_waives_repeats_condition](restart_waives_repeats_condition.md): After a restart, a repeated replacement erased a later write | fixed |  |
 | [restore_follows_the_mover](restore_follows_the_mover.md): A node restored third copies while other slices had only one | fixed |  |
 | [restore_skips_neighbours_of_lost_slice](restore_skips_neighbours_of_lost_slice.md): `restore --match` left out series that were in no lost slice | fixed |  |
 | [restore_stops_at_lost_slice](restore_stops_at_lost_slice.md): One lost slice stopped `restore --match` | fixed |  |
@@ -522,6 +524,7 @@ K1 to K39 number the faults that the project's own records showed in release 0.4
 | [write_visible_in_pieces](write_visible_in_pieces.md): A write that got 503 for want of room was seen in pieces | fixed |  |
 | [writes_behind_a_closing_answer](writes_behind_a_closing_answer.md): Posts behind an answer that closed the connection vanished | fixed | posts_behind_still_lost_uncounted |
 | [writes_behind_an_unheard_answer](writes_behind_an_unheard_answer.md): Writes are dropped uncounted when an earlier answer meets their closed connection | fixed | new |
+| [yielded_at_blocks_old_promotion](yielded_at_blocks_old_promotion.md): Another new field kept a node of 0.6.0 from ending a promotion | fixed |  |
 | [zone_in_heading_ignored](zone_in_heading_ignored.md): Import read words about the zone as UTC | fixed | zone_in_title_with_clock_ignored, offset_from_utc_read_as_utc, summer_time_remark_ignored, later_zone_ignored, time_format_zone_name, timezone_flag_shifts_utc_column, utc_time_shifted_by_offset_column |
 | [zone_ready_before_copies_spread](zone_ready_before_copies_spread.md): A returning zone was ready before it had its share | fixed |  |
 | [zones_differ_by_machine](zones_differ_by_machine.md): Nodes took time zones from their machines | fixed |  |
