@@ -103,7 +103,7 @@ func (n *Node) checkChange(ctx context.Context, req admin.RetentionChange) (chan
 	}
 	rule.Selector = retention.NameIn(n.Control.Topology(), rule.Selector)
 	isAbsent := func(t *cluster.Topology) bool {
-		return req.Delete && !slices.ContainsFunc(t.Retention, func(r cluster.RetentionRule) bool { return r.Selector == rule.Selector })
+		return req.Delete && !slices.ContainsFunc(slices.Concat(t.Retention, t.Suspended), func(r cluster.RetentionRule) bool { return r.Selector == rule.Selector })
 	}
 	if isAbsent(n.Control.Topology()) { // the rule may be on its way
 		if err := n.Control.Supersede(ctx); err != nil {

@@ -9,7 +9,7 @@ Found by a model, from a tester's lead.
 
 **Cause.** The heir cannot know what was decided without it, and retention began at once.
 
-**Fix.** If the control group's heir has met no leader since its process started, the override suspends the rules as a restore does, and says so. A standby keeps them, as they count from its backup's time.
+**Fix.** [Every](override_keeps_rule_of_cut_off_node.md) override of the control group suspends the rules as a restore does, and says so. A standby keeps them, as they count from its backup's time.
 
 **Tests.** `TestAnOverrideFromAnOldDiskExpiresNothingByADeletedRule`.
 

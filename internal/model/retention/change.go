@@ -46,7 +46,9 @@ func (c Change) Apply(t *cluster.Topology) (err error) {
 		next.Retention, next.Suspended, next.FormerRetention = Resumed(suspended, rules), nil, 0
 		err = list(next.Retention).checkMerged(suspended, rules)
 	default:
-		next.Retention, err = rules.with(c)
+		if next.Retention, err = rules.with(c); c.Delete {
+			next.Suspended, _ = list(t.Suspended).with(c)
+		}
 	}
 	if c.keepsGuard(t.Retention, next.Retention) {
 		next.Retention = list(next.Retention).withGuard()

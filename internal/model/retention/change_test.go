@@ -206,3 +206,10 @@ func TestRulesThatNameNoBucketAreSpeltAsTheyAre(t *testing.T) {
 		t.Errorf("got %q", got)
 	}
 }
+
+func TestASuspendedRuleCanBeDeleted(t *testing.T) {
+	topology := &cluster.Topology{ClusterVersion: cluster.NewestVersion, Suspended: rulesOf("a b")}
+	if err := (Change{Rule: cluster.RetentionRule{Selector: "a"}, Delete: true}).Apply(topology); err != nil || !slices.Equal(topology.Suspended, rulesOf("a b")[1:]) {
+		t.Errorf("got %v, %v", topology.Suspended, err)
+	}
+}

@@ -18,14 +18,11 @@ type Recovery struct {
 	Topology *cluster.Topology
 	Cut      cluster.Cut      // committed positions, none below any earlier cut
 	Lost     []cluster.NodeID // these leave the cluster
-
-	unheard bool // the heir has met no control leader since it started, so its disk may be of any age
 }
 
 // Override restarts the control group from this node's replica. The recovery becomes part of the new
 // group's first snapshot, so no crash can leave a leader whose cut has gone backwards.
 func (s *Service) Override(ctx context.Context, heir consensus.Succession, r *Recovery) error {
-	r.unheard = !s.client.hasHadContact()
 	s.state.setRecovery(r)
 	defer s.state.setRecovery(nil)
 	if err := s.cfg.Host.Override(ctx, cluster.ControlGroup, heir); err != nil {
@@ -34,12 +31,6 @@ func (s *Service) Override(ctx context.Context, heir consensus.Succession, r *Re
 	t, _ := s.state.layout()
 	s.client.Learn(t)
 	return nil
-}
-
-func (c *Client) hasHadContact() bool {
-	c.mu.Lock()
-	defer c.mu.Unlock()
-	return c.contacted
 }
 
 func (s *state) setRecovery(r *Recovery) {
@@ -58,7 +49,7 @@ func (s *state) recovered() *news {
 	t.Adopt(r.Topology.Homes().Placed)
 	t.DoubtRounds()
 	t.DoubtStandby(r.Cut)
-	if r.unheard && t.Standby == nil { // its rules may have been deleted or lengthened since
+	if t.Standby == nil { // its rules may have been deleted or lengthened since
 		t.Suspended, t.Retention = retention.Resumed(t.Suspended, t.Retention), nil
 	}
 	t.Version += versionLeap

@@ -1,12 +1,10 @@
 package promises
 
 import (
-	"fmt"
 	"testing"
 	"time"
 
 	"github.com/shardline/shardline/internal/api/admin"
-	"github.com/shardline/shardline/internal/base/knownbug"
 )
 
 func TestAnOverrideOnASurvivorThatWasCutOffExpiresNothingByADeletedRule(t *testing.T) {
@@ -29,10 +27,6 @@ func TestAnOverrideOnASurvivorThatWasCutOffExpiresNothingByADeletedRule(t *testi
 		_, err := r.override(heir, r.Machines[1:]...)
 		r.Must(err)
 		r.Sleep(10 * time.Minute)
-		var broken error
-		if left := r.countVia(heir); left != points {
-			broken = fmt.Errorf("%d of %d points are left", left, points)
-		}
-		knownbug.Expect(t, "override_keeps_rule_of_cut_off_node", broken, "0 of 60 points are left")
+		r.requirePoints(points, "after the override")
 	})
 }
