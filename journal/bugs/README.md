@@ -23,7 +23,6 @@ K1 to K39 number the faults that the project's own records showed in release 0.4
 | [lone_expiry_late_after_outage](lone_expiry_late_after_outage.md): After a long outage, a lone node expires points late | partly fixed | lone_clock_dip_stalls_retention |
 | [old_delete_drops_posts_in_upgrade](old_delete_drops_posts_in_upgrade.md): Before version 6, an old delete dropped the posts that came during a restart | partly fixed |  |
 | [old_lone_disk_fails_first_requests](old_lone_disk_fails_first_requests.md): A node on the disk that it had alone fails its first requests | open |  |
-| [override_keeps_rule_of_cut_off_node](override_keeps_rule_of_cut_off_node.md): An override on a survivor that was cut off expires points by an old rule | open |  |
 | [quota_blocks_prune](quota_blocks_prune.md): A MinIO bucket that is over its quota cannot be pruned | open |  |
 | [ramped_setpoint_passes_for_dead](ramped_setpoint_passes_for_dead.md): The page takes a ramped setpoint for a dead sensor | open |  |
 | [separate_devices_refused_a_total](separate_devices_refused_a_total.md): Separate devices that report at times of their own are refused a total | open |  |
@@ -317,6 +316,7 @@ K1 to K39 number the faults that the project's own records showed in release 0.4
 | [override_follows_one_fast_clock](override_follows_one_fast_clock.md): An override or a disk error let one fast clock expire live points | fixed | lone_clock_followed_after_disk_error, override_follows_fast_clock, lone_clock_after_full_disk |
 | [override_forgets_a_transfer](override_forgets_a_transfer.md): An override forgets a transfer, and its devices are erased | fixed |  |
 | [override_keeps_old_cut](override_keeps_old_cut.md): An override kept the old cut of a group that missed its last survey | fixed |  |
+| [override_keeps_rule_of_cut_off_node](override_keeps_rule_of_cut_off_node.md): An override on a survivor that was cut off expires points by an old rule | fixed |  |
 | [override_lost_node_wakes](override_lost_node_wakes.md): An override left the old membership able to commit beside its heir | fixed | two_overrides, override_restarts_healthy_group, override_restarts_sound_group |
 | [override_picks_false_history](override_picks_false_history.md): An override chose a false history over the replica that had every write | fixed | new |
 | [override_revives_deleted_rule](override_revives_deleted_rule.md): An override from an old disk expired points by a deleted rule | fixed |  |
@@ -477,6 +477,7 @@ K1 to K39 number the faults that the project's own records showed in release 0.4
 | [stuck_leader_picks_removed_heir](stuck_leader_picks_removed_heir.md): A leader that stuck during a move kept handing its lead to a removed replica | fixed | new |
 | [subquery_text_condition_drops_rows](subquery_text_condition_drops_rows.md): A condition on text, inside and outside a subquery, dropped rows | fixed |  |
 | [subquery_text_null_rows_dropped](subquery_text_null_rows_dropped.md): A subquery's rows were lost where its text was null | fixed |  |
+| [suspended_rule_cannot_be_deleted](suspended_rule_cannot_be_deleted.md): A suspended retention rule could not be deleted | fixed |  |
 | [table_headings_spin](table_headings_spin.md): A table's headings kept a core busy | fixed |  |
 | [text_only_export_refused](text_only_export_refused.md): An export of only text was refused | fixed |  |
 | [text_pattern_outlasts_timeout](text_pattern_outlasts_timeout.md): A pattern went on matching text after its query had ended | fixed |  |
