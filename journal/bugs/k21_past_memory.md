@@ -31,15 +31,8 @@ The tests are `TestIdleTLSConnectionsKeepNoRecords`, `TestHandshakesTakeTurnsWhi
 
 **Cause.** The index is all in memory, and a quarter of each share was granted however full the heap was.
 
-**Fix.** A node that is starting exits as soon as the indexes that it has read fill the heap's limit, and names the flag (`server/memory.go`). One that runs stops granting that quarter once it would not fit, and says so in its log and its refusals. Very small requests, such as deletes, still pass.
-These are the peaks of one real node that was reopened with 256 MiB.
-
-| Series | Before | Now |
-|---|---|---|
-| 400,000 | 205 MiB | 200, and it serves |
-| 500,000 | 251 | It exits at 206 |
-| 600,000 | 287 | It exits at 209 |
-| 1,200,000 | 542 | It exits at 217 |
+**Fix.** A node that is starting exits as soon as the indexes that it has read [keep it past `--memory`](upgrade_exits_on_overrated_index.md), and names the flag (`server/memory.go`). One that runs stops granting that quarter once it would not fit, and says so in its log and its refusals. Very small requests, such as deletes, still pass.
+Before that, a real node that was reopened with 256 MiB peaked at 287 MiB with 600,000 series, and at 542 with 1,200,000.
 
 **Tests.** `TestANodeWhoseIndexCannotFitSaysSoAndKeepsItsData` and `TestAFullHeapTakesNoMoreRequests`. The second had taken a heap with nothing spare for one that fills `--memory`. On the smallest node that is 143 MiB of 256, where other tests demand that requests are taken. It now goes through all fillings of three sizes of node.
 

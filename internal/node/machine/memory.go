@@ -89,6 +89,15 @@ func LimitMemory(limits Limits) (shares tuning.Shares, braked func() time.Durati
 	return shares, b.timeOn
 }
 
+// HoldsOver reports whether the process keeps more than so many bytes once its garbage is gone.
+func HoldsOver(bytes int64) bool {
+	const collections = 3 // each spares what was allocated while it ran
+	for i := 0; i < collections && mappedBytes() > bytes; i++ {
+		freeAll()
+	}
+	return mappedBytes() > bytes
+}
+
 // freeAll gives back all memory that nothing needs.
 func freeAll() {
 	buffers.Drain()

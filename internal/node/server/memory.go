@@ -7,6 +7,7 @@ import (
 
 	"github.com/shardline/shardline/internal/base/sched"
 	"github.com/shardline/shardline/internal/base/tuning"
+	"github.com/shardline/shardline/internal/node/machine"
 )
 
 // watchMemory returns an error if the node cannot start within its --memory. One that has started is never stopped, as its
@@ -27,22 +28,26 @@ func (s *server) watchMemory(ctx context.Context) error {
 	return nil
 }
 
-// awaitLoaded returns once the node has caught up, or as soon as the indexes that it has read so far fill its heap.
+// awaitLoaded returns once the node has caught up, or as soon as the indexes that it has read so far keep it past its --memory.
 func (s *server) awaitLoaded(ctx context.Context) error {
-	heap, _ := tuning.Heap(s.cfg.Memory)
 	for began := time.Now(); sched.Sleep(ctx, sched.Real, min(10*time.Millisecond+time.Since(began)/64, time.Second)) == nil; {
 		n := s.node.Load()
 		if n == nil {
 			continue
 		}
 		caughtUp := n.CaughtUp() == nil
-		if index := n.Home.IndexBytes(); index > heap {
-			return fmt.Errorf("--memory: %d MiB are too little for this node, as its index of series and files alone takes %d MiB or more; "+
-				"its data is unharmed, so start it with the --memory that it had before, or more", s.cfg.Memory>>20, index>>20)
-		}
-		if caughtUp {
-			break
+		if err := checkFit(s.cfg.Memory, n.Home.IndexBytes(), machine.HoldsOver); err != nil || caughtUp {
+			return err
 		}
 	}
 	return nil
+}
+
+// checkFit goes by what the process holds. The index's estimate may be twice too high, and tells only whether that can be the cause.
+func checkFit(memory, indexEstimate int64, holdsOver func(bytes int64) bool) error {
+	if heap, _ := tuning.Heap(memory); indexEstimate <= heap || !holdsOver(memory) {
+		return nil
+	}
+	return fmt.Errorf("--memory: %d MiB are too little for this node, which holds more than that with its index of series and files; "+
+		"its data is unharmed, so start it with more", memory>>20)
 }
