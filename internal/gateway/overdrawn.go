@@ -16,44 +16,42 @@ import (
 // firstPause doubles with each start.
 const firstPause = 200 * time.Millisecond
 
-// apartForGood reports whether a method's tasks would need their copies after any wait, as a scan of several devices does.
-func (q *query) apartForGood(method string) bool { return method == wire.ScanMethod || q.mustFetch() }
-
-// mayWait returns how much longer the query may wait in place of those copies.
-func (q *query) mayWait(method string) time.Duration {
-	if q.apartForGood(method) {
+// mayWait returns how much longer the query may wait in place of copies.
+func (q *query) mayWait() time.Duration {
+	if q.mustFetch() {
 		return 0
 	}
 	return max(0, q.began+q.timeout()/2-q.gw.rt.Now())
 }
 
 // keptFromCopies returns the part of the budget that copies leave: for the replies, and while the query may wait, for its new starts.
-func (q *query) keptFromCopies(method string) int64 {
-	if q.mayWait(method) == 0 {
+func (q *query) keptFromCopies() int64 {
+	if q.mayWait() == 0 {
 		return min(max(q.cost.Bytes, chart.BudgetBytes/32), chart.BudgetBytes/16)
 	}
 	return min(max(q.cost.Bytes, chart.BudgetBytes/8), chart.BudgetBytes*3/4)
 }
 
 // patienceWithCopies keeps calls that have drawn much from being repeated, which would spend the budget twice.
+// It is a share of the time that is left, as a stuck node may cost that in every round.
 func (q *query) patienceWithCopies() time.Duration {
 	if q.traffic.drawn() > chart.BudgetBytes/32 {
-		return q.timeout() / 2
+		return (q.began + q.timeout() - q.gw.rt.Now()) / 4
 	}
 	return 0
 }
 
 // awaitPoints is for a round that was denied the copies of some tasks, which were for the given nodes. It returns an error that
 // starts the query again, or ends it.
-func (q *query) awaitPoints(ctx context.Context, method string, sites [][]cluster.NodeID) error {
+func (q *query) awaitPoints(ctx context.Context, sites [][]cluster.NodeID) error {
 	switch {
-	case q.apartForGood(method):
+	case q.mustFetch():
 		return errMovesTooMuch
-	case q.mayWait(method) == 0:
+	case q.mayWait() == 0:
 		return unavailable(errNoCredit.Message+"; try again once the slices have been moved or sealed", q.wholeScope())
 	}
 	q.sealNow(ctx, q.groupsOn(sites))
-	if sched.Sleep(ctx, q.gw.rt, min(firstPause<<min(q.restarts, 8), q.mayWait(method))) != nil {
+	if sched.Sleep(ctx, q.gw.rt, min(firstPause<<min(q.restarts, 8), q.mayWait())) != nil {
 		return unavailable(errNoCredit.Message, q.wholeScope())
 	}
 	return cluster.Errorf(cluster.Overtaken, "the query has waited for its points to come together")

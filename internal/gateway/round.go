@@ -33,7 +33,7 @@ func (q *query) runRound(ctx context.Context, e exchange, tasks []scatter.Task) 
 		return errReplicasMoved
 	}
 	if len(calls.apart) > 0 && (err == nil || isTimeout(err)) {
-		return q.awaitPoints(ctx, calls.method, calls.apart)
+		return q.awaitPoints(ctx, calls.apart)
 	}
 	q.storeLost = q.far && isTimeout(err)
 	if late, ok := errors.AsType[*scatter.TimeoutError](err); ok && !q.far && (late.Queued > q.timeout()/4 || q.permit.Crowded()) &&
@@ -61,7 +61,6 @@ type workerCalls struct {
 	tasks     []scatter.Task
 	moved     bool // a task was dropped, as its replicas had moved
 	overdrawn bool // the replies have used up the budget
-	method    string
 	fates     []taskFate
 	apart     [][]cluster.NodeID // the nodes of each task that was dropped, as it was denied its copies
 }
@@ -90,8 +89,7 @@ func (w *workerCalls) Request(node cluster.NodeID, tasks []int32) func(context.C
 		q.tab = wire.Tab{Gateway: uint32(gw.peers.Self()), ID: id, Credit: credit}
 	}
 	method, body := w.exchange.request(tasks)
-	w.method = method
-	tab.keep(q.keptFromCopies(method))
+	tab.keep(q.keptFromCopies())
 	refusal := w.chargeRequest(node, tasks, int64(len(body)))
 	return func(ctx context.Context) (*scatter.Reply, error) {
 		defer gw.tabs.remove(id)

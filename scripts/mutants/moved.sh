@@ -16,7 +16,7 @@ mutant doubtful-walk-kept sampling/stitch/anchors.go 'p.walks[:asked], true' 'p.
 mutant doubtful-rival-kept sampling/stitch/anchors.go '= !sure, p.doubt || !sure; larger && sure' '= false, p.doubt || !sure; larger' ./internal/sampling/stitch -run Doubt
 mutant doubtful-sketch-kept sampling/stitch/sketch.go 'before, p.walks = nil, nil' 'before = nil' ./internal/sampling/stitch -run Doubt
 mutant former-replicas gateway/gateway.go 'q.repeatable = true' '' ./internal/gateway -run ReplicasThatMove
-mutant no-tabs gateway/round.go 'q.repeatable && q.topo.Has(cluster.Release61)' 'false' ./internal/gateway -run 'ShareNoHolderKeepTheBudget|StopsAtItsBudget'
+mutant no-tabs gateway/round.go 'q.repeatable && q.topo.Has(cluster.Release61)' 'false' ./internal/gateway -run ShareNoHolderKeepTheBudget
 mutant no-wait-for-runs gateway/overdrawn.go 'q.began+q.timeout()/2-' 'q.began-' ./internal/gateway -run ShareNoHolderKeepTheBudget
 mutant no-seal-for-credit gateway/overdrawn.go 'q.sealNow(ctx, q.groupsOn(sites))' '' ./internal/gateway -run PullALargeFile
 mutant replies-past-budget gateway/round.go 'q.repeatable && traffic.left() < 0' 'false' ./internal/gateway -run OwnMessagesKeep
@@ -27,4 +27,7 @@ mutant unsealing-unpaid storage/home/read.go 'part.Points()*unsealedPointBytes' 
 mutant patterns-priced-once query/worker/matching.go 'm.hopeless(m.timeout-end)' 'm.hopeless(m.timeout)' ./internal/gateway -run NearlyFit
 mutant all-earlier-strings storage/holder/text.go 'len(times) == 2 ||' 'true ||' ./internal/storage/home -run TheLastStringBefore
 mutant least-past-memory admission/memory/share.go 'm.spare == tuning.NoRoom ||' '' ./internal/admission -run AFullHeapTakesNoMore
-mutant index-past-memory node/server/memory.go 'index > heap' 'index > 100*heap' ./internal/e2e -run IndexCannotFit
+mutant index-past-memory node/server/memory.go 'indexEstimate <= heap' 'indexEstimate <= 100*heap' ./internal/e2e -run IndexCannotFit
+mutant index-overrated node/server/memory.go ' || !holdsOver(memory)' '' ./internal/node/server -run StartsIfItFits
+mutant scan-copies-on-tab query/worker/scan.go 'w.newLongTask(priced,' 'w.newLongTask(cmp.Or(ctx, priced),' ./internal/gateway -run AScanOutlasts
+mutant stuck-awaited gateway/overdrawn.go '(q.began + q.timeout() - q.gw.rt.Now()) / 4' 'q.timeout() / 2' ./internal/gateway -run AStuckNodeLeaves

@@ -28,7 +28,7 @@ func WithMeter(ctx context.Context, m *Meter) context.Context {
 	return context.WithValue(ctx, meterKey{}, metering{Meter: m})
 }
 
-// AsUpkeep returns a context for fetching what the node should have in any case. No limit applies to it.
+// AsUpkeep returns a context for fetching what the node should have in any case, or what a plan has paid for. No limit applies to it.
 func AsUpkeep(ctx context.Context) context.Context {
 	if m, ok := ctx.Value(meterKey{}).(metering); ok {
 		return context.WithValue(ctx, meterKey{}, metering{m.Meter, true})

@@ -14,6 +14,7 @@ import (
 	"github.com/shardline/shardline/internal/format/slice"
 	"github.com/shardline/shardline/internal/model/cluster"
 	"github.com/shardline/shardline/internal/model/selector"
+	"github.com/shardline/shardline/internal/net/rpc"
 	"github.com/shardline/shardline/internal/query/wire"
 	"github.com/shardline/shardline/internal/sampling/derive"
 	"github.com/shardline/shardline/internal/sampling/fold"
@@ -50,9 +51,11 @@ func (w *Worker) serveScan(ctx context.Context, data []byte) (*wire.Reply, error
 	// Tasks of one time share what they borrow, and can then let it go.
 	slices.SortStableFunc(order, func(a, b int) int { return cmp.Compare(call.Tasks[a].First, call.Tasks[b].First) })
 	width := w.widthFor(len(results), cluster.AnyOffloaded(call.Files))
+	// The plan has paid for the runs. Which of them move depends on the nodes that are up or idle, and must not decide a refusal.
+	priced := rpc.AsUpkeep(ctx)
 	_ = sched.Each(w.rt, len(results), width, func(k int) error { // each fails alone
 		i := order[k]
-		task := &scanTask{longTask: w.newLongTask(ctx, call.turn, k), ScanTask: &call.Tasks[i], call: call}
+		task := &scanTask{longTask: w.newLongTask(priced, call.turn, k), ScanTask: &call.Tasks[i], call: call, onTab: ctx}
 		defer w.cfg.Endpoint.Backlog.Add(-task.Work)
 		if err := task.answer(); err != nil {
 			results[i].Err = cluster.AsError(err)
@@ -90,6 +93,7 @@ type scanTask struct {
 	*wire.ScanTask
 	*scanScratch
 	call    *scanCall
+	onTab   context.Context // for a seal's points, which no plan foresees
 	runs    map[runAt]slice.Run
 	err     error // that has ended a stream
 	out     wire.Scanned

@@ -151,7 +151,7 @@ func (t *scanTask) readHeads() error {
 	}
 	sel := home.Selection{IDs: ids, First: t.First, Last: t.Last, Layout: at.Layout, KeepSealed: at.KeepSealed, Arena: &t.arena}
 	t.core.turn.prepare(&sel)
-	reading, err := t.worker.cfg.Home.ReadOnCore(t.ctx, at.Group, at.Index, &sel, t.core.without)
+	reading, err := t.worker.cfg.Home.ReadOnCore(t.onTab, at.Group, at.Index, &sel, t.core.without)
 	if err == nil {
 		t.heads = reading.Views
 	}
