@@ -187,7 +187,7 @@ func TestAScanStopsAtItsBudget(t *testing.T) {
 		}
 		w.checkIdle()
 	})
-	knownbug.Expect(t, "formula_copies_pass_budget", broken)
+	knownbug.Expect(t, "formula_copies_pass_budget", broken, `[6-9]\d{7} bytes moved`)
 }
 
 // The chart's price has only the run, which would fit.
