@@ -13,6 +13,7 @@ K1 to K39 number the faults that the project's own records showed in release 0.4
 | [events_under_a_tag_count_twice](events_under_a_tag_count_twice.md): One device that is in two series at once counts as two | open |  |
 | [failed_erasure_drops_post](failed_erasure_drops_post.md): A delete that fails, or a refused replacement before version 6, drops a post | open |  |
 | [follow_lockout_outlasts_upgraded_nodes](follow_lockout_outlasts_upgraded_nodes.md): At cluster version 5, the lockout of an order to follow outlasts the upgraded nodes | open |  |
+| [formula_copies_pass_budget](formula_copies_pass_budget.md): A formula can move more than its budget between nodes | open |  |
 | [integral_rounds_at_window_edges](integral_rounds_at_window_edges.md): A line's value at a window's edge is rounded | open |  |
 | [k15_restarted_node_ends](k15_restarted_node_ends.md): A killed node once ended by itself when it was started again | open | K15 |
 | [k16_k37_flood_ends_in_timeouts](k16_k37_flood_ends_in_timeouts.md): Through many gateways, a flood ends in timeouts and not in early refusals | partly fixed | K16, K37 |
@@ -121,6 +122,7 @@ K1 to K39 number the faults that the project's own records showed in release 0.4
 | [deleted_numbers_hide_text](deleted_numbers_hide_text.md): A field's deleted numbers hid its text | fixed |  |
 | [device_named_na_merged](device_named_na_merged.md): `import` merged two devices if one was named `NA` or `-` | fixed |  |
 | [distinct_strings_pass_memory](distinct_strings_pass_memory.md): Strings were fetched before memory was reserved for them | fixed |  |
+| [down_node_gets_formula_refused](down_node_gets_formula_refused.md): A formula was refused while a node was down, or by chance | fixed |  |
 | [dropped_copy_fetches_file](dropped_copy_fetches_file.md): A chart whose copy of a run was dropped fetched the whole file | fixed | new |
 | [dropped_plans_lose_series](dropped_plans_lose_series.md): A chart or aggregate could lack whole series | fixed |  |
 | [earlier_delete_drops_left_writes](earlier_delete_drops_left_writes.md): An earlier delete dropped the posts that came while a cluster restarted | fixed |  |
@@ -512,6 +514,7 @@ K1 to K39 number the faults that the project's own records showed in release 0.4
 | [up_grows_ready_with_one_copy](up_grows_ready_with_one_copy.md): `up` said `ready` for a grown cluster that had one copy | fixed | up_growth_blocked_by_damaged_slice, up_interrupted_growth_keeps_old_size |
 | [up_on_busy_port_says_ready](up_on_busy_port_says_ready.md): A second `up` said ready for the first cluster's nodes | fixed |  |
 | [upgrade_after_failed_restore_stops_queries](upgrade_after_failed_restore_stops_queries.md): An upgrade stops the queries of a cluster whose restore once failed | fixed |  |
+| [upgrade_exits_on_overrated_index](upgrade_exits_on_overrated_index.md): A node that fitted its `--memory` exited after an upgrade | fixed |  |
 | [upload_waits_under_a_lock](upload_waits_under_a_lock.md): An upload to S3 waited for the disk under a lock | fixed | new |
 | [verbose_ping_gets_204](verbose_ping_gets_204.md): `/ping?verbose=true` answered 204 | fixed |  |
 | [version_column_settles_decimal_commas](version_column_settles_decimal_commas.md): A version number made `49,987` into 49987 | fixed |  |
