@@ -54,6 +54,22 @@ The checker expects a merged `time_weighted_mean` of its devices, which is now [
 
 - One counter whose tag changes back and forth gets a merged `increase` of 2,638 for 1,439, which 0.6.0 gave. That is the sum of each series' own rises, as now defined. Refusing such groups, as for `integral`, would be safer.
 
+## Changed tests
+
+Two models that wrote none of them read the changed fault tests. They found these weaker, or in need of more.
+
+| Test | What they found |
+|---|---|
+| `AChartWithoutTheStore…` | M4 may now succeed, and nothing demands that a seed reaches the check of its ranges |
+| `ARepairGoesRoundAShortHolder` | It has eight nodes, and had six. On six, two copies now pass |
+| `LongRunsThatShareNoHolder…` | It joins the holders itself after 2 s, and its old assertion still fails. If the runs stay apart, a chart gets 503 |
+| `AFleetCatchesUp…` | It must pass, but on three seeds where it searched 98 |
+| `fold`, `checkFold` | They accept refusals, and share `Doubt.Settle` with the product |
+| `AnErrorNamesWhatNothingHasRead`, `AFloodOnSlowSyncsIsStillRefused` | Not restored to what they were before release 0.6.0 |
+| `…SkipsEveryOtherWindow`, `…ReceiptAfterATransfer` | Their timing changed, for reasons that hold |
+| `LargeOverloads…` | `breaches` reads only the first case |
+| `ABackfillSharesSyncs` | It lost its replays of seeds 11, 55, 59 and 104, and its expected failure accepts too much |
+
 ## Leads
 
 [suspicions-0.6.1](suspicions-0.6.1.md) says what became of those that have no outcome here.
