@@ -136,3 +136,13 @@ func TestAddressesTakeTurnsUnderAnyNames(t *testing.T) {
 		}
 	}
 }
+
+func TestALaneThatHasRestedIsNotFlooded(t *testing.T) {
+	for rest, want := range map[time.Duration]bool{10 * time.Millisecond: true, 500 * time.Millisecond: false} {
+		l := newLane(1000)
+		l.refusedAt, l.storedAt, l.restedAt = 0, 0, longAgo
+		if l.add(&Post{Points: 10_000}, rest); l.isFlooded(rest) != want {
+			t.Errorf("after %v, flooded is not %v", rest, want)
+		}
+	}
+}

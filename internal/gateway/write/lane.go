@@ -64,6 +64,7 @@ type lane struct {
 	excusedAt    time.Duration // see excuse
 	turnedAwayAt time.Duration
 	refusedAt    time.Duration // when that was last for an overload
+	restedAt     time.Duration // when a post last came after floodWait with nothing to do
 	served       int64         // the turn of the post that went last
 	clients      map[string]client
 	names        map[string]int64 // with waiting posts, by address
@@ -206,6 +207,9 @@ const pointTime = 500 * time.Nanosecond
 // has waiting. Addresses get equal shares, and the names at an address divide its share.
 func (l *lane) add(p *Post, now time.Duration) bool {
 	p.place = place{lane: l, since: now}
+	if l.awayWork+l.waitingWork == 0 && now-l.storedAt >= floodWait {
+		l.restedAt = now
+	}
 	if l.offered.add(p.work(), now); len(l.waiting) == 0 {
 		if l.standing && l.meetsNoQueue() && now-l.turnedAwayAt > usualSpan { // the load has only risen, so the limit must not fall back
 			l.usual.fade(now)
@@ -380,9 +384,10 @@ func (l *lane) isFullFor(name string, now time.Duration) bool {
 }
 
 // isFlooded reports whether a lane that has just refused posts still gets more than it stores. A long line would then store
-// no more, and only make each write late. The rest of a burst may wait, and so may a backlog.
+// no more, and only make each write late. A burst after a rest may wait, and so may a backlog.
 func (l *lane) isFlooded(now time.Duration) bool {
-	return now-l.refusedAt < longestWait && !l.storesNothing(now) && min(l.backlog, l.owed) <= l.waitingWork/2 &&
+	return now-l.refusedAt < longestWait && now-l.restedAt > time.Second && !l.storesNothing(now) &&
+		min(l.backlog, l.owed) <= l.waitingWork/2 &&
 		l.offered.within(time.Second, now) > l.present.within(time.Second, now)
 }
 
