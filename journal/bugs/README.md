@@ -143,6 +143,7 @@ K1 to K39 number the faults that the project's own records showed in release 0.4
 | [first_node_cut_log_refused](first_node_cut_log_refused.md): The first node of a grown cluster never started if its log was cut short | fixed |  |
 | [first_node_damage_refused](first_node_damage_refused.md): The first node of a cluster that grew refused to start over a damaged log | fixed | new (also in 0.4.0) |
 | [first_start_killed_then_upgraded](first_start_killed_then_upgraded.md): A node that 0.4.0 had only begun to start was refused after an upgrade | fixed |  |
+| [fleet_in_step_stays_refused](fleet_in_step_stays_refused.md): A fleet that posts in step stayed half refused | fixed |  |
 | [fleet_stays_late_after_pause](fleet_stays_late_after_pause.md): On busy nodes, a fleet's posts stayed late after a pause | fixed |  |
 | [flood_starves_spared_queries](flood_starves_spared_queries.md): In a flood, queries that had been spared waited until their timeout | fixed |  |
 | [flux_empty_string_dropped](flux_empty_string_dropped.md): Import dropped the empty strings of InfluxDB's CSV | fixed |  |
