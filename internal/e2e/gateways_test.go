@@ -26,10 +26,11 @@ import (
 	"github.com/shardline/shardline/internal/node/local"
 )
 
-// largeSite is the smallest cluster that names gateways. Clients are given only node 0, which is a voter and so not among those.
+// largeSite is the smallest cluster that names gateways. Clients are given only a control voter, which is not among those.
 type largeSite struct {
 	*site
 
+	voter int
 	given string
 	first []int // the gateways to use while they are calm
 	spare []int // those of them that have no replica
@@ -39,10 +40,11 @@ func newLargeSite(t *testing.T) *largeSite {
 	l := &largeSite{site: openSite(t, local.Options{
 		Nodes: cluster.MostSmall + 1, Groups: 1, Dir: t.TempDir(), Memory: 256 << 20, Args: []string{"--cores", "1", "--dead-after", "1h"},
 	})}
-	l.given = l.URLs()[0]
 	must(l.client.Write(t.Context(), []byte("wind,turbine=T1 power=4.25 1\n"), client.WriteOptions{}))
 	var list api.GatewayList
 	l.check(json.Unmarshal(l.page(0, "/api/v1/gateways"), &list))
+	l.voter = slices.IndexFunc(l.URLs(), func(u string) bool { return !slices.Contains(list.Gateways, strings.TrimPrefix(u, "http://")) })
+	l.given = l.URLs()[l.voter]
 	replicas := must(l.Admin(0).Status(t.Context())).Replicas[1].Replicas
 	for _, host := range list.Gateways[:list.First] {
 		i := slices.Index(l.URLs(), "http://"+host)
@@ -139,8 +141,8 @@ func TestClientsFindWarmGatewaysAndNeverDependOnThem(t *testing.T) {
 	l := newLargeSite(t)
 	l.try("found", func(l *largeSite) {
 		l.wantAllToReach(l.readers(l.given), l.first...)
-		before := l.charts(0)
-		if l.shardline("query", "power", "--only-urls", "--url", l.given); l.charts(0) != before+1 {
+		before := l.charts(l.voter)
+		if l.shardline("query", "power", "--only-urls", "--url", l.given); l.charts(l.voter) != before+1 {
 			l.t.Error("with --only-urls, a command used another node")
 		}
 	})
@@ -177,6 +179,7 @@ func TestClientsFindWarmGatewaysAndNeverDependOnThem(t *testing.T) {
 		l.wantAllToReach(readers, l.spare...)
 		for _, i := range l.spare {
 			l.check(l.Signal(i, syscall.SIGSTOP))
+			l.t.Cleanup(func() { _ = l.Signal(i, syscall.SIGCONT) }) // or after a failure the next case would hang
 		}
 		for _, read := range readers {
 			read()

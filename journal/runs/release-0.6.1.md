@@ -54,6 +54,13 @@ The checker expects a merged `time_weighted_mean` of its devices, which is now [
 
 - One counter whose tag changes back and forth gets a merged `increase` of 2,638 for 1,439, which 0.6.0 gave. That is the sum of each series' own rises, as now defined. Refusing such groups, as for `integral`, would be safer.
 
+## Tests that failed now and then
+
+Both failed once in CI, and neither was made to fail again.
+
+- `TestClientsFindWarmGateways…` took node 0 for a control voter. It was a gateway, so the test paused the clients' only given node. It now picks a voter.
+- `TestAnUnfinishedHeaderGivesWay…` had a connection reset. By reading, the one before it gave its header's bytes back only after its close. It now does so first.
+
 ## Changed tests
 
 Two models that wrote none of them read the changed fault tests. They found these weaker, or in need of more.

@@ -260,6 +260,7 @@ func (c *counted) CloseWrite() error {
 func (c *counted) Close() error {
 	c.begin()
 	defer c.place.Free()
-	defer c.releaseHeader()
+	c.releaseHeader()       // before its client can see the close, and send another
+	defer c.releaseHeader() // for a read under way
 	return c.Conn.Close()
 }
