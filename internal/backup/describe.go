@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"fmt"
+	"io"
 	"iter"
 	"math"
 	"slices"
@@ -96,7 +97,7 @@ func (d *describer) find(ctx context.Context, blob archive.Blob) (named archive.
 		return d.stored.FindAll(blob)
 	}
 	named, has := d.stored.Find(ctx, blob)
-	if has && !d.stored.Changed(blob, named, d.req.BaseStored) {
+	if has && (d.req.Began == 0 || !d.stored.Doubts(blob, named, d.req.Began)) {
 		return named, nil
 	}
 	return named, []archive.Upload{named}
@@ -121,7 +122,7 @@ func (d *describer) putImage(ctx context.Context) error {
 		}
 	}
 	d.reply.Entry = entry
-	d.reply.Entry.ImageUpload = named
+	d.reply.Entry.ImageUpload, d.reply.Entry.Checked = named, d.req.Began
 	return nil
 }
 
@@ -243,12 +244,23 @@ func (d *describer) flushLoose(ctx context.Context) error {
 		due := d.name(ctx, &f)
 		d.image.Files, d.loose[i], d.loosePoints = append(d.image.Files, f), looseFile{}, 0
 		for _, upload := range due {
-			if err := d.put(ctx, archive.SliceBlob(d.req.Ticket.ClusterID, &f.Ref, upload), data); err != nil {
+			if err := d.putLoose(ctx, &f.Ref, upload, data); err != nil {
 				return err
 			}
 		}
 	}
 	return nil
+}
+
+// putLoose leaves an earlier upload's object as it is if that is sound, or each backup would put it in doubt anew.
+func (d *describer) putLoose(ctx context.Context, ref *cluster.FileRef, upload archive.Upload, data []byte) error {
+	blob := archive.SliceBlob(d.req.Ticket.ClusterID, ref, upload)
+	if upload != d.req.Upload {
+		if err := d.download(ctx, &d.req.Ticket, blob, io.Discard); !archive.IsDamage(err) {
+			return err
+		}
+	}
+	return d.put(ctx, blob, data)
 }
 
 // listFiles adds the sealed files to the image.

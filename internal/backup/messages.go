@@ -1,8 +1,6 @@
 package backup
 
 import (
-	"time"
-
 	"github.com/shardline/shardline/internal/backup/archive"
 	"github.com/shardline/shardline/internal/model/backups"
 	"github.com/shardline/shardline/internal/model/cluster"
@@ -45,11 +43,11 @@ type describeRequest struct {
 	Recheck bool
 	Upload  archive.Upload // for new objects
 
-	Catalogued bool      // the next two are set, as they are not by release 0.5.0
-	Base       string    // the backup whose objects may be shared
-	Others     []string  // the backups that a recheck mends too
-	Generation uint64    // of the snapshot
-	BaseStored time.Time // see archive.Catalogue.Stored
+	Catalogued bool     // the next two are set, as they are not by release 0.5.0
+	Base       string   // the backup whose objects may be shared
+	Others     []string // the backups that a recheck mends too
+	Generation uint64   // of the snapshot
+	Began      int64    // an archive.Catalogue.Time; zero from a node that would upload again all that is in doubt
 }
 
 // object is a slice file in the store.

@@ -180,7 +180,7 @@ func (z *describeRequest) MarshalMsg(b []byte) (o []byte, err error) {
 		o = msgp.AppendString(o, z.Others[za0001])
 	}
 	o = msgp.AppendUint64(o, z.Generation)
-	o = msgp.AppendTime(o, z.BaseStored)
+	o = msgp.AppendInt64(o, z.Began)
 	return
 }
 
@@ -286,9 +286,9 @@ func (z *describeRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
-		z.BaseStored, bts, err = msgp.ReadTimeBytes(bts)
+		z.Began, bts, err = msgp.ReadInt64Bytes(bts)
 		if err != nil {
-			err = msgp.WrapError(err, "BaseStored")
+			err = msgp.WrapError(err, "Began")
 			return
 		}
 		if zb0001--; zb0001 == 0 {
@@ -312,7 +312,7 @@ func (z *describeRequest) Msgsize() (s int) {
 	for za0001 := range z.Others {
 		s += msgp.StringPrefixSize + len(z.Others[za0001])
 	}
-	s += msgp.Uint64Size + msgp.TimeSize
+	s += msgp.Uint64Size + msgp.Int64Size
 	return
 }
 

@@ -77,7 +77,7 @@ func (u *uploads) run(ctx context.Context) error {
 }
 
 func (u *uploads) describe(ctx context.Context, group cluster.GroupID) error {
-	reply, err := callLeader(ctx, u.Service, group, describeMethod, &describeRequest{u.ticket, group, u.cut[group], u.req.Recheck, u.upload, true, u.base, u.others, u.generation, u.began.Stored(u.base)})
+	reply, err := callLeader(ctx, u.Service, group, describeMethod, &describeRequest{u.ticket, group, u.cut[group], u.req.Recheck, u.upload, true, u.base, u.others, u.generation, u.began.Time})
 	if err != nil {
 		return err
 	}
@@ -87,6 +87,9 @@ func (u *uploads) describe(ctx context.Context, group cluster.GroupID) error {
 	u.update(func(p *backups.Progress, r *backups.Result) {
 		r.Files, r.Bytes = r.Files+reply.Uploaded.Files, r.Bytes+reply.Uploaded.Bytes
 		for _, o := range reply.Missing {
+			if o.Upload != u.upload && !slices.Contains(o.Ref.Holders, u.Net.Self()) { // reading it needs no holder to be up
+				o.Ref.Holders = append(slices.Clone(o.Ref.Holders), u.Net.Self())
+			}
 			if !u.stored[stored{o.Ref.ID, o.Upload}] {
 				u.waiting, p.Total = append(u.waiting, &upload{file: o.Ref, as: o.Upload}), p.Total+o.Ref.Size
 			}

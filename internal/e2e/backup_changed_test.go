@@ -5,7 +5,6 @@ import (
 	"os"
 	"path/filepath"
 	"testing"
-	"time"
 )
 
 func TestABackupMendsTheChangedFilesThatItWouldShare(t *testing.T) {
@@ -14,12 +13,12 @@ func TestABackupMendsTheChangedFilesThatItWouldShare(t *testing.T) {
 	stored := s.storeSomePoints(rand.New(rand.NewPCG(1, 2)), 1)
 	s.check(s.client.Seal(t.Context()))
 	s.shardline("backup", "--to", "file://"+dir)
-	files, later := must(filepath.Glob(dir+"/data/*/*/*.slice")), time.Now().Add(time.Second)
+	files := must(filepath.Glob(dir + "/data/*/*/*.slice"))
 	for _, file := range files {
-		data := must(os.ReadFile(file))
+		data, uploaded := must(os.ReadFile(file)), must(os.Stat(file)).ModTime()
 		data[len(data)/2]++
 		s.check(os.WriteFile(file, data, 0o600))
-		s.check(os.Chtimes(file, later, later)) // a file system's clock may be coarse
+		s.check(os.Chtimes(file, uploaded, uploaded.Add(1))) // as if while that backup still ran
 	}
 	if len(files) == 0 {
 		t.Fatal("the backup has no slices")

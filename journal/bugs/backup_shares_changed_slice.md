@@ -14,5 +14,5 @@ State: fixed
 
 **Cost.** A prune by name reads more. A store that was copied may be read once.
 
-**What is assumed.** Rot that leaves an object's time as it was, or a change while the last backup ran, shows only to `--recheck`, `verify` or a restore. Reading everything by default was rejected, as a standby's source backs up every few minutes.
+**What is assumed.** Rot that leaves an object's time as it was shows only to `--recheck`, `verify` or a restore. A change while the last backup ran was [a bug of its own](backup_misses_early_change.md). Reading everything by default was rejected, as a standby's source backs up every few minutes.
 Such a slice spoils all the backups that share it alike, so no prune trades a good one for it.

@@ -37,6 +37,8 @@ mutant prune-successor backup/archive/plan.go 'users[file.Key] < len(outdated)' 
 mutant prune-past-refusal backup/archive/prune.go 'case !cluster.Is(err, cluster.BadRequest):' 'case err != nil:' $archive
 mutant backup-order backup/archive/order.go 'b.Snapshot >= other.Snapshot' 'true' ./internal/sim/promises -run OverlappingBackups
 mutant backup-order-tokens backup/archive/order.go 'b.Groups[registry.Group].RegistryIndex >=' '1<<63 >=' $archive
-mutant backup-shares-image backup/archive/inventory.go 'vouching = nil' '' $archive
+mutant backup-shares-image backup/archive/inventory.go 'path.Ext(key) == ".image"' 'path.Ext(key) == ""' $archive
 mutant prune-named backup/archive/plan.go 'len(going) > 0 && !dropsFlawed' 'len(going) > 0 && policy.Backup == ""' ./internal/backup/archive -run NoPruneByName
-mutant backup-shares-changed backup/archive/inventory.go 'return v.ofBase[key] &&' 'return false &&' ./internal/e2e -run MendsTheChangedFiles
+mutant backup-shares-changed backup/archive/inventory.go 'o.Modified.UnixNano() >= v.checked' 'o.Modified.IsZero()' ./internal/e2e -run MendsTheChangedFiles
+mutant backup-shares-leftover backup/archive/inventory.go 'return !v.ofBase[key] || clockWentBack ||' 'return clockWentBack || v.ofBase[key] &&' ./internal/sim/promises -run MendsTheChangedLeftovers
+mutant backup-reads-once backup/describe.go '= named, d.req.Began' '= named, 0' ./internal/sim/promises -run ReadEachUploadBackOnce

@@ -66,6 +66,8 @@ func (e Entry) Name() string {
 // Catalogue is a store's latest catalogue, with the backups that earlier releases have added beside it.
 type Catalogue struct {
 	Head *ledger.Head
+	// Time is one that the store's clock had reached when this was read, in nanoseconds since 1970. It is at least 1.
+	Time int64
 	contents
 
 	store    store.Store
@@ -81,8 +83,12 @@ func Open(ctx context.Context, in store.Store) (*Catalogue, error) {
 	if err != nil {
 		return nil, err
 	}
-	c := &Catalogue{store: in, listed: byKey(objects), read: map[string]*Backup{}, damage: map[string]*Damage{}}
-	if c.Head, err = Ledger(in).Read(ctx, Ledger(in).Highest(objects)); err != nil {
+	c := &Catalogue{Time: 1, store: in, listed: byKey(objects), read: map[string]*Backup{}, damage: map[string]*Damage{}}
+	highest := Ledger(in).Highest(objects)
+	if stored := c.listed[Ledger(in).Key(highest)].Modified; stored.Unix() > 0 {
+		c.Time = stored.UnixNano()
+	}
+	if c.Head, err = Ledger(in).Read(ctx, highest); err != nil {
 		return nil, err
 	}
 	if c.Head.State != nil {
@@ -218,9 +224,6 @@ func (c *Catalogue) Summaries(ctx context.Context, entries []Entry) ([]backups.S
 	}
 	return all, nil
 }
-
-// Stored returns when a backup was stored by the store's clock, or zero if the listing does not say.
-func (c *Catalogue) Stored(id string) time.Time { return c.listed[BackupKey(id)].Modified }
 
 // Key returns the key of the catalogue, which is never deleted.
 func (c *Catalogue) Key() string { return Ledger(c.store).Key(c.Head.Number) }

@@ -5,7 +5,6 @@ import (
 	"maps"
 	"path"
 	"slices"
-	"time"
 
 	"github.com/shardline/shardline/internal/model/cluster"
 	"github.com/shardline/shardline/internal/storage/store"
@@ -19,7 +18,8 @@ type Inventory struct {
 	shared map[string][]string // the backup may name these
 	others map[string][]string // only other backups name these
 
-	ofBase map[string]bool // by key
+	ofBase  map[string]bool // by key
+	checked int64           // the base's Group.Checked
 }
 
 // TakeInventory finds the objects that a backup may share: those of its base, and those of its upload's generation.
@@ -38,11 +38,11 @@ func TakeInventory(ctx context.Context, in store.Store, clusterID uint64, group 
 			}
 		}
 	}
-	if err := v.note(ctx, v.ofBase, base, group); err != nil {
+	if v.checked, err = v.note(ctx, v.ofBase, base, group); err != nil {
 		return nil, err
 	}
 	for _, id := range others {
-		if err := v.note(ctx, named, id, group); err != nil {
+		if _, err := v.note(ctx, named, id, group); err != nil {
 			return nil, err
 		}
 	}
@@ -58,35 +58,32 @@ func TakeInventory(ctx context.Context, in store.Store, clusterID uint64, group 
 	return v, nil
 }
 
-// note adds the keys that a backup names for a group, as far as they can be read.
-func (v *Inventory) note(ctx context.Context, keys map[string]bool, id string, group cluster.GroupID) error {
+// note adds the keys that a backup names for a group, as far as they can be read, and returns its Group.Checked.
+func (v *Inventory) note(ctx context.Context, keys map[string]bool, id string, group cluster.GroupID) (checked int64, _ error) {
 	if id == "" {
-		return nil
+		return 0, nil
 	}
 	var blobs []Blob
 	b, err := ReadBackup(ctx, v.store, id)
 	if err == nil && int(group) < len(b.Groups) {
+		checked = b.Groups[group].Checked
 		blobs, err = b.blobs(ctx, v.store, group)
 	}
 	for _, blob := range blobs {
 		keys[blob.Key] = true
 	}
 	if IsDamage(err) {
-		return nil
+		return checked, nil
 	}
-	return err
+	return checked, err
 }
 
 // Find returns the upload under which the backup is to name a blob's contents, and whether the store has that object.
 // If there is none to share, that is the blob's own.
 func (v *Inventory) Find(ctx context.Context, blob Blob) (_ Upload, has bool) {
 	stem, own := splitKey(blob.Key)
-	vouching := v.listed
-	if path.Ext(blob.Key) == ".image" { // a backup reads its images before it ends, so a damaged one would fail every backup
-		vouching = nil
-	}
 	for _, blob.Key = range v.shared[stem] {
-		if vouching.check(ctx, v.store, blob) == nil {
+		if v.vouching(blob.Key).check(ctx, v.store, blob) == nil {
 			_, upload := splitKey(blob.Key)
 			return upload, true
 		}
@@ -94,10 +91,26 @@ func (v *Inventory) Find(ctx context.Context, blob Blob) (_ Upload, has bool) {
 	return own, false
 }
 
-// Changed reports whether an object of the base has been written to since the base was stored, which may be unknown.
-func (v *Inventory) Changed(blob Blob, upload Upload, baseStored time.Time) bool {
-	key := blob.as(upload).Key
-	return v.ofBase[key] && !baseStored.IsZero() && v.listed[key].Modified.After(baseStored)
+// Doubts reports whether a backup that began at some Catalogue.Time must read an object that Find has given it. Only
+// the base vouches for another upload's object, and only if that is older than the base's start: a later time may be
+// that of its upload, or of a change.
+func (v *Inventory) Doubts(blob Blob, named Upload, began int64) bool {
+	key := blob.as(named).Key
+	o, listed := v.vouching(key)[key]
+	if !listed || key == blob.Key { // Find has read it, or the next backup will
+		return false
+	}
+	clockWentBack := began < v.checked
+	return !v.ofBase[key] || clockWentBack || o.Modified.UnixNano() >= v.checked
+}
+
+// vouching returns the listing that may vouch for an object. None does for an image: a backup reads its images before
+// it ends, so a damaged one would fail every backup.
+func (v *Inventory) vouching(key string) listing {
+	if path.Ext(key) == ".image" {
+		return nil
+	}
+	return v.listed
 }
 
 // FindAll is Find for a backup that reads each object, and replaces it if need be. It also returns the uploads of all

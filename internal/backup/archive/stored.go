@@ -62,4 +62,6 @@ type Group struct {
 	IDsChecksum   uint64 `json:"ids_checksum,string,omitempty"` // of its IDs of deletes, or zero if that is unknown
 	// RegistryIndex is that of the last change to its tokens, boards and trail, which may be after the snapshot.
 	RegistryIndex uint64 `json:"registry_index,string,omitempty"`
+	// Checked is a Catalogue.Time, or zero. Those of its files that were last modified before then were found sound.
+	Checked int64 `json:"checked_ns,string,omitempty"`
 }
