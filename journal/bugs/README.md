@@ -8,7 +8,6 @@ K1 to K39 number the faults that the project's own records showed in release 0.4
 | Bug | State | Also covers |
 |---|---|---|
 | [backfill_shares_too_few_syncs](backfill_shares_too_few_syncs.md): Some backfills share fewer syncs than they should | open |  |
-| [backup_misses_early_change](backup_misses_early_change.md): A backup shares a slice that was changed before its base ended, or that a failed backup left | open |  |
 | [deleted_floats_keep_their_type](deleted_floats_keep_their_type.md): A series stays a float after a ranged delete of all its shelved points | open |  |
 | [events_under_a_tag_count_twice](events_under_a_tag_count_twice.md): One device that is in two series at once counts as two | open |  |
 | [failed_erasure_drops_post](failed_erasure_drops_post.md): A delete that fails, or a refused replacement before version 6, drops a post | open |  |
@@ -64,6 +63,7 @@ K1 to K39 number the faults that the project's own records showed in release 0.4
 | [backup_fails_in_rolling_restart](backup_fails_in_rolling_restart.md): A long backup failed during a rolling restart | fixed |  |
 | [backup_fails_over_to_another_cluster](backup_fails_over_to_another_cluster.md): `backup` and `restore` could go on in another cluster | fixed |  |
 | [backup_hangs_on_stalled_disk](backup_hangs_on_stalled_disk.md): One stalled disk held up every backup and restore | fixed | restore_hangs_on_stalled_disk |
+| [backup_misses_early_change](backup_misses_early_change.md): A backup shares a slice that was changed before its base ended, or that a failed backup left | fixed |  |
 | [backup_shares_changed_slice](backup_shares_changed_slice.md): A backup shared a changed slice, and a prune by name dropped the last good backup | fixed |  |
 | [bad_points_under_ddl_vanish](bad_points_under_ddl_vanish.md): Faulty points under `# DDL` passed for statements | fixed |  |
 | [bad_sector_in_log](bad_sector_in_log.md): A bad sector in the log kept a node down | fixed |  |
