@@ -202,6 +202,34 @@ func TestARenameThatIsCutShortAtAnyStepLosesNothing(t *testing.T) {
 	s.wantStored("", stored)
 }
 
+// A late point fails the first step whenever that has over ten points, like the merges that a long step sets off.
+func TestARenameShortensAStepThatKeepsFailing(t *testing.T) {
+	t.Parallel()
+	s, stored := newSite(t, 1), plainStore{}
+	const key = "m,site=north,turbine=T1 power"
+	write := func(at int64) {
+		must(s.client.Write(t.Context(), []byte(stored.put(key, at, "7.5")), client.WriteOptions{}))
+	}
+	for i := range int64(30) {
+		write(correctedFrom + i*correctedStep)
+	}
+	late := int64(0)
+	disturb := meddler(func(r *http.Request) {
+		start, _ := time.Parse(time.RFC3339, r.URL.Query().Get("start"))
+		if end, _ := time.Parse(time.RFC3339, r.URL.Query().Get("end")); start.UnixNano() == correctedFrom && end.UnixNano() > correctedFrom+10*correctedStep {
+			late++
+			write(correctedFrom + late)
+		}
+	})
+	change := rename.Change{Selectors: []string{`{site="north"}`}, Labels: map[string]string{"site": "south"}}
+	job := rename.Job{Cluster: must(client.New(client.Config{URLs: s.URLs(), Transport: disturb}))}
+	s.check(job.Run(t.Context(), must(change.Plan(t.Context(), s.client))))
+	if stored.rename("north", "south"); late < 3 {
+		t.Errorf("only %d steps failed", late)
+	}
+	s.wantStored("", stored)
+}
+
 func TestARenameKeepsWhatIsWrittenMeanwhile(t *testing.T) {
 	t.Parallel()
 	s, erasures := newSite(t, 1), 0

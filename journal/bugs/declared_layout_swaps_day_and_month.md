@@ -10,6 +10,6 @@ State: fixed
 
 **Fix.** A file that declares the day straight after the year is refused.
 
-**Tests.** `TestADeclaredDayBeforeTheMonthIsNotSwapped`, seen to fail.
+**Tests.** One was seen to fail. `TestADeclaredLayoutIsUsed` took its place with [a wider fix](declared_layout_still_misread.md).
 
 **Cost.** None.

@@ -10,7 +10,7 @@ State: fixed
 
 **Fix.** The node must keep a short write whole. So the Go client's `BulkWriter` sends the halves of a request that gets 413, in turn, and divides later ones beforehand.
 
-One of two renames then still failed, saying that points kept coming. Its own copies most likely set off seals and merges, and its step never shrank. A step that keeps failing is now halved by its own length, and five of five runs passed. That part has no test of its own.
+One of two renames then still failed, saying that points kept coming. Its own copies most likely set off seals and merges, and its step never shrank. A step that keeps failing is now halved by its own length, and five of five runs passed. `TestARenameShortensAStepThatKeepsFailing` fails without that.
 
 **Tests.** `TestASmallNodeImportsMuchLongText`, under the mutant `bulk-halves`.
 

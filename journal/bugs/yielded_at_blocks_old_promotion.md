@@ -10,6 +10,6 @@ State: fixed
 
 **Fix.** That fix waits for version 6.
 
-**Tests.** Only the tester's script.
+**Tests.** `TestUntilTheUpgradeIsCompleteACopyYieldsWithNoNewField`, which fails under the mutant `yielded-too-early`.
 
 **Cost.** None.

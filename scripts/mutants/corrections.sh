@@ -8,3 +8,4 @@ mutant replace-moved storage/home/replace.go 'if r.state.Stats().Misroutes(heade
 mutant replace-withdrawn gateway/write/replace_steps.go ' || r.Left != nil && r.Left()' '' ./internal/sim/promises -run AReplacementWhoseSender
 mutant rename-opposite tools/rename/run.go 'j.rewrite(ctx, exactly(targets, first, last)); err != nil' 'ctx.Err(); err != nil && targets != nil' ./internal/e2e -run WhatARenameHasMovedBack
 mutant replace-once storage/state/replace.go 'e.Once && s.receipts.byID[e.ID] != nil' 'false' ./internal/e2e -run ClientRepeats
+mutant rename-shorter-step tools/rename/run.go 'step[0].Points>>(failures-1)' 'most' ./internal/e2e -run ShortensAStep

@@ -6,3 +6,4 @@ mutant no-taking-back replication/placement/replicas.go 'slices.Contains(group.R
 mutant rebuild-waits replication/placement/replicas.go 'max(limit, leastRebuilds)' 'max(limit, 0)' ./internal/replication/placement -run WhateverTheLimit
 mutant stalled-never-lost replication/control/heartbeat.go 'c.cfg.Host.DiskStuck()' 'false' ./internal/sim/promises -run StalledDiskHoldsUp
 mutant copy-awaits-dead storage/repair/move.go 'm.Layout().Node(node).State == cluster.Active && ' '' ./internal/sim/promises -run StalledDiskHoldsUp
+mutant up-quit ../cmd/shardline/signals.go 'syscall.SIGHUP, syscall.SIGQUIT' 'syscall.SIGHUP' ./internal/node/server -run WhenItsTerminalCloses

@@ -34,3 +34,4 @@ mutant proxy-refusal storage/store/answers.go ' || slices.Contains(lastingStatus
 mutant offload-side-wait storage/sides/fetch.go 'ended, farPatience)' 'ended, time.Hour)' ./internal/sim/promises -run SideFilesThatWait
 mutant offload-side-slot storage/sides/build.go 'building = s.buildingFar' '' ./internal/sim/promises -tags checked -run SideFilesThatWait
 mutant offload-purge-turn storage/upkeep/scheduler.go 'return pace.RewriteOffloaded' '' ./internal/sim/promises -run APurgeThatWaits
+mutant yielded-too-early storage/offload/owner.go 'if t.Has(cluster.Release61) {' 'if true {' ./internal/sim/promises -run YieldsWithNoNewField

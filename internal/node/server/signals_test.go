@@ -47,11 +47,13 @@ func TestANodeOutlivesAHangupAndItsLogSaysWhyItEnds(t *testing.T) {
 func TestUpStopsItsNodesWhenItsTerminalCloses(t *testing.T) {
 	t.Parallel()
 	signals.Notify(make(chan os.Signal, 1), syscall.SIGHUP) // or up would inherit a nohup
-	cmd, nodes := up(t, t.TempDir(), 1)
-	check(t, cmd.Process.Signal(syscall.SIGHUP))
-	if err := cmd.Wait(); running(nodes[0]) {
-		t.Errorf("the node outlived up, which ended with %v", err)
-		crash(t, nodes...)
+	for _, sig := range []syscall.Signal{syscall.SIGHUP, syscall.SIGQUIT} {
+		cmd, nodes := up(t, t.TempDir(), 1)
+		check(t, cmd.Process.Signal(sig))
+		if err := cmd.Wait(); running(nodes[0]) {
+			t.Errorf("after the signal %q the node outlived up, which ended with %v", sig, err)
+			crash(t, nodes...)
+		}
 	}
 }
 

@@ -1,6 +1,7 @@
 package promises
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -80,7 +81,7 @@ func (r *rig) addAside(of *sim.Machine, disk *sim.Disk, addr string, seeds ...st
 func (r *rig) runProcess(ctx context.Context, m *sim.Machine, cfg node.Config) (err error) {
 	l, p := r.launches[m.ID], m.Process
 	seeds := l.seeds // those of the launch may change while it runs
-	sockets, self := m.Listen(l.addr, l.alias), cluster.Node{Name: l.name, Addr: l.addr, Domain: l.name, Newest: cluster.NewestVersion}
+	sockets, self := m.Listen(l.addr, l.alias), cluster.Node{Name: l.name, Addr: l.addr, Domain: l.name, Newest: cmp.Or(cfg.Self.Newest, cluster.NewestVersion)}
 	l.process, err = membership.Start(membership.Config{
 		Runtime: p, Lobby: sockets, FS: m.FS, Log: m.Log, Dir: cfg.Dir, LogDir: node.LogDir, SliceDir: node.SliceDir,
 		Self: self, Name: l.name, Seeds: l.seeds, Waiting: func(reason string) { l.waiting = reason },
