@@ -7,10 +7,10 @@ mutant bars-aged storage/home/bars.go 'return stats.LastBar != 0 &&' 'return fal
 mutant bars-share-whole storage/state/bar.go ' || s.LastBar > e.Checked' '' ./internal/storage/state -run BarsOfEarlierReleases
 mutant bars-unknown storage/state/bar.go '!s.SharesBars && s.LastBar != 0' 'false' ./internal/storage/state -run BarsOfEarlierReleases
 mutant bars-forgotten storage/state/bar_record.go 'range oldest {' 'range oldest[:0] {' ./internal/storage/state -run AFullRecord
-mutant bars-latest storage/state/bar_record.go 'if o.Moment.Nanos > b.Onsets[i].Moment.Nanos {' 'if false {' ./internal/storage/state -run AFullRecord
+mutant bars-latest storage/state/bar_record.go ' && o.Moment.Nanos >= other.Moment.Nanos' '' ./internal/storage/state -run AFullRecord
 mutant bars-spans storage/state/extent.go 'if anyWithin(times, m.Spans[at].First, m.Spans[at].Last) {' 'if true {' ./internal/storage/state -run AnExtentHasJust
 mutant bars-kinds storage/state/extent.go 'key := seriesKey(name)' 'key := seriesKey(name.Numbers())' ./internal/storage/state -run AnExtentHasJust
-mutant bars-unrelated storage/home/overtaken.go 'if b.Extent.Touches(p.part) {' 'if true {' ./internal/storage/home -run LeftOutlives
+mutant bars-unrelated storage/state/bar_record.go '!b.Extent.Touches(part)' 'false' ./internal/storage/home -run LeftOutlives
 mutant refused-stored storage/home/overtaken.go 'err != nil || !result.Stale' 'err != nil' ./internal/storage/home -run StoredBeforeADelete
 mutant join-unstored gateway/write/load.go 'isUnstored(at.Err)' 'false' ./internal/storage/home -run FailsNoOtherThatWasJoined
 mutant join-still-waits gateway/write/travel.go '!shares[part].unstored ||' 'true ||' ./internal/storage/home -run FailsNoOtherThatWasJoined

@@ -3,6 +3,10 @@
 mutant param-unknown api/params.go 'case slices.Contains(tokenParams, name):' 'case true:' ./internal/api -run WithAnUnknownParameter
 mutant field-unwanted api/params.go 'r.ContentLength == 0' 'true' ./internal/api -run ThatTakesNoFields
 mutant field-of-other-action model/backups/fields.go 'if field.given &&' 'if false &&' ./internal/e2e -run ChangeIgnoresASetting
-mutant refused-replacement-bars storage/home/replace.go 'if len(deleted) > 0 &&' 'if false &&' ./internal/sim/promises -run ThatErasesNothing
-mutant replace-no-bar storage/state/replace.go 'if len(e.Barred) > 0 {' 'if false {' ./internal/sim/promises -run AnErasureKeepsOutJust
-mutant refused-delete-bars storage/home/erase.go 'full == nil ||' 'true ||' ./internal/storage/home -run ThatFindsNoMemory
+mutant refused-replacement-bars storage/home/erasing.go '(around), nil)' '(around), []state.Barred{{Extent: extent, Onsets: []state.Onset{{Moment: e.moment}}}})' ./internal/sim/promises -run 'ThatErasesNothing|KeepsNoPostOutDuring'
+mutant replace-unstated storage/state/replace.go 's.recordBar(e.Barred)' '' ./internal/sim/promises -run AnErasureKeepsOutJust
+mutant delete-reach storage/home/erase.go 'until = entry.Next' '' ./internal/storage/home -run FailsPartWay
+mutant erasing-holds storage/home/overtaken.go 'e.began >= arrived &&' 'false &&' ./internal/storage/home -run ComesDuringADelete
+mutant erasing-unsure storage/home/erasing.go 'for e.unsure {' 'for false {' ./internal/storage/home -run ComesDuringADelete
+mutant erasing-term replication/consensus/requests.go '*term != r.term' 'false' ./internal/storage/home -run OfAnEarlierTerm
+mutant erasing-keeps gateway/write/kept.go 'len(devices) == 1 &&' 'false &&' ./internal/gateway/write -run OutlastsADeleteThatFails

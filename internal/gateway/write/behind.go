@@ -13,9 +13,14 @@ func AwaitsSeal(err error) bool {
 	return cluster.Is(err, cluster.Overloaded) && strings.HasSuffix(cluster.AsError(err).Message, home.BehindOnSeals)
 }
 
-// IsOvertaken reports whether a write whose sender has left failed for good, because a later delete names one of its points.
+// IsOvertaken reports whether a write whose sender has left failed because a later delete names one of its points.
 func IsOvertaken(err error) bool {
 	return cluster.Is(err, cluster.Overloaded) && strings.HasSuffix(cluster.AsError(err).Message, home.SenderHasLeft)
+}
+
+// awaitsErasure reports whether such a write may yet be stored, as that delete has neither reached its device nor ended.
+func awaitsErasure(err error) bool {
+	return IsOvertaken(err) && strings.Contains(cluster.AsError(err).Message, home.StillErasing)
 }
 
 // isUnstored reports whether a part has failed, and surely none of it is stored.

@@ -172,6 +172,9 @@ func (l *Line) retry(p *Post, err error) {
 	if IsOvertaken(err) {
 		devices = p.Source.(Parts).byDevice()
 	}
+	if len(devices) == 1 && awaitsErasure(err) {
+		devices = nil
+	}
 	l.mu.Lock()
 	k, now := &l.keeper, l.rt.Now()
 	l.keepSweeping()

@@ -88,6 +88,25 @@ func TestADeleteKeepsOutOnlyTheDevicesThatItNames(t *testing.T) {
 	}
 }
 
+func TestAKeptWriteOutlastsADeleteThatFails(t *testing.T) {
+	var failed atomic.Bool
+	fault := func(string) error {
+		if failed.Load() {
+			return nil
+		}
+		return cluster.Errorf(cluster.Overloaded, "overtaken: %s", home.StillErasing+home.SenderHasLeft)
+	}
+	log, stored := withKeeper(t, 1<<20, fault, func(o *Line) {
+		o.Keep(Sender{}, postOf("a", "b"))
+		time.Sleep(time.Minute)
+		failed.Store(true)
+		time.Sleep(time.Minute)
+	})
+	if len(stored) != 2 || log != "" {
+		t.Errorf("it stored %q, and logged %s", stored, log)
+	}
+}
+
 func TestAStoppingNodeLogsWhatItStillKeeps(t *testing.T) {
 	log, _ := withKeeper(t, 1<<20, func(string) error { return errDown }, func(o *Line) {
 		o.Keep(Sender{}, postOf("a"))

@@ -16,6 +16,15 @@ func (h *Host) Propose(ctx context.Context, group cluster.GroupID, data []byte) 
 
 // ProposeWithin is Propose for an entry that may wait so long for others, to share their messages and syncs.
 func (h *Host) ProposeWithin(ctx context.Context, group cluster.GroupID, data []byte, wait time.Duration) (uint64, any, error) {
+	return h.propose(ctx, group, data, wait, nil)
+}
+
+// ProposeInTerm is Propose, but fails with cluster.NotLeader in any other term.
+func (h *Host) ProposeInTerm(ctx context.Context, group cluster.GroupID, term uint64, data []byte) (uint64, any, error) {
+	return h.propose(ctx, group, data, 0, &term)
+}
+
+func (h *Host) propose(ctx context.Context, group cluster.GroupID, data []byte, wait time.Duration, term *uint64) (uint64, any, error) {
 	r, err := h.replica(group)
 	var p *Proposal
 	for p == nil && err == nil {
@@ -23,7 +32,13 @@ func (h *Host) ProposeWithin(ctx context.Context, group cluster.GroupID, data []
 		if err != nil {
 			break
 		}
-		running := r.do(func() { p = r.offer(data, wait) })
+		running := r.do(func() {
+			if term != nil && *term != r.term {
+				err = r.errNotLeader(r.leader)
+			} else {
+				p = r.offer(data, wait)
+			}
+		})
 		if !running {
 			err = errNoReplica(group)
 		}

@@ -6,7 +6,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/shardline/shardline/internal/base/knownbug"
 	"github.com/shardline/shardline/internal/format/batch"
 	door "github.com/shardline/shardline/internal/gateway/write"
 	"github.com/shardline/shardline/internal/model/chart"
@@ -85,8 +84,7 @@ func TestARefusedReplacementKeepsNoPostOutDuringAnUpgrade(t *testing.T) {
 		b.AddColumn(name.Device, name.Name, []int64{secondOfHistory(5)}, []float64{7}, 0)
 		r.Must(r.on(gateway, time.Minute, func(_ context.Context, n *node.Node) error {
 			_, err := r.writeInLine(gateway, n, from, b.Split(1))
-			knownbug.Expect(t, "failed_erasure_drops_post", err, `.*a delete overtook the write on its way to group [01], .*`)
-			return nil
+			return err
 		}))
 	})
 }

@@ -38,22 +38,12 @@ func (s *Service) moment() state.Moment {
 	return state.Moment{Node: s.Net.Self(), Clock: s.processClock(), Nanos: int64(s.Runtime.Now())}
 }
 
-// beginning describes an erasure that begins now.
-func (s *Service) beginning(extent state.Extent) []state.Barred {
-	return []state.Barred{{Extent: extent, Onsets: []state.Onset{{Moment: s.moment()}}}}
-}
-
-// logBar states an erasure that begins now. around names as much or more, for leaders that read no extent.
-func (r *replica) logBar(ctx context.Context, extent state.Extent, around *leaders.DeleteRequest) error {
-	if err := r.shareBars(ctx); err != nil {
-		return err
-	}
-	var former []byte
-	if r.svc.Control.Topology().InUse() == cluster.Release6 && around.Msgsize() <= formerStatementBytes {
+// formerStatement returns what a bar tells replicas of release 0.6.0, or nil.
+func (s *Service) formerStatement(around *leaders.DeleteRequest) (former []byte) {
+	if s.Control.Topology().InUse() == cluster.Release6 && around.Msgsize() <= formerStatementBytes {
 		former, _ = around.MarshalMsg(nil) // no field can fail to encode
 	}
-	_, _, err := r.propose(ctx, &state.Bar{}, state.Statement(former, r.svc.beginning(extent)))
-	return err
+	return former
 }
 
 // inheritBars states the erasures of a group that gives devices to this one. If the round fails they do no harm.
@@ -66,9 +56,14 @@ func (r *replica) inheritBars(ctx context.Context, barred []state.Barred) (err e
 	return err
 }
 
-// shareBars puts the record into checkpoints, once all nodes can read it there.
-func (r *replica) shareBars(ctx context.Context) (err error) {
-	if stats := r.state.Stats(); !stats.SharesBars && r.svc.Control.Topology().Has(cluster.Release61) {
+// shareBars puts the record into checkpoints, once all nodes can read it there, and while nothing is being added to it.
+func (r *replica) shareBars(ctx context.Context) error {
+	stats := r.state.Stats()
+	if stats.SharesBars || !r.svc.Control.Topology().Has(cluster.Release61) {
+		return nil
+	}
+	calls, err := r.underWay()
+	if err == nil && len(calls) == 0 {
 		_, _, err = r.propose(ctx, &state.ShareBars{Checked: stats.Applied, Barred: r.state.BarredSince(0, ever)}, nil)
 	}
 	return err

@@ -6,7 +6,6 @@ import (
 	"slices"
 	"time"
 
-	"github.com/shardline/shardline/internal/base/sched"
 	"github.com/shardline/shardline/internal/model/cluster"
 	"github.com/shardline/shardline/internal/model/series"
 	"github.com/shardline/shardline/internal/storage/leaders"
@@ -24,6 +23,7 @@ const (
 type erasure struct {
 	*replica
 	req      *leaders.DeleteRequest
+	call     *erasing // nil in a dry run
 	target   *state.Target
 	done     state.Deletion
 	listed   bool
@@ -51,17 +51,17 @@ func (s *Service) serveDelete(ctx context.Context, req *leaders.DeleteRequest) (
 		return nil, err
 	}
 	if !req.DryRun && !req.Check { // that index covers the opening of every epoch that has written
-		if err := e.foreseeRefusal(ctx); err != nil {
+		if err := e.catchUp(); err != nil {
 			return nil, err
 		}
 		if err := r.closeOrphans(ctx); err != nil {
 			return nil, err
 		}
-		answerAt, err := r.bar(ctx, state.DeleteExtent(req.Selectors, req.Exact, req.First, req.Last), req)
+		e.call, err = r.beginErasing(ctx, state.DeleteExtent(req.Selectors, req.Exact, req.First, req.Last), req)
+		defer e.call.end(ctx)
 		if err != nil {
 			return nil, err
 		}
-		defer func() { _ = sched.Sleep(ctx, s.Runtime, max(0, answerAt-s.Runtime.Now())) }() // cut short only if nobody waits
 	}
 	if !req.DryRun && !req.Check && req.Began != 0 {
 		if err := r.claimBeforeForgetting(ctx); err != nil {
@@ -74,30 +74,6 @@ func (s *Service) serveDelete(ctx context.Context, req *leaders.DeleteRequest) (
 	return &leaders.DeleteReply{
 		Done: e.done, Devices: e.passed, DevicesLeft: len(e.devices), Position: r.positionSince(began), Narrowed: req.Narrowing != nil,
 	}, nil
-}
-
-// foreseeRefusal fails as the first batch would. It comes before the bar, so that a refused delete keeps no write out.
-func (e *erasure) foreseeRefusal(ctx context.Context) error {
-	if err := e.catchUp(); err != nil {
-		return err
-	}
-	full := e.checkRoom()
-	if full == nil || e.done.Done {
-		return nil
-	}
-	if err := e.svc.deleting.Acquire(ctx, e.svc.Runtime); err != nil {
-		return err
-	}
-	defer e.svc.deleting.Release()
-	devices, err := e.state.Devices(e.target, e.done.Next, ctx.Err)
-	if err != nil {
-		return err
-	}
-	_, views, err := e.state.PlanDelete(e.target, e.state.Unvisited(e.req.ID, devices), e.svc.Tuning.DeleteSeries, ctx.Err)
-	if err != nil || len(views) == 0 {
-		return err
-	}
-	return full
 }
 
 func (e *erasure) run(ctx context.Context) error {
@@ -222,10 +198,12 @@ func (e *erasure) tryBatch(ctx context.Context, known knownRanks) (err error) {
 		if e.req.Began != 0 {
 			entry.Began, entry.Keep = e.req.Began, e.deletionLimit()
 		}
-		if !entry.Done { // the next batch may be in the same files
-			e.upkeep.HoldPurges(e.svc.Runtime.Now() + deleteCallTime)
+		var until series.Device
+		if !entry.Done {
+			until = entry.Next
+			e.upkeep.HoldPurges(e.svc.Runtime.Now() + deleteCallTime) // the next batch may be in the same files
 		}
-		_, _, err = e.propose(ctx, entry, nil)
+		_, err = e.call.log(ctx, entry, &entry.Barred, until)
 		return err
 	}
 	for i := range views {

@@ -4,31 +4,88 @@ import (
 	"context"
 	"fmt"
 	"math"
+	"strings"
 	"testing"
 	"time"
 
-	"github.com/shardline/shardline/internal/base/knownbug"
+	"github.com/shardline/shardline/internal/base/sched"
+	"github.com/shardline/shardline/internal/format/batch"
 	"github.com/shardline/shardline/internal/gateway/write"
 	"github.com/shardline/shardline/internal/model/chart"
+	"github.com/shardline/shardline/internal/model/cluster"
+	"github.com/shardline/shardline/internal/model/series"
 	"github.com/shardline/shardline/internal/storage/home"
+	"github.com/shardline/shardline/internal/storage/state"
 )
 
-func TestADeleteThatFailsPartWayKeepsOutNoPostOfAnotherDevice(t *testing.T) {
+// leftSender returns the sender of a post that has just arrived, and lets a moment pass.
+func (r *rig) leftSender() write.Sender {
+	defer r.process.Sleep(10 * time.Millisecond)
+	return write.Sender{Arrived: r.process.Now(), Left: func() bool { return true }}
+}
+
+func TestADeleteThatFailsPartWayKeepsOutOnlyThePostsOfTheDevicesThatItErased(t *testing.T) {
+	const devices = 500
 	onTunedNode(t, home.Tuning{DeleteSeries: 16}, func(r *rig) {
 		for range 100 { // until the tombstones fill their memory
 			var lines []line
-			for device := range 500 {
-				lines = append(lines, line{fmt.Sprint(device), 2, r.now()})
+			for device := range devices {
+				lines = append(lines, line{fmt.Sprintf("%03d", device), 2, r.now()})
 			}
 			r.store(lines...)
-			from := write.Sender{Arrived: r.process.Now(), Left: func() bool { return true }}
-			r.process.Sleep(10 * time.Millisecond)
-			if _, err := r.Leaders.Delete(context.Background(), &chart.Deletion{Selectors: []string{"f0", "f1"}, End: math.MaxInt64}, nil); err != nil {
-				r.require(r.pointsLeft() > 0, "the delete erased all, and got %v", err)
-				knownbug.Expect(t, "failed_erasure_drops_post", r.post(from, r.partOf(1)), `.*a delete overtook the write on its way to group 0, .*`)
-				return
+			from := r.leftSender()
+			if _, err := r.Leaders.Delete(context.Background(), &chart.Deletion{Selectors: []string{"f0", "f1"}, End: math.MaxInt64}, nil); err == nil {
+				continue
 			}
+			erased := devices - int(r.pointsLeft())/2
+			r.require(0 < erased && erased < devices, "the delete erased %d devices", erased)
+			for i, l := range lines {
+				var b batch.Builder
+				b.AddColumn(series.NewDevice(map[string]string{"id": l.device}), "f0", []int64{l.t - 1}, []float64{1}, 1)
+				err := r.post(from, b.Split(1))
+				r.require(i < erased && write.IsOvertaken(err) || i >= erased && err == nil, "device %d got %v, and %d are erased", i, err, erased)
+			}
+			return
 		}
 		r.require(false, "no delete failed")
+	})
+}
+
+// The post's device has no points, so a delete that has listed its devices would pass over it.
+func TestAPostThatComesDuringADeleteDoesNotOutliveIt(t *testing.T) {
+	for _, cutShort := range []bool{false, true} {
+		onOneNode(t, func(r *rig) {
+			putOff := 0
+			for delay := time.Duration(0); delay < 30*time.Millisecond; delay += 100 * time.Microsecond {
+				from, d := r.leftSender(), chart.Deletion{ID: fmt.Sprint(delay), Selectors: []string{"f0"}, End: math.MaxInt64}
+				ctx, cancel := r.process.WithTimeout(context.Background(), time.Minute)
+				_ = sched.Each(r.process, 2, 2, func(i int) error {
+					if i == 0 {
+						_, _ = r.Leaders.Delete(ctx, &d, nil) // it is repeated
+						return nil
+					}
+					if r.process.Sleep(delay); cutShort {
+						cancel()
+					}
+					for strings.Contains(fmt.Sprint(r.post(from, r.partOf(1))), home.StillErasing) {
+						putOff++
+						r.process.Sleep(time.Millisecond)
+					}
+					return nil
+				})
+				cancel()
+				r.delete(d)
+				r.require(r.pointsLeft() == 0, "a post that came %v into the delete is stored", delay)
+			}
+			r.require(putOff > 0, "no post met the delete")
+		})
+	}
+}
+
+func TestAnEntryOfAnEarlierTermIsNotProposed(t *testing.T) {
+	onOneNode(t, func(r *rig) {
+		host := r.Home.Host
+		_, _, err := host.ProposeInTerm(context.Background(), 0, host.Status(0).Term-1, state.Encode(&state.Bar{}, nil))
+		r.require(cluster.Is(err, cluster.NotLeader), "got %v", err)
 	})
 }

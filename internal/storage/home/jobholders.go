@@ -144,17 +144,25 @@ func (r *replica) jobsOn(is func(cluster.NodeID) bool) int {
 
 // logFiles logs the entry that ends some jobs. It fails with holder.ErrNoCopyLeft if they must begin again.
 func (r *replica) logFiles(ctx context.Context, entry state.Entry) (*state.Result, error) {
+	if err := r.readyFiles(ctx, entry); err != nil {
+		return nil, err
+	}
+	_, result, err := r.propose(ctx, entry, nil)
+	return result, err
+}
+
+// readyFiles must come just before such an entry is logged.
+func (r *replica) readyFiles(ctx context.Context, entry state.Entry) error {
 	jobs, files := r.state.Brings(entry)
 	if r.holders.propose(jobs, r.svc.Runtime.Now()) >= recentCopies {
 		if err := r.secure(ctx, jobs[0], files); err != nil {
-			return nil, err
+			return err
 		}
 	}
 	for _, job := range jobs {
 		r.lacking.Built(job, r.svc.Runtime.Now())
 	}
-	_, result, err := r.propose(ctx, entry, nil)
-	return result, err
+	return nil
 }
 
 // secure returns once each file has enough copies on members that are not known to be lost. It may give a file other holders.

@@ -9,7 +9,6 @@ import (
 
 	"github.com/shardline/shardline/internal/base/locks"
 	"github.com/shardline/shardline/internal/model/cluster"
-	"github.com/shardline/shardline/internal/storage/leaders"
 	"github.com/shardline/shardline/internal/storage/state"
 )
 
@@ -17,7 +16,8 @@ import (
 // waits. If so, the write is not over and may come after the delete. Later deletes then wait for it, or it could starve.
 //
 // If the part's sender has left, it may have given up before the delete began, or may be a device that never waits. Such
-// a part is refused only if it had arrived by then, and the delete names one of its points.
+// a part is refused only if it had arrived by then, and the delete names one of its points. That is for good once the
+// delete has reached the point's device.
 
 const (
 	// reconfirmTime is how long a gateway has to answer.
@@ -29,8 +29,11 @@ const (
 	ageQuestions = 3
 )
 
-// SenderHasLeft ends the refusal of a part that a delete keeps out for good. Leaders of every release use these words.
+// SenderHasLeft ends the refusal of a part that a delete keeps out. Leaders of every release use these words.
 const SenderHasLeft = "its sender has left"
+
+// StillErasing is in such a refusal if it is not for good, as the delete may yet fail.
+const StillErasing = "that is still under way, and "
 
 // NoneStored is in the refusal of an overtaken part if no copy of it has been stored.
 const NoneStored = ", which has stored none of it"
@@ -39,11 +42,11 @@ const NoneStored = ", which has stored none of it"
 type overtaken struct {
 	mu    locks.Mutex[overtaken]
 	parts []chan struct{} // each is closed when its part ends
+	by    []*erasing
 }
 
-// bar logs the start of a delete, which must come before it looks for its series. It returns the earliest time
-// to answer. See logBar for around.
-func (r *replica) bar(ctx context.Context, extent state.Extent, around *leaders.DeleteRequest) (answerAt time.Duration, err error) {
+// awaitOvertaken comes before a bar.
+func (r *replica) awaitOvertaken(ctx context.Context) {
 	r.overtaken.mu.Lock()
 	parts := slices.Clone(r.overtaken.parts)
 	r.overtaken.mu.Unlock()
@@ -51,8 +54,6 @@ func (r *replica) bar(ctx context.Context, extent state.Extent, around *leaders.
 	for _, ended := range parts {
 		_ = r.svc.Runtime.Wait(ctx, ended, max(0, until-r.svc.Runtime.Now())) // one that takes longer is overtaken again
 	}
-	err = r.logBar(ctx, extent, around)
-	return r.svc.Runtime.Now() + shortestDelete, err
 }
 
 // passage is a part's way past the deletes that overtake it. It must end.
@@ -97,7 +98,7 @@ func (p *passage) reconfirm(ctx context.Context) (uint64, error) {
 
 // ask fails unless the part may come after the deletes that have begun.
 func (p *passage) ask(ctx context.Context) error {
-	r := p.replica
+	r, why := p.replica, ""
 	for range ageQuestions {
 		began := r.svc.Runtime.Now()
 		sender, err := AwaitedMethod.Call(ctx, r.svc.Router.AnyPath(r.group), p.header.Gateway, &p.header.ID)
@@ -108,29 +109,34 @@ func (p *passage) ask(ctx context.Context) error {
 			return nil
 		}
 		took, arrived := r.svc.Runtime.Now()-began, began-time.Duration(sender.AgeNanos)
+		calls, err := r.underWay()
+		if err != nil {
+			return err
+		}
 		later := p.erasuresSince(arrived)
 		if len(later) > 0 {
 			r.askAges(ctx, later)
 			later = p.erasuresSince(arrived)
 		}
-		if len(later) == 0 {
+		switch {
+		case len(later) > 0:
+			why = SenderHasLeft
+		case slices.ContainsFunc(calls, func(e *erasing) bool { return e.began >= arrived && e.extent.Touches(p.part) }):
+			why = StillErasing + SenderHasLeft
+		default:
 			return nil
 		}
 		if took <= promptAnswer {
 			break
 		}
 	}
-	return cmp.Or(ctx.Err(), errors.New(SenderHasLeft))
+	return cmp.Or(ctx.Err(), errors.New(why))
 }
 
-// erasuresSince returns those that name a point of the part, and may have begun at a time or later.
+// erasuresSince returns those that have erased the time of a point of the part, and may have begun at a time or later.
 func (p *passage) erasuresSince(at time.Duration) (moments []state.Moment) {
 	for _, b := range p.replica.state.BarredSince(p.awaited, at) {
-		if b.Extent.Touches(p.part) {
-			for _, o := range b.Onsets {
-				moments = append(moments, o.Moment)
-			}
-		}
+		moments = append(moments, b.Reaching(p.part)...)
 	}
 	return moments
 }

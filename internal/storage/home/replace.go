@@ -9,7 +9,6 @@ import (
 
 	"github.com/shardline/shardline/internal/base/sched"
 	"github.com/shardline/shardline/internal/format/batch"
-	"github.com/shardline/shardline/internal/model/cluster"
 	"github.com/shardline/shardline/internal/model/series"
 	"github.com/shardline/shardline/internal/storage/holder"
 	"github.com/shardline/shardline/internal/storage/leaders"
@@ -34,15 +33,11 @@ func (s *Service) serveReplace(ctx context.Context, req *ReplaceRequest) (*Repla
 	if req.Moves || req.Once != (state.WriteID{}) && r.state.HasReceipt(req.Once) {
 		deleted = nil
 	}
-	var barred []state.Barred
-	if len(deleted) > 0 && s.Control.Topology().Has(cluster.Release61) { // it names its points only if it takes effect
-		barred, deleted = s.beginning(state.ReplaceExtent(deleted)), nil
-	}
-	answerAt, err := r.bar(ctx, state.ReplaceExtent(deleted), deleteAround(deleted))
+	call, err := r.beginErasing(ctx, state.ReplaceExtent(deleted), deleteAround(deleted))
+	defer call.end(ctx)
 	if err != nil {
 		return nil, err
 	}
-	defer func() { _ = sched.Sleep(ctx, s.Runtime, max(0, answerAt-s.Runtime.Now())) }() // cut short only if nobody waits
 	unsealed := r.state.UnsealedIn(req.Spans)
 	if _, err := (&erasure{replica: r}).makeRoom(ctx, append(unsealed, View{})); err != nil { // any span may take a tombstone
 		return nil, err
@@ -56,12 +51,9 @@ func (s *Service) serveReplace(ctx context.Context, req *ReplaceRequest) (*Repla
 			}
 			defer r.sealer.turn.Release()
 		}
-		reply, err = r.logReplace(ctx, req, barred)
+		reply, err = r.logReplace(ctx, req, call)
 		return err
 	})
-	if barred != nil { // the other replicas date it by that entry
-		answerAt = s.Runtime.Now() + shortestDelete
-	}
 	if !errors.Is(err, ErrStepsLost) {
 		return reply, err
 	}
@@ -73,7 +65,7 @@ func (s *Service) serveReplace(ctx context.Context, req *ReplaceRequest) (*Repla
 	return &ReplaceReply{Position: r.positionSince(began), Lost: !done}, nil
 }
 
-func (r *replica) logReplace(ctx context.Context, req *ReplaceRequest, barred []state.Barred) (*ReplaceReply, error) {
+func (r *replica) logReplace(ctx context.Context, req *ReplaceRequest, call *erasing) (*ReplaceReply, error) {
 	way := passage{replica: r, header: &req.Header, part: partOfDevices(req.Spans), awaited: req.Header.awaited()}
 	defer way.end()
 	for {
@@ -88,11 +80,14 @@ func (r *replica) logReplace(ctx context.Context, req *ReplaceRequest, barred []
 			return nil, err
 		}
 		entry.ID, entry.Once = cmp.Or(req.Once, req.Header.ID), req.Once != state.WriteID{}
-		entry.Spans, entry.Seen, entry.Barred = req.Spans, req.Seen, barred
+		entry.Spans, entry.Seen = req.Spans, req.Seen
 		if applied, untried := r.state.Unreplaced(req.Seen); req.Repeat && untried {
 			entry.Seen = applied + 1
 		}
-		result, err := r.logFiles(ctx, entry)
+		var result *state.Result
+		if err = r.readyFiles(ctx, entry); err == nil {
+			result, err = call.log(ctx, entry, &entry.Barred, "")
+		}
 		if errors.Is(err, holder.ErrNoCopyLeft) {
 			r.staging.drop(req.Header.ID, r.svc.Runtime.Now())
 			return nil, ErrStepsLost

@@ -11,8 +11,8 @@ import (
 // A part can reach its leader long after its gateway has given up, and after the sender has deleted whatever it may have
 // stored. So a delete begins with a Bar, after which the group takes a part only on word that its gateway still waited then.
 //
-// A bar also states its erasure, for the barRecord. A group that takes devices logs one that states their giver's erasures.
-// A replacement may yet be refused, so its Bar states nothing, and its Replace acts as a second bar if it takes effect.
+// An erasure may yet fail, so its Bar states nothing for the barRecord. Each Delete or Replace that takes effect does.
+// A group that takes devices logs a Bar that states their giver's erasures.
 
 // Statement returns the rest of a Bar's entry. former, which may be nil, is an encoded formerStatement that names as much or more.
 func Statement(former []byte, barred []Barred) []byte {
@@ -24,7 +24,7 @@ func Statement(former []byte, barred []Barred) []byte {
 }
 
 func (*Bar) apply(s *State, rest []byte) *Result {
-	s.LastBar, s.PlainBar = s.Applied, 0
+	s.LastBar = s.Applied
 	s.recordBar(s.readStatement(rest))
 	return &Result{}
 }
@@ -80,7 +80,7 @@ func ReceiptSearch(id WriteID) *Write {
 	return &Write{ID: id, Checked: math.MaxUint64, By: CopyWriter(math.MaxUint64)}
 }
 
-// BarredSince returns the erasures whose bars are at an index or later, and that may have begun at a time of the Clock or later.
+// BarredSince returns the erasures that were stated at an index or later, and that may have begun at a time of the Clock or later.
 // Their ages are the most that this replica can vouch for.
 func (s *State) BarredSince(index uint64, at time.Duration) (barred []Barred) {
 	now := s.now()

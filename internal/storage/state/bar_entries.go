@@ -14,7 +14,7 @@ import (
 // Barred is the points that some erasures name, and when those began.
 type Barred struct {
 	Extent Extent
-	Onsets []Onset // the latest by each clock
+	Onsets []Onset // none stands for another: see covers
 }
 
 // Extent is the points that a delete or a replacement names.
@@ -38,8 +38,9 @@ type keyedSpan struct {
 // Onset is the start of an erasure.
 type Onset struct {
 	Moment   Moment
-	Index    uint64 // of the Bar that told this group of it
+	Index    uint64 // of the last entry that told this group of it
 	AgeNanos int64  // the log says that it is at least so old
+	Until    string // if not empty, it has reached only the devices with lesser keys
 
 	by time.Duration `msg:"-"` // it had begun by this time of the State's Clock; replicas differ in it
 }

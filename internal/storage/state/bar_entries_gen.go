@@ -151,15 +151,11 @@ func (z *Barred) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.AppendBytes(o, z.Extent.Names)
 	o = msgp.AppendArrayHeader(o, uint32(len(z.Onsets)))
 	for za0001 := range z.Onsets {
-		// array header, size 3
-		o = append(o, 0x93)
-		// array header, size 3
-		o = append(o, 0x93)
-		o = msgp.AppendUint32(o, uint32(z.Onsets[za0001].Moment.Node))
-		o = msgp.AppendUint64(o, z.Onsets[za0001].Moment.Clock)
-		o = msgp.AppendInt64(o, z.Onsets[za0001].Moment.Nanos)
-		o = msgp.AppendUint64(o, z.Onsets[za0001].Index)
-		o = msgp.AppendInt64(o, z.Onsets[za0001].AgeNanos)
+		o, err = z.Onsets[za0001].MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Onsets", za0001)
+			return
+		}
 	}
 	return
 }
@@ -227,82 +223,10 @@ func (z *Barred) UnmarshalMsg(bts []byte) (o []byte, err error) {
 			z.Onsets = make([]Onset, zb0003)
 		}
 		for za0001 := range z.Onsets {
-			var zb0004 uint32
-			zb0004, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			bts, err = z.Onsets[za0001].UnmarshalMsg(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "Onsets", za0001)
 				return
-			}
-			for zb0004 > 0 {
-				var zb0005 uint32
-				zb0005, bts, err = msgp.ReadArrayHeaderBytes(bts)
-				if err != nil {
-					err = msgp.WrapError(err, "Onsets", za0001, "Moment")
-					return
-				}
-				for zb0005 > 0 {
-					{
-						var zb0006 uint32
-						zb0006, bts, err = msgp.ReadUint32Bytes(bts)
-						if err != nil {
-							err = msgp.WrapError(err, "Onsets", za0001, "Moment", "Node")
-							return
-						}
-						z.Onsets[za0001].Moment.Node = cluster.NodeID(zb0006)
-					}
-					if zb0005--; zb0005 == 0 {
-						break
-					}
-					z.Onsets[za0001].Moment.Clock, bts, err = msgp.ReadUint64Bytes(bts)
-					if err != nil {
-						err = msgp.WrapError(err, "Onsets", za0001, "Moment", "Clock")
-						return
-					}
-					if zb0005--; zb0005 == 0 {
-						break
-					}
-					z.Onsets[za0001].Moment.Nanos, bts, err = msgp.ReadInt64Bytes(bts)
-					if err != nil {
-						err = msgp.WrapError(err, "Onsets", za0001, "Moment", "Nanos")
-						return
-					}
-					if zb0005--; zb0005 == 0 {
-						break
-					}
-					for ; zb0005 > 0; zb0005-- {
-						bts, err = msgp.Skip(bts)
-						if err != nil {
-							err = msgp.WrapError(err)
-							return
-						}
-					}
-				}
-				if zb0004--; zb0004 == 0 {
-					break
-				}
-				z.Onsets[za0001].Index, bts, err = msgp.ReadUint64Bytes(bts)
-				if err != nil {
-					err = msgp.WrapError(err, "Onsets", za0001, "Index")
-					return
-				}
-				if zb0004--; zb0004 == 0 {
-					break
-				}
-				z.Onsets[za0001].AgeNanos, bts, err = msgp.ReadInt64Bytes(bts)
-				if err != nil {
-					err = msgp.WrapError(err, "Onsets", za0001, "AgeNanos")
-					return
-				}
-				if zb0004--; zb0004 == 0 {
-					break
-				}
-				for ; zb0004 > 0; zb0004-- {
-					bts, err = msgp.Skip(bts)
-					if err != nil {
-						err = msgp.WrapError(err)
-						return
-					}
-				}
 			}
 		}
 		if zb0001--; zb0001 == 0 {
@@ -322,7 +246,10 @@ func (z *Barred) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Barred) Msgsize() (s int) {
-	s = 1 + 1 + msgp.Int64Size + msgp.Int64Size + msgp.BytesPrefixSize + len(z.Extent.Names) + msgp.ArrayHeaderSize + (len(z.Onsets) * (23 + 18 + msgp.Uint32Size + msgp.Uint64Size + msgp.Int64Size + msgp.Uint64Size + msgp.Int64Size))
+	s = 1 + 1 + msgp.Int64Size + msgp.Int64Size + msgp.BytesPrefixSize + len(z.Extent.Names) + msgp.ArrayHeaderSize
+	for za0001 := range z.Onsets {
+		s += z.Onsets[za0001].Msgsize()
+	}
 	return
 }
 
@@ -552,8 +479,8 @@ func (z Moment) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Onset) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 3
-	o = append(o, 0x93)
+	// array header, size 4
+	o = append(o, 0x94)
 	// array header, size 3
 	o = append(o, 0x93)
 	o = msgp.AppendUint32(o, uint32(z.Moment.Node))
@@ -561,6 +488,7 @@ func (z *Onset) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.AppendInt64(o, z.Moment.Nanos)
 	o = msgp.AppendUint64(o, z.Index)
 	o = msgp.AppendInt64(o, z.AgeNanos)
+	o = msgp.AppendString(o, z.Until)
 	return
 }
 
@@ -635,6 +563,14 @@ func (z *Onset) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.Until, bts, err = msgp.ReadStringBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Until")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -649,7 +585,7 @@ func (z *Onset) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Onset) Msgsize() (s int) {
-	s = 1 + 1 + msgp.Uint32Size + msgp.Uint64Size + msgp.Int64Size + msgp.Uint64Size + msgp.Int64Size
+	s = 1 + 1 + msgp.Uint32Size + msgp.Uint64Size + msgp.Int64Size + msgp.Uint64Size + msgp.Int64Size + msgp.StringPrefixSize + len(z.Until)
 	return
 }
 
@@ -1152,15 +1088,11 @@ func (z *statement) MarshalMsg(b []byte) (o []byte, err error) {
 		o = msgp.AppendBytes(o, z.Barred[za0001].Extent.Names)
 		o = msgp.AppendArrayHeader(o, uint32(len(z.Barred[za0001].Onsets)))
 		for za0002 := range z.Barred[za0001].Onsets {
-			// array header, size 3
-			o = append(o, 0x93)
-			// array header, size 3
-			o = append(o, 0x93)
-			o = msgp.AppendUint32(o, uint32(z.Barred[za0001].Onsets[za0002].Moment.Node))
-			o = msgp.AppendUint64(o, z.Barred[za0001].Onsets[za0002].Moment.Clock)
-			o = msgp.AppendInt64(o, z.Barred[za0001].Onsets[za0002].Moment.Nanos)
-			o = msgp.AppendUint64(o, z.Barred[za0001].Onsets[za0002].Index)
-			o = msgp.AppendInt64(o, z.Barred[za0001].Onsets[za0002].AgeNanos)
+			o, err = z.Barred[za0001].Onsets[za0002].MarshalMsg(o)
+			if err != nil {
+				err = msgp.WrapError(err, "Barred", za0001, "Onsets", za0002)
+				return
+			}
 		}
 	}
 	return
@@ -1248,82 +1180,10 @@ func (z *statement) UnmarshalMsg(bts []byte) (o []byte, err error) {
 					z.Barred[za0001].Onsets = make([]Onset, zb0005)
 				}
 				for za0002 := range z.Barred[za0001].Onsets {
-					var zb0006 uint32
-					zb0006, bts, err = msgp.ReadArrayHeaderBytes(bts)
+					bts, err = z.Barred[za0001].Onsets[za0002].UnmarshalMsg(bts)
 					if err != nil {
 						err = msgp.WrapError(err, "Barred", za0001, "Onsets", za0002)
 						return
-					}
-					for zb0006 > 0 {
-						var zb0007 uint32
-						zb0007, bts, err = msgp.ReadArrayHeaderBytes(bts)
-						if err != nil {
-							err = msgp.WrapError(err, "Barred", za0001, "Onsets", za0002, "Moment")
-							return
-						}
-						for zb0007 > 0 {
-							{
-								var zb0008 uint32
-								zb0008, bts, err = msgp.ReadUint32Bytes(bts)
-								if err != nil {
-									err = msgp.WrapError(err, "Barred", za0001, "Onsets", za0002, "Moment", "Node")
-									return
-								}
-								z.Barred[za0001].Onsets[za0002].Moment.Node = cluster.NodeID(zb0008)
-							}
-							if zb0007--; zb0007 == 0 {
-								break
-							}
-							z.Barred[za0001].Onsets[za0002].Moment.Clock, bts, err = msgp.ReadUint64Bytes(bts)
-							if err != nil {
-								err = msgp.WrapError(err, "Barred", za0001, "Onsets", za0002, "Moment", "Clock")
-								return
-							}
-							if zb0007--; zb0007 == 0 {
-								break
-							}
-							z.Barred[za0001].Onsets[za0002].Moment.Nanos, bts, err = msgp.ReadInt64Bytes(bts)
-							if err != nil {
-								err = msgp.WrapError(err, "Barred", za0001, "Onsets", za0002, "Moment", "Nanos")
-								return
-							}
-							if zb0007--; zb0007 == 0 {
-								break
-							}
-							for ; zb0007 > 0; zb0007-- {
-								bts, err = msgp.Skip(bts)
-								if err != nil {
-									err = msgp.WrapError(err)
-									return
-								}
-							}
-						}
-						if zb0006--; zb0006 == 0 {
-							break
-						}
-						z.Barred[za0001].Onsets[za0002].Index, bts, err = msgp.ReadUint64Bytes(bts)
-						if err != nil {
-							err = msgp.WrapError(err, "Barred", za0001, "Onsets", za0002, "Index")
-							return
-						}
-						if zb0006--; zb0006 == 0 {
-							break
-						}
-						z.Barred[za0001].Onsets[za0002].AgeNanos, bts, err = msgp.ReadInt64Bytes(bts)
-						if err != nil {
-							err = msgp.WrapError(err, "Barred", za0001, "Onsets", za0002, "AgeNanos")
-							return
-						}
-						if zb0006--; zb0006 == 0 {
-							break
-						}
-						for ; zb0006 > 0; zb0006-- {
-							bts, err = msgp.Skip(bts)
-							if err != nil {
-								err = msgp.WrapError(err)
-								return
-							}
-						}
 					}
 				}
 				if zb0003--; zb0003 == 0 {
@@ -1357,7 +1217,10 @@ func (z *statement) UnmarshalMsg(bts []byte) (o []byte, err error) {
 func (z *statement) Msgsize() (s int) {
 	s = 1 + msgp.ArrayHeaderSize
 	for za0001 := range z.Barred {
-		s += 1 + 1 + msgp.Int64Size + msgp.Int64Size + msgp.BytesPrefixSize + len(z.Barred[za0001].Extent.Names) + msgp.ArrayHeaderSize + (len(z.Barred[za0001].Onsets) * (23 + 18 + msgp.Uint32Size + msgp.Uint64Size + msgp.Int64Size + msgp.Uint64Size + msgp.Int64Size))
+		s += 1 + 1 + msgp.Int64Size + msgp.Int64Size + msgp.BytesPrefixSize + len(z.Barred[za0001].Extent.Names) + msgp.ArrayHeaderSize
+		for za0002 := range z.Barred[za0001].Onsets {
+			s += z.Barred[za0001].Onsets[za0002].Msgsize()
+		}
 	}
 	return
 }

@@ -48,8 +48,26 @@ func (r barRecord) find(extent Extent) int {
 	return slices.IndexFunc(r, func(b Barred) bool { return b.Extent.like(extent) })
 }
 
-func (b *Barred) onsetBy(clock Moment) int {
-	return slices.IndexFunc(b.Onsets, func(o Onset) bool { return o.Moment.SameClock(clock) })
+// covers reports whether an erasure keeps out all the writes that another of its extent would.
+func (o *Onset) covers(other Onset) bool {
+	return o.Moment.SameClock(other.Moment) && o.Moment.Nanos >= other.Moment.Nanos && (o.Until == "" || other.Until != "" && o.Until >= other.Until)
+}
+
+func (b *Barred) covering(o Onset) int {
+	return slices.IndexFunc(b.Onsets, func(known Onset) bool { return known.covers(o) })
+}
+
+// Reaching returns the moments of the erasures that name a point of a part, and have reached its device.
+func (b *Barred) Reaching(part []byte) (moments []Moment) {
+	if !b.Extent.Touches(part) {
+		return nil
+	}
+	for _, o := range b.Onsets {
+		if o.Until == "" || b.Extent.touchesUntil(part, o.Until) {
+			moments = append(moments, o.Moment)
+		}
+	}
+	return moments
 }
 
 func (r barRecord) has(b Barred) bool {
@@ -57,10 +75,7 @@ func (r barRecord) has(b Barred) bool {
 	if at < 0 || b.Extent.First < r[at].Extent.First || b.Extent.Last > r[at].Extent.Last {
 		return false
 	}
-	return !slices.ContainsFunc(b.Onsets, func(o Onset) bool {
-		i := r[at].onsetBy(o.Moment)
-		return i < 0 || r[at].Onsets[i].Moment.Nanos < o.Moment.Nanos
-	})
+	return !slices.ContainsFunc(b.Onsets, func(o Onset) bool { return r[at].covering(o) < 0 })
 }
 
 // add takes the erasures of an entry.
@@ -84,21 +99,27 @@ func (r *barRecord) merge(b Barred) {
 	}
 }
 
-// note keeps the later of two onsets by one clock, as that keeps out all the writes which the earlier would.
+// note keeps no onset that another covers.
 func (b *Barred) note(o Onset) {
-	i := b.onsetBy(o.Moment)
-	if i < 0 {
-		b.Onsets = append(b.Onsets, o)
+	if i := b.covering(o); i >= 0 {
+		b.Onsets[i].Index = max(b.Onsets[i].Index, o.Index)
 		return
 	}
-	index := max(o.Index, b.Onsets[i].Index)
-	if o.Moment.Nanos > b.Onsets[i].Moment.Nanos {
-		b.Onsets[i] = o
+	for _, known := range b.Onsets {
+		if o.covers(known) {
+			o.Index = max(o.Index, known.Index)
+		}
 	}
-	b.Onsets[i].Index = index
+	b.Onsets = append(slices.DeleteFunc(b.Onsets, o.covers), o)
 }
 
-func (b *Barred) bytes() int { return barredBytes + len(b.Extent.Names) + onsetBytes*len(b.Onsets) }
+func (b *Barred) bytes() int {
+	bytes := barredBytes + len(b.Extent.Names)
+	for _, o := range b.Onsets {
+		bytes += onsetBytes + len(o.Until)
+	}
+	return bytes
+}
 
 func (b *Barred) loggedAge() time.Duration {
 	age := greatestAge
@@ -137,6 +158,9 @@ func (r *barRecord) trim() {
 	*r = slices.Delete(*r, 0, n)
 	for _, b := range oldest {
 		b.Extent.Names = nil
+		for i := range b.Onsets {
+			b.Onsets[i].Until = ""
+		}
 		r.merge(b)
 	}
 }

@@ -37,7 +37,7 @@ func stating(extent Extent, moment Moment) []byte {
 }
 
 func keepsOut(s *State, part []byte, arrived time.Duration) bool {
-	return slices.ContainsFunc(s.BarredSince(1, arrived), func(b Barred) bool { return b.Extent.Touches(part) })
+	return slices.ContainsFunc(s.BarredSince(1, arrived), func(b Barred) bool { return b.Reaching(part) != nil })
 }
 
 func TestAnExtentHasJustItsSeriesKindsAndTimes(t *testing.T) {
@@ -109,22 +109,41 @@ func TestBarsOfEarlierReleasesAreInNoCheckpointUntilTheyAreShared(t *testing.T) 
 	restored.want("a bar that states nothing keeps all out", keepsOut(restored.State, numberAt("other", 50), 0))
 }
 
-func TestAReplaceBarsWritesButNoOtherThatHasBegun(t *testing.T) {
+func TestOnlyAReplaceThatTakesEffectKeepsPostsOut(t *testing.T) {
 	r, spans := replayed{New(0), t}, []Replaced{{fieldOf("v"), 0, 9}}
 	replace := func(awaited uint64) *Result {
 		return r.do(&Replace{Spans: spans, Awaited: awaited, ID: WriteID{Low: r.Applied}, Barred: []Barred{{ReplaceExtent(spans), []Onset{{}}}}}, nil)
 	}
 	r.do(&ShareBars{}, nil)
-	r.do(&Bar{}, stating(ReplaceExtent(nil), Moment{}))
+	r.do(&Bar{}, Statement(nil, nil))
 	awaited := r.Applied + 1
 	r.want("one that nobody awaits keeps nothing out", replace(awaited-1).Stale && !keepsOut(r.State, numberAt("v", 5), 0))
 	for range 2 {
 		r.want("two take effect side by side", !replace(awaited).Stale)
 	}
-	r.want("a post that has passed the first bar is judged again", r.Bars(awaited) && keepsOut(r.State, numberAt("v", 5), 0))
-	r.want("one from before the first bar stays out", replace(awaited-1).Stale)
+	r.want("a post is then kept out", keepsOut(r.State, numberAt("v", 5), 0))
+	r.want("one from before the bar stays out", replace(awaited-1).Stale)
 	r.do(&Bar{}, nil)
 	r.want("a later delete bars the rest", replace(awaited).Stale)
+}
+
+func TestALaterDeleteThatStopsSoonerStandsForNoEarlierOne(t *testing.T) {
+	r, own := replayed{New(0), t}, fieldOf("v").Device
+	reaching := func(nanos int64, until string) []Barred {
+		return []Barred{{DeleteExtent([]string{"v"}, nil, 0, 9), []Onset{{Moment: Moment{1, 1, nanos}, Until: until}}}}
+	}
+	r.do(&ShareBars{}, nil)
+	for i, c := range []struct {
+		until  string
+		out    bool
+		onsets int
+	}{{own, false, 1}, {own + "\x00", true, 1}, {own, true, 2}, {"", true, 1}, {own, true, 2}} {
+		r.want("it is news to the group", len(r.Unbarred(reaching(int64(i), c.until))) == 1)
+		r.do(&Delete{ID: WriteID{Low: uint64(i)}, Checked: r.Applied, Barred: reaching(int64(i), c.until)}, nil)
+		r.want("only a device that was reached is kept out", keepsOut(r.State, numberAt("v", 5), 0) == c.out)
+		r.want("the record has no more than it needs", len(r.bars) == 1 && len(r.bars[0].Onsets) == c.onsets)
+	}
+	r.want("its going further is news too", len(r.Unbarred(reaching(4, ""))) == 1)
 }
 
 func FuzzStatement(f *testing.F) {

@@ -43,6 +43,7 @@ func (e *Delete) apply(s *State, _ []byte) *Result {
 	if done.Done || done.Next != e.From || done.Digest != e.Digest || !e.stillHolds(s) {
 		return &Result{Stale: true}
 	}
+	s.recordBar(e.Barred)
 	var eraser *eraser
 	for i, id := range e.Series {
 		if eraser == nil {

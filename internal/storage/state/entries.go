@@ -149,6 +149,8 @@ type Delete struct {
 	Newest  uint32
 	Began   uint64 // see Deletion
 	Keep    int    // how many deletes the group then remembers the progress of; zero is 65,536
+	// Barred enters the record of bars if the entry takes effect. Releases that skip it have read the Bar's former statement.
+	Barred []Barred
 }
 
 // Bar makes the parts stale that are not known to be awaited after it. A Statement follows it.

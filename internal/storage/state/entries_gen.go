@@ -973,8 +973,8 @@ func (z *Copy) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Delete) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 13
-	o = append(o, 0x9d)
+	// array header, size 14
+	o = append(o, 0x9e)
 	// array header, size 2
 	o = append(o, 0x92)
 	o = msgp.AppendUint64(o, z.ID.High)
@@ -997,6 +997,14 @@ func (z *Delete) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.AppendUint32(o, z.Newest)
 	o = msgp.AppendUint64(o, z.Began)
 	o = msgp.AppendInt(o, z.Keep)
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Barred)))
+	for za0003 := range z.Barred {
+		o, err = z.Barred[za0003].MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Barred", za0003)
+			return
+		}
+	}
 	return
 }
 
@@ -1165,6 +1173,27 @@ func (z *Delete) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		var zb0005 uint32
+		zb0005, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Barred")
+			return
+		}
+		if cap(z.Barred) >= int(zb0005) {
+			z.Barred = (z.Barred)[:zb0005]
+		} else {
+			z.Barred = make([]Barred, zb0005)
+		}
+		for za0003 := range z.Barred {
+			bts, err = z.Barred[za0003].UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Barred", za0003)
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -1179,7 +1208,10 @@ func (z *Delete) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Delete) Msgsize() (s int) {
-	s = 1 + 1 + msgp.Uint64Size + msgp.Uint64Size + msgp.Uint64Size + msgp.StringPrefixSize + len(z.From) + msgp.StringPrefixSize + len(z.Next) + msgp.BoolSize + msgp.Int64Size + msgp.Int64Size + msgp.Uint64Size + msgp.ArrayHeaderSize + (len(z.Series) * (msgp.Uint32Size)) + msgp.ArrayHeaderSize + (len(z.Sealed) * (msgp.Int64Size)) + msgp.Uint32Size + msgp.Uint64Size + msgp.IntSize
+	s = 1 + 1 + msgp.Uint64Size + msgp.Uint64Size + msgp.Uint64Size + msgp.StringPrefixSize + len(z.From) + msgp.StringPrefixSize + len(z.Next) + msgp.BoolSize + msgp.Int64Size + msgp.Int64Size + msgp.Uint64Size + msgp.ArrayHeaderSize + (len(z.Series) * (msgp.Uint32Size)) + msgp.ArrayHeaderSize + (len(z.Sealed) * (msgp.Int64Size)) + msgp.Uint32Size + msgp.Uint64Size + msgp.IntSize + msgp.ArrayHeaderSize
+	for za0003 := range z.Barred {
+		s += z.Barred[za0003].Msgsize()
+	}
 	return
 }
 

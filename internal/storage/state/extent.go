@@ -56,12 +56,15 @@ func (e Extent) like(other Extent) bool {
 }
 
 // Touches reports whether the extent has a point of a part, as a gateway sends it.
-func (e Extent) Touches(part []byte) bool {
+func (e Extent) Touches(part []byte) bool { return e.touchesUntil(part, "") }
+
+// touchesUntil looks only at the devices before a key, unless that is empty.
+func (e Extent) touchesUntil(part []byte, until series.Device) bool {
 	var m *extentMatcher // most extents lie in the past, and need not be decoded
 	reader := batch.Scan(part)
 	defer reader.Close()
 	for reader.Next() {
-		if !anyWithin(reader.T, e.First, e.Last) {
+		if !anyWithin(reader.T, e.First, e.Last) || until != "" && string(reader.Device) >= until {
 			continue
 		}
 		if m == nil {

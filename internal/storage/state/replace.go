@@ -32,9 +32,8 @@ type Replace struct {
 	Seen uint64
 	ID   WriteID // of its receipt
 	// Once has the entry only close its jobs if the group has that receipt already. It needs cluster.Release61.
-	Once bool
-	// Barred, if any, makes the entry a bar that states it, if it takes effect. It needs cluster.Release61.
-	Barred []Barred
+	Once   bool
+	Barred []Barred // as in Delete
 }
 
 // Replaced is a span of one series.
@@ -46,9 +45,7 @@ type Replaced struct {
 func (*Replace) kind() byte { return kindReplace }
 
 func (e *Replace) apply(s *State, _ []byte) *Result {
-	// One that was awaited after another had begun may follow it, so replacements side by side need no second tries.
-	begun := Counters{LastBar: cmp.Or(s.PlainBar, s.LastBar)}
-	if !s.keepsStaged(e) || s.regroupedSince(e.Checked) || begun.Bars(e.Awaited) {
+	if !s.keepsStaged(e) || s.regroupedSince(e.Checked) || s.Bars(e.Awaited) {
 		return &Result{Stale: true}
 	}
 	s.closeJobs(func(job uint64) bool { return slices.Contains(e.Jobs, job) })
@@ -61,10 +58,7 @@ func (e *Replace) apply(s *State, _ []byte) *Result {
 		return &Result{Clash: true}
 	}
 	s.lastReplace = s.Applied
-	if len(e.Barred) > 0 {
-		s.LastBar, s.PlainBar = s.Applied, begun.LastBar
-		s.recordBar(e.Barred)
-	}
+	s.recordBar(e.Barred)
 	s.eraseSpans(e.Spans)
 	s.receipts.add(&Receipt{ID: e.ID, Index: s.Applied})
 	s.typeFiles(e.Files, e.Integers, false)

@@ -182,7 +182,7 @@ func (s *State) decodeAndPrepare(index, term uint64, data []byte) (Entry, []byte
 		e.prepare(s, index)
 	case *Split:
 		e.prepare(s, index, term)
-	case *Bar, *Replace, *ShareBars, *AgeBars:
+	case *Bar, *Delete, *Replace, *ShareBars, *AgeBars:
 		s.reachedAt = s.now()
 	}
 	return entry, rest

@@ -44,8 +44,7 @@ type Counters struct {
 	GaveIn       uint64 `msg:",omitempty"` // the last generation that took devices from the group
 	LastTransfer uint64 `msg:",omitempty"` // the last entry that halted devices, or settled their transfer
 
-	LastBar    uint64 `msg:",omitempty"` // the last Bar, or Replace that acts as one; a state without one has the hash that earlier releases give it
-	PlainBar   uint64 `msg:",omitempty"` // the last Bar, if LastBar is a Replace
+	LastBar    uint64 `msg:",omitempty"` // the last Bar; a state without one has the hash that earlier releases give it
 	SharesBars bool   `msg:",omitempty"` // there has been a ShareBars
 
 	NestedTables bool `msg:",omitempty"` // a Begin has allowed them
