@@ -129,7 +129,7 @@ func (s *Service) lookUp(d *delivery) bool {
 	d.replica, d.proposal = r, nil
 	d.lookups, err = r.lookups(d.Part)
 	stats := r.state.Stats()
-	return err == nil && r.headHasRoom(stats.HeadBytes) && !stats.Bars(d.Header.awaited()) &&
+	return err == nil && len(d.lookups.MayBeEmptied) == 0 && r.headHasRoom(stats.HeadBytes) && !stats.Bars(d.Header.awaited()) &&
 		!r.detains(&d.Header, d.Part) && !r.state.Stats().Misroutes(d.Header.Modulus, d.Header.Generation)
 }
 

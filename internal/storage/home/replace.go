@@ -44,14 +44,22 @@ func (s *Service) serveReplace(ctx context.Context, req *ReplaceRequest) (*Repla
 	}
 	began := r.state.Stats().Applied
 	var reply *ReplaceReply
-	err = r.betweenRounds(ctx, header, func() (err error) {
+	err = r.betweenRounds(ctx, header, func() error {
+		staged, err := r.stagedEntry(ctx, header, req.Steps)
+		if err != nil {
+			return err
+		}
+		emptied, err := r.findEmptied(ctx, staged.Integers, req.Spans) // which may read a store, and so holds no turn
+		if err != nil {
+			return err
+		}
 		if len(unsealed) > 0 { // it would make a seal stale
 			if err := r.sealer.turn.Acquire(ctx, s.Runtime); err != nil {
 				return err
 			}
 			defer r.sealer.turn.Release()
 		}
-		reply, err = r.logReplace(ctx, req, call)
+		reply, err = r.logReplace(ctx, req, call, emptied)
 		return err
 	})
 	if !errors.Is(err, ErrStepsLost) {
@@ -65,7 +73,7 @@ func (s *Service) serveReplace(ctx context.Context, req *ReplaceRequest) (*Repla
 	return &ReplaceReply{Position: r.positionSince(began), Lost: !done}, nil
 }
 
-func (r *replica) logReplace(ctx context.Context, req *ReplaceRequest, call *erasing) (*ReplaceReply, error) {
+func (r *replica) logReplace(ctx context.Context, req *ReplaceRequest, call *erasing, emptied *state.Emptied) (*ReplaceReply, error) {
 	way := passage{replica: r, header: &req.Header, part: partOfDevices(req.Spans), awaited: req.Header.awaited()}
 	defer way.end()
 	for {
@@ -80,7 +88,7 @@ func (r *replica) logReplace(ctx context.Context, req *ReplaceRequest, call *era
 			return nil, err
 		}
 		entry.ID, entry.Once = cmp.Or(req.Once, req.Header.ID), req.Once != state.WriteID{}
-		entry.Spans, entry.Seen = req.Spans, req.Seen
+		entry.Spans, entry.Seen, entry.Emptied = req.Spans, req.Seen, emptied
 		if applied, untried := r.state.Unreplaced(req.Seen); req.Repeat && untried {
 			entry.Seen = applied + 1
 		}

@@ -116,6 +116,9 @@ func (r *replica) write(ctx context.Context, way *passage, part []byte, mayBulk 
 	if r.state.Stats().Misroutes(header.Modulus, header.Generation) {
 		return r.state.Misrouted(header.ID), nil
 	}
+	if err := r.retypeEmptied(ctx, lookups.MayBeEmptied); err != nil {
+		return nil, err
+	}
 	hits, err := r.svc.find(ctx, lookups)
 	if err != nil {
 		return nil, err
@@ -152,6 +155,9 @@ func (r *replica) write(ctx context.Context, way *passage, part []byte, mayBulk 
 func (r *replica) lookups(part []byte) (*state.Lookups, error) {
 	if !r.state.LogsRows.Load() && r.svc.Control.Topology().Has(cluster.Release6) {
 		r.state.LogsRows.Store(true)
+	}
+	if !r.state.LogsEmptied.Load() && r.svc.Control.Topology().Has(cluster.Release61) {
+		r.state.LogsEmptied.Store(true)
 	}
 	return r.state.Lookups(part, r.svc.times.files)
 }

@@ -41,7 +41,7 @@ type Column struct {
 // stores nothing. ids are the series of the part's columns. The result is nil if w's check is stale.
 func (s *State) Sift(w *Write, part []byte, ids []uint32) ([]Column, *Bulk) {
 	columns := make([]Column, 0, len(ids))
-	commit := &Bulk{Checked: w.Checked, Sent: w.Sent, By: w.By, Receipt: Receipt{ID: w.ID}}
+	commit := &Bulk{Checked: w.Checked, Sent: w.Sent, By: w.By, Typed: w.Typed, Receipt: Receipt{ID: w.ID}}
 	sv := w.sieve(&commit.Receipt)
 	var (
 		reader batch.Reader
@@ -90,6 +90,9 @@ func (b *Bulk) apply(s *State, _ []byte) *Result {
 	}
 	if !open || s.regroupedSince(b.Checked) || s.fencedOff(b.By) || s.Bars(b.Awaited) ||
 		s.MayUndoErasure(b.Sent) || s.LastErasure > b.Checked && b.Receipt.Replays+len(b.Receipt.Conflicts) > 0 {
+		return &Result{Stale: true}
+	}
+	if b.Typed && slices.ContainsFunc(b.Integers, func(id uint32) bool { return s.mayBeEmptiedSince(s.index.byID(id), b.Checked) }) {
 		return &Result{Stale: true}
 	}
 	var points int64

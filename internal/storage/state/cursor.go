@@ -4,6 +4,7 @@ import (
 	"unsafe"
 
 	"github.com/shardline/shardline/internal/format/batch"
+	"github.com/shardline/shardline/internal/model/series"
 )
 
 // cursor finds the series of a part's columns, in turn. On a device with a roster it reads only one of their records.
@@ -83,6 +84,14 @@ func (c *cursor) id(r *record) uint32 {
 		return c.roster.ids[c.place]
 	}
 	return r.id
+}
+
+// kind returns the type of the series at hand.
+func (c *cursor) kind(r *record) series.Type {
+	if c.roster != nil {
+		return c.roster.kinds.at(c.place)
+	}
+	return r.kind
 }
 
 func (c *cursor) move(x *index, key []byte) {

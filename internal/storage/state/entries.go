@@ -68,6 +68,9 @@ type Write struct {
 	Rows bool
 	// Strings are the long ones of a part that has been shortened.
 	Strings []string
+	// Typed says that the leader has logged any Emptied that was due at Checked. The entry is then stale if another may
+	// have become due. It needs cluster.Release61.
+	Typed bool
 }
 
 // Writer is the run of a restore that an entry's points come from. It is zero for a client's.
@@ -105,6 +108,7 @@ type Bulk struct {
 	Awaited uint64 // as in Write
 	// Integers are the series whose points in Files were written as such, ascending. It needs cluster.Release6.
 	Integers []uint32
+	Typed    bool // as in Write
 }
 
 // Compact replaces files with others that hold the same unexpired points.
@@ -343,6 +347,8 @@ func decodeEntry(data []byte) (e Entry, rest []byte, err error) {
 		e = new(Claim)
 	case kindRetract:
 		e = new(Retract)
+	case kindEmptied:
+		e = new(Emptied)
 	case kindMirrorIDs:
 		e = new(MirrorIDs)
 	case kindFence:

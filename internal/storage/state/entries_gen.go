@@ -419,8 +419,8 @@ func (z *Begin) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Bulk) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 8
-	o = append(o, 0x98)
+	// array header, size 9
+	o = append(o, 0x99)
 	o = msgp.AppendUint64(o, z.Job)
 	o = msgp.AppendUint64(o, z.Checked)
 	o = msgp.AppendArrayHeader(o, uint32(len(z.Files)))
@@ -446,6 +446,7 @@ func (z *Bulk) MarshalMsg(b []byte) (o []byte, err error) {
 	for za0002 := range z.Integers {
 		o = msgp.AppendUint32(o, z.Integers[za0002])
 	}
+	o = msgp.AppendBool(o, z.Typed)
 	return
 }
 
@@ -574,6 +575,14 @@ func (z *Bulk) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.Typed, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Typed")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -592,7 +601,7 @@ func (z *Bulk) Msgsize() (s int) {
 	for za0001 := range z.Files {
 		s += z.Files[za0001].Msgsize()
 	}
-	s += z.Receipt.Msgsize() + msgp.Uint64Size + 1 + msgp.Uint64Size + msgp.Uint64Size + msgp.Uint64Size + msgp.ArrayHeaderSize + (len(z.Integers) * (msgp.Uint32Size))
+	s += z.Receipt.Msgsize() + msgp.Uint64Size + 1 + msgp.Uint64Size + msgp.Uint64Size + msgp.Uint64Size + msgp.ArrayHeaderSize + (len(z.Integers) * (msgp.Uint32Size)) + msgp.BoolSize
 	return
 }
 
@@ -2457,8 +2466,8 @@ func (z Wean) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Write) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 12
-	o = append(o, 0x9c)
+	// array header, size 13
+	o = append(o, 0x9d)
 	// array header, size 2
 	o = append(o, 0x92)
 	o = msgp.AppendUint64(o, z.ID.High)
@@ -2489,6 +2498,7 @@ func (z *Write) MarshalMsg(b []byte) (o []byte, err error) {
 	for za0004 := range z.Strings {
 		o = msgp.AppendString(o, z.Strings[za0004])
 	}
+	o = msgp.AppendBool(o, z.Typed)
 	return
 }
 
@@ -2701,6 +2711,14 @@ func (z *Write) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.Typed, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Typed")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -2719,6 +2737,7 @@ func (z *Write) Msgsize() (s int) {
 	for za0004 := range z.Strings {
 		s += msgp.StringPrefixSize + len(z.Strings[za0004])
 	}
+	s += msgp.BoolSize
 	return
 }
 

@@ -16,10 +16,13 @@ func (r *record) vacant() bool {
 }
 
 // leaving reports whether the series will be vacant once its expired and erased points and replaced files have gone.
-func (r *record) leaving() bool {
-	return !r.head.HasFrom(r.keepFrom) &&
-		!r.hasRun(r.keepFrom, math.MaxInt64, func(run run) bool {
-			return run.file.live() && r.shows(run, r.keepFrom, math.MaxInt64, math.MaxUint64)
+func (r *record) leaving() bool { return !r.mayShow(everyFile) }
+
+// mayShow reports whether the head, or one of some live slices that is not shelved, may have a point of the series.
+func (r *record) mayShow(among func(*file) bool) bool {
+	return r.head.HasFrom(r.keepFrom) ||
+		r.hasRun(r.keepFrom, math.MaxInt64, func(run run) bool {
+			return run.file.live() && among(run.file) && r.shows(run, r.keepFrom, math.MaxInt64, math.MaxUint64)
 		})
 }
 

@@ -22,6 +22,10 @@ type Lookups struct {
 	Probes []manifest.Probe
 	Costs  []FileCost // for each of Files
 
+	// MayBeEmptied are the series that may need an Emptied before the part.
+	MayBeEmptied []uint32
+	typed        bool // the part has integers for a float series
+
 	// These describe the whole part.
 	Columns       int
 	First, Last   int64
@@ -99,6 +103,7 @@ func (s *State) lateLookups(part []byte, since uint64, known *ProbedFiles, short
 	reader, at := batch.Scan(part), cursor{}
 	defer reader.Close()
 	dearestDevice, leading := int64(0), short != nil
+	typing := leading && s.LogsEmptied.Load()
 	for ; reader.Next(); l.Columns++ {
 		col := &reader.Column
 		if col.NewTimes {
@@ -109,11 +114,19 @@ func (s *State) lateLookups(part []byte, since uint64, known *ProbedFiles, short
 			dearestDevice = max(dearestDevice, deviceCost(len(col.Device), bytes.Count(col.Device, []byte{0xff})/2))
 		}
 		shortening, late := leading && !short.failed, col.T[0] <= s.SealedLast
-		if !shortening && !late {
-			l.Columns += reader.SkipFields()
+		integers := typing && col.Type == series.Integer
+		if !shortening && !late && !integers {
+			if !typing {
+				l.Columns += reader.SkipFields()
+			}
 			continue
 		}
 		r := at.find(&s.index, col)
+		if integers && r != nil && at.kind(r) == series.Float {
+			if l.typed = true; s.mayBeEmptied(r) {
+				l.MayBeEmptied = append(l.MayBeEmptied, r.id)
+			}
+		}
 		if shortening {
 			short.add(reader, &at, r)
 		}
@@ -310,7 +323,7 @@ func (l *Lookups) place(t table) int {
 
 // Write returns the entry for the part, given what the files held.
 func (l *Lookups) Write(id WriteID, hits []manifest.Hit) *Write {
-	w := &Write{ID: id, Checked: l.index}
+	w := &Write{ID: id, Checked: l.index, Typed: l.typed}
 	for _, hit := range hits {
 		p := l.points[hit.Probe]
 		if ordinal := p.ordinal + uint32(hit.Time); sameBits(p.values[hit.Time], hit.Value) {

@@ -34,6 +34,8 @@ type Replace struct {
 	// Once has the entry only close its jobs if the group has that receipt already. It needs cluster.Release61.
 	Once   bool
 	Barred []Barred // as in Delete
+	// Emptied, if not nil, is applied once the spans are erased.
+	Emptied *Emptied
 }
 
 // Replaced is a span of one series.
@@ -60,6 +62,9 @@ func (e *Replace) apply(s *State, _ []byte) *Result {
 	s.lastReplace = s.Applied
 	s.recordBar(e.Barred)
 	s.eraseSpans(e.Spans)
+	if e.Emptied != nil {
+		e.Emptied.apply(s, nil)
+	}
 	s.receipts.add(&Receipt{ID: e.ID, Index: s.Applied})
 	s.typeFiles(e.Files, e.Integers, false)
 	s.addFiles(e.Files, Lifetime{From: s.Applied, Added: s.Applied}) // which the tombstones of this index do not hide

@@ -10,8 +10,8 @@ import (
 // MarshalMsg implements msgp.Marshaler
 func (z *Replace) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 10
-	o = append(o, 0x9a)
+	// array header, size 11
+	o = append(o, 0x9b)
 	o = msgp.AppendArrayHeader(o, uint32(len(z.Spans)))
 	for za0001 := range z.Spans {
 		// array header, size 3
@@ -54,6 +54,15 @@ func (z *Replace) MarshalMsg(b []byte) (o []byte, err error) {
 		o, err = z.Barred[za0005].MarshalMsg(o)
 		if err != nil {
 			err = msgp.WrapError(err, "Barred", za0005)
+			return
+		}
+	}
+	if z.Emptied == nil {
+		o = msgp.AppendNil(o)
+	} else {
+		o, err = z.Emptied.MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Emptied")
 			return
 		}
 	}
@@ -248,6 +257,25 @@ func (z *Replace) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		if msgp.IsNil(bts) {
+			bts, err = msgp.ReadNilBytes(bts)
+			if err != nil {
+				return
+			}
+			z.Emptied = nil
+		} else {
+			if z.Emptied == nil {
+				z.Emptied = new(Emptied)
+			}
+			bts, err = z.Emptied.UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Emptied")
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -273,6 +301,11 @@ func (z *Replace) Msgsize() (s int) {
 	s += msgp.ArrayHeaderSize + (len(z.Integers) * (msgp.Uint32Size)) + msgp.Uint64Size + msgp.Uint64Size + msgp.Uint64Size + z.ID.Msgsize() + msgp.BoolSize + msgp.ArrayHeaderSize
 	for za0005 := range z.Barred {
 		s += z.Barred[za0005].Msgsize()
+	}
+	if z.Emptied == nil {
+		s += msgp.NilSize
+	} else {
+		s += z.Emptied.Msgsize()
 	}
 	return
 }

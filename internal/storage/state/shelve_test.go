@@ -7,7 +7,6 @@ import (
 	"os"
 	"testing"
 
-	"github.com/shardline/shardline/internal/base/knownbug"
 	"github.com/shardline/shardline/internal/format/batch"
 	"github.com/shardline/shardline/internal/format/manifest"
 	"github.com/shardline/shardline/internal/model/cluster"
@@ -93,13 +92,38 @@ func TestARangeWithAllShelvedFloatsTakesTheirType(t *testing.T) {
 	file := manifest.Built{Ref: cluster.FileRef{ID: cluster.FileID{Job: r.Applied}}, Runs: runs}
 	r.do(&Bulk{Job: r.Applied, Checked: r.Applied, Files: []manifest.Built{file}}, nil)
 	r.shelveAll()
+	var b batch.Builder
+	b.AddTyped(testSeries[0], series.Integer, []int64{20}, []float64{9}, 1)
+	part := b.Split(1)[0].Data
+	lookUp := func() *Lookups {
+		r.LogsEmptied.Store(true)
+		l, err := r.Lookups(part, nil)
+		r.want("the series is in doubt", err == nil && len(l.MayBeEmptied) == 1)
+		return l
+	}
+	census := func() *Emptied {
+		c, err := r.TakeCensus(lookUp().MayBeEmptied, nil)
+		r.want("the manifest is read", err == nil)
+		return c.Finish(NewTally(c.Hollow, math.MaxInt64).Finish(nil))
+	}
+	early := lookUp().Write(WriteID{Low: 1}, nil)
+	r.want("a shelved point counts", len(census().Series) == 0)
 	deleted := r.do(&Delete{Series: []uint32{0}, Sealed: []int64{1}, Checked: r.Applied, Newest: 1, First: 4, Last: 6}, nil)
 	r.want("the delete applies", !deleted.Stale)
-	var broken error
-	if !r.changesType(r.index.byID(0), series.Integer, false) {
-		broken = errors.New("integers would join a series that has no points as floats")
+	r.want("a write that was checked before it is stale", r.do(early, part).Stale)
+	emptied := census()
+	r.do(emptied, nil)
+	r.want("a later one is not", !r.do(&Write{ID: WriteID{Low: 1}, Checked: emptied.Checked, Typed: true}, part).Stale)
+	r.want("the series is an integer", r.index.byID(0).kind == series.Integer)
+
+	b.Reset()
+	b.AddTyped(testSeries[0], series.Float, []int64{30}, []float64{1.5}, 1)
+	r.do(&Write{ID: WriteID{Low: 2}, Checked: r.Applied}, b.Split(1)[0].Data)
+	for _, step := range []func(){func() {}, func() { r.sealAs(manifest.RunInfo{Count: 2, First: 20, Last: 30}) }, r.shelveAll} {
+		step()
+		r.do(emptied, nil)
+		r.want("a later float counts wherever it lies", r.index.byID(0).kind == series.Float)
 	}
-	knownbug.Expect(t, "deleted_floats_keep_their_type", broken, "integers would join .*")
 }
 
 func TestBothHalvesOfASplitReadAndRewriteShelvedSlices(t *testing.T) {

@@ -68,6 +68,8 @@ type State struct {
 
 	// LogsRows lets Lookups make rows, which need cluster.Release6.
 	LogsRows atomic.Bool
+	// LogsEmptied has Lookups name the series that may need an Emptied.
+	LogsEmptied atomic.Bool
 
 	// SealBegun, if set before the first entry, is notified when PlanSeal has work.
 	SealBegun sched.Signal

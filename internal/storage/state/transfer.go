@@ -204,9 +204,7 @@ func (s *State) eraseStrangers(homes cluster.Homes) bool {
 		if r.device != last {
 			last, stranger = r.device, homes.Of(r.device.key) != s.group
 		}
-		if !stranger || r.leaving() && s.suspect(r, r.keepFrom, math.MaxInt64, func(f *file) bool {
-			return f.live() && r.shows(run{First: f.first, Last: f.last, file: f}, r.keepFrom, math.MaxInt64, math.MaxUint64)
-		}) == nil {
+		if !stranger || r.leaving() && !s.mayShowShelved(r, everyFile) {
 			continue
 		}
 		if eraser == nil {

@@ -16,11 +16,16 @@ import (
 type retypings map[uint32][]Retyping
 
 // changesType reports whether the series would take the type of new points, if they were stored now. It stays a float
-// while a shelved slice may show a point of it. The slices of a backup do not count against others that are adopted.
+// while a slice may show a point of it: see Emptied. The slices of a backup do not count against others that are adopted.
 func (s *State) changesType(r *record, to series.Type, adopting bool) bool {
-	return r.kind != to && (to == series.Float || r.leaving() && s.suspect(r, r.keepFrom, math.MaxInt64, func(f *file) bool {
-		return f.live() && (!adopting || !f.Adopted) && r.shows(run{First: f.first, Last: f.last, file: f}, r.keepFrom, math.MaxInt64, math.MaxUint64)
-	}) == nil)
+	return r.kind != to && (to == series.Float || r.leaving() && !s.mayShowShelved(r, func(f *file) bool { return !adopting || !f.Adopted }))
+}
+
+// mayShowShelved reports whether one of some live slices that is shelved may have a point of the series.
+func (s *State) mayShowShelved(r *record, among func(*file) bool) bool {
+	return s.suspect(r, r.keepFrom, math.MaxInt64, func(f *file) bool {
+		return f.live() && among(f) && r.shows(run{First: f.first, Last: f.last, file: f}, r.keepFrom, math.MaxInt64, math.MaxUint64)
+	}) != nil
 }
 
 func (s *State) surelyVacant(r *record) bool {

@@ -98,6 +98,9 @@ func (w *Write) apply(s *State, part []byte) *Result {
 	if s.Bars(w.Awaited) || s.regroupedSince(w.Checked) || s.fencedOff(w.By) || s.MayUndoErasure(w.Sent) {
 		return &Result{Stale: true}
 	}
+	if s.meetsEmptied(w, part) {
+		return &Result{Stale: true}
+	}
 	warmPart(part)
 	s.warmRows(w, part)
 	brought := s.stringsOf(w, part)
