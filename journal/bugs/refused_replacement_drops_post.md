@@ -14,7 +14,6 @@ A delete must state its extent before it lists its devices, so its leader checks
 
 An entry that takes a bar back lost: a post may be dropped before that comes, a leader may fail in between, and the record keeps two erasures of one extent as one.
 
-**Tests.** `TestAReplacementThatErasesNothingKeepsNoPostOut`, `TestADeleteThatFindsNoMemoryKeepsNoPostOut` and `TestAReplaceBarsWritesButNoOtherThatHasBegun`.
+**Tests.** `TestAReplacementThatErasesNothingKeepsNoPostOut`, `TestADeleteThatFindsNoMemoryKeepsNoPostOut` and `TestOnlyAReplaceThatTakesEffectKeepsPostsOut`.
 
-**Cost.** A write that is under way beside a replacement may have its gateway asked once more. The fix for replacements waits for cluster version 6.
-A delete that fails later, with 503, may have erased some of its points, and still keeps out the posts of all that it names.
+**What went wrong.** That fix waited for cluster version 6, and left out a delete that fails later. The fix of [failed_erasure_drops_post](failed_erasure_drops_post.md) has replaced it.

@@ -1,7 +1,7 @@
 # shellcheck shell=bash
 # The record of bars, and what else goes with a device.
 mutant bars-inherited storage/home/bars.go 'len(barred) > 0 {' 'false {' ./internal/sim/promises -run AnErasureKeepsOutJust
-mutant bars-shared storage/home/bars.go '!stats.SharesBars && r.svc' 'false && r.svc' ./internal/sim/promises -run AnErasureKeepsOutJust
+mutant bars-shared storage/home/bars.go 'stats.SharesBars || !r.svc' 'true || !r.svc' ./internal/sim/promises -run AnErasureKeepsOutJust
 mutant bars-own-clock storage/home/bars.go 'if moment.SameClock(now) {' 'if false {' ./internal/sim/promises -run WhileAClusterComesBack
 mutant bars-aged storage/home/bars.go 'return stats.LastBar != 0 &&' 'return false &&' ./internal/sim/promises -run WhileAClusterComesBack
 mutant bars-share-whole storage/state/bar.go ' || s.LastBar > e.Checked' '' ./internal/storage/state -run BarsOfEarlierReleases
