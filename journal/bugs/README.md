@@ -8,9 +8,7 @@ K1 to K39 number the faults that the project's own records showed in release 0.4
 | Bug | State | Also covers |
 |---|---|---|
 | [backfill_shares_too_few_syncs](backfill_shares_too_few_syncs.md): Some backfills share fewer syncs than they should | open |  |
-| [deleted_floats_keep_their_type](deleted_floats_keep_their_type.md): A series stays a float after a ranged delete of all its shelved points | open |  |
 | [events_under_a_tag_count_twice](events_under_a_tag_count_twice.md): One device that is in two series at once counts as two | open |  |
-| [failed_erasure_drops_post](failed_erasure_drops_post.md): A delete that fails, or a refused replacement before version 6, drops a post | open |  |
 | [follow_lockout_outlasts_upgraded_nodes](follow_lockout_outlasts_upgraded_nodes.md): At cluster version 5, the lockout of an order to follow outlasts the upgraded nodes | open |  |
 | [formula_copies_pass_budget](formula_copies_pass_budget.md): A formula can move more than its budget between nodes | open |  |
 | [integral_rounds_at_window_edges](integral_rounds_at_window_edges.md): A line's value at a window's edge is rounded | open |  |
@@ -119,6 +117,7 @@ K1 to K39 number the faults that the project's own records showed in release 0.4
 | [default_comment_invents_points](default_comment_invents_points.md): A comment filled a table's empty cells | fixed |  |
 | [delete_ignores_query_string](delete_ignores_query_string.md): A delete ignored `dry_run` in its URL, and deleted | fixed |  |
 | [delete_on_hung_store_stops_seals](delete_on_hung_store_stops_seals.md): A delete on a hung store stopped seals | fixed |  |
+| [deleted_floats_keep_their_type](deleted_floats_keep_their_type.md): A series stays a float after a ranged delete of all its shelved points | fixed |  |
 | [deleted_numbers_hide_text](deleted_numbers_hide_text.md): A field's deleted numbers hid its text | fixed |  |
 | [device_named_na_merged](device_named_na_merged.md): `import` merged two devices if one was named `NA` or `-` | fixed |  |
 | [distinct_strings_pass_memory](distinct_strings_pass_memory.md): Strings were fetched before memory was reserved for them | fixed |  |
@@ -134,6 +133,7 @@ K1 to K39 number the faults that the project's own records showed in release 0.4
 | [export_loses_integers](export_loses_integers.md): Moving points by an export changed what `/` selects | fixed |  |
 | [export_restarts_from_zero](export_restarts_from_zero.md): The Go client could not always resume an export | fixed | export_slow_consumer |
 | [failed_copy_read_leaves_node_ready](failed_copy_read_leaves_node_ready.md): Damage that a repair met was not reported | fixed |  |
+| [failed_erasure_drops_post](failed_erasure_drops_post.md): A delete that fails, or a refused replacement before version 6, drops a post | fixed |  |
 | [fallback_keeps_later_delete_ids](fallback_keeps_later_delete_ids.md): A delete erased nothing after a standby had fallen back | fixed |  |
 | [false_deadlock](false_deadlock.md): A node that made progress exited as deadlocked | fixed |  |
 | [far_times_fail_joined_writes](far_times_fail_joined_writes.md): Senders with wild clocks delay and fail the writes that are joined with theirs | fixed | new |
