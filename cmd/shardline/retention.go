@@ -109,7 +109,9 @@ func (c *retentionCommand) apply(ctx context.Context, node *admin.Client, change
 
 // noteUnconfirmed says if the rules keep more than they list.
 func noteUnconfirmed(w io.Writer, rules []admin.RetentionRule) {
-	if slices.ContainsFunc(rules, func(r admin.RetentionRule) bool { return r.Unconfirmed }) {
+	if slices.ContainsFunc(rules, func(r admin.RetentionRule) bool { return r.Suspended }) {
+		fmt.Fprintln(w, "Retention is suspended. `shardline admin retention` shows the rules, and --resume applies them.")
+	} else if slices.ContainsFunc(rules, func(r admin.RetentionRule) bool { return r.Unconfirmed }) {
 		fmt.Fprintln(w, "Retention still keeps all that it kept before the upgrade, which may be more than its rules say. "+
 			"`shardline admin retention --resume` counts the difference, and applies them.")
 	}

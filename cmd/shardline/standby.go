@@ -137,7 +137,12 @@ func (c *standbyPromoteCommand) Run(ctx context.Context, parent *standbyCommand)
 	if err != nil {
 		return err
 	}
-	if describeStandby(os.Stdout, s); !c.AsIs && s.LeftBehind != "" {
+	describeStandby(os.Stdout, s)
+	if node, err := parent.connect(ctx); err == nil {
+		rules, _ := node.Retention(ctx, nil) // the promotion stands without this note
+		noteUnconfirmed(os.Stdout, rules)
+	}
+	if !c.AsIs && s.LeftBehind != "" {
 		return fmt.Errorf("the cluster is promoted, but has left behind %s", s.LeftBehind)
 	}
 	return nil

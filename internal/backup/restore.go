@@ -211,7 +211,8 @@ func (a *action) claimCluster(ctx context.Context, c *archive.Backup, puts []*re
 		}
 		if t.Restore == before {
 			t.Restore, t.LeftBehind = cluster.Restore{Backup: c.ID, Run: t.Version, Unfinished: true}, ""
-			t.SliceNanos, t.Suspended, t.Retention = slice, retention.Resumed(c.Rules(), t.Retention), nil
+			t.SliceNanos = slice
+			retention.Restore(t, c.Rules())
 		}
 		return nil
 	})

@@ -12,6 +12,7 @@ import (
 	"github.com/shardline/shardline/internal/base/sched"
 	"github.com/shardline/shardline/internal/model/backups"
 	"github.com/shardline/shardline/internal/model/cluster"
+	"github.com/shardline/shardline/internal/model/retention"
 	"github.com/shardline/shardline/internal/model/registry"
 	"github.com/shardline/shardline/internal/storage/state"
 	"github.com/shardline/shardline/internal/storage/store"
@@ -365,6 +366,9 @@ func (f *follower) release(ctx context.Context, a *action, sb *cluster.Standby) 
 	}
 	_, err := f.editStandby(ctx, sb, func(t *cluster.Topology, last *cluster.Standby) {
 		t.Standby, t.Restore = nil, cluster.Restore{Backup: last.Shown.Backup, Run: t.Version}
+		if last.Overridden {
+			retention.Suspend(t)
+		}
 	})
 	return err
 }

@@ -6,12 +6,16 @@ import (
 	"github.com/shardline/shardline/internal/gateway/write"
 	"github.com/shardline/shardline/internal/model/chart"
 	"github.com/shardline/shardline/internal/model/cluster"
+	"github.com/shardline/shardline/internal/storage/leaders"
 )
 
 // Replace is write.Client.Replace. It holds about so many bytes of points at a time.
 func (n *Node) Replace(ctx context.Context, r *chart.Replacement, stepBytes int64) (done chart.Replaced, err error) {
-	replace := func(cluster.Cut, uint64) (err error) {
+	replace := func(_ cluster.Cut, after uint64) (err error) {
 		done, err = n.Writer.Replace(ctx, r, write.ReplaceOptions{StepBytes: stepBytes, ReadToken: n.Query.ReadToken, CheckBaton: n.Leaders.CheckBaton})
+		if err == nil && !r.DryRun && r.Baton == 0 && n.Leaders.WasPassed(after) {
+			return leaders.ErrRenamedPast
+		}
 		return err
 	}
 	if r.DryRun {

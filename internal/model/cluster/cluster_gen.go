@@ -3001,12 +3001,16 @@ func (z Stage) Msgsize() (s int) {
 func (z *Standby) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// check for omitted fields
-	zb0001Len := uint32(13)
-	var zb0001Mask uint16 /* 13 bits */
+	zb0001Len := uint32(14)
+	var zb0001Mask uint16 /* 14 bits */
 	_ = zb0001Mask
 	if z.Reached.IsZero() {
 		zb0001Len--
 		zb0001Mask |= 0x1000
+	}
+	if z.Overridden == false {
+		zb0001Len--
+		zb0001Mask |= 0x2000
 	}
 	// variable map header, size zb0001Len
 	o = append(o, 0x80|uint8(zb0001Len))
@@ -3074,6 +3078,11 @@ func (z *Standby) MarshalMsg(b []byte) (o []byte, err error) {
 			// string "Snapshot"
 			o = append(o, 0xa8, 0x53, 0x6e, 0x61, 0x70, 0x73, 0x68, 0x6f, 0x74)
 			o = msgp.AppendUint64(o, z.Reached.Snapshot)
+		}
+		if (zb0001Mask & 0x2000) == 0 { // if not omitted
+			// string "Overridden"
+			o = append(o, 0xaa, 0x4f, 0x76, 0x65, 0x72, 0x72, 0x69, 0x64, 0x64, 0x65, 0x6e)
+			o = msgp.AppendBool(o, z.Overridden)
 		}
 	}
 	return
@@ -3225,6 +3234,12 @@ func (z *Standby) UnmarshalMsg(bts []byte) (o []byte, err error) {
 					}
 				}
 			}
+		case "Overridden":
+			z.Overridden, bts, err = msgp.ReadBoolBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Overridden")
+				return
+			}
 		default:
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -3245,7 +3260,7 @@ func (z *Standby) Msgsize() (s int) {
 	} else {
 		s += z.Round.Msgsize()
 	}
-	s += 6 + msgp.Uint64Size + 6 + msgp.Int64Size + 8 + msgp.StringPrefixSize + len(z.Trouble) + 8 + 1 + 7 + msgp.StringPrefixSize + len(z.Reached.Source) + 7 + msgp.StringPrefixSize + len(z.Reached.Backup) + 9 + msgp.Uint64Size
+	s += 6 + msgp.Uint64Size + 6 + msgp.Int64Size + 8 + msgp.StringPrefixSize + len(z.Trouble) + 8 + 1 + 7 + msgp.StringPrefixSize + len(z.Reached.Source) + 7 + msgp.StringPrefixSize + len(z.Reached.Backup) + 9 + msgp.Uint64Size + 11 + msgp.BoolSize
 	return
 }
 
@@ -3352,76 +3367,80 @@ func (z *StoreToken) Msgsize() (s int) {
 func (z *Topology) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// check for omitted fields
-	zb0001Len := uint32(35)
-	var zb0001Mask uint64 /* 35 bits */
+	zb0001Len := uint32(36)
+	var zb0001Mask uint64 /* 36 bits */
 	_ = zb0001Mask
+	if z.RestoredRules == nil {
+		zb0001Len--
+		zb0001Mask |= 0x2000
+	}
 	if z.Cells == nil {
 		zb0001Len--
-		zb0001Mask |= 0x20000
+		zb0001Mask |= 0x40000
 	}
 	if z.RetentionResets == 0 {
 		zb0001Len--
-		zb0001Mask |= 0x80000
+		zb0001Mask |= 0x100000
 	}
 	if z.Revocations == 0 {
 		zb0001Len--
-		zb0001Mask |= 0x100000
+		zb0001Mask |= 0x200000
 	}
 	if z.OwnBackups == nil {
 		zb0001Len--
-		zb0001Mask |= 0x200000
+		zb0001Mask |= 0x400000
 	}
 	if z.BackupLine == 0 {
 		zb0001Len--
-		zb0001Mask |= 0x400000
+		zb0001Mask |= 0x800000
 	}
 	if z.BackupAddrs == nil {
 		zb0001Len--
-		zb0001Mask |= 0x800000
+		zb0001Mask |= 0x1000000
 	}
 	if z.StoreTokens == nil {
 		zb0001Len--
-		zb0001Mask |= 0x1000000
+		zb0001Mask |= 0x2000000
 	}
 	if z.Offload == nil {
 		zb0001Len--
-		zb0001Mask |= 0x2000000
+		zb0001Mask |= 0x4000000
 	}
 	if z.YieldedAt == 0 {
 		zb0001Len--
-		zb0001Mask |= 0x4000000
+		zb0001Mask |= 0x8000000
 	}
 	if z.Standby == nil {
 		zb0001Len--
-		zb0001Mask |= 0x8000000
+		zb0001Mask |= 0x10000000
 	}
 	if z.LeftBehind == "" {
 		zb0001Len--
-		zb0001Mask |= 0x10000000
+		zb0001Mask |= 0x20000000
 	}
 	if z.Lockout == nil {
 		zb0001Len--
-		zb0001Mask |= 0x20000000
+		zb0001Mask |= 0x40000000
 	}
 	if z.Baton == nil {
 		zb0001Len--
-		zb0001Mask |= 0x40000000
+		zb0001Mask |= 0x80000000
 	}
 	if z.BlindBaton == 0 {
 		zb0001Len--
-		zb0001Mask |= 0x80000000
+		zb0001Mask |= 0x100000000
 	}
 	if z.StepClock == 0 {
 		zb0001Len--
-		zb0001Mask |= 0x100000000
+		zb0001Mask |= 0x200000000
 	}
 	if z.Reigns == nil {
 		zb0001Len--
-		zb0001Mask |= 0x200000000
+		zb0001Mask |= 0x400000000
 	}
 	if z.OverrideClock == 0 {
 		zb0001Len--
-		zb0001Mask |= 0x400000000
+		zb0001Mask |= 0x800000000
 	}
 	// variable map header, size zb0001Len
 	o = msgp.AppendMapHeader(o, zb0001Len)
@@ -3519,11 +3538,25 @@ func (z *Topology) MarshalMsg(b []byte) (o []byte, err error) {
 		// string "LastBackup"
 		o = append(o, 0xaa, 0x4c, 0x61, 0x73, 0x74, 0x42, 0x61, 0x63, 0x6b, 0x75, 0x70)
 		o = msgp.AppendInt64(o, z.LastBackup)
+		if (zb0001Mask & 0x2000) == 0 { // if not omitted
+			// string "RestoredRules"
+			o = append(o, 0xad, 0x52, 0x65, 0x73, 0x74, 0x6f, 0x72, 0x65, 0x64, 0x52, 0x75, 0x6c, 0x65, 0x73)
+			o = msgp.AppendArrayHeader(o, uint32(len(z.RestoredRules)))
+			for za0006 := range z.RestoredRules {
+				// map header, size 2
+				// string "Selector"
+				o = append(o, 0x82, 0xa8, 0x53, 0x65, 0x6c, 0x65, 0x63, 0x74, 0x6f, 0x72)
+				o = msgp.AppendString(o, z.RestoredRules[za0006].Selector)
+				// string "KeepNanos"
+				o = append(o, 0xa9, 0x4b, 0x65, 0x65, 0x70, 0x4e, 0x61, 0x6e, 0x6f, 0x73)
+				o = msgp.AppendInt64(o, z.RestoredRules[za0006].KeepNanos)
+			}
+		}
 		// string "SharedBefore"
 		o = append(o, 0xac, 0x53, 0x68, 0x61, 0x72, 0x65, 0x64, 0x42, 0x65, 0x66, 0x6f, 0x72, 0x65)
 		o = msgp.AppendArrayHeader(o, uint32(len(z.SharedBefore)))
-		for za0006 := range z.SharedBefore {
-			o = msgp.AppendInt64(o, z.SharedBefore[za0006])
+		for za0007 := range z.SharedBefore {
+			o = msgp.AppendInt64(o, z.SharedBefore[za0007])
 		}
 		// string "FirstGroups"
 		o = append(o, 0xab, 0x46, 0x69, 0x72, 0x73, 0x74, 0x47, 0x72, 0x6f, 0x75, 0x70, 0x73)
@@ -3534,7 +3567,7 @@ func (z *Topology) MarshalMsg(b []byte) (o []byte, err error) {
 		// string "Splitting"
 		o = append(o, 0xa9, 0x53, 0x70, 0x6c, 0x69, 0x74, 0x74, 0x69, 0x6e, 0x67)
 		o = msgp.AppendBool(o, z.Splitting)
-		if (zb0001Mask & 0x20000) == 0 { // if not omitted
+		if (zb0001Mask & 0x40000) == 0 { // if not omitted
 			// string "Cells"
 			o = append(o, 0xa5, 0x43, 0x65, 0x6c, 0x6c, 0x73)
 			if z.Cells == nil {
@@ -3550,50 +3583,50 @@ func (z *Topology) MarshalMsg(b []byte) (o []byte, err error) {
 		// string "FormerRetention"
 		o = append(o, 0xaf, 0x46, 0x6f, 0x72, 0x6d, 0x65, 0x72, 0x52, 0x65, 0x74, 0x65, 0x6e, 0x74, 0x69, 0x6f, 0x6e)
 		o = msgp.AppendUint16(o, uint16(z.FormerRetention))
-		if (zb0001Mask & 0x80000) == 0 { // if not omitted
+		if (zb0001Mask & 0x100000) == 0 { // if not omitted
 			// string "RetentionResets"
 			o = append(o, 0xaf, 0x52, 0x65, 0x74, 0x65, 0x6e, 0x74, 0x69, 0x6f, 0x6e, 0x52, 0x65, 0x73, 0x65, 0x74, 0x73)
 			o = msgp.AppendUint64(o, z.RetentionResets)
 		}
-		if (zb0001Mask & 0x100000) == 0 { // if not omitted
+		if (zb0001Mask & 0x200000) == 0 { // if not omitted
 			// string "Revocations"
 			o = append(o, 0xab, 0x52, 0x65, 0x76, 0x6f, 0x63, 0x61, 0x74, 0x69, 0x6f, 0x6e, 0x73)
 			o = msgp.AppendUint64(o, z.Revocations)
 		}
-		if (zb0001Mask & 0x200000) == 0 { // if not omitted
+		if (zb0001Mask & 0x400000) == 0 { // if not omitted
 			// string "OwnBackups"
 			o = append(o, 0xaa, 0x4f, 0x77, 0x6e, 0x42, 0x61, 0x63, 0x6b, 0x75, 0x70, 0x73)
 			o = msgp.AppendArrayHeader(o, uint32(len(z.OwnBackups)))
-			for za0007 := range z.OwnBackups {
-				o = msgp.AppendString(o, z.OwnBackups[za0007])
+			for za0008 := range z.OwnBackups {
+				o = msgp.AppendString(o, z.OwnBackups[za0008])
 			}
 		}
-		if (zb0001Mask & 0x400000) == 0 { // if not omitted
+		if (zb0001Mask & 0x800000) == 0 { // if not omitted
 			// string "BackupLine"
 			o = append(o, 0xaa, 0x42, 0x61, 0x63, 0x6b, 0x75, 0x70, 0x4c, 0x69, 0x6e, 0x65)
 			o = msgp.AppendUint32(o, z.BackupLine)
 		}
-		if (zb0001Mask & 0x800000) == 0 { // if not omitted
+		if (zb0001Mask & 0x1000000) == 0 { // if not omitted
 			// string "BackupAddrs"
 			o = append(o, 0xab, 0x42, 0x61, 0x63, 0x6b, 0x75, 0x70, 0x41, 0x64, 0x64, 0x72, 0x73)
 			o = msgp.AppendArrayHeader(o, uint32(len(z.BackupAddrs)))
-			for za0008 := range z.BackupAddrs {
-				o = msgp.AppendString(o, z.BackupAddrs[za0008])
+			for za0009 := range z.BackupAddrs {
+				o = msgp.AppendString(o, z.BackupAddrs[za0009])
 			}
 		}
-		if (zb0001Mask & 0x1000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x2000000) == 0 { // if not omitted
 			// string "StoreTokens"
 			o = append(o, 0xab, 0x53, 0x74, 0x6f, 0x72, 0x65, 0x54, 0x6f, 0x6b, 0x65, 0x6e, 0x73)
 			o = msgp.AppendArrayHeader(o, uint32(len(z.StoreTokens)))
-			for za0009 := range z.StoreTokens {
-				o, err = z.StoreTokens[za0009].MarshalMsg(o)
+			for za0010 := range z.StoreTokens {
+				o, err = z.StoreTokens[za0010].MarshalMsg(o)
 				if err != nil {
-					err = msgp.WrapError(err, "StoreTokens", za0009)
+					err = msgp.WrapError(err, "StoreTokens", za0010)
 					return
 				}
 			}
 		}
-		if (zb0001Mask & 0x2000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x4000000) == 0 { // if not omitted
 			// string "Offload"
 			o = append(o, 0xa7, 0x4f, 0x66, 0x66, 0x6c, 0x6f, 0x61, 0x64)
 			if z.Offload == nil {
@@ -3606,12 +3639,12 @@ func (z *Topology) MarshalMsg(b []byte) (o []byte, err error) {
 				}
 			}
 		}
-		if (zb0001Mask & 0x4000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x8000000) == 0 { // if not omitted
 			// string "YieldedAt"
 			o = append(o, 0xa9, 0x59, 0x69, 0x65, 0x6c, 0x64, 0x65, 0x64, 0x41, 0x74)
 			o = msgp.AppendUint64(o, z.YieldedAt)
 		}
-		if (zb0001Mask & 0x8000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x10000000) == 0 { // if not omitted
 			// string "Standby"
 			o = append(o, 0xa7, 0x53, 0x74, 0x61, 0x6e, 0x64, 0x62, 0x79)
 			if z.Standby == nil {
@@ -3624,12 +3657,12 @@ func (z *Topology) MarshalMsg(b []byte) (o []byte, err error) {
 				}
 			}
 		}
-		if (zb0001Mask & 0x10000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x20000000) == 0 { // if not omitted
 			// string "LeftBehind"
 			o = append(o, 0xaa, 0x4c, 0x65, 0x66, 0x74, 0x42, 0x65, 0x68, 0x69, 0x6e, 0x64)
 			o = msgp.AppendString(o, z.LeftBehind)
 		}
-		if (zb0001Mask & 0x20000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x40000000) == 0 { // if not omitted
 			// string "Lockout"
 			o = append(o, 0xa7, 0x4c, 0x6f, 0x63, 0x6b, 0x6f, 0x75, 0x74)
 			if z.Lockout == nil {
@@ -3644,7 +3677,7 @@ func (z *Topology) MarshalMsg(b []byte) (o []byte, err error) {
 				o = msgp.AppendBool(o, z.Lockout.Over)
 			}
 		}
-		if (zb0001Mask & 0x40000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x80000000) == 0 { // if not omitted
 			// string "Baton"
 			o = append(o, 0xa5, 0x42, 0x61, 0x74, 0x6f, 0x6e)
 			if z.Baton == nil {
@@ -3662,29 +3695,29 @@ func (z *Topology) MarshalMsg(b []byte) (o []byte, err error) {
 				o = msgp.AppendUint64(o, z.Baton.Renewals)
 			}
 		}
-		if (zb0001Mask & 0x80000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x100000000) == 0 { // if not omitted
 			// string "BlindBaton"
 			o = append(o, 0xaa, 0x42, 0x6c, 0x69, 0x6e, 0x64, 0x42, 0x61, 0x74, 0x6f, 0x6e)
 			o = msgp.AppendUint64(o, z.BlindBaton)
 		}
-		if (zb0001Mask & 0x100000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x200000000) == 0 { // if not omitted
 			// string "StepClock"
 			o = append(o, 0xa9, 0x53, 0x74, 0x65, 0x70, 0x43, 0x6c, 0x6f, 0x63, 0x6b)
 			o = msgp.AppendUint64(o, z.StepClock)
 		}
-		if (zb0001Mask & 0x200000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x400000000) == 0 { // if not omitted
 			// string "Reigns"
 			o = append(o, 0xa6, 0x52, 0x65, 0x69, 0x67, 0x6e, 0x73)
 			o = msgp.AppendArrayHeader(o, uint32(len(z.Reigns)))
-			for za0010 := range z.Reigns {
-				o, err = z.Reigns[za0010].MarshalMsg(o)
+			for za0011 := range z.Reigns {
+				o, err = z.Reigns[za0011].MarshalMsg(o)
 				if err != nil {
-					err = msgp.WrapError(err, "Reigns", za0010)
+					err = msgp.WrapError(err, "Reigns", za0011)
 					return
 				}
 			}
 		}
-		if (zb0001Mask & 0x400000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x800000000) == 0 { // if not omitted
 			// string "OverrideClock"
 			o = append(o, 0xad, 0x4f, 0x76, 0x65, 0x72, 0x72, 0x69, 0x64, 0x65, 0x43, 0x6c, 0x6f, 0x63, 0x6b)
 			o = msgp.AppendUint64(o, z.OverrideClock)
@@ -3951,22 +3984,70 @@ func (z *Topology) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				err = msgp.WrapError(err, "LastBackup")
 				return
 			}
-		case "SharedBefore":
+		case "RestoredRules":
 			var zb0011 uint32
 			zb0011, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "RestoredRules")
+				return
+			}
+			if cap(z.RestoredRules) >= int(zb0011) {
+				z.RestoredRules = (z.RestoredRules)[:zb0011]
+			} else {
+				z.RestoredRules = make([]RetentionRule, zb0011)
+			}
+			for za0006 := range z.RestoredRules {
+				var zb0012 uint32
+				zb0012, bts, err = msgp.ReadMapHeaderBytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "RestoredRules", za0006)
+					return
+				}
+				for zb0012 > 0 {
+					zb0012--
+					field, bts, err = msgp.ReadMapKeyZC(bts)
+					if err != nil {
+						err = msgp.WrapError(err, "RestoredRules", za0006)
+						return
+					}
+					switch msgp.UnsafeString(field) {
+					case "Selector":
+						z.RestoredRules[za0006].Selector, bts, err = msgp.ReadStringBytes(bts)
+						if err != nil {
+							err = msgp.WrapError(err, "RestoredRules", za0006, "Selector")
+							return
+						}
+					case "KeepNanos":
+						z.RestoredRules[za0006].KeepNanos, bts, err = msgp.ReadInt64Bytes(bts)
+						if err != nil {
+							err = msgp.WrapError(err, "RestoredRules", za0006, "KeepNanos")
+							return
+						}
+					default:
+						bts, err = msgp.Skip(bts)
+						if err != nil {
+							err = msgp.WrapError(err, "RestoredRules", za0006)
+							return
+						}
+					}
+				}
+			}
+		case "SharedBefore":
+			var zb0013 uint32
+			zb0013, bts, err = msgp.ReadArrayHeaderBytes(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "SharedBefore")
 				return
 			}
-			if cap(z.SharedBefore) >= int(zb0011) {
-				z.SharedBefore = (z.SharedBefore)[:zb0011]
+			if cap(z.SharedBefore) >= int(zb0013) {
+				z.SharedBefore = (z.SharedBefore)[:zb0013]
 			} else {
-				z.SharedBefore = make([]int64, zb0011)
+				z.SharedBefore = make([]int64, zb0013)
 			}
-			for za0006 := range z.SharedBefore {
-				z.SharedBefore[za0006], bts, err = msgp.ReadInt64Bytes(bts)
+			for za0007 := range z.SharedBefore {
+				z.SharedBefore[za0007], bts, err = msgp.ReadInt64Bytes(bts)
 				if err != nil {
-					err = msgp.WrapError(err, "SharedBefore", za0006)
+					err = msgp.WrapError(err, "SharedBefore", za0007)
 					return
 				}
 			}
@@ -4007,13 +4088,13 @@ func (z *Topology) UnmarshalMsg(bts []byte) (o []byte, err error) {
 			}
 		case "FormerRetention":
 			{
-				var zb0012 uint16
-				zb0012, bts, err = msgp.ReadUint16Bytes(bts)
+				var zb0014 uint16
+				zb0014, bts, err = msgp.ReadUint16Bytes(bts)
 				if err != nil {
 					err = msgp.WrapError(err, "FormerRetention")
 					return
 				}
-				z.FormerRetention = Version(zb0012)
+				z.FormerRetention = Version(zb0014)
 			}
 		case "RetentionResets":
 			z.RetentionResets, bts, err = msgp.ReadUint64Bytes(bts)
@@ -4028,21 +4109,21 @@ func (z *Topology) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				return
 			}
 		case "OwnBackups":
-			var zb0013 uint32
-			zb0013, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			var zb0015 uint32
+			zb0015, bts, err = msgp.ReadArrayHeaderBytes(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "OwnBackups")
 				return
 			}
-			if cap(z.OwnBackups) >= int(zb0013) {
-				z.OwnBackups = (z.OwnBackups)[:zb0013]
+			if cap(z.OwnBackups) >= int(zb0015) {
+				z.OwnBackups = (z.OwnBackups)[:zb0015]
 			} else {
-				z.OwnBackups = make([]string, zb0013)
+				z.OwnBackups = make([]string, zb0015)
 			}
-			for za0007 := range z.OwnBackups {
-				z.OwnBackups[za0007], bts, err = msgp.ReadStringBytes(bts)
+			for za0008 := range z.OwnBackups {
+				z.OwnBackups[za0008], bts, err = msgp.ReadStringBytes(bts)
 				if err != nil {
-					err = msgp.WrapError(err, "OwnBackups", za0007)
+					err = msgp.WrapError(err, "OwnBackups", za0008)
 					return
 				}
 			}
@@ -4053,40 +4134,40 @@ func (z *Topology) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				return
 			}
 		case "BackupAddrs":
-			var zb0014 uint32
-			zb0014, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			var zb0016 uint32
+			zb0016, bts, err = msgp.ReadArrayHeaderBytes(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "BackupAddrs")
 				return
 			}
-			if cap(z.BackupAddrs) >= int(zb0014) {
-				z.BackupAddrs = (z.BackupAddrs)[:zb0014]
+			if cap(z.BackupAddrs) >= int(zb0016) {
+				z.BackupAddrs = (z.BackupAddrs)[:zb0016]
 			} else {
-				z.BackupAddrs = make([]string, zb0014)
+				z.BackupAddrs = make([]string, zb0016)
 			}
-			for za0008 := range z.BackupAddrs {
-				z.BackupAddrs[za0008], bts, err = msgp.ReadStringBytes(bts)
+			for za0009 := range z.BackupAddrs {
+				z.BackupAddrs[za0009], bts, err = msgp.ReadStringBytes(bts)
 				if err != nil {
-					err = msgp.WrapError(err, "BackupAddrs", za0008)
+					err = msgp.WrapError(err, "BackupAddrs", za0009)
 					return
 				}
 			}
 		case "StoreTokens":
-			var zb0015 uint32
-			zb0015, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			var zb0017 uint32
+			zb0017, bts, err = msgp.ReadArrayHeaderBytes(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "StoreTokens")
 				return
 			}
-			if cap(z.StoreTokens) >= int(zb0015) {
-				z.StoreTokens = (z.StoreTokens)[:zb0015]
+			if cap(z.StoreTokens) >= int(zb0017) {
+				z.StoreTokens = (z.StoreTokens)[:zb0017]
 			} else {
-				z.StoreTokens = make([]StoreToken, zb0015)
+				z.StoreTokens = make([]StoreToken, zb0017)
 			}
-			for za0009 := range z.StoreTokens {
-				bts, err = z.StoreTokens[za0009].UnmarshalMsg(bts)
+			for za0010 := range z.StoreTokens {
+				bts, err = z.StoreTokens[za0010].UnmarshalMsg(bts)
 				if err != nil {
-					err = msgp.WrapError(err, "StoreTokens", za0009)
+					err = msgp.WrapError(err, "StoreTokens", za0010)
 					return
 				}
 			}
@@ -4147,14 +4228,14 @@ func (z *Topology) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				if z.Lockout == nil {
 					z.Lockout = new(Lockout)
 				}
-				var zb0016 uint32
-				zb0016, bts, err = msgp.ReadMapHeaderBytes(bts)
+				var zb0018 uint32
+				zb0018, bts, err = msgp.ReadMapHeaderBytes(bts)
 				if err != nil {
 					err = msgp.WrapError(err, "Lockout")
 					return
 				}
-				for zb0016 > 0 {
-					zb0016--
+				for zb0018 > 0 {
+					zb0018--
 					field, bts, err = msgp.ReadMapKeyZC(bts)
 					if err != nil {
 						err = msgp.WrapError(err, "Lockout")
@@ -4193,14 +4274,14 @@ func (z *Topology) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				if z.Baton == nil {
 					z.Baton = new(Baton)
 				}
-				var zb0017 uint32
-				zb0017, bts, err = msgp.ReadMapHeaderBytes(bts)
+				var zb0019 uint32
+				zb0019, bts, err = msgp.ReadMapHeaderBytes(bts)
 				if err != nil {
 					err = msgp.WrapError(err, "Baton")
 					return
 				}
-				for zb0017 > 0 {
-					zb0017--
+				for zb0019 > 0 {
+					zb0019--
 					field, bts, err = msgp.ReadMapKeyZC(bts)
 					if err != nil {
 						err = msgp.WrapError(err, "Baton")
@@ -4247,21 +4328,21 @@ func (z *Topology) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				return
 			}
 		case "Reigns":
-			var zb0018 uint32
-			zb0018, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			var zb0020 uint32
+			zb0020, bts, err = msgp.ReadArrayHeaderBytes(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "Reigns")
 				return
 			}
-			if cap(z.Reigns) >= int(zb0018) {
-				z.Reigns = (z.Reigns)[:zb0018]
+			if cap(z.Reigns) >= int(zb0020) {
+				z.Reigns = (z.Reigns)[:zb0020]
 			} else {
-				z.Reigns = make([]Reign, zb0018)
+				z.Reigns = make([]Reign, zb0020)
 			}
-			for za0010 := range z.Reigns {
-				bts, err = z.Reigns[za0010].UnmarshalMsg(bts)
+			for za0011 := range z.Reigns {
+				bts, err = z.Reigns[za0011].UnmarshalMsg(bts)
 				if err != nil {
-					err = msgp.WrapError(err, "Reigns", za0010)
+					err = msgp.WrapError(err, "Reigns", za0011)
 					return
 				}
 			}
@@ -4305,23 +4386,27 @@ func (z *Topology) Msgsize() (s int) {
 	for za0005 := range z.Suspended {
 		s += 1 + 9 + msgp.StringPrefixSize + len(z.Suspended[za0005].Selector) + 10 + msgp.Int64Size
 	}
-	s += 8 + 1 + 7 + msgp.StringPrefixSize + len(z.Restore.Backup) + 4 + msgp.Uint64Size + 11 + msgp.BoolSize + 11 + msgp.Int64Size + 13 + msgp.ArrayHeaderSize + (len(z.SharedBefore) * (msgp.Int64Size)) + 12 + msgp.IntSize + 12 + msgp.BoolSize + 10 + msgp.BoolSize + 6
+	s += 8 + 1 + 7 + msgp.StringPrefixSize + len(z.Restore.Backup) + 4 + msgp.Uint64Size + 11 + msgp.BoolSize + 11 + msgp.Int64Size + 14 + msgp.ArrayHeaderSize
+	for za0006 := range z.RestoredRules {
+		s += 1 + 9 + msgp.StringPrefixSize + len(z.RestoredRules[za0006].Selector) + 10 + msgp.Int64Size
+	}
+	s += 13 + msgp.ArrayHeaderSize + (len(z.SharedBefore) * (msgp.Int64Size)) + 12 + msgp.IntSize + 12 + msgp.BoolSize + 10 + msgp.BoolSize + 6
 	if z.Cells == nil {
 		s += msgp.NilSize
 	} else {
 		s += z.Cells.Msgsize()
 	}
 	s += 16 + msgp.Uint16Size + 16 + msgp.Uint64Size + 12 + msgp.Uint64Size + 11 + msgp.ArrayHeaderSize
-	for za0007 := range z.OwnBackups {
-		s += msgp.StringPrefixSize + len(z.OwnBackups[za0007])
+	for za0008 := range z.OwnBackups {
+		s += msgp.StringPrefixSize + len(z.OwnBackups[za0008])
 	}
 	s += 11 + msgp.Uint32Size + 12 + msgp.ArrayHeaderSize
-	for za0008 := range z.BackupAddrs {
-		s += msgp.StringPrefixSize + len(z.BackupAddrs[za0008])
+	for za0009 := range z.BackupAddrs {
+		s += msgp.StringPrefixSize + len(z.BackupAddrs[za0009])
 	}
 	s += 12 + msgp.ArrayHeaderSize
-	for za0009 := range z.StoreTokens {
-		s += z.StoreTokens[za0009].Msgsize()
+	for za0010 := range z.StoreTokens {
+		s += z.StoreTokens[za0010].Msgsize()
 	}
 	s += 8
 	if z.Offload == nil {
@@ -4348,8 +4433,8 @@ func (z *Topology) Msgsize() (s int) {
 		s += 1 + 7 + msgp.Uint64Size + 7 + msgp.Uint64Size + 9 + msgp.Uint64Size
 	}
 	s += 11 + msgp.Uint64Size + 10 + msgp.Uint64Size + 7 + msgp.ArrayHeaderSize
-	for za0010 := range z.Reigns {
-		s += z.Reigns[za0010].Msgsize()
+	for za0011 := range z.Reigns {
+		s += z.Reigns[za0011].Msgsize()
 	}
 	s += 14 + msgp.Uint64Size
 	return

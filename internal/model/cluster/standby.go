@@ -15,6 +15,8 @@ type Standby struct {
 	Trouble string  // why the latest attempt failed
 
 	Reached BackupMark `msg:",omitzero"` // read it with LastShown, and set it with SetReached
+	// Overridden says that the control group may have forgotten a promotion, and later changes of rules. It needs Release61.
+	Overridden bool `msg:",omitempty"`
 }
 
 // BackupMark is a backup's place in the history of the cluster that made it.

@@ -83,6 +83,9 @@ type Topology struct {
 	Restore    Restore
 	LastBackup int64 // the Unix time of the latest whole backup's snapshot
 
+	// RestoredRules are the suspended rules that came from a backup, and not from this cluster's operator. It needs Release61.
+	RestoredRules []RetentionRule `msg:",omitempty"`
+
 	// SharedBefore has, for each group, the first window that must have holders of its own. Those from 1970 until then
 	// share theirs. Replace the list rather than change it.
 	SharedBefore []int64

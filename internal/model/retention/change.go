@@ -43,12 +43,18 @@ func (c Change) Apply(t *cluster.Topology) (err error) {
 		next.RetentionResets++
 	case c.Resume:
 		suspended := list(t.Suspended).withoutGuard()
-		next.Retention, next.Suspended, next.FormerRetention = Resumed(suspended, rules), nil, 0
+		next.Retention, next.Suspended, next.RestoredRules, next.FormerRetention = Resumed(suspended, rules), nil, nil, 0
 		err = list(next.Retention).checkMerged(suspended, rules)
+	case len(t.Suspended) > 0 && !c.Delete: // in force alone, the rule would take the series that those exempt
+		next.Retention = nil
+		next.Suspended, err = list(Resumed(list(t.Suspended).withoutGuard(), rules)).with(c)
 	default:
 		if next.Retention, err = rules.with(c); c.Delete {
 			next.Suspended, _ = list(t.Suspended).with(c)
 		}
+	}
+	if t.HeldBaton().Number != 0 { // or a rename would go on copying from a snapshot whose points this may expire
+		next.Baton = new(cluster.Baton)
 	}
 	if c.keepsGuard(t.Retention, next.Retention) {
 		next.Retention = list(next.Retention).withGuard()

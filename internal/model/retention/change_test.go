@@ -1,6 +1,7 @@
 package retention
 
 import (
+	"errors"
 	"fmt"
 	"slices"
 	"strings"
@@ -211,5 +212,35 @@ func TestASuspendedRuleCanBeDeleted(t *testing.T) {
 	topology := &cluster.Topology{ClusterVersion: cluster.NewestVersion, Suspended: rulesOf("a b")}
 	if err := (Change{Rule: cluster.RetentionRule{Selector: "a"}, Delete: true}).Apply(topology); err != nil || !slices.Equal(topology.Suspended, rulesOf("a b")[1:]) {
 		t.Errorf("got %v, %v", topology.Suspended, err)
+	}
+}
+
+func TestARuleThatIsSetBesideSuspendedOnesWaitsWithThem(t *testing.T) {
+	for _, change := range []Change{set("", 9), set("wind", 9), set(`wind{t="7"}`, 9)} {
+		waiting, resumed := current(nil), current(rulesOf(`wind{t="7"} `))
+		waiting.Suspended = resumed.Retention
+		if err := errors.Join(change.Apply(waiting), change.Apply(resumed)); err != nil || len(waiting.Retention) > 0 || !slices.Equal(waiting.Suspended, resumed.Retention) {
+			t.Errorf("%v left %v in force and %v suspended: %v", change, waiting.Retention, waiting.Suspended, err)
+		}
+	}
+}
+
+func TestASecondRestoreKeepsTheOperatorsRulesAndNotTheFirstBackups(t *testing.T) {
+	topology := &cluster.Topology{ClusterVersion: cluster.NewestVersion, Retention: rulesOf("same own")}
+	Restore(topology, rulesOf("same first changed both"))
+	if err := set("changed", 9).Apply(topology); err != nil {
+		t.Fatal(err)
+	}
+	Restore(topology, rulesOf("both same"))
+	if got, want := fmt.Sprint(topology.Retention, topology.Suspended), "[] [{own 2} {changed 9} {both 1} {same 1}]"; got != want {
+		t.Errorf("got %s, want %s", got, want)
+	}
+}
+
+func TestAChangeOfRulesEndsTheStepOfARename(t *testing.T) {
+	topology := current(rulesOf("a"))
+	topology.Baton = &cluster.Baton{Number: 7}
+	if err := drop("a").Apply(topology); err != nil || topology.HeldBaton().Number != 0 {
+		t.Errorf("got %v, %v", topology.Baton, err)
 	}
 }

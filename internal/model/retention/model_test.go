@@ -119,14 +119,15 @@ func (m model) step(t *testing.T, r *rand.Rand, next *cluster.Topology, all []se
 	case n < 10 && len(next.Retention) > 0:
 		change.Rule.Selector, change.Delete = next.Retention[r.IntN(len(next.Retention))].Selector, n < 7
 	}
-	before, isNew := Basis(next), list(next.Retention).find(change.Rule.Selector) < 0
+	listed := list(Resumed(next.Suspended, next.Retention))
+	before, isNew := Basis(next), listed.find(change.Rule.Selector) < 0
 	err := change.Apply(next)
 	if err != nil && Basis(next) != before {
 		t.Fatalf("%+v was refused and made: %v", change, err)
 	}
 	if err != nil && isNew && !change.Resume && strings.Contains(err.Error(), change.Rule.Selector+" would never apply") {
-		at := list(next.Retention).end()
-		with := slices.Insert(slices.Clone(next.Retention), at, change.Rule)
+		at := listed.end()
+		with := slices.Insert(slices.Clone(listed), at, change.Rule)
 		if i := slices.IndexFunc(all, func(s series.Series) bool { return m.ruleOf(with, s) == at && s.ValueOf("_db") != "plant/long" }); i >= 0 {
 			t.Fatalf("%v has the new rule of %v, yet %v", all[i], with, err)
 		}

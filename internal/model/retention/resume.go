@@ -6,6 +6,24 @@ import (
 	"github.com/shardline/shardline/internal/model/cluster"
 )
 
+// Suspend puts all rules of an unpublished topology out of force, until an operator resumes them.
+func Suspend(t *cluster.Topology) {
+	t.Suspended, t.Retention = Resumed(t.Suspended, t.Retention), nil
+}
+
+// Restore suspends a backup's rules together with the cluster's own. Those that an earlier restore brought give way.
+func Restore(t *cluster.Topology, rules []cluster.RetentionRule) {
+	own := Resumed(list(t.Suspended).without(t.RestoredRules), t.Retention)
+	t.Suspended, t.Retention = Resumed(rules, own), nil
+	if t.Has(cluster.Release61) {
+		t.RestoredRules = list(rules).without(own)
+	}
+}
+
+func (l list) without(others list) list {
+	return slices.DeleteFunc(slices.Clone(l), func(r cluster.RetentionRule) bool { return slices.Contains(others, r) })
+}
+
 // Resumed merges suspended rules with those that were set since. The suspended ones keep their order, and one that was
 // set again has its new time. The others come first, where they have been, but never so that they hide a suspended rule.
 func Resumed(suspended, since []cluster.RetentionRule) []cluster.RetentionRule {

@@ -50,7 +50,9 @@ func (s *state) recovered() *news {
 	t.DoubtRounds()
 	t.DoubtStandby(r.Cut)
 	if t.Standby == nil { // its rules may have been deleted or lengthened since
-		t.Suspended, t.Retention = retention.Resumed(t.Suspended, t.Retention), nil
+		retention.Suspend(t)
+	} else {
+		t.Standby.Overridden = t.Has(cluster.Release61)
 	}
 	t.Version += versionLeap
 	Abandon(t, r.Lost)

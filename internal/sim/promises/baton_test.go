@@ -164,6 +164,29 @@ func TestADeleteThatARenameDidNotWaitForSaysSo(t *testing.T) {
 	})
 }
 
+func TestAReplacementThatARenameDidNotWaitForSaysSo(t *testing.T) {
+	sim.Seeds(t, 3, func(seed uint64) sim.Result {
+		return simulate(seed, []int{3}, func(r *rig) {
+			m, outcome := r.Machines[1], errStillDeleting
+			row := chart.Line{Series: series.Series{Name: "power", Device: device(0)}, T: []int64{sim.Epoch.UnixNano()}, V: []float64{1}}
+			r.World.Main().Go(func() {
+				outcome = r.on(m, 5*time.Minute, func(ctx context.Context, n *node.Node) error {
+					_, err := n.Replace(ctx, &chart.Replacement{Next: eachRow([]chart.Line{row}), Record: func(*chart.Scope) func(error) {
+						m.Process.Pause()
+						return func(error) {}
+					}}, 1<<20)
+					return err
+				})
+			})
+			r.Sleep(20 * time.Second)
+			number, _ := r.takeBaton(r.Machines[0])
+			r.keepBaton(r.Machines[0], number, false)
+			m.Process.Resume()
+			r.requireOutcome(func() error { return outcome }, leaders.ErrRenamedPast)
+		})
+	})
+}
+
 // A client repeats a delete by itself when its connection breaks. No node runs the delete between the two tries.
 func TestADeleteThatARenamePassedBetweenItsTriesSaysSo(t *testing.T) {
 	sim.Seeds(t, 4, func(seed uint64) sim.Result {

@@ -31,8 +31,8 @@ const (
 // ErrBatonLost ends a step of a rename, which must begin again.
 var ErrBatonLost = errors.New("the baton has passed on, and points may have been deleted since: read them again")
 
-// ErrRenamedPast ends a delete that has been through all its devices.
-var ErrRenamedPast = errors.New("a rename went on while this delete was interrupted, and may have moved points past it. With a new ID, it deletes what is there now")
+// ErrRenamedPast ends a delete or a replacement that has been through all its devices.
+var ErrRenamedPast = errors.New("a rename went on while this request was interrupted, and may have moved points past it. Sent again, with a new ID if it has one, it erases what is there now")
 
 // erasures are the deletes and replacements that a node runs.
 type erasures struct {
@@ -75,6 +75,11 @@ func (c *Client) Erase(ctx context.Context, own uint64, erase func(cut cluster.C
 		return err
 	}
 	return erase(cut, t.Version)
+}
+
+// WasPassed reports whether a step has begun without waiting for an erasure, which must have ended. Erase gave it that number.
+func (c *Client) WasPassed(after uint64) bool {
+	return c.Control.Topology().BlindBaton > after // it is as new as the cut that covers the erasure
 }
 
 func (c *Client) edit(ctx context.Context, f func(*cluster.Topology) error) error {

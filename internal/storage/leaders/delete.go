@@ -58,8 +58,7 @@ func (c *Client) deleteFrom(ctx context.Context, cut cluster.Cut, after uint64, 
 	common.Began = cut.Clock()
 	run := func() (chart.Deleted, error) {
 		total, err := c.deleteInGroups(ctx, common, times, cut, progress)
-		// The topology is as new as the cut that covers the delete.
-		if t := c.Control.Topology(); err == nil && !d.DryRun && (t.BlindBaton > after || d.ID != "" && t.StepClock > common.Began) {
+		if err == nil && !d.DryRun && (c.WasPassed(after) || d.ID != "" && c.Control.Topology().StepClock > common.Began) {
 			err = ErrRenamedPast
 		}
 		return total, err
