@@ -46,6 +46,7 @@ K1 to K39 number the faults that the project's own records showed in release 0.4
 
 | Bug | State | Also covers |
 |---|---|---|
+| [abandoned_restore_forgets_own_rule](abandoned_restore_forgets_own_rule.md): A second restore forgot the operator's own retention rules | fixed |  |
 | [abandoned_rule_outlives_undoing](abandoned_rule_outlives_undoing.md): A rule whose node had paused applied after it was taken back | fixed |  |
 | [absent_node_refuses_text_for_good](absent_node_refuses_text_for_good.md): A node with no cluster refused text for good | fixed |  |
 | [accepted_cut_deletes_rewritten_slices](accepted_cut_deletes_rewritten_slices.md): Accepting the loss of a log's end also lost older, sealed points | fixed |  |
@@ -250,6 +251,7 @@ K1 to K39 number the faults that the project's own records showed in release 0.4
 | [late_points_pull_whole_slices](late_points_pull_whole_slices.md): Late rows made a dashboard copy whole slices, or got it refused | fixed | dashboard_of_400_slices_refused, dashboard_refused_in_backfill |
 | [late_points_widen_rows](late_points_widen_rows.md): Late points at times of their own could take the index past its limit | fixed |  |
 | [late_write_undoes_erasure_after_move](late_write_undoes_erasure_after_move.md): A given-up write undid an erasure once its device had moved | fixed |  |
+| [later_rule_overtakes_suspended_ones](later_rule_overtakes_suspended_ones.md): A rule that was set during a suspension went ahead of older exemptions | fixed |  |
 | [layout_of_a_lost_seal](layout_of_a_lost_seal.md): A query across a reign could count points twice, or miss them | fixed |  |
 | [left_write_fails_joined_writes](left_write_fails_joined_writes.md): A post that a delete kept out failed the writes that were joined with it | fixed |  |
 | [left_write_undoes_delete_after_move](left_write_undoes_delete_after_move.md): A post whose sender had left undid a delete of named series after a move | fixed |  |
@@ -321,6 +323,7 @@ K1 to K39 number the faults that the project's own records showed in release 0.4
 | [override_keeps_old_cut](override_keeps_old_cut.md): An override kept the old cut of a group that missed its last survey | fixed |  |
 | [override_keeps_rule_of_cut_off_node](override_keeps_rule_of_cut_off_node.md): An override on a survivor that was cut off expires points by an old rule | fixed |  |
 | [override_lost_node_wakes](override_lost_node_wakes.md): An override left the old membership able to commit beside its heir | fixed | two_overrides, override_restarts_healthy_group, override_restarts_sound_group |
+| [override_on_former_standby_revives_rule](override_on_former_standby_revives_rule.md): An override and a second promotion revived a deleted rule | fixed |  |
 | [override_picks_false_history](override_picks_false_history.md): An override chose a false history over the replica that had every write | fixed | new |
 | [override_revives_deleted_rule](override_revives_deleted_rule.md): An override from an old disk expired points by a deleted rule | fixed |  |
 | [override_shuns_returned_nodes](override_shuns_returned_nodes.md): Running an interrupted override again left groups on one replica for a minute | fixed |  |
@@ -396,6 +399,8 @@ K1 to K39 number the faults that the project's own records showed in release 0.4
 | [removed_store_blocks_take_over](removed_store_blocks_take_over.md): A former store that was gone blocked a take-over | fixed |  |
 | [rename_copies_deleted_points](rename_copies_deleted_points.md): A running rename could copy points that were just deleted | fixed |  |
 | [rename_misses_shorter_retention](rename_misses_shorter_retention.md): A rename did not see a bucket's shorter rule | fixed |  |
+| [rename_passes_replacement](rename_passes_replacement.md): A rename brought back points that a replacement had erased | fixed |  |
+| [rename_revives_expired](rename_revives_expired.md): A rename brought back points that had expired | fixed |  |
 | [rename_under_retention](rename_under_retention.md): A rename could not end where retention was taking points | fixed | new |
 | [reordered_export_loses_types](reordered_export_loses_types.md): An export whose columns had been reordered lost its text, and gained a label | fixed |  |
 | [repeated_follow_undoes_promotion](repeated_follow_undoes_promotion.md): A repeated order to follow undid a promotion | fixed |  |
@@ -428,6 +433,7 @@ K1 to K39 number the faults that the project's own records showed in release 0.4
 | [roll_in_write_once_store](roll_in_write_once_store.md): A bucket that replaces nothing refused the second backup | fixed |  |
 | [rolling_move_splits_backups](rolling_move_splits_backups.md): A rolling move split a cluster's backups | fixed |  |
 | [rotating_tag_counts_twice](rotating_tag_counts_twice.md): One device whose tag rotates counted as several | fixed |  |
+| [rule_beside_suspended_exemption](rule_beside_suspended_exemption.md): A new rule expired the series that a suspended rule exempted | fixed |  |
 | [rule_lands_after_its_undoing](rule_lands_after_its_undoing.md): A retention rule that timed out took effect after it was taken back | fixed |  |
 | [rule_with_bad_byte_crashes](rule_with_bad_byte_crashes.md): A retention rule with a byte that is not UTF-8 ended the node | fixed |  |
 | [running_restore_writes_into_standby](running_restore_writes_into_standby.md): A running restore wrote into a new standby | fixed |  |
