@@ -45,10 +45,11 @@ func untilBroken(t *testing.T, seeds uint64, faults []string, judge func(*verify
 	return broken
 }
 
+// breaches has a line for each case of some rules.
 func breaches(report *verify.Report, rules ...verify.Rule) (err error) {
 	for _, rule := range rules {
-		if cases := report.Broken[rule]; len(cases) > 0 {
-			err = errors.Join(err, fmt.Errorf("%s: %s", rule, cases[0]))
+		for _, breach := range report.Broken[rule] {
+			err = errors.Join(err, fmt.Errorf("%s: %s", rule, strings.ReplaceAll(breach, "\n", " ")))
 		}
 	}
 	return err
@@ -76,8 +77,8 @@ func TestLargeGrowthSettles(t *testing.T) {
 
 func TestLargeOverloadsHoldUpNoBystander(t *testing.T) {
 	knownbug.Expect(t, "k24_k26_first_wave", untilBroken(t, 10, []string{"slow-readers", "write-flood"}, func(r *verify.Report, _ error) error {
-		return saying(breaches(r, verify.Crowded, verify.Excess), "slow-readers")
-	}), `.*overload.*slow-readers.*`)
+		return breaches(r, verify.Crowded, verify.Excess)
+	}), fmt.Sprintf(`((%s|%s): slow-readers: [^\n]*(\n|$))+`, verify.Crowded, verify.Excess))
 }
 
 func TestLargeOverloadsCauseNoElection(t *testing.T) {

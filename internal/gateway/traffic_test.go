@@ -2,6 +2,7 @@ package gateway
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"strings"
 	"sync"
@@ -58,6 +59,28 @@ func TestLongRunsThatShareNoHolderKeepTheBudget(t *testing.T) {
 		w.nodes[0].mustChart(request("a", 300))
 		w.checkBudgetKept()
 	})
+}
+
+// This is a hundredth of a dashboard.
+func TestTwoSeriesWhoseRunsShareNoHolderKeepTheirShareOfTheBudget(t *testing.T) {
+	var broken error
+	w := worldOfLongRunsApart(2)
+	w.run(t, func() {
+		if cost, _ := w.nodes[0].mustChart(request("a", 300)); cost.MovedBytes > chart.BudgetBytes/100 {
+			broken = fmt.Errorf("two series moved %d bytes", cost.MovedBytes)
+		}
+	})
+	knownbug.Expect(t, "runs_apart_get_chart_refused", broken, `two series moved 1[56]\d{5} bytes`) // one run of each
+}
+
+func TestAChartIsAnsweredThoughItsLongRunsStayApart(t *testing.T) {
+	var broken error
+	w := worldOfLongRunsApart(110)
+	w.run(t, func() {
+		_, _, broken = w.nodes[0].chart(request("a", 300))
+		w.checkBudgetKept()
+	})
+	knownbug.Expect(t, "runs_apart_get_chart_refused", broken, `.*64 MiB.*; try again once the slices have been moved or sealed.*`)
 }
 
 func TestAQueryStopsAtItsBudgetIfItsRunsStayApart(t *testing.T) {
@@ -181,13 +204,12 @@ func TestAScanStopsAtItsBudget(t *testing.T) {
 	w.run(t, func() {
 		if err := w.nodes[0].chartDifference(); err != nil && !cluster.Is(err, cluster.OverBudget) {
 			w.Failf("%v", err)
-		}
-		if moved := w.net.Crossed + w.fetchedBytes; moved > chart.BudgetBytes {
-			broken = fmt.Errorf("%d bytes moved", moved)
+		} else if moved := w.net.Crossed + w.fetchedBytes; moved > chart.BudgetBytes {
+			broken = errors.Join(err, fmt.Errorf("%d MiB moved", moved>>20))
 		}
 		w.checkIdle()
 	})
-	knownbug.Expect(t, "formula_copies_pass_budget", broken, `[6-9]\d{7} bytes moved`)
+	knownbug.Expect(t, "formula_copies_pass_budget", broken, `8[0-2] MiB moved`) // one run of each device, and no refusal
 }
 
 // The chart's price has only the run, which would fit.

@@ -15,6 +15,7 @@ mutant lone-disown replication/consensus/restart.go 'case rep.Last.Index > 0 &&'
 mutant lone-newcomer replication/control/warden.go 'if s.awaitsNewcomer(t) {' 'if false {' $whole -run JoinerThatNeverCame
 mutant diverged-follower replication/consensus/history.go 'if !agrees {' 'if false {' $raft -run AnotherHistory
 mutant diverged-leader node/history.go 'return s.Leading && s.Applied < index' 'return s.Leading && false' $whole -run BehindTheCut
+mutant behind-cut-seals storage/home/replica.go '_, err := r.svc.leader(r.group); err != nil' '!r.svc.Host.Status(r.group).Leading' $whole -run DoesNoUpkeep
 mutant behind-cut-leads storage/home/service.go 'int(group) < len(cut) &&' 'false &&' $whole -run BehindTheCut
 mutant unshown-old-index gateway/write/shown.go 'at.Index < p.Header.Sent ||' '' ./internal/gateway/write -run CutCannotShow
 mutant unshown-overridden gateway/write/shown.go '&& cluster.Leapt(at.Index, cut[at.Group])' '&& false' ./internal/gateway/write -run CutCannotShow

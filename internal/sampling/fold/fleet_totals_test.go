@@ -2,6 +2,7 @@ package fold_test
 
 import (
 	"cmp"
+	"errors"
 	"flag"
 	"fmt"
 	"maps"
@@ -73,9 +74,28 @@ func refusedAlone(fleet []fold.Series, start, end int64) bool {
 	return n.refused > 0
 }
 
+// integralOf settles a doubt as a gateway does.
+func integralOf(fleet []fold.Series, start, end int64) ([]fold.Row, error) {
+	spec := fold.Spec{Reducers: []fold.Reducer{{Op: fold.Integral, Arg: 1}}}
+	rows, err := awkward.FoldClipped(spec, fleet, start, end)
+	doubt, doubted := errors.AsType[*fold.Doubt](err)
+	if !doubted {
+		return rows, err
+	}
+	err = doubt.Settle(start, end, func(start, end int64) error {
+		_, err := awkward.FoldClipped(spec.Judging(), fleet, start, end)
+		return err
+	})
+	if err != nil {
+		return nil, err
+	}
+	spec.Separate = true
+	return awkward.FoldClipped(spec, fleet, start, end)
+}
+
 func (n *tally) addRange(fleet []fold.Series, start, end, want int64) {
 	n.all++
-	if rows, err := awkward.FoldRange(fold.Spec{Reducers: []fold.Reducer{{Op: fold.Integral, Arg: 1}}}, fleet, start, end); err != nil {
+	if rows, err := integralOf(fleet, start, end); err != nil {
 		n.refused++
 	} else if len(rows) > 0 && rows[0].Columns[0][0].V != float64(want) {
 		n.wrong++

@@ -61,14 +61,28 @@ func TestAFloodOnSlowSyncsIsStillRefused(t *testing.T) {
 // Messages are most of its work, so once its writes are joined it is about what the cluster can store.
 func TestAFloodOfSmallWritesOnSlowSyncsIsStoredOrRefused(t *testing.T) {
 	onSeeds(t, 3, 3, func(r *rig) error {
-		next := agentWrites(40)
-		slowSyncs(r.Machines, 200*time.Millisecond)
-		for _, c := range r.cores {
-			c.Message = 8 * time.Millisecond
-		}
-		r.Must(r.send(5*time.Second, 2, next).failures())
-		return r.send(15*time.Second, 600, next).wantNone("failed, and not by an early refusal", outcome.failedLate)
+		return r.floodOfSmallWrites(600).wantNone("failed, and not by an early refusal", outcome.failedLate)
 	})
+}
+
+func TestTwiceThatFloodOfSmallWritesIsRefused(t *testing.T) {
+	onSeeds(t, 3, 3, func(r *rig) error {
+		got := r.floodOfSmallWrites(1200)
+		if !slices.ContainsFunc(got, outcome.overloaded) {
+			r.World.Failf("the flood was no overload")
+		}
+		return got.wantNone("failed, and not by a refusal", func(o outcome) bool { return o.failed() && !o.overloaded() })
+	})
+}
+
+func (r *rig) floodOfSmallWrites(rate float64) outcomes {
+	next := agentWrites(40)
+	slowSyncs(r.Machines, 200*time.Millisecond)
+	for _, c := range r.cores {
+		c.Message = 8 * time.Millisecond
+	}
+	r.Must(r.send(5*time.Second, 2, next).failures())
+	return r.send(15*time.Second, rate, next)
 }
 
 func TestSlowSyncsElsewhereAreNoOverload(t *testing.T) {

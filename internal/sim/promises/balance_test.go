@@ -85,9 +85,9 @@ func TestNoNodeKeepsASeriesThatSkipsEveryOtherWindow(t *testing.T) {
 					return copies, most
 				}
 				copies, most := count()
-				if copies > 3*len(points) { // the former holders of a file that has just moved keep it for a while
+				if every == 2 && copies > 3*len(points) && most < len(points) { // the former holders of a file that has just moved keep it for a while
 					r.Sleep(2 * requestLimit)
-					copies, _ = count()
+					copies, most = count()
 				}
 				if copies != 3*len(points) || most == len(points) {
 					r.Must(fmt.Errorf("the series' %d slices have %d copies, and one node has %d", len(points), copies, most))

@@ -12,6 +12,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/shardline/shardline/internal/api/admin"
+	"github.com/shardline/shardline/internal/base/knownbug"
 	"github.com/shardline/shardline/internal/model/chart"
 	"github.com/shardline/shardline/internal/model/cluster"
 	"github.com/shardline/shardline/internal/node"
@@ -27,17 +28,24 @@ func controlCheckpoints(d *sim.Disk) []string {
 	})
 }
 
-// loseLogEnd has a lone node lose a seal and the record of the control group's next checkpoint, and accepts that.
-// It leaves the node killed just after its next start has read the log.
+// loseLogEnd loses a seal.
 func (r *rig) loseLogEnd() *sim.Machine {
+	return r.loseEntriesOf(func(m *sim.Machine) error {
+		return r.on(m, requestLimit, func(ctx context.Context, n *node.Node) error { return n.Leaders.Seal(ctx) })
+	})
+}
+
+// loseEntriesOf has a lone node lose a request and the record of the control group's next checkpoint, and accepts that.
+// It leaves the node killed just after its next start has read the log.
+func (r *rig) loseEntriesOf(request func(*sim.Machine) error) *sim.Machine {
 	m := r.Machines[0]
 	r.writeFor(time.Second)
 	r.Must(r.write(m, r.newPoints()))
 	disk := m.Disk.Copy()
-	r.Must(r.on(m, requestLimit, func(ctx context.Context, n *node.Node) error { return n.Leaders.Seal(ctx) }))
-	sealed := controlCheckpoints(m.Disk)
+	r.Must(request(m))
+	before := controlCheckpoints(m.Disk)
 	r.Await(time.Hour, func() error {
-		if now := controlCheckpoints(m.Disk); len(now) != 1 || slices.Contains(sealed, now[0]) {
+		if now := controlCheckpoints(m.Disk); len(now) != 1 || slices.Contains(before, now[0]) {
 			return errors.New("the control group has taken no checkpoint")
 		}
 		return nil
@@ -75,18 +83,16 @@ func TestLoneNodeGoesOnAfterTheLossOfItsLogsEndIsAccepted(t *testing.T) {
 }
 
 func TestLoneNodeBehindTheCutForNoKnownReasonServesNothing(t *testing.T) {
-	sim.Seeds(t, 2, func(seed uint64) sim.Result {
+	run := func(seed uint64) sim.Result {
 		return simulate(seed, []int{1}, func(r *rig) {
 			m := r.loseLogEnd()
-			disk := m.Disk.Copy()
-			r.Must(disk.Mount(r.World.Main()).Remove(cutAheadPath))
-			putBack(m, disk)
+			r.startWithoutCutAhead(m)
 			r.Sleep(10 * time.Second)
-			if problems := r.problems(m); !strings.Contains(strings.Join(problems, "\n"), "contradicts the cut") {
-				r.World.Failf("the status has %q", problems)
-			}
+			r.Must(r.showsContradictedCut(m))
 		})
-	})
+	}
+	sim.Seeds(t, 2, run)
+	sim.Replay(t, run, 30013)
 }
 
 // killInLeaps kills the node at each millisecond of its leaps, and returns how often that left a group stopped.
@@ -289,4 +295,66 @@ func TestLoneNodeThatMissesASliceKeepsThoseThatItDoesNotKnow(t *testing.T) {
 			}
 		})
 	})
+}
+
+// Entries of its own would soon take the places of those that it lacks, and so hide that.
+func TestALeaderBehindTheCutDoesNoUpkeep(t *testing.T) {
+	sim.Seeds(t, 2, func(seed uint64) sim.Result {
+		return simulateShape(seed, func(*sim.World) shape { return shape{nodes: 1, groups: 1, windows: 1} }, func(r *rig) {
+			r.homeTuning.SealPoints, r.homeTuning.SealAge = 1<<20, time.Hour
+			r.roll(r.Machines, 0)
+			m := r.loseLogEnd()
+			r.homeTuning.SealPoints = 1
+			r.startWithoutCutAhead(m)
+			for r.nodes[m.Process] == nil || !r.nodes[m.Process].Host.Status(0).Leading {
+				r.Sleep(100 * time.Microsecond)
+			}
+			host := r.nodes[m.Process].Host
+			first := host.Status(0).Commit
+			if r.Sleep(10 * time.Second); host.Status(0).Commit != first {
+				r.World.Failf("its log grew from %d to %d", first, host.Status(0).Commit)
+			}
+			r.Must(r.showsContradictedCut(m))
+		})
+	})
+}
+
+// A new leader's first entry takes the place of the lost one.
+func TestLoneNodeOneEntryBehindTheCutServesNothing(t *testing.T) {
+	var broken error
+	for seed := uint64(1); seed <= 12 && broken == nil; seed++ { // in some, an entry of upkeep is lost too
+		result := simulateShape(seed, func(*sim.World) shape { return shape{nodes: 1, groups: 1, windows: 1} }, func(r *rig) {
+			m := r.loseEntriesOf(func(m *sim.Machine) error {
+				err := r.write(m, []point{{key{r.ledger.slots[0].series, sim.Epoch.Add(r.World.Now()).UnixNano()}, 1}})
+				n := r.nodes[m.Process]
+				m.Process.Go(func() { // hastens the checkpoint
+					for hold := true; ; hold = !hold {
+						_, err := n.HoldVersion(context.Background(), admin.VersionChange{Hold: hold})
+						r.Must(err)
+					}
+				})
+				return err
+			})
+			r.startWithoutCutAhead(m)
+			r.Sleep(10 * time.Second)
+			broken = r.showsContradictedCut(m)
+		})
+		if result.Err != nil {
+			t.Fatal(result.Err)
+		}
+	}
+	knownbug.Expect(t, "own_entries_hide_a_lost_cut", broken, `the status has \[\]`)
+}
+
+func (r *rig) startWithoutCutAhead(m *sim.Machine) {
+	disk := m.Disk.Copy()
+	r.Must(disk.Mount(r.World.Main()).Remove(cutAheadPath))
+	putBack(m, disk)
+}
+
+func (r *rig) showsContradictedCut(m *sim.Machine) error {
+	if problems := r.problems(m); !strings.Contains(strings.Join(problems, "\n"), "contradicts the cut") {
+		return fmt.Errorf("the status has %q", problems)
+	}
+	return nil
 }

@@ -127,11 +127,16 @@ func TestAChartWithoutTheStoreNamesAllOffloadedRanges(t *testing.T) {
 			}
 			r.restartCold(r.Machines...)
 			r.stores.Fault = fault
-			for _, method := range []chart.Method{chart.LTTB, chart.LTTBTime, chart.M4} {
-				scope := chart.Scope{Selectors: []string{allSeries}, Start: sim.Epoch.Add(-history).UnixNano(), End: sim.Epoch.Add(history).UnixNano(), Timeout: requestLimit}
-				req := chart.Request{Scope: scope, Method: method, Points: 20}
+			scope := chart.Scope{Selectors: []string{allSeries}, Start: sim.Epoch.Add(-history).UnixNano(), End: sim.Epoch.Add(history).UnixNano(), Timeout: requestLimit}
+			for _, req := range []chart.Request{
+				{Scope: scope, Method: chart.LTTB, Points: 20},
+				{Scope: scope, Method: chart.LTTBTime, Points: 20},
+				{Scope: scope, Method: chart.M4, Points: 28}, // seven columns cut the windows of every seed
+				{Scope: scope, Method: chart.M4, Points: 20},
+			} {
 				lines, _, err := r.chart(r.Any(), req)
-				if err == nil && method == chart.M4 { // it may need no point of the slices
+				column := (scope.End - scope.Start) / int64(req.Points/4)
+				if err == nil && req.Method == chart.M4 && column%r.topology().SliceNanos == 0 { // it reads no run that lies within one column
 					r.stores.Fault = ""
 					r.Sleep(20 * time.Second)
 					raw, _, err := r.chart(r.Any(), chart.Request{Scope: scope, Method: chart.LTTB, Points: 1 << 16})
@@ -141,13 +146,13 @@ func TestAChartWithoutTheStoreNamesAllOffloadedRanges(t *testing.T) {
 					return
 				}
 				if !cluster.Is(err, cluster.Unavailable) {
-					r.World.Failf("%s, %v: got %v", fault, method, err)
+					r.World.Failf("%s, %v: got %v", fault, req.Method, err)
 				}
 				gaps := cluster.AsError(err).Unreachable
 				for _, s := range r.ledger.slots {
 					named := slices.ContainsFunc(gaps, func(g cluster.Gap) bool { return g.Series == s.series.String() && g.Start <= s.t && s.t < g.End })
 					if !named && s.t < sim.Epoch.UnixNano() {
-						r.World.Failf("%s, %v: %v is not in %v", fault, method, s, gaps)
+						r.World.Failf("%s, %v: %v is not in %v", fault, req.Method, s, gaps)
 					}
 				}
 			}

@@ -178,9 +178,9 @@ func TestTheSlicesWithTheFewestCopiesAreRestoredFirst(t *testing.T) {
 			r.Sleep(time.Minute)
 			r.Await(recoveryLimit, r.settled)
 			_, holders, _ := r.oneSlice()
-			lacked := slicesOn(holders[0])
+			had := map[*sim.Machine][]string{}
 			for _, m := range r.Machines {
-				m.Disk.Reads.Latency = 500 * time.Millisecond
+				had[m], m.Disk.Reads.Latency = slicesOn(m), 500*time.Millisecond
 			}
 			empty := func(m *sim.Machine) {
 				m.Kill()
@@ -192,17 +192,30 @@ func TestTheSlicesWithTheFewestCopiesAreRestoredFirst(t *testing.T) {
 			empty(holders[1])
 			holders[1].Disk.Capacity = holders[1].Disk.Used() + 15<<20 // it reports what it lacks, and has space for none
 			r.Sleep(10 * time.Second)
-			empty(holders[0])
-			now := r.sliceHolders()
+			second := r.holderOfTwoCopies(append(holders[:1:1], r.Machines...)) // stand-ins may have all that the two shared
+			empty(second)
+			lacked, now := had[second], r.sliceHolders()
 			last := slices.DeleteFunc(slices.Clone(lacked), func(path string) bool { return len(now[path]) > 1 })
 			r.awaitCopies(last, 2)
-			if others, early := len(lacked)-len(last), len(slicesOn(holders[0]))-len(last); len(last) == 0 || others < 2*burst.MostStreams || early > others/2 {
+			if others, early := len(lacked)-len(last), len(slicesOn(second))-len(last); len(last) == 0 || others < 2*burst.MostStreams || early > others/2 {
 				r.World.Failf("%d of %d other slices came before the %d that had one copy", early, others, len(last))
 			}
 		})
 	}
 	sim.Seeds(t, 3, run)
-	sim.Replay(t, run, 20003)
+	sim.Replay(t, run, 20003, 20028)
+}
+
+// holderOfTwoCopies returns the first of some machines that has a slice which only one other has.
+func (r *rig) holderOfTwoCopies(among []*sim.Machine) *sim.Machine {
+	holders := r.sliceHolders()
+	for _, m := range among {
+		if slices.ContainsFunc(slicesOn(m), func(path string) bool { return len(holders[path]) == 2 }) {
+			return m
+		}
+	}
+	r.World.Failf("no slice has just two copies")
+	return among[0]
 }
 
 func TestStatusNamesTheDeadNodesWhenTheControlGroupIsDown(t *testing.T) {

@@ -11,6 +11,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/shardline/shardline/internal/base/knownbug"
 	"github.com/shardline/shardline/internal/model/cluster"
 	"github.com/shardline/shardline/internal/node"
 	"github.com/shardline/shardline/internal/replication/placement"
@@ -24,9 +25,9 @@ type shortOfSpace struct {
 	holders []*sim.Machine
 }
 
-func withShortDisks(t *testing.T, size shape, main func(*shortOfSpace)) {
+func withShortDisks(t *testing.T, size shape, main func(*shortOfSpace)) map[string]int {
 	size.groups, size.windows = 1, 100
-	sim.Seeds(t, 4, func(seed uint64) sim.Result {
+	return sim.Seeds(t, 4, func(seed uint64) sim.Result {
 		return simulateShape(seed, func(*sim.World) shape { return size }, func(r *rig) {
 			r.deadAfter = 0
 			r.roll(r.Machines, 0)
@@ -81,6 +82,22 @@ func TestARepairGoesRoundAShortHolder(t *testing.T) {
 		fill(s.holders[0])
 		s.awaitCopies(s.seal(), cluster.Copies)
 	})
+}
+
+func TestARepairGoesRoundAShortHolderOfSixNodes(t *testing.T) {
+	counts := withShortDisks(t, shape{nodes: 6}, func(s *shortOfSpace) {
+		fill(s.holders[0])
+		paths := s.seal()
+		s.Sleep(recoveryLimit)
+		s.Counts[fmt.Sprint(s.fewestCopies(paths), " copies")]++
+	})
+	var broken error
+	for copies := range cluster.Copies {
+		if counts[fmt.Sprint(copies, " copies")] > 0 {
+			broken = errors.Join(broken, fmt.Errorf("a slice has %d copies", copies))
+		}
+	}
+	knownbug.Expect(t, "short_holder_leaves_two_copies", broken, "a slice has 2 copies")
 }
 
 // Any stand-in would have the next window too.

@@ -314,8 +314,14 @@ func TestAPinnedSnapshotOutlastsTransfers(t *testing.T) {
 }
 
 func TestAPartThatIsSentAgainGetsItsReceiptAfterATransfer(t *testing.T) {
+	sendAgainAfterTransfer(t, 0)
+	sendAgainAfterTransfer(t, 20*time.Second)
+}
+
+// sendAgainAfterTransfer has receipts last at least so long. With no least life, the transfer may outlast one.
+func sendAgainAfterTransfer(t *testing.T, leastLife time.Duration) {
 	size := threeGroups
-	size.floorDelay = 20 * time.Second // so that the receipt outlives the transfer
+	size.floorDelay = leastLife
 	placed(t, 1, size, func(r *rig) {
 		r.moveAllTo(0)
 		var b batch.Builder
@@ -332,9 +338,11 @@ func TestAPartThatIsSentAgainGetsItsReceiptAfterATransfer(t *testing.T) {
 			}))
 			return receipt
 		}
-		first := send(1)
+		began, first := r.World.Now(), send(1)
 		r.moveAllTo(1)
-		if again, other := send(1), send(2); again.Moved || again.Outcome.Index != first.Outcome.Index || !other.Moved {
+		again := send(1)
+		expired := leastLife == 0 && again.Moved && r.World.Now()-began > r.homeTuning.FloorDelay
+		if other := send(2); !expired && (again.Moved || again.Outcome.Index != first.Outcome.Index) || !other.Moved {
 			r.World.Failf("the part got %+v and then %+v, and another %+v", first, again, other)
 		}
 	})

@@ -64,8 +64,7 @@ func (r *replica) patrol(ctx context.Context) {
 	r.start(ctx, &r.planner, "plan a seal", r.state.SealUnplanned, r.planSeal)
 	r.start(ctx, &r.barNoter.chore, "note the time of an erasure", r.barNoteDue, r.noteBar)
 	r.dropOrphanedSteps(ctx)
-	status := r.svc.Host.Status(r.group)
-	if !status.Leading {
+	if _, err := r.svc.leader(r.group); err != nil { // the entries of one that is behind the cut would hide that
 		r.scatter.forget()
 		return
 	}

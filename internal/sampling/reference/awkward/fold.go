@@ -3,6 +3,7 @@ package awkward
 import (
 	"errors"
 	"math"
+	"math/big"
 	"math/rand/v2"
 	"slices"
 
@@ -57,32 +58,81 @@ func SameRows(a, b []fold.Row) bool {
 }
 
 // FoldRange folds a range of whole series in one place. As in a cluster, their other points may settle a fold.Doubt.
+// That rule is written anew here, group by group, but without its limit of a million points.
 func FoldRange(spec fold.Spec, all []fold.Series, start, end int64) ([]fold.Row, error) {
-	within := func(spec fold.Spec, start, end int64) ([]fold.Row, error) {
-		plan, err := fold.NewPlan(&spec)
-		if err != nil {
-			return nil, err
-		}
-		clipped := slices.Clone(all)
-		for i, s := range all {
-			clipped[i].T, clipped[i].V = reference.Clip(s.T, s.V, start, end)
-		}
-		return fold.Local(plan, clipped)
-	}
-	rows, err := within(spec, start, end)
-	doubt, doubted := errors.AsType[*fold.Doubt](err)
-	if !doubted {
+	rows, err := FoldClipped(spec, all, start, end)
+	if !isDoubt(err) {
 		return rows, err
 	}
-	err = doubt.Settle(start, end, func(start, end int64) error {
-		_, err := within(spec.Judging(), start, end)
-		return err
-	})
+	groupOf, sharingLabels := groupsOf(spec), map[string][]fold.Series{}
+	var groups []series.Series
+	for _, s := range all {
+		group := groupOf(s.Series)
+		sharingLabels[group.Device] = append(sharingLabels[group.Device], s)
+		if len(spec.Fields) == 0 || slices.Contains(spec.Fields, s.Name) {
+			groups = append(groups, group)
+		}
+	}
+	slices.SortFunc(groups, series.Compare)
+	for _, group := range slices.Compact(groups) {
+		one := spec
+		one.Fields = []string{group.Name}
+		if err := judgeGroup(one, sharingLabels[group.Device], start, end); err != nil {
+			return nil, err
+		}
+	}
+	spec.Separate = true
+	return FoldClipped(spec, all, start, end)
+}
+
+// judgeGroup returns the doubt of a range, unless one of three around it has none. Each is 33 times as long as the last.
+func judgeGroup(spec fold.Spec, all []fold.Series, start, end int64) error {
+	spec.Windows = chart.Windows{}
+	_, doubt := FoldClipped(spec, all, start, end)
+	if !isDoubt(doubt) {
+		return doubt
+	}
+	from, to := big.NewInt(start), big.NewInt(end)
+	for range 3 {
+		more := new(big.Int).Sub(to, from)
+		more.Mul(more, big.NewInt(16))
+		if _, err := FoldClipped(spec, all, nearestTime(from.Sub(from, more)), nearestTime(to.Add(to, more))); !isDoubt(err) {
+			return err
+		}
+	}
+	return doubt
+}
+
+func nearestTime(t *big.Int) int64 {
+	switch {
+	case t.IsInt64():
+		return t.Int64()
+	case t.Sign() < 0:
+		return math.MinInt64
+	}
+	return math.MaxInt64
+}
+
+// FoldClipped folds the points of a range, and looks at no others.
+func FoldClipped(spec fold.Spec, all []fold.Series, start, end int64) ([]fold.Row, error) {
+	plan, err := fold.NewPlan(&spec)
 	if err != nil {
 		return nil, err
 	}
-	spec.Separate = true
-	return within(spec, start, end)
+	clipped := slices.Clone(all)
+	for i, s := range all {
+		clipped[i].T, clipped[i].V = reference.Clip(s.T, s.V, start, end)
+	}
+	return fold.Local(plan, clipped)
+}
+
+func isDoubt(err error) bool {
+	_, is := errors.AsType[*fold.Doubt](err)
+	return is
+}
+
+func groupsOf(spec fold.Spec) func(series.Series) series.Series {
+	return chart.Reduction{Keep: spec.By, Others: chart.DropOthers}.Reducer()
 }
 
 // MayRefuse reports whether a fold of a range may be refused because its series could take turns. It owes nothing to the
@@ -91,7 +141,7 @@ func MayRefuse(spec fold.Spec, all []fold.Series, start, end int64) bool {
 	if spec.Apart || !slices.ContainsFunc(spec.Reducers, func(r fold.Reducer) bool { return r.Op == fold.Integral || r.Op == "time_weighted_mean" }) {
 		return false
 	}
-	groupOf, first := chart.Reduction{Keep: spec.By, Others: chart.DropOthers}.Reducer(), map[series.Series][]int64{}
+	groupOf, first := groupsOf(spec), map[series.Series][]int64{}
 	for _, s := range all {
 		t, _ := reference.Clip(s.T, s.V, start, end)
 		if group := groupOf(s.Series); len(first[group]) == 0 {
