@@ -19,6 +19,8 @@ import (
 type WriteOptions struct {
 	Database  string        // becomes the label _db; DB/POLICY adds _rp
 	Precision time.Duration // the timestamps' unit: a nanosecond, microsecond, millisecond or second
+	// StoreStrings overrules nodes that skip or refuse string fields by default.
+	StoreStrings bool
 }
 
 var precisionNames = map[time.Duration]string{
@@ -49,6 +51,9 @@ func (c *Client) Write(ctx context.Context, lines []byte, opts WriteOptions) (Wr
 	query := url.Values{"precision": {precision}}
 	if opts.Database != "" {
 		query.Set("bucket", opts.Database)
+	}
+	if opts.StoreStrings {
+		query.Set("strings", "store")
 	}
 	return c.write(ctx, &call{
 		path: "/api/v2/write?" + query.Encode(), contentType: "text/plain; charset=utf-8",

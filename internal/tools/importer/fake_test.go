@@ -30,6 +30,8 @@ type fakeCluster struct {
 	client *client.Client
 	file   File // what is stated of each file besides its Options
 
+	skipsStrings bool // by default, in line protocol; otherwise it refuses them
+
 	mu           sync.Mutex
 	points       map[string]map[int64]float64 // by series, less its _measurement
 	measurements map[string]string            // of each series
@@ -63,9 +65,9 @@ func (f *fakeCluster) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 		w.Header().Set("X-Shardline-Replays", fmt.Sprint(replays))
 	}
 	for in, n := bufio.NewScanner(r.Body), 1; in.Scan(); n++ {
-		if strings.Contains(in.Text(), `"`) {
+		if quoted := strings.Contains(in.Text(), `"`); quoted && !f.skipsStrings {
 			refused = append(refused, client.Refusal{Line: n, Reason: "string"})
-		} else if in.Text() != "" {
+		} else if in.Text() != "" && (!quoted || r.URL.Query().Get("strings") == "store") {
 			f.lines = append(f.lines, r.URL.RawQuery+" "+in.Text())
 		}
 	}

@@ -60,3 +60,11 @@ func TestABadPointUnderDDLIsNoStatement(t *testing.T) {
 func TestABlankDoesNotEndACutTimestamp(t *testing.T) {
 	expectListed(t, "m v=1 1700000400\nm v=2 17000004 ", Options{Epoch: "s"}, "", 2)
 }
+
+func TestStringsOfLineProtocolAreStoredByNodesThatSkipThem(t *testing.T) {
+	f := newFakeCluster(t)
+	f.skipsStrings = true
+	if report, err := f.load(t, "m mode=\"RUN\" 1700000000\n", Options{}); err != nil || report.Refused > 0 || len(f.lines) != 1 {
+		t.Errorf("stored %q; error %v; problems %v", f.lines, err, report.Problems)
+	}
+}
