@@ -32,7 +32,9 @@ mutant extreme-of-day tools/importer/guess/timecolumn.go 'best > values[0] &&' '
 mutant import-null-label tools/importer/guess/saved.go 'l.null != "" && !l.gap' 'false' ./internal/tools/importer -run AnotherProgram
 mutant import-flux-tables tools/importer/guess/devices.go ', slices.Contains(w.dividers, c.index)' '' ./internal/tools/importer -run FluxTables
 mutant import-stated-label tools/importer/loader/tags.go 'labels[label] != stated' 'false' ./internal/tools/importer -run StatedLabel
-mutant import-partitions tools/importer/importer.go 'labels[name] == "" && ' 'false && ' ./internal/tools/importer -run Partitions
+mutant import-partitions tools/importer/importer.go 'case stated != "", ' 'case true, ' ./internal/tools/importer -run Partitions
+mutant import-other-partition tools/importer/importer.go 'stated != value &&' 'false &&' ./internal/tools/importer -run Partitions
+mutant import-padded-tags tools/importer/loader/load.go 'r.DropBlanks(t.stored)' 'r.DropBlanks(t.naming)' ./internal/tools/importer -run MergesNoTags
 mutant import-cut-count tools/importer/loader/shape.go 'return digits < w.mostDigits' 'return false' ./internal/tools/importer -run CutShortIsRefused
 mutant csv-inner-formula api/flat/text.go 'strings.ContainsAny(s, cellEnds) &&' 'false &&' ./internal/tools/render -run AfterASemicolon
 mutant import-stray-text tools/importer/loader/breaks.go 'mayBeData && isSomething(t.text(' 'false && isSomething(t.text(' ./internal/tools/importer -run AddUp

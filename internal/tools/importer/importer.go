@@ -11,6 +11,7 @@ import (
 	"fmt"
 	"io"
 	"maps"
+	"net/url"
 	"path/filepath"
 	"slices"
 	"strings"
@@ -176,15 +177,26 @@ func hasLabel(m *mapping.Mapping, name string) bool {
 	return slices.ContainsFunc(m.With(mapping.Label), func(c int) bool { return m.NameOf(c) == name })
 }
 
-// checkFolders fails if a file names its own series, but a label of theirs may be in a folder's name, as partitioning leaves it.
+// periods are what a table may be partitioned by without parting its devices.
+var periods = []string{"year", "quarter", "month", "week", "day", "date", "dt", "hour"}
+
+// checkFolders fails if a label of a table's series may be in a folder's name, as partitioning leaves it. A selector has all its labels.
 func (f *File) checkFolders(m *mapping.Mapping, labels map[string]string) error {
-	if m.With(mapping.Name) == nil || m.SkipTagCheck || f.Path == "-" {
+	if m.With(mapping.Series) != nil || m.SkipTagCheck || f.Path == "-" {
 		return nil
 	}
 	path, err := filepath.Abs(f.Path)
 	for dir := filepath.Dir(path); strings.Contains(filepath.Base(dir), "="); dir = filepath.Dir(dir) {
-		if name, _, _ := strings.Cut(filepath.Base(dir), "="); labels[name] == "" && !hasLabel(m, name) {
-			return fmt.Errorf("the folder %q may hold a label that partitioning took out of the file: pass --label %[1]q, or --skip-tag-check if it is none", filepath.Base(dir))
+		folder := filepath.Base(dir)
+		name, value, _ := strings.Cut(folder, "=")
+		unescaped, _ := url.PathUnescape(value) // empty if it is not escaped so
+		switch stated := labels[name]; {
+		case stated != "" && stated != value && stated != unescaped:
+			return fmt.Errorf("the file lies in the folder %q, but its %q would be %q: import each folder with its own --label, "+
+				"or pass --skip-tag-check if that is meant", folder, name, stated)
+		case stated != "", hasLabel(m, name), !m.NamesSeries() && slices.Contains(periods, strings.ToLower(name)):
+		default:
+			return fmt.Errorf("the folder %q may hold a label that partitioning took out of the file: pass --label %[1]q, or --skip-tag-check if it is none", folder)
 		}
 	}
 	return err

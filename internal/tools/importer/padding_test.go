@@ -3,6 +3,8 @@ package importer
 import (
 	"strings"
 	"testing"
+
+	"github.com/parquet-go/parquet-go"
 )
 
 func TestPaddingIsNoPartOfALabel(t *testing.T) {
@@ -24,13 +26,14 @@ func TestPaddingIsNoPartOfALabel(t *testing.T) {
 	} {
 		expect(t, content, Options{}, want)
 	}
-	expect(t, flux+",,0, 2024-01-01, 1, v,  N \n,,0,2024-01-02,2,v,N\n", Options{}, want+day2+"2")
+	expect(t, flux+",,0, 2024-01-01, 1, v,  N \n,,0, 2024-01-02, 2, v,  N \n", Options{}, want+day2+"2")
 }
 
 func TestPaddingIsNoPartOfADeclaredString(t *testing.T) {
 	for row, want := range map[string]string{"1, 2024-01-01, on": "on", "1,2024-01-01,on\r\r": "on", "1,2024-01-01, on": " on", "1,2024-01-01,\"on\r\"": "on\r"} {
 		expectBoth(t, "#datatype double,dateTime,string\nv,time,mode\n"+row+"\n", Options{}, "v"+day1+"1", "mode="+want)
 	}
+	expectBoth(t, "#datatype dateTime, string\ntime, mode\n2024-01-01, on\n", Options{}, "", "mode=on")
 }
 
 func TestTagsThatDifferInBlanksAreNotMerged(t *testing.T) {
@@ -50,4 +53,37 @@ func TestTagsThatDifferInBlanksAreNotMerged(t *testing.T) {
 	expect(t, "name,tags,time,v\nm,host=h,2024-01-01,1\nm,host=h ,2024-01-02,2\n", Options{SkipTagCheck: true}, "!verbatim")
 	expect(t, "name,tags,time,v\nm,host=h\\ ,2024-01-01,1\n", Options{}, `v{host="h "}`+day1+"1")
 	expect(t, "name,a,time,value\nv,x ,2024-01-01,1\nv,x,2024-01-02,2\n", Options{NameColumn: "name"}, "!verbatim")
+}
+
+func TestWhatLooksLikePaddingMergesNoTags(t *testing.T) {
+	for _, content := range []string{
+		",result,table,_time,_value,_field,host\n,,0,2024-01-01,1,v,h\n,,1,2024-01-02, 12,v,h \n",
+		"#group,false,false,false,false,true,true\n,result,table,_time,_value,_field,host\n,,0, 2024-01-01, 1, v,  h \n,,0,2024-01-02,2,v,h\n",
+		"name,tags,time,v\nm,host=h,2024-01-01,1\nm,host=h ,2024-01-02,\" 12\"\n",
+	} {
+		expect(t, content, Options{SkipTagCheck: true}, "!verbatim")
+	}
+	type record struct {
+		Time  string  `parquet:"_time"`
+		Value float64 `parquet:"_value"`
+		Field string  `parquet:"_field"`
+		Host  string  `parquet:"host"`
+	}
+	var file strings.Builder
+	must(0, parquet.Write(&file, []record{{"2024-01-01", 1, "v", "h"}, {"2024-01-02", 2, "v", "h "}}))
+	expect(t, file.String(), Options{}, "!verbatim")
+}
+
+func TestAnExportKeepsItsBlanksInAnyOrderAndWithAnyDelimiter(t *testing.T) {
+	const want = `v{id=" 7"}` + day1 + `1; v{id="7 "}` + day3 + `3; v{id="7"}` + day2 + "2"
+	for _, delimiter := range []string{",", "\t", ";", "|"} {
+		for _, content := range []string{
+			"name,_measurement,id,time,value\nv,m, 7,2024-01-01,1\nv,m,7,2024-01-02,2\nv,m,7 ,2024-01-03,3\n",
+			"time,name,_measurement,id,value\n2024-01-01,v,m, 7,1\n2024-01-02,v,m,7,2\n2024-01-03,v,m,7 ,3\n",
+		} {
+			expect(t, strings.ReplaceAll(content, ",", delimiter), Options{}, want)
+		}
+		const text = "name,_measurement,time,value,type,text\nmode,m,2024-01-01,,text, on\n"
+		expectBoth(t, strings.ReplaceAll(text, ",", delimiter), Options{}, "", "mode= on")
+	}
 }

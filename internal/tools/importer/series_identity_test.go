@@ -175,6 +175,29 @@ func TestALabelThatPartitionsAnExportIsAskedFor(t *testing.T) {
 	}
 }
 
+func TestALabelThatPartitionsAnyTableIsAskedFor(t *testing.T) {
+	turbine := func(name string) Options { return Options{Labels: map[string]string{"turbine": name}} }
+	for _, c := range []struct {
+		folder  string
+		opts    Options
+		refusal string
+	}{
+		{"turbine=T1/year=2024", Options{}, `--label "turbine=T1"`},
+		{"turbine=T2", turbine("T1"), "its own --label"},
+		{"turbine=T%201", turbine("T 1"), ""},
+		{"run=7", Options{SkipTagCheck: true}, ""},
+		{"year=2024/month=1", Options{}, ""},
+	} {
+		path, f := filepath.Join(t.TempDir(), c.folder, "data_0.csv"), newFakeCluster(t)
+		must(0, os.MkdirAll(filepath.Dir(path), 0o700))
+		must(0, os.WriteFile(path, []byte("time,v\n2024-01-01,1\n"), 0o600))
+		_, err := run(t.Context(), f.client, path, nil, c.opts)
+		if len(f.points) != oneIf(c.refusal == "") || (err == nil) != (c.refusal == "") || err != nil && !strings.Contains(err.Error(), c.refusal) {
+			t.Errorf("%s: got %v, and stored %s", c.folder, err, f)
+		}
+	}
+}
+
 func TestAnExportWithItsColumnsInAnotherOrderKeepsItsSeries(t *testing.T) {
 	expect(t, "_measurement,name,text,time,type,value\nm,v,,2024-01-01,float,1\nm,mode,RUN,2024-01-01,text,\n", Options{}, `!"type" may be a label`)
 	expect(t, "name,_measurement,text,time,value,type\nv,m,,2024-01-01,1,float\nmode,m,RUN,2024-01-01,,text\n", Options{}, `!"text" may be a label`)

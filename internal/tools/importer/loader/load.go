@@ -40,6 +40,7 @@ type table struct {
 	kinds                                map[string][]kind // of the series in the columns of values, by key
 	lastCellCut                          bool              // the file ends inside a cell
 	fromDatabase                         bool              // trimming may merge its series
+	spaced                               bool              // a space follows each delimiter of its headings
 
 	quoting    flat.Quoting // that a node gives a table of this form
 	quotedText bool         // the text of an export has added quotes
@@ -52,7 +53,7 @@ func (j *Job) Table(ctx context.Context, file *reader.Table, m *mapping.Mapping,
 		Mapping: m, file: file, labels: labels, gists: map[string]bool{}, kinds: map[string][]kind{}, quoting: flat.Changeable,
 		values: m.With(mapping.Value), naming: m.With(mapping.Naming...), texts: m.With(mapping.Text), asides: m.With(mapping.Aside), typed: m.With(mapping.Type),
 	}
-	t.stored, t.fromDatabase = slices.Concat(t.values, t.texts), file.Headings == nil && isFromDatabase(m)
+	t.stored, t.fromDatabase = slices.Concat(t.values, t.texts), isFromDatabase(m)
 	if m.With(mapping.Labels) != nil {
 		t.quoting = flat.Harmful
 	}
@@ -91,8 +92,8 @@ func (t *table) rows(phase string, visit func(*timed) error) error {
 		}
 		row.Row, row.when = r, t.Time.Parts.Text(r)
 		t.RestoreBlanks(r, t.naming)
-		if (t.fromDatabase || r.IsDeclared()) && t.IsPadded(r, t.Time.Parts) {
-			r.DropBlanks()
+		if (t.typed != nil || r.IsDeclared()) && (t.spaced || t.IsPadded(r, t.Time.Parts)) {
+			r.DropBlanks(t.stored) // checkBlanks must still see those of the tags
 		}
 		for _, c := range t.naming {
 			if t.Columns[c].Empty == mapping.TagAbove && parse.HasDigit(row.when) {

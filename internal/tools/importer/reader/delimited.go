@@ -53,10 +53,9 @@ func Records(text io.Reader, delimiter rune, visit func(*Row) error) error {
 // dialect is how text is split into cells.
 type dialect struct {
 	delimiter rune
-	// A program wrote it, so that the spaces before a cell are part of that, and so is every CR if its lines end without one.
+	// A program wrote it, so that a quote after spaces opens no cell, and every CR is part of one if its lines end without one.
 	ownSpaces, ownReturns bool
 	typed                 bool // its rows end in an export's type and text
-	mayOwnSpaces          bool // the spaces before a cell are kept, unless a quote follows them
 }
 
 // hiddenReturn, which UTF-8 never has, stands for a CR while package csv reads it, as that drops one before a line feed.
@@ -67,7 +66,7 @@ func (d dialect) records(text io.Reader, visit func(*Row) error) error {
 		text = transform.NewReader(text, replaceReturns{with: hiddenReturn})
 	}
 	var raw rawText
-	if d.mayOwnSpaces {
+	if !d.ownSpaces {
 		text = io.TeeReader(text, &raw)
 	}
 	delimiter, limit := d.delimiter, &recordLimit{Reader: text}
@@ -99,7 +98,7 @@ func (d dialect) records(text io.Reader, visit func(*Row) error) error {
 			}
 		}
 		r.OnlyTextQuoted = d.typed && len(cells) > 1 && onlyLastQuoted(in, cells, start)
-		if d.mayOwnSpaces {
+		if !d.ownSpaces {
 			raw.mendBareCells(in, cells, int(in.InputOffset()-start))
 		}
 		start, r.untrimmed = in.InputOffset(), r.untrimmed[:0]
@@ -155,8 +154,7 @@ func (s *Source) openDelimited(how Settings) (*Table, error) {
 	t.Delimiter, _ = utf8.DecodeRuneInString(how.Delimiter)
 	ending := typedHeadings.Find(head)
 	crlf := bytes.HasSuffix(ending, []byte("\r\n")) || bytes.Contains(head, []byte("\"\r\n"))
-	d := dialect{delimiter: t.Delimiter, typed: ending != nil}
-	d.ownSpaces, d.mayOwnSpaces = d.typed, !d.typed && programHeadings.Match(head)
+	d := dialect{delimiter: t.Delimiter, typed: ending != nil, ownSpaces: ending != nil}
 	d.ownReturns = d.typed && !crlf && !exportStart.Match(head) // an export escapes its CRs
 	t.Rows = func(phase string, visit func(*Row) error) error {
 		return s.readText(phase, how.Encoding, func(text io.Reader) error {
@@ -172,11 +170,7 @@ func (s *Source) openDelimited(how Settings) (*Table, error) {
 }
 
 // typedHeadings matches those of an export with text, whichever program has saved it.
-var typedHeadings = regexp.MustCompile(`^.*(name|series).*[,;\t]"?value"?[,;\t]"?type"?[,;\t]"?text"?\r?\n`)
-
-// programHeadings matches the top of InfluxDB's CSV or of an export with labels, unless spaces follow its delimiters.
-var programHeadings = regexp.MustCompile(`^(#.*\n)*(#(datatype|group)[^,\n]*,\S|.*(,_time,|\|(tag|measurement),\S|name,tags,time|` +
-	`\bname"?[,;\t].+[,;\t]"?time"?[,;\t]"?value))`)
+var typedHeadings = regexp.MustCompile(`^.*(name|series).*[^\w" \n]"?value"?[^\w" \n]"?type"?[^\w" \n]"?text"?\r?\n`)
 
 // exportStart matches an export's headings, and then a series in quotes.
 var exportStart = regexp.MustCompile(`^series,time,value(?:,type(?:,text)?)?\r?\n"([\w:]+|[\w:]*\{.*""\})",`)

@@ -27,6 +27,7 @@ type parquetReader struct {
 	source     *Source
 	file, wide *parquet.File   // see widened
 	columns    []parquetColumn // those to decode
+	verbatim   bool            // the spaces around text are part of it, as in an export
 }
 
 func openParquetFile(content io.ReaderAt, size int64) (*parquet.File, error) {
@@ -62,6 +63,7 @@ func (p *parquetReader) describe(skipped []string) *Table {
 	t, schema := &Table{Rows: p.read, Unit: "row", Index: pandasIndexColumns(p.file)}, p.file.Schema()
 	_, named := schema.Lookup("name")
 	_, valued := schema.Lookup("value")
+	p.verbatim = named && valued
 	for c, path := range schema.Columns() {
 		leaf, _ := schema.Lookup(path...)
 		name, typ := strings.Join(path, "."), leaf.Node.Type()
@@ -70,7 +72,7 @@ func (p *parquetReader) describe(skipped []string) *Table {
 			name, t.Unreadable = path[0], append(t.Unreadable, c)
 		} else if !slices.Contains(skipped, name) {
 			p.columns = append(p.columns, parquetColumn{
-				index: c, kind: typ.Kind(), spell: spelling(typ, named && valued), levelBits: bits.Len(uint(leaf.MaxDefinitionLevel)),
+				index: c, kind: typ.Kind(), spell: spelling(typ), levelBits: bits.Len(uint(leaf.MaxDefinitionLevel)),
 			})
 		}
 		if t.Headings = append(t.Headings, name); isInteger(typ) {
@@ -123,7 +125,7 @@ func (p *parquetReader) read(phase string, visit func(*Row) error) (err error) {
 	defer recoverDamage(&err)
 	width, rows := len(p.file.Schema().Columns()), int(min(max(p.file.NumRows(), 1), parquetRows))
 	b := &parquetBlock{width: width, values: make([]parquet.Value, rows), cells: make([]string, rows*width), floats: slices.Repeat([]float64{math.NaN()}, rows*width)}
-	b.absent = make([]bool, rows*width)
+	b.absent, b.verbatim = make([]bool, rows*width), p.verbatim
 	for g := range p.file.RowGroups() {
 		if err := p.readGroup(g, b, phase, visit); err != nil {
 			return err
@@ -155,6 +157,9 @@ func (p *parquetReader) readGroup(g int, b *parquetBlock, phase string, visit fu
 		for at := 0; at < rows*b.width; at += b.width {
 			b.Line, b.Cells, b.Floats = b.Line+1, b.cells[at:at+b.width], b.floats[at:at+b.width]
 			b.nulls = b.absent[at : at+b.width]
+			if b.spaced != nil {
+				b.untrimmed = b.spaced[at : at+b.width]
+			}
 			if err := visit(&b.Row); err != nil {
 				return err
 			}
@@ -172,6 +177,21 @@ type parquetBlock struct {
 	cells  []string
 	floats []float64
 	absent []bool
+
+	verbatim bool
+	spaced   []string // the cells before they were trimmed; nil until that changes one
+}
+
+func (b *parquetBlock) setCell(at int, cell string) {
+	if b.cells[at] = cell; b.verbatim {
+		return
+	}
+	if b.cells[at] = strings.TrimSpace(cell); b.spaced == nil && len(b.cells[at]) < len(cell) {
+		b.spaced = slices.Clone(b.cells)
+	}
+	if b.spaced != nil {
+		b.spaced[at] = cell
+	}
 }
 
 func (b *parquetBlock) fill(rows int, column *parquetColumn, in parquet.ValueReader) error {
@@ -196,7 +216,8 @@ func (b *parquetBlock) fill(rows int, column *parquetColumn, in parquet.ValueRea
 				cell = column.spell(*v)
 			}
 			at := done*b.width + column.index
-			b.cells[at], b.floats[at], b.absent[at] = cell, float, v.IsNull()
+			b.setCell(at, cell)
+			b.floats[at], b.absent[at] = float, v.IsNull()
 		}
 	}
 	return nil

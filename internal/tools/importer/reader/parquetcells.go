@@ -62,8 +62,8 @@ func isDecimal(typ parquet.Type) bool {
 	return is
 }
 
-// spelling keeps the spaces around text if it is verbatim, as the labels of an export are.
-func spelling(typ parquet.Type, verbatim bool) func(parquet.Value) string {
+// spelling returns what makes a cell of a value.
+func spelling(typ parquet.Type) func(parquet.Value) string {
 	switch l := logicalType(typ).(type) {
 	case *format.TimestampType:
 		return spellTimestamp(l)
@@ -99,10 +99,7 @@ func spelling(typ parquet.Type, verbatim bool) func(parquet.Value) string {
 			return spellLocal(time.Unix(86400*(int64(words[2])-unixEpochDay), int64(words[1])<<32|int64(words[0])).UTC())
 		}
 	}
-	if verbatim {
-		return parquet.Value.String
-	}
-	return func(v parquet.Value) string { return strings.TrimSpace(v.String()) }
+	return parquet.Value.String
 }
 
 func spellTimestamp(l *format.TimestampType) func(parquet.Value) string {

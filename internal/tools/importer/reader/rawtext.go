@@ -14,7 +14,7 @@ type rawText struct {
 }
 
 // mendBareCells takes a record of some size. Its cells without quotes get back the spaces before them, which package csv
-// skips to find a quote. They lose the CRs after them, which are left from the ends of lines.
+// skips to find a quote, unless white space is the delimiter. They lose the CRs after them, which are left from the ends of lines.
 func (t *rawText) mendBareCells(in *csv.Reader, cells []string, size int) {
 	raw, at := t.Next(size), t.breaks+1
 	t.breaks += bytes.Count(raw, newline)
@@ -23,9 +23,13 @@ func (t *rawText) mendBareCells(in *csv.Reader, cells []string, size int) {
 		for ; at < line; at++ {
 			_, raw, _ = bytes.Cut(raw, newline)
 		}
-		if from := min(column-1, len(raw)); from == len(raw) || raw[from] != '"' {
-			spaces := raw[len(bytes.TrimRightFunc(raw[:from], unicode.IsSpace)):from]
-			cells[i] = strings.TrimRight(string(spaces)+cell, "\r")
+		from := min(column-1, len(raw))
+		if from < len(raw) && raw[from] == '"' {
+			continue
 		}
+		if from > 0 && rune(raw[from-1]) != in.Comma && !unicode.IsSpace(in.Comma) {
+			cell = string(raw[len(bytes.TrimRightFunc(raw[:from], unicode.IsSpace)):from]) + cell
+		}
+		cells[i] = strings.TrimRight(cell, "\r")
 	}
 }

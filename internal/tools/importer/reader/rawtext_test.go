@@ -7,14 +7,14 @@ import (
 )
 
 func FuzzKeptSpacesChangeNoCell(f *testing.F) {
-	f.Add("a, \"b\n\", c \r\r\n\n d,  \n, ")
-	f.Add("a, b\n\n c , \n")
-	f.Fuzz(func(t *testing.T, text string) {
-		read := func(d dialect, cell func(*Row, int) string) (cells []string) {
-			d.delimiter = ','
+	f.Add("a, b\n\n c , \n", uint8(0))
+	f.Add("a\t b\t\t c \t \n", uint8(1))
+	f.Fuzz(func(t *testing.T, text string, delimiter uint8) {
+		read := func(d dialect) (cells []string) {
+			d.delimiter = rune(",\t;|"[delimiter%4])
 			if err := d.records(strings.NewReader(text), func(r *Row) error {
 				for c := range r.Cells {
-					cells = append(cells, cell(r, c))
+					cells = append(cells, r.Verbatim(c))
 				}
 				return nil
 			}); err != nil {
@@ -22,10 +22,7 @@ func FuzzKeptSpacesChangeNoCell(f *testing.F) {
 			}
 			return cells
 		}
-		if got, want := read(dialect{mayOwnSpaces: true}, (*Row).Cell), read(dialect{}, (*Row).Cell); !slices.Equal(got, want) {
-			t.Fatalf("the cells are %q, not %q", got, want)
-		}
-		got, want := read(dialect{mayOwnSpaces: true}, (*Row).Verbatim), read(dialect{ownSpaces: true}, (*Row).Verbatim)
+		got, want := read(dialect{}), read(dialect{ownSpaces: true})
 		if !strings.ContainsAny(text, "\"\r") && !slices.Equal(got, want) {
 			t.Fatalf("with their spaces, the cells are %q, not %q", got, want)
 		}

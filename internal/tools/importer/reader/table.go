@@ -59,8 +59,19 @@ func (r *Row) HasBlanks(column int) bool {
 	return column < len(r.untrimmed) && r.untrimmed[column] != strings.Trim(r.untrimmed[column], " \t\u00a0")
 }
 
-// DropBlanks forgets the spaces around the cells.
-func (r *Row) DropBlanks() { r.untrimmed = nil }
+// IsSpaced reports whether a space follows each delimiter.
+func (r *Row) IsSpaced() bool {
+	return len(r.untrimmed) > 1 && !slices.ContainsFunc(r.untrimmed[1:], func(cell string) bool { return !strings.HasPrefix(cell, " ") })
+}
+
+// DropBlanks forgets the spaces around some cells.
+func (r *Row) DropBlanks(columns []int) {
+	for _, c := range columns {
+		if c < len(r.untrimmed) {
+			r.untrimmed[c] = strings.TrimSpace(r.untrimmed[c])
+		}
+	}
+}
 
 // IsNull reports whether a cell may have no value at all, not even the empty string.
 func (r *Row) IsNull(column int) bool {
