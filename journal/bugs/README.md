@@ -277,6 +277,7 @@ K1 to K39 number the faults that the project's own records showed in release 0.4
 | [lost_first_image_stops_restore](lost_first_image_stops_restore.md): The loss of group 0's image stopped a whole restore | fixed |  |
 | [lost_manifests_hold_up_ready](lost_manifests_hold_up_ready.md): Nodes stayed unready long after their lost manifests had been written again | fixed |  |
 | [lost_slice_holds_up_nodes](lost_slice_holds_up_nodes.md): A lost slice kept its other holders unready, and from being removed | fixed | new |
+| [lp_import_skips_strings_silently](lp_import_skips_strings_silently.md): Import of line protocol dropped strings on nodes that skip them | fixed |  |
 | [lttb_keeps_walk_from_wrong_rival](lttb_keeps_walk_from_wrong_rival.md): A fix to the budget made LTTB pick a wrong point | fixed | lttb_keeps_walk_from_wrong_rival (a regression of a try at K29, never released) |
 | [many_patterns_get_unavailable](many_patterns_get_unavailable.md): A healthy cluster called many patterns unavailable | fixed |  |
 | [mapping_drops_text_silently](mapping_drops_text_silently.md): Words in a column of values were dropped | fixed |  |
@@ -358,6 +359,7 @@ K1 to K39 number the faults that the project's own records showed in release 0.4
 | [parquet_export_with_fffd_is_refused](parquet_export_with_fffd_is_refused.md): A Parquet export with U+FFFD in a label's name did not import | fixed |  |
 | [parquet_export_with_label_tags](parquet_export_with_label_tags.md): An export with the label `tags` was called damaged | fixed |  |
 | [parquet_strings_become_numbers](parquet_strings_become_numbers.md): Import made numbers of Parquet's strings 2.10 and 007 | fixed |  |
+| [partition_folders_merge_devices](partition_folders_merge_devices.md): A partitioned table lost its devices | fixed |  |
 | [partly_hung_directory_stays_shut](partly_hung_directory_stays_shut.md): Hung objects beside sound ones shut a directory for good | fixed |  |
 | [pattern_on_long_text_now_refused](pattern_on_long_text_now_refused.md): A plain pattern on long strings timed out | fixed |  |
 | [pattern_stops_writes](pattern_stops_writes.md): One chart request stopped all writes | fixed | lookup_overlap |
@@ -406,6 +408,7 @@ K1 to K39 number the faults that the project's own records showed in release 0.4
 | [rename_revives_expired](rename_revives_expired.md): A rename brought back points that had expired | fixed |  |
 | [rename_under_retention](rename_under_retention.md): A rename could not end where retention was taking points | fixed | new |
 | [reordered_export_loses_types](reordered_export_loses_types.md): An export whose columns had been reordered lost its text, and gained a label | fixed |  |
+| [reordered_export_merges_devices](reordered_export_merges_devices.md): An export with its time first merged devices | fixed |  |
 | [repeated_follow_undoes_promotion](repeated_follow_undoes_promotion.md): A repeated order to follow undid a promotion | fixed |  |
 | [repeated_revoke_ends_new_token](repeated_revoke_ends_new_token.md): A revocation in a paused node ended a new token of the same name | fixed |  |
 | [repeated_strings_pass_memory](repeated_strings_pass_memory.md): Repeated strings took a node past its memory | fixed |  |
@@ -491,6 +494,7 @@ K1 to K39 number the faults that the project's own records showed in release 0.4
 | [subquery_text_null_rows_dropped](subquery_text_null_rows_dropped.md): A subquery's rows were lost where its text was null | fixed |  |
 | [suspended_rule_cannot_be_deleted](suspended_rule_cannot_be_deleted.md): A suspended retention rule could not be deleted | fixed |  |
 | [table_headings_spin](table_headings_spin.md): A table's headings kept a core busy | fixed |  |
+| [tabs_pass_for_padding_merge_devices](tabs_pass_for_padding_merge_devices.md): An export saved with tabs merged devices | fixed |  |
 | [text_only_export_refused](text_only_export_refused.md): An export of only text was refused | fixed |  |
 | [text_pattern_outlasts_timeout](text_pattern_outlasts_timeout.md): A pattern went on matching text after its query had ended | fixed |  |
 | [text_rows_with_bad_time_vanish](text_rows_with_bad_time_vanish.md): Rows of text with an unreadable time vanished | fixed |  |
