@@ -9,3 +9,4 @@ mutant replace-withdrawn gateway/write/replace_steps.go ' || r.Left != nil && r.
 mutant rename-opposite tools/rename/run.go 'j.rewrite(ctx, exactly(targets, first, last)); err != nil' 'ctx.Err(); err != nil && targets != nil' ./internal/e2e -run WhatARenameHasMovedBack
 mutant replace-once storage/state/replace.go 'e.Once && s.receipts.byID[e.ID] != nil' 'false' ./internal/e2e -run ClientRepeats
 mutant rename-shorter-step tools/rename/run.go 'step[0].Points>>(failures-1)' 'most' ./internal/e2e -run ShortensAStep
+mutant rename-two-clocks tools/rename/retention.go 'off > expiryLag' 'off < 0' ./internal/tools/rename

@@ -1,6 +1,8 @@
 package influxql
 
 import (
+	"cmp"
+	"math/big"
 	"slices"
 
 	ql "github.com/influxdata/influxql"
@@ -11,15 +13,25 @@ import (
 // term is a compiled expression.
 type term struct {
 	formula.Formula
-	whole bool // InfluxDB would have an integer
+	whole   bool   // InfluxDB would have an integer
+	rounded string // an integer in it that no float64 holds
 }
 
 func inputTerm(place int, whole bool) term {
-	return term{formula.Formula{{Op: formula.Input, Number: float64(place)}}, whole}
+	return term{Formula: formula.Formula{{Op: formula.Input, Number: float64(place)}}, whole: whole}
 }
 
 func numberTerm(x float64, whole bool) term {
-	return term{formula.Formula{{Op: formula.Number, Number: x}}, whole}
+	return term{Formula: formula.Formula{{Op: formula.Number, Number: x}}, whole: whole}
+}
+
+func integerTerm(n *big.Int) term {
+	x, accuracy := n.Float64()
+	t := numberTerm(x, true)
+	if accuracy != big.Exact {
+		t.rounded = n.String()
+	}
+	return t
 }
 
 // apply returns an operator or a function of some terms.
@@ -50,9 +62,9 @@ func compileBy(apply func(string, ...term) term, e ql.Expr, leaf func(ql.Expr) (
 	case *ql.NumberLiteral:
 		return numberTerm(e.Val, false), nil
 	case *ql.IntegerLiteral:
-		return numberTerm(float64(e.Val), true), nil
+		return integerTerm(big.NewInt(e.Val)), nil
 	case *ql.UnsignedLiteral:
-		return numberTerm(float64(e.Val), true), nil
+		return integerTerm(new(big.Int).SetUint64(e.Val)), nil
 	case *ql.ParenExpr:
 		return compileBy(apply, e.Expr, leaf)
 	case *ql.BinaryExpr:
@@ -70,14 +82,20 @@ func compileBy(apply func(string, ...term) term, e ql.Expr, leaf func(ql.Expr) (
 	default:
 		return leaf(e)
 	}
-	terms := make([]term, len(args))
+	terms, rounded := make([]term, len(args)), ""
 	for i, arg := range args {
 		var err error
 		if terms[i], err = compileBy(apply, arg, leaf); err != nil {
 			return term{}, err
 		}
+		rounded = cmp.Or(rounded, terms[i].rounded)
 	}
-	return apply(op, terms...), nil
+	if rounded != "" && slices.Contains([]string{"&", "|", "^"}, op) {
+		return term{}, refuse("%s would lose bits in %s: a mask may span at most 53. To clear some bits, use a negative one, as in & -2", rounded, op)
+	}
+	out := apply(op, terms...)
+	out.rounded = rounded
+	return out, nil
 }
 
 func isMath(c *ql.Call) bool {

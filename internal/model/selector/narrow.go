@@ -110,7 +110,7 @@ func termsOf(text string) string {
 	}
 	all, _ := matchersOf(text)
 	for _, m := range all {
-		terms = append(terms, m.String())
+		terms = append(terms, series.QuoteLabel(m.Name)+m.Type.String()+series.Quote(m.Value))
 	}
 	return strings.Join(terms, ",")
 }

@@ -52,3 +52,12 @@ func TestNarrowingLeavesOutWhatCannotMatch(t *testing.T) {
 		t.Errorf("got %q and %v, want %q", got, err, want)
 	}
 }
+
+func TestNarrowingKeepsAReplacementCharacter(t *testing.T) {
+	const odd = `{"a\ufffd"="S\ufffdd",b=~"\ufffd.*"}`
+	set, _ := NewSet([]string{odd})
+	got, err := set.Narrow([]string{`power`})
+	if want := []string{`{__name__="power",` + odd[1:]}; err != nil || !slices.Equal(got, want) {
+		t.Errorf("got %q and %v, want %q", got, err, want)
+	}
+}

@@ -90,15 +90,20 @@ func (s Series) String() string {
 		terms, name = append(terms, Quote(name)), ""
 	}
 	for label, value := range Labels(s.Device) {
-		if !isWord(label, "_") {
-			label = Quote(label)
-		}
-		terms = append(terms, label+"="+Quote(value))
+		terms = append(terms, QuoteLabel(label)+"="+Quote(value))
 	}
 	if len(terms) == 0 {
 		return name
 	}
 	return name + "{" + strings.Join(terms, ",") + "}"
+}
+
+// QuoteLabel spells a label's name for a selector.
+func QuoteLabel(name string) string {
+	if isWord(name, "_") {
+		return name
+	}
+	return Quote(name)
 }
 
 // Quote is strconv.Quote, except that it escapes U+FFFD, which the selector parser takes for bad UTF-8.

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/shardline/shardline/client"
+	"github.com/shardline/shardline/internal/api/admin"
 	"github.com/shardline/shardline/internal/model/cluster"
 	"github.com/shardline/shardline/internal/model/retention"
 )
@@ -24,6 +25,9 @@ func (c *Change) checkRetention(ctx context.Context, in *client.Client, moves []
 	policies := c.policies()
 	if len(policies) == 0 {
 		return nil, errors.New("it is not certain what the retention rules keep: see `shardline admin retention`, and confirm them first")
+	}
+	if !slices.ContainsFunc(c.Retention, func(r admin.RetentionRule) bool { return r.Keep > 0 && !r.Suspended }) {
+		return moves, nil
 	}
 	now, err := clockOf(ctx, in)
 	if err != nil {
@@ -71,13 +75,16 @@ func keptFrom(ctx context.Context, in *client.Client, keep int64) (int64, error)
 	return retention.CountBack(now, keep), err
 }
 
-// clockOf returns a node's time.
+// clockOf returns a node's time, if this machine agrees. Groups go by a majority, so one clock must not decide.
 func clockOf(ctx context.Context, in *client.Client) (int64, error) {
 	scope := exactly([]client.Series{{Name: "_"}}, 0, 0)
 	scope.Start, scope.End = "now-1s", "now"
 	answer, err := in.Aggregate(ctx, &client.AggregateRequest{Scope: scope, Functions: []client.Function{client.Count}})
 	if err != nil {
 		return 0, err
+	}
+	if off := time.Since(time.Unix(0, answer.End)).Abs(); off > expiryLag {
+		return 0, fmt.Errorf("a node's clock and this machine's differ by %v, so it is not certain what retention keeps: set the one that is wrong", off.Round(time.Second))
 	}
 	return answer.End, nil
 }
