@@ -214,6 +214,7 @@ K1 to K39 number the faults that the project's own records showed in release 0.4
 | [influxql_small_wrong_answers](influxql_small_wrong_answers.md): Small differences from InfluxDB that were not listed | fixed |  |
 | [influxql_unavailable_first_only](influxql_unavailable_first_only.md): An InfluxQL request's 503 named only its first failing question | fixed |  |
 | [influxql_unlisted_differences](influxql_unlisted_differences.md): InfluxQL took `_tagKey` for a tag, and three differences were not listed | fixed |  |
+| [influxql_wide_mask_is_rounded](influxql_wide_mask_is_rounded.md): A wide mask lost its low bits | fixed |  |
 | [integral_across_changing_tag](integral_across_changing_tag.md): The integral of a device grew when one of its tags changed back and forth | fixed |  |
 | [integral_of_subquery](integral_of_subquery.md): Subqueries lost rows, devices and windows | fixed | subquery_null_rows_dropped, subquery_tags_only_empty, subquery_tz_drops_first_window, top_by_tag_of_subquery |
 | [interleaved_series_underpriced](interleaved_series_underpriced.md): History of series with interleaved IDs took the index to twice its limit | fixed |  |
@@ -406,6 +407,7 @@ K1 to K39 number the faults that the project's own records showed in release 0.4
 | [rename_misses_shorter_retention](rename_misses_shorter_retention.md): A rename did not see a bucket's shorter rule | fixed |  |
 | [rename_passes_replacement](rename_passes_replacement.md): A rename brought back points that a replacement had erased | fixed |  |
 | [rename_revives_expired](rename_revives_expired.md): A rename brought back points that had expired | fixed |  |
+| [rename_trusts_one_clock](rename_trusts_one_clock.md): A rename judged retention by one node's clock | fixed |  |
 | [rename_under_retention](rename_under_retention.md): A rename could not end where retention was taking points | fixed | new |
 | [reordered_export_loses_types](reordered_export_loses_types.md): An export whose columns had been reordered lost its text, and gained a label | fixed |  |
 | [reordered_export_merges_devices](reordered_export_merges_devices.md): An export with its time first merged devices | fixed |  |
@@ -418,6 +420,7 @@ K1 to K39 number the faults that the project's own records showed in release 0.4
 | [replaced_node_refuses_to_yield_in_upgrade](replaced_node_refuses_to_yield_in_upgrade.md): A replaced node refused the news of its successor | fixed | half_accepted_replacement_stalls_cluster |
 | [replaced_node_returns](replaced_node_returns.md): Two processes ran as one member | fixed | replaced_node_wakes, cloned_node_runs_twice, replacement_of_hung_node |
 | [replaced_numbers_drop_posted_text](replaced_numbers_drop_posted_text.md): Replacing a field's numbers dropped a post of its text | fixed |  |
+| [report_fails_on_replacement_char](report_fails_on_replacement_char.md): A label with U+FFFD failed a paged report | fixed |  |
 | [rerun_restore_skips_deleted](rerun_restore_skips_deleted.md): A restore that was run again skipped what had been deleted since | fixed |  |
 | [resaved_export_blanks_text](resaved_export_blanks_text.md): An export that pandas had saved again blanked its text | fixed |  |
 | [resaved_export_changes_labels](resaved_export_changes_labels.md): An export that was saved again came back with other labels | fixed |  |
