@@ -8,8 +8,8 @@ State: fixed
 
 **Cause.** Package time knows only `-07` as an offset, and takes other digits for fields or for text.
 
-**Fix.** `parse.Layout` rewrites such an offset, in a flag, a mapping or a declaration. Refusing it lost, since `+00:00` mostly gave right times.
+**Fix.** Such a layout is refused unless it gives right times, in a flag, a mapping or a declaration. Rewriting it [failed](layout_offsets_still_misread.md).
 
-**Tests.** `TestAnOffsetThatALayoutSpellsOutIsRead`, seen to fail.
+**Tests.** `TestAnOffsetThatALayoutSpellsOutMovesNoTime`, seen to fail.
 
 **Cost.** None.

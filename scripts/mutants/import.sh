@@ -50,5 +50,10 @@ mutant import-declared-layout tools/importer/loader/influx.go 'c.Time.CheckDecla
 mutant import-blanks tools/importer/loader/load.go 't.RestoreBlanks(r, t.naming)' '' ./internal/tools/importer -run DifferInBlanks
 mutant import-merged-blanks tools/importer/loader/check.go 'c.checkBlanks(r)' 'nil' ./internal/tools/importer -run DifferInBlanks
 mutant import-padded-export tools/importer/guess/survey.go '!s.Mapping.IsPadded(r, s.time)' 'r != nil' ./internal/tools/importer -run PaddingIsNo
-mutant import-spelled-offset tools/importer/mapping/mapping.go 'm.Time.Format = parse.Layout(m.Time.Format)' '' ./internal/tools/importer -run SpellsOut
+mutant import-field-twice tools/importer/mapping/time.go 'parse.CheckLayout(t.Format), ' '' ./internal/tools/importer -run SpellsOut
+mutant import-spelled-offset tools/importer/mapping/clock.go 'c.spelled != ""' 'false' ./internal/tools/importer -run SpellsOut
+mutant import-no-summer tools/importer/guess/survey.go ', s.checkSummerTime(s.noSummer)' '' ./internal/tools/importer -run OverrulesNothing
+mutant import-one-season tools/importer/guess/zonetext.go '!cold || !warm' '!cold && !warm' ./internal/tools/importer -run OverrulesNothing
+mutant import-zone-names tools/importer/guess/zonecolumns.go 'clock.CheckName(when, r.Cell(c))' 'error(nil)' ./internal/tools/importer -run AgainstTheFlag
+mutant import-text-sheet tools/importer/reader/workbook.go 'len(cells) > 1 &&' 'false &&' ./internal/tools/importer -run SheetOfText
 mutant import-respelled tools/importer/guess/column.go 'c.spelled &&' 'false &&' ./internal/tools/importer -run TheirSpelling

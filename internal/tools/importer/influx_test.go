@@ -4,8 +4,6 @@ import (
 	"strings"
 	"testing"
 	"time"
-
-	"github.com/shardline/shardline/internal/tools/importer/mapping"
 )
 
 func fluxTable(typ, field string, values ...string) string {
@@ -96,22 +94,38 @@ func TestADeclaredLayoutIsUsed(t *testing.T) {
 	}
 }
 
-func TestAnOffsetThatALayoutSpellsOutIsRead(t *testing.T) {
-	for offset, clock := range map[string]string{
-		"+01:00": "09:00", "+00:00": "10:00", " -0500": "15:00", "+05:30": "04:30", "+02": "08:00", "-03": "13:00", " +0100 CET": "09:00", " UTC+01:00": "09:00", " GMT+1": "09:00",
-	} {
-		layout, rows, want := time.DateTime+offset, "v,time\n1,2024-03-20 10:00:00"+offset+"\n", "v 2024-03-20T"+clock+":00=1"
-		expect(t, rows, Options{TimeLayout: layout}, want)
-		for _, zone := range []*time.Location{nil, time.FixedZone("+08:00", 8*3600)} {
-			expect(t, "#datatype double,dateTime:"+layout+"\n"+rows, Options{Zone: zone}, want)
-		}
-		f, m := newFakeCluster(t), must(newFakeCluster(t).load(t, "v,time\n1,2024-03-20\n", Options{})).Mapping
-		m.Time.Format = layout
-		f.file.Mapping = must(mapping.Read([]byte(m.String())))
-		if _, err := f.load(t, rows, Options{}); err != nil || f.String() != want {
-			t.Errorf("a mapping with %q stored %s, with the error %v", layout, f, err)
+func TestAnOffsetThatALayoutSpellsOutMovesNoTime(t *testing.T) {
+	at := time.Date(2024, 3, 20, 10, 0, 0, 0, time.UTC)
+	m := must(newFakeCluster(t).load(t, "v,time\n1,2024-03-20\n", Options{})).Mapping
+	for _, local := range []string{time.DateTime, "20060102T1504", "02.01.2006 15.04 ", "2006-01-02T15"} {
+		for _, form := range []string{"-07", "-0700", "-07:00"} {
+			for minutes := -12 * 60; minutes <= 14*60; minutes += 30 {
+				shown := at.In(time.FixedZone("", 60*minutes))
+				// Without minutes, a bare -04 is just how a layout has those.
+				if m.Time.Format = local + shown.Format(form); m.Time.Format == "2006-01-02T15-04" {
+					continue
+				}
+				cell := shown.Format(local + form)
+				for _, m.Time.Zone.Location = range []*time.Location{nil, zone("Asia/Tokyo").Zone} {
+					if got, err := m.Time.NewClock().Instant(cell, nil); m.Check() == nil && err == nil && got != must(time.Parse(local+form, cell)).UnixNano() {
+						t.Errorf("%q reads %q as %s", m.Time.Format, cell, formatTime(got))
+					}
+				}
+			}
 		}
 	}
+	for offset, clock := range map[string]string{"+01:00": "09", "+08:00": "02"} {
+		rows := "v,time\n1,2024-03-20 10:00:00" + offset + "\n"
+		declared := "#datatype double,dateTime:" + time.DateTime + offset + "\n" + rows
+		expect(t, rows, Options{TimeLayout: time.DateTime + offset}, "!-07:00")
+		expect(t, declared, zone("Asia/Tokyo"), "!-07:00")
+		expect(t, declared, Options{TimeLayout: time.DateTime + "-07:00"}, "v 2024-03-20T"+clock+":00:00=1")
+	}
+	for _, offset := range []string{" UTC+8", " GMT+8:00"} {
+		expect(t, "time,v\n2024-03-20 10:00:00"+offset+",1\n", Options{TimeLayout: time.DateTime + offset}, "v 2024-03-20T02:00:00=1")
+	}
+	expect(t, "time,v\n2024-03-20 10:00:00+00:00,1\n", Options{TimeLayout: time.DateTime + "+00:00"}, "v 2024-03-20T10:00:00=1")
+	expect(t, "time,v\n2024-03-20-00:00,1\n", Options{TimeLayout: "2006-01-02-00:00", Zone: zone("Asia/Tokyo").Zone}, "v 2024-03-19T15:00:00=1")
 	for _, layout := range []string{"2006-01-02-15-04-05", "15:04 2006-01-02", "15:04:05-02-01-2006", "2006-01-02+15:04", "20060102-1504", "2006-01-02-03:04PM", "2006-01-02 15:04-07:00:00"} {
 		expect(t, "time,v\n"+time.Date(2024, 3, 20, 10, 0, 0, 0, time.UTC).Format(layout)+",1\n", Options{TimeLayout: layout}, "v 2024-03-20T10:00:00=1")
 	}

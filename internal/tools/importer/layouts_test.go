@@ -2,6 +2,7 @@ package importer
 
 import (
 	"fmt"
+	"slices"
 	"strings"
 	"testing"
 
@@ -279,4 +280,29 @@ func TestTwinHeadingsStayApart(t *testing.T) {
 func TestPassesOfTheRepeatedHourThatAlternate(t *testing.T) {
 	const content = "time,v\n2023-10-29 02:00,1\n2023-10-29 02:00,3\n2023-10-29 02:30,2\n2023-10-29 02:30,4\n"
 	expect(t, content, Options{Zone: berlin(), RepeatedHour: mapping.InOrder}, "!the whole first pass comes before the second")
+}
+
+func TestAnOutageRenamesNoColumn(t *testing.T) {
+	for top, names := range map[string][]string{
+		",T1,,T2,,T3,\ntime,p,w,p,w,p,w": {"T1 p", "T1 w", "T2 p", "T2 w", "T3 p", "T3 w"},
+		"time,T1,,T2,\n,p,w,p,w":         {"T1 p", "T1 w", "T2 p", "T2 w"},
+		",T1,T1,T2,,\ntime,p,w,x,p,w":    {"T1 p", "T1 w", "T2 x", "T2 p", "T2 w"},
+		"time,p,p,p":                     {"p", "p (column 3)", "p (column 4)"},
+	} {
+		for _, dead := range []string{"", "fault"} {
+			for first := range len(names) - 1 {
+				cells := slices.Repeat([]string{"1.5"}, len(names))
+				cells[first], cells[first+1] = dead, dead
+				report := must(newFakeCluster(t).load(t, top+"\n2024-01-01,"+strings.Join(cells, ",")+"\n", Options{}))
+				for c, want := range names {
+					if want == "T2 x" && cells[c] == "fault" { // which may be a remark
+						want = "x"
+					}
+					if got := report.Mapping.NameOf(c + 1); got != want {
+						t.Errorf("%q over %q: %q is named %q", top, cells, want, got)
+					}
+				}
+			}
+		}
+	}
 }

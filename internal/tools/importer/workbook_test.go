@@ -166,3 +166,22 @@ func FuzzWorkbook(f *testing.F) {
 		checkInLittleMemory(t, path, file.Bytes())
 	})
 }
+
+func TestASheetOfTextIsNotPassedOver(t *testing.T) {
+	readings, alarms := [][]any{{"time", "v"}, {"2024-01-01", 1}}, [][]any{{"time", "alarm"}, {"2024-01-01", "overspeed"}}
+	expect(t, workbook(t, false, nil, readings, alarms), Options{}, "!--sheet")
+	f := newFakeCluster(t)
+	report, err := f.load(t, workbook(t, false, nil, [][]any{{"Report for 2024"}, {"Turbine", "T1"}}, alarms), Options{})
+	if err != nil || f.words() != "alarm=overspeed" || !strings.Contains(fmt.Sprint(report.Notes), `left out: "Sheet1"`) {
+		t.Errorf("stored %q; error %v; notes %q", f.words(), err, report.Notes)
+	}
+}
+
+func TestOnlyASheetsHeadingsLoseTheirWhiteSpace(t *testing.T) {
+	const message = "Pitch  fault\nblade B"
+	table, tagged := [][]any{{"time", "unit\nid", "v", "last\nmessage"}, {"2024-01-01", "T  1", 1, message}}, Options{TagColumns: []string{"unit id"}}
+	expectBoth(t, workbook(t, false, nil, append(table, table[0])), tagged, `v{"unit id"="T  1"}`+day1+"1", `{"last message","unit id"="T  1"}=`+message)
+	expect(t, workbook(t, false, nil, append(table, []any{"2024-01-02", "T 1", 2, message})), tagged, "!looks like")
+	export := [][]any{{"series", "time", "value"}, {`v{id="T  1"}`, "2024-01-01", 1}}
+	expect(t, workbook(t, false, nil, export), Options{}, `v{id="T  1"}`+day1+"1")
+}

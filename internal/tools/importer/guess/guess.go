@@ -60,10 +60,11 @@ type guesser struct {
 	times *mapping.Time
 	time  mapping.Parts
 
-	headings    []string // which may be joined from two rows
-	headingLine int      // the rows above it are titles
-	above       sample   // the rows before the data
-	sample      sample   // the first rows of data
+	headings    []string   // which may be joined from two rows
+	joined      reader.Row // if so, the name that each column has if it turns out to hold values
+	headingLine int        // the rows above it are titles
+	above       sample     // the rows before the data
+	sample      sample     // the first rows of data
 	columns     []mapping.Column
 
 	twinTimes   []int // the other columns of numbers that are times
@@ -83,6 +84,9 @@ func Table(file *reader.Table, how reader.Settings, opts *Options) (Draft, error
 	if m.Sheet = file.Sheet; m.Sheet != "" {
 		g.note("the sheet is %q", file.Sheet)
 	}
+	if len(file.SheetsLeftOut) > 0 {
+		g.note("sheets with no numbers and no times are left out: %.1000s", parse.QuoteAll(file.SheetsLeftOut))
+	}
 	if err := g.findLayout(m); err != nil {
 		return g.Draft, err
 	}
@@ -99,7 +103,7 @@ func Table(file *reader.Table, how reader.Settings, opts *Options) (Draft, error
 
 func (o *Options) time() mapping.Time {
 	return mapping.Time{
-		Format: parse.Layout(o.TimeLayout), Epoch: o.Epoch, DateOrder: o.DateOrder, Zone: mapping.Zone{Location: o.Zone}, RepeatedHour: o.RepeatedHour, SpanStart: o.SpanStart,
+		Format: o.TimeLayout, Epoch: o.Epoch, DateOrder: o.DateOrder, Zone: mapping.Zone{Location: o.Zone}, RepeatedHour: o.RepeatedHour, SpanStart: o.SpanStart,
 	}
 }
 

@@ -133,32 +133,74 @@ func distinct(names []string, columns []int) bool {
 	return true
 }
 
-// completeNames returns the headings in a row. If they repeat, or have gaps over names that repeat, it joins them with those below or
-// above, such as a device over its sensors, in which a blank continues the cell to its left as merged cells do.
-func (p *top) completeNames(at int, numeric []int) []string {
-	names := p.rows[at].Cells
-	gaps := slices.ContainsFunc(numeric, func(c int) bool { return p.rows[at].Cell(c) == "" })
-	for _, other := range []int{at + 1, at - 1} {
-		if other < 0 || other >= p.first || p.rank(&p.rows[other], numeric) == (headingRank{}) ||
-			distinct(names, numeric) && (!gaps || other < at || distinct(p.rows[other].Cells, numeric)) {
-			continue
-		}
-		upper, lower, group := &p.rows[min(at, other)], &p.rows[max(at, other)], ""
-		joined := make([]string, max(len(upper.Cells), len(lower.Cells)))
-		for c := range joined {
-			joined[c] = cmp.Or(p.rows[at].Cell(c), p.rows[other].Cell(c))
-		}
-		for _, c := range numeric {
-			group = cmp.Or(upper.Cell(c), group)
-			if c < len(joined) && group != lower.Cell(c) {
-				joined[c] = strings.TrimSpace(group + " " + lower.Cell(c))
-			}
-		}
-		if distinct(joined, numeric) {
-			return joined
+// untimedColumns returns those that may hold values, though a sensor that is out leaves no number in the first rows.
+func (p *top) untimedColumns(numeric []int) (columns []int) {
+	data := p.data()
+	for c := range data.width() {
+		if slices.Contains(numeric, c) || c != p.key && data.count(c, p.times.IsDate)+data.count(c, parse.IsClock) == 0 {
+			columns = append(columns, c)
 		}
 	}
-	return names
+	return columns
+}
+
+// namesakes returns those of some columns that share their name with another, which holds numbers.
+func namesakes(names *reader.Row, columns, numeric []int) []int {
+	counts := map[string]int{}
+	for _, c := range numeric {
+		counts[names.Cell(c)]++
+	}
+	return slices.DeleteFunc(slices.Clone(columns), func(c int) bool {
+		return names.Cell(c) == "" || counts[names.Cell(c)] == oneIf(slices.Contains(numeric, c))
+	})
+}
+
+// completeNames returns the headings in a row. If they repeat, or have gaps over names that repeat, it joins them with those below or
+// above, such as a device over its sensors. A column that may be a tag or a remark keeps its own, and has the joined one in p.joined.
+func (p *top) completeNames(at int, numeric []int) []string {
+	own, untimed := &p.rows[at], p.untimedColumns(numeric)
+	repeated := func(r *reader.Row) []int { return namesakes(r, untimed, numeric) }
+	for _, beside := range []int{at + 1, at - 1} {
+		if beside < 0 || beside >= p.first {
+			continue
+		}
+		other, upper, lower := &p.rows[beside], &p.rows[min(at, beside)], &p.rows[max(at, beside)]
+		values := slices.Compact(slices.Sorted(slices.Values(slices.Concat(numeric, repeated(own), repeated(lower)))))
+		gaps := slices.ContainsFunc(values, func(c int) bool { return own.Cell(c) == "" })
+		if len(repeated(own)) == 0 && (!gaps || len(repeated(lower)) == 0) {
+			continue
+		}
+		heads := func(columns []int) bool { return p.rank(other, columns) != headingRank{} }
+		joined := p.join(upper, lower, values)
+		if !slices.ContainsFunc([][]int{numeric, values, untimed}, heads) || len(repeated(&joined)) > 0 {
+			continue
+		}
+		names := slices.Clone(joined.Cells)
+		for c := range names {
+			if !slices.Contains(values, c) {
+				names[c] = cmp.Or(own.Cell(c), other.Cell(c))
+			}
+		}
+		p.joined = joined
+		return names
+	}
+	return own.Cells
+}
+
+// join puts each caption before the headings under it. A blank continues the caption to its left, as merged cells do.
+func (p *top) join(upper, lower *reader.Row, values []int) reader.Row {
+	joined, caption := make([]string, max(len(upper.Cells), len(lower.Cells))), ""
+	for c := range joined {
+		over := upper.Cell(c)
+		if c != p.key && (lower.Cell(c) != "" || slices.Contains(values, c)) {
+			over = cmp.Or(over, caption)
+			caption = over
+		}
+		if joined[c] = over; over != lower.Cell(c) {
+			joined[c] = strings.TrimSpace(over + " " + lower.Cell(c))
+		}
+	}
+	return reader.Row{Cells: joined}
 }
 
 // checkNoHeadings makes sure that a file has none, and not headings that do not fit its data.

@@ -178,6 +178,23 @@ func (g *guesser) settleZone(stated []zoneStatement) error {
 	return nil
 }
 
+// denialOfSummerTime returns the first remark such as "DST: off" in some rows.
+func denialOfSummerTime(rows sample) (remark string) {
+	for _, r := range rows {
+		remark = cmp.Or(remark, noSummerTime.FindString(strings.Join(r.Cells, " ")))
+	}
+	return remark
+}
+
+// checkSummerTime fails if the file has given its times a zone with summer time, and says anywhere that they have none.
+func (g *guesser) checkSummerTime(below string) error {
+	zone, remark := g.times.Zone.Location, cmp.Or(denialOfSummerTime(g.above), below)
+	if g.Zone != nil || zone == nil || remark == "" || offsetAt(winter, zone) == offsetAt(summer, zone) {
+		return nil
+	}
+	return fmt.Errorf("the file states the zone %s, which has summer time, and also %q: %s", zone, remark, mapping.ZoneAdvice)
+}
+
 // overrule lets --timezone stand for what the file says, unless its parts are in zones that no one clock keeps.
 func (g *guesser) overrule(stated []zoneStatement) error {
 	if len(stated) == 0 {

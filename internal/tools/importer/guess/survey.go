@@ -20,6 +20,7 @@ type surveyor struct {
 	all      []*column // the free ones
 	devices  *deviceWatch
 	zones    []zoneStatement // between and below the rows of data
+	noSummer string          // a remark there that the clock has no summer time
 
 	lastList   string   // of tags
 	lastLine   int      // that had one
@@ -95,6 +96,7 @@ func (s *surveyor) observeUntimed(r *reader.Row, when string) {
 		slices.ContainsFunc(s.above, func(top reader.Row) bool { return slices.Equal(top.Cells, r.Cells) }) {
 		return
 	}
+	s.noSummer = cmp.Or(s.noSummer, denialOfSummerTime(sample{*r}))
 	for _, stated := range titleZones(sample{*r}) {
 		stated.weak, stated.below = true, true
 		s.zones = append(s.zones, stated)
@@ -114,7 +116,7 @@ func (s *surveyor) settleTime() error {
 			clocks = append(clocks, c.index)
 		}
 	}
-	if err := cmp.Or(s.checkZoneFlag(clocks), s.settleZone(s.statedZones(s.zones))); err != nil {
+	if err := cmp.Or(s.checkZoneFlag(clocks), s.settleZone(s.statedZones(s.zones)), s.checkSummerTime(s.noSummer)); err != nil {
 		return err
 	}
 	return s.checkZoneColumns(clocks)
@@ -126,7 +128,7 @@ const pandasIndex = "__index_level_"
 // assignColumns gives each free column its role, and its series a name of their own.
 func (s *surveyor) assignColumns() error {
 	var failure error
-	examples, names := map[mapping.Role][]string{}, map[mapping.Role]map[string]bool{mapping.Value: {}, mapping.Text: {}}
+	examples, names := map[mapping.Role][]string{}, map[string]bool{}
 	typed := s.Mapping.With(mapping.Type) != nil
 	anyData := typed || s.Marks == mapping.TextMarks
 	for _, c := range s.all {
@@ -143,14 +145,17 @@ func (s *surveyor) assignColumns() error {
 		case unfit:
 			failure = fmt.Errorf("%q has words, for which an export's rows have no place: pass --skip-column %[1]q", c.name)
 		}
-		// An empty column keeps its name too, or its twin would join its series in a month without readings.
+		// A column that is empty or has only words keeps its name too, or its twin would join its series in a month without readings.
 		name := c.name
-		for names[role][name] {
+		if joined := s.joined.Cell(c.index); role == mapping.Value && joined != "" && joined != name {
+			name, column.Name, names[c.name] = joined, joined, true
+		}
+		for names[name] {
 			name = fmt.Sprintf("%s (column %d)", name, c.index+1)
 			column.Name = name
 			s.note("the heading %q comes again, and is stored as %q (--skip-column %s%d leaves it out)", c.name, name, mapping.Unnamed, c.index+1)
 		}
-		names[role][name] = true
+		names[name] = true
 		anyData = anyData || c.numbers() > 0 || word.Line > 0 && (role == mapping.Value || s.declared(c.index).Type != "" || logHeading.MatchString(c.name))
 	}
 	stored, left := examples[mapping.Text], examples[mapping.Aside]

@@ -56,6 +56,12 @@ func (g *guesser) checkZoneColumns(clocks []int) error {
 				return fmt.Errorf("%s %d: %q has the zone %.40q, but the time would be read in %s: pass --timezone, or%s if it holds each time's offset, "+
 					"or --skip-column %[3]q", g.file.Unit, r.Line, g.name(c), r.Cell(c), zone, g.timeFlags(append(g.time.Columns(), c)))
 			}
+			if stated != nil || !zoneCell.MatchString(r.Cell(c)) {
+				continue
+			}
+			if err := clock.CheckName(when, r.Cell(c)); err != nil {
+				return fmt.Errorf("%s %d: %.40q in %q %w, or pass --skip-column %[4]q", g.file.Unit, r.Line, r.Cell(c), g.name(c), err)
+			}
 		}
 		for _, c := range clocks {
 			st, ok := g.times.Glance(r.Cell(c))

@@ -1,6 +1,7 @@
 package guess
 
 import (
+	"cmp"
 	"regexp"
 	"slices"
 	"strings"
@@ -91,8 +92,8 @@ func hasUnknownWord(text string) bool {
 // readZone returns what a text says of a zone, if anything. Words that it does not know leave the zone unclear.
 func readZone(text string, where wording) (s zoneStatement, says bool) {
 	s.text, text = text, noSummerTime.ReplaceAllString(dashes.Replace(text), "")
-	if match := zoneName.FindStringSubmatch(text); match != nil {
-		s.zone, _ = parse.Zone(match[1]) // nil says that it is not clear
+	named, text, ok := cutZoneName(text)
+	if !ok {
 		return s, true
 	}
 	if where == inHeading {
@@ -106,25 +107,50 @@ func readZone(text string, where wording) (s zoneStatement, says bool) {
 		s.local = slices.ContainsFunc(wordsOf(rest), localWord.MatchString)
 	case inSetting:
 		s.local = slices.ContainsFunc(wordsOf(rest), localWord.MatchString)
-		unclear = unclear || hasUnknownWord(rest) || offsets == nil && !s.local || parse.HasDigit(rest)
+		unclear = unclear || hasUnknownWord(rest) || offsets == nil && named == nil && !s.local || parse.HasDigit(rest)
 	case inTitle:
 		s.local = localTime.MatchString(rest)
 		unclear = unclear || aboutTimes.MatchString(rest) && namesZone(rest) || isPlace(strings.Fields(strings.ToLower(someTime.FindString(rest))))
 	}
-	if unclear || offsets == nil {
+	if unclear || offsets == nil && named == nil {
 		s.local = s.local && !unclear
 		return s, unclear || s.local
 	}
-	s.local = false
+	s.local, s.zone = false, commonZone(named, offsets)
+	return s, true
+}
+
+// cutZoneName returns the zone that a text names as Europe/Berlin does, if any, and the rest. That lacks the zone's abbreviations
+// if it had those of both seasons, since one alone may hold all year. ok is false if a name is unknown, or two differ.
+func cutZoneName(text string) (named *time.Location, rest string, ok bool) {
+	match := zoneName.FindStringSubmatch(text)
+	if match == nil {
+		return nil, text, true
+	}
+	named, err := parse.Zone(match[1])
+	if rest = strings.ReplaceAll(text, match[1], " "); err != nil || zoneName.MatchString(rest) {
+		return nil, "", false
+	}
+	if cold, warm := winter.In(named).Format("MST"), summer.In(named).Format("MST"); strings.Contains(rest, cold) && strings.Contains(rest, warm) && zoneWord.MatchString(warm) {
+		rest = strings.NewReplacer(cold, " ", warm, " ").Replace(rest)
+	}
+	return named, rest, true
+}
+
+// commonZone returns the zone that some offsets and any name all give, or nil. Beside a name they must be those of both its seasons.
+func commonZone(named *time.Location, offsets []string) *time.Location {
+	common, cold, warm := named, offsets == nil, offsets == nil
 	for _, offset := range offsets {
 		zone, err := parse.Zone(strings.TrimRight(strings.ReplaceAll(offset, " ", ""), ".:"))
-		if err != nil || s.zone != nil && !sameZone(s.zone, zone) {
-			s.zone = nil
-			break
+		if common = cmp.Or(common, zone); err != nil || !keeps(common, zone) {
+			return nil
 		}
-		s.zone = zone
+		cold, warm = cold || offsetAt(winter, common) == offsetAt(winter, zone), warm || offsetAt(summer, common) == offsetAt(summer, zone)
 	}
-	return s, true
+	if !cold || !warm {
+		return nil
+	}
+	return common
 }
 
 // cutOffsets returns the offsets from UTC in a text, and the rest of it less its dates.

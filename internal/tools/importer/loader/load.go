@@ -91,7 +91,9 @@ func (t *table) rows(phase string, visit func(*timed) error) error {
 			return nil
 		}
 		row.Row, row.when = r, t.Time.Parts.Text(r)
-		t.RestoreBlanks(r, t.naming)
+		if parse.HasDigit(row.when) { // headings that come again must stay as they were
+			t.RestoreBlanks(r, t.naming)
+		}
 		if (t.typed != nil || r.IsDeclared()) && (t.spaced || t.IsPadded(r, t.Time.Parts)) {
 			r.DropBlanks(t.stored) // checkBlanks must still see those of the tags
 		}

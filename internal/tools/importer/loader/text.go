@@ -37,7 +37,7 @@ var (
 
 // text reads a cell as text.
 func (t *table) text(r *reader.Row, column int) (content, error) {
-	s := r.Cell(column)
+	s := r.Unfolded(column)
 	switch declared := r.Declared(column).IsString(); {
 	case len(t.typed) > 0:
 		return t.exportedText(r, column)

@@ -22,12 +22,13 @@ var errNotATime = errors.New("is not a time that import can read (see --time-for
 // Clock turns the times of one pass over a table into instants.
 type Clock struct {
 	*Time
-	wall wallClock
+	wall    wallClock
+	spelled string // an offset that the layout has as mere text
 }
 
 // NewClock returns a Clock for a pass from the first row.
 func (t *Time) NewClock() *Clock {
-	return &Clock{t, wallClock{zone: t.Zone.Location, repeated: t.RepeatedHour, latest: map[string]time.Time{}}}
+	return &Clock{t, wallClock{zone: t.Zone.Location, repeated: t.RepeatedHour, latest: map[string]time.Time{}}, parse.SpelledOffset(t.Format)}
 }
 
 // Instant returns a time in Unix nanoseconds. Its errors continue a sentence that starts with the time.
@@ -44,6 +45,7 @@ func (c *Clock) Instant(s string, device []byte) (int64, error) {
 		return count + origin, err
 	}
 	t, zoned, name, err := c.reading(s)
+	shown := t
 	switch {
 	case err != nil || zoned:
 	case name != "":
@@ -54,7 +56,22 @@ func (c *Clock) Instant(s string, device []byte) (int64, error) {
 	if t.Before(parse.FirstInstant) || t.After(parse.LastInstant) {
 		return 0, cmp.Or(err, parse.ErrOutOfRange)
 	}
+	if err == nil && c.spelled != "" {
+		if offset, ok := parse.Offset("UTC" + c.spelled); !ok || offset != shown.Sub(t) {
+			err = Misfit{fmt.Errorf("would not be read at the offset %s that its layout spells out: pass that as --timezone, or %s", c.spelled, parse.OffsetAdvice)}
+		}
+	}
 	return t.UnixNano(), err
+}
+
+// CheckName fails unless the zone has a name such as EDT at an instant. Its error continues a sentence that starts with that name.
+func (c *Clock) CheckName(at time.Time, name string) error {
+	_, offset := at.In(c.Zone.Location).Zone()
+	named, err := c.wall.named(at.UTC().Add(time.Duration(offset)*time.Second), name)
+	if err == nil && !named.Equal(at) {
+		return errors.New("contradicts --repeated-hour: pass another")
+	}
+	return err
 }
 
 // reading returns an instant if the text settles its zone. Otherwise it returns what the local clock showed, and any name such as EDT in the text.
@@ -112,6 +129,10 @@ func endsInUTC(layout string) bool {
 	return zulu && rest != "" && parse.StartsWithDigit(rest[len(rest)-1:]) || strings.HasSuffix(layout, "UTC") || strings.HasSuffix(layout, "GMT")
 }
 
+func (t *Time) readsOffset() bool {
+	return strings.Contains(t.Format, "-07") || strings.Contains(t.Format, "Z07")
+}
+
 func (t *Time) readFormat(s string) (at time.Time, zoned bool, name string, err error) {
 	at, err = time.ParseInLocation(t.Format, s, time.UTC) // the names of this machine's zone must mean no more than others
 	if misfit, ok := errors.AsType[*time.ParseError](err); ok && strings.Contains(misfit.Message, "month out of range") {
@@ -120,7 +141,7 @@ func (t *Time) readFormat(s string) (at time.Time, zoned bool, name string, err 
 		return at, false, "", errors.New("does not fit --time-format")
 	}
 	switch {
-	case strings.Contains(t.Format, "-07"), strings.Contains(t.Format, "Z07"):
+	case t.readsOffset():
 		return at, true, "", nil
 	case !strings.Contains(t.Format, "MST"):
 		return at, endsInUTC(t.Format), "", nil
@@ -144,7 +165,9 @@ func (t *Time) CheckDeclared(r *reader.Row) error {
 			continue
 		}
 		want, _, _, unfit := (&Time{Format: layout}).reading(cell)
-		if !counted && t.Format != "" && (unfit != nil || strings.Contains(t.Format, layout)) { // --time-format mends it, or adds other parts
+		local, _, _ := strings.Cut(strings.Replace(t.Format, "Z07", "-07", 1), "-07")
+		mendsOffset := t.readsOffset() && (strings.HasPrefix(layout, local+"+") || strings.HasPrefix(layout, local+"-"))
+		if !counted && t.Format != "" && (unfit != nil || mendsOffset || strings.Contains(t.Format, layout)) { // --time-format mends it, or adds other parts
 			continue
 		}
 		if got, _, _, err := t.reading(cell); counted || unfit != nil || err != nil || !got.Equal(want) {

@@ -132,7 +132,10 @@ func (m *Mapping) With(roles ...Role) (columns []int) {
 // RestoreBlanks gives a row's cells in the naming columns back the blanks that are part of them.
 func (m *Mapping) RestoreBlanks(r *reader.Row, naming []int) {
 	for _, c := range naming {
-		if c < len(r.Cells) && m.Columns[c].Verbatim {
+		if c >= len(r.Cells) {
+			continue
+		}
+		if r.Cells[c] = r.Unfolded(c); m.Columns[c].Verbatim {
 			r.Cells[c] = r.Verbatim(c)
 		} else if m.Columns[c].Role == Labels && strings.HasSuffix(r.Cell(c), `\`) && strings.HasSuffix(r.Verbatim(c), " ") {
 			r.Cells[c] += " " // which InfluxDB has escaped
@@ -229,7 +232,6 @@ func Read(text []byte) (*Mapping, error) {
 	if in.More() {
 		return nil, errors.New("more follows the end of the mapping")
 	}
-	m.Time.Format = parse.Layout(m.Time.Format)
 	return m, m.Check()
 }
 

@@ -73,7 +73,7 @@ func (t *Time) check(columns []int) error {
 	case !t.Origin.IsZero() && (t.Origin.Before(parse.FirstInstant) || t.Origin.After(parse.LastInstant)):
 		return fmt.Errorf(`the time's "origin" %w`, parse.ErrOutOfRange)
 	}
-	return cmp.Or(oneOf("epoch", t.Epoch, "", "s", "ms", "us", "ns", parse.Excel), oneOf("date_order", t.DateOrder, "", DayFirst, MonthFirst),
+	return cmp.Or(parse.CheckLayout(t.Format), oneOf("epoch", t.Epoch, "", "s", "ms", "us", "ns", parse.Excel), oneOf("date_order", t.DateOrder, "", DayFirst, MonthFirst),
 		oneOf("repeated_hour", t.RepeatedHour, "", First, Second, InOrder))
 }
 

@@ -104,3 +104,14 @@ func FuzzEpochIsExact(f *testing.F) {
 		}
 	})
 }
+
+func FuzzAcceptedLayoutKeepsTheDate(f *testing.F) {
+	f.Add(" 15:04+01")
+	f.Add("T15:04:05 UTC+8")
+	f.Fuzz(func(t *testing.T, rest string) {
+		layout := "2006-01-02 " + rest
+		if at, err := time.Parse(layout, "2024-07-20 "+rest); err == nil && CheckLayout(layout) == nil && at.Format(time.DateOnly) != "2024-07-20" {
+			t.Errorf("%q, which spells out %q, gives %v", layout, SpelledOffset(layout), at)
+		}
+	})
+}

@@ -5,8 +5,6 @@ import (
 	"regexp"
 	"slices"
 	"strings"
-
-	"github.com/shardline/shardline/internal/tools/importer/parse"
 )
 
 // Declaration is what InfluxDB's annotated CSV says of a column. It may differ from one table of a file to the next.
@@ -187,9 +185,7 @@ func declare(said map[string][]string, headings *Row) []Declaration {
 		if parts := typedHeading.FindStringSubmatch(headings.Cells[c]); parts != nil && typ == "" {
 			d.Name, typ, d.fallback = parts[1], parts[2], cmp.Or(d.fallback, parts[3])
 		}
-		if d.Type, d.Format, _ = strings.Cut(typ, ":"); d.Layout() != "" {
-			d.Format = parse.Layout(d.Format)
-		}
+		d.Type, d.Format, _ = strings.Cut(typ, ":")
 		declared[c] = d
 	}
 	return declared

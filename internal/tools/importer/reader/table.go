@@ -2,6 +2,7 @@
 package reader
 
 import (
+	"cmp"
 	"errors"
 	"math"
 	"slices"
@@ -41,6 +42,7 @@ type Row struct {
 	OnlyTextQuoted bool
 
 	secondQuoted bool     // its second cell, of three, was in quotes
+	folded       bool     // each run of white space within Cells is one space
 	untrimmed    []string // unless empty, the cells with their spaces
 	nulls        []bool   // if the file tells those from empty strings
 	declared     []Declaration
@@ -50,6 +52,14 @@ type Row struct {
 func (r *Row) Verbatim(column int) string {
 	if column < len(r.untrimmed) && r.untrimmed[column] != "" {
 		return r.untrimmed[column]
+	}
+	return r.Cell(column)
+}
+
+// Unfolded returns a cell with the white space that the file has within it, which Cell has as single spaces in a sheet.
+func (r *Row) Unfolded(column int) string {
+	if r.folded && column < len(r.untrimmed) {
+		return cmp.Or(strings.TrimSpace(r.untrimmed[column]), r.Cell(column))
 	}
 	return r.Cell(column)
 }
@@ -155,6 +165,8 @@ type Table struct {
 	Checksum string            // of an export's points, if it has one
 	Renamed  map[string]string // an export's labels, by their columns; nil unless it says
 
+	SheetsLeftOut []string // those of a workbook that hold no data
+
 	Formulas   int   // how many cells of a sheet are
 	Integers   []int // the columns that the file declares as such
 	Strings    []int // likewise
@@ -166,7 +178,7 @@ type Table struct {
 // Settings say how a table's bytes become cells.
 type Settings struct {
 	Format    Format `json:"format"`
-	Sheet     string `json:"sheet,omitempty"`    // by default the only one with numbers
+	Sheet     string `json:"sheet,omitempty"`    // by default the only one with data
 	Encoding  string `json:"encoding,omitempty"` // a WHATWG name; UTF-8 by default, and a byte-order mark overrides it
 	Delimiter string `json:"delimiter,omitempty"`
 }

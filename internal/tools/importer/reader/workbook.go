@@ -11,6 +11,7 @@ import (
 	"strconv"
 	"strings"
 	"time"
+	"unicode"
 
 	"github.com/shardline/shardline/internal/tools/importer/parse"
 )
@@ -60,7 +61,7 @@ func unreadable(err error) error {
 	return fmt.Errorf("this ZIP archive is damaged, or is no Excel workbook that import can read (%w): copy or save it again, or save the sheet as CSV", err)
 }
 
-// choose returns the named sheet, or the only one with numbers.
+// choose returns the named sheet, or the only one that may hold data.
 func (s *sheet) choose(name string) (string, error) {
 	sheets := s.book.names
 	if name != "" && !slices.Contains(sheets, name) {
@@ -69,21 +70,41 @@ func (s *sheet) choose(name string) (string, error) {
 	if len(sheets) > 1 && name == "" {
 		sheets = slices.DeleteFunc(slices.Clone(sheets), func(sheet string) bool {
 			_, err := s.book.readSheet(sheet, func(_ int, cells []sheetCell) error {
-				if slices.ContainsFunc(cells, func(c sheetCell) bool { return c.uncalculated || parse.IsNumeric(strings.TrimSpace(c.text)) }) {
+				if mayBeData(cells) {
 					return ErrEnough
 				}
 				return s.source.ctx.Err()
 			})
-			return err == nil // a damaged sheet may have held numbers
+			if err == nil { // a damaged sheet may have held data
+				s.SheetsLeftOut = append(s.SheetsLeftOut, sheet)
+			}
+			return err == nil
 		})
 	}
 	switch {
 	case len(sheets) == 0:
-		return "", errors.New("no sheet of this Excel workbook holds numbers")
+		return "", errors.New("no sheet of this Excel workbook holds numbers or times")
 	case len(sheets) > 1 && name == "":
-		return "", fmt.Errorf("the sheets %.1000s may all hold numbers: import each with --sheet, and its own --measurement or --label", parse.QuoteAll(sheets))
+		return "", fmt.Errorf("the sheets %.1000s may all hold data: import each with --sheet, and its own --measurement or --label", parse.QuoteAll(sheets))
 	}
 	return cmp.Or(name, sheets[0]), nil
+}
+
+// mayBeData reports whether a row has a number, or several cells with digits enough for a time in any format.
+func mayBeData(cells []sheetCell) bool {
+	const digitsOfTime = 4
+	digits := 0
+	for _, c := range cells {
+		if c.uncalculated || parse.IsNumeric(strings.TrimSpace(c.text)) {
+			return true
+		}
+		for _, letter := range c.text {
+			if unicode.IsDigit(letter) {
+				digits++
+			}
+		}
+	}
+	return len(cells) > 1 && digits >= digitsOfTime
 }
 
 func (s *sheet) write(w io.Writer) error {
@@ -151,7 +172,7 @@ func (s *sheet) spell(c sheetCell) (text, number string) {
 // read gives a cell that is merged over several rows to each of them.
 func (s *sheet) read(phase string, visit func(*Row) error) error {
 	return s.source.read(phase, func(text io.Reader) error {
-		var r Row
+		r := Row{folded: true}
 		var until []int // the last row that each cell stands in
 		return dialect{delimiter: ',', ownSpaces: true, ownReturns: true}.records(text, func(record *Row) error {
 			r.Line, _ = strconv.Atoi(record.Cells[0]) // write has spelled it
@@ -160,7 +181,7 @@ func (s *sheet) read(phase string, visit func(*Row) error) error {
 					r.Cells, r.untrimmed, r.Floats, until = append(r.Cells, ""), append(r.untrimmed, ""), append(r.Floats, 0), append(until, 0)
 				}
 				if cell := record.Cells[1+2*c]; cell != "" || until[c] < r.Line {
-					r.Cells[c] = strings.Join(strings.Fields(cell), " ") // a heading may be wrapped
+					r.Cells[c] = strings.Join(strings.Fields(cell), " ") // a heading may be wrapped; see Row.Unfolded
 					r.untrimmed[c], r.Floats[c], until[c] = record.Verbatim(1+2*c), math.NaN(), s.merged[place{r.Line, c}]
 				}
 				if number := record.Cells[2+2*c]; number != "" {
