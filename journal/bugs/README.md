@@ -257,6 +257,7 @@ K1 to K39 number the faults that the project's own records showed in release 0.4
 | [late_write_undoes_erasure_after_move](late_write_undoes_erasure_after_move.md): A given-up write undid an erasure once its device had moved | fixed |  |
 | [later_rule_overtakes_suspended_ones](later_rule_overtakes_suspended_ones.md): A rule that was set during a suspension went ahead of older exemptions | fixed |  |
 | [layout_of_a_lost_seal](layout_of_a_lost_seal.md): A query across a reign could count points twice, or miss them | fixed |  |
+| [layout_offsets_still_misread](layout_offsets_still_misread.md): Offsets that a layout spells out were still misread | fixed |  |
 | [left_write_fails_joined_writes](left_write_fails_joined_writes.md): A post that a delete kept out failed the writes that were joined with it | fixed |  |
 | [left_write_undoes_delete_after_move](left_write_undoes_delete_after_move.md): A post whose sender had left undid a delete of named series after a move | fixed |  |
 | [leftover_slices_count_as_copies](leftover_slices_count_as_copies.md): A file of another cluster was confirmed in place of a new slice | fixed |  |
@@ -319,6 +320,7 @@ K1 to K39 number the faults that the project's own records showed in release 0.4
 | [older_nodes_misread_patterns](older_nodes_misread_patterns.md): During an upgrade, a pattern deleted or expired series that it did not name | fixed | mixed_delete_erases_other_series, held_rule_expires_other_series |
 | [older_peer_holds_up_replacement](older_peer_holds_up_replacement.md): Beside a node of 0.4.0, the replacement of a hung node was not ready | fixed | new |
 | [orphaned_replacement_delays_readiness](orphaned_replacement_delays_readiness.md): A replacement whose gateway is killed keeps a node from being ready | fixed |  |
+| [outage_renames_columns_under_two_headings](outage_renames_columns_under_two_headings.md): An outage gave columns the names of others | fixed |  |
 | [over_budget_advice_does_not_fit](over_budget_advice_does_not_fit.md): What a 422 said would fit did not | fixed | advice_misses_on_grid_or_late_rows |
 | [overlapping_backups_out_of_order](overlapping_backups_out_of_order.md): Overlapping backups were listed out of order | fixed |  |
 | [overridden_delete_passes_for_done](overridden_delete_passes_for_done.md): After an override, a lost delete's ID succeeded and erased nothing | fixed |  |
@@ -455,6 +457,7 @@ K1 to K39 number the faults that the project's own records showed in release 0.4
 | [second_upgrade_fences_live_member](second_upgrade_fences_live_member.md): Runs ranked a directory from an older release wrongly | fixed | copy_from_before_upgrade_refused, runs_deleted_under_hold_refused |
 | [seldom_on_device_counts_twice](seldom_on_device_counts_twice.md): A device that is seldom on, and changes a tag, counted as two | fixed |  |
 | [separate_devices_get_no_total](separate_devices_get_no_total.md): Separate devices were refused their total | fixed |  |
+| [sheet_of_text_dropped](sheet_of_text_dropped.md): Import passed over a sheet of text | fixed |  |
 | [shell_tag_value_is_split](shell_tag_value_is_split.md): A tag's value such as `a,z=c` became two tags | fixed | server_csv_with_absent_tag_refused |
 | [shelved_slices_hide_text](shelved_slices_hide_text.md): Shelving hid a field's text | fixed |  |
 | [short_windows_at_clock_change](short_windows_at_clock_change.md): Short windows did not begin as the manual said at a change of clocks | fixed |  |
@@ -541,11 +544,13 @@ K1 to K39 number the faults that the project's own records showed in release 0.4
 | [withdrawn_key_outlasts_ten_minutes](withdrawn_key_outlasts_ten_minutes.md): A token of a withdrawn key passed after a quiet night | fixed |  |
 | [withdrawn_unsent_replacement_conflicts](withdrawn_unsent_replacement_conflicts.md): A replacement that was half sent to a paused node ended in a conflict | fixed |  |
 | [work_outside_admission](work_outside_admission.md): Some routes had no turn, no deadline or no guard against a panic | fixed |  |
+| [workbook_text_loses_white_space](workbook_text_loses_white_space.md): A workbook's text lost its line breaks | fixed |  |
 | [write_beside_restore_stops_backups](write_beside_restore_stops_backups.md): A bulk write beside the start of a restore stopped all later backups | fixed |  |
 | [write_visible_in_pieces](write_visible_in_pieces.md): A write that got 503 for want of room was seen in pieces | fixed |  |
 | [writes_behind_a_closing_answer](writes_behind_a_closing_answer.md): Posts behind an answer that closed the connection vanished | fixed | posts_behind_still_lost_uncounted |
 | [writes_behind_an_unheard_answer](writes_behind_an_unheard_answer.md): Writes are dropped uncounted when an earlier answer meets their closed connection | fixed | new |
 | [yielded_at_blocks_old_promotion](yielded_at_blocks_old_promotion.md): Another new field kept a node of 0.6.0 from ending a promotion | fixed |  |
 | [zone_in_heading_ignored](zone_in_heading_ignored.md): Import read words about the zone as UTC | fixed | zone_in_title_with_clock_ignored, offset_from_utc_read_as_utc, summer_time_remark_ignored, later_zone_ignored, time_format_zone_name, timezone_flag_shifts_utc_column, utc_time_shifted_by_offset_column |
+| [zone_name_overrules_rest_of_title](zone_name_overrules_rest_of_title.md): A zone's name overruled the rest of a title | fixed |  |
 | [zone_ready_before_copies_spread](zone_ready_before_copies_spread.md): A returning zone was ready before it had its share | fixed |  |
 | [zones_differ_by_machine](zones_differ_by_machine.md): Nodes took time zones from their machines | fixed |  |
