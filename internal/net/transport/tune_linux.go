@@ -2,6 +2,7 @@ package transport
 
 import (
 	"errors"
+	"strings"
 	"syscall"
 
 	"golang.org/x/sys/unix"
@@ -13,6 +14,7 @@ import (
 func tune(_, _ string, c syscall.RawConn) error {
 	var failure error
 	err := c.Control(func(fd uintptr) {
+		avoidBBR(int(fd))
 		for option, value := range map[int]int{
 			unix.TCP_USER_TIMEOUT:  int(stallTimeout.Milliseconds()),
 			unix.TCP_RTO_MIN_US:    50_000,
@@ -26,4 +28,13 @@ func tune(_, _ string, c syscall.RawConn) error {
 		}
 	})
 	return errors.Join(err, failure)
+}
+
+// avoidBBR replaces that congestion control. After heavy loss it can hold a connection to a few kB/s for over a minute, though the
+// link is sound again. A node that has recovered would stay half cut off, and the next fault would be a second one.
+func avoidBBR(fd int) {
+	name, _ := unix.GetsockoptString(fd, unix.IPPROTO_TCP, unix.TCP_CONGESTION)
+	if strings.HasPrefix(name, "bbr") && unix.SetsockoptString(fd, unix.IPPROTO_TCP, unix.TCP_CONGESTION, "cubic") != nil {
+		_ = unix.SetsockoptString(fd, unix.IPPROTO_TCP, unix.TCP_CONGESTION, "reno") // every kernel has it, and offers it to every user
+	}
 }
