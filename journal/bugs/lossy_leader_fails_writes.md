@@ -16,7 +16,7 @@ State: fixed
 
 Five nodes on four cores took 800,000 points a second, with late writes and deletes, for 10 s of each fault. With 1, 10, 13, 20 and 50% lost, 25% lost inwards, and a policer of 3 MB/s, no request failed, and no write took over about 1 s.
 With two such clusters on those cores, writes took seconds at any fault, and three of 5,520 requests failed, at a healthy leader.
-The independent check failed no request in five thin links, two lossy ones and five starved nodes, and only those nodes gave way. Eight starvations failed none before the fix either, so it is not shown that this mends the [three writes](../runs/release-0.6.1.md#checks) that once failed beside one.
+The independent check failed no request in five thin links, two lossy ones and five starved nodes, and only those nodes gave way. Eight starvations failed none before the fix either, but see [starved_leader_fails_writes](starved_leader_fails_writes.md).
 
 **Cost.** While a leader with idle cores has late calls, each peer exchanges 650 kB a second with it. A node that gives way pauses its groups for an election.
 A node that uses over half its cores is judged only by the limit of 1.7 s. It, and any node of a large cluster, gets a whole course only every 30 s. Neither was tried under loss.

@@ -118,3 +118,30 @@ func TestNoWriteFailsWhileALeadersLinkCarriesOnlyEchoes(t *testing.T) {
 		return r.send(6*time.Second, 3, next).failures()
 	})
 }
+
+// Its pauses are too short to count as silence, and it answers an echo whenever it runs. A backfill has many steps, and each waits for a pause.
+func TestNoWriteFailsWhileALeaderIsStarved(t *testing.T) {
+	onSeeds(t, 5, 1, func(r *rig) error {
+		r.Sleep(5 * time.Second)
+		leader, device := r.bypassLeader().Process, 0
+		backfill := func() request {
+			var body strings.Builder
+			device++
+			for i := range int64(40_000) {
+				fmt.Fprintf(&body, "m,id=%d v=1 %d\n", device, i/700*r.topology.SliceNanos+i)
+			}
+			return request{"agent", "/write", body.String()}
+		}
+		r.must(backfill())
+		starved := true
+		defer func() { starved = false }()
+		r.World.Main().Go(func() {
+			for ; starved; r.Sleep(3 * time.Millisecond) {
+				leader.Pause()
+				r.Sleep(200 * time.Millisecond)
+				leader.Resume()
+			}
+		})
+		return r.send(10*time.Second, 1, backfill).failures()
+	})
+}
