@@ -64,9 +64,9 @@ These faults were suspected in release 0.6.0, by a review of its code and in [it
 | **Failed requests** | | |
 | A disk that fills in a reign holds its group up | Showed, fixed | [full_partner_holds_up_reign](../bugs/full_partner_holds_up_reign.md) |
 | An heir that takes over 10 s for its checkpoint is deposed | Not tried | |
-| A request to a node on an old disk can wait 5 s and fail | **Showed, not fixed** | [old_lone_disk_fails_first_requests](../bugs/old_lone_disk_fails_first_requests.md) |
+| A request to a node on an old disk can wait 5 s and fail | Showed, fixed | [old_lone_disk_fails_first_requests](../bugs/old_lone_disk_fails_first_requests.md) |
 | A range that an error lists as `unchecked` fails when it is asked for again | No fault | A tester of 0.6.0 tried it, and no promise was broken. Such a range [may be lost too](../../docs/reference/http-api.md) |
-| A write through a healthy node fails while another's link is thin | **Showed, not fixed** | [Below](#beside-a-thin-link) |
+| A write through a healthy node fails while another's link is thin | Showed, fixed | [thin_link_outlasts_its_fault](../bugs/thin_link_outlasts_its_fault.md) |
 | A paused node ends with nothing in its log, perhaps by `Pdeathsig` | Showed, fixed | It was SIGHUP: [paused_node_ends_with_its_shell](../bugs/paused_node_ends_with_its_shell.md). [K15](../bugs/k15_restarted_node_ends.md) is still unexplained |
 
 ## Beside a thin link
@@ -79,6 +79,6 @@ The independent checker ran five nodes on three cores of a busy host, with `-fau
 | 8 | No request got 503. Two merged `time_weighted_mean` were [refused](../bugs/separate_devices_get_no_total.md), as their devices may take turns |
 | 9 | Of 46,322 requests, one write got `unavailable` |
 
-Both such writes began seconds after a link was policed to 300 kB/s, and timed out at a healthy node. One of them was fetching a slice. `holder.Store.pull` gives its first holder the whole deadline, which may be the cause. That was not traced, and has no test.
+Both such writes began seconds after a link was policed to 300 kB/s, and timed out at a healthy node. One of them was fetching a slice. The cause [lay in TCP](../bugs/thin_link_outlasts_its_fault.md).
 
 The simulator, which has no TCP, did not show it in 132 runs of five nodes, with one link at 20 to 300 kB/s. Those had seals, and small or bulk late writes. No write took a second.

@@ -1,11 +1,14 @@
 package server_test
 
 import (
+	"errors"
 	"fmt"
+	"net"
 	"os"
 	"path/filepath"
 	"slices"
 	"strings"
+	"sync"
 	"testing"
 	"time"
 
@@ -13,9 +16,12 @@ import (
 	"github.com/shardline/shardline/internal/node/local"
 )
 
-// The whole cluster is down, and the first node to start has its disk from before the cluster grew.
-func TestDiskFromWhenTheNodeWasAloneWaitsForASeed(t *testing.T) {
-	t.Parallel()
+func grown(s *admin.Status) bool {
+	return !slices.ContainsFunc(s.Replicas, func(g admin.GroupStatus) bool { return g.Running < 3 })
+}
+
+// growFromOne returns three nodes with two writes. startOld starts the first, once killed, on the disk that it had alone.
+func growFromOne(t *testing.T) (_ *local.Cluster, startOld func()) {
 	dir, old := t.TempDir(), filepath.Join(t.TempDir(), "copy")
 	t.Cleanup(func() { showLogs(t, dir) })
 	up := func(nodes int) *local.Cluster {
@@ -31,18 +37,64 @@ func TestDiskFromWhenTheNodeWasAloneWaitsForASeed(t *testing.T) {
 	check(t, os.CopyFS(old, os.DirFS(first)))
 
 	c = up(3)
+	atRest(t, c.URLs()[0], grown)
+	check(t, write(c.URLs()[0], 1))
+	return c, func() {
+		check(t, os.RemoveAll(first))
+		check(t, os.Rename(old, first))
+		check(t, c.StartNode(0))
+	}
+}
+
+func TestDiskFromWhenTheNodeWasAloneFailsNoFirstRequest(t *testing.T) {
+	t.Parallel()
+	c, startOld := growFromOne(t)
 	url := c.URLs()[0]
-	grown := func(s *admin.Status) bool {
-		return !slices.ContainsFunc(s.Replicas, func(g admin.GroupStatus) bool { return g.Running < 3 })
+	c.KillNode(0)
+	eventually(t, func() error { return write(c.URLs()[1], 2) })
+	began := time.Now()
+	startOld()
+	for {
+		conn, err := net.Dial("tcp", strings.TrimPrefix(url, "http://"))
+		if err == nil {
+			check(t, conn.Close())
+			break
+		} else if time.Since(began) > time.Minute {
+			t.Fatal(err)
+		}
+		time.Sleep(time.Millisecond)
+	}
+	results := make(chan error, 4)
+	var asking sync.WaitGroup
+	for range 4 { // so some request is open whenever the node closes
+		asking.Go(func() {
+			for since := time.Now(); time.Since(since) < time.Second; time.Sleep(time.Millisecond) {
+				if err := errors.Join(write(url, 2), verify(url, 3)); err != nil {
+					results <- err
+					return
+				}
+			}
+		})
+	}
+	_ = c.Admin(0).Check(t.Context(), "/metrics") // it is held as the others are
+	held := time.Since(began)
+	asking.Wait()
+	if len(results) > 0 && held < 2*time.Second { // on a busy host a start may outlast the hold
+		t.Error(<-results)
 	}
 	atRest(t, url, grown)
-	check(t, write(url, 1))
+	check(t, verify(url, 3))
+}
+
+// The whole cluster is down, and the first node to start has its disk from before the cluster grew.
+func TestDiskFromWhenTheNodeWasAloneWaitsForASeed(t *testing.T) {
+	t.Parallel()
+	c, startOld := growFromOne(t)
+	url := c.URLs()[0]
 	for i := range 3 {
 		c.KillNode(i)
 	}
-	check(t, os.RemoveAll(first))
-	check(t, os.Rename(old, first))
-	check(t, c.StartNode(0))
+	startOld()
 	eventually(t, func() error {
 		err := c.Admin(0).Check(t.Context(), "/ready")
 		if err == nil {

@@ -52,7 +52,7 @@ type server struct {
 	node        atomic.Pointer[node.Node] // nil while none runs
 	handler     atomic.Pointer[http.Handler]
 	api         atomic.Pointer[api.Handler] // within handler
-	starting    context.Context             // ends when the node first opens, or after startHold
+	starting    context.Context             // ends with endHold, or after startHold
 	started     context.CancelFunc
 }
 
@@ -206,6 +206,16 @@ func (s *server) diskWorks() bool {
 	return errors.Join(durable.WriteFile(vfs.Default, path, make([]byte, 64<<10)), os.Remove(path)) == nil
 }
 
+// endHold lets requests through to a node that will stay open. One on an old disk of a lone node closes again, and would fail those that it has.
+func (s *server) endHold(ctx context.Context, n *node.Node) {
+	for s.starting.Err() == nil && n.Host.MayBeOutgrown() {
+		if sched.Sleep(ctx, sched.Real, 5*time.Millisecond) != nil {
+			return
+		}
+	}
+	s.started()
+}
+
 func (s *server) open(place membership.Place) (membership.Node, error) {
 	s.transport.Require(place.Topology.InUse())
 	network := s.transport.Open(place.Topology.ClusterID, place.ID, place.Address, place.Roster)
@@ -232,7 +242,7 @@ func (s *server) open(place membership.Place) (membership.Node, error) {
 		ctx, cancel := context.WithCancel(ctx)
 		defer cancel()
 		s.serve(ctx, n, metrics)
-		s.started()
+		go s.endHold(ctx, n)
 		s.cfg.Log.Info("opened", "cluster", fmt.Sprintf("%x", place.Topology.ClusterID), "id", place.ID)
 		var noting sync.WaitGroup
 		defer func() { cancel(); noting.Wait() }() // before the directory is unlocked

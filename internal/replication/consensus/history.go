@@ -38,6 +38,7 @@ func (r *replica) disown(peer cluster.NodeID) {
 	h := r.host
 	h.log.Error("the group has gone on without this disk; any write that this node took alone since the disk was put back is lost",
 		"group", r.group, "peer", peer)
+	h.outgrown.Store(true)
 	r.haltLocked()
 	r.store = newStorage(h, r.group, &raftlog.Group{State: raftlog.State{Term: r.term}})
 	update := raftlog.Update{Group: r.group, Reset: true, State: new(r.store.state)}
@@ -47,6 +48,24 @@ func (r *replica) disown(peer cluster.NodeID) {
 			h.stop(ErrOutgrown)
 		})
 	})
+}
+
+// MayBeOutgrown reports whether Run is about to return ErrOutgrown, or a sole voter has yet to find out whether its disk is old.
+func (h *Host) MayBeOutgrown() bool {
+	if !h.wasAlone {
+		return false
+	}
+	h.mu.RLock()
+	defer h.mu.RUnlock()
+	for _, g := range h.stored {
+		if h.votesAlone(g) {
+			return true
+		}
+	}
+	return slices.ContainsFunc(h.ordered, func(r *replica) bool {
+		v := r.view.Load()
+		return v.Unproven && v.Diverged == ""
+	}) || h.outgrown.Load()
 }
 
 // Diverge makes a replica stand aside until the node restarts, because its history contradicts something.

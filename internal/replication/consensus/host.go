@@ -95,6 +95,7 @@ type Host struct {
 	reign   func(cluster.GroupID) uint64
 	// wasAlone says that some group had no other voter when the node last ran.
 	wasAlone bool
+	outgrown atomic.Bool             // a replica has given up its data
 	canvass  atomic.Pointer[canvass] // nil unless damage waits for a peer's word
 
 	ctx  context.Context // ends when the host stops, with the reason

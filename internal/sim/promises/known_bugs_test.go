@@ -1,7 +1,6 @@
 package promises
 
 import (
-	"cmp"
 	"context"
 	"testing"
 	"time"
@@ -20,32 +19,6 @@ func onAnySeed(t *testing.T, show func(seed uint64, broken *error) sim.Result) (
 		}
 	}
 	return broken
-}
-
-func TestANodeOnItsOldLoneDiskFailsNoWriteThatItTakesIn(t *testing.T) {
-	broken := onAnySeed(t, func(seed uint64, broken *error) sim.Result {
-		return simulateProcesses(seed, 1, func(r *rig) {
-			first := r.Machines[0]
-			old := r.outgrowBySeeds(first, false)
-			first.Kill()
-			r.Sleep(2 * time.Second)
-			r.Must(r.write(r.Machines[1], r.newPoints()))
-			putBack(first, old)
-			for range 4 { // so some write is open whenever the node closes
-				r.every(time.Millisecond, func() {
-					if r.nodes[first.Process] != nil {
-						err := r.write(first, r.newPoints())
-						*broken = cmp.Or(*broken, err)
-					}
-				})
-			}
-			r.Sleep(time.Second)
-			r.stopClients()
-			r.requireRecovery()
-		})
-	})
-	knownbug.Expect(t, "old_lone_disk_fails_first_requests", broken,
-		`(no leader of group \d+ answered in time|the control group did not answer): .*|.*the node's disk is from before its groups had other voters.*`)
 }
 
 // unwatchful is a runtime in which no sleep ends. With it, a node's backup service never looks for a lockout, as in release 0.6.0.

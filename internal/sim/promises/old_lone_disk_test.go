@@ -231,3 +231,31 @@ func TestALoneNodeGoesOnFromAnOldDisk(t *testing.T) {
 		})
 	})
 }
+
+func TestANodeOnItsOldLoneDiskFailsNoWriteThatItTakesIn(t *testing.T) {
+	sim.Seeds(t, 12, func(seed uint64) sim.Result {
+		return simulateProcesses(seed, 1, func(r *rig) {
+			first := r.Machines[0]
+			old := r.outgrowBySeeds(first, false)
+			first.Kill()
+			r.Sleep(2 * time.Second)
+			r.Must(r.write(r.Machines[1], r.newPoints()))
+			putBack(first, old)
+			taken := 0
+			for range 4 { // so some write is open whenever the node closes
+				r.every(time.Millisecond, func() {
+					if n := r.nodes[first.Process]; n != nil && !n.Host.MayBeOutgrown() { // as its server does
+						r.Must(r.write(first, r.newPoints()))
+						taken++
+					}
+				})
+			}
+			r.Sleep(2 * time.Second)
+			r.stopClients()
+			if taken == 0 {
+				r.World.Failf("the node took no write")
+			}
+			r.requireRecovery()
+		})
+	})
+}

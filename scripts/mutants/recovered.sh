@@ -1,0 +1,6 @@
+# shellcheck shell=bash
+# A node that is weak, or has just come back, fails no request.
+mutant keeps-bbr net/transport/tune_linux.go 'avoidBBR(int(fd))' '' ./internal/net/transport -run UsesBBR
+mutant starved-leads-on net/liveness/narrow.go 'if now < d.nextFull[node] {' 'if true {' ./internal/sim/overload -run ALeaderIsStarved
+mutant outgrown-unheld node/server/server.go ' && n.Host.MayBeOutgrown()' ' && false' ./internal/node/server -run FailsNoFirstRequest
+mutant outgrown-unforeseen replication/consensus/history.go 'if !h.wasAlone {' 'if true {' ./internal/sim/promises -run FailsNoWriteThatItTakesIn
