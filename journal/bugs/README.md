@@ -21,7 +21,6 @@ K1 to K39 number the faults that the project's own records showed in release 0.4
 | [known_k29_budget_not_kept](known_k29_budget_not_kept.md): Some refusals come after reading | partly fixed |  |
 | [lone_expiry_late_after_outage](lone_expiry_late_after_outage.md): After a long outage, a lone node expires points late | partly fixed | lone_clock_dip_stalls_retention |
 | [old_delete_drops_posts_in_upgrade](old_delete_drops_posts_in_upgrade.md): Before version 6, an old delete dropped the posts that came during a restart | partly fixed |  |
-| [old_lone_disk_fails_first_requests](old_lone_disk_fails_first_requests.md): A node on the disk that it had alone fails its first requests | open |  |
 | [own_entries_hide_a_lost_cut](own_entries_hide_a_lost_cut.md): A leader's own entries hid that it lacked those of the cut | partly fixed |  |
 | [quota_blocks_prune](quota_blocks_prune.md): A MinIO bucket that is over its quota cannot be pruned | open |  |
 | [ramped_setpoint_passes_for_dead](ramped_setpoint_passes_for_dead.md): The page takes a ramped setpoint for a dead sensor | open |  |
@@ -316,6 +315,7 @@ K1 to K39 number the faults that the project's own records showed in release 0.4
 | [old_heir_shows_moved_device](old_heir_shows_moved_device.md): An old heir shows a device that it had given away | fixed |  |
 | [old_leader_never_ends_promotion](old_leader_never_ends_promotion.md): A node of 0.6.0 could not end a promotion after a newer one had followed | fixed |  |
 | [old_lone_disk_cut_off](old_lone_disk_cut_off.md): An old disk that is a whole cluster by itself was believed while no other node reached it | fixed |  |
+| [old_lone_disk_fails_first_requests](old_lone_disk_fails_first_requests.md): A node on the disk that it had alone failed its first requests | fixed |  |
 | [old_lone_disk_not_reminded](old_lone_disk_not_reminded.md): An old lone disk was believed on a sound network, if other members were dead | fixed |  |
 | [older_nodes_misread_patterns](older_nodes_misread_patterns.md): During an upgrade, a pattern deleted or expired series that it did not name | fixed | mixed_delete_erases_other_series, held_rule_expires_other_series |
 | [older_peer_holds_up_replacement](older_peer_holds_up_replacement.md): Beside a node of 0.4.0, the replacement of a hung node was not ready | fixed | new |
@@ -479,6 +479,7 @@ K1 to K39 number the faults that the project's own records showed in release 0.4
 | [standby_settles_within_a_lease](standby_settles_within_a_lease.md): A revoked token worked for a moment on a standby that had settled | fixed | new |
 | [standby_trusts_an_heir](standby_trusts_an_heir.md): After an override, a standby lacked points of the backup that it named | fixed | new |
 | [starved_host_gets_writes_refused](starved_host_gets_writes_refused.md): On a starved host, healthy nodes refused a trickle of writes as overloaded | fixed |  |
+| [starved_leader_fails_writes](starved_leader_fails_writes.md): Writes through other nodes failed while a leader was starved of CPU | fixed |  |
 | [status_code_settles_decimal_commas](status_code_settles_decimal_commas.md): A status code such as `4.3` made `1,101` into 1101 | fixed |  |
 | [status_hides_dead_nodes](status_hides_dead_nodes.md): Status showed dead nodes as active while the control group was down | fixed |  |
 | [status_remembers_an_outage](status_remembers_an_outage.md): `status` reports an outage of the offload store that is over | fixed |  |
@@ -506,6 +507,7 @@ K1 to K39 number the faults that the project's own records showed in release 0.4
 | [text_rows_with_bad_time_vanish](text_rows_with_bad_time_vanish.md): Rows of text with an unreadable time vanished | fixed |  |
 | [thin_link_keeps_regaining_leads](thin_link_keeps_regaining_leads.md): A node with a thin link kept getting its leads back | fixed |  |
 | [thin_link_onset_fails_writes](thin_link_onset_fails_writes.md): Writes fail until a leader with a thin link has lost its leads | fixed |  |
+| [thin_link_outlasts_its_fault](thin_link_outlasts_its_fault.md): A link that had been thin stayed slow, so the next fault failed requests | fixed |  |
 | [tls_body_counted_as_header](tls_body_counted_as_header.md): Small TLS writes on slow links were disconnected | fixed | new (caused by the limit on unfinished headers) |
 | [tls_close_hides_arrival](tls_close_hides_arrival.md): A TLS close or a second request after a delete let an overdue write undo it | fixed |  |
 | [tls_cut_answer_ends_cleanly](tls_cut_answer_ends_cleanly.md): Behind a proxy that speaks HTTP/1.0 over TLS, a cut answer ends as a clean 200 | fixed |  |
