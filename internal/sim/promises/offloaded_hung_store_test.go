@@ -11,6 +11,7 @@ import (
 
 	"github.com/shardline/shardline/internal/api/admin"
 	"github.com/shardline/shardline/internal/model/chart"
+	"github.com/shardline/shardline/internal/model/cluster"
 	"github.com/shardline/shardline/internal/node"
 	"github.com/shardline/shardline/internal/sim"
 )
@@ -120,7 +121,7 @@ func TestAPurgeThatWaitsForAStoreHoldsUpNoRecentOne(t *testing.T) {
 }
 
 func TestARecallThatWaitsForAStoreHoldsUpNoRemoval(t *testing.T) {
-	sim.Seeds(t, 3, func(seed uint64) sim.Result {
+	run := func(seed uint64) sim.Result {
 		return simulate(seed&^growing, []int{4}, func(r *rig) {
 			r.offloadHistory()
 			r.Must(r.store(r.someSeries(), 0, time.Second, time.Minute))
@@ -136,6 +137,30 @@ func TestARecallThatWaitsForAStoreHoldsUpNoRemoval(t *testing.T) {
 			r.awaitOffload(r.Any())
 			r.stores.Fault = sim.StoreHangs
 			r.requirePoints(before, "after the recall")
+		})
+	}
+	sim.Seeds(t, 3, run)
+	sim.Replay(t, run, 30153)
+}
+
+func TestARecallThatWaitsForAStoreHoldsUpNoRepair(t *testing.T) {
+	sim.Seeds(t, 2, func(seed uint64) sim.Result {
+		return simulateShape(seed&^growing, func(*sim.World) shape { return shape{nodes: 4, groups: 1, windows: 2} }, func(r *rig) {
+			r.offloadHistory()
+			r.Must(r.store(r.someSeries(), 0, time.Second, time.Minute))
+			r.sealVia(r.Any())
+			r.stores.Fault = sim.StoreHangs
+			byOffloaded := map[bool]*cluster.FileRef{}
+			list, _ := r.nodes[r.leaderOf(0).Process].Home.LocalFiles(0, math.MaxUint64)
+			for _, f := range list.Files {
+				byOffloaded[f.Ref.Offloaded()] = f.Ref
+			}
+			recent := byOffloaded[false]
+			taker := r.Machines[slices.IndexFunc(r.Machines, func(m *sim.Machine) bool { return !slices.Contains(recent.Holders, m.ID) })]
+			files := r.nodes[taker.Process].Store
+			taker.Process.Go(func() { _ = files.Restore(context.Background(), byOffloaded[true], cluster.Copies) })
+			r.Sleep(time.Second)
+			r.Must(r.on(taker, requestLimit, func(ctx context.Context, _ *node.Node) error { return files.Restore(ctx, recent, 1) }))
 		})
 	})
 }

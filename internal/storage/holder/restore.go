@@ -11,7 +11,7 @@ import (
 )
 
 // Restore makes sure that a durable copy is here, of a file that has so many now. All such calls together take half of
-// what the disk, the link and the cores can give. The files with the fewest copies go first.
+// what the disk, the link and the cores can give, and those for offloaded files as much. The files with the fewest copies go first.
 func (s *Store) Restore(ctx context.Context, ref *cluster.FileRef, copies int) error {
 	return s.RestoreSoon(ctx, ctx, ref, copies)
 }
@@ -21,11 +21,15 @@ var ErrPostponed = errors.New("other files come first")
 
 // RestoreSoon is Restore, but returns ErrPostponed if its turn has not come when patience ends. That must end with ctx.
 func (s *Store) RestoreSoon(ctx, patience context.Context, ref *cluster.FileRef, copies int) error {
+	turns, use := s.repairing, space.Copy
+	if ref.Offloaded() { // the store may hang, or have more than the disks can take, and repairs and writes must go on
+		turns, use = s.recalling, space.Backfill
+	}
 	for s.inherit(ctx, ref); !s.hasSoundCopy(ctx, ref); {
 		if patience.Err() != nil {
 			return cmp.Or(ctx.Err(), ErrPostponed)
 		}
-		stream, err := s.repairing.Begin(patience, copies)
+		stream, err := turns.Begin(patience, copies)
 		if err != nil {
 			continue
 		}
@@ -33,10 +37,6 @@ func (s *Store) RestoreSoon(ctx, patience context.Context, ref *cluster.FileRef,
 			defer release()
 			defer stream.End()
 			g := gait{chunk: chunkBytes, stream: stream, patience: chunkTimeout}
-			use := space.Copy
-			if ref.Offloaded() { // the store may have more than the disks can take, and writes must go on
-				use = space.Backfill
-			}
 			return s.ifStillAbsent(ctx, ref, use, func() error { return s.pull(ctx, ref, g) })
 		}
 		stream.End() // whoever has the claim may need its place

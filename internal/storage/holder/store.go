@@ -62,7 +62,7 @@ type Store struct {
 	mergingLong                  sched.Slots     // one fewer, so that short merges go on
 	mergingRemote, findingRemote sched.Semaphore // apart, so that a slow store holds up no other work
 	finding                      sched.Slots     // of many times
-	repairing                    *burst.Gate
+	repairing, recalling         *burst.Gate
 	pulling                      sched.Semaphore
 	steady                       sched.Semaphore // see steadyFile
 	enqueued                     sched.Signal
@@ -128,6 +128,9 @@ func Open(cfg Config) (*Store, error) {
 	if cfg.Background == nil {
 		cfg.Background = pace.New(cfg.Runtime, nil, nil)
 	}
+	rest := func(worked time.Duration) {
+		_ = cfg.Background.Spend(context.Background(), pace.Repair, pace.Step{Core: worked})
+	}
 	s := &Store{
 		cfg:           cfg,
 		pager:         paged.New(cfg.Runtime, cfg.FS, cfg.Metrics),
@@ -135,10 +138,8 @@ func Open(cfg Config) (*Store, error) {
 		mergingLong:   sched.NewSlots(1),
 		finding:       sched.NewSlots(2),
 		mergingRemote: sched.NewSemaphore(2), findingRemote: sched.NewSemaphore(2), remotes: newRemotes(),
-		pulling: sched.NewSemaphore(mostPulls),
-		repairing: burst.New(cfg.Runtime, func(worked time.Duration) {
-			_ = cfg.Background.Spend(context.Background(), pace.Repair, pace.Step{Core: worked})
-		}),
+		pulling:   sched.NewSemaphore(mostPulls),
+		repairing: burst.New(cfg.Runtime, rest), recalling: burst.New(cfg.Runtime, rest),
 		sources:  map[cluster.NodeID]int{},
 		steady:   sched.NewSemaphore(steadyWrites),
 		enqueued: sched.NewSignal(),
