@@ -20,6 +20,8 @@ const (
 	// A call pauses for an eighth of the time that it has been failing, within these limits.
 	minRetryPause = 2 * time.Millisecond
 	maxRetryPause = 250 * time.Millisecond
+	// After longSearch, a pause for each replica would cost more than an election.
+	longSearch = time.Second
 	// searchPause separates the retries of all calls to a group that does not answer.
 	searchPause = 10 * time.Millisecond
 )
@@ -118,8 +120,7 @@ func ToLeader[T any](ctx context.Context, r *Router, group cluster.GroupID,
 					f()
 				}
 			}
-			// Go once round the replicas without a pause, as the next one usually knows.
-			if tries >= cluster.Copies {
+			if pausesAfter(tries, group, rt.Now()-start) {
 				r.cfg.Peers.Recheck(r.cfg.Topology().Group(group).Members())
 				r.awaitTurn(ctx, group, start)
 				if rt.Now()-start >= halting { // this call never hangs, but the writes that share it do
@@ -136,6 +137,15 @@ func ToLeader[T any](ctx context.Context, r *Router, group cluster.GroupID,
 				consensus.GroupName(group), name, err, earlier, r.Advice(group))
 		}
 	}
+}
+
+// pausesAfter has a call go once round the replicas without a pause, as the next one usually knows. Once its pauses are long,
+// it does so between any two. The control group is spared that, as all nodes call it.
+func pausesAfter(tries int, group cluster.GroupID, failing time.Duration) bool {
+	if failing < longSearch || group == cluster.ControlGroup {
+		return tries >= cluster.Copies
+	}
+	return tries%cluster.Copies == 0
 }
 
 func (r *Router) knows(group cluster.GroupID) bool {

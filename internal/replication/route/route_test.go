@@ -56,10 +56,12 @@ func (r *rig) Run(ctx context.Context, m *sim.Machine) error {
 func (r *rig) Repaired(*sim.Machine) bool { return true }
 
 // ask returns the node that answered as the leader within a second, or zero.
-func (r *rig) ask() (answered cluster.NodeID) {
+func (r *rig) ask() cluster.NodeID { return r.askFor(time.Second) }
+
+func (r *rig) askFor(limit time.Duration) (answered cluster.NodeID) {
 	p := r.Machines[3].Process
-	p.Do(2*time.Second, func() {
-		ctx, cancel := p.WithTimeout(context.Background(), time.Second)
+	p.Do(2*limit, func() {
+		ctx, cancel := p.WithTimeout(context.Background(), limit)
 		defer cancel()
 		reply, err := ToLeader(ctx, r.caller, 0, func(ctx context.Context, leader cluster.NodeID) ([]byte, error) {
 			return r.caller.Network().Call(ctx, leader, "who", nil)
@@ -119,4 +121,26 @@ func TestACallFindsTheLeader(t *testing.T) {
 			}
 		})
 	}
+}
+
+func TestACallThatHasLongWaitedFindsANewLeaderAfterOnePause(t *testing.T) {
+	sim.Seeds(t, 20, func(seed uint64) sim.Result {
+		r := &rig{term: 1}
+		return sim.Simulate(seed, r, func(f *sim.Fleet) {
+			r.Fleet = f
+			for range 4 {
+				f.Add()
+			}
+			f.Sleep(time.Second)
+			r.Machines[0].Kill()
+			elected := f.World.Now() + f.World.Between(3*time.Second, 4*time.Second)
+			f.World.Main().Go(func() {
+				f.Sleep(elected - f.World.Now())
+				r.leader, r.term = 3, 2
+			})
+			if got, took := r.askFor(6*time.Second), f.World.Now()-elected; got != 3 || took > maxRetryPause+30*time.Millisecond {
+				f.World.Failf("node %d answered, %v after the election", got, took)
+			}
+		})
+	})
 }

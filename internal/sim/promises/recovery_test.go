@@ -122,7 +122,7 @@ func TestServiceReturnsAfterAPowerCutWithoutOneMachine(t *testing.T) {
 }
 
 func TestServiceReturnsAfterARestartBesideADeadMachine(t *testing.T) {
-	sim.Seeds(t, 9, func(seed uint64) sim.Result {
+	run := func(seed uint64) sim.Result {
 		return simulateFive(seed, func(r *rig) {
 			r.writeFor(time.Second)
 			r.Machines[r.topology().Groups[0].Replicas[0]-1].Retire()
@@ -132,7 +132,9 @@ func TestServiceReturnsAfterARestartBesideADeadMachine(t *testing.T) {
 				r.requireReturn()
 			}
 		})
-	})
+	}
+	sim.Seeds(t, 9, run)
+	sim.Replay(t, run, 30038, 30200)
 }
 
 func TestThreeNodesSurviveARestartOnceADeadVoterIsDropped(t *testing.T) {
