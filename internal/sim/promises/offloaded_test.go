@@ -125,8 +125,8 @@ func TestAChartWithoutTheStoreNamesAllOffloadedRanges(t *testing.T) {
 			for _, s := range r.ledger.series {
 				r.Must(r.write(r.Any(), []point{{key{s, sim.Epoch.Add(r.World.Now()).UnixNano()}, 1}}))
 			}
+			r.stores.Fault = fault // first, or the building of side files would fill the caches again
 			r.restartCold(r.Machines...)
-			r.stores.Fault = fault
 			scope := chart.Scope{Selectors: []string{allSeries}, Start: sim.Epoch.Add(-history).UnixNano(), End: sim.Epoch.Add(history).UnixNano(), Timeout: requestLimit}
 			for _, req := range []chart.Request{
 				{Scope: scope, Method: chart.LTTB, Points: 20},
