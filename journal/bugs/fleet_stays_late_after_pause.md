@@ -14,6 +14,6 @@ A tick's cut was also given up after 192 ms, and asked for anew.
 
 **What failed.** That last change alone mended nothing, and made writes over links of 250 ms time out, as the later parts still waited behind it.
 
-**Tests.** `TestTheNearAndFarPartsOfASlowWriteShareOneCut` has the cause by itself. `TestAFleetCatchesUpOnBusyNodesWhoeverLeads` keeps three of the seeds. The first test passes on seeds 1 to 200.
+**Tests.** `TestTheNearAndFarPartsOfASlowWriteShareOneCut` has the cause by itself. `TestAFleetCatchesUpOnBusyNodesWhateverTheSeed` runs seeds 1 to 100. The first test passes on seeds 1 to 200.
 
 **Cost.** Where every part takes over 48 ms, a group in trouble holds up the other parts of its trip for up to 250 ms, where it was 48.

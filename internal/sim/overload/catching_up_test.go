@@ -51,11 +51,11 @@ func TestTheNearAndFarPartsOfASlowWriteShareOneCut(t *testing.T) {
 	})
 }
 
-func TestAFleetCatchesUpOnBusyNodesWhoeverLeads(t *testing.T) {
+func TestAFleetCatchesUpOnBusyNodesWhateverTheSeed(t *testing.T) {
 	t.Parallel()
-	sim.Replay(t, func(seed uint64) sim.Result {
+	sim.Seeds(t, 100, func(seed uint64) sim.Result {
 		return simulateOn(seed, 3, 3, func(r *rig) { r.Must(catchingUp(t, 45*time.Millisecond)(r)) })
-	}, 7, 12, 19)
+	})
 }
 
 func catchingUp(t *testing.T, delay time.Duration) func(*rig) error {
