@@ -7,3 +7,4 @@ mutant join-far gateway/write/travel.go 'far: isFar(' 'far: false && isFar(' ./i
 mutant join-far-unseen gateway/write/load.go 'isFar(first, last) && ' 'false && ' ./internal/gateway/write -run FarFromThePresent
 mutant room-own-price storage/state/newseries.go 'worst = seriesBytes' 'worst += seriesBytes' ./internal/storage/state -run LongLabelsCost
 mutant merges-fill-disk storage/holder/merge.go 'if m.Gainless {' 'if false {' ./internal/storage/home -run LeaveSpaceForLiveWrites
+mutant backfill-parts gateway/write/platform.go ' && !l.awaitsOthers(at, now)' '' ./internal/sim/promises -run HalvesOfABackfill

@@ -104,7 +104,7 @@ func (l *Line) tend(at *platform) {
 		now, count := l.rt.Now(), len(at.posts)
 		coming := !at.ticks && count > seen && now-began < tick && at.points < JoinedPoints && (len(at.trips) > 0 || at.lastTrip >= hurriedCrowd)
 		var posts []*Post
-		if count > 0 && !coming && at.isFree(now) && !l.awaitsPilot(at, now) {
+		if count > 0 && !coming && at.isFree(now) && !l.awaitsPilot(at, now) && !l.awaitsOthers(at, now) {
 			posts, at.posts, at.points = at.posts, make([]*Post, 0, count+count/4), 0
 			at.trips, at.lastTrip, at.pilot.lastAt = append(at.trips, leaves), count, leaves
 		}
@@ -122,6 +122,16 @@ func (l *Line) tend(at *platform) {
 func (at *platform) isFree(now time.Duration) bool {
 	n := len(at.trips)
 	return n < fewTrips || at.points >= JoinedPoints || now-at.trips[n-1] >= min((now-at.trips[0])/fewTrips, longestGap)
+}
+
+// awaitsOthers reports whether a few points of a backfill stay until a brief trip is back, whose senders will then post again.
+// Otherwise senders that have once parted take turns for good, at twice the syncs. It needs l.mu.
+func (l *Line) awaitsOthers(at *platform, now time.Duration) bool {
+	if at.ticks || len(at.trips) == 0 || now-at.trips[0] > briefTrip || at.points > smallPoints || max(len(at.posts), at.lastTrip) < hurriedCrowd {
+		return false
+	}
+	late := l.rt.Wall().UnixNano() - int64(onTime)
+	return !slices.ContainsFunc(at.posts, func(p *Post) bool { return p.Last >= late })
 }
 
 // noteBuilt follows the 80th percentile. After a burst, a mean would have all posts wait longer for a second.

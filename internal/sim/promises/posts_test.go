@@ -4,12 +4,13 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"maps"
 	"math"
+	"slices"
 	"testing"
 	"time"
 
 	"github.com/shardline/shardline/internal/admission/memory"
-	"github.com/shardline/shardline/internal/base/knownbug"
 	"github.com/shardline/shardline/internal/format/batch"
 	door "github.com/shardline/shardline/internal/gateway/write"
 	"github.com/shardline/shardline/internal/model/chart"
@@ -77,14 +78,33 @@ func TestPostsOnATickOutlastAnyOneNode(t *testing.T) {
 }
 
 // A backfill's senders wait for their answers, so they share syncs on a tick that is about as short as their trip.
-func TestABackfillSharesSyncsAndOutlastsAnyOneNode(t *testing.T) { sim.Seeds(t, 4, backfillInTicks) }
+func TestABackfillSharesSyncsAndOutlastsAnyOneNode(t *testing.T) {
+	sim.Seeds(t, 4, backfillInTicks)
+	sim.Replay(t, backfillInTicks, 11, 55, 59, 104, 20036, 20039, 21007, 21031, 21068, 21073)
+}
 
-func TestEveryBackfillSharesItsSyncs(t *testing.T) {
-	var broken error
-	for seed := uint64(21007); seed < 21500 && broken == nil; seed++ { // any change of the code gives a seed another history
-		broken = backfillInTicks(seed).Err
-	}
-	knownbug.Expect(t, "backfill_shares_too_few_syncs", broken, `at \S+: \d{4} posts took 1?\d{3} syncs; .*`)
+// Half of the senders begin while the others' posts are under way.
+func TestTheHalvesOfABackfillComeTogether(t *testing.T) {
+	sim.Seeds(t, 8, func(seed uint64) sim.Result {
+		return simulateShape(seed, func(*sim.World) shape { return shape{nodes: 3, groups: 1, windows: 1} }, func(r *rig) {
+			const senders = 32
+			answered := map[time.Duration]int{}
+			for device := range senders {
+				if device == senders/2 {
+					r.Sleep(r.World.Between(100*time.Millisecond, 110*time.Millisecond))
+				}
+				r.every(0, func() {
+					r.post(r.Machines[0], device, time.Minute)
+					answered[r.World.Now()]++
+				})
+			}
+			r.Sleep(50 * time.Millisecond)
+			if most := slices.Max(slices.Collect(maps.Values(answered))); most < senders {
+				r.World.Failf("at most %d posts were answered together", most)
+			}
+			r.stopClients()
+		})
+	})
 }
 
 func backfillInTicks(seed uint64) sim.Result {
