@@ -7,7 +7,6 @@ K1 to K39 number the faults that the project's own records showed in release 0.4
 
 | Bug | State | Also covers |
 |---|---|---|
-| [backfill_shares_too_few_syncs](backfill_shares_too_few_syncs.md): Some backfills share fewer syncs than they should | open |  |
 | [events_under_a_tag_count_twice](events_under_a_tag_count_twice.md): One device that is in two series at once counts as two | open |  |
 | [follow_lockout_outlasts_upgraded_nodes](follow_lockout_outlasts_upgraded_nodes.md): At cluster version 5, the lockout of an order to follow outlasts the upgraded nodes | open |  |
 | [formula_copies_pass_budget](formula_copies_pass_budget.md): A formula can move more than its budget between nodes | open |  |
@@ -61,6 +60,7 @@ K1 to K39 number the faults that the project's own records showed in release 0.4
 | [as_is_promotion_lacks_delete_ids](as_is_promotion_lacks_delete_ids.md): After `promote --as-is`, a repeated delete erased corrections | fixed | as_is_overwrite_gets_unearned_delete_ids |
 | [as_is_spoils_a_whole_backup](as_is_spoils_a_whole_backup.md): `promote --as-is` threw away a whole backup | fixed | new |
 | [auto_gaps_join_outage](auto_gaps_join_outage.md): The API's "auto" joined an outage among dropouts | fixed |  |
+| [backfill_shares_too_few_syncs](backfill_shares_too_few_syncs.md): Some backfills shared fewer syncs than they should | fixed |  |
 | [backup_as_restore_ends](backup_as_restore_ends.md): A backup that began as a restore ended could be of a part | fixed |  |
 | [backup_fails_in_rolling_restart](backup_fails_in_rolling_restart.md): A long backup failed during a rolling restart | fixed |  |
 | [backup_fails_over_to_another_cluster](backup_fails_over_to_another_cluster.md): `backup` and `restore` could go on in another cluster | fixed |  |
@@ -192,6 +192,7 @@ K1 to K39 number the faults that the project's own records showed in release 0.4
 | [hung_directory_blocks_promotion](hung_directory_blocks_promotion.md): A directory that hung blocked every promotion | fixed |  |
 | [hung_reads_hold_up_promotion](hung_reads_hold_up_promotion.md): Reads that hung held a promotion up for six minutes | fixed |  |
 | [hung_recall_holds_up_removal](hung_recall_holds_up_removal.md): A recall from a hung store held up the removal of a node | fixed |  |
+| [hung_recall_holds_up_repair](hung_recall_holds_up_repair.md): A recall from a hung store held up a node's repairs | fixed |  |
 | [hung_store_drops_live_posts](hung_store_drops_live_posts.md): Late posts on a hung store got live ones refused and dropped | fixed |  |
 | [hung_store_holds_up_live_writes](hung_store_holds_up_live_writes.md): Late writes on a hung store held up live ones | fixed |  |
 | [idle_connections_cut_answers](idle_connections_cut_answers.md): Idle connections turned the spool off, and answers were cut | fixed | new (caused by the fixes to slow readers and connections) |
@@ -272,6 +273,7 @@ K1 to K39 number the faults that the project's own records showed in release 0.4
 | [lone_node_without_log_hangs](lone_node_without_log_hangs.md): A lone node with no log hung | fixed | new |
 | [lone_restart_beside_dead_joiner](lone_restart_beside_dead_joiner.md): A cluster of one node stopped if its first joiner died at the wrong time | fixed | new |
 | [long_delete_drops_others_posts](long_delete_drops_others_posts.md): A long delete dropped other devices' posts | fixed |  |
+| [long_search_misses_new_leader](long_search_misses_new_leader.md): A request that had long waited for a leader took 750 ms to find it | fixed |  |
 | [long_text_stops_rename_and_import](long_text_stops_rename_and_import.md): A small node could neither import nor rename much long text | fixed |  |
 | [lossy_leader_fails_writes](lossy_leader_fails_writes.md): Writes through other nodes failed while a leader's link lost some of its packets | fixed |  |
 | [lost_catalogue_costs_backup](lost_catalogue_costs_backup.md): A prune deleted the newest backup once its catalogue was lost or emptied | fixed |  |
