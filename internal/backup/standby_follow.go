@@ -12,8 +12,8 @@ import (
 	"github.com/shardline/shardline/internal/base/sched"
 	"github.com/shardline/shardline/internal/model/backups"
 	"github.com/shardline/shardline/internal/model/cluster"
-	"github.com/shardline/shardline/internal/model/retention"
 	"github.com/shardline/shardline/internal/model/registry"
+	"github.com/shardline/shardline/internal/model/retention"
 	"github.com/shardline/shardline/internal/storage/state"
 	"github.com/shardline/shardline/internal/storage/store"
 )
@@ -44,15 +44,15 @@ type follower struct {
 // Follow does a standby's work whenever this node leads the first group, and ends stale lockouts, until ctx ends.
 func (s *Service) Follow(ctx context.Context) {
 	var (
-		f     = &follower{Service: s}
-		known cluster.Standby
-		due   time.Duration
-		watch lockoutWatch
-		note  noteWatch
+		f       = &follower{Service: s}
+		known   cluster.Standby
+		due     time.Duration
+		watch   lockoutWatch
+		upgrade upgradeWatch
 	)
 	for sched.Sleep(ctx, s.Runtime, watchEvery) == nil {
 		watch.look(ctx, s)
-		note.look(ctx, s)
+		upgrade.look(ctx, s)
 		sb := s.Control.Topology().Standby
 		if sb == nil || s.Home.Leads(registry.Group) != nil {
 			known = cluster.Standby{}

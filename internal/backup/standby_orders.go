@@ -25,6 +25,8 @@ func (s *Service) BeginFollowing(ctx context.Context, orders cluster.Standby, ov
 		return err
 	case !t.Has(cluster.Release6):
 		return cluster.Errorf(cluster.BadRequest, "a cluster can follow another once its upgrade is complete: see `shardline admin upgrade`")
+	case t.Standby == nil && t.Common() < cluster.Release61: // release 0.6.0 ends no lockout
+		return cluster.Errorf(cluster.BadRequest, "a cluster can begin to follow once every node runs release 0.6.1 or later: see `shardline admin upgrade`")
 	case t.Standby != nil && orders.Source == "":
 		orders.Source = t.Standby.Source
 	}

@@ -132,14 +132,20 @@ func (f *follower) mirrorRegistry(ctx context.Context, backup string, tables [][
 		if err != nil {
 			return err
 		}
-		// If the backup is still shown now, changes that check those versions undo nothing later.
-		if _, err := f.Control.ReadCut(ctx); err != nil {
+		if _, err := f.Control.ReadCut(ctx); err != nil { // brings the latest topology
 			return err
 		}
-		if sb := f.Control.Topology().Standby; sb == nil || sb.Shown.Backup != backup {
+		sb := f.Control.Topology().Standby
+		if sb == nil || sb.Shown.Backup != backup {
 			return errOvertaken
 		}
-		if err := f.putAll(ctx, space, changesTowards(own, tables[space], registry.NewPut(space).Rolls)); err != nil {
+		put := registry.NewPut(space)
+		if put.Mirrors = (&registry.Turn{Epoch: sb.Epoch, Ended: sb.Round == nil}); put.Rolls {
+			put.Changes = trailTowards(own, tables[space], put.Limit)
+		} else {
+			put.Changes = changesTowards(own, tables[space])
+		}
+		if err := f.putAll(ctx, *put); err != nil {
 			return err
 		}
 	}
@@ -152,11 +158,11 @@ func (f *follower) mirrorRegistry(ctx context.Context, backup string, tables [][
 	return sched.Sleep(ctx, f.Runtime, registry.RevocationTime)
 }
 
-// changesTowards makes a table equal to some items. To a trail it only adds those after the last that it has.
-func changesTowards(own *registry.Table, items []registry.Item, trail bool) (changes []registry.Change) {
+// changesTowards makes a table equal to some items.
+func changesTowards(own *registry.Table, items []registry.Item) (changes []registry.Change) {
 	set := func(key string, value []byte) {
 		if old := own.Get(key); len(old.Value) == 0 && len(value) > 0 {
-			changes = append(changes, registry.Change{Key: key, Value: value, Checked: true})
+			changes = append(changes, registry.Change{Key: key, Value: value, Checked: true, IfNew: old.Key == ""})
 		} else if !bytes.Equal(old.Value, value) {
 			changes = append(changes, registry.Change{Key: key, Value: value, Checked: true, Version: old.Version})
 		}
@@ -166,23 +172,21 @@ func changesTowards(own *registry.Table, items []registry.Item, trail bool) (cha
 		wanted.Set(it)
 	}
 	for _, it := range own.Items() { // first, to make room
-		if !trail && len(wanted.Get(it.Key).Value) == 0 {
+		if len(wanted.Get(it.Key).Value) == 0 {
 			set(it.Key, nil)
 		}
 	}
 	for _, it := range items {
-		if trail && len(own.Get(it.Key).Value) > 0 {
-			changes = nil
-		} else if len(it.Value) > 0 {
+		if len(it.Value) > 0 {
 			set(it.Key, it.Value)
 		}
 	}
 	return changes
 }
 
-func (f *follower) putAll(ctx context.Context, space registry.Space, changes []registry.Change) error {
-	for some := range slices.Chunk(changes, itemsPerPut) {
-		switch out, err := route.Call(ctx, f.Control.Router(), registry.Group, leaders.PutMethod, registry.NewPut(space, some...)); {
+func (f *follower) putAll(ctx context.Context, put registry.Put) error {
+	for put.Changes = range slices.Chunk(put.Changes, itemsPerPut) {
+		switch out, err := route.Call(ctx, f.Control.Router(), registry.Group, leaders.PutMethod, &put); {
 		case err != nil:
 			return err
 		case out.Clash:

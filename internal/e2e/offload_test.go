@@ -157,6 +157,7 @@ func TestOffloadingRefusesAPlaceThatWouldNotKeepThePoints(t *testing.T) {
 		"file://" + link + "/cold": "inside the node's own directory",
 		backups:                    "has backups",
 		backups + "/x/../cold/":    "has backups",
+		"file://" + s.dir:          "has backups under backups",
 		"s3://bucket/history":      "AWS_ACCESS_KEY_ID",
 		s.dir:                      "file:///DIR",
 	} {

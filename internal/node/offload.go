@@ -63,7 +63,7 @@ func (n *Node) newOffload(peers *liveness.Table) *offload.Service {
 	return offload.New(offload.Config{
 		Runtime: cfg.Runtime, Net: n.Control.Router().Network(), Peers: peers, Control: n.Control, Home: n.Home, Files: n.Store, Remote: n.remote,
 		Background: n.Background, Log: cfg.Log, Metrics: cfg.Metrics,
-		Open: cfg.openOffloadStore, StoreFS: cmp.Or(cfg.BackupFS, cfg.FS), Dir: cfg.Dir, HasBackups: archive.Exists, Site: cfg.Site, Seeds: cfg.Seeds,
+		Open: cfg.openOffloadStore, StoreFS: cmp.Or(cfg.BackupFS, cfg.FS), Dir: cfg.Dir, HasBackups: archive.Exists, FindBackups: archive.FindInside, Site: cfg.Site, Seeds: cfg.Seeds,
 	})
 }
 

@@ -1,6 +1,6 @@
 # At cluster version 5, the lockout of an order to follow outlasts the upgraded nodes
 
-State: open
+State: fixed
 
 **Found by** the model that fixed [the same fault for restores](lockout_outlasts_only_new_node.md). It was [then shown](../runs/suspicions-0.6.1.md) on real processes.
 
@@ -8,6 +8,9 @@ State: open
 
 **Cause.** An order to follow keeps writes out while it checks that the cluster is empty. It does so from version 5, at which nodes may still run release 0.6.0, and that ends no lockout.
 
-**Fix.** None has been tried. Without the lockout, the order would [erase a racing write](follow_erases_racing_write.md). It could be refused until the upgrade is complete.
+**Fix.** A cluster begins to follow only once every member runs this release. Without the lockout, the order would [erase a racing write](follow_erases_racing_write.md).
+Waiting for version 6 lost, as a site must be able to go back to following while its upgrade is held.
 
-**Tests.** `TestWritesGoOnIfTheOnlyUpgradedNodeFailsInAnOrderToFollow` is expected to fail. It also requires that writes go on once the node is back. The simulator cannot run 0.6.0, so nodes that never look for a lockout stand in for it. The bug showed at 150 seeds of 150, and at none of 24 where they do look.
+**Tests.** `TestNoClusterBeginsToFollowWhileANodeWouldEndNoLockout`, under `follow-mixed`.
+
+**Cost.** An upgraded node refuses a first `standby follow` during the rolling restart. After an order that failed, one upgraded node must run for 40 s before all go back to 0.6.0. Otherwise `standby promote` lets writes in, as their error says.

@@ -12,7 +12,16 @@ State: partly fixed
 Each replica of this release also notes the machine's uptime at its last bar.
 
 **What is left.** Until the version has risen, a post is still dropped and counted if its gateway and all replicas of its group have restarted, those after a reboot or from release 0.6.0, the gateway [recalls no cut](delete_before_outage_drops_later_posts.md) from after the last bar, the post came before any of those replicas ran, and either it has waited over 65 s or the floor has not passed the last bar.
-A checkpoint of 0.6.0 tells no more, so taking the post could undo a delete: it does not say what the delete named, or whether that came while the gateway was cut off with the post.
+
+**Why no fix can close it.** Take two runs in which a gateway starts alone, takes a post whose sender leaves, and later meets replicas that have just started from checkpoints of 0.6.0.
+
+1. Another series was deleted, and the replicas stopped, before the gateway started. The post must be stored.
+2. The replicas still ran, cut off from the gateway. The sender gave up and deleted the post's series, which had no points, and then they stopped. The post must stay out.
+
+If neither delete found a point, the checkpoints have the same index of a bar, no tombstone, and only a hash of the request. The gateway has seen the same in both. Release 0.6.0 keeps nothing else once its log is cut, and cannot be made to.
+Only the files' times differ, and those are of a wall clock that may have been set since. So any rule either drops the first post or undoes the second delete.
+
+A replica of this release could keep its record in a file beside the checkpoint, which would leave only the restart from 0.6.0. That was not built: it helps only after a reboot of all replicas under a held upgrade, and a file that an old disk or an override had outdated would undo deletes.
 
 **Tests.** `TestAnOldErasureThatIsInNoCheckpointDropsNoPostOfARestart` fails under the mutant `bars-floor`. `TestAnOldErasureThatIsInNoCheckpointDropsNoPostOfALongOutage` shows the rest.
 

@@ -22,3 +22,4 @@ mutant bars-mixed-move storage/regroup/regroup.go 'if t.Common() < cluster.Relea
 mutant bars-floor storage/state/bar.go 'if asked(o) &&' 'if false &&' ./internal/sim/promises -run ThatIsInNoCheckpoint
 mutant cut-recalled replication/control/pastcuts.go 'return c.recalled' 'return nil' ./internal/sim/promises -run AGatewayRecalls
 mutant bars-noted storage/home/bar_note.go 'int64(uptime - note.Uptime)' 'int64(uptime - uptime)' ./internal/sim/promises -run ReplicasDateTheirErasures
+mutant bars-reopened storage/state/retention.go 's.LastBar = s.Applied' '' ./internal/sim/promises -run RenameBringsNoExpiredPointBack

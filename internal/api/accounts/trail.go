@@ -60,9 +60,6 @@ func (t *Trail) Note(ctx context.Context, from, what, detail string) (end func(e
 	return t.begin(ctx, registry.Exports, from, what, detail)
 }
 
-// An event's outcome has a key of its own, so the two may be stored in any order.
-const outcomeKey = "/outcome"
-
 func (t *Trail) begin(ctx context.Context, space registry.Space, from, what, detail string) func(error) {
 	if t == nil {
 		return func(error) {}
@@ -75,7 +72,7 @@ func (t *Trail) begin(ctx context.Context, space registry.Space, from, what, det
 		if err != nil {
 			outcome = "failed: " + shorten(err.Error())
 		}
-		t.record(ctx, space, registry.Change{Key: key + outcomeKey, Value: []byte(outcome)})
+		t.record(ctx, space, registry.Change{Key: key + access.OutcomeKey, Value: []byte(outcome)})
 	}
 }
 
@@ -170,10 +167,10 @@ func ReadTrail(ctx context.Context, from Registry) ([]access.Event, error) {
 	events := []access.Event{}
 	for _, key := range slices.Sorted(maps.Keys(values)) {
 		var e access.Event
-		if strings.HasSuffix(key, outcomeKey) || json.Unmarshal(values[key], &e) != nil {
+		if strings.HasSuffix(key, access.OutcomeKey) || json.Unmarshal(values[key], &e) != nil {
 			continue
 		}
-		if outcome := values[key+outcomeKey]; outcome != nil {
+		if outcome := values[key+access.OutcomeKey]; outcome != nil {
 			e.Outcome = string(outcome)
 		}
 		events = append(events, e)

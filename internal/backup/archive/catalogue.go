@@ -327,6 +327,17 @@ func Exists(ctx context.Context, in store.Store) bool {
 	})
 }
 
+// FindInside returns a directory in a store that its listing shows to be a store of backups, or "".
+func FindInside(ctx context.Context, in store.Store) string {
+	objects, _ := in.List(ctx, "") // any part of a listing will do
+	for _, o := range objects {
+		if dir, found := strings.CutSuffix(o.Key, "/"+Ledger(in).Key(0)); found {
+			return strings.TrimPrefix(dir, "/")
+		}
+	}
+	return ""
+}
+
 // Sees reports whether a store has a key. Release 0.5.0 names only the beginning of one.
 func Sees(ctx context.Context, in store.Store, key string) (bool, error) {
 	if _, err := store.ReadSmall(ctx, in, key, 0); err == nil {

@@ -44,6 +44,9 @@ type Event struct {
 	Outcome string    `json:"outcome"` // begun, done, or failed with the reason
 }
 
+// OutcomeKey follows an event's key in that of its outcome. The two are apart, so that they may be stored in any order.
+const OutcomeKey = "/outcome"
+
 var tokenName = regexp.MustCompile(`^[\pL\pN][\pL\pN\pM._@+-]{0,63}$`)
 
 // CheckName fails unless a token may have the name.

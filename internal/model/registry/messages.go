@@ -9,7 +9,7 @@ import (
 )
 
 //go:generate go tool msgp -file messages.go -o messages_gen.go -io=false -tests=false
-//msgp:vartuple Item Change Put Leeway Outcome Scan Page
+//msgp:vartuple Item Change Put Leeway Turn Outcome Scan Page
 
 // Group has the registry. It is the first, so every cluster has it.
 const Group cluster.GroupID = 0
@@ -52,6 +52,14 @@ type Put struct {
 	Rolls bool // the oldest items make room
 	// Leeway, if set, is a further condition. It needs cluster.Release61.
 	Leeway *Leeway
+	// Mirrors, if set, makes the Put clash once that turn is over. It is logged only from cluster.Release61 on.
+	Mirrors *Turn
+}
+
+// Turn is the time for which a standby shows one backup.
+type Turn struct {
+	Epoch uint64
+	Ended bool // no round was under way
 }
 
 // Leeway lets a limit that was checked in a copy of the table hold at the commit. The other items that have been set

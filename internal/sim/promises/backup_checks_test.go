@@ -152,6 +152,7 @@ func TestAnEarlierVersionRestoresAllThatIsAskedOrNothing(t *testing.T) {
 		s.mustShow(0)
 	})
 	besideAStore(t, 2, cluster.Release6, (*storeHistory).addEveryKind, func(s *secondSite) {
+		s.upgradeAllUnderHold()
 		s.Must(s.followVia(s.Any()))
 		s.awaitNewest()
 		s.mustShow(0)

@@ -95,6 +95,7 @@ func TestUntilTheUpgradeIsCompleteAStandbyLeavesNoNewFieldInTheTopology(t *testi
 				s.World.Failf("the topology is %q", data)
 			}
 		}
+		s.upgradeAllUnderHold()
 		s.order(admin.StandbyChange{From: backupPlace.URL})
 		s.Await(recoveryLimit, s.read)
 		requireNone()

@@ -46,6 +46,7 @@ func (r *replica) beginErasing(ctx context.Context, extent state.Extent, around 
 
 // log proposes an entry after which the devices before until are erased, or all if that is empty. barred is the entry's field.
 func (e *erasing) log(ctx context.Context, entry state.Entry, barred *[]state.Barred, until series.Device) (*state.Result, error) {
+	// The cluster may have become a standby. An entry that passes this is in the log before the first round, which mends it.
 	if err := e.replica.checkFence(state.Writer{}); err != nil {
 		return nil, err
 	}

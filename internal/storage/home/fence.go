@@ -49,16 +49,6 @@ func closing(run state.Restoring) *state.Fence {
 	return &state.Fence{Key: run.Key, Attempt: run.Attempt, Epoch: run.Epoch}
 }
 
-// checkErasure stops a delete or a replacement that began before the cluster became a standby. One that has passed
-// this is in the log before the first round, which mends it.
-func (r *replica) checkErasure(entry state.Entry) error {
-	switch entry.(type) {
-	case *state.Delete, *state.Replace:
-		return r.checkFence(state.Writer{})
-	}
-	return nil
-}
-
 // checkFence fails if the group refuses a writer.
 func (r *replica) checkFence(w state.Writer) error {
 	if r.state.FencedOff(w) {

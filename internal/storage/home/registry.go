@@ -24,7 +24,13 @@ func (s *Service) servePut(ctx context.Context, put *registry.Put) (*registry.Ou
 	if err != nil {
 		return nil, err
 	}
-	index, result, err := r.propose(ctx, &state.Put{Put: *put}, nil)
+	entry := &state.Put{Put: *put}
+	if put.Mirrors != nil && !s.Control.Topology().Has(cluster.Release61) {
+		if entry.Mirrors = nil; r.state.IsOver(*put.Mirrors) {
+			return &registry.Outcome{Clash: true}, nil
+		}
+	}
+	index, result, err := r.propose(ctx, entry, nil)
 	if err != nil {
 		return nil, err
 	}

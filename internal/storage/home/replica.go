@@ -117,9 +117,6 @@ func (r *replica) start(ctx context.Context, c *chore, name string, due func() b
 const stepTimeout = 10 * time.Second
 
 func (r *replica) propose(ctx context.Context, entry state.Entry, rest []byte) (uint64, *state.Result, error) {
-	if err := r.checkErasure(entry); err != nil {
-		return 0, nil, err
-	}
 	ctx, cancel := r.svc.Runtime.WithTimeout(ctx, 3*stepTimeout)
 	defer cancel()
 	return r.proposeWithin(ctx, 0, state.Encode(entry, rest))

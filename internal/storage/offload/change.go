@@ -112,15 +112,14 @@ func (s *Service) knownAs(at cluster.OffloadStore) uint64 {
 	return 0
 }
 
-// CheckBackupPlace fails for a place in the store in use. So it does for one around that, unless an earlier release has let
-// backups begin there, which must go on.
+// CheckBackupPlace fails for a place in or around the store in use, unless backups have begun there, which must go on.
 func (s *Service) CheckBackupPlace(ctx context.Context, url string, in store.Store) error {
 	o := s.Control.Topology().Offload.Without(0)
 	at, on := o.Store(o.To)
 	within := func(inner, outer string) bool {
 		return slices.Contains(store.Enclosing(inner, s.StoreFS), store.Enclosing(outer, s.StoreFS)[0])
 	}
-	if on && (within(url, at.URL) || within(at.URL, url) && !s.HasBackups(ctx, in)) {
+	if on && (within(url, at.URL) || within(at.URL, url)) && !s.HasBackups(ctx, in) {
 		return cluster.Errorf(cluster.BadRequest, "%s has this cluster's offloaded points, and a backup must outlast it: choose a place outside it, and not around it", at.URL)
 	}
 	return nil
@@ -133,6 +132,16 @@ func (s *Service) apartFromBackups(ctx context.Context, at cluster.OffloadStore)
 		if in, err := s.Open(around); err == nil && s.HasBackups(ctx, in) {
 			return cluster.Errorf(cluster.BadRequest, "%s has backups, so %s cannot take offloaded points: choose a place outside it", around.URL, at.URL)
 		}
+	}
+	in, err := s.Open(remote.Location(at))
+	if err != nil {
+		return err
+	}
+	const searchTime = 3 * time.Second // the place may have any number of other objects
+	ctx, cancel := s.Runtime.WithTimeout(ctx, searchTime)
+	defer cancel()
+	if dir := s.FindBackups(ctx, in); dir != "" {
+		return cluster.Errorf(cluster.BadRequest, "%s has backups under %s, so it cannot take offloaded points: choose a place beside them", at.URL, dir)
 	}
 	return nil
 }

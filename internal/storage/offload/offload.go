@@ -41,10 +41,11 @@ type Config struct {
 	Log        *slog.Logger
 	Metrics    prometheus.Registerer
 
-	Open       func(backups.Location) (store.Store, error)
-	StoreFS    vfs.FS // has the stores that are directories
-	Dir        string // the node's own
-	HasBackups func(context.Context, store.Store) bool
+	Open        func(backups.Location) (store.Store, error)
+	StoreFS     vfs.FS // has the stores that are directories
+	Dir         string // the node's own
+	HasBackups  func(context.Context, store.Store) bool
+	FindBackups func(context.Context, store.Store) string // at any depth
 
 	// These tell the cluster from a copy of it elsewhere. Site may be nil.
 	Site  func() uint64

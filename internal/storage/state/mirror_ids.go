@@ -1,6 +1,10 @@
 package state
 
-import "slices"
+import (
+	"slices"
+
+	"github.com/shardline/shardline/internal/model/registry"
+)
 
 //go:generate go tool msgp -file mirror_ids.go -o mirror_ids_gen.go -io=false -tests=false
 //msgp:vartuple MirrorIDs
@@ -21,15 +25,38 @@ type MirrorIDs struct {
 
 func (*MirrorIDs) kind() byte { return kindMirrorIDs }
 
-func (e *MirrorIDs) apply(s *State, _ []byte) *Result {
-	turn := 2 * e.Epoch
-	if e.Ended {
-		turn++
+func placeOfTurn(turn registry.Turn) uint64 {
+	if turn.Ended {
+		return 2*turn.Epoch + 1
 	}
-	if turn < s.MirroredTurn || !s.following() || slices.ContainsFunc(s.restoring, func(r Restoring) bool { return r.Key == standbyKey && r.Epoch > e.Epoch }) {
+	return 2 * turn.Epoch
+}
+
+func (s *State) isOver(turn registry.Turn) bool {
+	return placeOfTurn(turn) < s.MirroredTurn || !s.following() ||
+		slices.ContainsFunc(s.restoring, func(r Restoring) bool { return r.Key == standbyKey && r.Epoch > turn.Epoch })
+}
+
+// IsOver reports whether the standby has gone on since a turn, or been promoted.
+func (s *State) IsOver(turn registry.Turn) bool {
+	s.mu.RLock()
+	defer s.mu.RUnlock()
+	return s.isOver(turn)
+}
+
+// enterTurn ends all earlier ones, unless it is over itself.
+func (s *State) enterTurn(turn registry.Turn) bool {
+	if s.isOver(turn) {
+		return false
+	}
+	s.MirroredTurn = placeOfTurn(turn)
+	return true
+}
+
+func (e *MirrorIDs) apply(s *State, _ []byte) *Result {
+	if !s.enterTurn(registry.Turn{Epoch: e.Epoch, Ended: e.Ended}) {
 		return &Result{Stale: true}
 	}
-	s.MirroredTurn = turn
 	for len(s.deletions.order) > 0 {
 		s.forgetOldestDelete()
 	}

@@ -4,6 +4,8 @@ import (
 	"math/rand/v2"
 	"slices"
 	"testing"
+
+	"github.com/shardline/shardline/internal/model/registry"
 )
 
 func applyNext(s *State, e Entry) *Result {
@@ -70,6 +72,8 @@ func TestLateIDsOfAnEarlierBackupAreStale(t *testing.T) {
 		{"IDs that are sent during it", &MirrorIDs{Epoch: 2}, false},
 		{"those of its own backup", &MirrorIDs{Epoch: 2, Ended: true}, false},
 		{"a late copy", &MirrorIDs{Epoch: 2}, true},
+		{"tokens of an earlier backup", &Put{registry.Put{Mirrors: &registry.Turn{Epoch: 1, Ended: true}}}, true},
+		{"those of this one", &Put{registry.Put{Mirrors: &registry.Turn{Epoch: 2, Ended: true}}}, false},
 		{"a promotion", new(StandbyFence(3, false)), false},
 		{"IDs after it", &MirrorIDs{Epoch: 3, Ended: true}, true},
 	} {

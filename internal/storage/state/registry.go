@@ -13,6 +13,9 @@ type Put struct{ registry.Put }
 func (*Put) kind() byte { return kindPut }
 
 func (e *Put) apply(s *State, _ []byte) *Result {
+	if e.Mirrors != nil && !s.enterTurn(*e.Mirrors) {
+		return &Result{Stale: true, Put: registry.Outcome{Clash: true}}
+	}
 	return &Result{Put: s.registry[e.Space].Apply(&e.Put, s.Applied)}
 }
 

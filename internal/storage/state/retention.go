@@ -78,6 +78,7 @@ func (e *Retain) apply(s *State, _ []byte) *Result {
 			closedTo = max(closedTo, s.ReopenedTo)
 		}
 		s.LastReopen, s.ReopenedTo = s.Applied, closedTo
+		s.LastBar = s.Applied // which states nothing, and keeps out a rename's copy of the expired points
 	}
 	return result
 }

@@ -190,7 +190,7 @@ func (b *bucket) ReadAt(ctx context.Context, key string, p []byte, offset int64)
 
 func (b *bucket) List(ctx context.Context, dir string) (objects []Object, _ error) {
 	under := path.Join(b.prefix, dir)
-	for o := range b.client.ListObjectsIter(ctx, b.name, minio.ListObjectsOptions{Prefix: under + "/", Recursive: true}) {
+	for o := range b.client.ListObjectsIter(ctx, b.name, minio.ListObjectsOptions{Prefix: strings.TrimPrefix(under+"/", "/"), Recursive: true}) {
 		if o.Err != nil {
 			return nil, b.explain(dir, o.Err)
 		}

@@ -1,0 +1,17 @@
+# After a change of source during an upgrade, no promotion ended
+
+State: fixed
+Covers: new_source_in_upgrade_blocks_promotion
+
+**Found by** a tester, a model.
+
+**How it showed.** A standby with one upgraded node was given another source through that node. From then on no promotion ended while a node of 0.6.0 led group 0.
+
+**Cause.** That of [old_leader_never_ends_promotion](old_leader_never_ends_promotion.md). The order left a mark in the topology, which only an upgraded leader took away.
+
+**Fix.** Until the upgrade is complete, any upgraded node ends a promotion that has stood at its last step for 5 s, whatever field is in the way. It also takes the mark away once a round has ended.
+Leaving the mark out lost: the standby would take the former source's backup for one of the new.
+
+**Tests.** `TestAnyUpgradedNodeEndsAPromotionThatItsLeaderCannot`, under `promotion-stand-in`.
+
+**Cost.** Such a promotion takes 5 s longer. As before, the last upgraded node must not go back between such an order and the end of its round.
