@@ -10,3 +10,4 @@ mutant erasing-holds storage/home/overtaken.go 'e.began >= arrived &&' 'false &&
 mutant erasing-unsure storage/home/erasing.go 'for e.unsure {' 'for false {' ./internal/storage/home -run ComesDuringADelete
 mutant erasing-term replication/consensus/requests.go '*term != r.term' 'false' ./internal/storage/home -run OfAnEarlierTerm
 mutant erasing-keeps gateway/write/kept.go 'len(devices) == 1 &&' 'false &&' ./internal/gateway/write -run OutlastsADeleteThatFails
+mutant delete-resumes storage/home/erase.go 'e.from = e.done.Next' '' ./internal/storage/home -run ADeviceThatWasDone

@@ -26,6 +26,7 @@ type erasure struct {
 	call     *erasing // nil in a dry run
 	target   *state.Target
 	done     state.Deletion
+	from     series.Device // earlier calls have done those before it
 	listed   bool
 	sealed   bool
 	devices  []series.Device // that are left
@@ -57,6 +58,7 @@ func (s *Service) serveDelete(ctx context.Context, req *leaders.DeleteRequest) (
 		if err := r.closeOrphans(ctx); err != nil {
 			return nil, err
 		}
+		e.from = e.done.Next
 		e.call, err = r.beginErasing(ctx, state.DeleteExtent(req.Selectors, req.Exact, req.First, req.Last), req)
 		defer e.call.end(ctx)
 		if err != nil {
@@ -203,7 +205,8 @@ func (e *erasure) tryBatch(ctx context.Context, known knownRanks) (err error) {
 			until = entry.Next
 			e.upkeep.HoldPurges(e.svc.Runtime.Now() + deleteCallTime) // the next batch may be in the same files
 		}
-		_, err = e.call.log(ctx, entry, &entry.Barred, until)
+		e.from = min(e.from, entry.From) // a transfer rewinds it
+		_, err = e.call.log(ctx, entry, &entry.Barred, e.from, until)
 		return err
 	}
 	for i := range views {

@@ -44,14 +44,14 @@ func (r *replica) beginErasing(ctx context.Context, extent state.Extent, around 
 	return e, err
 }
 
-// log proposes an entry after which the devices before until are erased, or all if that is empty. barred is the entry's field.
-func (e *erasing) log(ctx context.Context, entry state.Entry, barred *[]state.Barred, until series.Device) (*state.Result, error) {
+// log proposes an entry after which the call has erased the devices in [from, until), as in a state.Onset. barred is the entry's field.
+func (e *erasing) log(ctx context.Context, entry state.Entry, barred *[]state.Barred, from, until series.Device) (*state.Result, error) {
 	// The cluster may have become a standby. An entry that passes this is in the log before the first round, which mends it.
 	if err := e.replica.checkFence(state.Writer{}); err != nil {
 		return nil, err
 	}
 	age := e.replica.svc.Runtime.Now() - e.began
-	*barred = []state.Barred{{Extent: e.extent, Onsets: []state.Onset{{Moment: e.moment, AgeNanos: int64(age), Until: until}}}}
+	*barred = []state.Barred{{Extent: e.extent, Onsets: []state.Onset{{Moment: e.moment, AgeNanos: int64(age), From: from, Until: until}}}}
 	return e.propose(ctx, entry, nil, age)
 }
 

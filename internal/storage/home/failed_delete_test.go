@@ -24,6 +24,13 @@ func (r *rig) leftSender() write.Sender {
 	return write.Sender{Arrived: r.process.Now(), Left: func() bool { return true }}
 }
 
+// postBefore posts a point just before a line's.
+func (r *rig) postBefore(from write.Sender, l line) error {
+	var b batch.Builder
+	b.AddColumn(series.NewDevice(map[string]string{"id": l.device}), "f0", []int64{l.t - 1}, []float64{1}, 1)
+	return r.post(from, b.Split(1))
+}
+
 func TestADeleteThatFailsPartWayKeepsOutOnlyThePostsOfTheDevicesThatItErased(t *testing.T) {
 	const devices = 500
 	onTunedNode(t, home.Tuning{DeleteSeries: 16}, func(r *rig) {
@@ -40,14 +47,41 @@ func TestADeleteThatFailsPartWayKeepsOutOnlyThePostsOfTheDevicesThatItErased(t *
 			erased := devices - int(r.pointsLeft())/2
 			r.require(0 < erased && erased < devices, "the delete erased %d devices", erased)
 			for i, l := range lines {
-				var b batch.Builder
-				b.AddColumn(series.NewDevice(map[string]string{"id": l.device}), "f0", []int64{l.t - 1}, []float64{1}, 1)
-				err := r.post(from, b.Split(1))
+				err := r.postBefore(from, l)
 				r.require(i < erased && write.IsOvertaken(err) || i >= erased && err == nil, "device %d got %v, and %d are erased", i, err, erased)
 			}
 			return
 		}
 		r.require(false, "no delete failed")
+	})
+}
+
+func TestTheRepeatOfADeleteKeepsOutNoPostOfADeviceThatWasDone(t *testing.T) {
+	const devices = 50
+	onTunedNode(t, home.Tuning{DeleteSeries: 1}, func(r *rig) {
+		cutShort := false
+		for wait, erased := time.Millisecond, 0; erased < devices; wait *= 2 {
+			var lines []line
+			for device := range devices {
+				lines = append(lines, line{fmt.Sprintf("%03d", device), 1, r.now()})
+			}
+			r.delete(chart.Deletion{Selectors: []string{""}})
+			r.store(lines...)
+			d := chart.Deletion{ID: fmt.Sprint(wait), Selectors: []string{"f0"}, End: math.MaxInt64}
+			ctx, cancel := r.process.WithTimeout(context.Background(), wait)
+			_, _ = r.Leaders.Delete(ctx, &d, nil) // it is repeated
+			cancel()
+			r.process.Sleep(time.Second)
+			erased = devices - int(r.pointsLeft())
+			cutShort = cutShort || 0 < erased && erased < devices
+			from := r.leftSender()
+			r.delete(d)
+			for i, l := range lines {
+				err := r.postBefore(from, l)
+				r.require(i < erased && err == nil || i >= erased && write.IsOvertaken(err), "device %d got %v, and the first try erased %d", i, err, erased)
+			}
+		}
+		r.require(cutShort, "no try ended part of the way")
 	})
 }
 

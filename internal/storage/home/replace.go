@@ -94,7 +94,7 @@ func (r *replica) logReplace(ctx context.Context, req *ReplaceRequest, call *era
 		}
 		var result *state.Result
 		if err = r.readyFiles(ctx, entry); err == nil {
-			result, err = call.log(ctx, entry, &entry.Barred, "")
+			result, err = call.log(ctx, entry, &entry.Barred, "", "")
 		}
 		if errors.Is(err, holder.ErrNoCopyLeft) {
 			r.staging.drop(req.Header.ID, r.svc.Runtime.Now())

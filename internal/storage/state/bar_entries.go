@@ -40,7 +40,8 @@ type Onset struct {
 	Moment   Moment
 	Index    uint64 // of the last entry that told this group of it
 	AgeNanos int64  // the log says that it is at least so old
-	Until    string // if not empty, it has reached only the devices with lesser keys
+	// It has reached the devices with keys in [From, Until). An empty Until is past all.
+	Until, From string
 
 	by time.Duration `msg:"-"` // it had begun by this time of the State's Clock; replicas differ in it
 }

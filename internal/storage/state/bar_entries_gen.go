@@ -479,8 +479,8 @@ func (z Moment) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Onset) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 4
-	o = append(o, 0x94)
+	// array header, size 5
+	o = append(o, 0x95)
 	// array header, size 3
 	o = append(o, 0x93)
 	o = msgp.AppendUint32(o, uint32(z.Moment.Node))
@@ -489,6 +489,7 @@ func (z *Onset) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.AppendUint64(o, z.Index)
 	o = msgp.AppendInt64(o, z.AgeNanos)
 	o = msgp.AppendString(o, z.Until)
+	o = msgp.AppendString(o, z.From)
 	return
 }
 
@@ -571,6 +572,14 @@ func (z *Onset) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.From, bts, err = msgp.ReadStringBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "From")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -585,7 +594,7 @@ func (z *Onset) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Onset) Msgsize() (s int) {
-	s = 1 + 1 + msgp.Uint32Size + msgp.Uint64Size + msgp.Int64Size + msgp.Uint64Size + msgp.Int64Size + msgp.StringPrefixSize + len(z.Until)
+	s = 1 + 1 + msgp.Uint32Size + msgp.Uint64Size + msgp.Int64Size + msgp.Uint64Size + msgp.Int64Size + msgp.StringPrefixSize + len(z.Until) + msgp.StringPrefixSize + len(z.From)
 	return
 }
 

@@ -50,7 +50,8 @@ func (r barRecord) find(extent Extent) int {
 
 // covers reports whether an erasure keeps out all the writes that another of its extent would.
 func (o *Onset) covers(other Onset) bool {
-	return o.Moment.SameClock(other.Moment) && o.Moment.Nanos >= other.Moment.Nanos && (o.Until == "" || other.Until != "" && o.Until >= other.Until)
+	return o.Moment.SameClock(other.Moment) && o.Moment.Nanos >= other.Moment.Nanos &&
+		o.From <= other.From && (o.Until == "" || other.Until != "" && o.Until >= other.Until)
 }
 
 func (b *Barred) covering(o Onset) int {
@@ -59,11 +60,11 @@ func (b *Barred) covering(o Onset) int {
 
 // Reaching returns the moments of the erasures that name a point of a part, and have reached its device.
 func (b *Barred) Reaching(part []byte) (moments []Moment) {
-	if !b.Extent.Touches(part) {
+	if !b.Extent.Touches(part) { // which spares most parts a pass for each onset
 		return nil
 	}
 	for _, o := range b.Onsets {
-		if o.Until == "" || b.Extent.touchesUntil(part, o.Until) {
+		if b.Extent.touchesAmong(part, o.From, o.Until) {
 			moments = append(moments, o.Moment)
 		}
 	}
@@ -116,7 +117,7 @@ func (b *Barred) note(o Onset) {
 func (b *Barred) bytes() int {
 	bytes := barredBytes + len(b.Extent.Names)
 	for _, o := range b.Onsets {
-		bytes += onsetBytes + len(o.Until)
+		bytes += onsetBytes + len(o.From) + len(o.Until)
 	}
 	return bytes
 }
@@ -159,7 +160,7 @@ func (r *barRecord) trim() {
 	for _, b := range oldest {
 		b.Extent.Names = nil
 		for i := range b.Onsets {
-			b.Onsets[i].Until = ""
+			b.Onsets[i].From, b.Onsets[i].Until = "", ""
 		}
 		r.merge(b)
 	}
