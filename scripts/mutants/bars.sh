@@ -10,7 +10,7 @@ mutant bars-forgotten storage/state/bar_record.go 'range oldest {' 'range oldest
 mutant bars-latest storage/state/bar_record.go ' && o.Moment.Nanos >= other.Moment.Nanos' '' ./internal/storage/state -run AFullRecord
 mutant bars-spans storage/state/extent.go 'if anyWithin(times, m.Spans[at].First, m.Spans[at].Last) {' 'if true {' ./internal/storage/state -run AnExtentHasJust
 mutant bars-kinds storage/state/extent.go 'key := seriesKey(name)' 'key := seriesKey(name.Numbers())' ./internal/storage/state -run AnExtentHasJust
-mutant bars-unrelated storage/state/bar_record.go '!b.Extent.Touches(part)' 'false' ./internal/storage/home -run LeftOutlives
+mutant bars-unrelated storage/home/overtaken.go 'b.Reaching(p.part)...' 'b.Onsets[0].Moment' ./internal/storage/home -run LeftOutlives
 mutant refused-stored storage/home/overtaken.go 'err != nil || !result.Stale' 'err != nil' ./internal/storage/home -run StoredBeforeADelete
 mutant join-unstored gateway/write/load.go 'isUnstored(at.Err)' 'false' ./internal/storage/home -run FailsNoOtherThatWasJoined
 mutant join-still-waits gateway/write/travel.go '!shares[part].unstored ||' 'true ||' ./internal/storage/home -run FailsNoOtherThatWasJoined

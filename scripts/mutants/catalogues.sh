@@ -17,13 +17,13 @@ mutant backup-dropped backup/archive/prune.go 'next.Dropped = append(next.Droppe
 mutant prune-second-blank backup/archive/prune.go '_, err = p.Owner.AppendBlank(ctx, head)' '_ = head' $archive
 mutant prune-may-delete backup/archive/prune.go 'backupDir+"/absent"); err != nil' 'backupDir+"/absent"); err != nil && false' $archive
 mutant prune-flawed backup/archive/plan.go '(f.unread || succeeds)' '(f.unread && succeeds)' $archive
-mutant prune-hidden backup/archive/plan.go '(earlier || upload' '(false || upload' $archive
+mutant prune-hidden backup/archive/plan.go '(upload.generation() > c.Head.Number || upload' '(false || upload' $archive
 mutant prune-before-rise backup/archive/archive.go 'u |= beforeRise' '' $archive
 mutant prune-closes backup/archive/catalogue.go '|| id <= c.Closed[ledger.Hex(b.ClusterID)]' '' $archive
 mutant prune-full-held backup/archive/prune.go 'blank && plan.held > 0' 'blank && false' $archive
-mutant prune-adding backup/archive/plan.go 'return !p.sweeps && upload' 'return false && upload' $archive
+mutant prune-adding backup/archive/plan.go 'return !p.sweeps &&' 'return false &&' $archive
 mutant prune-clock backup/archive/plan.go 'p.outdated(line, i, stored)' 'stored != nil' ./internal/sim/promises -run OneFastClockOutdates
-mutant prune-asks-nodes backup/manage.go 'policy.InUse, policy.Adding = a.askReaders(ctx)' '' ./internal/sim/promises -run APruneSpares
+mutant prune-asks-nodes backup/manage.go 'policy.InUse, policy.Adding =' '_, _ =' ./internal/sim/promises -run APruneSpares
 mutant restore-overtaken backup/choose.go 'return err == nil && c.Consider' 'return false && err == nil && c.Consider' ./internal/sim/promises -run APruneOvertakes
 mutant recheck-all backup/archive/inventory.go 'slices.Concat(shared, v.others[stem])' 'shared[:1]' ./internal/sim/promises -run EveryUpload
 mutant backup-older-nodes backup/owner.go 'if older == nil {' 'if true {' ./internal/sim/promises -run LastReleaseMakeAndPrune
@@ -42,3 +42,9 @@ mutant prune-named backup/archive/plan.go 'len(going) > 0 && !dropsFlawed' 'len(
 mutant backup-shares-changed backup/archive/inventory.go 'o.Modified.UnixNano() >= v.checked' 'o.Modified.IsZero()' ./internal/e2e -run MendsTheChangedFiles
 mutant backup-shares-leftover backup/archive/inventory.go 'return !v.ofBase[key] || clockWentBack ||' 'return clockWentBack || v.ofBase[key] &&' ./internal/sim/promises -run MendsTheChangedLeftovers
 mutant backup-reads-once backup/describe.go '= named, d.req.Began' '= named, 0' ./internal/sim/promises -run ReadEachUploadBackOnce
+mutant quota-base backup/archive/quota.go 'ContainsFunc(then, succeeds)' 'ContainsFunc(append(then, c.Backups...), succeeds)' ./internal/backup/archive -run OverAQuotaSpoils
+mutant quota-generation backup/archive/quota.go 'upload.generation() != generation' 'upload != 0' ./internal/backup/archive -run OverAQuotaSpoils
+mutant quota-overtaken backup/archive/quota.go 'head.Number != c.Head.Number' 'head == nil' ./internal/backup/archive -run OverAQuotaSpoils
+mutant quota-ends-generation backup/archive/catalogue.go 'if alone &&' 'if false &&' ./internal/backup/archive -run FreesABucket
+mutant remains-alive backup/archive/remains.go 'c.hasEnded(clusterID, upload) &&' '' ./internal/backup/archive -run StrandsNoFile
+mutant remains-left backup/archive/plan.go 'uint64(id) != p.clusterID' 'false' ./internal/backup/archive -run StrandsNoFile

@@ -16,7 +16,7 @@ mutant route-new-group replication/route/route.go 'for !r.knows(group) {' 'for f
 mutant standby-overtaken backup/standby_orders.go 'case t.Standby == nil && (first' 'case false && (first' ./internal/sim/promises -run APromotionHasOvertaken
 mutant standby-settles backup/standby_follow.go 'f.settleTries < lastTries' 'false' ./internal/sim/promises -run IDsOfDeletesOrSaysSo
 mutant standby-ends-restores storage/home/fence.go 'req.Fence.OpensRound()' 'false' ./internal/sim/promises -run NothingIntoAStandby
-mutant standby-ends-deletes storage/home/fence.go 'case *state.Delete, *state.Replace:' 'case *state.Replace:' ./internal/sim/promises -run StopsAtAStandbysFence
+mutant standby-ends-deletes storage/home/erasing.go 'e.replica.checkFence(state.Writer{})' 'error(nil)' ./internal/sim/promises -run StopsAtAStandbysFence
 mutant standby-clock-back backup/standby_round.go 't.RetentionResets++' '' ./internal/sim/promises -run TimeOfItsNewSource
 mutant standby-new-source node/standby.go ' && sb.ShowsSource()' '' ./internal/sim/promises -run TimeOfItsNewSource
 mutant standby-seed-ids backup/standby_settle.go 'ids.DeleteIDs[i].Finished = false' '_ = i' ./internal/sim/promises -run AsIsRefusesADelete

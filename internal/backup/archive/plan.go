@@ -82,7 +82,7 @@ func makePlan(ctx context.Context, c *Catalogue, policy Policy, sound map[string
 	}
 	p, going := &Plan{catalogue: c, clusterID: policy.ClusterID, unlisted: policy.Unlisted}, policy.choose(c)
 	if policy.Backup != "" && len(going) == 0 {
-		return nil, NoSuchBackup(policy.Backup)
+		return p, p.resume(ctx, policy.Backup)
 	}
 	if policy.Backup != "" && !going[0].Unknown {
 		p.clusterID = uint64(going[0].ClusterID)
@@ -120,18 +120,16 @@ func makePlan(ctx context.Context, c *Catalogue, policy Policy, sound map[string
 	if err != nil {
 		return nil, err
 	}
-	closed := policy.Unlisted != "" || c.Closed[ledger.Hex(p.clusterID)] != ""
 	p.Garbage = slices.DeleteFunc(objects, func(o store.Object) bool {
 		if !dataKey.MatchString(o.Key) || kept.needed[o.Key] {
 			return true
 		}
 		_, upload := splitKey(o.Key)
-		earlier := upload.generation() > c.Head.Number      // an earlier release's upload is all random
-		if !closed && (earlier || upload&beforeRise != 0) { // a backup that no listing shows may need it
+		if policy.Unlisted == "" && c.mayBeUnlisted(p.clusterID, upload) {
 			p.held += o.Size
 			return true
 		}
-		return !p.sweeps && upload.generation() >= c.Generation(p.clusterID) && !earlier
+		return !p.sweeps && !c.hasEnded(p.clusterID, upload)
 	})
 	if p.held > 0 {
 		if p.clusterID != policy.ClusterID && len(c.IDsOf(p.clusterID)) == 1 {
@@ -140,6 +138,16 @@ func makePlan(ctx context.Context, c *Catalogue, policy Policy, sound map[string
 		p.Notes = append(p.Notes, p.whatIsHeld()+".")
 	}
 	return p, p.addLeftovers(ctx, policy)
+}
+
+// hasEnded reports whether an upload is of a past generation, or of an earlier release, whose uploads are all random.
+func (c *Catalogue) hasEnded(clusterID uint64, upload Upload) bool {
+	return upload.generation() < c.Generation(clusterID) || upload.generation() > c.Head.Number
+}
+
+// mayBeUnlisted reports whether a backup that no listing shows may need an upload's objects.
+func (c *Catalogue) mayBeUnlisted(clusterID uint64, upload Upload) bool {
+	return c.Closed[ledger.Hex(clusterID)] == "" && (upload.generation() > c.Head.Number || upload&beforeRise != 0)
 }
 
 func (p *Plan) whatIsHeld() string {
@@ -232,8 +240,15 @@ func (p *Plan) addLeftovers(ctx context.Context, policy Policy) error {
 	if i := slices.IndexFunc(c.Backups, func(e Entry) bool { return e.Name() != own }); i >= 0 && policy.Backup == "" {
 		p.Notes = append(p.Notes, fmt.Sprintf("The backups of other clusters, such as %s, stay. Drop one that is no longer needed with --backup.", c.Backups[i].Name()))
 	}
+	for _, id := range c.departed() {
+		if uint64(id) != p.clusterID {
+			if err := p.addRemains(ctx, uint64(id)); err != nil {
+				return err
+			}
+		}
+	}
 	if !p.sweeps {
-		p.Notes = append(p.Notes, "A backup is under way, so the files that were uploaded since the last prune stay until the next.")
+		p.Notes = append(p.Notes, "A backup is under way, so the files that were uploaded since the last backup or prune stay until the next prune.")
 		return nil
 	}
 	for _, b := range c.stranded {

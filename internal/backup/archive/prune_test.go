@@ -126,10 +126,10 @@ var races = map[string]func(s *shelf) Policy{
 // The backup needs just what the prune frees: the file of a backup that goes, or of one that has failed.
 func TestABackupAndAPruneMayEachFreezeAtAnyCall(t *testing.T) {
 	for name, policyOf := range races {
-		for variant := range 16 {
+		for variant := range 32 {
 			file, full, pruneFreezes := variant%4, variant&4 > 0, variant&8 > 0
 			for call, happened := 0, true; happened; call++ {
-				s := newShelf(t, 1, 1, 1)
+				s := threeBackups(t, variant&16 > 0)
 				s.leaveUploads(3)
 				policy, made := policyOf(s), false
 				backUp := func() {

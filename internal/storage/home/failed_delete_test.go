@@ -98,8 +98,10 @@ func TestAPostThatComesDuringADeleteDoesNotOutliveIt(t *testing.T) {
 						_, _ = r.Leaders.Delete(ctx, &d, nil) // it is repeated
 						return nil
 					}
-					if r.process.Sleep(delay); cutShort {
+					if r.process.Sleep(delay); cutShort { // so the call ends while an entry is on its way
+						r.disk.StallUntil = r.world.Now() + 200*time.Millisecond
 						cancel()
+						r.process.Sleep(50 * time.Millisecond)
 					}
 					for strings.Contains(fmt.Sprint(r.post(from, r.partOf(1))), home.StillErasing) {
 						putOff++

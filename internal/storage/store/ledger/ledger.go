@@ -120,6 +120,11 @@ func (l Ledger) Read(ctx context.Context, known uint64) (*Head, error) {
 	if err != nil {
 		return nil, err
 	}
+	return l.ReadAt(ctx, last)
+}
+
+// ReadAt returns the ledger as of an entry that was created.
+func (l Ledger) ReadAt(ctx context.Context, last uint64) (*Head, error) {
 	head, damage := new(Head), ""
 	for number := last; number > 0 && head.Number == 0; number-- {
 		data, err := store.ReadSmall(ctx, l.Store, l.Key(number), maxEntryBytes)
