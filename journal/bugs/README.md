@@ -8,7 +8,6 @@ K1 to K39 number the faults that the project's own records showed in release 0.4
 | Bug | State | Also covers |
 |---|---|---|
 | [events_under_a_tag_count_twice](events_under_a_tag_count_twice.md): One device that is in two series at once counts as two | open |  |
-| [follow_lockout_outlasts_upgraded_nodes](follow_lockout_outlasts_upgraded_nodes.md): At cluster version 5, the lockout of an order to follow outlasts the upgraded nodes | open |  |
 | [formula_copies_pass_budget](formula_copies_pass_budget.md): A formula can move more than its budget between nodes | open |  |
 | [integral_rounds_at_window_edges](integral_rounds_at_window_edges.md): A line's value at a window's edge is rounded | open |  |
 | [k15_restarted_node_ends](k15_restarted_node_ends.md): A killed node once ended by itself when it was started again | open | K15 |
@@ -21,7 +20,7 @@ K1 to K39 number the faults that the project's own records showed in release 0.4
 | [lone_expiry_late_after_outage](lone_expiry_late_after_outage.md): After a long outage, a lone node expires points late | partly fixed | lone_clock_dip_stalls_retention |
 | [old_delete_drops_posts_in_upgrade](old_delete_drops_posts_in_upgrade.md): Before version 6, an old delete dropped the posts that came during a restart | partly fixed |  |
 | [own_entries_hide_a_lost_cut](own_entries_hide_a_lost_cut.md): A leader's own entries hid that it lacked those of the cut | partly fixed |  |
-| [quota_blocks_prune](quota_blocks_prune.md): A MinIO bucket that is over its quota cannot be pruned | open |  |
+| [quota_blocks_prune](quota_blocks_prune.md): A MinIO bucket that is over its quota cannot be pruned | partly fixed |  |
 | [ramped_setpoint_passes_for_dead](ramped_setpoint_passes_for_dead.md): The page takes a ramped setpoint for a dead sensor | open |  |
 | [runs_apart_get_chart_refused](runs_apart_get_chart_refused.md): A chart gets 503 while long runs that overlap share no holder | open |  |
 | [separate_devices_refused_a_total](separate_devices_refused_a_total.md): Separate devices that report at times of their own are refused a total | open |  |
@@ -136,6 +135,7 @@ K1 to K39 number the faults that the project's own records showed in release 0.4
 | [export_cut_looks_whole](export_cut_looks_whole.md): A cut Arrow stream read as a whole one | fixed |  |
 | [export_loses_integers](export_loses_integers.md): Moving points by an export changed what `/` selects | fixed |  |
 | [export_restarts_from_zero](export_restarts_from_zero.md): The Go client could not always resume an export | fixed | export_slow_consumer |
+| [failback_drops_audit_events](failback_drops_audit_events.md): Going back to the first site left out the second's audit events | fixed |  |
 | [failed_copy_read_leaves_node_ready](failed_copy_read_leaves_node_ready.md): Damage that a repair met was not reported | fixed |  |
 | [failed_erasure_drops_post](failed_erasure_drops_post.md): A delete that fails, or a refused replacement before version 6, drops a post | fixed |  |
 | [fallback_keeps_later_delete_ids](fallback_keeps_later_delete_ids.md): A delete erased nothing after a standby had fallen back | fixed |  |
@@ -157,6 +157,7 @@ K1 to K39 number the faults that the project's own records showed in release 0.4
 | [fold_batches_quadratic](fold_batches_quadratic.md): Planning an aggregate took time by the square of its windows | fixed |  |
 | [fold_refused_at_half_its_timeout](fold_refused_at_half_its_timeout.md): A grouped aggregate with slow selectors was refused though it would fit | fixed | fold_refused_at_half_its_timeout (a regression of this round, never released) |
 | [follow_erases_racing_write](follow_erases_racing_write.md): An order to follow erased a confirmed write | fixed |  |
+| [follow_lockout_outlasts_upgraded_nodes](follow_lockout_outlasts_upgraded_nodes.md): At cluster version 5, the lockout of an order to follow outlasts the upgraded nodes | fixed |  |
 | [follow_overwrite_always_refused](follow_overwrite_always_refused.md): Two fixes together refused every `standby follow --overwrite` | fixed |  |
 | [follow_wait_returns_on_former_source](follow_wait_returns_on_former_source.md): `follow --wait` returned while the former source's points showed | fixed |  |
 | [forgotten_joiner_not_asked_back](forgotten_joiner_not_asked_back.md): A restarted heir waited for a lost node that it could not ask | fixed | new |
@@ -303,10 +304,12 @@ K1 to K39 number the faults that the project's own records showed in release 0.4
 | [new_rule_counts_from_before_it](new_rule_counts_from_before_it.md): A new retention rule counted from a moment before it was set | fixed | new |
 | [new_rule_opens_expired_times](new_rule_opens_expired_times.md): A change of retention beside a slow clock opened expired times | fixed |  |
 | [new_series_refused_with_room](new_series_refused_with_room.md): One request of many new series gets `no_room` from a half empty index | fixed |  |
+| [new_source_in_upgrade_blocks_promotion](new_source_in_upgrade_blocks_promotion.md): After a change of source during an upgrade, no promotion ended | fixed |  |
 | [night_mode_doubles_farm_total](night_mode_doubles_farm_total.md): A farm with a night mode had its yearly total doubled | fixed |  |
 | [no_room_by_anothers_labels](no_room_by_anothers_labels.md): A new device gets `no_room` because of another sender's long labels | fixed | new |
 | [no_room_on_empty_index](no_room_on_empty_index.md): One wide request of history got `no_room` from an empty index | fixed |  |
 | [numbers_dropped_as_text](numbers_dropped_as_text.md): Import left out cells with digits, and exited with 0 | fixed | unsplit_rows_dropped, open_quote_hides_rows, quoted_word_swallows_cells |
+| [offload_around_backups_stops_them](offload_around_backups_stops_them.md): An offload store around the backups stopped them | fixed |  |
 | [offload_change_meets_other_entry](offload_change_meets_other_entry.md): `admin offload` failed if the store's ledger moved on meanwhile | fixed |  |
 | [offload_to_a_copy_of_the_store](offload_to_a_copy_of_the_store.md): Moving to a copy of the offload store lost the objects that the copy lacked | fixed | new |
 | [offload_token_is_evicted](offload_token_is_evicted.md): After 128 other stores, a cluster lost the ownership of its offload store | fixed |  |
@@ -372,6 +375,7 @@ K1 to K39 number the faults that the project's own records showed in release 0.4
 | [pause_shifts_arrival](pause_shifts_arrival.md): A pause just after a write was read let it undo a delete | fixed |  |
 | [paused_follow_undoes_promotion](paused_follow_undoes_promotion.md): An order to follow that a paused node read late undid a promotion | fixed |  |
 | [paused_node_ends_with_its_shell](paused_node_ends_with_its_shell.md): A paused node ended, with no word, when the shell that began it exited | fixed |  |
+| [paused_standby_revives_revoked_token](paused_standby_revives_revoked_token.md): A paused node of a former standby brought a revoked token back | fixed |  |
 | [place_by_fills_the_disks](place_by_fills_the_disks.md): Turning on a label could fill disks that were half full | fixed | new |
 | [policy_statement_stops_lp_import](policy_statement_stops_lp_import.md): A statement under `# DDL` stopped an import | fixed |  |
 | [port_probe_inherited](port_probe_inherited.md): Tests failed now and then with "address already in use" | fixed | new (made likely by the fix of up_on_busy_port_says_ready) |
@@ -415,6 +419,7 @@ K1 to K39 number the faults that the project's own records showed in release 0.4
 | [rename_under_retention](rename_under_retention.md): A rename could not end where retention was taking points | fixed | new |
 | [reordered_export_loses_types](reordered_export_loses_types.md): An export whose columns had been reordered lost its text, and gained a label | fixed |  |
 | [reordered_export_merges_devices](reordered_export_merges_devices.md): An export with its time first merged devices | fixed |  |
+| [repeated_delete_drops_later_post](repeated_delete_drops_later_post.md): The repeat of a delete dropped a post that came after the delete had taken effect | fixed |  |
 | [repeated_follow_undoes_promotion](repeated_follow_undoes_promotion.md): A repeated order to follow undid a promotion | fixed |  |
 | [repeated_revoke_ends_new_token](repeated_revoke_ends_new_token.md): A revocation in a paused node ended a new token of the same name | fixed |  |
 | [repeated_strings_pass_memory](repeated_strings_pass_memory.md): Repeated strings took a node past its memory | fixed |  |
@@ -492,6 +497,7 @@ K1 to K39 number the faults that the project's own records showed in release 0.4
 | [stop_during_a_split](stop_during_a_split.md): A node that was stopped during a split could fail to exit | fixed | new |
 | [stop_during_leap_strands_group](stop_during_leap_strands_group.md): A lone node that is stopped as it goes on from a cut log left a group without a leader | fixed |  |
 | [stopped_follow_leaves_standby_writable](stopped_follow_leaves_standby_writable.md): A standby took writes after its order was cut off | fixed |  |
+| [stopped_prune_strands_files](stopped_prune_strands_files.md): A stopped prune of a cluster's last backup left its files for good | fixed |  |
 | [store_refusal_names_no_node](store_refusal_names_no_node.md): A backup did not say which node the store had refused | fixed |  |
 | [store_unmounted_midway](store_unmounted_midway.md): A backup was listed as whole though the store lacked files | fixed |  |
 | [stray_quote_before_line_break](stray_quote_before_line_break.md): A stray quote swallowed lines if the next string began with a line break | fixed | new (a gap in the fix of stray_quote_swallows_lines) |
