@@ -14,6 +14,7 @@ import (
 )
 
 // Deletion names the points to delete: those in [Start, End) of the series that Selectors match, and of Series.
+// Like a selector, a Series with no Type names both the numbers and the text of its field.
 type Deletion struct {
 	Selectors  []string
 	Series     []Series

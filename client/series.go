@@ -17,7 +17,7 @@ import (
 type Series struct {
 	Name   string            `json:"name"`
 	Labels map[string]string `json:"labels,omitempty"`
-	Type   Type              `json:"type,omitempty"` // Text, or empty for numbers
+	Type   Type              `json:"type,omitempty"` // Text, or empty for numbers; but see Deletion
 }
 
 // Type chooses between a field's numbers and its text, which are two series. Left empty, it means the numbers.

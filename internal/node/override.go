@@ -137,6 +137,7 @@ func (n *Node) override(ctx context.Context, lost []cluster.NodeID, cut cluster.
 	} else if err == nil {
 		err = n.abandon(ctx, lost)
 		n.settleHeirs(ctx, p.restarts)
+		n.awaitDropped(ctx, lost)
 	}
 	return p.restarts, err
 }
@@ -296,6 +297,20 @@ func (n *Node) abandon(ctx context.Context, lost []cluster.NodeID) error {
 		}
 		return nil
 	})
+}
+
+// awaitDropped gives the groups that were not restarted time to drop their lost voters. Until then, one more restart may stop them.
+func (n *Node) awaitDropped(ctx context.Context, lost []cluster.NodeID) {
+	ctx, cancel := n.cfg.Runtime.WithTimeout(ctx, leaderLimit)
+	defer cancel()
+	hasLost := func(g groupSurvey) bool {
+		return g.leader >= 0 && slices.ContainsFunc(g.views, func(v route.Replica) bool {
+			return slices.ContainsFunc(v.Voters, func(id cluster.NodeID) bool { return slices.Contains(lost, id) })
+		})
+	}
+	for ctx.Err() == nil && slices.ContainsFunc(n.survey(ctx, n.Control.Topology(), false), hasLost) {
+		_ = sched.Sleep(ctx, n.cfg.Runtime, handOver)
+	}
 }
 
 // isUnborn reports whether a group is a child that no node runs yet.

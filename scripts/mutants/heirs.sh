@@ -3,3 +3,4 @@ mutant layout-of-any-history storage/state/read.go 'rd.lastSeal > index && clust
 mutant define-uncovered storage/home/adopt.go 'return true, r.makeFinal(ctx, began)' '_ = began; return true, nil' ./internal/sim/promises -run NotDefinedBy
 mutant heir-looks-gone node/succession.go ' || n.crowning.lasts(q.Group, now)' '' ./internal/sim/promises -run SlowHeir
 mutant reign-without-space node/reigns.go ' && !reply.DiskFull' '' ./internal/sim/promises -run WithoutSpaceForIt
+mutant override-awaits-drop node/override.go 'n.awaitDropped(ctx, lost)' '' ./internal/sim/promises -run MayRestartAsSoon

@@ -182,3 +182,22 @@ func TestAnOverriddenMajorityStopsOnceItReachesTheHeir(t *testing.T) {
 		})
 	})
 }
+
+// The control group keeps its majority, so it is not restarted, and must drop its two lost voters.
+func TestANodeMayRestartAsSoonAsAnOverrideEnds(t *testing.T) {
+	sim.Seeds(t, 6, func(seed uint64) sim.Result {
+		return simulateShape(seed, func(*sim.World) shape { return shape{nodes: 5, groups: 1, windows: 2} }, func(r *rig) {
+			r.deadAfter = time.Hour
+			r.Sleep(15 * time.Second)
+			for _, m := range r.Machines[3:] {
+				m.Retire()
+			}
+			r.Sleep(3 * time.Second)
+			_, err := r.override(r.Machines[0], r.Machines[3:]...)
+			r.Must(err)
+			r.Machines[seed%3].Kill()
+			r.Machines[seed%3].Start()
+			r.Await(recoveryLimit, r.ready)
+		})
+	})
+}
