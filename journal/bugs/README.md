@@ -434,6 +434,7 @@ K1 to K39 number the faults that the project's own records showed in release 0.4
 | [resaved_export_blanks_text](resaved_export_blanks_text.md): An export that pandas had saved again blanked its text | fixed |  |
 | [resaved_export_changes_labels](resaved_export_changes_labels.md): An export that was saved again came back with other labels | fixed |  |
 | [restart_fails_long_replacement](restart_fails_long_replacement.md): Another node's restart failed a long replacement | fixed |  |
+| [restart_just_after_override_stops_control](restart_just_after_override_stops_control.md): A restart just after an override stopped the control group | fixed |  |
 | [restart_reads_every_slice](restart_reads_every_slice.md): A restart read the whole disk | fixed |  |
 | [restart_revives_dropped_secret](restart_revives_dropped_secret.md): A node that restarted went back to a dropped secret | fixed | new |
 | [restart_waives_repeats_condition](restart_waives_repeats_condition.md): After a restart, a repeated replacement erased a later write | fixed |  |
