@@ -19,11 +19,11 @@ names=(fsync cut-wait hub-cut silent-hub vacancy joined-probes finder-page resta
   sieve-hemmed sieve-window sieve-blocks sieve-sharpen sieve-miss sieve-warp sieve-slopes sieve-short sieve-level sieve-guess sieve-leads sieve-rival sieve-timed
   fields-range fields-size fields-flat fields-trend fields-dropout fields-step fields-window split-rest split-margin
   shared-window hidden-end hidden-latest
-  fold-lone fold-inner fold-overlap fold-holes fold-cut-cell fold-lost-level fold-quote fold-quotes
+  fold-lone fold-inner fold-overlap fold-holes fold-cut-cell fold-cut-end fold-lost-level fold-quote fold-quotes
   backup-holes adopt-twice adopt-clash pin reserve
   s3-answers export-moved
   level-outline level-shared-sum level-end-links level-exit-mean level-last-mean level-entry level-expired level-unknown level-vague level-seam-gap
-  level-detour-end level-lost-page level-few-points level-cut-cell level-seam-column level-late level-holes level-damage level-dead
+  level-detour-end level-lost-page level-few-points level-seam-column level-late level-holes level-damage level-dead
   level-closed-shared level-closed-last level-closed-entry level-closed-exit level-drawn-expired level-drawn-few
   level-part-range level-part-expired level-part-week level-part-before level-part-after
   refresh-late refresh-files refresh-merged refresh-delete refresh-old-delete refresh-buried
@@ -81,7 +81,7 @@ choose() {
     set -- storage/state/late.go 'max(v.first, first), min(v.last, last)' 'max(v.first, first), max(v.last, last)'
     ;;
   joined-probes)
-    tests=(./internal/storage/home -run Shuffled)
+    tests=(./internal/storage/home -run JoinedProbes)
     set -- storage/home/find.go 'p.File = places[p.File]' ''
     ;;
   finder-page)
@@ -149,7 +149,7 @@ choose() {
     ;;
   fold-*)
     tests=(./internal/gateway -run Fold)
-    [[ $1 != fold-cut-cell ]] || tests=(./internal/sim/promises -run '^TestGrid$')
+    [[ $1 != fold-cut-* ]] || tests=(./internal/sim/promises -run '^TestGrid$')
     case $1 in
     fold-lone) set -- gateway/fold_price.go 'all.groups[part.Hash].series == 1' 'part.Series == 1' ;;
     fold-quote) set -- query/worker/fold_home.go 'h.Quote && h.bytes' 'false && h.bytes' ;;
@@ -158,6 +158,7 @@ choose() {
     fold-overlap) set -- query/worker/fold_stretches.go 'len(fields) > 1 || h.plan.Ordered()' 'len(fields) > 1' ;;
     fold-holes) set -- query/worker/fold_stretches.go 'holes != nil {' 'holes != nil && false {' ;;
     fold-cut-cell) set -- query/worker/fold_stretches.go 'from = level.Edge(first)' 'from = first' ;;
+    fold-cut-end) set -- query/worker/fold_stretches.go 'to = level.Edge(last+2) - level.Step() - 1' 'to = last' ;;
     fold-lost-level) set -- query/worker/fold_stretches.go 'h.spans[i]; whole {' 'h.spans[i]; whole || true {' ;;
     esac
     ;;
@@ -220,7 +221,6 @@ choose() {
     level-detour-end) set -- sampling/stitch/leveled_walk.go 'to = c.spec.surePicks(t)' 'to = len(t) - 1' ;;
     level-lost-page) set -- sampling/stitch/worker_stored.go 'page == run.next &&' 'page >= run.next &&' ;;
     level-few-points) set -- sampling/stitch/leveled_walk.go 'raw <= int64(c.spec.Points)' 'raw <= 2' ;;
-    level-cut-cell) set -- sampling/stitch/leveled.go 'if last == c.spec.Last() {' 'if false {' ;;
     level-seam-column) set -- sampling/stitch/leveled_columns.go 'if seam > written && seam < len(t) {' 'if seam < 0 {' ;;
     level-part-range) set -- sampling/stitch/leveled_columns.go 'page.Within(from, c.spec.Last())' 'from <= c.spec.Last()' ;;
     level-part-expired) set -- sampling/stitch/leveled_columns.go 'if span.Expired {' 'if false {' ;;

@@ -7,7 +7,6 @@ import (
 	"io"
 	"math"
 	"net"
-	"net/http"
 	"net/http/httptest"
 	"strings"
 	"sync"
@@ -114,27 +113,31 @@ func TestBulkWritesDoNotWaitForEachOther(t *testing.T) {
 }
 
 func TestAClientThatWaitsAtItsOwnLimitCutsOffNobodyElse(t *testing.T) {
-	release := make(chan struct{})
-	h := startAsNode(t, Config{MemoryBytes: 8 << 20}, vetting(func() error { <-release; return nil }))
+	h := startAsNode(t, Config{MemoryBytes: 8 << 20}, vetting(func() error { return nil }))
 	stream, lines := streamOf(10_000, 1), strings.Repeat("m v=1 1\n", 40_000)
 	site := h.begin("/api/v1/bulk", "site", len(stream))
 	_, _ = io.WriteString(site, stream[:4<<10])
 	eventually(t, "the stream has begun", func() bool { return h.bodyBytes() > 0 })
 	time.Sleep(hurriedPatience)
 
+	// Bodies that never end wait for memory. Whole ones would be refused before that, by the queue of writes.
 	var flood sync.WaitGroup
+	var conns []net.Conn
 	var refused atomic.Bool
-	for range 12 {
+	for range 24 {
+		conn := h.begin("/write", "flood", len(lines)+1)
+		conns = append(conns, conn)
 		flood.Go(func() {
-			if h.do("POST /write", lines, "X-Shardline-Client", "flood").status == http.StatusServiceUnavailable {
+			_, _ = io.WriteString(conn, lines)
+			if statusOn(conn) == "503" {
 				refused.Store(true)
 			}
 		})
 	}
-	func() {
-		defer close(release)
-		eventually(t, "the flood reaches its half", refused.Load)
-	}()
+	eventually(t, "the flood reaches its half", refused.Load)
+	for _, conn := range conns {
+		_ = conn.Close()
+	}
 	flood.Wait()
 	_, _ = io.WriteString(site, stream[4<<10:])
 	if status := statusOn(site); status != "204" {
