@@ -10,6 +10,8 @@ State: fixed
 
 **Fix.** A lane that was idle for 0.1 s within the last second is not flooded. A first try, which ended only the last refusal's effect, failed one run of two.
 
-**Tests.** `TestALaneThatHasRestedIsNotFlooded` failed without the fix.
+That rule was not enough, and [was replaced](trickle_keeps_fleet_refused.md).
+
+**Tests.** `TestRefusalsDoNotOutlastALull`.
 
 **Cost.** None.

@@ -137,12 +137,34 @@ func TestAddressesTakeTurnsUnderAnyNames(t *testing.T) {
 	}
 }
 
-func TestALaneThatHasRestedIsNotFlooded(t *testing.T) {
-	for rest, want := range map[time.Duration]bool{10 * time.Millisecond: true, 500 * time.Millisecond: false} {
-		l := newLane(1000)
-		l.refusedAt, l.storedAt, l.restedAt = 0, 0, longAgo
-		if l.add(&Post{Points: 10_000}, rest); l.isFlooded(rest) != want {
-			t.Errorf("after %v, flooded is not %v", rest, want)
+// Each burst has had refusals. Only if the posts never let up do those bear on the next.
+func TestRefusalsDoNotOutlastALull(t *testing.T) {
+	const step, burst = 10 * time.Millisecond, 200 * time.Millisecond
+	for _, period := range []time.Duration{burst, 600 * time.Millisecond, time.Second, 1400 * time.Millisecond} {
+		for _, trickle := range []int{0, 1, 500} {
+			l, now := newLane(2*openingPoints), time.Duration(0)
+			store := func(points int) {
+				p := &Post{Points: points}
+				l.add(p, now)
+				l.finish(p, true, now)
+			}
+			for ; now < 20*period+burst/2; now += step {
+				if trickle > 0 {
+					store(trickle)
+				}
+				if now%period >= burst {
+					continue
+				}
+				store(10_000)
+				refused := &Post{Points: 10_000}
+				l.add(refused, now)
+				if l.forget(refused, now); now < 20*period {
+					l.refusedAt, l.turnedAwayAt = now, now
+				}
+			}
+			if want := period == burst; l.isFlooded(now) != want || l.stands(now) != want {
+				t.Errorf("every %v beside posts of %d points: flooded is %v, and stands %v", period, trickle, l.isFlooded(now), l.stands(now))
+			}
 		}
 	}
 }

@@ -64,7 +64,7 @@ type lane struct {
 	excusedAt    time.Duration // see excuse
 	turnedAwayAt time.Duration
 	refusedAt    time.Duration // when that was last for an overload
-	restedAt     time.Duration // when a post last came after floodWait with nothing to do
+	lullAt       time.Duration // when a post last came in a lull
 	served       int64         // the turn of the post that went last
 	clients      map[string]client
 	names        map[string]int64 // with waiting posts, by address
@@ -79,6 +79,7 @@ type lane struct {
 	quickest          time.Duration
 	present           meter         // what is being stored
 	offered           meter         // what comes
+	offeredLately     meter         // the same, over recentSpan
 	usual             meter         // what goes, up to mostUsual
 	mostUsual         float64       // that when a post last went with no long wait, or from a short line while no rate was known
 	usualFrom, sentAt time.Duration // of the first post since a silence, and of the last
@@ -102,7 +103,7 @@ func newLane(opening int64) lane {
 		opening: opening, turnedAwayAt: longAgo, refusedAt: longAgo, inVainAt: longAgo, storedAt: longAgo, sentAt: longAgo,
 		quickest: timeout, clients: map[string]client{}, names: map[string]int64{},
 		present: meter{span: presentSpan}, usual: meter{span: usualSpan}, offered: meter{span: presentSpan / 2},
-		stored: meter{span: recentSpan}, timedOut: meter{span: recentSpan},
+		stored: meter{span: recentSpan}, timedOut: meter{span: recentSpan}, offeredLately: meter{span: recentSpan},
 	}
 }
 
@@ -130,7 +131,13 @@ func (m *meter) within(d, now time.Duration) int64 {
 }
 
 func (l *lane) stands(now time.Duration) bool {
-	return len(l.waiting) > 0 && l.standing || now-l.turnedAwayAt < longestWait
+	return len(l.waiting) > 0 && l.standing || now-l.turnedAwayAt < longestWait && l.turnedAwayAt >= l.lullAt
+}
+
+// inLull reports whether nothing waits, and far less comes than has lately. What follows is a new burst, on which earlier refusals
+// must not bear. It goes by what comes, since what is stored falls with each refusal, and would make the next more likely.
+func (l *lane) inLull(now time.Duration) bool {
+	return len(l.waiting) == 0 && 2*l.offered.within(time.Second, now) < l.offeredLately.within(time.Second, now)
 }
 
 // excuse says that no overload explains the waits so far, as a fault has let nothing be stored for some time.
@@ -207,9 +214,10 @@ const pointTime = 500 * time.Nanosecond
 // has waiting. Addresses get equal shares, and the names at an address divide its share.
 func (l *lane) add(p *Post, now time.Duration) bool {
 	p.place = place{lane: l, since: now}
-	if l.awayWork+l.waitingWork == 0 && now-l.storedAt >= floodWait {
-		l.restedAt = now
+	if l.inLull(now) {
+		l.lullAt = now
 	}
+	l.offeredLately.add(p.work(), now)
 	if l.offered.add(p.work(), now); len(l.waiting) == 0 {
 		if l.standing && l.meetsNoQueue() && now-l.turnedAwayAt > usualSpan { // the load has only risen, so the limit must not fall back
 			l.usual.fade(now)
@@ -384,9 +392,9 @@ func (l *lane) isFullFor(name string, now time.Duration) bool {
 }
 
 // isFlooded reports whether a lane that has just refused posts still gets more than it stores. A long line would then store
-// no more, and only make each write late. A burst after a rest may wait, and so may a backlog.
+// no more, and only make each write late. A burst after a lull may wait, and so may a backlog.
 func (l *lane) isFlooded(now time.Duration) bool {
-	return now-l.refusedAt < longestWait && now-l.restedAt > time.Second && !l.storesNothing(now) &&
+	return now-l.refusedAt < longestWait && now-l.lullAt > time.Second && !l.storesNothing(now) &&
 		min(l.backlog, l.owed) <= l.waitingWork/2 &&
 		l.offered.within(time.Second, now) > l.present.within(time.Second, now)
 }
