@@ -74,7 +74,7 @@ func (s *server) serve(ctx context.Context, n *node.Node, metrics *prometheus.Re
 	}))
 	mux.Handle("GET "+admin.TopPath, answer(func(ctx context.Context, _ struct{}) (any, error) { return n.Top(ctx), nil }))
 	mux.Handle("GET "+admin.WritablePath, answer(func(ctx context.Context, _ struct{}) (admin.Layout, error) { return n.Writable(ctx) }))
-	mux.Handle("GET "+admin.CaughtUpPath, answer(func(_ context.Context, none struct{}) (any, error) { return none, n.CaughtUp() }))
+	mux.Handle("GET "+admin.CaughtUpPath, answer(func(ctx context.Context, none struct{}) (any, error) { return none, s.onceItFits(ctx, n.CaughtUp()) }))
 	mux.Handle("GET "+admin.RetentionPath, answer(func(ctx context.Context, _ struct{}) (any, error) { return n.Retention(ctx) }))
 	mux.Handle("GET "+admin.VersionPath, answer(func(ctx context.Context, _ struct{}) (any, error) { return n.ClusterVersion(ctx) }))
 	mux.Handle("POST "+admin.VersionPath, change(s, "upgrade", n.HoldVersion))
@@ -104,7 +104,7 @@ func (s *server) serve(ctx context.Context, n *node.Node, metrics *prometheus.Re
 				return err
 			},
 			Health: func(context.Context) error { return cmp.Or(n.AwaitsSeeds(), n.Health()) },
-			Ready:  func(context.Context) error { return cmp.Or(n.AwaitsSeeds(), n.Ready()) },
+			Ready:  func(ctx context.Context) error { return s.onceItFits(ctx, cmp.Or(n.AwaitsSeeds(), n.Ready())) },
 			Silent: func() []string { return n.Control.Router().Peers().SilentMembers(n.Control.Topology()) },
 		},
 		SpoolSpace: func() int64 {

@@ -2,6 +2,7 @@ package server
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"time"
 
@@ -16,6 +17,7 @@ func (s *server) watchMemory(ctx context.Context) error {
 	if err := s.awaitLoaded(ctx); err != nil {
 		return err
 	}
+	close(s.fits)
 	for told := false; sched.Sleep(ctx, sched.Real, sched.Beat(sched.Real, 10*time.Second)) == nil; {
 		exhausted := s.shares.Spare.Exhausted()
 		if exhausted && !told {
@@ -26,6 +28,14 @@ func (s *server) watchMemory(ctx context.Context) error {
 		told = exhausted
 	}
 	return nil
+}
+
+// onceItFits passes on the result of a check of readiness. It withholds a good one while watchMemory may yet end the process.
+func (s *server) onceItFits(ctx context.Context, unready error) error {
+	if unready == nil && sched.Real.Wait(ctx, s.fits, time.Second) != nil {
+		return errors.New("the node is finding out whether it fits its --memory")
+	}
+	return unready
 }
 
 // awaitLoaded returns once the node has caught up, or as soon as the indexes that it has read so far keep it past its --memory.

@@ -54,6 +54,7 @@ type server struct {
 	api         atomic.Pointer[api.Handler] // within handler
 	starting    context.Context             // ends with endHold, or after startHold
 	started     context.CancelFunc
+	fits        chan struct{} // closed once the node has started within its memory
 }
 
 // Run serves until ctx ends, or until the node is removed or replaced, deadlocks or cannot be opened.
@@ -77,6 +78,7 @@ func Run(ctx context.Context, cfg Config) error {
 	machine.UseCores(ctx, cfg.Cores, func() bool { n := s.node.Load(); return n != nil && n.Control.IsSpared() })
 	s.line = write.NewLine(sched.Real, cfg.Cores, memory.Share{Most: shares.Writes / 2, Spare: shares.Spare}, cfg.Log)
 	s.provider, s.trail = accounts.NewProvider(sched.Real, cfg.Provider), accounts.NewTrail(sched.Real)
+	s.fits = make(chan struct{})
 	s.starting, s.started = context.WithTimeout(ctx, startHold)
 	defer s.started()
 	s.transport, err = transport.Listen(cfg.Listen, cfg.Secret, cfg.Log)
