@@ -400,6 +400,7 @@ K1 to K39 number the faults that the project's own records showed in release 0.4
 | [readers_use_up_the_reserve](readers_use_up_the_reserve.md): Saved boards and the records of exports could fill a disk past its reserve | fixed | new |
 | [ready_after_source_returns](ready_after_source_returns.md): All three nodes were ready with one copy, after the first had been dead | fixed | full_joiner_keeps_other_unready |
 | [ready_before_slices_copied](ready_before_slices_copied.md): A new node was ready before it had the slices | fixed |  |
+| [ready_then_exits_for_memory](ready_then_exits_for_memory.md): A node said that it was ready, and then exited for lack of memory | fixed |  |
 | [recheck_after_overlap](recheck_after_overlap.md): `--recheck` missed the files of a backup that overlapped another | fixed |  |
 | [refused_chart_holds_all_runs](refused_chart_holds_all_runs.md): A chart that was refused took a node far past its memory | fixed |  |
 | [refused_prune_blocks_backups](refused_prune_blocks_backups.md): A refused prune stopped all later backups | fixed |  |
@@ -526,6 +527,7 @@ K1 to K39 number the faults that the project's own records showed in release 0.4
 | [token_sent_to_former_gateway](token_sent_to_former_gateway.md): The Go client gave its token to an address's new owner | fixed |  |
 | [tokens_leave_ranges_unnamed](tokens_leave_ranges_unnamed.md): With a token, an error left out ranges or named other selectors | fixed |  |
 | [trail_hides_formula_inputs](trail_hides_formula_inputs.md): The trail did not say what an exported formula had read | fixed | new |
+| [trickle_keeps_fleet_refused](trickle_keeps_fleet_refused.md): A fleet that posts in step stayed refused beside a trickle, or at a slower pace | fixed | slower_fleet_stays_refused |
 | [turns_refused_by_chance](turns_refused_by_chance.md): Separate devices can be taken for series that take turns | fixed | new |
 | [turns_weighed_by_bursts](turns_weighed_by_bursts.md): Untidy changes of a tag counted time twice, and lossy fleets were refused | fixed |  |
 | [twins_lose_a_held_state](twins_lose_a_held_state.md): Two strings of one code made a scan miss points | fixed | new |
