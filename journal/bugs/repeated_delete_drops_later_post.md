@@ -1,7 +1,7 @@
 # The repeat of a delete dropped a post that came after the delete had taken effect
 
 State: fixed
-Covers: repeated_delete_drops_later_post
+Covers: repeated_delete_drops_later_post, resumed_delete_drops_later_post
 
 **Found by** a tester, a model.
 
