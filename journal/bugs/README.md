@@ -420,7 +420,7 @@ K1 to K39 number the faults that the project's own records showed in release 0.4
 | [rename_under_retention](rename_under_retention.md): A rename could not end where retention was taking points | fixed | new |
 | [reordered_export_loses_types](reordered_export_loses_types.md): An export whose columns had been reordered lost its text, and gained a label | fixed |  |
 | [reordered_export_merges_devices](reordered_export_merges_devices.md): An export with its time first merged devices | fixed |  |
-| [repeated_delete_drops_later_post](repeated_delete_drops_later_post.md): The repeat of a delete dropped a post that came after the delete had taken effect | fixed |  |
+| [repeated_delete_drops_later_post](repeated_delete_drops_later_post.md): The repeat of a delete dropped a post that came after the delete had taken effect | fixed | resumed_delete_drops_later_post |
 | [repeated_follow_undoes_promotion](repeated_follow_undoes_promotion.md): A repeated order to follow undid a promotion | fixed |  |
 | [repeated_revoke_ends_new_token](repeated_revoke_ends_new_token.md): A revocation in a paused node ended a new token of the same name | fixed |  |
 | [repeated_strings_pass_memory](repeated_strings_pass_memory.md): Repeated strings took a node past its memory | fixed |  |
