@@ -13,7 +13,7 @@ import (
 func (n *Node) Replace(ctx context.Context, r *chart.Replacement, stepBytes int64) (done chart.Replaced, err error) {
 	replace := func(_ cluster.Cut, after uint64) (err error) {
 		done, err = n.Writer.Replace(ctx, r, write.ReplaceOptions{StepBytes: stepBytes, ReadToken: n.Query.ReadToken, CheckBaton: n.Leaders.CheckBaton})
-		if err == nil && !r.DryRun && r.Baton == 0 && n.Leaders.WasPassed(after) {
+		if err == nil && !r.DryRun && r.Baton == 0 && (n.Leaders.WasPassed(after) || n.passedEarlierTry(r)) {
 			return leaders.ErrRenamedPast
 		}
 		return err
@@ -24,4 +24,13 @@ func (n *Node) Replace(ctx context.Context, r *chart.Replacement, stepBytes int6
 		err = n.Leaders.Erase(ctx, r.Baton, replace)
 	}
 	return done, err
+}
+
+// passedEarlierTry reports whether a rename may have passed a try whose receipts stand for this one.
+func (n *Node) passedEarlierTry(r *chart.Replacement) bool {
+	if !r.Repeat {
+		return false
+	}
+	first, _, err := n.Query.ReadToken(r.UnchangedSince)
+	return err == nil && n.Leaders.SteppedSince(first)
 }

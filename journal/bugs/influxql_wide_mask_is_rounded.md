@@ -8,7 +8,7 @@ State: fixed
 
 **Cause.** A literal became a float64 first.
 
-**Fix.** An operator on bits refuses an integer that was rounded. Formulas share that code.
+**Fix.** An operator on bits refuses an integer that was rounded. I wrongly took formulas to share that code: see [formula_wide_mask_still_rounded](formula_wide_mask_still_rounded.md).
 
 **Tests.** `TestAMaskThatWouldBeRoundedIsRefused`, seen to fail.
 

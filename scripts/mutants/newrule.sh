@@ -6,3 +6,4 @@ mutant restore-own-rules model/retention/resume.go 'without(t.RestoredRules)' 'w
 mutant overridden-standby backup/standby_follow.go 'if last.Overridden {' 'if false {' ./internal/sim/promises -run RevivesNoRule
 mutant rule-takes-baton model/retention/change.go 't.HeldBaton().Number != 0' 'false' ./internal/model/retention -run EndsTheStep
 mutant replacement-passed node/replace.go 'r.Baton == 0 &&' 'false &&' ./internal/sim/promises -run AReplacementThatARename
+mutant replacement-repeat-passed node/replace.go 'if !r.Repeat {' 'if true {' ./internal/sim/promises -run AReplacementThatARename

@@ -132,7 +132,7 @@ func (c *conditions) field(e *ql.VarRef, previous bool) (term, error) {
 // truncated cuts off a term's fraction.
 func truncated(t term) term {
 	t.whole = false
-	return term{Formula: apply("-", t, apply("%", t, numberTerm(1, false))).Formula, whole: true}
+	return term{apply("-", t, apply("%", t, numberTerm(1, false))).Formula, true}
 }
 
 // applyInWhere is apply, except that integers divide to an integer, as they do in InfluxDB's conditions.

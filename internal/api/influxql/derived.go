@@ -95,6 +95,9 @@ func (c *Formulas) compile(e ql.Expr) (formula.Formula, error) {
 		if isText(e.LHS) || isText(e.RHS) {
 			return c.textTest(e)
 		}
+		if n := lossyMask(e); n != nil {
+			return wrong(e.Op, "", "%v %s", n, maskAdvice)
+		}
 		return c.apply(e.Op.String(), e.LHS, e.RHS)
 	case *ql.Call:
 		switch {

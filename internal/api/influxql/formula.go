@@ -1,8 +1,6 @@
 package influxql
 
 import (
-	"cmp"
-	"math/big"
 	"slices"
 
 	ql "github.com/influxdata/influxql"
@@ -13,25 +11,15 @@ import (
 // term is a compiled expression.
 type term struct {
 	formula.Formula
-	whole   bool   // InfluxDB would have an integer
-	rounded string // an integer in it that no float64 holds
+	whole bool // InfluxDB would have an integer
 }
 
 func inputTerm(place int, whole bool) term {
-	return term{Formula: formula.Formula{{Op: formula.Input, Number: float64(place)}}, whole: whole}
+	return term{formula.Formula{{Op: formula.Input, Number: float64(place)}}, whole}
 }
 
 func numberTerm(x float64, whole bool) term {
-	return term{Formula: formula.Formula{{Op: formula.Number, Number: x}}, whole: whole}
-}
-
-func integerTerm(n *big.Int) term {
-	x, accuracy := n.Float64()
-	t := numberTerm(x, true)
-	if accuracy != big.Exact {
-		t.rounded = n.String()
-	}
-	return t
+	return term{formula.Formula{{Op: formula.Number, Number: x}}, whole}
 }
 
 // apply returns an operator or a function of some terms.
@@ -62,14 +50,17 @@ func compileBy(apply func(string, ...term) term, e ql.Expr, leaf func(ql.Expr) (
 	case *ql.NumberLiteral:
 		return numberTerm(e.Val, false), nil
 	case *ql.IntegerLiteral:
-		return integerTerm(big.NewInt(e.Val)), nil
+		return numberTerm(float64(e.Val), true), nil
 	case *ql.UnsignedLiteral:
-		return integerTerm(new(big.Int).SetUint64(e.Val)), nil
+		return numberTerm(float64(e.Val), true), nil
 	case *ql.ParenExpr:
 		return compileBy(apply, e.Expr, leaf)
 	case *ql.BinaryExpr:
 		if !slices.Contains([]ql.Token{ql.ADD, ql.SUB, ql.MUL, ql.DIV, ql.MOD, ql.BITWISE_AND, ql.BITWISE_OR, ql.BITWISE_XOR}, e.Op) {
 			return term{}, refuse("the operator %s is not supported in %.200s: use +, -, *, /, %%, &, | or ^", e.Op, e.String())
+		}
+		if n := lossyMask(e); n != nil {
+			return term{}, refuse("%v %s", n, maskAdvice)
 		}
 		op, args = e.Op.String(), []ql.Expr{e.LHS, e.RHS}
 	case *ql.Call:
@@ -82,20 +73,14 @@ func compileBy(apply func(string, ...term) term, e ql.Expr, leaf func(ql.Expr) (
 	default:
 		return leaf(e)
 	}
-	terms, rounded := make([]term, len(args)), ""
+	terms := make([]term, len(args))
 	for i, arg := range args {
 		var err error
 		if terms[i], err = compileBy(apply, arg, leaf); err != nil {
 			return term{}, err
 		}
-		rounded = cmp.Or(rounded, terms[i].rounded)
 	}
-	if rounded != "" && slices.Contains([]string{"&", "|", "^"}, op) {
-		return term{}, refuse("%s would lose bits in %s: a mask may span at most 53. To clear some bits, use a negative one, as in & -2", rounded, op)
-	}
-	out := apply(op, terms...)
-	out.rounded = rounded
-	return out, nil
+	return apply(op, terms...), nil
 }
 
 func isMath(c *ql.Call) bool {

@@ -46,7 +46,7 @@ func (c Change) Apply(t *cluster.Topology) (err error) {
 		next.Retention, next.Suspended, next.RestoredRules, next.FormerRetention = Resumed(suspended, rules), nil, nil, 0
 		err = list(next.Retention).checkMerged(suspended, rules)
 	case len(t.Suspended) > 0 && !c.Delete: // in force alone, the rule would take the series that those exempt
-		next.Retention = nil
+		next.Retention, next.RestoredRules = nil, list(t.RestoredRules).without(list{c.Rule})
 		next.Suspended, err = list(Resumed(list(t.Suspended).withoutGuard(), rules)).with(c)
 	default:
 		if next.Retention, err = rules.with(c); c.Delete {

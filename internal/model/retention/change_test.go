@@ -232,7 +232,7 @@ func TestASecondRestoreKeepsTheOperatorsRulesAndNotTheFirstBackups(t *testing.T)
 		t.Fatal(err)
 	}
 	Restore(topology, rulesOf("both same"))
-	if got, want := fmt.Sprint(topology.Retention, topology.Suspended), "[] [{own 2} {changed 9} {both 1} {same 1}]"; got != want {
+	if got, want := fmt.Sprint(topology.Retention, topology.Suspended), "[] [{both 1} {same 1} {own 2} {changed 9}]"; got != want {
 		t.Errorf("got %s, want %s", got, want)
 	}
 }
@@ -242,5 +242,22 @@ func TestAChangeOfRulesEndsTheStepOfARename(t *testing.T) {
 	topology.Baton = &cluster.Baton{Number: 7}
 	if err := drop("a").Apply(topology); err != nil || topology.HeldBaton().Number != 0 {
 		t.Errorf("got %v, %v", topology.Baton, err)
+	}
+}
+
+func TestARuleThatIsSetAgainIsTheOperators(t *testing.T) {
+	topology := &cluster.Topology{ClusterVersion: cluster.NewestVersion}
+	Restore(topology, rulesOf("a"))
+	err := set("a", 1).Apply(topology)
+	if Restore(topology, nil); err != nil || len(topology.Suspended) != 1 {
+		t.Errorf("got %v, %v", topology.Suspended, err)
+	}
+}
+
+func TestARestoreKeepsTheOrderOfTheOperatorsRules(t *testing.T) {
+	topology := current(rulesOf(`alarm {site="n"}`))
+	Restore(topology, rulesOf("other alarm "))
+	if got, want := fmt.Sprint(topology.Suspended), `[{other 1} {alarm 1} {{site="n"} 2} { 3}]`; got != want {
+		t.Errorf("got %s, want %s", got, want)
 	}
 }

@@ -25,7 +25,7 @@ func (l list) without(others list) list {
 }
 
 // Resumed merges suspended rules with those that were set since. The suspended ones keep their order, and one that was
-// set again has its new time. The others come first, where they have been, but never so that they hide a suspended rule.
+// set again has its new time. The others come as early as their own order lets them, but never so that they hide a suspended rule.
 func Resumed(suspended, since []cluster.RetentionRule) []cluster.RetentionRule {
 	if len(suspended) == 0 {
 		return slices.Clone(since)
@@ -34,7 +34,7 @@ func Resumed(suspended, since []cluster.RetentionRule) []cluster.RetentionRule {
 	for _, rule := range since {
 		switch at := merged.find(rule.Selector); {
 		case at >= 0:
-			merged[at] = rule
+			merged[at], next = rule, max(next, at+1)
 		case rule.Selector == "":
 			merged = append(merged, rule)
 		default:

@@ -187,6 +187,28 @@ func TestAReplacementThatARenameDidNotWaitForSaysSo(t *testing.T) {
 	})
 }
 
+func TestAReplacementThatARenamePassedBetweenItsTriesSaysSo(t *testing.T) {
+	sim.Seeds(t, 2, func(seed uint64) sim.Result {
+		return simulate(seed, []int{3}, func(r *rig) {
+			row := chart.Line{Series: series.Series{Name: "power", Device: device(0)}, T: []int64{sim.Epoch.UnixNano()}, V: []float64{1}}
+			_, token, err := r.chart(r.Any(), chart.Request{Scope: chart.Scope{Selectors: []string{"power"}, End: 1, Timeout: time.Second}, Method: chart.LTTB, Points: 10})
+			r.Must(err)
+			try := func() error {
+				return r.on(r.Machines[1], time.Minute, func(ctx context.Context, n *node.Node) error {
+					_, err := n.Replace(ctx, &chart.Replacement{Next: eachRow([]chart.Line{row}), ID: "same", Repeat: true, UnchangedSince: token}, 1<<20)
+					return err
+				})
+			}
+			r.Must(try())
+			number, _ := r.takeBaton(r.Machines[0])
+			r.keepBaton(r.Machines[0], number, false)
+			if err := try(); !errors.Is(err, leaders.ErrRenamedPast) {
+				r.World.Failf("the repeat got %v", err)
+			}
+		})
+	})
+}
+
 // A client repeats a delete by itself when its connection breaks. No node runs the delete between the two tries.
 func TestADeleteThatARenamePassedBetweenItsTriesSaysSo(t *testing.T) {
 	sim.Seeds(t, 4, func(seed uint64) sim.Result {

@@ -82,6 +82,11 @@ func (c *Client) WasPassed(after uint64) bool {
 	return c.Control.Topology().BlindBaton > after // it is as new as the cut that covers the erasure
 }
 
+// SteppedSince reports whether a step may have begun after a cut.
+func (c *Client) SteppedSince(cut cluster.Cut) bool {
+	return c.Control.Topology().StepClock >= max(cut.Clock(), 1)
+}
+
 func (c *Client) edit(ctx context.Context, f func(*cluster.Topology) error) error {
 	ctx, cancel := c.Runtime.WithTimeout(ctx, deleteStall)
 	defer cancel()
