@@ -164,6 +164,7 @@ K1 to K39 number the faults that the project's own records showed in release 0.4
 | [forgotten_trial_spins](forgotten_trial_spins.md): A core spun on the trial of a peer that had been forgotten | fixed |  |
 | [formula_beside_changes_kind_of_field](formula_beside_changes_kind_of_field.md): A formula changed what another item of its request meant | fixed |  |
 | [formula_patterns_pass_memory](formula_patterns_pass_memory.md): The patterns of formulas took a node past its memory | fixed |  |
+| [formula_wide_mask_still_rounded](formula_wide_mask_still_rounded.md): A wide mask was still rounded in formulas, and where it was computed | fixed |  |
 | [fraction_column_dropped](fraction_column_dropped.md): `import` dropped a time's fraction that had a column of its own | fixed |  |
 | [full_node_never_freed](full_node_never_freed.md): Adding nodes never freed a full one | fixed |  |
 | [full_offload_store_is_never_freed](full_offload_store_is_never_freed.md): A full offload store was never freed | fixed |  |
@@ -422,6 +423,7 @@ K1 to K39 number the faults that the project's own records showed in release 0.4
 | [reordered_export_merges_devices](reordered_export_merges_devices.md): An export with its time first merged devices | fixed |  |
 | [repeated_delete_drops_later_post](repeated_delete_drops_later_post.md): The repeat of a delete dropped a post that came after the delete had taken effect | fixed | resumed_delete_drops_later_post |
 | [repeated_follow_undoes_promotion](repeated_follow_undoes_promotion.md): A repeated order to follow undid a promotion | fixed |  |
+| [repeated_replacement_hides_rename](repeated_replacement_hides_rename.md): The repeat of a replacement that a rename had passed got 200 | fixed |  |
 | [repeated_revoke_ends_new_token](repeated_revoke_ends_new_token.md): A revocation in a paused node ended a new token of the same name | fixed |  |
 | [repeated_strings_pass_memory](repeated_strings_pass_memory.md): Repeated strings took a node past its memory | fixed |  |
 | [replaced_directory_moves_unawares](replaced_directory_moves_unawares.md): A replaced directory that moved could stop its successor | fixed | new |
@@ -440,6 +442,7 @@ K1 to K39 number the faults that the project's own records showed in release 0.4
 | [restart_revives_dropped_secret](restart_revives_dropped_secret.md): A node that restarted went back to a dropped secret | fixed | new |
 | [restart_waives_repeats_condition](restart_waives_repeats_condition.md): After a restart, a repeated replacement erased a later write | fixed |  |
 | [restore_follows_the_mover](restore_follows_the_mover.md): A node restored third copies while other slices had only one | fixed |  |
+| [restore_reverses_own_rules](restore_reverses_own_rules.md): A restore reversed the operator's rules | fixed |  |
 | [restore_skips_neighbours_of_lost_slice](restore_skips_neighbours_of_lost_slice.md): `restore --match` left out series that were in no lost slice | fixed |  |
 | [restore_stops_at_lost_slice](restore_stops_at_lost_slice.md): One lost slice stopped `restore --match` | fixed |  |
 | [restore_trusts_lost_ids](restore_trusts_lost_ids.md): A restore could trust series IDs that a reign had lost | fixed |  |
@@ -455,6 +458,7 @@ K1 to K39 number the faults that the project's own records showed in release 0.4
 | [rotating_tag_counts_twice](rotating_tag_counts_twice.md): One device whose tag rotates counted as several | fixed |  |
 | [rule_beside_suspended_exemption](rule_beside_suspended_exemption.md): A new rule expired the series that a suspended rule exempted | fixed |  |
 | [rule_lands_after_its_undoing](rule_lands_after_its_undoing.md): A retention rule that timed out took effect after it was taken back | fixed |  |
+| [rule_set_again_lost_in_second_restore](rule_set_again_lost_in_second_restore.md): A second restore dropped an operator's rule that equalled one of the first backup | fixed |  |
 | [rule_with_bad_byte_crashes](rule_with_bad_byte_crashes.md): A retention rule with a byte that is not UTF-8 ended the node | fixed |  |
 | [running_restore_writes_into_standby](running_restore_writes_into_standby.md): A running restore wrote into a new standby | fixed |  |
 | [s3_rot_blocks_restore](s3_rot_blocks_restore.md): One unreadable object stopped a restore, and could not be mended | fixed |  |
