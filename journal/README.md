@@ -199,6 +199,7 @@ Its figures are from the day of the decision, often on a busy machine. Today's f
 
 | Entry | What was run |
 |---|---|
+| [closing-checks-0.6.1](runs/closing-checks-0.6.1.md) | Every run of the closing checks of release 0.6.1 |
 | [release-0.6.1](runs/release-0.6.1.md) | What the fixes of 0.6.1 cost, their checks, and leads that are left |
 | [suspicions-0.6.1](runs/suspicions-0.6.1.md) | Each fault that was suspected in 0.6.0 or its fixes, and whether it showed |
 | [new-seeds-0.6.1](runs/new-seeds-0.6.1.md) | The simulated fault tests on new seeds, and what each failure was |

@@ -1,0 +1,64 @@
+# The closing checks of release 0.6.1
+
+## The first round, at `99d2d296`
+
+A model that wrote none of the fixes made these on four cores, while other work filled the rest of the host. They showed no new bug.
+
+### The scripts of bugs and faults
+
+Of 245 scripts, 233 passed at their first run, and **12 failed**. Seven ran at a time, except ten that share out the cores themselves.
+The controls of all 74 scripts for the bugs of 0.6.0 passed. Scripts that need an older program got 0.5.0, and `upgrade_retention_rule` also passed with 0.2.0.
+
+| Script | Why it failed | Further runs |
+|---|---|---|
+| `go_label_splits`, `export_slow_consumer`, `lock_reentry` | They build Go, and were started outside a checkout | Each passed in one |
+| `named_token_overloaded_after_restart` | 654 dashboards got `overloaded`. It sets its load for three free cores, and six other scripts shared them | Alone it passed three of three times, and failed on 0.6.0. Beside 12 busy loops it **failed**, and so did its control, with 690 and 689 refusals. So the token was not the cause |
+| `recheck_after_overlap` | Its two backups did not overlap | Alone it passed three of three times, as on 0.6.0 |
+| `known_k17_posts_never_catch_up` | It needs five cores | **Not run** |
+| `whole_series_uneven_domains` | [A known issue](../bugs/whole_series_uneven_domains.md) | The same on 0.6.0 |
+| `known_k4_upgrade_expires` | It rolls from 0.3.0, which must now be stopped as a whole. With 0.5.0 its set-up fails, before the new program starts | The same on 0.6.0. `TestAnUpgradeWithAllNodesStoppedExpiresNothing` passed |
+
+The other four assume an old design, and fail in the same way on 0.6.0. Each was ported to today's. No port was tried on a build that has its bug.
+
+| Script | Assumes | Its port |
+|---|---|---|
+| `short_windows_at_clock_change` | One rule for all windows. The reference has another for those of an hour or less | With both rules, all 22 cases passed |
+| `unavailable_omits_ranges` | That nodes 0 to 2 are the control group, and that one readable hour lies between two lost ones | It asks for the voters, and takes any readable stretch. The export named all 41 ranges, and the chart both neighbours |
+| `override_keeps_old_cut` | Three control voters | It loses three of five. Twice the pause came during the override, which failed, and queries got 503. Twice it came after, and once not at all: then all 20 points were there |
+| `override_restarts_healthy_group` | That an override goes through if the hung node wakes within 0.45 s of when it would be refused | It harms no control voter. With that timing it **failed**, as every override was still refused. With up to 3 s, four of six went through. None lost a point or restarted a healthy group |
+
+`cell_holds_whole_alternating_series` passed narrowly: three nodes each hold 59 of the series' 60 slices.
+
+### Imports
+
+| Check | Result |
+|---|---|
+| The eight files with faults of import | Three were stored rightly, and five refused with advice. The first run marked two as **failed**, and its rules were then changed. `twin_headings` is stored under two names, which its case allows. The refusal of `slot_column` quotes the cell, as in 0.6.0, where its case asks for the column's name |
+| The folder of real sensor data: 29 files in 32 imports, beside 0.6.0 | Every exit code and every exported point was the same. Fourteen files hold points, 7.2 million in all |
+
+### Upgrades and stored formats
+
+`scripts/rolling-upgrade.sh` ran three times from each release, on cores of its own. It goes forward, back and forward under load, and then lets the version rise.
+
+| From | Result | Requests during the rolls, of which none failed | Slowest write then, s |
+|---|---|---|---|
+| `c890e7a7` | Every promise was kept, three times | 35,825; 36,609; 36,168 | 0.9, 0.7, 0.5 |
+| `1cfeeaa3` | The same | 33,739; 35,319; 35,924 | 1.5, 0.7, 1.2 |
+
+The tests opened the pinned data of all six releases, and the backups of the four that had backups.
+Those pins were written 3 to 508 commits before their releases. So each release's own commit wrote them again: `0d2d7b2`, `b1aef2a`, `c4c6424`, `aaeaffb`, `1cfeeaa3` and `c890e7a7`. All opened whole, as did trial pins of this commit.
+One earlier start of these tests **failed** before it built anything, as Go ignores a module at the root of the temporary directory.
+
+### The README
+
+Its own blocks were run on two cores, beginning with empty caches of modules and builds. `go test -timeout 1h ./...` was left out.
+
+| Check | Result |
+|---|---|
+| The first command in a fresh clone, with only Go on the `PATH` | It built in 104 s. The demo served its page and live charts 3 s later |
+| "Your own data", from that clone, from `go install` and from a release archive | All passed, as did the demo of both installed builds |
+| `make quick`, after those builds | Passed in 108 s, and again in 76 |
+| Its links | All lead to a file, and to its heading if they name one |
+| The known issues | Each of the 22 that claims a test has one |
+
+The reference's steps for upgrading named only 0.5.0, and lacked the changelog's warning to remove no node meanwhile. Both are mended.
