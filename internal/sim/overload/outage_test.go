@@ -158,7 +158,7 @@ func TestLateMessagesAreNoOutage(t *testing.T) {
 
 // To a node that was paused, all its calls look as if they had waited in a long queue.
 func TestANodeTakesItsOwnPauseForNoOverload(t *testing.T) {
-	sim.Seeds(t, 2, func(seed uint64) sim.Result {
+	run := func(seed uint64) sim.Result {
 		return simulate(seed, func(r *rig) {
 			w := r.World
 			r.loadHistory()
@@ -190,7 +190,9 @@ func TestANodeTakesItsOwnPauseForNoOverload(t *testing.T) {
 				r.Sleep(3 * time.Second)
 			}
 		})
-	})
+	}
+	sim.Seeds(t, 2, run)
+	sim.Replay(t, run, 30015)
 }
 
 // agentWrites makes requests of so many new lines, of 40 devices. It takes at most 1,000.
