@@ -38,15 +38,15 @@ Traces of each gateway then showed three more causes. The last column is a harsh
 We chose by those seeds, so we ran 41 to 80 too. There the answers rose from 166 to 179, and the late failures fell only from 241 to 196.
 The last row is `experiments/lost/no-opening-behind-smaller.patch`. It passed every test on its own seed, but refused a light load in 19 of 20 other seeds of `TestDistanceIsNotOverload`.
 
-**Still open.** 0.14% of such a flood ends late, on 36 seeds of 80, and 2% on the worst. Where nothing is answered it is 4%. These causes are left:
+**Still open.** 0.14% of such a flood ends late, on 36 seeds of 80, and 2% on the worst. Where nothing is answered it is mostly 4%, but over 6% on 12 of seeds 30001 to 30060, and 61% on the worst. Release 0.6.0 fails 10 of those. These causes are left:
 
 - Before any reply, each gateway starts three queries in each of two classes. That is over 3 s of the cluster's work, and more on its busiest node.
-- A gateway that has not yet met slow messages counts a query as 1 ms, and starts twenty.
+- A gateway that has not yet met slow messages counts a query as 1 ms, and starts twenty. If no message comes back in time, it never learns: with seed 30017, seven gateways each started about 300.
 - A query of unknown cost makes its client look modest, and a plan that moves on to another class repays a debt.
 
 The run on separate machines was not repeated, and [1,000 processes](../large-clusters.md#on-1000-processes) still take over 20 s to recover from a pause.
 
-**Tests.** `TestLittleOfAFloodThroughManyGatewaysFailsLate` allows 3%, and `TestAFloodOfWhichNothingIsAnsweredStaysRefused` 6% of the harsher flood. `TestALimitThatGrewLongAgoDelaysNoRefusal` has one cause by itself. `TestAFloodThroughManyGatewaysIsRefusedEarly` allows none, and is expected to fail.
+**Tests.** `TestLittleOfAFloodThroughManyGatewaysFailsLate` allows 3%, and `TestAFloodOfWhichNothingIsAnsweredStaysRefused` 6% of the harsher flood. `TestALimitThatGrewLongAgoDelaysNoRefusal` has one cause by itself. `TestAFloodThroughManyGatewaysIsRefusedEarly` allows none, and is expected to fail. So is `TestAFloodOfWhichNothingIsAnsweredStaysRefusedWhateverTheSeed`.
 
 **Cost.** Over slow links, a burst's first queries wait while their class's limit doubles.
 
@@ -59,3 +59,5 @@ The run on separate machines was not repeated, and [1,000 processes](../large-cl
 | For 2 s after a refusal, a gateway whose messages take over 0.8 s a query runs one query at a time: **lost** | 5,541 | 17 | 4 |
 
 The last cannot tell slow messages from distance, so on a distant cluster its own refusals would keep it in force. Neither touches the first wave.
+
+**Two on the harsher flood,** of whose seeds 30001 to 30040 nine fail. Counting nothing as an outage left six, and the worst as they were. Pricing a query's messages at 2 s while most control voters are silent nearly halved the worst, but failed 18. Both lost.

@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/shardline/shardline/internal/base/knownbug"
 	"github.com/shardline/shardline/internal/sim"
 )
 
@@ -33,18 +34,32 @@ func TestLittleOfAFloodThroughManyGatewaysFailsLate(t *testing.T) {
 	})
 }
 
-// All twelve nodes share two cores, which a light load's messages have already filled.
 func TestAFloodOfWhichNothingIsAnsweredStaysRefused(t *testing.T) {
-	onSeeds(t, 12, 12, func(r *rig) error {
-		r.loadHistory()
-		shared := sim.NewCores(2)
-		shared.Message = 8 * time.Millisecond
-		for _, m := range r.Machines {
-			m.Process.Cores = shared
+	onSeeds(t, 12, 12, floodFilledCores)
+}
+
+// About one seed in five shows it.
+func TestAFloodOfWhichNothingIsAnsweredStaysRefusedWhateverTheSeed(t *testing.T) {
+	t.Parallel()
+	var broken error
+	for seed := uint64(30017); seed < 30117 && broken == nil; seed++ {
+		if err := simulateOn(seed, 12, 12, func(r *rig) { broken = floodFilledCores(r) }).Err; err != nil {
+			t.Fatal(err)
 		}
-		r.send(3*time.Second, 5, r.dashboard)
-		return r.send(12*time.Second, 300, r.dashboard).wantFewLate(6)
-	})
+	}
+	knownbug.Expect(t, "k16_k37_flood_ends_in_timeouts", broken, `[12]?\d{3} of 3\d{3} failed, .* the first: 503 .*no snapshot could be read from the control group.*`)
+}
+
+// floodFilledCores has all nodes share two cores, which a light load's messages have already filled.
+func floodFilledCores(r *rig) error {
+	r.loadHistory()
+	shared := sim.NewCores(2)
+	shared.Message = 8 * time.Millisecond
+	for _, m := range r.Machines {
+		m.Process.Cores = shared
+	}
+	r.send(3*time.Second, 5, r.dashboard)
+	return r.send(12*time.Second, 300, r.dashboard).wantFewLate(6)
 }
 
 func (all outcomes) wantFewLate(percent int) error {
