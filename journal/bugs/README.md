@@ -342,6 +342,7 @@ K1 to K39 number the faults that the project's own records showed in release 0.4
 | [override_shuns_returned_nodes](override_shuns_returned_nodes.md): Running an interrupted override again left groups on one replica for a minute | fixed |  |
 | [override_unknown_joiner_stops_heir](override_unknown_joiner_stops_heir.md): A lost node that the heir never knew stopped the recovered cluster | fixed |  |
 | [overwrite_keeps_later_delete_ids](overwrite_keeps_later_delete_ids.md): A cluster that `follow --overwrite` sent back kept the IDs of later deletes | fixed |  |
+| [own_pause_called_overload](own_pause_called_overload.md): A gateway took its own pause for an overload | fixed |  |
 | [padded_length_cuts_body](padded_length_cuts_body.md): A write whose length is padded with zeros gets 204 for a part of its body | fixed | new |
 | [padding_becomes_part_of_labels](padding_becomes_part_of_labels.md): Import made a file's padding part of its labels | fixed |  |
 | [page_1_edges](page_1_edges.md): The page hid a spike at the edge of its range, and drew one from outside it | fixed | page_1, page_2 |
