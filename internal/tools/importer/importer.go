@@ -185,21 +185,34 @@ func (f *File) checkFolders(m *mapping.Mapping, labels map[string]string) error 
 	if m.With(mapping.Series) != nil || m.SkipTagCheck || f.Path == "-" {
 		return nil
 	}
+	skip := "pass --skip-tag-check"
+	if f.Mapping != nil {
+		skip = `put "skip_tag_check": true in the mapping`
+	}
 	path, err := filepath.Abs(f.Path)
 	for dir := filepath.Dir(path); strings.Contains(filepath.Base(dir), "="); dir = filepath.Dir(dir) {
 		folder := filepath.Base(dir)
-		name, value, _ := strings.Cut(folder, "=")
-		unescaped, _ := url.PathUnescape(value) // empty if it is not escaped so
+		rawName, rawValue, _ := strings.Cut(folder, "=")
+		name, value := unescaped(rawName), unescaped(rawValue)
 		switch stated := labels[name]; {
-		case stated != "" && stated != value && stated != unescaped:
+		case stated != "" && stated != value && stated != rawValue:
 			return fmt.Errorf("the file lies in the folder %q, but its %q would be %q: import each folder with its own --label, "+
-				"or pass --skip-tag-check if that is meant", folder, name, stated)
+				"or %s if that is meant", folder, name, stated, skip)
 		case stated != "", hasLabel(m, name), !m.NamesSeries() && slices.Contains(periods, strings.ToLower(name)):
 		default:
-			return fmt.Errorf("the folder %q may hold a label that partitioning took out of the file: pass --label %[1]q, or --skip-tag-check if it is none", folder)
+			return fmt.Errorf("the folder %q may hold a label that partitioning took out of the file: pass --label %q, or %s if it is none",
+				folder, name+"="+value, skip)
 		}
 	}
 	return err
+}
+
+// unescaped undoes the escapes, such as %20, in a part of a folder's name, if it is escaped so.
+func unescaped(part string) string {
+	if plain, err := url.PathUnescape(part); err == nil {
+		return plain
+	}
+	return part
 }
 
 // ParseZone reads the argument of --timezone.

@@ -137,3 +137,22 @@ func TestAnEmptyStringOfFluxIsNotDropped(t *testing.T) {
 	expectBoth(t, fluxTable("string", "alarm", "High", ""), Options{Marks: "text"}, "", "alarm=High; alarm=")
 	expectBoth(t, fluxTable("string", "alarm", "High", ""), Options{Marks: "empty"}, "", "alarm=High")
 }
+
+func TestAnOffsetIsNoMissingPartOfTheDate(t *testing.T) {
+	for local, cell := range map[string]string{"2006-01": "2024-01", "2006-002T15:04": "2024-013T12:00"} {
+		for _, offset := range []string{"+01:00", "+02:00", "-01:00", "-0200", "+02", " -02", "-02:30", " GMT+1"} {
+			expect(t, "time,v\n"+cell+offset+",1\n", Options{TimeLayout: local + offset}, "!-07:00")
+		}
+	}
+	expect(t, "time,v\n2024-03+02:00,1\n", Options{TimeLayout: "2006-01-07:00"}, "v 2024-02-29T22:00:00=1")
+}
+
+func TestTheAdviceOnALayoutWorks(t *testing.T) {
+	const declared = "#datatype double,dateTime:2006-01-02 15:04 GMT+1\nv,time\n1,2024-03-13 12:00 GMT+1\n"
+	const want = "v 2024-03-13T11:00:00=1"
+	expect(t, declared, Options{}, "!MST")
+	expect(t, declared, Options{TimeLayout: "2006-01-02 15:04 MST"}, want)
+	expect(t, "time,v\n2024-03-13_12-00-00,1\n", Options{TimeLayout: "2006-01-02_15-00-00", Zone: berlin()}, want)
+	expect(t, "time,v\n2024-03-13_12-00,1\n", Options{TimeLayout: "2006-01-02_15-00", Zone: berlin()}, "!out: pass a --time-format")
+	expect(t, "time,v\n2024-03-13_12-00,1\n", Options{TimeLayout: "2006-01-02_15-04", Zone: berlin()}, want)
+}

@@ -6,6 +6,7 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/shardline/shardline/internal/base/knownbug"
 	"github.com/shardline/shardline/internal/tools/importer/mapping"
 	"github.com/shardline/shardline/internal/tools/importer/parse"
 )
@@ -305,4 +306,72 @@ func TestAnOutageRenamesNoColumn(t *testing.T) {
 			}
 		}
 	}
+}
+
+func TestTheHeadingsAloneNameTwins(t *testing.T) {
+	for top, names := range map[string][]string{
+		"time,p,p,status,status\n,T1,T2,T1,T2": {"p T1", "p T2", "status T1", "status T2"},
+		",T1,,,T2,,\ntime,p,w,x,p,w,x":         {"T1 p", "T1 w", "T1 x", "T2 p", "T2 w", "T2 x"},
+	} {
+		for _, dead := range []string{"", "off"} {
+			for alive := 1; alive < 1<<len(names); alive++ {
+				cells := make([]string, len(names))
+				for c := range cells {
+					cells[c] = []string{dead, "1.5"}[alive>>c&1]
+				}
+				report := must(newFakeCluster(t).load(t, top+"\n2024-01-01,"+strings.Join(cells, ",")+"\n", Options{}))
+				for c, want := range names {
+					if got := report.Mapping.NameOf(c + 1); got != want {
+						t.Fatalf("%q over %q: %q is named %q", top, cells, want, got)
+					}
+				}
+			}
+		}
+	}
+}
+
+func TestATwinOfWordsRenamesNoOtherColumn(t *testing.T) {
+	for _, top := range []string{"Site,North,Height,80\ntime,p,Status,Status", "time,p,Status,Status\n,kW,code,text"} {
+		for _, code := range []string{"3", ""} {
+			report := must(newFakeCluster(t).load(t, top+"\n2024-01-01,1.5,"+code+",ok\n", Options{}))
+			if got := report.Mapping.NameOf(1); got != "p" {
+				t.Errorf("%q with the code %q: p is named %q", top, code, got)
+			}
+		}
+	}
+}
+
+func TestFlagsBesideSensorsRenameNone(t *testing.T) {
+	const grid = ",T1,,,,T2,,,\ntime,p,flag,w,flag,p,flag,w,flag\n2024-01-01,"
+	for content, want := range map[string]string{
+		"time,p,,w,\n,kW,flag,m/s,flag\n2024-01-01,1.5,ok,2.5,ok\n": "p",
+		grid + "1.5,,2.5,,3.5,,4.5,\n":                              "T1 p",
+		grid + "1.5,0,2.5,0,3.5,0,4.5,0\n":                          "T1 p",
+	} {
+		if got := must(newFakeCluster(t).load(t, content, Options{})).Mapping.NameOf(1); got != want {
+			t.Errorf("%q: %q is named %q", content, want, got)
+		}
+	}
+}
+
+const turbinesAndMast = ",T1,T2,Mast\ntime,p,p,w\n2024-01-01,"
+
+func TestANameThatHangsOnAnEmptyColumnIsAskedFor(t *testing.T) {
+	const outage = turbinesAndMast + ",2,3\n"
+	expect(t, outage, Options{}, "!--heading-line 2")
+	expect(t, outage, Options{HeadingLine: 2}, "w"+day1+`3; {"p (column 3)"}`+day1+"2")
+	expect(t, "time,p,p,w\n,T1,T2,Mast\n2024-01-01,,2,3\n", Options{HeadingLine: 1}, "w"+day1+`3; {"p (column 3)"}`+day1+"2")
+	f := newFakeCluster(t)
+	f.file.Mapping = must(newFakeCluster(t).load(t, turbinesAndMast+"1,2,3\n", Options{})).Mapping
+	if _, err := f.load(t, outage, Options{}); err != nil || f.String() != `{"Mast w"}`+day1+`3; {"T2 p"}`+day1+"2" {
+		t.Errorf("a sound month's mapping stored %s, with the error %v", f, err)
+	}
+}
+
+func TestWordsInPlaceOfATwinsNumbersRenameNoColumn(t *testing.T) {
+	var broken error
+	if report, err := newFakeCluster(t).load(t, turbinesAndMast+"fault,2,3\n", Options{}); err == nil && report.Mapping.NameOf(3) != "Mast w" {
+		broken = fmt.Errorf("the mast's column is named %q", report.Mapping.NameOf(3))
+	}
+	knownbug.Expect(t, "twin_of_words_renames_lone_column", broken, `the mast's column is named "w"`)
 }

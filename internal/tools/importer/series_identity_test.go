@@ -185,6 +185,8 @@ func TestALabelThatPartitionsAnyTableIsAskedFor(t *testing.T) {
 		{"turbine=T1/year=2024", Options{}, `--label "turbine=T1"`},
 		{"turbine=T2", turbine("T1"), "its own --label"},
 		{"turbine=T%201", turbine("T 1"), ""},
+		{"unit%20id=T%201", Options{}, `--label "unit id=T 1"`},
+		{"unit%20id=T%201", Options{Labels: map[string]string{"unit id": "T 1"}}, ""},
 		{"run=7", Options{SkipTagCheck: true}, ""},
 		{"year=2024/month=1", Options{}, ""},
 	} {
@@ -212,4 +214,14 @@ func TestAnExportWithItsColumnsInAnotherOrderKeepsItsSeries(t *testing.T) {
 	content := parquetOf(t, 1, func(int) indexed { return indexed{"up", "node", 1, time.Date(2024, 1, 1, 0, 0, 0, 0, time.UTC)} })
 	expect(t, content, Options{}, `!--name-column "name"`)
 	expect(t, content, Options{NameColumn: "name"}, `up{job="node"}`+day1+"1")
+}
+
+func TestAMappingCanSayThatAFolderIsNoLabel(t *testing.T) {
+	m := must(newFakeCluster(t).load(t, "time,v\n2024-01-01,1\n", Options{})).Mapping
+	f := File{Path: "ds=2024-01-01/data.csv", Mapping: m}
+	if err := f.checkFolders(m, nil); err == nil || !strings.Contains(err.Error(), `"skip_tag_check": true`) {
+		t.Errorf("got %v", err)
+	}
+	m.SkipTagCheck = true
+	must(0, f.checkFolders(m, nil))
 }

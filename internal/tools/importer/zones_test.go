@@ -30,3 +30,30 @@ func TestAColumnOfZonesNamesIsHeldAgainstTheFlag(t *testing.T) {
 	expect(t, rows, zone("-05:00"), "!no one offset")
 	expect(t, rows, zone("America/Denver"), "!offset of EST")
 }
+
+func TestATitleOnSummerTimeIsHeldAgainstTheHeading(t *testing.T) {
+	const rows = "\nTime (Europe/Berlin),dst\n2024-07-01 12:00,1\n"
+	for _, title := range []string{"DST: disabled", "Daylight saving: off", "Sommerzeit: nein", "All times are standard time", "use_dst=never", "no DST observed"} {
+		expect(t, title+rows, Options{}, "!--timezone")
+		expect(t, title+rows, zone("+01:00"), "dst 2024-07-01T11:00:00=1")
+	}
+	for _, title := range []string{"DST: on", "Sommerzeit: ja", "Summer campaign"} {
+		expect(t, title+rows, Options{}, "dst 2024-07-01T10:00:00=1")
+	}
+}
+
+func TestWhatAgreesWithAZonesNameLeavesItClear(t *testing.T) {
+	for top, hour := range map[string]string{
+		"Time (timezone Europe/Berlin)": "10", "Zeit (Ortszeit Europe/Berlin)": "10", "Zeitzone: Europe/Berlin (MEZ/MESZ)\ntime": "10",
+		"Time zone: Europe/Berlin, interval: 10 min\ntime": "10", "Time zone: America/New_York (Eastern Time)\ntime": "16",
+	} {
+		expect(t, top+";v\n2024-07-01 12:00;1\n", Options{}, "v 2024-07-01T"+hour+":00:00=1")
+	}
+	for _, beside := range []string{"MEZ", "Eastern Time", "clock never changed"} {
+		expect(t, "Time zone: Europe/Berlin ("+beside+")\ntime,v\n2024-07-01 12:00,1\n", Options{}, "!--timezone")
+	}
+	const chile = "time,tz,v\n2024-01-01 12:00,CLST,1\n2024-07-01 12:00,CLT,2\n"
+	expect(t, chile, zone("America/Santiago"), "v 2024-01-01T15:00:00=1 2024-07-01T16:00:00=2")
+	expect(t, chile, zone("Asia/Singapore"), "!offset of CLST")
+	expect(t, "time,tz,v\n2024-07-01 13:00,NZT,1\n", zone("Pacific/Auckland"), "v 2024-07-01T01:00:00=1")
+}

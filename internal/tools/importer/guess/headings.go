@@ -1,7 +1,6 @@
 package guess
 
 import (
-	"cmp"
 	"fmt"
 	"regexp"
 	"slices"
@@ -53,7 +52,7 @@ func (p *top) findHeadings() (*reader.Row, []string, error) {
 			lines = append(lines, fmt.Sprint(r.Line))
 		}
 	}
-	names := p.completeNames(best[0], numeric)
+	names, unsettled := p.completeNames(best[0], numeric)
 	if at := best[0] - 1; at >= 0 && p.mayBeUnits(&reader.Row{Cells: names}, numeric) && p.rank(&above[at], numeric)[3] == len(numeric) {
 		lines = slices.Insert(lines, 0, fmt.Sprint(above[at].Line))
 	}
@@ -61,7 +60,7 @@ func (p *top) findHeadings() (*reader.Row, []string, error) {
 		return nil, nil, fmt.Errorf("any of the lines %.200s may hold the headings: pass --heading-line, or --no-headings if none does",
 			strings.Join(lines, ", "))
 	}
-	return chosen, names, nil
+	return chosen, names, unsettled
 }
 
 // mayBeUnits reports whether a row has the format of the time, or a unit in each column of values.
@@ -131,76 +130,6 @@ func distinct(names []string, columns []int) bool {
 		seen[name] = name != ""
 	}
 	return true
-}
-
-// untimedColumns returns those that may hold values, though a sensor that is out leaves no number in the first rows.
-func (p *top) untimedColumns(numeric []int) (columns []int) {
-	data := p.data()
-	for c := range data.width() {
-		if slices.Contains(numeric, c) || c != p.key && data.count(c, p.times.IsDate)+data.count(c, parse.IsClock) == 0 {
-			columns = append(columns, c)
-		}
-	}
-	return columns
-}
-
-// namesakes returns those of some columns that share their name with another, which holds numbers.
-func namesakes(names *reader.Row, columns, numeric []int) []int {
-	counts := map[string]int{}
-	for _, c := range numeric {
-		counts[names.Cell(c)]++
-	}
-	return slices.DeleteFunc(slices.Clone(columns), func(c int) bool {
-		return names.Cell(c) == "" || counts[names.Cell(c)] == oneIf(slices.Contains(numeric, c))
-	})
-}
-
-// completeNames returns the headings in a row. If they repeat, or have gaps over names that repeat, it joins them with those below or
-// above, such as a device over its sensors. A column that may be a tag or a remark keeps its own, and has the joined one in p.joined.
-func (p *top) completeNames(at int, numeric []int) []string {
-	own, untimed := &p.rows[at], p.untimedColumns(numeric)
-	repeated := func(r *reader.Row) []int { return namesakes(r, untimed, numeric) }
-	for _, beside := range []int{at + 1, at - 1} {
-		if beside < 0 || beside >= p.first {
-			continue
-		}
-		other, upper, lower := &p.rows[beside], &p.rows[min(at, beside)], &p.rows[max(at, beside)]
-		values := slices.Compact(slices.Sorted(slices.Values(slices.Concat(numeric, repeated(own), repeated(lower)))))
-		gaps := slices.ContainsFunc(values, func(c int) bool { return own.Cell(c) == "" })
-		if len(repeated(own)) == 0 && (!gaps || len(repeated(lower)) == 0) {
-			continue
-		}
-		heads := func(columns []int) bool { return p.rank(other, columns) != headingRank{} }
-		joined := p.join(upper, lower, values)
-		if !slices.ContainsFunc([][]int{numeric, values, untimed}, heads) || len(repeated(&joined)) > 0 {
-			continue
-		}
-		names := slices.Clone(joined.Cells)
-		for c := range names {
-			if !slices.Contains(values, c) {
-				names[c] = cmp.Or(own.Cell(c), other.Cell(c))
-			}
-		}
-		p.joined = joined
-		return names
-	}
-	return own.Cells
-}
-
-// join puts each caption before the headings under it. A blank continues the caption to its left, as merged cells do.
-func (p *top) join(upper, lower *reader.Row, values []int) reader.Row {
-	joined, caption := make([]string, max(len(upper.Cells), len(lower.Cells))), ""
-	for c := range joined {
-		over := upper.Cell(c)
-		if c != p.key && (lower.Cell(c) != "" || slices.Contains(values, c)) {
-			over = cmp.Or(over, caption)
-			caption = over
-		}
-		if joined[c] = over; over != lower.Cell(c) {
-			joined[c] = strings.TrimSpace(over + " " + lower.Cell(c))
-		}
-	}
-	return reader.Row{Cells: joined}
 }
 
 // checkNoHeadings makes sure that a file has none, and not headings that do not fit its data.

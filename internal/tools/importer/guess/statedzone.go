@@ -178,21 +178,32 @@ func (g *guesser) settleZone(stated []zoneStatement) error {
 	return nil
 }
 
-// denialOfSummerTime returns the first remark such as "DST: off" in some rows.
-func denialOfSummerTime(rows sample) (remark string) {
-	for _, r := range rows {
-		remark = cmp.Or(remark, noSummerTime.FindString(strings.Join(r.Cells, " ")))
+var (
+	// season matches a mention of summer or standard time, and keepsSummerTime a setting which says no more than that the clock changes.
+	season = regexp.MustCompile(`(?i)\bdst\b|daylight.?sav|(standard|daylight|summer|winter).?time|(sommer|winter|normal)zeit|zeitumstellung|` +
+		`heure d.(été|hiver)|horario de (verano|invierno)`)
+	keepsSummerTime = regexp.MustCompile(`(?i)(dst|daylight.savings?( time)?|summer.?time|sommerzeit)[:= ]+(on|yes|true|1|enabled|observed|auto(matic)?|ja|ein)\W*$`)
+)
+
+// doubtOfSummerTime returns a remark such as "DST: off" in a row. In a caption, any that does not affirm summer time counts.
+func doubtOfSummerTime(r *reader.Row, caption bool) string {
+	text := strings.TrimSpace(strings.Join(r.Cells, " "))
+	if caption && season.MatchString(keepsSummerTime.ReplaceAllString(spaced(text), "")) {
+		return text
 	}
-	return remark
+	return noSummerTime.FindString(text)
 }
 
-// checkSummerTime fails if the file has given its times a zone with summer time, and says anywhere that they have none.
+// checkSummerTime fails if the file has given its times a zone with summer time, and may say anywhere that they have none.
 func (g *guesser) checkSummerTime(below string) error {
-	zone, remark := g.times.Zone.Location, cmp.Or(denialOfSummerTime(g.above), below)
+	zone, remark := g.times.Zone.Location, below
+	for _, r := range g.above {
+		remark = cmp.Or(remark, doubtOfSummerTime(&r, g.isCaption(&r)))
+	}
 	if g.Zone != nil || zone == nil || remark == "" || offsetAt(winter, zone) == offsetAt(summer, zone) {
 		return nil
 	}
-	return fmt.Errorf("the file states the zone %s, which has summer time, and also %q: %s", zone, remark, mapping.ZoneAdvice)
+	return fmt.Errorf("the file states the zone %s, which has summer time, and also %.80q: %s", zone, remark, mapping.ZoneAdvice)
 }
 
 // overrule lets --timezone stand for what the file says, unless its parts are in zones that no one clock keeps.

@@ -96,7 +96,7 @@ func (s *surveyor) observeUntimed(r *reader.Row, when string) {
 		slices.ContainsFunc(s.above, func(top reader.Row) bool { return slices.Equal(top.Cells, r.Cells) }) {
 		return
 	}
-	s.noSummer = cmp.Or(s.noSummer, denialOfSummerTime(sample{*r}))
+	s.noSummer = cmp.Or(s.noSummer, doubtOfSummerTime(r, true))
 	for _, stated := range titleZones(sample{*r}) {
 		stated.weak, stated.below = true, true
 		s.zones = append(s.zones, stated)

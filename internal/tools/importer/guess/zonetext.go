@@ -131,11 +131,25 @@ func cutZoneName(text string) (named *time.Location, rest string, ok bool) {
 	if rest = strings.ReplaceAll(text, match[1], " "); err != nil || zoneName.MatchString(rest) {
 		return nil, "", false
 	}
-	if cold, warm := winter.In(named).Format("MST"), summer.In(named).Format("MST"); strings.Contains(rest, cold) && strings.Contains(rest, warm) && zoneWord.MatchString(warm) {
-		rest = strings.NewReplacer(cold, " ", warm, " ").Replace(rest)
+	seasons := []string{winter.In(named).Format("MST"), summer.In(named).Format("MST")}
+	for _, names := range [][]string{seasons, otherNames[strings.Join(seasons, "/")]} {
+		if zoneWord.MatchString(seasons[1]) && !slices.ContainsFunc(names, func(name string) bool { return !strings.Contains(rest, name) }) {
+			for _, name := range names {
+				rest = strings.ReplaceAll(rest, name, " ")
+			}
+		}
 	}
-	return named, rest, true
+	return named, besideName.ReplaceAllString(rest, " "), true
 }
+
+// otherNames together mean the same as the abbreviations of a zone's two seasons.
+var otherNames = map[string][]string{
+	"CET/CEST": {"MEZ", "MESZ"}, "EET/EEST": {"OEZ", "OESZ"},
+	"EST/EDT": {"Eastern Time"}, "CST/CDT": {"Central Time"}, "MST/MDT": {"Mountain Time"}, "PST/PDT": {"Pacific Time"},
+}
+
+// besideName matches what leaves a named zone as it is, besides the harmless words.
+var besideName = regexp.MustCompile(`(?i)\b(timezone|tz|iana|zeitzone|ortszeit|lokalzeit|(intervall?|period|resolution)[:= ]+\d+ ?(s|sec|min|minutes?|h|hours?))\b`)
 
 // commonZone returns the zone that some offsets and any name all give, or nil. Beside a name they must be those of both its seasons.
 func commonZone(named *time.Location, offsets []string) *time.Location {

@@ -58,7 +58,7 @@ func (c *Clock) Instant(s string, device []byte) (int64, error) {
 	}
 	if err == nil && c.spelled != "" {
 		if offset, ok := parse.Offset("UTC" + c.spelled); !ok || offset != shown.Sub(t) {
-			err = Misfit{fmt.Errorf("would not be read at the offset %s that its layout spells out: pass that as --timezone, or %s", c.spelled, parse.OffsetAdvice)}
+			err = Misfit{fmt.Errorf("would not be read at the offset %s that its layout may spell out: %s", c.spelled, parse.OffsetAdvice)}
 		}
 	}
 	return t.UnixNano(), err
@@ -66,7 +66,10 @@ func (c *Clock) Instant(s string, device []byte) (int64, error) {
 
 // CheckName fails unless the zone has a name such as EDT at an instant. Its error continues a sentence that starts with that name.
 func (c *Clock) CheckName(at time.Time, name string) error {
-	_, offset := at.In(c.Zone.Location).Zone()
+	own, offset := at.In(c.Zone.Location).Zone()
+	if region := strings.TrimSuffix(name, "T"); own == region+"ST" || own == region+"DT" { // as NZT names both seasons
+		return nil
+	}
 	named, err := c.wall.named(at.UTC().Add(time.Duration(offset)*time.Second), name)
 	if err == nil && !named.Equal(at) {
 		return errors.New("contradicts --repeated-hour: pass another")
@@ -133,6 +136,15 @@ func (t *Time) readsOffset() bool {
 	return strings.Contains(t.Format, "-07") || strings.Contains(t.Format, "Z07")
 }
 
+// mendsOffset reports whether the format reads an offset where a layout spells one out.
+func (t *Time) mendsOffset(layout string) bool {
+	local, _, reads := strings.Cut(offsetFields.Replace(t.Format), "-07")
+	return reads && (strings.HasPrefix(layout, local+"+") || strings.HasPrefix(layout, local+"-"))
+}
+
+// offsetFields spells alike the fields that read an offset.
+var offsetFields = strings.NewReplacer("Z07", "-07", "MST", "GMT-07")
+
 func (t *Time) readFormat(s string) (at time.Time, zoned bool, name string, err error) {
 	at, err = time.ParseInLocation(t.Format, s, time.UTC) // the names of this machine's zone must mean no more than others
 	if misfit, ok := errors.AsType[*time.ParseError](err); ok && strings.Contains(misfit.Message, "month out of range") {
@@ -165,9 +177,7 @@ func (t *Time) CheckDeclared(r *reader.Row) error {
 			continue
 		}
 		want, _, _, unfit := (&Time{Format: layout}).reading(cell)
-		local, _, _ := strings.Cut(strings.Replace(t.Format, "Z07", "-07", 1), "-07")
-		mendsOffset := t.readsOffset() && (strings.HasPrefix(layout, local+"+") || strings.HasPrefix(layout, local+"-"))
-		if !counted && t.Format != "" && (unfit != nil || mendsOffset || strings.Contains(t.Format, layout)) { // --time-format mends it, or adds other parts
+		if !counted && t.Format != "" && (unfit != nil || t.mendsOffset(layout) || strings.Contains(t.Format, layout)) { // --time-format mends it, or adds other parts
 			continue
 		}
 		if got, _, _, err := t.reading(cell); counted || unfit != nil || err != nil || !got.Equal(want) {

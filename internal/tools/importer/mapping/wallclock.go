@@ -69,8 +69,12 @@ func (c *wallClock) inOrder(t, late time.Time, device []byte) (time.Time, error)
 	return t, nil
 }
 
-// germanZoneNames are what the zone database calls otherwise.
-var germanZoneNames = map[string]string{"MEZ": "CET", "MESZ": "CEST"}
+// zoneAliases are what the zone database calls otherwise.
+var zoneAliases = map[string]string{
+	"MEZ": "CET", "MESZ": "CEST", "MET": "CET", "MEST": "CEST", "OEZ": "EET", "OESZ": "EEST", "PHT": "PST",
+	"ACT": "-05", "CLT": "-04", "CLST": "-03", "BRT": "-03", "BRST": "-02", "AST": "+03", "TRT": "+03", "IRST": "+0330", "GST": "+04",
+	"IRDT": "+0430", "NPT": "+0545", "BST": "+06", "ICT": "+07", "MYT": "+08", "SGT": "+08",
+}
 
 // named returns the instant at which the zone's clocks showed wall under a name such as EDT.
 func (c *wallClock) named(wall time.Time, name string) (time.Time, error) {
@@ -85,7 +89,7 @@ func (c *wallClock) named(wall time.Time, name string) (time.Time, error) {
 		return early, nil
 	}
 	for _, t := range []time.Time{early, late} {
-		if own, _ := t.In(c.zone).Zone(); !t.IsZero() && (own == name || own == germanZoneNames[name]) {
+		if own, _ := t.In(c.zone).Zone(); !t.IsZero() && (own == name || own == zoneAliases[name]) {
 			return t, nil
 		}
 	}

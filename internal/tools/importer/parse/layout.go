@@ -19,7 +19,7 @@ func shapeOf(layout string) string {
 }
 
 // OffsetAdvice ends a message about a layout that spells out an offset.
-const OffsetAdvice = "pass a --time-format that has -07, -0700 or -07:00 for any offset from UTC, and 15, 04 and 05 once each for a time of day"
+const OffsetAdvice = "pass a --time-format that has -07, -0700 or -07:00 for any offset from UTC (MST for one such as GMT+1), and 15, 04 and 05 once each for a time of day"
 
 // CheckLayout fails if package time may take digits of a layout for a field that they are not, as it takes the 01 of +01:00 for a month.
 func CheckLayout(layout string) error {
@@ -36,8 +36,15 @@ func CheckLayout(layout string) error {
 		signed("{minute}") && (!has("{hour}-{minute}") || has("{minute}:0") || has("{minute}0")) || signed("{second}") && !has("-{minute}-{second}") {
 		return fmt.Errorf("what follows a sign in the layout %.60q may be an offset or a part of the time of day: %s", layout, OffsetAdvice)
 	}
+	if offsetAsDate.MatchString(shape) {
+		return fmt.Errorf("what follows the last sign in the layout %.60q may be an offset or a part of the date: %s", layout, OffsetAdvice)
+	}
 	return nil
 }
+
+// offsetAsDate matches a shape that ends in a month or day which may be an offset of 1 or 2 hours:
+// after a plus, after a dash that joins it to no date, or with an offset's minutes.
+var offsetAsDate = regexp.MustCompile(`((\+|([^}]|\{(ordinal|hour|minute|second)\})-)\{(month|day)\}(:?\{hour\}0)?|-\{(month|day)\}:?(0|\{hour\})0)[^{]*$`)
 
 var signedDigits = regexp.MustCompile(`[+-]\d[\d:]*`)
 
@@ -46,7 +53,8 @@ var signedDigits = regexp.MustCompile(`[+-]\d[\d:]*`)
 func SpelledOffset(layout string) string {
 	shape := shapeOf(layout)
 	for _, text := range signedDigits.FindAllString(shape, -1) {
-		clock := text == "-00" && strings.Contains(shape, "-{minute}-00") || strings.Trim(text, "-0:") == "" && !strings.Contains(shape, "{hour}")
+		clock := text == "-00" && (strings.Contains(shape, "-{minute}-00") || strings.Contains(shape, "{hour}-00-00")) ||
+			strings.Trim(text, "-0:") == "" && !strings.Contains(shape, "{hour}")
 		if !clock && !strings.Contains(shape, "{offset}") {
 			return text
 		}

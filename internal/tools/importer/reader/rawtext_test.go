@@ -1,6 +1,7 @@
 package reader
 
 import (
+	"encoding/csv"
 	"slices"
 	"strings"
 	"testing"
@@ -9,9 +10,11 @@ import (
 func FuzzKeptSpacesChangeNoCell(f *testing.F) {
 	f.Add("a, b\n\n c , \n", uint8(0))
 	f.Add("a\t b\t\t c \t \n", uint8(1))
+	f.Add("a, \"b\n\", c \r\r\n\n d,  \n, ", uint8(0))
 	f.Fuzz(func(t *testing.T, text string, delimiter uint8) {
+		comma := rune(",\t;|"[delimiter%4])
 		read := func(d dialect) (cells []string) {
-			d.delimiter = rune(",\t;|"[delimiter%4])
+			d.delimiter = comma
 			if err := d.records(strings.NewReader(text), func(r *Row) error {
 				for c := range r.Cells {
 					cells = append(cells, r.Verbatim(c))
@@ -25,6 +28,14 @@ func FuzzKeptSpacesChangeNoCell(f *testing.F) {
 		got, want := read(dialect{}), read(dialect{ownSpaces: true})
 		if !strings.ContainsAny(text, "\"\r") && !slices.Equal(got, want) {
 			t.Fatalf("with their spaces, the cells are %q, not %q", got, want)
+		}
+		plain := csv.NewReader(strings.NewReader(text))
+		plain.Comma, plain.FieldsPerRecord, plain.LazyQuotes, plain.TrimLeadingSpace = comma, -1, true, comma != '\t'
+		records, err := plain.ReadAll()
+		alike := func(a, b string) bool { return strings.TrimSpace(a) == strings.TrimSpace(b) }
+		cutShort := strings.HasSuffix(strings.Join(got, ""), "cut short") && !strings.HasSuffix(text, "\n") // which package csv does not mind
+		if want := slices.Concat(records...); !cutShort && !slices.EqualFunc(got, want, alike) {
+			t.Fatalf("the cells are %q, not %q (%v)", got, want, err)
 		}
 	})
 }
