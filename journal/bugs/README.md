@@ -26,6 +26,7 @@ K1 to K39 number the faults that the project's own records showed in release 0.4
 | [separate_devices_refused_a_total](separate_devices_refused_a_total.md): Separate devices that report at times of their own are refused a total | open |  |
 | [short_holder_leaves_two_copies](short_holder_leaves_two_copies.md): Below eight nodes, one short disk leaves new slices with two copies | open |  |
 | [stand_in_for_two_holds_whole_series](stand_in_for_two_holds_whole_series.md): With two short holders, a stand-in can hold the whole of a series | open |  |
+| [twin_of_words_renames_lone_column](twin_of_words_renames_lone_column.md): Words in place of a twin's numbers rename another column | open |  |
 | [whole_series_uneven_domains](whole_series_uneven_domains.md): One node can store a whole series | open | K30 |
 
 ## Beyond any system
@@ -156,6 +157,7 @@ K1 to K39 number the faults that the project's own records showed in release 0.4
 | [flux_tags_with_blanks_merge_devices](flux_tags_with_blanks_merge_devices.md): Import merged two devices whose tags differ by a blank | fixed |  |
 | [fold_batches_quadratic](fold_batches_quadratic.md): Planning an aggregate took time by the square of its windows | fixed |  |
 | [fold_refused_at_half_its_timeout](fold_refused_at_half_its_timeout.md): A grouped aggregate with slow selectors was refused though it would fit | fixed | fold_refused_at_half_its_timeout (a regression of this round, never released) |
+| [folder_advice_stores_escaped_label](folder_advice_stores_escaped_label.md): The advice for a folder stored an escaped label | fixed |  |
 | [follow_erases_racing_write](follow_erases_racing_write.md): An order to follow erased a confirmed write | fixed |  |
 | [follow_lockout_outlasts_upgraded_nodes](follow_lockout_outlasts_upgraded_nodes.md): At cluster version 5, the lockout of an order to follow outlasts the upgraded nodes | fixed |  |
 | [follow_overwrite_always_refused](follow_overwrite_always_refused.md): Two fixes together refused every `standby follow --overwrite` | fixed |  |
@@ -183,6 +185,7 @@ K1 to K39 number the faults that the project's own records showed in release 0.4
 | [half_cut_leader_fails_late_writes](half_cut_leader_fails_late_writes.md): Late writes and deletes failed while a leader was cut off from a window's holders | fixed |  |
 | [half_cut_leader_fails_replacements](half_cut_leader_fails_replacements.md): Replacements and imports failed while a leader was cut off from a window's holders | fixed |  |
 | [halted_replica_gets_queries_refused](halted_replica_gets_queries_refused.md): On a starved host, a deadlocked replica got queries refused as overloaded | fixed |  |
+| [headed_zone_overrules_titles](headed_zone_overrules_titles.md): A zone in the time's heading overruled titles on summer time | fixed |  |
 | [header_stall_gets_400](header_stall_gets_400.md): A stalled header got 400, and Prometheus dropped the batch | fixed |  |
 | [headers_memory](headers_memory.md): Headers and connections were in no share of the memory | fixed | idle_connections |
 | [heir_unready_after_lost_slice](heir_unready_after_lost_slice.md): An heir was never ready after an override that lost a slice | fixed |  |
@@ -199,6 +202,7 @@ K1 to K39 number the faults that the project's own records showed in release 0.4
 | [hung_store_holds_up_live_writes](hung_store_holds_up_live_writes.md): Late writes on a hung store held up live ones | fixed |  |
 | [idle_connections_cut_answers](idle_connections_cut_answers.md): Idle connections turned the spool off, and answers were cut | fixed | new (caused by the fixes to slow readers and connections) |
 | [idle_zeros_taken_for_devices](idle_zeros_taken_for_devices.md): An inverter's idle zeros were taken for a device | fixed |  |
+| [import_advice_leads_nowhere](import_advice_leads_nowhere.md): Three refusals of import gave advice that failed | fixed |  |
 | [import_columns_and_rows_left_out](import_columns_and_rows_left_out.md): Import left out numbers on the word of a heading | fixed |  |
 | [import_drops_rows_above_wider_headings](import_drops_rows_above_wider_headings.md): Import dropped the data above a later row of headings | fixed | import_stops_ordinary_files |
 | [import_drops_rows_in_other_encoding](import_drops_rows_in_other_encoding.md): Import took rows in another encoding for a footer | fixed |  |
@@ -315,6 +319,7 @@ K1 to K39 number the faults that the project's own records showed in release 0.4
 | [offload_to_a_copy_of_the_store](offload_to_a_copy_of_the_store.md): Moving to a copy of the offload store lost the objects that the copy lacked | fixed | new |
 | [offload_token_is_evicted](offload_token_is_evicted.md): After 128 other stores, a cluster lost the ownership of its offload store | fixed |  |
 | [offload_wait_before_heirs_copy](offload_wait_before_heirs_copy.md): `offload --wait` gave up a store that an heir still needed | fixed | new |
+| [offset_read_as_missing_date_field](offset_read_as_missing_date_field.md): An offset was read as a missing part of the date | fixed |  |
 | [old_delete_drops_unawaited_writes](old_delete_drops_unawaited_writes.md): After any delete, splits and restarts dropped writes of devices that send and close | fixed |  |
 | [old_disk_of_first_node](old_disk_of_first_node.md): A disk from when the cluster had one node overruled the other two | fixed |  |
 | [old_export_in_workbook_makes_true_1](old_export_in_workbook_makes_true_1.md): The string `true` came back from a workbook as `1` | fixed |  |
@@ -326,6 +331,7 @@ K1 to K39 number the faults that the project's own records showed in release 0.4
 | [older_nodes_misread_patterns](older_nodes_misread_patterns.md): During an upgrade, a pattern deleted or expired series that it did not name | fixed | mixed_delete_erases_other_series, held_rule_expires_other_series |
 | [older_peer_holds_up_replacement](older_peer_holds_up_replacement.md): Beside a node of 0.4.0, the replacement of a hung node was not ready | fixed | new |
 | [orphaned_replacement_delays_readiness](orphaned_replacement_delays_readiness.md): A replacement whose gateway is killed keeps a node from being ready | fixed |  |
+| [outage_mixes_text_of_turbines](outage_mixes_text_of_turbines.md): An outage mixed the text of two turbines | fixed |  |
 | [outage_renames_columns_under_two_headings](outage_renames_columns_under_two_headings.md): An outage gave columns the names of others | fixed |  |
 | [over_budget_advice_does_not_fit](over_budget_advice_does_not_fit.md): What a 422 said would fit did not | fixed | advice_misses_on_grid_or_late_rows |
 | [overlapping_backups_out_of_order](overlapping_backups_out_of_order.md): Overlapping backups were listed out of order | fixed |  |
@@ -379,6 +385,7 @@ K1 to K39 number the faults that the project's own records showed in release 0.4
 | [paused_node_ends_with_its_shell](paused_node_ends_with_its_shell.md): A paused node ended, with no word, when the shell that began it exited | fixed |  |
 | [paused_standby_revives_revoked_token](paused_standby_revives_revoked_token.md): A paused node of a former standby brought a revoked token back | fixed |  |
 | [place_by_fills_the_disks](place_by_fills_the_disks.md): Turning on a label could fill disks that were half full | fixed | new |
+| [plain_zone_names_now_refused](plain_zone_names_now_refused.md): Files with one clear zone were refused | fixed |  |
 | [policy_statement_stops_lp_import](policy_statement_stops_lp_import.md): A statement under `# DDL` stopped an import | fixed |  |
 | [port_probe_inherited](port_probe_inherited.md): Tests failed now and then with "address already in use" | fixed | new (made likely by the fix of up_on_busy_port_says_ready) |
 | [ports_handed_out_twice](ports_handed_out_twice.md): Two tests were given the same ports | fixed | new |
@@ -535,6 +542,7 @@ K1 to K39 number the faults that the project's own records showed in release 0.4
 | [trickle_keeps_fleet_refused](trickle_keeps_fleet_refused.md): A fleet that posts in step stayed refused beside a trickle, or at a slower pace | fixed | slower_fleet_stays_refused |
 | [turns_refused_by_chance](turns_refused_by_chance.md): Separate devices can be taken for series that take turns | fixed | new |
 | [turns_weighed_by_bursts](turns_weighed_by_bursts.md): Untidy changes of a tag counted time twice, and lossy fleets were refused | fixed |  |
+| [twin_heading_renames_every_column](twin_heading_renames_every_column.md): One repeated heading renamed every column | fixed |  |
 | [twins_lose_a_held_state](twins_lose_a_held_state.md): Two strings of one code made a scan miss points | fixed | new |
 | [two_point_turns_count_twice](two_point_turns_count_twice.md): A device with turns of two points counted twice | fixed |  |
 | [two_short_holders_stop_writes](two_short_holders_stop_writes.md): Two full disks stopped the writes of a group that had no replica on them | fixed |  |
