@@ -261,3 +261,28 @@ func TestDevicesWithErasedSpansAndLatePointsAddUp(t *testing.T) {
 	}
 	n.check(t, 1)
 }
+
+// Late points have left no series a pace, and there are too many steps to cut at each.
+func TestDevicesWithManyLatePointsOnOneClockAddUp(t *testing.T) {
+	var n tally
+	for seed := range uint64(*fleetDays / 10) {
+		m := &meddled{Rand: rand.New(rand.NewPCG(seed, 10)), now: 24000, ticks: make([][]uint8, 4)}
+		for range m.ticks {
+			m.jitter = append(m.jitter, m.IntN(3) == 0)
+		}
+		for step := range 1000 {
+			if m.step(); step%100 < 99 {
+				continue
+			}
+			fleet := m.points(m.now-m.length(8000, 24000), m.now)
+			for _, s := range fleet {
+				s.Name = "b"
+				fleet = append(fleet, s)
+				s.Name = "c"
+				fleet = append(fleet, s)
+			}
+			n.addPart(fleet, 1, math.MaxInt64)
+		}
+	}
+	n.check(t, 5)
+}
