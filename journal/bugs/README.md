@@ -259,6 +259,7 @@ K1 to K39 number the faults that the project's own records showed in release 0.4
 | [last_copy_waits_for_dead_node](last_copy_waits_for_dead_node.md): A slice with one copy waited 15 minutes for a dead node | fixed |  |
 | [late_flood_is_not_joined](late_flood_is_not_joined.md): A flood of late writes on slow syncs ends in timeouts | fixed | new |
 | [late_points_pull_whole_slices](late_points_pull_whole_slices.md): Late rows made a dashboard copy whole slices, or got it refused | fixed | dashboard_of_400_slices_refused, dashboard_refused_in_backfill |
+| [late_points_refuse_long_total](late_points_refuse_long_total.md): Devices with many late points were refused a long total | fixed |  |
 | [late_points_widen_rows](late_points_widen_rows.md): Late points at times of their own could take the index past its limit | fixed |  |
 | [late_write_undoes_erasure_after_move](late_write_undoes_erasure_after_move.md): A given-up write undid an erasure once its device had moved | fixed |  |
 | [later_rule_overtakes_suspended_ones](later_rule_overtakes_suspended_ones.md): A rule that was set during a suspension went ahead of older exemptions | fixed |  |
