@@ -171,7 +171,6 @@ func (a *attempt) enter(ctx context.Context, b *archive.Backup) error {
 	if err := b.Put(ctx, a.store); err != nil {
 		return err
 	}
-	_, adding := a.askReaders(ctx)
 	err := archive.Change(ctx, a.store, func(c *archive.Catalogue) error {
 		if !c.Head.Claimed(a.by.Name) {
 			return errLostStore
@@ -183,7 +182,7 @@ func (a *attempt) enter(ctx context.Context, b *archive.Backup) error {
 			return err
 		}
 		c.Settle(a.place)
-		return c.Add(ctx, a.by, b, a.upload, a.base, adding == 1)
+		return c.Add(ctx, a.by, b, a.upload, a.base)
 	})
 	if mustBeginAgain(err) { // release 0.5.0 would take it for a backup
 		_ = a.store.Delete(ctx, archive.BackupKey(b.ID))

@@ -3,10 +3,8 @@ package backup
 import (
 	"context"
 	"math"
-	"time"
 
 	"github.com/shardline/shardline/internal/backup/archive"
-	"github.com/shardline/shardline/internal/base/sched"
 	"github.com/shardline/shardline/internal/model/backups"
 	"github.com/shardline/shardline/internal/model/cluster"
 	"github.com/shardline/shardline/internal/storage/store"
@@ -42,7 +40,7 @@ func (a *action) prune(ctx context.Context) error {
 	if err := a.locate(ctx); err != nil {
 		return notHere(err)
 	}
-	pruner := archive.Pruner{Owner: a.owner(), Deleted: a.showDeleted, AwaitSpace: a.awaitSpace}
+	pruner := archive.Pruner{Owner: a.owner(), Deleted: a.showDeleted}
 	pruner.Policy = func(c *archive.Catalogue) (archive.Policy, error) {
 		policy := archive.Policy{Backup: req.Backup, Keep: req.Keep, Within: req.KeepWithin, ClusterID: a.Control.Topology().ClusterID, Line: a.place.Line}
 		if err := a.mayChange(ctx, c, pruner.Owner); err != nil {
@@ -51,8 +49,7 @@ func (a *action) prune(ctx context.Context) error {
 		if req.Unlisted {
 			policy.Unlisted = c.NewID(a.Runtime.Wall(), 0)
 		}
-		inUse, adding := a.askReaders(ctx)
-		policy.InUse, policy.Adding = inUse, adding > 0
+		policy.InUse, policy.Adding = a.askReaders(ctx)
 		return policy, nil
 	}
 	run := pruner.Prune
@@ -75,17 +72,8 @@ func (a *action) prune(ctx context.Context) error {
 	return nil
 }
 
-// awaitSpace outlasts MinIO, which may count a folder's bytes again only after many minutes.
-func (a *action) awaitSpace(ctx context.Context, try int) bool {
-	const pause, longest = 5 * time.Second, 20 * time.Minute
-	a.update(func(p *backups.Progress, _ *backups.Result) {
-		p.Phase = "waiting for the store to count what was deleted"
-	})
-	return time.Duration(try)*pause < longest && sched.Sleep(ctx, a.Runtime, pause) == nil
-}
-
 func (a *action) showDeleted(objects []store.Object, totalBytes int64) {
 	a.update(func(p *backups.Progress, _ *backups.Result) {
-		p.Phase, p.Done, p.Total = "deleting", min(p.Done+store.Bytes(objects), totalBytes), totalBytes
+		p.Phase, p.Done, p.Total = "deleting", p.Done+store.Bytes(objects), totalBytes
 	})
 }

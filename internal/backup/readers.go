@@ -33,8 +33,8 @@ func (s *Service) serveReaders(context.Context, *rpc.Empty) (*readersReply, erro
 	return &readersReply{Readers: slices.Clone(s.readers)}, nil
 }
 
-// askReaders returns the backups that are being read, and how many are being added to this store.
-func (a *action) askReaders(ctx context.Context) (inUse []string, adding int) {
+// askReaders returns the backups that are being read, and whether one is being added to this store.
+func (a *action) askReaders(ctx context.Context) (inUse []string, adding bool) {
 	ctx, cancel := a.Runtime.WithTimeout(ctx, 5*time.Second)
 	defer cancel()
 	nodes := a.Control.Topology().Nodes
@@ -49,9 +49,7 @@ func (a *action) askReaders(ctx context.Context) (inUse []string, adding int) {
 		return nil
 	})
 	for _, r := range slices.Concat(heard...) {
-		if inUse = append(inUse, r.Backup); r.Adding && r.Store == a.req.Store.URL {
-			adding++
-		}
+		inUse, adding = append(inUse, r.Backup), adding || r.Adding && r.Store == a.req.Store.URL
 	}
 	return inUse, adding
 }

@@ -1,6 +1,6 @@
 # A MinIO bucket that is over its quota cannot be pruned
 
-State: partly fixed
+State: open
 
 **Found by** a second tester, with a hard quota of 6 MB on MinIO. Release 0.5.0 fails too. A MinIO whose disk is full can be pruned.
 
@@ -8,15 +8,16 @@ State: partly fixed
 
 **Cause.** A prune creates a catalogue before it deletes, so that no backup under way can name what goes. That may be empty, but MinIO refuses every upload to such a bucket.
 
-**Fix.** A backup that hears of no other ends the prune generation as it enters, which release 0.6.0 heeds too. No backup that can still enter then names a file that only the earlier ones have.
-So a prune deletes those without a catalogue, waits for the store to count again, and then goes on as usual. It tells from the catalogues alone which backups qualify.
+**Fix.** None yet. Deleting first would let a frozen backup enter the catalogue without its files. The control group could stop the cluster's own backups, but not a copy's, nor a request that is already on its way.
 
-Three earlier looks failed. The control group cannot stop a copy's backup, or a request on its way. MinIO allows tags over its quota, but ignores `If-Match` on them.
-A delayed prune of an older backup and a prune that names the newest can leave neither. That had seemed to rule the design out, but one after the other they do the same, as they can on a full disk.
+A second look was at dropping only outdated backups, whose files no new backup shares. That fails too. A prune that can write nothing leaves no trace before its first delete. If that is delayed, a prune of the newest backup
+finds the older one whole and goes ahead, and both are lost. A fix needs an object for each backup that is stored only to be deleted as a signal, which existing stores lack. The refusal says to lift the quota.
 
-**What is left.** The newest backup, those that may be a base, and the present generation's uploads cannot go. A catalogue that names them may be on its way, and only a write can make that fail.
-For the same reason dead objects stay in an offload store, whose sweeper must warn any copy of the cluster by a write. The errors say to lift the quota.
+A third look tried a real MinIO. Over its quota it allows deletes and tags, but ignores `If-Match` on a tag. It took uploads again 61 s after enough was deleted.
+Neither a tag nor a deleted marker can make a catalogue fail that is already on its way, so its backup would be listed without its files, and release 0.6.0 would look at neither.
 
-**Tests.** `TestAPruneFreesABucketThatIsOverItsQuota` and `TestAPruneOverAQuotaSpoilsNoBackupAtAnyCall`, under the mutants `quota-*`. `TestTheNewestBackupCanLeaveABucketThatIsOverItsQuota` shows the rest.
+A fourth try was built, and undone. Each backup ended the prune generation, so that the files of earlier ones could go without a write. That freed a real MinIO, but [made other backups fail](backup_overtakes_backup.md).
 
-**Cost.** Each backup asks all nodes what they are doing. One that is not heard of, and is overtaken, begins again.
+**Tests.** `TestAPruneFreesABucketThatIsOverItsQuota` is expected to fail, and was seen to.
+
+**Cost.** None.

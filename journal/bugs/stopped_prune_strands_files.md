@@ -9,8 +9,8 @@ Covers: stopped_prune_strands_files
 
 **Cause.** A prune listed only its own cluster's files, or those of a backup that the catalogue had.
 
-**Fix.** Each prune also deletes the dead objects of clusters that have no backup left. The repeat finds its backup in the catalogue before that cluster's last prune, and goes on.
+**Fix.** The repeat finds its backup in the catalogue before that cluster's last prune, and goes on. Having any prune do so [destroyed a backup](prune_deletes_others_stray_backup.md).
 
 **Tests.** `TestAStoppedPruneOfAClustersLastBackupStrandsNoFile`, under `remains-left` and `remains-alive`.
 
-**Cost.** One listing for each such cluster.
+**Cost.** A prune that names no listed backup reads one earlier catalogue for each cluster.

@@ -42,9 +42,6 @@ mutant prune-named backup/archive/plan.go 'len(going) > 0 && !dropsFlawed' 'len(
 mutant backup-shares-changed backup/archive/inventory.go 'o.Modified.UnixNano() >= v.checked' 'o.Modified.IsZero()' ./internal/e2e -run MendsTheChangedFiles
 mutant backup-shares-leftover backup/archive/inventory.go 'return !v.ofBase[key] || clockWentBack ||' 'return clockWentBack || v.ofBase[key] &&' ./internal/sim/promises -run MendsTheChangedLeftovers
 mutant backup-reads-once backup/describe.go '= named, d.req.Began' '= named, 0' ./internal/sim/promises -run ReadEachUploadBackOnce
-mutant quota-base backup/archive/quota.go 'ContainsFunc(then, succeeds)' 'ContainsFunc(append(then, c.Backups...), succeeds)' ./internal/backup/archive -run OverAQuotaSpoils
-mutant quota-generation backup/archive/quota.go 'upload.generation() != generation' 'upload != 0' ./internal/backup/archive -run OverAQuotaSpoils
-mutant quota-overtaken backup/archive/quota.go 'head.Number != c.Head.Number' 'head == nil' ./internal/backup/archive -run OverAQuotaSpoils
-mutant quota-ends-generation backup/archive/catalogue.go 'if alone &&' 'if false &&' ./internal/backup/archive -run FreesABucket
-mutant remains-alive backup/archive/remains.go 'c.hasEnded(clusterID, upload) &&' '' ./internal/backup/archive -run StrandsNoFile
-mutant remains-left backup/archive/plan.go 'uint64(id) != p.clusterID' 'false' ./internal/backup/archive -run StrandsNoFile
+mutant remains-alive backup/archive/remains.go '!c.hasEnded(clusterID, upload) ||' '' ./internal/backup/archive -run StrandsNoFile
+mutant remains-left backup/archive/plan.go 'p.resume(ctx, policy.Backup)' 'NoSuchBackup(policy.Backup)' ./internal/backup/archive -run StrandsNoFile
+mutant remains-strays backup/archive/remains.go ' || strays.needed[o.Key]' '' ./internal/backup/archive -run WhoseCatalogueWasEmptied

@@ -233,16 +233,6 @@ func (c *Catalogue) Generation(clusterID uint64) uint64 {
 	return max(c.Swept[ledger.Hex(clusterID)], c.Head.Blank)
 }
 
-// backupsAt returns those of an earlier catalogue, or of the last before it that can be read.
-func (c *Catalogue) backupsAt(ctx context.Context, number uint64) ([]Entry, error) {
-	var then contents
-	head, err := Ledger(c.store).ReadAt(ctx, number)
-	if err == nil && head.State != nil {
-		err = json.Unmarshal(head.State, &then)
-	}
-	return then.Backups, err
-}
-
 // NewID returns an ID that sorts after those of all backups.
 func (c *Catalogue) NewID(now time.Time, random uint64) string {
 	var earlier []string
@@ -315,8 +305,7 @@ func (c *Catalogue) Keeps(clusterID uint64, upload Upload, base string) bool {
 }
 
 // Add enters a backup, which has stored its own object, and shares those of an upload's generation and of a base.
-// If no other is thought to be under way, it ends that generation, so that the earlier backups can go even over a quota.
-func (c *Catalogue) Add(ctx context.Context, by ledger.Owner, b *Backup, upload Upload, base string, alone bool) error {
+func (c *Catalogue) Add(ctx context.Context, by ledger.Owner, b *Backup, upload Upload, base string) error {
 	if c.Has(b.ID) {
 		return nil
 	}
@@ -324,12 +313,6 @@ func (c *Catalogue) Add(ctx context.Context, by ledger.Owner, b *Backup, upload 
 		return ErrSwept
 	}
 	next := c.next()
-	for name := range c.Head.Owners { // a copy's backups are never heard of
-		alone = alone && (name == by.Name || strings.Split(name, "-")[0] != LineName(b.ClusterID, 0))
-	}
-	if alone && b.format() != formerFormat {
-		next.Swept[ledger.Hex(b.ClusterID)] = c.Head.Number + 1
-	}
 	next.Backups = append(next.Backups, b.entry())
 	slices.SortFunc(next.Backups, func(a, b Entry) int { return strings.Compare(a.ID, b.ID) })
 	_, err := by.Append(ctx, c.Head, next)

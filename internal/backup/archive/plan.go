@@ -240,15 +240,8 @@ func (p *Plan) addLeftovers(ctx context.Context, policy Policy) error {
 	if i := slices.IndexFunc(c.Backups, func(e Entry) bool { return e.Name() != own }); i >= 0 && policy.Backup == "" {
 		p.Notes = append(p.Notes, fmt.Sprintf("The backups of other clusters, such as %s, stay. Drop one that is no longer needed with --backup.", c.Backups[i].Name()))
 	}
-	for _, id := range c.departed() {
-		if uint64(id) != p.clusterID {
-			if err := p.addRemains(ctx, uint64(id)); err != nil {
-				return err
-			}
-		}
-	}
 	if !p.sweeps {
-		p.Notes = append(p.Notes, "A backup is under way, so the files that were uploaded since the last backup or prune stay until the next prune.")
+		p.Notes = append(p.Notes, "A backup is under way, so the files that were uploaded since the last prune stay until the next.")
 		return nil
 	}
 	for _, b := range c.stranded {

@@ -20,8 +20,6 @@ type Pruner struct {
 	Policy func(*Catalogue) (Policy, error)
 	// Deleted is called as objects go.
 	Deleted func(objects []store.Object, totalBytes int64)
-	// AwaitSpace gives a store time to notice that it is within its quota again, and reports whether to try once more.
-	AwaitSpace func(ctx context.Context, try int) bool
 }
 
 // Preview returns what Prune would do, or its refusal, and writes nothing.
@@ -69,7 +67,7 @@ func (p Pruner) Prune(ctx context.Context) (*Plan, error) {
 		if blank = errors.Is(err, store.ErrFull); blank && plan.held > 0 {
 			return plan.refuseToHold("the store is full, and might stay so")
 		} else if blank {
-			blank, err = p.dropWithoutSpace(ctx, plan, &changed)
+			err = p.dropWithoutSpace(ctx, plan, &changed)
 		}
 		return err
 	})
@@ -113,18 +111,19 @@ func (p *Plan) apply(c *Catalogue) contents {
 // dropWithoutSpace makes the plan's garbage dead with two empty objects. The first shows that the plan is of the latest
 // catalogue, and that the store takes such objects. The backups then lose their own objects, so that none can be a base
 // any more. The second ends the backups under way, which may have read one before that.
-func (p Pruner) dropWithoutSpace(ctx context.Context, plan *Plan, changed *bool) (blank bool, _ error) {
+func (p Pruner) dropWithoutSpace(ctx context.Context, plan *Plan, changed *bool) error {
 	head, err := p.Owner.AppendBlank(ctx, plan.catalogue.Head)
 	if errors.Is(err, store.ErrFull) {
-		return false, p.dropOverQuota(ctx, plan, err, changed)
+		return cluster.Errorf(cluster.BadRequest, "nothing was changed, since a prune must store an empty object first. Lift the store's quota until it has run: %v", err)
 	} else if err != nil {
-		return false, err
+		return err
 	}
 	*changed = true
-	if err = p.Owner.Store.Delete(ctx, plan.spent...); err == nil {
-		_, err = p.Owner.AppendBlank(ctx, head)
+	if err := p.Owner.Store.Delete(ctx, plan.spent...); err != nil {
+		return err
 	}
-	return true, err
+	_, err = p.Owner.AppendBlank(ctx, head)
+	return err
 }
 
 // deleteAll goes on past garbage that the store will not delete, or one such object would keep the rest for ever.

@@ -126,10 +126,10 @@ var races = map[string]func(s *shelf) Policy{
 // The backup needs just what the prune frees: the file of a backup that goes, or of one that has failed.
 func TestABackupAndAPruneMayEachFreezeAtAnyCall(t *testing.T) {
 	for name, policyOf := range races {
-		for variant := range 32 {
+		for variant := range 16 {
 			file, full, pruneFreezes := variant%4, variant&4 > 0, variant&8 > 0
 			for call, happened := 0, true; happened; call++ {
-				s := threeBackups(t, variant&16 > 0)
+				s := newShelf(t, 1, 1, 1)
 				s.leaveUploads(3)
 				policy, made := policyOf(s), false
 				backUp := func() {
@@ -299,5 +299,16 @@ func TestDamagedOrLostCataloguesLoseNoBackup(t *testing.T) {
 		s.check(s.backUp(1, 2))
 		s.mustPrune(Policy{Keep: 3})
 		s.wantOnly(0, 1, 2)
+	}
+}
+
+func TestNoBackupEndsAnotherThatIsUnderWay(t *testing.T) {
+	for _, clusterID := range []uint64{1, 2} {
+		for call, happened := 0, true; happened; call++ {
+			s := newShelf(t, 1)
+			interrupted := s.interrupt(call, func() { s.check(s.backUp(clusterID, 1)) })
+			s.check(s.backUp(1, 2))
+			happened = *interrupted
+		}
 	}
 }

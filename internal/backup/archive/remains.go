@@ -2,58 +2,71 @@ package archive
 
 import (
 	"context"
+	"encoding/json"
 	"maps"
 	"slices"
 
-	"github.com/shardline/shardline/internal/storage/store/ledger"
+	"github.com/shardline/shardline/internal/storage/store"
 )
 
 // A prune that drops a cluster's last backup may be stopped while it deletes. No backup then leads to the rest.
 
-// resume plans the repeat of a prune that has dropped a backup by name, or fails if nothing is left of that.
+// resume plans the repeat of such a prune, or fails if nothing is left of the backup that it names.
 func (p *Plan) resume(ctx context.Context, id string) error {
 	c := p.catalogue
-	for _, clusterID := range c.departed() {
-		before, err := c.backupsAt(ctx, c.Swept[clusterID]-1)
-		if err == nil && slices.ContainsFunc(before, func(e Entry) bool { return e.ID == id && e.ClusterID == clusterID }) {
-			err = p.addRemains(ctx, uint64(clusterID))
-		}
+	for _, generation := range append(slices.Sorted(maps.Values(c.Swept)), c.Head.Blank) {
+		before, err := c.backupsBefore(ctx, generation)
 		if err != nil {
 			return err
 		}
-	}
-	if len(p.spent)+len(p.Garbage) == 0 {
-		return NoSuchBackup(id)
-	}
-	return nil
-}
-
-// departed returns the clusters of which prunes have surely left no backup.
-func (c *Catalogue) departed() []ledger.Hex {
-	return slices.DeleteFunc(slices.Sorted(maps.Keys(c.Swept)), func(id ledger.Hex) bool {
-		return slices.ContainsFunc(c.Backups, func(e Entry) bool { return e.Unknown || e.ClusterID == id })
-	})
-}
-
-// addRemains adds the objects of such a cluster that are dead already.
-func (p *Plan) addRemains(ctx context.Context, clusterID uint64) error {
-	c := p.catalogue
-	objects, err := c.store.List(ctx, clusterDir(clusterID))
-	if err != nil || len(objects) == 0 {
-		return err
-	}
-	before, err := c.backupsAt(ctx, c.Swept[ledger.Hex(clusterID)]-1)
-	for _, b := range c.stranded { // any other may be on its way in
-		if b.ClusterID == clusterID && slices.ContainsFunc(before, func(e Entry) bool { return e.ID == b.ID }) {
-			p.spent = append(p.spent, BackupKey(b.ID))
+		i := slices.IndexFunc(before, func(e Entry) bool { return e.ID == id })
+		if i < 0 || slices.ContainsFunc(c.Backups, func(e Entry) bool { return e.Unknown || e.ClusterID == before[i].ClusterID }) {
+			continue
+		}
+		if err := p.findRemains(ctx, before[i]); err != nil || len(p.spent)+len(p.Garbage) > 0 {
+			return err
 		}
 	}
-	for _, o := range objects {
-		if dataKey.MatchString(o.Key) {
-			if _, upload := splitKey(o.Key); c.hasEnded(clusterID, upload) && !c.mayBeUnlisted(clusterID, upload) {
-				p.Garbage = append(p.Garbage, o)
+	return NoSuchBackup(id)
+}
+
+// backupsBefore returns those of the last catalogue before a number that can be read.
+func (c *Catalogue) backupsBefore(ctx context.Context, number uint64) ([]Entry, error) {
+	if number <= 1 {
+		return nil, nil
+	}
+	var then contents
+	head, err := Ledger(c.store).ReadAt(ctx, number-1)
+	if err == nil && head.State != nil {
+		err = json.Unmarshal(head.State, &then)
+	}
+	return then.Backups, err
+}
+
+// findRemains finds the objects of a dropped backup's cluster that are dead already.
+// It spares what a stray names, since the store may have lost that one's catalogue.
+func (p *Plan) findRemains(ctx context.Context, dropped Entry) error {
+	c, clusterID := p.catalogue, uint64(dropped.ClusterID)
+	objects, err := c.store.List(ctx, clusterDir(clusterID))
+	if err != nil {
+		return err
+	}
+	strays := newInspector(c.store, byKey(objects))
+	for _, b := range c.stranded {
+		if b.ID == dropped.ID {
+			p.spent = []string{BackupKey(b.ID)}
+		} else if b.ClusterID == clusterID {
+			if _, err := strays.inspect(ctx, c, b.ID); err != nil {
+				return err
 			}
 		}
 	}
-	return err
+	p.Garbage = slices.DeleteFunc(objects, func(o store.Object) bool {
+		if !dataKey.MatchString(o.Key) || strays.needed[o.Key] {
+			return true
+		}
+		_, upload := splitKey(o.Key)
+		return !c.hasEnded(clusterID, upload) || c.mayBeUnlisted(clusterID, upload)
+	})
+	return nil
 }

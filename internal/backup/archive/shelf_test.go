@@ -35,8 +35,6 @@ type shelf struct {
 	bend     func(objects []store.Object) []store.Object
 	capacity int64             // if not 0, what the objects may take
 	before   func(call string) // is called ahead of each call
-	quota    bool              // over its capacity, it refuses empty objects too
-	crowded  bool              // backups end no generation, as beside others or in release 0.6.0
 	refusal  error             // of each delete
 }
 
@@ -107,7 +105,7 @@ func (s *shelf) backUp(clusterID uint64, file int) (failure error) {
 		return failure
 	}
 	s.backups, s.files = append(s.backups, b), append(s.files, files)
-	return Change(ctx, s, func(c *Catalogue) error { return c.Add(ctx, s.owner(clusterID), b, upload, base, !s.crowded) })
+	return Change(ctx, s, func(c *Catalogue) error { return c.Add(ctx, s.owner(clusterID), b, upload, base) })
 }
 
 // backUpFormerly adds a backup of cluster 1 as release 0.5.0 did.
@@ -123,10 +121,7 @@ func (s *shelf) backUpFormerly(file int) {
 
 func (s *shelf) pruner(policy Policy) Pruner {
 	policy.ClusterID = 1
-	return Pruner{
-		Owner: s.owner(1), Policy: func(*Catalogue) (Policy, error) { return policy, nil }, Deleted: func([]store.Object, int64) {},
-		AwaitSpace: func(context.Context, int) bool { return false },
-	}
+	return Pruner{Owner: s.owner(1), Policy: func(*Catalogue) (Policy, error) { return policy, nil }, Deleted: func([]store.Object, int64) {}}
 }
 
 func (s *shelf) prune(policy Policy) (*Plan, error) { return s.pruner(policy).Prune(s.t.Context()) }
@@ -162,7 +157,7 @@ func (s *shelf) Get(ctx context.Context, key string) (io.ReadCloser, error) {
 }
 
 func (s *shelf) full(size int64) bool {
-	return (size > 0 || s.quota) && s.capacity != 0 && s.used()+size > s.capacity
+	return size > 0 && s.capacity != 0 && s.used()+size > s.capacity
 }
 
 func (s *shelf) Put(ctx context.Context, key string, size int64, body store.Body) error {

@@ -1,0 +1,71 @@
+package archive
+
+import (
+	"errors"
+	"slices"
+	"testing"
+
+	"github.com/shardline/shardline/internal/model/cluster"
+)
+
+func TestAStoppedPruneOfAClustersLastBackupStrandsNoFile(t *testing.T) {
+	for _, full := range []bool{false, true} {
+		for deletes := 2; deletes <= 5; deletes++ {
+			if full && deletes == 2 { // that has dropped nothing yet
+				continue
+			}
+			s, left := newShelf(t, 2, 1), deletes
+			if full {
+				s.capacity = s.used()
+			}
+			s.before = func(call string) {
+				if call == "delete" {
+					if left--; left == 0 {
+						s.refusal = errors.New("no answer")
+					}
+				}
+			}
+			policy := Policy{Backup: s.backups[0].ID}
+			if _, err := s.prune(policy); !cluster.Is(err, cluster.Overloaded) {
+				t.Fatal(err)
+			}
+			s.refusal, s.capacity, s.before = nil, 0, func(string) {}
+			remains := s.objects(clusterDir(2))
+			if s.mustPrune(Policy{Keep: 1}); !slices.Equal(s.objects(clusterDir(2)), remains) {
+				t.Error("a prune has deleted another cluster's files unasked")
+			}
+			c, err := Open(t.Context(), s)
+			s.check(err)
+			underWay := SliceBlob(2, new(cluster.FileRef), NewUpload(c.Generation(2), s.version, 0)).Key
+			s.put(underWay, nil)
+			if _, err := s.prune(Policy{Backup: s.now()}); !cluster.Is(err, cluster.BadRequest) {
+				t.Errorf("a backup that never was got %v", err)
+			}
+			s.mustPrune(policy)
+			_, err = ReadBackup(t.Context(), s, s.backups[0].ID)
+			if theirs := s.objects(clusterDir(2)); len(theirs) != 1 || theirs[0].Key != underWay || err == nil {
+				t.Errorf("after %d deletes, %+v leaves %v", deletes, policy, s.objects(""))
+			}
+			s.wantOnly(1)
+		}
+	}
+}
+
+func TestNoPruneTakesAnotherClustersBackupWhoseCatalogueWasEmptied(t *testing.T) {
+	for _, repeated := range []bool{false, true} {
+		s := newShelf(t, 1, 2)
+		policy := Policy{Backup: s.backups[1].ID}
+		s.mustPrune(policy)
+		s.check(s.backUp(2, 2))
+		c, err := Open(t.Context(), s)
+		s.check(err)
+		s.put(c.Key(), nil)
+		if !repeated {
+			policy = Policy{Keep: 7}
+		}
+		before := s.objects("")
+		if _, err := s.prune(policy); (err != nil) != repeated || !slices.Equal(s.objects(""), before) {
+			t.Errorf("%+v got %v, and leaves %v", policy, err, s.objects(""))
+		}
+	}
+}
