@@ -20,7 +20,7 @@ K1 to K39 number the faults that the project's own records showed in release 0.4
 | [lone_expiry_late_after_outage](lone_expiry_late_after_outage.md): After a long outage, a lone node expires points late | partly fixed | lone_clock_dip_stalls_retention |
 | [old_delete_drops_posts_in_upgrade](old_delete_drops_posts_in_upgrade.md): Before version 6, an old delete dropped the posts that came during a restart | partly fixed |  |
 | [own_entries_hide_a_lost_cut](own_entries_hide_a_lost_cut.md): A leader's own entries hid that it lacked those of the cut | partly fixed |  |
-| [quota_blocks_prune](quota_blocks_prune.md): A MinIO bucket that is over its quota cannot be pruned | partly fixed |  |
+| [quota_blocks_prune](quota_blocks_prune.md): A MinIO bucket that is over its quota cannot be pruned | open |  |
 | [ramped_setpoint_passes_for_dead](ramped_setpoint_passes_for_dead.md): The page takes a ramped setpoint for a dead sensor | open |  |
 | [runs_apart_get_chart_refused](runs_apart_get_chart_refused.md): A chart gets 503 while long runs that overlap share no holder | open |  |
 | [separate_devices_refused_a_total](separate_devices_refused_a_total.md): Separate devices that report at times of their own are refused a total | open |  |
@@ -66,6 +66,7 @@ K1 to K39 number the faults that the project's own records showed in release 0.4
 | [backup_fails_over_to_another_cluster](backup_fails_over_to_another_cluster.md): `backup` and `restore` could go on in another cluster | fixed |  |
 | [backup_hangs_on_stalled_disk](backup_hangs_on_stalled_disk.md): One stalled disk held up every backup and restore | fixed | restore_hangs_on_stalled_disk |
 | [backup_misses_early_change](backup_misses_early_change.md): A backup shares a slice that was changed before its base ended, or that a failed backup left | fixed |  |
+| [backup_overtakes_backup](backup_overtakes_backup.md): Short backups made a long one fail | fixed |  |
 | [backup_shares_changed_slice](backup_shares_changed_slice.md): A backup shared a changed slice, and a prune by name dropped the last good backup | fixed |  |
 | [bad_points_under_ddl_vanish](bad_points_under_ddl_vanish.md): Faulty points under `# DDL` passed for statements | fixed |  |
 | [bad_sector_in_log](bad_sector_in_log.md): A bad sector in the log kept a node down | fixed |  |
@@ -397,6 +398,7 @@ K1 to K39 number the faults that the project's own records showed in release 0.4
 | [promotion_skips_delete_ids](promotion_skips_delete_ids.md): A promotion skipped its backup's IDs of deletes | fixed |  |
 | [provider_outage_forgets_known_keys](provider_outage_forgets_known_keys.md): An outage of the identity provider locked everybody out | fixed |  |
 | [proxy_403_ends_backup](proxy_403_ends_backup.md): A proxy's passing 403 ended a backup | fixed |  |
+| [prune_deletes_others_stray_backup](prune_deletes_others_stray_backup.md): A routine prune deleted another cluster's only backup | fixed |  |
 | [prune_spoils_unlisted_backup](prune_spoils_unlisted_backup.md): A prune deleted files of an earlier release's backup that no listing showed | fixed |  |
 | [prune_takes_backup_before_restore_lease](prune_takes_backup_before_restore_lease.md): A prune deleted the backup of a restore that was waiting for a node | fixed | restore_fails_when_store_writes_hang |
 | [prune_takes_backup_of_readonly_restore](prune_takes_backup_of_readonly_restore.md): A prune did not spare the backup of a restore that cannot write | fixed |  |
