@@ -8,6 +8,6 @@ State: fixed
 
 **Cause.** The advice quoted the folder, and a label's name was never decoded.
 
-**Fix.** Name and value are decoded, for the check and for the advice.
+**Fix.** Name and value are decoded, for the check and for the advice. The check also looks past folders of dates, as in `turbine=T1/2024`.
 
 **Tests.** `TestALabelThatPartitionsAnyTableIsAskedFor`, seen to fail.

@@ -8,6 +8,6 @@ State: fixed
 
 **Cause.** `MST` did not count as mending an offset, zeros after the hour passed for one, and the message knew nothing of mappings.
 
-**Fix.** `MST` mends `GMT+1`, and is advised. `15-00-00` is a time of day, and no message advises making a layout's digits the zone. With a mapping, the advice is `skip_tag_check`.
+**Fix.** `MST` mends `GMT+1`, and is advised. `15-00-00` and `15-04-05-000` are times of day, an offset may come twice, and no message advises making a layout's digits the zone. With a mapping, the advice is `skip_tag_check`.
 
 **Tests.** `TestTheAdviceOnALayoutWorks` and `TestAMappingCanSayThatAFolderIsNoLabel`, seen to fail.

@@ -13,6 +13,7 @@ import (
 	"maps"
 	"net/url"
 	"path/filepath"
+	"regexp"
 	"slices"
 	"strings"
 	"time"
@@ -180,6 +181,9 @@ func hasLabel(m *mapping.Mapping, name string) bool {
 // periods are what a table may be partitioned by without parting its devices.
 var periods = []string{"year", "quarter", "month", "week", "day", "date", "dt", "hour"}
 
+// partition matches a folder that partitioning makes: a name and a value, or a bare part of a date.
+var partition = regexp.MustCompile(`=|^[\d-]+$`)
+
 // checkFolders fails if a label of a table's series may be in a folder's name, as partitioning leaves it. A selector has all its labels.
 func (f *File) checkFolders(m *mapping.Mapping, labels map[string]string) error {
 	if m.With(mapping.Series) != nil || m.SkipTagCheck || f.Path == "-" {
@@ -190,9 +194,12 @@ func (f *File) checkFolders(m *mapping.Mapping, labels map[string]string) error 
 		skip = `put "skip_tag_check": true in the mapping`
 	}
 	path, err := filepath.Abs(f.Path)
-	for dir := filepath.Dir(path); strings.Contains(filepath.Base(dir), "="); dir = filepath.Dir(dir) {
+	for dir := filepath.Dir(path); partition.MatchString(filepath.Base(dir)); dir = filepath.Dir(dir) {
 		folder := filepath.Base(dir)
-		rawName, rawValue, _ := strings.Cut(folder, "=")
+		rawName, rawValue, named := strings.Cut(folder, "=")
+		if !named {
+			continue
+		}
 		name, value := unescaped(rawName), unescaped(rawValue)
 		switch stated := labels[name]; {
 		case stated != "" && stated != value && stated != rawValue:

@@ -155,4 +155,6 @@ func TestTheAdviceOnALayoutWorks(t *testing.T) {
 	expect(t, "time,v\n2024-03-13_12-00-00,1\n", Options{TimeLayout: "2006-01-02_15-00-00", Zone: berlin()}, want)
 	expect(t, "time,v\n2024-03-13_12-00,1\n", Options{TimeLayout: "2006-01-02_15-00", Zone: berlin()}, "!out: pass a --time-format")
 	expect(t, "time,v\n2024-03-13_12-00,1\n", Options{TimeLayout: "2006-01-02_15-04", Zone: berlin()}, want)
+	expect(t, "time,v\n2024-03-13_12-00-00-000,1\n", Options{TimeLayout: "2006-01-02_15-04-05-000", Zone: berlin()}, want)
+	expect(t, "time,v\n2024-03-13 19:00 +0800 +08,1\n", Options{TimeLayout: "2006-01-02 15:04 -0700 -07"}, want)
 }

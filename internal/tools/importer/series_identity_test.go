@@ -183,6 +183,7 @@ func TestALabelThatPartitionsAnyTableIsAskedFor(t *testing.T) {
 		refusal string
 	}{
 		{"turbine=T1/year=2024", Options{}, `--label "turbine=T1"`},
+		{"turbine=T1/2024/03", Options{}, `--label "turbine=T1"`},
 		{"turbine=T2", turbine("T1"), "its own --label"},
 		{"turbine=T%201", turbine("T 1"), ""},
 		{"unit%20id=T%201", Options{}, `--label "unit id=T 1"`},

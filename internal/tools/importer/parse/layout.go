@@ -26,7 +26,7 @@ func CheckLayout(layout string) error {
 	shape := shapeOf(layout)
 	has := func(part string) bool { return strings.Contains(shape, part) }
 	for _, field := range layoutField.SubexpNames()[1:] {
-		if strings.Count(shape, "{"+field+"}") > 1 {
+		if strings.Count(shape, "{"+field+"}") > 1 && field != "offset" { // package time itself writes +0800 +08
 			return fmt.Errorf("the layout %.60q has the %s twice: %s", layout, field, OffsetAdvice)
 		}
 	}
@@ -54,6 +54,7 @@ func SpelledOffset(layout string) string {
 	shape := shapeOf(layout)
 	for _, text := range signedDigits.FindAllString(shape, -1) {
 		clock := text == "-00" && (strings.Contains(shape, "-{minute}-00") || strings.Contains(shape, "{hour}-00-00")) ||
+			text == "-000" && strings.Contains(shape, "{second}-000") ||
 			strings.Trim(text, "-0:") == "" && !strings.Contains(shape, "{hour}")
 		if !clock && !strings.Contains(shape, "{offset}") {
 			return text
