@@ -15,4 +15,5 @@ The node of the previous fault was thus still half cut off, and the cluster had 
 
 **Tests.** `TestNeitherEndOfAConnectionUsesBBR` checks the sockets' setting, and is skipped on a kernel that offers no BBR. The stall itself needs a firewall, and was tried only by the check above.
 
-**Cost.** BBR carries more over a long link that loses packets. That was not measured. A node of 0.6.0 still sends by BBR.
+**Cost.** BBR carries more over a long link that loses packets. That was not measured.
+A node of 0.6.0 still sends by BBR, and complaints about a leader wait for cluster version 6. In a cluster that was being upgraded, three thin links failed one write.

@@ -5,3 +5,4 @@ mutant starved-leads-on net/liveness/narrow.go 'if now < d.nextFull[node] {' 'if
 mutant outgrown-unheld node/server/server.go ' && n.Host.MayBeOutgrown()' ' && false' ./internal/node/server -run FailsNoFirstRequest
 mutant outgrown-unforeseen replication/consensus/history.go 'if !h.wasAlone {' 'if true {' ./internal/sim/promises -run FailsNoWriteThatItTakesIn
 mutant ready-before-fit node/server/memory.go 'if unready == nil &&' 'if false &&' ./internal/node/server -run KnownToFit
+mutant pauses-are-distance net/liveness/ping.go 'min(p.distance, most)' 'max(p.distance, 0)' ./internal/net/liveness -run PassForDistance

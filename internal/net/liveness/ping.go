@@ -32,8 +32,22 @@ func (t *Table) Echoes(ctx context.Context, node cluster.NodeID, within time.Dur
 func (t *Table) echoesTo(ctx context.Context, node cluster.NodeID, bytes int, within time.Duration) bool {
 	ctx, cancel := t.rt.WithTimeout(ctx, within)
 	defer cancel()
-	_, err := t.cfg.Net.Call(ctx, node, echoMethod, make([]byte, bytes))
-	return err == nil
+	sent := t.rt.Now()
+	if _, err := t.cfg.Net.Call(ctx, node, echoMethod, make([]byte, bytes)); err != nil {
+		return false
+	}
+	t.boundDistance(node, t.rt.Now()-sent)
+	return true
+}
+
+// boundDistance corrects a known distance by an echo's time. If all pings to a node have waited for its pauses, those would
+// pass for distance, and excuse any course.
+func (t *Table) boundDistance(node cluster.NodeID, most time.Duration) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	if p := t.peer(node); p.distance < witnessLimit {
+		p.distance = min(p.distance, most)
+	}
 }
 
 func (t *Table) servePing(context.Context, cluster.NodeID, []byte) ([]byte, error) {

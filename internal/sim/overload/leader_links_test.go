@@ -121,7 +121,7 @@ func TestNoWriteFailsWhileALeadersLinkCarriesOnlyEchoes(t *testing.T) {
 
 // Its pauses are too short to count as silence, and it answers an echo whenever it runs. A backfill has many steps, and each waits for a pause.
 func TestNoWriteFailsWhileALeaderIsStarved(t *testing.T) {
-	onSeeds(t, 5, 1, func(r *rig) error {
+	run := func(r *rig) error {
 		r.Sleep(5 * time.Second)
 		leader, device := r.bypassLeader().Process, 0
 		backfill := func() request {
@@ -143,5 +143,11 @@ func TestNoWriteFailsWhileALeaderIsStarved(t *testing.T) {
 			}
 		})
 		return r.send(10*time.Second, 1, backfill).failures()
-	})
+	}
+	onSeeds(t, 5, 1, run)
+	for _, seed := range []uint64{30011, 30058, 30186} { // its pauses passed for distance
+		if err := simulateOn(seed, 5, 1, func(r *rig) { r.Must(run(r)) }).Err; err != nil {
+			t.Errorf("seed %d: %v", seed, err)
+		}
+	}
 }
