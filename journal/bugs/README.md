@@ -386,6 +386,7 @@ K1 to K39 number the faults that the project's own records showed in release 0.4
 | [paused_follow_undoes_promotion](paused_follow_undoes_promotion.md): An order to follow that a paused node read late undid a promotion | fixed |  |
 | [paused_node_ends_with_its_shell](paused_node_ends_with_its_shell.md): A paused node ended, with no word, when the shell that began it exited | fixed |  |
 | [paused_standby_revives_revoked_token](paused_standby_revives_revoked_token.md): A paused node of a former standby brought a revoked token back | fixed |  |
+| [pauses_pass_for_distance](pauses_pass_for_distance.md): A starved leader's pauses passed for distance | fixed |  |
 | [place_by_fills_the_disks](place_by_fills_the_disks.md): Turning on a label could fill disks that were half full | fixed | new |
 | [plain_zone_names_now_refused](plain_zone_names_now_refused.md): Files with one clear zone were refused | fixed |  |
 | [policy_statement_stops_lp_import](policy_statement_stops_lp_import.md): A statement under `# DDL` stopped an import | fixed |  |
