@@ -81,7 +81,7 @@ choose() {
     set -- storage/state/late.go 'max(v.first, first), min(v.last, last)' 'max(v.first, first), max(v.last, last)'
     ;;
   joined-probes)
-    tests=(./internal/storage/home -run JoinedProbes)
+    tests=(./internal/storage/home -run EachPartOfABundle)
     set -- storage/home/find.go 'p.File = places[p.File]' ''
     ;;
   finder-page)
@@ -603,7 +603,7 @@ for name in "${names[@]}"; do
     printf '%-18s SURVIVED %s\n' "$name" "$(grep -m1 '^panic: test timed out' "$work/out")"
     survivors=$((survivors + 1))
   else
-    printf '%-18s caught by %s\n' "$name" "$(grep -m2 -E '^--- FAIL|seed [0-9]+:' "$work/out" | tr -s ' \n' ' ' | cut -c1-220)"
+    printf '%-18s caught by %s\n' "$name" "$(grep -a -m2 -E '^--- FAIL|seed [0-9]+:' "$work/out" | tr -s ' \n' ' ' | cut -c1-220)"
   fi
 done
 exit $((survivors > 0))
