@@ -104,7 +104,7 @@ choose() {
     set -- replication/route/probe.go 'view.Halted && view.Leader == node' 'false'
     ;;
   dead-control)
-    tests=(./internal/sim/overload -run 'DeadControl')
+    tests=(./internal/replication/route -run 'FindsNoLeader')
     set -- replication/route/route.go 'r.tellOutage()' '_ = r'
     ;;
   own-pause)

@@ -66,3 +66,25 @@ func TestACallThatHangsOnAHaltedNodeIsAnOutage(t *testing.T) {
 		}
 	}
 }
+
+// Each try fails at once, so no call hangs.
+func TestACallThatFindsNoLeaderIsAnOutage(t *testing.T) {
+	for _, leader := range []cluster.NodeID{0, 2} {
+		r := &rig{leader: leader, term: 1}
+		result := sim.Simulate(1, r, func(f *sim.Fleet) {
+			r.Fleet = f
+			for range 4 {
+				f.Add()
+			}
+			f.Sleep(time.Second)
+			outage := false
+			r.caller.OnOutage(func() { outage = true })
+			if got := r.ask(); got != leader || outage != (leader == 0) {
+				f.World.Failf("node %d leads, node %d answered, and outage is %v", leader, got, outage)
+			}
+		})
+		if result.Err != nil {
+			t.Error(result.Err)
+		}
+	}
+}
