@@ -9,7 +9,7 @@ import (
 	"github.com/shardline/shardline/internal/model/chart"
 )
 
-// Windows of the sensor's own interval are found point by point, and slightly longer ones all at once.
+// Windows of which most are empty are found point by point, and others all at once.
 func TestWindowsAtTheSensorsRateTakeLinearTime(t *testing.T) {
 	const files, points, interval = 4000, 20, 300
 	var b slice.Builder
@@ -42,9 +42,12 @@ func TestWindowsAtTheSensorsRateTakeLinearTime(t *testing.T) {
 		}
 		return least
 	}
-	if each, together := quickest(interval), quickest(interval+1); each > 100*together {
-		t.Errorf("point by point took %v, and all at once %v", each, together)
-	} else {
-		t.Log(each, together)
+	together := quickest(interval + 1)
+	for _, every := range []int64{interval, interval / 3} {
+		if took := quickest(every); took > 100*together {
+			t.Errorf("windows of %d took %v, and longer ones %v", every, took, together)
+		} else {
+			t.Log(took, together)
+		}
 	}
 }
