@@ -12,6 +12,7 @@ import (
 	"github.com/shardline/shardline/internal/format/batch"
 	"github.com/shardline/shardline/internal/format/compact"
 	"github.com/shardline/shardline/internal/model/chart"
+	"github.com/shardline/shardline/internal/model/cluster"
 	"github.com/shardline/shardline/internal/model/formula"
 	"github.com/shardline/shardline/internal/model/series"
 	"github.com/shardline/shardline/internal/node"
@@ -20,30 +21,34 @@ import (
 )
 
 func TestATokenFromBeforeASealMovesNoRawPoints(t *testing.T) {
-	if err := tokenAcrossASeal(t, 7, 0); err != nil {
+	if err := tokenAcrossASeal(t, 0, 7, 0); err != nil {
 		t.Error(err)
 	}
 }
 
 func TestATokenFromBeforeASealSeesKeptAndFetchedRunsOnce(t *testing.T) {
-	_ = tokenAcrossASeal(t, 3, 2000)
-	_ = tokenAcrossASeal(t, 3, 5)
+	_ = tokenAcrossASeal(t, cluster.Release5, 3, 2000) // which has no masks, and so fetches a long run
+	_ = tokenAcrossASeal(t, 0, 3, 2000)
+	_ = tokenAcrossASeal(t, 0, 3, 5)
 }
 
 func TestATokenAmongMingledPointsMovesNone(t *testing.T) {
-	if err := tokenAcrossASeal(t, 7, 8000); err != nil {
+	if err := tokenAcrossASeal(t, 0, 7, 8000); err != nil {
 		t.Error(err)
 	}
 }
 
 // tokenAcrossASeal charts at one token before and after a seal. In an earlier window, so many points alternate with
 // ones that the token must not see. The error says that raw points were moved.
-func tokenAcrossASeal(t *testing.T, nodes int, mingled int64) error {
+func tokenAcrossASeal(t *testing.T, release cluster.Version, nodes int, mingled int64) error {
 	t.Helper()
 	const count, earlier = 20_000, -int64(history)
 	var excess atomic.Int64
 	sim.Seeds(t, 4, func(seed uint64) sim.Result {
-		return simulate(seed&^growing, []int{nodes}, func(r *rig) {
+		size := func(w *sim.World) shape {
+			return shape{nodes: nodes, groups: 1 + w.Rand.IntN(3), windows: 1 + w.Rand.IntN(6), release: release}
+		}
+		return simulateShape(seed&^growing, size, func(r *rig) {
 			r.sealOnlyWhenAsked()
 			m, start := r.Machines[0], sim.Epoch.UnixNano()
 			write := func(from, to, step int64) {
