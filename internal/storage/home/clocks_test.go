@@ -38,20 +38,24 @@ func TestALoneClockThatJumpsAheadExpiresNothing(t *testing.T) {
 
 // Nothing tells this from a clock that was right, far behind, and right again, so that one is not followed either.
 func TestALoneClockThatWasAheadBeforeIsNotFollowedAgain(t *testing.T) {
-	onOneNode(t, func(r *rig) {
-		r.process.Skew = year
-		r.keepOnly(time.Hour)
-		r.process.Sleep(2 * time.Minute)
-		r.process.Skew = 0
-		r.resetCutoffs()
-		r.process.Sleep(3 * time.Minute)
-		r.store(line{"a", 1, r.now()})
-		r.process.Skew = year
-		r.process.Sleep(10 * time.Minute)
-		r.require(r.pointsLeft() == 1, "the point has gone before its hour")
-		r.process.Sleep(52 * time.Minute)
-		r.require(r.pointsLeft() == 0, "the point has outlived its hour")
-	})
+	for _, ahead := range []time.Duration{year, 30 * time.Minute} {
+		onOneNode(t, func(r *rig) {
+			r.process.Skew = ahead
+			r.keepOnly(time.Hour)
+			r.process.Sleep(2 * time.Minute)
+			r.process.Skew = 0
+			if ahead > time.Hour { // or the present has not expired
+				r.resetCutoffs()
+			}
+			r.process.Sleep(3 * time.Minute)
+			r.store(line{"a", 1, r.now()})
+			r.process.Skew = ahead
+			r.process.Sleep(50 * time.Minute)
+			r.require(r.pointsLeft() == 1, "%v ahead: the point has gone before its hour", ahead)
+			r.process.Sleep(12 * time.Minute)
+			r.require(r.pointsLeft() == 0, "%v ahead: the point has outlived its hour", ahead)
+		})
+	}
 }
 
 func TestALongRuleDoesNotKeepALoneClockAhead(t *testing.T) {
