@@ -16,6 +16,7 @@ import (
 	"github.com/shardline/shardline/internal/node"
 	"github.com/shardline/shardline/internal/replication/consensus"
 	"github.com/shardline/shardline/internal/sim"
+	"github.com/shardline/shardline/internal/storage/state"
 )
 
 // laggard is a replica that was away, or had its disk copied, before its group's slices were merged.
@@ -146,9 +147,21 @@ func TestAnHeirOnAnOldDiskWaitsForTheNodesThatMayHaveItsState(t *testing.T) {
 	})
 }
 
+// hasOnlyLiveSlices returns an error while a disk has one that a merge of group 0 has replaced.
+func (r *rig) hasOnlyLiveSlices() error {
+	list, _ := r.nodes[r.leaderOf(0).Process].Home.LocalFiles(0, math.MaxUint64)
+	for path := range r.sliceHolders() {
+		if !slices.ContainsFunc(list.Files, func(f state.FileInfo) bool { return f.Live && strings.Contains(path, "/"+f.Ref.ID.String()+"-") }) {
+			return fmt.Errorf("%s is dead", path)
+		}
+	}
+	return nil
+}
+
 func TestNoSliceGoesBeforeTheStateIsCopied(t *testing.T) {
 	sim.Seeds(t, 2, func(seed uint64) sim.Result {
 		return simulateSealed(seed, func(r *rig) {
+			r.Await(recoveryLimit, r.hasOnlyLiveSlices) // an earlier copy may already allow some to go
 			refused := true
 			for _, m := range r.Machines {
 				m.Disk.OnOpen = func(path string) error {
