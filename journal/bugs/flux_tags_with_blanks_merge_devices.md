@@ -1,6 +1,6 @@
 # Import merged two devices whose tags differ by a blank
 
-State: fixed
+State: partly fixed
 
 **Found by** a model that tested the clients and connectors.
 
@@ -12,4 +12,6 @@ State: fixed
 
 **Tests.** `TestTagsThatDifferInBlanksAreNotMerged`, seen to fail.
 
-**Cost.** Such a file needs a mapping. Two such devices in separate files still merge without one.
+**Cost.** Such a file needs a mapping.
+
+**Still open.** Two such devices in separate files merge without one, as a lone blank looks like padding. `TestTagsOfTwoFilesThatDifferInBlanksAreNotMerged` is expected to fail.

@@ -1,8 +1,11 @@
 package importer
 
 import (
+	"errors"
 	"strings"
 	"testing"
+
+	"github.com/shardline/shardline/internal/base/knownbug"
 
 	"github.com/parquet-go/parquet-go"
 )
@@ -86,4 +89,16 @@ func TestAnExportKeepsItsBlanksInAnyOrderAndWithAnyDelimiter(t *testing.T) {
 		const text = "name,_measurement,time,value,type,text\nmode,m,2024-01-01,,text, on\n"
 		expectBoth(t, strings.ReplaceAll(text, ",", delimiter), Options{}, "", "mode= on")
 	}
+}
+
+func TestTagsOfTwoFilesThatDifferInBlanksAreNotMerged(t *testing.T) {
+	const headings, merged = ",result,table,_time,_value,_field,host\n", `v{host="h"}` + day1 + "1" + day2 + "2"
+	f := newFakeCluster(t)
+	must(f.load(t, headings+",,0,2024-01-01T00:00:00Z,1,v,h\n", Options{}))
+	_, err := f.load(t, headings+",,0,2024-01-02T00:00:00Z,2,v,h \n", Options{})
+	var broken error
+	if err == nil && f.String() == merged {
+		broken = errors.New("the two devices are one")
+	}
+	knownbug.Expect(t, "flux_tags_with_blanks_merge_devices", broken, "the two devices are one")
 }
