@@ -75,6 +75,9 @@ func TestPointsAroundTheRangeShowSeriesToBeSeparateDevices(t *testing.T) {
 		w.run(t, func() {
 			req := &fold.Request{Scope: chart.Scope{Selectors: []string{"a"}, Start: (handOver - 3) * pace, End: (handOver + 3) * pace}}
 			req.Reducers = []fold.Reducer{{Op: fold.Integral, Arg: pace}}
+			if _, err := w.nodes[0].fold(req); err != nil {
+				w.Failf("seed %d: the reference differs: %v", seed, err)
+			}
 			w.nodes[0].do(func() {
 				got, err := w.nodes[0].gateway.Fold(t.Context(), req)
 				if separate && (err != nil || got.Rows[0].Columns[0][0].V != 4*800) || !separate && !cluster.Is(err, cluster.BadRequest) {
