@@ -96,6 +96,9 @@ func (r *rig) requireReturn() {
 	r.Counts["ms until all groups led"] += int((r.World.Now() - began).Milliseconds())
 	for _, m := range r.Machines {
 		if m.Process != nil {
+			for r.nodes[m.Process] == nil && r.World.Now()-began < returnLimit { // no group needed it, and it is still opening
+				r.Sleep(time.Millisecond)
+			}
 			r.Must(r.writeFew(m))
 			r.Must(r.read(m, m, 0))
 		}
