@@ -1,6 +1,41 @@
 # The simulated fault tests on new seeds
 
-All runs are of `internal/sim/promises`, with `-tags checked` and `SHARDLINE_SEEDS`, on six shared cores. The aim of 200 new seeds for each test was not reached. No run showed lost data or a wrong chart.
+353 of the 444 tests that take seeds have had 200 new ones. The other 91 are the dearest, and need about 17 more core-hours. They include most of those with random faults. No run showed lost data or a wrong chart.
+
+## Seeds 30001 to 30200
+
+These ran with `-tags checked` and `SHARDLINE_SEEDS` on four cores, cheapest test first. Most were of `99d2d296`, and the rest of `8003b8cf` and later. Tests that choose their own seeds are not counted.
+
+| Package | Tests with all 200 | With fewer |
+|---|---|---|
+| `sim/promises` | 317 | 57 |
+| `sim/overload` | 26 | 32 |
+| `gateway` | 4 | 0 |
+| `replication/control` | 5 | 2 |
+| `replication/consensus` | 1 | 0 |
+
+| Test that failed | Seeds | Verdict |
+|---|---|---|
+| `ARecallThatWaitsForAStoreHoldsUpNoRemoval` | 30153 | [Fixed](../bugs/hung_recall_holds_up_repair.md). All 200 then passed |
+| `ABackfillSharesSyncsAndOutlastsAnyOneNode` | Eight | [Fixed](../bugs/backfill_shares_too_few_syncs.md). All 200 then passed |
+| `ANodeTakesItsOwnPauseForNoOverload` | 30015 | [Fixed](../bugs/own_pause_called_overload.md). All 200 then passed |
+| `ServiceReturnsAfterARestartBesideADeadMachine` | 30038, 30200 | [Fixed](../bugs/long_search_misses_new_leader.md) |
+| The same, after that fix | 30054 | The test: it asked a node 19 ms after its start, before it had opened. It now waits for that, within the same 5 s. All 200 then passed |
+| `NoWriteFailsWhileALeaderIsStarved` | 30011, 30058, 30186 | The starved node got its lead back, or was found out late. [Fixed](../bugs/pauses_pass_for_distance.md) |
+| `LoneNodeBehindTheCutForNoKnownReasonServesNothing` | 30013, 30016 | [The first is fixed, and the second open](../bugs/own_entries_hide_a_lost_cut.md) |
+| `AFloodOfWhichNothingIsAnsweredStaysRefused` | 12 of a separate run of 60 | [Open](../bugs/k16_k37_flood_ends_in_timeouts.md), as in 0.6.0 |
+| `AChartWithoutTheStoreNamesAllOffloadedRanges` | Ten | The test: the nodes could serve every point without the store, and the charts were exact. The store now fails before the restart that empties the caches. All 200 then passed |
+| `NoSliceGoesBeforeTheStateIsCopied` | 30061, 30083 | The test: slices that had died earlier went within a second of the fault. It now lets those go first. Seeds 30055 to 30090 then passed |
+
+These have had fewer than 200.
+
+**164 seeds (1):** AQuietNodeWhoseDiskStallsIsGivenUp
+
+**40 seeds (1):** SlowSyncsAreNoOverloadAtManyGateways
+
+**1 seed (89):** ABacklogBehindATokenCheckIsNoFlood, AChangeOfLabelCanBeCalledOff, AClusterGrowsWithItsNodesAndFailsNoRequest, ACopyThatItsHolderNeverConfirmedIsShort, ACrashAtEachStepOfATransferLosesNothing, ACrowdThatIgnoresRetryAfterCatchesUp, ACrowdThatObeysRetryAfterGetsThrough, AFleetCatchesUpOnBusyNodesWhateverTheSeed, AFleetCatchesUpOnNodesThatOthersKeepBusy, AFleetThatAPausePutBehindIsNotRefused, AFloodLeavesTheUsualWritesTheirRate, AFloodOfSmallWritesOnSlowSyncsIsStoredOrRefused, AFloodOfWhichNothingIsAnsweredStaysRefused, AFloodOnSlowSyncsIsStillRefused, AFloodThatCannotBeJoinedIsRefusedOnSlowSyncs, AFloodUnderManyNamesHoldsUpNoBystander, AFloodsFirstWaveHoldsUpNoBystander, ALargeClusterRecoversFromAnOutageOfAllItsNodes, ALoneDiskThatWasWronglyBelievedIsGivenUp, AMoveWaitsWhileItsTakersClocksWouldExpirePoints, ANewcomerIsDeadOnlyAfterASilenceOfItsOwn, ANodeAtFaultIsGivenUpOnTime, ANodeThatIsToldToStopLeadsNothing, ANodeWithAThinLinkDoesNotLeadAgain, AQuietNodeWhoseDiskIsSlowIsNotStuck, ARebootMovesNoSlice, ARestoreGoesOnPastASliceThatHasNoCopy, AReturningZoneIsReadyOnlyOnceAllIsSpread, AStallOfALargeClusterIsNotTheEndOfABurst, AStallOfAllDisksGivesUpNobody, AStalledDiskHoldsUpNoRemoval, AStandbyShowsOneWholeBackup, AStoreInTroubleHoldsUpNoLiveWriteAndNoRecentChart, AWedgedLeaderGetsNoWriteRefused, AnAuditFindsAReplicaThatDiffers, AnHeirOnAnOldDiskFindsItsSlices, AnHeirOnAnOldDiskWaitsForTheNodesThatMayHaveItsState, AnHeirThatWasAwayFindsItsSlices, AnHeirThatWasAwayInAnUpgradeFindsItsSlices, AnHeirsOldDiskNeverServes, AnOldLoneDiskCatchesUpThroughItsSeeds, AnOldLoneDiskNeverServes, AnOverrideKeepsATransferThatNoTopologyHas, BackgroundWorkOfALargeClusterFindsTheControlLeader, CellsFollowAClusterThatGrowsAndShrinks, ChangesOfLabelThatAreCalledOffUnderFaults, ChartsThatPiledUpInAPauseAreAnswered, ConnectionsThatRecoverOneByOneGiveUpNobody, CopiesGoWhileMoreSlicesKeepBeingOffloaded, DerivedSeriesUnderFaults, EveryCommandAgainstEveryFaultOfAnObject, EveryJobOutlastsEveryChangeOfMembers, FilesPlacedInABandAreReadAndSpread, Floods, GatewaysCopyTheLabelsOfAllGroupsFromAScout, GatewaysShareSyncsAtAHubAndOutlastIt, InterruptedOverrideIsFinished, LateMessagesAreNoOutage, LevelsAndRefreshesFollowReplacements, LittleOfAFloodThroughManyGatewaysFailsLate, LoneNodeThatIsKilledAsItLeapsGoesOn, LosingAZoneFailsNoRequest, LostMajorityWakesInAnOverride, LostNodeWakesInAnOverride, NoNodeOfACellKeepsASeriesThatSkipsWindows, NoReignBeginsInTheMiddleOfAnOverride, NodesAreReadyAfterAnOverrideFromAnOldDisk, OffloadingUnderFaults, OldCopiesOfTwoRemovedNodesStartTogether, OneOutageInASplitStopsNothing, OneOutageStopsNothing, OneOutageStopsNothingOnColdFiles, OverrideSparesGroupsThatHaveAMajority, OverrideThatFinishesAnotherSucceeds, OverridesThatOverlap, ReopenedClusterServesAtOnce, ReplacementsUnderFaults, SlowLinksAreNoOverload, SplitsUnderFaults, TextUnderFaults, TheSlicesOfANodeThatStaysAwayAreRebuilt, TheSlicesWithTheFewestCopiesAreRestoredFirst, TheStatusNamesAnObjectThatIsDamagedUntilItIsMendedOrDead, TransfersOfOffloadedPointsUnderFaults, TransfersUnderFaults, TwiceThatFloodOfSmallWritesIsRefused, UnevenSlowLinksAreNoOverload, UnsealedPointsWaitForNoDisk, WritesBeginOverUnevenLinks
+
+The sections below are of earlier runs of `sim/promises`, on six shared cores.
 
 ## What failed in the sweep of `570ea976`
 
@@ -10,8 +45,8 @@ All runs are of `internal/sim/promises`, with `-tags checked` and `SHARDLINE_SEE
 | `SlicesThatComeBackAtOnceKeepTheirCopies` | 20013, 20017, 20030 | [Fixed](../bugs/offload_change_meets_other_entry.md) |
 | `AStalledDiskIsShownUntilItWorks` | 20015, 20033 | [Fixed](../bugs/dead_node_hides_its_stall.md) |
 | `TheSlicesWithTheFewestCopiesAreRestoredFirst` | 20003, 20034 | [Fixed](../bugs/restore_follows_the_mover.md) |
-| The same | 20028 | Not traced. No slice was left with one copy, so the case was not set up |
-| `ABackfillSharesSyncsAndOutlastsAnyOneNode` | 20036, 20039 | [Open, not traced](../bugs/backfill_shares_too_few_syncs.md) |
+| The same | 20028 | The test: its two nodes shared only 72 slices, and stand-ins had all of those before the second was emptied. It then takes another second node |
+| `ABackfillSharesSyncsAndOutlastsAnyOneNode` | 20036, 20039 | [Fixed](../bugs/backfill_shares_too_few_syncs.md) |
 | `AChartWithoutTheStoreNamesAllOffloadedRanges` | 20024 | The test: an M4 chart came without the store, and was exact. Such a chart is now held to the raw points |
 | `APartThatIsSentAgainGetsItsReceiptAfterATransfer` | 20021, 20029, 20037 | The test: the transfer outlasted the rig's short life of receipts, which is now 20 s there |
 | `FilesPlacedInABandAreReadAndSpread` | 20004, 20029 | The test: the manifest no longer named the node. It now wants each named file, where any one did |

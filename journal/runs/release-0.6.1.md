@@ -56,26 +56,38 @@ The checker expects a merged `time_weighted_mean` of its devices, which is now [
 
 ## Tests that failed now and then
 
-Both failed once in CI, and neither was made to fail again.
+Both failed once in CI. A model that wrote neither fix then forced each failure.
 
-- `TestClientsFindWarmGateways…` took node 0 for a control voter. It was a gateway, so the test paused the clients' only given node. It now picks a voter.
-- `TestAnUnfinishedHeaderGivesWay…` had a connection reset. By reading, the one before it gave its header's bytes back only after its close. It now does so first.
+| Test | Cause | How it was forced | Before the fix | After |
+|---|---|---|---|---|
+| `TestClientsFindWarmGateways…` | It took node 0 for a control voter, and so could pause the clients' only given node. Node 0 is among the first gateways for 372 of 3,000 cluster IDs | Node 0 was put first | Its one run failed | Both runs passed |
+| `TestAnUnfinishedHeaderGivesWay…` | A connection gave its header's bytes back only after its close | A pause of 20 ms after the close | 100 of 100 had CI's reset | None of 100 |
 
 ## Changed tests
 
-Two models that wrote none of them read the changed fault tests. They found these weaker, or in need of more.
+Two models that wrote none of them found these fault tests weaker. A third made the changes in the last column.
 
-| Test | What they found |
+| Test | What they found | Now |
+|---|---|---|
+| `AChartWithoutTheStore…` | M4 could succeed | Every seed has an M4 chart that must fail. The former one may succeed only if no column cuts a window. The store now fails before the restart, as caches could fill in between |
+| `ARepairGoesRoundAShortHolder` | It had eight nodes for six | Six are back, as an [expected failure](../bugs/short_holder_leaves_two_copies.md) |
+| `LongRunsThatShareNoHolder…` | It joins the holders itself after 2 s | Its old assertion, and a chart of runs that stay apart, are [expected failures](../bugs/runs_apart_get_chart_refused.md) |
+| `AFleetCatchesUp…` | It had three seeds for 98 | Seeds 1 to 100 must pass |
+| `fold`, `checkFold` | They accepted refusals by the product's `Doubt.Settle` | The reference widens ranges by its own code. Whether one range is in doubt is still the product's word, within the independent bounds of `MayRefuse` |
+| `AnErrorNamesWhatNothingHasRead` | It accepts `unchecked` | Its old assertion is an [expected failure](../bugs/k38_unread_damage_not_named.md) |
+| `AFloodOnSlowSyncsIsStillRefused` | Its load was changed | The old load, in another test, is now stored whole. `TwiceThatFloodOfSmallWritesIsRefused` has both old assertions at twice the rate |
+| `…SkipsEveryOtherWindow` | It waited 6 s more | It does so only for the series whose files move, and checks the spread before and after |
+| `…ReceiptAfterATransfer` | Receipts lasted longer | It also runs with the former life, and excuses only a receipt that is older than that |
+| `LargeOverloads…` | `breaches` read only the first case | It reads all, and each must be the known one. This was compiled, but not run |
+| `ABackfillSharesSyncs` | It lost its replays, and its expected failure accepted too much | The [bug is fixed](../bugs/backfill_shares_too_few_syncs.md), and ten seeds are replayed |
+
+The third also read these changes, of which it had written none.
+
+| Test | Verdict |
 |---|---|
-| `AChartWithoutTheStore…` | M4 may now succeed, and nothing demands that a seed reaches the check of its ranges |
-| `ARepairGoesRoundAShortHolder` | It has eight nodes, and had six. On six, two copies now pass |
-| `LongRunsThatShareNoHolder…` | It joins the holders itself after 2 s, and its old assertion still fails. If the runs stay apart, a chart gets 503 |
-| `AFleetCatchesUp…` | It must pass, but on three seeds where it searched 98 |
-| `fold`, `checkFold` | They accept refusals, and share `Doubt.Settle` with the product |
-| `AnErrorNamesWhatNothingHasRead`, `AFloodOnSlowSyncsIsStillRefused` | Not restored to what they were before release 0.6.0 |
-| `…SkipsEveryOtherWindow`, `…ReceiptAfterATransfer` | Their timing changed, for reasons that hold |
-| `LargeOverloads…` | `breaches` reads only the first case |
-| `ABackfillSharesSyncs` | It lost its replays of seeds 11, 55, 59 and 104, and its expected failure accepts too much |
+| `AScanStopsAtItsBudget` (e5c364c1, 23e68a3c) | Rightly an expected failure, but it accepted 100 MB, and a refusal after the budget was passed. It now takes only an answer that moved 80 to 82 MiB |
+| Import's blanks (c6a79df9) | As strict within one file, where a refusal that stores nothing takes the place of the answer. Weaker across files, whose devices [merge with no error](../bugs/flux_tags_with_blanks_merge_devices.md). That is now an expected failure |
+| `ClientsFindWarmGateways…`, `AnUnfinishedHeaderGivesWay…` (99d2d296) | As strict. No assertion changed |
 
 ## Leads
 
