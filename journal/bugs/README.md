@@ -8,6 +8,7 @@ K1 to K39 number the faults that the project's own records showed in release 0.4
 | Bug | State | Also covers |
 |---|---|---|
 | [events_under_a_tag_count_twice](events_under_a_tag_count_twice.md): One device that is in two series at once counts as two | open |  |
+| [flux_tags_with_blanks_merge_devices](flux_tags_with_blanks_merge_devices.md): Import merged two devices whose tags differ by a blank | partly fixed |  |
 | [formula_copies_pass_budget](formula_copies_pass_budget.md): A formula can move more than its budget between nodes | open |  |
 | [integral_rounds_at_window_edges](integral_rounds_at_window_edges.md): A line's value at a window's edge is rounded | open |  |
 | [k15_restarted_node_ends](k15_restarted_node_ends.md): A killed node once ended by itself when it was started again | open | K15 |
@@ -155,7 +156,6 @@ K1 to K39 number the faults that the project's own records showed in release 0.4
 | [flux_empty_string_dropped](flux_empty_string_dropped.md): Import dropped the empty strings of InfluxDB's CSV | fixed |  |
 | [flux_fields_named_index_or_result_dropped](flux_fields_named_index_or_result_dropped.md): Flux fields called `index` or `result` were dropped | fixed |  |
 | [flux_tag_named_table_or_result_dropped](flux_tag_named_table_or_result_dropped.md): Flux tags called `table` or `result` were dropped | fixed |  |
-| [flux_tags_with_blanks_merge_devices](flux_tags_with_blanks_merge_devices.md): Import merged two devices whose tags differ by a blank | fixed |  |
 | [fold_batches_quadratic](fold_batches_quadratic.md): Planning an aggregate took time by the square of its windows | fixed |  |
 | [fold_refused_at_half_its_timeout](fold_refused_at_half_its_timeout.md): A grouped aggregate with slow selectors was refused though it would fit | fixed | fold_refused_at_half_its_timeout (a regression of this round, never released) |
 | [folder_advice_stores_escaped_label](folder_advice_stores_escaped_label.md): The advice for a folder stored an escaped label | fixed |  |
