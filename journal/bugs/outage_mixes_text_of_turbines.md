@@ -8,8 +8,8 @@ State: fixed
 
 **Cause.** A heading counted as repeated only beside a column with numbers, and captions had to cover half of those columns.
 
-**Fix.** Headings that repeat are joined whatever they hold. Merged captions count if each begins with the same heading. The columns are also named as if the empty ones had numbers, and the file is refused if that changes a name.
+**Fix.** The columns are also named as if the empty ones had numbers, and the file is refused if that changes a name.
 
-**Tests.** `TestTheHeadingsAloneNameTwins` and `TestANameThatHangsOnAnEmptyColumnIsAskedFor`, seen to fail.
+**Tests.** `TestAnOutageRenamesNoColumn`, and `TestANameThatHangsOnAnEmptyColumnIsAskedFor`, seen to fail.
 
-**Cost.** Repeated columns of text, those under captions merged over three or more, and those of devices that have a heading twice have joined names where 0.6.0 numbered them. [One case is open](twin_of_words_renames_lone_column.md).
+**Cost.** Such a file needs a mapping. [One case is open](twin_of_words_renames_lone_column.md).

@@ -8,8 +8,8 @@ State: fixed
 
 **Cause.** Captions were carried and joined only over columns with a number in the first 500 rows. Repeated headings were numbered apart for text and for values.
 
-**Fix.** Captions are carried over every headed column. A column is joined if it repeats the heading of one with numbers, or turns out to hold values. Repeated headings are numbered once, whatever they hold.
+**Fix.** The file is refused if numbers in its empty columns, or in place of a twin's words, would change a name. So is one heading over numbers and over words. A column whose values begin late is joined too. Joining twins whatever they hold was tried first, and [renamed sound files](twins_take_words_of_a_title.md).
 
 **Tests.** `TestAnOutageRenamesNoColumn`, seen to fail.
 
-**Cost.** A column of text that repeats the heading of one of numbers, or the reverse, now has a name like `power (column 3)`.
+**Cost.** Such a file needs a mapping, which a sound one gives.

@@ -8,8 +8,6 @@ State: fixed
 
 **Cause.** Any repeated heading had the next row joined to all columns.
 
-**Fix.** The other columns are joined only in a grid of devices and sensors, or if two columns of numbers share a heading.
+**Fix.** Rows are joined only if the headings of numbers repeat. See [twins_take_words_of_a_title](twins_take_words_of_a_title.md).
 
-**Tests.** `TestATwinOfWordsRenamesNoOtherColumn`, seen to fail.
-
-**Cost.** The twins themselves are joined, as in `Status code` and `Status text`, also with a title that has a cell over each.
+**Tests.** `TestACodeAndItsWordShareTheirHeading`.

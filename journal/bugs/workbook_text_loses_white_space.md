@@ -8,8 +8,6 @@ State: fixed
 
 **Cause.** The reader folded every cell, for the sake of wrapped headings.
 
-**Fix.** The loader takes text, names and tags as the sheet has them.
+**Fix.** The loader takes text, and an export's labels, as the sheet has them. Other [names and tags stay folded](workbook_tags_change_series.md).
 
-**Tests.** `TestOnlyASheetsHeadingsLoseTheirWhiteSpace`, seen to fail.
-
-**Cost.** A tag with such white space names another series than it did in 0.6.0: the one that CSV gives.
+**Tests.** `TestASheetsTextAndSelectorsKeepTheirWhiteSpace`, seen to fail.

@@ -2,7 +2,6 @@ package importer
 
 import (
 	"fmt"
-	"slices"
 	"strings"
 	"testing"
 
@@ -285,73 +284,71 @@ func TestPassesOfTheRepeatedHourThatAlternate(t *testing.T) {
 
 func TestAnOutageRenamesNoColumn(t *testing.T) {
 	for top, names := range map[string][]string{
-		",T1,,T2,,T3,\ntime,p,w,p,w,p,w": {"T1 p", "T1 w", "T2 p", "T2 w", "T3 p", "T3 w"},
-		"time,T1,,T2,\n,p,w,p,w":         {"T1 p", "T1 w", "T2 p", "T2 w"},
-		",T1,T1,T2,,\ntime,p,w,x,p,w":    {"T1 p", "T1 w", "T2 x", "T2 p", "T2 w"},
-		"time,p,p,p":                     {"p", "p (column 3)", "p (column 4)"},
-	} {
-		for _, dead := range []string{"", "fault"} {
-			for first := range len(names) - 1 {
-				cells := slices.Repeat([]string{"1.5"}, len(names))
-				cells[first], cells[first+1] = dead, dead
-				report := must(newFakeCluster(t).load(t, top+"\n2024-01-01,"+strings.Join(cells, ",")+"\n", Options{}))
-				for c, want := range names {
-					if want == "T2 x" && cells[c] == "fault" { // which may be a remark
-						want = "x"
-					}
-					if got := report.Mapping.NameOf(c + 1); got != want {
-						t.Errorf("%q over %q: %q is named %q", top, cells, want, got)
-					}
-				}
-			}
-		}
-	}
-}
-
-func TestTheHeadingsAloneNameTwins(t *testing.T) {
-	for top, names := range map[string][]string{
+		",T1,,T2,,T3,\ntime,p,w,p,w,p,w":       {"T1 p", "T1 w", "T2 p", "T2 w", "T3 p", "T3 w"},
+		"time,T1,,T2,\n,p,w,p,w":               {"T1 p", "T1 w", "T2 p", "T2 w"},
+		",T1,T1,T2,,\ntime,p,w,x,p,w":          {"T1 p", "T1 w", "T2 x", "T2 p", "T2 w"},
+		"time,p,p,p":                           {"p", "p (column 3)", "p (column 4)"},
 		"time,p,p,status,status\n,T1,T2,T1,T2": {"p T1", "p T2", "status T1", "status T2"},
-		",T1,,,T2,,\ntime,p,w,x,p,w,x":         {"T1 p", "T1 w", "T1 x", "T2 p", "T2 w", "T2 x"},
+		",T1,,,T2,,\ntime,p,w,x,p,w,x":         {"p", "w", "x", "p (column 5)", "w (column 6)", "x (column 7)"},
 	} {
+		owners := map[string]int{} // the column of each name
 		for _, dead := range []string{"", "off"} {
-			for alive := 1; alive < 1<<len(names); alive++ {
+			for alive, all := 1, 1<<len(names)-1; alive <= all; alive++ {
 				cells := make([]string, len(names))
 				for c := range cells {
 					cells[c] = []string{dead, "1.5"}[alive>>c&1]
 				}
-				report := must(newFakeCluster(t).load(t, top+"\n2024-01-01,"+strings.Join(cells, ",")+"\n", Options{}))
-				for c, want := range names {
-					if got := report.Mapping.NameOf(c + 1); got != want {
-						t.Fatalf("%q over %q: %q is named %q", top, cells, want, got)
+				if names[2] == "T2 x" && alive == 1<<2 && dead != "" { // see TestWordsInPlaceOfATwinsNumbersRenameNoColumn
+					continue
+				}
+				report, err := newFakeCluster(t).load(t, top+"\n2024-01-01,"+strings.Join(cells, ",")+"\n", Options{})
+				if err != nil {
+					if alive == all || !strings.Contains(err.Error(), "--mapping") {
+						t.Errorf("%q over %q: %v", top, cells, err)
 					}
+					continue
+				}
+				for c, want := range names {
+					got := report.Mapping.NameOf(c + 1)
+					if owner, taken := owners[got]; taken && owner != c || got != want && cells[c] != "off" { // text takes no caption
+						t.Errorf("%q over %q: %q is named %q", top, cells, want, got)
+					}
+					owners[got] = c
 				}
 			}
 		}
 	}
 }
 
-func TestATwinOfWordsRenamesNoOtherColumn(t *testing.T) {
-	for _, top := range []string{"Site,North,Height,80\ntime,p,Status,Status", "time,p,Status,Status\n,kW,code,text"} {
-		for _, code := range []string{"3", ""} {
-			report := must(newFakeCluster(t).load(t, top+"\n2024-01-01,1.5,"+code+",ok\n", Options{}))
-			if got := report.Mapping.NameOf(1); got != "p" {
-				t.Errorf("%q with the code %q: p is named %q", top, code, got)
-			}
+func TestACodeAndItsWordShareTheirHeading(t *testing.T) {
+	for _, top := range []string{"Site,North,Height,80\ntime,p,Status,Status", "time,p,Status,Status\n,kW,code,text", "time,p,Status,Status"} {
+		for _, cells := range []string{"3,ok", "ok,3"} {
+			expectBoth(t, top+"\n2024-01-01,1,"+cells+"\n", Options{}, "Status"+day1+"3; p"+day1+"1", "Status=ok")
+		}
+		if got := must(newFakeCluster(t).load(t, top+"\n2024-01-01,1,,ok\n", Options{})).Mapping.NameOf(1); got != "p" {
+			t.Errorf("%q without a code: p is named %q", top, got)
 		}
 	}
+}
+
+func TestTwinsThatMayBeFlagsOrDevicesAreAskedAbout(t *testing.T) {
+	for _, top := range []string{"time,p,p,w,w\n,kW,flag,m/s,flag", "Site,North,Height,80,m\ntime,p,p,w,w", "time,p,p,w,w"} {
+		expect(t, top+"\n2024-01-01,1,Good,2,Good\n", Options{}, "!--mapping")
+	}
+	expect(t, "time,p,p,w,w\n,kW,flag,m/s,flag\n2024-01-01,1,,2,\n", Options{}, "!--heading-line 1")
 }
 
 func TestFlagsBesideSensorsRenameNone(t *testing.T) {
 	const grid = ",T1,,,,T2,,,\ntime,p,flag,w,flag,p,flag,w,flag\n2024-01-01,"
 	for content, want := range map[string]string{
 		"time,p,,w,\n,kW,flag,m/s,flag\n2024-01-01,1.5,ok,2.5,ok\n": "p",
-		grid + "1.5,,2.5,,3.5,,4.5,\n":                              "T1 p",
-		grid + "1.5,0,2.5,0,3.5,0,4.5,0\n":                          "T1 p",
+		grid + "1.5,0,2.5,0,3.5,0,4.5,0\n":                          "p",
 	} {
 		if got := must(newFakeCluster(t).load(t, content, Options{})).Mapping.NameOf(1); got != want {
 			t.Errorf("%q: %q is named %q", content, want, got)
 		}
 	}
+	expect(t, grid+"1.5,,2.5,,3.5,,4.5,\n", Options{}, "!--heading-line 2")
 }
 
 const turbinesAndMast = ",T1,T2,Mast\ntime,p,p,w\n2024-01-01,"
@@ -359,6 +356,7 @@ const turbinesAndMast = ",T1,T2,Mast\ntime,p,p,w\n2024-01-01,"
 func TestANameThatHangsOnAnEmptyColumnIsAskedFor(t *testing.T) {
 	const outage = turbinesAndMast + ",2,3\n"
 	expect(t, outage, Options{}, "!--heading-line 2")
+	expect(t, turbinesAndMast+"fault,2,3\n", Options{}, "!--heading-line 2")
 	expect(t, outage, Options{HeadingLine: 2}, "w"+day1+`3; {"p (column 3)"}`+day1+"2")
 	expect(t, "time,p,p,w\n,T1,T2,Mast\n2024-01-01,,2,3\n", Options{HeadingLine: 1}, "w"+day1+`3; {"p (column 3)"}`+day1+"2")
 	f := newFakeCluster(t)
@@ -370,8 +368,17 @@ func TestANameThatHangsOnAnEmptyColumnIsAskedFor(t *testing.T) {
 
 func TestWordsInPlaceOfATwinsNumbersRenameNoColumn(t *testing.T) {
 	var broken error
-	if report, err := newFakeCluster(t).load(t, turbinesAndMast+"fault,2,3\n", Options{}); err == nil && report.Mapping.NameOf(3) != "Mast w" {
+	if report, err := newFakeCluster(t).load(t, turbinesAndMast+"fault,fault,3\n", Options{}); err == nil && report.Mapping.NameOf(3) != "Mast w" {
 		broken = fmt.Errorf("the mast's column is named %q", report.Mapping.NameOf(3))
 	}
 	knownbug.Expect(t, "twin_of_words_renames_lone_column", broken, `the mast's column is named "w"`)
+}
+
+func TestTheCodeOfOneDeviceAndTheWordOfAnotherStayApart(t *testing.T) {
+	var broken error
+	report, err := newFakeCluster(t).load(t, ",T1,T2\ntime,status,status\n2024-01-01,offline,3\n", Options{})
+	if err == nil && report.Mapping.NameOf(1) == report.Mapping.NameOf(2) {
+		broken = fmt.Errorf("both columns are named %q", report.Mapping.NameOf(1))
+	}
+	knownbug.Expect(t, "code_and_word_of_two_devices", broken, `both columns are named "status"`)
 }

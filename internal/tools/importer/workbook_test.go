@@ -177,11 +177,39 @@ func TestASheetOfTextIsNotPassedOver(t *testing.T) {
 	}
 }
 
-func TestOnlyASheetsHeadingsLoseTheirWhiteSpace(t *testing.T) {
+func TestASheetsTextAndSelectorsKeepTheirWhiteSpace(t *testing.T) {
 	const message = "Pitch  fault\nblade B"
-	table, tagged := [][]any{{"time", "unit\nid", "v", "last\nmessage"}, {"2024-01-01", "T  1", 1, message}}, Options{TagColumns: []string{"unit id"}}
-	expectBoth(t, workbook(t, false, nil, append(table, table[0])), tagged, `v{"unit id"="T  1"}`+day1+"1", `{"last message","unit id"="T  1"}=`+message)
-	expect(t, workbook(t, false, nil, append(table, []any{"2024-01-02", "T 1", 2, message})), tagged, "!looks like")
+	table := [][]any{{"time", "v", "last\nmessage"}, {"2024-01-01", 1, message}}
+	expectBoth(t, workbook(t, false, nil, append(table, table[0])), Options{}, "v"+day1+"1", `{"last message"}=`+message)
 	export := [][]any{{"series", "time", "value"}, {`v{id="T  1"}`, "2024-01-01", 1}}
 	expect(t, workbook(t, false, nil, export), Options{}, `v{id="T  1"}`+day1+"1")
+	export = [][]any{{"name", "_measurement", "id", "time", "value"}, {"v", "m", "T  1", "2024-01-01", 1}}
+	expect(t, workbook(t, false, nil, export), Options{}, `v{id="T  1"}`+day1+"1")
+}
+
+func TestASheetsTagsAndNamesAreFoldedButNotMerged(t *testing.T) {
+	for want, opts := range map[string]Options{`v{id="T 1"}`: {TagColumns: []string{"id"}, EmptyTag: "above"}, `{"T 1"}`: {NameColumn: "id"}} {
+		for _, id := range []string{"T\u00a01", "T\n1", "T  1"} {
+			table := [][]any{{"time", "id", "v"}, {"2024-01-01", id, 1}, {"2024-01-02", id + " ", 2}}
+			expect(t, workbook(t, false, nil, table), opts, want+day1+"1"+day2+"2")
+			if table[2][1] = ""; opts.EmptyTag != "" {
+				expect(t, workbook(t, false, nil, table), opts, want+day1+"1"+day2+"2")
+			}
+			table[2][1] = "T 1"
+			expect(t, workbook(t, false, nil, table), opts, "!verbatim")
+		}
+	}
+}
+
+func TestWrappedHeadingsMayComeAgainWithADigitOverTheTime(t *testing.T) {
+	const want = `v{"unit id"="T1"}` + day1 + "1" + day2 + "2"
+	headings := []any{"Time (UTC+0)", "unit\nid", "v"}
+	content := workbook(t, false, nil, [][]any{headings, {"2024-01-01", "T1", 1}, headings, {"2024-01-02", "", 2}})
+	opts, f := Options{TagColumns: []string{"unit id"}, EmptyTag: "above"}, newFakeCluster(t)
+	expect(t, content, opts, want)
+	report, _ := newFakeCluster(t).load(t, content, opts)
+	f.file.Mapping, report.Mapping.Columns[1].Verbatim = report.Mapping, true
+	if _, err := f.load(t, content, Options{}); err != nil || f.String() != want {
+		t.Errorf("verbatim, stored %s, with the error %v", f, err)
+	}
 }

@@ -10,39 +10,122 @@ import (
 	"github.com/shardline/shardline/internal/tools/importer/reader"
 )
 
-// naming is what one or two rows of headings call the columns.
-type naming struct {
-	headings reader.Row
-	joined   reader.Row // if it has cells, the name of each column that turns out to hold values, and no tag or remark
-}
-
-func (n *naming) of(column int, holdsValues bool) string {
-	if holdsValues {
-		return cmp.Or(n.joined.Cell(column), n.headings.Cell(column))
-	}
-	return n.headings.Cell(column)
-}
-
-// completeNames returns the headings in a row, joined with those beside it if they repeat.
-// It fails if they would be others once the empty columns have numbers.
+// completeNames returns the headings in a row, joined with those beside it if they repeat among the columns of numbers.
+// A sensor that is out leaves its column empty or fills it with words, so it fails if numbers there would change a name.
 func (p *top) completeNames(at int, numeric []int) ([]string, error) {
-	untimed, data := p.untimedColumns(numeric), p.data()
-	headed := slices.DeleteFunc(slices.Clone(untimed), func(c int) bool {
-		return p.rows[at].Cell(c) == "" && (at+1 == p.first || p.rows[at+1].Cell(c) == "")
+	own, below, data := &p.rows[at], p.title(at+1), p.data()
+	headed := p.headedColumns(at, numeric)
+	worded := filter(headed, func(c int) bool { return !slices.Contains(numeric, c) && data.count(c, isText) > 0 })
+	empty := filter(headed, func(c int) bool {
+		return !slices.Contains(numeric, c) && !slices.Contains(worded, c) && !noteHeading.MatchString(own.Cell(c))
 	})
-	empty := slices.DeleteFunc(slices.Clone(headed), func(c int) bool { return slices.Contains(numeric, c) || data.count(c, isText) > 0 })
-	possible := union(numeric, empty)
-	now, later := p.name(at, untimed, numeric), p.name(at, untimed, possible)
-	p.joined = now.joined
-	for _, c := range headed {
-		holdsValues := slices.Contains(possible, c)
-		if a, b := now.of(c, holdsValues), later.of(c, holdsValues); a != b {
-			return now.headings.Cells, fmt.Errorf("headings repeat, and column %d is named %.80q or %.80q, depending on what the empty columns hold in other files: "+
-				"pass --mapping with what --print-mapping gives for a file that fills them, or --heading-line %d to name the columns by that row alone",
-				c+1, a, b, p.rows[at].Line)
+	// Words may stand for numbers if a twin has some. With any twin or a caption, they may still mark where a device begins.
+	twinIn := func(among []int) func(int) bool {
+		byOwn, byBelow := sharesHeading(own, among), sharesHeading(below, among)
+		return func(c int) bool { return byOwn(c) || byBelow(c) }
+	}
+	hasTwin, hasWordedTwin, hasNumericTwin, hasEmptyTwin := twinIn(headed), twinIn(worded), twinIn(numeric), twinIn(empty)
+	worded = filter(worded, func(c int) bool { return !isCodeOrItsWord(own, c) || hasWordedTwin(c) })
+	out := filter(worded, func(c int) bool {
+		return hasNumericTwin(c) || hasEmptyTwin(c) && !codeHeading.MatchString(own.Cell(c))
+	})
+	marking := filter(worded, func(c int) bool {
+		return hasTwin(c) || c > numeric[0] && p.title(at-1).Cell(c)+below.Cell(c) != ""
+	})
+	unnamed := filter(numeric, func(c int) bool { return own.Cell(c) == "" || hasTwin(c) })
+
+	now := p.join(at, numeric)
+	for _, other := range []struct{ numeric, kept []int }{
+		{union(numeric, empty, out), union(numeric, out)},
+		{union(numeric, empty, marking), unnamed},
+	} {
+		later := p.join(at, other.numeric)
+		for _, c := range other.kept {
+			if now.Cell(c) != later.Cell(c) {
+				return now.Cells, fmt.Errorf("headings repeat, and column %d is named %.80q or %.80q, depending on which columns hold numbers: "+
+					"pass --mapping with what --print-mapping gives for a file in which no sensor is out, or --heading-line %d to name the columns by that row alone",
+					c+1, now.Cell(c), later.Cell(c), own.Line)
+			}
 		}
 	}
-	return now.headings.Cells, nil
+	for _, columns := range [][]int{union(numeric, empty), headed} {
+		if later := p.join(at, columns); !slices.ContainsFunc(numeric, func(c int) bool { return now.Cell(c) != later.Cell(c) }) &&
+			!slices.Equal(later.Cells, own.Cells) {
+			p.joined = later
+		}
+	}
+	return now.Cells, nil
+}
+
+// title returns a row above the data, or an empty one.
+func (p *top) title(at int) *reader.Row {
+	if at < 0 || at >= p.first {
+		return &reader.Row{}
+	}
+	return &p.rows[at]
+}
+
+// headedColumns returns those of numbers, and those without times that have a heading in a row or the next.
+func (p *top) headedColumns(at int, numeric []int) (columns []int) {
+	data := p.data()
+	for c := range data.width() {
+		if slices.Contains(numeric, c) || c != p.key && p.rows[at].Cell(c)+p.title(at+1).Cell(c) != "" &&
+			data.count(c, p.times.IsDate)+data.count(c, parse.IsClock) == 0 {
+			columns = append(columns, c)
+		}
+	}
+	return columns
+}
+
+// join returns the headings in a row. If those of the numbers repeat, or have gaps over names that repeat, it joins them with those below
+// or above, such as a device over its sensors, in which a blank continues the cell to its left as merged cells do.
+func (p *top) join(at int, numeric []int) reader.Row {
+	own := p.rows[at]
+	gaps := slices.ContainsFunc(numeric, func(c int) bool { return own.Cell(c) == "" })
+	for _, beside := range []int{at + 1, at - 1} {
+		other := p.title(beside)
+		if p.rank(other, numeric) == (headingRank{}) || distinct(own.Cells, numeric) && (!gaps || beside < at || distinct(other.Cells, numeric)) {
+			continue
+		}
+		upper, lower, caption := &p.rows[min(at, beside)], &p.rows[max(at, beside)], ""
+		joined := make([]string, max(len(upper.Cells), len(lower.Cells)))
+		for c := range joined {
+			joined[c] = cmp.Or(own.Cell(c), other.Cell(c))
+		}
+		for _, c := range numeric {
+			caption = cmp.Or(upper.Cell(c), caption)
+			if c < len(joined) && caption != lower.Cell(c) {
+				joined[c] = strings.TrimSpace(caption + " " + lower.Cell(c))
+			}
+		}
+		if distinct(joined, numeric) {
+			return reader.Row{Cells: joined}
+		}
+	}
+	return own
+}
+
+// sharesHeading returns a test of whether a column has the heading of another among some.
+func sharesHeading(headings *reader.Row, among []int) func(column int) bool {
+	under := map[string][]int{}
+	for _, c := range among {
+		under[headings.Cell(c)] = append(under[headings.Cell(c)], c)
+	}
+	delete(under, "")
+	return func(column int) bool {
+		return slices.ContainsFunc(under[headings.Cell(column)], func(c int) bool { return c != column })
+	}
+}
+
+// isCodeOrItsWord reports whether a column is one of the only two that share a heading, and that is one such as Status.
+// Numbers in one and words in the other are then one field.
+func isCodeOrItsWord(headings *reader.Row, column int) bool {
+	name := headings.Cell(column)
+	if !codeHeading.MatchString(name) || !slices.Contains(headings.Cells[slices.Index(headings.Cells, name)+1:], name) {
+		return false
+	}
+	all := slices.Sorted(slices.Values(headings.Filled()))
+	return len(slices.Compact(all)) == len(all)-1
 }
 
 func isText(cell string) bool {
@@ -50,91 +133,10 @@ func isText(cell string) bool {
 	return form == parse.Text
 }
 
+func filter(columns []int, keep func(column int) bool) []int {
+	return slices.DeleteFunc(slices.Clone(columns), func(c int) bool { return !keep(c) })
+}
+
 func union(columns ...[]int) []int {
 	return slices.Compact(slices.Sorted(slices.Values(slices.Concat(columns...))))
-}
-
-// untimedColumns returns those that may hold values, though a sensor that is out leaves no number in the first rows.
-func (p *top) untimedColumns(numeric []int) (columns []int) {
-	data := p.data()
-	for c := range data.width() {
-		if slices.Contains(numeric, c) || c != p.key && data.count(c, p.times.IsDate)+data.count(c, parse.IsClock) == 0 {
-			columns = append(columns, c)
-		}
-	}
-	return columns
-}
-
-// namesakes returns those of some columns that share their name with another of them.
-func namesakes(names *reader.Row, columns []int) []int {
-	counts := map[string]int{}
-	for _, c := range columns {
-		counts[names.Cell(c)]++
-	}
-	return slices.DeleteFunc(slices.Clone(columns), func(c int) bool { return names.Cell(c) == "" || counts[names.Cell(c)] == 1 })
-}
-
-// name joins headings that repeat, or have gaps over names that repeat, with those below or above, such as a device over its sensors.
-// Twins, which only that tells apart, are joined whatever they hold. The other columns of values are joined too if the twins
-// form a grid of devices and sensors, or two of them hold numbers.
-func (p *top) name(at int, untimed, numeric []int) naming {
-	own := &p.rows[at]
-	for _, beside := range []int{at + 1, at - 1} {
-		if beside < 0 || beside >= p.first {
-			continue
-		}
-		other, upper, lower := &p.rows[beside], &p.rows[min(at, beside)], &p.rows[max(at, beside)]
-		values := union(numeric, namesakes(own, untimed), namesakes(lower, untimed))
-		gaps := slices.ContainsFunc(values, func(c int) bool { return own.Cell(c) == "" })
-		heads := func(columns []int) bool { return p.rank(other, columns) != headingRank{} }
-		if distinct(own.Cells, untimed) && (!gaps || distinct(lower.Cells, untimed)) ||
-			!slices.ContainsFunc([][]int{numeric, values, untimed, blockStarts(upper, lower, untimed)}, heads) {
-			continue
-		}
-		captions, joined := p.join(upper, lower, values)
-		twins, alike := union(namesakes(own, untimed), namesakes(lower, namesakes(&captions, untimed))), namesakes(&joined, untimed)
-		twins = slices.DeleteFunc(twins, func(c int) bool { return slices.Contains(alike, c) })
-		grid := !distinct(captions.Cells, twins) && !distinct(lower.Cells, twins)
-		all := grid || !distinct(own.Cells, numeric) || gaps && !distinct(lower.Cells, numeric)
-		if !grid && !distinct(joined.Cells, numeric) || !all && len(twins) == 0 {
-			continue
-		}
-		n := naming{headings: reader.Row{Cells: slices.Clone(joined.Cells)}}
-		for c := range joined.Cells {
-			if !slices.Contains(twins, c) && (!all || !slices.Contains(numeric, c)) {
-				n.headings.Cells[c] = cmp.Or(own.Cell(c), other.Cell(c))
-			}
-		}
-		if all {
-			n.joined = joined
-		}
-		return n
-	}
-	return naming{headings: *own}
-}
-
-// blockStarts returns the columns that have a caption, if each is merged over several and all begin with the same heading.
-func blockStarts(upper, lower *reader.Row, columns []int) []int {
-	starts := slices.DeleteFunc(slices.Clone(columns), func(c int) bool { return upper.Cell(c) == "" })
-	if len(starts) < 2 || slices.ContainsFunc(starts, func(c int) bool { return upper.Cell(c+1) != "" || lower.Cell(c) != lower.Cell(starts[0]) }) {
-		return nil
-	}
-	return starts
-}
-
-// join puts each caption before the headings under it. A blank continues the caption to its left, as merged cells do.
-func (p *top) join(upper, lower *reader.Row, values []int) (captions, joined reader.Row) {
-	caption := ""
-	for c := range max(len(upper.Cells), len(lower.Cells)) {
-		name := upper.Cell(c)
-		if c != p.key && (lower.Cell(c) != "" || slices.Contains(values, c)) {
-			name = cmp.Or(name, caption)
-			caption = name
-		}
-		if captions.Cells = append(captions.Cells, name); name != lower.Cell(c) {
-			name = strings.TrimSpace(name + " " + lower.Cell(c))
-		}
-		joined.Cells = append(joined.Cells, name)
-	}
-	return captions, joined
 }

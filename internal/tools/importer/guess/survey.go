@@ -128,7 +128,7 @@ const pandasIndex = "__index_level_"
 // assignColumns gives each free column its role, and its series a name of their own.
 func (s *surveyor) assignColumns() error {
 	var failure error
-	examples, names := map[mapping.Role][]string{}, map[string]bool{}
+	examples, names := map[mapping.Role][]string{}, map[string][]*column{}
 	typed := s.Mapping.With(mapping.Type) != nil
 	anyData := typed || s.Marks == mapping.TextMarks
 	for _, c := range s.all {
@@ -145,17 +145,7 @@ func (s *surveyor) assignColumns() error {
 		case unfit:
 			failure = fmt.Errorf("%q has words, for which an export's rows have no place: pass --skip-column %[1]q", c.name)
 		}
-		// A column that is empty or has only words keeps its name too, or its twin would join its series in a month without readings.
-		name := c.name
-		if joined := s.joined.Cell(c.index); role == mapping.Value && joined != "" && joined != name {
-			name, column.Name, names[c.name] = joined, joined, true
-		}
-		for names[name] {
-			name = fmt.Sprintf("%s (column %d)", name, c.index+1)
-			column.Name = name
-			s.note("the heading %q comes again, and is stored as %q (--skip-column %s%d leaves it out)", c.name, name, mapping.Unnamed, c.index+1)
-		}
-		names[name] = true
+		failure = cmp.Or(failure, s.nameColumn(c, names))
 		anyData = anyData || c.numbers() > 0 || word.Line > 0 && (role == mapping.Value || s.declared(c.index).Type != "" || logHeading.MatchString(c.name))
 	}
 	stored, left := examples[mapping.Text], examples[mapping.Aside]
@@ -169,6 +159,31 @@ func (s *surveyor) assignColumns() error {
 		s.note("columns of times or zones are left out: %s", strings.Join(left, ", "))
 	}
 	return failure
+}
+
+// nameColumn numbers a column whose name earlier ones hold. An empty one holds its name too, or its twin would join its series
+// in a month without readings. It fails at twins of words and of numbers, which may be one field or two devices.
+func (s *surveyor) nameColumn(c *column, holders map[string][]*column) (err error) {
+	name, mapped := c.name, &s.columns[c.index]
+	if joined := s.joined.Cell(c.index); mapped.Role == mapping.Value && joined != "" && joined != name {
+		holders[name] = append(holders[name], c)
+		name, mapped.Name = joined, joined
+	}
+	isRival := func(twin *column) bool { return twin.filled() == 0 || s.columns[twin.index].Role == mapped.Role }
+	if twins := holders[name]; twins != nil && c.filled() > 0 && !slices.ContainsFunc(twins, isRival) {
+		if isCodeOrItsWord(&reader.Row{Cells: s.headings}, c.index) {
+			return nil
+		}
+		err = fmt.Errorf("columns %d and %d are both headed %.80q, and only one holds numbers, so they may be one field or two devices: "+
+			`pass --print-mapping, give them the same "name" or two in that, and pass it to --mapping`, twins[0].index+1, c.index+1, name)
+	}
+	for holders[name] != nil {
+		name = fmt.Sprintf("%s (column %d)", name, c.index+1)
+		mapped.Name = name
+		s.note("the heading %q comes again, and is stored as %q (--skip-column %s%d leaves it out)", c.name, name, mapping.Unnamed, c.index+1)
+	}
+	holders[name] = append(holders[name], c)
+	return err
 }
 
 // roleOf takes a column for values if it has a number, or may have one in the next file.

@@ -6,6 +6,7 @@ import (
 	"strings"
 
 	"github.com/shardline/shardline/internal/tools/importer/mapping"
+	"github.com/shardline/shardline/internal/tools/importer/reader"
 )
 
 // isFromDatabase reports whether a table has the columns of InfluxDB's CSV or of an export, whose labels may differ in blanks alone.
@@ -18,22 +19,31 @@ func isFromDatabase(m *mapping.Mapping) bool {
 	})
 }
 
-// checkBlanks fails at a row that is of an earlier one's series only because its cells are trimmed.
+// checkBlanks fails at a row that is of an earlier one's series only because its cells are trimmed, or folded as those of a sheet are.
 func (c *checker) checkBlanks(r *timed) error {
-	if !c.fromDatabase && !r.IsDeclared() {
+	const unspelled = "\xff" // until a row spells the cell out
+	spelling := (*reader.Row).Verbatim
+	switch {
+	case c.fromDatabase, r.IsDeclared():
+	case c.Format == reader.Workbook:
+		spelling = (*reader.Row).Unfolded
+	default:
 		return nil
 	}
 	first, seen := c.spellings[string(r.key)]
+	if !seen {
+		first = slices.Repeat([]string{unspelled}, len(c.naming))
+		c.spellings[string(r.key)] = first
+	}
 	for i, column := range c.naming {
-		if cell := r.Verbatim(column); !seen {
-			first = append(first, strings.Clone(cell))
-		} else if cell != first[i] && c.Columns[column].Empty != mapping.TagAbove {
+		switch cell := spelling(r.Row, column); {
+		case r.IsFilledIn(column) && (r.padded || c.Columns[column].Empty == mapping.TagAbove):
+		case first[i] == unspelled:
+			first[i] = strings.Clone(cell)
+		case cell != first[i] && (c.Columns[column].Empty != mapping.TagAbove || c.Format == reader.Workbook):
 			return fmt.Errorf(`%.60q in %q differs only in blanks from %.60q: spell them alike, or if they are two devices, pass --print-mapping `+
 				`and --skip-tag-check, give the column "verbatim": true in that, and pass it to --mapping`, cell, c.NameOf(column), first[i])
 		}
-	}
-	if !seen {
-		c.spellings[string(r.key)] = first
 	}
 	return nil
 }

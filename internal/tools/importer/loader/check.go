@@ -106,7 +106,7 @@ func (t *table) takeTitle(r *reader.Row) error {
 	case len(t.above) > mostTitles:
 		return fmt.Errorf(`over %d rows stand above the mapping's "data_line"`, mostTitles)
 	case r.Line == t.HeadingLine:
-		t.spaced = r.IsSpaced()
+		t.spaced, t.timeHeading = r.IsSpaced(), t.Time.Parts.Text(r)
 		return t.checkHeadings(r)
 	case r.Line > t.HeadingLine && timed && t.holdsPoint(r):
 		return fmt.Errorf(`%s %d has a time and a value, but stands above the mapping's "data_line"`, t.file.Unit, r.Line)

@@ -126,7 +126,7 @@ func (j *Job) sendLines(ctx context.Context, body []byte, opts client.WriteOptio
 		return nil
 	}
 	j.Report.Sent = true
-	opts.StoreStrings = bytes.ContainsRune(body, '"') // a node of release 0.5.0 refuses any request that asks for it
+	opts.StoreStrings = hasStrings(body, opts.Precision) // a node of release 0.5.0 refuses any request that asks for it
 	result, err := j.Client.Write(ctx, body, opts)
 	if err != nil && !errors.Is(err, client.RefusedPoints) {
 		return err

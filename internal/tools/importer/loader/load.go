@@ -41,6 +41,7 @@ type table struct {
 	lastCellCut                          bool              // the file ends inside a cell
 	fromDatabase                         bool              // trimming may merge its series
 	spaced                               bool              // a space follows each delimiter of its headings
+	timeHeading                          string            // what those have in place of a time
 
 	quoting    flat.Quoting // that a node gives a table of this form
 	quotedText bool         // the text of an export has added quotes
@@ -75,6 +76,8 @@ type timed struct {
 	when string
 	at   int64
 	err  error
+
+	padded bool // the blanks around its bare cells are no part of them
 }
 
 // rows calls visit with each row from the data's first, after it has filled in any label from the row above.
@@ -91,14 +94,15 @@ func (t *table) rows(phase string, visit func(*timed) error) error {
 			return nil
 		}
 		row.Row, row.when = r, t.Time.Parts.Text(r)
-		if parse.HasDigit(row.when) { // headings that come again must stay as they were
+		mayBeData := parse.HasDigit(row.when) && row.when != t.timeHeading // headings that come again must stay as they were
+		if mayBeData {
 			t.RestoreBlanks(r, t.naming)
 		}
-		if (t.typed != nil || r.IsDeclared()) && (t.spaced || t.IsPadded(r, t.Time.Parts)) {
+		if row.padded = (t.typed != nil || r.IsDeclared()) && (t.spaced || t.IsPadded(r, t.Time.Parts)); row.padded {
 			r.DropBlanks(t.stored) // checkBlanks must still see those of the tags
 		}
 		for _, c := range t.naming {
-			if t.Columns[c].Empty == mapping.TagAbove && parse.HasDigit(row.when) {
+			if t.Columns[c].Empty == mapping.TagAbove && mayBeData {
 				r.Cells = append(slices.Clone(r.Cells), make([]string, max(c+1-len(r.Cells), 0))...)
 				above[c] = cmp.Or(r.Cell(c), above[c])
 				r.Cells[c] = above[c]

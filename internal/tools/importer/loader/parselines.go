@@ -1,8 +1,10 @@
 package loader
 
 import (
+	"bytes"
 	"cmp"
 	"maps"
+	"time"
 
 	"github.com/shardline/shardline/client"
 	"github.com/shardline/shardline/internal/api/lineproto"
@@ -10,6 +12,20 @@ import (
 	"github.com/shardline/shardline/internal/model/series"
 	"github.com/shardline/shardline/internal/model/spell"
 )
+
+// hasStrings reports whether a node would find a string field in line protocol. A quote may also be part of a name or a tag.
+func hasStrings(body []byte, precision time.Duration) (found bool) {
+	if !bytes.ContainsRune(body, '"') {
+		return false
+	}
+	var parser lineproto.Parser
+	parser.Reset(new(batch.Builder), new(batch.Report), lineproto.Options{Precision: precision, SkipStrings: true, StoresStrings: func() bool {
+		found = true
+		return false
+	}})
+	parser.Parse(body, true)
+	return found
+}
 
 // parseLines does with line protocol what a node would, and gives its points to the sender.
 func (s *sender) parseLines(body []byte, opts client.WriteOptions, linesBefore int) error {

@@ -135,9 +135,12 @@ func (m *Mapping) RestoreBlanks(r *reader.Row, naming []int) {
 		if c >= len(r.Cells) {
 			continue
 		}
-		if r.Cells[c] = r.Unfolded(c); m.Columns[c].Verbatim {
+		switch column := &m.Columns[c]; {
+		case column.Verbatim:
 			r.Cells[c] = r.Verbatim(c)
-		} else if m.Columns[c].Role == Labels && strings.HasSuffix(r.Cell(c), `\`) && strings.HasSuffix(r.Verbatim(c), " ") {
+		case column.Role == Series:
+			r.Cells[c] = r.Unfolded(c)
+		case column.Role == Labels && strings.HasSuffix(r.Cell(c), `\`) && strings.HasSuffix(r.Verbatim(c), " "):
 			r.Cells[c] += " " // which InfluxDB has escaped
 		}
 	}

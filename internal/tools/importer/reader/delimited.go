@@ -99,7 +99,7 @@ func (d dialect) records(text io.Reader, visit func(*Row) error) error {
 		}
 		r.OnlyTextQuoted = d.typed && len(cells) > 1 && onlyLastQuoted(in, cells, start)
 		if !d.ownSpaces {
-			raw.mendBareCells(in, cells, int(in.InputOffset()-start))
+			r.quotedBlanks = raw.mendBareCells(in, cells, int(in.InputOffset()-start))
 		}
 		start, r.untrimmed = in.InputOffset(), r.untrimmed[:0]
 		for i, cell := range cells {
@@ -153,6 +153,9 @@ func (s *Source) openDelimited(how Settings) (*Table, error) {
 	t := &Table{Unit: "line"}
 	t.Delimiter, _ = utf8.DecodeRuneInString(how.Delimiter)
 	ending := typedHeadings.Find(head)
+	if !bytes.ContainsRune(ending, t.Delimiter) { // a title
+		ending = nil
+	}
 	crlf := bytes.HasSuffix(ending, []byte("\r\n")) || bytes.Contains(head, []byte("\"\r\n"))
 	d := dialect{delimiter: t.Delimiter, typed: ending != nil, ownSpaces: ending != nil}
 	d.ownReturns = d.typed && !crlf && !exportStart.Match(head) // an export escapes its CRs

@@ -15,7 +15,8 @@ type rawText struct {
 
 // mendBareCells takes a record of some size. Its cells without quotes get back the spaces before them, which package csv
 // skips to find a quote, unless white space is the delimiter. They lose the CRs after them, which are left from the ends of lines.
-func (t *rawText) mendBareCells(in *csv.Reader, cells []string, size int) {
+// It returns the other cells that begin or end with blanks.
+func (t *rawText) mendBareCells(in *csv.Reader, cells []string, size int) (quotedBlanks []int) {
 	raw, at := t.Next(size), t.breaks+1
 	t.breaks += bytes.Count(raw, newline)
 	for i, cell := range cells {
@@ -25,6 +26,9 @@ func (t *rawText) mendBareCells(in *csv.Reader, cells []string, size int) {
 		}
 		from := min(column-1, len(raw))
 		if from < len(raw) && raw[from] == '"' {
+			if strings.TrimSpace(cell) != cell {
+				quotedBlanks = append(quotedBlanks, i)
+			}
 			continue
 		}
 		if from > 0 && rune(raw[from-1]) != in.Comma && !unicode.IsSpace(in.Comma) {
@@ -32,4 +36,5 @@ func (t *rawText) mendBareCells(in *csv.Reader, cells []string, size int) {
 		}
 		cells[i] = strings.TrimRight(cell, "\r")
 	}
+	return quotedBlanks
 }

@@ -44,6 +44,7 @@ type Row struct {
 	secondQuoted bool     // its second cell, of three, was in quotes
 	folded       bool     // each run of white space within Cells is one space
 	untrimmed    []string // unless empty, the cells with their spaces
+	quotedBlanks []int    // the cells that begin or end with blanks inside their quotes; no other row shares it
 	nulls        []bool   // if the file tells those from empty strings
 	declared     []Declaration
 }
@@ -64,6 +65,11 @@ func (r *Row) Unfolded(column int) string {
 	return r.Cell(column)
 }
 
+// IsFilledIn reports whether a cell has text, such as a default, where a padded row or a sheet has at most blanks.
+func (r *Row) IsFilledIn(column int) bool {
+	return column < len(r.untrimmed) && strings.TrimSpace(r.untrimmed[column]) == "" && r.Cell(column) != "" && !slices.Contains(r.quotedBlanks, column)
+}
+
 // HasBlanks reports whether the file has spaces around a cell.
 func (r *Row) HasBlanks(column int) bool {
 	return column < len(r.untrimmed) && r.untrimmed[column] != strings.Trim(r.untrimmed[column], " \t\u00a0")
@@ -74,10 +80,10 @@ func (r *Row) IsSpaced() bool {
 	return len(r.untrimmed) > 1 && !slices.ContainsFunc(r.untrimmed[1:], func(cell string) bool { return !strings.HasPrefix(cell, " ") })
 }
 
-// DropBlanks forgets the spaces around some cells.
+// DropBlanks forgets the spaces around some cells, unless those are inside quotes.
 func (r *Row) DropBlanks(columns []int) {
 	for _, c := range columns {
-		if c < len(r.untrimmed) {
+		if c < len(r.untrimmed) && !slices.Contains(r.quotedBlanks, c) {
 			r.untrimmed[c] = strings.TrimSpace(r.untrimmed[c])
 		}
 	}

@@ -1,0 +1,13 @@
+# The code of one device and the word of another share a field
+
+State: open
+
+**Found by** the model that fixed [twins_take_words_of_a_title](twins_take_words_of_a_title.md).
+
+**How it showed.** Under `T1,T2` and `status,status`, with no other heading twice, both columns go to `status` if one has numbers and the other only words. Exit 0. If the first of such a pair is empty, the words of the second go to a numbered name, with a note, though they may belong to the first's field.
+
+**Cause.** The file has the shape of one with a status as a code and as a word, under a title or over units.
+
+**Fix.** None. Joining the rows renamed the series of those files, which 0.6.0 loads rightly. A mapping fixes the names.
+
+**Tests.** `TestTheCodeOfOneDeviceAndTheWordOfAnotherStayApart` is expected to fail.
