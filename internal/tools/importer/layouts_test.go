@@ -287,6 +287,7 @@ func TestAnOutageRenamesNoColumn(t *testing.T) {
 		",T1,,T2,,T3,\ntime,p,w,p,w,p,w":       {"T1 p", "T1 w", "T2 p", "T2 w", "T3 p", "T3 w"},
 		"time,T1,,T2,\n,p,w,p,w":               {"T1 p", "T1 w", "T2 p", "T2 w"},
 		",T1,T1,T2,,\ntime,p,w,x,p,w":          {"T1 p", "T1 w", "T2 x", "T2 p", "T2 w"},
+		",T1,T2,T3\ntime,p,p,p\n,kW,kW,MW":     {"T1 p", "T2 p", "T3 p"},
 		"time,p,p,p":                           {"p", "p (column 3)", "p (column 4)"},
 		"time,p,p,status,status\n,T1,T2,T1,T2": {"p T1", "p T2", "status T1", "status T2"},
 		",T1,,,T2,,\ntime,p,w,x,p,w,x":         {"p", "w", "x", "p (column 5)", "w (column 6)", "x (column 7)"},
@@ -381,4 +382,19 @@ func TestTheCodeOfOneDeviceAndTheWordOfAnotherStayApart(t *testing.T) {
 		broken = fmt.Errorf("both columns are named %q", report.Mapping.NameOf(1))
 	}
 	knownbug.Expect(t, "code_and_word_of_two_devices", broken, `both columns are named "status"`)
+}
+
+func TestATagOfNumbersTakesNoCaptionOfItsNeighbours(t *testing.T) {
+	const content = ",Gen,,Gear,,\ntime,temp,rpm,temp,rpm,turbine\n2024-01-01,1,2,3,4,7\n"
+	if report, err := newFakeCluster(t).load(t, content, Options{TagColumns: []string{"turbine"}}); err != nil || report.Mapping.NameOf(5) != "turbine" {
+		t.Errorf("the tag lost its name, with the error %v", err)
+	}
+}
+
+func TestAWordKeepsItsFieldWhileItsCodeIsEmpty(t *testing.T) {
+	var broken error
+	if report, err := newFakeCluster(t).load(t, "time,p,Status,Status\n2024-01-01,1,,ok\n", Options{}); err == nil && report.Mapping.NameOf(3) != "Status" {
+		broken = fmt.Errorf("the word is named %q", report.Mapping.NameOf(3))
+	}
+	knownbug.Expect(t, "code_and_word_of_two_devices", broken, `the word is named "Status`)
 }
