@@ -396,5 +396,5 @@ func TestAWordKeepsItsFieldWhileItsCodeIsEmpty(t *testing.T) {
 	if report, err := newFakeCluster(t).load(t, "time,p,Status,Status\n2024-01-01,1,,ok\n", Options{}); err == nil && report.Mapping.NameOf(3) != "Status" {
 		broken = fmt.Errorf("the word is named %q", report.Mapping.NameOf(3))
 	}
-	knownbug.Expect(t, "code_and_word_of_two_devices", broken, `the word is named "Status`)
+	knownbug.Expect(t, "code_and_word_of_two_devices", broken, `the word is named "Status \(column 4\)"`)
 }
