@@ -7,6 +7,7 @@ K1 to K39 number the faults that the project's own records showed in release 0.4
 
 | Bug | State | Also covers |
 |---|---|---|
+| [code_and_word_of_two_devices](code_and_word_of_two_devices.md): The code of one device and the word of another share a field | open |  |
 | [events_under_a_tag_count_twice](events_under_a_tag_count_twice.md): One device that is in two series at once counts as two | open |  |
 | [flux_tags_with_blanks_merge_devices](flux_tags_with_blanks_merge_devices.md): Import merged two devices whose tags differ by a blank | partly fixed |  |
 | [formula_copies_pass_budget](formula_copies_pass_budget.md): A formula can move more than its budget between nodes | open |  |
@@ -316,6 +317,7 @@ K1 to K39 number the faults that the project's own records showed in release 0.4
 | [no_room_by_anothers_labels](no_room_by_anothers_labels.md): A new device gets `no_room` because of another sender's long labels | fixed | new |
 | [no_room_on_empty_index](no_room_on_empty_index.md): One wide request of history got `no_room` from an empty index | fixed |  |
 | [numbers_dropped_as_text](numbers_dropped_as_text.md): Import left out cells with digits, and exited with 0 | fixed | unsplit_rows_dropped, open_quote_hides_rows, quoted_word_swallows_cells |
+| [numeric_tag_takes_neighbours_caption](numeric_tag_takes_neighbours_caption.md): A tag of numbers took its neighbour's caption | fixed |  |
 | [offload_around_backups_stops_them](offload_around_backups_stops_them.md): An offload store around the backups stopped them | fixed |  |
 | [offload_change_meets_other_entry](offload_change_meets_other_entry.md): `admin offload` failed if the store's ledger moved on meanwhile | fixed |  |
 | [offload_to_a_copy_of_the_store](offload_to_a_copy_of_the_store.md): Moving to a copy of the offload store lost the objects that the copy lacked | fixed | new |
@@ -353,6 +355,7 @@ K1 to K39 number the faults that the project's own records showed in release 0.4
 | [own_pause_called_overload](own_pause_called_overload.md): A gateway took its own pause for an overload | fixed |  |
 | [padded_length_cuts_body](padded_length_cuts_body.md): A write whose length is padded with zeros gets 204 for a part of its body | fixed | new |
 | [padding_becomes_part_of_labels](padding_becomes_part_of_labels.md): Import made a file's padding part of its labels | fixed |  |
+| [padding_strips_quoted_strings](padding_strips_quoted_strings.md): Padding took the blanks inside quotes | fixed |  |
 | [page_1_edges](page_1_edges.md): The page hid a spike at the edge of its range, and drew one from outside it | fixed | page_1, page_2 |
 | [page_3_outages](page_3_outages.md): The page joined an outage among dropouts, and broke a line beside a burst | fixed | page_3, page_7, page_9 |
 | [page_4_singling_out](page_4_singling_out.md): The page lost track of the series that was singled out | fixed | page_4, page_5, page_6 |
@@ -492,6 +495,7 @@ K1 to K39 number the faults that the project's own records showed in release 0.4
 | [slow_rules_rematched](slow_rules_rematched.md): A change of one rule's time matched all rules again | fixed |  |
 | [sole_seed_never_rejoins](sole_seed_never_rejoins.md): The only seed never came back from an empty disk | fixed |  |
 | [sole_voter_without_witness](sole_voter_without_witness.md): A sole voter with a dead joiner and no 0-synced set its only log aside | fixed |  |
+| [sound_imports_refused](sound_imports_refused.md): Four kinds of sound file were refused | fixed |  |
 | [stale_zone_rules_shift_times](stale_zone_rules_shift_times.md): Zones whose rules had changed were an hour off | fixed |  |
 | [stalled_answer_hangs_prune](stalled_answer_hangs_prune.md): One stalled S3 answer hung a prune, and every later backup | fixed |  |
 | [stalled_disk_fills_memory](stalled_disk_fills_memory.md): A node with a stalled disk grew without bound | fixed |  |
@@ -534,6 +538,7 @@ K1 to K39 number the faults that the project's own records showed in release 0.4
 | [thin_link_keeps_regaining_leads](thin_link_keeps_regaining_leads.md): A node with a thin link kept getting its leads back | fixed |  |
 | [thin_link_onset_fails_writes](thin_link_onset_fails_writes.md): Writes fail until a leader with a thin link has lost its leads | fixed |  |
 | [thin_link_outlasts_its_fault](thin_link_outlasts_its_fault.md): A link that had been thin stayed slow, so the next fault failed requests | fixed |  |
+| [title_names_numbers_by_month](title_names_numbers_by_month.md): A title gave a column another name each month | fixed |  |
 | [tls_body_counted_as_header](tls_body_counted_as_header.md): Small TLS writes on slow links were disconnected | fixed | new (caused by the limit on unfinished headers) |
 | [tls_close_hides_arrival](tls_close_hides_arrival.md): A TLS close or a second request after a delete let an overdue write undo it | fixed |  |
 | [tls_cut_answer_ends_cleanly](tls_cut_answer_ends_cleanly.md): Behind a proxy that speaks HTTP/1.0 over TLS, a cut answer ends as a clean 200 | fixed |  |
@@ -548,6 +553,7 @@ K1 to K39 number the faults that the project's own records showed in release 0.4
 | [turns_weighed_by_bursts](turns_weighed_by_bursts.md): Untidy changes of a tag counted time twice, and lossy fleets were refused | fixed |  |
 | [twin_heading_renames_every_column](twin_heading_renames_every_column.md): One repeated heading renamed every column | fixed |  |
 | [twins_lose_a_held_state](twins_lose_a_held_state.md): Two strings of one code made a scan miss points | fixed | new |
+| [twins_take_words_of_a_title](twins_take_words_of_a_title.md): Repeated headings took the words of a title | fixed |  |
 | [two_point_turns_count_twice](two_point_turns_count_twice.md): A device with turns of two points counted twice | fixed |  |
 | [two_short_holders_stop_writes](two_short_holders_stop_writes.md): Two full disks stopped the writes of a group that had no replica on them | fixed |  |
 | [typed_numbers_settle_text_commas](typed_numbers_settle_text_commas.md): Import took a decimal mark from numbers that have none | fixed | decimal_comma_refuses_true_numbers, thousands_dot_in_comma_csv |
@@ -555,6 +561,7 @@ K1 to K39 number the faults that the project's own records showed in release 0.4
 | [unawaited_post_lost_to_widest_range](unawaited_post_lost_to_widest_range.md): A new leader dropped a post that lay between the spans of a replacement | fixed |  |
 | [unchanged_since_revives_expired](unchanged_since_revives_expired.md): A replacement with `unchanged_since` brought expired points back | fixed |  |
 | [unchecked_token_drops_silently](unchecked_token_drops_silently.md): A write whose named token could not be checked was dropped if its sender had left | fixed | new |
+| [unit_row_mixes_devices_in_outage](unit_row_mixes_devices_in_outage.md): A row of units mixed turbines in an outage | fixed |  |
 | [unjoined_flood_times_out](unjoined_flood_times_out.md): On a very slow cluster, some of a flood of backfill got `unavailable` in place of a refusal | fixed | new |
 | [unread_bodies_take_all_places](unread_bodies_take_all_places.md): Stalled bodies that no handler read took all connections | fixed | slow_first_tls_record |
 | [unreadable_object_holds_standby_back](unreadable_object_holds_standby_back.md): One rotten object held a standby back | fixed |  |
@@ -574,6 +581,7 @@ K1 to K39 number the faults that the project's own records showed in release 0.4
 | [withdrawn_key_outlasts_ten_minutes](withdrawn_key_outlasts_ten_minutes.md): A token of a withdrawn key passed after a quiet night | fixed |  |
 | [withdrawn_unsent_replacement_conflicts](withdrawn_unsent_replacement_conflicts.md): A replacement that was half sent to a paused node ended in a conflict | fixed |  |
 | [work_outside_admission](work_outside_admission.md): Some routes had no turn, no deadline or no guard against a panic | fixed |  |
+| [workbook_tags_change_series](workbook_tags_change_series.md): A workbook's tags went to other series | fixed |  |
 | [workbook_text_loses_white_space](workbook_text_loses_white_space.md): A workbook's text lost its line breaks | fixed |  |
 | [write_beside_restore_stops_backups](write_beside_restore_stops_backups.md): A bulk write beside the start of a restore stopped all later backups | fixed |  |
 | [write_visible_in_pieces](write_visible_in_pieces.md): A write that got 503 for want of room was seen in pieces | fixed |  |
