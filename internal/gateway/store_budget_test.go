@@ -72,3 +72,25 @@ func TestChartsThatWouldReadTooMuchOfAStoreAreRefused(t *testing.T) {
 		}
 	})
 }
+
+func TestAChartThatWaitsForAStoreKeepsNothingFromOtherQueries(t *testing.T) {
+	w := newWorld(1, 1, 1)
+	w.topo.SliceNanos = week
+	w.addWalks("a", 2, 1, 3000, 0)
+	for _, ref := range w.refs {
+		ref.Object = &cluster.Object{Store: 1}
+	}
+	w.run(t, func() {
+		n := w.nodes[0]
+		n.diskWait = time.Second
+		var own, others int64
+		n.process.Go(func() {
+			n.process.Sleep(n.diskWait / 2)
+			own, others = n.gateway.farLimiter.State().Bytes, n.gateway.limiter.State().Bytes
+		})
+		n.mustChart(request("a", 100))
+		if own == 0 || others != 0 {
+			w.Failf("it held %d bytes of those for offloaded queries, and %d of the others'", own, others)
+		}
+	})
+}
