@@ -2,7 +2,7 @@
 # What keeps a device whole, and in one group, while it changes its home.
 transfers=(./internal/sim/promises -run 'Transfer|Taker|BackupsMap|FullIndexOfACell')
 mutant transfer-hidden storage/state/choose.go 'if c.elsewhere(r.device) {' 'if false {' "${transfers[@]}"
-mutant transfer-pinned storage/state/transfer.go '!s.readable(t.From, t.Until)' 't.Until <= s.Floor' "${transfers[@]}"
+mutant transfer-pinned storage/state/transfer.go '!s.readable(t.From, t.Until)' 't.Until <= s.Floor' ./internal/storage/state -run PinInATransfer
 mutant transfer-detains storage/home/transfer.go 'return !header.By.Copies() &&' 'return false &&' "${transfers[@]}"
 mutant transfer-stale storage/state/transfer.go 'max(c.LastSplit, c.LastTransfer) > checked' 'c.LastSplit > checked' ./internal/storage/state -run Halt
 mutant transfer-late-halt storage/state/transfer.go ' || e.Try == t.HaltTry && !s.Halted && !e.Lift' '' ./internal/storage/state -run Halt

@@ -77,3 +77,21 @@ func TestASeriesThatHasExpiredWholeKeepsItsCutoffInATransfer(t *testing.T) {
 	r.want("an expired point stays out", r.write(Writer{}, 19) && r.HeadPoints == 0)
 	r.want("a later one is taken", r.write(Writer{}, 20) && r.HeadPoints == 4)
 }
+
+func TestAPinInATransferNeverSeesTheCopies(t *testing.T) {
+	r := replayed{New(1), t}
+	r.do(&Expect{Round: zeroToOne, Try: 1}, nil)
+	copies := CopyWriter(r.Applied)
+	r.write(copies, 1)
+	r.do(&Ready{Copy: copies.Epoch, Try: 1}, nil)
+	pin, name := r.Applied, r.index.series[0].series()
+	r.do(&Settle{Ended: 6, Homes: zeroToOne.After}, nil)
+	r.do(&Tidy{Floor: r.Applied, Pin: []uint64{pin}}, nil)
+	views := func(homes cluster.Homes) int {
+		reading, _, err := r.Read(pin, &Selection{Exact: []series.Series{name}, Last: 9, Generation: homes.Generation()})
+		r.want("the pin can be read", err == nil)
+		return len(reading.Views)
+	}
+	r.want("a snapshot that has the device at its giver sees no copy", views(zeroToOne.Before) == 0)
+	r.want("one that has it here sees it", views(zeroToOne.After) == 1)
+}
