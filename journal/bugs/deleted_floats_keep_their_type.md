@@ -15,5 +15,5 @@ Looking when the points are erased lost: it misses expiry, and the deletes from 
 
 **Tests.** `TestIntegersChangeATypeJustIfNoFloatIsLeft` and `TestARangeWithAllShelvedFloatsTakesTheirType`, under the mutants `emptied-*`.
 
-**Cost.** The fix waits for cluster version 6. The first integer for such a series needs those files, and gets 503 without them, also if a run with both ends erased lies in an offload store that is down.
+**Cost.** The fix waits for cluster version 6. The first integer for such a series needs those files, and gets 503 without them, also if a run with both ends erased lies in an [offload store that is down](integer_needs_offload_store.md).
 A leader looks at the type of each integer column, and no longer skips the fields of a part that has new series.

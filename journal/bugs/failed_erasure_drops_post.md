@@ -1,6 +1,6 @@
 # A delete that fails, or a refused replacement before version 6, drops a post
 
-State: fixed
+State: partly fixed
 
 **Found by** the model that fixed [refused_replacement_drops_post](refused_replacement_drops_post.md).
 
@@ -18,4 +18,4 @@ Having each `Delete` act as a bar lost: all writes under way would be stale at e
 
 **Cost.** Each entry of a delete repeats its extent. Such a post waits in its gateway's memory while the erasure runs.
 
-**Limits.** A leader or a gateway of release 0.6.0 drops such a post as it always did. A record goes whole with a transfer, so after one, a delete counts as having come as far as it did in either group. In both cases it does name the point.
+**What is left.** A leader or a gateway of release 0.6.0 drops such a post as it always did. Its bar states the whole extent, and no later entry says that the erasure failed. `TestAFailedDeleteOfAnOldLeaderKeepsNoPostOut` is expected to fail.

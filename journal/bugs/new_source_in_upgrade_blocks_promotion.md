@@ -1,6 +1,6 @@
 # After a change of source during an upgrade, no promotion ended
 
-State: fixed
+State: partly fixed
 Covers: new_source_in_upgrade_blocks_promotion
 
 **Found by** a tester, a model.
@@ -14,4 +14,7 @@ Leaving the mark out lost: the standby would take the former source's backup for
 
 **Tests.** `TestAnyUpgradedNodeEndsAPromotionThatItsLeaderCannot`, under `promotion-stand-in`.
 
-**Cost.** Such a promotion takes 5 s longer. As before, the last upgraded node must not go back between such an order and the end of its round.
+**Cost.** Such a promotion takes 5 s longer.
+
+**What is left.** If all nodes go back to 0.6.0 between such an order and the end of its round, none takes the mark away, and no promotion ends.
+`TestANewSourceDuringAnUpgradeLeavesNoFieldThatTheLastReleaseLacks` is expected to fail. It shows the mark, as the simulator cannot run that release.

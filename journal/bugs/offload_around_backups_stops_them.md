@@ -11,6 +11,6 @@ Covers: offload_around_backups_stops_them
 
 **Fix.** Offloading also lists its place, for up to 3 s, and is refused if that shows backups. Since a listing may miss them, backups that have begun in a place always go on.
 
-**Tests.** `TestOffloadingRefusesAPlaceThatWouldNotKeepThePoints`.
+**Tests.** `TestOffloadingRefusesAPlaceThatWouldNotKeepThePoints` fails under the mutant `offload-around-backups`, and `TestBackupsAroundTheOffloadStoreGoOnButNoneBegin` under `backups-go-on`.
 
 **Cost.** One listing for each new store.

@@ -23,3 +23,7 @@ mutant bars-floor storage/state/bar.go 'if asked(o) &&' 'if false &&' ./internal
 mutant cut-recalled replication/control/pastcuts.go 'return c.recalled' 'return nil' ./internal/sim/promises -run AGatewayRecalls
 mutant bars-noted storage/home/bar_note.go 'int64(uptime - note.Uptime)' 'int64(uptime - uptime)' ./internal/sim/promises -run ReplicasDateTheirErasures
 mutant bars-reopened storage/state/retention.go 's.LastBar = s.Applied' '' ./internal/sim/promises -run RenameBringsNoExpiredPointBack
+mutant bars-givers-devices storage/home/transfer_give.go 'state.Confine(page.Barred,' 'state.Confine(nil,' ./internal/sim/promises -run AfterAMoveAFailedDelete
+mutant bars-takers-devices storage/state/transfer.go 'Confine(s.bars,' 'Confine(nil,' ./internal/sim/promises -run AfterAMoveAFailedDelete
+mutant bars-regained storage/home/bar_regain.go '>= r.barSeeker.askAt &&' '< 0 &&' ./internal/sim/promises -run KeepsOutJustTheEarlier
+mutant bars-lagging storage/state/bar_regain.go ' || applied < s.barsLostAt' '' ./internal/storage/state -run RegainsItsBars

@@ -45,3 +45,5 @@ mutant backup-reads-once backup/describe.go '= named, d.req.Began' '= named, 0' 
 mutant remains-alive backup/archive/remains.go '!c.hasEnded(clusterID, upload) ||' '' ./internal/backup/archive -run StrandsNoFile
 mutant remains-left backup/archive/plan.go 'p.resume(ctx, policy.Backup)' 'NoSuchBackup(policy.Backup)' ./internal/backup/archive -run StrandsNoFile
 mutant remains-strays backup/archive/remains.go ' || strays.needed[o.Key]' '' ./internal/backup/archive -run WhoseCatalogueWasEmptied
+mutant offload-around-backups storage/offload/change.go 's.FindBackups(ctx, in); dir != ""' 's.FindBackups(ctx, in); false' ./internal/e2e -run OffloadingRefusesAPlace
+mutant backups-go-on storage/offload/change.go ' && !s.HasBackups(ctx, in)' '' ./internal/sim/promises -run BackupsAroundTheOffloadStore

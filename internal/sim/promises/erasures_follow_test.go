@@ -2,6 +2,7 @@ package promises
 
 import (
 	"context"
+	"math"
 	"testing"
 	"time"
 
@@ -17,7 +18,10 @@ import (
 	"github.com/shardline/shardline/internal/model/cluster"
 	"github.com/shardline/shardline/internal/model/series"
 	"github.com/shardline/shardline/internal/node"
+	"github.com/shardline/shardline/internal/replication/route"
 	"github.com/shardline/shardline/internal/sim"
+	"github.com/shardline/shardline/internal/storage/leaders"
+	"github.com/shardline/shardline/internal/storage/state"
 )
 
 // The ledger has none of these devices.
@@ -49,22 +53,36 @@ func (r *rig) eraseFields(m *sim.Machine) {
 // postLeft posts a point of each device for a sender that has left. All must be stored, or else all kept out for good.
 func (r *rig) postLeft(m *sim.Machine, arrived time.Duration, field string, second int, stored bool) {
 	for i := range leftDevices {
-		var b batch.Builder
-		b.AddColumn(device(firstLeftDevice+i), field, []int64{secondOfHistory(second)}, []float64{7}, 0)
-		r.Must(r.on(m, time.Minute, func(_ context.Context, n *node.Node) error {
-			_, err := r.writeInLine(m, n, door.Sender{Arrived: arrived, Left: always}, b.Split(1))
-			if stored && err != nil || !stored && !door.IsOvertaken(err) {
-				r.World.Failf("second %d of %s of device %d got %v; it should be stored: %v", second, field, i, err, stored)
-			}
-			return nil
-		}))
+		if err := r.tryLeft(m, arrived, firstLeftDevice+i, field, second); stored && err != nil || !stored && !door.IsOvertaken(err) {
+			r.World.Failf("second %d of %s of device %d got %v; it should be stored: %v", second, field, i, err, stored)
+		}
 	}
+}
+
+// tryLeft returns what became of one such post.
+func (r *rig) tryLeft(m *sim.Machine, arrived time.Duration, of int, field string, second int) (outcome error) {
+	var b batch.Builder
+	b.AddColumn(device(of), field, []int64{secondOfHistory(second)}, []float64{7}, 0)
+	r.Must(r.on(m, time.Minute, func(_ context.Context, n *node.Node) error {
+		_, outcome = r.writeInLine(m, n, door.Sender{Arrived: arrived, Left: always}, b.Split(1))
+		return nil
+	}))
+	return outcome
 }
 
 func (r *rig) restartAllBut(spared *sim.Machine) {
 	r.writeFor(5 * time.Second) // for checkpoints
 	for _, m := range r.Machines {
 		if m != spared {
+			putBack(m, m.Disk)
+			r.Await(recoveryLimit, r.ready)
+		}
+	}
+}
+
+func (r *rig) restartInTurnAllBut(spared *sim.Machine) {
+	for _, m := range r.Machines {
+		if r.writeFor(5 * time.Second); m != spared {
 			putBack(m, m.Disk)
 			r.Await(recoveryLimit, r.ready)
 		}
@@ -81,10 +99,11 @@ func TestAnErasureKeepsOutJustTheEarlierPostsThatItNames(t *testing.T) {
 		release cluster.Version // at which the upgrade is held, if not zero
 		event   func(r *rig, gateway *sim.Machine)
 	}{
-		"restarts":                 {0, (*rig).restartAllBut},
-		"a split":                  {0, split},
-		"a move":                   {0, func(r *rig, _ *sim.Machine) { r.moveAllTo(0) }},
-		"a move in a held upgrade": {cluster.Release6, func(r *rig, _ *sim.Machine) { r.moveAllTo(0) }},
+		"restarts":                   {0, (*rig).restartAllBut},
+		"restarts in a held upgrade": {cluster.Release6, (*rig).restartInTurnAllBut},
+		"a split":                    {0, split},
+		"a move":                     {0, func(r *rig, _ *sim.Machine) { r.moveAllTo(0) }},
+		"a move in a held upgrade":   {cluster.Release6, func(r *rig, _ *sim.Machine) { r.moveAllTo(0) }},
 		"all of them": {0, func(r *rig, gateway *sim.Machine) {
 			r.moveAllTo(1)
 			split(r, gateway)
@@ -317,4 +336,47 @@ func TestAnOldErasureThatIsInNoCheckpointDropsNoPostOfARestart(t *testing.T) {
 
 func TestAnOldErasureThatIsInNoCheckpointDropsNoPostOfALongOutage(t *testing.T) {
 	knownbug.Expect(t, "old_delete_drops_posts_in_upgrade", postInOutage(t, 20*time.Second), `.*a delete overtook the write on its way to group 0, .*`)
+}
+
+func TestAnUnrelatedErasureDropsNoPostWhenAllReplicasRestartInAnUpgrade(t *testing.T) {
+	var outcome error
+	result := simulateShape(1, func(*sim.World) shape { return shape{nodes: 3, groups: 1, windows: 3, release: cluster.Release6} }, func(r *rig) {
+		r.upgradeAllUnderHold()
+		gateway := r.Machines[0]
+		r.eraseFields(gateway)
+		r.writeFor(2 * r.homeTuning.FloorDelay)
+		r.restartCold(r.Machines...)
+		r.Await(recoveryLimit, r.ready)
+		outcome = r.tryLeft(gateway, gateway.Process.Now()-time.Hour, firstLeftDevice, "yaw", 5) // as at a gateway that has stayed up
+	})
+	if result.Err != nil {
+		t.Fatal(result.Err)
+	}
+	knownbug.Expect(t, "held_restart_drops_unrelated_posts", outcome, `.*a delete overtook the write on its way to group 0, .*`)
+}
+
+// The delete is done in one group, and has not begun in the other.
+func TestAfterAMoveAFailedDeleteKeepsOutOnlyThePostsOfTheDevicesThatItErased(t *testing.T) {
+	for taker := range cluster.GroupID(2) {
+		placed(t, 2, shape{nodes: 3, groups: 2}, func(r *rig) {
+			gateway, homes := r.Machines[0], r.topology().Homes()
+			arrived := gateway.Process.Now()
+			r.Sleep(time.Second)
+			r.surely(func(ctx context.Context, n *node.Node) error {
+				req := &leaders.DeleteRequest{Group: 0, ID: state.WriteID{Low: 1}, Selectors: []string{"yaw"}, First: math.MinInt64, Last: math.MaxInt64}
+				_, err := route.Call(ctx, n.Control.Router(), 0, leaders.DeleteMethod, req)
+				return err
+			})
+			for second, to := range []cluster.GroupID{taker, 1 - taker} {
+				r.moveAllTo(to)
+				r.restartAllBut(gateway)
+				for i := firstLeftDevice; i < firstLeftDevice+leftDevices; i++ {
+					err := r.tryLeft(gateway, arrived, i, "yaw", second)
+					if erased := homes.Of(device(i)) == 0; erased && !door.IsOvertaken(err) || !erased && err != nil {
+						r.World.Failf("in group %d, device %d got %v; it was erased: %v", to, i, err, erased)
+					}
+				}
+			}
+		})
+	}
 }

@@ -3,14 +3,18 @@ package promises
 import (
 	"context"
 	"errors"
+	"fmt"
 	"testing"
 	"time"
 
+	"github.com/shardline/shardline/internal/api/admin"
+	"github.com/shardline/shardline/internal/base/knownbug"
 	"github.com/shardline/shardline/internal/base/sched"
 	"github.com/shardline/shardline/internal/model/cluster"
 	"github.com/shardline/shardline/internal/model/registry"
 	"github.com/shardline/shardline/internal/node"
 	"github.com/shardline/shardline/internal/replication/route"
+	"github.com/shardline/shardline/internal/sim"
 	"github.com/shardline/shardline/internal/storage/leaders"
 	"github.com/shardline/shardline/internal/storage/regroup"
 )
@@ -105,4 +109,37 @@ func TestAStandbysLateCopyOfATokenIsRefusedAfterItsPromotion(t *testing.T) {
 			}
 		})
 	}
+}
+
+// Release 0.6.0 ends no promotion beside a field that it does not know, and all nodes may still go back to it.
+func TestANewSourceDuringAnUpgradeLeavesNoFieldThatTheLastReleaseLacks(t *testing.T) {
+	var (
+		past   storeHistory
+		broken error
+	)
+	for seed := range uint64(2) {
+		if made := simulateShape(seed, oneNodeOfTwoGroups, past.addOne); made.Err != nil {
+			t.Fatal(made.Err)
+		}
+	}
+	result := simulateShape(2, func(*sim.World) shape { return shape{nodes: 3, groups: 2, windows: 1, release: cluster.Release6} }, func(r *rig) {
+		s := &secondSite{rig: r, past: past}
+		s.upgradeAllUnderHold()
+		s.putStore(past[0].files)
+		s.Must(s.followVia(s.Any()))
+		s.awaitNewest()
+		s.putStore(nil)
+		s.putStore(past[1].files)
+		s.surely(func(ctx context.Context, n *node.Node) error {
+			_, err := n.ChangeStandby(ctx, admin.StandbyChange{From: backupPlace.URL, Cluster: past[1].made.Cluster})
+			if mark := n.Control.Topology().Standby.Reached; !mark.IsZero() {
+				broken = fmt.Errorf("the topology has the mark %v", mark)
+			}
+			return err
+		})
+	})
+	if result.Err != nil {
+		t.Fatal(result.Err)
+	}
+	knownbug.Expect(t, "new_source_in_upgrade_blocks_promotion", broken, `the topology has the mark .*`)
 }

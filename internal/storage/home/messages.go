@@ -9,7 +9,7 @@ import (
 )
 
 //go:generate go tool msgp -file messages.go -o messages_gen.go -io=false -tests=false -unexported
-//msgp:vartuple WriteHeader WriteReceipt Awaited clockReply runsReply copiesReply agesRequest agesReply
+//msgp:vartuple WriteHeader WriteReceipt Awaited clockReply runsReply copiesReply agesRequest agesReply barsRequest barsReply
 //msgp:replace cluster.GroupID with:uint32
 //msgp:replace cluster.NodeID with:uint32
 
@@ -33,6 +33,9 @@ var clockMethod = rpc.NewMethod[rpc.Empty, clockReply]("home.Clock")
 
 // agesMethod asks any node how old some erasures are. Releases before 0.6.1 do not answer it.
 var agesMethod = rpc.NewMethod[agesRequest, agesReply]("home.Ages")
+
+// barsMethod asks a replica for its record of bars, likewise.
+var barsMethod = rpc.NewMethod[barsRequest, barsReply]("home.Bars")
 
 // These need cluster.Release6.
 var (
@@ -79,3 +82,10 @@ type agesRequest struct {
 }
 
 type agesReply struct{ Ages []state.Dating }
+
+type barsRequest struct{ Group cluster.GroupID }
+
+type barsReply struct {
+	Applied uint64 // the record has all up to this index
+	Barred  []state.Barred
+}

@@ -115,7 +115,8 @@ func (p *passage) ask(ctx context.Context) error {
 		}
 		later := p.erasuresSince(arrived)
 		if len(later) > 0 {
-			r.askAges(ctx, later)
+			r.askBars(ctx)
+			r.askAges(ctx, p.erasuresSince(arrived))
 			later = p.erasuresSince(arrived)
 		}
 		switch {

@@ -49,7 +49,7 @@ func (s *Service) serveReplace(ctx context.Context, req *ReplaceRequest) (*Repla
 		if err != nil {
 			return err
 		}
-		emptied, err := r.findEmptied(ctx, staged.Integers, req.Spans) // which may read a store, and so holds no turn
+		emptied, err := r.findEmptied(ctx, staged.Integers, req.Spans, s.countSealed) // which may read a store, and so holds no turn
 		if err != nil {
 			return err
 		}

@@ -33,6 +33,7 @@ type replica struct {
 	vetter    chore
 	ager      chore
 	barNoter  barNoter
+	barSeeker barSeeker
 	copier    copier
 	queue     roomQueue
 	scatter   scatter
@@ -41,7 +42,8 @@ type replica struct {
 	staging   staging
 	repairs
 
-	claimedAll atomic.Bool // see claimBeforeForgetting
+	claimedAll    atomic.Bool  // see claimBeforeForgetting
+	overdueCounts atomic.Int32 // see countPromptly
 
 	loneJobs atomic.Int32 // running, and begun while the cluster had one node
 
@@ -63,6 +65,7 @@ func newReplica(s *Service, group cluster.GroupID) *replica {
 func (r *replica) patrol(ctx context.Context) {
 	r.start(ctx, &r.planner, "plan a seal", r.state.SealUnplanned, r.planSeal)
 	r.start(ctx, &r.barNoter.chore, "note the time of an erasure", r.barNoteDue, r.noteBar)
+	r.start(ctx, &r.barSeeker.chore, "ask for the record of erasures", r.barsDue, r.seekBars)
 	r.dropOrphanedSteps(ctx)
 	if _, err := r.svc.leader(r.group); err != nil { // the entries of one that is behind the cut would hide that
 		r.scatter.forget()

@@ -162,6 +162,7 @@ func New(cfg Config) *Service {
 	repair.WeighMethod.Handle(cfg.Net, s.serveWeights)
 	s.initTransfers()
 	agesMethod.Handle(cfg.Net, s.serveAges)
+	barsMethod.Handle(cfg.Net, s.serveBars)
 	clockMethod.Handle(cfg.Net, s.serveClock)
 	runsMethod.Handle(cfg.Net, s.serveRuns)
 	copiesMethod.Handle(cfg.Net, s.serveCopies)

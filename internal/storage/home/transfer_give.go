@@ -50,6 +50,7 @@ func (r *replica) beginPass(ctx context.Context, req *regroup.ChangesRequest, pa
 	}
 	err := r.makeFinal(ctx, page.Index)
 	page.Barred, page.Cutoffs = r.state.BarredSince(req.Since+1, ever), retention.Times(r.state.Rules())
+	state.Confine(page.Barred, r.group, req.Before)
 	return err
 }
 

@@ -170,8 +170,8 @@ func (s *State) storedBars() []Barred {
 
 // restoreBars follows the counters.
 func (s *State) restoreBars(stored []Barred) {
-	if !s.SharesBars && s.LastBar != 0 {
-		stored = s.untimed(everything)
+	if s.barsLostAt = 0; !s.SharesBars && s.LastBar != 0 {
+		stored, s.barsLostAt = s.untimed(everything), s.Applied
 	}
 	s.bars = stored
 	s.bars.meet(s.reachedAt)

@@ -42,6 +42,8 @@ type Onset struct {
 	AgeNanos int64  // the log says that it is at least so old
 	// It has reached the devices with keys in [From, Until). An empty Until is past all.
 	Until, From string
+	// Among, if not nil, narrows those to the devices that its group had. It is set once devices move.
+	Among *Visited
 
 	by time.Duration `msg:"-"` // it had begun by this time of the State's Clock; replicas differ in it
 }

@@ -479,8 +479,8 @@ func (z Moment) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Onset) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 5
-	o = append(o, 0x95)
+	// array header, size 6
+	o = append(o, 0x96)
 	// array header, size 3
 	o = append(o, 0x93)
 	o = msgp.AppendUint32(o, uint32(z.Moment.Node))
@@ -490,6 +490,15 @@ func (z *Onset) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.AppendInt64(o, z.AgeNanos)
 	o = msgp.AppendString(o, z.Until)
 	o = msgp.AppendString(o, z.From)
+	if z.Among == nil {
+		o = msgp.AppendNil(o)
+	} else {
+		o, err = z.Among.MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Among")
+			return
+		}
+	}
 	return
 }
 
@@ -580,6 +589,25 @@ func (z *Onset) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		if msgp.IsNil(bts) {
+			bts, err = msgp.ReadNilBytes(bts)
+			if err != nil {
+				return
+			}
+			z.Among = nil
+		} else {
+			if z.Among == nil {
+				z.Among = new(Visited)
+			}
+			bts, err = z.Among.UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Among")
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -595,6 +623,11 @@ func (z *Onset) UnmarshalMsg(bts []byte) (o []byte, err error) {
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Onset) Msgsize() (s int) {
 	s = 1 + 1 + msgp.Uint32Size + msgp.Uint64Size + msgp.Int64Size + msgp.Uint64Size + msgp.Int64Size + msgp.StringPrefixSize + len(z.Until) + msgp.StringPrefixSize + len(z.From)
+	if z.Among == nil {
+		s += msgp.NilSize
+	} else {
+		s += z.Among.Msgsize()
+	}
 	return
 }
 

@@ -4,6 +4,8 @@ import (
 	"cmp"
 	"slices"
 	"time"
+
+	"github.com/shardline/shardline/internal/model/cluster"
 )
 
 const (
@@ -11,6 +13,7 @@ const (
 	barBytes, oldBarBytes   = 2 << 20, 128 << 10
 	recentAge               = time.Hour
 	barredBytes, onsetBytes = 256, 64
+	amongBytes              = 192
 
 	// An age is first logged at firstLoggedAge, and is counted up to greatestAge.
 	firstLoggedAge, greatestAge = time.Second, 30 * 24 * time.Hour
@@ -50,8 +53,25 @@ func (r barRecord) find(extent Extent) int {
 
 // covers reports whether an erasure keeps out all the writes that another of its extent would.
 func (o *Onset) covers(other Onset) bool {
-	return o.Moment.SameClock(other.Moment) && o.Moment.Nanos >= other.Moment.Nanos &&
+	return o.Moment.SameClock(other.Moment) && o.Moment.Nanos >= other.Moment.Nanos && o.Among.sameHome(other.Among) &&
 		o.From <= other.From && (o.Until == "" || other.Until != "" && o.Until >= other.Until)
+}
+
+func (o *Onset) hasReached(device string) bool {
+	return o.From <= device && (o.Until == "" || device < o.Until) && (o.Among == nil || o.Among.has(device))
+}
+
+// Confine ties a group's own erasures to the devices that it had before a round, since another group may have come less far.
+// Those that it knows only roughly may stand for a giver's too.
+func Confine(barred []Barred, group cluster.GroupID, before cluster.Homes) {
+	among := &Visited{Group: group, Homes: before}
+	for _, b := range barred {
+		for i, o := range b.Onsets {
+			if o.Among == nil && o.Moment.Node != 0 && !b.Extent.vague() {
+				b.Onsets[i].Among = among
+			}
+		}
+	}
 }
 
 func (b *Barred) covering(o Onset) int {
@@ -64,7 +84,7 @@ func (b *Barred) Reaching(part []byte) (moments []Moment) {
 		return nil
 	}
 	for _, o := range b.Onsets {
-		if b.Extent.touchesAmong(part, o.From, o.Until) {
+		if b.Extent.touchesAmong(part, &o) {
 			moments = append(moments, o.Moment)
 		}
 	}
@@ -118,6 +138,9 @@ func (b *Barred) bytes() int {
 	bytes := barredBytes + len(b.Extent.Names)
 	for _, o := range b.Onsets {
 		bytes += onsetBytes + len(o.From) + len(o.Until)
+		if o.Among != nil {
+			bytes += amongBytes
+		}
 	}
 	return bytes
 }
@@ -135,7 +158,7 @@ func (b *Barred) dropOldClocks() {
 	isOld := func(o Onset) bool { return o.AgeNanos >= int64(greatestAge) && o.Moment != Moment{} }
 	for i := slices.IndexFunc(b.Onsets, isOld); i >= 0; i = slices.IndexFunc(b.Onsets, isOld) {
 		old := b.Onsets[i]
-		old.Moment, b.Onsets = Moment{}, slices.Delete(b.Onsets, i, i+1)
+		old.Moment, old.Among, b.Onsets = Moment{}, nil, slices.Delete(b.Onsets, i, i+1)
 		b.note(old)
 	}
 }
@@ -160,7 +183,7 @@ func (r *barRecord) trim() {
 	for _, b := range oldest {
 		b.Extent.Names = nil
 		for i := range b.Onsets {
-			b.Onsets[i].From, b.Onsets[i].Until = "", ""
+			b.Onsets[i].From, b.Onsets[i].Until, b.Onsets[i].Among = "", "", nil
 		}
 		r.merge(b)
 	}

@@ -157,3 +157,17 @@ func FuzzStatement(f *testing.F) {
 		r.want("it bars", r.Bars(2))
 	})
 }
+
+func TestAReplicaRegainsItsBarsOnlyFromOneThatHasComeAsFar(t *testing.T) {
+	bar := stating(DeleteExtent([]string{"v"}, nil, 0, 9), Moment{Node: 1})
+	other, restored := New(0), replayed{New(0), t}
+	restored.do(&Bar{}, bar)
+	restored.RegainBars(nil, 0)
+	restored.want("a record that lags is not taken", restored.LacksBars() && keepsOut(restored.State, numberAt("v", 5), 0))
+	other.Apply(1, 1, Encode(&Bar{}, bar))
+	restored.RegainBars(other.BarredSince(0, math.MinInt64), 1)
+	restored.want("the other is", !restored.LacksBars() && keepsOut(restored.State, numberAt("v", 5), 0) && !keepsOut(restored.State, numberAt("other", 5), 0))
+	restored.Apply(2, 1, Encode(&Bar{}, nil))
+	restored.RegainBars(other.BarredSince(0, math.MinInt64), 1)
+	restored.want("a later bar that states nothing stays", keepsOut(restored.State, numberAt("other", 5), 0))
+}

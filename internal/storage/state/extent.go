@@ -56,15 +56,15 @@ func (e Extent) like(other Extent) bool {
 }
 
 // Touches reports whether the extent has a point of a part, as a gateway sends it.
-func (e Extent) Touches(part []byte) bool { return e.touchesAmong(part, "", "") }
+func (e Extent) Touches(part []byte) bool { return e.touchesAmong(part, new(Onset)) }
 
 // touchesAmong looks only at the devices that an Onset has reached.
-func (e Extent) touchesAmong(part []byte, from, until series.Device) bool {
+func (e Extent) touchesAmong(part []byte, o *Onset) bool {
 	var m *extentMatcher // most extents lie in the past, and need not be decoded
 	reader := batch.Scan(part)
 	defer reader.Close()
 	for reader.Next() {
-		if !anyWithin(reader.T, e.First, e.Last) || string(reader.Device) < from || until != "" && string(reader.Device) >= until {
+		if !anyWithin(reader.T, e.First, e.Last) || !o.hasReached(string(reader.Device)) {
 			continue
 		}
 		if m == nil {

@@ -43,6 +43,7 @@ type State struct {
 	retypings    retypings
 	strings      unsealedStrings
 	bars         barRecord
+	barsLostAt   uint64 // if not zero, the index of a checkpoint that lacked them
 	deletions    deletions
 	deleteIDs    deleteIDs
 	registry     tables

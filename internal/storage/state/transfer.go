@@ -177,6 +177,9 @@ func (e *Settle) apply(s *State, _ []byte) *Result {
 	if erased := s.eraseStrangers(e.Homes); succeeded && s.Halted || erased && (t == nil || succeeded) {
 		s.GaveIn = e.Homes.Generation()
 	}
+	if succeeded {
+		Confine(s.bars, s.group, t.Round.Before)
+	}
 	if succeeded && t.Copy != 0 {
 		s.inheritDeletes(t)
 	}

@@ -17,6 +17,11 @@ func (v *Visited) has(device series.Device) bool {
 	return (v.Next == "" || device < v.Next) && v.Homes.Of(device) == v.Group
 }
 
+// sameHome reports whether both are of one group between the same two moves, or both nil.
+func (v *Visited) sameHome(other *Visited) bool {
+	return v == other || v != nil && other != nil && v.Group == other.Group && v.Homes.Generation() == other.Homes.Generation()
+}
+
 // progressOf describes a delete under the homes from before the open round.
 func (s *State) progressOf(d *Deletion) Progress {
 	p := Progress{ID: d.ID, Digest: d.Digest, Began: d.Began, Done: d.Done, Visited: s.transfers.visited[d.ID]}
@@ -70,7 +75,7 @@ func (s *State) inheritDeletes(t *Transit) {
 			visited = append(visited, Visited{Group: s.group, Homes: t.Round.Before})
 		}
 		for _, v := range theirs[d.ID] {
-			if !slices.ContainsFunc(visited, func(w Visited) bool { return w.Group == v.Group && w.Homes.Generation() == v.Homes.Generation() }) {
+			if !slices.ContainsFunc(visited, func(w Visited) bool { return w.sameHome(&v) }) {
 				visited = append(visited, v)
 			}
 		}
