@@ -27,3 +27,4 @@ mutant bars-givers-devices storage/home/transfer_give.go 'state.Confine(page.Bar
 mutant bars-takers-devices storage/state/transfer.go 'Confine(s.bars,' 'Confine(nil,' ./internal/sim/promises -run AfterAMoveAFailedDelete
 mutant bars-regained storage/home/bar_regain.go '>= r.barSeeker.askAt &&' '< 0 &&' ./internal/sim/promises -run KeepsOutJustTheEarlier
 mutant bars-lagging storage/state/bar_regain.go ' || applied < s.barsLostAt' '' ./internal/storage/state -run RegainsItsBars
+mutant bars-overridden storage/state/snapshot.go 's.Stats().Applied) // an override' '0) // an override' ./internal/storage/state -run RegainsItsBars

@@ -36,6 +36,13 @@ func stating(extent Extent, moment Moment) []byte {
 	return Statement(nil, []Barred{{extent, []Onset{{Moment: moment}}}})
 }
 
+// restart leaves the state with only what its checkpoint has.
+func (r replayed) restart() {
+	index, data := r.Applied, r.Snapshot()
+	r.reset()
+	r.want("the checkpoint is read", r.Restore(index, data) == nil)
+}
+
 func keepsOut(s *State, part []byte, arrived time.Duration) bool {
 	return slices.ContainsFunc(s.BarredSince(1, arrived), func(b Barred) bool { return b.Reaching(part) != nil })
 }
@@ -100,6 +107,7 @@ func TestBarsOfEarlierReleasesAreInNoCheckpointUntilTheyAreShared(t *testing.T) 
 	leader, restored := New(0), replayed{New(0), t}
 	leader.Apply(1, 1, Encode(&Bar{}, former))
 	restored.do(&Bar{}, former)
+	restored.restart()
 	restored.want("the replicas agree", leader.hash() == restored.hash() && leader.storedBars() == nil)
 	restored.want("an unknown erasure keeps all out", keepsOut(restored.State, numberAt("other", 50), 0))
 	restored.want("a record that lacks a bar is not shared", restored.do(&ShareBars{}, nil).Stale)
@@ -162,9 +170,11 @@ func TestAReplicaRegainsItsBarsOnlyFromOneThatHasComeAsFar(t *testing.T) {
 	bar := stating(DeleteExtent([]string{"v"}, nil, 0, 9), Moment{Node: 1})
 	other, restored := New(0), replayed{New(0), t}
 	restored.do(&Bar{}, bar)
+	restored.restart()
 	restored.RegainBars(nil, 0)
 	restored.want("a record that lags is not taken", restored.LacksBars() && keepsOut(restored.State, numberAt("v", 5), 0))
 	other.Apply(1, 1, Encode(&Bar{}, bar))
+	restored.want("an override loses none", other.Restore(1<<24, other.Snapshot()) == nil && !other.LacksBars())
 	restored.RegainBars(other.BarredSince(0, math.MinInt64), 1)
 	restored.want("the other is", !restored.LacksBars() && keepsOut(restored.State, numberAt("v", 5), 0) && !keepsOut(restored.State, numberAt("other", 5), 0))
 	restored.Apply(2, 1, Encode(&Bar{}, nil))
