@@ -9,8 +9,11 @@ K1 to K39 number the faults that the project's own records showed in release 0.4
 |---|---|---|
 | [code_and_word_of_two_devices](code_and_word_of_two_devices.md): The code of one device and the word of another share a field | open |  |
 | [events_under_a_tag_count_twice](events_under_a_tag_count_twice.md): One device that is in two series at once counts as two | open |  |
+| [failed_erasure_drops_post](failed_erasure_drops_post.md): A delete that fails, or a refused replacement before version 6, drops a post | partly fixed |  |
 | [flux_tags_with_blanks_merge_devices](flux_tags_with_blanks_merge_devices.md): Import merged two devices whose tags differ by a blank | partly fixed |  |
 | [formula_copies_pass_budget](formula_copies_pass_budget.md): A formula can move more than its budget between nodes | open |  |
+| [held_restart_drops_unrelated_posts](held_restart_drops_unrelated_posts.md): Before version 6, a restart made an unrelated delete drop posts | partly fixed |  |
+| [integer_needs_offload_store](integer_needs_offload_store.md): A live integer can need the offload store | open |  |
 | [integral_rounds_at_window_edges](integral_rounds_at_window_edges.md): A line's value at a window's edge is rounded | open |  |
 | [k15_restarted_node_ends](k15_restarted_node_ends.md): A killed node once ended by itself when it was started again | open | K15 |
 | [k16_k37_flood_ends_in_timeouts](k16_k37_flood_ends_in_timeouts.md): Through many gateways, a flood ends in timeouts and not in early refusals | partly fixed | K16, K37 |
@@ -20,6 +23,7 @@ K1 to K39 number the faults that the project's own records showed in release 0.4
 | [k38_unread_damage_not_named](k38_unread_damage_not_named.md): An `unavailable` error leaves out damage that nothing has read | partly fixed | K38 |
 | [known_k29_budget_not_kept](known_k29_budget_not_kept.md): Some refusals come after reading | partly fixed |  |
 | [lone_expiry_late_after_outage](lone_expiry_late_after_outage.md): After a long outage, a lone node expires points late | partly fixed | lone_clock_dip_stalls_retention |
+| [new_source_in_upgrade_blocks_promotion](new_source_in_upgrade_blocks_promotion.md): After a change of source during an upgrade, no promotion ended | partly fixed |  |
 | [old_delete_drops_posts_in_upgrade](old_delete_drops_posts_in_upgrade.md): Before version 6, an old delete dropped the posts that came during a restart | partly fixed |  |
 | [own_entries_hide_a_lost_cut](own_entries_hide_a_lost_cut.md): A leader's own entries hid that it lacked those of the cut | partly fixed |  |
 | [quota_blocks_prune](quota_blocks_prune.md): A MinIO bucket that is over its quota cannot be pruned | open |  |
@@ -141,7 +145,7 @@ K1 to K39 number the faults that the project's own records showed in release 0.4
 | [export_restarts_from_zero](export_restarts_from_zero.md): The Go client could not always resume an export | fixed | export_slow_consumer |
 | [failback_drops_audit_events](failback_drops_audit_events.md): Going back to the first site left out the second's audit events | fixed |  |
 | [failed_copy_read_leaves_node_ready](failed_copy_read_leaves_node_ready.md): Damage that a repair met was not reported | fixed |  |
-| [failed_erasure_drops_post](failed_erasure_drops_post.md): A delete that fails, or a refused replacement before version 6, drops a post | fixed |  |
+| [failed_delete_drops_posts_after_move](failed_delete_drops_posts_after_move.md): After a move, a failed delete dropped posts of devices that it never reached | fixed |  |
 | [fallback_keeps_later_delete_ids](fallback_keeps_later_delete_ids.md): A delete erased nothing after a standby had fallen back | fixed |  |
 | [false_deadlock](false_deadlock.md): A node that made progress exited as deadlocked | fixed |  |
 | [far_times_fail_joined_writes](far_times_fail_joined_writes.md): Senders with wild clocks delay and fail the writes that are joined with theirs | fixed | new |
@@ -312,7 +316,6 @@ K1 to K39 number the faults that the project's own records showed in release 0.4
 | [new_rule_counts_from_before_it](new_rule_counts_from_before_it.md): A new retention rule counted from a moment before it was set | fixed | new |
 | [new_rule_opens_expired_times](new_rule_opens_expired_times.md): A change of retention beside a slow clock opened expired times | fixed |  |
 | [new_series_refused_with_room](new_series_refused_with_room.md): One request of many new series gets `no_room` from a half empty index | fixed |  |
-| [new_source_in_upgrade_blocks_promotion](new_source_in_upgrade_blocks_promotion.md): After a change of source during an upgrade, no promotion ended | fixed |  |
 | [night_mode_doubles_farm_total](night_mode_doubles_farm_total.md): A farm with a night mode had its yearly total doubled | fixed |  |
 | [no_room_by_anothers_labels](no_room_by_anothers_labels.md): A new device gets `no_room` because of another sender's long labels | fixed | new |
 | [no_room_on_empty_index](no_room_on_empty_index.md): One wide request of history got `no_room` from an empty index | fixed |  |
