@@ -39,7 +39,9 @@ func TestWhatARefusalProposesFitsAfterLateRows(t *testing.T) {
 		req.Method = chart.LTTBTime
 		_, _, refusal := w.nodes[0].chart(req)
 		w.nameFirst(&req.Scope, w.proposed(refusal, `about (\d+) of`, 380))
-		w.nodes[0].mustChart(req)
+		if cost, _ := w.nodes[0].mustChart(req); cost.Rounds > 2 {
+			w.Failf("it took %d rounds, as its first plan did not fit", cost.Rounds)
+		}
 	})
 }
 
