@@ -202,6 +202,7 @@ Its figures are from the day of the decision, often on a busy machine. Today's f
 | [closing-checks-0.6.1](runs/closing-checks-0.6.1.md) | Every run of the closing checks of release 0.6.1 |
 | [release-0.6.1](runs/release-0.6.1.md) | What the fixes of 0.6.1 cost, their checks, and leads that are left |
 | [suspicions-0.6.1](runs/suspicions-0.6.1.md) | Each fault that was suspected in 0.6.0 or its fixes, and whether it showed |
+| [mutants-0.6.1](runs/mutants-0.6.1.md) | A third of the mutants, and why each survivor lived |
 | [new-seeds-0.6.1](runs/new-seeds-0.6.1.md) | The simulated fault tests on new seeds, and what each failure was |
 | [figures-0.6.0](runs/figures-0.6.0.md) | Every run behind the figures of release 0.6.0, beside 0.5.0, ClickHouse and VictoriaMetrics |
 | [next-target](runs/next-target.md) | Ten million series on eighteen machines |
