@@ -8,7 +8,7 @@ State: fixed
 
 **Cause.** The [first fix](influxql_wide_mask_is_rounded.md) marked only the literals of InfluxQL.
 
-**Fix.** Both ask `lossyMask`. An integer over 2^53 must be exact, and a whole side of its operator. The marks are gone. Results that data or `pow` take past 2^53 are rounded like any other.
+**Fix.** Both ask `lossyMask`. An integer over 2^53 must be exact, and may only mask or shift. The marks are gone. Results that data or `pow` take past 2^53 are rounded like any other.
 
 **Tests.** `TestAMaskThatWouldBeRoundedIsRefused`, seen to fail.
 

@@ -1,6 +1,6 @@
 # Devices with many late points were refused a long total
 
-State: fixed
+State: open
 
 **Found by** the independent checker, eight times in a run of ten minutes..
 
@@ -8,8 +8,7 @@ State: fixed
 
 **Cause.** Every step of such a series is a pause, and there were too many to cut at each. The time in the others was taken off the evidence, also off thousands of points that had the very same times. My earlier model of the checker's data had only short ranges.
 
-**Fix.** The first points of bursts count as a sample, from which the share of such points is estimated. It must be a tenth, as before. Of 200 modelled ranges, 122 were refused, and now 4. A first try forgot that a sample shows a pair only if it has both, and left 85.
+**Fix.** One was undone. It took the first points of bursts for a sample, and estimated the share of such points. Of 200 modelled ranges, 4 were then refused in place of 122. But that sample favours changes of a tag, and [doubled a total](long_range_counts_hand_overs_twice.md).
+Not tried: judging a part of the range that is short enough to cut at every pause, and that has all the same series.
 
-**Tests.** `TestDevicesWithManyLatePointsOnOneClockAddUp`, seen to fail.
-
-**Cost.** A device that sends a tenth of its readings under two tags at once now [counts twice](events_under_a_tag_count_twice.md) in long ranges too.
+**Tests.** `TestDevicesWithManyLatePointsOnOneClockAddUp` is expected to fail.

@@ -8,7 +8,7 @@ State: fixed
 
 **Cause.** A rule that both lists have did not count as a place that later ones must follow.
 
-**Fix.** It does.
+**Fix.** It does, [if it keeps points longer](restore_puts_exemption_behind_own_rule.md).
 
 **Tests.** `TestARestoreKeepsTheOrderOfTheOperatorsRules`, seen to fail.
 

@@ -232,7 +232,7 @@ func TestASecondRestoreKeepsTheOperatorsRulesAndNotTheFirstBackups(t *testing.T)
 		t.Fatal(err)
 	}
 	Restore(topology, rulesOf("both same"))
-	if got, want := fmt.Sprint(topology.Retention, topology.Suspended), "[] [{both 1} {same 1} {own 2} {changed 9}]"; got != want {
+	if got, want := fmt.Sprint(topology.Retention, topology.Suspended), "[] [{own 2} {changed 9} {both 1} {same 1}]"; got != want {
 		t.Errorf("got %s, want %s", got, want)
 	}
 }
@@ -256,8 +256,17 @@ func TestARuleThatIsSetAgainIsTheOperators(t *testing.T) {
 
 func TestARestoreKeepsTheOrderOfTheOperatorsRules(t *testing.T) {
 	topology := current(rulesOf(`alarm {site="n"}`))
+	topology.Retention[0].KeepNanos = 0
 	Restore(topology, rulesOf("other alarm "))
-	if got, want := fmt.Sprint(topology.Suspended), `[{other 1} {alarm 1} {{site="n"} 2} { 3}]`; got != want {
+	if got, want := fmt.Sprint(topology.Suspended), `[{other 1} {alarm 0} {{site="n"} 2} { 3}]`; got != want {
 		t.Errorf("got %s, want %s", got, want)
+	}
+}
+
+func TestAnExemptionStaysAheadOfARestoredRule(t *testing.T) {
+	topology := current(rulesOf(`debug alarm`))
+	Restore(topology, rulesOf(`{site="n"} debug`))
+	if got := topology.Suspended; got[0].Selector != "alarm" {
+		t.Errorf("got %v", got)
 	}
 }

@@ -25,19 +25,25 @@ func (l list) without(others list) list {
 }
 
 // Resumed merges suspended rules with those that were set since. The suspended ones keep their order, and one that was
-// set again has its new time. The others come as early as their own order lets them, but never so that they hide a suspended rule.
+// set again has its new time. The others come first, but never so that they hide a suspended rule, or pass an earlier
+// one of their own list that keeps points longer.
 func Resumed(suspended, since []cluster.RetentionRule) []cluster.RetentionRule {
 	if len(suspended) == 0 {
 		return slices.Clone(since)
 	}
 	merged, next := list(slices.Clone(suspended)), 0
-	for _, rule := range since {
+	for i, rule := range since {
 		switch at := merged.find(rule.Selector); {
 		case at >= 0:
-			merged[at], next = rule, max(next, at+1)
+			merged[at] = rule
 		case rule.Selector == "":
 			merged = append(merged, rule)
 		default:
+			for _, earlier := range since[:i] {
+				if rule.KeepNanos != 0 && (earlier.KeepNanos == 0 || earlier.KeepNanos > rule.KeepNanos) {
+					next = max(next, merged.find(earlier.Selector)+1)
+				}
+			}
 			at = merged.placeFor(rule, next)
 			merged, next = slices.Insert(merged, at, rule), max(next, at)+1
 		}

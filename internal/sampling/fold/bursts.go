@@ -85,9 +85,6 @@ type evidence struct {
 // longPoints is more than two series of one device have side by side when one takes over from the other.
 const longPoints = 16
 
-// manyTwins is how many bursts must begin with another, and not at a change of a tag, for their share to be no chance.
-const manyTwins = 64
-
 func (e evidence) showsDevices() bool { return 2*e.beside > e.points || 10*e.long > e.points }
 
 // weigh returns the evidence that a family is several devices.
@@ -100,13 +97,10 @@ func weigh(f family) (e evidence) {
 	}
 	bursts, times := f.aligned()
 	var furthest []witness // for each doubling of the pace, the one that has reached furthest
-	var together, twins uint64
+	var together uint64
 	for i, b := range bursts {
 		beside, long := b.begunWith(bursts[:i]), uint64(0)
 		noHandOver := b.of.noteBurst(bursts[:i], beside > 0)
-		if noHandOver {
-			twins++
-		}
 		if together += beside; noHandOver && together >= witnessPoints || beside > 0 && together >= witnessPoints && b.of.steady && bursts[i-1].of.steady {
 			long = beside // a device begins one turn at a time
 		}
@@ -127,24 +121,9 @@ func weigh(f family) (e evidence) {
 		doubtful := min(s.shared, (s.uncut+s.step-1)/s.step)
 		e.beside, e.long = e.beside-min(e.beside, doubtful), e.long-min(e.long, doubtful)
 	}
-	e.long = max(e.long, uint64(float64(e.points)*f.shareAtOneTime(twins, len(bursts))))
 	slices.Sort(times)
 	e.beside = max(e.beside, together, uint64(len(times)-len(slices.Compact(times))))
 	return e
-}
-
-// shareAtOneTime estimates, for series that are not cut at every pause, the share of points that have another's very time. No pause
-// can hide there. The first points of bursts are a sample, which shows such a pair only if it has both.
-func (f family) shareAtOneTime(twins uint64, bursts int) float64 {
-	const mostScale = 4 // a thinner sample has just the ends of outages, which are not drawn at random
-	var points, uncut uint64
-	for _, s := range f {
-		points, uncut = points+s.points, max(uncut, s.uncut)
-	}
-	if twins < manyTwins || uncut == 0 {
-		return 0
-	}
-	return min(1, float64(twins)/float64(bursts)*min(mostScale, float64(points)/float64(bursts)))
 }
 
 // noteBurst counts the series' next burst, and reports whether it begins with the last one in a way that no change of a tag explains.
