@@ -22,6 +22,7 @@ K1 to K39 number the faults that the project's own records showed in release 0.4
 | [k31_k32_full_size](k31_k32_full_size.md): At full size, long dashboards and steady ingest can be refused | open | K31, K32 |
 | [k38_unread_damage_not_named](k38_unread_damage_not_named.md): An `unavailable` error leaves out damage that nothing has read | partly fixed | K38 |
 | [known_k29_budget_not_kept](known_k29_budget_not_kept.md): Some refusals come after reading | partly fixed |  |
+| [late_points_refuse_long_total](late_points_refuse_long_total.md): Devices with many late points were refused a long total | open |  |
 | [lone_expiry_late_after_outage](lone_expiry_late_after_outage.md): After a long outage, a lone node expires points late | partly fixed | lone_clock_dip_stalls_retention |
 | [new_source_in_upgrade_blocks_promotion](new_source_in_upgrade_blocks_promotion.md): After a change of source during an upgrade, no promotion ended | partly fixed |  |
 | [old_delete_drops_posts_in_upgrade](old_delete_drops_posts_in_upgrade.md): Before version 6, an old delete dropped the posts that came during a restart | partly fixed |  |
@@ -138,6 +139,7 @@ K1 to K39 number the faults that the project's own records showed in release 0.4
 | [earlier_delete_drops_left_writes](earlier_delete_drops_left_writes.md): An earlier delete dropped the posts that came while a cluster restarted | fixed |  |
 | [emptied_backup_file_passes_for_whole](emptied_backup_file_passes_for_whole.md): A file of no bytes passed for whole | fixed |  |
 | [energy_refused_in_a_zone](energy_refused_in_a_zone.md): A farm's energy was refused with `tz()`, or for some of its turbines | fixed | new |
+| [exact_high_bit_now_refused](exact_high_bit_now_refused.md): Exact tests of a high bit were refused | fixed |  |
 | [expired_token_wrong_answer](expired_token_wrong_answer.md): An expired token got 200 with series missing | fixed |  |
 | [export_as_workbook_gains_quotes](export_as_workbook_gains_quotes.md): An export that was saved as a workbook gained quotes | fixed |  |
 | [export_cut_looks_whole](export_cut_looks_whole.md): A cut Arrow stream read as a whole one | fixed |  |
@@ -265,7 +267,6 @@ K1 to K39 number the faults that the project's own records showed in release 0.4
 | [last_copy_waits_for_dead_node](last_copy_waits_for_dead_node.md): A slice with one copy waited 15 minutes for a dead node | fixed |  |
 | [late_flood_is_not_joined](late_flood_is_not_joined.md): A flood of late writes on slow syncs ends in timeouts | fixed | new |
 | [late_points_pull_whole_slices](late_points_pull_whole_slices.md): Late rows made a dashboard copy whole slices, or got it refused | fixed | dashboard_of_400_slices_refused, dashboard_refused_in_backfill |
-| [late_points_refuse_long_total](late_points_refuse_long_total.md): Devices with many late points were refused a long total | fixed |  |
 | [late_points_widen_rows](late_points_widen_rows.md): Late points at times of their own could take the index past its limit | fixed |  |
 | [late_write_undoes_erasure_after_move](late_write_undoes_erasure_after_move.md): A given-up write undid an erasure once its device had moved | fixed |  |
 | [later_rule_overtakes_suspended_ones](later_rule_overtakes_suspended_ones.md): A rule that was set during a suspension went ahead of older exemptions | fixed |  |
@@ -286,6 +287,7 @@ K1 to K39 number the faults that the project's own records showed in release 0.4
 | [lone_node_without_log_hangs](lone_node_without_log_hangs.md): A lone node with no log hung | fixed | new |
 | [lone_restart_beside_dead_joiner](lone_restart_beside_dead_joiner.md): A cluster of one node stopped if its first joiner died at the wrong time | fixed | new |
 | [long_delete_drops_others_posts](long_delete_drops_others_posts.md): A long delete dropped other devices' posts | fixed |  |
+| [long_range_counts_hand_overs_twice](long_range_counts_hand_overs_twice.md): A long range counted a device twice that writes both tags at each change | fixed |  |
 | [long_search_misses_new_leader](long_search_misses_new_leader.md): A request that had long waited for a leader took 750 ms to find it | fixed |  |
 | [long_text_stops_rename_and_import](long_text_stops_rename_and_import.md): A small node could neither import nor rename much long text | fixed |  |
 | [lossy_leader_fails_writes](lossy_leader_fails_writes.md): Writes through other nodes failed while a leader's link lost some of its packets | fixed |  |
@@ -460,6 +462,7 @@ K1 to K39 number the faults that the project's own records showed in release 0.4
 | [restart_revives_dropped_secret](restart_revives_dropped_secret.md): A node that restarted went back to a dropped secret | fixed | new |
 | [restart_waives_repeats_condition](restart_waives_repeats_condition.md): After a restart, a repeated replacement erased a later write | fixed |  |
 | [restore_follows_the_mover](restore_follows_the_mover.md): A node restored third copies while other slices had only one | fixed |  |
+| [restore_puts_exemption_behind_own_rule](restore_puts_exemption_behind_own_rule.md): A restore put the operator's exemption behind a shorter rule | fixed |  |
 | [restore_reverses_own_rules](restore_reverses_own_rules.md): A restore reversed the operator's rules | fixed |  |
 | [restore_skips_neighbours_of_lost_slice](restore_skips_neighbours_of_lost_slice.md): `restore --match` left out series that were in no lost slice | fixed |  |
 | [restore_stops_at_lost_slice](restore_stops_at_lost_slice.md): One lost slice stopped `restore --match` | fixed |  |
