@@ -257,10 +257,13 @@ func (a *action) abandon(ctx context.Context) error {
 	if _, err := a.Control.ReadCut(ctx); err != nil {
 		return err
 	}
-	if a.Control.Topology().Standby != nil && !a.seeding {
+	t := a.Control.Topology()
+	if t.Standby != nil && !a.seeding {
 		return cluster.StandbyRefusal(cluster.BadRequest)
+	} else if t.Standby == nil && a.seeding {
+		return errOvertaken
 	}
-	run := a.Control.Topology().Restore
+	run := t.Restore
 	if !run.Unfinished {
 		return cluster.Errorf(cluster.BadRequest, "no restore is unfinished")
 	}

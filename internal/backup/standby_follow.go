@@ -31,6 +31,7 @@ const (
 // follower is what the leader of a standby's first group remembers. All of it may be forgotten.
 type follower struct {
 	*Service
+	standsIn    bool // for the leader
 	store       store.Store
 	failures    int             // in a row
 	trouble     string          // the last of them
@@ -85,7 +86,7 @@ func (f *follower) turn(ctx context.Context, sb *cluster.Standby) (err error) {
 	defer stop(nil)
 	f.Runtime.Go(func() {
 		for sched.Sleep(ctx, f.Runtime, watchEvery) == nil {
-			if now := f.Control.Topology().Standby; now == nil || !sameOrders(now, sb) || f.Home.Leads(registry.Group) != nil {
+			if now := f.Control.Topology().Standby; now == nil || !sameOrders(now, sb) || !f.standsIn && f.Home.Leads(registry.Group) != nil {
 				stop(errOvertaken)
 			}
 		}
@@ -331,7 +332,11 @@ func (f *follower) endSeed(ctx context.Context, a *action) error {
 	if _, err := a.newEpoch(ctx); err != nil { // brings the latest topology
 		return err
 	}
-	run := f.Control.Topology().Restore
+	t := f.Control.Topology()
+	if t.Standby == nil { // another node has ended the promotion, so a restore would be the operator's
+		return errOvertaken
+	}
+	run := t.Restore
 	if run.Unfinished {
 		return a.abandon(ctx)
 	}

@@ -33,7 +33,7 @@ func (w *upgradeWatch) look(ctx context.Context, s *Service) {
 	ctx, cancel := s.Runtime.WithTimeout(ctx, briefly)
 	defer cancel()
 	if w.release.after(pollEvery, now, t.Standby != nil && t.Standby.Stage == cluster.Releasing) {
-		_ = (&follower{Service: s}).turn(ctx, t.Standby) // or at the next look
+		_ = (&follower{Service: s, standsIn: true}).turn(ctx, t.Standby) // or at the next look
 	}
 	noteDue := w.note.after(noteKept, now, hasSpentNote(t))
 	if noteDue || hasSpentMark(t) {

@@ -47,3 +47,4 @@ mutant remains-left backup/archive/plan.go 'p.resume(ctx, policy.Backup)' 'NoSuc
 mutant remains-strays backup/archive/remains.go ' || strays.needed[o.Key]' '' ./internal/backup/archive -run WhoseCatalogueWasEmptied
 mutant offload-around-backups storage/offload/change.go 's.FindBackups(ctx, in); dir != ""' 's.FindBackups(ctx, in); false' ./internal/e2e -run OffloadingRefusesAPlace
 mutant backups-go-on storage/offload/change.go ' && !s.HasBackups(ctx, in)' '' ./internal/sim/promises -run BackupsAroundTheOffloadStore
+mutant prune-others-strays backup/archive/plan.go 'c.spareStrays(ctx, kept, going[0])' 'error(nil)' ./internal/backup/archive -run SparesItsNewerStray

@@ -6,3 +6,4 @@ mutant mirror-trace backup/standby_settle.go 'IfNew: old.Key == ""' 'IfNew: fals
 mutant trail-made-way backup/standby_trail.go 'oldest = timeOfEvent(kept[i])' '' ./internal/backup -run ATrailGetsAll
 mutant promotion-stand-in backup/standby_upgrade.go 'Stage == cluster.Releasing' 'Stage > cluster.Releasing' ./internal/sim/promises -run ThatItsLeaderCannot
 mutant follow-mixed backup/standby_orders.go 't.Common() < cluster.Release61' 'false' ./internal/sim/promises -run WouldEndNoLockout
+mutant promotion-slow backup/standby_upgrade.go 'standsIn: true' 'standsIn: false' ./internal/sim/promises -run HoweverSlowly

@@ -111,6 +111,11 @@ func makePlan(ctx context.Context, c *Catalogue, policy Policy, sound map[string
 	if err != nil || !known {
 		return p, err
 	}
+	if p.clusterID != policy.ClusterID { // a cluster knows only of its own whether a catalogue is lost
+		if err := c.spareStrays(ctx, kept, going[0]); err != nil {
+			return nil, err
+		}
+	}
 	if len(going) > 0 && !dropsFlawed {
 		err = p.checkSuccessor(ctx, going, sound)
 	}
@@ -245,7 +250,7 @@ func (p *Plan) addLeftovers(ctx context.Context, policy Policy) error {
 		return nil
 	}
 	for _, b := range c.stranded {
-		if b.ClusterID == p.clusterID {
+		if b.ClusterID == p.clusterID && b.ClusterID == policy.ClusterID {
 			p.spent = append(p.spent, BackupKey(b.ID))
 		}
 	}

@@ -44,7 +44,6 @@ func (c *Catalogue) backupsBefore(ctx context.Context, number uint64) ([]Entry, 
 }
 
 // findRemains finds the objects of a dropped backup's cluster that are dead already.
-// It spares what a stray names, since the store may have lost that one's catalogue.
 func (p *Plan) findRemains(ctx context.Context, dropped Entry) error {
 	c, clusterID := p.catalogue, uint64(dropped.ClusterID)
 	objects, err := c.store.List(ctx, clusterDir(clusterID))
@@ -52,14 +51,11 @@ func (p *Plan) findRemains(ctx context.Context, dropped Entry) error {
 		return err
 	}
 	strays := newInspector(c.store, byKey(objects))
-	for _, b := range c.stranded {
-		if b.ID == dropped.ID {
-			p.spent = []string{BackupKey(b.ID)}
-		} else if b.ClusterID == clusterID {
-			if _, err := strays.inspect(ctx, c, b.ID); err != nil {
-				return err
-			}
-		}
+	if slices.ContainsFunc(c.stranded, func(b *Backup) bool { return b.ID == dropped.ID }) {
+		p.spent = []string{BackupKey(dropped.ID)}
+	}
+	if err := c.spareStrays(ctx, strays, dropped); err != nil {
+		return err
 	}
 	p.Garbage = slices.DeleteFunc(objects, func(o store.Object) bool {
 		if !dataKey.MatchString(o.Key) || strays.needed[o.Key] {
@@ -68,5 +64,17 @@ func (p *Plan) findRemains(ctx context.Context, dropped Entry) error {
 		_, upload := splitKey(o.Key)
 		return !c.hasEnded(clusterID, upload) || c.mayBeUnlisted(clusterID, upload)
 	})
+	return nil
+}
+
+// spareStrays keeps the files of a cluster's other strays, since the store may have lost their catalogue.
+func (c *Catalogue) spareStrays(ctx context.Context, kept *inspector, dropped Entry) error {
+	for _, b := range c.stranded {
+		if b.ClusterID == uint64(dropped.ClusterID) && b.ID != dropped.ID {
+			if _, err := kept.inspect(ctx, c, b.ID); err != nil {
+				return err
+			}
+		}
+	}
 	return nil
 }

@@ -69,3 +69,14 @@ func TestNoPruneTakesAnotherClustersBackupWhoseCatalogueWasEmptied(t *testing.T)
 		}
 	}
 }
+
+func TestAPruneOfAnotherClustersBackupSparesItsNewerStray(t *testing.T) {
+	s := newShelf(t, 1, 2, 2)
+	c, err := Open(t.Context(), s)
+	s.check(err)
+	s.put(c.Key(), nil)
+	s.mustPrune(Policy{Backup: s.backups[1].ID})
+	if _, err := ReadBackup(t.Context(), s, s.backups[2].ID); err != nil || !s.whole(2) {
+		t.Errorf("got %v, and %v is left", err, s.objects(""))
+	}
+}

@@ -55,7 +55,12 @@ func TestNoClusterBeginsToFollowWhileANodeWouldEndNoLockout(t *testing.T) {
 	})
 }
 
-func TestAnyUpgradedNodeEndsAPromotionThatItsLeaderCannot(t *testing.T) {
+func TestAnyUpgradedNodeEndsAPromotionThatItsLeaderCannot(t *testing.T) { standInForLeader(t, 0) }
+
+func TestAStandInEndsAPromotionHoweverSlowly(t *testing.T) { standInForLeader(t, 80*time.Millisecond) }
+
+// standInForLeader has each message take some time longer.
+func standInForLeader(t *testing.T, longer time.Duration) {
 	besideAStore(t, 2, cluster.Release6, (*storeHistory).addOne, func(s *secondSite) {
 		s.upgradeAllUnderHold()
 		s.Must(s.followVia(s.Any()))
@@ -63,6 +68,8 @@ func TestAnyUpgradedNodeEndsAPromotionThatItsLeaderCannot(t *testing.T) {
 		service := s.nodes[s.leaderOf(registry.Group).Process].Backups
 		service.Runtime = unwatchful{service.Runtime}
 		s.Sleep(time.Second)
+		s.Network.MinDelay += longer
+		s.Network.MaxDelay += longer
 		for _, stage := range []cluster.StandbyStage{cluster.Following, cluster.Releasing} {
 			s.surely(func(ctx context.Context, n *node.Node) error {
 				return n.Control.Edit(ctx, func(t *cluster.Topology) error {
