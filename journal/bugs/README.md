@@ -309,6 +309,7 @@ K1 to K39 number the faults that the project's own records showed in release 0.4
 | [move_in_upgrade_undoes_delete](move_in_upgrade_undoes_delete.md): Erased points came back if devices moved during an upgrade | fixed |  |
 | [name_taken_for_zone](name_taken_for_zone.md): A station named WET was taken for a zone | fixed |  |
 | [named_files_merge_series](named_files_merge_series.md): Files that name their own series put points in the wrong ones | fixed |  |
+| [named_prune_deletes_newer_stray](named_prune_deletes_newer_stray.md): A prune of another cluster's backup took a newer one too | fixed |  |
 | [named_token_overloaded_after_restart](named_token_overloaded_after_restart.md): After an outage, queries with a named token were refused as a flood | fixed |  |
 | [narrow_control_leader_gives_up_all](narrow_control_leader_gives_up_all.md): A control leader whose link lost large packets gave up the healthy nodes | fixed | narrow_control_leader_gives_up_all (a regression of the fix of narrow_node_never_given_up, never released) |
 | [narrow_link_onset_refuses_writes](narrow_link_onset_refuses_writes.md): Writes were refused for a moment as a link began to lose large packets | fixed |  |
@@ -495,6 +496,7 @@ K1 to K39 number the faults that the project's own records showed in release 0.4
 | [shell_tag_value_is_split](shell_tag_value_is_split.md): A tag's value such as `a,z=c` became two tags | fixed | server_csv_with_absent_tag_refused |
 | [shelved_slices_hide_text](shelved_slices_hide_text.md): Shelving hid a field's text | fixed |  |
 | [short_windows_at_clock_change](short_windows_at_clock_change.md): Short windows did not begin as the manual said at a change of clocks | fixed |  |
+| [slow_disk_blocks_promotion_in_upgrade](slow_disk_blocks_promotion_in_upgrade.md): On slow disks, no promotion ended during an upgrade | fixed |  |
 | [slow_patterns_pass_for_outage](slow_patterns_pass_for_outage.md): A flood of slow patterns passed for an outage | fixed | new |
 | [slow_readers_memory](slow_readers_memory.md): Slow readers were in no share of memory, disk or descriptors | fixed | spool_fills_disk, descriptors |
 | [slow_rule_stops_writes](slow_rule_stops_writes.md): A retention rule with a slow pattern stopped writes | fixed |  |
