@@ -4,19 +4,20 @@
 
 | | Mutants |
 |---|---|
-| Run | 394 |
-| Caught, none by a failed build | 383 |
-| Survived | 9 |
+| Run | 409 |
+| Caught, none by a failed build | 396 |
+| Survived | 11 |
 | Out of time | 2 |
-| Of those 11: mended | 10 |
-| Of those 11: dropped | 1 |
-| Not run | 720 |
+| Of those 13: mended | 11 |
+| Of those 13: dropped | 1 |
+| Of those 13: still not caught | 1 |
+| Not run | 705 |
 
 At that rate, about 20 of those not run would not be caught. The mutants added since that commit, about 60, were no part of the run.
 
 ## Those not caught
 
-Each mended test was seen to pass, and to fail with its mutant on its own seeds. No product code changed, and no survivor showed a bug.
+Each mended test was seen to pass, and to fail with its mutant on its own seeds. No product code changed, and no survivor that was traced showed a bug.
 
 | Mutant | Why it was not caught | Now |
 |---|---|---|
@@ -31,6 +32,8 @@ Each mended test was seen to pass, and to fail with its mutant on its own seeds.
 | `bulk-evicted` | The queue of writes refused the flood before any of it waited for memory | The flood's bodies never end, and so wait for memory |
 | `advice-travel` | A second plan, without the travelling points, made the proposed chart fit | It must fit at its first plan |
 | `ranks-from-the-start` | Windows of a sensor's own interval are now found all at once, so the test compared one way with itself | It also times windows that are found point by point |
+| `old-checkpoint` | The simulation needs more seeds: it once took until seed 1764 | `TestNoCheckpointOfAnOlderMembershipIsSent` |
+| `offload-ready` | Not traced | **It still survives** |
 
 ## Caught only by a late seed
 
