@@ -62,3 +62,49 @@ Its own blocks were run on two cores, beginning with empty caches of modules and
 | The known issues | Each of the 22 that claims a test has one |
 
 The reference's steps for upgrading named only 0.5.0, and lacked the changelog's warning to remove no node meanwhile. Both are mended.
+
+## The rest of the first round
+
+The model that led the fixes ran these, on the commits named.
+
+### The independent checker, at `64766d41`
+
+Each of its three set-ups ran once with `-everyleft`, on four cores. None showed a loss or a wrong answer, but **all three failed**.
+
+| Set-up | Lines | Cause |
+|---|---|---|
+| Ten minutes of all faults | Eight refused totals, and a write that took 8.07 s beside three paused nodes | [An open bug](../bugs/late_points_refuse_long_total.md), and a wait that the manual allows |
+| Changes of members | Two charts got `overloaded` | Not traced. Up to 13 nodes shared the cores |
+| Cells, renames and offloading | Three queries got `overloaded`. Forty deletes and two replacements timed out | This set-up fills seven cores. After all nodes had restarted, a rename repeated a step for over a minute, and erasures wait for that |
+
+A tester that wrote no fix made four more runs at `99d2d296`, with 498,000 changes and no wrong answer. One had 21 failed requests while three clusters shared four cores.
+Its records covered writes, reads, deletes and backups, but only parts of the promises on service and security, and none on overload.
+Telegraf 1.38.4 lost none of 11 million points under kills, pauses and wiped disks.
+
+### The soak, at `99d2d296`
+
+It had six cores of its own, and a shared disk. The lowest heap rose from 120 MiB in the second round to about 190 from the 14th on, much as in 0.6.0.
+Profiles of all nodes, from rounds 6 and 7 to 14 and 15, show what grew. The soak sends deletes all the time, and the first three are records of those.
+
+| What | MB a node | Its bound |
+|---|---|---|
+| The progress of deletes | 3.7 | 65,536 a group, or fewer by its memory |
+| The audit trail | 2.7 | 8 MiB of changes |
+| The record of bars | 2.5 | 2 MiB a group, and 128 KiB of old ones |
+| Copied runs of popular series | 2.3 | The gateway's cache |
+| The times of sealed runs, for late writes | 1.3 | They go with their files |
+
+### What the fixes cost, at `41e278ef`
+
+The commands and the host are those of the [early runs](release-0.6.1.md#what-the-fixes-cost). No write failed, and all 355 checked series were exact.
+
+| Figure | 0.6.0 | `41e278ef` |
+|---|---|---|
+| CPU for a dashboard, ms | 46.9, 44.7, 37.3 | 35.7, 37.4, 36.1 |
+| The same with a node paused | 28.1, 29.7, 32.2 | 32.2, 30.6, 32.5 |
+| Slowest write with a node paused, ms | 232, 317, 102 | 240, 109, 114 |
+| Posts, million points for a CPU-second | 0.91, 0.88, 0.90 | 0.75, 0.93, 0.86 |
+| Posts at p99, ms | 143, 139, 143 | 190, 148, 147 |
+| Bulk load, million points a second | 36, 56, 64 | 56, 68, 68 |
+
+The host was crowded during the first two runs of 0.6.0, and less so during the first of the other. A backfill of small posts was not timed.

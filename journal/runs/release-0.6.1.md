@@ -1,6 +1,6 @@
 # The checks of release 0.6.1
 
-The testers were models. These are early runs, and not the closing checks.
+The testers were models. These are early runs, and not the [closing checks](closing-checks-0.6.1.md).
 
 ## What the fixes cost
 
@@ -93,5 +93,4 @@ The third also read these changes, of which it had written none.
 
 [suspicions-0.6.1](suspicions-0.6.1.md) says what became of those that have no outcome here.
 
-- At cluster version 5, if all upgraded nodes fail just as `standby follow` begins, writes get 503 until one returns.
 - Five leads on moves, overrides and offloading were tried, and all showed: [fast clocks](../bugs/move_drops_points_for_fast_clocks.md), [old rules](../bugs/override_revives_deleted_rule.md), [a silent copy](../bugs/copy_inherits_yielded.md), [an evicted token](../bugs/offload_token_is_evicted.md) and [a hung recall](../bugs/hung_recall_holds_up_removal.md).
