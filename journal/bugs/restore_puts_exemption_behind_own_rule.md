@@ -8,7 +8,7 @@ State: fixed
 
 **Cause.** The fix of [restore_reverses_own_rules](restore_reverses_own_rules.md) kept every rule behind the shared ones before it.
 
-**Fix.** A rule stays behind only those that keep points longer. Passing the others loses nothing.
+**Fix.** At first a rule stayed behind only those that keep points longer. That [failed too](restore_drags_exemption_behind.md).
 
 **Tests.** `TestAnExemptionStaysAheadOfARestoredRule`, seen to fail.
 

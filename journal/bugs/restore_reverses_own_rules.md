@@ -8,7 +8,7 @@ State: fixed
 
 **Cause.** A rule that both lists have did not count as a place that later ones must follow.
 
-**Fix.** It does, [if it keeps points longer](restore_puts_exemption_behind_own_rule.md).
+**Fix.** The third try held: see [restore_drags_exemption_behind](restore_drags_exemption_behind.md).
 
 **Tests.** `TestARestoreKeepsTheOrderOfTheOperatorsRules`, seen to fail.
 

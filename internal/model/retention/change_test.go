@@ -3,6 +3,7 @@ package retention
 import (
 	"errors"
 	"fmt"
+	"math/rand/v2"
 	"slices"
 	"strings"
 	"testing"
@@ -258,7 +259,7 @@ func TestARestoreKeepsTheOrderOfTheOperatorsRules(t *testing.T) {
 	topology := current(rulesOf(`alarm {site="n"}`))
 	topology.Retention[0].KeepNanos = 0
 	Restore(topology, rulesOf("other alarm "))
-	if got, want := fmt.Sprint(topology.Suspended), `[{other 1} {alarm 0} {{site="n"} 2} { 3}]`; got != want {
+	if got, want := fmt.Sprint(topology.Suspended), `[{alarm 0} {{site="n"} 2} {other 1} { 3}]`; got != want {
 		t.Errorf("got %s, want %s", got, want)
 	}
 }
@@ -268,5 +269,28 @@ func TestAnExemptionStaysAheadOfARestoredRule(t *testing.T) {
 	Restore(topology, rulesOf(`{site="n"} debug`))
 	if got := topology.Suspended; got[0].Selector != "alarm" {
 		t.Errorf("got %v", got)
+	}
+}
+
+func TestNoRestorePutsARuleOfTheOperatorBehindALaterAndShorterOne(t *testing.T) {
+	r := rand.New(rand.NewPCG(1, 2))
+	draw := func() (rules list) {
+		for _, label := range r.Perm(5)[:r.IntN(6)] {
+			rules = append(rules, cluster.RetentionRule{Selector: fmt.Sprintf(`{l%d="x"}`, label), KeepNanos: r.Int64N(4)})
+		}
+		return rules
+	}
+	for range 500 {
+		own, restored := draw(), draw()
+		topology := current(own)
+		Restore(topology, restored)
+		got := list(topology.Suspended)
+		for i, a := range own {
+			for _, b := range own[i+1:] {
+				if b.KeepNanos != 0 && (a.KeepNanos == 0 || b.KeepNanos < a.KeepNanos) && got.find(b.Selector) < got.find(a.Selector) {
+					t.Fatalf("%v and a backup's %v gave %v", own, restored, got)
+				}
+			}
+		}
 	}
 }

@@ -14,10 +14,18 @@ func Suspend(t *cluster.Topology) {
 // Restore suspends a backup's rules together with the cluster's own. Those that an earlier restore brought give way.
 func Restore(t *cluster.Topology, rules []cluster.RetentionRule) {
 	own := Resumed(list(t.Suspended).without(t.RestoredRules), t.Retention)
-	t.Suspended, t.Retention = Resumed(rules, own), nil
+	t.Suspended, t.Retention = Resumed(slices.DeleteFunc(slices.Clone(rules), list(own).exempts), own), nil
 	if t.Has(cluster.Release61) {
 		t.RestoredRules = list(rules).without(own)
 	}
+}
+
+// exempts reports whether the list's rule of that selector keeps points longer than a later one. It must then stay ahead of that.
+func (l list) exempts(rule cluster.RetentionRule) bool {
+	at := l.find(rule.Selector)
+	return at >= 0 && slices.ContainsFunc(l[at+1:], func(later cluster.RetentionRule) bool {
+		return later.Selector != "" && later.KeepNanos != 0 && (l[at].KeepNanos == 0 || later.KeepNanos < l[at].KeepNanos)
+	})
 }
 
 func (l list) without(others list) list {
@@ -25,25 +33,19 @@ func (l list) without(others list) list {
 }
 
 // Resumed merges suspended rules with those that were set since. The suspended ones keep their order, and one that was
-// set again has its new time. The others come first, but never so that they hide a suspended rule, or pass an earlier
-// one of their own list that keeps points longer.
+// set again has its new time. The others come first, where they have been, but never so that they hide a suspended rule.
 func Resumed(suspended, since []cluster.RetentionRule) []cluster.RetentionRule {
 	if len(suspended) == 0 {
 		return slices.Clone(since)
 	}
 	merged, next := list(slices.Clone(suspended)), 0
-	for i, rule := range since {
+	for _, rule := range since {
 		switch at := merged.find(rule.Selector); {
 		case at >= 0:
 			merged[at] = rule
 		case rule.Selector == "":
 			merged = append(merged, rule)
 		default:
-			for _, earlier := range since[:i] {
-				if rule.KeepNanos != 0 && (earlier.KeepNanos == 0 || earlier.KeepNanos > rule.KeepNanos) {
-					next = max(next, merged.find(earlier.Selector)+1)
-				}
-			}
 			at = merged.placeFor(rule, next)
 			merged, next = slices.Insert(merged, at, rule), max(next, at)+1
 		}

@@ -1,0 +1,15 @@
+# A rule that was held back in a restore dragged an exemption with it
+
+State: fixed
+
+**Found by** a tester of fixes, a model..
+
+**How it showed.** With four rules of the operator's, one of 30 days came ahead of an earlier exemption.
+
+**Cause.** My [two earlier fixes](restore_puts_exemption_behind_own_rule.md) moved later rules back, behind rules of the backup.
+
+**Fix.** Both are undone. An exemption that the backup also has moves forward instead, like any other rule of the operator's.
+
+**Tests.** `TestNoRestorePutsARuleOfTheOperatorBehindALaterAndShorterOne`, on 500 random pairs of lists, seen to fail.
+
+**Cost.** None.
