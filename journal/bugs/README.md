@@ -462,6 +462,7 @@ K1 to K39 number the faults that the project's own records showed in release 0.4
 | [restart_reads_every_slice](restart_reads_every_slice.md): A restart read the whole disk | fixed |  |
 | [restart_revives_dropped_secret](restart_revives_dropped_secret.md): A node that restarted went back to a dropped secret | fixed | new |
 | [restart_waives_repeats_condition](restart_waives_repeats_condition.md): After a restart, a repeated replacement erased a later write | fixed |  |
+| [restore_drags_exemption_behind](restore_drags_exemption_behind.md): A rule that was held back in a restore dragged an exemption with it | fixed |  |
 | [restore_follows_the_mover](restore_follows_the_mover.md): A node restored third copies while other slices had only one | fixed |  |
 | [restore_puts_exemption_behind_own_rule](restore_puts_exemption_behind_own_rule.md): A restore put the operator's exemption behind a shorter rule | fixed |  |
 | [restore_reverses_own_rules](restore_reverses_own_rules.md): A restore reversed the operator's rules | fixed |  |
