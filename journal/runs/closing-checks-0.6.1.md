@@ -108,3 +108,5 @@ The commands and the host are those of the [early runs](release-0.6.1.md#what-th
 | Bulk load, million points a second | 36, 56, 64 | 56, 68, 68 |
 
 The host was crowded during the first two runs of 0.6.0, and less so during the first of the other. A backfill of small posts was not timed.
+
+`check local --fault write-flood` passed three of three runs at `da463876`, on nine cores. On three busy cores, a slightly earlier build passed one of six, and `99d2d296` none of two.
