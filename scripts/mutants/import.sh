@@ -62,3 +62,4 @@ mutant import-offset-as-date tools/importer/parse/layout.go 'offsetAsDate.MatchS
 mutant import-season-remark tools/importer/guess/statedzone.go 'if caption &&' 'if false &&' ./internal/tools/importer -run AgainstTheHeading
 mutant import-unlike-twins tools/importer/guess/survey.go 'if isCodeOrItsWord(' 'if true || isCodeOrItsWord(' ./internal/tools/importer -run FlagsOrDevices
 mutant import-folded-tags tools/importer/loader/blanks.go 'case c.Format == reader.Workbook:' 'case false:' ./internal/tools/importer -run FoldedButNotMerged
+mutant import-state-beside-numbers tools/importer/guess/joined.go '&& !shared(column)' '&& (true || !shared(column))' ./internal/tools/importer -run StateInWords

@@ -321,6 +321,19 @@ func TestAnOutageRenamesNoColumn(t *testing.T) {
 	}
 }
 
+func TestAStateInWordsIsNoOutage(t *testing.T) {
+	for content, want := range map[string]string{
+		",T1,,,T2,,\ntime,p,w,state,p,w,state\n2024-01-01,1,2,run,3,4,run\n":                    "T2 p",
+		"time,Pump,Pump,Pump,Tank,Tank\n,flow,speed,state,level,temp\n2024-01-01,1,2,run,3,4\n": "Tank level",
+	} {
+		if report, err := newFakeCluster(t).load(t, content, Options{}); err != nil || report.Mapping.NameOf(4) != want {
+			t.Errorf("%q: no column is named %q, with the error %v", content, want, err)
+		}
+	}
+	expect(t, "time,T1,T1,T2,T2\n,p,state,p,state\n2024-01-01,1,off,2,3\n", Options{}, "!--mapping")
+	expect(t, "time,T1,T1,T2,\n,p,w,state,x\n2024-01-01,1,2,run,3\n", Options{}, "!--mapping")
+}
+
 func TestACodeAndItsWordShareTheirHeading(t *testing.T) {
 	for _, top := range []string{"Site,North,Height,80\ntime,p,Status,Status", "time,p,Status,Status\n,kW,code,text", "time,p,Status,Status"} {
 		for _, cells := range []string{"3,ok", "ok,3"} {
@@ -397,4 +410,9 @@ func TestAWordKeepsItsFieldWhileItsCodeIsEmpty(t *testing.T) {
 		broken = fmt.Errorf("the word is named %q", report.Mapping.NameOf(3))
 	}
 	knownbug.Expect(t, "code_and_word_of_two_devices", broken, `the word is named "Status \(column 4\)"`)
+}
+
+func TestWordsUnderAnyHeadingAreNoOutage(t *testing.T) {
+	_, err := newFakeCluster(t).load(t, "time,Pump,Pump,Pump,Tank,Tank\n,flow,speed,mode,level,temp\n2024-01-01,1,2,run,3,4\n", Options{})
+	knownbug.Expect(t, "sound_grid_with_words_refused", err, `.*headings repeat, and column 4 is named "Pump" or "Pump mode".*`)
 }

@@ -26,6 +26,11 @@ func (p *top) completeNames(at int, numeric []int) ([]string, error) {
 	}
 	hasTwin, hasWordedTwin, hasNumericTwin, hasEmptyTwin := twinIn(headed), twinIn(worded), twinIn(numeric), twinIn(empty)
 	worded = filter(worded, func(c int) bool { return !isCodeOrItsWord(own, c) || hasWordedTwin(c) })
+	// A state is words in a sound file too. It counts only if the next column continues its caption.
+	ownState, stateBelow := headsState(own, numeric), headsState(below, numeric)
+	worded = filter(worded, func(c int) bool {
+		return !ownState(c) && !stateBelow(c) || slices.Contains(headed, c+1) && (isMerged(p.title(at-1), c) || isMerged(own, c))
+	})
 	out := filter(worded, func(c int) bool {
 		return hasNumericTwin(c) || hasEmptyTwin(c) && !codeHeading.MatchString(own.Cell(c))
 	})
@@ -115,6 +120,17 @@ func sharesHeading(headings *reader.Row, among []int) func(column int) bool {
 	return func(column int) bool {
 		return slices.ContainsFunc(under[headings.Cell(column)], func(c int) bool { return c != column })
 	}
+}
+
+// headsState returns a test of whether a column has a heading such as Status, which no column of numbers shares.
+func headsState(headings *reader.Row, numeric []int) func(column int) bool {
+	shared := sharesHeading(headings, numeric)
+	return func(column int) bool { return codeHeading.MatchString(headings.Cell(column)) && !shared(column) }
+}
+
+// isMerged reports whether a blank follows the caption of a column.
+func isMerged(captions *reader.Row, column int) bool {
+	return captions.Cell(column) != "" && captions.Cell(column+1) == ""
 }
 
 // isCodeOrItsWord reports whether a column is one of the only two that share a heading, and that is one such as Status.

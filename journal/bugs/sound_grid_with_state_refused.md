@@ -1,0 +1,15 @@
+# A sound file with a column of states was refused
+
+State: fixed
+
+**Found by** a model that tested import. No release had it.
+
+**How it showed.** Under two rows of headings, such as `T1` and `T2` over `power,wind,state`, a file with no empty cell was refused, with advice to use the mapping of a sound one.
+
+**Cause.** `completeNames` took the words under `state` for a sensor that is out.
+
+**Fix.** Words under a heading such as `state` or `status` are no outage, unless that heading has numbers elsewhere, or the next column continues their caption. [Other headings](sound_grid_with_words_refused.md) are still refused.
+
+**Tests.** `TestAStateInWordsIsNoOutage`, seen to fail.
+
+**Cost.** As in 0.6.0, names may differ between a file whose states are all words and one whose states are numbers.
