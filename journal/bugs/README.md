@@ -32,6 +32,7 @@ K1 to K39 number the faults that the project's own records showed in release 0.4
 | [runs_apart_get_chart_refused](runs_apart_get_chart_refused.md): A chart gets 503 while long runs that overlap share no holder | open |  |
 | [separate_devices_refused_a_total](separate_devices_refused_a_total.md): Separate devices that report at times of their own are refused a total | open |  |
 | [short_holder_leaves_two_copies](short_holder_leaves_two_copies.md): Below eight nodes, one short disk leaves new slices with two copies | open |  |
+| [sound_grid_with_words_refused](sound_grid_with_words_refused.md): A sound file with two rows of headings and a column of words is refused | open |  |
 | [stand_in_for_two_holds_whole_series](stand_in_for_two_holds_whole_series.md): With two short holders, a stand-in can hold the whole of a series | open |  |
 | [twin_of_words_renames_lone_column](twin_of_words_renames_lone_column.md): Words in place of a twin's numbers rename another column | open |  |
 | [whole_series_uneven_domains](whole_series_uneven_domains.md): One node can store a whole series | open | K30 |
@@ -504,6 +505,7 @@ K1 to K39 number the faults that the project's own records showed in release 0.4
 | [slow_rules_rematched](slow_rules_rematched.md): A change of one rule's time matched all rules again | fixed |  |
 | [sole_seed_never_rejoins](sole_seed_never_rejoins.md): The only seed never came back from an empty disk | fixed |  |
 | [sole_voter_without_witness](sole_voter_without_witness.md): A sole voter with a dead joiner and no 0-synced set its only log aside | fixed |  |
+| [sound_grid_with_state_refused](sound_grid_with_state_refused.md): A sound file with a column of states was refused | fixed |  |
 | [sound_imports_refused](sound_imports_refused.md): Four kinds of sound file were refused | fixed |  |
 | [stale_zone_rules_shift_times](stale_zone_rules_shift_times.md): Zones whose rules had changed were an hour off | fixed |  |
 | [stalled_answer_hangs_prune](stalled_answer_hangs_prune.md): One stalled S3 answer hung a prune, and every later backup | fixed |  |
