@@ -89,6 +89,19 @@ The third also read these changes, of which it had written none.
 | Import's blanks (c6a79df9) | As strict within one file, where a refusal that stores nothing takes the place of the answer. Weaker across files, whose devices [merge with no error](../bugs/flux_tags_with_blanks_merge_devices.md). That is now an expected failure |
 | `ClientsFindWarmGateways…`, `AnUnfinishedHeaderGivesWay…` (99d2d296) | As strict. No assertion changed |
 
+A fourth read those changes, and all others from 99d2d296 to 481cf3b8. It passed the table's last column, and found these weaker. **They are not yet mended.** Later changes have had no second reader.
+
+| Test | What it found |
+|---|---|
+| `RulesAgreeWithAPlainModel` | It no longer has suspended rules beside those in force, as 0.6.0 can leave them, and it trusts the product's `Resumed` |
+| `AReplaceBarsWrites…` | No test has a post that comes during a replacement judged again |
+| `DiskFromWhenTheNodeWasAloneFailsNoFirstRequest` | After a slow start it excuses any error, and not just 503 |
+| `AnOffsetThatALayoutSpellsOut…` | Its sweep accepts any error, and the mapping's round trip is gone |
+| The two standby tests at cluster version 5 | No member runs 0.6.0 any more. They should roll back after following |
+| `tokenAcrossASeal` | A random draw was dropped, which shifts its seeds |
+| `…StaysRefusedWhateverTheSeed` | Its expected failure accepts 2,999 failures, and checks the cause of only the first |
+| The two ported scripts of overrides | Both pass with their fix taken out, so their passes in the closing checks show nothing |
+
 ## Leads
 
 [suspicions-0.6.1](suspicions-0.6.1.md) says what became of those that have no outcome here.

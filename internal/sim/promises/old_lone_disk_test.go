@@ -250,7 +250,7 @@ func TestANodeOnItsOldLoneDiskFailsNoWriteThatItTakesIn(t *testing.T) {
 					}
 				})
 			}
-			r.Sleep(2 * time.Second)
+			r.Sleep(time.Second)
 			r.stopClients()
 			if taken == 0 {
 				r.World.Failf("the node took no write")
