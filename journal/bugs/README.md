@@ -24,11 +24,13 @@ K1 to K39 number the faults that the project's own records showed in release 0.4
 | [known_k29_budget_not_kept](known_k29_budget_not_kept.md): Some refusals come after reading | partly fixed |  |
 | [late_points_refuse_long_total](late_points_refuse_long_total.md): Devices with many late points were refused a long total | open |  |
 | [lone_expiry_late_after_outage](lone_expiry_late_after_outage.md): After a long outage, a lone node expires points late | partly fixed | lone_clock_dip_stalls_retention |
+| [moved_delete_drops_later_post](moved_delete_drops_later_post.md): After a move, the repeat of a delete drops later posts | open |  |
 | [new_source_in_upgrade_blocks_promotion](new_source_in_upgrade_blocks_promotion.md): After a change of source during an upgrade, no promotion ended | partly fixed |  |
 | [old_delete_drops_posts_in_upgrade](old_delete_drops_posts_in_upgrade.md): Before version 6, an old delete dropped the posts that came during a restart | partly fixed |  |
 | [own_entries_hide_a_lost_cut](own_entries_hide_a_lost_cut.md): A leader's own entries hid that it lacked those of the cut | partly fixed |  |
 | [quota_blocks_prune](quota_blocks_prune.md): A MinIO bucket that is over its quota cannot be pruned | open |  |
 | [ramped_setpoint_passes_for_dead](ramped_setpoint_passes_for_dead.md): The page takes a ramped setpoint for a dead sensor | open |  |
+| [restore_reverses_own_rules](restore_reverses_own_rules.md): A restore reversed the operator's rules | open |  |
 | [runs_apart_get_chart_refused](runs_apart_get_chart_refused.md): A chart gets 503 while long runs that overlap share no holder | open |  |
 | [separate_devices_refused_a_total](separate_devices_refused_a_total.md): Separate devices that report at times of their own are refused a total | open |  |
 | [short_holder_leaves_two_copies](short_holder_leaves_two_copies.md): Below eight nodes, one short disk leaves new slices with two copies | open |  |
@@ -466,7 +468,6 @@ K1 to K39 number the faults that the project's own records showed in release 0.4
 | [restore_drags_exemption_behind](restore_drags_exemption_behind.md): A rule that was held back in a restore dragged an exemption with it | fixed |  |
 | [restore_follows_the_mover](restore_follows_the_mover.md): A node restored third copies while other slices had only one | fixed |  |
 | [restore_puts_exemption_behind_own_rule](restore_puts_exemption_behind_own_rule.md): A restore put the operator's exemption behind a shorter rule | fixed |  |
-| [restore_reverses_own_rules](restore_reverses_own_rules.md): A restore reversed the operator's rules | fixed |  |
 | [restore_skips_neighbours_of_lost_slice](restore_skips_neighbours_of_lost_slice.md): `restore --match` left out series that were in no lost slice | fixed |  |
 | [restore_stops_at_lost_slice](restore_stops_at_lost_slice.md): One lost slice stopped `restore --match` | fixed |  |
 | [restore_trusts_lost_ids](restore_trusts_lost_ids.md): A restore could trust series IDs that a reign had lost | fixed |  |
@@ -494,6 +495,7 @@ K1 to K39 number the faults that the project's own records showed in release 0.4
 | [second_upgrade_fences_live_member](second_upgrade_fences_live_member.md): Runs ranked a directory from an older release wrongly | fixed | copy_from_before_upgrade_refused, runs_deleted_under_hold_refused |
 | [seldom_on_device_counts_twice](seldom_on_device_counts_twice.md): A device that is seldom on, and changes a tag, counted as two | fixed |  |
 | [separate_devices_get_no_total](separate_devices_get_no_total.md): Separate devices were refused their total | fixed |  |
+| [shared_rule_passes_backups_exemption](shared_rule_passes_backups_exemption.md): A rule that both lists had passed the backup's exemption | fixed |  |
 | [sheet_of_text_dropped](sheet_of_text_dropped.md): Import passed over a sheet of text | fixed |  |
 | [shell_tag_value_is_split](shell_tag_value_is_split.md): A tag's value such as `a,z=c` became two tags | fixed | server_csv_with_absent_tag_refused |
 | [shelved_slices_hide_text](shelved_slices_hide_text.md): Shelving hid a field's text | fixed |  |

@@ -8,8 +8,8 @@ State: fixed
 
 **Cause.** My [two earlier fixes](restore_puts_exemption_behind_own_rule.md) moved later rules back, behind rules of the backup.
 
-**Fix.** Both are undone. An exemption that the backup also has moves forward instead, like any other rule of the operator's.
+**Fix.** Both are undone.
 
-**Tests.** `TestNoRestorePutsARuleOfTheOperatorBehindALaterAndShorterOne`, on 500 random pairs of lists, seen to fail.
+**Tests.** `TestAnExemptionStaysAheadOfARestoredRule` has the simpler case. This one has only the tester's script.
 
-**Cost.** None.
+**Cost.** [restore_reverses_own_rules](restore_reverses_own_rules.md) is open.

@@ -83,7 +83,9 @@ Telegraf 1.38.4 lost none of 11 million points under kills, pauses and wiped dis
 
 ### The soak, at `99d2d296`
 
-It had six cores of its own, and a shared disk. The lowest heap rose from 120 MiB in the second round to about 190 from the 14th on, much as in 0.6.0.
+It **passed** its two hours: 24 rounds had no failed request, and no leak by its rule. It had six cores of its own, and a shared disk on which no probing sync took 0.4 s. So the cause of the failures in 0.6.0 is still a guess.
+
+The lowest heap rose from 120 MiB in the second round to between 187 and 219 from the 14th on, much as in 0.6.0.
 Profiles of all nodes, from rounds 6 and 7 to 14 and 15, show what grew. The soak sends deletes all the time, and the first three are records of those.
 
 | What | MB a node | Its bound |

@@ -14,18 +14,10 @@ func Suspend(t *cluster.Topology) {
 // Restore suspends a backup's rules together with the cluster's own. Those that an earlier restore brought give way.
 func Restore(t *cluster.Topology, rules []cluster.RetentionRule) {
 	own := Resumed(list(t.Suspended).without(t.RestoredRules), t.Retention)
-	t.Suspended, t.Retention = Resumed(slices.DeleteFunc(slices.Clone(rules), list(own).exempts), own), nil
+	t.Suspended, t.Retention = Resumed(rules, own), nil
 	if t.Has(cluster.Release61) {
 		t.RestoredRules = list(rules).without(own)
 	}
-}
-
-// exempts reports whether the list's rule of that selector keeps points longer than a later one. It must then stay ahead of that.
-func (l list) exempts(rule cluster.RetentionRule) bool {
-	at := l.find(rule.Selector)
-	return at >= 0 && slices.ContainsFunc(l[at+1:], func(later cluster.RetentionRule) bool {
-		return later.Selector != "" && later.KeepNanos != 0 && (l[at].KeepNanos == 0 || later.KeepNanos < l[at].KeepNanos)
-	})
 }
 
 func (l list) without(others list) list {
