@@ -3,12 +3,10 @@ package retention
 import (
 	"errors"
 	"fmt"
-	"regexp"
 	"slices"
 	"strings"
 	"testing"
 
-	"github.com/shardline/shardline/internal/base/knownbug"
 	"github.com/shardline/shardline/internal/model/cluster"
 	"github.com/shardline/shardline/internal/model/selector"
 	"github.com/shardline/shardline/internal/model/series"
@@ -254,17 +252,6 @@ func TestARuleThatIsSetAgainIsTheOperators(t *testing.T) {
 	if Restore(topology, nil); err != nil || len(topology.Suspended) != 1 {
 		t.Errorf("got %v, %v", topology.Suspended, err)
 	}
-}
-
-func TestARestoreKeepsTheOrderOfTheOperatorsRules(t *testing.T) {
-	topology := current(rulesOf(`alarm {site="n"}`))
-	topology.Retention[0].KeepNanos = 0
-	Restore(topology, rulesOf("other alarm "))
-	var broken error
-	if got := list(topology.Suspended); got.find(`{site="n"}`) < got.find("alarm") {
-		broken = fmt.Errorf("%v", got)
-	}
-	knownbug.Expect(t, "restore_reverses_own_rules", broken, regexp.QuoteMeta(`[{{site="n"} 2} {other 1} {alarm 0} { 3}]`))
 }
 
 func TestAnExemptionStaysAheadOfARestoredRule(t *testing.T) {

@@ -11,15 +11,6 @@ func Suspend(t *cluster.Topology) {
 	t.Suspended, t.Retention = Resumed(t.Suspended, t.Retention), nil
 }
 
-// Restore suspends a backup's rules together with the cluster's own. Those that an earlier restore brought give way.
-func Restore(t *cluster.Topology, rules []cluster.RetentionRule) {
-	own := Resumed(list(t.Suspended).without(t.RestoredRules), t.Retention)
-	t.Suspended, t.Retention = Resumed(rules, own), nil
-	if t.Has(cluster.Release61) {
-		t.RestoredRules = list(rules).without(own)
-	}
-}
-
 func (l list) without(others list) list {
 	return slices.DeleteFunc(slices.Clone(l), func(r cluster.RetentionRule) bool { return slices.Contains(others, r) })
 }

@@ -249,3 +249,37 @@ func TestAnErrorNamesTheOneNodeThatTheStoreRefuses(t *testing.T) {
 		}
 	})
 }
+
+// The backup has the cluster's first rule. The second is set at about the time of the restore's last check.
+func TestARestoreReversesNoRuleThatIsSetMeanwhile(t *testing.T) {
+	source := func(h *storeHistory, r *rig) {
+		r.Must(r.changeRules(r.Any(), keepFor(1, "vibration")))
+		h.addTwice(r)
+	}
+	for _, release := range []cluster.Version{cluster.Release6, cluster.Release61} {
+		besideAStore(t, 16, release, source, func(s *secondSite) {
+			m, site := s.Any(), keepFor(2, `{site="none"}`)
+			n := s.nodes[m.Process]
+			hasPoints, asked := n.Backups.HasPoints, 0
+			n.Backups.HasPoints = func(ctx context.Context) (bool, error) {
+				if asked++; asked == 2 || release < cluster.Release61 {
+					n.Backups.HasPoints = hasPoints
+					defer m.Process.Sleep(s.World.Between(0, time.Millisecond<<s.World.Rand.IntN(7)))
+					defer s.World.Main().Go(func() { _ = s.changeRules(s.Any(), site) }) // refused if it comes second
+				}
+				return hasPoints(ctx)
+			}
+			_, err := s.try(m, backups.Request{Action: backups.Restore})
+			if cluster.Is(err, cluster.BadRequest) {
+				s.mustRefuseToRestore()
+				site.Delete = true
+				s.Must(s.changeRules(m, site))
+				_, err = s.try(m, backups.Request{Action: backups.Restore})
+			}
+			s.Must(err)
+			if s.mustShow(0); len(s.topology().Retention) > 0 || s.topology().Suspended[0].Selector != "vibration" {
+				s.World.Failf("%v are in force, and %v suspended", s.topology().Retention, s.topology().Suspended)
+			}
+		})
+	}
+}
