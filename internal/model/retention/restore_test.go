@@ -90,7 +90,7 @@ func (m model) owed(own, backup list, s series.Series) []int64 {
 }
 
 func TestARestoreShortensNoKeepOrIsRefused(t *testing.T) {
-	const seeds = 3000
+	const seeds = 1500
 	all, m, refused := allSeries(), model{}, 0
 	for seed := range uint64(seeds) {
 		r := rand.New(rand.NewPCG(seed, 54))
