@@ -30,7 +30,6 @@ K1 to K39 number the faults that the project's own records showed in release 0.4
 | [own_entries_hide_a_lost_cut](own_entries_hide_a_lost_cut.md): A leader's own entries hid that it lacked those of the cut | partly fixed |  |
 | [quota_blocks_prune](quota_blocks_prune.md): A MinIO bucket that is over its quota cannot be pruned | open |  |
 | [ramped_setpoint_passes_for_dead](ramped_setpoint_passes_for_dead.md): The page takes a ramped setpoint for a dead sensor | open |  |
-| [restore_reverses_own_rules](restore_reverses_own_rules.md): A restore reversed the operator's rules | open |  |
 | [runs_apart_get_chart_refused](runs_apart_get_chart_refused.md): A chart gets 503 while long runs that overlap share no holder | open |  |
 | [separate_devices_refused_a_total](separate_devices_refused_a_total.md): Separate devices that report at times of their own are refused a total | open |  |
 | [short_holder_leaves_two_copies](short_holder_leaves_two_copies.md): Below eight nodes, one short disk leaves new slices with two copies | open |  |
@@ -468,6 +467,7 @@ K1 to K39 number the faults that the project's own records showed in release 0.4
 | [restore_drags_exemption_behind](restore_drags_exemption_behind.md): A rule that was held back in a restore dragged an exemption with it | fixed |  |
 | [restore_follows_the_mover](restore_follows_the_mover.md): A node restored third copies while other slices had only one | fixed |  |
 | [restore_puts_exemption_behind_own_rule](restore_puts_exemption_behind_own_rule.md): A restore put the operator's exemption behind a shorter rule | fixed |  |
+| [restore_reverses_own_rules](restore_reverses_own_rules.md): A restore reversed the operator's rules | fixed |  |
 | [restore_skips_neighbours_of_lost_slice](restore_skips_neighbours_of_lost_slice.md): `restore --match` left out series that were in no lost slice | fixed |  |
 | [restore_stops_at_lost_slice](restore_stops_at_lost_slice.md): One lost slice stopped `restore --match` | fixed |  |
 | [restore_trusts_lost_ids](restore_trusts_lost_ids.md): A restore could trust series IDs that a reign had lost | fixed |  |

@@ -12,4 +12,4 @@ State: fixed
 
 **Tests.** `TestAnExemptionStaysAheadOfARestoredRule` has the simpler case. This one has only the tester's script.
 
-**Cost.** [restore_reverses_own_rules](restore_reverses_own_rules.md) is open.
+**Cost.** None. Such a restore is now [refused](restore_reverses_own_rules.md) if it would change an order that matters.

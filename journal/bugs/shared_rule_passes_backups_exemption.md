@@ -12,4 +12,4 @@ State: fixed
 
 **Tests.** `TestASharedRuleStaysBehindTheBackupsExemption`, seen to fail.
 
-**Cost.** That bug is open again.
+**Cost.** None. Such a restore is now [refused](restore_reverses_own_rules.md) if it would change an order that matters.
