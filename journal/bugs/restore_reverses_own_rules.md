@@ -14,8 +14,10 @@ State: fixed
 - a rule that only the operator has could lose series to a shorter one of the backup; or
 - a bucket's rule of one list would have series pass by a database's rule of the other, to a shorter rule between them.
 
+Release 0.6.0 can leave rules in force beside suspended ones. A change that would merge those is refused too, if it puts one behind a later and shorter one.
+
 Three other orders were tried and undone, as each lost points that 0.6.0 kept: [one](restore_puts_exemption_behind_own_rule.md), [two](restore_drags_exemption_behind.md), [three](shared_rule_passes_backups_exemption.md).
 
-**Tests.** `TestARestoreKeepsTheOrderOfTheOperatorsRules`. `TestARestoreShortensNoKeepOrIsRefused` tries random lists, under the mutant `restore-order-of-rules`, and found the third case. `TestARestoreReversesNoRuleThatIsSetMeanwhile`, under `restore-rules-at-commit`.
+**Tests.** `TestARestoreKeepsTheOrderOfTheOperatorsRules` and `TestResumingPutsNoShorterRuleAheadOfOneInForce`. `TestARestoreShortensNoKeepOrIsRefused` tries random lists, under the mutant `restore-order-of-rules`, and found the third case. `TestARestoreReversesNoRuleThatIsSetMeanwhile`, under `restore-rules-at-commit`.
 
 **Cost.** Some restores are refused that would have lost nothing, as the check goes by selectors and not by the series in the backup. A node of 0.6.0 that runs a restore makes no check.

@@ -44,10 +44,12 @@ func (c Change) Apply(t *cluster.Topology) (err error) {
 	case c.Resume:
 		suspended := list(t.Suspended).withoutGuard()
 		next.Retention, next.Suspended, next.RestoredRules, next.FormerRetention = Resumed(suspended, rules), nil, nil, 0
-		err = list(next.Retention).checkMerged(suspended, rules)
+		err = cmp.Or(list(next.Retention).checkMerged(suspended, rules), rules.checkOrder(next.Retention))
 	case len(t.Suspended) > 0 && !c.Delete: // in force alone, the rule would take the series that those exempt
 		next.Retention, next.RestoredRules = nil, list(t.RestoredRules).without(list{c.Rule})
-		next.Suspended, err = list(Resumed(list(t.Suspended).withoutGuard(), rules)).with(c)
+		if next.Suspended, err = list(Resumed(list(t.Suspended).withoutGuard(), rules)).with(c); err == nil {
+			err = rules.checkOrder(next.Suspended)
+		}
 	default:
 		if next.Retention, err = rules.with(c); c.Delete {
 			next.Suspended, _ = list(t.Suspended).with(c)

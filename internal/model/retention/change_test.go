@@ -147,6 +147,21 @@ func TestResumingHidesNoRule(t *testing.T) {
 	}
 }
 
+func TestResumingPutsNoShorterRuleAheadOfOneInForce(t *testing.T) {
+	site, topology := set(`{site="n"}`, 2), current(rulesOf(`alarm {site="n"}`))
+	topology.Retention[0].KeepNanos, topology.Suspended = 0, rulesOf("alarm")
+	want := slices.Clone(topology.Retention)
+	for _, change := range []Change{{Resume: true}, set("other", 1)} {
+		if err := change.Apply(topology); err == nil || advice.FindStringSubmatch(err.Error())[1] != site.Rule.Selector {
+			t.Fatalf("%+v left %v and %v: %v", change, topology.Retention, topology.Suspended, err)
+		}
+	}
+	err := errors.Join(drop(site.Rule.Selector).Apply(topology), site.Apply(topology), Change{Resume: true}.Apply(topology))
+	if err != nil || !slices.Equal(topology.Retention, want) {
+		t.Errorf("got %v, %v", topology.Retention, err)
+	}
+}
+
 func TestRulesWaitForTheEndOfARestore(t *testing.T) {
 	topology := current(rulesOf("a "))
 	topology.Retention[0].KeepNanos, topology.Restore.Unfinished = 0, true
@@ -227,11 +242,11 @@ func TestARuleThatIsSetBesideSuspendedOnesWaitsWithThem(t *testing.T) {
 
 func TestASecondRestoreKeepsTheOperatorsRulesAndNotTheFirstBackups(t *testing.T) {
 	topology := &cluster.Topology{ClusterVersion: cluster.NewestVersion, Retention: rulesOf("same own")}
-	Restore(topology, rulesOf("same first changed both"))
+	mustRestore(t, topology, rulesOf("same first changed both"))
 	if err := set("changed", 9).Apply(topology); err != nil {
 		t.Fatal(err)
 	}
-	Restore(topology, rulesOf("both same"))
+	mustRestore(t, topology, rulesOf("both same"))
 	if got, want := fmt.Sprint(topology.Retention, topology.Suspended), "[] [{own 2} {changed 9} {both 1} {same 1}]"; got != want {
 		t.Errorf("got %s, want %s", got, want)
 	}
@@ -247,16 +262,16 @@ func TestAChangeOfRulesEndsTheStepOfARename(t *testing.T) {
 
 func TestARuleThatIsSetAgainIsTheOperators(t *testing.T) {
 	topology := &cluster.Topology{ClusterVersion: cluster.NewestVersion}
-	Restore(topology, rulesOf("a"))
+	mustRestore(t, topology, rulesOf("a"))
 	err := set("a", 1).Apply(topology)
-	if Restore(topology, nil); err != nil || len(topology.Suspended) != 1 {
+	if mustRestore(t, topology, nil); err != nil || len(topology.Suspended) != 1 {
 		t.Errorf("got %v, %v", topology.Suspended, err)
 	}
 }
 
 func TestAnExemptionStaysAheadOfARestoredRule(t *testing.T) {
 	topology := current(rulesOf(`debug alarm`))
-	Restore(topology, rulesOf(`{site="n"} debug`))
+	mustRestore(t, topology, rulesOf(`{site="n"} debug`))
 	if got := topology.Suspended; got[0].Selector != "alarm" {
 		t.Errorf("got %v", got)
 	}
@@ -265,7 +280,7 @@ func TestAnExemptionStaysAheadOfARestoredRule(t *testing.T) {
 func TestASharedRuleStaysBehindTheBackupsExemption(t *testing.T) {
 	restored := []cluster.RetentionRule{{Selector: `{site="n"}`}, {Selector: "power", KeepNanos: 30}, {Selector: "debug", KeepNanos: 7}}
 	topology := current(restored[1:])
-	if Restore(topology, restored); !slices.Equal(topology.Suspended, restored) {
+	if mustRestore(t, topology, restored); !slices.Equal(topology.Suspended, restored) {
 		t.Errorf("got %v", topology.Suspended)
 	}
 }

@@ -112,8 +112,13 @@ func (m model) step(t *testing.T, r *rand.Rand, next *cluster.Topology, all []se
 		return false
 	case n == 2 && len(next.Suspended) == 0 && len(next.Retention) > 1: // the rules of a backup meet those of a new cluster
 		some := r.IntN(len(next.Retention))
-		next.Suspended, next.Retention = Resumed(next.Retention[some:], next.Retention[:some]), nil
-		return false
+		backup := next.Retention[some:]
+		if next.Retention = next.Retention[:some]; r.IntN(2) == 0 {
+			next.Suspended = backup // as release 0.6.0 leaves rules that are set after a restore
+		} else {
+			_ = Restore(next, backup) // or the cluster keeps its own
+		}
+		return len(next.Retention) > 0 // the operator set those, with a count
 	case n < 5:
 		change = Change{Resume: true}
 	case n < 10 && len(next.Retention) > 0:
@@ -121,7 +126,11 @@ func (m model) step(t *testing.T, r *rand.Rand, next *cluster.Topology, all []se
 	}
 	listed := list(Resumed(next.Suspended, next.Retention))
 	before, isNew := Basis(next), listed.find(change.Rule.Selector) < 0
+	suspended, inForce := list(next.Suspended).withoutGuard(), list(next.Retention).withoutGuard()
 	err := change.Apply(next)
+	if err == nil && change.Resume && !isMerger(next.Retention, suspended, inForce) {
+		t.Fatalf("%v and %v were resumed as %v", suspended, inForce, next.Retention)
+	}
 	if err != nil && Basis(next) != before {
 		t.Fatalf("%+v was refused and made: %v", change, err)
 	}
@@ -136,6 +145,11 @@ func (m model) step(t *testing.T, r *rand.Rand, next *cluster.Topology, all []se
 		t.Fatalf("%+v is not resumed", next)
 	}
 	return true
+}
+
+// isMerger reports whether a list has just the rules of two that share no selector, and the suspended ones in their order.
+func isMerger(merged, suspended, inForce list) bool {
+	return len(merged) == len(suspended)+len(inForce) && len(inForce.without(merged)) == 0 && slices.Equal(merged.without(inForce), suspended)
 }
 
 func TestRulesAgreeWithAPlainModel(t *testing.T) {

@@ -2,7 +2,6 @@ package retention
 
 import (
 	"slices"
-	"strings"
 
 	"github.com/shardline/shardline/internal/model/cluster"
 	"github.com/shardline/shardline/internal/model/selector"
@@ -37,10 +36,7 @@ func (m merger) check() error {
 	for i, winner := range m.after.list {
 		for j, loser := range m.after.list {
 			if drop, is := m.conflict(i, j); is {
-				return cluster.Errorf(cluster.BadRequest, "if the cluster's retention rules were merged with the backup's, the rule for %s could take "+
-					"series from that for %s. Nothing was changed. Run `shardline admin retention --delete --match '%s'`, restore, and set that rule again. "+
-					"Before --resume, check the order: the first rule that matches decides, and one that you delete and set again moves to the end",
-					winner.Selector, loser.Selector, strings.ReplaceAll(drop.Selector, "'", `'\''`))
+				return refuseMerger(winner, loser, drop, "the backup's", "restore, and ")
 			}
 		}
 	}

@@ -28,6 +28,13 @@ func tryRestore(t *testing.T, topology *cluster.Topology, backup list) (advised 
 	return advice.FindStringSubmatch(err.Error())[1]
 }
 
+func mustRestore(t *testing.T, topology *cluster.Topology, backup list) {
+	t.Helper()
+	if err := Restore(topology, backup); err != nil {
+		t.Fatal(err)
+	}
+}
+
 func TestARestoreKeepsTheOrderOfTheOperatorsRules(t *testing.T) {
 	for name, c := range map[string]struct{ own, backup, advised string }{ // the first of one's own is an exemption
 		"a shared exemption":             {`alarm {site="n"}`, `other alarm `, `{site="n"}`},

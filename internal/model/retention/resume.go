@@ -2,6 +2,7 @@ package retention
 
 import (
 	"slices"
+	"strings"
 
 	"github.com/shardline/shardline/internal/model/cluster"
 )
@@ -72,4 +73,25 @@ func (l list) checkMerged(sources ...list) error {
 		}
 	}
 	return nil
+}
+
+// checkOrder fails if merging would put a rule in force behind a later and shorter one. Only release 0.6.0 and earlier
+// leave rules in force beside suspended ones.
+func (l list) checkOrder(merged list) error {
+	rules := l.read()
+	for j, later := range l {
+		for i, earlier := range l[:j] {
+			if shorter(later.KeepNanos, earlier.KeepNanos) && merged.find(later.Selector) < merged.find(earlier.Selector) && rules.mayOverlap(i, j) {
+				return refuseMerger(later, earlier, later, "the suspended ones", "and ")
+			}
+		}
+	}
+	return nil
+}
+
+func refuseMerger(winner, loser, drop cluster.RetentionRule, with, then string) error {
+	return cluster.Errorf(cluster.BadRequest, "if the cluster's retention rules were merged with %s, the rule for %s could take series from that for %s. "+
+		"Nothing was changed. Run `shardline admin retention --delete --match '%s'`, %sset that rule again. "+
+		"Before --resume, check the order: the first rule that matches decides, and one that you delete and set again moves to the end",
+		with, winner.Selector, loser.Selector, strings.ReplaceAll(drop.Selector, "'", `'\''`), then)
 }
