@@ -1,6 +1,6 @@
 # The code of one device and the word of another share a field
 
-State: open
+State: fixed
 
 **Found by** the model that fixed [twins_take_words_of_a_title](twins_take_words_of_a_title.md).
 
@@ -8,6 +8,8 @@ State: open
 
 **Cause.** The file has the shape of one with a status as a code and as a word, under a title or over units.
 
-**Fix.** None. Joining the rows renamed the series of those files, which 0.6.0 loads rightly. A mapping fixes the names.
+**Fix.** The exception for `status` is gone: one heading over numbers and over words always needs a mapping, which may give both one name. Without a mapping the second column is thus never stored in the first one's field, in any month.
 
-**Tests.** `TestTheCodeOfOneDeviceAndTheWordOfAnotherStayApart` is expected to fail.
+**Tests.** `TestTheCodeOfOneDeviceAndTheWordOfAnotherStayApart` and `TestACodeAndItsWordShareTheirHeading`, seen to fail.
+
+**Cost.** A status as a code and as a word under one heading needs a mapping. 0.6.0 loads it.

@@ -1,6 +1,6 @@
 # Import merged two devices whose tags differ by a blank
 
-State: partly fixed
+State: fixed
 
 **Found by** a model that tested the clients and connectors.
 
@@ -8,10 +8,8 @@ State: partly fixed
 
 **Cause.** Every cell is trimmed, as a table that people pad needs.
 
-**Fix.** Two rows that are of one series only when trimmed stop the import, until a mapping calls the column `verbatim`. Keeping all blanks, the first fix, caused [padding_becomes_part_of_labels](padding_becomes_part_of_labels.md).
+**Fix.** Two rows that are of one series only when trimmed stop the import. So does one tag with blanks, whose twin may be in another file, unless they are outside quotes and the file pads its headings, times or numbers too. `verbatim` in a mapping keeps or trims them. Keeping all blanks, the first fix, caused [padding_becomes_part_of_labels](padding_becomes_part_of_labels.md).
 
-**Tests.** `TestTagsThatDifferInBlanksAreNotMerged`, seen to fail.
+**Tests.** `TestTagsThatDifferInBlanksAreNotMerged` and `TestTagsOfTwoFilesThatDifferInBlanksAreNotMerged`, seen to fail.
 
-**Cost.** Such a file needs a mapping.
-
-**Still open.** Two such devices in separate files merge without one, as a lone blank looks like padding. `TestTagsOfTwoFilesThatDifferInBlanksAreNotMerged` is expected to fail.
+**Cost.** Such a file needs a mapping, and so does one of InfluxDB that pads only its tags.

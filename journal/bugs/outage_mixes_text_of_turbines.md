@@ -12,4 +12,4 @@ State: fixed
 
 **Tests.** `TestAnOutageRenamesNoColumn`, and `TestANameThatHangsOnAnEmptyColumnIsAskedFor`, seen to fail.
 
-**Cost.** Such a file needs a mapping. [One case is open](twin_of_words_renames_lone_column.md).
+**Cost.** Such a file needs a mapping. [One case was fixed later](twin_of_words_renames_lone_column.md).

@@ -8,7 +8,7 @@ State: fixed
 
 **Cause.** `completeNames` took the words under `state` for a sensor that is out.
 
-**Fix.** Words under a heading such as `state` or `status` are no outage, unless that heading has numbers elsewhere, or the next column continues their caption. [Other headings](sound_grid_with_words_refused.md) are still refused.
+**Fix.** Words under a heading such as `state` or `status` are no outage, unless that heading has numbers elsewhere, or the next column continues their caption. That [renamed other columns](worded_state_renames_neighbours.md), and the fix there replaced it.
 
 **Tests.** `TestAStateInWordsIsNoOutage`, seen to fail.
 

@@ -1,6 +1,6 @@
 # A sound file with two rows of headings and a column of words is refused
 
-State: open
+State: fixed
 
 **Found by** the model that fixed [sound_grid_with_state_refused](sound_grid_with_state_refused.md).
 
@@ -8,6 +8,8 @@ State: open
 
 **Cause.** The file has the shape of one whose sensor says only `fault`, and its heading does not say that it holds words.
 
-**Fix.** None. Print the mapping of a copy in which the column is headed `state`, put the real heading back in it, and pass it to `--mapping`.
+**Fix.** [Names follow from the headings](worded_state_renames_neighbours.md), so the file loads, and its words go to `Pump mode`. A file is refused only if its words would change the name of a column of numbers, and it then has a draft.
 
-**Tests.** `TestWordsUnderAnyHeadingAreNoOutage` is expected to fail.
+**Tests.** `TestWordsUnderAnyHeadingAreNoOutage`, seen to fail.
+
+**Cost.** 0.6.0 stored those words as `Pump`.

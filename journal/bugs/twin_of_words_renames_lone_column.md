@@ -1,6 +1,6 @@
 # Words in place of a twin's numbers rename another column
 
-State: open
+State: fixed
 
 **Found by** the model that fixed [twin_heading_renames_every_column](twin_heading_renames_every_column.md).
 
@@ -8,6 +8,8 @@ State: open
 
 **Cause.** That file has the shape of one with two columns of remarks under one heading, whose other columns keep their headings.
 
-**Fix.** None. One rule for both would rename or refuse files of one kind that 0.6.0 loads rightly. A mapping fixes the names.
+**Fix.** [Names follow from the headings](worded_state_renames_neighbours.md), and this file is refused with a draft that has `Mast wind`.
 
-**Tests.** `TestWordsInPlaceOfATwinsNumbersRenameNoColumn` is expected to fail.
+**Tests.** `TestWordsInPlaceOfATwinsNumbersRenameNoColumn`, seen to fail.
+
+**Cost.** Two columns of words under one heading, which the next row tells apart, may need `--heading-line`.

@@ -57,9 +57,9 @@ mutant import-one-season tools/importer/guess/zonetext.go '!cold || !warm' '!col
 mutant import-zone-names tools/importer/guess/zonecolumns.go 'clock.CheckName(when, r.Cell(c))' 'error(nil)' ./internal/tools/importer -run AgainstTheFlag
 mutant import-text-sheet tools/importer/reader/workbook.go 'len(cells) > 1 &&' 'false &&' ./internal/tools/importer -run SheetOfText
 mutant import-respelled tools/importer/guess/column.go 'c.spelled &&' 'false &&' ./internal/tools/importer -run TheirSpelling
-mutant import-unsettled-name tools/importer/guess/joined.go 'if now.Cell(c) != later.Cell(c) {' 'if false {' ./internal/tools/importer -run HangsOnAnEmpty
+mutant import-unsettled-name tools/importer/guess/joined.go 'if len(differing) == 0 {' 'if len(differing) >= 0 {' ./internal/tools/importer -run HangsOnAnEmpty
 mutant import-offset-as-date tools/importer/parse/layout.go 'offsetAsDate.MatchString(shape)' 'false' ./internal/tools/importer -run NoMissingPart
 mutant import-season-remark tools/importer/guess/statedzone.go 'if caption &&' 'if false &&' ./internal/tools/importer -run AgainstTheHeading
-mutant import-unlike-twins tools/importer/guess/survey.go 'if isCodeOrItsWord(' 'if true || isCodeOrItsWord(' ./internal/tools/importer -run FlagsOrDevices
+mutant import-unlike-twins tools/importer/guess/survey.go 'twins != nil && c.filled() > 0' 'false' ./internal/tools/importer -run FlagsOrDevices
 mutant import-folded-tags tools/importer/loader/blanks.go 'case c.Format == reader.Workbook:' 'case false:' ./internal/tools/importer -run FoldedButNotMerged
-mutant import-state-beside-numbers tools/importer/guess/joined.go '&& !shared(column)' '&& (true || !shared(column))' ./internal/tools/importer -run StateInWords
+mutant import-lone-blanks tools/importer/loader/check.go 'c.blanks.check(), ' '' ./internal/tools/importer -run TagsOfTwoFiles

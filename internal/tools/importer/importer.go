@@ -181,8 +181,8 @@ func hasLabel(m *mapping.Mapping, name string) bool {
 // periods are what a table may be partitioned by without parting its devices.
 var periods = []string{"year", "quarter", "month", "week", "day", "date", "dt", "hour"}
 
-// partition matches a folder that partitioning makes: a name and a value, or a bare part of a date.
-var partition = regexp.MustCompile(`=|^[\d-]+$`)
+// partition matches a folder that partitioning makes: a name and a value.
+var partition = regexp.MustCompile(`^([^=:,]+)=(.*)$`)
 
 // checkFolders fails if a label of a table's series may be in a folder's name, as partitioning leaves it. A selector has all its labels.
 func (f *File) checkFolders(m *mapping.Mapping, labels map[string]string) error {
@@ -194,13 +194,12 @@ func (f *File) checkFolders(m *mapping.Mapping, labels map[string]string) error 
 		skip = `put "skip_tag_check": true in the mapping`
 	}
 	path, err := filepath.Abs(f.Path)
-	for dir := filepath.Dir(path); partition.MatchString(filepath.Base(dir)); dir = filepath.Dir(dir) {
-		folder := filepath.Base(dir)
-		rawName, rawValue, named := strings.Cut(folder, "=")
-		if !named {
+	for dir := filepath.Dir(path); dir != filepath.Dir(dir); dir = filepath.Dir(dir) {
+		match := partition.FindStringSubmatch(filepath.Base(dir))
+		if match == nil {
 			continue
 		}
-		name, value := unescaped(rawName), unescaped(rawValue)
+		folder, name, rawValue, value := match[0], unescaped(match[1]), match[2], unescaped(match[2])
 		switch stated := labels[name]; {
 		case stated != "" && stated != value && stated != rawValue:
 			return fmt.Errorf("the file lies in the folder %q, but its %q would be %q: import each folder with its own --label, "+

@@ -2,10 +2,10 @@ package importer
 
 import (
 	"fmt"
+	"slices"
 	"strings"
 	"testing"
 
-	"github.com/shardline/shardline/internal/base/knownbug"
 	"github.com/shardline/shardline/internal/tools/importer/mapping"
 	"github.com/shardline/shardline/internal/tools/importer/parse"
 )
@@ -284,13 +284,18 @@ func TestPassesOfTheRepeatedHourThatAlternate(t *testing.T) {
 
 func TestAnOutageRenamesNoColumn(t *testing.T) {
 	for top, names := range map[string][]string{
-		",T1,,T2,,T3,\ntime,p,w,p,w,p,w":       {"T1 p", "T1 w", "T2 p", "T2 w", "T3 p", "T3 w"},
-		"time,T1,,T2,\n,p,w,p,w":               {"T1 p", "T1 w", "T2 p", "T2 w"},
-		",T1,T1,T2,,\ntime,p,w,x,p,w":          {"T1 p", "T1 w", "T2 x", "T2 p", "T2 w"},
-		",T1,T2,T3\ntime,p,p,p\n,kW,kW,MW":     {"T1 p", "T2 p", "T3 p"},
-		"time,p,p,p":                           {"p", "p (column 3)", "p (column 4)"},
-		"time,p,p,status,status\n,T1,T2,T1,T2": {"p T1", "p T2", "status T1", "status T2"},
-		",T1,,,T2,,\ntime,p,w,x,p,w,x":         {"p", "w", "x", "p (column 5)", "w (column 6)", "x (column 7)"},
+		",T1,,T2,,T3,\ntime,p,w,p,w,p,w":         {"T1 p", "T1 w", "T2 p", "T2 w", "T3 p", "T3 w"},
+		"time,T1,,T2,\n,p,w,p,w":                 {"T1 p", "T1 w", "T2 p", "T2 w"},
+		",T1,T1,T2,,\ntime,p,w,x,p,w":            {"T1 p", "T1 w", "T2 x", "T2 p", "T2 w"},
+		",T1,T2,T3\ntime,p,p,p\n,kW,kW,MW":       {"T1 p", "T2 p", "T3 p"},
+		"time,T1,,T2,\n,p,yaw error,p,yaw error": {"T1 p", "T1 yaw error", "T2 p", "T2 yaw error"},
+		",T1,T2,Mast\ntime,p,p,w":                {"T1 p", "T2 p", "Mast w"},
+		",Mast,T1,T2\ntime,w,status,status":      {"Mast w", "T1 status", "T2 status"},
+		",T1,,T2,,\ntime,p,w,p,w,air":            {"p", "w", "p (column 4)", "w (column 5)", "air"},
+		"time,p,status,status":                   {"p", "status", "status (column 4)"},
+		"time,p,p,p":                             {"p", "p (column 3)", "p (column 4)"},
+		"time,p,p,status,status\n,T1,T2,T1,T2":   {"p T1", "p T2", "status T1", "status T2"},
+		",T1,,,T2,,\ntime,p,w,x,p,w,x":           {"p", "w", "x", "p (column 5)", "w (column 6)", "x (column 7)"},
 	} {
 		owners := map[string]int{} // the column of each name
 		for _, dead := range []string{"", "off"} {
@@ -298,9 +303,6 @@ func TestAnOutageRenamesNoColumn(t *testing.T) {
 				cells := make([]string, len(names))
 				for c := range cells {
 					cells[c] = []string{dead, "1.5"}[alive>>c&1]
-				}
-				if names[2] == "T2 x" && alive == 1<<2 && dead != "" { // see TestWordsInPlaceOfATwinsNumbersRenameNoColumn
-					continue
 				}
 				report, err := newFakeCluster(t).load(t, top+"\n2024-01-01,"+strings.Join(cells, ",")+"\n", Options{})
 				if err != nil {
@@ -330,17 +332,35 @@ func TestAStateInWordsIsNoOutage(t *testing.T) {
 			t.Errorf("%q: no column is named %q, with the error %v", content, want, err)
 		}
 	}
-	expect(t, "time,T1,T1,T2,T2\n,p,state,p,state\n2024-01-01,1,off,2,3\n", Options{}, "!--mapping")
+	expectBoth(t, "time,T1,T1,T2,T2\n,p,state,p,state\n2024-01-01,1,off,2,3\n", Options{},
+		`{"T1 p"}`+day1+`1; {"T2 p"}`+day1+`2; {"T2 state"}`+day1+"3", `{"T1 state"}=off`)
 	expect(t, "time,T1,T1,T2,\n,p,w,state,x\n2024-01-01,1,2,run,3\n", Options{}, "!--mapping")
+}
+
+// settled returns the draft for a file that is refused, as a user who agrees with it leaves it.
+func settled(t *testing.T, content string) *mapping.Mapping {
+	t.Helper()
+	expect(t, content, Options{}, "!--print-mapping")
+	report, _ := newFakeCluster(t).load(t, content, Options{})
+	if report.Mapping == nil {
+		t.Fatalf("%q has no draft", content)
+	}
+	report.Mapping.Unsettled = ""
+	return must(mapping.Read([]byte(report.Mapping.String())))
 }
 
 func TestACodeAndItsWordShareTheirHeading(t *testing.T) {
 	for _, top := range []string{"Site,North,Height,80\ntime,p,Status,Status", "time,p,Status,Status\n,kW,code,text", "time,p,Status,Status"} {
-		for _, cells := range []string{"3,ok", "ok,3"} {
-			expectBoth(t, top+"\n2024-01-01,1,"+cells+"\n", Options{}, "Status"+day1+"3; p"+day1+"1", "Status=ok")
-		}
-		if got := must(newFakeCluster(t).load(t, top+"\n2024-01-01,1,,ok\n", Options{})).Mapping.NameOf(1); got != "p" {
-			t.Errorf("%q without a code: p is named %q", top, got)
+		top += "\n2024-01-01,1,"
+		expect(t, top+"ok,3\n", Options{}, "!--print-mapping")
+		m := settled(t, top+"3,ok\n")
+		m.Columns[1].Name, m.Columns[2].Name, m.Columns[3].Name = "", "", ""
+		for cells, want := range map[string]string{"3,ok": "Status" + day1 + "3; p" + day1 + "1", ",ok": "p" + day1 + "1"} {
+			f := newFakeCluster(t)
+			f.file.Mapping = m
+			if _, err := f.load(t, top+cells+"\n", Options{}); err != nil || f.String() != want || !slices.Equal(f.texts, []string{"Status 2024-01-01T00:00:00Z=ok"}) {
+				t.Errorf("%q: stored %s and %q, with the error %v", top+cells, f, f.texts, err)
+			}
 		}
 	}
 }
@@ -354,14 +374,10 @@ func TestTwinsThatMayBeFlagsOrDevicesAreAskedAbout(t *testing.T) {
 
 func TestFlagsBesideSensorsRenameNone(t *testing.T) {
 	const grid = ",T1,,,,T2,,,\ntime,p,flag,w,flag,p,flag,w,flag\n2024-01-01,"
-	for content, want := range map[string]string{
-		"time,p,,w,\n,kW,flag,m/s,flag\n2024-01-01,1.5,ok,2.5,ok\n": "p",
-		grid + "1.5,0,2.5,0,3.5,0,4.5,0\n":                          "p",
-	} {
-		if got := must(newFakeCluster(t).load(t, content, Options{})).Mapping.NameOf(1); got != want {
-			t.Errorf("%q: %q is named %q", content, want, got)
-		}
-	}
+	expectNames(t, grid+"1.5,0,2.5,0,3.5,0,4.5,0\n", "p")
+	const merged = "time,p,,w,\n,kW,flag,m/s,flag\n2024-01-01,1.5,ok,2.5,ok\n"
+	expect(t, merged, Options{}, "!--heading-line 1")
+	expect(t, merged, Options{HeadingLine: 1}, "p"+day1+"1.5; w"+day1+"2.5")
 	expect(t, grid+"1.5,,2.5,,3.5,,4.5,\n", Options{}, "!--heading-line 2")
 }
 
@@ -381,20 +397,26 @@ func TestANameThatHangsOnAnEmptyColumnIsAskedFor(t *testing.T) {
 }
 
 func TestWordsInPlaceOfATwinsNumbersRenameNoColumn(t *testing.T) {
-	var broken error
-	if report, err := newFakeCluster(t).load(t, turbinesAndMast+"fault,fault,3\n", Options{}); err == nil && report.Mapping.NameOf(3) != "Mast w" {
-		broken = fmt.Errorf("the mast's column is named %q", report.Mapping.NameOf(3))
+	if got := settled(t, turbinesAndMast+"fault,fault,3\n").NameOf(3); got != "Mast w" {
+		t.Errorf("the mast's column is named %q", got)
 	}
-	knownbug.Expect(t, "twin_of_words_renames_lone_column", broken, `the mast's column is named "w"`)
+}
+
+func TestWordsUnderAHeadingLikeAStateRenameNoNeighbour(t *testing.T) {
+	for _, captions := range []string{"time,T1,,T2,", "time,T1,,T2"} {
+		m := settled(t, captions+"\n,power,yaw error,power,yaw error\n2024-01-01,1,off,2,off\n")
+		if m.NameOf(1) != "T1 power" || m.NameOf(4) != "T2 yaw error" {
+			t.Errorf("the draft is %s", m)
+		}
+	}
 }
 
 func TestTheCodeOfOneDeviceAndTheWordOfAnotherStayApart(t *testing.T) {
-	var broken error
-	report, err := newFakeCluster(t).load(t, ",T1,T2\ntime,status,status\n2024-01-01,offline,3\n", Options{})
-	if err == nil && report.Mapping.NameOf(1) == report.Mapping.NameOf(2) {
-		broken = fmt.Errorf("both columns are named %q", report.Mapping.NameOf(1))
+	for _, top := range []string{",T1,T2\n", ""} {
+		if m := settled(t, top+"time,status,status\n2024-01-01,offline,3\n"); m.NameOf(1) == m.NameOf(2) {
+			t.Errorf("both columns are named %q", m.NameOf(1))
+		}
 	}
-	knownbug.Expect(t, "code_and_word_of_two_devices", broken, `both columns are named "status"`)
 }
 
 func TestATagOfNumbersTakesNoCaptionOfItsNeighbours(t *testing.T) {
@@ -402,17 +424,30 @@ func TestATagOfNumbersTakesNoCaptionOfItsNeighbours(t *testing.T) {
 	if report, err := newFakeCluster(t).load(t, content, Options{TagColumns: []string{"turbine"}}); err != nil || report.Mapping.NameOf(5) != "turbine" {
 		t.Errorf("the tag lost its name, with the error %v", err)
 	}
+	m := must(newFakeCluster(t).load(t, strings.Replace(content, "7", "T7", 1), Options{TagColumns: []string{"turbine"}})).Mapping
+	if m.NameOf(1) != "Gen temp" || m.NameOf(5) != "turbine" {
+		t.Errorf("with a tag of words, the mapping is %s", m)
+	}
 }
 
-func TestAWordKeepsItsFieldWhileItsCodeIsEmpty(t *testing.T) {
-	var broken error
-	if report, err := newFakeCluster(t).load(t, "time,p,Status,Status\n2024-01-01,1,,ok\n", Options{}); err == nil && report.Mapping.NameOf(3) != "Status" {
-		broken = fmt.Errorf("the word is named %q", report.Mapping.NameOf(3))
+func expectNames(t *testing.T, content string, want ...string) {
+	t.Helper()
+	report, err := newFakeCluster(t).load(t, content, Options{})
+	for c, name := range want {
+		if err != nil || report.Mapping.NameOf(c+1) != name {
+			t.Errorf("%q: column %d is not named %q, with the error %v", content, c+2, name, err)
+		}
 	}
-	knownbug.Expect(t, "code_and_word_of_two_devices", broken, `the word is named "Status \(column 4\)"`)
 }
 
 func TestWordsUnderAnyHeadingAreNoOutage(t *testing.T) {
-	_, err := newFakeCluster(t).load(t, "time,Pump,Pump,Pump,Tank,Tank\n,flow,speed,mode,level,temp\n2024-01-01,1,2,run,3,4\n", Options{})
-	knownbug.Expect(t, "sound_grid_with_words_refused", err, `.*headings repeat, and column 4 is named "Pump" or "Pump mode".*`)
+	expectNames(t, "time,Pump,Pump,Pump,Tank,Tank\n,flow,speed,mode,level,temp\n2024-01-01,1,2,run,3,4\n", "Pump flow", "Pump speed", "Pump mode", "Tank level")
+	expectNames(t, ",T1,,T2,\ntime,p,brake,p,brake\n2024-01-01,1,on,2,off\n", "T1 p", "T1 brake", "T2 p", "T2 brake")
+	expectNames(t, ",T1,T2,\ntime,p,p,operator\n2024-01-01,1,2,Ann\n", "T1 p", "T2 p", "operator")
+	expectNames(t, ",T1,,T2,,\ntime,p,w,p,w,comment\n2024-01-01,1,2,3,4,fine\n", "T1 p", "T1 w", "T2 p", "T2 w", "comment")
+}
+
+func TestSpareColumnsAreNoOutage(t *testing.T) {
+	expectNames(t, "time,p,w,Spare,Spare\n,kW,m/s,V,mA\n2024-01-01,1,2,,\n", "p", "w")
+	expectNames(t, ",T1,T2,,\ntime,p,p,Spare,Spare\n2024-01-01,1,2,,\n", "T1 p", "T2 p")
 }

@@ -1,11 +1,10 @@
 package importer
 
 import (
-	"errors"
 	"strings"
 	"testing"
 
-	"github.com/shardline/shardline/internal/base/knownbug"
+	"github.com/shardline/shardline/internal/tools/importer/mapping"
 
 	"github.com/parquet-go/parquet-go"
 )
@@ -22,7 +21,7 @@ func TestPaddingIsNoPartOfALabel(t *testing.T) {
 	expect(t, "site,_time,v\nN, \"2024-01-01\", 1\n", Options{TagColumns: tagged.TagColumns}, want)
 	for _, content := range []string{
 		strings.ReplaceAll(flux+",,0,2024-01-01,1,v,N\n", "\n", "\r\r\n"),
-		flux + ",,0,2024-01-01,1,v,N  \n",
+		flux + ",,0,2024-01-01,  1,v,N  \n",
 		"name , _measurement, site , time      , value\nv    , m           , N    , 2024-01-01, 1\n",
 		"name,_measurement,site ,time      ,value\nv   ,m           ,N    ,2024-01-01,1\n",
 		"name,tags,time,v\nm, site=N, 2024-01-01, 1\n",
@@ -46,7 +45,7 @@ func TestTagsThatDifferInBlanksAreNotMerged(t *testing.T) {
 			content, f := top+cell+"\n", newFakeCluster(t)
 			expect(t, content, Options{SkipTagCheck: true}, "!verbatim")
 			m := must(newFakeCluster(t).load(t, top+"h\n", Options{})).Mapping
-			f.file.Mapping, m.SkipTagCheck, m.Columns[len(m.Columns)-1].Verbatim = m, true, true
+			f.file.Mapping, m.SkipTagCheck, m.Columns[len(m.Columns)-1].Verbatim = m, true, new(true)
 			if _, err := f.load(t, content, Options{}); err != nil || f.String() != `v{host="`+host+`"}`+day2+`2; v{host="h"}`+day1+"1" {
 				t.Errorf("%q: verbatim, stored %s, with the error %v", content, f, err)
 			}
@@ -92,13 +91,23 @@ func TestAnExportKeepsItsBlanksInAnyOrderAndWithAnyDelimiter(t *testing.T) {
 }
 
 func TestTagsOfTwoFilesThatDifferInBlanksAreNotMerged(t *testing.T) {
-	const headings, merged = ",result,table,_time,_value,_field,host\n", `v{host="h"}` + day1 + "1" + day2 + "2"
-	f := newFakeCluster(t)
-	must(f.load(t, headings+",,0,2024-01-01T00:00:00Z,1,v,h\n", Options{}))
-	_, err := f.load(t, headings+",,0,2024-01-02T00:00:00Z,2,v,h \n", Options{})
-	var broken error
-	if err == nil && f.String() == merged {
-		broken = errors.New("the two devices are one")
+	for _, content := range []string{
+		",result,table,_time,_value,_field,host\n,,0,2024-01-01T00:00:00Z,1,v,h \n",
+		",result,table,_time,_value,_field,host\n,,0, 2024-01-01T00:00:00Z, 1, v, \"h \"\n",
+		"#datatype double,dateTime,tag\nv,time,host\n1,2024-01-01,h \n",
+		"name,tags,time,v\nm,host=h ,2024-01-01,1\n",
+	} {
+		expect(t, content, Options{SkipTagCheck: true}, "!verbatim")
+		m := settled(t, content)
+		for verbatim, want := range map[bool]string{true: `v{host="h "}`, false: `v{host="h"}`} {
+			f := newFakeCluster(t)
+			for _, c := range m.With(mapping.Label, mapping.Labels) {
+				m.Columns[c].Verbatim = &verbatim
+			}
+			f.file.Mapping = must(mapping.Read([]byte(m.String())))
+			if _, err := f.load(t, content, Options{}); err != nil || f.String() != want+day1+"1" {
+				t.Errorf("%q with verbatim %t: stored %s, with the error %v", content, verbatim, f, err)
+			}
+		}
 	}
-	knownbug.Expect(t, "flux_tags_with_blanks_merge_devices", broken, "the two devices are one")
 }

@@ -184,6 +184,9 @@ func TestALabelThatPartitionsAnyTableIsAskedFor(t *testing.T) {
 	}{
 		{"turbine=T1/year=2024", Options{}, `--label "turbine=T1"`},
 		{"turbine=T1/2024/03", Options{}, `--label "turbine=T1"`},
+		{"turbine=T1/2024_03", Options{}, `--label "turbine=T1"`},
+		{"turbine=T1/raw/March", Options{}, `--label "turbine=T1"`},
+		{"smb-share:server=nas,share=scada/logs", Options{}, ""},
 		{"turbine=T2", turbine("T1"), "its own --label"},
 		{"turbine=T%201", turbine("T 1"), ""},
 		{"unit%20id=T%201", Options{}, `--label "unit id=T 1"`},

@@ -208,7 +208,7 @@ func TestWrappedHeadingsMayComeAgainWithADigitOverTheTime(t *testing.T) {
 	opts, f := Options{TagColumns: []string{"unit id"}, EmptyTag: "above"}, newFakeCluster(t)
 	expect(t, content, opts, want)
 	report, _ := newFakeCluster(t).load(t, content, opts)
-	f.file.Mapping, report.Mapping.Columns[1].Verbatim = report.Mapping, true
+	f.file.Mapping, report.Mapping.Columns[1].Verbatim = report.Mapping, new(true)
 	if _, err := f.load(t, content, Options{}); err != nil || f.String() != want {
 		t.Errorf("verbatim, stored %s, with the error %v", f, err)
 	}

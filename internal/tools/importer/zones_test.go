@@ -33,11 +33,14 @@ func TestAColumnOfZonesNamesIsHeldAgainstTheFlag(t *testing.T) {
 
 func TestATitleOnSummerTimeIsHeldAgainstTheHeading(t *testing.T) {
 	const rows = "\nTime (Europe/Berlin),dst\n2024-07-01 12:00,1\n"
-	for _, title := range []string{"DST: disabled", "Daylight saving: off", "Sommerzeit: nein", "All times are standard time", "use_dst=never", "no DST observed"} {
+	for _, title := range []string{
+		"DST: disabled", "Daylight saving: off", "Sommerzeit: nein", "All times are standard time", "use_dst=never", "no DST observed",
+		"ignore_dst=1", "Disable DST: yes", "noDst=true", "Site,North,Remove daylight saving,on",
+	} {
 		expect(t, title+rows, Options{}, "!--timezone")
 		expect(t, title+rows, zone("+01:00"), "dst 2024-07-01T11:00:00=1")
 	}
-	for _, title := range []string{"DST: on", "Sommerzeit: ja", "Summer campaign"} {
+	for _, title := range []string{"DST: on", "Sommerzeit: ja", "# use_dst=1", "Site,North,DST,on", "Site: North; DST: on", "Summer campaign"} {
 		expect(t, title+rows, Options{}, "dst 2024-07-01T10:00:00=1")
 	}
 }

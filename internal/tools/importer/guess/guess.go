@@ -4,6 +4,7 @@ package guess
 
 import (
 	"cmp"
+	"errors"
 	"fmt"
 	"slices"
 	"strconv"
@@ -60,11 +61,11 @@ type guesser struct {
 	times *mapping.Time
 	time  mapping.Parts
 
-	headings    []string   // which may be joined from two rows
-	joined      reader.Row // if so, the name that each column has if it turns out to hold values
-	headingLine int        // the rows above it are titles
-	above       sample     // the rows before the data
-	sample      sample     // the first rows of data
+	headings    []string // which may be joined from two rows
+	naming      *naming  // of the series, if the guesser has found the headings
+	headingLine int      // the rows above it are titles
+	above       sample   // the rows before the data
+	sample      sample   // the first rows of data
 	columns     []mapping.Column
 
 	twinTimes   []int // the other columns of numbers that are times
@@ -92,6 +93,9 @@ func Table(file *reader.Table, how reader.Settings, opts *Options) (Draft, error
 	}
 	g.Mapping, m.Columns = m, g.columns
 	err := g.assignRoles()
+	if g.naming != nil {
+		err = errors.Join(g.naming.doubt, err)
+	}
 	if m.Time.Parts = g.time; err != nil {
 		m.Unsettled = err.Error()
 	}
@@ -158,7 +162,9 @@ func (g *guesser) completeColumn(c int) {
 	}
 	// Another program may have made integers of an export's whole floats.
 	column.Integer = column.Role == mapping.Value && slices.Contains(g.file.Integers, c) && (g.NameColumn != "" || !g.Mapping.NamesSeries())
-	column.Verbatim = g.verbatim && g.file.Headings == nil && column.Role != mapping.Series && slices.Contains(mapping.Naming, column.Role)
+	if g.verbatim && g.file.Headings == nil && column.Role != mapping.Series && slices.Contains(mapping.Naming, column.Role) {
+		column.Verbatim = new(true)
+	}
 	if column.Role == mapping.Label {
 		if g.file.MergedDown[c] > g.Mapping.HeadingLine || g.file.Export { // the file fills its own cells
 			column.Empty = mapping.NoTag

@@ -32,17 +32,8 @@ func (p *top) findHeadings() (*reader.Row, []string, error) {
 	if p.NoHeadings {
 		return &reader.Row{}, make([]string, p.data().width()), nil
 	}
-	var best []int
-	var bestRank headingRank
-	for i := range above {
-		switch rank := p.rank(&above[i], numeric); slices.Compare(rank[:], bestRank[:]) {
-		case 1:
-			best, bestRank = []int{i}, rank
-		case 0:
-			best = append(best, i)
-		}
-	}
-	if bestRank == (headingRank{}) {
+	best := p.likeliestHeadings(numeric)
+	if best == nil {
 		return &reader.Row{}, make([]string, p.data().width()), p.checkNoHeadings()
 	}
 	chosen := &above[best[0]]
@@ -52,7 +43,7 @@ func (p *top) findHeadings() (*reader.Row, []string, error) {
 			lines = append(lines, fmt.Sprint(r.Line))
 		}
 	}
-	names, unsettled := p.completeNames(best[0], numeric)
+	names := p.nameColumns(best[0], numeric)
 	if at := best[0] - 1; at >= 0 && p.mayBeUnits(&reader.Row{Cells: names}, numeric) && p.rank(&above[at], numeric)[3] == len(numeric) {
 		lines = slices.Insert(lines, 0, fmt.Sprint(above[at].Line))
 	}
@@ -60,7 +51,21 @@ func (p *top) findHeadings() (*reader.Row, []string, error) {
 		return nil, nil, fmt.Errorf("any of the lines %.200s may hold the headings: pass --heading-line, or --no-headings if none does",
 			strings.Join(lines, ", "))
 	}
-	return chosen, names, unsettled
+	return chosen, names, nil
+}
+
+// likeliestHeadings returns the rows above the data that best name some columns, or nil if none can.
+func (p *top) likeliestHeadings(columns []int) (best []int) {
+	var bestRank headingRank
+	for i := range p.rows[:p.first] {
+		switch rank := p.rank(&p.rows[i], columns); {
+		case slices.Compare(rank[:], bestRank[:]) > 0:
+			best, bestRank = []int{i}, rank
+		case rank == bestRank && best != nil:
+			best = append(best, i)
+		}
+	}
+	return best
 }
 
 // mayBeUnits reports whether a row has the format of the time, or a unit in each column of values.

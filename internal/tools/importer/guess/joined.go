@@ -3,6 +3,7 @@ package guess
 import (
 	"cmp"
 	"fmt"
+	"regexp"
 	"slices"
 	"strings"
 
@@ -10,56 +11,87 @@ import (
 	"github.com/shardline/shardline/internal/tools/importer/reader"
 )
 
-// completeNames returns the headings in a row, joined with those beside it if they repeat among the columns of numbers.
-// A sensor that is out leaves its column empty or fills it with words, so it fails if numbers there would change a name.
-func (p *top) completeNames(at int, numeric []int) ([]string, error) {
-	own, below, data := &p.rows[at], p.title(at+1), p.data()
-	headed := p.headedColumns(at, numeric)
-	worded := filter(headed, func(c int) bool { return !slices.Contains(numeric, c) && data.count(c, isText) > 0 })
-	empty := filter(headed, func(c int) bool {
-		return !slices.Contains(numeric, c) && !slices.Contains(worded, c) && !noteHeading.MatchString(own.Cell(c))
-	})
-	// Words may stand for numbers if a twin has some. With any twin or a caption, they may still mark where a device begins.
-	twinIn := func(among []int) func(int) bool {
-		byOwn, byBelow := sharesHeading(own, among), sharesHeading(below, among)
-		return func(c int) bool { return byOwn(c) || byBelow(c) }
-	}
-	hasTwin, hasWordedTwin, hasNumericTwin, hasEmptyTwin := twinIn(headed), twinIn(worded), twinIn(numeric), twinIn(empty)
-	worded = filter(worded, func(c int) bool { return !isCodeOrItsWord(own, c) || hasWordedTwin(c) })
-	// A state is words in a sound file too. It counts only if the next column continues its caption.
-	ownState, stateBelow := headsState(own, numeric), headsState(below, numeric)
-	worded = filter(worded, func(c int) bool {
-		return !ownState(c) && !stateBelow(c) || slices.Contains(headed, c+1) && (isMerged(p.title(at-1), c) || isMerged(own, c))
-	})
-	out := filter(worded, func(c int) bool {
-		return hasNumericTwin(c) || hasEmptyTwin(c) && !codeHeading.MatchString(own.Cell(c))
-	})
-	marking := filter(worded, func(c int) bool {
-		return hasTwin(c) || c > numeric[0] && p.title(at-1).Cell(c)+below.Cell(c) != ""
-	})
-	unnamed := filter(numeric, func(c int) bool { return own.Cell(c) == "" || hasTwin(c) })
+// stateHeading and spareHeading match headings that mostly have no numbers under them. A wrong match can get a file refused, but renames nothing.
+var (
+	stateHeading = regexp.MustCompile(`(?i)(status|state|mode)$`)
+	spareHeading = regexp.MustCompile(`(?i)^(spare|reserved?|unused|not used)$|` + noteHeading.String())
+)
 
-	now := p.join(at, numeric)
-	for _, other := range []struct{ numeric, kept []int }{
-		{union(numeric, empty, out), union(numeric, out)},
-		{union(numeric, empty, marking), unnamed},
-	} {
-		later := p.join(at, other.numeric)
-		for _, c := range other.kept {
-			if now.Cell(c) != later.Cell(c) {
-				return now.Cells, fmt.Errorf("headings repeat, and column %d is named %.80q or %.80q, depending on which columns hold numbers: "+
-					"pass --mapping with what --print-mapping gives for a file in which no sensor is out, or --heading-line %d to name the columns by that row alone",
-					c+1, now.Cell(c), later.Cell(c), own.Line)
-			}
+// naming is what the rows above the data call each column's series. It is the same in every file that has those rows, whichever sensors are out.
+type naming struct {
+	values, words reader.Row // by what the column turns out to hold
+	doubt         error      // the columns that have numbers suggest other names
+}
+
+// nameColumns returns the headings in a row as the columns of numbers would have them read, and sets the naming.
+// Where the two differ, a column without numbers is either a sensor that is out or none at all, and the file cannot show which.
+func (p *top) nameColumns(at int, numeric []int) []string {
+	byNumbers, _ := p.join(at, numeric, numeric)
+	headed, _ := p.headedColumns(at, numeric)
+	row := p.headingsOf(headed, at)
+	headed, times := p.headedColumns(row, numeric)
+	settled, joined := p.readHeadings(row, headed, times)
+	p.naming = &naming{values: settled, words: p.wordNames(at, settled, filter(headed, func(c int) bool { return !slices.Contains(numeric, c) }))}
+	differing := filter(numeric, func(c int) bool { return byNumbers.Cell(c) != settled.Cell(c) })
+	if len(differing) == 0 {
+		return byNumbers.Cells
+	}
+	c, drafted := differing[0], settled
+	if !joined { // the draft offers what no flag can
+		drafted = byNumbers
+		p.naming = &naming{values: drafted, words: drafted}
+	}
+	p.naming.doubt = fmt.Errorf("headings repeat, and column %d is named %.80q or %.80q, depending on which columns hold numbers: "+
+		"pass --print-mapping, check the names in that, and pass it to --mapping for all such files, or pass --heading-line %d to name the columns by that row alone",
+		c+1, byNumbers.Cell(c), settled.Cell(c), p.rows[at].Line)
+	return slices.Concat(byNumbers.Cells, make([]string, max(len(drafted.Cells)-len(byNumbers.Cells), 0)))
+}
+
+// headingsOf returns the first row that best names some columns, or else the given one.
+func (p *top) headingsOf(columns []int, otherwise int) int {
+	return append(p.likeliestHeadings(columns), otherwise)[0]
+}
+
+// readHeadings names the headed columns by their headings alone, and reports whether that takes two rows.
+func (p *top) readHeadings(at int, headed, times []int) (names reader.Row, joined bool) {
+	own, below := &p.rows[at], p.title(at+1)
+	unless := func(heading *regexp.Regexp) func(int) bool {
+		return func(c int) bool { return !heading.MatchString(own.Cell(c)) && !heading.MatchString(below.Cell(c)) }
+	}
+	used := filter(headed, unless(spareHeading))
+	if len(used) == 0 {
+		used = headed
+	}
+	// Captions that are too few for all columns may do for the sensors.
+	sensors := filter(filter(used, unless(stateHeading)), func(c int) bool {
+		return own.Cell(c) == "" || !slices.ContainsFunc(times, func(twin int) bool { return own.Cell(twin) == own.Cell(c) })
+	})
+	for _, columns := range [][]int{used, sensors} {
+		read, joined := p.join(p.headingsOf(columns, at), columns, headed)
+		if joined {
+			return read, true
+		} else if names.Cells == nil {
+			names = read
 		}
 	}
-	for _, columns := range [][]int{union(numeric, empty), headed} {
-		if later := p.join(at, columns); !slices.ContainsFunc(numeric, func(c int) bool { return now.Cell(c) != later.Cell(c) }) &&
-			!slices.Equal(later.Cells, own.Cells) {
-			p.joined = later
+	return names, false
+}
+
+// wordNames returns the names for text. A heading that is one column's alone, such as that of a remark after the last device, takes no caption.
+func (p *top) wordNames(at int, settled reader.Row, worded []int) reader.Row {
+	own, below := &p.rows[at], p.title(at+1)
+	plain := func(c int) string { return cmp.Or(own.Cell(c), below.Cell(c)) }
+	names, count := settled.Clone(), map[string]int{}
+	for c := range names.Cells {
+		count[plain(c)]++
+	}
+	for _, c := range worded {
+		merged := own.Cell(c) != "" && own.Cell(c+1) == "" && below.Cell(c+1) != ""
+		if names.Cell(c) != "" && count[plain(c)] == 1 && !merged && strings.Contains(names.Cell(c), plain(c)) {
+			names.Cells[c] = plain(c)
 		}
 	}
-	return now.Cells, nil
+	return names
 }
 
 // title returns a row above the data, or an empty one.
@@ -70,89 +102,51 @@ func (p *top) title(at int) *reader.Row {
 	return &p.rows[at]
 }
 
-// headedColumns returns those of numbers, and those without times that have a heading in a row or the next.
-func (p *top) headedColumns(at int, numeric []int) (columns []int) {
+// headedColumns returns those that have numbers, or a heading in a row or the next. Those of times come apart.
+func (p *top) headedColumns(at int, numeric []int) (headed, times []int) {
 	data := p.data()
-	for c := range data.width() {
-		if slices.Contains(numeric, c) || c != p.key && p.rows[at].Cell(c)+p.title(at+1).Cell(c) != "" &&
-			data.count(c, p.times.IsDate)+data.count(c, parse.IsClock) == 0 {
-			columns = append(columns, c)
+	for c := range max(data.width(), len(p.rows[at].Cells), len(p.title(at+1).Cells)) {
+		switch {
+		case slices.Contains(numeric, c):
+			headed = append(headed, c)
+		case p.rows[at].Cell(c)+p.title(at+1).Cell(c) == "":
+		case c == p.key || data.count(c, p.times.IsDate)+data.count(c, parse.IsClock) > 0:
+			times = append(times, c)
+		case !slices.Contains(p.TagColumns, p.rows[at].Cell(c)):
+			headed = append(headed, c)
 		}
 	}
-	return columns
+	return headed, times
 }
 
-// join returns the headings in a row. If those of the numbers repeat, or have gaps over names that repeat, it joins them with those below
-// or above, such as a device over its sensors, in which a blank continues the cell to its left as merged cells do.
-func (p *top) join(at int, numeric []int) reader.Row {
+// join returns the headings in a row. If those of the sensors repeat, or have gaps over names that repeat, it joins all of the headed
+// with those below or above, such as a device over its sensors, in which a blank continues the cell to its left as merged cells do.
+func (p *top) join(at int, sensors, headed []int) (names reader.Row, joined bool) {
 	own := p.rows[at]
-	gaps := slices.ContainsFunc(numeric, func(c int) bool { return own.Cell(c) == "" })
+	gaps := slices.ContainsFunc(sensors, func(c int) bool { return own.Cell(c) == "" })
 	for _, beside := range []int{at + 1, at - 1} {
 		other := p.title(beside)
-		if p.rank(other, numeric) == (headingRank{}) || distinct(own.Cells, numeric) && (!gaps || beside < at || distinct(other.Cells, numeric)) {
+		if p.rank(other, sensors) == (headingRank{}) || distinct(own.Cells, sensors) && (!gaps || beside < at || distinct(other.Cells, sensors)) {
 			continue
 		}
 		upper, lower, caption := &p.rows[min(at, beside)], &p.rows[max(at, beside)], ""
-		joined := make([]string, max(len(upper.Cells), len(lower.Cells)))
-		for c := range joined {
-			joined[c] = cmp.Or(own.Cell(c), other.Cell(c))
+		cells := make([]string, max(len(upper.Cells), len(lower.Cells)))
+		for c := range cells {
+			cells[c] = cmp.Or(own.Cell(c), other.Cell(c))
 		}
-		for _, c := range numeric {
+		for _, c := range headed {
 			caption = cmp.Or(upper.Cell(c), caption)
-			if c < len(joined) && caption != lower.Cell(c) {
-				joined[c] = strings.TrimSpace(caption + " " + lower.Cell(c))
+			if c < len(cells) && caption != lower.Cell(c) {
+				cells[c] = strings.TrimSpace(caption + " " + lower.Cell(c))
 			}
 		}
-		if distinct(joined, numeric) {
-			return reader.Row{Cells: joined}
+		if distinct(cells, sensors) {
+			return reader.Row{Cells: cells}, true
 		}
 	}
-	return own
-}
-
-// sharesHeading returns a test of whether a column has the heading of another among some.
-func sharesHeading(headings *reader.Row, among []int) func(column int) bool {
-	under := map[string][]int{}
-	for _, c := range among {
-		under[headings.Cell(c)] = append(under[headings.Cell(c)], c)
-	}
-	delete(under, "")
-	return func(column int) bool {
-		return slices.ContainsFunc(under[headings.Cell(column)], func(c int) bool { return c != column })
-	}
-}
-
-// headsState returns a test of whether a column has a heading such as Status, which no column of numbers shares.
-func headsState(headings *reader.Row, numeric []int) func(column int) bool {
-	shared := sharesHeading(headings, numeric)
-	return func(column int) bool { return codeHeading.MatchString(headings.Cell(column)) && !shared(column) }
-}
-
-// isMerged reports whether a blank follows the caption of a column.
-func isMerged(captions *reader.Row, column int) bool {
-	return captions.Cell(column) != "" && captions.Cell(column+1) == ""
-}
-
-// isCodeOrItsWord reports whether a column is one of the only two that share a heading, and that is one such as Status.
-// Numbers in one and words in the other are then one field.
-func isCodeOrItsWord(headings *reader.Row, column int) bool {
-	name := headings.Cell(column)
-	if !codeHeading.MatchString(name) || !slices.Contains(headings.Cells[slices.Index(headings.Cells, name)+1:], name) {
-		return false
-	}
-	all := slices.Sorted(slices.Values(headings.Filled()))
-	return len(slices.Compact(all)) == len(all)-1
-}
-
-func isText(cell string) bool {
-	form, _ := parse.Classify(cell)
-	return form == parse.Text
+	return own, false
 }
 
 func filter(columns []int, keep func(column int) bool) []int {
 	return slices.DeleteFunc(slices.Clone(columns), func(c int) bool { return !keep(c) })
-}
-
-func union(columns ...[]int) []int {
-	return slices.Compact(slices.Sorted(slices.Values(slices.Concat(columns...))))
 }

@@ -71,7 +71,7 @@ type top struct {
 	first int // the index of the first row of data
 	key   int // a column in which the rows of data have a time, or its first part
 
-	joined reader.Row // the headings of two rows together, if it takes both to name the columns
+	naming *naming // nil if a flag gives the headings, or there are none
 }
 
 // Delimiter returns the one that makes the most data of a file's head.
@@ -115,7 +115,7 @@ func (g *guesser) findLayout(m *mapping.Mapping) (err error) {
 		if err := p.checkNoDataAbove(heading); err != nil {
 			return err
 		}
-		g.above, g.sample, g.joined, m.DataLine = p.rows[:p.first], p.data(), p.joined, p.dataLine(heading)
+		g.above, g.sample, g.naming, m.DataLine = p.rows[:p.first], p.data(), p.naming, p.dataLine(heading)
 		if g.headingLine = cmp.Or(heading.Line, p.rows[p.first].Line); heading.Line > 0 {
 			g.note("the headings are on %s %d", g.file.Unit, heading.Line)
 		} else {

@@ -182,13 +182,14 @@ var (
 	// season matches a mention of summer or standard time, and keepsSummerTime a setting which says no more than that the clock changes.
 	season = regexp.MustCompile(`(?i)\bdst\b|daylight.?sav|(standard|daylight|summer|winter).?time|(sommer|winter|normal)zeit|zeitumstellung|` +
 		`heure d.(été|hiver)|horario de (verano|invierno)`)
-	keepsSummerTime = regexp.MustCompile(`(?i)(dst|daylight.savings?( time)?|summer.?time|sommerzeit)[:= ]+(on|yes|true|1|enabled|observed|auto(matic)?|ja|ein)\W*$`)
+	keepsSummerTime = regexp.MustCompile(`(?i)(^|[,;|#])\s*((use|apply|observe|auto) )?(dst|daylight.savings?( time)?|summer.?time|sommerzeit)[:=, ]+` +
+		`(on|yes|true|1|enabled|observed|auto(matic)?|ja|ein)\W*$`)
 )
 
 // doubtOfSummerTime returns a remark such as "DST: off" in a row. In a caption, any that does not affirm summer time counts.
 func doubtOfSummerTime(r *reader.Row, caption bool) string {
 	text := strings.TrimSpace(strings.Join(r.Cells, " "))
-	if caption && season.MatchString(keepsSummerTime.ReplaceAllString(spaced(text), "")) {
+	if caption && season.MatchString(keepsSummerTime.ReplaceAllString(spaced(strings.Join(r.Cells, ",")), "")) {
 		return text
 	}
 	return noSummerTime.FindString(text)

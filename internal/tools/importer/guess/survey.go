@@ -164,16 +164,13 @@ func (s *surveyor) assignColumns() error {
 // nameColumn numbers a column whose name earlier ones hold. An empty one holds its name too, or its twin would join its series
 // in a month without readings. It fails at twins of words and of numbers, which may be one field or two devices.
 func (s *surveyor) nameColumn(c *column, holders map[string][]*column) (err error) {
-	name, mapped := c.name, &s.columns[c.index]
-	if joined := s.joined.Cell(c.index); mapped.Role == mapping.Value && joined != "" && joined != name {
-		holders[name] = append(holders[name], c)
-		name, mapped.Name = joined, joined
+	mapped := &s.columns[c.index]
+	name := s.seriesName(c)
+	if name != c.name {
+		mapped.Name = name
 	}
 	isRival := func(twin *column) bool { return twin.filled() == 0 || s.columns[twin.index].Role == mapped.Role }
 	if twins := holders[name]; twins != nil && c.filled() > 0 && !slices.ContainsFunc(twins, isRival) {
-		if isCodeOrItsWord(&reader.Row{Cells: s.headings}, c.index) {
-			return nil
-		}
 		err = fmt.Errorf("columns %d and %d are both headed %.80q, and only one holds numbers, so they may be one field or two devices: "+
 			`pass --print-mapping, give them the same "name" or two in that, and pass it to --mapping`, twins[0].index+1, c.index+1, name)
 	}
@@ -184,6 +181,17 @@ func (s *surveyor) nameColumn(c *column, holders map[string][]*column) (err erro
 	}
 	holders[name] = append(holders[name], c)
 	return err
+}
+
+// seriesName returns that of a column that has its role, before twins are numbered.
+func (s *surveyor) seriesName(c *column) string {
+	switch {
+	case s.naming == nil || s.declared(c.index).Name != "":
+		return c.name
+	case s.columns[c.index].Role == mapping.Text:
+		return cmp.Or(s.naming.words.Cell(c.index), c.name)
+	}
+	return cmp.Or(s.naming.values.Cell(c.index), c.name)
 }
 
 // roleOf takes a column for values if it has a number, or may have one in the next file.

@@ -20,6 +20,7 @@ type checker struct {
 	shape  *shapeWatch
 	breaks *breakWatch
 	tags   *tagWatch
+	blanks *blankWatch
 	first  reader.Row // of data
 
 	spellings map[string][]string // the naming cells of each key's first row, with their blanks
@@ -37,6 +38,7 @@ func (t *table) check(report *Report) error {
 		report.note("the sheet has formulas, which give their saved results")
 	}
 	c := &checker{table: t, report: report, shape: newShapeWatch(t), breaks: &breakWatch{table: t}, tags: newTagWatch(t), spellings: map[string][]string{}}
+	c.blanks = &blankWatch{table: t, fromInflux: isFromInflux(t.Mapping)}
 	if t.file.Checksum != "" {
 		c.sum = checksum.New()
 	}
@@ -53,7 +55,7 @@ func (t *table) check(report *Report) error {
 	case report.Rows == 0 && !t.file.Export:
 		return errors.New("no row has a time that import can read: see --time-column and --time-format")
 	}
-	return cmp.Or(c.shape.check(), c.tags.check(report), c.breaks.check())
+	return cmp.Or(c.shape.check(), c.tags.check(report), c.blanks.check(), c.breaks.check())
 }
 
 // NeverCalculated continues a sentence that starts with a row of a sheet.
@@ -156,6 +158,7 @@ func (c *checker) observeData(r *timed) error {
 	}
 	c.report.Rows++
 	c.observeKinds(r)
+	c.blanks.observe(r)
 	if err := cmp.Or(c.checkDeclared(r.Row), c.checkBlanks(r), c.checkTexts(r.Row), c.checkAddedQuotes(r.Row)); err != nil {
 		return err
 	}

@@ -46,7 +46,7 @@ type Column struct {
 	Decimal  Decimal  `json:"decimal,omitempty"`  // of values
 	Empty    EmptyTag `json:"empty,omitempty"`    // of a label
 	Quotes   Quotes   `json:"quotes,omitempty"`   // of text, names and labels
-	Verbatim bool     `json:"verbatim,omitempty"` // the blanks around a name or a label are part of it
+	Verbatim *bool    `json:"verbatim,omitempty"` // whether the blanks around a name or a label are part of it, if that is stated
 }
 
 // Role is what a column holds.
@@ -136,7 +136,7 @@ func (m *Mapping) RestoreBlanks(r *reader.Row, naming []int) {
 			continue
 		}
 		switch column := &m.Columns[c]; {
-		case column.Verbatim:
+		case column.Verbatim != nil && *column.Verbatim:
 			r.Cells[c] = r.Verbatim(c)
 		case column.Role == Series:
 			r.Cells[c] = r.Unfolded(c)

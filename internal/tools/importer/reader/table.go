@@ -75,6 +75,9 @@ func (r *Row) HasBlanks(column int) bool {
 	return column < len(r.untrimmed) && r.untrimmed[column] != strings.Trim(r.untrimmed[column], " \t\u00a0")
 }
 
+// HasQuotedBlanks reports whether a cell begins or ends with blanks inside its quotes.
+func (r *Row) HasQuotedBlanks(column int) bool { return slices.Contains(r.quotedBlanks, column) }
+
 // IsSpaced reports whether a space follows each delimiter.
 func (r *Row) IsSpaced() bool {
 	return len(r.untrimmed) > 1 && !slices.ContainsFunc(r.untrimmed[1:], func(cell string) bool { return !strings.HasPrefix(cell, " ") })
