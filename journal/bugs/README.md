@@ -7,10 +7,8 @@ K1 to K39 number the faults that the project's own records showed in release 0.4
 
 | Bug | State | Also covers |
 |---|---|---|
-| [code_and_word_of_two_devices](code_and_word_of_two_devices.md): The code of one device and the word of another share a field | open |  |
 | [events_under_a_tag_count_twice](events_under_a_tag_count_twice.md): One device that is in two series at once counts as two | open |  |
 | [failed_erasure_drops_post](failed_erasure_drops_post.md): A delete that fails, or a refused replacement before version 6, drops a post | partly fixed |  |
-| [flux_tags_with_blanks_merge_devices](flux_tags_with_blanks_merge_devices.md): Import merged two devices whose tags differ by a blank | partly fixed |  |
 | [formula_copies_pass_budget](formula_copies_pass_budget.md): A formula can move more than its budget between nodes | open |  |
 | [held_restart_drops_unrelated_posts](held_restart_drops_unrelated_posts.md): Before version 6, a restart made an unrelated delete drop posts | partly fixed |  |
 | [integer_needs_offload_store](integer_needs_offload_store.md): A live integer can need the offload store | open |  |
@@ -27,15 +25,14 @@ K1 to K39 number the faults that the project's own records showed in release 0.4
 | [moved_delete_drops_later_post](moved_delete_drops_later_post.md): After a move, the repeat of a delete drops later posts | open |  |
 | [new_source_in_upgrade_blocks_promotion](new_source_in_upgrade_blocks_promotion.md): After a change of source during an upgrade, no promotion ended | partly fixed |  |
 | [old_delete_drops_posts_in_upgrade](old_delete_drops_posts_in_upgrade.md): Before version 6, an old delete dropped the posts that came during a restart | partly fixed |  |
+| [outage_changes_row_of_headings](outage_changes_row_of_headings.md): An outage changes which row passes for the headings | open |  |
 | [own_entries_hide_a_lost_cut](own_entries_hide_a_lost_cut.md): A leader's own entries hid that it lacked those of the cut | partly fixed |  |
 | [quota_blocks_prune](quota_blocks_prune.md): A MinIO bucket that is over its quota cannot be pruned | open |  |
 | [ramped_setpoint_passes_for_dead](ramped_setpoint_passes_for_dead.md): The page takes a ramped setpoint for a dead sensor | open |  |
 | [runs_apart_get_chart_refused](runs_apart_get_chart_refused.md): A chart gets 503 while long runs that overlap share no holder | open |  |
 | [separate_devices_refused_a_total](separate_devices_refused_a_total.md): Separate devices that report at times of their own are refused a total | open |  |
 | [short_holder_leaves_two_copies](short_holder_leaves_two_copies.md): Below eight nodes, one short disk leaves new slices with two copies | open |  |
-| [sound_grid_with_words_refused](sound_grid_with_words_refused.md): A sound file with two rows of headings and a column of words is refused | open |  |
 | [stand_in_for_two_holds_whole_series](stand_in_for_two_holds_whole_series.md): With two short holders, a stand-in can hold the whole of a series | open |  |
-| [twin_of_words_renames_lone_column](twin_of_words_renames_lone_column.md): Words in place of a twin's numbers rename another column | open |  |
 | [whole_series_uneven_domains](whole_series_uneven_domains.md): One node can store a whole series | open | K30 |
 
 ## Beyond any system
@@ -101,6 +98,7 @@ K1 to K39 number the faults that the project's own records showed in release 0.4
 | [client_splits_lines_its_own_way](client_splits_lines_its_own_way.md): The Go client cut malformed line protocol into lines otherwise than a node | fixed | import_tab_before_time_stored_in_1970, import_slow_on_strings_ending_in_equals |
 | [clones_end_all_originals](clones_end_all_originals.md): Clones that had not met each other ended every node of a working cluster | fixed |  |
 | [closing_points_count_twice](closing_points_count_twice.md): Turns that close just before the next begins counted twice | fixed |  |
+| [code_and_word_of_two_devices](code_and_word_of_two_devices.md): The code of one device and the word of another share a field | fixed |  |
 | [comments_pass_for_annotations](comments_pass_for_annotations.md): Two comments together filled a table's empty cells | fixed |  |
 | [condition_on_skipped_string](condition_on_skipped_string.md): A condition on a skipped string passed for true | fixed |  |
 | [copied_aggregates_cut](copied_aggregates_cut.md): `CopyAggregates` passed on an answer that was cut short | fixed | new |
@@ -165,6 +163,7 @@ K1 to K39 number the faults that the project's own records showed in release 0.4
 | [flux_empty_string_dropped](flux_empty_string_dropped.md): Import dropped the empty strings of InfluxDB's CSV | fixed |  |
 | [flux_fields_named_index_or_result_dropped](flux_fields_named_index_or_result_dropped.md): Flux fields called `index` or `result` were dropped | fixed |  |
 | [flux_tag_named_table_or_result_dropped](flux_tag_named_table_or_result_dropped.md): Flux tags called `table` or `result` were dropped | fixed |  |
+| [flux_tags_with_blanks_merge_devices](flux_tags_with_blanks_merge_devices.md): Import merged two devices whose tags differ by a blank | fixed |  |
 | [fold_batches_quadratic](fold_batches_quadratic.md): Planning an aggregate took time by the square of its windows | fixed |  |
 | [fold_refused_at_half_its_timeout](fold_refused_at_half_its_timeout.md): A grouped aggregate with slow selectors was refused though it would fit | fixed | fold_refused_at_half_its_timeout (a regression of this round, never released) |
 | [folder_advice_stores_escaped_label](folder_advice_stores_escaped_label.md): The advice for a folder stored an escaped label | fixed |  |
@@ -212,6 +211,7 @@ K1 to K39 number the faults that the project's own records showed in release 0.4
 | [hung_store_holds_up_live_writes](hung_store_holds_up_live_writes.md): Late writes on a hung store held up live ones | fixed |  |
 | [idle_connections_cut_answers](idle_connections_cut_answers.md): Idle connections turned the spool off, and answers were cut | fixed | new (caused by the fixes to slow readers and connections) |
 | [idle_zeros_taken_for_devices](idle_zeros_taken_for_devices.md): An inverter's idle zeros were taken for a device | fixed |  |
+| [ignored_summer_time_taken_for_kept](ignored_summer_time_taken_for_kept.md): `ignore_dst=1` passed for a clock with summer time | fixed |  |
 | [import_advice_leads_nowhere](import_advice_leads_nowhere.md): Three refusals of import gave advice that failed | fixed |  |
 | [import_columns_and_rows_left_out](import_columns_and_rows_left_out.md): Import left out numbers on the word of a heading | fixed |  |
 | [import_drops_rows_above_wider_headings](import_drops_rows_above_wider_headings.md): Import dropped the data above a later row of headings | fixed | import_stops_ordinary_files |
@@ -508,7 +508,9 @@ K1 to K39 number the faults that the project's own records showed in release 0.4
 | [sole_seed_never_rejoins](sole_seed_never_rejoins.md): The only seed never came back from an empty disk | fixed |  |
 | [sole_voter_without_witness](sole_voter_without_witness.md): A sole voter with a dead joiner and no 0-synced set its only log aside | fixed |  |
 | [sound_grid_with_state_refused](sound_grid_with_state_refused.md): A sound file with a column of states was refused | fixed |  |
+| [sound_grid_with_words_refused](sound_grid_with_words_refused.md): A sound file with two rows of headings and a column of words is refused | fixed |  |
 | [sound_imports_refused](sound_imports_refused.md): Four kinds of sound file were refused | fixed |  |
+| [spare_columns_refuse_sound_file](spare_columns_refuse_sound_file.md): Two spare columns got a sound file refused | fixed |  |
 | [stale_zone_rules_shift_times](stale_zone_rules_shift_times.md): Zones whose rules had changed were an hour off | fixed |  |
 | [stalled_answer_hangs_prune](stalled_answer_hangs_prune.md): One stalled S3 answer hung a prune, and every later backup | fixed |  |
 | [stalled_disk_fills_memory](stalled_disk_fills_memory.md): A node with a stalled disk grew without bound | fixed |  |
@@ -540,6 +542,7 @@ K1 to K39 number the faults that the project's own records showed in release 0.4
 | [stray_time_widens_replacement](stray_time_widens_replacement.md): One stray time in a file had `--replace` erase years | fixed | cut_year_before_clock_replaces_history |
 | [strings_of_one_code](strings_of_one_code.md): Two strings with one hash counted as equal | fixed | new |
 | [stuck_leader_picks_removed_heir](stuck_leader_picks_removed_heir.md): A leader that stuck during a move kept handing its lead to a removed replica | fixed | new |
+| [subfolder_hides_partition](subfolder_hides_partition.md): A subfolder hid the folder that names a device | fixed |  |
 | [subquery_text_condition_drops_rows](subquery_text_condition_drops_rows.md): A condition on text, inside and outside a subquery, dropped rows | fixed |  |
 | [subquery_text_null_rows_dropped](subquery_text_null_rows_dropped.md): A subquery's rows were lost where its text was null | fixed |  |
 | [suspended_rule_cannot_be_deleted](suspended_rule_cannot_be_deleted.md): A suspended retention rule could not be deleted | fixed |  |
@@ -565,6 +568,7 @@ K1 to K39 number the faults that the project's own records showed in release 0.4
 | [turns_refused_by_chance](turns_refused_by_chance.md): Separate devices can be taken for series that take turns | fixed | new |
 | [turns_weighed_by_bursts](turns_weighed_by_bursts.md): Untidy changes of a tag counted time twice, and lossy fleets were refused | fixed |  |
 | [twin_heading_renames_every_column](twin_heading_renames_every_column.md): One repeated heading renamed every column | fixed |  |
+| [twin_of_words_renames_lone_column](twin_of_words_renames_lone_column.md): Words in place of a twin's numbers rename another column | fixed |  |
 | [twins_lose_a_held_state](twins_lose_a_held_state.md): Two strings of one code made a scan miss points | fixed | new |
 | [twins_take_words_of_a_title](twins_take_words_of_a_title.md): Repeated headings took the words of a title | fixed |  |
 | [two_point_turns_count_twice](two_point_turns_count_twice.md): A device with turns of two points counted twice | fixed |  |
@@ -593,6 +597,7 @@ K1 to K39 number the faults that the project's own records showed in release 0.4
 | [wide_table_drops_numbers_beside_text](wide_table_drops_numbers_beside_text.md): A wide table lacked the numbers of a field that also had text | fixed |  |
 | [withdrawn_key_outlasts_ten_minutes](withdrawn_key_outlasts_ten_minutes.md): A token of a withdrawn key passed after a quiet night | fixed |  |
 | [withdrawn_unsent_replacement_conflicts](withdrawn_unsent_replacement_conflicts.md): A replacement that was half sent to a paused node ended in a conflict | fixed |  |
+| [worded_state_renames_neighbours](worded_state_renames_neighbours.md): Words under a heading like a state's renamed the columns beside them | fixed |  |
 | [work_outside_admission](work_outside_admission.md): Some routes had no turn, no deadline or no guard against a panic | fixed |  |
 | [workbook_tags_change_series](workbook_tags_change_series.md): A workbook's tags went to other series | fixed |  |
 | [workbook_text_loses_white_space](workbook_text_loses_white_space.md): A workbook's text lost its line breaks | fixed |  |

@@ -6,6 +6,7 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/shardline/shardline/internal/base/knownbug"
 	"github.com/shardline/shardline/internal/tools/importer/mapping"
 	"github.com/shardline/shardline/internal/tools/importer/parse"
 )
@@ -450,4 +451,14 @@ func TestWordsUnderAnyHeadingAreNoOutage(t *testing.T) {
 func TestSpareColumnsAreNoOutage(t *testing.T) {
 	expectNames(t, "time,p,w,Spare,Spare\n,kW,m/s,V,mA\n2024-01-01,1,2,,\n", "p", "w")
 	expectNames(t, ",T1,T2,,\ntime,p,p,Spare,Spare\n2024-01-01,1,2,,\n", "T1 p", "T2 p")
+}
+
+func TestAnEmptyColumnWithoutAHeadingRenamesNoOther(t *testing.T) {
+	const top = ",T1,,T2\ntime,p,,\n2024-01-01,"
+	sound := must(newFakeCluster(t).load(t, top+"1,2,3\n", Options{})).Mapping.NameOf(1)
+	var broken error
+	if report, err := newFakeCluster(t).load(t, top+"1,,3\n", Options{}); err == nil && report.Mapping.NameOf(1) != sound {
+		broken = fmt.Errorf("%q is named %q", sound, report.Mapping.NameOf(1))
+	}
+	knownbug.Expect(t, "outage_changes_row_of_headings", broken, `"T1" is named "p"`)
 }
