@@ -28,3 +28,8 @@ mutant bars-takers-devices storage/state/transfer.go 'Confine(s.bars,' 'Confine(
 mutant bars-regained storage/home/bar_regain.go '>= r.barSeeker.askAt &&' '< 0 &&' ./internal/sim/promises -run KeepsOutJustTheEarlier
 mutant bars-lagging storage/state/bar_regain.go ' || applied < s.barsLostAt' '' ./internal/storage/state -run RegainsItsBars
 mutant bars-overridden storage/state/snapshot.go 's.Stats().Applied) // an override' '0) // an override' ./internal/storage/state -run RegainsItsBars
+mutant bars-passed-over storage/state/delete.go 'o.Except = s.transfers.visited[e.ID]' 'o.Except = nil' ./internal/sim/promises -run AfterAMoveTheRepeat
+mutant bars-passed-over-covers storage/state/bar_record.go '!slices.ContainsFunc(other.Except, v.same)' 'false' ./internal/storage/state -run PassesOverADevice
+mutant bars-bequeathed storage/home/bar_regain.go 'r.state.TakeBequest(parent.state)' '' ./internal/sim/promises -run KeepsOutJustTheEarlier
+mutant bars-bequeathed-to-another storage/state/bar_regain.go ' && birth == left.split' '' ./internal/storage/state -run AChildRegains
+mutant bars-bequeathed-guess storage/state/bar_regain.go 'untimedMoment(split.Child,' 'untimedMoment(split.Parent,' ./internal/storage/state -run AChildRegains

@@ -102,8 +102,14 @@ func TestAnErasureKeepsOutJustTheEarlierPostsThatItNames(t *testing.T) {
 		"restarts":                   {0, (*rig).restartAllBut},
 		"restarts in a held upgrade": {cluster.Release6, (*rig).restartInTurnAllBut},
 		"a split":                    {0, split},
-		"a move":                     {0, func(r *rig, _ *sim.Machine) { r.moveAllTo(0) }},
-		"a move in a held upgrade":   {cluster.Release6, func(r *rig, _ *sim.Machine) { r.moveAllTo(0) }},
+		"a split in a held upgrade":  {cluster.Release6, split},
+		"a move to a new group in a held upgrade": {cluster.Release6, func(r *rig, gateway *sim.Machine) {
+			r.moveAllTo(1)
+			split(r, gateway)
+			r.moveAllTo(2)
+		}},
+		"a move":                   {0, func(r *rig, _ *sim.Machine) { r.moveAllTo(0) }},
+		"a move in a held upgrade": {cluster.Release6, func(r *rig, _ *sim.Machine) { r.moveAllTo(0) }},
 		"all of them": {0, func(r *rig, gateway *sim.Machine) {
 			r.moveAllTo(1)
 			split(r, gateway)
@@ -355,6 +361,15 @@ func TestAnUnrelatedErasureDropsNoPostWhenAllReplicasRestartInAnUpgrade(t *testi
 	knownbug.Expect(t, "held_restart_drops_unrelated_posts", outcome, `.*a delete overtook the write on its way to group 0, .*`)
 }
 
+// deleteYawIn does one group's share of a delete, whose ID is always the same.
+func (r *rig) deleteYawIn(group cluster.GroupID) {
+	r.surely(func(ctx context.Context, n *node.Node) error {
+		req := &leaders.DeleteRequest{Group: group, ID: state.WriteID{Low: 1}, Selectors: []string{"yaw"}, First: math.MinInt64, Last: math.MaxInt64}
+		_, err := route.Call(ctx, n.Control.Router(), group, leaders.DeleteMethod, req)
+		return err
+	})
+}
+
 // The delete is done in one group, and has not begun in the other.
 func TestAfterAMoveAFailedDeleteKeepsOutOnlyThePostsOfTheDevicesThatItErased(t *testing.T) {
 	for taker := range cluster.GroupID(2) {
@@ -362,11 +377,7 @@ func TestAfterAMoveAFailedDeleteKeepsOutOnlyThePostsOfTheDevicesThatItErased(t *
 			gateway, homes := r.Machines[0], r.topology().Homes()
 			arrived := gateway.Process.Now()
 			r.Sleep(time.Second)
-			r.surely(func(ctx context.Context, n *node.Node) error {
-				req := &leaders.DeleteRequest{Group: 0, ID: state.WriteID{Low: 1}, Selectors: []string{"yaw"}, First: math.MinInt64, Last: math.MaxInt64}
-				_, err := route.Call(ctx, n.Control.Router(), 0, leaders.DeleteMethod, req)
-				return err
-			})
+			r.deleteYawIn(0)
 			for second, to := range []cluster.GroupID{taker, 1 - taker} {
 				r.moveAllTo(to)
 				r.restartAllBut(gateway)
@@ -376,6 +387,34 @@ func TestAfterAMoveAFailedDeleteKeepsOutOnlyThePostsOfTheDevicesThatItErased(t *
 						r.World.Failf("in group %d, device %d got %v; it was erased: %v", to, i, err, erased)
 					}
 				}
+			}
+		})
+	}
+}
+
+// The first try is done in one group, and has not begun in the other.
+func TestAfterAMoveTheRepeatOfADeleteKeepsOutNoPostOfADeviceThatWasDone(t *testing.T) {
+	for taker := range cluster.GroupID(2) {
+		placed(t, 2, shape{nodes: 3, groups: 2}, func(r *rig) {
+			gateway, homes := r.Machines[0], r.topology().Homes()
+			before := gateway.Process.Now()
+			r.Sleep(time.Second)
+			r.deleteYawIn(0)
+			r.moveAllTo(taker)
+			r.Sleep(5 * time.Second)
+			between := gateway.Process.Now()
+			r.Sleep(time.Second)
+			r.deleteYawIn(taker)
+			for second := range 2 {
+				r.postLeft(gateway, before, "yaw", second, false)
+				for i := firstLeftDevice; i < firstLeftDevice+leftDevices; i++ {
+					err := r.tryLeft(gateway, between, i, "yaw", second)
+					if done := homes.Of(device(i)) == 0; done && err != nil || !done && !door.IsOvertaken(err) {
+						r.World.Failf("second %d of device %d got %v; the first try had done it: %v", second, i, err, done)
+					}
+				}
+				r.moveAllTo(1 - taker)
+				r.restartAllBut(gateway)
 			}
 		})
 	}

@@ -28,8 +28,13 @@ func (r *replica) seekBars(ctx context.Context) error {
 	return nil
 }
 
-// askBars takes what the replicas that answer in time know better.
+// askBars takes what the group's parent here, and the replicas that answer in time, know better.
 func (r *replica) askBars(ctx context.Context) {
+	if birth, ok := r.state.Birth(); ok && r.state.LacksBars() {
+		if parent := r.svc.replica(birth.Parent); parent != nil {
+			r.state.TakeBequest(parent.state)
+		}
+	}
 	if !r.state.LacksBars() {
 		return
 	}

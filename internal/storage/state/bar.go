@@ -6,6 +6,8 @@ import (
 	"time"
 
 	"github.com/tinylib/msgp/msgp"
+
+	"github.com/shardline/shardline/internal/model/cluster"
 )
 
 // A part can reach its leader long after its gateway has given up, and after the sender has deleted whatever it may have
@@ -61,7 +63,11 @@ func (s *State) readStatement(rest []byte) []Barred {
 
 // untimed stands for erasures that had begun by the last bar.
 func (s *State) untimed(extent Extent) []Barred {
-	return []Barred{{extent, []Onset{{Moment: Moment{Clock: uint64(s.group) + 1, Nanos: int64(s.LastBar)}, Index: s.LastBar}}}}
+	return []Barred{{extent, []Onset{{Moment: untimedMoment(s.group, s.LastBar), Index: s.LastBar}}}}
+}
+
+func untimedMoment(group cluster.GroupID, bar uint64) Moment {
+	return Moment{Clock: uint64(group) + 1, Nanos: int64(bar)}
 }
 
 // now must not run under the lock.
@@ -82,23 +88,11 @@ func ReceiptSearch(id WriteID) *Write {
 
 // BarredSince returns the erasures that were stated at an index or later, and that may have begun at a time of the Clock or later.
 // Their ages are the most that this replica can vouch for.
-func (s *State) BarredSince(index uint64, at time.Duration) (barred []Barred) {
+func (s *State) BarredSince(index uint64, at time.Duration) []Barred {
 	now := s.now()
 	s.mu.RLock()
 	defer s.mu.RUnlock()
-	for _, b := range s.bars {
-		var onsets []Onset
-		for _, o := range b.Onsets {
-			if age := o.age(now); o.Index >= index && now-age >= at {
-				o.AgeNanos = int64(age)
-				onsets = append(onsets, o)
-			}
-		}
-		if onsets != nil {
-			barred = append(barred, Barred{b.Extent, onsets})
-		}
-	}
-	return barred
+	return s.bars.since(index, at, now)
 }
 
 // Unbarred returns those of another group's erasures that this one does not know of.

@@ -44,6 +44,8 @@ type Onset struct {
 	Until, From string
 	// Among, if not nil, narrows those to the devices that its group had. It is set once devices move.
 	Among *Visited
+	// Except are the devices that it passes over, since an earlier call had done them before a move.
+	Except []Visited
 
 	by time.Duration `msg:"-"` // it had begun by this time of the State's Clock; replicas differ in it
 }

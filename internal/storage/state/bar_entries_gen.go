@@ -479,8 +479,8 @@ func (z Moment) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Onset) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 6
-	o = append(o, 0x96)
+	// array header, size 7
+	o = append(o, 0x97)
 	// array header, size 3
 	o = append(o, 0x93)
 	o = msgp.AppendUint32(o, uint32(z.Moment.Node))
@@ -496,6 +496,14 @@ func (z *Onset) MarshalMsg(b []byte) (o []byte, err error) {
 		o, err = z.Among.MarshalMsg(o)
 		if err != nil {
 			err = msgp.WrapError(err, "Among")
+			return
+		}
+	}
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Except)))
+	for za0001 := range z.Except {
+		o, err = z.Except[za0001].MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Except", za0001)
 			return
 		}
 	}
@@ -608,6 +616,27 @@ func (z *Onset) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		var zb0004 uint32
+		zb0004, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Except")
+			return
+		}
+		if cap(z.Except) >= int(zb0004) {
+			z.Except = (z.Except)[:zb0004]
+		} else {
+			z.Except = make([]Visited, zb0004)
+		}
+		for za0001 := range z.Except {
+			bts, err = z.Except[za0001].UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Except", za0001)
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -627,6 +656,10 @@ func (z *Onset) Msgsize() (s int) {
 		s += msgp.NilSize
 	} else {
 		s += z.Among.Msgsize()
+	}
+	s += msgp.ArrayHeaderSize
+	for za0001 := range z.Except {
+		s += z.Except[za0001].Msgsize()
 	}
 	return
 }

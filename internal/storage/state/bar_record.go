@@ -13,7 +13,7 @@ const (
 	barBytes, oldBarBytes   = 2 << 20, 128 << 10
 	recentAge               = time.Hour
 	barredBytes, onsetBytes = 256, 64
-	amongBytes              = 192
+	amongBytes, regionBytes = 192, 16
 
 	// An age is first logged at firstLoggedAge, and is counted up to greatestAge.
 	firstLoggedAge, greatestAge = time.Second, 30 * 24 * time.Hour
@@ -47,6 +47,23 @@ func (r barRecord) meet(now time.Duration) {
 	}
 }
 
+// since returns a copy: see State.BarredSince.
+func (r barRecord) since(index uint64, at, now time.Duration) (barred barRecord) {
+	for _, b := range r {
+		var onsets []Onset
+		for _, o := range b.Onsets {
+			if age := o.age(now); o.Index >= index && now-age >= at {
+				o.AgeNanos = int64(age)
+				onsets = append(onsets, o)
+			}
+		}
+		if onsets != nil {
+			barred = append(barred, Barred{b.Extent, onsets})
+		}
+	}
+	return barred
+}
+
 func (r barRecord) find(extent Extent) int {
 	return slices.IndexFunc(r, func(b Barred) bool { return b.Extent.like(extent) })
 }
@@ -54,11 +71,12 @@ func (r barRecord) find(extent Extent) int {
 // covers reports whether an erasure keeps out all the writes that another of its extent would.
 func (o *Onset) covers(other Onset) bool {
 	return o.Moment.SameClock(other.Moment) && o.Moment.Nanos >= other.Moment.Nanos && o.Among.sameHome(other.Among) &&
-		o.From <= other.From && (o.Until == "" || other.Until != "" && o.Until >= other.Until)
+		o.From <= other.From && (o.Until == "" || other.Until != "" && o.Until >= other.Until) &&
+		!slices.ContainsFunc(o.Except, func(v Visited) bool { return !slices.ContainsFunc(other.Except, v.same) })
 }
 
 func (o *Onset) hasReached(device string) bool {
-	return o.From <= device && (o.Until == "" || device < o.Until) && (o.Among == nil || o.Among.has(device))
+	return o.From <= device && (o.Until == "" || device < o.Until) && (o.Among == nil || o.Among.has(device)) && !wasVisited(o.Except, device)
 }
 
 // Confine ties a group's own erasures to the devices that it had before a round, since another group may have come less far.
@@ -138,6 +156,12 @@ func (b *Barred) bytes() int {
 	bytes := barredBytes + len(b.Extent.Names)
 	for _, o := range b.Onsets {
 		bytes += onsetBytes + len(o.From) + len(o.Until)
+		for _, v := range o.Except {
+			bytes += amongBytes + len(v.Next)
+			if p := v.Homes.Placed; p != nil {
+				bytes += regionBytes * (len(p.Map.Regions) + len(p.Former.Regions))
+			}
+		}
 		if o.Among != nil {
 			bytes += amongBytes
 		}
@@ -158,7 +182,7 @@ func (b *Barred) dropOldClocks() {
 	isOld := func(o Onset) bool { return o.AgeNanos >= int64(greatestAge) && o.Moment != Moment{} }
 	for i := slices.IndexFunc(b.Onsets, isOld); i >= 0; i = slices.IndexFunc(b.Onsets, isOld) {
 		old := b.Onsets[i]
-		old.Moment, old.Among, b.Onsets = Moment{}, nil, slices.Delete(b.Onsets, i, i+1)
+		old.Moment, old.Among, old.Except, b.Onsets = Moment{}, nil, nil, slices.Delete(b.Onsets, i, i+1)
 		b.note(old)
 	}
 }
@@ -183,7 +207,7 @@ func (r *barRecord) trim() {
 	for _, b := range oldest {
 		b.Extent.Names = nil
 		for i := range b.Onsets {
-			b.Onsets[i].From, b.Onsets[i].Until, b.Onsets[i].Among = "", "", nil
+			b.Onsets[i].From, b.Onsets[i].Until, b.Onsets[i].Among, b.Onsets[i].Except = "", "", nil, nil
 		}
 		r.merge(b)
 	}

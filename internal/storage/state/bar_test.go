@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/shardline/shardline/internal/format/batch"
+	"github.com/shardline/shardline/internal/model/cluster"
 	"github.com/shardline/shardline/internal/model/series"
 )
 
@@ -180,4 +181,52 @@ func TestAReplicaRegainsItsBarsOnlyFromOneThatHasComeAsFar(t *testing.T) {
 	restored.Apply(2, 1, Encode(&Bar{}, nil))
 	restored.RegainBars(other.BarredSince(0, math.MinInt64), 1)
 	restored.want("a later bar that states nothing stays", keepsOut(restored.State, numberAt("other", 5), 0))
+}
+
+func TestAChildRegainsTheBarsThatItsParentHadAtTheSplit(t *testing.T) {
+	clock, parent := new(setClock), replayed{New(0), t}
+	parent.Clock = clock
+	erase := func(r replayed, name string) {
+		r.do(&Bar{}, stating(DeleteExtent([]string{name}, nil, 0, 9), Moment{Node: 1, Nanos: int64(clock.at)}))
+	}
+	born := func() replayed {
+		origin := parent.Origin()
+		child := replayed{New(origin.Child), t}
+		child.Clock = clock
+		child.want("it starts without them", child.Restore(origin.Index, origin.State) == nil && child.LacksBars())
+		return child
+	}
+	erase(parent, "forgotten")
+	parent.restart()
+	clock.at = time.Minute
+	parent.do(&Split{Modulus: 2}, nil)
+	child := born()
+	child.TakeBequest(parent.State)
+	child.want("a guess is as old as the parent's", keepsOut(child.State, numberAt("other", 5), 0) && !keepsOut(child.State, numberAt("other", 5), 1))
+
+	erase(parent, "before")
+	parent.do(&Split{Modulus: 4}, nil)
+	erase(parent, "after")
+	child = born()
+	child.TakeBequest(parent.State)
+	child.want("the guess stays", keepsOut(child.State, numberAt("forgotten", 5), 0))
+	child.want("the rest is exact", keepsOut(child.State, numberAt("before", 5), 1) && !keepsOut(child.State, numberAt("after", 5), 1))
+
+	erase(child, "own")
+	child.restart()
+	child.TakeBequest(parent.State)
+	child.want("they do not stand for the child's own", keepsOut(child.State, numberAt("own", 5), 1))
+
+	child = born()
+	parent.do(&Split{Modulus: 8, Bare: true}, nil)
+	child.TakeBequest(parent.State)
+	child.want("nor are another child's taken", keepsOut(child.State, numberAt("before", 5), 1))
+}
+
+func TestADeleteThatPassesOverADeviceStandsForNoneThatErasedIt(t *testing.T) {
+	r := replayed{New(0), t}
+	for i, except := range [][]Visited{nil, {{Homes: cluster.ByHash(1)}}} {
+		r.do(&Bar{}, Statement(nil, []Barred{{DeleteExtent([]string{"v"}, nil, 0, 9), []Onset{{Moment: Moment{1, 1, int64(i)}, Except: except}}}}))
+		r.want("an earlier post is kept out", keepsOut(r.State, numberAt("v", 5), 0))
+	}
 }

@@ -43,6 +43,9 @@ func (e *Delete) apply(s *State, _ []byte) *Result {
 	if done.Done || done.Next != e.From || done.Digest != e.Digest || !e.stillHolds(s) {
 		return &Result{Stale: true}
 	}
+	for o := range barRecord(e.Barred).onsets {
+		o.Except = s.transfers.visited[e.ID]
+	}
 	s.recordBar(e.Barred)
 	var eraser *eraser
 	for i, id := range e.Series {

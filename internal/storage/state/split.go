@@ -76,7 +76,9 @@ func (e *Split) apply(s *State, _ []byte) *Result {
 		return &Result{Stale: true}
 	}
 	child := s.group + cluster.GroupID(e.Modulus/2)
-	s.disown(e, cluster.Split{Parent: s.group, Child: child, Index: s.Applied})
+	split := cluster.Split{Parent: s.group, Child: child, Index: s.Applied}
+	s.disown(e, split)
+	s.bequeathBars(split, e.Bare)
 	s.origin = &Origin{Child: child, Term: s.Term, Index: s.Applied, Voters: e.Voters, State: e.child}
 	return &Result{}
 }

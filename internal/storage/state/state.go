@@ -44,6 +44,7 @@ type State struct {
 	strings      unsealedStrings
 	bars         barRecord
 	barsLostAt   uint64 // if not zero, the index of a checkpoint that lacked them
+	bequest      bequest
 	deletions    deletions
 	deleteIDs    deleteIDs
 	registry     tables
@@ -99,7 +100,7 @@ func (s *State) reset() {
 	s.eras, s.entombed, s.bars, s.deletions = nil, nil, nil, deletions{}
 	s.deleteIDs, s.restoring, s.registry = deleteIDs{}, nil, tables{}
 	s.splits, s.origin, s.retypings = nil, nil, nil
-	s.transfers, s.strings = transfers{}, unsealedStrings{}
+	s.transfers, s.strings, s.bequest = transfers{}, unsealedStrings{}, bequest{}
 	s.claims = map[uint64][]uint32{}
 	s.sealPlan.Store(nil)
 	s.audited.Forget()

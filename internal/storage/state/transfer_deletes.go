@@ -22,6 +22,12 @@ func (v *Visited) sameHome(other *Visited) bool {
 	return v == other || v != nil && other != nil && v.Group == other.Group && v.Homes.Generation() == other.Homes.Generation()
 }
 
+func (v *Visited) same(other Visited) bool { return v.sameHome(&other) && v.Next == other.Next }
+
+func wasVisited(visited []Visited, device series.Device) bool {
+	return slices.ContainsFunc(visited, func(v Visited) bool { return v.has(device) })
+}
+
 // progressOf describes a delete under the homes from before the open round.
 func (s *State) progressOf(d *Deletion) Progress {
 	p := Progress{ID: d.ID, Digest: d.Digest, Began: d.Began, Done: d.Done, Visited: s.transfers.visited[d.ID]}
@@ -92,7 +98,5 @@ func (s *State) Unvisited(id WriteID, devices []series.Device) []series.Device {
 	s.mu.RLock()
 	visited := s.transfers.visited[id]
 	s.mu.RUnlock()
-	return slices.DeleteFunc(devices, func(device series.Device) bool {
-		return slices.ContainsFunc(visited, func(v Visited) bool { return v.has(device) })
-	})
+	return slices.DeleteFunc(devices, func(device series.Device) bool { return wasVisited(visited, device) })
 }
