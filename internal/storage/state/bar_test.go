@@ -186,8 +186,9 @@ func TestAReplicaRegainsItsBarsOnlyFromOneThatHasComeAsFar(t *testing.T) {
 func TestAChildRegainsTheBarsThatItsParentHadAtTheSplit(t *testing.T) {
 	clock, parent := new(setClock), replayed{New(0), t}
 	parent.Clock = clock
+	apply := func(r replayed, e Entry, rest []byte) { r.Apply(r.Applied+1, 1, Encode(e, rest)) }
 	erase := func(r replayed, name string) {
-		r.do(&Bar{}, stating(DeleteExtent([]string{name}, nil, 0, 9), Moment{Node: 1, Nanos: int64(clock.at)}))
+		apply(r, &Bar{}, stating(DeleteExtent([]string{name}, nil, 0, 9), Moment{Node: 1, Nanos: int64(clock.at)}))
 	}
 	born := func() replayed {
 		origin := parent.Origin()
@@ -199,13 +200,13 @@ func TestAChildRegainsTheBarsThatItsParentHadAtTheSplit(t *testing.T) {
 	erase(parent, "forgotten")
 	parent.restart()
 	clock.at = time.Minute
-	parent.do(&Split{Modulus: 2}, nil)
+	apply(parent, &Split{Modulus: 2}, nil)
 	child := born()
 	child.TakeBequest(parent.State)
 	child.want("a guess is as old as the parent's", keepsOut(child.State, numberAt("other", 5), 0) && !keepsOut(child.State, numberAt("other", 5), 1))
 
 	erase(parent, "before")
-	parent.do(&Split{Modulus: 4}, nil)
+	apply(parent, &Split{Modulus: 4}, nil)
 	erase(parent, "after")
 	child = born()
 	child.TakeBequest(parent.State)
@@ -218,13 +219,14 @@ func TestAChildRegainsTheBarsThatItsParentHadAtTheSplit(t *testing.T) {
 	child.want("they do not stand for the child's own", keepsOut(child.State, numberAt("own", 5), 1))
 
 	child = born()
-	parent.do(&Split{Modulus: 8, Bare: true}, nil)
+	apply(parent, &Split{Modulus: 8, Bare: true}, nil)
 	child.TakeBequest(parent.State)
 	child.want("nor are another child's taken", keepsOut(child.State, numberAt("before", 5), 1))
 }
 
 func TestADeleteThatPassesOverADeviceStandsForNoneThatErasedIt(t *testing.T) {
 	r := replayed{New(0), t}
+	r.do(&ShareBars{}, nil)
 	for i, except := range [][]Visited{nil, {{Homes: cluster.ByHash(1)}}} {
 		r.do(&Bar{}, Statement(nil, []Barred{{DeleteExtent([]string{"v"}, nil, 0, 9), []Onset{{Moment: Moment{1, 1, int64(i)}, Except: except}}}}))
 		r.want("an earlier post is kept out", keepsOut(r.State, numberAt("v", 5), 0))
