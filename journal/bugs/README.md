@@ -22,7 +22,6 @@ K1 to K39 number the faults that the project's own records showed in release 0.4
 | [known_k29_budget_not_kept](known_k29_budget_not_kept.md): Some refusals come after reading | partly fixed |  |
 | [late_points_refuse_long_total](late_points_refuse_long_total.md): Devices with many late points were refused a long total | open |  |
 | [lone_expiry_late_after_outage](lone_expiry_late_after_outage.md): After a long outage, a lone node expires points late | partly fixed | lone_clock_dip_stalls_retention |
-| [moved_delete_drops_later_post](moved_delete_drops_later_post.md): After a move, the repeat of a delete drops later posts | open |  |
 | [new_source_in_upgrade_blocks_promotion](new_source_in_upgrade_blocks_promotion.md): After a change of source during an upgrade, no promotion ended | partly fixed |  |
 | [old_delete_drops_posts_in_upgrade](old_delete_drops_posts_in_upgrade.md): Before version 6, an old delete dropped the posts that came during a restart | partly fixed |  |
 | [outage_changes_row_of_headings](outage_changes_row_of_headings.md): An outage changes which row passes for the headings | open |  |
@@ -200,6 +199,7 @@ K1 to K39 number the faults that the project's own records showed in release 0.4
 | [heir_unready_after_lost_slice](heir_unready_after_lost_slice.md): An heir was never ready after an override that lost a slice | fixed |  |
 | [heirs_depose_each_other](heirs_depose_each_other.md): Slow heirs deposed each other | fixed |  |
 | [held_restore_drops_types](held_restore_drops_types.md): A restore under a held upgrade made floats of integers | fixed |  |
+| [held_split_drops_unrelated_posts](held_split_drops_unrelated_posts.md): Before version 6, a split made an unrelated delete drop posts | fixed |  |
 | [held_upgrade_doubles_integral](held_upgrade_doubles_integral.md): A merged integral counted time twice until the cluster's version rose | fixed |  |
 | [history_waits_at_full_index](history_waits_at_full_index.md): History got 503 for minutes when the index was nearly full | fixed |  |
 | [http2](http2.md): HTTP/2 tied requests to each other | fixed | h2_bulk_starves_connection, h2_export_cancels_itself, h2_client_keeps_dead_connections |
@@ -309,6 +309,7 @@ K1 to K39 number the faults that the project's own records showed in release 0.4
 | [mixed_release_lists_numbers_as_text](mixed_release_lists_numbers_as_text.md): A request for text got numbers during an upgrade | fixed |  |
 | [move_drops_points_for_fast_clocks](move_drops_points_for_fast_clocks.md): A move dropped the points that only its taker took for expired | fixed |  |
 | [move_in_upgrade_undoes_delete](move_in_upgrade_undoes_delete.md): Erased points came back if devices moved during an upgrade | fixed |  |
+| [moved_delete_drops_later_post](moved_delete_drops_later_post.md): After a move, the repeat of a delete drops later posts | fixed |  |
 | [name_taken_for_zone](name_taken_for_zone.md): A station named WET was taken for a zone | fixed |  |
 | [named_files_merge_series](named_files_merge_series.md): Files that name their own series put points in the wrong ones | fixed |  |
 | [named_prune_deletes_newer_stray](named_prune_deletes_newer_stray.md): A prune of another cluster's backup took a newer one too | fixed |  |
