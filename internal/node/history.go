@@ -66,10 +66,8 @@ func (n *Node) checkTopology(t *cluster.Topology) error {
 // lost those entries with its end goes on without them, as it starts only once that loss is accepted.
 func (n *Node) checkCuts(ctx context.Context) {
 	rt := n.cfg.Runtime
-	_, err := n.cfg.FS.Stat(n.cutAheadPath())
-	lostEnd := err == nil
 	for sched.Sleep(ctx, rt, sched.Beat(rt, cutCheckEvery)) == nil {
-		cut := n.Control.KnownCut()
+		cut, lostEnd := n.Control.KnownCut(), n.lostEnd.Load()
 		for g, index := range cut {
 			switch group := cluster.GroupID(g); {
 			case !n.leadsWithout(ctx, group, index) && (!lostEnd || !n.stoppedMidLeap(group)):
@@ -82,7 +80,7 @@ func (n *Node) checkCuts(ctx context.Context) {
 			}
 		}
 		if lostEnd && n.hasApplied(cut) {
-			lostEnd = false
+			n.lostEnd.Store(false)
 			_ = n.cfg.FS.Remove(n.cutAheadPath()) // or the next start does
 		}
 	}

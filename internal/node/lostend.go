@@ -13,6 +13,20 @@ func (n *Node) cutAheadPath() string {
 	return n.cfg.FS.PathJoin(n.cfg.path(LogDir), raftlog.CutAheadFile)
 }
 
+// recallLostEnd comes after the log has been opened, which may write the file.
+func (n *Node) recallLostEnd() {
+	_, err := n.cfg.FS.Stat(n.cutAheadPath())
+	n.lostEnd.Store(err == nil)
+}
+
+// leastLogEnd is consensus.Config.Committed. It leaves to checkCuts a loss that was accepted, or that another node may make good.
+func (n *Node) leastLogEnd(group cluster.GroupID) uint64 {
+	if cut := n.Control.KnownCut(); int(group) < len(cut) && !n.lostEnd.Load() && n.onlyMember(group) {
+		return cut[group]
+	}
+	return 0
+}
+
 // onlyMember reports whether there is no sign of another node that could have a group's entries.
 func (n *Node) onlyMember(group cluster.GroupID) bool {
 	self := n.cfg.Net.Self()

@@ -129,6 +129,7 @@ type Node struct {
 	cfg        Config
 	opened     atomic.Bool // Host and Control are set
 	overridden atomic.Bool // since the node opened, so the operator has said that the silent nodes are lost
+	lostEnd    atomic.Bool // see raftlog.CutAheadFile
 	service    *control.Service
 	remote     *remote.Client
 	offload    *offload.Service
@@ -205,7 +206,7 @@ func Open(cfg Config) (*Node, error) {
 	}
 	n.Host, err = consensus.Open(consensus.Config{
 		Runtime: cfg.Runtime, Net: cfg.Net, FS: cfg.FS, Dir: cfg.path(LogDir), Log: cfg.Log, Metrics: cfg.Metrics, Tuning: cfg.LogTuning,
-		DiskShort: func() bool { return n.Space.Level() > space.Plenty }, Turns: n.Turns, Unsure: n.unsure, Peers: peers,
+		DiskShort: func() bool { return n.Space.Level() > space.Plenty }, Turns: n.Turns, Unsure: n.unsure, Committed: n.leastLogEnd, Peers: peers,
 		Reign: func(g cluster.GroupID) uint64 {
 			if !n.opened.Load() {
 				return 0
@@ -229,6 +230,7 @@ func Open(cfg Config) (*Node, error) {
 		Runtime: cfg.Runtime, Net: cfg.Net, Peers: peers, Host: n.Host, Log: cfg.Log, Metrics: cfg.Metrics,
 		Topology: cfg.Topology, Self: cfg.Self, DeadAfter: cfg.DeadAfter,
 	})
+	n.recallLostEnd()
 	n.opened.Store(true)
 	n.service = control.NewService(n.Control)
 	router := n.Control.Router()

@@ -81,6 +81,17 @@ func (r *replica) diverge(contradicts string) {
 	}
 }
 
+// checkLogEnd comes before a sole voter's election, whose entry would take the place of one that its log has lost.
+func (r *replica) checkLogEnd() {
+	last := r.store.last()
+	if r.host.committed == nil || superseded(last, r.term) {
+		return
+	}
+	if index := r.host.committed(r.group); last.Index < index {
+		r.diverge(fmt.Sprintf("the cut, which has entry %d", index))
+	}
+}
+
 func (r *replica) unproven() bool {
 	return r.diverged != "" || r.silent && r.inquiry.own.alone(r.host.self)
 }

@@ -61,6 +61,8 @@ type Config struct {
 	// Unsure, if set, says that the node may yet learn of members which a group's layout lacks. A replica that is its
 	// group's only voter stays under the restart rule meanwhile. It must not wait.
 	Unsure func(cluster.GroupID) bool
+	// Committed, if set, returns an index that a sole voter's log must reach once it is no longer Unsure, or zero. It must not wait.
+	Committed func(cluster.GroupID) uint64
 	// Reign, if set, returns the term of a group's latest reign, or zero. It must not wait.
 	Reign func(cluster.GroupID) uint64
 	// OnlyCopy says that some group's layout has no replica but this node. A damaged log cannot tell: what is left of it
@@ -82,17 +84,18 @@ type Tuning struct {
 
 // Host is the replicas of one node.
 type Host struct {
-	rt      sched.Runtime
-	turns   *gate.Cores
-	net     rpc.Network
-	self    cluster.NodeID
-	log     *slog.Logger
-	tuning  Tuning
-	metrics *metrics
-	disk    *raftlog.Log
-	short   func() bool
-	unsure  func(cluster.GroupID) bool
-	reign   func(cluster.GroupID) uint64
+	rt        sched.Runtime
+	turns     *gate.Cores
+	net       rpc.Network
+	self      cluster.NodeID
+	log       *slog.Logger
+	tuning    Tuning
+	metrics   *metrics
+	disk      *raftlog.Log
+	short     func() bool
+	committed func(cluster.GroupID) uint64
+	unsure    func(cluster.GroupID) bool
+	reign     func(cluster.GroupID) uint64
 	// wasAlone says that some group had no other voter when the node last ran.
 	wasAlone bool
 	outgrown atomic.Bool             // a replica has given up its data
@@ -152,7 +155,7 @@ func Open(cfg Config) (*Host, error) {
 			ChunkBytes:        cmp.Or(cfg.Tuning.ChunkBytes, 1<<20),
 			Hinder:            cfg.Tuning.Hinder,
 		},
-		short: cfg.DiskShort, turns: cfg.Turns, unsure: cfg.Unsure, reign: cfg.Reign, otherWrites: cfg.OtherWrites,
+		short: cfg.DiskShort, turns: cfg.Turns, unsure: cfg.Unsure, committed: cfg.Committed, reign: cfg.Reign, otherWrites: cfg.OtherWrites,
 		wake: sched.NewSignal(), idle: sched.NewSignal(), transfers: sched.NewSemaphore(2),
 		replicas: map[cluster.GroupID]*replica{}, created: map[cluster.GroupID]bool{},
 		peers: cfg.Peers,

@@ -221,6 +221,9 @@ func (r *replica) conclude() {
 		// The new term also deposes a leader that remembers entries which this disk has lost.
 		r.silent, r.startTerm = false, max(q.term(), r.term)+1
 		r.raiseTerm(r.startTerm)
+		if q.own.alone(q.self) {
+			r.checkLogEnd()
+		}
 		r.scheduleCampaign(0)
 	}
 	r.minLast = q.minLast()

@@ -12,7 +12,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/shardline/shardline/internal/api/admin"
-	"github.com/shardline/shardline/internal/base/knownbug"
+	"github.com/shardline/shardline/internal/base/durable"
 	"github.com/shardline/shardline/internal/model/chart"
 	"github.com/shardline/shardline/internal/model/cluster"
 	"github.com/shardline/shardline/internal/node"
@@ -305,25 +305,26 @@ func TestALeaderBehindTheCutDoesNoUpkeep(t *testing.T) {
 			r.roll(r.Machines, 0)
 			m := r.loseLogEnd()
 			r.homeTuning.SealPoints = 1
-			r.startWithoutCutAhead(m)
+			putBack(m, m.Disk)
 			for r.nodes[m.Process] == nil || !r.nodes[m.Process].Host.Status(0).Leading {
 				r.Sleep(100 * time.Microsecond)
 			}
 			host := r.nodes[m.Process].Host
 			first := host.Status(0).Commit
-			if r.Sleep(10 * time.Second); host.Status(0).Commit != first {
-				r.World.Failf("its log grew from %d to %d", first, host.Status(0).Commit)
+			for end := r.World.Now() + 10*time.Second; host.Status(0).Commit <= first && r.World.Now() < end; {
+				r.Sleep(100 * time.Microsecond)
 			}
-			r.Must(r.showsContradictedCut(m))
+			if next := host.Status(0).Commit; !cluster.Leapt(first, next) {
+				r.World.Failf("its log went from %d to %d, and not past the cut in one leap", first, next)
+			}
 		})
 	})
 }
 
-// A new leader's first entry takes the place of the lost one.
+// A new leader's first entry would take the place of the lost one.
 func TestLoneNodeOneEntryBehindTheCutServesNothing(t *testing.T) {
-	var broken error
-	for seed := uint64(1); seed <= 12 && broken == nil; seed++ { // in some, an entry of upkeep is lost too
-		result := simulateShape(seed, func(*sim.World) shape { return shape{nodes: 1, groups: 1, windows: 1} }, func(r *rig) {
+	sim.Seeds(t, 12, func(seed uint64) sim.Result { // in some, an entry of upkeep is lost too
+		return simulateShape(seed, func(*sim.World) shape { return shape{nodes: 1, groups: 1, windows: 1} }, func(r *rig) {
 			m := r.loseEntriesOf(func(m *sim.Machine) error {
 				err := r.write(m, []point{{key{r.ledger.slots[0].series, sim.Epoch.Add(r.World.Now()).UnixNano()}, 1}})
 				n := r.nodes[m.Process]
@@ -336,14 +337,21 @@ func TestLoneNodeOneEntryBehindTheCutServesNothing(t *testing.T) {
 				return err
 			})
 			r.startWithoutCutAhead(m)
+			for range 4 { // nor do the elections of several starts add up
+				r.Sleep(10 * time.Second)
+				r.Must(r.showsContradictedCut(m))
+				m.Kill()
+				putBack(m, m.Disk)
+			}
+			m.Kill()
+			disk := m.Disk.Copy()
+			r.Must(durable.WriteFile(disk.Mount(r.World.Main()), cutAheadPath, nil))
+			putBack(m, disk)
 			r.Sleep(10 * time.Second)
-			broken = r.showsContradictedCut(m)
+			r.Await(recoveryLimit, r.ready)
+			r.Must(r.writeBulkAndSeal(m)) // without the lost write
 		})
-		if result.Err != nil {
-			t.Fatal(result.Err)
-		}
-	}
-	knownbug.Expect(t, "own_entries_hide_a_lost_cut", broken, `the status has \[\]`)
+	})
 }
 
 func (r *rig) startWithoutCutAhead(m *sim.Machine) {
