@@ -25,7 +25,6 @@ K1 to K39 number the faults that the project's own records showed in release 0.4
 | [new_source_in_upgrade_blocks_promotion](new_source_in_upgrade_blocks_promotion.md): After a change of source during an upgrade, no promotion ended | partly fixed |  |
 | [old_delete_drops_posts_in_upgrade](old_delete_drops_posts_in_upgrade.md): Before version 6, an old delete dropped the posts that came during a restart | partly fixed |  |
 | [outage_changes_row_of_headings](outage_changes_row_of_headings.md): An outage changes which row passes for the headings | open |  |
-| [own_entries_hide_a_lost_cut](own_entries_hide_a_lost_cut.md): A leader's own entries hid that it lacked those of the cut | partly fixed |  |
 | [quota_blocks_prune](quota_blocks_prune.md): A MinIO bucket that is over its quota cannot be pruned | open |  |
 | [ramped_setpoint_passes_for_dead](ramped_setpoint_passes_for_dead.md): The page takes a ramped setpoint for a dead sensor | open |  |
 | [runs_apart_get_chart_refused](runs_apart_get_chart_refused.md): A chart gets 503 while long runs that overlap share no holder | open |  |
@@ -361,6 +360,7 @@ K1 to K39 number the faults that the project's own records showed in release 0.4
 | [override_shuns_returned_nodes](override_shuns_returned_nodes.md): Running an interrupted override again left groups on one replica for a minute | fixed |  |
 | [override_unknown_joiner_stops_heir](override_unknown_joiner_stops_heir.md): A lost node that the heir never knew stopped the recovered cluster | fixed |  |
 | [overwrite_keeps_later_delete_ids](overwrite_keeps_later_delete_ids.md): A cluster that `follow --overwrite` sent back kept the IDs of later deletes | fixed |  |
+| [own_entries_hide_a_lost_cut](own_entries_hide_a_lost_cut.md): A leader's own entries hid that it lacked those of the cut | fixed |  |
 | [own_pause_called_overload](own_pause_called_overload.md): A gateway took its own pause for an overload | fixed |  |
 | [padded_length_cuts_body](padded_length_cuts_body.md): A write whose length is padded with zeros gets 204 for a part of its body | fixed | new |
 | [padding_becomes_part_of_labels](padding_becomes_part_of_labels.md): Import made a file's padding part of its labels | fixed |  |
