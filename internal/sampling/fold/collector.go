@@ -22,6 +22,7 @@ type Collector struct {
 	refusal error
 	// From the first pass.
 	sideBySide   map[Group]bool
+	censuses     map[series.Series]*census
 	mergedPoints uint64
 }
 
@@ -157,7 +158,9 @@ type Series struct {
 }
 
 // Local folds series that are at hand.
-func Local(p *Plan, all []Series) ([]Row, error) {
+func Local(p *Plan, all []Series) ([]Row, error) { return collectLocal(p, all).Rows() }
+
+func collectLocal(p *Plan, all []Series) *Collector {
 	byName := map[series.Series]*Series{}
 	for i := range all {
 		byName[all[i].Series] = &all[i]
@@ -170,7 +173,7 @@ func Local(p *Plan, all []Series) ([]Row, error) {
 		}
 		c.addLocal(all, byName, pauses)
 	}
-	return c.Rows()
+	return c
 }
 
 func (c *Collector) addLocal(all []Series, byName map[series.Series]*Series, pauses map[uint64]Pause) {

@@ -12,7 +12,6 @@ import (
 	"strconv"
 	"testing"
 
-	"github.com/shardline/shardline/internal/base/knownbug"
 	"github.com/shardline/shardline/internal/model/series"
 	"github.com/shardline/shardline/internal/sampling/fold"
 	"github.com/shardline/shardline/internal/sampling/reference"
@@ -67,12 +66,16 @@ func (n *tally) addPart(fleet []fold.Series, start, end int64) {
 // refusedAlone reports whether the points of a range leave its total in doubt.
 func refusedAlone(fleet []fold.Series, start, end int64) bool {
 	var n tally
+	n.add(clip(fleet, start, end), 0)
+	return n.refused > 0
+}
+
+func clip(fleet []fold.Series, start, end int64) []fold.Series {
 	part := slices.Clone(fleet)
 	for i, s := range fleet {
 		part[i].T, part[i].V = reference.Clip(s.T, s.V, start, end)
 	}
-	n.add(part, 0)
-	return n.refused > 0
+	return part
 }
 
 // integralOf settles a doubt as a gateway does.
@@ -83,9 +86,13 @@ func integralOf(fleet []fold.Series, start, end int64) ([]fold.Row, error) {
 	if !doubted {
 		return rows, err
 	}
-	err = doubt.Settle(start, end, func(start, end int64) error {
-		_, err := awkward.FoldClipped(spec.Judging(), fleet, start, end)
-		return err
+	judging := spec.Judging()
+	plan, err := fold.NewPlan(&judging)
+	if err != nil {
+		return nil, err
+	}
+	err = doubt.Settle(start, end, func(start, end int64) (fold.Verdict, error) {
+		return fold.JudgeLocal(plan, clip(fleet, start, end))
 	})
 	if err != nil {
 		return nil, err
@@ -285,11 +292,7 @@ func TestDevicesWithManyLatePointsOnOneClockAddUp(t *testing.T) {
 			n.addPart(fleet, 1, math.MaxInt64)
 		}
 	}
-	var broken error
-	if n.check(t, 75); 20*n.refused > n.all {
-		broken = fmt.Errorf("%d ranges are refused", n.refused)
-	}
-	knownbug.Expect(t, "late_points_refuse_long_total", broken, `\d+ ranges are refused`)
+	n.check(t, 5)
 }
 
 func TestALongRangeCountsNoHandOverTwice(t *testing.T) {
@@ -306,4 +309,50 @@ func TestALongRangeCountsNoHandOverTwice(t *testing.T) {
 		}
 	}).day(1, 1))
 	n.check(t, anyShare)
+}
+
+// Some parts of each range would pass for two devices. Many fields leave each series few cuts.
+func TestPartsOfALongRangeCountNoTimeTwice(t *testing.T) {
+	const readings, fields = 8000, 64
+	// Both modes have the reading at a change. So have all those in a span, which come at a steady pace.
+	changing := func(shortest, longest, bothFrom, bothTo int) habit {
+		return func(rng *rand.Rand, _ int, report func(int, float64)) {
+			mode, left := 0, shortest
+			for i := range readings {
+				at := float64(i)
+				if bothFrom <= i && i < bothTo {
+					report(0, at)
+					report(1, at)
+					continue
+				}
+				at += rng.Float64()
+				report(mode, at)
+				if left--; left == 0 {
+					mode, left = 1-mode, shortest+rng.IntN(longest-shortest+1)
+					report(mode, at)
+				}
+			}
+		}
+	}
+	for name, h := range map[string]habit{
+		"short turns":            changing(1, 4, 0, 0),
+		"both modes for a while": changing(2, 4, 3200, 3500),
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			var n tally
+			for seed := range uint64(*fleetDays / 10) {
+				var fleet []fold.Series
+				one, want := h.day(1, seed)
+				for field := range fields {
+					for _, s := range one {
+						s.Name = strconv.Itoa(field)
+						fleet = append(fleet, s)
+					}
+				}
+				n.add(fleet, want)
+			}
+			n.check(t, anyShare)
+		})
+	}
 }

@@ -51,9 +51,10 @@ func (c *Collector) Suspects() (pauses map[uint64]Pause, moreEnds int64) {
 		}
 	}
 	steps, paces := new(stepCounts), map[uint64]pace{}
-	pauses, c.sideBySide = map[uint64]Pause{}, map[Group]bool{}
+	pauses, c.sideBySide, c.censuses = map[uint64]Pause{}, map[Group]bool{}, map[series.Series]*census{}
 	for group, all := range merged {
-		c.groups[group].findPaces(all, steps, uint64(maxCuts/members))
+		mostCuts := uint64(maxCuts / members)
+		c.groups[group].findPaces(all, steps, mostCuts)
 		if slices.ContainsFunc(all, func(t track) bool { return t.counted != uint64(t.last()-t.first()) }) {
 			if beginAndEndTogether(all) {
 				continue
@@ -64,6 +65,8 @@ func (c *Collector) Suspects() (pauses map[uint64]Pause, moreEnds int64) {
 		for _, t := range all {
 			c.mergedPoints += t.points
 		}
+		found := takeCensus(all, mostCuts)
+		c.censuses[c.names[group]] = found
 		if c.sideBySide[group] = allSideBySide(all); !c.sideBySide[group] || members <= maxRotating && mayRotate(all) {
 			for _, t := range all {
 				cut, cuts := t.cut, t.cuts
@@ -72,6 +75,8 @@ func (c *Collector) Suspects() (pauses map[uint64]Pause, moreEnds int64) {
 				}
 				paces[t.number()], pauses[t.number()], moreEnds = t.pace, Pause{Nanos: cut}, moreEnds+int64(cuts)
 			}
+		} else {
+			found.unbroken = seldomPause(all)
 		}
 	}
 	if len(pauses) > 0 {

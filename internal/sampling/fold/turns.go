@@ -3,6 +3,7 @@ package fold
 import (
 	"errors"
 	"fmt"
+	"math"
 	"slices"
 	"strings"
 
@@ -15,38 +16,41 @@ import (
 // report side by side show that the tags in which they differ name devices. No points can show the opposite.
 
 // checkDevices refuses a group unless any two of its series differ in tags that are shown to name devices.
-func (c *Collector) checkDevices(g *collected, sideBySide bool) error {
+// It returns the least evidence.unbroken that any such tags have, which is zero if the first pass was enough.
+func (c *Collector) checkDevices(g *collected, sideBySide bool) (unbroken uint64, _ error) {
 	var all family
 	for _, t := range g.tracks() {
 		var doubtful bool
 		if t.pace, doubtful = c.paces[t.number()]; !doubtful {
-			return nil
+			return 0, nil
 		}
 		device, named := c.devices[t.number()]
 		s := newSuspect(t, device)
 		if !named || uint64(len(s.bursts)) != t.cuts+1 {
-			return olderNodeError()
+			return 0, olderNodeError()
 		}
 		s.joinSlowRuns()
 		all = append(all, s)
 	}
 	oneBeat := all.sharesOneBeat()
+	unbroken = math.MaxUint64
 	err := eachReading(all, func(changing []string, families []family) error {
 		var sum evidence
 		var examples family
 		for _, f := range families {
 			e := weigh(f)
 			if oneBeat || f.sharesOneBeat() {
-				e.beside, e.long = 0, 0
+				e = evidence{points: e.points}
 			} else if sideBySide {
 				e.beside = e.points
 			}
-			sum = evidence{sum.points + e.points, sum.beside + e.beside, sum.long + e.long}
+			sum = evidence{sum.points + e.points, sum.beside + e.beside, sum.long + e.long, max(sum.unbroken, e.unbroken)}
 			if !e.showsDevices() {
 				examples = append(examples, slices.MaxFunc(f, bySize))
 			}
 		}
 		if sum.showsDevices() {
+			unbroken = min(unbroken, sum.unbroken)
 			return nil
 		}
 		labels := strings.Replace(series.Series{Device: slices.MaxFunc(examples, bySize).device}.String(), `"",`, "", 1)
@@ -54,9 +58,9 @@ func (c *Collector) checkDevices(g *collected, sideBySide bool) error {
 			"separate devices or one whose tags change", labels, strings.Join(changing, " and ")))
 	})
 	if sideBySide && errors.Is(err, errManyTags) {
-		return nil
+		return 0, nil
 	}
-	return err
+	return unbroken, err
 }
 
 func olderNodeError() error {
