@@ -12,6 +12,7 @@ import (
 	"strconv"
 	"testing"
 
+	"github.com/shardline/shardline/internal/base/knownbug"
 	"github.com/shardline/shardline/internal/model/series"
 	"github.com/shardline/shardline/internal/sampling/fold"
 	"github.com/shardline/shardline/internal/sampling/reference"
@@ -293,6 +294,22 @@ func TestDevicesWithManyLatePointsOnOneClockAddUp(t *testing.T) {
 		}
 	}
 	n.check(t, 5)
+}
+
+func TestDevicesWithLatePointsThroughoutAddUp(t *testing.T) {
+	var n tally
+	n.add(habit(func(rng *rand.Rand, _ int, report func(int, float64)) {
+		for tick := range 40_000 {
+			for at := float64(tick); at < float64(tick+1); at += rng.ExpFloat64() / 2 {
+				report(0, at)
+			}
+		}
+	}).day(4, 1))
+	var broken error
+	if n.check(t, anyShare); n.refused > 0 {
+		broken = errors.New("it is refused")
+	}
+	knownbug.Expect(t, "late_points_refuse_long_total", broken, `it is refused`)
 }
 
 func TestALongRangeCountsNoHandOverTwice(t *testing.T) {
