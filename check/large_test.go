@@ -91,11 +91,7 @@ func TestLargeSoakPasses(t *testing.T) {
 	run := soakCmd{
 		Binary: binary, Dir: filepath.Join(t.TempDir(), "soak"), Nodes: 5, Slice: 10 * time.Minute, For: 2 * time.Hour, Round: 4 * time.Minute, Rate: 40,
 	}
-	err := run.Run(t.Context())
-	if !errors.Is(err, errBroken) {
-		must(t, err)
-	}
-	knownbug.Expect(t, "k20_k23_k27_shared_cores", err, errBroken.Error())
+	must(t, run.Run(t.Context()))
 }
 
 // benchFailures runs bench on nodes of its own, and returns an error if requests failed.

@@ -1,7 +1,6 @@
 package server_test
 
 import (
-	"errors"
 	"fmt"
 	"net"
 	"os"
@@ -64,13 +63,14 @@ func TestDiskFromWhenTheNodeWasAloneFailsNoFirstRequest(t *testing.T) {
 		}
 		time.Sleep(time.Millisecond)
 	}
-	results := make(chan error, 4)
+	results := make(chan error, 8)
 	var asking sync.WaitGroup
 	for range 4 { // so some request is open whenever the node closes
 		asking.Go(func() {
 			for since := time.Now(); time.Since(since) < time.Second; time.Sleep(time.Millisecond) {
-				if err := errors.Join(write(url, 2), verify(url, 3)); err != nil {
-					results <- err
+				if wrote, read := write(url, 2), verify(url, 3); wrote != nil || read != nil {
+					results <- wrote
+					results <- read
 					return
 				}
 			}
@@ -79,8 +79,11 @@ func TestDiskFromWhenTheNodeWasAloneFailsNoFirstRequest(t *testing.T) {
 	_ = c.Admin(0).Check(t.Context(), "/metrics") // it is held as the others are
 	held := time.Since(began)
 	asking.Wait()
-	if len(results) > 0 && held < 2*time.Second { // on a busy host a start may outlast the hold
-		t.Error(<-results)
+	close(results)
+	for err := range results { // on a busy host a start may outlast the hold
+		if err != nil && (held < 2*time.Second || !strings.Contains(err.Error(), ": 503 ")) {
+			t.Error(err)
+		}
 	}
 	atRest(t, url, grown)
 	check(t, verify(url, 3))

@@ -2,6 +2,7 @@ package overload
 
 import (
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -35,23 +36,30 @@ func TestLittleOfAFloodThroughManyGatewaysFailsLate(t *testing.T) {
 }
 
 func TestAFloodOfWhichNothingIsAnsweredStaysRefused(t *testing.T) {
-	onSeeds(t, 12, 12, floodFilledCores)
+	onSeeds(t, 12, 12, func(r *rig) error { return r.floodFilledCores().wantFewLate(6) })
 }
 
 // About one seed in five shows it.
 func TestAFloodOfWhichNothingIsAnsweredStaysRefusedWhateverTheSeed(t *testing.T) {
 	t.Parallel()
+	const cause = "no snapshot could be read from the control group"
 	var broken error
 	for seed := uint64(30017); seed < 30117 && broken == nil; seed++ {
-		if err := simulateOn(seed, 12, 12, func(r *rig) { broken = floodFilledCores(r) }).Err; err != nil {
-			t.Fatal(err)
+		result := simulateOn(seed, 12, 12, func(r *rig) {
+			all := r.floodFilledCores()
+			if broken = all.wantFewLate(6); broken != nil {
+				r.Must(all.wantNone("failed for another cause", func(o outcome) bool { return o.failedLate() && !strings.Contains(o.text, cause) }))
+			}
+		})
+		if result.Err != nil {
+			t.Fatal(result.Err)
 		}
 	}
-	knownbug.Expect(t, "k16_k37_flood_ends_in_timeouts", broken, `[12]?\d{3} of 3\d{3} failed, .* the first: 503 .*no snapshot could be read from the control group.*`)
+	knownbug.Expect(t, "k16_k37_flood_ends_in_timeouts", broken, `(1?\d|2[0-3])\d\d of 3\d{3} failed, .* the first: 503 .*`)
 }
 
 // floodFilledCores has all nodes share two cores, which a light load's messages have already filled.
-func floodFilledCores(r *rig) error {
+func (r *rig) floodFilledCores() outcomes {
 	r.loadHistory()
 	shared := sim.NewCores(2)
 	shared.Message = 8 * time.Millisecond
@@ -59,7 +67,7 @@ func floodFilledCores(r *rig) error {
 		m.Process.Cores = shared
 	}
 	r.send(3*time.Second, 5, r.dashboard)
-	return r.send(12*time.Second, 300, r.dashboard).wantFewLate(6)
+	return r.send(12*time.Second, 300, r.dashboard)
 }
 
 func (all outcomes) wantFewLate(percent int) error {

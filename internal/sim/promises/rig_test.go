@@ -62,9 +62,11 @@ type shape struct {
 
 // simulate creates a cluster of one of the sizes, with a few groups and windows.
 func simulate(seed uint64, sizes []int, main func(*rig)) sim.Result {
-	return simulateShape(seed, func(w *sim.World) shape {
-		return shape{nodes: sizes[w.Rand.IntN(len(sizes))], groups: 1 + w.Rand.IntN(3), windows: 1 + w.Rand.IntN(6)}
-	}, main)
+	return simulateShape(seed, func(w *sim.World) shape { return drawShape(w, sizes) }, main)
+}
+
+func drawShape(w *sim.World, sizes []int) shape {
+	return shape{nodes: sizes[w.Rand.IntN(len(sizes))], groups: 1 + w.Rand.IntN(3), windows: 1 + w.Rand.IntN(6)}
 }
 
 // simulateShape creates a cluster with thresholds so small that every path runs all the time.

@@ -46,7 +46,9 @@ func tokenAcrossASeal(t *testing.T, release cluster.Version, nodes int, mingled 
 	var excess atomic.Int64
 	sim.Seeds(t, 4, func(seed uint64) sim.Result {
 		size := func(w *sim.World) shape {
-			return shape{nodes: nodes, groups: 1 + w.Rand.IntN(3), windows: 1 + w.Rand.IntN(6), release: release}
+			drawn := drawShape(w, []int{nodes})
+			drawn.release = release
+			return drawn
 		}
 		return simulateShape(seed&^growing, size, func(r *rig) {
 			r.sealOnlyWhenAsked()

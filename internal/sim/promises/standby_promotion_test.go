@@ -2,6 +2,7 @@ package promises
 
 import (
 	"context"
+	"errors"
 	"io/fs"
 	"strings"
 	"testing"
@@ -11,6 +12,7 @@ import (
 	"github.com/shardline/shardline/internal/model/cluster"
 	"github.com/shardline/shardline/internal/node"
 	"github.com/shardline/shardline/internal/sim"
+	"github.com/shardline/shardline/internal/storage/regroup"
 )
 
 func TestAFirstOrderThatAPromotionHasOvertakenIsRefused(t *testing.T) {
@@ -97,6 +99,7 @@ func TestUntilTheUpgradeIsCompleteAStandbyLeavesNoNewFieldInTheTopology(t *testi
 		}
 		s.upgradeAllUnderHold()
 		s.order(admin.StandbyChange{From: backupPlace.URL})
+		s.takeAllBack()
 		s.Await(recoveryLimit, s.read)
 		requireNone()
 		s.bendStores(bentStore{get: func(context.Context, string) error { return fs.ErrPermission }}, s.Machines...)
@@ -105,5 +108,19 @@ func TestUntilTheUpgradeIsCompleteAStandbyLeavesNoNewFieldInTheTopology(t *testi
 		}
 		s.Sleep(time.Minute)
 		requireNone()
+	})
+}
+
+// takeAllBack has release 0.6.0 do the first round of a standby, which only upgraded nodes let begin.
+func (s *secondSite) takeAllBack() {
+	for _, m := range s.Machines {
+		s.restartAs(m, cluster.Release6)
+	}
+	s.Await(recoveryLimit, s.ready)
+	s.Await(recoveryLimit, func() error {
+		if regroup.CheckReleases(s.topology()) == nil {
+			return errors.New("no member is known to have gone back")
+		}
+		return nil
 	})
 }

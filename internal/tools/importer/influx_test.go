@@ -4,6 +4,8 @@ import (
 	"strings"
 	"testing"
 	"time"
+
+	"github.com/shardline/shardline/internal/tools/importer/mapping"
 )
 
 func fluxTable(typ, field string, values ...string) string {
@@ -107,8 +109,18 @@ func TestAnOffsetThatALayoutSpellsOutMovesNoTime(t *testing.T) {
 				}
 				cell := shown.Format(local + form)
 				for _, m.Time.Zone.Location = range []*time.Location{nil, zone("Asia/Tokyo").Zone} {
-					if got, err := m.Time.NewClock().Instant(cell, nil); m.Check() == nil && err == nil && got != must(time.Parse(local+form, cell)).UnixNano() {
-						t.Errorf("%q reads %q as %s", m.Time.Format, cell, formatTime(got))
+					saved, err := mapping.Read([]byte(m.String()))
+					got, want := int64(0), must(time.Parse(local+form, cell)).UnixNano()
+					if err == nil {
+						got, err = saved.Time.NewClock().Instant(cell, nil)
+					}
+					if err != nil && strings.Contains(err.Error(), "has -07, -0700 or -07:00") { // that advice must work
+						advised := m.Time
+						advised.Format = local + form
+						got, err = advised.NewClock().Instant(cell, nil)
+					}
+					if err != nil || got != want {
+						t.Errorf("%q reads %q as %s, with the error %v", m.Time.Format, cell, formatTime(got), err)
 					}
 				}
 			}
