@@ -93,6 +93,9 @@ func giveOrders(t *cluster.Topology, orders *cluster.Standby, epoch uint64, give
 	if err := takesOrders(t); err != nil {
 		return err
 	}
+	if !t.Has(cluster.Release61) && needsMark(t.Standby, orders.Source, givenUp) {
+		return cluster.Errorf(cluster.BadRequest, "a standby can take another source, or go back to an earlier backup, once its upgrade is complete: see `shardline admin upgrade`")
+	}
 	if t.Standby == nil {
 		t.Standby = &cluster.Standby{Epoch: epoch}
 		t.Retention, t.Suspended, t.FormerRetention, t.RetentionResets = nil, nil, 0, t.RetentionResets+1
@@ -106,6 +109,11 @@ func giveOrders(t *cluster.Topology, orders *cluster.Standby, epoch uint64, give
 	sb.Stage, sb.Trouble, t.LeftBehind = cluster.Following, "", ""
 	t.SetReached(reached)
 	return nil
+}
+
+// needsMark reports whether an order would give a standby a Reached, beside which release 0.6.0 ends no promotion.
+func needsMark(sb *cluster.Standby, source string, givenUp cluster.BackupMark) bool {
+	return sb != nil && sb.Shown.Backup != "" && (source != sb.LastShown().Source || givenUp == sb.LastShown())
 }
 
 // checkFollowable refuses a source of which this cluster could show no backup. If the cluster is to lose points of its

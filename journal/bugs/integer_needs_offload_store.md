@@ -12,7 +12,7 @@ Writes that shared its part or its bundle waited with it.
 **Fix.** None yet for that write. Taking it with either type could give wrong answers. Looking when the points are erased misses later expiry, and the deletes from before the upgrade.
 What may work is a type that is stored as unknown, so that only the queries which need it wait. That was not built.
 
-Other writes no longer wait for the store. The leader gives it 250 ms, and then refuses such integers at once until that count has ended.
+Other writes no longer wait for the store. The leader gives it 250 ms, and then refuses such integers at once until that count has ended. The error says to send them again, or as floats.
 
 **Tests.** `TestALiveIntegerAfterErasedFloatsNeedsNoStore` is expected to fail. `TestAnIntegerThatWaitsForAStoreHoldsUpNoOtherWrite` fails under `emptied-waits`.
 

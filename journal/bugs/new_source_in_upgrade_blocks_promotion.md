@@ -1,6 +1,6 @@
 # After a change of source during an upgrade, no promotion ended
 
-State: partly fixed
+State: fixed
 Covers: new_source_in_upgrade_blocks_promotion
 
 **Found by** a tester, a model.
@@ -10,11 +10,9 @@ Covers: new_source_in_upgrade_blocks_promotion
 **Cause.** That of [old_leader_never_ends_promotion](old_leader_never_ends_promotion.md). The order left a mark in the topology, which only an upgraded leader took away.
 
 **Fix.** Until the upgrade is complete, any upgraded node ends a promotion that has stood at its last step for 5 s, whatever field is in the way. It also takes the mark away once a round has ended.
+That left the case in which all nodes go back to 0.6.0 before the round ends. So an order that needs the mark, for another source or an earlier backup, is refused until the upgrade is complete.
 Leaving the mark out lost: the standby would take the former source's backup for one of the new.
 
-**Tests.** `TestAnyUpgradedNodeEndsAPromotionThatItsLeaderCannot`, under `promotion-stand-in`.
+**Tests.** `TestAnyUpgradedNodeEndsAPromotionThatItsLeaderCannot`, under `promotion-stand-in`, and `TestANewSourceDuringAnUpgradeLeavesNoFieldThatTheLastReleaseLacks`, under `new-source-in-upgrade`.
 
-**Cost.** Such a promotion takes 5 s longer.
-
-**What is left.** If all nodes go back to 0.6.0 between such an order and the end of its round, none takes the mark away, and no promotion ends.
-`TestANewSourceDuringAnUpgradeLeavesNoFieldThatTheLastReleaseLacks` is expected to fail. It shows the mark, as the simulator cannot run that release.
+**Cost.** Such an order waits for the upgrade, and a promotion that another node ends takes 5 s longer. An override [still leaves the mark](old_leader_never_ends_promotion.md).

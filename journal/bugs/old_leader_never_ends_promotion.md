@@ -8,7 +8,7 @@ State: fixed
 
 **Cause.** The fix of [standby_goes_back_to_older_backup](standby_goes_back_to_older_backup.md) wrote a new field at every cluster version. Release 0.6.0 keeps unknown fields by a merge that also brings back the fields that it has just cleared.
 
-**Fix.** Before cluster version 6, the mark is written only until the next round ends, after an override or an order to go back. What a promotion left behind is kept for 30 s. This release's merge tells cleared fields from unknown ones.
+**Fix.** Before cluster version 6, the mark is written only until the next round ends, after an override. What a promotion left behind is kept for 30 s. This release's merge tells cleared fields from unknown ones.
 
 **Tests.** `TestUntilTheUpgradeIsCompleteAStandbyLeavesNoNewFieldInTheTopology` and `TestAnOlderNodeCanClearAFieldBesideUnknownOnes` failed without the fix.
 

@@ -26,3 +26,4 @@ mutant standby-hung-reads backup/standby_follow.go 'errors.Is(err, errStoreStall
 mutant lockout-version backup/restore.go 'ctx, cluster.Release61, check' 'ctx, cluster.Release6, check' ./internal/sim/promises -run WhileNodesCanGoBack
 mutant promotion-successor backup/standby_follow.go 'heir != "" {' 'heir == "-" {' ./internal/sim/promises -run SourcesSuccessor
 mutant route-slow-round replication/route/route.go 'return tries%cluster.Copies == 0' 'return true' ./internal/replication/route
+mutant new-source-in-upgrade backup/standby_orders.go '&& needsMark(' '&& false && needsMark(' ./internal/sim/promises -run ANewSourceDuringAnUpgrade

@@ -8,7 +8,6 @@ import (
 	"time"
 
 	"github.com/shardline/shardline/internal/api/admin"
-	"github.com/shardline/shardline/internal/base/knownbug"
 	"github.com/shardline/shardline/internal/base/sched"
 	"github.com/shardline/shardline/internal/model/cluster"
 	"github.com/shardline/shardline/internal/model/registry"
@@ -120,10 +119,7 @@ func TestAStandbysLateCopyOfATokenIsRefusedAfterItsPromotion(t *testing.T) {
 
 // Release 0.6.0 ends no promotion beside a field that it does not know, and all nodes may still go back to it.
 func TestANewSourceDuringAnUpgradeLeavesNoFieldThatTheLastReleaseLacks(t *testing.T) {
-	var (
-		past   storeHistory
-		broken error
-	)
+	var past storeHistory
 	for seed := range uint64(2) {
 		if made := simulateShape(seed, oneNodeOfTwoGroups, past.addOne); made.Err != nil {
 			t.Fatal(made.Err)
@@ -137,16 +133,28 @@ func TestANewSourceDuringAnUpgradeLeavesNoFieldThatTheLastReleaseLacks(t *testin
 		s.awaitNewest()
 		s.putStore(nil)
 		s.putStore(past[1].files)
-		s.surely(func(ctx context.Context, n *node.Node) error {
+		order := func(ctx context.Context, n *node.Node) error {
 			_, err := n.ChangeStandby(ctx, admin.StandbyChange{From: backupPlace.URL, Cluster: past[1].made.Cluster})
-			if mark := n.Control.Topology().Standby.Reached; !mark.IsZero() {
-				broken = fmt.Errorf("the topology has the mark %v", mark)
-			}
 			return err
+		}
+		err := s.on(s.Any(), time.Minute, order)
+		if sb := s.topology().Standby; !cluster.Is(err, cluster.BadRequest) || !sb.Reached.IsZero() || sb.Source != past[0].made.Cluster {
+			s.World.Failf("the order got %v, and left %+v", err, sb)
+		}
+		s.surely(func(ctx context.Context, n *node.Node) error {
+			_, err := n.HoldVersion(ctx, admin.VersionChange{})
+			return err
+		})
+		s.requireVersion(cluster.NewestVersion)
+		s.surely(order)
+		s.Await(recoveryLimit, func() error {
+			if sb := s.topology().Standby; !sb.ShowsSource() || sb.Shown.Backup != past[1].made.ID {
+				return fmt.Errorf("the standby is at %+v", sb)
+			}
+			return nil
 		})
 	})
 	if result.Err != nil {
 		t.Fatal(result.Err)
 	}
-	knownbug.Expect(t, "new_source_in_upgrade_blocks_promotion", broken, `the topology has the mark .*`)
 }

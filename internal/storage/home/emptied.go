@@ -44,7 +44,7 @@ func (r *replica) retypeEmptied(ctx context.Context, ids []uint32) error {
 	return err
 }
 
-var errTypeNeedsStore = cluster.Errorf(cluster.Overloaded, "the offload store has yet to show whether a series that gets integers has any float left")
+var errTypeNeedsStore = cluster.Errorf(cluster.Overloaded, "the offload store has yet to show whether a series that gets integers has any float left: send them again, or as floats")
 
 // countPromptly is countSealed for a live write, which shares its part, its bundle and its lane with others.
 // A count that takes too long goes on, to fill the cache for the write's repeat, and no other begins meanwhile.
