@@ -381,6 +381,7 @@ K1 to K39 number the faults that the project's own records showed in release 0.4
 | [page_refused_for_ended_series](page_refused_for_ended_series.md): The page refused one series because of many that had ended | fixed |  |
 | [page_singled_out_line_empties_board](page_singled_out_line_empties_board.md): A singled-out line emptied a board | fixed |  |
 | [page_small_faults](page_small_faults.md): Four small faults of the page | fixed |  |
+| [page_states_hide_text](page_states_hide_text.md): The page's States hid the text of a field that had ever had a number | fixed |  |
 | [page_tests_share_ports](page_tests_share_ports.md): Two of the page's test files took the same ports, and the run hung | fixed | new (in the tests only) |
 | [page_timeline_states_future](page_timeline_states_future.md): A timeline stated the future | fixed |  |
 | [paired_times_drift](paired_times_drift.md): Import settled the time from the first rows and from headings alone | fixed | paired_times_first_wins, hour_read_as_year, decimal_hours_read_as_minutes, number_read_as_unix_time, value_taken_for_time_part |

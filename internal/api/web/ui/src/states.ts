@@ -20,6 +20,8 @@ export interface Span extends Range {
 }
 
 export interface Timeline extends Series {
+  /** A field's numbers and its text are two series with one selector. */
+  isText: boolean;
   spans: Span[];
 }
 
@@ -41,10 +43,10 @@ export async function fetchTimelines(series: string[], answer: Answer, signal: A
 }
 
 async function fetchSpans(series: string[], { asked, snapshot, headers }: Answer, signal: AbortSignal) {
-  type Row = { start: bigint[]; end: bigint[]; v: (string | number)[] };
-  const { rows } = await fetchTable<Row>("states", { series, ...asked, snapshot }, signal);
+  type Row = { type?: "text"; start: bigint[]; end: bigint[]; v: (string | number)[] };
+  const { rows } = await fetchTable<Row>("states", { series, type: "all", ...asked, snapshot }, signal);
   const present = dateOf(headers) ?? now();
-  return rows.map(({ name, labels, v, ...times }): Timeline => {
+  return rows.map(({ name, labels, type, v, ...times }): Timeline => {
     const spans = v.flatMap((value, i) => {
       const [start, until] = [times.start[i]!, times.end[i]!];
       // The last state holds to the end of any range, but nobody knows that it will. A point from the future is an instant.
@@ -52,20 +54,21 @@ async function fetchSpans(series: string[], { asked, snapshot, headers }: Answer
       const end = i === v.length - 1 && known < until ? known : until;
       return start < end ? [{ start, end, held: end - start, state: stateOf(value) }] : [];
     });
-    return { name, labels, spans };
+    return { name, labels, isText: type === "text", spans };
   });
 }
 
 async function fetchWindows(series: string[], { asked, snapshot, headers }: Answer, signal: AbortSignal) {
-  type Row = { t: bigint[]; duration: bigint[]; v: (string | number)[] };
+  type Row = { type?: "text"; t: bigint[]; duration: bigint[]; v: (string | number)[] };
   const every = (asked.end - asked.start + WINDOWS - 1n) / WINDOWS;
   const past = { start: asked.start, end: clamp(dateOf(headers) ?? now(), asked) };
   if (past.end === past.start) return [];
-  const { rows } = await fetchTable<Row>("states", { series, ...past, snapshot, every: `${every}ns` }, signal);
-  return rows.map(({ name, labels, t, duration, v }): Timeline => {
+  const request = { series, type: "all", ...past, snapshot, every: `${every}ns` };
+  const { rows } = await fetchTable<Row>("states", request, signal);
+  return rows.map(({ name, labels, type, t, duration, v }): Timeline => {
     const endOf = (start: bigint) => clamp(floorTo(start, every) + every, past);
     const spans = t.map((start, i) => ({ start, end: endOf(start), held: duration[i]!, state: stateOf(v[i]!) }));
-    return { name, labels, spans };
+    return { name, labels, isText: type === "text", spans };
   });
 }
 

@@ -70,7 +70,7 @@ async function timelinesFor(answer: Answer, text: string, options: Options, sign
 
 /** Names the text that has no timeline because its selector picks numbers too. */
 export async function describeUnshownText(selectors: string[], timelines: Timeline[], signal: AbortSignal) {
-  const shown = new Set(timelines.map(selectorOf));
+  const shown = new Set(timelines.filter(({ isText }) => isText).map(selectorOf));
   const lists = await Promise.all(
     selectors.map(async (one) => {
       const { series } = await fetchSeries([one], shown.size + 2, signal, "text");

@@ -31,14 +31,17 @@ interface Place {
 const stateName = (state: string) => (state.trim() ? state : JSON.stringify(state));
 
 /** What tells each timeline from the others, and its device from those of the chart's lines. */
-function titlesOf(timelines: Series[], lines: Series[]): string[] {
+function titlesOf(timelines: Timeline[], lines: Series[]): string[] {
   const all = [...timelines, ...lines].map(({ labels }) => ({ name: "", labels }));
   const devices = [...new Map(all.map((device) => [selectorOf(device), device]))];
   const names = shortNames(devices.map(([, device]) => device));
   const named = timelines.some(({ name }) => name !== timelines[0]!.name);
-  return timelines.map(({ name }, i) => {
+  const keys = timelines.map(selectorOf);
+  return timelines.map(({ name, isText }, i) => {
     const device = devices.length > 1 && names[devices.findIndex(([key]) => key === selectorOf(all[i]!))];
-    return [named && name, device].filter(Boolean).join(" · ") || name;
+    const title = [named && name, device].filter(Boolean).join(" · ") || name;
+    const hasBothKinds = keys.indexOf(keys[i]!) !== keys.lastIndexOf(keys[i]!);
+    return hasBothKinds ? `${isText ? "text" : "numbers"} · ${title}` : title;
   });
 }
 
@@ -159,7 +162,7 @@ export class Timelines {
   }
 
   private findAgain({ lane: oldLane, span: old }: Place): Place | undefined {
-    const lane = this.lanes.find((one) => selectorOf(one) === selectorOf(oldLane));
+    const lane = this.lanes.find((one) => selectorOf(one) === selectorOf(oldLane) && one.isText === oldLane.isText);
     const span = lane?.spans.find(({ state, start, end }) => state === old.state && start < old.end && end > old.start);
     return lane && span && { lane, span };
   }

@@ -281,3 +281,22 @@ pageTest("a panel names the text that it leaves out beside numbers", async (page
   await cost(page);
   assert.equal(await warnings(), "");
 });
+
+pageTest("a field with numbers and text has a timeline of each", async (page) => {
+  const sent = (value: string, at: number) => `plant,pump=C phase=${value} ${second(at)}`;
+  await write(cluster, [sent("3", -300 * 86_400), sent('"RUN"', 0), sent('"FAULT"', 1200), sent('"RUN"', 1800)]);
+  const check = async () => {
+    await cost(page);
+    assert.deepEqual(await page.locator(".lane > span").allInnerTexts(), ["numbers · phase", "text · phase"]);
+    assert.deepEqual(await page.locator(".states li").allTextContents(), ["3 1h", "FAULT 10m", "RUN 50m"]);
+    assert.equal((await page.locator(".panel .warning").allInnerTexts()).join(""), "");
+  };
+  await visit(page, `panel=phase&states=phase&${HOUR_2010}`);
+  await check();
+  const tooMany = { status: 422, body: '{"code":"over_budget","message":"too many spans"}' };
+  await page.route("**/states", (route) =>
+    route.request().postData()!.includes('"every"') ? route.continue() : route.fulfill(tooMany),
+  );
+  await page.reload();
+  await check();
+});
