@@ -210,7 +210,7 @@ func (a *action) claimCluster(ctx context.Context, c *archive.Backup, puts []*re
 			return err
 		}
 		if t.Restore == before {
-			if err := retention.Restore(t, c.Rules()); err != nil { // the last check, since rules can be set until now
+			if err := retention.Restore(t, c.ID, c.Rules()); err != nil { // the last check, since rules can be set until now
 				return err
 			}
 			t.Restore, t.LeftBehind = cluster.Restore{Backup: c.ID, Run: t.Version, Unfinished: true}, ""

@@ -99,6 +99,7 @@ func giveOrders(t *cluster.Topology, orders *cluster.Standby, epoch uint64, give
 	if t.Standby == nil {
 		t.Standby = &cluster.Standby{Epoch: epoch}
 		t.Retention, t.Suspended, t.FormerRetention, t.RetentionResets = nil, nil, 0, t.RetentionResets+1
+		t.RestoredRules, t.RuleOriginsKnown = nil, false
 	}
 	sb, reached := t.Standby, t.Standby.LastShown()
 	if reached == givenUp {

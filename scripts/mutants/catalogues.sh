@@ -47,4 +47,5 @@ mutant remains-left backup/archive/plan.go 'p.resume(ctx, policy.Backup)' 'NoSuc
 mutant remains-strays backup/archive/remains.go ' || strays.needed[o.Key]' '' ./internal/backup/archive -run WhoseCatalogueWasEmptied
 mutant offload-around-backups storage/offload/change.go 's.FindBackups(ctx, in); dir != ""' 's.FindBackups(ctx, in); false' ./internal/e2e -run OffloadingRefusesAPlace
 mutant backups-go-on storage/offload/change.go ' && !s.HasBackups(ctx, in)' '' ./internal/sim/promises -run BackupsAroundTheOffloadStore
-mutant prune-others-strays backup/archive/plan.go 'c.spareStrays(ctx, kept, going[0])' 'error(nil)' ./internal/backup/archive -run SparesItsNewerStray
+mutant prune-others-strays backup/archive/plan.go 'c.spareStrays(ctx, kept, p.clusterID, policy.owns)' 'error(nil)' ./internal/backup/archive -run SparesItsNewerStray
+mutant prune-originals-stray backup/archive/plan.go 'b.Line == p.Line' 'true' ./internal/backup/archive -run SparesTheOriginalsStray

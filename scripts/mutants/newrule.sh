@@ -8,5 +8,6 @@ mutant overridden-standby backup/standby_follow.go 'if last.Overridden {' 'if fa
 mutant rule-takes-baton model/retention/change.go 't.HeldBaton().Number != 0' 'false' ./internal/model/retention -run EndsTheStep
 mutant replacement-passed node/replace.go 'r.Baton == 0 &&' 'false &&' ./internal/sim/promises -run AReplacementThatARename
 mutant replacement-repeat-passed node/replace.go 'if !r.Repeat {' 'if true {' ./internal/sim/promises -run AReplacementThatARename
-mutant restore-rules-at-commit backup/restore.go 'retention.Restore(t, c.Rules()); err != nil' 'retention.Restore(t, c.Rules()); false' ./internal/sim/promises -run ARestoreReversesNoRule
+mutant restore-rules-at-commit backup/restore.go 'retention.Restore(t, c.ID, c.Rules()); err != nil' 'retention.Restore(t, c.ID, c.Rules()); false' ./internal/sim/promises -run ARestoreReversesNoRule
 mutant resume-order-of-rules model/retention/resume.go '&& rules.mayOverlap(i, j)' '&& rules.mayOverlap(i, j) && false' ./internal/model/retention -run ResumingPutsNoShorter
+mutant restore-doubtful-rules model/retention/restore.go 'shorter(rule.KeepNanos, theirs)' 'theirs < 0' ./internal/model/retention -run RuleOfUnknownOrigin

@@ -37,6 +37,11 @@ func (p Policy) outdated(line []Entry, i int, timeOf func(Entry) time.Time) bool
 	return len(line)-i > max(p.Keep, 1) && (p.Within == 0 || timeOf(line[len(line)-1]).Sub(timeOf(line[i])) > p.Within)
 }
 
+// owns reports whether a stray is the pruning cluster's to sweep. Only of its own line does it know whether a catalogue is lost.
+func (p Policy) owns(b *Backup) bool {
+	return b.ClusterID == p.ClusterID && (b.Line == p.Line || !b.Catalogued)
+}
+
 func (p Policy) choose(c *Catalogue) (dropped []Entry) {
 	if p.Backup != "" {
 		return slices.DeleteFunc(slices.Clone(c.Backups), func(e Entry) bool { return e.ID != p.Backup })
@@ -111,10 +116,8 @@ func makePlan(ctx context.Context, c *Catalogue, policy Policy, sound map[string
 	if err != nil || !known {
 		return p, err
 	}
-	if p.clusterID != policy.ClusterID { // a cluster knows only of its own whether a catalogue is lost
-		if err := c.spareStrays(ctx, kept, going[0]); err != nil {
-			return nil, err
-		}
+	if err := c.spareStrays(ctx, kept, p.clusterID, policy.owns); err != nil {
+		return nil, err
 	}
 	if len(going) > 0 && !dropsFlawed {
 		err = p.checkSuccessor(ctx, going, sound)
@@ -250,7 +253,7 @@ func (p *Plan) addLeftovers(ctx context.Context, policy Policy) error {
 		return nil
 	}
 	for _, b := range c.stranded {
-		if b.ClusterID == p.clusterID && b.ClusterID == policy.ClusterID {
+		if b.ClusterID == p.clusterID && policy.owns(b) {
 			p.spent = append(p.spent, BackupKey(b.ID))
 		}
 	}

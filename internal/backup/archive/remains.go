@@ -20,7 +20,7 @@ func (p *Plan) resume(ctx context.Context, id string) error {
 			return err
 		}
 		i := slices.IndexFunc(before, func(e Entry) bool { return e.ID == id })
-		if i < 0 || slices.ContainsFunc(c.Backups, func(e Entry) bool { return e.Unknown || e.ClusterID == before[i].ClusterID }) {
+		if i < 0 {
 			continue
 		}
 		if err := p.findRemains(ctx, before[i]); err != nil || len(p.spent)+len(p.Garbage) > 0 {
@@ -46,15 +46,19 @@ func (c *Catalogue) backupsBefore(ctx context.Context, number uint64) ([]Entry, 
 // findRemains finds the objects of a dropped backup's cluster that are dead already.
 func (p *Plan) findRemains(ctx context.Context, dropped Entry) error {
 	c, clusterID := p.catalogue, uint64(dropped.ClusterID)
+	isDropped := func(b *Backup) bool { return b.ID == dropped.ID }
+	if slices.ContainsFunc(c.stranded, isDropped) {
+		p.spent = []string{BackupKey(dropped.ID)}
+	}
+	if slices.ContainsFunc(c.Backups, func(e Entry) bool { return e.Unknown || e.ClusterID == dropped.ClusterID }) {
+		return nil // its files go with the next prune of those
+	}
 	objects, err := c.store.List(ctx, clusterDir(clusterID))
 	if err != nil {
 		return err
 	}
 	strays := newInspector(c.store, byKey(objects))
-	if slices.ContainsFunc(c.stranded, func(b *Backup) bool { return b.ID == dropped.ID }) {
-		p.spent = []string{BackupKey(dropped.ID)}
-	}
-	if err := c.spareStrays(ctx, strays, dropped); err != nil {
+	if err := c.spareStrays(ctx, strays, clusterID, isDropped); err != nil {
 		return err
 	}
 	p.Garbage = slices.DeleteFunc(objects, func(o store.Object) bool {
@@ -67,10 +71,10 @@ func (p *Plan) findRemains(ctx context.Context, dropped Entry) error {
 	return nil
 }
 
-// spareStrays keeps the files of a cluster's other strays, since the store may have lost their catalogue.
-func (c *Catalogue) spareStrays(ctx context.Context, kept *inspector, dropped Entry) error {
+// spareStrays keeps the files of a cluster's strays but those that go, since the store may have lost their catalogue.
+func (c *Catalogue) spareStrays(ctx context.Context, kept *inspector, clusterID uint64, goes func(*Backup) bool) error {
 	for _, b := range c.stranded {
-		if b.ClusterID == uint64(dropped.ClusterID) && b.ID != dropped.ID {
+		if b.ClusterID == clusterID && !goes(b) {
 			if _, err := kept.inspect(ctx, c, b.ID); err != nil {
 				return err
 			}

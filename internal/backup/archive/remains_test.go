@@ -6,6 +6,7 @@ import (
 	"testing"
 
 	"github.com/shardline/shardline/internal/model/cluster"
+	"github.com/shardline/shardline/internal/storage/store"
 )
 
 func TestAStoppedPruneOfAClustersLastBackupStrandsNoFile(t *testing.T) {
@@ -79,4 +80,28 @@ func TestAPruneOfAnotherClustersBackupSparesItsNewerStray(t *testing.T) {
 	if _, err := ReadBackup(t.Context(), s, s.backups[2].ID); err != nil || !s.whole(2) {
 		t.Errorf("got %v, and %v is left", err, s.objects(""))
 	}
+}
+
+func TestACopysPruneSparesTheOriginalsStray(t *testing.T) {
+	s := newShelf(t, 1, 1, 1)
+	c, err := Open(t.Context(), s)
+	s.check(err)
+	s.put(c.Key(), nil)
+	for _, policy := range []Policy{{Keep: 1, Line: 7}, {Backup: s.backups[0].ID, Line: 7}} {
+		s.mustPrune(policy)
+		if _, err := ReadBackup(t.Context(), s, s.backups[2].ID); err != nil || !s.whole(2) {
+			t.Fatalf("after %+v: %v, and %v is left", policy, err, s.objects(""))
+		}
+	}
+}
+
+func TestAMovedClusterFinishesDroppingAnEarlierBackup(t *testing.T) {
+	s := newShelf(t, 1, 1)
+	named := Policy{Backup: s.backups[0].ID, Line: 7}
+	object, err := store.ReadSmall(t.Context(), s, BackupKey(named.Backup), 1<<20)
+	s.check(err)
+	s.mustPrune(named)
+	s.put(BackupKey(named.Backup), object) // as if that had been stopped
+	s.mustPrune(named)
+	s.wantOnly(1)
 }

@@ -85,6 +85,8 @@ type Topology struct {
 
 	// RestoredRules are the suspended rules that came from a backup, and not from this cluster's operator. It needs Release61.
 	RestoredRules []RetentionRule `msg:",omitempty"`
+	// RuleOriginsKnown says that RestoredRules lacks none. It needs Release61.
+	RuleOriginsKnown bool `msg:",omitempty"`
 
 	// SharedBefore has, for each group, the first window that must have holders of its own. Those from 1970 until then
 	// share theirs. Replace the list rather than change it.

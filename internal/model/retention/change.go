@@ -43,7 +43,8 @@ func (c Change) Apply(t *cluster.Topology) (err error) {
 		next.RetentionResets++
 	case c.Resume:
 		suspended := list(t.Suspended).withoutGuard()
-		next.Retention, next.Suspended, next.RestoredRules, next.FormerRetention = Resumed(suspended, rules), nil, nil, 0
+		next.Retention, next.Suspended, next.FormerRetention = Resumed(suspended, rules), nil, 0
+		next.RestoredRules, next.RuleOriginsKnown = nil, false
 		err = cmp.Or(list(next.Retention).checkMerged(suspended, rules), rules.checkOrder(next.Retention))
 	case len(t.Suspended) > 0 && !c.Delete: // in force alone, the rule would take the series that those exempt
 		next.Retention, next.RestoredRules = nil, list(t.RestoredRules).without(list{c.Rule})
@@ -53,6 +54,7 @@ func (c Change) Apply(t *cluster.Topology) (err error) {
 	default:
 		if next.Retention, err = rules.with(c); c.Delete {
 			next.Suspended, _ = list(t.Suspended).with(c)
+			next.RestoredRules = list(t.RestoredRules).without(list(t.Suspended).without(next.Suspended))
 		}
 	}
 	if t.HeldBaton().Number != 0 { // or a rename would go on copying from a snapshot whose points this may expire

@@ -116,7 +116,7 @@ func (m model) step(t *testing.T, r *rand.Rand, next *cluster.Topology, all []se
 		if next.Retention = next.Retention[:some]; r.IntN(2) == 0 {
 			next.Suspended = backup // as release 0.6.0 leaves rules that are set after a restore
 		} else {
-			_ = Restore(next, backup) // or the cluster keeps its own
+			_ = Restore(next, someBackup, backup) // or the cluster keeps its own
 		}
 		return len(next.Retention) > 0 // the operator set those, with a count
 	case n < 5:

@@ -1,6 +1,7 @@
 package retention
 
 import (
+	"cmp"
 	"slices"
 
 	"github.com/shardline/shardline/internal/model/cluster"
@@ -10,9 +11,15 @@ import (
 // Restore suspends a backup's rules together with the cluster's own. Those that an earlier restore brought give way.
 // Two lists can contradict each other, so no order is always right. If this one would change what the operator's
 // rules mean, it refuses and leaves the topology. A standby's rules are not its operator's.
-func Restore(t *cluster.Topology, rules []cluster.RetentionRule) error {
+func Restore(t *cluster.Topology, backupID string, rules []cluster.RetentionRule) error {
 	own := Resumed(list(t.Suspended).without(t.RestoredRules), t.Retention)
 	merged := Resumed(rules, own)
+	known := t.RuleOriginsKnown || len(t.Suspended) == 0
+	if t.Standby == nil && !known && t.Restore.Backup != backupID {
+		if err := checkHarmless(list(t.Suspended).without(t.RestoredRules), rules); err != nil {
+			return err
+		}
+	}
 	if t.Standby == nil {
 		m := merger{before: Resumed(t.Suspended, t.Retention), own: own, backup: rules, after: list(merged).withoutGuard().read()}
 		if err := m.check(); err != nil {
@@ -21,7 +28,24 @@ func Restore(t *cluster.Topology, rules []cluster.RetentionRule) error {
 	}
 	t.Suspended, t.Retention = merged, nil
 	if t.Has(cluster.Release61) {
-		t.RestoredRules = list(rules).without(own)
+		t.RestoredRules, t.RuleOriginsKnown = list(rules).without(own), known
+	}
+	return nil
+}
+
+// checkHarmless takes suspended rules that may be the operator's or an earlier backup's, as nothing records that before
+// cluster.Release61. It fails if keeping one could delete points that this backup's rules keep.
+func checkHarmless(doubtful, backup list) error {
+	for _, rule := range doubtful {
+		var theirs int64
+		if at := backup.find(rule.Selector); at >= 0 {
+			theirs = backup[at].KeepNanos
+		}
+		if shorter(rule.KeepNanos, theirs) {
+			return cluster.Errorf(cluster.BadRequest, "the suspended retention rule for %s may be yours or an earlier backup's, and could delete points "+
+				"that this backup keeps. Nothing was changed. Run `%s`, and restore. If the rule is yours, set it again before --resume",
+				cmp.Or(rule.Selector, "the rest"), deleteCommand(rule))
+		}
 	}
 	return nil
 }

@@ -2,6 +2,7 @@ package retention
 
 import (
 	"bytes"
+	"errors"
 	"math/rand/v2"
 	"regexp"
 	"slices"
@@ -12,13 +13,15 @@ import (
 	"github.com/shardline/shardline/internal/model/series"
 )
 
+const someBackup = "some"
+
 var advice = regexp.MustCompile("--delete --match '(.*)'`")
 
 // tryRestore returns the selector that a refusal says to delete, if there is one.
 func tryRestore(t *testing.T, topology *cluster.Topology, backup list) (advised string) {
 	t.Helper()
 	before := topology.Encode()
-	err := Restore(topology, backup)
+	err := Restore(topology, someBackup, backup)
 	if err == nil {
 		return ""
 	}
@@ -30,7 +33,7 @@ func tryRestore(t *testing.T, topology *cluster.Topology, backup list) (advised 
 
 func mustRestore(t *testing.T, topology *cluster.Topology, backup list) {
 	t.Helper()
-	if err := Restore(topology, backup); err != nil {
+	if err := Restore(topology, someBackup, backup); err != nil {
 		t.Fatal(err)
 	}
 }
@@ -57,9 +60,36 @@ func TestARestoreKeepsTheOrderOfTheOperatorsRules(t *testing.T) {
 		if got := tryRestore(t, topology, rulesOf(c.backup)); got != c.advised {
 			t.Errorf("%s: the advice is to delete %q, want %q; suspended are %v", name, got, c.advised, topology.Suspended)
 		}
-		if err := Restore(standby, rulesOf(c.backup)); err != nil {
+		if err := Restore(standby, someBackup, rulesOf(c.backup)); err != nil {
 			t.Errorf("%s, on a standby: %v", name, err)
 		}
+	}
+}
+
+func TestARestoreKeepsNoShorterRuleOfUnknownOrigin(t *testing.T) {
+	for _, version := range []cluster.Version{cluster.Release6, cluster.Release61} {
+		for _, last := range []list{nil, rulesOf("other power")} {
+			topology := &cluster.Topology{ClusterVersion: cluster.Release6}
+			mustRestore(t, topology, rulesOf("power"))
+			topology.ClusterVersion = version
+			mustRestore(t, topology, rulesOf("power")) // which does not make it the operator's
+			if got := tryRestore(t, topology, last); got != "power" || drop(got).Apply(topology) != nil {
+				t.Fatalf("at version %d the advice is to delete %q; suspended are %v", version, got, topology.Suspended)
+			}
+			if mustRestore(t, topology, last); !slices.Equal(topology.Suspended, last) {
+				t.Errorf("got %v, want %v", topology.Suspended, last)
+			}
+		}
+	}
+}
+
+func TestARestoredRuleThatIsDeletedAndSetAgainIsTheOperators(t *testing.T) {
+	topology := &cluster.Topology{ClusterVersion: cluster.NewestVersion}
+	mustRestore(t, topology, rulesOf("a"))
+	err := errors.Join(drop("a").Apply(topology), set("a", 1).Apply(topology))
+	Suspend(topology)
+	if mustRestore(t, topology, nil); err != nil || len(topology.Suspended) != 1 {
+		t.Errorf("got %v, %v", topology.Suspended, err)
 	}
 }
 
@@ -115,7 +145,10 @@ func TestARestoreShortensNoKeepOrIsRefused(t *testing.T) {
 			own, refused = topology.Retention, refused+1
 		}
 		again := topology.Next()
-		if err := Restore(again, backup); err != nil {
+		if !again.Has(cluster.Release61) { // later, the first may also have been abandoned
+			again.Restore.Backup = someBackup
+		}
+		if err := Restore(again, someBackup, backup); err != nil {
 			t.Fatalf("seed %d: %v meets %v again, after %v: %v", seed, own, backup, topology.Suspended, err)
 		}
 		for _, restored := range []*cluster.Topology{topology, again} {

@@ -91,7 +91,15 @@ func (l list) checkOrder(merged list) error {
 
 func refuseMerger(winner, loser, drop cluster.RetentionRule, with, then string) error {
 	return cluster.Errorf(cluster.BadRequest, "if the cluster's retention rules were merged with %s, the rule for %s could take series from that for %s. "+
-		"Nothing was changed. Run `shardline admin retention --delete --match '%s'`, %sset that rule again. "+
+		"Nothing was changed. Run `%s`, %sset that rule again. "+
 		"Before --resume, check the order: the first rule that matches decides, and one that you delete and set again moves to the end",
-		with, winner.Selector, loser.Selector, strings.ReplaceAll(drop.Selector, "'", `'\''`), then)
+		with, winner.Selector, loser.Selector, deleteCommand(drop), then)
+}
+
+func deleteCommand(rule cluster.RetentionRule) string {
+	const command = "shardline admin retention --delete"
+	if rule.Selector == "" {
+		return command
+	}
+	return command + " --match '" + strings.ReplaceAll(rule.Selector, "'", `'\''`) + "'"
 }
