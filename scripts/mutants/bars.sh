@@ -33,3 +33,6 @@ mutant bars-passed-over-covers storage/state/bar_record.go '!slices.ContainsFunc
 mutant bars-bequeathed storage/home/bar_regain.go 'r.state.TakeBequest(parent.state)' '' ./internal/sim/promises -run KeepsOutJustTheEarlier
 mutant bars-bequeathed-to-another storage/state/bar_regain.go ' && birth == left.split' '' ./internal/storage/state -run AChildRegains
 mutant bars-bequeathed-guess storage/state/bar_regain.go 'untimedMoment(split.Child,' 'untimedMoment(split.Parent,' ./internal/storage/state -run AChildRegains
+mutant bars-kept storage/home/bar_kept.go 'k.RegainBars(record.Barred, index)' '' ./internal/sim/promises -run AllReplicasRestartInAnUpgrade
+mutant bars-kept-outdated storage/home/bar_kept.go ' && file.CheckpointSum == xxhash.Sum64(data)' '' ./internal/storage/home -run AKeptRecordCounts
+mutant bars-kept-damaged storage/home/bar_kept.go ' && file.RecordSum == xxhash.Sum64(file.Record)' '' ./internal/storage/home -run AKeptRecordCounts

@@ -15,12 +15,12 @@ func AwaitsSeal(err error) bool {
 
 // IsOvertaken reports whether a write whose sender has left failed because a later delete names one of its points.
 func IsOvertaken(err error) bool {
-	return cluster.Is(err, cluster.Overloaded) && strings.HasSuffix(cluster.AsError(err).Message, home.SenderHasLeft)
+	return cluster.Is(err, cluster.Overloaded) && strings.HasSuffix(cluster.AsError(err).Message, home.SenderHasLeft) || awaitsErasure(err)
 }
 
 // awaitsErasure reports whether such a write may yet be stored, as that delete has neither reached its device nor ended.
 func awaitsErasure(err error) bool {
-	return IsOvertaken(err) && strings.Contains(cluster.AsError(err).Message, home.StillErasing)
+	return cluster.Is(err, cluster.Overloaded) && strings.HasSuffix(cluster.AsError(err).Message, home.StillErasing)
 }
 
 // isUnstored reports whether a part has failed, and surely none of it is stored.

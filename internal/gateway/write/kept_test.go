@@ -94,7 +94,7 @@ func TestAKeptWriteOutlastsADeleteThatFails(t *testing.T) {
 		if failed.Load() {
 			return nil
 		}
-		return cluster.Errorf(cluster.Overloaded, "overtaken: %s", home.StillErasing+home.SenderHasLeft)
+		return cluster.Errorf(cluster.Overloaded, "overtaken: %s", home.StillErasing)
 	}
 	log, stored := withKeeper(t, 1<<20, fault, func(o *Line) {
 		o.Keep(Sender{}, postOf("a", "b"))

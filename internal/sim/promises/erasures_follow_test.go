@@ -3,6 +3,7 @@ package promises
 import (
 	"context"
 	"math"
+	"strings"
 	"testing"
 	"time"
 
@@ -309,6 +310,17 @@ func TestNoDeviceMovesWhileANodeWouldLeaveItsErasuresBehind(t *testing.T) {
 	})
 }
 
+// loseKeptRecords leaves the replicas with no record of bars on disk, as release 0.6.0 does.
+func (r *rig) loseKeptRecords() {
+	for _, m := range r.Machines {
+		for _, file := range m.Disk.Files() {
+			if strings.HasSuffix(file, ".record") {
+				m.Disk.Rot(file)
+			}
+		}
+	}
+}
+
 // postInOutage returns what became of a post that waited for a cluster of version 5 to come back, long after an erasure.
 func postInOutage(t *testing.T, wait time.Duration) (outcome error) {
 	result := simulateShape(1, func(*sim.World) shape { return shape{nodes: 3, groups: 1, windows: 3, release: cluster.Release6} }, func(r *rig) {
@@ -316,6 +328,7 @@ func postInOutage(t *testing.T, wait time.Duration) (outcome error) {
 		r.eraseFields(gateway)
 		r.writeFor(2 * r.homeTuning.FloorDelay)
 		r.Sleep(wait)
+		r.loseKeptRecords()
 		for _, m := range r.Machines {
 			putBack(m, m.Disk)
 		}
@@ -344,20 +357,33 @@ func TestAnOldErasureThatIsInNoCheckpointDropsNoPostOfALongOutage(t *testing.T) 
 	knownbug.Expect(t, "old_delete_drops_posts_in_upgrade", postInOutage(t, 20*time.Second), `.*a delete overtook the write on its way to group 0, .*`)
 }
 
-func TestAnUnrelatedErasureDropsNoPostWhenAllReplicasRestartInAnUpgrade(t *testing.T) {
-	var outcome error
+// postAcrossRestart returns what became of a post that waited in an upgrade, while other points were erased and all replicas restarted.
+func postAcrossRestart(t *testing.T, beforeRestart func(*rig)) (outcome error) {
 	result := simulateShape(1, func(*sim.World) shape { return shape{nodes: 3, groups: 1, windows: 3, release: cluster.Release6} }, func(r *rig) {
 		r.upgradeAllUnderHold()
 		gateway := r.Machines[0]
 		r.eraseFields(gateway)
 		r.writeFor(2 * r.homeTuning.FloorDelay)
+		beforeRestart(r)
 		r.restartCold(r.Machines...)
 		r.Await(recoveryLimit, r.ready)
+		r.postLeft(gateway, gateway.Process.Now()-time.Hour, "wind", 5, false)
 		outcome = r.tryLeft(gateway, gateway.Process.Now()-time.Hour, firstLeftDevice, "yaw", 5) // as at a gateway that has stayed up
 	})
 	if result.Err != nil {
 		t.Fatal(result.Err)
 	}
+	return outcome
+}
+
+func TestAnUnrelatedErasureDropsNoPostWhenAllReplicasRestartInAnUpgrade(t *testing.T) {
+	if err := postAcrossRestart(t, func(*rig) {}); err != nil {
+		t.Error(err)
+	}
+}
+
+func TestAnUnrelatedErasureDropsNoPostWhenAllReplicasRestartFromAnEarlierRelease(t *testing.T) {
+	outcome := postAcrossRestart(t, (*rig).loseKeptRecords)
 	knownbug.Expect(t, "held_restart_drops_unrelated_posts", outcome, `.*a delete overtook the write on its way to group 0, .*`)
 }
 

@@ -3,6 +3,7 @@ package home_test
 import (
 	"context"
 	"fmt"
+	"io"
 	"math"
 	"strings"
 	"testing"
@@ -118,6 +119,43 @@ func TestAPostThatComesDuringADeleteDoesNotOutliveIt(t *testing.T) {
 			r.require(putOff > 0, "no post met the delete")
 		})
 	}
+}
+
+// A post that is judged between the bar and the Replace must be judged again, whatever its gateway's release.
+func TestAPostThatComesDuringAReplacementDoesNotOutliveIt(t *testing.T) {
+	onOneNode(t, func(r *rig) {
+		putOff := 0
+		for delay := time.Duration(0); delay < 60*time.Millisecond; delay += 200 * time.Microsecond {
+			from, l := r.leftSender(), line{fmt.Sprint(delay), 1, r.now()}
+			name := series.Series{Name: "f0", Device: series.NewDevice(map[string]string{"id": l.device})}
+			row := &chart.Line{Series: name, T: []int64{l.t - 2, l.t}, V: []float64{1, 1}}
+			r.must(sched.Each(r.process, 2, 2, func(i int) error {
+				if i == 0 {
+					_, err := r.Replace(context.Background(), &chart.Replacement{Next: func() (next *chart.Line, _ series.Type, _ error) {
+						if row == nil {
+							return nil, 0, io.EOF
+						}
+						next, row = row, nil
+						return next, 0, nil
+					}}, 1<<20)
+					return err
+				}
+				r.process.Sleep(delay)
+				err := r.postBefore(from, l)
+				for strings.Contains(fmt.Sprint(err), home.StillErasing) {
+					putOff++
+					r.require(!strings.HasSuffix(err.Error(), home.SenderHasLeft), "a gateway of release 0.6.0 drops a post after %q", err)
+					r.process.Sleep(time.Millisecond)
+					err = r.postBefore(from, l)
+					r.require(write.IsOvertaken(err), "its next try got %v", err)
+				}
+				return nil
+			}))
+			r.require(r.pointsLeft() == 2, "a post that came %v into the replacement is stored", delay)
+			r.delete(chart.Deletion{Selectors: []string{"f0"}})
+		}
+		r.require(putOff > 0, "no post met the replacement")
+	})
 }
 
 func TestAnEntryOfAnEarlierTermIsNotProposed(t *testing.T) {

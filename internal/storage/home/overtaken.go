@@ -32,8 +32,8 @@ const (
 // SenderHasLeft ends the refusal of a part that a delete keeps out. Leaders of every release use these words.
 const SenderHasLeft = "its sender has left"
 
-// StillErasing is in such a refusal if it is not for good, as the delete may yet fail.
-const StillErasing = "that is still under way, and "
+// StillErasing ends it instead if the delete may yet fail. Gateways of earlier releases then keep the part too.
+const StillErasing = "that is still under way, and the write's sender has gone"
 
 // NoneStored is in the refusal of an overtaken part if no copy of it has been stored.
 const NoneStored = ", which has stored none of it"
@@ -123,7 +123,7 @@ func (p *passage) ask(ctx context.Context) error {
 		case len(later) > 0:
 			why = SenderHasLeft
 		case slices.ContainsFunc(calls, func(e *erasing) bool { return e.began >= arrived && e.extent.Touches(p.part) }):
-			why = StillErasing + SenderHasLeft
+			why = StillErasing
 		default:
 			return nil
 		}

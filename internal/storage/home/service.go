@@ -193,7 +193,10 @@ func (s *Service) AddReplica(group cluster.GroupID) consensus.StateMachine {
 	defer s.mu.Unlock()
 	s.replicas[group] = r
 	s.announceShare()
-	return r.state
+	if s.Uptimes.FS == nil {
+		return r.state
+	}
+	return &barKeeper{State: r.state, files: s.Uptimes, path: s.Uptimes.path(group) + ".record"}
 }
 
 // RemoveReplica forgets a local replica.

@@ -49,7 +49,7 @@ func (u Uptimes) note(group cluster.GroupID, now, reached int64) error {
 	return u.save(u.path(group), uptimeNote{boot, uptime, now, reached})
 }
 
-// save syncs nothing, as the file is of no use once the machine has stopped.
+// save syncs nothing, as a node can do without any of these files.
 func (u Uptimes) save(path string, note any) error {
 	if err := u.FS.MkdirAll(u.Dir, 0o750); err != nil {
 		return err

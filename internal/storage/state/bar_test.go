@@ -1,6 +1,7 @@
 package state
 
 import (
+	"errors"
 	"math"
 	"math/rand/v2"
 	"slices"
@@ -8,6 +9,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/shardline/shardline/internal/base/knownbug"
 	"github.com/shardline/shardline/internal/format/batch"
 	"github.com/shardline/shardline/internal/model/cluster"
 	"github.com/shardline/shardline/internal/model/series"
@@ -231,4 +233,21 @@ func TestADeleteThatPassesOverADeviceStandsForNoneThatErasedIt(t *testing.T) {
 		r.do(&Bar{}, Statement(nil, []Barred{{DeleteExtent([]string{"v"}, nil, 0, 9), []Onset{{Moment: Moment{1, 1, int64(i)}, Except: except}}}}))
 		r.want("an earlier post is kept out", keepsOut(r.State, numberAt("v", 5), 0))
 	}
+}
+
+func TestAFullRecordKeepsOutNoPostOfAnotherSeries(t *testing.T) {
+	r := replayed{New(0), t}
+	r.do(&ShareBars{}, nil)
+	for i := range 15 {
+		var names []series.Series
+		for k := range 20_000 {
+			names = append(names, fieldOf(strconv.Itoa(i*20_000+k)))
+		}
+		r.do(&Bar{}, stating(DeleteExtent(nil, names, 0, 9), Moment{1, 1, int64(i)}))
+	}
+	var broken error
+	if keepsOut(r.State, numberAt("other", 5), 0) {
+		broken = errors.New("a post is kept out")
+	}
+	knownbug.Expect(t, "full_record_drops_unrelated_posts", broken, "a post is kept out")
 }
