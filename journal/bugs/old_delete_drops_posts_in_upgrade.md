@@ -21,7 +21,7 @@ Each replica of this release also notes the machine's uptime at its last bar.
 If neither delete found a point, the checkpoints have the same index of a bar, no tombstone, and only a hash of the request. The gateway has seen the same in both. Release 0.6.0 keeps nothing else once its log is cut, and cannot be made to.
 Only the files' times differ, and those are of a wall clock that may have been set since. So any rule either drops the first post or undoes the second delete.
 
-A replica of this release could keep its record in a file beside the checkpoint, which would leave only the restart from 0.6.0. That was not built: it helps only after a reboot of all replicas under a held upgrade, and a file that an old disk or an override had outdated would undo deletes.
+A replica of this release keeps its record [in a file beside the checkpoint](held_restart_drops_unrelated_posts.md). Where that has an erasure, the erasure drops no post of other points.
 
 **Tests.** `TestAnOldErasureThatIsInNoCheckpointDropsNoPostOfARestart` fails under the mutant `bars-floor`. `TestAnOldErasureThatIsInNoCheckpointDropsNoPostOfALongOutage` shows the rest.
 
