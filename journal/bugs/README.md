@@ -10,6 +10,7 @@ K1 to K39 number the faults that the project's own records showed in release 0.4
 | [events_under_a_tag_count_twice](events_under_a_tag_count_twice.md): One device that is in two series at once counts as two | open |  |
 | [failed_erasure_drops_post](failed_erasure_drops_post.md): A delete that fails, or a refused replacement before version 6, drops a post | partly fixed |  |
 | [formula_copies_pass_budget](formula_copies_pass_budget.md): A formula can move more than its budget between nodes | open |  |
+| [full_record_drops_unrelated_posts](full_record_drops_unrelated_posts.md): A full record of bars drops posts of other series | open |  |
 | [held_restart_drops_unrelated_posts](held_restart_drops_unrelated_posts.md): Before version 6, a restart made an unrelated delete drop posts | partly fixed |  |
 | [integer_needs_offload_store](integer_needs_offload_store.md): A live integer can need the offload store | open |  |
 | [integral_rounds_at_window_edges](integral_rounds_at_window_edges.md): A line's value at a window's edge is rounded | open |  |
