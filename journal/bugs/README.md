@@ -22,6 +22,7 @@ K1 to K39 number the faults that the project's own records showed in release 0.4
 | [k38_unread_damage_not_named](k38_unread_damage_not_named.md): An `unavailable` error leaves out damage that nothing has read | partly fixed | K38 |
 | [known_k29_budget_not_kept](known_k29_budget_not_kept.md): Some refusals come after reading | partly fixed |  |
 | [late_points_refuse_long_total](late_points_refuse_long_total.md): Devices with many late points were refused a long total | open |  |
+| [left_behind_note_blocks_old_promotion](left_behind_note_blocks_old_promotion.md): After going back to 0.6.0, a note of 0.6.1 keeps promotions from ending | open |  |
 | [lone_expiry_late_after_outage](lone_expiry_late_after_outage.md): After a long outage, a lone node expires points late | partly fixed | lone_clock_dip_stalls_retention |
 | [old_delete_drops_posts_in_upgrade](old_delete_drops_posts_in_upgrade.md): Before version 6, an old delete dropped the posts that came during a restart | partly fixed |  |
 | [outage_changes_row_of_headings](outage_changes_row_of_headings.md): An outage changes which row passes for the headings | open |  |
@@ -107,6 +108,7 @@ K1 to K39 number the faults that the project's own records showed in release 0.4
 | [copy_rerun_evicts_original](copy_rerun_evicts_original.md): A copy of a cluster that was started twice ended the original | fixed |  |
 | [copy_taken_for_a_move](copy_taken_for_a_move.md): A member that met a copy while the original was down took it for a move | fixed |  |
 | [copy_takes_last_control_node](copy_takes_last_control_node.md): The narrowed check let a copy of the cluster in again | fixed | copy_behind_firewall_ends_original |
+| [copys_prune_deletes_originals_stray](copys_prune_deletes_originals_stray.md): A copy's prune deleted the original's newest backup | fixed |  |
 | [csv_export_taken_for_line_protocol](csv_export_taken_for_line_protocol.md): A CSV export was taken for line protocol | fixed |  |
 | [csv_text_becomes_formula](csv_text_becomes_formula.md): A device's text became a spreadsheet's formula | fixed |  |
 | [cut_link_delete_fails_writes](cut_link_delete_fails_writes.md): Beside one cut link, deletes made plain writes fail | fixed | cut_link_delete_fails_writes (a regression of the fix of K9, never released) |
@@ -494,6 +496,7 @@ K1 to K39 number the faults that the project's own records showed in release 0.4
 | [scanner_keeps_tab_in_field](scanner_keeps_tab_in_field.md): One sender's key moved another's points to a different series | fixed |  |
 | [scans_swell_before_refusal](scans_swell_before_refusal.md): A scan took hundreds of MiB before it was refused | fixed | new |
 | [seal_gets_token_with_neighbours_refused](seal_gets_token_with_neighbours_refused.md): A seal turned an answered chart with neighbours into a 422 | fixed | new (caused by the fix of token_after_seal_moves_raw_points) |
+| [second_restore_in_upgrade_keeps_first_rules](second_restore_in_upgrade_keeps_first_rules.md): A second restore kept the first backup's shorter rule | fixed |  |
 | [second_table_merged](second_table_merged.md): Import stored rows of another shape under the first headings | fixed | extra_cell_shifts_values, blank_cell_shifts_spaced_columns, blank_tag_merges_devices, device_blocks_merged, unit_row_taken_for_headings, cr_file_with_one_lf_refused |
 | [second_upgrade_fences_live_member](second_upgrade_fences_live_member.md): Runs ranked a directory from an older release wrongly | fixed | copy_from_before_upgrade_refused, runs_deleted_under_hold_refused |
 | [seldom_on_device_counts_twice](seldom_on_device_counts_twice.md): A device that is seldom on, and changes a tag, counted as two | fixed |  |

@@ -8,7 +8,7 @@ State: fixed
 
 **Cause.** The first restore suspended it with the rules of its backup, and the second replaced all suspended rules.
 
-**Fix.** The topology notes which rules a restore brought, and only those give way. Keeping all would let a mistaken rule of the newer backup outrank the older one's. That is still so until cluster version 6.
+**Fix.** The topology notes which rules a restore brought, and only those give way. Keeping all would let a mistaken rule of the newer backup outrank the older one's. Until cluster version 6, such a restore is [refused](second_restore_in_upgrade_keeps_first_rules.md).
 
 **Tests.** `TestASecondRestoreKeepsTheOperatorsRulesAndNotTheFirstBackups`, under the mutant `restore-own-rules`.
 

@@ -4,10 +4,12 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"io/fs"
 	"testing"
 	"time"
 
 	"github.com/shardline/shardline/internal/api/admin"
+	"github.com/shardline/shardline/internal/base/knownbug"
 	"github.com/shardline/shardline/internal/base/sched"
 	"github.com/shardline/shardline/internal/model/cluster"
 	"github.com/shardline/shardline/internal/model/registry"
@@ -157,4 +159,28 @@ func TestANewSourceDuringAnUpgradeLeavesNoFieldThatTheLastReleaseLacks(t *testin
 	if result.Err != nil {
 		t.Fatal(result.Err)
 	}
+}
+
+func TestAPromotionDuringAnUpgradeLeavesNoFieldThatTheLastReleaseLacks(t *testing.T) {
+	var (
+		past   storeHistory
+		broken error
+	)
+	made := simulateShape(0, oneNodeOfTwoGroups, past.addOne)
+	result := simulateShape(1, func(*sim.World) shape { return shape{nodes: 3, groups: 2, windows: 1, release: cluster.Release6} }, func(r *rig) {
+		s := &secondSite{rig: r, past: past}
+		s.upgradeAllUnderHold()
+		s.putStore(past[0].files)
+		s.Must(s.followVia(s.Any()))
+		s.awaitNewest()
+		s.bendStores(bentStore{get: func(context.Context, string) error { return fs.ErrPermission }}, s.Machines...)
+		s.promote()
+		if note := s.topology().LeftBehind; note != "" {
+			broken = fmt.Errorf("the topology has the note %q", note)
+		}
+	})
+	if err := errors.Join(made.Err, result.Err); err != nil {
+		t.Fatal(err)
+	}
+	knownbug.Expect(t, "left_behind_note_blocks_old_promotion", broken, `the topology has the note .*`)
 }
