@@ -5,6 +5,8 @@ import (
 	"time"
 
 	"github.com/shardline/shardline/client"
+	"github.com/shardline/shardline/internal/model/zones"
+	"github.com/shardline/shardline/internal/tools/importer/parse"
 )
 
 // flatFlags ask for a plain table.
@@ -28,9 +30,10 @@ func (f flatFlags) copyOptions(format string, wide bool, zone *time.Location) (*
 	return nil, nil
 }
 
-// zoneName spells a zone for a node. An offset has more spellings as a flag.
+// zoneName spells a zone for a node, which refuses a name that it does not know. An offset has more spellings as a flag.
 func zoneName(zone *time.Location) string {
-	if _, err := time.LoadLocation(zone.String()); err != nil {
+	_, isOffset := parse.Offset(zone.String())
+	if _, err := zones.Parse(zone.String()); err != nil && isOffset {
 		return time.Now().In(zone).Format("-07:00")
 	}
 	return zone.String()

@@ -5,7 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"slices"
-	"strings"
 	"time"
 
 	"github.com/shardline/shardline/internal/backup/archive"
@@ -344,7 +343,7 @@ func (f *follower) endSeed(ctx context.Context, a *action) error {
 	return err
 }
 
-// nextStage takes a promotion on. It releases no groups that are in a round.
+// nextStage takes a promotion on. It releases no groups that are in a round, and calls it off if they have no whole backup.
 func (f *follower) nextStage(ctx context.Context, from cluster.StandbyStage) error {
 	sb := f.Control.Topology().Standby
 	if sb == nil || sb.Stage != from || from == cluster.Retreating && sb.Round != nil {
@@ -352,10 +351,12 @@ func (f *follower) nextStage(ctx context.Context, from cluster.StandbyStage) err
 	}
 	_, err := f.editStandby(ctx, sb, func(t *cluster.Topology, next *cluster.Standby) {
 		switch next.Stage++; {
+		case next.Shown.Backup == "": // since an override
+			next.Stage, t.LeftBehind = cluster.Following, ""
 		case from == cluster.CatchingUp && f.failures >= lastTries:
 			t.LeftBehind = "any later backup: " + f.trouble
 		case from == cluster.Retreating && next.Shown.Backup != "" && !next.Settled:
-			t.LeftBehind = strings.TrimSuffix(fmt.Sprintf("the boards, tokens and IDs of deletes of backup %s: %s; and %s", next.Shown.Backup, f.trouble, t.LeftBehind), "; and ")
+			t.LeaveBehind(fmt.Sprintf("the boards, tokens and IDs of deletes of backup %s: %s", next.Shown.Backup, f.trouble))
 		}
 	})
 	return err

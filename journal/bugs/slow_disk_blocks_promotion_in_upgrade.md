@@ -11,6 +11,6 @@ Covers: slow_disk_blocks_promotion_in_upgrade
 
 **Fix.** A stand-in's turn goes on. Since it may be stale, it ends no restore once the cluster has ceased to be a standby.
 
-**Tests.** `TestAStandInEndsAPromotionHoweverSlowly`, under `promotion-slow`. The stale turn was found by reading, and has no test.
+**Tests.** `TestAStandInEndsAPromotionHoweverSlowly`, under `promotion-slow`. The stale turn was found by reading, and has `TestALateStandInEndsNoRestoreThatFollowsThePromotion`, under `promotion-stale-turn`.
 
 **Cost.** None.

@@ -110,9 +110,20 @@ func (t *Topology) StandbyClock() int64 {
 // shows nothing until it has compared all its own points with a backup. The cut takes it past any epochs that were lost.
 func (t *Topology) DoubtStandby(cut Cut) {
 	if sb := t.Standby; sb != nil {
+		if sb.Stage == Releasing && sb.Shown.Backup != "" { // clients may have written, so it is too late to compare
+			t.LeaveBehind("any points of backup " + sb.Shown.Backup + " that an override has given up")
+		}
 		sb.Reached = sb.LastShown()
 		sb.Shown, sb.Settled, sb.Round, sb.Epoch = Edition{}, false, nil, max(sb.Epoch+1, cut.Clock())
 	}
+}
+
+// LeaveBehind adds to what a promotion says that it lacks, in an unpublished topology.
+func (t *Topology) LeaveBehind(what string) {
+	if t.LeftBehind != "" {
+		what += "; and " + t.LeftBehind
+	}
+	t.LeftBehind = what
 }
 
 // StandbyRefusal is the answer to a change that only the followed cluster may make.

@@ -154,6 +154,7 @@ func TestAnEarlierVersionRestoresAllThatIsAskedOrNothing(t *testing.T) {
 	besideAStore(t, 2, cluster.Release6, (*storeHistory).addEveryKind, func(s *secondSite) {
 		s.upgradeAllUnderHold()
 		s.Must(s.followVia(s.Any()))
+		s.takeAllBack()
 		s.awaitNewest()
 		s.mustShow(0)
 	})

@@ -4,12 +4,14 @@ import (
 	"context"
 	"errors"
 	"io/fs"
+	"slices"
 	"strings"
 	"testing"
 	"time"
 
 	"github.com/shardline/shardline/internal/api/admin"
 	"github.com/shardline/shardline/internal/model/cluster"
+	"github.com/shardline/shardline/internal/model/registry"
 	"github.com/shardline/shardline/internal/node"
 	"github.com/shardline/shardline/internal/sim"
 	"github.com/shardline/shardline/internal/storage/regroup"
@@ -122,5 +124,74 @@ func (s *secondSite) takeAllBack() {
 			return errors.New("no member is known to have gone back")
 		}
 		return nil
+	})
+}
+
+func TestAPromotionThatAnOverrideMeetsKeepsAWholeBackupOrSaysSo(t *testing.T) {
+	for _, stage := range []cluster.StandbyStage{cluster.CatchingUp, cluster.Retreating, cluster.Releasing} {
+		following(t, 3, (*storeHistory).addTwice, func(s *secondSite) {
+			s.leaveAnHeirThatMissed(func() {
+				s.playBack()
+				s.awaitNewest()
+				s.holdPromotionAt(stage, s.InService()...)
+			})
+			s.join()
+			s.Await(recoveryLimit, func() error {
+				if sb := s.topology().Standby; sb != nil && (sb.Stage != cluster.Following || sb.Shown.Backup == "") {
+					return errors.New("the promotion has neither ended nor been called off")
+				}
+				return nil
+			})
+			if stage != cluster.Releasing {
+				s.mustShow(s.stored)
+			} else if left := s.topology().LeftBehind; !strings.Contains(left, "override") {
+				s.World.Failf("the promotion has left behind %q", left)
+			}
+		})
+	}
+}
+
+// holdPromotionAt begins a promotion that some nodes do not take further until they restart.
+func (s *secondSite) holdPromotionAt(stage cluster.StandbyStage, idle ...*sim.Machine) {
+	for _, m := range idle {
+		service := s.nodes[m.Process].Backups
+		service.Runtime = unwatchful{service.Runtime}
+	}
+	s.Sleep(time.Second)
+	s.surely(func(ctx context.Context, n *node.Node) error {
+		return n.Control.Edit(ctx, func(t *cluster.Topology) error {
+			t.Standby.Stage = stage
+			return nil
+		})
+	})
+	s.Sleep(time.Second)
+}
+
+func TestALateStandInEndsNoRestoreThatFollowsThePromotion(t *testing.T) {
+	besideAStore(t, 2, cluster.Release6, (*storeHistory).addOne, func(s *secondSite) {
+		s.upgradeAllUnderHold()
+		s.Must(s.followVia(s.Any()))
+		s.awaitNewest()
+		leader := s.leaderOf(registry.Group)
+		s.holdPromotionAt(cluster.Releasing, leader)
+		late := s.Machines[(slices.Index(s.Machines, leader)+1)%len(s.Machines)]
+		late.Isolate()
+		topology := s.nodes[leader.Process].Control.Topology
+		s.Await(recoveryLimit, func() error {
+			if topology().Standby != nil {
+				return errors.New("the promotion has not ended")
+			}
+			return nil
+		})
+		s.Sleep(time.Second)
+		for _, m := range s.Machines {
+			m.Net.OnCall = func(method string) {
+				if method == "home.Fence" {
+					s.World.Failf("the stand-in ends an epoch, which could be that of the operator's restore")
+				}
+			}
+		}
+		s.Network.Heal()
+		s.Sleep(time.Minute)
 	})
 }
