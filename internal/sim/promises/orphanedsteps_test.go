@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/shardline/shardline/internal/base/knownbug"
 	"github.com/shardline/shardline/internal/model/chart"
 	"github.com/shardline/shardline/internal/model/series"
 	"github.com/shardline/shardline/internal/node"
@@ -138,4 +139,20 @@ func TestStepsThatNoLeaderAndNoGatewayKnowsHoldUpNoStart(t *testing.T) {
 			s.wait()
 		})
 	})
+}
+
+func TestALongReplacementOutlastsASplit(t *testing.T) {
+	var outcome error
+	result := stallReplacement(1, func(s *stalledReplacement) {
+		s.announceSplit(s.gateway)
+		s.Await(recoveryLimit, s.hasGroups(2))
+		s.wait()
+		if outcome = s.err; outcome != nil {
+			s.wantValues(1)
+		}
+	})
+	if result.Err != nil {
+		t.Fatal(result.Err)
+	}
+	knownbug.Expect(t, "split_fails_long_replacement", outcome, `.*a group changed its leader, its devices .*`)
 }
